@@ -1,0 +1,102 @@
+// Package credentials creates and loads the directory that identifies a cluster and authenticates
+// its processes.
+package credentials
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+)
+
+// The files of a credentials directory. Nodes need all but AuthorityKeyFile; only gateways need
+// the two secrets files.
+const (
+	IdentityFile     = "identity.json"
+	AuthorityFile    = "ca.crt"
+	AuthorityKeyFile = "ca.key"
+	CertificateFile  = "node.crt"
+	KeyFile          = "node.key"
+	TokensFile       = "api-tokens"
+	SigningKeysFile  = "signing-keys"
+)
+
+// ServerName is the name in every node certificate. The cluster's own authority proves
+// membership, so certificates do not depend on addresses.
+const ServerName = "vodstore.internal"
+
+const identityFormatVersion = 1
+
+// Identity is the part of a cluster's configuration that is fixed by init.
+type Identity struct {
+	FormatVersion int      `json:"format_version"`
+	ClusterID     string   `json:"cluster_id"`
+	ShardCount    int      `json:"shard_count"`
+	Members       []Member `json:"metadata_members"`
+}
+
+// Member is a configured metadata member.
+type Member struct {
+	Name    string `json:"name"`
+	Address string `json:"address"` // host:port of its control listener; shards use the following ports
+}
+
+// Credentials is a loaded credentials directory.
+type Credentials struct {
+	Identity
+	Directory string
+	authority *x509.CertPool
+}
+
+// Load reads the credentials in directory.
+func Load(directory string) (*Credentials, error) {
+	loaded := &Credentials{Directory: directory, authority: x509.NewCertPool()}
+	text, err := os.ReadFile(loaded.Path(IdentityFile))
+	if err != nil {
+		return nil, fmt.Errorf("load credentials (create them with `vodstore init`): %w", err)
+	}
+	if err := json.Unmarshal(text, &loaded.Identity); err != nil {
+		return nil, fmt.Errorf("parse %s: %w", loaded.Path(IdentityFile), err)
+	}
+	if loaded.FormatVersion != identityFormatVersion {
+		return nil, fmt.Errorf("%s has format_version %d, expected %d", loaded.Path(IdentityFile), loaded.FormatVersion, identityFormatVersion)
+	}
+	authority, err := os.ReadFile(loaded.Path(AuthorityFile))
+	if err != nil {
+		return nil, err
+	}
+	if !loaded.authority.AppendCertsFromPEM(authority) {
+		return nil, fmt.Errorf("%s contains no certificate", loaded.Path(AuthorityFile))
+	}
+	_, err = loaded.loadCertificate()
+	return loaded, err
+}
+
+// Path returns the path of one file of the directory.
+func (c *Credentials) Path(file string) string { return filepath.Join(c.Directory, file) }
+
+func (c *Credentials) loadCertificate() (*tls.Certificate, error) {
+	certificate, err := tls.LoadX509KeyPair(c.Path(CertificateFile), c.Path(KeyFile))
+	if err != nil {
+		return nil, fmt.Errorf("load node certificate from %s: %w", c.Directory, err)
+	}
+	return &certificate, nil
+}
+
+// NewTLSConfig returns a mutual TLS configuration for clients and servers. It reads the node
+// certificate at each handshake, so a renewal needs no restart.
+func (c *Credentials) NewTLSConfig() *tls.Config {
+	return &tls.Config{
+		MinVersion:                  tls.VersionTLS13,
+		ServerName:                  ServerName,
+		RootCAs:                     c.authority,
+		ClientCAs:                   c.authority,
+		ClientAuth:                  tls.RequireAndVerifyClientCert,
+		SessionTicketsDisabled:      true,
+		DynamicRecordSizingDisabled: true,
+		GetCertificate:              func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return c.loadCertificate() },
+		GetClientCertificate:        func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return c.loadCertificate() },
+	}
+}

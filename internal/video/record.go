@@ -1,0 +1,79 @@
+package video
+
+import (
+	"slices"
+	"time"
+)
+
+// ObjectRange is the object indexes [First, First+Count). The zero value covers every object.
+type ObjectRange struct {
+	First, Count uint32
+}
+
+// IsWhole reports whether the range covers every object.
+func (r ObjectRange) IsWhole() bool { return r.Count == 0 }
+
+// Contains reports whether the range covers objectIndex.
+func (r ObjectRange) Contains(objectIndex int) bool {
+	return r.IsWhole() || (objectIndex >= int(r.First) && objectIndex < int(r.First)+int(r.Count))
+}
+
+// Copy is one durable fragment file. Only whole copies contain the manifest.
+type Copy struct {
+	Node     NodeID
+	Fragment uint8
+	ID       CopyID
+	Range    ObjectRange
+}
+
+// Key returns the name of the copy's file on its node.
+func (c Copy) Key(version Version) CopyKey {
+	return CopyKey{Version: version, Fragment: c.Fragment, ID: c.ID}
+}
+
+// Record is the catalog entry of one version of a video.
+type Record struct {
+	ID           string
+	Version      Version
+	CreatedAt    time.Time
+	Size         int64 // bytes of the uploaded source
+	SHA256       [32]byte
+	Duration     time.Duration
+	SegmentCount int
+	ObjectCount  int
+	// FragmentBytes is the size of the blocks and the manifest in one whole copy.
+	FragmentBytes    int64
+	ManifestChecksum uint64
+	// Generation increases with every change of Homes or of the extra copies.
+	Generation uint64
+	// Homes[i] is the whole copy of fragment i that counts toward durability.
+	Homes [TotalFragments]Copy
+	// ExpiresAt is zero for the current version. A replaced version is retained until then.
+	ExpiresAt time.Time
+}
+
+// Placement is a record with its extra copies. It is immutable once shared.
+type Placement struct {
+	Record
+	Extras []Copy
+}
+
+// ListCopies returns the home copies in fragment order, followed by the extra copies.
+func (p *Placement) ListCopies() []Copy { return slices.Concat(p.Homes[:], p.Extras) }
+
+// Reference identifies one version of one video; ID selects the catalog shard.
+type Reference struct {
+	ID      string
+	Version Version
+}
+
+// Reference returns the record's identity.
+func (r *Record) Reference() Reference { return Reference{ID: r.ID, Version: r.Version} }
+
+// Premiere is an announced peak of demand for one video.
+type Premiere struct {
+	VideoID         string
+	StartsAt        time.Time
+	Ramp            time.Duration
+	ExpectedViewers int
+}
