@@ -1,0 +1,70 @@
+package api
+
+// NodeState is what a node is doing.
+type NodeState string
+
+// The node states. A draining or drained node serves reads and refuses new copies.
+const (
+	NodeUp       NodeState = "up"
+	NodeDown     NodeState = "down"
+	NodeStarting NodeState = "starting"
+	NodeDraining NodeState = "draining"
+	NodeDrained  NodeState = "drained"
+)
+
+// Node is one process of the cluster.
+type Node struct {
+	Name    string    `json:"name"`
+	Role    string    `json:"role"` // metadata, storage, gateway or controller
+	State   NodeState `json:"state"`
+	Leader  bool      `json:"leader"`
+	Address string    `json:"address,omitempty"`
+
+	// The following fields apply to storage nodes only.
+	Zone string `json:"zone,omitempty"`
+	// FragmentReads counts the reads that reached the disk layer since the process started.
+	FragmentReads  uint64       `json:"fragment_reads"`
+	ReadsPerSecond float64      `json:"reads_per_second"`
+	Utilization    float64      `json:"utilization"` // busy fraction of the channels, 0 to 1
+	QueueLength    int          `json:"queue_length"`
+	CopyCount      int64        `json:"copy_count"`
+	ServiceModel   ServiceModel `json:"service_model"`
+	// Quantiles are the measured service times to which ServiceModel is fitted.
+	Quantiles []Quantile `json:"service_quantiles,omitempty"`
+	Disks     []Disk     `json:"disks,omitempty"`
+	Injection *Injection `json:"injection,omitempty"`
+}
+
+// NodeList is every node of the cluster.
+type NodeList struct {
+	Nodes []Node `json:"nodes"`
+}
+
+// ServiceModel says that an operation holds one of Channels for ShiftMS + Exp(mean ExpMeanMS),
+// plus HiccupMS with HiccupProbability.
+type ServiceModel struct {
+	Channels          int     `json:"channels"`
+	ShiftMS           float64 `json:"shift_ms"`
+	ExpMeanMS         float64 `json:"exp_mean_ms"`
+	HiccupProbability float64 `json:"hiccup_probability"`
+	HiccupMS          float64 `json:"hiccup_ms"`
+}
+
+// Injection is an artificial service time that stands in for disks. Channels 0 turns it off.
+type Injection ServiceModel
+
+// Quantile says that a service time is at most Milliseconds with Probability.
+type Quantile struct {
+	Probability  float64 `json:"probability"`
+	Milliseconds float64 `json:"ms"`
+}
+
+// Disk is one data directory of a storage node.
+type Disk struct {
+	Path      string `json:"path"`
+	UsedBytes int64  `json:"used_bytes"`
+	FreeBytes int64  `json:"free_bytes"`
+	Writable  bool   `json:"writable"`
+	// Detail is the reason why the disk is not writable.
+	Detail string `json:"detail,omitempty"`
+}

@@ -1,0 +1,31 @@
+package api
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+)
+
+// ProblemContentType is the media type of an error response.
+const ProblemContentType = "application/problem+json"
+
+// Problem is the body of an error response (RFC 9457).
+type Problem struct {
+	Title  string `json:"title"`
+	Status int    `json:"status"`
+	Detail string `json:"detail"`
+}
+
+// NewProblem returns the problem with the given HTTP status code and formatted detail.
+func NewProblem(status int, format string, arguments ...any) *Problem {
+	return &Problem{Title: http.StatusText(status), Status: status, Detail: fmt.Sprintf(format, arguments...)}
+}
+
+func (p *Problem) Error() string { return fmt.Sprintf("%s (HTTP %d)", p.Detail, p.Status) }
+
+// Write sends the problem as the response.
+func (p *Problem) Write(writer http.ResponseWriter) {
+	writer.Header().Set("Content-Type", ProblemContentType)
+	writer.WriteHeader(p.Status)
+	_ = json.NewEncoder(writer).Encode(p) // It fails only when the client has disconnected.
+}

@@ -1,0 +1,57 @@
+package api
+
+import "time"
+
+// Status is the leading controller's summary of the cluster.
+type Status struct {
+	Time       time.Time `json:"time"`
+	Controller string    `json:"controller"`
+	Policy     string    `json:"policy"`
+
+	Storage    StorageStatus    `json:"storage"`
+	Playback   PlaybackStatus   `json:"playback"`
+	Durability DurabilityStatus `json:"durability"`
+	Repairs    Progress         `json:"repairs"`
+	// Moves covers drains, rebalancing, the optimizer's moves and extra copies.
+	Moves Progress `json:"moves"`
+}
+
+// StorageStatus sums up the storage nodes.
+type StorageStatus struct {
+	NodeCount       int     `json:"node_count"`
+	UpCount         int     `json:"up_count"`
+	DrainingCount   int     `json:"draining_count"`
+	UsedBytes       int64   `json:"used_bytes"`
+	FreeBytes       int64   `json:"free_bytes"`
+	MeanUtilization float64 `json:"mean_utilization"`
+	MaxUtilization  float64 `json:"max_utilization"`
+}
+
+// PlaybackStatus sums up the last few seconds of all gateways.
+type PlaybackStatus struct {
+	Viewers           int     `json:"viewers"`
+	StartsPerSecond   float64 `json:"starts_per_second"`
+	RefusalsPerSecond float64 `json:"refusals_per_second"`
+	SegmentsPerSecond float64 `json:"segments_per_second"`
+	StartupP50Seconds float64 `json:"startup_p50_seconds"`
+	StartupP99Seconds float64 `json:"startup_p99_seconds"`
+	// StallRatio is estimated by the gateways from the segments that missed their deadlines.
+	StallRatio float64 `json:"stall_ratio"`
+}
+
+// DurabilityStatus counts video versions by their available home fragments.
+type DurabilityStatus struct {
+	DegradedVideos   int `json:"degraded_videos"`   // fewer than 12
+	UnreadableVideos int `json:"unreadable_videos"` // fewer than 8
+}
+
+// Progress describes one kind of fragment copying. Completed and Failed count since the election.
+type Progress struct {
+	Pending        int     `json:"pending"`
+	Running        int     `json:"running"`
+	Completed      int64   `json:"completed"`
+	Failed         int64   `json:"failed"`
+	BytesPerSecond float64 `json:"bytes_per_second"`
+	// RemainingSeconds is 0 when nothing is pending or no rate has been measured yet.
+	RemainingSeconds float64 `json:"remaining_seconds"`
+}

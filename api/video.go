@@ -1,0 +1,91 @@
+// Package api defines the JSON documents of vodstore's HTTP API.
+package api
+
+import "time"
+
+// Video is the record of a video's current version.
+type Video struct {
+	ID              string    `json:"id"`
+	Version         string    `json:"version"`
+	CreatedAt       time.Time `json:"created_at"`
+	Size            int64     `json:"size"`
+	SHA256          string    `json:"sha256"`
+	DurationSeconds float64   `json:"duration_seconds"`
+	SegmentCount    int       `json:"segment_count"`
+	// PlaybackPath is signed, expires, and works on every gateway.
+	PlaybackPath string `json:"playback_path"`
+	// Fragments[i] names the servers that hold fragment index i: the home server, then extra copies.
+	Fragments [][]string `json:"fragments"`
+	// Warnings is set in an upload's response only. It names the tracks that are stored but not
+	// served, and anything that will impair playback.
+	Warnings []string `json:"warnings,omitempty"`
+}
+
+// VideoList is one page of videos in ID order.
+type VideoList struct {
+	Videos []Video `json:"videos"`
+}
+
+// Premiere announces that ExpectedViewers will start within RampSeconds after StartsAt.
+type Premiere struct {
+	StartsAt        time.Time `json:"starts_at"`
+	RampSeconds     float64   `json:"ramp_seconds"`
+	ExpectedViewers int       `json:"expected_viewers"`
+}
+
+// Schedule is how the current plan reads one video.
+type Schedule struct {
+	VideoID string `json:"video_id"`
+	Version string `json:"version"`
+	// ReadsPerSecond is the measured rate of segments read from storage nodes.
+	ReadsPerSecond float64         `json:"reads_per_second"`
+	Copies         []ScheduledCopy `json:"copies"`
+	// Bounds is absent while a server is overloaded or has no measured service model.
+	Bounds *StallBounds `json:"bounds,omitempty"`
+}
+
+// ScheduledCopy is one copy of a fragment. The probabilities of a video's copies add up to 8.
+type ScheduledCopy struct {
+	Fragment    int     `json:"fragment"`
+	Node        string  `json:"node"`
+	Extra       bool    `json:"extra"`
+	Up          bool    `json:"up"`
+	Probability float64 `json:"probability"`
+	Utilization float64 `json:"utilization"`
+}
+
+// StallBounds are the model's upper bounds for one segment read with DeadlineSeconds to spare.
+type StallBounds struct {
+	DeadlineSeconds      float64 `json:"deadline_seconds"`
+	MeanStallSeconds     float64 `json:"mean_stall_seconds"`
+	StallTailProbability float64 `json:"stall_tail_probability"`
+}
+
+// Verification is the result of checking every block of every copy of one video.
+type Verification struct {
+	VideoID string `json:"video_id"`
+	Version string `json:"version"`
+	// HealthyFragments counts the intact home copies: 12 is complete, and 8 are needed to read.
+	HealthyFragments int            `json:"healthy_fragments"`
+	Copies           []VerifiedCopy `json:"copies"`
+}
+
+// VerifiedCopy is the result for one copy.
+type VerifiedCopy struct {
+	Fragment int       `json:"fragment"`
+	Node     string    `json:"node"`
+	Extra    bool      `json:"extra"`
+	State    CopyState `json:"state"`
+	Detail   string    `json:"detail,omitempty"`
+}
+
+// CopyState is the outcome of verifying a copy.
+type CopyState string
+
+// The outcomes of verifying a copy.
+const (
+	CopyHealthy     CopyState = "healthy"
+	CopyCorrupt     CopyState = "corrupt"
+	CopyMissing     CopyState = "missing"
+	CopyUnreachable CopyState = "unreachable"
+)
