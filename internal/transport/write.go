@@ -1,0 +1,233 @@
+package transport
+
+import (
+	"bufio"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// writeBatchBytes is the size at which buffered frames are sent.
+	writeBatchBytes = 192 << 10
+	// maxMissedWriteHeartbeats intervals of silence fail a write. Counting intervals instead of
+	// reading the clock keeps a pause of the sender from being blamed on the node.
+	maxMissedWriteHeartbeats = 6
+)
+
+var (
+	// ErrWriteRefused means that the node is draining, full or not ready, or has deleted the key.
+	ErrWriteRefused = errors.New("write refused")
+	// ErrWriteTimeout means that the node sent no heartbeat for about 3 s.
+	ErrWriteTimeout = errors.New("storage node stopped responding")
+
+	errWriteFinished = errors.New("write already committed or aborted")
+
+	writeBatchPool = sync.Pool{New: func() any { return new([]byte) }}
+)
+
+// CopyWriter uploads one whole copy. WriteBlock and Commit must be called from one goroutine at a
+// time; Abort may be called from any.
+type CopyWriter struct {
+	ctx         context.Context
+	cancel      context.CancelCauseFunc
+	description string
+	pending     *[]byte
+	batches     chan *[]byte
+	committed   chan struct{}
+	missed      atomic.Int32
+}
+
+// OpenCopyWriter returns once the node at address has accepted the copy. ctx bounds the whole
+// write. The caller must call Commit or Abort.
+func OpenCopyWriter(ctx context.Context, client *http.Client, address string, header CopyHeader) (*CopyWriter, error) {
+	writer := &CopyWriter{
+		description: fmt.Sprintf("write copy %s to %s", header.Key, address),
+		pending:     writeBatchPool.Get().(*[]byte),
+		batches:     make(chan *[]byte, 1),
+		committed:   make(chan struct{}),
+	}
+	writer.ctx, writer.cancel = context.WithCancelCause(ctx)
+	go writer.watchHeartbeats()
+	body, err := writer.sendRequest(client, "https://"+address+WriteCopyPath+"?"+header.encodeQuery())
+	if err != nil {
+		writer.cancel(err)
+		return nil, writer.getError()
+	}
+	go writer.readStatuses(body)
+	return writer, nil
+}
+
+func (w *CopyWriter) sendRequest(client *http.Client, url string) (io.ReadCloser, error) {
+	request, err := http.NewRequestWithContext(w.ctx, http.MethodPut, url, &batchStream{writer: w})
+	if err != nil {
+		return nil, err
+	}
+	response, err := client.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	if response.StatusCode != http.StatusOK {
+		defer response.Body.Close()
+		return nil, fmt.Errorf("%w: %s", ErrWriteRefused, readWriteFailure(response.Body))
+	}
+	return response.Body, nil
+}
+
+func readWriteFailure(body io.Reader) string {
+	text, _ := bufio.NewReader(io.LimitReader(body, 1<<10)).ReadString('\n') // A partial message is still the best diagnosis.
+	return strings.TrimSpace(text)
+}
+
+func (w *CopyWriter) watchHeartbeats() {
+	ticker := time.NewTicker(WriteHeartbeatInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-w.ctx.Done():
+			return
+		case <-ticker.C:
+			if w.missed.Add(1) >= maxMissedWriteHeartbeats {
+				w.cancel(ErrWriteTimeout)
+			}
+		}
+	}
+}
+
+func (w *CopyWriter) readStatuses(body io.ReadCloser) {
+	defer body.Close()
+	var status [1]byte
+	for {
+		w.missed.Store(0)
+		if _, err := io.ReadFull(body, status[:]); err != nil {
+			w.cancel(fmt.Errorf("read status: %w", err))
+			return
+		}
+		switch status[0] {
+		case writeStatusHeartbeat:
+		case writeStatusCommitted:
+			_, _ = io.Copy(io.Discard, body) // Reaching the end lets the connection be reused.
+			close(w.committed)
+			return
+		default:
+			w.cancel(errors.New(readWriteFailure(body)))
+			return
+		}
+	}
+}
+
+func (w *CopyWriter) getError() error {
+	return fmt.Errorf("%s: %w", w.description, context.Cause(w.ctx))
+}
+
+// WriteBlock appends the next object's sealed block, which is not retained. It blocks while the
+// node is busy, and fails when the node has failed or stopped responding.
+func (w *CopyWriter) WriteBlock(block []byte) error {
+	if err := w.appendFrame(writeFrameBlock, block); err != nil || len(*w.pending) < writeBatchBytes {
+		return err
+	}
+	return w.sendPending()
+}
+
+// Commit appends the encoded manifest and returns once the copy is durable. After an error the
+// copy may or may not exist.
+func (w *CopyWriter) Commit(manifest []byte) error {
+	defer w.Abort()
+	if err := w.appendFrame(writeFrameCommit, manifest); err != nil {
+		return err
+	}
+	if err := w.sendPending(); err != nil {
+		return err
+	}
+	close(w.batches)
+	select {
+	case <-w.committed:
+		return nil
+	case <-w.ctx.Done():
+		return w.getError()
+	}
+}
+
+// Abort discards an uncommitted copy. It does nothing after Commit.
+func (w *CopyWriter) Abort() { w.cancel(errWriteFinished) }
+
+func (w *CopyWriter) appendFrame(kind byte, payload []byte) error {
+	if len(payload) > MaxWriteFrameBytes {
+		w.cancel(fmt.Errorf("frame of %d bytes exceeds the limit of %d", len(payload), MaxWriteFrameBytes))
+	}
+	if w.ctx.Err() != nil {
+		return w.getError()
+	}
+	*w.pending = append(binary.LittleEndian.AppendUint32(append(*w.pending, kind), uint32(len(payload))), payload...)
+	return nil
+}
+
+func (w *CopyWriter) sendPending() error {
+	select {
+	case w.batches <- w.pending:
+		w.pending = writeBatchPool.Get().(*[]byte)
+		return nil
+	case <-w.ctx.Done():
+		return w.getError()
+	}
+}
+
+// batchStream is the request body. net/http prefers WriteTo, which sends each batch as one chunk.
+type batchStream struct {
+	writer *CopyWriter
+	batch  *[]byte
+	unread []byte
+}
+
+// fill makes unread nonempty, with a keep-alive frame if no batch arrives in time.
+func (s *batchStream) fill() error {
+	if len(s.unread) > 0 {
+		return nil
+	}
+	if s.batch != nil {
+		*s.batch = (*s.batch)[:0]
+		writeBatchPool.Put(s.batch)
+		s.batch = nil
+	}
+	select {
+	case s.batch = <-s.writer.batches:
+		if s.batch == nil {
+			return io.EOF
+		}
+		s.unread = *s.batch
+	case <-time.After(writeKeepAliveInterval):
+		s.unread = []byte{writeFrameKeepAlive, 0, 0, 0, 0}
+	case <-s.writer.ctx.Done():
+		return context.Cause(s.writer.ctx)
+	}
+	return nil
+}
+
+func (s *batchStream) Read(destination []byte) (int, error) {
+	err := s.fill()
+	count := copy(destination, s.unread)
+	s.unread = s.unread[count:]
+	return count, err
+}
+
+func (s *batchStream) WriteTo(destination io.Writer) (total int64, err error) {
+	for err = s.fill(); err == nil; err = s.fill() {
+		count, err := destination.Write(s.unread)
+		s.unread = nil
+		total += int64(count)
+		if err != nil {
+			return total, err
+		}
+	}
+	if errors.Is(err, io.EOF) {
+		return total, nil
+	}
+	return total, err
+}
