@@ -1,0 +1,44 @@
+package client
+
+import (
+	"context"
+	"net/http"
+	"net/url"
+
+	"github.com/sovira/vodstore/api"
+)
+
+func formatNodePath(name, suffix string) string { return "/v1/nodes/" + url.PathEscape(name) + suffix }
+
+// GetStatus returns the summary of the cluster.
+func (c *Client) GetStatus(ctx context.Context) (status *api.Status, err error) {
+	err = c.callJSON(ctx, request{method: http.MethodGet, path: "/v1/status"}, nil, &status)
+	return status, err
+}
+
+// ListNodes returns the nodes of every role.
+func (c *Client) ListNodes(ctx context.Context) ([]api.Node, error) {
+	var list api.NodeList
+	err := c.callJSON(ctx, request{method: http.MethodGet, path: "/v1/nodes"}, nil, &list)
+	return list.Nodes, err
+}
+
+// DrainNode starts to move everything off a storage node. Its state becomes api.NodeDrained.
+func (c *Client) DrainNode(ctx context.Context, name string) error {
+	return c.callJSON(ctx, request{method: http.MethodPost, path: formatNodePath(name, "/drain")}, nil, nil)
+}
+
+// UndrainNode lets a draining or drained storage node accept copies again.
+func (c *Client) UndrainNode(ctx context.Context, name string) error {
+	return c.callJSON(ctx, request{method: http.MethodDelete, path: formatNodePath(name, "/drain")}, nil, nil)
+}
+
+// RemoveNode removes a node from the registry. A storage node must be drained first.
+func (c *Client) RemoveNode(ctx context.Context, name string) error {
+	return c.callJSON(ctx, request{method: http.MethodDelete, path: formatNodePath(name, "")}, nil, nil)
+}
+
+// SetInjection sets the artificial service time of a storage node that allows injection.
+func (c *Client) SetInjection(ctx context.Context, name string, injection api.Injection) error {
+	return c.callJSON(ctx, request{method: http.MethodPut, path: formatNodePath(name, "/injection")}, injection, nil)
+}

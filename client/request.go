@@ -1,0 +1,181 @@
+package client
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/sovira/vodstore/api"
+)
+
+const (
+	// processingTimeout is the wait for a response whose work grows with the size of the video.
+	processingTimeout = 2 * time.Hour
+	maxProblemBytes   = 64 << 10
+	// Larger bodies wait for 100 Continue, so a refusal does not cost the transfer.
+	expectContinueBytes = 1 << 20
+)
+
+// request is one attempt of an API call.
+type request struct {
+	method, path string
+	header       http.Header
+	body         io.Reader
+	size         int64         // of body; -1 if unknown
+	idleTimeout  time.Duration // 0 selects Config.IdleTimeout
+	// slowResponse allows processingTimeout between the end of the request and the response.
+	slowResponse bool
+}
+
+var errIdle = errors.New("the gateway made no progress within the idle timeout")
+
+// send returns a 2xx response, whose body the caller closes, or an error.
+func (c *Client) send(ctx context.Context, gateway string, call request) (*http.Response, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	idleTimeout := cmp.Or(call.idleTimeout, c.config.IdleTimeout)
+	responseTimeout := idleTimeout
+	if call.slowResponse {
+		responseTimeout = processingTimeout
+	}
+	requestTimer := time.AfterFunc(responseTimeout, func() { cancel(errIdle) })
+	defer requestTimer.Stop()
+	var body io.Reader
+	if call.body != nil && call.size != 0 {
+		requestTimer.Reset(idleTimeout)
+		body = &requestBody{source: call.body, timer: requestTimer, idleTimeout: idleTimeout, responseTimeout: responseTimeout}
+	}
+	outgoing, err := http.NewRequestWithContext(ctx, call.method, gateway+call.path, body)
+	if err != nil {
+		cancel(nil)
+		return nil, err
+	}
+	maps.Copy(outgoing.Header, call.header)
+	outgoing.ContentLength = call.size
+	if call.size < 0 || call.size > expectContinueBytes {
+		outgoing.Header.Set("Expect", "100-continue")
+	}
+	if strings.HasPrefix(call.path, "/v1/") {
+		outgoing.Header.Set("Authorization", "Bearer "+c.config.Token)
+	}
+	response, err := c.config.HTTPClient.Do(outgoing)
+	if err != nil {
+		cancel(nil)
+		if errors.As(err, new(sourceError)) {
+			return nil, err
+		}
+		return nil, &transientError{error: err}
+	}
+	responseTimer := time.AfterFunc(idleTimeout, func() { cancel(errIdle) })
+	response.Body = &responseBody{source: response.Body, timer: responseTimer, idleTimeout: idleTimeout, cancel: cancel}
+	if response.StatusCode/100 != 2 {
+		defer response.Body.Close()
+		return nil, readProblem(response)
+	}
+	return response, nil
+}
+
+func readProblem(response *http.Response) error {
+	text, _ := io.ReadAll(io.LimitReader(response.Body, maxProblemBytes)) // The status suffices without a body.
+	problem := &api.Problem{}
+	if json.Unmarshal(text, problem) != nil || problem.Detail == "" {
+		problem = api.NewProblem(response.StatusCode, "%s %.200q", http.StatusText(response.StatusCode), bytes.TrimSpace(text))
+	}
+	problem.Status = response.StatusCode
+	switch response.StatusCode {
+	case http.StatusBadGateway, http.StatusServiceUnavailable, http.StatusGatewayTimeout:
+		seconds, _ := strconv.ParseUint(response.Header.Get("Retry-After"), 10, 16) // 0 if absent.
+		return &transientError{error: problem, retryAfter: time.Duration(seconds) * time.Second}
+	}
+	return problem
+}
+
+// callJSON sends input, if any, as JSON and decodes the response into output, if any.
+func (c *Client) callJSON(ctx context.Context, call request, input, output any) error {
+	var encoded []byte
+	if input != nil {
+		var err error
+		if encoded, err = json.Marshal(input); err != nil {
+			return err
+		}
+		call.header = http.Header{"Content-Type": {"application/json"}}
+	}
+	return c.retry(ctx, c.config.RetryTimeout, func(gateway string) error {
+		call.body, call.size = bytes.NewReader(encoded), int64(len(encoded))
+		return c.sendAndDecode(ctx, gateway, call, output)
+	})
+}
+
+func (c *Client) sendAndDecode(ctx context.Context, gateway string, call request, output any) error {
+	response, err := c.send(ctx, gateway, call)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	text, err := io.ReadAll(response.Body)
+	if err != nil || output == nil {
+		return err
+	}
+	if err := json.Unmarshal(text, output); err != nil {
+		return fmt.Errorf("decode the response to %s %s%s: %w", call.method, gateway, call.path, err)
+	}
+	return nil
+}
+
+// sourceError is a failure to read the caller's data, which no retry can fix.
+type sourceError struct{ error }
+
+func (e sourceError) Unwrap() error { return e.error }
+
+// requestBody runs timer while the transport sends, not while source is being read.
+type requestBody struct {
+	source                       io.Reader
+	timer                        *time.Timer
+	idleTimeout, responseTimeout time.Duration
+}
+
+func (b *requestBody) Read(buffer []byte) (int, error) {
+	b.timer.Stop()
+	count, err := b.source.Read(buffer)
+	switch {
+	case err == nil:
+		b.timer.Reset(b.idleTimeout)
+	case errors.Is(err, io.EOF):
+		b.timer.Reset(b.responseTimeout)
+	default:
+		err = sourceError{err}
+	}
+	return count, err
+}
+
+// responseBody runs timer during each Read, and marks its errors as transient.
+type responseBody struct {
+	source      io.ReadCloser
+	timer       *time.Timer
+	idleTimeout time.Duration
+	cancel      context.CancelCauseFunc
+}
+
+func (b *responseBody) Read(buffer []byte) (int, error) {
+	b.timer.Reset(b.idleTimeout)
+	count, err := b.source.Read(buffer)
+	b.timer.Stop()
+	if err != nil && !errors.Is(err, io.EOF) {
+		err = &transientError{error: fmt.Errorf("read response body: %w", err)}
+	}
+	return count, err
+}
+
+func (b *responseBody) Close() error {
+	defer b.cancel(nil)
+	b.timer.Stop()
+	return b.source.Close()
+}

@@ -1,0 +1,135 @@
+package client
+
+import (
+	"context"
+	"encoding/base64"
+	"fmt"
+	"hash"
+	"io"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/internal/video"
+)
+
+// ResumableOptions are the optional parameters of UploadResumable.
+type ResumableOptions struct {
+	UploadOptions
+	// UploadURL continues an interrupted upload of the same bytes. An unknown or expired one is ignored.
+	UploadURL string
+	// OnCreate receives the URL with which a later call can continue this upload.
+	OnCreate func(uploadURL string)
+}
+
+// resumableUpload is the client side of tus 1.0. A partial upload exists on one gateway only.
+type resumableUpload struct {
+	client  *Client
+	id      string
+	source  io.ReaderAt
+	size    int64
+	options ResumableOptions
+	paths   map[string]string // by gateway
+	// maxOffset is the highest offset that a gateway has confirmed.
+	maxOffset int64
+}
+
+// UploadResumable is Upload with the tus protocol: after an interruption it sends only the rest.
+func (c *Client) UploadResumable(ctx context.Context, id string, source io.ReaderAt, size int64, options ResumableOptions) (*api.Video, error) {
+	if err := video.ValidateID(id); err != nil {
+		return nil, err
+	}
+	upload := &resumableUpload{client: c, id: id, source: source, size: size, options: options, paths: map[string]string{}}
+	if previous, err := url.Parse(options.UploadURL); err == nil {
+		if index := slices.Index(c.config.Gateways, previous.Scheme+"://"+previous.Host); index >= 0 {
+			upload.paths[c.config.Gateways[index]] = previous.Path
+			c.gatewayIndex.Store(int32(index))
+		}
+	}
+	var record api.Video
+	var digest hash.Hash
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() (err error) {
+		digest, err = hashSource(ctx, source, size)
+		return err
+	})
+	group.Go(func() error {
+		return c.retryWhileAdvancing(ctx, &upload.maxOffset, func(gateway string) error {
+			// A second try on the same gateway keeps what it has received across a broken connection.
+			err := upload.resume(ctx, gateway, &record)
+			if isTransient(err) && !HasStatus(err, http.StatusServiceUnavailable) {
+				err = upload.resume(ctx, gateway, &record)
+			}
+			return err
+		})
+	})
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	return &record, compareDigest(&record, digest)
+}
+
+// resume sends what gateway lacks and fetches the record.
+func (u *resumableUpload) resume(ctx context.Context, gateway string, record *api.Video) error {
+	offset, err := u.findOrCreate(ctx, gateway)
+	if err != nil {
+		return err
+	}
+	u.maxOffset = max(u.maxOffset, offset)
+	if offset < u.size {
+		body := io.TeeReader(io.NewSectionReader(u.source, offset, u.size-offset), &progressWriter{byteCount: offset, onProgress: u.options.OnProgress})
+		header := http.Header{"Content-Type": {"application/offset+octet-stream"}, "Upload-Offset": {strconv.FormatInt(offset, 10)}}
+		patch := request{method: http.MethodPatch, path: u.paths[gateway], header: header, body: body, size: u.size - offset, slowResponse: true}
+		if _, err := u.sendTus(ctx, gateway, patch); err != nil {
+			return err
+		}
+	}
+	return u.client.sendAndDecode(ctx, gateway, request{method: http.MethodGet, path: u.paths[gateway]}, record)
+}
+
+// findOrCreate returns the offset at which the upload continues on gateway.
+func (u *resumableUpload) findOrCreate(ctx context.Context, gateway string) (int64, error) {
+	if path := u.paths[gateway]; path != "" {
+		header, err := u.sendTus(ctx, gateway, request{method: http.MethodHead, path: path, header: http.Header{}})
+		if err == nil {
+			offset, err := strconv.ParseInt(header.Get("Upload-Offset"), 10, 64)
+			if err == nil && offset >= 0 && header.Get("Upload-Length") == strconv.FormatInt(u.size, 10) {
+				return offset, nil
+			}
+		} else if !HasStatus(err, http.StatusNotFound) {
+			return 0, err
+		}
+	}
+	encode := func(text string) string { return base64.StdEncoding.EncodeToString([]byte(text)) }
+	metadata := "id " + encode(u.id)
+	if u.options.SegmentBytes != 0 {
+		metadata += ",segment_bytes " + encode(strconv.Itoa(u.options.SegmentBytes))
+	}
+	header, err := u.sendTus(ctx, gateway, request{method: http.MethodPost, path: "/v1/uploads/",
+		header: http.Header{"Upload-Length": {strconv.FormatInt(u.size, 10)}, "Upload-Metadata": {metadata}}})
+	if err != nil {
+		return 0, err
+	}
+	location, err := url.Parse(header.Get("Location"))
+	if err != nil || location.Path == "" {
+		return 0, fmt.Errorf("%s created an upload with the invalid Location %q", gateway, header.Get("Location"))
+	}
+	u.paths[gateway] = location.Path
+	if u.options.OnCreate != nil {
+		u.options.OnCreate(gateway + location.Path)
+	}
+	return 0, nil
+}
+
+func (u *resumableUpload) sendTus(ctx context.Context, gateway string, call request) (http.Header, error) {
+	call.header.Set("Tus-Resumable", "1.0.0")
+	response, err := u.client.send(ctx, gateway, call)
+	if err != nil {
+		return nil, err
+	}
+	return response.Header, response.Body.Close()
+}
