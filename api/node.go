@@ -19,12 +19,16 @@ type Node struct {
 	State   NodeState `json:"state"`
 	Leader  bool      `json:"leader"`
 	Address string    `json:"address,omitempty"`
+	// Detail explains the state: why the node is down, or what its drain is waiting for.
+	Detail string `json:"detail,omitempty"`
 
 	// The following fields apply to storage nodes only.
 	Zone string `json:"zone,omitempty"`
 	// FragmentReads counts the reads that reached the disk layer since the process started.
-	FragmentReads  uint64       `json:"fragment_reads"`
-	ReadsPerSecond float64      `json:"reads_per_second"`
+	FragmentReads  uint64  `json:"fragment_reads"`
+	ReadsPerSecond float64 `json:"reads_per_second"`
+	// BackgroundRate counts the operations of uploads, moves, repairs and scrubs.
+	BackgroundRate float64      `json:"background_operations_per_second"`
 	Utilization    float64      `json:"utilization"` // busy fraction of the channels, 0 to 1
 	QueueLength    int          `json:"queue_length"`
 	CopyCount      int64        `json:"copy_count"`

@@ -13,7 +13,10 @@ type Status struct {
 	Durability DurabilityStatus `json:"durability"`
 	Repairs    Progress         `json:"repairs"`
 	// Moves covers drains, rebalancing, the optimizer's moves and extra copies.
-	Moves Progress `json:"moves"`
+	Moves   Progress      `json:"moves"`
+	Garbage GarbageStatus `json:"garbage"`
+	// Warnings names the conditions that need an operator, such as a drain that cannot finish.
+	Warnings []string `json:"warnings,omitempty"`
 }
 
 // StorageStatus sums up the storage nodes.
@@ -43,6 +46,20 @@ type PlaybackStatus struct {
 type DurabilityStatus struct {
 	DegradedVideos   int `json:"degraded_videos"`   // fewer than 12
 	UnreadableVideos int `json:"unreadable_videos"` // fewer than 8
+	// ByMissingFragments[n] counts the versions that lack n fragments, for n from 1 to 12.
+	ByMissingFragments map[int]int `json:"by_missing_fragments,omitempty"`
+	// UnauditedNodes counts the running storage nodes whose files are being compared with the catalog.
+	UnauditedNodes int `json:"unaudited_nodes"`
+}
+
+// GarbageStatus describes the deletion of retired copies.
+type GarbageStatus struct {
+	PendingCopies int   `json:"pending_copies"`
+	DeletedCopies int64 `json:"deleted_copies"` // since the election
+	// UnknownCopies counts the files of versions that the catalog does not know. They are kept.
+	UnknownCopies int `json:"unknown_copies"`
+	// DeletionSuspended is true from a restore until the inventories are reconciled.
+	DeletionSuspended bool `json:"deletion_suspended"`
 }
 
 // Progress describes one kind of fragment copying. Completed and Failed count since the election.
