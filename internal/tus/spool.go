@@ -1,0 +1,225 @@
+package tus
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"log/slog"
+	"net/http"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/google/renameio/v2"
+	"github.com/tus/tusd/v2/pkg/filestore"
+	tusd "github.com/tus/tusd/v2/pkg/handler"
+
+	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/internal/video"
+)
+
+// An upload is the data file named by its ID, tusd's info file and, once ingested, a record file.
+const (
+	infoSuffix   = ".info"
+	recordSuffix = ".record"
+
+	maxPartialUploads = 1000
+	// recordExpiry is how long a client can learn the outcome of a finished upload.
+	recordExpiry = time.Hour
+)
+
+var uploadIDPattern = regexp.MustCompile(`^[0-9a-f]{32}$`)
+
+// spool is a tusd data store that reports an upload as complete only once it has been ingested.
+type spool struct {
+	config Config
+	files  filestore.FileStore
+	// creationMutex makes the space check and the creation of an upload one step.
+	creationMutex sync.Mutex
+}
+
+func (s *spool) formatPath(uploadID string) string {
+	return filepath.Join(s.config.Directory, uploadID)
+}
+
+func (s *spool) isIngested(uploadID string) bool {
+	_, err := os.Stat(s.formatPath(uploadID) + recordSuffix)
+	return err == nil
+}
+
+func parseMetadata(metadata tusd.MetaData) (id string, segmentBytes int, problem *api.Problem) {
+	if err := video.ValidateID(metadata["id"]); err != nil {
+		return "", 0, api.NewProblem(http.StatusBadRequest, "Upload-Metadata key id: %v", err)
+	}
+	text, isSynthetic := metadata["segment_bytes"]
+	segmentBytes, err := strconv.Atoi(text)
+	if isSynthetic && (err != nil || segmentBytes <= 0) {
+		return "", 0, api.NewProblem(http.StatusBadRequest, "Upload-Metadata key segment_bytes is %.40q, expected a positive integer", text)
+	}
+	return metadata["id"], segmentBytes, nil
+}
+
+func (s *spool) NewUpload(ctx context.Context, info tusd.FileInfo) (tusd.Upload, error) {
+	s.creationMutex.Lock()
+	defer s.creationMutex.Unlock()
+	_, _, problem := parseMetadata(info.MetaData)
+	if problem = cmp.Or(problem, s.checkSize(ctx, info.Size)); problem != nil {
+		return nil, convertProblem(problem)
+	}
+	created, err := s.files.NewUpload(ctx, info)
+	return &upload{Upload: created, spool: s}, err
+}
+
+func (s *spool) checkSize(ctx context.Context, size int64) *api.Problem {
+	partialCount, reservedBytes := s.removeExpired(ctx)
+	switch {
+	case size == 0:
+		return api.NewProblem(http.StatusUnprocessableEntity, "Upload-Length is 0: the file is empty")
+	case size > s.config.MaxUploadBytes:
+		return api.NewProblem(http.StatusRequestEntityTooLarge, "Upload-Length %d exceeds the limit of %d bytes", size, s.config.MaxUploadBytes)
+	case partialCount >= maxPartialUploads || reservedBytes+size > s.config.MaxSpoolBytes:
+		return api.NewProblem(http.StatusServiceUnavailable, "the spool has no room for %d bytes: %d of %d partial uploads reserve %d of %d bytes",
+			size, partialCount, maxPartialUploads, reservedBytes, s.config.MaxSpoolBytes)
+	}
+	return nil
+}
+
+// GetUpload runs under the upload's lock, so no ingest is in progress. After a failed or
+// interrupted ingest it drops the last byte: a client takes a full offset for success, and sending
+// that byte again repeats the ingest.
+func (s *spool) GetUpload(ctx context.Context, uploadID string) (tusd.Upload, error) {
+	if !uploadIDPattern.MatchString(uploadID) {
+		return nil, tusd.ErrNotFound
+	}
+	stored, info, err := s.load(ctx, uploadID)
+	if err == nil && info.Offset == info.Size && !s.isIngested(uploadID) {
+		if err := os.Truncate(s.formatPath(uploadID), info.Size-1); err != nil {
+			return nil, err
+		}
+		stored, _, err = s.load(ctx, uploadID)
+	}
+	return &upload{Upload: stored, spool: s}, err
+}
+
+func (s *spool) load(ctx context.Context, uploadID string) (tusd.Upload, tusd.FileInfo, error) {
+	stored, err := s.files.GetUpload(ctx, uploadID)
+	if err != nil {
+		return nil, tusd.FileInfo{}, err
+	}
+	info, err := stored.GetInfo(ctx)
+	return stored, info, err
+}
+
+func (s *spool) AsTerminatableUpload(stored tusd.Upload) tusd.TerminatableUpload {
+	return stored.(*upload)
+}
+
+func (s *spool) remove(uploadID string) error {
+	path := s.formatPath(uploadID)
+	return errors.Join(os.RemoveAll(path+infoSuffix), os.RemoveAll(path+recordSuffix), os.RemoveAll(path))
+}
+
+// removeExpired returns the number and the declared size of the remaining partial uploads.
+func (s *spool) removeExpired(ctx context.Context) (partialCount int, reservedBytes int64) {
+	entries, err := os.ReadDir(s.config.Directory)
+	for _, entry := range entries {
+		uploadID := entry.Name()
+		data, statErr := entry.Info()
+		if !uploadIDPattern.MatchString(uploadID) || statErr != nil {
+			continue
+		}
+		age, isIngested := time.Since(data.ModTime()), s.isIngested(uploadID)
+		if age > s.config.Expiry || (isIngested && age > recordExpiry) {
+			err = errors.Join(err, s.remove(uploadID))
+		} else if _, info, loadErr := s.load(ctx, uploadID); loadErr == nil && !isIngested {
+			partialCount, reservedBytes = partialCount+1, reservedBytes+info.Size
+		}
+	}
+	if err != nil {
+		slog.Warn("remove expired uploads", "directory", s.config.Directory, "error", err)
+	}
+	return partialCount, reservedBytes
+}
+
+func (s *spool) removeExpiredUntilDone(ctx context.Context) {
+	for ticks := time.Tick(time.Minute); ; {
+		select {
+		case <-ticks:
+			s.removeExpired(ctx)
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// serveRecord answers a GET of an upload with the record that its ingest returned.
+func (s *spool) serveRecord(writer http.ResponseWriter, uploadID string) {
+	if uploadIDPattern.MatchString(uploadID) {
+		if record, err := os.ReadFile(s.formatPath(uploadID) + recordSuffix); err == nil {
+			writer.Header().Set("Content-Type", "application/json")
+			_, _ = writer.Write(record) // It fails only when the client has disconnected.
+			return
+		}
+	}
+	api.NewProblem(http.StatusNotFound, "upload %.40q is unknown, unfinished or expired on this gateway", uploadID).Write(writer)
+}
+
+type upload struct {
+	tusd.Upload
+	spool *spool
+}
+
+func (u *upload) Terminate(ctx context.Context) error {
+	info, err := u.GetInfo(ctx)
+	if err != nil {
+		return err
+	}
+	return u.spool.remove(info.ID)
+}
+
+// FinishUpload ingests the data. It keeps the data after a failure that a retry may not have.
+func (u *upload) FinishUpload(ctx context.Context) error {
+	info, err := u.GetInfo(ctx)
+	if err != nil {
+		return err
+	}
+	clearDeadlines(ctx)
+	err = u.spool.ingest(ctx, info)
+	var problem *api.Problem
+	if !errors.As(err, &problem) {
+		return err
+	}
+	if problem.Status < http.StatusInternalServerError {
+		return errors.Join(convertProblem(problem), u.Terminate(ctx))
+	}
+	return convertProblem(problem)
+}
+
+func (s *spool) ingest(ctx context.Context, info tusd.FileInfo) error {
+	id, segmentBytes, problem := parseMetadata(info.MetaData)
+	if problem != nil {
+		return problem
+	}
+	data, err := os.OpenFile(s.formatPath(info.ID), os.O_RDWR, 0)
+	if err != nil {
+		return err
+	}
+	defer data.Close()
+	record, err := s.config.Ingest(ctx, id, data, info.Size, segmentBytes)
+	if err != nil {
+		return err
+	}
+	encoded, err := json.Marshal(record)
+	if err != nil {
+		return err
+	}
+	if err := renameio.WriteFile(data.Name()+recordSuffix, encoded, 0o600); err != nil {
+		return err
+	}
+	// A sparse file of the same size frees the space and keeps the offset.
+	return errors.Join(data.Truncate(0), data.Truncate(info.Size))
+}

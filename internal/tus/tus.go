@@ -1,0 +1,116 @@
+// Package tus serves resumable uploads (tus 1.0) from a bounded, expiring spool directory.
+package tus
+
+import (
+	"cmp"
+	"context"
+	"io"
+	"net/http"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/tus/tusd/v2/pkg/filestore"
+	tusd "github.com/tus/tusd/v2/pkg/handler"
+	"github.com/tus/tusd/v2/pkg/memorylocker"
+	"golang.org/x/exp/slog"
+
+	"github.com/sovira/vodstore/api"
+)
+
+// BasePath is where a gateway mounts the handler, behind its token check.
+const BasePath = "/v1/uploads/"
+
+// Ingest stores a complete upload durably. An *api.Problem error sets the response's status.
+type Ingest func(ctx context.Context, id string, source io.ReaderAt, size int64, segmentBytes int) (*api.Video, error)
+
+// Config configures the handler.
+type Config struct {
+	// Directory holds the partial uploads, which survive a restart. Nothing else may use it.
+	Directory      string
+	MaxUploadBytes int64
+	// MaxSpoolBytes limits the declared sizes of all partial uploads; default 4 * MaxUploadBytes.
+	MaxSpoolBytes int64
+	// Expiry is the time after its last byte at which an upload is removed; default 24 h.
+	Expiry time.Duration
+	Ingest Ingest
+}
+
+// New returns the handler of BasePath. It removes expired uploads until ctx ends.
+func New(ctx context.Context, config Config) (http.Handler, error) {
+	config.MaxSpoolBytes = cmp.Or(config.MaxSpoolBytes, 4*config.MaxUploadBytes)
+	config.Expiry = cmp.Or(config.Expiry, 24*time.Hour)
+	if err := os.MkdirAll(config.Directory, 0o700); err != nil {
+		return nil, err
+	}
+	store := &spool{config: config, files: filestore.FileStore{Path: config.Directory, DirModePerm: 0o700, FileModePerm: 0o600}}
+	composer := tusd.NewStoreComposer()
+	composer.UseCore(store)
+	composer.UseTerminater(store)
+	memorylocker.New().UseIn(composer)
+	protocol, err := tusd.NewHandler(tusd.Config{
+		StoreComposer:   composer,
+		BasePath:        BasePath,
+		DisableDownload: true,
+		Cors:            &tusd.CorsConfig{Disable: true},
+		Logger:          slog.New(slog.NewTextHandler(io.Discard, nil)),
+	})
+	if err != nil {
+		return nil, err
+	}
+	go store.removeExpiredUntilDone(ctx)
+	return http.StripPrefix(BasePath, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.Method == http.MethodGet {
+			store.serveRecord(writer, request.URL.Path)
+			return
+		}
+		adapter := &responseAdapter{ResponseWriter: writer}
+		protocol.ServeHTTP(adapter, request.WithContext(context.WithValue(request.Context(), writerKey{}, writer)))
+		if adapter.errorStatus != 0 {
+			writer.Header().Del("Content-Length")
+			detail := cmp.Or(strings.TrimSpace(adapter.errorText.String()), http.StatusText(adapter.errorStatus))
+			api.NewProblem(adapter.errorStatus, "%s", detail).Write(writer)
+		}
+	})), nil
+}
+
+type writerKey struct{}
+
+// clearDeadlines lifts tusd's network timeouts, which an ingest may outlast.
+func clearDeadlines(ctx context.Context) {
+	controller := http.NewResponseController(ctx.Value(writerKey{}).(http.ResponseWriter))
+	// Both fail only for a writer without deadlines.
+	_, _ = controller.SetReadDeadline(time.Time{}), controller.SetWriteDeadline(time.Time{})
+}
+
+// responseAdapter holds back tusd's plain-text errors, and makes Location relative so that it is
+// valid behind a proxy.
+type responseAdapter struct {
+	http.ResponseWriter
+	errorStatus int
+	errorText   strings.Builder
+}
+
+func (a *responseAdapter) Unwrap() http.ResponseWriter { return a.ResponseWriter }
+
+func (a *responseAdapter) WriteHeader(status int) {
+	if status >= http.StatusBadRequest {
+		a.errorStatus = status
+		return
+	}
+	if _, uploadID, found := strings.Cut(a.Header().Get("Location"), BasePath); found {
+		a.Header().Set("Location", BasePath+uploadID)
+	}
+	a.ResponseWriter.WriteHeader(status)
+}
+
+func (a *responseAdapter) Write(data []byte) (int, error) {
+	if a.errorStatus != 0 {
+		return a.errorText.Write(data)
+	}
+	return a.ResponseWriter.Write(data)
+}
+
+func convertProblem(problem *api.Problem) error {
+	return tusd.Error{ErrorCode: "ERR_VODSTORE", Message: problem.Detail, HTTPResponse: tusd.HTTPResponse{StatusCode: problem.Status, Body: problem.Detail}}
+}

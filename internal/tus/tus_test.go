@@ -1,0 +1,176 @@
+package tus_test
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"encoding/base64"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strconv"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/client"
+	"github.com/sovira/vodstore/internal/tus"
+)
+
+type fixture struct {
+	t           *testing.T
+	directory   string
+	server      *httptest.Server
+	ingestCount atomic.Int32
+	// nextProblem fails one ingest.
+	nextProblem atomic.Pointer[api.Problem]
+}
+
+func startFixture(t *testing.T) *fixture {
+	f := &fixture{t: t, directory: t.TempDir()}
+	handler, err := tus.New(t.Context(), tus.Config{Directory: f.directory, MaxUploadBytes: 8 << 20, MaxSpoolBytes: 10 << 20,
+		Ingest: func(_ context.Context, id string, source io.ReaderAt, size int64, segmentBytes int) (*api.Video, error) {
+			f.ingestCount.Add(1)
+			if problem := f.nextProblem.Swap(nil); problem != nil {
+				return nil, problem
+			}
+			data, err := io.ReadAll(io.NewSectionReader(source, 0, size))
+			return &api.Video{ID: id, Size: size, SHA256: fmt.Sprintf("%x", sha256.Sum256(data)), SegmentCount: segmentBytes}, err
+		}})
+	require.NoError(t, err)
+	f.server = httptest.NewServer(handler)
+	t.Cleanup(f.server.Close)
+	return f
+}
+
+type result struct {
+	status int
+	header http.Header
+	detail string
+}
+
+func (f *fixture) send(method, path string, header http.Header, body string) result {
+	request, err := http.NewRequest(method, f.server.URL+path, bytes.NewBufferString(body))
+	require.NoError(f.t, err)
+	request.Header = header
+	request.Header.Set("Tus-Resumable", "1.0.0")
+	response, err := f.server.Client().Do(request)
+	require.NoError(f.t, err)
+	defer response.Body.Close()
+	var problem api.Problem
+	if response.StatusCode >= http.StatusBadRequest && method != http.MethodHead {
+		require.Equal(f.t, api.ProblemContentType, response.Header.Get("Content-Type"))
+		require.NoError(f.t, json.NewDecoder(response.Body).Decode(&problem))
+	}
+	return result{response.StatusCode, response.Header, problem.Detail}
+}
+
+func (f *fixture) create(id string, size int) result {
+	return f.send(http.MethodPost, tus.BasePath, http.Header{
+		"Upload-Length": {strconv.Itoa(size)}, "Upload-Metadata": {"id " + base64.StdEncoding.EncodeToString([]byte(id))}}, "")
+}
+
+func (f *fixture) patch(path string, offset int, body string) result {
+	return f.send(http.MethodPatch, path, http.Header{"Upload-Offset": {strconv.Itoa(offset)}, "Content-Type": {"application/offset+octet-stream"}}, body)
+}
+
+func (f *fixture) head(path string) result { return f.send(http.MethodHead, path, http.Header{}, "") }
+
+func TestCreationIsValidatedAndBounded(t *testing.T) {
+	f := startFixture(t)
+	first := f.create("first", 8<<20)
+	require.Equal(t, http.StatusCreated, first.status)
+	for _, test := range []struct {
+		id             string
+		size, status   int
+		expectedDetail string
+	}{
+		{"../x", 1, http.StatusBadRequest, "invalid video ID"},
+		{"empty", 0, http.StatusUnprocessableEntity, "empty"},
+		{"large", 8<<20 + 1, http.StatusRequestEntityTooLarge, "8388608"},
+		{"second", 3 << 20, http.StatusServiceUnavailable, "no room"},
+	} {
+		refusal := f.create(test.id, test.size)
+		require.Equal(t, test.status, refusal.status, test.id)
+		require.Contains(t, refusal.detail, test.expectedDetail)
+	}
+
+	firstPath, past := first.header.Get("Location"), time.Now().Add(-25*time.Hour)
+	require.NoError(t, os.Chtimes(filepath.Join(f.directory, filepath.Base(firstPath)), past, past))
+	second := f.create("second", 3<<20)
+	require.Equal(t, http.StatusCreated, second.status, "the expired upload frees its reservation")
+	require.Equal(t, http.StatusNotFound, f.head(firstPath).status)
+	require.Equal(t, http.StatusNoContent, f.send(http.MethodDelete, second.header.Get("Location"), http.Header{}, "").status)
+	entries, err := os.ReadDir(f.directory)
+	require.NoError(t, err)
+	require.Empty(t, entries)
+}
+
+func TestOffsetIsCompleteOnlyAfterIngest(t *testing.T) {
+	f := startFixture(t)
+	path := f.create("clip", 5).header.Get("Location")
+	require.Equal(t, http.StatusConflict, f.patch(path, 1, "x").status)
+	f.nextProblem.Store(api.NewProblem(http.StatusServiceUnavailable, "11 servers are up"))
+	require.Equal(t, "11 servers are up", f.patch(path, 0, "hello").detail)
+	require.Equal(t, "4", f.head(path).header.Get("Upload-Offset"))
+	require.Equal(t, http.StatusNotFound, f.send(http.MethodGet, path, http.Header{}, "").status)
+
+	require.Equal(t, http.StatusNoContent, f.patch(path, 4, "o").status)
+	require.Equal(t, "5", f.head(path).header.Get("Upload-Offset"))
+	require.Equal(t, http.StatusOK, f.send(http.MethodGet, path, http.Header{}, "").status)
+	require.Equal(t, http.StatusNoContent, f.patch(path, 5, "").status)
+	require.EqualValues(t, 2, f.ingestCount.Load(), "a finished upload is not ingested again")
+}
+
+func TestRejectedUploadIsRemoved(t *testing.T) {
+	f := startFixture(t)
+	path := f.create("clip", 5).header.Get("Location")
+	f.nextProblem.Store(api.NewProblem(http.StatusUnsupportedMediaType, "not a video"))
+	require.Equal(t, http.StatusUnsupportedMediaType, f.patch(path, 0, "hello").status)
+	require.Equal(t, http.StatusNotFound, f.head(path).status)
+}
+
+// failingSource fails at and after failureOffset while streaming, but lets the checksum pass read on.
+type failingSource struct {
+	*bytes.Reader
+	failureOffset int64
+}
+
+func (s failingSource) ReadAt(buffer []byte, offset int64) (int, error) {
+	if offset >= s.failureOffset && len(buffer) < 256<<10 {
+		return 0, errors.New("injected read error")
+	}
+	return s.Reader.ReadAt(buffer, offset)
+}
+
+func TestClientResumes(t *testing.T) {
+	f := startFixture(t)
+	data := make([]byte, 6<<20)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(data)
+	uploader, err := client.New(client.Config{Gateways: []string{f.server.URL}})
+	require.NoError(t, err)
+	options := client.ResumableOptions{UploadOptions: client.UploadOptions{SegmentBytes: 7}}
+	var uploadURL string
+	options.OnCreate = func(created string) { uploadURL = created }
+	_, err = uploader.UploadResumable(t.Context(), "clip", failingSource{bytes.NewReader(data), 4 << 20}, int64(len(data)), options)
+	require.ErrorContains(t, err, "injected read error")
+
+	var firstProgress atomic.Int64
+	options.UploadURL, options.OnProgress = uploadURL, func(sent int64) { firstProgress.CompareAndSwap(0, sent) }
+	f.nextProblem.Store(api.NewProblem(http.StatusServiceUnavailable, "try again"))
+	record, err := uploader.UploadResumable(t.Context(), "clip", bytes.NewReader(data), int64(len(data)), options)
+	require.NoError(t, err)
+	require.Equal(t, fmt.Sprintf("%x", sha256.Sum256(data)), record.SHA256)
+	require.Equal(t, 7, record.SegmentCount)
+	require.Equal(t, options.UploadURL, uploadURL, "no second upload is created")
+	require.Greater(t, firstProgress.Load(), int64(64<<10), "the second call does not start from offset 0")
+}
