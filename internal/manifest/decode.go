@@ -1,0 +1,167 @@
+package manifest
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math"
+)
+
+// Decode is the inverse of Encode. It checks that every reference is within its object, and the
+// result shares no memory with encoded.
+func Decode(encoded []byte) (*Manifest, error) {
+	d := decoder{data: encoded}
+	if version := d.readNumber("version", math.MaxInt); d.err == nil && version != formatVersion {
+		return nil, fmt.Errorf("decode manifest: format version %d, expected %d", version, formatVersion)
+	}
+	m := &Manifest{Format: Format(d.readNumber("format", int(formatCount)-1))}
+	m.HasDependentSegments = d.readNumber("dependent segments flag", 1) == 1
+	var previousSize int64
+	m.Objects = readList(&d, "object count", 9, func() Object {
+		object := d.readObject(previousSize)
+		previousSize = int64(object.Size)
+		return object
+	})
+	d.objects = m.Objects
+	m.Renditions = readList(&d, "rendition count", 15, d.readRendition)
+	m.Windows = readList(&d, "window count", 2, func() Window {
+		return Window{Object: d.readNumber("window object", len(m.Objects)-1), Length: d.readNumber("window length", math.MaxInt32)}
+	})
+	m.Warnings = readList(&d, "warning count", 1, d.readString)
+	if m.Format == FormatPackage {
+		m.Package = d.readPackage()
+	} else if len(m.Renditions) == 0 {
+		d.fail("rendition count is 0")
+	}
+	if len(d.data) > 0 {
+		d.fail("%d trailing bytes", len(d.data))
+	}
+	if d.err != nil {
+		return nil, fmt.Errorf("decode manifest of %d bytes: %w", len(encoded), d.err)
+	}
+	return m, nil
+}
+
+// decoder returns zero values after its first error.
+type decoder struct {
+	data    []byte
+	objects []Object
+	err     error
+}
+
+func (d *decoder) fail(format string, arguments ...any) {
+	if d.err == nil {
+		d.err = fmt.Errorf(format, arguments...)
+	}
+	d.data = nil
+}
+
+func (d *decoder) readNumber(name string, maximum int) int {
+	value, length := binary.Uvarint(d.data)
+	if length <= 0 {
+		d.fail("%s is truncated", name)
+		return 0
+	}
+	if maximum < 0 || value > uint64(maximum) {
+		d.fail("%s is %d, expected at most %d", name, value, maximum)
+		return 0
+	}
+	d.data = d.data[length:]
+	return int(value)
+}
+
+// readList bounds its allocation by the remaining input, at minElementBytes for each element.
+func readList[T any](d *decoder, name string, minElementBytes int, readElement func() T) []T {
+	count := d.readNumber(name, len(d.data)/minElementBytes)
+	if count == 0 {
+		return nil
+	}
+	elements := make([]T, count)
+	for i := range elements {
+		elements[i] = readElement()
+	}
+	return elements
+}
+
+func (d *decoder) readString() string {
+	length := d.readNumber("string length", math.MaxInt)
+	if length > len(d.data) {
+		d.fail("string of %d bytes is truncated", length)
+		return ""
+	}
+	value := string(d.data[:length])
+	d.data = d.data[length:]
+	return value
+}
+
+func (d *decoder) readObject(previousSize int64) Object {
+	delta, length := binary.Varint(d.data)
+	if length <= 0 || len(d.data) < length+8 {
+		d.fail("object is truncated")
+		return Object{}
+	}
+	size := previousSize + delta
+	if size < 0 || size > MaxObjectBytes {
+		d.fail("object size is %d, expected at most %d", size, MaxObjectBytes)
+		return Object{}
+	}
+	checksum := binary.LittleEndian.Uint64(d.data[length:])
+	d.data = d.data[length+8:]
+	return Object{Size: uint32(size), Checksum: checksum}
+}
+
+// readSlice reads a slice whose object index is relative to baseObject.
+func (d *decoder) readSlice(baseObject int) Slice {
+	object := baseObject + d.readNumber("slice object", len(d.objects)-1-baseObject)
+	if d.err != nil {
+		return Slice{}
+	}
+	size := int(d.objects[object].Size)
+	offset := d.readNumber("slice offset", size)
+	return Slice{Object: object, Offset: offset, Length: d.readNumber("slice length", size-offset)}
+}
+
+func (d *decoder) readRendition() Rendition {
+	r := Rendition{Codecs: d.readString(), Language: d.readString(), Name: d.readString()}
+	if prefix := d.readString(); prefix != "" {
+		r.Prefix = []byte(prefix)
+	}
+	r.IsAudioOnly = d.readNumber("audio-only flag", 1) == 1
+	for _, field := range []*int{&r.Width, &r.Height, &r.FrameRateMilli, &r.ChannelCount, &r.PeakBitrate, &r.AverageBitrate} {
+		*field = d.readNumber("rendition attribute", math.MaxInt)
+	}
+	r.Init = d.readSlice(0)
+	var previous Segment
+	r.Segments = readList(d, "segment count", 4, func() Segment {
+		slice := d.readSlice(int(previous.Object))
+		duration := d.readNumber("segment duration", int(math.MaxUint32-previous.EndMillis))
+		previous = Segment{Object: uint32(slice.Object), Offset: uint32(slice.Offset), Length: uint32(slice.Length), EndMillis: previous.EndMillis + uint32(duration)}
+		return previous
+	})
+	return r
+}
+
+func (d *decoder) readPackage() *Package {
+	p := &Package{Multivariant: d.readString()}
+	p.DurationMillis = d.readNumber("package duration", math.MaxUint32)
+	p.SegmentCount = d.readNumber("package segment count", math.MaxInt32)
+	previousPath := ""
+	p.Files = readList(d, "file count", 5, func() File {
+		shared := d.readNumber("shared path prefix", min(len(previousPath), maxSharedPrefix))
+		file := File{Path: previousPath[:shared] + d.readString()}
+		if file.Path <= previousPath {
+			d.fail("file path %.80q is out of order", file.Path)
+		}
+		previousPath = file.Path
+		file.Kind = FileKind(d.readNumber("file kind", int(kindCount)-1))
+		file.Rendition = d.readNumber("file rendition", math.MaxInt32)
+		file.Parts = readList(d, "part count", 5, func() FilePart {
+			return FilePart{
+				Slice:          d.readSlice(0),
+				StartMillis:    uint32(d.readNumber("part start", math.MaxUint32)),
+				DurationMillis: uint32(d.readNumber("part duration", math.MaxUint32)),
+			}
+		})
+		return file
+	})
+	return p
+}

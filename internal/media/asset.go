@@ -1,0 +1,106 @@
+// Package media turns an uploaded file into the objects of a video, and those objects back into
+// the identical file.
+package media
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/sovira/vodstore/internal/manifest"
+	"github.com/sovira/vodstore/internal/media/track"
+)
+
+// Errors from Open and OpenSynthetic wrap one of these, unless reading the source failed.
+var (
+	// ErrUnsupported is a container or codec that HLS cannot carry (HTTP 415).
+	ErrUnsupported = track.ErrUnsupported
+	// ErrInvalid is an empty, truncated or damaged file, or an invalid parameter (HTTP 422).
+	ErrInvalid = track.ErrInvalid
+	// ErrTooLarge is a file beyond a documented limit (HTTP 413).
+	ErrTooLarge = track.ErrTooLarge
+)
+
+var errEmpty = fmt.Errorf("%w: the file is empty (0 bytes)", ErrInvalid)
+
+// Asset is a parsed source. It reads from the source during Emit.
+type Asset struct {
+	// Warnings name each track that is stored but not served, and anything that impairs
+	// playback. The manifest retains them.
+	Warnings []string
+
+	source io.ReaderAt
+	size   int64
+	layout
+}
+
+// layout is the format-specific division of a source into playback objects.
+type layout struct {
+	// template is the manifest without Objects, Windows and Warnings.
+	template    manifest.Manifest
+	objectSizes []uint32
+	// fillObject writes playback object index into object, which has the length objectSizes[index].
+	fillObject func(index int, object []byte) error
+	// listExtents returns the source ranges that playback objects contain, as lists that should
+	// each ascend by source offset. It is nil if the objects concatenate to the source.
+	listExtents func() []extentIterator
+}
+
+// Emit calls consume for each object in order and returns the manifest. object is valid only
+// during the call. Emit is deterministic and may be repeated. It fails unless the objects
+// reassemble to the source.
+func (a *Asset) Emit(ctx context.Context, consume func(object []byte) error) (*manifest.Manifest, error) {
+	m := a.template
+	m.Warnings = a.Warnings
+	m.Objects = make([]manifest.Object, 0, len(a.objectSizes))
+	emitObject := func(object []byte) error {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		m.Objects = append(m.Objects, manifest.Object{Size: uint32(len(object)), Checksum: xxh3.Hash(object)})
+		return consume(object)
+	}
+	buffer := make([]byte, slices.Max(a.objectSizes))
+	var totalBytes int64
+	for index, size := range a.objectSizes {
+		if err := a.fillObject(index, buffer[:size]); err != nil {
+			return nil, fmt.Errorf("build object %d: %w", index, err)
+		}
+		if err := emitObject(buffer[:size]); err != nil {
+			return nil, err
+		}
+		totalBytes += int64(size)
+	}
+	if a.listExtents == nil {
+		if totalBytes != a.size {
+			return nil, fmt.Errorf("verify reassembly: objects total %d bytes, expected %d", totalBytes, a.size)
+		}
+		return &m, nil
+	}
+	verifier := newVerifier(a, m.Objects)
+	err := writeRecipes(a.source, a.size, a.listExtents(), func(recipe []byte, length int) error {
+		if err := verifier.verifyWindow(ctx, recipe, length); err != nil {
+			return fmt.Errorf("verify reassembly: %w", err)
+		}
+		m.Windows = append(m.Windows, manifest.Window{Object: len(m.Objects), Length: length})
+		return emitObject(recipe)
+	})
+	if err != nil {
+		return nil, err
+	}
+	if verifier.position != a.size {
+		return nil, fmt.Errorf("verify reassembly: windows total %d bytes, expected %d", verifier.position, a.size)
+	}
+	return &m, nil
+}
+
+// readFull fills buffer from offset.
+func readFull(source io.ReaderAt, buffer []byte, offset int64) error {
+	if count, err := source.ReadAt(buffer, offset); count < len(buffer) {
+		return fmt.Errorf("read %d source bytes at offset %d: %w", len(buffer), offset, err)
+	}
+	return nil
+}

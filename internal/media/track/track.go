@@ -1,0 +1,2 @@
+// Package track is the container-independent description of a source that demuxers produce.
+package track
