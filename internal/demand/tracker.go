@@ -1,0 +1,218 @@
+// Package demand measures, in a gateway, the storage reads that each video causes.
+package demand
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/sovira/vodstore/internal/control"
+	"github.com/sovira/vodstore/internal/video"
+)
+
+const (
+	maxVideos = 1 << 16
+	// maxHotVideos videos of a report have positions, for at most maxPositions reads each.
+	maxHotVideos = 64
+	maxPositions = 1 << 13
+	// Deadlines are kept in slots of slotDuration, up to slotCount slots ahead.
+	slotDuration    = 250 * time.Millisecond
+	slotCount       = 1 << 10
+	maxPendingReads = 1 << 20
+	// urgentSlack is the time to its deadline under which a read counts as urgent.
+	urgentSlack = 5 * time.Second
+	// memory is the time constant of the recent counts.
+	memory = 4 * time.Second
+	// idleTimeout is the time after which a video without requests is forgotten.
+	idleTimeout = 10 * time.Second
+	// reportTimeout is the age at which counts that no controller collected are discarded.
+	reportTimeout = 5 * time.Second
+)
+
+// Tracker counts requests by video in bounded memory. It is safe for concurrent use.
+type Tracker struct {
+	now func() time.Time
+
+	mutex         sync.Mutex
+	videos        map[video.Version]*videoCounts
+	intervalStart time.Time
+	// slots is a timing wheel: each read is in the slot of its deadline until that has passed.
+	slots                     [slotCount][]*videoCounts
+	origin                    time.Time
+	nextSlot                  int
+	pendingReads              int
+	recentReads, recentUrgent float64
+}
+
+type videoCounts struct {
+	report                      control.VideoDemand
+	positions                   []uint32
+	recentRequests, recentReads float64
+	lastObject                  int
+	lastUse                     time.Time
+	pendingReads                int
+}
+
+// NewTracker returns a Tracker that reads the time from now, normally time.Now.
+func NewTracker(now func() time.Time) *Tracker {
+	start := now()
+	return &Tracker{now: now, videos: map[video.Version]*videoCounts{}, intervalStart: start, origin: start}
+}
+
+// RecordRequest counts an object that a viewer requested, whether or not it was cached.
+func (t *Tracker) RecordRequest(placement *video.Placement) {
+	t.update(placement, func(counts *videoCounts, _ time.Time) { counts.recentRequests++ })
+}
+
+// RecordRead counts an object that is about to be read from storage nodes. deadline is the time at
+// which the viewer's buffer runs out; pass it under every policy.
+func (t *Tracker) RecordRead(placement *video.Placement, objectIndex int, deadline time.Time) {
+	t.update(placement, func(counts *videoCounts, now time.Time) {
+		counts.report.Reads++
+		counts.recentReads++
+		counts.lastObject = objectIndex
+		if len(counts.positions) < maxPositions {
+			counts.positions = append(counts.positions, uint32(objectIndex))
+		}
+		slack := max(0, deadline.Sub(now))
+		t.recentReads++
+		if slack < urgentSlack {
+			t.recentUrgent++
+		}
+		if t.pendingReads == maxPendingReads {
+			counts.report.DueReads++
+			return
+		}
+		slot := &t.slots[(t.nextSlot+min(int(slack/slotDuration), slotCount-1))%slotCount]
+		*slot = append(*slot, counts)
+		counts.pendingReads++
+		t.pendingReads++
+	})
+}
+
+// RecordStart counts an admitted start that is expected to add readRate object reads per second.
+// The admission controller calls it.
+func (t *Tracker) RecordStart(placement *video.Placement, readRate float64) {
+	t.update(placement, func(counts *videoCounts, _ time.Time) {
+		counts.report.Starts++
+		counts.report.AdmittedRate += float32(readRate)
+	})
+}
+
+// RecordRefusal counts a refused start. The admission controller calls it.
+func (t *Tracker) RecordRefusal(placement *video.Placement) {
+	t.update(placement, func(counts *videoCounts, _ time.Time) { counts.report.Refusals++ })
+}
+
+// Activity describes the last seconds of one video on this gateway.
+type Activity struct {
+	// MissRatio is the fraction of its requests that were read from storage; 1 if there were few.
+	MissRatio float64
+	// LastObject is the index of the object that was read last.
+	LastObject int
+	// UrgentFraction is the fraction of the reads of all videos that had a near deadline.
+	UrgentFraction float64
+}
+
+// GetActivity returns the recent activity of a video.
+func (t *Tracker) GetActivity(placement *video.Placement) Activity {
+	activity := Activity{MissRatio: 1, UrgentFraction: 1}
+	t.update(placement, func(counts *videoCounts, _ time.Time) {
+		const priorMisses = 2
+		activity = Activity{
+			MissRatio:      min(1, (counts.recentReads+priorMisses)/(counts.recentRequests+priorMisses)),
+			LastObject:     counts.lastObject,
+			UrgentFraction: (t.recentUrgent + 1) / (t.recentReads + 1),
+		}
+	})
+	return activity
+}
+
+// update calls change under the mutex, unless the video is new and the tracker is full.
+func (t *Tracker) update(placement *video.Placement, change func(*videoCounts, time.Time)) {
+	now := t.now()
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.advanceSlots(now)
+	if now.Sub(t.intervalStart) > reportTimeout {
+		t.endInterval(now)
+	}
+	counts := t.videos[placement.Version]
+	if counts == nil {
+		if len(t.videos) == maxVideos {
+			return
+		}
+		counts = &videoCounts{report: control.VideoDemand{Reference: placement.Reference()}}
+		t.videos[placement.Version] = counts
+	}
+	counts.lastUse = now
+	change(counts, now)
+}
+
+// advanceSlots counts the reads whose deadlines have passed.
+func (t *Tracker) advanceSlots(now time.Time) {
+	current := int(now.Sub(t.origin) / slotDuration)
+	for t.nextSlot = max(t.nextSlot, current-slotCount); t.nextSlot < current; t.nextSlot++ {
+		slot := &t.slots[t.nextSlot%slotCount]
+		for _, counts := range *slot {
+			counts.report.DueReads++
+			counts.pendingReads--
+		}
+		t.pendingReads -= len(*slot)
+		*slot = nil
+	}
+}
+
+// TakeReport returns the demand since the previous report.
+func (t *Tracker) TakeReport() control.Demand {
+	now := t.now()
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.advanceSlots(now)
+	var active []*videoCounts
+	for _, counts := range t.videos {
+		if report := &counts.report; report.Reads+report.DueReads+report.Starts+report.Refusals > 0 {
+			active = append(active, counts)
+		}
+	}
+	slices.SortFunc(active, func(a, b *videoCounts) int { return cmp.Compare(b.recentReads, a.recentReads) })
+	result := control.Demand{Interval: now.Sub(t.intervalStart), Videos: make([]control.VideoDemand, len(active))}
+	for i, counts := range active {
+		result.Videos[i] = counts.report
+		if i < maxHotVideos {
+			result.Videos[i].Positions = countPositions(counts.positions)
+		}
+	}
+	t.endInterval(now)
+	return result
+}
+
+func (t *Tracker) endInterval(now time.Time) {
+	decay := math.Exp(-now.Sub(t.intervalStart).Seconds() / memory.Seconds())
+	t.intervalStart = now
+	t.recentReads *= decay
+	t.recentUrgent *= decay
+	for version, counts := range t.videos {
+		counts.report = control.VideoDemand{Reference: counts.report.Reference}
+		counts.positions = counts.positions[:0]
+		counts.recentReads *= decay
+		counts.recentRequests *= decay
+		if counts.pendingReads == 0 && now.Sub(counts.lastUse) > idleTimeout {
+			delete(t.videos, version)
+		}
+	}
+}
+
+func countPositions(objectIndexes []uint32) []control.ObjectReads {
+	slices.Sort(objectIndexes)
+	var result []control.ObjectReads
+	for i, index := range objectIndexes {
+		if i == 0 || index != objectIndexes[i-1] {
+			result = append(result, control.ObjectReads{Index: index})
+		}
+		result[len(result)-1].Reads++
+	}
+	return result
+}

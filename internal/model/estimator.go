@@ -1,0 +1,152 @@
+package model
+
+import (
+	"math"
+	"sync"
+)
+
+const (
+	// windowSize is the number of samples retained while the distribution does not change.
+	windowSize = 1 << 15
+	// A bin is the exponent and the first 8 mantissa bits of a float32, so it is at most 0.4% wide.
+	binShift = 23 - 8
+	firstBin = (127 - 20) << 8 // 2^-20 s
+	binCount = 26 << 8         // up to 64 s
+	// minimumChangeSamples is the shortest run of samples that can replace the window.
+	minimumChangeSamples = 8
+	// changeThreshold is the log-likelihood ratio that signals a change. With 6 degrees of freedom
+	// a stationary server exceeds it in about one of 10^7 tests.
+	changeThreshold = 22
+)
+
+// Estimator fits a Service to the times for which operations occupied a channel. It uses a long
+// window for precision, and discards the samples from before a change of the distribution.
+// The zero value is ready for concurrent use.
+type Estimator struct {
+	mutex     sync.Mutex
+	samples   [windowSize]uint16 // ring of bins
+	histogram histogram
+	next      int // ring index of the next sample
+	stale     bool
+	service   Service
+}
+
+// NewEstimator returns an Estimator without samples.
+func NewEstimator() *Estimator { return &Estimator{} }
+
+// Add records one service time, which excludes the time spent in the queue.
+func (e *Estimator) Add(seconds float64) {
+	bin := findBin(seconds)
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.retainNewest(windowSize - 1)
+	e.samples[e.next] = uint16(bin)
+	e.next = (e.next + 1) % windowSize
+	e.histogram.counts[bin]++
+	e.histogram.total++
+	e.stale = true
+}
+
+// Fit returns the current model. Without samples all its times are zero.
+func (e *Estimator) Fit(channels int) Service {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.stale {
+		e.stale = false
+		e.service = e.histogram.fit()
+		if count := e.countSamplesSinceChange(); count < e.histogram.total {
+			// The change point is approximate, and one earlier sample can distort the shift.
+			e.retainNewest(count - count/4)
+			e.service = e.histogram.fit()
+		}
+	}
+	service := e.service
+	service.Channels = channels
+	return service
+}
+
+// Quantiles returns the service times at 0.5%, 1.5%, ... 99.5%, or nil without samples.
+func (e *Estimator) Quantiles() []float32 {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.histogram.total == 0 {
+		return nil
+	}
+	fractions := make([]float64, 100)
+	for i := range fractions {
+		fractions[i] = (float64(i) + 0.5) / 100
+	}
+	quantiles := make([]float32, len(fractions))
+	for i, bin := range e.histogram.findQuantileBins(fractions...) {
+		quantiles[i] = float32(getBinCenter(bin))
+	}
+	return quantiles
+}
+
+// getSample returns the bin of the sample that has age newer samples.
+func (e *Estimator) getSample(age int) int {
+	return int(e.samples[(e.next-1-age+windowSize)%windowSize])
+}
+
+func (e *Estimator) retainNewest(count int) {
+	for e.histogram.total > count {
+		e.histogram.total--
+		e.histogram.counts[e.getSample(e.histogram.total)]--
+	}
+}
+
+// countSamplesSinceChange returns the number of samples after the most likely change point, or the
+// window's length if there is none. It applies a G-test to the newest samples against the others.
+func (e *Estimator) countSamplesSinceChange() int {
+	total := e.histogram.total
+	limits := e.histogram.findQuantileBins(0.03, 0.2, 0.5, 0.8, 0.95)
+	hiccupBin := binCount
+	if e.service.HiccupProbability > 0 {
+		hiccupBin = findBin(e.service.Shift + 0.9*e.service.Hiccup)
+	}
+	limits = append(limits, max(hiccupBin, limits[4]), binCount)
+	var classes [binCount]uint8
+	var all, newest [7]float64
+	for bin, class := 0, 0; bin < binCount; bin++ {
+		for bin > limits[class] {
+			class++
+		}
+		classes[bin] = uint8(class)
+		all[class] += float64(e.histogram.counts[bin])
+	}
+	bestCount, bestRatio := total, float64(changeThreshold)
+	for count, nextTest := 1, minimumChangeSamples; count < total; count++ {
+		newest[classes[e.getSample(count-1)]]++
+		if count < nextTest {
+			continue
+		}
+		nextTest = count + 1 + min(count, total-count)/16
+		fraction, ratio := float64(count)/float64(total), 0.0
+		for class := range all {
+			ratio += computeDeviance(newest[class], all[class]*fraction)
+			ratio += computeDeviance(all[class]-newest[class], all[class]*(1-fraction))
+		}
+		if ratio > bestRatio {
+			bestCount, bestRatio = count, ratio
+		}
+	}
+	return bestCount
+}
+
+func computeDeviance(observed, expected float64) float64 {
+	if observed == 0 {
+		return 0
+	}
+	return observed * math.Log(observed/expected)
+}
+
+func findBin(seconds float64) int {
+	if !(seconds > 0) {
+		return 0
+	}
+	return min(max(int(math.Float32bits(float32(seconds))>>binShift)-firstBin, 0), binCount-1)
+}
+
+func getBinCenter(bin int) float64 {
+	return float64(math.Float32frombits(uint32(bin+firstBin)<<binShift | 1<<(binShift-1)))
+}
