@@ -1,0 +1,291 @@
+package fetch
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/sovira/vodstore/internal/buffer"
+	"github.com/sovira/vodstore/internal/scheduler"
+	"github.com/sovira/vodstore/internal/transport"
+	"github.com/sovira/vodstore/internal/video"
+)
+
+const (
+	maxPendingAttempts = 48
+	// maxCheckInterval is the longest time for which a read waits without probing its servers.
+	maxCheckInterval = time.Second
+	minCheckInterval = 10 * time.Millisecond
+	// retryInterval separates requests for a copy whose node was busy or unreachable. It is also
+	// the time that a failed node gets to answer.
+	retryInterval = time.Second
+)
+
+// operation is one read in progress. It runs on the caller's goroutine, which in the usual case
+// blocks once, with one timer. Operations are pooled with their attempts and scratch space.
+type operation struct {
+	reader       *Reader
+	selector     scheduler.Selector
+	group        *transport.Group
+	timer        *time.Timer
+	attempts     []*attempt
+	completed    []*transport.Call
+	copies       []video.Copy
+	candidates   []scheduler.Candidate
+	decoderInput [video.TotalFragments][]byte
+	parameters
+}
+
+// parameters is the part of an operation that is reset for each read.
+type parameters struct {
+	placement   *video.Placement
+	copyIndex   *scheduler.CopyIndex
+	objectIndex int
+	read        transport.Read
+	demand      scheduler.Demand
+	fragments   scheduler.FragmentSet // those that may be requested
+	healthyOnly bool                  // fail instead of trying suspected nodes
+
+	output *buffer.Buffer // the object; nil when reading a manifest or a block
+	// occupied is the positions in output that an attempt has had as its destination.
+	occupied     scheduler.FragmentSet
+	outputUnsafe bool
+
+	startedAt, hedgeAt time.Time
+	retried            bool
+}
+
+// progress classifies the fragments of an operation.
+type progress struct {
+	received     scheduler.FragmentSet
+	expected     scheduler.FragmentSet // received, or pending on a healthy node
+	possible     scheduler.FragmentSet // received, or pending on any node
+	pendingCount int
+}
+
+func newOperation(reader *Reader) *operation {
+	timer := time.NewTimer(time.Hour)
+	timer.Stop()
+	return &operation{reader: reader, selector: reader.newSelector(), group: transport.NewGroup(), timer: timer}
+}
+
+func (r *Reader) startOperation(copyIndex *scheduler.CopyIndex, objectIndex int, read transport.Read, priority Priority) *operation {
+	o, now := r.operations.Get().(*operation), time.Now()
+	o.parameters = parameters{
+		placement: copyIndex.Placement, copyIndex: copyIndex, objectIndex: objectIndex, read: read,
+		fragments: scheduler.AllFragments, startedAt: now,
+	}
+	o.read.Background = priority.Background
+	if r.config.Policy.Deadlines && !priority.Deadline.IsZero() {
+		o.read.Deadline = priority.Deadline
+		o.demand = scheduler.Demand{HasDeadline: true, Slack: priority.Deadline.Sub(now)}
+	}
+	return o
+}
+
+func (o *operation) finish() {
+	o.timer.Stop()
+	o.cancelPending()
+	for _, attempt := range o.attempts {
+		attempt.releaseBuffer()
+	}
+	o.output.Release()
+	clear(o.decoderInput[:])
+	o.attempts, o.parameters = o.attempts[:0], parameters{}
+	o.reader.operations.Put(o)
+}
+
+func (o *operation) getProgress() (p progress) {
+	for _, attempt := range o.attempts {
+		switch attempt.state {
+		case received:
+			p.received.Add(attempt.copy.Fragment)
+		case pending:
+			p.pendingCount++
+			p.possible.Add(attempt.copy.Fragment)
+			if attempt.health == scheduler.Healthy {
+				p.expected.Add(attempt.copy.Fragment)
+			}
+		}
+	}
+	p.expected |= p.received
+	p.possible |= p.received
+	return p
+}
+
+// receiveFragments returns once count distinct fragments are received and no attempt is pending.
+func (o *operation) receiveFragments(ctx context.Context, count int) error {
+	if len(o.attempts) == 0 {
+		o.requestPrimaries(count)
+	}
+	for {
+		current := o.getProgress()
+		if current.received.Count() >= count {
+			o.cancelPending()
+			return nil
+		}
+		if current.expected.Count() < count {
+			if current = o.requestReplacements(count); current.possible.Count() < count && current.pendingCount < maxPendingAttempts {
+				// One more try covers a connection that broke before its node restarted.
+				if !o.retried && o.forgetTransientFailures(time.Now()) {
+					o.retried = true
+					continue
+				}
+				return o.failUnavailable(current.possible, count)
+			}
+		}
+		select {
+		case <-o.group.NotifyAfter(count - current.received.Count()):
+			o.collectCompleted()
+		case <-o.timer.C:
+			o.collectCompleted()
+			o.checkPending(count)
+		case <-ctx.Done():
+			if current.expected.Count() < count {
+				return fmt.Errorf("%w: %w", o.failUnavailable(current.expected, count), context.Cause(ctx))
+			}
+			return context.Cause(ctx)
+		}
+	}
+}
+
+func (o *operation) failUnavailable(available scheduler.FragmentSet, count int) error {
+	if o.healthyOnly {
+		return ErrUnavailable
+	}
+	o.reader.metrics.unavailable.Inc()
+	return fmt.Errorf("%w: at most %d of the required %d (%s)", ErrUnavailable, available.Count(), count, o.describeFailures())
+}
+
+// listCandidates describes those of o.copies that have not been requested.
+func (o *operation) listCandidates(worstHealth scheduler.Health, now time.Time) []scheduler.Candidate {
+	o.candidates = o.candidates[:0]
+	for _, stored := range o.copies {
+		if o.isRequested(stored) {
+			continue
+		}
+		if candidate := o.reader.describeCopy(o.placement.Version, stored, now); candidate.Health <= worstHealth {
+			o.candidates = append(o.candidates, candidate)
+		}
+	}
+	return o.candidates
+}
+
+// selectCopies applies the policy to a sample of the healthy copies of fragments.
+func (o *operation) selectCopies(fragments scheduler.FragmentSet, count int, now time.Time) []scheduler.Candidate {
+	o.copies = o.copyIndex.AppendSample(o.copies[:0], o.objectIndex, fragments&o.fragments, o.selector.Random)
+	return o.selector.Select(o.listCandidates(scheduler.Healthy, now), count)
+}
+
+func (o *operation) startAttempts(selected []scheduler.Candidate, counter prometheus.Counter, now time.Time) {
+	for index := range selected {
+		o.startAttempt(&selected[index], now)
+	}
+	counter.Add(float64(len(selected)))
+}
+
+func (o *operation) requestPrimaries(count int) {
+	reader, now := o.reader, o.startedAt
+	selected := o.selectCopies(scheduler.AllFragments, o.selector.GetInitialCount(count), now)
+	o.startAttempts(selected, reader.metrics.primaries, now)
+	delay := maxCheckInterval
+	if !o.read.Background {
+		reader.hedgerMutex.Lock()
+		delay = reader.hedger.RecordStart(o.demand, selected)
+		reader.hedgerMutex.Unlock()
+		o.hedgeAt = now.Add(delay)
+	}
+	o.timer.Reset(min(delay, maxCheckInterval))
+}
+
+// requestReplacements makes up for failed and suspected attempts, outside the hedge budget. If
+// the healthy copies do not suffice, it requests every other copy too.
+func (o *operation) requestReplacements(count int) progress {
+	current, now, counter := o.getProgress(), time.Now(), o.reader.metrics.replacements
+	o.copies = o.copyIndex.AppendAll(o.copies[:0], o.objectIndex, o.fragments&^current.expected)
+	o.startAttempts(o.selector.Select(o.listCandidates(scheduler.Healthy, now), count-current.expected.Count()), counter, now)
+	if current = o.getProgress(); o.healthyOnly {
+		current.possible = current.expected
+	} else if current.expected.Count() < count {
+		o.copies = o.copyIndex.AppendAll(o.copies[:0], o.objectIndex, o.fragments&^current.expected)
+		candidates := o.listCandidates(scheduler.Failed, now)
+		for index := 0; index < len(candidates) && current.pendingCount < maxPendingAttempts; index++ {
+			o.startAttempts(candidates[index:index+1], counter, now)
+			current = o.getProgress()
+		}
+	}
+	return current
+}
+
+// checkPending runs only while a read is late. It probes the servers that the read waits for,
+// hedges if that is due, and sets the timer again.
+func (o *operation) checkPending(count int) {
+	now := time.Now()
+	interval := min(now.Sub(o.startedAt), maxCheckInterval)
+	o.forgetTransientFailures(now.Add(-retryInterval))
+	for _, attempt := range o.attempts {
+		if attempt.state != pending {
+			continue
+		}
+		attempt.peer.Probe(now)
+		state := attempt.peer.GetState()
+		attempt.health = o.reader.applyPolicy(state.GetHealth(now))
+		silence := state.GetSilence(now)
+		if untilSuspected := state.GetPauseTimeout() - silence; !state.ProbedAt.IsZero() && untilSuspected >= 0 {
+			interval = min(interval, untilSuspected+time.Millisecond)
+		}
+		if silence > scheduler.FailureTimeout && now.Sub(attempt.startedAt) > retryInterval {
+			if o.cancelAttempt(attempt); attempt.state == forgotten {
+				attempt.startedAt = now
+				o.failAttempt(attempt, transport.StatusTimeout)
+			}
+		}
+	}
+	if o.reader.config.Policy.Hedging && !o.read.Background {
+		if !now.Before(o.hedgeAt) {
+			o.requestHedges(count, now)
+			o.hedgeAt = now.Add(now.Sub(o.startedAt))
+		}
+		interval = min(interval, o.hedgeAt.Sub(now))
+	}
+	o.timer.Reset(max(interval, minCheckInterval))
+}
+
+// requestHedges requests one more copy for each fragment that is still needed.
+func (o *operation) requestHedges(count int, now time.Time) {
+	current := o.getProgress()
+	missingCount := count - current.received.Count()
+	if missingCount <= 0 || current.pendingCount >= maxPendingAttempts {
+		return
+	}
+	fragments := scheduler.AllFragments &^ current.possible
+	if len(o.placement.Extras) > 0 {
+		fragments = scheduler.AllFragments &^ current.received
+	}
+	selected := o.selectCopies(fragments, missingCount, now)
+	urgent := o.demand.HasDeadline && o.read.Deadline.Sub(now) <= scheduler.UrgentSlack
+	o.reader.hedgerMutex.Lock()
+	allowed := o.reader.hedger.TakeBudget(len(selected), urgent)
+	o.reader.hedgerMutex.Unlock()
+	if allowed {
+		o.startAttempts(selected, o.reader.metrics.hedges, now)
+	} else {
+		o.reader.metrics.deniedHedges.Add(float64(len(selected)))
+	}
+}
+
+func (o *operation) recordSuccess() {
+	o.reader.metrics.objects.Inc()
+	if o.read.Background {
+		return
+	}
+	if o.demand.IsUrgent() {
+		o.reader.metrics.urgentObjects.Inc()
+	}
+	latency := time.Since(o.startedAt)
+	o.reader.hedgerMutex.Lock()
+	defer o.reader.hedgerMutex.Unlock()
+	o.reader.hedger.RecordLatency(o.demand, latency)
+}

@@ -1,0 +1,234 @@
+package transport
+
+import (
+	"crypto/tls"
+	"errors"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"slices"
+	"sort"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/sovira/vodstore/internal/buffer"
+	"github.com/sovira/vodstore/internal/node"
+)
+
+const (
+	// A connection with maxRequests unanswered reads, or with maxQueuedBytes of unsent responses,
+	// gets StatusBusy. A client that has twice maxRequests is disconnected.
+	maxRequests    = 16384
+	maxQueuedBytes = 64 << 20
+	// maxBatchFrames and maxChunkBytes limit one write.
+	maxBatchFrames = 256
+	writeTimeout   = 20 * time.Second
+	// receiveTimeout exceeds the interval of a client's idle heartbeats.
+	receiveTimeout = 2 * time.Minute
+)
+
+// Serve adds the read protocol to the node's listener. Call it before n.Serve.
+func Serve(n *node.Node, handler Handler) {
+	n.Listener = Register(n.Server, n.Listener, handler, n.Logger)
+}
+
+// Register adds the read protocol to a TLS server, which must then serve the returned listener.
+func Register(httpServer *http.Server, listener net.Listener, handler Handler, logger *slog.Logger) net.Listener {
+	server := &server{handler: handler, logger: logger}
+	httpServer.RegisterOnShutdown(func() {
+		for socket := range server.sockets.Range {
+			_ = socket.(net.Conn).Close()
+		}
+	})
+	if httpServer.TLSNextProto == nil {
+		httpServer.TLSNextProto = map[string]func(*http.Server, *tls.Conn, http.Handler){}
+	}
+	for _, protocol := range []string{encryptedProtocol, plaintextProtocol} {
+		httpServer.TLSConfig.NextProtos = append(httpServer.TLSConfig.NextProtos, protocol)
+		httpServer.TLSNextProto[protocol] = func(_ *http.Server, secure *tls.Conn, _ http.Handler) {
+			err := server.serveConnection(secure)
+			logger.Debug("read connection closed", "client", secure.RemoteAddr(), "error", err)
+		}
+	}
+	return socketListener{listener}
+}
+
+type server struct {
+	handler     Handler
+	logger      *slog.Logger
+	sockets     sync.Map // the set of open *socket
+	clientCount atomic.Int32
+}
+
+func (s *server) getFeedback() Feedback {
+	feedback := s.handler.GetFeedback()
+	feedback.ClientCount = int(s.clientCount.Load())
+	return feedback
+}
+
+// serverConnection has one goroutine that receives requests and one that sends responses.
+type serverConnection struct {
+	*server
+	socket *socket
+	stream io.ReadWriter
+	wakeup chan struct{}
+	// counted is whether clientCount includes this connection. Only the receiver uses it.
+	counted bool
+
+	mutex        sync.Mutex
+	requests     map[uint32]*Request // received and not yet completely answered
+	responses    []*Request          // ready to send, most urgent first
+	free         []*Request
+	queuedBytes  int
+	heartbeatDue bool
+	closed       bool
+}
+
+func (s *server) serveConnection(secure *tls.Conn) (err error) {
+	connection := &serverConnection{
+		server: s, socket: secure.NetConn().(*socket), wakeup: make(chan struct{}, 1), requests: map[uint32]*Request{},
+	}
+	s.sockets.Store(connection.socket, nil)
+	defer s.sockets.Delete(connection.socket)
+	// The client sends nothing before this frame, so TLS has buffered no plaintext frame.
+	greeting := responseHeader{feedback: s.getFeedback()}
+	if _, err := secure.Write(greeting.appendTo(nil)); err != nil {
+		return err
+	}
+	if connection.stream, err = connection.socket.enableBatching(secure); err != nil {
+		return err
+	}
+	limitUnsentBytes(connection.socket.raw)
+	var sender sync.WaitGroup
+	sender.Go(connection.sendResponses)
+	defer sender.Wait()
+	defer connection.close()
+	return connection.receiveRequests()
+}
+
+func (c *serverConnection) receiveRequests() error {
+	var input [requestFrameSize]byte
+	var extendedAt time.Time
+	for now := time.Now(); ; {
+		if now.Sub(extendedAt) > time.Second {
+			extendedAt = now
+			_ = c.socket.SetReadDeadline(now.Add(receiveTimeout)) // The read reports a closed socket.
+		}
+		if _, err := io.ReadFull(c.stream, input[:]); err != nil {
+			return err
+		}
+		now = time.Now()
+		frame, err := parseRequestFrame(&input, now)
+		if err != nil {
+			return err
+		}
+		switch frame.kind {
+		case typeHeartbeat:
+			c.mutex.Lock()
+			c.heartbeatDue = true
+			c.mutex.Unlock()
+			notify(c.wakeup)
+		case typeCancel:
+			c.cancelRequest(frame.id)
+		default:
+			if err := c.submitRequest(&frame); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+func (c *serverConnection) submitRequest(frame *requestFrame) error {
+	if !c.counted && !frame.read.Background {
+		c.counted = true
+		c.clientCount.Add(1)
+	}
+	c.mutex.Lock()
+	if c.requests[frame.id] != nil || len(c.requests) >= 2*maxRequests {
+		c.mutex.Unlock()
+		return errors.New("client reused a request ID or does not receive its responses")
+	}
+	var request *Request
+	if last := len(c.free) - 1; last >= 0 {
+		request, c.free = c.free[last], c.free[:last]
+	} else {
+		request = new(Request)
+	}
+	*request = Request{Read: frame.read, State: request.State, connection: c, id: frame.id}
+	busy := len(c.requests) >= maxRequests || c.queuedBytes >= maxQueuedBytes
+	c.requests[frame.id] = request
+	c.mutex.Unlock()
+	if busy {
+		request.rejected = true
+		request.Fail(StatusBusy)
+	} else {
+		c.handler.Submit(request)
+	}
+	return nil
+}
+
+func (c *serverConnection) cancelRequest(id uint32) {
+	c.mutex.Lock()
+	request := c.requests[id]
+	if request != nil {
+		request.cancelled = true
+	}
+	c.mutex.Unlock()
+	if request != nil && !request.rejected {
+		c.handler.Cancel(request)
+	}
+}
+
+// close cancels all requests. Like submitRequest it runs on the receiver, so none is reused meanwhile.
+func (c *serverConnection) close() {
+	_ = c.socket.Close()
+	if c.counted {
+		c.clientCount.Add(-1)
+	}
+	c.mutex.Lock()
+	c.closed = true
+	ids := make([]uint32, 0, len(c.requests))
+	for id := range c.requests {
+		ids = append(ids, id)
+	}
+	c.mutex.Unlock()
+	notify(c.wakeup)
+	for _, id := range ids {
+		c.cancelRequest(id)
+	}
+}
+
+func (c *serverConnection) enqueueResponse(request *Request, status Status, payload *buffer.Buffer) {
+	c.mutex.Lock()
+	if request.cancelled || c.closed {
+		request.payload = payload
+		c.recycleRequest(request)
+		c.mutex.Unlock()
+		return
+	}
+	request.status, request.payload = status, payload
+	c.queuedBytes += len(request.getUnsentPayload())
+	position := sort.Search(len(c.responses), func(index int) bool { return request.precedes(c.responses[index]) })
+	c.responses = slices.Insert(c.responses, position, request)
+	c.mutex.Unlock()
+	notify(c.wakeup)
+}
+
+// recycleRequest requires the mutex.
+func (c *serverConnection) recycleRequest(request *Request) {
+	request.payload.Release()
+	request.payload = nil
+	delete(c.requests, request.id)
+	if len(c.free) < maxBatchFrames {
+		c.free = append(c.free, request)
+	}
+}
+
+func notify(wakeup chan<- struct{}) {
+	select {
+	case wakeup <- struct{}{}:
+	default:
+	}
+}
