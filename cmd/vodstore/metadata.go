@@ -1,0 +1,15 @@
+package main
+
+import (
+	"context"
+
+	"github.com/sovira/vodstore/internal/metadata"
+)
+
+func init() { register("metadata", "Run a metadata member.", "Nodes", &metadataCommand{}) }
+
+type metadataCommand struct {
+	metadata.Config `embed:""`
+}
+
+func (c *metadataCommand) Run(ctx context.Context) error { return metadata.Run(ctx, c.Config) }

@@ -1,0 +1,55 @@
+package control
+
+import "cmp"
+
+// The procedures of a metadata member.
+const (
+	GetMemberStatus Procedure[Empty, MemberStatus] = "/vodstore.v1.Metadata/GetStatus"
+	// ForceRecovery lets the member's waiting shards start without the members that are unreachable
+	// or empty, for a limited time. Acknowledged writes may be lost.
+	ForceRecovery Procedure[Empty, Empty] = "/vodstore.v1.Metadata/ForceRecovery"
+)
+
+// MemberStatus describes one metadata member.
+type MemberStatus struct {
+	Name   string        `json:"name"`
+	Shards []ShardStatus `json:"shards"`
+}
+
+// IsServing reports whether every shard of the member follows a leader or is one.
+func (s *MemberStatus) IsServing() bool {
+	for _, shard := range s.Shards {
+		if !shard.HasLeader {
+			return false
+		}
+	}
+	return true
+}
+
+// ShardStatus describes one member's replica of one shard.
+type ShardStatus struct {
+	// Started is false while the replica waits. It is true from the decision to copy or to load.
+	Started bool `json:"started"`
+	// Detail says what a replica that is not serving waits for.
+	Detail string `json:"detail,omitempty"`
+	// Position is the end of the log on disk when the replica started; zero for an empty disk.
+	Position      LogPosition `json:"start_position"`
+	HasLeader     bool        `json:"has_leader"`
+	IsLeader      bool        `json:"is_leader"`
+	AppliedIndex  uint64      `json:"applied_index"`
+	DatabaseBytes int64       `json:"database_bytes"`
+}
+
+// LogPosition identifies an entry of a Raft log.
+type LogPosition struct {
+	Term  uint64 `json:"term"`
+	Index uint64 `json:"index"`
+}
+
+// IsZero reports whether p stands for an empty disk.
+func (p LogPosition) IsZero() bool { return p == LogPosition{} }
+
+// Compare orders the ends of two logs as a Raft election does; the greater is the newer.
+func (p LogPosition) Compare(other LogPosition) int {
+	return cmp.Or(cmp.Compare(p.Term, other.Term), cmp.Compare(p.Index, other.Index))
+}

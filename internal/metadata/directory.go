@@ -1,0 +1,128 @@
+package metadata
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"reflect"
+	"slices"
+
+	"github.com/google/renameio/v2"
+	"go.etcd.io/etcd/client/pkg/v3/fileutil"
+
+	"github.com/sovira/vodstore/internal/credentials"
+)
+
+const (
+	ownerFile          = "member.json"
+	ownerFormatVersion = 1
+	lockFile           = "member.lock"
+)
+
+// directoryOwner is the content of ownerFile. It omits addresses, which may change.
+type directoryOwner struct {
+	FormatVersion int      `json:"format_version"`
+	ClusterID     string   `json:"cluster_id"`
+	Name          string   `json:"name"`
+	ShardCount    int      `json:"shard_count"`
+	MemberNames   []string `json:"member_names"`
+}
+
+// Initialize prepares the data directory of one member of a new cluster. It keeps existing
+// replicas. In a running cluster it is harmless: the new replicas are treated like an old disk.
+func Initialize(identity *credentials.Credentials, name, dataDirectory string) error {
+	memberIndex, err := findMember(identity, name)
+	if err != nil {
+		return err
+	}
+	lock, err := openDataDirectory(identity, name, dataDirectory)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	for shardIndex := range identity.ShardCount {
+		files, err := newReplicaFiles(identity, memberIndex, shardIndex, dataDirectory)
+		if err == nil && !fileutil.Exist(files.directory) {
+			err = files.install(nil)
+		}
+		if err != nil {
+			return fmt.Errorf("initialize shard %d in %s: %w", shardIndex, dataDirectory, err)
+		}
+	}
+	return nil
+}
+
+// openDataDirectory locks a directory that is empty or belongs to this member, and claims it.
+func openDataDirectory(identity *credentials.Credentials, name, directory string) (io.Closer, error) {
+	expected := directoryOwner{FormatVersion: ownerFormatVersion, ClusterID: identity.ClusterID, Name: name, ShardCount: identity.ShardCount}
+	for _, member := range identity.Members {
+		expected.MemberNames = append(expected.MemberNames, member.Name)
+	}
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return nil, err
+	}
+	if err := claimDirectory(directory, expected); err != nil {
+		return nil, fmt.Errorf("data directory %s: %w", directory, err)
+	}
+	lock, err := fileutil.TryLockFile(filepath.Join(directory, lockFile), os.O_CREATE|os.O_WRONLY, 0o600)
+	if err != nil {
+		return nil, fmt.Errorf("data directory %s is in use by another process: %w", directory, err)
+	}
+	return lock, nil
+}
+
+func claimDirectory(directory string, expected directoryOwner) error {
+	path := filepath.Join(directory, ownerFile)
+	text, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return writeOwner(directory, expected)
+	}
+	if err != nil {
+		return err
+	}
+	var owner directoryOwner
+	if err := json.Unmarshal(text, &owner); err != nil {
+		return fmt.Errorf("parse %s: %w", ownerFile, err)
+	}
+	if !reflect.DeepEqual(owner, expected) {
+		return fmt.Errorf("it belongs to %+v, expected %+v", owner, expected)
+	}
+	return nil
+}
+
+func writeOwner(directory string, owner directoryOwner) error {
+	names, err := fileutil.ReadDir(directory)
+	if err != nil {
+		return err
+	}
+	// A hidden file may be the temporary file of an interrupted earlier call.
+	names = slices.DeleteFunc(names, func(name string) bool { return name == "lost+found" || name[0] == '.' })
+	if len(names) > 0 {
+		return fmt.Errorf("it contains %q but no %s, expected an empty directory or that of this metadata member", names[0], ownerFile)
+	}
+	text, err := json.Marshal(owner)
+	if err != nil {
+		return err
+	}
+	if err := renameio.WriteFile(filepath.Join(directory, ownerFile), append(text, '\n'), 0o600, renameio.WithTempDir(directory)); err != nil {
+		return err
+	}
+	return syncDirectories(directory, filepath.Dir(directory))
+}
+
+func syncDirectories(paths ...string) error {
+	for _, path := range paths {
+		directory, err := os.Open(path)
+		if err != nil {
+			return err
+		}
+		if err := errors.Join(directory.Sync(), directory.Close()); err != nil {
+			return err
+		}
+	}
+	return nil
+}

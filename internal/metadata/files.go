@@ -1,0 +1,179 @@
+package metadata
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/zeebo/xxh3"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/version"
+	"go.etcd.io/etcd/client/pkg/v3/types"
+	"go.etcd.io/etcd/pkg/v3/pbutil"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+	"go.etcd.io/etcd/server/v3/storage/backend"
+	"go.etcd.io/etcd/server/v3/storage/datadir"
+	"go.etcd.io/etcd/server/v3/storage/schema"
+	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.uber.org/zap"
+
+	"github.com/sovira/vodstore/internal/catalog"
+	"github.com/sovira/vodstore/internal/control"
+	"github.com/sovira/vodstore/internal/credentials"
+)
+
+// initialPosition is the end of the log of a replica that Initialize has created.
+var initialPosition = control.LogPosition{Term: 1, Index: 1}
+
+func init() {
+	// etcd preallocates two segments for each replica, 64 MB each by default.
+	wal.SegmentSizeBytes = 8 << 20
+}
+
+// replicaFiles is the etcd data directory of one replica: a database and a write-ahead log.
+type replicaFiles struct {
+	directory string
+	clusterID uint64
+	// members are the shard's voters. Their IDs derive from their names and never change.
+	members []*membership.Member
+	self    *membership.Member
+}
+
+func newReplicaFiles(identity *credentials.Credentials, memberIndex, shardIndex int, dataDirectory string) (*replicaFiles, error) {
+	shardName := fmt.Sprintf("shard-%03d", shardIndex)
+	files := &replicaFiles{directory: filepath.Join(dataDirectory, shardName), clusterID: xxh3.HashString(identity.ClusterID + "/" + shardName)}
+	for _, member := range identity.Members {
+		addresses, err := catalog.GetShardAddresses(member.Address, shardIndex)
+		if err != nil {
+			return nil, err
+		}
+		files.members = append(files.members, &membership.Member{
+			ID:             types.ID(xxh3.HashStringSeed(member.Name, files.clusterID)),
+			RaftAttributes: membership.RaftAttributes{PeerURLs: []string{"https://" + addresses.Peer}},
+			Attributes:     membership.Attributes{Name: member.Name, ClientURLs: []string{"https://" + addresses.Client}},
+		})
+	}
+	files.self = files.members[memberIndex]
+	return files, nil
+}
+
+// readPosition returns the end of the log, or the zero position if there is no replica.
+func (f *replicaFiles) readPosition() (control.LogPosition, error) {
+	logDirectory := datadir.ToWALDir(f.directory)
+	if _, err := os.Stat(datadir.ToBackendFileName(f.directory)); errors.Is(err, fs.ErrNotExist) {
+		return control.LogPosition{}, nil
+	}
+	snapshots, err := wal.ValidSnapshotEntries(zap.NewNop(), logDirectory)
+	if err != nil || len(snapshots) == 0 {
+		return control.LogPosition{}, err
+	}
+	snapshot := snapshots[len(snapshots)-1]
+	log, err := wal.OpenForRead(zap.NewNop(), logDirectory, snapshot)
+	if err != nil {
+		return control.LogPosition{}, err
+	}
+	defer log.Close()
+	_, _, entries, err := log.ReadAll()
+	if err != nil {
+		return control.LogPosition{}, err
+	}
+	if len(entries) == 0 {
+		return control.LogPosition{Term: snapshot.GetTerm(), Index: snapshot.GetIndex()}, nil
+	}
+	last := entries[len(entries)-1]
+	return control.LogPosition{Term: last.GetTerm(), Index: last.GetIndex()}, nil
+}
+
+// install replaces the replica by one that holds database, a snapshot from another member, or an
+// empty catalog if database is nil. After a crash the replica is the old one, the new one or absent.
+func (f *replicaFiles) install(database io.Reader) error {
+	staging, replaced := f.directory+".new", f.directory+".old"
+	if err := errors.Join(os.RemoveAll(staging), os.RemoveAll(replaced), os.MkdirAll(datadir.ToSnapDir(staging), 0o700)); err != nil {
+		return err
+	}
+	if database != nil {
+		if err := writeFile(datadir.ToBackendFileName(staging), database); err != nil {
+			return err
+		}
+	}
+	position, err := f.prepareDatabase(staging)
+	if err != nil {
+		return err
+	}
+	if err := f.writeLog(staging, position); err != nil {
+		return err
+	}
+	if err := syncDirectories(datadir.ToSnapDir(staging), datadir.ToMemberDir(staging), staging); err != nil {
+		return err
+	}
+	if err := os.Rename(f.directory, replaced); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := os.Rename(staging, f.directory); err != nil {
+		return err
+	}
+	return errors.Join(syncDirectories(filepath.Dir(f.directory)), os.RemoveAll(replaced))
+}
+
+func writeFile(path string, content io.Reader) error {
+	file, err := os.OpenFile(path, os.O_CREATE|os.O_EXCL|os.O_WRONLY, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(file, content)
+	return errors.Join(err, file.Sync(), file.Close())
+}
+
+// prepareDatabase creates the database in directory if it is absent, stores the members' current
+// addresses in it, and returns the position of the last entry that it has applied.
+func (f *replicaFiles) prepareDatabase(directory string) (control.LogPosition, error) {
+	logger := zap.NewNop()
+	database := backend.NewDefaultBackend(logger, datadir.ToBackendFileName(directory))
+	members := schema.NewMembershipBackend(logger, database)
+	members.MustCreateBackendBuckets()
+	for _, member := range f.members {
+		members.MustSaveMemberToBackend(member)
+	}
+	transaction := database.BatchTx()
+	transaction.LockOutsideApply()
+	schema.UnsafeCreateMetaBucket(transaction)
+	var position control.LogPosition
+	position.Index, position.Term = schema.UnsafeReadConsistentIndex(transaction)
+	if position.IsZero() {
+		position = initialPosition
+		schema.UnsafeUpdateConsistentIndexForce(transaction, position.Index, position.Term)
+		schema.MustUnsafeSaveConfStateToBackend(logger, transaction, f.getConfState())
+		schema.UnsafeSetStorageVersion(transaction, &version.V3_7)
+	}
+	transaction.Unlock()
+	if position == initialPosition {
+		members.MustSaveClusterVersionToBackend(&version.V3_7)
+	}
+	return position, database.Close()
+}
+
+// writeLog creates a log that starts with a snapshot at position.
+func (f *replicaFiles) writeLog(directory string, position control.LogPosition) error {
+	header := pbutil.MustMarshalMessage(&pb.Metadata{NodeID: new(uint64(f.self.ID)), ClusterID: &f.clusterID})
+	log, err := wal.Create(zap.NewNop(), datadir.ToWALDir(directory), header)
+	if err != nil {
+		return err
+	}
+	return errors.Join(
+		log.SaveSnapshot(&walpb.Snapshot{Index: &position.Index, Term: &position.Term, ConfState: f.getConfState()}),
+		log.Save(&raftpb.HardState{Term: &position.Term, Commit: &position.Index}, nil),
+		log.Close())
+}
+
+func (f *replicaFiles) getConfState() *raftpb.ConfState {
+	state := &raftpb.ConfState{}
+	for _, member := range f.members {
+		state.Voters = append(state.Voters, uint64(member.ID))
+	}
+	return state
+}

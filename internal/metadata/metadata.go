@@ -1,0 +1,129 @@
+// Package metadata is the process that hosts one member's replica of every catalog shard on
+// embedded etcd.
+//
+// The voters of each shard are always the members in the cluster's identity, so every commit is on
+// a majority of them. A member cannot tell an old disk from a current one, so it starts only
+// through the procedure in startup.go.
+package metadata
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/sovira/vodstore/internal/cluster"
+	"github.com/sovira/vodstore/internal/control"
+	"github.com/sovira/vodstore/internal/credentials"
+	"github.com/sovira/vodstore/internal/node"
+)
+
+const (
+	// videosPerShard is set by a replica's restart time and memory, not by the request rate.
+	videosPerShard         = 2_500_000
+	readinessCheckInterval = 20 * time.Millisecond
+	forcedRecoveryDuration = 30 * time.Second
+	minElectionTimeout     = 100 * time.Millisecond
+	minCompactionInterval  = time.Second
+)
+
+// CountShards returns the shard count for a catalog of expectedVideos.
+func CountShards(expectedVideos int64) int {
+	return int(max(expectedVideos-1, 0)/videosPerShard) + 1
+}
+
+// Config holds the flags of a metadata member.
+type Config struct {
+	node.Config        `embed:""`
+	DataDir            string        `required:"" type:"path" help:"Directory of this member's replicas. Keep it off the disks that hold fragments."`
+	ElectionTimeout    time.Duration `default:"400ms" help:"A failed leader is replaced after 1 to 2 times this. Use the same value on all members, at least 10 round trips."`
+	CompactionInterval time.Duration `default:"1h" help:"How often each shard discards old revisions. A backup must finish within this time."`
+}
+
+// member is the state of the process.
+type member struct {
+	config   Config
+	node     *node.Node
+	index    int // in node.Credentials.Members
+	replicas []*replica
+	// forcedUntil is the end of a forced recovery, in Unix nanoseconds.
+	forcedUntil atomic.Int64
+}
+
+// Run serves until ctx ends.
+func Run(ctx context.Context, config Config) error {
+	if config.ElectionTimeout < minElectionTimeout || config.CompactionInterval < minCompactionInterval {
+		return fmt.Errorf("--election-timeout is %s and --compaction-interval is %s, expected at least %s and %s",
+			config.ElectionTimeout, config.CompactionInterval, minElectionTimeout, minCompactionInterval)
+	}
+	process, err := node.New(cluster.RoleMetadata, config.Config)
+	if err != nil {
+		return err
+	}
+	self := &member{config: config, node: process}
+	if self.index, err = findMember(process.Credentials, config.Name); err != nil {
+		return err
+	}
+	lock, err := openDataDirectory(process.Credentials, config.Name, config.DataDir)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	if err := self.openReplicas(); err != nil {
+		return err
+	}
+	control.GetMemberStatus.Handle(process.Mux, func(context.Context, *control.Empty) (*control.MemberStatus, error) {
+		return self.getStatus(), nil
+	})
+	control.ForceRecovery.Handle(process.Mux, func(context.Context, *control.Empty) (*control.Empty, error) {
+		process.Logger.Warn("forced recovery requested", "duration", forcedRecoveryDuration)
+		self.forcedUntil.Store(time.Now().Add(forcedRecoveryDuration).UnixNano())
+		return &control.Empty{}, nil
+	})
+	process.Mux.HandleFunc("GET "+snapshotPath+"{shard}", self.serveSnapshot)
+
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return process.Serve(ctx) })
+	for _, replica := range self.replicas {
+		replica.registerMetrics()
+		group.Go(func() error {
+			if err := replica.run(ctx); err != nil {
+				return fmt.Errorf("shard %d: %w", replica.shardIndex, err)
+			}
+			return nil
+		})
+	}
+	node.Repeat(ctx, readinessCheckInterval, func() { process.Ready.Store(self.getStatus().IsServing()) })
+	return group.Wait()
+}
+
+func findMember(identity *credentials.Credentials, name string) (int, error) {
+	index := slices.IndexFunc(identity.Members, func(candidate credentials.Member) bool { return candidate.Name == name })
+	if index < 0 {
+		return 0, fmt.Errorf("--name is %q, expected one of the metadata members in %s: %v", name, identity.Path(credentials.IdentityFile), identity.Members)
+	}
+	return index, nil
+}
+
+func (m *member) openReplicas() error {
+	m.replicas = make([]*replica, m.node.Credentials.ShardCount)
+	var group errgroup.Group
+	for index := range m.replicas {
+		group.Go(func() (err error) {
+			m.replicas[index], err = openReplica(m, index)
+			return err
+		})
+	}
+	return group.Wait()
+}
+
+func (m *member) getStatus() *control.MemberStatus {
+	status := &control.MemberStatus{Name: m.config.Name}
+	for _, replica := range m.replicas {
+		status.Shards = append(status.Shards, replica.getStatus())
+	}
+	return status
+}

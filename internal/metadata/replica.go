@@ -1,0 +1,161 @@
+package metadata
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/etcd/server/v3/etcdserver"
+
+	"github.com/sovira/vodstore/internal/control"
+	"github.com/sovira/vodstore/internal/credentials"
+)
+
+const (
+	statusTimeout = time.Second
+	// A waiting replica asks the other members at an interval that grows between these limits.
+	minStartInterval = 10 * time.Millisecond
+	maxStartInterval = 200 * time.Millisecond
+)
+
+// replica is this member's part of one shard.
+type replica struct {
+	member     *member
+	shardIndex int
+	files      *replicaFiles
+	logger     *slog.Logger
+	server     atomic.Pointer[etcdserver.EtcdServer] // nil unless etcd is running
+	// previousRevision is the revision at the shard's previous turn for compaction.
+	previousRevision int64
+
+	mutex  sync.Mutex
+	status control.ShardStatus // only Started, Detail and Position are kept here
+}
+
+func openReplica(self *member, shardIndex int) (*replica, error) {
+	files, err := newReplicaFiles(self.node.Credentials, self.index, shardIndex, self.config.DataDir)
+	if err != nil {
+		return nil, err
+	}
+	opened := &replica{member: self, shardIndex: shardIndex, files: files, logger: self.node.Logger.With("shard", shardIndex)}
+	opened.loadPosition()
+	return opened, nil
+}
+
+func (r *replica) loadPosition() {
+	position, err := r.files.readPosition()
+	if err != nil {
+		r.logger.Error("the log is unreadable; the replica counts as empty", "directory", r.files.directory, "error", err)
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.status.Position = position
+}
+
+func (r *replica) getStatus() control.ShardStatus {
+	r.mutex.Lock()
+	status := r.status
+	r.mutex.Unlock()
+	if server := r.server.Load(); server != nil {
+		leader := server.Leader()
+		status.HasLeader, status.IsLeader = leader != 0, leader == server.MemberID()
+		status.AppliedIndex, status.DatabaseBytes = server.AppliedIndex(), server.Backend().Size()
+		if status.Detail = ""; !status.HasLeader {
+			status.Detail = "no leader"
+		}
+	}
+	return status
+}
+
+func (r *replica) setState(isStarted bool, detail string) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if detail != r.status.Detail {
+		r.logger.Info("start-up", "state", detail, "term", r.status.Position.Term, "index", r.status.Position.Index)
+	}
+	r.status.Started, r.status.Detail = isStarted, detail
+}
+
+// run waits until the replica's files are safe to use, and then serves until ctx ends.
+func (r *replica) run(ctx context.Context) error {
+	for interval := minStartInterval; ; interval = min(interval+interval/4, maxStartInterval) {
+		isForced := time.Now().UnixNano() < r.member.forcedUntil.Load()
+		decision := decideStart(r.member.index, r.collectReports(ctx), isForced)
+		// The other members must count this one as started from here on, also during a copy.
+		r.setState(decision.action != actionWait, decision.detail)
+		switch decision.action {
+		case actionUseDisk:
+			if err := r.prepareOwnFiles(); err != nil {
+				return err
+			}
+			return r.serve(ctx)
+		case actionCopy:
+			source := r.member.node.Credentials.Members[decision.sources[rand.N(len(decision.sources))]]
+			err := r.copyFrom(ctx, source)
+			r.loadPosition()
+			if err == nil {
+				return r.serve(ctx)
+			}
+			r.setState(false, fmt.Sprintf("copy from %s failed: %v", source.Name, err))
+		case actionWait:
+		}
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-time.After(interval):
+		}
+	}
+}
+
+func (r *replica) prepareOwnFiles() error {
+	if r.getStatus().Position.IsZero() { // forced recovery
+		return r.files.install(nil)
+	}
+	_, err := r.files.prepareDatabase(r.files.directory)
+	return err
+}
+
+func (r *replica) collectReports(ctx context.Context) []report {
+	identity := r.member.node.Credentials
+	reports := make([]report, len(identity.Members))
+	for index, status := range GetStatuses(ctx, r.member.node.Client, identity.Identity) {
+		reports[index].name = identity.Members[index].Name
+		if status.Err == nil {
+			reports[index].isReachable, reports[index].ShardStatus = true, status.Shards[r.shardIndex]
+		}
+	}
+	reports[r.member.index].isReachable, reports[r.member.index].ShardStatus = true, r.getStatus()
+	return reports
+}
+
+// Status is the answer of one member, or the reason that there is none.
+type Status struct {
+	control.MemberStatus
+	Err error
+}
+
+// GetStatuses asks all members concurrently and returns their statuses in the order of identity.
+func GetStatuses(ctx context.Context, client *http.Client, identity credentials.Identity) []Status {
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	statuses := make([]Status, len(identity.Members))
+	var group sync.WaitGroup
+	for index, member := range identity.Members {
+		group.Go(func() {
+			status, err := control.GetMemberStatus.Call(ctx, client, member.Address, &control.Empty{})
+			if err == nil && (status.Name != member.Name || len(status.Shards) != identity.ShardCount) {
+				err = fmt.Errorf("%s is member %q with %d shards, expected %q with %d", member.Address, status.Name, len(status.Shards), member.Name, identity.ShardCount)
+			}
+			if statuses[index].Name, statuses[index].Err = member.Name, err; err == nil {
+				statuses[index].MemberStatus = *status
+			}
+		})
+	}
+	group.Wait()
+	return statuses
+}

@@ -1,0 +1,145 @@
+package metadata
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"math"
+	"net"
+	"os"
+	"time"
+
+	bolt "go.etcd.io/bbolt"
+	"go.etcd.io/etcd/client/pkg/v3/transport"
+	"go.etcd.io/etcd/client/pkg/v3/types"
+	"go.etcd.io/etcd/server/v3/config"
+	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3rpc"
+	"go.etcd.io/etcd/server/v3/features"
+	"go.uber.org/zap"
+	"go.uber.org/zap/zapcore"
+	"golang.org/x/crypto/bcrypt"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/keepalive"
+
+	"github.com/sovira/vodstore/internal/catalog"
+	"github.com/sovira/vodstore/internal/credentials"
+)
+
+const (
+	// quotaBytes is etcd's suggested maximum, about 10 times a shard of videosPerShard.
+	quotaBytes    = 8 << 30
+	electionTicks = 10
+	// handoverTimeout bounds the transfer of leadership at shutdown, when the peers may be stopping too.
+	handoverTimeout = 300 * time.Millisecond
+)
+
+// serve runs etcd on the replica's files until ctx ends. It opens only two listeners, both with
+// mutual TLS; etcd's HTTP gateway is not part of the binary.
+func (r *replica) serve(ctx context.Context) error {
+	process := r.member.node
+	addresses, err := catalog.GetShardAddresses(r.member.config.Listen, r.shardIndex)
+	if err != nil {
+		return err
+	}
+	r.setState(true, "loading the database")
+	server, err := etcdserver.NewServer(r.newServerConfig())
+	if err != nil {
+		return err
+	}
+	server.Start()
+	defer server.HardStop()
+
+	peerListener, err := transport.NewListenerWithOpts(addresses.Peer, "http", transport.WithTimeout(rafthttp.ConnReadTimeout, rafthttp.ConnWriteTimeout))
+	if err != nil {
+		return err
+	}
+	failures := make(chan error, 2)
+	peerServer := process.NewHTTPServer(etcdhttp.NewPeerHandler(server.Logger(), server))
+	defer peerServer.Close()
+	go func() {
+		failures <- peerServer.Serve(tls.NewListener(peerListener, process.Credentials.NewTLSConfig()))
+	}()
+
+	clientListener, err := net.Listen("tcp", addresses.Client)
+	if err != nil {
+		return err
+	}
+	clientServer := v3rpc.Server(server, process.Credentials.NewTLSConfig(), nil,
+		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: 5 * time.Second}),
+		grpc.KeepaliveParams(keepalive.ServerParameters{Time: time.Minute, Timeout: 20 * time.Second}))
+	defer clientServer.Stop()
+	go func() { failures <- clientServer.Serve(clientListener) }()
+
+	r.server.Store(server)
+	defer r.server.Store(nil)
+	r.logger.Info("serving", "applied_index", server.AppliedIndex())
+	for ready := server.ReadyNotify(); ; {
+		select {
+		case <-ready:
+			ready = nil
+			r.clearQuotaAlarm(ctx, server)
+		case err := <-failures:
+			return err
+		case <-server.StopNotify():
+			return errors.New("etcd has stopped")
+		case <-time.After(r.getCompactionDelay(time.Now())):
+			r.compact(ctx, server)
+		case <-ctx.Done():
+			timer := time.AfterFunc(handoverTimeout, server.HardStop)
+			defer timer.Stop()
+			server.Stop()
+			return nil
+		}
+	}
+}
+
+func (r *replica) newServerConfig() config.ServerConfig {
+	identity, logger := r.member.node.Credentials, r.newEtcdLogger()
+	return config.ServerConfig{
+		Name:       r.files.self.Name,
+		DataDir:    r.files.directory,
+		ClientURLs: types.MustNewURLs(r.files.self.ClientURLs),
+		PeerURLs:   types.MustNewURLs(r.files.self.PeerURLs),
+		PeerTLSInfo: transport.TLSInfo{
+			CertFile: identity.Path(credentials.CertificateFile), KeyFile: identity.Path(credentials.KeyFile),
+			TrustedCAFile: identity.Path(credentials.AuthorityFile), ServerName: credentials.ServerName, MinVersion: tls.VersionTLS13,
+		},
+		Logger:            logger,
+		ServerFeatureGate: features.NewDefaultServerFeatureGate(r.files.self.Name, logger),
+
+		TickMs:        uint(r.member.config.ElectionTimeout.Milliseconds() / electionTicks),
+		ElectionTicks: electionTicks,
+		PreVote:       true,
+
+		QuotaBackendBytes:   quotaBytes,
+		BackendFreelistType: bolt.FreelistMapType,
+		// Defragmentation blocks the replica, so it happens only before the replica serves.
+		BootstrapDefragThresholdMegabytes: 256,
+		MaxSnapFiles:                      2,
+		MaxWALFiles:                       2,
+
+		MaxTxnOps:                   128,
+		MaxRequestBytes:             1536 << 10,
+		MaxConcurrentStreams:        math.MaxUint32,
+		AuthToken:                   "simple",
+		BcryptCost:                  uint(bcrypt.DefaultCost),
+		WarningApplyDuration:        time.Second,
+		WarningUnaryRequestDuration: time.Second,
+	}
+}
+
+// newEtcdLogger passes etcd's warnings, sampled, or everything at the debug level.
+func (r *replica) newEtcdLogger() *zap.Logger {
+	level := zap.WarnLevel
+	if r.member.config.LogLevel <= slog.LevelDebug {
+		level = zap.InfoLevel
+	}
+	encoding := zap.NewProductionEncoderConfig()
+	encoding.TimeKey, encoding.EncodeTime, encoding.EncodeLevel = slog.TimeKey, zapcore.RFC3339NanoTimeEncoder, zapcore.CapitalLevelEncoder
+	core := zapcore.NewCore(zapcore.NewJSONEncoder(encoding), zapcore.Lock(os.Stderr), level)
+	return zap.New(zapcore.NewSamplerWithOptions(core, time.Minute, 5, 0)).With(zap.String("node", r.files.self.Name), zap.Int("shard", r.shardIndex))
+}

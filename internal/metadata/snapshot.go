@@ -1,0 +1,95 @@
+package metadata
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/sovira/vodstore/internal/credentials"
+)
+
+const (
+	snapshotPath = "/vodstore.v1.Metadata/Snapshot/"
+	// probeKey never exists. Deleting it is a commit that changes nothing and works over the quota.
+	probeKey     = "c/probe"
+	probeTimeout = 2 * time.Second
+	// transferStallTimeout ends a transfer whose other side is paused or cut off.
+	transferStallTimeout = 5 * time.Second
+)
+
+// serveSnapshot commits a probe and then sends the shard's database, which has applied the probe.
+func (m *member) serveSnapshot(writer http.ResponseWriter, request *http.Request) {
+	index, err := strconv.Atoi(request.PathValue("shard"))
+	if err != nil || index < 0 || index >= len(m.replicas) {
+		http.Error(writer, fmt.Sprintf("shard is %q, expected 0 to %d", request.PathValue("shard"), len(m.replicas)-1), http.StatusNotFound)
+		return
+	}
+	server := m.replicas[index].server.Load()
+	if server == nil {
+		http.Error(writer, "the replica is not running", http.StatusServiceUnavailable)
+		return
+	}
+	ctx, cancel := context.WithTimeout(request.Context(), probeTimeout)
+	defer cancel()
+	if _, err := server.DeleteRange(ctx, &pb.DeleteRangeRequest{Key: []byte(probeKey)}); err != nil {
+		http.Error(writer, "the other members did not commit a probe: "+err.Error(), http.StatusServiceUnavailable)
+		return
+	}
+	snapshot := server.Backend().Snapshot()
+	defer snapshot.Close()
+	writer.Header().Set("Content-Length", strconv.FormatInt(snapshot.Size(), 10))
+	if _, err := snapshot.WriteTo(deadlineWriter{writer}); err != nil {
+		m.replicas[index].logger.Warn("send snapshot", "error", err)
+	}
+}
+
+// copyFrom replaces the replica by a snapshot that source takes after a probe.
+func (r *replica) copyFrom(ctx context.Context, source credentials.Member) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	stallTimer := time.AfterFunc(transferStallTimeout, cancel)
+	defer stallTimer.Stop()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+source.Address+snapshotPath+strconv.Itoa(r.shardIndex), nil)
+	if err != nil {
+		return err
+	}
+	response, err := r.member.node.Client.Do(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		text, _ := io.ReadAll(io.LimitReader(response.Body, 1024)) // the status suffices
+		return fmt.Errorf("status %d: %s", response.StatusCode, strings.TrimSpace(string(text)))
+	}
+	stallTimer.Stop()
+	return r.files.install(timedReader{response.Body, stallTimer})
+}
+
+// deadlineWriter fails a write that takes longer than transferStallTimeout.
+type deadlineWriter struct{ http.ResponseWriter }
+
+func (w deadlineWriter) Write(data []byte) (int, error) {
+	if err := http.NewResponseController(w.ResponseWriter).SetWriteDeadline(time.Now().Add(transferStallTimeout)); err != nil {
+		return 0, err
+	}
+	return w.ResponseWriter.Write(data)
+}
+
+// timedReader fires stallTimer during a read that takes longer than transferStallTimeout.
+type timedReader struct {
+	io.Reader
+	stallTimer *time.Timer
+}
+
+func (r timedReader) Read(data []byte) (int, error) {
+	r.stallTimer.Reset(transferStallTimeout)
+	defer r.stallTimer.Stop()
+	return r.Reader.Read(data)
+}
