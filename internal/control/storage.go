@@ -6,12 +6,12 @@ import (
 	"github.com/sovira/vodstore/internal/video"
 )
 
-// The procedures of a storage node.
+// The procedures of a storage node, besides GetInventory. They fail with CodeUnavailable until the
+// node is ready, and with CodeFailedPrecondition for a stale fence or another node's ID.
 const (
 	PollStorage  Procedure[StoragePoll, StorageStatus]      = "/vodstore.v1.Storage/Poll"
 	PullCopy     Procedure[PullRequest, Empty]              = "/vodstore.v1.Storage/PullCopy"
 	DeleteCopies Procedure[DeleteRequest, Empty]            = "/vodstore.v1.Storage/DeleteCopies"
-	ListCopies   Procedure[ListRequest, ListResponse]       = "/vodstore.v1.Storage/ListCopies"
 	VerifyCopy   Procedure[VerifyRequest, VerifyCopyResult] = "/vodstore.v1.Storage/VerifyCopy"
 )
 
@@ -70,21 +70,15 @@ type PullRequest struct {
 // DeleteRequest names retired copies. The node also cancels and refuses writes of these keys.
 type DeleteRequest struct {
 	Fence cluster.Fence
+	Node  video.NodeID // if nonzero, any other node that has taken over the address refuses
 	Keys  []video.CopyKey
-}
-
-// ListRequest asks for the node's inventory.
-type ListRequest struct{}
-
-// ListResponse is the node's inventory, read from its directories.
-type ListResponse struct {
-	InventoryID uint64
-	Keys        []video.CopyKey
 }
 
 // VerifyRequest makes the node check every checksum of one copy.
 type VerifyRequest struct {
 	Key video.CopyKey
+	// PresenceOnly checks the header, the size and earlier findings, and reads no block.
+	PresenceOnly bool
 }
 
 // VerifyCopyResult describes a verified copy. Problem is empty if the copy is intact.

@@ -18,7 +18,7 @@ import (
 const (
 	WriteCopyPath = "/vodstore.v1.Storage/WriteCopy"
 	// MaxWriteFrameBytes limits one block or manifest.
-	MaxWriteFrameBytes = 128 << 20
+	MaxWriteFrameBytes = 64 << 20
 	// WriteHeartbeatInterval is the time between a node's heartbeats during a write.
 	WriteHeartbeatInterval = 500 * time.Millisecond
 
@@ -38,19 +38,25 @@ const (
 type CopyHeader struct {
 	Key     video.CopyKey
 	VideoID string
+	// Node is the intended receiver. If it is nonzero, any other node at the address refuses.
+	Node video.NodeID
 	// ExpectedBytes estimates the copy's size, so that a node without room refuses at once. 0 if unknown.
 	ExpectedBytes int64
 }
 
 func (h CopyHeader) encodeQuery() string {
-	return url.Values{"key": {h.Key.String()}, "video": {h.VideoID}, "bytes": {strconv.FormatInt(h.ExpectedBytes, 10)}}.Encode()
+	return url.Values{
+		"key": {h.Key.String()}, "video": {h.VideoID},
+		"node": {strconv.FormatUint(uint64(h.Node), 10)}, "bytes": {strconv.FormatInt(h.ExpectedBytes, 10)},
+	}.Encode()
 }
 
 func parseCopyHeader(query url.Values) (CopyHeader, error) {
 	key, keyErr := video.ParseCopyKey(query.Get("key"))
 	expectedBytes, bytesErr := strconv.ParseUint(query.Get("bytes"), 10, 62)
-	header := CopyHeader{Key: key, VideoID: query.Get("video"), ExpectedBytes: int64(expectedBytes)}
-	return header, errors.Join(keyErr, bytesErr, video.ValidateID(header.VideoID))
+	nodeID, nodeErr := strconv.ParseUint(query.Get("node"), 10, 32)
+	header := CopyHeader{Key: key, Node: video.NodeID(nodeID), VideoID: query.Get("video"), ExpectedBytes: int64(expectedBytes)}
+	return header, errors.Join(keyErr, bytesErr, nodeErr, video.ValidateID(header.VideoID))
 }
 
 // CopySink receives one upload on a storage node.

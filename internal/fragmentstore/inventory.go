@@ -1,0 +1,134 @@
+package fragmentstore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+
+	"github.com/sovira/vodstore/internal/video"
+)
+
+// ListCopies reads the directories, reconciles the index with them, and returns the copies that
+// they hold. It omits the copies of a disk that cannot be listed, and those with an unreadable
+// header, so that an audit repairs them.
+func (s *Store) ListCopies(ctx context.Context) ([]video.CopyKey, error) {
+	var keys []video.CopyKey
+	for _, disk := range s.disks {
+		if ctx.Err() != nil {
+			return nil, context.Cause(ctx)
+		}
+		if !disk.claimed.Load() {
+			continue
+		}
+		listed, err := s.reconcileDisk(disk)
+		if isTransient(disk.recordFailure(err)) {
+			return nil, err
+		}
+		keys = append(keys, listed...)
+	}
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return slices.DeleteFunc(keys, func(key video.CopyKey) bool {
+		videoID, damaged := s.damaged[key]
+		return damaged && videoID == ""
+	}), nil
+}
+
+func (s *Store) reconcileDisk(disk *disk) ([]video.CopyKey, error) {
+	listed := map[packedKey]struct{}{}
+	err := s.config.FileSystem.ListDirectory(disk.directory, func(name string) {
+		if key, size, valid := parseFileName(name); valid && s.adoptFile(key, disk, size) {
+			listed[packKey(key)] = struct{}{}
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	var keys, unlisted []video.CopyKey
+	s.mutex.RLock()
+	for key, entry := range s.index.entries {
+		if _, found := listed[key]; found {
+			keys = append(keys, key.unpack())
+		} else if int(entry.diskIndex) == disk.index {
+			unlisted = append(unlisted, key.unpack())
+		}
+	}
+	s.mutex.RUnlock()
+	// An unlisted copy was either committed during the listing or removed by another program.
+	for _, key := range unlisted {
+		if handle, err := s.openHandle(key); err == nil {
+			keys = append(keys, key)
+			handle.release()
+		} else if isTransient(err) {
+			return nil, err
+		}
+	}
+	return keys, nil
+}
+
+// adoptFile indexes a file unless its key is known. It reports whether the index names this file.
+func (s *Store) adoptFile(key video.CopyKey, disk *disk, size int64) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if entry, found := s.index.get(key); found {
+		return int(entry.diskIndex) == disk.index && entry.getSize() == size
+	}
+	if s.tombstones.contains(key) || s.commits[key] != nil {
+		return false
+	}
+	s.index.put(key, disk.index, size)
+	return true
+}
+
+// recordDamage notes that the file of observed cannot be read correctly. It returns the error
+// for the caller. videoID is empty if the header is unreadable.
+func (s *Store) recordDamage(key video.CopyKey, observed entry, videoID string, cause error) error {
+	if isTransient(cause) {
+		return cause
+	}
+	missing := errors.Is(cause, fs.ErrNotExist)
+	s.mutex.Lock()
+	previousID, known := s.damaged[key]
+	changed := s.index.isCurrent(key, observed) && !s.tombstones.contains(key) && (missing || !known || previousID != videoID)
+	if changed {
+		if missing {
+			s.forgetFile(key)
+			s.index.remove(key)
+		} else {
+			s.damaged[key] = videoID
+		}
+		// Without a video ID, only an audit can find the record that needs repair.
+		if videoID == "" {
+			s.inventoryID.Add(1)
+		}
+	}
+	s.mutex.Unlock()
+	if changed {
+		s.config.Logger.Warn("damaged copy", "key", key.String(), "video_id", videoID, "error", cause)
+	}
+	if missing {
+		return fmt.Errorf("%w: %w", ErrNotFound, cause)
+	}
+	return fmt.Errorf("%w: %s: %w", ErrDamaged, key, cause)
+}
+
+// DamagedCopy is a copy that failed a checksum or a read.
+type DamagedCopy struct {
+	Key     video.CopyKey
+	VideoID string // empty if the header is unreadable
+}
+
+// ListDamaged returns a random selection of at most limit damaged copies. It performs no I/O.
+func (s *Store) ListDamaged(limit int) (copies []DamagedCopy) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	for key, videoID := range s.damaged {
+		if len(copies) == limit {
+			break
+		}
+		copies = append(copies, DamagedCopy{Key: key, VideoID: videoID})
+	}
+	return copies
+}

@@ -1,0 +1,78 @@
+package storage
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/sovira/vodstore/internal/diskqueue"
+)
+
+const metricPrefix = "vodstore_storage_"
+
+type metrics struct {
+	readBytes, writtenBytes, scrubbedBytes prometheus.Counter
+	failedReads, writes                    *prometheus.CounterVec
+	scrubCompletedAt                       prometheus.Gauge
+}
+
+func (m *metrics) countWrite(source string, committed bool) {
+	result := "failed"
+	if committed {
+		result = "committed"
+	}
+	m.writes.WithLabelValues(source, result).Inc()
+}
+
+func (s *server) registerMetrics() {
+	factory := promauto.With(s.Metrics)
+	counter := func(name, help string) prometheus.CounterOpts {
+		return prometheus.CounterOpts{Name: metricPrefix + name, Help: help}
+	}
+	s.metrics = metrics{
+		readBytes:        factory.NewCounter(counter("read_bytes_total", "Bytes of blocks and manifests read for peers.")),
+		writtenBytes:     factory.NewCounter(counter("written_bytes_total", "Bytes of blocks written.")),
+		scrubbedBytes:    factory.NewCounter(counter("scrubbed_bytes_total", "Bytes that the scrub has read.")),
+		failedReads:      factory.NewCounterVec(counter("failed_reads_total", "Reads answered without data."), []string{"status"}),
+		writes:           factory.NewCounterVec(counter("writes_total", "Writes of copies."), []string{"source", "result"}),
+		scrubCompletedAt: factory.NewGauge(prometheus.GaugeOpts(counter("scrub_completed_timestamp_seconds", "End of the latest full scrub pass."))),
+	}
+	s.Metrics.MustRegister(prometheus.CollectorFunc(s.collectState))
+}
+
+// collectState reports what the store and the queue measure themselves.
+func (s *server) collectState(output chan<- prometheus.Metric) {
+	if !s.Ready.Load() {
+		return
+	}
+	const counter, gauge = prometheus.CounterValue, prometheus.GaugeValue
+	var labels prometheus.Labels
+	report := func(valueType prometheus.ValueType, name, help string, value float64) {
+		output <- prometheus.MustNewConstMetric(prometheus.NewDesc(metricPrefix+name, help, nil, labels), valueType, value)
+	}
+	store, queue := s.store.GetStatus(), s.queue.GetStatistics()
+	report(counter, "fragment_reads_total", "Fragment reads by peers that reached the disk layer.", float64(s.fragmentReads.Load()))
+	report(gauge, "copies", "Fragment files.", float64(store.CopyCount))
+	report(gauge, "damaged_copies", "Fragment files that failed a checksum or a read.", float64(store.DamagedCount))
+	report(gauge, "stored_bytes", "Size of all fragment files.", float64(store.StoredBytes))
+	report(gauge, "open_files", "Fragment files that are cached open.", float64(store.OpenFileCount))
+	report(gauge, "channels", "Disk operations that can run at once.", float64(queue.Service.Channels))
+	report(gauge, "service_time_seconds", "Measured mean time for which an operation occupies a channel.", queue.Service.Mean())
+	report(gauge, "utilization", "Fraction of channel time spent on foreground operations.", queue.Utilization)
+	report(gauge, "longest_operation_seconds", "Age of the oldest running disk operation.", queue.LongestRunning.Seconds())
+	for class, waiting := range queue.Waiting {
+		labels = prometheus.Labels{"class": diskqueue.Class(class).String()}
+		report(gauge, "waiting_operations", "Disk operations in the queue.", float64(waiting))
+		report(counter, "operations_total", "Completed disk operations.", float64(queue.Operations[class]))
+		report(counter, "channel_seconds_total", "Channel time of completed disk operations.", queue.BusyTime[class].Seconds())
+	}
+	for _, disk := range store.Disks {
+		labels = prometheus.Labels{"directory": disk.Path}
+		writable := 0.0
+		if disk.Error == nil {
+			writable = 1
+		}
+		report(gauge, "disk_writable", "1 if the disk accepts new copies.", writable)
+		report(gauge, "disk_free_bytes", "Free space above the reserve.", float64(disk.FreeBytes))
+		report(gauge, "disk_total_bytes", "Size of the file system.", float64(disk.TotalBytes))
+	}
+}

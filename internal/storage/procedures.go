@@ -1,0 +1,144 @@
+package storage
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"connectrpc.com/connect"
+
+	"github.com/sovira/vodstore/internal/cluster"
+	"github.com/sovira/vodstore/internal/control"
+	"github.com/sovira/vodstore/internal/diskqueue"
+	"github.com/sovira/vodstore/internal/fragmentstore"
+)
+
+// maxReportedDamage bounds a status. Each poll reports another random selection.
+const maxReportedDamage = 256
+
+var errStaleFence = errors.New("stale controller")
+
+func (s *server) handleProcedures() {
+	handleProcedure(s, control.PollStorage, s.reportStatus)
+	handleProcedure(s, control.PullCopy, s.pullCopy)
+	handleProcedure(s, control.DeleteCopies, s.deleteCopies)
+	handleProcedure(s, control.GetInventory, s.getInventory)
+	handleProcedure(s, control.VerifyCopy, s.verifyCopy)
+}
+
+// handleProcedure refuses calls until the node is ready, and gives errors their codes.
+func handleProcedure[Request, Response any](s *server, procedure control.Procedure[Request, Response], handler func(context.Context, *Request) (*Response, error)) {
+	procedure.Handle(s.Mux, func(ctx context.Context, request *Request) (response *Response, err error) {
+		if err = errNotReady; s.Ready.Load() {
+			response, err = handler(ctx, request)
+		}
+		if err != nil {
+			return nil, connect.NewError(selectErrorCode(err), err)
+		}
+		return response, nil
+	})
+}
+
+func selectErrorCode(err error) connect.Code {
+	switch {
+	case errors.Is(err, errStaleFence), errors.Is(err, errWrongNode), errors.Is(err, errNotActive),
+		errors.Is(err, fragmentstore.ErrDeleted), errors.Is(err, fragmentstore.ErrConflict):
+		return connect.CodeFailedPrecondition
+	case errors.Is(err, errTooMany), errors.Is(err, fragmentstore.ErrNoSpace), errors.Is(err, diskqueue.ErrBusy):
+		return connect.CodeResourceExhausted
+	case errors.Is(err, errInvalidTarget):
+		return connect.CodeInvalidArgument
+	default:
+		return connect.CodeUnavailable
+	}
+}
+
+// advanceFence refuses a controller that precedes the latest known one.
+func (s *server) advanceFence(fence cluster.Fence) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if fence.Precedes(s.fence) {
+		return fmt.Errorf("%w: fence %+v precedes %+v", errStaleFence, fence, s.fence)
+	}
+	if fence.Incarnation != s.fence.Incarnation {
+		s.registration.Revision = 0 // A restored catalog may have lower revisions.
+	}
+	s.fence = fence
+	return nil
+}
+
+func (s *server) reportStatus(_ context.Context, poll *control.StoragePoll) (*control.StorageStatus, error) {
+	if err := s.checkNodeID(poll.Node.ID); err != nil {
+		return nil, err
+	}
+	if poll.Fence != (cluster.Fence{}) {
+		if err := s.advanceFence(poll.Fence); err != nil {
+			return nil, err
+		}
+	}
+	s.mutex.Lock()
+	if poll.Node.Revision > s.registration.Revision {
+		s.applyRegistration(poll.Node)
+	}
+	s.mutex.Unlock()
+
+	store, statistics := s.store.GetStatus(), s.queue.GetStatistics()
+	status := &control.StorageStatus{
+		InventoryID: store.InventoryID, CopyCount: store.CopyCount, StoredBytes: store.StoredBytes, FreeBytes: store.FreeBytes,
+		Service: statistics.Service, ServiceTimeQuantiles: s.queue.GetQuantiles(),
+		ForegroundRate: statistics.ForegroundRate, BackgroundRate: statistics.BackgroundRate, Utilization: statistics.Utilization,
+		QueueLength: s.queue.GetFeedback().QueueLength, FragmentReads: s.fragmentReads.Load(),
+	}
+	if s.checkAcceptsCopies(0) != nil {
+		status.FreeBytes = 0
+	}
+	for _, disk := range store.Disks {
+		diskStatus := control.DiskStatus{Path: disk.Path, TotalBytes: disk.TotalBytes, FreeBytes: disk.FreeBytes}
+		if disk.Error != nil {
+			diskStatus.Error = disk.Error.Error()
+		}
+		status.Disks = append(status.Disks, diskStatus)
+	}
+	for _, damaged := range s.store.ListDamaged(maxReportedDamage) {
+		status.Damaged = append(status.Damaged, control.StoredCopy(damaged))
+	}
+	return status, nil
+}
+
+func (s *server) deleteCopies(ctx context.Context, request *control.DeleteRequest) (*control.Empty, error) {
+	if err := s.checkNodeID(request.Node); err != nil {
+		return nil, err
+	}
+	if err := s.advanceFence(request.Fence); err != nil {
+		return nil, err
+	}
+	return &control.Empty{}, s.store.Delete(ctx, request.Keys)
+}
+
+func (s *server) getInventory(ctx context.Context, request *control.InventoryRequest) (*control.Inventory, error) {
+	// The ID is read first, so that a loss during the listing calls for another audit.
+	inventoryID := s.store.GetStatus().InventoryID
+	keys, err := s.store.ListCopies(ctx)
+	return request.BuildInventory(inventoryID, keys), err
+}
+
+func (s *server) verifyCopy(ctx context.Context, request *control.VerifyRequest) (*control.VerifyCopyResult, error) {
+	result := &control.VerifyCopyResult{StoredCopy: control.StoredCopy{Key: request.Key}}
+	var err error
+	if request.PresenceOnly {
+		result.VideoID, err = s.store.CheckPresence(request.Key)
+	} else {
+		result.VideoID, err = s.store.Verify(request.Key, func(diskIndex, _ int, read func()) error {
+			return s.queue.Run(ctx, diskqueue.Operation{Class: diskqueue.Background, Disk: diskIndex}, read)
+		})
+	}
+	switch {
+	case errors.Is(err, fragmentstore.ErrNotFound):
+		result.Missing, result.Problem = true, err.Error()
+	case errors.Is(err, fragmentstore.ErrDamaged):
+		result.Problem = err.Error()
+	case err != nil:
+		return nil, err
+	}
+	return result, nil
+}

@@ -1,0 +1,100 @@
+package storage
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/cenkalti/backoff/v5"
+
+	"github.com/sovira/vodstore/internal/buffer"
+	"github.com/sovira/vodstore/internal/control"
+	"github.com/sovira/vodstore/internal/diskqueue"
+	"github.com/sovira/vodstore/internal/fetch"
+	"github.com/sovira/vodstore/internal/fragmentstore"
+	"github.com/sovira/vodstore/internal/video"
+)
+
+const (
+	maxPulls = 32
+	// peerReadTimeout allows for a background read that gets only its guaranteed share of a slow disk.
+	peerReadTimeout = 5 * time.Minute
+	// peerReadAttempts keeps one failed read from discarding a large copy.
+	peerReadAttempts = 3
+)
+
+var errInvalidTarget = errors.New("invalid target copy")
+
+func (s *server) pullCopy(ctx context.Context, request *control.PullRequest) (*control.Empty, error) {
+	if err := s.advanceFence(request.Fence); err != nil {
+		return nil, err
+	}
+	if err := s.checkAcceptsCopies(request.Target.Node); err != nil {
+		return nil, err
+	}
+	if !s.pullSlots.TryAcquire(1) {
+		return nil, fmt.Errorf("%w: %s is pulling %d copies", errTooMany, s.Name, maxPulls)
+	}
+	defer s.pullSlots.Release(1)
+	s.peers.AddNodes(request.Sources)
+	err := s.transferCopy(ctx, request)
+	s.metrics.countWrite("pull", err == nil)
+	if err != nil {
+		return nil, fmt.Errorf("pull copy %s of video %q: %w", request.Target.Key(request.Placement.Version), request.Placement.ID, err)
+	}
+	return &control.Empty{}, nil
+}
+
+func (s *server) transferCopy(ctx context.Context, request *control.PullRequest) error {
+	placement, target, class := &request.Placement, request.Target, diskqueue.Background
+	if request.Urgent {
+		class = diskqueue.Foreground
+	}
+	layout, err := readFromPeers(ctx, class, func(ctx context.Context, priority fetch.Priority) (*fetch.Layout, error) {
+		return s.peers.ReadManifest(ctx, placement, priority)
+	})
+	if err != nil {
+		return err
+	}
+	objectCount := len(layout.Manifest.Objects)
+	first, end, manifest := int(target.Range.First), int(target.Range.First)+int(target.Range.Count), []byte(nil)
+	if target.Range.IsWhole() {
+		end, manifest = objectCount, layout.Encoded
+	}
+	if target.Fragment >= video.TotalFragments || end > objectCount || (target.Range.IsWhole() && first != 0) {
+		return fmt.Errorf("%w: fragment=%d range=%+v, but the video has %d objects", errInvalidTarget, target.Fragment, target.Range, objectCount)
+	}
+	pipeline, err := s.openPipeline(ctx, fragmentstore.Identity{
+		Key: target.Key(placement.Version), VideoID: placement.ID, Range: target.Range, FirstOffset: layout.Offsets[first],
+	}, layout.Offsets[end]-layout.Offsets[first]+int64(len(manifest)), class)
+	if err != nil {
+		return err
+	}
+	defer pipeline.Close()
+	for objectIndex := first; objectIndex < end; objectIndex++ {
+		err := pipeline.startBlock(int(layout.Offsets[objectIndex+1]-layout.Offsets[objectIndex]), func(slot fragmentstore.Slot) error {
+			block, err := readFromPeers(pipeline.ctx, class, func(ctx context.Context, priority fetch.Priority) (*buffer.Buffer, error) {
+				return s.peers.ReadBlock(ctx, placement, layout, objectIndex, target.Fragment, priority)
+			})
+			if err != nil {
+				return err
+			}
+			defer block.Release()
+			return pipeline.writeBlock(slot, block)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return pipeline.Commit(manifest)
+}
+
+// readFromPeers calls read with the priority of class, a timeout and retries.
+func readFromPeers[Result any](ctx context.Context, class diskqueue.Class, read func(context.Context, fetch.Priority) (Result, error)) (Result, error) {
+	return backoff.Retry(ctx, func() (Result, error) {
+		ctx, cancel := context.WithTimeout(ctx, peerReadTimeout)
+		defer cancel()
+		return read(ctx, fetch.Priority{Deadline: computeDeadline(class), Background: class != diskqueue.Foreground})
+	}, backoff.WithMaxTries(peerReadAttempts), backoff.WithBackOff(backoff.NewConstantBackOff(250*time.Millisecond)))
+}

@@ -1,0 +1,104 @@
+package storage
+
+import (
+	"errors"
+
+	"github.com/sovira/vodstore/internal/buffer"
+	"github.com/sovira/vodstore/internal/diskqueue"
+	"github.com/sovira/vodstore/internal/fragmentstore"
+	"github.com/sovira/vodstore/internal/transport"
+)
+
+// readHandler implements transport.Handler.
+type readHandler server
+
+// queuedRead is the queue entry of a transport.Request, and is reused with it.
+type queuedRead struct {
+	operation diskqueue.Operation
+	handler   *readHandler
+	request   *transport.Request
+	payload   *buffer.Buffer
+	err       error
+}
+
+func (h *readHandler) Submit(request *transport.Request) {
+	if !h.Ready.Load() {
+		h.fail(request, transport.StatusBusy)
+		return
+	}
+	class := diskqueue.Foreground
+	if request.Background {
+		class = diskqueue.Background
+	}
+	var block *buffer.Buffer
+	if !request.Manifest && h.queue.TryBypass(class, func() bool {
+		block = h.store.ReadCachedBlock(request.Key, request.Offset, request.Length)
+		return block != nil
+	}) {
+		h.fragmentReads.Add(1)
+		h.respond(request, block)
+		return
+	}
+	diskIndex, found := h.store.Locate(request.Key)
+	if !found {
+		h.fail(request, transport.StatusMissing)
+		return
+	}
+	read, allocated := request.State.(*queuedRead)
+	if !allocated {
+		read = &queuedRead{handler: h, request: request}
+		read.operation.Task, request.State = read, read
+	}
+	read.operation.Class, read.operation.Disk, read.operation.Deadline = class, diskIndex, request.Deadline
+	if err := h.queue.Submit(&read.operation); err != nil {
+		h.fail(request, transport.StatusBusy)
+	}
+}
+
+func (h *readHandler) Cancel(request *transport.Request) {
+	if read, allocated := request.State.(*queuedRead); allocated && h.queue.Cancel(&read.operation) {
+		h.fail(request, transport.StatusCancelled)
+	}
+}
+
+func (h *readHandler) GetFeedback() transport.Feedback {
+	feedback := h.queue.GetFeedback()
+	return transport.Feedback{
+		QueueLength: feedback.QueueLength, Channels: feedback.Channels,
+		ServiceTime: feedback.ServiceTime, Utilization: feedback.Utilization,
+	}
+}
+
+func (h *readHandler) respond(request *transport.Request, payload *buffer.Buffer) {
+	h.metrics.readBytes.Add(float64(len(payload.Bytes())))
+	request.Respond(payload)
+}
+
+func (h *readHandler) fail(request *transport.Request, status transport.Status) {
+	h.metrics.failedReads.WithLabelValues(status.String()).Inc()
+	request.Fail(status)
+}
+
+func (r *queuedRead) Execute() {
+	if r.request.Manifest {
+		r.payload, r.err = r.handler.store.ReadManifest(r.request.Key)
+		return
+	}
+	r.handler.fragmentReads.Add(1)
+	r.payload, r.err = r.handler.store.ReadBlock(r.request.Key, r.request.Offset, r.request.Length)
+}
+
+func (r *queuedRead) Complete() {
+	payload, err := r.payload, r.err
+	r.payload, r.err = nil, nil
+	switch {
+	case err == nil:
+		r.handler.respond(r.request, payload)
+	case errors.Is(err, fragmentstore.ErrNotFound):
+		r.handler.fail(r.request, transport.StatusMissing)
+	case errors.Is(err, fragmentstore.ErrDamaged):
+		r.handler.fail(r.request, transport.StatusCorrupt)
+	default:
+		r.handler.fail(r.request, transport.StatusBusy)
+	}
+}

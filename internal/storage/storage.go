@@ -1,0 +1,217 @@
+// Package storage is the storage node: it serves reads, accepts uploads, pulls copies from its
+// peers on the controller's request, and scrubs its disks.
+package storage
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cenkalti/backoff/v5"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/sovira/vodstore/internal/catalog"
+	"github.com/sovira/vodstore/internal/cluster"
+	"github.com/sovira/vodstore/internal/diskqueue"
+	"github.com/sovira/vodstore/internal/fetch"
+	"github.com/sovira/vodstore/internal/fragmentstore"
+	"github.com/sovira/vodstore/internal/node"
+	"github.com/sovira/vodstore/internal/policy"
+	"github.com/sovira/vodstore/internal/transport"
+)
+
+const (
+	registrationTimeout = 5 * time.Second
+	measureInterval     = time.Second
+	probeInterval       = 2 * time.Second
+	// fileCacheLifetime bounds how long a file that another program has replaced is still served.
+	fileCacheLifetime = 10 * time.Second
+	maxDiskChannels   = 1024
+)
+
+// Config holds the flags of a storage node.
+type Config struct {
+	node.Config    `embed:""`
+	DataDir        []string `required:"" type:"path" help:"Data directory. Repeat it, once for each disk."`
+	Zone           string   `help:"Failure domain, such as a rack. A video has at most 4 fragments in one zone where possible."`
+	AllowInjection bool     `help:"Accept injected service times, which slow the node down. For tests and benchmarks only."`
+	DiskChannels   int      `default:"8" help:"Concurrent operations on each disk: about 2 for a hard disk, 8 to 32 for an SSD."`
+	ReserveBytes   int64    `help:"Bytes to leave free on each disk (default: 2% of the disk, at most 4 GiB)."`
+	ScrubRate      int64    `default:"8388608" help:"Bytes per second that the checksum scrub reads from each disk of an idle node. 0 turns it off."`
+	MaxOpenFiles   int      `default:"2048" help:"Number of fragment files to keep open for reads."`
+}
+
+func (c *Config) validate() error {
+	if c.DiskChannels < 1 || c.DiskChannels > maxDiskChannels {
+		return fmt.Errorf("--disk-channels is %d, expected 1 to %d", c.DiskChannels, maxDiskChannels)
+	}
+	if c.ReserveBytes < 0 || c.ScrubRate < 0 || c.MaxOpenFiles < 1 {
+		return fmt.Errorf("--reserve-bytes=%d and --scrub-rate=%d must not be negative, and --max-open-files=%d must be positive",
+			c.ReserveBytes, c.ScrubRate, c.MaxOpenFiles)
+	}
+	return nil
+}
+
+type server struct {
+	*node.Node
+	config  Config
+	queue   *diskqueue.Queue
+	peers   *fetch.Reader
+	metrics metrics
+	// store may be used only once Ready is set.
+	store *fragmentstore.Store
+
+	fragmentReads atomic.Uint64
+	uploadSlots   *semaphore.Weighted
+	uploadMemory  *semaphore.Weighted
+	pullSlots     *semaphore.Weighted
+
+	mutex        sync.Mutex
+	registration cluster.Node
+	fence        cluster.Fence
+}
+
+// Run serves until ctx ends.
+func Run(ctx context.Context, config Config) error {
+	server, err := newServer(config)
+	if err != nil {
+		return err
+	}
+	return server.run(ctx, fragmentstore.OSFileSystem{})
+}
+
+func newServer(config Config) (*server, error) {
+	if err := config.validate(); err != nil {
+		return nil, err
+	}
+	fullPolicy, err := policy.Parse("full")
+	if err != nil {
+		return nil, err
+	}
+	process, err := node.New(cluster.RoleStorage, config.Config)
+	if err != nil {
+		return nil, err
+	}
+	s := &server{
+		Node:         process,
+		config:       config,
+		queue:        diskqueue.New(len(config.DataDir), config.DiskChannels),
+		peers:        fetch.NewReader(fetch.Config{Credentials: process.Credentials, Policy: fullPolicy, Lazy: true}),
+		uploadSlots:  semaphore.NewWeighted(maxUploads),
+		uploadMemory: semaphore.NewWeighted(uploadMemoryBytes),
+		pullSlots:    semaphore.NewWeighted(maxPulls),
+	}
+	s.registerMetrics()
+	s.handleProcedures()
+	transport.HandleWrites(s.Mux, s.openUpload)
+	transport.Serve(s.Node, (*readHandler)(s))
+	return s, nil
+}
+
+// run answers health checks at once, and everything else after the disks are indexed and the
+// catalog has confirmed the node's identity and the controller's fence.
+func (s *server) run(ctx context.Context, fileSystem fragmentstore.FileSystem) error {
+	defer s.peers.Close()
+	group, groupContext := errgroup.WithContext(ctx)
+	group.Go(func() error { return s.Serve(groupContext) })
+	group.Go(func() error {
+		if err := s.start(groupContext, fileSystem); err != nil && ctx.Err() == nil {
+			return err
+		}
+		s.maintain(groupContext)
+		return nil
+	})
+	err := group.Wait()
+	if s.store != nil {
+		err = errors.Join(err, s.store.Close())
+	}
+	return err
+}
+
+func (s *server) start(ctx context.Context, fileSystem fragmentstore.FileSystem) (err error) {
+	startedAt := time.Now()
+	// Opening comes first, so that a process with a locked or foreign directory never registers.
+	s.store, err = fragmentstore.Open(fragmentstore.Config{
+		FileSystem: fileSystem, Directories: s.config.DataDir, Logger: s.Logger,
+		Owner:        fragmentstore.Owner{ClusterID: s.Credentials.ClusterID, NodeName: s.Name},
+		ReserveBytes: s.config.ReserveBytes, MaxOpenFiles: s.config.MaxOpenFiles,
+	})
+	if err != nil {
+		return err
+	}
+	indexTime := time.Since(startedAt)
+	registration, fence, err := s.register(ctx)
+	if err != nil {
+		return err
+	}
+	s.store.SetNodeID(registration.ID)
+	s.mutex.Lock()
+	s.fence = fence
+	s.applyRegistration(registration)
+	s.mutex.Unlock()
+	s.Ready.Store(true)
+	s.Logger.Info("storage node is ready", "node_id", registration.ID, "address", s.Address,
+		"copy_count", s.store.GetStatus().CopyCount, "index_seconds", indexTime.Seconds())
+	return nil
+}
+
+func (s *server) register(ctx context.Context) (registration cluster.Node, fence cluster.Fence, err error) {
+	client, err := catalog.Open(s.Credentials)
+	if err != nil {
+		return registration, fence, err
+	}
+	defer client.Close()
+	registration, err = backoff.Retry(ctx, func() (registered cluster.Node, err error) {
+		attemptContext, cancel := context.WithTimeout(ctx, registrationTimeout)
+		defer cancel()
+		registered, fence, err = client.RegisterNode(attemptContext, cluster.Node{
+			Name: s.Name, Role: cluster.RoleStorage, Address: s.Address,
+			ID: s.store.GetNodeID(), Zone: s.config.Zone, AllowInjection: s.config.AllowInjection,
+		})
+		if errors.Is(err, catalog.ErrNodeConflict) {
+			err = backoff.Permanent(err)
+		}
+		return registered, err
+	},
+		backoff.WithBackOff(&backoff.ExponentialBackOff{InitialInterval: 100 * time.Millisecond, RandomizationFactor: 0.5, Multiplier: 1.5, MaxInterval: time.Second}),
+		backoff.WithMaxElapsedTime(0),
+		backoff.WithNotify(func(err error, _ time.Duration) { s.Logger.Warn("waiting for the catalog", "error", err) }),
+	)
+	return registration, fence, err
+}
+
+// applyRegistration requires the mutex.
+func (s *server) applyRegistration(registration cluster.Node) {
+	s.registration = registration
+	if s.config.AllowInjection {
+		s.queue.SetInjection(registration.Injection)
+	}
+}
+
+// maintain runs the periodic tasks until ctx ends. It does not wait for those that use a disk,
+// so that a hung disk cannot prevent a shutdown.
+func (s *server) maintain(ctx context.Context) {
+	if ctx.Err() != nil {
+		return
+	}
+	for diskIndex := range s.config.DataDir {
+		go node.Repeat(ctx, probeInterval, func() { s.store.ProbeDisk(diskIndex) })
+	}
+	if s.config.ScrubRate > 0 {
+		go node.Repeat(ctx, minScrubPassTime, func() { s.scrubCopies(ctx) })
+	}
+	go node.Repeat(ctx, fileCacheLifetime, s.store.CloseFiles)
+	node.Repeat(ctx, measureInterval, func() {
+		s.queue.Measure()
+		for diskIndex := range s.config.DataDir {
+			if s.queue.IsHung(diskIndex) {
+				s.store.FailDisk(diskIndex, errDiskHung)
+			}
+		}
+	})
+	s.Ready.Store(false)
+}
