@@ -15,6 +15,7 @@ import (
 const (
 	recordFormat = 1
 	cborFormat   = 2
+	copiesFormat = 3
 )
 
 // The options are constant and valid, so EncMode returns no error.
@@ -73,13 +74,9 @@ func decodeRecord(entry *mvccpb.KeyValue, record *video.Record) error {
 		return err
 	}
 	var fields [8 + 2*video.TotalFragments]uint64
-	offset := recordHeaderBytes
-	for index := range fields {
-		field, length := binary.Uvarint(entry.Value[min(offset, len(entry.Value)):])
-		if length <= 0 {
-			return fmt.Errorf("record %q of %d bytes has no valid field at offset %d", entry.Key, len(entry.Value), offset)
-		}
-		fields[index], offset = field, offset+length
+	offset, err := readVarints(entry, recordHeaderBytes, fields[:])
+	if err != nil {
+		return err
 	}
 	if offset != len(entry.Value) {
 		return fmt.Errorf("record %q has %d bytes, expected %d", entry.Key, len(entry.Value), offset)
@@ -102,6 +99,45 @@ func decodeRecord(entry *mvccpb.KeyValue, record *video.Record) error {
 		record.Homes[index] = video.Copy{Node: video.NodeID(fields[8+2*index]), Fragment: uint8(index), ID: video.CopyID(fields[9+2*index])}
 	}
 	return nil
+}
+
+// encodeCopies returns about 15 bytes for each copy. Every start of the video reads them.
+func encodeCopies(copies []video.Copy) string {
+	encoded := []byte{copiesFormat}
+	for _, extra := range copies {
+		for _, field := range []uint64{uint64(extra.Node), uint64(extra.Fragment), uint64(extra.ID), uint64(extra.Range.First), uint64(extra.Range.Count)} {
+			encoded = binary.AppendUvarint(encoded, field)
+		}
+	}
+	return string(encoded)
+}
+
+// appendCopies appends the copies that encodeCopies has encoded.
+func appendCopies(copies []video.Copy, entry *mvccpb.KeyValue) ([]video.Copy, error) {
+	err := checkFormat(entry, copiesFormat)
+	for offset := 1; err == nil && offset < len(entry.Value); {
+		var fields [5]uint64
+		if offset, err = readVarints(entry, offset, fields[:]); err == nil && fields[1] >= video.TotalFragments {
+			err = fmt.Errorf("catalog key %q has fragment index %d, expected less than %d", entry.Key, fields[1], video.TotalFragments)
+		}
+		copies = append(copies, video.Copy{
+			Node: video.NodeID(fields[0]), Fragment: uint8(fields[1]), ID: video.CopyID(fields[2]),
+			Range: video.ObjectRange{First: uint32(fields[3]), Count: uint32(fields[4])},
+		})
+	}
+	return copies, err
+}
+
+// readVarints fills fields from the value, starting at offset, and returns the offset after them.
+func readVarints(entry *mvccpb.KeyValue, offset int, fields []uint64) (int, error) {
+	for index := range fields {
+		field, length := binary.Uvarint(entry.Value[min(offset, len(entry.Value)):])
+		if length <= 0 {
+			return 0, fmt.Errorf("catalog key %q has %d bytes and no valid field at offset %d", entry.Key, len(entry.Value), offset)
+		}
+		fields[index], offset = field, offset+length
+	}
+	return offset, nil
 }
 
 func encodeTime(value time.Time) uint64 {

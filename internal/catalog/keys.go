@@ -13,13 +13,18 @@ const (
 	replacedPrefix   = "r/" // r/<id>/<version>: the record of a replaced version
 	extrasPrefix     = "x/" // x/<id>/<version>/<batch>: extra copies
 	uploadPrefix     = "u/" // u/<id>/<version>: UploadIntent
-	retirementPrefix = "g/" // g/<not before>/<random>: Retirement
+	retirementPrefix = "g/" // g/<not before>/<random>/<id>: Retirement
 	// fenceKey holds the cluster.Fence of the newest controller; absent means the zero Fence.
 	fenceKey = "c/fence"
 	// reconcileKey exists from a restore or forced recovery until the controller has reconciled the
 	// shard with the nodes' inventories. Nothing may be deleted while it exists.
 	reconcileKey = "c/reconcile"
+	// restoreKey exists while a restore is incomplete. No node can register until it is gone.
+	restoreKey = "c/restore"
 )
+
+// Every key is in [firstKey, lastKey).
+const firstKey, lastKey = "\x00", "\xff"
 
 // The keys of shard 0 only.
 const (

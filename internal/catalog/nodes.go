@@ -1,14 +1,13 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
-	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/sovira/vodstore/internal/cluster"
@@ -31,6 +30,9 @@ func (c *Catalog) GetFence(ctx context.Context) (cluster.Fence, error) {
 // fence. The registry keeps its own ID, Mode and Injection. node.ID is the ID in the storage node's
 // data directories, or 0 if they are empty. It returns ErrNodeConflict for a wrong role or ID.
 func (c *Catalog) RegisterNode(ctx context.Context, node cluster.Node) (cluster.Node, cluster.Fence, error) {
+	if revision, err := c.shards[0].readValue(ctx, restoreKey, new(string)); err != nil || revision != 0 {
+		return cluster.Node{}, cluster.Fence{}, cmp.Or(err, fmt.Errorf("%w: the restore of a backup is incomplete", ErrUnavailable))
+	}
 	var allocatedID video.NodeID
 	registered, err := c.updateNode(ctx, node.Name, func(ctx context.Context, stored *cluster.Node) (err error) {
 		if stored.Name == "" {
@@ -54,29 +56,6 @@ func (c *Catalog) RegisterNode(ctx context.Context, node cluster.Node) (cluster.
 	}
 	fence, err := c.GetFence(ctx)
 	return registered, fence, err
-}
-
-// assignNodeID returns a new ID, or confirms claimedID for a node that was removed from the
-// registry or that joined after the restored backup was taken.
-func (c *Catalog) assignNodeID(ctx context.Context, claimedID video.NodeID) (video.NodeID, error) {
-	if claimedID != 0 {
-		nodes, err := c.ListNodes(ctx)
-		if index := slices.IndexFunc(nodes, func(other cluster.Node) bool { return other.ID == claimedID }); index >= 0 {
-			return 0, fmt.Errorf("%w: ID %d belongs to node %q", ErrNodeConflict, claimedID, nodes[index].Name)
-		}
-		return claimedID, err
-	}
-	// An unconditional write increments the key's version, so concurrent registrations never conflict.
-	response, err := c.shards[0].Txn(ctx).Then(
-		clientv3.OpPut(nodeCounterKey, ""), clientv3.OpGet(nodeCounterKey), clientv3.OpGet(nodeIDBaseKey)).Commit()
-	if err != nil {
-		return 0, err
-	}
-	var base video.NodeID
-	for _, entry := range response.Responses[2].GetResponseRange().Kvs {
-		err = decodeValue(entry, &base)
-	}
-	return base + video.NodeID(response.Responses[1].GetResponseRange().Kvs[0].Version), err
 }
 
 // GetNode returns the registration of name, or ErrNotFound.
@@ -175,12 +154,8 @@ func listValues[Value any](ctx context.Context, shard *shard, prefix string) ([]
 	if err != nil {
 		return nil, err
 	}
-	return decodeValues[Value](response.Kvs)
-}
-
-func decodeValues[Value any](entries []*mvccpb.KeyValue) ([]Value, error) {
-	values := make([]Value, len(entries))
-	for index, entry := range entries {
+	values := make([]Value, len(response.Kvs))
+	for index, entry := range response.Kvs {
 		if err := decodeValue(entry, &values[index]); err != nil {
 			return nil, err
 		}

@@ -80,7 +80,7 @@ func (s *shard) update(ctx context.Context, prepare func(context.Context) (*chan
 	}
 }
 
-// read executes Get operations at one revision and returns the entries of each.
+// read executes operations in one transaction and returns the entries that each has read.
 func (s *shard) read(ctx context.Context, operations ...clientv3.Op) ([][]*mvccpb.KeyValue, error) {
 	response, err := s.Txn(ctx).Then(operations...).Commit()
 	if err != nil {
@@ -88,7 +88,7 @@ func (s *shard) read(ctx context.Context, operations ...clientv3.Op) ([][]*mvccp
 	}
 	results := make([][]*mvccpb.KeyValue, len(response.Responses))
 	for index, result := range response.Responses {
-		results[index] = result.GetResponseRange().Kvs
+		results[index] = result.GetResponseRange().GetKvs()
 	}
 	return results, nil
 }

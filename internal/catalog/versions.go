@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -26,7 +27,7 @@ type Retirement struct {
 
 // putRetirement returns the operation that stores retirement. Keys sort by NotBefore.
 func putRetirement(retirement Retirement) clientv3.Op {
-	key := fmt.Sprintf("%s%016x/%016x", retirementPrefix, retirement.NotBefore.UnixMilli(), rand.Uint64())
+	key := fmt.Sprintf("%s%016x/%016x/%s", retirementPrefix, retirement.NotBefore.UnixMilli(), rand.Uint64(), retirement.Reference.ID)
 	return clientv3.OpPut(key, encodeValue(retirement))
 }
 
@@ -38,20 +39,13 @@ func putRecord(record *video.Record) clientv3.Op {
 // putExtras returns the operation that stores a batch of extra copies. Every transaction that
 // changes a batch also rewrites the record, so the record's revision covers the whole placement.
 func putExtras(reference video.Reference, batchID uint64, copies []video.Copy) clientv3.Op {
-	return clientv3.OpPut(formatExtrasKey(reference, batchID), encodeValue(copies))
-}
-
-// extrasBatch is the value of one key under extrasPrefix.
-type extrasBatch struct {
-	key    string
-	copies []video.Copy
+	return clientv3.OpPut(formatExtrasKey(reference, batchID), encodeCopies(copies))
 }
 
 // storedVersion is a placement as it was read at one revision.
 type storedVersion struct {
 	video.Placement
 	revision int64
-	batches  []extrasBatch
 }
 
 // isUnchanged is the condition that neither the record nor its extra copies have changed.
@@ -85,30 +79,38 @@ func decodeVersion(record *mvccpb.KeyValue, extras []*mvccpb.KeyValue) (*storedV
 		if reference != stored.Reference() {
 			continue
 		}
-		batch := extrasBatch{key: string(entry.Key)}
-		if err := decodeValue(entry, &batch.copies); err != nil {
+		if stored.Extras, err = appendCopies(stored.Extras, entry); err != nil {
 			return nil, err
 		}
-		stored.batches = append(stored.batches, batch)
-		stored.Extras = append(stored.Extras, batch.copies...)
 	}
 	return stored, nil
 }
 
-// readVersion returns the current or replaced version, or ErrNotFound.
-func (s *shard) readVersion(ctx context.Context, reference video.Reference) (*storedVersion, error) {
-	results, err := s.read(ctx,
-		clientv3.OpGet(currentPrefix+reference.ID),
+// getVersionKeys returns the reads whose results selectVersion decodes.
+func getVersionKeys(reference video.Reference) []clientv3.Op {
+	return []clientv3.Op{
+		clientv3.OpGet(currentPrefix + reference.ID),
 		clientv3.OpGet(formatVersionKey(replacedPrefix, reference)),
-		clientv3.OpGet(formatVersionKey(extrasPrefix, reference)+"/", clientv3.WithPrefix()))
-	if err != nil {
-		return nil, err
+		clientv3.OpGet(formatVersionKey(extrasPrefix, reference)+"/", clientv3.WithPrefix()),
 	}
-	for _, record := range append(results[0], results[1]...) {
+}
+
+// selectVersion returns the current or replaced version in results, or ErrNotFound.
+func selectVersion(reference video.Reference, results [][]*mvccpb.KeyValue) (*storedVersion, error) {
+	for _, record := range slices.Concat(results[0], results[1]) {
 		stored, err := decodeVersion(record, results[2])
 		if err != nil || stored.Version == reference.Version {
 			return stored, err
 		}
 	}
 	return nil, fmt.Errorf("version %s of video %q: %w", reference.Version, reference.ID, ErrNotFound)
+}
+
+// readVersion returns the current or replaced version, or ErrNotFound.
+func (s *shard) readVersion(ctx context.Context, reference video.Reference) (*storedVersion, error) {
+	results, err := s.read(ctx, getVersionKeys(reference)...)
+	if err != nil {
+		return nil, err
+	}
+	return selectVersion(reference, results)
 }
