@@ -2,11 +2,31 @@
 package admission
 
 import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/sovira/vodstore/internal/control"
 	"github.com/sovira/vodstore/internal/demand"
+	"github.com/sovira/vodstore/internal/optimizer"
 	"github.com/sovira/vodstore/internal/video"
+)
+
+const (
+	// planTimeout is the age from which the servers' own reports replace the plan's headroom.
+	planTimeout = 4 * time.Second
+	// reportLag is the time in which those reports reflect a new stream.
+	reportLag = 2 * time.Second
+	// reportedLimit is the highest reported utilization, before the reserve for a pause.
+	reportedLimit = 0.99
+	// maxUrgentBacklog is the time that a start's reads may be expected to wait in the queues.
+	maxUrgentBacklog = 1.0
+	// absorbedMissRatio is the miss ratio under which the cache absorbs a video's new viewers.
+	absorbedMissRatio = 0.1
+	// maxDebitedVideos bounds the per-video accounting of one interval.
+	maxDebitedVideos = 1 << 14
 )
 
 // ServerState is what a storage node's own responses and heartbeats say about it.
@@ -14,6 +34,7 @@ type ServerState struct {
 	Suspected      bool
 	BacklogSeconds float64 // queue length divided by the service rate
 	Utilization    float64 // recent fraction of channel time spent on foreground operations
+	Rate           float64 // operations per second that it can serve; 0 if unknown
 }
 
 // Config holds the dependencies of a Controller.
@@ -25,20 +46,199 @@ type Config struct {
 	Now            func() time.Time
 }
 
-// Controller admits starts. It is safe for concurrent use.
+// Controller admits a start if the video's servers have headroom for it after the reserve for a
+// pause, and their queues can serve it in time. It is safe for concurrent use.
 type Controller struct {
 	config Config
+
+	mutex    sync.Mutex
+	plan     *control.Plan
+	planTime time.Time
+	// pauseReserve is the fastest server's fraction of the plan's capacity.
+	pauseReserve float64
+	// The headroom does not reflect the starts of the current and the previous interval.
+	current, previous debits
+	// attemptRate is a moving average of this gateway's attempted starts per second.
+	attemptRate float64
+}
+
+// debits are the object reads per second that the starts of one interval added.
+type debits struct {
+	start    time.Time
+	attempts int
+	total    float64
+	byVideo  map[video.Version]float64
 }
 
 // NewController returns a Controller without a plan.
-func NewController(config Config) *Controller { return &Controller{config: config} }
+func NewController(config Config) *Controller {
+	return &Controller{
+		config: config, plan: &control.Plan{}, pauseReserve: 1.0 / video.TotalFragments,
+		current: debits{start: config.Now(), byVideo: map[video.Version]float64{}},
+	}
+}
 
-// SetPlan replaces the plan.
-func (c *Controller) SetPlan(*control.Plan) {}
+// SetPlan replaces the plan. It ignores nil and the plan of a controller without demand reports.
+func (c *Controller) SetPlan(plan *control.Plan) {
+	if plan == nil || plan.GatewayCount == 0 {
+		return
+	}
+	var total, fastest float64
+	for _, server := range plan.Servers {
+		if server.Up {
+			total += server.Service.Rate()
+			fastest = max(fastest, server.Service.Rate())
+		}
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.plan, c.planTime = plan, c.config.Now()
+	if total > 0 {
+		c.pauseReserve = fastest / total
+	}
+	c.startInterval(c.planTime)
+}
+
+func (c *Controller) startInterval(now time.Time) {
+	if elapsed := now.Sub(c.current.start).Seconds(); elapsed > 0 {
+		const memory = 4 // seconds, as in the planner
+		c.attemptRate += -math.Expm1(-elapsed/memory) * (float64(c.current.attempts)/elapsed - c.attemptRate)
+	}
+	c.previous, c.current = c.current, debits{start: now, byVideo: map[video.Version]float64{}}
+	if now.Sub(c.previous.start) > planTimeout {
+		c.previous = debits{}
+	}
+}
 
 // Admit decides on one start and records the decision in the tracker. For a refusal it returns the
 // time after which the viewer should retry, in whole seconds.
 func (c *Controller) Admit(placement *video.Placement) (admitted bool, retryAfter time.Duration) {
-	c.config.Tracker.RecordStart(placement, 0)
+	activity := c.config.Tracker.GetActivity(placement)
+	cost := demand.EstimateViewerRate(placement) * activity.MissRatio
+	if c.config.Enabled && activity.MissRatio > absorbedMissRatio && !c.reserve(placement, activity, cost) {
+		c.config.Tracker.RecordRefusal(placement)
+		// A random delay keeps refused viewers from returning together.
+		return false, time.Duration(2+rand.IntN(4)) * time.Second
+	}
+	c.config.Tracker.RecordStart(placement, cost)
 	return true, 0
+}
+
+// reserve debits cost, in object reads per second, if the cluster and the video have that headroom.
+func (c *Controller) reserve(placement *video.Placement, activity demand.Activity, cost float64) bool {
+	// A start does not name its position, so the last read stands for where the viewers are.
+	var copies []video.Copy
+	var states []ServerState
+	for _, held := range placement.ListCopies() {
+		if held.Range.Contains(activity.LastObject) {
+			copies, states = append(copies, held), append(states, c.config.GetServerState(held.Node))
+		}
+	}
+	backlog, readableCount := findBacklog(copies, states)
+
+	now := c.config.Now()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	isFresh := now.Sub(c.planTime) < planTimeout
+	if !isFresh && now.Sub(c.current.start) > reportLag {
+		c.startInterval(now)
+	}
+	c.current.attempts++
+	if readableCount < video.DataFragments {
+		return true // Suspicion is not overload: the reads will try every server.
+	}
+	if backlog*activity.UrgentFraction > maxUrgentBacklog {
+		return false
+	}
+	videoDebit := c.current.byVideo[placement.Version] + c.previous.byVideo[placement.Version]
+	if !c.isWithinShare(videoDebit, c.computeVideoHeadroom(placement, copies, states, isFresh), cost) ||
+		!c.isWithinShare(c.current.total+c.previous.total, c.computeClusterHeadroom(states, isFresh), cost) {
+		return false
+	}
+	c.current.total += cost
+	if len(c.current.byVideo) < maxDebitedVideos {
+		c.current.byVideo[placement.Version] += cost
+	}
+	return true
+}
+
+// isWithinShare reports whether this gateway may add to debit. Its share of the headroom follows its
+// share of the attempts, plus two standard deviations, so that chance alone refuses no start.
+func (c *Controller) isWithinShare(debit, headroom, cost float64) bool {
+	share := max(1/float64(max(c.plan.GatewayCount, 1)), min(1, c.attemptRate/(c.plan.StartRate+1e-9)))
+	allowance := headroom * share
+	return headroom > 0 && debit <= allowance+2*math.Sqrt(allowance*cost*(1-share))
+}
+
+// findBacklog returns the backlog of the 8th least loaded fragment, and the number of fragments on
+// servers that are not suspected.
+func findBacklog(copies []video.Copy, states []ServerState) (backlog float64, readableCount int) {
+	backlogs := slices.Repeat([]float64{math.Inf(1)}, video.TotalFragments)
+	for i, held := range copies {
+		if !states[i].Suspected {
+			if math.IsInf(backlogs[held.Fragment], 1) {
+				readableCount++
+			}
+			backlogs[held.Fragment] = min(backlogs[held.Fragment], states[i].BacklogSeconds)
+		}
+	}
+	slices.Sort(backlogs)
+	return backlogs[video.DataFragments-1], readableCount
+}
+
+// computeVideoHeadroom returns the object reads per second that new viewers of a video may add.
+func (c *Controller) computeVideoHeadroom(placement *video.Placement, copies []video.Copy, states []ServerState, isFresh bool) float64 {
+	if isFresh && len(placement.Extras) > 0 {
+		for _, hot := range c.plan.HotVideos {
+			if hot.Version == placement.Version {
+				return hot.Headroom
+			}
+		}
+	}
+	var supplies optimizer.PerFragment
+	reservePause := true
+	for i, held := range copies {
+		server := c.getServerPlan(held.Node)
+		switch {
+		case states[i].Suspected:
+			// The pause that the reserve is for has happened.
+			reservePause = reservePause && i >= video.TotalFragments
+		case isFresh && server.Up:
+			supplies[held.Fragment] += server.Headroom
+		default:
+			supplies[held.Fragment] += c.computeReportedHeadroom(states[i])
+		}
+	}
+	return optimizer.ComputeMaxRate(supplies, reservePause)
+}
+
+// computeClusterHeadroom returns the object reads per second that all new viewers may add. Without a
+// fresh plan, the servers of one video are a sample of the fleet.
+func (c *Controller) computeClusterHeadroom(states []ServerState, isFresh bool) float64 {
+	if isFresh && slices.ContainsFunc(c.plan.Servers, func(server control.ServerPlan) bool { return server.Up }) {
+		return c.plan.Headroom
+	}
+	var total float64
+	for _, state := range states {
+		if !state.Suspected {
+			total += c.computeReportedHeadroom(state)
+		}
+	}
+	return total * max(1, float64(len(c.plan.Servers)-1)/float64(len(states))) / video.DataFragments
+}
+
+// computeReportedHeadroom returns the reads per second that a server can add by its own report.
+func (c *Controller) computeReportedHeadroom(state ServerState) float64 {
+	spare := max(0, reportedLimit*(1-c.pauseReserve)-state.Utilization)
+	if state.Rate == 0 && spare > 0 {
+		return math.MaxFloat32 // It has not reported a rate, so it has not been read from.
+	}
+	return spare * state.Rate
+}
+
+func (c *Controller) getServerPlan(node video.NodeID) control.ServerPlan {
+	if int(node) >= len(c.plan.Servers) {
+		return control.ServerPlan{}
+	}
+	return c.plan.Servers[node]
 }

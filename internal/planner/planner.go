@@ -3,33 +3,168 @@
 package planner
 
 import (
+	"math/rand/v2"
+	"sync"
+	"time"
+
 	"github.com/sovira/vodstore/internal/control"
+	"github.com/sovira/vodstore/internal/optimizer"
 	"github.com/sovira/vodstore/internal/policy"
 	"github.com/sovira/vodstore/internal/video"
 )
 
+const (
+	// pricedUtilization is the least peak utilization for which prices are computed. Prices for a
+	// lighter load would send all reads to the fastest servers and leave no margin for drift.
+	pricedUtilization = 0.85
+	// priceBudget and balanceBudget limit the flows visited by one solve, and so a step's CPU time.
+	priceBudget   = 1_500_000
+	balanceBudget = 80_000
+	// maxBalancedFlows is the size to which flows are thinned before balancing.
+	maxBalancedFlows = 20_000
+)
+
 // Planner holds the state between steps. It is safe for concurrent use.
-type Planner struct{}
+type Planner struct {
+	config Config
+	policy policy.Policy
+
+	mutex      sync.Mutex
+	random     *rand.Rand
+	now        time.Time
+	fleet      fleet
+	videos     videoTable
+	solver     optimizer.PriceSolver
+	flows      []optimizer.Flow // reused between steps
+	plan       *control.Plan
+	pending    pendingProposals
+	moveCredit float64 // storage operations that moves may spend
+	statistics Statistics
+}
 
 // New returns a Planner for one term of leadership.
-func New(Config, policy.Policy) *Planner { return &Planner{} }
+func New(config Config, policy policy.Policy) *Planner {
+	return &Planner{
+		config: config, policy: policy, random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		videos: videoTable{byVersion: map[video.Version]*videoState{}},
+		solver: optimizer.PriceSolver{TailWeight: config.TailWeight},
+		plan:   &control.Plan{},
+	}
+}
 
 // Step computes a new plan. The controller calls it about once a second.
-func (p *Planner) Step(Input) Output { return Output{Plan: &control.Plan{}} }
+func (p *Planner) Step(input Input) Output {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	elapsed := 1.0
+	if !p.now.IsZero() {
+		elapsed = max(input.Now.Sub(p.now).Seconds(), 1e-3)
+	}
+	p.now = input.Now
+	p.fleet.update(input.Servers)
+	p.videos.update(input, elapsed)
+
+	flows := p.listFlows()
+	balanced := optimizer.ThinFlows(flows, maxBalancedFlows)
+	balance := optimizer.NewBalance(p.fleet.capacities, balanced, countBalancePasses(balanced))
+	p.fleet.smoothUtilizations(balance, elapsed)
+	p.plan = &control.Plan{
+		Servers:      p.planServers(flows, balance.GetPeakUtilization()),
+		GatewayCount: p.videos.gatewayCount,
+		StartRate:    p.videos.startRate,
+	}
+	p.planHeadroom(balance)
+
+	output := Output{Plan: p.plan, Missing: p.videos.listMissing(p.now)}
+	p.statistics = p.computeStatistics()
+	output.Proposals = p.proposeExtraCopies()
+	if p.policy.Moves {
+		output.Proposals = append(output.Proposals, p.proposeMoves(balance, elapsed)...)
+	}
+	return output
+}
+
+func countBalancePasses(flows []optimizer.Flow) int {
+	return min(balanceBudget/max(len(flows), 1), 30)
+}
+
+// listFlows returns the committed load. Videos whose placements are not loaded yet are accounted
+// for by scaling up the videos without positions, which resemble them.
+func (p *Planner) listFlows() []optimizer.Flow {
+	p.flows = p.flows[:0]
+	var unplacedRate, coldRate float64
+	for index, state := range p.videos.states {
+		rate := p.videos.getCommittedRate(state)
+		switch {
+		case state.placement == nil || !p.fleet.containsPlacement(state.placement):
+			unplacedRate += rate
+		case rate > 0:
+			p.flows = appendFlows(p.flows, state.placement, state.positions, rate, index)
+			if state.positions == nil {
+				coldRate += rate
+			}
+		}
+	}
+	if coldRate > 0 {
+		scale := min(1+unplacedRate/coldRate, 4)
+		for i := range p.flows {
+			if p.videos.states[p.flows[i].Owner].positions == nil {
+				p.flows[i].Rate *= scale
+			}
+		}
+	}
+	return p.flows
+}
+
+func (p *Planner) planServers(flows []optimizer.Flow, peakUtilization float64) []control.ServerPlan {
+	prices := optimizer.ComputeProportionalPrices(p.fleet.servers)
+	if p.policy.Prices {
+		priced, scale := flows, 1.0
+		if peakUtilization == 0 {
+			priced = nil
+		} else if peakUtilization < pricedUtilization {
+			scale = pricedUtilization / peakUtilization
+		}
+		prices = p.solver.Solve(p.fleet.servers, priced, scale, min(max(priceBudget/max(len(flows), 1), 2), 60))
+	}
+	loads := optimizer.ComputeLoads(flows, optimizer.ComputeWeights(p.fleet.servers, prices))
+	uploadWeights := p.fleet.computeUploadWeights(p.policy.Placement)
+	plans := make([]control.ServerPlan, len(p.fleet.servers))
+	for node, server := range p.fleet.servers {
+		plans[node] = control.ServerPlan{
+			Up: server.Up, Service: server.Service, Price: prices[node], Load: loads[node], UploadWeight: uploadWeights[node],
+		}
+	}
+	return plans
+}
 
 // SetPlacement supplies a placement: one listed in Output.Missing, one that any move, repair or
 // extra copy changed, and after an election each one that has extra copies. It ignores older
 // generations, and versions that have neither demand nor extra copies.
-func (p *Planner) SetPlacement(*video.Placement) {}
+func (p *Planner) SetPlacement(placement *video.Placement) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	state := p.videos.byVersion[placement.Version]
+	if state == nil && len(placement.Extras) > 0 {
+		state = p.videos.add(placement.Reference())
+	}
+	if state != nil && (state.placement == nil || state.placement.Generation <= placement.Generation) {
+		state.placement = placement
+	}
+}
 
 // Forget drops a version that no longer exists.
-func (p *Planner) Forget(video.Version) {}
+func (p *Planner) Forget(version video.Version) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if state := p.videos.byVersion[version]; state != nil {
+		*state = videoState{reference: state.reference, requestedAt: p.now}
+	}
+}
 
 // Complete reports the outcome of a proposal. After a success, call SetPlacement first.
-func (p *Planner) Complete(Proposal, error) {}
-
-// DescribeVideo returns the probabilities and bounds of any video, active or not.
-func (p *Planner) DescribeVideo(*video.Placement) VideoReport { return VideoReport{} }
-
-// GetStatistics returns the summary of the last step.
-func (p *Planner) GetStatistics() Statistics { return Statistics{} }
+func (p *Planner) Complete(proposal Proposal, err error) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.pending.complete(proposal, err, p.now)
+}

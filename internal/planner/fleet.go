@@ -1,0 +1,118 @@
+package planner
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/sovira/vodstore/internal/cluster"
+	"github.com/sovira/vodstore/internal/model"
+	"github.com/sovira/vodstore/internal/optimizer"
+	"github.com/sovira/vodstore/internal/video"
+)
+
+const (
+	// placementServiceFloor is the service time below which differences between servers are noise
+	// from page caches and scheduling, and must not decide where data is stored.
+	placementServiceFloor = 0.001
+	// utilizationMemory is the time constant, in seconds, of the utilization that placement uses.
+	utilizationMemory = 10
+)
+
+// fleet holds the storage nodes. All slices are indexed by video.NodeID.
+type fleet struct {
+	nodes      []Server
+	servers    []optimizer.Server
+	capacities []float64
+	// utilizations is a moving average of the balanced utilization.
+	utilizations  []float64
+	totalCapacity float64
+	upCount       int
+	storedBytes   int64
+	// typical is the service model of the median server.
+	typical model.Service
+}
+
+func (f *fleet) update(servers []Server) {
+	count := max(len(f.nodes), 1)
+	var measured []model.Service
+	for _, server := range servers {
+		count = max(count, int(server.Node.ID)+1)
+		if server.Up && server.Status.Service.IsMeasured() {
+			measured = append(measured, server.Status.Service)
+		}
+	}
+	*f = fleet{
+		nodes: make([]Server, count), servers: make([]optimizer.Server, count), capacities: make([]float64, count),
+		utilizations: append(f.utilizations, make([]float64, count-len(f.utilizations))...),
+		typical:      model.Service{Channels: 1, ExpMean: placementServiceFloor / 10},
+	}
+	if len(measured) > 0 {
+		slices.SortFunc(measured, func(a, b model.Service) int { return cmp.Compare(a.Mean(), b.Mean()) })
+		f.typical = measured[len(measured)/2]
+	}
+	for _, server := range servers {
+		service := server.Status.Service
+		if !service.IsMeasured() {
+			service = f.typical
+			service.Channels = max(server.Status.Service.Channels, 1)
+		}
+		id := server.Node.ID
+		f.nodes[id], f.servers[id] = server, optimizer.Server{Service: service, Up: server.Up}
+		f.capacities[id] = f.servers[id].GetCapacity()
+		f.totalCapacity += f.capacities[id]
+		f.storedBytes += server.Status.StoredBytes
+		if server.Up {
+			f.upCount++
+		}
+	}
+}
+
+// containsPlacement reports whether all nodes of a placement are valid indexes.
+func (f *fleet) containsPlacement(placement *video.Placement) bool {
+	isUnknown := func(held video.Copy) bool { return int(held.Node) >= len(f.nodes) }
+	return !slices.ContainsFunc(placement.Homes[:], isUnknown) && !slices.ContainsFunc(placement.Extras, isUnknown)
+}
+
+func (f *fleet) getMeanCapacity() float64 { return f.totalCapacity / float64(max(f.upCount, 1)) }
+
+// canStore reports whether a node accepts a new copy of the given size.
+func (f *fleet) canStore(node video.NodeID, bytes int64) bool {
+	server := &f.nodes[node]
+	isLeaving := server.Node.Mode == cluster.ModeDraining || server.Node.Mode == cluster.ModeDrained
+	return server.Up && !isLeaving && server.Status.FreeBytes > 2*bytes
+}
+
+func (f *fleet) smoothUtilizations(balance *optimizer.Balance, elapsed float64) {
+	gain := -math.Expm1(-elapsed / utilizationMemory)
+	for node := range f.utilizations {
+		f.utilizations[node] += gain * (balance.GetUtilization(video.NodeID(node)) - f.utilizations[node])
+	}
+}
+
+// computeUploadWeights returns weights that fall with free space below the fleet's mean. If
+// optimized, they are also proportional to speed, and up to twice or half as large for load.
+func (f *fleet) computeUploadWeights(optimized bool) []float64 {
+	var freeSum, utilizationSum, count float64
+	for node := range f.nodes {
+		if f.canStore(video.NodeID(node), 0) {
+			freeSum += float64(f.nodes[node].Status.FreeBytes)
+			utilizationSum += f.utilizations[node]
+			count++
+		}
+	}
+	weights := make([]float64, len(f.nodes))
+	for node, server := range f.servers {
+		if !f.canStore(video.NodeID(node), 0) {
+			continue
+		}
+		weights[node] = min(1, float64(f.nodes[node].Status.FreeBytes)/(freeSum/count))
+		if optimized {
+			const idleUtilization = 0.2 // makes differences between nearly idle servers negligible
+			loadFactor := (utilizationSum/count + idleUtilization) / (f.utilizations[node] + idleUtilization)
+			speed := float64(server.Service.Channels) / max(server.Service.Mean(), placementServiceFloor)
+			weights[node] *= speed * min(max(loadFactor, 0.5), 2)
+		}
+	}
+	return weights
+}

@@ -1,0 +1,166 @@
+package planner
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/sovira/vodstore/internal/control"
+	"github.com/sovira/vodstore/internal/optimizer"
+	"github.com/sovira/vodstore/internal/video"
+)
+
+const (
+	// utilizationLimit is the highest committed utilization, with or without a pause. The rest
+	// covers hedges, manifests, background I/O and the error of the service rates.
+	utilizationLimit = 0.97
+	// lagSeconds is the time for which the committed load counts both a viewer that has left and
+	// the one that took its place. With playbacks of D seconds it is lagSeconds/D too high.
+	lagSeconds = 3
+	// bufferSeconds is the part of the viewers' buffers that a pause may consume. While no stream
+	// starts, an overload of bufferSeconds/D ends, with the playbacks, before it has consumed that.
+	bufferSeconds = 6
+	// maxTurnover is 1/D of the shortest playback duration D for which these allowances apply.
+	maxTurnover = 1.0 / 40
+	// pausedVideoCount is the number of most read videos whose busiest server is tried as the pause.
+	pausedVideoCount = 2
+	// saturatedFraction of a hot video's reads on servers without headroom stops its starts.
+	saturatedFraction = 0.1
+)
+
+// planHeadroom sets the load that new streams may add, such that the admitted streams fit both now
+// and after the worst pause of one server per video.
+func (p *Planner) planHeadroom(balance *optimizer.Balance) {
+	turnover := p.computeTurnover(balance.Flows)
+	headrooms := slices.Repeat([]float64{math.Inf(1)}, len(balance.Loads))
+	p.plan.Headroom = math.Inf(1)
+	applyLimit := func(balance *optimizer.Balance, limit float64) {
+		var total float64
+		for node, capacity := range balance.Capacities {
+			if capacity > 0 {
+				headroom := max(0, limit*capacity-balance.Loads[node])
+				headrooms[node] = min(headrooms[node], headroom)
+				total += headroom
+			}
+		}
+		p.plan.Headroom = min(p.plan.Headroom, total/video.DataFragments)
+	}
+	applyLimit(balance, utilizationLimit+lagSeconds*turnover)
+	if p.policy.Admission {
+		for _, paused := range p.listPauses(balance) {
+			applyLimit(balance.ExcludeServers(paused, countBalancePasses(balance.Flows)),
+				utilizationLimit+(lagSeconds+bufferSeconds)*turnover)
+		}
+	}
+	for node, capacity := range balance.Capacities {
+		if capacity == 0 {
+			headrooms[node] = 0
+		}
+		p.plan.Servers[node].Headroom = headrooms[node]
+	}
+	p.plan.HotVideos = p.listHotVideos(balance.Flows, headrooms)
+}
+
+// computeTurnover returns the least fraction of the load that ends per second.
+func (p *Planner) computeTurnover(flows []optimizer.Flow) float64 {
+	var ending, total float64
+	for i := range flows {
+		duration := p.videos.states[flows[i].Owner].placement.Duration.Seconds()
+		ending += flows[i].Rate * min(1/duration, maxTurnover)
+		total += flows[i].Rate
+	}
+	if total == 0 {
+		return 0
+	}
+	return ending / total
+}
+
+// listPauses returns the sets of servers whose pause is reserved for. No video has two home copies
+// on one set and the servers that are down. One set takes the fastest servers first, and each of
+// the others starts with the busiest server of a much read video.
+func (p *Planner) listPauses(balance *optimizer.Balance) [][]video.NodeID {
+	flowsByNode := make([][]int32, len(balance.Loads))
+	ownerRates := map[int]float64{}
+	for i := range balance.Flows {
+		ownerRates[balance.Flows[i].Owner] += balance.Flows[i].Rate
+		for _, node := range balance.Flows[i].Homes {
+			flowsByNode[node] = append(flowsByNode[node], int32(i))
+		}
+	}
+	var fastestFirst, down []video.NodeID
+	for node, flows := range flowsByNode {
+		if balance.Capacities[node] == 0 {
+			down = append(down, video.NodeID(node))
+		} else if len(flows) > 0 {
+			fastestFirst = append(fastestFirst, video.NodeID(node))
+		}
+	}
+	slices.SortFunc(fastestFirst, func(a, b video.NodeID) int { return cmp.Compare(balance.Capacities[b], balance.Capacities[a]) })
+
+	var pauses [][]video.NodeID
+	addPause := func(first ...video.NodeID) {
+		var paused []video.NodeID
+		blocked := make([]bool, len(flowsByNode))
+		for _, node := range slices.Concat(down, first, fastestFirst) {
+			if balance.Capacities[node] > 0 {
+				if blocked[node] {
+					continue
+				}
+				paused = append(paused, node)
+			}
+			for _, flow := range flowsByNode[node] {
+				for _, neighbor := range balance.Flows[flow].Homes {
+					blocked[neighbor] = true
+				}
+			}
+		}
+		slices.Sort(paused)
+		if len(paused) > 0 && !slices.ContainsFunc(pauses, func(other []video.NodeID) bool { return slices.Equal(other, paused) }) {
+			pauses = append(pauses, paused)
+		}
+	}
+	addPause()
+	for range min(pausedVideoCount, len(ownerRates)) {
+		hottest := -1
+		for owner, rate := range ownerRates {
+			if hottest < 0 || rate > ownerRates[hottest] {
+				hottest = owner
+			}
+		}
+		delete(ownerRates, hottest)
+		homes := p.videos.states[hottest].placement.Homes
+		addPause(slices.MaxFunc(homes[:], func(a, b video.Copy) int {
+			return cmp.Compare(balance.Loads[a.Node], balance.Loads[b.Node])
+		}).Node)
+	}
+	return pauses
+}
+
+// listHotVideos returns the headroom of each video with extra copies: the mean over its reads.
+func (p *Planner) listHotVideos(flows []optimizer.Flow, headrooms []float64) []control.HotVideo {
+	var hotVideos []control.HotVideo
+	// The flows of one video are adjacent.
+	for first, end := 0, 0; first < len(flows); first = end {
+		placement := p.videos.states[flows[first].Owner].placement
+		var rate, saturatedRate, weightedHeadroom float64
+		for ; end < len(flows) && flows[end].Owner == flows[first].Owner; end++ {
+			if len(placement.Extras) == 0 {
+				continue
+			}
+			headroom := optimizer.ComputeMaxRate(flows[end].SumByFragment(headrooms), false)
+			rate += flows[end].Rate
+			weightedHeadroom += flows[end].Rate * headroom
+			if headroom == 0 {
+				saturatedRate += flows[end].Rate
+			}
+		}
+		if rate == 0 {
+			continue
+		}
+		if saturatedRate > saturatedFraction*rate {
+			weightedHeadroom = 0
+		}
+		hotVideos = append(hotVideos, control.HotVideo{Version: placement.Version, Headroom: weightedHeadroom / rate})
+	}
+	return hotVideos
+}

@@ -1,0 +1,88 @@
+package planner
+
+import (
+	"slices"
+	"time"
+
+	"github.com/sovira/vodstore/internal/video"
+)
+
+const (
+	// failureDelay is the time for which a node is not a target after a copy to it failed.
+	failureDelay = 5 * time.Second
+	// deletionDelay is the time for which a removed extra copy is assumed to occupy its disk.
+	deletionDelay = 15 * time.Second
+)
+
+// videoHistory is the state that keeps a video's placement from oscillating.
+type videoHistory struct {
+	movedAt [video.TotalFragments]time.Time
+	// vacated lists the servers that fragments were last moved from.
+	vacated [video.TotalFragments]video.NodeID
+	// neededAt is the last time at which each extra copy was needed.
+	neededAt map[video.CopyID]time.Time
+}
+
+func (s *videoState) getHistory() *videoHistory {
+	if s.history == nil {
+		s.history = &videoHistory{}
+	}
+	return s.history
+}
+
+// pendingProposals tracks the proposals that have not completed, and the effects of those that have.
+type pendingProposals struct {
+	proposals []Proposal
+	failedAt  map[video.NodeID]time.Time
+	removals  []removal
+}
+
+type removal struct {
+	time  time.Time
+	bytes int64
+}
+
+func (p *pendingProposals) complete(proposal Proposal, err error, now time.Time) {
+	p.proposals = slices.DeleteFunc(p.proposals, func(other Proposal) bool { return other.Copy.ID == proposal.Copy.ID })
+	switch {
+	case proposal.Kind == RemoveExtra && err == nil:
+		p.removals = append(p.removals, removal{now, computeCopyBytes(proposal.Placement, proposal.Copy.Range)})
+	case proposal.Kind != RemoveExtra && err != nil:
+		if p.failedAt == nil {
+			p.failedAt = map[video.NodeID]time.Time{}
+		}
+		p.failedAt[proposal.Copy.Node] = now
+	}
+}
+
+// listCopies returns the copies of the pending proposals of one kind for one version.
+func (p *pendingProposals) listCopies(kind ProposalKind, version video.Version) []video.Copy {
+	var copies []video.Copy
+	for _, proposal := range p.proposals {
+		if proposal.Kind == kind && proposal.Placement.Version == version {
+			copies = append(copies, proposal.Copy)
+		}
+	}
+	return copies
+}
+
+// countUndeletedBytes returns the size of the removed extra copies that may still be on disks.
+func (p *pendingProposals) countUndeletedBytes(now time.Time) (bytes int64) {
+	p.removals = slices.DeleteFunc(p.removals, func(r removal) bool { return now.Sub(r.time) > deletionDelay })
+	for _, removed := range p.removals {
+		bytes += removed.bytes
+	}
+	return bytes
+}
+
+// canReceive reports whether a node may be the target of a copy of the given size.
+func (p *Planner) canReceive(node video.NodeID, bytes int64) bool {
+	return p.fleet.canStore(node, bytes) && p.now.Sub(p.pending.failedAt[node]) > failureDelay
+}
+
+// computeCopyBytes estimates the size of a copy of a range, header included.
+func computeCopyBytes(placement *video.Placement, objects video.ObjectRange) int64 {
+	const headerBytes = 256
+	first, end := getBounds(objects, placement.ObjectCount)
+	return headerBytes + placement.FragmentBytes*int64(end-first)/int64(max(placement.ObjectCount, 1))
+}

@@ -1,0 +1,86 @@
+package planner
+
+import (
+	"slices"
+
+	"github.com/sovira/vodstore/internal/model"
+	"github.com/sovira/vodstore/internal/optimizer"
+	"github.com/sovira/vodstore/internal/video"
+)
+
+// DescribeVideo returns the probabilities and bounds of any video, active or not. The probability
+// of a copy is the mean over the reads of the objects that it holds.
+func (p *Planner) DescribeVideo(placement *video.Placement) VideoReport {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	var report VideoReport
+	copies := placement.ListCopies()
+	for _, held := range copies {
+		report.Copies = append(report.Copies, CopyReport{Copy: held})
+	}
+	if !p.fleet.containsPlacement(placement) {
+		return report
+	}
+	var positions []float64
+	if state := p.videos.byVersion[placement.Version]; state != nil {
+		report.ReadRate, positions = state.readRate, state.positions
+	}
+	prices := make([]float64, len(p.plan.Servers))
+	for node, server := range p.plan.Servers {
+		prices[node] = server.Price
+	}
+	weights := optimizer.ComputeWeights(p.fleet.servers, prices)
+	// fractions[i] is the fraction of the video's reads that are in the range of copy i.
+	fractions, nodeProbabilities := make([]float64, len(copies)), make([]float64, len(prices))
+	for _, flow := range appendFlows(nil, placement, positions, 1, 0) {
+		flow.VisitProbabilities(weights, func(index int, node video.NodeID, probability float64) {
+			if index >= video.TotalFragments {
+				index = slices.Index(copies, flow.Extras[index-video.TotalFragments])
+			}
+			fractions[index] += flow.Rate
+			report.Copies[index].Probability += flow.Rate * probability
+			nodeProbabilities[node] += flow.Rate * probability
+		})
+	}
+	for i := range report.Copies {
+		entry := &report.Copies[i]
+		server := p.plan.Servers[entry.Copy.Node]
+		if fractions[i] > 0 {
+			entry.Probability /= fractions[i]
+		}
+		if server.Up {
+			entry.Price, entry.Utilization = server.Price, server.Load/server.Service.Rate()
+		}
+	}
+	var sources []model.Source
+	for node, probability := range nodeProbabilities {
+		if server := p.plan.Servers[node]; probability > 1e-9 {
+			sources = append(sources, model.Source{Service: server.Service, Load: server.Load, Probability: probability})
+		}
+	}
+	report.Bounds = model.ComputeBounds(sources, placement.SegmentCount)
+	return report
+}
+
+// GetStatistics returns the summary of the last step.
+func (p *Planner) GetStatistics() Statistics {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.statistics
+}
+
+func (p *Planner) computeStatistics() Statistics {
+	statistics := Statistics{
+		ActiveVideos: len(p.videos.states), ReadRate: video.DataFragments * p.videos.readRate, Capacity: p.fleet.totalCapacity,
+	}
+	for _, state := range p.videos.states {
+		if state.placement == nil {
+			continue
+		}
+		statistics.ExtraCopies += len(state.placement.Extras)
+		for _, extra := range state.placement.Extras {
+			statistics.ExtraBytes += computeCopyBytes(state.placement, extra.Range)
+		}
+	}
+	return statistics
+}

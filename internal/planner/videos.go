@@ -1,0 +1,236 @@
+package planner
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/sovira/vodstore/internal/control"
+	"github.com/sovira/vodstore/internal/optimizer"
+	"github.com/sovira/vodstore/internal/video"
+)
+
+// Time constants of the moving averages, in seconds.
+const (
+	rateMemory = 4
+	// slowMemory separates lasting popularity from drift.
+	slowMemory = 30
+	// admittedMemory is the time by which the average of the due reads lags a start.
+	admittedMemory = 2
+)
+
+const (
+	maxActiveVideos = 1 << 20
+	// minimumRate is the slow rate under which a video is inactive: about 100 s after one read.
+	minimumRate = 0.001
+	// maxMissing placements are requested in a step, each at most once in missingInterval.
+	maxMissing      = 16384
+	missingInterval = 10 * time.Second
+	// A premiere is prepared from premiereLead before its start until premiereLinger after its ramp.
+	premiereLead   = 30 * time.Minute
+	premiereLinger = 30 * time.Second
+)
+
+// videoState is the demand for one version. Rates are object reads from storage per second.
+type videoState struct {
+	reference   video.Reference
+	placement   *video.Placement // nil until the controller supplies it
+	requestedAt time.Time
+	// readRate counts reads when they are issued, and dueRate when their deadlines pass.
+	readRate, dueRate, slowRate float64
+	// admittedRate is the load of recent starts that dueRate does not reflect yet.
+	admittedRate float64
+	// growth is the rate that starts add per second; startRate and refusalRate count starts.
+	growth, startRate, refusalRate float64
+	// positions is the read rate of each object. It is nil unless the video is hot.
+	positions []float64
+	premiere  *video.Premiere
+	history   *videoHistory // nil until the first proposal
+}
+
+// videoTable holds the active videos.
+type videoTable struct {
+	states    []*videoState
+	byVersion map[video.Version]*videoState
+	// dueScale is below 1 when viewers have left whose prefetched reads are still falling due.
+	dueScale            float64
+	readRate, startRate float64
+	gatewayCount        int
+	// age is the time in seconds since the first report, for the averages' start-up correction.
+	age float64
+}
+
+func (t *videoTable) add(reference video.Reference) *videoState {
+	state := t.byVersion[reference.Version]
+	if state == nil && len(t.states) < maxActiveVideos {
+		state = &videoState{reference: reference}
+		t.byVersion[reference.Version] = state
+		t.states = append(t.states, state)
+	}
+	return state
+}
+
+// getCommittedRate returns the load that the admitted streams of a video will sustain.
+func (t *videoTable) getCommittedRate(state *videoState) float64 {
+	return state.dueRate*t.dueScale + state.admittedRate
+}
+
+// computeGain returns the weight of the last elapsed seconds in an average with the given memory
+// that started age seconds ago.
+func computeGain(elapsed, age, memory float64) float64 {
+	return math.Expm1(-elapsed/memory) / math.Expm1(-age/memory)
+}
+
+func (t *videoTable) update(input Input, elapsed float64) {
+	if len(input.Demand) > 0 {
+		// Without reports the demand is unknown, not zero, and the averages stay as they are.
+		t.age += elapsed
+		t.gatewayCount = len(input.Demand)
+		t.addReports(input.Demand, elapsed)
+	}
+	for _, state := range t.states {
+		state.premiere = nil
+	}
+	for _, premiere := range input.Premieres {
+		if input.Now.Before(premiere.StartsAt.Add(-premiereLead)) || input.Now.After(premiere.StartsAt.Add(premiere.Ramp+premiereLinger)) {
+			continue
+		}
+		if state := t.add(video.Reference{ID: premiere.VideoID, Version: premiere.Version}); state != nil {
+			state.premiere = &premiere.Premiere
+		}
+	}
+	var dueRate float64
+	t.readRate, t.startRate = 0, 0
+	t.states = slices.DeleteFunc(t.states, func(state *videoState) bool {
+		dueRate += state.dueRate
+		t.readRate += state.readRate
+		t.startRate += state.startRate + state.refusalRate
+		hasExtras := state.placement != nil && len(state.placement.Extras) > 0
+		if hasExtras || state.premiere != nil || state.slowRate+state.dueRate+state.startRate+state.refusalRate >= minimumRate {
+			return false
+		}
+		delete(t.byVersion, state.reference.Version)
+		return true
+	})
+	const noiseMargin = 1.15
+	t.dueScale = min(1, (noiseMargin*t.readRate+1)/(dueRate+1))
+}
+
+func (t *videoTable) addReports(reports []control.Demand, elapsed float64) {
+	gain, slowGain := computeGain(elapsed, t.age, rateMemory), -math.Expm1(-elapsed/slowMemory)
+	admittedDecay := math.Exp(-elapsed / admittedMemory)
+	for _, state := range t.states {
+		state.readRate *= 1 - gain
+		state.dueRate *= 1 - gain
+		state.growth *= 1 - gain
+		state.startRate *= 1 - gain
+		state.refusalRate *= 1 - gain
+		state.slowRate *= 1 - slowGain
+		state.admittedRate *= admittedDecay
+		for index := range state.positions {
+			state.positions[index] *= 1 - gain
+		}
+	}
+	for _, report := range reports {
+		// A report that covers more than this step, as after an election, counts at its mean rate.
+		seconds := elapsed
+		if interval := report.Interval.Seconds(); t.age == elapsed || interval > elapsed+1.5 {
+			seconds = max(interval, 0.1)
+		}
+		weight := gain / seconds
+		for i := range report.Videos {
+			demand := &report.Videos[i]
+			state := t.add(demand.Reference)
+			if state == nil {
+				continue
+			}
+			state.readRate += weight * float64(demand.Reads)
+			state.dueRate += weight * float64(demand.DueReads)
+			state.growth += weight * float64(demand.AdmittedRate)
+			state.startRate += weight * float64(demand.Starts)
+			state.refusalRate += weight * float64(demand.Refusals)
+			state.slowRate += slowGain / seconds * float64(demand.Reads)
+			state.admittedRate += float64(demand.AdmittedRate)
+			for _, position := range demand.Positions {
+				if int(position.Index) < len(state.positions) {
+					state.positions[position.Index] += weight * float64(position.Reads)
+				}
+			}
+		}
+	}
+}
+
+func (t *videoTable) listMissing(now time.Time) []video.Reference {
+	var missing []*videoState
+	for _, state := range t.states {
+		if state.placement == nil && now.Sub(state.requestedAt) >= missingInterval {
+			missing = append(missing, state)
+		}
+	}
+	getPriority := func(state *videoState) float64 {
+		if state.premiere != nil {
+			return math.Inf(1)
+		}
+		return state.readRate + state.admittedRate
+	}
+	slices.SortFunc(missing, func(a, b *videoState) int { return cmp.Compare(getPriority(b), getPriority(a)) })
+	references := make([]video.Reference, min(len(missing), maxMissing))
+	for i := range references {
+		references[i], missing[i].requestedAt = missing[i].reference, now
+	}
+	return references
+}
+
+// getBounds returns the object indexes [first, end) of a range.
+func getBounds(objects video.ObjectRange, objectCount int) (first, end int) {
+	if objects.IsWhole() {
+		return 0, objectCount
+	}
+	return min(int(objects.First), objectCount), min(int(objects.First+objects.Count), objectCount)
+}
+
+// appendFlows divides rate among the ranges of a video that have different extra copies, in
+// proportion to positions, or uniformly if those are unknown. It omits ranges without reads.
+func appendFlows(flows []optimizer.Flow, placement *video.Placement, positions []float64, rate float64, owner int) []optimizer.Flow {
+	flow := optimizer.Flow{Rate: rate, Owner: owner}
+	for fragment, home := range placement.Homes {
+		flow.Homes[fragment] = home.Node
+	}
+	if len(placement.Extras) == 0 || placement.ObjectCount == 0 {
+		return append(flows, flow)
+	}
+	boundaries := []int{0, placement.ObjectCount}
+	for _, extra := range placement.Extras {
+		first, end := getBounds(extra.Range, placement.ObjectCount)
+		boundaries = append(boundaries, first, end)
+	}
+	slices.Sort(boundaries)
+	boundaries = slices.Compact(boundaries)
+	total := sum(positions)
+	for i, end := range boundaries[1:] {
+		first := boundaries[i]
+		fraction := float64(end-first) / float64(placement.ObjectCount)
+		if total > 0 {
+			fraction = sum(positions[first:end]) / total
+		}
+		if fraction < 1e-5 {
+			continue
+		}
+		flow.Rate, flow.Extras = rate*fraction, nil
+		for _, extra := range placement.Extras {
+			if extra.Range.Contains(first) {
+				flow.Extras = append(flow.Extras, extra)
+			}
+		}
+		flows = append(flows, flow)
+	}
+	return flows
+}
+
+func sum(values []float64) (total float64) {
+	for _, value := range values {
+		total += value
+	}
+	return total
+}
