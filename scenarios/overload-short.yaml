@@ -1,0 +1,22 @@
+# Viewers arrive at twice the roofline and retry. With admission at its limit, one server per set
+# pauses. Then the load falls to half of the roofline.
+# This is overload.yaml with a pause of 50 s.
+version: 1
+load: 0.8
+warmup: 10s
+duration: 130s
+fleet:
+  - {servers: 48, fastest: 5ms, slowest: 20ms, shift_fraction: 0.4, hiccup_probability: 0.01, hiccup: 400ms}
+catalog:
+  groups:
+    - {videos: 480, length: 10m, zipf: 0.8}
+behavior: {resume_probability: 0.1, leave_probability: 0.3, leave_after: 1m, seek_interval: 10m, retries: 3}
+load_changes:
+  - {at: 0s, factor: 2.5}
+  - {at: 80s, factor: 0.625}
+faults:
+  - {name: paused, at: 30s, duration: 50s, action: pause, target: one-per-set, limits: {admitted_only: true, min_efficiency: 0.8}}
+limits: {admitted_only: true}
+windows:
+  - {name: recovered, at: 110s, limits: {}}
+efficiency_window: paused
