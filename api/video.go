@@ -54,9 +54,14 @@ type ScheduledCopy struct {
 	Utilization float64 `json:"utilization"`
 }
 
-// StallBounds are the model's upper bounds for one segment read with DeadlineSeconds to spare.
+// StallBounds are the model's upper bounds for one playback of the whole video.
 type StallBounds struct {
+	// LateStartProbability bounds the chance that the first segment takes over DeadlineSeconds.
 	DeadlineSeconds      float64 `json:"deadline_seconds"`
+	LateStartProbability float64 `json:"late_start_probability"`
+	MeanStartupSeconds   float64 `json:"mean_startup_seconds"`
+	P99StartupSeconds    float64 `json:"p99_startup_seconds"`
+	// MeanStallSeconds bounds the total stall time, and StallTailProbability the chance of any stall.
 	MeanStallSeconds     float64 `json:"mean_stall_seconds"`
 	StallTailProbability float64 `json:"stall_tail_probability"`
 }

@@ -17,3 +17,20 @@ const (
 type VideoRequest struct {
 	VideoID string
 }
+
+// NotifyGateway is PollGateway without the report. It delivers a new plan or a placement change
+// between two polls. In both procedures, Plan is nil if the gateway already has the newest one.
+const NotifyGateway Procedure[GatewayPoll, Empty] = "/vodstore.v1.Gateway/Notify"
+
+// ProbeNodes is called by the leader on every standby controller once a second.
+const ProbeNodes Procedure[ProbeRequest, ProbeResult] = "/vodstore.v1.Controller/ProbeNodes"
+
+// ProbeRequest lists storage nodes that the leader cannot reach. It is empty for a liveness check.
+type ProbeRequest struct {
+	Addresses []string
+}
+
+// ProbeResult is the number of the addresses that answered the standby.
+type ProbeResult struct {
+	ReachableCount int
+}

@@ -1,0 +1,138 @@
+package controller
+
+import (
+	"slices"
+
+	"github.com/sovira/vodstore/internal/optimizer"
+	"github.com/sovira/vodstore/internal/video"
+)
+
+// endangeredMissingCount is the number of missing fragments at which repair no longer waits.
+const endangeredMissingCount = video.ParityFragments - 1
+
+// replacement is a home that has to be replaced.
+type replacement struct {
+	fragment uint8
+	purpose  purpose
+}
+
+// assessment is what one version needs.
+type assessment struct {
+	missingCount int // homes that are bad or on a node that is down
+	replacements []replacement
+	// blockedCount is the number of homes that need a replacement but have no source.
+	blockedCount  int
+	retiredExtras []video.Copy
+}
+
+// assess decides which copies of a placement to replace or remove. bad lists the copies that are
+// corrupt or absent, and strays the unreferenced copies that may serve as sources.
+func assess(placement *video.Placement, view *fleetView, bad, strays []video.Copy) assessment {
+	var result assessment
+	isReadable := func(candidate video.Copy) bool {
+		return view.get(candidate.Node).isAvailable() && !containsCopy(bad, candidate)
+	}
+	for _, home := range placement.Homes {
+		if !isReadable(home) {
+			result.missingCount++
+		}
+	}
+	// A corrupt copy still has intact blocks, and blocks are checked one by one, so only the nodes
+	// that are down rule out decoding.
+	sourceCount := 0
+	for _, home := range placement.Homes {
+		if view.get(home.Node).isAvailable() {
+			sourceCount++
+		}
+	}
+	for _, home := range placement.Homes {
+		server, next := view.get(home.Node), replacement{home.Fragment, purposeRepair}
+		switch {
+		case isReadable(home) && server.isLeaving():
+			next.purpose = purposeDrain
+		case isReadable(home):
+			continue
+		case server.health == healthDown && !server.isLeaving() && result.missingCount < endangeredMissingCount:
+			continue
+		}
+		hasStray := slices.ContainsFunc(strays, func(stray video.Copy) bool { return stray.Fragment == home.Fragment && isReadable(stray) })
+		if isReadable(home) || hasStray || sourceCount >= video.DataFragments {
+			result.replacements = append(result.replacements, next)
+		} else {
+			result.blockedCount++
+		}
+	}
+	for _, extra := range placement.Extras {
+		server := view.get(extra.Node)
+		// While a version is unreadable, an extra copy may hold the only instance of some blocks.
+		if (server.health == healthLost || server.isLeaving() || containsCopy(bad, extra)) && result.missingCount <= video.ParityFragments {
+			result.retiredExtras = append(result.retiredExtras, extra)
+		}
+	}
+	return result
+}
+
+func (a *assessment) getPriority() priority {
+	switch {
+	case a.missingCount > video.ParityFragments:
+		return priorityRepair // likely to fail, so it must not delay the versions that can be saved
+	case slices.ContainsFunc(a.replacements, func(next replacement) bool { return next.purpose == purposeRepair }):
+		return getRepairPriority(a.missingCount)
+	case len(a.replacements) > 0 || len(a.retiredExtras) > 0:
+		return priorityDrain
+	}
+	return priorityRebalance
+}
+
+// isSameFile compares two copies of one version without their ranges, which inventories lack.
+func isSameFile(a, b video.Copy) bool {
+	return a.Node == b.Node && a.Fragment == b.Fragment && a.ID == b.ID
+}
+
+func containsCopy(copies []video.Copy, target video.Copy) bool {
+	return slices.ContainsFunc(copies, func(other video.Copy) bool { return isSameFile(other, target) })
+}
+
+// findZoneExcess returns the index of a home in a zone that has more than MaxPerZone, or -1.
+func findZoneExcess(homes *[video.TotalFragments]video.Copy, view *fleetView) int {
+	var zones [video.TotalFragments]string
+	for index, home := range homes {
+		zones[index] = view.get(home.Node).Zone
+		earlierCount := 0
+		for _, zone := range zones[:index] {
+			if zone != "" && zone == zones[index] {
+				earlierCount++
+			}
+		}
+		if earlierCount >= optimizer.MaxPerZone {
+			return index
+		}
+	}
+	return -1
+}
+
+// fitsZone reports whether the home of target's fragment can move to target's node under the zone rule.
+func fitsZone(homes *[video.TotalFragments]video.Copy, target video.Copy, view *fleetView) bool {
+	zone, count := view.get(target.Node).Zone, 0
+	for _, home := range homes {
+		if home.Fragment != target.Fragment && view.get(home.Node).Zone == zone {
+			count++
+		}
+	}
+	return zone == "" || count < optimizer.MaxPerZone
+}
+
+// countPlaceable returns how many nodes can store byteCount bytes, and how many fragments of one
+// version they can take under the zone rule.
+func countPlaceable(view *fleetView, byteCount int64) (nodeCount, fragmentCount int) {
+	zoneCounts := map[string]int{}
+	for _, server := range view.registered {
+		if server.canStore(byteCount) {
+			nodeCount++
+			if zoneCounts[server.Zone]++; server.Zone == "" || zoneCounts[server.Zone] <= optimizer.MaxPerZone {
+				fragmentCount++
+			}
+		}
+	}
+	return nodeCount, fragmentCount
+}

@@ -1,0 +1,182 @@
+// Package controller is the elected process that runs the planner and maintains the stored copies:
+// moves, repair, drain, rebalancing, audits and garbage collection. It moves no bytes itself.
+//
+// Maintenance is level-triggered. A survey compares the catalog with the state of the storage nodes
+// and queues the versions that need work; a task reloads its version and decides again. Nothing in
+// memory has to survive a failover. See docs/maintenance.md.
+package controller
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/cenkalti/backoff/v5"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/sovira/vodstore/internal/catalog"
+	"github.com/sovira/vodstore/internal/cluster"
+	"github.com/sovira/vodstore/internal/control"
+	"github.com/sovira/vodstore/internal/node"
+	"github.com/sovira/vodstore/internal/planner"
+	"github.com/sovira/vodstore/internal/policy"
+)
+
+const (
+	resignTimeout = time.Second
+	// handoverDelay is how long a controller that resigned leaves the election to the others.
+	handoverDelay = 3 * time.Second
+)
+
+// Config holds the flags of a controller.
+type Config struct {
+	node.Config `embed:""`
+	Settings    `embed:""`
+}
+
+// Settings are the flags that govern a term of leadership.
+type Settings struct {
+	Policy  policy.Policy  `default:"full" help:"Placement and read policy; the same on all gateways and controllers."`
+	Planner planner.Config `embed:""`
+
+	RepairDelay        time.Duration `default:"60s" help:"How long a storage node may be down before its fragments are rebuilt. Videos with 9 fragments or fewer do not wait."`
+	MoveGrace          time.Duration `default:"15s" help:"How long a moved fragment or removed extra copy stays readable at its old location."`
+	AuditInterval      time.Duration `default:"6h" help:"Longest time between comparisons of all inventories with the catalog. Small catalogs are compared every minute."`
+	TombstoneRetention time.Duration `default:"720h" help:"How long a deleted version is remembered, so that its files are deleted if a node returns with them."`
+	Rebalance          bool          `default:"true" negatable:"" help:"Move fragments onto storage nodes that hold less than half of their share."`
+}
+
+func (s Settings) validate() error {
+	if s.RepairDelay < 0 || s.MoveGrace < 0 || s.AuditInterval <= 0 || s.TombstoneRetention <= 0 {
+		return fmt.Errorf("invalid durations --repair-delay %s --move-grace %s --audit-interval %s --tombstone-retention %s: expected the first two to be at least 0 and the others positive",
+			s.RepairDelay, s.MoveGrace, s.AuditInterval, s.TombstoneRetention)
+	}
+	return s.Planner.Validate()
+}
+
+// process is a controller across its terms.
+type process struct {
+	*node.Node
+	settings Settings
+	catalog  *catalog.Catalog
+	metrics  *metrics
+	term     atomic.Pointer[leader] // nil on a standby
+}
+
+// Run serves as a standby or as the leader until ctx ends.
+func Run(ctx context.Context, config Config) error {
+	if err := config.validate(); err != nil {
+		return err
+	}
+	base, err := node.New(cluster.RoleController, config.Config)
+	if err != nil {
+		return err
+	}
+	store, err := catalog.Open(base.Credentials)
+	if err != nil {
+		return err
+	}
+	defer store.Close()
+	p := &process{Node: base, settings: config.Settings, catalog: store}
+	p.metrics = newMetrics(base.Metrics, p.term.Load)
+	handleOnLeader(p, control.GetStatus, (*leader).serveStatus)
+	handleOnLeader(p, control.ListNodes, (*leader).serveNodes)
+	handleOnLeader(p, control.GetSchedule, (*leader).serveSchedule)
+	handleOnLeader(p, control.VerifyVideo, (*leader).serveVerification)
+	control.ProbeNodes.Handle(p.Mux, p.serveProbe)
+
+	group, groupContext := errgroup.WithContext(ctx)
+	group.Go(func() error { return p.Serve(groupContext) })
+	group.Go(func() error { return p.runTerms(groupContext) })
+	if err := group.Wait(); ctx.Err() == nil {
+		return err
+	}
+	return nil
+}
+
+func handleOnLeader[Request, Response any](p *process, procedure control.Procedure[Request, Response],
+	serve func(*leader, context.Context, *Request) (*Response, error),
+) {
+	procedure.Handle(p.Mux, func(ctx context.Context, request *Request) (*Response, error) {
+		term := p.term.Load()
+		if term == nil {
+			return nil, connect.NewError(connect.CodeUnavailable, fmt.Errorf("controller %q is not the leader", p.Name))
+		}
+		response, err := serve(term, ctx, request)
+		switch {
+		case errors.Is(err, catalog.ErrNotFound):
+			err = connect.NewError(connect.CodeNotFound, err)
+		case errors.Is(err, catalog.ErrUnavailable):
+			err = connect.NewError(connect.CodeUnavailable, err)
+		}
+		return response, err
+	})
+}
+
+func (p *process) runTerms(ctx context.Context) error {
+	self, err := backoff.Retry(ctx, func() (cluster.Node, error) {
+		self, _, err := p.catalog.RegisterNode(ctx, cluster.Node{Name: p.Name, Role: p.Role, Address: p.Address})
+		if errors.Is(err, catalog.ErrNodeConflict) {
+			err = backoff.Permanent(err)
+		}
+		return self, err
+	}, backoff.WithBackOff(backoff.NewConstantBackOff(200*time.Millisecond)), backoff.WithMaxElapsedTime(0))
+	if err != nil {
+		return err
+	}
+	p.Ready.Store(true)
+	for {
+		leadership, err := p.catalog.Campaign(ctx, self)
+		if err != nil {
+			return err
+		}
+		p.Logger.Info("elected", "incarnation", leadership.Fence.Incarnation, "epoch", leadership.Fence.Epoch)
+		term := newLeader(p.Name, p.settings, leadership, p.Client, p.Logger, p.metrics)
+		err = term.run(ctx, func() { p.term.Store(term) })
+		p.term.Store(nil)
+		p.Logger.Info("term ended", "reason", err)
+		if errors.Is(err, catalog.ErrDeposed) {
+			continue
+		}
+		resignContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), resignTimeout)
+		_ = leadership.Resign(resignContext) // Without it, a standby takes over a few seconds later.
+		cancel()
+		sleep(ctx, handoverDelay)
+	}
+}
+
+func (p *process) serveProbe(ctx context.Context, request *control.ProbeRequest) (*control.ProbeResult, error) {
+	ctx, cancel := context.WithTimeout(ctx, pollTimeout/2)
+	defer cancel()
+	var reachableCount atomic.Int32
+	var group sync.WaitGroup
+	for _, address := range request.Addresses[:min(len(request.Addresses), probeCount)] {
+		group.Go(func() {
+			if _, err := control.PollStorage.Call(ctx, p.Client, address, &control.StoragePoll{}); err == nil {
+				reachableCount.Add(1)
+			}
+		})
+	}
+	group.Wait()
+	return &control.ProbeResult{ReachableCount: int(reachableCount.Load())}, nil
+}
+
+// sleep returns after duration or when ctx ends.
+func sleep(ctx context.Context, duration time.Duration) {
+	select {
+	case <-ctx.Done():
+	case <-time.After(duration):
+	}
+}
+
+// signal sends on a channel of capacity 1 unless a signal is already waiting.
+func signal(channel chan struct{}) {
+	select {
+	case channel <- struct{}{}:
+	default:
+	}
+}

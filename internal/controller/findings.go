@@ -1,0 +1,142 @@
+package controller
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/internal/control"
+	"github.com/sovira/vodstore/internal/video"
+)
+
+const (
+	maxFindingVersions = 100_000
+	// A verdict is remembered, so that repeated reports do not cause repeated verifications.
+	badRetention    = 10 * time.Minute
+	intactRetention = 10 * time.Second
+	presenceTimeout = 30 * time.Second
+)
+
+// finding is a storage node's verdict on one of its copies.
+type finding struct {
+	copy      video.Copy
+	isBad     bool
+	session   uint64 // of the node; a later session may have other files
+	expiresAt time.Time
+}
+
+// findingSet holds recent verdicts. It is a bounded cache: nodes, readers and audits report a bad
+// copy again until it is replaced.
+type findingSet struct {
+	mutex     sync.Mutex
+	byVersion map[video.Version][]finding
+}
+
+// record stores a verdict and reports whether it is new.
+func (s *findingSet) record(version video.Version, target video.Copy, isBad bool, session uint64) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	next := finding{target, isBad, session, time.Now().Add(intactRetention)}
+	if isBad {
+		next.expiresAt = time.Now().Add(badRetention)
+	}
+	findings, isKnown := s.byVersion[version]
+	if index := slices.IndexFunc(findings, func(other finding) bool { return isSameFile(other.copy, target) }); index >= 0 {
+		previous := findings[index]
+		findings[index] = next
+		return previous.isBad != isBad || previous.session != session
+	}
+	if !isKnown && len(s.byVersion) >= maxFindingVersions {
+		return false
+	}
+	s.byVersion[version] = append(findings, next)
+	return true
+}
+
+func (f *finding) isValid(view *fleetView) bool {
+	return f.session >= view.get(f.copy.Node).session && view.createdAt.Before(f.expiresAt)
+}
+
+// list returns the version's copies that have the given verdict.
+func (s *findingSet) list(version video.Version, view *fleetView, isBad bool) []video.Copy {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	var copies []video.Copy
+	for _, finding := range s.byVersion[version] {
+		if finding.isBad == isBad && finding.isValid(view) {
+			copies = append(copies, finding.copy)
+		}
+	}
+	return copies
+}
+
+// removeIf drops the findings of a version for which isObsolete is true.
+func (s *findingSet) removeIf(version video.Version, isObsolete func(finding) bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.removeLocked(version, isObsolete)
+}
+
+func (s *findingSet) removeLocked(version video.Version, isObsolete func(finding) bool) {
+	if s.byVersion[version] = slices.DeleteFunc(s.byVersion[version], isObsolete); len(s.byVersion[version]) == 0 {
+		delete(s.byVersion, version)
+	}
+}
+
+func (s *findingSet) removeExpired(view *fleetView) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for version := range s.byVersion {
+		s.removeLocked(version, func(candidate finding) bool { return !candidate.isValid(view) })
+	}
+}
+
+// reportDamaged queues the repair of the copies that a node has itself found to be bad.
+func (l *leader) reportDamaged(server *server) {
+	for _, damaged := range server.status.Damaged {
+		key := damaged.Key
+		if !l.findings.record(key.Version, video.Copy{Node: server.ID, Fragment: key.Fragment, ID: key.ID}, true, server.session) {
+			continue
+		}
+		l.logger.Warn("damaged copy", "storage_node", server.Name, "video_id", damaged.VideoID, "copy", key.String())
+		if video.ValidateID(damaged.VideoID) == nil {
+			l.queue.push(&task{reference: video.Reference{ID: damaged.VideoID, Version: key.Version}, priority: priorityRepair, copyCount: 1})
+		} else {
+			l.surveyRequested.Store(true) // Only a scan can map a version to its video ID.
+		}
+	}
+}
+
+// reportSuspect queues the verification of a copy that a reader could not use.
+func (l *leader) reportSuspect(reference video.Reference, suspect video.Copy) {
+	view := l.fleet.getView()
+	if !containsCopy(l.findings.list(reference.Version, view, true), suspect) && !containsCopy(l.findings.list(reference.Version, view, false), suspect) {
+		l.queue.push(&task{reference: reference, priority: priorityRepair, suspects: []video.Copy{suspect}})
+	}
+}
+
+// verifyCopy asks the copy's node to check it, and remembers the verdict.
+func (l *leader) verifyCopy(ctx context.Context, placement *video.Placement, target video.Copy, presenceOnly bool) (api.CopyState, string) {
+	timeout := presenceTimeout
+	if !presenceOnly {
+		timeout = getTransferTimeout(placement.ObjectCount)
+	}
+	session := l.fleet.getView().get(target.Node).session
+	result, err := callStorage(ctx, l, target.Node, timeout, control.VerifyCopy,
+		&control.VerifyRequest{Key: target.Key(placement.Version), PresenceOnly: presenceOnly})
+	if err != nil {
+		return api.CopyUnreachable, err.Error()
+	}
+	state := api.CopyHealthy
+	if result.Missing {
+		state = api.CopyMissing
+	} else if result.Problem != "" {
+		state = api.CopyCorrupt
+	}
+	if state != api.CopyHealthy || !presenceOnly {
+		l.findings.record(placement.Version, target, state != api.CopyHealthy, session)
+	}
+	return state, result.Problem
+}

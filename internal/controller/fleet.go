@@ -1,0 +1,268 @@
+package controller
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/sovira/vodstore/internal/cluster"
+	"github.com/sovira/vodstore/internal/control"
+	"github.com/sovira/vodstore/internal/node"
+	"github.com/sovira/vodstore/internal/video"
+)
+
+const (
+	pollInterval = time.Second
+	pollTimeout  = 3 * time.Second
+	// A node is down when a poll fails at least downAfter after its last answer, or at least
+	// startupAllowance after the first poll. Time alone never decides, since the controller itself
+	// may have been paused.
+	downAfter        = 1500 * time.Millisecond
+	startupAllowance = 5 * time.Second
+	firstPollTimeout = 500 * time.Millisecond
+	maxViewAge       = 100 * time.Millisecond
+)
+
+var errNodeDown = errors.New("node is down")
+
+// health is what the controller knows of a node.
+type health uint8
+
+const (
+	healthLost    health = iota // down for longer than the repair delay, or not registered
+	healthDown                  // down, and may return
+	healthUnknown               // has not answered in this term yet
+	healthUp
+)
+
+// liveness derives a node's health from the outcomes of its polls.
+type liveness struct {
+	health       health
+	lastAnswerAt time.Time // at first, when polling began
+	lastError    error
+}
+
+func newLiveness() liveness { return liveness{health: healthUnknown, lastAnswerAt: time.Now()} }
+
+func (l *liveness) recordPoll(err error) {
+	l.lastError = err
+	silence := time.Since(l.lastAnswerAt)
+	switch {
+	case err == nil:
+		l.health, l.lastAnswerAt = healthUp, time.Now()
+	case l.health == healthUp && silence >= downAfter, silence >= startupAllowance:
+		l.health = healthDown
+	}
+}
+
+// server is a storage node at one moment. The zero value is a node that is not registered.
+type server struct {
+	cluster.Node
+	liveness
+	status control.StorageStatus // from the last answered poll
+	// session increases whenever the node's files may have changed without the controller's knowledge.
+	session uint64
+	// confirmedRevision is the newest Node.Revision that the node has received.
+	confirmedRevision int64
+	// calls ends when the node is found down, which cancels the calls in progress.
+	calls context.Context
+}
+
+func (s *server) isUp() bool        { return s.health == healthUp }
+func (s *server) isAvailable() bool { return s.health >= healthUnknown }
+func (s *server) isLeaving() bool {
+	return s.Mode == cluster.ModeDraining || s.Mode == cluster.ModeDrained
+}
+
+func (s *server) canStore(byteCount int64) bool {
+	return s.isUp() && s.Mode == cluster.ModeActive && s.status.FreeBytes > byteCount
+}
+
+// fleetView is an immutable snapshot of the storage nodes.
+type fleetView struct {
+	byID                             []server
+	registered                       []*server
+	upCount, downCount, leavingCount int
+	createdAt                        time.Time
+}
+
+func (v *fleetView) get(id video.NodeID) *server {
+	if int(id) >= len(v.byID) {
+		id = 0
+	}
+	return &v.byID[id]
+}
+
+func (v *fleetView) getName(id video.NodeID) string {
+	if name := v.get(id).Name; name != "" {
+		return name
+	}
+	return fmt.Sprintf("removed-node-%d", id)
+}
+
+// isMostlyDown reports that the controller is more likely cut off than the nodes are dead.
+func (v *fleetView) isMostlyDown() bool { return 2*v.downCount > len(v.registered) }
+
+// polledServer is the mutable state behind a server. fleet.mutex guards it.
+type polledServer struct {
+	server
+	ctx         context.Context // ends when the node leaves the registry
+	stop        context.CancelFunc
+	cancelCalls context.CancelCauseFunc
+}
+
+// fleet tracks the registered storage nodes.
+type fleet struct {
+	repairDelay time.Duration
+	mutex       sync.Mutex
+	servers     map[video.NodeID]*polledServer
+	view        *fleetView // nil after a change of membership or health
+}
+
+func newFleet(repairDelay time.Duration) *fleet {
+	return &fleet{repairDelay: repairDelay, servers: map[video.NodeID]*polledServer{}}
+}
+
+// setNodes applies the registry and returns the servers that need a poller.
+func (f *fleet) setNodes(ctx context.Context, nodes []cluster.Node) (added []*polledServer) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	previous := f.servers
+	f.servers, f.view = map[video.NodeID]*polledServer{}, nil
+	for _, registration := range nodes {
+		if registration.Role != cluster.RoleStorage {
+			continue
+		}
+		polled := previous[registration.ID]
+		if polled == nil {
+			polled = &polledServer{server: server{liveness: newLiveness()}}
+			polled.ctx, polled.stop = context.WithCancel(ctx)
+			polled.calls, polled.cancelCalls = context.WithCancelCause(polled.ctx)
+			added = append(added, polled)
+		}
+		polled.Node = registration
+		f.servers[registration.ID] = polled
+		delete(previous, registration.ID)
+	}
+	for _, removed := range previous {
+		removed.stop()
+	}
+	return added
+}
+
+func (f *fleet) getView() *fleetView {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	now := time.Now()
+	if f.view != nil && now.Sub(f.view.createdAt) < maxViewAge {
+		return f.view
+	}
+	var lastID video.NodeID
+	for id := range f.servers {
+		lastID = max(lastID, id)
+	}
+	view := &fleetView{byID: make([]server, lastID+1), createdAt: now}
+	for id := range view.byID {
+		polled := f.servers[video.NodeID(id)]
+		if polled == nil {
+			continue
+		}
+		view.byID[id] = polled.server
+		view.registered = append(view.registered, &view.byID[id])
+		switch {
+		case polled.isUp():
+			view.upCount++
+		case polled.health == healthDown:
+			view.downCount++
+		}
+		if polled.isLeaving() {
+			view.leavingCount++
+		}
+	}
+	for _, server := range view.registered {
+		if server.health == healthDown && !view.isMostlyDown() && now.Sub(server.lastAnswerAt) >= f.repairDelay {
+			server.health = healthLost
+		}
+	}
+	f.view = view
+	return view
+}
+
+// waitForFirstPolls keeps the first plan of a term from showing healthy nodes as down.
+func (f *fleet) waitForFirstPolls(ctx context.Context) {
+	for start := time.Now(); ctx.Err() == nil && time.Since(start) < firstPollTimeout; sleep(ctx, firstPollTimeout/25) {
+		if view := f.getView(); view.upCount == len(view.registered) {
+			return
+		}
+	}
+}
+
+// recordPoll stores the outcome of a poll that delivered the registration of the given revision.
+func (f *fleet) recordPoll(polled *polledServer, revision int64, status *control.StorageStatus, err error) (before, after server) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	before = polled.server
+	polled.recordPoll(err)
+	if err == nil {
+		if !before.isUp() || status.InventoryID != before.status.InventoryID {
+			polled.session++
+		}
+		polled.status, polled.confirmedRevision = *status, revision
+	}
+	if polled.health != before.health || polled.session != before.session {
+		f.view = nil
+	}
+	if polled.health == healthDown {
+		polled.cancelCalls(errNodeDown)
+	} else if before.health == healthDown {
+		polled.calls, polled.cancelCalls = context.WithCancelCause(polled.ctx)
+	}
+	return before, polled.server
+}
+
+// pollStorage polls one node until it leaves the registry.
+func (l *leader) pollStorage(polled *polledServer) {
+	poll := func() {
+		l.fleet.mutex.Lock()
+		registration := polled.Node
+		l.fleet.mutex.Unlock()
+		ctx, cancel := context.WithTimeout(polled.ctx, pollTimeout)
+		defer cancel()
+		status, err := control.PollStorage.Call(ctx, l.client, registration.Address, &control.StoragePoll{Fence: l.catalog.Fence, Node: registration})
+		if polled.ctx.Err() != nil {
+			return
+		}
+		before, after := l.fleet.recordPoll(polled, registration.Revision, status, err)
+		if before.health != after.health && (before.health == healthDown || after.health == healthDown) {
+			l.logger.Warn("storage node changed state", "storage_node", after.Name, "up", after.isUp(), "error", err)
+		}
+		if err == nil {
+			l.reportDamaged(&after)
+		}
+	}
+	poll()
+	sleep(polled.ctx, rand.N(pollInterval)) // spreads the polls of a large fleet over the interval
+	node.Repeat(polled.ctx, pollInterval, poll)
+}
+
+// callStorage invokes a procedure, and gives up after timeout or when the node is found down.
+func callStorage[Request, Response any](ctx context.Context, l *leader, id video.NodeID, timeout time.Duration,
+	procedure control.Procedure[Request, Response], request *Request,
+) (*Response, error) {
+	view := l.fleet.getView()
+	server := view.get(id)
+	if !server.isAvailable() {
+		return nil, fmt.Errorf("%s: %w", view.getName(id), errNodeDown)
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	defer context.AfterFunc(server.calls, cancel)()
+	response, err := procedure.Call(ctx, l.client, server.Address, request)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", server.Name, errors.Join(context.Cause(server.calls), err))
+	}
+	return response, nil
+}

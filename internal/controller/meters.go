@@ -1,0 +1,212 @@
+package controller
+
+import (
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/internal/control"
+	"github.com/sovira/vodstore/internal/video"
+)
+
+const (
+	progressWindowSeconds  = 30
+	playbackWindowDuration = 5 * time.Second
+)
+
+// progressMeter measures one kind of copying.
+type progressMeter struct {
+	mutex  sync.Mutex
+	totals api.Progress
+	// seconds is a ring of the recent seconds in which copies finished.
+	seconds [progressWindowSeconds]progressSecond
+	// busySince is when copying began after a whole window without any.
+	busySince, lastFinishAt time.Time
+}
+
+type progressSecond struct {
+	unixTime, copyCount, byteCount int64
+}
+
+func (m *progressMeter) start() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.totals.Running++; m.totals.Running == 1 && time.Since(m.lastFinishAt) > progressWindowSeconds*time.Second {
+		m.busySince = time.Now()
+	}
+}
+
+func (m *progressMeter) finish(now time.Time, byteCount int64, err error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.totals.Running--
+	if m.lastFinishAt = now; err != nil {
+		m.totals.Failed++
+		return
+	}
+	m.totals.Completed++
+	second := &m.seconds[now.Unix()%progressWindowSeconds]
+	if second.unixTime != now.Unix() {
+		*second = progressSecond{unixTime: now.Unix()}
+	}
+	second.copyCount++
+	second.byteCount += byteCount
+}
+
+func (m *progressMeter) countCompleted() int64 {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.totals.Completed
+}
+
+func (m *progressMeter) summarize(now time.Time, pendingCount int) api.Progress {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	progress := m.totals
+	progress.Pending = pendingCount
+	elapsedSeconds := min(max(now.Sub(m.busySince).Seconds(), 1), progressWindowSeconds)
+	var copyRate float64
+	for _, second := range m.seconds {
+		if now.Unix()-second.unixTime < progressWindowSeconds {
+			copyRate += float64(second.copyCount) / elapsedSeconds
+			progress.BytesPerSecond += float64(second.byteCount) / elapsedSeconds
+		}
+	}
+	if copyRate > 0 {
+		progress.RemainingSeconds = float64(progress.Pending+progress.Running) / copyRate
+	}
+	return progress
+}
+
+// degradedSet counts the versions that lack fragments. Surveys fill it and tasks keep it current.
+// Versions beyond maxQueuedTasks are counted by surveys only.
+type degradedSet struct {
+	mutex       sync.Mutex
+	entries     map[video.Version]degradedEntry
+	surveyIndex uint32
+	// Each array is indexed by the number of missing fragments.
+	counts, overflow, nextOverflow [video.TotalFragments + 1]int
+}
+
+type degradedEntry struct {
+	missingCount uint8
+	surveyIndex  uint32 // of the survey during or after which it was set
+}
+
+// set records the number of fragments that a version lacks, and reports whether there was room.
+func (s *degradedSet) set(version video.Version, missingCount int) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if previous, found := s.entries[version]; found {
+		s.counts[previous.missingCount]--
+		delete(s.entries, version)
+	}
+	if missingCount > 0 && len(s.entries) < maxQueuedTasks {
+		s.entries[version] = degradedEntry{uint8(missingCount), s.surveyIndex}
+		s.counts[missingCount]++
+		return true
+	}
+	return missingCount == 0
+}
+
+// observe is set for a survey.
+func (s *degradedSet) observe(version video.Version, missingCount int) {
+	if !s.set(version, missingCount) {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.nextOverflow[missingCount]++
+	}
+}
+
+func (s *degradedSet) startSurvey() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.surveyIndex++
+	clear(s.nextOverflow[:])
+}
+
+// finishSurvey drops the versions that a complete survey did not find degraded.
+func (s *degradedSet) finishSurvey() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.overflow = s.nextOverflow
+	maps.DeleteFunc(s.entries, func(_ video.Version, entry degradedEntry) bool {
+		if entry.surveyIndex != s.surveyIndex {
+			s.counts[entry.missingCount]--
+		}
+		return entry.surveyIndex != s.surveyIndex
+	})
+}
+
+func (s *degradedSet) summarize() api.DurabilityStatus {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	status := api.DurabilityStatus{ByMissingFragments: map[int]int{}}
+	for missingCount := range s.counts {
+		if count := s.counts[missingCount] + s.overflow[missingCount]; count > 0 {
+			status.ByMissingFragments[missingCount] = count
+			status.DegradedVideos += count
+			if missingCount > video.ParityFragments {
+				status.UnreadableVideos += count
+			}
+		}
+	}
+	return status
+}
+
+// playbackWindow holds the gateways' recent reports.
+type playbackWindow struct {
+	mutex   sync.Mutex
+	reports []playbackReport
+}
+
+type playbackReport struct {
+	control.PlaybackCounters
+	gateway    string
+	receivedAt time.Time
+	interval   time.Duration
+}
+
+func (w *playbackWindow) add(now time.Time, gateway string, report *control.GatewayReport) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for len(w.reports) > 0 && now.Sub(w.reports[0].receivedAt) > playbackWindowDuration {
+		w.reports = w.reports[1:]
+	}
+	w.reports = append(w.reports, playbackReport{report.Playback, gateway, now, report.Demand.Interval})
+}
+
+func (w *playbackWindow) summarize(now time.Time) api.PlaybackStatus {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	recent := slices.DeleteFunc(slices.Clone(w.reports), func(report playbackReport) bool { return now.Sub(report.receivedAt) > playbackWindowDuration })
+	coveredSeconds, viewerCounts := map[string]float64{}, map[string]int{}
+	for _, report := range recent {
+		coveredSeconds[report.gateway] += report.interval.Seconds()
+		viewerCounts[report.gateway] = report.Viewers
+	}
+	var status api.PlaybackStatus
+	for _, count := range viewerCounts {
+		status.Viewers += count
+	}
+	var startupSeconds []float32
+	var lateSeconds, mediaSeconds float64
+	for _, report := range recent {
+		seconds := max(coveredSeconds[report.gateway], pollInterval.Seconds())
+		status.StartsPerSecond += float64(report.Starts) / seconds
+		status.RefusalsPerSecond += float64(report.Refusals) / seconds
+		status.SegmentsPerSecond += float64(report.Segments) / seconds
+		startupSeconds = append(startupSeconds, report.StartupSeconds...)
+		lateSeconds, mediaSeconds = lateSeconds+report.LateSeconds, mediaSeconds+report.MediaSeconds
+	}
+	if count := len(startupSeconds); count > 0 {
+		slices.Sort(startupSeconds)
+		status.StartupP50Seconds, status.StartupP99Seconds = float64(startupSeconds[count/2]), float64(startupSeconds[count*99/100])
+	}
+	if mediaSeconds > 0 {
+		status.StallRatio = lateSeconds / mediaSeconds
+	}
+	return status
+}

@@ -1,0 +1,96 @@
+package controller
+
+import (
+	"strconv"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/internal/video"
+)
+
+const metricPrefix = "vodstore_controller_"
+
+// metrics outlive a term. The gauges are read from the current leader at each scrape.
+type metrics struct {
+	copies, copiedBytes        *prometheus.CounterVec
+	deletedCopies              prometheus.Counter
+	planSeconds, surveySeconds prometheus.Histogram
+	getLeader                  func() *leader
+}
+
+func newMetrics(registry prometheus.Registerer, getLeader func() *leader) *metrics {
+	factory := promauto.With(registry)
+	m := &metrics{
+		copies: factory.NewCounterVec(prometheus.CounterOpts{Name: metricPrefix + "copies_total", Help: "Attempts to create a copy."},
+			[]string{"purpose", "result"}),
+		copiedBytes: factory.NewCounterVec(prometheus.CounterOpts{Name: metricPrefix + "copied_bytes_total", Help: "Bytes of the committed copies."},
+			[]string{"purpose"}),
+		deletedCopies: factory.NewCounter(prometheus.CounterOpts{Name: metricPrefix + "deleted_copies_total", Help: "Retired copies that were deleted."}),
+		planSeconds: factory.NewHistogram(prometheus.HistogramOpts{
+			Name: metricPrefix + "plan_seconds", Help: "Duration of one step of the planner.", Buckets: prometheus.ExponentialBuckets(0.001, 4, 8),
+		}),
+		surveySeconds: factory.NewHistogram(prometheus.HistogramOpts{
+			Name: metricPrefix + "survey_seconds", Help: "Duration of one scan of the catalog.", Buckets: prometheus.ExponentialBuckets(0.01, 4, 8),
+		}),
+		getLeader: getLeader,
+	}
+	registry.MustRegister(m)
+	return m
+}
+
+func (m *metrics) recordCopy(purpose purpose, byteCount int64, err error) {
+	if err != nil {
+		m.copies.WithLabelValues(string(purpose), "failed").Inc()
+		return
+	}
+	m.copies.WithLabelValues(string(purpose), "committed").Inc()
+	m.copiedBytes.WithLabelValues(string(purpose)).Add(float64(byteCount))
+}
+
+// Describe sends nothing, because a standby exports fewer gauges than the leader.
+func (m *metrics) Describe(chan<- *prometheus.Desc) {}
+
+// Collect implements prometheus.Collector.
+func (m *metrics) Collect(output chan<- prometheus.Metric) {
+	send := func(name, help string, value float64, labels prometheus.Labels) {
+		output <- prometheus.MustNewConstMetric(prometheus.NewDesc(metricPrefix+name, help, nil, labels), prometheus.GaugeValue, value)
+	}
+	l := m.getLeader()
+	send("leader", "1 on the leading controller.", convertToGauge(l != nil), nil)
+	if l == nil {
+		return
+	}
+	status, statistics := l.getStatus(), l.planner.GetStatistics()
+	send("epoch", "Epoch of the current term.", float64(l.catalog.Fence.Epoch), nil)
+	for state, count := range map[string]int{"up": status.Storage.UpCount, "down": status.Storage.NodeCount - status.Storage.UpCount} {
+		send("storage_nodes", "Registered storage nodes.", float64(count), prometheus.Labels{"state": state})
+	}
+	send("draining_nodes", "Storage nodes that are being drained.", float64(status.Storage.DrainingCount), nil)
+	send("unaudited_nodes", "Storage nodes whose files are being compared with the catalog.", float64(status.Durability.UnauditedNodes), nil)
+	for missingCount := 1; missingCount <= video.TotalFragments; missingCount++ {
+		send("degraded_videos", "Video versions that lack fragments.", float64(status.Durability.ByMissingFragments[missingCount]),
+			prometheus.Labels{"missing_fragments": strconv.Itoa(missingCount)})
+	}
+	send("unreadable_videos", "Video versions with fewer than 8 available fragments.", float64(status.Durability.UnreadableVideos), nil)
+	for kind, progress := range map[string]api.Progress{"repair": status.Repairs, "move": status.Moves} {
+		labels := prometheus.Labels{"kind": kind}
+		send("pending_copies", "Copies that wait to be created.", float64(progress.Pending), labels)
+		send("running_copies", "Copies that are being created.", float64(progress.Running), labels)
+		send("remaining_seconds", "Estimated time until the pending copies are done.", progress.RemainingSeconds, labels)
+	}
+	send("retired_copies", "Retired copies that wait to be deleted.", float64(status.Garbage.PendingCopies), nil)
+	send("unknown_copies", "Files of versions that the catalog does not know.", float64(status.Garbage.UnknownCopies), nil)
+	send("deletion_suspended", "1 from a restore until the inventories are reconciled.", convertToGauge(status.Garbage.DeletionSuspended), nil)
+	send("active_videos", "Video versions that the planner tracks.", float64(statistics.ActiveVideos), nil)
+	send("extra_copies", "Extra copies of hot videos.", float64(statistics.ExtraCopies), nil)
+	send("extra_copy_bytes", "Bytes of the extra copies.", float64(statistics.ExtraBytes), nil)
+}
+
+func convertToGauge(value bool) float64 {
+	if value {
+		return 1
+	}
+	return 0
+}
