@@ -30,8 +30,8 @@ func (s *MemberStatus) IsServing() bool {
 type ShardStatus struct {
 	// Started is false while the replica waits. It is true from the decision to copy or to load.
 	Started bool `json:"started"`
-	// Detail says what a replica that is not serving waits for.
-	Detail string `json:"detail,omitempty"`
+	// Detail is the replica's role, or what it waits for.
+	Detail string `json:"detail"`
 	// Position is the end of the log on disk when the replica started; zero for an empty disk.
 	Position      LogPosition `json:"start_position"`
 	HasLeader     bool        `json:"has_leader"`

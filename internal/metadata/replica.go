@@ -65,7 +65,12 @@ func (r *replica) getStatus() control.ShardStatus {
 		leader := server.Leader()
 		status.HasLeader, status.IsLeader = leader != 0, leader == server.MemberID()
 		status.AppliedIndex, status.DatabaseBytes = server.AppliedIndex(), server.Backend().Size()
-		if status.Detail = ""; !status.HasLeader {
+		switch {
+		case status.IsLeader:
+			status.Detail = "leader"
+		case status.HasLeader:
+			status.Detail = "follower"
+		default:
 			status.Detail = "no leader"
 		}
 	}

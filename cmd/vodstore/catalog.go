@@ -1,0 +1,157 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"text/tabwriter"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/google/renameio/v2"
+
+	"github.com/sovira/vodstore/internal/catalog"
+	"github.com/sovira/vodstore/internal/control"
+	"github.com/sovira/vodstore/internal/credentials"
+	"github.com/sovira/vodstore/internal/metadata"
+)
+
+func init() {
+	register("catalog", "Initialize, inspect, back up and recover the metadata store.", "Operations", &catalogCommand{})
+}
+
+type catalogCommand struct {
+	Init    catalogInitCommand    `cmd:"" help:"Prepare one metadata member's data directory for the first start of a new cluster."`
+	Status  catalogStatusCommand  `cmd:"" help:"Show every member's replica of every shard."`
+	Backup  catalogBackupCommand  `cmd:"" help:"Write the catalog of a running cluster to a file."`
+	Restore catalogRestoreCommand `cmd:"" help:"Load a backup into an empty catalog, which may have another shard count."`
+	Recover catalogRecoverCommand `cmd:"" help:"Restart shards that wait for lost members, from the newest remaining disk."`
+}
+
+type catalogFlags struct {
+	Credentials string `required:"" type:"path" help:"Directory created by vodstore init."`
+}
+
+// useCatalog calls task with a client of the catalog and the cluster's ID.
+func (f catalogFlags) useCatalog(task func(store *catalog.Catalog, clusterID string) error) error {
+	identity, err := credentials.Load(f.Credentials)
+	if err != nil {
+		return err
+	}
+	store, err := catalog.Open(identity)
+	if err != nil {
+		return err
+	}
+	defer store.Close()
+	return task(store, identity.ClusterID)
+}
+
+type catalogInitCommand struct {
+	catalogFlags `embed:""`
+	Name         string `required:"" help:"Name of the metadata member."`
+	DataDir      string `required:"" type:"path" help:"The member's data directory."`
+}
+
+func (c *catalogInitCommand) Run() error {
+	identity, err := credentials.Load(c.Credentials)
+	if err != nil {
+		return err
+	}
+	return metadata.Initialize(identity, c.Name, c.DataDir)
+}
+
+type catalogStatusCommand struct {
+	catalogFlags `embed:""`
+	JSON         bool `help:"Print one JSON object for each reachable member."`
+}
+
+func (c *catalogStatusCommand) Run(ctx context.Context) error {
+	identity, err := credentials.Load(c.Credentials)
+	if err != nil {
+		return err
+	}
+	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
+	if !c.JSON {
+		fmt.Fprintln(table, "MEMBER\tSHARD\tAPPLIED\tDATABASE\tSTATE")
+	}
+	for _, status := range metadata.GetStatuses(ctx, control.NewHTTPClient(identity.NewTLSConfig()), identity.Identity) {
+		switch {
+		case status.Err != nil:
+			err = errors.Join(err, fmt.Errorf("%s is unreachable: %w", status.Name, status.Err))
+			continue
+		case !status.IsServing():
+			err = errors.Join(err, fmt.Errorf("%s does not serve every shard", status.Name))
+		}
+		if c.JSON {
+			err = errors.Join(err, json.NewEncoder(os.Stdout).Encode(status.MemberStatus))
+			continue
+		}
+		for index, shard := range status.Shards {
+			fmt.Fprintf(table, "%s\t%d\t%d\t%s\t%s\n", status.Name, index, shard.AppliedIndex, humanize.Bytes(uint64(shard.DatabaseBytes)), shard.Detail)
+		}
+	}
+	return errors.Join(table.Flush(), err)
+}
+
+type catalogBackupCommand struct {
+	catalogFlags `embed:""`
+	File         string `arg:"" type:"path" help:"The backup to write. It is replaced only by a complete backup."`
+}
+
+func (c *catalogBackupCommand) Run(ctx context.Context) error {
+	return c.useCatalog(func(store *catalog.Catalog, clusterID string) error {
+		file, err := renameio.NewPendingFile(c.File, renameio.WithTempDir(filepath.Dir(c.File)))
+		if err != nil {
+			return err
+		}
+		defer func() { _ = file.Cleanup() }() // only a temporary file remains after a failure
+		summary, err := store.WriteBackup(ctx, clusterID, file)
+		if err != nil {
+			return err
+		}
+		if err := file.CloseAtomicallyReplace(); err != nil {
+			return err
+		}
+		fmt.Printf("Wrote %d videos (%d keys) to %s.\n", summary.VideoCount, summary.KeyCount, c.File)
+		return nil
+	})
+}
+
+type catalogRestoreCommand struct {
+	catalogFlags `embed:""`
+	File         *os.File `arg:"" help:"The backup to read, or - for standard input."`
+}
+
+func (c *catalogRestoreCommand) Run(ctx context.Context) error {
+	return c.useCatalog(func(store *catalog.Catalog, clusterID string) error {
+		summary, err := store.RestoreBackup(ctx, clusterID, c.File)
+		if err == nil {
+			fmt.Printf("Restored %d videos as of %s (shard count: %d). Deletion is suspended until a controller has checked the storage nodes.\n",
+				summary.VideoCount, summary.CreatedAt.Format(time.RFC3339), store.ShardCount())
+		}
+		return err
+	})
+}
+
+type catalogRecoverCommand struct {
+	catalogFlags   `embed:""`
+	AcceptDataLoss bool `help:"Confirm that writes which only the lost members held may disappear."`
+}
+
+func (c *catalogRecoverCommand) Run(ctx context.Context) error {
+	if !c.AcceptDataLoss {
+		return errors.New("forced recovery may lose acknowledged writes: start the missing members if you can, or pass --accept-data-loss")
+	}
+	identity, err := credentials.Load(c.Credentials)
+	if err != nil {
+		return err
+	}
+	if err := metadata.Recover(ctx, identity); err != nil {
+		return err
+	}
+	fmt.Println("Every shard serves. Deletion is suspended until a controller has checked the storage nodes.")
+	return nil
+}

@@ -1,0 +1,80 @@
+package metadata
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/sovira/vodstore/internal/catalog"
+	"github.com/sovira/vodstore/internal/control"
+	"github.com/sovira/vodstore/internal/credentials"
+)
+
+const recoveryPollInterval = 200 * time.Millisecond
+
+// Recover restarts the shards that wait for members that are lost or empty, from the newest log
+// among the reachable members, and begins a new incarnation. Commits that only the other members
+// held are lost. It needs a majority of reachable members, which may be empty replacements.
+func Recover(ctx context.Context, identity *credentials.Credentials) error {
+	store, err := catalog.Open(identity)
+	if err != nil {
+		return err
+	}
+	defer store.Close()
+	client := control.NewHTTPClient(identity.NewTLSConfig())
+	defer client.CloseIdleConnections()
+	for {
+		statuses := GetStatuses(ctx, client, identity.Identity)
+		isServing, err := checkRecoverable(statuses, identity.ShardCount)
+		if err != nil {
+			return err
+		}
+		if isServing {
+			return store.BeginIncarnation(ctx)
+		}
+		for index, status := range statuses {
+			if status.Err == nil {
+				callContext, cancel := context.WithTimeout(ctx, statusTimeout)
+				_, err = control.ForceRecovery.Call(callContext, client, identity.Members[index].Address, &control.Empty{})
+				cancel()
+			}
+			if err != nil {
+				return fmt.Errorf("force recovery of %s: %w", status.Name, err)
+			}
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(recoveryPollInterval):
+		}
+	}
+}
+
+// checkRecoverable returns an error unless a majority is reachable and has data for every shard.
+// isServing is true once all reachable members serve.
+func checkRecoverable(statuses []Status, shardCount int) (isServing bool, err error) {
+	var failures []error
+	hasData := make([]bool, shardCount)
+	isServing = true
+	for _, status := range statuses {
+		if status.Err != nil {
+			failures = append(failures, fmt.Errorf("%s: %w", status.Name, status.Err))
+			continue
+		}
+		isServing = isServing && status.IsServing()
+		for index, shard := range status.Shards {
+			hasData[index] = hasData[index] || !shard.Position.IsZero()
+		}
+	}
+	if reachableCount := len(statuses) - len(failures); reachableCount <= len(statuses)/2 {
+		return false, fmt.Errorf("%d of %d members are reachable, expected a majority; start replacements on empty data directories: %w",
+			reachableCount, len(statuses), errors.Join(failures...))
+	}
+	for index := range hasData {
+		if !hasData[index] {
+			return false, fmt.Errorf("no reachable member has data for shard %d; restore a backup", index)
+		}
+	}
+	return isServing, nil
+}

@@ -1,0 +1,106 @@
+package metadata
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/sovira/vodstore/internal/control"
+)
+
+func newReport(index uint64, isStarted bool) report {
+	position := control.LogPosition{Term: min(index, 1), Index: index}
+	return report{isReachable: true, ShardStatus: control.ShardStatus{Started: isStarted, Position: position}}
+}
+
+func TestDecideStart(t *testing.T) {
+	stopped, started := func(index uint64) report { return newReport(index, false) }, func(index uint64) report { return newReport(index, true) }
+	following, higherTerm, unreachable := started(9), stopped(2), report{}
+	following.HasLeader, higherTerm.Position.Term = true, 2
+	for name, testCase := range map[string]struct {
+		reports  []report // member 0 decides
+		isForced bool
+		expected startAction
+	}{
+		"a leader exists":                   {[]report{stopped(9), following, unreachable}, false, actionCopy},
+		"a member is unreachable":           {[]report{stopped(9), started(5), unreachable}, false, actionWait},
+		"newest log":                        {[]report{stopped(9), stopped(5), stopped(9)}, false, actionUseDisk},
+		"older log":                         {[]report{stopped(5), stopped(9), stopped(1)}, false, actionWait},
+		"older term":                        {[]report{stopped(9), higherTerm, stopped(1)}, false, actionWait},
+		"completes the majority":            {[]report{stopped(5), started(9), stopped(1)}, false, actionUseDisk},
+		"a majority has started":            {[]report{stopped(9), started(9), started(9)}, false, actionWait},
+		"a majority is empty":               {[]report{stopped(0), started(9), stopped(0)}, false, actionWait},
+		"forced without a member":           {[]report{stopped(9), stopped(5), unreachable}, true, actionUseDisk},
+		"forced, empty, data has started":   {[]report{stopped(0), started(9), stopped(0)}, true, actionUseDisk},
+		"forced, empty, data has not":       {[]report{stopped(0), stopped(0), stopped(9)}, true, actionWait},
+		"forced, the data has gone offline": {[]report{stopped(0), started(0), unreachable}, true, actionWait},
+	} {
+		require.Equal(t, testCase.expected, decideStart(0, testCase.reports, testCase.isForced).action, name)
+	}
+}
+
+// TestStartupKeepsCommitsInRandomSchedules runs decideStart in a model of one shard whose log has
+// a single term. Members crash, lose contact and roll back at random, and read each other's
+// reports one at a time, with arbitrary delays. One disk that holds the last commit stays intact.
+func TestStartupKeepsCommitsInRandomSchedules(t *testing.T) {
+	type modelMember struct {
+		report
+		logEnd    uint64
+		collected []report
+	}
+	commitCount := 0
+	for seed := range uint64(3000) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		members := make([]modelMember, 3+2*(seed%2))
+		for index := range members {
+			members[index] = modelMember{report: newReport(1, false), logEnd: 1}
+		}
+		committed := uint64(1)
+		for range 600 {
+			index := random.IntN(len(members))
+			member := &members[index]
+			switch event := random.IntN(40); {
+			case event == 0: // restart, perhaps on an old or empty disk
+				isRedundant := slices.ContainsFunc(slices.Concat(members[:index], members[index+1:]), func(other modelMember) bool { return other.logEnd == committed })
+				if isRedundant && random.IntN(2) == 0 {
+					member.logEnd = random.Uint64N(member.logEnd + 1)
+				}
+				*member = modelMember{report: newReport(member.logEnd, false), logEnd: member.logEnd}
+			case event < 4: // a random majority of the started members elects a leader and commits
+				voters := slices.DeleteFunc(random.Perm(len(members)), func(voter int) bool { return !members[voter].Started })
+				if len(voters) <= len(members)/2 {
+					continue
+				}
+				voters = voters[:len(members)/2+1]
+				require.True(t, slices.ContainsFunc(voters, func(voter int) bool { return members[voter].logEnd == committed }), "seed %d lost a commit", seed)
+				committed++
+				commitCount++
+				for _, voter := range voters {
+					members[voter].logEnd, members[voter].HasLeader = committed, true
+				}
+			case event < 8:
+				member.HasLeader = false
+			case member.Started:
+			case len(member.collected) < len(members):
+				next := members[len(member.collected)].report
+				next.isReachable = len(member.collected) == index || random.IntN(10) > 0
+				member.collected = append(member.collected, next)
+			default:
+				switch decideStart(index, member.collected, false).action {
+				case actionUseDisk:
+					member.Started = true
+				case actionCopy: // succeeds only if the others can commit the probe
+					followers := slices.DeleteFunc(slices.Clone(members), func(other modelMember) bool { return !other.Started || other.logEnd != committed })
+					if len(followers) > len(members)/2 {
+						member.Started, member.logEnd = true, committed
+					}
+				case actionWait:
+				}
+				member.collected = nil
+			}
+		}
+	}
+	require.Greater(t, commitCount, 10_000)
+}
