@@ -5,6 +5,7 @@ package control
 import (
 	"context"
 	"crypto/tls"
+	"io"
 	"net"
 	"net/http"
 	"time"
@@ -54,6 +55,21 @@ func (p Procedure[Request, Response]) Call(ctx context.Context, client *http.Cli
 		return nil, err
 	}
 	return response.Msg, nil
+}
+
+// IsReady reports whether the node at address answers /readyz with 200 before ctx ends.
+func IsReady(ctx context.Context, client *http.Client, address string) bool {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+address+"/readyz", nil)
+	if err != nil {
+		return false
+	}
+	response, err := client.Do(request)
+	if err != nil {
+		return false
+	}
+	defer response.Body.Close()
+	_, _ = io.Copy(io.Discard, response.Body) // Reaching the end lets the connection be reused.
+	return response.StatusCode == http.StatusOK
 }
 
 // NewHTTPClient returns an HTTP/1.1 client for calls between processes.

@@ -51,9 +51,9 @@ type Node struct {
 	Mux         *http.ServeMux
 	Server      *http.Server // serves Mux; other protocols register in TLSNextProto and NextProtos
 	Client      *http.Client // for control calls to other nodes
+	Listener    net.Listener // may be wrapped before Serve
 	Ready       atomic.Bool
 
-	listener      net.Listener
 	metricsListen string
 }
 
@@ -79,7 +79,7 @@ func New(role cluster.Role, config Config) (*Node, error) {
 		Metrics:       prometheus.NewRegistry(),
 		Mux:           http.NewServeMux(),
 		Client:        control.NewHTTPClient(loaded.NewTLSConfig()),
-		listener:      listener,
+		Listener:      listener,
 		metricsListen: config.MetricsListen,
 	}
 	node.Metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
@@ -129,7 +129,7 @@ func (n *Node) HandleHealth(mux *http.ServeMux) {
 func (n *Node) Serve(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
-		return RunHTTPServer(ctx, n.Server, func() error { return n.Server.ServeTLS(n.listener, "", "") })
+		return RunHTTPServer(ctx, n.Server, func() error { return n.Server.ServeTLS(n.Listener, "", "") })
 	})
 	if n.metricsListen != "" {
 		mux := http.NewServeMux()

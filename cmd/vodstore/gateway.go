@@ -1,0 +1,15 @@
+package main
+
+import (
+	"context"
+
+	"github.com/sovira/vodstore/internal/gateway"
+)
+
+func init() { register("gateway", "Run a gateway.", "Nodes", &gatewayCommand{}) }
+
+type gatewayCommand struct {
+	gateway.Config `embed:""`
+}
+
+func (c *gatewayCommand) Run(ctx context.Context) error { return gateway.Run(ctx, c.Config) }

@@ -1,0 +1,124 @@
+package gateway
+
+import (
+	"bytes"
+	"io"
+	"net/http"
+	"os"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/sovira/vodstore/internal/segmentcache"
+)
+
+const (
+	// maxSendingBytes bounds the objects that responses hold in memory. Beyond it a response is
+	// sent from a temporary file, so slow viewers cost disk space instead of memory.
+	maxSendingBytes = 128 << 20
+	// A response must be received within sendTimeout plus the time it takes at minSendRate.
+	sendTimeout = time.Minute
+	minSendRate = 16 << 10 // bytes per second
+)
+
+var acceptRanges = []string{"bytes"}
+
+// body is a response assembled from parts of cache entries.
+type body struct {
+	gateway *gateway
+	parts   [][]byte
+	entries []*segmentcache.Entry
+	size    int
+}
+
+func (b *body) appendBytes(part []byte) {
+	if len(part) > 0 {
+		b.parts = append(b.parts, part)
+		b.size += len(part)
+	}
+}
+
+// appendSlice takes over the reference to entry.
+func (b *body) appendSlice(entry *segmentcache.Entry, offset, length int) {
+	b.entries = append(b.entries, entry)
+	if entry.Senders.Add(1) == 1 {
+		b.gateway.sendingBytes.Add(int64(len(entry.Bytes())))
+	}
+	b.appendBytes(entry.Bytes()[offset : offset+length])
+}
+
+func (b *body) release() {
+	for _, entry := range b.entries {
+		if entry.Senders.Add(-1) == 0 {
+			b.gateway.sendingBytes.Add(-int64(len(entry.Bytes())))
+		}
+		entry.Release()
+	}
+	b.entries, b.parts = nil, nil
+}
+
+func (b *body) writeTo(writer io.Writer) error {
+	for _, part := range b.parts {
+		if _, err := writer.Write(part); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// send answers request, honouring Range and conditional headers.
+func (b *body) send(writer http.ResponseWriter, request *http.Request) {
+	extendWriteDeadline(writer, b.size)
+	if len(b.entries) > 0 && b.gateway.sendingBytes.Load() > maxSendingBytes {
+		// A full spool disk must not fail playback; the response then stays in memory.
+		if file, err := b.spill(); err == nil {
+			defer file.Close()
+			serveContent(writer, request, file)
+			return
+		}
+	}
+	header := request.Header
+	if len(header["Range"])+len(header["If-None-Match"])+len(header["If-Match"]) > 0 {
+		serveContent(writer, request, bytes.NewReader(b.join()))
+		return
+	}
+	// ServeContent would copy the body through a 32 KiB buffer.
+	writer.Header()["Content-Length"] = []string{strconv.Itoa(b.size)}
+	writer.Header()["Accept-Ranges"] = acceptRanges
+	_ = b.writeTo(writer) // An error means that the viewer has gone.
+}
+
+func (b *body) join() []byte {
+	if len(b.parts) == 1 {
+		return b.parts[0]
+	}
+	return bytes.Join(b.parts, nil)
+}
+
+func (b *body) spill() (*os.File, error) {
+	file, err := b.gateway.createSpoolFile()
+	if err != nil {
+		return nil, err
+	}
+	if err := b.writeTo(file); err != nil {
+		file.Close()
+		return nil, err
+	}
+	b.gateway.metrics.spilledResponses.Inc()
+	b.release()
+	return file, nil
+}
+
+// serveContent ignores a request for several ranges, as RFC 9110 allows: ServeContent would read
+// content from a goroutine that can outlive the handler, and with it the pooled buffers.
+func serveContent(writer http.ResponseWriter, request *http.Request, content io.ReadSeeker) {
+	if strings.Contains(request.Header.Get("Range"), ",") {
+		request.Header.Del("Range")
+	}
+	http.ServeContent(writer, request, "", time.Time{}, content)
+}
+
+func extendWriteDeadline(writer http.ResponseWriter, size int) {
+	// Every ResponseWriter of net/http supports deadlines.
+	_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(sendTimeout + time.Duration(size/minSendRate)*time.Second))
+}

@@ -1,0 +1,177 @@
+// Package gateway is the stateless process that serves the HTTP API and playback.
+package gateway
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/sovira/vodstore/internal/admission"
+	"github.com/sovira/vodstore/internal/catalog"
+	"github.com/sovira/vodstore/internal/cluster"
+	"github.com/sovira/vodstore/internal/control"
+	"github.com/sovira/vodstore/internal/demand"
+	"github.com/sovira/vodstore/internal/fetch"
+	"github.com/sovira/vodstore/internal/ingest"
+	"github.com/sovira/vodstore/internal/node"
+	"github.com/sovira/vodstore/internal/policy"
+	"github.com/sovira/vodstore/internal/segmentcache"
+)
+
+// Config holds the flags of a gateway.
+type Config struct {
+	node.Config `embed:""`
+
+	HTTPListen           string        `name:"http-listen" required:"" help:"host:port for players and API clients."`
+	TLSCertificate       string        `name:"tls-certificate" type:"existingfile" and:"tls" help:"PEM certificate chain; serves HTTPS on --http-listen. Reread every 2 s."`
+	TLSKey               string        `name:"tls-key" type:"existingfile" and:"tls" help:"PEM private key of --tls-certificate."`
+	SpoolDir             string        `required:"" type:"path" help:"Directory for uploads in progress and for responses to slow viewers."`
+	CacheBytes           node.ByteSize `default:"256MiB" help:"Cap on cached video bytes; 0 disables the cache."`
+	MaxUploadBytes       node.ByteSize `default:"256GiB" help:"Largest accepted upload."`
+	PlaybackPathLifetime time.Duration `default:"24h" help:"How long a playback_path can start streams."`
+	StreamLifetime       time.Duration `default:"24h" help:"How long a stream lasts, and therefore how long a replaced version is kept. Use one value on all gateways."`
+	Policy               policy.Policy `default:"full" help:"Read and placement policy; values other than full are for benchmarks."`
+	// PlaintextReads saves the CPU of encrypting fragments. It is off because it exposes video
+	// bytes on the cluster network; enable it on a trusted network (journal/fragment-transport.md).
+	PlaintextReads bool `help:"Authenticate fragment reads with mutual TLS, but do not encrypt them."`
+}
+
+// Validate is called by the flag parser.
+func (c *Config) Validate() error {
+	if c.PlaybackPathLifetime < time.Second || c.StreamLifetime < time.Second {
+		return fmt.Errorf("--playback-path-lifetime is %s and --stream-lifetime is %s, expected at least 1s", c.PlaybackPathLifetime, c.StreamLifetime)
+	}
+	return nil
+}
+
+// clockSkewAllowance keeps a replaced version for streams that a gateway with a fast clock signed.
+const clockSkewAllowance = time.Minute
+
+type gateway struct {
+	config    Config
+	node      *node.Node
+	catalog   *catalog.Catalog
+	reader    *fetch.Reader
+	uploader  *ingest.Uploader
+	cache     *segmentcache.Cache
+	versions  *versionTable
+	streams   *streamTable
+	demand    *demand.Tracker
+	admission *admission.Controller
+	metrics   *metrics
+	report    reportBuilder
+
+	secrets        atomic.Pointer[secrets]
+	registry       atomic.Pointer[registry]
+	plan           atomic.Pointer[control.Plan]
+	registryLoaded chan struct{} // closed when registry is first set
+
+	fenceMutex sync.Mutex
+	fence      cluster.Fence // of the newest controller seen
+
+	sendingBytes    atomic.Int64
+	uploadSlots     *semaphore.Weighted
+	transferMemory  *semaphore.Weighted
+	readAheadMemory *semaphore.Weighted
+}
+
+// Run serves until ctx ends.
+func Run(ctx context.Context, config Config) error {
+	if err := os.MkdirAll(config.SpoolDir, 0o700); err != nil {
+		return err
+	}
+	process, err := node.New(cluster.RoleGateway, config.Config)
+	if err != nil {
+		return err
+	}
+	store, err := catalog.Open(process.Credentials)
+	if err != nil {
+		return err
+	}
+	defer store.Close()
+	g := newGateway(config, process, store)
+	defer g.reader.Close()
+	if err := g.loadSecrets(); err != nil {
+		return err
+	}
+	listener, err := net.Listen("tcp", config.HTTPListen)
+	if err != nil {
+		return err
+	}
+	control.PollGateway.Handle(process.Mux, g.handlePoll)
+	control.NotifyGateway.Handle(process.Mux, g.handleNotification)
+
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return process.Serve(ctx) })
+	group.Go(func() error { return g.servePublic(ctx, listener) })
+	group.Go(func() error { return g.register(ctx) })
+	group.Go(func() error {
+		store.WatchNodes(ctx, g.setNodes)
+		return nil
+	})
+	group.Go(func() error {
+		g.reloadSecrets(ctx)
+		return nil
+	})
+	return group.Wait()
+}
+
+func newGateway(config Config, process *node.Node, store *catalog.Catalog) *gateway {
+	g := &gateway{
+		config:          config,
+		node:            process,
+		catalog:         store,
+		cache:           segmentcache.New(int64(config.CacheBytes)),
+		streams:         newStreamTable(),
+		demand:          demand.NewTracker(time.Now),
+		registryLoaded:  make(chan struct{}),
+		uploadSlots:     semaphore.NewWeighted(maxUploadCount),
+		transferMemory:  semaphore.NewWeighted(maxTransferBytes),
+		readAheadMemory: semaphore.NewWeighted(maxReadAheadBytes),
+	}
+	g.reader = fetch.NewReader(fetch.Config{
+		Credentials:   process.Credentials,
+		Policy:        config.Policy,
+		Plaintext:     config.PlaintextReads,
+		Metrics:       process.Metrics,
+		OnBadCopy:     g.reportBadCopy,
+		OnMissingCopy: g.reportBadCopy,
+	})
+	g.versions = newVersionTable(store, g.reader)
+	g.admission = admission.NewController(admission.Config{
+		Enabled:        config.Policy.Admission,
+		Tracker:        g.demand,
+		GetServerState: g.getServerState,
+		Now:            time.Now,
+	})
+	g.uploader = &ingest.Uploader{
+		Catalog:           store,
+		Client:            process.Client,
+		Logger:            process.Logger,
+		ListServers:       g.listUploadServers,
+		RetainReplacedFor: config.StreamLifetime + clockSkewAllowance,
+	}
+	g.metrics = newMetrics(g)
+	return g
+}
+
+// register makes the gateway known to the controller, retrying while metadata is unavailable.
+func (g *gateway) register(ctx context.Context) error {
+	for ctx.Err() == nil {
+		_, _, err := g.catalog.RegisterNode(ctx, cluster.Node{Name: g.node.Name, Role: cluster.RoleGateway, Address: g.node.Address})
+		if err == nil || errors.Is(err, catalog.ErrNodeConflict) {
+			return err
+		}
+		g.node.Logger.Info("waiting for metadata", "error", err)
+		time.Sleep(200 * time.Millisecond)
+	}
+	return nil
+}

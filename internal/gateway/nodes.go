@@ -1,0 +1,118 @@
+package gateway
+
+import (
+	"context"
+	"net/http"
+
+	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/internal/cluster"
+	"github.com/sovira/vodstore/internal/control"
+)
+
+const (
+	maxInjectedChannels     = 1024
+	maxInjectedMilliseconds = 600_000
+)
+
+// updateStorageNode edits a registration, then delivers it so that it is in force on return. A
+// node that misses the delivery gets it from the controller's next poll or at its next start.
+func (g *gateway) updateStorageNode(request *http.Request, edit func(*cluster.Node) error) error {
+	name := request.PathValue("name")
+	for _, member := range g.node.Credentials.Members {
+		if member.Name == name {
+			return api.NewProblem(http.StatusBadRequest, "node %q is a metadata member, expected a storage node", name)
+		}
+	}
+	updated, err := g.catalog.UpdateNode(request.Context(), name, func(registered *cluster.Node) error {
+		if registered.Role != cluster.RoleStorage {
+			return api.NewProblem(http.StatusBadRequest, "node %q is a %s, expected a storage node", name, registered.Role)
+		}
+		return edit(registered)
+	})
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(request.Context(), probeTimeout)
+	defer cancel()
+	if _, err := control.PollStorage.Call(ctx, g.node.Client, updated.Address, &control.StoragePoll{Node: updated}); err != nil {
+		g.node.Logger.Info("settings not delivered yet", "storage_node", name, "error", err)
+	}
+	return nil
+}
+
+func (g *gateway) drainNode(writer http.ResponseWriter, request *http.Request) error {
+	err := g.updateStorageNode(request, func(registered *cluster.Node) error {
+		if registered.Mode == cluster.ModeActive {
+			registered.Mode = cluster.ModeDraining
+		}
+		return nil
+	})
+	if err == nil {
+		writer.WriteHeader(http.StatusAccepted)
+	}
+	return err
+}
+
+func (g *gateway) undrainNode(writer http.ResponseWriter, request *http.Request) error {
+	err := g.updateStorageNode(request, func(registered *cluster.Node) error {
+		registered.Mode = cluster.ModeActive
+		return nil
+	})
+	if err == nil {
+		writer.WriteHeader(http.StatusNoContent)
+	}
+	return err
+}
+
+func (g *gateway) removeNode(writer http.ResponseWriter, request *http.Request) error {
+	name := request.PathValue("name")
+	if _, err := g.catalog.GetNode(request.Context(), name); err != nil {
+		return err
+	}
+	err := g.catalog.RemoveNode(request.Context(), name, func(registered cluster.Node) error {
+		if registered.Role == cluster.RoleStorage && registered.Mode != cluster.ModeDrained {
+			return api.NewProblem(http.StatusConflict, "storage node %q is %s; drain it before removing it", name, registered.Mode)
+		}
+		return nil
+	})
+	if err == nil {
+		writer.WriteHeader(http.StatusNoContent)
+	}
+	return err
+}
+
+func (g *gateway) putInjection(writer http.ResponseWriter, request *http.Request) error {
+	var injection cluster.Injection
+	if err := readJSON(writer, request, &injection); err != nil {
+		return err
+	}
+	err := g.updateStorageNode(request, func(registered *cluster.Node) error {
+		if !registered.AllowInjection {
+			return api.NewProblem(http.StatusForbidden, "storage node %q was started without --allow-injection", registered.Name)
+		}
+		registered.Injection = injection
+		return validateInjection(injection)
+	})
+	if err != nil {
+		return err
+	}
+	return writeJSON(writer, http.StatusOK, injection)
+}
+
+func validateInjection(injection cluster.Injection) error {
+	for _, field := range []struct {
+		name         string
+		value, limit float64
+	}{
+		{"channels", float64(injection.Channels), maxInjectedChannels},
+		{"shift_ms", injection.ShiftMS, maxInjectedMilliseconds},
+		{"exp_mean_ms", injection.ExpMeanMS, maxInjectedMilliseconds},
+		{"hiccup_probability", injection.HiccupProbability, 1},
+		{"hiccup_ms", injection.HiccupMS, maxInjectedMilliseconds},
+	} {
+		if field.value < 0 || field.value > field.limit {
+			return api.NewProblem(http.StatusBadRequest, "%s is %g, expected 0 to %g", field.name, field.value, field.limit)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,73 @@
+package gateway
+
+import (
+	"math/rand/v2"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+
+	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/internal/signing"
+	"github.com/sovira/vodstore/internal/video"
+)
+
+// A playback path is /play/<id>/<token>.m3u8. The resources of the stream that it starts are
+// /play/<id>/<version>/<stream token>/<resource>.
+const (
+	playPrefix     = "/play/"
+	playbackSuffix = ".m3u8"
+)
+
+func (g *gateway) signPlaybackPath(id string) string {
+	claims := signing.Claims{Reference: video.Reference{ID: id}, ExpiresAt: time.Now().Add(g.config.PlaybackPathLifetime)}
+	return playPrefix + id + "/" + g.secrets.Load().signingKeys.Sign(claims) + playbackSuffix
+}
+
+// signStream returns a new stream's ID and its URI prefix, relative to the playback path.
+func (g *gateway) signStream(reference video.Reference, now time.Time) (streamID uint64, uriPrefix string) {
+	claims := signing.Claims{Reference: reference, StreamID: rand.Uint64(), ExpiresAt: now.Add(g.config.StreamLifetime)}
+	return claims.StreamID, reference.Version.String() + "/" + g.secrets.Load().signingKeys.Sign(claims) + "/"
+}
+
+// verifyPath returns what path grants. resourcePath is empty for a playback path.
+func (g *gateway) verifyPath(path string, now time.Time) (claims signing.Claims, resourcePath string, err error) {
+	reference, token, resourcePath, valid := splitPath(path)
+	if err = signing.ErrInvalid; valid {
+		claims, err = g.secrets.Load().signingKeys.Verify(token, reference, now)
+	}
+	if err != nil {
+		return claims, "", api.NewProblem(http.StatusForbidden, "%s", err)
+	}
+	return claims, resourcePath, nil
+}
+
+func splitPath(path string) (reference video.Reference, token, resourcePath string, valid bool) {
+	rest, hasPrefix := strings.CutPrefix(path, playPrefix)
+	reference.ID, rest, _ = strings.Cut(rest, "/")
+	versionText, streamPath, isStream := strings.Cut(rest, "/")
+	if !isStream {
+		token, valid = strings.CutSuffix(rest, playbackSuffix)
+		return reference, token, "", valid && hasPrefix
+	}
+	token, resourcePath, _ = strings.Cut(streamPath, "/")
+	reference.Version, _ = video.ParseVersion(versionText)
+	// The zero version, which is also the result of a parse error, belongs to playback tokens.
+	valid = hasPrefix && resourcePath != "" && reference.Version != video.Version{} && versionText == strings.ToLower(versionText)
+	return reference, token, resourcePath, valid
+}
+
+// authorizePlayback lets a caching proxy check the path in X-Original-URI before it serves a
+// resource that it shares among viewers.
+func (g *gateway) authorizePlayback(writer http.ResponseWriter, request *http.Request) error {
+	original, err := url.ParseRequestURI(request.Header.Get("X-Original-Uri"))
+	// A proxy that resolves dot segments would serve another resource than the one signed for.
+	if err != nil || strings.Contains(original.Path+"/", "/../") {
+		return api.NewProblem(http.StatusForbidden, "X-Original-URI is not a playback path")
+	}
+	if _, _, err := g.verifyPath(original.Path, time.Now()); err != nil {
+		return err
+	}
+	writer.WriteHeader(http.StatusNoContent)
+	return nil
+}

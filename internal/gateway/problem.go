@@ -1,0 +1,108 @@
+package gateway
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"net/http"
+
+	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/internal/catalog"
+	"github.com/sovira/vodstore/internal/fetch"
+	"github.com/sovira/vodstore/internal/ingest"
+	"github.com/sovira/vodstore/internal/media"
+	"github.com/sovira/vodstore/internal/video"
+)
+
+const maxJSONBodyBytes = 64 << 10
+
+// handlerFunc is a handler that returns its error instead of writing it.
+type handlerFunc func(http.ResponseWriter, *http.Request) error
+
+func (g *gateway) adapt(handler handlerFunc) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		err := g.waitForRegistry(request.Context())
+		if err == nil {
+			err = handler(writer, request)
+		}
+		if err == nil {
+			return
+		}
+		problem, header := toProblem(err), writer.Header()
+		if request.Context().Err() == nil {
+			g.metrics.recordProblem(problem.Status)
+			if problem.Status == http.StatusInternalServerError {
+				g.node.Logger.Error("request failed", "method", request.Method, "operation", request.Pattern, "error", err)
+			}
+		}
+		if problem.Status == http.StatusServiceUnavailable && header.Get("Retry-After") == "" {
+			header.Set("Retry-After", "1")
+		}
+		for _, name := range []string{"Content-Length", "Content-Range", "Etag"} {
+			header.Del(name)
+		}
+		header.Set("Cache-Control", "no-store")
+		problem.Write(writer)
+	})
+}
+
+var statusByError = []struct {
+	target error
+	status int
+}{
+	{media.ErrUnsupported, http.StatusUnsupportedMediaType},
+	{media.ErrInvalid, http.StatusUnprocessableEntity},
+	{media.ErrTooLarge, http.StatusRequestEntityTooLarge},
+	{ingest.ErrUnavailable, http.StatusServiceUnavailable},
+	{catalog.ErrUnavailable, http.StatusServiceUnavailable},
+	{fetch.ErrUnavailable, http.StatusServiceUnavailable},
+	{context.DeadlineExceeded, http.StatusServiceUnavailable},
+	{context.Canceled, http.StatusServiceUnavailable},
+	{catalog.ErrNotFound, http.StatusNotFound},
+}
+
+func toProblem(err error) *api.Problem {
+	if problem, found := errors.AsType[*api.Problem](err); found {
+		return problem
+	}
+	for _, entry := range statusByError {
+		if errors.Is(err, entry.target) {
+			return api.NewProblem(entry.status, "%s", err)
+		}
+	}
+	return api.NewProblem(http.StatusInternalServerError, "%s", err)
+}
+
+// withVideoID validates the path's {id}.
+func withVideoID(handler func(http.ResponseWriter, *http.Request, string) error) handlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) error {
+		id := request.PathValue("id")
+		if err := video.ValidateID(id); err != nil {
+			return api.NewProblem(http.StatusBadRequest, "%s", err)
+		}
+		return handler(writer, request, id)
+	}
+}
+
+func readJSON(writer http.ResponseWriter, request *http.Request, value any) error {
+	extendReadDeadline(writer)
+	decoder := json.NewDecoder(http.MaxBytesReader(writer, request.Body, maxJSONBodyBytes))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(value); err != nil {
+		return api.NewProblem(http.StatusBadRequest, "invalid JSON body: %s", err)
+	}
+	clearReadDeadline(writer)
+	return nil
+}
+
+func writeJSON(writer http.ResponseWriter, status int, value any) error {
+	encoded, err := json.Marshal(value)
+	if err != nil {
+		return err
+	}
+	extendWriteDeadline(writer, len(encoded))
+	writer.Header().Set("Content-Type", "application/json")
+	writer.WriteHeader(status)
+	_, _ = writer.Write(append(encoded, '\n')) // An error means that the client has gone.
+	return nil
+}

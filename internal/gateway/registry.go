@@ -1,0 +1,92 @@
+package gateway
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"time"
+
+	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/internal/admission"
+	"github.com/sovira/vodstore/internal/cluster"
+	"github.com/sovira/vodstore/internal/ingest"
+	"github.com/sovira/vodstore/internal/optimizer"
+	"github.com/sovira/vodstore/internal/video"
+)
+
+const registryWaitTimeout = 5 * time.Second
+
+// registry is an immutable snapshot of the registered nodes.
+type registry struct {
+	nodes        []cluster.Node
+	storageNames map[video.NodeID]string
+}
+
+func newRegistry(nodes []cluster.Node) *registry {
+	snapshot := &registry{nodes: nodes, storageNames: map[video.NodeID]string{}}
+	for _, registered := range nodes {
+		if registered.Role == cluster.RoleStorage {
+			snapshot.storageNames[registered.ID] = registered.Name
+		}
+	}
+	return snapshot
+}
+
+func (r *registry) getStorageName(id video.NodeID) string {
+	if name, found := r.storageNames[id]; found {
+		return name
+	}
+	return fmt.Sprintf("#%d", id)
+}
+
+func (g *gateway) setNodes(nodes []cluster.Node) {
+	g.reader.SetNodes(nodes)
+	if previous := g.registry.Swap(newRegistry(nodes)); previous == nil {
+		close(g.registryLoaded)
+		g.node.Ready.Store(true)
+	}
+}
+
+// waitForRegistry delays the requests that arrive just after the process has started.
+func (g *gateway) waitForRegistry(ctx context.Context) error {
+	if g.registry.Load() != nil {
+		return nil
+	}
+	select {
+	case <-g.registryLoaded:
+		return nil
+	case <-ctx.Done():
+	case <-time.After(registryWaitTimeout):
+	}
+	return api.NewProblem(http.StatusServiceUnavailable, "the gateway is starting and has not reached a majority of the metadata members")
+}
+
+// listUploadServers weighs the active storage nodes by the plan. Without one they are equal.
+func (g *gateway) listUploadServers() []ingest.Server {
+	plan := g.plan.Load()
+	var servers []ingest.Server
+	for _, registered := range g.registry.Load().nodes {
+		if registered.Role != cluster.RoleStorage || registered.Mode != cluster.ModeActive {
+			continue
+		}
+		weight := 1.0
+		if g.reader.GetServerState(registered.ID).Suspected || (plan != nil && int(registered.ID) >= len(plan.Servers)) {
+			weight = 0
+		} else if plan != nil {
+			weight = plan.Servers[registered.ID].UploadWeight
+		}
+		if weight > 0 && !g.config.Policy.Placement {
+			weight = 1
+		}
+		servers = append(servers, ingest.Server{
+			Candidate: optimizer.Candidate{Node: registered.ID, Zone: registered.Zone, Weight: weight},
+			Address:   registered.Address,
+		})
+	}
+	return servers
+}
+
+func (g *gateway) getServerState(id video.NodeID) admission.ServerState {
+	state := g.reader.GetServerState(id)
+	return admission.ServerState{Suspected: state.Suspected, BacklogSeconds: state.Backlog.Seconds(), Utilization: state.Utilization}
+}

@@ -1,0 +1,110 @@
+package gateway
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/sovira/vodstore/internal/cluster"
+	"github.com/sovira/vodstore/internal/control"
+	"github.com/sovira/vodstore/internal/video"
+)
+
+// The limits of one report. Reads and scrubs find a dropped bad copy again.
+const (
+	maxReportedBadCopies = 1024
+	maxReportedStartups  = 256
+)
+
+// reportBuilder collects what the next poll of the controller returns.
+type reportBuilder struct {
+	mutex sync.Mutex
+	next  control.GatewayReport
+}
+
+func (g *gateway) handlePoll(ctx context.Context, poll *control.GatewayPoll) (*control.GatewayReport, error) {
+	if _, err := g.handleNotification(ctx, poll); err != nil {
+		return nil, err
+	}
+	var report control.GatewayReport
+	g.report.update(func(next *control.GatewayReport) { report, *next = *next, control.GatewayReport{} })
+	report.Demand, report.Playback.Viewers = g.demand.TakeReport(), g.streams.countViewers()
+	return &report, nil
+}
+
+func (g *gateway) handleNotification(_ context.Context, poll *control.GatewayPoll) (*control.Empty, error) {
+	g.fenceMutex.Lock()
+	defer g.fenceMutex.Unlock()
+	if poll.Fence.Precedes(g.fence) {
+		return nil, connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("controller fence %+v precedes %+v", poll.Fence, g.fence))
+	}
+	if g.fence != (cluster.Fence{}) && g.fence.Incarnation != poll.Fence.Incarnation {
+		g.versions.versions.InvalidateAll() // A restore can lower generations.
+	}
+	g.fence = poll.Fence
+	if poll.Plan != nil {
+		g.plan.Store(poll.Plan)
+		g.reader.SetPlan(poll.Plan)
+		g.admission.SetPlan(poll.Plan)
+	}
+	for _, change := range poll.Changes {
+		g.versions.markStale(change.Version, change.Generation)
+	}
+	return &control.Empty{}, nil
+}
+
+func (b *reportBuilder) update(edit func(*control.GatewayReport)) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	edit(&b.next)
+}
+
+// reportBadCopy handles a corrupt or missing copy, which may also have moved.
+func (g *gateway) reportBadCopy(reference video.Reference, bad video.Copy) {
+	g.versions.markStale(reference.Version, math.MaxUint64)
+	g.report.update(func(report *control.GatewayReport) {
+		if len(report.BadCopies) < maxReportedBadCopies {
+			report.BadCopies = append(report.BadCopies, control.BadCopy{Reference: reference, Copy: bad})
+		}
+	})
+}
+
+func (g *gateway) recordStart() {
+	g.metrics.starts.Inc()
+	g.report.update(func(report *control.GatewayReport) { report.Playback.Starts++ })
+}
+
+func (g *gateway) recordRefusal() {
+	g.metrics.refusals.Inc()
+	g.report.update(func(report *control.GatewayReport) { report.Playback.Refusals++ })
+}
+
+func (g *gateway) recordSegment(timing segmentTiming, arrivedAt time.Time, duration time.Duration, size int) {
+	now := time.Now()
+	var lateSeconds float64
+	if !timing.isUrgent {
+		lateSeconds = max(0, now.Sub(timing.deadline).Seconds())
+	}
+	isFirst, startupSeconds := !timing.startedAt.IsZero(), now.Sub(timing.startedAt).Seconds()
+	if isFirst {
+		g.metrics.startupSeconds.Observe(startupSeconds)
+	}
+	g.metrics.segments.Inc()
+	g.metrics.segmentBytes.Add(float64(size))
+	g.metrics.segmentSeconds.Observe(now.Sub(arrivedAt).Seconds())
+	g.metrics.lateSeconds.Add(lateSeconds)
+	g.metrics.mediaSeconds.Add(duration.Seconds())
+	g.report.update(func(report *control.GatewayReport) {
+		playback := &report.Playback
+		playback.Segments++
+		playback.LateSeconds += lateSeconds
+		playback.MediaSeconds += duration.Seconds()
+		if isFirst && len(playback.StartupSeconds) < maxReportedStartups {
+			playback.StartupSeconds = append(playback.StartupSeconds, float32(startupSeconds))
+		}
+	})
+}

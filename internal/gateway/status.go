@@ -1,0 +1,135 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/internal/cluster"
+	"github.com/sovira/vodstore/internal/control"
+	"github.com/sovira/vodstore/internal/metadata"
+)
+
+const (
+	probeTimeout     = time.Second
+	probeConcurrency = 256
+	statusTimeout    = 5 * time.Second
+	verifyTimeout    = time.Hour
+)
+
+// callLeader calls every controller and returns the leader's answer; a standby refuses at once.
+func callLeader[Request, Response any](ctx context.Context, g *gateway, procedure control.Procedure[Request, Response], request *Request, timeout time.Duration) (*Response, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	type result struct {
+		response *Response
+		err      error
+	}
+	controllers := slices.DeleteFunc(slices.Clone(g.registry.Load().nodes), func(registered cluster.Node) bool { return registered.Role != cluster.RoleController })
+	results := make(chan result, len(controllers))
+	for _, controller := range controllers {
+		go func() {
+			response, err := procedure.Call(ctx, g.node.Client, controller.Address, request)
+			results <- result{response, err}
+		}()
+	}
+	var failures []error
+	for range controllers {
+		answer := <-results
+		if answer.err == nil {
+			return answer.response, nil
+		}
+		if failure, found := errors.AsType[*connect.Error](answer.err); found && failure.Code() == connect.CodeNotFound {
+			return nil, api.NewProblem(http.StatusNotFound, "%s", failure.Message())
+		}
+		failures = append(failures, answer.err)
+	}
+	return nil, api.NewProblem(http.StatusServiceUnavailable, "none of %d controllers answered as the leader: %v", len(controllers), failures)
+}
+
+// relayFromLeader answers request with the leader's response.
+func relayFromLeader[Request, Response any](g *gateway, writer http.ResponseWriter, request *http.Request, procedure control.Procedure[Request, Response], message *Request, timeout time.Duration) error {
+	response, err := callLeader(request.Context(), g, procedure, message, timeout)
+	if err != nil {
+		return err
+	}
+	return writeJSON(writer, http.StatusOK, response)
+}
+
+func (g *gateway) getStatus(writer http.ResponseWriter, request *http.Request) error {
+	return relayFromLeader(g, writer, request, control.GetStatus, &control.Empty{}, statusTimeout)
+}
+
+func (g *gateway) getSchedule(writer http.ResponseWriter, request *http.Request, id string) error {
+	return relayFromLeader(g, writer, request, control.GetSchedule, &control.VideoRequest{VideoID: id}, statusTimeout)
+}
+
+func (g *gateway) verifyVideo(writer http.ResponseWriter, request *http.Request, id string) error {
+	return relayFromLeader(g, writer, request, control.VerifyVideo, &control.VideoRequest{VideoID: id}, verifyTimeout)
+}
+
+// listNodes uses the leader's recent polls. Operators need the list most when there is no leader,
+// so the gateway then probes the nodes itself.
+func (g *gateway) listNodes(writer http.ResponseWriter, request *http.Request) error {
+	members := make(chan []api.Node, 1)
+	go func() { members <- g.probeMembers(request.Context()) }()
+	list, err := callLeader(request.Context(), g, control.ListNodes, &control.Empty{}, probeTimeout)
+	if err != nil {
+		list = &api.NodeList{Nodes: g.probeNodes(request.Context())}
+	}
+	list.Nodes = append(<-members, list.Nodes...)
+	return writeJSON(writer, http.StatusOK, list)
+}
+
+func (g *gateway) probeMembers(ctx context.Context) []api.Node {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	identity := g.node.Credentials.Identity
+	nodes := make([]api.Node, len(identity.Members))
+	for index, status := range metadata.GetStatuses(ctx, g.node.Client, identity) {
+		member := identity.Members[index]
+		nodes[index] = api.Node{Name: member.Name, Role: string(cluster.RoleMetadata), Address: member.Address, State: api.NodeStarting}
+		if status.Err != nil {
+			nodes[index].State = api.NodeDown
+		} else if status.IsServing() {
+			nodes[index].State, nodes[index].Leader = api.NodeUp, status.Shards[0].IsLeader
+		}
+	}
+	return nodes
+}
+
+func (g *gateway) probeNodes(ctx context.Context) []api.Node {
+	registered := g.registry.Load().nodes
+	nodes := make([]api.Node, len(registered))
+	var group errgroup.Group
+	group.SetLimit(probeConcurrency)
+	for index := range registered {
+		group.Go(func() error {
+			nodes[index] = g.probeNode(ctx, registered[index])
+			return nil
+		})
+	}
+	_ = group.Wait() // No task returns an error.
+	return nodes
+}
+
+func (g *gateway) probeNode(ctx context.Context, registered cluster.Node) api.Node {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	if registered.Role == cluster.RoleStorage {
+		status, _ := control.PollStorage.Call(ctx, g.node.Client, registered.Address, &control.StoragePoll{Node: registered})
+		return control.DescribeNode(registered, status) // The status is nil after an error.
+	}
+	description := control.DescribeNode(registered, nil)
+	description.State = api.NodeDown
+	if control.IsReady(ctx, g.node.Client, registered.Address) {
+		description.State = api.NodeUp
+	}
+	return description
+}

@@ -1,0 +1,165 @@
+package gateway
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"io/fs"
+	"net/http"
+	"os"
+	"time"
+
+	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/internal/buffer"
+	"github.com/sovira/vodstore/internal/media"
+	"github.com/sovira/vodstore/internal/video"
+)
+
+const (
+	maxUploadCount = 512
+	// maxTransferBytes bounds the working memory of all uploads and downloads; others wait.
+	maxTransferBytes = 256 << 20
+	// An upload holds about uploadMemoryFactor times one object: the object, its 12 blocks, and
+	// the blocks in flight.
+	uploadMemoryFactor = 6
+	typicalObjectBytes = 3 << 20
+	// A body of at most spoolChunkBytes is kept in memory.
+	spoolChunkBytes = 256 << 10
+	bodyIdleTimeout = time.Minute
+)
+
+func (g *gateway) putVideo(writer http.ResponseWriter, request *http.Request, id string) error {
+	segmentBytes, err := parsePositiveParameter(request, "segment_bytes", 0)
+	if err != nil {
+		return err
+	}
+	if request.ContentLength > int64(g.config.MaxUploadBytes) {
+		return g.newTooLargeProblem()
+	}
+	if !g.uploadSlots.TryAcquire(1) {
+		return api.NewProblem(http.StatusServiceUnavailable, "this gateway is at its limit of %d concurrent uploads", maxUploadCount)
+	}
+	defer g.uploadSlots.Release(1)
+
+	var source interface {
+		io.ReaderAt
+		io.Writer
+	} = new(memorySpool)
+	if request.ContentLength < 0 || request.ContentLength > spoolChunkBytes {
+		file, err := g.createSpoolFile()
+		if err != nil {
+			return g.describeSpoolError(err)
+		}
+		defer file.Close()
+		source = file
+	}
+	size, err := g.receiveBody(writer, request, source)
+	if err != nil {
+		return g.describeSpoolError(err)
+	}
+	record, err := g.ingest(request.Context(), id, source, size, segmentBytes)
+	if err != nil {
+		return err
+	}
+	writer.Header().Set("Location", "/v1/videos/"+id)
+	return writeJSON(writer, http.StatusCreated, record)
+}
+
+// receiveBody spools the body: the index of an MP4 file is often at its end, and a replacement for
+// a failed server needs a second pass.
+func (g *gateway) receiveBody(writer http.ResponseWriter, request *http.Request, spool io.Writer) (int64, error) {
+	chunk := buffer.Get(spoolChunkBytes)
+	defer chunk.Release()
+	body := idleTimeoutReader{writer, http.MaxBytesReader(writer, request.Body, int64(g.config.MaxUploadBytes))}
+	// The wrapper hides the file's ReadFrom, which would copy 32 KiB at a time.
+	size, err := io.CopyBuffer(struct{ io.Writer }{spool}, body, chunk.Bytes())
+	clearReadDeadline(writer)
+	return size, err
+}
+
+func (g *gateway) describeSpoolError(err error) error {
+	if _, found := errors.AsType[*http.MaxBytesError](err); found {
+		return g.newTooLargeProblem()
+	}
+	if _, found := errors.AsType[*fs.PathError](err); found {
+		return api.NewProblem(http.StatusServiceUnavailable, "cannot spool the upload: %s", err)
+	}
+	return api.NewProblem(http.StatusBadRequest, "the request body is incomplete: %s", err)
+}
+
+func (g *gateway) newTooLargeProblem() error {
+	return api.NewProblem(http.StatusRequestEntityTooLarge, "the upload exceeds the size limit of %d bytes (--max-upload-bytes)", g.config.MaxUploadBytes)
+}
+
+// ingest stores a spooled source. segmentBytes is 0 for a real video. Its errors are problems.
+func (g *gateway) ingest(ctx context.Context, id string, source io.ReaderAt, size int64, segmentBytes int) (*api.Video, error) {
+	if err := g.waitForRegistry(ctx); err != nil {
+		return nil, err
+	}
+	objectBytes := int64(min(max(typicalObjectBytes, segmentBytes), maxTransferBytes))
+	memory := min(uploadMemoryFactor*min(size, objectBytes), maxTransferBytes)
+	if err := g.transferMemory.Acquire(ctx, memory); err != nil {
+		return nil, toProblem(err)
+	}
+	defer g.transferMemory.Release(memory)
+
+	asset, err := openAsset(source, size, segmentBytes)
+	if err != nil {
+		return nil, toProblem(err)
+	}
+	record, err := g.uploader.Upload(ctx, id, asset, io.NewSectionReader(source, 0, size))
+	if err != nil {
+		return nil, toProblem(err)
+	}
+	g.metrics.uploads.Inc()
+	g.metrics.uploadedBytes.Add(float64(size))
+	description := g.describeVideo(&video.Placement{Record: *record})
+	description.Warnings = asset.Warnings
+	return description, nil
+}
+
+func openAsset(source io.ReaderAt, size int64, segmentBytes int) (*media.Asset, error) {
+	if segmentBytes > 0 {
+		return media.OpenSynthetic(source, size, int64(segmentBytes))
+	}
+	return media.Open(source, size)
+}
+
+// createSpoolFile returns an unlinked file, which a crash cannot leave behind.
+func (g *gateway) createSpoolFile() (*os.File, error) {
+	file, err := os.CreateTemp(g.config.SpoolDir, "spool-")
+	if err != nil {
+		return nil, err
+	}
+	if err := os.Remove(file.Name()); err != nil {
+		file.Close()
+		return nil, err
+	}
+	return file, nil
+}
+
+type memorySpool struct{ bytes.Buffer }
+
+func (s *memorySpool) ReadAt(destination []byte, offset int64) (int, error) {
+	return bytes.NewReader(s.Bytes()).ReadAt(destination, offset)
+}
+
+type idleTimeoutReader struct {
+	writer http.ResponseWriter
+	body   io.Reader
+}
+
+func (r idleTimeoutReader) Read(destination []byte) (int, error) {
+	extendReadDeadline(r.writer)
+	return r.body.Read(destination)
+}
+
+func extendReadDeadline(writer http.ResponseWriter) {
+	_ = http.NewResponseController(writer).SetReadDeadline(time.Now().Add(bodyIdleTimeout))
+}
+
+// clearReadDeadline must follow the body: net/http cancels a request whose read deadline passes.
+func clearReadDeadline(writer http.ResponseWriter) {
+	_ = http.NewResponseController(writer).SetReadDeadline(time.Time{})
+}

@@ -1,0 +1,158 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/maypok86/otter/v2"
+
+	"github.com/sovira/vodstore/internal/buffer"
+	"github.com/sovira/vodstore/internal/catalog"
+	"github.com/sovira/vodstore/internal/fetch"
+	"github.com/sovira/vodstore/internal/video"
+)
+
+const (
+	maxVersionTableBytes = 128 << 20
+	versionOverheadBytes = 1024
+	// refreshInterval bounds the age of a placement in use if the controller's notice is lost.
+	refreshInterval      = time.Minute
+	refreshRetryInterval = 2 * time.Second
+	// readTimeout is how long past its deadline a read is still attempted.
+	readTimeout = 15 * time.Second
+)
+
+// openVersion is what a gateway needs to serve a version without metadata.
+type openVersion struct {
+	layout    *fetch.Layout
+	entityTag []string
+	placement atomic.Pointer[video.Placement]
+	refreshAt atomic.Int64 // Unix nanoseconds; the first use after it reloads the placement
+	mutex     sync.Mutex   // orders updates of placement
+}
+
+func (v *openVersion) updatePlacement(placement *video.Placement) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	if placement.Generation > v.placement.Load().Generation {
+		v.placement.Store(placement)
+	}
+}
+
+// versionTable caches the placements and manifests of the versions in use.
+type versionTable struct {
+	catalog  *catalog.Catalog
+	reader   *fetch.Reader
+	versions *otter.Cache[video.Version, *openVersion]
+}
+
+func newVersionTable(store *catalog.Catalog, reader *fetch.Reader) *versionTable {
+	return &versionTable{catalog: store, reader: reader, versions: otter.Must(&otter.Options[video.Version, *openVersion]{
+		MaximumWeight: maxVersionTableBytes,
+		Weigher: func(_ video.Version, version *openVersion) uint32 {
+			return uint32(int(version.layout.Manifest.EstimateMemory()) + 8*len(version.layout.Offsets) + versionOverheadBytes)
+		},
+	})}
+}
+
+// openPlacement opens the version of a placement that was just read from the catalog.
+func (t *versionTable) openPlacement(ctx context.Context, placement *video.Placement) (*openVersion, error) {
+	version, err := t.load(ctx, placement.Version, func(context.Context) (*video.Placement, error) { return placement, nil })
+	if err == nil {
+		version.updatePlacement(placement)
+	}
+	return version, err
+}
+
+// openReference opens the version of a running stream.
+func (t *versionTable) openReference(ctx context.Context, reference video.Reference, now time.Time) (*openVersion, error) {
+	version, found := t.versions.GetIfPresent(reference.Version)
+	if !found {
+		return t.load(ctx, reference.Version, func(ctx context.Context) (*video.Placement, error) { return t.catalog.GetVersion(ctx, reference) })
+	}
+	// The next time is set before the catalog is read, so a change during the read is not lost.
+	if due := version.refreshAt.Load(); now.UnixNano() >= due && version.refreshAt.CompareAndSwap(due, now.Add(refreshInterval).UnixNano()) {
+		go func() {
+			if t.refresh(context.Background(), version) != nil {
+				version.refreshAt.Store(time.Now().Add(refreshRetryInterval).UnixNano())
+			}
+		}()
+	}
+	return version, nil
+}
+
+// load shares one manifest read among concurrent callers, so it outlives each caller's ctx.
+func (t *versionTable) load(ctx context.Context, key video.Version, getPlacement func(context.Context) (*video.Placement, error)) (*openVersion, error) {
+	return t.versions.Get(ctx, key, otter.LoaderFunc[video.Version, *openVersion](func(ctx context.Context, _ video.Version) (*openVersion, error) {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), readTimeout)
+		defer cancel()
+		placement, err := getPlacement(ctx)
+		if err != nil {
+			return nil, err
+		}
+		version := &openVersion{entityTag: []string{`"` + key.String() + `"`}}
+		version.placement.Store(placement)
+		version.refreshAt.Store(time.Now().Add(refreshInterval).UnixNano())
+		version.layout, err = readWithRefresh(ctx, t, version, func(placement *video.Placement) (*fetch.Layout, error) {
+			return t.reader.ReadManifest(ctx, placement, fetch.Priority{Deadline: time.Now().Add(urgentSlack)})
+		})
+		if err != nil {
+			return nil, fmt.Errorf("read the manifest of video %q: %w", placement.ID, err)
+		}
+		version.layout.Encoded = nil
+		return version, nil
+	}))
+}
+
+func (t *versionTable) refresh(ctx context.Context, version *openVersion) error {
+	reference := version.placement.Load().Reference()
+	placement, err := t.catalog.GetVersion(ctx, reference)
+	switch {
+	case err == nil:
+		version.updatePlacement(placement)
+	case errors.Is(err, catalog.ErrNotFound):
+		t.versions.Invalidate(reference.Version)
+	}
+	return err
+}
+
+// markStale makes the next use of a version reload its placement, if that is older than generation.
+func (t *versionTable) markStale(key video.Version, generation uint64) {
+	if entry, found := t.versions.GetEntryQuietly(key); found && entry.Value.placement.Load().Generation < generation {
+		entry.Value.refreshAt.Store(0)
+	}
+}
+
+func (t *versionTable) readObject(ctx context.Context, version *openVersion, index int, deadline time.Time) (*buffer.Buffer, error) {
+	ctx, cancel := context.WithDeadline(ctx, deadline.Add(readTimeout))
+	defer cancel()
+	object, err := readWithRefresh(ctx, t, version, func(placement *video.Placement) (*buffer.Buffer, error) {
+		return t.reader.ReadObject(ctx, placement, version.layout, index, fetch.Priority{Deadline: deadline})
+	})
+	if err != nil {
+		return nil, fmt.Errorf("read object %d of video %q: %w", index, version.placement.Load().ID, err)
+	}
+	return object, nil
+}
+
+// readWithRefresh repeats a read that found too few fragments for as long as the catalog has a
+// newer placement, so no sequence of moves can fail it.
+func readWithRefresh[T any](ctx context.Context, table *versionTable, version *openVersion, read func(*video.Placement) (T, error)) (T, error) {
+	for {
+		placement := version.placement.Load()
+		result, err := read(placement)
+		if !errors.Is(err, fetch.ErrUnavailable) {
+			return result, err
+		}
+		if refreshErr := table.refresh(ctx, version); errors.Is(refreshErr, catalog.ErrNotFound) {
+			return result, refreshErr
+		}
+		if version.placement.Load() == placement {
+			return result, err
+		}
+	}
+}

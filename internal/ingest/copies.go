@@ -1,0 +1,187 @@
+package ingest
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/sovira/vodstore/internal/erasure"
+	"github.com/sovira/vodstore/internal/manifest"
+	"github.com/sovira/vodstore/internal/media"
+	"github.com/sovira/vodstore/internal/optimizer"
+	"github.com/sovira/vodstore/internal/transport"
+	"github.com/sovira/vodstore/internal/video"
+)
+
+const (
+	// maxServerFailures is how often one upload tries one server.
+	maxServerFailures = 2
+	// maxFailures bounds the failed writes of one upload on a large cluster.
+	maxFailures = 200
+)
+
+// upload is the state of one call of Upload.
+type upload struct {
+	*Uploader
+	asset           *media.Asset
+	record          video.Record
+	manifest        *manifest.Manifest
+	encodedManifest []byte
+	hasIntent       atomic.Bool
+
+	targets       [video.TotalFragments]target
+	failureCounts map[video.NodeID]int
+	failureTotal  int
+	lastFailure   error
+}
+
+// target is the write of one fragment. It is unassigned, open (writer is set) or durable.
+type target struct {
+	Server
+	writer    *transport.CopyWriter
+	isDurable bool
+	err       error
+}
+
+func (t *target) isAssigned() bool { return t.writer != nil || t.isDurable }
+
+// writeCopies makes all 12 copies durable. A server that fails is replaced, and the source is
+// encoded again for the replacements only.
+func (u *upload) writeCopies(ctx context.Context) error {
+	for ctx.Err() == nil {
+		var unassigned []uint8
+		isComplete := true
+		for fragment, target := range u.targets {
+			isComplete = isComplete && target.isDurable
+			if !target.isAssigned() {
+				unassigned = append(unassigned, uint8(fragment))
+			}
+		}
+		var err error
+		switch {
+		case isComplete:
+			return nil
+		case len(unassigned) > 0:
+			err = u.openWriters(ctx, unassigned)
+		default:
+			err = u.sendObjects(ctx)
+		}
+		if err != nil {
+			return err // Ending ctx aborts the open writers.
+		}
+		u.releaseFailedTargets()
+	}
+	return ctx.Err()
+}
+
+func (u *upload) releaseFailedTargets() {
+	for fragment, failed := range u.targets {
+		if failed.err != nil {
+			u.Logger.Debug("replacing a server of an upload", "video_id", u.record.ID, "error", failed.err)
+			u.failureCounts[failed.Node]++
+			u.failureTotal++
+			u.lastFailure, u.targets[fragment] = failed.err, target{}
+		}
+	}
+}
+
+// chooseServers prefers servers that are believed healthy and have not failed in this upload.
+func (u *upload) chooseServers(count int) ([]Server, error) {
+	var assigned, preferred, all []optimizer.Candidate
+	for _, target := range u.targets {
+		if target.isAssigned() {
+			assigned = append(assigned, target.Candidate)
+		}
+	}
+	servers := u.ListServers()
+	for _, server := range servers {
+		if u.failureCounts[server.Node] >= maxServerFailures || u.failureTotal >= maxFailures {
+			continue
+		}
+		if server.Weight > 0 && u.failureCounts[server.Node] == 0 {
+			preferred = append(preferred, server.Candidate)
+		} else {
+			server.Weight = 1e-12
+		}
+		all = append(all, server.Candidate)
+	}
+	chosen, err := optimizer.ChooseServers(preferred, assigned, count, nil)
+	if err != nil {
+		chosen, err = optimizer.ChooseServers(all, assigned, count, nil)
+	}
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("%w: fewer than %d of the %d active storage nodes accept a fragment", ErrUnavailable, video.TotalFragments, len(servers)), u.lastFailure)
+	}
+	result := make([]Server, count)
+	for index, candidate := range chosen {
+		result[index] = servers[slices.IndexFunc(servers, func(server Server) bool { return server.Node == candidate.Node })]
+	}
+	return result, nil
+}
+
+// openWriters assigns servers to fragments. The intent names each copy before it is written.
+func (u *upload) openWriters(ctx context.Context, fragments []uint8) error {
+	servers, err := u.chooseServers(len(fragments))
+	if err != nil {
+		return err
+	}
+	copies := make([]video.Copy, len(fragments))
+	for index, fragment := range fragments {
+		copies[index] = video.Copy{Node: servers[index].Node, Fragment: fragment}
+		u.record.Homes[fragment], u.targets[fragment].Server = copies[index], servers[index]
+	}
+	register := u.Catalog.UpdateUpload
+	if !u.hasIntent.Load() {
+		register = u.Catalog.BeginUpload
+	}
+	if err := register(ctx, u.record.Reference(), copies); err != nil {
+		return fmt.Errorf("%w: %w", ErrUnavailable, err)
+	}
+	u.hasIntent.Store(true)
+	var group sync.WaitGroup
+	for _, home := range copies {
+		target := &u.targets[home.Fragment]
+		header := transport.CopyHeader{Node: home.Node, Key: home.Key(u.record.Version), VideoID: u.record.ID, ExpectedBytes: u.record.Size / video.DataFragments}
+		group.Go(func() { target.writer, target.err = transport.OpenCopyWriter(ctx, u.Client, target.Address, header) })
+	}
+	group.Wait()
+	return nil
+}
+
+// sendObjects encodes the source, sends it to the open writers and commits them.
+func (u *upload) sendObjects(ctx context.Context) error {
+	objectIndex := 0
+	emitted, err := u.asset.Emit(ctx, func(object []byte) error {
+		blocks := erasure.Encode(u.record.Version, objectIndex, object)
+		defer blocks.Release()
+		objectIndex++
+		for fragment := range u.targets {
+			if target := &u.targets[fragment]; target.writer != nil && target.err == nil {
+				target.err = target.writer.WriteBlock(blocks.Block(fragment))
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	// Copies from different passes decode together only if the passes produced the same objects.
+	if u.manifest != nil && !slices.Equal(u.manifest.Objects, emitted.Objects) {
+		return errors.New("the spooled source changed between two passes")
+	}
+	u.manifest, u.encodedManifest = emitted, manifest.Encode(emitted)
+	var group sync.WaitGroup
+	for fragment := range u.targets {
+		if target := &u.targets[fragment]; target.writer != nil && target.err == nil {
+			group.Go(func() {
+				target.err = target.writer.Commit(u.encodedManifest)
+				target.writer, target.isDurable = nil, target.err == nil
+			})
+		}
+	}
+	group.Wait()
+	return nil
+}

@@ -1,0 +1,115 @@
+package localcluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/client"
+	"github.com/sovira/vodstore/internal/cluster"
+	"github.com/sovira/vodstore/internal/control"
+	"github.com/sovira/vodstore/internal/credentials"
+	"github.com/sovira/vodstore/internal/video"
+)
+
+const (
+	pollInterval = 50 * time.Millisecond
+	probeTimeout = 3 * time.Second
+)
+
+// NewClient returns a client of all gateways.
+func (c *Cluster) NewClient() (*client.Client, error) {
+	return client.New(client.Config{Gateways: c.Gateways, Token: c.Token})
+}
+
+// WaitUntilReady waits until every running process is ready, a controller leads, and every
+// gateway knows every running storage node. It fails at once if too few processes are running.
+func (c *Cluster) WaitUntilReady(ctx context.Context) error {
+	loaded, err := credentials.Load(c.CredentialsDirectory)
+	if err != nil {
+		return err
+	}
+	nodeClient := control.NewHTTPClient(loaded.NewTLSConfig())
+	defer nodeClient.CloseIdleConnections()
+	for {
+		if err := c.checkProcessCounts(); err != nil {
+			return err
+		}
+		err := c.checkReadiness(ctx, nodeClient)
+		if err == nil {
+			return nil
+		}
+		select {
+		case <-ctx.Done():
+			return fmt.Errorf("the cluster in %s is not ready: %w", c.Directory, err)
+		case <-time.After(pollInterval):
+		}
+	}
+}
+
+func (c *Cluster) listRunning(role cluster.Role) []*Process {
+	return slices.DeleteFunc(slices.Clone(c.Processes), func(process *Process) bool { return process.Role != role || !process.IsRunning() })
+}
+
+func (c *Cluster) checkProcessCounts() error {
+	for role, minimum := range map[cluster.Role]int{
+		cluster.RoleMetadata:   metadataMemberCount/2 + 1,
+		cluster.RoleStorage:    video.DataFragments,
+		cluster.RoleGateway:    1,
+		cluster.RoleController: 1,
+	} {
+		if count := len(c.listRunning(role)); count < minimum {
+			return fmt.Errorf("%d %s processes are running, expected at least %d:\n%s", count, role, minimum, strings.Join(c.DescribeExits(), "\n"))
+		}
+	}
+	return nil
+}
+
+func (c *Cluster) checkReadiness(ctx context.Context, nodeClient *http.Client) error {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout+time.Duration(len(c.Processes))*pollInterval)
+	defer cancel()
+	for _, process := range c.Processes {
+		if process.IsRunning() && !control.IsReady(ctx, nodeClient, process.Address) {
+			return fmt.Errorf("%s is starting; see %s", process.Name, c.GetLogPath(process.Name))
+		}
+	}
+	for index, name := range c.ListNames(cluster.RoleGateway) {
+		if !c.GetProcess(name).IsRunning() {
+			continue
+		}
+		gateway, err := client.New(client.Config{Gateways: c.Gateways[index : index+1], Token: c.Token, RetryTimeout: -1, HTTPClient: nodeClient})
+		if err != nil {
+			return err
+		}
+		nodes, err := gateway.ListNodes(ctx)
+		if err != nil {
+			return err
+		}
+		if err := c.checkNodeList(nodes); err != nil {
+			return fmt.Errorf("%s: %w", name, err)
+		}
+	}
+	return nil
+}
+
+func (c *Cluster) checkNodeList(nodes []api.Node) error {
+	isServing, hasLeader := map[string]bool{}, false
+	for _, node := range nodes {
+		isServing[node.Name] = node.State != api.NodeDown && node.State != api.NodeStarting
+		hasLeader = hasLeader || (node.Leader && node.Role == string(cluster.RoleController))
+	}
+	for _, process := range c.Processes {
+		if process.IsRunning() && !isServing[process.Name] {
+			return fmt.Errorf("%s is not listed as up", process.Name)
+		}
+	}
+	if !hasLeader {
+		return errors.New("no controller leads")
+	}
+	return nil
+}

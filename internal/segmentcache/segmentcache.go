@@ -1,0 +1,178 @@
+// Package segmentcache holds a gateway's decoded objects: a bounded cache with frequency-aware
+// admission, coalescing of concurrent reads, and a bound on the bytes being read.
+package segmentcache
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/maypok86/otter/v2"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/sovira/vodstore/internal/buffer"
+	"github.com/sovira/vodstore/internal/manifest"
+	"github.com/sovira/vodstore/internal/video"
+)
+
+const (
+	// maxReadingBytes bounds the objects being read. It is at least one object of any size.
+	maxReadingBytes = manifest.MaxObjectBytes
+	// entryOverhead is the memory of a cached entry apart from its buffer.
+	entryOverhead = 256
+	// joinTolerance is how much later than its own deadline a request accepts that of a shared
+	// read. Storage queues order by deadline, so a start must not wait for a prefetch.
+	joinTolerance = 500 * time.Millisecond
+)
+
+// Key identifies an object.
+type Key struct {
+	Version video.Version
+	Index   int
+}
+
+// Outcome tells how Get obtained an object.
+type Outcome int
+
+// The outcomes.
+const (
+	Miss Outcome = iota
+	Coalesced
+	Hit
+)
+
+// Entry is a verified object. It counts its own references, because a pooled buffer that eviction
+// has released may already belong to another read.
+type Entry struct {
+	buffer     *buffer.Buffer
+	references atomic.Int32
+	// Senders counts the responses that are sending from the entry; it belongs to the caller.
+	Senders atomic.Int32
+}
+
+// Bytes returns the object. It is valid until Release.
+func (e *Entry) Bytes() []byte { return e.buffer.Bytes() }
+
+// Release drops the reference that Get returned.
+func (e *Entry) Release() {
+	if e.references.Add(-1) == 0 {
+		e.buffer.Release()
+	}
+}
+
+func (e *Entry) tryRetain() bool {
+	for {
+		count := e.references.Load()
+		if count == 0 {
+			return false
+		}
+		if e.references.CompareAndSwap(count, count+1) {
+			return true
+		}
+	}
+}
+
+type flight struct {
+	deadline    time.Time
+	waiterCount int32 // guarded by Cache.mutex
+	finished    bool  // guarded by Cache.mutex
+	done        chan struct{}
+	entry       *Entry
+	err         error
+}
+
+// Cache is safe for concurrent use.
+type Cache struct {
+	entries *otter.Cache[Key, *Entry] // nil when caching is off
+	reading *semaphore.Weighted
+
+	mutex   sync.Mutex
+	flights map[Key]*flight
+}
+
+// New returns a cache of at most maxBytes. With 0 it only coalesces.
+func New(maxBytes int64) *Cache {
+	cache := &Cache{reading: semaphore.NewWeighted(maxReadingBytes), flights: map[Key]*flight{}}
+	if maxBytes > 0 {
+		cache.entries = otter.Must(&otter.Options[Key, *Entry]{
+			MaximumWeight: uint64(maxBytes),
+			Weigher: func(_ Key, entry *Entry) uint32 {
+				return uint32(entry.buffer.Capacity() + entryOverhead)
+			},
+			OnAtomicDeletion: func(event otter.DeletionEvent[Key, *Entry]) { event.Value.Release() },
+			// Evicting in the writer's goroutine keeps the cap strict.
+			Executor: func(task func()) { task() },
+		})
+	}
+	return cache
+}
+
+// CountBytes returns the memory of the cached entries.
+func (c *Cache) CountBytes() uint64 {
+	if c.entries == nil {
+		return 0
+	}
+	return c.entries.WeightedSize()
+}
+
+// Get returns the object, calling read unless it is cached or a read with a similar or earlier
+// deadline is in progress. Other requests may share read, so it must not depend on ctx.
+func (c *Cache) Get(ctx context.Context, key Key, size int, deadline time.Time, read func() (*buffer.Buffer, error)) (*Entry, Outcome, error) {
+	if c.entries != nil {
+		if entry, found := c.entries.GetIfPresent(key); found && entry.tryRetain() {
+			return entry, Hit, nil
+		}
+	}
+	c.mutex.Lock()
+	if shared := c.flights[key]; shared != nil && shared.deadline.Sub(deadline) <= joinTolerance {
+		shared.waiterCount++
+		c.mutex.Unlock()
+		entry, err := c.wait(ctx, shared)
+		return entry, Coalesced, err
+	}
+	own := &flight{deadline: deadline, done: make(chan struct{})}
+	c.flights[key] = own
+	c.mutex.Unlock()
+	c.run(key, size, own, read)
+	return own.entry, Miss, own.err
+}
+
+func (c *Cache) run(key Key, size int, own *flight, read func() (*buffer.Buffer, error)) {
+	// Every holder's read has a timeout, so Acquire needs none and cannot fail.
+	_ = c.reading.Acquire(context.Background(), int64(size))
+	object, err := read()
+	c.reading.Release(int64(size))
+	if own.err = err; err == nil {
+		own.entry = &Entry{buffer: object}
+		own.entry.references.Store(1)
+		if c.entries != nil {
+			own.entry.references.Add(1)
+			c.entries.Set(key, own.entry)
+		}
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.flights[key] == own {
+		delete(c.flights, key)
+	}
+	if err == nil {
+		own.entry.references.Add(own.waiterCount)
+	}
+	own.finished = true
+	close(own.done)
+}
+
+func (c *Cache) wait(ctx context.Context, shared *flight) (*Entry, error) {
+	select {
+	case <-shared.done:
+	case <-ctx.Done():
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		if !shared.finished {
+			shared.waiterCount--
+			return nil, ctx.Err()
+		}
+	}
+	return shared.entry, shared.err
+}
