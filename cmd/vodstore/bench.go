@@ -1,0 +1,209 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"runtime"
+	"time"
+
+	"github.com/sovira/vodstore/internal/bench"
+	"github.com/sovira/vodstore/internal/bench/report"
+	"github.com/sovira/vodstore/internal/bench/scenario"
+	"github.com/sovira/vodstore/internal/bench/workload"
+)
+
+func init() {
+	register("bench", "Measure playback under load, or search for the capacity.", "Operations", &benchCommand{})
+}
+
+type benchCommand struct {
+	Trial  benchRunCommand    `cmd:"" name:"run" default:"withargs" help:"Run one trial of a scenario (the default subcommand)."`
+	Search benchSearchCommand `cmd:"" help:"Find the highest passing load for each policy and seed, on local clusters."`
+	Check  benchCheckCommand  `cmd:"" help:"Validate a scenario file and print its size."`
+	Setup  benchSetupCommand  `cmd:"" help:"Prepare a running cluster: inject the service times and upload the catalog."`
+	Merge  benchMergeCommand  `cmd:"" help:"Merge the JSON reports of shards, or summarize those of many trials."`
+}
+
+type scenarioFlags struct {
+	Scenario string         `arg:"" help:"Scenario file."`
+	Warmup   *time.Duration `help:"Override the scenario's warm-up."`
+	Duration *time.Duration `help:"Override the length of the measurement."`
+}
+
+// loadScenario reads the file, lets override change it, and validates the result.
+func (f *scenarioFlags) loadScenario(override func(*scenario.Scenario)) (*scenario.Scenario, error) {
+	s, err := scenario.Load(f.Scenario)
+	if err != nil {
+		return nil, err
+	}
+	s.Warmup, s.Duration = *cmp.Or(f.Warmup, &s.Warmup), *cmp.Or(f.Duration, &s.Duration)
+	override(s)
+	return s, s.Validate()
+}
+
+type localClusterFlags struct {
+	BasePort   int    `default:"20000" help:"First port of the local cluster."`
+	CacheBytes *int64 `help:"Override each gateway's cache size."`
+	TempDir    string `type:"existingdir" help:"Parent of the local cluster's temporary directory. A tmpfs makes the set-up faster."`
+	Executable string `type:"existingfile" help:"Run the nodes from another build of vodstore."`
+	Keep       bool   `help:"Keep the local cluster's data and logs."`
+}
+
+func (f *localClusterFlags) getOptions() bench.LocalOptions {
+	return bench.LocalOptions{Executable: f.Executable, Directory: f.TempDir, BasePort: f.BasePort, CacheBytes: f.CacheBytes, Keep: f.Keep}
+}
+
+type reportFlags struct {
+	JSON         bool   `help:"Print JSON instead of text."`
+	Output       string `short:"o" type:"path" help:"Also write the reports to this file, one line of JSON for each."`
+	TimelineRows int    `default:"20" help:"Maximum rows of the printed timeline. The JSON has every second."`
+}
+
+func writeReports(file *os.File, reports []*report.Report) (err error) {
+	for _, result := range reports {
+		err = errors.Join(err, json.NewEncoder(file).Encode(result))
+	}
+	return err
+}
+
+func (f *reportFlags) saveReports(reports ...*report.Report) error {
+	if f.Output == "" {
+		return nil
+	}
+	file, err := os.Create(f.Output)
+	if err != nil {
+		return err
+	}
+	return errors.Join(writeReports(file, reports), file.Close())
+}
+
+// printTrial returns an error if the trial failed.
+func (f *reportFlags) printTrial(result *report.Report) (err error) {
+	if f.JSON {
+		err = json.NewEncoder(os.Stdout).Encode(result)
+	} else {
+		result.WriteText(os.Stdout, f.TimelineRows)
+	}
+	if !result.Passed {
+		err = errors.Join(err, errors.New("the trial did not meet its limits"))
+	}
+	return errors.Join(f.saveReports(result), err)
+}
+
+func (f *reportFlags) printCapacities(reports []*report.Report, plotPath string) (err error) {
+	capacities := report.FindCapacities(reports)
+	if f.JSON {
+		err = json.NewEncoder(os.Stdout).Encode(capacities)
+	} else {
+		report.WriteCapacities(os.Stdout, capacities)
+	}
+	if plotPath != "" {
+		err = errors.Join(err, os.WriteFile(plotPath, report.PlotCapacities(capacities), 0o644))
+	}
+	return errors.Join(f.saveReports(reports...), err)
+}
+
+type benchRunCommand struct {
+	scenarioFlags
+	localClusterFlags
+	reportFlags
+	Policy  string         `help:"Override the local cluster's policy; for a running cluster, the name in the report."`
+	Seed    *uint64        `help:"Override the seed."`
+	Load    float64        `help:"Override the load, as a fraction of the roofline."`
+	Gateway []string       `help:"Use the running cluster with these gateway URLs instead of starting one."`
+	Token   string         `help:"API token of the running cluster."`
+	Shard   workload.Shard `default:"0/1" help:"Generate this part of the load, as INDEX/COUNT. Needs 'bench setup' and --start-at."`
+	StartAt time.Time      `help:"Skip the set-up and begin at this RFC 3339 time, the same for all shards."`
+}
+
+func (c *benchRunCommand) Run(ctx context.Context) error {
+	s, err := c.loadScenario(func(s *scenario.Scenario) {
+		s.Cluster.Policy, s.Seed, s.Load = cmp.Or(c.Policy, s.Cluster.Policy), *cmp.Or(c.Seed, &s.Seed), cmp.Or(c.Load, s.Load)
+	})
+	if err != nil {
+		return err
+	}
+	var result *report.Report
+	switch {
+	case c.Shard.Count > 1 && c.StartAt.IsZero():
+		return fmt.Errorf("--shard %v needs --start-at", c.Shard)
+	case len(c.Gateway) == 0 && !c.StartAt.IsZero():
+		return errors.New("--start-at needs --gateway")
+	case len(c.Gateway) == 0:
+		result, err = bench.RunLocal(ctx, s, c.getOptions(), slog.Default())
+	default:
+		result, err = bench.Run(ctx, s, bench.Target{Gateways: c.Gateway, Token: c.Token}, c.Shard, c.StartAt, slog.Default())
+	}
+	if err != nil {
+		return err
+	}
+	return c.printTrial(result)
+}
+
+type benchSetupCommand struct {
+	scenarioFlags
+	Seed    *uint64  `help:"Override the seed."`
+	Gateway []string `required:"" help:"Gateway URLs."`
+	Token   string   `required:"" help:"API token."`
+}
+
+func (c *benchSetupCommand) Run(ctx context.Context) error {
+	s, err := c.loadScenario(func(s *scenario.Scenario) { s.Seed = *cmp.Or(c.Seed, &s.Seed) })
+	if err != nil {
+		return err
+	}
+	return bench.SetUp(ctx, s, bench.Target{Gateways: c.Gateway, Token: c.Token}, slog.Default())
+}
+
+type benchSearchCommand struct {
+	scenarioFlags
+	localClusterFlags
+	reportFlags
+	Policies   []string  `name:"policy" sep:"none" default:"full" help:"Policy to measure; repeat the flag for several."`
+	Seeds      []uint64  `default:"1,2,3" help:"Seeds; the capacity is that of the worst."`
+	Low        float64   `default:"0" help:"A load that is assumed to pass."`
+	High       float64   `default:"1.04" help:"A load that is assumed to fail."`
+	Resolution float64   `default:"0.035" help:"Stop when the passing and the failing load are this close."`
+	Probes     int       `default:"1" help:"Loads to try in each round; 1 is bisection."`
+	Loads      []float64 `help:"Try exactly these loads instead of searching."`
+	Parallel   int       `help:"Simultaneous trials. The default is one for every 2 cores."`
+	Plot       string    `type:"path" help:"Write an SVG chart to this file."`
+}
+
+func (c *benchSearchCommand) Run(ctx context.Context) error {
+	s, err := c.loadScenario(func(*scenario.Scenario) {})
+	if err != nil {
+		return err
+	}
+	search := bench.Search{
+		Policies: c.Policies, Seeds: c.Seeds, Low: c.Low, High: c.High, Resolution: c.Resolution, Probes: c.Probes, Loads: c.Loads,
+		Parallel: cmp.Or(c.Parallel, max(1, runtime.GOMAXPROCS(0)/2)), RunTrial: bench.NewLocalRunner(c.getOptions()),
+	}
+	reports, err := search.Run(ctx, s, slog.Default())
+	if len(reports) == 0 {
+		return err
+	}
+	return errors.Join(err, c.printCapacities(reports, c.Plot))
+}
+
+type benchMergeCommand struct {
+	reportFlags
+	Files []string `arg:"" help:"Files written by --output."`
+	Plot  string   `type:"path" help:"Write an SVG chart of the capacities to this file."`
+}
+
+func (c *benchMergeCommand) Run() error {
+	reports, err := report.ReadFiles(c.Files)
+	if err != nil {
+		return err
+	}
+	if len(reports) == 1 && c.Plot == "" {
+		return c.printTrial(reports[0])
+	}
+	return c.printCapacities(reports, c.Plot)
+}
