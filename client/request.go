@@ -36,6 +36,9 @@ type request struct {
 	slowResponse bool
 }
 
+// ErrUnreachable means that a request got no response.
+var ErrUnreachable = errors.New("no response from the gateway")
+
 var errIdle = errors.New("the gateway made no progress within the idle timeout")
 
 // send returns a 2xx response, whose body the caller closes, or an error.
@@ -68,11 +71,12 @@ func (c *Client) send(ctx context.Context, gateway string, call request) (*http.
 	}
 	response, err := c.config.HTTPClient.Do(outgoing)
 	if err != nil {
+		isCancelled := ctx.Err() != nil && !errors.Is(context.Cause(ctx), errIdle)
 		cancel(nil)
-		if errors.As(err, new(sourceError)) {
+		if isCancelled || errors.As(err, new(sourceError)) {
 			return nil, err
 		}
-		return nil, &transientError{error: err}
+		return nil, &transientError{error: fmt.Errorf("%w: %w", ErrUnreachable, err)}
 	}
 	responseTimer := time.AfterFunc(idleTimeout, func() { cancel(errIdle) })
 	response.Body = &responseBody{source: response.Body, timer: responseTimer, idleTimeout: idleTimeout, cancel: cancel}

@@ -1,17 +1,58 @@
-// Package console serves the web console and the public player page.
+// Package console serves the web console and the public player page. The pages are plain ES
+// modules; `npm run embed` adds hls.js, without which they use a smaller built-in player.
 package console
 
 import (
+	"bytes"
+	"crypto/sha256"
 	"embed"
-	"io/fs"
+	"fmt"
 	"net/http"
+	"strings"
+	"time"
+
+	"github.com/klauspost/compress/gzhttp"
+
+	"github.com/sovira/vodstore/api"
 )
 
 //go:embed static
-var embedded embed.FS
+var static embed.FS
+
+const (
+	hlsFile = "static/assets/hls.min.js"
+	// MediaSource and the hls.js worker need blob: URLs.
+	securityPolicy = "default-src 'self'; media-src 'self' blob:; worker-src blob:; object-src 'none'; base-uri 'none'; form-action 'none'"
+)
 
 // Handler serves the console at /, the player page at /watch and their files under /assets/.
-func Handler() http.Handler {
-	static, _ := fs.Sub(embedded, "static") // It fails only for an invalid directory name.
-	return http.FileServerFS(static)
+func Handler() http.Handler { return gzhttp.GzipHandler(http.HandlerFunc(serveFile)) }
+
+func serveFile(writer http.ResponseWriter, request *http.Request) {
+	// Other sites may embed the player page, but not the console.
+	name, policy := "", securityPolicy+"; frame-ancestors 'none'"
+	switch path := request.URL.Path; {
+	case path == "/":
+		name = "static/index.html"
+	case path == "/watch":
+		name, policy = "static/watch.html", securityPolicy
+	case strings.HasPrefix(path, "/assets/"):
+		name = "static" + path
+	}
+	content, err := static.ReadFile(name)
+	if err != nil && name != hlsFile { // An empty hlsFile selects the built-in player.
+		api.NewProblem(http.StatusNotFound, "no resource at %.200q", request.URL.Path).Write(writer)
+		return
+	}
+	header := writer.Header()
+	if request.Method != http.MethodGet && request.Method != http.MethodHead {
+		header.Set("Allow", "GET, HEAD")
+		api.NewProblem(http.StatusMethodNotAllowed, "method %.20q is not allowed, expected GET or HEAD", request.Method).Write(writer)
+		return
+	}
+	header.Set("Content-Security-Policy", policy)
+	header.Set("X-Content-Type-Options", "nosniff")
+	header.Set("Cache-Control", "no-cache")
+	header.Set("ETag", fmt.Sprintf(`W/"%.12x"`, sha256.Sum256(content)))
+	http.ServeContent(writer, request, name, time.Time{}, bytes.NewReader(content))
 }

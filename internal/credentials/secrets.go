@@ -1,8 +1,10 @@
 package credentials
 
 import (
+	"crypto/rand"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 
 	"github.com/google/renameio/v2"
@@ -31,4 +33,32 @@ func (c *Credentials) ReadSecrets(file string) ([]string, error) {
 
 func writeSecrets(path string, secrets []string) error {
 	return renameio.WriteFile(path, []byte(strings.Join(secrets, "\n")+"\n"), 0o600)
+}
+
+// RotationStep is one step of replacing a secret. Each must reach every gateway before the next.
+type RotationStep string
+
+// The steps, in order.
+const (
+	StepAdd     RotationStep = "add"     // accept a new secret
+	StepPromote RotationStep = "promote" // exchange the current secret and the other one
+	StepRetire  RotationStep = "retire"  // stop accepting the secret that is not current
+)
+
+// RotateSecrets applies step to TokensFile or SigningKeysFile and returns the file's new secrets.
+func (c *Credentials) RotateSecrets(file string, step RotationStep) ([]string, error) {
+	secrets, err := c.ReadSecrets(file)
+	switch {
+	case err != nil:
+		return nil, err
+	case step == StepAdd && len(secrets) == 1:
+		secrets = append(secrets, rand.Text())
+	case step == StepPromote && len(secrets) == 2:
+		slices.Reverse(secrets)
+	case step == StepRetire && len(secrets) == 2:
+		secrets = secrets[:1]
+	default:
+		return nil, fmt.Errorf("cannot %s: %s has %d secrets, but add expects 1, and promote and retire expect 2", step, c.Path(file), len(secrets))
+	}
+	return secrets, writeSecrets(c.Path(file), secrets)
 }

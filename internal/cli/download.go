@@ -1,0 +1,90 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/gofrs/flock"
+
+	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/client"
+)
+
+// DownloadCommand is `vodstore download`.
+type DownloadCommand struct {
+	ID         string `arg:"" help:"Video ID."`
+	Output     string `arg:"" optional:"" help:"File or directory to write, or - for standard output. Default: the ID."`
+	Force      bool   `help:"Replace an existing file."`
+	Connection `embed:""`
+}
+
+// Run downloads the uploaded bytes and verifies their SHA-256.
+func (c *DownloadCommand) Run(ctx context.Context, connection *client.Client) error {
+	record, err := connection.GetVideo(ctx, c.ID)
+	if err != nil {
+		return err
+	}
+	path := cmp.Or(c.Output, c.ID)
+	if info, err := os.Stat(path); err == nil && info.IsDir() && c.Output != "" && path != "-" {
+		path = filepath.Join(path, c.ID)
+	}
+	if err := c.download(ctx, connection, record, path); err != nil || path == "-" {
+		return err
+	}
+	return c.printResult(transferResult{Video: record, ID: record.ID, Path: path}, func(output table) {
+		output.addRow(fmt.Sprintf("downloaded %s to %s: %s, SHA-256 verified", record.ID, path, formatBytes(record.Size)))
+	})
+}
+
+func (c *DownloadCommand) download(ctx context.Context, connection *client.Client, record *api.Video, path string) error {
+	display := startProgress(ctx, !c.JSON)
+	defer display.stop()
+	updateBar, removeBar := display.addBar(record.ID, record.Size)
+	defer removeBar()
+	options := client.DownloadOptions{OnProgress: updateBar}
+	info, err := os.Stat(path)
+	switch {
+	case path == "-":
+		return connection.Download(ctx, record, os.Stdout, options)
+	case err == nil && !info.Mode().IsRegular(): // A device or a pipe cannot be replaced by a rename.
+		device, err := os.OpenFile(path, os.O_WRONLY, 0)
+		if err != nil {
+			return err
+		}
+		return errors.Join(connection.Download(ctx, record, device, options), device.Close())
+	case err == nil && !c.Force:
+		return fmt.Errorf("%s exists; pass --force to replace it", path)
+	}
+	return downloadFile(ctx, connection, record, path, options)
+}
+
+// downloadFile continues a partial file of the same version, and renames it once it is verified.
+func downloadFile(ctx context.Context, connection *client.Client, record *api.Video, path string, options client.DownloadOptions) error {
+	partialPath := fmt.Sprintf("%s.%.8s.part", path, record.SHA256)
+	partial, err := os.OpenFile(partialPath, os.O_RDWR|os.O_CREATE, 0o666)
+	if err != nil {
+		return err
+	}
+	defer partial.Close()
+	lock := flock.New(partialPath)
+	if locked, err := lock.TryLock(); !locked {
+		return cmp.Or(err, fmt.Errorf("another download is writing %s", partialPath))
+	}
+	defer lock.Close()
+	options.Prefix = partial
+	err = connection.Download(ctx, record, partial, options)
+	switch {
+	case errors.Is(err, client.ErrChecksumMismatch) || errors.Is(err, client.ErrVersionChanged):
+		return errors.Join(err, os.Remove(partialPath))
+	case err != nil:
+		return fmt.Errorf("%w; run the command again to continue %s", err, partialPath)
+	}
+	if err := partial.Sync(); err != nil {
+		return err
+	}
+	return os.Rename(partialPath, path)
+}

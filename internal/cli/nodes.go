@@ -1,0 +1,117 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/client"
+	"github.com/sovira/vodstore/internal/cluster"
+)
+
+// NodeCommand is `vodstore node`.
+type NodeCommand struct {
+	List    nodeListCommand    `cmd:"" default:"withargs" help:"List the nodes with their load and fitted service models."`
+	Drain   nodeDrainCommand   `cmd:"" help:"Move every fragment off a storage node."`
+	Undrain nodeUndrainCommand `cmd:"" help:"Let a draining or drained node accept fragments again."`
+	Remove  nodeRemoveCommand  `cmd:"" help:"Remove a drained or dead node from the cluster."`
+	Inject  nodeInjectCommand  `cmd:"" help:"Set a storage node's artificial service time, for experiments."`
+}
+
+type nodeListCommand struct {
+	Connection `embed:""`
+}
+
+func (c *nodeListCommand) Run(ctx context.Context, connection *client.Client) error {
+	nodes, err := connection.ListNodes(ctx)
+	if err != nil {
+		return err
+	}
+	return c.printResult(api.NodeList{Nodes: nodes}, func(output table) {
+		output.addRow("NAME", "ROLE", "STATE", "ZONE", "COPIES", "USED", "READS/S", "UTILIZATION", "SERVICE TIME", "DETAIL")
+		for _, node := range nodes {
+			role := node.Role
+			if node.Leader {
+				role += " (leader)"
+			}
+			if node.Role != string(cluster.RoleStorage) {
+				output.addRow(node.Name, role, node.State, "", "", "", "", "", "", node.Detail)
+				continue
+			}
+			var usedBytes int64
+			for _, disk := range node.Disks {
+				usedBytes += disk.UsedBytes
+			}
+			output.addRow(node.Name, role, node.State, node.Zone, node.CopyCount, formatBytes(usedBytes), fmt.Sprintf("%.0f", node.ReadsPerSecond),
+				formatPercent(node.Utilization), fmt.Sprintf("%.2f + Exp(%.2f) ms", node.ServiceModel.ShiftMS, node.ServiceModel.ExpMeanMS), node.Detail)
+		}
+	})
+}
+
+type nodeTarget struct {
+	Name       string `arg:"" help:"Node name."`
+	Connection `embed:""`
+}
+
+func (t *nodeTarget) report(action string, err error) error {
+	if err != nil {
+		return err
+	}
+	return t.printAction("name", t.Name, action)
+}
+
+type nodeDrainCommand struct {
+	Target nodeTarget `embed:""`
+	Wait   bool       `help:"Return once the node is drained."`
+}
+
+func (c *nodeDrainCommand) Run(ctx context.Context, connection *client.Client) error {
+	if err := connection.DrainNode(ctx, c.Target.Name); err != nil || !c.Wait {
+		return c.Target.report(string(api.NodeDraining), err)
+	}
+	for ticks := time.Tick(time.Second); ; <-ticks {
+		nodes, err := connection.ListNodes(ctx)
+		if err != nil {
+			return err
+		}
+		index := slices.IndexFunc(nodes, func(node api.Node) bool { return node.Name == c.Target.Name })
+		if index < 0 {
+			return fmt.Errorf("node %s was removed before it was drained", c.Target.Name)
+		}
+		if nodes[index].State == api.NodeDrained {
+			return c.Target.report(string(api.NodeDrained), nil)
+		}
+	}
+}
+
+type nodeUndrainCommand struct {
+	Target nodeTarget `embed:""`
+}
+
+func (c *nodeUndrainCommand) Run(ctx context.Context, connection *client.Client) error {
+	return c.Target.report("active", connection.UndrainNode(ctx, c.Target.Name))
+}
+
+type nodeRemoveCommand struct {
+	Target nodeTarget `embed:""`
+}
+
+func (c *nodeRemoveCommand) Run(ctx context.Context, connection *client.Client) error {
+	return c.Target.report("removed", connection.RemoveNode(ctx, c.Target.Name))
+}
+
+type nodeInjectCommand struct {
+	Target            nodeTarget `embed:""`
+	Channels          int        `required:"" help:"Concurrent operations; 0 turns the injection off."`
+	ShiftMS           float64    `name:"shift-ms" help:"Fixed part of the service time."`
+	ExpMeanMS         float64    `name:"exp-mean-ms" help:"Mean of the exponential part."`
+	HiccupProbability float64    `help:"Probability that an operation has a hiccup."`
+	HiccupMS          float64    `name:"hiccup-ms" help:"Duration of a hiccup."`
+}
+
+func (c *nodeInjectCommand) Run(ctx context.Context, connection *client.Client) error {
+	injection := api.Injection{Channels: c.Channels, ShiftMS: c.ShiftMS, ExpMeanMS: c.ExpMeanMS, HiccupProbability: c.HiccupProbability, HiccupMS: c.HiccupMS}
+	return c.Target.report("injection set", connection.SetInjection(ctx, c.Target.Name, injection))
+}

@@ -1,0 +1,95 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/sovira/vodstore/client"
+	"github.com/sovira/vodstore/internal/video"
+)
+
+// videoExtensions includes formats that the server refuses, so that their files fail with advice
+// instead of being left out.
+var videoExtensions = strings.Fields(".mp4 .m4v .m4a .mov .mkv .mka .webm .ts .m2ts .mts .avi .flv .wmv .mpg .mpeg .mxf .ogv .3gp")
+
+var invalidIDCharacters = regexp.MustCompile(`[^A-Za-z0-9._-]+`)
+
+// uploadJob is one file or packaged HLS directory.
+type uploadJob struct{ id, path string }
+
+func containsPlaylist(directory string) bool {
+	matches, _ := fs.Glob(os.DirFS(directory), "*.m3u8") // It fails only for an invalid pattern.
+	return len(matches) > 0
+}
+
+// deriveID turns a relative path into a video ID.
+func (c *UploadCommand) deriveID(name string, isDirectory bool) string {
+	if !isDirectory && !c.KeepExtension {
+		name = strings.TrimSuffix(name, path.Ext(name))
+	}
+	return c.Prefix + strings.Trim(invalidIDCharacters.ReplaceAllString(name, "-"), "-._")
+}
+
+// listJobs returns a job for each video under directory, and the names of the other files.
+func (c *UploadCommand) listJobs(directory string) (jobs []uploadJob, ignored []string, err error) {
+	pathByID := map[string]string{}
+	err = fs.WalkDir(os.DirFS(directory), ".", func(name string, entry fs.DirEntry, err error) error {
+		if err != nil || name == "." {
+			return err
+		}
+		job := uploadJob{id: c.deriveID(name, entry.IsDir()), path: filepath.Join(directory, name)}
+		switch {
+		case strings.HasPrefix(entry.Name(), "."):
+		case entry.IsDir() && !containsPlaylist(job.path):
+			return nil
+		case !entry.IsDir() && c.SegmentBytes == 0 && !slices.Contains(videoExtensions, strings.ToLower(path.Ext(name))):
+			ignored = append(ignored, name)
+		case pathByID[job.id] != "":
+			return fmt.Errorf("%s and %s would both be stored as %q: rename one, or pass --keep-extension", pathByID[job.id], job.path, job.id)
+		default:
+			if err := video.ValidateID(job.id); err != nil {
+				return fmt.Errorf("derive an ID from %s: %w", job.path, err)
+			}
+			pathByID[job.id], jobs = job.path, append(jobs, job)
+		}
+		if entry.IsDir() {
+			return fs.SkipDir
+		}
+		return nil
+	})
+	return jobs, ignored, err
+}
+
+// source is an opened uploadJob.
+type source struct {
+	io.ReaderAt
+	size       int64
+	modifiedAt time.Time
+	close      func() error
+}
+
+func openSource(path string) (*source, error) {
+	info, err := os.Stat(path)
+	switch {
+	case err != nil:
+		return nil, err
+	case info.IsDir():
+		archive, err := client.OpenArchive(path)
+		if err != nil {
+			return nil, err
+		}
+		return &source{archive, archive.Size(), archive.ModifiedAt, func() error { return nil }}, nil
+	case !info.Mode().IsRegular():
+		return nil, fmt.Errorf("%s is not a regular file; to upload a pipe, pass - and redirect standard input", path)
+	}
+	file, err := os.Open(path)
+	return &source{file, info.Size(), info.ModTime(), file.Close}, err
+}

@@ -1,0 +1,42 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/client"
+)
+
+// StatusCommand is `vodstore status`.
+type StatusCommand struct {
+	Connection `embed:""`
+}
+
+// Run shows the summary of the cluster.
+func (c *StatusCommand) Run(ctx context.Context, connection *client.Client) error {
+	status, err := connection.GetStatus(ctx)
+	if err != nil {
+		return err
+	}
+	return c.printResult(status, func(output table) {
+		addLine := func(label, format string, values ...any) { output.addRow(label, fmt.Sprintf(format, values...)) }
+		storage, playback, durability := status.Storage, status.Playback, status.Durability
+		addLine("Controller", "%s, policy %s", status.Controller, status.Policy)
+		addLine("Storage", "%d of %d nodes up, %d draining; %s used, %s free", storage.UpCount, storage.NodeCount, storage.DrainingCount, formatBytes(storage.UsedBytes), formatBytes(storage.FreeBytes))
+		addLine("Utilization", "mean %s, maximum %s", formatPercent(storage.MeanUtilization), formatPercent(storage.MaxUtilization))
+		addLine("Viewers", "%d; %.1f segments/s, %.1f starts/s, %.1f refusals/s", playback.Viewers, playback.SegmentsPerSecond, playback.StartsPerSecond, playback.RefusalsPerSecond)
+		addLine("Playback", "startup p50 %s, p99 %s; stall ratio %.3f%%", formatSeconds(playback.StartupP50Seconds), formatSeconds(playback.StartupP99Seconds), 100*playback.StallRatio)
+		addLine("Durability", "%d videos degraded, %d unreadable", durability.DegradedVideos, durability.UnreadableVideos)
+		addLine("Repairs", "%s", formatProgress(status.Repairs))
+		addLine("Moves", "%s", formatProgress(status.Moves))
+	})
+}
+
+func formatProgress(progress api.Progress) string {
+	text := fmt.Sprintf("%d pending, %d running, %d completed, %d failed", progress.Pending, progress.Running, progress.Completed, progress.Failed)
+	if progress.RemainingSeconds > 0 {
+		text += fmt.Sprintf("; %s/s, %s left", formatBytes(int64(progress.BytesPerSecond)), formatSeconds(progress.RemainingSeconds))
+	}
+	return text
+}

@@ -1,0 +1,214 @@
+package cli
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/client"
+)
+
+// UploadCommand is `vodstore upload`.
+type UploadCommand struct {
+	Arguments      []string `arg:"" name:"[id] path" help:"A file, a packaged HLS directory, - for standard input, or (without an ID) a directory of videos."`
+	Prefix         string   `help:"Prefix of the IDs that are derived from file names."`
+	KeepExtension  bool     `help:"Keep the file name's extension in derived IDs."`
+	Parallel       int      `default:"4" help:"Number of concurrent uploads from a directory."`
+	Force          bool     `help:"Upload even if the same bytes are already stored under the ID."`
+	SegmentBytes   int      `placeholder:"N" help:"Store opaque bytes as a synthetic video with segments of N bytes."`
+	ResumableBytes int64    `default:"67108864" placeholder:"N" help:"Size from which an interrupted upload is resumed instead of repeated (default ${default})."`
+	Connection     `embed:""`
+}
+
+// Help returns the examples of the command's help.
+func (c *UploadCommand) Help() string {
+	return `Examples:
+
+	vodstore upload pilot pilot.mp4
+	vodstore upload pilot packaged-hls/
+	vodstore upload --prefix season1- episodes/
+	ffmpeg -i in.avi -f matroska - | vodstore upload pilot -`
+}
+
+// Validate checks the flags.
+func (c *UploadCommand) Validate() error {
+	switch {
+	case len(c.Arguments) > 2:
+		return fmt.Errorf("got %d arguments, expected PATH or ID PATH; pass a directory to upload several files", len(c.Arguments))
+	case len(c.Arguments) == 1 && c.Arguments[0] == "-":
+		return errors.New("an upload from standard input needs an ID: vodstore upload ID -")
+	case len(c.Arguments) == 2 && c.Prefix != "":
+		return errors.New("--prefix applies to derived IDs only, but an ID is given")
+	case c.Parallel < 1 || c.SegmentBytes < 0:
+		return fmt.Errorf("--parallel is %d and --segment-bytes is %d, expected at least 1 and 0", c.Parallel, c.SegmentBytes)
+	}
+	return nil
+}
+
+// transferResult is one line of the output.
+type transferResult struct {
+	*api.Video
+	ID      string `json:"id"`
+	Path    string `json:"path"`
+	Skipped bool   `json:"skipped,omitempty"`
+	Error   string `json:"error,omitempty"`
+}
+
+// Run uploads the videos.
+func (c *UploadCommand) Run(ctx context.Context, connection *client.Client) error {
+	display := startProgress(ctx, !c.JSON)
+	defer display.stop()
+	job := uploadJob{id: c.Arguments[0], path: c.Arguments[len(c.Arguments)-1]}
+	if job.path != "-" {
+		info, err := os.Stat(job.path)
+		if err != nil {
+			return err
+		}
+		isCollection := info.IsDir() && !containsPlaylist(job.path)
+		switch {
+		case isCollection && len(c.Arguments) == 2:
+			return fmt.Errorf("%s contains no .m3u8 playlist; to upload each file in it as a video, omit the ID", job.path)
+		case isCollection:
+			return c.uploadDirectory(ctx, connection, display, job.path)
+		case len(c.Arguments) == 1:
+			job.id = c.deriveID(info.Name(), info.IsDir())
+		}
+	}
+	result, err := c.upload(ctx, connection, display, job)
+	if err != nil {
+		return err
+	}
+	if err := c.printUpload(display, result); err != nil || c.JSON {
+		return err
+	}
+	_, err = fmt.Fprintln(display.stdout, formatWatchURL(connection, result.Video))
+	return err
+}
+
+func (c *UploadCommand) uploadDirectory(ctx context.Context, connection *client.Client, display *progress, directory string) error {
+	jobs, ignored, err := c.listJobs(directory)
+	if err != nil {
+		return err
+	}
+	for _, name := range ignored {
+		fmt.Fprintf(display.stderr, "ignored %s: not a video file name\n", EscapeControls(name))
+	}
+	if len(jobs) == 0 {
+		return fmt.Errorf("%s contains no videos", directory)
+	}
+	var mutex sync.Mutex
+	var failureCount, skipCount int
+	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(c.Parallel)
+	for _, job := range jobs {
+		group.Go(func() error {
+			result, err := c.upload(groupContext, connection, display, job)
+			if groupContext.Err() != nil || client.HasStatus(err, http.StatusUnauthorized) || errors.Is(err, client.ErrUnreachable) {
+				return err // The remaining files would fail alike.
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			if err != nil {
+				result.Error, failureCount = err.Error(), failureCount+1
+			} else if result.Skipped {
+				skipCount++
+			}
+			return c.printUpload(display, result)
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	summary := fmt.Sprintf("%d uploaded, %d already stored, %d failed", len(jobs)-skipCount-failureCount, skipCount, failureCount)
+	if failureCount > 0 {
+		return errors.New(summary)
+	}
+	fmt.Fprintln(display.stderr, summary)
+	return nil
+}
+
+func (c *UploadCommand) upload(ctx context.Context, connection *client.Client, display *progress, job uploadJob) (result transferResult, err error) {
+	result = transferResult{ID: job.id, Path: job.path}
+	input := &source{}
+	if job.path != "-" {
+		if input, err = openSource(job.path); err != nil {
+			return result, err
+		}
+		defer input.close() //nolint:errcheck // The file is only read.
+		// A record does not tell its segment size, so synthetic videos are always uploaded.
+		if !c.Force && c.SegmentBytes == 0 {
+			result.Video, err = connection.FindIdentical(ctx, job.id, input, input.size)
+			if result.Skipped = result.Video != nil; result.Skipped || err != nil {
+				return result, err
+			}
+		}
+	}
+	updateBar, removeBar := display.addBar(job.id, input.size)
+	defer removeBar()
+	options := client.UploadOptions{SegmentBytes: c.SegmentBytes, OnProgress: updateBar}
+	switch {
+	case job.path == "-":
+		result.Video, err = connection.UploadStream(ctx, job.id, os.Stdin, options)
+	case input.size < c.ResumableBytes:
+		result.Video, err = connection.Upload(ctx, job.id, input, input.size, options)
+	default:
+		result.Video, err = uploadResumable(ctx, connection, display, job, input, options)
+	}
+	return result, err
+}
+
+// uploadResumable keeps the upload's URL in the user's cache directory, under a key that changes
+// with the source, so that running the command again continues it.
+func uploadResumable(ctx context.Context, connection *client.Client, display *progress, job uploadJob, input *source, options client.UploadOptions) (*api.Video, error) {
+	cacheDirectory, cacheErr := os.UserCacheDir()
+	absolutePath, pathErr := filepath.Abs(job.path)
+	if cacheErr != nil || pathErr != nil {
+		return connection.UploadResumable(ctx, job.id, input, input.size, client.ResumableOptions{UploadOptions: options})
+	}
+	key := sha256.Sum256(fmt.Appendf(nil, "%s %q %d %d %d", job.id, absolutePath, input.size, input.modifiedAt.UnixNano(), options.SegmentBytes))
+	statePath := filepath.Join(cacheDirectory, "vodstore", "uploads", fmt.Sprintf("%x", key))
+	uploadURL, _ := os.ReadFile(statePath) // Without it the upload starts from the beginning.
+	record, err := connection.UploadResumable(ctx, job.id, input, input.size, client.ResumableOptions{
+		UploadOptions: options,
+		UploadURL:     string(uploadURL),
+		OnCreate: func(uploadURL string) {
+			if err := errors.Join(os.MkdirAll(filepath.Dir(statePath), 0o700), os.WriteFile(statePath, []byte(uploadURL), 0o600)); err != nil {
+				fmt.Fprintf(display.stderr, "warning: %s: a later run cannot resume this upload: %v\n", job.id, err)
+			}
+		},
+	})
+	if record != nil {
+		err = errors.Join(err, os.RemoveAll(statePath))
+	}
+	return record, err
+}
+
+func (c *UploadCommand) printUpload(display *progress, result transferResult) (err error) {
+	switch {
+	case c.JSON:
+		return json.NewEncoder(display.stdout).Encode(result)
+	case result.Error != "":
+		_, err = fmt.Fprintln(display.stderr, EscapeControls("failed "+result.Path+": "+result.Error))
+	case result.Skipped:
+		_, err = fmt.Fprintf(display.stdout, "skipped %s: already stored\n", result.ID)
+	default:
+		_, err = fmt.Fprintf(display.stdout, "uploaded %s: %s, %s\n", result.ID, formatBytes(result.Size), formatSeconds(result.DurationSeconds))
+		for _, warning := range result.Warnings {
+			fmt.Fprintf(display.stderr, "warning: %s: %s\n", result.ID, EscapeControls(warning))
+		}
+	}
+	return err
+}
+
+func formatWatchURL(connection *client.Client, record *api.Video) string {
+	return connection.Gateway() + "/watch#" + record.PlaybackPath
+}

@@ -1,0 +1,157 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/client"
+)
+
+// ListCommand is `vodstore list`.
+type ListCommand struct {
+	Prefix     string `arg:"" optional:"" help:"List only the IDs that start with this."`
+	After      string `placeholder:"ID" help:"Start after this ID."`
+	Limit      uint   `default:"1000" help:"Maximum number of videos; 0 lists all."`
+	Connection `embed:""`
+}
+
+// Run lists videos in ID order.
+func (c *ListCommand) Run(ctx context.Context, connection *client.Client) error {
+	list := api.VideoList{Videos: []api.Video{}}
+	for record, err := range connection.ListVideos(ctx, client.ListOptions{Prefix: c.Prefix, After: c.After}) {
+		if err != nil {
+			return err
+		}
+		if c.Limit > 0 && len(list.Videos) == int(c.Limit) {
+			defer fmt.Fprintf(os.Stderr, "more videos follow: pass --after %s, or --limit 0\n", list.Videos[c.Limit-1].ID)
+			break
+		}
+		list.Videos = append(list.Videos, record)
+	}
+	return c.printResult(list, func(output table) {
+		output.addRow("ID", "SIZE", "DURATION", "SEGMENTS", "UPLOADED")
+		for _, record := range list.Videos {
+			output.addRow(record.ID, formatBytes(record.Size), formatSeconds(record.DurationSeconds), record.SegmentCount, record.CreatedAt.Local().Format(time.DateTime))
+		}
+	})
+}
+
+// InfoCommand is `vodstore info`.
+type InfoCommand struct {
+	ID         string `arg:"" help:"Video ID."`
+	Connection `embed:""`
+}
+
+// Run shows a video's record and, while a controller leads, its schedule.
+func (c *InfoCommand) Run(ctx context.Context, connection *client.Client) error {
+	record, err := connection.GetVideo(ctx, c.ID)
+	if err != nil {
+		return err
+	}
+	scheduleContext, cancel := context.WithTimeout(ctx, 3*time.Second)
+	defer cancel()
+	schedule, err := connection.GetSchedule(scheduleContext, c.ID)
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "warning: read probabilities are unavailable:", EscapeControls(err.Error()))
+	}
+	result := struct {
+		*api.Video
+		Schedule *api.Schedule `json:"schedule,omitempty"`
+	}{record, schedule}
+	return c.printResult(result, func(output table) {
+		output.addRow("ID", record.ID)
+		output.addRow("Version", record.Version)
+		output.addRow("Uploaded", record.CreatedAt.Local().Format(time.DateTime))
+		output.addRow("Size", fmt.Sprintf("%s (%d bytes)", formatBytes(record.Size), record.Size))
+		output.addRow("SHA-256", record.SHA256)
+		output.addRow("Duration", fmt.Sprintf("%s in %d segments", formatSeconds(record.DurationSeconds), record.SegmentCount))
+		output.addRow("Playlist", connection.Gateway()+record.PlaybackPath)
+		output.addRow("Watch", formatWatchURL(connection, record))
+		if schedule != nil {
+			addSchedule(output, schedule)
+			return
+		}
+		for fragment, servers := range record.Fragments {
+			output.addRow(fmt.Sprint("Fragment ", fragment), strings.Join(servers, ", "))
+		}
+	})
+}
+
+func addSchedule(output table, schedule *api.Schedule) {
+	output.addRow("Demand", fmt.Sprintf("%.1f segment reads/s", schedule.ReadsPerSecond))
+	if bounds := schedule.Bounds; bounds != nil {
+		output.addRow("Mean stall", fmt.Sprintf("at most %.3g s", bounds.MeanStallSeconds))
+		output.addRow("Stall tail", fmt.Sprintf("P(segment later than %g s) at most %.3g", bounds.DeadlineSeconds, bounds.StallTailProbability))
+	} else {
+		output.addRow("Stall bounds", "none: a server is overloaded or not measured yet")
+	}
+	output.addRow()
+	output.addRow("FRAGMENT", "SERVER", "COPY", "STATE", "PROBABILITY", "UTILIZATION")
+	for _, entry := range schedule.Copies {
+		state := api.NodeDown
+		if entry.Up {
+			state = api.NodeUp
+		}
+		output.addRow(entry.Fragment, entry.Node, formatCopyKind(entry.Extra), state, fmt.Sprintf("%.3f", entry.Probability), formatPercent(entry.Utilization))
+	}
+}
+
+func formatCopyKind(isExtra bool) string {
+	if isExtra {
+		return "extra"
+	}
+	return "home"
+}
+
+// DeleteCommand is `vodstore delete`.
+type DeleteCommand struct {
+	IDs        []string `arg:"" name:"id" help:"Video IDs."`
+	Connection `embed:""`
+}
+
+// Run deletes each video, continuing after one that cannot be deleted.
+func (c *DeleteCommand) Run(ctx context.Context, connection *client.Client) (failures error) {
+	for _, id := range c.IDs {
+		// The lookup reports a mistyped ID, for which a deletion succeeds.
+		_, err := connection.GetVideo(ctx, id)
+		if err == nil {
+			err = connection.DeleteVideo(ctx, id)
+		}
+		if err == nil {
+			err = c.printAction("id", id, "deleted")
+		}
+		if failures = errors.Join(failures, err); errors.Is(err, client.ErrUnreachable) {
+			break
+		}
+	}
+	return failures
+}
+
+// PremiereCommand is `vodstore premiere`.
+type PremiereCommand struct {
+	ID         string        `arg:"" help:"Video ID."`
+	Viewers    int           `required:"" placeholder:"N" help:"Expected number of viewers."`
+	At         time.Time     `xor:"start" placeholder:"TIME" help:"Start, in RFC 3339 such as 2030-01-31T20:00:00Z."`
+	In         time.Duration `xor:"start" placeholder:"DURATION" help:"Start, relative to now, such as 30m. Default: now."`
+	Ramp       time.Duration `default:"10m" help:"Time within which the viewers arrive."`
+	Connection `embed:""`
+}
+
+// Run announces the premiere.
+func (c *PremiereCommand) Run(ctx context.Context, connection *client.Client) error {
+	premiere := api.Premiere{StartsAt: c.At, RampSeconds: c.Ramp.Seconds(), ExpectedViewers: c.Viewers}
+	if c.At.IsZero() {
+		premiere.StartsAt = time.Now().Add(c.In).Truncate(time.Second)
+	}
+	if err := connection.AnnouncePremiere(ctx, c.ID, premiere); err != nil {
+		return err
+	}
+	return c.printResult(premiere, func(output table) {
+		output.addRow(fmt.Sprintf("%s: expecting %d viewers within %s from %s", c.ID, c.Viewers, c.Ramp, premiere.StartsAt.Format(time.RFC3339)))
+	})
+}

@@ -1,0 +1,48 @@
+// The fields of the API's documents that the console reads. Package api is the definition.
+declare namespace Api {
+  interface Video {
+    id: string; version: string; created_at: string; size: number; sha256: string;
+    duration_seconds: number; segment_count: number; playback_path: string;
+    fragments: string[][]; warnings?: string[];
+  }
+  interface ScheduledCopy {
+    fragment: number; node: string; extra: boolean; up: boolean; probability: number; utilization: number;
+  }
+  interface Schedule {
+    reads_per_second: number; copies: ScheduledCopy[];
+    bounds?: { deadline_seconds: number; mean_stall_seconds: number; stall_tail_probability: number };
+  }
+  interface Verification {
+    healthy_fragments: number; copies: { fragment: number; node: string; state: string }[];
+  }
+  interface ServiceModel {
+    channels: number; shift_ms: number; exp_mean_ms: number; hiccup_probability: number; hiccup_ms: number;
+  }
+  interface Node {
+    name: string; role: string; state: string; leader: boolean; address?: string; detail?: string; zone?: string;
+    reads_per_second: number; utilization: number; queue_length: number; copy_count: number;
+    service_model: ServiceModel; service_quantiles?: { probability: number; ms: number }[];
+    disks?: { path: string; used_bytes: number; free_bytes: number; writable: boolean; detail?: string }[];
+  }
+  interface Progress {
+    pending: number; running: number; completed: number; failed: number;
+    bytes_per_second: number; remaining_seconds: number;
+  }
+  interface Status {
+    controller: string; policy: string; warnings?: string[];
+    storage: {
+      node_count: number; up_count: number; draining_count: number; used_bytes: number; free_bytes: number;
+      mean_utilization: number; max_utilization: number;
+    };
+    playback: {
+      viewers: number; starts_per_second: number; refusals_per_second: number; segments_per_second: number;
+      startup_p50_seconds: number; startup_p99_seconds: number; stall_ratio: number;
+    };
+    durability: { degraded_videos: number; unreadable_videos: number };
+    repairs: Progress; moves: Progress;
+  }
+}
+
+interface Window {
+  Hls?: typeof import("hls.js").default;
+}

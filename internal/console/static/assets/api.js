@@ -1,0 +1,50 @@
+// Calls of the HTTP API. The token lives in sessionStorage, so it ends with the tab.
+
+const tokenKey = "vodstore.token";
+
+export class ApiError extends Error {
+  /** @param {number} status @param {string} body an RFC 9457 document, or anything from a proxy */
+  constructor(status, body) {
+    super(`HTTP ${status}`);
+    this.status = status;
+    try {
+      this.message = JSON.parse(body).detail ?? this.message;
+    } catch {
+      // The status is the message.
+    }
+  }
+}
+
+/** @param {unknown} error @param {number} status */
+export function hasStatus(error, status) {
+  return error instanceof ApiError && error.status === status;
+}
+
+export function getToken() {
+  return sessionStorage.getItem(tokenKey) ?? "";
+}
+
+/** Stores token and tells the router. An empty token signs out. @param {string} token */
+export function setToken(token) {
+  sessionStorage.setItem(tokenKey, token);
+  dispatchEvent(new Event("tokenchange"));
+}
+
+/** @param {string} path @param {RequestInit} options @param {string} token */
+export async function sendRequest(path, options = {}, token = getToken()) {
+  const response = await fetch(path, { ...options, headers: { ...options.headers, Authorization: `Bearer ${token}` } });
+  if (response.status === 401 && token && token === getToken()) setToken("");
+  if (!response.ok) throw new ApiError(response.status, await response.text());
+  return response;
+}
+
+/** @template Document @param {string} path @param {AbortSignal} [signal] @returns {Promise<Document>} */
+export async function getJson(path, signal) {
+  const timeout = AbortSignal.timeout(15000);
+  return (await sendRequest(path, { signal: signal ? AbortSignal.any([signal, timeout]) : timeout })).json();
+}
+
+/** @param {string} id */
+export function formatVideoPath(id) {
+  return `/v1/videos/${encodeURIComponent(id)}`;
+}

@@ -1,0 +1,60 @@
+// The console's entry point: login, navigation and routing.
+import { getToken, hasStatus, sendRequest, setToken } from "./api.js";
+import { create, describeError, setChildren } from "./dom.js";
+import { createFleetPage } from "./fleet.js";
+import { createLibraryPage } from "./library.js";
+import { createOverviewPage, startRecording } from "./overview.js";
+import { createVideoPage } from "./video.js";
+
+let pageController = new AbortController();
+const statusNotice = startRecording();
+
+function createBrand() {
+  return create("a", { className: "brand", href: "#/" }, create("img", { src: "/assets/logo.svg", alt: "" }), "vodstore");
+}
+
+function createLogin() {
+  const input = create("input", { type: "password", name: "token", required: true, autofocus: true, autocomplete: "current-password" });
+  const message = create("p", { className: "bad", role: "alert" });
+  const form = create("form", "card login", createBrand(), create("label", {}, "API token", input), message, create("button", "primary", "Sign in"),
+    create("small", "muted", "The token is in cluster.json, and in the api-tokens file of the credentials directory."));
+  form.onsubmit = (event) => {
+    event.preventDefault();
+    const token = input.value.trim();
+    sendRequest("/v1/videos?limit=1", {}, token).then(() => setToken(token), (error) => {
+      // Any other response has passed the token check, and the console must open during an outage.
+      if (hasStatus(error, 503)) setToken(token);
+      message.textContent = hasStatus(error, 401) ? "The token is wrong." : describeError(error);
+    });
+  };
+  return form;
+}
+
+function renderPage() {
+  if (location.hash.startsWith("#token=")) {
+    const token = new URLSearchParams(location.hash.slice(1).replaceAll("+", "%2B")).get("token") ?? "";
+    history.replaceState(null, "", "#/");
+    return setToken(token);
+  }
+  pageController.abort();
+  pageController = new AbortController();
+  if (!getToken()) return setChildren(document.body, createLogin());
+
+  const { signal } = pageController;
+  const [, section = "", name = ""] = location.hash.split("/");
+  let page;
+  if (section === "overview") page = createOverviewPage(statusNotice, signal);
+  else if (section === "fleet") page = createFleetPage(name, signal);
+  else if (section === "videos" && name) page = createVideoPage(name, signal);
+  else page = createLibraryPage(signal);
+
+  const links = [["videos", "Library"], ["overview", "Overview"], ["fleet", "Fleet"]].map(([target, label]) =>
+    create("a", { href: `#/${target}`, ariaCurrent: target === (section || "videos") ? "page" : null }, label));
+  setChildren(document.body,
+    create("header", {}, createBrand(), create("nav", {}, ...links), create("button", { className: "quiet", onclick: () => setToken("") }, "Sign out")),
+    create("main", {}, page));
+}
+
+addEventListener("hashchange", renderPage);
+addEventListener("tokenchange", renderPage);
+renderPage();

@@ -1,0 +1,34 @@
+/** @param {number} value */
+export function formatNumber(value) {
+  return value.toLocaleString("en-US", Math.abs(value) >= 100 ? { maximumFractionDigits: 0 } : { maximumSignificantDigits: 3 });
+}
+
+/** @param {number} bytes */
+export function formatBytes(bytes) {
+  const exponent = Math.min(Math.floor(Math.log10(Math.max(bytes, 1)) / 3), 5);
+  return `${formatNumber(bytes / 1000 ** exponent)} ${["B", "kB", "MB", "GB", "TB", "PB"][exponent]}`;
+}
+
+/** @param {number} fraction */
+export function formatPercent(fraction) {
+  const percent = 100 * fraction;
+  return `${percent >= 1 ? Math.round(percent) : Number(percent.toFixed(3)).toLocaleString("en-US", { maximumSignificantDigits: 2 })}%`;
+}
+
+/** @param {number} seconds */
+export function formatLatency(seconds) {
+  return seconds < 1 ? `${formatNumber(1000 * seconds)} ms` : `${formatNumber(seconds)} s`;
+}
+
+/** @param {number} seconds */
+export function formatDuration(seconds) {
+  const rounded = Math.round(seconds);
+  const pad = (/** @type {number} */ part) => String(part).padStart(2, "0");
+  const minutes = Math.floor(rounded / 60);
+  return `${minutes >= 60 ? `${Math.floor(minutes / 60)}:${pad(minutes % 60)}` : minutes}:${pad(rounded % 60)}`;
+}
+
+/** @param {string} time */
+export function formatTime(time) {
+  return new Date(time).toLocaleString(undefined, { dateStyle: "medium", timeStyle: "short" });
+}

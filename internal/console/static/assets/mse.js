@@ -1,0 +1,131 @@
+// The built-in player for builds without hls.js: one fMP4 variant through Media Source Extensions.
+import { ApiError } from "./api.js";
+import { sleep } from "./dom.js";
+
+/** @typedef {import("./playlist.js").Track} Track @typedef {import("./playlist.js").Segment} Segment */
+
+const forwardBufferSeconds = 30, maxAttempts = 6, attemptTimeoutMs = 60000;
+
+/** @param {Track} track */
+function formatMimeType(track) {
+  return `${track.objectType === "a" ? "audio" : "video"}/mp4; codecs="${track.codecs}"`;
+}
+
+/** @param {Track[]} tracks */
+export function canPlayTracks(tracks) {
+  return "MediaSource" in window && tracks.every((track) => track.init && MediaSource.isTypeSupported(formatMimeType(track)));
+}
+
+/** @param {EventTarget} target @param {string} type */
+function waitForEvent(target, type) {
+  return new Promise((resolve) => target.addEventListener(type, resolve, { once: true }));
+}
+
+/** @param {Segment} segment @param {() => string} formatCmcd @param {AbortSignal} signal */
+async function fetchSegment(segment, formatCmcd, signal) {
+  for (let attempt = 1; ; attempt++) {
+    try {
+      const url = new URL(segment.url);
+      url.searchParams.set("CMCD", formatCmcd());
+      const response = await fetch(url, { headers: segment.range ? { Range: segment.range } : {}, signal: AbortSignal.any([signal, AbortSignal.timeout(attemptTimeoutMs)]) });
+      if (!response.ok) throw new ApiError(response.status, await response.text());
+      return await response.arrayBuffer();
+    } catch (error) {
+      if (signal.aborted || attempt === maxAttempts || (error instanceof ApiError && error.status < 500)) throw error;
+      await sleep(250 * 2 ** attempt);
+    }
+  }
+}
+
+/** Keeps one track's buffer filled ahead of the playback position. */
+class TrackLoader {
+  nextIndex = 0;
+  isUnlimited = false;
+
+  /** @param {HTMLVideoElement} video @param {SourceBuffer} buffer @param {Track} track @param {string} sessionId */
+  constructor(video, buffer, track, sessionId) {
+    this.video = video;
+    this.buffer = buffer;
+    this.track = track;
+    this.sessionId = sessionId;
+    this.endTime = track.segments.at(-1)?.end ?? 0;
+  }
+
+  get isFinished() {
+    return this.nextIndex >= this.track.segments.length && !this.buffer.updating;
+  }
+
+  /** Continues at the first unbuffered segment from the playback position, or at the last one. */
+  followSeek() {
+    const { buffered } = this.buffer;
+    let position = this.video.currentTime;
+    for (let index = 0; index < buffered.length; index++) {
+      if (buffered.start(index) <= position && position < buffered.end(index)) position = buffered.end(index);
+    }
+    // Media time runs slightly ahead of playlist time where a track starts late.
+    const index = this.track.segments.findIndex((segment) => segment.end > position - 0.5);
+    this.nextIndex = index < 0 ? this.track.segments.length - 1 : index;
+  }
+
+  /** @param {Segment} segment @param {string} objectType @param {AbortSignal} signal */
+  async loadSegment(segment, objectType, signal) {
+    const data = await fetchSegment(segment, () => {
+      const bufferMs = 100 * Math.round(10 * Math.max(segment.start - this.video.currentTime, 0));
+      const isStartup = this.video.readyState < HTMLMediaElement.HAVE_FUTURE_DATA;
+      return `bl=${bufferMs},d=${Math.round(1000 * (segment.end - segment.start))},dl=${bufferMs},ot=${objectType},sf=h,sid="${this.sessionId}",st=v${isStartup ? ",su" : ""}`;
+    }, signal);
+    for (;;) {
+      try {
+        this.buffer.appendBuffer(data);
+        return await waitForEvent(this.buffer, "updateend");
+      } catch (error) {
+        // The browser evicts what has been played, so a full buffer has room again later.
+        if (signal.aborted || !(error instanceof DOMException && error.name === "QuotaExceededError")) throw error;
+        await sleep(500);
+      }
+    }
+  }
+
+  /** @param {() => void} onIdle @param {AbortSignal} signal */
+  async run(onIdle, signal) {
+    await this.loadSegment(/** @type {Segment} */ (this.track.init), "i", signal);
+    let seekController = new AbortController();
+    this.video.addEventListener("seeking", () => seekController.abort(), { signal });
+    while (!signal.aborted) {
+      if (seekController.signal.aborted) {
+        seekController = new AbortController();
+        this.followSeek();
+      }
+      const segment = this.track.segments.at(this.nextIndex);
+      if (!segment || (!this.isUnlimited && segment.start > this.video.currentTime + forwardBufferSeconds)) {
+        onIdle();
+        await sleep(100);
+        continue;
+      }
+      await this.loadSegment(segment, this.track.objectType, AbortSignal.any([signal, seekController.signal]))
+        .catch((error) => seekController.signal.aborted || Promise.reject(error));
+      this.nextIndex++;
+    }
+  }
+}
+
+/** Rejects on a fatal error. @param {HTMLVideoElement} video @param {Track[]} tracks @param {AbortSignal} signal */
+export async function playTracks(video, tracks, signal) {
+  const source = new MediaSource();
+  video.src = URL.createObjectURL(source);
+  await waitForEvent(source, "sourceopen");
+  URL.revokeObjectURL(video.src);
+  source.duration = Math.max(...tracks.map((track) => track.segments.at(-1)?.end ?? 0));
+  const sessionId = crypto.getRandomValues(new Uint32Array(4)).join("-");
+  const loaders = tracks.map((track) => new TrackLoader(video, source.addSourceBuffer(formatMimeType(track)), track, sessionId));
+  const onIdle = () => {
+    // A track that has ended blocks playback until the others are loaded too and the end is signalled.
+    const isBlocked = loaders.some((loader) => loader.isFinished && loader.endTime < video.currentTime + forwardBufferSeconds / 2);
+    for (const loader of loaders) loader.isUnlimited = isBlocked;
+    if (source.readyState === "open" && loaders.every((loader) => loader.isFinished)) source.endOfStream();
+    // Playback waits forever before the first buffered frame of a track that starts late.
+    const firstTime = video.buffered.length > 0 ? video.buffered.start(0) : 0;
+    if (video.readyState < HTMLMediaElement.HAVE_FUTURE_DATA && video.currentTime < firstTime && firstTime < tracks[0].segments[0].end + 10) video.currentTime = firstTime;
+  };
+  await Promise.all(loaders.map((loader) => loader.run(onIdle, signal)));
+}

@@ -1,0 +1,90 @@
+// The player. It makes the admission request itself, because no HLS engine honours Retry-After.
+import { ApiError } from "./api.js";
+import { create, describeError, sleep } from "./dom.js";
+import { canPlayTracks, playTracks } from "./mse.js";
+import { loadTracks } from "./playlist.js";
+
+/** @typedef {{text: string, url: string}} Playlist */
+
+/** @type {Promise<unknown> | undefined} */
+let hlsLoaded;
+
+/** Resolves with hls.js, or with undefined if this build has not embedded it. */
+async function loadHls() {
+  await (hlsLoaded ??= new Promise((resolve) => document.head.append(create("script", { src: "/assets/hls.min.js", onload: resolve, onerror: resolve }))));
+  return window.Hls;
+}
+
+/** @param {string} playbackPath @param {(text: string) => void} showMessage @param {AbortSignal} signal @returns {Promise<Playlist>} */
+async function waitForAdmission(playbackPath, showMessage, signal) {
+  for (;;) {
+    const response = await fetch(playbackPath, { signal });
+    const text = await response.text();
+    if (response.ok) return { text, url: response.url };
+    if (response.status !== 503) throw new ApiError(response.status, text);
+    // The random part keeps refused viewers from returning together.
+    const delaySeconds = (Number(response.headers.get("Retry-After")) || 2) * (1 + Math.random() / 4);
+    for (let remaining = delaySeconds; remaining > 0 && !signal.aborted; remaining--) {
+      showMessage(`The service is busy. Trying again in ${Math.ceil(remaining)} s.`);
+      await sleep(1000 * Math.min(remaining, 1));
+    }
+  }
+}
+
+/** @param {NonNullable<Window["Hls"]>} Hls @param {HTMLVideoElement} video @param {Playlist} playlist @param {HTMLElement} menus
+ * @param {AbortSignal} signal @returns {Promise<void>} rejects on a fatal error */
+function playWithHls(Hls, video, playlist, menus, signal) {
+  // A second request for the multivariant playlist would start a second stream.
+  class AdmittedLoader extends Hls.DefaultConfig.loader {
+    /** @type {import("hls.js").Loader<import("hls.js").LoaderContext>["load"]} */
+    load = (context, config, callbacks) => context.url === playlist.url ?
+      queueMicrotask(() => callbacks.onSuccess({ url: playlist.url, data: playlist.text }, this.stats, context, null)) : super.load(context, config, callbacks);
+  }
+  const hls = new Hls({ cmcd: {}, pLoader: /** @type {import("hls.js").PlaylistLoaderConstructor} */ (/** @type {unknown} */ (AdmittedLoader)) });
+  signal.addEventListener("abort", () => hls.destroy());
+  /** @param {string} label @param {string[]} names @param {number} selectedIndex @param {(index: number) => void} onSelect */
+  const addMenu = (label, names, selectedIndex, onSelect) => {
+    const menu = create("select", { ariaLabel: label, name: label, onchange: () => onSelect(menu.selectedIndex) },
+      ...names.map((name, index) => create("option", { selected: index === selectedIndex }, name)));
+    menus.querySelector(`[name=${label}]`)?.remove();
+    menus.append(menu);
+  };
+  hls.on(Hls.Events.MANIFEST_PARSED, (_, { levels }) => levels.length > 1 && addMenu("Quality",
+    ["Auto", ...levels.map((level) => (level.height ? `${level.height}p` : `${Math.round(level.bitrate / 1000)} kbit/s`))], 0, (index) => (hls.currentLevel = index - 1)));
+  hls.on(Hls.Events.AUDIO_TRACK_SWITCHED, () => hls.audioTracks.length > 1 &&
+    addMenu("Audio", hls.audioTracks.map((track) => track.name), hls.audioTrack, (index) => (hls.audioTrack = index)));
+  hls.attachMedia(video);
+  hls.loadSource(playlist.url);
+  return new Promise((_, reject) => hls.on(Hls.Events.ERROR, (__, { fatal, error }) => fatal && reject(error)));
+}
+
+/** @param {string} playbackPath @param {AbortSignal} signal */
+export function createPlayer(playbackPath, signal) {
+  // Browsers start a video without a click only while it is muted.
+  const video = create("video", { controls: true, autoplay: true, muted: true, playsInline: true });
+  const message = create("div", { className: "player-message", role: "status" });
+  const menus = create("div", "player-menus");
+  const showMessage = (/** @type {string} */ text) => { message.textContent = text; };
+  const showFailure = (/** @type {string} */ cause) => showMessage(`Cannot play this video: ${cause}`);
+  video.onerror = () => showFailure(video.error?.message || "this browser cannot decode it");
+
+  async function play() {
+    const [Hls, playlist] = await Promise.all([loadHls(), waitForAdmission(playbackPath, showMessage, signal)]);
+    showMessage("");
+    if (Hls?.isSupported()) {
+      video.dataset.engine = "hls.js";
+      return playWithHls(Hls, video, playlist, menus, signal);
+    }
+    const tracks = await loadTracks(playlist, signal);
+    if (canPlayTracks(tracks)) {
+      video.dataset.engine = "built-in";
+      return playTracks(video, tracks, signal);
+    }
+    if (tracks.every((track) => track.init) && "MediaSource" in window) throw new Error(`this browser lacks a codec of ${tracks.map((track) => track.codecs).join(",")}`);
+    if (!video.canPlayType("application/vnd.apple.mpegurl")) throw new Error("MPEG-TS segments need a browser with native HLS, or a vodstore build with hls.js");
+    video.dataset.engine = "native";
+    video.src = playlist.url;
+  }
+  play().catch((error) => showFailure(describeError(error)));
+  return create("div", "player", video, menus, message);
+}

@@ -1,0 +1,67 @@
+// The subset of HLS (RFC 8216) that the built-in player reads: the first variant and its audio.
+import { ApiError } from "./api.js";
+
+/**
+ * @typedef {{url: string, range: string, start: number, end: number}} Segment
+ * @typedef {{objectType: "v" | "a" | "av", codecs: string, init?: Segment, segments: Segment[]}} Track
+ */
+
+const audioCodecPattern = /^(mp4a|opus|flac|ac-3|ec-3|mp3)/i;
+
+/** @param {string} line @returns {Record<string, string | undefined>} */
+function parseAttributes(line) {
+  return Object.fromEntries([...line.matchAll(/[:,]([A-Z0-9-]+)=(?:"([^"]*)"|([^,]*))/g)].map(([, name, quoted, plain]) => [name, quoted ?? plain]));
+}
+
+/** @param {string} text */
+function splitLines(text) {
+  return text.split("\n").map((line) => line.trim()).filter(Boolean);
+}
+
+/** @param {string} text @param {string} url */
+function parseMediaPlaylist(text, url) {
+  /** @type {Pick<Track, "init" | "segments">} */
+  const track = { segments: [] };
+  let position = 0, duration = 0, rangeEnd = 0, byteRange = "";
+  /** @param {string} uri @param {string} lengthAndOffset */
+  const createSegment = (uri, lengthAndOffset) => {
+    const [length, offset = rangeEnd] = lengthAndOffset.split("@").map(Number);
+    rangeEnd = offset + length;
+    return { url: new URL(uri, url).href, range: lengthAndOffset && `bytes=${offset}-${rangeEnd - 1}`, start: position, end: position + duration };
+  };
+  for (const line of splitLines(text)) {
+    const value = line.slice(line.indexOf(":") + 1);
+    if (line.startsWith("#EXTINF:")) duration = parseFloat(value);
+    else if (line.startsWith("#EXT-X-BYTERANGE:")) byteRange = value;
+    else if (line.startsWith("#EXT-X-MAP:")) track.init ??= createSegment(parseAttributes(line).URI ?? "", parseAttributes(line).BYTERANGE ?? "");
+    else if (!line.startsWith("#")) {
+      track.segments.push(createSegment(line, byteRange));
+      position += duration;
+      byteRange = "";
+    }
+  }
+  return track;
+}
+
+/** @param {import("./player.js").Playlist} multivariant @param {AbortSignal} signal @returns {Promise<Track[]>} */
+export function loadTracks(multivariant, signal) {
+  const lines = splitLines(multivariant.text);
+  const variantIndex = lines.findIndex((line) => line.startsWith("#EXT-X-STREAM-INF:"));
+  const variant = parseAttributes(lines[variantIndex] ?? "");
+  const variantUri = lines.slice(variantIndex).find((line) => !line.startsWith("#")) ?? "";
+  const renditions = lines.filter((line) => line.startsWith("#EXT-X-MEDIA:")).map(parseAttributes)
+    .filter((rendition) => rendition.TYPE === "AUDIO" && rendition["GROUP-ID"] === variant.AUDIO);
+  const audioUri = (renditions.find((rendition) => rendition.DEFAULT === "YES") ?? renditions[0])?.URI;
+  const codecs = (variant.CODECS ?? "").split(",").map((codec) => codec.trim());
+  const audioCodec = codecs.find((codec) => audioCodecPattern.test(codec)), videoCodec = codecs.find((codec) => !audioCodecPattern.test(codec));
+
+  /** @param {string} uri @param {Track["objectType"]} objectType @param {(string | undefined)[]} trackCodecs */
+  const loadTrack = async (uri, objectType, trackCodecs) => {
+    const response = await fetch(new URL(uri, multivariant.url), { signal });
+    const text = await response.text();
+    if (!response.ok) throw new ApiError(response.status, text);
+    return { objectType, codecs: trackCodecs.filter(Boolean).join(","), ...parseMediaPlaylist(text, response.url) };
+  };
+  if (audioCodec && !videoCodec) return Promise.all([loadTrack(audioUri ?? variantUri, "a", [audioCodec])]);
+  return Promise.all(audioUri ? [loadTrack(variantUri, "v", [videoCodec]), loadTrack(audioUri, "a", [audioCodec])] : [loadTrack(variantUri, "av", [videoCodec, audioCodec])]);
+}

@@ -1,0 +1,92 @@
+// Resumable uploads (tus 1.0). They continue while the user visits other pages of the console.
+import { ApiError, formatVideoPath, getJson, getToken, hasStatus, sendRequest } from "./api.js";
+import { askConfirmation, create, describeError, setChildren, sleep } from "./dom.js";
+import { formatBytes } from "./format.js";
+
+const maxAttempts = 6;
+const tusHeader = { "Tus-Resumable": "1.0.0" };
+
+export const uploadList = create("div", "uploads");
+let queue = Promise.resolve();
+let pendingCount = 0;
+addEventListener("beforeunload", (event) => pendingCount > 0 && event.preventDefault());
+
+/** @param {File[]} files */
+export function enqueueUploads(files) {
+  for (const file of files) {
+    const id = file.name.replace(/\.[^.]*$/, "").replace(/[^A-Za-z0-9._-]+/g, "-").replace(/^[-._]+|[-._]+$/g, "");
+    const bar = create("progress", { max: file.size || 1, value: 0 });
+    const message = create("div", "muted", "Waiting");
+    const entry = create("div", "card upload", create("strong", {}, file.name), bar, message);
+    uploadList.append(entry);
+    const reportProgress = (/** @type {number} */ sentBytes) => {
+      bar.value = sentBytes;
+      message.textContent = sentBytes < file.size ? `${formatBytes(sentBytes)} of ${formatBytes(file.size)}` : "Storing fragments";
+    };
+    pendingCount++;
+    queue = queue.then(async () => {
+      try {
+        const video = await uploadFile(id, file, reportProgress);
+        setChildren(message, "Stored as ", create("a", { href: `#/videos/${id}` }, id), ...(video.warnings ?? []).map((warning) => create("p", "warning", warning)));
+        dispatchEvent(new Event("videouploaded"));
+      } catch (error) {
+        setChildren(message, create("span", "bad", describeError(error)));
+      }
+      pendingCount--;
+      bar.replaceWith(create("button", { className: "quiet", onclick: () => entry.remove() }, "Dismiss"));
+    });
+  }
+}
+
+/** @param {string} id @param {File} file @param {(sentBytes: number) => void} onProgress @returns {Promise<Api.Video>} */
+async function uploadFile(id, file, onProgress) {
+  if (!id) throw new Error("The file name has no letter or digit from which to derive an ID.");
+  const exists = await getJson(formatVideoPath(id)).then(() => true, (error) => (hasStatus(error, 404) ? false : Promise.reject(error)));
+  if (exists && !(await askConfirmation(`${id} exists. Replace it with ${file.name}?`, "Replace"))) throw new Error("Cancelled.");
+  const resumeKey = `vodstore.upload.${JSON.stringify([file.name, file.size, file.lastModified])}`;
+  for (let attempt = 1; ; attempt++) {
+    try {
+      const { path, offset } = await findOrCreateUpload(id, file, resumeKey);
+      if (offset < file.size) await sendRemainder(path, file, offset, onProgress);
+      /** @type {Api.Video} */
+      const video = await getJson(path);
+      localStorage.removeItem(resumeKey);
+      return video;
+    } catch (error) {
+      if (attempt === maxAttempts || (error instanceof ApiError && error.status < 500)) throw error;
+      await sleep(1000 * attempt);
+    }
+  }
+}
+
+/** @param {string} id @param {File} file @param {string} resumeKey */
+async function findOrCreateUpload(id, file, resumeKey) {
+  const previousPath = localStorage.getItem(resumeKey);
+  try {
+    if (previousPath) {
+      const response = await sendRequest(previousPath, { method: "HEAD", headers: tusHeader });
+      return { path: previousPath, offset: Number(response.headers.get("Upload-Offset")) };
+    }
+  } catch (error) {
+    if (!hasStatus(error, 404)) throw error;
+  }
+  const headers = { ...tusHeader, "Upload-Length": String(file.size), "Upload-Metadata": `id ${btoa(id)}` };
+  const path = (await sendRequest("/v1/uploads/", { method: "POST", headers })).headers.get("Location") ?? "";
+  localStorage.setItem(resumeKey, path);
+  return { path, offset: 0 };
+}
+
+/** Uses XMLHttpRequest because fetch reports no upload progress.
+ * @param {string} path @param {File} file @param {number} offset @param {(sentBytes: number) => void} onProgress @returns {Promise<void>} */
+function sendRemainder(path, file, offset, onProgress) {
+  return new Promise((resolve, reject) => {
+    const request = new XMLHttpRequest();
+    request.open("PATCH", path);
+    const headers = { ...tusHeader, Authorization: `Bearer ${getToken()}`, "Content-Type": "application/offset+octet-stream", "Upload-Offset": String(offset) };
+    for (const [name, value] of Object.entries(headers)) request.setRequestHeader(name, value);
+    request.upload.onprogress = (event) => onProgress(offset + event.loaded);
+    request.onload = () => (request.status === 204 ? resolve() : reject(new ApiError(request.status, request.responseText)));
+    request.onerror = () => reject(new Error("The connection failed. Add the file again to resume."));
+    request.send(file.slice(offset));
+  });
+}
