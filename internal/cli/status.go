@@ -3,9 +3,12 @@ package cli
 import (
 	"context"
 	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/client"
+	"github.com/sovira/vodstore/internal/video"
 )
 
 // StatusCommand is `vodstore status`.
@@ -28,8 +31,21 @@ func (c *StatusCommand) Run(ctx context.Context, connection *client.Client) erro
 		addLine("Viewers", "%d; %.1f segments/s, %.1f starts/s, %.1f refusals/s", playback.Viewers, playback.SegmentsPerSecond, playback.StartsPerSecond, playback.RefusalsPerSecond)
 		addLine("Playback", "startup p50 %s, p99 %s; stall ratio %.3f%%", formatSeconds(playback.StartupP50Seconds), formatSeconds(playback.StartupP99Seconds), 100*playback.StallRatio)
 		addLine("Durability", "%d videos degraded, %d unreadable", durability.DegradedVideos, durability.UnreadableVideos)
+		for _, missingCount := range slices.Sorted(maps.Keys(durability.ByMissingFragments)) {
+			addLine("", "%d with %d of %d fragments missing", durability.ByMissingFragments[missingCount], missingCount, video.TotalFragments)
+		}
+		if durability.UnauditedNodes > 0 {
+			addLine("", "%d nodes are being audited", durability.UnauditedNodes)
+		}
 		addLine("Repairs", "%s", formatProgress(status.Repairs))
 		addLine("Moves", "%s", formatProgress(status.Moves))
+		addLine("Garbage", "%d copies pending, %d deleted, %d unknown", status.Garbage.PendingCopies, status.Garbage.DeletedCopies, status.Garbage.UnknownCopies)
+		if status.Garbage.DeletionSuspended {
+			addLine("", "deletion is suspended until the inventories are reconciled")
+		}
+		for _, warning := range status.Warnings {
+			addLine("Warning", "%s", warning)
+		}
 	})
 }
 

@@ -1,0 +1,459 @@
+openapi: 3.0.3
+info:
+  title: vodstore
+  version: "1"
+  description: Any gateway serves the whole API. An acknowledged write is visible on every gateway at once.
+security:
+  - token: []
+
+paths:
+  /v1/videos:
+    get:
+      operationId: listVideos
+      summary: List videos in ID order
+      parameters:
+        - {name: after, in: query, description: Start after this ID., schema: {type: string}, allowEmptyValue: true}
+        - {name: prefix, in: query, schema: {type: string}, allowEmptyValue: true}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1}}
+      responses:
+        "200":
+          description: One page. A page shorter than the limit is the last.
+          content: {application/json: {schema: {$ref: "#/components/schemas/VideoList"}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/videos/{id}:
+    parameters: [{$ref: "#/components/parameters/VideoID"}]
+    put:
+      operationId: uploadVideo
+      summary: Store a video, replacing an earlier version atomically
+      parameters:
+        - {name: segment_bytes, in: query, description: Store opaque bytes as a synthetic video with segments of this size., schema: {type: integer, minimum: 1}}
+      requestBody:
+        description: An MP4, MOV, Matroska, WebM or MPEG-TS file, or a tar of a packaged HLS directory.
+        required: true
+        content: {"*/*": {schema: {type: string, format: binary}}}
+      responses:
+        "201": {$ref: "#/components/responses/Video"}
+        default: {$ref: "#/components/responses/Problem"}
+    get:
+      operationId: getVideo
+      summary: Get the record of a video
+      responses:
+        "200": {$ref: "#/components/responses/Video"}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: deleteVideo
+      summary: Delete a video
+      responses:
+        "204": {description: The video does not exist any more.}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/videos/{id}/source:
+    parameters: [{$ref: "#/components/parameters/VideoID"}]
+    get:
+      operationId: downloadVideo
+      summary: Download the uploaded bytes
+      description: The ETag is the quoted version. Supports Range, If-Range and If-Match.
+      responses:
+        "200": {$ref: "#/components/responses/Bytes"}
+        "206": {$ref: "#/components/responses/Bytes"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/videos/{id}/premiere:
+    parameters: [{$ref: "#/components/parameters/VideoID"}]
+    put:
+      operationId: announcePremiere
+      summary: Announce a peak of demand
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Premiere"}}}
+      responses:
+        "2XX": {description: The announcement is stored and replaces an earlier one.}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: cancelPremiere
+      summary: Cancel the announcement
+      responses:
+        "204": {description: The video has no announcement any more.}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/videos/{id}/schedule:
+    parameters: [{$ref: "#/components/parameters/VideoID"}]
+    get:
+      operationId: getSchedule
+      summary: Get the read probabilities and stall bounds of a video
+      responses:
+        "200":
+          description: The schedule under the current plan.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Schedule"}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/videos/{id}/verify:
+    parameters: [{$ref: "#/components/parameters/VideoID"}]
+    post:
+      operationId: verifyVideo
+      summary: Check every block of every copy of a video
+      responses:
+        "200":
+          description: The state of each copy.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Verification"}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/uploads/:
+    post:
+      operationId: createUpload
+      summary: Create a resumable upload (tus 1.0) on this gateway
+      parameters:
+        - {$ref: "#/components/parameters/TusResumable"}
+        - {name: Upload-Length, in: header, required: true, schema: {type: integer, format: int64}}
+        - {name: Upload-Metadata, in: header, required: true, description: "The key id, and optionally segment_bytes.", schema: {type: string}}
+      responses:
+        "201":
+          description: The upload exists.
+          headers: {Location: {required: true, schema: {type: string}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/uploads/{upload}:
+    parameters: [{name: upload, in: path, required: true, schema: {type: string}}]
+    head:
+      operationId: getUploadOffset
+      summary: Get the number of bytes received
+      responses:
+        "200":
+          description: The offset equals the length only once the video is durable.
+          headers: {Upload-Offset: {required: true, schema: {type: integer, format: int64}}}
+        "404": {description: The upload is unknown or has expired.}
+    patch:
+      operationId: appendUpload
+      summary: Append bytes; the request with the last byte stores the video
+      parameters:
+        - {$ref: "#/components/parameters/TusResumable"}
+        - {name: Upload-Offset, in: header, required: true, schema: {type: integer, format: int64}}
+      requestBody:
+        required: true
+        content: {application/offset+octet-stream: {}}
+      responses:
+        "204": {description: The bytes are appended.}
+        default: {$ref: "#/components/responses/Problem"}
+    get:
+      operationId: getUploadResult
+      summary: Get the record that a finished upload created
+      responses:
+        "200": {$ref: "#/components/responses/Video"}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: deleteUpload
+      summary: Discard an upload
+      parameters: [{$ref: "#/components/parameters/TusResumable"}]
+      responses:
+        "204": {description: The upload is discarded.}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/status:
+    get:
+      operationId: getStatus
+      summary: Get the summary of the cluster
+      responses:
+        "200":
+          description: The leading controller's view.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/nodes:
+    get:
+      operationId: listNodes
+      summary: List the nodes of every role
+      responses:
+        "200":
+          description: All nodes.
+          content: {application/json: {schema: {$ref: "#/components/schemas/NodeList"}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/nodes/{name}:
+    parameters: [{$ref: "#/components/parameters/NodeName"}]
+    delete:
+      operationId: removeNode
+      summary: Remove a drained or dead node
+      responses:
+        "204": {description: The node is removed.}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/nodes/{name}/drain:
+    parameters: [{$ref: "#/components/parameters/NodeName"}]
+    post:
+      operationId: drainNode
+      summary: Move everything off a storage node
+      responses:
+        "202": {description: The node's state becomes drained when it is empty.}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: undrainNode
+      summary: Let a storage node accept copies again
+      responses:
+        "2XX": {description: The node is active.}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/nodes/{name}/injection:
+    parameters: [{$ref: "#/components/parameters/NodeName"}]
+    put:
+      operationId: setInjection
+      summary: Set an artificial service time on a node started with --allow-injection
+      description: Channels 0 turns it off.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/ServiceModel"}}}
+      responses:
+        "2XX": {description: The injection is in force until it is replaced.}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /play/{id}/{token}.m3u8:
+    get:
+      operationId: startStream
+      summary: Start a stream; this is the record's playback_path
+      security: []
+      parameters:
+        - {$ref: "#/components/parameters/VideoID"}
+        - {name: token, in: path, required: true, schema: {type: string}}
+      responses:
+        "200":
+          description: An HLS multivariant playlist, whose relative URIs identify the stream and the version.
+          content: {application/vnd.apple.mpegurl: {}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /play-authorization:
+    get:
+      operationId: authorizeResource
+      summary: Check a playlist or segment URI for a caching proxy
+      security: []
+      parameters: [{name: X-Original-URI, in: header, required: true, schema: {type: string}}]
+      responses:
+        "2XX": {description: The URI's token is valid.}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /healthz:
+    get:
+      operationId: checkLiveness
+      summary: Liveness
+      security: []
+      responses:
+        "200": {description: The process runs.}
+  /readyz:
+    get:
+      operationId: checkReadiness
+      summary: Readiness
+      security: []
+      responses:
+        "200": {description: The gateway serves.}
+        "503": {description: The gateway is starting or stopping.}
+  /metrics:
+    get:
+      operationId: getMetrics
+      summary: Prometheus metrics
+      security: []
+      responses:
+        "200": {description: The text exposition format.}
+
+components:
+  securitySchemes:
+    token: {type: http, scheme: bearer}
+
+  parameters:
+    VideoID: {name: id, in: path, required: true, schema: {type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._-]{0,127}$"}}
+    NodeName: {name: name, in: path, required: true, schema: {type: string}}
+    TusResumable: {name: Tus-Resumable, in: header, required: true, schema: {type: string, enum: [1.0.0]}}
+
+  responses:
+    Video:
+      description: The record.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Video"}}}
+    Bytes:
+      description: The requested bytes.
+      content: {"*/*": {}}
+    Problem:
+      description: >-
+        400 invalid parameter, 401 missing or wrong token, 403 invalid or expired path or injection not allowed,
+        404 not found, 409 wrong state, 413 too large, 415 unsupported format, 422 invalid or empty file,
+        503 try again after Retry-After.
+      content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+
+  schemas:
+    Problem:
+      type: object
+      required: [title, status, detail]
+      properties:
+        title: {type: string}
+        status: {type: integer}
+        detail: {type: string, description: The cause.}
+    Video:
+      type: object
+      required: [id, version, created_at, size, sha256, duration_seconds, segment_count, playback_path, fragments]
+      properties:
+        id: {type: string}
+        version: {type: string}
+        created_at: {type: string, format: date-time}
+        size: {type: integer, format: int64}
+        sha256: {type: string}
+        duration_seconds: {type: number}
+        segment_count: {type: integer}
+        playback_path: {type: string, description: Signed and expiring; valid on every gateway.}
+        fragments:
+          description: For each fragment index, the home server and then the servers of extra copies.
+          type: array
+          minItems: 12
+          maxItems: 12
+          items: {type: array, items: {type: string}}
+        warnings: {type: array, items: {type: string}, description: Only in the response to an upload.}
+    VideoList:
+      type: object
+      required: [videos]
+      properties:
+        videos: {type: array, items: {$ref: "#/components/schemas/Video"}}
+    Premiere:
+      type: object
+      required: [starts_at, ramp_seconds, expected_viewers]
+      properties:
+        starts_at: {type: string, format: date-time}
+        ramp_seconds: {type: number}
+        expected_viewers: {type: integer}
+    Schedule:
+      type: object
+      properties:
+        video_id: {type: string}
+        version: {type: string}
+        reads_per_second: {type: number}
+        copies:
+          type: array
+          items:
+            type: object
+            properties:
+              fragment: {type: integer}
+              node: {type: string}
+              extra: {type: boolean}
+              up: {type: boolean}
+              probability: {type: number, description: The probabilities add up to 8.}
+              utilization: {type: number}
+        bounds:
+          description: Absent while a server is overloaded or not measured.
+          type: object
+          properties:
+            deadline_seconds: {type: number}
+            mean_stall_seconds: {type: number}
+            stall_tail_probability: {type: number}
+    Verification:
+      type: object
+      properties:
+        video_id: {type: string}
+        version: {type: string}
+        healthy_fragments: {type: integer}
+        copies:
+          type: array
+          items:
+            type: object
+            properties:
+              fragment: {type: integer}
+              node: {type: string}
+              extra: {type: boolean}
+              state: {type: string, enum: [healthy, corrupt, missing, unreachable]}
+              detail: {type: string}
+    ServiceModel:
+      description: An operation holds a channel for shift_ms + Exp(mean exp_mean_ms), plus hiccup_ms with hiccup_probability.
+      type: object
+      properties:
+        channels: {type: integer}
+        shift_ms: {type: number}
+        exp_mean_ms: {type: number}
+        hiccup_probability: {type: number}
+        hiccup_ms: {type: number}
+    Node:
+      type: object
+      required: [name, role, state, leader, fragment_reads, service_model]
+      properties:
+        name: {type: string}
+        role: {type: string, enum: [metadata, storage, gateway, controller]}
+        state: {type: string, enum: [up, down, starting, draining, drained]}
+        leader: {type: boolean}
+        address: {type: string}
+        detail: {type: string}
+        zone: {type: string}
+        fragment_reads: {type: integer, format: int64, description: Since the process started.}
+        reads_per_second: {type: number}
+        background_operations_per_second: {type: number}
+        utilization: {type: number}
+        queue_length: {type: integer}
+        copy_count: {type: integer, format: int64}
+        service_model: {$ref: "#/components/schemas/ServiceModel"}
+        injection: {$ref: "#/components/schemas/ServiceModel"}
+        service_quantiles:
+          type: array
+          items:
+            type: object
+            properties:
+              probability: {type: number}
+              ms: {type: number}
+        disks:
+          type: array
+          items:
+            type: object
+            properties:
+              path: {type: string}
+              used_bytes: {type: integer, format: int64}
+              free_bytes: {type: integer, format: int64}
+              writable: {type: boolean}
+              detail: {type: string}
+    NodeList:
+      type: object
+      required: [nodes]
+      properties:
+        nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
+    Progress:
+      type: object
+      properties:
+        pending: {type: integer}
+        running: {type: integer}
+        completed: {type: integer, format: int64}
+        failed: {type: integer, format: int64}
+        bytes_per_second: {type: number}
+        remaining_seconds: {type: number}
+    Status:
+      type: object
+      properties:
+        time: {type: string, format: date-time}
+        controller: {type: string}
+        policy: {type: string}
+        warnings: {type: array, items: {type: string}}
+        storage:
+          type: object
+          properties:
+            node_count: {type: integer}
+            up_count: {type: integer}
+            draining_count: {type: integer}
+            used_bytes: {type: integer, format: int64}
+            free_bytes: {type: integer, format: int64}
+            mean_utilization: {type: number}
+            max_utilization: {type: number}
+        playback:
+          type: object
+          properties:
+            viewers: {type: integer}
+            starts_per_second: {type: number}
+            refusals_per_second: {type: number}
+            segments_per_second: {type: number}
+            startup_p50_seconds: {type: number}
+            startup_p99_seconds: {type: number}
+            stall_ratio: {type: number}
+        durability:
+          type: object
+          properties:
+            degraded_videos: {type: integer}
+            unreadable_videos: {type: integer}
+            by_missing_fragments: {type: object, additionalProperties: {type: integer}}
+            unaudited_nodes: {type: integer}
+        repairs: {$ref: "#/components/schemas/Progress"}
+        moves: {$ref: "#/components/schemas/Progress"}
+        garbage:
+          type: object
+          properties:
+            pending_copies: {type: integer}
+            deleted_copies: {type: integer, format: int64}
+            unknown_copies: {type: integer}
+            deletion_suspended: {type: boolean}

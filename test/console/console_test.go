@@ -1,0 +1,188 @@
+// Package console_test drives the web console in Chromium against a real cluster.
+package console_test
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/chromedp/chromedp"
+	"github.com/stretchr/testify/require"
+
+	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/client"
+	"github.com/sovira/vodstore/internal/cmcd"
+	"github.com/sovira/vodstore/internal/localcluster"
+	"github.com/sovira/vodstore/internal/media"
+	"github.com/sovira/vodstore/internal/testbrowser"
+	"github.com/sovira/vodstore/internal/testcluster"
+)
+
+type fixture struct {
+	cluster *testcluster.Cluster
+	client  *client.Client
+	demo    *api.Video
+}
+
+func TestConsole(t *testing.T) {
+	testcluster.RequireProgram(t, "chromium")
+	f := &fixture{cluster: testcluster.Start(t, localcluster.Config{StorageNodes: 13})}
+	var err error
+	f.client, err = client.New(client.Config{Gateways: f.cluster.Gateways, Token: f.cluster.Token})
+	require.NoError(t, err)
+	clip := media.GenerateDemo()
+	f.demo, err = f.client.Upload(t.Context(), "demo", bytes.NewReader(clip), int64(len(clip)), client.UploadOptions{})
+	require.NoError(t, err)
+
+	t.Run("Library", f.testLibrary)
+	t.Run("BuiltInPlayer", func(t *testing.T) { f.testPlayer(t, "built-in", nil) })
+	t.Run("HLSPlayer", func(t *testing.T) { f.testPlayer(t, "hls.js", testbrowser.ReadHLSScript(t)) })
+	t.Run("VideoPageAndOverview", f.testVideoPageAndOverview)
+	t.Run("Drain", f.testDrain)
+	t.Run("LargeFleet", f.testLargeFleet)
+}
+
+// startProxy returns the URL of a proxy to the gateway. intercept reports whether it has answered.
+func (f *fixture) startProxy(t *testing.T, intercept func(http.ResponseWriter, *http.Request) bool) string {
+	target, err := url.Parse(f.cluster.Gateways[0])
+	require.NoError(t, err)
+	proxy := httputil.NewSingleHostReverseProxy(target)
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if !intercept(writer, request) {
+			proxy.ServeHTTP(writer, request)
+		}
+	}))
+	t.Cleanup(server.Close)
+	return server.URL
+}
+
+func (f *fixture) openConsole(t *testing.T, origin string) *testbrowser.Browser {
+	browser := testbrowser.Start(t)
+	browser.Do(chromedp.Navigate(origin + "/#token=" + f.cluster.Token))
+	browser.WaitUntil(`location.hash === "#/" && document.querySelector(".library td")`)
+	return browser
+}
+
+func (f *fixture) testLibrary(t *testing.T) {
+	browser := testbrowser.Start(t)
+	browser.Do(chromedp.Navigate(f.cluster.Gateways[0]), chromedp.SendKeys(chromedp.CSS("[name=token]"), "wrong\r"))
+	browser.WaitForText("The token is wrong")
+	testbrowser.Evaluate[string](browser, `document.querySelector("[name=token]").value = ""`)
+	browser.Do(chromedp.SendKeys(chromedp.CSS("[name=token]"), f.cluster.Token+"\r"))
+	browser.WaitForText("demo")
+
+	path := filepath.Join(t.TempDir(), "My clip.mp4")
+	require.NoError(t, os.WriteFile(path, media.GenerateDemo(), 0o600))
+	browser.Do(chromedp.SetUploadFiles(chromedp.CSS("[type=file]"), []string{path}))
+	browser.WaitForText("Stored as My-clip")
+	record, err := f.client.GetVideo(t.Context(), "My-clip")
+	require.NoError(t, err)
+	require.Equal(t, f.demo.SHA256, record.SHA256)
+
+	testbrowser.Evaluate[bool](browser, `{
+		const dataTransfer = new DataTransfer();
+		dataTransfer.items.add(new File(["this is not a video"], "<b>notes.mp4"));
+		dispatchEvent(new DragEvent("drop", { dataTransfer }));
+	}`)
+	browser.WaitUntil(`document.querySelector(".upload .bad")`)
+	browser.WaitForText("<b>notes.mp4")
+
+	browser.Do(chromedp.SendKeys(chromedp.CSS("[type=search]"), "My"))
+	browser.WaitUntil(`document.querySelector(".library tbody").rows.length === 1`)
+	browser.Do(chromedp.Click(`//tr[td="My-clip"]//button`), chromedp.Click(`//dialog//button[.="Delete"]`))
+	browser.WaitForText("Deleted My-clip")
+	_, err = f.client.GetVideo(t.Context(), "My-clip")
+	require.True(t, client.HasStatus(err, http.StatusNotFound))
+}
+
+func (f *fixture) testPlayer(t *testing.T, engine string, hlsScript []byte) {
+	var mutex sync.Mutex
+	var startTimes []time.Time
+	var deadlineCount int
+	origin := f.startProxy(t, func(writer http.ResponseWriter, request *http.Request) bool {
+		mutex.Lock()
+		defer mutex.Unlock()
+		switch {
+		case request.URL.Path == "/assets/hls.min.js":
+			http.ServeContent(writer, request, "hls.min.js", time.Time{}, bytes.NewReader(hlsScript))
+			return true
+		case request.URL.Path == f.demo.PlaybackPath:
+			if startTimes = append(startTimes, time.Now()); len(startTimes) == 1 {
+				writer.Header().Set("Retry-After", "3")
+				api.NewProblem(http.StatusServiceUnavailable, "overloaded").Write(writer)
+				return true
+			}
+		case cmcd.Read(request).Deadline > 0:
+			deadlineCount++
+		}
+		return false
+	})
+	browser := testbrowser.Start(t)
+	browser.Do(chromedp.Navigate(origin + "/watch#" + f.demo.PlaybackPath))
+	browser.WaitForText("The service is busy")
+	const video = `document.querySelector("video")`
+	browser.WaitUntil(video + ".currentTime > 0.5 && " + video + ".getVideoPlaybackQuality().totalVideoFrames > 3")
+	require.Equal(t, engine, testbrowser.Evaluate[string](browser, video+".dataset.engine"))
+	testbrowser.Evaluate[float64](browser, fmt.Sprintf("%s.currentTime = %f", video, f.demo.DurationSeconds-1))
+	browser.WaitUntil(video + ".ended")
+	require.Less(t, testbrowser.Evaluate[float64](browser, video+".played.end(0)"), f.demo.DurationSeconds-1, "the seek skips a part")
+
+	mutex.Lock()
+	defer mutex.Unlock()
+	require.Len(t, startTimes, 2, "one refused and one admitted start")
+	require.GreaterOrEqual(t, startTimes[1].Sub(startTimes[0]), 3*time.Second)
+	require.Positive(t, deadlineCount, "segment requests carry CMCD")
+}
+
+func (f *fixture) testVideoPageAndOverview(t *testing.T) {
+	browser := f.openConsole(t, f.cluster.Gateways[0])
+	browser.Do(chromedp.Click(`//a[.="demo"]`))
+	browser.WaitUntil(`document.querySelector("video")?.currentTime > 0 && document.querySelector(".schedule tbody")?.rows.length === 12`)
+	require.InDelta(t, 8, testbrowser.Evaluate[float64](browser, `[...document.querySelectorAll(".schedule progress")].reduce((sum, bar) => sum + bar.value, 0)`), 1e-3)
+	browser.Do(chromedp.Click(`//button[.="Verify"]`))
+	browser.WaitForText("12 of 12 fragments are healthy")
+	browser.Do(chromedp.Click(`//button[.="Announce"]`))
+	browser.WaitForText("Announced 1,000 viewers")
+
+	browser.Do(chromedp.Click(`//a[.="Overview"]`))
+	browser.WaitForText("13 / 13")
+	browser.WaitUntil(`/Viewers [1-9]/.test(document.querySelector(".chart")?.innerText) && document.querySelector(".chart path").getAttribute("d").includes("L")`)
+}
+
+func (f *fixture) testDrain(t *testing.T) {
+	browser := f.openConsole(t, f.cluster.Gateways[0])
+	server := f.demo.Fragments[0][0]
+	browser.Do(chromedp.Click(`//a[.="Fleet"]`), chromedp.Click(`//button[span="`+server+`"]`), chromedp.Click(`//button[.="Drain"]`), chromedp.Click(`//dialog//button[.="Drain"]`))
+	browser.WaitUntil(`/^` + server + `: drain/.test(document.querySelector(".cells [aria-pressed=true]").title)`)
+	browser.Do(chromedp.Click(`//button[.="Undrain"]`))
+	browser.WaitUntil(`document.querySelectorAll(".cells .up").length === 13`)
+}
+
+func (f *fixture) testLargeFleet(t *testing.T) {
+	var list api.NodeList
+	for index := range 1800 {
+		list.Nodes = append(list.Nodes, api.Node{Name: fmt.Sprint("storage-", index), Role: "storage", State: api.NodeUp, Zone: fmt.Sprint("zone-", index%6),
+			Utilization: float64(index) / 1800, ServiceModel: api.ServiceModel{Channels: 4, ShiftMS: 5, ExpMeanMS: 10},
+			Quantiles: []api.Quantile{{Probability: 0.5, Milliseconds: 12}, {Probability: 0.9, Milliseconds: 28}}})
+	}
+	browser := f.openConsole(t, f.startProxy(t, func(writer http.ResponseWriter, request *http.Request) bool {
+		return request.URL.Path == "/v1/nodes" && json.NewEncoder(writer).Encode(list) == nil
+	}))
+	browser.Do(chromedp.Click(`//a[.="Fleet"]`))
+	browser.WaitForText("1,800 storage nodes")
+	require.Equal(t, 1800, testbrowser.Evaluate[int](browser, `[...document.querySelectorAll(".cells .cell")].map((cell) => cell.getBoundingClientRect())
+		.filter((box) => box.width >= 12 && box.bottom <= innerHeight).length`), "every cell is large enough and on the first screen")
+	require.True(t, strings.HasPrefix(testbrowser.Evaluate[string](browser, `document.querySelector(".server h2").innerText`), "storage-1799"), "the busiest server is selected")
+	browser.Do(chromedp.SendKeys(chromedp.CSS("[type=search]"), "storage-42"))
+	browser.WaitUntil(`document.querySelector(".server h2").innerText.startsWith("storage-42 ") && document.querySelector(".server path.dots")`)
+}
