@@ -1,0 +1,152 @@
+package operations_test
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/internal/media"
+	"github.com/sovira/vodstore/internal/testcluster"
+)
+
+func writeFiles(t *testing.T, files map[string][]byte) (directory string) {
+	directory = t.TempDir()
+	for name, content := range files {
+		require.NoError(t, os.MkdirAll(filepath.Dir(filepath.Join(directory, name)), 0o700))
+		require.NoError(t, os.WriteFile(filepath.Join(directory, name), content, 0o600))
+	}
+	return directory
+}
+
+func (f *fixture) testVideoCommands(t *testing.T) {
+	clip := media.GenerateDemo()
+	directory := writeFiles(t, map[string][]byte{"cli file.mp4": clip})
+	path, outputPath := filepath.Join(directory, "cli file.mp4"), filepath.Join(directory, "output")
+	require.Contains(t, f.requireSuccess(t, "upload", path), "uploaded cli-file")
+	require.Contains(t, f.requireSuccess(t, "upload", "cli-file", path), "skipped cli-file")
+	record := decodeJSON[api.Video](t, f.requireSuccess(t, "upload", "--json", "--resumable-bytes=1", "cli-resumable", path))
+	require.EqualValues(t, len(clip), record.Size)
+	require.Zero(t, f.runCommand(t, clip, "upload", "cli-stdin", "-").exitCode)
+	require.Len(t, decodeJSON[api.VideoList](t, f.requireSuccess(t, "list", "cli-", "--json")).Videos, 3)
+	require.Contains(t, f.runCommand(t, nil, "list", "cli-", "--limit=2").stderr, "--after cli-resumable")
+	require.Equal(t, string(clip), f.requireSuccess(t, "download", "cli-stdin", "-"))
+
+	partialPath := fmt.Sprintf("%s.%.8s.part", outputPath, record.SHA256)
+	require.NoError(t, os.WriteFile(partialPath, []byte("corrupt"), 0o600))
+	require.Contains(t, f.runCommand(t, nil, "download", "cli-file", outputPath).stderr, "SHA-256 mismatch")
+	require.NoFileExists(t, outputPath)
+	require.NoError(t, os.WriteFile(partialPath, clip[:1000], 0o600))
+	f.requireSuccess(t, "download", "cli-file", outputPath)
+	require.Equal(t, clip, readFile(t, outputPath))
+	require.NoFileExists(t, partialPath)
+	require.Contains(t, f.runCommand(t, nil, "download", "cli-file", outputPath).stderr, "--force")
+
+	require.Contains(t, f.requireSuccess(t, "info", "cli-file"), "PROBABILITY")
+	require.Contains(t, f.requireSuccess(t, "verify"), "cli-stdin: 12 of 12 fragments healthy")
+	require.Equal(t, 50, decodeJSON[api.Premiere](t, f.requireSuccess(t, "premiere", "cli-file", "--viewers=50", "--in=24h", "--json")).ExpectedViewers)
+	f.requireSuccess(t, "premiere", "cli-file", "--cancel")
+	deletion := f.runCommand(t, nil, "delete", "cli-file", "cli-unknown", "cli-stdin")
+	require.Equal(t, 1, deletion.exitCode)
+	require.Contains(t, deletion.stderr, "cli-unknown")
+	require.Len(t, decodeJSON[api.VideoList](t, f.requireSuccess(t, "list", "cli-", "--json")).Videos, 1)
+}
+
+func (f *fixture) testDirectoryUpload(t *testing.T) {
+	clip := media.GenerateDemo()
+	directory := writeFiles(t, map[string][]byte{
+		"one.mp4": clip, "season 2/two.MOV": clip, "broken.mp4": []byte("not a video"), "notes.txt": {1}, ".hidden/three.mp4": clip,
+		"ladder/index.m3u8": []byte("#EXTM3U\n#EXT-X-TARGETDURATION:4\n#EXTINF:4,\n0.ts\n#EXT-X-ENDLIST\n"),
+	})
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "ladder/0.ts"), []byte(strings.Repeat("G"+strings.Repeat("\xff", 187), 10)), 0o600))
+	first := f.runCommand(t, nil, "upload", "--prefix=bulk-", directory)
+	require.Equal(t, 1, first.exitCode)
+	require.Contains(t, first.stderr, "3 uploaded, 0 already stored, 1 failed")
+	require.Contains(t, first.stderr, "ignored notes.txt")
+	for _, id := range []string{"bulk-one", "bulk-season-2-two", "bulk-ladder"} {
+		require.Contains(t, first.stdout, "uploaded "+id+":")
+	}
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "broken.mp4"), clip, 0o600))
+	require.Contains(t, f.runCommand(t, nil, "upload", "--prefix=bulk-", directory).stderr, "1 uploaded, 3 already stored, 0 failed")
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "one.mkv"), clip, 0o600))
+	require.Contains(t, f.runCommand(t, nil, "upload", directory).stderr, `would both be stored as "one"`)
+}
+
+func (f *fixture) testCommandErrors(t *testing.T) {
+	for expectedError, arguments := range map[string][]string{
+		"no cluster is running in elsewhere": {"list", "--dir=elsewhere"},
+		"--gateway needs --token":            {"list", "--gateway=http://127.0.0.1:1"},
+		"HTTP 401":                           {"list", "--token=wrong"},
+		"HTTP 404":                           {"info", "unknown"},
+		"invalid video ID":                   {"download", "../x"},
+		"no such file":                       {"upload", "id", "missing.mp4"},
+		"needs an ID":                        {"upload", "-"},
+		"HTTP 422":                           {"upload", "empty", "-"},
+		"contains no .m3u8 playlist":         {"upload", "id", "."},
+	} {
+		result := f.runCommand(t, nil, arguments...)
+		assert.NotZero(t, result.exitCode, arguments)
+		assert.Contains(t, result.stderr, expectedError)
+	}
+}
+
+func (f *fixture) testNodeCommands(t *testing.T) {
+	require.Len(t, decodeJSON[api.NodeList](t, f.requireSuccess(t, "node", "list", "--json")).Nodes, len(f.cluster.Processes))
+	require.Contains(t, f.requireSuccess(t, "status"), "13 of 13 nodes up")
+	f.requireSuccess(t, "node", "inject", "storage-0", "--channels=0")
+	require.Contains(t, f.runCommand(t, nil, "node", "remove", "storage-0").stderr, "HTTP 409")
+	require.Equal(t, "storage-0: draining\n", f.requireSuccess(t, "node", "drain", "storage-0"))
+	require.Equal(t, "storage-0: active\n", f.requireSuccess(t, "node", "undrain", "storage-0"))
+}
+
+func (f *fixture) testRotation(t *testing.T) {
+	waitForStatus := func(expectedStatus int, path, token string) {
+		t.Helper()
+		for _, gateway := range f.cluster.Gateways {
+			require.EventuallyWithT(t, func(t *assert.CollectT) {
+				require.Equal(t, expectedStatus, sendRequest(t, http.MethodGet, gateway+path, http.Header{"Authorization": {"Bearer " + token}}, nil).status)
+			}, waitTimeout, pollInterval)
+		}
+	}
+	record, _ := f.uploadSynthetic(t, "rotation")
+	require.Contains(t, f.runCommand(t, nil, "credentials", "rotate", "token", "retire").stderr, "cannot retire")
+	f.requireSuccess(t, "credentials", "rotate", "signing-key", "add")
+	f.requireSuccess(t, "credentials", "rotate", "signing-key", "promote")
+	newToken := strings.TrimSpace(f.requireSuccess(t, "credentials", "rotate", "token", "add"))
+	waitForStatus(http.StatusOK, "/v1/videos", newToken)
+	waitForStatus(http.StatusOK, "/v1/videos", f.cluster.Token)
+	waitForStatus(http.StatusOK, record.PlaybackPath, "")
+
+	f.requireSuccess(t, "credentials", "rotate", "token", "promote")
+	f.requireSuccess(t, "credentials", "rotate", "token", "retire")
+	f.requireSuccess(t, "credentials", "rotate", "signing-key", "retire")
+	waitForStatus(http.StatusUnauthorized, "/v1/videos", f.cluster.Token)
+	waitForStatus(http.StatusForbidden, record.PlaybackPath, "")
+
+	certificatePath := filepath.Join(f.cluster.CredentialsDirectory, "node.crt")
+	oldCertificate := readFile(t, certificatePath)
+	f.requireSuccess(t, "credentials", "renew")
+	require.NotEqual(t, oldCertificate, readFile(t, certificatePath))
+	f.cluster.Terminate("gateway-0")
+	require.NoError(t, f.cluster.Restart("gateway-0"))
+	waitForStatus(http.StatusOK, decodeJSON[api.Video](t, f.requireSuccess(t, "info", "rotation", "--json")).PlaybackPath, "")
+}
+
+func TestVersionAndCompletion(t *testing.T) {
+	executable := testcluster.BuildExecutable(t)
+	version, err := exec.Command(executable, "--version").Output()
+	require.NoError(t, err)
+	require.Regexp(t, `^vodstore \S+ \(go`, string(version))
+	completion := exec.Command(executable)
+	completion.Env = []string{"COMP_LINE=vodstore node und"}
+	candidates, err := completion.Output()
+	require.NoError(t, err)
+	require.Equal(t, "undrain\n", string(candidates))
+}

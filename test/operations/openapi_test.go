@@ -1,0 +1,134 @@
+package operations_test
+
+import (
+	"bytes"
+	"encoding/base64"
+	"io"
+	"maps"
+	"net/http"
+	"net/http/httptest"
+	"path"
+	"reflect"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/getkin/kin-openapi/openapi3"
+	"github.com/getkin/kin-openapi/openapi3filter"
+	"github.com/getkin/kin-openapi/routers"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/sovira/vodstore/api"
+)
+
+func loadSpecification(t *testing.T) *openapi3.T {
+	specification, err := openapi3.NewLoader().LoadFromFile(getSourcePath("api/openapi.yaml"))
+	require.NoError(t, err)
+	require.NoError(t, specification.Validate(t.Context()))
+	return specification
+}
+
+func TestOpenAPIDescribesEveryField(t *testing.T) {
+	var compare func(name string, goType reflect.Type, schema *openapi3.Schema)
+	compare = func(name string, goType reflect.Type, schema *openapi3.Schema) {
+		switch {
+		case goType.Kind() == reflect.Pointer:
+			compare(name, goType.Elem(), schema)
+		case goType.Kind() == reflect.Slice:
+			compare(name, goType.Elem(), schema.Items.Value)
+		case goType.Kind() == reflect.Struct && goType != reflect.TypeFor[time.Time]():
+			var keys []string
+			for field := range goType.Fields() {
+				key, _, _ := strings.Cut(field.Tag.Get("json"), ",")
+				if keys = append(keys, key); schema.Properties[key] != nil {
+					compare(name+"."+key, field.Type, schema.Properties[key].Value)
+				}
+			}
+			assert.ElementsMatch(t, keys, slices.Collect(maps.Keys(schema.Properties)), name)
+		}
+	}
+	schemas := loadSpecification(t).Components.Schemas
+	for _, document := range []any{api.VideoList{}, api.NodeList{}, api.Status{}, api.Schedule{}, api.Verification{}, api.Premiere{}, api.Problem{}} {
+		goType := reflect.TypeOf(document)
+		compare(goType.Name(), goType, schemas[goType.Name()].Value)
+	}
+}
+
+func TestOpenAPIDescribesEveryRoute(t *testing.T) {
+	specification := loadSpecification(t)
+	routes := regexp.MustCompile(`"([A-Z]+) (/[^"]+)"`).FindAllStringSubmatch(string(readFile(t, getSourcePath("internal/gateway/routes.go"))), -1)
+	require.NotEmpty(t, routes)
+	for _, route := range routes {
+		item := specification.Paths.Value(route[2])
+		assert.True(t, item != nil && item.GetOperation(route[1]) != nil, "%s is not in openapi.yaml", route[0])
+	}
+}
+
+// testOpenAPI calls every operation of the file and validates the requests and responses.
+func (f *fixture) testOpenAPI(t *testing.T) {
+	specification := loadSpecification(t)
+	routes := map[string]*routers.Route{}
+	for template, item := range specification.Paths.Map() {
+		for method, operation := range item.Operations() {
+			routes[operation.OperationID] = &routers.Route{Spec: specification, Path: template, PathItem: item, Method: method, Operation: operation}
+		}
+	}
+	uncalled := maps.Clone(routes)
+	parameters := map[string]string{"id": "openapi", "name": "storage-1"}
+	call := func(operationID string, expectedStatus int, query, body string, headerPairs ...string) httpResult {
+		route := routes[operationID]
+		delete(uncalled, operationID)
+		url := f.cluster.Gateways[0] + route.Path + query
+		for name, value := range parameters {
+			url = strings.ReplaceAll(url, "{"+name+"}", value)
+		}
+		request := httptest.NewRequest(route.Method, url, strings.NewReader(body))
+		request.Header = http.Header{"Tus-Resumable": {"1.0.0"}, "Content-Type": {"application/json"}}
+		for pair := range slices.Chunk(headerPairs, 2) {
+			request.Header.Set(pair[0], pair[1])
+		}
+		if route.Operation.Security == nil {
+			require.Equal(t, http.StatusUnauthorized, sendRequest(t, route.Method, url, request.Header, nil).status, operationID)
+			request.Header.Set("Authorization", "Bearer "+f.cluster.Token)
+		}
+		input := &openapi3filter.RequestValidationInput{Request: request, PathParams: parameters, Route: route,
+			Options: &openapi3filter.Options{AuthenticationFunc: openapi3filter.NoopAuthenticationFunc, IncludeResponseStatus: true}}
+		require.NoError(t, openapi3filter.ValidateRequest(t.Context(), input), operationID)
+		response := sendRequest(t, route.Method, url, request.Header, []byte(body))
+		require.Equal(t, expectedStatus, response.status, "%s: %s", operationID, response.body)
+		assert.NoError(t, openapi3filter.ValidateResponse(t.Context(), &openapi3filter.ResponseValidationInput{RequestValidationInput: input,
+			Status: response.status, Header: response.header, Body: io.NopCloser(bytes.NewReader(response.body)), Options: input.Options}), operationID)
+		return response
+	}
+
+	call("uploadVideo", http.StatusUnsupportedMediaType, "", strings.Repeat("not a video", 100), "Content-Type", "application/octet-stream")
+	record := decodeJSON[api.Video](t, string(call("uploadVideo", http.StatusCreated, "?segment_bytes=4", "0123456789", "Content-Type", "application/octet-stream").body))
+	for _, operationID := range []string{"listVideos", "getVideo", "downloadVideo", "getSchedule", "verifyVideo", "getStatus", "listNodes", "checkLiveness", "checkReadiness", "getMetrics"} {
+		call(operationID, http.StatusOK, "", "")
+	}
+	call("downloadVideo", http.StatusPartialContent, "", "", "Range", "bytes=1-2")
+	call("announcePremiere", http.StatusOK, "", `{"starts_at": "`+time.Now().Add(24*time.Hour).Format(time.RFC3339)+`", "ramp_seconds": 600, "expected_viewers": 5}`)
+	call("cancelPremiere", http.StatusNoContent, "", "")
+	parameters["token"] = strings.TrimSuffix(path.Base(record.PlaybackPath), ".m3u8")
+	call("startStream", http.StatusOK, "", "")
+	call("authorizeResource", http.StatusNoContent, "", "", "X-Original-URI", record.PlaybackPath)
+	call("authorizeResource", http.StatusForbidden, "", "", "X-Original-URI", "/play/other")
+
+	metadata := "id " + base64.StdEncoding.EncodeToString([]byte("openapi")) + ",segment_bytes " + base64.StdEncoding.EncodeToString([]byte("4"))
+	parameters["upload"] = path.Base(call("createUpload", http.StatusCreated, "", "", "Upload-Length", "5", "Upload-Metadata", metadata).header.Get("Location"))
+	call("appendUpload", http.StatusNoContent, "", "hello", "Upload-Offset", "0", "Content-Type", "application/offset+octet-stream")
+	call("getUploadOffset", http.StatusOK, "", "")
+	call("getUploadResult", http.StatusOK, "", "")
+	call("deleteUpload", http.StatusNoContent, "", "")
+
+	call("setInjection", http.StatusOK, "", `{"channels": 0}`)
+	call("removeNode", http.StatusConflict, "", "")
+	call("drainNode", http.StatusAccepted, "", "")
+	call("undrainNode", http.StatusNoContent, "", "")
+	call("deleteVideo", http.StatusNoContent, "", "")
+	call("getVideo", http.StatusNotFound, "", "")
+	require.Empty(t, slices.Collect(maps.Keys(uncalled)))
+}
