@@ -11,6 +11,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/sovira/vodstore/internal/manifest"
+	"github.com/sovira/vodstore/internal/media/track"
 )
 
 const (
@@ -136,7 +137,7 @@ func (v *verifier) verifyWindow(ctx context.Context, encodedRecipe []byte, lengt
 		if err := v.assembler.assembleBlock(decoded, int64(offset), v.actual[:count]); err != nil {
 			return err
 		}
-		if err := readFull(v.asset.source, v.expected[:count], v.position); err != nil {
+		if err := track.ReadFull(v.asset.source, v.expected[:count], v.position); err != nil {
 			return err
 		}
 		if !bytes.Equal(v.actual[:count], v.expected[:count]) {

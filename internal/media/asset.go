@@ -96,11 +96,3 @@ func (a *Asset) Emit(ctx context.Context, consume func(object []byte) error) (*m
 	}
 	return &m, nil
 }
-
-// readFull fills buffer from offset.
-func readFull(source io.ReaderAt, buffer []byte, offset int64) error {
-	if count, err := source.ReadAt(buffer, offset); count < len(buffer) {
-		return fmt.Errorf("read %d source bytes at offset %d: %w", len(buffer), offset, err)
-	}
-	return nil
-}

@@ -11,6 +11,7 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"github.com/sovira/vodstore/internal/manifest"
+	"github.com/sovira/vodstore/internal/media/track"
 )
 
 // A recipe object reassembles one window of the source. It holds the window's extent map and its
@@ -96,7 +97,7 @@ func (w *recipeWriter) addResidual(end int64) error {
 		start := len(w.residual)
 		length := int(min(end-w.position, int64(recipeTargetBytes-start)))
 		w.residual = slices.Grow(w.residual, length)[:start+length]
-		if w.err = readFull(w.source, w.residual[start:], w.position); w.err == nil {
+		if w.err = track.ReadFull(w.source, w.residual[start:], w.position); w.err == nil {
 			w.addStep(manifest.Slice{Object: residualObject, Length: length})
 		}
 	}

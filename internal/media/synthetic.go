@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/sovira/vodstore/internal/manifest"
+	"github.com/sovira/vodstore/internal/media/track"
 )
 
 // OpenSynthetic cuts size opaque bytes into 4-second segments of segmentBytes; the last may be shorter.
@@ -32,6 +33,6 @@ func OpenSynthetic(source io.ReaderAt, size, segmentBytes int64) (*Asset, error)
 	return &Asset{source: source, size: size, layout: layout{
 		template:    manifest.Manifest{Format: manifest.FormatSynthetic, Renditions: []manifest.Rendition{rendition}},
 		objectSizes: objectSizes,
-		fillObject:  func(index int, object []byte) error { return readFull(source, object, int64(index)*segmentBytes) },
+		fillObject:  func(index int, object []byte) error { return track.ReadFull(source, object, int64(index)*segmentBytes) },
 	}}, nil
 }

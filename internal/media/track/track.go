@@ -1,2 +1,151 @@
 // Package track is the container-independent description of a source that demuxers produce.
 package track
+
+import (
+	"fmt"
+	"strings"
+	"time"
+)
+
+// The limits that bound the memory and time of ingest.
+const (
+	MaxSampleCount     = 4_000_000 // in all served tracks, at 24 bytes each
+	MaxTrackCount      = 128
+	MaxAudioTrackCount = 16 // served; further audio tracks are only stored
+	MaxConfigBytes     = 256 << 10
+	MaxDuration        = 48 * time.Hour
+)
+
+// Kind is the media type of a track.
+type Kind string
+
+// Only Video and Audio tracks can be served.
+const (
+	Video    Kind = "video"
+	Audio    Kind = "audio"
+	Subtitle Kind = "subtitle"
+	Data     Kind = "data"
+)
+
+// Sample is one coded frame, stored contiguously in the source. Times are in Track.Timescale.
+type Sample struct {
+	Offset            int64
+	Size, Duration    uint32
+	CompositionOffset int32
+	IsSync            bool
+}
+
+// Track is one elementary stream.
+type Track struct {
+	Number int // the container's identifier
+	Kind   Kind
+	// Codec is the ISO BMFF sample entry type or, if there is none, the container's name for the codec.
+	Codec string
+	// UnservedReason is empty for a track that is served.
+	UnservedReason string
+	IsDisabled     bool
+	Language, Name string
+
+	// Config is the payload of the codec's configuration box (ConfigBoxTypes).
+	Config []byte
+	// ExtraBoxes are further children of the sample entry, such as colr and pasp.
+	ExtraBoxes []byte
+	// Width and Height are the coded size.
+	Width, Height int
+	// Geometry is the matrix, width and height of a tkhd box, or nil for the identity.
+	Geometry                             []byte
+	SampleRate, ChannelCount, SampleBits int
+
+	// CodecString (RFC 6381) is set by Movie.AddTrack.
+	CodecString string
+
+	Timescale uint32
+	// StartTime is the decode time of the first sample on the movie's timeline. It may be negative.
+	StartTime int64
+	Samples   []Sample
+}
+
+// String names the track in warnings and errors.
+func (t *Track) String() string { return fmt.Sprintf("%s track %d (%.32q)", t.Kind, t.Number, t.Codec) }
+
+// IsServed reports whether the track becomes a rendition.
+func (t *Track) IsServed() bool { return t.UnservedReason == "" }
+
+// ToSeconds converts from the track's timescale.
+func (t *Track) ToSeconds(ticks int64) float64 { return float64(ticks) / float64(t.Timescale) }
+
+// SumDurations returns the duration of all samples in the track's timescale.
+func (t *Track) SumDurations() int64 {
+	var total int64
+	for i := range t.Samples {
+		total += int64(t.Samples[i].Duration)
+	}
+	return total
+}
+
+// Movie is the tracks of one source.
+type Movie struct {
+	Tracks      []*Track
+	Warnings    []string
+	sampleCount int64
+}
+
+// AddWarning records something that impairs playback.
+func (m *Movie) AddWarning(format string, arguments ...any) {
+	m.Warnings = append(m.Warnings, fmt.Sprintf(format, arguments...))
+}
+
+// AddTrack appends t and decides whether it is served. Demuxers read the samples of served tracks only.
+func (m *Movie) AddTrack(t *Track) error {
+	if len(m.Tracks) == MaxTrackCount {
+		return NewTooLargeError(RemuxCommand, "the file has more than %d tracks", MaxTrackCount)
+	}
+	servedCount := 0
+	for _, other := range m.Tracks {
+		if other.Kind == t.Kind && other.IsServed() {
+			servedCount++
+		}
+	}
+	switch {
+	case t.Kind != Video && t.Kind != Audio:
+		t.UnservedReason = "only video and audio tracks are served; upload a packaged HLS directory to serve WebVTT subtitles"
+	case !t.IsServed():
+	case t.Kind == Video && servedCount > 0:
+		t.UnservedReason = "only the first video track is served"
+	case servedCount == MaxAudioTrackCount:
+		t.UnservedReason = fmt.Sprintf("only %d audio tracks are served", MaxAudioTrackCount)
+	default:
+		t.describeCodec()
+	}
+	t.Name = strings.ToValidUTF8(t.Name[:min(len(t.Name), 64)], "")
+	t.Language = normalizeLanguage(t.Language)
+	m.Tracks = append(m.Tracks, t)
+	return nil
+}
+
+// ReserveSamples must succeed before count more samples are allocated.
+func (m *Movie) ReserveSamples(count int64) error {
+	if m.sampleCount += count; m.sampleCount > MaxSampleCount {
+		return NewTooLargeError(SplitCommand, "the file has at least %d video and audio samples, expected at most %d", m.sampleCount, MaxSampleCount)
+	}
+	return nil
+}
+
+// twoLetterLanguages maps common ISO 639-2 codes to the shorter form that RFC 5646 requires.
+var twoLetterLanguages = map[string]string{
+	"ara": "ar", "ces": "cs", "chi": "zh", "cze": "cs", "dan": "da", "deu": "de", "dut": "nl", "ell": "el", "eng": "en", "fin": "fi",
+	"fra": "fr", "fre": "fr", "ger": "de", "gre": "el", "heb": "he", "hin": "hi", "hun": "hu", "ind": "id", "ita": "it", "jpn": "ja",
+	"kor": "ko", "nld": "nl", "nor": "no", "pol": "pl", "por": "pt", "ron": "ro", "rum": "ro", "rus": "ru", "spa": "es", "swe": "sv",
+	"tha": "th", "tur": "tr", "ukr": "uk", "vie": "vi", "zho": "zh",
+}
+
+func normalizeLanguage(language string) string {
+	const tagCharacters = "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789-"
+	if language == "und" || len(language) > 35 || strings.Trim(language, tagCharacters) != "" {
+		return ""
+	}
+	if short, found := twoLetterLanguages[language]; found {
+		return short
+	}
+	return language
+}

@@ -1,0 +1,177 @@
+package media
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"math"
+	"slices"
+
+	"github.com/sovira/vodstore/internal/manifest"
+	"github.com/sovira/vodstore/internal/media/mp4"
+	"github.com/sovira/vodstore/internal/media/track"
+)
+
+// remuxer lays a movie out as fragmented MP4. Object 0 holds the init segments; object 1+i holds
+// interval i, with one moof and mdat for each track.
+type remuxer struct {
+	source       io.ReaderAt
+	tracks       []trackRuns
+	initSegments []byte
+}
+
+const firstIntervalObject = 1
+
+// layOutMovie plans the reversible remux. It adds to movie.Warnings.
+func layOutMovie(source io.ReaderAt, size int64, format manifest.Format, movie *track.Movie) (layout, error) {
+	served, err := selectTracks(movie)
+	if err != nil {
+		return layout{}, err
+	}
+	if err := checkSamples(served, size); err != nil {
+		return layout{}, err
+	}
+	if err := normalizeTimes(movie, served); err != nil {
+		return layout{}, err
+	}
+	r := &remuxer{source: source}
+	if r.tracks, err = cutIntervals(served); err != nil {
+		return layout{}, err
+	}
+	result := layout{template: manifest.Manifest{Format: format}, objectSizes: []uint32{0}, fillObject: r.fillObject, listExtents: r.listExtents}
+	for i := range r.tracks {
+		rendition := r.addRendition(&r.tracks[i], &result.objectSizes)
+		if rendition.IsAudioOnly {
+			rendition.Name = chooseRenditionName(r.tracks[i].Track, result.template.Renditions)
+		}
+		result.template.Renditions = append(result.template.Renditions, rendition)
+	}
+	result.objectSizes[0] = uint32(len(r.initSegments))
+
+	if video := &r.tracks[0]; video.Kind == track.Video {
+		var longest int64
+		for _, current := range video.runs {
+			longest = max(longest, current.duration)
+			result.template.HasDependentSegments = result.template.HasDependentSegments || !video.Samples[current.firstSample].IsSync
+		}
+		movie.WarnAboutSegments(video.Track, video.ToSeconds(longest), result.template.HasDependentSegments)
+		reader := track.NewReader(source, size)
+		if hasOpenGOP(reader, video.Track) {
+			result.template.HasDependentSegments = true
+			movie.WarnAboutOpenGOP(video.Track)
+		}
+		err = reader.Err()
+	}
+	return result, err
+}
+
+// addRendition appends the track's init segment and segments to their objects.
+func (r *remuxer) addRendition(t *trackRuns, objectSizes *[]uint32) manifest.Rendition {
+	initSegment := mp4.BuildInitSegment(t.Track)
+	rendition := manifest.Rendition{
+		IsAudioOnly: t.Kind == track.Audio, Codecs: t.CodecString, Language: t.Language,
+		Width: t.Width, Height: t.Height, ChannelCount: t.ChannelCount,
+		Init:     manifest.Slice{Offset: len(r.initSegments), Length: len(initSegment)},
+		Segments: make([]manifest.Segment, len(t.runs)),
+	}
+	r.initSegments = append(r.initSegments, initSegment...)
+	var header []byte
+	var seconds float64
+	for i := range t.runs {
+		current := &t.runs[i]
+		object := firstIntervalObject + int(current.interval)
+		for len(*objectSizes) <= object {
+			*objectSizes = append(*objectSizes, 0)
+		}
+		header = mp4.AppendFragmentHeader(header[:0], i+1, current.decodeTime, t.getSamples(current))
+		current.offset, current.headerBytes = (*objectSizes)[object], uint32(len(header))
+		length := current.headerBytes + current.dataBytes
+		(*objectSizes)[object] += length
+		seconds = t.ToSeconds(current.decodeTime + current.duration - t.StartTime)
+		rendition.Segments[i] = manifest.Segment{Object: uint32(object), Offset: current.offset, Length: length, EndMillis: max(1, uint32(math.Round(1000*seconds)))}
+	}
+	if t.Kind == track.Video {
+		rendition.FrameRateMilli = int(math.Round(1000 * float64(len(t.Samples)) / seconds))
+	}
+	setBitrates(&rendition)
+	return rendition
+}
+
+// chooseRenditionName returns a name that no rendition in existing has.
+func chooseRenditionName(t *track.Track, existing []manifest.Rendition) string {
+	name := cmp.Or(t.Name, t.Language, "Audio")
+	for slices.ContainsFunc(existing, func(other manifest.Rendition) bool { return other.Name == name }) {
+		name = fmt.Sprintf("%s (track %d)", name, t.Number)
+	}
+	return name
+}
+
+func setBitrates(rendition *manifest.Rendition) {
+	var totalBytes int
+	var startMillis uint32
+	for _, segment := range rendition.Segments {
+		length := len(rendition.Prefix) + int(segment.Length)
+		rendition.PeakBitrate = max(rendition.PeakBitrate, 8000*length/int(max(segment.EndMillis-startMillis, 1))+1)
+		totalBytes, startMillis = totalBytes+length, segment.EndMillis
+	}
+	rendition.AverageBitrate = 8000 * totalBytes / int(max(startMillis, 1))
+}
+
+func (r *remuxer) fillObject(index int, object []byte) error {
+	if index < firstIntervalObject {
+		copy(object, r.initSegments)
+		return nil
+	}
+	for _, t := range r.tracks {
+		runIndex, found := slices.BinarySearchFunc(t.runs, int32(index-firstIntervalObject), func(candidate run, interval int32) int {
+			return cmp.Compare(candidate.interval, interval)
+		})
+		if !found {
+			continue
+		}
+		current := &t.runs[runIndex]
+		samples := t.getSamples(current)
+		position := len(mp4.AppendFragmentHeader(object[:current.offset], runIndex+1, current.decodeTime, samples))
+		for len(samples) > 0 {
+			count, length := measureContiguous(samples)
+			if err := track.ReadFull(r.source, object[position:][:length], samples[0].Offset); err != nil {
+				return err
+			}
+			samples, position = samples[count:], position+length
+		}
+	}
+	return nil
+}
+
+// measureContiguous returns the count and the total size of the leading samples that are adjacent in the source.
+func measureContiguous(samples []track.Sample) (count, length int) {
+	for count < len(samples) && samples[count].Offset == samples[0].Offset+int64(length) {
+		length += int(samples[count].Size)
+		count++
+	}
+	return count, length
+}
+
+func (r *remuxer) listExtents() []extentIterator {
+	var iterators []extentIterator
+	for _, t := range r.tracks {
+		runs := t.runs
+		var samples []track.Sample
+		var next manifest.Slice
+		iterators = append(iterators, func() (extent, bool) {
+			if len(samples) == 0 {
+				if len(runs) == 0 {
+					return extent{}, false
+				}
+				next = manifest.Slice{Object: firstIntervalObject + int(runs[0].interval), Offset: int(runs[0].offset + runs[0].headerBytes)}
+				samples, runs = t.getSamples(&runs[0]), runs[1:]
+			}
+			count, length := measureContiguous(samples)
+			next.Offset, next.Length = next.Offset+next.Length, length
+			result := extent{sourceOffset: samples[0].Offset, Slice: next}
+			samples = samples[count:]
+			return result, true
+		})
+	}
+	return iterators
+}

@@ -1,0 +1,179 @@
+package track
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math/bits"
+	"strings"
+
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg4audio"
+)
+
+// ConfigBoxTypes maps each sample entry type that is served to the type of its configuration box.
+var ConfigBoxTypes = map[string]string{
+	"avc1": "avcC", "avc3": "avcC", "hvc1": "hvcC", "hev1": "hvcC", "vp09": "vpcC", "av01": "av1C",
+	"mp4a": "esds", "Opus": "dOps", "ac-3": "dac3", "ec-3": "dec3", "fLaC": "dfLa",
+}
+
+var minConfigBytes = map[string]int{"avcC": 7, "hvcC": 23, "vpcC": 12, "av1C": 4, "esds": 4, "dOps": 11, "dac3": 3, "dec3": 5, "dfLa": 42}
+
+// The objectTypeIndication values of ISO 14496-1.
+const (
+	ObjectTypeAAC = 0x40
+	ObjectTypeMP3 = 0x6b
+)
+
+// MP3CodecString is the name that RFC 8216 implementations use for MP3.
+const MP3CodecString = "mp4a.40.34"
+
+// UnsupportedCodecReason is the UnservedReason of a codec that is not in ConfigBoxTypes.
+const UnsupportedCodecReason = "its codec is not one of H.264, HEVC, VP9, AV1, AAC, MP3, Opus, FLAC, AC-3 and E-AC-3"
+
+// describeCodec sets CodecString, or else UnservedReason.
+func (t *Track) describeCodec() {
+	configType, isSupported := ConfigBoxTypes[t.Codec]
+	config := t.Config
+	if !isSupported || (t.Kind == Video) != strings.HasSuffix(configType, "C") {
+		t.UnservedReason = UnsupportedCodecReason
+		return
+	}
+	if len(config) < minConfigBytes[configType] {
+		t.UnservedReason = fmt.Sprintf("its %s codec configuration is missing or truncated (%d bytes)", configType, len(config))
+		return
+	}
+	switch configType {
+	case "avcC":
+		t.CodecString = fmt.Sprintf("%s.%x", t.Codec, config[1:4])
+	case "hvcC":
+		t.CodecString = FormatHEVCCodec(t.Codec, config[1:13])
+	case "vpcC":
+		t.CodecString = fmt.Sprintf("vp09.%02d.%02d.%02d", config[4], max(config[5], 10), config[6]>>4)
+	case "av1C":
+		bitDepth := 8 + 2*(config[2]>>6&1) + 2*(config[2]>>5&1)
+		t.CodecString = fmt.Sprintf("av01.%d.%02d%c.%02d", config[1]>>5, config[1]&31, "MH"[config[2]>>7], bitDepth)
+	case "esds":
+		t.describeMPEG4Audio()
+	case "dac3":
+		t.CodecString, t.ChannelCount = t.Codec, countAC3Channels(config[1]>>3&7, config[1]>>2&1)
+	case "dec3":
+		t.CodecString, t.ChannelCount = t.Codec, countAC3Channels(config[3]>>1&7, config[3]&1)
+	case "dOps":
+		t.CodecString = "opus"
+	default:
+		t.CodecString = t.Codec
+	}
+}
+
+func countAC3Channels(codingMode, lowFrequencyChannels byte) int {
+	return [8]int{2, 1, 2, 3, 3, 4, 4, 5}[codingMode] + int(lowFrequencyChannels)
+}
+
+// FormatHEVCCodec returns the codec string of the first 12 bytes of a profile_tier_level (ISO 14496-15, E.3).
+func FormatHEVCCodec(entryType string, profileTierLevel []byte) string {
+	first := profileTierLevel[0]
+	text := fmt.Sprintf("%s.%s%d.%X.%c%d", entryType, [4]string{"", "A", "B", "C"}[first>>6], first&31,
+		bits.Reverse32(binary.BigEndian.Uint32(profileTierLevel[1:])), "LH"[first>>5&1], profileTierLevel[11])
+	for _, constraint := range []byte(strings.TrimRight(string(profileTierLevel[5:11]), "\x00")) {
+		text += fmt.Sprintf(".%X", constraint)
+	}
+	return text
+}
+
+func (t *Track) describeMPEG4Audio() {
+	objectType, specificConfig := parseESDescriptor(t.Config[4:])
+	const firstMPEG2AAC, lastMPEG2AAC, mpeg2Audio = 0x66, 0x68, 0x69
+	switch {
+	case objectType == ObjectTypeMP3 || objectType == mpeg2Audio:
+		t.CodecString = MP3CodecString
+	case (objectType == ObjectTypeAAC || (objectType >= firstMPEG2AAC && objectType <= lastMPEG2AAC)) && len(specificConfig) >= 2:
+		audioObjectType := int(specificConfig[0] >> 3)
+		if audioObjectType == 31 {
+			audioObjectType = 32 + int(binary.BigEndian.Uint16(specificConfig)>>5&63)
+		}
+		t.CodecString = fmt.Sprintf("mp4a.40.%d", audioObjectType)
+		var config mpeg4audio.AudioSpecificConfig
+		if config.Unmarshal(specificConfig) == nil && config.ChannelConfig > 2 {
+			t.ChannelCount = [8]int{3: 3, 4, 5, 6, 8}[config.ChannelConfig&7]
+		}
+	default:
+		t.UnservedReason = fmt.Sprintf("%s (MPEG-4 object type %#x)", UnsupportedCodecReason, objectType)
+	}
+}
+
+// The descriptor tags of ISO 14496-1.
+const (
+	tagElementaryStream = 3
+	tagDecoderConfig    = 4
+	tagDecoderSpecific  = 5
+	tagSyncLayerConfig  = 6
+)
+
+func parseESDescriptor(data []byte) (objectType byte, specificConfig []byte) {
+	skip := func(count int) { data = data[min(count, len(data)):] }
+	enter := func(tag byte) bool {
+		if len(data) == 0 || data[0] != tag {
+			return false
+		}
+		length := 0
+		for isContinued := true; isContinued && len(data) > 1; {
+			skip(1)
+			length, isContinued = (length<<7|int(data[0]&0x7f))&0xfffffff, data[0]&0x80 != 0
+		}
+		skip(1)
+		data = data[:min(length, len(data))]
+		return len(data) > 0
+	}
+	if !enter(tagElementaryStream) || len(data) < 3 {
+		return 0, nil
+	}
+	flags := data[2]
+	skip(3 + 2*int(flags>>7)) // ES_ID, flags, dependsOn_ES_ID
+	if flags&0x40 != 0 && len(data) > 0 {
+		skip(1 + int(data[0])) // URL
+	}
+	skip(2 * int(flags>>5&1)) // OCR_ES_Id
+	if !enter(tagDecoderConfig) {
+		return 0, nil
+	}
+	objectType = data[0]
+	if skip(13); !enter(tagDecoderSpecific) {
+		return objectType, nil
+	}
+	return objectType, data
+}
+
+// BuildESDS returns the payload of an esds box for an audio stream.
+func BuildESDS(objectType byte, specificConfig []byte) []byte {
+	wrap := func(tag byte, payload []byte) []byte {
+		length := len(payload)
+		return append([]byte{tag, byte(length>>21) | 0x80, byte(length>>14) | 0x80, byte(length>>7) | 0x80, byte(length) & 0x7f}, payload...)
+	}
+	const audioStreamType = 5<<2 | 1
+	decoderConfig := append([]byte{objectType, audioStreamType}, make([]byte, 11)...)
+	if len(specificConfig) > 0 {
+		decoderConfig = append(decoderConfig, wrap(tagDecoderSpecific, specificConfig)...)
+	}
+	stream := append(append([]byte{0, 1, 0}, wrap(tagDecoderConfig, decoderConfig)...), wrap(tagSyncLayerConfig, []byte{2})...)
+	return append(make([]byte, 4), wrap(tagElementaryStream, stream)...)
+}
+
+// WarnAboutCodec adds a warning if common browsers cannot decode t.CodecString.
+func (m *Movie) WarnAboutCodec(t *Track) {
+	family, parameters, _ := strings.Cut(t.CodecString, ".")
+	switch family {
+	case "hvc1", "hev1":
+		m.AddWarning("%s is HEVC, which browsers play only with a hardware decoder; convert it with: %s", t, TranscodeCommand)
+	case "ac-3", "ec-3":
+		m.AddWarning("%s is Dolby Digital, which Chromium and Firefox do not play; convert it with: %s", t, AudioCommand)
+	case "avc1", "avc3":
+		const highProfile = "64"
+		if parameters[:2] > highProfile {
+			m.AddWarning("%s has an H.264 profile above High (%s: 10-bit, 4:2:2 or 4:4:4), which most devices do not play; convert it with: %s", t, t.CodecString, TranscodeCommand)
+		}
+	}
+}
+
+// WarnAboutOpenGOP adds the warning for H.264 keyframes that are not IDR pictures.
+func (m *Movie) WarnAboutOpenGOP(t *Track) {
+	m.AddWarning("%s has open GOPs (keyframes that are not IDR pictures), so a seek may fail in Chromium; convert it with: %s", t, TranscodeCommand)
+}
