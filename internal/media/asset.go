@@ -39,7 +39,7 @@ type Asset struct {
 
 // layout is the format-specific division of a source into playback objects.
 type layout struct {
-	// template is the manifest without Objects, Windows and Warnings.
+	// template is the manifest without Objects and Windows.
 	template    manifest.Manifest
 	objectSizes []uint32
 	// fillObject writes playback object index into object, which has the length objectSizes[index].
@@ -54,7 +54,6 @@ type layout struct {
 // reassemble to the source.
 func (a *Asset) Emit(ctx context.Context, consume func(object []byte) error) (*manifest.Manifest, error) {
 	m := a.template
-	m.Warnings = a.Warnings
 	m.Objects = make([]manifest.Object, 0, len(a.objectSizes))
 	emitObject := func(object []byte) error {
 		if err := ctx.Err(); err != nil {

@@ -1,32 +1,63 @@
 package media
 
 import (
+	"fmt"
 	"io"
+	"strings"
 
 	"github.com/sovira/vodstore/internal/manifest"
 	"github.com/sovira/vodstore/internal/media/demo"
+	"github.com/sovira/vodstore/internal/media/hlspackage"
+	"github.com/sovira/vodstore/internal/media/matroska"
 	"github.com/sovira/vodstore/internal/media/mp4"
+	"github.com/sovira/vodstore/internal/media/mpegts"
 	"github.com/sovira/vodstore/internal/media/track"
 )
 
-// Open detects the format of source by its content and parses it.
+// Open detects the format of source by its content and parses it. A tar archive is a packaged HLS directory.
 func Open(source io.ReaderAt, size int64) (*Asset, error) {
 	if size <= 0 {
 		return nil, errEmpty
 	}
-	if !mp4.HasSignature(track.NewReader(source, size).Peek(0, 8)) {
-		return nil, track.NewUnsupportedError(track.RemuxCommand, "the container format is not recognized")
+	header := make([]byte, min(size, 1024))
+	if err := track.ReadFull(source, header, 0); err != nil {
+		return nil, err
 	}
-	movie, err := mp4.Demux(track.NewReader(source, size))
+	var result layout
+	var err error
+	switch {
+	case hlspackage.HasSignature(header):
+		result, err = layOutPackage(source, size)
+	case mp4.HasSignature(header):
+		result, err = layOutMovie(source, size, manifest.FormatMP4, mp4.Demux)
+	case matroska.HasSignature(header):
+		result, err = layOutMovie(source, size, manifest.FormatMatroska, matroska.Demux)
+	case mpegts.HasSignature(header):
+		result, err = layOutTransportStream(source, size)
+	default:
+		err = describeUnknownFormat(string(header))
+	}
 	if err != nil {
 		return nil, err
 	}
-	result, err := layOutMovie(source, size, manifest.FormatMP4, movie)
-	if err != nil {
-		return nil, err
-	}
-	return &Asset{Warnings: movie.Warnings, source: source, size: size, layout: result}, nil
+	return &Asset{Warnings: result.template.Warnings, source: source, size: size, layout: result}, nil
 }
 
-// GenerateDemo returns a 24-second H.264 clip in fragmented MP4, rendered and encoded here.
+func describeUnknownFormat(header string) error {
+	const accepted = "MP4, MOV, Matroska, WebM, MPEG-TS or a tar archive of an HLS directory"
+	if strings.HasPrefix(header, "#EXTM3U") {
+		return fmt.Errorf("%w: the file is an HLS playlist without its segments; upload the whole directory with: vodstore upload ID DIRECTORY", ErrUnsupported)
+	}
+	for signature, name := range map[string]string{
+		"RIFF": "AVI, WAV or WebP", "FLV\x01": "Flash Video", "OggS": "Ogg", "\x00\x00\x01\xba": "an MPEG program stream", "\x30\x26\xb2\x75": "ASF or WMV",
+		"\x06\x0e\x2b\x34": "MXF", "ID3": "MP3", "fLaC": "FLAC", "GIF8": "GIF", "\x1f\x8b": "compressed with gzip", "PK\x03\x04": "a ZIP archive",
+	} {
+		if strings.HasPrefix(header, signature) {
+			return track.NewUnsupportedError(track.TranscodeCommand, "the file is %s, expected %s", name, accepted)
+		}
+	}
+	return track.NewUnsupportedError(track.TranscodeCommand, "the container format is not recognized (the file starts with %.8x), expected %s", header, accepted)
+}
+
+// GenerateDemo returns a 24-second H.264 clip in fragmented MP4, which it renders and encodes.
 func GenerateDemo() []byte { return demo.Generate() }

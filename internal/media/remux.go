@@ -22,8 +22,13 @@ type remuxer struct {
 
 const firstIntervalObject = 1
 
-// layOutMovie plans the reversible remux. It adds to movie.Warnings.
-func layOutMovie(source io.ReaderAt, size int64, format manifest.Format, movie *track.Movie) (layout, error) {
+// layOutMovie plans the reversible remux.
+func layOutMovie(source io.ReaderAt, size int64, format manifest.Format, demux func(*track.Reader) (*track.Movie, error)) (layout, error) {
+	reader := track.NewReader(source, size)
+	movie, err := demux(reader)
+	if err != nil {
+		return layout{}, err
+	}
 	served, err := selectTracks(movie)
 	if err != nil {
 		return layout{}, err
@@ -55,14 +60,13 @@ func layOutMovie(source io.ReaderAt, size int64, format manifest.Format, movie *
 			result.template.HasDependentSegments = result.template.HasDependentSegments || !video.Samples[current.firstSample].IsSync
 		}
 		movie.WarnAboutSegments(video.Track, video.ToSeconds(longest), result.template.HasDependentSegments)
-		reader := track.NewReader(source, size)
 		if hasOpenGOP(reader, video.Track) {
 			result.template.HasDependentSegments = true
 			movie.WarnAboutOpenGOP(video.Track)
 		}
-		err = reader.Err()
 	}
-	return result, err
+	result.template.Warnings = movie.Warnings
+	return result, reader.Err()
 }
 
 // addRendition appends the track's init segment and segments to their objects.

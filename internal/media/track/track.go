@@ -107,15 +107,17 @@ func (m *Movie) AddTrack(t *Track) error {
 		}
 	}
 	switch {
-	case t.Kind != Video && t.Kind != Audio:
-		t.UnservedReason = "only video and audio tracks are served; upload a packaged HLS directory to serve WebVTT subtitles"
+	case t.Kind == Subtitle:
+		t.UnservedReason = "subtitles are served only as WebVTT renditions of a packaged HLS directory"
+	case t.Kind == Data:
+		t.UnservedReason = "only video and audio tracks are served"
 	case !t.IsServed():
 	case t.Kind == Video && servedCount > 0:
 		t.UnservedReason = "only the first video track is served"
 	case servedCount == MaxAudioTrackCount:
 		t.UnservedReason = fmt.Sprintf("only %d audio tracks are served", MaxAudioTrackCount)
 	default:
-		t.describeCodec()
+		t.DescribeCodec()
 	}
 	t.Name = strings.ToValidUTF8(t.Name[:min(len(t.Name), 64)], "")
 	t.Language = normalizeLanguage(t.Language)

@@ -1,0 +1,240 @@
+// Package mpegts finds the segment boundaries of an MPEG transport stream (ISO 13818-1).
+package mpegts
+
+import (
+	"encoding/binary"
+	"io"
+	"slices"
+
+	"github.com/sovira/vodstore/internal/media/track"
+)
+
+const (
+	packetBytes = 188
+	syncByte    = 0x47
+	timescale   = 90000
+	// maxGapSeconds is the largest step between timestamps that is not a discontinuity.
+	maxGapSeconds = 60
+)
+
+// HasSignature reports whether header, the first bytes of a file, starts a transport stream.
+func HasSignature(header []byte) bool {
+	for offset := 0; offset < len(header); offset += packetBytes {
+		if header[offset] != syncByte {
+			return false
+		}
+	}
+	return len(header) > packetBytes
+}
+
+// Boundary is the start of a segment or the end of the last.
+type Boundary struct {
+	Offset  int64
+	Seconds float64
+}
+
+// Index describes a transport stream whose segments are its bytes between Boundaries.
+type Index struct {
+	track.Movie
+	// Video and Audio are the streams that players use. One of them may be nil.
+	Video, Audio *track.Track
+	// Tables are the PAT and PMT packets, which each segment needs first.
+	Tables               []byte
+	Boundaries           []Boundary
+	FrameRate            float64
+	HasDependentSegments bool
+}
+
+// stream is the state of one elementary stream.
+type stream struct {
+	*track.Track
+	streamType byte
+	// firstTime and time are the unwrapped decode times of the first and of the current PES packet.
+	firstTime, time, lastStep int64
+	packetCount               int
+	// head accumulates the current PES packet, which starts at offset, until it is classified.
+	head         []byte
+	scannedBytes int
+	offset       int64
+	isClassified bool
+}
+
+type scanner struct {
+	Index
+	tablePID     int // of the PMT, or -1
+	streams      map[int]*stream
+	video, audio *stream
+	leading      *stream // decides the cuts
+	hasKeyframe  bool
+	hasOpenGOP   bool
+	isCutInGOP   bool
+}
+
+// Scan reads the stream once to find its tables and again for its keyframes, in constant memory.
+func Scan(source io.ReaderAt, size int64) (*Index, error) {
+	if size%packetBytes != 0 {
+		return nil, track.NewInvalidError("the transport stream is truncated: its last packet has %d of %d bytes", size%packetBytes, packetBytes)
+	}
+	s := &scanner{tablePID: -1, Index: Index{Boundaries: []Boundary{{}}}}
+	if err := visitPackets(source, size, s.readTables); err != nil {
+		return nil, err
+	}
+	if s.leading == nil {
+		return nil, track.NewInvalidError("the transport stream has no program map table")
+	}
+	if err := visitPackets(source, size, s.readPacket); err != nil {
+		return nil, err
+	}
+	return &s.Index, s.finish(size)
+}
+
+type packet struct {
+	data, payload []byte
+	offset        int64
+	pid           int
+	startsUnit    bool
+}
+
+func visitPackets(source io.ReaderAt, size int64, visit func(*packet) (isDone bool, err error)) error {
+	buffer := make([]byte, min(size, 1024*packetBytes))
+	var current packet
+	for offset := int64(0); offset < size; {
+		chunk := buffer[:min(int64(len(buffer)), size-offset)]
+		if err := track.ReadFull(source, chunk, offset); err != nil {
+			return err
+		}
+		for data := range slices.Chunk(chunk, packetBytes) {
+			if data[0] != syncByte {
+				return track.NewInvalidError("the transport stream is damaged: the packet at offset %d starts with %#x, expected %#x", offset, data[0], syncByte)
+			}
+			current = packet{data: data, payload: data[4:], offset: offset, pid: readPID(data[1:]), startsUnit: data[1]&0x40 != 0}
+			if hasPayload := data[3]&0x10 != 0; !hasPayload {
+				current.payload, current.startsUnit = nil, false
+			} else if hasAdaptationField := data[3]&0x20 != 0; hasAdaptationField {
+				current.payload = data[min(5+int(data[4]), packetBytes):]
+			}
+			if isDone, err := visit(&current); isDone || err != nil {
+				return err
+			}
+			offset += packetBytes
+		}
+	}
+	return nil
+}
+
+func readPID(data []byte) int { return int(binary.BigEndian.Uint16(data) & 0x1fff) }
+
+func (s *scanner) readPacket(p *packet) (isDone bool, err error) {
+	if last := s.Boundaries[len(s.Boundaries)-1]; p.offset-last.Offset >= track.MaxSegmentBytes {
+		s.isCutInGOP = true
+		s.addBoundary(p.offset)
+	}
+	current := s.streams[p.pid]
+	if current == nil {
+		return false, nil
+	}
+	if p.data[3]>>6 != 0 {
+		return false, track.NewUnsupportedError(track.RemuxCommand, "%s is scrambled and must be decrypted first", current.Track)
+	}
+	payload := p.payload
+	if p.startsUnit {
+		if payload, err = current.startPacket(p); err != nil {
+			return false, err
+		}
+	}
+	if current.isClassified || current.packetCount == 0 {
+		return false, nil
+	}
+	picture := current.classify(payload)
+	if current != s.leading || picture < pictureOpenKeyframe {
+		return false, nil
+	}
+	s.hasOpenGOP = s.hasOpenGOP || picture == pictureOpenKeyframe
+	if !s.hasKeyframe && current.packetCount > 1 {
+		s.isCutInGOP = true
+	}
+	last := s.Boundaries[len(s.Boundaries)-1]
+	if s.hasKeyframe && track.ShouldCutAtKeyframe(current.getElapsedSeconds()-last.Seconds, current.offset-last.Offset) && current.offset > last.Offset {
+		s.addBoundary(current.offset)
+	}
+	s.hasKeyframe = true
+	return false, nil
+}
+
+func (s *scanner) addBoundary(offset int64) {
+	s.Boundaries = append(s.Boundaries, Boundary{Offset: offset, Seconds: s.leading.getElapsedSeconds()})
+}
+
+func (s *stream) getElapsedSeconds() float64 { return float64(s.time-s.firstTime) / timescale }
+
+// subtractTimes returns the shortest signed distance between two 33-bit timestamps.
+func subtractTimes(later, earlier int64) int64 { return (later - earlier) << 31 >> 31 }
+
+// startPacket reads a PES header and returns the payload after it.
+func (s *stream) startPacket(p *packet) ([]byte, error) {
+	const hasPresentationTime, hasDecodeTime = 0x80, 0x40
+	header := p.payload
+	if len(header) < 14 || string(header[:3]) != "\x00\x00\x01" || header[7]&hasPresentationTime == 0 {
+		return header, nil // Without a timestamp it continues the previous access unit.
+	}
+	field := header[9:]
+	if header[7]&hasDecodeTime != 0 && len(field) >= 10 {
+		field = field[5:]
+	}
+	time := int64(field[0]>>1&7)<<30 | int64(binary.BigEndian.Uint16(field[1:])>>1)<<15 | int64(binary.BigEndian.Uint16(field[3:])>>1)
+	if s.packetCount == 0 {
+		s.firstTime, s.time = time, time
+	}
+	step := subtractTimes(time, s.time)
+	if step < -timescale || step > maxGapSeconds*timescale {
+		return nil, track.NewUnsupportedError(track.RemuxCommand, "the timestamps of %s jump by %.1f s at offset %d", s.Track, float64(step)/timescale, p.offset)
+	}
+	if step > 0 {
+		s.time, s.lastStep = s.time+step, step
+	}
+	if s.getElapsedSeconds() > track.MaxDuration.Seconds() {
+		return nil, track.NewTooLargeError(track.SplitCommand, "%s is longer than %.0f s", s.Track, track.MaxDuration.Seconds())
+	}
+	s.packetCount++
+	s.head, s.scannedBytes, s.offset = s.head[:0], 0, p.offset
+	s.isClassified = false
+	return header[min(9+int(header[8]), len(header)):], nil
+}
+
+func (s *scanner) finish(size int64) error {
+	if !s.hasKeyframe || s.leading.CodecString == "" {
+		return track.NewInvalidError("%s has no keyframe with its codec parameters, so the file may be truncated", s.leading.Track)
+	}
+	seconds := s.leading.getElapsedSeconds() + float64(max(s.leading.lastStep, timescale/1000))/timescale
+	if last := len(s.Boundaries) - 1; last > 0 && seconds-s.Boundaries[last].Seconds < track.MinLastSegmentSeconds && size-s.Boundaries[last-1].Offset <= track.MaxSegmentBytes {
+		s.Boundaries = s.Boundaries[:last]
+	}
+	s.Boundaries = append(s.Boundaries, Boundary{Offset: size, Seconds: seconds})
+	if s.audio != nil && s.audio.CodecString == "" {
+		s.AddWarning("%s has no frames that can be served, and players may wait for them; remove it with: %s", s.audio.Track, track.RemuxCommand)
+	} else if s.audio != nil {
+		s.Audio = s.audio.Track
+		s.WarnAboutCodec(s.Audio)
+	}
+	if s.video == nil {
+		return nil
+	}
+	s.Video, s.FrameRate = s.video.Track, float64(s.video.packetCount)/seconds
+	s.HasDependentSegments = s.isCutInGOP || s.hasOpenGOP
+	s.WarnAboutCodec(s.Video)
+	if s.hasOpenGOP {
+		s.WarnAboutOpenGOP(s.Video)
+	}
+	var longest float64
+	for i, boundary := range s.Boundaries[1:] {
+		longest = max(longest, boundary.Seconds-s.Boundaries[i].Seconds)
+	}
+	s.WarnAboutSegments(s.Video, longest, s.isCutInGOP)
+	if s.Audio != nil {
+		const toleratedSeconds = 2
+		if missing := float64(subtractTimes(s.video.time, s.audio.time)) / timescale; missing > toleratedSeconds {
+			s.AddWarning("%s ends %.1f s before the video, and hls.js stalls there in a transport stream; convert it with: %s", s.Audio, missing, track.RemuxCommand)
+		}
+	}
+	return nil
+}
