@@ -59,6 +59,10 @@ func (e *Estimator) Fit(channels int) Service {
 			e.retainNewest(count - count/4)
 			e.service = e.histogram.fit()
 		}
+		if count := e.countSamplesSinceSlowdown(); count < e.histogram.total {
+			e.retainNewest(count)
+			e.service = e.histogram.fit()
+		}
 	}
 	service := e.service
 	service.Channels = channels
@@ -131,6 +135,29 @@ func (e *Estimator) countSamplesSinceChange() int {
 		}
 	}
 	return bestCount
+}
+
+// countSamplesSinceSlowdown finds samples from before a slowdown that are too few for the G-test:
+// those in the older half of a short window that are far below every sample of the newer half.
+func (e *Estimator) countSamplesSinceSlowdown() int {
+	const maxWindow, significance = 1024, 6
+	total := e.histogram.total
+	half := total / 2
+	if total > maxWindow || half < minimumChangeSamples/2 {
+		return total
+	}
+	lowest := binCount
+	for age := range half {
+		lowest = min(lowest, e.getSample(age))
+	}
+	// The minimum of n samples exceeds the shift by an exponential time with mean ExpMean/n.
+	limit := findBin(getBinCenter(lowest)-significance*e.service.ExpMean/float64(half)) - 1
+	for age := half; age < total; age++ {
+		if e.getSample(age) < limit {
+			return age
+		}
+	}
+	return total
 }
 
 func computeDeviance(observed, expected float64) float64 {

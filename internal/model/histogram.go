@@ -3,9 +3,10 @@ package model
 import "math"
 
 const (
-	// shiftQuantile is the quantile from which the shift is extrapolated. The minimum would be
-	// more efficient, but a single outlier would determine it.
-	shiftQuantile = 0.02
+	// The shift is extrapolated from the sample of rank shiftRank, or from maxShiftQuantile if that is
+	// lower. The minimum would be more efficient, but a single outlier would determine it.
+	shiftRank        = 10
+	maxShiftQuantile = 0.02
 	// hiccupThreshold is the log-likelihood ratio above which a model with hiccups is preferred.
 	hiccupThreshold = 6
 	// A sample counts as at most pauseSeconds or pauseMedians medians, whichever is longer, so that
@@ -49,6 +50,7 @@ func (h *histogram) fit() Service {
 	if h.total == 0 {
 		return Service{}
 	}
+	shiftQuantile := min(maxShiftQuantile, shiftRank/float64(h.total))
 	bins := h.findQuantileBins(shiftQuantile, 0.5)
 	low, median := getBinCenter(bins[0]), getBinCenter(bins[1])
 	limit := max(pauseSeconds, pauseMedians*median)

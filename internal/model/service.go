@@ -27,11 +27,6 @@ func (s Service) IsMeasured() bool { return s.Channels > 0 && s.Mean() > 0 }
 // Rate returns the server's capacity in operations per second.
 func (s Service) Rate() float64 { return float64(s.Channels) / max(s.Mean(), minimumMean) }
 
-// Variance returns the variance of the service time.
-func (s Service) Variance() float64 {
-	return s.ExpMean*s.ExpMean + s.HiccupProbability*(1-s.HiccupProbability)*s.Hiccup*s.Hiccup
-}
-
 // ComputeLogMGF returns ln E[exp(t*X)] of the service time X, which is +Inf from t = 1/ExpMean.
 func (s Service) ComputeLogMGF(t float64) float64 {
 	if t*s.ExpMean >= 1 {

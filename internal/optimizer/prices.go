@@ -40,24 +40,13 @@ func (c supplyCurve) computePrice(load float64) float64 {
 	return -math.Asinh(c.service.ComputeDecayRate(load) / c.scale)
 }
 
-// newSupplyCurves sets the objective. Equal decay rates minimize the tail bound, and decay rates
-// proportional to sqrt(rate*mean^2/E[X^2]) the mean bound; tailWeight interpolates geometrically.
-func newSupplyCurves(servers []Server, tailWeight float64) []supplyCurve {
-	curves := make([]supplyCurve, len(servers))
-	var logSum, upCount float64
-	for node, server := range servers {
-		if server.Up {
-			mean := server.Service.Mean()
-			logScale := (1 - tailWeight) / 2 * math.Log(server.Service.Rate()/(1+server.Service.Variance()/(mean*mean)))
-			curves[node] = supplyCurve{server.Service, logScale}
-			logSum += logScale
-			upCount++
-		}
-	}
-	for node := range curves {
-		curves[node].scale = math.Exp(curves[node].scale - logSum/upCount)
-	}
-	return curves
+// computeMeanCost returns decayRate^2 times the marginal cost of the mean bound, load/decayRate.
+func (c supplyCurve) computeMeanCost(price float64) float64 {
+	const step = 1.01
+	decayRate := min(max(c.scale*math.Sinh(-price), 0.01), c.service.ComputeDecayRate(0.1*c.service.Rate()))
+	load := c.service.ComputeEffectiveCapacity(decayRate)
+	slope := (load - c.service.ComputeEffectiveCapacity(step*decayRate)) / ((step - 1) * decayRate)
+	return decayRate + load/slope
 }
 
 // PriceSolver finds the prices at which each server's load, under the probabilities that follow
@@ -66,6 +55,7 @@ type PriceSolver struct {
 	// TailWeight is the weight of the stall tail bound against the mean stall bound, from 0 to 1.
 	TailWeight  float64
 	prices      []float64
+	curves      []supplyCurve
 	wasUp       []bool
 	temperature float64
 }
@@ -74,15 +64,15 @@ type PriceSolver struct {
 // the prices. Every server that is up must have a measured service time.
 func (s *PriceSolver) Solve(servers []Server, flows []Flow, rateScale float64, maxIterations int) []float64 {
 	if len(flows) == 0 {
-		s.prices, s.wasUp = nil, nil
+		*s = PriceSolver{TailWeight: s.TailWeight}
 		return ComputeProportionalPrices(servers)
 	}
-	curves := newSupplyCurves(servers, s.TailWeight)
-	s.initializePrices(servers, curves)
+	s.initializePrices(servers)
+	s.updateScales(servers)
 	for iteration := range maxIterations {
 		loads, elasticLoads := computeLoads(flows, computeWeights(servers, s.prices, s.temperature), rateScale)
 		if s.temperature == Temperature {
-			largest, total := s.measureError(servers, curves, loads)
+			largest, total := s.measureError(servers, loads)
 			if largest < convergedError {
 				break
 			}
@@ -92,7 +82,7 @@ func (s *PriceSolver) Solve(servers []Server, flows []Flow, rateScale float64, m
 				continue
 			}
 		}
-		s.updatePrices(servers, curves, loads, elasticLoads)
+		s.updatePrices(servers, loads, elasticLoads)
 		if s.temperature > Temperature {
 			cooled := max(Temperature, s.temperature*coolingFactor)
 			s.scalePriceDifferences(servers, cooled/s.temperature)
@@ -106,18 +96,38 @@ func (s *PriceSolver) Solve(servers []Server, flows []Flow, rateScale float64, m
 }
 
 // initializePrices gives servers that were not up in the previous call a price of high load.
-func (s *PriceSolver) initializePrices(servers []Server, curves []supplyCurve) {
+func (s *PriceSolver) initializePrices(servers []Server) {
 	if s.prices == nil {
 		s.temperature = initialTemperature
 	}
 	for node, server := range servers {
 		if node == len(s.prices) {
-			s.prices, s.wasUp = append(s.prices, 0), append(s.wasUp, false)
+			s.prices, s.wasUp, s.curves = append(s.prices, 0), append(s.wasUp, false), append(s.curves, supplyCurve{scale: 1})
 		}
+		s.curves[node].service = server.Service
 		if server.Up && !s.wasUp[node] {
-			s.prices[node] = curves[node].computePrice(0.85 * server.Service.Rate())
+			s.prices[node] = s.curves[node].computePrice(0.85 * server.Service.Rate())
 		}
 		s.wasUp[node] = server.Up
+	}
+}
+
+// updateScales sets the objective. Equal decay rates minimize the tail bound, and decay rates
+// proportional to sqrt(computeMeanCost) the mean bound; TailWeight interpolates geometrically.
+func (s *PriceSolver) updateScales(servers []Server) {
+	logScales := make([]float64, len(servers))
+	var sum, count float64
+	for node, server := range servers {
+		if server.Up {
+			logScales[node] = (1 - s.TailWeight) / 2 * math.Log(s.curves[node].computeMeanCost(s.prices[node]))
+			sum += logScales[node]
+			count++
+		}
+	}
+	for node, server := range servers {
+		if server.Up {
+			s.curves[node].scale = math.Exp(logScales[node] - sum/count)
+		}
 	}
 }
 
@@ -139,11 +149,11 @@ func (s *PriceSolver) scalePriceDifferences(servers []Server, factor float64) {
 }
 
 // measureError returns the largest and the total difference of load and supply, over capacity.
-func (s *PriceSolver) measureError(servers []Server, curves []supplyCurve, loads []float64) (largest, total float64) {
+func (s *PriceSolver) measureError(servers []Server, loads []float64) (largest, total float64) {
 	var capacity float64
 	for node, server := range servers {
 		if server.Up {
-			difference := math.Abs(loads[node] - curves[node].computeSupply(s.prices[node]))
+			difference := math.Abs(loads[node] - s.curves[node].computeSupply(s.prices[node]))
 			largest = max(largest, difference/server.Service.Rate())
 			total += difference
 			capacity += server.Service.Rate()
@@ -152,7 +162,7 @@ func (s *PriceSolver) measureError(servers []Server, curves []supplyCurve, loads
 	return largest, total / capacity
 }
 
-func (s *PriceSolver) updatePrices(servers []Server, curves []supplyCurve, loads, elasticLoads []float64) {
+func (s *PriceSolver) updatePrices(servers []Server, loads, elasticLoads []float64) {
 	var totalLoad float64
 	for node, server := range servers {
 		if !server.Up {
@@ -161,7 +171,7 @@ func (s *PriceSolver) updatePrices(servers []Server, curves []supplyCurve, loads
 		load, elastic := loads[node], max(loads[node]/4, elasticLoads[node])
 		totalLoad += load
 		s.prices[node] += model.FindRoot(-s.temperature, s.temperature, func(delta float64) float64 {
-			return curves[node].computeSupply(s.prices[node]+delta) - load - elastic*math.Expm1(-delta/s.temperature)
+			return s.curves[node].computeSupply(s.prices[node]+delta) - load - elastic*math.Expm1(-delta/s.temperature)
 		})
 	}
 	// A common offset leaves the probabilities unchanged and makes total supply equal total load.
@@ -169,7 +179,7 @@ func (s *PriceSolver) updatePrices(servers []Server, curves []supplyCurve, loads
 		excess := -totalLoad
 		for node, server := range servers {
 			if server.Up {
-				excess += curves[node].computeSupply(s.prices[node] + offset)
+				excess += s.curves[node].computeSupply(s.prices[node] + offset)
 			}
 		}
 		return excess
@@ -177,7 +187,7 @@ func (s *PriceSolver) updatePrices(servers []Server, curves []supplyCurve, loads
 	for node, server := range servers {
 		if server.Up {
 			// A server without load has no finite price; the limit keeps it from drifting.
-			s.prices[node] = max(s.prices[node]+offset, -math.Asinh(10*server.Service.Rate()/curves[node].scale))
+			s.prices[node] = max(s.prices[node]+offset, -math.Asinh(10*server.Service.Rate()/s.curves[node].scale))
 		}
 	}
 }
