@@ -88,5 +88,5 @@ func (g *gateway) listUploadServers() []ingest.Server {
 
 func (g *gateway) getServerState(id video.NodeID) admission.ServerState {
 	state := g.reader.GetServerState(id)
-	return admission.ServerState{Suspected: state.Suspected, BacklogSeconds: state.Backlog.Seconds(), Utilization: state.Utilization}
+	return admission.ServerState{Suspected: state.Suspected, BacklogSeconds: state.Backlog.Seconds(), Utilization: state.Utilization, Rate: state.Rate}
 }
