@@ -1,0 +1,308 @@
+package controller
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/sovira/vodstore/internal/catalog"
+	"github.com/sovira/vodstore/internal/catalog/catalogtest"
+	"github.com/sovira/vodstore/internal/cluster"
+	"github.com/sovira/vodstore/internal/control"
+	"github.com/sovira/vodstore/internal/credentials"
+	"github.com/sovira/vodstore/internal/model"
+	"github.com/sovira/vodstore/internal/planner"
+	"github.com/sovira/vodstore/internal/video"
+)
+
+const (
+	convergenceTimeout = time.Minute
+	fakeCopyBytes      = 38 << 20
+)
+
+// fakeCluster is a real catalog with storage nodes that keep only the names of their files.
+type fakeCluster struct {
+	t           testing.TB
+	credentials *credentials.Credentials
+	catalog     *catalog.Catalog
+	settings    Settings
+	// onStep is called before and after each pull and deletion. Its error fails the call.
+	onStep    atomic.Pointer[func(step string, node *fakeNode) error]
+	pullCount atomic.Int64
+
+	mutex      sync.Mutex // guards the following fields and those of the nodes
+	nodes      []*fakeNode
+	references map[video.Version]video.Reference
+}
+
+type fakeNode struct {
+	cluster.Node
+	isDown      bool
+	inventoryID uint64
+	isCorrupt   map[video.CopyKey]bool // has an entry for every file
+	damaged     []control.StoredCopy
+}
+
+func startFakeCluster(t testing.TB, nodeCount, shardCount int) *fakeCluster {
+	c := &fakeCluster{t: t, credentials: catalogtest.StartCredentials(t, shardCount), references: map[video.Version]video.Reference{}}
+	c.catalog = catalogtest.Open(t, c.credentials)
+	c.settings = Settings{Planner: planner.DefaultConfig, RepairDelay: time.Hour, AuditInterval: time.Hour, TombstoneRetention: time.Hour, Rebalance: true}
+	require.NoError(t, c.settings.Policy.UnmarshalText([]byte("full")))
+	for range nodeCount {
+		c.addNode("")
+	}
+	return c
+}
+
+func (c *fakeCluster) serve(handler http.Handler) (address string) {
+	listener, err := tls.Listen("tcp", "127.0.0.1:0", c.credentials.NewTLSConfig())
+	require.NoError(c.t, err)
+	server := &http.Server{Handler: handler, ErrorLog: slog.NewLogLogger(slog.DiscardHandler, slog.LevelError)}
+	go func() { _ = server.Serve(listener) }()
+	c.t.Cleanup(func() { server.Close() })
+	return listener.Addr().String()
+}
+
+func (c *fakeCluster) addNode(zone string) *fakeNode {
+	node, mux := &fakeNode{isCorrupt: map[video.CopyKey]bool{}}, http.NewServeMux()
+	handleFake(c, mux, node, control.PollStorage, func(*control.StoragePoll) *control.StorageStatus {
+		storedBytes := int64(len(node.isCorrupt)) * fakeCopyBytes
+		return &control.StorageStatus{
+			InventoryID: node.inventoryID, CopyCount: len(node.isCorrupt), StoredBytes: storedBytes, FreeBytes: 1<<44 - storedBytes,
+			Service: model.Service{Channels: 8, Shift: 0.004, ExpMean: 0.01}, ServiceTimeQuantiles: make([]float32, 100), Damaged: node.damaged,
+		}
+	})
+	handleFake(c, mux, node, control.GetInventory, func(request *control.InventoryRequest) *control.Inventory {
+		return request.BuildInventory(node.inventoryID, slices.Collect(maps.Keys(node.isCorrupt)))
+	})
+	handleFake(c, mux, node, control.VerifyCopy, func(request *control.VerifyRequest) *control.VerifyCopyResult {
+		isCorrupt, exists := node.isCorrupt[request.Key]
+		if isCorrupt && !request.PresenceOnly {
+			return &control.VerifyCopyResult{Problem: "checksum mismatch"}
+		}
+		return &control.VerifyCopyResult{Missing: !exists}
+	})
+	control.PullCopy.Handle(mux, func(_ context.Context, request *control.PullRequest) (*control.Empty, error) {
+		return c.runSteps("pull", node, func() error { return c.pullCopy(node, request) })
+	})
+	control.DeleteCopies.Handle(mux, func(ctx context.Context, request *control.DeleteRequest) (*control.Empty, error) {
+		return c.runSteps("deletion", node, func() error { return c.deleteCopies(ctx, node, request.Keys) })
+	})
+	registration := cluster.Node{Name: fmt.Sprintf("storage-%d", len(c.nodes)+1), Role: cluster.RoleStorage, Address: c.serve(mux), Zone: zone}
+	registration, _, err := c.catalog.RegisterNode(c.t.Context(), registration)
+	require.NoError(c.t, err)
+	c.update(func() { node.Node, c.nodes = registration, append(c.nodes, node) })
+	require.EqualValues(c.t, len(c.nodes), node.ID)
+	return node
+}
+
+func handleFake[Request, Response any](c *fakeCluster, mux *http.ServeMux, node *fakeNode, procedure control.Procedure[Request, Response], answer func(*Request) *Response) {
+	procedure.Handle(mux, func(_ context.Context, request *Request) (*Response, error) {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		if node.isDown {
+			return nil, errNodeDown
+		}
+		return answer(request), nil
+	})
+}
+
+func (c *fakeCluster) runSteps(name string, node *fakeNode, operation func() error) (*control.Empty, error) {
+	notify := func(step string) (err error) {
+		if onStep := c.onStep.Load(); onStep != nil {
+			err = (*onStep)(step, node)
+		}
+		c.update(func() {
+			if node.isDown {
+				err = errNodeDown
+			}
+		})
+		return err
+	}
+	if err := notify("before " + name); err != nil {
+		return nil, err
+	}
+	if err := operation(); err != nil {
+		return nil, err
+	}
+	return &control.Empty{}, notify("after " + name)
+}
+
+func (c *fakeCluster) pullCopy(node *fakeNode, request *control.PullRequest) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	readable := map[uint8]bool{}
+	for _, source := range request.Placement.ListCopies() {
+		if c.isIntact(request.Placement.Version, source) && !c.getNode(source.Node).isDown {
+			readable[source.Fragment] = true
+		}
+	}
+	if !readable[request.Target.Fragment] && len(readable) < video.DataFragments {
+		return fmt.Errorf("%d fragments are readable", len(readable))
+	}
+	node.isCorrupt[request.Target.Key(request.Placement.Version)] = false
+	c.pullCount.Add(1)
+	return nil
+}
+
+// deleteCopies fails the test if the catalog references one of the files.
+func (c *fakeCluster) deleteCopies(ctx context.Context, node *fakeNode, keys []video.CopyKey) error {
+	for _, key := range keys {
+		var reference video.Reference
+		c.update(func() { reference = c.references[key.Version] })
+		placement, err := c.catalog.GetVersion(ctx, reference)
+		if err == nil {
+			assert.False(c.t, containsCopy(placement.ListCopies(), video.Copy{Node: node.ID, Fragment: key.Fragment, ID: key.ID}), "deleted referenced copy %s", key)
+		} else if !errors.Is(err, catalog.ErrNotFound) {
+			return err
+		}
+		c.update(func() { delete(node.isCorrupt, key) })
+	}
+	return nil
+}
+
+func (c *fakeCluster) update(change func()) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	change()
+}
+
+func (c *fakeCluster) getNode(id video.NodeID) *fakeNode { return c.nodes[id-1] }
+
+func (c *fakeCluster) isIntact(version video.Version, stored video.Copy) bool {
+	isCorrupt, exists := c.getNode(stored.Node).isCorrupt[stored.Key(version)]
+	return exists && !isCorrupt
+}
+
+func (c *fakeCluster) setDown(isDown bool, ids ...video.NodeID) {
+	c.update(func() {
+		for _, id := range ids {
+			c.getNode(id).isDown = isDown
+			c.getNode(id).inventoryID++
+		}
+	})
+}
+
+func (c *fakeCluster) drain(id video.NodeID) {
+	_, err := c.catalog.UpdateNode(c.t.Context(), c.getNode(id).Name, func(stored *cluster.Node) error {
+		stored.Mode = cluster.ModeDraining
+		return nil
+	})
+	require.NoError(c.t, err)
+}
+
+func (c *fakeCluster) writeFiles(record *video.Record) {
+	c.update(func() {
+		c.references[record.Version] = record.Reference()
+		for _, home := range record.Homes {
+			c.getNode(home.Node).isCorrupt[home.Key(record.Version)] = false
+		}
+	})
+}
+
+// upload stores a new version on the 12 nodes from firstNode up.
+func (c *fakeCluster) upload(id string, firstNode video.NodeID) *video.Record {
+	record := catalogtest.NewRecord(id, firstNode)
+	assert.NoError(c.t, c.catalog.BeginUpload(c.t.Context(), record.Reference(), record.Homes[:]))
+	c.writeFiles(record)
+	assert.NoError(c.t, c.catalog.CommitUpload(c.t.Context(), record, time.Hour))
+	return record
+}
+
+func (c *fakeCluster) getPlacement(record *video.Record) *video.Placement {
+	placement, err := c.catalog.GetVersion(c.t.Context(), record.Reference())
+	require.NoError(c.t, err)
+	return placement
+}
+
+func (c *fakeCluster) electLeader() *leader {
+	leadership, err := c.catalog.Campaign(c.t.Context(), cluster.Node{Name: "controller-0"})
+	require.NoError(c.t, err)
+	client, logger := control.NewHTTPClient(c.credentials.NewTLSConfig()), slog.New(slog.NewTextHandler(c.t.Output(), nil))
+	return newLeader("controller-0", c.settings, leadership, client, logger, newMetrics(prometheus.NewRegistry(), nil))
+}
+
+// newIdleLeader returns a leader that knows the nodes and runs no loop.
+func (c *fakeCluster) newIdleLeader() *leader {
+	term := c.electLeader()
+	nodes, err := c.catalog.ListNodes(c.t.Context())
+	require.NoError(c.t, err)
+	for _, polled := range term.fleet.setNodes(c.t.Context(), nodes) {
+		term.fleet.recordPoll(polled, polled.Revision, &control.StorageStatus{CopyCount: len(c.getNode(polled.ID).isCorrupt)}, nil)
+	}
+	return term
+}
+
+// startLeader runs a term until stop is called, which is a crash: it cleans up nothing.
+func (c *fakeCluster) startLeader() (term *leader, stop context.CancelFunc) {
+	ctx, stop := context.WithCancel(c.t.Context())
+	term = c.electLeader()
+	isReady, isDone := make(chan struct{}), make(chan struct{})
+	go func() {
+		defer close(isDone)
+		_ = term.run(ctx, func() { close(isReady) })
+	}()
+	c.t.Cleanup(func() { <-isDone })
+	<-isReady
+	return term, stop
+}
+
+func (c *fakeCluster) waitUntil(check func(*assert.CollectT)) {
+	c.t.Helper()
+	require.EventuallyWithT(c.t, check, convergenceTimeout, 50*time.Millisecond)
+}
+
+// waitUntilConverged waits until every version has 12 intact homes on distinct active nodes that
+// are up, no intent is open, and those nodes hold no other files than unknownCount unknown ones.
+func (c *fakeCluster) waitUntilConverged(unknownCount int) {
+	c.t.Helper()
+	c.waitUntil(func(t *assert.CollectT) {
+		nodes, err := c.catalog.ListNodes(c.t.Context())
+		require.NoError(t, err)
+		modes := map[video.NodeID]cluster.Mode{}
+		for _, node := range nodes {
+			require.NotEqual(t, cluster.ModeDraining, node.Mode)
+			modes[node.ID] = node.Mode
+		}
+		expectedCount, fileCount := unknownCount, 0
+		for shardIndex := range c.catalog.ShardCount() {
+			require.NoError(t, c.catalog.ScanCopyIntents(c.t.Context(), shardIndex, func(intent catalog.CopyIntent) error {
+				return fmt.Errorf("open intent %+v", intent)
+			}))
+			require.NoError(t, c.catalog.ScanPlacements(c.t.Context(), shardIndex, func(placement *video.Placement) error {
+				c.mutex.Lock()
+				defer c.mutex.Unlock()
+				isUsed := map[video.NodeID]bool{}
+				for _, home := range placement.Homes {
+					if !c.isIntact(placement.Version, home) || c.getNode(home.Node).isDown || modes[home.Node] != cluster.ModeActive || isUsed[home.Node] {
+						return fmt.Errorf("video %s has the bad home %+v", placement.ID, home)
+					}
+					isUsed[home.Node] = true
+				}
+				expectedCount += len(placement.ListCopies())
+				return nil
+			}))
+		}
+		c.update(func() {
+			for _, node := range c.nodes {
+				if !node.isDown {
+					fileCount += len(node.isCorrupt)
+				}
+			}
+		})
+		require.Equal(t, expectedCount, fileCount, "files")
+	})
+}

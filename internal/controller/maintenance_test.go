@@ -1,0 +1,246 @@
+package controller
+
+import (
+	"fmt"
+	"maps"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/sovira/vodstore/internal/catalog/catalogtest"
+	"github.com/sovira/vodstore/internal/control"
+	"github.com/sovira/vodstore/internal/optimizer"
+	"github.com/sovira/vodstore/internal/video"
+)
+
+func (c *fakeCluster) waitUntilDegraded(term *leader, expected map[int]int) {
+	c.t.Helper()
+	c.waitUntil(func(t *assert.CollectT) { require.Equal(t, expected, term.getStatus().Durability.ByMissingFragments) })
+}
+
+func TestRepairWaitsForTheDelayUnlessAVideoIsEndangered(t *testing.T) {
+	t.Parallel()
+	c := startFakeCluster(t, 18, 2)
+	endangered, waiting := c.upload("endangered", 1), c.upload("waiting", 2)
+	term, _ := c.startLeader()
+	c.setDown(true, 2, 3)
+	c.waitUntilDegraded(term, map[int]int{2: 2})
+	require.Zero(t, c.pullCount.Load())
+
+	c.setDown(true, 1)
+	c.waitUntilDegraded(term, map[int]int{2: 1})
+	require.Equal(t, endangered.Homes[3:], c.getPlacement(endangered).Homes[3:])
+	require.Equal(t, waiting.Homes, c.getPlacement(waiting).Homes)
+	require.EqualValues(t, 3, c.pullCount.Load())
+
+	c.setDown(false, 1, 2, 3)
+	c.waitUntilConverged(0)
+	c.waitUntilDegraded(term, map[int]int{})
+}
+
+func TestLostNodeIsRepairedForCurrentAndReplacedVersions(t *testing.T) {
+	t.Parallel()
+	c := startFakeCluster(t, 16, 2)
+	c.settings.RepairDelay = 2 * time.Second
+	for index := range 40 {
+		c.upload(fmt.Sprint("video-", index%20), 1)
+	}
+	c.startLeader()
+	c.setDown(true, 5)
+	c.waitUntilConverged(0)
+	require.EqualValues(t, 40, c.pullCount.Load())
+	c.update(func() {
+		for _, spare := range c.nodes[12:] {
+			assert.NotEmpty(t, spare.isCorrupt, "repairs are spread over all spare nodes")
+		}
+	})
+}
+
+func TestNothingIsRepairedWhileMostNodesLookDown(t *testing.T) {
+	t.Parallel()
+	c := startFakeCluster(t, 30, 1)
+	c.settings.RepairDelay = 4 * time.Second
+	c.upload("pilot", 1)
+	term, _ := c.startLeader()
+	c.setDown(true, 12, 16, 17, 18, 19, 20, 21, 22, 23, 24, 25, 26, 27, 28, 29, 30)
+	c.waitUntil(func(t *assert.CollectT) {
+		require.Greater(t, time.Since(term.fleet.getView().get(12).lastAnswerAt), c.settings.RepairDelay+2*time.Second)
+	})
+	require.Zero(t, c.pullCount.Load())
+	require.Contains(t, term.getStatus().Warnings[0], "16 of 30 storage nodes")
+
+	c.setDown(false, 16, 17)
+	c.waitUntilConverged(0)
+}
+
+func TestCorruptCopiesAreReplacedInPlaceAndFalseReportsIgnored(t *testing.T) {
+	t.Parallel()
+	c := startFakeCluster(t, 12, 1)
+	record := c.upload("pilot", 1)
+	term, _ := c.startLeader()
+	c.update(func() {
+		for _, home := range record.Homes[:3] {
+			c.getNode(home.Node).isCorrupt[home.Key(record.Version)] = true
+		}
+		// The scrub reports fragment 0, and fragment 1 with an unreadable header.
+		c.getNode(1).damaged = []control.StoredCopy{{Key: record.Homes[0].Key(record.Version), VideoID: "pilot"}}
+		c.getNode(2).damaged = []control.StoredCopy{{Key: record.Homes[1].Key(record.Version)}}
+	})
+	term.reportSuspect(record.Reference(), record.Homes[2])
+	term.reportSuspect(record.Reference(), record.Homes[3])
+	c.waitUntilConverged(0)
+	require.Equal(t, record.Homes[3:], c.getPlacement(record).Homes[3:])
+}
+
+func TestRolledBackDiskIsReconciled(t *testing.T) {
+	t.Parallel()
+	c := startFakeCluster(t, 13, 2)
+	c.upload("deleted", 1)
+	moved := c.upload("moved", 1)
+	// An upload that the catalog has lost must be kept.
+	c.writeFiles(catalogtest.NewRecord("unknown", 1))
+	oldDisk := maps.Clone(c.getNode(1).isCorrupt)
+	require.NoError(t, c.catalog.DeleteVideo(t.Context(), "deleted"))
+	c.upload("new", 1)
+	term, _ := c.startLeader()
+	require.NoError(t, term.mover.createCopy(t.Context(), copyJob{placement: c.getPlacement(moved), target: video.Copy{Node: 13, ID: video.NewCopyID()}}))
+	c.waitUntilConverged(12)
+
+	c.update(func() { c.getNode(1).isCorrupt = oldDisk })
+	c.setDown(false, 1)
+	c.waitUntilConverged(12)
+	c.waitUntil(func(t *assert.CollectT) {
+		status := term.getStatus()
+		require.Equal(t, 12, status.Garbage.UnknownCopies)
+		require.Zero(t, status.Durability.UnauditedNodes)
+	})
+}
+
+// After a restore the record names the locations at the time of the backup.
+func TestFragmentsThatMovedWithoutTheCatalogAreAdopted(t *testing.T) {
+	t.Parallel()
+	c := startFakeCluster(t, 18, 1)
+	record := c.upload("pilot", 1)
+	for _, home := range record.Homes[:6] {
+		delete(c.getNode(home.Node).isCorrupt, home.Key(record.Version))
+		c.getNode(home.Node + 12).isCorrupt[video.CopyKey{Version: record.Version, Fragment: home.Fragment, ID: video.NewCopyID()}] = false
+	}
+	c.startLeader()
+	c.waitUntilConverged(0)
+}
+
+func TestAbandonedUploadAndExpiredVersionAreCollected(t *testing.T) {
+	t.Parallel()
+	c := startFakeCluster(t, 12, 1)
+	abandoned := catalogtest.NewRecord("abandoned", 1)
+	require.NoError(t, c.catalog.BeginUpload(t.Context(), abandoned.Reference(), abandoned.Homes[:]))
+	c.writeFiles(abandoned)
+	replaced := c.upload("pilot", 1)
+	c.upload("pilot", 1)
+	term, _ := c.startLeader()
+	require.NoError(t, term.expire(t.Context(), 0, time.Now(), true))
+	c.getPlacement(replaced)
+	c.waitUntilConverged(12)
+
+	require.NoError(t, term.expire(t.Context(), 0, time.Now().Add(2*time.Hour), true))
+	c.waitUntil(func(t *assert.CollectT) { require.EqualValues(t, 24, term.getStatus().Garbage.DeletedCopies) })
+	c.waitUntilConverged(0)
+}
+
+func TestDrainExplainsWhyItCannotFinishAndWaitsForOpenUploads(t *testing.T) {
+	t.Parallel()
+	c := startFakeCluster(t, 12, 1)
+	c.upload("pilot", 1)
+	open := catalogtest.NewRecord("open", 1)
+	require.NoError(t, c.catalog.BeginUpload(t.Context(), open.Reference(), open.Homes[:]))
+	term, _ := c.startLeader()
+	c.drain(1)
+	c.waitUntil(func(t *assert.CollectT) {
+		require.Contains(t, term.getStatus().Warnings, "the drain of storage-1 cannot finish: 1 copies remain and 11 other storage nodes accept copies, expected at least 12")
+	})
+	c.addNode("")
+	c.waitUntil(func(t *assert.CollectT) {
+		require.Equal(t, &nodeReferences{intentCount: 1}, term.lastSurvey.Load().leaving[1])
+	})
+	c.writeFiles(open)
+	require.NoError(t, c.catalog.CommitUpload(t.Context(), open, time.Hour))
+	c.waitUntilConverged(0)
+}
+
+func TestZoneRuleIsRestoredAndKept(t *testing.T) {
+	t.Parallel()
+	c := startFakeCluster(t, 0, 1)
+	for index := range 18 {
+		c.addNode(fmt.Sprint("zone-", index/6))
+	}
+	var records []*video.Record
+	for index := range 5 {
+		records = append(records, c.upload(fmt.Sprint("video-", index), 1))
+	}
+	checkZones := func(t *assert.CollectT) {
+		for _, record := range records {
+			counts := map[string]int{}
+			for _, home := range c.getPlacement(record).Homes {
+				counts[c.getNode(home.Node).Zone]++
+				require.LessOrEqual(t, counts[c.getNode(home.Node).Zone], optimizer.MaxPerZone)
+			}
+		}
+	}
+	c.startLeader()
+	c.waitUntil(checkZones)
+	c.drain(2)
+	c.waitUntilConverged(0)
+	c.waitUntil(checkZones)
+	require.EqualValues(t, 5*5, c.pullCount.Load(), "4 corrections and 1 drained fragment for each video")
+}
+
+func TestNewNodeReceivesItsShare(t *testing.T) {
+	t.Parallel()
+	const videoCount = 80
+	c := startFakeCluster(t, 12, 1)
+	for index := range videoCount {
+		c.upload(fmt.Sprint("video-", index), 1)
+	}
+	c.startLeader()
+	added := c.addNode("")
+	c.waitUntil(func(t *assert.CollectT) {
+		c.update(func() { assert.Greater(t, float64(len(added.isCorrupt)), stopFraction*videoCount*12/13) })
+	})
+	c.waitUntilConverged(0)
+	require.LessOrEqual(t, c.pullCount.Load(), int64(videoCount*12/13+1))
+}
+
+func TestAuditOverItsKeyBudgetNarrowsToTheDifferingBuckets(t *testing.T) {
+	t.Parallel()
+	c := startFakeCluster(t, 12, 1)
+	var records []*video.Record
+	for index := range 30 {
+		records = append(records, c.upload(fmt.Sprint("video-", index), 1))
+	}
+	for _, id := range []video.NodeID{3, 4} {
+		delete(c.getNode(id).isCorrupt, records[7].Homes[id-1].Key(records[7].Version))
+	}
+	s := &surveyor{leader: c.newIdleLeader(), audits: map[video.NodeID]*auditState{}}
+	view := s.fleet.getView()
+	s.updateAudits(view, true)
+	runAudit := func() int {
+		audit := s.startAudit(t.Context(), view, s.audits, 0)
+		require.NoError(t, s.newSurvey(view, audit, nil).run(t.Context()))
+		audit.finish()
+		return len(audit.entries)
+	}
+	require.LessOrEqual(t, runAudit(), 30, "only one node lists its keys")
+	for id, state := range s.audits {
+		expected := control.BucketSet{}
+		if id == 3 || id == 4 {
+			expected.Add(control.GetInventoryBucket(records[7].Version))
+		}
+		require.Equal(t, expected, state.buckets, "node %d", id)
+	}
+	s.queue = newTaskQueue(maxQueuedTasks)
+	s.audits[4].buckets = control.BucketSet{}
+	runAudit()
+	require.Equal(t, []video.Copy{records[7].Homes[2]}, s.queue.pop(func(priority) bool { return true }).absent)
+}
