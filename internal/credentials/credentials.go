@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"time"
 )
 
 // The files of a credentials directory. Nodes need all but AuthorityKeyFile; only gateways need
@@ -83,6 +84,16 @@ func (c *Credentials) loadCertificate() (*tls.Certificate, error) {
 		return nil, fmt.Errorf("load node certificate from %s: %w", c.Directory, err)
 	}
 	return &certificate, nil
+}
+
+// GetCertificateExpiry returns when the node certificate on disk expires, or the zero time if it is
+// unreadable.
+func (c *Credentials) GetCertificateExpiry() time.Time {
+	certificate, err := c.loadCertificate()
+	if err != nil {
+		return time.Time{}
+	}
+	return certificate.Leaf.NotAfter
 }
 
 // NewTLSConfig returns a mutual TLS configuration for clients and servers. It reads the node

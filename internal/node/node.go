@@ -83,6 +83,9 @@ func New(role cluster.Role, config Config) (*Node, error) {
 		metricsListen: config.MetricsListen,
 	}
 	node.Metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	node.Metrics.MustRegister(prometheus.NewGaugeFunc(
+		prometheus.GaugeOpts{Name: "vodstore_certificate_expiry_timestamp_seconds", Help: "When the node certificate expires."},
+		func() float64 { return float64(loaded.GetCertificateExpiry().Unix()) }))
 	node.Server = node.NewHTTPServer(node.Mux)
 	node.Server.TLSConfig = loaded.NewTLSConfig()
 	node.Server.Protocols = new(http.Protocols)
