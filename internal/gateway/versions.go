@@ -54,7 +54,7 @@ func newVersionTable(store *catalog.Catalog, reader *fetch.Reader) *versionTable
 	return &versionTable{catalog: store, reader: reader, versions: otter.Must(&otter.Options[video.Version, *openVersion]{
 		MaximumWeight: maxVersionTableBytes,
 		Weigher: func(_ video.Version, version *openVersion) uint32 {
-			return uint32(int(version.layout.Manifest.EstimateMemory()) + 8*len(version.layout.Offsets) + versionOverheadBytes)
+			return uint32(version.layout.Manifest.EstimateMemory() + 8*len(version.layout.Offsets) + versionOverheadBytes)
 		},
 	})}
 }
