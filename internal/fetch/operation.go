@@ -190,12 +190,15 @@ func (o *operation) requestPrimaries(count int) {
 	reader, now := o.reader, o.startedAt
 	selected := o.selectCopies(scheduler.AllFragments, o.selector.GetInitialCount(count), now)
 	o.startAttempts(selected, reader.metrics.primaries, now)
-	delay := maxCheckInterval
+	hedgeCount, delay := 0, maxCheckInterval
 	if !o.read.Background {
 		reader.hedgerMutex.Lock()
-		delay = reader.hedger.RecordStart(o.demand, selected)
+		hedgeCount, delay = reader.hedger.RecordStart(o.demand, selected)
 		reader.hedgerMutex.Unlock()
 		o.hedgeAt = now.Add(delay)
+	}
+	if hedgeCount > 0 && reader.config.Policy.Hedging {
+		o.requestHedges(scheduler.ImmediateHedge, hedgeCount, now)
 	}
 	o.timer.Reset(min(delay, maxCheckInterval))
 }
@@ -244,8 +247,9 @@ func (o *operation) checkPending(count int) {
 		}
 	}
 	if o.reader.config.Policy.Hedging && !o.read.Background {
-		if !now.Before(o.hedgeAt) {
-			o.requestHedges(count, now)
+		if missingCount := count - o.getProgress().received.Count(); missingCount > 0 && !now.Before(o.hedgeAt) {
+			kind, hedgeCount := scheduler.PlanLateHedge(o.demand, now.Sub(o.startedAt), missingCount)
+			o.requestHedges(kind, hedgeCount, now)
 			o.hedgeAt = now.Add(now.Sub(o.startedAt))
 		}
 		interval = min(interval, o.hedgeAt.Sub(now))
@@ -253,21 +257,19 @@ func (o *operation) checkPending(count int) {
 	o.timer.Reset(max(interval, minCheckInterval))
 }
 
-// requestHedges requests one more copy for each fragment that is still needed.
-func (o *operation) requestHedges(count int, now time.Time) {
+// requestHedges requests up to count more copies, if the budget allows.
+func (o *operation) requestHedges(kind scheduler.HedgeKind, count int, now time.Time) {
 	current := o.getProgress()
-	missingCount := count - current.received.Count()
-	if missingCount <= 0 || current.pendingCount >= maxPendingAttempts {
+	if current.pendingCount >= maxPendingAttempts {
 		return
 	}
 	fragments := scheduler.AllFragments &^ current.possible
-	if len(o.placement.Extras) > 0 {
+	if fragments == 0 { // Only second copies of the late fragments are left.
 		fragments = scheduler.AllFragments &^ current.received
 	}
-	selected := o.selectCopies(fragments, missingCount, now)
-	urgent := o.demand.HasDeadline && o.read.Deadline.Sub(now) <= scheduler.UrgentSlack
+	selected := o.selectCopies(fragments, count, now)
 	o.reader.hedgerMutex.Lock()
-	allowed := o.reader.hedger.TakeBudget(len(selected), urgent)
+	allowed := o.reader.hedger.TakeBudget(kind, len(selected))
 	o.reader.hedgerMutex.Unlock()
 	if allowed {
 		o.startAttempts(selected, o.reader.metrics.hedges, now)

@@ -11,11 +11,9 @@ const (
 	initialHedgeDelay = 100 * time.Millisecond
 	// The budget is a share of the primary reads. It falls linearly from idleHedgeShare at
 	// idleUtilization to busyHedgeShare at busyUtilization.
-	idleHedgeShare, idleUtilization = 0.25, 0.5
-	busyHedgeShare, busyUtilization = 0.04, 0.75
+	idleHedgeShare, idleUtilization = 0.15, 0.5
+	busyHedgeShare, busyUtilization = 0.04, 0.7
 	maxHedgeTokens                  = 200
-	// urgentHedgeTokens are reserved for urgent reads.
-	urgentHedgeTokens = 150
 )
 
 // quantile follows one quantile of a stream of latencies by stochastic approximation.
@@ -62,8 +60,12 @@ type Demand struct {
 // IsUrgent reports whether the deadline is within UrgentSlack.
 func (d Demand) IsUrgent() bool { return d.HasDeadline && d.Slack <= UrgentSlack }
 
-// RecordStart adds the selected primary reads to the budget and returns the delay before a hedge.
-func (h *Hedger) RecordStart(demand Demand, selected []Candidate) time.Duration {
+// RecordStart adds the selected primary reads to the budget. It returns the number of hedges to
+// request along with them, and the delay before a further hedge.
+//
+// An urgent read of disks that are not idle hedges at once: by the time a hiccup is evident, a
+// hedge would need a second service time, and could meet a hiccup itself.
+func (h *Hedger) RecordStart(demand Demand, selected []Candidate) (immediateCount int, delay time.Duration) {
 	var slowestService float64
 	for index := range selected {
 		slowestService = max(slowestService, selected[index].ServiceTime)
@@ -73,15 +75,18 @@ func (h *Hedger) RecordStart(demand Demand, selected []Candidate) time.Duration 
 	share := idleHedgeShare + busyness*(busyHedgeShare-idleHedgeShare)
 	h.tokens = min(maxHedgeTokens, h.tokens+share*float64(len(selected)))
 
-	seconds := h.relaxedLatency.seconds
+	seconds := max(h.relaxedLatency.seconds, 2*slowestService)
 	if demand.IsUrgent() {
-		seconds = 2 * h.urgentLatency.seconds
+		seconds = max(1.5*h.urgentLatency.seconds, slowestService)
+		if slowestService > idleLatency {
+			immediateCount = (len(selected) + 1) / 2
+		}
 	}
-	delay := time.Duration(max(seconds, 2*slowestService) * float64(time.Second))
+	delay = time.Duration(seconds * float64(time.Second))
 	if demand.HasDeadline {
 		delay = min(delay, max(demand.Slack, UrgentSlack)/4)
 	}
-	return max(delay, minHedgeDelay)
+	return immediateCount, max(delay, minHedgeDelay)
 }
 
 // RecordLatency notes the duration of a completed object read.
@@ -93,13 +98,32 @@ func (h *Hedger) RecordLatency(demand Demand, latency time.Duration) {
 	}
 }
 
+// HedgeKind is the reason for a hedge. Its value is the part of the budget that such a hedge must
+// leave to more valuable ones.
+type HedgeKind int
+
+// The kinds of hedges, from the most to the least valuable.
+const (
+	LateUrgentHedge  HedgeKind = 0
+	ImmediateHedge   HedgeKind = maxHedgeTokens / 4
+	LateRelaxedHedge HedgeKind = maxHedgeTokens * 3 / 4
+)
+
+// PlanLateHedge returns the kind and the number of hedges for a late read that lacks missingCount
+// fragments, elapsed after its start.
+func PlanLateHedge(demand Demand, elapsed time.Duration, missingCount int) (HedgeKind, int) {
+	if demand.Slack -= elapsed; demand.IsUrgent() {
+		return LateUrgentHedge, missingCount + 1
+	}
+	return LateRelaxedHedge, missingCount
+}
+
 // TakeBudget reports whether count hedges may be sent, and debits them if so. It grants all or
 // none, because a read is as slow as the last fragment that it needs.
-func (h *Hedger) TakeBudget(count int, urgent bool) bool {
-	remaining := h.tokens - float64(count)
-	if remaining < 0 || (!urgent && remaining < urgentHedgeTokens) {
+func (h *Hedger) TakeBudget(kind HedgeKind, count int) bool {
+	if h.tokens-float64(count) < float64(kind) {
 		return false
 	}
-	h.tokens = remaining
+	h.tokens -= float64(count)
 	return true
 }

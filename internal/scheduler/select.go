@@ -11,7 +11,7 @@ import (
 
 const (
 	// backlogScale is the seconds of backlog that divide a server's weight by e.
-	backlogScale = 0.1
+	backlogScale = 0.02
 	// maxPriceCost limits the price's influence when there is feedback, so that a stale plan
 	// cannot outweigh a measured queue.
 	maxPriceCost = 3.0

@@ -41,8 +41,6 @@ type Server struct {
 	ReceivedAt time.Time // arrival of the last frame, and so of Feedback
 	// Outstanding counts this reader's unanswered foreground reads.
 	Outstanding int
-	// ProgressAt is when the last read was answered or Outstanding became positive.
-	ProgressAt time.Time
 	// ProbedAt is the start of the oldest heartbeat or dial since the last frame; zero if none.
 	ProbedAt time.Time
 	// ProbeTime is the smoothed duration of heartbeats, and ResponseTime that of reads.
@@ -113,9 +111,8 @@ func (s *Server) RecordFrame(feedback Feedback, now time.Time) {
 }
 
 // RecordResponse notes a successful foreground read.
-func (s *Server) RecordResponse(responseTime time.Duration, now time.Time) {
+func (s *Server) RecordResponse(responseTime time.Duration) {
 	s.ResponseTime += (responseTime - s.ResponseTime) / 8
-	s.ProgressAt = now
 }
 
 // Estimate is a server's expected behaviour toward a new read. Times are in seconds.

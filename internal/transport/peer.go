@@ -80,9 +80,7 @@ func (p *Peer) Send(call *Call, now time.Time) {
 	call.id, call.receivedBytes, call.sentAt = p.lastID, 0, now
 	p.calls[call.id] = call
 	if !call.Background {
-		if p.state.Outstanding++; p.state.Outstanding == 1 {
-			p.state.ProgressAt = now
-		}
+		p.state.Outstanding++
 	}
 	switch {
 	case p.connection != nil:

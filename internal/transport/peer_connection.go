@@ -100,7 +100,7 @@ func (p *Peer) activateConnection(connection *clientConnection, feedback Feedbac
 	defer p.mutex.Unlock()
 	p.connection, p.redialDelay, connection.usedAt = connection, 0, now
 	p.state.Disconnected, p.state.ProbedAt = false, time.Time{}
-	p.state.Feedback, p.state.ReceivedAt, p.state.ProgressAt = feedback, now, now
+	p.state.Feedback, p.state.ReceivedAt = feedback, now
 	for _, call := range slices.SortedFunc(maps.Values(p.calls), func(a, b *Call) int { return cmp.Compare(a.id, b.id) }) {
 		p.enqueueCall(call, now)
 	}
@@ -212,7 +212,7 @@ func (p *Peer) beginChunk(connection *clientConnection, header *responseHeader, 
 func (p *Peer) finishCall(call *Call, status Status, now time.Time) {
 	p.removeCall(call)
 	if status == StatusOK && !call.Background {
-		p.state.RecordResponse(now.Sub(call.sentAt), now)
+		p.state.RecordResponse(now.Sub(call.sentAt))
 	}
 	call.complete(status)
 }

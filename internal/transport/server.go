@@ -31,7 +31,7 @@ const (
 
 // Serve adds the read protocol to the node's listener. Call it before n.Serve.
 func Serve(n *node.Node, handler Handler) {
-	Register(n.Server, nil, handler, n.Logger)
+	n.Listener = Register(n.Server, n.Listener, handler, n.Logger)
 }
 
 // Register adds the read protocol to a TLS server, which must then serve the returned listener.
@@ -87,12 +87,8 @@ type serverConnection struct {
 }
 
 func (s *server) serveConnection(secure *tls.Conn) (err error) {
-	accepted, wrapped := secure.NetConn().(*socket)
-	if !wrapped {
-		accepted = &socket{TCPConn: secure.NetConn().(*net.TCPConn)}
-	}
 	connection := &serverConnection{
-		server: s, socket: accepted, wakeup: make(chan struct{}, 1), requests: map[uint32]*Request{},
+		server: s, socket: secure.NetConn().(*socket), wakeup: make(chan struct{}, 1), requests: map[uint32]*Request{},
 	}
 	s.sockets.Store(connection.socket, nil)
 	defer s.sockets.Delete(connection.socket)
