@@ -75,9 +75,6 @@ func (g *gateway) listUploadServers() []ingest.Server {
 		} else if plan != nil {
 			weight = plan.Servers[registered.ID].UploadWeight
 		}
-		if weight > 0 && !g.config.Policy.Placement {
-			weight = 1
-		}
 		servers = append(servers, ingest.Server{
 			Candidate: optimizer.Candidate{Node: registered.ID, Zone: registered.Zone, Weight: weight},
 			Address:   registered.Address,
