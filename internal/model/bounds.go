@@ -88,13 +88,15 @@ func (b LatencyBound) ComputeMeanExcess(seconds float64) float64 {
 // Deadline queues, feedback and hedges make the measured values lower.
 type Bounds struct {
 	// Overloaded reports that a source is at or over capacity. The times are then 0.
-	Overloaded bool
+	Overloaded bool `json:"overloaded"`
 	// MeanStartupSeconds and P99StartupSeconds bound the latency of one segment.
-	MeanStartupSeconds, P99StartupSeconds float64
+	MeanStartupSeconds float64 `json:"mean_startup_seconds"`
+	P99StartupSeconds  float64 `json:"p99_startup_seconds"`
 	// LateStartProbability bounds P(segment latency > StartupSeconds).
-	LateStartProbability float64
+	LateStartProbability float64 `json:"late_start_probability"`
 	// MeanStallSeconds bounds the total stall time, and StallProbability the chance of any stall.
-	MeanStallSeconds, StallProbability float64
+	MeanStallSeconds float64 `json:"mean_stall_seconds"`
+	StallProbability float64 `json:"stall_probability"`
 }
 
 // ComputeBounds returns the bounds for a video of segmentCount segments.

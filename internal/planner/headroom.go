@@ -44,6 +44,7 @@ func (p *Planner) planHeadroom(balance *optimizer.Balance) {
 			}
 		}
 		p.plan.Headroom = min(p.plan.Headroom, total/video.DataFragments)
+		p.statistics.AdmissionUsage = max(p.statistics.AdmissionUsage, balance.GetPeakUtilization()/limit)
 	}
 	applyLimit(balance, utilizationLimit+lagSeconds*turnover)
 	if p.policy.Admission {

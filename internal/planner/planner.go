@@ -37,6 +37,7 @@ type Planner struct {
 	solver     optimizer.PriceSolver
 	flows      []optimizer.Flow // reused between steps
 	plan       *control.Plan
+	weights    []float64 // of the servers, under plan
 	pending    pendingProposals
 	moveCredit float64 // storage operations that moves may spend
 	statistics Statistics
@@ -73,10 +74,10 @@ func (p *Planner) Step(input Input) Output {
 		GatewayCount: p.videos.gatewayCount,
 		StartRate:    p.videos.startRate,
 	}
+	p.statistics = p.computeStatistics(balance)
 	p.planHeadroom(balance)
 
 	output := Output{Plan: p.plan, Missing: p.videos.listMissing(p.now)}
-	p.statistics = p.computeStatistics()
 	output.Proposals = p.proposeExtraCopies()
 	if p.policy.Moves {
 		output.Proposals = append(output.Proposals, p.proposeMoves(balance, elapsed)...)
@@ -127,7 +128,8 @@ func (p *Planner) planServers(flows []optimizer.Flow, peakUtilization float64) [
 		}
 		prices = p.solver.Solve(p.fleet.servers, priced, scale, min(max(priceBudget/max(len(flows), 1), 2), 60))
 	}
-	loads := optimizer.ComputeLoads(flows, optimizer.ComputeWeights(p.fleet.servers, prices))
+	p.weights = optimizer.ComputeWeights(p.fleet.servers, prices)
+	loads := optimizer.ComputeLoads(flows, p.weights)
 	uploadWeights := p.fleet.computeUploadWeights(p.policy.Placement)
 	plans := make([]control.ServerPlan, len(p.fleet.servers))
 	for node, server := range p.fleet.servers {

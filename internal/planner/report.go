@@ -25,19 +25,13 @@ func (p *Planner) DescribeVideo(placement *video.Placement) VideoReport {
 	if state := p.videos.byVersion[placement.Version]; state != nil {
 		report.ReadRate, positions = state.readRate, state.positions
 	}
-	prices := make([]float64, len(p.plan.Servers))
-	for node, server := range p.plan.Servers {
-		prices[node] = server.Price
-	}
-	weights := optimizer.ComputeWeights(p.fleet.servers, prices)
-	// fractions[i] is the fraction of the video's reads that are in the range of copy i.
-	fractions, nodeProbabilities := make([]float64, len(copies)), make([]float64, len(prices))
+	nodeProbabilities := map[video.NodeID]float64{}
 	for _, flow := range appendFlows(nil, placement, positions, 1, 0) {
-		flow.VisitProbabilities(weights, func(index int, node video.NodeID, probability float64) {
+		flow.VisitProbabilities(p.weights, func(index int, node video.NodeID, probability float64) {
 			if index >= video.TotalFragments {
 				index = slices.Index(copies, flow.Extras[index-video.TotalFragments])
 			}
-			fractions[index] += flow.Rate
+			report.Copies[index].RangeShare += flow.Rate
 			report.Copies[index].Probability += flow.Rate * probability
 			nodeProbabilities[node] += flow.Rate * probability
 		})
@@ -45,8 +39,8 @@ func (p *Planner) DescribeVideo(placement *video.Placement) VideoReport {
 	for i := range report.Copies {
 		entry := &report.Copies[i]
 		server := p.plan.Servers[entry.Copy.Node]
-		if fractions[i] > 0 {
-			entry.Probability /= fractions[i]
+		if entry.RangeShare > 0 {
+			entry.Probability /= entry.RangeShare
 		}
 		if server.Up {
 			entry.Price, entry.Utilization = server.Price, server.Load/server.Service.Rate()
@@ -69,9 +63,10 @@ func (p *Planner) GetStatistics() Statistics {
 	return p.statistics
 }
 
-func (p *Planner) computeStatistics() Statistics {
+func (p *Planner) computeStatistics(balance *optimizer.Balance) Statistics {
 	statistics := Statistics{
 		ActiveVideos: len(p.videos.states), ReadRate: video.DataFragments * p.videos.readRate, Capacity: p.fleet.totalCapacity,
+		PeakUtilization: balance.GetPeakUtilization(),
 	}
 	for _, state := range p.videos.states {
 		if state.placement == nil {

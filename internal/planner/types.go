@@ -2,6 +2,7 @@ package planner
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/sovira/vodstore/internal/cluster"
@@ -80,6 +81,22 @@ type Proposal struct {
 	Urgent    bool       // for control.PullRequest
 }
 
+// Apply returns the placement that results from the proposal. Simulations use it in place of the
+// controller.
+func (p Proposal) Apply(placement *video.Placement) *video.Placement {
+	next := &video.Placement{Record: placement.Record, Extras: slices.Clone(placement.Extras)}
+	next.Generation++
+	switch p.Kind {
+	case MoveHome:
+		next.Homes[p.Copy.Fragment] = p.Copy
+	case AddExtra:
+		next.Extras = append(next.Extras, p.Copy)
+	case RemoveExtra:
+		next.Extras = slices.DeleteFunc(next.Extras, func(extra video.Copy) bool { return extra == p.Copy })
+	}
+	return next
+}
+
 // VideoReport describes how one video is read under the current plan.
 type VideoReport struct {
 	ReadRate float64 // objects read from storage per second
@@ -90,8 +107,10 @@ type VideoReport struct {
 
 // CopyReport is one copy with the probability that a read of an object in its range uses it.
 type CopyReport struct {
-	Copy               video.Copy
-	Probability        float64
+	Copy        video.Copy
+	Probability float64
+	// RangeShare is the fraction of the video's reads that are in the copy's range.
+	RangeShare         float64
 	Price, Utilization float64
 }
 
@@ -100,6 +119,10 @@ type Statistics struct {
 	ActiveVideos int
 	// ReadRate and Capacity are fragment reads per second on the servers that are up.
 	ReadRate, Capacity float64
-	ExtraCopies        int
-	ExtraBytes         int64
+	// PeakUtilization is the highest utilization of a server under the best possible scheduling.
+	PeakUtilization float64
+	// AdmissionUsage is the load over the load at which starts begin to be refused.
+	AdmissionUsage float64
+	ExtraCopies    int
+	ExtraBytes     int64
 }

@@ -1,0 +1,44 @@
+package main
+
+import (
+	"cmp"
+	"encoding/json"
+	"os"
+
+	"github.com/sovira/vodstore/internal/bench/scenario"
+	"github.com/sovira/vodstore/internal/planner"
+	"github.com/sovira/vodstore/internal/prediction"
+)
+
+func init() {
+	register("plan", "Predict the capacity and stall bounds of a scenario's fleet and load, without a cluster.", "Operations", &planCommand{})
+}
+
+type planCommand struct {
+	Scenario string         `arg:"" help:"Scenario file."`
+	Policy   string         `help:"Override the scenario's policy."`
+	Load     float64        `help:"Override the scenario's load, as a fraction of the roofline."`
+	JSON     bool           `help:"Print JSON instead of text."`
+	Planner  planner.Config `embed:""`
+}
+
+func (c *planCommand) Run() error {
+	flags := scenarioFlags{Scenario: c.Scenario}
+	s, err := flags.loadScenario(func(s *scenario.Scenario) {
+		s.Cluster.Policy, s.Load = cmp.Or(c.Policy, s.Cluster.Policy), cmp.Or(c.Load, s.Load)
+	})
+	if err != nil {
+		return err
+	}
+	if err := c.Planner.Validate(); err != nil {
+		return err
+	}
+	result, err := prediction.Predict(s, c.Planner)
+	if err != nil {
+		return err
+	}
+	if c.JSON {
+		return json.NewEncoder(os.Stdout).Encode(result)
+	}
+	return result.WriteText(os.Stdout)
+}
