@@ -30,7 +30,7 @@ func (c *nodeListCommand) Run(ctx context.Context, connection *client.Client) er
 		return err
 	}
 	return c.printResult(api.NodeList{Nodes: nodes}, func(output table) {
-		output.addRow("NAME", "ROLE", "STATE", "ZONE", "COPIES", "USED", "READS/S", "UTILIZATION", "SERVICE TIME", "DETAIL")
+		output.addRow("NAME", "ROLE", "STATE", "ZONE", "COPIES", "FREE", "READS/S", "UTILIZATION", "SERVICE TIME", "DETAIL")
 		for _, node := range nodes {
 			role := node.Role
 			if node.Leader {
@@ -40,11 +40,11 @@ func (c *nodeListCommand) Run(ctx context.Context, connection *client.Client) er
 				output.addRow(node.Name, role, node.State, "", "", "", "", "", "", node.Detail)
 				continue
 			}
-			var usedBytes int64
+			var freeBytes int64
 			for _, disk := range node.Disks {
-				usedBytes += disk.UsedBytes
+				freeBytes += disk.FreeBytes
 			}
-			output.addRow(node.Name, role, node.State, node.Zone, node.CopyCount, formatBytes(usedBytes), fmt.Sprintf("%.0f", node.ReadsPerSecond),
+			output.addRow(node.Name, role, node.State, node.Zone, node.CopyCount, formatBytes(freeBytes), fmt.Sprintf("%.0f", node.ReadsPerSecond),
 				formatPercent(node.Utilization), fmt.Sprintf("%.2f + Exp(%.2f) ms", node.ServiceModel.ShiftMS, node.ServiceModel.ExpMeanMS), node.Detail)
 		}
 	})

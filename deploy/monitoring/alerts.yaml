@@ -1,0 +1,81 @@
+groups:
+  - name: vodstore
+    rules:
+      - alert: VodstoreVideosUnreadable
+        expr: max(vodstore_controller_unreadable_videos) > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} videos have fewer than 8 available fragments. Bring storage nodes back."
+      - alert: VodstoreVideosEndangered
+        expr: sum(vodstore_controller_degraded_videos{missing_fragments=~"3|4"}) > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} videos lack 3 or 4 fragments."
+      - alert: VodstoreRepairStalled
+        expr: sum(vodstore_controller_degraded_videos) > 0 unless sum(increase(vodstore_controller_copies_total[15m])) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} videos are degraded and no copy is being made. Repair needs a server that holds none of a video's fragments."
+      - alert: VodstoreViewersStalling
+        expr: sum(rate(vodstore_gateway_late_seconds_total[5m])) / sum(rate(vodstore_gateway_media_seconds_total[5m])) > 0.001
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "The stall ratio is {{ $value | humanizePercentage }}."
+      - alert: VodstoreStartsSlow
+        expr: histogram_quantile(0.99, sum by (le) (rate(vodstore_gateway_startup_seconds_bucket[5m]))) > 2
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The p99 startup delay is {{ $value | humanizeDuration }}."
+      - alert: VodstoreStartsRefused
+        expr: sum(rate(vodstore_gateway_refusals_total[5m])) / sum(rate(vodstore_gateway_starts_total[5m]) + rate(vodstore_gateway_refusals_total[5m])) > 0.01
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Admission refuses {{ $value | humanizePercentage }} of the starts. Add storage nodes or gateway cache."
+      - alert: VodstoreNodeDown
+        expr: up{job="vodstore"} == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer."
+      - alert: VodstoreNoController
+        expr: absent(vodstore_controller_leader == 1)
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "No controller leads. Playback continues, but nothing is repaired."
+      - alert: VodstoreCatalogShardWithoutLeader
+        expr: max by (shard) (vodstore_metadata_is_leader) == 0 or absent(vodstore_metadata_is_leader)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Catalog shard {{ $labels.shard }} has no leader. Starts and uploads of its videos fail."
+      - alert: VodstoreCatalogAlmostFull
+        expr: vodstore_metadata_database_bytes / vodstore_metadata_quota_bytes > 0.8
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Shard {{ $labels.shard }} on {{ $labels.instance }} uses {{ $value | humanizePercentage }} of its quota."
+      - alert: VodstoreDiskNotWritable
+        expr: vodstore_storage_disk_writable == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.directory }} on {{ $labels.instance }} is full, failing or read-only."
+      - alert: VodstoreStorageAlmostFull
+        expr: sum(vodstore_storage_disk_free_bytes) / sum(vodstore_storage_disk_total_bytes) < 0.1
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the disk space is free."
+      - alert: VodstoreCertificateExpiring
+        expr: min(vodstore_certificate_expiry_timestamp_seconds) - time() < 30 * 86400
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "The node certificate expires in {{ $value | humanizeDuration }}. Run vodstore credentials renew."
