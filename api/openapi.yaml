@@ -333,12 +333,15 @@ components:
               probability: {type: number, description: The probabilities add up to 8.}
               utilization: {type: number}
         bounds:
-          description: Absent while a server is overloaded or not measured.
+          description: Upper bounds. Absent while a server is overloaded or not measured.
           type: object
           properties:
             deadline_seconds: {type: number}
-            mean_stall_seconds: {type: number}
-            stall_tail_probability: {type: number}
+            late_start_probability: {type: number, description: That the first segment takes over deadline_seconds.}
+            mean_startup_seconds: {type: number}
+            p99_startup_seconds: {type: number}
+            mean_stall_seconds: {type: number, description: In one playback of the whole video.}
+            stall_tail_probability: {type: number, description: That a playback stalls at all.}
     Verification:
       type: object
       properties:

@@ -85,8 +85,8 @@ func (c *InfoCommand) Run(ctx context.Context, connection *client.Client) error 
 func addSchedule(output table, schedule *api.Schedule) {
 	output.addRow("Demand", fmt.Sprintf("%.1f segment reads/s", schedule.ReadsPerSecond))
 	if bounds := schedule.Bounds; bounds != nil {
-		output.addRow("Mean stall", fmt.Sprintf("at most %.3g s", bounds.MeanStallSeconds))
-		output.addRow("Stall tail", fmt.Sprintf("P(segment later than %g s) at most %.3g", bounds.DeadlineSeconds, bounds.StallTailProbability))
+		output.addRow("Startup bounds", fmt.Sprintf("mean %.3g s, p99 %.3g s, P(over %g s) %.3g", bounds.MeanStartupSeconds, bounds.P99StartupSeconds, bounds.DeadlineSeconds, bounds.LateStartProbability))
+		output.addRow("Stall bounds", fmt.Sprintf("mean %.3g s in a playback, P(any stall) %.3g", bounds.MeanStallSeconds, bounds.StallTailProbability))
 	} else {
 		output.addRow("Stall bounds", "none: a server is overloaded or not measured yet")
 	}

@@ -10,7 +10,7 @@ declare namespace Api {
   }
   interface Schedule {
     reads_per_second: number; copies: ScheduledCopy[];
-    bounds?: { deadline_seconds: number; mean_stall_seconds: number; stall_tail_probability: number };
+    bounds?: { p99_startup_seconds: number; mean_stall_seconds: number; stall_tail_probability: number };
   }
   interface Verification {
     healthy_fragments: number; copies: { fragment: number; node: string; state: string }[];

@@ -35,7 +35,7 @@ function createServerDetails(node) {
     createDefinitions([
       ["Address", `${node.address ?? ""}${node.zone ? `, zone ${node.zone}` : ""}`],
       ["Load", `${formatPercent(node.utilization)}, ${formatNumber(node.reads_per_second)} reads/s, ${node.queue_length} queued`],
-      ["Model", `${formatNumber(model.shift_ms)} ms + Exp(${formatNumber(model.exp_mean_ms)} ms), ${model.channels} channels`],
+      ["Model", `${formatNumber(model.shift_ms)} ms + Exp(${formatNumber(model.exp_mean_ms)} ms), ${model.channels} channel${model.channels === 1 ? "" : "s"}`],
       ["Hiccups", model.hiccup_probability > 0 ? `${formatPercent(model.hiccup_probability)} × ${formatNumber(model.hiccup_ms)} ms` : "none"],
       ["Tail", slowest ? `p${formatNumber(100 * slowest.probability)} ${formatNumber(slowest.ms)} ms` : "–"],
       ["Fragments", formatNumber(node.copy_count)],

@@ -52,6 +52,8 @@ export class HeatMap {
       this.cells.set(name, cell);
     }
     this.zones.className = `zones ${nodes.length <= 60 ? "large" : nodes.length <= 500 ? "medium" : "small"}`;
+    // Equal rows of at most 4 zones leave no gap that would push cells off the screen.
+    this.zones.style.setProperty("--columns", String(Math.ceil(grids.size / Math.ceil(grids.size / 4))));
     setChildren(this.zones, ...[...grids].map(([zone, grid]) =>
       create("div", {}, grids.size > 1 && create("h3", {}, `${zone || "No zone"} `, create("span", "muted", `· ${grid.childElementCount}`)), grid)));
   }

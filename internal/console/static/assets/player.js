@@ -37,7 +37,7 @@ function playWithHls(Hls, video, playlist, menus, signal) {
   // A second request for the multivariant playlist would start a second stream.
   class AdmittedLoader extends Hls.DefaultConfig.loader {
     /** @type {import("hls.js").Loader<import("hls.js").LoaderContext>["load"]} */
-    load = (context, config, callbacks) => context.url === playlist.url ?
+    load = (context, config, callbacks) => context.type === "manifest" ?
       queueMicrotask(() => callbacks.onSuccess({ url: playlist.url, data: playlist.text }, this.stats, context, null)) : super.load(context, config, callbacks);
   }
   const hls = new Hls({ cmcd: {}, pLoader: /** @type {import("hls.js").PlaylistLoaderConstructor} */ (/** @type {unknown} */ (AdmittedLoader)) });

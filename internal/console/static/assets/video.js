@@ -52,11 +52,12 @@ function createScheduleCard(id, signal) {
       create("div", "meter", create("progress", { value: copy.probability }), copy.probability.toFixed(2)),
       copy.up ? formatPercent(copy.utilization) : createBadge("down")));
     const formatProbability = (/** @type {number} */ value) => (value < 1e-6 ? "< 10⁻⁶" : `≤ ${value < 1e-3 ? value.toExponential(1) : formatNumber(value)}`);
-    const formatStall = (/** @type {number} */ seconds) => (seconds < 1e-5 ? "< 0.01 ms" : `≤ ${formatLatency(seconds)}`);
+    const formatTimeBound = (/** @type {number} */ seconds) => (seconds < 1e-3 ? "< 1 ms" : `≤ ${formatLatency(seconds)}`);
     setChildren(content, create("div", "statistics compact",
-      createStatistic("Demand", formatNumber(Number(reads_per_second.toFixed(2))), "segment reads/s"),
-      createStatistic("Mean stall", bounds ? formatStall(bounds.mean_stall_seconds) : "–", bounds ? "model bound" : "no bound yet"),
-      createStatistic("Stall tail", bounds ? formatProbability(bounds.stall_tail_probability) : "–", bounds ? `P(later than ${bounds.deadline_seconds} s)` : "no bound yet")),
+      createStatistic("Demand", formatNumber(Number(reads_per_second.toFixed(2))), "segments/s"),
+      createStatistic("Startup", bounds ? formatTimeBound(bounds.p99_startup_seconds) : "–", "p99 bound"),
+      createStatistic("Stall time", bounds ? formatTimeBound(bounds.mean_stall_seconds) : "–", "mean bound"),
+      createStatistic("Any stall", bounds ? formatProbability(bounds.stall_tail_probability) : "–", "probability")),
     create("div", "schedule", createTable(["Fragment", "Server", "Read probability", "Load"], rows)));
   }, 2000, signal);
   return createCard("Read schedule", notice, content);
