@@ -41,6 +41,8 @@ async function fetchSegment(segment, formatCmcd, signal) {
 class TrackLoader {
   nextIndex = 0;
   isUnlimited = false;
+  /** Media time minus playlist time, known once a segment is buffered. @type {number | undefined} */
+  timeOffset;
 
   /** @param {HTMLVideoElement} video @param {SourceBuffer} buffer @param {Track} track @param {string} sessionId */
   constructor(video, buffer, track, sessionId) {
@@ -62,8 +64,8 @@ class TrackLoader {
     for (let index = 0; index < buffered.length; index++) {
       if (buffered.start(index) <= position && position < buffered.end(index)) position = buffered.end(index);
     }
-    // Media time runs slightly ahead of playlist time where a track starts late.
-    const index = this.track.segments.findIndex((segment) => segment.end > position - 0.5);
+    // The margin covers rounded durations and reordered frames.
+    const index = this.track.segments.findIndex((segment) => segment.end + (this.timeOffset ?? 0) > position - 0.5);
     this.nextIndex = index < 0 ? this.track.segments.length - 1 : index;
   }
 
@@ -102,8 +104,10 @@ class TrackLoader {
         await sleep(100);
         continue;
       }
-      await this.loadSegment(segment, this.track.objectType, AbortSignal.any([signal, seekController.signal]))
-        .catch((error) => seekController.signal.aborted || Promise.reject(error));
+      // The first segment is loaded even after a seek, which needs its time offset.
+      await this.loadSegment(segment, this.track.objectType, this.timeOffset === undefined ? signal : AbortSignal.any([signal, seekController.signal]))
+        .catch((error) => (seekController.signal.aborted && error.name === "AbortError") || Promise.reject(error));
+      this.timeOffset ??= this.buffer.buffered.length > 0 ? this.buffer.buffered.start(0) - segment.start : 0;
       this.nextIndex++;
     }
   }
@@ -124,8 +128,8 @@ export async function playTracks(video, tracks, signal) {
     for (const loader of loaders) loader.isUnlimited = isBlocked;
     if (source.readyState === "open" && loaders.every((loader) => loader.isFinished)) source.endOfStream();
     // Playback waits forever before the first buffered frame of a track that starts late.
-    const firstTime = video.buffered.length > 0 ? video.buffered.start(0) : 0;
-    if (video.readyState < HTMLMediaElement.HAVE_FUTURE_DATA && video.currentTime < firstTime && firstTime < tracks[0].segments[0].end + 10) video.currentTime = firstTime;
+    const firstTime = Math.max(...loaders.map((loader) => loader.timeOffset ?? 0));
+    if (video.readyState < HTMLMediaElement.HAVE_FUTURE_DATA && video.currentTime < firstTime) video.currentTime = firstTime;
   };
   await Promise.all(loaders.map((loader) => loader.run(onIdle, signal)));
 }

@@ -80,8 +80,8 @@ export function createPlayer(playbackPath, signal) {
       video.dataset.engine = "built-in";
       return playTracks(video, tracks, signal);
     }
-    if (tracks.every((track) => track.init) && "MediaSource" in window) throw new Error(`this browser lacks a codec of ${tracks.map((track) => track.codecs).join(",")}`);
-    if (!video.canPlayType("application/vnd.apple.mpegurl")) throw new Error("MPEG-TS segments need a browser with native HLS, or a vodstore build with hls.js");
+    if (tracks.every((track) => track.init && track.codecs) && "MediaSource" in window) throw new Error(`this browser lacks a codec of ${tracks.map((track) => track.codecs).join(",")}`);
+    if (!video.canPlayType("application/vnd.apple.mpegurl")) throw new Error("its format needs a browser with native HLS, or a vodstore build with hls.js");
     video.dataset.engine = "native";
     video.src = playlist.url;
   }
