@@ -160,8 +160,8 @@ func drawServiceTime(injection cluster.Injection) time.Duration {
 	return time.Duration(milliseconds * float64(time.Millisecond))
 }
 
-// TryBypass runs a nonblocking attempt at a read on the caller's goroutine, and returns its
-// result. A read from the page cache uses no disk channel. It returns false without an attempt
+// TryBypass runs attempt on the caller's goroutine and returns its result. It is for operations
+// that touch only the page cache and so need no channel. It returns false without an attempt
 // while a service time is injected or a disk is stalled.
 func (q *Queue) TryBypass(class Class, attempt func() bool) bool {
 	if !q.bypassAllowed.Load() {

@@ -1,12 +1,15 @@
 package fragmentstore
 
 import (
+	"bytes"
 	"encoding/binary"
+	"slices"
+	"sort"
 
 	"github.com/sovira/vodstore/internal/video"
 )
 
-// packedKey and entry have no padding, so a slot of the index takes 32 bytes.
+// packedKey and entry have no padding, so a record of the index takes 32 bytes.
 type packedKey [25]byte
 
 func packKey(key video.CopyKey) (packed packedKey) {
@@ -33,16 +36,35 @@ func (e entry) getSize() int64 {
 	return int64(binary.LittleEndian.Uint32(e.size[:])) | int64(e.size[4])<<32
 }
 
-// index maps keys to files.
+type record struct {
+	key   packedKey
+	entry entry
+}
+
+const indexBucketCount = 1024
+
+// index maps keys to files. Versions are random, so their first bits spread the records evenly
+// over sorted buckets, which take half the memory of a map. The zero value is empty.
 type index struct {
-	entries     map[packedKey]entry
+	buckets     [indexBucketCount][]record
+	count       int
 	storedBytes int64
 	generation  uint8
 }
 
+// search returns the bucket of key, and the position at which key is or belongs.
+func (i *index) search(key packedKey) (bucket *[]record, position int, found bool) {
+	bucket = &i.buckets[binary.LittleEndian.Uint16(key[:])%indexBucketCount]
+	records := *bucket
+	position, found = sort.Find(len(records), func(index int) int { return bytes.Compare(key[:], records[index].key[:]) })
+	return bucket, position, found
+}
+
 func (i *index) get(key video.CopyKey) (entry, bool) {
-	found, exists := i.entries[packKey(key)]
-	return found, exists
+	if bucket, position, found := i.search(packKey(key)); found {
+		return (*bucket)[position].entry, true
+	}
+	return entry{}, false
 }
 
 // isCurrent reports whether observed is still the entry of key.
@@ -52,21 +74,29 @@ func (i *index) isCurrent(key video.CopyKey, observed entry) bool {
 }
 
 func (i *index) put(key video.CopyKey, diskIndex int, size int64) {
-	previous, _ := i.get(key)
-	if i.generation++; i.generation == previous.generation {
+	bucket, position, found := i.search(packKey(key))
+	if !found {
+		if length := len(*bucket); length == cap(*bucket) {
+			*bucket = append(make([]record, 0, length+length/8+4), *bucket...) // append would double it.
+		}
+		*bucket = slices.Insert(*bucket, position, record{key: packKey(key)})
+		i.count++
+	}
+	updated := &(*bucket)[position].entry
+	if i.generation++; i.generation == updated.generation {
 		i.generation++
 	}
-	added := entry{diskIndex: uint8(diskIndex), generation: i.generation}
-	binary.LittleEndian.PutUint32(added.size[:], uint32(size))
-	added.size[4] = byte(size >> 32)
-	i.entries[packKey(key)] = added
-	i.storedBytes += size - previous.getSize()
+	i.storedBytes += size - updated.getSize()
+	updated.diskIndex, updated.generation, updated.size[4] = uint8(diskIndex), i.generation, byte(size>>32)
+	binary.LittleEndian.PutUint32(updated.size[:], uint32(size))
 }
 
 func (i *index) remove(key video.CopyKey) {
-	previous, _ := i.get(key)
-	i.storedBytes -= previous.getSize()
-	delete(i.entries, packKey(key))
+	if bucket, position, found := i.search(packKey(key)); found {
+		i.storedBytes -= (*bucket)[position].entry.getSize()
+		*bucket = slices.Delete(*bucket, position, position+1)
+		i.count--
+	}
 }
 
 // tombstoneGenerationSize is the least number of recently deleted keys that are remembered.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"slices"
 
 	"github.com/sovira/vodstore/internal/video"
@@ -29,33 +30,39 @@ func (s *Store) ListCopies(ctx context.Context) ([]video.CopyKey, error) {
 		keys = append(keys, listed...)
 	}
 	s.mutex.RLock()
-	defer s.mutex.RUnlock()
+	videoIDs := maps.Clone(s.damaged)
+	s.mutex.RUnlock()
 	return slices.DeleteFunc(keys, func(key video.CopyKey) bool {
-		videoID, damaged := s.damaged[key]
+		videoID, damaged := videoIDs[key]
 		return damaged && videoID == ""
 	}), nil
 }
 
 func (s *Store) reconcileDisk(disk *disk) ([]video.CopyKey, error) {
-	listed := map[packedKey]struct{}{}
+	var listed index
 	err := s.config.FileSystem.ListDirectory(disk.directory, func(name string) {
 		if key, size, valid := parseFileName(name); valid && s.adoptFile(key, disk, size) {
-			listed[packKey(key)] = struct{}{}
+			listed.put(key, disk.index, size)
 		}
 	})
 	if err != nil {
 		return nil, err
 	}
-	var keys, unlisted []video.CopyKey
-	s.mutex.RLock()
-	for key, entry := range s.index.entries {
-		if _, found := listed[key]; found {
-			keys = append(keys, key.unpack())
-		} else if int(entry.diskIndex) == disk.index {
-			unlisted = append(unlisted, key.unpack())
+	keys, unlisted := make([]video.CopyKey, 0, listed.count), []video.CopyKey(nil)
+	for bucketIndex := range indexBucketCount {
+		s.mutex.RLock() // For one bucket at a time, because a waiting writer would block reads.
+		for _, record := range s.index.buckets[bucketIndex] {
+			if int(record.entry.diskIndex) != disk.index {
+				continue
+			}
+			if _, _, found := listed.search(record.key); found {
+				keys = append(keys, record.key.unpack())
+			} else {
+				unlisted = append(unlisted, record.key.unpack())
+			}
 		}
+		s.mutex.RUnlock()
 	}
-	s.mutex.RUnlock()
 	// An unlisted copy was either committed during the listing or removed by another program.
 	for _, key := range unlisted {
 		if handle, err := s.openHandle(key); err == nil {

@@ -70,7 +70,6 @@ func Open(config Config) (*Store, error) {
 	}
 	store := &Store{
 		config:  config,
-		index:   index{entries: map[packedKey]entry{}},
 		handles: map[packedKey]*handle{},
 		damaged: map[video.CopyKey]string{},
 		writers: map[*Writer]struct{}{},
@@ -204,7 +203,7 @@ type Status struct {
 func (s *Store) GetStatus() Status {
 	s.mutex.RLock()
 	status := Status{
-		InventoryID: s.inventoryID.Load(), CopyCount: len(s.index.entries), DamagedCount: len(s.damaged),
+		InventoryID: s.inventoryID.Load(), CopyCount: s.index.count, DamagedCount: len(s.damaged),
 		OpenFileCount: len(s.handles), StoredBytes: s.index.storedBytes,
 	}
 	s.mutex.RUnlock()

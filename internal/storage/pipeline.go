@@ -19,9 +19,10 @@ import (
 const (
 	// One copy has at most windowBytes of blocks in progress (but at least one block), and twice
 	// as many blocks as there are channels, within the following bounds.
-	windowBytes     = 2 << 20
-	minWindowBlocks = 16
-	maxWindowBlocks = 128
+	windowBytes        = 2 << 20
+	minWindowBlocks    = 16
+	maxWindowBlocks    = 128
+	maxSmallBlockBytes = 16 << 10
 	// urgentSlack is the deadline of an urgent copy's operations: one segment, which ranks them
 	// after stream starts and before viewers with a full buffer.
 	urgentSlack = 4 * time.Second
@@ -111,8 +112,26 @@ func (p *pipeline) writeBlock(slot fragmentstore.Slot, block *buffer.Buffer) (er
 		return err
 	}
 	operation := diskqueue.Operation{Class: p.class, Disk: p.writer.DiskIndex(), Deadline: computeDeadline(p.class)}
-	queueErr := p.server.queue.Run(p.ctx, operation, func() { err = p.writer.WriteBlock(slot, block.Bytes()) })
-	if err = errors.Join(queueErr, err); err == nil {
+	queueErr := p.server.queue.Run(p.ctx, operation, func() { err = p.writeVerifiedBlock(slot, block) })
+	return errors.Join(queueErr, err)
+}
+
+// tryWriteSmallBlock verifies and writes the next block on the caller's goroutine, if the block is
+// small and the disk queue can be bypassed. Queueing it would cost more CPU time than the write.
+func (p *pipeline) tryWriteSmallBlock(block *buffer.Buffer) (attempted bool, err error) {
+	attempted = len(block.Bytes()) <= maxSmallBlockBytes && p.server.queue.TryBypass(p.class, func() bool {
+		slot := p.writer.ReserveBlock(len(block.Bytes()))
+		if err = p.writer.VerifyBlock(slot, block.Bytes()); err == nil {
+			err = p.writeVerifiedBlock(slot, block)
+		}
+		return true
+	})
+	return attempted, err
+}
+
+func (p *pipeline) writeVerifiedBlock(slot fragmentstore.Slot, block *buffer.Buffer) error {
+	err := p.writer.WriteBlock(slot, block.Bytes())
+	if err == nil {
 		p.server.metrics.writtenBytes.Add(float64(len(block.Bytes())))
 	}
 	return err

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"context"
+	"math/rand/v2"
 	"time"
 
 	"github.com/sovira/vodstore/internal/diskqueue"
@@ -42,6 +43,7 @@ func (s *server) scrubCopies(ctx context.Context) {
 		s.Logger.Warn("list copies for the scrub", "error", err)
 		return
 	}
+	rand.Shuffle(len(keys), func(i, j int) { keys[i], keys[j] = keys[j], keys[i] })
 	bytesPerSecond := s.config.ScrubRate * int64(len(s.config.DataDir))
 	startedAt := time.Now()
 	dueAt := startedAt

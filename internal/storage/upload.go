@@ -55,13 +55,18 @@ func (u *upload) ReceiveBlock(source io.Reader, length int) error {
 		block.Release()
 		u.server.uploadMemory.Release(weight)
 	}
-	_, err := io.ReadFull(source, block.Bytes())
-	if err == nil {
-		err = u.startBlock(length, func(slot fragmentstore.Slot) error {
-			defer release()
-			return u.writeBlock(slot, block)
-		})
+	if _, err := io.ReadFull(source, block.Bytes()); err != nil {
+		release()
+		return fmt.Errorf("read block of %d bytes: %w", length, err)
 	}
+	if attempted, err := u.tryWriteSmallBlock(block); attempted {
+		release()
+		return err
+	}
+	err := u.startBlock(length, func(slot fragmentstore.Slot) error {
+		defer release()
+		return u.writeBlock(slot, block)
+	})
 	if err != nil {
 		release()
 	}

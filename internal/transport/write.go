@@ -50,7 +50,6 @@ type CopyWriter struct {
 func OpenCopyWriter(ctx context.Context, client *http.Client, address string, header CopyHeader) (*CopyWriter, error) {
 	writer := &CopyWriter{
 		description: fmt.Sprintf("write copy %s to %s", header.Key, address),
-		pending:     writeBatchPool.Get().(*[]byte),
 		batches:     make(chan *[]byte, 1),
 		committed:   make(chan struct{}),
 	}
@@ -165,6 +164,9 @@ func (w *CopyWriter) appendFrame(kind byte, payload []byte) error {
 	if w.ctx.Err() != nil {
 		return w.getError()
 	}
+	if w.pending == nil {
+		w.pending = writeBatchPool.Get().(*[]byte)
+	}
 	*w.pending = append(binary.LittleEndian.AppendUint32(append(*w.pending, kind), uint32(len(payload))), payload...)
 	return nil
 }
@@ -172,7 +174,7 @@ func (w *CopyWriter) appendFrame(kind byte, payload []byte) error {
 func (w *CopyWriter) sendPending() error {
 	select {
 	case w.batches <- w.pending:
-		w.pending = writeBatchPool.Get().(*[]byte)
+		w.pending = nil
 		return nil
 	case <-w.ctx.Done():
 		return w.getError()
