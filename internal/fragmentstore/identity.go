@@ -9,6 +9,9 @@ import (
 	"io/fs"
 	"path/filepath"
 
+	"github.com/zeebo/xxh3"
+
+	"github.com/sovira/vodstore/internal/erasure"
 	"github.com/sovira/vodstore/internal/video"
 )
 
@@ -26,8 +29,18 @@ type directoryIdentity struct {
 	NodeID video.NodeID `json:"node_id"` // 0 until the node has registered
 }
 
+// identityFile has a checksum to tell a damaged file from another node's.
+type identityFile struct {
+	directoryIdentity
+	Checksum string `json:"checksum"`
+}
+
+func (i directoryIdentity) computeChecksum() string {
+	return fmt.Sprintf("%016x", xxh3.Hash(fmt.Appendf(nil, "%d %s %s %d", i.FormatVersion, i.ClusterID, i.NodeName, i.NodeID)))
+}
+
 func (i directoryIdentity) encode() []byte {
-	encoded, _ := json.Marshal(i) // Strings and integers cannot fail.
+	encoded, _ := json.Marshal(identityFile{i, i.computeChecksum()}) // Strings and integers cannot fail.
 	return encoded
 }
 
@@ -51,14 +64,15 @@ func makeDurableDirectory(fileSystem FileSystem, path string) error {
 	return fileSystem.SyncDirectory(parent)
 }
 
-// claimDirectory checks the identity file of a data directory, and writes it if it is absent or
-// lacks the node ID. A nodeID of 0 matches any. It returns the directory's node ID.
+// claimDirectory checks the identity file of a data directory, and writes it if it is absent,
+// damaged or lacks the node ID. A nodeID of 0 matches any. It returns the directory's node ID.
+// Claiming a directory by mistake serves no wrong data, because copies identify themselves.
 func claimDirectory(fileSystem FileSystem, directory string, owner Owner, nodeID video.NodeID) (video.NodeID, error) {
 	path := filepath.Join(directory, identityFileName)
 	actual, err := readIdentity(fileSystem, path)
 	expected := directoryIdentity{FormatVersion: formatVersion, Owner: owner, NodeID: cmp.Or(nodeID, actual.NodeID)}
 	switch {
-	case errors.Is(err, fs.ErrNotExist):
+	case errors.Is(err, fs.ErrNotExist), errors.Is(err, erasure.ErrCorrupt):
 	case err != nil:
 		return 0, err
 	case actual == expected:
@@ -81,10 +95,16 @@ func readIdentity(fileSystem FileSystem, path string) (identity directoryIdentit
 		return identity, err
 	}
 	defer file.Close()
-	if err := json.NewDecoder(io.NewSectionReader(file, 0, 4<<10)).Decode(&identity); err != nil {
-		return identity, fmt.Errorf("parse %s (remove it if the directory belongs to this node): %w", path, err)
+	content, err := io.ReadAll(io.NewSectionReader(file, 0, 4<<10))
+	if err != nil {
+		return identity, err
 	}
-	return identity, nil
+	var parsed identityFile
+	// A later format may define another checksum.
+	if json.Unmarshal(content, &parsed) != nil || (parsed.FormatVersion <= formatVersion && parsed.Checksum != parsed.computeChecksum()) {
+		return identity, erasure.ErrCorrupt
+	}
+	return parsed.directoryIdentity, nil
 }
 
 // GetNodeID returns the node ID in the data directories, or 0 if they are new.

@@ -63,6 +63,24 @@ func TestForeignAndLockedDirectoriesAreRefused(t *testing.T) {
 	require.EqualValues(t, 4, openStore(t, config.FileSystem, t.TempDir(), config.Directories[0]).GetNodeID())
 }
 
+func TestDamagedIdentityFileIsRewritten(t *testing.T) {
+	fileSystem, stored := faultfs.New(), newWholeCopy()
+	require.NoError(t, stored.writeTo(openStore(t, fileSystem)))
+	replaceText := func(original, replacement string) {
+		require.NoError(t, fileSystem.EditFile(dataDirectory+"/storage.json", func(content []byte) []byte {
+			require.Contains(t, string(content), original)
+			return []byte(strings.Replace(string(content), original, replacement, 1))
+		}))
+	}
+	for _, original := range []string{"{", "cluster-a", "cluster-a"} {
+		replaceText(original, "x")
+		require.NoError(t, stored.compareWith(openStore(t, fileSystem)))
+	}
+	replaceText(`"format_version":1`, `"format_version":2`)
+	_, err := fragmentstore.Open(newConfig(fileSystem))
+	require.ErrorIs(t, err, fragmentstore.ErrForeignDirectory)
+}
+
 func TestRepeatedWriteIsIdempotent(t *testing.T) {
 	fileSystem := faultfs.New()
 	store, written := openStore(t, fileSystem, "/a", "/b"), newWholeCopy()

@@ -44,7 +44,7 @@ func (s *server) scrubCopies(ctx context.Context) {
 		return
 	}
 	rand.Shuffle(len(keys), func(i, j int) { keys[i], keys[j] = keys[j], keys[i] })
-	bytesPerSecond := s.config.ScrubRate * int64(len(s.config.DataDir))
+	bytesPerSecond := int64(s.config.ScrubRate) * int64(len(s.config.DataDir))
 	startedAt := time.Now()
 	dueAt := startedAt
 	for index, key := range keys {

@@ -36,13 +36,13 @@ const (
 // Config holds the flags of a storage node.
 type Config struct {
 	node.Config    `embed:""`
-	DataDir        []string `required:"" type:"path" help:"Data directory. Repeat it, once for each disk."`
-	Zone           string   `help:"Failure domain, such as a rack. A video has at most 4 fragments in one zone where possible."`
-	AllowInjection bool     `help:"Accept injected service times, which slow the node down. For tests and benchmarks only."`
-	DiskChannels   int      `default:"8" help:"Concurrent operations on each disk: about 2 for a hard disk, 8 to 32 for an SSD."`
-	ReserveBytes   int64    `help:"Bytes to leave free on each disk (default: 2% of the disk, at most 4 GiB)."`
-	ScrubRate      int64    `default:"8388608" help:"Bytes per second that the checksum scrub reads from each disk of an idle node. 0 turns it off."`
-	MaxOpenFiles   int      `default:"2048" help:"Number of fragment files to keep open for reads."`
+	DataDir        []string      `required:"" type:"path" help:"Data directory. Repeat it, once for each disk."`
+	Zone           string        `help:"Failure domain, such as a rack. A video has at most 4 fragments in one zone where possible."`
+	AllowInjection bool          `help:"Accept injected service times, which slow the node down. For tests and benchmarks only."`
+	DiskChannels   int           `default:"8" help:"Concurrent operations on each disk: about 2 for a hard disk, 8 to 32 for an SSD."`
+	ReserveBytes   node.ByteSize `help:"Bytes to leave free on each disk (default: 2% of the disk, at most 4 GiB)."`
+	ScrubRate      node.ByteSize `default:"8MiB" help:"Bytes per second that the checksum scrub reads from each disk of an idle node. 0 turns it off."`
+	MaxOpenFiles   int           `default:"2048" help:"Number of fragment files to keep open for reads."`
 }
 
 func (c *Config) validate() error {
@@ -138,7 +138,7 @@ func (s *server) start(ctx context.Context, fileSystem fragmentstore.FileSystem)
 	s.store, err = fragmentstore.Open(fragmentstore.Config{
 		FileSystem: fileSystem, Directories: s.config.DataDir, Logger: s.Logger,
 		Owner:        fragmentstore.Owner{ClusterID: s.Credentials.ClusterID, NodeName: s.Name},
-		ReserveBytes: s.config.ReserveBytes, MaxOpenFiles: s.config.MaxOpenFiles,
+		ReserveBytes: int64(s.config.ReserveBytes), MaxOpenFiles: s.config.MaxOpenFiles,
 	})
 	if err != nil {
 		return err
