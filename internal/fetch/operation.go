@@ -232,11 +232,13 @@ func (o *operation) checkPending(count int) {
 		if attempt.state != pending {
 			continue
 		}
-		attempt.peer.Probe(now)
 		state := attempt.peer.GetState()
 		attempt.health = o.reader.applyPolicy(state.GetHealth(now))
-		silence := state.GetSilence(now)
-		if untilSuspected := state.GetPauseTimeout() - silence; !state.ProbedAt.IsZero() && untilSuspected >= 0 {
+		silence, untilProbe := state.GetSilence(now), state.GetProbeTime().Sub(now)
+		if state.ProbedAt.IsZero() && untilProbe > 0 {
+			interval = min(interval, untilProbe)
+		} else if untilSuspected := state.GetPauseTimeout() - silence; untilSuspected >= 0 {
+			attempt.peer.Probe(now)
 			interval = min(interval, untilSuspected+time.Millisecond)
 		}
 		if silence > scheduler.FailureTimeout && now.Sub(attempt.startedAt) > retryInterval {

@@ -1,11 +1,13 @@
 package gateway
 
 import (
+	"slices"
 	"time"
 
 	"github.com/maypok86/otter/v2"
 
 	"github.com/sovira/vodstore/internal/cmcd"
+	"github.com/sovira/vodstore/internal/scheduler"
 )
 
 const (
@@ -13,9 +15,16 @@ const (
 	urgentSlack = 500 * time.Millisecond
 	// maxSlack keeps a greedy player's deadline finite.
 	maxSlack = time.Minute
-	// maxSkip is the largest forward jump that is not a seek. A load balancer that spreads one
-	// stream over several gateways shows each of them only some of its segments.
-	maxSkip = 12 * time.Second
+	// positionTolerance covers the rounding of segment times.
+	positionTolerance = 100 * time.Millisecond
+	// A request up to maxSkip past the buffer is a short seek, unless the stream skips all the time:
+	// then it fetches in parallel, or a load balancer shows this gateway only some of its requests.
+	// A skip adds 2 to the stream's score and a request in order subtracts 1.
+	maxSkip      = 40 * time.Second
+	maxSkipScore = 8
+	// A stream may have one urgent request every urgentInterval, and a burst of urgentBurst/urgentInterval.
+	urgentInterval = 500 * time.Millisecond
+	urgentBurst    = 10 * time.Second
 
 	streamIdleTimeout = 30 * time.Second
 	maxStreamCount    = 500_000
@@ -27,6 +36,11 @@ type streamState struct {
 	origin    time.Time // the segment at media time t is due at origin + t
 	// first and end delimit the media time requested since the last seek.
 	first, end time.Duration
+	// cursors are the ends of each track's last segment, the most recent first; 0 if unused.
+	cursors   [3]time.Duration
+	skipScore int8
+	// urgentAt is the virtual clock that limits the rate of urgent requests.
+	urgentAt time.Time
 }
 
 // streamTable infers deadlines. Losing an entry only makes a stream's next request urgent.
@@ -65,9 +79,7 @@ func (t *streamTable) recordSegment(streamID uint64, start, duration time.Durati
 }
 
 func (s *streamState) advance(start, duration time.Duration, report cmcd.Data, now time.Time) segmentTiming {
-	slack := s.origin.Add(start).Sub(now)
-	// The audio and video renditions advance separately, so any position in the buffer is in order.
-	isSeek := s.origin.IsZero() || start < s.first || start > s.end+maxSkip || slack < -duration
+	slack, isSeek := s.inferSlack(start, duration, now)
 	switch {
 	case report.Startup || (report.HasDeadline && report.Deadline == 0):
 		isSeek = true
@@ -76,9 +88,53 @@ func (s *streamState) advance(start, duration time.Duration, report cmcd.Data, n
 	}
 	if isSeek {
 		slack, s.first, s.end = urgentSlack, start, start
+		clear(s.cursors[1:])
 	}
-	slack = max(slack, 0)
-	timing := segmentTiming{deadline: now.Add(min(slack, maxSlack)), isUrgent: isSeek, startedAt: s.startedAt}
+	timing := segmentTiming{deadline: now.Add(s.limitUrgency(min(slack, maxSlack), now)), isUrgent: isSeek, startedAt: s.startedAt}
 	s.origin, s.end, s.startedAt = now.Add(slack-start), max(s.end, start+duration), time.Time{}
 	return timing
+}
+
+// inferSlack estimates the time until the viewer's buffer is empty, and moves a cursor.
+func (s *streamState) inferSlack(start, duration time.Duration, now time.Time) (slack time.Duration, isSeek bool) {
+	track := slices.IndexFunc(s.cursors[:], func(cursor time.Duration) bool { return cursor > 0 && (cursor-start).Abs() < positionTolerance })
+	isInOrder := track >= 0
+	if !isInOrder {
+		track = len(s.cursors) - 1
+	}
+	copy(s.cursors[1:], s.cursors[:track])
+	s.cursors[0] = start + duration
+
+	slack = s.origin.Add(start).Sub(now)
+	// A player that continues a track has the previous segment to play, even if it has been paused
+	// or has come from another gateway.
+	minSlack := duration * 3 / 4
+	switch {
+	case s.origin.IsZero():
+		return 0, true
+	case isInOrder:
+		s.skipScore = max(0, s.skipScore-1)
+		return max(slack, minSlack), false
+	case slack < -duration || start > s.end+maxSkip:
+		return 0, true
+	case (start - s.first).Abs() < duration:
+		// The first segment of another track.
+		return max(slack, 0), false
+	case start < s.first:
+		return 0, true
+	}
+	isSeek = s.skipScore < 2
+	s.skipScore = min(s.skipScore+2, maxSkipScore)
+	return max(slack, minSlack), isSeek
+}
+
+// limitUrgency postpones the deadlines of a stream that claims urgency all the time, such as a
+// download in random order or a player that always reports an empty buffer.
+func (s *streamState) limitUrgency(slack time.Duration, now time.Time) time.Duration {
+	if slack > scheduler.UrgentSlack {
+		return slack
+	}
+	debt := min(max(s.urgentAt.Sub(now), 0)+urgentInterval, urgentBurst+maxSlack)
+	s.urgentAt = now.Add(debt)
+	return max(slack, debt-urgentBurst)
 }

@@ -35,17 +35,18 @@ func (q *quantile) add(latency time.Duration) {
 type Hedger struct {
 	tokens      float64
 	utilization float64
-	// urgentLatency is a low quantile: hedging truncates the upper ones, so a delay derived from
-	// them would feed back into itself.
-	urgentLatency, relaxedLatency quantile
+	// Quantiles of the latency of urgent and other reads. Short delays derive from the lower
+	// quartile, which hiccups and hedges hardly change.
+	urgentQuartile, relaxedQuartile, relaxedTail quantile
 }
 
 // NewHedger returns a Hedger with a full budget.
 func NewHedger() *Hedger {
 	return &Hedger{
-		tokens:         maxHedgeTokens,
-		urgentLatency:  quantile{level: 0.25, seconds: initialHedgeDelay.Seconds() / 2},
-		relaxedLatency: quantile{level: 0.95, seconds: initialHedgeDelay.Seconds()},
+		tokens:          maxHedgeTokens,
+		urgentQuartile:  quantile{level: 0.25, seconds: initialHedgeDelay.Seconds() / 2},
+		relaxedQuartile: quantile{level: 0.25, seconds: initialHedgeDelay.Seconds() / 2},
+		relaxedTail:     quantile{level: 0.95, seconds: initialHedgeDelay.Seconds()},
 	}
 }
 
@@ -75,12 +76,17 @@ func (h *Hedger) RecordStart(demand Demand, selected []Candidate) (immediateCoun
 	share := idleHedgeShare + busyness*(busyHedgeShare-idleHedgeShare)
 	h.tokens = min(maxHedgeTokens, h.tokens+share*float64(len(selected)))
 
-	seconds := max(h.relaxedLatency.seconds, 2*slowestService)
-	if demand.IsUrgent() {
-		seconds = max(1.5*h.urgentLatency.seconds, slowestService)
-		if slowestService > idleLatency {
+	seconds, isDiskBound := max(h.relaxedTail.seconds, 2*slowestService), slowestService > idleLatency
+	switch {
+	case demand.IsUrgent():
+		seconds = max(1.5*h.urgentQuartile.seconds, slowestService)
+		if isDiskBound {
 			immediateCount = (len(selected) + 1) / 2
 		}
+	case isDiskBound:
+		// Spare capacity shortens every read, which also covers a seek that was not recognized.
+		early := min(seconds, max(2*h.relaxedQuartile.seconds, 3*slowestService))
+		seconds = early + busyness*(seconds-early)
 	}
 	delay = time.Duration(seconds * float64(time.Second))
 	if demand.HasDeadline {
@@ -92,9 +98,10 @@ func (h *Hedger) RecordStart(demand Demand, selected []Candidate) (immediateCoun
 // RecordLatency notes the duration of a completed object read.
 func (h *Hedger) RecordLatency(demand Demand, latency time.Duration) {
 	if demand.IsUrgent() {
-		h.urgentLatency.add(latency)
+		h.urgentQuartile.add(latency)
 	} else {
-		h.relaxedLatency.add(latency)
+		h.relaxedQuartile.add(latency)
+		h.relaxedTail.add(latency)
 	}
 }
 

@@ -162,6 +162,18 @@ func TestHealthFollowsHeartbeatsAndNotTheQueue(t *testing.T) {
 	require.Greater(t, server.GetPauseTimeout(), time.Second)
 }
 
+func TestProbeTimeCountsOnlyUnansweredReads(t *testing.T) {
+	var server Server
+	at := func(seconds int64) time.Time { return time.Unix(seconds, 0) }
+	server.RecordFrame(Feedback{}, at(1))
+	server.RecordRequest(false, at(2))
+	require.Equal(t, at(1).Add(minProbeDelay), server.GetProbeTime())
+	server.RecordFrame(Feedback{ServiceTime: time.Second}, at(3))
+	server.RecordRequest(true, at(10))
+	server.RecordRequest(true, at(11)) // The previous read was cancelled.
+	require.Equal(t, at(10).Add(maxProbeDelay), server.GetProbeTime())
+}
+
 func TestHedgeBudgetNearCapacity(t *testing.T) {
 	hedger, selected := NewHedger(), newCandidates(0.01)[:video.DataFragments]
 	for index := range selected {
@@ -188,9 +200,12 @@ func TestHedgeDelayAdaptsToLatency(t *testing.T) {
 		for range 3000 {
 			hedger.RecordLatency(relaxed, time.Duration(random.Int64N(int64(slowest))))
 		}
-		immediateCount, delay := hedger.RecordStart(relaxed, newCandidates(0.01)[:8])
-		require.Zero(t, immediateCount)
-		require.InEpsilon(t, 0.95*slowest.Seconds(), delay.Seconds(), 0.2)
+		for utilization, expectedShare := range map[float64]float64{0.9: 0.95, 0.1: 2 * 0.25} {
+			hedger.utilization = utilization
+			immediateCount, delay := hedger.RecordStart(relaxed, newCandidates(0.01)[:8])
+			require.Zero(t, immediateCount)
+			require.InEpsilon(t, expectedShare*slowest.Seconds(), delay.Seconds(), 0.35)
+		}
 	}
 	onDisks, _ := hedger.RecordStart(urgent, newCandidates(0.01)[:8])
 	onPageCache, _ := hedger.RecordStart(urgent, newCandidates(0.0001)[:8])

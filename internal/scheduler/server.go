@@ -8,9 +8,12 @@ const (
 	// defaultServiceTime applies to a server that has not measured its own yet.
 	defaultServiceTime = time.Millisecond
 	// feedbackHalfLife is the age at which a reported queue length counts half.
-	feedbackHalfLife = 2 * time.Second
-	minPauseTimeout  = 100 * time.Millisecond
-	maxProbeTime     = 500 * time.Millisecond
+	feedbackHalfLife  = 2 * time.Second
+	minPauseTimeout   = 100 * time.Millisecond
+	maxRoundTripTime  = 500 * time.Millisecond
+	minProbeDelay     = 20 * time.Millisecond
+	maxProbeDelay     = 500 * time.Millisecond
+	probeServiceTimes = 32
 	// FailureTimeout is how long a server may leave a heartbeat unanswered before it counts as
 	// failed under every policy.
 	FailureTimeout = 8 * time.Second
@@ -41,10 +44,13 @@ type Server struct {
 	ReceivedAt time.Time // arrival of the last frame, and so of Feedback
 	// Outstanding counts this reader's unanswered foreground reads.
 	Outstanding int
+	// WaitingSince is the time of the last frame or, if that left no read unanswered, of the first
+	// read after it. A cancellation does not reset it, so hedges cannot hide a pause.
+	WaitingSince time.Time
 	// ProbedAt is the start of the oldest heartbeat or dial since the last frame; zero if none.
 	ProbedAt time.Time
-	// ProbeTime is the smoothed duration of heartbeats, and ResponseTime that of reads.
-	ProbeTime, ResponseTime time.Duration
+	// RoundTripTime is the smoothed duration of heartbeats, and ResponseTime that of reads.
+	RoundTripTime, ResponseTime time.Duration
 	// Disconnected is set from the failure of a connection or dial until the next handshake.
 	Disconnected bool
 }
@@ -57,8 +63,14 @@ func (s *Server) GetSilence(now time.Time) time.Duration {
 	return now.Sub(s.ProbedAt)
 }
 
+// GetProbeTime returns when a late read should send a heartbeat: once the server has been silent
+// for longer than its disks explain.
+func (s *Server) GetProbeTime() time.Time {
+	return s.WaitingSince.Add(min(minProbeDelay+probeServiceTimes*s.ServiceTime, maxProbeDelay))
+}
+
 // GetPauseTimeout returns the silence after which the server is suspected.
-func (s *Server) GetPauseTimeout() time.Duration { return minPauseTimeout + 4*s.ProbeTime }
+func (s *Server) GetPauseTimeout() time.Duration { return minPauseTimeout + 4*s.RoundTripTime }
 
 // GetHealth classifies the server. Heartbeats bypass the disk queue, so a busy server is healthy.
 func (s *Server) GetHealth(now time.Time) Health {
@@ -105,9 +117,17 @@ func (s *Server) extrapolateQueueLength() float64 {
 func (s *Server) RecordFrame(feedback Feedback, now time.Time) {
 	if silence := s.GetSilence(now); silence > 0 {
 		// The limit keeps one long pause from delaying the detection of the next.
-		s.ProbeTime += (min(silence, s.GetPauseTimeout(), maxProbeTime) - s.ProbeTime) / 8
+		s.RoundTripTime += (min(silence, s.GetPauseTimeout(), maxRoundTripTime) - s.RoundTripTime) / 8
 	}
 	s.Feedback, s.ReceivedAt, s.ProbedAt = feedback, now, time.Time{}
+	s.WaitingSince = now
+}
+
+// RecordRequest notes a read. isFirst means that no other read is unanswered.
+func (s *Server) RecordRequest(isFirst bool, now time.Time) {
+	if isFirst && !s.WaitingSince.After(s.ReceivedAt) {
+		s.WaitingSince = now
+	}
 }
 
 // RecordResponse notes a successful foreground read.

@@ -11,12 +11,10 @@ import (
 
 const (
 	// idleInterval is the silence after which a connection gets a heartbeat or, if lazy, is closed.
-	idleInterval = 20 * time.Second
-	// minProbeInterval is the age below which the last frame is proof enough that a peer runs.
-	minProbeInterval = 20 * time.Millisecond
-	minRedialDelay   = 50 * time.Millisecond
-	maxRedialDelay   = 500 * time.Millisecond
-	maxUnsentBytes   = maxRequests * requestFrameSize
+	idleInterval   = 20 * time.Second
+	minRedialDelay = 50 * time.Millisecond
+	maxRedialDelay = 500 * time.Millisecond
+	maxUnsentBytes = maxRequests * requestFrameSize
 )
 
 // Peer is one storage node. No method blocks, whatever the state of the node or the network.
@@ -78,6 +76,7 @@ func (p *Peer) Send(call *Call, now time.Time) {
 		p.lastID++
 	}
 	call.id, call.receivedBytes, call.sentAt = p.lastID, 0, now
+	p.state.RecordRequest(len(p.calls) == 0, now)
 	p.calls[call.id] = call
 	if !call.Background {
 		p.state.Outstanding++
@@ -108,17 +107,17 @@ func (p *Peer) Cancel(call *Call) (receiving bool) {
 	return receiving
 }
 
-// Probe sends a heartbeat unless one is outstanding or a frame has just arrived.
+// Probe sends a heartbeat unless one is outstanding.
 func (p *Peer) Probe(now time.Time) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.probeAfter(minProbeInterval, now)
+	p.sendHeartbeat(now)
 }
 
 // The remaining methods, except maintain, require the mutex.
 
-func (p *Peer) probeAfter(silence time.Duration, now time.Time) {
-	if p.connection != nil && p.state.ProbedAt.IsZero() && now.Sub(p.state.ReceivedAt) >= silence {
+func (p *Peer) sendHeartbeat(now time.Time) {
+	if p.connection != nil && p.state.ProbedAt.IsZero() {
 		p.state.ProbedAt = now
 		p.client.Heartbeats.Add(1)
 		p.enqueueFrame(&requestFrame{kind: typeHeartbeat}, now)
@@ -188,7 +187,9 @@ func (p *Peer) maintain(now time.Time, mayDial, resumed bool) (dialed bool) {
 	case p.connection != nil && p.client.lazy && len(p.calls) == 0 && now.Sub(p.connection.usedAt) > idleInterval:
 		p.connection.close()
 	case p.connection != nil:
-		p.probeAfter(idleInterval, now)
+		if now.Sub(p.state.ReceivedAt) > idleInterval {
+			p.sendHeartbeat(now)
+		}
 	case p.running || now.Before(p.redialAt):
 	case p.client.lazy:
 		// The next read that may use this node dials it.

@@ -100,7 +100,7 @@ func (p *Peer) activateConnection(connection *clientConnection, feedback Feedbac
 	defer p.mutex.Unlock()
 	p.connection, p.redialDelay, connection.usedAt = connection, 0, now
 	p.state.Disconnected, p.state.ProbedAt = false, time.Time{}
-	p.state.Feedback, p.state.ReceivedAt = feedback, now
+	p.state.RecordFrame(feedback, now)
 	for _, call := range slices.SortedFunc(maps.Values(p.calls), func(a, b *Call) int { return cmp.Compare(a.id, b.id) }) {
 		p.enqueueCall(call, now)
 	}
