@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -168,7 +169,7 @@ func TestArchiveIsDeterministicTar(t *testing.T) {
 	require.Equal(t, archives[0], archives[1])
 
 	extracted, reader := map[string][]byte{}, tar.NewReader(bytes.NewReader(archives[0]))
-	for header, err := reader.Next(); err != io.EOF; header, err = reader.Next() {
+	for header, err := reader.Next(); !errors.Is(err, io.EOF); header, err = reader.Next() {
 		require.NoError(t, err)
 		extracted[header.Name], err = io.ReadAll(reader)
 		require.NoError(t, err)
