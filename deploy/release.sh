@@ -46,7 +46,7 @@ build_package() { # tree version architecture
 (cd internal/console && npm ci --omit=dev --ignore-scripts && npm run embed)
 for architecture in ${ARCHITECTURES:-amd64 arm64}; do
   tree=$staging_directory/$architecture
-  GOARCH=$architecture go build -trimpath -ldflags='-s -w' -o "$tree/vodstore" ./cmd/vodstore
+  GOARCH=$architecture go build -buildvcs=true -trimpath -ldflags='-s -w' -o "$tree/vodstore" ./cmd/vodstore
   version=$(go version -m "$tree/vodstore" | awk '$1 == "mod" { print substr($3, 2) }')
   mkdir "$tree/deploy"
   cp -r README.md LICENSE docs "$tree"
