@@ -76,7 +76,7 @@ func (r *replica) serve(ctx context.Context) error {
 
 	r.server.Store(server)
 	defer r.server.Store(nil)
-	r.logger.Info("serving", "applied_index", server.AppliedIndex())
+	r.logger.Info("serving", "revision", server.KV().Rev())
 	for ready := server.ReadyNotify(); ; {
 		select {
 		case <-ready:
@@ -125,7 +125,6 @@ func (r *replica) newServerConfig() config.ServerConfig {
 		MaxTxnOps:                   128,
 		MaxRequestBytes:             1536 << 10,
 		MaxConcurrentStreams:        math.MaxUint32,
-		AuthToken:                   "simple",
 		BcryptCost:                  uint(bcrypt.DefaultCost),
 		WarningApplyDuration:        time.Second,
 		WarningUnaryRequestDuration: time.Second,

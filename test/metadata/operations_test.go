@@ -1,0 +1,139 @@
+package metadata_test
+
+import (
+	"crypto/tls"
+	"fmt"
+	"io"
+	"path/filepath"
+	"regexp"
+	"strconv"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/sovira/vodstore/internal/catalog"
+	"github.com/sovira/vodstore/internal/control"
+	"github.com/sovira/vodstore/internal/metadata"
+	"github.com/sovira/vodstore/internal/testcluster"
+)
+
+func (g *memberGroup) requireNewIncarnation() {
+	fence, err := g.client.GetFence(g.t.Context())
+	require.NoError(g.t, err)
+	require.Positive(g.t, fence.Incarnation)
+	for index := range g.client.ShardCount() {
+		isSuspended, err := g.client.IsDeletionSuspended(g.t.Context(), index)
+		require.NoError(g.t, err)
+		require.True(g.t, isSuspended)
+	}
+}
+
+// readMetric returns the values of vodstore_metadata_<name>, or of name itself, of one member.
+func (g *memberGroup) readMetric(index int, name string) (values []float64) {
+	client := control.NewHTTPClient(g.identity.NewTLSConfig())
+	defer client.CloseIdleConnections()
+	response, err := client.Get("https://" + g.identity.Members[index].Address + "/metrics")
+	require.NoError(g.t, err)
+	defer response.Body.Close()
+	text, err := io.ReadAll(response.Body)
+	require.NoError(g.t, err)
+	for _, match := range regexp.MustCompile(`(?m)^(?:vodstore_metadata_)?`+name+`(?:\{.*\})? (.*)$`).FindAllSubmatch(text, -1) {
+		value, err := strconv.ParseFloat(string(match[1]), 64)
+		require.NoError(g.t, err)
+		values = append(values, value)
+	}
+	require.NotEmpty(g.t, values, "metric %s", name)
+	return values
+}
+
+func TestReplaceMemberAtNewAddress(t *testing.T) {
+	t.Parallel()
+	g := startMemberGroup(t, 3, 2)
+	records := g.commitVideos()
+	g.kill(2)
+	g.emptyDisk(2)
+	g.identity.Members[2].Address = fmt.Sprint("127.0.0.1:", testcluster.ReservePorts(t))
+	g.saveIdentity()
+	g.startAndWait(2)
+	for _, index := range []int{0, 1} {
+		g.kill(index)
+		records = append(records, g.commitVideos()...)
+		g.startAndWait(index)
+	}
+	g.requireVideos(records)
+	require.Contains(t, g.requireCatalogCommand("status"), "leader")
+}
+
+func TestForcedRecoveryFromOneDisk(t *testing.T) {
+	t.Parallel()
+	g := startMemberGroup(t, 3, 2)
+	g.kill(0)
+	records := g.commitVideos()
+	g.kill(1, 2)
+	g.emptyDisk(0, 1)
+	g.start(2)
+	output, err := g.runCatalogCommand("recover", "--accept-data-loss")
+	require.Error(t, err)
+	require.Contains(t, output, "expected a majority")
+
+	g.start(0)
+	g.requireUnavailable()
+	output, err = g.runCatalogCommand("status")
+	require.Error(t, err)
+	require.Contains(t, output, "waiting for unreachable members: metadata-1")
+	g.requireCatalogCommand("recover", "--accept-data-loss")
+	g.requireVideos(records)
+	g.requireNewIncarnation()
+	g.startAndWait(1)
+}
+
+func TestBackupAndRestoreIntoMoreShards(t *testing.T) {
+	t.Parallel()
+	g := startMemberGroup(t, 3, 1)
+	records := append(g.commitVideos(), g.commitVideos()...)
+	path := filepath.Join(t.TempDir(), "catalog.backup")
+	require.Contains(t, g.requireCatalogCommand("backup", path), "Wrote 2 videos")
+	g.kill(g.listAll()...)
+	g.emptyDisk(g.listAll()...)
+	g.start(g.listAll()...)
+	g.requireUnavailable() // empty members never form a new catalog by themselves
+	g.kill(g.listAll()...)
+
+	g.emptyDisk(g.listAll()...)
+	g.identity.ShardCount = 3
+	g.saveIdentity()
+	g.initialize(g.listAll()...)
+	g.startAndWait(g.listAll()...)
+	require.Contains(t, g.requireCatalogCommand("restore", path), "Restored 2 videos")
+	g.requireVideos(records)
+	g.requireNewIncarnation()
+}
+
+func TestEveryShardIsCompacted(t *testing.T) {
+	t.Parallel()
+	g := newMemberGroup(t, 3, 2)
+	g.flags = []string{"--compaction-interval", "1s"}
+	g.startAndWait(g.listAll()...)
+	records := g.commitVideos()
+	g.waitUntil(waitTimeout, "every shard is compacted", func([]metadata.Status) bool {
+		compacted := g.readMetric(0, "compacted_revision")
+		return compacted[0] > 1 && compacted[1] > 1
+	})
+	g.requireVideos(records)
+}
+
+func TestShardListenersRequireClientCertificate(t *testing.T) {
+	t.Parallel()
+	g := startMemberGroup(t, 1, 1)
+	addresses, err := catalog.GetShardAddresses(g.identity.Members[0].Address, 0)
+	require.NoError(t, err)
+	anonymous := g.identity.NewTLSConfig()
+	anonymous.GetClientCertificate = nil
+	for _, address := range []string{addresses.Client, addresses.Peer} {
+		connection, err := tls.Dial("tcp", address, anonymous)
+		require.NoError(t, err) // in TLS 1.3 the refusal arrives with the first read
+		_, err = connection.Read(make([]byte, 1))
+		require.ErrorContains(t, err, "certificate required")
+		connection.Close()
+	}
+}
