@@ -19,6 +19,8 @@ const (
 	planTimeout = 4 * time.Second
 	// reportLag is the time in which those reports reflect a new stream.
 	reportLag = 2 * time.Second
+	// planSeconds is the time in which a plan's headroom may be used up.
+	planSeconds = 1.25
 	// reportedLimit is the highest reported utilization, before the reserve for a pause.
 	reportedLimit = 0.99
 	// maxUrgentBacklog is the time that a start's reads may be expected to wait in the queues.
@@ -56,18 +58,18 @@ type Controller struct {
 	planTime time.Time
 	// pauseReserve is the fastest server's fraction of the plan's capacity.
 	pauseReserve float64
-	// The headroom does not reflect the starts of the current and the previous interval.
+	// The headroom does not reflect the current interval, nor previousWeight of the previous one.
 	current, previous debits
-	// attemptRate is a moving average of this gateway's attempted starts per second.
-	attemptRate float64
+	previousWeight    float64
+	// offeredRate is a moving average of this gateway's part of the plan's OfferedRate.
+	offeredRate float64
 }
 
 // debits are the object reads per second that the starts of one interval added.
 type debits struct {
-	start    time.Time
-	attempts int
-	total    float64
-	byVideo  map[video.Version]float64
+	start          time.Time
+	offered, total float64
+	byVideo        map[video.Version]float64
 }
 
 // NewController returns a Controller without a plan.
@@ -92,22 +94,23 @@ func (c *Controller) SetPlan(plan *control.Plan) {
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if plan.ID == c.plan.ID {
+		return
+	}
 	c.plan, c.planTime = plan, c.config.Now()
 	if total > 0 {
 		c.pauseReserve = fastest / total
 	}
-	c.startInterval(c.planTime)
+	c.startInterval(c.planTime, c.config.Tracker.GetReportAge())
 }
 
-func (c *Controller) startInterval(now time.Time) {
-	if elapsed := now.Sub(c.current.start).Seconds(); elapsed > 0 {
-		const memory = 4 // seconds, as in the planner
-		c.attemptRate += -math.Expm1(-elapsed/memory) * (float64(c.current.attempts)/elapsed - c.attemptRate)
-	}
-	c.previous, c.current = c.current, debits{start: now, byVideo: map[video.Version]float64{}}
-	if now.Sub(c.previous.start) > planTimeout {
-		c.previous = debits{}
-	}
+// startInterval begins an interval whose headroom does not reflect the starts of the last lag.
+func (c *Controller) startInterval(now time.Time, lag time.Duration) {
+	const memory = 4 // seconds, as in the planner
+	elapsed := max(now.Sub(c.current.start).Seconds(), 1e-3)
+	c.offeredRate += -math.Expm1(-elapsed/memory) * (c.current.offered/elapsed - c.offeredRate)
+	c.previous, c.previousWeight = c.current, min(1, lag.Seconds()/elapsed)
+	c.current = debits{start: now, byVideo: map[video.Version]float64{}}
 }
 
 // Admit decides on one start and records the decision in the tracker. For a refusal it returns the
@@ -116,7 +119,7 @@ func (c *Controller) Admit(placement *video.Placement) (admitted bool, retryAfte
 	activity := c.config.Tracker.GetActivity(placement)
 	cost := demand.EstimateViewerRate(placement) * activity.MissRatio
 	if c.config.Enabled && activity.MissRatio > absorbedMissRatio && !c.reserve(placement, activity, cost) {
-		c.config.Tracker.RecordRefusal(placement)
+		c.config.Tracker.RecordRefusal(placement, cost)
 		// A random delay keeps refused viewers from returning together.
 		return false, time.Duration(2+rand.IntN(4)) * time.Second
 	}
@@ -141,18 +144,20 @@ func (c *Controller) reserve(placement *video.Placement, activity demand.Activit
 	defer c.mutex.Unlock()
 	isFresh := now.Sub(c.planTime) < planTimeout
 	if !isFresh && now.Sub(c.current.start) > reportLag {
-		c.startInterval(now)
+		c.startInterval(now, reportLag)
 	}
-	c.current.attempts++
+	c.current.offered += cost
 	if readableCount < video.DataFragments {
 		return true // Suspicion is not overload: the reads will try every server.
 	}
 	if backlog*activity.UrgentFraction > maxUrgentBacklog {
 		return false
 	}
-	videoDebit := c.current.byVideo[placement.Version] + c.previous.byVideo[placement.Version]
-	if !c.isWithinShare(videoDebit, c.computeVideoHeadroom(placement, copies, states, isFresh), cost) ||
-		!c.isWithinShare(c.current.total+c.previous.total, c.computeClusterHeadroom(states, isFresh), cost) {
+	videoBudget, clusterBudget := c.computeVideoBudget(placement, copies, states, isFresh), c.computeClusterBudget(states, isFresh)
+	videoDebit := c.current.byVideo[placement.Version] + c.previousWeight*c.previous.byVideo[placement.Version]
+	clusterDebit := c.current.total + c.previousWeight*c.previous.total
+	if rand.Float64() >= min(computeAdmittedFraction(videoBudget), computeAdmittedFraction(clusterBudget)) ||
+		!c.isWithinShare(videoDebit, videoBudget, cost) || !c.isWithinShare(clusterDebit, clusterBudget, cost) {
 		return false
 	}
 	c.current.total += cost
@@ -162,12 +167,18 @@ func (c *Controller) reserve(placement *video.Placement, activity demand.Activit
 	return true
 }
 
-// isWithinShare reports whether this gateway may add to debit. Its share of the headroom follows its
-// share of the attempts, plus two standard deviations, so that chance alone refuses no start.
-func (c *Controller) isWithinShare(debit, headroom, cost float64) bool {
-	share := max(1/float64(max(c.plan.GatewayCount, 1)), min(1, c.attemptRate/(c.plan.StartRate+1e-9)))
-	allowance := headroom * share
-	return headroom > 0 && debit <= allowance+2*math.Sqrt(allowance*cost*(1-share))
+// computeAdmittedFraction returns the fraction of the attempted starts that fills the headroom by
+// the next plan. Applying it on every gateway needs no coordination among them.
+func computeAdmittedFraction(budget control.StartBudget) float64 {
+	return budget.Headroom / (planSeconds*budget.OfferedRate + 1e-9)
+}
+
+// isWithinShare limits a surge that the plan's OfferedRate does not reflect yet. A gateway may use
+// its share of the headroom, and always what chance may add to its share of the expected starts.
+func (c *Controller) isWithinShare(debit float64, budget control.StartBudget, cost float64) bool {
+	share := max(1/float64(max(c.plan.GatewayCount, 1)), min(1, c.offeredRate/(c.plan.Budget.OfferedRate+1e-9)))
+	expected := share * min(budget.Headroom, planSeconds*budget.OfferedRate)
+	return debit <= max(share*budget.Headroom, expected+(1-share)*(cost+3*math.Sqrt(expected*cost)))
 }
 
 // findBacklog returns the backlog of the 8th least loaded fragment, and the number of fragments on
@@ -186,12 +197,12 @@ func findBacklog(copies []video.Copy, states []ServerState) (backlog float64, re
 	return backlogs[video.DataFragments-1], readableCount
 }
 
-// computeVideoHeadroom returns the object reads per second that new viewers of a video may add.
-func (c *Controller) computeVideoHeadroom(placement *video.Placement, copies []video.Copy, states []ServerState, isFresh bool) float64 {
-	if isFresh && len(placement.Extras) > 0 {
+// computeVideoBudget returns the budget for the new viewers of one video.
+func (c *Controller) computeVideoBudget(placement *video.Placement, copies []video.Copy, states []ServerState, isFresh bool) control.StartBudget {
+	if isFresh {
 		for _, hot := range c.plan.HotVideos {
 			if hot.Version == placement.Version {
-				return hot.Headroom
+				return hot.Budget
 			}
 		}
 	}
@@ -209,14 +220,14 @@ func (c *Controller) computeVideoHeadroom(placement *video.Placement, copies []v
 			supplies[held.Fragment] += c.computeReportedHeadroom(states[i])
 		}
 	}
-	return optimizer.ComputeMaxRate(supplies, reservePause)
+	return control.StartBudget{Headroom: optimizer.ComputeMaxRate(supplies, reservePause)}
 }
 
-// computeClusterHeadroom returns the object reads per second that all new viewers may add. Without a
-// fresh plan, the servers of one video are a sample of the fleet.
-func (c *Controller) computeClusterHeadroom(states []ServerState, isFresh bool) float64 {
+// computeClusterBudget returns the budget for all new viewers. Without a fresh plan, the servers of
+// one video are a sample of the fleet.
+func (c *Controller) computeClusterBudget(states []ServerState, isFresh bool) control.StartBudget {
 	if isFresh && slices.ContainsFunc(c.plan.Servers, func(server control.ServerPlan) bool { return server.Up }) {
-		return c.plan.Headroom
+		return c.plan.Budget
 	}
 	var total float64
 	for _, state := range states {
@@ -224,7 +235,7 @@ func (c *Controller) computeClusterHeadroom(states []ServerState, isFresh bool) 
 			total += c.computeReportedHeadroom(state)
 		}
 	}
-	return total * max(1, float64(len(c.plan.Servers)-1)/float64(len(states))) / video.DataFragments
+	return control.StartBudget{Headroom: total * max(1, float64(len(c.plan.Servers)-1)/float64(len(states))) / video.DataFragments}
 }
 
 // computeReportedHeadroom returns the reads per second that a server can add by its own report.

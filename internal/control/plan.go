@@ -9,15 +9,23 @@ import (
 
 // Plan is the planner's output. Its size is independent of the catalog's, and it is immutable.
 type Plan struct {
+	// ID distinguishes a new plan from a repetition of the previous one.
+	ID      uint64
 	Servers []ServerPlan // indexed by video.NodeID
 	// GatewayCount is the number of gateways that reported demand.
 	GatewayCount int
-	// StartRate is the recent number of attempted starts per second on all gateways.
-	StartRate float64
-	// Headroom is the object reads per second that new streams may add in the whole cluster.
-	Headroom float64
-	// HotVideos lists the videos with extra copies, whose headroom depends on where viewers are.
+	// Budget applies to all videos together.
+	Budget StartBudget
+	// HotVideos lists the videos that have extra copies or many starts.
 	HotVideos []HotVideo
+}
+
+// StartBudget limits the starts on all gateways together.
+type StartBudget struct {
+	// Headroom is the object reads per second that new streams may add.
+	Headroom float64
+	// OfferedRate is what the attempted starts of one second would add.
+	OfferedRate float64
 }
 
 // ServerPlan is the plan for one storage node.
@@ -32,10 +40,10 @@ type ServerPlan struct {
 	Headroom float64
 }
 
-// HotVideo is the object reads per second that new streams of one version may add.
+// HotVideo is the budget of one version.
 type HotVideo struct {
-	Version  video.Version
-	Headroom float64
+	Version video.Version
+	Budget  StartBudget
 }
 
 // Demand is what one gateway observed during Interval.
@@ -49,12 +57,12 @@ type VideoDemand struct {
 	_         struct{} `cbor:",toarray"`
 	Reference video.Reference
 	Reads     uint32 // objects read from storage nodes
-	// DueReads counts the reads, of this or an earlier interval, whose deadline was in this
-	// interval. Unlike Reads it excludes the burst that fills a new viewer's buffer.
-	DueReads         uint32
-	Starts, Refusals uint32
-	// AdmittedRate is the object reads per second that the Starts are expected to add.
-	AdmittedRate float32
+	// PlaybackRate is the objects per second that are being played, of those read from storage.
+	// Unlike Reads it excludes the burst that fills a new viewer's buffer.
+	PlaybackRate float32
+	// AdmittedRate and RefusedRate are the object reads per second that the interval's admitted
+	// starts will add, and that its refused starts would have added.
+	AdmittedRate, RefusedRate float32
 	// Positions divides Reads by object. Only the gateway's most read videos have it.
 	Positions []ObjectReads
 }

@@ -38,12 +38,16 @@ type Tracker struct {
 	mutex         sync.Mutex
 	videos        map[video.Version]*videoCounts
 	intervalStart time.Time
-	// slots is a timing wheel: each read is in the slot of its deadline until that has passed.
-	slots                     [slotCount][]*videoCounts
+	// slots is a timing wheel of the times at which the objects that were read start and stop playing.
+	slots                     [slotCount]slot
 	origin                    time.Time
 	nextSlot                  int
 	pendingReads              int
 	recentReads, recentUrgent float64
+}
+
+type slot struct {
+	starting, ending []*videoCounts
 }
 
 type videoCounts struct {
@@ -52,7 +56,9 @@ type videoCounts struct {
 	recentRequests, recentReads float64
 	lastObject                  int
 	lastUse                     time.Time
-	pendingReads                int
+	// pendingReads counts the objects that have not finished playing, and playing those that have begun.
+	pendingReads, playing int
+	playSlots             int // for which one object plays
 }
 
 // NewTracker returns a Tracker that reads the time from now, normally time.Now.
@@ -82,11 +88,11 @@ func (t *Tracker) RecordRead(placement *video.Placement, objectIndex int, deadli
 			t.recentUrgent++
 		}
 		if t.pendingReads == maxPendingReads {
-			counts.report.DueReads++
 			return
 		}
-		slot := &t.slots[(t.nextSlot+min(int(slack/slotDuration), slotCount-1))%slotCount]
-		*slot = append(*slot, counts)
+		first := t.nextSlot + min(int(slack/slotDuration), slotCount-1-counts.playSlots)
+		start, end := &t.slots[first%slotCount], &t.slots[(first+counts.playSlots)%slotCount]
+		start.starting, end.ending = append(start.starting, counts), append(end.ending, counts)
 		counts.pendingReads++
 		t.pendingReads++
 	})
@@ -95,15 +101,12 @@ func (t *Tracker) RecordRead(placement *video.Placement, objectIndex int, deadli
 // RecordStart counts an admitted start that is expected to add readRate object reads per second.
 // The admission controller calls it.
 func (t *Tracker) RecordStart(placement *video.Placement, readRate float64) {
-	t.update(placement, func(counts *videoCounts, _ time.Time) {
-		counts.report.Starts++
-		counts.report.AdmittedRate += float32(readRate)
-	})
+	t.update(placement, func(counts *videoCounts, _ time.Time) { counts.report.AdmittedRate += float32(readRate) })
 }
 
-// RecordRefusal counts a refused start. The admission controller calls it.
-func (t *Tracker) RecordRefusal(placement *video.Placement) {
-	t.update(placement, func(counts *videoCounts, _ time.Time) { counts.report.Refusals++ })
+// RecordRefusal counts a refused start that would have added readRate. The admission controller calls it.
+func (t *Tracker) RecordRefusal(placement *video.Placement, readRate float64) {
+	t.update(placement, func(counts *videoCounts, _ time.Time) { counts.report.RefusedRate += float32(readRate) })
 }
 
 // Activity describes the last seconds of one video on this gateway.
@@ -114,6 +117,13 @@ type Activity struct {
 	LastObject int
 	// UrgentFraction is the fraction of the reads of all videos that had a near deadline.
 	UrgentFraction float64
+}
+
+// GetReportAge returns the time since the last report.
+func (t *Tracker) GetReportAge() time.Duration {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.now().Sub(t.intervalStart)
 }
 
 // GetActivity returns the recent activity of a video.
@@ -144,24 +154,31 @@ func (t *Tracker) update(placement *video.Placement, change func(*videoCounts, t
 		if len(t.videos) == maxVideos {
 			return
 		}
-		counts = &videoCounts{report: control.VideoDemand{Reference: placement.Reference()}}
+		segmentDuration := placement.Duration / time.Duration(max(placement.SegmentCount, 1))
+		counts = &videoCounts{
+			report:    control.VideoDemand{Reference: placement.Reference()},
+			playSlots: min(max(int(segmentDuration.Round(slotDuration)/slotDuration), 1), slotCount/8),
+		}
 		t.videos[placement.Version] = counts
 	}
 	counts.lastUse = now
 	change(counts, now)
 }
 
-// advanceSlots counts the reads whose deadlines have passed.
+// advanceSlots applies the slots that have passed.
 func (t *Tracker) advanceSlots(now time.Time) {
 	current := int(now.Sub(t.origin) / slotDuration)
 	for t.nextSlot = max(t.nextSlot, current-slotCount); t.nextSlot < current; t.nextSlot++ {
-		slot := &t.slots[t.nextSlot%slotCount]
-		for _, counts := range *slot {
-			counts.report.DueReads++
+		passed := &t.slots[t.nextSlot%slotCount]
+		for _, counts := range passed.starting {
+			counts.playing++
+		}
+		for _, counts := range passed.ending {
+			counts.playing--
 			counts.pendingReads--
 		}
-		t.pendingReads -= len(*slot)
-		*slot = nil
+		t.pendingReads -= len(passed.ending)
+		*passed = slot{}
 	}
 }
 
@@ -173,7 +190,9 @@ func (t *Tracker) TakeReport() control.Demand {
 	t.advanceSlots(now)
 	var active []*videoCounts
 	for _, counts := range t.videos {
-		if report := &counts.report; report.Reads+report.DueReads+report.Starts+report.Refusals > 0 {
+		report := &counts.report
+		report.PlaybackRate = float32(float64(counts.playing) / (float64(counts.playSlots) * slotDuration.Seconds()))
+		if report.Reads > 0 || report.PlaybackRate+report.AdmittedRate+report.RefusedRate > 0 {
 			active = append(active, counts)
 		}
 	}

@@ -21,9 +21,9 @@ const (
 	// minimumHotRate keeps a few viewers of a small or slow cluster from causing copies.
 	minimumHotRate = 2
 	// A copy competes with playback if viewers reach it within urgentSeconds, and their home
-	// servers could not carry them.
-	urgentSeconds  = 2 * burstSeconds
-	urgentFraction = 0.6
+	// servers would be above urgentHomeUtilization without it.
+	urgentSeconds         = 2 * burstSeconds
+	urgentHomeUtilization = 0.5
 	// maxPendingExtras is the number of concurrent additions, and that of concurrent removals.
 	maxPendingExtras = 128
 )
@@ -148,6 +148,7 @@ func (p *Planner) appendExtraCopies(copies []extraCopy, state *videoState) []ext
 	if fraction < minimumExtraFraction || expected.rate < minimumHotRate {
 		fraction = 0
 	}
+	isCrowd := video.DataFragments*expected.rate >= urgentHomeUtilization*p.fleet.sumHomeCapacity(placement)
 	retainedFraction := p.computeExtraFraction(placement, hysteresis*expected.rate)
 	for _, chunk := range expected.chunks {
 		// A copy supplies part of its server's capacity, and at most 8/12 of the chunk's rate.
@@ -177,7 +178,7 @@ func (p *Planner) appendExtraCopies(copies []extraCopy, state *videoState) []ext
 		for ; supply+next/2 < fraction*reads && count < p.fleet.upCount; supply, count = supply+next, count+1 {
 			copies = append(copies, extraCopy{
 				state: state, copy: video.Copy{Range: chunk.objects}, priority: getPriority(),
-				urgent: chunk.delay <= urgentSeconds && fraction >= urgentFraction,
+				urgent: chunk.delay <= urgentSeconds && isCrowd,
 			})
 		}
 	}

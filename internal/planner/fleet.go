@@ -17,6 +17,8 @@ const (
 	placementServiceFloor = 0.001
 	// utilizationMemory is the time constant, in seconds, of the utilization that placement uses.
 	utilizationMemory = 10
+	// idleUtilization is added to utilizations that are compared, so that nearly idle servers are equal.
+	idleUtilization = 0.2
 )
 
 // fleet holds the storage nodes. All slices are indexed by video.NodeID.
@@ -76,6 +78,13 @@ func (f *fleet) containsPlacement(placement *video.Placement) bool {
 
 func (f *fleet) getMeanCapacity() float64 { return f.totalCapacity / float64(max(f.upCount, 1)) }
 
+func (f *fleet) sumHomeCapacity(placement *video.Placement) (capacity float64) {
+	for _, home := range placement.Homes {
+		capacity += f.capacities[home.Node]
+	}
+	return capacity
+}
+
 // canStore reports whether a node accepts a new copy of the given size.
 func (f *fleet) canStore(node video.NodeID, bytes int64) bool {
 	server := &f.nodes[node]
@@ -108,7 +117,6 @@ func (f *fleet) computeUploadWeights(optimized bool) []float64 {
 		}
 		weights[node] = min(1, float64(f.nodes[node].Status.FreeBytes)/(freeSum/count))
 		if optimized {
-			const idleUtilization = 0.2 // makes differences between nearly idle servers negligible
 			loadFactor := (utilizationSum/count + idleUtilization) / (f.utilizations[node] + idleUtilization)
 			speed := float64(server.Service.Channels) / max(server.Service.Mean(), placementServiceFloor)
 			weights[node] *= speed * min(max(loadFactor, 0.5), 2)

@@ -41,7 +41,7 @@ type chunk struct {
 
 // forecastRate returns the rate that a video's viewers and attempted starts will soon cause.
 func (p *Planner) forecastRate(state *videoState) float64 {
-	rate := max(state.readRate, p.videos.getCommittedRate(state))
+	rate := p.videos.getCommittedRate(state)
 	growth := state.growth*p.getRefusalFactor(state) - rate/max(state.placement.Duration.Seconds(), 1)
 	return rate + trendSeconds*max(0, growth)
 }
@@ -49,19 +49,15 @@ func (p *Planner) forecastRate(state *videoState) float64 {
 // getRefusalFactor returns attempted starts over admitted ones, if more copies could admit them.
 func (p *Planner) getRefusalFactor(state *videoState) float64 {
 	const minimumHeadroom, maxFactor = 0.05, 3
-	if p.plan.Headroom*video.DataFragments < minimumHeadroom*p.fleet.totalCapacity {
+	if p.plan.Budget.Headroom*video.DataFragments < minimumHeadroom*p.fleet.totalCapacity {
 		return 1
 	}
-	return min(1+state.refusalRate/(state.startRate+1), maxFactor)
+	return min(1+state.refusedGrowth/(state.growth+demand.EstimateViewerRate(state.placement)), maxFactor)
 }
 
 // computeExtraFraction returns the fraction of rate that should be read from extra copies.
 func (p *Planner) computeExtraFraction(placement *video.Placement, rate float64) float64 {
-	var homeCapacity float64
-	for _, home := range placement.Homes {
-		homeCapacity += p.fleet.capacities[home.Node]
-	}
-	reads := video.DataFragments * rate
+	reads, homeCapacity := video.DataFragments*rate, p.fleet.sumHomeCapacity(placement)
 	if reads == 0 || homeCapacity == 0 {
 		return 0
 	}
@@ -81,7 +77,7 @@ func (p *Planner) forecastDemand(state *videoState) forecast {
 	prefix := make([]float64, placement.ObjectCount+1)
 	var density float64 // highest mean rate of minChunkLength adjacent objects
 	if total := sum(state.positions); total > 0 {
-		scale := max(state.readRate, p.videos.getCommittedRate(state)) * p.getRefusalFactor(state) / total
+		scale := result.rate / total
 		for index, rate := range state.positions {
 			prefix[index+1] = prefix[index] + rate*scale
 			density = max(density, (prefix[index+1]-prefix[max(index+1-minChunkLength, 0)])/minChunkLength)

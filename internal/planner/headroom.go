@@ -24,6 +24,8 @@ const (
 	maxTurnover = 1.0 / 40
 	// pausedVideoCount is the number of most read videos whose busiest server is tried as the pause.
 	pausedVideoCount = 2
+	// A video whose attempted starts add hotOfferedRate per second has a budget of its own.
+	hotOfferedRate = 0.5
 	// saturatedFraction of a hot video's reads on servers without headroom stops its starts.
 	saturatedFraction = 0.1
 )
@@ -33,7 +35,7 @@ const (
 func (p *Planner) planHeadroom(balance *optimizer.Balance) {
 	turnover := p.computeTurnover(balance.Flows)
 	headrooms := slices.Repeat([]float64{math.Inf(1)}, len(balance.Loads))
-	p.plan.Headroom = math.Inf(1)
+	p.plan.Budget = control.StartBudget{Headroom: math.Inf(1), OfferedRate: p.videos.offeredRate}
 	applyLimit := func(balance *optimizer.Balance, limit float64) {
 		var total float64
 		for node, capacity := range balance.Capacities {
@@ -43,7 +45,7 @@ func (p *Planner) planHeadroom(balance *optimizer.Balance) {
 				total += headroom
 			}
 		}
-		p.plan.Headroom = min(p.plan.Headroom, total/video.DataFragments)
+		p.plan.Budget.Headroom = min(p.plan.Budget.Headroom, total/video.DataFragments)
 		p.statistics.AdmissionUsage = max(p.statistics.AdmissionUsage, balance.GetPeakUtilization()/limit)
 	}
 	applyLimit(balance, utilizationLimit+lagSeconds*turnover)
@@ -137,18 +139,22 @@ func (p *Planner) listPauses(balance *optimizer.Balance) [][]video.NodeID {
 	return pauses
 }
 
-// listHotVideos returns the headroom of each video with extra copies: the mean over its reads.
+// listHotVideos returns the budgets of the hot videos. A headroom is the mean over the reads.
 func (p *Planner) listHotVideos(flows []optimizer.Flow, headrooms []float64) []control.HotVideo {
 	var hotVideos []control.HotVideo
 	// The flows of one video are adjacent.
 	for first, end := 0, 0; first < len(flows); first = end {
-		placement := p.videos.states[flows[first].Owner].placement
+		state := p.videos.states[flows[first].Owner]
+		placement, offeredRate := state.placement, max(state.growth+state.refusedGrowth, state.lastOffered)
 		var rate, saturatedRate, weightedHeadroom float64
 		for ; end < len(flows) && flows[end].Owner == flows[first].Owner; end++ {
-			if len(placement.Extras) == 0 {
+			if len(placement.Extras) == 0 && (offeredRate < hotOfferedRate || len(hotVideos) >= maxHotVideos) {
 				continue
 			}
-			headroom := optimizer.ComputeMaxRate(flows[end].SumByFragment(headrooms), false)
+			// The new load needs a reserve too, unless extra copies or a present pause provide it.
+			reservePause := len(flows[end].Extras) == 0 &&
+				!slices.ContainsFunc(flows[end].Homes[:], func(node video.NodeID) bool { return !p.fleet.servers[node].Up })
+			headroom := optimizer.ComputeMaxRate(flows[end].SumByFragment(headrooms), reservePause)
 			rate += flows[end].Rate
 			weightedHeadroom += flows[end].Rate * headroom
 			if headroom == 0 {
@@ -161,7 +167,7 @@ func (p *Planner) listHotVideos(flows []optimizer.Flow, headrooms []float64) []c
 		if saturatedRate > saturatedFraction*rate {
 			weightedHeadroom = 0
 		}
-		hotVideos = append(hotVideos, control.HotVideo{Version: placement.Version, Headroom: weightedHeadroom / rate})
+		hotVideos = append(hotVideos, control.HotVideo{Version: placement.Version, Budget: control.StartBudget{Headroom: weightedHeadroom / rate, OfferedRate: offeredRate}})
 	}
 	return hotVideos
 }

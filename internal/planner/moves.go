@@ -12,16 +12,18 @@ import (
 const (
 	// A fragment moves only if its video must use servers above minimumMoveUtilization, and the
 	// target is less utilized than those by the fraction minimumMoveGap, both now and on average.
-	minimumMoveUtilization = 0.3
+	minimumMoveUtilization = 0.5
 	minimumMoveGap         = 0.1
 	// moveCooldown is the least time between two moves of one fragment.
 	moveCooldown = 10 * time.Minute
 	// paybackSeconds is the time in which a move must save as many operations as it costs.
-	paybackSeconds = 300
-	// moveBudget is the fraction of the fleet's operations that moves may use, saved up for at most
-	// moveBurstSeconds.
-	moveBudget       = 0.03
-	moveBurstSeconds = 10
+	paybackSeconds = 1200
+	// Moves may use a third of the spare operations, within these fractions of the fleet's, saved up
+	// for at most moveBurstSeconds.
+	minMoveBudget, maxMoveBudget = 0.02, 0.1
+	// From urgentMoveUtilization a source has too little spare capacity to finish a move.
+	urgentMoveUtilization = 0.8
+	moveBurstSeconds      = 5
 	// serversPerMove is the number of servers for each concurrent move.
 	serversPerMove = 4
 	maxMoveTrials  = 512
@@ -40,7 +42,8 @@ type moveSearch struct {
 // proposeMoves moves fragments of videos that are confined to busy servers onto idle ones, in the
 // order of gain per byte. The gain is the decrease of sum(load^2/capacity).
 func (p *Planner) proposeMoves(balance *optimizer.Balance, elapsed float64) []Proposal {
-	budget := moveBudget * p.fleet.totalCapacity
+	spare := p.fleet.totalCapacity - sum(balance.Loads)
+	budget := min(max(spare/3, minMoveBudget*p.fleet.totalCapacity), maxMoveBudget*p.fleet.totalCapacity)
 	p.moveCredit = min(p.moveCredit+budget*elapsed, budget*moveBurstSeconds)
 	search := moveSearch{Planner: p, balance: balance, utilizations: make([]float64, len(p.fleet.nodes))}
 	slots, busyTargets, busyVideos := max(p.fleet.upCount/serversPerMove, 1), map[video.NodeID]bool{}, map[video.Version]bool{}
@@ -78,7 +81,11 @@ func (p *Planner) proposeMoves(balance *optimizer.Balance, elapsed float64) []Pr
 		search.targets = slices.DeleteFunc(search.targets, func(node video.NodeID) bool { return node == target.Node })
 		p.moveCredit -= countMoveOperations(state.placement)
 		slots--
-		proposals = append(proposals, Proposal{Kind: MoveHome, Placement: state.placement, Copy: target})
+		proposals = append(proposals, Proposal{
+			Kind: MoveHome, Placement: state.placement, Copy: target,
+			// Only queue feedback diverts playback from the source while the move competes with it.
+			Urgent: p.policy.Feedback && balance.Levels[flowIndex] >= urgentMoveUtilization && spare > minMoveBudget*p.fleet.totalCapacity,
+		})
 	}
 	p.pending.proposals = append(p.pending.proposals, proposals...)
 	return proposals

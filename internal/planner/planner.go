@@ -4,6 +4,7 @@ package planner
 
 import (
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -18,8 +19,9 @@ const (
 	// lighter load would send all reads to the fastest servers and leave no margin for drift.
 	pricedUtilization = 0.85
 	// priceBudget and balanceBudget limit the flows visited by one solve, and so a step's CPU time.
-	priceBudget   = 1_500_000
-	balanceBudget = 80_000
+	priceBudget        = 1_500_000
+	balanceBudget      = 80_000
+	maxPriceIterations = 20
 	// maxBalancedFlows is the size to which flows are thinned before balancing.
 	maxBalancedFlows = 20_000
 )
@@ -29,18 +31,19 @@ type Planner struct {
 	config Config
 	policy policy.Policy
 
-	mutex      sync.Mutex
-	random     *rand.Rand
-	now        time.Time
-	fleet      fleet
-	videos     videoTable
-	solver     optimizer.PriceSolver
-	flows      []optimizer.Flow // reused between steps
-	plan       *control.Plan
-	weights    []float64 // of the servers, under plan
-	pending    pendingProposals
-	moveCredit float64 // storage operations that moves may spend
-	statistics Statistics
+	mutex       sync.Mutex
+	random      *rand.Rand
+	now         time.Time
+	fleet       fleet
+	videos      videoTable
+	solver      optimizer.PriceSolver
+	flows       []optimizer.Flow // reused between steps
+	plan        *control.Plan
+	weights     []float64 // of the servers, under plan
+	pending     pendingProposals
+	moveCredit  float64   // storage operations that moves may spend
+	crowdSeenAt time.Time // the last proposal of an urgent extra copy
+	statistics  Statistics
 }
 
 // New returns a Planner for one term of leadership.
@@ -72,14 +75,18 @@ func (p *Planner) Step(input Input) Output {
 	p.plan = &control.Plan{
 		Servers:      p.planServers(flows, balance.GetPeakUtilization()),
 		GatewayCount: p.videos.gatewayCount,
-		StartRate:    p.videos.startRate,
+		ID:           p.random.Uint64(),
 	}
 	p.statistics = p.computeStatistics(balance)
 	p.planHeadroom(balance)
 
 	output := Output{Plan: p.plan, Missing: p.videos.listMissing(p.now)}
 	output.Proposals = p.proposeExtraCopies()
-	if p.policy.Moves {
+	if slices.ContainsFunc(output.Proposals, func(proposal Proposal) bool { return proposal.Urgent }) {
+		p.crowdSeenAt = p.now
+	}
+	// A crowd shifts the load from chunk to chunk, and moves would only chase it.
+	if p.policy.Moves && p.now.Sub(p.crowdSeenAt) > retention {
 		output.Proposals = append(output.Proposals, p.proposeMoves(balance, elapsed)...)
 	}
 	return output
@@ -126,7 +133,7 @@ func (p *Planner) planServers(flows []optimizer.Flow, peakUtilization float64) [
 		} else if peakUtilization < pricedUtilization {
 			scale = pricedUtilization / peakUtilization
 		}
-		prices = p.solver.Solve(p.fleet.servers, priced, scale, min(max(priceBudget/max(len(flows), 1), 2), 60))
+		prices = p.solver.Solve(p.fleet.servers, priced, scale, min(max(priceBudget/max(len(flows), 1), 2), maxPriceIterations))
 	}
 	p.weights = optimizer.ComputeWeights(p.fleet.servers, prices)
 	loads := optimizer.ComputeLoads(flows, p.weights)

@@ -57,20 +57,18 @@ func (c *targetChooser) addPull(version video.Version, extra video.Copy) {
 
 // assign completes a copy of which only the range is set, unless a limit on transfers is reached.
 // It takes the fragment with the least capacity in the range, and deals servers out in proportion
-// to their capacities, so that adjacent chunks get different ones.
+// to their capacities, so that adjacent chunks get different ones. Less utilized servers get more.
 func (c *targetChooser) assign(extra *video.Copy, state *videoState, bytes int64) bool {
 	placement := state.placement
 	excluded, ownCounts := make([]bool, len(c.fleet.nodes)), make([]int, len(c.fleet.nodes))
 	var capacities [video.TotalFragments]float64
 	var freePulls [video.TotalFragments]int
-	var homeCapacity float64
 	for fragment, home := range placement.Homes {
 		excluded[home.Node] = true
-		homeCapacity += c.fleet.capacities[home.Node]
 		// All chunks share the home copy, so it counts for little.
 		capacities[fragment], freePulls[fragment] = c.fleet.capacities[home.Node]/4, pullsPerSource
 	}
-	if float64(c.pulledBlocks[placement.Version]) >= sourceSeconds*homeCapacity {
+	if float64(c.pulledBlocks[placement.Version]) >= sourceSeconds*c.fleet.sumHomeCapacity(placement) {
 		return false
 	}
 	for _, move := range c.pending.listCopies(MoveHome, placement.Version) {
@@ -102,6 +100,8 @@ func (c *targetChooser) assign(extra *video.Copy, state *videoState, bytes int64
 			continue
 		}
 		score := (float64(c.copyCounts[node]+ownCounts[node]) + 0.5 + c.random.Float64()) / capacity
+		utilization := idleUtilization + c.fleet.utilizations[node]
+		score *= utilization * utilization * utilization
 		if score < lowestScore && c.canReceive(node, bytes) {
 			target, lowestScore = node, score
 		}

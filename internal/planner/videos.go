@@ -16,8 +16,8 @@ const (
 	rateMemory = 4
 	// slowMemory separates lasting popularity from drift.
 	slowMemory = 30
-	// admittedMemory is the time by which the average of the due reads lags a start.
-	admittedMemory = 2
+	// playbackMemory is short because the playback rate has little noise.
+	playbackMemory = 2
 )
 
 const (
@@ -37,12 +37,14 @@ type videoState struct {
 	reference   video.Reference
 	placement   *video.Placement // nil until the controller supplies it
 	requestedAt time.Time
-	// readRate counts reads when they are issued, and dueRate when their deadlines pass.
-	readRate, dueRate, slowRate float64
-	// admittedRate is the load of recent starts that dueRate does not reflect yet.
+	// readRate counts objects when they are read, and playbackRate while they are played.
+	readRate, playbackRate, slowRate float64
+	// admittedRate is the load of recent starts that playbackRate does not reflect yet.
 	admittedRate float64
-	// growth is the rate that starts add per second; startRate and refusalRate count starts.
-	growth, startRate, refusalRate float64
+	// growth is the rate that admitted starts add per second, and refusedGrowth that of refused ones.
+	growth, refusedGrowth float64
+	// lastOffered is their sum in the last step alone.
+	lastOffered float64
 	// positions is the read rate of each object. It is nil unless the video is hot.
 	positions []float64
 	premiere  *video.Premiere
@@ -53,10 +55,10 @@ type videoState struct {
 type videoTable struct {
 	states    []*videoState
 	byVersion map[video.Version]*videoState
-	// dueScale is below 1 when viewers have left whose prefetched reads are still falling due.
-	dueScale            float64
-	readRate, startRate float64
-	gatewayCount        int
+	// playbackScale is below 1 when viewers have left whose prefetched reads still count as playing.
+	playbackScale         float64
+	readRate, offeredRate float64
+	gatewayCount          int
 	// age is the time in seconds since the first report, for the averages' start-up correction.
 	age float64
 }
@@ -73,7 +75,7 @@ func (t *videoTable) add(reference video.Reference) *videoState {
 
 // getCommittedRate returns the load that the admitted streams of a video will sustain.
 func (t *videoTable) getCommittedRate(state *videoState) float64 {
-	return state.dueRate*t.dueScale + state.admittedRate
+	return state.playbackRate*t.playbackScale + state.admittedRate
 }
 
 // computeGain returns the weight of the last elapsed seconds in an average with the given memory
@@ -100,34 +102,36 @@ func (t *videoTable) update(input Input, elapsed float64) {
 			state.premiere = &premiere.Premiere
 		}
 	}
-	var dueRate float64
-	t.readRate, t.startRate = 0, 0
+	var playbackRate, offered, lastOffered float64
+	t.readRate = 0
 	t.states = slices.DeleteFunc(t.states, func(state *videoState) bool {
-		dueRate += state.dueRate
+		playbackRate += state.playbackRate
 		t.readRate += state.readRate
-		t.startRate += state.startRate + state.refusalRate
+		offered += state.growth + state.refusedGrowth
+		lastOffered += state.lastOffered
 		hasExtras := state.placement != nil && len(state.placement.Extras) > 0
-		if hasExtras || state.premiere != nil || state.slowRate+state.dueRate+state.startRate+state.refusalRate >= minimumRate {
+		if hasExtras || state.premiere != nil || state.slowRate+state.playbackRate+state.growth+state.refusedGrowth >= minimumRate {
 			return false
 		}
 		delete(t.byVersion, state.reference.Version)
 		return true
 	})
+	t.offeredRate = max(offered, lastOffered)
 	const noiseMargin = 1.15
-	t.dueScale = min(1, (noiseMargin*t.readRate+1)/(dueRate+1))
+	t.playbackScale = min(1, (noiseMargin*t.readRate+1)/(playbackRate+1))
 }
 
 func (t *videoTable) addReports(reports []control.Demand, elapsed float64) {
 	gain, slowGain := computeGain(elapsed, t.age, rateMemory), -math.Expm1(-elapsed/slowMemory)
-	admittedDecay := math.Exp(-elapsed / admittedMemory)
+	playbackGain := computeGain(elapsed, t.age, playbackMemory)
 	for _, state := range t.states {
 		state.readRate *= 1 - gain
-		state.dueRate *= 1 - gain
+		state.playbackRate *= 1 - playbackGain
 		state.growth *= 1 - gain
-		state.startRate *= 1 - gain
-		state.refusalRate *= 1 - gain
+		state.refusedGrowth *= 1 - gain
+		state.lastOffered = 0
 		state.slowRate *= 1 - slowGain
-		state.admittedRate *= admittedDecay
+		state.admittedRate *= 1 - playbackGain
 		for index := range state.positions {
 			state.positions[index] *= 1 - gain
 		}
@@ -138,7 +142,8 @@ func (t *videoTable) addReports(reports []control.Demand, elapsed float64) {
 		if interval := report.Interval.Seconds(); t.age == elapsed || interval > elapsed+1.5 {
 			seconds = max(interval, 0.1)
 		}
-		weight := gain / seconds
+		// A gateway's report may be late and arrive in one step with its next.
+		weight, playbackWeight := gain/seconds, playbackGain*report.Interval.Seconds()/seconds
 		for i := range report.Videos {
 			demand := &report.Videos[i]
 			state := t.add(demand.Reference)
@@ -146,12 +151,13 @@ func (t *videoTable) addReports(reports []control.Demand, elapsed float64) {
 				continue
 			}
 			state.readRate += weight * float64(demand.Reads)
-			state.dueRate += weight * float64(demand.DueReads)
+			state.playbackRate += playbackWeight * float64(demand.PlaybackRate)
 			state.growth += weight * float64(demand.AdmittedRate)
-			state.startRate += weight * float64(demand.Starts)
-			state.refusalRate += weight * float64(demand.Refusals)
+			state.refusedGrowth += weight * float64(demand.RefusedRate)
+			state.lastOffered += float64(demand.AdmittedRate+demand.RefusedRate) / seconds
 			state.slowRate += slowGain / seconds * float64(demand.Reads)
-			state.admittedRate += float64(demand.AdmittedRate)
+			// About half of the interval's starts are playing already.
+			state.admittedRate += (1 - playbackGain/2) * float64(demand.AdmittedRate)
 			for _, position := range demand.Positions {
 				if int(position.Index) < len(state.positions) {
 					state.positions[position.Index] += weight * float64(position.Reads)

@@ -107,7 +107,7 @@ func (c *fluidCluster) settle(rate float64) {
 	report := control.Demand{Interval: reportInterval}
 	for _, active := range c.videos {
 		reads := rate * active.share * reportInterval.Seconds()
-		demand := control.VideoDemand{Reference: active.placement.Reference(), Reads: uint32(reads + 0.5), DueReads: uint32(reads + 0.5)}
+		demand := control.VideoDemand{Reference: active.placement.Reference(), Reads: uint32(reads + 0.5), PlaybackRate: float32(rate * active.share)}
 		if perObject := uint32(reads) / uint32(active.endObject-active.firstObject); perObject > 1 {
 			for index := active.firstObject; index < active.endObject; index++ {
 				demand.Positions = append(demand.Positions, control.ObjectReads{Index: uint32(index), Reads: perObject})
