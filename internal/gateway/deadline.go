@@ -15,6 +15,9 @@ const (
 	urgentSlack = 500 * time.Millisecond
 	// maxSlack keeps a greedy player's deadline finite.
 	maxSlack = time.Minute
+	// Slack beyond pacedSlack counts only 1/longSlackDivisor in the storage queues.
+	pacedSlack       = 26 * time.Second
+	longSlackDivisor = 6
 	// positionTolerance covers the rounding of segment times.
 	positionTolerance = 100 * time.Millisecond
 	// A request up to maxSkip past the buffer is a short seek, unless the stream skips all the time:
@@ -137,4 +140,11 @@ func (s *streamState) limitUrgency(slack time.Duration, now time.Time) time.Dura
 	debt := min(max(s.urgentAt.Sub(now), 0)+urgentInterval, urgentBurst+maxSlack)
 	s.urgentAt = now.Add(debt)
 	return max(slack, debt-urgentBurst)
+}
+
+// getQueueDeadline returns the deadline that orders a read in the storage queues. A player with a
+// long buffer yields to a paced one for less than 6 s, because players abandon a request after 10 s.
+func getQueueDeadline(deadline, now time.Time) time.Time {
+	excess := max(deadline.Sub(now)-pacedSlack, 0)
+	return deadline.Add(excess/longSlackDivisor - excess)
 }

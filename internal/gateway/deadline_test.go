@@ -71,3 +71,10 @@ func TestGreedyStreamsLoseTheirPriority(t *testing.T) {
 		require.InDelta(t, 0.5, computeSlack(&scrubbing, float64(index)/2, float64(index*1000), cmcd.Data{}), 1e-6)
 	}
 }
+
+func TestQueueDeadlineCompressesOnlyLongBuffers(t *testing.T) {
+	now := time.Unix(1000, 0)
+	for slack, expected := range map[time.Duration]time.Duration{-time.Second: -time.Second, pacedSlack: pacedSlack, 56 * time.Second: 31 * time.Second} {
+		require.Equal(t, expected, getQueueDeadline(now.Add(slack), now).Sub(now))
+	}
+}

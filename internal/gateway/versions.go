@@ -131,7 +131,7 @@ func (t *versionTable) readObject(ctx context.Context, version *openVersion, ind
 	ctx, cancel := context.WithDeadline(ctx, deadline.Add(readTimeout))
 	defer cancel()
 	object, err := readWithRefresh(ctx, t, version, func(placement *video.Placement) (*buffer.Buffer, error) {
-		return t.reader.ReadObject(ctx, placement, version.layout, index, fetch.Priority{Deadline: deadline})
+		return t.reader.ReadObject(ctx, placement, version.layout, index, fetch.Priority{Deadline: getQueueDeadline(deadline, time.Now())})
 	})
 	if err != nil {
 		return nil, fmt.Errorf("read object %d of video %q: %w", index, version.placement.Load().ID, err)
