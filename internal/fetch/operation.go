@@ -176,6 +176,9 @@ func (o *operation) listCandidates(worstHealth scheduler.Health, now time.Time) 
 // selectCopies applies the policy to a sample of the healthy copies of fragments.
 func (o *operation) selectCopies(fragments scheduler.FragmentSet, count int, now time.Time) []scheduler.Candidate {
 	o.copies = o.copyIndex.AppendSample(o.copies[:0], o.objectIndex, fragments&o.fragments, o.selector.Random)
+	if o.read.Background {
+		return o.selector.SelectBackground(o.listCandidates(scheduler.Healthy, now), count)
+	}
 	return o.selector.Select(o.listCandidates(scheduler.Healthy, now), count)
 }
 

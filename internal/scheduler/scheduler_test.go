@@ -229,3 +229,19 @@ func TestSimulatedFleetWithoutAPlan(t *testing.T) {
 	}
 	require.Greater(t, run("full,no-hedging", 0.45, 1).startupP99, 0.25)
 }
+
+func TestBackgroundReadsPreferSpareCapacity(t *testing.T) {
+	candidates := newCandidates(0.01)
+	for index := range candidates {
+		server := Server{Feedback: Feedback{ServiceTime: 10 * time.Millisecond, Utilization: 0.5}}
+		if index < 2 {
+			server.ServiceTime, server.Utilization = 5*time.Millisecond, 0.95
+		} else if index < 4 {
+			server.OutstandingBackground = 3
+		}
+		candidates[index].Estimate = server.Estimate(time.Unix(1, 0))
+	}
+	for _, candidate := range newSelector(t, "full").SelectBackground(candidates, video.DataFragments) {
+		require.GreaterOrEqual(t, int(candidate.Copy.Node), 4)
+	}
+}

@@ -60,6 +60,15 @@ func (s Selector) Select(candidates []Candidate, count int) []Candidate {
 	return candidates[:len(fragments)]
 }
 
+// SelectBackground is Select for a read that waits for spare capacity. The foreground backlog says
+// little about that wait, and choosing by it queues all repairs behind the busiest servers.
+func (s Selector) SelectBackground(candidates []Candidate, count int) []Candidate {
+	for index := range candidates {
+		candidates[index].cost = candidates[index].BackgroundDelay * (1 + 0.1*s.Random.Float64())
+	}
+	return selectCheapest(candidates, count)
+}
+
 // GetProbabilities returns for each candidate the probability that a read of 8 fragments requests it.
 func (s Selector) GetProbabilities(candidates []Candidate) []float64 {
 	result := make([]float64, len(candidates))

@@ -8,9 +8,11 @@ const (
 	// defaultServiceTime applies to a server that has not measured its own yet.
 	defaultServiceTime = time.Millisecond
 	// feedbackHalfLife is the age at which a reported queue length counts half.
-	feedbackHalfLife  = 2 * time.Second
-	minPauseTimeout   = 100 * time.Millisecond
-	maxRoundTripTime  = 500 * time.Millisecond
+	feedbackHalfLife = 2 * time.Second
+	minPauseTimeout  = 100 * time.Millisecond
+	maxRoundTripTime = 500 * time.Millisecond
+	// minSpareFraction is the share of a saturated server that background reads still get.
+	minSpareFraction  = 0.03
 	minProbeDelay     = 20 * time.Millisecond
 	maxProbeDelay     = 500 * time.Millisecond
 	probeServiceTimes = 32
@@ -42,8 +44,8 @@ const (
 type Server struct {
 	Feedback
 	ReceivedAt time.Time // arrival of the last frame, and so of Feedback
-	// Outstanding counts this reader's unanswered foreground reads.
-	Outstanding int
+	// Outstanding counts this reader's unanswered foreground reads, and OutstandingBackground the others.
+	Outstanding, OutstandingBackground int
 	// WaitingSince is the time of the last frame or, if that left no read unanswered, of the first
 	// read after it. A cancellation does not reset it, so hedges cannot hide a pause.
 	WaitingSince time.Time
@@ -143,6 +145,8 @@ type Estimate struct {
 	Utilization float64
 	// Backlog is the time that the server needs for the reads it already has.
 	Backlog float64
+	// BackgroundDelay is the time that the spare capacity needs for this reader's background reads.
+	BackgroundDelay float64
 	// Score is the C3 rank (Suresh et al., NSDI 2015); lower is better.
 	Score float64
 }
@@ -153,7 +157,8 @@ func (s *Server) Estimate(now time.Time) Estimate {
 	queueLength := s.discountQueueLength(now) + s.extrapolateQueueLength()
 	return Estimate{
 		Health: s.GetHealth(now), Rate: rate, ServiceTime: serviceTime, Utilization: s.Utilization,
-		Backlog: queueLength / rate,
-		Score:   s.discountByAge(s.ResponseTime.Seconds(), now) + ((1+queueLength)*(1+queueLength)*(1+queueLength)-1)/rate,
+		Backlog:         queueLength / rate,
+		BackgroundDelay: float64(s.OutstandingBackground+1) / (rate * max(1-s.Utilization, minSpareFraction)),
+		Score:           s.discountByAge(s.ResponseTime.Seconds(), now) + ((1+queueLength)*(1+queueLength)*(1+queueLength)-1)/rate,
 	}
 }

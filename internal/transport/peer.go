@@ -78,7 +78,9 @@ func (p *Peer) Send(call *Call, now time.Time) {
 	call.id, call.receivedBytes, call.sentAt = p.lastID, 0, now
 	p.state.RecordRequest(len(p.calls) == 0, now)
 	p.calls[call.id] = call
-	if !call.Background {
+	if call.Background {
+		p.state.OutstandingBackground++
+	} else {
 		p.state.Outstanding++
 	}
 	switch {
@@ -149,7 +151,9 @@ func (p *Peer) scheduleSend() {
 
 func (p *Peer) removeCall(call *Call) {
 	delete(p.calls, call.id)
-	if !call.Background {
+	if call.Background {
+		p.state.OutstandingBackground--
+	} else {
 		p.state.Outstanding--
 	}
 }
