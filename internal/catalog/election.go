@@ -75,7 +75,8 @@ func (c *Catalog) Campaign(ctx context.Context, node cluster.Node) (*Leadership,
 	}
 }
 
-// takeOver replaces the leader's value of leaderRevision and raises the epoch in shard 0.
+// takeOver replaces the leader's value of leaderRevision and raises the epoch in shard 0. It fails
+// while a restore is incomplete.
 func (l *Leadership) takeOver(ctx context.Context, leaderRevision int64) error {
 	shard := l.shards[0]
 	return shard.update(ctx, func(ctx context.Context) (*change, error) {
@@ -95,7 +96,7 @@ func (l *Leadership) takeOver(ctx context.Context, leaderRevision int64) error {
 		l.Fence = l.findNewestFence(ctx, fence)
 		l.Fence.Epoch++
 		return &change{
-			[]clientv3.Cmp{hasRevision(leaderKey, revision), hasRevision(fenceKey, fenceRevision)},
+			[]clientv3.Cmp{hasRevision(leaderKey, revision), hasRevision(fenceKey, fenceRevision), hasRevision(restoreKey, 0)},
 			[]clientv3.Op{clientv3.OpPut(leaderKey, encodeValue(l.value)), clientv3.OpPut(fenceKey, encodeValue(l.Fence))},
 		}, nil
 	})

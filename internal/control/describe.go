@@ -1,11 +1,19 @@
 package control
 
 import (
+	"math"
+
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/cluster"
 )
 
-const millisecondsPerSecond = 1000
+// describedQuantiles are indexes into StorageStatus.ServiceTimeQuantiles. All 100 would make the
+// list of a large cluster several megabytes.
+var describedQuantiles = []int{4, 14, 24, 34, 44, 54, 64, 74, 84, 92, 97, 99}
+
+func roundToFourDecimals(value float64) float64 { return math.Round(value*1e4) / 1e4 }
+
+func convertToMilliseconds(seconds float64) float64 { return roundToFourDecimals(seconds * 1000) }
 
 // DescribeNode returns the public description of a node. status is nil if the node is down, and
 // empty for a gateway or controller that is up.
@@ -26,20 +34,21 @@ func DescribeNode(node cluster.Node, status *StorageStatus) api.Node {
 		return described
 	}
 	described.FragmentReads, described.CopyCount = status.FragmentReads, int64(status.CopyCount)
-	described.ReadsPerSecond, described.BackgroundRate = status.ForegroundRate, status.BackgroundRate
-	described.Utilization, described.QueueLength = status.Utilization, status.QueueLength
+	described.ReadsPerSecond, described.BackgroundRate = roundToFourDecimals(status.ForegroundRate), roundToFourDecimals(status.BackgroundRate)
+	described.Utilization, described.QueueLength = roundToFourDecimals(status.Utilization), status.QueueLength
 	described.ServiceModel = api.ServiceModel{
 		Channels:          status.Service.Channels,
-		ShiftMS:           status.Service.Shift * millisecondsPerSecond,
-		ExpMeanMS:         status.Service.ExpMean * millisecondsPerSecond,
+		ShiftMS:           convertToMilliseconds(status.Service.Shift),
+		ExpMeanMS:         convertToMilliseconds(status.Service.ExpMean),
 		HiccupProbability: status.Service.HiccupProbability,
-		HiccupMS:          status.Service.Hiccup * millisecondsPerSecond,
+		HiccupMS:          convertToMilliseconds(status.Service.Hiccup),
 	}
-	for index, seconds := range status.ServiceTimeQuantiles {
-		described.Quantiles = append(described.Quantiles, api.Quantile{
-			Probability:  (float64(index) + 0.5) / float64(len(status.ServiceTimeQuantiles)),
-			Milliseconds: float64(seconds) * millisecondsPerSecond,
-		})
+	for _, index := range describedQuantiles {
+		if quantiles := status.ServiceTimeQuantiles; index < len(quantiles) {
+			described.Quantiles = append(described.Quantiles, api.Quantile{
+				Probability: (float64(index) + 0.5) / float64(len(quantiles)), Milliseconds: convertToMilliseconds(float64(quantiles[index])),
+			})
+		}
 	}
 	for _, disk := range status.Disks {
 		described.Disks = append(described.Disks, api.Disk{

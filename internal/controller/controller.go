@@ -47,7 +47,7 @@ type Settings struct {
 	MoveGrace          time.Duration `default:"15s" help:"How long a moved fragment or removed extra copy stays readable at its old location."`
 	AuditInterval      time.Duration `default:"6h" help:"Longest time between comparisons of all inventories with the catalog. Small catalogs are compared every minute."`
 	TombstoneRetention time.Duration `default:"720h" help:"How long a deleted version is remembered, so that its files are deleted if a node returns with them."`
-	Rebalance          bool          `default:"true" negatable:"" help:"Move fragments onto storage nodes that hold less than half of their share."`
+	Rebalance          bool          `default:"true" negatable:"" help:"Move fragments onto storage nodes that hold less than a quarter of their share."`
 }
 
 func (s Settings) validate() error {

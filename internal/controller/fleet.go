@@ -83,10 +83,10 @@ func (s *server) canStore(byteCount int64) bool {
 
 // fleetView is an immutable snapshot of the storage nodes.
 type fleetView struct {
-	byID                             []server
-	registered                       []*server
-	upCount, downCount, leavingCount int
-	createdAt                        time.Time
+	byID               []server
+	registered         []*server
+	upCount, downCount int
+	createdAt          time.Time
 }
 
 func (v *fleetView) get(id video.NodeID) *server {
@@ -177,9 +177,6 @@ func (f *fleet) getView() *fleetView {
 			view.upCount++
 		case polled.health == healthDown:
 			view.downCount++
-		}
-		if polled.isLeaving() {
-			view.leavingCount++
 		}
 	}
 	for _, server := range view.registered {

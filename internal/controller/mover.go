@@ -39,6 +39,8 @@ type copyJob struct {
 	// strays are unreferenced copies that may serve as sources.
 	strays   []video.Copy
 	isUrgent bool
+	// avoidsHome makes the target decode the fragment although its home is readable.
+	avoidsHome bool
 }
 
 // mover is the only code that changes a placement. A copy goes through these steps:
@@ -132,6 +134,9 @@ func (m *mover) runSteps(ctx context.Context, job copyJob) error {
 // buildPullRequest lists as sources the homes, the strays, and the extra copies in the target's range.
 func (m *mover) buildPullRequest(placement *video.Placement, job copyJob) *control.PullRequest {
 	request := &control.PullRequest{Fence: m.catalog.Fence, Placement: video.Placement{Record: placement.Record}, Target: job.target, Urgent: job.isUrgent}
+	if job.avoidsHome {
+		request.Placement.Homes[job.target.Fragment].Node = 0
+	}
 	needed := job.target.Range
 	for _, extra := range slices.Concat(placement.Extras, job.strays) {
 		if needed.Contains(int(extra.Range.First)) || extra.Range.Contains(int(needed.First)) {
@@ -194,11 +199,11 @@ func (m *mover) commitEdits(ctx context.Context, reference video.Reference) {
 			m.planner.Forget(reference.Version)
 		}
 		if err == nil {
-			// Also after BeginCopy: it reveals an earlier commit whose outcome was unknown.
-			m.planner.SetPlacement(placement)
 			if isChange {
 				m.peers.publishChange(placement, isUrgent)
 			}
+			// Also after BeginCopy: it reveals an earlier commit whose outcome was unknown.
+			m.planner.SetPlacement(placement)
 		}
 		for index, pending := range batch {
 			if pending.placement, pending.err = placement, err; err == nil {

@@ -160,10 +160,16 @@ func (q *taskQueue) release(version video.Version) {
 func (q *taskQueue) countCopies() (repairCount, moveCount int) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	for _, count := range q.copyCounts[priorityRepair:] {
+	counts := q.copyCounts
+	for version := range q.claimed {
+		if repeated := q.tasks[version]; repeated != nil { // A survey has seen the work in progress.
+			counts[repeated.priority] -= repeated.copyCount
+		}
+	}
+	for _, count := range counts[priorityRepair:] {
 		repairCount += count
 	}
-	return repairCount, q.copyCounts[priorityRebalance] + q.copyCounts[priorityDrain]
+	return repairCount, counts[priorityRebalance] + counts[priorityDrain]
 }
 
 func (q *taskQueue) getLength() int {

@@ -7,6 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/sovira/vodstore/internal/control"
+	"github.com/sovira/vodstore/internal/model"
 	"github.com/sovira/vodstore/internal/video"
 )
 
@@ -50,9 +52,40 @@ func TestQueueIsBoundedAndReturnsTheMostUrgentUnclaimedTask(t *testing.T) {
 			}
 		}
 		repairCount, moveCount := queue.countCopies()
-		require.Len(t, queued, repairCount+moveCount)
+		expectedCount := 0
+		for candidate := range queued {
+			if !claimed[candidate] {
+				expectedCount++
+			}
+		}
+		require.Equal(t, expectedCount, repairCount+moveCount)
 		require.LessOrEqual(t, len(queued), capacity)
 	}
+}
+
+func TestTaskLimitFollowsTheUseOfSpareCapacity(t *testing.T) {
+	view := &fleetView{upCount: 48}
+	for range view.upCount {
+		view.registered = append(view.registered, &server{liveness: liveness{health: healthUp}})
+	}
+	var limiter taskLimiter
+	// runSeconds simulates servers of 100 operations a second that have 30 to spare.
+	runSeconds := func(count int, operationsPerTask float64) (limit int) {
+		for range count {
+			limit = int(limiter.limit)
+			for _, server := range view.registered {
+				server.status = control.StorageStatus{
+					Service: model.Service{Channels: 1, ExpMean: 0.01}, Utilization: 0.7, BackgroundRate: min(30, operationsPerTask*float64(limit)),
+				}
+			}
+			view.createdAt = view.createdAt.Add(time.Second)
+			limit = limiter.update(view, limit)
+		}
+		return limit
+	}
+	require.InDelta(t, 38, runSeconds(60, 0.5), 2, "18 operations a second need 36 tasks")
+	require.Equal(t, 12, runSeconds(60, 5), "it falls to its lower bound")
+	require.Equal(t, 48*pullsPerTarget, runSeconds(60, 0), "it is bounded when something else is the bottleneck")
 }
 
 func TestProgressEstimatesTheRemainingTime(t *testing.T) {

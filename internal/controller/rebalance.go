@@ -11,8 +11,9 @@ import (
 
 const (
 	// A node starts to receive copies below startFraction of its share and stops at stopFraction.
-	// The gap is far wider than the noise of random placement once a share has minShareCopies.
-	startFraction  = 0.5
+	// The gap exceeds the swings of upload weights with load, and the noise of random placement once
+	// a share has minShareCopies.
+	startFraction  = 0.25
 	stopFraction   = 0.9
 	minShareCopies = 32
 	// samplingMargin makes one scan likely to find enough movable copies.

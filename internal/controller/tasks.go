@@ -13,76 +13,16 @@ import (
 	"github.com/sovira/vodstore/internal/video"
 )
 
-// These limits only keep work queued on the storage nodes. The rate follows from their disk
-// queues, which give background operations all spare capacity and a guaranteed minimum.
-const (
-	pullsPerTarget      = 4
-	pullsPerDrainedNode = 16
-	maxTasksPerLane     = 1024
-	// minTargetWeight keeps a node eligible for repairs when the planner would not upload to it.
-	minTargetWeight = 1e-9
-)
-
-// lane is a group of priorities with concurrency limits of its own, so that long copies of one
-// lane never delay those of a more urgent one.
-type lane int
-
-const (
-	laneRebalance lane = iota
-	laneDrain
-	laneRepair
-	laneEndangered
-	laneCount
-)
-
-func (p priority) getLane() lane {
-	if p >= priorityEndangered {
-		return laneEndangered
-	}
-	return min(lane(p), laneRepair)
-}
-
-func (l lane) getTaskLimit(view *fleetView) int {
-	limit := pullsPerTarget * view.upCount
-	switch l {
-	case laneRebalance:
-		limit = view.upCount
-	case laneDrain:
-		limit = min(limit, pullsPerDrainedNode*max(1, view.leavingCount))
-	}
-	return min(limit, maxTasksPerLane)
-}
-
-// laneState counts one lane's tasks and its pulls on each target.
-type laneState struct {
-	mutex     sync.Mutex
-	taskCount int
-	targets   map[video.NodeID]*targetState
-}
-
-type targetState struct {
-	assignedCount int // running or waiting for a slot; laneState.mutex guards it
-	slots         chan struct{}
-}
-
-func (s *laneState) addTasks(count int) int {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.taskCount += count
-	return s.taskCount
-}
+// minTargetWeight keeps a node eligible for repairs when the planner would not upload to it.
+const minTargetWeight = 1e-9
 
 func (l *leader) runTasks(ctx context.Context) {
-	var lanes [laneCount]laneState
-	for index := range lanes {
-		lanes[index].targets = map[video.NodeID]*targetState{}
-	}
+	lanes, limiter := newLanes(), taskLimiter{}
+	limit := limiter.update(l.fleet.getView(), 0)
 	for ctx.Err() == nil {
-		view := l.fleet.getView()
-		next := l.queue.pop(func(level priority) bool {
-			return lanes[level.getLane()].addTasks(0) < level.getLane().getTaskLimit(view)
-		})
+		next := l.queue.pop(func(level priority) bool { return lanes.countTasksFrom(level.getLane()) < limit })
 		if next == nil {
+			limit = limiter.update(l.fleet.getView(), lanes.countTasksFrom(laneRebalance))
 			select {
 			case <-ctx.Done():
 			case <-l.queue.changed:
@@ -91,14 +31,14 @@ func (l *leader) runTasks(ctx context.Context) {
 			continue
 		}
 		state := &lanes[next.priority.getLane()]
-		state.addTasks(1)
+		state.taskCount.Add(1)
 		l.goroutines.Go(func() {
 			if err := l.runTask(ctx, next, state); errors.Is(err, catalog.ErrNotFound) {
 				l.degraded.set(next.reference.Version, 0)
 			} else if err != nil {
 				l.surveyRequested.Store(true)
 			}
-			state.addTasks(-1)
+			state.taskCount.Add(-1)
 			l.queue.release(next.reference.Version)
 		})
 	}
@@ -121,7 +61,16 @@ func (l *leader) runTask(ctx context.Context, next *task, state *laneState) erro
 	failures := make([]error, len(jobs)+len(needs.retiredExtras))
 	var group sync.WaitGroup
 	for index, job := range jobs {
-		group.Go(func() { failures[index] = l.createCopyInLane(ctx, job, state) })
+		group.Go(func() {
+			defer state.acquireTarget(job.target.Node)()
+			if release := state.tryAcquireSource(view.get(placement.Homes[job.target.Fragment].Node)); release != nil {
+				defer release()
+			} else {
+				// One draining node cannot supply its copies as fast as the fleet can decode them.
+				job.avoidsHome = job.purpose == purposeDrain && needs.missingCount == 0
+			}
+			failures[index] = l.mover.createCopy(ctx, job)
+		})
 	}
 	for index, extra := range needs.retiredExtras {
 		group.Go(func() { failures[len(jobs)+index] = l.mover.removeExtra(ctx, next.reference, extra) })
@@ -241,22 +190,6 @@ func (l *leader) assignTargets(placement *video.Placement, planned []plannedRepl
 		})
 	}
 	return jobs
-}
-
-func (l *leader) createCopyInLane(ctx context.Context, job copyJob, state *laneState) error {
-	state.mutex.Lock()
-	target := state.targets[job.target.Node]
-	state.mutex.Unlock()
-	target.slots <- struct{}{}
-	defer func() {
-		<-target.slots
-		state.mutex.Lock()
-		defer state.mutex.Unlock()
-		if target.assignedCount--; target.assignedCount == 0 {
-			delete(state.targets, job.target.Node)
-		}
-	}()
-	return l.mover.createCopy(ctx, job)
 }
 
 // retireStrays retires each stray whose fragment has a home that is confirmed to exist.
