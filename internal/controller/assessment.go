@@ -52,7 +52,7 @@ func assess(placement *video.Placement, view *fleetView, bad, strays []video.Cop
 			next.purpose = purposeDrain
 		case isReadable(home):
 			continue
-		case server.health == healthDown && !server.isLeaving() && result.missingCount < endangeredMissingCount:
+		case server.health == healthDown && !server.isLeaving() && (result.missingCount < endangeredMissingCount || view.isSettling):
 			continue
 		}
 		hasStray := slices.ContainsFunc(strays, func(stray video.Copy) bool { return stray.Fragment == home.Fragment && isReadable(stray) })

@@ -16,12 +16,15 @@ import (
 
 const (
 	pollInterval = time.Second
-	pollTimeout  = 3 * time.Second
-	// A node is down when a poll fails at least downAfter after its last answer, or at least
-	// startupAllowance after the first poll. Time alone never decides, since the controller itself
-	// may have been paused.
-	downAfter        = 1500 * time.Millisecond
+	pollTimeout  = 2500 * time.Millisecond
+	// A node is down after downFailureCount consecutive failed polls. Neither time nor one failure
+	// decides, since a stall of the controller itself fails one poll of every node.
+	downFailureCount = 2
+	// startupAllowance lets a new leader open its connections.
 	startupAllowance = 5 * time.Second
+	// settleDelay suspends repairs for down nodes when most nodes have just left or returned,
+	// because the others are about to follow.
+	settleDelay      = 10 * time.Second
 	firstPollTimeout = 500 * time.Millisecond
 	maxViewAge       = 100 * time.Millisecond
 )
@@ -43,17 +46,18 @@ type liveness struct {
 	health       health
 	lastAnswerAt time.Time // at first, when polling began
 	lastError    error
+	failureCount int
 }
 
 func newLiveness() liveness { return liveness{health: healthUnknown, lastAnswerAt: time.Now()} }
 
 func (l *liveness) recordPoll(err error) {
+	if err == nil {
+		*l = liveness{health: healthUp, lastAnswerAt: time.Now()}
+		return
+	}
 	l.lastError = err
-	silence := time.Since(l.lastAnswerAt)
-	switch {
-	case err == nil:
-		l.health, l.lastAnswerAt = healthUp, time.Now()
-	case l.health == healthUp && silence >= downAfter, silence >= startupAllowance:
+	if l.failureCount++; l.failureCount >= downFailureCount && (l.health == healthUp || time.Since(l.lastAnswerAt) >= startupAllowance) {
 		l.health = healthDown
 	}
 }
@@ -86,6 +90,7 @@ type fleetView struct {
 	byID               []server
 	registered         []*server
 	upCount, downCount int
+	isSettling         bool // see settleDelay
 	createdAt          time.Time
 }
 
@@ -120,6 +125,9 @@ type fleet struct {
 	mutex       sync.Mutex
 	servers     map[video.NodeID]*polledServer
 	view        *fleetView // nil after a change of membership or health
+	// wasMostlyDown is the last view's isMostlyDown, which changed at changedAt.
+	wasMostlyDown bool
+	changedAt     time.Time
 }
 
 func newFleet(repairDelay time.Duration) *fleet {
@@ -179,8 +187,12 @@ func (f *fleet) getView() *fleetView {
 			view.downCount++
 		}
 	}
+	if view.isMostlyDown() != f.wasMostlyDown {
+		f.wasMostlyDown, f.changedAt = view.isMostlyDown(), now
+	}
+	view.isSettling = now.Sub(f.changedAt) < settleDelay
 	for _, server := range view.registered {
-		if server.health == healthDown && !view.isMostlyDown() && now.Sub(server.lastAnswerAt) >= f.repairDelay {
+		if server.health == healthDown && !view.isMostlyDown() && !view.isSettling && now.Sub(server.lastAnswerAt) >= f.repairDelay {
 			server.health = healthLost
 		}
 	}

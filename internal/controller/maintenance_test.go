@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/sovira/vodstore/internal/catalog/catalogtest"
+	"github.com/sovira/vodstore/internal/cluster"
 	"github.com/sovira/vodstore/internal/control"
 	"github.com/sovira/vodstore/internal/optimizer"
 	"github.com/sovira/vodstore/internal/video"
@@ -73,6 +74,38 @@ func TestNothingIsRepairedWhileMostNodesLookDown(t *testing.T) {
 
 	c.setDown(false, 16, 17)
 	c.waitUntilConverged(0)
+}
+
+func TestOneFailedPollOfEveryNodeChangesNothing(t *testing.T) {
+	observed := newLiveness()
+	for _, err := range []error{nil, errNodeDown, nil, errNodeDown} {
+		observed.recordPoll(err)
+		require.Equal(t, healthUp, observed.health)
+	}
+	observed.recordPoll(errNodeDown)
+	require.Equal(t, healthDown, observed.health)
+}
+
+func TestNothingIsRepairedWhileNodesReturnAfterAPartition(t *testing.T) {
+	placement := &video.Placement{Record: *catalogtest.NewRecord("pilot", 1)}
+	var nodes []cluster.Node
+	for _, home := range placement.Homes {
+		nodes = append(nodes, cluster.Node{Name: fmt.Sprint(home.Node), Role: cluster.RoleStorage, ID: home.Node})
+	}
+	f := newFleet(0)
+	servers := f.setNodes(t.Context(), nodes)
+	for _, polled := range servers {
+		for _, err := range []error{nil, errNodeDown, errNodeDown} {
+			f.recordPoll(polled, 0, &control.StorageStatus{}, err)
+		}
+	}
+	require.True(t, f.getView().isMostlyDown())
+	for _, polled := range servers[:9] {
+		f.recordPoll(polled, 0, &control.StorageStatus{}, nil)
+	}
+	require.Empty(t, assess(placement, f.getView(), nil, nil).replacements)
+	f.changedAt, f.view = f.changedAt.Add(-settleDelay), nil
+	require.Len(t, assess(placement, f.getView(), nil, nil).replacements, 3)
 }
 
 func TestCorruptCopiesAreReplacedInPlaceAndFalseReportsIgnored(t *testing.T) {

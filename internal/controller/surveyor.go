@@ -38,6 +38,7 @@ type nodeCondition struct {
 	zone        string
 	isWritable  bool
 	isConfirmed bool
+	isSettling  bool
 }
 
 // surveyor decides when to survey, and acts on the outcome. One goroutine uses it.
@@ -59,7 +60,9 @@ func (l *leader) runSurveys(ctx context.Context) {
 		view := l.fleet.getView()
 		conditions := make(map[video.NodeID]nodeCondition, len(view.registered))
 		for _, server := range view.registered {
-			conditions[server.ID] = nodeCondition{server.health, server.Mode, server.session, server.Zone, server.canStore(0), server.confirmedRevision == server.Revision}
+			conditions[server.ID] = nodeCondition{
+				server.health, server.Mode, server.session, server.Zone, server.canStore(0), server.confirmedRevision == server.Revision, view.isSettling,
+			}
 		}
 		rebalancer := s.rebalance.plan(l, view)
 		if s.isDue(conditions, rebalancer != nil) {
