@@ -58,7 +58,7 @@ func (g *fakeGateway) report(ctx context.Context, poll *control.GatewayPoll) (*c
 	g.pollCount++
 	report := &control.GatewayReport{Demand: control.Demand{Interval: time.Second}}
 	for index := g.pollCount % 4; index < len(g.videos); index += 4 { // a segment lasts 4 s
-		report.Demand.Videos = append(report.Demand.Videos, control.VideoDemand{Reference: g.videos[index], Reads: 1, DueReads: 1})
+		report.Demand.Videos = append(report.Demand.Videos, control.VideoDemand{Reference: g.videos[index], Reads: 1})
 	}
 	return report, err
 }
