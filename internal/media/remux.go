@@ -36,9 +36,10 @@ func layOutMovie(source io.ReaderAt, size int64, format manifest.Format, demux f
 	if err := checkSamples(served, size); err != nil {
 		return layout{}, err
 	}
-	if err := normalizeTimes(movie, served); err != nil {
+	if err := normalizeTimes(served); err != nil {
 		return layout{}, err
 	}
+	warnAboutStartTimes(movie, served)
 	r := &remuxer{source: source}
 	if r.tracks, err = cutIntervals(served); err != nil {
 		return layout{}, err

@@ -74,7 +74,7 @@ func checkSamples(tracks []*track.Track, size int64) error {
 
 // normalizeTimes makes composition offsets non-negative and starts the earliest track at 0. The
 // presentation times of all tracks keep their differences.
-func normalizeTimes(movie *track.Movie, tracks []*track.Track) error {
+func normalizeTimes(tracks []*track.Track) error {
 	origin := math.Inf(1)
 	for _, t := range tracks {
 		var lowest int32
@@ -104,13 +104,20 @@ func normalizeTimes(movie *track.Movie, tracks []*track.Track) error {
 		}
 		t.StartTime = int64(math.Round(start * float64(t.Timescale)))
 	}
-	const toleratedOffsetSeconds = 2
+	return nil
+}
+
+// warnAboutStartTimes adds a warning for each track that starts well before or after the first.
+func warnAboutStartTimes(movie *track.Movie, tracks []*track.Track) {
+	const toleratedLeadSeconds, toleratedDelaySeconds = 0.5, 2
+	getStartSeconds := func(t *track.Track) float64 { return t.ToSeconds(t.StartTime + int64(t.Samples[0].CompositionOffset)) }
 	for _, t := range tracks[1:] {
-		if offset := t.ToSeconds(t.StartTime) - tracks[0].ToSeconds(tracks[0].StartTime); math.Abs(offset) > toleratedOffsetSeconds {
-			movie.AddWarning("%s starts %+.3f s from %s, and players may skip or stall on the part that has only one of them", t, offset, tracks[0])
+		if delay := getStartSeconds(t) - getStartSeconds(tracks[0]); delay > toleratedDelaySeconds {
+			movie.AddWarning("%s starts %.3f s after %s, and players may skip or stall on that interval", t, delay, tracks[0])
+		} else if -delay > toleratedLeadSeconds {
+			movie.AddWarning("%s starts %.3f s before %s, and hls.js skips that interval", t, -delay, tracks[0])
 		}
 	}
-	return nil
 }
 
 // hasOpenGOP reports whether an H.264 track has a sync sample that is not an IDR picture.
