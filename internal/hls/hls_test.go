@@ -107,6 +107,7 @@ func TestRewriteURIsReadsQuotedStrings(t *testing.T) {
 
 func FuzzParsePlaylist(f *testing.F) {
 	f.Add(byteRangePlaylist)
+	f.Add("#EXTM3U\n#EXT-X-ENDLIST:URI=")
 	f.Add(string(RenderMultivariant(buildManifest(), "")))
 	f.Fuzz(func(t *testing.T, text string) {
 		playlist, err := ParsePlaylist("v/media.m3u8", text, 100)

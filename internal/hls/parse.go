@@ -118,10 +118,8 @@ func (p *playlistParser) parseLine(line string) error {
 		p.IsIFramesOnly = true
 	case tag == "#EXT-X-DEFINE" || tag == "#EXT-X-CONTENT-STEERING":
 		return fmt.Errorf("%s is not supported, because its URIs cannot be checked", tag[1:])
-	default:
-		return p.parseURIAttribute(tag, line)
 	}
-	return nil
+	return p.parseURIAttribute(tag, line)
 }
 
 func (p *playlistParser) parseURIAttribute(tag, line string) error {

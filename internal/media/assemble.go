@@ -52,12 +52,12 @@ func (a *assembler) getObject(index int) ([]byte, error) {
 	size := int(a.objects[index].Size)
 	totalBytes := size
 	for _, entry := range a.cache {
-		totalBytes += len(entry.data)
+		totalBytes += cap(entry.data)
 	}
 	var evicted []byte
 	for len(a.cache) >= maxCachedObjects || (len(a.cache) >= minCachedObjects && totalBytes > maxCachedBytes) {
 		evicted = a.cache[0].data
-		totalBytes -= len(evicted)
+		totalBytes -= cap(evicted)
 		a.cache = slices.Delete(a.cache, 0, 1)
 	}
 	data, err := a.readObject(index, evicted)
@@ -98,14 +98,22 @@ func (a *assembler) assembleBlock(r *recipe, offset int64, block []byte) error {
 type verifier struct {
 	asset            *Asset
 	assembler        assembler
+	recipe           recipe
 	position         int64
 	actual, expected []byte
 }
 
-func newVerifier(asset *Asset, objects []manifest.Object) *verifier {
-	rebuildObject := func(index int, evicted []byte) ([]byte, error) {
-		size := int(objects[index].Size)
-		object := slices.Grow(evicted[:0], size)[:size]
+// newVerifier takes ownership of buffer, which can hold any of objects.
+func newVerifier(asset *Asset, objects []manifest.Object, buffer []byte) *verifier {
+	maxObjectBytes := len(buffer)
+	rebuildObject := func(index int, object []byte) ([]byte, error) {
+		if object == nil {
+			object, buffer = buffer, nil
+		}
+		if object == nil {
+			object = make([]byte, maxObjectBytes)
+		}
+		object = object[:objects[index].Size]
 		if err := asset.fillObject(index, object); err != nil {
 			return nil, err
 		}
@@ -125,8 +133,7 @@ func newVerifier(asset *Asset, objects []manifest.Object) *verifier {
 
 // verifyWindow checks the next window of the source.
 func (v *verifier) verifyWindow(ctx context.Context, encodedRecipe []byte, length int) error {
-	decoded, err := decodeRecipe(encodedRecipe, v.assembler.objects, length)
-	if err != nil {
+	if err := v.recipe.decode(encodedRecipe, v.assembler.objects, length); err != nil {
 		return err
 	}
 	for offset := 0; offset < length; offset += len(v.actual) {
@@ -134,7 +141,7 @@ func (v *verifier) verifyWindow(ctx context.Context, encodedRecipe []byte, lengt
 			return err
 		}
 		count := min(len(v.actual), length-offset)
-		if err := v.assembler.assembleBlock(decoded, int64(offset), v.actual[:count]); err != nil {
+		if err := v.assembler.assembleBlock(&v.recipe, int64(offset), v.actual[:count]); err != nil {
 			return err
 		}
 		if err := track.ReadFull(v.asset.source, v.expected[:count], v.position); err != nil {

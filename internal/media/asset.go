@@ -79,7 +79,7 @@ func (a *Asset) Emit(ctx context.Context, consume func(object []byte) error) (*m
 		}
 		return &m, nil
 	}
-	verifier := newVerifier(a, m.Objects)
+	verifier := newVerifier(a, m.Objects, buffer)
 	err := writeRecipes(a.source, a.size, a.listExtents(), func(recipe []byte, length int) error {
 		if err := verifier.verifyWindow(ctx, recipe, length); err != nil {
 			return fmt.Errorf("verify reassembly: %w", err)

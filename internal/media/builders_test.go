@@ -30,6 +30,7 @@ type testTrack struct {
 	kind                                                  track.Kind
 	entryType                                             string
 	sampleCount, sampleBytes, sampleMillis, gop, perChunk int
+	extraEntry, editList                                  []byte
 }
 
 func newVideoTrack(seconds int) testTrack {
@@ -59,7 +60,7 @@ func buildMovieBox(dataOffset int64, tracks ...testTrack) (moov []byte, dataByte
 		if t.kind == track.Audio {
 			handler, entry = "soun", box(t.entryType, words(0, 1, 0, 0, 2<<16|16, 0, 48000<<16), box("esds", track.BuildESDS(track.ObjectTypeAAC, aacConfig)))
 		}
-		table := slices.Concat(box("stsd", words(0, 1), entry), box("stts", words(0, 1, uint32(t.sampleCount), uint32(t.sampleMillis))),
+		table := slices.Concat(box("stsd", words(0, 1), entry, t.extraEntry), box("stts", words(0, 1, uint32(t.sampleCount), uint32(t.sampleMillis))),
 			box("stsz", words(0, uint32(t.sampleBytes), uint32(t.sampleCount))), box("stsc", words(0, 1, 1, uint32(t.perChunk), 1)),
 			box("co64", words(0, uint32(len(chunkOffsets[i])/8)), chunkOffsets[i]))
 		if t.gop > 1 {
@@ -69,7 +70,11 @@ func buildMovieBox(dataOffset int64, tracks ...testTrack) (moov []byte, dataByte
 			}
 			table = append(table, box("stss", words(0, uint32(len(numbers))), words(numbers...))...)
 		}
-		children = append(children, box("trak", box("tkhd", words(3, 0, 0, uint32(i+1)), make([]byte, 68)),
+		var edits []byte
+		if t.editList != nil {
+			edits = box("edts", box("elst", words(0, uint32(len(t.editList)/12)), t.editList))
+		}
+		children = append(children, box("trak", edits, box("tkhd", words(3, 0, 0, uint32(i+1)), make([]byte, 68)),
 			box("mdia", box("mdhd", words(0, 0, 0, 1000, 0, 0)), box("hdlr", words(0, 0), []byte(handler)), box("minf", box("stbl", table))))...)
 	}
 	return box("moov", children), dataBytes

@@ -166,6 +166,23 @@ func TestSegmentBoundaries(t *testing.T) {
 	}
 }
 
+func TestEditListsBecomeDecodeTimes(t *testing.T) {
+	const emptyEdit, unitRate = 1<<32 - 1, 1 << 16
+	video, audio := newVideoTrack(4), newAudioTrack(4)
+	video.editList = mp4.EncodeWords(1000, 200, unitRate, 1000, 3000, unitRate)
+	audio.editList = mp4.EncodeWords(700, emptyEdit, unitRate, 3980, 20, unitRate)
+	stored := storeBytes(t, buildMP4(video, audio))
+	require.Len(t, stored.Warnings, 1)
+	require.Contains(t, stored.Warnings[0], "has 2 edits")
+	for rendition, expected := range map[string]int64{"0": 0, "1": 200 + 700 - 20} {
+		output := slices.Concat(stored.getResource(t, rendition+"/init.mp4"), stored.getResource(t, rendition+"/0.m4s"))
+		require.NotContains(t, string(output), "elst")
+		movie, err := mp4.Demux(track.NewReader(bytes.NewReader(output), int64(len(output))))
+		require.NoError(t, err)
+		require.Equal(t, expected, movie.Tracks[0].StartTime)
+	}
+}
+
 func TestLargeGOPIsCutBySize(t *testing.T) {
 	video := newVideoTrack(4)
 	video.sampleBytes, video.gop = 1<<20, 1000

@@ -2,7 +2,6 @@ package media
 
 import (
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -60,7 +59,7 @@ func writeRecipes(source io.ReaderAt, size int64, iterators []extentIterator, co
 			cursors = append(cursors, cursor{first, iterator})
 		}
 	}
-	for len(cursors) > 0 {
+	for len(cursors) > 0 && writer.err == nil {
 		lowest := 0
 		for i := range cursors {
 			if cursors[i].sourceOffset < cursors[lowest].sourceOffset {
@@ -68,19 +67,17 @@ func writeRecipes(source io.ReaderAt, size int64, iterators []extentIterator, co
 			}
 		}
 		if current := cursors[lowest].extent; current.sourceOffset >= writer.position && current.Length > 0 {
-			if err := errors.Join(writer.addResidual(current.sourceOffset), writer.addSlice(current.Slice)); err != nil {
-				return err
-			}
+			writer.addResidual(current.sourceOffset)
+			writer.addStep(current.Slice)
 		}
 		var ok bool
 		if cursors[lowest].extent, ok = cursors[lowest].advance(); !ok {
 			cursors = slices.Delete(cursors, lowest, lowest+1)
 		}
 	}
-	if err := writer.addResidual(size); err != nil {
-		return err
-	}
-	return writer.flush()
+	writer.addResidual(size)
+	writer.flush()
+	return writer.err
 }
 
 type recipeWriter struct {
@@ -88,28 +85,19 @@ type recipeWriter struct {
 	consume               func(recipe []byte, length int) error
 	position, windowStart int64
 	steps, residual       []byte
-	err                   error // the first failure; later calls do nothing
+	plain, encoded        []byte // scratch
+	err                   error  // the first failure; nothing is consumed after it
 }
 
 // addResidual covers the source up to end.
-func (w *recipeWriter) addResidual(end int64) error {
+func (w *recipeWriter) addResidual(end int64) {
 	for w.position < end && w.err == nil {
 		start := len(w.residual)
 		length := int(min(end-w.position, int64(recipeTargetBytes-start)))
 		w.residual = slices.Grow(w.residual, length)[:start+length]
-		if w.err = track.ReadFull(w.source, w.residual[start:], w.position); w.err == nil {
-			w.addStep(manifest.Slice{Object: residualObject, Length: length})
-		}
+		w.err = track.ReadFull(w.source, w.residual[start:], w.position)
+		w.addStep(manifest.Slice{Object: residualObject, Length: length})
 	}
-	return w.err
-}
-
-func (w *recipeWriter) addSlice(slice manifest.Slice) error {
-	if w.err != nil {
-		return nil // addResidual has reported it.
-	}
-	w.addStep(slice)
-	return w.err
 }
 
 func (w *recipeWriter) addStep(slice manifest.Slice) {
@@ -119,25 +107,27 @@ func (w *recipeWriter) addStep(slice manifest.Slice) {
 	}
 	w.steps = binary.AppendUvarint(w.steps, uint64(slice.Length))
 	w.position += int64(slice.Length)
-	if len(w.steps) >= recipeTargetBytes/2 || len(w.residual) >= recipeTargetBytes || w.position-w.windowStart >= maxWindowBytes {
-		w.err = w.flush()
+	if len(w.steps) >= recipeTargetBytes/4 || len(w.residual) >= recipeTargetBytes || w.position-w.windowStart >= maxWindowBytes {
+		w.flush()
 	}
 }
 
-func (w *recipeWriter) flush() error {
-	if len(w.steps) == 0 {
-		return nil
+func (w *recipeWriter) flush() {
+	if len(w.steps) == 0 || w.err != nil {
+		return
 	}
-	plain := slices.Concat(binary.AppendUvarint(nil, uint64(len(w.steps))), w.steps, w.residual)
+	w.plain = append(append(binary.AppendUvarint(w.plain[:0], uint64(len(w.steps))), w.steps...), w.residual...)
+	w.encoded = getCompressor().EncodeAll(w.plain, append(w.encoded[:0], recipeVersion))
 	length := int(w.position - w.windowStart)
 	w.windowStart, w.steps, w.residual = w.position, w.steps[:0], w.residual[:0]
-	return w.consume(getCompressor().EncodeAll(plain, []byte{recipeVersion}), length)
+	w.err = w.consume(w.encoded, length)
 }
 
 // recipe is a decoded recipe object.
 type recipe struct {
 	steps    []step
 	residual []byte
+	plain    []byte // the decompressed object, which contains residual
 }
 
 // step copies a slice to the window range that ends at end.
@@ -146,15 +136,16 @@ type step struct {
 	end int64
 }
 
-// decodeRecipe checks that the steps are within objects and total length bytes.
-func decodeRecipe(encoded []byte, objects []manifest.Object, length int) (*recipe, error) {
+// decode replaces r, reusing its memory. It checks that the steps are within objects and total length bytes.
+func (r *recipe) decode(encoded []byte, objects []manifest.Object, length int) error {
 	if len(encoded) == 0 || encoded[0] != recipeVersion {
-		return nil, fmt.Errorf("decode recipe: format version %.1x, expected %02x", encoded, recipeVersion)
+		return fmt.Errorf("decode recipe: format version %.1x, expected %02x", encoded, recipeVersion)
 	}
-	data, err := getDecompressor().DecodeAll(encoded[1:], nil)
+	data, err := getDecompressor().DecodeAll(encoded[1:], r.plain[:0])
 	if err != nil {
-		return nil, fmt.Errorf("decode recipe: %w", err)
+		return fmt.Errorf("decode recipe: %w", err)
 	}
+	r.plain = data
 	readNumber := func(maximum int) int {
 		value, count := binary.Uvarint(data)
 		if count <= 0 || value > uint64(maximum) {
@@ -165,13 +156,13 @@ func decodeRecipe(encoded []byte, objects []manifest.Object, length int) (*recip
 		return int(value)
 	}
 	stepBytes := min(readNumber(len(data)), len(data))
-	result := &recipe{residual: data[stepBytes:]}
+	r.steps, r.residual = r.steps[:0], data[stepBytes:]
 	var end int64
 	residualOffset := 0
 	for data = data[:stepBytes]; len(data) > 0; {
 		slice := manifest.Slice{Object: readNumber(len(objects)) - 1}
 		if slice.Object == residualObject {
-			slice.Offset, slice.Length = residualOffset, readNumber(len(result.residual)-residualOffset)
+			slice.Offset, slice.Length = residualOffset, readNumber(len(r.residual)-residualOffset)
 			residualOffset += slice.Length
 		} else {
 			size := int(objects[slice.Object].Size)
@@ -179,10 +170,10 @@ func decodeRecipe(encoded []byte, objects []manifest.Object, length int) (*recip
 			slice.Length = readNumber(size - slice.Offset)
 		}
 		end += int64(slice.Length)
-		result.steps = append(result.steps, step{Slice: slice, end: end})
+		r.steps = append(r.steps, step{Slice: slice, end: end})
 	}
 	if err == nil && end != int64(length) {
 		err = fmt.Errorf("decode recipe: steps total %d bytes, expected %d", end, length)
 	}
-	return result, err
+	return err
 }

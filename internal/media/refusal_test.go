@@ -15,6 +15,7 @@ import (
 
 	"github.com/sovira/vodstore/internal/hls"
 	"github.com/sovira/vodstore/internal/manifest"
+	"github.com/sovira/vodstore/internal/media/mp4"
 )
 
 // patchBox overwrites the 32-bit word at wordIndex in the payload of the first box of boxType.
@@ -35,6 +36,12 @@ func TestRefusalsNameTheCause(t *testing.T) {
 		files[path] = content
 		return buildArchive(files)
 	}
+	twoEntries := newVideoTrack(1)
+	twoEntries.extraEntry = mp4.BuildBox("avc1", make([]byte, 78))
+	overlapping := patchBox(movie, "stsz", 1, 400)
+	for chunk := range 20 {
+		overlapping = patchBox(overlapping, "co64", 3+2*chunk, 0)
+	}
 	stream, fragmented := buildTransportStream(0x1b, 0, 3), buildFragmentedMP4(2)
 	for cause, test := range map[string]struct {
 		source   []byte
@@ -52,6 +59,8 @@ func TestRefusalsNameTheCause(t *testing.T) {
 		"declares 1000000 entries":          {patchBox(movie, "stts", 1, 1e6), ErrInvalid},
 		"covers 7 samples, expected 100":    {patchBox(movie, "stts", 2, 7), ErrInvalid},
 		"hold 20 samples, expected 100":     {patchBox(movie, "stsc", 3, 1), ErrInvalid},
+		"several sample descriptions":       {buildMP4(twoEntries), ErrUnsupported},
+		"samples overlap":                   {overlapping, ErrInvalid},
 		"timescale 0":                       {patchBox(movie, "mdhd", 3, 0), ErrInvalid},
 		"expected at most 172800 s":         {patchBox(movie, "stts", 3, 1e9), ErrTooLarge},
 		`("A_VORBIS") cannot be served`:     {buildMatroska("A_VORBIS"), ErrUnsupported},

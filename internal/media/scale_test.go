@@ -1,17 +1,20 @@
 package media
 
 import (
+	"bytes"
 	"io"
 	"runtime"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/sovira/vodstore/internal/manifest"
+	"github.com/sovira/vodstore/internal/media/mp4"
 	"github.com/sovira/vodstore/internal/media/track"
 )
 
-// patternFile is an MP4 file of any size whose sample data repeats a pattern.
+// patternFile is a file of any size: a header, then a repeated pattern.
 type patternFile struct{ header, pattern []byte }
 
 func newPatternFile(tracks ...testTrack) (source io.ReaderAt, size int64) {
@@ -27,7 +30,7 @@ func newPatternFile(tracks ...testTrack) (source io.ReaderAt, size int64) {
 func (f *patternFile) ReadAt(buffer []byte, offset int64) (int, error) {
 	count := copy(buffer, f.header[min(offset, int64(len(f.header))):])
 	for count < len(buffer) {
-		count += copy(buffer[count:], f.pattern[(offset+int64(count))%int64(len(f.pattern)):])
+		count += copy(buffer[count:], f.pattern[(offset+int64(count-len(f.header)))%int64(len(f.pattern)):])
 	}
 	return count, nil
 }
@@ -59,8 +62,10 @@ func TestOpenAllocatesLittle(t *testing.T) {
 	}
 }
 
-func BenchmarkRemuxFilm(b *testing.B) {
-	source, size := newFilm()
+func BenchmarkRemuxFilm(b *testing.B) { benchmarkRemux(b, newFilm) }
+
+func benchmarkRemux(b *testing.B, create func() (io.ReaderAt, int64)) {
+	source, size := create()
 	b.SetBytes(size)
 	b.ReportAllocs()
 	for b.Loop() {
@@ -70,4 +75,34 @@ func BenchmarkRemuxFilm(b *testing.B) {
 		require.NoError(b, err)
 		b.ReportMetric(float64(len(manifest.Encode(m))), "manifest-bytes")
 	}
+}
+
+// BenchmarkRemuxAtLimits has the largest sample count and the largest segments together. Run one
+// case in each process and read the process's peak RSS.
+func BenchmarkRemuxAtLimits(b *testing.B) {
+	for name, create := range map[string]func() (io.ReaderAt, int64){
+		"progressive": func() (io.ReaderAt, int64) {
+			video, audio := newVideoTrack(0), newAudioTrack(0)
+			video.sampleCount, video.sampleBytes, video.sampleMillis, video.gop, video.perChunk = 5000, 1<<20, 800, 5000, 1
+			audio.sampleCount, audio.sampleMillis, audio.perChunk = track.MaxSampleCount-5000, 1, 800
+			return newPatternFile(video, audio)
+		},
+		"fragmented": func() (io.ReaderAt, int64) {
+			fragment := mp4.AppendFragmentHeader(nil, 1, 0, slices.Repeat([]track.Sample{{Size: 1, Duration: 1}}, 1000))
+			header := patchBox(buildFragmentedMP4(0), "mdhd", 3, 1000)
+			return repeatPattern(header, append(fragment, make([]byte, 1000)...), track.MaxSampleCount/1000)
+		},
+		"matroska": func() (io.ReaderAt, int64) {
+			header := buildMatroska("A_AAC")
+			copy(header[bytes.Index(header, []byte("\x18\x53\x80\x67"))+4:], "\x1f\xff\xff\xff") // unknown size
+			return repeatPattern(header, buildElement("\xa3", []byte{0x81, 0, 0, 0x80, 1}), track.MaxSampleCount)
+		},
+	} {
+		b.Run(name, func(b *testing.B) { benchmarkRemux(b, create) })
+	}
+}
+
+func repeatPattern(header, pattern []byte, count int) (io.ReaderAt, int64) {
+	size := int64(len(header) + count*len(pattern))
+	return io.NewSectionReader(&patternFile{header, pattern}, 0, size), size
 }

@@ -34,7 +34,7 @@ type sourceReader struct {
 	windows   []manifest.Window
 	ends      []int64 // source offset after each window or, without windows, after each object
 
-	recipe       *recipe
+	recipe       recipe
 	recipeWindow int
 
 	block       []byte
@@ -78,16 +78,16 @@ func (r *sourceReader) loadBlock(position int64, requestedBytes int) (err error)
 		if err != nil {
 			return err
 		}
-		decoded, err := decodeRecipe(encoded, r.assembler.objects, window.Length)
-		if err != nil {
+		r.recipeWindow = -1
+		if err := r.recipe.decode(encoded, r.assembler.objects, window.Length); err != nil {
 			return fmt.Errorf("object %d: %w", window.Object, err)
 		}
-		r.recipe, r.recipeWindow = decoded, index
+		r.recipeWindow = index
 	}
 	if position == r.blockOffset+int64(len(r.block)) {
 		requestedBytes = max(requestedBytes, 2*len(r.block))
 	}
 	length := int(min(int64(requestedBytes), maxBlockBytes, r.ends[index]-position))
 	r.block, r.blockOffset = slices.Grow(r.block[:0], length)[:length], position
-	return r.assembler.assembleBlock(r.recipe, position-start, r.block)
+	return r.assembler.assembleBlock(&r.recipe, position-start, r.block)
 }

@@ -160,7 +160,7 @@ func (v *validator) addMultivariant(entry *File) error {
 		}
 	}
 	v.Multivariant = hls.RewriteURIs(text, func(uri string) string {
-		resolved, _ := hls.ResolveURI(entry.Path, uri) // A failure leaves an unused attribute empty.
+		resolved, _ := hls.ResolveURI(entry.Path, uri) // ParsePlaylist has checked every URI.
 		return hls.EscapePath(resolved)
 	})
 	return nil

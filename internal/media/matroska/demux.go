@@ -22,6 +22,7 @@ type parser struct {
 // trackState is what the parser needs besides the track. Times are in the track's timescale.
 type trackState struct {
 	*track.Track
+	declaredAt   int64 // offset of the TrackEntry; earlier blocks are ignored
 	delaySeconds float64
 	// frameDuration is the nominal duration of the next frame, or 0 if unknown.
 	frameDuration float64
@@ -32,7 +33,8 @@ type trackState struct {
 	lastTime int64
 }
 
-// Demux lists the tracks and samples of a Matroska or WebM file.
+// Demux lists the tracks and samples of a Matroska or WebM file. Its first pass reads the tracks
+// and counts their frames.
 func Demux(reader *track.Reader) (*track.Movie, error) {
 	p := &parser{Reader: reader, tracks: map[uint64]*trackState{}, tickSeconds: 1e-3}
 	segmentCount, hasAttachments := 0, false
@@ -52,16 +54,28 @@ func Demux(reader *track.Reader) (*track.Movie, error) {
 			}
 		case idAttachments:
 			hasAttachments = true
-		case idTimestamp:
-			p.clusterTime = p.readUint(current, 0, 1<<53)
-		case idSimpleBlock:
-			p.readBlock(current, false)
-		case idBlockGroup:
-			p.readBlock(p.findElement(current, idBlock), p.findElement(current, idReferenceBlock).id == 0)
+		case idSimpleBlock, idBlockGroup:
+			if block := p.readBlockHeader(current); block.state != nil {
+				p.Fail(p.movie.ReserveSamples(block.state.Track, len(p.laceSizes)))
+			}
 		}
+	}
+	if p.Err() != nil {
+		return nil, p.Err()
 	}
 	if hasAttachments {
 		p.movie.AddWarning("the attachments (fonts, cover art) are stored but not served")
+	}
+	p.movie.AllocateSamples()
+	for current := range p.listChildren(element{end: p.Size()}) {
+		switch current.id {
+		case idTimestamp:
+			p.clusterTime = p.readUint(current, 0, 1<<53)
+		case idSimpleBlock, idBlockGroup:
+			if block := p.readBlockHeader(current); block.state != nil && p.Err() == nil {
+				p.appendFrames(block)
+			}
+		}
 	}
 	for _, t := range p.movie.Tracks {
 		if len(t.Samples) > 0 && p.Err() == nil {
@@ -71,29 +85,45 @@ func Demux(reader *track.Reader) (*track.Movie, error) {
 	return &p.movie, p.Err()
 }
 
-// readBlock appends the frames of a Block or SimpleBlock.
-func (p *parser) readBlock(block element, isUnreferenced bool) {
+// blockHeader describes a block whose frame sizes are in laceSizes. state is nil unless its track is served.
+type blockHeader struct {
+	state        *trackState
+	offset       int64 // of the first frame
+	relativeTime int64
+	isKeyframe   bool
+}
+
+// readBlockHeader reads a SimpleBlock or the Block of a BlockGroup.
+func (p *parser) readBlockHeader(container element) blockHeader {
+	block := container
+	if container.id == idBlockGroup {
+		block = p.findElement(container, idBlock)
+	}
 	if block.end-block.offset < 4 {
-		p.Fail(track.NewInvalidError("the block at offset %d has %d bytes, expected at least 4", block.offset, block.end-block.offset))
-		return
+		p.Fail(track.NewInvalidError("the block at offset %d has %d bytes, expected at least 4", container.offset, block.end-block.offset))
+		return blockHeader{}
 	}
 	number, length := p.readVarint(block.offset)
 	state := p.tracks[number]
-	if state == nil || !state.IsServed() {
-		return
+	if state == nil || !state.IsServed() || block.offset < state.declaredAt {
+		return blockHeader{}
 	}
-	header := p.PeekUint(block.offset+int64(length), 3)
-	flags := byte(header)
-	offset := p.readLacing(flags>>1&3, block.offset+int64(length)+3, block.end)
-	p.Fail(p.movie.ReserveSamples(int64(len(p.laceSizes))))
-	if p.Err() != nil {
-		return
+	fields := p.PeekUint(block.offset+int64(length), 3)
+	header := blockHeader{state: state, relativeTime: int64(int16(fields >> 8)), isKeyframe: fields&0x80 != 0}
+	header.offset = p.readLacing(byte(fields)>>1&3, block.offset+int64(length)+3, block.end)
+	if container.id == idBlockGroup {
+		header.isKeyframe = p.findElement(container, idReferenceBlock).id == 0
 	}
+	return header
+}
+
+func (p *parser) appendFrames(block blockHeader) {
+	state, offset := block.state, block.offset
 	if len(state.Samples) == 0 {
 		p.configureFromFrame(state, p.Peek(offset, int(min(p.laceSizes[0], 64))))
 	}
 	timescale := float64(state.Timescale)
-	time := (float64(p.clusterTime+int64(int16(header>>8)))*p.tickSeconds - state.delaySeconds) * timescale
+	time := (float64(p.clusterTime+block.relativeTime)*p.tickSeconds - state.delaySeconds) * timescale
 	// Timestamps are rounded to a tick, usually 1 ms. Restore the exact time where it is known.
 	if tolerance := 1.5 * p.tickSeconds * timescale; len(state.Samples) > 0 && state.frameDuration > 0 {
 		exactTime := state.nextTime
@@ -113,8 +143,7 @@ func (p *parser) readBlock(block element, isUnreferenced bool) {
 		if difference < math.MinInt32 || difference > math.MaxInt32 {
 			p.Fail(track.NewInvalidError("the timestamp of %s jumps by %.0f s at offset %d", state.Track, state.ToSeconds(difference), offset))
 		}
-		isKeyframe := isUnreferenced || (block.id == idSimpleBlock && flags&0x80 != 0)
-		state.Samples = append(state.Samples, track.Sample{Offset: offset, Size: uint32(min(size, math.MaxUint32)), CompositionOffset: int32(difference), IsSync: isKeyframe})
+		state.Samples = append(state.Samples, track.Sample{Offset: offset, Size: uint32(min(size, math.MaxUint32)), CompositionOffset: int32(difference), IsSync: block.isKeyframe})
 		if state.Codec == "Opus" {
 			state.frameDuration = float64(opus.PacketDuration2(p.Peek(offset, int(min(size, 2)))))
 		}

@@ -29,7 +29,7 @@ const (
 )
 
 // maxElementCount bounds the parse time.
-const maxElementCount = 8 * track.MaxSampleCount
+const maxElementCount = 16 * track.MaxSampleCount
 
 // HasSignature reports whether header, the first bytes of a file, starts a Matroska file.
 func HasSignature(header []byte) bool { return bytes.HasPrefix(header, []byte{0x1a, 0x45, 0xdf, 0xa3}) }

@@ -34,7 +34,7 @@ func (p *parser) readTrackEntry(entry element) {
 	if p.tracks[uint64(t.Number)] != nil {
 		return // Live recordings may repeat the Tracks element.
 	}
-	state := &trackState{Track: t, delaySeconds: float64(getUint(0, 1e10, idCodecDelay)) / 1e9}
+	state := &trackState{Track: t, declaredAt: entry.offset, delaySeconds: float64(getUint(0, 1e10, idCodecDelay)) / 1e9}
 	switch t.Kind {
 	case track.Video:
 		t.Width, t.Height = int(getUint(0, math.MaxUint16, idVideo, idPixelWidth)), int(getUint(0, math.MaxUint16, idVideo, idPixelHeight))

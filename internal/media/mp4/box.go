@@ -9,7 +9,7 @@ import (
 )
 
 // maxBoxCount bounds the parse time. It allows a fragment for every sample.
-const maxBoxCount = 8 * track.MaxSampleCount
+const maxBoxCount = 16 * track.MaxSampleCount
 
 // box is a cursor over the payload of one box. The zero value is an absent box.
 type box struct {

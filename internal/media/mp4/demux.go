@@ -24,8 +24,9 @@ type parser struct {
 // trackState is what the parser needs besides the track itself.
 type trackState struct {
 	*track.Track
-	editList box
-	defaults sampleDefaults
+	sampleTable, editList box
+	sizes                 sizeTable
+	defaults              sampleDefaults
 	// endTime is the decode time after the last sample, on the media timeline.
 	endTime int64
 }
@@ -33,32 +34,23 @@ type trackState struct {
 // Demux lists the tracks and samples of a progressive or fragmented file.
 func Demux(reader *track.Reader) (*track.Movie, error) {
 	p := &parser{Reader: reader, tracks: map[uint32]*trackState{}}
-	hasMovie, hasFragments := false, false
-	for offset := int64(0); offset < p.Size() && p.Err() == nil; {
-		// Cameras append data that is not a box to progressive files.
-		allowsTrailer := hasMovie && !hasFragments
-		if allowsTrailer && p.Size()-offset < 8 {
-			break
+	moov, end := p.countSamples()
+	if !moov.exists() {
+		p.Fail(track.NewInvalidError("the file has no moov box, so it is truncated or its recording did not finish"))
+	}
+	if p.Err() != nil {
+		return nil, p.Err()
+	}
+	p.movie.AllocateSamples()
+	for _, t := range p.movie.Tracks {
+		if state := p.tracks[uint32(t.Number)]; state.sizes.count > 0 {
+			p.readSampleTable(state)
 		}
-		current := p.readHeader(offset, p.Size())
-		if current.end > p.Size() || current.end < current.offset {
-			if allowsTrailer && current.boxType != "mdat" && current.boxType != "moof" {
-				break
-			}
-			p.Fail(track.NewInvalidError("the file is truncated or damaged: the %q box at offset %d has size %d, but %d bytes remain", current.boxType, offset, current.end-offset, p.Size()-offset))
-			break
-		}
-		if current.boxType == "moov" && !hasMovie {
-			hasMovie = true
-			p.readMovie(current)
-		} else if current.boxType == "moof" && hasMovie {
-			hasFragments = true
+	}
+	for current := range p.listChildren(box{offset: moov.end, end: end}) {
+		if current.boxType == "moof" {
 			p.readFragment(current)
 		}
-		offset = current.end
-	}
-	if !hasMovie {
-		p.Fail(track.NewInvalidError("the file has no moov box, so it is truncated or its recording did not finish"))
 	}
 	for _, t := range p.movie.Tracks {
 		if state := p.tracks[uint32(t.Number)]; len(t.Samples) > 0 && state.editList.exists() {
@@ -66,6 +58,34 @@ func Demux(reader *track.Reader) (*track.Movie, error) {
 		}
 	}
 	return &p.movie, p.Err()
+}
+
+// countSamples is the first pass. It reads the tracks and returns the end of the last top-level box.
+func (p *parser) countSamples() (moov box, offset int64) {
+	hasFragments := false
+	for offset < p.Size() && p.Err() == nil {
+		// Cameras append data that is not a box to progressive files.
+		allowsTrailer := moov.exists() && !hasFragments
+		if allowsTrailer && p.Size()-offset < 8 {
+			break
+		}
+		current := p.readHeader(offset, p.Size())
+		if current.end > p.Size() || current.end < current.offset {
+			if !allowsTrailer || current.boxType == "mdat" || current.boxType == "moof" {
+				p.Fail(track.NewInvalidError("the file is truncated or damaged: the %q box at offset %d has size %d, but %d bytes remain", current.boxType, offset, current.end-offset, p.Size()-offset))
+			}
+			break
+		}
+		if current.boxType == "moov" && !moov.exists() {
+			moov = current
+			p.readMovie(moov)
+		} else if current.boxType == "moof" && moov.exists() {
+			hasFragments = true
+			p.countFragment(current)
+		}
+		offset = current.end
+	}
+	return moov, offset
 }
 
 func (p *parser) readMovie(moov box) {
@@ -142,14 +162,14 @@ func (p *parser) readTrack(trak box) {
 		}
 	}
 	p.Fail(p.movie.AddTrack(t))
-	state := &trackState{Track: t, editList: p.findBox(trak, "edts", "elst")}
+	state := &trackState{Track: t, sampleTable: sampleTable, editList: p.findBox(trak, "edts", "elst")}
 	p.tracks[trackID] = state
 	if t.IsServed() && p.Err() == nil {
 		if t.Timescale == 0 {
 			p.Fail(track.NewInvalidError("%s has timescale 0", t))
 		}
-		p.readSampleTable(t, sampleTable)
-		state.endTime = t.SumDurations()
+		state.sizes = p.openSizeTable(t, sampleTable)
+		p.Fail(p.movie.ReserveSamples(t, state.sizes.count))
 	}
 }
 

@@ -39,6 +39,23 @@ func (b *box) readOptional(flags, flag, fallback uint32) uint32 {
 	return b.readUint32()
 }
 
+func (p *parser) countFragment(moof box) {
+	for traf := range p.listChildren(moof) {
+		if traf.boxType != "traf" {
+			continue
+		}
+		header := p.requireBox(traf, "tfhd")
+		header.readFullHeader()
+		state := p.tracks[header.readUint32()]
+		for run := range p.listChildren(traf) {
+			if run.boxType == "trun" && state != nil && state.IsServed() {
+				run.readFullHeader()
+				p.Fail(p.movie.ReserveSamples(state.Track, int(run.readUint32())))
+			}
+		}
+	}
+}
+
 func (p *parser) readFragment(moof box) {
 	dataOffset := moof.start
 	for traf := range p.listChildren(moof) {
@@ -100,9 +117,7 @@ func (p *parser) readRun(state *trackState, run box, defaults sampleDefaults, ba
 		dataOffset = baseOffset + int64(int32(run.readUint32()))
 	}
 	sampleFlags := run.readOptional(flags, hasFirstSampleFlags, defaults.flags)
-	if state.IsServed() {
-		p.Fail(p.movie.ReserveSamples(int64(count)))
-	} else if flags&hasSampleSize == 0 {
+	if !state.IsServed() && flags&hasSampleSize == 0 {
 		return dataOffset + int64(min(uint64(count)*uint64(defaults.size), uint64(p.Size())))
 	}
 	for i := 0; i < count && p.Err() == nil; i++ {

@@ -7,10 +7,13 @@ import (
 )
 
 // readSampleTable streams the tables of an stbl box into t.Samples. No table is held in memory.
-func (p *parser) readSampleTable(t *track.Track, table box) {
-	p.readSizes(t, table)
-	if len(t.Samples) == 0 {
-		return
+func (p *parser) readSampleTable(state *trackState) {
+	t, table, sizes := state.Track, state.sampleTable, state.sizes
+	t.Samples = t.Samples[:sizes.count]
+	for i := range t.Samples {
+		if t.Samples[i].Size = sizes.constantSize; sizes.entryBytes > 0 {
+			t.Samples[i].Size = uint32(sizes.readUint(sizes.entryBytes))
+		}
 	}
 	p.readOffsets(t, table)
 	timedCount := readRuns(p.requireBox(table, "stts"), t.Samples, func(sample *track.Sample, duration uint32) {
@@ -22,6 +25,7 @@ func (p *parser) readSampleTable(t *track.Track, table box) {
 	if timedCount < len(t.Samples) {
 		p.Fail(track.NewInvalidError("the stts box of %s covers %d samples, expected %d", t, timedCount, len(t.Samples)))
 	}
+	state.endTime = t.SumDurations()
 	if offsets := p.findBox(table, "ctts"); offsets.exists() {
 		// QuickTime stores negative offsets in version 0 too.
 		readRuns(offsets, t.Samples, func(sample *track.Sample, offset uint32) { sample.CompositionOffset = int32(offset) })
@@ -41,36 +45,30 @@ func (p *parser) readSampleTable(t *track.Track, table box) {
 	}
 }
 
-func (p *parser) readSizes(t *track.Track, table box) {
-	var constantSize uint32
-	var entryBits int64
-	sizes := p.findBox(table, "stz2")
+// sizeTable is an stsz or stz2 box, positioned at its first entry.
+type sizeTable struct {
+	box
+	count, entryBytes int
+	constantSize      uint32 // used if entryBytes is 0
+}
+
+func (p *parser) openSizeTable(t *track.Track, table box) sizeTable {
+	sizes := sizeTable{box: p.findBox(table, "stz2")}
 	if sizes.exists() {
 		sizes.advance(7)
-		if entryBits = int64(sizes.readUint(1)); entryBits != 8 && entryBits != 16 {
+		entryBits := int(sizes.readUint(1))
+		if sizes.entryBytes = entryBits / 8; entryBits != 8 && entryBits != 16 {
 			p.Fail(track.NewUnsupportedError(track.RemuxCommand, "the stz2 box of %s has %d-bit entries, expected 8 or 16", t, entryBits))
 		}
 	} else {
-		sizes = p.requireBox(table, "stsz")
+		sizes.box = p.requireBox(table, "stsz")
 		sizes.readFullHeader()
-		if constantSize = sizes.readUint32(); constantSize == 0 {
-			entryBits = 32
+		if sizes.constantSize = sizes.readUint32(); sizes.constantSize == 0 {
+			sizes.entryBytes = 4
 		}
 	}
-	count := sizes.readEntryCount(entryBits)
-	p.Fail(p.movie.ReserveSamples(int64(count)))
-	if int64(count)*int64(constantSize) > p.Size() {
-		p.Fail(track.NewInvalidError("the file is truncated: %s has %d samples of %d bytes, but the file has %d bytes", t, count, constantSize, p.Size()))
-	}
-	if p.Err() != nil {
-		return
-	}
-	t.Samples = make([]track.Sample, count)
-	for i := range t.Samples {
-		if t.Samples[i].Size = constantSize; constantSize == 0 {
-			t.Samples[i].Size = uint32(sizes.readUint(int(entryBits / 8)))
-		}
-	}
+	sizes.count = sizes.readEntryCount(8 * int64(sizes.entryBytes))
+	return sizes
 }
 
 func (p *parser) readOffsets(t *track.Track, table box) {

@@ -14,9 +14,9 @@ var (
 
 // The commands that error messages and warnings recommend.
 const (
-	RemuxCommand     = "ffmpeg -i INPUT -map 0:v:0? -map 0:a? -c copy OUTPUT.mp4"
-	TranscodeCommand = "ffmpeg -i INPUT -map 0:v:0? -map 0:a? -c:v libx264 -pix_fmt yuv420p -g 96 -c:a aac OUTPUT.mp4"
-	AudioCommand     = "ffmpeg -i INPUT -map 0:v:0? -map 0:a? -c:v copy -c:a aac OUTPUT.mp4"
+	RemuxCommand     = "ffmpeg -i INPUT -map '0:v:0?' -map '0:a?' -c copy OUTPUT.mp4"
+	TranscodeCommand = "ffmpeg -i INPUT -map '0:v:0?' -map '0:a?' -c:v libx264 -pix_fmt yuv420p -g 96 -c:a aac OUTPUT.mp4"
+	AudioCommand     = "ffmpeg -i INPUT -map '0:v:0?' -map '0:a?' -c:v copy -c:a aac OUTPUT.mp4"
 	SplitCommand     = "ffmpeg -i INPUT -c copy -f segment -segment_time 7200 -reset_timestamps 1 OUTPUT%03d.mp4"
 )
 

@@ -63,6 +63,8 @@ type Track struct {
 	// StartTime is the decode time of the first sample on the movie's timeline. It may be negative.
 	StartTime int64
 	Samples   []Sample
+
+	reservedCount int
 }
 
 // String names the track in warnings and errors.
@@ -87,7 +89,7 @@ func (t *Track) SumDurations() int64 {
 type Movie struct {
 	Tracks      []*Track
 	Warnings    []string
-	sampleCount int64
+	sampleCount int
 }
 
 // AddWarning records something that impairs playback.
@@ -125,12 +127,21 @@ func (m *Movie) AddTrack(t *Track) error {
 	return nil
 }
 
-// ReserveSamples must succeed before count more samples are allocated.
-func (m *Movie) ReserveSamples(count int64) error {
+// ReserveSamples announces count more samples of t. Demuxers count all samples before they read
+// any, so a file past the limit costs no memory, and no sample list is reallocated.
+func (m *Movie) ReserveSamples(t *Track, count int) error {
+	t.reservedCount += count
 	if m.sampleCount += count; m.sampleCount > MaxSampleCount {
 		return NewTooLargeError(SplitCommand, "the file has at least %d video and audio samples, expected at most %d", m.sampleCount, MaxSampleCount)
 	}
 	return nil
+}
+
+// AllocateSamples gives each track's empty sample list the capacity that was reserved.
+func (m *Movie) AllocateSamples() {
+	for _, t := range m.Tracks {
+		t.Samples = make([]Sample, 0, t.reservedCount)
+	}
 }
 
 // twoLetterLanguages maps common ISO 639-2 codes to the shorter form that RFC 5646 requires.
