@@ -2,7 +2,7 @@
 # 76% of the roofline. Apply the faults by hand at the start of the declared windows.
 version: 1
 viewers: 350000
-preroll: 2m
+preroll: 3m
 warmup: 30s
 duration: 12m
 fleet:

@@ -2,6 +2,8 @@
 # uploads in the background.
 version: 1
 load: 0.85
+preroll: 15s
+warmup: 25s
 fleet:
   - {servers: 48, fastest: 5ms, slowest: 20ms, shift_fraction: 0.4, hiccup_probability: 0.01, hiccup: 400ms}
 catalog:

@@ -1,6 +1,8 @@
 # Two hours of viewers who watch whole videos, with uploads. The report has each process's memory.
 version: 1
 load: 0.7
+preroll: 15s
+warmup: 25s
 duration: 2h
 cluster: {cache_fraction: 0.005}
 fleet:

@@ -17,7 +17,8 @@ const (
 	// maxWait is the part of an admitted start or a seek that is delay; the rest is stall.
 	maxWait = 10 * time.Second
 	// prefillPeriod is the end of the preroll, in which residents without CMCD fetch their buffers.
-	prefillPeriod = 4 * time.Second
+	// They begin in its first half, so that they have finished when the channels are reduced.
+	prefillPeriod = 12 * time.Second
 )
 
 type viewer struct {
@@ -79,7 +80,7 @@ func (v *viewer) start(ctx context.Context) (playStart time.Duration, fetchedCou
 // resume joins the run as a viewer who is already watching, with the buffer of the steady state.
 func (v *viewer) resume(ctx context.Context) (playStart time.Duration, fetchedCount int, playing bool) {
 	session, span := v.session, v.session.Spans[0]
-	attemptTime := session.Arrival - v.Scenario.Preroll + rand.N(v.Scenario.Preroll*3/4)
+	attemptTime := session.Arrival - v.Scenario.Preroll + rand.N(v.Scenario.Preroll/2)
 	for admitted := false; !admitted; attemptTime = v.Clock.Now() + time.Second {
 		if attemptTime > max(0, session.Arrival+maxWait) || !v.Clock.SleepUntil(ctx, attemptTime) {
 			v.Recorder.RecordUnopenedResident()
@@ -89,9 +90,10 @@ func (v *viewer) resume(ctx context.Context) (playStart time.Duration, fetchedCo
 	}
 	fetchedCount = span.CountFetched(session.Video, session.Player.Buffer, session.Elapsed)
 	// The gateway can only infer the buffer of a player without CMCD from what it has delivered.
-	if session.Player.NoCMCD && v.Clock.SleepUntil(ctx, session.Arrival-rand.N(min(prefillPeriod, v.Scenario.Preroll))) {
+	halfPeriod := min(prefillPeriod, v.Scenario.Preroll) / 2
+	if session.Player.NoCMCD && v.Clock.SleepUntil(ctx, session.Arrival-halfPeriod-rand.N(halfPeriod)) {
 		for index := scenario.CountSegments(session.Elapsed); index < fetchedCount; index++ {
-			v.fetchSegment(ctx, span.FirstSegment+index, 0)
+			v.fetchRendition(ctx, span.FirstSegment+index, 0, "v")
 		}
 	}
 	joinTime := max(session.Arrival, v.Clock.Now())
