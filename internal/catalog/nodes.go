@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/sovira/vodstore/internal/cluster"
@@ -23,6 +24,15 @@ var ErrNodeConflict = errors.New("registration conflicts with the node registry"
 func (c *Catalog) GetFence(ctx context.Context) (cluster.Fence, error) {
 	var fence cluster.Fence
 	_, err := c.shards[0].readValue(ctx, fenceKey, &fence)
+	return fence, err
+}
+
+// FenceKey is the key whose value DecodeFence decodes, in every shard.
+const FenceKey = fenceKey
+
+// DecodeFence is for a metadata member, which reads its own replica.
+func DecodeFence(entry *mvccpb.KeyValue) (fence cluster.Fence, err error) {
+	err = decodeValue(entry, &fence)
 	return fence, err
 }
 

@@ -43,12 +43,17 @@ func TestListVideosMergesShardsInOrder(t *testing.T) {
 	for index := range 60 {
 		ids = append(ids, fmt.Sprintf("clip-%d", index))
 	}
+	for index, count := 0, 0; count < 60; index++ { // a run of IDs in one shard takes several rounds
+		if id := fmt.Sprintf("skewed-%d", index); client.GetShardIndex(id) == 0 {
+			ids, count = append(ids, id), count+1
+		}
+	}
 	for _, id := range ids {
 		require.NoError(t, catalogtest.Commit(ctx, client, catalogtest.NewRecord(id, 1)))
 	}
 	slices.Sort(ids)
 	for _, prefix := range []string{"", "a", "clip-1", "z"} {
-		for _, limit := range []int{3, 1000} {
+		for _, limit := range []int{3, 50, 1000} {
 			listed := []string{}
 			for after := ""; ; after = listed[len(listed)-1] {
 				page, err := client.ListVideos(ctx, after, prefix, limit)

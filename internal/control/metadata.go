@@ -33,11 +33,13 @@ type ShardStatus struct {
 	// Detail is the replica's role, or what it waits for.
 	Detail string `json:"detail"`
 	// Position is the end of the log on disk when the replica started; zero for an empty disk.
-	Position      LogPosition `json:"start_position"`
-	HasLeader     bool        `json:"has_leader"`
-	IsLeader      bool        `json:"is_leader"`
-	AppliedIndex  uint64      `json:"applied_index"`
-	DatabaseBytes int64       `json:"database_bytes"`
+	Position LogPosition `json:"start_position"`
+	// Incarnation is the newest that the replica has applied. See cluster.Fence.
+	Incarnation   uint64 `json:"incarnation"`
+	HasLeader     bool   `json:"has_leader"`
+	IsLeader      bool   `json:"is_leader"`
+	AppliedIndex  uint64 `json:"applied_index"`
+	DatabaseBytes int64  `json:"database_bytes"`
 }
 
 // LogPosition identifies an entry of a Raft log.

@@ -10,18 +10,14 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cenkalti/backoff/v5"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 
 	"github.com/sovira/vodstore/internal/control"
 	"github.com/sovira/vodstore/internal/credentials"
 )
 
-const (
-	statusTimeout = time.Second
-	// A waiting replica asks the other members at an interval that grows between these limits.
-	minStartInterval = 10 * time.Millisecond
-	maxStartInterval = 200 * time.Millisecond
-)
+const statusTimeout = time.Second
 
 // replica is this member's part of one shard.
 type replica struct {
@@ -34,7 +30,7 @@ type replica struct {
 	previousRevision int64
 
 	mutex  sync.Mutex
-	status control.ShardStatus // only Started, Detail and Position are kept here
+	status control.ShardStatus // only Started, Detail, Position and Incarnation are kept here
 }
 
 func openReplica(self *member, shardIndex int) (*replica, error) {
@@ -44,7 +40,8 @@ func openReplica(self *member, shardIndex int) (*replica, error) {
 	}
 	opened := &replica{member: self, shardIndex: shardIndex, files: files, logger: self.node.Logger.With("shard", shardIndex)}
 	opened.loadPosition()
-	return opened, nil
+	opened.status.Incarnation, err = files.readIncarnation()
+	return opened, err
 }
 
 func (r *replica) loadPosition() {
@@ -86,43 +83,48 @@ func (r *replica) setState(isStarted bool, detail string) {
 	r.status.Started, r.status.Detail = isStarted, detail
 }
 
-// run waits until the replica's files are safe to use, and then serves until ctx ends.
+// run serves until ctx ends, once the replica's files are safe to use.
 func (r *replica) run(ctx context.Context) error {
-	for interval := minStartInterval; ; interval = min(interval+interval/4, maxStartInterval) {
+	if err := r.prepareFiles(ctx); err != nil || ctx.Err() != nil {
+		return err
+	}
+	return r.serve(ctx)
+}
+
+// prepareFiles follows decideStart until the files are safe to use or ctx ends.
+func (r *replica) prepareFiles(ctx context.Context) error {
+	waits := backoff.ExponentialBackOff{InitialInterval: 10 * time.Millisecond, Multiplier: 1.25, MaxInterval: 200 * time.Millisecond}
+	failures := backoff.ExponentialBackOff{InitialInterval: 50 * time.Millisecond, Multiplier: 2, MaxInterval: 5 * time.Second}
+	for {
 		isForced := time.Now().UnixNano() < r.member.forcedUntil.Load()
 		decision := decideStart(r.member.index, r.collectReports(ctx), isForced)
 		// The other members must count this one as started from here on, also during a copy.
 		r.setState(decision.action != actionWait, decision.detail)
+		var delay time.Duration
 		switch decision.action {
 		case actionUseDisk:
-			if err := r.prepareOwnFiles(); err != nil {
-				return err
-			}
-			return r.serve(ctx)
+			_, err := r.files.prepareDatabase(r.files.directory)
+			return err
+		case actionStartEmpty:
+			return r.files.install(nil)
 		case actionCopy:
 			source := r.member.node.Credentials.Members[decision.sources[rand.N(len(decision.sources))]]
 			err := r.copyFrom(ctx, source)
 			r.loadPosition()
 			if err == nil {
-				return r.serve(ctx)
+				return nil
 			}
 			r.setState(false, fmt.Sprintf("copy from %s failed: %v", source.Name, err))
+			delay = failures.NextBackOff()
 		case actionWait:
+			delay = waits.NextBackOff()
 		}
 		select {
 		case <-ctx.Done():
 			return nil
-		case <-time.After(interval):
+		case <-time.After(delay):
 		}
 	}
-}
-
-func (r *replica) prepareOwnFiles() error {
-	if r.getStatus().Position.IsZero() { // forced recovery
-		return r.files.install(nil)
-	}
-	_, err := r.files.prepareDatabase(r.files.directory)
-	return err
 }
 
 func (r *replica) collectReports(ctx context.Context) []report {

@@ -77,6 +77,7 @@ func (r *replica) serve(ctx context.Context) error {
 	r.server.Store(server)
 	defer r.server.Store(nil)
 	r.logger.Info("serving", "revision", server.KV().Rev())
+	incarnationTicker, compactionTimer := time.NewTicker(incarnationCheckInterval), time.NewTimer(r.getCompactionDelay(time.Now()))
 	for ready := server.ReadyNotify(); ; {
 		select {
 		case <-ready:
@@ -86,8 +87,13 @@ func (r *replica) serve(ctx context.Context) error {
 			return err
 		case <-server.StopNotify():
 			return errors.New("etcd has stopped")
-		case <-time.After(r.getCompactionDelay(time.Now())):
+		case <-incarnationTicker.C:
+			if err := r.saveIncarnation(ctx, server); err != nil {
+				return err
+			}
+		case <-compactionTimer.C:
 			r.compact(ctx, server)
+			compactionTimer.Reset(r.getCompactionDelay(time.Now()))
 		case <-ctx.Done():
 			timer := time.AfterFunc(handoverTimeout, server.HardStop)
 			defer timer.Stop()

@@ -1,7 +1,9 @@
 package metadata
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/sovira/vodstore/internal/control"
@@ -24,6 +26,8 @@ const (
 	// actionUseDisk: there is no leader, and this replica belongs to the majority that restarts the
 	// shard. That majority contains the newest log of all, which wins the election.
 	actionUseDisk
+	// actionStartEmpty: in a forced recovery, this replica completes the majority with an empty log.
+	actionStartEmpty
 )
 
 // startDecision is the next step of a replica that has not started.
@@ -37,6 +41,7 @@ type startDecision struct {
 // commit as long as one disk that held the commit is intact. With isForced it ignores unreachable
 // members and lets empty ones complete a majority, which may lose commits.
 func decideStart(self int, reports []report, isForced bool) startDecision {
+	reports = discardOldIncarnations(reports)
 	var sources []int
 	var unreachable []string
 	startedCount, isDataStarted, first := 0, false, -1
@@ -63,10 +68,25 @@ func decideStart(self int, reports []report, isForced bool) startDecision {
 		return startDecision{detail: "waiting for the started members to elect a leader"}
 	case first != self:
 		return startDecision{detail: fmt.Sprintf("no leader; waiting for %s, which starts first", reports[first].name)}
-	case reports[self].Position.IsZero() && !(isForced && isDataStarted):
+	case !reports[self].Position.IsZero():
+		return startDecision{action: actionUseDisk, detail: "starting from this member's disk"}
+	case isForced && isDataStarted:
+		return startDecision{action: actionStartEmpty, detail: "starting empty for a forced recovery"}
+	default:
 		return startDecision{detail: "a majority of the members has no data: run `vodstore catalog init` for a new cluster, " +
 			"or `vodstore catalog recover` to continue from the remaining disks"}
-	default:
-		return startDecision{action: actionUseDisk, detail: "starting from this member's disk"}
 	}
+}
+
+// discardOldIncarnations makes a disk from before a restore or forced recovery count as empty. Its
+// log belongs to another history, however new it looks.
+func discardOldIncarnations(reports []report) []report {
+	newest := slices.MaxFunc(reports, func(a, b report) int { return cmp.Compare(a.Incarnation, b.Incarnation) }).Incarnation
+	reports = slices.Clone(reports)
+	for index := range reports {
+		if reports[index].Incarnation < newest {
+			reports[index].Position = control.LogPosition{}
+		}
+	}
+	return reports
 }

@@ -18,6 +18,8 @@ func newReport(index uint64, isStarted bool) report {
 func TestDecideStart(t *testing.T) {
 	stopped, started := func(index uint64) report { return newReport(index, false) }, func(index uint64) report { return newReport(index, true) }
 	following, higherTerm, unreachable := started(9), stopped(2), report{}
+	restored := stopped(3)
+	restored.Incarnation = 1
 	following.HasLeader, higherTerm.Position.Term = true, 2
 	for name, testCase := range map[string]struct {
 		reports  []report // member 0 decides
@@ -33,7 +35,9 @@ func TestDecideStart(t *testing.T) {
 		"a majority has started":            {[]report{stopped(9), started(9), started(9)}, false, actionWait},
 		"a majority is empty":               {[]report{stopped(0), started(9), stopped(0)}, false, actionWait},
 		"forced without a member":           {[]report{stopped(9), stopped(5), unreachable}, true, actionUseDisk},
-		"forced, empty, data has started":   {[]report{stopped(0), started(9), stopped(0)}, true, actionUseDisk},
+		"forced, empty, data has started":   {[]report{stopped(0), started(9), stopped(0)}, true, actionStartEmpty},
+		"longer log of an old incarnation":  {[]report{stopped(9), restored, restored}, false, actionWait},
+		"shorter log of a new incarnation":  {[]report{restored, stopped(9), restored}, false, actionUseDisk},
 		"forced, empty, data has not":       {[]report{stopped(0), stopped(0), stopped(9)}, true, actionWait},
 		"forced, the data has gone offline": {[]report{stopped(0), started(0), unreachable}, true, actionWait},
 	} {
@@ -48,6 +52,7 @@ func TestStartupKeepsCommitsInRandomSchedules(t *testing.T) {
 	type modelMember struct {
 		report
 		logEnd    uint64
+		isCopying bool // reported as started, but not a voter
 		collected []report
 	}
 	commitCount := 0
@@ -69,7 +74,7 @@ func TestStartupKeepsCommitsInRandomSchedules(t *testing.T) {
 				}
 				*member = modelMember{report: newReport(member.logEnd, false), logEnd: member.logEnd}
 			case event < 4: // a random majority of the started members elects a leader and commits
-				voters := slices.DeleteFunc(random.Perm(len(members)), func(voter int) bool { return !members[voter].Started })
+				voters := slices.DeleteFunc(random.Perm(len(members)), func(voter int) bool { return !members[voter].Started || members[voter].isCopying })
 				if len(voters) <= len(members)/2 {
 					continue
 				}
@@ -82,6 +87,11 @@ func TestStartupKeepsCommitsInRandomSchedules(t *testing.T) {
 				}
 			case event < 8:
 				member.HasLeader = false
+			case member.isCopying: // succeeds only if the others have committed the probe
+				holders := slices.DeleteFunc(slices.Clone(members), func(other modelMember) bool { return !other.Started || other.isCopying || other.logEnd != committed })
+				if member.isCopying, member.Started = false, len(holders) > len(members)/2; member.Started {
+					member.logEnd = committed
+				}
 			case member.Started:
 			case len(member.collected) < len(members):
 				next := members[len(member.collected)].report
@@ -91,12 +101,9 @@ func TestStartupKeepsCommitsInRandomSchedules(t *testing.T) {
 				switch decideStart(index, member.collected, false).action {
 				case actionUseDisk:
 					member.Started = true
-				case actionCopy: // succeeds only if the others can commit the probe
-					followers := slices.DeleteFunc(slices.Clone(members), func(other modelMember) bool { return !other.Started || other.logEnd != committed })
-					if len(followers) > len(members)/2 {
-						member.Started, member.logEnd = true, committed
-					}
-				case actionWait:
+				case actionCopy:
+					member.Started, member.isCopying = true, true
+				case actionWait, actionStartEmpty:
 				}
 				member.collected = nil
 			}

@@ -6,6 +6,7 @@ import (
 	"io"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"testing"
 
@@ -26,6 +27,11 @@ func (g *memberGroup) requireNewIncarnation() {
 		require.NoError(g.t, err)
 		require.True(g.t, isSuspended)
 	}
+	g.waitUntil(waitTimeout, "the running members have stored the incarnation", func(statuses []metadata.Status) bool {
+		return !slices.ContainsFunc(statuses, func(status metadata.Status) bool {
+			return slices.ContainsFunc(status.Shards, func(shard control.ShardStatus) bool { return shard.Incarnation != fence.Incarnation })
+		})
+	})
 }
 
 // readMetric returns the values of vodstore_metadata_<name>, or of name itself, of one member.
@@ -85,6 +91,31 @@ func TestForcedRecoveryFromOneDisk(t *testing.T) {
 	g.requireVideos(records)
 	g.requireNewIncarnation()
 	g.startAndWait(1)
+}
+
+// Member 1 returns after the recovery with a log of a higher term, which belongs to another history.
+func TestDiskFromBeforeForcedRecoveryIsIgnored(t *testing.T) {
+	t.Parallel()
+	g := startMemberGroup(t, 3, 1)
+	records := g.commitVideos()
+	g.kill(2)
+	rollBackSurvivor := g.saveDisk(2)
+	g.startAndWait(2)
+	for range 4 { // each restart of the shard raises its term
+		g.kill(0, 1, 2)
+		g.startAndWait(0, 1, 2)
+	}
+	g.kill(0, 1, 2)
+	rollBackSurvivor()
+	g.emptyDisk(0)
+	g.start(0, 2)
+	g.requireUnavailable()
+	g.requireCatalogCommand("recover", "--accept-data-loss")
+	g.requireNewIncarnation()
+	records = append(records, g.commitVideos()...)
+	g.kill(0, 2)
+	g.startAndWait(0, 1, 2)
+	g.requireVideos(records)
 }
 
 func TestBackupAndRestoreIntoMoreShards(t *testing.T) {

@@ -1,0 +1,117 @@
+package catalog
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/sovira/vodstore/internal/video"
+)
+
+// MaxListLimit is the largest page of ListVideos.
+const MaxListLimit = 10_000
+
+// ListVideos returns, in ID order, up to limit current versions whose ID starts with prefix and is
+// greater than after.
+func (c *Catalog) ListVideos(ctx context.Context, after, prefix string, limit int) ([]*video.Placement, error) {
+	if limit < 1 || limit > MaxListLimit {
+		return nil, fmt.Errorf("list videos: limit is %d, expected 1 to %d", limit, MaxListLimit)
+	}
+	// The hash spreads IDs evenly, so one round with twice each shard's share nearly always suffices.
+	shardLimit := min(limit, 2*limit/len(c.shards)+8)
+	var listed []*video.Placement
+	for len(listed) < limit {
+		keys := keyRange{start: currentPrefix + max(prefix, after+"\x00"), end: clientv3.GetPrefixRangeEnd(currentPrefix + prefix)}
+		if keys.start >= keys.end || after == lastKey {
+			break
+		}
+		pages := make([][]*video.Placement, len(c.shards))
+		err := c.forEachShard(ctx, func(ctx context.Context, shard *shard) (err error) {
+			pages[shard.index], err = shard.listVideos(ctx, keys, shardLimit)
+			return err
+		})
+		if err != nil {
+			return nil, err
+		}
+		// The round is complete up to the first ID at which a shard's page was cut off.
+		after = lastKey
+		for _, page := range pages {
+			if len(page) == shardLimit {
+				after = min(after, page[shardLimit-1].ID)
+			}
+		}
+		listed = append(listed, slices.DeleteFunc(slices.Concat(pages...), func(placement *video.Placement) bool { return placement.ID > after })...)
+	}
+	slices.SortFunc(listed, func(a, b *video.Placement) int { return strings.Compare(a.ID, b.ID) })
+	return listed[:min(limit, len(listed))], nil
+}
+
+func (s *shard) listVideos(ctx context.Context, keys keyRange, limit int) ([]*video.Placement, error) {
+	var records []*mvccpb.KeyValue
+	err := s.scanRange(ctx, keys, func(entry *mvccpb.KeyValue) error {
+		if records = append(records, entry); len(records) == limit {
+			return errStopScan
+		}
+		return nil
+	})
+	if err != nil || len(records) == 0 {
+		return nil, err
+	}
+	// "a-1/" sorts before "a/", so the bounds are those of the keys, not of the first and last ID.
+	extrasKeys := make([]string, len(records))
+	for index, record := range records {
+		extrasKeys[index] = extrasPrefix + parseVideoID(record.Key) + "/"
+	}
+	extras, err := s.readExtras(ctx, keyRange{start: slices.Min(extrasKeys), end: clientv3.GetPrefixRangeEnd(slices.Max(extrasKeys))})
+	if err != nil {
+		return nil, err
+	}
+	page := make([]*video.Placement, len(records))
+	for index, record := range records {
+		stored, err := decodeVersion(record, extras[parseVideoID(record.Key)])
+		if err != nil {
+			return nil, err
+		}
+		page[index] = &stored.Placement
+	}
+	return page, nil
+}
+
+// readExtras returns the entries of a range under extrasPrefix by video ID.
+func (s *shard) readExtras(ctx context.Context, keys keyRange) (map[string][]*mvccpb.KeyValue, error) {
+	extras := map[string][]*mvccpb.KeyValue{}
+	return extras, s.scanRange(ctx, keys, func(entry *mvccpb.KeyValue) error {
+		id := parseVideoID(entry.Key)
+		extras[id] = append(extras[id], entry)
+		return nil
+	})
+}
+
+// ScanPlacements visits every version that exists in the shard throughout the call, at least once.
+// The extra copies are read first, so they may be older than the record: use GetVersion before
+// acting on a placement. visit may keep its argument.
+func (c *Catalog) ScanPlacements(ctx context.Context, shardIndex int, visit func(*video.Placement) error) error {
+	shard := c.shards[shardIndex]
+	extras, err := shard.readExtras(ctx, keyRange{start: extrasPrefix, end: clientv3.GetPrefixRangeEnd(extrasPrefix)})
+	if err != nil {
+		return err
+	}
+	// An overwrite moves a record from currentPrefix to replacedPrefix; this order cannot miss it.
+	for _, prefix := range []string{currentPrefix, replacedPrefix} {
+		err := shard.scan(ctx, prefix, func(entry *mvccpb.KeyValue) error {
+			stored, err := decodeVersion(entry, extras[parseVideoID(entry.Key)])
+			if err != nil {
+				return err
+			}
+			return visit(&stored.Placement)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
