@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -25,7 +26,7 @@ import (
 
 const (
 	waitTimeout  = time.Minute
-	pollInterval = 20 * time.Millisecond
+	pollInterval = 40 * time.Millisecond
 )
 
 // memberGroup is the metadata members of one cluster.
@@ -35,6 +36,7 @@ type memberGroup struct {
 	directory  string
 	identity   *credentials.Credentials
 	client     *catalog.Catalog
+	httpClient *http.Client
 	processes  []*exec.Cmd
 	flags      []string
 	// credentialOverrides gives a member a credentials directory of its own.
@@ -55,10 +57,10 @@ func newMemberGroup(t testing.TB, memberCount, shardCount int) *memberGroup {
 	var err error
 	g.identity, err = credentials.Create(filepath.Join(g.directory, "credentials"), shardCount, members)
 	require.NoError(t, err)
-	g.client = catalogtest.Open(t, g.identity)
+	g.client, g.httpClient = catalogtest.Open(t, g.identity), control.NewHTTPClient(g.identity.NewTLSConfig())
 	t.Cleanup(func() {
 		g.kill(g.listAll()...)
-		g.checkLogs()
+		g.printLogsOnFailure()
 	})
 	g.initialize(g.listAll()...)
 	return g
@@ -141,7 +143,7 @@ func (g *memberGroup) kill(indexes ...int) {
 	}
 }
 
-func (g *memberGroup) checkLogs() {
+func (g *memberGroup) printLogsOnFailure() {
 	for index := range g.processes {
 		log, _ := os.ReadFile(g.getDataDirectory(index) + ".log")
 		if g.t.Failed() {
@@ -151,9 +153,7 @@ func (g *memberGroup) checkLogs() {
 }
 
 func (g *memberGroup) getStatuses() []metadata.Status {
-	client := control.NewHTTPClient(g.identity.NewTLSConfig())
-	defer client.CloseIdleConnections()
-	return metadata.GetStatuses(g.t.Context(), client, g.identity.Identity)
+	return metadata.GetStatuses(g.t.Context(), g.httpClient, g.identity.Identity)
 }
 
 func (g *memberGroup) waitUntil(timeout time.Duration, description string, condition func([]metadata.Status) bool) {
