@@ -48,6 +48,7 @@ type HotVideo struct {
 
 // Demand is what one gateway observed during Interval.
 type Demand struct {
+	Source   uint64 // identifies the gateway process
 	Interval time.Duration
 	Videos   []VideoDemand
 }

@@ -4,6 +4,7 @@ package demand
 import (
 	"cmp"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -34,6 +35,7 @@ const (
 // Tracker counts requests by video in bounded memory. It is safe for concurrent use.
 type Tracker struct {
 	now func() time.Time
+	id  uint64
 
 	mutex         sync.Mutex
 	videos        map[video.Version]*videoCounts
@@ -64,7 +66,7 @@ type videoCounts struct {
 // NewTracker returns a Tracker that reads the time from now, normally time.Now.
 func NewTracker(now func() time.Time) *Tracker {
 	start := now()
-	return &Tracker{now: now, videos: map[video.Version]*videoCounts{}, intervalStart: start, origin: start}
+	return &Tracker{now: now, id: rand.Uint64(), videos: map[video.Version]*videoCounts{}, intervalStart: start, origin: start}
 }
 
 // RecordRequest counts an object that a viewer requested, whether or not it was cached.
@@ -197,7 +199,7 @@ func (t *Tracker) TakeReport() control.Demand {
 		}
 	}
 	slices.SortFunc(active, func(a, b *videoCounts) int { return cmp.Compare(b.recentReads, a.recentReads) })
-	result := control.Demand{Interval: now.Sub(t.intervalStart), Videos: make([]control.VideoDemand, len(active))}
+	result := control.Demand{Source: t.id, Interval: now.Sub(t.intervalStart), Videos: make([]control.VideoDemand, len(active))}
 	for i, counts := range active {
 		result.Videos[i] = counts.report
 		if i < maxHotVideos {

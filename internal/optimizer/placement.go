@@ -13,6 +13,9 @@ import (
 // MaxPerZone is the number of a video's servers that one failure domain may hold.
 const MaxPerZone = video.ParityFragments
 
+// maxInclusion is the highest probability with which one server is chosen if there is a choice.
+const maxInclusion = 0.99
+
 // ErrTooFewServers is returned by ChooseServers.
 var ErrTooFewServers = errors.New("too few storage nodes")
 
@@ -28,25 +31,27 @@ type Candidate struct {
 // the video's servers, unless the candidates allow nothing else; the limit then rises by one at a
 // time. The result is in random order. A nil random uses the global generator.
 func ChooseServers(candidates, chosen []Candidate, count int, random *rand.Rand) ([]Candidate, error) {
-	drawExponential, shuffle := rand.ExpFloat64, rand.Shuffle
+	drawUniform, shuffle := rand.Float64, rand.Shuffle
 	if random != nil {
-		drawExponential, shuffle = random.ExpFloat64, random.Shuffle
+		drawUniform, shuffle = random.Float64, random.Shuffle
 	}
 	used, zoneCounts := map[video.NodeID]bool{}, map[string]int{}
 	for _, server := range chosen {
 		used[server.Node] = true
 		zoneCounts[server.Zone]++
 	}
-	// Sorting by Exp(1)/weight is weighted sampling without replacement.
-	type draw struct {
-		index int
-		key   float64
-	}
 	draws := make([]draw, 0, len(candidates))
 	for index, candidate := range candidates {
 		if candidate.Weight > 0 && !used[candidate.Node] {
-			draws = append(draws, draw{index, drawExponential() / candidate.Weight})
+			draws = append(draws, draw{index, candidate.Weight})
 		}
+	}
+	// Pareto sampling includes each server with a probability of almost exactly scale*weight.
+	// Successive weighted draws would include the fastest servers of a small fleet too rarely.
+	scale := findInclusionScale(draws, count)
+	for i := range draws {
+		probability, uniform := min(scale*draws[i].key, maxInclusion), drawUniform()
+		draws[i].key = uniform / (1 - uniform) * (1 - probability) / probability
 	}
 	slices.SortFunc(draws, func(a, b draw) int { return cmp.Compare(a.key, b.key) })
 	result := make([]Candidate, 0, count)
@@ -68,4 +73,29 @@ func ChooseServers(candidates, chosen []Candidate, count int, random *rand.Rand)
 	}
 	shuffle(len(result), func(i, j int) { result[i], result[j] = result[j], result[i] })
 	return result, nil
+}
+
+// draw is a candidate's index with its weight, and then with its rank.
+type draw struct {
+	index int
+	key   float64
+}
+
+// findInclusionScale returns the scale at which min(scale*weight, maxInclusion) sums to count.
+func findInclusionScale(draws []draw, count int) (scale float64) {
+	for range count {
+		remaining, weight := float64(count), 0.0
+		for _, drawn := range draws {
+			if scale*drawn.key >= maxInclusion {
+				remaining -= maxInclusion
+			} else {
+				weight += drawn.key
+			}
+		}
+		if weight == 0 || remaining/weight <= scale {
+			break
+		}
+		scale = remaining / weight
+	}
+	return scale
 }

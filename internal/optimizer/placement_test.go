@@ -42,8 +42,8 @@ func TestChooseServersLimitsZones(t *testing.T) {
 }
 
 func TestChooseServersFollowsWeights(t *testing.T) {
-	random, candidates := rand.New(rand.NewPCG(1, 3)), createCandidates(200, 200)
-	for i := range 100 {
+	random, candidates := rand.New(rand.NewPCG(1, 3)), createCandidates(24, 24)
+	for i := range 12 {
 		candidates[i].Weight = 3
 	}
 	heavyCount := 0
@@ -56,7 +56,7 @@ func TestChooseServersFollowsWeights(t *testing.T) {
 			}
 		}
 	}
-	assert.InDelta(t, 0.75, float64(heavyCount)/(500*12), 0.03)
+	assert.InDelta(t, 0.75, float64(heavyCount)/(500*12), 0.015)
 }
 
 func TestChooseServersRefusesTooFew(t *testing.T) {

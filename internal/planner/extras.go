@@ -20,7 +20,7 @@ const (
 	minimumExtraFraction = 0.15
 	// minimumHotRate keeps a few viewers of a small or slow cluster from causing copies.
 	minimumHotRate = 2
-	// A copy competes with playback if viewers reach it within urgentSeconds, and their home
+	// A copy is exempt from the I/O budget if viewers reach it within urgentSeconds, and their home
 	// servers would be above urgentHomeUtilization without it.
 	urgentSeconds         = 2 * burstSeconds
 	urgentHomeUtilization = 0.5
@@ -69,7 +69,7 @@ func (p *Planner) proposeExtraCopies() []Proposal {
 			rankedBytes += bytes
 			rankedCounts[extra.state]++
 		}
-		proposal := Proposal{Kind: AddExtra, Placement: placement, Copy: extra.copy, Urgent: extra.urgent}
+		proposal := Proposal{Kind: AddExtra, Placement: placement, Copy: extra.copy, Urgent: extra.urgent || p.policy.Feedback}
 		if extra.copy.Node != 0 {
 			if _, isPending := pendingKinds[extra.copy.ID]; isPending || (fits && !extra.expired) {
 				continue
@@ -80,10 +80,15 @@ func (p *Planner) proposeExtraCopies() []Proposal {
 			continue
 		}
 		if proposal.Kind == AddExtra {
-			if !fits || usedBytes+bytes > budget || !targets.assign(&proposal.Copy, extra.state, bytes) {
+			if !fits || usedBytes+bytes > budget || (!extra.urgent && p.copyCredit <= 0) || !targets.assign(&proposal.Copy, extra.state, bytes) {
 				continue
 			}
 			usedBytes += bytes
+			if extra.urgent {
+				p.crowdSeenAt = p.now
+			} else {
+				p.copyCredit -= countCopyOperations(placement, extra.copy.Range)
+			}
 		}
 		pendingCounts[proposal.Kind]++
 		proposals = append(proposals, proposal)

@@ -11,9 +11,9 @@ import (
 )
 
 const (
-	// utilizationLimit is the highest committed utilization, with or without a pause. The rest
-	// covers hedges, manifests, background I/O and the error of the service rates.
-	utilizationLimit = 0.97
+	// utilizationLimit is the highest committed utilization, and pausedLimit that during a pause.
+	// The rest covers hedges, manifests, background I/O and the error of the service rates.
+	utilizationLimit, pausedLimit = 0.97, 0.975
 	// lagSeconds is the time for which the committed load counts both a viewer that has left and
 	// the one that took its place. With playbacks of D seconds it is lagSeconds/D too high.
 	lagSeconds = 3
@@ -52,7 +52,7 @@ func (p *Planner) planHeadroom(balance *optimizer.Balance) {
 	if p.policy.Admission {
 		for _, paused := range p.listPauses(balance) {
 			applyLimit(balance.ExcludeServers(paused, countBalancePasses(balance.Flows)),
-				utilizationLimit+(lagSeconds+bufferSeconds)*turnover)
+				pausedLimit+(lagSeconds+bufferSeconds)*turnover)
 		}
 	}
 	for node, capacity := range balance.Capacities {

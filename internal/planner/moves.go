@@ -18,12 +18,6 @@ const (
 	moveCooldown = 10 * time.Minute
 	// paybackSeconds is the time in which a move must save as many operations as it costs.
 	paybackSeconds = 1200
-	// Moves may use a third of the spare operations, within these fractions of the fleet's, saved up
-	// for at most moveBurstSeconds.
-	minMoveBudget, maxMoveBudget = 0.02, 0.1
-	// From urgentMoveUtilization a source has too little spare capacity to finish a move.
-	urgentMoveUtilization = 0.8
-	moveBurstSeconds      = 5
 	// serversPerMove is the number of servers for each concurrent move.
 	serversPerMove = 4
 	maxMoveTrials  = 512
@@ -41,10 +35,7 @@ type moveSearch struct {
 
 // proposeMoves moves fragments of videos that are confined to busy servers onto idle ones, in the
 // order of gain per byte. The gain is the decrease of sum(load^2/capacity).
-func (p *Planner) proposeMoves(balance *optimizer.Balance, elapsed float64) []Proposal {
-	spare := p.fleet.totalCapacity - sum(balance.Loads)
-	budget := min(max(spare/3, minMoveBudget*p.fleet.totalCapacity), maxMoveBudget*p.fleet.totalCapacity)
-	p.moveCredit = min(p.moveCredit+budget*elapsed, budget*moveBurstSeconds)
+func (p *Planner) proposeMoves(balance *optimizer.Balance) []Proposal {
 	search := moveSearch{Planner: p, balance: balance, utilizations: make([]float64, len(p.fleet.nodes))}
 	slots, busyTargets, busyVideos := max(p.fleet.upCount/serversPerMove, 1), map[video.NodeID]bool{}, map[video.Version]bool{}
 	for _, proposal := range p.pending.proposals {
@@ -65,7 +56,7 @@ func (p *Planner) proposeMoves(balance *optimizer.Balance, elapsed float64) []Pr
 
 	var proposals []Proposal
 	for _, flowIndex := range search.rankFlows() {
-		if slots <= 0 || p.moveCredit <= 0 {
+		if slots <= 0 || p.copyCredit <= 0 {
 			break
 		}
 		state := p.videos.states[balance.Flows[flowIndex].Owner]
@@ -79,21 +70,12 @@ func (p *Planner) proposeMoves(balance *optimizer.Balance, elapsed float64) []Pr
 		history := state.getHistory()
 		history.movedAt[target.Fragment], history.vacated[target.Fragment] = p.now, state.placement.Homes[target.Fragment].Node
 		search.targets = slices.DeleteFunc(search.targets, func(node video.NodeID) bool { return node == target.Node })
-		p.moveCredit -= countMoveOperations(state.placement)
+		p.copyCredit -= countCopyOperations(state.placement, video.ObjectRange{})
 		slots--
-		proposals = append(proposals, Proposal{
-			Kind: MoveHome, Placement: state.placement, Copy: target,
-			// Only queue feedback diverts playback from the source while the move competes with it.
-			Urgent: p.policy.Feedback && balance.Levels[flowIndex] >= urgentMoveUtilization && spare > minMoveBudget*p.fleet.totalCapacity,
-		})
+		proposals = append(proposals, Proposal{Kind: MoveHome, Placement: state.placement, Copy: target, Urgent: p.policy.Feedback})
 	}
 	p.pending.proposals = append(p.pending.proposals, proposals...)
 	return proposals
-}
-
-// countMoveOperations returns the reads and writes of copying one fragment.
-func countMoveOperations(placement *video.Placement) float64 {
-	return 2 * float64(placement.ObjectCount+1)
 }
 
 // getLastingRate returns the part of a video's rate that is not a short-lived drift.
@@ -152,7 +134,7 @@ func (s *moveSearch) findMove(flowIndex int, state *videoState) (target video.Co
 	}
 	zoneCounts[s.fleet.nodes[flow.Homes[fragment]].Node.Zone]--
 	lostReads := rate * reads[fragment] / flow.Rate
-	bestGain := countMoveOperations(state.placement) / paybackSeconds
+	bestGain := countCopyOperations(state.placement, video.ObjectRange{}) / paybackSeconds
 	for _, node := range s.targets {
 		gap := level - s.utilizations[node]
 		if gap < minimumMoveGap*level {

@@ -10,6 +10,11 @@ import (
 const (
 	// failureDelay is the time for which a node is not a target after a copy to it failed.
 	failureDelay = 5 * time.Second
+	// Copies may use a third of the spare operations, within these fractions of the fleet's, saved up
+	// for at most copyBurstSeconds. Only those that a crowd is about to need are exempt. Within this
+	// budget they compete with playback, because their sources are the servers without spare capacity.
+	minCopyBudget, maxCopyBudget = 0.02, 0.1
+	copyBurstSeconds             = 5
 	// deletionDelay is the time for which a removed extra copy is assumed to occupy its disk.
 	deletionDelay = 15 * time.Second
 )
@@ -78,6 +83,18 @@ func (p *pendingProposals) countUndeletedBytes(now time.Time) (bytes int64) {
 // canReceive reports whether a node may be the target of a copy of the given size.
 func (p *Planner) canReceive(node video.NodeID, bytes int64) bool {
 	return p.fleet.canStore(node, bytes) && p.now.Sub(p.pending.failedAt[node]) > failureDelay
+}
+
+func (p *Planner) addCopyCredit(load, elapsed float64) {
+	capacity := p.fleet.totalCapacity
+	budget := min(max((capacity-load)/3, minCopyBudget*capacity), maxCopyBudget*capacity)
+	p.copyCredit = min(p.copyCredit+budget*elapsed, budget*copyBurstSeconds)
+}
+
+// countCopyOperations returns the reads and writes of copying a range and reading the manifest.
+func countCopyOperations(placement *video.Placement, objects video.ObjectRange) float64 {
+	first, end := getBounds(objects, placement.ObjectCount)
+	return float64(2*(end-first) + 1)
 }
 
 // computeCopyBytes estimates the size of a copy of a range, header included.

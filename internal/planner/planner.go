@@ -4,7 +4,6 @@ package planner
 
 import (
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"time"
 
@@ -18,8 +17,10 @@ const (
 	// pricedUtilization is the least peak utilization for which prices are computed. Prices for a
 	// lighter load would send all reads to the fastest servers and leave no margin for drift.
 	pricedUtilization = 0.85
+	// burstMargin is the read rate over the committed rate from which prices account for the excess.
+	burstMargin = 1.1
 	// priceBudget and balanceBudget limit the flows visited by one solve, and so a step's CPU time.
-	priceBudget        = 1_500_000
+	priceBudget        = 900_000
 	balanceBudget      = 80_000
 	maxPriceIterations = 20
 	// maxBalancedFlows is the size to which flows are thinned before balancing.
@@ -41,8 +42,8 @@ type Planner struct {
 	plan        *control.Plan
 	weights     []float64 // of the servers, under plan
 	pending     pendingProposals
-	moveCredit  float64   // storage operations that moves may spend
-	crowdSeenAt time.Time // the last proposal of an urgent extra copy
+	copyCredit  float64   // storage operations that new copies may spend
+	crowdSeenAt time.Time // the last proposal of an extra copy for a crowd
 	statistics  Statistics
 }
 
@@ -50,7 +51,7 @@ type Planner struct {
 func New(config Config, policy policy.Policy) *Planner {
 	return &Planner{
 		config: config, policy: policy, random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
-		videos: videoTable{byVersion: map[video.Version]*videoState{}},
+		videos: videoTable{byVersion: map[video.Version]*videoState{}, lastReports: map[uint64]receivedReport{}},
 		solver: optimizer.PriceSolver{TailWeight: config.TailWeight},
 		plan:   &control.Plan{},
 	}
@@ -68,26 +69,24 @@ func (p *Planner) Step(input Input) Output {
 	p.fleet.update(input.Servers)
 	p.videos.update(input, elapsed)
 
-	flows := p.listFlows()
-	balanced := optimizer.ThinFlows(flows, maxBalancedFlows)
+	p.flows = p.listFlows(p.flows[:0], 0)
+	balanced := optimizer.ThinFlows(p.flows, maxBalancedFlows)
 	balance := optimizer.NewBalance(p.fleet.capacities, balanced, countBalancePasses(balanced))
 	p.fleet.smoothUtilizations(balance, elapsed)
 	p.plan = &control.Plan{
-		Servers:      p.planServers(flows, balance.GetPeakUtilization()),
-		GatewayCount: p.videos.gatewayCount,
+		Servers:      p.planServers(balance),
+		GatewayCount: len(p.videos.lastReports),
 		ID:           p.random.Uint64(),
 	}
 	p.statistics = p.computeStatistics(balance)
 	p.planHeadroom(balance)
 
 	output := Output{Plan: p.plan, Missing: p.videos.listMissing(p.now)}
+	p.addCopyCredit(sum(balance.Loads), elapsed)
 	output.Proposals = p.proposeExtraCopies()
-	if slices.ContainsFunc(output.Proposals, func(proposal Proposal) bool { return proposal.Urgent }) {
-		p.crowdSeenAt = p.now
-	}
 	// A crowd shifts the load from chunk to chunk, and moves would only chase it.
 	if p.policy.Moves && p.now.Sub(p.crowdSeenAt) > retention {
-		output.Proposals = append(output.Proposals, p.proposeMoves(balance, elapsed)...)
+		output.Proposals = append(output.Proposals, p.proposeMoves(balance)...)
 	}
 	return output
 }
@@ -96,35 +95,14 @@ func countBalancePasses(flows []optimizer.Flow) int {
 	return min(balanceBudget/max(len(flows), 1), 30)
 }
 
-// listFlows returns the committed load. Videos whose placements are not loaded yet are accounted
-// for by scaling up the videos without positions, which resemble them.
-func (p *Planner) listFlows() []optimizer.Flow {
-	p.flows = p.flows[:0]
-	var unplacedRate, coldRate float64
-	for index, state := range p.videos.states {
-		rate := p.videos.getCommittedRate(state)
-		switch {
-		case state.placement == nil || !p.fleet.containsPlacement(state.placement):
-			unplacedRate += rate
-		case rate > 0:
-			p.flows = appendFlows(p.flows, state.placement, state.positions, rate, index)
-			if state.positions == nil {
-				coldRate += rate
-			}
-		}
+func (p *Planner) planServers(balance *optimizer.Balance) []control.ServerPlan {
+	flows, peakUtilization := p.flows, balance.GetPeakUtilization()
+	if excess := p.videos.readRate - burstMargin*sum(balance.Loads)/video.DataFragments; excess > 0 {
+		// Admission may ignore reads that fill buffers, but the prices must spread them too.
+		flows = p.listFlows(nil, excess/p.videos.readRate)
+		thinned := optimizer.ThinFlows(flows, maxBalancedFlows)
+		peakUtilization = optimizer.NewBalance(p.fleet.capacities, thinned, countBalancePasses(thinned)).GetPeakUtilization()
 	}
-	if coldRate > 0 {
-		scale := min(1+unplacedRate/coldRate, 4)
-		for i := range p.flows {
-			if p.videos.states[p.flows[i].Owner].positions == nil {
-				p.flows[i].Rate *= scale
-			}
-		}
-	}
-	return p.flows
-}
-
-func (p *Planner) planServers(flows []optimizer.Flow, peakUtilization float64) []control.ServerPlan {
 	prices := optimizer.ComputeProportionalPrices(p.fleet.servers)
 	if p.policy.Prices {
 		priced, scale := flows, 1.0

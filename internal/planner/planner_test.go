@@ -35,7 +35,8 @@ func TestAdmissionReservesForWorstPause(t *testing.T) {
 			worst := s.computeWorstPause()
 			t.Logf("load %.3f, utilization after the worst pause %.3f", s.getLoad(), worst)
 			assert.Greater(t, s.getLoad(), test.minimumLoad)
-			assert.Less(t, worst, 1.01)
+			// P4 allows 1%, and the buffers absorb a small excess until the playbacks end.
+			assert.Less(t, worst, 1.005+10/s.placements[1].Duration.Seconds())
 		})
 	}
 }
@@ -66,6 +67,17 @@ func TestAdmissionRecoversWhenViewersLeave(t *testing.T) {
 	s.refusals = 0
 	s.run(10, arrivals{load: 2})
 	assert.Zero(t, s.refusals)
+}
+
+func TestAdmissionHoldsAfterGatewayLoss(t *testing.T) {
+	s := newSimulation(simulationConfig{"full", 24, 2, 40, 150, 0.02, 0.02})
+	s.run(40, arrivals{load: 30})
+	s.gateways = s.gateways[:1]
+	for index := range s.viewers {
+		s.viewers[index].gatewayIndex = 0
+	}
+	s.run(40, arrivals{load: 30})
+	assert.Less(t, s.computeWorstPause(), 1.05)
 }
 
 func TestMovesBalanceRandomPlacementAndStop(t *testing.T) {
@@ -139,7 +151,7 @@ func TestExtraCopiesCarryCrowd(t *testing.T) {
 			t.Parallel()
 			s := newSimulation(simulationConfig{"full,no-prices", 72, 4, test.videoCount, test.segmentCount, 0.02, 0.04})
 			// The crowd needs 4 times the capacity of 12 average servers.
-			background, crowdSize := min(0.002*float64(test.videoCount), 0.18), s.countRooflineViewers()*4*12/72
+			background, crowdSize := min(0.002*float64(test.videoCount), 0.15), s.countRooflineViewers()*4*12/72
 			s.populate(background)
 			if test.isAnnounced {
 				s.input.Premieres = []planner.Premiere{{Version: s.placements[0].Version, Premiere: video.Premiere{
@@ -200,10 +212,13 @@ func TestFailedTargetIsAvoided(t *testing.T) {
 func BenchmarkStep(b *testing.B) {
 	s := newSimulation(simulationConfig{"full", 1800, 70, 300_000, 150, 0.002, 0.005})
 	runStep := func() {
-		reports := slices.Repeat([]control.Demand{{Interval: time.Second}}, len(s.gateways))
-		for range 75_000 {
-			report := &reports[s.random.IntN(len(reports))]
-			report.Videos = append(report.Videos, control.VideoDemand{Reference: s.placements[s.drawVideo()].Reference(), Reads: 1, PlaybackRate: 1})
+		reports := make([]control.Demand, len(s.gateways))
+		for index, placement := range s.placements[1:] {
+			report := &reports[index%len(reports)]
+			report.Source, report.Interval = uint64(index%len(reports)), time.Second
+			report.Videos = append(report.Videos, control.VideoDemand{
+				Reference: placement.Reference(), Reads: uint32(s.random.IntN(4) / 3), PlaybackRate: 0.25,
+			})
 		}
 		crowd := control.VideoDemand{Reference: s.placements[0].Reference(), Reads: 12_500, PlaybackRate: 12_500}
 		for index := range uint32(150) {

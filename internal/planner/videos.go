@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/sovira/vodstore/internal/control"
-	"github.com/sovira/vodstore/internal/optimizer"
 	"github.com/sovira/vodstore/internal/video"
 )
 
@@ -22,6 +21,10 @@ const (
 
 const (
 	maxActiveVideos = 1 << 20
+	// reportTimeout is the silence after which a gateway is assumed to be lost.
+	reportTimeout = 3500 * time.Millisecond
+	// gatewayLossDuration is the time in which its viewers play what they had buffered.
+	gatewayLossDuration = time.Minute
 	// minimumRate is the slow rate under which a video is inactive: about 100 s after one read.
 	minimumRate = 0.001
 	// maxMissing placements are requested in a step, each at most once in missingInterval.
@@ -51,14 +54,21 @@ type videoState struct {
 	history   *videoHistory // nil until the first proposal
 }
 
+type receivedReport struct {
+	control.Demand
+	receivedAt time.Time
+}
+
 // videoTable holds the active videos.
 type videoTable struct {
 	states    []*videoState
 	byVersion map[video.Version]*videoState
-	// playbackScale is below 1 when viewers have left whose prefetched reads still count as playing.
-	playbackScale         float64
-	readRate, offeredRate float64
-	gatewayCount          int
+	// lastReports holds the latest report of each gateway.
+	lastReports   map[uint64]receivedReport
+	gatewayLostAt time.Time
+	// playbackScale corrects the playback rates by the read rate.
+	playbackScale                       float64
+	readRate, playbackRate, offeredRate float64
 	// age is the time in seconds since the first report, for the averages' start-up correction.
 	age float64
 }
@@ -88,8 +98,8 @@ func (t *videoTable) update(input Input, elapsed float64) {
 	if len(input.Demand) > 0 {
 		// Without reports the demand is unknown, not zero, and the averages stay as they are.
 		t.age += elapsed
-		t.gatewayCount = len(input.Demand)
 		t.addReports(input.Demand, elapsed)
+		t.addPlaybackRates(input, elapsed)
 	}
 	for _, state := range t.states {
 		state.premiere = nil
@@ -102,10 +112,10 @@ func (t *videoTable) update(input Input, elapsed float64) {
 			state.premiere = &premiere.Premiere
 		}
 	}
-	var playbackRate, offered, lastOffered float64
-	t.readRate = 0
+	var offered, lastOffered float64
+	t.readRate, t.playbackRate = 0, 0
 	t.states = slices.DeleteFunc(t.states, func(state *videoState) bool {
-		playbackRate += state.playbackRate
+		t.playbackRate += state.playbackRate
 		t.readRate += state.readRate
 		offered += state.growth + state.refusedGrowth
 		lastOffered += state.lastOffered
@@ -117,8 +127,39 @@ func (t *videoTable) update(input Input, elapsed float64) {
 		return true
 	})
 	t.offeredRate = max(offered, lastOffered)
+	t.updatePlaybackScale(input.Now)
+}
+
+// updatePlaybackScale handles the two cases in which the gateways' playback rates are wrong for as
+// long as a buffer lasts. After many viewers have left, their unplayed reads still count. After a
+// gateway's loss, the reads that its viewers are playing no longer do.
+func (t *videoTable) updatePlaybackScale(now time.Time) {
 	const noiseMargin = 1.15
-	t.playbackScale = min(1, (noiseMargin*t.readRate+1)/(playbackRate+1))
+	rate := min(t.playbackRate, noiseMargin*t.readRate)
+	if now.Sub(t.gatewayLostAt) < gatewayLossDuration {
+		rate = max(rate, t.readRate)
+	}
+	t.playbackScale = (rate + 1) / (t.playbackRate + 1)
+}
+
+// addPlaybackRates averages each gateway's latest report, so that a late report is not a dip.
+func (t *videoTable) addPlaybackRates(input Input, elapsed float64) {
+	for _, report := range input.Demand {
+		t.lastReports[report.Source] = receivedReport{report, input.Now}
+	}
+	gain := computeGain(elapsed, t.age, playbackMemory)
+	for source, report := range t.lastReports {
+		if input.Now.Sub(report.receivedAt) > reportTimeout {
+			delete(t.lastReports, source)
+			t.gatewayLostAt = input.Now
+			continue
+		}
+		for i := range report.Videos {
+			if state := t.byVersion[report.Videos[i].Reference.Version]; state != nil {
+				state.playbackRate += gain * float64(report.Videos[i].PlaybackRate)
+			}
+		}
+	}
 }
 
 func (t *videoTable) addReports(reports []control.Demand, elapsed float64) {
@@ -142,8 +183,7 @@ func (t *videoTable) addReports(reports []control.Demand, elapsed float64) {
 		if interval := report.Interval.Seconds(); t.age == elapsed || interval > elapsed+1.5 {
 			seconds = max(interval, 0.1)
 		}
-		// A gateway's report may be late and arrive in one step with its next.
-		weight, playbackWeight := gain/seconds, playbackGain*report.Interval.Seconds()/seconds
+		weight := gain / seconds
 		for i := range report.Videos {
 			demand := &report.Videos[i]
 			state := t.add(demand.Reference)
@@ -151,13 +191,11 @@ func (t *videoTable) addReports(reports []control.Demand, elapsed float64) {
 				continue
 			}
 			state.readRate += weight * float64(demand.Reads)
-			state.playbackRate += playbackWeight * float64(demand.PlaybackRate)
 			state.growth += weight * float64(demand.AdmittedRate)
 			state.refusedGrowth += weight * float64(demand.RefusedRate)
 			state.lastOffered += float64(demand.AdmittedRate+demand.RefusedRate) / seconds
 			state.slowRate += slowGain / seconds * float64(demand.Reads)
-			// About half of the interval's starts are playing already.
-			state.admittedRate += (1 - playbackGain/2) * float64(demand.AdmittedRate)
+			state.admittedRate += float64(demand.AdmittedRate)
 			for _, position := range demand.Positions {
 				if int(position.Index) < len(state.positions) {
 					state.positions[position.Index] += weight * float64(position.Reads)
@@ -186,57 +224,4 @@ func (t *videoTable) listMissing(now time.Time) []video.Reference {
 		references[i], missing[i].requestedAt = missing[i].reference, now
 	}
 	return references
-}
-
-// getBounds returns the object indexes [first, end) of a range.
-func getBounds(objects video.ObjectRange, objectCount int) (first, end int) {
-	if objects.IsWhole() {
-		return 0, objectCount
-	}
-	return min(int(objects.First), objectCount), min(int(objects.First+objects.Count), objectCount)
-}
-
-// appendFlows divides rate among the ranges of a video that have different extra copies, in
-// proportion to positions, or uniformly if those are unknown. It omits ranges without reads.
-func appendFlows(flows []optimizer.Flow, placement *video.Placement, positions []float64, rate float64, owner int) []optimizer.Flow {
-	flow := optimizer.Flow{Rate: rate, Owner: owner}
-	for fragment, home := range placement.Homes {
-		flow.Homes[fragment] = home.Node
-	}
-	if len(placement.Extras) == 0 || placement.ObjectCount == 0 {
-		return append(flows, flow)
-	}
-	boundaries := []int{0, placement.ObjectCount}
-	for _, extra := range placement.Extras {
-		first, end := getBounds(extra.Range, placement.ObjectCount)
-		boundaries = append(boundaries, first, end)
-	}
-	slices.Sort(boundaries)
-	boundaries = slices.Compact(boundaries)
-	total := sum(positions)
-	for i, end := range boundaries[1:] {
-		first := boundaries[i]
-		fraction := float64(end-first) / float64(placement.ObjectCount)
-		if total > 0 {
-			fraction = sum(positions[first:end]) / total
-		}
-		if fraction < 1e-5 {
-			continue
-		}
-		flow.Rate, flow.Extras = rate*fraction, nil
-		for _, extra := range placement.Extras {
-			if extra.Range.Contains(first) {
-				flow.Extras = append(flow.Extras, extra)
-			}
-		}
-		flows = append(flows, flow)
-	}
-	return flows
-}
-
-func sum(values []float64) (total float64) {
-	for _, value := range values {
-		total += value
-	}
-	return total
 }
