@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// maxInventoryKeys bounds the keys that one survey holds, to about 100 MB. Beyond it, nodes
+	// maxInventoryKeys bounds the keys that one survey holds, to about 64 MB plus one node. Beyond it, nodes
 	// are compared by digest, and a later survey lists only the buckets that differ.
 	maxInventoryKeys      = 2_000_000
 	inventoryTimeout      = time.Minute
@@ -27,6 +27,8 @@ type auditState struct {
 	session uint64
 	// buckets may differ from the catalog. The audit is complete when it is empty.
 	buckets control.BucketSet
+	// isNarrowed means that buckets results from a comparison.
+	isNarrowed bool
 	// isReconciled means that no file of the node waits to be adopted or retired.
 	isReconciled bool
 	unknownCount int // files of versions that the catalog does not know
@@ -40,7 +42,7 @@ func (s *auditState) countBuckets() (count int) {
 }
 
 func (s *auditState) restart(session uint64) {
-	s.session, s.isReconciled = session, false
+	s.session, s.isNarrowed, s.isReconciled = session, false, false
 	for index := range s.buckets {
 		s.buckets[index] = 0xff
 	}
@@ -77,6 +79,14 @@ func (e *inventoryEntry) getCopy() video.Copy {
 type audit struct {
 	nodes   []*nodeAudit // by NodeID; nil for a node that is not audited
 	entries []inventoryEntry
+	// mutexes let the shards compare concurrently. Each guards the buckets of one byte of a BucketSet.
+	mutexes [len(control.BucketSet{})]sync.Mutex
+}
+
+func (a *audit) lockVersion(version video.Version) *sync.Mutex {
+	mutex := &a.mutexes[control.GetInventoryBucket(version)/8]
+	mutex.Lock()
+	return mutex
 }
 
 // startAudit reads the inventories of the nodes that are up and whose audit is incomplete.
@@ -85,15 +95,18 @@ func (l *leader) startAudit(ctx context.Context, view *fleetView, states map[vid
 	var mutex sync.Mutex
 	var group errgroup.Group
 	group.SetLimit(concurrentInventories)
-	isFirst := true
-	for id, state := range states { // The random order gives every node a turn at the budget.
-		server, bucketCount := view.get(id), state.countBuckets()
-		if !server.isUp() || bucketCount == 0 {
-			continue
+	keyCounts, totalCount := map[video.NodeID]int{}, 0
+	for id, state := range states {
+		if server, bucketCount := view.get(id), state.countBuckets(); server.isUp() && bucketCount > 0 {
+			keyCounts[id] = server.status.CopyCount * bucketCount / control.InventoryBucketCount
+			totalCount += keyCounts[id]
 		}
-		current, request := &nodeAudit{state: state}, &control.InventoryRequest{}
-		if keyCount := server.status.CopyCount * bucketCount / control.InventoryBucketCount; keyCount <= keyBudget || isFirst {
-			keyBudget, current.listsKeys, request.Buckets, isFirst = keyBudget-keyCount, true, state.buckets, false
+	}
+	remainingBudget := keyBudget
+	for id, keyCount := range keyCounts { // The random order gives every node a turn at the budget.
+		current, request := &nodeAudit{state: states[id]}, &control.InventoryRequest{}
+		if remainingBudget >= 0 && (totalCount <= keyBudget || current.state.isNarrowed) {
+			remainingBudget, current.listsKeys, request.Buckets = remainingBudget-keyCount, true, current.state.buckets
 		}
 		group.Go(func() error {
 			inventory, err := callStorage(ctx, l, id, inventoryTimeout, control.GetInventory, request)
@@ -130,6 +143,7 @@ func (a *audit) findEntries(version video.Version) []inventoryEntry {
 
 // explain marks the files of a version for which accounts is true.
 func (a *audit) explain(version video.Version, accounts func(video.Copy) bool) {
+	defer a.lockVersion(version).Unlock()
 	entries := a.findEntries(version)
 	for index := range entries {
 		entries[index].isExplained = entries[index].isExplained || accounts(entries[index].getCopy())
@@ -138,6 +152,7 @@ func (a *audit) explain(version video.Version, accounts func(video.Copy) bool) {
 
 // compare returns the placement's copies that their nodes lack, and the version's other files.
 func (a *audit) compare(placement *video.Placement) (absent, strays []video.Copy) {
+	defer a.lockVersion(placement.Version).Unlock()
 	bucket, entries := control.GetInventoryBucket(placement.Version), a.findEntries(placement.Version)
 	for _, copies := range [][]video.Copy{placement.Homes[:], placement.Extras} {
 		for _, referenced := range copies {
@@ -195,7 +210,7 @@ func (a *audit) finish() {
 				node.differing.Add(bucket)
 			}
 		}
-		state.buckets = node.differing
+		state.buckets, state.isNarrowed = node.differing, true
 		if node.listsKeys {
 			state.isReconciled, state.unknownCount = !node.hasStrays, node.unknownCount
 		} else if state.countBuckets() == 0 {

@@ -87,11 +87,13 @@ func (s *server) canStore(byteCount int64) bool {
 
 // fleetView is an immutable snapshot of the storage nodes.
 type fleetView struct {
-	byID               []server
-	registered         []*server
-	upCount, downCount int
-	isSettling         bool // see settleDelay
-	createdAt          time.Time
+	byID       []server
+	registered []*server
+	upCount    int
+	// failingCount is the number of nodes whose last poll failed. It rises before any is found down.
+	failingCount int
+	isSettling   bool // see settleDelay
+	createdAt    time.Time
 }
 
 func (v *fleetView) get(id video.NodeID) *server {
@@ -109,7 +111,7 @@ func (v *fleetView) getName(id video.NodeID) string {
 }
 
 // isMostlyDown reports that the controller is more likely cut off than the nodes are dead.
-func (v *fleetView) isMostlyDown() bool { return 2*v.downCount > len(v.registered) }
+func (v *fleetView) isMostlyDown() bool { return 2*v.failingCount > len(v.registered) }
 
 // polledServer is the mutable state behind a server. fleet.mutex guards it.
 type polledServer struct {
@@ -180,11 +182,11 @@ func (f *fleet) getView() *fleetView {
 		}
 		view.byID[id] = polled.server
 		view.registered = append(view.registered, &view.byID[id])
-		switch {
-		case polled.isUp():
+		if polled.isUp() {
 			view.upCount++
-		case polled.health == healthDown:
-			view.downCount++
+		}
+		if polled.failureCount > 0 {
+			view.failingCount++
 		}
 	}
 	if view.isMostlyDown() != f.wasMostlyDown {

@@ -264,7 +264,7 @@ func TestAuditOverItsKeyBudgetNarrowsToTheDifferingBuckets(t *testing.T) {
 		audit.finish()
 		return len(audit.entries)
 	}
-	require.LessOrEqual(t, runAudit(), 30, "only one node lists its keys")
+	require.Zero(t, runAudit(), "no node lists its keys")
 	for id, state := range s.audits {
 		expected := control.BucketSet{}
 		if id == 3 || id == 4 {

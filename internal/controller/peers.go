@@ -179,7 +179,7 @@ func (l *leader) pollStandby(standby *peer) {
 	node.Repeat(standby.ctx, pollInterval, func() {
 		var request control.ProbeRequest
 		if view := l.fleet.getView(); view.isMostlyDown() {
-			down := slices.DeleteFunc(slices.Clone(view.registered), (*server).isAvailable)
+			down := slices.DeleteFunc(slices.Clone(view.registered), func(server *server) bool { return server.failureCount == 0 })
 			for _, index := range rand.Perm(len(down))[:min(len(down), probeCount)] {
 				request.Addresses = append(request.Addresses, down[index].Address)
 			}

@@ -58,7 +58,7 @@ func (g *fakeGateway) report(ctx context.Context, poll *control.GatewayPoll) (*c
 	g.pollCount++
 	report := &control.GatewayReport{Demand: control.Demand{Interval: time.Second}}
 	for index := g.pollCount % 4; index < len(g.videos); index += 4 { // a segment lasts 4 s
-		report.Demand.Videos = append(report.Demand.Videos, control.VideoDemand{Reference: g.videos[index], Reads: 1})
+		report.Demand.Videos = append(report.Demand.Videos, control.VideoDemand{Reference: g.videos[index], Reads: 1, PlaybackRate: 1})
 	}
 	return report, err
 }
@@ -147,10 +147,12 @@ func BenchmarkControlPlane(b *testing.B) {
 
 	var lostCount int64
 	c.update(func() { lostCount = int64(len(c.getNode(1).isCorrupt)) })
+	cpuSeconds = getCPUSeconds()
 	c.setDown(true, 1)
 	b.ReportMetric(waitForStatus(0, func(status *api.Status) bool {
 		return status.Repairs.Completed >= lostCount*9/10 && status.Durability.DegradedVideos == 0
 	}), "repair-s")
+	b.ReportMetric(getCPUSeconds()-cpuSeconds, "repair-cpu-s")
 	b.ReportMetric(float64(lostCount), "lost-copies")
 	c.setDown(false, 1)
 	memory, err := process.NewStatus()
@@ -162,4 +164,28 @@ func BenchmarkControlPlane(b *testing.B) {
 	waitForStatus(1, isUp)
 	time.Sleep(5 * time.Second)
 	b.ReportMetric(takeLongestPlanGap(gateways).Seconds(), "failover-plan-gap-s")
+}
+
+// BenchmarkSurvey scans a catalog for the copies of one lost node, with and without an audit of all
+// nodes by digest. The metadata members and the storage nodes run in this process too.
+func BenchmarkSurvey(b *testing.B) {
+	c := startFakeCluster(b, scaleNodeCount, 4)
+	c.loadCatalog(*catalogSize)
+	s := &surveyor{leader: c.newIdleLeader(), audits: map[video.NodeID]*auditState{}}
+	view := s.fleet.getView()
+	view.get(1).health = healthLost
+	for _, isAudit := range []bool{false, true} {
+		b.Run(fmt.Sprint("audit=", isAudit), func(b *testing.B) {
+			if isAudit {
+				s.updateAudits(view, true)
+			}
+			audit := s.startAudit(b.Context(), view, s.audits, 0)
+			for b.Loop() {
+				current := s.newSurvey(view, audit, nil)
+				require.NoError(b, current.run(b.Context()))
+				require.Len(b, c.getNode(1).isCorrupt, current.taskCount)
+			}
+			b.ReportMetric(float64(b.N**catalogSize)/b.Elapsed().Seconds(), "records/s")
+		})
+	}
 }

@@ -57,7 +57,7 @@ func (l *leader) getStatus() *api.Status {
 func listWarnings(status *api.Status, view *fleetView) (warnings []string) {
 	if view.isMostlyDown() {
 		warnings = append(warnings, fmt.Sprintf("%d of %d storage nodes do not answer the controller: only videos with %d or more missing fragments are repaired",
-			view.downCount, len(view.registered), endangeredMissingCount))
+			view.failingCount, len(view.registered), endangeredMissingCount))
 	}
 	if writableCount, _ := countPlaceable(view, 0); writableCount < video.TotalFragments {
 		warnings = append(warnings, fmt.Sprintf("%d storage nodes accept copies: uploads and complete repairs need %d", writableCount, video.TotalFragments))

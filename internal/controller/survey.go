@@ -28,7 +28,7 @@ type survey struct {
 	// isUnusual, by NodeID, marks the nodes that are down, unregistered or being drained.
 	isUnusual []bool
 
-	mutex              sync.Mutex // guards audit, rebalancer and the following fields
+	mutex              sync.Mutex // guards rebalancer and the following fields
 	leaving            map[video.NodeID]*nodeReferences
 	versionsWithExtras []video.Reference
 	reappeared         map[video.NodeID][]video.CopyKey
@@ -126,10 +126,13 @@ func (s *survey) visitPlacement(placement *video.Placement) error {
 		isUnusual = isUnusual || int(home.Node) >= len(s.isUnusual) || s.isUnusual[home.Node]
 	}
 	needsZoneFix := s.canFixZones && findZoneExcess(&placement.Homes, s.view) >= 0
+	absent, strays := s.audit.compare(placement)
+	if !isUnusual && !needsZoneFix && len(absent)+len(strays) == 0 && s.rebalancer == nil {
+		return nil
+	}
 
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	absent, strays := s.audit.compare(placement)
 	var needs assessment
 	if isUnusual || len(absent) > 0 {
 		needs = assess(placement, s.view, append(bad, absent...), strays)
