@@ -67,6 +67,7 @@ func (t *streamTable) recordStart(streamID uint64, now time.Time) {
 // segmentTiming is when a viewer needs a segment.
 type segmentTiming struct {
 	deadline  time.Time
+	playedAt  time.Time // like deadline, but without its limits
 	isUrgent  bool      // playback has not begun at this position, so lateness is no stall
 	startedAt time.Time // nonzero for a stream's first segment
 }
@@ -94,6 +95,7 @@ func (s *streamState) advance(start, duration time.Duration, report cmcd.Data, n
 		clear(s.cursors[1:])
 	}
 	timing := segmentTiming{deadline: now.Add(s.limitUrgency(min(slack, maxSlack), now)), isUrgent: isSeek, startedAt: s.startedAt}
+	timing.playedAt = now.Add(slack)
 	s.origin, s.end, s.startedAt = now.Add(slack-start), max(s.end, start+duration), time.Time{}
 	return timing
 }

@@ -118,7 +118,7 @@ func (s *streamRequest) load(resource hls.Resource, response *body) error {
 	}
 	response.appendBytes(resource.Body)
 	for _, slice := range resource.Slices {
-		entry, err := s.getObject(slice, timing.deadline)
+		entry, err := s.getObject(slice, timing)
 		if err != nil {
 			return err
 		}
@@ -130,8 +130,8 @@ func (s *streamRequest) load(resource hls.Resource, response *body) error {
 	return nil
 }
 
-func (s *streamRequest) getObject(slice manifest.Slice, deadline time.Time) (*segmentcache.Entry, error) {
-	g, placement := s.gateway, s.version.placement.Load()
+func (s *streamRequest) getObject(slice manifest.Slice, timing segmentTiming) (*segmentcache.Entry, error) {
+	g, placement, deadline := s.gateway, s.version.placement.Load(), timing.deadline
 	size := int(s.version.layout.Manifest.Objects[slice.Object].Size)
 	if slice.Offset+slice.Length > size {
 		return nil, fmt.Errorf("slice %+v exceeds its object of %d bytes", slice, size)
@@ -139,9 +139,14 @@ func (s *streamRequest) getObject(slice manifest.Slice, deadline time.Time) (*se
 	g.demand.RecordRequest(placement)
 	key := segmentcache.Key{Version: placement.Version, Index: slice.Object}
 	entry, outcome, err := g.cache.Get(s.request.Context(), key, size, deadline, func() (*buffer.Buffer, error) {
-		g.demand.RecordRead(placement, slice.Object, deadline)
+		g.demand.RecordRead(placement, slice.Object, timing.playedAt)
 		return g.versions.readObject(context.Background(), s.version, slice.Object, deadline)
 	})
+	if outcome == segmentcache.Queued {
+		// Admission must not count on sharing that ends with the backlog.
+		g.demand.RecordRead(placement, slice.Object, timing.playedAt)
+		outcome = segmentcache.Coalesced
+	}
 	g.metrics.cacheOutcomes[outcome].Inc()
 	return entry, err
 }

@@ -40,6 +40,8 @@ const (
 	Miss Outcome = iota
 	Coalesced
 	Hit
+	// Queued is Coalesced with a read older than joinTolerance, which only a backlog makes possible.
+	Queued
 )
 
 // Entry is a verified object. It counts its own references, because a pooled buffer that eviction
@@ -75,6 +77,7 @@ func (e *Entry) tryRetain() bool {
 
 type flight struct {
 	deadline    time.Time
+	startedAt   time.Time
 	waiterCount int32 // guarded by Cache.mutex
 	finished    bool  // guarded by Cache.mutex
 	done        chan struct{}
@@ -128,10 +131,14 @@ func (c *Cache) Get(ctx context.Context, key Key, size int, deadline time.Time, 
 	if shared := c.flights[key]; shared != nil && shared.deadline.Sub(deadline) <= joinTolerance {
 		shared.waiterCount++
 		c.mutex.Unlock()
+		outcome := Coalesced
+		if time.Since(shared.startedAt) > joinTolerance {
+			outcome = Queued
+		}
 		entry, err := c.wait(ctx, shared)
-		return entry, Coalesced, err
+		return entry, outcome, err
 	}
-	own := &flight{deadline: deadline, done: make(chan struct{})}
+	own := &flight{deadline: deadline, startedAt: time.Now(), done: make(chan struct{})}
 	c.flights[key] = own
 	c.mutex.Unlock()
 	c.run(key, size, own, read)
