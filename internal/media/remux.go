@@ -39,7 +39,7 @@ func layOutMovie(source io.ReaderAt, size int64, format manifest.Format, demux f
 	if err := normalizeTimes(served); err != nil {
 		return layout{}, err
 	}
-	warnAboutStartTimes(movie, served)
+	alignStartTimes(movie, served)
 	r := &remuxer{source: source}
 	if r.tracks, err = cutIntervals(served); err != nil {
 		return layout{}, err
@@ -139,7 +139,9 @@ func (r *remuxer) fillObject(index int, object []byte) error {
 		position := len(mp4.AppendFragmentHeader(object[:current.offset], runIndex+1, current.decodeTime, samples))
 		for len(samples) > 0 {
 			count, length := measureContiguous(samples)
-			if err := track.ReadFull(r.source, object[position:][:length], samples[0].Offset); err != nil {
+			if samples[0].Offset == track.SilenceOffset {
+				copy(object[position:], t.SilentFrame)
+			} else if err := track.ReadFull(r.source, object[position:][:length], samples[0].Offset); err != nil {
 				return err
 			}
 			samples, position = samples[count:], position+length

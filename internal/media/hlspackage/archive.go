@@ -20,6 +20,7 @@ import (
 const (
 	maxEntryCount         = 100_000
 	maxPathBytes          = 200
+	maxTotalPathBytes     = 8 << 20
 	maxReferenceCount     = 300_000
 	maxPlaylistBytes      = 16 << 20
 	maxTotalPlaylistBytes = 64 << 20
@@ -56,7 +57,7 @@ func newInvalidError(format string, arguments ...any) error {
 }
 
 func newTooLargeError(format string, arguments ...any) error {
-	return fmt.Errorf("%w: packaged HLS: %s; use longer segments or fewer renditions", track.ErrTooLarge, fmt.Sprintf(format, arguments...))
+	return fmt.Errorf("%w: packaged HLS: %s; use shorter paths, longer segments or fewer renditions", track.ErrTooLarge, fmt.Sprintf(format, arguments...))
 }
 
 // sourceReader retains a failure to read the source, to tell it apart from a damaged archive.
@@ -78,6 +79,7 @@ func listFiles(source io.ReaderAt, size int64) ([]*File, error) {
 	section := &sourceReader{SectionReader: io.NewSectionReader(source, 0, size)}
 	archive := tar.NewReader(section)
 	var files []*File
+	totalPathBytes := 0
 	for range maxEntryCount + 1 {
 		header, err := archive.Next()
 		switch {
@@ -96,8 +98,8 @@ func listFiles(source io.ReaderAt, size int64) ([]*File, error) {
 		if !fs.ValidPath(filePath) || filePath == "." || strings.ContainsFunc(filePath, unicode.IsControl) {
 			return nil, newInvalidError("%.200q is not a relative path inside the directory", header.Name)
 		}
-		if len(filePath) > maxPathBytes {
-			return nil, newTooLargeError("the path %.200q has %d bytes, expected at most %d", filePath, len(filePath), maxPathBytes)
+		if totalPathBytes += len(filePath); len(filePath) > maxPathBytes || totalPathBytes > maxTotalPathBytes {
+			return nil, newTooLargeError("the path %.200q has %d bytes, expected at most %d, and %d in all paths", filePath, len(filePath), maxPathBytes, maxTotalPathBytes)
 		}
 		offset, _ := section.Seek(0, io.SeekCurrent) // cannot fail on a SectionReader
 		// The clone releases the header's extended records.

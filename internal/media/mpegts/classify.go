@@ -117,9 +117,7 @@ func (s *stream) describeAudio(frame []byte) {
 	case !hasSyncWord:
 	case s.streamType == typeAAC:
 		s.CodecString = fmt.Sprintf("mp4a.40.%d", frame[2]>>6+1)
-	case frame[1]>>1&3 == layer3:
-		s.CodecString = track.MP3CodecString
 	default:
-		s.CodecString = track.MP2CodecString
+		s.CodecString, s.isLayer2 = track.MP3CodecString, frame[1]>>1&3 != layer3
 	}
 }

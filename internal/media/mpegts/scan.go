@@ -49,6 +49,7 @@ type Index struct {
 type stream struct {
 	*track.Track
 	streamType byte
+	isLayer2   bool
 	// firstTime and time are the unwrapped decode times of the first and of the current PES packet.
 	firstTime, time, lastStep int64
 	packetCount               int
@@ -215,6 +216,9 @@ func (s *scanner) finish(size int64) error {
 	} else if s.audio != nil {
 		s.Audio = s.audio.Track
 		s.WarnAboutCodec(s.Audio)
+		if s.audio.isLayer2 {
+			s.AddWarning("%s is MPEG audio layer 2, which HLS does not specify and players may refuse; convert it with: %s", s.Audio, track.AudioCommand)
+		}
 	}
 	if s.video == nil {
 		return nil

@@ -23,11 +23,9 @@ const (
 	ObjectTypeMP3 = 0x6b
 )
 
-// The names that HLS uses for MPEG audio layers 2 and 3.
-const (
-	MP2CodecString = "mp4a.40.33"
-	MP3CodecString = "mp4a.40.34"
-)
+// MP3CodecString is the name that HLS uses for MP3. Layer 2 has it too, because hls.js refuses
+// "mp4a.40.33" although Chromium decodes it.
+const MP3CodecString = "mp4a.40.34"
 
 // UnsupportedCodecReason is the UnservedReason of a codec that is not in ConfigBoxTypes.
 const UnsupportedCodecReason = "its codec is not one of H.264, HEVC, VP9, AV1, AAC, MP3, Opus, FLAC, AC-3 and E-AC-3"
@@ -168,10 +166,6 @@ func (m *Movie) WarnAboutCodec(t *Track) {
 		m.AddWarning("%s is HEVC, which browsers play only with a hardware decoder; convert it with: %s", t, TranscodeCommand)
 	case "ac-3", "ec-3":
 		m.AddWarning("%s is Dolby Digital, which Chromium and Firefox do not play; convert it with: %s", t, AudioCommand)
-	case "mp4a":
-		if t.CodecString == MP2CodecString {
-			m.AddWarning("%s is MPEG audio layer 2, which browsers do not play; convert it with: %s", t, AudioCommand)
-		}
 	case "avc1", "avc3":
 		const highProfile = "64"
 		if parameters[:2] > highProfile {

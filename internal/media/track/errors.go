@@ -17,6 +17,7 @@ const (
 	RemuxCommand     = "ffmpeg -i INPUT -map '0:v:0?' -map '0:a?' -c copy OUTPUT.mp4"
 	TranscodeCommand = "ffmpeg -i INPUT -map '0:v:0?' -map '0:a?' -c:v libx264 -pix_fmt yuv420p -g 96 -c:a aac OUTPUT.mp4"
 	AudioCommand     = "ffmpeg -i INPUT -map '0:v:0?' -map '0:a?' -c:v copy -c:a aac OUTPUT.mp4"
+	PadAudioCommand  = "ffmpeg -i INPUT -map '0:v:0?' -map '0:a?' -c:v copy -af aresample=async=1:first_pts=0 -c:a aac OUTPUT.mp4"
 	SplitCommand     = "ffmpeg -i INPUT -c copy -f segment -segment_time 7200 -reset_timestamps 1 OUTPUT%03d.mp4"
 )
 

@@ -63,6 +63,8 @@ type Track struct {
 	// StartTime is the decode time of the first sample on the movie's timeline. It may be negative.
 	StartTime int64
 	Samples   []Sample
+	// SilentFrame is set by PrependSilence.
+	SilentFrame []byte
 
 	reservedCount int
 }
