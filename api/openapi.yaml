@@ -173,7 +173,7 @@ paths:
     parameters: [{$ref: "#/components/parameters/NodeName"}]
     delete:
       operationId: removeNode
-      summary: Remove a drained or dead node
+      summary: Remove a drained storage node, or a stopped gateway or controller
       responses:
         "204": {description: The node is removed.}
         default: {$ref: "#/components/responses/Problem"}

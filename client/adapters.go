@@ -39,13 +39,21 @@ func (h *lockedHash) Sum(prefix []byte) []byte {
 	return h.Hash.Sum(prefix)
 }
 
-// singleUseReader records whether source has been read.
+// singleUseReader reads source through a pipe from its first Read on. Closing the pipe ends a Read
+// that source blocks, for which the transport would wait even after a cancellation.
 type singleUseReader struct {
 	source io.Reader
+	output *io.PipeReader
+	input  *io.PipeWriter
 	used   atomic.Bool
 }
 
 func (r *singleUseReader) Read(buffer []byte) (int, error) {
-	r.used.Store(true)
-	return r.source.Read(buffer)
+	if !r.used.Swap(true) {
+		go func() {
+			_, err := io.Copy(r.input, r.source)
+			r.input.CloseWithError(err)
+		}()
+	}
+	return r.output.Read(buffer)
 }

@@ -3,6 +3,7 @@ package client_test
 import (
 	"archive/tar"
 	"bytes"
+	"context"
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
@@ -101,6 +102,20 @@ func TestUpload(t *testing.T) {
 		storeUpload(writer, request)
 	}).UploadStream(t.Context(), "clip", bytes.NewReader(data), client.UploadOptions{})
 	require.ErrorIs(t, err, client.ErrChecksumMismatch)
+}
+
+func TestCancellationEndsUploadOfBlockedStream(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	blocked, input := io.Pipe()
+	defer input.Close()
+	_, err := startClient(t, client.Config{}, func(writer http.ResponseWriter, request *http.Request) {
+		go func() {
+			_, _ = input.Write([]byte("data"))
+			cancel()
+		}()
+		storeUpload(writer, request)
+	}).UploadStream(ctx, "clip", blocked, client.UploadOptions{})
+	require.ErrorIs(t, err, context.Canceled)
 }
 
 func TestDownload(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -76,7 +77,11 @@ func (c *Client) send(ctx context.Context, gateway string, call request) (*http.
 		if isCancelled || errors.As(err, new(sourceError)) {
 			return nil, err
 		}
-		return nil, &transientError{error: fmt.Errorf("%w: %w", ErrUnreachable, err)}
+		err = fmt.Errorf("%w: %w", ErrUnreachable, err)
+		if errors.As(err, new(*tls.CertificateVerificationError)) {
+			return nil, err
+		}
+		return nil, &transientError{error: err}
 	}
 	responseTimer := time.AfterFunc(idleTimeout, func() { cancel(errIdle) })
 	response.Body = &responseBody{source: response.Body, timer: responseTimer, idleTimeout: idleTimeout, cancel: cancel}

@@ -20,7 +20,7 @@ import (
 // ResumableOptions are the optional parameters of UploadResumable.
 type ResumableOptions struct {
 	UploadOptions
-	// UploadURL continues an interrupted upload of the same bytes. An unknown or expired one is ignored.
+	// UploadURL continues an interrupted upload of the same bytes. An unknown, expired or finished one is ignored.
 	UploadURL string
 	// OnCreate receives the URL with which a later call can continue this upload.
 	OnCreate func(uploadURL string)
@@ -36,6 +36,7 @@ type resumableUpload struct {
 	paths   map[string]string // by gateway
 	// maxOffset is the highest offset that a gateway has confirmed.
 	maxOffset int64
+	hasSent   bool
 }
 
 // UploadResumable is Upload with the tus protocol: after an interruption it sends only the rest.
@@ -81,6 +82,7 @@ func (u *resumableUpload) resume(ctx context.Context, gateway string, record *ap
 	}
 	u.maxOffset = max(u.maxOffset, offset)
 	if offset < u.size {
+		u.hasSent = true
 		body := io.TeeReader(io.NewSectionReader(u.source, offset, u.size-offset), &progressWriter{byteCount: offset, onProgress: u.options.OnProgress})
 		header := http.Header{"Content-Type": {"application/offset+octet-stream"}, "Upload-Offset": {strconv.FormatInt(offset, 10)}}
 		patch := request{method: http.MethodPatch, path: u.paths[gateway], header: header, body: body, size: u.size - offset, slowResponse: true}
@@ -97,7 +99,9 @@ func (u *resumableUpload) findOrCreate(ctx context.Context, gateway string) (int
 		header, err := u.sendTus(ctx, gateway, request{method: http.MethodHead, path: path, header: http.Header{}})
 		if err == nil {
 			offset, err := strconv.ParseInt(header.Get("Upload-Offset"), 10, 64)
-			if err == nil && offset >= 0 && header.Get("Upload-Length") == strconv.FormatInt(u.size, 10) {
+			// The video of an upload that an earlier call finished may have been replaced since.
+			isStale := offset == u.size && !u.hasSent
+			if err == nil && offset >= 0 && !isStale && header.Get("Upload-Length") == strconv.FormatInt(u.size, 10) {
 				return offset, nil
 			}
 		} else if !HasStatus(err, http.StatusNotFound) {

@@ -39,6 +39,9 @@ func (c *Client) Upload(ctx context.Context, id string, source io.ReaderAt, size
 // that fail before the first byte are repeated.
 func (c *Client) UploadStream(ctx context.Context, id string, source io.Reader, options UploadOptions) (record *api.Video, err error) {
 	tracked := &singleUseReader{source: source}
+	tracked.output, tracked.input = io.Pipe()
+	defer tracked.output.Close()
+	defer context.AfterFunc(ctx, func() { tracked.input.CloseWithError(context.Cause(ctx)) })()
 	err = c.retry(ctx, c.config.RetryTimeout, func(gateway string) (err error) {
 		record, err = c.putVideo(ctx, gateway, id, tracked, -1, options)
 		var transient *transientError

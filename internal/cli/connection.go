@@ -6,9 +6,12 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"slices"
 	"strings"
+	"syscall"
+	"time"
 
 	"github.com/alecthomas/kong"
 
@@ -38,7 +41,7 @@ func (c *Connection) connect() (*client.Client, error) {
 	case len(c.Gateway) > 0 && (err != nil || !containsAll(local.Gateways, c.Gateway)):
 		// The local cluster's token is never sent to another cluster.
 		return nil, errors.New("--gateway needs --token or VODSTORE_TOKEN")
-	case errors.Is(err, os.ErrNotExist):
+	case errors.Is(err, os.ErrNotExist) || (err == nil && !slices.ContainsFunc(local.Gateways, isListening)):
 		return nil, fmt.Errorf("no cluster is running in %s: start one with `vodstore up`, or pass --dir, or --gateway and --token", c.Dir)
 	case err != nil:
 		return nil, err
@@ -49,6 +52,15 @@ func (c *Connection) connect() (*client.Client, error) {
 	tokens, _ := (&credentials.Credentials{Directory: local.CredentialsDirectory}).ReadSecrets(credentials.TokensFile)
 	config.Token = cmp.Or(c.Token, cmp.Or(tokens...), local.Token)
 	return client.New(config)
+}
+
+// isListening tells a stopped cluster, whose cluster.json remains, from one that is worth retries.
+func isListening(gateway string) bool {
+	connection, err := net.DialTimeout("tcp", strings.TrimPrefix(gateway, "http://"), time.Second)
+	if err == nil {
+		connection.Close()
+	}
+	return !errors.Is(err, syscall.ECONNREFUSED)
 }
 
 func containsAll(known, gateways []string) bool {

@@ -16,7 +16,7 @@ type NodeCommand struct {
 	List    nodeListCommand    `cmd:"" default:"withargs" help:"List the nodes with their load and fitted service models."`
 	Drain   nodeDrainCommand   `cmd:"" help:"Move every fragment off a storage node."`
 	Undrain nodeUndrainCommand `cmd:"" help:"Let a draining or drained node accept fragments again."`
-	Remove  nodeRemoveCommand  `cmd:"" help:"Remove a drained or dead node from the cluster."`
+	Remove  nodeRemoveCommand  `cmd:"" help:"Remove a drained storage node, or a stopped gateway or controller."`
 	Inject  nodeInjectCommand  `cmd:"" help:"Set a storage node's artificial service time, for experiments."`
 }
 

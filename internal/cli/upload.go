@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/json"
@@ -19,13 +20,14 @@ import (
 
 // UploadCommand is `vodstore upload`.
 type UploadCommand struct {
-	Arguments      []string `arg:"" name:"[id] path" help:"A file, a packaged HLS directory, - for standard input, or (without an ID) a directory of videos."`
-	Prefix         string   `help:"Prefix of the IDs that are derived from file names."`
-	KeepExtension  bool     `help:"Keep the file name's extension in derived IDs."`
-	Parallel       int      `default:"4" help:"Number of concurrent uploads from a directory."`
-	Force          bool     `help:"Upload even if the same bytes are already stored under the ID."`
-	SegmentBytes   int      `placeholder:"N" help:"Store opaque bytes as a synthetic video with segments of N bytes."`
-	ResumableBytes int64    `default:"67108864" placeholder:"N" help:"Size from which an interrupted upload is resumed instead of repeated (default ${default})."`
+	IDOrPath       string `arg:"" name:"id-or-path" help:"Video ID. With one argument, the path; IDs are then derived from file names."`
+	Path           string `arg:"" optional:"" help:"A file, a packaged HLS directory, - for standard input, or (without an ID) a directory of videos."`
+	Prefix         string `help:"Prefix of the IDs that are derived from file names."`
+	KeepExtension  bool   `help:"Keep the file name's extension in derived IDs."`
+	Parallel       int    `default:"8" help:"Number of concurrent uploads from a directory."`
+	Force          bool   `help:"Upload even if the same bytes are already stored under the ID."`
+	SegmentBytes   int    `placeholder:"N" help:"Store opaque bytes as a synthetic video with segments of N bytes."`
+	ResumableBytes int64  `default:"67108864" placeholder:"N" help:"Size from which an interrupted upload is resumed instead of repeated (default ${default})."`
 	Connection     `embed:""`
 }
 
@@ -42,11 +44,9 @@ func (c *UploadCommand) Help() string {
 // Validate checks the flags.
 func (c *UploadCommand) Validate() error {
 	switch {
-	case len(c.Arguments) > 2:
-		return fmt.Errorf("got %d arguments, expected PATH or ID PATH; pass a directory to upload several files", len(c.Arguments))
-	case len(c.Arguments) == 1 && c.Arguments[0] == "-":
+	case c.Path == "" && c.IDOrPath == "-":
 		return errors.New("an upload from standard input needs an ID: vodstore upload ID -")
-	case len(c.Arguments) == 2 && c.Prefix != "":
+	case c.Path != "" && c.Prefix != "":
 		return errors.New("--prefix applies to derived IDs only, but an ID is given")
 	case c.Parallel < 1 || c.SegmentBytes < 0:
 		return fmt.Errorf("--parallel is %d and --segment-bytes is %d, expected at least 1 and 0", c.Parallel, c.SegmentBytes)
@@ -67,7 +67,7 @@ type transferResult struct {
 func (c *UploadCommand) Run(ctx context.Context, connection *client.Client) error {
 	display := startProgress(ctx, !c.JSON)
 	defer display.stop()
-	job := uploadJob{id: c.Arguments[0], path: c.Arguments[len(c.Arguments)-1]}
+	job := uploadJob{id: c.IDOrPath, path: cmp.Or(c.Path, c.IDOrPath)}
 	if job.path != "-" {
 		info, err := os.Stat(job.path)
 		if err != nil {
@@ -75,11 +75,11 @@ func (c *UploadCommand) Run(ctx context.Context, connection *client.Client) erro
 		}
 		isCollection := info.IsDir() && !containsPlaylist(job.path)
 		switch {
-		case isCollection && len(c.Arguments) == 2:
+		case isCollection && c.Path != "":
 			return fmt.Errorf("%s contains no .m3u8 playlist; to upload each file in it as a video, omit the ID", job.path)
 		case isCollection:
 			return c.uploadDirectory(ctx, connection, display, job.path)
-		case len(c.Arguments) == 1:
+		case c.Path == "":
 			job.id = c.deriveID(info.Name(), info.IsDir())
 		}
 	}

@@ -173,4 +173,9 @@ func TestClientResumes(t *testing.T) {
 	require.Equal(t, 7, record.SegmentCount)
 	require.Equal(t, options.UploadURL, uploadURL, "no second upload is created")
 	require.Greater(t, firstProgress.Load(), int64(64<<10), "the second call does not start from offset 0")
+
+	ingestCount := f.ingestCount.Load()
+	_, err = uploader.UploadResumable(t.Context(), "clip", bytes.NewReader(data), int64(len(data)), options)
+	require.NoError(t, err)
+	require.Equal(t, ingestCount+1, f.ingestCount.Load(), "the record of a finished upload may be out of date")
 }

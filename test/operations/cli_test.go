@@ -32,7 +32,7 @@ func (f *fixture) testVideoCommands(t *testing.T) {
 	path, outputPath := filepath.Join(directory, "cli file.mp4"), filepath.Join(directory, "output")
 	require.Contains(t, f.requireSuccess(t, "upload", path), "uploaded cli-file")
 	require.Contains(t, f.requireSuccess(t, "upload", "cli-file", path), "skipped cli-file")
-	record := decodeJSON[api.Video](t, f.requireSuccess(t, "upload", "--json", "--resumable-bytes=1", "cli-resumable", path))
+	record := decodeJSON[api.Video](t, f.requireSuccess(t, "upload", "--json", "cli-resumable", "--resumable-bytes=1", path))
 	require.EqualValues(t, len(clip), record.Size)
 	require.Zero(t, f.runCommand(t, clip, "upload", "cli-stdin", "-").exitCode)
 	require.Len(t, decodeJSON[api.VideoList](t, f.requireSuccess(t, "list", "cli-", "--json")).Videos, 3)

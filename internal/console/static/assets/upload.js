@@ -46,7 +46,7 @@ async function uploadFile(id, file, onProgress) {
   const resumeKey = `vodstore.upload.${JSON.stringify([file.name, file.size, file.lastModified])}`;
   for (let attempt = 1; ; attempt++) {
     try {
-      const { path, offset } = await findOrCreateUpload(id, file, resumeKey);
+      const { path, offset } = await findOrCreateUpload(id, file, resumeKey, attempt > 1);
       if (offset < file.size) await sendRemainder(path, file, offset, onProgress);
       /** @type {Api.Video} */
       const video = await getJson(path);
@@ -59,13 +59,15 @@ async function uploadFile(id, file, onProgress) {
   }
 }
 
-/** @param {string} id @param {File} file @param {string} resumeKey */
-async function findOrCreateUpload(id, file, resumeKey) {
+/** @param {string} id @param {File} file @param {string} resumeKey @param {boolean} isRetry */
+async function findOrCreateUpload(id, file, resumeKey, isRetry) {
   const previousPath = localStorage.getItem(resumeKey);
   try {
     if (previousPath) {
       const response = await sendRequest(previousPath, { method: "HEAD", headers: tusHeader });
-      return { path: previousPath, offset: Number(response.headers.get("Upload-Offset")) };
+      const offset = Number(response.headers.get("Upload-Offset"));
+      // The video of an upload that finished in an earlier visit may have been replaced since.
+      if (offset < file.size || isRetry) return { path: previousPath, offset };
     }
   } catch (error) {
     if (!hasStatus(error, 404)) throw error;
