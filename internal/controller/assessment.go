@@ -3,6 +3,7 @@ package controller
 import (
 	"slices"
 
+	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/optimizer"
 	"github.com/sovira/vodstore/internal/video"
 )
@@ -18,30 +19,25 @@ type replacement struct {
 
 // assessment is what one version needs.
 type assessment struct {
-	missingCount int // homes that are bad or on a node that is down
-	replacements []replacement
-	// blockedCount is the number of homes that need a replacement but have no source.
-	blockedCount  int
+	missingCount  int // homes that are bad or on a node that is down
+	replacements  []replacement
 	retiredExtras []video.Copy
 }
 
-// assess decides which copies of a placement to replace or remove. bad lists the copies that are
-// corrupt or absent, and strays the unreferenced copies that may serve as sources.
-func assess(placement *video.Placement, view *fleetView, bad, strays []video.Copy) assessment {
+// assess decides which copies of a placement to replace or remove. strays lists the unreferenced
+// copies that may serve as sources.
+func assess(placement *video.Placement, view *fleetView, known verdicts, strays []video.Copy) assessment {
 	var result assessment
 	isReadable := func(candidate video.Copy) bool {
-		return view.get(candidate.Node).isAvailable() && !containsCopy(bad, candidate)
+		return view.get(candidate.Node).isAvailable() && !known.isBad(candidate)
 	}
+	sourceCount := 0
 	for _, home := range placement.Homes {
 		if !isReadable(home) {
 			result.missingCount++
 		}
-	}
-	// A corrupt copy still has intact blocks, and blocks are checked one by one, so only the nodes
-	// that are down rule out decoding.
-	sourceCount := 0
-	for _, home := range placement.Homes {
-		if view.get(home.Node).isAvailable() {
+		// A corrupt copy still has intact blocks, which are checked one by one.
+		if view.get(home.Node).isAvailable() && known.get(home) != api.CopyMissing {
 			sourceCount++
 		}
 	}
@@ -58,14 +54,12 @@ func assess(placement *video.Placement, view *fleetView, bad, strays []video.Cop
 		hasStray := slices.ContainsFunc(strays, func(stray video.Copy) bool { return stray.Fragment == home.Fragment && isReadable(stray) })
 		if isReadable(home) || hasStray || sourceCount >= video.DataFragments {
 			result.replacements = append(result.replacements, next)
-		} else {
-			result.blockedCount++
 		}
 	}
 	for _, extra := range placement.Extras {
 		server := view.get(extra.Node)
 		// While a version is unreadable, an extra copy may hold the only instance of some blocks.
-		if (server.health == healthLost || server.isLeaving() || containsCopy(bad, extra)) && result.missingCount <= video.ParityFragments {
+		if (server.health == healthLost || server.isLeaving() || known.isBad(extra)) && result.missingCount <= video.ParityFragments {
 			result.retiredExtras = append(result.retiredExtras, extra)
 		}
 	}

@@ -19,10 +19,31 @@ const (
 	presenceTimeout = 30 * time.Second
 )
 
+// verdicts holds the known states of one version's copies. Its keys have no range.
+type verdicts map[video.Copy]api.CopyState
+
+func (v verdicts) get(target video.Copy) api.CopyState {
+	target.Range = video.ObjectRange{}
+	return v[target]
+}
+
+func (v *verdicts) set(target video.Copy, state api.CopyState) {
+	if target.Range = (video.ObjectRange{}); *v == nil {
+		*v = verdicts{}
+	}
+	(*v)[target] = state
+}
+
+func isBadState(state api.CopyState) bool {
+	return state == api.CopyCorrupt || state == api.CopyMissing
+}
+
+func (v verdicts) isBad(target video.Copy) bool { return isBadState(v.get(target)) }
+
 // finding is a storage node's verdict on one of its copies.
 type finding struct {
 	copy      video.Copy
-	isBad     bool
+	state     api.CopyState
 	session   uint64 // of the node; a later session may have other files
 	expiresAt time.Time
 }
@@ -35,18 +56,18 @@ type findingSet struct {
 }
 
 // record stores a verdict and reports whether it is new.
-func (s *findingSet) record(version video.Version, target video.Copy, isBad bool, session uint64) bool {
+func (s *findingSet) record(version video.Version, target video.Copy, state api.CopyState, session uint64) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	next := finding{target, isBad, session, time.Now().Add(intactRetention)}
-	if isBad {
+	next := finding{target, state, session, time.Now().Add(intactRetention)}
+	if isBadState(state) {
 		next.expiresAt = time.Now().Add(badRetention)
 	}
 	findings, isKnown := s.byVersion[version]
 	if index := slices.IndexFunc(findings, func(other finding) bool { return isSameFile(other.copy, target) }); index >= 0 {
 		previous := findings[index]
 		findings[index] = next
-		return previous.isBad != isBad || previous.session != session
+		return isBadState(previous.state) != isBadState(state) || previous.session != session
 	}
 	if !isKnown && len(s.byVersion) >= maxFindingVersions {
 		return false
@@ -59,17 +80,16 @@ func (f *finding) isValid(view *fleetView) bool {
 	return f.session >= view.get(f.copy.Node).session && view.createdAt.Before(f.expiresAt)
 }
 
-// list returns the version's copies that have the given verdict.
-func (s *findingSet) list(version video.Version, view *fleetView, isBad bool) []video.Copy {
+// getVerdicts returns the version's valid findings, or nil.
+func (s *findingSet) getVerdicts(version video.Version, view *fleetView) (known verdicts) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	var copies []video.Copy
 	for _, finding := range s.byVersion[version] {
-		if finding.isBad == isBad && finding.isValid(view) {
-			copies = append(copies, finding.copy)
+		if finding.isValid(view) {
+			known.set(finding.copy, finding.state)
 		}
 	}
-	return copies
+	return known
 }
 
 // removeIf drops the findings of a version for which isObsolete is true.
@@ -97,7 +117,7 @@ func (s *findingSet) removeExpired(view *fleetView) {
 func (l *leader) reportDamaged(server *server) {
 	for _, damaged := range server.status.Damaged {
 		key := damaged.Key
-		if !l.findings.record(key.Version, video.Copy{Node: server.ID, Fragment: key.Fragment, ID: key.ID}, true, server.session) {
+		if !l.findings.record(key.Version, video.Copy{Node: server.ID, Fragment: key.Fragment, ID: key.ID}, api.CopyCorrupt, server.session) {
 			continue
 		}
 		l.logger.Warn("damaged copy", "storage_node", server.Name, "video_id", damaged.VideoID, "copy", key.String())
@@ -111,8 +131,7 @@ func (l *leader) reportDamaged(server *server) {
 
 // reportSuspect queues the verification of a copy that a reader could not use.
 func (l *leader) reportSuspect(reference video.Reference, suspect video.Copy) {
-	view := l.fleet.getView()
-	if !containsCopy(l.findings.list(reference.Version, view, true), suspect) && !containsCopy(l.findings.list(reference.Version, view, false), suspect) {
+	if l.findings.getVerdicts(reference.Version, l.fleet.getView()).get(suspect) == "" {
 		l.queue.push(&task{reference: reference, priority: priorityRepair, suspects: []video.Copy{suspect}})
 	}
 }
@@ -136,7 +155,7 @@ func (l *leader) verifyCopy(ctx context.Context, placement *video.Placement, tar
 		state = api.CopyCorrupt
 	}
 	if state != api.CopyHealthy || !presenceOnly {
-		l.findings.record(placement.Version, target, state != api.CopyHealthy, session)
+		l.findings.record(placement.Version, target, state, session)
 	}
 	return state, result.Problem
 }

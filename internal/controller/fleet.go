@@ -4,13 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"sync"
 	"time"
 
 	"github.com/sovira/vodstore/internal/cluster"
 	"github.com/sovira/vodstore/internal/control"
-	"github.com/sovira/vodstore/internal/node"
 	"github.com/sovira/vodstore/internal/video"
 )
 
@@ -202,12 +200,19 @@ func (f *fleet) getView() *fleetView {
 	return view
 }
 
-// waitForFirstPolls keeps the first plan of a term from showing healthy nodes as down.
+// waitForFirstPolls returns when no more nodes are coming up. It keeps the first plan of a term
+// from showing healthy nodes as down.
 func (f *fleet) waitForFirstPolls(ctx context.Context) {
-	for start := time.Now(); ctx.Err() == nil && time.Since(start) < firstPollTimeout; sleep(ctx, firstPollTimeout/25) {
-		if view := f.getView(); view.upCount == len(view.registered) {
+	upCount, start := 0, time.Now()
+	for progressAt := start; ctx.Err() == nil && time.Since(progressAt) < firstPollTimeout && time.Since(start) < pollTimeout; {
+		view := f.getView()
+		if view.upCount == len(view.registered) {
 			return
 		}
+		if view.upCount > upCount {
+			upCount, progressAt = view.upCount, time.Now()
+		}
+		sleep(ctx, firstPollTimeout/10)
 	}
 }
 
@@ -232,48 +237,4 @@ func (f *fleet) recordPoll(polled *polledServer, revision int64, status *control
 		polled.calls, polled.cancelCalls = context.WithCancelCause(polled.ctx)
 	}
 	return before, polled.server
-}
-
-// pollStorage polls one node until it leaves the registry.
-func (l *leader) pollStorage(polled *polledServer) {
-	poll := func() {
-		l.fleet.mutex.Lock()
-		registration := polled.Node
-		l.fleet.mutex.Unlock()
-		ctx, cancel := context.WithTimeout(polled.ctx, pollTimeout)
-		defer cancel()
-		status, err := control.PollStorage.Call(ctx, l.client, registration.Address, &control.StoragePoll{Fence: l.catalog.Fence, Node: registration})
-		if polled.ctx.Err() != nil {
-			return
-		}
-		before, after := l.fleet.recordPoll(polled, registration.Revision, status, err)
-		if before.health != after.health && (before.health == healthDown || after.health == healthDown) {
-			l.logger.Warn("storage node changed state", "storage_node", after.Name, "up", after.isUp(), "error", err)
-		}
-		if err == nil {
-			l.reportDamaged(&after)
-		}
-	}
-	poll()
-	sleep(polled.ctx, rand.N(pollInterval)) // spreads the polls of a large fleet over the interval
-	node.Repeat(polled.ctx, pollInterval, poll)
-}
-
-// callStorage invokes a procedure, and gives up after timeout or when the node is found down.
-func callStorage[Request, Response any](ctx context.Context, l *leader, id video.NodeID, timeout time.Duration,
-	procedure control.Procedure[Request, Response], request *Request,
-) (*Response, error) {
-	view := l.fleet.getView()
-	server := view.get(id)
-	if !server.isAvailable() {
-		return nil, fmt.Errorf("%s: %w", view.getName(id), errNodeDown)
-	}
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	defer context.AfterFunc(server.calls, cancel)()
-	response, err := procedure.Call(ctx, l.client, server.Address, request)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", server.Name, errors.Join(context.Cause(server.calls), err))
-	}
-	return response, nil
 }

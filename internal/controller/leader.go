@@ -42,6 +42,7 @@ type leader struct {
 	repairProgress, moveProgress progressMeter
 	garbage                      garbageState
 	lastSurvey                   atomic.Pointer[surveyReport]
+	effectiveTaskCount           atomic.Int64 // tasks that changed a placement
 	surveyRequested              atomic.Bool
 }
 

@@ -3,12 +3,14 @@ package controller
 import (
 	"fmt"
 	"maps"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/catalog/catalogtest"
 	"github.com/sovira/vodstore/internal/cluster"
 	"github.com/sovira/vodstore/internal/control"
@@ -162,6 +164,20 @@ func TestFragmentsThatMovedWithoutTheCatalogAreAdopted(t *testing.T) {
 	}
 	c.startLeader()
 	c.waitUntilConverged(0)
+}
+
+func TestDecodingIsTriedWithCorruptButNotWithAbsentSources(t *testing.T) {
+	placement := &video.Placement{Record: *catalogtest.NewRecord("pilot", 1)}
+	view := &fleetView{byID: slices.Repeat([]server{{liveness: liveness{health: healthUp}}}, 13)}
+	for state, expectedCount := range map[api.CopyState]int{api.CopyCorrupt: 5, api.CopyMissing: 0} {
+		var known verdicts
+		for _, home := range placement.Homes[:5] {
+			known.set(home, state)
+		}
+		needs := assess(placement, view, known, nil)
+		require.Equal(t, 5, needs.missingCount)
+		require.Len(t, needs.replacements, expectedCount, state)
+	}
 }
 
 func TestAbandonedUploadAndExpiredVersionAreCollected(t *testing.T) {

@@ -55,12 +55,6 @@ func (m *progressMeter) finish(now time.Time, byteCount int64, err error) {
 	second.byteCount += byteCount
 }
 
-func (m *progressMeter) countCompleted() int64 {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	return m.totals.Completed
-}
-
 func (m *progressMeter) summarize(now time.Time, pendingCount int) api.Progress {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()

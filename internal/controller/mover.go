@@ -9,6 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cenkalti/backoff/v5"
+
 	"github.com/sovira/vodstore/internal/catalog"
 	"github.com/sovira/vodstore/internal/control"
 	"github.com/sovira/vodstore/internal/video"
@@ -24,6 +26,9 @@ const (
 	purposeOptimizer purpose = "optimizer"
 	purposeExtra     purpose = "extra"
 )
+
+// commitRetryLimit keeps a short outage of the metadata store from discarding finished copies.
+const commitRetryLimit = time.Minute
 
 // getTransferTimeout bounds a pull or a verification of one copy at the lowest background rate. A
 // node that is down ends the call much earlier.
@@ -125,7 +130,14 @@ func (m *mover) runSteps(ctx context.Context, job copyJob) error {
 	if job.purpose == purposeExtra {
 		commit.Kind = catalog.CommitExtra
 	}
-	if _, err := m.edit(ctx, reference, commit); err != nil {
+	_, err = backoff.Retry(ctx, func() (*video.Placement, error) {
+		placement, err := m.edit(ctx, reference, commit)
+		if err != nil && !errors.Is(err, catalog.ErrUnavailable) {
+			err = backoff.Permanent(err)
+		}
+		return placement, err
+	}, backoff.WithMaxElapsedTime(commitRetryLimit))
+	if err != nil {
 		return fmt.Errorf("commit: %w", err)
 	}
 	return nil

@@ -76,7 +76,7 @@ func describeDrain(view *fleetView, references *nodeReferences) (detail string, 
 	writableCount, _ := countPlaceable(view, 0)
 	switch {
 	case references == nil || *references == nodeReferences{}:
-		return "is scanning the catalog", false
+		return "is comparing the node's files with the catalog", false
 	case references.copyCount > 0 && writableCount < video.TotalFragments:
 		return fmt.Sprintf("cannot finish: %d copies remain and %d other storage nodes accept copies, expected at least %d",
 			references.copyCount, writableCount, video.TotalFragments), true

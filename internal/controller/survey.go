@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/catalog"
 	"github.com/sovira/vodstore/internal/video"
 )
@@ -120,8 +121,8 @@ func (s *survey) noteCopies(version video.Version, copies []video.Copy, count fu
 }
 
 func (s *survey) visitPlacement(placement *video.Placement) error {
-	bad := s.findings.list(placement.Version, s.view, true)
-	isUnusual := len(bad) > 0 || len(placement.Extras) > 0
+	known := s.findings.getVerdicts(placement.Version, s.view)
+	isUnusual := len(known) > 0 || len(placement.Extras) > 0
 	for _, home := range placement.Homes {
 		isUnusual = isUnusual || int(home.Node) >= len(s.isUnusual) || s.isUnusual[home.Node]
 	}
@@ -135,7 +136,10 @@ func (s *survey) visitPlacement(placement *video.Placement) error {
 	defer s.mutex.Unlock()
 	var needs assessment
 	if isUnusual || len(absent) > 0 {
-		needs = assess(placement, s.view, append(bad, absent...), strays)
+		for _, presumed := range absent {
+			known.set(presumed, api.CopyMissing)
+		}
+		needs = assess(placement, s.view, known, strays)
 		s.noteAssessment(placement, &needs)
 	}
 	var rebalancing video.Copy

@@ -16,7 +16,7 @@ const (
 	// While work is outstanding, surveys repeat after minSurveyInterval or surveyCostFactor times
 	// their duration, whichever is longer. Without progress the interval doubles.
 	minSurveyInterval     = time.Second
-	maxIdleSurveyInterval = 16 * time.Second
+	maxIdleSurveyInterval = 4 * time.Second
 	surveyCostFactor      = 10
 	// All nodes are audited after auditCostFactor times the duration of the last such audit.
 	minAuditInterval = time.Minute
@@ -51,7 +51,7 @@ type surveyor struct {
 	finishedAt, nextAuditAt time.Time
 	duration, idleInterval  time.Duration
 	isOutstanding           bool
-	completedCount          int64 // copies created until the start of the last survey
+	completedCount          int64 // effectiveTaskCount at the start of the last survey
 }
 
 func (l *leader) runSurveys(ctx context.Context) {
@@ -72,10 +72,6 @@ func (l *leader) runSurveys(ctx context.Context) {
 	})
 }
 
-func (s *surveyor) countCompleted() int64 {
-	return s.repairProgress.countCompleted() + s.moveProgress.countCompleted() + s.garbage.deletedCount.Load()
-}
-
 func (s *surveyor) isDue(conditions map[video.NodeID]nodeCondition, isRebalancing bool) bool {
 	elapsed := time.Since(s.finishedAt)
 	if !maps.Equal(conditions, s.conditions) || time.Now().After(s.nextAuditAt) {
@@ -84,7 +80,7 @@ func (s *surveyor) isDue(conditions map[video.NodeID]nodeCondition, isRebalancin
 	if !s.isOutstanding && !isRebalancing && !s.surveyRequested.Load() {
 		return false
 	}
-	if s.countCompleted() == s.completedCount {
+	if s.effectiveTaskCount.Load() == s.completedCount {
 		return elapsed >= max(s.idleInterval, s.duration*surveyCostFactor)
 	}
 	if s.queue.getLength() == 0 {
@@ -94,7 +90,7 @@ func (s *surveyor) isDue(conditions map[video.NodeID]nodeCondition, isRebalancin
 }
 
 func (s *surveyor) runSurvey(ctx context.Context, view *fleetView, rebalancer *rebalancer) error {
-	startedAt, completedCount := time.Now(), s.countCompleted()
+	startedAt, completedCount := time.Now(), s.effectiveTaskCount.Load()
 	if s.idleInterval = min(max(2*s.idleInterval, minSurveyInterval), maxIdleSurveyInterval); completedCount != s.completedCount {
 		s.idleInterval = minSurveyInterval
 	}
@@ -164,7 +160,9 @@ func (s *surveyor) updateAudits(view *fleetView, includesAll bool) {
 // writes found no reference to it. A node that is down accepts no writes either.
 func (s *surveyor) finishDrain(ctx context.Context, server *server, references *nodeReferences) error {
 	refusesWrites := !server.isAvailable() || server.confirmedRevision == server.Revision
-	if !refusesWrites || *references != (nodeReferences{}) {
+	// After a restore, an unreferenced file may be the only copy of a fragment.
+	hasStrays := server.isAvailable() && !s.audits[server.ID].isReconciled
+	if !refusesWrites || hasStrays || *references != (nodeReferences{}) {
 		return nil
 	}
 	_, err := s.catalog.UpdateNode(ctx, server.Name, func(stored *cluster.Node) error {

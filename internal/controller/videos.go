@@ -57,7 +57,7 @@ func (l *leader) serveVerification(ctx context.Context, request *control.VideoRe
 	}
 	badCount := 0
 	for _, verified := range verification.Copies {
-		if verified.State == api.CopyCorrupt || verified.State == api.CopyMissing {
+		if isBadState(verified.State) {
 			badCount++
 		} else if verified.State == api.CopyHealthy && !verified.Extra {
 			verification.HealthyFragments++
