@@ -18,7 +18,7 @@ import (
 )
 
 // A backup is an S2 stream, whose blocks have checksums, of CBOR items: a backupHeader, then
-// backupBatches, the last of which has IsLast set.
+// backupBatches, the last of which holds only the Trailer.
 const (
 	backupFormatVersion = 1
 	// entriesPerBatch keeps a batch within etcd's 128 operations for each transaction.
@@ -30,14 +30,18 @@ type backupHeader struct {
 	FormatVersion int
 	ClusterID     string
 	CreatedAt     time.Time
-	Incarnation   uint64
-	LastNodeID    video.NodeID
+}
+
+// backupTrailer is read after the shards, so its counters cover everything in the backup.
+type backupTrailer struct {
+	Incarnation uint64
+	LastNodeID  video.NodeID
 }
 
 type backupBatch struct {
 	ShardIndex int
 	Entries    []backupEntry
-	IsLast     bool
+	Trailer    *backupTrailer
 }
 
 type backupEntry struct {
@@ -95,20 +99,7 @@ func isBackedUp(key string) bool {
 func (c *Catalog) WriteBackup(ctx context.Context, clusterID string, output io.Writer) (BackupSummary, error) {
 	summary := BackupSummary{CreatedAt: time.Now().UTC()}
 	header := backupHeader{FormatVersion: backupFormatVersion, ClusterID: clusterID, CreatedAt: summary.CreatedAt}
-	revisions := make([]int64, len(c.shards))
-	for index, shard := range c.shards {
-		response, err := shard.Get(ctx, restoreKey)
-		if err != nil {
-			return summary, err
-		}
-		if len(response.Kvs) > 0 {
-			return summary, fmt.Errorf("shard %d holds an incomplete restore", index)
-		}
-		revisions[index] = response.Header.Revision
-	}
-	// These are read after the revisions, so they cover everything in the backup.
-	var err error
-	if header.Incarnation, header.LastNodeID, err = c.readCounters(ctx); err != nil {
+	if err := c.checkRestoreComplete(ctx); err != nil {
 		return summary, err
 	}
 	compressor := s2.NewWriter(output)
@@ -118,7 +109,7 @@ func (c *Catalog) WriteBackup(ctx context.Context, clusterID string, output io.W
 		return summary, err
 	}
 	var mutex sync.Mutex
-	err = c.forEachShard(ctx, func(ctx context.Context, shard *shard) error {
+	err := c.forEachShard(ctx, func(ctx context.Context, shard *shard) error {
 		var batch entryBatch
 		flush := func() error {
 			mutex.Lock()
@@ -126,7 +117,7 @@ func (c *Catalog) WriteBackup(ctx context.Context, clusterID string, output io.W
 			summary.count(batch.entries)
 			return encoder.Encode(backupBatch{ShardIndex: shard.index, Entries: batch.take()})
 		}
-		err := shard.scanRange(ctx, keyRange{start: firstKey, end: lastKey, revision: revisions[shard.index]}, func(entry *mvccpb.KeyValue) error {
+		err := shard.scanSnapshot(ctx, keyRange{firstKey, lastKey}, func(entry *mvccpb.KeyValue) error {
 			if key := string(entry.Key); isBackedUp(key) && batch.add(backupEntry{Key: key, Value: entry.Value}) {
 				return flush()
 			}
@@ -140,7 +131,11 @@ func (c *Catalog) WriteBackup(ctx context.Context, clusterID string, output io.W
 	if err != nil {
 		return summary, err
 	}
-	return summary, errors.Join(encoder.Encode(backupBatch{IsLast: true}), compressor.Close())
+	var trailer backupTrailer
+	if trailer.Incarnation, trailer.LastNodeID, err = c.readCounters(ctx); err != nil {
+		return summary, err
+	}
+	return summary, errors.Join(encoder.Encode(backupBatch{Trailer: &trailer}), compressor.Close())
 }
 
 // readCounters returns the highest incarnation of any shard and the newest node ID.
@@ -159,7 +154,8 @@ func (c *Catalog) readCounters(ctx context.Context) (incarnation uint64, lastNod
 // backupReader decodes a backup.
 type backupReader struct {
 	backupHeader
-	decoder *cbor.Decoder
+	backupTrailer // set by readBatches
+	decoder       *cbor.Decoder
 }
 
 func newBackupReader(input io.Reader) (*backupReader, error) {
@@ -180,7 +176,8 @@ func (r *backupReader) readBatches(visit func(backupBatch) error) error {
 		if err := r.decoder.Decode(&batch); err != nil {
 			return fmt.Errorf("backup is truncated or corrupt after %d decoded bytes: %w", r.decoder.NumBytesRead(), err)
 		}
-		if batch.IsLast {
+		if batch.Trailer != nil {
+			r.backupTrailer = *batch.Trailer
 			return nil
 		}
 		if batch.ShardIndex < 0 {

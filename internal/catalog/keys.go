@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"bytes"
 	"fmt"
 	"strings"
 
@@ -56,9 +57,9 @@ func formatExtrasKey(reference video.Reference, batchID uint64) string {
 
 // parseVideoID returns the <id> of a key of the form <prefix><id>[/...].
 func parseVideoID(key []byte) string {
-	_, rest, _ := strings.Cut(string(key), "/")
-	id, _, _ := strings.Cut(rest, "/")
-	return id
+	_, rest, _ := bytes.Cut(key, []byte("/"))
+	id, _, _ := bytes.Cut(rest, []byte("/"))
+	return string(id)
 }
 
 // parseVersionKey returns the identity in a key of the form <prefix><id>/<version>[/...].

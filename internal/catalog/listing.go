@@ -4,10 +4,12 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc/metadata"
 
 	"github.com/sovira/vodstore/internal/video"
 )
@@ -52,7 +54,7 @@ func (c *Catalog) ListVideos(ctx context.Context, after, prefix string, limit in
 
 func (s *shard) listVideos(ctx context.Context, keys keyRange, limit int) ([]*video.Placement, error) {
 	var records []*mvccpb.KeyValue
-	err := s.scanRange(ctx, keys, func(entry *mvccpb.KeyValue) error {
+	err := s.scanRange(metadata.AppendToOutgoingContext(ctx, PageSizeHeader, strconv.Itoa(limit)), keys, func(entry *mvccpb.KeyValue) error {
 		if records = append(records, entry); len(records) == limit {
 			return errStopScan
 		}
@@ -89,29 +91,4 @@ func (s *shard) readExtras(ctx context.Context, keys keyRange) (map[string][]*mv
 		extras[id] = append(extras[id], entry)
 		return nil
 	})
-}
-
-// ScanPlacements visits every version that exists in the shard throughout the call, at least once.
-// The extra copies are read first, so they may be older than the record: use GetVersion before
-// acting on a placement. visit may keep its argument.
-func (c *Catalog) ScanPlacements(ctx context.Context, shardIndex int, visit func(*video.Placement) error) error {
-	shard := c.shards[shardIndex]
-	extras, err := shard.readExtras(ctx, keyRange{start: extrasPrefix, end: clientv3.GetPrefixRangeEnd(extrasPrefix)})
-	if err != nil {
-		return err
-	}
-	// An overwrite moves a record from currentPrefix to replacedPrefix; this order cannot miss it.
-	for _, prefix := range []string{currentPrefix, replacedPrefix} {
-		err := shard.scan(ctx, prefix, func(entry *mvccpb.KeyValue) error {
-			stored, err := decodeVersion(entry, extras[parseVideoID(entry.Key)])
-			if err != nil {
-				return err
-			}
-			return visit(&stored.Placement)
-		})
-		if err != nil {
-			return err
-		}
-	}
-	return nil
 }

@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -40,8 +39,8 @@ func DecodeFence(entry *mvccpb.KeyValue) (fence cluster.Fence, err error) {
 // fence. The registry keeps its own ID, Mode and Injection. node.ID is the ID in the storage node's
 // data directories, or 0 if they are empty. It returns ErrNodeConflict for a wrong role or ID.
 func (c *Catalog) RegisterNode(ctx context.Context, node cluster.Node) (cluster.Node, cluster.Fence, error) {
-	if revision, err := c.shards[0].readValue(ctx, restoreKey, new(string)); err != nil || revision != 0 {
-		return cluster.Node{}, cluster.Fence{}, cmp.Or(err, fmt.Errorf("%w: the restore of a backup is incomplete", ErrUnavailable))
+	if err := c.checkRestoreComplete(ctx); err != nil {
+		return cluster.Node{}, cluster.Fence{}, err
 	}
 	var allocatedID video.NodeID
 	registered, err := c.updateNode(ctx, node.Name, func(ctx context.Context, stored *cluster.Node) (err error) {

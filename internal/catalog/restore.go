@@ -63,6 +63,14 @@ func (c *Catalog) RestoreBackup(ctx context.Context, clusterID string, input io.
 	return summary, err
 }
 
+func (c *Catalog) checkRestoreComplete(ctx context.Context) error {
+	revision, err := c.shards[0].readValue(ctx, restoreKey, new(string))
+	if err == nil && revision != 0 {
+		return fmt.Errorf("%w: the restore of a backup is incomplete", ErrUnavailable)
+	}
+	return err
+}
+
 // beginRestore marks every shard, unless the catalog holds anything but part of the same backup.
 func (c *Catalog) beginRestore(ctx context.Context, marker string) error {
 	response, err := c.shards[0].Get(ctx, restoreKey)

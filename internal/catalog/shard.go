@@ -5,11 +5,9 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"io"
 	"math/rand/v2"
 	"time"
 
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 )
@@ -19,12 +17,7 @@ const (
 	// forwarded to a dead leader is lost without an error.
 	firstWriteTimeout = time.Second
 	maxConflictDelay  = 100 * time.Millisecond
-	// scanStallTimeout is how long a scan waits for a chunk before it resumes on another member.
-	scanStallTimeout = 2 * time.Second
 )
-
-// errStopScan, returned by a visit function, ends a scan without an error.
-var errStopScan = errors.New("stop scan")
 
 // shard is one etcd cluster. Its Get and read-only Txn are hedged across the members; its writes
 // are sent once, so use update for them. Use scan in place of GetStream or a paged Get.
@@ -105,72 +98,4 @@ func (s *shard) readValue(ctx context.Context, key string, value any) (int64, er
 // hasRevision is the condition that key was last written at revision, or is absent for 0.
 func hasRevision(key string, revision int64) clientv3.Cmp {
 	return clientv3.Compare(clientv3.ModRevision(key), "=", revision)
-}
-
-// scan visits the keys with the prefix in order, in bounded memory. It sees every key that exists
-// throughout the scan, but is not a snapshot: after a member fails it resumes at a later revision.
-func (s *shard) scan(ctx context.Context, prefix string, visit func(*mvccpb.KeyValue) error) error {
-	return s.scanRange(ctx, keyRange{start: prefix, end: clientv3.GetPrefixRangeEnd(prefix)}, visit)
-}
-
-// keyRange is the keys in [start, end) at a revision, which is 0 for the latest.
-type keyRange struct {
-	start, end string
-	revision   int64
-}
-
-// scanRange streams without a limit, because etcd counts all remaining keys for a limited range.
-func (s *shard) scanRange(ctx context.Context, keys keyRange, visit func(*mvccpb.KeyValue) error) error {
-	for lastProgress := time.Now(); ; {
-		// The hedged read selects a member that is in contact with the leader.
-		if _, err := s.Get(ctx, fenceKey); err != nil {
-			return err
-		}
-		var visitErr error
-		streamErr := s.streamRange(ctx, keys, func(chunk []*mvccpb.KeyValue) bool {
-			for _, entry := range chunk {
-				if visitErr = visit(entry); visitErr != nil {
-					return false
-				}
-			}
-			if len(chunk) > 0 {
-				keys.start, lastProgress = string(chunk[len(chunk)-1].Key)+"\x00", time.Now()
-			}
-			return true
-		})
-		switch {
-		case errors.Is(visitErr, errStopScan):
-			return nil
-		case streamErr == nil:
-			return visitErr
-		case !isTransient(streamErr):
-			return fmt.Errorf("scan catalog shard %d: %w", s.index, streamErr)
-		case time.Since(lastProgress) > callTimeout:
-			return s.members.newUnavailableError(streamErr)
-		}
-	}
-}
-
-// streamRange reads from the preferred member until the range ends or consume returns false.
-func (s *shard) streamRange(ctx context.Context, keys keyRange, consume func([]*mvccpb.KeyValue) bool) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	stallTimer := time.AfterFunc(scanStallTimeout, cancel)
-	defer stallTimer.Stop()
-	member := pb.NewKVClient(s.members.connections[s.members.preferred.Load()])
-	stream, err := member.RangeStream(ctx, &pb.RangeRequest{Key: []byte(keys.start), RangeEnd: []byte(keys.end), Revision: keys.revision})
-	if err != nil {
-		return err
-	}
-	for {
-		response, err := stream.Recv()
-		stallTimer.Stop()
-		if errors.Is(err, io.EOF) {
-			return nil
-		}
-		if err != nil || !consume(response.GetRangeResponse().GetKvs()) {
-			return err
-		}
-		stallTimer.Reset(scanStallTimeout)
-	}
 }

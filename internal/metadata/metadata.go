@@ -9,11 +9,13 @@ package metadata
 import (
 	"context"
 	"fmt"
+	"runtime"
 	"slices"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/sovira/vodstore/internal/cluster"
 	"github.com/sovira/vodstore/internal/control"
@@ -24,7 +26,7 @@ import (
 const (
 	// videosPerShard is set by a replica's restart time and memory, not by the request rate.
 	videosPerShard         = 2_500_000
-	readinessCheckInterval = 20 * time.Millisecond
+	readinessCheckInterval = 50 * time.Millisecond
 	forcedRecoveryDuration = 30 * time.Second
 	minElectionTimeout     = 100 * time.Millisecond
 	minCompactionInterval  = time.Second
@@ -40,7 +42,7 @@ type Config struct {
 	node.Config        `embed:""`
 	DataDir            string        `required:"" type:"path" help:"Directory of this member's replicas. Keep it off the disks that hold fragments."`
 	ElectionTimeout    time.Duration `default:"400ms" help:"A failed leader is replaced after 1 to 2 times this. Use the same value on all members, at least 10 round trips."`
-	CompactionInterval time.Duration `default:"1h" help:"How often each shard discards old revisions. A backup must finish within this time."`
+	CompactionInterval time.Duration `default:"1h" help:"How often each shard discards old revisions."`
 }
 
 // member is the state of the process.
@@ -49,6 +51,8 @@ type member struct {
 	node     *node.Node
 	index    int // in node.Credentials.Members
 	replicas []*replica
+	// scanSlots limits the scans that use a processor at one time, which leaves most for lookups.
+	scanSlots *semaphore.Weighted
 	// forcedUntil is the end of a forced recovery, in Unix nanoseconds.
 	forcedUntil atomic.Int64
 }
@@ -63,7 +67,7 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
-	self := &member{config: config, node: process}
+	self := &member{config: config, node: process, scanSlots: semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/4)))}
 	if self.index, err = findMember(process.Credentials, config.Name); err != nil {
 		return err
 	}

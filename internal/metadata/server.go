@@ -69,6 +69,8 @@ func (r *replica) serve(ctx context.Context) error {
 		return err
 	}
 	clientServer := v3rpc.Server(server, process.Credentials.NewTLSConfig(), nil,
+		grpc.ChainStreamInterceptor(rangeStreamer{server, r.member.scanSlots}.intercept),
+		grpc.WaitForHandlers(true),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: 5 * time.Second}),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: time.Minute, Timeout: 20 * time.Second}))
 	defer clientServer.Stop()
@@ -95,6 +97,7 @@ func (r *replica) serve(ctx context.Context) error {
 			r.compact(ctx, server)
 			compactionTimer.Reset(r.getCompactionDelay(time.Now()))
 		case <-ctx.Done():
+			clientServer.Stop() // scans must end before the database is closed
 			timer := time.AfterFunc(handoverTimeout, server.HardStop)
 			defer timer.Stop()
 			server.Stop()

@@ -33,7 +33,7 @@ import (
 var (
 	scaleRecords = flag.Int("records", 200_000, "BenchmarkCatalog: number of records")
 	scaleMembers = flag.Int("members", 3, "BenchmarkCatalog: number of metadata members")
-	scaleSteady  = flag.Duration("steady", 30*time.Second, "BenchmarkCatalog: duration of the steady and listing phases")
+	scaleSteady  = flag.Duration("steady", 130*time.Second, "BenchmarkCatalog: duration of the steady phase; 2 minutes include a garbage collection")
 )
 
 const (
@@ -129,7 +129,7 @@ func countLostVideos(b *testing.B, client *catalog.Catalog) int64 {
 func listRandomPages(b *testing.B, client *catalog.Catalog) {
 	const pageSize = 100
 	var pages latencies
-	for end := time.Now().Add(*scaleSteady); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
+	for end := time.Now().Add(*scaleSteady / 4); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
 		after, startedAt := fmt.Sprintf("title-%016x", mathrand.Uint64()/2), time.Now()
 		page, err := client.ListVideos(b.Context(), after, "", pageSize)
 		pages.add(startedAt, err)
