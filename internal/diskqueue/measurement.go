@@ -53,9 +53,7 @@ type totals struct {
 
 // measurement is guarded by Queue.mutex.
 type measurement struct {
-	estimator *model.Estimator
-	// generation excludes operations that started before the latest reset from the estimator.
-	generation  uint64
+	estimator   model.Estimator
 	serviceTime time.Duration
 	fitted      bool
 	totals      totals
@@ -64,19 +62,10 @@ type measurement struct {
 	statistics  Statistics
 }
 
-func (m *measurement) reset() {
-	m.estimator, m.serviceTime, m.fitted = model.NewEstimator(), 0, false
-	m.generation++
-	m.statistics.Service = model.Service{}
-}
-
-func (m *measurement) record(class Class, occupancy time.Duration, generation uint64) {
+func (m *measurement) record(class Class, startedAt, occupancy time.Duration) {
 	m.totals.operations[class]++
 	m.totals.busyTime[class] += occupancy
-	if generation != m.generation {
-		return
-	}
-	m.estimator.Add(occupancy.Seconds())
+	m.estimator.Add(startedAt, occupancy)
 	if m.serviceTime == 0 {
 		m.serviceTime = occupancy
 	} else if !m.fitted {
@@ -148,10 +137,7 @@ func (q *Queue) GetStatistics() Statistics {
 
 // GetQuantiles returns the measured service times in seconds at 0.5%, 1.5%, ... 99.5%.
 func (q *Queue) GetQuantiles() []float32 {
-	q.mutex.Lock()
-	estimator := q.measurement.estimator
-	q.mutex.Unlock()
-	return estimator.Quantiles()
+	return q.measurement.estimator.Quantiles()
 }
 
 // IsHung reports whether every channel of a disk has been stalled for hungTimeout.

@@ -46,7 +46,6 @@ func New(diskCount, channelsPerDisk int) *Queue {
 	for index := range queue.devices {
 		queue.devices[index].channels = channelsPerDisk
 	}
-	queue.measurement.reset()
 	queue.bypassAllowed.Store(true)
 	return queue
 }
@@ -60,11 +59,6 @@ func (q *Queue) SetInjection(injection cluster.Injection) {
 	}
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	// Occupancy does not depend on the channel count, so samples survive a change of that alone.
-	previous := q.injection
-	if previous.Channels = injection.Channels; previous != injection || (q.injection.Channels == 0) != (injection.Channels == 0) {
-		q.measurement.reset()
-	}
 	q.injection = injection
 	q.devices[0].channels = q.channelsPerDisk
 	if injection.Channels > 0 {
@@ -120,13 +114,13 @@ func (q *Queue) Cancel(operation *Operation) bool {
 func (q *Queue) startChannels(device *device, now time.Duration) {
 	for operation := device.dispatch(); operation != nil; operation = device.dispatch() {
 		operation.startedAt = now
-		go q.runChannel(device, operation, q.injection, q.measurement.generation)
+		go q.runChannel(device, operation, q.injection)
 	}
 }
 
 // runChannel runs operations until none may start. An operation that is already waiting starts at
 // its predecessor's scheduled end, so timer overshoot does not reduce the channel's rate.
-func (q *Queue) runChannel(device *device, operation *Operation, injection cluster.Injection, generation uint64) {
+func (q *Queue) runChannel(device *device, operation *Operation, injection cluster.Injection) {
 	for operation != nil {
 		task := operation.Task
 		executedAt := q.getTime()
@@ -142,10 +136,10 @@ func (q *Queue) runChannel(device *device, operation *Operation, injection clust
 
 		q.mutex.Lock()
 		device.finish(operation)
-		q.measurement.record(operation.Class, occupancy, generation)
+		q.measurement.record(operation.Class, operation.startedAt, occupancy)
 		if operation = device.dispatch(); operation != nil {
 			operation.startedAt = max(endedAt, operation.submittedAt, now-maxCatchUp)
-			injection, generation = q.injection, q.measurement.generation
+			injection = q.injection
 		}
 		q.mutex.Unlock()
 		task.Complete()
@@ -176,7 +170,7 @@ func (q *Queue) TryBypass(class Class, attempt func() bool) bool {
 	defer q.mutex.Unlock()
 	if q.injection.Channels == 0 {
 		q.measurement.totals.arrivals[class]++
-		q.measurement.record(class, occupancy, q.measurement.generation)
+		q.measurement.record(class, startedAt, occupancy)
 	}
 	return true
 }

@@ -173,8 +173,8 @@ func TestServiceModelIsMeasured(t *testing.T) {
 		require.Equal(t, service, queue.GetStatistics().Service)
 
 		queue.SetInjection(cluster.Injection{Channels: 2, ShiftMS: 20})
-		require.Zero(t, queue.GetStatistics().Service.Mean())
-		require.InEpsilon(t, 0.020, measureFor(queue, 2).Service.Mean(), 0.01)
+		require.Equal(t, service, queue.GetStatistics().Service, "the estimator must find the change in its samples")
+		require.InEpsilon(t, 0.020, measureFor(queue, 3).Service.Mean(), 0.01)
 	})
 }
 

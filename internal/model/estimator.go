@@ -1,13 +1,18 @@
 package model
 
 import (
+	"cmp"
 	"math"
+	"slices"
 	"sync"
+	"time"
 )
 
 const (
 	// windowSize is the number of samples retained while the distribution does not change.
 	windowSize = 1 << 15
+	// maxPending limits the samples taken between two fits.
+	maxPending = 1 << 12
 	// A bin is the exponent and the first 8 mantissa bits of a float32, so it is at most 0.4% wide.
 	binShift = 23 - 8
 	firstBin = (127 - 20) << 8 // 2^-20 s
@@ -23,36 +28,63 @@ const (
 // window for precision, and discards the samples from before a change of the distribution.
 // The zero value is ready for concurrent use.
 type Estimator struct {
-	mutex     sync.Mutex
-	samples   [windowSize]uint16 // ring of bins
+	mutex sync.Mutex
+	// pending holds new samples until the operations that started before them have ended. In the
+	// order of their ends, the last operations of a burst on many channels look like a slowdown.
+	pending   []sample
+	lastEnd   time.Duration      // of the samples added since the last Fit; 0 if there are none
+	samples   [windowSize]uint16 // ring of bins, in the order of the starts
 	histogram histogram
 	next      int // ring index of the next sample
-	stale     bool
 	service   Service
+}
+
+type sample struct {
+	startedAt time.Duration
+	bin       uint16
 }
 
 // NewEstimator returns an Estimator without samples.
 func NewEstimator() *Estimator { return &Estimator{} }
 
-// Add records one service time, which excludes the time spent in the queue.
-func (e *Estimator) Add(seconds float64) {
-	bin := findBin(seconds)
+// Add records an operation that left the queue at startedAt, on any monotonic clock, and then
+// occupied its channel for serviceTime.
+func (e *Estimator) Add(startedAt, serviceTime time.Duration) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	e.retainNewest(windowSize - 1)
-	e.samples[e.next] = uint16(bin)
-	e.next = (e.next + 1) % windowSize
-	e.histogram.counts[bin]++
-	e.histogram.total++
-	e.stale = true
+	// Omitting samples by their start does not favor short ones.
+	if count := len(e.pending); count < maxPending || (count < 2*maxPending && startedAt < e.pending[maxPending-1].startedAt) {
+		e.pending = append(e.pending, sample{startedAt, uint16(findBin(serviceTime.Seconds()))})
+	}
+	e.lastEnd = max(e.lastEnd, startedAt+serviceTime, 1)
 }
 
-// Fit returns the current model. Without samples all its times are zero.
+// commitSamples moves pending samples to the window, and reports whether there were any.
+func (e *Estimator) commitSamples(channels int) bool {
+	slices.SortFunc(e.pending, func(a, b sample) int { return cmp.Compare(a.startedAt, b.startedAt) })
+	count := len(e.pending)
+	if e.lastEnd != 0 && channels > 1 {
+		longest := time.Duration(min(e.service.Shift+5*e.service.ExpMean+e.service.Hiccup, 1) * float64(time.Second))
+		for count > 0 && e.pending[count-1].startedAt > e.lastEnd-longest && len(e.pending)-count < maxPending/2 {
+			count--
+		}
+	}
+	for _, committed := range e.pending[:count] {
+		e.retainNewest(windowSize - 1)
+		e.samples[e.next] = committed.bin
+		e.next = (e.next + 1) % windowSize
+		e.histogram.counts[committed.bin]++
+		e.histogram.total++
+	}
+	e.pending, e.lastEnd = slices.Delete(e.pending, 0, count), 0
+	return count > 0
+}
+
+// Fit returns the current model. Without samples all its times are zero. Call it about once a second.
 func (e *Estimator) Fit(channels int) Service {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	if e.stale {
-		e.stale = false
+	if e.commitSamples(channels) {
 		e.service = e.histogram.fit()
 		if count := e.countSamplesSinceChange(); count < e.histogram.total {
 			// The change point is approximate, and one earlier sample can distort the shift.
@@ -69,7 +101,7 @@ func (e *Estimator) Fit(channels int) Service {
 	return service
 }
 
-// Quantiles returns the service times at 0.5%, 1.5%, ... 99.5%, or nil without samples.
+// Quantiles returns the service times at 0.5%, 1.5%, ... 99.5%, as of the last Fit, or nil.
 func (e *Estimator) Quantiles() []float32 {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()

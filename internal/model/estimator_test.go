@@ -1,19 +1,34 @@
 package model
 
 import (
+	"cmp"
 	"math"
 	"math/rand/v2"
+	"slices"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
+var sampleClock atomic.Int64
+
+// addSample adds an operation that starts a second after the previous one.
+func addSample(estimator *Estimator, seconds float64) {
+	estimator.Add(time.Duration(sampleClock.Add(int64(time.Second))), convertToDuration(seconds))
+}
+
+func convertToDuration(seconds float64) time.Duration {
+	return time.Duration(seconds * float64(time.Second))
+}
+
 // runServer adds the samples of a server at 70% utilization, and fits once a second.
 func runServer(estimator *Estimator, service Service, seconds int, random *rand.Rand) (fitted Service) {
 	for range seconds {
 		for range int(0.7*service.Rate() + 0.5) {
-			estimator.Add(drawServiceTime(service, random))
+			addSample(estimator, drawServiceTime(service, random))
 		}
 		fitted = estimator.Fit(service.Channels)
 	}
@@ -29,7 +44,7 @@ func TestEstimatorRecoversParameters(t *testing.T) {
 		for seed := range uint64(20) {
 			random, estimator := rand.New(rand.NewPCG(seed, 2)), NewEstimator()
 			for range 4000 {
-				estimator.Add(drawServiceTime(service, random))
+				addSample(estimator, drawServiceTime(service, random))
 			}
 			fitted := estimator.Fit(service.Channels)
 			worstShift = max(worstShift, math.Abs(fitted.Shift/service.Shift-1))
@@ -69,10 +84,31 @@ func TestEstimatorRetainsStationarySamplesAcrossPause(t *testing.T) {
 	service := newService(1, 0.004, 0.006, 0.01)
 	random, estimator := rand.New(rand.NewPCG(1, 4)), NewEstimator()
 	runServer(estimator, service, 700, random)
-	estimator.Add(60)
+	addSample(estimator, 60)
 	assert.InEpsilon(t, service.Rate(), runServer(estimator, service, 10, random).Rate(), 0.05)
 	assert.Equal(t, windowSize, estimator.histogram.total)
 	assert.InEpsilon(t, service.Shift+service.ExpMean*math.Ln2, float64(estimator.Quantiles()[50]), 0.05)
+}
+
+func TestEstimatorIsStableUnderBurstsOnManyChannels(t *testing.T) {
+	service := newService(64, 0.008, 0.012, 0.01)
+	random, estimator := rand.New(rand.NewPCG(1, 8)), NewEstimator()
+	type operation struct{ start, end float64 }
+	var operations []operation
+	for burstStart := 0.0; burstStart < 100; burstStart += 2.3 {
+		for range service.Channels {
+			for start := burstStart; start < burstStart+0.5; start = operations[len(operations)-1].end {
+				operations = append(operations, operation{start, start + drawServiceTime(service, random)})
+			}
+		}
+	}
+	slices.SortFunc(operations, func(a, b operation) int { return cmp.Compare(a.end, b.end) })
+	for second := 1.0; second < 100; second++ {
+		for ; len(operations) > 0 && operations[0].end < second; operations = operations[1:] {
+			estimator.Add(convertToDuration(operations[0].start), convertToDuration(operations[0].end-operations[0].start))
+		}
+		require.InEpsilon(t, service.Mean(), estimator.Fit(service.Channels).Mean(), 0.15, "second %v", second)
+	}
 }
 
 func TestEstimatorPreservesMeanOfOtherDistributions(t *testing.T) {
@@ -84,12 +120,12 @@ func TestEstimatorPreservesMeanOfOtherDistributions(t *testing.T) {
 	} {
 		var estimator Estimator
 		var total float64
-		for range 5000 {
+		for range 4000 {
 			seconds := draw()
-			estimator.Add(seconds)
+			addSample(&estimator, seconds)
 			total += seconds
 		}
-		assert.InEpsilon(t, total/5000, estimator.Fit(1).Mean(), 0.01, name)
+		assert.InEpsilon(t, total/4000, estimator.Fit(1).Mean(), 0.01, name)
 	}
 }
 
@@ -97,8 +133,8 @@ func TestEstimatorAcceptsDegenerateInput(t *testing.T) {
 	var estimator Estimator
 	require.False(t, estimator.Fit(4).IsMeasured())
 	require.Nil(t, estimator.Quantiles())
-	for _, seconds := range []float64{0, -1, math.NaN(), math.Inf(1), 1e9} {
-		estimator.Add(seconds)
+	for _, seconds := range []float64{0, -1, 1e9} {
+		addSample(&estimator, seconds)
 		rate := estimator.Fit(4).Rate()
 		assert.True(t, rate > 0 && rate < 1e7, "rate %v after sample %v", rate, seconds)
 	}
@@ -108,7 +144,7 @@ func BenchmarkEstimatorFit(b *testing.B) {
 	service, random, estimator := newService(1, 0.004, 0.006, 0.01), rand.New(rand.NewPCG(1, 6)), NewEstimator()
 	runServer(estimator, service, 700, random)
 	for b.Loop() {
-		estimator.Add(drawServiceTime(service, random))
+		addSample(estimator, drawServiceTime(service, random))
 		estimator.Fit(1)
 	}
 }
