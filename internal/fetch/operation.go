@@ -230,6 +230,7 @@ func (o *operation) requestReplacements(count int) progress {
 func (o *operation) checkPending(count int) {
 	now := time.Now()
 	interval := min(now.Sub(o.startedAt), maxCheckInterval)
+	urgent := !o.read.Background && (!o.demand.HasDeadline || o.demand.Advance(now.Sub(o.startedAt)).IsUrgent())
 	o.forgetTransientFailures(now.Add(-retryInterval))
 	for _, attempt := range o.attempts {
 		if attempt.state != pending {
@@ -237,7 +238,7 @@ func (o *operation) checkPending(count int) {
 		}
 		state := attempt.peer.GetState()
 		attempt.health = o.reader.applyPolicy(state.GetHealth(now))
-		silence, untilProbe := state.GetSilence(now), state.GetProbeTime().Sub(now)
+		silence, untilProbe := state.GetSilence(now), state.GetProbeTime(urgent).Sub(now)
 		if state.ProbedAt.IsZero() && untilProbe > 0 {
 			interval = min(interval, untilProbe)
 		} else if untilSuspected := state.GetPauseTimeout() - silence; untilSuspected >= 0 {
@@ -253,7 +254,7 @@ func (o *operation) checkPending(count int) {
 	}
 	if o.reader.config.Policy.Hedging && !o.read.Background {
 		if missingCount := count - o.getProgress().received.Count(); missingCount > 0 && !now.Before(o.hedgeAt) {
-			kind, hedgeCount := scheduler.PlanLateHedge(o.demand, now.Sub(o.startedAt), missingCount)
+			kind, hedgeCount := scheduler.PlanLateHedge(o.demand.Advance(now.Sub(o.startedAt)), missingCount)
 			o.requestHedges(kind, hedgeCount, now)
 			o.hedgeAt = now.Add(now.Sub(o.startedAt))
 		}

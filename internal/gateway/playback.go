@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"context"
 	"fmt"
 	"net/http"
 	"strconv"
@@ -140,7 +139,7 @@ func (s *streamRequest) getObject(slice manifest.Slice, timing segmentTiming) (*
 	key := segmentcache.Key{Version: placement.Version, Index: slice.Object}
 	entry, outcome, err := g.cache.Get(s.request.Context(), key, size, deadline, func() (*buffer.Buffer, error) {
 		g.demand.RecordRead(placement, slice.Object, timing.playedAt)
-		return g.versions.readObject(context.Background(), s.version, slice.Object, deadline)
+		return g.versions.readObject(s.request.Context(), s.version, slice.Object, deadline)
 	})
 	if outcome == segmentcache.Queued {
 		// Admission must not count on sharing that ends with the backlog.

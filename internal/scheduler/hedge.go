@@ -7,6 +7,9 @@ const (
 	// or the next segment of a player that is about to stall.
 	UrgentSlack = 1500 * time.Millisecond
 
+	// lowBufferSlack covers the second segment of a start.
+	lowBufferSlack = 6 * time.Second
+
 	minHedgeDelay     = 20 * time.Millisecond
 	initialHedgeDelay = 100 * time.Millisecond
 	// The budget is a share of the primary reads. It falls linearly from idleHedgeShare at
@@ -61,6 +64,12 @@ type Demand struct {
 // IsUrgent reports whether the deadline is within UrgentSlack.
 func (d Demand) IsUrgent() bool { return d.HasDeadline && d.Slack <= UrgentSlack }
 
+// Advance returns the demand of a read that has been running for elapsed.
+func (d Demand) Advance(elapsed time.Duration) Demand {
+	d.Slack -= elapsed
+	return d
+}
+
 // RecordStart adds the selected primary reads to the budget. It returns the number of hedges to
 // request along with them, and the delay before a further hedge.
 //
@@ -72,7 +81,7 @@ func (h *Hedger) RecordStart(demand Demand, selected []Candidate) (immediateCoun
 		slowestService = max(slowestService, selected[index].ServiceTime)
 		h.utilization += (selected[index].Utilization - h.utilization) / 256
 	}
-	busyness := max(0, min(1, (h.utilization-idleUtilization)/(busyUtilization-idleUtilization)))
+	busyness := h.measureBusyness(idleUtilization, busyUtilization)
 	share := idleHedgeShare + busyness*(busyHedgeShare-idleHedgeShare)
 	h.tokens = min(maxHedgeTokens, h.tokens+share*float64(len(selected)))
 
@@ -84,7 +93,11 @@ func (h *Hedger) RecordStart(demand Demand, selected []Candidate) (immediateCoun
 			immediateCount = (len(selected) + 1) / 2
 		}
 	case isDiskBound:
-		// Spare capacity shortens every read, which also covers a seek that was not recognized.
+		// Spare capacity shortens other reads too. Their hedges cause hiccups that starts then meet,
+		// so for a viewer with a buffer this ends at a lower load.
+		if !demand.HasDeadline || demand.Slack > lowBufferSlack {
+			busyness = h.measureBusyness(idleUtilization/2, idleUtilization)
+		}
 		early := min(seconds, max(2*h.relaxedQuartile.seconds, 3*slowestService))
 		seconds = early + busyness*(seconds-early)
 	}
@@ -93,6 +106,11 @@ func (h *Hedger) RecordStart(demand Demand, selected []Candidate) (immediateCoun
 		delay = min(delay, max(demand.Slack, UrgentSlack)/4)
 	}
 	return immediateCount, max(delay, minHedgeDelay)
+}
+
+// measureBusyness is 0 up to the utilization low, and rises to 1 at high.
+func (h *Hedger) measureBusyness(low, high float64) float64 {
+	return max(0, min(1, (h.utilization-low)/(high-low)))
 }
 
 // RecordLatency notes the duration of a completed object read.
@@ -117,9 +135,9 @@ const (
 )
 
 // PlanLateHedge returns the kind and the number of hedges for a late read that lacks missingCount
-// fragments, elapsed after its start.
-func PlanLateHedge(demand Demand, elapsed time.Duration, missingCount int) (HedgeKind, int) {
-	if demand.Slack -= elapsed; demand.IsUrgent() {
+// fragments.
+func PlanLateHedge(demand Demand, missingCount int) (HedgeKind, int) {
+	if demand.IsUrgent() {
 		return LateUrgentHedge, missingCount + 1
 	}
 	return LateRelaxedHedge, missingCount

@@ -167,11 +167,18 @@ func TestProbeTimeCountsOnlyUnansweredReads(t *testing.T) {
 	at := func(seconds int64) time.Time { return time.Unix(seconds, 0) }
 	server.RecordFrame(Feedback{}, at(1))
 	server.RecordRequest(false, at(2))
-	require.Equal(t, at(1).Add(minProbeDelay), server.GetProbeTime())
+	require.Equal(t, at(1).Add(minProbeDelay), server.GetProbeTime(true))
 	server.RecordFrame(Feedback{ServiceTime: time.Second}, at(3))
 	server.RecordRequest(true, at(10))
 	server.RecordRequest(true, at(11)) // The previous read was cancelled.
-	require.Equal(t, at(10).Add(maxProbeDelay), server.GetProbeTime())
+	require.Equal(t, at(10).Add(maxUrgentProbeDelay), server.GetProbeTime(true))
+
+	server.Outstanding = 1
+	for second := range int64(50) { // A long queue, of which this reader has few reads.
+		server.RecordFrame(Feedback{}, at(11+second))
+	}
+	require.Equal(t, at(60).Add(minProbeDelay), server.GetProbeTime(true))
+	require.Equal(t, at(60).Add(maxProbeDelay), server.GetProbeTime(false))
 }
 
 func TestHedgeBudgetNearCapacity(t *testing.T) {

@@ -12,10 +12,12 @@ const (
 	minPauseTimeout  = 100 * time.Millisecond
 	maxRoundTripTime = 500 * time.Millisecond
 	// minSpareFraction is the share of a saturated server that background reads still get.
-	minSpareFraction  = 0.03
-	minProbeDelay     = 20 * time.Millisecond
-	maxProbeDelay     = 500 * time.Millisecond
-	probeServiceTimes = 32
+	minSpareFraction    = 0.03
+	minProbeDelay       = 20 * time.Millisecond
+	maxUrgentProbeDelay = 500 * time.Millisecond
+	maxProbeDelay       = 4 * time.Second
+	probeSilences       = 6
+	probeServiceTimes   = 32
 	// FailureTimeout is how long a server may leave a heartbeat unanswered before it counts as
 	// failed under every policy.
 	FailureTimeout = 8 * time.Second
@@ -49,6 +51,8 @@ type Server struct {
 	// WaitingSince is the time of the last frame or, if that left no read unanswered, of the first
 	// read after it. A cancellation does not reset it, so hedges cannot hide a pause.
 	WaitingSince time.Time
+	// UsualSilence is the smoothed time from WaitingSince to a response.
+	UsualSilence time.Duration
 	// ProbedAt is the start of the oldest heartbeat or dial since the last frame; zero if none.
 	ProbedAt time.Time
 	// RoundTripTime is the smoothed duration of heartbeats, and ResponseTime that of reads.
@@ -66,9 +70,13 @@ func (s *Server) GetSilence(now time.Time) time.Duration {
 }
 
 // GetProbeTime returns when a late read should send a heartbeat: once the server has been silent
-// for longer than its disks explain.
-func (s *Server) GetProbeTime() time.Time {
-	return s.WaitingSince.Add(min(minProbeDelay+probeServiceTimes*s.ServiceTime, maxProbeDelay))
+// for longer than its disks explain or, unless the read is urgent, its queue.
+func (s *Server) GetProbeTime(urgent bool) time.Time {
+	delay := min(minProbeDelay+probeServiceTimes*s.ServiceTime, maxUrgentProbeDelay)
+	if !urgent {
+		delay = min(max(delay, probeSilences*s.UsualSilence), maxProbeDelay)
+	}
+	return s.WaitingSince.Add(delay)
 }
 
 // GetPauseTimeout returns the silence after which the server is suspected.
@@ -120,6 +128,9 @@ func (s *Server) RecordFrame(feedback Feedback, now time.Time) {
 	if silence := s.GetSilence(now); silence > 0 {
 		// The limit keeps one long pause from delaying the detection of the next.
 		s.RoundTripTime += (min(silence, s.GetPauseTimeout(), maxRoundTripTime) - s.RoundTripTime) / 8
+	}
+	if s.Outstanding+s.OutstandingBackground > 0 {
+		s.UsualSilence += (min(now.Sub(s.WaitingSince), maxProbeDelay) - s.UsualSilence) / 16
 	}
 	s.Feedback, s.ReceivedAt, s.ProbedAt = feedback, now, time.Time{}
 	s.WaitingSince = now

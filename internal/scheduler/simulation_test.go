@@ -188,7 +188,7 @@ func (s *simulation) readSegment(gateway *simulatedGateway, homes []int, slack f
 	var checkProgress func()
 	checkProgress = func() {
 		if missing > 0 {
-			sendHedges(PlanLateHedge(demand, convertSeconds(s.now-startedAt), missing))
+			sendHedges(PlanLateHedge(demand.Advance(convertSeconds(s.now-startedAt)), missing))
 			s.schedule(s.now-startedAt, checkProgress)
 		}
 	}

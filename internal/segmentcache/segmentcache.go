@@ -4,6 +4,7 @@ package segmentcache
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -13,18 +14,23 @@ import (
 
 	"github.com/sovira/vodstore/internal/buffer"
 	"github.com/sovira/vodstore/internal/manifest"
+	"github.com/sovira/vodstore/internal/scheduler"
 	"github.com/sovira/vodstore/internal/video"
 )
 
 const (
 	// maxReadingBytes bounds the objects being read. It is at least one object of any size.
 	maxReadingBytes = manifest.MaxObjectBytes
+	// maxUrgentBytes is a separate bound for urgent reads, which must not wait for prefetches.
+	maxUrgentBytes = 64 << 20
 	// entryOverhead is the memory of a cached entry apart from its buffer.
 	entryOverhead = 256
 	// joinTolerance is how much later than its own deadline a request accepts that of a shared
 	// read. Storage queues order by deadline, so a start must not wait for a prefetch.
 	joinTolerance = 500 * time.Millisecond
 )
+
+var errAbandoned = errors.New("the request that started the read has ended")
 
 // Key identifies an object.
 type Key struct {
@@ -87,8 +93,8 @@ type flight struct {
 
 // Cache is safe for concurrent use.
 type Cache struct {
-	entries *otter.Cache[Key, *Entry] // nil when caching is off
-	reading *semaphore.Weighted
+	entries                *otter.Cache[Key, *Entry] // nil when caching is off
+	reading, urgentReading *semaphore.Weighted
 
 	mutex   sync.Mutex
 	flights map[Key]*flight
@@ -96,7 +102,9 @@ type Cache struct {
 
 // New returns a cache of at most maxBytes. With 0 it only coalesces.
 func New(maxBytes int64) *Cache {
-	cache := &Cache{reading: semaphore.NewWeighted(maxReadingBytes), flights: map[Key]*flight{}}
+	cache := &Cache{
+		reading: semaphore.NewWeighted(maxReadingBytes), urgentReading: semaphore.NewWeighted(maxUrgentBytes), flights: map[Key]*flight{},
+	}
 	if maxBytes > 0 {
 		cache.entries = otter.Must(&otter.Options[Key, *Entry]{
 			MaximumWeight: uint64(maxBytes),
@@ -120,7 +128,8 @@ func (c *Cache) CountBytes() uint64 {
 }
 
 // Get returns the object, calling read unless it is cached or a read with a similar or earlier
-// deadline is in progress. Other requests may share read, so it must not depend on ctx.
+// deadline is in progress. read should stop when ctx ends; the requests that shared it then
+// start another.
 func (c *Cache) Get(ctx context.Context, key Key, size int, deadline time.Time, read func() (*buffer.Buffer, error)) (*Entry, Outcome, error) {
 	if c.entries != nil {
 		if entry, found := c.entries.GetIfPresent(key); found && entry.tryRetain() {
@@ -136,20 +145,34 @@ func (c *Cache) Get(ctx context.Context, key Key, size int, deadline time.Time, 
 			outcome = Queued
 		}
 		entry, err := c.wait(ctx, shared)
+		if errors.Is(err, errAbandoned) {
+			return c.Get(ctx, key, size, deadline, read)
+		}
 		return entry, outcome, err
 	}
 	own := &flight{deadline: deadline, startedAt: time.Now(), done: make(chan struct{})}
 	c.flights[key] = own
 	c.mutex.Unlock()
-	c.run(key, size, own, read)
+	if c.run(ctx, key, size, own, read); errors.Is(own.err, errAbandoned) {
+		return nil, Miss, ctx.Err()
+	}
 	return own.entry, Miss, own.err
 }
 
-func (c *Cache) run(key Key, size int, own *flight, read func() (*buffer.Buffer, error)) {
-	// Every holder's read has a timeout, so Acquire needs none and cannot fail.
-	_ = c.reading.Acquire(context.Background(), int64(size))
-	object, err := read()
-	c.reading.Release(int64(size))
+func (c *Cache) run(ctx context.Context, key Key, size int, own *flight, read func() (*buffer.Buffer, error)) {
+	limit, weight := c.reading, int64(size)
+	if own.deadline.Sub(own.startedAt) <= scheduler.UrgentSlack {
+		limit, weight = c.urgentReading, min(weight, maxUrgentBytes)
+	}
+	var object *buffer.Buffer
+	err := limit.Acquire(ctx, weight)
+	if err == nil {
+		object, err = read()
+		limit.Release(weight)
+	}
+	if err != nil && ctx.Err() != nil {
+		err = errAbandoned
+	}
 	if own.err = err; err == nil {
 		own.entry = &Entry{buffer: object}
 		own.entry.references.Store(1)

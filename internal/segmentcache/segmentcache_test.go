@@ -23,8 +23,12 @@ func generateObject(index int) []byte { return bytes.Repeat([]byte{byte(index)},
 // get reads an object that takes delay to fetch, and checks its content.
 func get(t *testing.T, ctx context.Context, cache *Cache, index int, slack, delay time.Duration) (Outcome, error) {
 	entry, outcome, err := cache.Get(ctx, Key{Index: index}, objectSize, time.Now().Add(slack), func() (*buffer.Buffer, error) {
-		time.Sleep(delay)
-		return buffer.Copy(generateObject(index)), nil
+		select {
+		case <-time.After(delay):
+			return buffer.Copy(generateObject(index)), nil
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
 	})
 	if err == nil {
 		assert.True(t, bytes.Equal(generateObject(index), entry.Bytes()))
@@ -56,6 +60,39 @@ func TestOnlyReadsWithCompatibleDeadlinesCoalesce(t *testing.T) {
 
 		outcome, _ := get(t, t.Context(), cache, 1, time.Second, 0)
 		require.Equal(t, Miss, outcome, "a cache of 0 bytes retains nothing")
+	})
+}
+
+func TestWaiterRepeatsAnAbandonedRead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cache := New(0)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		go func() {
+			_, err := get(t, ctx, cache, 1, time.Second, time.Hour)
+			assert.ErrorIs(t, err, context.DeadlineExceeded)
+		}()
+		synctest.Wait()
+		startedAt := time.Now()
+		_, err := get(t, t.Context(), cache, 1, time.Second, time.Second)
+		require.NoError(t, err)
+		require.Equal(t, 2*time.Second, time.Since(startedAt))
+	})
+}
+
+func TestUrgentReadPassesPrefetchesAtTheMemoryLimit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cache, startedAt := New(0), time.Now()
+		go cache.Get(t.Context(), Key{}, maxReadingBytes, startedAt.Add(time.Minute), func() (*buffer.Buffer, error) { //nolint:errcheck // It only holds the limit.
+			time.Sleep(time.Minute)
+			return buffer.Get(1), nil
+		})
+		synctest.Wait()
+		for _, expected := range []time.Duration{0, time.Minute} {
+			_, err := get(t, t.Context(), cache, 1, expected, 0)
+			require.NoError(t, err)
+			require.Equal(t, expected, time.Since(startedAt))
+		}
 	})
 }
 
