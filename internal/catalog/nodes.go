@@ -14,7 +14,12 @@ import (
 	"github.com/sovira/vodstore/internal/video"
 )
 
-const registryPollInterval = 200 * time.Millisecond
+const (
+	registryPollInterval = 200 * time.Millisecond
+	// reloadDelayPerNode follows each reload of the registry. It bounds a watcher's load on shard 0
+	// to 500 registrations a second, however many nodes change (journal/scale.md).
+	reloadDelayPerNode = 2 * time.Millisecond
+)
 
 // ErrNodeConflict means that a registration contradicts the registry; retrying cannot help.
 var ErrNodeConflict = errors.New("registration conflicts with the node registry")
@@ -134,10 +139,9 @@ func (c *Catalog) ListNodes(ctx context.Context) ([]cluster.Node, error) {
 // WatchNodes calls report with all registrations, at first and after each change, until ctx ends.
 // It polls one key with hedged reads; an etcd watch would stay silent on a paused member.
 func (c *Catalog) WatchNodes(ctx context.Context, report func(all []cluster.Node)) {
-	ticker := time.NewTicker(registryPollInterval)
-	defer ticker.Stop()
 	reportedToken := "none"
 	for ctx.Err() == nil {
+		delay := registryPollInterval
 		if response, err := c.shards[0].Get(ctx, registryKey); err == nil {
 			token := ""
 			for _, entry := range response.Kvs {
@@ -145,14 +149,14 @@ func (c *Catalog) WatchNodes(ctx context.Context, report func(all []cluster.Node
 			}
 			if token != reportedToken {
 				if nodes, err := c.ListNodes(ctx); err == nil {
-					reportedToken = token
+					reportedToken, delay = token, max(delay, time.Duration(len(nodes))*reloadDelayPerNode)
 					report(nodes)
 				}
 			}
 		}
 		select {
 		case <-ctx.Done():
-		case <-ticker.C:
+		case <-time.After(delay):
 		}
 	}
 }
