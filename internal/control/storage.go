@@ -65,6 +65,8 @@ type PullRequest struct {
 	Target    video.Copy
 	// Urgent copies compete with playback reads instead of using spare capacity.
 	Urgent bool
+	// Endangered copies get the spare capacity before other copies do.
+	Endangered bool
 }
 
 // DeleteRequest names retired copies. The node also cancels and refuses writes of these keys.

@@ -42,8 +42,8 @@ type copyJob struct {
 	placement *video.Placement
 	target    video.Copy
 	// strays are unreferenced copies that may serve as sources.
-	strays   []video.Copy
-	isUrgent bool
+	strays                 []video.Copy
+	isUrgent, isEndangered bool
 	// avoidsHome makes the target decode the fragment although its home is readable.
 	avoidsHome bool
 }
@@ -145,7 +145,10 @@ func (m *mover) runSteps(ctx context.Context, job copyJob) error {
 
 // buildPullRequest lists as sources the homes, the strays, and the extra copies in the target's range.
 func (m *mover) buildPullRequest(placement *video.Placement, job copyJob) *control.PullRequest {
-	request := &control.PullRequest{Fence: m.catalog.Fence, Placement: video.Placement{Record: placement.Record}, Target: job.target, Urgent: job.isUrgent}
+	request := &control.PullRequest{
+		Fence: m.catalog.Fence, Placement: video.Placement{Record: placement.Record}, Target: job.target,
+		Urgent: job.isUrgent, Endangered: job.isEndangered,
+	}
 	if job.avoidsHome {
 		request.Placement.Homes[job.target.Fragment].Node = 0
 	}

@@ -65,6 +65,7 @@ func (l *leader) runTask(ctx context.Context, next *task, state *laneState) erro
 				// One draining node cannot supply its copies as fast as the fleet can decode them.
 				job.avoidsHome = job.purpose == purposeDrain && needs.missingCount == 0
 			}
+			job.isEndangered = needs.missingCount >= endangeredMissingCount
 			failures[index] = l.mover.createCopy(ctx, job)
 		})
 	}

@@ -11,7 +11,6 @@ import (
 
 	"github.com/sovira/vodstore/internal/buffer"
 	"github.com/sovira/vodstore/internal/cluster"
-	"github.com/sovira/vodstore/internal/diskqueue"
 	"github.com/sovira/vodstore/internal/fragmentstore"
 	"github.com/sovira/vodstore/internal/video"
 )
@@ -23,9 +22,6 @@ const (
 	minWindowBlocks    = 16
 	maxWindowBlocks    = 128
 	maxSmallBlockBytes = 16 << 10
-	// urgentSlack is the deadline of an urgent copy's operations: one segment, which ranks them
-	// after stream starts and before viewers with a full buffer.
-	urgentSlack = 4 * time.Second
 	// diskWriteTimeout fails a copy whose file system call does not return.
 	diskWriteTimeout = 30 * time.Second
 )
@@ -40,25 +36,25 @@ var (
 
 // pipeline writes the blocks of one copy concurrently, each as one operation of the disk queue.
 type pipeline struct {
-	server *server
-	writer *fragmentstore.Writer
-	ctx    context.Context
-	cancel context.CancelCauseFunc
-	class  diskqueue.Class
-	window *semaphore.Weighted
+	server   *server
+	writer   *fragmentstore.Writer
+	ctx      context.Context
+	cancel   context.CancelCauseFunc
+	priority jobPriority
+	window   *semaphore.Weighted
 	// minWeight makes the window limit the number of small blocks too.
 	minWeight int64
 	blocks    sync.WaitGroup
 }
 
 // openPipeline starts a copy. The caller must close it.
-func (s *server) openPipeline(ctx context.Context, identity fragmentstore.Identity, expectedBytes int64, class diskqueue.Class) (*pipeline, error) {
+func (s *server) openPipeline(ctx context.Context, identity fragmentstore.Identity, expectedBytes int64, priority jobPriority) (*pipeline, error) {
 	writer, err := s.store.Create(ctx, identity, expectedBytes)
 	if err != nil {
 		return nil, err
 	}
 	p := &pipeline{
-		server: s, writer: writer, class: class, window: semaphore.NewWeighted(windowBytes),
+		server: s, writer: writer, priority: priority, window: semaphore.NewWeighted(windowBytes),
 		minWeight: windowBytes / int64(min(max(2*s.queue.Channels(), minWindowBlocks), maxWindowBlocks)),
 	}
 	p.ctx, p.cancel = context.WithCancelCause(writer.Context())
@@ -111,15 +107,14 @@ func (p *pipeline) writeBlock(slot fragmentstore.Slot, block *buffer.Buffer) (er
 	if err := p.writer.VerifyBlock(slot, block.Bytes()); err != nil {
 		return err
 	}
-	operation := diskqueue.Operation{Class: p.class, Disk: p.writer.DiskIndex(), Deadline: computeDeadline(p.class)}
-	queueErr := p.server.queue.Run(p.ctx, operation, func() { err = p.writeVerifiedBlock(slot, block) })
+	queueErr := p.server.queue.Run(p.ctx, p.priority.newOperation(p.writer.DiskIndex()), func() { err = p.writeVerifiedBlock(slot, block) })
 	return errors.Join(queueErr, err)
 }
 
 // tryWriteSmallBlock verifies and writes the next block on the caller's goroutine, if the block is
 // small and the disk queue can be bypassed. Queueing it would cost more CPU time than the write.
 func (p *pipeline) tryWriteSmallBlock(block *buffer.Buffer) (attempted bool, err error) {
-	attempted = len(block.Bytes()) <= maxSmallBlockBytes && p.server.queue.TryBypass(p.class, func() bool {
+	attempted = len(block.Bytes()) <= maxSmallBlockBytes && p.server.queue.TryBypass(p.priority.class, func() bool {
 		slot := p.writer.ReserveBlock(len(block.Bytes()))
 		if err = p.writer.VerifyBlock(slot, block.Bytes()); err == nil {
 			err = p.writeVerifiedBlock(slot, block)
@@ -135,13 +130,6 @@ func (p *pipeline) writeVerifiedBlock(slot fragmentstore.Slot, block *buffer.Buf
 		p.server.metrics.writtenBytes.Add(float64(len(block.Bytes())))
 	}
 	return err
-}
-
-func computeDeadline(class diskqueue.Class) time.Time {
-	if class == diskqueue.Foreground {
-		return time.Now().Add(urgentSlack)
-	}
-	return time.Time{}
 }
 
 // Commit waits for all blocks and makes the copy durable.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -128,8 +129,10 @@ func (s *server) verifyCopy(ctx context.Context, request *control.VerifyRequest)
 	if request.PresenceOnly {
 		result.VideoID, err = s.store.CheckPresence(request.Key)
 	} else {
+		// A repair or an operator waits for the result, and it reads only one block at a time.
+		job := jobPriority{class: diskqueue.Background, startedAt: time.Now(), isPreferred: true}
 		result.VideoID, err = s.store.Verify(request.Key, func(diskIndex, _ int, read func()) error {
-			return s.queue.Run(ctx, diskqueue.Operation{Class: diskqueue.Background, Disk: diskIndex}, read)
+			return s.queue.Run(ctx, job.newOperation(diskIndex), read)
 		})
 	}
 	switch {

@@ -47,11 +47,12 @@ func (s *server) pullCopy(ctx context.Context, request *control.PullRequest) (*c
 }
 
 func (s *server) transferCopy(ctx context.Context, request *control.PullRequest) error {
-	placement, target, class := &request.Placement, request.Target, diskqueue.Background
+	placement, target := &request.Placement, request.Target
+	job := jobPriority{class: diskqueue.Background, startedAt: time.Now(), isPreferred: request.Endangered}
 	if request.Urgent {
-		class = diskqueue.Foreground
+		job.class = diskqueue.Foreground
 	}
-	layout, err := readFromPeers(ctx, class, func(ctx context.Context, priority fetch.Priority) (*fetch.Layout, error) {
+	layout, err := readFromPeers(ctx, job, func(ctx context.Context, priority fetch.Priority) (*fetch.Layout, error) {
 		return s.peers.ReadManifest(ctx, placement, priority)
 	})
 	if err != nil {
@@ -67,14 +68,14 @@ func (s *server) transferCopy(ctx context.Context, request *control.PullRequest)
 	}
 	pipeline, err := s.openPipeline(ctx, fragmentstore.Identity{
 		Key: target.Key(placement.Version), VideoID: placement.ID, Range: target.Range, FirstOffset: layout.Offsets[first],
-	}, layout.Offsets[end]-layout.Offsets[first]+int64(len(manifest)), class)
+	}, layout.Offsets[end]-layout.Offsets[first]+int64(len(manifest)), job)
 	if err != nil {
 		return err
 	}
 	defer pipeline.Close()
 	for objectIndex := first; objectIndex < end; objectIndex++ {
 		err := pipeline.startBlock(int(layout.Offsets[objectIndex+1]-layout.Offsets[objectIndex]), func(slot fragmentstore.Slot) error {
-			block, err := readFromPeers(pipeline.ctx, class, func(ctx context.Context, priority fetch.Priority) (*buffer.Buffer, error) {
+			block, err := readFromPeers(pipeline.ctx, job, func(ctx context.Context, priority fetch.Priority) (*buffer.Buffer, error) {
 				return s.peers.ReadBlock(ctx, placement, layout, objectIndex, target.Fragment, priority)
 			})
 			if err != nil {
@@ -90,11 +91,11 @@ func (s *server) transferCopy(ctx context.Context, request *control.PullRequest)
 	return pipeline.Commit(manifest)
 }
 
-// readFromPeers calls read with the priority of class, a timeout and retries.
-func readFromPeers[Result any](ctx context.Context, class diskqueue.Class, read func(context.Context, fetch.Priority) (Result, error)) (Result, error) {
+// readFromPeers calls read with the priority of job, a timeout and retries.
+func readFromPeers[Result any](ctx context.Context, job jobPriority, read func(context.Context, fetch.Priority) (Result, error)) (Result, error) {
 	return backoff.Retry(ctx, func() (Result, error) {
 		ctx, cancel := context.WithTimeout(ctx, peerReadTimeout)
 		defer cancel()
-		return read(ctx, fetch.Priority{Deadline: computeDeadline(class), Background: class != diskqueue.Foreground})
+		return read(ctx, fetch.Priority{Deadline: job.computeDeadline(time.Now()), Background: job.class != diskqueue.Foreground})
 	}, backoff.WithMaxTries(peerReadAttempts), backoff.WithBackOff(backoff.NewConstantBackOff(250*time.Millisecond)))
 }

@@ -1,0 +1,43 @@
+package storage
+
+import (
+	"time"
+
+	"github.com/sovira/vodstore/internal/diskqueue"
+)
+
+const (
+	// urgentSlack is the deadline of an urgent copy's operations: one segment, which ranks them
+	// after stream starts and before viewers with a full buffer.
+	urgentSlack = 4 * time.Second
+	// maxAgeAdvance limits how far an old background job's operations get ahead of a new one's.
+	maxAgeAdvance = time.Minute
+)
+
+// jobPriority orders the disk operations of one copy or verification, here and on its sources.
+// Background jobs are served oldest first, so that they finish one after another instead of all
+// at the end: see journal/repair-rate.md.
+type jobPriority struct {
+	class     diskqueue.Class
+	startedAt time.Time
+	// isPreferred ranks a background job before all that are not.
+	isPreferred bool
+}
+
+func (p jobPriority) computeDeadline(now time.Time) time.Time {
+	switch p.class {
+	case diskqueue.Foreground:
+		return now.Add(urgentSlack)
+	case diskqueue.Background:
+		advance := min(now.Sub(p.startedAt), maxAgeAdvance)
+		if p.isPreferred {
+			advance += maxAgeAdvance
+		}
+		return now.Add(-advance)
+	}
+	return time.Time{}
+}
+
+func (p jobPriority) newOperation(diskIndex int) diskqueue.Operation {
+	return diskqueue.Operation{Class: p.class, Disk: diskIndex, Deadline: p.computeDeadline(time.Now())}
+}
