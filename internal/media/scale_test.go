@@ -3,6 +3,7 @@ package media
 import (
 	"bytes"
 	"io"
+	"os"
 	"runtime"
 	"slices"
 	"testing"
@@ -105,4 +106,17 @@ func BenchmarkRemuxAtLimits(b *testing.B) {
 func repeatPattern(header, pattern []byte, count int) (io.ReaderAt, int64) {
 	size := int64(len(header) + count*len(pattern))
 	return io.NewSectionReader(&patternFile{header, pattern}, 0, size), size
+}
+
+func BenchmarkRemuxFile(b *testing.B) {
+	path := os.Getenv("MEDIA_FILE")
+	if path == "" {
+		b.Skip("MEDIA_FILE is not set")
+	}
+	file, err := os.Open(path)
+	require.NoError(b, err)
+	defer file.Close()
+	size, err := file.Seek(0, io.SeekEnd)
+	require.NoError(b, err)
+	benchmarkRemux(b, func() (io.ReaderAt, int64) { return file, size })
 }
