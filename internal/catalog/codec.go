@@ -49,7 +49,7 @@ func checkFormat(entry *mvccpb.KeyValue, expected byte) error {
 
 const recordHeaderBytes = 1 + len(video.Version{}) + 32 + 8
 
-// encodeRecord returns about 110 bytes, plus up to 9 for each moved fragment. The ID is in the key.
+// encodeRecord returns about 125 bytes, plus about 9 for each moved fragment. The ID is in the key.
 func encodeRecord(record *video.Record) string {
 	encoded := append(make([]byte, 0, 256), recordFormat)
 	encoded = append(encoded, record.Version[:]...)

@@ -24,8 +24,9 @@ import (
 const (
 	// callTimeout bounds one read, one update with its retries, and the gap between chunks of a scan.
 	callTimeout = 10 * time.Second
-	// hedgeDelay is how long a read waits for one member before it also asks the next.
-	hedgeDelay = 30 * time.Millisecond
+	// A read asks the next member after 4 times the recent mean latency, within these limits, so
+	// that members that are all slow do not also get every read.
+	minHedgeDelay, maxHedgeDelay = 30 * time.Millisecond, 200 * time.Millisecond
 	// retryDelay separates two attempts of one read on the same member.
 	retryDelay       = 25 * time.Millisecond
 	maxResponseBytes = 64 << 20
@@ -36,12 +37,13 @@ const (
 
 // memberSet is an etcd KV client with one connection to each member of a shard. Unlike etcd's
 // round-robin client, it hedges reads and keeps using the member that answered first, so a paused
-// or partitioned member delays only the reads in flight, by hedgeDelay.
+// or partitioned member delays only the reads in flight, by the hedge delay.
 type memberSet struct {
 	pb.KVClient // nil: writes other than Txn, Put and DeleteRange are not used
 	shardIndex  int
 	connections []*grpc.ClientConn
 	preferred   atomic.Int32
+	meanLatency atomic.Int64 // of recent answers, in nanoseconds
 }
 
 func newMemberSet(shardIndex int, addresses []string, tlsConfig *tls.Config) (*memberSet, error) {
@@ -101,11 +103,12 @@ func (m *memberSet) newUnavailableError(cause error) error {
 	return fmt.Errorf("%w: shard %d: no answer from a majority of its %d members: %w", ErrUnavailable, m.shardIndex, len(m.connections), cause)
 }
 
-// readHedged calls read on the preferred member, and on one more member after each hedgeDelay or
+// readHedged calls read on the preferred member, and on one more member after each hedge delay or
 // failure. It returns the first answer. The context of a call ends when readHedged returns.
 func readHedged[Response any](ctx context.Context, m *memberSet, read func(context.Context, pb.KVClient) (Response, error)) (Response, error) {
 	type result struct {
 		member   int32
+		latency  time.Duration
 		response Response
 		err      error
 	}
@@ -115,11 +118,14 @@ func readHedged[Response any](ctx context.Context, m *memberSet, read func(conte
 	results := make(chan result, memberCount) // each member has at most one attempt in flight
 	startAttempt := func(member int32, delay time.Duration) {
 		time.AfterFunc(delay, func() {
+			startedAt := time.Now()
 			response, err := read(ctx, pb.NewKVClient(m.connections[member]))
-			results <- result{member, response, err}
+			results <- result{member, time.Since(startedAt), response, err}
 		})
 	}
 	first, startedCount := m.preferred.Load(), int32(0)
+	meanLatency := time.Duration(m.meanLatency.Load())
+	hedgeDelay := min(max(4*meanLatency, minHedgeDelay), maxHedgeDelay)
 	hedgeTimer := time.NewTimer(hedgeDelay)
 	defer hedgeTimer.Stop()
 	var none Response
@@ -137,6 +143,7 @@ func readHedged[Response any](ctx context.Context, m *memberSet, read func(conte
 		case answer := <-results:
 			if answer.err == nil {
 				m.preferred.CompareAndSwap(first, answer.member)
+				m.meanLatency.Store(int64(meanLatency + (min(answer.latency, maxHedgeDelay)-meanLatency)/8))
 				return answer.response, nil
 			}
 			if !isTransient(answer.err) {

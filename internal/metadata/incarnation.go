@@ -9,7 +9,6 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/google/renameio/v2"
 	"go.etcd.io/etcd/server/v3/etcdserver"
@@ -20,10 +19,7 @@ import (
 
 // A replica's incarnation is kept in a file beside its directory, because the start-up procedure
 // needs it before etcd has loaded the database.
-const (
-	incarnationSuffix        = ".incarnation"
-	incarnationCheckInterval = 200 * time.Millisecond
-)
+const incarnationSuffix = ".incarnation"
 
 func (f *replicaFiles) readIncarnation() (uint64, error) {
 	text, err := os.ReadFile(f.directory + incarnationSuffix)

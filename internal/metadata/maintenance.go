@@ -38,11 +38,11 @@ func (r *replica) compact(ctx context.Context, server *etcdserver.EtcdServer) {
 // clearQuotaAlarm lets writes resume once this replica, which had exceeded the quota, has been
 // defragmented by a restart.
 func (r *replica) clearQuotaAlarm(ctx context.Context, server *etcdserver.EtcdServer) {
-	ctx, cancel := context.WithTimeout(ctx, maintenanceTimeout)
-	defer cancel()
 	for _, alarm := range server.Alarms() {
 		if alarm.Alarm == pb.AlarmType_NOSPACE && alarm.MemberID == uint64(server.MemberID()) && server.Backend().Size() < quotaBytes*9/10 {
+			ctx, cancel := context.WithTimeout(ctx, maintenanceTimeout)
 			_, err := server.Alarm(ctx, &pb.AlarmRequest{Action: pb.AlarmRequest_DEACTIVATE, MemberID: alarm.MemberID, Alarm: alarm.Alarm})
+			cancel()
 			r.logger.Warn("clear quota alarm", "error", err)
 		}
 	}

@@ -33,6 +33,7 @@ const (
 	// quotaBytes is etcd's suggested maximum, about 10 times a shard of videosPerShard.
 	quotaBytes    = 8 << 30
 	electionTicks = 10
+	checkInterval = 200 * time.Millisecond
 	// handoverTimeout bounds the transfer of leadership at shutdown, when the peers may be stopping too.
 	handoverTimeout = 300 * time.Millisecond
 )
@@ -79,17 +80,15 @@ func (r *replica) serve(ctx context.Context) error {
 	r.server.Store(server)
 	defer r.server.Store(nil)
 	r.logger.Info("serving", "revision", server.KV().Rev())
-	incarnationTicker, compactionTimer := time.NewTicker(incarnationCheckInterval), time.NewTimer(r.getCompactionDelay(time.Now()))
-	for ready := server.ReadyNotify(); ; {
+	checkTicker, compactionTimer := time.NewTicker(checkInterval), time.NewTimer(r.getCompactionDelay(time.Now()))
+	for {
 		select {
-		case <-ready:
-			ready = nil
-			r.clearQuotaAlarm(ctx, server)
 		case err := <-failures:
 			return err
 		case <-server.StopNotify():
 			return errors.New("etcd has stopped")
-		case <-incarnationTicker.C:
+		case <-checkTicker.C:
+			r.clearQuotaAlarm(ctx, server)
 			if err := r.saveIncarnation(ctx, server); err != nil {
 				return err
 			}

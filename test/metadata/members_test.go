@@ -15,6 +15,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+	grpccredentials "google.golang.org/grpc/credentials"
 
 	"github.com/sovira/vodstore/internal/catalog"
 	"github.com/sovira/vodstore/internal/catalog/catalogtest"
@@ -185,6 +187,16 @@ func (g *memberGroup) findLeader() (leader int) {
 		return leader >= 0
 	})
 	return leader
+}
+
+// connectToFirstShard returns a connection to etcd itself on one member.
+func (g *memberGroup) connectToFirstShard(index int) *grpc.ClientConn {
+	addresses, err := catalog.GetShardAddresses(g.identity.Members[index].Address, 0)
+	require.NoError(g.t, err)
+	connection, err := grpc.NewClient(addresses.Client, grpc.WithTransportCredentials(grpccredentials.NewTLS(g.identity.NewTLSConfig())))
+	require.NoError(g.t, err)
+	g.t.Cleanup(func() { connection.Close() })
+	return connection
 }
 
 // requireUnavailable checks that the catalog answers no read for longer than several elections.

@@ -11,8 +11,10 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/sovira/vodstore/internal/catalog"
+	"github.com/sovira/vodstore/internal/catalog/catalogtest"
 	"github.com/sovira/vodstore/internal/control"
 	"github.com/sovira/vodstore/internal/metadata"
 	"github.com/sovira/vodstore/internal/testcluster"
@@ -149,6 +151,25 @@ func TestEveryShardIsCompacted(t *testing.T) {
 		return compacted[0] > 1 && compacted[1] > 1
 	})
 	g.requireVideos(records)
+}
+
+func TestRestartClearsQuotaAlarm(t *testing.T) {
+	t.Parallel()
+	g := startMemberGroup(t, 3, 1)
+	records := g.commitVideos()
+	leader := g.findLeader()
+	follower := (leader + 1) % 3
+	status, err := pb.NewMaintenanceClient(g.connectToFirstShard(follower)).Status(t.Context(), &pb.StatusRequest{})
+	require.NoError(t, err)
+	g.kill(follower) // it is below the quota, so it would clear its alarm at once
+	_, err = pb.NewMaintenanceClient(g.connectToFirstShard(leader)).Alarm(t.Context(),
+		&pb.AlarmRequest{Action: pb.AlarmRequest_ACTIVATE, MemberID: status.Header.MemberId, Alarm: pb.AlarmType_NOSPACE})
+	require.NoError(t, err)
+	require.ErrorContains(t, catalogtest.Commit(t.Context(), g.client, catalogtest.NewRecord("refused", 1)), "database space exceeded")
+	g.requireVideos(records)
+	g.startAndWait(follower)
+	g.waitUntil(waitTimeout, "the alarm is cleared", func([]metadata.Status) bool { return g.readMetric(leader, "alarms")[0] == 0 })
+	g.commitVideos()
 }
 
 func TestShardListenersRequireClientCertificate(t *testing.T) {

@@ -21,8 +21,6 @@ import (
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"golang.org/x/sync/errgroup"
-	"google.golang.org/grpc"
-	grpccredentials "google.golang.org/grpc/credentials"
 
 	"github.com/sovira/vodstore/internal/catalog"
 	"github.com/sovira/vodstore/internal/catalog/catalogtest"
@@ -141,14 +139,9 @@ func listRandomPages(b *testing.B, client *catalog.Catalog) {
 
 // compactFirstShard does what a shard's leader does at its turn, and waits for the end.
 func (g *memberGroup) compactFirstShard() {
-	addresses, err := catalog.GetShardAddresses(g.identity.Members[g.findLeader()].Address, 0)
-	require.NoError(g.t, err)
-	connection, err := grpc.NewClient(addresses.Client, grpc.WithTransportCredentials(grpccredentials.NewTLS(g.identity.NewTLSConfig())))
-	require.NoError(g.t, err)
-	defer connection.Close()
 	ctx, cancel := context.WithTimeout(g.t.Context(), operationTimeout)
 	defer cancel()
-	client := pb.NewKVClient(connection)
+	client := pb.NewKVClient(g.connectToFirstShard(g.findLeader()))
 	response, err := client.Range(ctx, &pb.RangeRequest{Key: []byte("any")})
 	require.NoError(g.t, err)
 	_, err = client.Compact(ctx, &pb.CompactionRequest{Revision: response.Header.Revision, Physical: true})
