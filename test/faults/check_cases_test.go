@@ -1,0 +1,68 @@
+package faults_test
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/zeebo/xxh3"
+)
+
+// TestChecker gives the checker short histories whose verdict is known.
+func TestChecker(t *testing.T) {
+	contents := map[string]content{"v1": {Offset: 1, Size: 300, SegmentBytes: 100}, "v2": {Offset: 1000, Size: 300, SegmentBytes: 100}}
+	describe := func(version string) []recordDigest {
+		return []recordDigest{{ID: "a", Version: version, SHA256: fmt.Sprintf("%x", sha256.Sum256(contents[version].getBytes())), Size: 300, DistinctHomes: 12}}
+	}
+	upload := func(version string) operation {
+		return operation{Kind: kindUpload, Status: 201, Content: contents[version], Version: version, Records: describe(version)}
+	}
+	lookUp := func(version string) operation {
+		return operation{Kind: kindLookup, Status: 200, Version: version, Records: describe(version)}
+	}
+	readSegment := func(version, sentVersion string, index, sentIndex int) operation {
+		sent := contents[sentVersion].getBytes()[100*sentIndex:][:100]
+		return operation{Kind: kindSegment, Status: 200, Version: version, Index: index, BodyBytes: 100, BodyHash: xxh3.Hash(sent)}
+	}
+	fail := func(kind operationKind, status int, gateway string) operation {
+		return operation{Kind: kind, Status: status, Error: "failed", Gateway: gateway}
+	}
+	deletion, absent := operation{Kind: kindDelete, Status: 204}, fail(kindLookup, 404, "")
+	unknownUpload, missingSegment, sharedHome := fail(kindUpload, 0, "faulty"), fail(kindSegment, 404, ""), upload("v1")
+	unknownUpload.Content, missingSegment.Version, sharedHome.Records[0].DistinctHomes = contents["v2"], "v1", 11
+
+	for name, example := range map[string]struct {
+		history  []operation
+		expected promise
+	}{
+		"correct":                  {[]operation{upload("v1"), upload("v2"), lookUp("v2"), readSegment("v1", "v1", 2, 2), deletion, absent, missingSegment}, ""},
+		"late unknown upload":      {[]operation{upload("v1"), unknownUpload, lookUp("v1"), lookUp("v2")}, ""},
+		"unknown delete":           {[]operation{upload("v1"), fail(kindDelete, 503, "faulty"), lookUp("v1")}, ""},
+		"lost upload":              {[]operation{upload("v1"), absent}, promiseLinearizable},
+		"upload missing in a list": {[]operation{upload("v1"), {Kind: kindList, Status: 200}}, promiseLinearizable},
+		"stale lookup":             {[]operation{upload("v1"), upload("v2"), lookUp("v1")}, promiseLinearizable},
+		"undone delete":            {[]operation{upload("v1"), deletion, lookUp("v1")}, promiseLinearizable},
+		"undone unknown upload":    {[]operation{upload("v1"), unknownUpload, lookUp("v2"), lookUp("v1")}, promiseLinearizable},
+		"stale segment":            {[]operation{upload("v1"), upload("v2"), readSegment("v2", "v1", 0, 0)}, promiseBytes},
+		"reordered segment":        {[]operation{upload("v1"), readSegment("v1", "v1", 0, 1)}, promiseBytes},
+		"eleven servers":           {[]operation{sharedHome}, promiseRecord},
+		"replaced version is gone": {[]operation{upload("v1"), upload("v2"), missingSegment}, promiseReadable},
+		"failed download":          {[]operation{upload("v1"), fail(kindDownload, 503, "")}, promiseReadable},
+		"failed delete":            {[]operation{fail(kindDelete, 503, "")}, promiseWritable},
+	} {
+		for index := range example.history {
+			next := &example.history[index]
+			next.ID, next.Call, next.Return = "a", int64(2*index), int64(2*index+1)
+		}
+		violations := checkHistory(example.history, []fault{{End: int64(time.Second), Excuses: []string{"faulty"}}})
+		var expected []promise
+		if example.expected != "" {
+			expected = append(expected, example.expected)
+		}
+		assert.Equal(t, expected, slices.Collect(maps.Keys(violations)), "%s: %v", name, violations)
+	}
+}

@@ -1,0 +1,178 @@
+package faults_test
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/sovira/vodstore/internal/video"
+)
+
+// promise names what a violation breaks.
+type promise string
+
+const (
+	promiseBytes        promise = "wrong bytes"
+	promiseRecord       promise = "wrong record"
+	promiseLinearizable promise = "lost or stale write"
+	promiseReadable     promise = "unreadable video"
+	promiseWritable     promise = "refused write"
+)
+
+// checker checks a history. It uses nothing but the history and the times of the faults.
+type checker struct {
+	history    []operation
+	faults     []fault
+	byID       map[string][]*operation
+	uploads    map[string]*operation // by version
+	violations map[promise][]string
+}
+
+func checkHistory(history []operation, faults []fault) map[promise][]string {
+	c := &checker{history: history, faults: faults, byID: map[string][]*operation{}, uploads: map[string]*operation{}, violations: map[promise][]string{}}
+	for index := range history {
+		if next := &history[index]; next.Kind == kindUpload || next.Kind == kindDelete {
+			c.byID[next.ID] = append(c.byID[next.ID], next)
+		}
+	}
+	c.checkRecords()
+	for index := range history {
+		c.checkBytes(&history[index])
+	}
+	for index := range history {
+		c.checkAvailability(&history[index])
+	}
+	c.checkLinearizability()
+	return c.violations
+}
+
+func (c *checker) report(broken promise, subject *operation, format string, arguments ...any) {
+	c.violations[broken] = append(c.violations[broken], fmt.Sprintf("%s to %s: %s of %s %.8s on %s: %s",
+		formatTime(subject.Call), formatTime(subject.Return), subject.Kind, subject.ID, subject.Version, subject.Gateway, fmt.Sprintf(format, arguments...)))
+}
+
+// checkRecords maps each version to the upload whose bytes its records describe.
+func (c *checker) checkRecords() {
+	type fingerprint struct {
+		id, sha256 string
+		size       int64
+	}
+	sent := map[fingerprint]*operation{}
+	for id, writes := range c.byID {
+		for _, write := range writes {
+			if write.Kind == kindUpload && !write.IsUnsent {
+				sent[fingerprint{id, fmt.Sprintf("%x", sha256.Sum256(write.Content.getBytes())), int64(write.Content.Size)}] = write
+			}
+		}
+	}
+	for index := range c.history {
+		next := &c.history[index]
+		for position, record := range next.Records {
+			upload, known := sent[fingerprint{record.ID, record.SHA256, record.Size}], c.uploads[record.Version]
+			switch {
+			case upload == nil || known != nil && known != upload || next.Kind == kindUpload && upload != next:
+				c.report(promiseRecord, next, "%+v does not describe the uploaded bytes", record)
+				continue
+			case record.DistinctHomes != video.TotalFragments:
+				c.report(promiseRecord, next, "%+v has fewer than 12 distinct servers", record)
+			case !strings.HasPrefix(record.ID, next.ID) || next.Kind != kindList && record.ID != next.ID:
+				c.report(promiseRecord, next, "%+v was not requested", record)
+			case position > 0 && next.Records[position-1].ID >= record.ID:
+				c.report(promiseRecord, next, "%+v is out of order", record)
+			}
+			c.uploads[record.Version] = upload
+		}
+	}
+}
+
+// matchesContent reports whether the response is what the request selects from sent. An
+// interrupted response must be a prefix of that.
+func matchesContent(read *operation, sent content) bool {
+	first, length := read.First, read.Length
+	switch {
+	case read.Kind == kindPlaylist:
+		return !read.isSuccess() || read.Index == (sent.Size+sent.SegmentBytes-1)/sent.SegmentBytes
+	case read.Kind == kindSegment:
+		first, length = read.Index*sent.SegmentBytes, sent.SegmentBytes
+	case length == 0:
+		length = sent.Size
+	}
+	expected := sent.getBytes()[min(first, sent.Size):min(first+length, sent.Size)]
+	if !read.isSuccess() {
+		expected = expected[:min(len(expected), read.BodyBytes)]
+	}
+	return read.BodyBytes == len(expected) && read.BodyHash == xxh3.Hash(expected)
+}
+
+func (c *checker) checkBytes(read *operation) {
+	if read.Status/100 != 2 || !slices.Contains([]operationKind{kindDownload, kindPlaylist, kindSegment}, read.Kind) {
+		return
+	}
+	if upload := c.uploads[read.Version]; upload != nil {
+		if upload.ID != read.ID || !matchesContent(read, upload.Content) {
+			c.report(promiseBytes, read, "index %d, range %d+%d: the %d received bytes differ from %+v", read.Index, read.First, read.Length, read.BodyBytes, upload.Content)
+		}
+		return
+	}
+	// No record of the version was seen, so it must be an upload whose outcome is unknown.
+	index := slices.IndexFunc(c.byID[read.ID], func(write *operation) bool {
+		return write.Kind == kindUpload && !write.isSuccess() && !write.IsUnsent && matchesContent(read, write.Content)
+	})
+	if index < 0 {
+		c.report(promiseBytes, read, "index %d: the %d received bytes match no upload", read.Index, read.BodyBytes)
+	} else if read.BodyBytes >= minIdentifyingBytes {
+		c.uploads[read.Version] = c.byID[read.ID][index]
+	}
+}
+
+// minIdentifyingBytes random bytes match only one upload.
+const minIdentifyingBytes = 8
+
+func (c *checker) checkAvailability(request *operation) {
+	isNotFound := request.Status == http.StatusNotFound
+	switch {
+	case request.isSuccess():
+		return
+	case isNotFound && slices.Contains([]operationKind{kindLookup, kindStart, kindDownload}, request.Kind):
+		return // The linearizability check decides.
+	case request.Kind == kindStart && request.Status == http.StatusServiceUnavailable && strings.Contains(request.Error, "no capacity for another stream"):
+		return // P4 allows it.
+	case request.Version != "" && (isNotFound || request.Status/100 == 2) && c.mayBeDeleted(request):
+		return
+	case request.Status/100 != 4 && c.isExcused(request):
+		return
+	}
+	broken := promiseReadable
+	if request.Kind == kindUpload || request.Kind == kindDelete {
+		broken = promiseWritable
+	}
+	var active []string
+	for _, injected := range c.faults {
+		if injected.overlaps(request) {
+			active = append(active, fmt.Sprint(injected.Kind, injected.Targets))
+		}
+	}
+	c.report(broken, request, "status %d, %s; faults: %s", request.Status, request.Error, strings.Join(active, ", "))
+}
+
+// mayBeDeleted reports whether a delete may have ended the version before read returned.
+func (c *checker) mayBeDeleted(read *operation) bool {
+	upload := c.uploads[read.Version]
+	return slices.ContainsFunc(c.byID[read.ID], func(write *operation) bool {
+		return write.Kind == kindDelete && !write.IsUnsent && write.Call < read.Return && (upload == nil || getLatestEffect(write) > upload.Call)
+	})
+}
+
+func (f *fault) overlaps(request *operation) bool {
+	return f.Start <= request.Return && request.Call <= f.End
+}
+
+func (c *checker) isExcused(request *operation) bool {
+	return slices.ContainsFunc(c.faults, func(injected fault) bool {
+		return injected.overlaps(request) && (slices.Contains(injected.Excuses, everyGateway) || slices.Contains(injected.Excuses, request.Gateway))
+	})
+}

@@ -1,0 +1,125 @@
+package faults_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/sovira/vodstore/internal/catalog"
+	"github.com/sovira/vodstore/internal/localcluster"
+	"github.com/sovira/vodstore/internal/video"
+)
+
+// listCopyFiles returns the paths of a storage node's fragment files by copy key.
+func listCopyFiles(process *localcluster.Process) map[string]string {
+	paths, _ := filepath.Glob(filepath.Join(process.DataDirectory, "copies", "*")) // The pattern is valid.
+	files := map[string]string{}
+	for _, path := range paths {
+		key, _, _ := strings.Cut(filepath.Base(path), ".")
+		if strings.HasSuffix(path, ".tmp") {
+			key = filepath.Base(path)
+		}
+		files[key] = path
+	}
+	return files
+}
+
+// corruptions change the content of a fragment file. other is the content of another one.
+var corruptions = map[string]func(random *rand.Rand, data, other []byte) []byte{
+	"flip-one-bit": func(random *rand.Rand, data, _ []byte) []byte {
+		data[random.IntN(len(data))] ^= 1 << random.IntN(8)
+		return data
+	},
+	"flip-every-block": func(random *rand.Rand, data, _ []byte) []byte {
+		for offset := getHeaderSize(data) + random.IntN(100); offset < len(data); offset += 100 {
+			data[offset] ^= 0x10
+		}
+		return data
+	},
+	"truncate":   func(random *rand.Rand, data, _ []byte) []byte { return data[:random.IntN(len(data))] },
+	"stale-file": func(_ *rand.Rand, _, other []byte) []byte { return other },
+	"stale-blocks": func(_ *rand.Rand, data, other []byte) []byte {
+		copy(data[getHeaderSize(data):], other[getHeaderSize(other):])
+		return data
+	},
+	"remove": func(*rand.Rand, []byte, []byte) []byte { return nil },
+}
+
+// getHeaderSize follows docs/formats.md.
+func getHeaderSize(data []byte) int { return min(79+int(data[5]), len(data)) }
+
+// corruptFile changes the file in place, as a failing disk does, and reports whether it did.
+func corruptFile(random *rand.Rand, kind, path, otherPath string) bool {
+	data, err := os.ReadFile(path)
+	other, otherErr := os.ReadFile(otherPath)
+	if err != nil || otherErr != nil || min(len(data), len(other)) < 80 {
+		return false // The node has deleted one, or an earlier fault has truncated it.
+	}
+	original := slices.Clone(data)
+	if data = corruptions[kind](random, data, other); data == nil {
+		return os.Remove(path) == nil
+	} else if bytes.Equal(data, original) {
+		return false // The other file had been overwritten with this one.
+	}
+	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	_, err = file.Write(data)
+	return errors.Join(err, file.Truncate(int64(len(data)))) == nil
+}
+
+func copyDirectory(source, destination string) error {
+	if err := os.RemoveAll(destination); err != nil {
+		return err
+	}
+	return runCommand("cp", "-a", "--sparse=always", source, destination)
+}
+
+// reference is why the catalog needs a file.
+type reference int
+
+const (
+	referenceIntent reference = iota + 1
+	referenceExtra
+	referenceHome
+)
+
+// listReferences returns the copy keys that the catalog refers to, by storage node name. It reads
+// intents before records, so a commit during the scan hides no copy.
+func listReferences(ctx context.Context, store *catalog.Catalog) (map[string]map[string]reference, error) {
+	nodes, err := store.ListNodes(ctx)
+	if err != nil {
+		return nil, err
+	}
+	byID, byName := map[video.NodeID]map[string]reference{}, map[string]map[string]reference{}
+	for _, node := range nodes {
+		byName[node.Name] = map[string]reference{}
+		byID[node.ID] = byName[node.Name]
+	}
+	add := func(kind reference, version video.Version, copies ...video.Copy) error {
+		for _, stored := range copies {
+			byID[stored.Node][stored.Key(version).String()] = kind
+		}
+		return nil
+	}
+	for shard := range store.ShardCount() {
+		err = errors.Join(err,
+			store.ScanUploads(ctx, shard, func(upload video.Reference, intent catalog.UploadIntent) error {
+				return add(referenceIntent, upload.Version, intent.Copies...)
+			}),
+			store.ScanCopyIntents(ctx, shard, func(intent catalog.CopyIntent) error {
+				return add(referenceIntent, intent.Reference.Version, intent.Copy)
+			}),
+			store.ScanPlacements(ctx, shard, func(placement *video.Placement) error {
+				return errors.Join(add(referenceExtra, placement.Version, placement.Extras...), add(referenceHome, placement.Version, placement.Homes[:]...))
+			}))
+	}
+	return byName, err
+}

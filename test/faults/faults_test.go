@@ -1,0 +1,180 @@
+// Package faults_test records what clients send and receive while nodes fail, and checks the
+// record against docs/guarantees.md.
+package faults_test
+
+import (
+	"cmp"
+	"context"
+	"flag"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"github.com/zeebo/xxh3"
+
+	"github.com/sovira/vodstore/internal/catalog"
+	"github.com/sovira/vodstore/internal/cluster"
+	"github.com/sovira/vodstore/internal/control"
+	"github.com/sovira/vodstore/internal/credentials"
+	"github.com/sovira/vodstore/internal/localcluster"
+	"github.com/sovira/vodstore/internal/testcluster"
+)
+
+var (
+	seed            = flag.Uint64("seed", 1, "seed of the faults and the requests")
+	duration        = flag.Duration("duration", 30*time.Second, "how long clients run and faults are injected")
+	isLong          = flag.Bool("long", false, "run for 30 minutes and require 1,000 faults")
+	clientCount     = flag.Int("clients", 16, "number of concurrent clients")
+	clientPause     = flag.Duration("client-pause", 150*time.Millisecond, "mean pause between the actions of a client")
+	executableFlag  = flag.String("executable", "", "vodstore binary to test (default: built from this tree)")
+	outputDirectory = flag.String("output", "", "directory that keeps history.jsonl, faults.jsonl and the cluster's files")
+	gatewayList     = flag.String("gateways", "", "comma-separated gateway URLs for TestExternalCluster; the token is $VODSTORE_TOKEN")
+)
+
+const (
+	// 12 storage nodes accept uploads while 4 are impaired, 1 is draining and 1 has just been undrained.
+	storageNodeCount = 18
+	shardCount       = 2
+	repairDelay      = 3 * time.Second
+	longDuration     = 30 * time.Minute
+	longFaultCount   = 1000
+	historyFile      = "history.jsonl"
+	faultsFile       = "faults.jsonl"
+)
+
+func newRandom(purpose string, index int) *rand.Rand {
+	return rand.New(rand.NewPCG(*seed, xxh3.HashString(purpose)+uint64(index)))
+}
+
+// TestLocalCluster injects faults into a cluster of 26 processes on this machine.
+func TestLocalCluster(t *testing.T) {
+	executable, isInNamespace := os.LookupEnv(namespaceVariable)
+	if isInNamespace {
+		executable = prepareNamespace(t, executable)
+	} else {
+		if executable = *executableFlag; executable == "" {
+			executable = testcluster.BuildExecutable(t)
+		}
+		if runInNetworkNamespace(t, executable) {
+			return
+		}
+	}
+	directory := cmp.Or(*outputDirectory, t.TempDir())
+	faulty := startInjector(t, executable, directory)
+	if isInNamespace {
+		faulty.network = newNetwork(t, faulty.cluster.Processes)
+	}
+	clients := newWorkload(t, faulty.cluster.Gateways, faulty.cluster.Token)
+	if *isLong {
+		*duration = longDuration
+	}
+	faultContext, stopFaults := context.WithTimeout(t.Context(), *duration)
+	defer stopFaults()
+	var group sync.WaitGroup
+	group.Go(func() { clients.run(faultContext) })
+	faulty.run(faultContext)
+	group.Wait()
+
+	assert.Empty(t, faulty.cluster.DescribeExits())
+	faulty.checkFiles()
+	clients.checkRedundancy(t)
+	clients.checkCollection(t, 0)
+	history, faults := clients.history.list(), faulty.faults.list()
+	writeLines(t, filepath.Join(directory, historyFile), history)
+	writeLines(t, filepath.Join(directory, faultsFile), faults)
+	reportResult(t, history, faults)
+	if *isLong {
+		assert.GreaterOrEqual(t, len(faults), longFaultCount)
+	}
+}
+
+func startInjector(t *testing.T, executable, directory string) *injector {
+	started := testcluster.Start(t, localcluster.Config{
+		Executable: executable, Directory: filepath.Join(directory, "cluster"),
+		StorageNodes: storageNodeCount, Gateways: 3, ShardCount: shardCount, CacheBytes: 1 << 20, AllowInjection: true,
+		ExtraFlags: map[cluster.Role][]string{
+			cluster.RoleController: {"--repair-delay", repairDelay.String(), "--move-grace", "500ms", "--extra-copy-fraction", "0.5"},
+			cluster.RoleGateway:    {"--stream-lifetime", streamLifetime.String()},
+			cluster.RoleMetadata:   {"--compaction-interval", "20s"},
+		},
+	})
+	identity, err := credentials.Load(started.CredentialsDirectory)
+	require.NoError(t, err)
+	store, err := catalog.Open(identity)
+	require.NoError(t, err)
+	t.Cleanup(func() { store.Close() })
+	admin, err := started.NewClient()
+	require.NoError(t, err)
+	for index, name := range started.ListNames(cluster.RoleStorage) {
+		require.NoError(t, admin.SetInjection(t.Context(), name, serviceTimes[index%len(serviceTimes)]))
+	}
+	return &injector{
+		t: t, cluster: started.Cluster, catalog: store, admin: admin,
+		nodeClient: control.NewHTTPClient(identity.NewTLSConfig()), isBusy: map[*localcluster.Process]bool{},
+	}
+}
+
+// TestExternalCluster runs the clients against an otherwise idle cluster into which something else
+// injects faults. They must end within -duration.
+func TestExternalCluster(t *testing.T) {
+	if *gatewayList == "" {
+		t.Skip("-gateways is not set")
+	}
+	require.NotEmpty(t, *outputDirectory, "-output")
+	clients := newWorkload(t, strings.Split(*gatewayList, ","), os.Getenv("VODSTORE_TOKEN"))
+	ctx, cancel := context.WithTimeout(t.Context(), *duration)
+	defer cancel()
+	clients.run(ctx)
+	clients.checkRedundancy(t)
+	clients.checkCollection(t, 0)
+	history := clients.history.list()
+	writeLines(t, filepath.Join(*outputDirectory, historyFile), history)
+	t.Logf("to check availability too, list the faults in %s and run TestRecordedHistory", filepath.Join(*outputDirectory, faultsFile))
+	reportResult(t, history, []fault{{Kind: "unknown", End: getTime(), Excuses: []string{everyGateway}}})
+}
+
+// TestRecordedHistory checks the files of an earlier run.
+func TestRecordedHistory(t *testing.T) {
+	if _, err := os.Stat(filepath.Join(*outputDirectory, faultsFile)); err != nil {
+		t.Skipf("-output has no %s", faultsFile)
+	}
+	reportResult(t, readLines[operation](t, filepath.Join(*outputDirectory, historyFile)), readLines[fault](t, filepath.Join(*outputDirectory, faultsFile)))
+}
+
+func reportResult(t *testing.T, history []operation, faults []fault) {
+	faultCounts, successCounts, failureCounts := map[string]int{}, map[operationKind]int{}, map[string]int{}
+	for _, injected := range faults {
+		words := strings.Fields(injected.Kind)
+		faultCounts[strings.Join(words[:min(2, len(words))], " ")]++
+	}
+	extraCopyCount := 0
+	for _, past := range history {
+		if past.isSuccess() {
+			successCounts[past.Kind]++
+		} else {
+			failureCounts[fmt.Sprint(past.Kind, " ", past.Status)]++
+		}
+		for _, record := range past.Records {
+			extraCopyCount = max(extraCopyCount, record.ExtraCopies)
+		}
+	}
+	t.Logf("seed %d, %d faults: %v", *seed, len(faults), faultCounts)
+	t.Logf("%d requests; successful: %v; others by status: %v; most extra copies of a video: %d", len(history), successCounts, failureCounts, extraCopyCount)
+	for _, kind := range []operationKind{kindUpload, kindDelete, kindLookup, kindList, kindDownload, kindStart, kindPlaylist, kindSegment} {
+		assert.Positive(t, successCounts[kind], "successful requests of kind %s", kind)
+	}
+	violations := checkHistory(history, faults)
+	for _, broken := range slices.Sorted(maps.Keys(violations)) {
+		descriptions := violations[broken]
+		t.Errorf("%s, %d times:\n%s", broken, len(descriptions), strings.Join(descriptions[:min(len(descriptions), 100)], "\n"))
+	}
+}

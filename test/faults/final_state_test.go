@@ -1,0 +1,97 @@
+package faults_test
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/sovira/vodstore/internal/cluster"
+	"github.com/sovira/vodstore/internal/video"
+)
+
+// quietTimeout covers an upload intent's expiry, a scrub pass and a full audit.
+const quietTimeout = 3 * time.Minute
+
+// checkRedundancy waits until every video has 12 intact fragments, then records a download of each.
+func (w *workload) checkRedundancy(t *testing.T) {
+	var listing operation
+	deadline := time.Now().Add(quietTimeout)
+	assert.NoError(t, waitUntil(quietTimeout, func(context.Context) error {
+		if listing = w.listVideos(w.gateways[0], w.prefix); !listing.isSuccess() {
+			return fmt.Errorf("list: %s", listing.Error)
+		}
+		return nil
+	}))
+	var group errgroup.Group
+	group.SetLimit(8)
+	for index, record := range listing.Records {
+		group.Go(func() error {
+			defer w.download(w.gateways[index%len(w.gateways)], record.ID, 0, 0)
+			return waitUntil(time.Until(deadline), func(ctx context.Context) error {
+				verification, err := w.admin.VerifyVideo(ctx, record.ID)
+				if err == nil && verification.HealthyFragments != video.TotalFragments {
+					err = fmt.Errorf("no full redundancy: %+v", verification)
+				}
+				return err
+			})
+		})
+	}
+	assert.NoError(t, group.Wait())
+}
+
+// checkCollection deletes every video and waits until the nodes hold at most maxCopyCount files.
+func (w *workload) checkCollection(t *testing.T, maxCopyCount int64) {
+	ids := map[string]bool{}
+	for _, past := range w.history.list() {
+		if past.Kind == kindUpload && !ids[past.ID] {
+			ids[past.ID] = true
+			w.deleteVideo(w.gateways[len(ids)%len(w.gateways)], past.ID)
+		}
+	}
+	w.listVideos(w.gateways[0], w.prefix)
+	assert.NoError(t, waitUntil(quietTimeout, func(ctx context.Context) error {
+		count, err := w.countCopies(ctx)
+		if err == nil && count > maxCopyCount {
+			err = fmt.Errorf("%d fragment files remain after all videos were deleted, expected %d", count, maxCopyCount)
+		}
+		return err
+	}))
+}
+
+func (w *workload) countCopies(ctx context.Context) (count int64, err error) {
+	nodes, err := w.admin.ListNodes(ctx)
+	for _, node := range nodes {
+		if count += node.CopyCount; node.State == "down" || node.State == "starting" {
+			return 0, fmt.Errorf("%s is %s", node.Name, node.State)
+		}
+	}
+	return count, err
+}
+
+// checkFiles waits until the files on the disks are exactly those that the records refer to.
+func (i *injector) checkFiles() {
+	assert.NoError(i.t, waitUntil(quietTimeout, func(ctx context.Context) error {
+		references, err := listReferences(ctx, i.catalog)
+		if err != nil {
+			return err
+		}
+		for _, name := range i.cluster.ListNames(cluster.RoleStorage) {
+			files := listCopyFiles(i.cluster.GetProcess(name))
+			for key, path := range files {
+				if references[name][key] < referenceExtra {
+					return fmt.Errorf("no record refers to %s", path)
+				}
+			}
+			for key, kind := range references[name] {
+				if kind >= referenceExtra && files[key] == "" {
+					return fmt.Errorf("%s lacks the copy %s", name, key)
+				}
+			}
+		}
+		return nil
+	}))
+}

@@ -1,0 +1,140 @@
+package faults_test
+
+import (
+	"bufio"
+	"encoding/json"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+type operationKind string
+
+const (
+	kindUpload   operationKind = "upload"
+	kindDelete   operationKind = "delete"
+	kindLookup   operationKind = "lookup"
+	kindList     operationKind = "list"
+	kindDownload operationKind = "download"
+	kindStart    operationKind = "start"
+	kindPlaylist operationKind = "playlist"
+	kindSegment  operationKind = "segment"
+)
+
+// operation is one HTTP request and its response. Times are Unix nanoseconds.
+type operation struct {
+	Kind    operationKind
+	ID      string // the prefix for kindList
+	Gateway string
+	Call    int64
+	Return  int64
+	Status  int    `json:",omitempty"` // 0 without a response
+	Error   string `json:",omitempty"` // a transport error, or the body of an error response
+	// IsUnsent means that no connection was established, so the request had no effect.
+	IsUnsent bool `json:",omitempty"`
+
+	Content content `json:",omitzero"` // what an upload sent
+	// Version is the one that the response named, or that the stream's URI requested.
+	Version string         `json:",omitempty"`
+	Records []recordDigest `json:",omitempty"`
+	// First and Length are the requested byte range of a download. Length 0 requests all bytes.
+	First  int `json:",omitempty"`
+	Length int `json:",omitempty"`
+	// Index is a segment's position in its playlist, or the number of segments in a playlist.
+	Index     int    `json:",omitempty"`
+	BodyBytes int    `json:",omitempty"`
+	BodyHash  uint64 `json:",omitempty"`
+}
+
+// recordDigest is the part of a video's record that the checks use.
+type recordDigest struct {
+	ID, Version, SHA256 string
+	Size                int64
+	DistinctHomes       int
+	ExtraCopies         int `json:",omitempty"`
+}
+
+func (o *operation) isSuccess() bool { return o.Error == "" && o.Status/100 == 2 }
+
+// content identifies the bytes of one upload: a window of contentPool.
+type content struct {
+	Offset, Size, SegmentBytes int
+}
+
+const contentPoolBytes = 32 << 20
+
+var contentPool = sync.OnceValue(func() []byte {
+	pool := make([]byte, contentPoolBytes+maxVideoBytes)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(pool) // It never fails.
+	return pool
+})
+
+func (c content) getBytes() []byte { return contentPool()[c.Offset : c.Offset+c.Size] }
+
+// everyGateway in fault.Excuses marks a fault beyond the limits of the availability guarantees.
+const everyGateway = "*"
+
+// fault is one injected fault, from before its injection until its targets have recovered.
+type fault struct {
+	Kind       string
+	Targets    []string
+	Start, End int64
+	// Excuses lists the gateway URLs whose requests may fail during the fault.
+	Excuses []string `json:",omitempty"`
+}
+
+// recorder collects values from concurrent goroutines.
+type recorder[T any] struct {
+	mutex  sync.Mutex
+	values []T
+}
+
+func (r *recorder[T]) add(value T) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.values = append(r.values, value)
+}
+
+func (r *recorder[T]) list() []T {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return slices.Clone(r.values)
+}
+
+var clockOrigin = time.Now()
+
+// getTime returns a monotonic time in Unix nanoseconds.
+func getTime() int64 { return clockOrigin.UnixNano() + int64(time.Since(clockOrigin)) }
+
+func formatTime(nanoseconds int64) string {
+	return time.Unix(0, nanoseconds).UTC().Format("15:04:05.000")
+}
+
+func writeLines[T any](t *testing.T, path string, values []T) {
+	file, err := os.Create(path)
+	require.NoError(t, err)
+	defer file.Close()
+	writer := bufio.NewWriter(file)
+	encoder := json.NewEncoder(writer)
+	for _, value := range values {
+		require.NoError(t, encoder.Encode(value))
+	}
+	require.NoError(t, writer.Flush())
+}
+
+func readLines[T any](t *testing.T, path string) (values []T) {
+	file, err := os.Open(path)
+	require.NoError(t, err)
+	defer file.Close()
+	for decoder := json.NewDecoder(file); decoder.More(); {
+		var value T
+		require.NoError(t, decoder.Decode(&value))
+		values = append(values, value)
+	}
+	return values
+}

@@ -1,0 +1,177 @@
+package faults_test
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/sovira/vodstore/client"
+	"github.com/sovira/vodstore/internal/catalog"
+	"github.com/sovira/vodstore/internal/cluster"
+	"github.com/sovira/vodstore/internal/control"
+	"github.com/sovira/vodstore/internal/localcluster"
+	"github.com/sovira/vodstore/internal/video"
+)
+
+const (
+	// recoveryTimeout bounds a restart, a repair or a drain, which other faults may delay.
+	recoveryTimeout = 3 * time.Minute
+	// A node that answers again counts as impaired for settleTime, in which its peers reconnect.
+	settleTime = 2 * time.Second
+)
+
+// injector applies faults to a local cluster. Each lane applies one fault at a time and waits until
+// its targets have recovered, so the number of lanes bounds the number of impaired nodes.
+type injector struct {
+	t          *testing.T
+	cluster    *localcluster.Cluster
+	network    *network // nil without a network namespace
+	catalog    *catalog.Catalog
+	nodeClient *http.Client
+	admin      *client.Client
+	faults     recorder[fault]
+
+	mutex  sync.Mutex
+	isBusy map[*localcluster.Process]bool
+}
+
+// faultType is one kind of fault. apply returns once the fault has been undone.
+type faultType struct {
+	name  string
+	apply func(*injection) error
+}
+
+// injection is one fault in progress.
+type injection struct {
+	*injector
+	fault
+	ctx     context.Context // ends with the run; recovery continues after it
+	random  *rand.Rand
+	role    cluster.Role
+	claimed []*localcluster.Process
+}
+
+func (i *injector) run(ctx context.Context) {
+	var group sync.WaitGroup
+	startLanes := func(name string, role cluster.Role, laneCount int, maxPause time.Duration, types []faultType) {
+		for index := range laneCount {
+			group.Go(func() { i.runLane(ctx, newRandom(name, index), role, maxPause, types) })
+		}
+	}
+	startLanes("storage", cluster.RoleStorage, video.ParityFragments, 200*time.Millisecond, storageFaults)
+	startLanes("metadata", cluster.RoleMetadata, 1, 2*time.Second, metadataFaults)
+	startLanes("gateway", cluster.RoleGateway, 1, 3*time.Second, processFaults)
+	startLanes("controller", cluster.RoleController, 2, 10*time.Second, processFaults)
+	startLanes("operator", cluster.RoleStorage, 1, 3*time.Second, operatorFaults)
+	group.Wait()
+}
+
+func (i *injector) runLane(ctx context.Context, random *rand.Rand, role cluster.Role, maxPause time.Duration, types []faultType) {
+	for {
+		for _, index := range random.Perm(len(types)) {
+			if sleep(ctx, drawDuration(random, 0, maxPause)); ctx.Err() != nil {
+				return
+			}
+			next := &injection{injector: i, ctx: ctx, random: rand.New(rand.NewPCG(random.Uint64(), 0)), role: role}
+			if !next.inject(types[index]) {
+				return
+			}
+		}
+	}
+}
+
+// inject returns false if the cluster has not recovered, so the lane must apply no further fault.
+func (n *injection) inject(kind faultType) bool {
+	n.Kind, n.Start = string(n.role)+" "+kind.name, getTime()
+	err := kind.apply(n)
+	if err == nil {
+		err = n.waitUntilReady()
+	}
+	time.Sleep(settleTime)
+	if n.End = getTime(); err != nil {
+		n.t.Errorf("%s to %s: %s %v: %v", formatTime(n.Start), formatTime(n.End), n.Kind, n.Targets, err)
+	}
+	if len(n.Targets) > 0 {
+		n.faults.add(n.fault)
+	}
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	for _, process := range n.claimed {
+		n.isBusy[process] = false
+	}
+	return err == nil
+}
+
+// claim returns up to count random processes of role that no other fault is using.
+func (n *injection) claim(role cluster.Role, count int) (processes []*localcluster.Process) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	for _, index := range n.random.Perm(len(n.cluster.Processes)) {
+		process := n.cluster.Processes[index]
+		if process.Role != role || n.isBusy[process] || len(processes) == count {
+			continue
+		}
+		if !process.IsRunning() {
+			n.t.Errorf("%s has exited by itself; see %s", process.Name, n.cluster.GetLogPath(process.Name))
+		}
+		n.isBusy[process] = true
+		processes, n.claimed, n.Targets = append(processes, process), append(n.claimed, process), append(n.Targets, process.Name)
+		if role == cluster.RoleGateway {
+			n.Excuses = append(n.Excuses, n.cluster.Gateways[slices.Index(n.cluster.ListNames(role), process.Name)])
+		}
+	}
+	return processes
+}
+
+// waitUntil calls check until it returns nil, for at most timeout.
+func waitUntil(timeout time.Duration, check func(context.Context) error) error {
+	for deadline := time.Now().Add(timeout); ; time.Sleep(250 * time.Millisecond) {
+		ctx, cancel := context.WithTimeout(context.Background(), requestTimeout)
+		err := check(ctx)
+		cancel()
+		if err == nil {
+			return nil
+		}
+		if time.Now().After(deadline) {
+			return fmt.Errorf("after %s: %w", timeout, err)
+		}
+	}
+}
+
+func (n *injection) waitUntilReady() error {
+	return waitUntil(recoveryTimeout, func(ctx context.Context) error {
+		for _, process := range n.claimed {
+			if !control.IsReady(ctx, n.nodeClient, process.Address) {
+				return fmt.Errorf("%s is not ready", process.Name)
+			}
+		}
+		return nil
+	})
+}
+
+// waitUntilRepaired waits until no home copy, and no intent that could become one, is a damaged file.
+func (n *injection) waitUntilRepaired(process *localcluster.Process, damagedKeys []string) error {
+	return waitUntil(recoveryTimeout, func(ctx context.Context) error {
+		references, err := listReferences(ctx, n.catalog)
+		for _, key := range damagedKeys {
+			if kind := references[process.Name][key]; kind == referenceHome || kind == referenceIntent {
+				return fmt.Errorf("the damaged copy %s on %s is not repaired", key, process.Name)
+			}
+		}
+		return err
+	})
+}
+
+// hold lets the fault last. One in four outlasts the repair delay.
+func (n *injection) hold() {
+	if n.random.IntN(4) == 0 {
+		sleep(n.ctx, drawDuration(n.random, repairDelay, 3*repairDelay))
+	} else {
+		sleep(n.ctx, drawDuration(n.random, 0, 3*time.Second))
+	}
+}

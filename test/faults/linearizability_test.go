@@ -1,0 +1,115 @@
+package faults_test
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/anishathalye/porcupine"
+)
+
+// unknownOutcomeWindow is how long after its failure a write may still take effect.
+const unknownOutcomeWindow = time.Minute
+
+func getLatestEffect(write *operation) int64 {
+	if write.isSuccess() {
+		return write.Return
+	}
+	return write.Return + int64(unknownOutcomeWindow)
+}
+
+// access is an operation on one video ID, which is a register. Its value is the upload that is
+// current, or nil.
+type access struct {
+	source     *operation
+	value      *operation
+	isWrite    bool
+	isOptional bool // a delete whose outcome is unknown
+}
+
+var registerModel = (&porcupine.NondeterministicModel{
+	Init: func() []any { return []any{(*operation)(nil)} },
+	Step: func(state, input, _ any) []any {
+		switch next := input.(access); {
+		case next.isOptional:
+			return []any{state, next.value}
+		case next.isWrite || state == any(next.value):
+			return []any{next.value}
+		}
+		return nil
+	},
+}).ToModel()
+
+// listReads returns the values that were observed, by video ID. A list reads every ID with its prefix.
+func (c *checker) listReads() map[string][]access {
+	reads := map[string][]access{}
+	for index := range c.history {
+		switch next := &c.history[index]; {
+		case next.Kind == kindList && next.isSuccess():
+			values := map[string]*operation{}
+			for _, record := range next.Records {
+				values[record.ID] = c.uploads[record.Version]
+			}
+			for id := range c.byID {
+				if strings.HasPrefix(id, next.ID) {
+					reads[id] = append(reads[id], access{source: next, value: values[id]})
+				}
+			}
+		case next.Kind != kindLookup && next.Kind != kindStart && next.Kind != kindDownload:
+		case next.Status == http.StatusNotFound || c.uploads[next.Version] != nil:
+			reads[next.ID] = append(reads[next.ID], access{source: next, value: c.uploads[next.Version]})
+		}
+	}
+	return reads
+}
+
+func (c *checker) checkLinearizability() {
+	reads := c.listReads()
+	for id, writes := range c.byID {
+		var operations []porcupine.Operation
+		isObserved := map[*operation]bool{}
+		for _, read := range reads[id] {
+			isObserved[read.value] = true
+			operations = append(operations, porcupine.Operation{Input: read, Call: read.source.Call, Return: read.source.Return})
+		}
+		for _, write := range writes {
+			input := access{source: write, isWrite: true, isOptional: write.Kind == kindDelete && !write.isSuccess()}
+			if write.Kind == kindUpload {
+				input.value = write
+			}
+			// A failed upload that nobody observed is indistinguishable from one without effect.
+			if !write.IsUnsent && (write.Kind == kindDelete || write.isSuccess() || isObserved[write]) {
+				operations = append(operations, porcupine.Operation{Input: input, Call: write.Call, Return: getLatestEffect(write)})
+			}
+		}
+		result := porcupine.CheckOperationsTimeout(registerModel, operations, 5*time.Minute)
+		if result == porcupine.Illegal {
+			c.report(promiseLinearizable, findFirstUnexplained(operations), "no order of the %d operations on %s explains this response", len(operations), id)
+		} else if result != porcupine.Ok {
+			c.violations[promiseLinearizable] = append(c.violations[promiseLinearizable], fmt.Sprintf("the check of %d operations on %s timed out", len(operations), id))
+		}
+	}
+}
+
+// findFirstUnexplained returns the earliest response that the longest partial linearization lacks.
+func findFirstUnexplained(operations []porcupine.Operation) *operation {
+	_, information := porcupine.CheckOperationsVerbose(registerModel, operations, time.Minute)
+	var longest []int
+	for _, partial := range information.PartialLinearizations()[0] {
+		if len(partial) > len(longest) {
+			longest = partial
+		}
+	}
+	isExplained := map[int]bool{}
+	for _, index := range longest {
+		isExplained[index] = true
+	}
+	first := -1
+	for index, candidate := range operations {
+		if !isExplained[index] && (first < 0 || candidate.Return < operations[first].Return) {
+			first = index
+		}
+	}
+	return operations[max(first, 0)].Input.(access).source
+}

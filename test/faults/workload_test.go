@@ -1,0 +1,181 @@
+package faults_test
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/client"
+)
+
+const (
+	// Contended IDs are overwritten and deleted concurrently. Archive IDs are written once.
+	contendedCount      = 8
+	initialArchiveCount = 40
+	archiveInterval     = 2 * time.Second
+	popularCount        = 3
+	maxVideoBytes       = 4 << 20
+	// A viewer stops after maxStreamAge, so that no request outlives streamLifetime.
+	maxStreamAge   = 20 * time.Second
+	streamLifetime = maxStreamAge + requestTimeout + 5*time.Second
+)
+
+// workload is the clients of one run. All its video IDs start with prefix.
+type workload struct {
+	*requester
+	prefix        string
+	admin         *client.Client // for operator requests, which are not recorded
+	archiveCount  atomic.Int64
+	playbackPaths sync.Map // by video ID
+}
+
+func newWorkload(t *testing.T, gateways []string, token string) *workload {
+	admin, err := client.New(client.Config{Gateways: gateways, Token: token})
+	require.NoError(t, err)
+	w := &workload{requester: newRequester(gateways, token), prefix: fmt.Sprintf("faults%d.", time.Now().Unix()), admin: admin}
+	t.Cleanup(w.httpClient.CloseIdleConnections)
+	var group errgroup.Group
+	group.SetLimit(8)
+	for index := range initialArchiveCount {
+		group.Go(func() error {
+			w.uploadArchive(newRandom("archive", index))
+			return nil
+		})
+	}
+	require.NoError(t, group.Wait())
+	return w
+}
+
+func chooseOne[T any](random *rand.Rand, values []T) T { return values[random.IntN(len(values))] }
+
+func drawDuration(random *rand.Rand, low, high time.Duration) time.Duration {
+	return low + time.Duration(random.Int64N(int64(high-low)))
+}
+
+func sleep(ctx context.Context, duration time.Duration) {
+	select {
+	case <-ctx.Done():
+	case <-time.After(duration):
+	}
+}
+
+func (w *workload) getArchiveID(index int64) string {
+	return fmt.Sprintf("%sarchive-%d", w.prefix, index)
+}
+
+func (w *workload) chooseContendedID(random *rand.Rand) string {
+	return fmt.Sprintf("%scontended-%d", w.prefix, random.IntN(contendedCount))
+}
+
+// chooseID is skewed, so that the planner makes moves and extra copies.
+func (w *workload) chooseID(random *rand.Rand) string {
+	switch random.IntN(4) {
+	case 0:
+		return w.chooseContendedID(random)
+	case 1:
+		return w.getArchiveID(random.Int64N(popularCount))
+	default:
+		return w.getArchiveID(random.Int64N(w.archiveCount.Load()))
+	}
+}
+
+// uploadRandom uses few segment sizes, so that a stale block often has the expected length.
+func (w *workload) uploadRandom(random *rand.Rand, id string) {
+	segmentBytes := chooseOne(random, []int{1001, 4096, 4096, 16384, 16384, 16384})
+	if random.IntN(20) == 0 {
+		segmentBytes = 200_000
+	}
+	size := 64 + random.IntN(segmentBytes*20)
+	if record := w.upload(chooseOne(random, w.gateways), id, size, segmentBytes); record != nil {
+		w.playbackPaths.Store(id, record.PlaybackPath)
+	}
+}
+
+func (w *workload) uploadArchive(random *rand.Rand) {
+	w.uploadRandom(random, w.getArchiveID(w.archiveCount.Add(1)-1))
+}
+
+// run sends requests until ctx ends, and waits for their responses.
+func (w *workload) run(ctx context.Context) {
+	var group sync.WaitGroup
+	repeat := func(random *rand.Rand, meanPause time.Duration, act func(*rand.Rand)) {
+		group.Go(func() {
+			for ; ctx.Err() == nil; sleep(ctx, drawDuration(random, 0, 2*meanPause)) {
+				act(random)
+			}
+		})
+	}
+	repeat(newRandom("archiver", 0), archiveInterval, w.uploadArchive)
+	repeat(newRandom("announcer", 0), 10*time.Second, func(random *rand.Rand) {
+		premiere := api.Premiere{StartsAt: time.Now().Add(5 * time.Second), RampSeconds: 10, ExpectedViewers: 5000 + random.IntN(15_000)}
+		// A lost announcement only means fewer extra copies.
+		_ = w.admin.AnnouncePremiere(ctx, w.getArchiveID(random.Int64N(popularCount)), premiere)
+	})
+	for index := range *clientCount {
+		repeat(newRandom("client", index), *clientPause, func(random *rand.Rand) { w.act(ctx, random) })
+	}
+	group.Wait()
+}
+
+func (w *workload) act(ctx context.Context, random *rand.Rand) {
+	gateway := chooseOne(random, w.gateways)
+	switch draw := random.IntN(100); {
+	case draw < 12:
+		w.uploadRandom(random, w.chooseContendedID(random))
+	case draw < 16:
+		w.deleteVideo(gateway, w.chooseContendedID(random))
+	case draw < 36:
+		w.lookUp(gateway, w.chooseContendedID(random))
+	case draw < 44:
+		w.lookUp(gateway, w.chooseID(random))
+	case draw < 52:
+		w.listVideos(gateway, w.prefix+"contended-")
+	case draw < 66:
+		w.download(gateway, w.chooseID(random), 0, 0)
+	case draw < 72:
+		w.download(gateway, w.chooseID(random), random.IntN(64), 1+random.IntN(50_000))
+	default:
+		w.play(ctx, random, gateway, w.chooseID(random))
+	}
+}
+
+// play reads one stream to its end. It changes gateways and seeks at random, and sometimes pauses
+// long enough for its version to be moved or replaced.
+func (w *workload) play(ctx context.Context, random *rand.Rand, gateway, id string) {
+	playbackPath, isKnown := w.playbackPaths.Load(id)
+	if !isKnown {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, maxStreamAge)
+	defer cancel()
+	started := w.startStream(gateway, id, playbackPath.(string))
+	if started == nil || ctx.Err() != nil {
+		return
+	}
+	if result := w.readPlaylist(gateway, started); !result.isSuccess() {
+		return
+	}
+	for index := 0; index < len(started.segmentPaths) && ctx.Err() == nil; index++ {
+		result := w.readSegment(gateway, started, index)
+		switch draw := random.IntN(100); {
+		case result.Status == http.StatusNotFound:
+			return
+		case !result.isSuccess() || draw < 15:
+			gateway = chooseOne(random, w.gateways)
+		case draw < 18:
+			index = random.IntN(len(started.segmentPaths)) - 1
+		case draw < 19:
+			sleep(ctx, drawDuration(random, time.Second, 6*time.Second))
+		}
+		sleep(ctx, *clientPause/10)
+	}
+}
