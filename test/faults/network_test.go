@@ -2,6 +2,7 @@ package faults_test
 
 import (
 	"errors"
+	"flag"
 	"fmt"
 	"net"
 	"os"
@@ -32,8 +33,13 @@ func runInNetworkNamespace(t *testing.T, executable string) bool {
 			return false
 		}
 	}
-	arguments := slices.DeleteFunc(slices.Clone(os.Args[1:]), func(argument string) bool { return strings.HasPrefix(argument, "-test.") })
-	command := exec.CommandContext(t.Context(), os.Args[0], append(arguments, "-test.v", "-test.run", "^"+t.Name()+"$")...)
+	arguments := []string{"-test.v", "-test.run=^" + t.Name() + "$"}
+	flag.Visit(func(set *flag.Flag) {
+		if !strings.HasPrefix(set.Name, "test.") {
+			arguments = append(arguments, fmt.Sprintf("-%s=%s", set.Name, set.Value))
+		}
+	})
+	command := exec.CommandContext(t.Context(), os.Args[0], arguments...)
 	command.Env = append(os.Environ(), namespaceVariable+"="+executable)
 	command.Stdout, command.Stderr = t.Output(), t.Output()
 	command.SysProcAttr = &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWNET, Pdeathsig: syscall.SIGKILL}
