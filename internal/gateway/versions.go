@@ -20,7 +20,7 @@ const (
 	maxVersionTableBytes = 128 << 20
 	versionOverheadBytes = 1024
 	// refreshInterval bounds the age of a placement in use if the controller's notice is lost.
-	refreshInterval      = time.Minute
+	refreshInterval      = 5 * time.Minute
 	refreshRetryInterval = 2 * time.Second
 	// readTimeout is how long past its deadline a read is still attempted.
 	readTimeout = 15 * time.Second
