@@ -17,10 +17,6 @@ import (
 	"github.com/sovira/vodstore/internal/bench/workload"
 )
 
-func init() {
-	register("bench", "Measure playback under load, or search for the capacity.", "Operations", &benchCommand{})
-}
-
 type benchCommand struct {
 	Trial  benchRunCommand    `cmd:"" name:"run" default:"withargs" help:"Run one trial of a scenario (the default subcommand)."`
 	Search benchSearchCommand `cmd:"" help:"Find the highest passing load for each policy and seed, on local clusters."`

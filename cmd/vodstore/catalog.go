@@ -19,10 +19,6 @@ import (
 	"github.com/sovira/vodstore/internal/metadata"
 )
 
-func init() {
-	register("catalog", "Initialize, inspect, back up and recover the metadata store.", "Operations", &catalogCommand{})
-}
-
 type catalogCommand struct {
 	Init    catalogInitCommand    `cmd:"" help:"Prepare one metadata member's data directory for the first start of a new cluster."`
 	Status  catalogStatusCommand  `cmd:"" help:"Show every member's replica of every shard."`

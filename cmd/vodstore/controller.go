@@ -6,10 +6,6 @@ import (
 	"github.com/sovira/vodstore/internal/controller"
 )
 
-func init() {
-	register("controller", "Run a controller; one of them is elected leader.", "Nodes", &controllerCommand{})
-}
-
 type controllerCommand struct {
 	controller.Config `embed:""`
 }

@@ -6,8 +6,6 @@ import (
 	"github.com/sovira/vodstore/internal/gateway"
 )
 
-func init() { register("gateway", "Run a gateway.", "Nodes", &gatewayCommand{}) }
-
 type gatewayCommand struct {
 	gateway.Config `embed:""`
 }

@@ -10,10 +10,6 @@ import (
 	"github.com/sovira/vodstore/internal/metadata"
 )
 
-func init() {
-	register("init", "Create the credentials of a multi-machine cluster.", "Cluster", &initCommand{})
-}
-
 type initCommand struct {
 	Credentials    string   `required:"" type:"path" help:"Directory to create; copy it to every machine."`
 	Metadata       []string `required:"" placeholder:"NAME=HOST:PORT" help:"The metadata members: 5 in production, 3 in a small cluster."`

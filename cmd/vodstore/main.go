@@ -16,27 +16,46 @@ import (
 	"github.com/sovira/vodstore/internal/cli"
 )
 
-var commands []kong.Option
+// commandLine lists the commands. Their Run methods may take a context.Context.
+type commandLine struct {
+	Version kong.VersionFlag `env:"-" help:"Print the version."`
 
-// register adds a command, whose Run method may take a context.Context.
-func register(name, help, group string, command any) {
-	commands = append(commands, kong.DynamicCommand(name, help, group, command))
+	Up   upCommand   `cmd:"" group:"Cluster" help:"Start a local cluster, one process for each node."`
+	Init initCommand `cmd:"" group:"Cluster" help:"Create the credentials of a multi-machine cluster."`
+
+	Upload   cli.UploadCommand   `cmd:"" group:"Videos" help:"Store a file, a packaged HLS directory or a directory of videos."`
+	Download cli.DownloadCommand `cmd:"" group:"Videos" help:"Fetch the uploaded bytes of a video."`
+	List     cli.ListCommand     `cmd:"" group:"Videos" help:"List videos."`
+	Info     cli.InfoCommand     `cmd:"" group:"Videos" help:"Show a video's URLs, servers, read probabilities and stall bounds."`
+	Delete   cli.DeleteCommand   `cmd:"" group:"Videos" help:"Delete videos."`
+	Premiere cli.PremiereCommand `cmd:"" group:"Videos" help:"Announce a peak of demand for a video."`
+
+	Status      cli.StatusCommand      `cmd:"" group:"Operations" help:"Show load, playback quality, durability and repair progress."`
+	Verify      cli.VerifyCommand      `cmd:"" group:"Operations" help:"Check every stored block of some or all videos."`
+	Node        cli.NodeCommand        `cmd:"" group:"Operations" help:"List, drain and remove nodes."`
+	Credentials cli.CredentialsCommand `cmd:"" group:"Operations" help:"Rotate secrets and renew certificates."`
+	Catalog     catalogCommand         `cmd:"" group:"Operations" help:"Initialize, inspect, back up and recover the metadata store."`
+	Plan        planCommand            `cmd:"" group:"Operations" help:"Predict the capacity and stall bounds of a scenario's fleet and load, without a cluster."`
+	Bench       benchCommand           `cmd:"" group:"Operations" help:"Measure playback under load, or search for the capacity."`
+	Completion  cli.CompletionCommand  `cmd:"" group:"Operations" help:"Print the shell completion script."`
+
+	Metadata   metadataCommand   `cmd:"" group:"Nodes" help:"Run a metadata member."`
+	Storage    storageCommand    `cmd:"" group:"Nodes" help:"Run a storage node."`
+	Gateway    gatewayCommand    `cmd:"" group:"Nodes" help:"Run a gateway."`
+	Controller controllerCommand `cmd:"" group:"Nodes" help:"Run a controller; one of them is elected leader."`
 }
 
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
-	var root struct {
-		Version kong.VersionFlag `env:"-" help:"Print the version."`
-	}
-	parser := kong.Must(&root, append(commands,
+	parser := kong.Must(&commandLine{},
 		kong.Name("vodstore"),
 		kong.Description("An erasure-coded video-on-demand store."),
 		kong.DefaultEnvars("VODSTORE"),
 		kong.BindTo(ctx, (*context.Context)(nil)),
 		kong.Vars{"version": describeVersion()},
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
-	)...)
+	)
 	kongplete.Complete(parser)
 	arguments := os.Args[1:]
 	if len(arguments) == 0 {

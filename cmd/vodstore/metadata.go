@@ -6,8 +6,6 @@ import (
 	"github.com/sovira/vodstore/internal/metadata"
 )
 
-func init() { register("metadata", "Run a metadata member.", "Nodes", &metadataCommand{}) }
-
 type metadataCommand struct {
 	metadata.Config `embed:""`
 }

@@ -10,10 +10,6 @@ import (
 	"github.com/sovira/vodstore/internal/prediction"
 )
 
-func init() {
-	register("plan", "Predict the capacity and stall bounds of a scenario's fleet and load, without a cluster.", "Operations", &planCommand{})
-}
-
 type planCommand struct {
 	Scenario string         `arg:"" help:"Scenario file."`
 	Policy   string         `help:"Override the scenario's policy."`

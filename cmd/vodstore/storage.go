@@ -6,8 +6,6 @@ import (
 	"github.com/sovira/vodstore/internal/storage"
 )
 
-func init() { register("storage", "Run a storage node.", "Nodes", &storageCommand{}) }
-
 type storageCommand struct {
 	storage.Config `embed:""`
 }

@@ -14,10 +14,6 @@ import (
 
 const demoVideoID = "demo"
 
-func init() {
-	register("up", "Start a local cluster, one process for each node.", "Cluster", &upCommand{})
-}
-
 type upCommand struct {
 	Dir            string        `default:"vodstore-data" type:"path" help:"Directory for the data, credentials, logs and cluster.json."`
 	StorageNodes   int           `default:"16" help:"Number of storage nodes; at least 12."`
