@@ -21,8 +21,8 @@ var static embed.FS
 
 const (
 	hlsFile = "static/assets/hls.min.js"
-	// MediaSource and the hls.js worker need blob: URLs.
-	securityPolicy = "default-src 'self'; media-src 'self' blob:; worker-src blob:; object-src 'none'; base-uri 'none'; form-action 'none'"
+	// MediaSource and the hls.js worker need blob: URLs, and hls.js subtitles a data: URL.
+	securityPolicy = "default-src 'self'; media-src 'self' blob: data:; worker-src blob:; object-src 'none'; base-uri 'none'; form-action 'none'"
 )
 
 // Handler serves the console at /, the player page at /watch and their files under /assets/.

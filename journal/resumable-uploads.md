@@ -1,0 +1,47 @@
+# Resumable uploads
+
+## Problem
+
+A film is tens of gigabytes, and a `PUT` that breaks starts again. tus is the protocol that existing clients speak, but it ends when the last
+byte arrives, and our acknowledgement must mean 12 durable fragments.
+
+## Options
+
+| Option | Outcome |
+| --- | --- |
+| tusd with its file store and a pre-finish hook | Rejected after reading its handler. When the hook fails with 503 the file is complete, the next `HEAD` shows offset = length, and a client takes that for success. A repeated `PATCH` is answered without running the hook. |
+| Our own tus server | About as much code as the adapter, but the protocol's locking and header rules would be ours to get right. Not built. |
+| tusd with a data store that wraps its file store | Chosen. |
+
+The store's `GetUpload` runs under the upload's lock. If the file is complete and has no record, it drops the last byte. That one rule covers a
+failed ingest, a cancelled one and a gateway crash, and any tus client repeats the ingest by sending one byte.
+
+tusd also needed an adapter for three things: plain-text errors, an absolute `Location` that is wrong behind a TLS proxy, and network deadlines
+of 60 and 120 s that stay armed during a long ingest.
+
+## Mistakes
+
+- The first client trusted a remembered upload URL whose upload was finished. Interrupt the CLI just after the commit, delete the video, run it
+  again within an hour, and it reported success with the old record. A call now starts anew unless it sent the last byte itself; the CLI's
+  SHA-256 check skips the transfer if the video is still there.
+- An interrupt did not end `upload ID -` while the pipe was silent: net/http waits for the body's `Read` even after a cancellation. Standard
+  input now goes through a pipe that the context closes.
+
+## Measurements
+
+The machine was heavily shared (load average 160 to 1,400 on 32 cores); data in tmpfs; seconds.
+
+| 976 MB MP4 | First series | Second series |
+| --- | --- | --- |
+| `PUT` by curl | 9.6, 6.5, 7.0 | 5.4, 3.9, 5.9 |
+| `PUT` by the Go client, which hashes as it sends | 7.7, 6.1, 5.8 | 5.5, 5.0, 8.3 |
+| tus by the CLI, which hashes in a second goroutine | 6.3, 5.4, 4.8 | 5.2, 5.0, 5.0 |
+
+tus costs nothing measurable here. It needs two more round trips, so the CLI uses it only from 64 MiB.
+
+The worst gap was a directory of 1,000 files of 28 kB, which is bound by latency: 12.0 s with 4 concurrent uploads, 6.5 s with 8 and 4.3 s with
+16 (one run each). Alternating under heavier load gave 16.5, 15.6 and 12.9 s with 4, against 13.2, 13.2 and 11.0 s with 8. The default is now 8;
+16 would reserve twice the spool space for large files.
+
+Left as they are: a CLI call starts in about 40 ms of CPU time, with etcd's package initializers the largest, which is the cost of one binary. The
+stream reader fetches one segment at a time and reads this file in 5.4 to 6.6 s against 2 s for a download, still 150 times real time.
