@@ -13,7 +13,7 @@ catalog:
     - {videos: 400, length: 10m, zipf: 0.8}
 behavior: {resume_probability: 0.1, leave_probability: 0.3, leave_after: 1m, seek_interval: 10m, retries: 30}
 premieres:
-  - {name: crowd, at: 0s, ramp: 60s, share: 0.68, length: 10m, position: 4m}
+  - {name: crowd, at: 0s, ramp: 60s, share: 0.72, length: 10m, position: 4m}
 faults:
   - {at: 30s, action: pause, target: crowd}
 limits: {no_refusals: true}

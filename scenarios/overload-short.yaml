@@ -4,7 +4,7 @@
 version: 1
 load: 0.8
 warmup: 10s
-duration: 130s
+duration: 170s
 fleet:
   - {servers: 48, fastest: 5ms, slowest: 20ms, shift_fraction: 0.4, hiccup_probability: 0.01, hiccup: 400ms}
 catalog:
@@ -13,10 +13,10 @@ catalog:
 behavior: {resume_probability: 0.1, leave_probability: 0.3, leave_after: 1m, seek_interval: 10m, retries: 3}
 load_changes:
   - {at: 0s, factor: 2.5}
-  - {at: 80s, factor: 0.625}
+  - {at: 120s, factor: 0.625}
 faults:
-  - {name: paused, at: 30s, duration: 50s, action: pause, target: one-per-set, limits: {admitted_only: true, min_efficiency: 0.8}}
+  - {name: paused, at: 70s, duration: 50s, action: pause, target: one-per-set, limits: {admitted_only: true, min_efficiency: 0.8}}
 limits: {admitted_only: true}
 windows:
-  - {name: recovered, at: 110s, limits: {}}
+  - {name: recovered, at: 150s, limits: {}}
 efficiency_window: paused

@@ -3,7 +3,7 @@
 version: 1
 load: 0.8
 warmup: 10s
-duration: 410s
+duration: 420s
 fleet:
   - {servers: 48, fastest: 5ms, slowest: 20ms, shift_fraction: 0.4, hiccup_probability: 0.01, hiccup: 400ms}
 catalog:
@@ -12,10 +12,10 @@ catalog:
 behavior: {resume_probability: 0.1, leave_probability: 0.3, leave_after: 1m, seek_interval: 10m, retries: 3}
 load_changes:
   - {at: 0s, factor: 2.5}
-  - {at: 360s, factor: 0.625}
+  - {at: 370s, factor: 0.625}
 faults:
-  - {name: paused, at: 60s, duration: 300s, action: pause, target: one-per-set, limits: {admitted_only: true, min_efficiency: 0.8}}
+  - {name: paused, at: 70s, duration: 300s, action: pause, target: one-per-set, limits: {admitted_only: true, min_efficiency: 0.8}}
 limits: {admitted_only: true}
 windows:
-  - {name: recovered, at: 390s, limits: {}}
+  - {name: recovered, at: 400s, limits: {}}
 efficiency_window: paused

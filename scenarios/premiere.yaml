@@ -13,7 +13,7 @@ catalog:
     - {videos: 400, length: 10m, zipf: 0.8}
 behavior: {resume_probability: 0.1, leave_probability: 0.3, leave_after: 1m, seek_interval: 10m}
 premieres:
-  - {name: premiere, at: 0s, ramp: 120s, share: 0.68, length: 10m, announced: true}
+  - {name: premiere, at: 0s, ramp: 120s, share: 0.72, length: 10m, announced: true}
 faults:
   - {at: 60s, action: pause, target: premiere}
 windows:
