@@ -85,5 +85,10 @@ func (g *gateway) listUploadServers() []ingest.Server {
 
 func (g *gateway) getServerState(id video.NodeID) admission.ServerState {
 	state := g.reader.GetServerState(id)
-	return admission.ServerState{Suspected: state.Suspected, BacklogSeconds: state.Backlog.Seconds(), Utilization: state.Utilization, Rate: state.Rate}
+	// Only reads bring new reports, so an old report must not keep refusing the starts that cause them.
+	const freshAge, lifetime = time.Second, 10 * time.Second
+	freshness := max(0, 1-max(0, time.Since(state.ReportedAt)-freshAge).Seconds()/lifetime.Seconds())
+	return admission.ServerState{
+		Suspected: state.Suspected, BacklogSeconds: freshness * state.Backlog.Seconds(), Utilization: freshness * state.Utilization, Rate: state.Rate,
+	}
 }

@@ -43,7 +43,7 @@ func (c supplyCurve) computePrice(load float64) float64 {
 // computeMeanCost returns decayRate^2 times the marginal cost of the mean bound, load/decayRate.
 func (c supplyCurve) computeMeanCost(price float64) float64 {
 	const step = 1.01
-	decayRate := min(max(c.scale*math.Sinh(-price), 0.01), c.service.ComputeDecayRate(0.1*c.service.Rate()))
+	decayRate := min(max(c.scale*math.Sinh(-price), 1e-4*c.service.Rate()), c.service.ComputeDecayRate(0.1*c.service.Rate()))
 	load := c.service.ComputeEffectiveCapacity(decayRate)
 	slope := (load - c.service.ComputeEffectiveCapacity(step*decayRate)) / ((step - 1) * decayRate)
 	return decayRate + load/slope

@@ -78,9 +78,15 @@ func (f *fleet) containsPlacement(placement *video.Placement) bool {
 
 func (f *fleet) getMeanCapacity() float64 { return f.totalCapacity / float64(max(f.upCount, 1)) }
 
+// getPlacementSpeed returns a server's rate with placementServiceFloor applied.
+func (f *fleet) getPlacementSpeed(node video.NodeID) float64 {
+	service := f.servers[node].Service
+	return float64(service.Channels) / max(service.Mean(), placementServiceFloor)
+}
+
 func (f *fleet) sumHomeCapacity(placement *video.Placement) (capacity float64) {
 	for _, home := range placement.Homes {
-		capacity += f.capacities[home.Node]
+		capacity += min(f.capacities[home.Node], f.getPlacementSpeed(home.Node))
 	}
 	return capacity
 }
@@ -111,15 +117,14 @@ func (f *fleet) computeUploadWeights(optimized bool) []float64 {
 		}
 	}
 	weights := make([]float64, len(f.nodes))
-	for node, server := range f.servers {
+	for node := range f.servers {
 		if !f.canStore(video.NodeID(node), 0) {
 			continue
 		}
 		weights[node] = min(1, float64(f.nodes[node].Status.FreeBytes)/(freeSum/count))
 		if optimized {
 			loadFactor := (utilizationSum/count + idleUtilization) / (f.utilizations[node] + idleUtilization)
-			speed := float64(server.Service.Channels) / max(server.Service.Mean(), placementServiceFloor)
-			weights[node] *= speed * min(max(loadFactor, 0.5), 2)
+			weights[node] *= f.getPlacementSpeed(video.NodeID(node)) * min(max(loadFactor, 0.5), 2)
 		}
 	}
 	return weights

@@ -36,6 +36,11 @@ func (p *Planner) planHeadroom(balance *optimizer.Balance) {
 	turnover := p.computeTurnover(balance.Flows)
 	headrooms := slices.Repeat([]float64{math.Inf(1)}, len(balance.Loads))
 	p.plan.Budget = control.StartBudget{Headroom: math.Inf(1), OfferedRate: p.videos.offeredRate}
+	// After an election, most of the load is on videos whose placements are not loaded yet.
+	unplacedRate := p.videos.getTotalCommittedRate()
+	for i := range balance.Flows {
+		unplacedRate -= balance.Flows[i].Rate
+	}
 	applyLimit := func(balance *optimizer.Balance, limit float64) {
 		var total float64
 		for node, capacity := range balance.Capacities {
@@ -45,7 +50,7 @@ func (p *Planner) planHeadroom(balance *optimizer.Balance) {
 				total += headroom
 			}
 		}
-		p.plan.Budget.Headroom = min(p.plan.Budget.Headroom, total/video.DataFragments)
+		p.plan.Budget.Headroom = min(p.plan.Budget.Headroom, max(0, total/video.DataFragments-max(0, unplacedRate)))
 		p.statistics.AdmissionUsage = max(p.statistics.AdmissionUsage, balance.GetPeakUtilization()/limit)
 	}
 	applyLimit(balance, utilizationLimit+lagSeconds*turnover)

@@ -69,6 +69,14 @@ func TestAdmissionRecoversWhenViewersLeave(t *testing.T) {
 	assert.Zero(t, s.refusals)
 }
 
+func TestAdmissionHoldsAfterElection(t *testing.T) {
+	s := newSimulation(simulationConfig{"full", 24, 2, 40, 150, 0.02, 0.02})
+	s.run(40, arrivals{load: 30})
+	s.planner, s.pending = planner.New(planner.DefaultConfig, s.policy), nil
+	s.run(10, arrivals{load: 30})
+	assert.Less(t, s.computeWorstPause(), 1.025)
+}
+
 func TestAdmissionHoldsAfterGatewayLoss(t *testing.T) {
 	s := newSimulation(simulationConfig{"full", 24, 2, 40, 150, 0.02, 0.02})
 	s.run(40, arrivals{load: 30})

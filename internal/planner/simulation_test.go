@@ -31,6 +31,7 @@ type simulation struct {
 	now        time.Time
 	random     *rand.Rand
 	planner    *planner.Planner
+	policy     policy.Policy
 	input      planner.Input
 	plan       *control.Plan
 	gateways   []simulatedGateway
@@ -63,7 +64,7 @@ func newSimulation(config simulationConfig) *simulation {
 	if err != nil {
 		panic(err)
 	}
-	s := &simulation{now: time.Unix(1e9, 0), random: rand.New(rand.NewPCG(1, 1)), planner: planner.New(planner.DefaultConfig, selected)}
+	s := &simulation{now: time.Unix(1e9, 0), policy: selected, random: rand.New(rand.NewPCG(1, 1)), planner: planner.New(planner.DefaultConfig, selected)}
 	for index := range config.serverCount {
 		mean := config.fastest + (config.slowest-config.fastest)*float64(index)/float64(config.serverCount-1)
 		s.input.Servers = append(s.input.Servers, planner.Server{

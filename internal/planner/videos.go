@@ -67,8 +67,8 @@ type videoTable struct {
 	lastReports   map[uint64]receivedReport
 	gatewayLostAt time.Time
 	// playbackScale corrects the playback rates by the read rate.
-	playbackScale                       float64
-	readRate, playbackRate, offeredRate float64
+	playbackScale                                     float64
+	readRate, playbackRate, admittedRate, offeredRate float64 // of all videos
 	// age is the time in seconds since the first report, for the averages' start-up correction.
 	age float64
 }
@@ -86,6 +86,10 @@ func (t *videoTable) add(reference video.Reference) *videoState {
 // getCommittedRate returns the load that the admitted streams of a video will sustain.
 func (t *videoTable) getCommittedRate(state *videoState) float64 {
 	return state.playbackRate*t.playbackScale + state.admittedRate
+}
+
+func (t *videoTable) getTotalCommittedRate() float64 {
+	return t.playbackRate*t.playbackScale + t.admittedRate
 }
 
 // computeGain returns the weight of the last elapsed seconds in an average with the given memory
@@ -113,10 +117,11 @@ func (t *videoTable) update(input Input, elapsed float64) {
 		}
 	}
 	var offered, lastOffered float64
-	t.readRate, t.playbackRate = 0, 0
+	t.readRate, t.playbackRate, t.admittedRate = 0, 0, 0
 	t.states = slices.DeleteFunc(t.states, func(state *videoState) bool {
 		t.playbackRate += state.playbackRate
 		t.readRate += state.readRate
+		t.admittedRate += state.admittedRate
 		offered += state.growth + state.refusedGrowth
 		lastOffered += state.lastOffered
 		hasExtras := state.placement != nil && len(state.placement.Extras) > 0

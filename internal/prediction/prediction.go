@@ -115,10 +115,10 @@ func (c *fluidCluster) listSources(selected policy.Policy) (sources []model.Sour
 		segments += active.share * float64(active.placement.SegmentCount)
 		for _, held := range c.planner.DescribeVideo(active.placement).Copies {
 			probability := held.Probability * held.RangeShare
-			switch {
-			case selected.Selection == policy.SelectData:
+			switch selected.Selection {
+			case policy.SelectData:
 				probability = float64(1 - min(held.Copy.Fragment/video.DataFragments, 1))
-			case selected.Selection == policy.SelectUniform:
+			case policy.SelectUniform:
 				probability = float64(video.DataFragments) / video.TotalFragments
 			}
 			sources[held.Copy.Node].Service = c.plan.Servers[held.Copy.Node].Service
