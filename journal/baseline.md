@@ -1,6 +1,7 @@
 # Baseline
 
-Commit `1a5dde0754ad`, the first measured one. Later versions are compared with it.
+The tag `v0.1.0` is commit `55c58ab`, the first with MP4 ingest and the player tests. The figures below were measured on the
+slightly earlier `1a5dde0754ad`, with a warm-up of 15 s.
 
 `vodstore bench scenarios/unequal.yaml --policy P --load L --seed S --temp-dir /dev/shm`, with `GOMAXPROCS=2`, seeds 101 to 103.
 48 storage processes (5 to 20 ms, 1% x 400 ms hiccups), 480 videos, Zipf 0.8, 2 gateways, no cache; the roofline is 394
@@ -46,8 +47,9 @@ Absolute error against the injected values over 48 servers, range over all 66 tr
 | Mean, hiccups included | 2 to 5% | 9 to 28% |
 
 The two parameters of the model are within 10% on every server. The mean is not: hiccups are up to 44% of it, and a
-trial gives a server only 15 to 65 of them. The set-up adds about 200 more, unless the estimator discards those samples as a
-change of distribution; the size of the errors suggests that it sometimes does, which was not checked.
+trial gives a server only 15 to 65 of them. The set-up adds about 200 more, but this commit's estimator discards them: the last
+operations of a many-channel burst to complete are its slowest, which it takes for a change of distribution. That was found
+later. It also made the placement weights wrong, which may explain the noise in `model`.
 
 ## Measured P(segment latency > x) beside the bound
 

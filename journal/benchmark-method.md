@@ -15,6 +15,10 @@ These residents open real streams, through admission, during the preroll. Those 
 because the gateway infers a buffer from deliveries and would otherwise treat each of their requests as urgent. Their starts
 are not measured. The number of residents is fixed at its mean, and arrivals are Poisson.
 
+The first version warmed up for 15 s, which was wrong. Admission counts a segment while it plays, and a resident's first real
+segment plays 26 s after it is fetched, so admission saw too little load for the first 11 s of the measurement. The warm-up is
+now as long as the longest buffer.
+
 Load is segment demand, not viewers: a viewer who seeks or leaves discards a buffer that the servers did read. The arrival
 rate is calibrated on 50,000 drawn sessions.
 

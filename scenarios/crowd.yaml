@@ -3,7 +3,6 @@
 # Slow servers and 8 gateways keep request coalescing from absorbing the crowd.
 version: 1
 load: 0.85
-warmup: 10s
 duration: 110s
 cluster: {gateways: 8}
 fleet:

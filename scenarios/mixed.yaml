@@ -3,7 +3,7 @@
 version: 1
 load: 0.85
 preroll: 15s
-warmup: 25s
+warmup: 96s
 fleet:
   - {servers: 48, fastest: 5ms, slowest: 20ms, shift_fraction: 0.4, hiccup_probability: 0.01, hiccup: 400ms}
 catalog:

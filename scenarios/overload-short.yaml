@@ -3,7 +3,6 @@
 # This is overload.yaml with a pause of 50 s.
 version: 1
 load: 0.8
-warmup: 10s
 duration: 170s
 fleet:
   - {servers: 48, fastest: 5ms, slowest: 20ms, shift_fraction: 0.4, hiccup_probability: 0.01, hiccup: 400ms}

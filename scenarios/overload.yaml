@@ -2,7 +2,6 @@
 # pauses. Then the load falls to half of the roofline.
 version: 1
 load: 0.8
-warmup: 10s
 duration: 420s
 fleet:
   - {servers: 48, fastest: 5ms, slowest: 20ms, shift_fraction: 0.4, hiccup_probability: 0.01, hiccup: 400ms}

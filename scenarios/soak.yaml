@@ -2,7 +2,7 @@
 version: 1
 load: 0.7
 preroll: 15s
-warmup: 25s
+warmup: 96s
 duration: 2h
 cluster: {cache_fraction: 0.005}
 fleet:

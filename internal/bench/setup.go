@@ -138,7 +138,7 @@ func (t *trial) uploadVideos(ctx context.Context, videos []*workload.Video) erro
 	clients := make([]*client.Client, len(gateways))
 	for index := range clients {
 		var err error
-		config := client.Config{Gateways: slices.Concat(gateways[index:], gateways[:index]), Token: t.target.Token, RetryTimeout: uploadRetryTimeout, IdleTimeout: uploadRetryTimeout}
+		config := client.Config{Gateways: rotateGateways(gateways, index), Token: t.target.Token, RetryTimeout: uploadRetryTimeout, IdleTimeout: uploadRetryTimeout}
 		if clients[index], err = client.New(config); err != nil {
 			return err
 		}

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -52,6 +53,11 @@ type trial struct {
 
 	mutex    sync.Mutex // guards observed, and the process IDs of local
 	observed report.Cluster
+}
+
+func rotateGateways(gateways []string, offset int) []string {
+	offset %= len(gateways)
+	return slices.Concat(gateways[offset:], gateways[:offset])
 }
 
 func newTrial(s *scenario.Scenario, target Target, logger *slog.Logger) (*trial, error) {
@@ -114,6 +120,8 @@ func Run(ctx context.Context, s *scenario.Scenario, target Target, shard workloa
 			return nil, fmt.Errorf("fault %q needs a local cluster: on a running one, declare a window and %s the node yourself", fault.Name, fault.Action)
 		}
 	}
+	// Each shard lists the catalog, so they begin on different gateways.
+	target.Gateways = rotateGateways(target.Gateways, shard.Index)
 	t, err := newTrial(s, target, logger)
 	if err != nil {
 		return nil, err

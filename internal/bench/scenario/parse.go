@@ -48,7 +48,7 @@ func Load(path string) (*Scenario, error) {
 // Parse decodes and validates a scenario. An unknown key is an error.
 func Parse(text []byte) (*Scenario, error) {
 	parsed := &Scenario{
-		Seed: 1, Preroll: 5 * time.Second, Warmup: 15 * time.Second, Duration: 45 * time.Second,
+		Seed: 1, Preroll: 5 * time.Second, Warmup: PacedBuffer, Duration: 45 * time.Second,
 		Cluster: Cluster{Policy: "full", Gateways: 2}, Catalog: Catalog{SegmentBytes: 8192}, Players: []Player{{}},
 	}
 	decoder := yaml.NewDecoder(bytes.NewReader(text))
