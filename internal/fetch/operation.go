@@ -230,7 +230,8 @@ func (o *operation) requestReplacements(count int) progress {
 func (o *operation) checkPending(count int) {
 	now := time.Now()
 	interval := min(now.Sub(o.startedAt), maxCheckInterval)
-	urgent := !o.read.Background && (!o.demand.HasDeadline || o.demand.Advance(now.Sub(o.startedAt)).IsUrgent())
+	demand := o.demand.Advance(now.Sub(o.startedAt))
+	urgent := !o.read.Background && (!demand.HasDeadline || demand.IsUrgent())
 	o.forgetTransientFailures(now.Add(-retryInterval))
 	for _, attempt := range o.attempts {
 		if attempt.state != pending {
@@ -241,9 +242,12 @@ func (o *operation) checkPending(count int) {
 		silence, untilProbe := state.GetSilence(now), state.GetProbeTime(urgent).Sub(now)
 		if state.ProbedAt.IsZero() && untilProbe > 0 {
 			interval = min(interval, untilProbe)
-		} else if untilSuspected := state.GetPauseTimeout() - silence; untilSuspected >= 0 {
+		} else if untilReplacement := state.GetReplacementTimeout(demand) - silence; untilReplacement >= 0 {
 			attempt.peer.Probe(now)
-			interval = min(interval, untilSuspected+time.Millisecond)
+			interval = min(interval, untilReplacement+time.Millisecond)
+			if attempt.health == scheduler.Suspected {
+				attempt.health = scheduler.Healthy
+			}
 		}
 		if silence > scheduler.FailureTimeout && now.Sub(attempt.startedAt) > retryInterval {
 			if o.cancelAttempt(attempt); attempt.state == forgotten {
@@ -254,7 +258,7 @@ func (o *operation) checkPending(count int) {
 	}
 	if o.reader.config.Policy.Hedging && !o.read.Background {
 		if missingCount := count - o.getProgress().received.Count(); missingCount > 0 && !now.Before(o.hedgeAt) {
-			kind, hedgeCount := scheduler.PlanLateHedge(o.demand.Advance(now.Sub(o.startedAt)), missingCount)
+			kind, hedgeCount := scheduler.PlanLateHedge(demand, missingCount)
 			o.requestHedges(kind, hedgeCount, now)
 			o.hedgeAt = now.Add(now.Sub(o.startedAt))
 		}

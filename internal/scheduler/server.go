@@ -93,6 +93,12 @@ func (s *Server) GetHealth(now time.Time) Health {
 	return Healthy
 }
 
+// GetReplacementTimeout returns the silence after which a pending read is replaced. A read with much slack
+// waits longer than GetPauseTimeout, so that a lack of CPU time does not multiply the requests.
+func (s *Server) GetReplacementTimeout(demand Demand) time.Duration {
+	return max(s.GetPauseTimeout(), demand.Slack/32)
+}
+
 // GetServiceTime returns the server's mean service time in seconds.
 func (s *Server) GetServiceTime() float64 {
 	if s.ServiceTime <= 0 {
