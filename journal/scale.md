@@ -1,0 +1,40 @@
+# Running at full size
+
+The stand-in is cloud VMs whose traffic passes through a user-space tunnel. The tunnel costs as much
+CPU as vodstore does: on a 2-core gateway at 10,000 fragment reads/s, vodstore used 0.5 core and the
+tunnel 0.75, with 15% stolen by the host. So the sizing follows the tunnel, not the product.
+
+## 108 servers on 20 machines
+
+21,000 viewers at 76% of the roofline passed at the first attempt (p99 startup 0.48 s). One surprise:
+6 repairs ran without a fault. The likely cause was one failed poll that marked several holders down
+at once, which allows an immediate repair. A node is now down after two consecutive failures.
+
+## 1,800 servers on 243 machines
+
+All 1,800 nodes were up within seconds, and 100,000 videos were uploaded in 166 s, limited by the one
+2-core client.
+
+**Bottleneck 1: the load generators' listing.** All 36 listed the catalog through the first gateway
+of their list, 3.6 million records through 2 cores, and missed their start time by 57 s. Each now
+starts on a different gateway.
+
+**Bottleneck 2: reloading the node registry.** The benchmark changes the injection of all 1,800 nodes
+before it measures. Each gateway polled one key every 200 ms and listed the whole registry whenever it
+had changed: 100 gateways x 5/s x 1,900 entries. All five metadata members went to 100% CPU and 4 GB,
+elections followed, the p50 startup reached 7 s and a fifth of the starts failed. Running streams did
+not stall, since they need no metadata. A rolling change of zones or a mass drain would have done the
+same in production. Nothing like it was visible at 108 servers and 4 gateways, where the product of
+the two is 400 times smaller.
+
+| Option | Verdict |
+| --- | --- |
+| An etcd watch | Silent on a paused member, which is why the registry is polled |
+| A range with a minimum revision | etcd still reads every value and filters afterwards |
+| A change log with a sequence number | One contended key for all concurrent updates |
+| Wait 2 ms for each registered node after a reload | Chosen. A watcher then costs at most 500 entries/s at any size; an isolated change still arrives in 200 ms, and a burst within 4 s |
+
+**Bottleneck 3: periodic placement refresh.** Every gateway reloaded each version in use once a
+minute, as a guard against a lost notice. With about 2,000 versions on each of 100 gateways that is
+over 3,000 lookups/s against 600 starts/s. The period is now 5 minutes; notices, starts and missing
+copies still refresh at once.
