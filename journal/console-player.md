@@ -11,7 +11,7 @@ hls.js is not committed, yet `go build` on a machine without npm or a network mu
 | --- | --- |
 | Load hls.js from a CDN | Fails offline, and gives a third party the page that holds the API token. |
 | The browser's own HLS | Chromium 156 played our MPEG-TS and fMP4 with it, but it sends no CMCD, cannot reuse an admitted playlist, and not every browser has it. Kept as the last resort. |
-| A small Media Source player for our own fMP4 | Chosen for builds without hls.js: about 190 lines with the playlist parser. |
+| A small Media Source player for our own fMP4 | Chosen for builds without hls.js: about 200 lines with the playlist parser. |
 
 The page requests the playback path itself, waits as `Retry-After` says plus up to 25%, and passes the text to the engine.
 
@@ -21,8 +21,8 @@ The page requests the playback path itself, waits as `Retry-After` says plus up 
 
 | Input | Without hls.js | hls.js 1.7.5 |
 | --- | --- | --- |
-| Audio that starts 6 s late | Plays | Never starts; the upload warns |
-| HEVC; MPEG-TS with MPEG layer 2 audio | The page names the error | The page names the error |
+| Audio that starts 6 s late | Plays | Never started; plays since the ingest pads late AAC with silence |
+| HEVC; MPEG-TS with mono MPEG layer 2 audio | The page names the error | The page names the error |
 | All others, among them 10 s of audio in a 120 s video, audio only and a byte-range ladder | Play | Play |
 
 ## Mistakes

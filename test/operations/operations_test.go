@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -42,10 +43,25 @@ func TestOperations(t *testing.T) {
 	t.Run("DirectoryUpload", f.testDirectoryUpload)
 	t.Run("CommandErrors", f.testCommandErrors)
 	t.Run("NodeCommands", f.testNodeCommands)
+	t.Run("StreamReader", f.testStreamReader)
 	t.Run("OpenAPI", f.testOpenAPI)
 	t.Run("CachingProxy", f.testCachingProxy)
 	t.Run("Monitoring", f.testMonitoring)
 	t.Run("Rotation", f.testRotation) // It invalidates the cluster's token.
+}
+
+func (f *fixture) testStreamReader(t *testing.T) {
+	record, data := f.uploadSynthetic(t, "streamed")
+	stream, err := f.client.OpenStream(t.Context(), record.PlaybackPath, client.StreamOptions{Start: 5 * time.Second})
+	require.NoError(t, err)
+	defer stream.Close()
+	for expected := range slices.Chunk(data[segmentBytes:], segmentBytes) {
+		chunk, err := stream.Next(t.Context())
+		require.NoError(t, err)
+		require.Equal(t, expected, chunk.Data)
+	}
+	_, err = stream.Next(t.Context())
+	require.ErrorIs(t, err, io.EOF)
 }
 
 type commandResult struct {
