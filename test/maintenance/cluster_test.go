@@ -33,12 +33,12 @@ const (
 
 type fixture struct {
 	*testcluster.Cluster
-	t        *testing.T
+	t        testing.TB
 	client   *client.Client
 	contents map[string][]byte // of the current versions
 }
 
-func startFixture(t *testing.T, storageNodes int, controllerFlags ...string) *fixture {
+func startFixture(t testing.TB, storageNodes int, controllerFlags ...string) *fixture {
 	started := testcluster.Start(t, localcluster.Config{
 		StorageNodes: storageNodes, ShardCount: 2, AllowInjection: true,
 		ExtraFlags: map[cluster.Role][]string{cluster.RoleController: append(controllerFlags, "--move-grace=1s")},
