@@ -25,6 +25,8 @@ const (
 	reportedLimit = 0.99
 	// maxUrgentBacklog is the time that a start's reads may be expected to wait in the queues.
 	maxUrgentBacklog = 1.0
+	// maxDelayedFraction of the reads may be late. It guards the limits that are not disks.
+	maxDelayedFraction = 0.03
 	// absorbedMissRatio is the miss ratio under which the cache absorbs a video's new viewers.
 	absorbedMissRatio = 0.1
 	// maxDebitedVideos bounds the per-video accounting of one interval.
@@ -150,7 +152,7 @@ func (c *Controller) reserve(placement *video.Placement, activity demand.Activit
 	if readableCount < video.DataFragments {
 		return true // Suspicion is not overload: the reads will try every server.
 	}
-	if backlog*activity.UrgentFraction > maxUrgentBacklog {
+	if backlog*activity.UrgentFraction > maxUrgentBacklog || activity.DelayedFraction > maxDelayedFraction {
 		return false
 	}
 	videoBudget, clusterBudget := c.computeVideoBudget(placement, copies, states, isFresh), c.computeClusterBudget(states, isFresh)

@@ -121,6 +121,19 @@ func TestOnlyUrgentBacklogRefuses(t *testing.T) {
 	}
 }
 
+func TestDelayedReadsRefuseUntilTheyEnd(t *testing.T) {
+	f := newFixture()
+	for index := range 100 {
+		f.config.Tracker.RecordRead(f.placement, index, f.now)
+		if index%5 == 0 {
+			f.config.Tracker.RecordDelayedRead()
+		}
+	}
+	assert.Zero(t, f.countAdmitted(10))
+	f.now = f.now.Add(10 * time.Second)
+	assert.Equal(t, 10, f.countAdmitted(10))
+}
+
 func TestSuspicionDoesNotRefuse(t *testing.T) {
 	for suspectedCount := range video.TotalFragments + 1 {
 		f := newFixture()

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"math"
 	"time"
 
 	"github.com/sovira/vodstore/internal/model"
@@ -51,6 +52,25 @@ type Demand struct {
 	Source   uint64 // identifies the gateway process
 	Interval time.Duration
 	Videos   []VideoDemand
+	Viewers  ViewerProfile
+}
+
+// ViewerProfile describes the viewers that caused the reads of all videos.
+type ViewerProfile struct {
+	// BufferSeconds is the sum of the reads' times until they are played.
+	BufferSeconds float64
+	// RemainingCounts[i] counts the reads that are at most GetRemainingLimit(i) before their video's end.
+	RemainingCounts [32]float64
+}
+
+// GetRemainingLimit returns the upper limit, in seconds, of one class of RemainingCounts.
+func GetRemainingLimit(class int) float64 { return 4 * math.Exp2(float64(class)/2) }
+
+// AddRead counts a read that is played in bufferSeconds and remainingSeconds before the end.
+func (p *ViewerProfile) AddRead(bufferSeconds, remainingSeconds float64) {
+	p.BufferSeconds += bufferSeconds
+	class := math.Ceil(2 * math.Log2(max(remainingSeconds/4, 1)))
+	p.RemainingCounts[min(int(class), len(p.RemainingCounts)-1)]++
 }
 
 // VideoDemand is the demand for one version.

@@ -31,6 +31,8 @@ type StorageStatus struct {
 	ServiceTimeQuantiles []float32
 	// ForegroundRate and BackgroundRate are recent arrivals in operations per second.
 	ForegroundRate, BackgroundRate float64
+	// UploadRate is the part of BackgroundRate that is writes of uploads.
+	UploadRate float64
 	// Utilization is the recent fraction of channel time spent on foreground operations.
 	Utilization   float64
 	QueueLength   int

@@ -24,6 +24,8 @@ const (
 	maxPendingReads = 1 << 20
 	// urgentSlack is the time to its deadline under which a read counts as urgent.
 	urgentSlack = 5 * time.Second
+	// maxBuffer limits the buffer that is reported, because a longer one is not shared with others.
+	maxBuffer = 30 * time.Second
 	// memory is the time constant of the recent counts.
 	memory = 4 * time.Second
 	// idleTimeout is the time after which a video without requests is forgotten.
@@ -40,12 +42,13 @@ type Tracker struct {
 	mutex         sync.Mutex
 	videos        map[video.Version]*videoCounts
 	intervalStart time.Time
+	viewers       control.ViewerProfile
 	// slots is a timing wheel of the times at which the objects that were read start and stop playing.
-	slots                     [slotCount]slot
-	origin                    time.Time
-	nextSlot                  int
-	pendingReads              int
-	recentReads, recentUrgent float64
+	slots                                    [slotCount]slot
+	origin                                   time.Time
+	nextSlot                                 int
+	pendingReads                             int
+	recentReads, recentUrgent, recentDelayed float64
 }
 
 type slot struct {
@@ -85,6 +88,8 @@ func (t *Tracker) RecordRead(placement *video.Placement, objectIndex int, deadli
 			counts.positions = append(counts.positions, uint32(objectIndex))
 		}
 		slack := max(0, deadline.Sub(now))
+		remaining := placement.Duration.Seconds() * (1 - float64(objectIndex)/float64(max(placement.ObjectCount, 1)))
+		t.viewers.AddRead(min(slack, maxBuffer).Seconds(), remaining)
 		t.recentReads++
 		if slack < urgentSlack {
 			t.recentUrgent++
@@ -98,6 +103,14 @@ func (t *Tracker) RecordRead(placement *video.Placement, objectIndex int, deadli
 		counts.pendingReads++
 		t.pendingReads++
 	})
+}
+
+// RecordDelayedRead notes that a read which was passed to RecordRead succeeded, but only after its
+// deadline and after more than model.StartupSeconds.
+func (t *Tracker) RecordDelayedRead() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.recentDelayed++
 }
 
 // RecordStart counts an admitted start that is expected to add readRate object reads per second.
@@ -119,6 +132,8 @@ type Activity struct {
 	LastObject int
 	// UrgentFraction is the fraction of the reads of all videos that had a near deadline.
 	UrgentFraction float64
+	// DelayedFraction is the fraction of them that were delayed; 0 if only a few were.
+	DelayedFraction float64
 }
 
 // GetReportAge returns the time since the last report.
@@ -132,11 +147,12 @@ func (t *Tracker) GetReportAge() time.Duration {
 func (t *Tracker) GetActivity(placement *video.Placement) Activity {
 	activity := Activity{MissRatio: 1, UrgentFraction: 1}
 	t.update(placement, func(counts *videoCounts, _ time.Time) {
-		const priorMisses = 2
+		const priorMisses, chanceDelays = 2, 5
 		activity = Activity{
-			MissRatio:      min(1, (counts.recentReads+priorMisses)/(counts.recentRequests+priorMisses)),
-			LastObject:     counts.lastObject,
-			UrgentFraction: (t.recentUrgent + 1) / (t.recentReads + 1),
+			MissRatio:       min(1, (counts.recentReads+priorMisses)/(counts.recentRequests+priorMisses)),
+			LastObject:      counts.lastObject,
+			UrgentFraction:  (t.recentUrgent + 1) / (t.recentReads + 1),
+			DelayedFraction: max(0, t.recentDelayed-chanceDelays) / (t.recentReads + 1),
 		}
 	})
 	return activity
@@ -199,7 +215,7 @@ func (t *Tracker) TakeReport() control.Demand {
 		}
 	}
 	slices.SortFunc(active, func(a, b *videoCounts) int { return cmp.Compare(b.recentReads, a.recentReads) })
-	result := control.Demand{Source: t.id, Interval: now.Sub(t.intervalStart), Videos: make([]control.VideoDemand, len(active))}
+	result := control.Demand{Source: t.id, Viewers: t.viewers, Interval: now.Sub(t.intervalStart), Videos: make([]control.VideoDemand, len(active))}
 	for i, counts := range active {
 		result.Videos[i] = counts.report
 		if i < maxHotVideos {
@@ -212,9 +228,10 @@ func (t *Tracker) TakeReport() control.Demand {
 
 func (t *Tracker) endInterval(now time.Time) {
 	decay := math.Exp(-now.Sub(t.intervalStart).Seconds() / memory.Seconds())
-	t.intervalStart = now
+	t.intervalStart, t.viewers = now, control.ViewerProfile{}
 	t.recentReads *= decay
 	t.recentUrgent *= decay
+	t.recentDelayed *= decay
 	for version, counts := range t.videos {
 		counts.report = control.VideoDemand{Reference: counts.report.Reference}
 		counts.positions = counts.positions[:0]

@@ -22,8 +22,8 @@ const (
 // Statistics is the result of the latest Measure.
 type Statistics struct {
 	Service model.Service
-	// ForegroundRate and BackgroundRate are arrivals per second; the latter includes uploads.
-	ForegroundRate, BackgroundRate float64
+	// ForegroundRate and BackgroundRate are arrivals per second; the latter includes UploadRate.
+	ForegroundRate, BackgroundRate, UploadRate float64
 	// Utilization is the fraction of channel time spent on foreground operations.
 	Utilization float64
 	// Waiting, Operations and BusyTime are indexed by Class. The last two count since New.
@@ -114,6 +114,7 @@ func (q *Queue) Measure() {
 		smooth := func(value *float64, increase float64) { *value += weight * (increase/elapsed - *value) }
 		countArrivals := func(class Class) float64 { return float64(current.arrivals[class] - m.previous.arrivals[class]) }
 		smooth(&statistics.ForegroundRate, countArrivals(Foreground))
+		smooth(&statistics.UploadRate, countArrivals(Upload))
 		smooth(&statistics.BackgroundRate, countArrivals(Upload)+countArrivals(Background))
 		smooth(&statistics.Utilization, (current.busyTime[Foreground]-m.previous.busyTime[Foreground]).Seconds()/float64(q.countChannels()))
 		statistics.Utilization = max(0, min(1, statistics.Utilization))

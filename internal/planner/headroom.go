@@ -11,16 +11,15 @@ import (
 )
 
 const (
-	// utilizationLimit is the highest committed utilization, and pausedLimit that during a pause.
-	// The rest covers hedges, manifests, background I/O and the error of the service rates.
-	utilizationLimit, pausedLimit = 0.97, 0.975
+	// utilizationLimit is the highest committed utilization that can be sustained. The rest covers
+	// hedges, manifests, background I/O and the error of the service rates.
+	utilizationLimit = 0.975
+	// uploadShare is the part of a saturated server that its disk queue guarantees to uploads.
+	uploadShare = 0.1
 	// lagSeconds is the time for which the committed load counts both a viewer that has left and
 	// the one that took its place. With playbacks of D seconds it is lagSeconds/D too high.
 	lagSeconds = 3
-	// bufferSeconds is the part of the viewers' buffers that a pause may consume. While no stream
-	// starts, an overload of bufferSeconds/D ends, with the playbacks, before it has consumed that.
-	bufferSeconds = 6
-	// maxTurnover is 1/D of the shortest playback duration D for which these allowances apply.
+	// maxTurnover is 1/D of the shortest playback duration D for which allowances apply.
 	maxTurnover = 1.0 / 40
 	// pausedVideoCount is the number of most read videos whose busiest server is tried as the pause.
 	pausedVideoCount = 2
@@ -45,7 +44,8 @@ func (p *Planner) planHeadroom(balance *optimizer.Balance) {
 		var total float64
 		for node, capacity := range balance.Capacities {
 			if capacity > 0 {
-				headroom := max(0, limit*capacity-balance.Loads[node])
+				uploads := min(p.fleet.nodes[node].Status.UploadRate, uploadShare*capacity)
+				headroom := max(0, limit*capacity-uploads-balance.Loads[node])
 				headrooms[node] = min(headrooms[node], headroom)
 				total += headroom
 			}
@@ -56,8 +56,13 @@ func (p *Planner) planHeadroom(balance *optimizer.Balance) {
 	applyLimit(balance, utilizationLimit+lagSeconds*turnover)
 	if p.policy.Admission {
 		for _, paused := range p.listPauses(balance) {
-			applyLimit(balance.ExcludeServers(paused, countBalancePasses(balance.Flows)),
-				pausedLimit+(lagSeconds+bufferSeconds)*turnover)
+			reduced := balance.ExcludeServers(paused, countBalancePasses(balance.Flows))
+			// If few servers are the bottleneck, the viewers that leave first may not be theirs.
+			excess := p.videos.viewers.getUsableBuffer() * turnover
+			if isEvenlyLoaded(reduced) {
+				excess = max(excess, p.videos.viewers.computeTolerableExcess())
+			}
+			applyLimit(reduced, utilizationLimit+lagSeconds*turnover+min(excess, maxExcess))
 		}
 	}
 	for node, capacity := range balance.Capacities {
@@ -67,6 +72,19 @@ func (p *Planner) planHeadroom(balance *optimizer.Balance) {
 		p.plan.Servers[node].Headroom = headrooms[node]
 	}
 	p.plan.HotVideos = p.listHotVideos(balance.Flows, headrooms)
+}
+
+// isEvenlyLoaded reports whether most of the capacity is about as utilized as the busiest server.
+func isEvenlyLoaded(balance *optimizer.Balance) bool {
+	const tolerance, capacityFraction = 0.97, 0.75
+	var busy float64
+	threshold := tolerance * balance.GetPeakUtilization()
+	for node, capacity := range balance.Capacities {
+		if balance.GetUtilization(video.NodeID(node)) >= threshold {
+			busy += capacity
+		}
+	}
+	return busy >= capacityFraction*sum(balance.Capacities)
 }
 
 // computeTurnover returns the least fraction of the load that ends per second.

@@ -36,9 +36,24 @@ func TestAdmissionReservesForWorstPause(t *testing.T) {
 			t.Logf("load %.3f, utilization after the worst pause %.3f", s.getLoad(), worst)
 			assert.Greater(t, s.getLoad(), test.minimumLoad)
 			// P4 allows 1%, and the buffers absorb a small excess until the playbacks end.
-			assert.Less(t, worst, 1.005+10/s.placements[1].Duration.Seconds())
+			assert.Less(t, worst, 1.005+0.5*viewerBuffer.Seconds()/s.placements[1].Duration.Seconds())
 		})
 	}
+}
+
+func TestBuffersCoverPauseInSteadyState(t *testing.T) {
+	s := newSimulation(simulationConfig{"full", 24, 2, 40, 150, 0.01, 0.01})
+	s.populate(0.85)
+	s.run(100, arrivals{load: 2})
+	assert.Greater(t, s.getLoad(), 0.96)
+	assert.Less(t, s.computePeakUtilization(), 0.99)
+	var drainedSeconds float64
+	for range 30 {
+		drainedSeconds += 5 * max(0, s.computePeakUtilization(1)-0.98)
+		s.input.Servers[0].Up = false
+		s.run(5, arrivals{load: 2})
+	}
+	assert.Less(t, drainedSeconds, 0.4*viewerBuffer.Seconds())
 }
 
 func TestAdmissionDoesNotRefuseBelowLimit(t *testing.T) {

@@ -65,6 +65,7 @@ type videoTable struct {
 	byVersion map[video.Version]*videoState
 	// lastReports holds the latest report of each gateway.
 	lastReports   map[uint64]receivedReport
+	viewers       viewerProfile
 	gatewayLostAt time.Time
 	// playbackScale corrects the playback rates by the read rate.
 	playbackScale                                     float64
@@ -104,6 +105,7 @@ func (t *videoTable) update(input Input, elapsed float64) {
 		t.age += elapsed
 		t.addReports(input.Demand, elapsed)
 		t.addPlaybackRates(input, elapsed)
+		t.viewers.addReports(input.Demand, elapsed)
 	}
 	for _, state := range t.states {
 		state.premiere = nil

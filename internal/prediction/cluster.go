@@ -38,6 +38,9 @@ type fluidCluster struct {
 	input   planner.Input
 	plan    *control.Plan
 	videos  []*activeVideo
+	random  *rand.Rand
+	// bufferSeconds is the time ahead at which the players with the least buffer request a segment.
+	bufferSeconds float64
 }
 
 func newFluidCluster(s *scenario.Scenario, config planner.Config, selected policy.Policy) (*fluidCluster, error) {
@@ -57,9 +60,12 @@ func newFluidCluster(s *scenario.Scenario, config planner.Config, selected polic
 		candidates = append(candidates, optimizer.Candidate{Node: video.NodeID(node), Weight: server.UploadWeight})
 	}
 	c.videos = listActiveVideos(s)
-	random := rand.New(rand.NewPCG(s.Seed, 0))
+	c.random, c.bufferSeconds = rand.New(rand.NewPCG(s.Seed, 0)), scenario.PacedBuffer.Seconds()
+	for _, player := range s.Players {
+		c.bufferSeconds = min(c.bufferSeconds, (player.Buffer - scenario.SegmentDuration).Seconds())
+	}
 	for _, active := range c.videos {
-		homes, err := optimizer.ChooseServers(candidates, nil, video.TotalFragments, random)
+		homes, err := optimizer.ChooseServers(candidates, nil, video.TotalFragments, c.random)
 		if err != nil {
 			return nil, err
 		}
@@ -114,6 +120,15 @@ func (c *fluidCluster) settle(rate float64) {
 			}
 		}
 		report.Videos = append(report.Videos, demand)
+	}
+	// The profile is a systematic sample of the viewers.
+	const sampleCount = 1000
+	var samples float64
+	for _, active := range c.videos {
+		for samples += sampleCount * active.share; samples > 0; samples-- {
+			position := active.firstObject + c.random.IntN(active.endObject-active.firstObject)
+			report.Viewers.AddRead(c.bufferSeconds, float64(active.placement.ObjectCount-position)*scenario.SegmentDuration.Seconds())
+		}
 	}
 	c.input.Demand = []control.Demand{report}
 	byVersion := map[video.Version]*activeVideo{}

@@ -87,7 +87,8 @@ func (s *server) reportStatus(_ context.Context, poll *control.StoragePoll) (*co
 	status := &control.StorageStatus{
 		InventoryID: store.InventoryID, CopyCount: store.CopyCount, StoredBytes: store.StoredBytes, FreeBytes: store.FreeBytes,
 		Service: statistics.Service, ServiceTimeQuantiles: s.queue.GetQuantiles(),
-		ForegroundRate: statistics.ForegroundRate, BackgroundRate: statistics.BackgroundRate, Utilization: statistics.Utilization,
+		ForegroundRate: statistics.ForegroundRate, BackgroundRate: statistics.BackgroundRate, UploadRate: statistics.UploadRate,
+		Utilization: statistics.Utilization,
 		QueueLength: s.queue.GetFeedback().QueueLength, FragmentReads: s.fragmentReads.Load(),
 	}
 	if s.checkAcceptsCopies(0) != nil {
