@@ -9,8 +9,10 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/sovira/vodstore/internal/catalog"
+	"github.com/sovira/vodstore/internal/cluster"
 	"github.com/sovira/vodstore/internal/localcluster"
 	"github.com/sovira/vodstore/internal/video"
 )
@@ -122,4 +124,36 @@ func listReferences(ctx context.Context, store *catalog.Catalog) (map[string]map
 			}))
 	}
 	return byName, err
+}
+
+type storedFile struct{ node, key string }
+
+// watchFiles checks the cause of P3 instead of its symptom, which needs four more faults to show:
+// a file that a record refers to before and after a directory listing is in that listing.
+func (i *injector) watchFiles(ctx context.Context) {
+	for ; ctx.Err() == nil; sleep(ctx, 300*time.Millisecond) {
+		before, err := listReferences(ctx, i.catalog)
+		if err != nil {
+			continue // Metadata is unavailable.
+		}
+		var absent []storedFile
+		for _, name := range i.cluster.ListNames(cluster.RoleStorage) {
+			files := listCopyFiles(i.cluster.GetProcess(name))
+			for key, kind := range before[name] {
+				if _, isDamaged := i.damagedFiles.Load(storedFile{name, key}); kind >= referenceExtra && files[key] == "" && !isDamaged {
+					absent = append(absent, storedFile{name, key})
+				}
+			}
+		}
+		if len(absent) == 0 {
+			continue
+		}
+		after, _ := listReferences(ctx, i.catalog) // What a failed scan has read is still evidence.
+		for _, file := range absent {
+			if after[file.node][file.key] >= referenceExtra {
+				i.damagedFiles.Store(file, nil)
+				i.t.Errorf("%s: deleted while referenced: copy %s on %s", formatTime(getTime()), file.key, file.node)
+			}
+		}
+	}
 }

@@ -95,6 +95,9 @@ func (n *injection) replaceDisk(process *localcluster.Process, replace func() er
 	var lostKeys []string
 	err := n.restart([]*localcluster.Process{process}, func() error {
 		files := listCopyFiles(process)
+		for key := range files {
+			n.damagedFiles.Store(storedFile{process.Name, key}, nil)
+		}
 		err := replace()
 		for key := range listCopyFiles(process) {
 			delete(files, key)
@@ -144,7 +147,10 @@ func corruptFiles(n *injection) error {
 		keys := slices.DeleteFunc(slices.Sorted(maps.Keys(files)), func(key string) bool { return strings.HasSuffix(key, ".tmp") })
 		var damagedKeys []string
 		for _, key := range keys {
-			if n.random.Float64() < share && corruptFile(n.random, kind, files[key], files[chooseOne(n.random, keys)]) {
+			if n.random.Float64() >= share {
+				continue
+			}
+			if n.damagedFiles.Store(storedFile{process.Name, key}, nil); corruptFile(n.random, kind, files[key], files[chooseOne(n.random, keys)]) {
 				damagedKeys = append(damagedKeys, key)
 			}
 		}

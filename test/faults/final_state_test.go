@@ -2,6 +2,7 @@ package faults_test
 
 import (
 	"context"
+	"flag"
 	"fmt"
 	"testing"
 	"time"
@@ -9,18 +10,19 @@ import (
 	"github.com/stretchr/testify/assert"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/cluster"
 	"github.com/sovira/vodstore/internal/video"
 )
 
-// quietTimeout covers an upload intent's expiry, a scrub pass and a full audit.
-const quietTimeout = 3 * time.Minute
+// The default covers an upload intent's expiry, a scrub pass and a full audit.
+var quietTimeout = flag.Duration("quiet-timeout", 3*time.Minute, "time after the last fault for repair, and again for garbage collection")
 
 // checkRedundancy waits until every video has 12 intact fragments, then records a download of each.
 func (w *workload) checkRedundancy(t *testing.T) {
 	var listing operation
-	deadline := time.Now().Add(quietTimeout)
-	assert.NoError(t, waitUntil(quietTimeout, func(context.Context) error {
+	deadline := time.Now().Add(*quietTimeout)
+	assert.NoError(t, waitUntil(*quietTimeout, func(context.Context) error {
 		if listing = w.listVideos(w.gateways[0], w.prefix); !listing.isSuccess() {
 			return fmt.Errorf("list: %s", listing.Error)
 		}
@@ -43,8 +45,8 @@ func (w *workload) checkRedundancy(t *testing.T) {
 	assert.NoError(t, group.Wait())
 }
 
-// checkCollection deletes every video and waits until the nodes hold at most maxCopyCount files.
-func (w *workload) checkCollection(t *testing.T, maxCopyCount int64) {
+// checkCollection deletes every video and waits until the nodes hold no file.
+func (w *workload) checkCollection(t *testing.T) {
 	ids := map[string]bool{}
 	for _, past := range w.history.list() {
 		if past.Kind == kindUpload && !ids[past.ID] {
@@ -53,10 +55,10 @@ func (w *workload) checkCollection(t *testing.T, maxCopyCount int64) {
 		}
 	}
 	w.listVideos(w.gateways[0], w.prefix)
-	assert.NoError(t, waitUntil(quietTimeout, func(ctx context.Context) error {
+	assert.NoError(t, waitUntil(*quietTimeout, func(ctx context.Context) error {
 		count, err := w.countCopies(ctx)
-		if err == nil && count > maxCopyCount {
-			err = fmt.Errorf("%d fragment files remain after all videos were deleted, expected %d", count, maxCopyCount)
+		if err == nil && count > 0 {
+			err = fmt.Errorf("%d fragment files remain after all videos were deleted", count)
 		}
 		return err
 	}))
@@ -65,7 +67,7 @@ func (w *workload) checkCollection(t *testing.T, maxCopyCount int64) {
 func (w *workload) countCopies(ctx context.Context) (count int64, err error) {
 	nodes, err := w.admin.ListNodes(ctx)
 	for _, node := range nodes {
-		if count += node.CopyCount; node.State == "down" || node.State == "starting" {
+		if count += node.CopyCount; node.State == api.NodeDown || node.State == api.NodeStarting {
 			return 0, fmt.Errorf("%s is %s", node.Name, node.State)
 		}
 	}
@@ -74,7 +76,7 @@ func (w *workload) countCopies(ctx context.Context) (count int64, err error) {
 
 // checkFiles waits until the files on the disks are exactly those that the records refer to.
 func (i *injector) checkFiles() {
-	assert.NoError(i.t, waitUntil(quietTimeout, func(ctx context.Context) error {
+	assert.NoError(i.t, waitUntil(*quietTimeout, func(ctx context.Context) error {
 		references, err := listReferences(ctx, i.catalog)
 		if err != nil {
 			return err

@@ -35,6 +35,8 @@ type injector struct {
 	nodeClient *http.Client
 	admin      *client.Client
 	faults     recorder[fault]
+	// damagedFiles is the set of storedFile that a fault may have removed.
+	damagedFiles sync.Map
 
 	mutex  sync.Mutex
 	isBusy map[*localcluster.Process]bool
@@ -68,6 +70,7 @@ func (i *injector) run(ctx context.Context) {
 	startLanes("gateway", cluster.RoleGateway, 1, 3*time.Second, processFaults)
 	startLanes("controller", cluster.RoleController, 2, 10*time.Second, processFaults)
 	startLanes("operator", cluster.RoleStorage, 1, 3*time.Second, operatorFaults)
+	group.Go(func() { i.watchFiles(ctx) })
 	group.Wait()
 }
 

@@ -1,0 +1,95 @@
+package faults_test
+
+import (
+	"encoding/json"
+	"flag"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/sovira/vodstore/internal/testcluster"
+)
+
+var runsMutants = flag.Bool("mutants", false, "check that the tests detect deliberate bugs, in about 10 minutes")
+
+// mutants are deliberate bugs, each one replacement in one source file.
+var mutants = []struct {
+	name, file, original, replacement string
+	// crashTestPackage, if set, is tested in place of a cluster, whose kills keep the page cache.
+	crashTestPackage string
+	expectedOutput   string
+}{
+	{
+		name: "delete-before-commit", file: "internal/controller/mover.go",
+		original: "\tcommit := catalog.Edit{Kind: catalog.CommitHome,",
+		replacement: `	if home := job.placement.Homes[job.target.Fragment]; job.purpose != purposeExtra {
+		m.deleteCopies(ctx, map[video.NodeID][]video.CopyKey{home.Node: {home.Key(job.placement.Version)}})
+	}
+	commit := catalog.Edit{Kind: catalog.CommitHome,`,
+		expectedOutput: "deleted while referenced",
+	},
+	{
+		name: "no-verification", file: "internal/fetch/read.go",
+		original: "checksum == expected.Checksum", replacement: "true",
+		expectedOutput: string(promiseBytes),
+	},
+	{
+		name: "stale-lookup", file: "internal/catalog/members.go",
+		original:       "\t\treturn readHedged(ctx, m, call)",
+		replacement:    "for _, read := range request.Success { read.GetRequestRange().Serializable = true }; return readHedged(ctx, m, call)",
+		expectedOutput: string(promiseLinearizable),
+	},
+	{
+		name: "no-file-fsync", file: "internal/fragmentstore/writer.go",
+		original: "w.callDisk(w.file.Sync)", replacement: "error(nil)",
+		crashTestPackage: "./internal/fragmentstore", expectedOutput: "--- FAIL: TestCrash",
+	},
+	{
+		name: "no-directory-fsync", file: "internal/fragmentstore/writer.go",
+		original: "w.callDisk(w.disk.syncDirectory)", replacement: "error(nil)",
+		crashTestPackage: "./internal/fragmentstore", expectedOutput: "--- FAIL: TestCrash",
+	},
+}
+
+func TestMutants(t *testing.T) {
+	if !*runsMutants {
+		t.Skip("-mutants is not set")
+	}
+	root := testcluster.GetModuleDirectory()
+	run := func(program string, arguments ...string) (string, error) {
+		command := exec.CommandContext(t.Context(), program, arguments...)
+		command.Dir = root
+		output, err := command.CombinedOutput()
+		return string(output), err
+	}
+	for _, mutant := range mutants {
+		t.Run(mutant.name, func(t *testing.T) {
+			directory, path := t.TempDir(), filepath.Join(root, mutant.file)
+			mutated, overlay, executable := filepath.Join(directory, "mutant.go"), filepath.Join(directory, "overlay.json"), filepath.Join(directory, "vodstore")
+			source, err := os.ReadFile(path)
+			require.NoError(t, err)
+			require.Equal(t, 1, strings.Count(string(source), mutant.original), "occurrences of %q in %s", mutant.original, mutant.file)
+			require.NoError(t, os.WriteFile(mutated, []byte(strings.Replace(string(source), mutant.original, mutant.replacement, 1)), 0o600))
+			description, err := json.Marshal(map[string]any{"Replace": map[string]string{path: mutated}})
+			require.NoError(t, err)
+			require.NoError(t, os.WriteFile(overlay, description, 0o600))
+
+			var output string
+			if mutant.crashTestPackage != "" {
+				output, err = run("go", "test", "-overlay", overlay, mutant.crashTestPackage)
+			} else {
+				output, err = run("go", "build", "-overlay", overlay, "-o", executable, "./cmd/vodstore")
+				require.NoError(t, err, output)
+				output, err = run("go", "test", "./test/faults", "-run", "^TestLocalCluster$", "-executable", executable, "-duration", "2m", "-clients", "40")
+			}
+			require.Error(t, err, "the tests passed")
+			index := strings.Index(output, mutant.expectedOutput)
+			require.GreaterOrEqual(t, index, 0, "the tests failed without %q:\n%s", mutant.expectedOutput, output)
+			t.Logf("%d reports, the first: %.300s", strings.Count(output, mutant.expectedOutput), output[index:])
+		})
+	}
+}
