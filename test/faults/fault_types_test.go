@@ -207,16 +207,25 @@ func drainOne(n *injection) error {
 	return errors.Join(err, waitUntil(recoveryTimeout, func(ctx context.Context) error { return n.admin.UndrainNode(ctx, name) }))
 }
 
-// serviceTimes are unequal, so that the planner has moves to make. The zero value reads inline.
-var serviceTimes = []api.Injection{
-	{},
-	{Channels: 8, ShiftMS: 1, ExpMeanMS: 2},
-	{Channels: 8, ShiftMS: 2, ExpMeanMS: 4, HiccupProbability: 0.01, HiccupMS: 400},
-	{Channels: 4, ShiftMS: 2, ExpMeanMS: 6},
+// listServiceTimes returns unequal service times. The zero value turns injection off.
+func listServiceTimes() []api.Injection {
+	if *isSaturated {
+		return []api.Injection{
+			{Channels: 4, ShiftMS: 2, ExpMeanMS: 4, HiccupProbability: 0.01, HiccupMS: 400},
+			{Channels: 4, ShiftMS: 4, ExpMeanMS: 8},
+			{Channels: 2, ShiftMS: 4, ExpMeanMS: 8},
+		}
+	}
+	return []api.Injection{
+		{},
+		{Channels: 8, ShiftMS: 1, ExpMeanMS: 2},
+		{Channels: 8, ShiftMS: 2, ExpMeanMS: 4, HiccupProbability: 0.01, HiccupMS: 400},
+		{Channels: 4, ShiftMS: 2, ExpMeanMS: 6},
+	}
 }
 
 func changeServiceTime(n *injection) error {
-	name, serviceTime := chooseOne(n.random, n.cluster.ListNames(n.role)), chooseOne(n.random, serviceTimes)
+	name, serviceTime := chooseOne(n.random, n.cluster.ListNames(n.role)), chooseOne(n.random, listServiceTimes())
 	n.Targets = []string{name}
 	return waitUntil(recoveryTimeout, func(ctx context.Context) error { return n.admin.SetInjection(ctx, name, serviceTime) })
 }

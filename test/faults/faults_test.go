@@ -33,6 +33,7 @@ var (
 	seed            = flag.Uint64("seed", 1, "seed of the faults and the requests")
 	duration        = flag.Duration("duration", 30*time.Second, "how long clients run and faults are injected")
 	isLong          = flag.Bool("long", false, "run for 30 minutes and require 1,000 faults")
+	isSaturated     = flag.Bool("saturate", false, "inject service times at which 100 clients overload the storage nodes")
 	clientCount     = flag.Int("clients", 16, "number of concurrent clients")
 	clientPause     = flag.Duration("client-pause", 150*time.Millisecond, "mean pause between the actions of a client")
 	executableFlag  = flag.String("executable", "", "vodstore binary to test (default: built from this tree)")
@@ -114,6 +115,7 @@ func startInjector(t *testing.T, executable, directory string) *injector {
 	t.Cleanup(func() { store.Close() })
 	admin, err := started.NewClient()
 	require.NoError(t, err)
+	serviceTimes := listServiceTimes()
 	for index, name := range started.ListNames(cluster.RoleStorage) {
 		require.NoError(t, admin.SetInjection(t.Context(), name, serviceTimes[index%len(serviceTimes)]))
 	}

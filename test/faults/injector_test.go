@@ -3,9 +3,12 @@ package faults_test
 import (
 	"context"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"net/http"
+	"regexp"
 	"slices"
+	"strconv"
 	"sync"
 	"testing"
 	"time"
@@ -71,6 +74,7 @@ func (i *injector) run(ctx context.Context) {
 	startLanes("controller", cluster.RoleController, 2, 10*time.Second, processFaults)
 	startLanes("operator", cluster.RoleStorage, 1, 3*time.Second, operatorFaults)
 	group.Go(func() { i.watchFiles(ctx) })
+	group.Go(func() { i.t.Logf("committed copies by purpose, at least: %v", i.countCopies(ctx)) })
 	group.Wait()
 }
 
@@ -168,6 +172,31 @@ func (n *injection) waitUntilRepaired(process *localcluster.Process, damagedKeys
 		}
 		return err
 	})
+}
+
+var copiesPattern = regexp.MustCompile(`copies_total\{purpose="(\w+)",result="committed"\} (\d+)`)
+
+// countCopies sums the increases of the controllers' counters, which shows what the run exercised.
+func (i *injector) countCopies(ctx context.Context) map[string]int {
+	totals, previous := map[string]int{}, map[[2]string]int{}
+	scraper := http.Client{Transport: i.nodeClient.Transport, Timeout: time.Second}
+	for ; ctx.Err() == nil; sleep(ctx, time.Second) {
+		for _, name := range i.cluster.ListNames(cluster.RoleController) {
+			response, err := scraper.Get("https://" + i.cluster.GetProcess(name).Address + "/metrics")
+			if err != nil {
+				continue
+			}
+			text, _ := io.ReadAll(response.Body) // A partial text only lowers the totals.
+			response.Body.Close()
+			for _, match := range copiesPattern.FindAllStringSubmatch(string(text), -1) {
+				count, _ := strconv.Atoi(match[2])
+				key := [2]string{name, match[1]}
+				totals[match[1]] += max(0, count-previous[key])
+				previous[key] = count
+			}
+		}
+	}
+	return totals
 }
 
 // hold lets the fault last. One in four outlasts the repair delay.

@@ -116,7 +116,7 @@ func (w *workload) run(ctx context.Context) {
 	}
 	repeat(newRandom("archiver", 0), archiveInterval, w.uploadArchive)
 	repeat(newRandom("announcer", 0), 10*time.Second, func(random *rand.Rand) {
-		premiere := api.Premiere{StartsAt: time.Now().Add(5 * time.Second), RampSeconds: 10, ExpectedViewers: 5000 + random.IntN(15_000)}
+		premiere := api.Premiere{StartsAt: time.Now().Add(5 * time.Second), RampSeconds: 10, ExpectedViewers: 4000 << random.IntN(9)}
 		// A lost announcement only means fewer extra copies.
 		_ = w.admin.AnnouncePremiere(ctx, w.getArchiveID(random.Int64N(popularCount)), premiere)
 	})
