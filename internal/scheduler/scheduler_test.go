@@ -162,6 +162,15 @@ func TestHealthFollowsHeartbeatsAndNotTheQueue(t *testing.T) {
 	require.Greater(t, server.GetPauseTimeout(), time.Second)
 }
 
+func TestSlowResponsesOfIdleDisksCountAsBacklog(t *testing.T) {
+	now := time.Unix(100, 0)
+	server := Server{Feedback: Feedback{ServiceTime: 20 * time.Microsecond}, ReceivedAt: now, ResponseTime: 10 * time.Millisecond}
+	require.Zero(t, server.Estimate(now).Backlog)
+	server.ResponseTime = 220 * time.Millisecond
+	require.InDelta(t, 0.2, server.Estimate(now).Backlog, 1e-9)
+	require.Zero(t, server.Estimate(now.Add(time.Minute)).Backlog)
+}
+
 func TestProbeTimeCountsOnlyUnansweredReads(t *testing.T) {
 	var server Server
 	at := func(seconds int64) time.Time { return time.Unix(seconds, 0) }

@@ -172,9 +172,14 @@ type Estimate struct {
 func (s *Server) Estimate(now time.Time) Estimate {
 	rate, serviceTime := s.GetRate(), s.GetServiceTime()
 	queueLength := s.discountQueueLength(now) + s.extrapolateQueueLength()
+	backlog := queueLength / rate
+	if serviceTime < idleLatency {
+		// The disk queue of such a server says nothing about its network link or its CPU.
+		backlog = max(backlog, s.discountByAge(s.ResponseTime.Seconds(), now)-minHedgeDelay.Seconds())
+	}
 	return Estimate{
 		Health: s.GetHealth(now), Rate: rate, ServiceTime: serviceTime, Utilization: s.Utilization,
-		Backlog:         queueLength / rate,
+		Backlog:         backlog,
 		BackgroundDelay: float64(s.OutstandingBackground+1) / (rate * max(1-s.Utilization, minSpareFraction)),
 		Score:           s.discountByAge(s.ResponseTime.Seconds(), now) + ((1+queueLength)*(1+queueLength)*(1+queueLength)-1)/rate,
 	}
