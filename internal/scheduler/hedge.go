@@ -15,7 +15,7 @@ const (
 	// The budget is a share of the primary reads. It falls linearly from idleHedgeShare at
 	// idleUtilization to busyHedgeShare at busyUtilization.
 	idleHedgeShare, idleUtilization = 0.15, 0.5
-	busyHedgeShare, busyUtilization = 0.04, 0.7
+	busyHedgeShare, busyUtilization = 0.035, 0.7
 	maxHedgeTokens                  = 200
 )
 
@@ -49,7 +49,7 @@ func NewHedger() *Hedger {
 		tokens:          maxHedgeTokens,
 		urgentQuartile:  quantile{level: 0.25, seconds: initialHedgeDelay.Seconds() / 2},
 		relaxedQuartile: quantile{level: 0.25, seconds: initialHedgeDelay.Seconds() / 2},
-		relaxedTail:     quantile{level: 0.95, seconds: initialHedgeDelay.Seconds()},
+		relaxedTail:     quantile{level: 0.98, seconds: initialHedgeDelay.Seconds()},
 	}
 }
 

@@ -216,7 +216,7 @@ func TestHedgeDelayAdaptsToLatency(t *testing.T) {
 		for range 3000 {
 			hedger.RecordLatency(relaxed, time.Duration(random.Int64N(int64(slowest))))
 		}
-		for utilization, expectedShare := range map[float64]float64{0.9: 0.95, 0.1: 2 * 0.25} {
+		for utilization, expectedShare := range map[float64]float64{0.9: 0.98, 0.1: 2 * 0.25} {
 			hedger.utilization = utilization
 			immediateCount, delay := hedger.RecordStart(relaxed, newCandidates(0.01)[:8])
 			require.Zero(t, immediateCount)
