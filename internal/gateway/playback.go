@@ -11,6 +11,7 @@ import (
 	"github.com/sovira/vodstore/internal/cmcd"
 	"github.com/sovira/vodstore/internal/hls"
 	"github.com/sovira/vodstore/internal/manifest"
+	"github.com/sovira/vodstore/internal/model"
 	"github.com/sovira/vodstore/internal/segmentcache"
 	"github.com/sovira/vodstore/internal/signing"
 )
@@ -139,7 +140,11 @@ func (s *streamRequest) getObject(slice manifest.Slice, timing segmentTiming) (*
 	key := segmentcache.Key{Version: placement.Version, Index: slice.Object}
 	entry, outcome, err := g.cache.Get(s.request.Context(), key, size, deadline, func() (*buffer.Buffer, error) {
 		g.demand.RecordRead(placement, slice.Object, timing.playedAt)
-		return g.versions.readObject(s.request.Context(), s.version, slice.Object, deadline)
+		object, err := g.versions.readObject(s.request.Context(), s.version, slice.Object, deadline)
+		if now := time.Now(); err == nil && now.After(timing.playedAt) && now.Sub(s.arrivedAt).Seconds() > model.StartupSeconds {
+			g.demand.RecordDelayedRead()
+		}
+		return object, err
 	})
 	if outcome == segmentcache.Queued {
 		// Admission must not count on sharing that ends with the backlog.
