@@ -15,6 +15,8 @@ const (
 	// placementServiceFloor is the service time below which differences between servers are noise
 	// from page caches and scheduling, and must not decide where data is stored.
 	placementServiceFloor = 0.001
+	// uploadShare is the part of a saturated server that its disk queue guarantees to uploads.
+	uploadShare = 0.1
 	// utilizationMemory is the time constant, in seconds, of the utilization that placement uses.
 	utilizationMemory = 10
 	// idleUtilization is added to utilizations that are compared, so that nearly idle servers are equal.
@@ -89,6 +91,16 @@ func (f *fleet) sumHomeCapacity(placement *video.Placement) (capacity float64) {
 		capacity += min(f.capacities[home.Node], f.getPlacementSpeed(home.Node))
 	}
 	return capacity
+}
+
+// computeUploadUtilization returns the fraction of the fleet that playback cannot take from uploads.
+// It is not kept by server, because reads avoid the few servers that an upload is writing to.
+func (f *fleet) computeUploadUtilization() float64 {
+	var writes float64
+	for node, capacity := range f.capacities {
+		writes += min(f.nodes[node].Status.UploadRate, uploadShare*capacity)
+	}
+	return writes / max(f.totalCapacity, 1)
 }
 
 // canStore reports whether a node accepts a new copy of the given size.

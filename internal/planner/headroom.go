@@ -14,8 +14,6 @@ const (
 	// utilizationLimit is the highest committed utilization that can be sustained. The rest covers
 	// hedges, manifests, background I/O and the error of the service rates.
 	utilizationLimit = 0.975
-	// uploadShare is the part of a saturated server that its disk queue guarantees to uploads.
-	uploadShare = 0.1
 	// lagSeconds is the time for which the committed load counts both a viewer that has left and
 	// the one that took its place. With playbacks of D seconds it is lagSeconds/D too high.
 	lagSeconds = 3
@@ -40,12 +38,12 @@ func (p *Planner) planHeadroom(balance *optimizer.Balance) {
 	for i := range balance.Flows {
 		unplacedRate -= balance.Flows[i].Rate
 	}
+	sustainedLimit := utilizationLimit + lagSeconds*turnover - p.fleet.computeUploadUtilization()
 	applyLimit := func(balance *optimizer.Balance, limit float64) {
 		var total float64
 		for node, capacity := range balance.Capacities {
 			if capacity > 0 {
-				uploads := min(p.fleet.nodes[node].Status.UploadRate, uploadShare*capacity)
-				headroom := max(0, limit*capacity-uploads-balance.Loads[node])
+				headroom := max(0, limit*capacity-balance.Loads[node])
 				headrooms[node] = min(headrooms[node], headroom)
 				total += headroom
 			}
@@ -53,7 +51,7 @@ func (p *Planner) planHeadroom(balance *optimizer.Balance) {
 		p.plan.Budget.Headroom = min(p.plan.Budget.Headroom, max(0, total/video.DataFragments-max(0, unplacedRate)))
 		p.statistics.AdmissionUsage = max(p.statistics.AdmissionUsage, balance.GetPeakUtilization()/limit)
 	}
-	applyLimit(balance, utilizationLimit+lagSeconds*turnover)
+	applyLimit(balance, sustainedLimit)
 	if p.policy.Admission {
 		for _, paused := range p.listPauses(balance) {
 			reduced := balance.ExcludeServers(paused, countBalancePasses(balance.Flows))
@@ -62,7 +60,7 @@ func (p *Planner) planHeadroom(balance *optimizer.Balance) {
 			if isEvenlyLoaded(reduced) {
 				excess = max(excess, p.videos.viewers.computeTolerableExcess())
 			}
-			applyLimit(reduced, utilizationLimit+lagSeconds*turnover+min(excess, maxExcess))
+			applyLimit(reduced, sustainedLimit+min(excess, maxExcess))
 		}
 	}
 	for node, capacity := range balance.Capacities {
