@@ -157,12 +157,13 @@ func (s *surveyor) updateAudits(view *fleetView, includesAll bool) {
 }
 
 // finishDrain marks the node drained if a survey that began after the node started to refuse
-// writes found no reference to it. A node that is down accepts no writes either.
+// writes found no reference to it. A node that is down accepts no writes and serves no reads.
 func (s *surveyor) finishDrain(ctx context.Context, server *server, references *nodeReferences) error {
-	refusesWrites := !server.isAvailable() || server.confirmedRevision == server.Revision
+	if references.copyCount+references.intentCount > 0 {
+		return nil
+	}
 	// After a restore, an unreferenced file may be the only copy of a fragment.
-	hasStrays := server.isAvailable() && !s.audits[server.ID].isReconciled
-	if !refusesWrites || hasStrays || *references != (nodeReferences{}) {
+	if server.isAvailable() && (server.confirmedRevision != server.Revision || references.retiredCount > 0 || !s.audits[server.ID].isReconciled) {
 		return nil
 	}
 	_, err := s.catalog.UpdateNode(ctx, server.Name, func(stored *cluster.Node) error {
