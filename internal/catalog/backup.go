@@ -117,7 +117,7 @@ func (c *Catalog) WriteBackup(ctx context.Context, clusterID string, output io.W
 			summary.count(batch.entries)
 			return encoder.Encode(backupBatch{ShardIndex: shard.index, Entries: batch.take()})
 		}
-		err := shard.scanSnapshot(ctx, keyRange{firstKey, lastKey}, func(entry *mvccpb.KeyValue) error {
+		err := c.scanSnapshot(ctx, shard, keyRange{firstKey, lastKey}, func(entry *mvccpb.KeyValue) error {
 			if key := string(entry.Key); isBackedUp(key) && batch.add(backupEntry{Key: key, Value: entry.Value}) {
 				return flush()
 			}

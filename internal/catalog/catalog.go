@@ -11,6 +11,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/sovira/vodstore/internal/credentials"
 )
@@ -25,7 +26,8 @@ var (
 
 // Catalog is safe for concurrent use.
 type Catalog struct {
-	shards []*shard
+	shards    []*shard
+	scanSlots *semaphore.Weighted // for scanSnapshot
 }
 
 // Open returns a client of the cluster's metadata store. It connects to a member on first use.
@@ -42,7 +44,7 @@ func Connect(endpoints Endpoints) (*Catalog, error) {
 	if len(endpoints.Shards) == 0 {
 		return nil, errors.New("open catalog: 0 shards are configured, expected at least 1")
 	}
-	catalog := &Catalog{}
+	catalog := &Catalog{scanSlots: semaphore.NewWeighted(maxConcurrentScans)}
 	for index, addresses := range endpoints.Shards {
 		shard, err := newShard(index, addresses, endpoints.TLS)
 		if err != nil {

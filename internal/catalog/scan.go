@@ -26,8 +26,12 @@ const (
 	PageSizeHeader = "vodstore-page-size"
 )
 
-// scanStallTimeout is how long a scan waits for the next chunk from a member.
-const scanStallTimeout = 5 * time.Second
+const (
+	// scanStallTimeout is how long a scan waits for the next chunk from a member.
+	scanStallTimeout = 5 * time.Second
+	// maxConcurrentScans bounds the processor time that one client's full scans take from lookups.
+	maxConcurrentScans = 4
+)
 
 // errStopScan, returned by a visit function, ends a scan without an error.
 var errStopScan = errors.New("stop scan")
@@ -67,9 +71,13 @@ func (s *shard) scanRange(ctx context.Context, keys keyRange, visit func(*mvccpb
 
 // scanSnapshot visits the keys of one revision, in any order. It is for ranges that are most of
 // the shard: a member reads its whole database sequentially. It fails if that member does.
-func (s *shard) scanSnapshot(ctx context.Context, keys keyRange, visit func(*mvccpb.KeyValue) error) error {
+func (c *Catalog) scanSnapshot(ctx context.Context, shard *shard, keys keyRange, visit func(*mvccpb.KeyValue) error) error {
+	if err := c.scanSlots.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer c.scanSlots.Release(1)
 	ctx = metadata.AppendToOutgoingContext(ctx, UnorderedHeader, "true")
-	return s.streamRange(ctx, keys, func(chunk []*mvccpb.KeyValue) error { return visitAll(chunk, visit) })
+	return shard.streamRange(ctx, keys, func(chunk []*mvccpb.KeyValue) error { return visitAll(chunk, visit) })
 }
 
 func visitAll(chunk []*mvccpb.KeyValue, visit func(*mvccpb.KeyValue) error) error {
@@ -122,7 +130,7 @@ func (c *Catalog) ScanPlacements(ctx context.Context, shardIndex int, visit func
 	if err != nil {
 		return err
 	}
-	return shard.scanSnapshot(ctx, keyRange{replacedPrefix, getPrefixRange(currentPrefix).end}, func(entry *mvccpb.KeyValue) error {
+	return c.scanSnapshot(ctx, shard, keyRange{replacedPrefix, getPrefixRange(currentPrefix).end}, func(entry *mvccpb.KeyValue) error {
 		if !bytes.HasPrefix(entry.Key, []byte(currentPrefix)) && !bytes.HasPrefix(entry.Key, []byte(replacedPrefix)) {
 			return nil
 		}

@@ -21,7 +21,8 @@ import (
 )
 
 const (
-	revisionsPerChunk = 512
+	// revisionsPerChunk keeps a chunk of records within gRPC's pooled buffers of 32 KiB.
+	revisionsPerChunk = 128
 	// Field numbers of mvccpb.KeyValue and pb.RangeResponse.
 	keyField, versionField = 1, 4
 	entriesField           = 2

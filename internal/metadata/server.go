@@ -23,6 +23,8 @@ import (
 	"go.uber.org/zap/zapcore"
 	"golang.org/x/crypto/bcrypt"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/encoding"
+	"google.golang.org/grpc/encoding/proto"
 	"google.golang.org/grpc/keepalive"
 
 	"github.com/sovira/vodstore/internal/catalog"
@@ -71,6 +73,7 @@ func (r *replica) serve(ctx context.Context) error {
 	}
 	clientServer := v3rpc.Server(server, process.Credentials.NewTLSConfig(), nil,
 		grpc.ChainStreamInterceptor(rangeStreamer{server, r.member.scanSlots}.intercept),
+		grpc.ForceServerCodecV2(encoding.GetCodecV2(proto.Name)), // unlike etcd's codec, it pools its buffers
 		grpc.WaitForHandlers(true),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: 5 * time.Second}),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: time.Minute, Timeout: 20 * time.Second}))
@@ -145,8 +148,8 @@ func (r *replica) newEtcdLogger() *zap.Logger {
 	if r.member.config.LogLevel <= slog.LevelDebug {
 		level = zap.InfoLevel
 	}
-	encoding := zap.NewProductionEncoderConfig()
-	encoding.TimeKey, encoding.EncodeTime, encoding.EncodeLevel = slog.TimeKey, zapcore.RFC3339NanoTimeEncoder, zapcore.CapitalLevelEncoder
-	core := zapcore.NewCore(zapcore.NewJSONEncoder(encoding), zapcore.Lock(os.Stderr), level)
+	format := zap.NewProductionEncoderConfig()
+	format.TimeKey, format.EncodeTime, format.EncodeLevel = slog.TimeKey, zapcore.RFC3339NanoTimeEncoder, zapcore.CapitalLevelEncoder
+	core := zapcore.NewCore(zapcore.NewJSONEncoder(format), zapcore.Lock(os.Stderr), level)
 	return zap.New(zapcore.NewSamplerWithOptions(core, time.Minute, 5, 0)).With(zap.String("node", r.files.self.Name), zap.Int("shard", r.shardIndex))
 }

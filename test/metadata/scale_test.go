@@ -6,9 +6,9 @@ import (
 	"encoding/binary"
 	"flag"
 	"fmt"
-	"io"
 	mathrand "math/rand/v2"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -24,14 +24,16 @@ import (
 
 	"github.com/sovira/vodstore/internal/catalog"
 	"github.com/sovira/vodstore/internal/catalog/catalogtest"
+	"github.com/sovira/vodstore/internal/credentials"
 	"github.com/sovira/vodstore/internal/metadata"
 	"github.com/sovira/vodstore/internal/video"
 )
 
 var (
-	scaleRecords = flag.Int("records", 200_000, "BenchmarkCatalog: number of records")
-	scaleMembers = flag.Int("members", 3, "BenchmarkCatalog: number of metadata members")
-	scaleSteady  = flag.Duration("steady", 130*time.Second, "BenchmarkCatalog: duration of the steady phase; 2 minutes include a garbage collection")
+	scaleRecords    = flag.Int("records", 200_000, "BenchmarkCatalog: number of records")
+	scaleMembers    = flag.Int("members", 3, "BenchmarkCatalog: number of metadata members")
+	scaleSteady     = flag.Duration("steady", 130*time.Second, "BenchmarkCatalog: duration of the steady phase; 2 minutes include a garbage collection")
+	scanCredentials = flag.String("scan-credentials", "", "BenchmarkScanForLostServer: credentials directory of a running catalog")
 )
 
 const (
@@ -86,15 +88,17 @@ func BenchmarkCatalog(b *testing.B) {
 	fmt.Printf("restart of all members: %.1f s\n", time.Since(startedAt).Seconds())
 	g.printMemory()
 
-	maintenance := catalogtest.Open(b, g.identity)
 	g.measure("steady", func() { time.Sleep(*scaleSteady) })
-	g.measure("scan for a lost server", func() { require.Equal(b, expectedLostCount, countLostVideos(b, maintenance)) })
-	g.measure("listing", func() { listRandomPages(b, maintenance) })
+	g.measure("scan for a lost server", func() { g.scanInChildProcess(expectedLostCount) })
+	g.measure("listing", func() { listRandomPages(b, catalogtest.Open(b, g.identity)) })
 	g.measure("compaction of one shard", g.compactFirstShard)
 	g.measure("backup", func() {
-		summary, err := maintenance.WriteBackup(ctx, g.identity.ClusterID, io.Discard)
+		path := filepath.Join(g.directory, "catalog.backup")
+		output := g.requireCatalogCommand("backup", path)
+		file, err := os.Stat(path)
 		require.NoError(b, err)
-		require.Greater(b, summary.VideoCount, int64(*scaleRecords))
+		fmt.Printf("  %.1f GB. %s", float64(file.Size())/1e9, output)
+		require.NoError(b, os.Remove(path))
 	})
 	if *scaleMembers >= 3 {
 		g.measure("leader killed and restarted", func() {
@@ -107,7 +111,23 @@ func BenchmarkCatalog(b *testing.B) {
 	g.printMemory()
 }
 
-func countLostVideos(b *testing.B, client *catalog.Catalog) int64 {
+// scanInChildProcess scans as a controller does: in a process that serves no lookups.
+func (g *memberGroup) scanInChildProcess(expectedCount int64) {
+	command := exec.CommandContext(g.t.Context(), os.Args[0], "-test.run=^$", "-test.bench=^BenchmarkScanForLostServer$", "-test.benchtime=1x",
+		"-scan-credentials", g.identity.Directory)
+	output, err := command.CombinedOutput()
+	require.NoError(g.t, err, "%s", output)
+	require.Contains(g.t, string(output), fmt.Sprintf("found %d videos", expectedCount))
+	fmt.Printf("  %d videos found with %.0f s of the client's CPU\n", expectedCount, (command.ProcessState.UserTime() + command.ProcessState.SystemTime()).Seconds())
+}
+
+func BenchmarkScanForLostServer(b *testing.B) {
+	if *scanCredentials == "" {
+		b.Skip("BenchmarkCatalog runs this with -scan-credentials")
+	}
+	identity, err := credentials.Load(*scanCredentials)
+	require.NoError(b, err)
+	client := catalogtest.Open(b, identity)
 	var count atomic.Int64
 	var group errgroup.Group
 	for index := range client.ShardCount() {
@@ -121,7 +141,7 @@ func countLostVideos(b *testing.B, client *catalog.Catalog) int64 {
 		})
 	}
 	require.NoError(b, group.Wait())
-	return count.Load()
+	fmt.Printf("found %d videos\n", count.Load())
 }
 
 func listRandomPages(b *testing.B, client *catalog.Catalog) {
