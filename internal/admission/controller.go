@@ -48,6 +48,8 @@ type Config struct {
 	Tracker        *demand.Tracker
 	GetServerState func(video.NodeID) ServerState
 	Now            func() time.Time
+	// DrawUniform returns a random number in [0, 1); the default is rand.Float64.
+	DrawUniform func() float64
 }
 
 // Controller admits a start if the video's servers have headroom for it after the reserve for a
@@ -76,6 +78,9 @@ type debits struct {
 
 // NewController returns a Controller without a plan.
 func NewController(config Config) *Controller {
+	if config.DrawUniform == nil {
+		config.DrawUniform = rand.Float64
+	}
 	return &Controller{
 		config: config, plan: &control.Plan{}, pauseReserve: 1.0 / video.TotalFragments,
 		current: debits{start: config.Now(), byVideo: map[video.Version]float64{}},
@@ -123,7 +128,7 @@ func (c *Controller) Admit(placement *video.Placement) (admitted bool, retryAfte
 	if c.config.Enabled && activity.MissRatio > absorbedMissRatio && !c.reserve(placement, activity, cost) {
 		c.config.Tracker.RecordRefusal(placement, cost)
 		// A random delay keeps refused viewers from returning together.
-		return false, time.Duration(2+rand.IntN(4)) * time.Second
+		return false, time.Duration(2+4*c.config.DrawUniform()) * time.Second
 	}
 	c.config.Tracker.RecordStart(placement, cost)
 	return true, 0
@@ -158,7 +163,7 @@ func (c *Controller) reserve(placement *video.Placement, activity demand.Activit
 	videoBudget, clusterBudget := c.computeVideoBudget(placement, copies, states, isFresh), c.computeClusterBudget(states, isFresh)
 	videoDebit := c.current.byVideo[placement.Version] + c.previousWeight*c.previous.byVideo[placement.Version]
 	clusterDebit := c.current.total + c.previousWeight*c.previous.total
-	if rand.Float64() >= min(computeAdmittedFraction(videoBudget), computeAdmittedFraction(clusterBudget)) ||
+	if c.config.DrawUniform() >= min(computeAdmittedFraction(videoBudget), computeAdmittedFraction(clusterBudget)) ||
 		!c.isWithinShare(videoDebit, videoBudget, cost) || !c.isWithinShare(clusterDebit, clusterBudget, cost) {
 		return false
 	}

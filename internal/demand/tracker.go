@@ -214,7 +214,9 @@ func (t *Tracker) TakeReport() control.Demand {
 			active = append(active, counts)
 		}
 	}
-	slices.SortFunc(active, func(a, b *videoCounts) int { return cmp.Compare(b.recentReads, a.recentReads) })
+	slices.SortFunc(active, func(a, b *videoCounts) int {
+		return cmp.Or(cmp.Compare(b.recentReads, a.recentReads), cmp.Compare(a.report.Reference.ID, b.report.Reference.ID))
+	})
 	result := control.Demand{Source: t.id, Viewers: t.viewers, Interval: now.Sub(t.intervalStart), Videos: make([]control.VideoDemand, len(active))}
 	for i, counts := range active {
 		result.Videos[i] = counts.report

@@ -15,10 +15,12 @@ const (
 	// placementServiceFloor is the service time below which differences between servers are noise
 	// from page caches and scheduling, and must not decide where data is stored.
 	placementServiceFloor = 0.001
-	// uploadShare is the part of a saturated server that its disk queue guarantees to uploads.
-	uploadShare = 0.1
+	// The parts of a saturated server that its disk queue guarantees to uploads and to maintenance.
+	uploadShare, backgroundShare = 0.1, 0.03
 	// utilizationMemory is the time constant, in seconds, of the utilization that placement uses.
 	utilizationMemory = 10
+	// peakMemory is that of lastingPeak.
+	peakMemory = 30
 	// idleUtilization is added to utilizations that are compared, so that nearly idle servers are equal.
 	idleUtilization = 0.2
 )
@@ -29,7 +31,9 @@ type fleet struct {
 	servers    []optimizer.Server
 	capacities []float64
 	// utilizations is a moving average of the balanced utilization.
-	utilizations  []float64
+	utilizations []float64
+	// lastingPeak is a slower average of the highest of them.
+	lastingPeak   float64
 	totalCapacity float64
 	upCount       int
 	storedBytes   int64
@@ -49,6 +53,7 @@ func (f *fleet) update(servers []Server) {
 	*f = fleet{
 		nodes: make([]Server, count), servers: make([]optimizer.Server, count), capacities: make([]float64, count),
 		utilizations: append(f.utilizations, make([]float64, count-len(f.utilizations))...),
+		lastingPeak:  f.lastingPeak,
 		typical:      model.Service{Channels: 1, ExpMean: placementServiceFloor / 10},
 	}
 	if len(measured) > 0 {
@@ -93,14 +98,15 @@ func (f *fleet) sumHomeCapacity(placement *video.Placement) (capacity float64) {
 	return capacity
 }
 
-// computeUploadUtilization returns the fraction of the fleet that playback cannot take from uploads.
-// It is not kept by server, because reads avoid the few servers that an upload is writing to.
-func (f *fleet) computeUploadUtilization() float64 {
-	var writes float64
+// computeReservedUtilization returns the fraction of the fleet that playback cannot take from other
+// work. It is not kept by server, because reads avoid the few servers that a copy is busy on.
+func (f *fleet) computeReservedUtilization() float64 {
+	var operations float64
 	for node, capacity := range f.capacities {
-		writes += min(f.nodes[node].Status.UploadRate, uploadShare*capacity)
+		status := &f.nodes[node].Status
+		operations += min(status.UploadRate, uploadShare*capacity) + min(status.BackgroundRate-status.UploadRate, backgroundShare*capacity)
 	}
-	return writes / max(f.totalCapacity, 1)
+	return operations / max(f.totalCapacity, 1)
 }
 
 // canStore reports whether a node accepts a new copy of the given size.
@@ -111,6 +117,7 @@ func (f *fleet) canStore(node video.NodeID, bytes int64) bool {
 }
 
 func (f *fleet) smoothUtilizations(balance *optimizer.Balance, elapsed float64) {
+	f.lastingPeak += -math.Expm1(-elapsed/peakMemory) * (balance.GetPeakUtilization() - f.lastingPeak)
 	gain := -math.Expm1(-elapsed / utilizationMemory)
 	for node := range f.utilizations {
 		f.utilizations[node] += gain * (balance.GetUtilization(video.NodeID(node)) - f.utilizations[node])

@@ -12,8 +12,10 @@ import (
 
 const (
 	// utilizationLimit is the highest committed utilization that can be sustained. The rest covers
-	// hedges, manifests, background I/O and the error of the service rates.
-	utilizationLimit = 0.975
+	// hedges, manifests and the error of the service rates.
+	utilizationLimit = 0.98
+	// maxFluctuation is how far chance may take the load above that limit while its average is below.
+	maxFluctuation = 0.025
 	// lagSeconds is the time for which the committed load counts both a viewer that has left and
 	// the one that took its place. With playbacks of D seconds it is lagSeconds/D too high.
 	lagSeconds = 3
@@ -33,12 +35,14 @@ func (p *Planner) planHeadroom(balance *optimizer.Balance) {
 	turnover := p.computeTurnover(balance.Flows)
 	headrooms := slices.Repeat([]float64{math.Inf(1)}, len(balance.Loads))
 	p.plan.Budget = control.StartBudget{Headroom: math.Inf(1), OfferedRate: p.videos.offeredRate}
-	// After an election, most of the load is on videos whose placements are not loaded yet.
+	// After an election, most of the load is on videos whose placements are not loaded yet. Their
+	// reserve is unknown, so it is that of a video with servers of its own.
 	unplacedRate := p.videos.getTotalCommittedRate()
 	for i := range balance.Flows {
 		unplacedRate -= balance.Flows[i].Rate
 	}
-	sustainedLimit := utilizationLimit + lagSeconds*turnover - p.fleet.computeUploadUtilization()
+	unplacedRate = max(0, unplacedRate) * video.TotalFragments / (video.TotalFragments - 1)
+	sustainedLimit := utilizationLimit + lagSeconds*turnover - p.fleet.computeReservedUtilization()
 	applyLimit := func(balance *optimizer.Balance, limit float64) {
 		var total float64
 		for node, capacity := range balance.Capacities {
@@ -48,19 +52,19 @@ func (p *Planner) planHeadroom(balance *optimizer.Balance) {
 				total += headroom
 			}
 		}
-		p.plan.Budget.Headroom = min(p.plan.Budget.Headroom, max(0, total/video.DataFragments-max(0, unplacedRate)))
+		if peak := balance.GetPeakUtilization(); peak > limit/2 && computeBottleneckShare(balance) >= 0.55 {
+			// Few videos can avoid the bottleneck, so the other servers' headroom is of no use.
+			total = min(total, (limit/peak-1)*sum(balance.Loads))
+		}
+		p.plan.Budget.Headroom = min(p.plan.Budget.Headroom, max(0, total/video.DataFragments-unplacedRate))
 		p.statistics.AdmissionUsage = max(p.statistics.AdmissionUsage, balance.GetPeakUtilization()/limit)
 	}
-	applyLimit(balance, sustainedLimit)
+	fluctuation := min(max(0, sustainedLimit-p.fleet.lastingPeak), maxFluctuation)
+	applyLimit(balance, sustainedLimit+min(fluctuation, p.computeTolerableExcess(balance, turnover)))
 	if p.policy.Admission {
 		for _, paused := range p.listPauses(balance) {
 			reduced := balance.ExcludeServers(paused, countBalancePasses(balance.Flows))
-			// If few servers are the bottleneck, the viewers that leave first may not be theirs.
-			excess := p.videos.viewers.getUsableBuffer() * turnover
-			if isEvenlyLoaded(reduced) {
-				excess = max(excess, p.videos.viewers.computeTolerableExcess())
-			}
-			applyLimit(reduced, sustainedLimit+min(excess, maxExcess))
+			applyLimit(reduced, sustainedLimit+p.computeTolerableExcess(reduced, turnover))
 		}
 	}
 	for node, capacity := range balance.Capacities {
@@ -72,9 +76,20 @@ func (p *Planner) planHeadroom(balance *optimizer.Balance) {
 	p.plan.HotVideos = p.listHotVideos(balance.Flows, headrooms)
 }
 
-// isEvenlyLoaded reports whether most of the capacity is about as utilized as the busiest server.
-func isEvenlyLoaded(balance *optimizer.Balance) bool {
-	const tolerance, capacityFraction = 0.97, 0.75
+// computeTolerableExcess returns the overload that ends before it has used up the viewers' buffers.
+func (p *Planner) computeTolerableExcess(balance *optimizer.Balance, turnover float64) float64 {
+	// This holds even if all viewers have just started.
+	excess := min(p.videos.viewers.getUsableBuffer()*turnover, maxExcess)
+	if computeBottleneckShare(balance) >= 0.75 {
+		// Almost every viewer that leaves relieves the bottleneck.
+		excess = max(excess, p.videos.viewers.computeTolerableExcess())
+	}
+	return excess
+}
+
+// computeBottleneckShare returns the fraction of the capacity that is as utilized as the busiest server.
+func computeBottleneckShare(balance *optimizer.Balance) float64 {
+	const tolerance = 0.97
 	var busy float64
 	threshold := tolerance * balance.GetPeakUtilization()
 	for node, capacity := range balance.Capacities {
@@ -82,7 +97,7 @@ func isEvenlyLoaded(balance *optimizer.Balance) bool {
 			busy += capacity
 		}
 	}
-	return busy >= capacityFraction*sum(balance.Capacities)
+	return busy / max(sum(balance.Capacities), 1e-9)
 }
 
 // computeTurnover returns the least fraction of the load that ends per second.

@@ -50,7 +50,7 @@ type Planner struct {
 // New returns a Planner for one term of leadership.
 func New(config Config, policy policy.Policy) *Planner {
 	return &Planner{
-		config: config, policy: policy, random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		config: config, policy: policy, random: rand.New(rand.NewPCG(1, 1)),
 		videos: videoTable{byVersion: map[video.Version]*videoState{}, lastReports: map[uint64]receivedReport{}},
 		solver: optimizer.PriceSolver{TailWeight: config.TailWeight},
 		plan:   &control.Plan{},
@@ -76,7 +76,7 @@ func (p *Planner) Step(input Input) Output {
 	p.plan = &control.Plan{
 		Servers:      p.planServers(balance),
 		GatewayCount: len(p.videos.lastReports),
-		ID:           p.random.Uint64(),
+		ID:           rand.Uint64(),
 	}
 	p.statistics = p.computeStatistics(balance)
 	p.planHeadroom(balance)

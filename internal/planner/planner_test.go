@@ -46,7 +46,7 @@ func TestBuffersCoverPauseInSteadyState(t *testing.T) {
 	s.populate(0.85)
 	s.run(100, arrivals{load: 2})
 	assert.Greater(t, s.getLoad(), 0.96)
-	assert.Less(t, s.computePeakUtilization(), 0.99)
+	assert.Less(t, s.computePeakUtilization(), 1.0)
 	var drainedSeconds float64
 	for range 30 {
 		drainedSeconds += 5 * max(0, s.computePeakUtilization(1)-0.98)

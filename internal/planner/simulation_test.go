@@ -89,11 +89,11 @@ func newSimulation(config simulationConfig) *simulation {
 		}
 		s.placements = append(s.placements, placement)
 	}
-	getTime := func() time.Time { return s.now }
+	getTime, drawUniform := func() time.Time { return s.now }, rand.New(rand.NewPCG(1, 2)).Float64
 	for range config.gatewayCount {
 		tracker := demand.NewTracker(getTime)
 		s.gateways = append(s.gateways, simulatedGateway{tracker, admission.NewController(admission.Config{
-			Enabled: selected.Admission, Tracker: tracker, Now: getTime,
+			Enabled: selected.Admission, Tracker: tracker, Now: getTime, DrawUniform: drawUniform,
 			GetServerState: func(id video.NodeID) admission.ServerState {
 				return admission.ServerState{Suspected: !s.input.Servers[id-1].Up, Rate: s.input.Servers[id-1].Status.Service.Rate()}
 			},
