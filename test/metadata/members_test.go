@@ -2,6 +2,7 @@
 package metadata_test
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -62,7 +63,7 @@ func newMemberGroup(t testing.TB, memberCount, shardCount int) *memberGroup {
 	g.client, g.httpClient = catalogtest.Open(t, g.identity), control.NewHTTPClient(g.identity.NewTLSConfig())
 	t.Cleanup(func() {
 		g.kill(g.listAll()...)
-		g.printLogsOnFailure()
+		g.checkLogs()
 	})
 	g.initialize(g.listAll()...)
 	return g
@@ -145,9 +146,12 @@ func (g *memberGroup) kill(indexes ...int) {
 	}
 }
 
-func (g *memberGroup) printLogsOnFailure() {
+func (g *memberGroup) checkLogs() {
 	for index := range g.processes {
 		log, _ := os.ReadFile(g.getDataDirectory(index) + ".log")
+		if start := bytes.Index(log, []byte("WARNING: DATA RACE")); start >= 0 {
+			g.t.Errorf("member %d: %.4000s", index, log[start:])
+		}
 		if g.t.Failed() {
 			g.t.Logf("end of the log of member %d:\n%s", index, log[max(0, len(log)-4000):])
 		}
