@@ -18,7 +18,7 @@ type upCommand struct {
 	Dir            string        `default:"vodstore-data" type:"path" help:"Directory for the data, credentials, logs and cluster.json."`
 	StorageNodes   int           `default:"16" help:"Number of storage nodes; at least 12."`
 	Gateways       int           `default:"1" help:"Number of gateways."`
-	BasePort       int           `default:"8080" help:"First port to use on 127.0.0.1."`
+	BasePort       int           `default:"8080" help:"First port to use on 127.0.0.1; ports in use are skipped."`
 	CacheBytes     node.ByteSize `default:"256MiB" help:"Each gateway's cap on cached video bytes; 0 disables the cache."`
 	AllowInjection bool          `help:"Allow injected service times."`
 	Policy         string        `default:"full" help:"full, or a comparison policy: static, uniform, read-all, least-loaded, model."`

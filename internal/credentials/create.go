@@ -26,18 +26,13 @@ const (
 
 // Create writes the credentials of a new cluster. It refuses to replace existing ones.
 func Create(directory string, shardCount int, members []Member) (*Credentials, error) {
-	identityPath := filepath.Join(directory, IdentityFile)
-	if _, err := os.Stat(identityPath); err == nil {
+	if _, err := os.Stat(filepath.Join(directory, IdentityFile)); err == nil {
 		return nil, fmt.Errorf("%s already holds the credentials of a cluster", directory)
 	}
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return nil, err
 	}
 	identity := Identity{FormatVersion: identityFormatVersion, ClusterID: rand.Text(), ShardCount: shardCount, Members: members}
-	identityText, err := json.MarshalIndent(identity, "", "  ")
-	if err != nil {
-		return nil, err
-	}
 	authorityKey, err := createKey(filepath.Join(directory, AuthorityKeyFile))
 	if err != nil {
 		return nil, err
@@ -54,10 +49,19 @@ func Create(directory string, shardCount int, members []Member) (*Credentials, e
 		return nil, err
 	}
 	// The identity is written last: its presence marks a complete directory.
-	if err := renameio.WriteFile(identityPath, append(identityText, '\n'), 0o600); err != nil {
+	if err := identity.Save(directory); err != nil {
 		return nil, err
 	}
 	return Load(directory)
+}
+
+// Save atomically writes the identity file of directory.
+func (i Identity) Save(directory string) error {
+	text, err := json.MarshalIndent(i, "", "  ")
+	if err != nil {
+		return err
+	}
+	return renameio.WriteFile(filepath.Join(directory, IdentityFile), append(text, '\n'), 0o600)
 }
 
 // RenewCertificate signs a new node certificate for the existing node key. Only one file changes,

@@ -3,7 +3,6 @@ package localcluster
 import (
 	"errors"
 	"fmt"
-	"net"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -16,54 +15,19 @@ import (
 const (
 	metadataMemberCount = 3
 	controllerCount     = 2
-	maxPortCount        = 1000
 )
-
-// portAllocator hands out consecutive loopback ports, skipping those of the metadata members,
-// which keep the addresses of the directory's first run.
-type portAllocator struct {
-	next     int
-	reserved map[int]bool
-}
-
-func (a *portAllocator) allocateAddress(portCount int) string {
-	for a.reserved[a.next] {
-		a.next++
-	}
-	a.next += portCount
-	return net.JoinHostPort("127.0.0.1", strconv.Itoa(a.next-portCount))
-}
-
-func countMemberPorts(shardCount int) int { return 1 + 2*shardCount }
 
 // planProcesses creates or loads the credentials, and fills in every field but the process IDs.
 func (c *Cluster) planProcesses(config Config) error {
-	ports := portAllocator{next: config.BasePort, reserved: map[int]bool{}}
-	loaded, err := credentials.Load(c.CredentialsDirectory)
-	isNew := errors.Is(err, os.ErrNotExist) && !pathExists(c.getDataDirectory(""))
-	if err != nil && !isNew {
-		return err
-	}
-	if !isNew {
-		for _, member := range loaded.Members {
-			address, err := net.ResolveTCPAddr("tcp", member.Address)
-			if err != nil {
-				return err
-			}
-			for offset := range countMemberPorts(loaded.ShardCount) {
-				ports.reserved[address.Port+offset] = true
-			}
-		}
-	}
+	ports := portAllocator{first: config.BasePort, next: config.BasePort}
 	httpAddresses := make([]string, config.Gateways)
 	for index := range httpAddresses {
 		httpAddresses[index] = ports.allocateAddress(1)
 		c.Gateways = append(c.Gateways, "http://"+httpAddresses[index])
 	}
-	if isNew {
-		if loaded, err = c.initialize(config.ShardCount, &ports); err != nil {
-			return err
-		}
+	loaded, err := c.prepareCredentials(config.ShardCount, &ports)
+	if err != nil {
+		return err
 	}
 	tokens, err := loaded.ReadSecrets(credentials.TokensFile)
 	if err != nil {
@@ -103,24 +67,28 @@ func (c *Cluster) planProcesses(config Config) error {
 		}
 		addProcess(cluster.RoleStorage, index, ports.allocateAddress(1), flags...)
 	}
-	if portCount := ports.next - config.BasePort; portCount > maxPortCount || ports.next > 1<<16 {
-		return fmt.Errorf("the cluster needs %d ports from %d, but the limits are %d ports and port 65535", portCount, config.BasePort, maxPortCount)
-	}
-	return nil
+	return ports.err
 }
 
-func (c *Cluster) initialize(shardCount int, ports *portAllocator) (*credentials.Credentials, error) {
+// prepareCredentials assigns this run's addresses to the metadata members, and initializes the
+// members if the directory is new.
+func (c *Cluster) prepareCredentials(shardCount int, ports *portAllocator) (*credentials.Credentials, error) {
+	loaded, err := credentials.Load(c.CredentialsDirectory)
+	if err == nil {
+		shardCount = loaded.ShardCount
+	} else if !errors.Is(err, os.ErrNotExist) || pathExists(c.getDataDirectory("")) {
+		return nil, err
+	}
 	members := make([]credentials.Member, metadataMemberCount)
 	for index := range members {
-		members[index] = credentials.Member{Name: getProcessName(cluster.RoleMetadata, index), Address: ports.allocateAddress(countMemberPorts(shardCount))}
+		members[index] = credentials.Member{Name: getProcessName(cluster.RoleMetadata, index), Address: ports.allocateAddress(1 + 2*shardCount)}
 	}
-	// The members' addresses become permanent, so a port in use must be reported first.
-	for port := ports.next - len(members)*countMemberPorts(shardCount); port < ports.next; port++ {
-		listener, err := net.Listen("tcp", net.JoinHostPort("127.0.0.1", strconv.Itoa(port)))
-		if err != nil {
-			return nil, fmt.Errorf("%w; choose another --base-port", err)
-		}
-		listener.Close()
+	if ports.err != nil {
+		return nil, ports.err
+	}
+	if err == nil {
+		loaded.Members = members
+		return loaded, loaded.Save(c.CredentialsDirectory)
 	}
 	created, err := credentials.Create(c.CredentialsDirectory, shardCount, members)
 	if err != nil {

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"sync"
@@ -15,6 +16,7 @@ import (
 	"github.com/gofrs/flock"
 	"github.com/google/renameio/v2"
 
+	"github.com/sovira/vodstore/client"
 	"github.com/sovira/vodstore/internal/cluster"
 	"github.com/sovira/vodstore/internal/policy"
 	"github.com/sovira/vodstore/internal/video"
@@ -115,11 +117,30 @@ func (c *Cluster) start(ctx context.Context, config Config) error {
 	if err := c.WaitUntilReady(ctx); err != nil {
 		return err
 	}
+	if err := c.removeFormerGateways(ctx); err != nil {
+		return err
+	}
 	description, err := json.MarshalIndent(c, "", "  ")
 	if err != nil {
 		return err
 	}
 	return renameio.WriteFile(descriptionPath, append(description, '\n'), 0o600)
+}
+
+// removeFormerGateways deregisters the gateways that an earlier run had and this one has not.
+func (c *Cluster) removeFormerGateways(ctx context.Context) error {
+	gateway, err := c.NewClient()
+	if err != nil {
+		return err
+	}
+	for index := len(c.Gateways); ; index++ {
+		name := getProcessName(cluster.RoleGateway, index)
+		if err := gateway.RemoveNode(ctx, name); client.HasStatus(err, http.StatusNotFound) {
+			return nil
+		} else if err != nil {
+			return fmt.Errorf("remove %s of an earlier run: %w", name, err)
+		}
+	}
 }
 
 // Load reads the cluster.json in directory. The result cannot signal or restart processes.

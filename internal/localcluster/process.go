@@ -98,7 +98,7 @@ func (c *Cluster) Restart(name string) error {
 	defer log.Close()
 	command := exec.Command(process.Arguments[0], process.Arguments[1:]...)
 	command.Stdout, command.Stderr = log, log
-	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
+	command.SysProcAttr = &processAttributes
 	if err := command.Start(); err != nil {
 		return fmt.Errorf("start %s: %w", name, err)
 	}

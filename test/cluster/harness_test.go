@@ -104,6 +104,14 @@ func (h harness) upload(t require.TestingT, id string, content []byte) api.Video
 	return decodeBody[api.Video](t, h.put(t, id, content).requireStatus(t, http.StatusCreated))
 }
 
+func (h harness) listNodeStates(t require.TestingT) map[string]api.NodeState {
+	states := map[string]api.NodeState{}
+	for _, node := range decodeBody[api.NodeList](t, h.get(t, "/v1/nodes").requireStatus(t, http.StatusOK)).Nodes {
+		states[node.Name] = node.State
+	}
+	return states
+}
+
 // listURIs returns the paths of the URI lines of the playlist at playlistPath.
 func (h harness) listURIs(t require.TestingT, playlistPath string) []string {
 	var paths []string

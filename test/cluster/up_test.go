@@ -1,6 +1,8 @@
 package cluster_test
 
 import (
+	"fmt"
+	"net"
 	"net/http"
 	"os"
 	"os/exec"
@@ -18,6 +20,7 @@ import (
 )
 
 func TestUpPlaysDemoAndStopsEveryProcess(t *testing.T) {
+	t.Parallel()
 	directory, executable := t.TempDir(), testcluster.BuildExecutable(t)
 	output, err := os.Create(filepath.Join(t.TempDir(), "output"))
 	require.NoError(t, err)
@@ -56,4 +59,26 @@ func TestUpPlaysDemoAndStopsEveryProcess(t *testing.T) {
 	for _, process := range loaded.Processes {
 		require.ErrorIs(t, syscall.Kill(process.PID, 0), syscall.ESRCH, process.Name)
 	}
+}
+
+func TestSecondRunUsesItsOwnPortsAndNodeCounts(t *testing.T) {
+	t.Parallel()
+	first := startHarness(t, localcluster.Config{StorageNodes: 12, Gateways: 2})
+	content := generateContent(1, 3*segmentBytes)
+	record := first.upload(t, "pilot", content)
+	first.Stop()
+
+	config := first.Config
+	config.StorageNodes, config.Gateways, config.BasePort = 13, 1, testcluster.ReservePorts(t)
+	for _, address := range []string{first.GetProcess("metadata-0").Address, first.GetProcess("metadata-1").Address, fmt.Sprint("127.0.0.1:", config.BasePort+2)} {
+		occupied, err := net.Listen("tcp", address)
+		require.NoError(t, err)
+		defer occupied.Close()
+	}
+	second := startHarness(t, config)
+	require.Empty(t, second.DescribeExits())
+	second.requireContent(t, record, content)
+	require.EventuallyWithT(t, func(t *assert.CollectT) {
+		require.Len(t, second.listNodeStates(t), 3+2+1+13)
+	}, waitTimeout, pollInterval)
 }
