@@ -127,6 +127,8 @@ func (r *Reader) getPeer(id video.NodeID) *transport.Peer {
 type ServerState struct {
 	// Suspected is set while the node is unknown, unreachable or paused.
 	Suspected bool
+	// Disconnected is set while the node is unknown, and from a failed connection until the next one.
+	Disconnected bool
 	// Backlog is the work in the node's foreground queue, discounted by the age of its report.
 	Backlog     time.Duration
 	Utilization float64
@@ -138,15 +140,16 @@ type ServerState struct {
 func (r *Reader) GetServerState(id video.NodeID) ServerState {
 	peer := r.getPeer(id)
 	if peer == nil {
-		return ServerState{Suspected: true}
+		return ServerState{Suspected: true, Disconnected: true}
 	}
 	state, now := peer.GetState(), time.Now()
 	return ServerState{
-		Suspected:   state.GetHealth(now) != scheduler.Healthy,
-		Backlog:     time.Duration(state.GetReportedBacklog(now) * float64(time.Second)),
-		Utilization: state.Utilization,
-		Rate:        state.GetRate(),
-		ReportedAt:  state.ReceivedAt,
+		Suspected:    state.GetHealth(now) != scheduler.Healthy,
+		Disconnected: state.Disconnected,
+		Backlog:      time.Duration(state.GetReportedBacklog(now) * float64(time.Second)),
+		Utilization:  state.Utilization,
+		Rate:         state.GetRate(),
+		ReportedAt:   state.ReceivedAt,
 	}
 }
 

@@ -83,8 +83,23 @@ func (g *gateway) listNodes(writer http.ResponseWriter, request *http.Request) e
 	if err != nil {
 		list = &api.NodeList{Nodes: g.probeNodes(request.Context())}
 	}
+	g.markDisconnectedNodes(list.Nodes)
 	list.Nodes = append(<-members, list.Nodes...)
 	return writeJSON(writer, http.StatusOK, list)
+}
+
+// markDisconnectedNodes makes "up" imply that this gateway can use a storage node. The leader
+// needs seconds to notice a crash, and may see a new node before this gateway does.
+func (g *gateway) markDisconnectedNodes(nodes []api.Node) {
+	isConnected := map[string]bool{}
+	for id, name := range g.registry.Load().storageNames {
+		isConnected[name] = !g.reader.GetServerState(id).Disconnected
+	}
+	for index := range nodes {
+		if node := &nodes[index]; node.Role == string(cluster.RoleStorage) && node.State == api.NodeUp && !isConnected[node.Name] {
+			node.State, node.Detail = api.NodeDown, "no connection from "+g.node.Name
+		}
+	}
 }
 
 func (g *gateway) probeMembers(ctx context.Context) []api.Node {

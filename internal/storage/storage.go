@@ -109,6 +109,7 @@ func newServer(config Config) (*server, error) {
 	s.handleProcedures()
 	transport.HandleWrites(s.Mux, s.openUpload)
 	transport.Serve(s.Node, (*readHandler)(s))
+	s.Server.TLSConfig.GetConfigForClient = s.refuseEarlyReaders
 	return s, nil
 }
 

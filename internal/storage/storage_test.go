@@ -32,7 +32,7 @@ func TestNodeRefusesRequestsUntilItHasStarted(t *testing.T) {
 	clip := newVideo(t, 1, 64)
 	_, err = transport.OpenCopyWriter(t.Context(), waiting.Client, waiting.Address, transport.CopyHeader{Key: clip.getKey(0), VideoID: clip.ID})
 	require.ErrorIs(t, err, transport.ErrWriteRefused)
-	require.Equal(t, transport.StatusBusy, waitForStatus(newReader(t, waiting).startRead(clip, 0, 0)))
+	require.Equal(t, transport.StatusDisconnected, waitForStatus(newReader(t, waiting).startRead(clip, 0, 0)))
 }
 
 func TestRestartKeepsIdentityCopiesAndInjection(t *testing.T) {

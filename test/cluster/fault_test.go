@@ -6,6 +6,7 @@ import (
 	"os"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -19,6 +20,7 @@ import (
 var twelveServers = localcluster.Config{StorageNodes: 12}
 
 func TestVideoSurvivesFourKilledServersAndRecoversFromFive(t *testing.T) {
+	t.Parallel()
 	h := startHarness(t, twelveServers)
 	content := generateContent(1, 8*segmentBytes+5)
 	record := h.upload(t, "pilot", content)
@@ -43,6 +45,7 @@ func TestVideoSurvivesFourKilledServersAndRecoversFromFive(t *testing.T) {
 }
 
 func TestCorruptAndStaleFilesAreNeverServed(t *testing.T) {
+	t.Parallel()
 	h := startHarness(t, twelveServers)
 	for _, name := range h.ListNames(cluster.RoleController) {
 		h.Kill(name) // Nothing repairs the files.
@@ -78,6 +81,7 @@ func TestCorruptAndStaleFilesAreNeverServed(t *testing.T) {
 }
 
 func TestAcknowledgedUploadsSurviveKillingEveryProcess(t *testing.T) {
+	t.Parallel()
 	h := startHarness(t, localcluster.Config{StorageNodes: 13, ShardCount: 2})
 	records := make([]api.Video, 20)
 	for index := range records {
@@ -95,6 +99,7 @@ func TestAcknowledgedUploadsSurviveKillingEveryProcess(t *testing.T) {
 }
 
 func TestUploadNeedsTwelveServersAndMetadataMajority(t *testing.T) {
+	t.Parallel()
 	h := startHarness(t, localcluster.Config{StorageNodes: 14})
 	content := generateContent(1, 4*segmentBytes)
 	h.Kill("storage-0")
@@ -117,4 +122,19 @@ func TestUploadNeedsTwelveServersAndMetadataMajority(t *testing.T) {
 		h.get(t, "/v1/videos/refused").requireStatus(t, http.StatusNotFound)
 		h.requireContent(t, h.upload(t, "accepted", content), content)
 	}, waitTimeout, pollInterval)
+}
+
+func TestRestartedServerThatIsListedAsUpAcceptsUploads(t *testing.T) {
+	t.Parallel()
+	h := startHarness(t, twelveServers)
+	content := generateContent(1, segmentBytes)
+	for _, name := range []string{"storage-0", "storage-1", "storage-2"} {
+		h.Kill(name)
+		h.put(t, "pilot", content).requireStatus(t, http.StatusServiceUnavailable)
+		require.NoError(t, h.Restart(name))
+		require.EventuallyWithT(t, func(t *assert.CollectT) {
+			require.Equal(t, api.NodeUp, h.listNodeStates(t)[name])
+		}, waitTimeout, time.Millisecond)
+		h.upload(t, "pilot", content)
+	}
 }
