@@ -17,7 +17,7 @@ paths:
         - {name: limit, in: query, schema: {type: integer, minimum: 1}}
       responses:
         "200":
-          description: One page. A page shorter than the limit is the last.
+          description: One page. A limit above 10000 counts as 10000. A page shorter than the limit is the last.
           content: {application/json: {schema: {$ref: "#/components/schemas/VideoList"}}}
         default: {$ref: "#/components/responses/Problem"}
 

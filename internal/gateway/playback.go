@@ -79,7 +79,7 @@ func (g *gateway) serveResource(writer http.ResponseWriter, request *http.Reques
 	}
 	resource, found := hls.Resolve(version.layout.Manifest, resourcePath)
 	if !found {
-		return api.NewProblem(http.StatusNotFound, "video %q has no resource %.200q", claims.ID, resourcePath)
+		return api.NewProblem(http.StatusForbidden, "the path's signature covers no resource %.200q of video %q", resourcePath, claims.ID)
 	}
 	header := writer.Header()
 	header["Content-Type"], header["Etag"], header["Cache-Control"] = []string{resource.ContentType}, version.entityTag, immutable

@@ -14,6 +14,7 @@ import (
 	"github.com/sovira/vodstore/internal/console"
 	"github.com/sovira/vodstore/internal/node"
 	"github.com/sovira/vodstore/internal/tus"
+	"github.com/sovira/vodstore/internal/video"
 )
 
 func (g *gateway) servePublic(ctx context.Context, listener net.Listener) error {
@@ -47,26 +48,30 @@ func (g *gateway) newHandler(ctx context.Context) (http.Handler, error) {
 	apiMux.Handle(tus.BasePath, resumable)
 
 	mux := http.NewServeMux()
-	mux.Handle("/v1/", g.requireToken(describeRoutingErrors(apiMux)))
 	mux.Handle("GET /play-authorization", g.adapt(g.authorizePlayback))
 	mux.Handle("/", console.Handler())
 	g.node.HandleHealth(mux)
 
 	// Tokens travel in paths and headers, never in cookies, so any origin may call.
-	withCORS := cors.New(cors.Options{
+	crossOrigin := cors.New(cors.Options{
 		AllowedMethods: []string{http.MethodGet, http.MethodHead, http.MethodPut, http.MethodPost, http.MethodPatch, http.MethodDelete},
 		AllowedHeaders: []string{"*"},
 		ExposedHeaders: strings.Split(exposedHeaders[0]+", Location, Upload-Offset, Upload-Length, Tus-Resumable", ", "),
 		MaxAge:         86400,
-	}).Handler(mux)
+	})
+	apiHandler := crossOrigin.Handler(g.requireToken(describeRoutingErrors(apiMux)))
+	otherHandler := crossOrigin.Handler(mux)
 	playback := g.adapt(g.servePlayback)
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		// Playback bypasses the mux, which would redirect a tampered path instead of refusing it.
-		if strings.HasPrefix(request.URL.Path, playPrefix) && request.Method != http.MethodOptions {
+		// A ServeMux would redirect a path with dot segments, which these prefixes must refuse.
+		switch path := request.URL.Path; {
+		case strings.HasPrefix(path, playPrefix) && request.Method != http.MethodOptions:
 			playback.ServeHTTP(writer, request)
-			return
+		case strings.HasPrefix(path, "/v1/"):
+			apiHandler.ServeHTTP(writer, request)
+		default:
+			otherHandler.ServeHTTP(writer, request)
 		}
-		withCORS.ServeHTTP(writer, request)
 	}), nil
 }
 
@@ -98,6 +103,10 @@ func (g *gateway) newAPIMux() *http.ServeMux {
 func describeRoutingErrors(mux *http.ServeMux) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		handler, pattern := mux.Handler(request)
+		if err := validatePathID(request, pattern); err != nil {
+			api.NewProblem(http.StatusBadRequest, "%s", err).Write(writer)
+			return
+		}
 		if pattern != "" {
 			mux.ServeHTTP(writer, request)
 			return
@@ -106,6 +115,19 @@ func describeRoutingErrors(mux *http.ServeMux) http.Handler {
 		handler.ServeHTTP(recorder, request)
 		api.NewProblem(recorder.status, "the API has no operation %s %.200q", request.Method, request.URL.Path).Write(writer)
 	})
+}
+
+// validatePathID finds the invalid video IDs that do not reach a handler: an empty one, a dot
+// segment, and one with a slash in an upload.
+func validatePathID(request *http.Request, pattern string) error {
+	id, found := strings.CutPrefix(request.URL.Path, "/v1/videos/")
+	if !found {
+		return nil
+	}
+	if pattern != "" || request.Method != http.MethodPut {
+		id, _, _ = strings.Cut(id, "/")
+	}
+	return video.ValidateID(id)
 }
 
 // statusRecorder keeps the status and the headers of a response, and discards its body.

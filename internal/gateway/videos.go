@@ -64,10 +64,7 @@ func (g *gateway) listVideos(writer http.ResponseWriter, request *http.Request) 
 	if err != nil {
 		return err
 	}
-	if limit > catalog.MaxListLimit {
-		return api.NewProblem(http.StatusBadRequest, "limit is %d, expected at most %d", limit, catalog.MaxListLimit)
-	}
-	placements, err := g.catalog.ListVideos(request.Context(), query.Get("after"), query.Get("prefix"), limit)
+	placements, err := g.catalog.ListVideos(request.Context(), query.Get("after"), query.Get("prefix"), min(limit, catalog.MaxListLimit))
 	if err != nil {
 		return err
 	}

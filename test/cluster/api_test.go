@@ -15,6 +15,7 @@ import (
 )
 
 func TestAPI(t *testing.T) {
+	t.Parallel()
 	h := startHarness(t, localcluster.Config{
 		StorageNodes: 12,
 		Gateways:     2,
@@ -86,6 +87,7 @@ func TestAPI(t *testing.T) {
 		page := decodeBody[api.VideoList](t, other.get(t, "/v1/videos?after=list.a&limit=2")).Videos
 		require.Equal(t, []string{"list.b", "list.c"}, []string{page[0].ID, page[1].ID})
 		require.Len(t, page, 2)
+		require.Len(t, decodeBody[api.VideoList](t, h.get(t, "/v1/videos?prefix=list.&limit=1000000")).Videos, 3)
 		require.JSONEq(t, `{"videos": []}`, string(h.get(t, "/v1/videos?prefix=none").body))
 	})
 
@@ -99,7 +101,7 @@ func TestAPI(t *testing.T) {
 	})
 
 	t.Run("bad requests", func(t *testing.T) {
-		for _, id := range []string{"-a", "a%20b", "a%2Fb", strings.Repeat("a", 129)} {
+		for _, id := range []string{"", ".", "..", "../a", "a/b", "-a", "a%20b", "a%2Fb", strings.Repeat("a", 129)} {
 			h.put(t, id, content).requireProblem(t, http.StatusBadRequest, "invalid video ID")
 		}
 		h.get(t, "/v1/videos", "Authorization", "").requireProblem(t, http.StatusUnauthorized, "token")
@@ -114,10 +116,8 @@ func TestAPI(t *testing.T) {
 	})
 
 	t.Run("every change of a signed path is refused", func(t *testing.T) {
-		segment := h.startStream(t, record)[0]
-		signedParts := map[string]int{record.PlaybackPath: len(record.PlaybackPath), segment: strings.LastIndex(segment, "/0/")}
-		for signed, end := range signedParts {
-			for index := len("/play/"); index < end; index++ {
+		for _, signed := range []string{record.PlaybackPath, h.startStream(t, record)[0]} {
+			for index := len("/play/"); index < len(signed); index++ {
 				replacement := "b"
 				if signed[index] == 'b' {
 					replacement = "c"
