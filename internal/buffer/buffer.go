@@ -10,26 +10,38 @@ import (
 
 const (
 	minCapacity = 512
+	// Larger buffers bypass sync.Pool, which would keep one of each class for every processor.
+	maxSmallCapacity = 64 << 10
 	// Each doubling of the size has 1<<stepBits size classes, so at most 1/8 of a buffer is unused.
 	stepBits = 3
 )
 
-var pools [bits.UintSize << stepBits]sync.Pool
+const classCount = bits.UintSize << stepBits
+
+var (
+	smallBuffers [classCount]sync.Pool
+	largeBuffers freeList
+)
 
 // Buffer is a byte slice that returns to a pool when its last reference is released. A Buffer
 // that is never released is garbage collected.
 type Buffer struct {
 	data       []byte
-	pool       *sync.Pool
+	class      int
 	references atomic.Int32
 }
 
 // Get returns a buffer of size bytes with one reference. Its content is undefined.
 func Get(size int) *Buffer {
 	class, capacity := classifySize(size)
-	buffer, found := pools[class].Get().(*Buffer)
-	if !found {
-		buffer = &Buffer{data: make([]byte, capacity), pool: &pools[class]}
+	var buffer *Buffer
+	if capacity > maxSmallCapacity {
+		buffer = largeBuffers.take(class)
+	} else {
+		buffer, _ = smallBuffers[class].Get().(*Buffer)
+	}
+	if buffer == nil {
+		buffer = &Buffer{data: make([]byte, capacity), class: class}
 	}
 	buffer.data = buffer.data[:size]
 	buffer.references.Store(1)
@@ -71,8 +83,10 @@ func (b *Buffer) Release() {
 		return
 	}
 	switch count := b.references.Add(-1); {
+	case count == 0 && b.Capacity() > maxSmallCapacity:
+		largeBuffers.put(b)
 	case count == 0:
-		b.pool.Put(b)
+		smallBuffers[b.class].Put(b)
 	case count < 0:
 		panic(fmt.Sprintf("buffer: Release of a released buffer: reference count %d", count))
 	}

@@ -11,7 +11,7 @@ func TestSizeClassesAreTightAndDistinct(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		size, other := rapid.IntRange(0, 1<<31).Draw(t, "size"), rapid.IntRange(0, 1<<31).Draw(t, "other")
 		class, capacity := classifySize(size)
-		require.Less(t, class, len(pools))
+		require.Less(t, class, classCount)
 		require.GreaterOrEqual(t, capacity, size)
 		require.LessOrEqual(t, capacity, max(minCapacity, size+size/8))
 		otherClass, otherCapacity := classifySize(other)
