@@ -4,7 +4,9 @@ import (
 	"context"
 	"io"
 	"net/http"
+	"slices"
 	"time"
+	"unsafe"
 
 	"github.com/sovira/vodstore/internal/buffer"
 	"github.com/sovira/vodstore/internal/media"
@@ -38,7 +40,7 @@ func (g *gateway) getSource(writer http.ResponseWriter, request *http.Request, i
 	defer g.transferMemory.Release(memory)
 
 	pipeline := &readPipeline{gateway: g, ctx: ctx, version: version, pending: map[int]chan objectResult{}}
-	defer pipeline.discardPending()
+	defer pipeline.close()
 	writer.Header().Set("Content-Type", "application/octet-stream")
 	writer.Header().Set("X-Content-Type-Options", "nosniff")
 	writer.Header().Set("Etag", version.entityTag[0])
@@ -46,34 +48,55 @@ func (g *gateway) getSource(writer http.ResponseWriter, request *http.Request, i
 }
 
 type objectResult struct {
-	data []byte
-	err  error
+	object *buffer.Buffer
+	err    error
 }
 
 // readPipeline overlaps the object reads of one download. Its depth grows by one with each object
 // that is read in sequence, so a short range reads little that it does not need.
 type readPipeline struct {
-	gateway   *gateway
-	ctx       context.Context
-	version   *openVersion
-	pending   map[int]chan objectResult
+	gateway *gateway
+	ctx     context.Context
+	version *openVersion
+	pending map[int]chan objectResult
+	// retained holds the buffers that the source reader is using, oldest first.
+	retained  []*buffer.Buffer
 	lastIndex int
 	depth     int
 }
 
-func (p *readPipeline) readObject(index int) ([]byte, error) {
+func (p *readPipeline) readObject(index int, evicted []byte) ([]byte, error) {
+	p.releaseEvicted(evicted)
 	_, wasExpected := p.pending[index]
 	if wasExpected || index == p.lastIndex+1 {
 		p.depth = min(p.depth+1, maxReadAheadObjects)
 		p.readAhead(index)
 	}
 	p.lastIndex = index
+	var result objectResult
 	if wasExpected {
-		result := <-p.takePending(index)
-		return result.data, result.err
+		result = <-p.takePending(index)
+	} else {
+		result = p.read(index)
 	}
-	result := p.read(index)
-	return result.data, result.err
+	if result.err != nil {
+		return nil, result.err
+	}
+	p.retained = append(p.retained, result.object)
+	return result.object.Bytes(), nil
+}
+
+// releaseEvicted recycles an object. When the source reader evicts several at once it passes only
+// one, so the list is bounded, and the garbage collector frees what drops out of it.
+func (p *readPipeline) releaseEvicted(evicted []byte) {
+	position := slices.IndexFunc(p.retained, func(object *buffer.Buffer) bool {
+		return unsafe.SliceData(object.Bytes()) == unsafe.SliceData(evicted)
+	})
+	if position >= 0 {
+		p.retained[position].Release()
+		p.retained = slices.Delete(p.retained, position, position+1)
+	}
+	p.retained = slices.Delete(p.retained, 0, max(0, len(p.retained)-retainedObjectCount))
 }
 
 func (p *readPipeline) readAhead(index int) {
@@ -103,20 +126,19 @@ func (p *readPipeline) takePending(index int) <-chan objectResult {
 	return result
 }
 
-func (p *readPipeline) discardPending() {
+func (p *readPipeline) close() {
+	for _, object := range p.retained {
+		object.Release()
+	}
 	for index := range p.pending {
 		p.takePending(index)
 	}
 }
 
-// read bypasses the cache, and leaves the buffer to the garbage collector because the source
-// reader retains it.
+// read bypasses the cache.
 func (p *readPipeline) read(index int) objectResult {
 	object, err := p.gateway.versions.readObject(p.ctx, p.version, index, time.Now().Add(downloadSlack))
-	if err != nil {
-		return objectResult{err: err}
-	}
-	return objectResult{data: object.Bytes()}
+	return objectResult{object, err}
 }
 
 // streamContent serves content that can fail. A failure before the first byte is returned, to

@@ -52,9 +52,10 @@ func storeBytes(t testing.TB, source []byte) *storedVideo {
 }
 
 func (s *storedVideo) openSource() io.ReadSeeker {
-	return NewSourceReader(s.Manifest, func(index int) ([]byte, error) {
+	return NewSourceReader(s.Manifest, func(index int, evicted []byte) ([]byte, error) {
 		s.readCount++
-		return s.objects[index], nil
+		clear(evicted) // The reader must not use it again.
+		return bytes.Clone(s.objects[index]), nil
 	})
 }
 

@@ -9,11 +9,11 @@ import (
 )
 
 // NewSourceReader returns the uploaded bytes of m. Seek does no I/O. readObject returns a verified
-// object; the reader retains up to 4 of them and does not modify them, so they must not be
-// reused while the reader is in use. An error from readObject is returned by Read.
-func NewSourceReader(m *manifest.Manifest, readObject func(index int) ([]byte, error)) io.ReadSeeker {
+// object; the reader retains up to 5 of them and does not modify them, so they must not be
+// reused until the reader passes them back as evicted. An error from readObject is returned by Read.
+func NewSourceReader(m *manifest.Manifest, readObject func(index int, evicted []byte) ([]byte, error)) io.ReadSeeker {
 	reader := &sourceReader{windows: m.Windows, recipeWindow: -1}
-	reader.assembler = assembler{objects: m.Objects, readObject: func(index int, _ []byte) ([]byte, error) { return readObject(index) }}
+	reader.assembler = assembler{objects: m.Objects, readObject: readObject}
 	var size int64
 	if len(m.Windows) == 0 {
 		for _, object := range m.Objects {
@@ -34,8 +34,9 @@ type sourceReader struct {
 	windows   []manifest.Window
 	ends      []int64 // source offset after each window or, without windows, after each object
 
-	recipe       recipe
-	recipeWindow int
+	recipe        recipe
+	encodedRecipe []byte
+	recipeWindow  int
 
 	block       []byte
 	blockOffset int64
@@ -66,7 +67,7 @@ func (r *sourceReader) loadBlock(position int64, requestedBytes int) (err error)
 	}
 	if len(r.windows) == 0 {
 		r.blockOffset = start
-		r.block, err = r.assembler.readObject(index, nil)
+		r.block, err = r.assembler.readObject(index, r.block)
 		if err == nil && int64(len(r.block)) != r.ends[index]-start {
 			err = fmt.Errorf("object %d has %d bytes, expected %d", index, len(r.block), r.ends[index]-start)
 		}
@@ -74,12 +75,11 @@ func (r *sourceReader) loadBlock(position int64, requestedBytes int) (err error)
 	}
 	if index != r.recipeWindow {
 		window := r.windows[index]
-		encoded, err := r.assembler.readObject(window.Object, nil)
-		if err != nil {
+		r.recipeWindow = -1
+		if r.encodedRecipe, err = r.assembler.readObject(window.Object, r.encodedRecipe); err != nil {
 			return err
 		}
-		r.recipeWindow = -1
-		if err := r.recipe.decode(encoded, r.assembler.objects, window.Length); err != nil {
+		if err := r.recipe.decode(r.encodedRecipe, r.assembler.objects, window.Length); err != nil {
 			return fmt.Errorf("object %d: %w", window.Object, err)
 		}
 		r.recipeWindow = index
