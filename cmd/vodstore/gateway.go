@@ -2,7 +2,9 @@ package main
 
 import (
 	"context"
+	"time"
 
+	"github.com/sovira/vodstore/internal/autotune"
 	"github.com/sovira/vodstore/internal/gateway"
 )
 
@@ -10,4 +12,7 @@ type gatewayCommand struct {
 	gateway.Config `embed:""`
 }
 
-func (c *gatewayCommand) Run(ctx context.Context) error { return gateway.Run(ctx, c.Config) }
+func (c *gatewayCommand) Run(ctx context.Context) error {
+	go autotune.Run(ctx, autotune.Config{Interval: 100 * time.Millisecond, MinGarbageBytes: 32 << 20})
+	return gateway.Run(ctx, c.Config)
+}

@@ -2,7 +2,9 @@ package main
 
 import (
 	"context"
+	"time"
 
+	"github.com/sovira/vodstore/internal/autotune"
 	"github.com/sovira/vodstore/internal/storage"
 )
 
@@ -10,4 +12,7 @@ type storageCommand struct {
 	storage.Config `embed:""`
 }
 
-func (c *storageCommand) Run(ctx context.Context) error { return storage.Run(ctx, c.Config) }
+func (c *storageCommand) Run(ctx context.Context) error {
+	go autotune.Run(ctx, autotune.Config{Interval: 250 * time.Millisecond, MinGarbageBytes: 8 << 20})
+	return storage.Run(ctx, c.Config)
+}

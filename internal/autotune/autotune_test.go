@@ -1,0 +1,30 @@
+package autotune
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+)
+
+func TestProcessorCountFollowsLoad(t *testing.T) {
+	controller := processorController{maxCount: 32, count: 32}
+	applyDemand := func(demandCores float64, intervalCount int) int {
+		for range intervalCount {
+			controller.update(min(demandCores, float64(controller.count)))
+		}
+		return controller.count
+	}
+	assert.Equal(t, 32, applyDemand(0.01, shrinkIntervals-1))
+	assert.Equal(t, 1, applyDemand(0.01, 1))
+	assert.Equal(t, 32, applyDemand(100, 4))
+	assert.Equal(t, 8, applyDemand(4, 2*shrinkIntervals))
+	assert.Equal(t, 8, applyDemand(5, 2*shrinkIntervals), "between the thresholds the count stays")
+}
+
+func TestGarbageIsBoundedByScannedBytes(t *testing.T) {
+	const mebibyte = 1 << 20
+	assert.Equal(t, maxGCPercent, computeGCPercent(0, 0, 32*mebibyte))
+	assert.Equal(t, 10, computeGCPercent(320*mebibyte, 10*mebibyte, 32*mebibyte))
+	assert.Equal(t, 25, computeGCPercent(800*mebibyte, 400*mebibyte, 32*mebibyte))
+	assert.Equal(t, 1, computeGCPercent(64<<30, 10*mebibyte, 32*mebibyte))
+}
