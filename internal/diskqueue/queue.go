@@ -29,6 +29,9 @@ var ErrBusy = errors.New("disk queue is full or the disk has hung")
 // Queue holds the queues of all disks of a node. While a service time is injected, all disks
 // share the injected channels.
 type Queue struct {
+	// Sleep waits for an injected service time. It may be replaced before the first Submit.
+	Sleep func(time.Duration)
+
 	epoch           time.Time
 	channelsPerDisk int
 	bypassAllowed   atomic.Bool
@@ -42,7 +45,7 @@ type Queue struct {
 
 // New returns a queue with no injected service time.
 func New(diskCount, channelsPerDisk int) *Queue {
-	queue := &Queue{epoch: time.Now(), channelsPerDisk: channelsPerDisk, devices: make([]device, diskCount)}
+	queue := &Queue{Sleep: time.Sleep, epoch: time.Now(), channelsPerDisk: channelsPerDisk, devices: make([]device, diskCount)}
 	for index := range queue.devices {
 		queue.devices[index].channels = channelsPerDisk
 	}
@@ -130,7 +133,7 @@ func (q *Queue) runChannel(device *device, operation *Operation, injection clust
 		if injection.Channels > 0 {
 			occupancy = max(occupancy, drawServiceTime(injection))
 			endedAt = operation.startedAt + occupancy
-			time.Sleep(endedAt - now)
+			q.Sleep(endedAt - now)
 			now = q.getTime()
 		}
 

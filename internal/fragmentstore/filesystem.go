@@ -8,6 +8,8 @@ import (
 
 	"github.com/gofrs/flock"
 	"golang.org/x/sys/unix"
+
+	"github.com/sovira/vodstore/internal/nonblock"
 )
 
 // FileSystem is what the store needs of the operating system. File content is durable after
@@ -36,6 +38,8 @@ type File interface {
 	io.Closer
 	Sync() error
 	Size() (int64, error)
+	// IsCurrent reports whether the path that was opened still names this file, with this size.
+	IsCurrent(size int64) bool
 	// ReadCached fills destination and returns true if that needs no disk access.
 	ReadCached(destination []byte, offset int64) bool
 	// StartWriteback advises the system to start writing a range to the disk.
@@ -65,11 +69,33 @@ func openFile(path string, flags int) (File, error) {
 
 func (f *osFile) Size() (int64, error) { return f.Seek(0, io.SeekEnd) }
 
+func (f *osFile) IsCurrent(size int64) bool {
+	var opened, named unix.Stat_t
+	return unix.Fstat(f.descriptor, &opened) == nil && unix.Stat(f.Name(), &named) == nil &&
+		named.Dev == opened.Dev && named.Ino == opened.Ino && named.Size == size
+}
+
+func (f *osFile) ReadCached(destination []byte, offset int64) bool {
+	return nonblock.ReadCached(f.descriptor, destination, offset)
+}
+
+func (f *osFile) StartWriteback(offset, length int64) {
+	_ = unix.SyncFileRange(f.descriptor, offset, length, unix.SYNC_FILE_RANGE_WRITE) // Sync reports write errors.
+}
+
 func (OSFileSystem) Create(path string) (File, error) {
 	return openFile(path, unix.O_WRONLY|unix.O_CREAT|unix.O_TRUNC)
 }
 
-func (OSFileSystem) Open(path string) (File, error)       { return openFile(path, unix.O_RDONLY) }
+// Open turns read-ahead off, as ReadCached requires. Each read names a whole block.
+func (OSFileSystem) Open(path string) (File, error) {
+	file, err := openFile(path, unix.O_RDONLY)
+	if err == nil {
+		_ = unix.Fadvise(file.(*osFile).descriptor, 0, 0, unix.FADV_RANDOM) // It fails only for a pipe.
+	}
+	return file, err
+}
+
 func (OSFileSystem) Rename(oldPath, newPath string) error { return os.Rename(oldPath, newPath) }
 func (OSFileSystem) Remove(path string) error             { return os.Remove(path) }
 func (OSFileSystem) MakeDirectory(path string) error      { return os.Mkdir(path, 0o700) }

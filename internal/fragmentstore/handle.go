@@ -4,11 +4,15 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 	"sync/atomic"
 
 	"github.com/sovira/vodstore/internal/erasure"
 	"github.com/sovira/vodstore/internal/video"
 )
+
+const maxIdleChecks = 6
 
 // handle is an open copy with a valid header.
 type handle struct {
@@ -16,6 +20,7 @@ type handle struct {
 	file       File
 	entry      entry
 	references atomic.Int32
+	idleChecks atomic.Int32 // calls of CloseStaleFiles since the last read
 	// sizeErr is set if the file's size differs from the header's. Its intact blocks stay readable.
 	sizeErr error
 }
@@ -34,6 +39,7 @@ func (s *Store) getCachedHandle(key video.CopyKey) *handle {
 	cached := s.handles[packKey(key)]
 	if cached != nil {
 		cached.references.Add(1)
+		cached.idleChecks.Store(0)
 	}
 	return cached
 }
@@ -119,14 +125,21 @@ func (s *Store) forgetFile(key video.CopyKey) {
 	delete(s.damaged, key)
 }
 
-// CloseFiles empties the cache of open files. Calling it periodically bounds the time for which a
-// file that another program has replaced or removed is still served.
-func (s *Store) CloseFiles() {
-	s.mutex.Lock()
-	handles := s.handles
-	s.handles = map[packedKey]*handle{}
-	s.mutex.Unlock()
+// CloseStaleFiles closes the cached files that another program has replaced, resized or removed,
+// and those that no read has used for maxIdleChecks calls. Call it periodically.
+func (s *Store) CloseStaleFiles() {
+	s.mutex.RLock()
+	handles := slices.Collect(maps.Values(s.handles))
 	for _, cached := range handles {
+		cached.references.Add(1)
+	}
+	s.mutex.RUnlock()
+	for _, cached := range handles {
+		if cached.idleChecks.Add(1) > maxIdleChecks || !cached.file.IsCurrent(cached.getFileSize()) {
+			s.mutex.Lock()
+			s.evictHandle(packKey(cached.Key))
+			s.mutex.Unlock()
+		}
 		cached.release()
 	}
 }

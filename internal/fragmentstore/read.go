@@ -77,6 +77,9 @@ func (s *Store) readManifest(handle *handle) (*buffer.Buffer, error) {
 
 func (s *Store) readRange(handle *handle, fileOffset int64, length int) (*buffer.Buffer, error) {
 	data := buffer.Get(length)
+	if handle.file.ReadCached(data.Bytes(), fileOffset) {
+		return data, nil
+	}
 	if _, err := handle.file.ReadAt(data.Bytes(), fileOffset); err != nil {
 		data.Release()
 		return nil, s.recordHandleDamage(handle, fmt.Errorf("read %d bytes at offset %d: %w", length, fileOffset, err))

@@ -101,7 +101,11 @@ func Open(config Config) (*Store, error) {
 
 // Close releases the files and the locks.
 func (s *Store) Close() (err error) {
-	s.CloseFiles()
+	s.mutex.Lock()
+	for key := range s.handles {
+		s.evictHandle(key)
+	}
+	s.mutex.Unlock()
 	for _, disk := range s.disks {
 		if lock := disk.lock.Load(); lock != nil {
 			err = errors.Join(err, (*lock).Close())

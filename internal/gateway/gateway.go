@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"os"
 	"sync"
 	"sync/atomic"
@@ -22,6 +21,7 @@ import (
 	"github.com/sovira/vodstore/internal/fetch"
 	"github.com/sovira/vodstore/internal/ingest"
 	"github.com/sovira/vodstore/internal/node"
+	"github.com/sovira/vodstore/internal/nonblock"
 	"github.com/sovira/vodstore/internal/policy"
 	"github.com/sovira/vodstore/internal/segmentcache"
 )
@@ -102,7 +102,7 @@ func Run(ctx context.Context, config Config) error {
 	if err := g.loadSecrets(); err != nil {
 		return err
 	}
-	listener, err := net.Listen("tcp", config.HTTPListen)
+	listener, err := nonblock.Listen(config.HTTPListen)
 	if err != nil {
 		return err
 	}

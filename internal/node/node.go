@@ -24,6 +24,7 @@ import (
 	"github.com/sovira/vodstore/internal/cluster"
 	"github.com/sovira/vodstore/internal/control"
 	"github.com/sovira/vodstore/internal/credentials"
+	"github.com/sovira/vodstore/internal/nonblock"
 )
 
 const shutdownTimeout = 5 * time.Second
@@ -66,7 +67,7 @@ func New(role cluster.Role, config Config) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	listener, err := net.Listen("tcp", config.Listen)
+	listener, err := nonblock.Listen(config.Listen)
 	if err != nil {
 		return nil, err
 	}

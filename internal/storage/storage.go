@@ -20,6 +20,7 @@ import (
 	"github.com/sovira/vodstore/internal/fetch"
 	"github.com/sovira/vodstore/internal/fragmentstore"
 	"github.com/sovira/vodstore/internal/node"
+	"github.com/sovira/vodstore/internal/nonblock"
 	"github.com/sovira/vodstore/internal/policy"
 	"github.com/sovira/vodstore/internal/transport"
 )
@@ -105,6 +106,7 @@ func newServer(config Config) (*server, error) {
 		uploadMemory: semaphore.NewWeighted(uploadMemoryBytes),
 		pullSlots:    semaphore.NewWeighted(maxPulls),
 	}
+	s.queue.Sleep = nonblock.Sleep
 	s.registerMetrics()
 	s.handleProcedures()
 	transport.HandleWrites(s.Mux, s.openUpload)
@@ -205,7 +207,7 @@ func (s *server) maintain(ctx context.Context) {
 	if s.config.ScrubRate > 0 {
 		go node.Repeat(ctx, minScrubPassTime, func() { s.scrubCopies(ctx) })
 	}
-	go node.Repeat(ctx, fileCacheLifetime, s.store.CloseFiles)
+	go node.Repeat(ctx, fileCacheLifetime, s.store.CloseStaleFiles)
 	node.Repeat(ctx, measureInterval, func() {
 		s.queue.Measure()
 		for diskIndex := range s.config.DataDir {

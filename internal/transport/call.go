@@ -76,3 +76,10 @@ func (c *Call) complete(status Status) {
 	group.failed = group.failed || status != StatusOK
 	group.notifyIfReady()
 }
+
+func notify(wakeup chan<- struct{}) {
+	select {
+	case wakeup <- struct{}{}:
+	default:
+	}
+}

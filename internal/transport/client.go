@@ -86,7 +86,6 @@ func (c *Client) scheduleSend(peer *Peer) {
 
 func (c *Client) sendRequests() {
 	var peers []*Peer
-	var frames []byte
 	for {
 		select {
 		case <-c.context.Done():
@@ -98,7 +97,7 @@ func (c *Client) sendRequests() {
 		peers, c.unsentPeers = c.unsentPeers, peers[:0]
 		c.mutex.Unlock()
 		for _, peer := range peers {
-			frames = peer.sendFrames(frames[:0])
+			peer.sendFrames()
 		}
 	}
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/sovira/vodstore/internal/buffer"
 	"github.com/sovira/vodstore/internal/erasure"
+	"github.com/sovira/vodstore/internal/nonblock"
 )
 
 const (
@@ -28,6 +29,8 @@ type clientConnection struct {
 	// header and blockHeader belong to the receiving goroutine.
 	header      [responseHeaderSize]byte
 	blockHeader [erasure.BlockHeaderSize]byte
+	// batch belongs to the client's sending goroutine or, while blocked is set, to the one that waits.
+	batch batch
 	// The peer's mutex guards the rest.
 	usedAt  time.Time
 	blocked bool // a goroutine is waiting for the kernel to accept the socket's output
@@ -46,11 +49,11 @@ func (p *Peer) runConnection() {
 
 func (p *Peer) dialAndReceive() error {
 	dialer := net.Dialer{Timeout: connectTimeout, KeepAlive: -1}
-	dialed, err := dialer.DialContext(p.context, "tcp", p.address)
+	dialed, err := nonblock.Dial(p.context, &dialer, p.address)
 	if err != nil {
 		return err
 	}
-	connection := &clientConnection{socket: &socket{TCPConn: dialed.(*net.TCPConn)}}
+	connection := &clientConnection{socket: newSocket(dialed)}
 	defer connection.close()
 	defer context.AfterFunc(p.context, connection.close)()
 	greeting, err := connection.performHandshake(p.client.tlsConfig)
@@ -80,9 +83,7 @@ func (c *clientConnection) performHandshake(config *tls.Config) (greeting respon
 	if greeting, err = c.readHeader(); err != nil {
 		return greeting, err
 	}
-	if c.stream, err = c.socket.enableBatching(secure); err != nil {
-		return greeting, err
-	}
+	c.stream = c.socket.enableBatching(secure)
 	return greeting, c.socket.SetDeadline(time.Time{})
 }
 
@@ -106,31 +107,34 @@ func (p *Peer) activateConnection(connection *clientConnection, feedback Feedbac
 	}
 }
 
-// sendFrames writes the unsent frames without blocking. It returns scratch for reuse.
-func (p *Peer) sendFrames(scratch []byte) []byte {
+// sendFrames writes the unsent frames without blocking.
+func (p *Peer) sendFrames() {
 	p.mutex.Lock()
 	connection := p.connection
 	p.scheduled = false
 	if connection == nil || connection.blocked || len(p.unsent) == 0 {
 		p.mutex.Unlock()
-		return scratch
+		return
 	}
-	scratch, p.unsent = append(scratch, p.unsent...), p.unsent[:0]
+	frames := &connection.batch
+	frames.pieces, p.unsent = append(frames.pieces, append(frames.allocate(len(p.unsent)), p.unsent...)), p.unsent[:0]
 	p.mutex.Unlock()
 
-	if _, err := connection.stream.Write(scratch); err != nil {
+	if frames.seal(connection.socket, connection.stream) != nil || frames.send(connection.socket, false) != nil {
 		connection.close()
-	} else if !connection.socket.tryFlush() {
+	} else if len(frames.unsent) > 0 {
 		p.setBlocked(connection, true)
 		go func() {
-			if err := connection.socket.flush(); err != nil {
+			if frames.send(connection.socket, true) != nil {
 				connection.close()
 				return
 			}
+			frames.reset()
 			p.setBlocked(connection, false)
 		}()
+		return
 	}
-	return scratch
+	frames.reset()
 }
 
 func (p *Peer) setBlocked(connection *clientConnection, blocked bool) {

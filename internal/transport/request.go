@@ -82,7 +82,8 @@ type Request struct {
 	rejected   bool // never given to the handler
 }
 
-// Respond sends the block or manifest, and takes over one reference to payload. It does not block.
+// Respond sends the block or manifest, and takes over one reference to payload. It does not
+// block. It may call GetFeedback, as may Fail.
 func (r *Request) Respond(payload *buffer.Buffer) { r.connection.enqueueResponse(r, StatusOK, payload) }
 
 // Fail sends an error status. It does not block.

@@ -24,7 +24,9 @@ const (
 	maxQueuedBytes = 64 << 20
 	// maxBatchFrames and maxChunkBytes limit one write.
 	maxBatchFrames = 256
-	writeTimeout   = 20 * time.Second
+	// maxReceivedFrames requests are handled together, and their responses share a write.
+	maxReceivedFrames = 64
+	writeTimeout      = 20 * time.Second
 	// receiveTimeout exceeds the interval of a client's idle heartbeats.
 	receiveTimeout = 2 * time.Minute
 )
@@ -68,12 +70,14 @@ func (s *server) getFeedback() Feedback {
 	return feedback
 }
 
-// serverConnection has one goroutine that receives requests and one that sends responses.
+// serverConnection has one goroutine, which receives requests. Any goroutine may send responses.
 type serverConnection struct {
 	*server
 	socket *socket
 	stream io.ReadWriter
-	wakeup chan struct{}
+	// batch and writeDeadlineSetAt belong to the goroutine that has set sending.
+	batch              batch
+	writeDeadlineSetAt time.Time
 	// counted is whether clientCount includes this connection. Only the receiver uses it.
 	counted bool
 
@@ -83,12 +87,14 @@ type serverConnection struct {
 	free         []*Request
 	queuedBytes  int
 	heartbeatDue bool
+	corked       bool // the receiver is handling requests, and sends afterwards
+	sending      bool
 	closed       bool
 }
 
-func (s *server) serveConnection(secure *tls.Conn) (err error) {
+func (s *server) serveConnection(secure *tls.Conn) error {
 	connection := &serverConnection{
-		server: s, socket: secure.NetConn().(*socket), wakeup: make(chan struct{}, 1), requests: map[uint32]*Request{},
+		server: s, socket: secure.NetConn().(*socket), requests: map[uint32]*Request{},
 	}
 	s.sockets.Store(connection.socket, nil)
 	defer s.sockets.Delete(connection.socket)
@@ -97,47 +103,68 @@ func (s *server) serveConnection(secure *tls.Conn) (err error) {
 	if _, err := secure.Write(greeting.appendTo(nil)); err != nil {
 		return err
 	}
-	if connection.stream, err = connection.socket.enableBatching(secure); err != nil {
-		return err
-	}
-	limitUnsentBytes(connection.socket.raw)
-	var sender sync.WaitGroup
-	sender.Go(connection.sendResponses)
-	defer sender.Wait()
+	connection.stream = connection.socket.enableBatching(secure)
+	connection.socket.limitUnsentBytes()
 	defer connection.close()
 	return connection.receiveRequests()
 }
 
 func (c *serverConnection) receiveRequests() error {
-	var input [requestFrameSize]byte
+	input := make([]byte, maxReceivedFrames*requestFrameSize)
 	var extendedAt time.Time
-	for now := time.Now(); ; {
+	for now, length := time.Now(), 0; ; {
 		if now.Sub(extendedAt) > time.Second {
 			extendedAt = now
 			_ = c.socket.SetReadDeadline(now.Add(receiveTimeout)) // The read reports a closed socket.
 		}
-		if _, err := io.ReadFull(c.stream, input[:]); err != nil {
-			return err
-		}
-		now = time.Now()
-		frame, err := parseRequestFrame(&input, now)
+		count, err := c.stream.Read(input[length:])
 		if err != nil {
 			return err
 		}
-		switch frame.kind {
-		case typeHeartbeat:
-			c.mutex.Lock()
-			c.heartbeatDue = true
-			c.mutex.Unlock()
-			notify(c.wakeup)
-		case typeCancel:
-			c.cancelRequest(frame.id)
-		default:
-			if err := c.submitRequest(&frame); err != nil {
+		now = time.Now()
+		c.setCorked(true)
+		frames := input[:length+count]
+		for ; len(frames) >= requestFrameSize; frames = frames[requestFrameSize:] {
+			if err := c.handleFrame((*[requestFrameSize]byte)(frames), now); err != nil {
 				return err
 			}
 		}
+		c.setCorked(false)
+		length = copy(input, frames)
 	}
+}
+
+func (c *serverConnection) setCorked(corked bool) {
+	c.mutex.Lock()
+	c.corked = corked
+	c.unlockAndSend()
+}
+
+// unlockAndSend releases the mutex, and sends what is ready unless another goroutine will.
+func (c *serverConnection) unlockAndSend() {
+	claimed := c.claimSending()
+	c.mutex.Unlock()
+	if claimed {
+		c.sendInline()
+	}
+}
+
+func (c *serverConnection) handleFrame(input *[requestFrameSize]byte, now time.Time) error {
+	frame, err := parseRequestFrame(input, now)
+	if err != nil {
+		return err
+	}
+	switch frame.kind {
+	case typeHeartbeat:
+		c.mutex.Lock()
+		c.heartbeatDue = true
+		c.mutex.Unlock()
+	case typeCancel:
+		c.cancelRequest(frame.id)
+	default:
+		return c.submitRequest(&frame)
+	}
+	return nil
 }
 
 func (c *serverConnection) submitRequest(frame *requestFrame) error {
@@ -194,7 +221,6 @@ func (c *serverConnection) close() {
 		ids = append(ids, id)
 	}
 	c.mutex.Unlock()
-	notify(c.wakeup)
 	for _, id := range ids {
 		c.cancelRequest(id)
 	}
@@ -212,8 +238,7 @@ func (c *serverConnection) enqueueResponse(request *Request, status Status, payl
 	c.queuedBytes += len(request.getUnsentPayload())
 	position := sort.Search(len(c.responses), func(index int) bool { return request.precedes(c.responses[index]) })
 	c.responses = slices.Insert(c.responses, position, request)
-	c.mutex.Unlock()
-	notify(c.wakeup)
+	c.unlockAndSend()
 }
 
 // recycleRequest requires the mutex.
@@ -223,12 +248,5 @@ func (c *serverConnection) recycleRequest(request *Request) {
 	delete(c.requests, request.id)
 	if len(c.free) < maxBatchFrames {
 		c.free = append(c.free, request)
-	}
-}
-
-func notify(wakeup chan<- struct{}) {
-	select {
-	case wakeup <- struct{}{}:
-	default:
 	}
 }

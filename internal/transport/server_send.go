@@ -1,44 +1,12 @@
 package transport
 
 import (
-	"net"
-	"runtime"
 	"slices"
 	"time"
-
-	"github.com/sovira/vodstore/internal/buffer"
 )
 
-// batchBufferBytes holds a batch with its frame headers and TLS record overhead.
-const batchBufferBytes = 2*maxChunkBytes + 32<<10
-
-// batch is the frames of one write. It holds a reference to each payload.
-type batch struct {
-	headers  [(maxBatchFrames + 1) * responseHeaderSize]byte
-	pieces   [][]byte
-	payloads []*buffer.Buffer
-	vector   net.Buffers
-}
-
-func (b *batch) appendFrame(header *responseHeader, payload *buffer.Buffer, chunk []byte) {
-	b.pieces = append(b.pieces, header.appendTo(b.headers[len(b.payloads)*responseHeaderSize:][:0]))
-	b.payloads = append(b.payloads, payload)
-	if len(chunk) > 0 {
-		b.pieces = append(b.pieces, chunk)
-	}
-	if payload != nil {
-		payload.Retain()
-	}
-}
-
-func (b *batch) reset() {
-	for _, payload := range b.payloads {
-		payload.Release()
-	}
-	clear(b.pieces)
-	clear(b.payloads)
-	b.pieces, b.payloads = b.pieces[:0], b.payloads[:0]
-}
+// maxInlineBatches bounds the sending that one call of Respond does itself.
+const maxInlineBatches = 2
 
 func (r *Request) getUnsentPayload() []byte {
 	if r.payload == nil {
@@ -54,47 +22,99 @@ func (r *Request) precedes(other *Request) bool {
 	return r.Deadline.Before(other.Deadline)
 }
 
-func (c *serverConnection) sendResponses() {
-	defer c.socket.Close()
-	var frames batch
-	var extendedAt time.Time
-	for range c.wakeup {
-		runtime.Gosched() // Lets runnable goroutines add their responses to this batch.
-		if !c.collectFrames(&frames, c.getFeedback()) {
+// claimSending reports whether the caller must call sendInline. It requires the mutex.
+func (c *serverConnection) claimSending() bool {
+	if c.sending || (c.corked && c.queuedBytes < maxChunkBytes) || (len(c.responses) == 0 && !c.heartbeatDue) {
+		return false
+	}
+	c.sending = true
+	return true
+}
+
+// sendInline sends on the caller's goroutine, because waking another costs more than a small
+// write. A new goroutine takes over whatever would make the caller wait.
+func (c *serverConnection) sendInline() {
+	for range maxInlineBatches {
+		if !c.prepareBatch() {
 			return
 		}
-		if now := time.Now(); now.Sub(extendedAt) > time.Second {
-			extendedAt = now
-			_ = c.socket.SetWriteDeadline(now.Add(writeTimeout)) // The write reports a closed socket.
+		if c.sendBatch(false); len(c.batch.unsent) > 0 {
+			break
 		}
-		err := c.writeFrames(&frames)
-		frames.reset()
-		if err != nil {
-			c.logger.Debug("send responses", "client", c.socket.RemoteAddr(), "error", err)
+		if c.finishSending() {
 			return
 		}
 	}
+	go func() {
+		for c.sendBatch(true); !c.finishSending() && c.prepareBatch(); {
+			c.sendBatch(true)
+		}
+	}()
+}
+
+// prepareBatch returns false if the connection is closed, which leaves sending claimed for good.
+func (c *serverConnection) prepareBatch() bool {
+	if !c.collectFrames(c.getFeedback()) {
+		return false
+	}
+	if now := time.Now(); now.Sub(c.writeDeadlineSetAt) > time.Second {
+		c.writeDeadlineSetAt = now
+		_ = c.socket.SetWriteDeadline(now.Add(writeTimeout)) // The write reports a closed socket.
+	}
+	c.abortOnError(c.batch.seal(c.socket, c.stream))
+	return true
+}
+
+func (c *serverConnection) sendBatch(wait bool) { c.abortOnError(c.batch.send(c.socket, wait)) }
+
+// abortOnError closes the socket, which ends the receiver and with it the connection.
+func (c *serverConnection) abortOnError(err error) {
+	if err != nil {
+		c.logger.Debug("send responses", "client", c.socket.RemoteAddr(), "error", err)
+		c.batch.unsent = nil
+		_ = c.socket.Close()
+	}
+}
+
+// finishSending releases the sent batch, and gives up the claim unless there is more to send.
+func (c *serverConnection) finishSending() (finished bool) {
+	c.batch.reset()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.sending = len(c.responses) > 0 || c.heartbeatDue
+	return !c.sending
 }
 
 // collectFrames takes the next chunks of the most urgent responses. It returns false if the
 // connection is closed.
-func (c *serverConnection) collectFrames(frames *batch, feedback Feedback) bool {
+func (c *serverConnection) collectFrames(feedback Feedback) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if c.closed {
+		return false
+	}
+	headers := c.batch.allocate((min(len(c.responses), maxBatchFrames) + 1) * responseHeaderSize)
+	appendHeader := func(header responseHeader) {
+		header.feedback = feedback
+		headers = header.appendTo(headers[len(headers):])
+		c.batch.pieces = append(c.batch.pieces, headers)
+	}
 	if c.heartbeatDue {
 		c.heartbeatDue = false
-		frames.appendFrame(&responseHeader{feedback: feedback}, nil, nil)
+		appendHeader(responseHeader{})
 	}
 	finished, batchBytes := 0, 0
-	for finished < len(c.responses) && batchBytes < maxChunkBytes && len(frames.payloads) < maxBatchFrames {
+	for finished < min(len(c.responses), maxBatchFrames) && batchBytes < maxChunkBytes {
 		request := c.responses[finished]
 		unsent := request.getUnsentPayload()
 		chunk := unsent
 		if !request.cancelled {
 			chunk = unsent[:min(len(unsent), maxChunkBytes)]
-			frames.appendFrame(&responseHeader{
-				id: request.id, status: request.status, totalBytes: request.sentBytes + len(unsent), chunkBytes: len(chunk), feedback: feedback,
-			}, request.payload, chunk)
+			appendHeader(responseHeader{id: request.id, status: request.status, totalBytes: request.sentBytes + len(unsent), chunkBytes: len(chunk)})
+			if len(chunk) > 0 {
+				request.payload.Retain()
+				c.batch.pieces, c.batch.buffers = append(c.batch.pieces, chunk), append(c.batch.buffers, request.payload)
+			}
 			batchBytes += len(chunk)
 		}
 		request.sentBytes += len(chunk)
@@ -104,42 +124,6 @@ func (c *serverConnection) collectFrames(frames *batch, feedback Feedback) bool 
 			finished++
 		}
 	}
-	if c.responses = slices.Delete(c.responses, 0, finished); len(c.responses) > 0 {
-		notify(c.wakeup)
-	}
-	return !c.closed
-}
-
-func (c *serverConnection) writeFrames(frames *batch) error {
-	if len(frames.pieces) == 0 {
-		return nil
-	}
-	if c.socket.plaintext {
-		frames.vector = frames.pieces
-		_, err := frames.vector.WriteTo(c.socket.TCPConn)
-		return err
-	}
-	cleartext, ciphertext := buffer.Get(batchBufferBytes), buffer.Get(batchBufferBytes)
-	defer cleartext.Release()
-	defer ciphertext.Release()
-	c.socket.setOutput(ciphertext.Bytes()[:0])
-	defer c.socket.setOutput(nil)
-	// Small pieces are joined, because each Write starts a TLS record.
-	joined := cleartext.Bytes()[:0]
-	for _, piece := range frames.pieces {
-		if len(piece) < directReadBytes {
-			joined = append(joined, piece...)
-			continue
-		}
-		for _, data := range [...][]byte{joined, piece} {
-			if _, err := c.stream.Write(data); err != nil {
-				return err
-			}
-		}
-		joined = joined[:0]
-	}
-	if _, err := c.stream.Write(joined); err != nil {
-		return err
-	}
-	return c.socket.flush()
+	c.responses = slices.Delete(c.responses, 0, finished)
+	return true
 }

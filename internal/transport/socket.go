@@ -2,7 +2,6 @@ package transport
 
 import (
 	"crypto/tls"
-	"errors"
 	"io"
 	"net"
 	"sync"
@@ -11,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/sovira/vodstore/internal/buffer"
+	"github.com/sovira/vodstore/internal/nonblock"
 )
 
 const (
@@ -19,24 +19,30 @@ const (
 	directReadBytes = 16 << 10
 )
 
-// socket is a TCP connection below TLS. Until enableBatching it passes everything through.
-// Afterwards it combines many frames or TLS records in each system call, and holds a read buffer
-// only while that contains data, so an idle connection costs little memory.
+// socket is a TCP connection below TLS. It reads many frames or TLS records in each system call,
+// and holds a read buffer only while that contains data, so an idle connection costs little memory.
 type socket struct {
-	*net.TCPConn
-	raw       syscall.RawConn // set by enableBatching
-	plaintext bool
+	*nonblock.Conn
+	raw syscall.RawConn
+	// batching and plaintext are set by enableBatching.
+	batching, plaintext bool
 
 	input     *buffer.Buffer
 	unread    []byte
 	readError error
 	fillInput func(descriptor uintptr) bool
 
-	// output is what Write has accepted and no flush has sent yet. It needs a mutex because TLS
-	// writes alerts from the receiving goroutine.
+	// output is what Write has accepted while batching. It needs a mutex because TLS writes alerts
+	// from the receiving goroutine.
 	outputMutex sync.Mutex
 	output      []byte
-	writeOutput func(descriptor uintptr) bool
+}
+
+func newSocket(connection *nonblock.Conn) *socket {
+	s := &socket{Conn: connection}
+	s.raw, _ = connection.SyscallConn() // It fails only for a zero TCPConn.
+	s.fillInput = s.readAvailable       // Bound once, not for each call.
+	return s
 }
 
 // socketListener lets the read protocol reach the socket below an accepted TLS connection.
@@ -47,23 +53,23 @@ func (l socketListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &socket{TCPConn: connection.(*net.TCPConn)}, nil
+	return newSocket(nonblock.NewConn(connection)), nil
 }
 
-// enableBatching returns the stream that carries frames after the handshake.
-func (s *socket) enableBatching(secure *tls.Conn) (stream io.ReadWriter, err error) {
-	s.fillInput, s.writeOutput = s.readAvailable, s.writeAvailable // Bound once, not for each call.
-	s.raw, err = s.SyscallConn()
+// enableBatching makes Write collect output for swapOutput. It returns the stream that carries
+// frames after the handshake.
+func (s *socket) enableBatching(secure *tls.Conn) io.ReadWriter {
+	s.batching = true
 	if s.plaintext = secure.ConnectionState().NegotiatedProtocol == plaintextProtocol; s.plaintext {
-		return s, err
+		return s
 	}
-	return secure, err
+	return secure
 }
 
 func (s *socket) Read(output []byte) (int, error) {
 	if len(s.unread) == 0 {
-		if s.raw == nil || (s.plaintext && len(output) >= directReadBytes) {
-			return s.TCPConn.Read(output)
+		if s.plaintext && len(output) >= directReadBytes {
+			return s.Conn.Read(output)
 		}
 		if err := s.raw.Read(s.fillInput); err != nil {
 			return 0, err
@@ -83,25 +89,19 @@ func (s *socket) Read(output []byte) (int, error) {
 // readAvailable returns false to wait until the descriptor is readable.
 func (s *socket) readAvailable(descriptor uintptr) bool {
 	input := buffer.Get(readBufferBytes)
-	count, err := syscall.Read(int(descriptor), input.Bytes())
+	count, err := nonblock.ReadDescriptor(descriptor, input.Bytes())
 	if count > 0 {
 		s.input, s.unread = input, input.Bytes()[:count]
 		return true
 	}
 	input.Release()
-	if errors.Is(err, syscall.EAGAIN) {
-		return false
-	}
-	if s.readError = err; err == nil {
-		s.readError = io.EOF
-	}
-	return true
+	s.readError = err
+	return err != nil
 }
 
-// Write only appends to the output once batching is enabled.
 func (s *socket) Write(data []byte) (int, error) {
-	if s.raw == nil {
-		return s.TCPConn.Write(data)
+	if !s.batching {
+		return s.Conn.Write(data)
 	}
 	s.outputMutex.Lock()
 	defer s.outputMutex.Unlock()
@@ -109,41 +109,18 @@ func (s *socket) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
-// setOutput provides the memory for later writes.
-func (s *socket) setOutput(memory []byte) {
+// swapOutput returns the collected output, and provides the memory for later writes.
+func (s *socket) swapOutput(memory []byte) (output []byte) {
 	s.outputMutex.Lock()
 	defer s.outputMutex.Unlock()
-	s.output = memory
-}
-
-// tryFlush sends what the kernel accepts without blocking, and reports whether that was all.
-// After a failure it returns false, and flush then returns the error.
-func (s *socket) tryFlush() bool {
-	s.outputMutex.Lock()
-	defer s.outputMutex.Unlock()
-	return s.raw.Write(s.writeOutput) == nil && len(s.output) == 0
-}
-
-func (s *socket) writeAvailable(descriptor uintptr) bool {
-	if count, _ := syscall.Write(int(descriptor), s.output); count > 0 {
-		s.output = s.output[:copy(s.output, s.output[count:])]
-	}
-	return true
-}
-
-// flush blocks until the output is sent.
-func (s *socket) flush() error {
-	s.outputMutex.Lock()
-	defer s.outputMutex.Unlock()
-	_, err := s.TCPConn.Write(s.output)
-	s.output = s.output[:0]
-	return err
+	output, s.output = s.output, memory
+	return output
 }
 
 // limitUnsentBytes keeps waiting responses in the process, where an urgent one can pass them,
 // instead of in the kernel's send buffer.
-func limitUnsentBytes(raw syscall.RawConn) {
-	_ = raw.Control(func(descriptor uintptr) { // The option affects only latency.
+func (s *socket) limitUnsentBytes() {
+	_ = s.raw.Control(func(descriptor uintptr) { // The option affects only latency.
 		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, 2*maxChunkBytes)
 	})
 }
