@@ -97,6 +97,7 @@ func ReadDescriptor(descriptor uintptr, destination []byte) (int, error) {
 	case count == 0:
 		return 0, io.EOF
 	}
+	annotateRead(descriptor)
 	return int(count), nil
 }
 
@@ -149,6 +150,7 @@ func (c *Conn) writePieces(pieces [][]byte, wait bool) (unsent [][]byte, err err
 }
 
 func (c *Conn) writeDescriptor(descriptor uintptr) (finished bool) {
+	annotateWrite(descriptor)
 	for c.consumeUnsent(0); len(c.unsent) > 0; {
 		vector, remaining := c.vector[:0], maxCallBytes
 		for _, piece := range c.unsent[:min(len(c.unsent), maxVectorLength)] {

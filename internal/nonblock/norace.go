@@ -1,0 +1,6 @@
+//go:build !race
+
+package nonblock
+
+func annotateRead(uintptr)  {}
+func annotateWrite(uintptr) {}
