@@ -8,10 +8,12 @@ import (
 
 const (
 	// Each class with waiting operations gets at least its share of the operations that start.
+	expeditedShare  = 0.40
 	uploadShare     = 0.10
 	backgroundShare = 0.03
-	// backgroundShareOfSpare applies to the capacity that foreground operations leave unused.
-	backgroundShareOfSpare = 0.25
+	// Capacity that foreground operations leave unused goes to the first waiting class, except for
+	// shareOfSpare for each later one.
+	shareOfSpare = 0.25
 
 	// An operation is stalled once it has run for stallFactor mean service times and minStallAge.
 	stallFactor = 4
@@ -52,23 +54,22 @@ func (d *device) selectClass() (Class, bool) {
 	if d.lowPriorityCount >= d.channels-d.channels/4 {
 		return Foreground, hasForeground
 	}
-	shares := [classCount]float64{Upload: uploadShare, Background: backgroundShare}
+	shares := [classCount]float64{Expedited: expeditedShare, Upload: uploadShare, Background: backgroundShare}
 	if !hasForeground {
-		shares = [classCount]float64{Upload: 1, Background: backgroundShareOfSpare}
+		shares = [classCount]float64{Upload: shareOfSpare, Background: shareOfSpare}
 	}
-	for class := Upload; class < classCount; class++ {
+	for class := Expedited; class < classCount; class++ {
 		if len(d.waiting[class]) > 0 {
 			d.credits[class] += shares[class]
 		}
 	}
 	selected := Foreground
-	for class := Upload; class < classCount; class++ {
+	for class := Expedited; class < classCount; class++ {
 		if len(d.waiting[class]) > 0 && (d.credits[class] >= 1 || !hasForeground && selected == Foreground) {
 			selected = class
 		}
 	}
 	d.credits[selected] = max(0, d.credits[selected]-1)
-	d.credits[Upload] = min(d.credits[Upload], 1)
 	return selected, len(d.waiting[selected]) > 0
 }
 
@@ -90,7 +91,9 @@ func (d *device) estimateWait(now, serviceTime time.Duration) time.Duration {
 	for stalledCount < len(d.running) && now-d.running[stalledCount].startedAt > max(minStallAge, stallFactor*serviceTime) {
 		stalledCount++
 	}
-	work := time.Duration(len(d.waiting[Foreground])+1) * serviceTime
+	length := float64(len(d.waiting[Foreground]) + 1)
+	length += min(float64(len(d.waiting[Expedited])), length*expeditedShare/(1-expeditedShare))
+	work := time.Duration(length * float64(serviceTime))
 	if stalledCount < d.channels {
 		return work / time.Duration(d.channels-stalledCount)
 	}

@@ -9,13 +9,16 @@ type Class uint8
 
 // The classes, in order of priority.
 const (
-	Foreground Class = iota // playback reads and urgent copies
+	Foreground Class = iota // playback reads
+	Expedited               // copies that relieve a busy server
 	Upload
-	Background // moves, repair and scrub
+	Background // repair, drain and scrub
 	classCount
 )
 
-func (c Class) String() string { return [classCount]string{"foreground", "upload", "background"}[c] }
+func (c Class) String() string {
+	return [classCount]string{"foreground", "expedited", "upload", "background"}[c]
+}
 
 // Task is the work of an Operation. Its methods run on a channel's goroutine.
 type Task interface {

@@ -77,7 +77,7 @@ func (r *Reader) startOperation(copyIndex *scheduler.CopyIndex, objectIndex int,
 		placement: copyIndex.Placement, copyIndex: copyIndex, objectIndex: objectIndex, read: read,
 		fragments: scheduler.AllFragments, startedAt: now,
 	}
-	o.read.Background = priority.Background
+	o.read.Background, o.read.Expedited = priority.Background, priority.Expedited
 	if r.config.Policy.Deadlines && !priority.Deadline.IsZero() {
 		o.read.Deadline = priority.Deadline
 		o.demand = scheduler.Demand{HasDeadline: true, Slack: priority.Deadline.Sub(now)}
@@ -260,7 +260,7 @@ func (o *operation) checkPending(count int) {
 		if missingCount := count - o.getProgress().received.Count(); missingCount > 0 && !now.Before(o.hedgeAt) {
 			kind, hedgeCount := scheduler.PlanLateHedge(demand, missingCount)
 			o.requestHedges(kind, hedgeCount, now)
-			o.hedgeAt = now.Add(now.Sub(o.startedAt))
+			o.hedgeAt = now.Add(scheduler.GetNextHedgeDelay(demand, now.Sub(o.startedAt)))
 		}
 		interval = min(interval, o.hedgeAt.Sub(now))
 	}

@@ -45,6 +45,8 @@ type Priority struct {
 	Deadline time.Time
 	// Background reads use spare capacity and are not hedged.
 	Background bool
+	// Expedited gives a background read a large share of a busy disk.
+	Expedited bool
 }
 
 // Reader reads from all storage nodes. It is safe for concurrent use.

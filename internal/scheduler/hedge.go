@@ -76,9 +76,10 @@ func (d Demand) Advance(elapsed time.Duration) Demand {
 // An urgent read of disks that are not idle hedges at once: by the time a hiccup is evident, a
 // hedge would need a second service time, and could meet a hiccup itself.
 func (h *Hedger) RecordStart(demand Demand, selected []Candidate) (immediateCount int, delay time.Duration) {
-	var slowestService float64
+	var slowestService, longestBacklog float64
 	for index := range selected {
 		slowestService = max(slowestService, selected[index].ServiceTime)
+		longestBacklog = max(longestBacklog, selected[index].Backlog)
 		h.utilization += (selected[index].Utilization - h.utilization) / 256
 	}
 	busyness := h.measureBusyness(idleUtilization, busyUtilization)
@@ -99,7 +100,8 @@ func (h *Hedger) RecordStart(demand Demand, selected []Candidate) (immediateCoun
 			busyness = h.measureBusyness(idleUtilization/2, idleUtilization)
 		}
 		early := min(seconds, max(2*h.relaxedQuartile.seconds, 3*slowestService))
-		seconds = early + busyness*(seconds-early)
+		// A wait that the selection foresaw is no reason to hedge.
+		seconds = max(early+busyness*(seconds-early), longestBacklog+2*slowestService)
 	}
 	delay = time.Duration(seconds * float64(time.Second))
 	if demand.HasDeadline {
@@ -141,6 +143,15 @@ func PlanLateHedge(demand Demand, missingCount int) (HedgeKind, int) {
 		return LateUrgentHedge, missingCount + 1
 	}
 	return LateRelaxedHedge, missingCount
+}
+
+// GetNextHedgeDelay returns the time from one late hedge to the next. It doubles the read's age,
+// but ends when the read becomes urgent, and is short from then on.
+func GetNextHedgeDelay(demand Demand, elapsed time.Duration) time.Duration {
+	if !demand.HasDeadline {
+		return elapsed
+	}
+	return min(elapsed, max(demand.Slack-UrgentSlack, UrgentSlack/4))
 }
 
 // TakeBudget reports whether count hedges may be sent, and debits them if so. It grants all or

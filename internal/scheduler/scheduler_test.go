@@ -223,9 +223,23 @@ func TestHedgeDelayAdaptsToLatency(t *testing.T) {
 			require.InEpsilon(t, expectedShare*slowest.Seconds(), delay.Seconds(), 0.35)
 		}
 	}
+	queued := newCandidates(0.01)[:8]
+	queued[3].Backlog = 1
+	_, delay := hedger.RecordStart(relaxed, queued)
+	require.Greater(t, delay, time.Second)
 	onDisks, _ := hedger.RecordStart(urgent, newCandidates(0.01)[:8])
 	onPageCache, _ := hedger.RecordStart(urgent, newCandidates(0.0001)[:8])
 	require.Equal(t, []int{4, 0}, []int{onDisks, onPageCache})
+}
+
+func TestAHedgeIsDueBeforeTheDeadline(t *testing.T) {
+	for slack := 2 * time.Second; slack < time.Minute; slack += 100 * time.Millisecond {
+		demand, elapsed := Demand{HasDeadline: true, Slack: slack}, minHedgeDelay
+		for !demand.Advance(elapsed).IsUrgent() {
+			elapsed += GetNextHedgeDelay(demand.Advance(elapsed), elapsed)
+		}
+		require.Greater(t, slack-elapsed, time.Second)
+	}
 }
 
 func TestSimulatedFleetWithoutAPlan(t *testing.T) {

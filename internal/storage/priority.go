@@ -6,16 +6,11 @@ import (
 	"github.com/sovira/vodstore/internal/diskqueue"
 )
 
-const (
-	// urgentSlack is the deadline of an urgent copy's operations: one segment, which ranks them
-	// after stream starts and before viewers with a full buffer.
-	urgentSlack = 4 * time.Second
-	// maxAgeAdvance limits how far an old background job's operations get ahead of a new one's.
-	maxAgeAdvance = time.Minute
-)
+// maxAgeAdvance limits how far an old job's operations get ahead of a new one's.
+const maxAgeAdvance = time.Minute
 
 // jobPriority orders the disk operations of one copy or verification, here and on its sources.
-// Background jobs are served oldest first, so that they finish one after another instead of all
+// The jobs of a class are served oldest first, so that they finish one after another instead of all
 // at the end: see journal/repair-rate.md.
 type jobPriority struct {
 	class     diskqueue.Class
@@ -26,9 +21,7 @@ type jobPriority struct {
 
 func (p jobPriority) computeDeadline(now time.Time) time.Time {
 	switch p.class {
-	case diskqueue.Foreground:
-		return now.Add(urgentSlack)
-	case diskqueue.Background:
+	case diskqueue.Expedited, diskqueue.Background:
 		advance := min(now.Sub(p.startedAt), maxAgeAdvance)
 		if p.isPreferred {
 			advance += maxAgeAdvance

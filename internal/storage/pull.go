@@ -50,7 +50,7 @@ func (s *server) transferCopy(ctx context.Context, request *control.PullRequest)
 	placement, target := &request.Placement, request.Target
 	job := jobPriority{class: diskqueue.Background, startedAt: time.Now(), isPreferred: request.Endangered}
 	if request.Urgent {
-		job.class = diskqueue.Foreground
+		job.class = diskqueue.Expedited
 	}
 	layout, err := readFromPeers(ctx, job, func(ctx context.Context, priority fetch.Priority) (*fetch.Layout, error) {
 		return s.peers.ReadManifest(ctx, placement, priority)
@@ -96,6 +96,6 @@ func readFromPeers[Result any](ctx context.Context, job jobPriority, read func(c
 	return backoff.Retry(ctx, func() (Result, error) {
 		ctx, cancel := context.WithTimeout(ctx, peerReadTimeout)
 		defer cancel()
-		return read(ctx, fetch.Priority{Deadline: job.computeDeadline(time.Now()), Background: job.class != diskqueue.Foreground})
+		return read(ctx, fetch.Priority{Deadline: job.computeDeadline(time.Now()), Background: true, Expedited: job.class == diskqueue.Expedited})
 	}, backoff.WithMaxTries(peerReadAttempts), backoff.WithBackOff(backoff.NewConstantBackOff(250*time.Millisecond)))
 }

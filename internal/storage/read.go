@@ -27,7 +27,9 @@ func (h *readHandler) Submit(request *transport.Request) {
 		return
 	}
 	class := diskqueue.Foreground
-	if request.Background {
+	if request.Expedited {
+		class = diskqueue.Expedited
+	} else if request.Background {
 		class = diskqueue.Background
 	}
 	var block *buffer.Buffer

@@ -89,7 +89,7 @@ func TestFragmentReadsCountsOnlyPeerReadsThatReachTheDisk(t *testing.T) {
 	require.EqualValues(t, 2, target.getStatus(t).FragmentReads)
 
 	target.queue.Measure()
-	require.Equal(t, [...]uint64{2, 20, 21}, target.queue.GetStatistics().Operations, "each block and manifest is one operation")
+	require.Equal(t, [...]uint64{2, 0, 20, 21}, target.queue.GetStatistics().Operations, "each block and manifest is one operation")
 	families, err := target.Metrics.Gather()
 	require.NoError(t, err)
 	values := map[string]float64{}

@@ -37,6 +37,7 @@ const (
 const (
 	flagDeadline = 1 << iota
 	flagBackground
+	flagExpedited
 )
 
 var byteOrder = binary.LittleEndian
@@ -57,6 +58,9 @@ func (f *requestFrame) appendTo(output []byte, now time.Time) []byte {
 	if f.read.Background {
 		flags |= flagBackground
 	}
+	if f.read.Expedited {
+		flags |= flagExpedited
+	}
 	output = append(output, byte(f.kind), flags, f.read.Key.Fragment, 0)
 	output = byteOrder.AppendUint32(output, f.id)
 	output = append(output, f.read.Key.Version[:]...)
@@ -74,6 +78,7 @@ func parseRequestFrame(input *[requestFrameSize]byte, now time.Time) (requestFra
 		Offset:     int64(byteOrder.Uint64(input[32:])),
 		Length:     int(byteOrder.Uint32(input[40:])),
 		Background: input[1]&flagBackground != 0,
+		Expedited:  input[1]&flagExpedited != 0,
 	}
 	if input[1]&flagDeadline != 0 {
 		frame.read.Deadline = now.Add(time.Duration(int32(byteOrder.Uint32(input[44:]))) * time.Microsecond)

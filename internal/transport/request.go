@@ -52,6 +52,8 @@ type Read struct {
 	// Zero means FIFO: the arrival time is the deadline.
 	Deadline   time.Time
 	Background bool
+	// Expedited gives a background read a large share of a busy disk.
+	Expedited bool
 }
 
 // Handler is the storage side of the read protocol. Its methods must not block.

@@ -1,0 +1,42 @@
+# Deadlines for players without CMCD
+
+**Problem.** Most players send no CMCD. The gateway must still tell a start or a seek, which someone is waiting for, from a
+prefetch, and must not let a greedy player claim priority.
+
+**First rule:** a request inside the buffered interval, or up to 12 s past it, is in order; anything else is a seek.
+Reading it against real player behaviour showed three faults, each now a case of `TestInferredDeadlines`:
+
+1. A seek to a position near the buffer was a prefetch. That is 8% of uniform seeks in a 10-minute video and most of them in
+   a clip, far more than a p99 allows.
+2. A paced player that resumed after a pause, or came from a dead gateway, was taken to have an empty buffer. It then asked
+   for one segment every 4 s, so the estimate never grew and it stayed urgent for good.
+3. A download in random order, or a player that always reports `su`, was urgent without limit.
+
+**Now:** a request is in order only if it continues one of up to three tracks exactly, and then has at least 3/4 of a
+segment of slack. Other requests are seeks, unless the stream skips constantly (parallel fetches, or a load balancer without
+affinity). A stream gets 20 urgent requests at once and 2 a second after that.
+
+Known limits: a seek to exactly the next unrequested segment looks like a prefetch. If a load balancer spreads one stream
+over more than about 10 gateways, each of its requests looks like a seek.
+
+| Run (`vodstore bench`, one trial each) | Result |
+| --- | --- |
+| 32 s clips, no CMCD, a seek every 30 s, half load, 24 servers | p99 start 0.117 s, seek 0.168 s |
+| No CMCD, one of 2 gateways killed at load 0.67 | 8.2% of reads urgent (6.3% in the same fleet's pause run, with CMCD); no stall |
+| Load 0.85, half the players fill 200 s without CMCD | p99 start 0.146 s, seek 0.147 s; no stall |
+| The same with `no-deadlines` | 0.649 s and 0.521 s; no stall |
+| Load 0.85, paced players only | 0.240 s and 0.142 s; no stall |
+
+## Strict deadline order starves long buffers
+
+In a saturated `mixed` run, requests with a 60 s deadline waited up to 46 s. That is correct deadline order and caused no
+stall, but players give up after 10 s and ask again: 1,668 timeouts in one run, each leaving a read in the queues.
+
+- Slack beyond 26 s now counts one sixth in the queue, so a long buffer yields to a paced viewer for under 6 s. Timeouts fell
+  to 681, all in the first 30 s of that run, when the fleet was overloaded by the scenario's own start (one run each, on a
+  shared machine, together with the per-track rule).
+- Compressing all slack was rejected without a trial: under overload, paced viewers' reads would pass new starts after
+  4 s instead of 25 s.
+- A read is now cancelled when its viewer disconnects; a request that shared it starts its own.
+- Urgent reads have their own memory limit. The single FIFO limit admitted 51 segments of 2.5 MB, and a start waited behind
+  prefetches there before its deadline could matter.
