@@ -1,0 +1,101 @@
+// Command peers measures vodstore, MinIO, SeaweedFS and nginx one after another, with one load
+// generator that verifies every byte. docs/performance.md describes the method.
+package main
+
+import (
+	"context"
+	"fmt"
+	"log"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"time"
+
+	"github.com/alecthomas/kong"
+)
+
+// namespaceVariable marks the run inside the namespaces, and holds the servers' CPU list.
+const namespaceVariable = "PEERS_SERVER_CPUS"
+
+type options struct {
+	Suites      []string      `arg:"" optional:"" default:"vodstore,minio,seaweedfs,nginx" enum:"vodstore,minio,seaweedfs,nginx,viewers,operations" help:"What to measure: ${enum}."`
+	Executable  string        `type:"existingfile" help:"The vodstore binary (default: build ./cmd/vodstore)."`
+	ServerCores int           `default:"12" help:"Cores that all server processes share."`
+	ClientCores int           `default:"8" help:"Other cores, for the load generator."`
+	Duration    time.Duration `default:"4s" help:"Length of each closed-loop measurement."`
+	Pause       time.Duration `default:"30s" help:"Time for which one storage process is paused; 0 omits that measurement."`
+}
+
+var suites = map[string]func(*harness, context.Context) error{
+	"vodstore":   (*harness).measureVodstore,
+	"minio":      (*harness).measureMinIO,
+	"seaweedfs":  (*harness).measureSeaweedFS,
+	"nginx":      (*harness).measureNginx,
+	"viewers":    (*harness).measureViewers,
+	"operations": (*harness).measureOperations,
+}
+
+func main() {
+	var config options
+	parser := kong.Parse(&config, kong.Description("Compare vodstore with its peers. minio, weed, nginx, curl, ip, taskset and unshare must be on PATH."))
+	if serverCPUs := os.Getenv(namespaceVariable); serverCPUs != "" {
+		parser.FatalIfErrorf(runSuites(context.Background(), config, serverCPUs))
+	} else {
+		parser.FatalIfErrorf(enterNamespaces(config))
+	}
+}
+
+// enterNamespaces runs this program again in a network namespace without a route out, and in a PID
+// namespace, where every other process is a server and none outlives the run.
+func enterNamespaces(config options) error {
+	coreCount := config.ServerCores + config.ClientCores
+	if config.ServerCores < 1 || config.ClientCores < 1 || coreCount > runtime.NumCPU() {
+		return fmt.Errorf("--server-cores=%d and --client-cores=%d must be positive and total at most %d", config.ServerCores, config.ClientCores, runtime.NumCPU())
+	}
+	self, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	directory, err := os.MkdirTemp("", "peers-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(directory)
+	arguments := append([]string{"--net", "--map-root-user", "--pid", "--kill-child", "--mount-proc",
+		"taskset", "-c", fmt.Sprintf("%d-%d", config.ServerCores, coreCount-1), self}, os.Args[1:]...)
+	if config.Executable == "" {
+		executable := filepath.Join(directory, "vodstore")
+		if err := runCommand("", "go", "build", "-o", executable, "github.com/sovira/vodstore/cmd/vodstore"); err != nil {
+			return err
+		}
+		arguments = append(arguments, "--executable", executable)
+	}
+	command := exec.Command("unshare", arguments...)
+	command.Env = []string{"PATH=" + os.Getenv("PATH"), "TMPDIR=" + directory, "HOME=" + directory, fmt.Sprintf("%s=0-%d", namespaceVariable, config.ServerCores-1)}
+	command.Stdout, command.Stderr = os.Stdout, os.Stderr
+	return command.Run()
+}
+
+func runSuites(ctx context.Context, config options, serverCPUs string) error {
+	if err := runCommand("", "ip", "link", "set", "lo", "up"); err != nil {
+		return err
+	}
+	var table results
+	for _, name := range config.Suites {
+		log.Printf("starting %s", name)
+		h := &harness{options: config, serverCPUs: serverCPUs, directory: filepath.Join(os.TempDir(), "suite"), results: &table}
+		if err := os.Mkdir(h.directory, 0o700); err != nil {
+			return err
+		}
+		if err := suites[name](h, ctx); err != nil {
+			h.printLogs()
+			return fmt.Errorf("%s: %w", name, err)
+		}
+		h.stopProcesses()
+		if err := os.RemoveAll(h.directory); err != nil {
+			return err
+		}
+	}
+	return table.print(os.Stdout)
+}
