@@ -128,14 +128,30 @@ func listReferences(ctx context.Context, store *catalog.Catalog) (map[string]map
 
 type storedFile struct{ node, key string }
 
+// listGraceEnds returns the time before which each retired file must not be deleted.
+func listGraceEnds(ctx context.Context, store *catalog.Catalog) map[string]time.Time {
+	ends := map[string]time.Time{}
+	for shard := range store.ShardCount() {
+		// Retirements come in order of NotBefore, so even a failed scan has the earliest of a copy.
+		_ = store.ScanRetirements(ctx, shard, func(retirement catalog.StoredRetirement) error {
+			for _, retired := range retirement.Copies {
+				if key := retired.Key(retirement.Reference.Version).String(); ends[key].IsZero() {
+					ends[key] = retirement.NotBefore
+				}
+			}
+			return nil
+		})
+	}
+	return ends
+}
+
 // watchFiles checks the cause of P3 instead of its symptom, which needs four more faults to show:
-// a file that a record refers to before and after a directory listing is in that listing.
+// a file exists while a record refers to it, and until the end of its grace period.
 func (i *injector) watchFiles(ctx context.Context) {
-	for ; ctx.Err() == nil; sleep(ctx, 300*time.Millisecond) {
-		before, err := listReferences(ctx, i.catalog)
-		if err != nil {
-			continue // Metadata is unavailable.
-		}
+	for ctx.Err() == nil {
+		startedAt := time.Now()
+		before, _ := listReferences(ctx, i.catalog) // What a failed scan has read is still evidence.
+		sleep(ctx, moveGrace/3)
 		var absent []storedFile
 		for _, name := range i.cluster.ListNames(cluster.RoleStorage) {
 			files := listCopyFiles(i.cluster.GetProcess(name))
@@ -148,11 +164,14 @@ func (i *injector) watchFiles(ctx context.Context) {
 		if len(absent) == 0 {
 			continue
 		}
-		after, _ := listReferences(ctx, i.catalog) // What a failed scan has read is still evidence.
+		listedAt := time.Now()
+		after, _ := listReferences(ctx, i.catalog)
+		graceEnds := listGraceEnds(ctx, i.catalog)
 		for _, file := range absent {
-			if after[file.node][file.key] >= referenceExtra {
+			// After moveGrace, an earlier retirement of the same copy may have come and gone.
+			if after[file.node][file.key] >= referenceExtra || graceEnds[file.key].After(listedAt) && listedAt.Sub(startedAt) < moveGrace {
 				i.damagedFiles.Store(file, nil)
-				i.t.Errorf("%s: deleted while referenced: copy %s on %s", formatTime(getTime()), file.key, file.node)
+				i.t.Errorf("%s: deleted too early: copy %s on %s", formatTime(getTime()), file.key, file.node)
 			}
 		}
 	}

@@ -73,6 +73,9 @@ func partitionOne(n *injection) error {
 		return nil
 	}
 	scope := chooseOne(n.random, []string{"all", "all", "all", "half", "half", "metadata", "storage", "gateway", "controller"})
+	if n.role == cluster.RoleMetadata && n.random.IntN(2) == 0 {
+		scope = "metadata" // Gateways still reach a member that falls behind.
+	}
 	others := slices.DeleteFunc(slices.Clone(n.cluster.Processes), func(other *localcluster.Process) bool {
 		return other == n.claimed[0] || scope != "all" && scope != string(other.Role) && (scope != "half" || n.random.IntN(2) == 0)
 	})

@@ -46,6 +46,7 @@ const (
 	storageNodeCount = 18
 	shardCount       = 2
 	repairDelay      = 3 * time.Second
+	moveGrace        = time.Second
 	longDuration     = 30 * time.Minute
 	longFaultCount   = 1000
 	historyFile      = "history.jsonl"
@@ -103,7 +104,7 @@ func startInjector(t *testing.T, executable, directory string) *injector {
 		Executable: executable, Directory: filepath.Join(directory, "cluster"),
 		StorageNodes: storageNodeCount, Gateways: 3, ShardCount: shardCount, CacheBytes: 1 << 20, AllowInjection: true,
 		ExtraFlags: map[cluster.Role][]string{
-			cluster.RoleController: {"--repair-delay", repairDelay.String(), "--move-grace", "500ms", "--extra-copy-fraction", "0.5"},
+			cluster.RoleController: {"--repair-delay", repairDelay.String(), "--move-grace", moveGrace.String(), "--extra-copy-fraction", "0.5"},
 			cluster.RoleGateway:    {"--stream-lifetime", streamLifetime.String()},
 			cluster.RoleMetadata:   {"--compaction-interval", "20s"},
 		},

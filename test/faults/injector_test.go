@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/client"
 	"github.com/sovira/vodstore/internal/catalog"
 	"github.com/sovira/vodstore/internal/cluster"
@@ -25,7 +26,8 @@ const (
 	// recoveryTimeout bounds a restart, a repair or a drain, which other faults may delay.
 	recoveryTimeout = 3 * time.Minute
 	// A node that answers again counts as impaired for settleTime, in which its peers reconnect.
-	settleTime = 2 * time.Second
+	settleTime    = 2 * time.Second
+	slowScrubTime = 20 * time.Second
 )
 
 // injector applies faults to a local cluster. Each lane applies one fault at a time and waits until
@@ -163,7 +165,13 @@ func (n *injection) waitUntilReady() error {
 
 // waitUntilRepaired waits until no home copy, and no intent that could become one, is a damaged file.
 func (n *injection) waitUntilRepaired(process *localcluster.Process, damagedKeys []string) error {
+	startedAt := time.Now()
 	return waitUntil(recoveryTimeout, func(ctx context.Context) error {
+		// Only the scrub finds damage that no read meets. It gets 1% of a busy node's channel time,
+		// so with injected service times a pass takes longer than recoveryTimeout.
+		if time.Since(startedAt) > slowScrubTime {
+			_ = n.admin.SetInjection(ctx, process.Name, api.Injection{}) // The next attempt repeats it.
+		}
 		references, err := listReferences(ctx, n.catalog)
 		for _, key := range damagedKeys {
 			if kind := references[process.Name][key]; kind == referenceHome || kind == referenceIntent {

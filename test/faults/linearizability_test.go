@@ -1,8 +1,10 @@
 package faults_test
 
 import (
+	"cmp"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -64,12 +66,27 @@ func (c *checker) listReads() map[string][]access {
 	return reads
 }
 
+// removeImpliedReads drops each read that spans another read of the same value, since both can take
+// effect at the same instant. The reads that wait for a paused gateway would otherwise make the
+// search exponential.
+func removeImpliedReads(reads []access) []access {
+	slices.SortFunc(reads, func(a, b access) int { return cmp.Compare(a.source.Return, b.source.Return) })
+	latestCalls := map[*operation]int64{}
+	return slices.DeleteFunc(reads, func(read access) bool {
+		if latestCall, found := latestCalls[read.value]; found && latestCall >= read.source.Call {
+			return true
+		}
+		latestCalls[read.value] = read.source.Call
+		return false
+	})
+}
+
 func (c *checker) checkLinearizability() {
 	reads := c.listReads()
 	for id, writes := range c.byID {
 		var operations []porcupine.Operation
 		isObserved := map[*operation]bool{}
-		for _, read := range reads[id] {
+		for _, read := range removeImpliedReads(reads[id]) {
 			isObserved[read.value] = true
 			operations = append(operations, porcupine.Operation{Input: read, Call: read.source.Call, Return: read.source.Return})
 		}

@@ -30,7 +30,7 @@ var mutants = []struct {
 		m.deleteCopies(ctx, map[video.NodeID][]video.CopyKey{home.Node: {home.Key(job.placement.Version)}})
 	}
 	commit := catalog.Edit{Kind: catalog.CommitHome,`,
-		expectedOutput: "deleted while referenced",
+		expectedOutput: "deleted too early",
 	},
 	{
 		name: "no-verification", file: "internal/fetch/read.go",

@@ -130,7 +130,9 @@ func (w *workload) act(ctx context.Context, random *rand.Rand) {
 	gateway := chooseOne(random, w.gateways)
 	switch draw := random.IntN(100); {
 	case draw < 12:
-		w.uploadRandom(random, w.chooseContendedID(random))
+		id := w.chooseContendedID(random)
+		w.uploadRandom(random, id)
+		w.lookUp(gateway, id) // A lagging replica is most likely to show at once.
 	case draw < 16:
 		w.deleteVideo(gateway, w.chooseContendedID(random))
 	case draw < 36:
