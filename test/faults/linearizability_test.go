@@ -28,18 +28,29 @@ type access struct {
 	value      *operation
 	isWrite    bool
 	isOptional bool // a delete whose outcome is unknown
+	readCount  int  // of an upload's value
+}
+
+// register counts the reads that its value still has to serve. No upload becomes current twice, so
+// a write that comes before them cannot lead to a linearization, and the search skips it.
+type register struct {
+	value       *operation
+	unreadCount int
 }
 
 var registerModel = (&porcupine.NondeterministicModel{
-	Init: func() []any { return []any{(*operation)(nil)} },
-	Step: func(state, input, _ any) []any {
-		switch next := input.(access); {
-		case next.isOptional:
-			return []any{state, next.value}
-		case next.isWrite || state == any(next.value):
-			return []any{next.value}
+	Init: func() []any { return []any{register{}} },
+	Step: func(state, input, _ any) (results []any) {
+		current, next := state.(register), input.(access)
+		if next.isOptional {
+			results = append(results, current)
 		}
-		return nil
+		if next.isWrite && current.unreadCount == 0 {
+			results = append(results, register{next.value, next.readCount})
+		} else if !next.isWrite && current.value == next.value {
+			results = append(results, register{current.value, max(0, current.unreadCount-1)})
+		}
+		return results
 	},
 }).ToModel()
 
@@ -85,24 +96,28 @@ func (c *checker) checkLinearizability() {
 	reads := c.listReads()
 	for id, writes := range c.byID {
 		var operations []porcupine.Operation
-		isObserved := map[*operation]bool{}
+		readCounts := map[*operation]int{}
 		for _, read := range removeImpliedReads(reads[id]) {
-			isObserved[read.value] = true
+			readCounts[read.value]++
 			operations = append(operations, porcupine.Operation{Input: read, Call: read.source.Call, Return: read.source.Return})
 		}
 		for _, write := range writes {
 			input := access{source: write, isWrite: true, isOptional: write.Kind == kindDelete && !write.isSuccess()}
 			if write.Kind == kindUpload {
-				input.value = write
+				input.value, input.readCount = write, readCounts[write]
 			}
-			// A failed upload that nobody observed is indistinguishable from one without effect.
-			if !write.IsUnsent && (write.Kind == kindDelete || write.isSuccess() || isObserved[write]) {
+			// An upload that nobody observed constrains nothing if it may have had no effect, or if it
+			// can take effect just before a write that it spans.
+			isIrrelevant := write.Kind == kindUpload && readCounts[write] == 0 && (!write.isSuccess() || slices.ContainsFunc(writes, func(other *operation) bool {
+				return other.isSuccess() && write.Call < other.Call && other.Return < write.Return
+			}))
+			if !write.IsUnsent && !isIrrelevant {
 				operations = append(operations, porcupine.Operation{Input: input, Call: write.Call, Return: getLatestEffect(write)})
 			}
 		}
 		result := porcupine.CheckOperationsTimeout(registerModel, operations, 5*time.Minute)
 		if result == porcupine.Illegal {
-			c.report(promiseLinearizable, findFirstUnexplained(operations), "no order of the %d operations on %s explains this response", len(operations), id)
+			c.report(promiseLinearizable, findFirstUnexplained(operations), "no order of the %d operations on %s explains the responses from here on", len(operations), id)
 		} else if result != porcupine.Ok {
 			c.violations[promiseLinearizable] = append(c.violations[promiseLinearizable], fmt.Sprintf("the check of %d operations on %s timed out", len(operations), id))
 		}
