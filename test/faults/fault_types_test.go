@@ -116,50 +116,53 @@ func (n *injection) replaceDisk(process *localcluster.Process, replace func() er
 }
 
 func emptyDisk(n *injection) error {
-	for _, process := range n.claim(n.role, 1) {
-		return n.replaceDisk(process, func() error { return os.RemoveAll(process.DataDirectory) })
+	if len(n.claim(n.role, 1)) == 0 {
+		return nil
 	}
-	return nil
+	process := n.claimed[0]
+	return n.replaceDisk(process, func() error { return os.RemoveAll(process.DataDirectory) })
 }
 
 // rollBackDisk restarts a node on the copy of its directory that its previous rollback saved. The
 // first rollback of a node takes a copy and lets the node run on.
 func rollBackDisk(n *injection) error {
-	for _, process := range n.claim(n.role, 1) {
-		saved := filepath.Join(n.cluster.Directory, "old-"+process.Name)
-		if _, err := os.Stat(saved); err != nil {
-			err := n.restart(n.claimed, func() error { return copyDirectory(process.DataDirectory, saved) })
-			if err := errors.Join(err, n.waitUntilReady()); err != nil {
-				return err
-			}
-			sleep(n.ctx, 3*time.Second)
-		}
-		return n.replaceDisk(process, func() error {
-			return errors.Join(os.Rename(process.DataDirectory, saved+".next"), os.Rename(saved, process.DataDirectory), os.Rename(saved+".next", saved))
-		})
+	if len(n.claim(n.role, 1)) == 0 {
+		return nil
 	}
-	return nil
+	process := n.claimed[0]
+	saved := filepath.Join(n.cluster.Directory, "old-"+process.Name)
+	if _, err := os.Stat(saved); err != nil {
+		err := n.restart(n.claimed, func() error { return copyDirectory(process.DataDirectory, saved) })
+		if err := errors.Join(err, n.waitUntilReady()); err != nil {
+			return err
+		}
+		sleep(n.ctx, 3*time.Second)
+	}
+	return n.replaceDisk(process, func() error {
+		return errors.Join(os.Rename(process.DataDirectory, saved+".next"), os.Rename(saved, process.DataDirectory), os.Rename(saved+".next", saved))
+	})
 }
 
 // corruptFiles damages a random share of the files of one running node.
 func corruptFiles(n *injection) error {
-	for _, process := range n.claim(n.role, 1) {
-		kind, share := chooseOne(n.random, slices.Sorted(maps.Keys(corruptions))), chooseOne(n.random, []float64{0.1, 0.5, 1})
-		n.Kind += " " + kind
-		files := listCopyFiles(process)
-		keys := slices.DeleteFunc(slices.Sorted(maps.Keys(files)), func(key string) bool { return strings.HasSuffix(key, ".tmp") })
-		var damagedKeys []string
-		for _, key := range keys {
-			if n.random.Float64() >= share {
-				continue
-			}
-			if n.damagedFiles.Store(storedFile{process.Name, key}, nil); corruptFile(n.random, kind, files[key], files[chooseOne(n.random, keys)]) {
-				damagedKeys = append(damagedKeys, key)
-			}
-		}
-		return n.waitUntilRepaired(process, damagedKeys)
+	if len(n.claim(n.role, 1)) == 0 {
+		return nil
 	}
-	return nil
+	process := n.claimed[0]
+	kind, share := chooseOne(n.random, slices.Sorted(maps.Keys(corruptions))), chooseOne(n.random, []float64{0.1, 0.5, 1})
+	n.Kind += " " + kind
+	files := listCopyFiles(process)
+	keys := slices.DeleteFunc(slices.Sorted(maps.Keys(files)), func(key string) bool { return strings.HasSuffix(key, ".tmp") })
+	var damagedKeys []string
+	for _, key := range keys {
+		if n.random.Float64() >= share {
+			continue
+		}
+		if n.damagedFiles.Store(storedFile{process.Name, key}, nil); corruptFile(n.random, kind, files[key], files[chooseOne(n.random, keys)]) {
+			damagedKeys = append(damagedKeys, key)
+		}
+	}
+	return n.waitUntilRepaired(process, damagedKeys)
 }
 
 // causeOutage exceeds the limits of availability. Everything else that is promised must still hold.
