@@ -4,10 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
+	"github.com/sovira/vodstore/internal/control"
 	"github.com/sovira/vodstore/internal/erasure"
 	"github.com/sovira/vodstore/internal/manifest"
 	"github.com/sovira/vodstore/internal/media"
@@ -21,6 +25,8 @@ const (
 	maxServerFailures = 2
 	// maxFailures bounds the failed writes of one upload on a large cluster.
 	maxFailures = 200
+	// probeTimeout equals the time that maxServerFailures writes wait for a silent server.
+	probeTimeout = 6 * time.Second
 )
 
 // upload is the state of one call of Upload.
@@ -89,8 +95,9 @@ func (u *upload) releaseFailedTargets() {
 }
 
 // chooseServers prefers servers that are believed healthy and have not failed in this upload.
-func (u *upload) chooseServers(count int) ([]Server, error) {
-	var assigned, preferred, all []optimizer.Candidate
+func (u *upload) chooseServers(ctx context.Context, count int) ([]Server, error) {
+	var assigned, candidates []optimizer.Candidate
+	var doubtful []Server
 	for _, target := range u.targets {
 		if target.isAssigned() {
 			assigned = append(assigned, target.Candidate)
@@ -98,22 +105,27 @@ func (u *upload) chooseServers(count int) ([]Server, error) {
 	}
 	servers := u.ListServers()
 	for _, server := range servers {
-		if u.failureCounts[server.Node] >= maxServerFailures || u.failureTotal >= maxFailures {
-			continue
+		switch {
+		case u.failureCounts[server.Node] >= maxServerFailures || u.failureTotal >= maxFailures:
+		case server.Weight > 0 && u.failureCounts[server.Node] == 0:
+			candidates = append(candidates, server.Candidate)
+		default:
+			doubtful = append(doubtful, server)
 		}
-		if server.Weight > 0 && u.failureCounts[server.Node] == 0 {
-			preferred = append(preferred, server.Candidate)
-		} else {
-			server.Weight = 1e-12
+	}
+	chosen, err := optimizer.ChooseServers(candidates, assigned, count, nil)
+	if err != nil {
+		rand.Shuffle(len(doubtful), func(a, b int) { doubtful[a], doubtful[b] = doubtful[b], doubtful[a] })
+		for ready := range u.probeServers(ctx, doubtful[:min(len(doubtful), maxFailures)]) {
+			ready.Weight = 1e-12
+			candidates = append(candidates, ready.Candidate)
+			if chosen, err = optimizer.ChooseServers(candidates, assigned, count, nil); err == nil {
+				break
+			}
 		}
-		all = append(all, server.Candidate)
-	}
-	chosen, err := optimizer.ChooseServers(preferred, assigned, count, nil)
-	if err != nil {
-		chosen, err = optimizer.ChooseServers(all, assigned, count, nil)
 	}
 	if err != nil {
-		return nil, errors.Join(fmt.Errorf("%w: fewer than %d of the %d active storage nodes accept a fragment", ErrUnavailable, video.TotalFragments, len(servers)), u.lastFailure)
+		return nil, errors.Join(fmt.Errorf("%w: fewer than %d storage nodes accept a fragment (%d are registered and not draining)", ErrUnavailable, video.TotalFragments, len(servers)), u.lastFailure)
 	}
 	result := make([]Server, count)
 	for index, candidate := range chosen {
@@ -122,9 +134,33 @@ func (u *upload) chooseServers(count int) ([]Server, error) {
 	return result, nil
 }
 
+// probeServers yields the servers that are ready. It asks all at once, because trying paused
+// servers in turn would cost one timeout each.
+func (u *upload) probeServers(ctx context.Context, servers []Server) iter.Seq[Server] {
+	return func(yield func(Server) bool) {
+		ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+		defer cancel()
+		results := make(chan *Server, len(servers))
+		for _, server := range servers {
+			go func() {
+				if control.IsReady(ctx, u.Client, server.Address) {
+					results <- &server
+				} else {
+					results <- nil
+				}
+			}()
+		}
+		for range servers {
+			if ready := <-results; ready != nil && !yield(*ready) {
+				return
+			}
+		}
+	}
+}
+
 // openWriters assigns servers to fragments. The intent names each copy before it is written.
 func (u *upload) openWriters(ctx context.Context, fragments []uint8) error {
-	servers, err := u.chooseServers(len(fragments))
+	servers, err := u.chooseServers(ctx, len(fragments))
 	if err != nil {
 		return err
 	}

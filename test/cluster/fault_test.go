@@ -138,3 +138,15 @@ func TestRestartedServerThatIsListedAsUpAcceptsUploads(t *testing.T) {
 		h.upload(t, "pilot", content)
 	}
 }
+
+func TestUploadFindsTheResumedServerAmongPausedOnes(t *testing.T) {
+	t.Parallel()
+	h := startHarness(t, localcluster.Config{StorageNodes: 16})
+	content := generateContent(1, segmentBytes)
+	for _, name := range h.ListNames(cluster.RoleStorage)[:5] {
+		require.NoError(t, h.Signal(name, syscall.SIGSTOP))
+	}
+	h.put(t, "pilot", content).requireProblem(t, http.StatusServiceUnavailable, "fewer than 12")
+	require.NoError(t, h.Signal("storage-2", syscall.SIGCONT))
+	h.requireContent(t, h.upload(t, "pilot", content), content)
+}
