@@ -79,7 +79,8 @@ type gateway struct {
 
 	sendingBytes    atomic.Int64
 	uploadSlots     *semaphore.Weighted
-	transferMemory  *semaphore.Weighted
+	uploadMemory    *semaphore.Weighted
+	downloadMemory  *semaphore.Weighted
 	readAheadMemory *semaphore.Weighted
 }
 
@@ -134,7 +135,8 @@ func newGateway(config Config, process *node.Node, store *catalog.Catalog) *gate
 		demand:          demand.NewTracker(time.Now),
 		registryLoaded:  make(chan struct{}),
 		uploadSlots:     semaphore.NewWeighted(maxUploadCount),
-		transferMemory:  semaphore.NewWeighted(maxTransferBytes),
+		uploadMemory:    semaphore.NewWeighted(maxUploadMemoryBytes),
+		downloadMemory:  semaphore.NewWeighted(maxDownloadMemoryBytes),
 		readAheadMemory: semaphore.NewWeighted(maxReadAheadBytes),
 	}
 	g.reader = fetch.NewReader(fetch.Config{

@@ -4,195 +4,112 @@ import (
 	"context"
 	"io"
 	"net/http"
-	"slices"
+	"strconv"
+	"sync"
 	"time"
-	"unsafe"
 
-	"github.com/sovira/vodstore/internal/buffer"
 	"github.com/sovira/vodstore/internal/media"
 )
 
 const (
-	// downloadSlack ranks a download's reads behind those of viewers whose buffers are running low.
-	downloadSlack = 15 * time.Second
-	// retainedObjectCount is the number of objects that a source reader keeps.
-	retainedObjectCount = 4
-	maxReadAheadObjects = 32
-	// maxReadAheadBytes bounds the read-ahead of all downloads.
-	maxReadAheadBytes = 64 << 20
+	// maxDownloadMemoryBytes bounds the objects that all downloads retain.
+	maxDownloadMemoryBytes = 192 << 20
+	// downloadTimeSlice is how long a download keeps its memory while others wait for some.
+	downloadTimeSlice = time.Second
 )
 
 func (g *gateway) getSource(writer http.ResponseWriter, request *http.Request, id string) error {
-	ctx, cancel := context.WithCancel(request.Context())
-	defer cancel()
-	placement, err := g.catalog.GetVideo(ctx, id)
+	placement, err := g.catalog.GetVideo(request.Context(), id)
 	if err != nil {
 		return err
 	}
-	version, err := g.versions.openPlacement(ctx, placement)
+	version, err := g.versions.openPlacement(request.Context(), placement)
 	if err != nil {
 		return err
 	}
-	memory := min(placement.Size, retainedObjectCount*placement.Size/int64(placement.ObjectCount), maxTransferBytes)
-	if err := g.transferMemory.Acquire(ctx, memory); err != nil {
+	header := writer.Header()
+	header.Set("Content-Type", "application/octet-stream")
+	header.Set("X-Content-Type-Options", "nosniff")
+	header.Set("Etag", version.entityTag[0])
+	source := &download{
+		gateway: g, ctx: request.Context(), version: version, header: header,
+		memoryBytes: min(placement.Size, retainedObjectCount*placement.Size/int64(placement.ObjectCount), maxDownloadMemoryBytes),
+	}
+	defer source.close()
+	return streamContent(writer, request, io.NewSectionReader(source, 0, placement.Size))
+}
+
+// download reads the source for one response, in order. It reserves memory on demand and gives it
+// up for waiting downloads, so clients that read slowly or not at all cannot block the others.
+type download struct {
+	gateway     *gateway
+	ctx         context.Context
+	version     *openVersion
+	header      http.Header
+	memoryBytes int64
+	sentBytes   int64
+
+	mutex sync.Mutex
+	// The following fields are set while memory is reserved.
+	reader      io.ReadSeeker
+	pipeline    *readPipeline
+	cancelReads context.CancelFunc
+	sliceTimer  *time.Timer
+}
+
+func (d *download) ReadAt(destination []byte, offset int64) (int, error) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.reader == nil {
+		if err := d.reserveMemory(); err != nil {
+			return 0, err
+		}
+	}
+	if _, err := d.reader.Seek(offset, io.SeekStart); err != nil {
+		return 0, err
+	}
+	responseBytes, _ := strconv.ParseInt(d.header.Get("Content-Length"), 10, 64) // ServeContent has set it.
+	d.pipeline.unreadBytes = responseBytes - d.sentBytes
+	count, err := d.reader.Read(destination)
+	d.sentBytes += int64(count)
+	return count, err
+}
+
+func (d *download) reserveMemory() error {
+	if err := d.gateway.downloadMemory.Acquire(d.ctx, d.memoryBytes); err != nil {
 		return err
 	}
-	defer g.transferMemory.Release(memory)
-
-	pipeline := &readPipeline{gateway: g, ctx: ctx, version: version, pending: map[int]chan objectResult{}}
-	defer pipeline.close()
-	writer.Header().Set("Content-Type", "application/octet-stream")
-	writer.Header().Set("X-Content-Type-Options", "nosniff")
-	writer.Header().Set("Etag", version.entityTag[0])
-	return streamContent(writer, request, media.NewSourceReader(version.layout.Manifest, pipeline.readObject))
+	d.pipeline = &readPipeline{gateway: d.gateway, version: d.version, pending: map[int]chan objectResult{}}
+	d.pipeline.ctx, d.cancelReads = context.WithCancel(d.ctx)
+	d.reader = media.NewSourceReader(d.version.layout.Manifest, d.pipeline.readObject)
+	d.sliceTimer = time.AfterFunc(downloadTimeSlice, d.endTimeSlice)
+	return nil
 }
 
-type objectResult struct {
-	object *buffer.Buffer
-	err    error
-}
-
-// readPipeline overlaps the object reads of one download. Its depth grows by one with each object
-// that is read in sequence, so a short range reads little that it does not need.
-type readPipeline struct {
-	gateway *gateway
-	ctx     context.Context
-	version *openVersion
-	pending map[int]chan objectResult
-	// retained holds the buffers that the source reader is using, oldest first.
-	retained  []*buffer.Buffer
-	lastIndex int
-	depth     int
-}
-
-func (p *readPipeline) readObject(index int, evicted []byte) ([]byte, error) {
-	p.releaseEvicted(evicted)
-	_, wasExpected := p.pending[index]
-	if wasExpected || index == p.lastIndex+1 {
-		p.depth = min(p.depth+1, maxReadAheadObjects)
-		p.readAhead(index)
+func (d *download) endTimeSlice() {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	// TryAcquire fails whenever the semaphore has waiters.
+	if d.reader != nil && d.gateway.downloadMemory.TryAcquire(0) {
+		d.sliceTimer.Reset(downloadTimeSlice)
+		return
 	}
-	p.lastIndex = index
-	var result objectResult
-	if wasExpected {
-		result = <-p.takePending(index)
-	} else {
-		result = p.read(index)
+	d.releaseMemory()
+}
+
+func (d *download) close() {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.releaseMemory()
+}
+
+func (d *download) releaseMemory() {
+	if d.reader == nil {
+		return
 	}
-	if result.err != nil {
-		return nil, result.err
-	}
-	p.retained = append(p.retained, result.object)
-	return result.object.Bytes(), nil
-}
-
-// releaseEvicted recycles an object. When the source reader evicts several at once it passes only
-// one, so the list is bounded, and the garbage collector frees what drops out of it.
-func (p *readPipeline) releaseEvicted(evicted []byte) {
-	position := slices.IndexFunc(p.retained, func(object *buffer.Buffer) bool {
-		return unsafe.SliceData(object.Bytes()) == unsafe.SliceData(evicted)
-	})
-	if position >= 0 {
-		p.retained[position].Release()
-		p.retained = slices.Delete(p.retained, position, position+1)
-	}
-	p.retained = slices.Delete(p.retained, 0, max(0, len(p.retained)-retainedObjectCount))
-}
-
-func (p *readPipeline) readAhead(index int) {
-	for stale := range p.pending {
-		if stale < index || stale > index+maxReadAheadObjects {
-			p.takePending(stale)
-		}
-	}
-	objects := p.version.layout.Manifest.Objects
-	for next := index + 1; next <= index+p.depth && next < len(objects); next++ {
-		if p.pending[next] != nil {
-			continue
-		}
-		if !p.gateway.readAheadMemory.TryAcquire(int64(objects[next].Size)) {
-			return
-		}
-		result := make(chan objectResult, 1)
-		p.pending[next] = result
-		go func() { result <- p.read(next) }()
-	}
-}
-
-func (p *readPipeline) takePending(index int) <-chan objectResult {
-	result := p.pending[index]
-	delete(p.pending, index)
-	p.gateway.readAheadMemory.Release(int64(p.version.layout.Manifest.Objects[index].Size))
-	return result
-}
-
-func (p *readPipeline) close() {
-	for _, object := range p.retained {
-		object.Release()
-	}
-	for index := range p.pending {
-		p.takePending(index)
-	}
-}
-
-// read bypasses the cache.
-func (p *readPipeline) read(index int) objectResult {
-	object, err := p.gateway.versions.readObject(p.ctx, p.version, index, time.Now().Add(downloadSlack))
-	return objectResult{object, err}
-}
-
-// streamContent serves content that can fail. A failure before the first byte is returned, to
-// become the response; a later one aborts the connection.
-func streamContent(writer http.ResponseWriter, request *http.Request, content io.ReadSeeker) error {
-	deferred := &deferredWriter{ResponseWriter: writer}
-	serveContent(deferred, request, content)
-	switch {
-	case deferred.err == nil:
-		deferred.sendHeader()
-	case deferred.status == 0:
-		panic(http.ErrAbortHandler)
-	}
-	return deferred.err
-}
-
-// deferredWriter withholds the status line until the first byte of the body.
-type deferredWriter struct {
-	http.ResponseWriter
-	status int // 0 once sent
-	err    error
-}
-
-func (w *deferredWriter) WriteHeader(status int) { w.status = status }
-
-func (w *deferredWriter) sendHeader() {
-	if w.status != 0 {
-		w.ResponseWriter.WriteHeader(w.status)
-		w.status = 0
-	}
-}
-
-func (w *deferredWriter) Write(data []byte) (int, error) {
-	w.sendHeader()
-	extendWriteDeadline(w.ResponseWriter, len(data))
-	return w.ResponseWriter.Write(data)
-}
-
-// ReadFrom keeps the error that ServeContent discards. It fills each chunk, because the source of
-// a remuxed video consists of many short extents.
-func (w *deferredWriter) ReadFrom(content io.Reader) (count int64, err error) {
-	chunk := buffer.Get(spoolChunkBytes)
-	defer chunk.Release()
-	count, w.err = io.CopyBuffer(struct{ io.Writer }{w}, fullReader{content}, chunk.Bytes())
-	return count, w.err
-}
-
-type fullReader struct{ io.Reader }
-
-func (r fullReader) Read(destination []byte) (total int, err error) {
-	for total < len(destination) && err == nil {
-		var count int
-		count, err = r.Reader.Read(destination[total:])
-		total += count
-	}
-	return total, err
+	d.sliceTimer.Stop()
+	d.cancelReads()
+	d.pipeline.close()
+	d.reader, d.pipeline = nil, nil
+	d.gateway.downloadMemory.Release(d.memoryBytes)
 }

@@ -18,8 +18,8 @@ import (
 
 const (
 	maxUploadCount = 512
-	// maxTransferBytes bounds the working memory of all uploads and downloads; others wait.
-	maxTransferBytes = 256 << 20
+	// maxUploadMemoryBytes bounds the working memory of all uploads; others wait.
+	maxUploadMemoryBytes = 256 << 20
 	// An upload holds about uploadMemoryFactor times one object: the object, its 12 blocks, and
 	// the blocks in flight.
 	uploadMemoryFactor = 6
@@ -97,12 +97,12 @@ func (g *gateway) ingest(ctx context.Context, id string, source io.ReaderAt, siz
 	if err := g.waitForRegistry(ctx); err != nil {
 		return nil, err
 	}
-	objectBytes := int64(min(max(typicalObjectBytes, segmentBytes), maxTransferBytes))
-	memory := min(uploadMemoryFactor*min(size, objectBytes), maxTransferBytes)
-	if err := g.transferMemory.Acquire(ctx, memory); err != nil {
+	objectBytes := int64(min(max(typicalObjectBytes, segmentBytes), maxUploadMemoryBytes))
+	memory := min(uploadMemoryFactor*min(size, objectBytes), maxUploadMemoryBytes)
+	if err := g.uploadMemory.Acquire(ctx, memory); err != nil {
 		return nil, toProblem(err)
 	}
-	defer g.transferMemory.Release(memory)
+	defer g.uploadMemory.Release(memory)
 
 	asset, err := openAsset(source, size, segmentBytes)
 	if err != nil {

@@ -1,0 +1,65 @@
+package cluster_test
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"net/http"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/internal/localcluster"
+	"github.com/sovira/vodstore/internal/video"
+)
+
+func TestStalledDownloadsBlockNoOtherTransfer(t *testing.T) {
+	t.Parallel()
+	h := startHarness(t, twelveServers)
+	// Each download reserves 4 segments, so the gateway's memory suffices for 3 at a time.
+	const largeSegmentBytes = 16 << 20
+	content := generateContent(1, 4*largeSegmentBytes)
+	h.send(t, http.MethodPut, fmt.Sprint("/v1/videos/large?segment_bytes=", largeSegmentBytes), content).requireStatus(t, http.StatusCreated)
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, h.gateway+"/v1/videos/large/source", nil)
+	require.NoError(t, err)
+	request.Header.Set("Authorization", "Bearer "+h.Token)
+	var stalled []io.Reader
+	for range 6 {
+		response, err := http.DefaultClient.Do(request)
+		require.NoError(t, err)
+		defer response.Body.Close()
+		stalled = append(stalled, response.Body)
+	}
+
+	h.requireContent(t, h.upload(t, "small", content[:segmentBytes]), content[:segmentBytes])
+	// A gateway that had waited for the write timeout of these downloads would have ended them.
+	for _, body := range stalled[:2] {
+		received, err := io.ReadAll(body)
+		require.NoError(t, err)
+		require.True(t, bytes.Equal(content, received), "a download that lost its memory continues with other bytes")
+	}
+}
+
+func TestRangeReadsOnlyItsSegments(t *testing.T) {
+	t.Parallel()
+	// This policy has no hedges, so the count is exact.
+	h := startHarness(t, localcluster.Config{StorageNodes: 12, Policy: "static"})
+	content := generateContent(1, 100*segmentBytes)
+	h.upload(t, "pilot", content)
+	countReads := func(t require.TestingT) (count int) {
+		for _, node := range decodeBody[api.NodeList](t, h.get(t, "/v1/nodes")).Nodes {
+			count += int(node.FragmentReads)
+		}
+		return count
+	}
+	const first, end = segmentBytes + 5, 41*segmentBytes - 5
+	received := h.get(t, "/v1/videos/pilot/source", "Range", fmt.Sprintf("bytes=%d-%d", first, end-1))
+	require.Equal(t, content[first:end], received.body)
+
+	const expectedReads = 40 * video.DataFragments
+	require.EventuallyWithT(t, func(t *assert.CollectT) { require.GreaterOrEqual(t, countReads(t), expectedReads) }, waitTimeout, pollInterval)
+	// Up to 12 more reads may be those of the manifest.
+	require.LessOrEqual(t, countReads(t), expectedReads+video.TotalFragments)
+}
