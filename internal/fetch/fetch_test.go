@@ -89,8 +89,8 @@ func TestNodePausedInsideAFragmentIsReplaced(t *testing.T) {
 	f.nodes[2].proxy.PauseAfter(40)
 	object, err := f.reader.ReadObject(t.Context(), f.placement, f.layout, 0, getUrgentPriority())
 	require.NoError(t, err)
-	require.True(t, f.reader.GetServerState(3).Suspected)
 	require.NoError(t, f.readObject(t, 0))
+	require.Eventually(t, func() bool { return f.reader.GetServerState(3).Suspected }, testTimeout, time.Millisecond)
 	require.EqualValues(t, 1, f.nodes[2].readCount.Load(), "reads of the suspected node")
 
 	clear(object.Bytes())

@@ -125,9 +125,13 @@ func (r *Reader) getPeer(id video.NodeID) *transport.Peer {
 	return nil
 }
 
+// confirmationDelay keeps a short lack of CPU time in this process from refusing starts or skewing
+// the placement of uploads. Reads react sooner, because a false suspicion costs them little.
+const confirmationDelay = time.Second
+
 // ServerState is the live state of one storage node, as this Reader sees it.
 type ServerState struct {
-	// Suspected is set while the node is unknown, unreachable or paused.
+	// Suspected is set while the node is unknown or unreachable, or has been paused for over a second.
 	Suspected bool
 	// Disconnected is set while the node is unknown, and from a failed connection until the next one.
 	Disconnected bool
@@ -146,7 +150,7 @@ func (r *Reader) GetServerState(id video.NodeID) ServerState {
 	}
 	state, now := peer.GetState(), time.Now()
 	return ServerState{
-		Suspected:    state.GetHealth(now) != scheduler.Healthy,
+		Suspected:    state.GetHealth(now.Add(-confirmationDelay)) != scheduler.Healthy,
 		Disconnected: state.Disconnected,
 		Backlog:      time.Duration(state.GetReportedBacklog(now) * float64(time.Second)),
 		Utilization:  state.Utilization,
