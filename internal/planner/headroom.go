@@ -18,9 +18,9 @@ const (
 	maxFluctuation = 0.025
 	// lagSeconds is the time for which the committed load counts both a viewer that has left and
 	// the one that took its place. With playbacks of D seconds it is lagSeconds/D too high.
-	lagSeconds = 3
+	lagSeconds = 2
 	// maxTurnover is 1/D of the shortest playback duration D for which allowances apply.
-	maxTurnover = 1.0 / 40
+	maxTurnover = 1.0 / 16
 	// pausedVideoCount is the number of most read videos whose busiest server is tried as the pause.
 	pausedVideoCount = 2
 	// A video whose attempted starts add hotOfferedRate per second has a budget of its own.
