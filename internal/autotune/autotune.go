@@ -16,20 +16,16 @@ import (
 )
 
 const (
-	// The processor count grows at once above maxUtilization. It shrinks when fewer would have
-	// stayed below targetUtilization for shrinkIntervals.
+	// The processor count goes to its maximum above maxUtilization. It shrinks when fewer would
+	// have stayed below targetUtilization for settlingTime.
 	maxUtilization    = 0.7
 	targetUtilization = 0.5
-	growthFactor      = 3
-	shrinkIntervals   = 20
+	settlingTime      = 3 * time.Second
 
 	// maxGCPercent bounds the growth of a small heap.
 	maxGCPercent = 400
-	// An idle process returns its free memory after releaseIntervals below idleCores, if it has
-	// allocated releaseBytes since it last did.
-	releaseIntervals = 20
-	idleCores        = 0.1
-	releaseBytes     = 4 << 20
+	// A process returns its free memory after settlingTime below idleCores.
+	idleCores = 0.1
 )
 
 // Config holds the limits of a role.
@@ -56,10 +52,10 @@ func Run(ctx context.Context, config Config) {
 		now, cpu := time.Now(), getCPUTime()
 		usedCores := (cpu - previousCPU).Seconds() / max(now.Sub(previousAt), config.Interval).Seconds()
 		previousAt, previousCPU = now, cpu
-		if previous := processors.count; processors.update(usedCores) != previous {
+		if previous := processors.count; processors.update(usedCores, config.Interval) != previous {
 			runtime.GOMAXPROCS(processors.count)
 		}
-		heap.update(usedCores)
+		heap.update(usedCores, config.Interval)
 	}
 }
 
@@ -74,22 +70,22 @@ func getCPUTime() time.Duration {
 type processorController struct {
 	maxCount, count int
 	peakCores       float64
-	intervalCount   int
+	observedTime    time.Duration
 }
 
 // update takes the CPU use of one interval and returns the processor count.
-func (c *processorController) update(usedCores float64) int {
+func (c *processorController) update(usedCores float64, interval time.Duration) int {
 	c.peakCores = max(c.peakCores, usedCores)
-	c.intervalCount++
+	c.observedTime += interval
 	switch {
 	case usedCores > maxUtilization*float64(c.count):
-		c.count = min(c.count*growthFactor, c.maxCount)
-	case c.intervalCount == shrinkIntervals:
+		c.count = c.maxCount
+	case c.observedTime >= settlingTime:
 		c.count = min(c.count, max(1, int(math.Ceil(c.peakCores/targetUtilization))))
 	default:
 		return c.count
 	}
-	c.peakCores, c.intervalCount = 0, 0
+	c.peakCores, c.observedTime = 0, 0
 	return c.count
 }
 
@@ -100,7 +96,7 @@ type heapController struct {
 	enabled         bool
 	samples         []metrics.Sample
 	percent         int
-	idleCount       int
+	idleTime        time.Duration
 	releasedAtBytes uint64
 }
 
@@ -111,7 +107,7 @@ func newHeapController(minGarbageBytes uint64) *heapController {
 	}
 }
 
-func (c *heapController) update(usedCores float64) {
+func (c *heapController) update(usedCores float64, interval time.Duration) {
 	if !c.enabled {
 		return
 	}
@@ -122,11 +118,11 @@ func (c *heapController) update(usedCores float64) {
 		c.percent = percent
 		debug.SetGCPercent(percent)
 	}
-	if c.idleCount++; usedCores > idleCores {
-		c.idleCount = 0
+	if c.idleTime += interval; usedCores > idleCores {
+		c.idleTime = 0
 	}
-	if c.idleCount == releaseIntervals && allocated-c.releasedAtBytes > releaseBytes {
-		c.releasedAtBytes = allocated
+	if c.idleTime >= settlingTime && allocated-c.releasedAtBytes > c.minGarbageBytes/4 {
+		c.idleTime, c.releasedAtBytes = 0, allocated
 		runtime.GC() // sync.Pool keeps its content for one more collection.
 		debug.FreeOSMemory()
 	}

@@ -7,16 +7,17 @@ import (
 )
 
 func TestProcessorCountFollowsLoad(t *testing.T) {
+	const shrinkIntervals = 20
 	controller := processorController{maxCount: 32, count: 32}
 	applyDemand := func(demandCores float64, intervalCount int) int {
 		for range intervalCount {
-			controller.update(min(demandCores, float64(controller.count)))
+			controller.update(min(demandCores, float64(controller.count)), settlingTime/shrinkIntervals)
 		}
 		return controller.count
 	}
 	assert.Equal(t, 32, applyDemand(0.01, shrinkIntervals-1))
 	assert.Equal(t, 1, applyDemand(0.01, 1))
-	assert.Equal(t, 32, applyDemand(100, 4))
+	assert.Equal(t, 32, applyDemand(100, 1))
 	assert.Equal(t, 8, applyDemand(4, 2*shrinkIntervals))
 	assert.Equal(t, 8, applyDemand(5, 2*shrinkIntervals), "between the thresholds the count stays")
 }

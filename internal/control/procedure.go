@@ -12,6 +12,8 @@ import (
 
 	"connectrpc.com/connect"
 	"github.com/fxamacker/cbor/v2"
+
+	"github.com/sovira/vodstore/internal/nonblock"
 )
 
 const maxMessageBytes = 64 << 20
@@ -75,7 +77,9 @@ func IsReady(ctx context.Context, client *http.Client, address string) bool {
 // NewHTTPClient returns an HTTP/1.1 client for calls between processes.
 func NewHTTPClient(tlsConfig *tls.Config) *http.Client {
 	return &http.Client{Transport: &http.Transport{
-		DialContext:         (&net.Dialer{Timeout: 5 * time.Second}).DialContext,
+		DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
+			return nonblock.Dial(ctx, &net.Dialer{Timeout: 5 * time.Second}, address)
+		},
 		TLSClientConfig:     tlsConfig,
 		TLSHandshakeTimeout: 5 * time.Second,
 		MaxIdleConnsPerHost: 64,

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/sovira/vodstore/internal/nonblock"
 	"github.com/sovira/vodstore/internal/segmentcache"
 )
 
@@ -19,6 +20,9 @@ const (
 	// A response must be received within sendTimeout plus the time it takes at minSendRate.
 	sendTimeout = time.Minute
 	minSendRate = 16 << 10 // bytes per second
+	// coalescedHeaderBytes is the size of the write buffer of net/http.
+	coalescedHeaderBytes = 4 << 10
+	coalescedRecordBytes = 32 << 10
 )
 
 var acceptRanges = []string{"bytes"}
@@ -85,7 +89,23 @@ func (b *body) send(writer http.ResponseWriter, request *http.Request) {
 	// ServeContent would copy the body through a 32 KiB buffer.
 	writer.Header()["Content-Length"] = []string{strconv.Itoa(b.size)}
 	writer.Header()["Accept-Ranges"] = acceptRanges
-	_ = b.writeTo(writer) // An error means that the viewer has gone.
+	// An error means that the viewer has gone.
+	_ = coalesceWrites(request, func() error { return b.writeTo(writer) })
+}
+
+// connectionKey is the context key of a request's *nonblock.Conn.
+type connectionKey struct{}
+
+// coalesceWrites sends the header together with the body, and several TLS records together.
+func coalesceWrites(request *http.Request, write func() error) error {
+	connection, _ := request.Context().Value(connectionKey{}).(*nonblock.Conn)
+	switch {
+	case request.ProtoMajor != 1: // The connection is shared.
+		return write()
+	case request.TLS != nil:
+		return connection.Coalesce(coalescedRecordBytes, write)
+	}
+	return connection.Coalesce(coalescedHeaderBytes, write)
 }
 
 func (b *body) join() []byte {

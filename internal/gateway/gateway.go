@@ -78,6 +78,7 @@ type gateway struct {
 	fence      cluster.Fence // of the newest controller seen
 
 	sendingBytes    atomic.Int64
+	earlyStarts     *semaphore.Weighted
 	uploadSlots     *semaphore.Weighted
 	uploadMemory    *semaphore.Weighted
 	downloadMemory  *semaphore.Weighted
@@ -134,6 +135,7 @@ func newGateway(config Config, process *node.Node, store *catalog.Catalog) *gate
 		streams:         newStreamTable(),
 		demand:          demand.NewTracker(time.Now),
 		registryLoaded:  make(chan struct{}),
+		earlyStarts:     semaphore.NewWeighted(maxEarlyStarts),
 		uploadSlots:     semaphore.NewWeighted(maxUploadCount),
 		uploadMemory:    semaphore.NewWeighted(maxUploadMemoryBytes),
 		downloadMemory:  semaphore.NewWeighted(maxDownloadMemoryBytes),

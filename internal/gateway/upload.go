@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"math"
 	"net/http"
 	"os"
 	"time"
@@ -42,23 +43,14 @@ func (g *gateway) putVideo(writer http.ResponseWriter, request *http.Request, id
 	}
 	defer g.uploadSlots.Release(1)
 
-	var source interface {
-		io.ReaderAt
-		io.Writer
-	} = new(memorySpool)
-	if request.ContentLength < 0 || request.ContentLength > spoolChunkBytes {
-		file, err := g.createSpoolFile()
-		if err != nil {
-			return g.describeSpoolError(err)
-		}
-		defer file.Close()
-		source = file
+	store := func(source io.ReaderAt, size int64) (*api.Video, error) {
+		return g.ingest(request.Context(), id, source, size, segmentBytes)
 	}
-	size, err := g.receiveBody(writer, request, source)
-	if err != nil {
-		return g.describeSpoolError(err)
+	receive := g.receiveToFile
+	if request.ContentLength >= 0 && request.ContentLength <= spoolChunkBytes {
+		receive = g.receiveToMemory
 	}
-	record, err := g.ingest(request.Context(), id, source, size, segmentBytes)
+	record, err := receive(writer, request, store)
 	if err != nil {
 		return err
 	}
@@ -66,16 +58,52 @@ func (g *gateway) putVideo(writer http.ResponseWriter, request *http.Request, id
 	return writeJSON(writer, http.StatusCreated, record)
 }
 
+type storeFunc func(source io.ReaderAt, size int64) (*api.Video, error)
+
+func (g *gateway) receiveToMemory(writer http.ResponseWriter, request *http.Request, store storeFunc) (*api.Video, error) {
+	spool := bytes.NewBuffer(make([]byte, 0, request.ContentLength))
+	if err := g.receiveBody(writer, request, spool); err != nil {
+		return nil, g.describeSpoolError(err)
+	}
+	return store(bytes.NewReader(spool.Bytes()), int64(spool.Len()))
+}
+
+// receiveToFile calls store at the end of the body or, for a fast client, during it.
+func (g *gateway) receiveToFile(writer http.ResponseWriter, request *http.Request, store storeFunc) (record *api.Video, err error) {
+	file, err := g.createSpoolFile()
+	if err != nil {
+		return nil, g.describeSpoolError(err)
+	}
+	defer file.Close()
+	spool, startedAt := newGrowingSpool(file), time.Now()
+	go func() { spool.finish(g.receiveBody(writer, request, spool)) }()
+
+	size, _ := spool.waitForSize(earlyStartBytes)
+	isEarly := earlyStartBytes <= size && size < request.ContentLength && time.Since(startedAt) < earlyStartTime && g.earlyStarts.TryAcquire(1)
+	if isEarly {
+		record, err = store(spool, request.ContentLength)
+		g.earlyStarts.Release(1)
+	}
+	size, receiveErr := spool.waitForSize(math.MaxInt64)
+	switch {
+	case receiveErr != nil && record == nil:
+		return nil, g.describeSpoolError(receiveErr)
+	case isEarly:
+		return record, err
+	}
+	return store(file, size)
+}
+
 // receiveBody spools the body: the index of an MP4 file is often at its end, and a replacement for
 // a failed server needs a second pass.
-func (g *gateway) receiveBody(writer http.ResponseWriter, request *http.Request, spool io.Writer) (int64, error) {
+func (g *gateway) receiveBody(writer http.ResponseWriter, request *http.Request, spool io.Writer) error {
 	chunk := buffer.Get(spoolChunkBytes)
 	defer chunk.Release()
 	body := idleTimeoutReader{writer, http.MaxBytesReader(writer, request.Body, int64(g.config.MaxUploadBytes))}
-	// The wrapper hides the file's ReadFrom, which would copy 32 KiB at a time.
-	size, err := io.CopyBuffer(struct{ io.Writer }{spool}, body, chunk.Bytes())
+	// The wrapper hides a ReadFrom method, which would choose its own buffer.
+	_, err := io.CopyBuffer(struct{ io.Writer }{spool}, body, chunk.Bytes())
 	clearReadDeadline(writer)
-	return size, err
+	return err
 }
 
 func (g *gateway) describeSpoolError(err error) error {
@@ -137,12 +165,6 @@ func (g *gateway) createSpoolFile() (*os.File, error) {
 		return nil, err
 	}
 	return file, nil
-}
-
-type memorySpool struct{ bytes.Buffer }
-
-func (s *memorySpool) ReadAt(destination []byte, offset int64) (int, error) {
-	return bytes.NewReader(s.Bytes()).ReadAt(destination, offset)
 }
 
 type idleTimeoutReader struct {

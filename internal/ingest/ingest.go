@@ -15,6 +15,7 @@ import (
 	"github.com/cenkalti/backoff/v5"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/sovira/vodstore/internal/buffer"
 	"github.com/sovira/vodstore/internal/catalog"
 	"github.com/sovira/vodstore/internal/erasure"
 	"github.com/sovira/vodstore/internal/media"
@@ -27,6 +28,8 @@ const resolveTimeout = 15 * time.Second
 
 // ErrUnavailable means that the upload cannot be made durable now.
 var ErrUnavailable = errors.New("the upload cannot be made durable now")
+
+const hashChunkBytes = 256 << 10
 
 // Server is a storage node that may receive a copy. A Weight of 0 marks a node that is believed to
 // be down or full: it is tried only when the others do not suffice.
@@ -67,16 +70,18 @@ func (u *Uploader) Upload(ctx context.Context, id string, asset *media.Asset, so
 }
 
 // write fills in the record while it writes the copies and renews the intent.
-func (u *upload) write(ctx context.Context, source io.Reader) error {
+func (u *upload) write(ctx context.Context, source *io.SectionReader) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	go u.renewIntent(ctx, u.record.Reference(), cancel)
 
 	group, groupContext := errgroup.WithContext(ctx)
 	group.Go(func() error {
-		hash := sha256.New()
+		hash, chunk := sha256.New(), buffer.Get(int(min(source.Size()+1, hashChunkBytes)))
+		defer chunk.Release()
 		for groupContext.Err() == nil {
-			if _, err := io.CopyN(hash, source, 16<<20); errors.Is(err, io.EOF) {
+			count, err := source.Read(chunk.Bytes())
+			if hash.Write(chunk.Bytes()[:count]); errors.Is(err, io.EOF) {
 				hash.Sum(u.record.SHA256[:0])
 				return nil
 			} else if err != nil {

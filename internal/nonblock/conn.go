@@ -40,7 +40,8 @@ type Conn struct {
 	writeMutex    sync.Mutex
 	writeCallback func(descriptor uintptr) bool
 	unsent        [][]byte
-	single        [1][]byte
+	collected     []byte // has capacity only during Coalesce
+	pair          [2][]byte
 	vector        []unix.Iovec
 	waitsForSpace bool
 	writeErr      error
@@ -76,8 +77,8 @@ func (l Listener) Accept() (net.Conn, error) {
 	return NewConn(connection), nil
 }
 
-// Dial connects to a TCP address.
-func Dial(ctx context.Context, dialer *net.Dialer, address string) (*Conn, error) {
+// Dial connects to a TCP address, and returns a *Conn.
+func Dial(ctx context.Context, dialer *net.Dialer, address string) (net.Conn, error) {
 	connection, err := dialer.DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
@@ -125,10 +126,18 @@ func (c *Conn) readDescriptor(descriptor uintptr) (finished bool) {
 func (c *Conn) Write(data []byte) (int, error) {
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
-	c.single[0] = data
-	_, err := c.writePieces(c.single[:], true)
-	count := len(data) - len(c.single[0])
-	c.single[0] = nil
+	if len(data) <= cap(c.collected)-len(c.collected) {
+		c.collected = append(c.collected, data...)
+		return len(data), nil
+	}
+	return c.writeAfterCollected(data)
+}
+
+func (c *Conn) writeAfterCollected(data []byte) (int, error) {
+	c.pair = [2][]byte{c.collected, data}
+	_, err := c.writePieces(c.pair[:], true)
+	count := len(data) - len(c.pair[1])
+	c.pair, c.collected = [2][]byte{}, c.collected[:0]
 	return count, err
 }
 

@@ -38,10 +38,10 @@ type socket struct {
 	output      []byte
 }
 
-func newSocket(connection *nonblock.Conn) *socket {
-	s := &socket{Conn: connection}
-	s.raw, _ = connection.SyscallConn() // It fails only for a zero TCPConn.
-	s.fillInput = s.readAvailable       // Bound once, not for each call.
+func newSocket(connection net.Conn) *socket {
+	s := &socket{Conn: nonblock.NewConn(connection)}
+	s.raw, _ = s.SyscallConn()    // It fails only for a zero TCPConn.
+	s.fillInput = s.readAvailable // Bound once, not for each call.
 	return s
 }
 
@@ -53,7 +53,7 @@ func (l socketListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return newSocket(nonblock.NewConn(connection)), nil
+	return newSocket(connection), nil
 }
 
 // enableBatching makes Write collect output for swapOutput. It returns the stream that carries

@@ -8,10 +8,13 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptrace"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/sovira/vodstore/internal/nonblock"
 )
 
 const (
@@ -65,7 +68,9 @@ func OpenCopyWriter(ctx context.Context, client *http.Client, address string, he
 }
 
 func (w *CopyWriter) sendRequest(client *http.Client, url string) (io.ReadCloser, error) {
-	request, err := http.NewRequestWithContext(w.ctx, http.MethodPut, url, &batchStream{writer: w})
+	stream := &batchStream{writer: w}
+	trace := &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) { stream.connection.Store(nonblock.Unwrap(info.Conn)) }}
+	request, err := http.NewRequestWithContext(httptrace.WithClientTrace(w.ctx, trace), http.MethodPut, url, stream)
 	if err != nil {
 		return nil, err
 	}
@@ -183,9 +188,10 @@ func (w *CopyWriter) sendPending() error {
 
 // batchStream is the request body. net/http prefers WriteTo, which sends each batch as one chunk.
 type batchStream struct {
-	writer *CopyWriter
-	batch  *[]byte
-	unread []byte
+	writer     *CopyWriter
+	connection atomic.Pointer[nonblock.Conn]
+	batch      *[]byte
+	unread     []byte
 }
 
 // fill makes unread nonempty, with a keep-alive frame if no batch arrives in time.
@@ -221,9 +227,11 @@ func (s *batchStream) Read(destination []byte) (int, error) {
 
 func (s *batchStream) WriteTo(destination io.Writer) (total int64, err error) {
 	for err = s.fill(); err == nil; err = s.fill() {
-		count, err := destination.Write(s.unread)
-		s.unread = nil
-		total += int64(count)
+		err := s.connection.Load().Coalesce(min(len(s.unread)+1<<10, maxChunkBytes), func() error {
+			count, err := destination.Write(s.unread)
+			s.unread, total = nil, total+int64(count)
+			return err
+		})
 		if err != nil {
 			return total, err
 		}
