@@ -5,6 +5,7 @@ import (
 	"context"
 	"math/bits"
 	"slices"
+	"sort"
 	"sync"
 	"time"
 
@@ -131,9 +132,8 @@ func (l *leader) startAudit(ctx context.Context, view *fleetView, states map[vid
 
 // findEntries returns the files of one version.
 func (a *audit) findEntries(version video.Version) []inventoryEntry {
-	first, _ := slices.BinarySearchFunc(a.entries, version, func(entry inventoryEntry, version video.Version) int {
-		return bytes.Compare(entry.version[:], version[:])
-	})
+	// slices.BinarySearchFunc would copy the flags of other versions, which other shards are writing.
+	first := sort.Search(len(a.entries), func(index int) bool { return bytes.Compare(a.entries[index].version[:], version[:]) >= 0 })
 	end := first
 	for end < len(a.entries) && a.entries[end].version == version {
 		end++
