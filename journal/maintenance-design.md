@@ -1,0 +1,59 @@
+# Level-triggered maintenance
+
+**Problem.** Repair, drain, rebalancing and garbage collection must survive a failover at any step, a restore and a
+rolled-back disk, with 40 million records and memory that does not grow with them.
+
+## Work queue
+
+| Option | Verdict |
+| --- | --- |
+| A durable repair queue in etcd | 270,000 writes for a lost server, and the queue can itself be stale after a restore |
+| An index from node to videos | 480 million keys |
+| Scan, queue in memory, and decide again when the task runs | Chosen. A lost or stale task costs one more scan or one read |
+
+The mover has no rollback code. An intent that the running controller is not working on is aborted by the collector, so a
+failed pull, a commit with an unknown outcome and a dead predecessor all take one path, which every test exercises.
+
+The planner's extra copies are short ranges, hundreds on one video. One compare-and-swap for each would conflict with all the
+others, so edits that arrive during a transaction share the next one.
+
+## Election
+
+The design called for `concurrency.Election`. Its lease restarts at each etcd leader change, and its watch is silent on a
+paused member. A heartbeat key needs only the hedged reads and conditional writes that the catalog already has. The standby
+counts answered reads instead of time, so an outage of the store or a pause of the standby starts no election. The leader
+never steps down on a timeout: the epoch already makes it harmless, and gateways are better off with its plans.
+
+## Audits
+
+An inventory has no video IDs, so it cannot be split by shard, and 1,800 inventories of 270,000 names are 15 GB. Batches that
+fit in memory would need some 250 scans after a power loss. With 1,024 digests for each node, one scan compares all nodes in
+30 MB, and a second lists only the buckets that differ. That made it affordable to audit everything after each election,
+so no audit state is stored.
+
+The first version held one mutex around the comparison. It now has one for every 8 buckets; the two were not compared.
+`BenchmarkSurvey` (2 million records, 4 shards, etcd in the same process, a shared machine) scanned 1.15 million records/s,
+and 0.64 million with digests for 1,800 nodes.
+
+## Adopting a moved fragment after a restore
+
+Writing the found file into the record is the obvious way, and unsafe. A file that moved after the backup looks exactly
+like one that was retired and whose deletion is still in flight. Instead the file is passed as one more source to an ordinary
+repair, which creates a new copy ID. It costs one copy, verifies every block, and needs no restore mode in the mover: it also
+works for a node that returns long after deletion has resumed.
+
+## Deciding that a node is down: three wrong versions
+
+1. One failed poll after 1.5 s of silence. A run on 108 servers with no fault counted 6 repairs. The cause was not confirmed, but
+   a stall of the controller fails one poll of *every* node, and any video with 3 holders down is repaired at once. Now
+   two consecutive polls must fail.
+2. "Most nodes are down" stopped repairs, but as a partition heals the count passes below half while the rest are still
+   down and long past the repair delay. Now nothing is repaired for 10 s after the condition changes.
+3. The condition counted nodes already judged down. Under the race detector a test caught a node being declared lost while
+   the other 15 were one poll behind. It now counts nodes whose last poll failed.
+
+## Rebalancing
+
+Starting below half of a node's share queued 52 moves in a benchmark with no new node. Upload weights swing between 0.5 and
+2 times with load, so the threshold is now a quarter. (The estimator also misjudged speeds during that benchmark's set-up,
+which may have contributed.)
