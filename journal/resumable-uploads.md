@@ -24,6 +24,10 @@ of 60 and 120 s that stay armed during a long ingest.
 - The first client trusted a remembered upload URL whose upload was finished. Interrupt the CLI just after the commit, delete the video, run it
   again within an hour, and it reported success with the old record. A call now starts anew unless it sent the last byte itself; the CLI's
   SHA-256 check skips the transfer if the video is still there.
+- tusd's file store never fsyncs and takes the file's size for the offset. After a power loss a file can have its size but zeros for content,
+  so a resumed upload could have published wrong bytes. This was found by reading, not reproduced on a machine. The store now fsyncs every
+  64 MiB and at the end of a request, and resumes from that checkpoint. Discarding partial uploads when the boot ID changes would cost no
+  fsync, but loses them in a clean reboot too. The measurements below are from tmpfs, where fsync is free.
 - An interrupt did not end `upload ID -` while the pipe was silent: net/http waits for the body's `Read` even after a cancellation. Standard
   input now goes through a pipe that the context closes.
 

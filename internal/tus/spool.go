@@ -3,7 +3,6 @@ package tus
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"log/slog"
 	"net/http"
@@ -14,7 +13,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/google/renameio/v2"
 	"github.com/tus/tusd/v2/pkg/filestore"
 	tusd "github.com/tus/tusd/v2/pkg/handler"
 
@@ -22,10 +20,12 @@ import (
 	"github.com/sovira/vodstore/internal/video"
 )
 
-// An upload is the data file named by its ID, tusd's info file and, once ingested, a record file.
+// An upload is the data file named by its ID, tusd's info file, a checkpoint file and, once
+// ingested, a record file.
 const (
-	infoSuffix   = ".info"
-	recordSuffix = ".record"
+	infoSuffix       = ".info"
+	checkpointSuffix = ".checkpoint"
+	recordSuffix     = ".record"
 
 	maxPartialUploads = 1000
 	// recordExpiry is how long a client can learn the outcome of a finished upload.
@@ -88,16 +88,24 @@ func (s *spool) checkSize(ctx context.Context, size int64) *api.Problem {
 	return nil
 }
 
-// GetUpload runs under the upload's lock, so no ingest is in progress. After a failed or
-// interrupted ingest it drops the last byte: a client takes a full offset for success, and sending
-// that byte again repeats the ingest.
+// GetUpload runs under the upload's lock, so no write or ingest is in progress. It drops the bytes
+// after the checkpoint, which a power loss may have zeroed. After a failed or interrupted ingest it
+// drops the last byte: a client takes a full offset for success, and sending that byte again
+// repeats the ingest.
 func (s *spool) GetUpload(ctx context.Context, uploadID string) (tusd.Upload, error) {
 	if !uploadIDPattern.MatchString(uploadID) {
 		return nil, tusd.ErrNotFound
 	}
 	stored, info, err := s.load(ctx, uploadID)
-	if err == nil && info.Offset == info.Size && !s.isIngested(uploadID) {
-		if err := os.Truncate(s.formatPath(uploadID), info.Size-1); err != nil {
+	if err != nil {
+		return nil, err
+	}
+	size := min(info.Offset, s.readCheckpoint(uploadID), info.Size-1)
+	if s.isIngested(uploadID) {
+		size = info.Size // The file is sparse, and only reports the offset.
+	}
+	if size != info.Offset {
+		if err := os.Truncate(s.formatPath(uploadID), size); err != nil {
 			return nil, err
 		}
 		stored, _, err = s.load(ctx, uploadID)
@@ -120,7 +128,7 @@ func (s *spool) AsTerminatableUpload(stored tusd.Upload) tusd.TerminatableUpload
 
 func (s *spool) remove(uploadID string) error {
 	path := s.formatPath(uploadID)
-	return errors.Join(os.RemoveAll(path+infoSuffix), os.RemoveAll(path+recordSuffix), os.RemoveAll(path))
+	return errors.Join(os.RemoveAll(path+infoSuffix), os.RemoveAll(path+checkpointSuffix), os.RemoveAll(path+recordSuffix), os.RemoveAll(path))
 }
 
 // removeExpired returns the number and the declared size of the remaining partial uploads.
@@ -166,60 +174,4 @@ func (s *spool) serveRecord(writer http.ResponseWriter, uploadID string) {
 		}
 	}
 	api.NewProblem(http.StatusNotFound, "upload %.40q is unknown, unfinished or expired on this gateway", uploadID).Write(writer)
-}
-
-type upload struct {
-	tusd.Upload
-	spool *spool
-}
-
-func (u *upload) Terminate(ctx context.Context) error {
-	info, err := u.GetInfo(ctx)
-	if err != nil {
-		return err
-	}
-	return u.spool.remove(info.ID)
-}
-
-// FinishUpload ingests the data. It keeps the data after a failure that a retry may not have.
-func (u *upload) FinishUpload(ctx context.Context) error {
-	info, err := u.GetInfo(ctx)
-	if err != nil {
-		return err
-	}
-	clearDeadlines(ctx)
-	err = u.spool.ingest(ctx, info)
-	var problem *api.Problem
-	if !errors.As(err, &problem) {
-		return err
-	}
-	if problem.Status < http.StatusInternalServerError {
-		return errors.Join(convertProblem(problem), u.Terminate(ctx))
-	}
-	return convertProblem(problem)
-}
-
-func (s *spool) ingest(ctx context.Context, info tusd.FileInfo) error {
-	id, segmentBytes, problem := parseMetadata(info.MetaData)
-	if problem != nil {
-		return problem
-	}
-	data, err := os.OpenFile(s.formatPath(info.ID), os.O_RDWR, 0)
-	if err != nil {
-		return err
-	}
-	defer data.Close()
-	record, err := s.config.Ingest(ctx, id, data, info.Size, segmentBytes)
-	if err != nil {
-		return err
-	}
-	encoded, err := json.Marshal(record)
-	if err != nil {
-		return err
-	}
-	if err := renameio.WriteFile(data.Name()+recordSuffix, encoded, 0o600); err != nil {
-		return err
-	}
-	// A sparse file of the same size frees the space and keeps the offset.
-	return errors.Join(data.Truncate(0), data.Truncate(info.Size))
 }

@@ -131,6 +131,20 @@ func TestOffsetIsCompleteOnlyAfterIngest(t *testing.T) {
 	require.EqualValues(t, 2, f.ingestCount.Load(), "a finished upload is not ingested again")
 }
 
+func TestBytesThatWereNeverSyncedAreRequestedAgain(t *testing.T) {
+	f := startFixture(t)
+	path := f.create("clip", 10).header.Get("Location")
+	require.Equal(t, http.StatusNoContent, f.patch(path, 0, "hello").status)
+	// A power loss during a later request leaves the file's size without its content.
+	require.NoError(t, os.Truncate(filepath.Join(f.directory, filepath.Base(path)), 8))
+	require.Equal(t, "5", f.head(path).header.Get("Upload-Offset"))
+
+	require.Equal(t, http.StatusNoContent, f.patch(path, 5, "world").status)
+	record, err := os.ReadFile(filepath.Join(f.directory, filepath.Base(path)+".record"))
+	require.NoError(t, err)
+	require.Contains(t, string(record), fmt.Sprintf("%x", sha256.Sum256([]byte("helloworld"))))
+}
+
 func TestRejectedUploadIsRemoved(t *testing.T) {
 	f := startFixture(t)
 	path := f.create("clip", 5).header.Get("Location")
