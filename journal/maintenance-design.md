@@ -35,6 +35,10 @@ The first version held one mutex around the comparison. It now has one for every
 `BenchmarkSurvey` (2 million records, 4 shards, etcd in the same process, a shared machine) scanned 1.15 million records/s,
 and 0.64 million with digests for 1,800 nodes.
 
+A review found a gap: a disk emptied after it had acknowledged a copy, but before the commit, passed its audit because no
+record named the copy yet. The record then had 11 files until the next periodic audit. An intent's absent copy now keeps
+its bucket open.
+
 ## Adopting a moved fragment after a restore
 
 Writing the found file into the record is the obvious way, and unsafe. A file that moved after the backup looks exactly

@@ -150,19 +150,43 @@ func (a *audit) explain(version video.Version, accounts func(video.Copy) bool) {
 	}
 }
 
+// getNode returns the audit of a node, or nil.
+func (a *audit) getNode(id video.NodeID) *nodeAudit {
+	if int(id) >= len(a.nodes) {
+		return nil
+	}
+	return a.nodes[id]
+}
+
+// postpone keeps a bucket open for each copy of an intent that is not known to exist. The node may
+// have lost the file after acknowledging it, and the intent can still be committed.
+func (a *audit) postpone(version video.Version, copies []video.Copy) {
+	defer a.lockVersion(version).Unlock()
+	bucket, entries := control.GetInventoryBucket(version), a.findEntries(version)
+	for _, intended := range copies {
+		if node := a.getNode(intended.Node); node != nil && node.state.buckets.Contains(bucket) && findEntry(entries, intended) < 0 {
+			node.differing.Add(bucket)
+		}
+	}
+}
+
+func findEntry(entries []inventoryEntry, target video.Copy) int {
+	return slices.IndexFunc(entries, func(entry inventoryEntry) bool { return isSameFile(entry.getCopy(), target) })
+}
+
 // compare returns the placement's copies that their nodes lack, and the version's other files.
 func (a *audit) compare(placement *video.Placement) (absent, strays []video.Copy) {
 	defer a.lockVersion(placement.Version).Unlock()
 	bucket, entries := control.GetInventoryBucket(placement.Version), a.findEntries(placement.Version)
 	for _, copies := range [][]video.Copy{placement.Homes[:], placement.Extras} {
 		for _, referenced := range copies {
-			if int(referenced.Node) >= len(a.nodes) || a.nodes[referenced.Node] == nil {
+			node := a.getNode(referenced.Node)
+			if node == nil {
 				continue
 			}
-			node := a.nodes[referenced.Node]
 			if !node.listsKeys {
 				node.expected.Add(referenced.Key(placement.Version))
-			} else if index := slices.IndexFunc(entries, func(entry inventoryEntry) bool { return isSameFile(entry.getCopy(), referenced) }); index >= 0 {
+			} else if index := findEntry(entries, referenced); index >= 0 {
 				entries[index].isExplained = true
 			} else if node.state.buckets.Contains(bucket) {
 				node.differing.Add(bucket)

@@ -153,6 +153,19 @@ func TestRolledBackDiskIsReconciled(t *testing.T) {
 	})
 }
 
+func TestCopyLostBetweenItsWriteAndItsCommitIsRepaired(t *testing.T) {
+	t.Parallel()
+	c := startFakeCluster(t, 12, 1)
+	record := catalogtest.NewRecord("pilot", 1)
+	require.NoError(t, c.catalog.BeginUpload(t.Context(), record.Reference(), record.Homes[:]))
+	c.writeFiles(record)
+	clear(c.getNode(1).isCorrupt)
+	term, _ := c.startLeader()
+	c.waitUntil(func(t *assert.CollectT) { require.Equal(t, 1, term.getStatus().Durability.UnauditedNodes) })
+	require.NoError(t, c.catalog.CommitUpload(t.Context(), record, time.Hour))
+	c.waitUntilConverged(0)
+}
+
 // After a restore the record names the locations at the time of the backup.
 func TestFragmentsThatMovedWithoutTheCatalogAreAdopted(t *testing.T) {
 	t.Parallel()

@@ -78,14 +78,18 @@ func (s *survey) forEachShard(scan func(shardIndex int) error) error {
 // scanShard reads intents, then records, then retirements. A copy passes through them in the same
 // order, so the scan sees every copy that existed when it began, although it is not a snapshot.
 func (s *survey) scanShard(ctx context.Context, shardIndex int) error {
+	noteIntent := func(version video.Version, copies ...video.Copy) error {
+		s.audit.postpone(version, copies)
+		return s.noteCopies(version, copies, func(references *nodeReferences) { references.intentCount++ })
+	}
 	err := s.catalog.ScanUploads(ctx, shardIndex, func(reference video.Reference, intent catalog.UploadIntent) error {
-		return s.noteCopies(reference.Version, intent.Copies, func(references *nodeReferences) { references.intentCount++ })
+		return noteIntent(reference.Version, intent.Copies...)
 	})
 	if err != nil {
 		return err
 	}
 	err = s.catalog.ScanCopyIntents(ctx, shardIndex, func(intent catalog.CopyIntent) error {
-		return s.noteCopies(intent.Reference.Version, []video.Copy{intent.Copy}, func(references *nodeReferences) { references.intentCount++ })
+		return noteIntent(intent.Reference.Version, intent.Copy)
 	})
 	if err != nil {
 		return err
