@@ -11,8 +11,6 @@ const (
 	MaxObjectBytes = 128 << 20
 	// MaxObjectCount limits the objects of one version: 46 days of 4-second segments.
 	MaxObjectCount = 1_000_000
-	// MaxEncodedBytes limits the result of Encode for any manifest that ingest accepts.
-	MaxEncodedBytes = 32 << 20
 	// SyntheticSegmentDuration is the duration of every segment of a synthetic video.
 	SyntheticSegmentDuration = 4 * time.Second
 )
@@ -181,9 +179,6 @@ func (m *Manifest) Duration() time.Duration {
 	}
 	return longest
 }
-
-// CountPlaybackObjects returns the number of leading Objects that playback may read.
-func (m *Manifest) CountPlaybackObjects() int { return len(m.Objects) - len(m.Windows) }
 
 // EstimateMemory returns the approximate heap size of the manifest in bytes, for cache accounting.
 func (m *Manifest) EstimateMemory() int {

@@ -28,6 +28,8 @@ const (
 	recordSuffix     = ".record"
 
 	maxPartialUploads = 1000
+	// partialExpiry is the time after its last byte at which an upload is removed.
+	partialExpiry = 24 * time.Hour
 	// recordExpiry is how long a client can learn the outcome of a finished upload.
 	recordExpiry = time.Hour
 )
@@ -141,7 +143,7 @@ func (s *spool) removeExpired(ctx context.Context) (partialCount int, reservedBy
 			continue
 		}
 		age, isIngested := time.Since(data.ModTime()), s.isIngested(uploadID)
-		if age > s.config.Expiry || (isIngested && age > recordExpiry) {
+		if age > partialExpiry || (isIngested && age > recordExpiry) {
 			err = errors.Join(err, s.remove(uploadID))
 		} else if _, info, loadErr := s.load(ctx, uploadID); loadErr == nil && !isIngested {
 			partialCount, reservedBytes = partialCount+1, reservedBytes+info.Size

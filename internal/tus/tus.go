@@ -31,15 +31,12 @@ type Config struct {
 	MaxUploadBytes int64
 	// MaxSpoolBytes limits the declared sizes of all partial uploads; default 4 * MaxUploadBytes.
 	MaxSpoolBytes int64
-	// Expiry is the time after its last byte at which an upload is removed; default 24 h.
-	Expiry time.Duration
-	Ingest Ingest
+	Ingest        Ingest
 }
 
 // New returns the handler of BasePath. It removes expired uploads until ctx ends.
 func New(ctx context.Context, config Config) (http.Handler, error) {
 	config.MaxSpoolBytes = cmp.Or(config.MaxSpoolBytes, 4*config.MaxUploadBytes)
-	config.Expiry = cmp.Or(config.Expiry, 24*time.Hour)
 	if err := os.MkdirAll(config.Directory, 0o700); err != nil {
 		return nil, err
 	}
