@@ -25,6 +25,10 @@ const (
 	// A skip adds 2 to the stream's score and a request in order subtracts 1.
 	maxSkip      = 40 * time.Second
 	maxSkipScore = 8
+	// A player that has made minSteadyCount requests at the same buffer level, and then asks for
+	// the next segment over earlyTolerance too soon, has seeked to it.
+	minSteadyCount = 2
+	earlyTolerance = 300 * time.Millisecond
 	// A stream may have one urgent request every urgentInterval, and a burst of urgentBurst/urgentInterval.
 	urgentInterval = 500 * time.Millisecond
 	urgentBurst    = 10 * time.Second
@@ -42,6 +46,9 @@ type streamState struct {
 	// cursors are the ends of each track's last segment, the most recent first; 0 if unused.
 	cursors   [3]time.Duration
 	skipScore int8
+	// steadyCount is the number of consecutive requests whose inferred slack equalled previousSlack.
+	steadyCount   int8
+	previousSlack time.Duration
 	// urgentAt is the virtual clock that limits the rate of urgent requests.
 	urgentAt time.Time
 }
@@ -111,6 +118,7 @@ func (s *streamState) inferSlack(start, duration time.Duration, now time.Time) (
 	s.cursors[0] = start + duration
 
 	slack = s.origin.Add(start).Sub(now)
+	isEarly := s.recordSlack(slack)
 	// A player that continues a track has the previous segment to play, even if it has been paused
 	// or has come from another gateway.
 	minSlack := duration * 3 / 4
@@ -119,7 +127,7 @@ func (s *streamState) inferSlack(start, duration time.Duration, now time.Time) (
 		return 0, true
 	case isInOrder:
 		s.skipScore = max(0, s.skipScore-1)
-		return max(slack, minSlack), false
+		return max(slack, minSlack), isEarly
 	case slack < -duration || start > s.end+maxSkip:
 		return 0, true
 	case (start - s.first).Abs() < duration:
@@ -131,6 +139,16 @@ func (s *streamState) inferSlack(start, duration time.Duration, now time.Time) (
 	isSeek = s.skipScore < 2
 	s.skipScore = min(s.skipScore+2, maxSkipScore)
 	return max(slack, minSlack), isSeek
+}
+
+// recordSlack reports whether a request breaks a steady pace by arriving early.
+func (s *streamState) recordSlack(slack time.Duration) (isEarly bool) {
+	isEarly = s.steadyCount == minSteadyCount && slack > s.previousSlack+earlyTolerance
+	if s.steadyCount = min(s.steadyCount+1, minSteadyCount); (slack - s.previousSlack).Abs() > positionTolerance {
+		s.steadyCount = 0
+	}
+	s.previousSlack = slack
+	return isEarly
 }
 
 // limitUrgency postpones the deadlines of a stream that claims urgency all the time, such as a

@@ -27,6 +27,8 @@ func TestInferredDeadlines(t *testing.T) {
 	burst := []segmentRequest{{0, 0, 0.5}, {0, 4, 4.5}, {0, 8, 8.5}, {0, 12, 12.5}, {0, 16, 16.5}}
 	for name, requests := range map[string][]segmentRequest{
 		"paced":                      append(burst, segmentRequest{4, 20, 16.5}, segmentRequest{8, 24, 16.5}),
+		"seek to the next segment":   append(burst, []segmentRequest{{4, 20, 16.5}, {8, 24, 16.5}, {10, 28, 0.5}, {10, 32, 4.5}}...),
+		"irregular pace":             append(burst, []segmentRequest{{4, 20, 16.5}, {9, 24, 15.5}, {12, 28, 16.5}, {15, 32, 17.5}}...),
 		"resume":                     {{0, 400, 0.5}, {0, 404, 4.5}},
 		"far seek":                   append(burst, segmentRequest{1, 400, 0.5}, segmentRequest{1, 404, 4.5}),
 		"seek just past the buffer":  append(burst, segmentRequest{1, 28, 0.5}, segmentRequest{1, 32, 4.5}),

@@ -16,7 +16,9 @@ const (
 	// idleUtilization to busyHedgeShare at busyUtilization.
 	idleHedgeShare, idleUtilization = 0.15, 0.5
 	busyHedgeShare, busyUtilization = 0.035, 0.7
-	maxHedgeTokens                  = 200
+	// Up to earlyHedgeUtilization, even a viewer with a full buffer is hedged early.
+	earlyHedgeUtilization = 0.2
+	maxHedgeTokens        = 200
 )
 
 // quantile follows one quantile of a stream of latencies by stochastic approximation.
@@ -91,13 +93,13 @@ func (h *Hedger) RecordStart(demand Demand, selected []Candidate) (immediateCoun
 	case demand.IsUrgent():
 		seconds = max(1.5*h.urgentQuartile.seconds, slowestService)
 		if isDiskBound {
-			immediateCount = (len(selected) + 1) / 2
+			immediateCount = max(len(selected)/2, 2)
 		}
 	case isDiskBound:
 		// Spare capacity shortens other reads too. Their hedges cause hiccups that starts then meet,
 		// so for a viewer with a buffer this ends at a lower load.
 		if !demand.HasDeadline || demand.Slack > lowBufferSlack {
-			busyness = h.measureBusyness(idleUtilization/2, idleUtilization)
+			busyness = h.measureBusyness(earlyHedgeUtilization, 2*earlyHedgeUtilization)
 		}
 		early := min(seconds, max(2*h.relaxedQuartile.seconds, 3*slowestService))
 		// A wait that the selection foresaw is no reason to hedge.
