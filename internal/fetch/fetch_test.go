@@ -71,6 +71,33 @@ func TestSuspectedAndReportedCopiesAreStillTried(t *testing.T) {
 	require.NoError(t, <-result)
 }
 
+// delayedSource returns its placement from the third poll on.
+type delayedSource struct {
+	old, moved *video.Placement
+	pollCount  int
+}
+
+func (s *delayedSource) PollPlacement() *video.Placement {
+	if s.pollCount++; s.pollCount < 3 {
+		return s.old
+	}
+	return s.moved
+}
+
+func TestWaitingReadContinuesWithANewerPlacement(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, fetch.Config{Policy: parsePolicy(t, "full")}, 16384)
+	for _, node := range f.nodes[:5] {
+		node.proxy.PauseAfter(0)
+	}
+	moved, priority := *f.placement, getUrgentPriority()
+	moved.Generation, moved.Homes[2].Node = 1, 13
+	priority.Source = &delayedSource{old: f.placement, moved: &moved}
+	object, err := f.reader.ReadObject(t.Context(), f.placement, f.layout, 0, priority)
+	require.NoError(t, err)
+	require.Equal(t, f.objects[0], object.Bytes())
+}
+
 func TestFivePausedNodesFailBeforeTheContextEnds(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, fetch.Config{Policy: parsePolicy(t, "full")}, 16384)

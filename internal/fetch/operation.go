@@ -18,6 +18,8 @@ const (
 	// maxCheckInterval is the longest time for which a read waits without probing its servers.
 	maxCheckInterval = time.Second
 	minCheckInterval = 10 * time.Millisecond
+	// pollInterval is how often a read that waits for unhealthy nodes looks for a newer placement.
+	pollInterval = 100 * time.Millisecond
 	// retryInterval separates requests for a copy whose node was busy or unreachable. It is also
 	// the time that a failed node gets to answer.
 	retryInterval = time.Second
@@ -42,6 +44,7 @@ type operation struct {
 type parameters struct {
 	placement   *video.Placement
 	copyIndex   *scheduler.CopyIndex
+	source      PlacementSource
 	objectIndex int
 	read        transport.Read
 	demand      scheduler.Demand
@@ -75,7 +78,7 @@ func (r *Reader) startOperation(copyIndex *scheduler.CopyIndex, objectIndex int,
 	o, now := r.operations.Get().(*operation), time.Now()
 	o.parameters = parameters{
 		placement: copyIndex.Placement, copyIndex: copyIndex, objectIndex: objectIndex, read: read,
-		fragments: scheduler.AllFragments, startedAt: now,
+		fragments: scheduler.AllFragments, source: priority.Source, startedAt: now,
 	}
 	o.read.Background, o.read.Expedited = priority.Background, priority.Expedited
 	if r.config.Policy.Deadlines && !priority.Deadline.IsZero() {
@@ -127,7 +130,11 @@ func (o *operation) receiveFragments(ctx context.Context, count int) error {
 			return nil
 		}
 		if current.expected.Count() < count {
-			if current = o.requestReplacements(count); current.possible.Count() < count && current.pendingCount < maxPendingAttempts {
+			current = o.requestReplacements(count)
+			if current.expected.Count() < count && o.adoptNewerPlacement() {
+				continue
+			}
+			if current.possible.Count() < count && current.pendingCount < maxPendingAttempts {
 				// One more try covers a connection that broke before its node restarted.
 				if !o.retried && o.forgetTransientFailures(time.Now()) {
 					o.retried = true
@@ -149,6 +156,20 @@ func (o *operation) receiveFragments(ctx context.Context, count int) error {
 			return context.Cause(ctx)
 		}
 	}
+}
+
+// adoptNewerPlacement keeps the fragments received so far, which do not depend on their location.
+func (o *operation) adoptNewerPlacement() bool {
+	if o.source == nil {
+		return false
+	}
+	o.timer.Reset(pollInterval)
+	latest := o.source.PollPlacement()
+	if latest.Generation <= o.placement.Generation {
+		return false
+	}
+	o.placement, o.copyIndex = latest, scheduler.NewCopyIndex(latest)
+	return true
 }
 
 func (o *operation) failUnavailable(available scheduler.FragmentSet, count int) error {

@@ -47,6 +47,14 @@ type Priority struct {
 	Background bool
 	// Expedited gives a background read a large share of a busy disk.
 	Expedited bool
+	// Source, if set, lets a read that lacks healthy copies continue with a newer placement.
+	Source PlacementSource
+}
+
+// PlacementSource follows the placement of one version. PollPlacement must not block.
+type PlacementSource interface {
+	// PollPlacement returns the newest known placement, and looks for a newer one in the background.
+	PollPlacement() *video.Placement
 }
 
 // Reader reads from all storage nodes. It is safe for concurrent use.
@@ -125,13 +133,9 @@ func (r *Reader) getPeer(id video.NodeID) *transport.Peer {
 	return nil
 }
 
-// confirmationDelay keeps a short lack of CPU time in this process from refusing starts or skewing
-// the placement of uploads. Reads react sooner, because a false suspicion costs them little.
-const confirmationDelay = time.Second
-
 // ServerState is the live state of one storage node, as this Reader sees it.
 type ServerState struct {
-	// Suspected is set while the node is unknown or unreachable, or has been paused for over a second.
+	// Suspected is set while the node is unknown or unreachable, or has left a read unanswered for over a second.
 	Suspected bool
 	// Disconnected is set while the node is unknown, and from a failed connection until the next one.
 	Disconnected bool
@@ -150,7 +154,7 @@ func (r *Reader) GetServerState(id video.NodeID) ServerState {
 	}
 	state, now := peer.GetState(), time.Now()
 	return ServerState{
-		Suspected:    state.GetHealth(now.Add(-confirmationDelay)) != scheduler.Healthy,
+		Suspected:    state.IsUnavailable(now),
 		Disconnected: state.Disconnected,
 		Backlog:      time.Duration(state.GetReportedBacklog(now) * float64(time.Second)),
 		Utilization:  state.Utilization,

@@ -22,16 +22,20 @@ const (
 	// refreshInterval bounds the age of a placement in use if the controller's notice is lost.
 	refreshInterval      = 5 * time.Minute
 	refreshRetryInterval = 2 * time.Second
+	// pollInterval separates the refreshes of a version whose reads lack healthy copies.
+	pollInterval = time.Second
 	// readTimeout is how long past its deadline a read is still attempted.
 	readTimeout = 15 * time.Second
 )
 
 // openVersion is what a gateway needs to serve a version without metadata.
 type openVersion struct {
+	table     *versionTable
 	layout    *fetch.Layout
 	entityTag []string
 	placement atomic.Pointer[video.Placement]
 	refreshAt atomic.Int64 // Unix nanoseconds; the first use after it reloads the placement
+	pollAt    atomic.Int64 // Unix nanoseconds; the same for PollPlacement
 	mutex     sync.Mutex   // orders updates of placement
 }
 
@@ -41,6 +45,14 @@ func (v *openVersion) updatePlacement(placement *video.Placement) {
 	if placement.Generation > v.placement.Load().Generation {
 		v.placement.Store(placement)
 	}
+}
+
+// PollPlacement implements fetch.PlacementSource. The read does not wait for metadata, which may be down.
+func (v *openVersion) PollPlacement() *video.Placement {
+	if due, now := v.pollAt.Load(), time.Now(); now.UnixNano() >= due && v.pollAt.CompareAndSwap(due, now.Add(pollInterval).UnixNano()) {
+		go v.table.refresh(context.Background(), v) //nolint:errcheck // The next poll tries again.
+	}
+	return v.placement.Load()
 }
 
 // versionTable caches the placements and manifests of the versions in use.
@@ -94,11 +106,11 @@ func (t *versionTable) load(ctx context.Context, key video.Version, getPlacement
 		if err != nil {
 			return nil, err
 		}
-		version := &openVersion{entityTag: []string{`"` + key.String() + `"`}}
+		version := &openVersion{table: t, entityTag: []string{`"` + key.String() + `"`}}
 		version.placement.Store(placement)
 		version.refreshAt.Store(time.Now().Add(refreshInterval).UnixNano())
 		version.layout, err = readWithRefresh(ctx, t, version, func(placement *video.Placement) (*fetch.Layout, error) {
-			return t.reader.ReadManifest(ctx, placement, fetch.Priority{Deadline: time.Now().Add(urgentSlack)})
+			return t.reader.ReadManifest(ctx, placement, fetch.Priority{Deadline: time.Now().Add(urgentSlack), Source: version})
 		})
 		if err != nil {
 			return nil, fmt.Errorf("read the manifest of video %q: %w", placement.ID, err)
@@ -131,7 +143,7 @@ func (t *versionTable) readObject(ctx context.Context, version *openVersion, ind
 	ctx, cancel := context.WithDeadline(ctx, deadline.Add(readTimeout))
 	defer cancel()
 	object, err := readWithRefresh(ctx, t, version, func(placement *video.Placement) (*buffer.Buffer, error) {
-		return t.reader.ReadObject(ctx, placement, version.layout, index, fetch.Priority{Deadline: getQueueDeadline(deadline, time.Now())})
+		return t.reader.ReadObject(ctx, placement, version.layout, index, fetch.Priority{Deadline: getQueueDeadline(deadline, time.Now()), Source: version})
 	})
 	if err != nil {
 		return nil, fmt.Errorf("read object %d of video %q: %w", index, version.placement.Load().ID, err)

@@ -162,6 +162,14 @@ func TestHealthFollowsHeartbeatsAndNotTheQueue(t *testing.T) {
 	require.Greater(t, server.GetPauseTimeout(), time.Second)
 }
 
+func TestLateIdleHeartbeatDoesNotMakeAServerUnavailable(t *testing.T) {
+	now := time.Unix(100, 0)
+	idle, read := Server{WaitingSince: now.Add(-20 * time.Second), ProbedAt: now}, Server{WaitingSince: now.Add(-time.Second), ProbedAt: now}
+	for silence, expected := range map[time.Duration][2]bool{time.Second: {false, false}, 2 * time.Second: {false, true}, time.Minute: {true, true}} {
+		require.Equal(t, expected, [2]bool{idle.IsUnavailable(now.Add(silence)), read.IsUnavailable(now.Add(silence))}, "silence=%s", silence)
+	}
+}
+
 func TestSlowResponsesOfIdleDisksCountAsBacklog(t *testing.T) {
 	now := time.Unix(100, 0)
 	server := Server{Feedback: Feedback{ServiceTime: 20 * time.Microsecond}, ReceivedAt: now, ResponseTime: 10 * time.Millisecond}

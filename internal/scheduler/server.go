@@ -18,6 +18,7 @@ const (
 	maxProbeDelay       = 4 * time.Second
 	probeSilences       = 6
 	probeServiceTimes   = 32
+	confirmationDelay   = time.Second
 	// FailureTimeout is how long a server may leave a heartbeat unanswered before it counts as
 	// failed under every policy.
 	FailureTimeout = 8 * time.Second
@@ -91,6 +92,14 @@ func (s *Server) GetHealth(now time.Time) Health {
 		return Suspected
 	}
 	return Healthy
+}
+
+// IsUnavailable reports whether uploads and admission should disregard the server. That takes more
+// evidence than GetHealth, because a process that lacks CPU time is late for all its heartbeats: a
+// read must have waited for the server, and for confirmationDelay longer.
+func (s *Server) IsUnavailable(now time.Time) bool {
+	readHasWaited := s.ProbedAt.Sub(s.WaitingSince) < FailureTimeout
+	return s.GetHealth(now) == Failed || readHasWaited && s.GetHealth(now.Add(-confirmationDelay)) == Suspected
 }
 
 // GetReplacementTimeout returns the silence after which a pending read is replaced. A read with much slack
