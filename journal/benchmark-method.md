@@ -50,4 +50,6 @@ what the servers did.
 - The premiere scenarios use slow servers and 8 gateways. A gateway shares a read among concurrent requests, so a crowd spread
   over S segments and G gateways causes at most S x G reads per read latency. With the usual fleet and 4 gateways that
   ceiling would be about what 12 servers can serve, and the scenario would not test placement.
+- The generator uses `net/http` and one goroutine a viewer. 20,000 paced viewers with 8 KiB segments took 0.93 core and 1.5 GiB
+  on a shared machine, four times the 5,000 a core that was needed, so no cheaper client was built.
 - Histograms have buckets 1% apart and report the upper end, so rounding never passes a late start.

@@ -55,8 +55,9 @@ Admission is off in all rows, so that refusals don't hide the differences.
 
 - The optimizer's probabilities are worth 1.5 times `uniform` by themselves (0.72 against at most 0.48). Once feedback and
   deadline queues are on, removing the whole optimizer costs nothing measurable on this fleet, whose speeds differ by 2.7
-  times with hiccups. The simulation predicted that. It is kept for the bounds, for admission, and for fleets in which random
-  placement gives a slow server more than the other 11 of its sets can take over.
+  times with hiccups. The simulation predicted that. I expected it to matter in `very-unequal.yaml` (speeds 6.5 times apart,
+  Zipf 1.1), and it did not: at load 0.93 without admission, seeds 131 to 133 passed with it (0.956, 0.944, 0.941) and without
+  it (0.949, 0.963, 0.981), on commit `0f1ef9e` and a shared machine. What it still provides is the bounds and the load model.
 - Extra copies are the only mechanism that the premiere needs, and they double its capacity. In steady Zipf traffic they gain nothing.
 - Deadlines and hedging buy start latency, not throughput. Feedback and deadlines each hide the other's absence.
 - Pause detection gains nothing for one paused server: feedback already steers away from a server whose reads are outstanding.
