@@ -1,6 +1,7 @@
 package autotune
 
 import (
+	"runtime/metrics"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -22,10 +23,19 @@ func TestProcessorCountFollowsLoad(t *testing.T) {
 	assert.Equal(t, 8, applyDemand(5, 2*shrinkIntervals), "between the thresholds the count stays")
 }
 
-func TestGarbageIsBoundedByScannedBytes(t *testing.T) {
+func TestHeapSettings(t *testing.T) {
 	const mebibyte = 1 << 20
-	assert.Equal(t, maxGCPercent, computeGCPercent(0, 0, 32*mebibyte))
-	assert.Equal(t, 10, computeGCPercent(320*mebibyte, 10*mebibyte, 32*mebibyte))
-	assert.Equal(t, 25, computeGCPercent(800*mebibyte, 400*mebibyte, 32*mebibyte))
-	assert.Equal(t, 1, computeGCPercent(64<<30, 10*mebibyte, 32*mebibyte))
+	assert.Equal(t, maxGCPercent, computeGCPercent(0, 32*mebibyte))
+	assert.Equal(t, 10, computeGCPercent(320*mebibyte, 32*mebibyte))
+	assert.Equal(t, 1, computeGCPercent(64<<30, 32*mebibyte))
+	assert.EqualValues(t, 400*mebibyte, computeMemoryLimit(400*mebibyte, 300*mebibyte))
+	assert.EqualValues(t, 864*mebibyte, computeMemoryLimit(400*mebibyte, 800*mebibyte), "the limit yields to live data")
+}
+
+func TestRuntimeHasHeapMetrics(t *testing.T) {
+	controller := newHeapController(Config{})
+	metrics.Read(controller.samples)
+	for _, sample := range controller.samples {
+		assert.Equal(t, metrics.KindUint64, sample.Value.Kind(), sample.Name)
+	}
 }

@@ -8,7 +8,7 @@ import (
 
 const (
 	// maxFreeBytes bounds the large buffers that wait for reuse.
-	maxFreeBytes = 64 << 20
+	maxFreeBytes = 48 << 20
 	// A buffer that is not reused for one whole trimInterval is left to the garbage collector.
 	trimInterval = time.Second
 )

@@ -1,0 +1,89 @@
+package autotune
+
+import (
+	"os"
+	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+	"time"
+)
+
+const (
+	// maxGCPercent bounds the growth of a small heap.
+	maxGCPercent = 400
+	// A process returns its free memory after settlingTime below idleCores.
+	idleCores = 0.1
+	// The memory limit changes in steps of limitStepBytes.
+	limitStepBytes = 16 << 20
+)
+
+// The indexes of heapMetrics.
+const (
+	liveHeap = iota
+	scannedStacks
+	scannedHeap
+	allocatedTotal
+	stackMemory
+)
+
+var heapMetrics = []string{"/gc/heap/live:bytes", "/gc/scan/stack:bytes", "/gc/scan/heap:bytes", "/gc/heap/allocs:bytes", "/memory/classes/heap/stacks:bytes"}
+
+// heapController sizes the garbage between collections by what a collection scans. Video buffers
+// have no pointers, so the default of 100% would double a cache's memory for no saving of CPU.
+type heapController struct {
+	Config
+	enabled         bool
+	samples         []metrics.Sample
+	percent         int
+	limitBytes      uint64
+	idleTime        time.Duration
+	releasedAtBytes uint64
+	// releasesAgain schedules one more release, for the pooled buffers that had not expired yet.
+	releasesAgain bool
+}
+
+func newHeapController(config Config) *heapController {
+	c := &heapController{Config: config, enabled: os.Getenv("GOGC")+os.Getenv("GOMEMLIMIT") == "", percent: 100}
+	for _, name := range heapMetrics {
+		c.samples = append(c.samples, metrics.Sample{Name: name})
+	}
+	return c
+}
+
+func (c *heapController) getSample(index int) uint64 { return c.samples[index].Value.Uint64() }
+
+func (c *heapController) update(usedCores float64) {
+	if !c.enabled {
+		return
+	}
+	metrics.Read(c.samples)
+	live, stacks := c.getSample(liveHeap), c.getSample(scannedStacks)
+	garbageBytes := max(c.MinGarbageBytes, (min(c.getSample(scannedHeap), live)+stacks)/4)
+	// Both settings stop the world, so small changes are not worth it.
+	if percent := computeGCPercent(live+stacks, garbageBytes); 4*percent < 3*c.percent || 3*percent > 4*c.percent {
+		c.percent = percent
+		debug.SetGCPercent(percent)
+	}
+	if limit := computeMemoryLimit(c.TargetBytes, live+c.getSample(stackMemory)+garbageBytes); c.TargetBytes > 0 && limit != c.limitBytes {
+		c.limitBytes = limit
+		debug.SetMemoryLimit(int64(limit))
+	}
+	if c.idleTime += c.Interval; usedCores > idleCores {
+		c.idleTime = 0
+	}
+	allocated := c.getSample(allocatedTotal)
+	if hasGrown := allocated-c.releasedAtBytes > c.MinGarbageBytes/4; c.idleTime >= settlingTime && (hasGrown || c.releasesAgain) {
+		c.idleTime, c.releasedAtBytes, c.releasesAgain = 0, allocated, hasGrown
+		runtime.GC() // sync.Pool keeps its content for one more collection.
+		debug.FreeOSMemory()
+	}
+}
+
+func computeGCPercent(liveBytes, garbageBytes uint64) int {
+	return int(max(1, min(maxGCPercent, 100*garbageBytes/max(liveBytes, 1))))
+}
+
+// computeMemoryLimit adds a margin to requiredBytes for fragmentation and the runtime's own data.
+func computeMemoryLimit(targetBytes, requiredBytes uint64) uint64 {
+	return max(targetBytes, ((requiredBytes+requiredBytes/16)/limitStepBytes+1)*limitStepBytes)
+}
