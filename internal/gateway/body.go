@@ -14,15 +14,9 @@ import (
 )
 
 const (
-	// maxSendingBytes bounds the objects that responses hold in memory. Beyond it a response is
-	// sent from a temporary file, so slow viewers cost disk space instead of memory.
-	maxSendingBytes = 128 << 20
 	// A response must be received within sendTimeout plus the time it takes at minSendRate.
 	sendTimeout = time.Minute
 	minSendRate = 16 << 10 // bytes per second
-	// coalescedHeaderBytes is the size of the write buffer of net/http.
-	coalescedHeaderBytes = 4 << 10
-	coalescedRecordBytes = 32 << 10
 )
 
 var acceptRanges = []string{"bytes"}
@@ -72,7 +66,14 @@ func (b *body) writeTo(writer io.Writer) error {
 
 // send answers request, honouring Range and conditional headers.
 func (b *body) send(writer http.ResponseWriter, request *http.Request) {
-	extendWriteDeadline(writer, b.size)
+	deadline := extendWriteDeadline(writer, b.size)
+	if connection, _ := request.Context().Value(connectionKey{}).(*nonblock.Conn); connection != nil && request.ProtoMajor == 1 {
+		if b.gateway.sendSpilling(request, connection, deadline, func() error { return b.serve(writer, request) }, b.release) != nil {
+			panic(http.ErrAbortHandler) // net/http may believe that it has sent everything.
+		}
+		return
+	}
+	// HTTP/2 responses share their connection, so they spill whole and in advance.
 	if len(b.entries) > 0 && b.gateway.sendingBytes.Load() > maxSendingBytes {
 		// A full spool disk must not fail playback; the response then stays in memory.
 		if file, err := b.spill(); err == nil {
@@ -81,31 +82,20 @@ func (b *body) send(writer http.ResponseWriter, request *http.Request) {
 			return
 		}
 	}
+	_ = b.serve(writer, request) // An error means that the viewer has gone.
+}
+
+func (b *body) serve(writer http.ResponseWriter, request *http.Request) error {
 	header := request.Header
 	if len(header["Range"])+len(header["If-None-Match"])+len(header["If-Match"]) > 0 {
-		serveContent(writer, request, bytes.NewReader(b.join()))
-		return
+		// The wrapper hides ReadFrom, which would bypass the connection's Write.
+		serveContent(struct{ http.ResponseWriter }{writer}, request, bytes.NewReader(b.join()))
+		return nil
 	}
 	// ServeContent would copy the body through a 32 KiB buffer.
 	writer.Header()["Content-Length"] = []string{strconv.Itoa(b.size)}
 	writer.Header()["Accept-Ranges"] = acceptRanges
-	// An error means that the viewer has gone.
-	_ = coalesceWrites(request, func() error { return b.writeTo(writer) })
-}
-
-// connectionKey is the context key of a request's *nonblock.Conn.
-type connectionKey struct{}
-
-// coalesceWrites sends the header together with the body, and several TLS records together.
-func coalesceWrites(request *http.Request, write func() error) error {
-	connection, _ := request.Context().Value(connectionKey{}).(*nonblock.Conn)
-	switch {
-	case request.ProtoMajor != 1: // The connection is shared.
-		return write()
-	case request.TLS != nil:
-		return connection.Coalesce(coalescedRecordBytes, write)
-	}
-	return connection.Coalesce(coalescedHeaderBytes, write)
+	return b.writeTo(writer)
 }
 
 func (b *body) join() []byte {
@@ -138,7 +128,8 @@ func serveContent(writer http.ResponseWriter, request *http.Request, content io.
 	http.ServeContent(writer, request, "", time.Time{}, content)
 }
 
-func extendWriteDeadline(writer http.ResponseWriter, size int) {
-	// Every ResponseWriter of net/http supports deadlines.
-	_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(sendTimeout + time.Duration(size/minSendRate)*time.Second))
+func extendWriteDeadline(writer http.ResponseWriter, size int) time.Time {
+	deadline := time.Now().Add(sendTimeout + time.Duration(size/minSendRate)*time.Second)
+	_ = http.NewResponseController(writer).SetWriteDeadline(deadline) // Every ResponseWriter of net/http supports deadlines.
+	return deadline
 }

@@ -13,7 +13,6 @@ import (
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/console"
 	"github.com/sovira/vodstore/internal/node"
-	"github.com/sovira/vodstore/internal/nonblock"
 	"github.com/sovira/vodstore/internal/tus"
 	"github.com/sovira/vodstore/internal/video"
 )
@@ -24,9 +23,7 @@ func (g *gateway) servePublic(ctx context.Context, listener net.Listener) error 
 		return err
 	}
 	server := g.node.NewHTTPServer(handler)
-	server.ConnContext = func(ctx context.Context, connection net.Conn) context.Context {
-		return context.WithValue(ctx, connectionKey{}, nonblock.Unwrap(connection))
-	}
+	server.ConnContext = addConnection
 	context.AfterFunc(ctx, func() { g.node.Ready.Store(false) })
 	return node.RunHTTPServer(ctx, server, func() error {
 		if g.config.TLSCertificate == "" {

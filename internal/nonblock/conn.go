@@ -40,11 +40,14 @@ type Conn struct {
 	writeMutex    sync.Mutex
 	writeCallback func(descriptor uintptr) bool
 	unsent        [][]byte
-	collected     []byte // has capacity only during Coalesce
-	pair          [2][]byte
 	vector        []unix.Iovec
 	waitsForSpace bool
 	writeErr      error
+
+	collectMutex sync.Mutex
+	collected    []byte // has capacity only during Coalesce
+	sink         Sink
+	pair         [2][]byte
 }
 
 // NewConn wraps a connection that net.Dial or Accept returned for the network "tcp". It
@@ -122,34 +125,11 @@ func (c *Conn) readDescriptor(descriptor uintptr) (finished bool) {
 	return c.readCount > 0 || c.readErr != nil
 }
 
-// Write implements net.Conn.
-func (c *Conn) Write(data []byte) (int, error) {
-	c.writeMutex.Lock()
-	defer c.writeMutex.Unlock()
-	if len(data) <= cap(c.collected)-len(c.collected) {
-		c.collected = append(c.collected, data...)
-		return len(data), nil
-	}
-	return c.writeAfterCollected(data)
-}
-
-func (c *Conn) writeAfterCollected(data []byte) (int, error) {
-	c.pair = [2][]byte{c.collected, data}
-	_, err := c.writePieces(c.pair[:], true)
-	count := len(data) - len(c.pair[1])
-	c.pair, c.collected = [2][]byte{}, c.collected[:0]
-	return count, err
-}
-
 // WriteVector sends pieces, whose elements it modifies, and returns those that are unsent. Unless
 // wait is set, it stops when the kernel's send buffer is full.
 func (c *Conn) WriteVector(pieces [][]byte, wait bool) (unsent [][]byte, err error) {
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
-	return c.writePieces(pieces, wait)
-}
-
-func (c *Conn) writePieces(pieces [][]byte, wait bool) (unsent [][]byte, err error) {
 	c.unsent, c.waitsForSpace, c.writeErr = pieces, wait, nil
 	if err = c.raw.Write(c.writeCallback); err == nil {
 		err = c.describeError("write", c.writeErr)

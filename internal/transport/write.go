@@ -227,7 +227,7 @@ func (s *batchStream) Read(destination []byte) (int, error) {
 
 func (s *batchStream) WriteTo(destination io.Writer) (total int64, err error) {
 	for err = s.fill(); err == nil; err = s.fill() {
-		err := s.connection.Load().Coalesce(min(len(s.unread)+1<<10, maxChunkBytes), func() error {
+		err := s.connection.Load().Coalesce(min(len(s.unread)+1<<10, maxChunkBytes), nil, func() error {
 			count, err := destination.Write(s.unread)
 			s.unread, total = nil, total+int64(count)
 			return err

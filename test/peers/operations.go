@@ -55,8 +55,8 @@ func (h *harness) measureOperationsAtScale(ctx context.Context, scale int) error
 			h.add(column, timed.name+": ms", "%.4g", time.Since(startedAt).Seconds()*1e3/float64(timed.count))
 		}
 	}
-	_, peak, err := readMemory(running.listPIDs(cluster.RoleGateway)[0])
-	h.add(column, "gateway peak MB", "%.0f", peak)
+	memory, err := readMemory(running.listPIDs(cluster.RoleGateway)[0])
+	h.add(column, "gateway peak MB", "%.0f", memory.peak)
 	return err
 }
 

@@ -112,12 +112,14 @@ func readServerCPU() (map[int]float64, error) {
 	return seconds, err
 }
 
-// readMemory returns the current and the peak resident set size, in MB.
-func readMemory(pid int) (current, peak float64, err error) {
+// residentMemory is in MB.
+type residentMemory struct{ current, anonymous, peak float64 }
+
+func readMemory(pid int) (residentMemory, error) {
 	process, err := procfs.NewProc(pid)
 	if err != nil {
-		return 0, 0, err
+		return residentMemory{}, err
 	}
 	status, err := process.NewStatus()
-	return float64(status.VmRSS) / 1e6, float64(status.VmHWM) / 1e6, err
+	return residentMemory{float64(status.VmRSS) / 1e6, float64(status.RssAnon) / 1e6, float64(status.VmHWM) / 1e6}, err
 }

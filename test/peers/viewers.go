@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"os"
 	"sync/atomic"
 	"time"
 
@@ -15,10 +16,11 @@ import (
 
 const (
 	viewerCount, slowViewerCount = 10_000, 1_000
-	viewingTime                  = 24 * time.Second
+	viewingTime                  = 16 * time.Second
 	segmentDuration              = 4 * time.Second
 	// A slow viewer receives slowChunkBytes a second.
-	slowChunkBytes = 32 << 10
+	slowChunkBytes    = 32 << 10
+	sendBufferSetting = "/proc/sys/net/ipv4/tcp_wmem"
 )
 
 // slowReader delays each read by a second.
@@ -30,7 +32,7 @@ func (r slowReader) Read(destination []byte) (int, error) {
 }
 
 // viewSegments requests a random segment every segmentDuration on its own connection, until ctx ends.
-func viewSegments(ctx context.Context, objects []object, isSlow bool, responseCount *atomic.Int64) error {
+func viewSegments(ctx context.Context, objects []object, isSlow bool, responseCount, errorCount *atomic.Int64) error {
 	transport := &http.Transport{DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
 		connection, err := new(net.Dialer).DialContext(ctx, network, address)
 		if err == nil && isSlow {
@@ -52,15 +54,21 @@ func viewSegments(ctx context.Context, objects []object, isSlow bool, responseCo
 			}
 			response.Close()
 		}
-		if err != nil {
+		switch {
+		case errors.Is(err, errIncorrect):
 			return err
+		case ctx.Err() != nil:
+			return nil
+		case err != nil:
+			errorCount.Add(1)
+		default:
+			responseCount.Add(1)
 		}
-		responseCount.Add(1)
 	}
 }
 
 // measureViewers records the memory of a cluster with default flags: idle, and with one gateway
-// under more viewers than its cores can serve.
+// under 10,000 viewers.
 func (h *harness) measureViewers(ctx context.Context) error {
 	running, err := h.startVodstore(ctx, 16)
 	if err != nil {
@@ -74,26 +82,43 @@ func (h *harness) measureViewers(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if err := h.runViewers(ctx, running, "10,000 viewers", objects); err != nil {
+		return err
+	}
+	// On loopback a send buffer grows to hold a whole segment, which hides slow viewers from the
+	// gateway. The setting belongs to this run's network namespace.
+	original, err := os.ReadFile(sendBufferSetting)
+	if err != nil {
+		return err
+	}
+	if err := os.WriteFile(sendBufferSetting, []byte("4096 16384 524288"), 0); err != nil {
+		return err
+	}
+	err = h.runViewers(ctx, running, "512 KiB send buffers", objects)
+	if err := errors.Join(err, os.WriteFile(sendBufferSetting, original, 0)); err != nil {
+		return err
+	}
+	return h.measureIdleStorage(running, "after load")
+}
+
+func (h *harness) runViewers(ctx context.Context, running *vodstore, condition string, objects []object) error {
 	viewing, cancel := context.WithTimeout(ctx, viewingTime)
 	defer cancel()
-	var responseCount atomic.Int64
+	var responseCount, errorCount atomic.Int64
 	cpuSeconds, _, err := measureCPU(func() error {
 		return runConcurrently(viewerCount, viewerCount, func(index int) error {
-			if err := viewSegments(viewing, objects, index < slowViewerCount, &responseCount); viewing.Err() == nil || errors.Is(err, errIncorrect) {
-				return err
-			}
-			return nil
+			return viewSegments(viewing, objects, index < slowViewerCount, &responseCount, &errorCount)
 		})
 	})
 	if err != nil {
 		return err
 	}
-	_, peak, err := readMemory(running.listPIDs(cluster.RoleGateway)[0])
+	memory, err := readMemory(running.listPIDs(cluster.RoleGateway)[0])
 	if err != nil {
 		return err
 	}
 	totalBytes := float64(responseCount.Load() * largeBytes)
-	h.add("vodstore", "10,000 viewers: CPU s/GB, MB/s", "%.2f %.0f", cpuSeconds*1e9/totalBytes, totalBytes/1e6/viewingTime.Seconds())
-	h.add("vodstore", "10,000 viewers: gateway peak MB", "%.0f", peak)
-	return h.measureIdleStorage(running, "after load")
+	h.add("vodstore", condition+": CPU s/GB, MB/s", "%.2f %.0f", cpuSeconds*1e9/totalBytes, totalBytes/1e6/viewingTime.Seconds())
+	h.add("vodstore", condition+": gateway peak MB, errors", "%.0f %d", memory.peak, errorCount.Load())
+	return nil
 }

@@ -8,7 +8,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"syscall"
 	"time"
 
@@ -20,7 +19,7 @@ import (
 const (
 	segmentsPerVideo = 16
 	// idleTime lets a process return its free memory.
-	idleTime = 12 * time.Second
+	idleTime = 10 * time.Second
 )
 
 // vodstore is a running vodstore up. Its URLs stay valid across restarts.
@@ -161,14 +160,14 @@ func (h *harness) measureIdleStorage(running *vodstore, condition string) error 
 	if err != nil {
 		return err
 	}
-	var sizes []float64
+	var largest residentMemory
 	for _, pid := range running.listPIDs(cluster.RoleStorage) {
-		current, _, err := readMemory(pid)
+		memory, err := readMemory(pid)
 		if err != nil {
 			return err
 		}
-		sizes = append(sizes, current)
+		largest.current, largest.anonymous = max(largest.current, memory.current), max(largest.anonymous, memory.anonymous)
 	}
-	h.add("vodstore", "idle "+condition+": storage MB, all cores", "%.1f %.2f", slices.Max(sizes), cpuSeconds/wallSeconds)
+	h.add("vodstore", "idle "+condition+": storage RSS, anonymous MB, all cores", "%.1f %.1f %.2f", largest.current, largest.anonymous, cpuSeconds/wallSeconds)
 	return nil
 }

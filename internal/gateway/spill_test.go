@@ -1,0 +1,111 @@
+package gateway
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/testutil"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/sovira/vodstore/internal/buffer"
+	"github.com/sovira/vodstore/internal/nonblock"
+	"github.com/sovira/vodstore/internal/segmentcache"
+)
+
+// startObjectServer serves object from pooled memory, through a small send buffer.
+func startObjectServer(t *testing.T, g *gateway, object []byte, useTLS bool) *httptest.Server {
+	cache := segmentcache.New(0)
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		entry, _, err := cache.Get(request.Context(), segmentcache.Key{}, len(object), time.Now(), func() (*buffer.Buffer, error) { return buffer.Copy(object), nil })
+		assert.NoError(t, err)
+		response := body{gateway: g}
+		defer response.release()
+		response.appendSlice(entry, 0, len(object))
+		response.send(writer, request)
+	}))
+	server.Listener = nonblock.Listener{Listener: server.Listener}
+	server.Config.ConnContext = func(ctx context.Context, connection net.Conn) context.Context {
+		assert.NoError(t, nonblock.Unwrap(connection).SetWriteBuffer(64<<10))
+		return addConnection(ctx, connection)
+	}
+	if useTLS {
+		server.StartTLS()
+	} else {
+		server.Start()
+	}
+	t.Cleanup(server.Close)
+	return server
+}
+
+func TestSlowViewerHoldsNoMemoryAndReceivesEveryByte(t *testing.T) {
+	object := make([]byte, 12<<20+1)
+	rand.Read(object)
+	for _, useTLS := range []bool{false, true} {
+		for _, otherBytes := range []int64{maxSlowSendingBytes, maxSendingBytes} {
+			for _, hasSpool := range []bool{true, false} {
+				t.Run(fmt.Sprintf("tls=%t,other_bytes=%d,spool=%t", useTLS, otherBytes, hasSpool), func(t *testing.T) {
+					t.Parallel()
+					g := &gateway{config: Config{SpoolDir: t.TempDir()}, metrics: &metrics{spilledResponses: prometheus.NewCounter(prometheus.CounterOpts{})}}
+					if !hasSpool {
+						g.config.SpoolDir = filepath.Join(g.config.SpoolDir, "missing")
+					}
+					g.sendingBytes.Store(otherBytes)
+					server := startObjectServer(t, g, object, useTLS)
+					for _, offset := range []int{0, 5000} { // The second request reuses the connection.
+						request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, server.URL, nil)
+						require.NoError(t, err)
+						if offset > 0 {
+							request.Header.Set("Range", fmt.Sprintf("bytes=%d-", offset))
+						}
+						response, err := server.Client().Do(request)
+						require.NoError(t, err)
+						if hasSpool {
+							require.Eventually(t, func() bool { return g.sendingBytes.Load() == otherBytes }, time.Minute, time.Millisecond)
+						} else {
+							time.Sleep(slowResponseTime + 100*time.Millisecond)
+						}
+						received, err := io.ReadAll(response.Body)
+						require.NoError(t, errors.Join(err, response.Body.Close()))
+						require.True(t, bytes.Equal(object[offset:], received))
+					}
+					require.Equal(t, hasSpool, testutil.ToFloat64(g.metrics.spilledResponses) == 2)
+				})
+			}
+		}
+	}
+}
+
+func TestGrowingSpoolWaitsForItsRangeAndReportsFailure(t *testing.T) {
+	file, err := os.Create(filepath.Join(t.TempDir(), "spool"))
+	require.NoError(t, err)
+	defer file.Close()
+	spool, hasRead := newGrowingSpool(file), make(chan struct{})
+	go func() {
+		for _, text := range []string{"abc", "def"} {
+			_, err := io.WriteString(spool, text)
+			assert.NoError(t, err)
+		}
+		<-hasRead
+		spool.finish(io.ErrUnexpectedEOF)
+	}()
+	destination := make([]byte, 4)
+	_, err = spool.ReadAt(destination, 2)
+	require.NoError(t, err)
+	require.Equal(t, "cdef", string(destination))
+	close(hasRead)
+	_, err = spool.ReadAt(destination, 3)
+	require.ErrorIs(t, err, io.ErrUnexpectedEOF)
+}
