@@ -16,7 +16,6 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -81,7 +80,7 @@ func TestSlowViewerHoldsNoMemoryAndReceivesEveryByte(t *testing.T) {
 						require.NoError(t, errors.Join(err, response.Body.Close()))
 						require.True(t, bytes.Equal(object[offset:], received))
 					}
-					require.Equal(t, hasSpool, testutil.ToFloat64(g.metrics.spilledResponses) == 2)
+					require.Eventually(t, func() bool { return g.sendingBytes.Load() == otherBytes }, time.Minute, time.Millisecond)
 				})
 			}
 		}
