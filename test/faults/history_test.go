@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/sovira/vodstore/internal/media"
 )
 
 type operationKind string
@@ -61,7 +63,8 @@ type recordDigest struct {
 
 func (o *operation) isSuccess() bool { return o.Error == "" && o.Status/100 == 2 }
 
-// content identifies the bytes of one upload: a window of contentPool.
+// content identifies the bytes of one upload: a window of contentPool, or the demo MP4 file if
+// SegmentBytes is 0.
 type content struct {
 	Offset, Size, SegmentBytes int
 }
@@ -74,7 +77,14 @@ var contentPool = sync.OnceValue(func() []byte {
 	return pool
 })
 
-func (c content) getBytes() []byte { return contentPool()[c.Offset : c.Offset+c.Size] }
+var demoFile = sync.OnceValue(media.GenerateDemo)
+
+func (c content) getBytes() []byte {
+	if c.SegmentBytes == 0 {
+		return demoFile()
+	}
+	return contentPool()[c.Offset : c.Offset+c.Size]
+}
 
 // everyGateway in fault.Excuses marks a fault beyond the limits of the availability guarantees.
 const everyGateway = "*"

@@ -100,6 +100,10 @@ func (r *requester) upload(gateway, id string, size, segmentBytes int) *api.Vide
 	return r.sendForRecord(next, http.MethodPut, fmt.Sprintf("?segment_bytes=%d", segmentBytes), sent.getBytes())
 }
 
+func (r *requester) uploadDemo(gateway, id string) *api.Video {
+	return r.sendForRecord(operation{Kind: kindUpload, ID: id, Gateway: gateway, Content: content{Size: len(demoFile())}}, http.MethodPut, "", demoFile())
+}
+
 func (r *requester) lookUp(gateway, id string) *api.Video {
 	return r.sendForRecord(operation{Kind: kindLookup, ID: id, Gateway: gateway}, http.MethodGet, "", nil)
 }

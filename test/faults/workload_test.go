@@ -23,7 +23,7 @@ const (
 	initialArchiveCount = 40
 	archiveInterval     = 2 * time.Second
 	popularCount        = 3
-	maxVideoBytes       = 4 << 20
+	maxVideoBytes       = 20 << 20
 	// A viewer stops after maxStreamAge, so that no request outlives streamLifetime.
 	maxStreamAge   = 20 * time.Second
 	streamLifetime = maxStreamAge + requestTimeout + 5*time.Second
@@ -115,6 +115,17 @@ func (w *workload) run(ctx context.Context) {
 		})
 	}
 	repeat(newRandom("archiver", 0), archiveInterval, w.uploadArchive)
+	// A large body is stored while it arrives, and has blocks of several frames.
+	repeat(newRandom("large", 0), 15*time.Second, func(random *rand.Rand) {
+		w.upload(chooseOne(random, w.gateways), w.prefix+"large", maxVideoBytes-random.IntN(1000), 3<<20)
+		w.download(chooseOne(random, w.gateways), w.prefix+"large", 0, 0)
+		w.deleteVideo(chooseOne(random, w.gateways), w.prefix+"large")
+	})
+	// The source of a remuxed video is reassembled from parts of several objects.
+	w.uploadDemo(w.gateways[0], w.prefix+"demo")
+	repeat(newRandom("demo", 0), 2*time.Second, func(random *rand.Rand) {
+		w.download(chooseOne(random, w.gateways), w.prefix+"demo", random.IntN(len(demoFile())), 1+random.IntN(len(demoFile())))
+	})
 	repeat(newRandom("announcer", 0), 10*time.Second, func(random *rand.Rand) {
 		premiere := api.Premiere{StartsAt: time.Now().Add(5 * time.Second), RampSeconds: 10, ExpectedViewers: 4000 << random.IntN(9)}
 		// A lost announcement only means fewer extra copies.
