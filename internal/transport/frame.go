@@ -20,7 +20,7 @@ const (
 	requestFrameSize   = 48
 	responseHeaderSize = 28
 	// maxChunkBytes limits the payload of one frame, and so the wait of a more urgent response.
-	maxChunkBytes = 256 << 10
+	maxChunkBytes = 512 << 10
 	// heartbeatID marks a response that carries only feedback.
 	heartbeatID = 0
 )
