@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"sync"
 	"testing"
 	"time"
 
@@ -23,19 +24,36 @@ type Browser struct {
 	ctx context.Context
 }
 
-// Start starts Chromium until t ends. An uncaught exception or a violation of the content
-// security policy fails the test.
-func Start(t *testing.T) *Browser {
-	t.Helper()
-	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(testcluster.RequireProgram(t, "chromium")), chromedp.DisableGPU,
+// Process is a Chromium process that several tests share. It starts with its first window.
+type Process struct {
+	start func() (context.Context, error)
+}
+
+// NewProcess returns a Process that ends with t.
+func NewProcess(t *testing.T) *Process {
+	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath("chromium"), chromedp.DisableGPU,
 		chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true), chromedp.Flag("no-sandbox", os.Geteuid() == 0),
 		chromedp.WindowSize(1440, 900), chromedp.WSURLReadTimeout(stepTimeout))
-	ctx, stopAllocator := chromedp.NewExecAllocator(context.Background(), options...)
+	allocator, stopAllocator := chromedp.NewExecAllocator(context.Background(), options...)
+	ctx, closeBrowser := chromedp.NewContext(allocator)
+	t.Cleanup(func() {
+		closeBrowser()
+		stopAllocator()
+	})
+	return &Process{start: sync.OnceValues(func() (context.Context, error) { return ctx, chromedp.Do(ctx) })}
+}
+
+// OpenWindow opens a window until t ends. An uncaught exception or a violation of the content
+// security policy fails the test.
+func (p *Process) OpenWindow(t *testing.T) *Browser {
+	t.Helper()
+	testcluster.RequireProgram(t, "chromium")
+	ctx, err := p.start()
+	require.NoError(t, err)
 	ctx, closeTab := chromedp.NewContext(ctx)
 	done := make(chan struct{})
 	t.Cleanup(func() {
 		closeTab()
-		stopAllocator()
 		<-done
 	})
 	messages := chromedp.Console(ctx)

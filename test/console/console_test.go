@@ -67,14 +67,14 @@ func (f *fixture) startProxy(t *testing.T, intercept func(http.ResponseWriter, *
 }
 
 func (f *fixture) openConsole(t *testing.T, origin string) *testbrowser.Browser {
-	browser := testbrowser.Start(t)
+	browser := testbrowser.NewProcess(t).OpenWindow(t)
 	browser.Do(chromedp.Navigate(origin + "/#token=" + f.cluster.Token))
 	browser.WaitUntil(`location.hash === "#/" && document.querySelector(".library td")`)
 	return browser
 }
 
 func (f *fixture) testLibrary(t *testing.T) {
-	browser := testbrowser.Start(t)
+	browser := testbrowser.NewProcess(t).OpenWindow(t)
 	browser.Do(chromedp.Navigate(f.cluster.Gateways[0]), chromedp.SendKeys(chromedp.CSS("[name=token]"), "wrong\r"))
 	browser.WaitForText("The token is wrong")
 	testbrowser.Evaluate[string](browser, `document.querySelector("[name=token]").value = ""`)
@@ -127,7 +127,7 @@ func (f *fixture) testPlayer(t *testing.T, engine string, hlsScript []byte) {
 		}
 		return false
 	})
-	browser := testbrowser.Start(t)
+	browser := testbrowser.NewProcess(t).OpenWindow(t)
 	browser.Do(chromedp.Navigate(origin + "/watch#" + f.demo.PlaybackPath))
 	browser.WaitForText("The service is busy")
 	const video = `document.querySelector("video")`

@@ -19,7 +19,7 @@ type page struct {
 	t *testing.T
 }
 
-func openPage(t *testing.T, playlistURL string) *page {
+func openPage(t *testing.T, chromium *testbrowser.Process, playlistURL string) *page {
 	t.Helper()
 	script := testbrowser.ReadHLSScript(t)
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
@@ -31,7 +31,7 @@ func openPage(t *testing.T, playlistURL string) *page {
 		_, _ = writer.Write([]byte(`<!doctype html><video id="video" muted autoplay></video><pre id="errors"></pre><pre id="state"></pre><script src="hls.js"></script>`))
 	}))
 	t.Cleanup(server.Close)
-	p := &page{Browser: testbrowser.Start(t), t: t}
+	p := &page{Browser: chromium.OpenWindow(t), t: t}
 	p.Do(chromedp.Navigate(server.URL))
 	p.run(`window.hls = new Hls()`)
 	// A stall is expected on a slow machine, and a repeated append for audio that precedes the
@@ -62,9 +62,9 @@ func (p *page) seekAndPlay(fraction float64) {
 }
 
 // playInChromium plays from the start, seeks forward and backward, and plays to the end.
-func playInChromium(t *testing.T, f *fixture, record *api.Video, playlistURL string) {
+func playInChromium(t *testing.T, chromium *testbrowser.Process, f *fixture, record *api.Video, playlistURL string) {
 	t.Helper()
-	p := openPage(t, playlistURL)
+	p := openPage(t, chromium, playlistURL)
 	p.waitUntil(`video.played.length && video.played.end(0) > video.played.start(0) + 0.1`)
 	p.seekAndPlay(0.7)
 	p.seekAndPlay(0.3)

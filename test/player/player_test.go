@@ -16,6 +16,7 @@ import (
 	"github.com/sovira/vodstore/client"
 	"github.com/sovira/vodstore/internal/localcluster"
 	"github.com/sovira/vodstore/internal/media"
+	"github.com/sovira/vodstore/internal/testbrowser"
 	"github.com/sovira/vodstore/internal/testcluster"
 )
 
@@ -23,7 +24,8 @@ func TestEveryFormatPlaysAndDownloadsUnchanged(t *testing.T) {
 	cluster := testcluster.Start(t, localcluster.Config{StorageNodes: 12, Gateways: 1})
 	store, err := cluster.NewClient()
 	require.NoError(t, err)
-	// The limit keeps browsers from exhausting a large machine.
+	chromium := testbrowser.NewProcess(t)
+	// The limit keeps players from exhausting a large machine.
 	slots := make(chan struct{}, 8)
 	for _, f := range fixtures {
 		t.Run(f.name, func(t *testing.T) {
@@ -42,7 +44,7 @@ func TestEveryFormatPlaysAndDownloadsUnchanged(t *testing.T) {
 			playlistURL := cluster.Gateways[0] + record.PlaybackPath
 			t.Run("ffmpeg", func(t *testing.T) { compareWithFFmpeg(t, &f, filepath.Join(path, f.entry), playlistURL) })
 			if !f.isFFmpegOnly {
-				t.Run("chromium", func(t *testing.T) { playInChromium(t, &f, record, playlistURL) })
+				t.Run("chromium", func(t *testing.T) { playInChromium(t, chromium, &f, record, playlistURL) })
 			}
 		})
 	}
