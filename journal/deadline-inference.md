@@ -16,7 +16,10 @@ Reading it against real player behaviour showed three faults, each now a case of
 segment of slack. Other requests are seeks, unless the stream skips constantly (parallel fetches, or a load balancer without
 affinity). A stream gets 20 urgent requests at once and 2 a second after that.
 
-Known limits: a seek to exactly the next unrequested segment looks like a prefetch. If a load balancer spreads one stream
+A seek to exactly the next unrequested segment is one in 60 for a 4-minute video, and a prefetch meets a hiccup 30% of the time:
+half of what a p99 allows. It is recognized by arriving early, once the player has kept a steady pace for three requests.
+
+Known limits: before that, such a seek looks like a prefetch. If a load balancer spreads one stream
 over more than about 10 gateways, each of its requests looks like a seek.
 
 | Run (`vodstore bench`, one trial each) | Result |
