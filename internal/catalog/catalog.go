@@ -81,11 +81,3 @@ func (c *Catalog) forEachShard(ctx context.Context, task func(context.Context, *
 	}
 	return group.Wait()
 }
-
-// CheckAvailable returns nil if every shard answers a linearizable read.
-func (c *Catalog) CheckAvailable(ctx context.Context) error {
-	return c.forEachShard(ctx, func(ctx context.Context, shard *shard) error {
-		_, err := shard.Get(ctx, fenceKey)
-		return err
-	})
-}

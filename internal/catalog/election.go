@@ -12,6 +12,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/sovira/vodstore/internal/cluster"
+	"github.com/sovira/vodstore/internal/wait"
 )
 
 const (
@@ -69,8 +70,8 @@ func (c *Catalog) Campaign(ctx context.Context, node cluster.Node) (*Leadership,
 				return leadership, nil
 			}
 		}
-		if err := sleep(ctx, standbyPollInterval); err != nil {
-			return nil, err
+		if !wait.Sleep(ctx, standbyPollInterval) {
+			return nil, ctx.Err()
 		}
 	}
 }
@@ -138,8 +139,8 @@ func (l *Leadership) Maintain(ctx context.Context) error {
 			if errors.Is(err, ErrDeposed) {
 				return err
 			}
-			if err := sleep(ctx, heartbeatInterval); err != nil {
-				return err
+			if !wait.Sleep(ctx, heartbeatInterval) {
+				return ctx.Err()
 			}
 		}
 	})
@@ -186,13 +187,4 @@ func (l *Leadership) updateFenced(ctx context.Context, shard *shard, prepare fun
 		}
 		return next, err
 	})
-}
-
-func sleep(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-time.After(duration):
-		return nil
-	}
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/sovira/vodstore/internal/cluster"
 	"github.com/sovira/vodstore/internal/video"
+	"github.com/sovira/vodstore/internal/wait"
 )
 
 const (
@@ -154,10 +155,7 @@ func (c *Catalog) WatchNodes(ctx context.Context, report func(all []cluster.Node
 				}
 			}
 		}
-		select {
-		case <-ctx.Done():
-		case <-time.After(delay):
-		}
+		wait.Sleep(ctx, delay)
 	}
 }
 

@@ -10,6 +10,8 @@ import (
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/sovira/vodstore/internal/wait"
 )
 
 const (
@@ -65,10 +67,8 @@ func (s *shard) update(ctx context.Context, prepare func(context.Context) (*chan
 		if err != nil && !errors.Is(err, ErrUnavailable) {
 			return fmt.Errorf("write to catalog shard %d: %w", s.index, err)
 		}
-		select {
-		case <-ctx.Done():
+		if !wait.Sleep(ctx, delay+rand.N(delay)) {
 			return s.members.newUnavailableError(ctx.Err())
-		case <-time.After(delay + rand.N(delay)):
 		}
 	}
 }

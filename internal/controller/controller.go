@@ -24,6 +24,7 @@ import (
 	"github.com/sovira/vodstore/internal/node"
 	"github.com/sovira/vodstore/internal/planner"
 	"github.com/sovira/vodstore/internal/policy"
+	"github.com/sovira/vodstore/internal/wait"
 )
 
 const (
@@ -145,7 +146,7 @@ func (p *process) runTerms(ctx context.Context) error {
 		resignContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), resignTimeout)
 		_ = leadership.Resign(resignContext) // Without it, a standby takes over a few seconds later.
 		cancel()
-		sleep(ctx, handoverDelay)
+		wait.Sleep(ctx, handoverDelay)
 	}
 }
 
@@ -163,14 +164,6 @@ func (p *process) serveProbe(ctx context.Context, request *control.ProbeRequest)
 	}
 	group.Wait()
 	return &control.ProbeResult{ReachableCount: int(reachableCount.Load())}, nil
-}
-
-// sleep returns after duration or when ctx ends.
-func sleep(ctx context.Context, duration time.Duration) {
-	select {
-	case <-ctx.Done():
-	case <-time.After(duration):
-	}
 }
 
 // signal sends on a channel of capacity 1 unless a signal is already waiting.

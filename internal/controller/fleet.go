@@ -10,6 +10,7 @@ import (
 	"github.com/sovira/vodstore/internal/cluster"
 	"github.com/sovira/vodstore/internal/control"
 	"github.com/sovira/vodstore/internal/video"
+	"github.com/sovira/vodstore/internal/wait"
 )
 
 const (
@@ -212,7 +213,7 @@ func (f *fleet) waitForFirstPolls(ctx context.Context) {
 		if view.upCount > upCount {
 			upCount, progressAt = view.upCount, time.Now()
 		}
-		sleep(ctx, firstPollTimeout/10)
+		wait.Sleep(ctx, firstPollTimeout/10)
 	}
 }
 

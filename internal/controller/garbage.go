@@ -13,6 +13,7 @@ import (
 	"github.com/sovira/vodstore/internal/catalog"
 	"github.com/sovira/vodstore/internal/control"
 	"github.com/sovira/vodstore/internal/video"
+	"github.com/sovira/vodstore/internal/wait"
 )
 
 const (
@@ -54,7 +55,7 @@ func (s *garbageState) isSuspended() bool {
 func (l *leader) runCollector(ctx context.Context, shardIndex int) {
 	for ctx.Err() == nil {
 		l.logFailure(ctx, "garbage collection", l.collect(ctx, shardIndex))
-		sleep(ctx, collectInterval)
+		wait.Sleep(ctx, collectInterval)
 	}
 }
 
@@ -163,13 +164,13 @@ func (l *leader) runExpiry(ctx context.Context, shardIndex int) {
 		err := l.expire(ctx, shardIndex, now, includesTombstones)
 		l.logFailure(ctx, "expiry", err)
 		if err != nil {
-			sleep(ctx, expiryInterval)
+			wait.Sleep(ctx, expiryInterval)
 			continue
 		}
 		if includesTombstones {
 			nextTombstoneScan = now.Add(tombstoneInterval)
 		}
-		sleep(ctx, max(expiryInterval, time.Since(now)*scanCostFactor))
+		wait.Sleep(ctx, max(expiryInterval, time.Since(now)*scanCostFactor))
 	}
 }
 

@@ -9,8 +9,8 @@ import (
 
 	"github.com/sovira/vodstore/internal/cluster"
 	"github.com/sovira/vodstore/internal/control"
-	"github.com/sovira/vodstore/internal/node"
 	"github.com/sovira/vodstore/internal/video"
+	"github.com/sovira/vodstore/internal/wait"
 )
 
 const (
@@ -131,7 +131,7 @@ func (l *leader) pollPeer(entry *peer) {
 			}
 		case <-entry.notify:
 			_, _ = callGateway(l, entry, control.NotifyGateway) // The next poll repeats what failed.
-			sleep(entry.ctx, minNotifyInterval)
+			wait.Sleep(entry.ctx, minNotifyInterval)
 		}
 	}
 }
@@ -176,7 +176,7 @@ func (l *leader) applyGatewayReport(gatewayName string, report *control.GatewayR
 // to try some of them, and resigns if the standby reaches most of those.
 func (l *leader) pollStandby(standby *peer) {
 	isolatedCount := 0
-	node.Repeat(standby.ctx, pollInterval, func() {
+	wait.Repeat(standby.ctx, pollInterval, func() {
 		var request control.ProbeRequest
 		if view := l.fleet.getView(); view.isMostlyDown() {
 			down := slices.DeleteFunc(slices.Clone(view.registered), func(server *server) bool { return server.failureCount == 0 })

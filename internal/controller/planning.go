@@ -10,9 +10,9 @@ import (
 
 	"github.com/sovira/vodstore/internal/catalog"
 	"github.com/sovira/vodstore/internal/control"
-	"github.com/sovira/vodstore/internal/node"
 	"github.com/sovira/vodstore/internal/planner"
 	"github.com/sovira/vodstore/internal/video"
+	"github.com/sovira/vodstore/internal/wait"
 )
 
 const (
@@ -62,9 +62,9 @@ func (s *planningState) getUploadWeight(id video.NodeID) float64 {
 }
 
 func (l *leader) runPlanner(ctx context.Context) {
-	node.Repeat(ctx, pollInterval, func() {
+	wait.Repeat(ctx, pollInterval, func() {
 		l.peers.forEachGateway(func(gateway *peer) { signal(gateway.pollNow) })
-		sleep(ctx, reportWait)
+		wait.Sleep(ctx, reportWait)
 		view := l.fleet.getView()
 		input := l.planning.takeInput(view)
 		output := l.planner.Step(input)
@@ -158,7 +158,7 @@ func (l *leader) loadPlacements(ctx context.Context, references []video.Referenc
 }
 
 func (l *leader) runPremiereLoader(ctx context.Context) {
-	node.Repeat(ctx, pollInterval, func() { l.logFailure(ctx, "loading premieres", l.loadPremieres(ctx)) })
+	wait.Repeat(ctx, pollInterval, func() { l.logFailure(ctx, "loading premieres", l.loadPremieres(ctx)) })
 }
 
 func (l *leader) loadPremieres(ctx context.Context) error {

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/sovira/vodstore/internal/control"
-	"github.com/sovira/vodstore/internal/node"
 	"github.com/sovira/vodstore/internal/video"
+	"github.com/sovira/vodstore/internal/wait"
 )
 
 // pollStorage polls one node until it leaves the registry.
@@ -33,8 +33,8 @@ func (l *leader) pollStorage(polled *polledServer) {
 		}
 	}
 	poll()
-	sleep(polled.ctx, rand.N(pollInterval)) // spreads the polls of a large fleet over the interval
-	node.Repeat(polled.ctx, pollInterval, poll)
+	wait.Sleep(polled.ctx, rand.N(pollInterval)) // spreads the polls of a large fleet over the interval
+	wait.Repeat(polled.ctx, pollInterval, poll)
 }
 
 // callStorage invokes a procedure, and gives up after timeout or when the node is found down.

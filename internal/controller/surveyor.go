@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/sovira/vodstore/internal/cluster"
-	"github.com/sovira/vodstore/internal/node"
 	"github.com/sovira/vodstore/internal/video"
+	"github.com/sovira/vodstore/internal/wait"
 )
 
 const (
@@ -56,7 +56,7 @@ type surveyor struct {
 
 func (l *leader) runSurveys(ctx context.Context) {
 	s := &surveyor{leader: l, audits: map[video.NodeID]*auditState{}}
-	node.Repeat(ctx, surveyCheckInterval, func() {
+	wait.Repeat(ctx, surveyCheckInterval, func() {
 		view := l.fleet.getView()
 		conditions := make(map[video.NodeID]nodeCondition, len(view.registered))
 		for _, server := range view.registered {

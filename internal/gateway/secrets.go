@@ -12,8 +12,8 @@ import (
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/credentials"
-	"github.com/sovira/vodstore/internal/node"
 	"github.com/sovira/vodstore/internal/signing"
+	"github.com/sovira/vodstore/internal/wait"
 )
 
 const secretsReloadInterval = 2 * time.Second
@@ -41,7 +41,7 @@ func (g *gateway) loadSecrets() error {
 }
 
 func (g *gateway) reloadSecrets(ctx context.Context) {
-	node.Repeat(ctx, secretsReloadInterval, func() {
+	wait.Repeat(ctx, secretsReloadInterval, func() {
 		if err := g.loadSecrets(); err != nil {
 			g.node.Logger.Error("keeping the previous secrets", "error", err)
 		}

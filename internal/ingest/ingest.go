@@ -21,6 +21,7 @@ import (
 	"github.com/sovira/vodstore/internal/media"
 	"github.com/sovira/vodstore/internal/optimizer"
 	"github.com/sovira/vodstore/internal/video"
+	"github.com/sovira/vodstore/internal/wait"
 )
 
 // resolveTimeout bounds the attempts to learn the outcome of a commit or an abort.
@@ -108,12 +109,7 @@ func (u *upload) write(ctx context.Context, source *io.SectionReader) error {
 }
 
 func (u *upload) renewIntent(ctx context.Context, reference video.Reference, cancel context.CancelCauseFunc) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(catalog.UploadRenewInterval):
-		}
+	for wait.Sleep(ctx, catalog.UploadRenewInterval) {
 		// Other errors are harmless: the commit fails if the intent has expired by then.
 		if u.hasIntent.Load() && errors.Is(u.Catalog.UpdateUpload(ctx, reference, nil), catalog.ErrUploadAborted) {
 			cancel(fmt.Errorf("%w: its intent expired", ErrUnavailable))

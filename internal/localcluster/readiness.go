@@ -15,6 +15,7 @@ import (
 	"github.com/sovira/vodstore/internal/control"
 	"github.com/sovira/vodstore/internal/credentials"
 	"github.com/sovira/vodstore/internal/video"
+	"github.com/sovira/vodstore/internal/wait"
 )
 
 const (
@@ -44,10 +45,8 @@ func (c *Cluster) WaitUntilReady(ctx context.Context) error {
 		if err == nil {
 			return nil
 		}
-		select {
-		case <-ctx.Done():
+		if !wait.Sleep(ctx, pollInterval) {
 			return fmt.Errorf("the cluster in %s is not ready: %w", c.Directory, err)
-		case <-time.After(pollInterval):
 		}
 	}
 }

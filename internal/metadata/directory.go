@@ -15,6 +15,7 @@ import (
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 
 	"github.com/sovira/vodstore/internal/credentials"
+	"github.com/sovira/vodstore/internal/fsync"
 )
 
 const (
@@ -111,18 +112,5 @@ func writeOwner(directory string, owner directoryOwner) error {
 	if err := renameio.WriteFile(filepath.Join(directory, ownerFile), append(text, '\n'), 0o600, renameio.WithTempDir(directory)); err != nil {
 		return err
 	}
-	return syncDirectories(directory, filepath.Dir(directory))
-}
-
-func syncDirectories(paths ...string) error {
-	for _, path := range paths {
-		directory, err := os.Open(path)
-		if err != nil {
-			return err
-		}
-		if err := errors.Join(directory.Sync(), directory.Close()); err != nil {
-			return err
-		}
-	}
-	return nil
+	return fsync.SyncPaths(directory, filepath.Dir(directory))
 }

@@ -25,6 +25,7 @@ import (
 	"github.com/sovira/vodstore/internal/catalog"
 	"github.com/sovira/vodstore/internal/control"
 	"github.com/sovira/vodstore/internal/credentials"
+	"github.com/sovira/vodstore/internal/fsync"
 )
 
 // initialPosition is the end of the log of a replica that Initialize has created.
@@ -108,7 +109,7 @@ func (f *replicaFiles) install(database io.Reader) error {
 	if err := f.writeLog(staging, position); err != nil {
 		return err
 	}
-	if err := syncDirectories(datadir.ToSnapDir(staging), datadir.ToMemberDir(staging), staging); err != nil {
+	if err := fsync.SyncPaths(datadir.ToSnapDir(staging), datadir.ToMemberDir(staging), staging); err != nil {
 		return err
 	}
 	if err := os.Rename(f.directory, replaced); err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -117,7 +118,7 @@ func (f *replicaFiles) install(database io.Reader) error {
 	if err := os.Rename(staging, f.directory); err != nil {
 		return err
 	}
-	return errors.Join(syncDirectories(filepath.Dir(f.directory)), os.RemoveAll(replaced))
+	return errors.Join(fsync.SyncPaths(filepath.Dir(f.directory)), os.RemoveAll(replaced))
 }
 
 func writeFile(path string, content io.Reader) error {

@@ -15,6 +15,7 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 
 	"github.com/sovira/vodstore/internal/catalog"
+	"github.com/sovira/vodstore/internal/fsync"
 )
 
 // A replica's incarnation is kept in a file beside its directory, because the start-up procedure
@@ -50,5 +51,5 @@ func (r *replica) saveIncarnation(ctx context.Context, server *etcdserver.EtcdSe
 	r.mutex.Lock()
 	r.status.Incarnation = fence.Incarnation
 	r.mutex.Unlock()
-	return syncDirectories(filepath.Dir(path))
+	return fsync.SyncPaths(filepath.Dir(path))
 }

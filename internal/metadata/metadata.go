@@ -21,6 +21,7 @@ import (
 	"github.com/sovira/vodstore/internal/control"
 	"github.com/sovira/vodstore/internal/credentials"
 	"github.com/sovira/vodstore/internal/node"
+	"github.com/sovira/vodstore/internal/wait"
 )
 
 const (
@@ -100,7 +101,7 @@ func Run(ctx context.Context, config Config) error {
 			return nil
 		})
 	}
-	node.Repeat(ctx, readinessCheckInterval, func() { process.Ready.Store(self.getStatus().IsServing()) })
+	wait.Repeat(ctx, readinessCheckInterval, func() { process.Ready.Store(self.getStatus().IsServing()) })
 	return group.Wait()
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/sovira/vodstore/internal/catalog"
 	"github.com/sovira/vodstore/internal/control"
 	"github.com/sovira/vodstore/internal/credentials"
+	"github.com/sovira/vodstore/internal/wait"
 )
 
 const recoveryPollInterval = 200 * time.Millisecond
@@ -43,10 +44,8 @@ func Recover(ctx context.Context, identity *credentials.Credentials) error {
 				return fmt.Errorf("force recovery of %s: %w", status.Name, err)
 			}
 		}
-		select {
-		case <-ctx.Done():
+		if !wait.Sleep(ctx, recoveryPollInterval) {
 			return ctx.Err()
-		case <-time.After(recoveryPollInterval):
 		}
 	}
 }

@@ -15,6 +15,7 @@ import (
 
 	"github.com/sovira/vodstore/internal/control"
 	"github.com/sovira/vodstore/internal/credentials"
+	"github.com/sovira/vodstore/internal/wait"
 )
 
 const statusTimeout = time.Second
@@ -119,10 +120,8 @@ func (r *replica) prepareFiles(ctx context.Context) error {
 		case actionWait:
 			delay = waits.NextBackOff()
 		}
-		select {
-		case <-ctx.Done():
+		if !wait.Sleep(ctx, delay) {
 			return nil
-		case <-time.After(delay):
 		}
 	}
 }

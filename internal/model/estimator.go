@@ -44,9 +44,6 @@ type sample struct {
 	bin       uint16
 }
 
-// NewEstimator returns an Estimator without samples.
-func NewEstimator() *Estimator { return &Estimator{} }
-
 // Add records an operation that left the queue at startedAt, on any monotonic clock, and then
 // occupied its channel for serviceTime.
 func (e *Estimator) Add(startedAt, serviceTime time.Duration) {

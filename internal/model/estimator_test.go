@@ -42,7 +42,7 @@ func TestEstimatorRecoversParameters(t *testing.T) {
 	} {
 		var worstShift, worstExpMean float64
 		for seed := range uint64(20) {
-			random, estimator := rand.New(rand.NewPCG(seed, 2)), NewEstimator()
+			random, estimator := rand.New(rand.NewPCG(seed, 2)), new(Estimator)
 			for range 4000 {
 				addSample(estimator, drawServiceTime(service, random))
 			}
@@ -71,7 +71,7 @@ func TestEstimatorFollowsChanges(t *testing.T) {
 		"same mean":       {base, newService(1, 0.008, 0.002, 0.01), 10, 0.15},
 	} {
 		for seed := range uint64(10) {
-			random, estimator := rand.New(rand.NewPCG(seed, 3)), NewEstimator()
+			random, estimator := rand.New(rand.NewPCG(seed, 3)), new(Estimator)
 			runServer(estimator, change.before, 60, random)
 			fitted := runServer(estimator, change.after, change.seconds, random)
 			assert.InEpsilon(t, change.after.Shift+change.after.ExpMean, fitted.Shift+fitted.ExpMean, change.tolerance, "%s, seed %d", name, seed)
@@ -82,7 +82,7 @@ func TestEstimatorFollowsChanges(t *testing.T) {
 
 func TestEstimatorRetainsStationarySamplesAcrossPause(t *testing.T) {
 	service := newService(1, 0.004, 0.006, 0.01)
-	random, estimator := rand.New(rand.NewPCG(1, 4)), NewEstimator()
+	random, estimator := rand.New(rand.NewPCG(1, 4)), new(Estimator)
 	runServer(estimator, service, 700, random)
 	addSample(estimator, 60)
 	assert.InEpsilon(t, service.Rate(), runServer(estimator, service, 10, random).Rate(), 0.05)
@@ -92,7 +92,7 @@ func TestEstimatorRetainsStationarySamplesAcrossPause(t *testing.T) {
 
 func TestEstimatorIsStableUnderBurstsOnManyChannels(t *testing.T) {
 	service := newService(64, 0.008, 0.012, 0.01)
-	random, estimator := rand.New(rand.NewPCG(1, 8)), NewEstimator()
+	random, estimator := rand.New(rand.NewPCG(1, 8)), new(Estimator)
 	type operation struct{ start, end float64 }
 	var operations []operation
 	for burstStart := 0.0; burstStart < 100; burstStart += 2.3 {
@@ -141,7 +141,7 @@ func TestEstimatorAcceptsDegenerateInput(t *testing.T) {
 }
 
 func BenchmarkEstimatorFit(b *testing.B) {
-	service, random, estimator := newService(1, 0.004, 0.006, 0.01), rand.New(rand.NewPCG(1, 6)), NewEstimator()
+	service, random, estimator := newService(1, 0.004, 0.006, 0.01), rand.New(rand.NewPCG(1, 6)), new(Estimator)
 	runServer(estimator, service, 700, random)
 	for b.Loop() {
 		addSample(estimator, drawServiceTime(service, random))

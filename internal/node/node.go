@@ -162,16 +162,3 @@ func RunHTTPServer(ctx context.Context, server *http.Server, serve func() error)
 	}
 	return server.Close()
 }
-
-// Repeat calls task at once and then every interval, until ctx ends.
-func Repeat(ctx context.Context, interval time.Duration, task func()) {
-	ticker := time.NewTicker(interval)
-	defer ticker.Stop()
-	for ctx.Err() == nil {
-		task()
-		select {
-		case <-ctx.Done():
-		case <-ticker.C:
-		}
-	}
-}

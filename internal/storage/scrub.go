@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/sovira/vodstore/internal/diskqueue"
+	"github.com/sovira/vodstore/internal/wait"
 )
 
 const (
@@ -68,9 +69,6 @@ func (s *server) scrubCopies(ctx context.Context) {
 // sleepUntil returns at dueAt or when ctx ends, and at once if dueAt is within minScrubSleep.
 func sleepUntil(ctx context.Context, dueAt time.Time) {
 	if delay := time.Until(dueAt); delay > minScrubSleep {
-		select {
-		case <-time.After(delay):
-		case <-ctx.Done():
-		}
+		wait.Sleep(ctx, delay)
 	}
 }

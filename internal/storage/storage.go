@@ -23,6 +23,7 @@ import (
 	"github.com/sovira/vodstore/internal/nonblock"
 	"github.com/sovira/vodstore/internal/policy"
 	"github.com/sovira/vodstore/internal/transport"
+	"github.com/sovira/vodstore/internal/wait"
 )
 
 const (
@@ -202,13 +203,13 @@ func (s *server) maintain(ctx context.Context) {
 		return
 	}
 	for diskIndex := range s.config.DataDir {
-		go node.Repeat(ctx, probeInterval, func() { s.store.ProbeDisk(diskIndex) })
+		go wait.Repeat(ctx, probeInterval, func() { s.store.ProbeDisk(diskIndex) })
 	}
 	if s.config.ScrubRate > 0 {
-		go node.Repeat(ctx, minScrubPassTime, func() { s.scrubCopies(ctx) })
+		go wait.Repeat(ctx, minScrubPassTime, func() { s.scrubCopies(ctx) })
 	}
-	go node.Repeat(ctx, fileCacheLifetime, s.store.CloseStaleFiles)
-	node.Repeat(ctx, measureInterval, func() {
+	go wait.Repeat(ctx, fileCacheLifetime, s.store.CloseStaleFiles)
+	wait.Repeat(ctx, measureInterval, func() {
 		s.queue.Measure()
 		for diskIndex := range s.config.DataDir {
 			if s.queue.IsHung(diskIndex) {

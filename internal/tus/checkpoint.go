@@ -6,6 +6,8 @@ import (
 	"os"
 
 	"github.com/google/renameio/v2"
+
+	"github.com/sovira/vodstore/internal/fsync"
 )
 
 const (
@@ -23,7 +25,7 @@ type checkpoint struct {
 
 func (s *spool) writeCheckpoint(uploadID string, durableBytes int64) error {
 	encoded, err := json.Marshal(checkpoint{FormatVersion: checkpointFormatVersion, DurableBytes: durableBytes})
-	if err = errors.Join(err, syncPath(s.formatPath(uploadID))); err != nil {
+	if err = errors.Join(err, fsync.SyncPaths(s.formatPath(uploadID))); err != nil {
 		return err
 	}
 	return renameio.WriteFile(s.formatPath(uploadID)+checkpointSuffix, encoded, 0o600)
@@ -37,12 +39,4 @@ func (s *spool) readCheckpoint(uploadID string) (durableBytes int64) {
 		return 0
 	}
 	return stored.DurableBytes
-}
-
-func syncPath(path string) error {
-	file, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.Sync(), file.Close())
 }

@@ -12,6 +12,7 @@ import (
 	tusd "github.com/tus/tusd/v2/pkg/handler"
 
 	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/internal/fsync"
 )
 
 type upload struct {
@@ -79,7 +80,7 @@ func (s *spool) ingest(ctx context.Context, info tusd.FileInfo) error {
 		return err
 	}
 	// The record must be durable first, or a power loss could leave an upload that consists of zeros.
-	if err := syncPath(s.config.Directory); err != nil {
+	if err := fsync.SyncPaths(s.config.Directory); err != nil {
 		return err
 	}
 	return data.Truncate(0)

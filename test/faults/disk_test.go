@@ -15,6 +15,7 @@ import (
 	"github.com/sovira/vodstore/internal/cluster"
 	"github.com/sovira/vodstore/internal/localcluster"
 	"github.com/sovira/vodstore/internal/video"
+	"github.com/sovira/vodstore/internal/wait"
 )
 
 // listCopyFiles returns the paths of a storage node's fragment files by copy key.
@@ -151,7 +152,7 @@ func (i *injector) watchFiles(ctx context.Context) {
 	for ctx.Err() == nil {
 		startedAt := time.Now()
 		before, _ := listReferences(ctx, i.catalog) // What a failed scan has read is still evidence.
-		sleep(ctx, moveGrace/3)
+		wait.Sleep(ctx, moveGrace/3)
 		var absent []storedFile
 		for _, name := range i.cluster.ListNames(cluster.RoleStorage) {
 			files := listCopyFiles(i.cluster.GetProcess(name))

@@ -16,6 +16,7 @@ import (
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/cluster"
 	"github.com/sovira/vodstore/internal/localcluster"
+	"github.com/sovira/vodstore/internal/wait"
 )
 
 var (
@@ -106,7 +107,7 @@ func (n *injection) replaceDisk(process *localcluster.Process, replace func() er
 			delete(files, key)
 		}
 		lostKeys = slices.Collect(maps.Keys(files))
-		sleep(n.ctx, drawDuration(n.random, 0, time.Second))
+		wait.Sleep(n.ctx, drawDuration(n.random, 0, time.Second))
 		return err
 	})
 	if err != nil || len(lostKeys) == 0 {
@@ -136,7 +137,7 @@ func rollBackDisk(n *injection) error {
 		if err := errors.Join(err, n.waitUntilReady()); err != nil {
 			return err
 		}
-		sleep(n.ctx, 3*time.Second)
+		wait.Sleep(n.ctx, 3*time.Second)
 	}
 	return n.replaceDisk(process, func() error {
 		return errors.Join(os.Rename(process.DataDirectory, saved+".next"), os.Rename(saved, process.DataDirectory), os.Rename(saved+".next", saved))

@@ -20,6 +20,7 @@ import (
 	"github.com/sovira/vodstore/internal/control"
 	"github.com/sovira/vodstore/internal/localcluster"
 	"github.com/sovira/vodstore/internal/video"
+	"github.com/sovira/vodstore/internal/wait"
 )
 
 const (
@@ -83,7 +84,7 @@ func (i *injector) run(ctx context.Context) {
 func (i *injector) runLane(ctx context.Context, random *rand.Rand, role cluster.Role, maxPause time.Duration, types []faultType) {
 	for {
 		for _, index := range random.Perm(len(types)) {
-			if sleep(ctx, drawDuration(random, 0, maxPause)); ctx.Err() != nil {
+			if wait.Sleep(ctx, drawDuration(random, 0, maxPause)); ctx.Err() != nil {
 				return
 			}
 			next := &injection{injector: i, ctx: ctx, random: rand.New(rand.NewPCG(random.Uint64(), 0)), role: role}
@@ -188,7 +189,7 @@ var copiesPattern = regexp.MustCompile(`copies_total\{purpose="(\w+)",result="co
 func (i *injector) countCopies(ctx context.Context) map[string]int {
 	totals, previous := map[string]int{}, map[[2]string]int{}
 	scraper := http.Client{Transport: i.nodeClient.Transport, Timeout: time.Second}
-	for ; ctx.Err() == nil; sleep(ctx, time.Second) {
+	for ; ctx.Err() == nil; wait.Sleep(ctx, time.Second) {
 		for _, name := range i.cluster.ListNames(cluster.RoleController) {
 			response, err := scraper.Get("https://" + i.cluster.GetProcess(name).Address + "/metrics")
 			if err != nil {
@@ -210,8 +211,8 @@ func (i *injector) countCopies(ctx context.Context) map[string]int {
 // hold lets the fault last. One in four outlasts the repair delay.
 func (n *injection) hold() {
 	if n.random.IntN(4) == 0 {
-		sleep(n.ctx, drawDuration(n.random, repairDelay, 3*repairDelay))
+		wait.Sleep(n.ctx, drawDuration(n.random, repairDelay, 3*repairDelay))
 	} else {
-		sleep(n.ctx, drawDuration(n.random, 0, 3*time.Second))
+		wait.Sleep(n.ctx, drawDuration(n.random, 0, 3*time.Second))
 	}
 }

@@ -15,6 +15,7 @@ import (
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/client"
+	"github.com/sovira/vodstore/internal/wait"
 )
 
 const (
@@ -61,13 +62,6 @@ func drawDuration(random *rand.Rand, low, high time.Duration) time.Duration {
 	return low + time.Duration(random.Int64N(int64(high-low)))
 }
 
-func sleep(ctx context.Context, duration time.Duration) {
-	select {
-	case <-ctx.Done():
-	case <-time.After(duration):
-	}
-}
-
 func (w *workload) getArchiveID(index int64) string {
 	return fmt.Sprintf("%sarchive-%d", w.prefix, index)
 }
@@ -109,7 +103,7 @@ func (w *workload) run(ctx context.Context) {
 	var group sync.WaitGroup
 	repeat := func(random *rand.Rand, meanPause time.Duration, act func(*rand.Rand)) {
 		group.Go(func() {
-			for ; ctx.Err() == nil; sleep(ctx, drawDuration(random, 0, 2*meanPause)) {
+			for ; ctx.Err() == nil; wait.Sleep(ctx, drawDuration(random, 0, 2*meanPause)) {
 				act(random)
 			}
 		})
@@ -187,8 +181,8 @@ func (w *workload) play(ctx context.Context, random *rand.Rand, gateway, id stri
 		case draw < 18:
 			index = random.IntN(len(started.segmentPaths)) - 1
 		case draw < 19:
-			sleep(ctx, drawDuration(random, time.Second, 6*time.Second))
+			wait.Sleep(ctx, drawDuration(random, time.Second, 6*time.Second))
 		}
-		sleep(ctx, *clientPause/10)
+		wait.Sleep(ctx, *clientPause/10)
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/sovira/vodstore/internal/bench/report"
 	"github.com/sovira/vodstore/internal/bench/scenario"
 	"github.com/sovira/vodstore/internal/bench/workload"
+	"github.com/sovira/vodstore/internal/wait"
 )
 
 // Grace is how long the load continues after the measurement, so that the last starts and seeks
@@ -27,10 +28,7 @@ func (c Clock) Now() time.Duration { return time.Since(c.Origin) }
 // SleepUntil returns at the given time, or with false when ctx ends.
 func (c Clock) SleepUntil(ctx context.Context, at time.Duration) bool {
 	if delay := at - c.Now(); delay > 0 {
-		select {
-		case <-time.After(delay):
-		case <-ctx.Done():
-		}
+		wait.Sleep(ctx, delay)
 	}
 	return ctx.Err() == nil
 }
