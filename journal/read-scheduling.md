@@ -70,7 +70,7 @@ A cell is the larger of p99 startup and p99 seek, in seconds; bold fails the lim
 ### Two invalid trials, and their cause
 
 Two trials reached only 0.66 and 0.74, and the rebalancer had started 40-100 moves before their load began. I first blamed the
-moves, then the estimator. Logging the upload weights showed the cause in this code: during the catalog's upload the gateway was
+moves, then the estimator. Logging the upload weights showed the likely cause in this code: during the catalog's upload the gateway was
 short of CPU time just when its idle heartbeats went out, and suspected healthy servers. In 15 of 18 set-ups that affected 6-21% of the
 placement decisions. Waiting 1 s longer was not enough (still 14 of 18 set-ups, up to 24%). Uploads and admission now disregard a
 node only if a *read* has waited for it; that version was not measured in the same way. The `model,feedback` cell is a repetition.
@@ -108,4 +108,6 @@ viewers and, after waiting 3.5 s, passed the starts too. They now have their own
 | 4 of 24 servers (8-32 ms) killed at load 0.67, seeds 1 and 2 | 12 and 9 starts refused | 17 and 0 refused |
 
 The last row still fails, without a stall: a hot video's four fastest servers are about a quarter of that fleet. On 16 servers,
-72 of 99 starts were refused. Only the 40% share was tried.
+72 of 99 starts were refused. A repetition on 24 servers refused 40 starts, and without admission carried only 0.47: videos that are
+down to 8 fragments force reads from the slowest servers until they are repaired. With *equal* servers, 24 pass; 16 refuse 15 of 97
+starts, and pass without admission. Repairing the most watched videos in the expedited class might close this gap; it was not built. Only the 40% share was tried.
