@@ -26,7 +26,7 @@ const (
 	callTimeout = 10 * time.Second
 	// A read asks the next member after 4 times the recent mean latency, within these limits, so
 	// that members that are all slow do not also get every read.
-	minHedgeDelay, maxHedgeDelay = 30 * time.Millisecond, 200 * time.Millisecond
+	minHedgeDelay, maxHedgeDelay = 10 * time.Millisecond, 200 * time.Millisecond
 	// retryDelay separates two attempts of one read on the same member.
 	retryDelay       = 25 * time.Millisecond
 	maxResponseBytes = 64 << 20
