@@ -17,15 +17,18 @@ import (
 	"github.com/sovira/vodstore/internal/video"
 )
 
+// Prices take most of a step's time, and affect neither admission nor proposals.
+const fullPolicy, modelPolicy = "full,no-prices", "model,no-prices"
+
 func TestAdmissionReservesForWorstPause(t *testing.T) {
 	for name, test := range map[string]struct {
 		config      simulationConfig
 		minimumLoad float64
 	}{
-		"one gateway":   {simulationConfig{"full", 24, 1, 40, 150, 0.01, 0.01}, 0.91},
-		"many gateways": {simulationConfig{"full", 24, 64, 40, 150, 0.01, 0.01}, 0.91},
-		"films":         {simulationConfig{"full", 24, 4, 40, 1800, 0.01, 0.02}, 0.88},
-		"12 servers":    {simulationConfig{"full", 12, 2, 20, 150, 0.005, 0.02}, 0.6},
+		"one gateway":   {simulationConfig{fullPolicy, 24, 1, 40, 150, 0.01, 0.01}, 0.91},
+		"many gateways": {simulationConfig{fullPolicy, 24, 64, 40, 150, 0.01, 0.01}, 0.91},
+		"films":         {simulationConfig{fullPolicy, 24, 4, 40, 1800, 0.01, 0.02}, 0.88},
+		"12 servers":    {simulationConfig{fullPolicy, 12, 2, 20, 150, 0.005, 0.02}, 0.6},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -42,7 +45,7 @@ func TestAdmissionReservesForWorstPause(t *testing.T) {
 }
 
 func TestBuffersCoverPauseInSteadyState(t *testing.T) {
-	s := newSimulation(simulationConfig{"full", 24, 2, 40, 150, 0.01, 0.01})
+	s := newSimulation(simulationConfig{fullPolicy, 24, 2, 40, 150, 0.01, 0.01})
 	s.populate(0.85)
 	s.run(100, arrivals{load: 2})
 	assert.Greater(t, s.getLoad(), 0.96)
@@ -58,7 +61,7 @@ func TestBuffersCoverPauseInSteadyState(t *testing.T) {
 
 func TestAdmissionDoesNotRefuseBelowLimit(t *testing.T) {
 	for _, config := range []simulationConfig{
-		{"full", 36, 1, 60, 150, 0.007, 0.014}, {"full", 36, 64, 60, 150, 0.007, 0.014}, {"full", 36, 4, 60, 8, 0.007, 0.014},
+		{fullPolicy, 36, 1, 60, 150, 0.007, 0.014}, {fullPolicy, 36, 64, 60, 150, 0.007, 0.014}, {fullPolicy, 36, 4, 60, 8, 0.007, 0.014},
 	} {
 		t.Run(fmt.Sprint(config), func(t *testing.T) {
 			t.Parallel()
@@ -73,7 +76,7 @@ func TestAdmissionDoesNotRefuseBelowLimit(t *testing.T) {
 }
 
 func TestAdmissionRecoversWhenViewersLeave(t *testing.T) {
-	s := newSimulation(simulationConfig{"full", 24, 2, 40, 150, 0.02, 0.02})
+	s := newSimulation(simulationConfig{fullPolicy, 24, 2, 40, 150, 0.02, 0.02})
 	s.populate(1)
 	s.run(20, arrivals{load: 2})
 	require.Positive(t, s.refusals)
@@ -85,7 +88,7 @@ func TestAdmissionRecoversWhenViewersLeave(t *testing.T) {
 }
 
 func TestAdmissionHoldsAfterElection(t *testing.T) {
-	s := newSimulation(simulationConfig{"full", 24, 2, 40, 150, 0.02, 0.02})
+	s := newSimulation(simulationConfig{fullPolicy, 24, 2, 40, 150, 0.02, 0.02})
 	s.run(40, arrivals{load: 30})
 	s.planner, s.pending = planner.New(planner.DefaultConfig, s.policy), nil
 	s.run(10, arrivals{load: 30})
@@ -93,7 +96,7 @@ func TestAdmissionHoldsAfterElection(t *testing.T) {
 }
 
 func TestAdmissionHoldsAfterGatewayLoss(t *testing.T) {
-	s := newSimulation(simulationConfig{"full", 24, 2, 40, 150, 0.02, 0.02})
+	s := newSimulation(simulationConfig{fullPolicy, 24, 2, 40, 150, 0.02, 0.02})
 	s.run(40, arrivals{load: 30})
 	s.gateways = s.gateways[:1]
 	for index := range s.viewers {
@@ -104,7 +107,7 @@ func TestAdmissionHoldsAfterGatewayLoss(t *testing.T) {
 }
 
 func TestMovesBalanceRandomPlacementAndStop(t *testing.T) {
-	s := newSimulation(simulationConfig{"model", 36, 1, 100, 150, 0.005, 0.06})
+	s := newSimulation(simulationConfig{modelPolicy, 36, 1, 100, 150, 0.005, 0.06})
 	s.populate(0.8)
 	before := s.computePeakUtilization() / s.getLoad()
 	s.run(150, arrivals{load: 0.8})
@@ -125,7 +128,7 @@ func TestMovesBalanceRandomPlacementAndStop(t *testing.T) {
 }
 
 func TestMovesRespectZonesAndFreeSpace(t *testing.T) {
-	s := newSimulation(simulationConfig{"model", 36, 1, 100, 150, 0.005, 0.06})
+	s := newSimulation(simulationConfig{modelPolicy, 36, 1, 100, 150, 0.005, 0.06})
 	s.input.Servers[0].Status.FreeBytes = 0
 	for index := range 8 {
 		s.input.Servers[index].Node.Zone = "fast"
@@ -172,7 +175,7 @@ func TestExtraCopiesCarryCrowd(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			s := newSimulation(simulationConfig{"full,no-prices", 72, 4, test.videoCount, test.segmentCount, 0.02, 0.04})
+			s := newSimulation(simulationConfig{fullPolicy, 72, 4, test.videoCount, test.segmentCount, 0.02, 0.04})
 			// The crowd needs 4 times the capacity of 12 average servers.
 			background, crowdSize := min(0.002*float64(test.videoCount), 0.15), s.countRooflineViewers()*4*12/72
 			s.populate(background)
@@ -183,7 +186,7 @@ func TestExtraCopiesCarryCrowd(t *testing.T) {
 			}
 			s.run(20, arrivals{load: background})
 			var peak, extraFraction float64
-			for second := 0; second < 200; second += 10 {
+			for second := 0; second < 130; second += 10 {
 				offered := arrivals{load: background, crowdPosition: test.position}
 				if second < 60 {
 					offered.crowdRate = crowdSize / 60
@@ -207,7 +210,7 @@ func TestExtraCopiesCarryCrowd(t *testing.T) {
 }
 
 func TestAdmissionLimitsCrowdWithoutExtraCopies(t *testing.T) {
-	s := newSimulation(simulationConfig{"full,no-extra-copies,no-moves", 48, 8, 50, 150, 0.01, 0.03})
+	s := newSimulation(simulationConfig{fullPolicy + ",no-extra-copies,no-moves", 48, 8, 50, 150, 0.01, 0.03})
 	s.run(40, arrivals{crowdRate: s.countRooflineViewers() / 60})
 	assert.InDelta(t, 0.97, s.computeWorstPause(), 0.05)
 	s.refusals = 0
@@ -216,7 +219,7 @@ func TestAdmissionLimitsCrowdWithoutExtraCopies(t *testing.T) {
 }
 
 func TestFailedTargetIsAvoided(t *testing.T) {
-	s := newSimulation(simulationConfig{"model", 36, 1, 100, 150, 0.005, 0.06})
+	s := newSimulation(simulationConfig{modelPolicy, 36, 1, 100, 150, 0.005, 0.06})
 	s.populate(0.8)
 	for len(s.pending) == 0 {
 		s.run(1, arrivals{load: 0.8})

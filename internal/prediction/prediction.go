@@ -22,9 +22,9 @@ const (
 	lateFraction = 0.01
 	// settledLoad is the load at which the placement is optimized for the capacity estimate.
 	settledLoad = 0.9
-	// adaptiveUtilization is the utilization of the busiest servers up to which a policy that
-	// responds to queue lengths starts streams in time (journal/capacity-prediction.md).
-	adaptiveUtilization = 0.93
+	// The utilizations of the busiest servers up to which the comparison policies that respond to
+	// queues start streams in time. They are fitted to runs (journal/capacity-prediction.md).
+	rankedUtilization, readAllUtilization = 0.98, 0.87
 )
 
 // Prediction is the result for one scenario. It assumes no cache and no fault.
@@ -75,10 +75,13 @@ func Predict(s *scenario.Scenario, config planner.Config) (Prediction, error) {
 // findCapacity returns the highest smooth load of a cluster that has settled at settledLoad.
 func (c *fluidCluster) findCapacity(selected policy.Policy, roofline float64) (load float64, limit string) {
 	statistics := c.planner.GetStatistics()
-	load, limit = adaptiveUtilization*settledLoad/statistics.PeakUtilization, "the busiest servers' read rates"
-	if selected.Feedback && selected.Deadlines {
-		load /= adaptiveUtilization
-	} else if !selected.Feedback && selected.Selection != policy.SelectRanked && selected.Selection != policy.SelectAll {
+	load, limit = settledLoad/statistics.PeakUtilization, "the busiest servers' read rates"
+	switch {
+	case selected.Selection == policy.SelectRanked:
+		load *= rankedUtilization
+	case selected.Selection == policy.SelectAll:
+		load *= readAllUtilization
+	case !selected.Feedback && !selected.Deadlines:
 		sources, _ := c.listSources(selected)
 		load, limit = model.FindRoot(0, 1, func(load float64) float64 {
 			return math.Log(model.NewLatencyBound(scaleSources(sources, load*roofline)).ComputeTail(model.StartupSeconds)/lateFraction + 1e-300)
