@@ -16,6 +16,9 @@ const (
 	// the forecast rate, or when copies of hysteresis times its priority need its bytes.
 	hysteresis = 2
 	retention  = 30 * time.Second
+	// liveFraction of the byte budget is for readable copies. The rest lets a crowd get its next
+	// copies while those behind it await deletion.
+	liveFraction = 0.75
 	// minimumExtraFraction of a video's reads must be in excess before it gets extra copies.
 	minimumExtraFraction = 0.15
 	// minimumHotRate keeps a few viewers of a small or slow cluster from causing copies.
@@ -64,7 +67,7 @@ func (p *Planner) proposeExtraCopies() []Proposal {
 	for _, extra := range copies {
 		placement := extra.state.placement
 		bytes := computeCopyBytes(placement, extra.copy.Range)
-		fits := rankedBytes+bytes <= budget && rankedCounts[extra.state] < maxExtrasPerVideo
+		fits := float64(rankedBytes+bytes) <= liveFraction*float64(budget) && rankedCounts[extra.state] < maxExtrasPerVideo
 		if fits {
 			rankedBytes += bytes
 			rankedCounts[extra.state]++

@@ -209,6 +209,21 @@ func TestExtraCopiesCarryCrowd(t *testing.T) {
 	}
 }
 
+func TestCrowdKeepsBuffersWhenBudgetIsTooSmall(t *testing.T) {
+	s := newSimulation(simulationConfig{fullPolicy, 72, 4, 3, 100, 0.02, 0.04})
+	var drainedSeconds float64
+	for second := 0; second < 130; second += 5 {
+		var offered arrivals
+		if second < 60 {
+			offered.crowdRate = s.countRooflineViewers() * 4 * 12 / 72 / 60
+		}
+		s.run(5, offered)
+		drainedSeconds = max(0, drainedSeconds+5*(1-1/s.computePeakUtilization()))
+		require.Less(t, drainedSeconds, viewerBuffer.Seconds()/3)
+	}
+	assert.Positive(t, s.refusals)
+}
+
 func TestAdmissionLimitsCrowdWithoutExtraCopies(t *testing.T) {
 	s := newSimulation(simulationConfig{fullPolicy + ",no-extra-copies,no-moves", 48, 8, 50, 150, 0.01, 0.03})
 	s.run(40, arrivals{crowdRate: s.countRooflineViewers() / 60})
