@@ -67,6 +67,7 @@ Needless refusals, as the limit changed (`unequal`, 35 s of warm-up, about 250 s
 | Reserve from the measured buffers and remaining times | 17 refused at 0.960 | 10 refused at 0.953 |
 | And 2.5% more for brief peaks (chosen) | none at 0.973 | none at 0.963 |
 
+After the last changes both seeds delivered 0.968, with 2 refusals and none (shared).
 `very-unequal` (seed 113) went from 2 refusals at 0.895 to none at 0.944, and `mixed` (seed 116) from 14 at 0.886 to none at 0.897.
 
 Overload, with the fastest server paused once admission is at its limit:
