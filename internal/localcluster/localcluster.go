@@ -10,16 +10,19 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/gofrs/flock"
 	"github.com/google/renameio/v2"
 
+	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/client"
 	"github.com/sovira/vodstore/internal/cluster"
 	"github.com/sovira/vodstore/internal/policy"
 	"github.com/sovira/vodstore/internal/video"
+	"github.com/sovira/vodstore/internal/wait"
 )
 
 const (
@@ -127,19 +130,27 @@ func (c *Cluster) start(ctx context.Context, config Config) error {
 	return renameio.WriteFile(descriptionPath, append(description, '\n'), 0o600)
 }
 
-// removeFormerGateways deregisters the gateways that an earlier run had and this one has not.
+// removeFormerGateways deregisters the gateways that an earlier run had and this one has not, and
+// returns once they are no longer listed.
 func (c *Cluster) removeFormerGateways(ctx context.Context) error {
 	gateway, err := c.NewClient()
 	if err != nil {
 		return err
 	}
-	for index := len(c.Gateways); ; index++ {
-		name := getProcessName(cluster.RoleGateway, index)
-		if err := gateway.RemoveNode(ctx, name); client.HasStatus(err, http.StatusNotFound) {
-			return nil
-		} else if err != nil {
-			return fmt.Errorf("remove %s of an earlier run: %w", name, err)
+	for {
+		nodes, err := gateway.ListNodes(ctx)
+		former := slices.DeleteFunc(nodes, func(node api.Node) bool {
+			return node.Role != string(cluster.RoleGateway) || slices.Contains(c.ListNames(cluster.RoleGateway), node.Name)
+		})
+		if err != nil || len(former) == 0 {
+			return err
 		}
+		for _, node := range former {
+			if err := gateway.RemoveNode(ctx, node.Name); err != nil && !client.HasStatus(err, http.StatusNotFound) {
+				return fmt.Errorf("remove %s of an earlier run: %w", node.Name, err)
+			}
+		}
+		wait.Sleep(ctx, pollInterval)
 	}
 }
 

@@ -78,7 +78,5 @@ func TestSecondRunUsesItsOwnPortsAndNodeCounts(t *testing.T) {
 	second := startHarness(t, config)
 	require.Empty(t, second.DescribeExits())
 	second.requireContent(t, record, content)
-	require.EventuallyWithT(t, func(t *assert.CollectT) {
-		require.Len(t, second.listNodeStates(t), 3+2+1+13)
-	}, waitTimeout, pollInterval)
+	require.Len(t, second.listNodeStates(t), 3+2+1+13)
 }
