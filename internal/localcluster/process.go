@@ -98,7 +98,8 @@ func (c *Cluster) Restart(name string) error {
 	defer log.Close()
 	command := exec.Command(process.Arguments[0], process.Arguments[1:]...)
 	command.Stdout, command.Stderr = log, log
-	command.SysProcAttr = &processAttributes
+	// Its own process group keeps Ctrl-C from the node, so that Stop decides the order.
+	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
 	if err := command.Start(); err != nil {
 		return fmt.Errorf("start %s: %w", name, err)
 	}

@@ -1,7 +1,0 @@
-//go:build !linux
-
-package localcluster
-
-import "syscall"
-
-var processAttributes = syscall.SysProcAttr{Setpgid: true}
