@@ -37,6 +37,10 @@ A test that had passed 207 faults was thus blind to two of five bugs. Passing ru
 
 No run lost an acknowledged upload or returned a wrong byte.
 
+**Open.** With 400 clients on slow disks, the median upload took 10 to 40 s, and 11 on an unimpaired gateway exceeded the client's 45 s,
+while the median segment took 20 ms. This fits the disk queue's 10% share for uploads; nothing bounds their wait below 512 uploads for each
+gateway. A refusal would be the better answer. The test's timeout is unchanged, so that configuration can fail.
+
 ## Bugs in the test
 
 - "Corruption is not repaired", first case: the stale-file fault copied A over B and then B over A, which left A intact. A fault that

@@ -18,7 +18,7 @@ import (
 	"github.com/sovira/vodstore/api"
 )
 
-// requestTimeout exceeds every timeout of a gateway, so the gateway decides each outcome.
+// requestTimeout exceeds the timeouts of a gateway, so the gateway decides the outcome of a read.
 const requestTimeout = 45 * time.Second
 
 // requester sends each request once and records it. It does not use package client, whose retries
