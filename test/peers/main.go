@@ -19,7 +19,7 @@ import (
 const namespaceVariable = "PEERS_SERVER_CPUS"
 
 type options struct {
-	Suites      []string      `arg:"" optional:"" default:"vodstore,minio,seaweedfs,nginx" enum:"vodstore,minio,seaweedfs,nginx,viewers,operations" help:"What to measure: ${enum}."`
+	Suites      []string      `arg:"" optional:"" enum:"vodstore,minio,seaweedfs,nginx,viewers,operations" help:"What to measure: ${enum} (default: the first four)."`
 	Executable  string        `type:"existingfile" help:"The vodstore binary (default: build ./cmd/vodstore)."`
 	ServerCores int           `default:"12" help:"Cores that all server processes share."`
 	ClientCores int           `default:"8" help:"Other cores, for the load generator."`
@@ -80,6 +80,9 @@ func enterNamespaces(config options) error {
 func runSuites(ctx context.Context, config options, serverCPUs string) error {
 	if err := runCommand("", "ip", "link", "set", "lo", "up"); err != nil {
 		return err
+	}
+	if len(config.Suites) == 0 {
+		config.Suites = []string{"vodstore", "minio", "seaweedfs", "nginx"}
 	}
 	var table results
 	for _, name := range config.Suites {

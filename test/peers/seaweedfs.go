@@ -68,7 +68,9 @@ func (h *harness) encodeVolumes(servers []*exec.Cmd) error {
 			for _, extension := range []string{fmt.Sprintf("ec%02d", shard), "ecx", "vif"} {
 				name := fmt.Sprintf("video_%d.%s", volume, extension)
 				paths, _ := filepath.Glob(filepath.Join(h.directory, "*", name)) // The pattern is valid.
-				if len(paths) == 0 {
+				if len(paths) == 0 && extension == "vif" {
+					continue // The balancer sometimes loses this optional file.
+				} else if len(paths) == 0 {
 					return fmt.Errorf("ec.encode did not produce %s", name)
 				}
 				install := os.Rename
