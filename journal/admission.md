@@ -50,6 +50,24 @@ the current upload had no headroom, and `mixed` refused 14 of 438 starts at 0.89
 With the machine's CPUs oversubscribed 13 times, reads waited in the gateways and not in the disk queues. Stalled viewers read
 less, so admission saw headroom and the stall ratio reached 0.9%. A gateway now also refuses while 3% of its reads are late.
 
+## Four servers die on a small fleet
+
+At load 0.67, killing the hottest video's 4 fastest servers removes a quarter of 16 or 24 servers' capacity, and videos with 8
+fragments left have no choice of server. The best schedule then needs 0.96 to 1.01, so the refusals were not an error of the
+estimate: without admission, buffers shrank by 0.06 s/s on 24 servers. But buffers can bridge about a minute of that. During an
+outage the load may now exceed the limit by the tolerable excess until its 30 s average has caught up. Refusals in the 40 s after
+the fault, with no stall in any run (shared):
+
+| Fleet | Before | After |
+| --- | --- | --- |
+| 24 unequal servers | 46 of 63 starts | 0, 0, and 25 in the first 30 s of a third run |
+| 16 equal servers | 0, 9 | 0, 12 |
+
+Allowing that for a single pause too raised the stall ratio of 8 s buffers under overload to 0.0035%, so it needs two servers down.
+
+This remains a miss: it depends on the placement, and the runs without refusals fail the benchmark's check of buffer loss (0.026
+to 0.067 s/s). Only repair ends the shortage, and it completed 2 of about 600 copies in 155 s, because its sources are saturated.
+
 ## Known limits
 
 - The benchmark's initial viewers begin with full buffers that no gateway delivered, so admission sees them only after 26 s.

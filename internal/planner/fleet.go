@@ -33,10 +33,10 @@ type fleet struct {
 	// utilizations is a moving average of the balanced utilization.
 	utilizations []float64
 	// lastingPeak is a slower average of the highest of them.
-	lastingPeak   float64
-	totalCapacity float64
-	upCount       int
-	storedBytes   int64
+	lastingPeak        float64
+	totalCapacity      float64
+	upCount, downCount int
+	storedBytes        int64
 	// typical is the service model of the median server.
 	typical model.Service
 }
@@ -73,6 +73,8 @@ func (f *fleet) update(servers []Server) {
 		f.storedBytes += server.Status.StoredBytes
 		if server.Up {
 			f.upCount++
+		} else if server.Node.Mode != cluster.ModeDrained {
+			f.downCount++
 		}
 	}
 }

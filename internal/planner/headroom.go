@@ -59,7 +59,11 @@ func (p *Planner) planHeadroom(balance *optimizer.Balance) {
 		p.plan.Budget.Headroom = min(p.plan.Budget.Headroom, max(0, total/video.DataFragments-unplacedRate))
 		p.statistics.AdmissionUsage = max(p.statistics.AdmissionUsage, balance.GetPeakUtilization()/limit)
 	}
-	fluctuation := min(max(0, sustainedLimit-p.fleet.lastingPeak), maxFluctuation)
+	fluctuation := max(0, sustainedLimit-p.fleet.lastingPeak)
+	if p.fleet.downCount <= 1 {
+		// When several servers fail, the buffers alone limit it, so that a short outage refuses no start.
+		fluctuation = min(fluctuation, maxFluctuation)
+	}
 	applyLimit(balance, sustainedLimit+min(fluctuation, p.computeTolerableExcess(balance, turnover)))
 	if p.policy.Admission {
 		for _, paused := range p.listPauses(balance) {
@@ -80,8 +84,8 @@ func (p *Planner) planHeadroom(balance *optimizer.Balance) {
 func (p *Planner) computeTolerableExcess(balance *optimizer.Balance, turnover float64) float64 {
 	// This holds even if all viewers have just started.
 	excess := min(p.videos.viewers.getUsableBuffer()*turnover, maxExcess)
-	if computeBottleneckShare(balance) >= 0.75 {
-		// Almost every viewer that leaves relieves the bottleneck.
+	if share := computeBottleneckShare(balance); share >= 0.75 || (share >= 0.3 && computeLargestVideoShare(balance.Flows) < share/3) {
+		// The bottleneck serves many videos, so the viewers that leave are typical of its own.
 		excess = max(excess, p.videos.viewers.computeTolerableExcess())
 	}
 	return excess
@@ -98,6 +102,19 @@ func computeBottleneckShare(balance *optimizer.Balance) float64 {
 		}
 	}
 	return busy / max(sum(balance.Capacities), 1e-9)
+}
+
+// computeLargestVideoShare returns the fraction of the load that the most read video causes.
+func computeLargestVideoShare(flows []optimizer.Flow) float64 {
+	var largest, current, total float64
+	for i := range flows {
+		if i > 0 && flows[i].Owner != flows[i-1].Owner {
+			current = 0
+		}
+		current, total = current+flows[i].Rate, total+flows[i].Rate
+		largest = max(largest, current)
+	}
+	return largest / max(total, 1e-9)
 }
 
 // computeTurnover returns the least fraction of the load that ends per second.

@@ -59,6 +59,20 @@ func TestBuffersCoverPauseInSteadyState(t *testing.T) {
 	assert.Less(t, drainedSeconds, 0.4*viewerBuffer.Seconds())
 }
 
+func TestOutageUsesBuffersBeforeRefusing(t *testing.T) {
+	s := newSimulation(simulationConfig{fullPolicy, 16, 2, 200, 150, 0.01, 0.01})
+	s.populate(0.72)
+	s.run(60, arrivals{load: 0.72})
+	for index := range 4 {
+		s.input.Servers[index].Up = false
+	}
+	s.run(30, arrivals{load: 0.72})
+	t.Log(s.computePeakUtilization())
+	assert.Zero(t, s.refusals)
+	s.run(200, arrivals{load: 2})
+	assert.Less(t, s.computePeakUtilization(), 1.0)
+}
+
 func TestAdmissionDoesNotRefuseBelowLimit(t *testing.T) {
 	for _, config := range []simulationConfig{
 		{fullPolicy, 36, 1, 60, 150, 0.007, 0.014}, {fullPolicy, 36, 64, 60, 150, 0.007, 0.014}, {fullPolicy, 36, 4, 60, 8, 0.007, 0.014},
