@@ -45,7 +45,9 @@ func (f *fixture) startProxy(t *testing.T) (origin string) {
 
 func (f *fixture) testCachingProxy(t *testing.T) {
 	origin := f.startProxy(t)
-	get := func(path string, header http.Header) httpResult { return sendRequest(t, http.MethodGet, origin+path, header, nil) }
+	get := func(path string, header http.Header) httpResult {
+		return sendRequest(t, http.MethodGet, origin+path, header, nil)
+	}
 	startStream := func(playbackPath string) []client.Segment {
 		presentation, err := client.LoadPresentation(t.Context(), playbackPath, func(_ context.Context, path string) ([]byte, string, error) {
 			return get(path, nil).body, path, nil
