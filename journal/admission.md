@@ -63,7 +63,9 @@ the fault, with no stall in any run (shared):
 | 24 unequal servers | 46 of 63 starts | 0, 0, and 25 in the first 30 s of a third run |
 | 16 equal servers | 0, 9 | 0, 12 |
 
-Allowing that for a single pause too raised the stall ratio of 8 s buffers under overload to 0.0035%, so it needs two servers down.
+It needs two servers down. With it allowed for a single pause too, one overload run with 8 s buffers had a stall ratio of 0.0035%;
+without, one run had 0.0004%. Both failed the check of drained viewers (40 and 84 of about 500, shared), which the earlier run of
+that scenario passed (1, quiet VM). The cause was not found; such small buffers have little margin at the limit.
 
 This remains a miss: it depends on the placement, and the runs without refusals fail the benchmark's check of buffer loss (0.026
 to 0.067 s/s). Only repair ends the shortage, and it completed 2 of about 600 copies in 155 s, because its sources are saturated.
