@@ -309,3 +309,24 @@ func TestHungWriteFailsItsDisk(t *testing.T) {
 		require.Error(t, <-result)
 	})
 }
+
+func TestCloseStaleFilesKeepsOnlyCurrentFilesInUse(t *testing.T) {
+	root, fileSystem := t.TempDir(), fragmentstore.OSFileSystem{}
+	store := openStore(t, fileSystem, root)
+	removed, replaced, kept := newWholeCopy(), newWholeCopy(), newWholeCopy()
+	paths := map[*testCopy]string{}
+	for _, written := range []*testCopy{removed, replaced, kept} {
+		require.NoError(t, written.writeTo(store))
+		require.NoError(t, written.compareWith(store))
+		paths[written] = listFiles(t, fileSystem, root, written.Key.String())[0]
+	}
+	require.NoError(t, os.Rename(paths[removed], paths[replaced]))
+	require.NoError(t, replaced.compareWith(store))
+	store.CloseStaleFiles()
+	require.Error(t, removed.compareWith(store))
+	require.ErrorIs(t, replaced.compareWith(store), fragmentstore.ErrDamaged)
+
+	// Only a file that is still open can be read after its removal.
+	require.NoError(t, os.Remove(paths[kept]))
+	require.NoError(t, kept.compareWith(store))
+}

@@ -98,3 +98,29 @@ func TestSleepIsNeverShort(t *testing.T) {
 		require.GreaterOrEqual(t, time.Since(startedAt), duration)
 	}
 }
+
+func TestCoalesceKeepsOrderAndJoinsSmallWrites(t *testing.T) {
+	client, server := connectPair(t)
+	var batches []string
+	sink := func(pieces [][]byte) error {
+		batches = append(batches, string(bytes.Join(pieces, nil)))
+		_, err := client.WriteVector(pieces, true)
+		return err
+	}
+	large := string(generateBytes(600))
+	require.NoError(t, client.Coalesce(512, sink, func() error {
+		for _, text := range []string{"a", "b", large, "c"} {
+			if _, err := client.Write([]byte(text)); err != nil {
+				return err
+			}
+		}
+		return nil
+	}))
+	_, err := client.Write([]byte("d"))
+	require.NoError(t, err)
+	require.NoError(t, client.Close())
+	received, err := io.ReadAll(server)
+	require.NoError(t, err)
+	require.Equal(t, "ab"+large+"cd", string(received))
+	require.Equal(t, []string{"ab" + large, "c"}, batches)
+}
