@@ -36,7 +36,6 @@ func Run(ctx context.Context, config Config) {
 	limit := runtime.GOMAXPROCS(0)
 	processors := processorController{maxCount: limit, count: limit}
 	heap := newHeapController(config)
-	defer time.AfterFunc(settlingTime, unmapStartupPages).Stop()
 	ticker := time.NewTicker(config.Interval)
 	defer ticker.Stop()
 	for previousAt, previousCPU := time.Now(), getCPUTime(); ; {
