@@ -17,6 +17,11 @@ SHA-256 (1.4 GB/s, the slowest pass) runs beside the encoding instead of in the 
 A second pass must produce the same objects as the first, or fragments of different content would be
 committed together. The passes' object checksums are compared.
 
+**Storing during the transfer** was added later. Spooling (0.6 s/GB) and sending (1.2 s/GB) ran one
+after the other. Now a read of the spool waits for its range, so the one upload path can start early.
+It does so only for a body whose first 16 MiB arrive within 1 s, and for 4 uploads at a time, which
+answers the objection to option 1. The gain is in [fragment-transport.md](fragment-transport.md).
+
 **Choosing servers.** A suspected server has weight 0 and is tried only when the healthy ones do not
 suffice. Giving it a tiny weight in one draw is wrong: the zone rule would force a dead zone's servers
 to be tried one after another, 3 s each, before it relaxed the limit of 4.
