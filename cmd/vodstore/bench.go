@@ -108,7 +108,7 @@ type benchRunCommand struct {
 	scenarioFlags
 	localClusterFlags
 	reportFlags
-	Policy  string         `help:"Override the local cluster's policy; for a running cluster, the name in the report."`
+	Policy  string         `help:"Override the local cluster's policy."`
 	Seed    *uint64        `help:"Override the seed."`
 	Load    float64        `help:"Override the load, as a fraction of the roofline."`
 	Gateway []string       `help:"Use the running cluster with these gateway URLs instead of starting one."`

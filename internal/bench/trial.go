@@ -126,6 +126,13 @@ func Run(ctx context.Context, s *scenario.Scenario, target Target, shard workloa
 	if err != nil {
 		return nil, err
 	}
+	status, err := t.client.GetStatus(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("read the cluster's policy: %w", err)
+	}
+	actual := *s
+	actual.Cluster.Policy = status.Policy
+	t.scenario = &actual
 	if startAt.IsZero() {
 		if err := t.setUp(ctx); err != nil {
 			return nil, err

@@ -60,6 +60,7 @@ func TestShardsAddUpToTheLoad(t *testing.T) {
 	t.Parallel()
 	s := parseScenario(t, "duration: 12s")
 	cluster := testcluster.Start(t, localcluster.Config{StorageNodes: 12, Gateways: 2, AllowInjection: true, Policy: s.Cluster.Policy})
+	s.Cluster.Policy = "full"
 	target := bench.Target{Gateways: cluster.Gateways, Token: cluster.Token}
 	_, err := bench.Run(t.Context(), s, target, workload.Shard{Count: 1}, time.Now().Add(time.Minute), logger)
 	require.ErrorContains(t, err, "run the set-up")
@@ -80,6 +81,7 @@ func TestShardsAddUpToTheLoad(t *testing.T) {
 	merged := shards[1]
 	require.NoError(t, merged.Merge(shards[0]))
 	merged.Evaluate()
+	require.Equal(t, "uniform", merged.Policy)
 	require.InEpsilon(t, 60, merged.Windows[0].Summary.MeanViewers, 0.1)
 	require.InEpsilon(t, s.Load, merged.Efficiency, 0.2)
 	require.InEpsilon(t, 8, merged.Cluster.Findings.ReadsPerSegment, 0.3)
