@@ -1,6 +1,6 @@
 # What each mechanism gains
 
-**Problem.** `full` has nine mechanisms, and the brief's optimizer is only three of them. Which ones earn their complexity?
+**Problem.** `full` has nine mechanisms, and the stall-bound optimizer is only three of them. Which ones earn their complexity?
 
 Commit `e7a5e36`, seeds 121 to 123, `vodstore bench scenarios/unequal.yaml --warmup 15s --policy P --load L`, 11 or 12 trials at
 once on an otherwise idle 32-core VM. Each variant ran at one load, not through a capacity search, so these are comparisons at
