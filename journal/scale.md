@@ -38,3 +38,24 @@ the two is 400 times smaller.
 minute, as a guard against a lost notice. With about 2,000 versions on each of 100 gateways that is
 over 3,000 lookups/s against 600 starts/s. The period is now 5 minutes; notices, starts and missing
 copies still refresh at once.
+
+## The full peak
+
+The first attempt, with 2-core gateways and 3-core storage machines, carried 310,000 viewers with the
+machines at 90%, and was stopped. With one more core on each, and the cheaper reads of
+[scheduler-wakeups.md](scheduler-wakeups.md), the complete run passed; docs/deployment.md has its figures.
+
+Seen and not fixed:
+
+- **A new leader overestimates demand.** Its first status showed 202,000 segments/s instead of 85,000,
+  and admission refused 124 of the premiere's starts in the next seconds. The gateways' first report
+  covers the whole time without a leader, which is the likely cause.
+- **A cold start of the whole audience.** 103 starts were refused in the first half minute, while the
+  hottest videos got their extra copies. At load 0.92 that took 40 s, with segments of up to 20 s.
+- **The tail bound is exceeded under faults**: P(latency > 2 s) was 0.0008 against 2e-9. It assumes
+  FIFO queues and no faults; deadline queues delay viewers with full buffers on purpose.
+
+Wrong guess: that `least-loaded` would collapse under a premiere of 14 times its servers' rate.
+Coalescing of concurrent reads, which every policy has, absorbs most of it, since the queues hold each
+read for seconds. Its premiere audience hardly stalled (9 viewers) but started late; the 5,880 others who
+stalled were watching other videos.
