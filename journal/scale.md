@@ -50,7 +50,7 @@ Seen and not fixed:
 - **A new leader overestimates demand.** Its first status showed 202,000 segments/s instead of 85,000,
   and admission refused 124 of the premiere's starts in the next seconds. The gateways' first report
   covers the whole time without a leader, which is the likely cause.
-- **A cold start of the whole audience.** 103 starts were refused in the first half minute, while the
+- **A cold start of the whole audience.** 103 starts were refused in the first minutes, while the
   hottest videos got their extra copies. At load 0.92 that took 40 s, with segments of up to 20 s.
 - **The tail bound is exceeded under faults**: P(latency > 2 s) was 0.0008 against 2e-9. It assumes
   FIFO queues and no faults; deadline queues delay viewers with full buffers on purpose.

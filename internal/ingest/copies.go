@@ -37,6 +37,7 @@ type upload struct {
 	manifest        *manifest.Manifest
 	encodedManifest []byte
 	hasIntent       atomic.Bool
+	sentObjectCount atomic.Int64
 
 	targets       [video.TotalFragments]target
 	failureCounts map[video.NodeID]int
@@ -194,6 +195,7 @@ func (u *upload) sendObjects(ctx context.Context) error {
 		blocks := erasure.Encode(u.record.Version, objectIndex, object)
 		defer blocks.Release()
 		objectIndex++
+		u.sentObjectCount.Add(1)
 		for fragment := range u.targets {
 			if target := &u.targets[fragment]; target.writer != nil && target.err == nil {
 				target.err = target.writer.WriteBlock(blocks.Block(fragment))

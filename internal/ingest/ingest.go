@@ -32,6 +32,13 @@ var ErrUnavailable = errors.New("the upload cannot be made durable now")
 
 const hashChunkBytes = 256 << 10
 
+// The writes of an upload may take baseWriteTimeout, plus objectWriteTimeout for each object sent.
+// That is long enough for the share of a saturated disk that uploads are guaranteed.
+const (
+	baseWriteTimeout   = 5 * time.Minute
+	objectWriteTimeout = 5 * time.Second
+)
+
 // Server is a storage node that may receive a copy. A Weight of 0 marks a node that is believed to
 // be down or full: it is tried only when the others do not suffice.
 type Server struct {
@@ -75,6 +82,7 @@ func (u *upload) write(ctx context.Context, source *io.SectionReader) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	go u.renewIntent(ctx, u.record.Reference(), cancel)
+	go u.enforceWriteTimeout(ctx, cancel)
 
 	group, groupContext := errgroup.WithContext(ctx)
 	group.Go(func() error {
@@ -113,6 +121,18 @@ func (u *upload) renewIntent(ctx context.Context, reference video.Reference, can
 		// Other errors are harmless: the commit fails if the intent has expired by then.
 		if u.hasIntent.Load() && errors.Is(u.Catalog.UpdateUpload(ctx, reference, nil), catalog.ErrUploadAborted) {
 			cancel(fmt.Errorf("%w: its intent expired", ErrUnavailable))
+		}
+	}
+}
+
+func (u *upload) enforceWriteTimeout(ctx context.Context, cancel context.CancelCauseFunc) {
+	startedAt := time.Now()
+	for remaining := baseWriteTimeout; wait.Sleep(ctx, remaining); {
+		objectCount := u.sentObjectCount.Load()
+		timeout := baseWriteTimeout + time.Duration(objectCount)*objectWriteTimeout
+		if remaining = timeout - time.Since(startedAt); remaining <= 0 {
+			cancel(fmt.Errorf("%w: the storage nodes did not write %d objects within %s", ErrUnavailable, objectCount, timeout))
+			return
 		}
 	}
 }
