@@ -63,7 +63,9 @@ All changes together, on the idle machine with 12 server cores (19430e4, three r
 | One upload, MB/s | 377-679 | 1,092-1,112 |
 | Four uploads, MB/s | 647-1,322 | 1,012-1,277 |
 
-A third run of the new build was lost when SeaweedFS's balancer dropped a `.vif` file and the benchmark stopped.
+A third run of the new build was lost when SeaweedFS's balancer dropped a `.vif` file and the benchmark stopped. Its
+replacement (7cff00a, in docs/performance.md) had uploads of only 290 and 854 MB/s. Like the worst run of the old build, it was the first on
+a newly booted machine; the first use of guest memory is the likely cause, but that was not confirmed.
 
 ## Uploads
 

@@ -40,10 +40,10 @@ Raw calls are also invisible to the race detector, which reported false races un
 - `sync.Pool` kept a 4.5 MB buffer for each of 32 processors. With one bounded free list, and a download that returns its buffers,
   a 5 GB film went from 306 to 124 MB for the upload and from 413 to 166 MB for the download (one run each).
 - `GOGC=100` doubles a cache that has no pointers to scan. The percentage now follows the scanned bytes. With 10,000 viewers the
-  peak fell from 1,072 to 876 MB, which is still over the target of 768. 10,000 busy `net/http` connections take 350 MB. Smaller
+  peak was 1,072 MB before (one run) and 876 and 1,049 MB after, so the gain is uncertain and the target of 768 is missed. 10,000 busy `net/http` connections take 350 MB. Smaller
   bounds on the objects being read would meet it, but they limit throughput on slow disks.
 - 51 slow viewers filled the memory for responses, and then every fast viewer's response went through a file. Now slow responses
-  spill first, and only their unsent part. With 512 KiB send buffers the peak fell from 1,322 to 876 MB, the other changes included.
+  spill first, and only their unsent part. With 512 KiB send buffers the peak no longer rises, where it went from 1,072 to 1,322 MB.
   The first test missed this, because on loopback the kernel accepts a whole segment.
 - An idle storage process stayed at 47-63 MB after a load. Releasing free memory once was not enough, because pooled buffers
   expired after the release; it now releases twice.
