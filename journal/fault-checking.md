@@ -10,7 +10,7 @@ averages of 70 to 1,400.
 | Question | Options | Chosen, and why |
 | --- | --- | --- |
 | Which client | The Go client; plain HTTP | Plain HTTP. The client retries and verifies, which would hide what a gateway returned |
-| What counts as unavailable | A request that fails on all gateways; any failed attempt | Any attempt on an unimpaired gateway. That applied to 75 to 91% of the requests, and the product meets it |
+| What counts as unavailable | A request that fails on all gateways; any failed attempt | Any attempt on an unimpaired gateway. In the runs counted, that applied to 75 to 91% of the requests, and the product meets it |
 | How to stay within 4 impaired servers | Fixed hold times; wait for the repair | Four lanes, each of which waits until the catalog no longer names a file that it damaged. A fixed time would either exceed the limit or idle |
 | Partitions on one machine | Proxies; a namespace for each node; one namespace with a group ID for each node | Group IDs. A proxy cannot tell who connects, because storage addresses come from the shared registry, and it turns loss into backpressure. nftables marks each connection with its opener's group, so any directed pair can be cut |
 | Expected bytes | Keep every upload; regenerate it | A window of one fixed random pool, so a history is self-contained and can be checked elsewhere |
@@ -30,7 +30,7 @@ A test that had passed 207 faults was thus blind to two of five bugs. Passing ru
 
 | Bug | Found by | Fix and regression test |
 | --- | --- | --- |
-| A read with an old record waited 8 s for 4 silent servers before it reloaded the record, although a fifth fragment had merely moved. Segments took up to 9.8 s while one zone was cut off | The latency tail of a passing history from real machines. Reproduced 3 of 3 times at 8.1 to 9.3 s | A degraded read polls for a newer placement. `TestStaleReaderDoesNotWaitForPausedServers` |
+| A read with an old record waited 8 s for 4 silent servers before it reloaded the record, although a fifth fragment had merely moved. Segments took up to 9.8 s while one zone was cut off | The latency tail of a passing history from real machines. Reproduced 3 of 3 times at 8.1 to 9.3 s | A degraded read polls for a newer placement; under the same faults the slowest segment then took 0.73 s. `TestStaleReaderDoesNotWaitForPausedServers` |
 | A copy that was lost between its `fsync` and the commit was missed by its node's audit, which saw only the intent. The video had 11 fragments until the next full audit, up to 6 h | Reading the audit | `TestCopyLostBetweenItsWriteAndItsCommitIsRepaired` |
 | tusd never calls `fsync` and takes the file size for the offset. After a gateway's power loss a resumed upload could contain zeros and be acknowledged | Reading tusd's file store; not reproduced | Fsynced checkpoints ([resumable-uploads.md](resumable-uploads.md)) |
 | A crash between two truncations gave a finished resumable upload the offset 0, so a client would send it again over a newer version | Reading the spool | The record file decides the offset |
