@@ -1,7 +1,7 @@
 # Checking the promises from recorded histories
 
 **Problem.** The component tests inject one fault at a known step and were written with the code. The promises are
-about what a client sees when faults overlap. `test/faults` was written separately, from the brief and the docs, and
+about what a client sees when faults overlap. `test/faults` was written separately, from the stated promises and the docs, and
 judges only requests, responses, directory listings and catalog keys. All local runs shared a 32-core machine at load
 averages of 70 to 1,400.
 
@@ -38,8 +38,9 @@ A test that had passed 207 faults was thus blind to two of five bugs. Passing ru
 No run lost an acknowledged upload or returned a wrong byte.
 
 **Open.** With 400 clients on slow disks, the median upload took 10 to 40 s, and 11 on an unimpaired gateway exceeded the client's 45 s,
-while the median segment took 20 ms. This fits the disk queue's 10% share for uploads; nothing bounds their wait below 512 uploads for each
-gateway. A refusal would be the better answer. The test's timeout is unchanged, so that configuration can fail.
+while the median segment took 20 ms. This fits the disk queue's 10% share for uploads. Nothing bounded their wait; a deadline of 5 minutes
+plus 5 s a segment now does. An early refusal would be the better answer. The test's timeout is unchanged, and that configuration still fails
+(8 uploads in 2 minutes).
 
 ## Bugs in the test
 
