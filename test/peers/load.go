@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"net/http"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -20,8 +19,6 @@ const (
 	// openLoopRate is 400 viewers' requests per second.
 	openLoopRate                       = 100
 	largeConnections, smallConnections = 32, 64
-	// fileSegments of largeBytes make a file of 250 MB.
-	fileSegments = 100
 )
 
 var errIncorrect = errors.New("incorrect bytes")
@@ -36,10 +33,14 @@ func runConcurrently(count, workerCount int, task func(index int) error) error {
 	return group.Wait()
 }
 
-// putObjects stores count objects with the function put, which returns each one's URL.
-func putObjects(count, size int, put func(name string, data content) (string, error)) ([]object, error) {
-	objects := make([]object, count)
-	return objects, runConcurrently(count, 16, func(index int) (err error) {
+// putObjects stores the large and the small objects with the function put, which returns each one's URL.
+func putObjects(put func(name string, data content) (string, error)) (large, small []object, err error) {
+	objects := make([]object, largeCount+smallCount)
+	return objects[:largeCount], objects[largeCount:], runConcurrently(len(objects), 16, func(index int) (err error) {
+		size := smallBytes
+		if index < largeCount {
+			size = largeBytes
+		}
 		objects[index].expected = generateContent(1, size)
 		objects[index].url, err = put(fmt.Sprintf("%d-%d", size, index), objects[index].expected)
 		return err
@@ -144,30 +145,4 @@ func (h *harness) measureKilled(ctx context.Context, system string, objects []ob
 	}
 	time.Sleep(warmup)
 	return h.measureLarge(ctx, system, fmt.Sprintf("%d killed", len(pids)), objects)
-}
-
-// measureUploads stores two files of 250 MB on each of 1 and 4 connections, and reads them back.
-// locate returns the URLs for the PUT and the GET of a name.
-func (h *harness) measureUploads(ctx context.Context, system string, locate func(name string) (put, get string), header ...string) error {
-	for _, connectionCount := range []int{1, 4} {
-		syscall.Sync()
-		files := make([]object, 2*connectionCount)
-		cpuSeconds, wallSeconds, err := measureCPU(func() error {
-			return runConcurrently(len(files), connectionCount, func(index int) error {
-				put, get := locate(fmt.Sprintf("file-%d-%d", connectionCount, index))
-				files[index] = object{get, generateContent(fileSegments, largeBytes)}
-				_, err := sendRequest(ctx, http.MethodPut, put, files[index].expected, header...)
-				return err
-			})
-		})
-		if err != nil {
-			return err
-		}
-		if err := runConcurrently(len(files), connectionCount, func(index int) error { return files[index].verify(ctx, header...) }); err != nil {
-			return err
-		}
-		totalBytes := float64(len(files) * fileSegments * largeBytes)
-		h.add(system, fmt.Sprintf("%d PUT: CPU s/GB, MB/s", connectionCount), "%.1f %.0f", cpuSeconds*1e9/totalBytes, totalBytes/1e6/wallSeconds)
-	}
-	return nil
 }

@@ -9,10 +9,11 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime"
+	"strings"
 	"time"
 
 	"github.com/alecthomas/kong"
+	"golang.org/x/sys/unix"
 )
 
 // namespaceVariable marks the run inside the namespaces, and holds the servers' CPU list.
@@ -49,10 +50,14 @@ func main() {
 // enterNamespaces runs this program again in a network namespace without a route out, and in a PID
 // namespace, where every other process is a server and none outlives the run.
 func enterNamespaces(config options) error {
-	coreCount := config.ServerCores + config.ClientCores
-	if config.ServerCores < 1 || config.ClientCores < 1 || coreCount > runtime.NumCPU() {
-		return fmt.Errorf("--server-cores=%d and --client-cores=%d must be positive and total at most %d", config.ServerCores, config.ClientCores, runtime.NumCPU())
+	cpus, err := listAllowedCPUs()
+	if err != nil {
+		return err
 	}
+	if config.ServerCores < 1 || config.ClientCores < 1 || config.ServerCores+config.ClientCores > len(cpus) {
+		return fmt.Errorf("--server-cores=%d and --client-cores=%d must be positive and total at most %d", config.ServerCores, config.ClientCores, len(cpus))
+	}
+	serverCPUs, clientCPUs := strings.Join(cpus[:config.ServerCores], ","), strings.Join(cpus[config.ServerCores:][:config.ClientCores], ",")
 	self, err := os.Executable()
 	if err != nil {
 		return err
@@ -63,7 +68,7 @@ func enterNamespaces(config options) error {
 	}
 	defer os.RemoveAll(directory)
 	arguments := append([]string{"--net", "--map-root-user", "--pid", "--kill-child", "--mount-proc",
-		"taskset", "-c", fmt.Sprintf("%d-%d", config.ServerCores, coreCount-1), self}, os.Args[1:]...)
+		"taskset", "-c", clientCPUs, self}, os.Args[1:]...)
 	if config.Executable == "" {
 		executable := filepath.Join(directory, "vodstore")
 		if err := runCommand("", "go", "build", "-o", executable, "github.com/sovira/vodstore/cmd/vodstore"); err != nil {
@@ -72,9 +77,21 @@ func enterNamespaces(config options) error {
 		arguments = append(arguments, "--executable", executable)
 	}
 	command := exec.Command("unshare", arguments...)
-	command.Env = []string{"PATH=" + os.Getenv("PATH"), "TMPDIR=" + directory, "HOME=" + directory, fmt.Sprintf("%s=0-%d", namespaceVariable, config.ServerCores-1)}
+	command.Env = []string{"PATH=" + os.Getenv("PATH"), "TMPDIR=" + directory, "HOME=" + directory, namespaceVariable + "=" + serverCPUs}
 	command.Stdout, command.Stderr = os.Stdout, os.Stderr
 	return command.Run()
+}
+
+// listAllowedCPUs returns the CPU numbers in this process's affinity mask.
+func listAllowedCPUs() (cpus []string, err error) {
+	var allowed unix.CPUSet
+	err = unix.SchedGetaffinity(0, &allowed)
+	for cpu := 0; len(cpus) < allowed.Count(); cpu++ {
+		if allowed.IsSet(cpu) {
+			cpus = append(cpus, fmt.Sprint(cpu))
+		}
+	}
+	return cpus, err
 }
 
 func runSuites(ctx context.Context, config options, serverCPUs string) error {

@@ -73,11 +73,7 @@ func (h *harness) measureMinIO(ctx context.Context) error {
 			return err
 		})
 	}
-	large, err := putObjects(largeCount, largeBytes, put)
-	if err != nil {
-		return err
-	}
-	small, err := putObjects(smallCount, smallBytes, put)
+	large, small, err := putObjects(put)
 	if err != nil {
 		return err
 	}

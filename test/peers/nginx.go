@@ -25,11 +25,7 @@ func (h *harness) measureNginx(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	large, err := putObjects(largeCount, largeBytes, put)
-	if err != nil {
-		return err
-	}
-	small, err := putObjects(smallCount, smallBytes, put)
+	large, small, err := putObjects(put)
 	if err != nil {
 		return err
 	}

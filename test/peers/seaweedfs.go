@@ -115,11 +115,7 @@ func (h *harness) measureSeaweedFS(ctx context.Context) error {
 		_, err = sendRequest(ctx, http.MethodPut, "http://"+assignment.URL+"/"+assignment.FID, data)
 		return getVolumeServerURL(int(objectCount.Add(1))%(volumeServerCount-failedCount)) + assignment.FID, err
 	}
-	large, err := putObjects(largeCount, largeBytes, put)
-	if err != nil {
-		return err
-	}
-	small, err := putObjects(smallCount, smallBytes, put)
+	large, small, err := putObjects(put)
 	if err != nil {
 		return err
 	}
