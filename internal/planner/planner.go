@@ -137,6 +137,10 @@ func (p *Planner) SetPlacement(placement *video.Placement) {
 	}
 	if state != nil && (state.placement == nil || state.placement.Generation <= placement.Generation) {
 		state.placement = placement
+		if state.positions == nil && len(placement.Extras) > 0 {
+			// After an election, the next step must already know which ranges are being read.
+			state.positions = make([]float64, placement.ObjectCount)
+		}
 	}
 }
 
