@@ -2,19 +2,14 @@ package controller
 
 import (
 	"maps"
-	"slices"
 	"sync"
 	"time"
 
 	"github.com/sovira/vodstore/api"
-	"github.com/sovira/vodstore/internal/control"
 	"github.com/sovira/vodstore/internal/video"
 )
 
-const (
-	progressWindowSeconds  = 30
-	playbackWindowDuration = 5 * time.Second
-)
+const progressWindowSeconds = 30
 
 // progressMeter measures one kind of copying.
 type progressMeter struct {
@@ -146,61 +141,6 @@ func (s *degradedSet) summarize() api.DurabilityStatus {
 				status.UnreadableVideos += count
 			}
 		}
-	}
-	return status
-}
-
-// playbackWindow holds the gateways' recent reports.
-type playbackWindow struct {
-	mutex   sync.Mutex
-	reports []playbackReport
-}
-
-type playbackReport struct {
-	control.PlaybackCounters
-	gateway    string
-	receivedAt time.Time
-	interval   time.Duration
-}
-
-func (w *playbackWindow) add(now time.Time, gateway string, report *control.GatewayReport) {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	for len(w.reports) > 0 && now.Sub(w.reports[0].receivedAt) > playbackWindowDuration {
-		w.reports = w.reports[1:]
-	}
-	w.reports = append(w.reports, playbackReport{report.Playback, gateway, now, report.Demand.Interval})
-}
-
-func (w *playbackWindow) summarize(now time.Time) api.PlaybackStatus {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	recent := slices.DeleteFunc(slices.Clone(w.reports), func(report playbackReport) bool { return now.Sub(report.receivedAt) > playbackWindowDuration })
-	coveredSeconds, viewerCounts := map[string]float64{}, map[string]int{}
-	for _, report := range recent {
-		coveredSeconds[report.gateway] += report.interval.Seconds()
-		viewerCounts[report.gateway] = report.Viewers
-	}
-	var status api.PlaybackStatus
-	for _, count := range viewerCounts {
-		status.Viewers += count
-	}
-	var startupSeconds []float32
-	var lateSeconds, mediaSeconds float64
-	for _, report := range recent {
-		seconds := max(coveredSeconds[report.gateway], pollInterval.Seconds())
-		status.StartsPerSecond += float64(report.Starts) / seconds
-		status.RefusalsPerSecond += float64(report.Refusals) / seconds
-		status.SegmentsPerSecond += float64(report.Segments) / seconds
-		startupSeconds = append(startupSeconds, report.StartupSeconds...)
-		lateSeconds, mediaSeconds = lateSeconds+report.LateSeconds, mediaSeconds+report.MediaSeconds
-	}
-	if count := len(startupSeconds); count > 0 {
-		slices.Sort(startupSeconds)
-		status.StartupP50Seconds, status.StartupP99Seconds = float64(startupSeconds[count/2]), float64(startupSeconds[count*99/100])
-	}
-	if mediaSeconds > 0 {
-		status.StallRatio = lateSeconds / mediaSeconds
 	}
 	return status
 }

@@ -166,7 +166,7 @@ func callGateway[Response any](l *leader, gateway *peer, procedure control.Proce
 
 func (l *leader) applyGatewayReport(gatewayName string, report *control.GatewayReport) {
 	l.planning.addDemand(report.Demand)
-	l.playback.add(time.Now(), gatewayName, report)
+	l.playback.add(time.Now(), gatewayName, report.Playback)
 	for _, bad := range report.BadCopies {
 		l.reportSuspect(bad.Reference, bad.Copy)
 	}

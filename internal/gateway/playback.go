@@ -52,7 +52,7 @@ func (g *gateway) startStream(writer http.ResponseWriter, request *http.Request,
 	}
 	g.metrics.lookupSeconds.Observe(time.Since(now).Seconds())
 	if admitted, retryAfter := g.admission.Admit(placement); !admitted {
-		g.recordRefusal()
+		g.metrics.refusals.Inc()
 		writer.Header().Set("Retry-After", strconv.Itoa(max(1, int(retryAfter.Seconds()))))
 		return api.NewProblem(http.StatusServiceUnavailable, "the storage nodes of video %q have no capacity for another stream", id)
 	}
@@ -62,7 +62,7 @@ func (g *gateway) startStream(writer http.ResponseWriter, request *http.Request,
 	}
 	streamID, uriPrefix := g.signStream(placement.Reference(), now)
 	g.streams.recordStart(streamID, now)
-	g.recordStart()
+	g.metrics.starts.Inc()
 
 	writer.Header().Set("Content-Type", hls.PlaylistContentType)
 	writer.Header().Set("Cache-Control", "no-store")

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"github.com/prometheus/client_golang/prometheus"
+	dto "github.com/prometheus/client_model/go"
 
 	"github.com/sovira/vodstore/internal/cluster"
 	"github.com/sovira/vodstore/internal/control"
@@ -24,6 +26,8 @@ const (
 type reportBuilder struct {
 	mutex sync.Mutex
 	next  control.GatewayReport
+	// reported holds the value of each counter at the previous poll.
+	reported map[prometheus.Counter]float64
 }
 
 func (g *gateway) handlePoll(ctx context.Context, poll *control.GatewayPoll) (*control.GatewayReport, error) {
@@ -31,7 +35,13 @@ func (g *gateway) handlePoll(ctx context.Context, poll *control.GatewayPoll) (*c
 		return nil, err
 	}
 	var report control.GatewayReport
-	g.report.update(func(next *control.GatewayReport) { report, *next = *next, control.GatewayReport{} })
+	g.report.update(func(next *control.GatewayReport) {
+		report, *next = *next, control.GatewayReport{}
+		playback, takeIncrease := &report.Playback, g.report.takeIncrease
+		playback.Starts, playback.Refusals = int(takeIncrease(g.metrics.starts)), int(takeIncrease(g.metrics.refusals))
+		playback.Segments = int(takeIncrease(g.metrics.segments))
+		playback.LateSeconds, playback.MediaSeconds = takeIncrease(g.metrics.lateSeconds), takeIncrease(g.metrics.mediaSeconds)
+	})
 	report.Demand, report.Playback.Viewers = g.demand.TakeReport(), g.streams.countViewers()
 	return &report, nil
 }
@@ -63,6 +73,18 @@ func (b *reportBuilder) update(edit func(*control.GatewayReport)) {
 	edit(&b.next)
 }
 
+// takeIncrease returns what counter gained since the previous poll. The caller holds the mutex.
+func (b *reportBuilder) takeIncrease(counter prometheus.Counter) float64 {
+	if b.reported == nil {
+		b.reported = map[prometheus.Counter]float64{}
+	}
+	var metric dto.Metric
+	_ = counter.Write(&metric) // It fails only for a metric of an unknown type.
+	increase := metric.GetCounter().GetValue() - b.reported[counter]
+	b.reported[counter] = metric.GetCounter().GetValue()
+	return increase
+}
+
 // reportBadCopy handles a corrupt or missing copy, which may also have moved.
 func (g *gateway) reportBadCopy(reference video.Reference, bad video.Copy) {
 	g.versions.markStale(reference.Version, math.MaxUint64)
@@ -73,37 +95,22 @@ func (g *gateway) reportBadCopy(reference video.Reference, bad video.Copy) {
 	})
 }
 
-func (g *gateway) recordStart() {
-	g.metrics.starts.Inc()
-	g.report.update(func(report *control.GatewayReport) { report.Playback.Starts++ })
-}
-
-func (g *gateway) recordRefusal() {
-	g.metrics.refusals.Inc()
-	g.report.update(func(report *control.GatewayReport) { report.Playback.Refusals++ })
-}
-
 func (g *gateway) recordSegment(timing segmentTiming, arrivedAt time.Time, duration time.Duration, size int) {
 	now := time.Now()
-	var lateSeconds float64
 	if !timing.isUrgent {
-		lateSeconds = max(0, now.Sub(timing.deadline).Seconds())
-	}
-	isFirst, startupSeconds := !timing.startedAt.IsZero(), now.Sub(timing.startedAt).Seconds()
-	if isFirst {
-		g.metrics.startupSeconds.Observe(startupSeconds)
+		g.metrics.lateSeconds.Add(max(0, now.Sub(timing.deadline).Seconds()))
 	}
 	g.metrics.segments.Inc()
 	g.metrics.segmentBytes.Add(float64(size))
 	g.metrics.segmentSeconds.Observe(now.Sub(arrivedAt).Seconds())
-	g.metrics.lateSeconds.Add(lateSeconds)
 	g.metrics.mediaSeconds.Add(duration.Seconds())
+	if timing.startedAt.IsZero() {
+		return
+	}
+	startupSeconds := now.Sub(timing.startedAt).Seconds()
+	g.metrics.startupSeconds.Observe(startupSeconds)
 	g.report.update(func(report *control.GatewayReport) {
-		playback := &report.Playback
-		playback.Segments++
-		playback.LateSeconds += lateSeconds
-		playback.MediaSeconds += duration.Seconds()
-		if isFirst && len(playback.StartupSeconds) < maxReportedStartups {
+		if playback := &report.Playback; len(playback.StartupSeconds) < maxReportedStartups {
 			playback.StartupSeconds = append(playback.StartupSeconds, float32(startupSeconds))
 		}
 	})
