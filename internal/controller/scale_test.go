@@ -35,6 +35,7 @@ const (
 
 // fakeGateway reports one viewer for each of its videos, and records when plans arrive.
 type fakeGateway struct {
+	id         uint64
 	videos     []video.Reference
 	mutex      sync.Mutex
 	pollCount  int
@@ -56,9 +57,13 @@ func (g *fakeGateway) report(ctx context.Context, poll *control.GatewayPoll) (*c
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.pollCount++
-	report := &control.GatewayReport{Demand: control.Demand{Interval: time.Second}}
-	for index := g.pollCount % 4; index < len(g.videos); index += 4 { // a segment lasts 4 s
-		report.Demand.Videos = append(report.Demand.Videos, control.VideoDemand{Reference: g.videos[index], Reads: 1, PlaybackRate: 1})
+	report := &control.GatewayReport{Demand: control.Demand{Source: g.id, Interval: time.Second}}
+	for index, reference := range g.videos {
+		demand := control.VideoDemand{Reference: reference, PlaybackRate: 0.25}
+		if (index+g.pollCount)%4 == 0 { // a segment lasts 4 s
+			demand.Reads = 1
+		}
+		report.Demand.Videos = append(report.Demand.Videos, demand)
 	}
 	return report, err
 }
@@ -100,7 +105,7 @@ func BenchmarkControlPlane(b *testing.B) {
 	references := c.loadCatalog(*catalogSize)
 	var gateways []*fakeGateway
 	for videos := range slices.Chunk(references[:scaleActiveCount], scaleActiveCount/scaleGatewayCount+1) {
-		gateway, mux := &fakeGateway{videos: videos}, http.NewServeMux()
+		gateway, mux := &fakeGateway{id: rand.Uint64(), videos: videos}, http.NewServeMux()
 		control.PollGateway.Handle(mux, gateway.report)
 		control.NotifyGateway.Handle(mux, gateway.receive)
 		_, _, err := c.catalog.RegisterNode(b.Context(), cluster.Node{Name: fmt.Sprint("gateway-", len(gateways)), Role: cluster.RoleGateway, Address: c.serve(mux)})
