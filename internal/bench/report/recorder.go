@@ -148,18 +148,23 @@ func (v *Viewer) RecordSegment(at, latency, deficit time.Duration) {
 	v.recordEvent(at, func(second *Second) { second.merge(row) }, func(counts *Counts) { counts.SegmentLatency.Add(latency) })
 }
 
+// addPeriod calls add for each window that the period touches, with the overlap in seconds.
+// viewerCount is 1 for a window that is not yet in the bit set counted, and otherwise 0.
+func (v *Viewer) addPeriod(start, end time.Duration, counted *uint64, add func(counts *Counts, seconds float64, viewerCount int64)) {
+	for index, seconds := range v.listWindows(start, end) {
+		add(&v.recorder.report.Windows[index].Counts, seconds, int64(^*counted>>index&1))
+		*counted |= 1 << index
+	}
+}
+
 // RecordViewing records that the viewer was playing or stalled from start to end.
 func (v *Viewer) RecordViewing(start, end time.Duration) {
 	v.recorder.mutex.Lock()
 	defer v.recorder.mutex.Unlock()
-	for index, seconds := range v.listWindows(start, end) {
-		counts := &v.recorder.report.Windows[index].Counts
+	v.addPeriod(start, end, &v.present, func(counts *Counts, seconds float64, viewerCount int64) {
 		counts.ViewingSeconds += seconds
-		if v.present&(1<<index) == 0 {
-			v.present |= 1 << index
-			counts.Viewers++
-		}
-	}
+		counts.Viewers += viewerCount
+	})
 	for second := math.Ceil(start.Seconds()); second < end.Seconds(); second++ {
 		v.recorder.getSecond(time.Duration(second)*time.Second).Viewers++
 	}
@@ -169,14 +174,10 @@ func (v *Viewer) RecordViewing(start, end time.Duration) {
 func (v *Viewer) RecordStall(start, end time.Duration) {
 	v.recorder.mutex.Lock()
 	defer v.recorder.mutex.Unlock()
-	for index, seconds := range v.listWindows(start, end) {
-		counts := &v.recorder.report.Windows[index].Counts
+	v.addPeriod(start, end, &v.stalled, func(counts *Counts, seconds float64, viewerCount int64) {
 		counts.StallSeconds += seconds
-		if v.stalled&(1<<index) == 0 {
-			v.stalled |= 1 << index
-			counts.StalledViewers++
-		}
-	}
+		counts.StalledViewers += viewerCount
+	})
 	for second := math.Floor(start.Seconds()); second < end.Seconds(); second++ {
 		v.recorder.getSecond(time.Duration(second) * time.Second).StallSeconds += min(end.Seconds(), second+1) - max(start.Seconds(), second)
 	}
