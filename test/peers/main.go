@@ -20,7 +20,7 @@ import (
 const namespaceVariable = "PEERS_SERVER_CPUS"
 
 type options struct {
-	Suites      []string      `arg:"" optional:"" enum:"vodstore,minio,seaweedfs,nginx,viewers,operations" help:"What to measure: ${enum} (default: the first four)."`
+	Suites      []string      `arg:"" optional:"" enum:"vodstore,minio,seaweedfs,nginx,viewers,operations,uploads" help:"What to measure: ${enum} (default: the first four)."`
 	Executable  string        `type:"existingfile" help:"The vodstore binary (default: build ./cmd/vodstore)."`
 	ServerCores int           `default:"12" help:"Cores that all server processes share."`
 	ClientCores int           `default:"8" help:"Other cores, for the load generator."`
@@ -35,11 +35,12 @@ var suites = map[string]func(*harness, context.Context) error{
 	"nginx":      (*harness).measureNginx,
 	"viewers":    (*harness).measureViewers,
 	"operations": (*harness).measureOperations,
+	"uploads":    (*harness).compareUploads,
 }
 
 func main() {
 	var config options
-	parser := kong.Parse(&config, kong.Description("Compare vodstore with its peers. minio, weed, nginx, curl, ip, taskset and unshare must be on PATH."))
+	parser := kong.Parse(&config, kong.Description("Compare vodstore with its peers. minio, weed, nginx, curl, ffmpeg, ip, taskset and unshare must be on PATH."))
 	if serverCPUs := os.Getenv(namespaceVariable); serverCPUs != "" {
 		parser.FatalIfErrorf(runSuites(context.Background(), config, serverCPUs))
 	} else {
