@@ -42,6 +42,8 @@ type File interface {
 	IsCurrent(size int64) bool
 	// ReadCached fills destination and returns true if that needs no disk access.
 	ReadCached(destination []byte, offset int64) bool
+	// GetDescriptor returns -1 if the operating system does not have the file.
+	GetDescriptor() int
 	// StartWriteback advises the system to start writing a range to the disk.
 	StartWriteback(offset, length int64)
 }
@@ -66,6 +68,8 @@ func openFile(path string, flags int) (File, error) {
 		}
 	}
 }
+
+func (f *osFile) GetDescriptor() int { return f.descriptor }
 
 func (f *osFile) Size() (int64, error) { return f.Seek(0, io.SeekEnd) }
 

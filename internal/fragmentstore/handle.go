@@ -25,7 +25,11 @@ type handle struct {
 	sizeErr error
 }
 
-func (h *handle) release() {
+func (h *handle) GetDescriptor() int { return h.file.GetDescriptor() }
+
+func (h *handle) Retain() { h.references.Add(1) }
+
+func (h *handle) Release() {
 	if h.references.Add(-1) == 0 {
 		// Closing a removed file frees its blocks, which can wait for the disk.
 		go h.file.Close()
@@ -85,7 +89,7 @@ func (s *Store) openHandle(key video.CopyKey) (*handle, error) {
 	opened := &handle{file: file, entry: entry}
 	opened.references.Store(1)
 	if opened.header, err = readHeader(file, key); err != nil {
-		opened.release()
+		opened.Release()
 		return nil, s.recordDamage(key, entry, "", err)
 	}
 	size, err := file.Size()
@@ -115,7 +119,7 @@ func readHeader(file File, key video.CopyKey) (header, error) {
 func (s *Store) evictHandle(key packedKey) {
 	if cached := s.handles[key]; cached != nil {
 		delete(s.handles, key)
-		cached.release()
+		cached.Release()
 	}
 }
 
@@ -140,6 +144,6 @@ func (s *Store) CloseStaleFiles() {
 			s.evictHandle(packKey(cached.Key))
 			s.mutex.Unlock()
 		}
-		cached.release()
+		cached.Release()
 	}
 }

@@ -67,7 +67,7 @@ func (s *Store) reconcileDisk(disk *disk) ([]video.CopyKey, error) {
 	for _, key := range unlisted {
 		if handle, err := s.openHandle(key); err == nil {
 			keys = append(keys, key)
-			handle.release()
+			handle.Release()
 		} else if isTransient(err) {
 			return nil, err
 		}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/sovira/vodstore/internal/buffer"
 	"github.com/sovira/vodstore/internal/erasure"
+	"github.com/sovira/vodstore/internal/nonblock"
 	"github.com/sovira/vodstore/internal/video"
 )
 
@@ -22,7 +23,7 @@ func (s *Store) ReadCachedBlock(key video.CopyKey, offset int64, length int) *bu
 	if handle == nil {
 		return nil
 	}
-	defer handle.release()
+	defer handle.Release()
 	fileOffset, covered := handle.locateRange(offset, length)
 	if !covered {
 		return nil
@@ -35,6 +36,20 @@ func (s *Store) ReadCachedBlock(key video.CopyKey, offset int64, length int) *bu
 	return block
 }
 
+// LocateCachedBlock is ReadCachedBlock without the copy. The caller must release the file if it is found.
+func (s *Store) LocateCachedBlock(key video.CopyKey, offset int64, length int) (block nonblock.FileRange, found bool) {
+	handle := s.getCachedHandle(key)
+	if handle == nil {
+		return block, false
+	}
+	fileOffset, covered := handle.locateRange(offset, length)
+	if !covered || !nonblock.IsCached(handle.GetDescriptor(), fileOffset, length) {
+		handle.Release()
+		return block, false
+	}
+	return nonblock.FileRange{File: handle, Offset: fileOffset, Length: length}, true
+}
+
 // ReadBlock returns length bytes at a logical offset. The reader verifies the block's checksum.
 // Errors other than ErrNotFound and ErrDamaged are transient.
 func (s *Store) ReadBlock(key video.CopyKey, offset int64, length int) (*buffer.Buffer, error) {
@@ -42,7 +57,7 @@ func (s *Store) ReadBlock(key video.CopyKey, offset int64, length int) (*buffer.
 	if err != nil {
 		return nil, err
 	}
-	defer handle.release()
+	defer handle.Release()
 	fileOffset, covered := handle.locateRange(offset, length)
 	if !covered {
 		return nil, fmt.Errorf("%w: %s does not cover offset=%d length=%d", ErrNotFound, key, offset, length)
@@ -56,7 +71,7 @@ func (s *Store) ReadManifest(key video.CopyKey) (*buffer.Buffer, error) {
 	if err != nil {
 		return nil, err
 	}
-	defer handle.release()
+	defer handle.Release()
 	if !handle.Range.IsWhole() {
 		return nil, fmt.Errorf("%w: %s is a partial copy, which has no manifest", ErrNotFound, key)
 	}
@@ -102,7 +117,7 @@ func (s *Store) CheckPresence(key video.CopyKey) (videoID string, err error) {
 	if err != nil {
 		return "", err
 	}
-	defer handle.release()
+	defer handle.Release()
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	if _, damaged := s.damaged[key]; damaged && handle.sizeErr == nil {
@@ -122,7 +137,7 @@ func (s *Store) Verify(key video.CopyKey, schedule Scheduler) (videoID string, e
 	if err != nil {
 		return "", err
 	}
-	defer handle.release()
+	defer handle.Release()
 	if handle.sizeErr != nil {
 		return handle.VideoID, handle.sizeErr
 	}

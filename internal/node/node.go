@@ -67,7 +67,7 @@ func New(role cluster.Role, config Config) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	listener, err := nonblock.Listen(config.Listen)
+	listener, err := nonblock.ListenInCluster(config.Listen)
 	if err != nil {
 		return nil, err
 	}

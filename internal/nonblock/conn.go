@@ -7,7 +7,7 @@
 package nonblock
 
 import (
-	"context"
+	"errors"
 	"io"
 	"net"
 	"os"
@@ -40,6 +40,7 @@ type Conn struct {
 	writeMutex    sync.Mutex
 	writeCallback func(descriptor uintptr) bool
 	unsent        [][]byte
+	unsentFile    FileRange
 	vector        []unix.Iovec
 	waitsForSpace bool
 	writeErr      error
@@ -60,33 +61,6 @@ func NewConn(connection net.Conn) *Conn {
 	c.raw, _ = c.SyscallConn() // It fails only for a zero TCPConn.
 	c.readCallback, c.writeCallback = c.readDescriptor, c.writeDescriptor
 	return c
-}
-
-// Listener accepts connections as *Conn.
-type Listener struct{ net.Listener }
-
-// Listen binds a TCP address.
-func Listen(address string) (Listener, error) {
-	listener, err := net.Listen("tcp", address)
-	return Listener{listener}, err
-}
-
-// Accept implements net.Listener.
-func (l Listener) Accept() (net.Conn, error) {
-	connection, err := l.Listener.Accept()
-	if err != nil {
-		return nil, err
-	}
-	return NewConn(connection), nil
-}
-
-// Dial connects to a TCP address, and returns a *Conn.
-func Dial(ctx context.Context, dialer *net.Dialer, address string) (net.Conn, error) {
-	connection, err := dialer.DialContext(ctx, "tcp", address)
-	if err != nil {
-		return nil, err
-	}
-	return NewConn(connection), nil
 }
 
 // ReadDescriptor reads from a non-blocking descriptor. It returns 0 and no error if the read
@@ -128,41 +102,65 @@ func (c *Conn) readDescriptor(descriptor uintptr) (finished bool) {
 // WriteVector sends pieces, whose elements it modifies, and returns those that are unsent. Unless
 // wait is set, it stops when the kernel's send buffer is full.
 func (c *Conn) WriteVector(pieces [][]byte, wait bool) (unsent [][]byte, err error) {
+	unsent, _, err = c.WriteVectorAndFile(pieces, FileRange{}, wait)
+	return unsent, err
+}
+
+// WriteVectorAndFile is WriteVector followed by a part of a file. Unless wait is set, it also
+// stops if that is not in the page cache.
+func (c *Conn) WriteVectorAndFile(pieces [][]byte, file FileRange, wait bool) (unsent [][]byte, unsentFile FileRange, err error) {
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
-	c.unsent, c.waitsForSpace, c.writeErr = pieces, wait, nil
+	c.unsent, c.unsentFile, c.waitsForSpace, c.writeErr = pieces, file, wait, nil
 	if err = c.raw.Write(c.writeCallback); err == nil {
 		err = c.describeError("write", c.writeErr)
 	}
-	unsent, c.unsent = c.unsent, nil
-	return unsent, err
+	unsent, unsentFile = c.unsent, c.unsentFile
+	c.unsent, c.unsentFile = nil, FileRange{}
+	return unsent, unsentFile, err
 }
 
 func (c *Conn) writeDescriptor(descriptor uintptr) (finished bool) {
 	annotateWrite(descriptor)
-	for c.consumeUnsent(0); len(c.unsent) > 0; {
-		vector, remaining := c.vector[:0], maxCallBytes
-		for _, piece := range c.unsent[:min(len(c.unsent), maxVectorLength)] {
-			if length := min(len(piece), remaining); length > 0 {
-				vector = append(vector, unix.Iovec{Base: &piece[0]})
-				vector[len(vector)-1].SetLen(length)
-				remaining -= length
-			}
+	for c.consumeUnsent(0); len(c.unsent) > 0 || c.unsentFile.Length > 0; {
+		var err error
+		if len(c.unsent) > 0 {
+			err = c.sendPieces(descriptor)
+		} else {
+			err = c.unsentFile.sendTo(descriptor, c.waitsForSpace)
 		}
-		count, _, errno := unix.RawSyscall(unix.SYS_WRITEV, descriptor, uintptr(unsafe.Pointer(&vector[0])), uintptr(len(vector)))
-		clear(vector)
-		c.vector = vector
-		switch errno {
-		case 0:
-			c.consumeUnsent(int(count))
-		case unix.EAGAIN:
+		if errors.Is(err, unix.EAGAIN) {
 			return !c.waitsForSpace
-		default:
-			c.writeErr = os.NewSyscallError("writev", errno)
-			return true
+		}
+		if err != nil && !errors.Is(err, unix.EINTR) {
+			c.writeErr = os.NewSyscallError("send", err)
+			break
 		}
 	}
 	return true
+}
+
+// sendPieces makes one system call. A file that follows shares a packet with the last piece.
+func (c *Conn) sendPieces(descriptor uintptr) error {
+	vector, remaining := c.vector[:0], maxCallBytes
+	for _, piece := range c.unsent[:min(len(c.unsent), maxVectorLength)] {
+		if length := min(len(piece), remaining); length > 0 {
+			vector = append(vector, unix.Iovec{Base: &piece[0]})
+			vector[len(vector)-1].SetLen(length)
+			remaining -= length
+		}
+	}
+	message, flags := unix.Msghdr{Iov: &vector[0]}, uintptr(unix.MSG_NOSIGNAL)
+	if message.SetIovlen(len(vector)); c.unsentFile.Length > 0 {
+		flags |= unix.MSG_MORE
+	}
+	count, _, errno := unix.RawSyscall(unix.SYS_SENDMSG, descriptor, uintptr(unsafe.Pointer(&message)), flags)
+	clear(vector)
+	if c.vector = vector; errno != 0 {
+		return errno
+	}
+	c.consumeUnsent(int(count))
+	return nil
 }
 
 // consumeUnsent removes count bytes and the empty pieces that follow them.

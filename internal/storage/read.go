@@ -6,6 +6,7 @@ import (
 	"github.com/sovira/vodstore/internal/buffer"
 	"github.com/sovira/vodstore/internal/diskqueue"
 	"github.com/sovira/vodstore/internal/fragmentstore"
+	"github.com/sovira/vodstore/internal/nonblock"
 	"github.com/sovira/vodstore/internal/transport"
 )
 
@@ -32,13 +33,7 @@ func (h *readHandler) Submit(request *transport.Request) {
 	} else if request.Background {
 		class = diskqueue.Background
 	}
-	var block *buffer.Buffer
-	if !request.Manifest && h.queue.TryBypass(class, func() bool {
-		block = h.store.ReadCachedBlock(request.Key, request.Offset, request.Length)
-		return block != nil
-	}) {
-		h.fragmentReads.Add(1)
-		h.respond(request, block)
+	if !request.Manifest && h.respondFromPageCache(request, class) {
 		return
 	}
 	diskIndex, found := h.store.Locate(request.Key)
@@ -55,6 +50,31 @@ func (h *readHandler) Submit(request *transport.Request) {
 	if err := h.queue.Submit(&read.operation); err != nil {
 		h.fail(request, transport.StatusBusy)
 	}
+}
+
+// respondFromPageCache reports whether the block was available without the disk queue.
+func (h *readHandler) respondFromPageCache(request *transport.Request, class diskqueue.Class) bool {
+	var block *buffer.Buffer
+	var file nonblock.FileRange
+	if !h.queue.TryBypass(class, func() (found bool) {
+		if request.PrefersFile() {
+			if file, found = h.store.LocateCachedBlock(request.Key, request.Offset, request.Length); found {
+				return true
+			}
+		}
+		block = h.store.ReadCachedBlock(request.Key, request.Offset, request.Length)
+		return block != nil
+	}) {
+		return false
+	}
+	h.fragmentReads.Add(1)
+	if block != nil {
+		h.respond(request, block)
+	} else {
+		h.metrics.readBytes.Add(float64(file.Length))
+		request.RespondFile(file)
+	}
+	return true
 }
 
 func (h *readHandler) Cancel(request *transport.Request) {

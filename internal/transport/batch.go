@@ -4,6 +4,7 @@ import (
 	"io"
 
 	"github.com/sovira/vodstore/internal/buffer"
+	"github.com/sovira/vodstore/internal/nonblock"
 )
 
 // batch is the bytes of one write on a connection.
@@ -11,6 +12,8 @@ type batch struct {
 	pieces [][]byte
 	// unsent is the suffix of pieces that the kernel has not accepted.
 	unsent [][]byte
+	// file is the unsent part of what follows the pieces. The batch holds a reference to it.
+	file nonblock.FileRange
 	// buffers holds a reference to each pooled buffer that pieces point into.
 	buffers []*buffer.Buffer
 }
@@ -25,6 +28,10 @@ func (b *batch) allocate(capacity int) []byte {
 func (b *batch) reset() {
 	for _, memory := range b.buffers {
 		memory.Release()
+	}
+	if b.file.File != nil {
+		b.file.File.Release()
+		b.file = nonblock.FileRange{}
 	}
 	clear(b.pieces)
 	clear(b.buffers)
@@ -65,8 +72,10 @@ func (b *batch) seal(socket *socket, stream io.Writer) error {
 // send writes the unsent bytes: all of them if wait is set, and otherwise those that the kernel
 // accepts at once.
 func (b *batch) send(socket *socket, wait bool) (err error) {
-	if len(b.unsent) > 0 {
-		b.unsent, err = socket.WriteVector(b.unsent, wait)
+	if !b.isSent() {
+		b.unsent, b.file, err = socket.WriteVectorAndFile(b.unsent, b.file, wait)
 	}
 	return err
 }
+
+func (b *batch) isSent() bool { return len(b.unsent) == 0 && b.file.Length == 0 }

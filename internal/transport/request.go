@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/sovira/vodstore/internal/buffer"
+	"github.com/sovira/vodstore/internal/nonblock"
 	"github.com/sovira/vodstore/internal/scheduler"
 	"github.com/sovira/vodstore/internal/video"
 )
@@ -58,8 +59,8 @@ type Read struct {
 
 // Handler is the storage side of the read protocol. Its methods must not block.
 type Handler interface {
-	// Submit starts a read. The handler calls Respond or Fail exactly once, from any goroutine,
-	// and does not use the request afterwards.
+	// Submit starts a read. The handler calls Respond, RespondFile or Fail exactly once, from any
+	// goroutine, and does not use the request afterwards.
 	Submit(*Request)
 	// Cancel calls Fail(StatusCancelled) if the request is still queued, and otherwise does
 	// nothing. It runs on the goroutine that called Submit, possibly during or after Respond,
@@ -78,7 +79,7 @@ type Request struct {
 	connection *serverConnection
 	id         uint32
 	status     Status
-	payload    *buffer.Buffer
+	payload    payload
 	sentBytes  int
 	cancelled  bool
 	rejected   bool // never given to the handler
@@ -86,7 +87,20 @@ type Request struct {
 
 // Respond sends the block or manifest, and takes over one reference to payload. It does not
 // block. It may call GetFeedback, as may Fail.
-func (r *Request) Respond(payload *buffer.Buffer) { r.connection.enqueueResponse(r, StatusOK, payload) }
+func (r *Request) Respond(memory *buffer.Buffer) {
+	r.connection.enqueueResponse(r, StatusOK, payload{memory: memory})
+}
+
+// PrefersFile reports whether RespondFile may be used, and is cheaper than Respond.
+func (r *Request) PrefersFile() bool {
+	return !NoFile && r.connection.socket.plaintext && r.Length >= minFileBytes
+}
+
+// RespondFile is Respond for a block in the page cache. It takes over one reference to the file.
+// The connection fails if the file turns out to be unreadable.
+func (r *Request) RespondFile(file nonblock.FileRange) {
+	r.connection.enqueueResponse(r, StatusOK, payload{file: file})
+}
 
 // Fail sends an error status. It does not block.
-func (r *Request) Fail(status Status) { r.connection.enqueueResponse(r, status, nil) }
+func (r *Request) Fail(status Status) { r.connection.enqueueResponse(r, status, payload{}) }

@@ -13,7 +13,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/sovira/vodstore/internal/buffer"
 	"github.com/sovira/vodstore/internal/node"
 )
 
@@ -224,9 +223,15 @@ func (c *serverConnection) close() {
 	for _, id := range ids {
 		c.cancelRequest(id)
 	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, request := range c.responses {
+		c.recycleRequest(request)
+	}
+	c.responses = nil
 }
 
-func (c *serverConnection) enqueueResponse(request *Request, status Status, payload *buffer.Buffer) {
+func (c *serverConnection) enqueueResponse(request *Request, status Status, payload payload) {
 	c.mutex.Lock()
 	if request.cancelled || c.closed {
 		request.payload = payload
@@ -235,7 +240,7 @@ func (c *serverConnection) enqueueResponse(request *Request, status Status, payl
 		return
 	}
 	request.status, request.payload = status, payload
-	c.queuedBytes += len(request.getUnsentPayload())
+	c.queuedBytes += payload.getSize()
 	position := sort.Search(len(c.responses), func(index int) bool { return request.precedes(c.responses[index]) })
 	c.responses = slices.Insert(c.responses, position, request)
 	c.unlockAndSend()
@@ -243,8 +248,7 @@ func (c *serverConnection) enqueueResponse(request *Request, status Status, payl
 
 // recycleRequest requires the mutex.
 func (c *serverConnection) recycleRequest(request *Request) {
-	request.payload.Release()
-	request.payload = nil
+	request.payload.release()
 	delete(c.requests, request.id)
 	if len(c.free) < maxBatchFrames {
 		c.free = append(c.free, request)

@@ -8,13 +8,6 @@ import (
 // maxInlineBatches bounds the sending that one call of Respond does itself.
 const maxInlineBatches = 2
 
-func (r *Request) getUnsentPayload() []byte {
-	if r.payload == nil {
-		return nil
-	}
-	return r.payload.Bytes()[r.sentBytes:]
-}
-
 func (r *Request) precedes(other *Request) bool {
 	if r.Background != other.Background {
 		return other.Background
@@ -38,7 +31,7 @@ func (c *serverConnection) sendInline() {
 		if !c.prepareBatch() {
 			return
 		}
-		if c.sendBatch(false); len(c.batch.unsent) > 0 {
+		if c.sendBatch(false); !c.batch.isSent() {
 			break
 		}
 		if c.finishSending() {
@@ -71,7 +64,7 @@ func (c *serverConnection) sendBatch(wait bool) { c.abortOnError(c.batch.send(c.
 func (c *serverConnection) abortOnError(err error) {
 	if err != nil {
 		c.logger.Debug("send responses", "client", c.socket.RemoteAddr(), "error", err)
-		c.batch.unsent = nil
+		c.batch.reset()
 		_ = c.socket.Close()
 	}
 }
@@ -104,22 +97,18 @@ func (c *serverConnection) collectFrames(feedback Feedback) bool {
 		appendHeader(responseHeader{})
 	}
 	finished, batchBytes := 0, 0
-	for finished < min(len(c.responses), maxBatchFrames) && batchBytes < maxChunkBytes {
+	for finished < min(len(c.responses), maxBatchFrames) && batchBytes < maxChunkBytes && c.batch.file.File == nil {
 		request := c.responses[finished]
-		unsent := request.getUnsentPayload()
-		chunk := unsent
+		totalBytes := request.payload.getSize()
+		chunkBytes := totalBytes - request.sentBytes
 		if !request.cancelled {
-			chunk = unsent[:min(len(unsent), maxChunkBytes)]
-			appendHeader(responseHeader{id: request.id, status: request.status, totalBytes: request.sentBytes + len(unsent), chunkBytes: len(chunk)})
-			if len(chunk) > 0 {
-				request.payload.Retain()
-				c.batch.pieces, c.batch.buffers = append(c.batch.pieces, chunk), append(c.batch.buffers, request.payload)
-			}
-			batchBytes += len(chunk)
+			chunkBytes = min(chunkBytes, maxChunkBytes)
+			appendHeader(responseHeader{id: request.id, status: request.status, totalBytes: totalBytes, chunkBytes: chunkBytes})
+			request.payload.appendTo(&c.batch, request.sentBytes, chunkBytes)
+			batchBytes += chunkBytes
 		}
-		request.sentBytes += len(chunk)
-		c.queuedBytes -= len(chunk)
-		if len(chunk) == len(unsent) {
+		c.queuedBytes -= chunkBytes
+		if request.sentBytes += chunkBytes; request.sentBytes == totalBytes {
 			c.recycleRequest(request)
 			finished++
 		}

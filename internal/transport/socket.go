@@ -4,12 +4,14 @@ import (
 	"crypto/tls"
 	"io"
 	"net"
+	"os"
 	"sync"
 	"syscall"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/sovira/vodstore/internal/buffer"
+	"github.com/sovira/vodstore/internal/erasure"
 	"github.com/sovira/vodstore/internal/nonblock"
 )
 
@@ -27,10 +29,12 @@ type socket struct {
 	// batching and plaintext are set by enableBatching.
 	batching, plaintext bool
 
-	input     *buffer.Buffer
-	unread    []byte
-	readError error
-	fillInput func(descriptor uintptr) bool
+	input             *buffer.Buffer
+	unread            []byte
+	inputBytes        int // the size of the next input buffer
+	followsDirectRead bool
+	readError         error
+	fillInput         func(descriptor uintptr) bool
 
 	// output is what Write has accepted while batching. It needs a mutex because TLS writes alerts
 	// from the receiving goroutine.
@@ -66,10 +70,22 @@ func (s *socket) enableBatching(secure *tls.Conn) io.ReadWriter {
 	return secure
 }
 
+var NoFile = os.Getenv("X_NOFILE") != ""
+var NoShort = os.Getenv("X_NOSHORT") != ""
+var Lowat = os.Getenv("X_LOWAT") != ""
+
 func (s *socket) Read(output []byte) (int, error) {
 	if len(s.unread) == 0 {
 		if s.plaintext && len(output) >= directReadBytes {
+			s.followsDirectRead = true
+			if Lowat {
+				return s.readLowat(output)
+			}
 			return s.Conn.Read(output)
+		}
+		// A large frame is usually followed by another, whose payload should not be copied twice.
+		if s.inputBytes = readBufferBytes; s.followsDirectRead && !NoShort {
+			s.inputBytes, s.followsDirectRead = len(output)+responseHeaderSize+erasure.BlockHeaderSize, false
 		}
 		if err := s.raw.Read(s.fillInput); err != nil {
 			return 0, err
@@ -88,7 +104,7 @@ func (s *socket) Read(output []byte) (int, error) {
 
 // readAvailable returns false to wait until the descriptor is readable.
 func (s *socket) readAvailable(descriptor uintptr) bool {
-	input := buffer.Get(readBufferBytes)
+	input := buffer.Get(s.inputBytes)
 	count, err := nonblock.ReadDescriptor(descriptor, input.Bytes())
 	if count > 0 {
 		s.input, s.unread = input, input.Bytes()[:count]
@@ -123,4 +139,31 @@ func (s *socket) limitUnsentBytes() {
 	_ = s.raw.Control(func(descriptor uintptr) { // The option affects only latency.
 		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, 2*maxChunkBytes)
 	})
+}
+
+func (s *socket) readLowat(output []byte) (n int, err error) {
+	set := false
+	e := s.raw.Read(func(d uintptr) bool {
+		for n < len(output) {
+			var c int
+			c, err = nonblock.ReadDescriptor(d, output[n:])
+			n += c
+			if err != nil {
+				return true
+			}
+			if c == 0 {
+				set = true
+				unix.SetsockoptInt(int(d), unix.SOL_SOCKET, unix.SO_RCVLOWAT, len(output)-n)
+				return false
+			}
+		}
+		if set {
+			unix.SetsockoptInt(int(d), unix.SOL_SOCKET, unix.SO_RCVLOWAT, 1)
+		}
+		return true
+	})
+	if e != nil {
+		err = e
+	}
+	return
 }

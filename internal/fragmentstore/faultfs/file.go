@@ -22,9 +22,11 @@ func (f *file) ReadAt(destination []byte, offset int64) (count int, err error) {
 	return count, err
 }
 
-// ReadCached reports a miss, so every read can be failed or delayed by the hook.
 func (f *file) IsCurrent(int64) bool { return false }
 
+func (f *file) GetDescriptor() int { return -1 }
+
+// ReadCached reports a miss, so every read can be failed or delayed by the hook.
 func (f *file) ReadCached([]byte, int64) bool { return false }
 
 func (f *file) WriteAt(data []byte, offset int64) (count int, err error) {
