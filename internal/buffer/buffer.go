@@ -3,12 +3,9 @@ package buffer
 
 import (
 	"fmt"
-	"golang.org/x/sys/unix"
 	"math/bits"
-	"os"
 	"sync"
 	"sync/atomic"
-	"unsafe"
 )
 
 const (
@@ -18,8 +15,6 @@ const (
 	// Each doubling of the size has 1<<stepBits size classes, so at most 1/8 of a buffer is unused.
 	stepBits = 3
 )
-
-var xHuge = os.Getenv("X_HUGE") != ""
 
 const classCount = bits.UintSize << stepBits
 
@@ -47,10 +42,6 @@ func Get(size int) *Buffer {
 	}
 	if buffer == nil {
 		buffer = &Buffer{data: make([]byte, capacity), class: class}
-		if xHuge && capacity >= 2<<20 {
-			o := int(-uintptr(unsafe.Pointer(&buffer.data[0])) & 4095)
-			unix.Madvise(buffer.data[o:], unix.MADV_HUGEPAGE)
-		}
 	}
 	buffer.data = buffer.data[:size]
 	buffer.references.Store(1)

@@ -3,7 +3,6 @@ package nonblock
 import (
 	"context"
 	"net"
-	"os"
 	"strings"
 	"syscall"
 
@@ -48,7 +47,7 @@ func Dial(ctx context.Context, dialer *net.Dialer, address string) (net.Conn, er
 // select (journal/read-cpu.md). BBR's pacing stays on if it is replaced after the TCP handshake.
 func replacePacing(_, _ string, socket syscall.RawConn) error {
 	return socket.Control(func(descriptor uintptr) { // The option affects only speed.
-		if name, _ := unix.GetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION); strings.HasPrefix(name, "bbr") && os.Getenv("X_BBR") == "" {
+		if name, _ := unix.GetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION); strings.HasPrefix(name, "bbr") {
 			_ = unix.SetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno")
 		}
 	})

@@ -38,17 +38,21 @@ type readFixture struct {
 	group   *transport.Group
 }
 
+func newReadFixture(t *testing.T, plaintext bool) *readFixture {
+	credentials, handler := transporttest.CreateCredentials(t), &manualHandler{submitted: make(chan *transport.Request, 1<<15)}
+	proxy := transporttest.StartProxy(t, transporttest.StartServer(t, credentials, handler))
+	client := transport.NewClient(transport.ClientConfig{TLS: credentials.NewTLSConfig(), Plaintext: plaintext})
+	t.Cleanup(client.Close)
+	fixture := &readFixture{handler, proxy, client, client.AddPeer(proxy.Address), transport.NewGroup()}
+	fixture.waitForState(t, func(state *scheduler.Server) bool { return state.Channels == 2 })
+	return fixture
+}
+
 func runInBothModes(t *testing.T, test func(*testing.T, *readFixture)) {
 	for _, plaintext := range []bool{false, true} {
 		t.Run(fmt.Sprintf("plaintext=%t", plaintext), func(t *testing.T) {
 			t.Parallel()
-			credentials, handler := transporttest.CreateCredentials(t), &manualHandler{submitted: make(chan *transport.Request, 1<<15)}
-			proxy := transporttest.StartProxy(t, transporttest.StartServer(t, credentials, handler))
-			client := transport.NewClient(transport.ClientConfig{TLS: credentials.NewTLSConfig(), Plaintext: plaintext})
-			t.Cleanup(client.Close)
-			fixture := &readFixture{handler, proxy, client, client.AddPeer(proxy.Address), transport.NewGroup()}
-			fixture.waitForState(t, func(state *scheduler.Server) bool { return state.Channels == 2 })
-			test(t, fixture)
+			test(t, newReadFixture(t, plaintext))
 		})
 	}
 }

@@ -93,7 +93,7 @@ func (r *Request) Respond(memory *buffer.Buffer) {
 
 // PrefersFile reports whether RespondFile may be used, and is cheaper than Respond.
 func (r *Request) PrefersFile() bool {
-	return !NoFile && r.connection.socket.plaintext && r.Length >= minFileBytes
+	return r.connection.socket.plaintext && r.Length >= minFileBytes
 }
 
 // RespondFile is Respond for a block in the page cache. It takes over one reference to the file.

@@ -4,7 +4,6 @@ import (
 	"crypto/tls"
 	"io"
 	"net"
-	"os"
 	"sync"
 	"syscall"
 
@@ -70,21 +69,14 @@ func (s *socket) enableBatching(secure *tls.Conn) io.ReadWriter {
 	return secure
 }
 
-var NoFile = os.Getenv("X_NOFILE") != ""
-var NoShort = os.Getenv("X_NOSHORT") != ""
-var Lowat = os.Getenv("X_LOWAT") != ""
-
 func (s *socket) Read(output []byte) (int, error) {
 	if len(s.unread) == 0 {
 		if s.plaintext && len(output) >= directReadBytes {
 			s.followsDirectRead = true
-			if Lowat {
-				return s.readLowat(output)
-			}
 			return s.Conn.Read(output)
 		}
 		// A large frame is usually followed by another, whose payload should not be copied twice.
-		if s.inputBytes = readBufferBytes; s.followsDirectRead && !NoShort {
+		if s.inputBytes = readBufferBytes; s.followsDirectRead {
 			s.inputBytes, s.followsDirectRead = len(output)+responseHeaderSize+erasure.BlockHeaderSize, false
 		}
 		if err := s.raw.Read(s.fillInput); err != nil {
@@ -139,31 +131,4 @@ func (s *socket) limitUnsentBytes() {
 	_ = s.raw.Control(func(descriptor uintptr) { // The option affects only latency.
 		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, 2*maxChunkBytes)
 	})
-}
-
-func (s *socket) readLowat(output []byte) (n int, err error) {
-	set := false
-	e := s.raw.Read(func(d uintptr) bool {
-		for n < len(output) {
-			var c int
-			c, err = nonblock.ReadDescriptor(d, output[n:])
-			n += c
-			if err != nil {
-				return true
-			}
-			if c == 0 {
-				set = true
-				unix.SetsockoptInt(int(d), unix.SOL_SOCKET, unix.SO_RCVLOWAT, len(output)-n)
-				return false
-			}
-		}
-		if set {
-			unix.SetsockoptInt(int(d), unix.SOL_SOCKET, unix.SO_RCVLOWAT, 1)
-		}
-		return true
-	})
-	if e != nil {
-		err = e
-	}
-	return
 }
