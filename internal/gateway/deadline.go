@@ -49,6 +49,8 @@ type streamState struct {
 	// steadyCount is the number of consecutive requests whose inferred slack equalled previousSlack.
 	steadyCount   int8
 	previousSlack time.Duration
+	// steadySlack is the slack of the last steady pace since a seek, or 0.
+	steadySlack time.Duration
 	// urgentAt is the virtual clock that limits the rate of urgent requests.
 	urgentAt time.Time
 }
@@ -98,7 +100,7 @@ func (s *streamState) advance(start, duration time.Duration, report cmcd.Data, n
 		isSeek, slack = false, report.Deadline
 	}
 	if isSeek {
-		slack, s.first, s.end = urgentSlack, start, start
+		slack, s.first, s.end, s.steadySlack = urgentSlack, start, start, 0
 		clear(s.cursors[1:])
 	}
 	timing := segmentTiming{deadline: now.Add(s.limitUrgency(min(slack, maxSlack), now)), isUrgent: isSeek, startedAt: s.startedAt}
@@ -117,8 +119,7 @@ func (s *streamState) inferSlack(start, duration time.Duration, now time.Time) (
 	copy(s.cursors[1:], s.cursors[:track])
 	s.cursors[0] = start + duration
 
-	slack = s.origin.Add(start).Sub(now)
-	isEarly := s.recordSlack(slack)
+	slack, isEarly := s.recordSlack(s.origin.Add(start).Sub(now))
 	// A player that continues a track has the previous segment to play, even if it has been paused
 	// or has come from another gateway.
 	minSlack := duration * 3 / 4
@@ -141,14 +142,21 @@ func (s *streamState) inferSlack(start, duration time.Duration, now time.Time) (
 	return max(slack, minSlack), isSeek
 }
 
-// recordSlack reports whether a request breaks a steady pace by arriving early.
-func (s *streamState) recordSlack(slack time.Duration) (isEarly bool) {
+// recordSlack reports whether a request breaks a steady pace by arriving early. It limits the slack
+// to that of the pace, because a seek that went unnoticed would otherwise overstate it for good.
+func (s *streamState) recordSlack(slack time.Duration) (limited time.Duration, isEarly bool) {
 	isEarly = s.steadyCount == minSteadyCount && slack > s.previousSlack+earlyTolerance
-	if s.steadyCount = min(s.steadyCount+1, minSteadyCount); (slack - s.previousSlack).Abs() > positionTolerance {
+	exceedsPace := s.steadySlack > 0 && slack > s.steadySlack+earlyTolerance
+	if s.steadyCount = min(s.steadyCount+1, minSteadyCount); exceedsPace || (slack-s.previousSlack).Abs() > positionTolerance {
 		s.steadyCount = 0
 	}
+	if s.steadyCount == minSteadyCount {
+		s.steadySlack = slack
+	} else if exceedsPace {
+		slack = s.steadySlack
+	}
 	s.previousSlack = slack
-	return isEarly
+	return slack, isEarly
 }
 
 // limitUrgency postpones the deadlines of a stream that claims urgency all the time, such as a

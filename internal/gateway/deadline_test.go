@@ -26,20 +26,21 @@ func computeSlack(state *streamState, at, start float64, report cmcd.Data) float
 func TestInferredDeadlines(t *testing.T) {
 	burst := []segmentRequest{{0, 0, 0.5}, {0, 4, 4.5}, {0, 8, 8.5}, {0, 12, 12.5}, {0, 16, 16.5}}
 	for name, requests := range map[string][]segmentRequest{
-		"paced":                      append(burst, segmentRequest{4, 20, 16.5}, segmentRequest{8, 24, 16.5}),
-		"seek to the next segment":   append(burst, []segmentRequest{{4, 20, 16.5}, {8, 24, 16.5}, {10, 28, 0.5}, {10, 32, 4.5}}...),
-		"irregular pace":             append(burst, []segmentRequest{{4, 20, 16.5}, {9, 24, 15.5}, {12, 28, 16.5}, {15, 32, 17.5}}...),
-		"resume":                     {{0, 400, 0.5}, {0, 404, 4.5}},
-		"far seek":                   append(burst, segmentRequest{1, 400, 0.5}, segmentRequest{1, 404, 4.5}),
-		"seek just past the buffer":  append(burst, segmentRequest{1, 28, 0.5}, segmentRequest{1, 32, 4.5}),
-		"seek into the buffer":       append(burst, segmentRequest{1, 12, 0.5}, segmentRequest{1, 16, 4.5}),
-		"seek to the start":          append(burst, segmentRequest{10, 0, 0.5}),
-		"playback paused for 25 s":   append(burst, segmentRequest{25, 20, 3}, segmentRequest{29, 24, 3}),
-		"moved from another gateway": {{0, 400, 0.5}, {4, 404, 3}, {8, 408, 3}},
-		"audio behind video":         append(burst, segmentRequest{0.1, 0, 0.4}, segmentRequest{0.1, 4, 4.4}, segmentRequest{1, 20, 19.5}),
-		"audio on other boundaries":  {{0, 100, 0.5}, {0, 99, 0}, {0, 104, 5}, {0, 103, 4}},
-		"every third request":        {{0, 0, 0.5}, {0, 12, 0.5}, {0, 24, 12.5}, {0, 36, 24.5}, {12, 48, 24.5}, {13, 400, 0.5}},
-		"parallel out of order":      {{0, 0, 0.5}, {0, 8, 0.5}, {0, 16, 8.5}, {0, 12, 4.5}, {0, 24, 16.5}, {0, 20, 12.5}},
+		"paced":                              append(burst, segmentRequest{4, 20, 16.5}, segmentRequest{8, 24, 16.5}),
+		"seek to the next segment":           append(burst, []segmentRequest{{4, 20, 16.5}, {8, 24, 16.5}, {10, 28, 0.5}, {10, 32, 4.5}}...),
+		"unnoticed seek to the next segment": append(burst, []segmentRequest{{4, 20, 16.5}, {8, 24, 16.5}, {11.8, 28, 16.7}, {12, 32, 16.5}, {12, 36, 16.5}}...),
+		"irregular pace":                     append(burst, []segmentRequest{{4, 20, 16.5}, {9, 24, 15.5}, {12, 28, 16.5}, {15, 32, 17.5}}...),
+		"resume":                             {{0, 400, 0.5}, {0, 404, 4.5}},
+		"far seek":                           append(burst, segmentRequest{1, 400, 0.5}, segmentRequest{1, 404, 4.5}),
+		"seek just past the buffer":          append(burst, segmentRequest{1, 28, 0.5}, segmentRequest{1, 32, 4.5}),
+		"seek into the buffer":               append(burst, segmentRequest{1, 12, 0.5}, segmentRequest{1, 16, 4.5}),
+		"seek to the start":                  append(burst, segmentRequest{10, 0, 0.5}),
+		"playback paused for 25 s":           append(burst, segmentRequest{25, 20, 3}, segmentRequest{29, 24, 3}),
+		"moved from another gateway":         {{0, 400, 0.5}, {4, 404, 3}, {8, 408, 3}},
+		"audio behind video":                 append(burst, segmentRequest{0.1, 0, 0.4}, segmentRequest{0.1, 4, 4.4}, segmentRequest{1, 20, 19.5}),
+		"audio on other boundaries":          {{0, 100, 0.5}, {0, 99, 0}, {0, 104, 5}, {0, 103, 4}},
+		"every third request":                {{0, 0, 0.5}, {0, 12, 0.5}, {0, 24, 12.5}, {0, 36, 24.5}, {12, 48, 24.5}, {13, 400, 0.5}},
+		"parallel out of order":              {{0, 0, 0.5}, {0, 8, 0.5}, {0, 16, 8.5}, {0, 12, 4.5}, {0, 24, 16.5}, {0, 20, 12.5}},
 	} {
 		var state streamState
 		for index, request := range requests {
