@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -41,6 +42,37 @@ func TestRepairWaitsForTheDelayUnlessAVideoIsEndangered(t *testing.T) {
 	c.setDown(false, 1, 2, 3)
 	c.waitUntilConverged(0)
 	c.waitUntilDegraded(term, map[int]int{})
+}
+
+func TestVideosWithoutRedundancyGetOneFragmentEachFirst(t *testing.T) {
+	t.Parallel()
+	c := startFakeCluster(t, 18, 1)
+	const videoCount = 20
+	for index := range videoCount {
+		c.upload(fmt.Sprint("video-", index), 1)
+	}
+	// The first pull of each video succeeds, and later ones wait.
+	var startedCount atomic.Int32
+	resume := make(chan struct{})
+	onStep := func(step string, _ *fakeNode) error {
+		if step == "before pull" && startedCount.Add(1) > videoCount {
+			select {
+			case <-resume:
+			case <-t.Context().Done():
+			}
+		}
+		return nil
+	}
+	c.onStep.Store(&onStep)
+	c.setDown(true, 1, 2, 3, 4)
+	term, _ := c.startLeader()
+	// The last first pulls run together with the earliest second ones.
+	c.waitUntil(func(t *assert.CollectT) {
+		require.Greater(t, term.getStatus().Durability.ByMissingFragments[3], videoCount/2)
+	})
+	close(resume)
+	c.waitUntilDegraded(term, map[int]int{})
+	require.EqualValues(t, 4*videoCount, c.pullCount.Load())
 }
 
 func TestLostNodeIsRepairedForCurrentAndReplacedVersions(t *testing.T) {

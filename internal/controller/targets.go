@@ -37,9 +37,9 @@ func (l *leader) listReplacements(placement *video.Placement, next *task, needs 
 	}}}
 }
 
-// assignTargets chooses a node for each replacement that can get one. A home that is bad on a
-// healthy node may be replaced in place, which is the only choice in a cluster of 12 nodes.
-func (l *leader) assignTargets(placement *video.Placement, planned []plannedReplacement, strays []video.Copy, view *fleetView, state *laneState) []copyJob {
+// assignTargets chooses a node for up to maxJobs replacements that can get one. A home that is bad
+// on a healthy node may be replaced in place, which is the only choice in a cluster of 12 nodes.
+func (l *leader) assignTargets(placement *video.Placement, planned []plannedReplacement, maxJobs int, strays []video.Copy, view *fleetView, state *laneState) []copyJob {
 	var chosen []optimizer.Candidate
 	fragmentByNode := map[video.NodeID]uint8{}
 	for _, home := range placement.Homes {
@@ -61,6 +61,9 @@ func (l *leader) assignTargets(placement *video.Placement, planned []plannedRepl
 	defer state.mutex.Unlock()
 	var jobs []copyJob
 	for _, next := range planned {
+		if len(jobs) == maxJobs {
+			break
+		}
 		candidates := make([]optimizer.Candidate, 0, len(view.registered))
 		for _, server := range view.registered {
 			fragment, isHolder := fragmentByNode[server.ID]

@@ -53,7 +53,13 @@ func (l *leader) runTask(ctx context.Context, next *task, state *laneState) erro
 	needs := assess(placement, view, known, strays)
 	l.degraded.set(placement.Version, needs.missingCount)
 
-	jobs := l.assignTargets(placement, l.listReplacements(placement, next, &needs, view), strays, view, state)
+	planned := l.listReplacements(placement, next, &needs, view)
+	maxJobs := len(planned)
+	if needs.missingCount == video.ParityFragments {
+		// Every version without redundancy gets one fragment back before any gets a second.
+		maxJobs = 1
+	}
+	jobs := l.assignTargets(placement, planned, maxJobs, strays, view, state)
 	failures := make([]error, len(jobs)+len(needs.retiredExtras))
 	var group sync.WaitGroup
 	for index, job := range jobs {
@@ -80,7 +86,14 @@ func (l *leader) runTask(ctx context.Context, next *task, state *laneState) erro
 		if placement, err = l.loadVersion(ctx, next.reference); err != nil {
 			return err
 		}
-		l.degraded.set(placement.Version, assess(placement, l.fleet.getView(), known, nil).missingCount)
+		remaining := assess(placement, l.fleet.getView(), known, nil)
+		l.degraded.set(placement.Version, remaining.missingCount)
+		if maxJobs < len(planned) && len(jobs) > 0 && failures[0] == nil {
+			l.queue.push(&task{
+				reference: next.reference, priority: remaining.getPriority(), copyCount: len(remaining.replacements),
+				suspects: next.suspects, absent: next.absent, strays: strays,
+			})
+		}
 		l.findings.removeIf(placement.Version, func(old finding) bool {
 			return containsCopy(copies, old.copy) && !containsCopy(placement.ListCopies(), old.copy)
 		})
