@@ -50,16 +50,12 @@ func (p *Planner) proposeExtraCopies() []Proposal {
 	}
 	slices.SortStableFunc(copies, func(a, b extraCopy) int { return cmp.Compare(b.priority, a.priority) })
 
-	usedBytes := p.statistics.ExtraBytes + p.pending.countUndeletedBytes(p.now)
+	usedBytes, budget := p.measureExtraBytes()
 	pendingKinds, pendingCounts := map[video.CopyID]ProposalKind{}, map[ProposalKind]int{}
 	for _, proposal := range p.pending.proposals {
 		pendingKinds[proposal.Copy.ID] = proposal.Kind
 		pendingCounts[proposal.Kind]++
-		if proposal.Kind == AddExtra {
-			usedBytes += computeCopyBytes(proposal.Placement, proposal.Copy.Range)
-		}
 	}
-	budget := int64(p.config.ExtraCopyFraction * float64(p.fleet.storedBytes-usedBytes))
 	targets := p.newTargetChooser(copies)
 	var proposals []Proposal
 	var rankedBytes int64
@@ -98,6 +94,17 @@ func (p *Planner) proposeExtraCopies() []Proposal {
 	}
 	p.pending.proposals = append(p.pending.proposals, proposals...)
 	return proposals
+}
+
+// measureExtraBytes returns the size of the existing, pending and undeleted extra copies, and its limit.
+func (p *Planner) measureExtraBytes() (usedBytes, budget int64) {
+	usedBytes = p.statistics.ExtraBytes + p.pending.countUndeletedBytes(p.now)
+	for _, proposal := range p.pending.proposals {
+		if proposal.Kind == AddExtra {
+			usedBytes += computeCopyBytes(proposal.Placement, proposal.Copy.Range)
+		}
+	}
+	return usedBytes, int64(p.config.ExtraCopyFraction * float64(p.fleet.storedBytes-usedBytes))
 }
 
 // listHotStates returns the videos that have or may soon need extra copies, and starts or stops
@@ -192,6 +199,9 @@ func (p *Planner) appendExtraCopies(copies []extraCopy, state *videoState) []ext
 	}
 	neededAt := make(map[video.CopyID]time.Time, len(held))
 	for i, extra := range held {
+		if p.isRelief(placement, extra) && state.playbackRate >= minimumReliefRate/hysteresis {
+			priorities[i] = max(priorities[i], hysteresis*state.playbackRate/float64(computeCopyBytes(placement, extra.Range)))
+		}
 		neededAt[extra.ID] = p.now
 		if previous, found := history.neededAt[extra.ID]; found && priorities[i] == 0 {
 			neededAt[extra.ID] = previous

@@ -21,6 +21,8 @@ const (
 	utilizationMemory = 10
 	// peakMemory is that of lastingPeak.
 	peakMemory = 30
+	// maxHiccupWait is the part of a hiccup, in seconds, that reads wait for before they go elsewhere.
+	maxHiccupWait = 0.5
 	// idleUtilization is added to utilizations that are compared, so that nearly idle servers are equal.
 	idleUtilization = 0.2
 )
@@ -85,6 +87,10 @@ func (f *fleet) containsPlacement(placement *video.Placement) bool {
 	return !slices.ContainsFunc(placement.Homes[:], isUnknown) && !slices.ContainsFunc(placement.Extras, isUnknown)
 }
 
+func (f *fleet) hasHomeDown(placement *video.Placement) bool {
+	return slices.ContainsFunc(placement.Homes[:], func(home video.Copy) bool { return !f.servers[home.Node].Up })
+}
+
 func (f *fleet) getMeanCapacity() float64 { return f.totalCapacity / float64(max(f.upCount, 1)) }
 
 // getPlacementSpeed returns a server's rate with placementServiceFloor applied.
@@ -109,6 +115,19 @@ func (f *fleet) computeReservedUtilization() float64 {
 		operations += min(status.UploadRate, uploadShare*capacity) + min(status.BackgroundRate-status.UploadRate, backgroundShare*capacity)
 	}
 	return operations / max(f.totalCapacity, 1)
+}
+
+// computeResidualSeconds returns the mean time until a busy server frees a channel, over all reads.
+func (f *fleet) computeResidualSeconds() float64 {
+	var weighted float64
+	for node, capacity := range f.capacities {
+		if service := f.servers[node].Service; capacity > 0 {
+			body, hiccupMean := service.Shift+service.ExpMean, service.HiccupProbability*service.Hiccup
+			secondMoment := body*body + service.ExpMean*service.ExpMean + hiccupMean*(2*body+min(service.Hiccup, maxHiccupWait))
+			weighted += capacity * secondMoment / (2 * service.Mean() * float64(service.Channels))
+		}
+	}
+	return weighted / max(f.totalCapacity, 1e-9)
 }
 
 // canStore reports whether a node accepts a new copy of the given size.

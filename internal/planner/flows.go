@@ -17,7 +17,7 @@ func (p *Planner) listFlows(flows []optimizer.Flow, readWeight float64) []optimi
 		case state.placement == nil || !p.fleet.containsPlacement(state.placement):
 			unplacedRate += rate
 		case rate > 0:
-			flows = appendFlows(flows, state.placement, state.positions, rate, index)
+			flows = appendFlows(flows, p.getExpectedPlacement(state.placement), state.positions, rate, index)
 			if state.positions == nil {
 				coldRate += rate
 			}

@@ -16,6 +16,9 @@ const (
 	copyShare = 0.33
 	// trendSeconds is the time for which the present growth of a video's rate is extrapolated.
 	trendSeconds = 15
+	// lastingReadFraction of the read rate is taken as lasting, whatever the committed rate. That
+	// lags by a buffer's length when viewers appear with full buffers, as from another cluster.
+	lastingReadFraction = 0.6
 	// lookaheadSeconds is how far ahead of the viewers extra copies are made. It outlasts a failover.
 	lookaheadSeconds = 240
 	// burstSeconds is the media that a new viewer fetches at once.
@@ -43,7 +46,7 @@ type chunk struct {
 func (p *Planner) forecastRate(state *videoState) float64 {
 	rate := p.videos.getCommittedRate(state)
 	growth := state.growth*p.getRefusalFactor(state) - rate/max(state.placement.Duration.Seconds(), 1)
-	return rate + trendSeconds*max(0, growth)
+	return max(rate+trendSeconds*max(0, growth), lastingReadFraction*state.readRate)
 }
 
 // getRefusalFactor returns attempted starts over admitted ones, if more copies could admit them.

@@ -13,7 +13,9 @@ import (
 const (
 	// utilizationLimit is the highest committed utilization that can be sustained. The rest covers
 	// hedges, manifests and the error of the service rates.
-	utilizationLimit = 0.98
+	utilizationLimit = 0.985
+	// maxQueueingMargin limits the capacity that is left unused for the sake of short buffers.
+	maxQueueingMargin = 0.06
 	// maxFluctuation is how far chance may take the load above that limit while its average is below.
 	maxFluctuation = 0.025
 	// lagSeconds is the time for which the committed load counts both a viewer that has left and
@@ -42,7 +44,7 @@ func (p *Planner) planHeadroom(balance *optimizer.Balance) {
 		unplacedRate -= balance.Flows[i].Rate
 	}
 	unplacedRate = max(0, unplacedRate) * video.TotalFragments / (video.TotalFragments - 1)
-	sustainedLimit := utilizationLimit + lagSeconds*turnover - p.fleet.computeReservedUtilization()
+	sustainedLimit := utilizationLimit + lagSeconds*turnover - p.fleet.computeReservedUtilization() - p.computeQueueingMargin()
 	applyLimit := func(balance *optimizer.Balance, limit float64) {
 		var total float64
 		for node, capacity := range balance.Capacities {
@@ -78,6 +80,12 @@ func (p *Planner) planHeadroom(balance *optimizer.Balance) {
 		p.plan.Servers[node].Headroom = headrooms[node]
 	}
 	p.plan.HotVideos = p.listHotVideos(balance.Flows, headrooms)
+}
+
+// computeQueueingMargin returns the idle fraction at which the mean wait in a queue, which is the
+// residual service time over that fraction, equals the usable part of the viewers' buffers.
+func (p *Planner) computeQueueingMargin() float64 {
+	return min(p.fleet.computeResidualSeconds()/(p.videos.viewers.getUsableBuffer()+1e-9), maxQueueingMargin)
 }
 
 // computeTolerableExcess returns the overload that ends before it has used up the viewers' buffers.
@@ -205,8 +213,7 @@ func (p *Planner) listHotVideos(flows []optimizer.Flow, headrooms []float64) []c
 				continue
 			}
 			// The new load needs a reserve too, unless extra copies or a present pause provide it.
-			reservePause := len(flows[end].Extras) == 0 &&
-				!slices.ContainsFunc(flows[end].Homes[:], func(node video.NodeID) bool { return !p.fleet.servers[node].Up })
+			reservePause := len(flows[end].Extras) == 0 && !p.fleet.hasHomeDown(placement)
 			headroom := optimizer.ComputeMaxRate(flows[end].SumByFragment(headrooms), reservePause)
 			rate += flows[end].Rate
 			weightedHeadroom += flows[end].Rate * headroom

@@ -38,6 +38,7 @@ func (s *videoState) getHistory() *videoHistory {
 // pendingProposals tracks the proposals that have not completed, and the effects of those that have.
 type pendingProposals struct {
 	proposals []Proposal
+	reliefs   []Proposal // those of proposals that are relief copies
 	failedAt  map[video.NodeID]time.Time
 	removals  []removal
 }
@@ -48,7 +49,8 @@ type removal struct {
 }
 
 func (p *pendingProposals) complete(proposal Proposal, err error, now time.Time) {
-	p.proposals = slices.DeleteFunc(p.proposals, func(other Proposal) bool { return other.Copy.ID == proposal.Copy.ID })
+	isSame := func(other Proposal) bool { return other.Copy.ID == proposal.Copy.ID }
+	p.proposals, p.reliefs = slices.DeleteFunc(p.proposals, isSame), slices.DeleteFunc(p.reliefs, isSame)
 	switch {
 	case proposal.Kind == RemoveExtra && err == nil:
 		p.removals = append(p.removals, removal{now, computeCopyBytes(proposal.Placement, proposal.Copy.Range)})

@@ -69,9 +69,15 @@ func (p *Planner) Step(input Input) Output {
 	p.fleet.update(input.Servers)
 	p.videos.update(input, elapsed)
 
-	p.flows = p.listFlows(p.flows[:0], 0)
-	balanced := optimizer.ThinFlows(p.flows, maxBalancedFlows)
-	balance := optimizer.NewBalance(p.fleet.capacities, balanced, countBalancePasses(balanced))
+	var output Output
+	balance := p.balanceFlows()
+	for range maxReliefsPerStep {
+		relief, found := p.proposeRelief(balance)
+		if !found {
+			break
+		}
+		output.Proposals, balance = append(output.Proposals, relief), p.balanceFlows()
+	}
 	p.fleet.smoothUtilizations(balance, elapsed)
 	p.plan = &control.Plan{
 		Servers:      p.planServers(balance),
@@ -81,14 +87,21 @@ func (p *Planner) Step(input Input) Output {
 	p.statistics = p.computeStatistics(balance)
 	p.planHeadroom(balance)
 
-	output := Output{Plan: p.plan, Missing: p.videos.listMissing(p.now)}
+	output.Plan, output.Missing = p.plan, p.videos.listMissing(p.now)
 	p.addCopyCredit(sum(balance.Loads), elapsed)
-	output.Proposals = p.proposeExtraCopies()
+	output.Proposals = append(output.Proposals, p.proposeExtraCopies()...)
 	// A crowd shifts the load from chunk to chunk, and moves would only chase it.
 	if p.policy.Moves && p.now.Sub(p.crowdSeenAt) > retention {
 		output.Proposals = append(output.Proposals, p.proposeMoves(balance)...)
 	}
 	return output
+}
+
+// balanceFlows lists the committed load in p.flows, and returns its balance.
+func (p *Planner) balanceFlows() *optimizer.Balance {
+	p.flows = p.listFlows(p.flows[:0], 0)
+	thinned := optimizer.ThinFlows(p.flows, maxBalancedFlows)
+	return optimizer.NewBalance(p.fleet.capacities, thinned, countBalancePasses(thinned))
 }
 
 func countBalancePasses(flows []optimizer.Flow) int {

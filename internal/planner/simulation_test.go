@@ -40,6 +40,7 @@ type simulation struct {
 	pending    []planner.Proposal
 	history    []planner.Proposal
 	refusals   int
+	buffer     time.Duration // the level at which viewers request a segment
 }
 
 type simulatedGateway struct {
@@ -64,7 +65,7 @@ func newSimulation(config simulationConfig) *simulation {
 	if err != nil {
 		panic(err)
 	}
-	s := &simulation{now: time.Unix(1e9, 0), policy: selected, random: rand.New(rand.NewPCG(1, 1)), planner: planner.New(planner.DefaultConfig, selected)}
+	s := &simulation{now: time.Unix(1e9, 0), buffer: viewerBuffer, policy: selected, random: rand.New(rand.NewPCG(1, 1)), planner: planner.New(planner.DefaultConfig, selected)}
 	for index := range config.serverCount {
 		mean := config.fastest + (config.slowest-config.fastest)*float64(index)/float64(config.serverCount-1)
 		s.input.Servers = append(s.input.Servers, planner.Server{
@@ -168,7 +169,7 @@ func (s *simulation) advanceViewers() {
 	for index := range s.viewers {
 		viewer := &s.viewers[index]
 		placement, tracker := s.placements[viewer.videoIndex], s.gateways[viewer.gatewayIndex].tracker
-		if deadline := viewer.origin.Add(time.Duration(viewer.nextObject) * segmentDuration); viewer.nextObject < placement.ObjectCount && deadline.Sub(s.now) <= viewerBuffer {
+		if deadline := viewer.origin.Add(time.Duration(viewer.nextObject) * segmentDuration); viewer.nextObject < placement.ObjectCount && deadline.Sub(s.now) <= s.buffer {
 			tracker.RecordRequest(placement)
 			tracker.RecordRead(placement, viewer.nextObject, deadline)
 			viewer.nextObject++

@@ -89,7 +89,8 @@ func (c *targetChooser) assign(extra *video.Copy, state *videoState, bytes int64
 	}
 	fragment := -1
 	for candidate, capacity := range capacities {
-		if freePulls[candidate] > 0 && (fragment < 0 || capacity < capacities[fragment]) {
+		// A fragment without a readable copy would be decoded, at 8 reads a block from busy servers.
+		if capacity > 0 && freePulls[candidate] > 0 && (fragment < 0 || capacity < capacities[fragment]) {
 			fragment = candidate
 		}
 	}

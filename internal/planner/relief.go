@@ -1,0 +1,105 @@
+package planner
+
+import (
+	"slices"
+
+	"github.com/sovira/vodstore/internal/optimizer"
+	"github.com/sovira/vodstore/internal/video"
+)
+
+// A video with servers down has little or no choice of fragments, so it can saturate its slower
+// servers while others idle. A relief copy duplicates one of those fragments on an idle server. It
+// costs 2 operations a block, against 9 for a repair: see journal/outage-relief.md.
+const (
+	// A relief copy needs a source above reliefUtilization, and a target that is reliefGap lower.
+	reliefUtilization, reliefGap = 0.88, 0.07
+	// reliefPaybackSeconds is the time in which it must save its source the reads that it costs.
+	reliefPaybackSeconds = 120
+	// minimumReliefRate keeps single viewers from causing copies.
+	minimumReliefRate = 0.75
+	// maxReliefsPerStep limits a step's CPU time, since each copy needs a new balance.
+	maxReliefsPerStep = 6
+)
+
+// getReliefRange returns the range of a relief copy: all objects, without the manifest.
+func getReliefRange(placement *video.Placement) video.ObjectRange {
+	return video.ObjectRange{Count: uint32(placement.ObjectCount)}
+}
+
+// isRelief reports whether an extra copy covers all of a video that has a server down.
+func (p *Planner) isRelief(placement *video.Placement, extra video.Copy) bool {
+	return extra.Range == getReliefRange(placement) && p.fleet.hasHomeDown(placement)
+}
+
+// getExpectedPlacement returns a placement with its pending relief copies. Buffers bridge the
+// seconds until those exist, so admission need not refuse starts meanwhile.
+func (p *Planner) getExpectedPlacement(placement *video.Placement) *video.Placement {
+	if p.fleet.downCount == 0 {
+		return placement
+	}
+	for _, proposal := range p.pending.reliefs {
+		if proposal.Placement.Version == placement.Version && !slices.Contains(placement.Extras, proposal.Copy) {
+			placement = proposal.Apply(placement)
+		}
+	}
+	return placement
+}
+
+// proposeRelief returns the relief copy with the highest gain per block, if any is justified.
+func (p *Planner) proposeRelief(balance *optimizer.Balance) (best Proposal, found bool) {
+	if !p.policy.ExtraCopies || p.fleet.downCount == 0 || len(p.pending.reliefs) >= maxPendingExtras {
+		return best, false
+	}
+	// The reads of a copy delay its source's viewers, by at most the usable part of their buffers.
+	sourceSeconds := slices.Repeat([]float64{p.videos.viewers.getUsableBuffer()}, len(balance.Loads))
+	for _, pending := range p.pending.reliefs {
+		source := pending.Placement.Homes[pending.Copy.Fragment].Node
+		sourceSeconds[source] -= float64(pending.Copy.Range.Count) / max(balance.Capacities[source], 1e-9)
+	}
+	usedBytes, budget := p.measureExtraBytes()
+	var bestGain float64
+	for index, level := range balance.Levels {
+		flow := &balance.Flows[index]
+		state := p.videos.states[flow.Owner]
+		placement, blockCount := state.placement, float64(state.placement.ObjectCount)
+		if level <= reliefUtilization || blockCount == 0 || min(flow.Rate, state.readRate) < max(minimumReliefRate, blockCount/reliefPaybackSeconds) ||
+			!p.fleet.hasHomeDown(placement) || float64(usedBytes+placement.FragmentBytes) > liveFraction*float64(budget) {
+			continue
+		}
+		target, spareRate := p.findReliefTarget(balance, placement, level)
+		for fragment, source := range flow.Homes {
+			// Only a fragment on the flow's busiest servers lowers its level.
+			if balance.GetUtilization(source) < level-reliefGap/4 || blockCount > sourceSeconds[source]*balance.Capacities[source] {
+				continue
+			}
+			shiftedRate := min(balance.GetReads(index)[fragment], spareRate)
+			// Among equal gains, the source with the most time to spare is preferred.
+			gain := shiftedRate * (level - reliefUtilization) / blockCount * (1 + 1e-6*sourceSeconds[source]*balance.Capacities[source])
+			if shiftedRate*reliefPaybackSeconds >= blockCount && gain > bestGain {
+				bestGain, found = gain, true
+				best = Proposal{Kind: AddExtra, Placement: placement, Urgent: true, Copy: video.Copy{
+					Node: target, Fragment: uint8(fragment), ID: video.NewCopyID(), Range: getReliefRange(placement),
+				}}
+			}
+		}
+	}
+	if found {
+		p.pending.proposals, p.pending.reliefs = append(p.pending.proposals, best), append(p.pending.reliefs, best)
+	}
+	return best, found
+}
+
+// findReliefTarget returns the server without a copy of the video that can take the most reads per
+// second before it reaches level. spareRate is 0 if there is none.
+func (p *Planner) findReliefTarget(balance *optimizer.Balance, placement *video.Placement, level float64) (target video.NodeID, spareRate float64) {
+	held := slices.Concat(placement.ListCopies(), p.pending.listCopies(AddExtra, placement.Version), p.pending.listCopies(MoveHome, placement.Version))
+	for index, capacity := range balance.Capacities {
+		node := video.NodeID(index)
+		gap := level - balance.GetUtilization(node)
+		if gap >= reliefGap && gap*capacity > spareRate && p.canReceive(node, placement.FragmentBytes) &&
+			!slices.ContainsFunc(held, func(other video.Copy) bool { return other.Node == node }) {
+			target, spareRate = node, gap*capacity
+		}
+	}
+	return target, spareRate
+}
