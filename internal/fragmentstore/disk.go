@@ -45,6 +45,10 @@ type disk struct {
 	changeCount atomic.Uint64
 	syncMutex   sync.Mutex
 	syncedCount uint64
+	// syncErr applies to the changes up to failedCount. Linux reports a write error once, so a
+	// later sync that succeeds says nothing about them.
+	failedCount uint64
+	syncErr     error
 }
 
 func (d *disk) getPath(key video.CopyKey, size int64) string {
@@ -110,11 +114,15 @@ func (d *disk) syncDirectory() error {
 	required := d.changeCount.Add(1)
 	d.syncMutex.Lock()
 	defer d.syncMutex.Unlock()
+	if d.failedCount >= required {
+		return d.syncErr
+	}
 	if d.syncedCount >= required {
 		return nil
 	}
 	covered := d.changeCount.Load()
 	if err := d.store.config.FileSystem.SyncDirectory(d.directory); err != nil {
+		d.failedCount, d.syncErr = d.changeCount.Load(), err
 		return err
 	}
 	d.syncedCount = covered
