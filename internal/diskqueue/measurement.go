@@ -60,6 +60,8 @@ type measurement struct {
 	previous    totals // at measuredAt, including the elapsed time of running operations
 	measuredAt  time.Duration
 	statistics  Statistics
+	// uploadCompletionRate is in operations per second.
+	uploadCompletionRate float64
 }
 
 func (m *measurement) record(class Class, startedAt, occupancy time.Duration) {
@@ -115,6 +117,7 @@ func (q *Queue) Measure() {
 		countArrivals := func(class Class) float64 { return float64(current.arrivals[class] - m.previous.arrivals[class]) }
 		smooth(&statistics.ForegroundRate, countArrivals(Foreground))
 		smooth(&statistics.UploadRate, countArrivals(Upload))
+		smooth(&m.uploadCompletionRate, float64(current.operations[Upload]-m.previous.operations[Upload]))
 		smooth(&statistics.BackgroundRate, countArrivals(Expedited)+countArrivals(Upload)+countArrivals(Background))
 		smooth(&statistics.Utilization, (current.busyTime[Foreground]-m.previous.busyTime[Foreground]).Seconds()/float64(q.countChannels()))
 		statistics.Utilization = max(0, min(1, statistics.Utilization))
@@ -146,6 +149,19 @@ func (q *Queue) IsHung(disk int) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	return q.devices[disk].hung
+}
+
+// EstimateUploadWait returns how long the waiting upload operations take at their recent rate, or
+// at their guaranteed share if that is more.
+func (q *Queue) EstimateUploadWait() time.Duration {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	waitingCount := 0
+	for index := range q.devices {
+		waitingCount += len(q.devices[index].waiting[Upload])
+	}
+	guaranteedRate := uploadShare * float64(q.countChannels()) / max(q.measurement.serviceTime, time.Microsecond).Seconds()
+	return time.Duration(float64(waitingCount) / max(q.measurement.uploadCompletionRate, guaranteedRate) * float64(time.Second))
 }
 
 // GetFeedback returns the current backlog. A hung disk beside working ones is left out, because

@@ -243,3 +243,20 @@ func TestHungDiskDoesNotBlockTheOthers(t *testing.T) {
 		require.False(t, queue.TryBypass(Foreground, attempt))
 	})
 }
+
+func TestUploadWaitFollowsTheRateThatUploadsGet(t *testing.T) {
+	for name, test := range map[string]struct {
+		foregroundDepth int
+		expectedSeconds float64
+	}{"idle disk": {0, 1}, "saturated disk": {8, 10}} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				queue := newInjectedQueue(cluster.Injection{Channels: 1, ShiftMS: 10})
+				require.Zero(t, queue.EstimateUploadWait())
+				startLoad(t, queue, [classCount]int{Foreground: test.foregroundDepth, Upload: 100}, callbackTask{})
+				measureFor(queue, 15)
+				require.InEpsilon(t, test.expectedSeconds, queue.EstimateUploadWait().Seconds(), 0.05)
+			})
+		})
+	}
+}

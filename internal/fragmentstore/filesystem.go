@@ -46,6 +46,8 @@ type File interface {
 	GetDescriptor() int
 	// StartWriteback advises the system to start writing a range to the disk.
 	StartWriteback(offset, length int64)
+	// Evict advises the system to free the cached pages of a range that it has written to the disk.
+	Evict(offset, length int64)
 }
 
 // OSFileSystem is the real FileSystem.
@@ -85,6 +87,10 @@ func (f *osFile) ReadCached(destination []byte, offset int64) bool {
 
 func (f *osFile) StartWriteback(offset, length int64) {
 	_ = unix.SyncFileRange(f.descriptor, offset, length, unix.SYNC_FILE_RANGE_WRITE) // Sync reports write errors.
+}
+
+func (f *osFile) Evict(offset, length int64) {
+	_ = unix.Fadvise(f.descriptor, offset, length, unix.FADV_DONTNEED) // It fails only for a pipe.
 }
 
 func (OSFileSystem) Create(path string) (File, error) {

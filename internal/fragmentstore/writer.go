@@ -14,13 +14,20 @@ import (
 	"github.com/sovira/vodstore/internal/video"
 )
 
-// writebackBytes is the interval at which a large file is sent to the disk, which keeps its final
-// sync short.
-const writebackBytes = 2 << 20
+const (
+	// writebackBytes is the interval at which a large file is sent to the disk, which keeps its
+	// final sync short.
+	writebackBytes = 2 << 20
+	// evictionLagBytes gives a range the time to reach the disk before it is evicted.
+	evictionLagBytes = 2 * writebackBytes
+)
 
 // Writer creates one copy. ReserveBlock, Commit and Close are called from one goroutine, and the
 // last two only after every WriteBlock has returned.
 type Writer struct {
+	// EvictsPages keeps all but the start of the copy out of the page cache. Set it before the first write.
+	EvictsPages bool
+
 	store         *Store
 	disk          *disk
 	ctx           context.Context
@@ -128,7 +135,17 @@ func (w *Writer) WriteBlock(slot Slot, block []byte) error {
 	if end == start {
 		return nil
 	}
-	return w.callDisk(func() error { w.file.StartWriteback(start, end-start); return nil })
+	return w.callDisk(func() error {
+		w.file.StartWriteback(start, end-start)
+		w.evictPagesBefore(end - evictionLagBytes)
+		return nil
+	})
+}
+
+func (w *Writer) evictPagesBefore(end int64) {
+	if w.EvictsPages && end > writebackBytes {
+		w.file.Evict(writebackBytes, end-writebackBytes)
+	}
 }
 
 func (w *Writer) writeRange(data []byte, fileOffset int64) error {
@@ -193,6 +210,7 @@ func (w *Writer) Commit(manifest []byte) error {
 	if err := w.callDisk(w.file.Sync); err != nil {
 		return err
 	}
+	w.evictPagesBefore(header.getFileSize())
 	if err := w.beginCommit(); err != nil {
 		return err
 	}

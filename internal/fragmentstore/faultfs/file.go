@@ -40,6 +40,8 @@ func (f *file) WriteAt(data []byte, offset int64) (count int, err error) {
 
 func (f *file) StartWriteback(int64, int64) {}
 
+func (f *file) Evict(int64, int64) {}
+
 func (f *file) Sync() error {
 	return f.fileSystem.perform("Sync", f.path, func() error {
 		f.inode.syncedContent = slices.Clone(f.inode.content)
