@@ -1,17 +1,12 @@
 package media
 
 import (
-	"bytes"
 	"cmp"
-	"context"
 	"fmt"
 	"slices"
 	"sort"
 
-	"github.com/zeebo/xxh3"
-
 	"github.com/sovira/vodstore/internal/manifest"
-	"github.com/sovira/vodstore/internal/media/track"
 )
 
 const (
@@ -89,68 +84,6 @@ func (a *assembler) assembleBlock(r *recipe, offset int64, block []byte) error {
 		start := current.end - int64(current.Length)
 		skipped := max(offset-start, 0)
 		copy(block[start+skipped-offset:], data[current.Offset+int(skipped):current.Offset+current.Length])
-	}
-	return nil
-}
-
-// verifier executes each recipe as a download would, and compares the result with the source.
-// It rebuilds the emitted objects instead of retaining them; their checksums prove that they are the same.
-type verifier struct {
-	asset            *Asset
-	assembler        assembler
-	recipe           recipe
-	position         int64
-	actual, expected []byte
-}
-
-// newVerifier takes ownership of buffer, which can hold any of objects.
-func newVerifier(asset *Asset, objects []manifest.Object, buffer []byte) *verifier {
-	maxObjectBytes := len(buffer)
-	rebuildObject := func(index int, object []byte) ([]byte, error) {
-		if object == nil {
-			object, buffer = buffer, nil
-		}
-		if object == nil {
-			object = make([]byte, maxObjectBytes)
-		}
-		object = object[:objects[index].Size]
-		if err := asset.fillObject(index, object); err != nil {
-			return nil, err
-		}
-		if checksum := xxh3.Hash(object); checksum != objects[index].Checksum {
-			return nil, fmt.Errorf("rebuilt object %d has checksum %#x, expected %#x", index, checksum, objects[index].Checksum)
-		}
-		return object, nil
-	}
-	blockBytes := min(maxBlockBytes, asset.size)
-	return &verifier{
-		asset:     asset,
-		assembler: assembler{objects: objects, readObject: rebuildObject},
-		actual:    make([]byte, blockBytes),
-		expected:  make([]byte, blockBytes),
-	}
-}
-
-// verifyWindow checks the next window of the source.
-func (v *verifier) verifyWindow(ctx context.Context, encodedRecipe []byte, length int) error {
-	if err := v.recipe.decode(encodedRecipe, v.assembler.objects, length); err != nil {
-		return err
-	}
-	for offset := 0; offset < length; offset += len(v.actual) {
-		if err := ctx.Err(); err != nil {
-			return err
-		}
-		count := min(len(v.actual), length-offset)
-		if err := v.assembler.assembleBlock(&v.recipe, int64(offset), v.actual[:count]); err != nil {
-			return err
-		}
-		if err := track.ReadFull(v.asset.source, v.expected[:count], v.position); err != nil {
-			return err
-		}
-		if !bytes.Equal(v.actual[:count], v.expected[:count]) {
-			return fmt.Errorf("the %d bytes at offset %d differ from the source", count, v.position)
-		}
-		v.position += int64(count)
 	}
 	return nil
 }

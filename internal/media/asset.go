@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/zeebo/xxh3"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/sovira/vodstore/internal/manifest"
 	"github.com/sovira/vodstore/internal/media/track"
@@ -51,15 +52,41 @@ type layout struct {
 
 // Emit calls consume for each object in order and returns the manifest. object is valid only
 // during the call. Emit is deterministic and may be repeated. It fails unless the objects
-// reassemble to the source.
+// reassemble to the source, which a second goroutine verifies meanwhile.
 func (a *Asset) Emit(ctx context.Context, consume func(object []byte) error) (*manifest.Manifest, error) {
+	if a.listExtents == nil {
+		return a.emitObjects(ctx, consume)
+	}
+	var emitted *manifest.Manifest
+	verifier := newVerifier(a)
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() (err error) {
+		emitted, err = a.emitObjects(ctx, consume)
+		return err
+	})
+	group.Go(func() error {
+		if err := verifier.verifySource(ctx); err != nil {
+			return fmt.Errorf("verify reassembly: %w", err)
+		}
+		return nil
+	})
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	if err := verifier.compareObjects(emitted.Objects); err != nil {
+		return nil, fmt.Errorf("verify reassembly: %w", err)
+	}
+	return emitted, nil
+}
+
+func (a *Asset) emitObjects(ctx context.Context, consume func(object []byte) error) (*manifest.Manifest, error) {
 	m := a.template
 	m.Objects = make([]manifest.Object, 0, len(a.objectSizes))
 	emitObject := func(object []byte) error {
 		if err := ctx.Err(); err != nil {
 			return err
 		}
-		m.Objects = append(m.Objects, manifest.Object{Size: uint32(len(object)), Checksum: xxh3.Hash(object)})
+		m.Objects = append(m.Objects, describeObject(object))
 		return consume(object)
 	}
 	buffer := make([]byte, slices.Max(a.objectSizes))
@@ -79,19 +106,13 @@ func (a *Asset) Emit(ctx context.Context, consume func(object []byte) error) (*m
 		}
 		return &m, nil
 	}
-	verifier := newVerifier(a, m.Objects, buffer)
 	err := writeRecipes(a.source, a.size, a.listExtents(), func(recipe []byte, length int) error {
-		if err := verifier.verifyWindow(ctx, recipe, length); err != nil {
-			return fmt.Errorf("verify reassembly: %w", err)
-		}
 		m.Windows = append(m.Windows, manifest.Window{Object: len(m.Objects), Length: length})
 		return emitObject(recipe)
 	})
-	if err != nil {
-		return nil, err
-	}
-	if verifier.position != a.size {
-		return nil, fmt.Errorf("verify reassembly: windows total %d bytes, expected %d", verifier.position, a.size)
-	}
-	return &m, nil
+	return &m, err
+}
+
+func describeObject(object []byte) manifest.Object {
+	return manifest.Object{Size: uint32(len(object)), Checksum: xxh3.Hash(object)}
 }

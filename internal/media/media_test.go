@@ -263,6 +263,16 @@ func TestEmitFailsUnlessTheSourceReassembles(t *testing.T) {
 	require.ErrorContains(t, err, "differ from the source")
 
 	asset.fillObject = fillObject
+	emitted, err := asset.Emit(t.Context(), discard)
+	require.NoError(t, err)
+	verifier := newVerifier(asset)
+	require.NoError(t, verifier.verifySource(t.Context()))
+	for _, index := range []int{firstIntervalObject, len(emitted.Objects) - 1} {
+		emitted.Objects[index].Checksum++
+		require.ErrorContains(t, verifier.compareObjects(emitted.Objects), "was built with checksum")
+		emitted.Objects[index].Checksum--
+	}
+
 	expected := errors.New("write failed")
 	_, err = asset.Emit(t.Context(), func([]byte) error { return expected })
 	require.ErrorIs(t, err, expected)
