@@ -1,10 +1,12 @@
 package client
 
 import (
-	"hash"
+	"context"
+	"crypto/sha256"
 	"io"
-	"sync"
 	"sync/atomic"
+
+	"github.com/sovira/vodstore/internal/digest"
 )
 
 // progressWriter counts the bytes written to it.
@@ -21,37 +23,24 @@ func (w *progressWriter) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
-// lockedHash may be written by the transport's goroutine and summed by the caller's.
-type lockedHash struct {
-	hash.Hash
-	mutex sync.Mutex
-}
-
-func (h *lockedHash) Write(data []byte) (int, error) {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	return h.Hash.Write(data)
-}
-
-func (h *lockedHash) Sum(prefix []byte) []byte {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	return h.Hash.Sum(prefix)
-}
-
 // singleUseReader reads source through a pipe from its first Read on. Closing the pipe ends a Read
 // that source blocks, for which the transport would wait even after a cancellation.
 type singleUseReader struct {
+	ctx    context.Context
 	source io.Reader
 	output *io.PipeReader
 	input  *io.PipeWriter
 	used   atomic.Bool
+	// sum receives the SHA-256 of source before Read returns its end.
+	sum chan []byte
 }
 
 func (r *singleUseReader) Read(buffer []byte) (int, error) {
 	if !r.used.Swap(true) {
 		go func() {
-			_, err := io.Copy(r.input, r.source)
+			state := sha256.New()
+			_, err := digest.Copy(r.ctx, r.input, state, r.source)
+			r.sum <- state.Sum(nil)
 			r.input.CloseWithError(err)
 		}()
 	}

@@ -9,6 +9,7 @@ import (
 	"net/http"
 
 	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/internal/digest"
 )
 
 // ErrVersionChanged means that a video was replaced during its download.
@@ -30,9 +31,9 @@ func (c *Client) Download(ctx context.Context, record *api.Video, output io.Writ
 	if err != nil {
 		return err
 	}
-	digest, progress, buffer := sha256.New(), &progressWriter{onProgress: options.OnProgress}, make([]byte, 256<<10)
+	state, progress := sha256.New(), &progressWriter{onProgress: options.OnProgress}
 	if options.Prefix != nil {
-		if _, err := io.Copy(io.MultiWriter(digest, progress), options.Prefix); err != nil {
+		if _, err := digest.Copy(ctx, progress, state, options.Prefix); err != nil {
 			return fmt.Errorf("read the downloaded prefix: %w", err)
 		}
 	}
@@ -52,11 +53,11 @@ func (c *Client) Download(ctx context.Context, record *api.Video, output io.Writ
 		if progress.byteCount > 0 && response.StatusCode != http.StatusPartialContent {
 			return fmt.Errorf("%s answered a Range request with status %d, expected 206", gateway, response.StatusCode)
 		}
-		_, err = io.CopyBuffer(io.MultiWriter(output, digest, progress), response.Body, buffer)
+		_, err = digest.Copy(ctx, io.MultiWriter(output, progress), state, response.Body)
 		return err
 	})
 	if err != nil {
 		return err
 	}
-	return compareDigest(record, digest)
+	return compareDigest(record, state.Sum(nil))
 }

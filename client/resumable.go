@@ -4,14 +4,11 @@ import (
 	"context"
 	"encoding/base64"
 	"fmt"
-	"hash"
 	"io"
 	"net/http"
 	"net/url"
 	"slices"
 	"strconv"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/video"
@@ -51,27 +48,16 @@ func (c *Client) UploadResumable(ctx context.Context, id string, source io.Reade
 			c.gatewayIndex.Store(int32(index))
 		}
 	}
-	var record api.Video
-	var digest hash.Hash
-	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() (err error) {
-		digest, err = hashSource(ctx, source, size)
-		return err
-	})
-	group.Go(func() error {
+	return sendAndCompare(ctx, source, size, func(ctx context.Context, record *api.Video) error {
 		return c.retryWhileAdvancing(ctx, &upload.maxOffset, func(gateway string) error {
 			// A second try on the same gateway keeps what it has received across a broken connection.
-			err := upload.resume(ctx, gateway, &record)
+			err := upload.resume(ctx, gateway, record)
 			if isTransient(err) && !HasStatus(err, http.StatusServiceUnavailable) {
-				err = upload.resume(ctx, gateway, &record)
+				err = upload.resume(ctx, gateway, record)
 			}
 			return err
 		})
 	})
-	if err := group.Wait(); err != nil {
-		return nil, err
-	}
-	return &record, compareDigest(&record, digest)
 }
 
 // resume sends what gateway lacks and fetches the record.

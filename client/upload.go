@@ -6,12 +6,14 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
-	"hash"
 	"io"
 	"net/http"
 	"strconv"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/internal/digest"
 )
 
 // ErrChecksumMismatch means that transferred bytes differ from those that the record describes.
@@ -27,47 +29,67 @@ type UploadOptions struct {
 
 // Upload stores source as the video id, replacing an earlier version, and returns once it is
 // durable. A failed attempt is repeated from the start; see also UploadResumable.
-func (c *Client) Upload(ctx context.Context, id string, source io.ReaderAt, size int64, options UploadOptions) (record *api.Video, err error) {
-	err = c.retry(ctx, c.config.RetryTimeout, func(gateway string) (err error) {
-		record, err = c.putVideo(ctx, gateway, id, io.NewSectionReader(source, 0, size), size, options)
+func (c *Client) Upload(ctx context.Context, id string, source io.ReaderAt, size int64, options UploadOptions) (*api.Video, error) {
+	return sendAndCompare(ctx, source, size, func(ctx context.Context, record *api.Video) error {
+		return c.retry(ctx, c.config.RetryTimeout, func(gateway string) error {
+			return c.putVideo(ctx, gateway, id, io.NewSectionReader(source, 0, size), size, options, record)
+		})
+	})
+}
+
+// sendAndCompare hashes source while send uploads it and fills in the record.
+func sendAndCompare(ctx context.Context, source io.ReaderAt, size int64, send func(context.Context, *api.Video) error) (*api.Video, error) {
+	var record api.Video
+	var sum [sha256.Size]byte
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() (err error) {
+		sum, err = digest.Compute(ctx, source, size)
 		return err
 	})
-	return record, err
+	group.Go(func() error { return send(ctx, &record) })
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	return &record, compareDigest(&record, sum[:])
 }
 
 // UploadStream is Upload for a source of unknown size that can be read once, so only attempts
 // that fail before the first byte are repeated.
-func (c *Client) UploadStream(ctx context.Context, id string, source io.Reader, options UploadOptions) (record *api.Video, err error) {
-	tracked := &singleUseReader{source: source}
+func (c *Client) UploadStream(ctx context.Context, id string, source io.Reader, options UploadOptions) (*api.Video, error) {
+	tracked := &singleUseReader{ctx: ctx, source: source, sum: make(chan []byte, 1)}
 	tracked.output, tracked.input = io.Pipe()
 	defer tracked.output.Close()
 	defer context.AfterFunc(ctx, func() { tracked.input.CloseWithError(context.Cause(ctx)) })()
-	err = c.retry(ctx, c.config.RetryTimeout, func(gateway string) (err error) {
-		record, err = c.putVideo(ctx, gateway, id, tracked, -1, options)
+	var record api.Video
+	err := c.retry(ctx, c.config.RetryTimeout, func(gateway string) error {
+		err := c.putVideo(ctx, gateway, id, tracked, -1, options, &record)
 		var transient *transientError
 		if tracked.used.Load() && errors.As(err, &transient) {
 			return transient.error
 		}
 		return err
 	})
-	return record, err
-}
-
-func (c *Client) putVideo(ctx context.Context, gateway, id string, source io.Reader, size int64, options UploadOptions) (*api.Video, error) {
-	path, err := formatVideoPath(id, "")
 	if err != nil {
 		return nil, err
+	}
+	select {
+	case sum := <-tracked.sum:
+		return &record, compareDigest(&record, sum)
+	default:
+		return &record, fmt.Errorf("%w: video %s was acknowledged before the end of its source", ErrChecksumMismatch, id)
+	}
+}
+
+func (c *Client) putVideo(ctx context.Context, gateway, id string, source io.Reader, size int64, options UploadOptions, record *api.Video) error {
+	path, err := formatVideoPath(id, "")
+	if err != nil {
+		return err
 	}
 	if options.SegmentBytes != 0 {
 		path += "?segment_bytes=" + strconv.Itoa(options.SegmentBytes)
 	}
-	digest := &lockedHash{Hash: sha256.New()}
-	body := io.TeeReader(source, io.MultiWriter(digest, &progressWriter{onProgress: options.OnProgress}))
-	var record api.Video
-	if err := c.sendAndDecode(ctx, gateway, request{method: http.MethodPut, path: path, body: body, size: size, slowResponse: true}, &record); err != nil {
-		return nil, err
-	}
-	return &record, compareDigest(&record, digest)
+	body := io.TeeReader(source, &progressWriter{onProgress: options.OnProgress})
+	return c.sendAndDecode(ctx, gateway, request{method: http.MethodPut, path: path, body: body, size: size, slowResponse: true}, record)
 }
 
 // FindIdentical returns the record of id if it has the content of source, and otherwise nil. It reads
@@ -80,26 +102,15 @@ func (c *Client) FindIdentical(ctx context.Context, id string, source io.ReaderA
 	if err != nil {
 		return nil, err
 	}
-	digest, err := hashSource(ctx, source, size)
-	if err != nil || hex.EncodeToString(digest.Sum(nil)) != record.SHA256 {
+	sum, err := digest.Compute(ctx, source, size)
+	if err != nil || hex.EncodeToString(sum[:]) != record.SHA256 {
 		return nil, err
 	}
 	return record, nil
 }
 
-func hashSource(ctx context.Context, source io.ReaderAt, size int64) (hash.Hash, error) {
-	digest, buffer := sha256.New(), make([]byte, 256<<10)
-	const stepBytes = 64 << 20
-	for offset := int64(0); offset < size && ctx.Err() == nil; offset += stepBytes {
-		if _, err := io.CopyBuffer(digest, io.NewSectionReader(source, offset, min(stepBytes, size-offset)), buffer); err != nil {
-			return nil, err
-		}
-	}
-	return digest, context.Cause(ctx)
-}
-
-func compareDigest(record *api.Video, digest hash.Hash) error {
-	if actual := hex.EncodeToString(digest.Sum(nil)); actual != record.SHA256 {
+func compareDigest(record *api.Video, sum []byte) error {
+	if actual := hex.EncodeToString(sum); actual != record.SHA256 {
 		return fmt.Errorf("%w: video %s is stored with %s, the local bytes have %s", ErrChecksumMismatch, record.ID, record.SHA256, actual)
 	}
 	return nil

@@ -9,9 +9,11 @@ import (
 	"path/filepath"
 
 	"github.com/gofrs/flock"
+	"golang.org/x/sys/unix"
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/client"
+	"github.com/sovira/vodstore/internal/fsync"
 )
 
 // DownloadCommand is `vodstore download`.
@@ -76,7 +78,7 @@ func downloadFile(ctx context.Context, connection *client.Client, record *api.Vi
 	}
 	defer lock.Close()
 	options.Prefix = partial
-	err = connection.Download(ctx, record, partial, options)
+	err = connection.Download(ctx, record, &writebackFile{file: partial}, options)
 	switch {
 	case errors.Is(err, client.ErrChecksumMismatch) || errors.Is(err, client.ErrVersionChanged):
 		return errors.Join(err, os.Remove(partialPath))
@@ -84,7 +86,26 @@ func downloadFile(ctx context.Context, connection *client.Client, record *api.Vi
 		return fmt.Errorf("%w; run the command again to continue %s", err, partialPath)
 	}
 	if err := partial.Sync(); err != nil {
+		// Another run would verify cached pages that never reached the disk.
+		return errors.Join(err, os.Remove(partialPath))
+	}
+	if err := os.Rename(partialPath, path); err != nil {
 		return err
 	}
-	return os.Rename(partialPath, path)
+	return fsync.SyncPaths(filepath.Dir(path))
+}
+
+// writebackFile sends what it writes to the disk at once, which keeps the final fsync short.
+type writebackFile struct {
+	file         *os.File
+	pendingBytes int
+}
+
+func (w *writebackFile) Write(data []byte) (int, error) {
+	const writebackBytes = 8 << 20
+	if w.pendingBytes += len(data); w.pendingBytes > writebackBytes {
+		w.pendingBytes = 0
+		_ = unix.SyncFileRange(int(w.file.Fd()), 0, 0, unix.SYNC_FILE_RANGE_WRITE) // Sync reports write errors.
+	}
+	return w.file.Write(data)
 }

@@ -78,7 +78,6 @@ type gateway struct {
 	fence      cluster.Fence // of the newest controller seen
 
 	sendingBytes    atomic.Int64
-	earlyStarts     *semaphore.Weighted
 	uploadSlots     *semaphore.Weighted
 	uploadMemory    *semaphore.Weighted
 	downloadMemory  *semaphore.Weighted
@@ -135,7 +134,6 @@ func newGateway(config Config, process *node.Node, store *catalog.Catalog) *gate
 		streams:         newStreamTable(),
 		demand:          demand.NewTracker(time.Now),
 		registryLoaded:  make(chan struct{}),
-		earlyStarts:     semaphore.NewWeighted(maxEarlyStarts),
 		uploadSlots:     semaphore.NewWeighted(maxUploadCount),
 		uploadMemory:    semaphore.NewWeighted(maxUploadMemoryBytes),
 		downloadMemory:  semaphore.NewWeighted(maxDownloadMemoryBytes),

@@ -10,7 +10,6 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
-	"os"
 	"path/filepath"
 	"testing"
 	"time"
@@ -85,26 +84,4 @@ func TestSlowViewerHoldsNoMemoryAndReceivesEveryByte(t *testing.T) {
 			}
 		}
 	}
-}
-
-func TestGrowingSpoolWaitsForItsRangeAndReportsFailure(t *testing.T) {
-	file, err := os.Create(filepath.Join(t.TempDir(), "spool"))
-	require.NoError(t, err)
-	defer file.Close()
-	spool, hasRead := newGrowingSpool(file), make(chan struct{})
-	go func() {
-		for _, text := range []string{"abc", "def"} {
-			_, err := io.WriteString(spool, text)
-			assert.NoError(t, err)
-		}
-		<-hasRead
-		spool.finish(io.ErrUnexpectedEOF)
-	}()
-	destination := make([]byte, 4)
-	_, err = spool.ReadAt(destination, 2)
-	require.NoError(t, err)
-	require.Equal(t, "cdef", string(destination))
-	close(hasRead)
-	_, err = spool.ReadAt(destination, 3)
-	require.ErrorIs(t, err, io.ErrUnexpectedEOF)
 }

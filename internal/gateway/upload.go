@@ -6,14 +6,13 @@ import (
 	"errors"
 	"io"
 	"io/fs"
-	"math"
 	"net/http"
 	"os"
 	"time"
 
 	"github.com/sovira/vodstore/api"
-	"github.com/sovira/vodstore/internal/buffer"
 	"github.com/sovira/vodstore/internal/media"
+	"github.com/sovira/vodstore/internal/spool"
 	"github.com/sovira/vodstore/internal/video"
 )
 
@@ -61,49 +60,28 @@ func (g *gateway) putVideo(writer http.ResponseWriter, request *http.Request, id
 type storeFunc func(source io.ReaderAt, size int64) (*api.Video, error)
 
 func (g *gateway) receiveToMemory(writer http.ResponseWriter, request *http.Request, store storeFunc) (*api.Video, error) {
-	spool := bytes.NewBuffer(make([]byte, 0, request.ContentLength))
-	if err := g.receiveBody(writer, request, spool); err != nil {
+	data := make([]byte, request.ContentLength)
+	_, err := io.ReadFull(idleTimeoutReader{writer, request.Body}, data)
+	if clearReadDeadline(writer); err != nil {
 		return nil, g.describeSpoolError(err)
 	}
-	return store(bytes.NewReader(spool.Bytes()), int64(spool.Len()))
+	return store(bytes.NewReader(data), request.ContentLength)
 }
 
-// receiveToFile calls store at the end of the body or, for a fast client, during it.
 func (g *gateway) receiveToFile(writer http.ResponseWriter, request *http.Request, store storeFunc) (record *api.Video, err error) {
 	file, err := g.createSpoolFile()
 	if err != nil {
 		return nil, g.describeSpoolError(err)
 	}
-	defer file.Close()
-	spool, startedAt := newGrowingSpool(file), time.Now()
-	go func() { spool.finish(g.receiveBody(writer, request, spool)) }()
-
-	size, _ := spool.waitForSize(earlyStartBytes)
-	isEarly := earlyStartBytes <= size && size < request.ContentLength && time.Since(startedAt) < earlyStartTime && g.earlyStarts.TryAcquire(1)
-	if isEarly {
-		record, err = store(spool, request.ContentLength)
-		g.earlyStarts.Release(1)
-	}
-	size, receiveErr := spool.waitForSize(math.MaxInt64)
-	switch {
-	case receiveErr != nil && record == nil:
-		return nil, g.describeSpoolError(receiveErr)
-	case isEarly:
-		return record, err
-	}
-	return store(file, size)
-}
-
-// receiveBody spools the body: the index of an MP4 file is often at its end, and a replacement for
-// a failed server needs a second pass.
-func (g *gateway) receiveBody(writer http.ResponseWriter, request *http.Request, spool io.Writer) error {
-	chunk := buffer.Get(spoolChunkBytes)
-	defer chunk.Release()
+	// Freeing the file's pages takes about 0.1 s/GB, which the response need not wait for.
+	defer func() { go file.Close() }()
 	body := idleTimeoutReader{writer, http.MaxBytesReader(writer, request.Body, int64(g.config.MaxUploadBytes))}
-	// The wrapper hides a ReadFrom method, which would choose its own buffer.
-	_, err := io.CopyBuffer(struct{ io.Writer }{spool}, body, chunk.Bytes())
-	clearReadDeadline(writer)
-	return err
+	transfer := spool.Start(file, 0, body, func() { clearReadDeadline(writer) })
+	transfer.Consume(request.ContentLength, func(size int64) { record, err = store(transfer, size) })
+	if _, receiveErr := transfer.Wait(); receiveErr != nil && record == nil {
+		return nil, g.describeSpoolError(receiveErr)
+	}
+	return record, err
 }
 
 func (g *gateway) describeSpoolError(err error) error {
@@ -132,11 +110,11 @@ func (g *gateway) ingest(ctx context.Context, id string, source io.ReaderAt, siz
 	}
 	defer g.uploadMemory.Release(memory)
 
-	asset, err := openAsset(source, size, segmentBytes)
-	if err != nil {
-		return nil, toProblem(err)
-	}
-	record, err := g.uploader.Upload(ctx, id, asset, io.NewSectionReader(source, 0, size))
+	var asset *media.Asset
+	record, err := g.uploader.Upload(ctx, id, source, size, func() (_ *media.Asset, err error) {
+		asset, err = openAsset(source, size, segmentBytes)
+		return asset, err
+	})
 	if err != nil {
 		return nil, toProblem(err)
 	}

@@ -15,8 +15,8 @@ import (
 	"github.com/cenkalti/backoff/v5"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/sovira/vodstore/internal/buffer"
 	"github.com/sovira/vodstore/internal/catalog"
+	"github.com/sovira/vodstore/internal/digest"
 	"github.com/sovira/vodstore/internal/erasure"
 	"github.com/sovira/vodstore/internal/media"
 	"github.com/sovira/vodstore/internal/optimizer"
@@ -29,8 +29,6 @@ const resolveTimeout = 15 * time.Second
 
 // ErrUnavailable means that the upload cannot be made durable now.
 var ErrUnavailable = errors.New("the upload cannot be made durable now")
-
-const hashChunkBytes = 256 << 10
 
 // The writes of an upload may take baseWriteTimeout, plus objectWriteTimeout for each object sent.
 // That is long enough for the share of a saturated disk that uploads are guaranteed.
@@ -56,15 +54,23 @@ type Uploader struct {
 	RetainReplacedFor time.Duration
 }
 
-// Upload stores asset, which was parsed from source, as the current version of id.
-func (u *Uploader) Upload(ctx context.Context, id string, asset *media.Asset, source *io.SectionReader) (*video.Record, error) {
+// integrityChecker is a source that can tell whether its earlier reads were correct.
+type integrityChecker interface{ CheckIntegrity() error }
+
+// Upload stores source as the current version of id. parse returns the asset of source; it runs
+// beside the hashing, because it may wait for the end of a source that is still arriving.
+func (u *Uploader) Upload(ctx context.Context, id string, source io.ReaderAt, size int64, parse func() (*media.Asset, error)) (*video.Record, error) {
 	upload := &upload{
 		Uploader:      u,
-		asset:         asset,
-		record:        video.Record{ID: id, Version: video.NewVersion(), Size: source.Size(), Generation: 1},
+		record:        video.Record{ID: id, Version: video.NewVersion(), Size: size, Generation: 1},
 		failureCounts: map[video.NodeID]int{},
 	}
-	err := upload.write(ctx, source)
+	err := upload.write(ctx, source, parse)
+	if checker, found := source.(integrityChecker); found && err == nil {
+		if err = checker.CheckIntegrity(); err != nil {
+			err = fmt.Errorf("%w: %w", ErrUnavailable, err)
+		}
+	}
 	if err == nil {
 		err = upload.commit(ctx)
 	}
@@ -78,35 +84,31 @@ func (u *Uploader) Upload(ctx context.Context, id string, asset *media.Asset, so
 }
 
 // write fills in the record while it writes the copies and renews the intent.
-func (u *upload) write(ctx context.Context, source *io.SectionReader) error {
+func (u *upload) write(ctx context.Context, source io.ReaderAt, parse func() (*media.Asset, error)) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	go u.renewIntent(ctx, u.record.Reference(), cancel)
-	go u.enforceWriteTimeout(ctx, cancel)
 
 	group, groupContext := errgroup.WithContext(ctx)
-	group.Go(func() error {
-		hash, chunk := sha256.New(), buffer.Get(int(min(source.Size()+1, hashChunkBytes)))
-		defer chunk.Release()
-		for groupContext.Err() == nil {
-			count, err := source.Read(chunk.Bytes())
-			if hash.Write(chunk.Bytes()[:count]); errors.Is(err, io.EOF) {
-				hash.Sum(u.record.SHA256[:0])
-				return nil
-			} else if err != nil {
-				return err
-			}
-		}
-		return groupContext.Err()
+	var sum [sha256.Size]byte
+	group.Go(func() (err error) {
+		sum, err = digest.Compute(groupContext, source, u.record.Size)
+		return err
 	})
-	group.Go(func() error { return u.writeCopies(groupContext) })
+	group.Go(func() (err error) {
+		if u.asset, err = parse(); err != nil {
+			return err
+		}
+		go u.enforceWriteTimeout(ctx, cancel)
+		return u.writeCopies(groupContext)
+	})
 	if err := group.Wait(); ctx.Err() != nil {
 		return context.Cause(ctx)
 	} else if err != nil {
 		return err
 	}
 
-	u.record.CreatedAt = time.Now()
+	u.record.SHA256, u.record.CreatedAt = sum, time.Now()
 	u.record.Duration, u.record.SegmentCount = u.manifest.Duration(), u.manifest.SegmentCount()
 	u.record.ObjectCount, u.record.FragmentBytes = len(u.manifest.Objects), int64(len(u.encodedManifest))
 	for _, object := range u.manifest.Objects {

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"strconv"
 	"strings"
 	"time"
 
@@ -40,10 +41,10 @@ func New(ctx context.Context, config Config) (http.Handler, error) {
 	if err := os.MkdirAll(config.Directory, 0o700); err != nil {
 		return nil, err
 	}
-	store := &spool{config: config, files: filestore.FileStore{Path: config.Directory, DirModePerm: 0o700, FileModePerm: 0o600}}
+	uploads := &store{config: config, files: filestore.FileStore{Path: config.Directory, DirModePerm: 0o700, FileModePerm: 0o600}}
 	composer := tusd.NewStoreComposer()
-	composer.UseCore(store)
-	composer.UseTerminater(store)
+	composer.UseCore(uploads)
+	composer.UseTerminater(uploads)
 	memorylocker.New().UseIn(composer)
 	protocol, err := tusd.NewHandler(tusd.Config{
 		StoreComposer:   composer,
@@ -55,14 +56,17 @@ func New(ctx context.Context, config Config) (http.Handler, error) {
 	if err != nil {
 		return nil, err
 	}
-	go store.removeExpiredUntilDone(ctx)
+	go uploads.removeExpiredUntilDone(ctx)
 	return http.StripPrefix(BasePath, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if request.Method == http.MethodGet {
-			store.serveRecord(writer, request.URL.Path)
+			uploads.serveRecord(writer, request.URL.Path)
 			return
 		}
-		adapter := &responseAdapter{ResponseWriter: writer}
-		protocol.ServeHTTP(adapter, request.WithContext(context.WithValue(request.Context(), writerKey{}, writer)))
+		adapter := &responseAdapter{ResponseWriter: writer, maxUploadBytes: config.MaxUploadBytes}
+		protocol.ServeHTTP(adapter, request.WithContext(context.WithValue(request.Context(), exchangeKey{}, exchange{writer, request.ContentLength})))
+		if adapter.errorStatus == http.StatusServiceUnavailable {
+			writer.Header().Set("Retry-After", "1")
+		}
 		if adapter.errorStatus != 0 {
 			writer.Header().Del("Content-Length")
 			detail := cmp.Or(strings.TrimSpace(adapter.errorText.String()), http.StatusText(adapter.errorStatus))
@@ -71,21 +75,28 @@ func New(ctx context.Context, config Config) (http.Handler, error) {
 	})), nil
 }
 
-type writerKey struct{}
+type exchangeKey struct{}
+
+// exchange is what the data store needs to know of a request.
+type exchange struct {
+	writer        http.ResponseWriter
+	contentLength int64
+}
 
 // clearDeadlines lifts tusd's network timeouts, which an ingest may outlast.
-func clearDeadlines(ctx context.Context) {
-	controller := http.NewResponseController(ctx.Value(writerKey{}).(http.ResponseWriter))
+func (e exchange) clearDeadlines() {
+	controller := http.NewResponseController(e.writer)
 	// Both fail only for a writer without deadlines.
 	_, _ = controller.SetReadDeadline(time.Time{}), controller.SetWriteDeadline(time.Time{})
 }
 
-// responseAdapter holds back tusd's plain-text errors, and makes Location relative so that it is
-// valid behind a proxy.
+// responseAdapter holds back tusd's plain-text errors, makes Location relative so that it is valid
+// behind a proxy, and announces the limits that the data store enforces.
 type responseAdapter struct {
 	http.ResponseWriter
-	errorStatus int
-	errorText   strings.Builder
+	maxUploadBytes int64
+	errorStatus    int
+	errorText      strings.Builder
 }
 
 func (a *responseAdapter) Unwrap() http.ResponseWriter { return a.ResponseWriter }
@@ -95,8 +106,17 @@ func (a *responseAdapter) WriteHeader(status int) {
 		a.errorStatus = status
 		return
 	}
-	if _, uploadID, found := strings.Cut(a.Header().Get("Location"), BasePath); found {
-		a.Header().Set("Location", BasePath+uploadID)
+	header := a.Header()
+	_, uploadID, isCreated := strings.Cut(header.Get("Location"), BasePath)
+	if isCreated {
+		header.Set("Location", BasePath+uploadID)
+	}
+	if isCreated || (status == http.StatusNoContent && header.Get("Upload-Offset") != "") {
+		header.Set("Upload-Expires", time.Now().Add(partialExpiry).UTC().Format(http.TimeFormat))
+	}
+	if extensions := header.Get("Tus-Extension"); extensions != "" {
+		header.Set("Tus-Extension", extensions+",expiration")
+		header.Set("Tus-Max-Size", strconv.FormatInt(a.maxUploadBytes, 10))
 	}
 	a.ResponseWriter.WriteHeader(status)
 }
@@ -110,4 +130,12 @@ func (a *responseAdapter) Write(data []byte) (int, error) {
 
 func convertProblem(problem *api.Problem) error {
 	return tusd.Error{ErrorCode: "ERR_VODSTORE", Message: problem.Detail, HTTPResponse: tusd.HTTPResponse{StatusCode: problem.Status, Body: problem.Detail}}
+}
+
+// convertDiskError makes a full or failing spool disk a reason to retry, possibly on another gateway.
+func convertDiskError(err error) error {
+	if err == nil {
+		return nil
+	}
+	return convertProblem(api.NewProblem(http.StatusServiceUnavailable, "cannot spool the upload: %s", err))
 }

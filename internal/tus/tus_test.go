@@ -120,7 +120,9 @@ func TestOffsetIsCompleteOnlyAfterIngest(t *testing.T) {
 	path := f.create("clip", 5).header.Get("Location")
 	require.Equal(t, http.StatusConflict, f.patch(path, 1, "x").status)
 	f.nextProblem.Store(api.NewProblem(http.StatusServiceUnavailable, "11 servers are up"))
-	require.Equal(t, "11 servers are up", f.patch(path, 0, "hello").detail)
+	refusal := f.patch(path, 0, "hello")
+	require.Equal(t, "11 servers are up", refusal.detail)
+	require.Equal(t, "1", refusal.header.Get("Retry-After"))
 	require.Equal(t, "4", f.head(path).header.Get("Upload-Offset"))
 	require.Equal(t, http.StatusNotFound, f.send(http.MethodGet, path, http.Header{}, "").status)
 
@@ -143,6 +145,37 @@ func TestBytesThatWereNeverSyncedAreRequestedAgain(t *testing.T) {
 	record, err := os.ReadFile(filepath.Join(f.directory, filepath.Base(path)+".record"))
 	require.NoError(t, err)
 	require.Contains(t, string(record), fmt.Sprintf("%x", sha256.Sum256([]byte("helloworld"))))
+}
+
+func TestLimitsAreAnnounced(t *testing.T) {
+	f := startFixture(t)
+	options := f.send(http.MethodOptions, tus.BasePath, http.Header{}, "").header
+	require.Equal(t, "8388608", options.Get("Tus-Max-Size"))
+	require.Equal(t, "creation,creation-with-upload,termination,expiration", options.Get("Tus-Extension"))
+	created := f.create("clip", 10)
+	for _, header := range []http.Header{created.header, f.patch(created.header.Get("Location"), 0, "hello").header} {
+		expiresAt, err := http.ParseTime(header.Get("Upload-Expires"))
+		require.NoError(t, err)
+		require.WithinDuration(t, time.Now().Add(24*time.Hour), expiresAt, time.Minute)
+	}
+}
+
+func TestInterruptedCreationIsNotFound(t *testing.T) {
+	f := startFixture(t)
+	path := f.create("clip", 5).header.Get("Location")
+	require.NoError(t, os.Truncate(filepath.Join(f.directory, filepath.Base(path)+".info"), 0))
+	require.Equal(t, http.StatusNotFound, f.head(path).status)
+}
+
+func TestFailingSpoolDiskIsUnavailableAndKeepsNoBytes(t *testing.T) {
+	f := startFixture(t)
+	path := f.create("clip", 10).header.Get("Location")
+	checkpointPath := filepath.Join(f.directory, filepath.Base(path)+".checkpoint")
+	require.NoError(t, os.Mkdir(checkpointPath, 0o700)) // A file cannot be renamed to a directory.
+	refusal := f.patch(path, 0, "hello")
+	require.Equal(t, http.StatusServiceUnavailable, refusal.status)
+	require.Contains(t, refusal.detail, "cannot spool")
+	require.Equal(t, "0", f.head(path).header.Get("Upload-Offset"))
 }
 
 func TestRejectedUploadIsRemoved(t *testing.T) {

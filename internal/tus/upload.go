@@ -8,28 +8,61 @@ import (
 	"net/http"
 	"os"
 
-	"github.com/google/renameio/v2"
 	tusd "github.com/tus/tusd/v2/pkg/handler"
 
 	"github.com/sovira/vodstore/api"
-	"github.com/sovira/vodstore/internal/fsync"
+	"github.com/sovira/vodstore/internal/spool"
 )
 
+// upload exists for one request.
 type upload struct {
 	tusd.Upload
-	spool *spool
+	store *store
+	// ingestErr is the outcome that FinishUpload reports.
+	ingestErr error
 }
 
-// WriteChunk makes the received bytes durable, at the end and after every checkpointBytes.
-func (u *upload) WriteChunk(ctx context.Context, offset int64, source io.Reader) (total int64, err error) {
+// WriteChunk receives a request body. If that completes the upload, it also ingests it. It returns
+// once the video or the received bytes are durable.
+func (u *upload) WriteChunk(ctx context.Context, offset int64, body io.Reader) (int64, error) {
 	info, err := u.GetInfo(ctx)
-	for count := int64(checkpointBytes); count == checkpointBytes && err == nil; total += count {
-		count, err = u.Upload.WriteChunk(ctx, offset+total, io.LimitReader(source, checkpointBytes))
-		if count > 0 {
-			err = errors.Join(err, u.spool.writeCheckpoint(info.ID, offset+total+count))
-		}
+	if err != nil {
+		return 0, err
 	}
-	return total, err
+	data, err := os.OpenFile(u.store.formatPath(info.ID), os.O_RDWR, 0)
+	if err != nil {
+		return 0, convertDiskError(err)
+	}
+	// The last close of an ingested file frees its pages, which takes about 0.1 s/GB.
+	defer func() { go data.Close() }()
+	checkpoints, err := openCheckpointWriter(data.Name())
+	if err != nil {
+		return 0, convertDiskError(err)
+	}
+	defer checkpoints.close()
+
+	current := ctx.Value(exchangeKey{}).(exchange)
+	transfer := spool.Start(data, offset, body, current.clearDeadlines)
+	stopCheckpoints := checkpoints.writePeriodically(transfer.GetSize)
+	expectedSize, isIngested := int64(-1), false
+	if offset+current.contentLength == info.Size {
+		expectedSize = info.Size
+	}
+	transfer.Consume(expectedSize, func(size int64) {
+		if size == info.Size {
+			u.ingestErr = u.store.ingest(ctx, info, transfer)
+			isIngested = u.ingestErr == nil
+		}
+	})
+	size, err := transfer.Wait()
+	if stopCheckpoints(); isIngested {
+		return size - offset, nil
+	}
+	if err = errors.Join(err, checkpoints.write(size)); err != nil {
+		// tusd calls FinishUpload for a full count even after an error.
+		return 0, convertDiskError(err)
+	}
+	return size - offset, nil
 }
 
 func (u *upload) Terminate(ctx context.Context) error {
@@ -37,20 +70,15 @@ func (u *upload) Terminate(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return u.spool.remove(info.ID)
+	return u.store.remove(info.ID)
 }
 
-// FinishUpload ingests the data. It keeps the data after a failure that a retry may not have.
+// FinishUpload follows a WriteChunk that completed the upload. It keeps the data after a failure
+// that a retry may not have.
 func (u *upload) FinishUpload(ctx context.Context) error {
-	info, err := u.GetInfo(ctx)
-	if err != nil {
-		return err
-	}
-	clearDeadlines(ctx)
-	err = u.spool.ingest(ctx, info)
-	var problem *api.Problem
-	if !errors.As(err, &problem) {
-		return err
+	problem, found := errors.AsType[*api.Problem](u.ingestErr)
+	if !found {
+		return convertDiskError(u.ingestErr)
 	}
 	if problem.Status < http.StatusInternalServerError {
 		return errors.Join(convertProblem(problem), u.Terminate(ctx))
@@ -58,17 +86,12 @@ func (u *upload) FinishUpload(ctx context.Context) error {
 	return convertProblem(problem)
 }
 
-func (s *spool) ingest(ctx context.Context, info tusd.FileInfo) error {
+func (s *store) ingest(ctx context.Context, info tusd.FileInfo, source io.ReaderAt) error {
 	id, segmentBytes, problem := parseMetadata(info.MetaData)
 	if problem != nil {
 		return problem
 	}
-	data, err := os.OpenFile(s.formatPath(info.ID), os.O_RDWR, 0)
-	if err != nil {
-		return err
-	}
-	defer data.Close()
-	record, err := s.config.Ingest(ctx, id, data, info.Size, segmentBytes)
+	record, err := s.config.Ingest(ctx, id, source, info.Size, segmentBytes)
 	if err != nil {
 		return err
 	}
@@ -76,12 +99,10 @@ func (s *spool) ingest(ctx context.Context, info tusd.FileInfo) error {
 	if err != nil {
 		return err
 	}
-	if err := renameio.WriteFile(data.Name()+recordSuffix, encoded, 0o600); err != nil {
-		return err
-	}
 	// The record must be durable first, or a power loss could leave an upload that consists of zeros.
-	if err := fsync.SyncPaths(s.config.Directory); err != nil {
+	path := s.formatPath(info.ID)
+	if err := replaceFile(path+recordSuffix, encoded); err != nil {
 		return err
 	}
-	return data.Truncate(0)
+	return replaceFile(path, nil)
 }

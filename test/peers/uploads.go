@@ -144,7 +144,7 @@ func (h *harness) encodeFilm(extension string) ([]byte, error) {
 // measureDiskLimit writes and fsyncs as many bytes as the concurrent uploads do, in as many files,
 // with no other work. The result is the upload rate at which an 8+4 code saturates the disk.
 func (h *harness) measureDiskLimit(system string) error {
-	const fileCount, fileBytes, chunkBytes = 2 * maxUploadConnections * video.TotalFragments, fileSegments * largeBytes / video.DataFragments, 2 << 20
+	const fileCount, fileBytes, chunkBytes = 2 * maxUploadConnections * video.TotalFragments, fileSegments * largeBytes / video.DataFragments, 256 << 10
 	directory, err := os.MkdirTemp(h.directory, "")
 	if err != nil {
 		return err

@@ -3,6 +3,7 @@ package tus
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"log/slog"
 	"net/http"
@@ -17,6 +18,7 @@ import (
 	tusd "github.com/tus/tusd/v2/pkg/handler"
 
 	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/internal/fsync"
 	"github.com/sovira/vodstore/internal/video"
 )
 
@@ -36,19 +38,19 @@ const (
 
 var uploadIDPattern = regexp.MustCompile(`^[0-9a-f]{32}$`)
 
-// spool is a tusd data store that reports an upload as complete only once it has been ingested.
-type spool struct {
+// store is a tusd data store that reports an upload as complete only once it has been ingested.
+type store struct {
 	config Config
 	files  filestore.FileStore
 	// creationMutex makes the space check and the creation of an upload one step.
 	creationMutex sync.Mutex
 }
 
-func (s *spool) formatPath(uploadID string) string {
+func (s *store) formatPath(uploadID string) string {
 	return filepath.Join(s.config.Directory, uploadID)
 }
 
-func (s *spool) isIngested(uploadID string) bool {
+func (s *store) isIngested(uploadID string) bool {
 	_, err := os.Stat(s.formatPath(uploadID) + recordSuffix)
 	return err == nil
 }
@@ -65,7 +67,7 @@ func parseMetadata(metadata tusd.MetaData) (id string, segmentBytes int, problem
 	return metadata["id"], segmentBytes, nil
 }
 
-func (s *spool) NewUpload(ctx context.Context, info tusd.FileInfo) (tusd.Upload, error) {
+func (s *store) NewUpload(ctx context.Context, info tusd.FileInfo) (tusd.Upload, error) {
 	s.creationMutex.Lock()
 	defer s.creationMutex.Unlock()
 	_, _, problem := parseMetadata(info.MetaData)
@@ -73,10 +75,16 @@ func (s *spool) NewUpload(ctx context.Context, info tusd.FileInfo) (tusd.Upload,
 		return nil, convertProblem(problem)
 	}
 	created, err := s.files.NewUpload(ctx, info)
-	return &upload{Upload: created, spool: s}, err
+	if err == nil {
+		info, err = created.GetInfo(ctx)
+	}
+	if err == nil {
+		err = fsync.SyncPaths(s.formatPath(info.ID)+infoSuffix, s.config.Directory)
+	}
+	return &upload{Upload: created, store: s}, convertDiskError(err)
 }
 
-func (s *spool) checkSize(ctx context.Context, size int64) *api.Problem {
+func (s *store) checkSize(ctx context.Context, size int64) *api.Problem {
 	partialCount, reservedBytes := s.removeExpired(ctx)
 	switch {
 	case size == 0:
@@ -94,7 +102,7 @@ func (s *spool) checkSize(ctx context.Context, size int64) *api.Problem {
 // after the checkpoint, which a power loss may have zeroed. After a failed or interrupted ingest it
 // drops the last byte: a client takes a full offset for success, and sending that byte again
 // repeats the ingest.
-func (s *spool) GetUpload(ctx context.Context, uploadID string) (tusd.Upload, error) {
+func (s *store) GetUpload(ctx context.Context, uploadID string) (tusd.Upload, error) {
 	if !uploadIDPattern.MatchString(uploadID) {
 		return nil, tusd.ErrNotFound
 	}
@@ -112,11 +120,14 @@ func (s *spool) GetUpload(ctx context.Context, uploadID string) (tusd.Upload, er
 		}
 		stored, _, err = s.load(ctx, uploadID)
 	}
-	return &upload{Upload: stored, spool: s}, err
+	return &upload{Upload: stored, store: s}, err
 }
 
-func (s *spool) load(ctx context.Context, uploadID string) (tusd.Upload, tusd.FileInfo, error) {
+func (s *store) load(ctx context.Context, uploadID string) (tusd.Upload, tusd.FileInfo, error) {
 	stored, err := s.files.GetUpload(ctx, uploadID)
+	if _, isTruncated := errors.AsType[*json.SyntaxError](err); isTruncated {
+		err = tusd.ErrNotFound // A crash interrupted the creation, so the client must start anew.
+	}
 	if err != nil {
 		return nil, tusd.FileInfo{}, err
 	}
@@ -124,17 +135,17 @@ func (s *spool) load(ctx context.Context, uploadID string) (tusd.Upload, tusd.Fi
 	return stored, info, err
 }
 
-func (s *spool) AsTerminatableUpload(stored tusd.Upload) tusd.TerminatableUpload {
+func (s *store) AsTerminatableUpload(stored tusd.Upload) tusd.TerminatableUpload {
 	return stored.(*upload)
 }
 
-func (s *spool) remove(uploadID string) error {
+func (s *store) remove(uploadID string) error {
 	path := s.formatPath(uploadID)
 	return errors.Join(os.RemoveAll(path+infoSuffix), os.RemoveAll(path+checkpointSuffix), os.RemoveAll(path+recordSuffix), os.RemoveAll(path))
 }
 
 // removeExpired returns the number and the declared size of the remaining partial uploads.
-func (s *spool) removeExpired(ctx context.Context) (partialCount int, reservedBytes int64) {
+func (s *store) removeExpired(ctx context.Context) (partialCount int, reservedBytes int64) {
 	entries, err := os.ReadDir(s.config.Directory)
 	for _, entry := range entries {
 		uploadID := entry.Name()
@@ -155,7 +166,7 @@ func (s *spool) removeExpired(ctx context.Context) (partialCount int, reservedBy
 	return partialCount, reservedBytes
 }
 
-func (s *spool) removeExpiredUntilDone(ctx context.Context) {
+func (s *store) removeExpiredUntilDone(ctx context.Context) {
 	for ticks := time.Tick(time.Minute); ; {
 		select {
 		case <-ticks:
@@ -167,7 +178,7 @@ func (s *spool) removeExpiredUntilDone(ctx context.Context) {
 }
 
 // serveRecord answers a GET of an upload with the record that its ingest returned.
-func (s *spool) serveRecord(writer http.ResponseWriter, uploadID string) {
+func (s *store) serveRecord(writer http.ResponseWriter, uploadID string) {
 	if uploadIDPattern.MatchString(uploadID) {
 		if record, err := os.ReadFile(s.formatPath(uploadID) + recordSuffix); err == nil {
 			writer.Header().Set("Content-Type", "application/json")

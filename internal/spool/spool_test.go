@@ -1,0 +1,70 @@
+package spool
+
+import (
+	"bytes"
+	"io"
+	"os"
+	"path/filepath"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+func startTransfer(t *testing.T, prefix string) (*Transfer, *io.PipeWriter) {
+	file, err := os.Create(filepath.Join(t.TempDir(), "spool"))
+	require.NoError(t, err)
+	t.Cleanup(func() { file.Close() })
+	_, err = file.WriteString(prefix)
+	require.NoError(t, err)
+	body, sender := io.Pipe()
+	return Start(file, int64(len(prefix)), body, func() {}), sender
+}
+
+func TestReadWaitsForItsRangeAndReportsFailure(t *testing.T) {
+	for cause, expected := range map[error]error{nil: io.ErrUnexpectedEOF, os.ErrDeadlineExceeded: os.ErrDeadlineExceeded} {
+		transfer, sender := startTransfer(t, "abc")
+		go func() {
+			_, err := io.WriteString(sender, "def")
+			assert.NoError(t, err)
+		}()
+		destination := make([]byte, 4)
+		_, err := transfer.ReadAt(destination, 2)
+		require.NoError(t, err)
+		require.Equal(t, "cdef", string(destination))
+		require.NoError(t, transfer.CheckIntegrity())
+		sender.CloseWithError(cause)
+		_, err = transfer.ReadAt(destination, 3)
+		require.ErrorIs(t, err, expected)
+	}
+}
+
+func TestOnlyAFastBodyOfKnownSizeIsConsumedEarly(t *testing.T) {
+	const size = earlyStartBytes + 1
+	for name, test := range map[string]struct {
+		expectedSize int64
+		delay        time.Duration
+		isEarly      bool
+	}{"fast": {size, 0, true}, "slow": {size, earlyStartTime, false}, "unknown size": {-1, 0, false}} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				transfer, sender := startTransfer(t, "")
+				go func() {
+					time.Sleep(test.delay)
+					_, _ = sender.Write(bytes.Repeat([]byte{1}, earlyStartBytes))
+					time.Sleep(time.Minute)
+					_, _ = sender.Write([]byte{2})
+					sender.Close()
+				}()
+				var consumedSize, receivedSize int64
+				transfer.Consume(test.expectedSize, func(size int64) { consumedSize, receivedSize = size, transfer.GetSize() })
+				_, err := transfer.Wait()
+				require.NoError(t, err)
+				require.EqualValues(t, size, consumedSize)
+				require.Equal(t, test.isEarly, receivedSize < size)
+			})
+		})
+	}
+}
