@@ -6,13 +6,13 @@ load: 0.85
 duration: 110s
 cluster: {gateways: 8, cache_fraction: 0.005}
 fleet:
-  - {servers: 96, fastest: 20ms, slowest: 70ms, shift_fraction: 0.4, hiccup_probability: 0.01, hiccup: 400ms}
+  - {servers: 96, fastest: 30ms, slowest: 60ms, shift_fraction: 0.4, hiccup_probability: 0.01, hiccup: 400ms}
 catalog:
   groups:
     - {videos: 400, length: 10m, zipf: 0.8}
 behavior: {resume_probability: 0.1, leave_probability: 0.3, leave_after: 1m, seek_interval: 10m, retries: 30}
 premieres:
-  - {name: crowd, at: 0s, ramp: 60s, share: 0.72, length: 10m, position: 4m}
+  - {name: crowd, at: 0s, ramp: 60s, share: 0.8, length: 10m, position: 4m}
 faults:
   - {at: 30s, action: pause, target: crowd}
 limits: {no_refusals: true}

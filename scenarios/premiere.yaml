@@ -7,13 +7,13 @@ warmup: 40s
 duration: 150s
 cluster: {gateways: 8}
 fleet:
-  - {servers: 96, fastest: 20ms, slowest: 70ms, shift_fraction: 0.4, hiccup_probability: 0.01, hiccup: 400ms}
+  - {servers: 96, fastest: 30ms, slowest: 60ms, shift_fraction: 0.4, hiccup_probability: 0.01, hiccup: 400ms}
 catalog:
   groups:
     - {videos: 400, length: 10m, zipf: 0.8}
 behavior: {resume_probability: 0.1, leave_probability: 0.3, leave_after: 1m, seek_interval: 10m}
 premieres:
-  - {name: premiere, at: 0s, ramp: 120s, share: 0.72, length: 10m, announced: true}
+  - {name: premiere, at: 0s, ramp: 120s, share: 0.8, length: 10m, announced: true}
 faults:
   - {at: 60s, action: pause, target: premiere}
 windows:

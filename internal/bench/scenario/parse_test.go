@@ -25,6 +25,18 @@ func TestCommittedScenariosAreValid(t *testing.T) {
 	}
 }
 
+func TestCrowdsNeedFourTimesTheRateOfAnyTwelveServers(t *testing.T) {
+	for _, name := range []string{"premiere", "crowd", "crowd-cached"} {
+		s, err := Load("../../../scenarios/" + name + ".yaml")
+		require.NoError(t, err)
+		var homeRate float64
+		for _, fastest := range s.ListInjections()[:12] {
+			homeRate += ConvertToService(fastest).Rate()
+		}
+		require.GreaterOrEqual(t, s.Premieres[0].Share*s.Load*s.ComputeRoofline()*8/homeRate, 4.0, name)
+	}
+}
+
 func TestRooflineIncludesHiccups(t *testing.T) {
 	s, err := Parse([]byte(strings.Replace(minimal, "load: 0.5", "viewers: 200", 1)))
 	require.NoError(t, err)
