@@ -43,7 +43,7 @@ type fluidCluster struct {
 	bufferSeconds float64
 }
 
-func newFluidCluster(s *scenario.Scenario, config planner.Config, selected policy.Policy) (*fluidCluster, error) {
+func newFluidCluster(s *scenario.Scenario, config planner.Config, selected policy.Policy, placementSeed uint64) (*fluidCluster, error) {
 	c := &fluidCluster{planner: planner.New(config, selected), input: planner.Input{Now: time.Unix(0, 0)}}
 	injections := s.ListInjections()
 	for index, injection := range injections {
@@ -60,7 +60,7 @@ func newFluidCluster(s *scenario.Scenario, config planner.Config, selected polic
 		candidates = append(candidates, optimizer.Candidate{Node: video.NodeID(node), Weight: server.UploadWeight})
 	}
 	c.videos = listActiveVideos(s)
-	c.random, c.bufferSeconds = rand.New(rand.NewPCG(s.Seed, 0)), scenario.PacedBuffer.Seconds()
+	c.random, c.bufferSeconds = rand.New(rand.NewPCG(s.Seed, placementSeed)), scenario.PacedBuffer.Seconds()
 	for _, player := range s.Players {
 		c.bufferSeconds = min(c.bufferSeconds, (player.Buffer - scenario.SegmentDuration).Seconds())
 	}

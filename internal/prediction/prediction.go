@@ -22,6 +22,9 @@ const (
 	lateFraction = 0.01
 	// settledLoad is the load at which the placement is optimized for the capacity estimate.
 	settledLoad = 0.9
+	// Without moves, capacity depends on which servers hold the most read videos. It is computed for
+	// up to maxPlacements random placements, of at most placedVideoBudget videos together.
+	maxPlacements, placedVideoBudget = 41, 20_000
 	// The utilizations of the busiest servers up to which the comparison policies that respond to
 	// queues start streams in time. They are fitted to runs (journal/capacity-prediction.md).
 	rankedUtilization, readAllUtilization = 0.98, 0.87
@@ -37,6 +40,11 @@ type Prediction struct {
 	Efficiency      float64 `json:"efficiency"`
 	CapacityViewers float64 `json:"capacity_viewers"`
 	Limit           string  `json:"limit"`
+	// Efficiency is the median over Placements random placements. LowEfficiency and HighEfficiency
+	// are the 5th and 95th percentiles.
+	Placements     int     `json:"placements"`
+	LowEfficiency  float64 `json:"low_efficiency"`
+	HighEfficiency float64 `json:"high_efficiency"`
 
 	// The remaining fields apply at Load, a fraction of the roofline.
 	Load            float64      `json:"load"`
@@ -51,7 +59,29 @@ func Predict(s *scenario.Scenario, config planner.Config) (Prediction, error) {
 	if err != nil {
 		return Prediction{}, err
 	}
-	fluid, err := newFluidCluster(s, config, selected)
+	count := 1
+	if !selected.Moves {
+		var videoCount int
+		for _, group := range s.Catalog.Groups {
+			videoCount += group.Videos
+		}
+		count = min(max(placedVideoBudget/videoCount, 1), maxPlacements)
+	}
+	results := make([]Prediction, count)
+	for index := range results {
+		if results[index], err = predictPlacement(s, config, selected, uint64(index)); err != nil {
+			return Prediction{}, err
+		}
+	}
+	slices.SortFunc(results, func(a, b Prediction) int { return cmp.Compare(a.Efficiency, b.Efficiency) })
+	median := results[count/2]
+	median.Placements, median.LowEfficiency, median.HighEfficiency = count, results[count/20].Efficiency, results[count-1-count/20].Efficiency
+	return median, nil
+}
+
+// predictPlacement returns the prediction for one random placement.
+func predictPlacement(s *scenario.Scenario, config planner.Config, selected policy.Policy, placementSeed uint64) (Prediction, error) {
+	fluid, err := newFluidCluster(s, config, selected, placementSeed)
 	if err != nil {
 		return Prediction{}, err
 	}
@@ -147,12 +177,16 @@ func (p Prediction) WriteText(output io.Writer) error {
 		bounds = fmt.Sprintf("startup: mean <= %.3g s, p99 <= %.3g s, P(over %d s) <= %.3g\n          playback: mean stall <= %.3g s, P(any stall) <= %.3g",
 			b.MeanStartupSeconds, b.P99StartupSeconds, model.StartupSeconds, b.LateStartProbability, b.MeanStallSeconds, b.StallProbability)
 	}
+	limit := p.Limit
+	if p.Placements > 1 {
+		limit += fmt.Sprintf("\n          (the median of %d random placements; 90%% of them give %.3f to %.3f)", p.Placements, p.LowEfficiency, p.HighEfficiency)
+	}
 	_, err := fmt.Fprintf(output, `Fleet:    %d servers, roofline %.0f viewers, policy %s, no cache
 Capacity: %.0f viewers, efficiency %.3f, limited by %s
 Load:     %.0f viewers, %.3f of the roofline; busiest server %.0f%%, extra copies %s
 Bounds:   %s
           (for FIFO queues and fixed probabilities)
-`, p.Servers, p.RooflineViewers, p.Policy, p.CapacityViewers, p.Efficiency, p.Limit,
+`, p.Servers, p.RooflineViewers, p.Policy, p.CapacityViewers, p.Efficiency, limit,
 		p.Load*p.RooflineViewers, p.Load, 100*p.PeakUtilization, humanize.IBytes(uint64(p.ExtraBytes)), bounds)
 	return err
 }

@@ -32,6 +32,7 @@ catalog: {groups: [{videos: 200, length: 10m, zipf: 0.8}]}
 func TestPredictionRanksPolicies(t *testing.T) {
 	uniform, optimized, full := predict(t, "uniform", ""), predict(t, "model", ""), predict(t, "full", "")
 	assert.IsIncreasing(t, []float64{0.3, uniform.Efficiency, 0.6, optimized.Efficiency, 0.88, full.Efficiency, 0.96})
+	assert.IsIncreasing(t, []float64{0.2, uniform.LowEfficiency, uniform.Efficiency, uniform.HighEfficiency, 0.6})
 	assert.True(t, uniform.Bounds.Overloaded)
 	assert.Positive(t, full.Bounds.P99StartupSeconds)
 	var text strings.Builder
