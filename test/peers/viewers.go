@@ -2,45 +2,72 @@ package main
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"io"
 	"math/rand/v2"
 	"net"
 	"net/http"
 	"os"
+	"path/filepath"
+	"slices"
+	"strings"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/sovira/vodstore/internal/cluster"
+	"github.com/sovira/vodstore/internal/credentials"
 )
 
 const (
 	viewerCount, slowViewerCount = 10_000, 1_000
 	viewingTime                  = 16 * time.Second
 	segmentDuration              = 4 * time.Second
-	// A slow viewer receives slowChunkBytes a second.
+	// A slow viewer receives slowChunkBytes at a time.
 	slowChunkBytes    = 32 << 10
 	sendBufferSetting = "/proc/sys/net/ipv4/tcp_wmem"
 )
 
-// slowReader delays each read by a second.
-type slowReader struct{ io.Reader }
+// audience describes the viewers of one measurement.
+type audience struct {
+	name      string
+	slowCount int
+	// readDelay precedes each read of a slow viewer.
+	readDelay time.Duration
+	tls       *tls.Config // nil for plain HTTP
+	http2     bool
+}
+
+type slowReader struct {
+	io.Reader
+	ctx   context.Context
+	delay time.Duration
+}
 
 func (r slowReader) Read(destination []byte) (int, error) {
-	time.Sleep(time.Second)
-	return io.ReadFull(r.Reader, destination)
+	select {
+	case <-time.After(r.delay):
+		return io.ReadFull(r.Reader, destination)
+	case <-r.ctx.Done():
+		return 0, r.ctx.Err()
+	}
 }
 
 // viewSegments requests a random segment every segmentDuration on its own connection, until ctx ends.
-func viewSegments(ctx context.Context, objects []object, isSlow bool, responseCount, errorCount *atomic.Int64) error {
-	transport := &http.Transport{DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
-		connection, err := new(net.Dialer).DialContext(ctx, network, address)
-		if err == nil && isSlow {
-			// Otherwise the kernel would accept the whole response on the viewer's behalf.
-			err = connection.(*net.TCPConn).SetReadBuffer(2 * slowChunkBytes)
+func (a audience) viewSegments(ctx context.Context, objects []object, isSlow bool, responseCount, errorCount *atomic.Int64) error {
+	transport := &http.Transport{TLSClientConfig: a.tls.Clone(), ForceAttemptHTTP2: a.http2}
+	if isSlow {
+		// Otherwise the kernel or the transport would accept the whole response on the viewer's behalf.
+		transport.HTTP2 = &http.HTTP2Config{MaxReceiveBufferPerStream: 2 * slowChunkBytes}
+		transport.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+			connection, err := new(net.Dialer).DialContext(ctx, network, address)
+			if err == nil {
+				err = connection.(*net.TCPConn).SetReadBuffer(2 * slowChunkBytes)
+			}
+			return connection, err
 		}
-		return connection, err
-	}}
+	}
 	defer transport.CloseIdleConnections()
 	time.Sleep(rand.N(segmentDuration))
 	for ticker := time.Tick(segmentDuration); ; <-ticker {
@@ -48,7 +75,7 @@ func viewSegments(ctx context.Context, objects []object, isSlow bool, responseCo
 		response, err := openResponse(ctx, &http.Client{Transport: transport}, http.MethodGet, segment.url, nil)
 		if err == nil {
 			if isSlow {
-				err = segment.expected.compare(slowReader{response}, slowChunkBytes)
+				err = segment.expected.compare(slowReader{response, ctx, a.readDelay}, slowChunkBytes)
 			} else {
 				err = segment.expected.compare(response, 256<<10)
 			}
@@ -82,7 +109,8 @@ func (h *harness) measureViewers(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := h.runViewers(ctx, running, "10,000 viewers", objects); err != nil {
+	gatewayPID := running.listPIDs(cluster.RoleGateway)[0]
+	if err := h.runViewers(ctx, gatewayPID, audience{name: "10,000 viewers", slowCount: slowViewerCount, readDelay: time.Second}, objects); err != nil {
 		return err
 	}
 	// On loopback a send buffer grows to hold a whole segment, which hides slow viewers from the
@@ -94,31 +122,74 @@ func (h *harness) measureViewers(ctx context.Context) error {
 	if err := os.WriteFile(sendBufferSetting, []byte("4096 16384 524288"), 0); err != nil {
 		return err
 	}
-	err = h.runViewers(ctx, running, "512 KiB send buffers", objects)
+	err = h.runViewers(ctx, gatewayPID, audience{name: "512 KiB send buffers", slowCount: slowViewerCount, readDelay: time.Second}, objects)
+	if err == nil && h.AllAudiences {
+		err = h.measureOtherAudiences(ctx, running, objects)
+	}
 	if err := errors.Join(err, os.WriteFile(sendBufferSetting, original, 0)); err != nil {
 		return err
 	}
 	return h.measureIdleStorage(running, "after load")
 }
 
-func (h *harness) runViewers(ctx context.Context, running *vodstore, condition string, objects []object) error {
+func (h *harness) measureOtherAudiences(ctx context.Context, running *vodstore, objects []object) error {
+	loaded, err := credentials.Load(running.CredentialsDirectory)
+	if err != nil {
+		return err
+	}
+	for _, viewers := range []audience{
+		{name: "none reads", slowCount: viewerCount, readDelay: time.Hour},
+		{name: "HTTPS", slowCount: slowViewerCount, readDelay: time.Second, tls: loaded.NewTLSConfig()},
+		{name: "HTTP/2", slowCount: slowViewerCount, readDelay: time.Second, tls: loaded.NewTLSConfig(), http2: true},
+	} {
+		if err := h.runViewersOnNewGateway(ctx, running, viewers, objects); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (h *harness) runViewersOnNewGateway(ctx context.Context, running *vodstore, viewers audience, objects []object) error {
+	const httpAddress, metricsAddress = "127.0.0.1:7000", "127.0.0.1:7001"
+	directory, origin := running.CredentialsDirectory, "http://"+httpAddress
+	arguments := []string{h.Executable, "gateway", "--name=audience", "--credentials", directory, "--spool-dir=spool",
+		"--listen=127.0.0.1:7002", "--http-listen", httpAddress, "--metrics-listen", metricsAddress}
+	if viewers.tls != nil {
+		origin = "https://" + httpAddress
+		arguments = append(arguments, "--tls-certificate", filepath.Join(directory, credentials.CertificateFile), "--tls-key", filepath.Join(directory, credentials.KeyFile))
+	}
+	gateway, err := h.startProcess(arguments...)
+	if err != nil {
+		return err
+	}
+	defer stopProcess(gateway, syscall.SIGKILL)
+	if err := waitUntilServing(ctx, "http://"+metricsAddress+"/readyz"); err != nil {
+		return err
+	}
+	objects = slices.Clone(objects)
+	for index := range objects {
+		objects[index].url = origin + strings.TrimPrefix(objects[index].url, running.Gateways[0])
+	}
+	return h.runViewers(ctx, gateway.Process.Pid, viewers, objects)
+}
+
+func (h *harness) runViewers(ctx context.Context, gatewayPID int, viewers audience, objects []object) error {
 	viewing, cancel := context.WithTimeout(ctx, viewingTime)
 	defer cancel()
 	var responseCount, errorCount atomic.Int64
-	cpuSeconds, _, err := measureCPU(func() error {
+	cpuSeconds, wallSeconds, err := measureCPU(func() error {
 		return runConcurrently(viewerCount, viewerCount, func(index int) error {
-			return viewSegments(viewing, objects, index < slowViewerCount, &responseCount, &errorCount)
+			return viewers.viewSegments(viewing, objects, index < viewers.slowCount, &responseCount, &errorCount)
 		})
 	})
 	if err != nil {
 		return err
 	}
-	memory, err := readMemory(running.listPIDs(cluster.RoleGateway)[0])
+	memory, err := readMemory(gatewayPID)
 	if err != nil {
 		return err
 	}
-	totalBytes := float64(responseCount.Load() * largeBytes)
-	h.add("vodstore", condition+": CPU s/GB, MB/s", "%.2f %.0f", cpuSeconds*1e9/totalBytes, totalBytes/1e6/viewingTime.Seconds())
-	h.add("vodstore", condition+": gateway peak MB, errors", "%.0f %d", memory.peak, errorCount.Load())
+	h.add("vodstore", viewers.name+": gateway peak MB, errors, MB/s, cores", "%.0f %d %.0f %.1f",
+		memory.peak, errorCount.Load(), float64(responseCount.Load()*largeBytes)/1e6/viewingTime.Seconds(), cpuSeconds/wallSeconds)
 	return nil
 }
