@@ -1,18 +1,26 @@
 package client
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net/url"
+	"regexp"
 	"slices"
 	"time"
 
 	"github.com/bluenviron/gohlslib/v2/pkg/playlist"
 )
 
-// Presentation is the tracks of one admitted stream: the variant with the highest bandwidth,
-// followed by its default audio rendition if that is separate.
+var (
+	mapTagPattern     = regexp.MustCompile(`(?m)^#EXT-X-MAP:.*`)
+	encryptionPattern = regexp.MustCompile(`(?m)^#EXT-X-KEY:.*METHOD=(AES|SAMPLE)`)
+)
+
+// Presentation is the tracks of one admitted stream: the variant with the highest bandwidth among
+// those with the default audio, followed by its audio rendition if that is separate.
 type Presentation struct {
 	Tracks []Track
 }
@@ -55,7 +63,7 @@ func LoadPresentation(ctx context.Context, playbackPath string, fetch FetchPlayl
 	if err := multivariant.Unmarshal(body); err != nil {
 		return nil, fmt.Errorf("parse the multivariant playlist: %w", err)
 	}
-	variant := slices.MaxFunc(multivariant.Variants, func(a, b *playlist.MultivariantVariant) int { return cmp.Compare(a.Bandwidth, b.Bandwidth) })
+	variant := selectVariant(&multivariant)
 	uris := []string{variant.URI}
 	if audioURI := selectAudio(&multivariant, variant); audioURI != "" && audioURI != variant.URI {
 		uris = append(uris, audioURI)
@@ -78,6 +86,18 @@ func LoadPresentation(ctx context.Context, playbackPath string, fetch FetchPlayl
 	return presentation, nil
 }
 
+func selectVariant(multivariant *playlist.Multivariant) *playlist.MultivariantVariant {
+	variants := slices.DeleteFunc(slices.Clone(multivariant.Variants), func(variant *playlist.MultivariantVariant) bool {
+		return variant.Audio != "" && !slices.ContainsFunc(multivariant.Renditions, func(rendition *playlist.MultivariantRendition) bool {
+			return rendition.Default && rendition.GroupID == variant.Audio
+		})
+	})
+	if len(variants) == 0 {
+		variants = multivariant.Variants
+	}
+	return slices.MaxFunc(variants, func(a, b *playlist.MultivariantVariant) int { return cmp.Compare(a.Bandwidth, b.Bandwidth) })
+}
+
 func selectAudio(multivariant *playlist.Multivariant, variant *playlist.MultivariantVariant) (uri string) {
 	for _, rendition := range multivariant.Renditions {
 		inGroup := rendition.Type == playlist.MultivariantRenditionTypeAudio && rendition.GroupID == variant.Audio
@@ -92,6 +112,11 @@ func (t *Track) parsePlaylist(body []byte, path string) error {
 	var media playlist.Media
 	if err := media.Unmarshal(body); err != nil {
 		return err
+	}
+	// A Track has no field for these, and its segments would be undecodable without them.
+	sections := mapTagPattern.FindAll(body, -1)
+	if len(slices.CompactFunc(sections, bytes.Equal)) > 1 || encryptionPattern.Match(body) {
+		return fmt.Errorf("%w: it is encrypted or has several initialization sections", errors.ErrUnsupported)
 	}
 	var rangeEnd uint64 // A byte range without an offset follows the previous one.
 	locate := func(uri string, start, length *uint64) (segment Segment, err error) {

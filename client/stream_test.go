@@ -24,6 +24,9 @@ const (
 #EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="audio",NAME="main",DEFAULT=YES,URI="stream/audio.m3u8"
 #EXT-X-STREAM-INF:BANDWIDTH=1000,AUDIO="audio"
 stream/video.m3u8
+#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="surround",NAME="dubbed",URI="stream/dubbed.m3u8"
+#EXT-X-STREAM-INF:BANDWIDTH=2000,AUDIO="surround"
+stream/video.m3u8
 `
 	videoPlaylist = "#EXTM3U\n#EXT-X-TARGETDURATION:4\n#EXT-X-MAP:URI=\"init\"\n#EXTINF:4,\nv0\n#EXTINF:4,\nv1\n#EXTINF:4,\nv2\n#EXT-X-ENDLIST\n"
 	audioPlaylist = "#EXTM3U\n#EXT-X-TARGETDURATION:6\n#EXTINF:6,\n#EXT-X-BYTERANGE:2@0\na0a1\n#EXTINF:6,\n#EXT-X-BYTERANGE:2\na0a1\n#EXT-X-ENDLIST\n"
@@ -96,6 +99,17 @@ func TestStreamHonoursRetryAfter(t *testing.T) {
 	require.Len(t, startTimes, 3)
 	_, refusedAt, admittedAt := <-startTimes, <-startTimes, <-startTimes
 	require.GreaterOrEqual(t, admittedAt.Sub(refusedAt), time.Second)
+}
+
+func TestUndecodablePlaylistsAreRefused(t *testing.T) {
+	for tag, expected := range map[string]error{
+		`#EXT-X-MAP:URI="second"`: errors.ErrUnsupported, `#EXT-X-KEY:METHOD=AES-128,URI="key"`: errors.ErrUnsupported, `#EXT-X-MAP:URI="init"`: nil,
+	} {
+		_, err := client.LoadPresentation(t.Context(), "/play/clip", func(_ context.Context, path string) ([]byte, string, error) {
+			return []byte(strings.Replace(playlists[path], "v0\n", "v0\n"+tag+"\n", 1)), path, nil
+		})
+		require.ErrorIs(t, err, expected, tag)
+	}
 }
 
 func FuzzLoadPresentation(f *testing.F) {
