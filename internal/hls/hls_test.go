@@ -27,13 +27,27 @@ func TestMultivariantHasOneVariantForEachAudioCodec(t *testing.T) {
 	require.Equal(t, `#EXTM3U
 #EXT-X-INDEPENDENT-SEGMENTS
 #EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="audio0",NAME="a' #EXT-X-KEY",AUTOSELECT=YES,DEFAULT=YES,URI="t/1/index.m3u8"
-#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="audio0",NAME="c",AUTOSELECT=YES,URI="t/3/index.m3u8"
-#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="audio1",NAME="b",AUTOSELECT=YES,DEFAULT=YES,URI="t/2/index.m3u8"
+#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="audio0",NAME="c",URI="t/3/index.m3u8"
+#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="audio1",NAME="b",AUTOSELECT=YES,URI="t/2/index.m3u8"
 #EXT-X-STREAM-INF:BANDWIDTH=2020,AVERAGE-BANDWIDTH=1020,CODECS="avc1.64001e,mp4a.40.2,mp4a.40.5",RESOLUTION=640x360,FRAME-RATE=29.970,AUDIO="audio0"
 t/0/index.m3u8
 #EXT-X-STREAM-INF:BANDWIDTH=2030,AVERAGE-BANDWIDTH=1030,CODECS="avc1.64001e,ac-3",RESOLUTION=640x360,FRAME-RATE=29.970,AUDIO="audio1"
 t/0/index.m3u8
 `, string(RenderMultivariant(buildManifest(), "t/")))
+}
+
+func TestPeakBitrateIgnoresShortSegmentsByThemselves(t *testing.T) {
+	for _, test := range []struct {
+		segments []SegmentSize
+		expected [2]int
+	}{
+		{[]SegmentSize{{1000, 4 * time.Second}, {1000, 4 * time.Second}, {2000, time.Second}}, [2]int{4800, 3556}},
+		{[]SegmentSize{{1000, 4 * time.Second}, {2000, 2 * time.Second}}, [2]int{8000, 4000}},
+		{[]SegmentSize{{1000, 100 * time.Millisecond}}, [2]int{80000, 80000}},
+	} {
+		peak, average := ComputeBitrates(test.segments)
+		require.Equal(t, test.expected, [2]int{peak, average})
+	}
 }
 
 func TestResolve(t *testing.T) {

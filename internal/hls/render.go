@@ -24,11 +24,20 @@ func RenderMultivariant(m *manifest.Manifest, uriPrefix string) []byte {
 	if len(m.Renditions) == 1 {
 		return appendVariant(playlist, m, "", nil, uriPrefix)
 	}
-	// A group holds one codec, because a player refuses a variant if it lacks any of its codecs.
+	// A group holds one codec, because a player refuses a variant if it lacks any of its codecs. Only
+	// the first group has a default, or a player would choose the language by its preferred codec
+	// (journal/player-compatibility.md).
 	groups := groupAudioRenditions(m)
 	for groupIndex, group := range groups {
 		for position, index := range group {
-			playlist = appendAudioRendition(playlist, &m.Renditions[index], index, groupIndex, position == 0, uriPrefix)
+			selection := ""
+			if !slices.ContainsFunc(group[:position], func(other int) bool { return m.Renditions[other].Language == m.Renditions[index].Language }) {
+				selection = ",AUTOSELECT=YES"
+			}
+			if groupIndex == 0 && position == 0 {
+				selection += ",DEFAULT=YES"
+			}
+			playlist = appendAudioRendition(playlist, &m.Renditions[index], index, groupIndex, selection, uriPrefix)
 		}
 	}
 	for groupIndex, group := range groups {
@@ -62,11 +71,8 @@ func getCodecFamily(codec string) string {
 	return codec
 }
 
-func appendAudioRendition(playlist []byte, r *manifest.Rendition, index, groupIndex int, isDefault bool, uriPrefix string) []byte {
-	playlist = fmt.Appendf(playlist, `#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="audio%d",NAME="%s",AUTOSELECT=YES`, groupIndex, sanitizeAttribute(r.Name))
-	if isDefault {
-		playlist = append(playlist, ",DEFAULT=YES"...)
-	}
+func appendAudioRendition(playlist []byte, r *manifest.Rendition, index, groupIndex int, selection, uriPrefix string) []byte {
+	playlist = fmt.Appendf(playlist, `#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="audio%d",NAME="%s"%s`, groupIndex, sanitizeAttribute(r.Name), selection)
 	if r.Language != "" {
 		playlist = fmt.Appendf(playlist, `,LANGUAGE="%s"`, sanitizeAttribute(r.Language))
 	}
@@ -126,10 +132,10 @@ func sanitizeAttribute(text string) string {
 func renderMediaPlaylist(m *manifest.Manifest, renditionIndex int) []byte {
 	rendition := &m.Renditions[renditionIndex]
 	segmentCount := m.CountSegments(renditionIndex)
-	targetDuration := time.Second
+	var longest time.Duration
 	for index := range segmentCount {
 		_, _, duration := m.GetSegment(renditionIndex, index)
-		targetDuration = max(targetDuration, duration)
+		longest = max(longest, duration)
 	}
 	version, mapTag := 3, ""
 	if rendition.Init.Length > 0 {
@@ -137,7 +143,7 @@ func renderMediaPlaylist(m *manifest.Manifest, renditionIndex int) []byte {
 	}
 	playlist := fmt.Appendf(make([]byte, 0, 160+25*segmentCount),
 		"#EXTM3U\n#EXT-X-VERSION:%d\n#EXT-X-TARGETDURATION:%d\n#EXT-X-MEDIA-SEQUENCE:0\n#EXT-X-PLAYLIST-TYPE:VOD\n%s",
-		version, int(targetDuration.Round(time.Second)/time.Second), mapTag)
+		version, int(computeTargetDuration(longest)/time.Second), mapTag)
 	extension, _ := getSegmentType(m.Format, rendition)
 	for index := range segmentCount {
 		_, _, duration := m.GetSegment(renditionIndex, index)

@@ -32,6 +32,22 @@ func (t *trackRuns) getSamples(r *run) []track.Sample {
 	return t.Samples[r.firstSample:][:r.sampleCount]
 }
 
+// findMaxFrameRate returns the highest mean rate of any run. It omits each run's last duration,
+// which is often a guess at the end of a track.
+func (t *trackRuns) findMaxFrameRate() (rate float64) {
+	for i := range t.runs {
+		samples := t.getSamples(&t.runs[i])
+		ticks := t.runs[i].duration - int64(samples[len(samples)-1].Duration)
+		if i == 0 {
+			ticks += t.RemovedLead
+		}
+		if ticks > 0 {
+			rate = max(rate, float64(len(samples)-1)/t.ToSeconds(ticks))
+		}
+	}
+	return rate
+}
+
 // cutIntervals visits all samples in decode order. The first track that has samples left decides
 // the cuts, so audio is still cut after the video has ended.
 func cutIntervals(tracks []*track.Track) ([]trackRuns, error) {

@@ -48,9 +48,12 @@ func describeUnknownFormat(header string) error {
 	if strings.HasPrefix(header, "#EXTM3U") {
 		return fmt.Errorf("%w: the file is an HLS playlist without its segments; upload the whole directory with: vodstore upload ID DIRECTORY", ErrUnsupported)
 	}
+	if mpegts.HasTimestampedSignature([]byte(header)) {
+		return track.NewUnsupportedError(track.TranscodeCommand, "the file is a Blu-ray or AVCHD transport stream (M2TS), whose packets have 192 bytes instead of 188")
+	}
 	for signature, name := range map[string]string{
 		"RIFF": "AVI, WAV or WebP", "FLV\x01": "Flash Video", "OggS": "Ogg", "\x00\x00\x01\xba": "an MPEG program stream", "\x30\x26\xb2\x75": "ASF or WMV",
-		"\x06\x0e\x2b\x34": "MXF", "ID3": "MP3", "fLaC": "FLAC", "GIF8": "GIF", "\x1f\x8b": "compressed with gzip", "PK\x03\x04": "a ZIP archive",
+		"\x06\x0e\x2b\x34": "MXF", "ID3": "MP3", "\xff\xf1": "raw AAC (ADTS)", "fLaC": "FLAC", "GIF8": "GIF", "\x1f\x8b": "compressed with gzip", "PK\x03\x04": "a ZIP archive",
 	} {
 		if strings.HasPrefix(header, signature) {
 			return track.NewUnsupportedError(track.TranscodeCommand, "the file is %s, expected %s", name, accepted)

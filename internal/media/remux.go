@@ -6,7 +6,9 @@ import (
 	"io"
 	"math"
 	"slices"
+	"time"
 
+	"github.com/sovira/vodstore/internal/hls"
 	"github.com/sovira/vodstore/internal/manifest"
 	"github.com/sovira/vodstore/internal/media/mp4"
 	"github.com/sovira/vodstore/internal/media/track"
@@ -81,7 +83,6 @@ func (r *remuxer) addRendition(t *trackRuns, objectSizes *[]uint32) manifest.Ren
 	}
 	r.initSegments = append(r.initSegments, initSegment...)
 	var header []byte
-	var seconds float64
 	for i := range t.runs {
 		current := &t.runs[i]
 		object := firstIntervalObject + int(current.interval)
@@ -92,11 +93,11 @@ func (r *remuxer) addRendition(t *trackRuns, objectSizes *[]uint32) manifest.Ren
 		current.offset, current.headerBytes = (*objectSizes)[object], uint32(len(header))
 		length := current.headerBytes + current.dataBytes
 		(*objectSizes)[object] += length
-		seconds = t.ToSeconds(current.decodeTime + current.duration - t.StartTime)
+		seconds := t.ToSeconds(current.decodeTime + current.duration - t.StartTime + t.RemovedLead)
 		rendition.Segments[i] = manifest.Segment{Object: uint32(object), Offset: current.offset, Length: length, EndMillis: max(1, uint32(math.Round(1000*seconds)))}
 	}
 	if t.Kind == track.Video {
-		rendition.FrameRateMilli = int(math.Round(1000 * float64(len(t.Samples)) / seconds))
+		rendition.FrameRateMilli = int(math.Round(1000 * t.findMaxFrameRate()))
 	}
 	setBitrates(&rendition)
 	return rendition
@@ -112,14 +113,13 @@ func chooseRenditionName(t *track.Track, existing []manifest.Rendition) string {
 }
 
 func setBitrates(rendition *manifest.Rendition) {
-	var totalBytes int
+	sizes := make([]hls.SegmentSize, len(rendition.Segments))
 	var startMillis uint32
-	for _, segment := range rendition.Segments {
-		length := len(rendition.Prefix) + int(segment.Length)
-		rendition.PeakBitrate = max(rendition.PeakBitrate, 8000*length/int(max(segment.EndMillis-startMillis, 1))+1)
-		totalBytes, startMillis = totalBytes+length, segment.EndMillis
+	for i, segment := range rendition.Segments {
+		sizes[i] = hls.SegmentSize{ByteCount: int64(len(rendition.Prefix)) + int64(segment.Length), Duration: time.Duration(segment.EndMillis-startMillis) * time.Millisecond}
+		startMillis = segment.EndMillis
 	}
-	rendition.AverageBitrate = 8000 * totalBytes / int(max(startMillis, 1))
+	rendition.PeakBitrate, rendition.AverageBitrate = hls.ComputeBitrates(sizes)
 }
 
 func (r *remuxer) fillObject(index int, object []byte) error {

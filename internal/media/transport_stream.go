@@ -10,7 +10,7 @@ import (
 	"github.com/sovira/vodstore/internal/media/track"
 )
 
-// layOutTransportStream makes each segment an object, so the objects concatenate to the source.
+// layOutTransportStream cuts the source at the segment boundaries, so the objects concatenate to the source.
 func layOutTransportStream(source io.ReaderAt, size int64) (layout, error) {
 	index, err := mpegts.Scan(source, size)
 	if err != nil {
@@ -31,6 +31,8 @@ func layOutTransportStream(source io.ReaderAt, size int64) (layout, error) {
 		objectSizes = append(objectSizes, length)
 		rendition.Segments = append(rendition.Segments, manifest.Segment{Object: uint32(i), Length: length, EndMillis: uint32(math.Round(1000 * end.Seconds))})
 	}
+	rendition.Segments[0].Offset = uint32(index.SkippedBytes)
+	rendition.Segments[0].Length -= uint32(index.SkippedBytes)
 	setBitrates(&rendition)
 	return layout{
 		template: manifest.Manifest{

@@ -79,7 +79,9 @@ func playInChromium(t *testing.T, chromium *testbrowser.Process, f *fixture, rec
 		}
 		p.run(`hls.subtitleTrack = 0`)
 		p.waitUntil(fmt.Sprintf(`[...video.textTracks].some(track => track.cues?.[0]?.text === %q)`, subtitleText))
-	case "two-audio.mp4", "two-audio.mkv":
+	case "aac-opus.mkv":
+		require.Equal(t, "en", testbrowser.Evaluate[string](p.Browser, `hls.audioTracks[hls.audioTrack].lang`))
+	case "two-audio.mp4", "two-audio.mov", "two-audio.mkv":
 		require.Equal(t, []string{"en", "de"}, testbrowser.Evaluate[[]string](p.Browser, `hls.audioTracks.map(track => track.lang)`))
 		p.run(`hls.audioTrack = 1`)
 		p.waitUntil(`bufferedURLs.some(url => /\/2\/\d+\.m4s$/.test(url))`)

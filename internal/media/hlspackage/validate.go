@@ -8,6 +8,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/sovira/vodstore/internal/hls"
 	"github.com/sovira/vodstore/internal/media/track"
@@ -167,24 +168,24 @@ func (v *validator) addMultivariant(entry *File) error {
 }
 
 func (v *validator) addOnlyMediaPlaylist(file *File) error {
-	peakBitrate, err := v.addMediaPlaylist(file)
+	segments, err := v.addMediaPlaylist(file)
+	peakBitrate, _ := hls.ComputeBitrates(segments)
 	v.Multivariant = fmt.Sprintf("#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=%d\n%s\n", peakBitrate, hls.EscapePath(file.Path))
 	return err
 }
 
-func (v *validator) addMediaPlaylist(file *File) (peakBitrate int64, err error) {
+func (v *validator) addMediaPlaylist(file *File) (segments []hls.SegmentSize, err error) {
 	playlist, _, err := v.parsePlaylist(file)
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
 	if playlist.IsMultivariant || !playlist.HasEndList {
-		return 0, newInvalidError("%q is not a complete media playlist that ends with EXT-X-ENDLIST", file.Path)
+		return nil, newInvalidError("%q is not a complete media playlist that ends with EXT-X-ENDLIST", file.Path)
 	}
 	file.Rendition = v.playlistCount
 	v.playlistCount++
 	v.isEncrypted = v.isEncrypted || playlist.IsEncrypted
 	var seconds float64
-	segmentCount := 0
 	for _, reference := range playlist.References {
 		if reference.Kind != hls.KindSegment && reference.Kind != hls.KindInit {
 			continue
@@ -192,13 +193,12 @@ func (v *validator) addMediaPlaylist(file *File) (peakBitrate int64, err error) 
 		target := v.filesByPath[reference.Path]
 		listed := Range{Offset: reference.Offset, Length: cmp.Or(reference.Length, target.Size), Kind: reference.Kind}
 		if reference.Kind == hls.KindSegment {
-			segmentCount++
 			listed.StartMillis = uint32(math.Round(1000 * seconds))
 			if seconds += reference.Seconds; seconds > track.MaxDuration.Seconds() {
-				return 0, track.NewTooLargeError(track.SplitCommand, "playlist %q is longer than %.0f s", file.Path, track.MaxDuration.Seconds())
+				return nil, track.NewTooLargeError(track.SplitCommand, "playlist %q is longer than %.0f s", file.Path, track.MaxDuration.Seconds())
 			}
 			listed.DurationMillis = uint32(math.Round(1000*seconds)) - listed.StartMillis
-			peakBitrate = max(peakBitrate, 8000*listed.Length/int64(max(listed.DurationMillis, 1))+1)
+			segments = append(segments, hls.SegmentSize{ByteCount: listed.Length, Duration: time.Duration(listed.DurationMillis) * time.Millisecond})
 		}
 		// I-frame playlists address parts of segments, which must not split the segments' objects.
 		if target.Kind == hls.KindPlaylist || (playlist.IsIFramesOnly && target.Kind != hls.KindOther && target.Rendition != file.Rendition) {
@@ -209,11 +209,11 @@ func (v *validator) addMediaPlaylist(file *File) (peakBitrate int64, err error) 
 		}
 		target.Ranges = append(target.Ranges, listed)
 	}
-	if segmentCount == 0 {
-		return 0, newInvalidError("playlist %q has no segments", file.Path)
+	if len(segments) == 0 {
+		return nil, newInvalidError("playlist %q has no segments", file.Path)
 	}
 	if file.Rendition == 0 {
-		v.DurationMillis, v.SegmentCount = int(math.Round(1000*seconds)), segmentCount
+		v.DurationMillis, v.SegmentCount = int(math.Round(1000*seconds)), len(segments)
 	}
-	return peakBitrate, nil
+	return segments, nil
 }

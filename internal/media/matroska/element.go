@@ -25,6 +25,7 @@ const (
 	idColor, idMatrixCoefficients, idRange        = 0x55b0, 0x55b1, 0x55b9
 	idTransferCharacteristics, idPrimaries        = 0x55ba, 0x55bb
 	idAudio, idSamplingFrequency, idChannels      = 0xe1, 0xb5, 0x9f
+	idProjection, idProjectionPoseRoll            = 0x7670, 0x7675
 	idBitDepth                                    = 0x6264
 )
 

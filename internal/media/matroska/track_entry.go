@@ -61,13 +61,16 @@ func (p *parser) readTrackEntry(entry element) {
 	p.tracks[uint64(t.Number)] = state
 }
 
-// readDisplayProperties converts the display size and the color description to pasp and colr boxes.
+// readDisplayProperties converts the rotation, the display size and the color description to their ISO BMFF forms.
 func (p *parser) readDisplayProperties(t *track.Track, video element) {
 	displayWidth := p.readUint(p.findElement(video, idDisplayWidth), int64(t.Width), math.MaxUint16)
 	displayHeight := p.readUint(p.findElement(video, idDisplayHeight), int64(t.Height), math.MaxUint16)
 	horizontal, vertical := uint32(displayWidth*int64(t.Height)), uint32(displayHeight*int64(t.Width))
 	if horizontal != vertical && horizontal > 0 && vertical > 0 {
 		t.ExtraBoxes = mp4.BuildBox("pasp", mp4.EncodeWords(horizontal, vertical))
+	}
+	if degrees := p.readFloat(p.findElement(video, idProjection, idProjectionPoseRoll), 0); degrees != 0 && math.Abs(degrees) <= 180 {
+		t.Geometry = mp4.BuildGeometry(t.Width, t.Height, degrees)
 	}
 	const unspecified, fullRange = 2, 2
 	color := p.findElement(video, idColor)

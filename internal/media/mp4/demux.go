@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/sovira/vodstore/internal/media/track"
 )
@@ -118,6 +119,21 @@ func readTimescale(header *box) (timescale uint32, fieldBytes int) {
 	return header.readUint32(), fieldBytes
 }
 
+// quickTimeLanguages is indexed by QuickTime's own language codes.
+var quickTimeLanguages = strings.Fields("en fr de it nl sv es da pt no he ja ar fi el is mt tr hr zh-Hant ur hi th ko lt pl hu et lv se fo fa ru zh-Hans")
+
+// decodeLanguage converts the language field of an mdhd box.
+func decodeLanguage(code uint64) string {
+	const firstISOLanguage, unspecifiedLanguage = 0x400, 0x7fff
+	switch {
+	case code < uint64(len(quickTimeLanguages)):
+		return quickTimeLanguages[code]
+	case code < firstISOLanguage || code == unspecifiedLanguage:
+		return ""
+	}
+	return string([]byte{0x60 + byte(code>>10&31), 0x60 + byte(code>>5&31), 0x60 + byte(code&31)})
+}
+
 var handlerKinds = map[string]track.Kind{
 	"vide": track.Video, "soun": track.Audio, "sbtl": track.Subtitle, "subt": track.Subtitle, "text": track.Subtitle, "clcp": track.Subtitle,
 }
@@ -138,10 +154,8 @@ func (p *parser) readTrack(trak box) {
 	mediaHeader := p.requireBox(trak, "mdia", "mdhd")
 	t.Timescale, fieldBytes = readTimescale(&mediaHeader)
 	mediaHeader.advance(int64(fieldBytes))
-	const firstISOLanguage, unspecifiedLanguage = 0x400, 0x7fff // QuickTime's own codes are below the first
-	if code := mediaHeader.readUint(2); code >= firstISOLanguage && code != unspecifiedLanguage {
-		t.Language = string([]byte{0x60 + byte(code>>10&31), 0x60 + byte(code>>5&31), 0x60 + byte(code&31)})
-	}
+	t.Language = decodeLanguage(mediaHeader.readUint(2))
+
 	handler := p.requireBox(trak, "mdia", "hdlr")
 	handler.advance(8)
 	if kind, found := handlerKinds[string(p.Peek(handler.advance(4), 4))]; found {

@@ -15,7 +15,7 @@ type pictureType int
 const (
 	pictureUnknown pictureType = iota
 	pictureDependent
-	pictureOpenKeyframe // an H.264 recovery point that is not an IDR picture
+	pictureOpenKeyframe // an H.264 recovery point or an HEVC clean random access picture
 	pictureKeyframe
 )
 
@@ -55,8 +55,10 @@ func (s *stream) classifyUnit(header byte) pictureType {
 		switch unitType := h265.NALUType(header >> 1 & 63); {
 		case unitType < h265.NALUType_BLA_W_LP:
 			return pictureDependent
-		case unitType <= h265.NALUType_CRA_NUT:
+		case unitType < h265.NALUType_CRA_NUT:
 			return pictureKeyframe
+		case unitType == h265.NALUType_CRA_NUT:
+			return pictureOpenKeyframe
 		}
 		return pictureUnknown
 	}

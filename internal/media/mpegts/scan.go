@@ -4,7 +4,6 @@ package mpegts
 import (
 	"encoding/binary"
 	"io"
-	"slices"
 
 	"github.com/sovira/vodstore/internal/media/track"
 )
@@ -17,20 +16,12 @@ const (
 	maxGapSeconds = 60
 )
 
-// HasSignature reports whether header, the first bytes of a file, starts a transport stream.
-func HasSignature(header []byte) bool {
-	for offset := 0; offset < len(header); offset += packetBytes {
-		if header[offset] != syncByte {
-			return false
-		}
-	}
-	return len(header) > packetBytes
-}
-
 // Boundary is the start of a segment or the end of the last.
 type Boundary struct {
 	Offset  int64
 	Seconds float64
+	// frameCount is the number of PES packets of the leading stream before Offset.
+	frameCount int
 }
 
 // Index describes a transport stream whose segments are its bytes between Boundaries.
@@ -39,8 +30,11 @@ type Index struct {
 	// Video and Audio are the streams that players use. One of them may be nil.
 	Video, Audio *track.Track
 	// Tables are the PAT and PMT packets, which each segment needs first.
-	Tables               []byte
-	Boundaries           []Boundary
+	Tables     []byte
+	Boundaries []Boundary
+	// SkippedBytes, at the start, belong to no segment.
+	SkippedBytes int64
+	// FrameRate is the highest of any segment.
 	FrameRate            float64
 	HasDependentSegments bool
 }
@@ -89,42 +83,6 @@ func Scan(source io.ReaderAt, size int64) (*Index, error) {
 	return &s.Index, s.finish(size)
 }
 
-type packet struct {
-	data, payload []byte
-	offset        int64
-	pid           int
-	startsUnit    bool
-}
-
-func visitPackets(source io.ReaderAt, size int64, visit func(*packet) (isDone bool, err error)) error {
-	buffer := make([]byte, min(size, 1024*packetBytes))
-	var current packet
-	for offset := int64(0); offset < size; {
-		chunk := buffer[:min(int64(len(buffer)), size-offset)]
-		if err := track.ReadFull(source, chunk, offset); err != nil {
-			return err
-		}
-		for data := range slices.Chunk(chunk, packetBytes) {
-			if data[0] != syncByte {
-				return track.NewInvalidError("the transport stream is damaged: the packet at offset %d starts with %#x, expected %#x", offset, data[0], syncByte)
-			}
-			current = packet{data: data, payload: data[4:], offset: offset, pid: readPID(data[1:]), startsUnit: data[1]&0x40 != 0}
-			if hasPayload := data[3]&0x10 != 0; !hasPayload {
-				current.payload, current.startsUnit = nil, false
-			} else if hasAdaptationField := data[3]&0x20 != 0; hasAdaptationField {
-				current.payload = data[min(5+int(data[4]), packetBytes):]
-			}
-			if isDone, err := visit(&current); isDone || err != nil {
-				return err
-			}
-			offset += packetBytes
-		}
-	}
-	return nil
-}
-
-func readPID(data []byte) int { return int(binary.BigEndian.Uint16(data) & 0x1fff) }
-
 func (s *scanner) readPacket(p *packet) (isDone bool, err error) {
 	if last := s.Boundaries[len(s.Boundaries)-1]; p.offset-last.Offset >= track.MaxSegmentBytes {
 		s.isCutInGOP = true
@@ -151,8 +109,8 @@ func (s *scanner) readPacket(p *packet) (isDone bool, err error) {
 		return false, nil
 	}
 	s.hasOpenGOP = s.hasOpenGOP || picture == pictureOpenKeyframe
-	if !s.hasKeyframe && current.packetCount > 1 {
-		s.isCutInGOP = true
+	if !s.hasKeyframe && len(s.Boundaries) == 1 {
+		s.skipLeadIn()
 	}
 	last := s.Boundaries[len(s.Boundaries)-1]
 	if s.hasKeyframe && track.ShouldCutAtKeyframe(current.getElapsedSeconds()-last.Seconds, current.offset-last.Offset) && current.offset > last.Offset {
@@ -162,8 +120,22 @@ func (s *scanner) readPacket(p *packet) (isDone bool, err error) {
 	return false, nil
 }
 
+// skipLeadIn starts the first segment at the first keyframe, which is the current PES packet, if
+// undecodable frames or much audio precede it. A browser would wait for their picture forever.
+func (s *scanner) skipLeadIn() {
+	const toleratedAudioSeconds = 0.9
+	leading, seconds := s.leading, s.leading.getElapsedSeconds()
+	if s.audio != nil && s.audio.packetCount > 0 {
+		seconds = max(seconds, float64(subtractTimes(leading.time, s.audio.firstTime))/timescale)
+	}
+	if leading.packetCount > 1 || seconds > toleratedAudioSeconds {
+		s.AddWarning("the %.1f s before the first keyframe of %s are stored but not served", seconds, leading.Track)
+		s.SkippedBytes, leading.firstTime, leading.packetCount = leading.offset, leading.time, 1
+	}
+}
+
 func (s *scanner) addBoundary(offset int64) {
-	s.Boundaries = append(s.Boundaries, Boundary{Offset: offset, Seconds: s.leading.getElapsedSeconds()})
+	s.Boundaries = append(s.Boundaries, Boundary{Offset: offset, Seconds: s.leading.getElapsedSeconds(), frameCount: s.leading.packetCount - 1})
 }
 
 func (s *stream) getElapsedSeconds() float64 { return float64(s.time-s.firstTime) / timescale }
@@ -210,7 +182,7 @@ func (s *scanner) finish(size int64) error {
 	if last := len(s.Boundaries) - 1; last > 0 && seconds-s.Boundaries[last].Seconds < track.MinLastSegmentSeconds && size-s.Boundaries[last-1].Offset <= track.MaxSegmentBytes {
 		s.Boundaries = s.Boundaries[:last]
 	}
-	s.Boundaries = append(s.Boundaries, Boundary{Offset: size, Seconds: seconds})
+	s.Boundaries = append(s.Boundaries, Boundary{Offset: size, Seconds: seconds, frameCount: s.leading.packetCount})
 	if s.audio != nil && s.audio.CodecString == "" {
 		s.AddWarning("%s has no frames that can be served, and players may wait for them; remove it with: %s", s.audio.Track, track.RemuxCommand)
 	} else if s.audio != nil {
@@ -223,7 +195,7 @@ func (s *scanner) finish(size int64) error {
 	if s.video == nil {
 		return nil
 	}
-	s.Video, s.FrameRate = s.video.Track, float64(s.video.packetCount)/seconds
+	s.Video = s.video.Track
 	s.HasDependentSegments = s.isCutInGOP || s.hasOpenGOP
 	s.WarnAboutCodec(s.Video)
 	if s.hasOpenGOP {
@@ -231,7 +203,10 @@ func (s *scanner) finish(size int64) error {
 	}
 	var longest float64
 	for i, boundary := range s.Boundaries[1:] {
-		longest = max(longest, boundary.Seconds-s.Boundaries[i].Seconds)
+		duration, frameCount := boundary.Seconds-s.Boundaries[i].Seconds, boundary.frameCount-s.Boundaries[i].frameCount
+		if longest = max(longest, duration); frameCount > 1 && duration > 0 {
+			s.FrameRate = max(s.FrameRate, float64(frameCount)/duration)
+		}
 	}
 	s.WarnAboutSegments(s.Video, longest, s.isCutInGOP)
 	if s.Audio != nil {

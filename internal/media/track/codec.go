@@ -1,6 +1,7 @@
 package track
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"math/bits"
@@ -16,6 +17,9 @@ var ConfigBoxTypes = map[string]string{
 }
 
 var minConfigBytes = map[string]int{"avcC": 7, "hvcC": 23, "vpcC": 12, "av1C": 4, "esds": 4, "dOps": 11, "dac3": 3, "dec3": 5, "dfLa": 42}
+
+// aacChannelCounts is indexed by the channelConfiguration of ISO 14496-3.
+var aacChannelCounts = map[uint8]int{1: 1, 2: 2, 3: 3, 4: 4, 5: 5, 6: 6, 7: 8, 11: 7, 12: 8, 13: 24, 14: 8}
 
 // The objectTypeIndication values of ISO 14496-1.
 const (
@@ -93,8 +97,10 @@ func (t *Track) describeMPEG4Audio() {
 		}
 		t.CodecString = fmt.Sprintf("mp4a.40.%d", audioObjectType)
 		var config mpeg4audio.AudioSpecificConfig
-		if config.Unmarshal(specificConfig) == nil && config.ChannelConfig > 2 {
-			t.ChannelCount = [8]int{3: 3, 4, 5, 6, 8}[config.ChannelConfig&7]
+		// The sample entry of an MP4 file often declares 2 channels for any layout.
+		const parametricStereo = 29
+		if config.Unmarshal(specificConfig) == nil && audioObjectType != parametricStereo {
+			t.ChannelCount = cmp.Or(aacChannelCounts[config.ChannelConfig], t.ChannelCount)
 		}
 	default:
 		t.UnservedReason = fmt.Sprintf("%s (MPEG-4 object type %#x)", UnsupportedCodecReason, objectType)
@@ -174,7 +180,9 @@ func (m *Movie) WarnAboutCodec(t *Track) {
 	}
 }
 
-// WarnAboutOpenGOP adds the warning for H.264 keyframes that are not IDR pictures.
+// WarnAboutOpenGOP is for keyframes that are not IDR pictures. They are usual in HEVC, which gets no warning.
 func (m *Movie) WarnAboutOpenGOP(t *Track) {
-	m.AddWarning("%s has open GOPs (keyframes that are not IDR pictures), so a seek may fail in Chromium; convert it with: %s", t, TranscodeCommand)
+	if strings.HasPrefix(t.CodecString, "avc") {
+		m.AddWarning("%s has open GOPs (keyframes that are not IDR pictures), so a seek may fail in Chromium; convert it with: %s", t, TranscodeCommand)
+	}
 }

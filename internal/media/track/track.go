@@ -62,7 +62,9 @@ type Track struct {
 	Timescale uint32
 	// StartTime is the decode time of the first sample on the movie's timeline. It may be negative.
 	StartTime int64
-	Samples   []Sample
+	// RemovedLead is the time by which the first decode time was postponed. Playlists add it back.
+	RemovedLead int64
+	Samples     []Sample
 	// SilentFrame is set by PrependSilence.
 	SilentFrame []byte
 
@@ -144,23 +146,4 @@ func (m *Movie) AllocateSamples() {
 	for _, t := range m.Tracks {
 		t.Samples = make([]Sample, 0, t.reservedCount)
 	}
-}
-
-// twoLetterLanguages maps common ISO 639-2 codes to the shorter form that RFC 5646 requires.
-var twoLetterLanguages = map[string]string{
-	"ara": "ar", "ces": "cs", "chi": "zh", "cze": "cs", "dan": "da", "deu": "de", "dut": "nl", "ell": "el", "eng": "en", "fin": "fi",
-	"fra": "fr", "fre": "fr", "ger": "de", "gre": "el", "heb": "he", "hin": "hi", "hun": "hu", "ind": "id", "ita": "it", "jpn": "ja",
-	"kor": "ko", "nld": "nl", "nor": "no", "pol": "pl", "por": "pt", "ron": "ro", "rum": "ro", "rus": "ru", "spa": "es", "swe": "sv",
-	"tha": "th", "tur": "tr", "ukr": "uk", "vie": "vi", "zho": "zh",
-}
-
-func normalizeLanguage(language string) string {
-	const tagCharacters = "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789-"
-	if language == "und" || len(language) > 35 || strings.Trim(language, tagCharacters) != "" {
-		return ""
-	}
-	if short, found := twoLetterLanguages[language]; found {
-		return short
-	}
-	return language
 }

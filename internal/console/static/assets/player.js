@@ -51,8 +51,11 @@ function playWithHls(Hls, video, playlist, menus, signal) {
   };
   hls.on(Hls.Events.MANIFEST_PARSED, (_, { levels }) => levels.length > 1 && addMenu("Quality",
     ["Auto", ...levels.map((level) => (level.height ? `${level.height}p` : `${Math.round(level.bitrate / 1000)} kbit/s`))], 0, (index) => (hls.currentLevel = index - 1)));
-  hls.on(Hls.Events.AUDIO_TRACK_SWITCHED, () => hls.audioTracks.length > 1 &&
-    addMenu("Audio", hls.audioTracks.map((track) => track.name), hls.audioTrack, (index) => (hls.audioTrack = index)));
+  hls.on(Hls.Events.AUDIO_TRACK_SWITCHED, (_, selected) => {
+    // audioTracks would list only the tracks with the current codec. A ladder repeats each name.
+    const names = [...new Set(hls.allAudioTracks.map((track) => track.name))];
+    if (names.length > 1) addMenu("Audio", names, names.indexOf(selected.name), (index) => hls.setAudioOption({ name: names[index] }));
+  });
   hls.attachMedia(video);
   hls.loadSource(playlist.url);
   return new Promise((_, reject) => hls.on(Hls.Events.ERROR, (__, { fatal, error }) => fatal && reject(error)));

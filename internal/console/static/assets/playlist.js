@@ -1,4 +1,4 @@
-// The subset of HLS (RFC 8216) that the built-in player reads: the first variant and its audio.
+// The subset of HLS (RFC 8216) that the built-in player reads: the first playable variant and its audio.
 import { ApiError } from "./api.js";
 
 /**
@@ -11,6 +11,16 @@ const audioCodecPattern = /^(mp4a|opus|flac|ac-3|ec-3|mp3)/i;
 /** @param {string} line @returns {Record<string, string | undefined>} */
 function parseAttributes(line) {
   return Object.fromEntries([...line.matchAll(/[:,]([A-Z0-9-]+)=(?:"([^"]*)"|([^,]*))/g)].map(([, name, quoted, plain]) => [name, quoted ?? plain]));
+}
+
+/** @param {string} line */
+function listCodecs(line) {
+  return (parseAttributes(line).CODECS ?? "").split(",").map((codec) => codec.trim());
+}
+
+/** @param {string} codecs */
+function isSupported(codecs) {
+  return "MediaSource" in window && MediaSource.isTypeSupported(`video/mp4; codecs="${codecs}"`);
 }
 
 /** @param {string} text */
@@ -46,13 +56,14 @@ function parseMediaPlaylist(text, url) {
 /** @param {import("./player.js").Playlist} multivariant @param {AbortSignal} signal @returns {Promise<Track[]>} */
 export function loadTracks(multivariant, signal) {
   const lines = splitLines(multivariant.text);
-  const variantIndex = lines.findIndex((line) => line.startsWith("#EXT-X-STREAM-INF:"));
+  const variantIndexes = lines.flatMap((line, index) => (line.startsWith("#EXT-X-STREAM-INF:") ? [index] : []));
+  const variantIndex = variantIndexes.find((index) => isSupported(listCodecs(lines[index]).join(","))) ?? variantIndexes[0];
   const variant = parseAttributes(lines[variantIndex] ?? "");
   const variantUri = lines.slice(variantIndex).find((line) => !line.startsWith("#")) ?? "";
   const renditions = lines.filter((line) => line.startsWith("#EXT-X-MEDIA:")).map(parseAttributes)
     .filter((rendition) => rendition.TYPE === "AUDIO" && rendition["GROUP-ID"] === variant.AUDIO);
   const audioUri = (renditions.find((rendition) => rendition.DEFAULT === "YES") ?? renditions[0])?.URI;
-  const codecs = (variant.CODECS ?? "").split(",").map((codec) => codec.trim());
+  const codecs = listCodecs(lines[variantIndex] ?? "");
   const audioCodec = codecs.find((codec) => audioCodecPattern.test(codec)), videoCodec = codecs.find((codec) => !audioCodecPattern.test(codec));
 
   /** @param {string} uri @param {Track["objectType"]} objectType @param {(string | undefined)[]} trackCodecs */
