@@ -71,6 +71,7 @@ func (c *nodeDrainCommand) Run(ctx context.Context, connection *client.Client) e
 	if err := connection.DrainNode(ctx, c.Target.Name); err != nil || !c.Wait {
 		return c.Target.report(string(api.NodeDraining), err)
 	}
+	wasDraining := false // The list may not show the drain at first.
 	for ticks := time.Tick(time.Second); ; <-ticks {
 		nodes, err := connection.ListNodes(ctx)
 		if err != nil {
@@ -80,8 +81,13 @@ func (c *nodeDrainCommand) Run(ctx context.Context, connection *client.Client) e
 		if index < 0 {
 			return fmt.Errorf("node %s was removed before it was drained", c.Target.Name)
 		}
-		if nodes[index].State == api.NodeDrained {
+		switch state := nodes[index].State; {
+		case state == api.NodeDrained:
 			return c.Target.report(string(api.NodeDrained), nil)
+		case state == api.NodeDraining:
+			wasDraining = true
+		case wasDraining:
+			return fmt.Errorf("the drain of node %s was cancelled: its state is %s", c.Target.Name, state)
 		}
 	}
 }

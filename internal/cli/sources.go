@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"io"
 	"io/fs"
@@ -20,20 +21,37 @@ import (
 // instead of being left out.
 var videoExtensions = strings.Fields(".mp4 .m4v .m4a .mov .mkv .mka .webm .ts .m2ts .mts .avi .flv .wmv .mpg .mpeg .mxf .ogv .3gp")
 
-var invalidIDCharacters = regexp.MustCompile(`[^A-Za-z0-9._-]+`)
+var (
+	invalidIDCharacters  = regexp.MustCompile(`[^A-Za-z0-9._-]+`)
+	droppedLetterPattern = regexp.MustCompile(`[^[:ascii:]\pP\pS\pZ]`)
+)
 
 // uploadJob is one file or packaged HLS directory.
 type uploadJob struct{ id, path string }
+
+func hasVideoExtension(name string) bool {
+	return slices.Contains(videoExtensions, strings.ToLower(path.Ext(name)))
+}
+
+// isOtherVideoFile reports whether name is a video file other than the one that info describes.
+func isOtherVideoFile(name string, info fs.FileInfo) bool {
+	other, err := os.Stat(name)
+	return err == nil && hasVideoExtension(name) && path.Base(name) != info.Name() && !os.SameFile(other, info)
+}
 
 func containsPlaylist(directory string) bool {
 	matches, _ := fs.Glob(os.DirFS(directory), "*.m3u8") // It fails only for an invalid pattern.
 	return len(matches) > 0
 }
 
-// deriveID turns a relative path into a video ID.
+// deriveID turns a relative path into a video ID. If that drops letters or digits, a hash of the
+// name keeps "Фильм 1" from replacing "Сериал 1".
 func (c *UploadCommand) deriveID(name string, isDirectory bool) string {
 	if !isDirectory && !c.KeepExtension {
 		name = strings.TrimSuffix(name, path.Ext(name))
+	}
+	if droppedLetterPattern.MatchString(name) {
+		name = fmt.Sprintf("%s %.4x", name, sha256.Sum256([]byte(name)))
 	}
 	return c.Prefix + strings.Trim(invalidIDCharacters.ReplaceAllString(name, "-"), "-._")
 }
@@ -50,7 +68,7 @@ func (c *UploadCommand) listJobs(directory string) (jobs []uploadJob, ignored []
 		case strings.HasPrefix(entry.Name(), "."):
 		case entry.IsDir() && !containsPlaylist(job.path):
 			return nil
-		case !entry.IsDir() && c.SegmentBytes == 0 && !slices.Contains(videoExtensions, strings.ToLower(path.Ext(name))):
+		case !entry.IsDir() && c.SegmentBytes == 0 && !hasVideoExtension(name):
 			ignored = append(ignored, name)
 		case pathByID[job.id] != "":
 			return fmt.Errorf("%s and %s would both be stored as %q: rename one, or pass --keep-extension", pathByID[job.id], job.path, job.id)

@@ -75,6 +75,8 @@ func (c *UploadCommand) Run(ctx context.Context, connection *client.Client) erro
 		}
 		isCollection := info.IsDir() && !containsPlaylist(job.path)
 		switch {
+		case c.Path != "" && !c.Force && isOtherVideoFile(job.id, info): // as from `vodstore upload *.mp4`
+			return fmt.Errorf("the ID %q is also a file: to upload several files pass their directory, or pass --force to store %s under this ID", job.id, job.path)
 		case isCollection && c.Path != "":
 			return fmt.Errorf("%s contains no .m3u8 playlist; to upload each file in it as a video, omit the ID", job.path)
 		case isCollection:

@@ -77,6 +77,13 @@ func (f *fixture) testDirectoryUpload(t *testing.T) {
 	require.Contains(t, f.runCommand(t, nil, "upload", "--prefix=bulk-", directory).stderr, "1 uploaded, 3 already stored, 0 failed")
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "one.mkv"), clip, 0o600))
 	require.Contains(t, f.runCommand(t, nil, "upload", directory).stderr, `would both be stored as "one"`)
+
+	directory = writeFiles(t, map[string][]byte{"Фильм 1.mp4": clip, "Сериал 1.mp4": clip, "a – b.mp4": clip})
+	for _, name := range []string{"Фильм 1.mp4", "Сериал 1.mp4"} {
+		require.Regexp(t, `^uploaded 1-[0-9a-f]{8}:`, f.requireSuccess(t, "upload", filepath.Join(directory, name)))
+	}
+	require.Contains(t, f.requireSuccess(t, "upload", filepath.Join(directory, "a – b.mp4")), "uploaded a-b:")
+	require.Contains(t, f.runCommand(t, nil, "upload", filepath.Join(directory, "Фильм 1.mp4"), filepath.Join(directory, "a – b.mp4")).stderr, "is also a file")
 }
 
 func (f *fixture) testCommandErrors(t *testing.T) {
