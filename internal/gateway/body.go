@@ -6,7 +6,6 @@ import (
 	"net/http"
 	"os"
 	"strconv"
-	"strings"
 	"time"
 
 	"github.com/sovira/vodstore/internal/nonblock"
@@ -117,15 +116,6 @@ func (b *body) spill() (*os.File, error) {
 	b.gateway.metrics.spilledResponses.Inc()
 	b.release()
 	return file, nil
-}
-
-// serveContent ignores a request for several ranges, as RFC 9110 allows: ServeContent would read
-// content from a goroutine that can outlive the handler, and with it the pooled buffers.
-func serveContent(writer http.ResponseWriter, request *http.Request, content io.ReadSeeker) {
-	if strings.Contains(request.Header.Get("Range"), ",") {
-		request.Header.Del("Range")
-	}
-	http.ServeContent(writer, request, "", time.Time{}, content)
 }
 
 func extendWriteDeadline(writer http.ResponseWriter, size int) time.Time {

@@ -3,10 +3,12 @@ package gateway
 import (
 	"context"
 	"net/http"
+	"slices"
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/cluster"
 	"github.com/sovira/vodstore/internal/control"
+	"github.com/sovira/vodstore/internal/credentials"
 )
 
 const (
@@ -14,14 +16,16 @@ const (
 	maxInjectedMilliseconds = 600_000
 )
 
+func (g *gateway) isMetadataMember(name string) bool {
+	return slices.ContainsFunc(g.node.Credentials.Members, func(member credentials.Member) bool { return member.Name == name })
+}
+
 // updateStorageNode edits a registration, then delivers it so that it is in force on return. A
 // node that misses the delivery gets it from the controller's next poll or at its next start.
 func (g *gateway) updateStorageNode(request *http.Request, edit func(*cluster.Node) error) error {
 	name := request.PathValue("name")
-	for _, member := range g.node.Credentials.Members {
-		if member.Name == name {
-			return api.NewProblem(http.StatusBadRequest, "node %q is a metadata member, expected a storage node", name)
-		}
+	if g.isMetadataMember(name) {
+		return api.NewProblem(http.StatusBadRequest, "node %q is a metadata member, expected a storage node", name)
 	}
 	updated, err := g.catalog.UpdateNode(request.Context(), name, func(registered *cluster.Node) error {
 		if registered.Role != cluster.RoleStorage {
@@ -66,10 +70,18 @@ func (g *gateway) undrainNode(writer http.ResponseWriter, request *http.Request)
 
 func (g *gateway) removeNode(writer http.ResponseWriter, request *http.Request) error {
 	name := request.PathValue("name")
-	if _, err := g.catalog.GetNode(request.Context(), name); err != nil {
+	if g.isMetadataMember(name) {
+		return api.NewProblem(http.StatusBadRequest, "node %q is a metadata member, which can be replaced but not removed", name)
+	}
+	target, err := g.catalog.GetNode(request.Context(), name)
+	if err != nil {
 		return err
 	}
-	err := g.catalog.RemoveNode(request.Context(), name, func(registered cluster.Node) error {
+	// It would keep running unseen: a gateway without plans, or a leader that no gateway finds.
+	if target.Role != cluster.RoleStorage && g.isRunning(request.Context(), target) {
+		return api.NewProblem(http.StatusConflict, "%s %q answers at %s; stop it before removing it", target.Role, name, target.Address)
+	}
+	err = g.catalog.RemoveNode(request.Context(), name, func(registered cluster.Node) error {
 		if registered.Role == cluster.RoleStorage && registered.Mode != cluster.ModeDrained {
 			return api.NewProblem(http.StatusConflict, "storage node %q is %s; drain it before removing it", name, registered.Mode)
 		}
@@ -79,6 +91,14 @@ func (g *gateway) removeNode(writer http.ResponseWriter, request *http.Request) 
 		writer.WriteHeader(http.StatusNoContent)
 	}
 	return err
+}
+
+// isRunning reports whether a node answers at an address that no other node has taken over.
+func (g *gateway) isRunning(ctx context.Context, target cluster.Node) bool {
+	isTakenOver := slices.ContainsFunc(g.registry.Load().nodes, func(other cluster.Node) bool {
+		return other.Address == target.Address && other.Revision > target.Revision && other.Name != target.Name
+	})
+	return !isTakenOver && g.probeNode(ctx, target).State == api.NodeUp
 }
 
 func (g *gateway) putInjection(writer http.ResponseWriter, request *http.Request) error {

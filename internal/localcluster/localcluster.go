@@ -146,7 +146,10 @@ func (c *Cluster) removeFormerGateways(ctx context.Context) error {
 			return err
 		}
 		for _, node := range former {
-			if err := gateway.RemoveNode(ctx, node.Name); err != nil && !client.HasStatus(err, http.StatusNotFound) {
+			switch err := gateway.RemoveNode(ctx, node.Name); {
+			case client.HasStatus(err, http.StatusConflict):
+				return nil // Something still answers at its address, so it stays listed.
+			case err != nil && !client.HasStatus(err, http.StatusNotFound):
 				return fmt.Errorf("remove %s of an earlier run: %w", node.Name, err)
 			}
 		}

@@ -49,8 +49,11 @@ func TestAPI(t *testing.T) {
 		source := "/v1/videos/pilot/source"
 		require.Equal(t, content[9_995:30_006], h.get(t, source, "Range", "bytes=9995-30005").requireStatus(t, http.StatusPartialContent).body)
 		require.Equal(t, content[len(content)-5:], h.get(t, source, "Range", "bytes=-5").body)
-		h.get(t, source, "Range", "bytes=999999-").requireStatus(t, http.StatusRequestedRangeNotSatisfiable)
-		h.get(t, source, "If-Match", `"other"`).requireStatus(t, http.StatusPreconditionFailed)
+		h.get(t, source, "Range", "bytes=999999-").requireProblem(t, http.StatusRequestedRangeNotSatisfiable, "bytes=999999-")
+		h.get(t, source, "If-Match", `"other"`).requireProblem(t, http.StatusPreconditionFailed, "If-Match")
+		for _, ignored := range []string{"items=0-3", "bytes=-0", "bytes=0-1,5-6"} {
+			require.Equal(t, content, h.get(t, source, "Range", ignored).requireStatus(t, http.StatusOK).body, ignored)
+		}
 
 		segment := h.startStream(t, record)[1]
 		require.Equal(t, content[segmentBytes+2:segmentBytes+6], h.get(t, segment, "Range", "bytes=2-5").requireStatus(t, http.StatusPartialContent).body)
@@ -58,8 +61,17 @@ func TestAPI(t *testing.T) {
 		require.Equal(t, fmt.Sprint(segmentBytes), head.header.Get("Content-Length"))
 		require.Equal(t, "*", head.header.Get("Access-Control-Allow-Origin"))
 		h.get(t, segment, "If-None-Match", head.header.Get("Etag")).requireStatus(t, http.StatusNotModified)
+		require.Equal(t, "no-store", h.get(t, segment, "If-Match", `"other"`).requireStatus(t, http.StatusPreconditionFailed).header.Get("Cache-Control"))
 		preflight := h.send(t, http.MethodOptions, segment, nil, "Origin", "https://player.example", "Access-Control-Request-Method", "GET", "Access-Control-Request-Headers", "cmcd-request")
 		require.Equal(t, "cmcd-request", preflight.header.Get("Access-Control-Allow-Headers"))
+	})
+
+	t.Run("partial and conditional writes change nothing", func(t *testing.T) {
+		for name, value := range map[string]string{"Content-Range": "bytes 0-9/100", "If-None-Match": "*", "If-Match": `"other"`} {
+			h.send(t, http.MethodPut, "/v1/videos/pilot?segment_bytes=5", content[:10], name, value).requireProblem(t, http.StatusBadRequest, name)
+			h.send(t, http.MethodDelete, "/v1/videos/pilot", nil, name, value).requireProblem(t, http.StatusBadRequest, name)
+		}
+		other.requireContent(t, record, content)
 	})
 
 	t.Run("a stream keeps its version through an overwrite", func(t *testing.T) {
@@ -113,6 +125,10 @@ func TestAPI(t *testing.T) {
 		h.send(t, http.MethodPut, "/v1/nodes/storage-0/injection", []byte(`{"channels": 1}`)).requireProblem(t, http.StatusForbidden, "--allow-injection")
 		h.send(t, http.MethodPost, "/v1/nodes/storage-99/drain", nil).requireProblem(t, http.StatusNotFound, "storage-99")
 		h.send(t, http.MethodDelete, "/v1/nodes/storage-0", nil).requireProblem(t, http.StatusConflict, "drain")
+		h.send(t, http.MethodDelete, "/v1/nodes/metadata-0", nil).requireProblem(t, http.StatusBadRequest, "metadata member")
+		for _, running := range []string{"gateway-1", "controller-0"} {
+			h.send(t, http.MethodDelete, "/v1/nodes/"+running, nil).requireProblem(t, http.StatusConflict, "stop it")
+		}
 	})
 
 	t.Run("every change of a signed path is refused", func(t *testing.T) {
