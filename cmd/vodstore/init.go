@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/sovira/vodstore/internal/catalog"
 	"github.com/sovira/vodstore/internal/credentials"
 	"github.com/sovira/vodstore/internal/metadata"
 )
@@ -16,19 +17,18 @@ type initCommand struct {
 	ExpectedVideos int64    `default:"1000000" help:"Catalog size from which the shard count is derived."`
 }
 
+const maxExpectedVideos = 1_000_000_000
+
 func (c *initCommand) Run() error {
-	var members []credentials.Member
-	for _, text := range c.Metadata {
-		name, address, _ := strings.Cut(strings.TrimSpace(text), "=")
-		if host, _, err := net.SplitHostPort(address); err != nil || host == "" || name == "" {
-			return fmt.Errorf("invalid --metadata %q: expected NAME=HOST:PORT", text)
-		}
-		if slices.ContainsFunc(members, func(member credentials.Member) bool { return member.Name == name || member.Address == address }) {
-			return fmt.Errorf("--metadata %q repeats a name or an address", text)
-		}
-		members = append(members, credentials.Member{Name: name, Address: address})
+	if c.ExpectedVideos < 0 || c.ExpectedVideos > maxExpectedVideos {
+		return fmt.Errorf("--expected-videos is %d, expected 0 to %d", c.ExpectedVideos, maxExpectedVideos)
 	}
-	created, err := credentials.Create(c.Credentials, metadata.CountShards(c.ExpectedVideos), members)
+	shardCount := metadata.CountShards(c.ExpectedVideos)
+	members, err := parseMembers(c.Metadata, shardCount)
+	if err != nil {
+		return err
+	}
+	created, err := credentials.Create(c.Credentials, shardCount, members)
 	if err != nil {
 		return err
 	}
@@ -36,4 +36,35 @@ func (c *initCommand) Run() error {
 	fmt.Printf("Each metadata member uses its port and the next %d. The API token is in %s.\n", 2*created.ShardCount, created.Path(credentials.TokensFile))
 	fmt.Println("Run `vodstore catalog init` once on each member, then start the nodes.")
 	return nil
+}
+
+// parseMembers refuses the members that could not start, because the list is fixed for the life of the cluster.
+func parseMembers(texts []string, shardCount int) ([]credentials.Member, error) {
+	var members []credentials.Member
+	nameByAddress := map[string]string{}
+	for _, text := range texts {
+		name, address, _ := strings.Cut(strings.TrimSpace(text), "=")
+		if host, _, err := net.SplitHostPort(address); err != nil || host == "" || name == "" {
+			return nil, fmt.Errorf("invalid --metadata %q: expected NAME=HOST:PORT", text)
+		}
+		if slices.ContainsFunc(members, func(member credentials.Member) bool { return member.Name == name }) {
+			return nil, fmt.Errorf("--metadata %q repeats a name", text)
+		}
+		addresses := []string{address}
+		for shardIndex := range shardCount {
+			shard, err := catalog.GetShardAddresses(address, shardIndex)
+			if err != nil {
+				return nil, err
+			}
+			addresses = append(addresses, shard.Client, shard.Peer)
+		}
+		for _, used := range addresses {
+			if other := nameByAddress[used]; other != "" {
+				return nil, fmt.Errorf("%s and %s would both listen on %s: each member uses its port and the next %d", other, name, used, 2*shardCount)
+			}
+			nameByAddress[used] = name
+		}
+		members = append(members, credentials.Member{Name: name, Address: address})
+	}
+	return members, nil
 }

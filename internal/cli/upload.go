@@ -82,7 +82,11 @@ func (c *UploadCommand) Run(ctx context.Context, connection *client.Client) erro
 		case isCollection:
 			return c.uploadDirectory(ctx, connection, display, job.path)
 		case c.Path == "":
-			job.id = c.deriveID(info.Name(), info.IsDir())
+			absolutePath, err := filepath.Abs(job.path) // "." has no name of its own.
+			if err != nil {
+				return err
+			}
+			job.id = c.deriveID(filepath.Base(absolutePath), info.IsDir())
 		}
 	}
 	result, err := c.upload(ctx, connection, display, job)

@@ -75,6 +75,7 @@ func (f *fixture) testDirectoryUpload(t *testing.T) {
 	}
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "broken.mp4"), clip, 0o600))
 	require.Contains(t, f.runCommand(t, nil, "upload", "--prefix=bulk-", directory).stderr, "1 uploaded, 3 already stored, 0 failed")
+	require.Contains(t, f.requireSuccess(t, "upload", "--prefix=bulk-", directory+"/ladder/."), "skipped bulk-ladder")
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "one.mkv"), clip, 0o600))
 	require.Contains(t, f.runCommand(t, nil, "upload", directory).stderr, `would both be stored as "one"`)
 
@@ -96,6 +97,9 @@ func (f *fixture) testCommandErrors(t *testing.T) {
 		"no such file":                       {"upload", "id", "missing.mp4"},
 		"needs an ID":                        {"upload", "-"},
 		"HTTP 422":                           {"upload", "empty", "-"},
+		"invalid metadata address":           {"init", "--credentials=new", "--metadata=a=host:port"},
+		"both listen on host:7101":           {"init", "--credentials=new", "--metadata=a=host:7100,b=host:7101"},
+		"--expected-videos is -5":            {"init", "--credentials=new", "--metadata=a=host:7100", "--expected-videos=-5"},
 		"contains no .m3u8 playlist":         {"upload", "id", "."},
 	} {
 		result := f.runCommand(t, nil, arguments...)
