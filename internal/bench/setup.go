@@ -25,6 +25,9 @@ const (
 	setupChannelFactor = 64
 	maxChannels        = 1024
 	uploadsPerGateway  = 96
+	// localUploads saturate a few cores. Many more starve the busiest nodes of CPU time until
+	// uploads replace them, which distorts the placement.
+	localUploads = 20
 	// calibrationWrites is the mean number of writes from which a node's speed is measured before
 	// the catalog is placed.
 	calibrationWrites = 1500
@@ -144,7 +147,9 @@ func (t *trial) uploadVideos(ctx context.Context, videos []*workload.Video) erro
 		}
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(uploadsPerGateway * len(gateways))
+	if group.SetLimit(uploadsPerGateway * len(gateways)); t.local != nil {
+		group.SetLimit(localUploads)
+	}
 	for index, video := range videos {
 		group.Go(func() error { return uploadVideo(ctx, clients[index%len(clients)], video) })
 	}
