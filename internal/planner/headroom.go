@@ -44,7 +44,8 @@ func (p *Planner) planHeadroom(balance *optimizer.Balance) {
 		unplacedRate -= balance.Flows[i].Rate
 	}
 	unplacedRate = max(0, unplacedRate) * video.TotalFragments / (video.TotalFragments - 1)
-	sustainedLimit := utilizationLimit + lagSeconds*turnover - p.fleet.computeReservedUtilization() - p.computeQueueingMargin()
+	margin := p.computeQueueingMargin()
+	sustainedLimit := utilizationLimit + lagSeconds*turnover - p.fleet.computeReservedUtilization() - margin
 	applyLimit := func(balance *optimizer.Balance, limit float64) {
 		var total float64
 		for node, capacity := range balance.Capacities {
@@ -70,7 +71,9 @@ func (p *Planner) planHeadroom(balance *optimizer.Balance) {
 	if p.policy.Admission {
 		for _, paused := range p.listPauses(balance) {
 			reduced := balance.ExcludeServers(paused, countBalancePasses(balance.Flows))
-			applyLimit(reduced, sustainedLimit+p.computeTolerableExcess(reduced, turnover))
+			// The sooner viewers leave, the sooner the margin returns too.
+			excess := p.computeTolerableExcess(reduced, turnover)
+			applyLimit(reduced, sustainedLimit+excess+margin*excess/maxExcess)
 		}
 	}
 	for node, capacity := range balance.Capacities {
