@@ -193,9 +193,9 @@ func (g *memberGroup) findLeader() (leader int) {
 	return leader
 }
 
-// connectToFirstShard returns a connection to etcd itself on one member.
-func (g *memberGroup) connectToFirstShard(index int) *grpc.ClientConn {
-	addresses, err := catalog.GetShardAddresses(g.identity.Members[index].Address, 0)
+// connectToShard returns a connection to etcd itself on one member.
+func (g *memberGroup) connectToShard(index, shardIndex int) *grpc.ClientConn {
+	addresses, err := catalog.GetShardAddresses(g.identity.Members[index].Address, shardIndex)
 	require.NoError(g.t, err)
 	connection, err := grpc.NewClient(addresses.Client, grpc.WithTransportCredentials(grpccredentials.NewTLS(g.identity.NewTLSConfig())))
 	require.NoError(g.t, err)

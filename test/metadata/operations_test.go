@@ -159,10 +159,10 @@ func TestRestartClearsQuotaAlarm(t *testing.T) {
 	records := g.commitVideos()
 	leader := g.findLeader()
 	follower := (leader + 1) % 3
-	status, err := pb.NewMaintenanceClient(g.connectToFirstShard(follower)).Status(t.Context(), &pb.StatusRequest{})
+	status, err := pb.NewMaintenanceClient(g.connectToShard(follower, 0)).Status(t.Context(), &pb.StatusRequest{})
 	require.NoError(t, err)
 	g.kill(follower) // it is below the quota, so it would clear its alarm at once
-	_, err = pb.NewMaintenanceClient(g.connectToFirstShard(leader)).Alarm(t.Context(),
+	_, err = pb.NewMaintenanceClient(g.connectToShard(leader, 0)).Alarm(t.Context(),
 		&pb.AlarmRequest{Action: pb.AlarmRequest_ACTIVATE, MemberID: status.Header.MemberId, Alarm: pb.AlarmType_NOSPACE})
 	require.NoError(t, err)
 	require.ErrorContains(t, catalogtest.Commit(t.Context(), g.client, catalogtest.NewRecord("refused", 1)), "database space exceeded")

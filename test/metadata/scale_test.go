@@ -2,56 +2,63 @@ package metadata_test
 
 import (
 	"context"
-	"crypto/rand"
 	"encoding/binary"
 	"flag"
 	"fmt"
-	mathrand "math/rand/v2"
+	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
 	"slices"
-	"sync"
+	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/sovira/vodstore/internal/catalog"
 	"github.com/sovira/vodstore/internal/catalog/catalogtest"
+	"github.com/sovira/vodstore/internal/control"
 	"github.com/sovira/vodstore/internal/credentials"
 	"github.com/sovira/vodstore/internal/metadata"
 	"github.com/sovira/vodstore/internal/video"
 )
 
+// The flags of BenchmarkCatalog.
 var (
-	scaleRecords    = flag.Int("records", 200_000, "BenchmarkCatalog: number of records")
-	scaleMembers    = flag.Int("members", 3, "BenchmarkCatalog: number of metadata members")
-	scaleSteady     = flag.Duration("steady", 130*time.Second, "BenchmarkCatalog: duration of the steady phase; 2 minutes include a garbage collection")
-	scanCredentials = flag.String("scan-credentials", "", "BenchmarkScanForLostServer: credentials directory of a running catalog")
+	scaleRecords     = flag.Int("records", 200_000, "number of records")
+	scalePhases      = flag.String("phases", "load,steady,scan,list,compact,backup,restart,kill", "phases to run, in order; see BenchmarkCatalog")
+	scaleSteady      = flag.Duration("steady", 130*time.Second, "duration of the phase steady, and 4 times that of list")
+	scaleClients     = flag.Int("clients", 16, "number of catalog clients, each with its own connections, that share the load")
+	scaleMembers     = flag.Int("members", 3, "number of metadata members to start on this machine")
+	scaleCredentials = flag.String("credentials", "", "credentials directory with the addresses of running members, to use in place of local ones")
+	scaleExecutable  = flag.String("executable", "vodstore", "with -credentials: the program that runs the catalog commands")
+	scaleBackup      = flag.String("backup", "", "path at which the phase backup keeps its file; by default a temporary one")
 )
 
 const (
-	startsPerSecond  = 3000
-	commitsPerSecond = 100
 	serverCount      = 1800
 	lostServer       = 77
 	operationTimeout = 20 * time.Minute
 )
 
+func hashIndex(index int) uint64 { return uint64(index) * 0x9e3779b97f4a7c15 }
+
+func getHomeNode(hash uint64, fragment int) video.NodeID {
+	return video.NodeID(1 + (hash>>32+uint64(fragment)*(1+hash>>57))%serverCount)
+}
+
 // newScaleRecord returns the record with the given index. IDs are scattered over the key space.
 func newScaleRecord(index int) *video.Record {
-	hash := uint64(index) * 0x9e3779b97f4a7c15
+	hash := hashIndex(index)
 	record := catalogtest.NewRecord(fmt.Sprintf("title-%016x-1080p", hash), 1)
 	record.CreatedAt, record.Version = time.Unix(1_700_000_000, int64(index)).UTC(), video.Version{}
 	binary.LittleEndian.PutUint64(record.Version[:], hash)
 	for fragment := range record.Homes {
-		record.Homes[fragment].Node = video.NodeID(1 + (hash>>32+uint64(fragment)*(1+hash>>57))%serverCount)
+		record.Homes[fragment].Node = getHomeNode(hash, fragment)
 	}
 	return record
 }
@@ -63,71 +70,82 @@ func isOnLostServer(record *video.Record) bool {
 // BenchmarkCatalog loads a catalog of records without fragments, and measures lookups and commits
 // during each maintenance operation. See docs/metadata.md.
 func BenchmarkCatalog(b *testing.B) {
-	g, ctx := startMemberGroup(b, *scaleMembers, metadata.CountShards(int64(*scaleRecords))), b.Context()
-	fmt.Printf("%d records, %d shards, %d members\n", *scaleRecords, g.client.ShardCount(), *scaleMembers)
-	var expectedLostCount int64
+	var g *memberGroup
+	if *scaleCredentials == "" {
+		g = startMemberGroup(b, *scaleMembers, metadata.CountShards(int64(*scaleRecords)))
+	} else {
+		g = connectToMemberGroup(b)
+	}
+	fmt.Printf("%d records, %d shards, %d members\n", *scaleRecords, g.client.ShardCount(), len(g.processes))
+	operations := map[string]func(){
+		"steady":  func() { time.Sleep(*scaleSteady) },
+		"scan":    g.scanInChildProcess,
+		"list":    g.listRandomPages,
+		"compact": func() { g.compactShard(rand.IntN(g.client.ShardCount())) },
+		"backup":  g.writeBackup,
+		"restart": func() { g.restartBusiestMember(syscall.SIGTERM) },
+		"kill":    func() { g.restartBusiestMember(syscall.SIGKILL) },
+	}
+	load := newLoadGenerator(g)
+	for phase := range strings.SplitSeq(*scalePhases, ",") {
+		g.waitUntil(operationTimeout, "all members serve", areServing(g.listAll()...))
+		if phase == "load" {
+			g.loadRecords()
+		} else {
+			require.Contains(b, operations, phase, "-phases")
+			load.measure(phase, operations[phase])
+		}
+		g.printResources()
+	}
+}
+
+// connectToMemberGroup returns the members of -credentials, whose processes it does not control.
+func connectToMemberGroup(b *testing.B) *memberGroup {
+	identity, err := credentials.Load(*scaleCredentials)
+	require.NoError(b, err)
+	return &memberGroup{
+		t: b, executable: *scaleExecutable, directory: b.TempDir(), identity: identity, processes: make([]*exec.Cmd, len(identity.Members)),
+		client: catalogtest.Open(b, identity), httpClient: control.NewHTTPClient(identity.NewTLSConfig()),
+	}
+}
+
+func (g *memberGroup) loadRecords() {
 	startedAt := time.Now()
-	require.NoError(b, g.client.LoadRecords(ctx, func(yield func(*video.Record) bool) {
-		for index := range *scaleRecords {
-			record := newScaleRecord(index)
-			if isOnLostServer(record) {
-				expectedLostCount++
-			}
-			if !yield(record) {
-				return
-			}
+	require.NoError(g.t, g.client.LoadRecords(g.t.Context(), func(yield func(*video.Record) bool) {
+		for index := 0; index < *scaleRecords && yield(newScaleRecord(index)); index++ {
 		}
 	}))
 	fmt.Printf("load: %.1f s\n", time.Since(startedAt).Seconds())
-	g.printMemory()
-
-	g.kill(g.listAll()...)
-	startedAt = time.Now()
-	g.start(g.listAll()...)
-	g.waitUntil(operationTimeout, "all members serve", areServing(g.listAll()...))
-	fmt.Printf("restart of all members: %.1f s\n", time.Since(startedAt).Seconds())
-	g.printMemory()
-
-	g.measure("steady", func() { time.Sleep(*scaleSteady) })
-	g.measure("scan for a lost server", func() { g.scanInChildProcess(expectedLostCount) })
-	g.measure("listing", func() { listRandomPages(b, catalogtest.Open(b, g.identity)) })
-	g.measure("compaction of one shard", g.compactFirstShard)
-	g.measure("backup", func() {
-		path := filepath.Join(g.directory, "catalog.backup")
-		output := g.requireCatalogCommand("backup", path)
-		file, err := os.Stat(path)
-		require.NoError(b, err)
-		fmt.Printf("  %.1f GB. %s", float64(file.Size())/1e9, output)
-		require.NoError(b, os.Remove(path))
-	})
-	if *scaleMembers >= 3 {
-		g.measure("leader killed and restarted", func() {
-			leader := g.findLeader()
-			g.kill(leader)
-			g.start(leader)
-			g.waitUntil(operationTimeout, "the member serves", areServing(leader))
-		})
-	}
-	g.printMemory()
 }
 
 // scanInChildProcess scans as a controller does: in a process that serves no lookups.
-func (g *memberGroup) scanInChildProcess(expectedCount int64) {
+func (g *memberGroup) scanInChildProcess() {
 	command := exec.CommandContext(g.t.Context(), os.Args[0], "-test.run=^$", "-test.bench=^BenchmarkScanForLostServer$", "-test.benchtime=1x",
-		"-scan-credentials", g.identity.Directory)
+		"-credentials", g.identity.Directory)
 	output, err := command.CombinedOutput()
 	require.NoError(g.t, err, "%s", output)
+	expectedCount := 0
+	for index := range *scaleRecords {
+		for fragment := range video.TotalFragments {
+			if getHomeNode(hashIndex(index), fragment) == lostServer {
+				expectedCount++
+				break
+			}
+		}
+	}
 	require.Contains(g.t, string(output), fmt.Sprintf("found %d videos", expectedCount))
-	fmt.Printf("  %d videos found with %.0f s of the client's CPU\n", expectedCount, (command.ProcessState.UserTime() + command.ProcessState.SystemTime()).Seconds())
+	fmt.Printf("  %d videos found; %s\n", expectedCount, formatUsage(command.ProcessState))
+}
+
+func formatUsage(state *os.ProcessState) string {
+	return fmt.Sprintf("the process used %.0f s of CPU and at most %d MiB", (state.UserTime() + state.SystemTime()).Seconds(), state.SysUsage().(*syscall.Rusage).Maxrss>>10)
 }
 
 func BenchmarkScanForLostServer(b *testing.B) {
-	if *scanCredentials == "" {
-		b.Skip("BenchmarkCatalog runs this with -scan-credentials")
+	if *scaleCredentials == "" {
+		b.Skip("BenchmarkCatalog runs this with -credentials")
 	}
-	identity, err := credentials.Load(*scanCredentials)
-	require.NoError(b, err)
-	client := catalogtest.Open(b, identity)
+	client := connectToMemberGroup(b).client
 	var count atomic.Int64
 	var group errgroup.Group
 	for index := range client.ShardCount() {
@@ -144,107 +162,85 @@ func BenchmarkScanForLostServer(b *testing.B) {
 	fmt.Printf("found %d videos\n", count.Load())
 }
 
-func listRandomPages(b *testing.B, client *catalog.Catalog) {
+func (g *memberGroup) listRandomPages() {
 	const pageSize = 100
 	var pages latencies
 	for end := time.Now().Add(*scaleSteady / 4); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
-		after, startedAt := fmt.Sprintf("title-%016x", mathrand.Uint64()/2), time.Now()
-		page, err := client.ListVideos(b.Context(), after, "", pageSize)
+		after, startedAt := fmt.Sprintf("title-%016x", rand.Uint64()/2), time.Now()
+		page, err := g.client.ListVideos(g.t.Context(), after, "", pageSize)
 		pages.add(startedAt, err)
-		require.Len(b, page, pageSize)
-		require.Greater(b, page[0].ID, after)
+		require.Len(g.t, page, pageSize)
+		require.Greater(g.t, page[0].ID, after)
 	}
 	fmt.Printf("  pages of %d: %s\n", pageSize, &pages)
 }
 
-// compactFirstShard does what a shard's leader does at its turn, and waits for the end.
-func (g *memberGroup) compactFirstShard() {
+// compactShard does what a shard's leader does at its turn, and waits for the end on one member.
+func (g *memberGroup) compactShard(shardIndex int) {
 	ctx, cancel := context.WithTimeout(g.t.Context(), operationTimeout)
 	defer cancel()
-	client := pb.NewKVClient(g.connectToFirstShard(g.findLeader()))
+	client := pb.NewKVClient(g.connectToShard(g.findLeader(), shardIndex))
 	response, err := client.Range(ctx, &pb.RangeRequest{Key: []byte("any")})
 	require.NoError(g.t, err)
 	_, err = client.Compact(ctx, &pb.CompactionRequest{Revision: response.Header.Revision, Physical: true})
 	require.NoError(g.t, err)
 }
 
-// measure runs operation under an open-loop load of uniformly random, verified lookups and of commits.
-func (g *memberGroup) measure(name string, operation func()) {
-	ctx, stop := context.WithCancel(g.t.Context())
-	defer stop()
-	var lookups, commits latencies
-	var group sync.WaitGroup
-	generate := func(rate int, results *latencies, call func() error) {
-		for due := time.Now(); ctx.Err() == nil; due = due.Add(time.Second / time.Duration(rate)) {
-			time.Sleep(time.Until(due))
-			group.Go(func() { results.add(due, call()) })
-		}
+func (g *memberGroup) writeBackup() {
+	path := *scaleBackup
+	if path == "" {
+		path = filepath.Join(g.directory, "catalog.backup")
+		defer os.Remove(path)
 	}
-	group.Go(func() {
-		generate(startsPerSecond, &lookups, func() error {
-			expected := newScaleRecord(mathrand.IntN(*scaleRecords))
-			placement, err := g.client.GetVideo(g.t.Context(), expected.ID)
-			if err == nil && placement.Record != *expected {
-				assert.Equal(g.t, *expected, placement.Record)
-			}
-			return err
-		})
-	})
-	group.Go(func() {
-		generate(commitsPerSecond, &commits, func() error {
-			return catalogtest.Commit(g.t.Context(), g.client, catalogtest.NewRecord(rand.Text(), lostServer+1))
-		})
-	})
-	startedAt := time.Now()
-	operation()
-	duration := time.Since(startedAt)
-	stop()
-	group.Wait()
-	fmt.Printf("%s: %.1f s\n  lookups: %s\n  uploads (intent and commit): %s\n", name, duration.Seconds(), &lookups, &commits)
+	command := exec.CommandContext(g.t.Context(), g.executable, "catalog", "backup", "--credentials", g.identity.Directory, path)
+	output, err := command.CombinedOutput()
+	require.NoError(g.t, err, "%s", output)
+	file, err := os.Stat(path)
+	require.NoError(g.t, err)
+	fmt.Printf("  %.1f GB; %s. %s", float64(file.Size())/1e9, formatUsage(command.ProcessState), output)
 }
 
-// printMemory prints, for each member, the database size and the resident memory as Linux reports
-// it. RssFile is the mapped database, which the kernel can evict.
-func (g *memberGroup) printMemory() {
+// restartBusiestMember restarts the member that leads the most shards. With -credentials it waits
+// for the operator to restart any member.
+func (g *memberGroup) restartBusiestMember(signal syscall.Signal) {
+	if *scaleCredentials == "" {
+		busiest := slices.MaxFunc(g.getStatuses(), func(a, b metadata.Status) int { return countLedShards(a) - countLedShards(b) })
+		index := slices.IndexFunc(g.identity.Members, func(member credentials.Member) bool { return member.Name == busiest.Name })
+		g.sendSignal(signal, index)
+		require.Equal(g.t, signal == syscall.SIGKILL, g.processes[index].Wait() != nil)
+		g.start(index)
+	} else {
+		fmt.Printf("  waiting for a member to be %s and started again\n", signal)
+		g.waitUntil(operationTimeout, "a member stops", func(statuses []metadata.Status) bool {
+			return slices.ContainsFunc(statuses, func(status metadata.Status) bool { return status.Err != nil })
+		})
+	}
+	startedAt := time.Now()
+	g.waitUntil(operationTimeout, "all members serve", areServing(g.listAll()...))
+	fmt.Printf("  the member served again after %.1f s\n", time.Since(startedAt).Seconds())
+	time.Sleep(*scaleSteady / 10) // clients and leadership return to it
+}
+
+func countLedShards(status metadata.Status) (count int) {
+	for _, shard := range status.Shards {
+		if shard.IsLeader {
+			count++
+		}
+	}
+	return count
+}
+
+// printResources prints each member's use of resources since its start. The resident memory
+// includes the mapped database.
+func (g *memberGroup) printResources() {
 	for index, status := range g.getStatuses() {
 		var databaseBytes int64
 		for _, shard := range status.Shards {
 			databaseBytes += shard.DatabaseBytes
 		}
-		text, err := os.ReadFile(filepath.Join("/proc", fmt.Sprint(g.processes[index].Process.Pid), "status"))
-		require.NoError(g.t, err)
-		fmt.Printf("  %s: database %.1f GB", status.Name, float64(databaseBytes)/1e9)
-		for _, match := range regexp.MustCompile(`(VmHWM|RssAnon|RssFile):\s+(\d+)`).FindAllSubmatch(text, -1) {
-			var kibibytes float64
-			_, err := fmt.Sscan(string(match[2]), &kibibytes)
-			require.NoError(g.t, err)
-			fmt.Printf(", %s %.1f GB", match[1], kibibytes*1024/1e9)
-		}
-		fmt.Printf(", CPU %.0f s\n", g.readMetric(index, "process_cpu_seconds_total")[0])
+		read := func(name string) float64 { return g.readMetric(index, name)[0] }
+		fmt.Printf("  %s: leads %d, database %.1f GB, resident %.1f GB, heap %.1f GB, next collection at %.1f GB, %.0f collections, CPU %.0f s\n",
+			status.Name, countLedShards(status), float64(databaseBytes)/1e9, read("process_resident_memory_bytes")/1e9, read("go_memstats_heap_inuse_bytes")/1e9,
+			read("go_memstats_next_gc_bytes")/1e9, read("go_gc_duration_seconds_count"), read("process_cpu_seconds_total"))
 	}
-}
-
-// latencies collects the outcomes of calls.
-type latencies struct {
-	mutex       sync.Mutex
-	durations   []time.Duration
-	failedCount int
-}
-
-func (l *latencies) add(due time.Time, err error) {
-	duration := time.Since(due)
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.durations = append(l.durations, duration)
-	if err != nil {
-		l.failedCount++
-	}
-}
-
-func (l *latencies) String() string {
-	slices.Sort(l.durations)
-	getQuantile := func(fraction float64) float64 {
-		return l.durations[int(fraction*float64(len(l.durations)-1))].Seconds() * 1000
-	}
-	return fmt.Sprintf("%d calls, %d failed, p50 %.1f ms, p99 %.1f ms, max %.0f ms", len(l.durations), l.failedCount, getQuantile(0.5), getQuantile(0.99), getQuantile(1))
 }

@@ -46,7 +46,7 @@ func TestScanAndListingMatchModel(t *testing.T) {
 			}
 		}
 		if round%3 == 2 {
-			g.compactFirstShard()
+			g.compactShard(0)
 		}
 		expected, scanned := map[video.Reference]int{}, map[video.Reference]int{}
 		for id, version := range current {
