@@ -29,6 +29,8 @@ const (
 const (
 	// scanStallTimeout is how long a scan waits for the next chunk from a member.
 	scanStallTimeout = 5 * time.Second
+	// snapshotScanTimeout bounds how long a slow client keeps a member from reusing database pages.
+	snapshotScanTimeout = 30 * time.Minute
 	// maxConcurrentScans bounds the processor time that one client's full scans take from lookups.
 	maxConcurrentScans = 4
 )
@@ -76,6 +78,8 @@ func (c *Catalog) scanSnapshot(ctx context.Context, shard *shard, keys keyRange,
 		return err
 	}
 	defer c.scanSlots.Release(1)
+	ctx, cancel := context.WithTimeout(ctx, snapshotScanTimeout)
+	defer cancel()
 	ctx = metadata.AppendToOutgoingContext(ctx, UnorderedHeader, "true")
 	return shard.streamRange(ctx, keys, func(chunk []*mvccpb.KeyValue) error { return visitAll(chunk, visit) })
 }

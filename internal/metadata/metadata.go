@@ -9,13 +9,11 @@ package metadata
 import (
 	"context"
 	"fmt"
-	"runtime"
 	"slices"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/sovira/vodstore/internal/cluster"
 	"github.com/sovira/vodstore/internal/control"
@@ -52,8 +50,6 @@ type member struct {
 	node     *node.Node
 	index    int // in node.Credentials.Members
 	replicas []*replica
-	// scanSlots limits the scans that use a processor at one time, which leaves most for lookups.
-	scanSlots *semaphore.Weighted
 	// forcedUntil is the end of a forced recovery, in Unix nanoseconds.
 	forcedUntil atomic.Int64
 }
@@ -68,7 +64,7 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
-	self := &member{config: config, node: process, scanSlots: semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/4)))}
+	self := &member{config: config, node: process}
 	if self.index, err = findMember(process.Credentials, config.Name); err != nil {
 		return err
 	}

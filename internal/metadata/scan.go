@@ -6,13 +6,12 @@ import (
 	"fmt"
 	"strconv"
 
+	bolt "go.etcd.io/bbolt"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/txn"
-	"go.etcd.io/etcd/server/v3/storage/backend"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"go.etcd.io/etcd/server/v3/storage/schema"
-	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/encoding/protowire"
@@ -21,8 +20,9 @@ import (
 )
 
 const (
-	// revisionsPerChunk keeps a chunk of records within gRPC's pooled buffers of 32 KiB.
-	revisionsPerChunk = 128
+	// chunkBytes keeps a chunk of records within gRPC's pooled buffers of 32 KiB.
+	chunkBytes           = 30 << 10
+	maxRevisionsPerChunk = 4096
 	// Field numbers of mvccpb.KeyValue and pb.RangeResponse.
 	keyField, versionField = 1, 4
 	entriesField           = 2
@@ -32,7 +32,6 @@ const (
 // fraction of etcd's cost. See journal/catalog-scans.md.
 type rangeStreamer struct {
 	server *etcdserver.EtcdServer
-	slots  *semaphore.Weighted
 }
 
 func (r rangeStreamer) intercept(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, next grpc.StreamHandler) error {
@@ -65,22 +64,22 @@ func (r rangeStreamer) intercept(service any, stream grpc.ServerStream, info *gr
 	return stream.SendMsg(&pb.RangeStreamResponse{RangeResponse: response})
 }
 
-// sendUnordered reads the database in revision order, without the key index, and forwards the
-// stored encoding of each key's newest revision.
+// sendUnordered reads a snapshot of the database in revision order, without the key index, and
+// forwards the stored encoding of each key's newest revision. It allocates nothing for a record,
+// because a collection that allocation triggers takes every idle processor from the lookups.
 func (r rangeStreamer) sendUnordered(stream grpc.ServerStream, request *pb.RangeRequest) error {
-	scan := revisionScan{rangeStreamer: r, stream: stream, database: r.server.Backend(), last: r.server.KV().Rev()}
-	// UnsafeRange cannot page through revisions that are still in the write buffer.
-	scan.database.ForceCommit()
+	snapshot := r.server.Backend().Snapshot()
+	defer snapshot.Close()
+	// etcd's snapshot embeds a bbolt transaction. Its own readers copy each range into new slices.
+	database := snapshot.(interface{ Bucket([]byte) *bolt.Bucket })
+	revisions := database.Bucket(schema.Key.Name()).Cursor()
 	// Up to the compacted revision each key occurs once, so only later revisions can supersede one.
-	var compacted int64
-	if err := scan.read(func(reader backend.UnsafeReader) error {
-		compacted, _ = mvcc.UnsafeReadFinishedCompact(reader)
-		return nil
-	}); err != nil {
-		return err
+	var compacted mvcc.Revision
+	if encoded := database.Bucket(schema.Meta.Name()).Get(schema.FinishedCompactKeyName); encoded != nil {
+		compacted = mvcc.BytesToRev(encoded)
 	}
 	newest := map[string]mvcc.Revision{}
-	err := scan.sendChunks(compacted+1, func(stored storedRevision) bool {
+	err := sendRevisions(stream, revisions, compacted.Main+1, func(stored storedRevision) bool {
 		if _, isKnown := newest[string(stored.key)]; isKnown || stored.version != 1 {
 			newest[string(stored.key)] = stored.revision
 		}
@@ -89,19 +88,11 @@ func (r rangeStreamer) sendUnordered(stream grpc.ServerStream, request *pb.Range
 	if err != nil {
 		return err
 	}
-	return scan.sendChunks(1, func(stored storedRevision) bool {
+	return sendRevisions(stream, revisions, 1, func(stored storedRevision) bool {
 		last, isKnown := newest[string(stored.key)]
 		return stored.version > 0 && (!isKnown || last == stored.revision) &&
 			bytes.Compare(stored.key, request.Key) >= 0 && bytes.Compare(stored.key, request.RangeEnd) < 0
 	})
-}
-
-// revisionScan reads the writes up to revision last. They change only by compaction.
-type revisionScan struct {
-	rangeStreamer
-	stream   grpc.ServerStream
-	database backend.Backend
-	last     int64
 }
 
 // storedRevision is one write in the database.
@@ -111,52 +102,25 @@ type storedRevision struct {
 	version  uint64 // 1 when the write created the key, 0 when it deleted it
 }
 
-// read calls task, which must be short because writers wait for it. A ConcurrentReadTx would not
-// do: it can hold a stale copy of the write buffer, whose revisions would be returned twice.
-func (s revisionScan) read(task func(backend.UnsafeReader) error) error {
-	if err := s.slots.Acquire(s.stream.Context(), 1); err != nil {
-		return err
-	}
-	defer s.slots.Release(1)
-	reader := s.database.ReadTx()
-	reader.RLock()
-	defer reader.RUnlock()
-	if s.server.Backend() != s.database {
-		return errors.New("the leader has replaced the database during the scan")
-	}
-	if scheduled, _ := mvcc.UnsafeReadScheduledCompact(reader); scheduled > s.last {
-		return fmt.Errorf("revision %d was compacted during the scan", s.last)
-	}
-	return task(reader)
-}
-
-// sendChunks sends the writes from revision first on that isSelected accepts. It sends empty
+// sendRevisions sends the writes from revision first on that isSelected accepts. It sends empty
 // chunks too, which tell the client that the scan makes progress.
-func (s revisionScan) sendChunks(first int64, isSelected func(storedRevision) bool) error {
-	next, end := mvcc.Revision{Main: first}, mvcc.RevToBytes(mvcc.Revision{Main: s.last + 1}, mvcc.NewRevBytes())
-	var encoded []byte
-	for isComplete := false; !isComplete; {
-		err := s.read(func(reader backend.UnsafeReader) error {
-			revisions, values := reader.UnsafeRange(schema.Key, mvcc.RevToBytes(next, mvcc.NewRevBytes()), end, revisionsPerChunk)
-			encoded, isComplete = encoded[:0], len(values) < revisionsPerChunk
-			for index, value := range values {
-				stored := storedRevision{revision: mvcc.BytesToRev(revisions[index])}
-				if err := stored.parse(value); err != nil {
-					return err
-				}
-				if isSelected(stored) {
-					encoded = protowire.AppendBytes(protowire.AppendTag(encoded, entriesField, protowire.BytesType), value)
-				}
-				next = mvcc.Revision{Main: stored.revision.Main, Sub: stored.revision.Sub + 1}
+func sendRevisions(stream grpc.ServerStream, revisions *bolt.Cursor, first int64, isSelected func(storedRevision) bool) error {
+	var chunk []byte
+	for revision, value := revisions.Seek(mvcc.RevToBytes(mvcc.Revision{Main: first}, mvcc.NewRevBytes())); revision != nil; {
+		chunk = chunk[:0]
+		for count := 0; revision != nil && count < maxRevisionsPerChunk && len(chunk) < chunkBytes; count++ {
+			stored := storedRevision{revision: mvcc.BytesToRev(revision)}
+			if err := stored.parse(value); err != nil {
+				return err
 			}
-			return nil
-		})
-		if err != nil {
-			return err
+			if isSelected(stored) {
+				chunk = protowire.AppendBytes(protowire.AppendTag(chunk, entriesField, protowire.BytesType), value)
+			}
+			revision, value = revisions.Next()
 		}
 		response := &pb.RangeResponse{}
-		response.ProtoReflect().SetUnknown(encoded) // marshaled verbatim, as the field Kvs
-		if err := s.stream.SendMsg(&pb.RangeStreamResponse{RangeResponse: response}); err != nil {
+		response.ProtoReflect().SetUnknown(chunk) // marshaled verbatim, as the field Kvs
+		if err := stream.SendMsg(&pb.RangeStreamResponse{RangeResponse: response}); err != nil {
 			return err
 		}
 	}

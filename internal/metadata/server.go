@@ -72,7 +72,7 @@ func (r *replica) serve(ctx context.Context) error {
 		return err
 	}
 	clientServer := v3rpc.Server(server, process.Credentials.NewTLSConfig(), nil,
-		grpc.ChainStreamInterceptor(rangeStreamer{server, r.member.scanSlots}.intercept),
+		grpc.ChainStreamInterceptor(rangeStreamer{server}.intercept),
 		grpc.ForceServerCodecV2(encoding.GetCodecV2(proto.Name)), // unlike etcd's codec, it pools its buffers
 		grpc.WaitForHandlers(true),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: 5 * time.Second}),
