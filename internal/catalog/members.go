@@ -27,6 +27,9 @@ const (
 	// A read asks the next member after 4 times the recent mean latency, within these limits, so
 	// that members that are all slow do not also get every read.
 	minHedgeDelay, maxHedgeDelay = 10 * time.Millisecond, 200 * time.Millisecond
+	// One read in racePeriod goes to two members at once, so that the client finds the fastest. That
+	// is usually the leader, whose reads need one round trip less.
+	racePeriod = 16
 	// retryDelay separates two attempts of one read on the same member.
 	retryDelay       = 25 * time.Millisecond
 	maxResponseBytes = 64 << 20
@@ -103,6 +106,17 @@ func (m *memberSet) newUnavailableError(cause error) error {
 	return fmt.Errorf("%w: shard %d: no answer from a majority of its %d members: %w", ErrUnavailable, m.shardIndex, len(m.connections), cause)
 }
 
+// orderMembers returns first and then the other members in random order.
+func (m *memberSet) orderMembers(first int32) []int32 {
+	order := make([]int32, len(m.connections))
+	for index := range order {
+		order[index] = (first + int32(index)) % int32(len(order))
+	}
+	others := order[1:]
+	rand.Shuffle(len(others), func(a, b int) { others[a], others[b] = others[b], others[a] })
+	return order
+}
+
 // readHedged calls read on the preferred member, and on one more member after each hedge delay or
 // failure. It returns the first answer. The context of a call ends when readHedged returns.
 func readHedged[Response any](ctx context.Context, m *memberSet, read func(context.Context, pb.KVClient) (Response, error)) (Response, error) {
@@ -114,8 +128,7 @@ func readHedged[Response any](ctx context.Context, m *memberSet, read func(conte
 	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	memberCount := int32(len(m.connections))
-	results := make(chan result, memberCount) // each member has at most one attempt in flight
+	results := make(chan result, len(m.connections)) // each member has at most one attempt in flight
 	startAttempt := func(member int32, delay time.Duration) {
 		time.AfterFunc(delay, func() {
 			startedAt := time.Now()
@@ -123,7 +136,12 @@ func readHedged[Response any](ctx context.Context, m *memberSet, read func(conte
 			results <- result{member, time.Since(startedAt), response, err}
 		})
 	}
-	first, startedCount := m.preferred.Load(), int32(0)
+	first := m.preferred.Load()
+	unasked := m.orderMembers(first)
+	if len(unasked) > 1 && rand.N(racePeriod) == 0 {
+		startAttempt(first, 0)
+		unasked = unasked[1:]
+	}
 	meanLatency := time.Duration(m.meanLatency.Load())
 	hedgeDelay := min(max(4*meanLatency, minHedgeDelay), maxHedgeDelay)
 	hedgeTimer := time.NewTimer(hedgeDelay)
@@ -131,9 +149,9 @@ func readHedged[Response any](ctx context.Context, m *memberSet, read func(conte
 	var none Response
 	var lastErr error
 	for {
-		if startedCount < memberCount {
-			startAttempt((first+startedCount)%memberCount, 0)
-			startedCount++
+		if len(unasked) > 0 {
+			startAttempt(unasked[0], 0)
+			unasked = unasked[1:]
 			hedgeTimer.Reset(hedgeDelay)
 		}
 		select {
