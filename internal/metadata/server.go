@@ -128,6 +128,8 @@ func (r *replica) newServerConfig() config.ServerConfig {
 
 		QuotaBackendBytes:   quotaBytes,
 		BackendFreelistType: bolt.FreelistMapType,
+		// A commit of the database blocks reads for its two fsyncs. Durability comes from the log.
+		BackendBatchInterval: time.Second,
 		// Defragmentation blocks the replica, so it happens only before the replica serves.
 		BootstrapDefragThresholdMegabytes: 256,
 		MaxSnapFiles:                      2,
