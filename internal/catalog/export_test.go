@@ -12,16 +12,17 @@ import (
 	"github.com/sovira/vodstore/internal/video"
 )
 
-// InterceptNextWrite makes the next write transaction return ErrUnavailable after a call of
+// InterceptNextWrite makes the next write transaction return failure after a call of
 // intercept, which receives the function that really sends it.
-func (c *Catalog) InterceptNextWrite(intercept func(send func() (succeeded bool))) {
+func (c *Catalog) InterceptNextWrite(failure error, intercept func(send func() (succeeded bool))) {
 	for _, shard := range c.shards {
-		shard.KV = clientv3.NewKVFromKVClient(interceptingClient{shard.members, &intercept}, nil)
+		shard.KV = clientv3.NewKVFromKVClient(interceptingClient{shard.members, failure, &intercept}, nil)
 	}
 }
 
 type interceptingClient struct {
 	*memberSet
+	failure   error
 	intercept *func(func() bool)
 }
 
@@ -35,7 +36,7 @@ func (c interceptingClient) Txn(ctx context.Context, request *pb.TxnRequest, _ .
 		response, _ := c.memberSet.Txn(context.Background(), request)
 		return response.GetSucceeded()
 	})
-	return nil, ErrUnavailable
+	return nil, c.failure
 }
 
 // ListRetiredCopies returns the copies of a version that its shard's retirements name.

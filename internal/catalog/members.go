@@ -42,7 +42,7 @@ const (
 // round-robin client, it hedges reads and keeps using the member that answered first, so a paused
 // or partitioned member delays only the reads in flight, by the hedge delay.
 type memberSet struct {
-	pb.KVClient // nil: writes other than Txn, Put and DeleteRange are not used
+	pb.KVClient // nil: only Range and Txn are used
 	shardIndex  int
 	connections []*grpc.ClientConn
 	preferred   atomic.Int32
@@ -173,45 +173,28 @@ func readHedged[Response any](ctx context.Context, m *memberSet, read func(conte
 	}
 }
 
-// writeOnce sends one write to the preferred member. It never retries: see shard.update.
-func writeOnce[Response any](ctx context.Context, m *memberSet, write func(context.Context, pb.KVClient) (Response, error)) (Response, error) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	member := m.preferred.Load()
-	response, err := write(ctx, pb.NewKVClient(m.connections[member]))
-	if err != nil && isTransient(err) {
-		m.preferred.CompareAndSwap(member, (member+1)%int32(len(m.connections)))
-		err = m.newUnavailableError(err)
-	}
-	return response, err
-}
-
 func (m *memberSet) Range(ctx context.Context, request *pb.RangeRequest, _ ...grpc.CallOption) (*pb.RangeResponse, error) {
 	return readHedged(ctx, m, func(ctx context.Context, member pb.KVClient) (*pb.RangeResponse, error) {
 		return member.Range(ctx, request)
 	})
 }
 
+// Txn hedges a read. It sends a write once, to the preferred member: see shard.update.
 func (m *memberSet) Txn(ctx context.Context, request *pb.TxnRequest, _ ...grpc.CallOption) (*pb.TxnResponse, error) {
-	call := func(ctx context.Context, member pb.KVClient) (*pb.TxnResponse, error) {
-		return member.Txn(ctx, request)
-	}
 	if isReadOnly(request.Success) && isReadOnly(request.Failure) {
-		return readHedged(ctx, m, call)
+		return readHedged(ctx, m, func(ctx context.Context, member pb.KVClient) (*pb.TxnResponse, error) {
+			return member.Txn(ctx, request)
+		})
 	}
-	return writeOnce(ctx, m, call)
-}
-
-func (m *memberSet) Put(ctx context.Context, request *pb.PutRequest, _ ...grpc.CallOption) (*pb.PutResponse, error) {
-	return writeOnce(ctx, m, func(ctx context.Context, member pb.KVClient) (*pb.PutResponse, error) {
-		return member.Put(ctx, request)
-	})
-}
-
-func (m *memberSet) DeleteRange(ctx context.Context, request *pb.DeleteRangeRequest, _ ...grpc.CallOption) (*pb.DeleteRangeResponse, error) {
-	return writeOnce(ctx, m, func(ctx context.Context, member pb.KVClient) (*pb.DeleteRangeResponse, error) {
-		return member.DeleteRange(ctx, request)
-	})
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	member := m.preferred.Load()
+	response, err := pb.NewKVClient(m.connections[member]).Txn(ctx, request)
+	if err != nil && isTransient(err) {
+		m.preferred.CompareAndSwap(member, (member+1)%int32(len(m.connections)))
+		err = m.newUnavailableError(err)
+	}
+	return response, err
 }
 
 func isReadOnly(operations []*pb.RequestOp) bool {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/sovira/vodstore/internal/wait"
@@ -49,7 +50,7 @@ type change struct {
 func (s *shard) update(ctx context.Context, prepare func(context.Context) (*change, error)) error {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	writeTimeout := firstWriteTimeout
+	writeTimeout, isOverQuota := firstWriteTimeout, false
 	for delay := time.Millisecond; ; delay = min(2*delay, maxConflictDelay) {
 		next, err := prepare(ctx)
 		if err != nil || next == nil {
@@ -63,6 +64,11 @@ func (s *shard) update(ctx context.Context, prepare func(context.Context) (*chan
 		cancelWrite()
 		if err == nil && response.Succeeded {
 			return nil
+		}
+		// etcd applies the write that exceeds its quota and still returns an error.
+		if errors.Is(err, rpctypes.ErrNoSpace) && !isOverQuota {
+			isOverQuota = true
+			continue
 		}
 		if err != nil && !errors.Is(err, ErrUnavailable) {
 			return fmt.Errorf("write to catalog shard %d: %w", s.index, err)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/sovira/vodstore/internal/catalog"
 	"github.com/sovira/vodstore/internal/catalog/catalogtest"
@@ -65,18 +66,25 @@ func TestUnknownOutcomes(t *testing.T) {
 	t.Run("commit applied, then overwritten", func(t *testing.T) {
 		first, second := catalogtest.NewRecord("a", 1), catalogtest.NewRecord("a", 1)
 		require.NoError(t, client.BeginUpload(ctx, first.Reference(), first.Homes[:]))
-		client.InterceptNextWrite(func(send func() bool) {
+		client.InterceptNextWrite(catalog.ErrUnavailable, func(send func() bool) {
 			require.True(t, send())
 			require.NoError(t, catalogtest.Commit(ctx, other, second))
 		})
 		require.NoError(t, client.CommitUpload(ctx, first, time.Hour))
 		requireCurrent(t, client, second)
 	})
+	t.Run("commit applied, but over the quota", func(t *testing.T) {
+		record := catalogtest.NewRecord("quota", 1)
+		require.NoError(t, client.BeginUpload(ctx, record.Reference(), record.Homes[:]))
+		client.InterceptNextWrite(rpctypes.ErrGRPCNoSpace, func(send func() bool) { require.True(t, send()) })
+		require.NoError(t, client.CommitUpload(ctx, record, time.Hour))
+		requireCurrent(t, client, record)
+	})
 	t.Run("commit delayed beyond its retry and a delete", func(t *testing.T) {
 		record := catalogtest.NewRecord("b", 1)
 		require.NoError(t, client.BeginUpload(ctx, record.Reference(), record.Homes[:]))
 		var sendDelayed func() bool
-		client.InterceptNextWrite(func(send func() bool) { sendDelayed = send })
+		client.InterceptNextWrite(catalog.ErrUnavailable, func(send func() bool) { sendDelayed = send })
 		require.NoError(t, client.CommitUpload(ctx, record, time.Hour))
 		require.NoError(t, client.DeleteVideo(ctx, record.ID))
 		require.False(t, sendDelayed())
@@ -84,7 +92,7 @@ func TestUnknownOutcomes(t *testing.T) {
 	t.Run("commit delayed beyond an abort", func(t *testing.T) {
 		record := catalogtest.NewRecord("c", 1)
 		require.NoError(t, client.BeginUpload(ctx, record.Reference(), record.Homes[:]))
-		client.InterceptNextWrite(func(send func() bool) {
+		client.InterceptNextWrite(catalog.ErrUnavailable, func(send func() bool) {
 			require.NoError(t, other.AbortUpload(ctx, record.Reference()))
 			require.False(t, send())
 		})
@@ -94,7 +102,7 @@ func TestUnknownOutcomes(t *testing.T) {
 		t.Run(id+", then uploaded again", func(t *testing.T) {
 			first, second := catalogtest.NewRecord(id, 1), catalogtest.NewRecord(id, 1)
 			require.NoError(t, catalogtest.Commit(ctx, other, first))
-			client.InterceptNextWrite(func(send func() bool) {
+			client.InterceptNextWrite(catalog.ErrUnavailable, func(send func() bool) {
 				require.Equal(t, isApplied, isApplied && send())
 				require.NoError(t, catalogtest.Commit(ctx, other, second))
 			})
