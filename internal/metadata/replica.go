@@ -18,7 +18,10 @@ import (
 	"github.com/sovira/vodstore/internal/wait"
 )
 
-const statusTimeout = time.Second
+const (
+	statusTimeout     = time.Second
+	catchUpRetryDelay = 10 * time.Millisecond
+)
 
 // replica is this member's part of one shard.
 type replica struct {
@@ -27,6 +30,8 @@ type replica struct {
 	files      *replicaFiles
 	logger     *slog.Logger
 	server     atomic.Pointer[etcdserver.EtcdServer] // nil unless etcd is running
+	// isCaughtUp is set once the running replica has applied the commits from before its start.
+	isCaughtUp atomic.Bool
 	// previousRevision is the revision at the shard's previous turn for compaction.
 	previousRevision int64
 
@@ -61,13 +66,15 @@ func (r *replica) getStatus() control.ShardStatus {
 	r.mutex.Unlock()
 	if server := r.server.Load(); server != nil {
 		leader := server.Leader()
-		status.HasLeader, status.IsLeader = leader != 0, leader == server.MemberID()
+		status.HasLeader, status.IsLeader = leader != 0 && r.isCaughtUp.Load(), leader == server.MemberID()
 		status.AppliedIndex, status.DatabaseBytes = server.AppliedIndex(), server.Backend().Size()
 		switch {
 		case status.IsLeader:
 			status.Detail = "leader"
 		case status.HasLeader:
 			status.Detail = "follower"
+		case leader != 0:
+			status.Detail = "catching up"
 		default:
 			status.Detail = "no leader"
 		}
@@ -90,6 +97,16 @@ func (r *replica) run(ctx context.Context) error {
 		return err
 	}
 	return r.serve(ctx)
+}
+
+// waitUntilCaughtUp repeats a linearizable read, which waits for every earlier commit.
+func (r *replica) waitUntilCaughtUp(ctx context.Context, server *etcdserver.EtcdServer) {
+	for server.LinearizableReadNotify(ctx) != nil {
+		if !wait.Sleep(ctx, catchUpRetryDelay) {
+			return
+		}
+	}
+	r.isCaughtUp.Store(true)
 }
 
 // prepareFiles follows decideStart until the files are safe to use or ctx ends.

@@ -82,6 +82,7 @@ func (r *replica) serve(ctx context.Context) error {
 
 	r.server.Store(server)
 	defer r.server.Store(nil)
+	go r.waitUntilCaughtUp(ctx, server)
 	r.logger.Info("serving", "revision", server.KV().Rev())
 	checkTicker, compactionTimer := time.NewTicker(checkInterval), time.NewTimer(r.getCompactionDelay(time.Now()))
 	for {
