@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/sovira/vodstore/internal/cluster"
 	"github.com/sovira/vodstore/internal/control"
@@ -50,6 +51,8 @@ type member struct {
 	node     *node.Node
 	index    int // in node.Credentials.Members
 	replicas []*replica
+	// copySlots limits the shards that this member copies at one time.
+	copySlots *semaphore.Weighted
 	// forcedUntil is the end of a forced recovery, in Unix nanoseconds.
 	forcedUntil atomic.Int64
 }
@@ -64,7 +67,7 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
-	self := &member{config: config, node: process}
+	self := &member{config: config, node: process, copySlots: semaphore.NewWeighted(maxConcurrentCopies)}
 	if self.index, err = findMember(process.Credentials, config.Name); err != nil {
 		return err
 	}
@@ -97,6 +100,10 @@ func Run(ctx context.Context, config Config) error {
 			return nil
 		})
 	}
+	group.Go(func() error {
+		wait.Repeat(ctx, balanceInterval, func() { self.balanceLeaders(ctx) })
+		return nil
+	})
 	wait.Repeat(ctx, readinessCheckInterval, func() { process.Ready.Store(self.getStatus().IsServing()) })
 	return group.Wait()
 }

@@ -21,6 +21,8 @@ const (
 	probeTimeout = 2 * time.Second
 	// transferStallTimeout ends a transfer whose other side is paused or cut off.
 	transferStallTimeout = 5 * time.Second
+	// maxConcurrentCopies bounds the load on the serving members, and the disk space of the copies.
+	maxConcurrentCopies = 2
 )
 
 // serveSnapshot commits a probe and then sends the shard's database, which has applied the probe.
@@ -51,6 +53,10 @@ func (m *member) serveSnapshot(writer http.ResponseWriter, request *http.Request
 
 // copyFrom replaces the replica by a snapshot that source takes after a probe.
 func (r *replica) copyFrom(ctx context.Context, source credentials.Member) error {
+	if err := r.member.copySlots.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer r.member.copySlots.Release(1)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	stallTimer := time.AfterFunc(transferStallTimeout, cancel)

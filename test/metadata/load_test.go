@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	mathrand "math/rand/v2"
+	"net"
 	"slices"
 	"sync"
 	"time"
@@ -17,8 +18,9 @@ import (
 )
 
 const (
-	startsPerSecond  = 3000
-	commitsPerSecond = 100
+	startsPerSecond     = 3000
+	commitsPerSecond    = 100
+	handshakesPerSecond = 30
 	// latencyTarget is the limit of the lookups' 99th percentile.
 	latencyTarget = 25 * time.Millisecond
 )
@@ -46,14 +48,14 @@ func (l *loadGenerator) measure(name string, operation func()) {
 		l.isConnected = true
 	}
 	startedAt := time.Now()
-	lookups, uploads := l.run(operation)
-	fmt.Printf("%s: %.1f s\n  lookups: %s\n  slow lookups in each second that has over 1%%: %s\n  uploads (intent and commit): %s\n",
-		name, time.Since(startedAt).Seconds(), lookups, lookups.formatSlowSeconds(startedAt), uploads)
+	lookups, uploads, roundTrips := l.run(operation)
+	fmt.Printf("%s: %.1f s\n  lookups: %s\n  slow lookups in each second that has over 1%%: %s\n  uploads (intent and commit): %s\n  network round trips: %s\n",
+		name, time.Since(startedAt).Seconds(), lookups, lookups.formatSlowSeconds(startedAt), uploads, roundTrips)
 	assert.NoError(l.group.t, lookups.lastErr)
 	assert.NoError(l.group.t, uploads.lastErr)
 }
 
-func (l *loadGenerator) run(operation func()) (lookups, uploads *latencies) {
+func (l *loadGenerator) run(operation func()) (lookups, uploads, roundTrips *latencies) {
 	t := l.group.t
 	running, stop := context.WithCancel(t.Context())
 	var calls sync.WaitGroup
@@ -80,8 +82,17 @@ func (l *loadGenerator) run(operation func()) (lookups, uploads *latencies) {
 	uploads = generate(commitsPerSecond, func(client *catalog.Catalog) error {
 		return catalogtest.Commit(t.Context(), client, catalogtest.NewRecord(rand.Text(), lostServer+1))
 	})
+	// The kernel answers a TCP handshake, so this shows the network's part of the latency.
+	roundTrips = generate(handshakesPerSecond, func(*catalog.Catalog) error {
+		members := l.group.identity.Members
+		connection, err := net.DialTimeout("tcp", members[mathrand.IntN(len(members))].Address, time.Second)
+		if err != nil {
+			return err
+		}
+		return connection.Close()
+	})
 	operation()
-	return lookups, uploads
+	return lookups, uploads, roundTrips
 }
 
 // latencies collects the outcomes of calls.

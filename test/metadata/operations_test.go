@@ -166,6 +166,7 @@ func TestRestartClearsQuotaAlarm(t *testing.T) {
 		&pb.AlarmRequest{Action: pb.AlarmRequest_ACTIVATE, MemberID: status.Header.MemberId, Alarm: pb.AlarmType_NOSPACE})
 	require.NoError(t, err)
 	require.ErrorContains(t, catalogtest.Commit(t.Context(), g.client, catalogtest.NewRecord("refused", 1)), "database space exceeded")
+	require.ErrorContains(t, g.client.DeleteVideo(t.Context(), records[0].ID), "database space exceeded") // it writes a retirement
 	g.requireVideos(records)
 	g.startAndWait(follower)
 	g.waitUntil(waitTimeout, "the alarm is cleared", func([]metadata.Status) bool { return g.readMetric(leader, "alarms")[0] == 0 })
@@ -186,4 +187,21 @@ func TestShardListenersRequireClientCertificate(t *testing.T) {
 		require.ErrorContains(t, err, "certificate required")
 		connection.Close()
 	}
+}
+
+func TestLeadershipReturnsToRestartedMember(t *testing.T) {
+	t.Parallel()
+	g := startMemberGroup(t, 3, 3)
+	stop := g.startWorkload()
+	g.kill(0)
+	g.waitUntil(waitTimeout, "the other members lead all shards", func(statuses []metadata.Status) bool {
+		return countLedShards(statuses[1])+countLedShards(statuses[2]) == 3
+	})
+	g.startAndWait(0)
+	g.waitUntil(waitTimeout, "each member leads one shard", func(statuses []metadata.Status) bool {
+		return !slices.ContainsFunc(statuses, func(status metadata.Status) bool { return countLedShards(status) != 1 })
+	})
+	result := stop()
+	require.Zero(t, result.unavailableCount)
+	g.requireVideos(result.acknowledged)
 }
