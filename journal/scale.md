@@ -45,7 +45,7 @@ The first attempt, with 2-core gateways and 3-core storage machines, carried 310
 machines at 90%, and was stopped. With one more core on each, and the cheaper reads of
 [scheduler-wakeups.md](scheduler-wakeups.md), the complete run passed; docs/deployment.md has its figures.
 
-Seen and not fixed:
+Seen in that run:
 
 - **A new leader overestimates demand.** Its first status showed 202,000 segments/s instead of 85,000,
   and admission refused 124 of the premiere's starts in the next seconds. The gateways' first report
@@ -59,3 +59,38 @@ Wrong guess: that `least-loaded` would collapse under a premiere of 14 times its
 Coalescing of concurrent reads, which every policy has, absorbs most of it, since the queues hold each
 read for seconds. Its premiere audience hardly stalled (9 viewers) but started late; the 5,880 others who
 stalled were watching other videos.
+
+## The refusals after an election
+
+The guess above was wrong. The 202,000 segments/s and the 124 refusals were two unrelated faults.
+
+- **The rate was a display error.** The playback counters covered the whole time without a leader, and were divided by
+  the demand tracker's interval, which restarts after 5 s. The planner never saw that number. The status now uses a
+  gateway's first report only as the start of the window.
+- **The refusals came from unknown positions.** Step 1 of a term asks for placements, step 2 has them and allocates the
+  positions, and only step 3 fills those. In step 2 the premiere's rate was therefore spread evenly over its 20 minutes,
+  most of which have no extra copies, so its home servers looked saturated and its budget was 0 for one plan. Positions
+  are now allocated when a placement with extra copies arrives.
+
+| Refused starts after the leader is killed | Before | After |
+| --- | --- | --- |
+| Simulation, 200 servers (`TestElectionDuringCrowdRefusesNoStart`) | 44 | 0 |
+| 96 processes, `premiere.yaml` at load 0.78 with a 20-minute video and a kill at 90 s; seeds 5, 6, 7 | 7, 1, 4 | 0, 0, 0 |
+
+The two faults appeared in the same second, which made one look like the cause of the other.
+
+## The controller's CPU
+
+`BenchmarkControlPlane` had shown 1.8-2.0 cores on an overloaded machine, and shows 1.38 on eight idle cores. But its
+simulated gateways reported a video only in the second in which it was read, whereas real ones report every playing
+video each second. With four times the entries it is 1.46 cores and 1.2 GB:
+
+| Part | Cores |
+| --- | --- |
+| Planner step | 0.49 |
+| Polling 70 gateways, 83% of it decoding 300,000 entries | 0.29 |
+| Polling 1,800 storage nodes, without net/http's own goroutines | 0.19 |
+| Connections, scheduler, garbage collection | 0.42 |
+
+A hand-written encoding of the entries could save about 0.2 cores. It was not built, since the limit of 2 is met and
+the path is not critical.
