@@ -21,6 +21,8 @@ const (
 	limitStep       = 1.08
 	lowSpareUse     = 0.6
 	highSpareUse    = 0.75
+	// Beyond tasksPerSpareChannel, tasks only queue at the busiest servers, and none finishes.
+	tasksPerSpareChannel = 4
 	// minPullsPerSource is the least number of copies that are read directly from a draining node.
 	minPullsPerSource = 2
 )
@@ -50,7 +52,7 @@ func (t *taskLimiter) update(view *fleetView, runningCount int) int {
 	case usedChannels < lowSpareUse*spareChannels:
 		t.limit *= limitStep
 	}
-	t.limit = min(max(t.limit, channelCount/channelsPerTask, minTaskLimit), float64(pullsPerTarget*view.upCount), maxTaskLimit)
+	t.limit = min(max(min(t.limit, tasksPerSpareChannel*spareChannels), channelCount/channelsPerTask, minTaskLimit), float64(pullsPerTarget*view.upCount), maxTaskLimit)
 	t.adjustedAt = view.createdAt
 	return int(t.limit)
 }

@@ -85,7 +85,7 @@ func TestTaskLimitFollowsTheUseOfSpareCapacity(t *testing.T) {
 	}
 	require.InDelta(t, 38, runSeconds(60, 0.5), 2, "18 operations a second need 36 tasks")
 	require.Equal(t, 12, runSeconds(60, 5), "it falls to its lower bound")
-	require.Equal(t, 48*pullsPerTarget, runSeconds(60, 0), "it is bounded when something else is the bottleneck")
+	require.Equal(t, 57, runSeconds(60, 0), "14.4 spare channels bound it when something else is the bottleneck")
 }
 
 func TestProgressEstimatesTheRemainingTime(t *testing.T) {
