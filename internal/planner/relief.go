@@ -15,6 +15,8 @@ const (
 	reliefUtilization, reliefGap = 0.88, 0.07
 	// reliefPaybackSeconds is the time in which it must save its source the reads that it costs.
 	reliefPaybackSeconds = 120
+	// overloadedSourceSeconds of copying are allowed on a server whose viewers would otherwise stall.
+	overloadedSourceSeconds = 10
 	// minimumReliefRate keeps single viewers from causing copies.
 	minimumReliefRate = 0.75
 	// maxReliefsPerStep limits a step's CPU time, since each copy needs a new balance.
@@ -52,6 +54,11 @@ func (p *Planner) proposeRelief(balance *optimizer.Balance) (best Proposal, foun
 	}
 	// The reads of a copy delay its source's viewers, by at most the usable part of their buffers.
 	sourceSeconds := slices.Repeat([]float64{p.videos.viewers.getUsableBuffer()}, len(balance.Loads))
+	for node := range sourceSeconds {
+		if balance.GetUtilization(video.NodeID(node)) > 1 {
+			sourceSeconds[node] = max(sourceSeconds[node], overloadedSourceSeconds)
+		}
+	}
 	for _, pending := range p.pending.reliefs {
 		source := pending.Placement.Homes[pending.Copy.Fragment].Node
 		sourceSeconds[source] -= float64(pending.Copy.Range.Count) / max(balance.Capacities[source], 1e-9)
