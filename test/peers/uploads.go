@@ -144,28 +144,35 @@ func (h *harness) encodeFilm(extension string) ([]byte, error) {
 // measureDiskLimit writes and fsyncs as many bytes as the concurrent uploads do, in as many files,
 // with no other work. The result is the upload rate at which an 8+4 code saturates the disk.
 func (h *harness) measureDiskLimit(system string) error {
-	const fileCount, fileBytes, chunkBytes = 2 * maxUploadConnections * video.TotalFragments, fileSegments * largeBytes / video.DataFragments, 256 << 10
+	const fileCount, fileBytes = 2 * maxUploadConnections * video.TotalFragments, fileSegments * largeBytes / video.DataFragments
 	directory, err := os.MkdirTemp(h.directory, "")
 	if err != nil {
 		return err
 	}
-	chunk := getRandomBytes()[:chunkBytes]
 	syscall.Sync()
 	startedAt := time.Now()
-	err = runConcurrently(fileCount, fileCount/2, func(int) error {
-		file, err := os.CreateTemp(directory, "")
-		if err != nil {
-			return err
-		}
-		defer file.Close()
-		for offset := 0; offset < fileBytes && err == nil; offset += chunkBytes {
-			_, err = file.Write(chunk[:min(chunkBytes, fileBytes-offset)])
-			err = errors.Join(err, unix.SyncFileRange(int(file.Fd()), int64(offset), chunkBytes, unix.SYNC_FILE_RANGE_WRITE))
-		}
-		return errors.Join(err, file.Sync())
-	})
+	err = runConcurrently(fileCount, fileCount/2, func(int) error { return writeSyncedFile(directory, fileBytes) })
 	h.add(system, "disk limit of 8+4: MB/s", "%.0f", fileCount*fileBytes/1.5/1e6/time.Since(startedAt).Seconds())
 	err = errors.Join(err, os.RemoveAll(directory))
 	syscall.Sync()
 	return err
+}
+
+// writeSyncedFile uses the fastest method in journal/upload-speed.md: buffered writes that are sent
+// to the disk at once and then evicted.
+func writeSyncedFile(directory string, size int64) error {
+	const chunkBytes, evictionLagBytes = 2 << 20, 4 << 20
+	file, err := os.CreateTemp(directory, "")
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	for offset := int64(0); offset < size && err == nil; offset += chunkBytes {
+		_, err = file.Write(getRandomBytes()[:min(chunkBytes, size-offset)])
+		err = errors.Join(err, unix.SyncFileRange(int(file.Fd()), offset, chunkBytes, unix.SYNC_FILE_RANGE_WRITE))
+		if offset > evictionLagBytes {
+			err = errors.Join(err, unix.Fadvise(int(file.Fd()), 0, offset-evictionLagBytes, unix.FADV_DONTNEED))
+		}
+	}
+	return errors.Join(err, file.Sync())
 }
