@@ -5,6 +5,7 @@ package spool
 
 import (
 	"cmp"
+	"errors"
 	"io"
 	"math"
 	"os"
@@ -46,9 +47,7 @@ func Start(file *os.File, offset int64, body io.Reader, onEnd func()) *Transfer 
 	t := &Transfer{file: file, offset: offset, size: offset, startedAt: time.Now()}
 	t.changed.L = &t.mutex
 	go func() {
-		chunk := buffer.Get(chunkBytes)
-		defer chunk.Release()
-		_, err := io.CopyBuffer((*appender)(t), struct{ io.Reader }{body}, chunk.Bytes())
+		err := t.receive(body)
 		onEnd()
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
@@ -58,15 +57,28 @@ func Start(file *os.File, offset int64, body io.Reader, onEnd func()) *Transfer 
 	return t
 }
 
-type appender Transfer
-
-func (a *appender) Write(data []byte) (int, error) {
-	count, err := a.file.WriteAt(data, a.size) // Only this goroutine changes size.
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	a.size += int64(count)
-	a.changed.Broadcast()
-	return count, err
+// receive writes whole, aligned chunks, which the page cache stores in large folios.
+func (t *Transfer) receive(body io.Reader) error {
+	memory := buffer.Get(chunkBytes)
+	defer memory.Release()
+	for size := t.offset; ; {
+		chunk, length := memory.Bytes()[size%chunkBytes:], 0
+		var readErr error
+		for count := 0; length < len(chunk) && readErr == nil; length += count {
+			count, readErr = body.Read(chunk[length:])
+		}
+		count, err := t.file.WriteAt(chunk[:length], size)
+		size += int64(count)
+		t.mutex.Lock()
+		t.size = size
+		t.changed.Broadcast()
+		t.mutex.Unlock()
+		if err != nil || errors.Is(readErr, io.EOF) {
+			return err
+		} else if readErr != nil {
+			return readErr
+		}
+	}
 }
 
 // waitForSize returns the size once it is at least minSize or final.
