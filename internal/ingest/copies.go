@@ -198,7 +198,7 @@ func (u *upload) sendObjects(ctx context.Context) error {
 		u.sentObjectCount.Add(1)
 		for fragment := range u.targets {
 			if target := &u.targets[fragment]; target.writer != nil && target.err == nil {
-				target.err = target.writer.WriteBlock(blocks.Block(fragment))
+				target.err = target.writer.WriteBlock(blocks.Block(fragment), blocks.Buffer)
 			}
 		}
 		return nil

@@ -160,7 +160,7 @@ func (v *testVideo) uploadFragment(ctx context.Context, target *testNode, fragme
 	}
 	defer writer.Abort()
 	for _, blocks := range v.blocks {
-		if err := writer.WriteBlock(blocks.Block(fragment)); err != nil {
+		if err := writer.WriteBlock(blocks.Block(fragment), blocks.Buffer); err != nil {
 			return err
 		}
 	}

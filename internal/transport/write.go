@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptrace"
 	"strings"
@@ -14,6 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/sovira/vodstore/internal/buffer"
 	"github.com/sovira/vodstore/internal/nonblock"
 )
 
@@ -33,8 +35,20 @@ var (
 
 	errWriteFinished = errors.New("write already committed or aborted")
 
-	writeBatchPool = sync.Pool{New: func() any { return new([]byte) }}
+	writeBatchPool = sync.Pool{New: func() any { return new(writeBatch) }}
 )
+
+// writeBatch is copied frames. The payload of the last one may be in shared memory instead.
+type writeBatch struct {
+	frames, shared []byte
+	owner          *buffer.Buffer
+}
+
+func (b *writeBatch) release() {
+	b.owner.Release()
+	*b = writeBatch{frames: b.frames[:0]}
+	writeBatchPool.Put(b)
+}
 
 // CopyWriter uploads one whole copy. WriteBlock and Commit must be called from one goroutine at a
 // time; Abort may be called from any.
@@ -42,8 +56,8 @@ type CopyWriter struct {
 	ctx         context.Context
 	cancel      context.CancelCauseFunc
 	description string
-	pending     *[]byte
-	batches     chan *[]byte
+	pending     *writeBatch
+	batches     chan *writeBatch
 	committed   chan struct{}
 	missed      atomic.Int32
 }
@@ -53,7 +67,7 @@ type CopyWriter struct {
 func OpenCopyWriter(ctx context.Context, client *http.Client, address string, header CopyHeader) (*CopyWriter, error) {
 	writer := &CopyWriter{
 		description: fmt.Sprintf("write copy %s to %s", header.Key, address),
-		batches:     make(chan *[]byte, 1),
+		batches:     make(chan *writeBatch, 1),
 		committed:   make(chan struct{}),
 	}
 	writer.ctx, writer.cancel = context.WithCancelCause(ctx)
@@ -131,10 +145,11 @@ func (w *CopyWriter) getError() error {
 	return fmt.Errorf("%s: %w", w.description, context.Cause(w.ctx))
 }
 
-// WriteBlock appends the next object's sealed block, which is not retained. It blocks while the
-// node is busy, and fails when the node has failed or stopped responding.
-func (w *CopyWriter) WriteBlock(block []byte) error {
-	if err := w.appendFrame(writeFrameBlock, block); err != nil || len(*w.pending) < writeBatchBytes {
+// WriteBlock appends the next object's sealed block. If owner is not nil, it contains block and may
+// be retained, which saves a copy. WriteBlock blocks while the node is busy, and fails when the
+// node has failed or stopped responding.
+func (w *CopyWriter) WriteBlock(block []byte, owner *buffer.Buffer) error {
+	if err := w.appendFrame(writeFrameBlock, block, owner); err != nil || len(w.pending.frames)+len(w.pending.shared) < writeBatchBytes {
 		return err
 	}
 	return w.sendPending()
@@ -144,7 +159,7 @@ func (w *CopyWriter) WriteBlock(block []byte) error {
 // copy may or may not exist.
 func (w *CopyWriter) Commit(manifest []byte) error {
 	defer w.Abort()
-	if err := w.appendFrame(writeFrameCommit, manifest); err != nil {
+	if err := w.appendFrame(writeFrameCommit, manifest, nil); err != nil {
 		return err
 	}
 	if err := w.sendPending(); err != nil {
@@ -162,7 +177,7 @@ func (w *CopyWriter) Commit(manifest []byte) error {
 // Abort discards an uncommitted copy. It does nothing after Commit.
 func (w *CopyWriter) Abort() { w.cancel(errWriteFinished) }
 
-func (w *CopyWriter) appendFrame(kind byte, payload []byte) error {
+func (w *CopyWriter) appendFrame(kind byte, payload []byte, owner *buffer.Buffer) error {
 	if len(payload) > MaxWriteFrameBytes {
 		w.cancel(fmt.Errorf("frame of %d bytes exceeds the limit of %d", len(payload), MaxWriteFrameBytes))
 	}
@@ -170,9 +185,16 @@ func (w *CopyWriter) appendFrame(kind byte, payload []byte) error {
 		return w.getError()
 	}
 	if w.pending == nil {
-		w.pending = writeBatchPool.Get().(*[]byte)
+		w.pending = writeBatchPool.Get().(*writeBatch)
 	}
-	*w.pending = append(binary.LittleEndian.AppendUint32(append(*w.pending, kind), uint32(len(payload))), payload...)
+	batch := w.pending
+	batch.frames = binary.LittleEndian.AppendUint32(append(batch.frames, kind), uint32(len(payload)))
+	if owner != nil && len(payload) >= writeBatchBytes {
+		owner.Retain()
+		batch.shared, batch.owner = payload, owner
+	} else {
+		batch.frames = append(batch.frames, payload...)
+	}
 	return nil
 }
 
@@ -190,8 +212,8 @@ func (w *CopyWriter) sendPending() error {
 type batchStream struct {
 	writer     *CopyWriter
 	connection atomic.Pointer[nonblock.Conn]
-	batch      *[]byte
-	unread     []byte
+	batch      *writeBatch
+	unread     net.Buffers
 }
 
 // fill makes unread nonempty, with a keep-alive frame if no batch arrives in time.
@@ -200,8 +222,7 @@ func (s *batchStream) fill() error {
 		return nil
 	}
 	if s.batch != nil {
-		*s.batch = (*s.batch)[:0]
-		writeBatchPool.Put(s.batch)
+		s.batch.release()
 		s.batch = nil
 	}
 	select {
@@ -209,9 +230,9 @@ func (s *batchStream) fill() error {
 		if s.batch == nil {
 			return io.EOF
 		}
-		s.unread = *s.batch
+		s.unread = net.Buffers{s.batch.frames, s.batch.shared}
 	case <-time.After(writeKeepAliveInterval):
-		s.unread = []byte{writeFrameKeepAlive, 0, 0, 0, 0}
+		s.unread = net.Buffers{{writeFrameKeepAlive, 0, 0, 0, 0}}
 	case <-s.writer.ctx.Done():
 		return context.Cause(s.writer.ctx)
 	}
@@ -219,17 +240,22 @@ func (s *batchStream) fill() error {
 }
 
 func (s *batchStream) Read(destination []byte) (int, error) {
-	err := s.fill()
-	count := copy(destination, s.unread)
-	s.unread = s.unread[count:]
-	return count, err
+	if err := s.fill(); err != nil {
+		return 0, err
+	}
+	count, _ := s.unread.Read(destination) // Its io.EOF ends only this batch.
+	return count, nil
 }
 
 func (s *batchStream) WriteTo(destination io.Writer) (total int64, err error) {
 	for err = s.fill(); err == nil; err = s.fill() {
-		err := s.connection.Load().Coalesce(min(len(s.unread)+1<<10, maxChunkBytes), nil, func() error {
-			count, err := destination.Write(s.unread)
-			s.unread, total = nil, total+int64(count)
+		size := 1 << 10 // for the headers of chunks and TLS records
+		for _, piece := range s.unread {
+			size += len(piece)
+		}
+		err := s.connection.Load().Coalesce(min(size, maxChunkBytes), nil, func() error {
+			count, err := s.unread.WriteTo(destination)
+			total += count
 			return err
 		})
 		if err != nil {

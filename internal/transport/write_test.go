@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/sovira/vodstore/internal/buffer"
 	"github.com/sovira/vodstore/internal/transport"
 	"github.com/sovira/vodstore/internal/video"
 )
@@ -82,7 +83,9 @@ func (s *writeServer) writeCopy(t *testing.T, blocks ...[]byte) error {
 	}
 	defer writer.Abort()
 	for _, block := range blocks {
-		if err := writer.WriteBlock(block); err != nil {
+		owner := buffer.Copy(block)
+		err := writer.WriteBlock(owner.Bytes(), owner)
+		if owner.Release(); err != nil {
 			return err
 		}
 	}
@@ -123,7 +126,7 @@ func TestAbortedWriteIsNotCommitted(t *testing.T) {
 	sink := &recordingSink{}
 	writer, err := startSinkServer(t, sink, nil).openWriter(t)
 	require.NoError(t, err)
-	require.NoError(t, writer.WriteBlock(make([]byte, 1<<20)))
+	require.NoError(t, writer.WriteBlock(make([]byte, 1<<20), nil))
 	writer.Abort()
 	<-sink.closed
 	require.Nil(t, sink.manifest)
@@ -136,7 +139,7 @@ func TestWriteWaitsForABusyNodeAndAnIdleSender(t *testing.T) {
 	writer, err := startSinkServer(t, sink, nil).openWriter(t)
 	require.NoError(t, err)
 	time.Sleep(6 * time.Second) // Long enough for a keep-alive frame.
-	require.NoError(t, writer.WriteBlock(make([]byte, 16<<20)))
+	require.NoError(t, writer.WriteBlock(make([]byte, 16<<20), nil))
 	require.NoError(t, writer.Commit(nil))
 	<-sink.closed
 	require.Len(t, sink.blocks, 1)
