@@ -5,6 +5,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -27,7 +28,7 @@ func TestReadWaitsForItsRangeAndReportsFailure(t *testing.T) {
 	for cause, expected := range map[error]error{nil: io.ErrUnexpectedEOF, os.ErrDeadlineExceeded: os.ErrDeadlineExceeded} {
 		transfer, sender := startTransfer(t, "abc")
 		go func() {
-			_, err := io.WriteString(sender, "def")
+			_, err := io.WriteString(sender, "def"+strings.Repeat("g", chunkBytes))
 			assert.NoError(t, err)
 		}()
 		destination := make([]byte, 4)
@@ -36,7 +37,7 @@ func TestReadWaitsForItsRangeAndReportsFailure(t *testing.T) {
 		require.Equal(t, "cdef", string(destination))
 		require.NoError(t, transfer.CheckIntegrity())
 		sender.CloseWithError(cause)
-		_, err = transfer.ReadAt(destination, 3)
+		_, err = transfer.ReadAt(destination, chunkBytes+3)
 		require.ErrorIs(t, err, expected)
 	}
 }
