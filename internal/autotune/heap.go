@@ -14,7 +14,7 @@ const (
 	// A process returns its free memory after settlingTime below idleCores.
 	idleCores = 0.1
 	// The memory limit changes in steps of limitStepBytes.
-	limitStepBytes = 16 << 20
+	limitStepBytes = 8 << 20
 )
 
 // The indexes of heapMetrics.
@@ -64,7 +64,7 @@ func (c *heapController) update(usedCores float64) {
 		c.percent = percent
 		debug.SetGCPercent(percent)
 	}
-	if limit := computeMemoryLimit(c.TargetBytes, live+c.getSample(stackMemory)+garbageBytes); c.TargetBytes > 0 && limit != c.limitBytes {
+	if limit := computeMemoryLimit(c.TargetBytes, live+c.getSample(stackMemory)+c.MinGarbageBytes/2); c.TargetBytes > 0 && limit != c.limitBytes {
 		c.limitBytes = limit
 		debug.SetMemoryLimit(int64(limit))
 	}
@@ -85,5 +85,5 @@ func computeGCPercent(liveBytes, garbageBytes uint64) int {
 
 // computeMemoryLimit adds a margin to requiredBytes for fragmentation and the runtime's own data.
 func computeMemoryLimit(targetBytes, requiredBytes uint64) uint64 {
-	return max(targetBytes, ((requiredBytes+requiredBytes/16)/limitStepBytes+1)*limitStepBytes)
+	return max(targetBytes, ((requiredBytes+requiredBytes/32)/limitStepBytes+1)*limitStepBytes)
 }

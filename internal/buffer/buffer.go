@@ -36,7 +36,7 @@ func Get(size int) *Buffer {
 	class, capacity := classifySize(size)
 	var buffer *Buffer
 	if capacity > maxSmallCapacity {
-		buffer = largeBuffers.take(class)
+		buffer = largeBuffers.take(class, capacity)
 	} else {
 		buffer, _ = smallBuffers[class].Get().(*Buffer)
 	}

@@ -7,8 +7,9 @@ import (
 )
 
 const (
-	// maxFreeBytes bounds the large buffers that wait for reuse.
-	maxFreeBytes = 48 << 20
+	// A new buffer replaces free ones of other classes beyond maxSpareBytes, so all buffers together
+	// exceed the peak in use by at most that. Discarding on release would only make garbage.
+	maxSpareBytes = 16 << 20
 	// A buffer that is not reused for one whole trimInterval is left to the garbage collector.
 	trimInterval = time.Second
 )
@@ -25,15 +26,33 @@ type freeList struct {
 	trimScheduled bool
 }
 
-// take returns nil if the class has no buffer.
-func (l *freeList) take(class int) *Buffer {
+// take returns nil if the class has no buffer. The caller then allocates capacity bytes.
+func (l *freeList) take(class, capacity int) *Buffer {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	if len(l.stacks[class].buffers) > 0 {
+		return l.pop(class)
+	}
+	for expectedBytes := max(maxSpareBytes, l.freeBytes-capacity); l.freeBytes > expectedBytes; {
+		l.pop(l.findLargestStack())
+	}
+	return nil
+}
+
+// findLargestStack returns the class with the most free bytes.
+func (l *freeList) findLargestStack() (largest int) {
+	largestBytes := 0
+	for class := range l.stacks {
+		if buffers := l.stacks[class].buffers; len(buffers) > 0 && len(buffers)*buffers[0].Capacity() > largestBytes {
+			largest, largestBytes = class, len(buffers)*buffers[0].Capacity()
+		}
+	}
+	return largest
+}
+
+func (l *freeList) pop(class int) *Buffer {
 	stack := &l.stacks[class]
 	last := len(stack.buffers) - 1
-	if last < 0 {
-		return nil
-	}
 	buffer := stack.buffers[last]
 	stack.buffers, stack.unusedCount = slices.Delete(stack.buffers, last, last+1), min(stack.unusedCount, last)
 	l.freeBytes -= buffer.Capacity()
@@ -43,9 +62,6 @@ func (l *freeList) take(class int) *Buffer {
 func (l *freeList) put(buffer *Buffer) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.freeBytes+buffer.Capacity() > maxFreeBytes {
-		return
-	}
 	stack := &l.stacks[buffer.class]
 	stack.buffers = append(stack.buffers, buffer)
 	l.freeBytes += buffer.Capacity()

@@ -1,10 +1,7 @@
 package gateway
 
 import (
-	"bytes"
-	"io"
 	"net/http"
-	"os"
 	"strconv"
 	"time"
 
@@ -51,71 +48,47 @@ func (b *body) release() {
 		}
 		entry.Release()
 	}
-	b.entries, b.parts = nil, nil
+	b.entries, b.parts, b.size = nil, nil, 0
 }
 
-func (b *body) writeTo(writer io.Writer) error {
-	for _, part := range b.parts {
-		if _, err := writer.Write(part); err != nil {
-			return err
-		}
+// selectRange drops the bytes outside a range.
+func (b *body) selectRange(offset, length int) {
+	parts := b.parts
+	b.parts, b.size = nil, 0
+	for _, part := range parts {
+		skipped := min(offset, len(part))
+		offset, part = offset-skipped, part[skipped:]
+		b.appendBytes(part[:min(len(part), length-b.size)])
 	}
-	return nil
 }
 
 // send answers request, honouring Range and conditional headers.
 func (b *body) send(writer http.ResponseWriter, request *http.Request) {
-	deadline := extendWriteDeadline(writer, b.size)
-	if connection, _ := request.Context().Value(connectionKey{}).(*nonblock.Conn); connection != nil && request.ProtoMajor == 1 {
-		if b.gateway.sendSpilling(request, connection, deadline, func() error { return b.serve(writer, request) }, b.release) != nil {
-			panic(http.ErrAbortHandler) // net/http may believe that it has sent everything.
-		}
+	if header := request.Header; len(header["Range"])+len(header["If-None-Match"])+len(header["If-Match"]) > 0 {
+		_ = serveRange(writer, request, int64(b.size), func(writer http.ResponseWriter, offset, length int64) error {
+			b.selectRange(int(offset), int(length))
+			b.transmit(writer, request)
+			return nil
+		})
 		return
 	}
-	// HTTP/2 responses share their connection, so they spill whole and in advance.
-	if len(b.entries) > 0 && b.gateway.sendingBytes.Load() > maxSendingBytes {
-		// A full spool disk must not fail playback; the response then stays in memory.
-		if file, err := b.spill(); err == nil {
-			defer file.Close()
-			serveContent(writer, request, file)
-			return
-		}
-	}
-	_ = b.serve(writer, request) // An error means that the viewer has gone.
-}
-
-func (b *body) serve(writer http.ResponseWriter, request *http.Request) error {
-	header := request.Header
-	if len(header["Range"])+len(header["If-None-Match"])+len(header["If-Match"]) > 0 {
-		// The wrapper hides ReadFrom, which would bypass the connection's Write.
-		serveContent(struct{ http.ResponseWriter }{writer}, request, bytes.NewReader(b.join()))
-		return nil
-	}
-	// ServeContent would copy the body through a 32 KiB buffer.
 	writer.Header()["Content-Length"] = []string{strconv.Itoa(b.size)}
 	writer.Header()["Accept-Ranges"] = acceptRanges
-	return b.writeTo(writer)
+	b.transmit(writer, request)
 }
 
-func (b *body) join() []byte {
-	if len(b.parts) == 1 {
-		return b.parts[0]
+// transmit writes the body and releases it. A slow viewer holds it only within the bounds of spill.go.
+func (b *body) transmit(writer http.ResponseWriter, request *http.Request) {
+	var err error
+	deadline := extendWriteDeadline(writer, b.size)
+	if connection, _ := request.Context().Value(connectionKey{}).(*nonblock.Conn); connection != nil && request.ProtoMajor == 1 {
+		err = b.transmitOnConnection(writer, connection, request.TLS != nil, deadline)
+	} else {
+		err = b.transmitOnStream(writer)
 	}
-	return bytes.Join(b.parts, nil)
-}
-
-func (b *body) spill() (*os.File, error) {
-	file, err := b.gateway.createSpoolFile()
 	if err != nil {
-		return nil, err
+		panic(http.ErrAbortHandler) // net/http may believe that it has sent everything.
 	}
-	if err := b.writeTo(file); err != nil {
-		file.Close()
-		return nil, err
-	}
-	b.gateway.metrics.spilledResponses.Inc()
-	b.release()
-	return file, nil
 }
 
 func extendWriteDeadline(writer http.ResponseWriter, size int) time.Time {

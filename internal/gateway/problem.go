@@ -25,25 +25,28 @@ func (g *gateway) adapt(handler handlerFunc) http.Handler {
 		if err == nil {
 			err = handler(writer, request)
 		}
-		if err == nil {
-			return
+		if err != nil {
+			g.writeError(writer, request, err)
 		}
-		problem, header := toProblem(err), writer.Header()
-		if request.Context().Err() == nil {
-			g.metrics.recordProblem(problem.Status)
-			if problem.Status == http.StatusInternalServerError {
-				g.node.Logger.Error("request failed", "method", request.Method, "operation", request.Pattern, "error", err)
-			}
-		}
-		if problem.Status == http.StatusServiceUnavailable && header.Get("Retry-After") == "" {
-			header.Set("Retry-After", "1")
-		}
-		for _, name := range []string{"Content-Length", "Content-Range", "Etag"} {
-			header.Del(name)
-		}
-		header.Set("Cache-Control", "no-store")
-		problem.Write(writer)
 	})
+}
+
+func (g *gateway) writeError(writer http.ResponseWriter, request *http.Request, err error) {
+	problem, header := toProblem(err), writer.Header()
+	if request.Context().Err() == nil {
+		g.metrics.recordProblem(problem.Status)
+		if problem.Status == http.StatusInternalServerError {
+			g.node.Logger.Error("request failed", "method", request.Method, "operation", request.Pattern, "error", err)
+		}
+	}
+	if problem.Status == http.StatusServiceUnavailable && header.Get("Retry-After") == "" {
+		header.Set("Retry-After", "1")
+	}
+	for _, name := range []string{"Content-Length", "Content-Range", "Etag"} {
+		header.Del(name)
+	}
+	header.Set("Cache-Control", "no-store")
+	problem.Write(writer)
 }
 
 var statusByError = []struct {

@@ -23,7 +23,7 @@ func (g *gateway) servePublic(ctx context.Context, listener net.Listener) error 
 		return err
 	}
 	server := g.node.NewHTTPServer(handler)
-	server.ConnContext = addConnection
+	server.ConnContext, server.ConnState = addConnection, g.countConnection
 	context.AfterFunc(ctx, func() { g.node.Ready.Store(false) })
 	return node.RunHTTPServer(ctx, server, func() error {
 		if g.config.TLSCertificate == "" {

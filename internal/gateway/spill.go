@@ -10,21 +10,58 @@ import (
 	"time"
 
 	"github.com/sovira/vodstore/internal/nonblock"
+	"github.com/sovira/vodstore/internal/segmentcache"
+)
+
+var (
+	// sendingLimit bounds the objects that responses hold in memory. Beyond it the rest of a
+	// response that has to wait goes to a temporary file, so slow viewers cost disk space instead.
+	sendingLimit = segmentcache.Limit{MaxBytes: 96 << 20, MinBytes: 24 << 20}
+	// Responses older than slowResponseTime spill beyond slowSendingLimit, which leaves the rest
+	// of the memory to fast viewers.
+	slowSendingLimit = segmentcache.Limit{MaxBytes: 32 << 20, MinBytes: 8 << 20}
 )
 
 const (
-	// maxSendingBytes bounds the objects that responses hold in memory. Beyond it the rest of a
-	// response that has to wait goes to a temporary file, so slow viewers cost disk space instead.
-	maxSendingBytes = 96 << 20
-	// Responses older than slowResponseTime spill beyond maxSlowSendingBytes, which leaves the rest
-	// of the memory to fast viewers.
-	slowResponseTime    = 500 * time.Millisecond
-	maxSlowSendingBytes = 32 << 20
-
+	slowResponseTime = 500 * time.Millisecond
 	// coalescedHeaderBytes is the size of the write buffer of net/http.
 	coalescedHeaderBytes = 4 << 10
 	coalescedRecordBytes = 32 << 10
 )
+
+// exceedsSendingLimit reports whether the objects that responses hold are more than limit.
+func (g *gateway) exceedsSendingLimit(limit segmentcache.Limit) bool {
+	return g.sendingBytes.Load() > g.cache.GetLimitBytes(limit)
+}
+
+// endReservations moves the body from the limit on reads to that on responses.
+func (b *body) endReservations() {
+	for _, entry := range b.entries {
+		entry.EndReservation()
+	}
+}
+
+// createSpillFile returns nil if the response may or must stay in memory: a full spool disk must
+// not fail playback.
+func (b *body) createSpillFile() *os.File {
+	if len(b.entries) == 0 || !b.gateway.exceedsSendingLimit(slowSendingLimit) {
+		return nil
+	}
+	file, err := b.gateway.createSpoolFile()
+	if err == nil {
+		b.gateway.metrics.spilledResponses.Inc()
+	}
+	return file
+}
+
+func (g *gateway) countConnection(_ net.Conn, state http.ConnState) {
+	switch state {
+	case http.StateNew:
+		g.cache.Connections.Add(1)
+	case http.StateClosed, http.StateHijacked:
+		g.cache.Connections.Add(-1)
+	}
+}
 
 // connectionKey is the context key of a request's *nonblock.Conn.
 type connectionKey struct{}
@@ -35,22 +72,29 @@ func addConnection(ctx context.Context, connection net.Conn) context.Context {
 
 // spillingSink receives the bytes of one HTTP/1 response below net/http and TLS.
 type spillingSink struct {
-	gateway          *gateway
+	body             *body
 	connection       *nonblock.Conn
 	slowAt, deadline time.Time
 	file             *os.File // the bytes that follow those sent; nil until the response spills
 }
 
-// sendSpilling calls write, which produces the response from memory, and then release. It waits
-// for a slow viewer only after that.
-func (g *gateway) sendSpilling(request *http.Request, connection *nonblock.Conn, deadline time.Time, write func() error, release func()) error {
-	sink := &spillingSink{gateway: g, connection: connection, slowAt: time.Now().Add(slowResponseTime), deadline: deadline}
+// transmitOnConnection writes the whole HTTP/1 response from memory, and releases the body. It
+// waits for a slow viewer only after that.
+func (b *body) transmitOnConnection(writer io.Writer, connection *nonblock.Conn, isEncrypted bool, deadline time.Time) error {
+	sink := &spillingSink{body: b, connection: connection, slowAt: time.Now().Add(slowResponseTime), deadline: deadline}
 	capacity := coalescedHeaderBytes
-	if request.TLS != nil {
+	if isEncrypted {
 		capacity = coalescedRecordBytes
 	}
-	err := connection.Coalesce(capacity, sink.consume, write)
-	release()
+	err := connection.Coalesce(capacity, sink.consume, func() error {
+		for _, part := range b.parts {
+			if _, err := writer.Write(part); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	b.release()
 	return errors.Join(err, sink.sendFile())
 }
 
@@ -59,20 +103,16 @@ func (s *spillingSink) consume(pieces [][]byte) (err error) {
 		if pieces, err = s.sendWhileFast(pieces); err != nil || len(pieces) == 0 {
 			return err
 		}
-		if s.gateway.sendingBytes.Load() > maxSlowSendingBytes {
-			if s.file, err = s.gateway.createSpoolFile(); err == nil {
-				s.gateway.metrics.spilledResponses.Inc()
-			}
-		}
+		s.file = s.body.createSpillFile()
 	}
 	if s.file != nil {
 		if _, err := (*net.Buffers)(&pieces).WriteTo(s.file); err == nil {
 			return nil
 		}
-		// A full spool disk must not fail playback; the response then stays in memory.
-		if err := s.sendFile(); err != nil {
-			return err
-		}
+	}
+	s.body.endReservations()
+	if err := s.sendFile(); err != nil {
+		return err
 	}
 	_, err = s.connection.WriteVector(pieces, true)
 	return err
@@ -80,9 +120,10 @@ func (s *spillingSink) consume(pieces [][]byte) (err error) {
 
 // sendWhileFast returns what is unsent at slowAt or, if the memory is used up, without waiting.
 func (s *spillingSink) sendWhileFast(pieces [][]byte) (unsent [][]byte, err error) {
-	if unsent, err = s.connection.WriteVector(pieces, false); err != nil || len(unsent) == 0 || s.gateway.sendingBytes.Load() > maxSendingBytes {
+	if unsent, err = s.connection.WriteVector(pieces, false); err != nil || len(unsent) == 0 || s.body.gateway.exceedsSendingLimit(sendingLimit) {
 		return unsent, err
 	}
+	s.body.endReservations()
 	_ = s.connection.SetWriteDeadline(s.slowAt) // The write reports a closed connection.
 	if unsent, err = s.connection.WriteVector(unsent, true); errors.Is(err, os.ErrDeadlineExceeded) {
 		err = nil

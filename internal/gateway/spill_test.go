@@ -24,14 +24,15 @@ import (
 )
 
 // startObjectServer serves object from pooled memory, through a small send buffer.
-func startObjectServer(t *testing.T, g *gateway, object []byte, useTLS bool) *httptest.Server {
-	cache := segmentcache.New(0)
+func startObjectServer(t *testing.T, g *gateway, object []byte, protocol string) *httptest.Server {
+	g.cache = segmentcache.New(0)
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		entry, _, err := cache.Get(request.Context(), segmentcache.Key{}, len(object), time.Now(), func() (*buffer.Buffer, error) { return buffer.Copy(object), nil })
+		entry, _, err := g.cache.Get(request.Context(), segmentcache.Key{}, len(object), time.Now(), func() (*buffer.Buffer, error) { return buffer.Copy(object), nil })
 		assert.NoError(t, err)
 		response := body{gateway: g}
 		defer response.release()
 		response.appendSlice(entry, 0, len(object))
+		writer.Header().Set("Content-Type", "video/mp4")
 		response.send(writer, request)
 	}))
 	server.Listener = nonblock.Listener{Listener: server.Listener}
@@ -39,7 +40,7 @@ func startObjectServer(t *testing.T, g *gateway, object []byte, useTLS bool) *ht
 		assert.NoError(t, nonblock.Unwrap(connection).SetWriteBuffer(64<<10))
 		return addConnection(ctx, connection)
 	}
-	if useTLS {
+	if server.EnableHTTP2 = protocol == "h2"; protocol != "http" {
 		server.StartTLS()
 	} else {
 		server.Start()
@@ -51,17 +52,17 @@ func startObjectServer(t *testing.T, g *gateway, object []byte, useTLS bool) *ht
 func TestSlowViewerHoldsNoMemoryAndReceivesEveryByte(t *testing.T) {
 	object := make([]byte, 12<<20+1)
 	rand.Read(object)
-	for _, useTLS := range []bool{false, true} {
-		for _, otherBytes := range []int64{maxSlowSendingBytes, maxSendingBytes} {
+	for _, protocol := range []string{"http", "https", "h2"} {
+		for _, otherBytes := range []int64{slowSendingLimit.MaxBytes, sendingLimit.MaxBytes} {
 			for _, hasSpool := range []bool{true, false} {
-				t.Run(fmt.Sprintf("tls=%t,other_bytes=%d,spool=%t", useTLS, otherBytes, hasSpool), func(t *testing.T) {
+				t.Run(fmt.Sprintf("%s,other_bytes=%d,spool=%t", protocol, otherBytes, hasSpool), func(t *testing.T) {
 					t.Parallel()
 					g := &gateway{config: Config{SpoolDir: t.TempDir()}, metrics: &metrics{spilledResponses: prometheus.NewCounter(prometheus.CounterOpts{})}}
 					if !hasSpool {
 						g.config.SpoolDir = filepath.Join(g.config.SpoolDir, "missing")
 					}
 					g.sendingBytes.Store(otherBytes)
-					server := startObjectServer(t, g, object, useTLS)
+					server := startObjectServer(t, g, object, protocol)
 					for _, offset := range []int{0, 5000} { // The second request reuses the connection.
 						request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, server.URL, nil)
 						require.NoError(t, err)

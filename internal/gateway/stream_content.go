@@ -7,11 +7,15 @@ import (
 	"github.com/sovira/vodstore/internal/buffer"
 )
 
-// streamContent serves content that can fail. A failure before the first byte is returned, to
-// become the response; a later one aborts the connection.
-func streamContent(writer http.ResponseWriter, request *http.Request, content io.ReadSeeker) error {
-	deferred := &deferredWriter{ResponseWriter: writer}
-	serveContent(deferred, request, content)
+// rangeSender writes length bytes of a representation, starting at offset.
+type rangeSender func(writer http.ResponseWriter, offset, length int64) error
+
+// serveRange evaluates the Range and conditional headers, and calls send if the response has a
+// body. A failure before the first byte is returned, to become the response; a later one aborts
+// the connection. Content-Type must be set.
+func serveRange(writer http.ResponseWriter, request *http.Request, size int64, send rangeSender) error {
+	deferred := &deferredWriter{ResponseWriter: writer, send: send, position: io.NewSectionReader(nil, 0, size)}
+	serveContent(deferred, request, deferred.position)
 	switch {
 	case deferred.err == nil:
 		deferred.sendHeader()
@@ -24,9 +28,13 @@ func streamContent(writer http.ResponseWriter, request *http.Request, content io
 // deferredWriter withholds the status line until the first byte of the body.
 type deferredWriter struct {
 	http.ResponseWriter
-	status int // 0 once sent
-	err    error
+	send     rangeSender
+	position io.ReadSeeker // only seeks
+	status   int           // 0 once sent
+	err      error
 }
+
+func (w *deferredWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
 
 func (w *deferredWriter) WriteHeader(status int) { w.status = status }
 
@@ -39,26 +47,34 @@ func (w *deferredWriter) sendHeader() {
 
 func (w *deferredWriter) Write(data []byte) (int, error) {
 	w.sendHeader()
-	extendWriteDeadline(w.ResponseWriter, len(data))
 	return w.ResponseWriter.Write(data)
 }
 
-// ReadFrom keeps the error that ServeContent discards. It fills each chunk, because the source of
-// a remuxed video consists of many short extents.
-func (w *deferredWriter) ReadFrom(content io.Reader) (count int64, err error) {
-	chunk := buffer.Get(spoolChunkBytes)
-	defer chunk.Release()
-	count, w.err = io.CopyBuffer(struct{ io.Writer }{w}, fullReader{content}, chunk.Bytes())
-	return count, w.err
+// ReadFrom receives the range that ServeContent has selected, and keeps the error that it discards.
+func (w *deferredWriter) ReadFrom(content io.Reader) (int64, error) {
+	offset, _ := w.position.Seek(0, io.SeekCurrent) // The arguments are valid.
+	length := content.(*io.LimitedReader).N
+	w.err = w.send(w, offset, length)
+	return length, w.err
 }
 
-type fullReader struct{ io.Reader }
-
-func (r fullReader) Read(destination []byte) (total int, err error) {
-	for total < len(destination) && err == nil {
-		var count int
-		count, err = r.Reader.Read(destination[total:])
-		total += count
-	}
-	return total, err
+// streamContent serves content that can fail, as serveRange does. It fills each chunk, because the
+// source of a remuxed video consists of many short extents.
+func streamContent(writer http.ResponseWriter, request *http.Request, content *io.SectionReader) error {
+	return serveRange(writer, request, content.Size(), func(writer http.ResponseWriter, offset, length int64) error {
+		chunk := buffer.Get(spoolChunkBytes)
+		defer chunk.Release()
+		for source := io.NewSectionReader(content, offset, length); length > 0; {
+			count, err := io.ReadFull(source, chunk.Bytes()[:min(length, spoolChunkBytes)])
+			if err != nil {
+				return err
+			}
+			extendWriteDeadline(writer, count)
+			if _, err := writer.Write(chunk.Bytes()[:count]); err != nil {
+				return err
+			}
+			length -= int64(count)
+		}
+		return nil
+	})
 }

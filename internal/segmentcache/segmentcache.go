@@ -1,5 +1,5 @@
 // Package segmentcache holds a gateway's decoded objects: a bounded cache with frequency-aware
-// admission, coalescing of concurrent reads, and a bound on the bytes being read.
+// admission, coalescing of concurrent reads, and a bound on the bytes in transit.
 package segmentcache
 
 import (
@@ -13,16 +13,11 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/sovira/vodstore/internal/buffer"
-	"github.com/sovira/vodstore/internal/manifest"
 	"github.com/sovira/vodstore/internal/scheduler"
 	"github.com/sovira/vodstore/internal/video"
 )
 
 const (
-	// maxReadingBytes bounds the objects being read. It is at least one object of any size.
-	maxReadingBytes = manifest.MaxObjectBytes
-	// maxUrgentBytes is a separate bound for urgent reads, which must not wait for prefetches.
-	maxUrgentBytes = 64 << 20
 	// entryOverhead is the memory of a cached entry apart from its buffer.
 	entryOverhead = 256
 	// joinTolerance is how much later than its own deadline a request accepts that of a shared
@@ -50,37 +45,6 @@ const (
 	Queued
 )
 
-// Entry is a verified object. It counts its own references, because a pooled buffer that eviction
-// has released may already belong to another read.
-type Entry struct {
-	buffer     *buffer.Buffer
-	references atomic.Int32
-	// Senders counts the responses that are sending from the entry; it belongs to the caller.
-	Senders atomic.Int32
-}
-
-// Bytes returns the object. It is valid until Release.
-func (e *Entry) Bytes() []byte { return e.buffer.Bytes() }
-
-// Release drops the reference that Get returned.
-func (e *Entry) Release() {
-	if e.references.Add(-1) == 0 {
-		e.buffer.Release()
-	}
-}
-
-func (e *Entry) tryRetain() bool {
-	for {
-		count := e.references.Load()
-		if count == 0 {
-			return false
-		}
-		if e.references.CompareAndSwap(count, count+1) {
-			return true
-		}
-	}
-}
-
 type flight struct {
 	deadline    time.Time
 	startedAt   time.Time
@@ -93,6 +57,9 @@ type flight struct {
 
 // Cache is safe for concurrent use.
 type Cache struct {
+	// Connections is the number of open client connections. The caller maintains it.
+	Connections atomic.Int64
+
 	entries                *otter.Cache[Key, *Entry] // nil when caching is off
 	reading, urgentReading *semaphore.Weighted
 
@@ -103,7 +70,7 @@ type Cache struct {
 // New returns a cache of at most maxBytes. With 0 it only coalesces.
 func New(maxBytes int64) *Cache {
 	cache := &Cache{
-		reading: semaphore.NewWeighted(maxReadingBytes), urgentReading: semaphore.NewWeighted(maxUrgentBytes), flights: map[Key]*flight{},
+		reading: semaphore.NewWeighted(readingLimit.MaxBytes), urgentReading: semaphore.NewWeighted(urgentLimit.MaxBytes), flights: map[Key]*flight{},
 	}
 	if maxBytes > 0 {
 		cache.entries = otter.Must(&otter.Options[Key, *Entry]{
@@ -111,7 +78,7 @@ func New(maxBytes int64) *Cache {
 			Weigher: func(_ Key, entry *Entry) uint32 {
 				return uint32(entry.buffer.Capacity() + entryOverhead)
 			},
-			OnAtomicDeletion: func(event otter.DeletionEvent[Key, *Entry]) { event.Value.Release() },
+			OnAtomicDeletion: func(event otter.DeletionEvent[Key, *Entry]) { event.Value.subtractReferences(cacheReference) },
 			// Evicting in the writer's goroutine keeps the cap strict.
 			Executor: func(task func()) { task() },
 		})
@@ -160,25 +127,24 @@ func (c *Cache) Get(ctx context.Context, key Key, size int, deadline time.Time, 
 }
 
 func (c *Cache) run(ctx context.Context, key Key, size int, own *flight, read func() (*buffer.Buffer, error)) {
-	limit, weight := c.reading, int64(size)
-	if own.deadline.Sub(own.startedAt) <= scheduler.UrgentSlack {
-		limit, weight = c.urgentReading, min(weight, maxUrgentBytes)
-	}
+	limit, weight, err := c.reserveMemory(ctx, size, own.deadline.Sub(own.startedAt) <= scheduler.UrgentSlack)
 	var object *buffer.Buffer
-	err := limit.Acquire(ctx, weight)
 	if err == nil {
-		object, err = read()
-		limit.Release(weight)
+		if object, err = read(); err != nil {
+			limit.Release(weight)
+		}
 	}
 	if err != nil && ctx.Err() != nil {
 		err = errAbandoned
 	}
 	if own.err = err; err == nil {
-		own.entry = &Entry{buffer: object}
+		own.entry = &Entry{buffer: object, limit: limit}
+		own.entry.reservedBytes.Store(weight)
 		own.entry.references.Store(1)
 		if c.entries != nil {
-			own.entry.references.Add(1)
+			own.entry.references.Add(cacheReference)
 			c.entries.Set(key, own.entry)
+			c.entries.CleanUp() // Set leaves the eviction undone if another goroutine holds its lock.
 		}
 	}
 	c.mutex.Lock()

@@ -83,10 +83,14 @@ func TestWaiterRepeatsAnAbandonedRead(t *testing.T) {
 func TestUrgentReadPassesPrefetchesAtTheMemoryLimit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cache, startedAt := New(0), time.Now()
-		go cache.Get(t.Context(), Key{}, maxReadingBytes, startedAt.Add(time.Minute), func() (*buffer.Buffer, error) { //nolint:errcheck // It only holds the limit.
-			time.Sleep(time.Minute)
-			return buffer.Get(1), nil
-		})
+		go func() {
+			entry, _, err := cache.Get(t.Context(), Key{}, int(readingLimit.MaxBytes), startedAt.Add(time.Minute), func() (*buffer.Buffer, error) {
+				time.Sleep(time.Minute)
+				return buffer.Get(1), nil
+			})
+			assert.NoError(t, err)
+			entry.Release()
+		}()
 		synctest.Wait()
 		for _, expected := range []time.Duration{0, time.Minute} {
 			_, err := get(t, t.Context(), cache, 1, expected, 0)
@@ -94,6 +98,28 @@ func TestUrgentReadPassesPrefetchesAtTheMemoryLimit(t *testing.T) {
 			require.Equal(t, expected, time.Since(startedAt))
 		}
 	})
+}
+
+func TestUnsentObjectsCountAgainstALimitThatFallsWithConnections(t *testing.T) {
+	for connections, expectedCount := range map[int64]int{0: 8, 5000: 6, 10_000: 4, 50_000: 4} {
+		synctest.Test(t, func(t *testing.T) {
+			cache, entries := New(1<<20), make(chan *Entry, 20)
+			cache.Connections.Store(connections)
+			for index := range cap(entries) {
+				go func() {
+					entry, _, err := cache.Get(t.Context(), Key{Index: index}, 16<<20, time.Now().Add(time.Minute), func() (*buffer.Buffer, error) { return buffer.Get(1), nil })
+					if err == nil {
+						entries <- entry
+					}
+				}()
+			}
+			for _, finish := range []func(*Entry){(*Entry).Release, (*Entry).EndReservation, (*Entry).Release} {
+				synctest.Wait()
+				require.Len(t, entries, expectedCount)
+				finish(<-entries)
+			}
+		})
+	}
 }
 
 func TestFailedReadIsNotCached(t *testing.T) {

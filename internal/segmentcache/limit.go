@@ -1,0 +1,43 @@
+package segmentcache
+
+import (
+	"context"
+
+	"golang.org/x/sync/semaphore"
+)
+
+// maxCountedConnections is the number of connections that the gateway's memory is planned for.
+const maxCountedConnections = 10_000
+
+// Limit bounds objects in transit. It falls linearly from MaxBytes without connections to MinBytes
+// at maxCountedConnections, which need that memory (journal/gateway-memory.md).
+type Limit struct{ MaxBytes, MinBytes int64 }
+
+var (
+	// readingLimit bounds the objects being read, until their responses end or wait for their viewers.
+	readingLimit = Limit{MaxBytes: 128 << 20, MinBytes: 64 << 20}
+	// urgentLimit is a separate bound for urgent reads, which must not wait for prefetches.
+	urgentLimit = Limit{MaxBytes: 64 << 20, MinBytes: 16 << 20}
+)
+
+// GetLimitBytes returns the value of limit for the current connections.
+func (c *Cache) GetLimitBytes(limit Limit) int64 {
+	return limit.MaxBytes - (limit.MaxBytes-limit.MinBytes)*min(c.Connections.Load(), maxCountedConnections)/maxCountedConnections
+}
+
+// computeWeight scales size to a semaphore of limit.MaxBytes. A larger object takes all of it.
+func (c *Cache) computeWeight(size int, limit Limit) int64 {
+	return min(int64(size)*limit.MaxBytes/c.GetLimitBytes(limit), limit.MaxBytes)
+}
+
+// reserveMemory waits until a read may start.
+func (c *Cache) reserveMemory(ctx context.Context, size int, isUrgent bool) (_ *semaphore.Weighted, weight int64, _ error) {
+	if weight = c.computeWeight(size, readingLimit); !isUrgent {
+		return c.reading, weight, c.reading.Acquire(ctx, weight)
+	}
+	if c.reading.TryAcquire(weight) {
+		return c.reading, weight, nil
+	}
+	weight = c.computeWeight(size, urgentLimit)
+	return c.urgentReading, weight, c.urgentReading.Acquire(ctx, weight)
+}
