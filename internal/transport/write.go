@@ -19,13 +19,8 @@ import (
 	"github.com/sovira/vodstore/internal/nonblock"
 )
 
-const (
-	// writeBatchBytes is the size at which buffered frames are sent.
-	writeBatchBytes = 192 << 10
-	// maxMissedWriteHeartbeats intervals of silence fail a write. Counting intervals instead of
-	// reading the clock keeps a pause of the sender from being blamed on the node.
-	maxMissedWriteHeartbeats = 6
-)
+// writeBatchBytes is the size at which buffered frames are sent.
+const writeBatchBytes = 192 << 10
 
 var (
 	// ErrWriteRefused means that the node is draining, full or not ready, or has deleted the key.
@@ -53,13 +48,14 @@ func (b *writeBatch) release() {
 // CopyWriter uploads one whole copy. WriteBlock and Commit must be called from one goroutine at a
 // time; Abort may be called from any.
 type CopyWriter struct {
-	ctx         context.Context
-	cancel      context.CancelCauseFunc
-	description string
-	pending     *writeBatch
-	batches     chan *writeBatch
-	committed   chan struct{}
-	missed      atomic.Int32
+	ctx          context.Context
+	cancel       context.CancelCauseFunc
+	description  string
+	pending      *writeBatch
+	batches      chan *writeBatch
+	committed    chan struct{}
+	node         *nodeLiveness
+	writeSilence atomic.Int32
 }
 
 // OpenCopyWriter returns once the node at address has accepted the copy. ctx bounds the whole
@@ -69,9 +65,13 @@ func OpenCopyWriter(ctx context.Context, client *http.Client, address string, he
 		description: fmt.Sprintf("write copy %s to %s", header.Key, address),
 		batches:     make(chan *writeBatch, 1),
 		committed:   make(chan struct{}),
+		node:        acquireLiveness(address),
 	}
 	writer.ctx, writer.cancel = context.WithCancelCause(ctx)
-	go writer.watchHeartbeats()
+	go func() {
+		defer releaseLiveness(address)
+		writer.watchHeartbeats()
+	}()
 	body, err := writer.sendRequest(client, "https://"+address+WriteCopyPath+"?"+header.encodeQuery())
 	if err != nil {
 		writer.cancel(err)
@@ -104,26 +104,11 @@ func readWriteFailure(body io.Reader) string {
 	return strings.TrimSpace(text)
 }
 
-func (w *CopyWriter) watchHeartbeats() {
-	ticker := time.NewTicker(WriteHeartbeatInterval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-w.ctx.Done():
-			return
-		case <-ticker.C:
-			if w.missed.Add(1) >= maxMissedWriteHeartbeats {
-				w.cancel(ErrWriteTimeout)
-			}
-		}
-	}
-}
-
 func (w *CopyWriter) readStatuses(body io.ReadCloser) {
 	defer body.Close()
 	var status [1]byte
 	for {
-		w.missed.Store(0)
+		w.recordStatus()
 		if _, err := io.ReadFull(body, status[:]); err != nil {
 			w.cancel(fmt.Errorf("read status: %w", err))
 			return

@@ -161,6 +161,23 @@ func TestWriteFailsOnAPausedNode(t *testing.T) {
 	}
 }
 
+func TestWriteWaitsLongerForANodeThatServesOtherWrites(t *testing.T) {
+	t.Parallel()
+	mux := http.NewServeMux()
+	var openCount atomic.Int32
+	transport.HandleWrites(mux, func(context.Context, transport.CopyHeader) (transport.CopySink, error) {
+		if openCount.Add(1) == 2 {
+			time.Sleep(4 * time.Second)
+		}
+		return &recordingSink{closed: make(chan struct{}, 1)}, nil
+	})
+	server := startWriteServer(t, mux)
+	other, err := server.openWriter(t)
+	require.NoError(t, err)
+	defer other.Abort()
+	require.NoError(t, server.writeCopy(t, []byte("block")))
+}
+
 func TestWriteRejectsAnInvalidHeader(t *testing.T) {
 	server := startSinkServer(t, &recordingSink{}, nil)
 	_, err := transport.OpenCopyWriter(t.Context(), server.Client(), server.Listener.Addr().String(), transport.CopyHeader{VideoID: "../a"})
