@@ -72,7 +72,8 @@ func NewTracker(now func() time.Time) *Tracker {
 	return &Tracker{now: now, id: rand.Uint64(), videos: map[video.Version]*videoCounts{}, intervalStart: start, origin: start}
 }
 
-// RecordRequest counts an object that a viewer requested, whether or not it was cached.
+// RecordRequest counts an object that a viewer requested, whether or not it was cached. An object
+// that a player requests for both video and audio counts once.
 func (t *Tracker) RecordRequest(placement *video.Placement) {
 	t.update(placement, func(counts *videoCounts, _ time.Time) { counts.recentRequests++ })
 }
@@ -126,7 +127,8 @@ func (t *Tracker) RecordRefusal(placement *video.Placement, readRate float64) {
 
 // Activity describes the last seconds of one video on this gateway.
 type Activity struct {
-	// MissRatio is the fraction of its requests that were read from storage; 1 if there were few.
+	// MissRatio is its reads from storage per requested object; 1 if there were few. Without a cache
+	// it reaches 2, when players request the video and the audio of an object separately.
 	MissRatio float64
 	// LastObject is the index of the object that was read last.
 	LastObject int
@@ -149,7 +151,7 @@ func (t *Tracker) GetActivity(placement *video.Placement) Activity {
 	t.update(placement, func(counts *videoCounts, _ time.Time) {
 		const priorMisses, chanceDelays = 2, 5
 		activity = Activity{
-			MissRatio:       min(1, (counts.recentReads+priorMisses)/(counts.recentRequests+priorMisses)),
+			MissRatio:       min(2, (counts.recentReads+priorMisses)/(counts.recentRequests+priorMisses)),
 			LastObject:      counts.lastObject,
 			UrgentFraction:  (t.recentUrgent + 1) / (t.recentReads + 1),
 			DelayedFraction: max(0, t.recentDelayed-chanceDelays) / (t.recentReads + 1),

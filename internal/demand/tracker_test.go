@@ -79,3 +79,17 @@ func TestEstimateViewerRate(t *testing.T) {
 	placement.ObjectCount = 5 * 150
 	assert.InDelta(t, 0.5, EstimateViewerRate(placement), 1e-9)
 }
+
+func TestMissRatioCountsSeparateAudioReads(t *testing.T) {
+	for readsPerObject := range 3 {
+		tracker, now := createTracker()
+		placement := createPlacement()
+		for index := range 100 {
+			tracker.RecordRequest(placement)
+			for range readsPerObject {
+				tracker.RecordRead(placement, index, *now)
+			}
+		}
+		assert.InDelta(t, readsPerObject, tracker.GetActivity(placement).MissRatio, 0.03)
+	}
+}

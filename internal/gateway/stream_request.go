@@ -97,7 +97,9 @@ func (s *streamRequest) setTiming() {
 
 func (s *streamRequest) getObject(index, size int) (*segmentcache.Entry, error) {
 	g, placement := s.gateway, s.version.placement.Load()
-	g.demand.RecordRequest(placement)
+	if s.resource.Rendition == 0 || s.version.layout.Manifest.Package != nil {
+		g.demand.RecordRequest(placement) // The renditions of a remuxed file share each object.
+	}
 	key := segmentcache.Key{Version: placement.Version, Index: index}
 	entry, outcome, err := g.cache.Get(s.request.Context(), key, size, s.timing.deadline, func() (*buffer.Buffer, error) {
 		g.demand.RecordRead(placement, index, s.timing.playedAt)
