@@ -15,7 +15,6 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
-	"github.com/cenkalti/backoff/v5"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/sovira/vodstore/internal/catalog"
@@ -119,13 +118,7 @@ func handleOnLeader[Request, Response any](p *process, procedure control.Procedu
 }
 
 func (p *process) runTerms(ctx context.Context) error {
-	self, err := backoff.Retry(ctx, func() (cluster.Node, error) {
-		self, _, err := p.catalog.RegisterNode(ctx, cluster.Node{Name: p.Name, Role: p.Role, Address: p.Address})
-		if errors.Is(err, catalog.ErrNodeConflict) {
-			err = backoff.Permanent(err)
-		}
-		return self, err
-	}, backoff.WithBackOff(backoff.NewConstantBackOff(200*time.Millisecond)), backoff.WithMaxElapsedTime(0))
+	self, _, err := p.catalog.JoinCluster(ctx, cluster.Node{Name: p.Name, Role: p.Role, Address: p.Address}, p.Logger)
 	if err != nil {
 		return err
 	}

@@ -3,7 +3,6 @@ package gateway
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"sync"
@@ -167,13 +166,9 @@ func newGateway(config Config, process *node.Node, store *catalog.Catalog) *gate
 
 // register makes the gateway known to the controller, retrying while metadata is unavailable.
 func (g *gateway) register(ctx context.Context) error {
-	for ctx.Err() == nil {
-		_, _, err := g.catalog.RegisterNode(ctx, cluster.Node{Name: g.node.Name, Role: cluster.RoleGateway, Address: g.node.Address})
-		if err == nil || errors.Is(err, catalog.ErrNodeConflict) {
-			return err
-		}
-		g.node.Logger.Info("waiting for metadata", "error", err)
-		time.Sleep(200 * time.Millisecond)
+	_, _, err := g.catalog.JoinCluster(ctx, cluster.Node{Name: g.node.Name, Role: cluster.RoleGateway, Address: g.node.Address}, g.node.Logger)
+	if ctx.Err() != nil {
+		return nil
 	}
-	return nil
+	return err
 }

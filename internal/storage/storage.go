@@ -10,7 +10,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cenkalti/backoff/v5"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
@@ -27,9 +26,8 @@ import (
 )
 
 const (
-	registrationTimeout = 5 * time.Second
-	measureInterval     = time.Second
-	probeInterval       = 2 * time.Second
+	measureInterval = time.Second
+	probeInterval   = 2 * time.Second
 	// fileCacheLifetime bounds how long a file that another program has replaced is still served.
 	fileCacheLifetime = 10 * time.Second
 	maxDiskChannels   = 1024
@@ -169,23 +167,10 @@ func (s *server) register(ctx context.Context) (registration cluster.Node, fence
 		return registration, fence, err
 	}
 	defer client.Close()
-	registration, err = backoff.Retry(ctx, func() (registered cluster.Node, err error) {
-		attemptContext, cancel := context.WithTimeout(ctx, registrationTimeout)
-		defer cancel()
-		registered, fence, err = client.RegisterNode(attemptContext, cluster.Node{
-			Name: s.Name, Role: cluster.RoleStorage, Address: s.Address,
-			ID: s.store.GetNodeID(), Zone: s.config.Zone, AllowInjection: s.config.AllowInjection,
-		})
-		if errors.Is(err, catalog.ErrNodeConflict) {
-			err = backoff.Permanent(err)
-		}
-		return registered, err
-	},
-		backoff.WithBackOff(&backoff.ExponentialBackOff{InitialInterval: 100 * time.Millisecond, RandomizationFactor: 0.5, Multiplier: 1.5, MaxInterval: time.Second}),
-		backoff.WithMaxElapsedTime(0),
-		backoff.WithNotify(func(err error, _ time.Duration) { s.Logger.Warn("waiting for the catalog", "error", err) }),
-	)
-	return registration, fence, err
+	return client.JoinCluster(ctx, cluster.Node{
+		Name: s.Name, Role: cluster.RoleStorage, Address: s.Address,
+		ID: s.store.GetNodeID(), Zone: s.config.Zone, AllowInjection: s.config.AllowInjection,
+	}, s.Logger)
 }
 
 // applyRegistration requires the mutex.
