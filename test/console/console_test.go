@@ -10,9 +10,11 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -47,6 +49,7 @@ func TestConsole(t *testing.T) {
 	t.Run("Library", f.testLibrary)
 	t.Run("BuiltInPlayer", func(t *testing.T) { f.testPlayer(t, "built-in", nil) })
 	t.Run("HLSPlayer", func(t *testing.T) { f.testPlayer(t, "hls.js", testbrowser.ReadHLSScript(t)) })
+	t.Run("AudioMenu", f.testAudioMenu)
 	t.Run("VideoPageAndOverview", f.testVideoPageAndOverview)
 	t.Run("Drain", f.testDrain)
 	t.Run("LargeFleet", f.testLargeFleet)
@@ -142,6 +145,36 @@ func (f *fixture) testPlayer(t *testing.T, engine string, hlsScript []byte) {
 	require.Len(t, startTimes, 2, "one refused and one admitted start")
 	require.GreaterOrEqual(t, startTimes[1].Sub(startTimes[0]), 3*time.Second)
 	require.Positive(t, deadlineCount, "segment requests carry CMCD")
+}
+
+func (f *fixture) testAudioMenu(t *testing.T) {
+	arguments := "-f lavfi -i testsrc2=size=160x90:duration=10 -f lavfi -i sine=duration=10 -map 0 -map 1 -map 1 -pix_fmt yuv420p -c:v libx264 -g 50 " +
+		"-c:a:0 aac -c:a:1 libopus -metadata:s:a:0 title=Original -metadata:s:a:1 title=Commentary -f matroska -"
+	clip, err := exec.CommandContext(t.Context(), testcluster.RequireProgram(t, "ffmpeg"), strings.Fields(arguments)...).Output()
+	require.NoError(t, err)
+	record, err := f.client.Upload(t.Context(), "two-codecs", bytes.NewReader(clip), int64(len(clip)), client.UploadOptions{})
+	require.NoError(t, err)
+	hlsScript := testbrowser.ReadHLSScript(t)
+	var hasLoadedCommentary atomic.Bool
+	origin := f.startProxy(t, func(writer http.ResponseWriter, request *http.Request) bool {
+		if strings.HasSuffix(request.URL.Path, "/2/init.mp4") {
+			hasLoadedCommentary.Store(true)
+		}
+		if request.URL.Path != "/assets/hls.min.js" {
+			return false
+		}
+		http.ServeContent(writer, request, "hls.min.js", time.Time{}, bytes.NewReader(hlsScript))
+		return true
+	})
+	browser := testbrowser.NewProcess(t).OpenWindow(t)
+	browser.Do(chromedp.Navigate(origin + "/watch#" + record.PlaybackPath))
+	const video, menu = `document.querySelector("video")`, `document.querySelector("[name=Audio]")`
+	browser.WaitUntil(video + "?.currentTime > 0 && " + menu + `?.value === "Original"`)
+	require.False(t, hasLoadedCommentary.Load())
+	require.False(t, testbrowser.Evaluate[bool](browser, `Boolean(document.querySelector("[name=Quality]"))`), "both variants have the same video")
+	testbrowser.Evaluate[bool](browser, menu+`.value = "Commentary"; `+menu+`.dispatchEvent(new Event("change"))`)
+	browser.WaitUntil(video + ".ended && " + menu + `.value === "Commentary"`)
+	require.True(t, hasLoadedCommentary.Load())
 }
 
 func (f *fixture) testVideoPageAndOverview(t *testing.T) {

@@ -49,12 +49,19 @@ function playWithHls(Hls, video, playlist, menus, signal) {
     menus.querySelector(`[name=${label}]`)?.remove();
     menus.append(menu);
   };
-  hls.on(Hls.Events.MANIFEST_PARSED, (_, { levels }) => levels.length > 1 && addMenu("Quality",
+  hls.on(Hls.Events.MANIFEST_PARSED, (_, { levels }) => new Set(levels.map((level) => level.uri)).size > 1 && addMenu("Quality",
     ["Auto", ...levels.map((level) => (level.height ? `${level.height}p` : `${Math.round(level.bitrate / 1000)} kbit/s`))], 0, (index) => (hls.currentLevel = index - 1)));
+  const selectAudio = (/** @type {string} */ name) => {
+    if (hls.setAudioOption({ name })) return;
+    // The track has another codec. Chromium stalls after that switch unless its buffers are recreated.
+    const wasPlaying = !video.paused;
+    hls.recoverMediaError();
+    if (wasPlaying) video.play().catch(() => {});
+  };
   hls.on(Hls.Events.AUDIO_TRACK_SWITCHED, (_, selected) => {
     // audioTracks would list only the tracks with the current codec. A ladder repeats each name.
     const names = [...new Set(hls.allAudioTracks.map((track) => track.name))];
-    if (names.length > 1) addMenu("Audio", names, names.indexOf(selected.name), (index) => hls.setAudioOption({ name: names[index] }));
+    if (names.length > 1) addMenu("Audio", names, names.indexOf(selected.name), (index) => selectAudio(names[index]));
   });
   hls.attachMedia(video);
   hls.loadSource(playlist.url);
