@@ -26,6 +26,7 @@ paths:
     put:
       operationId: uploadVideo
       summary: Store a video, replacing an earlier version atomically
+      description: Like every PUT and DELETE, it is refused with 400 if it has Content-Range, If-Match or If-None-Match.
       parameters:
         - {name: segment_bytes, in: query, description: Store opaque bytes as a synthetic video with segments of this size., schema: {type: integer, minimum: 1}}
       requestBody:
@@ -174,6 +175,7 @@ paths:
     delete:
       operationId: removeNode
       summary: Remove a drained storage node, or a stopped gateway or controller
+      description: A node in another state gets 409, and a metadata member 400.
       responses:
         "204": {description: The node is removed.}
         default: {$ref: "#/components/responses/Problem"}
@@ -272,8 +274,8 @@ components:
     Problem:
       description: >-
         400 invalid parameter, 401 missing or wrong token, 403 invalid or expired path or injection not allowed,
-        404 not found, 409 wrong state, 413 too large, 415 unsupported format, 422 invalid or empty file,
-        503 try again after Retry-After.
+        404 not found, 409 wrong state, 412 If-Match failed, 413 too large, 415 unsupported format,
+        416 range beyond the end, 422 invalid or empty file, 503 try again after Retry-After.
       content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
 
   schemas:

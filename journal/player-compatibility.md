@@ -1,7 +1,7 @@
 # What hls.js and Chromium need
 
 **Problem.** ffmpeg accepts output that a browser does not, so `test/player` runs both on each of its
-inputs: 54 in ffmpeg and 49 in hls.js 1.7.5. These cases changed the design.
+inputs: 57 in ffmpeg and 52 in hls.js 1.7.5. These cases changed the design.
 
 | Observation | Tried | Result |
 | --- | --- | --- |
@@ -12,6 +12,27 @@ inputs: 54 in ffmpeg and 49 in hls.js 1.7.5. These cases changed the design.
 | A player drops a variant if it lacks any of its codecs | One audio group and variant for each codec | AAC with AC-3 plays in Chromium. ffmpeg lists the video once for each variant |
 | Audio 1 s before the video gives a non-fatal `bufferAppendNoProgress` | Nothing: showing the first frame early would change its time | A warning that this audio is skipped |
 | Matroska rounds times to 1 ms, so AAC frames last 21 or 22 ms | Snap to the codec's frame duration within 1.5 ticks | Chosen. Real gaps are kept |
+
+## Files that no test had used
+
+About 165 further files, from ffmpeg 5.1 and 9.0, were uploaded, downloaded, and played in Chromium from
+the start, the middle and the end. Every download was identical. These cases did not play correctly.
+
+| Observation | Tried | Result |
+| --- | --- | --- |
+| hls.js never starts a transport stream that begins within a GOP, or whose audio leads by over 0.9 s | Start the first segment at the first keyframe | Chosen, with a warning. The source keeps those bytes |
+| hls.js never starts 1 frame a second with B-frames and audio: it waits at the first decode time, 2 s before the first picture | Negative composition offsets | Not built: ffmpeg 5.1 shifted the video of sources that have them |
+| | Decode the first frames 1 ms apart | Chosen. No presentation time changes |
+| With English AAC as the default and German Opus, hls.js plays German: it prefers the codec, and each group had a default | One `DEFAULT=YES` in the whole playlist | Chosen |
+| The console's audio menu lacks the tracks of other codecs | `setAudioOption` | The video never ended |
+| | Also flush the buffers with `currentLevel` | Stalled at 3.3 s with 4.8 s buffered, in a clip of one GOP |
+| | Also recreate the buffers with `recoverMediaError` | Chosen: 6 of 6 runs played to the end |
+
+Reading RFC 8216 beside the output found five attributes that no player had complained about:
+`BANDWIDTH` did not follow section 4.1, `FRAME-RATE` was the average instead of the maximum, `CHANNELS`
+was 2 for mono AAC, `AUTOSELECT` was repeated within a language, and `EXT-X-INDEPENDENT-SEGMENTS` was
+declared for HEVC with open GOPs. All but `AUTOSELECT` are stored in the manifest, so a video that was
+uploaded earlier keeps its old values.
 
 ## Two test failures that were not the server's
 
