@@ -11,8 +11,10 @@ import (
 // servers while others idle. A relief copy duplicates one of those fragments on an idle server. It
 // costs 2 operations a block, against 9 for a repair: see journal/outage-relief.md.
 const (
-	// A relief copy needs a source above reliefUtilization, and a target that is reliefGap lower.
-	reliefUtilization, reliefGap = 0.88, 0.07
+	// A relief copy needs a source that is reliefGap/2 above the fleet's utilization, within the
+	// following bounds, and a target that is reliefGap below the source.
+	reliefGap                                  = 0.07
+	minReliefUtilization, maxReliefUtilization = 0.88, 0.98
 	// reliefPaybackSeconds is the time in which it must save its source the reads that it costs.
 	reliefPaybackSeconds = 120
 	// overloadedSourceSeconds of copying are allowed on a server whose viewers would otherwise stall.
@@ -64,12 +66,13 @@ func (p *Planner) proposeRelief(balance *optimizer.Balance) (best Proposal, foun
 		sourceSeconds[source] -= float64(pending.Copy.Range.Count) / max(balance.Capacities[source], 1e-9)
 	}
 	usedBytes, budget := p.measureExtraBytes()
+	threshold := min(max(sum(balance.Loads)/p.fleet.totalCapacity+reliefGap/2, minReliefUtilization), maxReliefUtilization)
 	var bestGain float64
 	for index, level := range balance.Levels {
 		flow := &balance.Flows[index]
 		state := p.videos.states[flow.Owner]
 		placement, blockCount := state.placement, float64(state.placement.ObjectCount)
-		if level <= reliefUtilization || blockCount == 0 || min(flow.Rate, state.readRate) < max(minimumReliefRate, blockCount/reliefPaybackSeconds) ||
+		if level <= threshold || blockCount == 0 || min(flow.Rate, state.readRate) < max(minimumReliefRate, blockCount/reliefPaybackSeconds) ||
 			!p.fleet.hasHomeDown(placement) || float64(usedBytes+placement.FragmentBytes) > liveFraction*float64(budget) {
 			continue
 		}
@@ -81,7 +84,7 @@ func (p *Planner) proposeRelief(balance *optimizer.Balance) (best Proposal, foun
 			}
 			shiftedRate := min(balance.GetReads(index)[fragment], spareRate)
 			// Among equal gains, the source with the most time to spare is preferred.
-			gain := shiftedRate * (level - reliefUtilization) / blockCount * (1 + 1e-6*sourceSeconds[source]*balance.Capacities[source])
+			gain := shiftedRate * (level - threshold) / blockCount * (1 + 1e-6*sourceSeconds[source]*balance.Capacities[source])
 			if shiftedRate*reliefPaybackSeconds >= blockCount && gain > bestGain {
 				bestGain, found = gain, true
 				best = Proposal{Kind: AddExtra, Placement: placement, Urgent: true, Copy: video.Copy{
