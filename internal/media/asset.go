@@ -15,7 +15,7 @@ import (
 	"github.com/sovira/vodstore/internal/media/track"
 )
 
-// Errors from Open and OpenSynthetic wrap one of these, unless reading the source failed.
+// Errors from Open and OpenSynthetic wrap one of these, unless reading the source failed. Emit may return them too.
 var (
 	// ErrUnsupported is a container or codec that HLS cannot carry (HTTP 415).
 	ErrUnsupported = track.ErrUnsupported
@@ -30,7 +30,7 @@ var errEmpty = fmt.Errorf("%w: the file is empty (0 bytes)", ErrInvalid)
 // Asset is a parsed source. It reads from the source during Emit.
 type Asset struct {
 	// Warnings name each track that is stored but not served, and anything that impairs
-	// playback. The manifest retains them.
+	// playback. They are complete after Emit, and the manifest retains them.
 	Warnings []string
 
 	source io.ReaderAt
@@ -48,12 +48,19 @@ type layout struct {
 	// listExtents returns the source ranges that playback objects contain, as lists that should
 	// each ascend by source offset. It is nil if the objects concatenate to the source.
 	listExtents func() []extentIterator
+	// inspectSamples, unless nil, completes template from the samples' content, after their first emission.
+	inspectSamples func(template *manifest.Manifest) error
+	// isScanDeferred marks a transport stream whose other fields the first Emit sets.
+	isScanDeferred bool
 }
 
 // Emit calls consume for each object in order and returns the manifest. object is valid only
 // during the call. Emit is deterministic and may be repeated. It fails unless the objects
 // reassemble to the source, which a second goroutine verifies meanwhile.
 func (a *Asset) Emit(ctx context.Context, consume func(object []byte) error) (*manifest.Manifest, error) {
+	if a.isScanDeferred {
+		return a.scanAndEmit(ctx, consume)
+	}
 	if a.listExtents == nil {
 		return a.emitObjects(ctx, consume)
 	}
@@ -80,13 +87,12 @@ func (a *Asset) Emit(ctx context.Context, consume func(object []byte) error) (*m
 }
 
 func (a *Asset) emitObjects(ctx context.Context, consume func(object []byte) error) (*manifest.Manifest, error) {
-	m := a.template
-	m.Objects = make([]manifest.Object, 0, len(a.objectSizes))
+	objects := make([]manifest.Object, 0, len(a.objectSizes))
 	emitObject := func(object []byte) error {
 		if err := ctx.Err(); err != nil {
 			return err
 		}
-		m.Objects = append(m.Objects, describeObject(object))
+		objects = append(objects, describeObject(object))
 		return consume(object)
 	}
 	buffer := make([]byte, slices.Max(a.objectSizes))
@@ -100,17 +106,27 @@ func (a *Asset) emitObjects(ctx context.Context, consume func(object []byte) err
 		}
 		totalBytes += int64(size)
 	}
-	if a.listExtents == nil {
-		if totalBytes != a.size {
-			return nil, fmt.Errorf("verify reassembly: objects total %d bytes, expected %d", totalBytes, a.size)
+	if a.inspectSamples != nil {
+		if err := a.inspectSamples(&a.template); err != nil {
+			return nil, err
 		}
-		return &m, nil
+		a.inspectSamples, a.Warnings = nil, a.template.Warnings
 	}
-	err := writeRecipes(a.source, a.size, a.listExtents(), func(recipe []byte, length int) error {
-		m.Windows = append(m.Windows, manifest.Window{Object: len(m.Objects), Length: length})
-		return emitObject(recipe)
-	})
-	return &m, err
+	m := a.template
+	var err error
+	if a.listExtents != nil {
+		err = writeRecipes(a.source, a.size, a.listExtents(), func(recipe []byte, length int) error {
+			m.Windows = append(m.Windows, manifest.Window{Object: len(objects), Length: length})
+			return emitObject(recipe)
+		})
+	} else if totalBytes != a.size {
+		err = fmt.Errorf("verify reassembly: objects total %d bytes, expected %d", totalBytes, a.size)
+	}
+	if err != nil {
+		return nil, err
+	}
+	m.Objects = objects
+	return &m, nil
 }
 
 func describeObject(object []byte) manifest.Object {

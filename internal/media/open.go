@@ -15,6 +15,7 @@ import (
 )
 
 // Open detects the format of source by its content and parses it. A tar archive is a packaged HLS directory.
+// Work that reads all of source is left to Emit where the format allows it.
 func Open(source io.ReaderAt, size int64) (*Asset, error) {
 	if size <= 0 {
 		return nil, errEmpty
@@ -33,7 +34,7 @@ func Open(source io.ReaderAt, size int64) (*Asset, error) {
 	case matroska.HasSignature(header):
 		result, err = layOutMovie(source, size, manifest.FormatMatroska, matroska.Demux)
 	case mpegts.HasSignature(header):
-		result, err = layOutTransportStream(source, size)
+		result, err = openTransportStream(source, size)
 	default:
 		err = describeUnknownFormat(string(header))
 	}

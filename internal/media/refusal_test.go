@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -105,11 +106,11 @@ func isRefusal(err error) bool {
 
 type failingReader struct {
 	io.ReaderAt
-	remainingReads int
+	remainingReads atomic.Int32
 }
 
 func (r *failingReader) ReadAt(buffer []byte, offset int64) (int, error) {
-	if r.remainingReads--; r.remainingReads < 0 {
+	if r.remainingReads.Add(-1) < 0 {
 		return 0, os.ErrClosed
 	}
 	return r.ReaderAt.ReadAt(buffer, offset)
@@ -118,12 +119,13 @@ func (r *failingReader) ReadAt(buffer []byte, offset int64) (int, error) {
 func TestReadFailureIsNotARefusal(t *testing.T) {
 	for name, source := range listSmallSources() {
 		for readCount, isComplete := 0, false; !isComplete; readCount++ {
-			reader := &failingReader{bytes.NewReader(source), readCount}
+			reader := &failingReader{ReaderAt: bytes.NewReader(source)}
+			reader.remainingReads.Store(int32(readCount))
 			asset, err := Open(reader, int64(len(source)))
 			if err == nil {
 				_, err = asset.Emit(t.Context(), func([]byte) error { return nil })
 			}
-			if isComplete = reader.remainingReads >= 0; !isComplete {
+			if isComplete = reader.remainingReads.Load() >= 0; !isComplete {
 				require.ErrorIs(t, err, os.ErrClosed, "%s, read %d", name, readCount)
 				require.False(t, isRefusal(err))
 			}

@@ -63,9 +63,12 @@ func layOutMovie(source io.ReaderAt, size int64, format manifest.Format, demux f
 			result.template.HasDependentSegments = result.template.HasDependentSegments || !video.Samples[current.firstSample].IsSync
 		}
 		movie.WarnAboutSegments(video.Track, video.ToSeconds(longest), result.template.HasDependentSegments)
-		if hasOpenGOP(reader, video.Track) {
-			result.template.HasDependentSegments = true
-			movie.WarnAboutOpenGOP(video.Track)
+		result.inspectSamples = func(template *manifest.Manifest) error {
+			if hasOpenGOP(reader, video.Track) {
+				movie.WarnAboutOpenGOP(video.Track)
+				template.HasDependentSegments, template.Warnings = true, movie.Warnings
+			}
+			return reader.Err()
 		}
 	}
 	result.template.Warnings = movie.Warnings

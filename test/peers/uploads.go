@@ -61,7 +61,7 @@ func (h *harness) measureFileUploads(ctx context.Context, system string, getFile
 
 // compareUploads times each format on a new cluster, and then MinIO, which does not parse files.
 func (h *harness) compareUploads(ctx context.Context) error {
-	for _, format := range []string{"synthetic", "mp4", "ts"} {
+	for _, format := range []string{"synthetic", "ts", "faststart.mp4", "mp4"} {
 		if err := h.measureFormat(ctx, format); err != nil {
 			return fmt.Errorf("%s: %w", format, err)
 		}
@@ -125,13 +125,18 @@ func (h *harness) measureFormat(ctx context.Context, format string) error {
 	return errors.Join(err, os.RemoveAll(running.Directory))
 }
 
-// encodeFilm returns 250 MB of H.264 and AAC at 5 Mbit/s. The index of the MP4 file is at its end.
+// encodeFilm returns 250 MB of H.264 and AAC at 5 Mbit/s. The index of an MP4 file is at its end,
+// unless the extension says faststart.
 func (h *harness) encodeFilm(extension string) ([]byte, error) {
 	clip, film := filepath.Join(h.directory, "clip.mp4"), filepath.Join(h.directory, "film."+extension)
+	join := []string{"-stream_loop", "-1", "-i", clip, "-c", "copy", "-fs", fmt.Sprint(fileSegments * largeBytes)}
+	if strings.HasPrefix(extension, "faststart") {
+		join = append(join, "-movflags", "faststart")
+	}
 	for _, arguments := range [][]string{
 		append(strings.Fields("-f lavfi -i testsrc2=s=1280x720:r=25,noise=alls=20:allf=t -f lavfi -i sine -t 8 "+
 			"-c:v libx264 -preset ultrafast -g 50 -b:v 5M -maxrate 5M -bufsize 5M -c:a aac"), clip),
-		{"-stream_loop", "-1", "-i", clip, "-c", "copy", "-fs", fmt.Sprint(fileSegments * largeBytes), film},
+		append(join, film),
 	} {
 		if err := runCommand("", append([]string{"ffmpeg", "-nostdin", "-v", "error", "-y"}, arguments...)...); err != nil {
 			return nil, err

@@ -73,6 +73,8 @@ func TestRecommendedCommandFixesARefusedFile(t *testing.T) {
 			runFFmpeg(t, directory, strings.NewReplacer("INPUT", f.name, "'", "").Replace(arguments))
 			asset, err := open(filepath.Join(directory, "OUTPUT.mp4"))
 			require.NoError(t, err)
+			_, err = asset.Emit(t.Context(), func([]byte) error { return nil })
+			require.NoError(t, err)
 			require.Empty(t, asset.Warnings)
 		})
 	}

@@ -66,7 +66,8 @@ type scanner struct {
 }
 
 // Scan reads the stream once to find its tables and again for its keyframes, in constant memory.
-func Scan(source io.ReaderAt, size int64) (*Index, error) {
+// onSegment receives the end offset of each segment as soon as that is final.
+func Scan(source io.ReaderAt, size int64, onSegment func(end int64) error) (*Index, error) {
 	if size%packetBytes != 0 {
 		return nil, track.NewInvalidError("the transport stream is truncated: its last packet has %d of %d bytes", size%packetBytes, packetBytes)
 	}
@@ -77,10 +78,26 @@ func Scan(source io.ReaderAt, size int64) (*Index, error) {
 	if s.leading == nil {
 		return nil, track.NewInvalidError("the transport stream has no program map table")
 	}
-	if err := visitPackets(source, size, s.readPacket); err != nil {
+	nextBoundary := 1
+	reportSegments := func(boundaryCount int) (err error) {
+		for ; nextBoundary < boundaryCount && err == nil; nextBoundary++ {
+			err = onSegment(s.Boundaries[nextBoundary].Offset)
+		}
+		return err
+	}
+	if err := visitPackets(source, size, func(p *packet) (isDone bool, err error) {
+		// finish may remove the last boundary.
+		if err := reportSegments(len(s.Boundaries) - 1); err != nil {
+			return false, err
+		}
+		return s.readPacket(p)
+	}); err != nil {
 		return nil, err
 	}
-	return &s.Index, s.finish(size)
+	if err := s.finish(size); err != nil {
+		return nil, err
+	}
+	return &s.Index, reportSegments(len(s.Boundaries))
 }
 
 func (s *scanner) readPacket(p *packet) (isDone bool, err error) {
