@@ -41,7 +41,7 @@ func Copy(ctx context.Context, destination io.Writer, state hash.Hash, source io
 		}
 	}
 	close(chunks)
-	if <-finished; err != nil || readErr == io.EOF { //nolint:errorlint // A wrapped io.EOF is a failure.
+	if <-finished; err != nil || readErr == io.EOF { // A wrapped io.EOF is a failure.
 		return count, err
 	}
 	return count, readErr

@@ -64,8 +64,10 @@ func (t *Transfer) receive(body io.Reader) error {
 	for size := t.offset; ; {
 		chunk, length := memory.Bytes()[size%chunkBytes:], 0
 		var readErr error
-		for count := 0; length < len(chunk) && readErr == nil; length += count {
-			count, readErr = body.Read(chunk[length:])
+		// io.ReadFull would report a short body and a truncated one alike.
+		for length < len(chunk) && readErr == nil {
+			count, err := body.Read(chunk[length:])
+			length, readErr = length+count, err
 		}
 		count, err := t.file.WriteAt(chunk[:length], size)
 		size += int64(count)
