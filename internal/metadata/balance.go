@@ -2,49 +2,66 @@ package metadata
 
 import (
 	"context"
+	"runtime"
 	"time"
 
-	"github.com/sovira/vodstore/internal/control"
+	"github.com/sovira/vodstore/internal/wait"
 )
 
 // balanceInterval separates two transfers of leadership. Each delays one shard's calls briefly.
 const balanceInterval = 2 * time.Second
 
-// balanceLeaders hands one shard to another member if this one leads more than its share. Leaders
-// answer most lookups, and only the shards that a member leads wait for an election when it fails.
+// balanceLeaders makes this member lead its share of the shards, until ctx ends. Leaders answer most
+// lookups, and only the shards that a member leads wait for an election when it fails.
 func (m *member) balanceLeaders(ctx context.Context) {
-	identity := m.node.Credentials.Identity
-	led := listLedShards(m.getStatus())
-	if share := (identity.ShardCount-1)/len(identity.Members) + 1; len(led) <= share {
+	for !m.getStatus().IsServing() {
+		if !wait.Sleep(ctx, balanceInterval) {
+			return
+		}
+	}
+	// Loading leaves garbage. Its collection takes every processor, so it must precede leadership.
+	runtime.GC()
+	wait.Repeat(ctx, balanceInterval, func() { m.takeOverShard(ctx) })
+}
+
+func (m *member) takeOverShard(ctx context.Context) {
+	leaders := make([]int, len(m.replicas))
+	for index, replica := range m.replicas {
+		leaders[index] = replica.findLeader()
+	}
+	shardIndex, isFound := selectShardToLead(leaders, m.index)
+	if !isFound {
 		return
 	}
-	target, isFound := selectTransferTarget(GetStatuses(ctx, m.node.Client, identity), len(led))
-	replica := m.replicas[led[0]]
-	if server := replica.server.Load(); isFound && server != nil {
+	replica := m.replicas[shardIndex]
+	if server := replica.server.Load(); server != nil {
 		ctx, cancel := context.WithTimeout(ctx, m.config.ElectionTimeout)
 		defer cancel()
-		err := server.MoveLeader(ctx, uint64(server.MemberID()), uint64(replica.files.members[target].ID))
-		replica.logger.Info("transfer leadership", "to", identity.Members[target].Name, "error", err)
+		err := server.MoveLeader(ctx, server.Lead(), uint64(server.MemberID())) // Raft forwards it to the leader
+		replica.logger.Info("take over leadership", "error", err)
 	}
 }
 
-// selectTransferTarget returns the member that leads the fewest shards, if that is at least 2 fewer
-// than ledCount. It must serve every shard: loading one takes all its processors.
-func selectTransferTarget(statuses []Status, ledCount int) (target int, isFound bool) {
-	limit := ledCount - 1
-	for index, status := range statuses {
-		if count := len(listLedShards(&status.MemberStatus)); status.Err == nil && status.IsServing() && count < limit {
-			target, isFound, limit = index, true, count
+// findLeader returns the index of the member that leads the shard, or -1.
+func (r *replica) findLeader() int {
+	if server := r.server.Load(); server != nil {
+		for index, member := range r.files.members {
+			if member.ID == server.Leader() {
+				return index
+			}
 		}
 	}
-	return target, isFound
+	return -1
 }
 
-func listLedShards(status *control.MemberStatus) (indexes []int) {
-	for index, shard := range status.Shards {
-		if shard.IsLeader {
-			indexes = append(indexes, index)
+// selectShardToLead takes the leader of each shard, and returns a shard of the member that leads
+// the most, if that is at least 2 more than self leads and every shard has a leader.
+func selectShardToLead(leaders []int, self int) (shardIndex int, isFound bool) {
+	counts := map[int]int{}
+	for index, leader := range leaders {
+		if counts[leader]++; counts[leader] > counts[leaders[shardIndex]] {
+			shardIndex = index
 		}
 	}
-	return indexes
+	return shardIndex, counts[-1] == 0 && counts[leaders[shardIndex]] >= counts[self]+2
 }

@@ -101,7 +101,7 @@ func Run(ctx context.Context, config Config) error {
 		})
 	}
 	group.Go(func() error {
-		wait.Repeat(ctx, balanceInterval, func() { self.balanceLeaders(ctx) })
+		self.balanceLeaders(ctx)
 		return nil
 	})
 	wait.Repeat(ctx, readinessCheckInterval, func() { process.Ready.Store(self.getStatus().IsServing()) })
