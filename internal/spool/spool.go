@@ -126,8 +126,9 @@ func (t *Transfer) ReadAt(destination []byte, offset int64) (int, error) {
 // CheckIntegrity fails if earlier reads may have returned other bytes than the body's. After a
 // failed background write, Linux may drop the page and then read what the disk holds.
 func (t *Transfer) CheckIntegrity() error {
-	// This reports the write errors of the whole file, and starts no write.
-	if err := unix.SyncFileRange(int(t.file.Fd()), 0, 1, unix.SYNC_FILE_RANGE_WAIT_BEFORE); err != nil {
+	// This reports the write errors of the whole file, and starts no write. gVisor lacks the call.
+	err := unix.SyncFileRange(int(t.file.Fd()), 0, 1, unix.SYNC_FILE_RANGE_WAIT_BEFORE)
+	if err != nil && !errors.Is(err, unix.ENOSYS) {
 		return &os.PathError{Op: "write back", Path: t.file.Name(), Err: err}
 	}
 	return nil

@@ -27,16 +27,19 @@ func startTransfer(t *testing.T, prefix string) (*Transfer, *io.PipeWriter) {
 func TestReadWaitsForItsRangeAndReportsFailure(t *testing.T) {
 	for cause, expected := range map[error]error{nil: io.ErrUnexpectedEOF, os.ErrDeadlineExceeded: os.ErrDeadlineExceeded} {
 		transfer, sender := startTransfer(t, "abc")
+		hasRead := make(chan struct{})
 		go func() {
 			_, err := io.WriteString(sender, "def"+strings.Repeat("g", chunkBytes))
 			assert.NoError(t, err)
+			<-hasRead
+			sender.CloseWithError(cause)
 		}()
 		destination := make([]byte, 4)
 		_, err := transfer.ReadAt(destination, 2)
 		require.NoError(t, err)
 		require.Equal(t, "cdef", string(destination))
 		require.NoError(t, transfer.CheckIntegrity())
-		sender.CloseWithError(cause)
+		close(hasRead)
 		_, err = transfer.ReadAt(destination, chunkBytes+3)
 		require.ErrorIs(t, err, expected)
 	}
