@@ -4,11 +4,14 @@ import (
 	"context"
 	"crypto/tls"
 	"maps"
+	"os"
 	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/sovira/vodstore/internal/nonblock"
 )
 
 const (
@@ -84,6 +87,8 @@ func (c *Client) scheduleSend(peer *Peer) {
 	}
 }
 
+var roundInterval, _ = time.ParseDuration(os.Getenv("X_ROUND"))
+
 func (c *Client) sendRequests() {
 	var peers []*Peer
 	for {
@@ -96,8 +101,12 @@ func (c *Client) sendRequests() {
 		c.mutex.Lock()
 		peers, c.unsentPeers = c.unsentPeers, peers[:0]
 		c.mutex.Unlock()
+		startedAt, frameCount := time.Now(), 0
 		for _, peer := range peers {
-			peer.sendFrames()
+			frameCount += peer.sendFrames()
+		}
+		if frameCount >= 2*len(peers) && roundInterval > 0 {
+			nonblock.Sleep(roundInterval - time.Since(startedAt))
 		}
 	}
 }

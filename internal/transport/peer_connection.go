@@ -107,16 +107,16 @@ func (p *Peer) activateConnection(connection *clientConnection, feedback Feedbac
 	}
 }
 
-// sendFrames writes the unsent frames without blocking.
-func (p *Peer) sendFrames() {
+// sendFrames writes the unsent frames without blocking, and returns their number.
+func (p *Peer) sendFrames() (frameCount int) {
 	p.mutex.Lock()
 	connection := p.connection
 	p.scheduled = false
 	if connection == nil || connection.blocked || len(p.unsent) == 0 {
 		p.mutex.Unlock()
-		return
+		return 0
 	}
-	frames := &connection.batch
+	frames, frameCount := &connection.batch, len(p.unsent)/requestFrameSize
 	frames.pieces, p.unsent = append(frames.pieces, append(frames.allocate(len(p.unsent)), p.unsent...)), p.unsent[:0]
 	p.mutex.Unlock()
 
@@ -132,9 +132,10 @@ func (p *Peer) sendFrames() {
 			frames.reset()
 			p.setBlocked(connection, false)
 		}()
-		return
+		return frameCount
 	}
 	frames.reset()
+	return frameCount
 }
 
 func (p *Peer) setBlocked(connection *clientConnection, blocked bool) {
