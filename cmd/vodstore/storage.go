@@ -2,6 +2,9 @@ package main
 
 import (
 	"context"
+	"os"
+	"runtime"
+	"strings"
 	"time"
 
 	"github.com/sovira/vodstore/internal/autotune"
@@ -13,6 +16,10 @@ type storageCommand struct {
 }
 
 func (c *storageCommand) Run(ctx context.Context) error {
+	// Heap profiling keeps 1.4 MB of tables. GODEBUG=memprofilerate=524288 leaves it on.
+	if !strings.Contains(os.Getenv("GODEBUG"), "memprofilerate=") {
+		runtime.MemProfileRate = 0
+	}
 	go autotune.Run(ctx, autotune.Config{Interval: 250 * time.Millisecond, MinGarbageBytes: 8 << 20})
 	return storage.Run(ctx, c.Config)
 }

@@ -6,9 +6,7 @@ package autotune
 import (
 	"context"
 	"math"
-	"os"
 	"runtime"
-	"strconv"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -35,16 +33,6 @@ type Config struct {
 
 // Run tunes the runtime until ctx ends.
 func Run(ctx context.Context, config Config) {
-	role := "X_S"
-	if config.TargetBytes > 0 {
-		role = "X_G"
-	}
-	if os.Getenv(role) == "off" {
-		return
-	}
-	if n, _ := strconv.Atoi(os.Getenv(role)); n > 0 {
-		runtime.GOMAXPROCS(n)
-	}
 	limit := runtime.GOMAXPROCS(0)
 	processors := processorController{maxCount: limit, count: limit}
 	heap := newHeapController(config)

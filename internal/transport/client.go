@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/tls"
 	"maps"
-	"os"
 	"runtime"
 	"slices"
 	"sync"
@@ -18,6 +17,10 @@ const (
 	maintenanceInterval = 100 * time.Millisecond
 	// maxDialsPerInterval paces the dials that no read is waiting for: 250 a second.
 	maxDialsPerInterval = 25
+	// After a round of writes with minBatchFrames requests for each peer, the next one starts
+	// roundInterval later. That saves system calls and wake-ups at both ends (journal/read-cpu.md).
+	minBatchFrames = 2
+	roundInterval  = 600 * time.Microsecond
 )
 
 // ClientConfig configures a Client.
@@ -87,8 +90,6 @@ func (c *Client) scheduleSend(peer *Peer) {
 	}
 }
 
-var roundInterval, _ = time.ParseDuration(os.Getenv("X_ROUND"))
-
 func (c *Client) sendRequests() {
 	var peers []*Peer
 	for {
@@ -105,7 +106,7 @@ func (c *Client) sendRequests() {
 		for _, peer := range peers {
 			frameCount += peer.sendFrames()
 		}
-		if frameCount >= 2*len(peers) && roundInterval > 0 {
+		if frameCount >= minBatchFrames*len(peers) && frameCount > 0 {
 			nonblock.Sleep(roundInterval - time.Since(startedAt))
 		}
 	}

@@ -73,7 +73,7 @@ func enterNamespaces(config options) error {
 		"taskset", "-c", clientCPUs, self}, os.Args[1:]...)
 	if config.Executable == "" {
 		executable := filepath.Join(directory, "vodstore")
-		if err := runCommand("", "go", "build", "-o", executable, "github.com/sovira/vodstore/cmd/vodstore"); err != nil {
+		if err := runCommand("", "env", "CGO_ENABLED=0", "go", "build", "-o", executable, "github.com/sovira/vodstore/cmd/vodstore"); err != nil {
 			return err
 		}
 		arguments = append(arguments, "--executable", executable)
