@@ -17,7 +17,7 @@ const streamChunkBytes = 16 << 10
 // spillingReader reads a body, whose unread part can move to a file between two reads.
 type spillingReader struct {
 	mutex  sync.Mutex
-	body   *body
+	body   *body // nil once closed, because its owner reuses it
 	unread net.Buffers
 	file   *os.File
 }
@@ -53,6 +53,9 @@ func (r *spillingReader) Read(destination []byte) (int, error) {
 func (r *spillingReader) spill() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	if r.body == nil {
+		return
+	}
 	file := r.body.createSpillFile()
 	if file == nil {
 		return
@@ -73,7 +76,8 @@ func (r *spillingReader) spill() {
 func (r *spillingReader) close() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.body.release(); r.file != nil {
+	r.body.release()
+	if r.body = nil; r.file != nil {
 		r.file.Close()
 	}
 }

@@ -86,3 +86,16 @@ func TestSlowViewerHoldsNoMemoryAndReceivesEveryByte(t *testing.T) {
 		}
 	}
 }
+
+func TestLateSpillLeavesTheReusedBodyAlone(t *testing.T) {
+	g := &gateway{config: Config{SpoolDir: t.TempDir()}, cache: segmentcache.New(0), metrics: &metrics{spilledResponses: prometheus.NewCounter(prometheus.CounterOpts{})}}
+	g.sendingBytes.Store(sendingLimit.MaxBytes)
+	response := body{gateway: g}
+	reader := &spillingReader{body: &response}
+	reader.close()
+	entry, _, err := g.cache.Get(t.Context(), segmentcache.Key{}, 4, time.Now(), func() (*buffer.Buffer, error) { return buffer.Copy([]byte("next")), nil })
+	require.NoError(t, err)
+	response.appendSlice(entry, 0, 4)
+	reader.spill()
+	require.Equal(t, [][]byte{[]byte("next")}, response.parts)
+}

@@ -3,8 +3,6 @@ package segmentcache
 import (
 	"sync/atomic"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/sovira/vodstore/internal/buffer"
 )
 
@@ -18,9 +16,11 @@ type Entry struct {
 	references atomic.Int32
 	// Senders counts the responses that are sending from the entry; it belongs to the caller.
 	Senders atomic.Int32
-	// reservedBytes of limit are held for the requests that read the object.
-	limit         *semaphore.Weighted
-	reservedBytes atomic.Int64
+	// While isReserved is set, the entry holds weight of limit.
+	limit      *budget
+	weight     int64
+	isReserved atomic.Bool
+	isExempt   atomic.Bool // EndReservation was called for a current request
 }
 
 // Bytes returns the object. It is valid until Release.
@@ -28,9 +28,26 @@ func (e *Entry) Bytes() []byte { return e.buffer.Bytes() }
 
 // EndReservation lets another read start before Release. The caller must then bound the entry's memory.
 func (e *Entry) EndReservation() {
-	if size := e.reservedBytes.Swap(0); size > 0 {
-		e.limit.Release(size)
+	e.isExempt.Store(true)
+	e.releaseWeight()
+}
+
+func (e *Entry) releaseWeight() {
+	if e.isReserved.Swap(false) {
+		e.limit.release(e.weight)
 	}
+}
+
+// evict drops the cache's reference. An entry that requests still use delays further reads.
+func (e *Entry) evict() {
+	e.limit.overdraw(e.weight)
+	if e.isReserved.Swap(true) {
+		e.limit.release(e.weight)
+	}
+	if e.isExempt.Load() {
+		e.releaseWeight()
+	}
+	e.subtractReferences(cacheReference)
 }
 
 // Release drops the reference that Get returned.
@@ -42,7 +59,8 @@ func (e *Entry) subtractReferences(count int32) {
 		e.buffer.Release()
 	}
 	if remaining%cacheReference == 0 {
-		e.EndReservation()
+		e.isExempt.Store(false)
+		e.releaseWeight()
 	}
 }
 

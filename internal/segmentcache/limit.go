@@ -2,6 +2,7 @@ package segmentcache
 
 import (
 	"context"
+"sync"
 
 	"golang.org/x/sync/semaphore"
 )
@@ -20,6 +21,29 @@ var (
 	urgentLimit = Limit{MaxBytes: 64 << 20, MinBytes: 16 << 20}
 )
 
+// budget is a semaphore that can be overdrawn. Releases repay the overdraft first.
+type budget struct {
+	*semaphore.Weighted
+	mutex     sync.Mutex
+	overdraft int64
+}
+
+func newBudget(limit Limit) *budget { return &budget{Weighted: semaphore.NewWeighted(limit.MaxBytes)} }
+
+func (b *budget) overdraw(weight int64) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.overdraft += weight
+}
+
+func (b *budget) release(weight int64) {
+	b.mutex.Lock()
+	repaid := min(weight, b.overdraft)
+	b.overdraft -= repaid
+	b.mutex.Unlock()
+	b.Release(weight - repaid)
+}
+
 // GetLimitBytes returns the value of limit for the current connections.
 func (c *Cache) GetLimitBytes(limit Limit) int64 {
 	return limit.MaxBytes - (limit.MaxBytes-limit.MinBytes)*min(c.Connections.Load(), maxCountedConnections)/maxCountedConnections
@@ -31,7 +55,7 @@ func (c *Cache) computeWeight(size int, limit Limit) int64 {
 }
 
 // reserveMemory waits until a read may start.
-func (c *Cache) reserveMemory(ctx context.Context, size int, isUrgent bool) (_ *semaphore.Weighted, weight int64, _ error) {
+func (c *Cache) reserveMemory(ctx context.Context, size int, isUrgent bool) (_ *budget, weight int64, _ error) {
 	if weight = c.computeWeight(size, readingLimit); !isUrgent {
 		return c.reading, weight, c.reading.Acquire(ctx, weight)
 	}

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/maypok86/otter/v2"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/sovira/vodstore/internal/buffer"
 	"github.com/sovira/vodstore/internal/scheduler"
@@ -61,7 +60,7 @@ type Cache struct {
 	Connections atomic.Int64
 
 	entries                *otter.Cache[Key, *Entry] // nil when caching is off
-	reading, urgentReading *semaphore.Weighted
+	reading, urgentReading *budget
 
 	mutex   sync.Mutex
 	flights map[Key]*flight
@@ -70,7 +69,7 @@ type Cache struct {
 // New returns a cache of at most maxBytes. With 0 it only coalesces.
 func New(maxBytes int64) *Cache {
 	cache := &Cache{
-		reading: semaphore.NewWeighted(readingLimit.MaxBytes), urgentReading: semaphore.NewWeighted(urgentLimit.MaxBytes), flights: map[Key]*flight{},
+		reading: newBudget(readingLimit), urgentReading: newBudget(urgentLimit), flights: map[Key]*flight{},
 	}
 	if maxBytes > 0 {
 		cache.entries = otter.Must(&otter.Options[Key, *Entry]{
@@ -78,7 +77,7 @@ func New(maxBytes int64) *Cache {
 			Weigher: func(_ Key, entry *Entry) uint32 {
 				return uint32(entry.buffer.Capacity() + entryOverhead)
 			},
-			OnAtomicDeletion: func(event otter.DeletionEvent[Key, *Entry]) { event.Value.subtractReferences(cacheReference) },
+			OnAtomicDeletion: func(event otter.DeletionEvent[Key, *Entry]) { event.Value.evict() },
 			// Evicting in the writer's goroutine keeps the cap strict.
 			Executor: func(task func()) { task() },
 		})
@@ -131,15 +130,15 @@ func (c *Cache) run(ctx context.Context, key Key, size int, own *flight, read fu
 	var object *buffer.Buffer
 	if err == nil {
 		if object, err = read(); err != nil {
-			limit.Release(weight)
+			limit.release(weight)
 		}
 	}
 	if err != nil && ctx.Err() != nil {
 		err = errAbandoned
 	}
 	if own.err = err; err == nil {
-		own.entry = &Entry{buffer: object, limit: limit}
-		own.entry.reservedBytes.Store(weight)
+		own.entry = &Entry{buffer: object, limit: limit, weight: weight}
+		own.entry.isReserved.Store(true)
 		own.entry.references.Store(1)
 		if c.entries != nil {
 			own.entry.references.Add(cacheReference)

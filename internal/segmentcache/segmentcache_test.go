@@ -122,6 +122,24 @@ func TestUnsentObjectsCountAgainstALimitThatFallsWithConnections(t *testing.T) {
 	}
 }
 
+func TestEvictedEntryInUseDelaysReadsUntilItIsReleased(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cache := New(1 << 20)
+		getEntry := func(index int) *Entry {
+			entry, _, err := cache.Get(t.Context(), Key{Index: index}, int(readingLimit.MaxBytes), time.Now().Add(time.Minute), func() (*buffer.Buffer, error) { return buffer.Get(1), nil })
+			assert.NoError(t, err)
+			return entry
+		}
+		getEntry(0).Release()
+		hit, miss, startedAt := getEntry(0), getEntry(1), time.Now()
+		cache.entries.Invalidate(Key{})
+		miss.Release()
+		time.AfterFunc(time.Second, hit.Release)
+		getEntry(2).Release()
+		require.Equal(t, time.Second, time.Since(startedAt))
+	})
+}
+
 func TestFailedReadIsNotCached(t *testing.T) {
 	cache, failure := New(1<<20), errors.New("read failed")
 	_, _, err := cache.Get(t.Context(), Key{}, objectSize, time.Now(), func() (*buffer.Buffer, error) { return nil, failure })
