@@ -15,6 +15,7 @@ import (
 	"github.com/sovira/vodstore/internal/bench/report"
 	"github.com/sovira/vodstore/internal/bench/scenario"
 	"github.com/sovira/vodstore/internal/bench/workload"
+	"github.com/sovira/vodstore/internal/node"
 )
 
 type benchCommand struct {
@@ -43,15 +44,15 @@ func (f *scenarioFlags) loadScenario(override func(*scenario.Scenario)) (*scenar
 }
 
 type localClusterFlags struct {
-	BasePort   int    `default:"20000" help:"First port of the local cluster."`
-	CacheBytes *int64 `help:"Override each gateway's cache size."`
-	TempDir    string `type:"existingdir" help:"Parent of the local cluster's temporary directory. A tmpfs makes the set-up faster."`
-	Executable string `type:"existingfile" help:"Run the nodes from another build of vodstore."`
-	Keep       bool   `help:"Keep the local cluster's data and logs."`
+	BasePort   int            `default:"20000" help:"First port of the local cluster."`
+	CacheBytes *node.ByteSize `help:"Override each gateway's cache size."`
+	TempDir    string         `type:"existingdir" help:"Parent of the local cluster's temporary directory. A tmpfs makes the set-up faster."`
+	Executable string         `type:"existingfile" help:"Run the nodes from another build of vodstore."`
+	Keep       bool           `help:"Keep the local cluster's data and logs."`
 }
 
 func (f *localClusterFlags) getOptions() bench.LocalOptions {
-	return bench.LocalOptions{Executable: f.Executable, Directory: f.TempDir, BasePort: f.BasePort, CacheBytes: f.CacheBytes, Keep: f.Keep}
+	return bench.LocalOptions{Executable: f.Executable, Directory: f.TempDir, BasePort: f.BasePort, CacheBytes: (*int64)(f.CacheBytes), Keep: f.Keep}
 }
 
 type reportFlags struct {
