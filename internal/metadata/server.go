@@ -4,10 +4,8 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"log/slog"
 	"math"
 	"net"
-	"os"
 	"time"
 
 	bolt "go.etcd.io/bbolt"
@@ -19,8 +17,6 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3rpc"
 	"go.etcd.io/etcd/server/v3/features"
-	"go.uber.org/zap"
-	"go.uber.org/zap/zapcore"
 	"golang.org/x/crypto/bcrypt"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/encoding"
@@ -143,16 +139,4 @@ func (r *replica) newServerConfig() config.ServerConfig {
 		WarningApplyDuration:        time.Second,
 		WarningUnaryRequestDuration: time.Second,
 	}
-}
-
-// newEtcdLogger passes etcd's warnings, sampled, or everything at the debug level.
-func (r *replica) newEtcdLogger() *zap.Logger {
-	level := zap.WarnLevel
-	if r.member.config.LogLevel <= slog.LevelDebug {
-		level = zap.InfoLevel
-	}
-	format := zap.NewProductionEncoderConfig()
-	format.TimeKey, format.EncodeTime, format.EncodeLevel = slog.TimeKey, zapcore.RFC3339NanoTimeEncoder, zapcore.CapitalLevelEncoder
-	core := zapcore.NewCore(zapcore.NewJSONEncoder(format), zapcore.Lock(os.Stderr), level)
-	return zap.New(zapcore.NewSamplerWithOptions(core, time.Minute, 5, 0)).With(zap.String("node", r.files.self.Name), zap.Int("shard", r.shardIndex))
 }
