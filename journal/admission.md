@@ -63,12 +63,41 @@ the fault, with no stall in any run (shared):
 | 24 unequal servers | 46 of 63 starts | 0, 0, and 25 in the first 30 s of a third run |
 | 16 equal servers | 0, 9 | 0, 12 |
 
-It needs two servers down. With it allowed for a single pause too, one overload run with 8 s buffers had a stall ratio of 0.0035%;
-without, one run had 0.0004%. Both failed the check of drained viewers (40 and 84 of about 500, shared), which the earlier run of
-that scenario passed (1, quiet VM). The cause was not found; such small buffers have little margin at the limit.
+It needs two servers down. The runs without refusals still lost buffer (0.026 to 0.067 s/s), which led to
+[relief copies](outage-relief.md).
 
-This remains a miss: it depends on the placement, and the runs without refusals fail the benchmark's check of buffer loss (0.026
-to 0.067 s/s). Only repair ends the shortage, and it completed 2 of about 600 copies in 155 s, because its sources are saturated.
+## Short buffers
+
+Under overload, players with 8 s buffers ended runs drained. Such a player asks with 4 s left, so "drained" is a latency of 1.3 s.
+
+A trace of the planner's limits showed the cause. The limit was the same for all players, and with the allowance for brief peaks
+it kept the committed load at 0.995 to 1.0. The queues then grew until the gateways' check of a 1 s backlog refused starts, which
+held the mean latency at 1.3 to 1.5 s. For a 26 s buffer that is harmless. I had suspected the allowance for a pause, but the
+latency was lowest just after the pause began, and rose later.
+
+The limit now leaves an idle fraction of (residual service time) / (40% of the buffer), at which the mean wait in an M/G/1 queue equals
+that part of the buffer: 0.5% for 26 s and 3% for 4 s, with 1% × 400 ms hiccups. Overload, with the fastest server paused:
+
+| Fleet, catalog | Drained viewers before | After | Efficiency before | After |
+| --- | --- | --- | --- | --- |
+| 24 servers of 8-32 ms, no CMCD | 48 of 648, 25 of 632 | 0, 0 | 0.901, 0.912 | 0.901, 0.891 |
+| 12 of 5-20 ms | 34 of 430, 50 of 424 | 0, 0 | 0.816, 0.815 | 0.790, 0.811 |
+| 24 of 20-60 ms, 1-hour films | 29 of 275 | 0, 0 | 0.861 | 0.847, 0.863 |
+| 16 of 40-100 ms, no CMCD | 6 of 133 | 0, 0 | 0.897 | 0.858, 0.873 |
+
+The seeds are 1 and 2 before (2 alone for single runs), and 1 and 3 after. The stall ratio was at most 0.006% in every run.
+
+Applying the whole margin to the reserve for a pause as well refused 19 of 83 starts at an efficiency of 0.90 on 24 servers. The
+margin is needed only once the pause lasts, so it shrinks there as far as viewers leave soon: 11 refusals at 0.931 and 0.923.
+
+One viewer stalled repeatedly in every run of seed 2, for another reason: [deadline-inference.md](deadline-inference.md).
+
+## Is the reserve too large on 24 and 32 servers?
+
+No. On 24 servers of 8-32 ms the fastest has 7.5% of the capacity, and the limit after its pause is 1.034, so starts are admitted up
+to a load of 0.956. In a pause that began at the limit, the survivors were at 1.03 and needed 30 s to get below 1.0. `unequal` on 24 and
+32 servers passed at 0.913, 0.919 and 0.924 without a refusal. The reserve is larger only where P4 needs it: after a surge
+into long films, when nobody will leave, and for short buffers.
 
 ## Known limits
 

@@ -32,6 +32,10 @@ rate is calibrated on 50,000 drawn sessions.
   ratios, and the channel count is configuration that may change. Calibration uploads come first, and the catalog's order is
   shuffled so that it says nothing about popularity.
 
+Uploading 192 videos at once was a mistake on a machine with few cores. The fastest servers hold the most fragments, missed their
+heartbeats, and were replaced: 1,840 and 2,230 times for 3,000 copies. On a fleet with 8 fast servers, they ended up with 70% of their
+share, and a load of 0.9 failed. A local cluster now gets 20 uploads at a time.
+
 So the estimator starts a trial with a history, as in production. A trial does not measure a cold estimator.
 
 ## Overload that buffers hide

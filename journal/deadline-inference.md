@@ -19,7 +19,12 @@ affinity). A stream gets 20 urgent requests at once and 2 a second after that.
 A seek to exactly the next unrequested segment is one in 60 for a 4-minute video, and a prefetch meets a hiccup 30% of the time:
 half of what a p99 allows. It is recognized by arriving early, once the player has kept a steady pace for three requests.
 
-Known limits: before that, such a seek looks like a prefetch. If a load balancer spreads one stream
+A seek that goes unnoticed is worse than one slow segment. The player refills its buffer, the gateway adds that to the discarded one,
+and the error stays for the rest of the stream. Under overload, one viewer with an 8 s buffer was served after all others and stalled
+on segment after segment. The inferred slack is now limited to that of the player's last steady pace. The scenario that showed this has
+a second such seek before any steady pace, so its stall ratio only went from 0.0056% to 0.0034% (one run each).
+
+Known limits: before a steady pace, such a seek looks like a prefetch. If a load balancer spreads one stream
 over more than about 10 gateways, each of its requests looks like a seek.
 
 | Run (`vodstore bench`, one trial each) | Result |

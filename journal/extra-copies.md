@@ -29,6 +29,18 @@ The crowd also depends on the controller to stay ahead of it, which is why the l
 - **Moves chased the crowd** from chunk to chunk: 168 moves in a catalog of 240 fragments (simulation). Pausing moves for 30 s
   after a crowd's last new copy left about 90. No fragment moves twice in 10 minutes.
 
+## An audience that appears at once
+
+At 1,800 servers, the hottest videos needed 40 s to get their copies when the benchmark's whole audience appeared. I expected the
+limit of 128 concurrent copies. The cause was the committed rate, which counts a segment when it plays: viewers who arrive with
+full buffers, and without a start, are invisible for 26 s. Copies are now sized for at least 0.6 of the read rate. A real crowd's
+forecast is higher than that already, so the burst of buffer filling does not count twice.
+
+In simulation, a video that needs twice its servers' rate was still at 2.0 after 10 s, and is now below 0.8. On 96 slow servers
+with Zipf 1.3 (one run each, on a busy machine), 42 copies were done after 8 s instead of 9, and 216 after 26 s instead of 22; refusals
+fell from 22 to 14, and the longest segment from 12.7 to 11.2 s. There the sources limit the rest: 12 servers give the copies 105
+blocks a second. The run at 1,800 servers was not repeated.
+
 ## Small catalogs
 
 When the budget is too small, all of it was in use when the crowd reached the next chunk, and the bytes behind the crowd are

@@ -1,0 +1,71 @@
+# Four servers die on a small fleet
+
+**Problem.** At 70% of capacity, killing the hottest video's 4 fastest servers passed on 48 servers. On 16 and 24 it gave
+refusals or draining buffers, and repair finished 2 of about 600 copies in 155 s.
+
+## What is possible
+
+The survivors must carry the whole load, whatever the scheduler does. Utilization of the survivors at load 0.66:
+
+| Fleet | Capacity lost | Mean utilization | Busiest server under the best schedule |
+| --- | --- | --- | --- |
+| 24 servers of 5-20 ms | 25% | 0.85-0.91 | 0.86-0.91 (two placements) |
+| 24 of 8-32 ms | 25-26% | 0.86-0.94 | 0.92-1.10 |
+| 24 of 8-48 ms | 23-31% | 0.86-0.96 | |
+| 16 of 5-20 ms | up to 36% | about 1.0 | refusals are the only answer |
+
+The gap between the last two columns is the part that can be fixed. Placement favours fast servers, so about a third of the videos
+lose all four, and must read from each of their other eight. A slow server with two or three popular videos is then overloaded.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Repair the most watched videos in the expedited class | Not built. A repaired block costs 9 operations, one of them on the saturated server. A direct copy relieves that server as much for 2. |
+| Move the fragment | Not built. A repair task holds the version's claim for minutes, and a pause should change nothing for good. |
+| **An extra copy of the fragment on the saturated server** (chosen) | One to eleven copies level the fleet. They are removed 30 s after the video's servers are back or repaired. |
+
+A copy costs its source one read a block and saves one for each later viewer, so it pays for itself after the video's length
+divided by its viewers: 12 s for the hottest 10-minute video here. Copies that need more than 120 s are not made.
+
+The planner counts a relief copy as existing while it is pending. Otherwise admission refuses for the 10 to 30 s that it takes,
+and one refusal fails a window of 100 starts. The reads of the copies are limited to what the buffers absorb.
+
+| 24 servers, 75 s, seeds 1, 2, 3 | Mean latency in the last quarter, s | Buffer loss over the limit | Refusals |
+| --- | --- | --- | --- |
+| 8-32 ms, before | 2.32, 0.68, 1.30 | seed 1: 0.033 s/s | 0 |
+| 8-32 ms, with relief copies | 0.73, 0.99, 0.53; repeated 2.16, 0.92, 0.73 | none | 0 |
+| 8-48 ms, before (seeds 1, 2) | 3.70, 4.00 | 0.168, 0.099 s/s; 121 and 59 viewers drained | 6, 6 |
+| 8-48 ms, with relief copies | 3.39, 3.53 | 0.068, 0.110 s/s; 0 and 9 drained | 0 |
+| 5-20 ms, before (seeds 1-4) and after (3-5) | 0.53-0.80 and 0.72-1.01 | none | 0 |
+
+The placement is not seeded, so pairs differ by it too. The 8-48 ms fleet still fails the check of buffer loss: its survivors are at
+0.92 to 0.96, and repay the 5 s that the copies cost only slowly. Where no server is overloaded the copies gain nothing.
+
+## What went wrong
+
+- **The crowd mechanism made it worse.** The hottest video exceeds a quarter of its 8 remaining servers, and got copies of the
+  fragment "with the least capacity": a dead one, decoded from all 8 with 40% of each disk. Only readable fragments are copied now.
+- **Too many copies.** With a fixed threshold of 0.88, a fleet at 0.92 got 9 to 11 copies, which levelled it to within 0.02 and cut
+  playback by a third for 15 s. A source must now be 0.035 above the mean.
+- **No copies for short buffers.** The limit on a source's time excluded every copy for players with 8 s buffers, and a server
+  stayed at 1.10 while its viewers stalled. An overloaded server now gets up to 10 s of copying whatever the buffers.
+
+## Repair
+
+The survivors of 24 servers have about 110 spare operations a second, which is one 10-minute fragment every 12 s at best.
+
+- A task rebuilt all four fragments of a video at once, each from its own 8 reads. Now a video without redundancy gets one fragment,
+  and queues again behind the others.
+- The task limit rose to 80, because the use of spare capacity stayed low. After a minute all those tasks had the same priority, and
+  shared the 1 to 4 spare reads a second of the slowest server. The limit is now 4 for each spare channel, about 9 here.
+
+Fragments repaired in 95 s on 24 servers of 5-20 ms: 1, 2, 2 and 4 before; 0, 4 and 5 after, each for a different video. That is
+within the noise, and far from the ceiling of 8. Every block needs the video's busiest server, and playback leaves that one 3 to 8%.
+`fault-repair.yaml` still uses 0.68 of the spare capacity.
+
+## Not solved
+
+With 16 two-hour films on 24 servers, the busiest survivor needed 1.45, and 131 of 349 viewers stalled (one run). A film's viewers
+are 90 s apart, so no copy pays for itself before the buffers are empty. Only a placement that keeps such videos off slow servers,
+or a reserve for four failures, would help.
