@@ -73,7 +73,7 @@ Under overload, players with 8 s buffers ended runs drained. Such a player asks 
 A trace of the planner's limits showed the cause. The limit was the same for all players, and with the allowance for brief peaks
 it kept the committed load at 0.995 to 1.0. The queues then grew until the gateways' check of a 1 s backlog refused starts, which
 held the mean latency at 1.3 to 1.5 s. For a 26 s buffer that is harmless. I had suspected the allowance for a pause, but the
-latency was lowest just after the pause began, and rose later.
+latency was 0.8 to 1.0 s after the pause began, and rose only later.
 
 The limit now leaves an idle fraction of (residual service time) / (40% of the buffer), at which the mean wait in an M/G/1 queue equals
 that part of the buffer: 0.5% for 26 s and 3% for 4 s, with 1% × 400 ms hiccups. Overload, with the fastest server paused:
@@ -95,7 +95,7 @@ One viewer stalled repeatedly in every run of seed 2, for another reason: [deadl
 ## Is the reserve too large on 24 and 32 servers?
 
 No. On 24 servers of 8-32 ms the fastest has 7.5% of the capacity, and the limit after its pause is 1.034, so starts are admitted up
-to a load of 0.956. In a pause that began at the limit, the survivors were at 1.03 and needed 30 s to get below 1.0. `unequal` on 24 and
+to a load of 0.956. In a pause that began at the limit, the survivors were at 1.03 and needed about 25 s to get below 1.0. `unequal` on 24 and
 32 servers passed at 0.913, 0.919 and 0.924 without a refusal. The reserve is larger only where P4 needs it: after a surge
 into long films, when nobody will leave, and for short buffers.
 

@@ -49,7 +49,8 @@ The placement is not seeded, so pairs differ by it too. The 8-48 ms fleet still 
 - **Too many copies.** With a fixed threshold of 0.88, a fleet at 0.92 got 9 to 11 copies, which levelled it to within 0.02 and cut
   playback by a third for 15 s. A source must now be 0.035 above the mean.
 - **No copies for short buffers.** The limit on a source's time excluded every copy for players with 8 s buffers, and a server
-  stayed at 1.10 while its viewers stalled. An overloaded server now gets up to 10 s of copying whatever the buffers.
+  stayed at 1.10 while its viewers stalled. An overloaded server now gets up to 10 s of copying whatever the buffers, but only
+  for videos with several servers down: in a single pause, those seconds could break the promise on stalls.
 
 ## Repair
 

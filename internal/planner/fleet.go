@@ -87,8 +87,13 @@ func (f *fleet) containsPlacement(placement *video.Placement) bool {
 	return !slices.ContainsFunc(placement.Homes[:], isUnknown) && !slices.ContainsFunc(placement.Extras, isUnknown)
 }
 
-func (f *fleet) hasHomeDown(placement *video.Placement) bool {
-	return slices.ContainsFunc(placement.Homes[:], func(home video.Copy) bool { return !f.servers[home.Node].Up })
+func (f *fleet) countDownHomes(placement *video.Placement) (count int) {
+	for _, home := range placement.Homes {
+		if !f.servers[home.Node].Up {
+			count++
+		}
+	}
+	return count
 }
 
 func (f *fleet) getMeanCapacity() float64 { return f.totalCapacity / float64(max(f.upCount, 1)) }

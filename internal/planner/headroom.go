@@ -216,7 +216,7 @@ func (p *Planner) listHotVideos(flows []optimizer.Flow, headrooms []float64) []c
 				continue
 			}
 			// The new load needs a reserve too, unless extra copies or a present pause provide it.
-			reservePause := len(flows[end].Extras) == 0 && !p.fleet.hasHomeDown(placement)
+			reservePause := len(flows[end].Extras) == 0 && p.fleet.countDownHomes(placement) == 0
 			headroom := optimizer.ComputeMaxRate(flows[end].SumByFragment(headrooms), reservePause)
 			rate += flows[end].Rate
 			weightedHeadroom += flows[end].Rate * headroom

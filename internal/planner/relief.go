@@ -17,7 +17,8 @@ const (
 	minReliefUtilization, maxReliefUtilization = 0.88, 0.98
 	// reliefPaybackSeconds is the time in which it must save its source the reads that it costs.
 	reliefPaybackSeconds = 120
-	// overloadedSourceSeconds of copying are allowed on a server whose viewers would otherwise stall.
+	// overloadedSourceSeconds of copying are allowed if viewers would otherwise stall, in an outage
+	// that admission has not reserved for.
 	overloadedSourceSeconds = 10
 	// minimumReliefRate keeps single viewers from causing copies.
 	minimumReliefRate = 0.75
@@ -32,7 +33,7 @@ func getReliefRange(placement *video.Placement) video.ObjectRange {
 
 // isRelief reports whether an extra copy covers all of a video that has a server down.
 func (p *Planner) isRelief(placement *video.Placement, extra video.Copy) bool {
-	return extra.Range == getReliefRange(placement) && p.fleet.hasHomeDown(placement)
+	return extra.Range == getReliefRange(placement) && p.fleet.countDownHomes(placement) > 0
 }
 
 // getExpectedPlacement returns a placement with its pending relief copies. Buffers bridge the
@@ -54,16 +55,9 @@ func (p *Planner) proposeRelief(balance *optimizer.Balance) (best Proposal, foun
 	if !p.policy.ExtraCopies || p.fleet.downCount == 0 || len(p.pending.reliefs) >= maxPendingExtras {
 		return best, false
 	}
-	// The reads of a copy delay its source's viewers, by at most the usable part of their buffers.
-	sourceSeconds := slices.Repeat([]float64{p.videos.viewers.getUsableBuffer()}, len(balance.Loads))
-	for node := range sourceSeconds {
-		if balance.GetUtilization(video.NodeID(node)) > 1 {
-			sourceSeconds[node] = max(sourceSeconds[node], overloadedSourceSeconds)
-		}
-	}
+	pendingBlocks := make([]float64, len(balance.Loads)) // by source
 	for _, pending := range p.pending.reliefs {
-		source := pending.Placement.Homes[pending.Copy.Fragment].Node
-		sourceSeconds[source] -= float64(pending.Copy.Range.Count) / max(balance.Capacities[source], 1e-9)
+		pendingBlocks[pending.Placement.Homes[pending.Copy.Fragment].Node] += float64(pending.Copy.Range.Count)
 	}
 	usedBytes, budget := p.measureExtraBytes()
 	threshold := min(max(sum(balance.Loads)/p.fleet.totalCapacity+reliefGap/2, minReliefUtilization), maxReliefUtilization)
@@ -73,18 +67,24 @@ func (p *Planner) proposeRelief(balance *optimizer.Balance) (best Proposal, foun
 		state := p.videos.states[flow.Owner]
 		placement, blockCount := state.placement, float64(state.placement.ObjectCount)
 		if level <= threshold || blockCount == 0 || min(flow.Rate, state.readRate) < max(minimumReliefRate, blockCount/reliefPaybackSeconds) ||
-			!p.fleet.hasHomeDown(placement) || float64(usedBytes+placement.FragmentBytes) > liveFraction*float64(budget) {
+			p.fleet.countDownHomes(placement) == 0 || float64(usedBytes+placement.FragmentBytes) > liveFraction*float64(budget) {
 			continue
+		}
+		// The reads of a copy delay its source's viewers, by at most the usable part of their buffers.
+		sourceSeconds := p.videos.viewers.getUsableBuffer()
+		if level > 1 && p.fleet.countDownHomes(placement) > 1 {
+			sourceSeconds = max(sourceSeconds, overloadedSourceSeconds)
 		}
 		target, spareRate := p.findReliefTarget(balance, placement, level)
 		for fragment, source := range flow.Homes {
+			allowedBlocks := sourceSeconds*balance.Capacities[source] - pendingBlocks[source]
 			// Only a fragment on the flow's busiest servers lowers its level.
-			if balance.GetUtilization(source) < level-reliefGap/4 || blockCount > sourceSeconds[source]*balance.Capacities[source] {
+			if balance.GetUtilization(source) < level-reliefGap/4 || blockCount > allowedBlocks {
 				continue
 			}
 			shiftedRate := min(balance.GetReads(index)[fragment], spareRate)
 			// Among equal gains, the source with the most time to spare is preferred.
-			gain := shiftedRate * (level - threshold) / blockCount * (1 + 1e-6*sourceSeconds[source]*balance.Capacities[source])
+			gain := shiftedRate * (level - threshold) / blockCount * (1 + 1e-6*allowedBlocks)
 			if shiftedRate*reliefPaybackSeconds >= blockCount && gain > bestGain {
 				bestGain, found = gain, true
 				best = Proposal{Kind: AddExtra, Placement: placement, Urgent: true, Copy: video.Copy{
