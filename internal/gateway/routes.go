@@ -17,6 +17,13 @@ import (
 	"github.com/sovira/vodstore/internal/video"
 )
 
+// The cache yields this much to each connection, so that 10,000 busy ones fit into its cap plus
+// 500 MB (journal/gateway-memory.md).
+const (
+	plainConnectionBytes     = 5 << 10
+	encryptedConnectionBytes = 16 << 10
+)
+
 func (g *gateway) servePublic(ctx context.Context, listener net.Listener) error {
 	handler, err := g.newHandler(ctx)
 	if err != nil {
@@ -24,6 +31,9 @@ func (g *gateway) servePublic(ctx context.Context, listener net.Listener) error 
 	}
 	server := g.node.NewHTTPServer(handler)
 	server.ConnContext, server.ConnState = addConnection, g.countConnection
+	if g.cache.BytesPerConnection = plainConnectionBytes; g.config.TLSCertificate != "" {
+		g.cache.BytesPerConnection = encryptedConnectionBytes
+	}
 	context.AfterFunc(ctx, func() { g.node.Ready.Store(false) })
 	return node.RunHTTPServer(ctx, server, func() error {
 		if g.config.TLSCertificate == "" {

@@ -2,13 +2,17 @@ package segmentcache
 
 import (
 	"context"
-"sync"
+	"sync"
 
 	"golang.org/x/sync/semaphore"
 )
 
-// maxCountedConnections is the number of connections that the gateway's memory is planned for.
-const maxCountedConnections = 10_000
+const (
+	// maxCountedConnections is the number of connections that the gateway's memory is planned for.
+	maxCountedConnections = 10_000
+	// The cache's capacity changes every connectionStep connections, because that resets its tuning.
+	connectionStep = 500
+)
 
 // Limit bounds objects in transit. It falls linearly from MaxBytes without connections to MinBytes
 // at maxCountedConnections, which need that memory (journal/gateway-memory.md).
@@ -47,6 +51,15 @@ func (b *budget) release(weight int64) {
 // GetLimitBytes returns the value of limit for the current connections.
 func (c *Cache) GetLimitBytes(limit Limit) int64 {
 	return limit.MaxBytes - (limit.MaxBytes-limit.MinBytes)*min(c.Connections.Load(), maxCountedConnections)/maxCountedConnections
+}
+
+// enforceCapacity evicts. Set leaves that undone if another goroutine holds the eviction lock.
+func (c *Cache) enforceCapacity() {
+	connections := min(c.Connections.Load(), maxCountedConnections) / connectionStep * connectionStep
+	if capacity := uint64(max(c.maxBytes-connections*c.BytesPerConnection, c.maxBytes/2)); capacity != c.entries.GetMaximum() {
+		c.entries.SetMaximum(capacity)
+	}
+	c.entries.CleanUp()
 }
 
 // computeWeight scales size to a semaphore of limit.MaxBytes. A larger object takes all of it.

@@ -58,8 +58,11 @@ type flight struct {
 type Cache struct {
 	// Connections is the number of open client connections. The caller maintains it.
 	Connections atomic.Int64
+	// BytesPerConnection is what each connection takes from the cap, up to half of it. Set it before use.
+	BytesPerConnection int64
 
 	entries                *otter.Cache[Key, *Entry] // nil when caching is off
+	maxBytes               int64
 	reading, urgentReading *budget
 
 	mutex   sync.Mutex
@@ -69,7 +72,7 @@ type Cache struct {
 // New returns a cache of at most maxBytes. With 0 it only coalesces.
 func New(maxBytes int64) *Cache {
 	cache := &Cache{
-		reading: newBudget(readingLimit), urgentReading: newBudget(urgentLimit), flights: map[Key]*flight{},
+		maxBytes: maxBytes, reading: newBudget(readingLimit), urgentReading: newBudget(urgentLimit), flights: map[Key]*flight{},
 	}
 	if maxBytes > 0 {
 		cache.entries = otter.Must(&otter.Options[Key, *Entry]{
@@ -143,7 +146,7 @@ func (c *Cache) run(ctx context.Context, key Key, size int, own *flight, read fu
 		if c.entries != nil {
 			own.entry.references.Add(cacheReference)
 			c.entries.Set(key, own.entry)
-			c.entries.CleanUp() // Set leaves the eviction undone if another goroutine holds its lock.
+			c.enforceCapacity()
 		}
 	}
 	c.mutex.Lock()

@@ -140,6 +140,20 @@ func TestEvictedEntryInUseDelaysReadsUntilItIsReleased(t *testing.T) {
 	})
 }
 
+func TestCacheYieldsAtMostHalfToConnectionsAndRecovers(t *testing.T) {
+	const entryBytes = objectSize + entryOverhead
+	cache := New(100 * entryBytes)
+	cache.BytesPerConnection = entryBytes / 64
+	for _, step := range []struct{ connections, expectedCount int64 }{{0, 100}, {2000, 68}, {10_000, 50}, {499, 100}} {
+		cache.Connections.Store(step.connections)
+		for index := range 200 {
+			_, err := get(t, t.Context(), cache, index, 0, 0)
+			require.NoError(t, err)
+		}
+		require.EqualValues(t, step.expectedCount*entryBytes, cache.CountBytes())
+	}
+}
+
 func TestFailedReadIsNotCached(t *testing.T) {
 	cache, failure := New(1<<20), errors.New("read failed")
 	_, _, err := cache.Get(t.Context(), Key{}, objectSize, time.Now(), func() (*buffer.Buffer, error) { return nil, failure })
