@@ -72,7 +72,7 @@ func (c *heapController) update(usedCores float64) {
 		c.idleTime = 0
 	}
 	allocated := c.getSample(allocatedTotal)
-	if hasGrown := allocated-c.releasedAtBytes > c.MinGarbageBytes/4; c.idleTime >= settlingTime && (hasGrown || c.releasesAgain) {
+	if hasGrown := allocated-c.releasedAtBytes > c.MinGarbageBytes/8; c.idleTime >= settlingTime && (hasGrown || c.releasesAgain) {
 		c.idleTime, c.releasedAtBytes, c.releasesAgain = 0, allocated, hasGrown
 		runtime.GC() // sync.Pool keeps its content for one more collection.
 		debug.FreeOSMemory()

@@ -39,10 +39,29 @@ func TestCopiesSurviveReopening(t *testing.T) {
 		_, err := store.ReadBlock(partial.Key, offset, 22)
 		require.ErrorIs(t, err, fragmentstore.ErrNotFound, "offset=%d", offset)
 		require.Nil(t, store.ReadCachedBlock(partial.Key, offset, 22))
+		_, found := store.LocateCachedBlock(partial.Key, offset, 22)
+		require.False(t, found)
 	}
 	_, err := store.ReadManifest(partial.Key)
 	require.ErrorIs(t, err, fragmentstore.ErrNotFound)
 	require.Empty(t, store.ListDamaged(10))
+}
+
+func TestLocatedBlockStaysReadableUntilItIsReleased(t *testing.T) {
+	store, partial := openStore(t, fragmentstore.OSFileSystem{}, t.TempDir()), newCopy(video.ObjectRange{First: 3, Count: 2}, 10, 20)
+	require.NoError(t, partial.writeTo(store))
+	expected, err := store.ReadBlock(partial.Key, partial.FirstOffset+22, 32)
+	require.NoError(t, err)
+	block, found := store.LocateCachedBlock(partial.Key, partial.FirstOffset+22, 32)
+	if !found {
+		t.Skip("the kernel has no cachestat, or the file system no RWF_NOWAIT")
+	}
+	defer block.File.Release()
+	require.NoError(t, store.Close())
+	actual := make([]byte, block.Length)
+	_, err = syscall.Pread(block.File.GetDescriptor(), actual, block.Offset)
+	require.NoError(t, err)
+	require.Equal(t, expected.Bytes(), actual)
 }
 
 func TestForeignAndLockedDirectoriesAreRefused(t *testing.T) {

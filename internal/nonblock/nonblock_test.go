@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -18,7 +19,7 @@ import (
 )
 
 func connectPair(t *testing.T) (client *Conn, server net.Conn) {
-	listener, err := Listen("127.0.0.1:0")
+	listener, err := ListenInCluster("127.0.0.1:0")
 	require.NoError(t, err)
 	defer listener.Close()
 	dialed, err := Dial(t.Context(), new(net.Dialer), listener.Addr().String())
@@ -81,6 +82,7 @@ func TestReadCachedNeverReturnsPartialData(t *testing.T) {
 	defer file.Close()
 	descriptor := int(file.Fd())
 	require.False(t, ReadCached(descriptor, make([]byte, 100), int64(len(data)-99)))
+	require.False(t, IsCached(descriptor, int64(len(data)-99), 100))
 	if _, err := unix.Preadv2(descriptor, [][]byte{{0}}, 0, unix.RWF_NOWAIT); err != nil {
 		t.Skipf("the file system of %s has no RWF_NOWAIT: %s", path, err)
 	}
@@ -123,4 +125,21 @@ func TestCoalesceKeepsOrderAndJoinsSmallWrites(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "ab"+large+"cd", string(received))
 	require.Equal(t, []string{"ab" + large, "c"}, batches)
+}
+
+func TestClusterConnectionsReplaceOnlyBBR(t *testing.T) {
+	setting, err := os.ReadFile("/proc/sys/net/ipv4/tcp_congestion_control")
+	require.NoError(t, err)
+	expected := strings.TrimSpace(string(setting))
+	if strings.HasPrefix(expected, "bbr") {
+		expected = "reno"
+	}
+	client, server := connectPair(t)
+	for _, connection := range []*Conn{client, Unwrap(server)} {
+		require.NoError(t, connection.raw.Control(func(descriptor uintptr) {
+			name, err := unix.GetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION)
+			assert.NoError(t, err)
+			assert.Equal(t, expected, name)
+		}))
+	}
 }
