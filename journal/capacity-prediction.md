@@ -26,4 +26,7 @@ The model has nothing to say about `least-loaded` and `read-all`, so their two c
 guess, 0.93 for both, was off by up to 15%. `uniform` and `static` are limited by whichever slow server happens to hold the most
 popular videos. The prediction draws its own placement, so it matches their average (0.40 / 0.36 and 0.33 / 0.38) better than any one run.
 
+So for policies without moves the command now draws up to 41 placements, and prints their median and range. On `unequal.yaml`
+90% of them give 0.41 to 0.49 for `uniform`, and 0.35 to 0.45 for `static`: most of the error was the spread of the trials themselves.
+
 `full-peak.yaml` takes 34 s.
