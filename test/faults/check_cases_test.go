@@ -34,6 +34,12 @@ func TestChecker(t *testing.T) {
 	deletion, absent := operation{Kind: kindDelete, Status: 204}, fail(kindLookup, 404, "")
 	unknownUpload, missingSegment, sharedHome := fail(kindUpload, 0, "faulty"), fail(kindSegment, 404, ""), upload("v1")
 	unknownUpload.Content, missingSegment.Version, sharedHome.Records[0].DistinctHomes = contents["v2"], "v1", 11
+	interruptedUpload, lateSegment, wrongRange := unknownUpload, readSegment("v1", "v1", 1, 1), readSegment("v1", "v1", 1, 1)
+	interruptedUpload.IsInterrupted, lateSegment.Deadline, wrongRange.Length = true, -int64(time.Second), 50
+	resume := func(sentOffset, reportedOffset int) operation {
+		return operation{Kind: kindResumable, Status: 204, SentOffset: sentOffset, ReportedOffset: &reportedOffset}
+	}
+	interruptedChunk := operation{Kind: kindResumable, Error: "interrupted", IsInterrupted: true, SentOffset: 200}
 
 	for name, example := range map[string]struct {
 		history  []operation
@@ -52,6 +58,13 @@ func TestChecker(t *testing.T) {
 		"eleven servers":           {[]operation{sharedHome}, promiseRecord},
 		"replaced version is gone": {[]operation{upload("v1"), upload("v2"), missingSegment}, promiseReadable},
 		"failed download":          {[]operation{upload("v1"), fail(kindDownload, 503, "")}, promiseReadable},
+		"stored partial body":      {[]operation{upload("v1"), interruptedUpload, {Kind: kindLookup, Status: 200, Records: describe("v2")}}, promiseRecord},
+		"ignored range":            {[]operation{upload("v1"), wrongRange}, promiseBytes},
+		"late segment":             {[]operation{upload("v1"), lateSegment}, promiseSmooth},
+		"resumed upload":           {[]operation{resume(100, 100), interruptedChunk, resume(0, 150), resume(300, 300)}, ""},
+		"lost chunk":               {[]operation{resume(100, 100), interruptedChunk, resume(0, 99)}, promiseOffset},
+		"unsent bytes":             {[]operation{resume(100, 100), interruptedChunk, resume(0, 201)}, promiseOffset},
+		"lost resumable upload":    {[]operation{resume(100, 100), fail(kindResumable, 404, "faulty")}, promiseWritable},
 		"failed delete":            {[]operation{fail(kindDelete, 503, "")}, promiseWritable},
 	} {
 		for index := range example.history {

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -21,6 +22,8 @@ const (
 	promiseLinearizable promise = "lost or stale write"
 	promiseReadable     promise = "unreadable video"
 	promiseWritable     promise = "refused write"
+	promiseOffset       promise = "wrong upload offset"
+	promiseSmooth       promise = "stalled streams"
 )
 
 // checker checks a history. It uses nothing but the history and the times of the faults.
@@ -35,7 +38,7 @@ type checker struct {
 func checkHistory(history []operation, faults []fault) map[promise][]string {
 	c := &checker{history: history, faults: faults, byID: map[string][]*operation{}, uploads: map[string]*operation{}, violations: map[promise][]string{}}
 	for index := range history {
-		if next := &history[index]; next.Kind == kindUpload || next.Kind == kindDelete {
+		if next := &history[index]; next.Kind == kindUpload && !next.IsInterrupted || next.Kind == kindDelete {
 			c.byID[next.ID] = append(c.byID[next.ID], next)
 		}
 	}
@@ -47,6 +50,10 @@ func checkHistory(history []operation, faults []fault) map[promise][]string {
 		c.checkAvailability(&history[index])
 	}
 	c.checkLinearizability()
+	c.checkOffsets()
+	if ratio, watchTime := c.computeStallRatio(); ratio >= maxStallRatio {
+		c.violations[promiseSmooth] = []string{fmt.Sprintf("stall ratio %.4f in %s of playback, expected less than %v", ratio, watchTime, maxStallRatio)}
+	}
 	return c.violations
 }
 
@@ -92,16 +99,21 @@ func (c *checker) checkRecords() {
 // matchesContent reports whether the response is what the request selects from sent. An
 // interrupted response must be a prefix of that.
 func matchesContent(read *operation, sent content) bool {
-	first, length := read.First, read.Length
+	selectRange := func(data []byte, first, length int) []byte {
+		return data[min(first, len(data)):min(first+length, len(data))]
+	}
+	expected := sent.getBytes()
 	switch {
 	case read.Kind == kindPlaylist:
 		return !read.isSuccess() || read.Index == (sent.Size+sent.SegmentBytes-1)/sent.SegmentBytes
+	case read.Resource != "":
+		expected = mediaFiles[sent.File].resources[read.Resource]
 	case read.Kind == kindSegment:
-		first, length = read.Index*sent.SegmentBytes, sent.SegmentBytes
-	case length == 0:
-		length = sent.Size
+		expected = selectRange(expected, read.Index*sent.SegmentBytes, sent.SegmentBytes)
 	}
-	expected := sent.getBytes()[min(first, sent.Size):min(first+length, sent.Size)]
+	if read.Length > 0 {
+		expected = selectRange(expected, read.First, read.Length)
+	}
 	if !read.isSuccess() {
 		expected = expected[:min(len(expected), read.BodyBytes)]
 	}
@@ -135,7 +147,10 @@ const minIdentifyingBytes = 8
 func (c *checker) checkAvailability(request *operation) {
 	isNotFound := request.Status == http.StatusNotFound
 	switch {
-	case request.isSuccess():
+	case request.IsInterrupted && request.Status/100 == 2:
+		c.report(promiseRecord, request, "status %d for an incomplete body", request.Status)
+		return
+	case request.isSuccess() || request.IsInterrupted:
 		return
 	case isNotFound && slices.Contains([]operationKind{kindLookup, kindStart, kindDownload}, request.Kind):
 		return // The linearizability check decides.
@@ -147,7 +162,7 @@ func (c *checker) checkAvailability(request *operation) {
 		return
 	}
 	broken := promiseReadable
-	if request.Kind == kindUpload || request.Kind == kindDelete {
+	if request.Kind == kindUpload || request.Kind == kindDelete || request.Kind == kindResumable {
 		broken = promiseWritable
 	}
 	var active []string
@@ -175,4 +190,37 @@ func (c *checker) isExcused(request *operation) bool {
 	return slices.ContainsFunc(c.faults, func(injected fault) bool {
 		return injected.overlaps(request) && (slices.Contains(injected.Excuses, everyGateway) || slices.Contains(injected.Excuses, request.Gateway))
 	})
+}
+
+// checkOffsets requires that a resumable upload keeps the bytes that it has reported, and reports
+// none that were not sent. The requests of one upload are sequential.
+func (c *checker) checkOffsets() {
+	reported, sent := map[string]int{}, map[string]int{}
+	for index := range c.history {
+		next := &c.history[index]
+		if next.Kind != kindResumable {
+			continue
+		}
+		if sent[next.ID] = max(sent[next.ID], next.SentOffset); next.ReportedOffset == nil {
+			continue
+		}
+		lowest := max(reported[next.ID], next.SentOffset)
+		if reported[next.ID] = *next.ReportedOffset; reported[next.ID] < lowest || reported[next.ID] > sent[next.ID] {
+			c.report(promiseOffset, next, "Upload-Offset is %d, expected %d to %d", reported[next.ID], lowest, sent[next.ID])
+		}
+	}
+}
+
+// maxStallRatio is the limit of P4.
+const maxStallRatio = 0.01
+
+// computeStallRatio covers the real-time viewers, except for requests that a fault excuses.
+func (c *checker) computeStallRatio() (ratio float64, watchTime time.Duration) {
+	var stallTime time.Duration
+	for index := range c.history {
+		if next := &c.history[index]; next.Deadline != 0 && !c.isExcused(next) {
+			watchTime, stallTime = watchTime+segmentDuration, stallTime+time.Duration(max(0, next.Return-next.Deadline))
+		}
+	}
+	return float64(stallTime) / float64(max(watchTime, 1)), watchTime
 }

@@ -134,7 +134,7 @@ func rollBackDisk(n *injection) error {
 	saved := filepath.Join(n.cluster.Directory, "old-"+process.Name)
 	if _, err := os.Stat(saved); err != nil {
 		err := n.restart(n.claimed, func() error { return copyDirectory(process.DataDirectory, saved) })
-		if err := errors.Join(err, n.waitUntilReady()); err != nil {
+		if err := errors.Join(err, waitUntilReady(n.nodeClient, n.claimed...)); err != nil {
 			return err
 		}
 		wait.Sleep(n.ctx, 3*time.Second)

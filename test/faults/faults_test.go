@@ -5,10 +5,15 @@ package faults_test
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
 	"flag"
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"slices"
@@ -21,6 +26,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"github.com/zeebo/xxh3"
 
+	"github.com/sovira/vodstore/client"
 	"github.com/sovira/vodstore/internal/catalog"
 	"github.com/sovira/vodstore/internal/cluster"
 	"github.com/sovira/vodstore/internal/control"
@@ -37,7 +43,7 @@ var (
 	clientCount     = flag.Int("clients", 16, "number of concurrent clients")
 	clientPause     = flag.Duration("client-pause", 150*time.Millisecond, "mean pause between the actions of a client")
 	executableFlag  = flag.String("executable", "", "vodstore binary to test (default: built from this tree)")
-	outputDirectory = flag.String("output", "", "directory that keeps history.jsonl, faults.jsonl and the cluster's files")
+	outputDirectory = flag.String("output", "", "directory that keeps history.jsonl, faults.jsonl, the media files and the cluster's files")
 	gatewayList     = flag.String("gateways", "", "comma-separated gateway URLs for TestExternalCluster; the token is $VODSTORE_TOKEN")
 )
 
@@ -71,11 +77,12 @@ func TestLocalCluster(t *testing.T) {
 		}
 	}
 	directory := cmp.Or(*outputDirectory, t.TempDir())
+	loadMediaFiles(t, directory)
 	faulty := startInjector(t, executable, directory)
 	if isInNamespace {
 		faulty.network = newNetwork(t, faulty.cluster.Processes)
 	}
-	clients := newWorkload(t, faulty.cluster.Gateways, faulty.cluster.Token)
+	clients := newWorkload(t, faulty.cluster.Gateways, faulty.cluster.Token, faulty.authorities)
 	if *isLong {
 		*duration = longDuration
 	}
@@ -85,7 +92,13 @@ func TestLocalCluster(t *testing.T) {
 	group.Go(func() { clients.run(faultContext) })
 	faulty.run(faultContext)
 	group.Wait()
+	if faults := checkLocalRun(t, faulty, clients, directory); *isLong {
+		assert.GreaterOrEqual(t, len(faults), longFaultCount)
+	}
+}
 
+// checkLocalRun checks the final state and the history, and returns the faults.
+func checkLocalRun(t *testing.T, faulty *injector, clients *workload, directory string) []fault {
 	assert.Empty(t, faulty.cluster.DescribeExits())
 	faulty.checkFiles()
 	clients.checkRedundancy(t)
@@ -94,9 +107,7 @@ func TestLocalCluster(t *testing.T) {
 	writeLines(t, filepath.Join(directory, historyFile), history)
 	writeLines(t, filepath.Join(directory, faultsFile), faults)
 	reportResult(t, history, faults)
-	if *isLong {
-		assert.GreaterOrEqual(t, len(faults), longFaultCount)
-	}
+	return faults
 }
 
 func startInjector(t *testing.T, executable, directory string) *injector {
@@ -114,16 +125,42 @@ func startInjector(t *testing.T, executable, directory string) *injector {
 	store, err := catalog.Open(identity)
 	require.NoError(t, err)
 	t.Cleanup(func() { store.Close() })
-	admin, err := started.NewClient()
+	nodeClient := control.NewHTTPClient(identity.NewTLSConfig())
+	authorities := varyGateways(t, started, nodeClient)
+	transport := &http.Transport{TLSClientConfig: &tls.Config{RootCAs: authorities}}
+	admin, err := client.New(client.Config{Gateways: started.Gateways, Token: started.Token, HTTPClient: &http.Client{Transport: transport}})
 	require.NoError(t, err)
 	serviceTimes := listServiceTimes()
 	for index, name := range started.ListNames(cluster.RoleStorage) {
 		require.NoError(t, admin.SetInjection(t.Context(), name, serviceTimes[index%len(serviceTimes)]))
 	}
 	return &injector{
-		t: t, cluster: started.Cluster, catalog: store, admin: admin,
-		nodeClient: control.NewHTTPClient(identity.NewTLSConfig()), isBusy: map[*localcluster.Process]bool{},
+		t: t, cluster: started.Cluster, catalog: store, admin: admin, authorities: authorities,
+		nodeClient: nodeClient, isBusy: map[*localcluster.Process]bool{},
 	}
+}
+
+// varyGateways makes the second gateway read without encryption, so that storage nodes use sendfile,
+// and the third serve HTTPS and HTTP/2. It returns the latter's certificate.
+func varyGateways(t *testing.T, started *testcluster.Cluster, nodeClient *http.Client) *x509.CertPool {
+	server := httptest.NewTLSServer(nil) // Its certificate is valid for 127.0.0.1.
+	server.Close()
+	key, err := x509.MarshalPKCS8PrivateKey(server.TLS.Certificates[0].PrivateKey)
+	require.NoError(t, err)
+	path := filepath.Join(started.Directory, "https.pem")
+	require.NoError(t, os.WriteFile(path, slices.Concat(
+		pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw}),
+		pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key})), 0o600))
+	for name, flags := range map[string][]string{"gateway-1": {"--plaintext-reads"}, "gateway-2": {"--tls-certificate", path, "--tls-key", path}} {
+		process := started.GetProcess(name)
+		process.Arguments = append(process.Arguments, flags...)
+		require.NoError(t, started.Restart(name))
+		require.NoError(t, waitUntilReady(nodeClient, process))
+	}
+	started.Gateways[2] = strings.Replace(started.Gateways[2], "http:", "https:", 1)
+	authorities := x509.NewCertPool()
+	authorities.AddCert(server.Certificate())
+	return authorities
 }
 
 // TestExternalCluster runs the clients against an otherwise idle cluster into which something else
@@ -133,14 +170,14 @@ func TestExternalCluster(t *testing.T) {
 		t.Skip("-gateways is not set")
 	}
 	require.NotEmpty(t, *outputDirectory, "-output")
-	clients := newWorkload(t, strings.Split(*gatewayList, ","), os.Getenv("VODSTORE_TOKEN"))
+	loadMediaFiles(t, *outputDirectory)
+	clients := newWorkload(t, strings.Split(*gatewayList, ","), os.Getenv("VODSTORE_TOKEN"), nil)
 	ctx, cancel := context.WithTimeout(t.Context(), *duration)
 	defer cancel()
 	clients.run(ctx)
 	clients.checkRedundancy(t)
 	clients.checkCollection(t)
 	history := clients.history.list()
-	require.NoError(t, os.MkdirAll(*outputDirectory, 0o700))
 	writeLines(t, filepath.Join(*outputDirectory, historyFile), history)
 	t.Logf("to check availability too, list the faults in %s and run TestRecordedHistory", filepath.Join(*outputDirectory, faultsFile))
 	reportResult(t, history, []fault{{Kind: "unknown", End: getTime(), Excuses: []string{everyGateway}}})
@@ -151,6 +188,7 @@ func TestRecordedHistory(t *testing.T) {
 	if _, err := os.Stat(filepath.Join(*outputDirectory, faultsFile)); err != nil {
 		t.Skipf("-output has no %s", faultsFile)
 	}
+	loadMediaFiles(t, *outputDirectory)
 	reportResult(t, readLines[operation](t, filepath.Join(*outputDirectory, historyFile)), readLines[fault](t, filepath.Join(*outputDirectory, faultsFile)))
 }
 
@@ -173,9 +211,11 @@ func reportResult(t *testing.T, history []operation, faults []fault) {
 	}
 	t.Logf("seed %d, %d faults: %v", *seed, len(faults), faultCounts)
 	t.Logf("%d requests; successful: %v; others by status: %v; most extra copies of a video: %d", len(history), successCounts, failureCounts, extraCopyCount)
-	for _, kind := range []operationKind{kindUpload, kindDelete, kindLookup, kindList, kindDownload, kindStart, kindPlaylist, kindSegment} {
+	for _, kind := range []operationKind{kindUpload, kindDelete, kindLookup, kindList, kindDownload, kindStart, kindPlaylist, kindSegment, kindResumable} {
 		assert.Positive(t, successCounts[kind], "successful requests of kind %s", kind)
 	}
+	stallRatio, watchTime := (&checker{history: history, faults: faults}).computeStallRatio()
+	t.Logf("stall ratio %.5f in %s of playback", stallRatio, watchTime)
 	violations := checkHistory(history, faults)
 	for _, broken := range slices.Sorted(maps.Keys(violations)) {
 		descriptions := violations[broken]

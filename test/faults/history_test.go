@@ -11,8 +11,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/sovira/vodstore/internal/media"
 )
 
 type operationKind string
@@ -26,6 +24,8 @@ const (
 	kindStart    operationKind = "start"
 	kindPlaylist operationKind = "playlist"
 	kindSegment  operationKind = "segment"
+	// kindResumable is one tus request. A kindUpload spans those that may have stored the video.
+	kindResumable operationKind = "resumable"
 )
 
 // operation is one HTTP request and its response. Times are Unix nanoseconds.
@@ -39,16 +39,27 @@ type operation struct {
 	Error   string `json:",omitempty"` // a transport error, or the body of an error response
 	// IsUnsent means that no connection was established, so the request had no effect.
 	IsUnsent bool `json:",omitempty"`
+	// IsInterrupted means that the client closed the connection before the end of its request.
+	IsInterrupted bool `json:",omitempty"`
+	// ReadDelay is how long the client waits between the response's header and its body.
+	ReadDelay time.Duration `json:",omitempty"`
+	// Deadline is when a viewer stalls without this segment.
+	Deadline int64 `json:",omitempty"`
+	// SentOffset is the end of the bytes of a tus request. ReportedOffset is its response's Upload-Offset.
+	SentOffset     int  `json:",omitempty"`
+	ReportedOffset *int `json:",omitempty"`
 
 	Content content `json:",omitzero"` // what an upload sent
 	// Version is the one that the response named, or that the stream's URI requested.
 	Version string         `json:",omitempty"`
 	Records []recordDigest `json:",omitempty"`
-	// First and Length are the requested byte range of a download. Length 0 requests all bytes.
+	// First and Length are the requested byte range of a download or segment. Length 0 requests all bytes.
 	First  int `json:",omitempty"`
 	Length int `json:",omitempty"`
 	// Index is a segment's position in its playlist, or the number of segments in a playlist.
-	Index     int    `json:",omitempty"`
+	Index int `json:",omitempty"`
+	// Resource replaces Index for a media file. It is the path after the stream's prefix.
+	Resource  string `json:",omitempty"`
 	BodyBytes int    `json:",omitempty"`
 	BodyHash  uint64 `json:",omitempty"`
 }
@@ -63,10 +74,10 @@ type recordDigest struct {
 
 func (o *operation) isSuccess() bool { return o.Error == "" && o.Status/100 == 2 }
 
-// content identifies the bytes of one upload: a window of contentPool, or the demo MP4 file if
-// SegmentBytes is 0.
+// content identifies the bytes of one upload: a window of contentPool, or one of mediaFiles.
 type content struct {
 	Offset, Size, SegmentBytes int
+	File                       string `json:",omitempty"`
 }
 
 const contentPoolBytes = 32 << 20
@@ -77,11 +88,9 @@ var contentPool = sync.OnceValue(func() []byte {
 	return pool
 })
 
-var demoFile = sync.OnceValue(media.GenerateDemo)
-
 func (c content) getBytes() []byte {
-	if c.SegmentBytes == 0 {
-		return demoFile()
+	if c.File != "" {
+		return mediaFiles[c.File].source
 	}
 	return contentPool()[c.Offset : c.Offset+c.Size]
 }

@@ -2,6 +2,7 @@ package faults_test
 
 import (
 	"context"
+	"crypto/x509"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -34,13 +35,14 @@ const (
 // injector applies faults to a local cluster. Each lane applies one fault at a time and waits until
 // its targets have recovered, so the number of lanes bounds the number of impaired nodes.
 type injector struct {
-	t          *testing.T
-	cluster    *localcluster.Cluster
-	network    *network // nil without a network namespace
-	catalog    *catalog.Catalog
-	nodeClient *http.Client
-	admin      *client.Client
-	faults     recorder[fault]
+	t           *testing.T
+	cluster     *localcluster.Cluster
+	network     *network // nil without a network namespace
+	catalog     *catalog.Catalog
+	nodeClient  *http.Client
+	admin       *client.Client
+	authorities *x509.CertPool // of the HTTPS gateway
+	faults      recorder[fault]
 	// damagedFiles is the set of storedFile that a fault may have removed.
 	damagedFiles sync.Map
 
@@ -77,7 +79,12 @@ func (i *injector) run(ctx context.Context) {
 	startLanes("controller", cluster.RoleController, 2, 10*time.Second, processFaults)
 	startLanes("operator", cluster.RoleStorage, 1, 3*time.Second, operatorFaults)
 	group.Go(func() { i.watchFiles(ctx) })
-	group.Go(func() { i.t.Logf("committed copies by purpose, at least: %v", i.countCopies(ctx)) })
+	group.Go(func() {
+		i.t.Logf("committed copies by purpose, at least: %v", i.sumCounters(ctx, cluster.RoleController, copiesPattern))
+	})
+	group.Go(func() {
+		i.t.Logf("responses to slow viewers, at least: %v", i.sumCounters(ctx, cluster.RoleGateway, spillsPattern))
+	})
 	group.Wait()
 }
 
@@ -100,7 +107,7 @@ func (n *injection) inject(kind faultType) bool {
 	n.Kind, n.Start = string(n.role)+" "+kind.name, getTime()
 	err := kind.apply(n)
 	if err == nil {
-		err = n.waitUntilReady()
+		err = waitUntilReady(n.nodeClient, n.claimed...)
 	}
 	time.Sleep(settleTime)
 	if n.End = getTime(); err != nil {
@@ -130,12 +137,17 @@ func (n *injection) claim(role cluster.Role, count int) (processes []*localclust
 			n.t.Errorf("%s has exited by itself; see %s", process.Name, n.cluster.GetLogPath(process.Name))
 		}
 		n.isBusy[process] = true
-		processes, n.claimed, n.Targets = append(processes, process), append(n.claimed, process), append(n.Targets, process.Name)
-		if role == cluster.RoleGateway {
-			n.Excuses = append(n.Excuses, n.cluster.Gateways[slices.Index(n.cluster.ListNames(role), process.Name)])
-		}
+		n.addTarget(process)
+		processes = append(processes, process)
 	}
 	return processes
+}
+
+func (n *injection) addTarget(process *localcluster.Process) {
+	n.claimed, n.Targets = append(n.claimed, process), append(n.Targets, process.Name)
+	if process.Role == cluster.RoleGateway {
+		n.Excuses = append(n.Excuses, n.cluster.Gateways[slices.Index(n.cluster.ListNames(process.Role), process.Name)])
+	}
 }
 
 // waitUntil calls check until it returns nil, for at most timeout.
@@ -153,10 +165,10 @@ func waitUntil(timeout time.Duration, check func(context.Context) error) error {
 	}
 }
 
-func (n *injection) waitUntilReady() error {
+func waitUntilReady(nodeClient *http.Client, processes ...*localcluster.Process) error {
 	return waitUntil(recoveryTimeout, func(ctx context.Context) error {
-		for _, process := range n.claimed {
-			if !control.IsReady(ctx, n.nodeClient, process.Address) {
+		for _, process := range processes {
+			if !control.IsReady(ctx, nodeClient, process.Address) {
 				return fmt.Errorf("%s is not ready", process.Name)
 			}
 		}
@@ -183,21 +195,25 @@ func (n *injection) waitUntilRepaired(process *localcluster.Process, damagedKeys
 	})
 }
 
-var copiesPattern = regexp.MustCompile(`copies_total\{purpose="(\w+)",result="committed"\} (\d+)`)
+var (
+	copiesPattern = regexp.MustCompile(`copies_total\{purpose="(\w+)",result="committed"\} (\d+)`)
+	spillsPattern = regexp.MustCompile(`(spilled)_responses_total (\d+)`)
+)
 
-// countCopies sums the increases of the controllers' counters, which shows what the run exercised.
-func (i *injector) countCopies(ctx context.Context) map[string]int {
+// sumCounters sums the increases of counters, which shows what the run exercised. pattern captures a
+// name and a value.
+func (i *injector) sumCounters(ctx context.Context, role cluster.Role, pattern *regexp.Regexp) map[string]int {
 	totals, previous := map[string]int{}, map[[2]string]int{}
 	scraper := http.Client{Transport: i.nodeClient.Transport, Timeout: time.Second}
 	for ; ctx.Err() == nil; wait.Sleep(ctx, time.Second) {
-		for _, name := range i.cluster.ListNames(cluster.RoleController) {
+		for _, name := range i.cluster.ListNames(role) {
 			response, err := scraper.Get("https://" + i.cluster.GetProcess(name).Address + "/metrics")
 			if err != nil {
 				continue
 			}
 			text, _ := io.ReadAll(response.Body) // A partial text only lowers the totals.
 			response.Body.Close()
-			for _, match := range copiesPattern.FindAllStringSubmatch(string(text), -1) {
+			for _, match := range pattern.FindAllStringSubmatch(string(text), -1) {
 				count, _ := strconv.Atoi(match[2])
 				key := [2]string{name, match[1]}
 				totals[match[1]] += max(0, count-previous[key])

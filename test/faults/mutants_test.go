@@ -14,7 +14,7 @@ import (
 	"github.com/sovira/vodstore/internal/testcluster"
 )
 
-var runsMutants = flag.Bool("mutants", false, "check that the tests detect deliberate bugs, in about 10 minutes")
+var runsMutants = flag.Bool("mutants", false, "check that the tests detect deliberate bugs, in about 20 minutes")
 
 // mutants are deliberate bugs, each one replacement in one source file.
 var mutants = []struct {
@@ -42,6 +42,16 @@ var mutants = []struct {
 		original:       "\t\treturn readHedged(ctx, m, call)",
 		replacement:    "for _, read := range request.Success { read.GetRequestRange().Serializable = true }; return readHedged(ctx, m, call)",
 		expectedOutput: string(promiseLinearizable),
+	},
+	{
+		name: "release-before-spill", file: "internal/gateway/spill.go",
+		original: "\t\ts.file = s.body.createSpillFile()", replacement: "if s.file = s.body.createSpillFile(); s.file != nil { s.body.release() }",
+		expectedOutput: string(promiseBytes),
+	},
+	{
+		name: "short-checkpoint", file: "internal/tus/upload.go",
+		original: "checkpoints.write(size))", replacement: "checkpoints.write(size&^4095))",
+		expectedOutput: string(promiseOffset),
 	},
 	{
 		name: "no-file-fsync", file: "internal/fragmentstore/writer.go",

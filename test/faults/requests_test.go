@@ -2,6 +2,8 @@ package faults_test
 
 import (
 	"bytes"
+	"crypto/tls"
+	"crypto/x509"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -11,6 +13,7 @@ import (
 	"path"
 	"strings"
 	"sync/atomic"
+	"testing/iotest"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -27,29 +30,56 @@ type requester struct {
 	gateways    []string
 	token       string
 	httpClient  *http.Client
+	slowClient  *http.Client // for operations with a ReadDelay
 	history     recorder[operation]
 	uploadCount atomic.Int64
 }
 
-func newRequester(gateways []string, token string) *requester {
-	transport := &http.Transport{MaxIdleConnsPerHost: 256, IdleConnTimeout: 30 * time.Second}
-	return &requester{gateways: gateways, token: token, httpClient: &http.Client{Transport: transport, Timeout: requestTimeout}}
+func newRequester(gateways []string, token string, authorities *x509.CertPool) *requester {
+	transport := &http.Transport{
+		MaxIdleConnsPerHost: 256, IdleConnTimeout: 30 * time.Second,
+		TLSClientConfig: &tls.Config{RootCAs: authorities}, ForceAttemptHTTP2: true,
+	}
+	// Without keep-alives a socket's receive buffer is still small, so most of a body waits in the gateway.
+	slowTransport := transport.Clone()
+	slowTransport.DisableKeepAlives, slowTransport.HTTP2 = true, &http.HTTP2Config{MaxReceiveBufferPerStream: 256 << 10}
+	return &requester{
+		gateways: gateways, token: token,
+		httpClient: &http.Client{Transport: transport, Timeout: requestTimeout},
+		slowClient: &http.Client{Transport: slowTransport, Timeout: requestTimeout},
+	}
 }
 
-// send performs and records next. parse, if not nil, receives the response if its status is 2xx,
-// even if the body is incomplete.
-func (r *requester) send(next operation, method, target string, body []byte, parse func(*operation, http.Header, []byte)) operation {
-	request, err := http.NewRequest(method, next.Gateway+target, bytes.NewReader(body))
+// responseParser receives a response whose status is 2xx, even if the body is incomplete.
+type responseParser func(result *operation, header http.Header, body []byte)
+
+func (r *requester) newRequest(method, url string, body io.Reader) *http.Request {
+	request, err := http.NewRequest(method, url, body)
 	if err != nil {
 		panic(err)
 	}
 	request.Header.Set("Authorization", "Bearer "+r.token)
+	return request
+}
+
+func (r *requester) send(next operation, method, target string, body []byte, parse responseParser) operation {
+	return r.sendRequest(next, r.newRequest(method, next.Gateway+target, bytes.NewReader(body)), parse)
+}
+
+// sendRequest performs request and records it as next. parse may be nil.
+func (r *requester) sendRequest(next operation, request *http.Request, parse responseParser) operation {
 	if next.Length > 0 {
 		request.Header.Set("Range", fmt.Sprintf("bytes=%d-%d", next.First, next.First+next.Length-1))
 	}
+	httpClient := r.httpClient
+	if next.ReadDelay > 0 {
+		httpClient = r.slowClient
+	}
 	next.Call = getTime()
-	response, err := r.httpClient.Do(request)
+	var body []byte
+	response, err := httpClient.Do(request)
 	if err == nil {
+		time.Sleep(next.ReadDelay)
 		body, err = io.ReadAll(response.Body)
 		response.Body.Close()
 		next.Status = response.StatusCode
@@ -81,27 +111,57 @@ func digestRecord(record *api.Video) recordDigest {
 	return digest
 }
 
+func parseRecord(result *operation, body []byte) (record *api.Video) {
+	if err := json.Unmarshal(body, &record); err != nil {
+		result.Error = err.Error()
+		return nil
+	}
+	result.Version, result.Records = record.Version, []recordDigest{digestRecord(record)}
+	return record
+}
+
 // sendForRecord sends a request whose response is a record, which is nil after a failure.
 func (r *requester) sendForRecord(next operation, method, query string, body []byte) (record *api.Video) {
 	r.send(next, method, "/v1/videos/"+next.ID+query, body, func(result *operation, _ http.Header, body []byte) {
-		if err := json.Unmarshal(body, &record); err != nil {
-			record, result.Error = nil, err.Error()
-			return
-		}
-		result.Version, result.Records = record.Version, []recordDigest{digestRecord(record)}
+		record = parseRecord(result, body)
 	})
 	return record
 }
 
-func (r *requester) upload(gateway, id string, size, segmentBytes int) *api.Video {
+// newContent returns a synthetic video that no other upload has.
+func (r *requester) newContent(size, segmentBytes int) content {
 	// An odd multiplier gives each of contentPoolBytes uploads its own offset.
-	sent := content{Offset: int(r.uploadCount.Add(1) * 7_654_321 % contentPoolBytes), Size: size, SegmentBytes: segmentBytes}
-	next := operation{Kind: kindUpload, ID: id, Gateway: gateway, Content: sent}
-	return r.sendForRecord(next, http.MethodPut, fmt.Sprintf("?segment_bytes=%d", segmentBytes), sent.getBytes())
+	return content{Offset: int(r.uploadCount.Add(1) * 7_654_321 % contentPoolBytes), Size: size, SegmentBytes: segmentBytes}
 }
 
-func (r *requester) uploadDemo(gateway, id string) *api.Video {
-	return r.sendForRecord(operation{Kind: kindUpload, ID: id, Gateway: gateway, Content: content{Size: len(demoFile())}}, http.MethodPut, "", demoFile())
+func (c content) formatQuery() string {
+	if c.File != "" {
+		return ""
+	}
+	return fmt.Sprintf("?segment_bytes=%d", c.SegmentBytes)
+}
+
+func (r *requester) upload(gateway, id string, sent content) *api.Video {
+	return r.sendForRecord(operation{Kind: kindUpload, ID: id, Gateway: gateway, Content: sent}, http.MethodPut, sent.formatQuery(), sent.getBytes())
+}
+
+// interruptUpload sends only the first sentBytes of an upload, which must have no effect.
+func (r *requester) interruptUpload(gateway, id string, sent content, sentBytes int) {
+	request := r.newRequest(http.MethodPut, gateway+"/v1/videos/"+id+sent.formatQuery(), newInterruptedBody(sent.getBytes()[:sentBytes]))
+	request.ContentLength = int64(sent.Size)
+	r.sendRequest(operation{Kind: kindUpload, ID: id, Gateway: gateway, Content: sent, IsInterrupted: true}, request, nil)
+}
+
+// delayReader is an empty reader whose read takes that long.
+type delayReader time.Duration
+
+func (d delayReader) Read([]byte) (int, error) {
+	time.Sleep(time.Duration(d))
+	return 0, io.EOF
+}
+
+func newInterruptedBody(data []byte) io.Reader {
+	return io.MultiReader(bytes.NewReader(data), delayReader(300*time.Millisecond), iotest.ErrReader(errors.New("interrupted by the test")))
 }
 
 func (r *requester) lookUp(gateway, id string) *api.Video {
@@ -147,7 +207,7 @@ func listURIs(playlistPath string, playlist []byte) (paths []string) {
 	return paths
 }
 
-// stream is a started playback. Its paths are /play/ID/VERSION/….
+// stream is a started playback. Its paths are /play/ID/VERSION/TOKEN/….
 type stream struct {
 	id, version, playlistPath string
 	segmentPaths              []string
@@ -172,7 +232,12 @@ func (r *requester) readPlaylist(gateway string, s *stream) operation {
 	})
 }
 
-func (r *requester) readSegment(gateway string, s *stream, index int) operation {
-	next := operation{Kind: kindSegment, ID: s.id, Gateway: gateway, Version: s.version, Index: index}
-	return r.send(next, http.MethodGet, s.segmentPaths[index], nil, hashBody)
+// readSegment requests what selection's Index or Resource names, with its other request fields.
+func (r *requester) readSegment(gateway string, s *stream, selection operation) operation {
+	selection.Kind, selection.ID, selection.Gateway, selection.Version = kindSegment, s.id, gateway, s.version
+	if selection.Resource == "" {
+		return r.send(selection, http.MethodGet, s.segmentPaths[selection.Index], nil, hashBody)
+	}
+	prefix := strings.Join(strings.Split(s.playlistPath, "/")[:5], "/")
+	return r.send(selection, http.MethodGet, prefix+"/"+selection.Resource, nil, hashBody)
 }

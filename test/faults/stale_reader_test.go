@@ -25,8 +25,8 @@ func TestStaleReaderDoesNotWaitForPausedServers(t *testing.T) {
 	})
 	admin, err := client.New(client.Config{Gateways: started.Gateways, Token: started.Token})
 	require.NoError(t, err)
-	requests, gateway := newRequester(started.Gateways, started.Token), started.Gateways[0]
-	record := requests.upload(gateway, "pilot", 10_000, 1000)
+	requests, gateway := newRequester(started.Gateways, started.Token, nil), started.Gateways[0]
+	record := requests.upload(gateway, "pilot", requests.newContent(10_000, 1000))
 	require.NotNil(t, record, requests.history.list())
 	playback := requests.startStream(gateway, record.ID, record.PlaybackPath)
 	require.NotNil(t, playback, requests.history.list())
@@ -46,7 +46,7 @@ func TestStaleReaderDoesNotWaitForPausedServers(t *testing.T) {
 	for _, names := range record.Fragments[1:5] {
 		require.NoError(t, started.Signal(names[0], syscall.SIGSTOP))
 	}
-	read := requests.readSegment(gateway, playback, 0)
+	read := requests.readSegment(gateway, playback, operation{})
 	require.Empty(t, read.Error)
 	require.Empty(t, checkHistory(requests.history.list(), nil))
 	require.Less(t, time.Duration(read.Return-read.Call), scheduler.FailureTimeout, "the read waited until the paused servers counted as failed")

@@ -2,6 +2,7 @@ package faults_test
 
 import (
 	"context"
+	"crypto/x509"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
@@ -24,6 +25,7 @@ const (
 	initialArchiveCount = 40
 	archiveInterval     = 2 * time.Second
 	popularCount        = 3
+	segmentDuration     = 4 * time.Second
 	maxVideoBytes       = 20 << 20
 	// A viewer stops after maxStreamAge, so that no request outlives streamLifetime.
 	maxStreamAge   = 20 * time.Second
@@ -37,15 +39,24 @@ type workload struct {
 	admin         *client.Client // for operator requests, which are not recorded
 	archiveCount  atomic.Int64
 	playbackPaths sync.Map // by video ID
+	// largeVideos holds the latest *largeVideo of each kind.
+	largeVideos sync.Map
 }
 
-func newWorkload(t *testing.T, gateways []string, token string) *workload {
-	admin, err := client.New(client.Config{Gateways: gateways, Token: token})
+func newWorkload(t *testing.T, gateways []string, token string, authorities *x509.CertPool) *workload {
+	w := &workload{requester: newRequester(gateways, token, authorities), prefix: fmt.Sprintf("faults%d.", time.Now().Unix())}
+	var err error
+	w.admin, err = client.New(client.Config{Gateways: gateways, Token: token, HTTPClient: &http.Client{Transport: w.httpClient.Transport}})
 	require.NoError(t, err)
-	w := &workload{requester: newRequester(gateways, token), prefix: fmt.Sprintf("faults%d.", time.Now().Unix()), admin: admin}
 	t.Cleanup(w.httpClient.CloseIdleConnections)
 	var group errgroup.Group
 	group.SetLimit(8)
+	for name := range mediaFiles {
+		group.Go(func() error {
+			w.replaceLargeVideo(newRandom(name, 0), name)
+			return nil
+		})
+	}
 	for index := range initialArchiveCount {
 		group.Go(func() error {
 			w.uploadArchive(newRandom("archive", index))
@@ -89,7 +100,7 @@ func (w *workload) uploadRandom(random *rand.Rand, id string) {
 		segmentBytes = 200_000
 	}
 	size := 64 + random.IntN(segmentBytes*20)
-	if record := w.upload(chooseOne(random, w.gateways), id, size, segmentBytes); record != nil {
+	if record := w.upload(chooseOne(random, w.gateways), id, w.newContent(size, segmentBytes)); record != nil {
 		w.playbackPaths.Store(id, record.PlaybackPath)
 	}
 }
@@ -111,15 +122,25 @@ func (w *workload) run(ctx context.Context) {
 	repeat(newRandom("archiver", 0), archiveInterval, w.uploadArchive)
 	// A large body is stored while it arrives, and has blocks of several frames.
 	repeat(newRandom("large", 0), 15*time.Second, func(random *rand.Rand) {
-		w.upload(chooseOne(random, w.gateways), w.prefix+"large", maxVideoBytes-random.IntN(1000), 3<<20)
+		w.upload(chooseOne(random, w.gateways), w.prefix+"large", w.newContent(maxVideoBytes-random.IntN(1000), 3<<20))
 		w.download(chooseOne(random, w.gateways), w.prefix+"large", 0, 0)
 		w.deleteVideo(chooseOne(random, w.gateways), w.prefix+"large")
 	})
 	// The source of a remuxed video is reassembled from parts of several objects.
-	w.uploadDemo(w.gateways[0], w.prefix+"demo")
+	demo := getMediaContent(demoName)
+	w.upload(w.gateways[0], w.prefix+"demo", demo)
 	repeat(newRandom("demo", 0), 2*time.Second, func(random *rand.Rand) {
-		w.download(chooseOne(random, w.gateways), w.prefix+"demo", random.IntN(len(demoFile())), 1+random.IntN(len(demoFile())))
+		w.download(chooseOne(random, w.gateways), w.prefix+"demo", random.IntN(demo.Size), 1+random.IntN(demo.Size))
 	})
+	repeat(newRandom("large-uploader", 0), 4*time.Second, func(random *rand.Rand) { w.replaceLargeVideo(random, chooseMediaName(random)) })
+	repeat(newRandom("large-reader", 0), time.Second, w.readLargeVideo)
+	repeat(newRandom("slow-viewers", 0), 8*time.Second, w.readSlowly)
+	for index := range 3 {
+		repeat(newRandom("resumable", index), time.Second, w.uploadAndDeleteResumable)
+	}
+	for index := range (*clientCount + 3) / 4 {
+		repeat(newRandom("viewer", index), *clientPause, func(random *rand.Rand) { w.watch(ctx, random) })
+	}
 	repeat(newRandom("announcer", 0), 10*time.Second, func(random *rand.Rand) {
 		premiere := api.Premiere{StartsAt: time.Now().Add(5 * time.Second), RampSeconds: 10, ExpectedViewers: 4000 << random.IntN(9)}
 		// A lost announcement only means fewer extra copies.
@@ -155,24 +176,55 @@ func (w *workload) act(ctx context.Context, random *rand.Rand) {
 	}
 }
 
+// openStream starts a synthetic video and reads its media playlist. It returns nil after a failure.
+func (w *workload) openStream(ctx context.Context, gateway, id string) *stream {
+	playbackPath, isKnown := w.playbackPaths.Load(id)
+	if !isKnown {
+		return nil
+	}
+	started := w.startStream(gateway, id, playbackPath.(string))
+	if started == nil || ctx.Err() != nil {
+		return nil
+	}
+	if result := w.readPlaylist(gateway, started); !result.isSuccess() {
+		return nil
+	}
+	return started
+}
+
+// watch plays a video in real time with a buffer of one segment: it requests each segment when the
+// previous one starts to play.
+func (w *workload) watch(ctx context.Context, random *rand.Rand) {
+	ctx, cancel := context.WithTimeout(ctx, maxStreamAge)
+	defer cancel()
+	gateway := chooseOne(random, w.gateways)
+	started := w.openStream(ctx, gateway, w.chooseID(random))
+	if started == nil {
+		return
+	}
+	var deadline int64
+	for index := 0; index < len(started.segmentPaths) && ctx.Err() == nil; index++ {
+		result := w.readSegment(gateway, started, operation{Index: index, Deadline: deadline})
+		if !result.isSuccess() {
+			return
+		}
+		playedAt := max(deadline, result.Return)
+		deadline = playedAt + int64(segmentDuration)
+		wait.Sleep(ctx, time.Duration(playedAt-getTime()))
+	}
+}
+
 // play reads one stream to its end. It changes gateways and seeks at random, and sometimes pauses
 // long enough for its version to be moved or replaced.
 func (w *workload) play(ctx context.Context, random *rand.Rand, gateway, id string) {
-	playbackPath, isKnown := w.playbackPaths.Load(id)
-	if !isKnown {
-		return
-	}
 	ctx, cancel := context.WithTimeout(ctx, maxStreamAge)
 	defer cancel()
-	started := w.startStream(gateway, id, playbackPath.(string))
-	if started == nil || ctx.Err() != nil {
-		return
-	}
-	if result := w.readPlaylist(gateway, started); !result.isSuccess() {
+	started := w.openStream(ctx, gateway, id)
+	if started == nil {
 		return
 	}
 	for index := 0; index < len(started.segmentPaths) && ctx.Err() == nil; index++ {
-		result := w.readSegment(gateway, started, index)
+		result := w.readSegment(gateway, started, operation{Index: index})
 		switch draw := random.IntN(100); {
 		case result.Status == http.StatusNotFound:
 			return

@@ -1,0 +1,82 @@
+package faults_test
+
+import (
+	"cmp"
+	"context"
+	"flag"
+	"math"
+	"path/filepath"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/sovira/vodstore/internal/cluster"
+	"github.com/sovira/vodstore/internal/localcluster"
+	"github.com/sovira/vodstore/internal/testcluster"
+)
+
+var (
+	oldExecutable = flag.String("old-executable", "", "vodstore binary of an earlier release, for TestUpgrade")
+	upgradeOrder  = []cluster.Role{cluster.RoleMetadata, cluster.RoleController, cluster.RoleStorage, cluster.RoleGateway}
+)
+
+// TestUpgrade replaces the executable of a cluster that an earlier release has filled, while the clients run.
+func TestUpgrade(t *testing.T) {
+	if *oldExecutable == "" {
+		t.Skip("-old-executable is not set")
+	}
+	executable := testcluster.BuildExecutable(t)
+	upgrade := func(n *injection, processes []*localcluster.Process) error {
+		return n.restart(processes, func() error {
+			for _, process := range processes {
+				process.Arguments[0] = executable
+			}
+			return nil
+		})
+	}
+	// This follows docs/operations.md.
+	t.Run("rolling", func(t *testing.T) {
+		runUpgrade(t, func(faulty *injector) {
+			for _, role := range upgradeOrder {
+				for range faulty.cluster.ListNames(role) {
+					(&injection{injector: faulty, role: role}).inject(faultType{"upgrade", func(n *injection) error {
+						process := n.cluster.Processes[slices.IndexFunc(n.cluster.Processes, func(process *localcluster.Process) bool {
+							return process.Role == role && process.Arguments[0] != executable
+						})]
+						n.addTarget(process)
+						n.cluster.Terminate(process.Name)
+						return upgrade(n, n.claimed)
+					}})
+				}
+			}
+		})
+	})
+	t.Run("after-crash", func(t *testing.T) {
+		runUpgrade(t, func(faulty *injector) {
+			(&injection{injector: faulty, role: "cluster", random: newRandom("upgrade", 0)}).inject(faultType{"upgrade", func(n *injection) error {
+				n.Excuses = []string{everyGateway}
+				for _, role := range upgradeOrder {
+					n.claim(role, math.MaxInt)
+				}
+				return upgrade(n, n.claimed)
+			}})
+		})
+	})
+}
+
+func runUpgrade(t *testing.T, upgrade func(*injector)) {
+	directory := filepath.Join(cmp.Or(*outputDirectory, t.TempDir()), t.Name())
+	loadMediaFiles(t, directory)
+	faulty := startInjector(t, *oldExecutable, directory)
+	clients := newWorkload(t, faulty.cluster.Gateways, faulty.cluster.Token, faulty.authorities)
+	ctx, cancel := context.WithCancel(t.Context())
+	var group sync.WaitGroup
+	group.Go(func() { clients.run(ctx) })
+	time.Sleep(*duration)
+	upgrade(faulty)
+	time.Sleep(*duration / 2)
+	cancel()
+	group.Wait()
+	checkLocalRun(t, faulty, clients, directory)
+}
