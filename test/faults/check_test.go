@@ -99,18 +99,23 @@ func (c *checker) checkRecords() {
 // matchesContent reports whether the response is what the request selects from sent. An
 // interrupted response must be a prefix of that.
 func matchesContent(read *operation, sent content) bool {
-	selectRange := func(data []byte, first, length int) []byte {
-		return data[min(first, len(data)):min(first+length, len(data))]
-	}
-	expected := sent.getBytes()
 	switch {
 	case read.Kind == kindPlaylist:
 		return !read.isSuccess() || read.Index == (sent.Size+sent.SegmentBytes-1)/sent.SegmentBytes
 	case read.Resource != "":
-		expected = mediaFiles[sent.File].resources[read.Resource]
+		file := mediaFiles[sent.File]
+		return file != nil && (matchesBody(read, file.resources[read.Resource]) || file.oldResources != nil && matchesBody(read, file.oldResources[read.Resource]))
 	case read.Kind == kindSegment:
-		expected = selectRange(expected, read.Index*sent.SegmentBytes, sent.SegmentBytes)
+		return matchesBody(read, selectRange(sent.getBytes(), read.Index*sent.SegmentBytes, sent.SegmentBytes))
 	}
+	return matchesBody(read, sent.getBytes())
+}
+
+func selectRange(data []byte, first, length int) []byte {
+	return data[min(first, len(data)):min(first+length, len(data))]
+}
+
+func matchesBody(read *operation, expected []byte) bool {
 	if read.Length > 0 {
 		expected = selectRange(expected, read.First, read.Length)
 	}

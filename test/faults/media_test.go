@@ -23,6 +23,8 @@ const demoName = "demo.mp4"
 type mediaFile struct {
 	source    []byte
 	resources map[string][]byte
+	// oldResources is what the earlier release of TestUpgrade serves, whose remuxer may differ.
+	oldResources map[string][]byte
 }
 
 // mediaFiles is constant while clients run.

@@ -213,6 +213,10 @@ type stream struct {
 	segmentPaths              []string
 }
 
+func (s *stream) formatPath(resource string) string {
+	return strings.Join(append(strings.Split(s.playlistPath, "/")[:5], resource), "/")
+}
+
 // startStream returns nil after a failure.
 func (r *requester) startStream(gateway, id, playbackPath string) (started *stream) {
 	r.send(operation{Kind: kindStart, ID: id, Gateway: gateway}, http.MethodGet, playbackPath, nil, func(result *operation, _ http.Header, body []byte) {
@@ -238,6 +242,5 @@ func (r *requester) readSegment(gateway string, s *stream, selection operation) 
 	if selection.Resource == "" {
 		return r.send(selection, http.MethodGet, s.segmentPaths[selection.Index], nil, hashBody)
 	}
-	prefix := strings.Join(strings.Split(s.playlistPath, "/")[:5], "/")
-	return r.send(selection, http.MethodGet, prefix+"/"+selection.Resource, nil, hashBody)
+	return r.send(selection, http.MethodGet, s.formatPath(selection.Resource), nil, hashBody)
 }

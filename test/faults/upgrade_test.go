@@ -1,16 +1,23 @@
 package faults_test
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"flag"
+	"maps"
 	"math"
+	"net/http"
 	"path/filepath"
 	"slices"
 	"sync"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/cluster"
 	"github.com/sovira/vodstore/internal/localcluster"
 	"github.com/sovira/vodstore/internal/testcluster"
@@ -70,6 +77,12 @@ func runUpgrade(t *testing.T, upgrade func(*injector)) {
 	loadMediaFiles(t, directory)
 	faulty := startInjector(t, *oldExecutable, directory)
 	clients := newWorkload(t, faulty.cluster.Gateways, faulty.cluster.Token, faulty.authorities)
+	records := map[string]*api.Video{}
+	for name, file := range mediaFiles {
+		records[name] = clients.upload(clients.gateways[0], clients.newID(name), getMediaContent(name))
+		require.NotNil(t, records[name], name)
+		file.oldResources = clients.readResources(t, records[name], file)
+	}
 	ctx, cancel := context.WithCancel(t.Context())
 	var group sync.WaitGroup
 	group.Go(func() { clients.run(ctx) })
@@ -78,5 +91,22 @@ func runUpgrade(t *testing.T, upgrade func(*injector)) {
 	time.Sleep(*duration / 2)
 	cancel()
 	group.Wait()
+	for name, file := range mediaFiles {
+		assert.True(t, maps.EqualFunc(file.oldResources, clients.readResources(t, records[name], file), bytes.Equal), "the responses for %s have changed", name)
+	}
 	checkLocalRun(t, faulty, clients, directory)
+}
+
+func (w *workload) readResources(t *testing.T, record *api.Video, file *mediaFile) map[string][]byte {
+	started := w.startStream(w.gateways[0], record.ID, record.PlaybackPath)
+	require.NotNil(t, started, record.ID)
+	resources := map[string][]byte{}
+	for resource := range file.resources {
+		next := operation{Kind: kindSegment, ID: record.ID, Gateway: w.gateways[0], Version: record.Version, Resource: resource}
+		require.Empty(t, w.send(next, http.MethodGet, started.formatPath(resource), nil, func(result *operation, header http.Header, body []byte) {
+			hashBody(result, header, body)
+			resources[resource] = body
+		}).Error)
+	}
+	return resources
 }
