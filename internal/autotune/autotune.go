@@ -14,10 +14,10 @@ import (
 
 const (
 	// The processor count goes to its maximum above maxUtilization. It shrinks when fewer would
-	// have stayed below targetUtilization for settlingTime.
-	maxUtilization    = 0.7
-	targetUtilization = 0.5
-	settlingTime      = 3 * time.Second
+	// have stayed below targetUtilization for settlingIntervals.
+	maxUtilization    = 0.9
+	targetUtilization = 0.8
+	settlingIntervals = 10
 )
 
 // Config holds the limits of a role.
@@ -47,7 +47,7 @@ func Run(ctx context.Context, config Config) {
 		now, cpu := time.Now(), getCPUTime()
 		usedCores := (cpu - previousCPU).Seconds() / max(now.Sub(previousAt), config.Interval).Seconds()
 		previousAt, previousCPU = now, cpu
-		if previous := processors.count; processors.update(usedCores, config.Interval) != previous {
+		if previous := processors.count; processors.update(usedCores) != previous {
 			runtime.GOMAXPROCS(processors.count)
 		}
 		heap.update(usedCores)
@@ -61,25 +61,25 @@ func getCPUTime() time.Duration {
 }
 
 // processorController keeps few processors idle, because the scheduler wakes a thread for an idle
-// one whenever a goroutine becomes runnable.
+// one whenever a goroutine becomes runnable, and moves the goroutine away from its cached data.
 type processorController struct {
 	maxCount, count int
 	peakCores       float64
-	observedTime    time.Duration
+	intervalCount   int
 }
 
 // update takes the CPU use of one interval and returns the processor count.
-func (c *processorController) update(usedCores float64, interval time.Duration) int {
+func (c *processorController) update(usedCores float64) int {
 	c.peakCores = max(c.peakCores, usedCores)
-	c.observedTime += interval
+	c.intervalCount++
 	switch {
 	case usedCores > maxUtilization*float64(c.count):
 		c.count = c.maxCount
-	case c.observedTime >= settlingTime:
+	case c.intervalCount >= settlingIntervals:
 		c.count = min(c.count, max(1, int(math.Ceil(c.peakCores/targetUtilization))))
 	default:
 		return c.count
 	}
-	c.peakCores, c.observedTime = 0, 0
+	c.peakCores, c.intervalCount = 0, 0
 	return c.count
 }

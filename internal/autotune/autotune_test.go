@@ -8,19 +8,19 @@ import (
 )
 
 func TestProcessorCountFollowsLoad(t *testing.T) {
-	const shrinkIntervals = 20
+	const shrinkIntervals = settlingIntervals
 	controller := processorController{maxCount: 32, count: 32}
 	applyDemand := func(demandCores float64, intervalCount int) int {
 		for range intervalCount {
-			controller.update(min(demandCores, float64(controller.count)), settlingTime/shrinkIntervals)
+			controller.update(min(demandCores, float64(controller.count)))
 		}
 		return controller.count
 	}
 	assert.Equal(t, 32, applyDemand(0.01, shrinkIntervals-1))
 	assert.Equal(t, 1, applyDemand(0.01, 1))
 	assert.Equal(t, 32, applyDemand(100, 1))
-	assert.Equal(t, 8, applyDemand(4, 2*shrinkIntervals))
-	assert.Equal(t, 8, applyDemand(5, 2*shrinkIntervals), "between the thresholds the count stays")
+	assert.Equal(t, 5, applyDemand(4, 2*shrinkIntervals))
+	assert.Equal(t, 5, applyDemand(4.4, 2*shrinkIntervals), "between the thresholds the count stays")
 }
 
 func TestHeapSettings(t *testing.T) {

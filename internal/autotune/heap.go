@@ -12,7 +12,8 @@ const (
 	// maxGCPercent bounds the growth of a small heap.
 	maxGCPercent = 400
 	// A process returns its free memory after settlingTime below idleCores.
-	idleCores = 0.1
+	idleCores    = 0.1
+	settlingTime = 3 * time.Second
 	// The memory limit changes in steps of limitStepBytes.
 	limitStepBytes = 8 << 20
 )
