@@ -27,6 +27,7 @@ for each read in flight and cancels by closing it. HTTP/2 multiplexes too, at 4 
 `sendfile` and `mmap` are cheaper than `pread` for large blocks, by 20-37 and 44-83 µs. That is 0.06-0.12 and 0.14-0.27 s/GB, against a
 plaintext miss of about 0.2 s/GB. They were left out: `sendfile` does not work under TLS, the default, and both can wait for a disk
 in the middle of a frame, which stalls every response on the connection. A truncated file would also break the frame after its header.
+[read-cpu.md](read-cpu.md) later added `sendfile` for plaintext reads.
 
 ## Encryption
 
@@ -50,7 +51,7 @@ was shared, and its load changed a build's figures by up to 30% between rounds.
 Three effects held in every round. Storing during the transfer makes one upload 1.2 to 1.7 times as fast. Joining TLS records saves
 12 to 24% of an upload's CPU. A frame that holds a whole block saves 6 to 16% with TLS. Raw system calls and `autotune` are within
 the noise at saturation; they exist for low rates ([scheduler-wakeups.md](scheduler-wakeups.md)). In two rounds `autotune` cost 8 and 23%
-with TLS, which was not investigated.
+with TLS, which was noise ([read-cpu.md](read-cpu.md)).
 
 All changes together, on the idle machine with 12 server cores (19430e4, three runs; f787665, two runs in a later benchmark):
 
