@@ -43,7 +43,7 @@ delay of 30 ms and 20 ms with 10 ms. During a scan it was 36 and 45 ms, and duri
 restart 120 and 183 ms; a restart of all members took 66 and 97 s, which shows the noise. That is one
 run each and proves no gain. 10 ms stays because a hedge after 30 ms cannot help a target of 25 ms.
 
-**Not fixed.**
+**Not fixed** at that time; [catalog-tail-latency.md](catalog-tail-latency.md) continues.
 
 - The steady p99 at 40 million was 11, 13 and 38 ms in three runs. A collection lasts 5 to 7 s at 10
   million records and is the suspect, but it was not separated from the machine's noise.
