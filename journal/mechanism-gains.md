@@ -51,13 +51,44 @@ Admission is off in all rows, so that refusals don't hide the differences.
 | feedback | .876 .863 .890 | 0 | 0.18 0.18 0.21 |
 | pause detection | .874 .857 .890 | 0 | 0.19 0.19 0.18 |
 
+## Where the optimizer matters
+
+Two regimes were tried later (commits `6dde68a` and after; three seeds unless one figure is given).
+
+`two-class.yaml` has 8 fast servers with 70% of the capacity, and 40 slow ones. At load 0.88:
+
+| Policy | Efficiency | Stall ratio |
+| --- | --- | --- |
+| `full` | .868 .885 .891 | 0 |
+| without prices | .867 | 0 |
+| without placement (moves remain) | **.491** | 21% |
+| without the optimizer | **.424 .418 .434** | 25-27% |
+| `least-loaded` | **.431** | 29% |
+
+A random placement puts 2 of a video's 12 fragments on fast servers, so no read scheduler can use them for more than a quarter of the
+reads. Placement doubles the delivered rate there. Moves would get there too, but not within a trial.
+
+With 24 gateways on 24 servers of 10-60 ms, feedback is as stale as it gets: a gateway hears from a server about once a second. At load
+0.95 without admission, prices still gain nothing: .930 .890 **.958** with them and .931 .889 **.967** without, with mean latencies of
+0.8, 0.7, 3.1 s and 0.9, 0.4, 2.7 s (a busy machine). They remain as the policy `model`, and as the source of the bounds.
+
+## Later mechanisms, each by itself
+
+| Mechanism | Without | With | Details |
+| --- | --- | --- | --- |
+| Queueing margin for short buffers | 4 to 12% of the viewers drained, in 6 of 7 overload runs | none in 8 runs, for 0 to 0.04 of efficiency | [admission.md](admission.md) |
+| Relief copies, 4 of 24 very unequal servers dead | 12 refusals and 180 drained viewers in two runs | none and 9 | [outage-relief.md](outage-relief.md) |
+| One fragment first, and fewer repair tasks | 1 to 4 fragments repaired in 95 s | 0 to 5: no measurable gain | [outage-relief.md](outage-relief.md) |
+| Copies sized by the read rate | an appearing audience waits 26 s for most copies | they start at once | [extra-copies.md](extra-copies.md) |
+
 ## Conclusions
 
 - The optimizer's probabilities are worth 1.5 times `uniform` by themselves (0.72 against at most 0.48). Once feedback and
   deadline queues are on, removing the whole optimizer costs nothing measurable on this fleet, whose speeds differ by 2.7
   times with hiccups. The simulation predicted that. I expected it to matter in `very-unequal.yaml` (speeds 6.5 times apart,
   Zipf 1.1), and it did not: at load 0.93 without admission, seeds 131 to 133 passed with it (0.956, 0.944, 0.941) and without
-  it (0.949, 0.963, 0.981), on commit `0f1ef9e` and a shared machine. What it still provides is the bounds and the load model.
+  it (0.949, 0.963, 0.981), on commit `0f1ef9e` and a shared machine. It takes a fleet like `two-class.yaml`
+  for its placement to matter, and no regime was found in which its prices do.
 - Extra copies are the only mechanism that the premiere needs, and they double its capacity. In steady Zipf traffic they gain nothing.
 - Deadlines and hedging buy start latency, not throughput. Feedback and deadlines each hide the other's absence.
 - Pause detection gains nothing for one paused server: feedback already steers away from a server whose reads are outstanding.
