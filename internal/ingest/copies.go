@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -25,6 +26,8 @@ const (
 	maxServerFailures = 2
 	// maxFailures bounds the failed writes of one upload on a large cluster.
 	maxFailures = 200
+	// maxBacklogRefusals ends the search for servers with a short backlog.
+	maxBacklogRefusals = 24
 	// probeTimeout equals the time that maxServerFailures writes wait for a silent server.
 	probeTimeout = 6 * time.Second
 )
@@ -41,8 +44,12 @@ type upload struct {
 
 	targets       [video.TotalFragments]target
 	failureCounts map[video.NodeID]int
-	failureTotal  int
-	lastFailure   error
+	// hasBacklog marks the servers that have asked to be chosen last.
+	hasBacklog   map[video.NodeID]bool
+	openedAt     time.Time
+	failureTotal int
+	lastFailure  error
+	backlogErr   error
 }
 
 // target is the write of one fragment. It is unassigned, open (writer is set) or durable.
@@ -88,11 +95,24 @@ func (u *upload) releaseFailedTargets() {
 	for fragment, failed := range u.targets {
 		if failed.err != nil {
 			u.Logger.Debug("replacing a server of an upload", "video_id", u.record.ID, "error", failed.err)
+			u.targets[fragment] = target{}
+			if errors.Is(failed.err, transport.ErrWriteBacklog) {
+				if u.isOptional(failed.Node) {
+					u.hasBacklog[failed.Node] = true
+					continue
+				}
+				u.backlogErr = failed.err
+			}
 			u.failureCounts[failed.Node]++
 			u.failureTotal++
-			u.lastFailure, u.targets[fragment] = failed.err, target{}
+			u.lastFailure = failed.err
 		}
 	}
+}
+
+// isOptional reports whether a short backlog on node is a reason to try another server.
+func (u *upload) isOptional(node video.NodeID) bool {
+	return !u.hasBacklog[node] && len(u.hasBacklog) < maxBacklogRefusals
 }
 
 // chooseServers prefers servers that are believed healthy and have not failed in this upload.
@@ -109,6 +129,9 @@ func (u *upload) chooseServers(ctx context.Context, count int) ([]Server, error)
 		switch {
 		case u.failureCounts[server.Node] >= maxServerFailures || u.failureTotal >= maxFailures:
 		case server.Weight > 0 && u.failureCounts[server.Node] == 0:
+			if u.hasBacklog[server.Node] {
+				server.Weight *= 1e-6 // It stays a candidate, because the zone rule outranks a wait.
+			}
 			candidates = append(candidates, server.Candidate)
 		default:
 			doubtful = append(doubtful, server)
@@ -126,7 +149,7 @@ func (u *upload) chooseServers(ctx context.Context, count int) ([]Server, error)
 		}
 	}
 	if err != nil {
-		return nil, errors.Join(fmt.Errorf("%w: fewer than %d storage nodes accept a fragment (%d are registered and not draining)", ErrUnavailable, video.TotalFragments, len(servers)), u.lastFailure)
+		return nil, errors.Join(fmt.Errorf("%w: fewer than %d storage nodes accept a fragment (%d are registered and not draining)", ErrUnavailable, video.TotalFragments, len(servers)), cmp.Or(u.backlogErr, u.lastFailure))
 	}
 	result := make([]Server, count)
 	for index, candidate := range chosen {
@@ -172,7 +195,7 @@ func (u *upload) openWriters(ctx context.Context, fragments []uint8) error {
 	}
 	register := u.Catalog.UpdateUpload
 	if !u.hasIntent.Load() {
-		register = u.Catalog.BeginUpload
+		register, u.openedAt = u.Catalog.BeginUpload, time.Now()
 	}
 	if err := register(ctx, u.record.Reference(), copies); err != nil {
 		return fmt.Errorf("%w: %w", ErrUnavailable, err)
@@ -181,7 +204,10 @@ func (u *upload) openWriters(ctx context.Context, fragments []uint8) error {
 	var group sync.WaitGroup
 	for _, home := range copies {
 		target := &u.targets[home.Fragment]
-		header := transport.CopyHeader{Node: home.Node, Key: home.Key(u.record.Version), VideoID: u.record.ID, ExpectedBytes: u.record.Size / video.DataFragments}
+		header := transport.CopyHeader{
+			Node: home.Node, Key: home.Key(u.record.Version), VideoID: u.record.ID, ExpectedBytes: u.record.Size / video.DataFragments,
+			Age: time.Since(u.openedAt), IsOptional: u.isOptional(home.Node),
+		}
 		group.Go(func() { target.writer, target.err = transport.OpenCopyWriter(ctx, u.Client, target.Address, header) })
 	}
 	group.Wait()

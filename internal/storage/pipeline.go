@@ -11,6 +11,7 @@ import (
 
 	"github.com/sovira/vodstore/internal/buffer"
 	"github.com/sovira/vodstore/internal/cluster"
+	"github.com/sovira/vodstore/internal/diskqueue"
 	"github.com/sovira/vodstore/internal/fragmentstore"
 	"github.com/sovira/vodstore/internal/video"
 )
@@ -18,9 +19,10 @@ import (
 const (
 	// One copy has at most windowBytes of blocks in progress (but at least one block), and twice
 	// as many blocks as there are channels, within the following bounds.
-	windowBytes     = 2 << 20
-	minWindowBlocks = 16
-	maxWindowBlocks = 128
+	windowBytes        = 2 << 20
+	minWindowBlocks    = 16
+	maxWindowBlocks    = 128
+	maxSmallBlockBytes = 16 << 10
 	// diskWriteTimeout fails a copy whose file system call does not return.
 	diskWriteTimeout = 30 * time.Second
 )
@@ -33,7 +35,7 @@ var (
 	errDiskHung  = errors.New("disk has hung")
 )
 
-// pipeline writes the blocks of one copy concurrently, through the disk queue.
+// pipeline writes the blocks of one copy concurrently, each as one operation of the disk queue.
 type pipeline struct {
 	server   *server
 	writer   *fragmentstore.Writer
@@ -84,29 +86,16 @@ func (s *server) checkNodeID(nodeID video.NodeID) error {
 	return nil
 }
 
-func (p *pipeline) computeWeight(length int) int64 {
-	return min(max(int64(length), p.minWeight), windowBytes)
-}
-
-// enterWindow waits for room for a block of length bytes.
-func (p *pipeline) enterWindow(length int) error {
-	if p.window.Acquire(p.ctx, p.computeWeight(length)) != nil {
-		return context.Cause(p.ctx)
-	}
-	return nil
-}
-
-func (p *pipeline) leaveWindow(length int) { p.window.Release(p.computeWeight(length)) }
-
 // startBlock waits for room in the window, then runs process concurrently for the next block.
 // An error from process fails the copy.
 func (p *pipeline) startBlock(length int, process func(fragmentstore.Slot) error) error {
-	if err := p.enterWindow(length); err != nil {
-		return err
+	weight := min(max(int64(length), p.minWeight), windowBytes)
+	if p.window.Acquire(p.ctx, weight) != nil {
+		return context.Cause(p.ctx)
 	}
 	slot := p.writer.ReserveBlock(length)
 	p.blocks.Go(func() {
-		defer p.leaveWindow(length)
+		defer p.window.Release(weight)
 		if err := process(slot); err != nil {
 			p.cancel(err)
 		}
@@ -115,12 +104,25 @@ func (p *pipeline) startBlock(length int, process func(fragmentstore.Slot) error
 }
 
 // writeBlock verifies block and writes it through the disk queue.
-func (p *pipeline) writeBlock(slot fragmentstore.Slot, block *buffer.Buffer) (err error) {
+func (p *pipeline) writeBlock(slot fragmentstore.Slot, block *buffer.Buffer, operation diskqueue.Operation) (err error) {
 	if err := p.writer.VerifyBlock(slot, block.Bytes()); err != nil {
 		return err
 	}
-	queueErr := p.server.queue.Run(p.ctx, p.priority.newOperation(p.writer.DiskIndex()), func() { err = p.writeVerifiedBlock(slot, block) })
+	queueErr := p.server.queue.Run(p.ctx, operation, func() { err = p.writeVerifiedBlock(slot, block) })
 	return errors.Join(queueErr, err)
+}
+
+// tryWriteSmallBlock verifies and writes the next block on the caller's goroutine, if the block is
+// small and the disk queue can be bypassed. Queueing it would cost more CPU time than the write.
+func (p *pipeline) tryWriteSmallBlock(block *buffer.Buffer) (attempted bool, err error) {
+	attempted = len(block.Bytes()) <= maxSmallBlockBytes && p.server.queue.TryBypass(p.priority.class, func() bool {
+		slot := p.writer.ReserveBlock(len(block.Bytes()))
+		if err = p.writer.VerifyBlock(slot, block.Bytes()); err == nil {
+			err = p.writeVerifiedBlock(slot, block)
+		}
+		return true
+	})
+	return attempted, err
 }
 
 func (p *pipeline) writeVerifiedBlock(slot fragmentstore.Slot, block *buffer.Buffer) error {

@@ -82,7 +82,7 @@ func (s *server) transferCopy(ctx context.Context, request *control.PullRequest)
 				return err
 			}
 			defer block.Release()
-			return pipeline.writeBlock(slot, block)
+			return pipeline.writeBlock(slot, block, job.newOperation(pipeline.writer.DiskIndex()))
 		})
 		if err != nil {
 			return err

@@ -89,10 +89,7 @@ func TestFragmentReadsCountsOnlyPeerReadsThatReachTheDisk(t *testing.T) {
 	require.EqualValues(t, 2, target.getStatus(t).FragmentReads)
 
 	target.queue.Measure()
-	operations := target.queue.GetStatistics().Operations
-	require.Positive(t, operations[diskqueue.Upload])
-	operations[diskqueue.Upload] = 0 // Uploaded blocks merge, depending on their timing.
-	require.Equal(t, [...]uint64{2, 0, 0, 21}, operations, "each block and manifest that is read is one operation")
+	require.Equal(t, [...]uint64{2, 0, 20, 21}, target.queue.GetStatistics().Operations, "each block and manifest is one operation")
 	families, err := target.Metrics.Gather()
 	require.NoError(t, err)
 	values := map[string]float64{}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"sync"
 	"time"
 
 	"github.com/sovira/vodstore/internal/buffer"
@@ -19,30 +18,25 @@ const (
 	uploadMemoryBytes = 2 * transport.MaxWriteFrameBytes
 	// minBlockMemory keeps the number of those blocks within the disk queue's bound.
 	minBlockMemory = uploadMemoryBytes / diskqueue.MaxWaiting
-	// maxUploadWait is the backlog of upload writes at which a node refuses new uploads.
-	maxUploadWait      = 30 * time.Second
-	maxSmallBlockBytes = 16 << 10
-	// maxMergedBlocks of a typical video fill the window. The limit counts blocks so that
-	// scaled-down videos with injected service times merge no more than real ones.
-	maxMergedBlocks = 8
 	// An uploaded copy of minEvictedCopyBytes would displace what viewers are reading from the page
 	// cache. Reusing a few pages is also faster than filling new ones (journal/upload-speed.md).
 	minEvictedCopyBytes = 16 << 20
+
+	// A node refuses a copy that would wait longer than maxUploadWait, or than maxOptionalWait if the
+	// sender can choose another node (journal/upload-overload.md).
+	maxUploadWait   = time.Minute
+	maxOptionalWait = 3 * time.Second
+	// A copy's first rankedBlockCount blocks rank by the start of their upload, so that uploads finish
+	// in order on all their nodes. Later ones rank by arrival, so that a film starves no other upload.
+	rankedBlockCount = 32
 )
 
 // upload implements transport.CopySink.
 type upload struct {
 	*pipeline
-	committed bool
-
-	mutex sync.Mutex
-	// waiting holds the blocks of the newest operation until it starts.
-	waiting *[]receivedBlock
-}
-
-type receivedBlock struct {
-	slot fragmentstore.Slot
-	*buffer.Buffer
+	startedAt  time.Time
+	blockCount int
+	committed  bool
 }
 
 func (s *server) openUpload(ctx context.Context, header transport.CopyHeader) (_ transport.CopySink, err error) {
@@ -54,8 +48,8 @@ func (s *server) openUpload(ctx context.Context, header transport.CopyHeader) (_
 	if err := s.checkAcceptsCopies(header.Node); err != nil {
 		return nil, err
 	}
-	if wait := s.queue.EstimateUploadWait(); wait > maxUploadWait {
-		return nil, fmt.Errorf("%w: %s has %.0f s of upload writes waiting, expected at most %.0f", errTooMany, s.Name, wait.Seconds(), maxUploadWait.Seconds())
+	if err := s.checkUploadBacklog(header); err != nil {
+		return nil, err
 	}
 	if !s.uploadSlots.TryAcquire(1) {
 		return nil, fmt.Errorf("%w: %s is receiving %d uploads", errTooMany, s.Name, maxUploads)
@@ -66,88 +60,50 @@ func (s *server) openUpload(ctx context.Context, header transport.CopyHeader) (_
 		return nil, err
 	}
 	pipeline.writer.EvictsPages = header.ExpectedBytes >= minEvictedCopyBytes
-	return &upload{pipeline: pipeline}, nil
+	return &upload{pipeline: pipeline, startedAt: time.Now().Add(-header.Age)}, nil
+}
+
+func (s *server) checkUploadBacklog(header transport.CopyHeader) error {
+	limit := maxUploadWait + header.Age // An older upload ranks before part of the backlog.
+	if header.IsOptional {
+		limit = maxOptionalWait
+	}
+	if wait := s.queue.EstimateUploadWait(); wait > limit {
+		return fmt.Errorf("%w: %s needs %.0f s for its waiting uploads, expected at most %.0f", transport.ErrWriteBacklog, s.Name, wait.Seconds(), limit.Seconds())
+	}
+	return nil
 }
 
 func (u *upload) ReceiveBlock(source io.Reader, length int) error {
-	if u.server.uploadMemory.Acquire(u.ctx, computeBlockMemory(length)) != nil {
+	weight := max(int64(length), minBlockMemory)
+	if u.server.uploadMemory.Acquire(u.ctx, weight) != nil {
 		return context.Cause(u.ctx)
 	}
-	block := receivedBlock{u.writer.ReserveBlock(length), buffer.Get(length)}
-	isQueued, err := u.acceptBlock(source, block)
-	if !isQueued {
-		u.releaseMemory(block)
+	block := buffer.Get(length)
+	release := func() {
+		block.Release()
+		u.server.uploadMemory.Release(weight)
 	}
-	return err
-}
-
-func computeBlockMemory(length int) int64 { return max(int64(length), minBlockMemory) }
-
-func (u *upload) releaseMemory(block receivedBlock) {
-	u.server.uploadMemory.Release(computeBlockMemory(len(block.Bytes())))
-	block.Release()
-}
-
-// acceptBlock fills and verifies block, and then writes or queues it.
-func (u *upload) acceptBlock(source io.Reader, block receivedBlock) (isQueued bool, err error) {
-	length := len(block.Bytes())
 	if _, err := io.ReadFull(source, block.Bytes()); err != nil {
-		return false, fmt.Errorf("read block of %d bytes: %w", length, err)
+		release()
+		return fmt.Errorf("read block of %d bytes: %w", length, err)
 	}
-	if err := u.writer.VerifyBlock(block.slot, block.Bytes()); err != nil {
-		return false, err
+	if attempted, err := u.tryWriteSmallBlock(block); attempted {
+		release()
+		return err
 	}
-	// Queueing a small block would cost more CPU time than its write.
-	if length <= maxSmallBlockBytes && u.server.queue.TryBypass(diskqueue.Upload, func() bool {
-		err = u.writeVerifiedBlock(block.slot, block.Buffer)
-		return true
-	}) {
-		return false, err
+	operation := u.priority.newOperation(u.writer.DiskIndex())
+	if u.blockCount++; u.blockCount <= rankedBlockCount {
+		operation.Deadline = u.startedAt
 	}
-	if err := u.enterWindow(length); err != nil {
-		return false, err
-	}
-	u.queueBlock(block)
-	return true, nil
-}
-
-// queueBlock merges block into the operation of its predecessor if that is still waiting. The two
-// are adjacent in the file, so they cost the disk one positioning (journal/upload-overload.md).
-func (u *upload) queueBlock(block receivedBlock) {
-	u.mutex.Lock()
-	defer u.mutex.Unlock()
-	if u.waiting != nil && len(*u.waiting) < maxMergedBlocks {
-		*u.waiting = append(*u.waiting, block)
-		return
-	}
-	blocks := &[]receivedBlock{block}
-	u.waiting = blocks
-	u.blocks.Go(func() { u.writeMerged(blocks) })
-}
-
-func (u *upload) writeMerged(blocks *[]receivedBlock) {
-	takeBlocks := sync.OnceValue(func() []receivedBlock {
-		u.mutex.Lock()
-		defer u.mutex.Unlock()
-		if u.waiting == blocks {
-			u.waiting = nil
-		}
-		return *blocks
-	})
-	err := u.server.queue.Run(u.ctx, u.priority.newOperation(u.writer.DiskIndex()), func() {
-		for _, block := range takeBlocks() {
-			if err := u.writeVerifiedBlock(block.slot, block.Buffer); err != nil {
-				u.cancel(err)
-			}
-		}
+	err := u.startBlock(length, func(slot fragmentstore.Slot) error {
+		defer release()
+		return u.writeBlock(slot, block, operation)
 	})
 	if err != nil {
-		u.cancel(err)
+		release()
 	}
-	for _, block := range takeBlocks() {
-		u.leaveWindow(len(block.Bytes()))
-		u.releaseMemory(block)
-	}
+	return err
 }
 
 func (u *upload) Commit(manifest []byte) error {

@@ -1,8 +1,11 @@
 package storage
 
 import (
+	"slices"
+	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
@@ -10,7 +13,6 @@ import (
 	"github.com/sovira/vodstore/internal/catalog/catalogtest"
 	"github.com/sovira/vodstore/internal/cluster"
 	"github.com/sovira/vodstore/internal/diskqueue"
-	"github.com/sovira/vodstore/internal/fragmentstore/faultfs"
 	"github.com/sovira/vodstore/internal/transport"
 )
 
@@ -38,33 +40,60 @@ func waitForUploadOperations(t *testing.T, target *testNode, count int) {
 	}, testTimeout, pollInterval)
 }
 
-func TestWaitingBlocksOfAnUploadMerge(t *testing.T) {
-	target, clip := startNodes(t, catalogtest.StartCredentials(t, 1), 1)[0], newVideo(t, maxMergedBlocks+1, 800)
-	release := occupyDisk(t, target, 1)
+func (v *testVideo) openFragment(t *testing.T, target *testNode, header transport.CopyHeader) (*transport.CopyWriter, error) {
+	header.Key, header.VideoID = v.getKey(0), v.ID
+	return transport.OpenCopyWriter(t.Context(), target.Client, target.Address, header)
+}
+
+func TestFirstBlocksOfAnOlderUploadAreWrittenFirst(t *testing.T) {
+	target := startNodes(t, catalogtest.StartCredentials(t, 1), 1)[0]
+	var mutex sync.Mutex
+	var paths []string
+	target.fileSystem.SetHook(func(call, path string) error {
+		if mutex.Lock(); call == "WriteAt" {
+			paths = append(paths, path)
+		}
+		mutex.Unlock()
+		return nil
+	})
+	release := occupyDisk(t, target, 20)
+	recent, film := newVideo(t, 1, 800), newVideo(t, rankedBlockCount+minWindowBlocks, 800)
 	var group errgroup.Group
-	group.Go(func() error { return clip.uploadFragment(t.Context(), target, 0) })
-	waitForUploadOperations(t, target, 2)
+	group.Go(func() error { return recent.uploadFragment(t.Context(), target, 0) })
+	waitForUploadOperations(t, target, 1)
+	writer, err := film.openFragment(t, target, transport.CopyHeader{Age: time.Hour})
+	require.NoError(t, err)
+	for _, blocks := range film.blocks {
+		require.NoError(t, writer.WriteBlock(blocks.Block(0), nil))
+	}
+	group.Go(func() error { return writer.Commit(film.layout.Encoded) })
+	waitForUploadOperations(t, target, 1+minWindowBlocks)
 	release()
 	require.NoError(t, group.Wait())
-	target.queue.Measure()
-	require.EqualValues(t, 2, target.queue.GetStatistics().Operations[diskqueue.Upload])
-	require.NoError(t, clip.compareCopy(target, target.fileSystem.Crash(faultfs.LoseEverything), clip.Homes[0]))
+	position := slices.IndexFunc(paths, func(path string) bool { return strings.Contains(path, recent.Version.String()) })
+	require.GreaterOrEqual(t, position, minWindowBlocks, "the older upload is first")
+	require.LessOrEqual(t, position, rankedBlockCount, "its later blocks are not")
 }
 
 func TestUploadIsRefusedWhileTheWriteBacklogIsTooLong(t *testing.T) {
 	target := startNodes(t, catalogtest.StartCredentials(t, 1), 1)[0]
 	// At 10% of the disk, each waiting write stands for 4 s.
-	const admittedCount = 8
+	const admittedCount = 16
 	release := occupyDisk(t, target, 400)
 	var group errgroup.Group
 	for index := range admittedCount {
 		clip := newVideo(t, 1, 800)
 		group.Go(func() error { return clip.uploadFragment(t.Context(), target, 0) })
 		waitForUploadOperations(t, target, index+1)
+		_, err := clip.openFragment(t, target, transport.CopyHeader{IsOptional: true})
+		require.ErrorIs(t, err, transport.ErrWriteBacklog)
 	}
 	err := newVideo(t, 1, 800).uploadFragment(t.Context(), target, 0)
-	require.ErrorIs(t, err, transport.ErrWriteRefused)
-	require.ErrorContains(t, err, "32 s of upload writes waiting")
+	require.ErrorIs(t, err, transport.ErrWriteBacklog)
+	require.ErrorContains(t, err, "needs 64 s for its waiting uploads")
+	replacement, err := newVideo(t, 1, 800).openFragment(t, target, transport.CopyHeader{Age: 10 * time.Second})
+	require.NoError(t, err, "an upload that is under way may replace a server")
+	replacement.Abort()
 
 	target.updateRegistration(t, func(node *cluster.Node) { node.Injection.ShiftMS = 1 })
 	release()

@@ -25,6 +25,8 @@ const writeBatchBytes = 192 << 10
 var (
 	// ErrWriteRefused means that the node is draining, full or not ready, or has deleted the key.
 	ErrWriteRefused = errors.New("write refused")
+	// ErrWriteBacklog means that the node refuses because the copy would wait too long for its disk.
+	ErrWriteBacklog = errors.New("write backlog")
 	// ErrWriteTimeout means that the node sent no heartbeat for about 3 s.
 	ErrWriteTimeout = errors.New("storage node stopped responding")
 
@@ -94,7 +96,11 @@ func (w *CopyWriter) sendRequest(client *http.Client, url string) (io.ReadCloser
 	}
 	if response.StatusCode != http.StatusOK {
 		defer response.Body.Close()
-		return nil, fmt.Errorf("%w: %s", ErrWriteRefused, readWriteFailure(response.Body))
+		cause := ErrWriteRefused
+		if response.StatusCode == http.StatusTooManyRequests {
+			cause = ErrWriteBacklog
+		}
+		return nil, fmt.Errorf("%w: %s", cause, strings.TrimPrefix(readWriteFailure(response.Body), cause.Error()+": "))
 	}
 	return response.Body, nil
 }

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -42,12 +43,17 @@ type CopyHeader struct {
 	Node video.NodeID
 	// ExpectedBytes estimates the copy's size, so that a node without room refuses at once. 0 if unknown.
 	ExpectedBytes int64
+	// Age is the time since the upload opened its first copy, in whole milliseconds.
+	Age time.Duration
+	// IsOptional means that the sender would choose another node rather than wait for this one.
+	IsOptional bool
 }
 
 func (h CopyHeader) encodeQuery() string {
 	return url.Values{
 		"key": {h.Key.String()}, "video": {h.VideoID},
 		"node": {strconv.FormatUint(uint64(h.Node), 10)}, "bytes": {strconv.FormatInt(h.ExpectedBytes, 10)},
+		"age": {strconv.FormatInt(h.Age.Milliseconds(), 10)}, "optional": {strconv.FormatBool(h.IsOptional)},
 	}.Encode()
 }
 
@@ -56,7 +62,9 @@ func parseCopyHeader(query url.Values) (CopyHeader, error) {
 	expectedBytes, bytesErr := strconv.ParseUint(query.Get("bytes"), 10, 62)
 	nodeID, nodeErr := strconv.ParseUint(query.Get("node"), 10, 32)
 	header := CopyHeader{Key: key, Node: video.NodeID(nodeID), VideoID: query.Get("video"), ExpectedBytes: int64(expectedBytes)}
-	return header, errors.Join(keyErr, bytesErr, nodeErr, video.ValidateID(header.VideoID))
+	age, ageErr := strconv.ParseUint(cmp.Or(query.Get("age"), "0"), 10, 40)
+	header.Age, header.IsOptional = time.Duration(age)*time.Millisecond, query.Get("optional") == "true"
+	return header, errors.Join(keyErr, bytesErr, nodeErr, ageErr, video.ValidateID(header.VideoID))
 }
 
 // CopySink receives one upload on a storage node.
@@ -84,7 +92,9 @@ func HandleWrites(mux *http.ServeMux, open func(context.Context, CopyHeader) (Co
 		header, err := parseCopyHeader(request.URL.Query())
 		if err == nil {
 			status = http.StatusServiceUnavailable
-			sink, err = open(ctx, header)
+			if sink, err = open(ctx, header); errors.Is(err, ErrWriteBacklog) {
+				status = http.StatusTooManyRequests
+			}
 		}
 		if err != nil {
 			response.Header().Set("Connection", "close")
