@@ -24,7 +24,7 @@ const (
 
 	// A node refuses a copy that would wait longer than maxUploadWait, or than maxOptionalWait if the
 	// sender can choose another node (journal/upload-overload.md).
-	maxUploadWait   = time.Minute
+	maxUploadWait   = 20 * time.Second
 	maxOptionalWait = 3 * time.Second
 	// A copy's first rankedBlockCount blocks rank by the start of their upload, so that uploads finish
 	// in order on all their nodes. Later ones rank by arrival, so that a film starves no other upload.

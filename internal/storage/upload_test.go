@@ -78,7 +78,7 @@ func TestFirstBlocksOfAnOlderUploadAreWrittenFirst(t *testing.T) {
 func TestUploadIsRefusedWhileTheWriteBacklogIsTooLong(t *testing.T) {
 	target := startNodes(t, catalogtest.StartCredentials(t, 1), 1)[0]
 	// At 10% of the disk, each waiting write stands for 4 s.
-	const admittedCount = 16
+	const admittedCount = 6
 	release := occupyDisk(t, target, 400)
 	var group errgroup.Group
 	for index := range admittedCount {
@@ -90,7 +90,7 @@ func TestUploadIsRefusedWhileTheWriteBacklogIsTooLong(t *testing.T) {
 	}
 	err := newVideo(t, 1, 800).uploadFragment(t.Context(), target, 0)
 	require.ErrorIs(t, err, transport.ErrWriteBacklog)
-	require.ErrorContains(t, err, "needs 64 s for its waiting uploads")
+	require.ErrorContains(t, err, "needs 24 s for its waiting uploads")
 	replacement, err := newVideo(t, 1, 800).openFragment(t, target, transport.CopyHeader{Age: 10 * time.Second})
 	require.NoError(t, err, "an upload that is under way may replace a server")
 	replacement.Abort()
