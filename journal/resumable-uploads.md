@@ -49,3 +49,20 @@ The worst gap was a directory of 1,000 files of 28 kB, which is bound by latency
 
 Left as they are: a CLI call starts in about 40 ms of CPU time, with etcd's package initializers the largest, which is the cost of one binary. The
 stream reader fetches one segment at a time and reads this file in 5.4 to 6.6 s against 2 s for a download, still 150 times real time.
+
+## Checked against tus 1.0 and Linux's write errors
+
+All were found by reading the store, tusd's handler and the rules for `fsync`; none was seen on a real disk.
+
+| Mismatch | Fix | Test |
+| --- | --- | --- |
+| tusd calls `FinishUpload` for a full count even when `WriteChunk` fails, so bytes whose `fsync` had failed were ingested | A failed write counts 0 bytes, and the next request resumes from the checkpoint | `TestFailingSpoolDiskIsUnavailableAndKeepsNoBytes` fails the checkpoint, not the `fsync` |
+| The spool of a `PUT` is never synced. After a failed background write Linux may drop the page, and both the hash and the encoder would read what the disk holds | `sync_file_range(WAIT_BEFORE)` before the commit reports the file's errors and writes nothing. gVisor answers `ENOSYS`, which the first version took for a failure | Only the case without an error |
+| The info file was not synced. Empty after a power loss, it gave 500 for 24 h, and the CLI kept returning to that upload | It is synced; a truncated one is 404 | `TestInterruptedCreationIsNotFound` |
+| A full spool disk gave 500, and a 503 had no `Retry-After` | 503 with `Retry-After` | `TestOffsetIsCompleteOnlyAfterIngest` |
+| The size limit and the expiry were enforced but not announced | `Tus-Max-Size`, `Upload-Expires` | `TestLimitsAreAnnounced` |
+| A checkpoint's rename was not synced, so an acknowledged offset could go back | The directory is synced | |
+| Storage nodes share directory syncs. A commit that waited behind a failed one ran its own, which can succeed without the lost entry | The failure applies to every change made before it returned | `TestFailedDirectorySyncFailsEveryChangeThatItMayHaveLost` |
+| The CLI kept a download whose `fsync` had failed, and did not sync its rename | It removes the file; it syncs the directory | |
+
+Checkpoints are now written every 5 s beside the transfer, instead of every 64 MiB in it ([upload-speed.md](upload-speed.md)).

@@ -25,3 +25,5 @@ answers the objection to option 1. The gain is in [fragment-transport.md](fragme
 **Choosing servers.** A suspected server has weight 0 and is tried only when the healthy ones do not
 suffice. Giving it a tiny weight in one draw is wrong: the zone rule would force a dead zone's servers
 to be tried one after another, 3 s each, before it relaxed the limit of 4.
+
+**Later changes** are in [upload-speed.md](upload-speed.md): the early start needs 4 MiB in 250 ms and allows 8 uploads, and tus uses the same spool.

@@ -33,3 +33,10 @@ Twelve copies of one 2 KiB block did not change: 19-31 ms of CPU before and 21-2
 ## Large blocks
 
 Twelve concurrent copies of 40 blocks of 312 KB reached 1,161 and 1,341 MB/s on one node, at 3.8 CPU s/GB for both ends. `sync_file_range` every 2 MiB keeps the final `fsync` short; its gain was not measured alone. System calls were 43% of a profile of all the package's benchmarks. `crypto/tls` makes one for each 16 KiB record, so batching records, as the read protocol does, is the next step.
+
+## Heartbeats under CPU starvation
+
+With 192 concurrent uploads on a machine short of CPU, 3,000 copies needed 1,840 to 2,230 replacements for "stopped responding". The busiest
+healthy nodes missed 3 s on single connections, so placement drifted away from the fast servers. A paused node is silent on all its writes, so the
+3 s now count only while no write to that address receives a status; one write alone may be silent for 15 s. A test covers the rule. The 192 uploads
+were not repeated with it.
