@@ -59,6 +59,11 @@ allocate less than the heap's headroom, about 7 GB, in 2 minutes. A member alloc
 - **`GOGC=150`**, with 20 shards on other machines, gave 41 and 43 ms during restarts and 25 ms steady, at up to 29 GB.
   That is no clear gain and risks the memory limit in a restore, so the default stays.
 
+**A fast network alone does not meet the target.** One run over loopback had 5.1 million records, with three members and the client on the
+same 8 cores of a machine at a load average of 150. The steady p50 was 1.7 ms, but the p99 32 ms; the other phases had 30 to 243 ms, and a kill 502 ms.
+The steady tail came in bursts of 2 to 3 s, about every 28 s, which matches the 5 collections of each member: a heap of 1 GB has too little headroom
+for 2 minutes at this rate. Members that share cores also delay each other. A minimum headroom for mid-sized catalogs was not tried.
+
 ## Bottleneck 3: a restart
 
 - All 16 shards were copied at once, and for 11 s two thirds of the lookups were slow. With two copies at a time that burst is gone, and
