@@ -39,33 +39,35 @@ func TestChecker(t *testing.T) {
 	resume := func(sentOffset, reportedOffset int) operation {
 		return operation{Kind: kindResumable, Status: 204, SentOffset: sentOffset, ReportedOffset: &reportedOffset}
 	}
+	backlogRefusal := operation{Kind: kindUpload, Status: 503, Error: "write backlog", Content: contents["v2"]}
 	interruptedChunk := operation{Kind: kindResumable, Error: "interrupted", IsInterrupted: true, SentOffset: 200}
 
 	for name, example := range map[string]struct {
 		history  []operation
 		expected promise
 	}{
-		"correct":                  {[]operation{upload("v1"), upload("v2"), lookUp("v2"), readSegment("v1", "v1", 2, 2), deletion, absent, missingSegment}, ""},
-		"late unknown upload":      {[]operation{upload("v1"), unknownUpload, lookUp("v1"), lookUp("v2")}, ""},
-		"unknown delete":           {[]operation{upload("v1"), fail(kindDelete, 503, "faulty"), lookUp("v1")}, ""},
-		"lost upload":              {[]operation{upload("v1"), absent}, promiseLinearizable},
-		"upload missing in a list": {[]operation{upload("v1"), {Kind: kindList, Status: 200}}, promiseLinearizable},
-		"stale lookup":             {[]operation{upload("v1"), upload("v2"), lookUp("v1")}, promiseLinearizable},
-		"undone delete":            {[]operation{upload("v1"), deletion, lookUp("v1")}, promiseLinearizable},
-		"undone unknown upload":    {[]operation{upload("v1"), unknownUpload, lookUp("v2"), lookUp("v1")}, promiseLinearizable},
-		"stale segment":            {[]operation{upload("v1"), upload("v2"), readSegment("v2", "v1", 0, 0)}, promiseBytes},
-		"reordered segment":        {[]operation{upload("v1"), readSegment("v1", "v1", 0, 1)}, promiseBytes},
-		"eleven servers":           {[]operation{sharedHome}, promiseRecord},
-		"replaced version is gone": {[]operation{upload("v1"), upload("v2"), missingSegment}, promiseReadable},
-		"failed download":          {[]operation{upload("v1"), fail(kindDownload, 503, "")}, promiseReadable},
-		"stored partial body":      {[]operation{upload("v1"), interruptedUpload, {Kind: kindLookup, Status: 200, Records: describe("v2")}}, promiseRecord},
-		"ignored range":            {[]operation{upload("v1"), wrongRange}, promiseBytes},
-		"late segment":             {[]operation{upload("v1"), lateSegment}, promiseSmooth},
-		"resumed upload":           {[]operation{resume(100, 100), interruptedChunk, resume(0, 150), resume(300, 300)}, ""},
-		"lost chunk":               {[]operation{resume(100, 100), interruptedChunk, resume(0, 99)}, promiseOffset},
-		"unsent bytes":             {[]operation{resume(100, 100), interruptedChunk, resume(0, 201)}, promiseOffset},
-		"lost resumable upload":    {[]operation{resume(100, 100), fail(kindResumable, 404, "faulty")}, promiseWritable},
-		"failed delete":            {[]operation{fail(kindDelete, 503, "")}, promiseWritable},
+		"correct":                   {[]operation{upload("v1"), upload("v2"), lookUp("v2"), readSegment("v1", "v1", 2, 2), deletion, absent, missingSegment}, ""},
+		"late unknown upload":       {[]operation{upload("v1"), unknownUpload, lookUp("v1"), lookUp("v2")}, ""},
+		"unknown delete":            {[]operation{upload("v1"), fail(kindDelete, 503, "faulty"), lookUp("v1")}, ""},
+		"lost upload":               {[]operation{upload("v1"), absent}, promiseLinearizable},
+		"upload missing in a list":  {[]operation{upload("v1"), {Kind: kindList, Status: 200}}, promiseLinearizable},
+		"stale lookup":              {[]operation{upload("v1"), upload("v2"), lookUp("v1")}, promiseLinearizable},
+		"undone delete":             {[]operation{upload("v1"), deletion, lookUp("v1")}, promiseLinearizable},
+		"undone unknown upload":     {[]operation{upload("v1"), unknownUpload, lookUp("v2"), lookUp("v1")}, promiseLinearizable},
+		"stale segment":             {[]operation{upload("v1"), upload("v2"), readSegment("v2", "v1", 0, 0)}, promiseBytes},
+		"reordered segment":         {[]operation{upload("v1"), readSegment("v1", "v1", 0, 1)}, promiseBytes},
+		"eleven servers":            {[]operation{sharedHome}, promiseRecord},
+		"replaced version is gone":  {[]operation{upload("v1"), upload("v2"), missingSegment}, promiseReadable},
+		"failed download":           {[]operation{upload("v1"), fail(kindDownload, 503, "")}, promiseReadable},
+		"stored partial body":       {[]operation{upload("v1"), interruptedUpload, {Kind: kindLookup, Status: 200, Records: describe("v2")}}, promiseRecord},
+		"ignored range":             {[]operation{upload("v1"), wrongRange}, promiseBytes},
+		"late segment":              {[]operation{upload("v1"), lateSegment}, promiseSmooth},
+		"resumed upload":            {[]operation{resume(100, 100), interruptedChunk, resume(0, 150), resume(300, 300)}, ""},
+		"lost chunk":                {[]operation{resume(100, 100), interruptedChunk, resume(0, 99)}, promiseOffset},
+		"unsent bytes":              {[]operation{resume(100, 100), interruptedChunk, resume(0, 201)}, promiseOffset},
+		"lost resumable upload":     {[]operation{resume(100, 100), fail(kindResumable, 404, "faulty")}, promiseWritable},
+		"refusal without a backlog": {[]operation{upload("v1"), backlogRefusal}, promiseWritable},
+		"failed delete":             {[]operation{fail(kindDelete, 503, "")}, promiseWritable},
 	} {
 		for index := range example.history {
 			next := &example.history[index]

@@ -161,6 +161,8 @@ func (c *checker) checkAvailability(request *operation) {
 		return // The linearizability check decides.
 	case request.Kind == kindStart && request.Status == http.StatusServiceUnavailable && strings.Contains(request.Error, "no capacity for another stream"):
 		return // P4 allows it.
+	case request.Status == http.StatusServiceUnavailable && strings.Contains(request.Error, "write backlog") && c.hasWriteBacklog(request):
+		return
 	case request.Version != "" && (isNotFound || request.Status/100 == 2) && c.mayBeDeleted(request):
 		return
 	case request.Status/100 != 4 && c.isExcused(request):
@@ -177,6 +179,20 @@ func (c *checker) checkAvailability(request *operation) {
 		}
 	}
 	c.report(broken, request, "status %d, %s; faults: %s", request.Status, request.Error, strings.Join(active, ", "))
+}
+
+// minBacklog is half of the estimated wait at which a storage node refuses uploads.
+const minBacklog = 10 * time.Second
+
+// hasWriteBacklog reports whether the history confirms the reason of a refusal: a concurrent PUT
+// succeeded only after minBacklog.
+func (c *checker) hasWriteBacklog(refusal *operation) bool {
+	for _, upload := range c.uploads {
+		if len(upload.Records) > 0 && upload.Call < refusal.Return && refusal.Call < upload.Return && time.Duration(upload.Return-upload.Call) >= minBacklog {
+			return true
+		}
+	}
+	return false
 }
 
 // mayBeDeleted reports whether a delete may have ended the version before read returned.

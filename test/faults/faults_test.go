@@ -204,6 +204,9 @@ func reportResult(t *testing.T, history []operation, faults []fault) {
 			successCounts[past.Kind]++
 		} else {
 			failureCounts[fmt.Sprint(past.Kind, " ", past.Status)]++
+			if strings.Contains(past.Error, "write backlog") {
+				failureCounts["upload refused for backlog"]++
+			}
 		}
 		for _, record := range past.Records {
 			extraCopyCount = max(extraCopyCount, record.ExtraCopies)

@@ -39,13 +39,13 @@ var mutants = []struct {
 	},
 	{
 		name: "stale-lookup", file: "internal/catalog/members.go",
-		original:       "\t\treturn readHedged(ctx, m, call)",
-		replacement:    "for _, read := range request.Success { read.GetRequestRange().Serializable = true }; return readHedged(ctx, m, call)",
+		original:       "isReadOnly(request.Failure) {",
+		replacement:    "isReadOnly(request.Failure) { for _, read := range request.Success { read.GetRequestRange().Serializable = true }",
 		expectedOutput: string(promiseLinearizable),
 	},
 	{
-		name: "release-before-spill", file: "internal/gateway/spill.go",
-		original: "\t\ts.file = s.body.createSpillFile()", replacement: "if s.file = s.body.createSpillFile(); s.file != nil { s.body.release() }",
+		name: "shifted-spill-file", file: "internal/gateway/spill.go",
+		original: "file.Seek(0, io.SeekStart)", replacement: "file.Seek(1, io.SeekStart)",
 		expectedOutput: string(promiseBytes),
 	},
 	{
