@@ -60,8 +60,6 @@ type measurement struct {
 	previous    totals // at measuredAt, including the elapsed time of running operations
 	measuredAt  time.Duration
 	statistics  Statistics
-	// uploadCompletionRate is in operations per second.
-	uploadCompletionRate float64
 }
 
 func (m *measurement) record(class Class, startedAt, occupancy time.Duration) {
@@ -117,7 +115,6 @@ func (q *Queue) Measure() {
 		countArrivals := func(class Class) float64 { return float64(current.arrivals[class] - m.previous.arrivals[class]) }
 		smooth(&statistics.ForegroundRate, countArrivals(Foreground))
 		smooth(&statistics.UploadRate, countArrivals(Upload))
-		smooth(&m.uploadCompletionRate, float64(current.operations[Upload]-m.previous.operations[Upload]))
 		smooth(&statistics.BackgroundRate, countArrivals(Expedited)+countArrivals(Upload)+countArrivals(Background))
 		smooth(&statistics.Utilization, (current.busyTime[Foreground]-m.previous.busyTime[Foreground]).Seconds()/float64(q.countChannels()))
 		statistics.Utilization = max(0, min(1, statistics.Utilization))
@@ -151,17 +148,19 @@ func (q *Queue) IsHung(disk int) bool {
 	return q.devices[disk].hung
 }
 
-// EstimateUploadWait returns how long the waiting upload operations take at their recent rate, or
-// at their guaranteed share if that is more.
+// EstimateUploadWait returns how long the waiting upload operations take if the foreground load
+// doubles. Their recent rate would be too optimistic (journal/upload-overload.md).
 func (q *Queue) EstimateUploadWait() time.Duration {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	waitingCount := 0
+	waitingCount, spareShare := 0, 1-shareOfSpare
 	for index := range q.devices {
-		waitingCount += len(q.devices[index].waiting[Upload])
+		if waitingCount += len(q.devices[index].waiting[Upload]); len(q.devices[index].waiting[Expedited]) > 0 {
+			spareShare = shareOfSpare
+		}
 	}
-	guaranteedRate := uploadShare * float64(q.countChannels()) / max(q.measurement.serviceTime, time.Microsecond).Seconds()
-	return time.Duration(float64(waitingCount) / max(q.measurement.uploadCompletionRate, guaranteedRate) * float64(time.Second))
+	share := max(uploadShare, spareShare*(1-2*q.measurement.statistics.Utilization))
+	return time.Duration(float64(waitingCount) * float64(q.measurement.serviceTime) / (share * float64(q.countChannels())))
 }
 
 // GetFeedback returns the current backlog. A hung disk beside working ones is left out, because

@@ -244,11 +244,11 @@ func TestHungDiskDoesNotBlockTheOthers(t *testing.T) {
 	})
 }
 
-func TestUploadWaitFollowsTheRateThatUploadsGet(t *testing.T) {
+func TestUploadWaitFollowsTheShareThatUploadsGet(t *testing.T) {
 	for name, test := range map[string]struct {
 		foregroundDepth int
 		expectedSeconds float64
-	}{"idle disk": {0, 1}, "saturated disk": {8, 10}} {
+	}{"idle disk": {0, 1.33}, "saturated disk": {8, 10}} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				queue := newInjectedQueue(cluster.Injection{Channels: 1, ShiftMS: 10})

@@ -26,6 +26,10 @@ const (
 	maxServerFailures = 2
 	// maxFailures bounds the failed writes of one upload on a large cluster.
 	maxFailures = 200
+	// An upload prefers servers with a backlog of at most preferredWait, and fails rather than
+	// start behind more than maxAdmissionWait (journal/upload-overload.md).
+	preferredWait    = 3 * time.Second
+	maxAdmissionWait = 20 * time.Second
 	// maxBacklogRefusals ends the search for servers with a short backlog.
 	maxBacklogRefusals = 24
 	// probeTimeout equals the time that maxServerFailures writes wait for a silent server.
@@ -113,6 +117,17 @@ func (u *upload) releaseFailedTargets() {
 // isOptional reports whether a short backlog on node is a reason to try another server.
 func (u *upload) isOptional(node video.NodeID) bool {
 	return !u.hasBacklog[node] && len(u.hasBacklog) < maxBacklogRefusals
+}
+
+// getMaxWait has no limit once objects have been sent, because a refusal would waste their writes.
+func (u *upload) getMaxWait(node video.NodeID) time.Duration {
+	switch {
+	case u.isOptional(node):
+		return preferredWait
+	case u.sentObjectCount.Load() == 0:
+		return maxAdmissionWait
+	}
+	return 0
 }
 
 // chooseServers prefers servers that are believed healthy and have not failed in this upload.
@@ -206,7 +221,7 @@ func (u *upload) openWriters(ctx context.Context, fragments []uint8) error {
 		target := &u.targets[home.Fragment]
 		header := transport.CopyHeader{
 			Node: home.Node, Key: home.Key(u.record.Version), VideoID: u.record.ID, ExpectedBytes: u.record.Size / video.DataFragments,
-			Age: time.Since(u.openedAt), IsOptional: u.isOptional(home.Node),
+			Age: time.Since(u.openedAt), MaxWait: u.getMaxWait(home.Node),
 		}
 		group.Go(func() { target.writer, target.err = transport.OpenCopyWriter(ctx, u.Client, target.Address, header) })
 	}

@@ -39,6 +39,10 @@ func TestServersWithABacklogAreChosenLast(t *testing.T) {
 	}
 	// One of them is needed, and an equal draw would choose 3.2.
 	require.InDelta(t, 1, float64(waitingCount)/drawCount, 0.25)
+	require.Equal(t, preferredWait, state.getMaxWait(servers[backlogCount].Node))
+	require.Equal(t, maxAdmissionWait, state.getMaxWait(servers[0].Node))
+	state.sentObjectCount.Add(1)
+	require.Zero(t, state.getMaxWait(servers[0].Node), "an admitted upload is not refused")
 
 	for range maxServerFailures {
 		for index := range backlogCount {

@@ -22,12 +22,9 @@ const (
 	// cache. Reusing a few pages is also faster than filling new ones (journal/upload-speed.md).
 	minEvictedCopyBytes = 16 << 20
 
-	// A node refuses a copy that would wait longer than maxUploadWait, or than maxOptionalWait if the
-	// sender can choose another node (journal/upload-overload.md).
-	maxUploadWait   = 20 * time.Second
-	maxOptionalWait = 3 * time.Second
 	// A copy's first rankedBlockCount blocks rank by the start of their upload, so that uploads finish
-	// in order on all their nodes. Later ones rank by arrival, so that a film starves no other upload.
+	// in order on all their nodes. Later ones rank by arrival, so that a film starves no other upload
+	// (journal/upload-overload.md).
 	rankedBlockCount = 32
 )
 
@@ -48,8 +45,8 @@ func (s *server) openUpload(ctx context.Context, header transport.CopyHeader) (_
 	if err := s.checkAcceptsCopies(header.Node); err != nil {
 		return nil, err
 	}
-	if err := s.checkUploadBacklog(header); err != nil {
-		return nil, err
+	if wait := s.queue.EstimateUploadWait(); header.MaxWait > 0 && wait > header.MaxWait {
+		return nil, fmt.Errorf("%w: %s needs %.0f s for its waiting uploads, expected at most %.0f", transport.ErrWriteBacklog, s.Name, wait.Seconds(), header.MaxWait.Seconds())
 	}
 	if !s.uploadSlots.TryAcquire(1) {
 		return nil, fmt.Errorf("%w: %s is receiving %d uploads", errTooMany, s.Name, maxUploads)
@@ -61,17 +58,6 @@ func (s *server) openUpload(ctx context.Context, header transport.CopyHeader) (_
 	}
 	pipeline.writer.EvictsPages = header.ExpectedBytes >= minEvictedCopyBytes
 	return &upload{pipeline: pipeline, startedAt: time.Now().Add(-header.Age)}, nil
-}
-
-func (s *server) checkUploadBacklog(header transport.CopyHeader) error {
-	limit := maxUploadWait + header.Age // An older upload ranks before part of the backlog.
-	if header.IsOptional {
-		limit = maxOptionalWait
-	}
-	if wait := s.queue.EstimateUploadWait(); wait > limit {
-		return fmt.Errorf("%w: %s needs %.0f s for its waiting uploads, expected at most %.0f", transport.ErrWriteBacklog, s.Name, wait.Seconds(), limit.Seconds())
-	}
-	return nil
 }
 
 func (u *upload) ReceiveBlock(source io.Reader, length int) error {

@@ -77,26 +77,24 @@ func TestFirstBlocksOfAnOlderUploadAreWrittenFirst(t *testing.T) {
 
 func TestUploadIsRefusedWhileTheWriteBacklogIsTooLong(t *testing.T) {
 	target := startNodes(t, catalogtest.StartCredentials(t, 1), 1)[0]
-	// At 10% of the disk, each waiting write stands for 4 s.
-	const admittedCount = 6
 	release := occupyDisk(t, target, 400)
 	var group errgroup.Group
-	for index := range admittedCount {
-		clip := newVideo(t, 1, 800)
-		group.Go(func() error { return clip.uploadFragment(t.Context(), target, 0) })
-		waitForUploadOperations(t, target, index+1)
-		_, err := clip.openFragment(t, target, transport.CopyHeader{IsOptional: true})
-		require.ErrorIs(t, err, transport.ErrWriteBacklog)
-	}
-	err := newVideo(t, 1, 800).uploadFragment(t.Context(), target, 0)
+	clip := newVideo(t, 10, 800)
+	group.Go(func() error { return clip.uploadFragment(t.Context(), target, 0) })
+	waitForUploadOperations(t, target, 10)
+	// The backlog is 5 s at the share of an idle disk, and 40 s at that of a saturated one.
+	_, err := newVideo(t, 1, 800).openFragment(t, target, transport.CopyHeader{MaxWait: 5 * time.Second})
 	require.ErrorIs(t, err, transport.ErrWriteBacklog)
-	require.ErrorContains(t, err, "needs 24 s for its waiting uploads")
-	replacement, err := newVideo(t, 1, 800).openFragment(t, target, transport.CopyHeader{Age: 10 * time.Second})
-	require.NoError(t, err, "an upload that is under way may replace a server")
-	replacement.Abort()
+	for _, maxWait := range []time.Duration{0, time.Hour} {
+		writer, err := newVideo(t, 1, 800).openFragment(t, target, transport.CopyHeader{MaxWait: maxWait})
+		require.NoError(t, err)
+		writer.Abort()
+	}
 
 	target.updateRegistration(t, func(node *cluster.Node) { node.Injection.ShiftMS = 1 })
 	release()
 	require.NoError(t, group.Wait(), "admitted uploads finish")
-	require.NoError(t, newVideo(t, 1, 800).uploadFragment(t.Context(), target, 0))
+	writer, err := newVideo(t, 1, 800).openFragment(t, target, transport.CopyHeader{MaxWait: time.Second})
+	require.NoError(t, err)
+	writer.Abort()
 }

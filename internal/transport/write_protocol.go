@@ -43,17 +43,16 @@ type CopyHeader struct {
 	Node video.NodeID
 	// ExpectedBytes estimates the copy's size, so that a node without room refuses at once. 0 if unknown.
 	ExpectedBytes int64
-	// Age is the time since the upload opened its first copy, in whole milliseconds.
-	Age time.Duration
-	// IsOptional means that the sender would choose another node rather than wait for this one.
-	IsOptional bool
+	// Age is the time since the upload opened its first copy. MaxWait, unless 0, is the longest
+	// backlog behind which the node may accept the copy. Both are sent in whole milliseconds.
+	Age, MaxWait time.Duration
 }
 
 func (h CopyHeader) encodeQuery() string {
 	return url.Values{
 		"key": {h.Key.String()}, "video": {h.VideoID},
 		"node": {strconv.FormatUint(uint64(h.Node), 10)}, "bytes": {strconv.FormatInt(h.ExpectedBytes, 10)},
-		"age": {strconv.FormatInt(h.Age.Milliseconds(), 10)}, "optional": {strconv.FormatBool(h.IsOptional)},
+		"age": {strconv.FormatInt(h.Age.Milliseconds(), 10)}, "max_wait": {strconv.FormatInt(h.MaxWait.Milliseconds(), 10)},
 	}.Encode()
 }
 
@@ -63,8 +62,9 @@ func parseCopyHeader(query url.Values) (CopyHeader, error) {
 	nodeID, nodeErr := strconv.ParseUint(query.Get("node"), 10, 32)
 	header := CopyHeader{Key: key, Node: video.NodeID(nodeID), VideoID: query.Get("video"), ExpectedBytes: int64(expectedBytes)}
 	age, ageErr := strconv.ParseUint(cmp.Or(query.Get("age"), "0"), 10, 40)
-	header.Age, header.IsOptional = time.Duration(age)*time.Millisecond, query.Get("optional") == "true"
-	return header, errors.Join(keyErr, bytesErr, nodeErr, ageErr, video.ValidateID(header.VideoID))
+	maxWait, waitErr := strconv.ParseUint(cmp.Or(query.Get("max_wait"), "0"), 10, 40)
+	header.Age, header.MaxWait = time.Duration(age)*time.Millisecond, time.Duration(maxWait)*time.Millisecond
+	return header, errors.Join(keyErr, bytesErr, nodeErr, ageErr, waitErr, video.ValidateID(header.VideoID))
 }
 
 // CopySink receives one upload on a storage node.

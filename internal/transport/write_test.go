@@ -23,7 +23,7 @@ import (
 
 var exampleCopyHeader = transport.CopyHeader{
 	Key: video.CopyKey{Version: video.Version{1}, Fragment: 11, ID: 5}, VideoID: "pilot", Node: 3, ExpectedBytes: 1 << 33,
-	Age: 1500 * time.Millisecond, IsOptional: true,
+	Age: 1500 * time.Millisecond, MaxWait: 3 * time.Second,
 }
 
 type recordingSink struct {
