@@ -103,6 +103,8 @@ into long films, when nobody will leave, and for short buffers.
 
 - The benchmark's initial viewers begin with full buffers that no gateway delivered, so admission sees them only after 26 s.
   Figures that involve admission need a warm-up of 30 s.
+- A request that times out and is repeated counts twice, at the time when it plays. In `mixed` at 0.88, three runs had 412 to 586
+  timeouts at their start on a busy machine, and 26 or 27 refusals 90 s later; the run without timeouts had none.
 - A start is debited before its first segment is requested. A client that opens streams much faster than the video's servers
   could serve them is refused for a few seconds, even if it plays none.
 
