@@ -52,6 +52,8 @@ type Uploader struct {
 	ListServers func() []Server
 	// RetainReplacedFor is how long the version that an upload replaces stays readable.
 	RetainReplacedFor time.Duration
+
+	commits commitQueue
 }
 
 // integrityChecker is a source that can tell whether its earlier reads were correct.
@@ -142,6 +144,7 @@ func (u *upload) enforceWriteTimeout(ctx context.Context, cancel context.CancelC
 
 // commit repeats the transaction while its outcome is unknown.
 func (u *upload) commit(ctx context.Context) error {
+	defer u.commits.enter(ctx, u.record.ID)()
 	err := resolveOutcome(ctx, func(ctx context.Context) error {
 		return u.Catalog.CommitUpload(ctx, &u.record, u.RetainReplacedFor)
 	})
