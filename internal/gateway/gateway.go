@@ -76,6 +76,7 @@ type gateway struct {
 	fenceMutex sync.Mutex
 	fence      cluster.Fence // of the newest controller seen
 
+	sendingStreams  atomic.Int64 // HTTP/2 responses
 	sendingBytes    atomic.Int64
 	uploadSlots     *semaphore.Weighted
 	uploadMemory    *semaphore.Weighted

@@ -11,8 +11,13 @@ import (
 	"github.com/sovira/vodstore/internal/buffer"
 )
 
-// streamChunkBytes is the default size of an HTTP/2 frame.
-const streamChunkBytes = 16 << 10
+// Each write to an HTTP/2 stream costs several goroutine switches, so the chunks are large while
+// at most maxLargeChunkStreams are being sent.
+const (
+	smallChunkBytes      = 32 << 10
+	largeChunkBytes      = 512 << 10
+	maxLargeChunkStreams = 64
+)
 
 // spillingReader reads a body, whose unread part can move to a file between two reads.
 type spillingReader struct {
@@ -23,9 +28,9 @@ type spillingReader struct {
 }
 
 // transmitOnStream writes an HTTP/2 response and releases the body. A write keeps its argument for
-// as long as the viewer likes, so each one gets a small copy.
+// as long as the viewer likes, so each one gets a copy.
 func (b *body) transmitOnStream(writer io.Writer) error {
-	reader := &spillingReader{body: b, unread: b.parts}
+	reader, unsentBytes := &spillingReader{body: b, unread: b.parts}, b.size
 	defer reader.close()
 	if b.gateway.exceedsSendingLimit(sendingLimit) {
 		reader.spill()
@@ -33,12 +38,25 @@ func (b *body) transmitOnStream(writer io.Writer) error {
 		defer time.AfterFunc(slowResponseTime, reader.spill).Stop()
 	}
 	b.endReservations()
-	chunk := buffer.Get(streamChunkBytes)
-	_, err := io.CopyBuffer(struct{ io.Writer }{writer}, reader, chunk.Bytes())
-	if err == nil { // After a failed write, net/http may still be reading the chunk.
+	streamCount := &b.gateway.sendingStreams
+	streamCount.Add(1)
+	defer streamCount.Add(-1)
+	for unsentBytes > 0 {
+		chunkBytes := smallChunkBytes
+		if streamCount.Load() <= maxLargeChunkStreams {
+			chunkBytes = largeChunkBytes
+		}
+		chunk := buffer.Get(min(chunkBytes, unsentBytes))
+		if _, err := io.ReadFull(reader, chunk.Bytes()); err != nil {
+			return err
+		}
+		if _, err := writer.Write(chunk.Bytes()); err != nil {
+			return err // net/http may still be reading the chunk, so it is not reused.
+		}
+		unsentBytes -= len(chunk.Bytes())
 		chunk.Release()
 	}
-	return err
+	return nil
 }
 
 func (r *spillingReader) Read(destination []byte) (int, error) {
