@@ -14,7 +14,6 @@ import (
 	"go.etcd.io/etcd/server/v3/config"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
-	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3rpc"
 	"go.etcd.io/etcd/server/v3/features"
 	"golang.org/x/crypto/bcrypt"
@@ -52,7 +51,7 @@ func (r *replica) serve(ctx context.Context) error {
 	server.Start()
 	defer server.HardStop()
 
-	peerListener, err := transport.NewListenerWithOpts(addresses.Peer, "http", transport.WithTimeout(rafthttp.ConnReadTimeout, rafthttp.ConnWriteTimeout))
+	peerListener, err := listenForPeers(addresses.Peer)
 	if err != nil {
 		return err
 	}
