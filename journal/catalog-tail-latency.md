@@ -93,3 +93,15 @@ for 2 minutes at this rate. Members that share cores also delay each other. A mi
 - During a quota alarm every transaction with a put is refused (`apply/capped.go`). Deleting a video writes a retirement, so the manual's advice to delete videos could not work.
 - A replica knows its leader before it has applied the backlog, and was reported ready then. It now completes a linearizable read first.
 - etcd logs an error for each canceled read, which hedging causes on a healthy cluster. Those entries are dropped.
+
+## A shard stalled for 35 s after a partition
+
+The fault test dropped one member's outgoing connections for 13 s, healed that, and killed another member. One shard then committed nothing for
+18 to 35 s, in two runs, while lookups worked. The first suspect was the new balancing, since Raft drops proposals during a transfer.
+
+Those runs kept no logs. In a reproduction of the partition, the cut-off member never closed its Raft streams, although etcd gives them a read timeout of 5 s.
+`NewTimeoutTransport` sets `Transport.Dial`, which Go ignores because `NewTransport` has set `DialContext`. So each stream resumed only at TCP's next
+retransmission, whose interval doubles. Heartbeats and log entries have separate streams, which would explain lookups without commits.
+
+The dialer is out of reach, but the sending side is our listener, which now sets `TCP_USER_TIMEOUT` to 2 s. etcd then sends through its HTTP pipeline.
+After a one-way partition of 12 to 15 s, the member was ready 1.0 to 13.3 s after the heal before the change (median 9.6 s, 21 rounds), and at once after it (21 rounds).
