@@ -45,6 +45,7 @@ type Client struct {
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
 	wakeup     chan struct{}
+	dialSlots  chan struct{}
 
 	mutex       sync.Mutex
 	peers       map[*Peer]struct{}
@@ -53,7 +54,10 @@ type Client struct {
 
 // NewClient returns a Client without peers.
 func NewClient(config ClientConfig) *Client {
-	client := &Client{tlsConfig: config.TLS.Clone(), lazy: config.Lazy, wakeup: make(chan struct{}, 1), peers: map[*Peer]struct{}{}}
+	client := &Client{
+		tlsConfig: config.TLS.Clone(), lazy: config.Lazy, peers: map[*Peer]struct{}{},
+		wakeup: make(chan struct{}, 1), dialSlots: make(chan struct{}, maxConcurrentDials),
+	}
 	client.tlsConfig.NextProtos = []string{encryptedProtocol}
 	if config.Plaintext {
 		client.tlsConfig.NextProtos = []string{plaintextProtocol}
