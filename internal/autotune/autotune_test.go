@@ -28,8 +28,9 @@ func TestHeapSettings(t *testing.T) {
 	assert.Equal(t, maxGCPercent, computeGCPercent(0, 32*mebibyte))
 	assert.Equal(t, 10, computeGCPercent(320*mebibyte, 32*mebibyte))
 	assert.Equal(t, 1, computeGCPercent(64<<30, 32*mebibyte))
-	assert.EqualValues(t, 400*mebibyte, computeMemoryLimit(400*mebibyte, 300*mebibyte))
-	assert.EqualValues(t, 832*mebibyte, computeMemoryLimit(400*mebibyte, 800*mebibyte), "the limit yields to live data")
+	assert.EqualValues(t, 400*mebibyte, computeMemoryLimit(400*mebibyte, 300*mebibyte, 32*mebibyte))
+	assert.EqualValues(t, 472*mebibyte, computeMemoryLimit(400*mebibyte, 450*mebibyte, 32*mebibyte))
+	assert.EqualValues(t, 896*mebibyte, computeMemoryLimit(400*mebibyte, 800*mebibyte, 32*mebibyte), "the limit yields to live data")
 }
 
 func TestRuntimeHasHeapMetrics(t *testing.T) {

@@ -16,6 +16,8 @@ const (
 	settlingTime = 3 * time.Second
 	// The memory limit changes in steps of limitStepBytes.
 	limitStepBytes = 8 << 20
+	// Up to toleratedExcessBytes over the target, the limit leaves room for little garbage.
+	toleratedExcessBytes = 64 << 20
 )
 
 // The indexes of heapMetrics.
@@ -65,7 +67,7 @@ func (c *heapController) update(usedCores float64) {
 		c.percent = percent
 		debug.SetGCPercent(percent)
 	}
-	if limit := computeMemoryLimit(c.TargetBytes, live+c.getSample(stackMemory)+c.MinGarbageBytes/2); c.TargetBytes > 0 && limit != c.limitBytes {
+	if limit := computeMemoryLimit(c.TargetBytes, live+c.getSample(stackMemory)+c.MinGarbageBytes/2, garbageBytes); c.TargetBytes > 0 && limit != c.limitBytes {
 		c.limitBytes = limit
 		debug.SetMemoryLimit(int64(limit))
 	}
@@ -85,6 +87,9 @@ func computeGCPercent(liveBytes, garbageBytes uint64) int {
 }
 
 // computeMemoryLimit adds a margin to requiredBytes for fragmentation and the runtime's own data.
-func computeMemoryLimit(targetBytes, requiredBytes uint64) uint64 {
-	return max(targetBytes, ((requiredBytes+requiredBytes/32)/limitStepBytes+1)*limitStepBytes)
+// Far beyond targetBytes it adds up to twice garbageBytes, because frequent collections would only cost CPU.
+func computeMemoryLimit(targetBytes, requiredBytes, garbageBytes uint64) uint64 {
+	excessBytes := requiredBytes - min(requiredBytes, targetBytes+toleratedExcessBytes)
+	limitBytes := requiredBytes + requiredBytes/32 + min(excessBytes, 2*garbageBytes)
+	return max(targetBytes, (limitBytes/limitStepBytes+1)*limitStepBytes)
 }

@@ -21,7 +21,7 @@ import (
 // 500 MB (journal/gateway-memory.md).
 const (
 	plainConnectionBytes     = 5 << 10
-	encryptedConnectionBytes = 20 << 10
+	encryptedConnectionBytes = 16 << 10
 )
 
 func (g *gateway) servePublic(ctx context.Context, listener net.Listener) error {

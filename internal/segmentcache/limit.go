@@ -56,7 +56,7 @@ func (c *Cache) GetLimitBytes(limit Limit) int64 {
 // enforceCapacity evicts. Set leaves that undone if another goroutine holds the eviction lock.
 func (c *Cache) enforceCapacity() {
 	connections := min(c.Connections.Load(), maxCountedConnections) / connectionStep * connectionStep
-	if capacity := uint64(max(c.maxBytes-connections*c.BytesPerConnection, c.maxBytes/4)); capacity != c.entries.GetMaximum() {
+	if capacity := uint64(max(c.maxBytes-connections*c.BytesPerConnection, c.maxBytes/2)); capacity != c.entries.GetMaximum() {
 		c.entries.SetMaximum(capacity)
 	}
 	c.entries.CleanUp()

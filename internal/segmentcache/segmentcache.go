@@ -58,7 +58,7 @@ type flight struct {
 type Cache struct {
 	// Connections is the number of open client connections. The caller maintains it.
 	Connections atomic.Int64
-	// BytesPerConnection is what each connection takes from the cap, up to 3/4 of it. Set it before use.
+	// BytesPerConnection is what each connection takes from the cap, up to half of it. Set it before use.
 	BytesPerConnection int64
 
 	entries                *otter.Cache[Key, *Entry] // nil when caching is off

@@ -140,11 +140,11 @@ func TestEvictedEntryInUseDelaysReadsUntilItIsReleased(t *testing.T) {
 	})
 }
 
-func TestCacheYieldsAtMostThreeQuartersToConnectionsAndRecovers(t *testing.T) {
+func TestCacheYieldsAtMostHalfToConnectionsAndRecovers(t *testing.T) {
 	const entryBytes = objectSize + entryOverhead
 	cache := New(100 * entryBytes)
 	cache.BytesPerConnection = entryBytes / 64
-	for _, step := range []struct{ connections, expectedCount int64 }{{0, 100}, {2000, 68}, {10_000, 25}, {499, 100}} {
+	for _, step := range []struct{ connections, expectedCount int64 }{{0, 100}, {2000, 68}, {10_000, 50}, {499, 100}} {
 		cache.Connections.Store(step.connections)
 		for index := range 200 {
 			_, err := get(t, t.Context(), cache, index, 0, 0)
