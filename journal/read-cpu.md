@@ -66,6 +66,19 @@ Busier processors cost throughput when the gateway competes with storage nodes f
 Not built: profile-guided optimization, which would enlarge the executable that is most of a storage node's resident set, and dropping
 `cachestat` for small reads, without which a raw call could wait for the disk.
 
+## All changes, on an idle machine
+
+12 server cores, three alternating runs of v0.2.0 and d773242:
+
+| | v0.2.0 | After |
+| --- | --- | --- |
+| 2.5 MB, plaintext, s/GB | 1.81-1.98 | 1.23-1.38 |
+| 2.5 MB, TLS, s/GB; GB/s | 2.36-2.50; 4.6-4.9 | 2.10-2.24; 5.1-5.4 |
+| 16 KiB, TLS, µs; requests a second | 248-274; 35,200-39,000 | 200-208; 39,900-41,600 |
+| Cache hits of 2.5 MB, s/GB | 0.62-0.63 | 0.60-0.66 |
+| Cache hits of 16 KiB, µs | 68-80 | 73-82 |
+| 4 killed, TLS, s/GB | 2.32-2.53 | 2.21-2.53 |
+
 ## Does `autotune` cost CPU at saturation?
 
 No. On 4 saturated cores with TLS, five rounds of 4 s gave 1.91 s/GB (1.76-2.15) with it and 1.94 (1.69-2.14) without. The earlier 8 and 23% were noise.
