@@ -53,7 +53,7 @@ committed at 372. Before, the hash and a verification pass both began later.
 | tus: ingest during the last request, checkpoints beside the transfer | CLI upload of 1 GB 2.78 to 1.02 s (one run, shared machine) |
 | The client hashes on another goroutine; the CLI starts writeback early | Download of 1 GB 1.31 to 0.85 s, and to a file 2.22 to 1.18 s (the same run) |
 
-The parallel verification holds one more object: a file at the format's limits takes 258 MiB instead of 211. A damaged transport stream of 16 MiB or more
+The parallel verification holds one more object: a file at the format's limits takes 270 MB instead of 221. A damaged transport stream of 16 MiB or more
 is now refused after part of it was written.
 
 Not built: skipping the spool, which real formats need for their index or a second pass; receiving and writing the spool on two cores, which would
