@@ -124,14 +124,13 @@ func (o *operation) cancelPending() {
 }
 
 // forgetTransientFailures allows another request for the copies that were last requested before
-// the given time, and reports whether there are any.
-func (o *operation) forgetTransientFailures(before time.Time) (found bool) {
+// the given time.
+func (o *operation) forgetTransientFailures(before time.Time) {
 	for _, attempt := range o.attempts {
 		if attempt.state == failed && attempt.isTransient() && !attempt.startedAt.After(before) {
-			attempt.state, found = forgotten, true
+			attempt.state = forgotten
 		}
 	}
-	return found
 }
 
 func (o *operation) isRequested(stored video.Copy) bool {

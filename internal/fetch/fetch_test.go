@@ -109,6 +109,22 @@ func TestFivePausedNodesFailBeforeTheContextEnds(t *testing.T) {
 	require.NotErrorIs(t, err, context.DeadlineExceeded)
 }
 
+func TestReadOutlastsConnectionsThatFailAtDifferentTimes(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, fetch.Config{Policy: parsePolicy(t, "full")}, 16384)
+	for _, node := range f.nodes[:5] {
+		node.proxy.SilenceConnections()
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	defer cancel()
+	_, err := f.reader.ReadObject(ctx, f.placement, f.layout, 0, getUrgentPriority())
+	require.ErrorIs(t, err, context.DeadlineExceeded)
+	for _, node := range f.nodes[5:] {
+		node.proxy.SilenceConnections()
+	}
+	require.NoError(t, f.readObject(t, 0))
+}
+
 func TestNodePausedInsideAFragmentIsReplaced(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, fetch.Config{Policy: parsePolicy(t, "full,no-hedging"), Plaintext: true}, 1_000_000)

@@ -31,7 +31,8 @@ func (o *operation) checkPending(count int) {
 				attempt.health = scheduler.Healthy
 			}
 		}
-		if silence > scheduler.FailureTimeout && now.Sub(attempt.startedAt) > retryInterval {
+		// The transport closes a silent connection after FailureTimeout, so this waits for a new one.
+		if silence > scheduler.FailureTimeout+retryInterval && now.Sub(attempt.startedAt) > retryInterval {
 			if o.cancelAttempt(attempt); attempt.state == forgotten {
 				attempt.startedAt = now
 				o.failAttempt(attempt, transport.StatusTimeout)

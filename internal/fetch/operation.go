@@ -57,7 +57,7 @@ type parameters struct {
 	outputUnsafe bool
 
 	startedAt, hedgeAt time.Time
-	retried            bool
+	retried            scheduler.FragmentSet // those that have had their last try
 }
 
 // progress classifies the fragments of an operation.
@@ -65,6 +65,7 @@ type progress struct {
 	received     scheduler.FragmentSet
 	expected     scheduler.FragmentSet // received, or pending on a healthy node
 	possible     scheduler.FragmentSet // received, or pending on any node
+	retriable    scheduler.FragmentSet // failed transiently on some node
 	pendingCount int
 }
 
@@ -105,6 +106,10 @@ func (o *operation) getProgress() (p progress) {
 		switch attempt.state {
 		case received:
 			p.received.Add(attempt.copy.Fragment)
+		case failed:
+			if attempt.isTransient() {
+				p.retriable.Add(attempt.copy.Fragment)
+			}
 		case pending:
 			p.pendingCount++
 			p.possible.Add(attempt.copy.Fragment)
@@ -135,9 +140,11 @@ func (o *operation) receiveFragments(ctx context.Context, count int) error {
 				continue
 			}
 			if current.possible.Count() < count && current.pendingCount < maxPendingAttempts {
-				// One more try covers a connection that broke before its node restarted.
-				if !o.retried && o.forgetTransientFailures(time.Now()) {
-					o.retried = true
+				// One more try for each fragment covers a connection that broke before its node restarted,
+				// or before a partition ended. Such connections fail at different times.
+				if current.retriable&^o.retried != 0 {
+					o.retried |= current.retriable
+					o.forgetTransientFailures(time.Now())
 					continue
 				}
 				return o.failUnavailable(current.possible, count)

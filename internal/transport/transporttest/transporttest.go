@@ -48,12 +48,13 @@ type Proxy struct {
 	allowance   int64 // response bytes that may still pass
 	dead        bool
 	connections []net.Conn
+	silent      map[io.Writer]bool
 }
 
 // StartProxy forwards to target until the test ends.
 func StartProxy(t testing.TB, target string) *Proxy {
 	listener := createListener(t)
-	proxy := &Proxy{Address: listener.Addr().String(), changed: sync.NewCond(new(sync.Mutex)), allowance: math.MaxInt64}
+	proxy := &Proxy{Address: listener.Addr().String(), changed: sync.NewCond(new(sync.Mutex)), allowance: math.MaxInt64, silent: map[io.Writer]bool{}}
 	t.Cleanup(proxy.Kill)
 	go func() {
 		for client, err := listener.Accept(); err == nil; client, err = listener.Accept() {
@@ -72,6 +73,16 @@ func (p *Proxy) update(change func()) {
 
 // PauseAfter holds back all response bytes after the next byteCount.
 func (p *Proxy) PauseAfter(byteCount int64) { p.update(func() { p.allowance = byteCount }) }
+
+// SilenceConnections drops all further responses on the open connections. New ones work, as they do
+// after a partition while TCP still delays its retransmissions on the old ones.
+func (p *Proxy) SilenceConnections() {
+	p.update(func() {
+		for _, connection := range p.connections {
+			p.silent[connection] = true
+		}
+	})
+}
 
 // Resume ends PauseAfter and Kill.
 func (p *Proxy) Resume() { p.update(func() { p.allowance, p.dead = math.MaxInt64, false }) }
@@ -109,6 +120,10 @@ type pausableWriter struct {
 }
 
 func (w pausableWriter) Write(data []byte) (written int, err error) {
+	var isSilent bool
+	if w.proxy.update(func() { isSilent = w.proxy.silent[w.output] }); isSilent {
+		return len(data), nil
+	}
 	for err == nil && written < len(data) {
 		var count int
 		w.proxy.update(func() {
