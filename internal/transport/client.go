@@ -45,7 +45,6 @@ type Client struct {
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
 	wakeup     chan struct{}
-	dialSlots  chan struct{}
 
 	mutex       sync.Mutex
 	peers       map[*Peer]struct{}
@@ -54,10 +53,7 @@ type Client struct {
 
 // NewClient returns a Client without peers.
 func NewClient(config ClientConfig) *Client {
-	client := &Client{
-		tlsConfig: config.TLS.Clone(), lazy: config.Lazy, peers: map[*Peer]struct{}{},
-		wakeup: make(chan struct{}, 1), dialSlots: make(chan struct{}, maxConcurrentDials),
-	}
+	client := &Client{tlsConfig: config.TLS.Clone(), lazy: config.Lazy, wakeup: make(chan struct{}, 1), peers: map[*Peer]struct{}{}}
 	client.tlsConfig.NextProtos = []string{encryptedProtocol}
 	if config.Plaintext {
 		client.tlsConfig.NextProtos = []string{plaintextProtocol}

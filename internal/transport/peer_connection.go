@@ -9,7 +9,6 @@ import (
 	"maps"
 	"net"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/sovira/vodstore/internal/buffer"
@@ -22,11 +21,6 @@ const (
 	// handshakeTimeout is long because the kernel of a paused node accepts connections: waiting
 	// on one notices the node's return at once, and does not fill its accept queue.
 	handshakeTimeout = 25 * time.Second
-	// A gateway that starts under load needs every node at once. Unlimited handshakes would share
-	// the processors, time out together and be repeated (journal/scale.md).
-	maxConcurrentDials = 64
-	// dialSlotTimeout frees the slot of a node that does not answer.
-	dialSlotTimeout = 500 * time.Millisecond
 )
 
 type clientConnection struct {
@@ -53,24 +47,7 @@ func (p *Peer) runConnection() {
 	p.recordFailure(err, time.Now())
 }
 
-// acquireDialSlot waits until fewer than maxConcurrentDials are in progress. Nodes whose last dial
-// failed need no slot, so that an outage does not delay the connections to other nodes.
-func (p *Peer) acquireDialSlot() (release func()) {
-	p.mutex.Lock()
-	hasFailed := p.state.Disconnected
-	p.mutex.Unlock()
-	if hasFailed {
-		return func() {}
-	}
-	p.client.dialSlots <- struct{}{}
-	release = sync.OnceFunc(func() { <-p.client.dialSlots })
-	time.AfterFunc(dialSlotTimeout, release)
-	return release
-}
-
 func (p *Peer) dialAndReceive() error {
-	releaseSlot := p.acquireDialSlot()
-	defer releaseSlot()
 	dialer := net.Dialer{Timeout: connectTimeout, KeepAlive: -1}
 	dialed, err := nonblock.Dial(p.context, &dialer, p.address)
 	if err != nil {
@@ -83,7 +60,6 @@ func (p *Peer) dialAndReceive() error {
 	if err != nil {
 		return fmt.Errorf("handshake with %s: %w", p.address, err)
 	}
-	releaseSlot()
 	p.activateConnection(connection, greeting.feedback)
 	for {
 		if err := p.receiveFrame(connection); err != nil {
