@@ -5,10 +5,10 @@ import (
 	"errors"
 	"net/http"
 	"slices"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/cluster"
@@ -17,10 +17,12 @@ import (
 )
 
 const (
-	probeTimeout     = time.Second
-	probeConcurrency = 256
-	statusTimeout    = 5 * time.Second
-	verifyTimeout    = time.Hour
+	probeTimeout  = time.Second
+	statusTimeout = 5 * time.Second
+	verifyTimeout = time.Hour
+	// Each probe needs a TLS handshake. In a cluster of more than maxProbedNodes they would delay
+	// this gateway's viewers (journal/scale.md).
+	maxProbedNodes = 256
 )
 
 // callLeader calls every controller and returns the leader's answer; a standby refuses at once.
@@ -75,13 +77,17 @@ func (g *gateway) verifyVideo(writer http.ResponseWriter, request *http.Request,
 }
 
 // listNodes uses the leader's recent polls. Operators need the list most when there is no leader,
-// so the gateway then probes the nodes itself.
+// so the gateway then describes the nodes itself.
 func (g *gateway) listNodes(writer http.ResponseWriter, request *http.Request) error {
 	members := make(chan []api.Node, 1)
 	go func() { members <- g.probeMembers(request.Context()) }()
-	list, err := callLeader(request.Context(), g, control.ListNodes, &control.Empty{}, probeTimeout)
+	registered, timeout := g.registry.Load().nodes, probeTimeout
+	if len(registered) > maxProbedNodes {
+		timeout = statusTimeout
+	}
+	list, err := callLeader(request.Context(), g, control.ListNodes, &control.Empty{}, timeout)
 	if err != nil {
-		list = &api.NodeList{Nodes: g.probeNodes(request.Context())}
+		list = &api.NodeList{Nodes: g.describeNodes(request.Context(), registered)}
 	}
 	g.markDisconnectedNodes(list.Nodes)
 	list.Nodes = append(<-members, list.Nodes...)
@@ -119,19 +125,29 @@ func (g *gateway) probeMembers(ctx context.Context) []api.Node {
 	return nodes
 }
 
-func (g *gateway) probeNodes(ctx context.Context) []api.Node {
-	registered := g.registry.Load().nodes
+// describeNodes probes the nodes, except the storage nodes of a large cluster.
+func (g *gateway) describeNodes(ctx context.Context, registered []cluster.Node) []api.Node {
 	nodes := make([]api.Node, len(registered))
-	var group errgroup.Group
-	group.SetLimit(probeConcurrency)
-	for index := range registered {
-		group.Go(func() error {
-			nodes[index] = g.probeNode(ctx, registered[index])
-			return nil
-		})
+	var group sync.WaitGroup
+	for index, node := range registered {
+		if node.Role == cluster.RoleStorage && len(registered) > maxProbedNodes {
+			nodes[index] = g.describeFromReads(node)
+		} else {
+			group.Go(func() { nodes[index] = g.probeNode(ctx, node) })
+		}
 	}
-	_ = group.Wait() // No task returns an error.
+	group.Wait()
 	return nodes
+}
+
+func (g *gateway) describeFromReads(registered cluster.Node) api.Node {
+	state := g.reader.GetServerState(registered.ID)
+	if state.Suspected {
+		return control.DescribeNode(registered, nil)
+	}
+	description := control.DescribeNode(registered, &control.StorageStatus{Utilization: state.Utilization})
+	description.Detail = "no statistics without a controller"
+	return description
 }
 
 func (g *gateway) probeNode(ctx context.Context, registered cluster.Node) api.Node {
