@@ -94,3 +94,27 @@ video each second. With four times the entries it is 1.46 cores and 1.2 GB:
 
 A hand-written encoding of the entries could save about 0.2 cores. It was not built, since the limit of 2 is met and
 the path is not critical.
+
+## Repeating the peak on fewer cores
+
+`peak-eighth.yaml` keeps the 1,800 processes and 100 gateways and divides the reads by 8, so that three runs cost less than one full peak.
+
+**Bottleneck 4: the node list without a leader.** In two of three runs, a few starts took 7 to 16 s after the controller was killed, and the third run
+failed that window (57 of 3,728 starts late). The first guess was the new leader's cold prices. But the delays began 1 to 2 s *before* the election, came in
+bursts 9 s apart, affected about one gateway machine's share of the starts, and lasted exactly as long as the benchmark's own samples were missing. The benchmark
+lists the nodes every 9 s. When no leader answered within 1 s, the gateway probed all 1,800 nodes itself over new TLS connections, which made it too slow to hear the
+new leader in time, so that it probed again. An open console would have done the same. Above 256 nodes a gateway now describes storage nodes from its read
+connections, and waits 5 s for the leader. The cause is inferred from the timeline and the code; the 1,800-node run was not repeated.
+
+**Bottleneck 5: all gateways restart under load.** Without load the paced dials had looked fine. With 41,000 viewers every read dials at once.
+
+| Gateways | Dials per node, mean | Efficiency back above 0.5 after | Stalled viewers |
+| --- | --- | --- | --- |
+| 100 on 50 cores | 1.42 | 20 s | 14,429 |
+| The same with at most 64 concurrent dials (`ece124b`, removed in `ed72720`) | 1.25 | 27 s | 22,660 |
+| 25 on the same 50 cores | 1.02 | 7 s | 189 |
+
+The guess was congestion collapse: handshakes that share the processor, time out together and are repeated. The limit removed some redials and gained nothing else. Its run
+had a shorter warm-up, so the loss is not certain either. A read needs 8 of 12 connections, so little flows until two thirds of all handshakes are done, in whatever order. The
+profile of a restarting gateway is 51% dialing, mostly TLS, and the tunnel takes as much again. What would help is fewer or cheaper handshakes: routing each video to a subset of the gateways,
+or session resumption with a ticket key shared by all nodes. Neither is built.
