@@ -104,7 +104,8 @@ failed that window (57 of 3,728 starts late). The first guess was the new leader
 bursts 9 s apart, affected about one gateway machine's share of the starts, and lasted exactly as long as the benchmark's own samples were missing. The benchmark
 lists the nodes every 9 s. When no leader answered within 1 s, the gateway probed all 1,800 nodes itself over new TLS connections, which made it too slow to hear the
 new leader in time, so that it probed again. An open console would have done the same. Above 256 nodes a gateway now describes storage nodes from its read
-connections, and waits 5 s for the leader. The cause is inferred from the timeline and the code; the 1,800-node run was not repeated.
+connections, and waits 5 s for the leader. With 270 local nodes and no controller, one list cost the gateway 0.36 CPU s and 269 connections before, and 0.01 s
+and none after (one run each). The cause is inferred from the timeline and the code; the 1,800-node run was not repeated.
 
 **Bottleneck 5: all gateways restart under load.** Without load the paced dials had looked fine. With 41,000 viewers every read dials at once.
 
