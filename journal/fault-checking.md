@@ -37,10 +37,8 @@ A test that had passed 207 faults was thus blind to two of five bugs. Passing ru
 
 No run lost an acknowledged upload or returned a wrong byte.
 
-**Open.** With 400 clients on slow disks, the median upload took 10 to 40 s, and 11 on an unimpaired gateway exceeded the client's 45 s,
-while the median segment took 20 ms. This fits the disk queue's 10% share for uploads. Nothing bounded their wait; a deadline of 5 minutes
-plus 5 s a segment now does. An early refusal would be the better answer. The test's timeout is unchanged, and that configuration still fails
-(8 uploads in 2 minutes).
+With 400 clients on slow disks, the median upload took 10 to 40 s, and 11 on an unimpaired gateway exceeded the client's 45 s,
+while the median segment took 20 ms. This fits the disk queue's 10% share for uploads. v0.2.0 was released with that failure.
 
 ## Bugs in the test
 
@@ -57,3 +55,44 @@ plus 5 s a segment now does. An early refusal would be the better answer. The te
   test now prints the committed copies by purpose.
 - No run has produced a move by the optimizer, not even with 400 clients, slow disks and leaders that last minutes. Drain, repair,
   rebalancing and extra copies use the same four steps and are exercised thousands of times.
+
+## Runs up to v0.2.0
+
+| Run | Faults | Requests | Acknowledged uploads | Commit |
+| --- | --- | --- | --- | --- |
+| Default, `-seed` 1 and 2 | 87 | 9,469 | 364 | `53664e0` |
+| Default, `-seed` 1 to 4 | 166 | 18,807 | 754 | `7cff00a` |
+| `-duration 6m -seed 8 -saturate -clients 100 -client-pause 100ms` | 295 | 213,705 | 5,614 | `7cff00a` |
+| 24 one-core VMs, `-duration 260s -seed 13 -clients 64 -client-pause 100ms` | 20 | 150,724 | 4,744 | `7cff00a` |
+| `-long -seed 102 -clients 40 -client-pause 300ms` | 1,817 | 436,093 | 13,103 | `aa566bc` |
+| The same with `-seed 101` | 1,823 | 434,597 | 13,018 | `b28c431` |
+| `-duration 5m -seed 6 -saturate -clients 400 -client-pause 30ms` | 227 | 280,231 | 5,335 | `13a08e0` |
+| The same with `-seed 7` and rarer controller faults: **11 upload timeouts** | 165 | 265,447 | 4,408 | `aa566bc` |
+| That again for 2 minutes: **8 upload timeouts** | 71 | 87,720 | 1,199 | `53664e0` |
+| `-duration 4m -seed 5 -clients 12`, nodes built with `-race` | 239 | 20,739 | 682 | `2ecb734` |
+
+## After v0.2.0: a wider workload
+
+The history had no tus request, no playback of a real file, no `Range` on a segment, no slow viewer and no stall, and all gateways used HTTP/1 and
+encrypted reads. So it never reached sendfile, spilling or HTTP/2, which had all been rewritten. New clients were added beside the old ones.
+
+- The first two versions of the slow viewers spilled **nothing**: their first burst came before any large upload, and the next after the end of a 30 s
+  run. The files are now uploaded first, with 6 MB segments since a loopback socket absorbs up to 4 MB, and the test prints the counter (727 in 30 minutes; 0 to 27 in 30 s).
+- A mutant that releases a response's buffer before spilling it was caught by 1 response in 2 minutes. That is too rare for a test, so the
+  committed mutant skips a byte instead (29 responses). Use after release is thus only weakly covered.
+- A tus upload is one write in the register model, from the first request with the last byte to the first response with the full offset.
+- The first upgrade run reported wrong bytes for an audio init segment that v0.2.0 had remuxed. The expected bytes came from the new remuxer.
+  The test now reads every resource from the old release first, and requires the same bytes after the upgrade.
+
+| Finding | Evidence | Outcome |
+| --- | --- | --- |
+| Up to 8 waiting blocks of an upload shared one injected service time, although the injection allows no discount for batches. The test that counted operations had been loosened with it | Review of the changed tests. The saturated run passed with the discount; without it, and with the wider workload, 4 and 9 uploads timed out in two runs | Removed, and the test restored. Uploads are ordered and refused instead ([upload-overload.md](upload-overload.md)) |
+| A shard committed almost nothing for 35 s after a member's one-way partition had ended and another member restarted. 363 writes failed | Saturated run. Its logs had been deleted, and neither a rerun nor 15 scripted rounds repeated the outage. The rounds did show a member that needed up to 6.6 s after the heal | Raft streams waited for TCP's backoff ([catalog-tail-latency.md](catalog-tail-latency.md)). With `497a820` the member was ready within 20 ms in 12 of 12 rounds, and no later run had the outage. `TestPeerConnectionEndsWithoutAcknowledgements` |
+| A segment got 503 about 5 s after its gateway's partition had ended | Two saturated runs on 4 cores. The old connections reached the 8 s limit at different times, and the read had one retry in all | One retry for each fragment, after the silent connection is closed. `TestReadOutlastsConnectionsThatFailAtDifferentTimes` failed with the same message before. `TCP_USER_TIMEOUT` would also shorten the wait, but was not tried: on 1,800 nodes it risks a storm of dials |
+| A listing waits 5 s for a member that fails during it | The slowest listing of every run takes 5.1 to 6.4 s | Not fixed. Hedging the stream would send most listings to all members |
+| From v0.1.0, which was no release, a rolling upgrade fails reads of blocks over 256 KiB (65 requests), and partial resumable uploads restart at 0 | `TestUpgrade`. The frame limit and the checkpoints changed before v0.2.0 | Not fixed. Its stored videos open whole |
+
+**The check of uploads is weaker than it was, because the promise is.** Before, any 503 for an upload within the limits was a violation. Now a
+saturated cluster refuses uploads. Accepting every such answer would let a node refuse at will, so the checker requires a concurrent `PUT` that took
+10 s, half of the claimed backlog. Timeouts remain violations. Three saturated runs after the change had no timeout; their slowest uploads took 31, 29 and 26 s, and
+1,921, 398 and 140 uploads were refused while their gateway had no fault, against 1,970, 2,638 and 4,130 stored.
