@@ -66,6 +66,12 @@ func TestVideosWithoutRedundancyGetOneFragmentEachFirst(t *testing.T) {
 	c.onStep.Store(&onStep)
 	c.setDown(true, 1, 2, 3, 4)
 	term, _ := c.startLeader()
+	// Polls would find the nodes down up to a second apart, and three of them already start repairs.
+	term.fleet.mutex.Lock()
+	for id := video.NodeID(1); id <= 4; id++ {
+		term.fleet.servers[id].health, term.fleet.view = healthDown, nil
+	}
+	term.fleet.mutex.Unlock()
 	// The last first pulls run together with the earliest second ones.
 	c.waitUntil(func(t *assert.CollectT) {
 		require.Greater(t, term.getStatus().Durability.ByMissingFragments[3], videoCount/2)
