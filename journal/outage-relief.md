@@ -42,6 +42,9 @@ and one refusal fails a window of 100 starts. The reads of the copies are limite
 The placement is not seeded, so pairs differ by it too. The 8-48 ms fleet still fails the check of buffer loss: its survivors are at
 0.92 to 0.96, and repay the 5 s that the copies cost only slowly. Where no server is overloaded the copies gain nothing.
 
+On fresh seeds (`ece124b`, 24 servers of 5-20 ms, load 0.67), no start was refused and no viewer stalled. Two of three 45 s trials failed
+the check of buffer loss, with 0.022 and 0.053 s/s; three of 150 s passed.
+
 ## What went wrong
 
 - **The crowd mechanism made it worse.** The hottest video exceeds a quarter of its 8 remaining servers, and got copies of the
@@ -63,6 +66,9 @@ The survivors of 24 servers have about 110 spare operations a second, which is o
 
 Fragments repaired in 95 s on 24 servers of 5-20 ms: 1, 2, 2 and 4 before; 0, 4 and 5 after, each for a different video. That is
 within the noise, and far from the ceiling of 8. Every block needs the video's busiest server, and playback leaves that one 3 to 8%.
+Three fresh seeds repaired 14 to 25 in 145 s, most of them between 35 and 60 s and none after 85 s. That exceeds the ceiling, so they
+were probably the 4-minute calibration videos. The counts above may include those too.
+
 `fault-repair.yaml` still uses 0.68 of the spare capacity.
 
 ## Not solved
