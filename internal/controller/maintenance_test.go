@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"context"
 	"fmt"
 	"maps"
 	"slices"
@@ -44,6 +45,39 @@ func TestRepairWaitsForTheDelayUnlessAVideoIsEndangered(t *testing.T) {
 	c.waitUntilDegraded(term, map[int]int{})
 }
 
+// startLeaderWithFourNodesDown marks the nodes down at once. Polls would find them up to a second
+// apart, and three of them already start repairs.
+func (c *fakeCluster) startLeaderWithFourNodesDown() *leader {
+	c.setDown(true, 1, 2, 3, 4)
+	term, _ := c.startLeader()
+	term.fleet.mutex.Lock()
+	defer term.fleet.mutex.Unlock()
+	for id := video.NodeID(1); id <= 4; id++ {
+		term.fleet.servers[id].health, term.fleet.view = healthDown, nil
+	}
+	return term
+}
+
+func TestVideoWithoutRedundancyPullsOneFragmentAlone(t *testing.T) {
+	t.Parallel()
+	c := startFakeCluster(t, 18, 1)
+	c.upload("pilot", 1)
+	var startedCount atomic.Int32
+	blocked, resume := context.WithCancel(t.Context())
+	defer resume()
+	onStep := func(step string, _ *fakeNode) error {
+		if step == "before pull" {
+			startedCount.Add(1)
+			<-blocked.Done()
+		}
+		return nil
+	}
+	c.onStep.Store(&onStep)
+	c.startLeaderWithFourNodesDown()
+	c.waitUntil(func(t *assert.CollectT) { require.Positive(t, startedCount.Load()) })
+	require.Never(t, func() bool { return startedCount.Load() > 1 }, time.Second, 10*time.Millisecond)
+}
+
 func TestVideosWithoutRedundancyGetOneFragmentEachFirst(t *testing.T) {
 	t.Parallel()
 	c := startFakeCluster(t, 18, 1)
@@ -64,14 +98,7 @@ func TestVideosWithoutRedundancyGetOneFragmentEachFirst(t *testing.T) {
 		return nil
 	}
 	c.onStep.Store(&onStep)
-	c.setDown(true, 1, 2, 3, 4)
-	term, _ := c.startLeader()
-	// Polls would find the nodes down up to a second apart, and three of them already start repairs.
-	term.fleet.mutex.Lock()
-	for id := video.NodeID(1); id <= 4; id++ {
-		term.fleet.servers[id].health, term.fleet.view = healthDown, nil
-	}
-	term.fleet.mutex.Unlock()
+	term := c.startLeaderWithFourNodesDown()
 	// The last first pulls run together with the earliest second ones.
 	c.waitUntil(func(t *assert.CollectT) {
 		require.Greater(t, term.getStatus().Durability.ByMissingFragments[3], videoCount/2)

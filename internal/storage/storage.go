@@ -35,9 +35,11 @@ const (
 
 // Config holds the flags of a storage node.
 type Config struct {
-	node.Config    `embed:""`
-	DataDir        []string      `required:"" type:"path" help:"Data directory. Repeat it, once for each disk."`
-	Zone           string        `help:"Failure domain, such as a rack. A video has at most 4 fragments in one zone where possible."`
+	node.Config `embed:""`
+	DataDir     []string `required:"" type:"path" help:"Data directory. Repeat it, once for each disk."`
+	Zone        string   `help:"Failure domain, such as a rack. A video has at most 4 fragments in one zone where possible."`
+	// AllowInjection lets benchmarks emulate disks. It is off because an API client could then slow
+	// the node down (journal/benchmark-method.md).
 	AllowInjection bool          `help:"Accept injected service times, which slow the node down. For tests and benchmarks only."`
 	DiskChannels   int           `default:"8" help:"Concurrent operations on each disk: about 2 for a hard disk, 8 to 32 for an SSD."`
 	ReserveBytes   node.ByteSize `help:"Bytes to leave free on each disk (default: 2% of the disk, at most 4 GiB)."`
