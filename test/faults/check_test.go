@@ -161,7 +161,8 @@ func (c *checker) checkAvailability(request *operation) {
 		return // The linearizability check decides.
 	case request.Kind == kindStart && request.Status == http.StatusServiceUnavailable && strings.Contains(request.Error, "no capacity for another stream"):
 		return // P4 allows it.
-	case request.Status == http.StatusServiceUnavailable && strings.Contains(request.Error, "write backlog") && c.hasWriteBacklog(request):
+	case (request.Kind == kindUpload || request.Kind == kindResumable) && request.Status == http.StatusServiceUnavailable &&
+		strings.Contains(request.Error, "write backlog") && c.hasWriteBacklog(request):
 		return
 	case request.Version != "" && (isNotFound || request.Status/100 == 2) && c.mayBeDeleted(request):
 		return
@@ -185,10 +186,11 @@ func (c *checker) checkAvailability(request *operation) {
 const minBacklog = 10 * time.Second
 
 // hasWriteBacklog reports whether the history confirms the reason of a refusal: a concurrent PUT
-// succeeded only after minBacklog.
+// that no fault excuses succeeded only after minBacklog.
 func (c *checker) hasWriteBacklog(refusal *operation) bool {
 	for _, upload := range c.uploads {
-		if len(upload.Records) > 0 && upload.Call < refusal.Return && refusal.Call < upload.Return && time.Duration(upload.Return-upload.Call) >= minBacklog {
+		if len(upload.Records) > 0 && upload.Call < refusal.Return && refusal.Call < upload.Return &&
+			time.Duration(upload.Return-upload.Call) >= minBacklog && !c.isExcused(upload) {
 			return true
 		}
 	}
