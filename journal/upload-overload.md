@@ -46,3 +46,13 @@ heeded. It is restored.
   attempt for 15 s while 20 to 30 others succeeded. A gateway now runs its commits of one ID in order.
 
 The test first counted any 503 as a violation. It now accepts a backlog refusal while another upload really takes 10 s, and still no timeout.
+
+## The refusals are not all confirmed
+
+The fault test first accepted a refusal if any concurrent PUT took 10 s. A review found that a PUT which a fault had slowed down counted too, so those are now left
+out. The saturated configuration (seed 7, 5 minutes) then failed twice, on 10 and 12 cores, with 273 and 379 unconfirmed refusals and no other violation.
+
+The second run's history has 3,157 refusals outside excusing faults, against 140 in the passing run on fewer cores. The weaker rule would have rejected 113 of them
+too. They come in three bursts, of 10 to 20 s each. Not known yet: whether `EstimateUploadWait` is too high then (it multiplies the waiting writes by the service time
+and assumes as little as 10% of the disk), or the uploads that would confirm it were cut off by faults. Comparing each node's estimate with the wait that its writes
+then had would tell.
