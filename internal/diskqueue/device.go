@@ -6,11 +6,14 @@ import (
 	"time"
 )
 
+// Each class with waiting operations gets at least its share of the operations that start.
 const (
-	// Each class with waiting operations gets at least its share of the operations that start.
 	expeditedShare  = 0.40
-	uploadShare     = 0.10
-	backgroundShare = 0.03
+	UploadShare     = 0.10
+	BackgroundShare = 0.03
+)
+
+const (
 	// Capacity that foreground operations leave unused goes to the first waiting class, except for
 	// shareOfSpare for each later one.
 	shareOfSpare = 0.25
@@ -54,7 +57,7 @@ func (d *device) selectClass() (Class, bool) {
 	if d.lowPriorityCount >= d.channels-d.channels/4 {
 		return Foreground, hasForeground
 	}
-	shares := [classCount]float64{Expedited: expeditedShare, Upload: uploadShare, Background: backgroundShare}
+	shares := [classCount]float64{Expedited: expeditedShare, Upload: UploadShare, Background: BackgroundShare}
 	if !hasForeground {
 		shares = [classCount]float64{Upload: shareOfSpare, Background: shareOfSpare}
 	}

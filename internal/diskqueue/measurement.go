@@ -159,7 +159,7 @@ func (q *Queue) EstimateUploadWait() time.Duration {
 			spareShare = shareOfSpare
 		}
 	}
-	share := max(uploadShare, spareShare*(1-2*q.measurement.statistics.Utilization))
+	share := max(UploadShare, spareShare*(1-2*q.measurement.statistics.Utilization))
 	return time.Duration(float64(waitingCount) * float64(q.measurement.serviceTime) / (share * float64(q.countChannels())))
 }
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/sovira/vodstore/internal/cluster"
+	"github.com/sovira/vodstore/internal/diskqueue"
 	"github.com/sovira/vodstore/internal/model"
 	"github.com/sovira/vodstore/internal/optimizer"
 	"github.com/sovira/vodstore/internal/video"
@@ -15,8 +16,6 @@ const (
 	// placementServiceFloor is the service time below which differences between servers are noise
 	// from page caches and scheduling, and must not decide where data is stored.
 	placementServiceFloor = 0.001
-	// The parts of a saturated server that its disk queue guarantees to uploads and to maintenance.
-	uploadShare, backgroundShare = 0.1, 0.03
 	// utilizationMemory is the time constant, in seconds, of the utilization that placement uses.
 	utilizationMemory = 10
 	// peakMemory is that of lastingPeak.
@@ -117,7 +116,7 @@ func (f *fleet) computeReservedUtilization() float64 {
 	var operations float64
 	for node, capacity := range f.capacities {
 		status := &f.nodes[node].Status
-		operations += min(status.UploadRate, uploadShare*capacity) + min(status.BackgroundRate-status.UploadRate, backgroundShare*capacity)
+		operations += min(status.UploadRate, diskqueue.UploadShare*capacity) + min(status.BackgroundRate-status.UploadRate, diskqueue.BackgroundShare*capacity)
 	}
 	return operations / max(f.totalCapacity, 1)
 }
