@@ -212,16 +212,23 @@ func TestVerifyDetectsEveryChangedByteAndEveryTruncation(t *testing.T) {
 	}
 }
 
-func TestChangesByOtherProgramsAreNoticed(t *testing.T) {
-	root, fileSystem := t.TempDir(), fragmentstore.OSFileSystem{}
-	store := openStore(t, fileSystem, root)
-	removed, replaced, truncated := newWholeCopy(), newWholeCopy(), newWholeCopy()
+// writeAndReadCopies leaves the files of copies open in store, and returns their paths under root.
+func writeAndReadCopies(t *testing.T, store *fragmentstore.Store, root string, copies ...*testCopy) map[*testCopy]string {
+	t.Helper()
 	paths := map[*testCopy]string{}
-	for _, written := range []*testCopy{removed, replaced, truncated} {
+	for _, written := range copies {
 		require.NoError(t, written.writeTo(store))
 		require.NoError(t, written.compareWith(store))
-		paths[written] = listFiles(t, fileSystem, root, written.Key.String())[0]
+		paths[written] = listFiles(t, fragmentstore.OSFileSystem{}, root, written.Key.String())[0]
 	}
+	return paths
+}
+
+func TestChangesByOtherProgramsAreNoticed(t *testing.T) {
+	root := t.TempDir()
+	store := openStore(t, fragmentstore.OSFileSystem{}, root)
+	removed, replaced, truncated := newWholeCopy(), newWholeCopy(), newWholeCopy()
+	paths := writeAndReadCopies(t, store, root, removed, replaced, truncated)
 	inventoryID := store.GetStatus().InventoryID
 	require.NoError(t, os.Rename(paths[removed], paths[replaced]))
 	require.NoError(t, os.Truncate(paths[truncated], 150))
@@ -330,15 +337,10 @@ func TestHungWriteFailsItsDisk(t *testing.T) {
 }
 
 func TestCloseStaleFilesKeepsOnlyCurrentFilesInUse(t *testing.T) {
-	root, fileSystem := t.TempDir(), fragmentstore.OSFileSystem{}
-	store := openStore(t, fileSystem, root)
+	root := t.TempDir()
+	store := openStore(t, fragmentstore.OSFileSystem{}, root)
 	removed, replaced, kept := newWholeCopy(), newWholeCopy(), newWholeCopy()
-	paths := map[*testCopy]string{}
-	for _, written := range []*testCopy{removed, replaced, kept} {
-		require.NoError(t, written.writeTo(store))
-		require.NoError(t, written.compareWith(store))
-		paths[written] = listFiles(t, fileSystem, root, written.Key.String())[0]
-	}
+	paths := writeAndReadCopies(t, store, root, removed, replaced, kept)
 	require.NoError(t, os.Rename(paths[removed], paths[replaced]))
 	require.NoError(t, replaced.compareWith(store))
 	store.CloseStaleFiles()
