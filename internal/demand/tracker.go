@@ -78,9 +78,15 @@ func (t *Tracker) RecordRequest(placement *video.Placement) {
 	t.update(placement, func(counts *videoCounts, _ time.Time) { counts.recentRequests++ })
 }
 
+// Playback identifies the slots in which an object that is being read will play.
+type Playback struct {
+	counts             *videoCounts
+	firstSlot, endSlot int
+}
+
 // RecordRead counts an object that is about to be read from storage nodes. deadline is the time at
 // which the viewer's buffer runs out; pass it under every policy.
-func (t *Tracker) RecordRead(placement *video.Placement, objectIndex int, deadline time.Time) {
+func (t *Tracker) RecordRead(placement *video.Placement, objectIndex int, deadline time.Time) (playback Playback) {
 	t.update(placement, func(counts *videoCounts, now time.Time) {
 		counts.report.Reads++
 		counts.recentReads++
@@ -99,11 +105,35 @@ func (t *Tracker) RecordRead(placement *video.Placement, objectIndex int, deadli
 			return
 		}
 		first := t.nextSlot + min(int(slack/slotDuration), slotCount-1-counts.playSlots)
-		start, end := &t.slots[first%slotCount], &t.slots[(first+counts.playSlots)%slotCount]
+		playback = Playback{counts, first, first + counts.playSlots}
+		start, end := &t.slots[playback.firstSlot%slotCount], &t.slots[playback.endSlot%slotCount]
 		start.starting, end.ending = append(start.starting, counts), append(end.ending, counts)
 		counts.pendingReads++
 		t.pendingReads++
 	})
+	return playback
+}
+
+// CancelPlayback removes a failed read from the playback rate, where its retry would count again.
+func (t *Tracker) CancelPlayback(playback Playback) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.advanceSlots(t.now())
+	if playback.counts == nil || playback.endSlot < t.nextSlot {
+		return
+	}
+	removeOne := func(list *[]*videoCounts) {
+		index := slices.Index(*list, playback.counts)
+		*list = slices.Delete(*list, index, index+1)
+	}
+	if playback.firstSlot < t.nextSlot {
+		playback.counts.playing--
+	} else {
+		removeOne(&t.slots[playback.firstSlot%slotCount].starting)
+	}
+	removeOne(&t.slots[playback.endSlot%slotCount].ending)
+	playback.counts.pendingReads--
+	t.pendingReads--
 }
 
 // RecordDelayedRead notes that a read which was passed to RecordRead succeeded, but only after its

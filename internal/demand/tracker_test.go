@@ -47,6 +47,26 @@ func TestPlaybackRateExcludesBurst(t *testing.T) {
 	assert.Empty(t, tracker.videos)
 }
 
+func TestRetriedReadPlaysOnce(t *testing.T) {
+	for _, failedAfter := range []time.Duration{0, 10 * time.Second, 12 * time.Second, 14 * time.Second, 20 * time.Second, time.Hour} {
+		tracker, now := createTracker()
+		placement, deadline := createPlacement(), now.Add(10*time.Second)
+		failed := tracker.RecordRead(placement, 3, deadline)
+		*now = now.Add(failedAfter)
+		tracker.CancelPlayback(failed)
+		tracker.RecordRead(placement, 3, deadline)
+		var playedObjects float32
+		for range 20 {
+			*now = now.Add(time.Second)
+			for _, reported := range tracker.TakeReport().Videos {
+				playedObjects += reported.PlaybackRate
+			}
+		}
+		assert.EqualValues(t, 1, playedObjects, "failed after %v", failedAfter)
+		assert.Zero(t, tracker.pendingReads)
+	}
+}
+
 func TestTrackerIsBoundedWithoutReports(t *testing.T) {
 	tracker, now := createTracker()
 	for range maxVideos + 10 {

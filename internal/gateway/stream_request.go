@@ -102,17 +102,20 @@ func (s *streamRequest) getObject(index, size int) (*segmentcache.Entry, error) 
 	}
 	key := segmentcache.Key{Version: placement.Version, Index: index}
 	entry, outcome, err := g.cache.Get(s.request.Context(), key, size, s.timing.deadline, func() (*buffer.Buffer, error) {
-		g.demand.RecordRead(placement, index, s.timing.playedAt)
+		playback := g.demand.RecordRead(placement, index, s.timing.playedAt)
 		object, err := g.versions.readObject(s.request.Context(), s.version, index, s.timing.deadline)
-		if now := time.Now(); err == nil && now.After(s.timing.playedAt) && now.Sub(s.arrivedAt).Seconds() > model.StartupSeconds {
+		if now := time.Now(); err != nil {
+			g.demand.CancelPlayback(playback)
+		} else if now.After(s.timing.playedAt) && now.Sub(s.arrivedAt).Seconds() > model.StartupSeconds {
 			g.demand.RecordDelayedRead()
 		}
 		return object, err
 	})
 	if outcome == segmentcache.Queued {
-		// Admission must not count on sharing that ends with the backlog.
-		g.demand.RecordRead(placement, index, s.timing.playedAt)
-		outcome = segmentcache.Coalesced
+		if outcome = segmentcache.Coalesced; err == nil {
+			// Admission must not count on sharing that ends with the backlog.
+			g.demand.RecordRead(placement, index, s.timing.playedAt)
+		}
 	}
 	g.metrics.cacheOutcomes[outcome].Inc()
 	return entry, err
