@@ -4,6 +4,8 @@ package manifest
 import (
 	"time"
 	"unsafe"
+
+	"github.com/sovira/vodstore/internal/video"
 )
 
 const (
@@ -11,8 +13,6 @@ const (
 	MaxObjectBytes = 128 << 20
 	// MaxObjectCount limits the objects of one version: 46 days of 4-second segments.
 	MaxObjectCount = 1_000_000
-	// SyntheticSegmentDuration is the duration of every segment of a synthetic video.
-	SyntheticSegmentDuration = 4 * time.Second
 )
 
 // Format is the type of the uploaded source. It determines how segments are served.
@@ -146,7 +146,7 @@ func (m *Manifest) CountSegments(rendition int) int {
 func (m *Manifest) GetSegment(rendition, index int) (slice Slice, start, duration time.Duration) {
 	if m.Format == FormatSynthetic {
 		slice = Slice{Object: index, Length: int(m.Objects[index].Size)}
-		return slice, time.Duration(index) * SyntheticSegmentDuration, SyntheticSegmentDuration
+		return slice, time.Duration(index) * video.SegmentDuration, video.SegmentDuration
 	}
 	segments := m.Renditions[rendition].Segments
 	if index > 0 {

@@ -3,10 +3,10 @@ package media
 import (
 	"fmt"
 	"io"
-	"time"
 
 	"github.com/sovira/vodstore/internal/manifest"
 	"github.com/sovira/vodstore/internal/media/track"
+	"github.com/sovira/vodstore/internal/video"
 )
 
 // OpenSynthetic cuts size opaque bytes into 4-second segments of segmentBytes; the last may be shorter.
@@ -25,10 +25,9 @@ func OpenSynthetic(source io.ReaderAt, size, segmentBytes int64) (*Asset, error)
 	for index := range objectSizes {
 		objectSizes[index] = uint32(min(segmentBytes, size-int64(index)*segmentBytes))
 	}
-	const segmentSeconds = int64(manifest.SyntheticSegmentDuration / time.Second)
 	rendition := manifest.Rendition{
-		PeakBitrate:    int(int64(objectSizes[0]) * 8 / segmentSeconds),
-		AverageBitrate: int(size * 8 / (segmentCount * segmentSeconds)),
+		PeakBitrate:    int(int64(objectSizes[0]) * 8 / video.SegmentSeconds),
+		AverageBitrate: int(size * 8 / (segmentCount * video.SegmentSeconds)),
 	}
 	return &Asset{source: source, size: size, layout: layout{
 		template:    manifest.Manifest{Format: manifest.FormatSynthetic, Renditions: []manifest.Rendition{rendition}},

@@ -1,10 +1,12 @@
 package model
 
-import "math"
+import (
+	"math"
+
+	"github.com/sovira/vodstore/internal/video"
+)
 
 const (
-	// SegmentSeconds is the nominal duration of a segment.
-	SegmentSeconds = 4
 	// StartupSeconds is the limit on the startup delay, at which the tail bound is reported.
 	StartupSeconds = 2
 	// burstiness inflates the load, because the arrivals from paced viewers are not Poisson.
@@ -110,7 +112,7 @@ func ComputeBounds(sources []Source, segmentCount int) Bounds {
 		MeanStartupSeconds:   mean,
 		P99StartupSeconds:    latency.ComputeQuantile(0.01),
 		LateStartProbability: latency.ComputeTail(StartupSeconds),
-		MeanStallSeconds:     float64(segmentCount) * latency.ComputeMeanExcess(SegmentSeconds),
-		StallProbability:     min(1, float64(segmentCount)*latency.ComputeTail(SegmentSeconds)),
+		MeanStallSeconds:     float64(segmentCount) * latency.ComputeMeanExcess(video.SegmentSeconds),
+		StallProbability:     min(1, float64(segmentCount)*latency.ComputeTail(video.SegmentSeconds)),
 	}
 }

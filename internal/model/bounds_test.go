@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+
+	"github.com/sovira/vodstore/internal/video"
 )
 
 // simulateLatencies returns the sorted latencies of Poisson requests that each read from 8 of 12
@@ -41,7 +43,7 @@ func TestBoundsHoldInMonteCarlo(t *testing.T) {
 			var mean, excess float64
 			for _, latency := range latencies {
 				mean += latency / float64(len(latencies))
-				excess += max(0, latency-SegmentSeconds) / float64(len(latencies))
+				excess += max(0, latency-video.SegmentSeconds) / float64(len(latencies))
 			}
 			p99 := latencies[len(latencies)*99/100]
 			t.Logf("%+v at %.2f: mean %.3f <= %.3f, p99 %.3f <= %.3f", service, utilization, mean, bounds.MeanStartupSeconds, p99, bounds.P99StartupSeconds)

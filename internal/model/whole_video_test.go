@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+
+	"github.com/sovira/vodstore/internal/video"
 )
 
 // wholeVideoSystem is the setting of Al-Abbasi and Aggarwal for one video on equal FIFO servers: a
@@ -25,7 +27,7 @@ func (s wholeVideoSystem) computeStallFactor(t float64) float64 {
 	utilization := arrivalRate * s.segmentCount * s.service.Mean()
 	// The Pollaczek-Khinchine formula for the wait behind other playbacks.
 	waitMGF := (1 - utilization) * t / (t - arrivalRate*(math.Pow(mgf, s.segmentCount)-1))
-	ratio := mgf * math.Exp(-t*SegmentSeconds)
+	ratio := mgf * math.Exp(-t*video.SegmentSeconds)
 	return waitMGF * mgf * math.Exp(-t*s.startupTime) * (1 - math.Pow(ratio, s.segmentCount)) / (1 - ratio)
 }
 

@@ -57,7 +57,7 @@ func evaluateBounds(servers []Server, flows []Flow, prices []float64) (mean, tai
 	for node, load := range ComputeLoads(flows, ComputeWeights(servers, prices)) {
 		decayRate := servers[node].Service.ComputeDecayRate(load)
 		mean += (load + decayRate) / decayRate
-		tail += (load + decayRate) * math.Exp(-model.SegmentSeconds*decayRate)
+		tail += (load + decayRate) * math.Exp(-video.SegmentSeconds*decayRate)
 	}
 	return mean, tail
 }

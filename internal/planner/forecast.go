@@ -5,7 +5,6 @@ import (
 	"math/bits"
 
 	"github.com/sovira/vodstore/internal/demand"
-	"github.com/sovira/vodstore/internal/model"
 	"github.com/sovira/vodstore/internal/video"
 )
 
@@ -88,7 +87,7 @@ func (p *Planner) forecastDemand(state *videoState) forecast {
 	}
 	var arrivalRate, rampSeconds float64
 	if premiere := state.premiere; premiere != nil {
-		rampSeconds = max(premiere.Ramp.Seconds(), model.SegmentSeconds)
+		rampSeconds = max(premiere.Ramp.Seconds(), video.SegmentSeconds)
 		arrivalRate = float64(premiere.ExpectedViewers) / rampSeconds
 		result.rate = max(result.rate, arrivalRate*min(rampSeconds+burstSeconds/2, duration)*demand.EstimateViewerRate(placement))
 		density = max(density, arrivalRate*demand.EstimateViewerRate(placement)/objectsPerSecond)

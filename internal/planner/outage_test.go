@@ -71,7 +71,7 @@ func TestAudienceWithFullBuffersGetsCopiesAtOnce(t *testing.T) {
 	// Video 0 needs twice the capacity of its servers.
 	for range int(2 * s.countRooflineViewers() * 12 / 96) {
 		elapsed := time.Duration(s.random.Int64N(int64(8 * time.Minute)))
-		nextObject := int((elapsed+viewerBuffer)/segmentDuration) + 1
+		nextObject := int((elapsed+viewerBuffer)/video.SegmentDuration) + 1
 		s.viewers = append(s.viewers, simulatedViewer{0, s.random.IntN(len(s.gateways)), nextObject, s.now.Add(-elapsed)})
 	}
 	s.run(10, arrivals{})

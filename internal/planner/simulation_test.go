@@ -19,10 +19,9 @@ import (
 )
 
 const (
-	segmentDuration = model.SegmentSeconds * time.Second
-	viewerBuffer    = 26 * time.Second
-	blockBytes      = 100_000
-	ticksPerSecond  = 4
+	viewerBuffer   = 26 * time.Second
+	blockBytes     = 100_000
+	ticksPerSecond = 4
 )
 
 // simulation connects the real planner, trackers and admission controllers to paced viewers. Reads
@@ -50,7 +49,7 @@ type simulatedGateway struct {
 
 type simulatedViewer struct {
 	videoIndex, gatewayIndex, nextObject int
-	origin                               time.Time // object i is played at origin + i*segmentDuration
+	origin                               time.Time // object i is played at origin + i*video.SegmentDuration
 }
 
 type simulationConfig struct {
@@ -79,7 +78,7 @@ func newSimulation(config simulationConfig) *simulation {
 	for index := range config.videoCount {
 		placement := &video.Placement{Record: video.Record{
 			ID: fmt.Sprint(index), Version: video.NewVersion(), SegmentCount: config.segmentCount, ObjectCount: config.segmentCount,
-			Duration: time.Duration(config.segmentCount) * segmentDuration, FragmentBytes: int64(config.segmentCount) * blockBytes,
+			Duration: time.Duration(config.segmentCount) * video.SegmentDuration, FragmentBytes: int64(config.segmentCount) * blockBytes,
 		}}
 		for fragment := 0; fragment < video.TotalFragments; {
 			node := video.NodeID(1 + s.random.IntN(config.serverCount))
@@ -115,7 +114,7 @@ func (s *simulation) listCapacities() []float64 {
 // countRooflineViewers returns the number of viewers that would keep every server busy.
 func (s *simulation) countRooflineViewers() (viewers float64) {
 	for _, server := range s.input.Servers {
-		viewers += server.Status.Service.Rate() / video.DataFragments * model.SegmentSeconds
+		viewers += server.Status.Service.Rate() / video.DataFragments * video.SegmentSeconds
 	}
 	return viewers
 }
@@ -132,7 +131,7 @@ func (s *simulation) populate(load float64) {
 	for range int(load * s.countRooflineViewers()) {
 		videoIndex := s.drawVideo()
 		elapsed := time.Duration(s.random.Int64N(int64(s.placements[videoIndex].Duration)))
-		s.viewers = append(s.viewers, simulatedViewer{videoIndex, s.random.IntN(len(s.gateways)), int(elapsed/segmentDuration) + 1, s.now.Add(-elapsed)})
+		s.viewers = append(s.viewers, simulatedViewer{videoIndex, s.random.IntN(len(s.gateways)), int(elapsed/video.SegmentDuration) + 1, s.now.Add(-elapsed)})
 	}
 }
 
@@ -156,7 +155,7 @@ func (s *simulation) run(seconds int, offered arrivals) {
 
 func (s *simulation) startViewers(rate float64, drawVideo func() int, position int) {
 	for remaining := rate/ticksPerSecond - s.random.ExpFloat64(); remaining > 0; remaining -= s.random.ExpFloat64() {
-		viewer := simulatedViewer{drawVideo(), s.random.IntN(len(s.gateways)), position, s.now.Add(-time.Duration(position) * segmentDuration)}
+		viewer := simulatedViewer{drawVideo(), s.random.IntN(len(s.gateways)), position, s.now.Add(-time.Duration(position) * video.SegmentDuration)}
 		if admitted, _ := s.gateways[viewer.gatewayIndex].admission.Admit(s.placements[viewer.videoIndex]); admitted {
 			s.viewers = append(s.viewers, viewer)
 		} else {
@@ -169,7 +168,7 @@ func (s *simulation) advanceViewers() {
 	for index := range s.viewers {
 		viewer := &s.viewers[index]
 		placement, tracker := s.placements[viewer.videoIndex], s.gateways[viewer.gatewayIndex].tracker
-		if deadline := viewer.origin.Add(time.Duration(viewer.nextObject) * segmentDuration); viewer.nextObject < placement.ObjectCount && deadline.Sub(s.now) <= s.buffer {
+		if deadline := viewer.origin.Add(time.Duration(viewer.nextObject) * video.SegmentDuration); viewer.nextObject < placement.ObjectCount && deadline.Sub(s.now) <= s.buffer {
 			tracker.RecordRequest(placement)
 			tracker.RecordRead(placement, viewer.nextObject, deadline)
 			viewer.nextObject++
@@ -220,7 +219,7 @@ func (s *simulation) computePeakUtilization(paused ...video.NodeID) float64 {
 	}
 	var flows []optimizer.Flow
 	for key, count := range counts {
-		flow := optimizer.Flow{Rate: float64(count) / model.SegmentSeconds}
+		flow := optimizer.Flow{Rate: float64(count) / video.SegmentSeconds}
 		for _, held := range s.placements[key.videoIndex].ListCopies() {
 			if held.Range.IsWhole() {
 				flow.Homes[held.Fragment] = held.Node

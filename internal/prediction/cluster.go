@@ -62,7 +62,7 @@ func newFluidCluster(s *scenario.Scenario, config planner.Config, selected polic
 	c.videos = listActiveVideos(s)
 	c.random, c.bufferSeconds = rand.New(rand.NewPCG(s.Seed, placementSeed)), scenario.PacedBuffer.Seconds()
 	for _, player := range s.Players {
-		c.bufferSeconds = min(c.bufferSeconds, (player.Buffer - scenario.SegmentDuration).Seconds())
+		c.bufferSeconds = min(c.bufferSeconds, (player.Buffer - video.SegmentDuration).Seconds())
 	}
 	for _, active := range c.videos {
 		homes, err := optimizer.ChooseServers(candidates, nil, video.TotalFragments, c.random)
@@ -84,7 +84,7 @@ func listActiveVideos(s *scenario.Scenario) []*activeVideo {
 	add := func(source *workload.Video) *activeVideo {
 		videos = append(videos, &activeVideo{endObject: source.SegmentCount, placement: &video.Placement{Record: video.Record{
 			ID: source.ID, Version: video.NewVersion(), SegmentCount: source.SegmentCount, ObjectCount: source.SegmentCount,
-			Duration: time.Duration(source.SegmentCount) * scenario.SegmentDuration, FragmentBytes: source.Size() / video.DataFragments,
+			Duration: time.Duration(source.SegmentCount) * video.SegmentDuration, FragmentBytes: source.Size() / video.DataFragments,
 		}}})
 		return videos[len(videos)-1]
 	}
@@ -127,7 +127,7 @@ func (c *fluidCluster) settle(rate float64) {
 	for _, active := range c.videos {
 		for samples += sampleCount * active.share; samples > 0; samples-- {
 			position := active.firstObject + c.random.IntN(active.endObject-active.firstObject)
-			report.Viewers.AddRead(c.bufferSeconds, float64(active.placement.ObjectCount-position)*scenario.SegmentDuration.Seconds())
+			report.Viewers.AddRead(c.bufferSeconds, float64(active.placement.ObjectCount-position)*video.SegmentSeconds)
 		}
 	}
 	c.input.Demand = []control.Demand{report}

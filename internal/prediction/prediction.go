@@ -86,7 +86,7 @@ func predictPlacement(s *scenario.Scenario, config planner.Config, selected poli
 		return Prediction{}, err
 	}
 	roofline := s.ComputeRoofline()
-	result := Prediction{Policy: selected.Name, Servers: len(fluid.input.Servers), RooflineViewers: roofline * model.SegmentSeconds, Load: s.Load}
+	result := Prediction{Policy: selected.Name, Servers: len(fluid.input.Servers), RooflineViewers: roofline * video.SegmentSeconds, Load: s.Load}
 
 	fluid.settle(s.Load * roofline)
 	sources, segmentCount := fluid.listSources(selected)
@@ -118,7 +118,7 @@ func (c *fluidCluster) findCapacity(selected policy.Policy, roofline float64) (l
 		}), "the bound on late starts"
 	}
 	if selected.Admission {
-		viewers := roofline * model.SegmentSeconds
+		viewers := roofline * video.SegmentSeconds
 		if admitted := findOfferedViewers(viewers*settledLoad/statistics.AdmissionUsage) / viewers; admitted < load {
 			load, limit = admitted, "admission, with its reserve for a paused server"
 		}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	mathrand "math/rand/v2"
 	"regexp"
+	"time"
 )
 
 // Every object is coded into TotalFragments fragments; any DataFragments of them rebuild it.
@@ -14,6 +15,12 @@ const (
 	DataFragments   = 8
 	ParityFragments = 4
 	TotalFragments  = DataFragments + ParityFragments
+)
+
+// The duration of a segment: exact for a synthetic video, and nominal for one cut at keyframes.
+const (
+	SegmentSeconds  = 4
+	SegmentDuration = SegmentSeconds * time.Second
 )
 
 var idPattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,127}$`)

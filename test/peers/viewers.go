@@ -18,12 +18,12 @@ import (
 
 	"github.com/sovira/vodstore/internal/cluster"
 	"github.com/sovira/vodstore/internal/credentials"
+	"github.com/sovira/vodstore/internal/video"
 )
 
 const (
 	viewerCount, slowViewerCount = 10_000, 1_000
 	viewingTime                  = 16 * time.Second
-	segmentDuration              = 4 * time.Second
 	// A slow viewer receives slowChunkBytes at a time.
 	slowChunkBytes    = 32 << 10
 	sendBufferSetting = "/proc/sys/net/ipv4/tcp_wmem"
@@ -54,7 +54,7 @@ func (r slowReader) Read(destination []byte) (int, error) {
 	}
 }
 
-// viewSegments requests a random segment every segmentDuration on its own connection, until ctx ends.
+// viewSegments requests a random segment at the playback rate on its own connection, until ctx ends.
 func (a audience) viewSegments(ctx context.Context, objects []object, isSlow bool, responseCount, errorCount *atomic.Int64) error {
 	transport := &http.Transport{TLSClientConfig: a.tls.Clone(), ForceAttemptHTTP2: a.http2}
 	if isSlow {
@@ -69,8 +69,8 @@ func (a audience) viewSegments(ctx context.Context, objects []object, isSlow boo
 		}
 	}
 	defer transport.CloseIdleConnections()
-	time.Sleep(rand.N(segmentDuration))
-	for ticker := time.Tick(segmentDuration); ; <-ticker {
+	time.Sleep(rand.N(video.SegmentDuration))
+	for ticker := time.Tick(video.SegmentDuration); ; <-ticker {
 		segment := objects[rand.N(len(objects))]
 		response, err := openResponse(ctx, &http.Client{Transport: transport}, http.MethodGet, segment.url, nil)
 		if err == nil {

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/sovira/vodstore/internal/bench/scenario"
+	"github.com/sovira/vodstore/internal/video"
 )
 
 // newSmoothRecorder returns a 40 s run of 1,000 viewers, who all start in 1 s and get 10 segments.
@@ -31,7 +32,7 @@ faults: [{name: fault, at: 30s, duration: 5s, action: kill, target: storage}]
 		viewer.RecordStartup(time.Duration(index)*40*time.Millisecond, time.Second)
 		viewer.RecordViewing(-time.Second, time.Minute)
 		for segment := range time.Duration(10) {
-			viewer.RecordSegment(segment*scenario.SegmentDuration+time.Second, time.Millisecond, 0)
+			viewer.RecordSegment(segment*video.SegmentDuration+time.Second, time.Millisecond, 0)
 		}
 	}
 	return recorder

@@ -13,7 +13,7 @@ import (
 const RunWindow = "run"
 
 // CountSegments returns the number of segments in length.
-func CountSegments(length time.Duration) int { return int(length / SegmentDuration) }
+func CountSegments(length time.Duration) int { return int(length / video.SegmentDuration) }
 
 // ConvertToService returns the queueing model with the parameters of injection.
 func ConvertToService(injection api.Injection) model.Service {
@@ -50,7 +50,7 @@ func (s *Scenario) ComputeRoofline() float64 {
 
 // CountViewers returns the number of paced viewers that demand the given share of the load.
 func (s *Scenario) CountViewers(share float64) float64 {
-	return share * s.Load * s.ComputeRoofline() * SegmentDuration.Seconds()
+	return share * s.Load * s.ComputeRoofline() * video.SegmentSeconds
 }
 
 // CountCatalogBytes returns the size of all videos, premieres included.

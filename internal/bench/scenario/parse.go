@@ -69,7 +69,7 @@ func Parse(text []byte) (*Scenario, error) {
 		if parsed.Load != 0 {
 			return nil, fmt.Errorf("both load (%v) and viewers (%d) are set, expected one of them", parsed.Load, parsed.Viewers)
 		}
-		parsed.Load = float64(parsed.Viewers) / SegmentDuration.Seconds() / parsed.ComputeRoofline()
+		parsed.Load = float64(parsed.Viewers) / video.SegmentSeconds / parsed.ComputeRoofline()
 	}
 	return parsed, parsed.Validate()
 }
@@ -110,8 +110,8 @@ func checkRange[T cmp.Ordered](p *problems, key string, value, minimum, maximum 
 }
 
 func (p *problems) checkLength(key string, length time.Duration) {
-	checkRange(p, key, length, SegmentDuration, maxDuration)
-	p.require(length%SegmentDuration == 0, "%s is %v, expected a multiple of %v", key, length, SegmentDuration)
+	checkRange(p, key, length, video.SegmentDuration, maxDuration)
+	p.require(length%video.SegmentDuration == 0, "%s is %v, expected a multiple of %v", key, length, video.SegmentDuration)
 }
 
 func (s *Scenario) validateFleet() error {
@@ -179,7 +179,7 @@ func (s *Scenario) validateAudience(p *problems) {
 	for index, player := range s.Players {
 		key := fmt.Sprintf("players[%d].", index)
 		checkRange(p, key+"weight", player.Weight, 1e-6, 1e6)
-		checkRange(p, key+"buffer", player.Buffer, 2*SegmentDuration, maxDuration)
+		checkRange(p, key+"buffer", player.Buffer, 2*video.SegmentDuration, maxDuration)
 		checkRange(p, key+"audio_delay", player.AudioDelay, 0, time.Second)
 	}
 	checkRange(p, "behavior.resume_probability", s.Behavior.ResumeProbability, 0, 1)
@@ -207,7 +207,7 @@ func (s *Scenario) validateEvents(p *problems) {
 		checkRange(p, key+"ramp", premiere.Ramp, time.Second, s.Duration-premiere.At)
 		checkRange(p, key+"share", premiere.Share, 1e-6, 1)
 		p.checkLength(key+"length", premiere.Length)
-		checkRange(p, key+"position", premiere.Position, 0, premiere.Length-SegmentDuration)
+		checkRange(p, key+"position", premiere.Position, 0, premiere.Length-video.SegmentDuration)
 		totalShare += premiere.Share
 		storageTargets = append(storageTargets, premiere.Name)
 	}

@@ -7,9 +7,6 @@ import (
 	"github.com/sovira/vodstore/internal/cluster"
 )
 
-// SegmentDuration is the media time in one segment of a synthetic video.
-const SegmentDuration = 4 * time.Second
-
 // Scenario describes a cluster, its catalog, its audience and its faults. Every "at" counts from
 // the start of the measurement, which follows Warmup.
 type Scenario struct {

@@ -11,6 +11,7 @@ import (
 	"github.com/sovira/vodstore/internal/bench/report"
 	"github.com/sovira/vodstore/internal/bench/scenario"
 	"github.com/sovira/vodstore/internal/bench/workload"
+	"github.com/sovira/vodstore/internal/video"
 )
 
 const (
@@ -142,11 +143,11 @@ func (v *viewer) fetchFirstSegment(ctx context.Context, span workload.Span, bega
 // the span would have begun without stalls; the result is its value after this span's stalls.
 func (v *viewer) playSpan(ctx context.Context, span workload.Span, playStart time.Duration, fetchedCount int) (time.Duration, bool) {
 	viewingStart := v.Clock.Now()
-	refillLevel := v.session.Player.Buffer - scenario.SegmentDuration
-	fullLevel := min(refillLevel, scenario.PacedBuffer-scenario.SegmentDuration)
+	refillLevel := v.session.Player.Buffer - video.SegmentDuration
+	fullLevel := min(refillLevel, scenario.PacedBuffer-video.SegmentDuration)
 	wasFull, isDrained := false, false
 	for ; span.FirstSegment+fetchedCount < len(v.segments); fetchedCount++ {
-		bufferEnd, spanEnd := playStart+time.Duration(fetchedCount)*scenario.SegmentDuration, playStart+span.Watch
+		bufferEnd, spanEnd := playStart+time.Duration(fetchedCount)*video.SegmentDuration, playStart+span.Watch
 		wasFull = wasFull || bufferEnd-v.Clock.Now() >= fullLevel
 		if bufferEnd-refillLevel >= spanEnd || !v.sleepUntil(ctx, bufferEnd-refillLevel) {
 			break

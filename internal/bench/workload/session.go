@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/sovira/vodstore/internal/bench/scenario"
+	"github.com/sovira/vodstore/internal/video"
 )
 
 // Span is uninterrupted viewing. Every span of a session but the first begins with a seek.
@@ -93,7 +94,7 @@ func (w *Workload) drawSession(random *rand.Rand, arrival time.Duration) *Sessio
 	if random.Float64() < behavior.ResumeProbability {
 		position = random.IntN(segmentCount)
 	}
-	remaining := time.Duration(segmentCount) * scenario.SegmentDuration
+	remaining := time.Duration(segmentCount) * video.SegmentDuration
 	if random.Float64() < behavior.LeaveProbability {
 		remaining = min(remaining, drawExponential(random, behavior.LeaveAfter))
 	}
@@ -102,7 +103,7 @@ func (w *Workload) drawSession(random *rand.Rand, arrival time.Duration) *Sessio
 		if behavior.SeekInterval > 0 {
 			untilSeek = drawExponential(random, behavior.SeekInterval)
 		}
-		untilEnd := min(remaining, time.Duration(segmentCount-position)*scenario.SegmentDuration)
+		untilEnd := min(remaining, time.Duration(segmentCount-position)*video.SegmentDuration)
 		session.Spans = append(session.Spans, Span{FirstSegment: position, Watch: min(untilSeek, untilEnd)})
 		if untilEnd <= untilSeek {
 			return session

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/sovira/vodstore/internal/bench/scenario"
+	"github.com/sovira/vodstore/internal/video"
 )
 
 const calibrationSessionCount = 50_000
@@ -102,7 +103,7 @@ func (w *Workload) ListSessions(shard Shard, end time.Duration) []*Session {
 	}
 	for index, premiere := range s.Premieres {
 		firstSegment := scenario.CountSegments(premiere.Position)
-		spans := []Span{{FirstSegment: firstSegment, Watch: premiere.Length - time.Duration(firstSegment)*scenario.SegmentDuration}}
+		spans := []Span{{FirstSegment: firstSegment, Watch: premiere.Length - time.Duration(firstSegment)*video.SegmentDuration}}
 		for range shard.divide(s.CountViewers(premiere.Share)) {
 			sessions = append(sessions, &Session{
 				Arrival: premiere.At + time.Duration(random.Int64N(int64(premiere.Ramp))),

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/sovira/vodstore/internal/bench/scenario"
+	"github.com/sovira/vodstore/internal/video"
 )
 
 func parseScenario(t *testing.T, extra string) *scenario.Scenario {
@@ -30,7 +31,7 @@ func countRequests(s *scenario.Scenario, sessions []*Session, period time.Durati
 		spanStart, buffer := session.Arrival-session.Elapsed, session.Player.Buffer
 		for _, span := range session.Spans {
 			for index := range span.CountFetched(session.Video, buffer, span.Watch) {
-				if at := spanStart + max(0, time.Duration(index+1)*scenario.SegmentDuration-buffer) + s.Warmup; at >= 0 {
+				if at := spanStart + max(0, time.Duration(index+1)*video.SegmentDuration-buffer) + s.Warmup; at >= 0 {
 					counts[at/period]++
 				}
 			}
