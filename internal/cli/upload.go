@@ -16,18 +16,19 @@ import (
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/client"
+	"github.com/sovira/vodstore/internal/node"
 )
 
 // UploadCommand is `vodstore upload`.
 type UploadCommand struct {
-	IDOrPath       string `arg:"" name:"id-or-path" help:"Video ID. With one argument, the path; IDs are then derived from file names."`
-	Path           string `arg:"" optional:"" help:"A file, a packaged HLS directory, - for standard input, or (without an ID) a directory of videos."`
-	Prefix         string `help:"Prefix of the IDs that are derived from file names."`
-	KeepExtension  bool   `help:"Keep the file name's extension in derived IDs."`
-	Parallel       int    `default:"8" help:"Number of concurrent uploads from a directory."`
-	Force          bool   `help:"Upload even if the same bytes are already stored under the ID."`
-	SegmentBytes   int    `placeholder:"N" help:"Store opaque bytes as a synthetic video with segments of N bytes."`
-	ResumableBytes int64  `default:"67108864" placeholder:"N" help:"Size from which an interrupted upload is resumed instead of repeated (default ${default})."`
+	IDOrPath       string        `arg:"" name:"id-or-path" help:"Video ID. With one argument, the path; IDs are then derived from file names."`
+	Path           string        `arg:"" optional:"" help:"A file, a packaged HLS directory, - for standard input, or (without an ID) a directory of videos."`
+	Prefix         string        `help:"Prefix of the IDs that are derived from file names."`
+	KeepExtension  bool          `help:"Keep the file name's extension in derived IDs."`
+	Parallel       int           `default:"8" help:"Number of concurrent uploads from a directory."`
+	Force          bool          `help:"Upload even if the same bytes are already stored under the ID."`
+	SegmentBytes   node.ByteSize `placeholder:"SIZE" help:"Store opaque bytes as a synthetic video with segments of this size, such as 2MB."`
+	ResumableBytes node.ByteSize `default:"64MiB" placeholder:"SIZE" help:"Size from which an interrupted upload is resumed instead of repeated (default ${default})."`
 	Connection     `embed:""`
 }
 
@@ -48,8 +49,8 @@ func (c *UploadCommand) Validate() error {
 		return errors.New("an upload from standard input needs an ID: vodstore upload ID -")
 	case c.Path != "" && c.Prefix != "":
 		return errors.New("--prefix applies to derived IDs only, but an ID is given")
-	case c.Parallel < 1 || c.SegmentBytes < 0:
-		return fmt.Errorf("--parallel is %d and --segment-bytes is %d, expected at least 1 and 0", c.Parallel, c.SegmentBytes)
+	case c.Parallel < 1:
+		return fmt.Errorf("--parallel is %d, expected at least 1", c.Parallel)
 	}
 	return nil
 }
@@ -160,11 +161,11 @@ func (c *UploadCommand) upload(ctx context.Context, connection *client.Client, d
 	}
 	updateBar, removeBar := display.addBar(job.id, input.size)
 	defer removeBar()
-	options := client.UploadOptions{SegmentBytes: c.SegmentBytes, OnProgress: updateBar}
+	options := client.UploadOptions{SegmentBytes: int(c.SegmentBytes), OnProgress: updateBar}
 	switch {
 	case job.path == "-":
 		result.Video, err = connection.UploadStream(ctx, job.id, os.Stdin, options)
-	case input.size < c.ResumableBytes:
+	case input.size < int64(c.ResumableBytes):
 		result.Video, err = connection.Upload(ctx, job.id, input, input.size, options)
 	default:
 		result.Video, err = uploadResumable(ctx, connection, display, job, input, options)

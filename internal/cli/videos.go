@@ -155,9 +155,6 @@ func (c *PremiereCommand) Run(ctx context.Context, connection *client.Client) er
 	if c.At.IsZero() {
 		premiere.StartsAt = time.Now().Add(c.In).Truncate(time.Second)
 	}
-	if end := premiere.StartsAt.Add(c.Ramp); time.Since(end) > time.Minute {
-		fmt.Fprintln(os.Stderr, "warning: the premiere's ramp ended in the past, at", end.Format(time.RFC3339))
-	}
 	if err := connection.AnnouncePremiere(ctx, c.ID, premiere); err != nil {
 		return err
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"io"
 	"net/http"
 
 	"github.com/sovira/vodstore/api"
@@ -110,6 +111,10 @@ func readJSON(writer http.ResponseWriter, request *http.Request, value any) erro
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(value); err != nil {
 		return api.NewProblem(http.StatusBadRequest, "invalid JSON body: %s", err)
+	}
+	endOffset := decoder.InputOffset()
+	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
+		return api.NewProblem(http.StatusBadRequest, "invalid JSON body: expected its end after the value, at offset %d", endOffset)
 	}
 	clearReadDeadline(writer)
 	return nil

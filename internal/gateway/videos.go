@@ -17,6 +17,8 @@ const (
 	defaultListLimit = 1000
 	maxRamp          = 7 * 24 * time.Hour
 	maxViewers       = 1_000_000_000
+	// maxPremiereAge is the time after its ramp for which a premiere is accepted, for clock skew and retries.
+	maxPremiereAge = time.Minute
 )
 
 func (g *gateway) describeVideo(placement *video.Placement) *api.Video {
@@ -92,6 +94,7 @@ func (g *gateway) putPremiere(writer http.ResponseWriter, request *http.Request,
 	if err := readJSON(writer, request, &premiere); err != nil {
 		return err
 	}
+	ramp := time.Duration(premiere.RampSeconds * float64(time.Second))
 	switch {
 	case premiere.StartsAt.IsZero():
 		return api.NewProblem(http.StatusBadRequest, "starts_at is missing, expected an RFC 3339 time")
@@ -99,6 +102,9 @@ func (g *gateway) putPremiere(writer http.ResponseWriter, request *http.Request,
 		return api.NewProblem(http.StatusBadRequest, "ramp_seconds is %g, expected 0 to %.0f", premiere.RampSeconds, maxRamp.Seconds())
 	case premiere.ExpectedViewers < 1 || premiere.ExpectedViewers > maxViewers:
 		return api.NewProblem(http.StatusBadRequest, "expected_viewers is %d, expected 1 to %d", premiere.ExpectedViewers, maxViewers)
+	case time.Since(premiere.StartsAt.Add(ramp)) > maxPremiereAge:
+		return api.NewProblem(http.StatusBadRequest, "starts_at plus ramp_seconds is %s, expected a time after the present, %s",
+			premiere.StartsAt.Add(ramp).UTC().Format(time.RFC3339), time.Now().UTC().Format(time.RFC3339))
 	}
 	if _, err := g.catalog.GetVideo(request.Context(), id); err != nil {
 		return err
@@ -106,7 +112,7 @@ func (g *gateway) putPremiere(writer http.ResponseWriter, request *http.Request,
 	err := g.catalog.PutPremiere(request.Context(), video.Premiere{
 		VideoID:         id,
 		StartsAt:        premiere.StartsAt,
-		Ramp:            time.Duration(premiere.RampSeconds * float64(time.Second)),
+		Ramp:            ramp,
 		ExpectedViewers: premiere.ExpectedViewers,
 	})
 	if err != nil {

@@ -32,7 +32,7 @@ func (f *fixture) testVideoCommands(t *testing.T) {
 	path, outputPath := filepath.Join(directory, "cli file.mp4"), filepath.Join(directory, "output")
 	require.Contains(t, f.requireSuccess(t, "upload", path), "uploaded cli-file")
 	require.Contains(t, f.requireSuccess(t, "upload", "cli-file", path), "skipped cli-file")
-	record := decodeJSON[api.Video](t, f.requireSuccess(t, "upload", "--json", "cli-resumable", "--resumable-bytes=1", path))
+	record := decodeJSON[api.Video](t, f.requireSuccess(t, "upload", "--json", "cli-resumable", "--resumable-bytes=1KiB", path))
 	require.EqualValues(t, len(clip), record.Size)
 	require.Zero(t, f.runCommand(t, clip, "upload", "cli-stdin", "-").exitCode)
 	require.Len(t, decodeJSON[api.VideoList](t, f.requireSuccess(t, "list", "cli-", "--json")).Videos, 3)
@@ -48,6 +48,9 @@ func (f *fixture) testVideoCommands(t *testing.T) {
 	require.Equal(t, clip, readFile(t, outputPath))
 	require.NoFileExists(t, partialPath)
 	require.Contains(t, f.runCommand(t, nil, "download", "cli-file", outputPath).stderr, "--force")
+
+	synthetic := decodeJSON[api.Video](t, f.requireSuccess(t, "upload", "--json", "cli-resumable", "--segment-bytes=100kB", path))
+	require.Equal(t, (len(clip)+99_999)/100_000, synthetic.SegmentCount)
 
 	require.Contains(t, f.requireSuccess(t, "info", "cli-file"), "PROBABILITY")
 	require.Contains(t, f.requireSuccess(t, "verify"), "cli-stdin: 12 of 12 fragments healthy")
