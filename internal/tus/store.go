@@ -44,6 +44,10 @@ type store struct {
 	files  filestore.FileStore
 	// creationMutex makes the space check and the creation of an upload one step.
 	creationMutex sync.Mutex
+	// partialCount and reservedBytes are upper bounds: only removeExpired finds the uploads that
+	// have ended. It reads every upload of the last hour, so a creation calls it only at a limit.
+	partialCount  int
+	reservedBytes int64
 }
 
 func (s *store) formatPath(uploadID string) string {
@@ -74,6 +78,7 @@ func (s *store) NewUpload(ctx context.Context, info tusd.FileInfo) (tusd.Upload,
 	if problem = cmp.Or(problem, s.checkSize(ctx, info.Size)); problem != nil {
 		return nil, convertProblem(problem)
 	}
+	s.partialCount, s.reservedBytes = s.partialCount+1, s.reservedBytes+info.Size
 	created, err := s.files.NewUpload(ctx, info)
 	if err == nil {
 		info, err = created.GetInfo(ctx)
@@ -85,17 +90,23 @@ func (s *store) NewUpload(ctx context.Context, info tusd.FileInfo) (tusd.Upload,
 }
 
 func (s *store) checkSize(ctx context.Context, size int64) *api.Problem {
-	partialCount, reservedBytes := s.removeExpired(ctx)
 	switch {
 	case size == 0:
 		return api.NewProblem(http.StatusUnprocessableEntity, "Upload-Length is 0: the file is empty")
 	case size > s.config.MaxUploadBytes:
 		return api.NewProblem(http.StatusRequestEntityTooLarge, "Upload-Length %d exceeds the limit of %d bytes", size, s.config.MaxUploadBytes)
-	case partialCount >= maxPartialUploads || reservedBytes+size > s.config.MaxSpoolBytes:
-		return api.NewProblem(http.StatusServiceUnavailable, "the spool has no room for %d bytes: %d of %d partial uploads reserve %d of %d bytes",
-			size, partialCount, maxPartialUploads, reservedBytes, s.config.MaxSpoolBytes)
 	}
-	return nil
+	hasRoom := func() bool {
+		return s.partialCount < maxPartialUploads && s.reservedBytes+size <= s.config.MaxSpoolBytes
+	}
+	if !hasRoom() {
+		s.partialCount, s.reservedBytes = s.removeExpired(ctx)
+	}
+	if hasRoom() {
+		return nil
+	}
+	return api.NewProblem(http.StatusServiceUnavailable, "the spool has no room for %d bytes: %d of %d partial uploads reserve %d of %d bytes",
+		size, s.partialCount, maxPartialUploads, s.reservedBytes, s.config.MaxSpoolBytes)
 }
 
 // GetUpload runs under the upload's lock, so no write or ingest is in progress. It drops the bytes

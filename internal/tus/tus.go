@@ -42,6 +42,7 @@ func New(ctx context.Context, config Config) (http.Handler, error) {
 		return nil, err
 	}
 	uploads := &store{config: config, files: filestore.FileStore{Path: config.Directory, DirModePerm: 0o700, FileModePerm: 0o600}}
+	uploads.partialCount, uploads.reservedBytes = uploads.removeExpired(ctx)
 	composer := tusd.NewStoreComposer()
 	composer.UseCore(uploads)
 	composer.UseTerminater(uploads)

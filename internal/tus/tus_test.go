@@ -35,8 +35,10 @@ type fixture struct {
 	nextProblem atomic.Pointer[api.Problem]
 }
 
-func startFixture(t *testing.T) *fixture {
-	f := &fixture{t: t, directory: t.TempDir()}
+func startFixture(t *testing.T) *fixture { return startFixtureInDirectory(t, t.TempDir()) }
+
+func startFixtureInDirectory(t *testing.T, directory string) *fixture {
+	f := &fixture{t: t, directory: directory}
 	handler, err := tus.New(t.Context(), tus.Config{Directory: f.directory, MaxUploadBytes: 8 << 20, MaxSpoolBytes: 10 << 20,
 		Ingest: func(_ context.Context, id string, source io.ReaderAt, size int64, segmentBytes int) (*api.Video, error) {
 			f.ingestCount.Add(1)
@@ -113,6 +115,20 @@ func TestCreationIsValidatedAndBounded(t *testing.T) {
 	entries, err := os.ReadDir(f.directory)
 	require.NoError(t, err)
 	require.Empty(t, entries)
+}
+
+func TestReservationsSurviveARestart(t *testing.T) {
+	f := startFixture(t)
+	require.Equal(t, http.StatusCreated, f.create("clip", 6<<20).status)
+	require.Equal(t, http.StatusServiceUnavailable, startFixtureInDirectory(t, f.directory).create("clip", 6<<20).status)
+}
+
+func TestCreationBelowTheLimitsReadsNoOtherUpload(t *testing.T) {
+	f := startFixture(t)
+	expiredPath, past := filepath.Join(f.directory, filepath.Base(f.create("clip", 5).header.Get("Location"))), time.Now().Add(-25*time.Hour)
+	require.NoError(t, os.Chtimes(expiredPath, past, past))
+	require.Equal(t, http.StatusCreated, f.create("clip", 5).status)
+	require.FileExists(t, expiredPath, "a scan of the directory would have removed it")
 }
 
 func TestOffsetIsCompleteOnlyAfterIngest(t *testing.T) {
