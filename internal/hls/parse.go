@@ -56,6 +56,9 @@ func EscapePath(filePath string) string {
 
 // ParsePlaylist parses the playlist at playlistPath, which may have up to maxReferences URIs.
 func ParsePlaylist(playlistPath, text string, maxReferences int) (*Playlist, error) {
+	if strings.HasPrefix(text, "\ufeff") {
+		return nil, errors.New("it starts with a byte order mark, which RFC 8216 forbids; save it as UTF-8 without one")
+	}
 	if !strings.HasPrefix(text, "#EXTM3U") || !utf8.ValidString(text) {
 		return nil, errors.New("it is not UTF-8 text that starts with #EXTM3U")
 	}

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/sovira/vodstore/internal/manifest"
+	"github.com/sovira/vodstore/internal/media/mpegts"
 	"github.com/sovira/vodstore/internal/media/track"
 )
 
@@ -45,30 +46,33 @@ type layout struct {
 	objectSizes []uint32
 	// fillObject writes playback object index into object, which has the length objectSizes[index].
 	fillObject func(index int, object []byte) error
-	// listExtents returns the source ranges that playback objects contain, as lists that should
-	// each ascend by source offset. It is nil if the objects concatenate to the source.
-	listExtents func() []extentIterator
+	// visitExtents visits the source ranges that playback objects contain. It is nil if the objects
+	// concatenate to the source.
+	visitExtents extentVisitor
 	// inspectSamples, unless nil, completes template from the samples' content, after their first emission.
 	inspectSamples func(template *manifest.Manifest) error
-	// isScanDeferred marks a transport stream whose other fields the first Emit sets.
-	isScanDeferred bool
+	// deferredFraming is set for a transport stream whose other fields the first Emit sets.
+	deferredFraming *mpegts.Framing
 }
 
 // Emit calls consume for each object in order and returns the manifest. object is valid only
 // during the call. Emit is deterministic and may be repeated. It fails unless the objects
 // reassemble to the source, which a second goroutine verifies meanwhile.
 func (a *Asset) Emit(ctx context.Context, consume func(object []byte) error) (*manifest.Manifest, error) {
-	if a.isScanDeferred {
-		return a.scanAndEmit(ctx, consume)
+	output := &emitter{consume: consume}
+	if a.deferredFraming != nil {
+		if err := a.scanAndEmit(ctx, output); err != nil {
+			return nil, err
+		}
 	}
-	if a.listExtents == nil {
-		return a.emitObjects(ctx, consume)
+	if a.visitExtents == nil {
+		return a.emitRemainingObjects(ctx, output)
 	}
 	var emitted *manifest.Manifest
 	verifier := newVerifier(a)
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() (err error) {
-		emitted, err = a.emitObjects(ctx, consume)
+		emitted, err = a.emitRemainingObjects(ctx, output)
 		return err
 	})
 	group.Go(func() error {
@@ -86,25 +90,35 @@ func (a *Asset) Emit(ctx context.Context, consume func(object []byte) error) (*m
 	return emitted, nil
 }
 
-func (a *Asset) emitObjects(ctx context.Context, consume func(object []byte) error) (*manifest.Manifest, error) {
-	objects := make([]manifest.Object, 0, len(a.objectSizes))
-	emitObject := func(object []byte) error {
-		if err := ctx.Err(); err != nil {
-			return err
-		}
-		objects = append(objects, describeObject(object))
-		return consume(object)
+// emitter passes the objects of one Emit to consume, and describes them.
+type emitter struct {
+	consume    func(object []byte) error
+	objects    []manifest.Object
+	totalBytes int64
+}
+
+func (e *emitter) emitObject(ctx context.Context, object []byte) error {
+	if err := ctx.Err(); err != nil {
+		return err
 	}
-	buffer := make([]byte, slices.Max(a.objectSizes))
-	var totalBytes int64
-	for index, size := range a.objectSizes {
-		if err := a.fillObject(index, buffer[:size]); err != nil {
+	e.objects, e.totalBytes = append(e.objects, describeObject(object)), e.totalBytes+int64(len(object))
+	return e.consume(object)
+}
+
+func (a *Asset) emitRemainingObjects(ctx context.Context, output *emitter) (*manifest.Manifest, error) {
+	output.objects = slices.Grow(output.objects, len(a.objectSizes)-len(output.objects))
+	var buffer []byte
+	for index := len(output.objects); index < len(a.objectSizes); index++ {
+		if buffer == nil {
+			buffer = make([]byte, slices.Max(a.objectSizes))
+		}
+		object := buffer[:a.objectSizes[index]]
+		if err := a.fillObject(index, object); err != nil {
 			return nil, fmt.Errorf("build object %d: %w", index, err)
 		}
-		if err := emitObject(buffer[:size]); err != nil {
+		if err := output.emitObject(ctx, object); err != nil {
 			return nil, err
 		}
-		totalBytes += int64(size)
 	}
 	if a.inspectSamples != nil {
 		if err := a.inspectSamples(&a.template); err != nil {
@@ -114,18 +128,18 @@ func (a *Asset) emitObjects(ctx context.Context, consume func(object []byte) err
 	}
 	m := a.template
 	var err error
-	if a.listExtents != nil {
-		err = writeRecipes(a.source, a.size, a.listExtents(), func(recipe []byte, length int) error {
-			m.Windows = append(m.Windows, manifest.Window{Object: len(objects), Length: length})
-			return emitObject(recipe)
+	if a.visitExtents != nil {
+		err = writeRecipes(a.source, a.size, a.visitExtents, func(recipe []byte, length int) error {
+			m.Windows = append(m.Windows, manifest.Window{Object: len(output.objects), Length: length})
+			return output.emitObject(ctx, recipe)
 		})
-	} else if totalBytes != a.size {
-		err = fmt.Errorf("verify reassembly: objects total %d bytes, expected %d", totalBytes, a.size)
+	} else if output.totalBytes != a.size {
+		err = fmt.Errorf("verify reassembly: objects total %d bytes, expected %d", output.totalBytes, a.size)
 	}
 	if err != nil {
 		return nil, err
 	}
-	m.Objects = objects
+	m.Objects = output.objects
 	return &m, nil
 }
 

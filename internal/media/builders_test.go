@@ -148,8 +148,25 @@ func buildTransportStream(streamType byte, startTime int64, seconds int) []byte 
 		} else {
 			payload = append(payload, 0, 0, 1, 0x41)
 		}
-		file = append(file, buildPacket(33, payload...)...)
+		packet := buildPacket(33, payload...)
+		packet[3] |= byte(frame & 15) // continuity counter
+		file = append(file, packet...)
 	}
+	return file
+}
+
+// addArrivalTimes converts to M2TS. Each arrival time starts with the sync byte.
+func addArrivalTimes(stream []byte) (file []byte) {
+	for packet := range slices.Chunk(stream, 188) {
+		file = append(binary.BigEndian.AppendUint32(file, 0x47000000+uint32(len(file))*7), packet...)
+	}
+	return file
+}
+
+// buildUnfinishedMatroska has a Segment of unknown size with blockCount blocks of 11 bytes.
+func buildUnfinishedMatroska(blockCount int) []byte {
+	file := buildMatroska("A_AAC", slices.Repeat([][]byte{{0x81, 0, 0, 0x80, 1, 2}}, blockCount)...)
+	copy(file[bytes.Index(file, []byte("\x18\x53\x80\x67"))+4:], "\x1f\xff\xff\xff")
 	return file
 }
 

@@ -9,6 +9,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/sovira/vodstore/internal/media/mpegts"
 )
 
 // buildLargeTransportStream follows each frame with null packets.
@@ -24,11 +26,14 @@ func TestDeferredScanEqualsACompleteOne(t *testing.T) {
 	for seconds := 40; seconds < 44; seconds++ {
 		source := buildLargeTransportStream(seconds)
 		source = source[:len(source)/188*2*seconds/(2*seconds+1)*188] // The last segment may be too short to keep.
+		if seconds%2 == 1 {
+			source = addArrivalTimes(source)[2:]
+		}
 		deferred, err := openBytes(source)
 		require.NoError(t, err)
-		require.True(t, deferred.isScanDeferred)
+		require.NotNil(t, deferred.deferredFraming)
 		complete := &Asset{source: deferred.source, size: deferred.size}
-		complete.layout, err = layOutTransportStream(complete.source, complete.size, func(int64) error { return nil })
+		complete.layout, err = layOutTransportStream(complete.source, complete.size, *deferred.deferredFraming, func(mpegts.Segment) error { return nil })
 		require.NoError(t, err)
 		expected := storeAsset(t, complete)
 		for range 2 {

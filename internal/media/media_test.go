@@ -87,7 +87,8 @@ func (s *storedVideo) requireSource(t testing.TB, expected []byte) {
 func listSmallSources() map[string][]byte {
 	return map[string][]byte{
 		"mp4": buildMP4(newAudioTrack(9), newVideoTrack(9)), "fragmented": buildFragmentedMP4(4), "matroska": buildLacedMatroska(),
-		"mpegts": buildTransportStream(0x1b, 0, 6), "package": buildArchive(listPackageFiles()),
+		"m2ts": addArrivalTimes(buildTransportStream(0x1b, 0, 6))[:2600], "discontinuity": bytes.Repeat(buildTransportStream(0x1b, 0, 3), 2),
+		"unfinished matroska": buildUnfinishedMatroska(3), "mpegts": buildTransportStream(0x1b, 0, 6), "package": buildArchive(listPackageFiles()),
 	}
 }
 

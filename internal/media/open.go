@@ -20,21 +20,21 @@ func Open(source io.ReaderAt, size int64) (*Asset, error) {
 	if size <= 0 {
 		return nil, errEmpty
 	}
-	header := make([]byte, min(size, 1024))
+	header := make([]byte, min(size, mpegts.HeaderBytes))
 	if err := track.ReadFull(source, header, 0); err != nil {
 		return nil, err
 	}
 	var result layout
 	var err error
-	switch {
+	switch framing, isTransportStream := mpegts.DetectFraming(header); {
 	case hlspackage.HasSignature(header):
 		result, err = layOutPackage(source, size)
 	case mp4.HasSignature(header):
 		result, err = layOutMovie(source, size, manifest.FormatMP4, mp4.Demux)
 	case matroska.HasSignature(header):
 		result, err = layOutMovie(source, size, manifest.FormatMatroska, matroska.Demux)
-	case mpegts.HasSignature(header):
-		result, err = openTransportStream(source, size)
+	case isTransportStream:
+		result, err = openTransportStream(source, size, framing)
 	default:
 		err = describeUnknownFormat(string(header))
 	}
@@ -48,9 +48,6 @@ func describeUnknownFormat(header string) error {
 	const accepted = "MP4, MOV, Matroska, WebM, MPEG-TS or a tar archive of an HLS directory"
 	if strings.HasPrefix(header, "#EXTM3U") {
 		return fmt.Errorf("%w: the file is an HLS playlist without its segments; upload the whole directory with: vodstore upload ID DIRECTORY", ErrUnsupported)
-	}
-	if mpegts.HasTimestampedSignature([]byte(header)) {
-		return track.NewUnsupportedError(track.TranscodeCommand, "the file is a Blu-ray or AVCHD transport stream (M2TS), whose packets have 192 bytes instead of 188")
 	}
 	for signature, name := range map[string]string{
 		"RIFF": "AVI, WAV or WebP", "FLV\x01": "Flash Video", "OggS": "Ogg", "\x00\x00\x01\xba": "an MPEG program stream", "\x30\x26\xb2\x75": "ASF or WMV",

@@ -69,19 +69,16 @@ func layOutPackage(source io.ReaderAt, size int64) (layout, error) {
 		}
 		return nil
 	}
-	listExtents := func() []extentIterator {
-		remaining := sourceOrder
-		return []extentIterator{func() (extent, bool) {
-			if len(remaining) == 0 {
-				return extent{}, false
+	visitExtents := func(visit func(extent) error) error {
+		for _, part := range sourceOrder {
+			if err := visit(extent{sourceOffset: part.sourceOffset, Slice: part.Slice}); err != nil {
+				return err
 			}
-			part := remaining[0]
-			remaining = remaining[1:]
-			return extent{sourceOffset: part.sourceOffset, Slice: part.Slice}, true
-		}}
+		}
+		return nil
 	}
 	template := manifest.Manifest{Format: manifest.FormatPackage, Package: stored, Warnings: directory.Warnings}
-	return layout{template: template, objectSizes: objectSizes, fillObject: fillObject, listExtents: listExtents}, nil
+	return layout{template: template, objectSizes: objectSizes, fillObject: fillObject, visitExtents: visitExtents}, nil
 }
 
 // splitFile cuts a file at the ends of its listed ranges. parts[i] points to fileParts[i].

@@ -43,37 +43,21 @@ type extent struct {
 	manifest.Slice
 }
 
-type extentIterator func() (next extent, ok bool)
+// extentVisitor calls visit for the extents of a source, which should ascend by source offset.
+type extentVisitor func(visit func(extent) error) error
 
 // writeRecipes calls consume with the recipe and the length of each window of the source. An
 // extent that overlaps or precedes an earlier one is ignored: its bytes are already covered.
-func writeRecipes(source io.ReaderAt, size int64, iterators []extentIterator, consume func(recipe []byte, length int) error) error {
-	writer := recipeWriter{source: source, consume: consume}
-	type cursor struct {
-		extent
-		advance extentIterator
-	}
-	var cursors []cursor
-	for _, iterator := range iterators {
-		if first, ok := iterator(); ok {
-			cursors = append(cursors, cursor{first, iterator})
-		}
-	}
-	for len(cursors) > 0 && writer.err == nil {
-		lowest := 0
-		for i := range cursors {
-			if cursors[i].sourceOffset < cursors[lowest].sourceOffset {
-				lowest = i
-			}
-		}
-		if current := cursors[lowest].extent; current.sourceOffset >= writer.position && current.Length > 0 {
+func writeRecipes(source io.ReaderAt, size int64, visitExtents extentVisitor, consume func(recipe []byte, length int) error) error {
+	writer := recipeWriter{source: track.NewReader(source, size), consume: consume}
+	if err := visitExtents(func(current extent) error {
+		if current.sourceOffset >= writer.position && current.Length > 0 {
 			writer.addResidual(current.sourceOffset)
 			writer.addStep(current.Slice)
 		}
-		var ok bool
-		if cursors[lowest].extent, ok = cursors[lowest].advance(); !ok {
-			cursors = slices.Delete(cursors, lowest, lowest+1)
-		}
+		return writer.err
+	}); err != nil {
+		return err
 	}
 	writer.addResidual(size)
 	writer.flush()
@@ -81,7 +65,7 @@ func writeRecipes(source io.ReaderAt, size int64, iterators []extentIterator, co
 }
 
 type recipeWriter struct {
-	source                io.ReaderAt
+	source                *track.Reader
 	consume               func(recipe []byte, length int) error
 	position, windowStart int64
 	steps, residual       []byte
@@ -95,7 +79,7 @@ func (w *recipeWriter) addResidual(end int64) {
 		start := len(w.residual)
 		length := int(min(end-w.position, int64(recipeTargetBytes-start)))
 		w.residual = slices.Grow(w.residual, length)[:start+length]
-		w.err = track.ReadFull(w.source, w.residual[start:], w.position)
+		w.err = w.source.CopyTo(w.residual[start:], w.position)
 		w.addStep(manifest.Slice{Object: residualObject, Length: length})
 	}
 }

@@ -43,7 +43,7 @@ func TestRefusalsNameTheCause(t *testing.T) {
 	for chunk := range 20 {
 		overlapping = patchBox(overlapping, "co64", 3+2*chunk, 0)
 	}
-	stream, fragmented := buildTransportStream(0x1b, 0, 3), buildFragmentedMP4(2)
+	stream, fragmented := buildTransportStream(0x1b, 0, 20), buildFragmentedMP4(2)
 	for cause, test := range map[string]struct {
 		source   []byte
 		expected error
@@ -52,7 +52,7 @@ func TestRefusalsNameTheCause(t *testing.T) {
 		"AVI":                               {[]byte("RIFF....AVI "), ErrUnsupported},
 		`truncated or damaged: the "mdat"`:  {movie[:len(movie)-1], ErrInvalid},
 		"no moov box":                       {movie[:12], ErrInvalid},
-		"truncated: sample 2 of audio":      {fragmented[:len(fragmented)-24], ErrInvalid},
+		"truncated: sample 0 of audio":      {patchBox(fragmented, "trun", 2, 1e6), ErrInvalid},
 		`("mp4v") cannot be served`:         {withEntry(newVideoTrack(1), "mp4v"), ErrUnsupported},
 		"it is encrypted":                   {withEntry(newVideoTrack(1), "encv"), ErrUnsupported},
 		`("sowt") cannot be served`:         {withEntry(newAudioTrack(1), "sowt"), ErrUnsupported},
@@ -67,14 +67,14 @@ func TestRefusalsNameTheCause(t *testing.T) {
 		`("A_VORBIS") cannot be served`:     {buildMatroska("A_VORBIS"), ErrUnsupported},
 		"truncated or damaged: element":     {buildLacedMatroska()[:200], ErrInvalid},
 		"exceed the block":                  {buildMatroska("A_AAC", []byte{0x81, 0, 0, 0x82, 1, 200, 0}), ErrInvalid},
-		"last packet has 100 of 188":        {stream[:3*188+100], ErrInvalid},
+		"packet at offset 6580 starts with": {slices.Concat(stream[:35*188], stream[1:]), ErrInvalid},
 		`("MPEG-2 video") cannot be served`: {buildTransportStream(2, 0, 1), ErrUnsupported},
-		"jump by -2.5 s":                    {slices.Concat(stream, stream), ErrUnsupported},
 		"no program map table":              {stream[2*188:], ErrInvalid},
 		"no .m3u8 playlist":                 {buildArchive(map[string]string{"a.mp4": "a"}), ErrUnsupported},
 		"tar archive is truncated":          {buildArchive(listPackageFiles())[:515], ErrInvalid},
 		"not a relative path inside":        {withFile("../a", ""), ErrInvalid},
 		`"film/2.ts", which is missing`:     {withFile("film/low.m3u8", "#EXTM3U\n#EXTINF:1,\n2.ts\n#EXT-X-ENDLIST"), ErrInvalid},
+		"byte order mark":                   {withFile("text.m3u8", "\ufeff#EXTM3U\n"), ErrInvalid},
 		"leaves the directory":              {withFile("text.m3u8", "#EXTM3U\n#EXTINF:1,\n../a\n#EXT-X-ENDLIST"), ErrInvalid},
 		"ends with EXT-X-ENDLIST":           {withFile("film/low.m3u8", "#EXTM3U\n#EXTINF:1,\n0.ts\n"), ErrInvalid},
 		"it has 99 bytes, but playlist":     {withFile("film/all.mp4", strings.Repeat("a", 99)), ErrInvalid},

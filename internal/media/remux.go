@@ -38,6 +38,7 @@ func layOutMovie(source io.ReaderAt, size int64, format manifest.Format, demux f
 	if err := checkSamples(served, size); err != nil {
 		return layout{}, err
 	}
+	skipLeadIn(movie, served)
 	if err := normalizeTimes(served); err != nil {
 		return layout{}, err
 	}
@@ -46,7 +47,7 @@ func layOutMovie(source io.ReaderAt, size int64, format manifest.Format, demux f
 	if r.tracks, err = cutIntervals(served); err != nil {
 		return layout{}, err
 	}
-	result := layout{template: manifest.Manifest{Format: format}, objectSizes: []uint32{0}, fillObject: r.fillObject, listExtents: r.listExtents}
+	result := layout{template: manifest.Manifest{Format: format}, objectSizes: []uint32{0}, fillObject: r.fillObject, visitExtents: r.visitExtents}
 	for i := range r.tracks {
 		rendition := r.addRendition(&r.tracks[i], &result.objectSizes)
 		if rendition.IsAudioOnly {
@@ -162,26 +163,48 @@ func measureContiguous(samples []track.Sample) (count, length int) {
 	return count, length
 }
 
-func (r *remuxer) listExtents() []extentIterator {
-	var iterators []extentIterator
-	for _, t := range r.tracks {
-		runs := t.runs
-		var samples []track.Sample
-		var next manifest.Slice
-		iterators = append(iterators, func() (extent, bool) {
-			if len(samples) == 0 {
-				if len(runs) == 0 {
-					return extent{}, false
-				}
-				next = manifest.Slice{Object: firstIntervalObject + int(runs[0].interval), Offset: int(runs[0].offset + runs[0].headerBytes)}
-				samples, runs = t.getSamples(&runs[0]), runs[1:]
-			}
-			count, length := measureContiguous(samples)
-			next.Offset, next.Length = next.Offset+next.Length, length
-			result := extent{sourceOffset: samples[0].Offset, Slice: next}
-			samples = samples[count:]
-			return result, true
-		})
+// visitExtents merges the extents of the tracks by source offset.
+func (r *remuxer) visitExtents(visit func(extent) error) error {
+	var cursors []extentCursor
+	for i := range r.tracks {
+		if cursor := (extentCursor{trackRuns: r.tracks[i]}); cursor.advance() {
+			cursors = append(cursors, cursor)
+		}
 	}
-	return iterators
+	for len(cursors) > 0 {
+		lowest := 0
+		for i := range cursors {
+			if cursors[i].sourceOffset < cursors[lowest].sourceOffset {
+				lowest = i
+			}
+		}
+		if err := visit(cursors[lowest].extent); err != nil {
+			return err
+		}
+		if !cursors[lowest].advance() {
+			cursors = slices.Delete(cursors, lowest, lowest+1)
+		}
+	}
+	return nil
+}
+
+// extentCursor is the current extent of a track. samples and then runs follow it.
+type extentCursor struct {
+	extent
+	trackRuns
+	samples []track.Sample
+}
+
+func (c *extentCursor) advance() (hasExtent bool) {
+	if len(c.samples) == 0 {
+		if len(c.runs) == 0 {
+			return false
+		}
+		c.Slice = manifest.Slice{Object: firstIntervalObject + int(c.runs[0].interval), Offset: int(c.runs[0].offset + c.runs[0].headerBytes)}
+		c.samples, c.runs = c.getSamples(&c.runs[0]), c.runs[1:]
+	}
+	count, length := measureContiguous(c.samples)
+	c.sourceOffset, c.Offset, c.Length = c.samples[0].Offset, c.Offset+c.Length, length
+	c.samples = c.samples[count:]
+	return true
 }

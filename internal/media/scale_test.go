@@ -1,7 +1,6 @@
 package media
 
 import (
-	"bytes"
 	"io"
 	"os"
 	"runtime"
@@ -94,9 +93,7 @@ func BenchmarkRemuxAtLimits(b *testing.B) {
 			return repeatPattern(header, append(fragment, make([]byte, 1000)...), track.MaxSampleCount/1000)
 		},
 		"matroska": func() (io.ReaderAt, int64) {
-			header := buildMatroska("A_AAC")
-			copy(header[bytes.Index(header, []byte("\x18\x53\x80\x67"))+4:], "\x1f\xff\xff\xff") // unknown size
-			return repeatPattern(header, buildElement("\xa3", []byte{0x81, 0, 0, 0x80, 1}), track.MaxSampleCount)
+			return repeatPattern(buildUnfinishedMatroska(0), buildElement("\xa3", []byte{0x81, 0, 0, 0x80, 1}), track.MaxSampleCount)
 		},
 	} {
 		b.Run(name, func(b *testing.B) { benchmarkRemux(b, create) })

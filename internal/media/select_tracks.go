@@ -17,18 +17,16 @@ func selectTracks(movie *track.Movie) ([]*track.Track, error) {
 			movie.AddWarning("%s is stored but not served: %s", t, t.UnservedReason)
 			continue
 		}
-		advice := ""
 		switch {
 		case t.IsServed():
 			served = append(served, t)
 			movie.WarnAboutCodec(t)
-			continue
-		case t.Kind == track.Video && !t.IsDisabled && unservedVideo == nil:
+		case t.Kind == track.Video && !t.IsDisabled && (unservedVideo == nil || unservedVideo.IsStillImage):
 			unservedVideo = t
 		case t.Kind == track.Audio:
-			unservedAudio, advice = t, "; convert it with: "+track.AudioCommand
+			unservedAudio = t
 		}
-		movie.AddWarning("%s is stored but not served: %s%s", t, t.UnservedReason, advice)
+		movie.WarnIfUnserved(t)
 	}
 	getRank := func(t *track.Track) int {
 		if t.Kind == track.Video {
@@ -40,7 +38,7 @@ func selectTracks(movie *track.Movie) ([]*track.Track, error) {
 	}
 	slices.SortStableFunc(served, func(x, y *track.Track) int { return getRank(x) - getRank(y) })
 	switch {
-	case unservedVideo != nil && (len(served) == 0 || served[0].Kind != track.Video):
+	case unservedVideo != nil && (len(served) == 0 || (served[0].Kind != track.Video && !unservedVideo.IsStillImage)):
 		return nil, track.NewUnsupportedError(track.TranscodeCommand, "%s cannot be served: %s", unservedVideo, unservedVideo.UnservedReason)
 	case len(served) == 0 && unservedAudio != nil:
 		return nil, track.NewUnsupportedError(track.AudioCommand, "%s cannot be served: %s", unservedAudio, unservedAudio.UnservedReason)

@@ -7,6 +7,27 @@ import (
 	"github.com/sovira/vodstore/internal/media/track"
 )
 
+// skipLeadIn starts all tracks at the first keyframe of the video. A browser would wait forever
+// for the picture of earlier frames, which it cannot decode.
+func skipLeadIn(movie *track.Movie, tracks []*track.Track) {
+	video := tracks[0]
+	firstKeyframe := slices.IndexFunc(video.Samples, func(sample track.Sample) bool { return sample.IsSync })
+	if video.Kind != track.Video || firstKeyframe <= 0 {
+		return
+	}
+	skipSample := func(t *track.Track) { t.StartTime, t.Samples = t.StartTime+int64(t.Samples[0].Duration), t.Samples[1:] }
+	startTime := video.StartTime
+	for range firstKeyframe {
+		skipSample(video)
+	}
+	movie.WarnAboutLeadIn(video, video.ToSeconds(video.StartTime-startTime))
+	for _, audio := range tracks[1:] {
+		for len(audio.Samples) > 1 && audio.ToSeconds(audio.StartTime) < video.ToSeconds(video.StartTime) {
+			skipSample(audio)
+		}
+	}
+}
+
 // normalizeTimes makes composition offsets non-negative and starts the earliest track at 0. The
 // presentation times of all tracks keep their differences.
 func normalizeTimes(tracks []*track.Track) error {

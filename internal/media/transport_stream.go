@@ -1,9 +1,7 @@
 package media
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"io"
 	"math"
 	"slices"
@@ -13,67 +11,59 @@ import (
 
 	"github.com/sovira/vodstore/internal/manifest"
 	"github.com/sovira/vodstore/internal/media/mpegts"
-	"github.com/sovira/vodstore/internal/media/track"
 )
 
 // A transport stream of minDeferredScanBytes is emitted while it is scanned, and so while it arrives.
 // A smaller one gains little, and is refused before anything is stored.
 const minDeferredScanBytes = 16 << 20
 
-func openTransportStream(source io.ReaderAt, size int64) (layout, error) {
+func openTransportStream(source io.ReaderAt, size int64, framing mpegts.Framing) (layout, error) {
 	if size >= minDeferredScanBytes {
-		return layout{isScanDeferred: true}, nil
+		return layout{deferredFraming: &framing}, nil
 	}
-	return layOutTransportStream(source, size, func(int64) error { return nil })
+	return layOutTransportStream(source, size, framing, func(mpegts.Segment) error { return nil })
 }
 
-// scanAndEmit is the first Emit of a deferred scan. It completes the layout for later ones.
-func (a *Asset) scanAndEmit(ctx context.Context, consume func(object []byte) error) (*manifest.Manifest, error) {
+// scanAndEmit emits the segments in the first Emit of a deferred scan, and completes the layout.
+func (a *Asset) scanAndEmit(ctx context.Context, output *emitter) error {
 	var scanned layout
-	var objects []manifest.Object
-	ends := make(chan int64, 16)
+	segments := make(chan mpegts.Segment, 16)
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() (err error) {
-		defer close(ends)
-		scanned, err = layOutTransportStream(a.source, a.size, func(end int64) error {
+		defer close(segments)
+		scanned, err = layOutTransportStream(a.source, a.size, *a.deferredFraming, func(segment mpegts.Segment) error {
 			select {
-			case ends <- end:
-				return ctx.Err()
+			case segments <- segment:
 			case <-ctx.Done():
-				return ctx.Err()
 			}
+			return ctx.Err()
 		})
 		return err
 	})
 	group.Go(func() error {
 		var object []byte
-		var start int64
-		for end := range ends {
-			object = slices.Grow(object[:0], int(end-start))[:end-start]
-			if err := cmp.Or(ctx.Err(), track.ReadFull(a.source, object, start)); err != nil {
+		for segment := range segments {
+			object = slices.Grow(object[:0], segment.Size)[:segment.Size]
+			if err := segment.Fill(object); err != nil {
 				return err
 			}
-			objects, start = append(objects, describeObject(object)), end
-			if err := consume(object); err != nil {
+			if err := output.emitObject(ctx, object); err != nil {
 				return err
 			}
 		}
 		return nil
 	})
 	if err := group.Wait(); err != nil {
-		return nil, err
-	}
-	if !slices.EqualFunc(objects, scanned.objectSizes, func(object manifest.Object, size uint32) bool { return object.Size == size }) {
-		return nil, errors.New("verify reassembly: the emitted objects do not have the sizes of the segments")
+		return err
 	}
 	a.layout, a.Warnings = scanned, scanned.template.Warnings
-	scanned.template.Objects = objects
-	return &scanned.template, nil
+	return nil
 }
 
-// layOutTransportStream cuts the source at the segment boundaries, so the objects concatenate to the source.
-func layOutTransportStream(source io.ReaderAt, size int64, onSegment func(end int64) error) (layout, error) {
-	index, err := mpegts.Scan(source, size, onSegment)
+// layOutTransportStream stores each segment as one object. A source that is not their
+// concatenation gets recipes (journal/transport-streams.md).
+func layOutTransportStream(source io.ReaderAt, size int64, framing mpegts.Framing, onSegment func(mpegts.Segment) error) (layout, error) {
+	index, err := mpegts.Scan(source, size, framing, onSegment)
 	if err != nil {
 		return layout{}, err
 	}
@@ -86,21 +76,33 @@ func layOutTransportStream(source io.ReaderAt, size int64, onSegment func(end in
 		codecs = append(codecs, index.Audio.CodecString)
 	}
 	rendition.Codecs = strings.Join(codecs, ",")
-	var objectSizes []uint32
-	for i, end := range index.Boundaries[1:] {
-		length := uint32(end.Offset - index.Boundaries[i].Offset)
-		objectSizes = append(objectSizes, length)
-		rendition.Segments = append(rendition.Segments, manifest.Segment{Object: uint32(i), Length: length, EndMillis: uint32(math.Round(1000 * end.Seconds))})
+	result := layout{fillObject: func(i int, object []byte) error { return index.Segments[i].Fill(object) }}
+	var verbatimBytes int64
+	for i, segment := range index.Segments {
+		result.objectSizes = append(result.objectSizes, uint32(segment.Size))
+		rendition.Segments = append(rendition.Segments, manifest.Segment{Object: uint32(i), Length: uint32(segment.Size), EndMillis: uint32(math.Round(1000 * segment.EndSeconds))})
+		if segment.IsVerbatim() {
+			verbatimBytes += int64(segment.Size)
+		}
 	}
-	rendition.Segments[0].Offset = uint32(index.SkippedBytes)
-	rendition.Segments[0].Length -= uint32(index.SkippedBytes)
 	setBitrates(&rendition)
-	return layout{
-		template: manifest.Manifest{
-			Format: manifest.FormatMPEGTS, Renditions: []manifest.Rendition{rendition},
-			HasDependentSegments: index.HasDependentSegments, Warnings: index.Warnings,
-		},
-		objectSizes: objectSizes,
-		fillObject:  func(i int, object []byte) error { return track.ReadFull(source, object, index.Boundaries[i].Offset) },
-	}, nil
+	result.template = manifest.Manifest{
+		Format: manifest.FormatMPEGTS, Renditions: []manifest.Rendition{rendition},
+		HasDependentSegments: index.HasDependentSegments, Warnings: index.Warnings,
+	}
+	if verbatimBytes != size {
+		result.visitExtents = func(visit func(extent) error) error { return visitSegmentExtents(index.Segments, visit) }
+	}
+	return result, nil
+}
+
+func visitSegmentExtents(segments []mpegts.Segment, visit func(extent) error) error {
+	for object, segment := range segments {
+		if err := segment.VisitExtents(func(sourceOffset int64, offset, length int) error {
+			return visit(extent{sourceOffset: sourceOffset, Slice: manifest.Slice{Object: object, Offset: offset, Length: length}})
+		}); err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -50,7 +50,7 @@ func newVerifier(asset *Asset) *verifier {
 }
 
 func (v *verifier) verifySource(ctx context.Context) error {
-	err := writeRecipes(v.asset.source, v.asset.size, v.asset.listExtents(), func(recipe []byte, length int) error {
+	err := writeRecipes(v.asset.source, v.asset.size, v.asset.visitExtents, func(recipe []byte, length int) error {
 		v.built[v.objectCount] = describeObject(recipe)
 		v.objectCount++
 		return v.verifyWindow(ctx, recipe, length)

@@ -53,11 +53,27 @@ func compareWithFFmpeg(t *testing.T, f *fixture, source, playlistURL string) {
 	}
 	allStreams := videoStreams + " -map 0:a?"
 	expected, actual := hashStreams(t, source, cmp.Or(f.streams, allStreams)+" -c copy"), hashStreams(t, playlistURL, allStreams+" -c copy")
+	if f.hasUnservedPackets { // ffmpeg ends all streams at the first missing packet.
+		expected = slices.Concat(hashStreams(t, source, "-map 0:v -c copy"), hashStreams(t, source, "-map 0:a -c copy"))
+	}
 	require.NotEmpty(t, expected)
 	require.Len(t, actual, len(expected), "stream count")
 	var shifts []float64
 	for index, stream := range expected {
 		require.NotEmpty(t, stream.hashes)
+		if f.hasUnservedPackets {
+			// ffmpeg returns the incomplete last packet of an MP4 file.
+			first := findSubsequence(stream.hashes, actual[index].hashes)
+			require.GreaterOrEqual(t, first, 0, "stream %d: the playlist's packets are not among the source's", index)
+			require.Greater(t, len(actual[index].hashes), len(stream.hashes)*3/4)
+			require.InDelta(t, len(stream.hashes), first+len(actual[index].hashes), 1, "stream %d ends early", index)
+			stream.hashes, stream.seconds = actual[index].hashes, stream.seconds[first:][:len(actual[index].hashes)]
+		}
+		if half := len(stream.seconds) / 2; f.isRepeated {
+			for i, seconds := range stream.seconds[:half] {
+				stream.seconds[half+i] = seconds + 10
+			}
+		}
 		// ffmpeg drops the packets that an edit list excludes.
 		first := findSubsequence(actual[index].hashes, stream.hashes)
 		require.GreaterOrEqual(t, first, 0, "stream %d: the source's %d packets are not among the playlist's %d", index, len(stream.hashes), len(actual[index].hashes))
@@ -67,7 +83,9 @@ func compareWithFFmpeg(t *testing.T, f *fixture, source, playlistURL string) {
 		for i, seconds := range stream.seconds {
 			// A transport stream stores one time for several audio frames. ffmpeg interpolates the
 			// others, and in a playlist it starts to do so before it knows the frame duration.
-			if isInterpolated := strings.HasSuffix(f.name, ".ts") && !stream.isVideo && i < 30; !isInterpolated {
+			isInterpolated := strings.HasSuffix(f.name, "ts") && !stream.isVideo && i < 30
+			// The priming frame of the repetition overlaps the previous frame, so ffmpeg postpones it.
+			if isPostponed := f.isRepeated && !stream.isVideo && i == len(stream.seconds)/2; !isInterpolated && !isPostponed {
 				shifts = append(shifts, actual[index].seconds[first+i]-seconds)
 			}
 		}

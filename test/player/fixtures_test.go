@@ -4,6 +4,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -30,6 +31,12 @@ type fixture struct {
 	hasTrimmedFrames bool
 	// hasSilence marks a source whose late audio is served after silent frames.
 	hasSilence bool
+	// edit changes the bytes that ffmpeg has written.
+	edit func(file []byte) []byte
+	// hasUnservedPackets marks a source whose first or last packets are incomplete or undecodable.
+	hasUnservedPackets bool
+	// isRepeated marks a source that has its 10 s twice, with the same timestamps.
+	isRepeated bool
 	isShared   bool
 }
 
@@ -88,6 +95,20 @@ var fixtures = []fixture{
 	{name: "audio-only.ts", commands: []string{tone + "-c:a aac"}},
 	{name: "hevc.ts", commands: []string{picture + tone + hevc + "-c:a aac"}, warnings: []string{"HEVC"}, isFFmpegOnly: true},
 
+	{name: "aac.m2ts", commands: []string{standard}},
+	{name: "mp3.m2ts", commands: []string{picture + tone + h264 + "-c:a libmp3lame"}},
+	{name: "camcorder.m2ts", commands: []string{picture + tone + h264 + "-s 160x96 -flags +ildct -c:a ac3"}, warnings: []string{"Dolby"}, isFFmpegOnly: true},
+	{name: "dvb.ts", commands: []string{picture + tone + h264 + "-c:a eac3 -mpegts_flags system_b"}, warnings: []string{"Dolby"}, isFFmpegOnly: true},
+	{name: "long-program-map.ts", commands: []string{standard + "-map 0 " + strings.Repeat("-map 1 ", 16) + "-metadata:s:a language=eng -b:a 16k -t 5"}, streams: "-map 0:v -map 0:a:0", warnings: slices.Repeat([]string{"first audio stream"}, 15)},
+	{name: "recording.ts", commands: []string{standard}, edit: cutBothEnds, hasUnservedPackets: true, warnings: []string{"first keyframe", "within a packet"}},
+	{name: "recording.m2ts", commands: []string{standard}, edit: cutBothEnds, hasUnservedPackets: true, warnings: []string{"first keyframe", "within a packet"}},
+	{name: "concatenated.ts", commands: []string{standard}, edit: func(file []byte) []byte { return slices.Repeat(file, 2) }, isRepeated: true, warnings: []string{"timestamps jump"}},
+
+	{name: "unfinished.mp4", commands: []string{standard + "-movflags frag_keyframe+empty_moov"}, edit: cutEnd, hasUnservedPackets: true, warnings: []string{"unfinished"}},
+	{name: "unfinished.mkv", commands: []string{standard + "-live 1"}, edit: cutEnd, warnings: []string{"unfinished"}},
+	{name: "within-gop.mkv", commands: []string{standard + "whole.mp4", "-i whole.mp4 -ss 0.5 -c copy -copyinkf"}, hasUnservedPackets: true, warnings: []string{"first keyframe"}},
+	{name: "cover-art.mka", commands: []string{tone + "-f lavfi -i testsrc2=rate=1:duration=1 -map 0 -map 1 -c:a aac -c:v mjpeg"}, streams: "-map 0:a", warnings: []string{"V_MJPEG"}},
+
 	{name: "ladder", entry: "master.m3u8", commands: []string{
 		picture + "-map 0 -map 0 -s:v:1 320x180 -b:v:0 100k -b:v:1 300k " + h264 + vod + "-hls_segment_type fmp4 -master_pl_name master.m3u8 -var_stream_map v:0\tv:1 v%v/media.m3u8",
 	}},
@@ -109,6 +130,10 @@ var fixtures = []fixture{
 	{isShared: true, name: "sample_with_chapters.mkv", warnings: []string{"profile above High"}},
 	{isShared: true, name: "hls-multi-segment-mp4-with-custom-path", entry: "output.m3u8"},
 }
+
+func cutEnd(file []byte) []byte { return file[:len(file)-20_001] }
+
+func cutBothEnds(file []byte) []byte { return cutEnd(file[20_001:]) }
 
 // runFFmpeg splits arguments at spaces. A tab stands for a space inside one argument.
 func runFFmpeg(t *testing.T, directory, arguments string, lastArguments ...string) string {
@@ -152,6 +177,9 @@ func (f *fixture) create(t *testing.T) string {
 		runFFmpeg(t, directory, arguments)
 	}
 	runFFmpeg(t, directory, f.commands[last], path)
+	if f.edit != nil {
+		require.NoError(t, os.WriteFile(path, f.edit(readSource(t, f, path)), 0o600))
+	}
 	return path
 }
 

@@ -56,7 +56,8 @@ func TestRecommendedCommandFixesARefusedFile(t *testing.T) {
 		{name: "mpeg4.avi", commands: []string{picture + tone}},
 		{name: "prores.mov", commands: []string{picture + "-c:v prores"}},
 		{name: "mpeg2.ts", commands: []string{picture + tone}},
-		{name: "blu-ray.m2ts", commands: []string{standard}},
+		{name: "odd-size.gif", commands: []string{picture + "-s 161x91"}},
+		{name: "cover-art.mp3", commands: []string{tone + "-f lavfi -i testsrc2=rate=1:duration=1 -map 0 -map 1 -c:v mjpeg"}},
 		{name: "vp8.webm", commands: []string{picture + tone + "-c:v libvpx -deadline realtime -c:a libvorbis"}},
 		{name: "pcm.mov", commands: []string{tone + "-c:a pcm_s16le"}},
 	} {

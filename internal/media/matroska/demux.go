@@ -1,6 +1,7 @@
 package matroska
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -17,13 +18,16 @@ type parser struct {
 	clusterTime  int64
 	elementCount int
 	laceSizes    []int64 // scratch
+	// hasIncompleteEnd marks an unfinished recording that ends within an element.
+	hasIncompleteEnd bool
 }
 
 // trackState is what the parser needs besides the track. Times are in the track's timescale.
 type trackState struct {
 	*track.Track
-	declaredAt   int64 // offset of the TrackEntry; earlier blocks are ignored
-	delaySeconds float64
+	declaredAt       int64 // offset of the TrackEntry; earlier blocks are ignored
+	firstBlockOffset int64 // of an unserved track
+	delaySeconds     float64
 	// frameDuration is the nominal duration of the next frame, or 0 if unknown.
 	frameDuration float64
 	// nextTime is the presentation time at which the next frame is expected.
@@ -38,7 +42,7 @@ type trackState struct {
 func Demux(reader *track.Reader) (*track.Movie, error) {
 	p := &parser{Reader: reader, tracks: map[uint64]*trackState{}, tickSeconds: 1e-3}
 	segmentCount, hasAttachments := 0, false
-	for current := range p.listChildren(element{end: p.Size()}) {
+	for current := range p.listFileElements() {
 		switch current.id {
 		case idSegment:
 			if segmentCount++; segmentCount > 1 {
@@ -66,8 +70,11 @@ func Demux(reader *track.Reader) (*track.Movie, error) {
 	if hasAttachments {
 		p.movie.AddWarning("the attachments (fonts, cover art) are stored but not served")
 	}
+	if p.hasIncompleteEnd {
+		p.movie.WarnAboutIncompleteEnd("Matroska element")
+	}
 	p.movie.AllocateSamples()
-	for current := range p.listChildren(element{end: p.Size()}) {
+	for current := range p.listFileElements() {
 		switch current.id {
 		case idTimestamp:
 			p.clusterTime = p.readUint(current, 0, 1<<53)
@@ -105,7 +112,12 @@ func (p *parser) readBlockHeader(container element) blockHeader {
 	}
 	number, length := p.readVarint(block.offset)
 	state := p.tracks[number]
-	if state == nil || !state.IsServed() || block.offset < state.declaredAt {
+	if state == nil || block.offset < state.declaredAt {
+		return blockHeader{}
+	}
+	if !state.IsServed() {
+		state.firstBlockOffset = cmp.Or(state.firstBlockOffset, block.offset)
+		state.IsStillImage = state.Kind == track.Video && block.offset == state.firstBlockOffset
 		return blockHeader{}
 	}
 	fields := p.PeekUint(block.offset+int64(length), 3)

@@ -20,6 +20,8 @@ type parser struct {
 	movieTimescale uint32
 	tracks         map[uint32]*trackState
 	boxCount       int
+	// hasIncompleteEnd marks a fragmented file that ends within a fragment.
+	hasIncompleteEnd bool
 }
 
 // trackState is what the parser needs besides the track itself.
@@ -50,8 +52,11 @@ func Demux(reader *track.Reader) (*track.Movie, error) {
 	}
 	for current := range p.listChildren(box{offset: moov.end, end: end}) {
 		if current.boxType == "moof" {
-			p.readFragment(current)
+			p.readFragment(current, current.end == end)
 		}
+	}
+	if p.hasIncompleteEnd {
+		p.movie.WarnAboutIncompleteEnd("fragment")
 	}
 	for _, t := range p.movie.Tracks {
 		if state := p.tracks[uint32(t.Number)]; len(t.Samples) > 0 && state.editList.exists() {
@@ -63,16 +68,20 @@ func Demux(reader *track.Reader) (*track.Movie, error) {
 
 // countSamples is the first pass. It reads the tracks and returns the end of the last top-level box.
 func (p *parser) countSamples() (moov box, offset int64) {
+	const maxIncompleteHeaderBytes = 1 << 20
 	hasFragments := false
 	for offset < p.Size() && p.Err() == nil {
-		// Cameras append data that is not a box to progressive files.
-		allowsTrailer := moov.exists() && !hasFragments
-		if allowsTrailer && p.Size()-offset < 8 {
+		if moov.exists() && p.Size()-offset < 8 {
+			p.hasIncompleteEnd = hasFragments
 			break
 		}
 		current := p.readHeader(offset, p.Size())
 		if current.end > p.Size() || current.end < current.offset {
-			if !allowsTrailer || current.boxType == "mdat" || current.boxType == "moof" {
+			// A recording may stop within any box after its first fragment, and cameras append
+			// data that is not a box to progressive files.
+			p.hasIncompleteEnd = hasFragments && (current.boxType == "mdat" || p.Size()-offset <= maxIncompleteHeaderBytes)
+			isTrailer := moov.exists() && !hasFragments && current.boxType != "mdat" && current.boxType != "moof"
+			if !p.hasIncompleteEnd && !isTrailer {
 				p.Fail(track.NewInvalidError("the file is truncated or damaged: the %q box at offset %d has size %d, but %d bytes remain", current.boxType, offset, current.end-offset, p.Size()-offset))
 			}
 			break
@@ -184,6 +193,9 @@ func (p *parser) readTrack(trak box) {
 		}
 		state.sizes = p.openSizeTable(t, sampleTable)
 		p.Fail(p.movie.ReserveSamples(t, state.sizes.count))
+	} else if sizes := p.findBox(sampleTable, "stsz"); t.Kind == track.Video && sizes.exists() {
+		sizes.advance(8)
+		t.IsStillImage = sizes.readUint32() == 1
 	}
 }
 

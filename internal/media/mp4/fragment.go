@@ -47,8 +47,12 @@ func (p *parser) countFragment(moof box) {
 		header := p.requireBox(traf, "tfhd")
 		header.readFullHeader()
 		state := p.tracks[header.readUint32()]
+		if state == nil {
+			continue
+		}
+		state.IsStillImage = false
 		for run := range p.listChildren(traf) {
-			if run.boxType == "trun" && state != nil && state.IsServed() {
+			if run.boxType == "trun" && state.IsServed() {
 				run.readFullHeader()
 				p.Fail(p.movie.ReserveSamples(state.Track, int(run.readUint32())))
 			}
@@ -56,7 +60,8 @@ func (p *parser) countFragment(moof box) {
 	}
 }
 
-func (p *parser) readFragment(moof box) {
+// readFragment appends the samples of a moof box. If it is the last complete box, they may end beyond the file.
+func (p *parser) readFragment(moof box, isLastBox bool) {
 	dataOffset := moof.start
 	for traf := range p.listChildren(moof) {
 		if traf.boxType != "traf" {
@@ -90,6 +95,9 @@ func (p *parser) readFragment(moof box) {
 			if run.boxType == "trun" {
 				dataOffset = p.readRun(state, run, defaults, baseOffset, dataOffset)
 			}
+		}
+		for last := len(state.Samples) - 1; isLastBox && last >= 0 && state.Samples[last].Offset+int64(state.Samples[last].Size) > p.Size(); last-- {
+			state.Samples, p.hasIncompleteEnd = state.Samples[:last], true
 		}
 	}
 }

@@ -75,12 +75,11 @@ func (s *stream) classifyUnit(header byte) pictureType {
 // readLeadingUnits describes the codec from the first SPS among the units before a slice, and
 // returns pictureOpenKeyframe if they include an H.264 recovery point.
 func (s *stream) readLeadingUnits(units []byte) pictureType {
-	const recoveryPoint = 6
 	picture := pictureUnknown
 	for unit := range bytes.SplitSeq(units, startCode) {
 		switch {
 		case len(unit) < 4:
-		case s.streamType == typeH264 && h264.NALUType(unit[0]&31) == h264.NALUTypeSEI && unit[1] == recoveryPoint:
+		case s.streamType == typeH264 && h264.NALUType(unit[0]&31) == h264.NALUTypeSEI && hasRecoveryPoint(unit):
 			picture = pictureOpenKeyframe
 		case s.CodecString != "":
 		case s.streamType == typeH264 && h264.NALUType(unit[0]&31) == h264.NALUTypeSPS:
@@ -102,24 +101,61 @@ func (s *stream) readLeadingUnits(units []byte) pictureType {
 	return picture
 }
 
+// hasRecoveryPoint searches the messages of an H.264 SEI unit. Camcorders and broadcast encoders
+// put timing messages first.
+func hasRecoveryPoint(unit []byte) bool {
+	const recoveryPoint = 6
+	messages := h264.EmulationPreventionRemove(unit[1:])
+	readNumber := func() (value int) {
+		for part := byte(255); part == 255 && len(messages) > 0; value += int(part) {
+			part, messages = messages[0], messages[1:]
+		}
+		return value
+	}
+	for len(messages) > 0 {
+		if readNumber() == recoveryPoint {
+			return true
+		}
+		size := readNumber()
+		messages = messages[min(size, len(messages)):]
+	}
+	return false
+}
+
 func (s *stream) setSize(width, height int) {
 	if width > 0 && height > 0 {
 		s.Width, s.Height = width, height
 	}
 }
 
-func (s *stream) describeAudio(frame []byte) {
-	hasSyncWord := len(frame) >= 4 && frame[0] == 0xff && frame[1]&0xe0 == 0xe0
-	const layer3 = 1
+// detectAudioType returns the stream type of an audio frame, or 0.
+func detectAudioType(frame []byte) byte {
+	const maxAC3BitstreamID = 10
 	switch {
+	case len(frame) < 6:
+		return 0
+	case frame[0] == 0xff && frame[1]&0xf6 == 0xf0:
+		return typeAAC
+	case frame[0] == 0xff && frame[1]&0xe0 == 0xe0:
+		return typeMPEG1Audio
+	case frame[0] != 0x0b || frame[1] != 0x77:
+		return 0
+	case frame[5]>>3 <= maxAC3BitstreamID:
+		return typeAC3
+	}
+	return typeEAC3
+}
+
+func (s *stream) describeAudio(frame []byte) {
+	const layer3 = 1
+	switch detectedType := detectAudioType(frame); {
 	case s.streamType == typeAC3:
 		s.CodecString = "ac-3"
 	case s.streamType == typeEAC3:
 		s.CodecString = "ec-3"
-	case !hasSyncWord:
-	case s.streamType == typeAAC:
+	case detectedType == typeAAC:
 		s.CodecString = fmt.Sprintf("mp4a.40.%d", frame[2]>>6+1)
-	default:
+	case detectedType == typeMPEG1Audio:
 		s.CodecString, s.isLayer2 = track.MP3CodecString, frame[1]>>1&3 != layer3
 	}
 }

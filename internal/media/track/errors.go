@@ -12,12 +12,13 @@ var (
 	ErrTooLarge    = errors.New("media exceeds a limit")
 )
 
-// The commands that error messages and warnings recommend.
+// The commands that error messages and warnings recommend. V excludes cover art, and crop rounds
+// an odd size down, which libx264 requires.
 const (
-	RemuxCommand     = "ffmpeg -i INPUT -map '0:v:0?' -map '0:a?' -c copy OUTPUT.mp4"
-	TranscodeCommand = "ffmpeg -i INPUT -map '0:v:0?' -map '0:a?' -c:v libx264 -pix_fmt yuv420p -g 96 -c:a aac OUTPUT.mp4"
-	AudioCommand     = "ffmpeg -i INPUT -map '0:v:0?' -map '0:a?' -c:v copy -c:a aac OUTPUT.mp4"
-	PadAudioCommand  = "ffmpeg -i INPUT -map '0:v:0?' -map '0:a?' -c:v copy -af aresample=async=1:first_pts=0 -c:a aac OUTPUT.mp4"
+	RemuxCommand     = "ffmpeg -i INPUT -map '0:V:0?' -map '0:a?' -c copy OUTPUT.mp4"
+	TranscodeCommand = "ffmpeg -i INPUT -map '0:V:0?' -map '0:a?' -c:v libx264 -vf format=yuv420p,crop -g 96 -c:a aac OUTPUT.mp4"
+	AudioCommand     = "ffmpeg -i INPUT -map '0:V:0?' -map '0:a?' -c:v copy -c:a aac OUTPUT.mp4"
+	PadAudioCommand  = "ffmpeg -i INPUT -map '0:V:0?' -map '0:a?' -c:v copy -af aresample=async=1:first_pts=0 -c:a aac OUTPUT.mp4"
 	SplitCommand     = "ffmpeg -i INPUT -c copy -f segment -segment_time 7200 -reset_timestamps 1 OUTPUT%03d.mp4"
 )
 

@@ -73,6 +73,15 @@ func (r *Reader) CopyConfig(offset, end int64) []byte {
 	return append([]byte(nil), r.Peek(offset, int(end-offset))...)
 }
 
+// CopyTo fills destination from offset. Only a short range goes through the buffer.
+func (r *Reader) CopyTo(destination []byte, offset int64) error {
+	if len(destination) >= readerBufferBytes {
+		return ReadFull(r.source, destination, offset)
+	}
+	copy(destination, r.Peek(offset, len(destination)))
+	return r.err
+}
+
 // ReadFull fills buffer from offset.
 func ReadFull(source io.ReaderAt, buffer []byte, offset int64) error {
 	if count, err := source.ReadAt(buffer, offset); count < len(buffer) {

@@ -44,6 +44,8 @@ type Track struct {
 	// UnservedReason is empty for a track that is served.
 	UnservedReason string
 	IsDisabled     bool
+	// IsStillImage marks an unserved video track of one picture, such as cover art.
+	IsStillImage   bool
 	Language, Name string
 
 	// Config is the payload of the codec's configuration box (ConfigBoxTypes).
@@ -99,6 +101,28 @@ type Movie struct {
 // AddWarning records something that impairs playback.
 func (m *Movie) AddWarning(format string, arguments ...any) {
 	m.Warnings = append(m.Warnings, fmt.Sprintf(format, arguments...))
+}
+
+// WarnIfUnserved adds the warning for a track that has an UnservedReason.
+func (m *Movie) WarnIfUnserved(t *Track) {
+	if t.IsServed() {
+		return
+	}
+	advice := ""
+	if t.Kind == Audio {
+		advice = "; convert it with: " + AudioCommand
+	}
+	m.AddWarning("%s is stored but not served: %s%s", t, t.UnservedReason, advice)
+}
+
+// WarnAboutLeadIn is for the seconds that are not served because t starts within a GOP.
+func (m *Movie) WarnAboutLeadIn(t *Track, seconds float64) {
+	m.AddWarning("the %.1f s before the first keyframe of %s are stored but not served", seconds, t)
+}
+
+// WarnAboutIncompleteEnd is for a file that ends within a unit of its container.
+func (m *Movie) WarnAboutIncompleteEnd(unit string) {
+	m.AddWarning("the file ends within a %s, so it is an unfinished recording or truncated; it is played up to there", unit)
 }
 
 // AddTrack appends t and decides whether it is served. Demuxers read the samples of served tracks only.
