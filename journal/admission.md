@@ -99,12 +99,20 @@ to a load of 0.956. In a pause that began at the limit, the survivors were at 1.
 32 servers passed at 0.913, 0.919 and 0.924 without a refusal. The reserve is larger only where P4 needs it: after a surge
 into long films, when nobody will leave, and for short buffers.
 
+## Failed reads
+
+A request that failed and was repeated counted twice, at the time when it played. In `mixed` at 0.88, three runs had 412 to 586 timeouts at
+their start on a busy machine, and 26 or 27 refusals 90 s later. Recognizing the retry does not work, since it often goes to another gateway. So a failed read
+now removes its own entry from the timing wheel. It still counts as a read, which it was for the disks.
+
+To reproduce it, 14 of 24 servers were paused for 12 s under players with 96 s buffers. At load 0.84, seeds 1 to 3 had 3, 2 and 0 refusals 90 s later before the
+change, and none after (old and new side by side on one VM each). A first attempt at load 0.75, with a longer pause, showed no difference: the planner limits the playback rate to
+1.15 times the read rate, so the error matters only within 15% of the limit.
+
 ## Known limits
 
 - The benchmark's initial viewers begin with full buffers that no gateway delivered, so admission sees them only after 26 s.
   Figures that involve admission need a warm-up of 30 s.
-- A request that times out and is repeated counts twice, at the time when it plays. In `mixed` at 0.88, three runs had 412 to 586
-  timeouts at their start on a busy machine, and 26 or 27 refusals 90 s later; the run without timeouts had none.
 - A start is debited before its first segment is requested. A client that opens streams much faster than the video's servers
   could serve them is refused for a few seconds, even if it plays none.
 
