@@ -42,14 +42,9 @@ func (g *gateway) putVideo(writer http.ResponseWriter, request *http.Request, id
 	}
 	defer g.uploadSlots.Release(1)
 
-	store := func(source io.ReaderAt, size int64) (*api.Video, error) {
+	record, err := g.receiveBody(writer, request, func(source io.ReaderAt, size int64) (*api.Video, error) {
 		return g.ingest(request.Context(), id, source, size, segmentBytes)
-	}
-	receive := g.receiveToFile
-	if request.ContentLength >= 0 && request.ContentLength <= spoolChunkBytes {
-		receive = g.receiveToMemory
-	}
-	record, err := receive(writer, request, store)
+	})
 	if err != nil {
 		return err
 	}
@@ -58,6 +53,13 @@ func (g *gateway) putVideo(writer http.ResponseWriter, request *http.Request, id
 }
 
 type storeFunc func(source io.ReaderAt, size int64) (*api.Video, error)
+
+func (g *gateway) receiveBody(writer http.ResponseWriter, request *http.Request, store storeFunc) (*api.Video, error) {
+	if request.ContentLength >= 0 && request.ContentLength <= spoolChunkBytes {
+		return g.receiveToMemory(writer, request, store)
+	}
+	return g.receiveToFile(writer, request, store)
+}
 
 func (g *gateway) receiveToMemory(writer http.ResponseWriter, request *http.Request, store storeFunc) (*api.Video, error) {
 	data := make([]byte, request.ContentLength)

@@ -75,7 +75,7 @@ func (t *Transfer) receive(body io.Reader) error {
 		t.size = size
 		t.changed.Broadcast()
 		t.mutex.Unlock()
-		if err != nil || errors.Is(readErr, io.EOF) {
+		if err != nil || readErr == io.EOF { // A wrapped io.EOF is a failure.
 			return err
 		} else if readErr != nil {
 			return readErr

@@ -2,6 +2,7 @@ package spool
 
 import (
 	"bytes"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -43,6 +44,15 @@ func TestReadWaitsForItsRangeAndReportsFailure(t *testing.T) {
 		_, err = transfer.ReadAt(destination, chunkBytes+3)
 		require.ErrorIs(t, err, expected)
 	}
+}
+
+func TestBodyThatFailsWithAWrappedEOFIsNotConsumed(t *testing.T) {
+	transfer, sender := startTransfer(t, "abc")
+	cause := fmt.Errorf("read frame: %w", io.EOF)
+	sender.CloseWithError(cause)
+	transfer.Consume(-1, func(size int64) { t.Errorf("consumed %d bytes of a failed body", size) })
+	_, err := transfer.Wait()
+	require.ErrorIs(t, err, cause)
 }
 
 func TestOnlyAFastBodyOfKnownSizeIsConsumedEarly(t *testing.T) {
