@@ -63,8 +63,12 @@ func New(ctx context.Context, config Config) (http.Handler, error) {
 			uploads.serveRecord(writer, request.URL.Path)
 			return
 		}
+		if request.Method == http.MethodPatch && request.Context().Err() != nil {
+			abortedProblem.Write(writer) // Taking the upload's lock would interrupt the client's next request.
+			return
+		}
 		adapter := &responseAdapter{ResponseWriter: writer, maxUploadBytes: config.MaxUploadBytes}
-		protocol.ServeHTTP(adapter, request.WithContext(context.WithValue(request.Context(), exchangeKey{}, exchange{writer, request.ContentLength})))
+		protocol.ServeHTTP(adapter, request.WithContext(context.WithValue(request.Context(), exchangeKey{}, exchange{writer, request})))
 		if adapter.errorStatus == http.StatusServiceUnavailable {
 			writer.Header().Set("Retry-After", "1")
 		}
@@ -76,12 +80,14 @@ func New(ctx context.Context, config Config) (http.Handler, error) {
 	})), nil
 }
 
+var abortedProblem = api.NewProblem(http.StatusServiceUnavailable, "the request was aborted before its body was read")
+
 type exchangeKey struct{}
 
 // exchange is what the data store needs to know of a request.
 type exchange struct {
-	writer        http.ResponseWriter
-	contentLength int64
+	writer  http.ResponseWriter
+	request *http.Request
 }
 
 // clearDeadlines lifts tusd's network timeouts, which an ingest may outlast.

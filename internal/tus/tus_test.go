@@ -242,3 +242,31 @@ func TestClientResumes(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, ingestCount+1, f.ingestCount.Load(), "the record of a finished upload may be out of date")
 }
+
+// lateAbortContext reports a cancellation from its second check on, which follows the upload's lock.
+type lateAbortContext struct {
+	context.Context
+	checkCount atomic.Int32
+}
+
+func (c *lateAbortContext) Err() error {
+	if c.checkCount.Add(1) > 1 {
+		return context.Canceled
+	}
+	return nil
+}
+
+// A busy gateway may run the handler of an aborted request after that of the client's next one.
+func TestAbortedChunkDoesNotChangeAReportedOffset(t *testing.T) {
+	f := startFixture(t)
+	aborted, abort := context.WithCancel(t.Context())
+	abort()
+	for _, ctx := range []context.Context{aborted, &lateAbortContext{Context: context.Background()}} {
+		path := f.create("clip", 5).header.Get("Location")
+		require.Equal(t, "0", f.head(path).header.Get("Upload-Offset"))
+		request := httptest.NewRequestWithContext(ctx, http.MethodPatch, path, bytes.NewBufferString("he"))
+		request.Header = http.Header{"Tus-Resumable": {"1.0.0"}, "Upload-Offset": {"0"}, "Content-Type": {"application/offset+octet-stream"}}
+		f.server.Config.Handler.ServeHTTP(httptest.NewRecorder(), request)
+		require.Equal(t, http.StatusNoContent, f.patch(path, 0, "hello").status)
+	}
+}

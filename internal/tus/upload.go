@@ -25,6 +25,12 @@ type upload struct {
 // WriteChunk receives a request body. If that completes the upload, it also ingests it. It returns
 // once the video or the received bytes are durable.
 func (u *upload) WriteChunk(ctx context.Context, offset int64, body io.Reader) (int64, error) {
+	current := ctx.Value(exchangeKey{}).(exchange)
+	// The client of an aborted request may already have read the offset, which must then stay valid.
+	// ctx itself ends only 10 s after the request.
+	if current.request.Context().Err() != nil {
+		return 0, convertProblem(abortedProblem)
+	}
 	info, err := u.GetInfo(ctx)
 	if err != nil {
 		return 0, err
@@ -41,11 +47,10 @@ func (u *upload) WriteChunk(ctx context.Context, offset int64, body io.Reader) (
 	}
 	defer checkpoints.close()
 
-	current := ctx.Value(exchangeKey{}).(exchange)
 	transfer := spool.Start(data, offset, body, current.clearDeadlines)
 	stopCheckpoints := checkpoints.writePeriodically(transfer.GetSize)
 	expectedSize, isIngested := int64(-1), false
-	if offset+current.contentLength == info.Size {
+	if offset+current.request.ContentLength == info.Size {
 		expectedSize = info.Size
 	}
 	transfer.Consume(expectedSize, func(size int64) {
