@@ -39,44 +39,75 @@ func TestChecker(t *testing.T) {
 	resume := func(sentOffset, reportedOffset int) operation {
 		return operation{Kind: kindResumable, Status: 204, SentOffset: sentOffset, ReportedOffset: &reportedOffset}
 	}
-	backlogRefusal := operation{Kind: kindUpload, Status: 503, Error: "write backlog", Content: contents["v2"]}
 	interruptedChunk := operation{Kind: kindResumable, Error: "interrupted", IsInterrupted: true, SentOffset: 200}
 
 	for name, example := range map[string]struct {
 		history  []operation
 		expected promise
 	}{
-		"correct":                   {[]operation{upload("v1"), upload("v2"), lookUp("v2"), readSegment("v1", "v1", 2, 2), deletion, absent, missingSegment}, ""},
-		"late unknown upload":       {[]operation{upload("v1"), unknownUpload, lookUp("v1"), lookUp("v2")}, ""},
-		"unknown delete":            {[]operation{upload("v1"), fail(kindDelete, 503, "faulty"), lookUp("v1")}, ""},
-		"lost upload":               {[]operation{upload("v1"), absent}, promiseLinearizable},
-		"upload missing in a list":  {[]operation{upload("v1"), {Kind: kindList, Status: 200}}, promiseLinearizable},
-		"stale lookup":              {[]operation{upload("v1"), upload("v2"), lookUp("v1")}, promiseLinearizable},
-		"undone delete":             {[]operation{upload("v1"), deletion, lookUp("v1")}, promiseLinearizable},
-		"undone unknown upload":     {[]operation{upload("v1"), unknownUpload, lookUp("v2"), lookUp("v1")}, promiseLinearizable},
-		"stale segment":             {[]operation{upload("v1"), upload("v2"), readSegment("v2", "v1", 0, 0)}, promiseBytes},
-		"reordered segment":         {[]operation{upload("v1"), readSegment("v1", "v1", 0, 1)}, promiseBytes},
-		"eleven servers":            {[]operation{sharedHome}, promiseRecord},
-		"replaced version is gone":  {[]operation{upload("v1"), upload("v2"), missingSegment}, promiseReadable},
-		"failed download":           {[]operation{upload("v1"), fail(kindDownload, 503, "")}, promiseReadable},
-		"stored partial body":       {[]operation{upload("v1"), interruptedUpload, {Kind: kindLookup, Status: 200, Records: describe("v2")}}, promiseRecord},
-		"ignored range":             {[]operation{upload("v1"), wrongRange}, promiseBytes},
-		"late segment":              {[]operation{upload("v1"), lateSegment}, promiseSmooth},
-		"resumed upload":            {[]operation{resume(100, 100), interruptedChunk, resume(0, 150), resume(300, 300)}, ""},
-		"lost chunk":                {[]operation{resume(100, 100), interruptedChunk, resume(0, 99)}, promiseOffset},
-		"unsent bytes":              {[]operation{resume(100, 100), interruptedChunk, resume(0, 201)}, promiseOffset},
-		"lost resumable upload":     {[]operation{resume(100, 100), fail(kindResumable, 404, "faulty")}, promiseWritable},
-		"refusal without a backlog": {[]operation{upload("v1"), backlogRefusal}, promiseWritable},
-		"failed delete":             {[]operation{fail(kindDelete, 503, "")}, promiseWritable},
+		"correct":                  {[]operation{upload("v1"), upload("v2"), lookUp("v2"), readSegment("v1", "v1", 2, 2), deletion, absent, missingSegment}, ""},
+		"late unknown upload":      {[]operation{upload("v1"), unknownUpload, lookUp("v1"), lookUp("v2")}, ""},
+		"unknown delete":           {[]operation{upload("v1"), fail(kindDelete, 503, "faulty"), lookUp("v1")}, ""},
+		"lost upload":              {[]operation{upload("v1"), absent}, promiseLinearizable},
+		"upload missing in a list": {[]operation{upload("v1"), {Kind: kindList, Status: 200}}, promiseLinearizable},
+		"stale lookup":             {[]operation{upload("v1"), upload("v2"), lookUp("v1")}, promiseLinearizable},
+		"undone delete":            {[]operation{upload("v1"), deletion, lookUp("v1")}, promiseLinearizable},
+		"undone unknown upload":    {[]operation{upload("v1"), unknownUpload, lookUp("v2"), lookUp("v1")}, promiseLinearizable},
+		"stale segment":            {[]operation{upload("v1"), upload("v2"), readSegment("v2", "v1", 0, 0)}, promiseBytes},
+		"reordered segment":        {[]operation{upload("v1"), readSegment("v1", "v1", 0, 1)}, promiseBytes},
+		"eleven servers":           {[]operation{sharedHome}, promiseRecord},
+		"replaced version is gone": {[]operation{upload("v1"), upload("v2"), missingSegment}, promiseReadable},
+		"failed download":          {[]operation{upload("v1"), fail(kindDownload, 503, "")}, promiseReadable},
+		"stored partial body":      {[]operation{upload("v1"), interruptedUpload, {Kind: kindLookup, Status: 200, Records: describe("v2")}}, promiseRecord},
+		"ignored range":            {[]operation{upload("v1"), wrongRange}, promiseBytes},
+		"late segment":             {[]operation{upload("v1"), lateSegment}, promiseSmooth},
+		"resumed upload":           {[]operation{resume(100, 100), interruptedChunk, resume(0, 150), resume(300, 300)}, ""},
+		"lost chunk":               {[]operation{resume(100, 100), interruptedChunk, resume(0, 99)}, promiseOffset},
+		"unsent bytes":             {[]operation{resume(100, 100), interruptedChunk, resume(0, 201)}, promiseOffset},
+		"lost resumable upload":    {[]operation{resume(100, 100), fail(kindResumable, 404, "faulty")}, promiseWritable},
+		"failed delete":            {[]operation{fail(kindDelete, 503, "")}, promiseWritable},
 	} {
 		for index := range example.history {
 			next := &example.history[index]
 			next.ID, next.Call, next.Return = "a", int64(2*index), int64(2*index+1)
 		}
-		violations := checkHistory(example.history, []fault{{End: int64(time.Second), Excuses: []string{"faulty"}}})
+		violations := checkHistory(example.history, []fault{{End: int64(time.Second), Excuses: []string{"faulty"}}}, false)
 		var expected []promise
 		if example.expected != "" {
 			expected = append(expected, example.expected)
+		}
+		assert.Equal(t, expected, slices.Collect(maps.Keys(violations)), "%s: %v", name, violations)
+	}
+}
+
+func TestCheckerAcceptsOnlyConfirmedRefusals(t *testing.T) {
+	const second = int64(time.Second)
+	sent := content{Offset: 1, Size: 300, SegmentBytes: 100}
+	record := recordDigest{ID: "a", Version: "v1", SHA256: fmt.Sprintf("%x", sha256.Sum256(sent.getBytes())), Size: 300, DistinctHomes: 12}
+	type example struct {
+		put, refusal operation
+		isSaturated  bool
+	}
+	for name, change := range map[string]func(*example){
+		"accepted":               func(*example) {},
+		"PUT of 9 s":             func(e *example) { e.put.Return -= second },
+		"PUT before the refusal": func(e *example) { e.put.Call, e.put.Return = 0, e.refusal.Call-1 },
+		"PUT after the refusal":  func(e *example) { e.put.Call, e.put.Return = e.refusal.Return+1, 100*second },
+		"excused PUT":            func(e *example) { e.put.Gateway = "faulty" },
+		"refusal after 24 s":     func(e *example) { e.refusal.Return -= second },
+		"another cause":          func(e *example) { e.refusal.Error = "connection refused" },
+		"unsaturated disks":      func(e *example) { e.isSaturated = false },
+	} {
+		next := example{
+			put:         operation{Kind: kindUpload, ID: "a", Call: 15 * second, Return: 25 * second, Status: 201, Content: sent, Version: "v1", Records: []recordDigest{record}},
+			refusal:     operation{Kind: kindUpload, ID: "b", Call: 20 * second, Return: 45 * second, Status: 503, Error: "write backlog", Content: sent},
+			isSaturated: true,
+		}
+		change(&next)
+		violations := checkHistory([]operation{next.put, next.refusal}, []fault{{End: 100 * second, Excuses: []string{"faulty"}}}, next.isSaturated)
+		var expected []promise
+		if name != "accepted" {
+			expected = append(expected, promiseWritable)
 		}
 		assert.Equal(t, expected, slices.Collect(maps.Keys(violations)), "%s: %v", name, violations)
 	}

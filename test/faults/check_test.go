@@ -33,10 +33,12 @@ type checker struct {
 	byID       map[string][]*operation
 	uploads    map[string]*operation // by version
 	violations map[promise][]string
+	// isSaturated means that the workload overloads the disks, so uploads may be refused.
+	isSaturated bool
 }
 
-func checkHistory(history []operation, faults []fault) map[promise][]string {
-	c := &checker{history: history, faults: faults, byID: map[string][]*operation{}, uploads: map[string]*operation{}, violations: map[promise][]string{}}
+func checkHistory(history []operation, faults []fault, isSaturated bool) map[promise][]string {
+	c := &checker{history: history, faults: faults, isSaturated: isSaturated, byID: map[string][]*operation{}, uploads: map[string]*operation{}, violations: map[promise][]string{}}
 	for index := range history {
 		if next := &history[index]; next.Kind == kindUpload && !next.IsInterrupted || next.Kind == kindDelete {
 			c.byID[next.ID] = append(c.byID[next.ID], next)
@@ -182,12 +184,18 @@ func (c *checker) checkAvailability(request *operation) {
 	c.report(broken, request, "status %d, %s; faults: %s", request.Status, request.Error, strings.Join(active, ", "))
 }
 
-// minBacklog is half of the estimated wait at which a storage node refuses uploads.
-const minBacklog = 10 * time.Second
+const (
+	// minRefusalWait is how long an upload waits before it may be refused (docs/storage.md).
+	minRefusalWait = 25 * time.Second
+	minBacklog     = 10 * time.Second
+)
 
-// hasWriteBacklog reports whether the history confirms the reason of a refusal: a concurrent PUT
-// that no fault excuses succeeded only after minBacklog.
+// hasWriteBacklog reports whether the history confirms the reason of a refusal: it followed
+// minRefusalWait, and a concurrent PUT that no fault excuses succeeded only after minBacklog.
 func (c *checker) hasWriteBacklog(refusal *operation) bool {
+	if !c.isSaturated || time.Duration(refusal.Return-refusal.Call) < minRefusalWait {
+		return false
+	}
 	for _, upload := range c.uploads {
 		if len(upload.Records) > 0 && upload.Call < refusal.Return && refusal.Call < upload.Return &&
 			time.Duration(upload.Return-upload.Call) >= minBacklog && !c.isExcused(upload) {

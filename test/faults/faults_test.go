@@ -39,7 +39,7 @@ var (
 	seed            = flag.Uint64("seed", 1, "seed of the faults and the requests")
 	duration        = flag.Duration("duration", 30*time.Second, "how long clients run and faults are injected")
 	isLong          = flag.Bool("long", false, "run for 30 minutes and require 1,000 faults")
-	isSaturated     = flag.Bool("saturate", false, "inject service times at which 100 clients overload the storage nodes")
+	isSaturated     = flag.Bool("saturate", false, "inject service times at which 100 clients overload the storage nodes, and accept confirmed refusals of uploads")
 	clientCount     = flag.Int("clients", 16, "number of concurrent clients")
 	clientPause     = flag.Duration("client-pause", 150*time.Millisecond, "mean pause between the actions of a client")
 	executableFlag  = flag.String("executable", "", "vodstore binary to test (default: built from this tree)")
@@ -219,7 +219,7 @@ func reportResult(t *testing.T, history []operation, faults []fault) {
 	}
 	stallRatio, watchTime := (&checker{history: history, faults: faults}).computeStallRatio()
 	t.Logf("stall ratio %.5f in %s of playback", stallRatio, watchTime)
-	violations := checkHistory(history, faults)
+	violations := checkHistory(history, faults, *isSaturated)
 	for _, broken := range slices.Sorted(maps.Keys(violations)) {
 		descriptions := violations[broken]
 		t.Errorf("%s, %d times:\n%s", broken, len(descriptions), strings.Join(descriptions[:min(len(descriptions), 100)], "\n"))

@@ -21,7 +21,9 @@ var mutants = []struct {
 	name, file, original, replacement string
 	// crashTestPackage, if set, is tested in place of a cluster, whose kills keep the page cache.
 	crashTestPackage string
-	expectedOutput   string
+	// arguments override the flags of the cluster test.
+	arguments      []string
+	expectedOutput string
 }{
 	{
 		name: "delete-before-commit", file: "internal/controller/mover.go",
@@ -52,6 +54,11 @@ var mutants = []struct {
 		name: "short-checkpoint", file: "internal/tus/upload.go",
 		original: "checkpoints.write(size))", replacement: "checkpoints.write(size&^4095))",
 		expectedOutput: string(promiseOffset),
+	},
+	{
+		name: "early-refusal", file: "internal/storage/upload.go",
+		original: "= 25 * time.Second", replacement: "= 5 * time.Second",
+		arguments: []string{"-saturate", "-clients", "400", "-client-pause", "30ms"}, expectedOutput: "write backlog: ",
 	},
 	{
 		name: "no-file-fsync", file: "internal/fragmentstore/writer.go",
@@ -94,7 +101,7 @@ func TestMutants(t *testing.T) {
 			} else {
 				output, err = run("go", "build", "-overlay", overlay, "-o", executable, "./cmd/vodstore")
 				require.NoError(t, err, output)
-				output, err = run("go", "test", "./test/faults", "-run", "^TestLocalCluster$", "-executable", executable, "-duration", "2m", "-clients", "40")
+				output, err = run("go", append([]string{"test", "./test/faults", "-run", "^TestLocalCluster$", "-executable", executable, "-duration", "2m", "-clients", "40"}, mutant.arguments...)...)
 			}
 			require.Error(t, err, "the tests passed")
 			index := strings.Index(output, mutant.expectedOutput)

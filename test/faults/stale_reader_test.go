@@ -48,6 +48,6 @@ func TestStaleReaderDoesNotWaitForPausedServers(t *testing.T) {
 	}
 	read := requests.readSegment(gateway, playback, operation{})
 	require.Empty(t, read.Error)
-	require.Empty(t, checkHistory(requests.history.list(), nil))
+	require.Empty(t, checkHistory(requests.history.list(), nil, false))
 	require.Less(t, time.Duration(read.Return-read.Call), scheduler.FailureTimeout, "the read waited until the paused servers counted as failed")
 }
