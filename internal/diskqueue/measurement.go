@@ -148,14 +148,20 @@ func (q *Queue) IsHung(disk int) bool {
 	return q.devices[disk].hung
 }
 
-// EstimateUploadWait returns how long the waiting upload operations take if the foreground load
-// doubles. Their recent rate would be too optimistic (journal/upload-overload.md).
-func (q *Queue) EstimateUploadWait() time.Duration {
+// EstimateUploadWait returns how long the waiting upload operations that are due before deadline
+// take if the foreground load doubles. It is typically twice the real time (journal/upload-overload.md).
+func (q *Queue) EstimateUploadWait(deadline time.Time) time.Duration {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	waitingCount, spareShare := 0, 1-shareOfSpare
+	waitingCount, spareShare, dueAt := 0, 1-shareOfSpare, deadline.Sub(q.epoch)
 	for index := range q.devices {
-		if waitingCount += len(q.devices[index].waiting[Upload]); len(q.devices[index].waiting[Expedited]) > 0 {
+		waiting := &q.devices[index].waiting
+		for _, operation := range waiting[Upload] {
+			if operation.dueAt < dueAt {
+				waitingCount++
+			}
+		}
+		if len(waiting[Expedited]) > 0 {
 			spareShare = shareOfSpare
 		}
 	}

@@ -246,16 +246,18 @@ func TestHungDiskDoesNotBlockTheOthers(t *testing.T) {
 
 func TestUploadWaitFollowsTheShareThatUploadsGet(t *testing.T) {
 	for name, test := range map[string]struct {
-		foregroundDepth int
-		expectedSeconds float64
-	}{"idle disk": {0, 1.33}, "saturated disk": {8, 10}} {
+		foregroundDepth              int
+		expectedSeconds, realSeconds float64
+	}{"idle disk": {0, 1.33, 1}, "saturated disk": {8, 10, 10}} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				queue := newInjectedQueue(cluster.Injection{Channels: 1, ShiftMS: 10})
-				require.Zero(t, queue.EstimateUploadWait())
+				require.Zero(t, queue.EstimateUploadWait(time.Now()))
 				startLoad(t, queue, [classCount]int{Foreground: test.foregroundDepth, Upload: 100}, callbackTask{})
 				measureFor(queue, 15)
-				require.InEpsilon(t, test.expectedSeconds, queue.EstimateUploadWait().Seconds(), 0.05)
+				require.InEpsilon(t, test.expectedSeconds, queue.EstimateUploadWait(time.Now()).Seconds(), 0.05)
+				halfway := time.Now().Add(-time.Duration(test.realSeconds / 2 * float64(time.Second)))
+				require.InEpsilon(t, test.expectedSeconds/2, queue.EstimateUploadWait(halfway).Seconds(), 0.05, "later writes do not count")
 			})
 		})
 	}

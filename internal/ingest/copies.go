@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -26,15 +27,17 @@ const (
 	maxServerFailures = 2
 	// maxFailures bounds the failed writes of one upload on a large cluster.
 	maxFailures = 200
-	// An upload prefers servers with a backlog of at most preferredWait, and fails rather than
-	// start behind more than maxAdmissionWait (journal/upload-overload.md).
-	preferredWait    = 3 * time.Second
-	maxAdmissionWait = 20 * time.Second
+	// An upload prefers servers with a backlog of at most preferredWait (journal/upload-overload.md).
+	preferredWait = 3 * time.Second
+	// Among the others, twice the backlog divides the weight by 2^backlogExponent.
+	backlogExponent = 4
 	// maxBacklogRefusals ends the search for servers with a short backlog.
 	maxBacklogRefusals = 24
 	// probeTimeout equals the time that maxServerFailures writes wait for a silent server.
 	probeTimeout = 6 * time.Second
 )
+
+var errNoWriter = errors.New("all writers of the pass have failed")
 
 // upload is the state of one call of Upload.
 type upload struct {
@@ -48,9 +51,11 @@ type upload struct {
 
 	targets       [video.TotalFragments]target
 	failureCounts map[video.NodeID]int
-	// hasBacklog marks the servers that have asked to be chosen last.
-	hasBacklog   map[video.NodeID]bool
-	openedAt     time.Time
+	// backlogs holds the reported backlogs that exceed preferredWait.
+	backlogs map[video.NodeID]time.Duration
+	// overloaded lists the servers that have refused a copy without a MaxWait for their backlog.
+	overloaded   []video.NodeID
+	startedAt    time.Time
 	failureTotal int
 	lastFailure  error
 	backlogErr   error
@@ -60,15 +65,18 @@ type upload struct {
 type target struct {
 	Server
 	writer    *transport.CopyWriter
+	maxWait   time.Duration
 	isDurable bool
 	err       error
 }
 
-func (t *target) isAssigned() bool { return t.writer != nil || t.isDurable }
+func (t target) isAssigned() bool { return t.writer != nil || t.isDurable }
+func (t target) isWritable() bool { return t.writer != nil && t.err == nil }
 
 // writeCopies makes all 12 copies durable. A server that fails is replaced, and the source is
 // encoded again for the replacements only.
 func (u *upload) writeCopies(ctx context.Context) error {
+	u.startedAt = time.Now()
 	for ctx.Err() == nil {
 		var unassigned []uint8
 		isComplete := true
@@ -97,16 +105,20 @@ func (u *upload) writeCopies(ctx context.Context) error {
 
 func (u *upload) releaseFailedTargets() {
 	for fragment, failed := range u.targets {
-		if failed.err != nil {
-			u.Logger.Debug("replacing a server of an upload", "video_id", u.record.ID, "error", failed.err)
-			u.targets[fragment] = target{}
-			if errors.Is(failed.err, transport.ErrWriteBacklog) {
-				if u.isOptional(failed.Node) {
-					u.hasBacklog[failed.Node] = true
-					continue
-				}
-				u.backlogErr = failed.err
-			}
+		if failed.err == nil {
+			continue
+		}
+		u.Logger.Debug("replacing a server of an upload", "video_id", u.record.ID, "error", failed.err)
+		u.targets[fragment] = target{}
+		refusal, isBacklog := errors.AsType[*transport.BacklogError](failed.err)
+		switch {
+		case errors.Is(failed.err, transport.ErrWriteFinished): // The pass was interrupted.
+		case isBacklog && failed.maxWait > 0:
+			u.backlogs[failed.Node] = max(refusal.Backlog, preferredWait)
+		case isBacklog:
+			u.overloaded, u.backlogErr = append(u.overloaded, failed.Node), failed.err
+			u.failureTotal++
+		default:
 			u.failureCounts[failed.Node]++
 			u.failureTotal++
 			u.lastFailure = failed.err
@@ -114,25 +126,17 @@ func (u *upload) releaseFailedTargets() {
 	}
 }
 
-// isOptional reports whether a short backlog on node is a reason to try another server.
-func (u *upload) isOptional(node video.NodeID) bool {
-	return !u.hasBacklog[node] && len(u.hasBacklog) < maxBacklogRefusals
-}
-
-// getMaxWait has no limit once objects have been sent, because a refusal would waste their writes.
+// getMaxWait returns 0, which accepts any backlog, once the search for a shorter one is over.
 func (u *upload) getMaxWait(node video.NodeID) time.Duration {
-	switch {
-	case u.isOptional(node):
-		return preferredWait
-	case u.sentObjectCount.Load() == 0:
-		return maxAdmissionWait
+	if u.backlogs[node] > 0 || len(u.backlogs) >= maxBacklogRefusals {
+		return 0
 	}
-	return 0
+	return preferredWait
 }
 
 // chooseServers prefers servers that are believed healthy and have not failed in this upload.
 func (u *upload) chooseServers(ctx context.Context, count int) ([]Server, error) {
-	var assigned, candidates []optimizer.Candidate
+	var assigned, candidates, overloaded []optimizer.Candidate
 	var doubtful []Server
 	for _, target := range u.targets {
 		if target.isAssigned() {
@@ -142,10 +146,14 @@ func (u *upload) chooseServers(ctx context.Context, count int) ([]Server, error)
 	servers := u.ListServers()
 	for _, server := range servers {
 		switch {
+		case slices.Contains(u.overloaded, server.Node):
+			server.Weight = 1
+			overloaded = append(overloaded, server.Candidate)
 		case u.failureCounts[server.Node] >= maxServerFailures || u.failureTotal >= maxFailures:
 		case server.Weight > 0 && u.failureCounts[server.Node] == 0:
-			if u.hasBacklog[server.Node] {
-				server.Weight *= 1e-6 // It stays a candidate, because the zone rule outranks a wait.
+			if backlog := u.backlogs[server.Node]; backlog > 0 {
+				// It stays a candidate, because the zone rule outranks a wait.
+				server.Weight *= 1e-3 * math.Pow(preferredWait.Seconds()/backlog.Seconds(), backlogExponent)
 			}
 			candidates = append(candidates, server.Candidate)
 		default:
@@ -164,7 +172,12 @@ func (u *upload) chooseServers(ctx context.Context, count int) ([]Server, error)
 		}
 	}
 	if err != nil {
-		return nil, errors.Join(fmt.Errorf("%w: fewer than %d storage nodes accept a fragment (%d are registered and not draining)", ErrUnavailable, video.TotalFragments, len(servers)), cmp.Or(u.backlogErr, u.lastFailure))
+		// A backlog is the cause only if the overloaded servers would have sufficed.
+		cause := cmp.Or(u.lastFailure, err)
+		if _, err := optimizer.ChooseServers(append(candidates, overloaded...), assigned, count, nil); err == nil {
+			cause = u.backlogErr
+		}
+		return nil, errors.Join(fmt.Errorf("%w: fewer than %d storage nodes accept a fragment (%d are registered and not draining)", ErrUnavailable, video.TotalFragments, len(servers)), cause)
 	}
 	result := make([]Server, count)
 	for index, candidate := range chosen {
@@ -210,7 +223,7 @@ func (u *upload) openWriters(ctx context.Context, fragments []uint8) error {
 	}
 	register := u.Catalog.UpdateUpload
 	if !u.hasIntent.Load() {
-		register, u.openedAt = u.Catalog.BeginUpload, time.Now()
+		register = u.Catalog.BeginUpload
 	}
 	if err := register(ctx, u.record.Reference(), copies); err != nil {
 		return fmt.Errorf("%w: %w", ErrUnavailable, err)
@@ -219,9 +232,10 @@ func (u *upload) openWriters(ctx context.Context, fragments []uint8) error {
 	var group sync.WaitGroup
 	for _, home := range copies {
 		target := &u.targets[home.Fragment]
+		target.maxWait = u.getMaxWait(home.Node)
 		header := transport.CopyHeader{
 			Node: home.Node, Key: home.Key(u.record.Version), VideoID: u.record.ID, ExpectedBytes: u.record.Size / video.DataFragments,
-			Age: time.Since(u.openedAt), MaxWait: u.getMaxWait(home.Node),
+			Age: time.Since(u.startedAt), MaxWait: target.maxWait,
 		}
 		group.Go(func() { target.writer, target.err = transport.OpenCopyWriter(ctx, u.Client, target.Address, header) })
 	}
@@ -229,22 +243,48 @@ func (u *upload) openWriters(ctx context.Context, fragments []uint8) error {
 	return nil
 }
 
+// interruptOnBacklog aborts all open writers when a node refuses one of them. The upload may now
+// fail, so it must not use other disks until it has 12 servers again. It keeps its rank on them.
+func (u *upload) interruptOnBacklog() {
+	var writers []*transport.CopyWriter
+	for _, target := range u.targets {
+		if target.writer != nil {
+			writers = append(writers, target.writer)
+		}
+	}
+	for _, writer := range writers {
+		context.AfterFunc(writer.Context(), func() {
+			if _, found := errors.AsType[*transport.BacklogError](context.Cause(writer.Context())); found {
+				for _, other := range writers {
+					other.Abort()
+				}
+			}
+		})
+	}
+}
+
 // sendObjects encodes the source, sends it to the open writers and commits them.
 func (u *upload) sendObjects(ctx context.Context) error {
+	u.interruptOnBacklog()
 	objectIndex := 0
 	emitted, err := u.asset.Emit(ctx, func(object []byte) error {
+		if !slices.ContainsFunc(u.targets[:], target.isWritable) {
+			return errNoWriter
+		}
 		blocks := erasure.Encode(u.record.Version, objectIndex, object)
 		defer blocks.Release()
 		objectIndex++
 		u.sentObjectCount.Add(1)
 		for fragment := range u.targets {
-			if target := &u.targets[fragment]; target.writer != nil && target.err == nil {
+			if target := &u.targets[fragment]; target.isWritable() {
 				target.err = target.writer.WriteBlock(blocks.Block(fragment), blocks.Buffer)
 			}
 		}
 		return nil
 	})
-	if err != nil {
+	if errors.Is(err, errNoWriter) {
+		return nil
+	} else if err != nil {
 		return err
 	}
 	// Copies from different passes decode together only if the passes produced the same objects.
@@ -254,7 +294,7 @@ func (u *upload) sendObjects(ctx context.Context) error {
 	u.manifest, u.encodedManifest = emitted, manifest.Encode(emitted)
 	var group sync.WaitGroup
 	for fragment := range u.targets {
-		if target := &u.targets[fragment]; target.writer != nil && target.err == nil {
+		if target := &u.targets[fragment]; target.isWritable() {
 			group.Go(func() {
 				target.err = target.writer.Commit(u.encodedManifest)
 				target.writer, target.isDurable = nil, target.err == nil

@@ -65,7 +65,7 @@ func (u *Uploader) Upload(ctx context.Context, id string, source io.ReaderAt, si
 	upload := &upload{
 		Uploader:      u,
 		record:        video.Record{ID: id, Version: video.NewVersion(), Size: size, Generation: 1},
-		hasBacklog:    map[video.NodeID]bool{},
+		backlogs:      map[video.NodeID]time.Duration{},
 		failureCounts: map[video.NodeID]int{},
 	}
 	err := upload.write(ctx, source, parse)

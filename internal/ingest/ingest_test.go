@@ -2,8 +2,6 @@ package ingest
 
 import (
 	"context"
-	"log/slog"
-	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -11,51 +9,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"github.com/sovira/vodstore/internal/optimizer"
-	"github.com/sovira/vodstore/internal/transport"
-	"github.com/sovira/vodstore/internal/video"
 )
-
-func TestServersWithABacklogAreChosenLast(t *testing.T) {
-	var servers []Server
-	for node := range video.NodeID(15) {
-		servers = append(servers, Server{Candidate: optimizer.Candidate{Node: node + 1, Weight: 1}})
-	}
-	state := &upload{
-		Uploader:      &Uploader{Logger: slog.New(slog.DiscardHandler), ListServers: func() []Server { return servers }},
-		failureCounts: map[video.NodeID]int{}, hasBacklog: map[video.NodeID]bool{},
-	}
-	const backlogCount = 4
-	for index := range backlogCount {
-		state.targets[index] = target{Server: servers[index], err: transport.ErrWriteBacklog}
-	}
-	state.releaseFailedTargets()
-	require.Empty(t, state.failureCounts)
-	const drawCount = 1000
-	waitingCount := 0
-	for range drawCount {
-		chosen, err := state.chooseServers(t.Context(), video.TotalFragments)
-		require.NoError(t, err)
-		waitingCount += len(slices.DeleteFunc(chosen, func(server Server) bool { return state.isOptional(server.Node) }))
-	}
-	// One of them is needed, and an equal draw would choose 3.2.
-	require.InDelta(t, 1, float64(waitingCount)/drawCount, 0.25)
-	require.Equal(t, preferredWait, state.getMaxWait(servers[backlogCount].Node))
-	require.Equal(t, maxAdmissionWait, state.getMaxWait(servers[0].Node))
-	state.sentObjectCount.Add(1)
-	require.Zero(t, state.getMaxWait(servers[0].Node), "an admitted upload is not refused")
-
-	for range maxServerFailures {
-		for index := range backlogCount {
-			state.targets[index] = target{Server: servers[index], err: transport.ErrWriteBacklog}
-		}
-		state.releaseFailedTargets()
-	}
-	_, err := state.chooseServers(t.Context(), video.TotalFragments)
-	require.ErrorIs(t, err, ErrUnavailable)
-	require.ErrorIs(t, err, transport.ErrWriteBacklog)
-}
 
 func TestWriteTimeoutGrowsWithSentObjects(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

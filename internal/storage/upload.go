@@ -1,9 +1,11 @@
 package storage
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
+	"math"
 	"time"
 
 	"github.com/sovira/vodstore/internal/buffer"
@@ -26,14 +28,22 @@ const (
 	// in order on all their nodes. Later ones rank by arrival, so that a film starves no other upload
 	// (journal/upload-overload.md).
 	rankedBlockCount = 32
+
+	// A copy is refused once its upload has waited for maxUploadWait, if more than maxRemainingWait
+	// of older uploads still precede it. An estimate alone refuses too early (journal/upload-overload.md).
+	maxUploadWait    = 25 * time.Second
+	maxRemainingWait = 8 * time.Second
+	// minBacklogCheckDelay lets copies that were accepted together see each other's blocks.
+	minBacklogCheckDelay = time.Second
 )
 
 // upload implements transport.CopySink.
 type upload struct {
 	*pipeline
-	startedAt  time.Time
-	blockCount int
-	committed  bool
+	startedAt    time.Time
+	blockCount   int
+	committed    bool
+	backlogCheck *time.Timer
 }
 
 func (s *server) openUpload(ctx context.Context, header transport.CopyHeader) (_ transport.CopySink, err error) {
@@ -45,8 +55,12 @@ func (s *server) openUpload(ctx context.Context, header transport.CopyHeader) (_
 	if err := s.checkAcceptsCopies(header.Node); err != nil {
 		return nil, err
 	}
-	if wait := s.queue.EstimateUploadWait(); header.MaxWait > 0 && wait > header.MaxWait {
-		return nil, fmt.Errorf("%w: %s needs %.0f s for its waiting uploads, expected at most %.0f", transport.ErrWriteBacklog, s.Name, wait.Seconds(), header.MaxWait.Seconds())
+	startedAt, maxBacklog := time.Now().Add(-header.Age), cmp.Or(header.MaxWait, math.MaxInt64)
+	if header.Age >= maxUploadWait {
+		maxBacklog = min(maxBacklog, maxRemainingWait)
+	}
+	if err := s.checkBacklog(startedAt, maxBacklog); err != nil {
+		return nil, err
 	}
 	if !s.uploadSlots.TryAcquire(1) {
 		return nil, fmt.Errorf("%w: %s is receiving %d uploads", errTooMany, s.Name, maxUploads)
@@ -57,7 +71,20 @@ func (s *server) openUpload(ctx context.Context, header transport.CopyHeader) (_
 		return nil, err
 	}
 	pipeline.writer.EvictsPages = header.ExpectedBytes >= minEvictedCopyBytes
-	return &upload{pipeline: pipeline, startedAt: time.Now().Add(-header.Age)}, nil
+	backlogCheck := time.AfterFunc(max(maxUploadWait-header.Age, minBacklogCheckDelay), func() {
+		if err := s.checkBacklog(startedAt, maxRemainingWait); err != nil {
+			pipeline.cancel(err)
+		}
+	})
+	return &upload{pipeline: pipeline, startedAt: startedAt, backlogCheck: backlogCheck}, nil
+}
+
+// checkBacklog returns an error if the writes that precede an upload need more than maxBacklog.
+func (s *server) checkBacklog(startedAt time.Time, maxBacklog time.Duration) error {
+	if backlog := s.queue.EstimateUploadWait(startedAt); backlog > maxBacklog {
+		return transport.NewBacklogError(backlog, fmt.Sprintf("on %s after a wait of %.0f s, expected at most %d ms", s.Name, time.Since(startedAt).Seconds(), maxBacklog.Milliseconds()))
+	}
+	return nil
 }
 
 func (u *upload) ReceiveBlock(source io.Reader, length int) error {
@@ -99,6 +126,7 @@ func (u *upload) Commit(manifest []byte) error {
 }
 
 func (u *upload) Close() {
+	u.backlogCheck.Stop()
 	u.pipeline.Close()
 	u.server.uploadSlots.Release(1)
 	u.server.metrics.countWrite("upload", u.committed)

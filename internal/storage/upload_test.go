@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"context"
 	"slices"
 	"strings"
 	"sync"
@@ -75,26 +76,44 @@ func TestFirstBlocksOfAnOlderUploadAreWrittenFirst(t *testing.T) {
 	require.LessOrEqual(t, position, rankedBlockCount, "its later blocks are not")
 }
 
-func TestUploadIsRefusedWhileTheWriteBacklogIsTooLong(t *testing.T) {
+func TestUploadIsRefusedOnlyAfterItHasWaited(t *testing.T) {
 	target := startNodes(t, catalogtest.StartCredentials(t, 1), 1)[0]
-	release := occupyDisk(t, target, 400)
-	var group errgroup.Group
-	clip := newVideo(t, 10, 800)
-	group.Go(func() error { return clip.uploadFragment(t.Context(), target, 0) })
-	waitForUploadOperations(t, target, 10)
-	// The backlog is 5 s at the share of an idle disk, and 40 s at that of a saturated one.
-	_, err := newVideo(t, 1, 800).openFragment(t, target, transport.CopyHeader{MaxWait: 5 * time.Second})
-	require.ErrorIs(t, err, transport.ErrWriteBacklog)
-	for _, maxWait := range []time.Duration{0, time.Hour} {
-		writer, err := newVideo(t, 1, 800).openFragment(t, target, transport.CopyHeader{MaxWait: maxWait})
-		require.NoError(t, err)
-		writer.Abort()
+	occupyDisk(t, target, 100)
+	open := func(header transport.CopyHeader) (*transport.CopyWriter, error) {
+		return newVideo(t, 1, 800).openFragment(t, target, header)
+	}
+	requireBacklog := func(err error) {
+		t.Helper()
+		var refusal *transport.BacklogError
+		require.ErrorAs(t, err, &refusal)
+		require.Greater(t, refusal.Backlog, maxRemainingWait)
+	}
+	waitForFailure := func(writer *transport.CopyWriter) error {
+		require.Eventually(t, func() bool { return writer.Context().Err() != nil }, testTimeout, pollInterval)
+		return context.Cause(writer.Context())
 	}
 
-	target.updateRegistration(t, func(node *cluster.Node) { node.Injection.ShiftMS = 1 })
-	release()
-	require.NoError(t, group.Wait(), "admitted uploads finish")
-	writer, err := newVideo(t, 1, 800).openFragment(t, target, transport.CopyHeader{MaxWait: time.Second})
+	overtaken, err := open(transport.CopyHeader{Age: maxUploadWait})
 	require.NoError(t, err)
-	writer.Abort()
+	const blockCount = 300 // at least 40 s
+	for range blockCount {
+		go func() {
+			_ = target.queue.Run(t.Context(), diskqueue.Operation{Class: diskqueue.Upload, Deadline: time.Now().Add(-time.Hour)}, func() {})
+		}()
+	}
+	waitForUploadOperations(t, target, blockCount)
+	for _, header := range []transport.CopyHeader{{MaxWait: 3 * time.Second}, {Age: maxUploadWait}} {
+		_, err := open(header)
+		requireBacklog(err)
+	}
+	recent, err := open(transport.CopyHeader{})
+	require.NoError(t, err)
+	oldest, err := open(transport.CopyHeader{Age: 2 * time.Hour, MaxWait: time.Second})
+	require.NoError(t, err, "the waiting writes do not precede it")
+	expiring, err := open(transport.CopyHeader{Age: maxUploadWait - 2*minBacklogCheckDelay})
+	require.NoError(t, err)
+	requireBacklog(waitForFailure(overtaken))
+	requireBacklog(waitForFailure(expiring))
+	require.NoError(t, recent.Context().Err())
+	require.NoError(t, oldest.Context().Err())
 }

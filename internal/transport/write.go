@@ -2,6 +2,7 @@ package transport
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -25,12 +26,10 @@ const writeBatchBytes = 192 << 10
 var (
 	// ErrWriteRefused means that the node is draining, full or not ready, or has deleted the key.
 	ErrWriteRefused = errors.New("write refused")
-	// ErrWriteBacklog means that the node refuses because the copy would wait too long for its disk.
-	ErrWriteBacklog = errors.New("write backlog")
 	// ErrWriteTimeout means that the node sent no heartbeat for about 3 s.
 	ErrWriteTimeout = errors.New("storage node stopped responding")
-
-	errWriteFinished = errors.New("write already committed or aborted")
+	// ErrWriteFinished means that Commit or Abort has been called.
+	ErrWriteFinished = errors.New("write already committed or aborted")
 
 	writeBatchPool = sync.Pool{New: func() any { return new(writeBatch) }}
 )
@@ -96,11 +95,8 @@ func (w *CopyWriter) sendRequest(client *http.Client, url string) (io.ReadCloser
 	}
 	if response.StatusCode != http.StatusOK {
 		defer response.Body.Close()
-		cause := ErrWriteRefused
-		if response.StatusCode == http.StatusTooManyRequests {
-			cause = ErrWriteBacklog
-		}
-		return nil, fmt.Errorf("%w: %s", cause, strings.TrimPrefix(readWriteFailure(response.Body), cause.Error()+": "))
+		message := readWriteFailure(response.Body)
+		return nil, cmp.Or(parseBacklogError(message), fmt.Errorf("%w: %s", ErrWriteRefused, message))
 	}
 	return response.Body, nil
 }
@@ -126,11 +122,15 @@ func (w *CopyWriter) readStatuses(body io.ReadCloser) {
 			close(w.committed)
 			return
 		default:
-			w.cancel(errors.New(readWriteFailure(body)))
+			message := readWriteFailure(body)
+			w.cancel(cmp.Or(parseBacklogError(message), errors.New(message)))
 			return
 		}
 	}
 }
+
+// Context ends when the write does. Its cause is the failure, if there is one.
+func (w *CopyWriter) Context() context.Context { return w.ctx }
 
 func (w *CopyWriter) getError() error {
 	return fmt.Errorf("%s: %w", w.description, context.Cause(w.ctx))
@@ -166,7 +166,7 @@ func (w *CopyWriter) Commit(manifest []byte) error {
 }
 
 // Abort discards an uncommitted copy. It does nothing after Commit.
-func (w *CopyWriter) Abort() { w.cancel(errWriteFinished) }
+func (w *CopyWriter) Abort() { w.cancel(ErrWriteFinished) }
 
 func (w *CopyWriter) appendFrame(kind byte, payload []byte, owner *buffer.Buffer) error {
 	if len(payload) > MaxWriteFrameBytes {

@@ -43,7 +43,7 @@ type CopyHeader struct {
 	Node video.NodeID
 	// ExpectedBytes estimates the copy's size, so that a node without room refuses at once. 0 if unknown.
 	ExpectedBytes int64
-	// Age is the time since the upload opened its first copy. MaxWait, unless 0, is the longest
+	// Age is the time since the upload began to choose servers. MaxWait, unless 0, is the longest
 	// backlog behind which the node may accept the copy. Both are sent in whole milliseconds.
 	Age, MaxWait time.Duration
 }
@@ -92,7 +92,8 @@ func HandleWrites(mux *http.ServeMux, open func(context.Context, CopyHeader) (Co
 		header, err := parseCopyHeader(request.URL.Query())
 		if err == nil {
 			status = http.StatusServiceUnavailable
-			if sink, err = open(ctx, header); errors.Is(err, ErrWriteBacklog) {
+			sink, err = open(ctx, header)
+			if _, found := errors.AsType[*BacklogError](err); found {
 				status = http.StatusTooManyRequests
 			}
 		}

@@ -123,6 +123,20 @@ func TestWriteReportsTheNodesError(t *testing.T) {
 	}
 }
 
+// FuzzBacklogRefusal checks that a refusal keeps its type and its backlog, before and after the acceptance.
+func FuzzBacklogRefusal(f *testing.F) {
+	f.Add(uint32(8123), "on storage-4")
+	f.Add(uint32(0), "7 ms\nwrite backlog: ")
+	f.Fuzz(func(t *testing.T, milliseconds uint32, detail string) {
+		sent := transport.NewBacklogError(time.Duration(milliseconds)*time.Millisecond, detail)
+		for _, server := range []*writeServer{startSinkServer(t, &recordingSink{}, sent), startSinkServer(t, &recordingSink{commitErr: sent}, nil)} {
+			var received *transport.BacklogError
+			require.ErrorAs(t, server.writeCopy(t), &received)
+			require.Equal(t, sent.Backlog, received.Backlog)
+		}
+	})
+}
+
 func TestAbortedWriteIsNotCommitted(t *testing.T) {
 	sink := &recordingSink{}
 	writer, err := startSinkServer(t, sink, nil).openWriter(t)
