@@ -3,7 +3,6 @@ package planner_test
 import (
 	"errors"
 	"fmt"
-	"runtime"
 	"slices"
 	"testing"
 	"time"
@@ -11,7 +10,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/sovira/vodstore/internal/control"
 	"github.com/sovira/vodstore/internal/optimizer"
 	"github.com/sovira/vodstore/internal/planner"
 	"github.com/sovira/vodstore/internal/video"
@@ -261,49 +259,4 @@ func TestFailedTargetIsAvoided(t *testing.T) {
 	assert.False(t, slices.ContainsFunc(s.history, isSameTarget))
 	s.run(20, arrivals{load: 0.8})
 	assert.True(t, slices.ContainsFunc(s.history, isSameTarget))
-}
-
-// BenchmarkStep plans for 1,800 servers, 300,000 active videos and a crowd of 50,000 viewers.
-func BenchmarkStep(b *testing.B) {
-	s := newSimulation(simulationConfig{"full", 1800, 70, 300_000, 150, 0.002, 0.005})
-	runStep := func() {
-		reports := make([]control.Demand, len(s.gateways))
-		for index, placement := range s.placements[1:] {
-			report := &reports[index%len(reports)]
-			report.Source, report.Interval = uint64(index%len(reports)), time.Second
-			report.Videos = append(report.Videos, control.VideoDemand{
-				Reference: placement.Reference(), Reads: uint32(s.random.IntN(4) / 3), PlaybackRate: 0.25,
-			})
-		}
-		crowd := control.VideoDemand{Reference: s.placements[0].Reference(), Reads: 12_500, PlaybackRate: 12_500}
-		for index := range uint32(150) {
-			crowd.Positions = append(crowd.Positions, control.ObjectReads{Index: index, Reads: 83})
-		}
-		reports[0].Videos = append(reports[0].Videos, crowd)
-		s.input.Now, s.input.Demand = s.input.Now.Add(time.Second), reports
-		output := s.planner.Step(s.input)
-		for _, reference := range output.Missing {
-			s.planner.SetPlacement(s.placements[s.findVideo(reference.ID)])
-		}
-		for _, proposal := range output.Proposals {
-			index := s.findVideo(proposal.Placement.ID)
-			s.placements[index] = proposal.Apply(s.placements[index])
-			s.planner.SetPlacement(s.placements[index])
-			s.planner.Complete(proposal, nil)
-		}
-	}
-	for range 40 {
-		runStep()
-	}
-	for b.Loop() {
-		runStep()
-	}
-	runtime.GC()
-	var memory runtime.MemStats
-	runtime.ReadMemStats(&memory)
-	statistics := s.planner.GetStatistics()
-	b.ReportMetric(float64(memory.HeapAlloc)/1e6, "heap-MB")
-	b.ReportMetric(float64(statistics.ActiveVideos), "videos")
-	b.ReportMetric(float64(statistics.ExtraCopies), "extra-copies")
-	b.ReportMetric(statistics.PeakUtilization*statistics.Capacity/statistics.ReadRate, "peak/mean")
 }

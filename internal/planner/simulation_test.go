@@ -49,7 +49,7 @@ type simulatedGateway struct {
 
 type simulatedViewer struct {
 	videoIndex, gatewayIndex, nextObject int
-	origin                               time.Time // object i is played at origin + i*video.SegmentDuration
+	origin                               time.Time // object i is played at origin + i*SegmentDuration
 }
 
 type simulationConfig struct {
@@ -184,12 +184,16 @@ func (s *simulation) findVideo(id string) (index int) {
 	return index
 }
 
+func (s *simulation) completeProposal(proposal planner.Proposal) {
+	index := s.findVideo(proposal.Placement.ID)
+	s.placements[index] = proposal.Apply(s.placements[index])
+	s.planner.SetPlacement(s.placements[index])
+	s.planner.Complete(proposal, nil)
+}
+
 func (s *simulation) step() {
 	for _, proposal := range s.pending {
-		index := s.findVideo(proposal.Placement.ID)
-		s.placements[index] = proposal.Apply(s.placements[index])
-		s.planner.SetPlacement(s.placements[index])
-		s.planner.Complete(proposal, nil)
+		s.completeProposal(proposal)
 	}
 	s.input.Now, s.input.Demand = s.now, nil
 	for _, gateway := range s.gateways {
