@@ -14,13 +14,6 @@ import (
 )
 
 const (
-	pollInterval = time.Second
-	pollTimeout  = 2500 * time.Millisecond
-	// A node is down after downFailureCount consecutive failed polls. Neither time nor one failure
-	// decides, since a stall of the controller itself fails one poll of every node.
-	downFailureCount = 2
-	// startupAllowance lets a new leader open its connections.
-	startupAllowance = 5 * time.Second
 	// settleDelay suspends repairs for down nodes when most nodes have just left or returned,
 	// because the others are about to follow.
 	settleDelay      = 10 * time.Second
@@ -29,37 +22,6 @@ const (
 )
 
 var errNodeDown = errors.New("node is down")
-
-// health is what the controller knows of a node.
-type health uint8
-
-const (
-	healthLost    health = iota // down for longer than the repair delay, or not registered
-	healthDown                  // down, and may return
-	healthUnknown               // has not answered in this term yet
-	healthUp
-)
-
-// liveness derives a node's health from the outcomes of its polls.
-type liveness struct {
-	health       health
-	lastAnswerAt time.Time // at first, when polling began
-	lastError    error
-	failureCount int
-}
-
-func newLiveness() liveness { return liveness{health: healthUnknown, lastAnswerAt: time.Now()} }
-
-func (l *liveness) recordPoll(err error) {
-	if err == nil {
-		*l = liveness{health: healthUp, lastAnswerAt: time.Now()}
-		return
-	}
-	l.lastError = err
-	if l.failureCount++; l.failureCount >= downFailureCount && (l.health == healthUp || time.Since(l.lastAnswerAt) >= startupAllowance) {
-		l.health = healthDown
-	}
-}
 
 // server is a storage node at one moment. The zero value is a node that is not registered.
 type server struct {
@@ -122,17 +84,18 @@ type polledServer struct {
 
 // fleet tracks the registered storage nodes.
 type fleet struct {
-	repairDelay time.Duration
+	repairDelay time.Duration // of running time, like settleDelay
+	clock       *runningClock
 	mutex       sync.Mutex
 	servers     map[video.NodeID]*polledServer
 	view        *fleetView // nil after a change of membership or health
 	// wasMostlyDown is the last view's isMostlyDown, which changed at changedAt.
 	wasMostlyDown bool
-	changedAt     time.Time
+	changedAt     instant
 }
 
-func newFleet(repairDelay time.Duration) *fleet {
-	return &fleet{repairDelay: repairDelay, servers: map[video.NodeID]*polledServer{}}
+func newFleet(repairDelay time.Duration, clock *runningClock) *fleet {
+	return &fleet{repairDelay: repairDelay, clock: clock, servers: map[video.NodeID]*polledServer{}}
 }
 
 // setNodes applies the registry and returns the servers that need a poller.
@@ -147,7 +110,7 @@ func (f *fleet) setNodes(ctx context.Context, nodes []cluster.Node) (added []*po
 		}
 		polled := previous[registration.ID]
 		if polled == nil {
-			polled = &polledServer{server: server{liveness: newLiveness()}}
+			polled = &polledServer{server: server{liveness: newLiveness(f.clock.read())}}
 			polled.ctx, polled.stop = context.WithCancel(ctx)
 			polled.calls, polled.cancelCalls = context.WithCancelCause(polled.ctx)
 			added = append(added, polled)
@@ -165,7 +128,7 @@ func (f *fleet) setNodes(ctx context.Context, nodes []cluster.Node) (added []*po
 func (f *fleet) getView() *fleetView {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	now := time.Now()
+	now := f.clock.read()
 	if f.view != nil && now.Sub(f.view.createdAt) < maxViewAge {
 		return f.view
 	}
@@ -173,7 +136,7 @@ func (f *fleet) getView() *fleetView {
 	for id := range f.servers {
 		lastID = max(lastID, id)
 	}
-	view := &fleetView{byID: make([]server, lastID+1), createdAt: now}
+	view := &fleetView{byID: make([]server, lastID+1), createdAt: now.Time}
 	for id := range view.byID {
 		polled := f.servers[video.NodeID(id)]
 		if polled == nil {
@@ -191,9 +154,9 @@ func (f *fleet) getView() *fleetView {
 	if view.isMostlyDown() != f.wasMostlyDown {
 		f.wasMostlyDown, f.changedAt = view.isMostlyDown(), now
 	}
-	view.isSettling = now.Sub(f.changedAt) < settleDelay
+	view.isSettling = !f.changedAt.IsZero() && now.getRunningTimeSince(f.changedAt) < settleDelay
 	for _, server := range view.registered {
-		if server.health == healthDown && !view.isMostlyDown() && !view.isSettling && now.Sub(server.lastAnswerAt) >= f.repairDelay {
+		if server.health == healthDown && !view.isMostlyDown() && !view.isSettling && now.getRunningTimeSince(server.lastAnswerAt) >= f.repairDelay {
 			server.health = healthLost
 		}
 	}
@@ -222,7 +185,7 @@ func (f *fleet) recordPoll(polled *polledServer, revision int64, status *control
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	before = polled.server
-	polled.recordPoll(err)
+	polled.recordPoll(f.clock.read(), err)
 	if err == nil {
 		if !before.isUp() || status.InventoryID != before.status.InventoryID {
 			polled.session++

@@ -29,6 +29,7 @@ type leader struct {
 	// goroutines holds everything that the term starts, so that run can wait for it.
 	goroutines sync.WaitGroup
 
+	clock    *runningClock
 	fleet    *fleet
 	peers    *peerSet
 	playback playbackWindow
@@ -47,10 +48,12 @@ type leader struct {
 }
 
 func newLeader(name string, settings Settings, leadership *catalog.Leadership, client *http.Client, logger *slog.Logger, metrics *metrics) *leader {
+	clock := &runningClock{}
 	l := &leader{
 		name: name, settings: settings, catalog: leadership, client: client, logger: logger, metrics: metrics,
-		fleet:    newFleet(settings.RepairDelay),
-		peers:    &peerSet{byName: map[string]*peer{}},
+		clock:    clock,
+		fleet:    newFleet(settings.RepairDelay, clock),
+		peers:    &peerSet{clock: clock, byName: map[string]*peer{}},
 		planner:  planner.New(settings.Planner, settings.Policy),
 		queue:    newTaskQueue(maxQueuedTasks),
 		findings: &findingSet{byVersion: map[video.Version][]finding{}},
@@ -68,6 +71,7 @@ func newLeader(name string, settings Settings, leadership *catalog.Leadership, c
 func (l *leader) run(ctx context.Context, onReady func()) error {
 	ctx, l.resign = context.WithCancelCause(ctx)
 	defer l.resign(nil)
+	l.goroutines.Go(func() { l.clock.run(ctx) })
 	l.goroutines.Go(func() { l.resign(l.catalog.Maintain(ctx)) })
 	start := sync.OnceFunc(func() {
 		l.fleet.waitForFirstPolls(ctx)

@@ -14,7 +14,6 @@ import (
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/catalog/catalogtest"
-	"github.com/sovira/vodstore/internal/cluster"
 	"github.com/sovira/vodstore/internal/control"
 	"github.com/sovira/vodstore/internal/optimizer"
 	"github.com/sovira/vodstore/internal/video"
@@ -134,45 +133,13 @@ func TestNothingIsRepairedWhileMostNodesLookDown(t *testing.T) {
 	term, _ := c.startLeader()
 	c.setDown(true, 12, 16, 17, 18, 19, 20, 21, 22, 23, 24, 25, 26, 27, 28, 29, 30)
 	c.waitUntil(func(t *assert.CollectT) {
-		require.Greater(t, time.Since(term.fleet.getView().get(12).lastAnswerAt), c.settings.RepairDelay+2*time.Second)
+		require.Greater(t, time.Since(term.fleet.getView().get(12).lastAnswerAt.Time), c.settings.RepairDelay+2*time.Second)
 	})
 	require.Zero(t, c.pullCount.Load())
 	require.Contains(t, term.getStatus().Warnings[0], "16 of 30 storage nodes")
 
 	c.setDown(false, 16, 17)
 	c.waitUntilConverged(0)
-}
-
-func TestOneFailedPollOfEveryNodeChangesNothing(t *testing.T) {
-	observed := newLiveness()
-	for _, err := range []error{nil, errNodeDown, nil, errNodeDown} {
-		observed.recordPoll(err)
-		require.Equal(t, healthUp, observed.health)
-	}
-	observed.recordPoll(errNodeDown)
-	require.Equal(t, healthDown, observed.health)
-}
-
-func TestNothingIsRepairedWhileNodesReturnAfterAPartition(t *testing.T) {
-	placement := &video.Placement{Record: *catalogtest.NewRecord("pilot", 1)}
-	var nodes []cluster.Node
-	for _, home := range placement.Homes {
-		nodes = append(nodes, cluster.Node{Name: fmt.Sprint(home.Node), Role: cluster.RoleStorage, ID: home.Node})
-	}
-	f := newFleet(0)
-	servers := f.setNodes(t.Context(), nodes)
-	for _, polled := range servers {
-		for _, err := range []error{nil, errNodeDown, errNodeDown} {
-			f.recordPoll(polled, 0, &control.StorageStatus{}, err)
-		}
-	}
-	require.True(t, f.getView().isMostlyDown())
-	for _, polled := range servers[:9] {
-		f.recordPoll(polled, 0, &control.StorageStatus{}, nil)
-	}
-	require.Empty(t, assess(placement, f.getView(), nil, nil).replacements)
-	f.changedAt, f.view = f.changedAt.Add(-settleDelay), nil
-	require.Len(t, assess(placement, f.getView(), nil, nil).replacements, 3)
 }
 
 func TestCorruptCopiesAreReplacedInPlaceAndFalseReportsIgnored(t *testing.T) {

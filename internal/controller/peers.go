@@ -38,6 +38,7 @@ type peer struct {
 
 // peerSet tracks the registered gateways and controllers.
 type peerSet struct {
+	clock  *runningClock
 	mutex  sync.Mutex
 	byName map[string]*peer
 }
@@ -54,7 +55,7 @@ func (s *peerSet) setNodes(ctx context.Context, nodes []cluster.Node, leaderName
 		}
 		entry := previous[registration.Name]
 		if entry == nil {
-			entry = &peer{liveness: newLiveness(), pollNow: make(chan struct{}, 1), notify: make(chan struct{}, 1), changes: map[video.Version]uint64{}}
+			entry = &peer{liveness: newLiveness(s.clock.read()), pollNow: make(chan struct{}, 1), notify: make(chan struct{}, 1), changes: map[video.Version]uint64{}}
 			entry.ctx, entry.stop = context.WithCancel(ctx)
 			if registration.Name == leaderName {
 				entry.health = healthUp
@@ -110,7 +111,7 @@ func (s *peerSet) getRegistration(entry *peer) cluster.Node {
 func (s *peerSet) recordPoll(entry *peer, err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	entry.recordPoll(err)
+	entry.recordPoll(s.clock.read(), err)
 }
 
 // pollPeer serves one gateway or standby until it leaves the registry.

@@ -120,7 +120,7 @@ func describeNode(registration cluster.Node, status *control.StorageStatus, obse
 	// The last count remains, so that a sum over the nodes does not drop when one is paused.
 	described.FragmentReads = status.FragmentReads
 	if observed.health != healthUnknown {
-		described.Detail = fmt.Sprintf("no answer for %s: %v", time.Since(observed.lastAnswerAt).Round(time.Second), observed.lastError)
+		described.Detail = fmt.Sprintf("no answer for %s: %v", time.Since(observed.lastAnswerAt.Time).Round(time.Second), observed.lastError)
 	} else if described.State == api.NodeDown {
 		described.State = api.NodeStarting
 	}
