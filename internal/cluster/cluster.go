@@ -39,6 +39,9 @@ type Node struct {
 	Revision int64
 }
 
+// IsLeaving reports whether the node is draining or drained.
+func (n *Node) IsLeaving() bool { return n.Mode == ModeDraining || n.Mode == ModeDrained }
+
 // Injection is an artificial service time that stands in for disks. Channels 0 disables it.
 type Injection struct {
 	Channels          int     `json:"channels"`

@@ -52,7 +52,7 @@ func (p *Planner) proposeExtraCopies() []Proposal {
 
 	usedBytes, budget := p.measureExtraBytes()
 	pendingKinds, pendingCounts := map[video.CopyID]ProposalKind{}, map[ProposalKind]int{}
-	for _, proposal := range p.pending.proposals {
+	for proposal := range p.pending.all {
 		pendingKinds[proposal.Copy.ID] = proposal.Kind
 		pendingCounts[proposal.Kind]++
 	}
@@ -92,19 +92,8 @@ func (p *Planner) proposeExtraCopies() []Proposal {
 		pendingCounts[proposal.Kind]++
 		proposals = append(proposals, proposal)
 	}
-	p.pending.proposals = append(p.pending.proposals, proposals...)
+	p.pending.add(false, proposals...)
 	return proposals
-}
-
-// measureExtraBytes returns the size of the existing, pending and undeleted extra copies, and its limit.
-func (p *Planner) measureExtraBytes() (usedBytes, budget int64) {
-	usedBytes = p.statistics.ExtraBytes + p.pending.countUndeletedBytes(p.now)
-	for _, proposal := range p.pending.proposals {
-		if proposal.Kind == AddExtra {
-			usedBytes += computeCopyBytes(proposal.Placement, proposal.Copy.Range)
-		}
-	}
-	return usedBytes, int64(p.config.ExtraCopyFraction * float64(p.fleet.storedBytes-usedBytes))
 }
 
 // listHotStates returns the videos that have or may soon need extra copies, and starts or stops

@@ -137,8 +137,7 @@ func (f *fleet) computeResidualSeconds() float64 {
 // canStore reports whether a node accepts a new copy of the given size.
 func (f *fleet) canStore(node video.NodeID, bytes int64) bool {
 	server := &f.nodes[node]
-	isLeaving := server.Node.Mode == cluster.ModeDraining || server.Node.Mode == cluster.ModeDrained
-	return server.Up && !isLeaving && server.Status.FreeBytes > 2*bytes
+	return server.Up && !server.Node.IsLeaving() && server.Status.FreeBytes > 2*bytes
 }
 
 func (f *fleet) smoothUtilizations(balance *optimizer.Balance, elapsed float64) {

@@ -1,14 +1,31 @@
 package planner
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/sovira/vodstore/internal/optimizer"
 	"github.com/sovira/vodstore/internal/video"
 )
 
-// listFlows returns the committed load plus readWeight times the read rate. Videos whose placements
-// are not loaded yet are accounted for by scaling up the videos without positions.
+const (
+	// maxBalancedFlows is the size to which flows are thinned before balancing.
+	maxBalancedFlows = 20_000
+	// balanceBudget limits the flows visited by one balance, and so a step's CPU time.
+	balanceBudget    = 80_000
+	maxBalancePasses = 30
+)
+
+func (p *Planner) computeBalance(thinned []optimizer.Flow) *optimizer.Balance {
+	return optimizer.NewBalance(p.fleet.capacities, thinned, countBalancePasses(thinned))
+}
+
+func countBalancePasses(flows []optimizer.Flow) int {
+	return min(balanceBudget/max(len(flows), 1), maxBalancePasses)
+}
+
+// listFlows returns the committed load plus readWeight times the read rate, ordered by Owner. Videos
+// whose placements are not loaded yet are accounted for by scaling up the videos without positions.
 func (p *Planner) listFlows(flows []optimizer.Flow, readWeight float64) []optimizer.Flow {
 	var unplacedRate, coldRate float64
 	for index, state := range p.videos.states {
@@ -78,6 +95,16 @@ func appendFlows(flows []optimizer.Flow, placement *video.Placement, positions [
 		flows = append(flows, flow)
 	}
 	return flows
+}
+
+// addExtraToFlows adds a copy of all objects to those flows of one video that do not have it yet.
+func addExtraToFlows(flows []optimizer.Flow, owner int, extra video.Copy) {
+	first, _ := slices.BinarySearchFunc(flows, owner, func(flow optimizer.Flow, owner int) int { return cmp.Compare(flow.Owner, owner) })
+	for index := first; index < len(flows) && flows[index].Owner == owner; index++ {
+		if flow := &flows[index]; !slices.Contains(flow.Extras, extra) {
+			flow.Extras = append(flow.Extras, extra)
+		}
+	}
 }
 
 func sum(values []float64) (total float64) {

@@ -37,9 +37,8 @@ type moveSearch struct {
 // order of gain per byte. The gain is the decrease of sum(load^2/capacity).
 func (p *Planner) proposeMoves(balance *optimizer.Balance) []Proposal {
 	search := moveSearch{Planner: p, balance: balance, utilizations: make([]float64, len(p.fleet.nodes))}
-	slots, busyTargets, busyVideos := max(p.fleet.upCount/serversPerMove, 1), map[video.NodeID]bool{}, map[video.Version]bool{}
-	for _, proposal := range p.pending.proposals {
-		busyVideos[proposal.Placement.Version] = true
+	slots, busyTargets := max(p.fleet.upCount/serversPerMove, 1), map[video.NodeID]bool{}
+	for proposal := range p.pending.all {
 		if proposal.Kind == MoveHome {
 			busyTargets[proposal.Copy.Node] = true
 			slots--
@@ -60,7 +59,7 @@ func (p *Planner) proposeMoves(balance *optimizer.Balance) []Proposal {
 			break
 		}
 		state := p.videos.states[balance.Flows[flowIndex].Owner]
-		if busyVideos[state.reference.Version] {
+		if len(p.pending.byVersion[state.reference.Version]) > 0 {
 			continue
 		}
 		target, found := search.findMove(flowIndex, state)
@@ -74,7 +73,7 @@ func (p *Planner) proposeMoves(balance *optimizer.Balance) []Proposal {
 		slots--
 		proposals = append(proposals, Proposal{Kind: MoveHome, Placement: state.placement, Copy: target, Urgent: p.policy.Feedback})
 	}
-	p.pending.proposals = append(p.pending.proposals, proposals...)
+	p.pending.add(false, proposals...)
 	return proposals
 }
 

@@ -13,20 +13,6 @@ import (
 	"github.com/sovira/vodstore/internal/video"
 )
 
-const (
-	// pricedUtilization is the least peak utilization for which prices are computed. Prices for a
-	// lighter load would send all reads to the fastest servers and leave no margin for drift.
-	pricedUtilization = 0.85
-	// burstMargin is the read rate over the committed rate from which prices account for the excess.
-	burstMargin = 1.1
-	// priceBudget and balanceBudget limit the flows visited by one solve, and so a step's CPU time.
-	priceBudget        = 900_000
-	balanceBudget      = 80_000
-	maxPriceIterations = 20
-	// maxBalancedFlows is the size to which flows are thinned before balancing.
-	maxBalancedFlows = 20_000
-)
-
 // Planner holds the state between steps. It is safe for concurrent use.
 type Planner struct {
 	config Config
@@ -38,7 +24,7 @@ type Planner struct {
 	fleet       fleet
 	videos      videoTable
 	solver      optimizer.PriceSolver
-	flows       []optimizer.Flow // reused between steps
+	flows       []optimizer.Flow // the committed load; reused between steps
 	plan        *control.Plan
 	weights     []float64 // of the servers, under plan
 	pending     pendingProposals
@@ -51,9 +37,10 @@ type Planner struct {
 func New(config Config, policy policy.Policy) *Planner {
 	return &Planner{
 		config: config, policy: policy, random: rand.New(rand.NewPCG(1, 1)),
-		videos: videoTable{byVersion: map[video.Version]*videoState{}, lastReports: map[uint64]receivedReport{}},
-		solver: optimizer.PriceSolver{TailWeight: config.TailWeight},
-		plan:   &control.Plan{},
+		videos:  videoTable{byVersion: map[video.Version]*videoState{}, lastReports: map[uint64]receivedReport{}},
+		solver:  optimizer.PriceSolver{TailWeight: config.TailWeight},
+		plan:    &control.Plan{},
+		pending: pendingProposals{byVersion: map[video.Version][]pendingProposal{}, failedAt: map[video.NodeID]time.Time{}},
 	}
 }
 
@@ -70,14 +57,9 @@ func (p *Planner) Step(input Input) Output {
 	p.videos.update(input, elapsed)
 
 	var output Output
-	balance := p.balanceFlows()
-	for range maxReliefsPerStep {
-		relief, found := p.proposeRelief(balance)
-		if !found {
-			break
-		}
-		output.Proposals, balance = append(output.Proposals, relief), p.balanceFlows()
-	}
+	p.flows = p.listFlows(p.flows[:0], 0)
+	balance := p.computeBalance(optimizer.ThinFlows(p.flows, maxBalancedFlows))
+	output.Proposals, balance = p.proposeReliefs(balance)
 	p.fleet.smoothUtilizations(balance, elapsed)
 	p.plan = &control.Plan{
 		Servers:      p.planServers(balance),
@@ -95,47 +77,6 @@ func (p *Planner) Step(input Input) Output {
 		output.Proposals = append(output.Proposals, p.proposeMoves(balance)...)
 	}
 	return output
-}
-
-// balanceFlows lists the committed load in p.flows, and returns its balance.
-func (p *Planner) balanceFlows() *optimizer.Balance {
-	p.flows = p.listFlows(p.flows[:0], 0)
-	thinned := optimizer.ThinFlows(p.flows, maxBalancedFlows)
-	return optimizer.NewBalance(p.fleet.capacities, thinned, countBalancePasses(thinned))
-}
-
-func countBalancePasses(flows []optimizer.Flow) int {
-	return min(balanceBudget/max(len(flows), 1), 30)
-}
-
-func (p *Planner) planServers(balance *optimizer.Balance) []control.ServerPlan {
-	flows, peakUtilization := p.flows, balance.GetPeakUtilization()
-	if excess := p.videos.readRate - burstMargin*sum(balance.Loads)/video.DataFragments; excess > 0 {
-		// Admission may ignore reads that fill buffers, but the prices must spread them too.
-		flows = p.listFlows(nil, excess/p.videos.readRate)
-		thinned := optimizer.ThinFlows(flows, maxBalancedFlows)
-		peakUtilization = optimizer.NewBalance(p.fleet.capacities, thinned, countBalancePasses(thinned)).GetPeakUtilization()
-	}
-	prices := optimizer.ComputeProportionalPrices(p.fleet.servers)
-	if p.policy.Prices {
-		priced, scale := flows, 1.0
-		if peakUtilization == 0 {
-			priced = nil
-		} else if peakUtilization < pricedUtilization {
-			scale = pricedUtilization / peakUtilization
-		}
-		prices = p.solver.Solve(p.fleet.servers, priced, scale, min(max(priceBudget/max(len(flows), 1), 2), maxPriceIterations))
-	}
-	p.weights = optimizer.ComputeWeights(p.fleet.servers, prices)
-	loads := optimizer.ComputeLoads(flows, p.weights)
-	uploadWeights := p.fleet.computeUploadWeights(p.policy.Placement)
-	plans := make([]control.ServerPlan, len(p.fleet.servers))
-	for node, server := range p.fleet.servers {
-		plans[node] = control.ServerPlan{
-			Up: server.Up, Service: server.Service, Price: prices[node], Load: loads[node], UploadWeight: uploadWeights[node],
-		}
-	}
-	return plans
 }
 
 // SetPlacement supplies a placement: one listed in Output.Missing, one that any move, repair or

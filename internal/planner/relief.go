@@ -42,31 +42,61 @@ func (p *Planner) getExpectedPlacement(placement *video.Placement) *video.Placem
 	if p.fleet.downCount == 0 {
 		return placement
 	}
-	for _, proposal := range p.pending.reliefs {
-		if proposal.Placement.Version == placement.Version && !slices.Contains(placement.Extras, proposal.Copy) {
+	for _, proposal := range p.pending.byVersion[placement.Version] {
+		if proposal.isRelief && !slices.Contains(placement.Extras, proposal.Copy) {
 			placement = proposal.Apply(placement)
 		}
 	}
 	return placement
 }
 
-// proposeRelief returns the relief copy with the highest gain per block, if any is justified.
-func (p *Planner) proposeRelief(balance *optimizer.Balance) (best Proposal, found bool) {
-	if !p.policy.ExtraCopies || p.fleet.downCount == 0 || len(p.pending.reliefs) >= maxPendingExtras {
-		return best, false
+// proposeReliefs returns new relief copies, and the balance that includes them.
+func (p *Planner) proposeReliefs(balance *optimizer.Balance) ([]Proposal, *optimizer.Balance) {
+	if !p.policy.ExtraCopies || p.fleet.downCount == 0 {
+		return nil, balance
 	}
-	pendingBlocks := make([]float64, len(balance.Loads)) // by source
-	for _, pending := range p.pending.reliefs {
-		pendingBlocks[pending.Placement.Homes[pending.Copy.Fragment].Node] += float64(pending.Copy.Range.Count)
+	pendingCount, pendingBlocks := 0, make([]float64, len(balance.Loads))
+	countPending := func(relief Proposal) {
+		pendingCount++
+		pendingBlocks[relief.Placement.Homes[relief.Copy.Fragment].Node] += float64(relief.Copy.Range.Count)
 	}
+	for proposal := range p.pending.all {
+		if proposal.isRelief {
+			countPending(proposal.Proposal)
+		}
+	}
+	var reliefs []Proposal
+	for len(reliefs) < maxReliefsPerStep && pendingCount < maxPendingExtras {
+		relief, owner := p.findRelief(balance, pendingBlocks)
+		if owner < 0 {
+			break
+		}
+		reliefs = append(reliefs, relief)
+		p.pending.add(true, relief)
+		countPending(relief)
+		// A copy of all objects changes no flow's range or rate, so the flows need no new listing.
+		addExtraToFlows(p.flows, owner, relief.Copy)
+		addExtraToFlows(balance.Flows, owner, relief.Copy)
+		balance = p.computeBalance(balance.Flows)
+	}
+	return reliefs, balance
+}
+
+// findRelief returns the relief copy with the highest gain per block, and its video's Flow.Owner.
+// owner is -1 if none is justified. pendingBlocks is what relief copies read from each source.
+func (p *Planner) findRelief(balance *optimizer.Balance, pendingBlocks []float64) (best Proposal, owner int) {
+	owner = -1
 	usedBytes, budget := p.measureExtraBytes()
 	threshold := min(max(sum(balance.Loads)/p.fleet.totalCapacity+reliefGap/2, minReliefUtilization), maxReliefUtilization)
 	var bestGain float64
 	for index, level := range balance.Levels {
+		if level <= threshold {
+			continue
+		}
 		flow := &balance.Flows[index]
 		state := p.videos.states[flow.Owner]
 		placement, blockCount := state.placement, float64(state.placement.ObjectCount)
-		if level <= threshold || blockCount == 0 || min(flow.Rate, state.readRate) < max(minimumReliefRate, blockCount/reliefPaybackSeconds) ||
+		if blockCount == 0 || min(flow.Rate, state.readRate) < max(minimumReliefRate, blockCount/reliefPaybackSeconds) ||
 			p.fleet.countDownHomes(placement) == 0 || float64(usedBytes+placement.FragmentBytes) > liveFraction*float64(budget) {
 			continue
 		}
@@ -86,17 +116,14 @@ func (p *Planner) proposeRelief(balance *optimizer.Balance) (best Proposal, foun
 			// Among equal gains, the source with the most time to spare is preferred.
 			gain := shiftedRate * (level - threshold) / blockCount * (1 + 1e-6*allowedBlocks)
 			if shiftedRate*reliefPaybackSeconds >= blockCount && gain > bestGain {
-				bestGain, found = gain, true
+				bestGain, owner = gain, flow.Owner
 				best = Proposal{Kind: AddExtra, Placement: placement, Urgent: true, Copy: video.Copy{
 					Node: target, Fragment: uint8(fragment), ID: video.NewCopyID(), Range: getReliefRange(placement),
 				}}
 			}
 		}
 	}
-	if found {
-		p.pending.proposals, p.pending.reliefs = append(p.pending.proposals, best), append(p.pending.reliefs, best)
-	}
-	return best, found
+	return best, owner
 }
 
 // findReliefTarget returns the server without a copy of the video that can take the most reads per

@@ -43,7 +43,7 @@ func (p *Planner) DescribeVideo(placement *video.Placement) VideoReport {
 			entry.Probability /= entry.RangeShare
 		}
 		if server.Up {
-			entry.Price, entry.Utilization = server.Price, server.Load/server.Service.Rate()
+			entry.Utilization = server.Load / server.Service.Rate()
 		}
 	}
 	var sources []model.Source
@@ -64,10 +64,7 @@ func (p *Planner) GetStatistics() Statistics {
 }
 
 func (p *Planner) computeStatistics(balance *optimizer.Balance) Statistics {
-	statistics := Statistics{
-		ActiveVideos: len(p.videos.states), ReadRate: video.DataFragments * p.videos.readRate, Capacity: p.fleet.totalCapacity,
-		PeakUtilization: balance.GetPeakUtilization(),
-	}
+	statistics := Statistics{ActiveVideos: len(p.videos.states), PeakUtilization: balance.GetPeakUtilization()}
 	for _, state := range p.videos.states {
 		if state.placement == nil {
 			continue

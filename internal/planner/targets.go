@@ -36,7 +36,7 @@ func (p *Planner) newTargetChooser(copies []extraCopy) *targetChooser {
 			chooser.addCopy(extra.state, extra.copy)
 		}
 	}
-	for _, proposal := range p.pending.proposals {
+	for proposal := range p.pending.all {
 		if proposal.Kind == AddExtra {
 			chooser.addPull(proposal.Placement.Version, proposal.Copy)
 		}

@@ -110,15 +110,13 @@ type CopyReport struct {
 	Copy        video.Copy
 	Probability float64
 	// RangeShare is the fraction of the video's reads that are in the copy's range.
-	RangeShare         float64
-	Price, Utilization float64
+	RangeShare  float64
+	Utilization float64
 }
 
 // Statistics summarize the last step.
 type Statistics struct {
 	ActiveVideos int
-	// ReadRate and Capacity are fragment reads per second on the servers that are up.
-	ReadRate, Capacity float64
 	// PeakUtilization is the highest utilization of a server under the best possible scheduling.
 	PeakUtilization float64
 	// AdmissionUsage is the load over the load at which starts begin to be refused.

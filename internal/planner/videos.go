@@ -54,6 +54,22 @@ type videoState struct {
 	history   *videoHistory // nil until the first proposal
 }
 
+// videoHistory is the state that keeps a video's placement from oscillating.
+type videoHistory struct {
+	movedAt [video.TotalFragments]time.Time
+	// vacated lists the servers that fragments were last moved from.
+	vacated [video.TotalFragments]video.NodeID
+	// neededAt is the last time at which each extra copy was needed.
+	neededAt map[video.CopyID]time.Time
+}
+
+func (s *videoState) getHistory() *videoHistory {
+	if s.history == nil {
+		s.history = &videoHistory{}
+	}
+	return s.history
+}
+
 type receivedReport struct {
 	control.Demand
 	receivedAt time.Time
