@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/sovira/vodstore/api"
-	"github.com/sovira/vodstore/internal/optimizer"
 	"github.com/sovira/vodstore/internal/video"
 )
 
@@ -44,11 +43,11 @@ func assess(placement *video.Placement, view *fleetView, known verdicts, strays 
 	for _, home := range placement.Homes {
 		server, next := view.get(home.Node), replacement{home.Fragment, purposeRepair}
 		switch {
-		case isReadable(home) && server.isLeaving():
+		case isReadable(home) && server.IsLeaving():
 			next.purpose = purposeDrain
 		case isReadable(home):
 			continue
-		case server.health == healthDown && !server.isLeaving() && (result.missingCount < endangeredMissingCount || view.isSettling):
+		case server.health == healthDown && !server.IsLeaving() && (result.missingCount < endangeredMissingCount || view.isSettling):
 			continue
 		}
 		hasStray := slices.ContainsFunc(strays, func(stray video.Copy) bool { return stray.Fragment == home.Fragment && isReadable(stray) })
@@ -59,7 +58,7 @@ func assess(placement *video.Placement, view *fleetView, known verdicts, strays 
 	for _, extra := range placement.Extras {
 		server := view.get(extra.Node)
 		// While a version is unreadable, an extra copy may hold the only instance of some blocks.
-		if (server.health == healthLost || server.isLeaving() || known.isBad(extra)) && result.missingCount <= video.ParityFragments {
+		if (server.health == healthLost || server.IsLeaving() || known.isBad(extra)) && result.missingCount <= video.ParityFragments {
 			result.retiredExtras = append(result.retiredExtras, extra)
 		}
 	}
@@ -85,48 +84,4 @@ func isSameFile(a, b video.Copy) bool {
 
 func containsCopy(copies []video.Copy, target video.Copy) bool {
 	return slices.ContainsFunc(copies, func(other video.Copy) bool { return isSameFile(other, target) })
-}
-
-// findZoneExcess returns the index of a home in a zone that has more than MaxPerZone, or -1.
-func findZoneExcess(homes *[video.TotalFragments]video.Copy, view *fleetView) int {
-	var zones [video.TotalFragments]string
-	for index, home := range homes {
-		zones[index] = view.get(home.Node).Zone
-		earlierCount := 0
-		for _, zone := range zones[:index] {
-			if zone != "" && zone == zones[index] {
-				earlierCount++
-			}
-		}
-		if earlierCount >= optimizer.MaxPerZone {
-			return index
-		}
-	}
-	return -1
-}
-
-// fitsZone reports whether the home of target's fragment can move to target's node under the zone rule.
-func fitsZone(homes *[video.TotalFragments]video.Copy, target video.Copy, view *fleetView) bool {
-	zone, count := view.get(target.Node).Zone, 0
-	for _, home := range homes {
-		if home.Fragment != target.Fragment && view.get(home.Node).Zone == zone {
-			count++
-		}
-	}
-	return zone == "" || count < optimizer.MaxPerZone
-}
-
-// countPlaceable returns how many nodes can store byteCount bytes, and how many fragments of one
-// version they can take under the zone rule.
-func countPlaceable(view *fleetView, byteCount int64) (nodeCount, fragmentCount int) {
-	zoneCounts := map[string]int{}
-	for _, server := range view.registered {
-		if server.canStore(byteCount) {
-			nodeCount++
-			if zoneCounts[server.Zone]++; server.Zone == "" || zoneCounts[server.Zone] <= optimizer.MaxPerZone {
-				fragmentCount++
-			}
-		}
-	}
-	return nodeCount, fragmentCount
 }

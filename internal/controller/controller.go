@@ -10,7 +10,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -141,22 +140,6 @@ func (p *process) runTerms(ctx context.Context) error {
 		cancel()
 		wait.Sleep(ctx, handoverDelay)
 	}
-}
-
-func (p *process) serveProbe(ctx context.Context, request *control.ProbeRequest) (*control.ProbeResult, error) {
-	ctx, cancel := context.WithTimeout(ctx, pollTimeout/2)
-	defer cancel()
-	var reachableCount atomic.Int32
-	var group sync.WaitGroup
-	for _, address := range request.Addresses[:min(len(request.Addresses), probeCount)] {
-		group.Go(func() {
-			if _, err := control.PollStorage.Call(ctx, p.Client, address, &control.StoragePoll{}); err == nil {
-				reachableCount.Add(1)
-			}
-		})
-	}
-	group.Wait()
-	return &control.ProbeResult{ReachableCount: int(reachableCount.Load())}, nil
 }
 
 // signal sends on a channel of capacity 1 unless a signal is already waiting.

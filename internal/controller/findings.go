@@ -1,13 +1,11 @@
 package controller
 
 import (
-	"context"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/sovira/vodstore/api"
-	"github.com/sovira/vodstore/internal/control"
 	"github.com/sovira/vodstore/internal/video"
 )
 
@@ -16,7 +14,6 @@ const (
 	// A verdict is remembered, so that repeated reports do not cause repeated verifications.
 	badRetention    = 10 * time.Minute
 	intactRetention = 10 * time.Second
-	presenceTimeout = 30 * time.Second
 )
 
 // verdicts holds the known states of one version's copies. Its keys have no range.
@@ -111,51 +108,4 @@ func (s *findingSet) removeExpired(view *fleetView) {
 	for version := range s.byVersion {
 		s.removeLocked(version, func(candidate finding) bool { return !candidate.isValid(view) })
 	}
-}
-
-// reportDamaged queues the repair of the copies that a node has itself found to be bad.
-func (l *leader) reportDamaged(server *server) {
-	for _, damaged := range server.status.Damaged {
-		key := damaged.Key
-		if !l.findings.record(key.Version, video.Copy{Node: server.ID, Fragment: key.Fragment, ID: key.ID}, api.CopyCorrupt, server.session) {
-			continue
-		}
-		l.logger.Warn("damaged copy", "storage_node", server.Name, "video_id", damaged.VideoID, "copy", key.String())
-		if video.ValidateID(damaged.VideoID) == nil {
-			l.queue.push(&task{reference: video.Reference{ID: damaged.VideoID, Version: key.Version}, priority: priorityRepair, copyCount: 1})
-		} else {
-			l.surveyRequested.Store(true) // Only a scan can map a version to its video ID.
-		}
-	}
-}
-
-// reportSuspect queues the verification of a copy that a reader could not use.
-func (l *leader) reportSuspect(reference video.Reference, suspect video.Copy) {
-	if l.findings.getVerdicts(reference.Version, l.fleet.getView()).get(suspect) == "" {
-		l.queue.push(&task{reference: reference, priority: priorityRepair, suspects: []video.Copy{suspect}})
-	}
-}
-
-// verifyCopy asks the copy's node to check it, and remembers the verdict.
-func (l *leader) verifyCopy(ctx context.Context, placement *video.Placement, target video.Copy, presenceOnly bool) (api.CopyState, string) {
-	timeout := presenceTimeout
-	if !presenceOnly {
-		timeout = getTransferTimeout(placement.ObjectCount)
-	}
-	session := l.fleet.getView().get(target.Node).session
-	result, err := callStorage(ctx, l, target.Node, timeout, control.VerifyCopy,
-		&control.VerifyRequest{Key: target.Key(placement.Version), PresenceOnly: presenceOnly})
-	if err != nil {
-		return api.CopyUnreachable, err.Error()
-	}
-	state := api.CopyHealthy
-	if result.Missing {
-		state = api.CopyMissing
-	} else if result.Problem != "" {
-		state = api.CopyCorrupt
-	}
-	if state != api.CopyHealthy || !presenceOnly {
-		l.findings.record(placement.Version, target, state, session)
-	}
-	return state, result.Problem
 }

@@ -38,9 +38,6 @@ type server struct {
 
 func (s *server) isUp() bool        { return s.health == healthUp }
 func (s *server) isAvailable() bool { return s.health >= healthUnknown }
-func (s *server) isLeaving() bool {
-	return s.Mode == cluster.ModeDraining || s.Mode == cluster.ModeDrained
-}
 
 func (s *server) canStore(byteCount int64) bool {
 	return s.isUp() && s.Mode == cluster.ModeActive && s.status.FreeBytes > byteCount

@@ -18,17 +18,12 @@ import (
 
 const (
 	collectInterval     = time.Second
-	expiryInterval      = 5 * time.Second
-	tombstoneInterval   = time.Hour
 	retirementBatchSize = 2000
 	keysPerDeletion     = 1000
 	deletionTimeout     = 30 * time.Second
 	// deletionRetryLimit is how long a deletion is retried on a node that is up. Afterwards, as on
 	// a node that is down, the file is left to the node's next audit.
 	deletionRetryLimit = time.Minute
-	concurrentCalls    = 32
-	// scanCostFactor keeps a repeated scan from taking more than a tenth of the time.
-	scanCostFactor = 10
 )
 
 // garbageState is the collectors' progress.
@@ -153,50 +148,4 @@ func (l *leader) deleteCopies(ctx context.Context, keys map[video.NodeID][]video
 	}
 	group.Wait()
 	return hasFailed
-}
-
-// runExpiry ends the shard's overdue uploads, replaced versions and tombstones.
-func (l *leader) runExpiry(ctx context.Context, shardIndex int) {
-	var nextTombstoneScan time.Time
-	for ctx.Err() == nil {
-		now := time.Now()
-		includesTombstones := now.After(nextTombstoneScan)
-		err := l.expire(ctx, shardIndex, now, includesTombstones)
-		l.logFailure(ctx, "expiry", err)
-		if err != nil {
-			wait.Sleep(ctx, expiryInterval)
-			continue
-		}
-		if includesTombstones {
-			nextTombstoneScan = now.Add(tombstoneInterval)
-		}
-		wait.Sleep(ctx, max(expiryInterval, time.Since(now)*scanCostFactor))
-	}
-}
-
-func (l *leader) expire(ctx context.Context, shardIndex int, now time.Time, includesTombstones bool) error {
-	var updates errgroup.Group
-	updates.SetLimit(concurrentCalls)
-	uploadsErr := l.catalog.ScanUploads(ctx, shardIndex, func(reference video.Reference, intent catalog.UploadIntent) error {
-		if intent.Deadline.Before(now) {
-			updates.Go(func() error { return l.catalog.ExpireUpload(ctx, reference, now) })
-		}
-		return nil
-	})
-	replacedErr := l.catalog.ScanReplaced(ctx, shardIndex, func(record *video.Record) error {
-		if reference := record.Reference(); record.ExpiresAt.Before(now) {
-			updates.Go(func() error { return l.catalog.RetireVersion(ctx, reference) })
-		}
-		return nil
-	})
-	var tombstonesErr error
-	if includesTombstones {
-		tombstonesErr = l.catalog.ScanTombstones(ctx, shardIndex, func(version video.Version, collectedAt time.Time) error {
-			if now.Sub(collectedAt) > l.settings.TombstoneRetention {
-				updates.Go(func() error { return l.catalog.RemoveTombstone(ctx, shardIndex, version) })
-			}
-			return nil
-		})
-	}
-	return errors.Join(uploadsErr, replacedErr, tombstonesErr, updates.Wait())
 }

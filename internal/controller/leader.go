@@ -2,7 +2,6 @@ package controller
 
 import (
 	"context"
-	"errors"
 	"log/slog"
 	"net/http"
 	"sync"
@@ -13,9 +12,6 @@ import (
 	"github.com/sovira/vodstore/internal/planner"
 	"github.com/sovira/vodstore/internal/video"
 )
-
-// errIsolated ends the term of a leader that reaches fewer storage nodes than a standby does.
-var errIsolated = errors.New("most storage nodes answer a standby controller but not this one")
 
 // leader is the state of one term.
 type leader struct {
@@ -89,7 +85,11 @@ func (l *leader) run(ctx context.Context, onReady func()) error {
 			l.goroutines.Go(func() { l.pollStorage(added) })
 		}
 		for _, added := range l.peers.setNodes(ctx, nodes, l.name) {
-			l.goroutines.Go(func() { l.pollPeer(added) })
+			poll := l.pollGateway
+			if added.Role == cluster.RoleController {
+				poll = l.pollStandby
+			}
+			l.goroutines.Go(func() { poll(added) })
 		}
 		start()
 	})

@@ -338,3 +338,15 @@ func TestAuditOverItsKeyBudgetNarrowsToTheDifferingBuckets(t *testing.T) {
 	runAudit()
 	require.Equal(t, []video.Copy{records[7].Homes[2]}, s.queue.pop(func(priority) bool { return true }).absent)
 }
+
+// Files of deleted versions are kept while deletion is suspended, and only an audit finds them again.
+func TestAuditThatResumesDeletionIsFollowedByAnother(t *testing.T) {
+	t.Parallel()
+	c := startFakeCluster(t, 12, 1)
+	s := &surveyor{leader: c.newIdleLeader(), audits: map[video.NodeID]*auditState{}}
+	s.garbage.shards[0].isSuspended.Store(true)
+	for _, expected := range []bool{true, false} {
+		require.NoError(t, s.runSurvey(t.Context(), s.fleet.getView(), nil))
+		require.Equal(t, expected, s.isAuditDue())
+	}
+}

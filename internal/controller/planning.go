@@ -2,7 +2,6 @@ package controller
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -19,9 +18,6 @@ const (
 	// reportWait is how long a step waits for the gateways. Later reports count in the next step.
 	reportWait        = 100 * time.Millisecond
 	maxPendingReports = 10_000
-	// A premiere is resolved until premiereTail after its ramp, and removed after premiereRetention.
-	premiereTail      = 6 * time.Hour
-	premiereRetention = 7 * 24 * time.Hour
 )
 
 // planningState connects the planner's loop with the goroutines that feed it.
@@ -110,79 +106,4 @@ func (l *leader) applyProposal(ctx context.Context, proposal planner.Proposal) e
 	}
 	job.purpose, job.placement = purposeOptimizer, current
 	return l.mover.createCopy(ctx, job)
-}
-
-// loadVersion reads a placement and passes the outcome on to the planner.
-func (l *leader) loadVersion(ctx context.Context, reference video.Reference) (*video.Placement, error) {
-	placement, err := l.catalog.GetVersion(ctx, reference)
-	if err == nil {
-		l.planner.SetPlacement(placement)
-	} else if errors.Is(err, catalog.ErrNotFound) {
-		l.planner.Forget(reference.Version)
-	}
-	return placement, err
-}
-
-func (l *leader) runPlacementLoader(ctx context.Context) {
-	for ctx.Err() == nil {
-		select {
-		case <-ctx.Done():
-		case references := <-l.planning.missing:
-			l.loadPlacements(ctx, references)
-		}
-	}
-}
-
-// loadPlacements gives placements to the planner, reading all shards concurrently.
-func (l *leader) loadPlacements(ctx context.Context, references []video.Reference) {
-	byShard := map[int][]video.Reference{}
-	for _, reference := range references {
-		shardIndex := l.catalog.GetShardIndex(reference.ID)
-		byShard[shardIndex] = append(byShard[shardIndex], reference)
-	}
-	var group sync.WaitGroup
-	for shardIndex, references := range byShard {
-		group.Go(func() {
-			placements, err := l.catalog.GetVersions(ctx, shardIndex, references)
-			l.logFailure(ctx, "loading placements", err)
-			for index, placement := range placements {
-				if placement == nil {
-					l.planner.Forget(references[index].Version)
-				} else {
-					l.planner.SetPlacement(placement)
-				}
-			}
-		})
-	}
-	group.Wait()
-}
-
-func (l *leader) runPremiereLoader(ctx context.Context) {
-	wait.Repeat(ctx, pollInterval, func() { l.logFailure(ctx, "loading premieres", l.loadPremieres(ctx)) })
-}
-
-func (l *leader) loadPremieres(ctx context.Context) error {
-	announced, err := l.catalog.ListPremieres(ctx)
-	if err != nil {
-		return err
-	}
-	var resolved []planner.Premiere
-	for _, premiere := range announced {
-		switch age := time.Since(premiere.StartsAt.Add(premiere.Ramp)); {
-		case age > premiereRetention:
-			err = l.catalog.DeletePremiere(ctx, premiere.VideoID)
-		case age < premiereTail:
-			var placement *video.Placement
-			if placement, err = l.catalog.GetVideo(ctx, premiere.VideoID); err == nil {
-				resolved = append(resolved, planner.Premiere{Premiere: premiere, Version: placement.Version})
-			}
-		}
-		if err != nil && !errors.Is(err, catalog.ErrNotFound) {
-			return err
-		}
-	}
-	l.planning.mutex.Lock()
-	defer l.planning.mutex.Unlock()
-	l.planning.premieres = resolved
-	return nil
 }

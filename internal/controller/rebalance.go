@@ -18,8 +18,8 @@ const (
 	minShareCopies = 32
 	// samplingMargin makes one scan likely to find enough movable copies.
 	samplingMargin = 1.5
-	// settleTime lets the nodes' reports catch up with finished moves and their deletions.
-	settleTime = 5 * time.Second
+	// reportDelay lets the nodes' reports catch up with finished moves and their deletions.
+	reportDelay = 5 * time.Second
 	// retryInterval follows a survey that found nothing to move.
 	retryInterval = 10 * time.Minute
 )
@@ -44,12 +44,12 @@ type rebalancer struct {
 // slow nodes little on purpose.
 func (s *rebalanceState) plan(l *leader, view *fleetView) *rebalancer {
 	if l.queue.getLength() > 0 {
-		s.notBefore = time.Now().Add(l.settings.MoveGrace + settleTime)
+		s.notBefore = time.Now().Add(l.settings.MoveGrace + reportDelay)
 	}
 	if !l.settings.Rebalance || time.Now().Before(s.notBefore) || view.isMostlyDown() {
 		return nil
 	}
-	servers := slices.DeleteFunc(slices.Clone(view.registered), func(server *server) bool { return !server.isUp() || server.isLeaving() })
+	servers := slices.DeleteFunc(slices.Clone(view.registered), func(server *server) bool { return !server.isUp() || server.IsLeaving() })
 	var storedBytes, spaceBytes, copyCount, uploadWeight float64
 	for _, server := range servers {
 		storedBytes += float64(server.status.StoredBytes)
@@ -86,7 +86,7 @@ func (s *rebalanceState) finishSurvey(finished *rebalancer, grace time.Duration)
 	if finished == nil {
 		return
 	}
-	if s.notBefore = time.Now().Add(grace + settleTime); finished.moveCount == 0 {
+	if s.notBefore = time.Now().Add(grace + reportDelay); finished.moveCount == 0 {
 		s.notBefore = time.Now().Add(retryInterval)
 	}
 }

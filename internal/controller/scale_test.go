@@ -33,12 +33,13 @@ const (
 	scaleActiveCount  = 300_000
 )
 
-// fakeGateway reports one viewer for each of its videos, and records when plans arrive.
+// fakeGateway reports one viewer for each of its videos, and its hotVideos. It records when plans arrive.
 type fakeGateway struct {
 	id         uint64
 	videos     []video.Reference
 	mutex      sync.Mutex
 	pollCount  int
+	hotVideos  []control.VideoDemand
 	lastPlanAt time.Time
 	longestGap time.Duration
 }
@@ -65,6 +66,8 @@ func (g *fakeGateway) report(ctx context.Context, poll *control.GatewayPoll) (*c
 		}
 		report.Demand.Videos = append(report.Demand.Videos, demand)
 	}
+	report.Demand.Videos = append(report.Demand.Videos, g.hotVideos...)
+	report.Demand.Viewers.AddRead(26, 300)
 	return report, err
 }
 
@@ -98,77 +101,147 @@ func (c *fakeCluster) loadCatalog(videoCount int) []video.Reference {
 	return references
 }
 
-// BenchmarkControlPlane runs two controller processes against simulated storage nodes and gateways.
-// Run it with -benchtime 1x.
-func BenchmarkControlPlane(b *testing.B) {
-	c := startFakeCluster(b, scaleNodeCount, 4)
-	references := c.loadCatalog(*catalogSize)
-	var gateways []*fakeGateway
-	for videos := range slices.Chunk(references[:scaleActiveCount], scaleActiveCount/scaleGatewayCount+1) {
+// controlPlane is two controller processes with simulated storage nodes and gateways.
+type controlPlane struct {
+	*fakeCluster
+	b          *testing.B
+	references []video.Reference
+	gateways   []*fakeGateway
+	client     *http.Client
+	firstPort  int
+	leader     procfs.Proc
+}
+
+// startControlPlane returns when controller 0 leads, has audited all nodes and knows the active placements.
+func startControlPlane(b *testing.B) *controlPlane {
+	c := &controlPlane{fakeCluster: startFakeCluster(b, scaleNodeCount, 4), b: b, firstPort: testcluster.ReservePorts(b)}
+	c.references, c.client = c.loadCatalog(*catalogSize), control.NewHTTPClient(c.credentials.NewTLSConfig())
+	for videos := range slices.Chunk(c.references[:scaleActiveCount], scaleActiveCount/scaleGatewayCount+1) {
 		gateway, mux := &fakeGateway{id: rand.Uint64(), videos: videos}, http.NewServeMux()
 		control.PollGateway.Handle(mux, gateway.report)
 		control.NotifyGateway.Handle(mux, gateway.receive)
-		_, _, err := c.catalog.RegisterNode(b.Context(), cluster.Node{Name: fmt.Sprint("gateway-", len(gateways)), Role: cluster.RoleGateway, Address: c.serve(mux)})
-		require.NoError(b, err)
-		gateways = append(gateways, gateway)
+		c.addPeer(fmt.Sprint("gateway-", len(c.gateways)), cluster.RoleGateway, mux)
+		c.gateways = append(c.gateways, gateway)
 	}
-	client, firstPort := control.NewHTTPClient(c.credentials.NewTLSConfig()), testcluster.ReservePorts(b)
-	getAddress := func(index int) string { return fmt.Sprint("127.0.0.1:", firstPort+index) }
-	startController := func(index int) *exec.Cmd {
-		command := exec.Command(testcluster.BuildExecutable(b), "controller", "--name", fmt.Sprint("controller-", index),
-			"--credentials", c.credentials.Directory, "--listen", getAddress(index), "--repair-delay", "0s")
-		require.NoError(b, command.Start())
-		b.Cleanup(func() { _, _ = command.Process.Kill(), command.Wait() })
-		return command
-	}
-	waitForStatus := func(index int, isExpected func(*api.Status) bool) float64 {
-		start := time.Now()
-		require.EventuallyWithT(b, func(t *assert.CollectT) {
-			status, err := control.GetStatus.Call(b.Context(), client, getAddress(index), &control.Empty{})
-			require.NoError(t, err)
-			require.True(t, isExpected(status), "%+v", status)
-		}, 5*time.Minute, 100*time.Millisecond)
-		return time.Since(start).Seconds()
-	}
-	isUp := func(status *api.Status) bool { return status.Storage.UpCount == scaleNodeCount }
-	first := startController(0)
-	waitForStatus(0, isUp)
-	startController(1)
-	process, err := procfs.NewProc(first.Process.Pid)
-	require.NoError(b, err)
-	getCPUSeconds := func() float64 {
-		statistics, err := process.Stat()
-		require.NoError(b, err)
-		return statistics.CPUTime()
-	}
-	time.Sleep(30 * time.Second) // for the first audit and the active placements
+	c.leader = c.startController(0)
+	c.waitForStatus(0, areAllNodesUp)
+	c.startController(1)
+	time.Sleep(30 * time.Second)
+	return c
+}
 
+func areAllNodesUp(status *api.Status) bool { return status.Storage.UpCount == scaleNodeCount }
+
+func (c *controlPlane) getAddress(index int) string {
+	return fmt.Sprint("127.0.0.1:", c.firstPort+index)
+}
+
+func (c *controlPlane) startController(index int) procfs.Proc {
+	command := exec.Command(testcluster.BuildExecutable(c.b), "controller", "--name", fmt.Sprint("controller-", index),
+		"--credentials", c.credentials.Directory, "--listen", c.getAddress(index), "--repair-delay", "0s")
+	require.NoError(c.b, command.Start())
+	c.b.Cleanup(func() { _, _ = command.Process.Kill(), command.Wait() })
+	process, err := procfs.NewProc(command.Process.Pid)
+	require.NoError(c.b, err)
+	return process
+}
+
+func (c *controlPlane) waitForStatus(index int, isExpected func(*api.Status) bool) (status *api.Status) {
+	require.EventuallyWithT(c.b, func(t *assert.CollectT) {
+		var err error
+		status, err = control.GetStatus.Call(c.b.Context(), c.client, c.getAddress(index), &control.Empty{})
+		require.NoError(t, err)
+		require.True(t, isExpected(status), "%+v", status)
+	}, 5*time.Minute, 100*time.Millisecond)
+	return status
+}
+
+func (c *controlPlane) getCPUSeconds() float64 {
+	statistics, err := c.leader.Stat()
+	require.NoError(c.b, err)
+	return statistics.CPUTime()
+}
+
+// measureLeader reports the leader's CPU time and the longest time between plans over the next 30 s.
+func (c *controlPlane) measureLeader() {
 	const measuredSeconds = 30
-	takeLongestPlanGap(gateways)
-	cpuSeconds := getCPUSeconds()
+	takeLongestPlanGap(c.gateways)
+	cpuSeconds := c.getCPUSeconds()
 	time.Sleep(measuredSeconds * time.Second)
-	b.ReportMetric((getCPUSeconds()-cpuSeconds)/measuredSeconds, "cores")
-	b.ReportMetric(takeLongestPlanGap(gateways).Seconds(), "plan-gap-s")
+	c.b.ReportMetric((c.getCPUSeconds()-cpuSeconds)/measuredSeconds, "cores")
+	c.b.ReportMetric(takeLongestPlanGap(c.gateways).Seconds(), "plan-gap-s")
+}
+
+func (c *controlPlane) reportPeakMemory() {
+	memory, err := c.leader.NewStatus()
+	require.NoError(c.b, err)
+	c.b.ReportMetric(float64(memory.VmHWM)/1e6, "peak-MB")
+}
+
+// BenchmarkControlPlane measures a steady state, the loss of one node and a failover. Run it with -benchtime 1x.
+func BenchmarkControlPlane(b *testing.B) {
+	c := startControlPlane(b)
+	c.measureLeader()
 
 	var lostCount int64
 	c.update(func() { lostCount = int64(len(c.getNode(1).isCorrupt)) })
-	cpuSeconds = getCPUSeconds()
+	start, cpuSeconds := time.Now(), c.getCPUSeconds()
 	c.setDown(true, 1)
-	b.ReportMetric(waitForStatus(0, func(status *api.Status) bool {
+	c.waitForStatus(0, func(status *api.Status) bool {
 		return status.Repairs.Completed >= lostCount*9/10 && status.Durability.DegradedVideos == 0
-	}), "repair-s")
-	b.ReportMetric(getCPUSeconds()-cpuSeconds, "repair-cpu-s")
+	})
+	b.ReportMetric(time.Since(start).Seconds(), "repair-s")
+	b.ReportMetric(c.getCPUSeconds()-cpuSeconds, "repair-cpu-s")
 	b.ReportMetric(float64(lostCount), "lost-copies")
 	c.setDown(false, 1)
-	memory, err := process.NewStatus()
-	require.NoError(b, err)
-	b.ReportMetric(float64(memory.VmHWM)/1e6, "peak-MB")
+	c.reportPeakMemory()
 
-	takeLongestPlanGap(gateways)
-	require.NoError(b, first.Process.Signal(syscall.SIGSTOP))
-	waitForStatus(1, isUp)
+	takeLongestPlanGap(c.gateways)
+	require.NoError(b, syscall.Kill(c.leader.PID, syscall.SIGSTOP))
+	c.waitForStatus(1, areAllNodesUp)
 	time.Sleep(5 * time.Second)
-	b.ReportMetric(takeLongestPlanGap(gateways).Seconds(), "failover-plan-gap-s")
+	b.ReportMetric(takeLongestPlanGap(c.gateways).Seconds(), "failover-plan-gap-s")
+}
+
+// BenchmarkControlPlaneInOutage measures the 30 s after 18 nodes fail, while 30 of their videos
+// need relief copies. Every pull takes 5 s. Run it with -benchtime 1x.
+func BenchmarkControlPlaneInOutage(b *testing.B) {
+	const downCount, hotCount, pullDuration = 18, 30, 5 * time.Second
+	c := startControlPlane(b)
+	var hotVideos []control.VideoDemand
+	for index := 0; len(hotVideos) < hotCount; index++ {
+		placement, err := c.catalog.GetVersion(b.Context(), c.references[index])
+		require.NoError(b, err)
+		if slices.ContainsFunc(placement.Homes[:], func(home video.Copy) bool { return home.Node <= downCount }) {
+			hotVideos = append(hotVideos, control.VideoDemand{Reference: placement.Reference(), Reads: 900, PlaybackRate: 900})
+		}
+	}
+	delayPull := func(step string, _ *fakeNode) error {
+		if step == "before pull" {
+			time.Sleep(pullDuration)
+		}
+		return nil
+	}
+	c.onStep.Store(&delayPull)
+	for id := video.NodeID(1); id <= downCount; id++ {
+		c.setDown(true, id)
+	}
+	c.gateways[0].mutex.Lock()
+	c.gateways[0].hotVideos = hotVideos
+	c.gateways[0].mutex.Unlock()
+	c.measureLeader()
+	c.reportPeakMemory()
+	status := c.waitForStatus(0, func(*api.Status) bool { return true })
+	reliefCount := 0
+	for _, hot := range hotVideos {
+		placement, err := c.catalog.GetVersion(b.Context(), hot.Reference)
+		require.NoError(b, err)
+		reliefCount += len(placement.Extras)
+	}
+	require.Positive(b, reliefCount, "relief copies")
+	require.Positive(b, status.Repairs.Pending, "pending repairs")
+	b.ReportMetric(float64(reliefCount), "reliefs")
+	b.ReportMetric(float64(status.Repairs.Completed), "repairs")
 }
 
 // BenchmarkSurvey scans a catalog for the copies of one lost node, with and without an audit of all

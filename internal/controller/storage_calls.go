@@ -12,6 +12,9 @@ import (
 	"github.com/sovira/vodstore/internal/wait"
 )
 
+// concurrentCalls limits the parallel calls of one scan or one verification.
+const concurrentCalls = 32
+
 // pollStorage polls one node until it leaves the registry.
 func (l *leader) pollStorage(polled *polledServer) {
 	poll := func() {

@@ -46,8 +46,8 @@ func (l *leader) newSurvey(view *fleetView, audit *audit, rebalancer *rebalancer
 	hasZones := false
 	for id := range view.byID {
 		server := &view.byID[id]
-		s.isUnusual[id], hasZones = !server.isAvailable() || server.isLeaving(), hasZones || server.Zone != ""
-		if server.isLeaving() {
+		s.isUnusual[id], hasZones = !server.isAvailable() || server.IsLeaving(), hasZones || server.Zone != ""
+		if server.IsLeaving() {
 			s.leaving[server.ID] = &nodeReferences{}
 		}
 	}

@@ -51,6 +51,7 @@ type surveyor struct {
 	finishedAt, nextAuditAt time.Time
 	duration, idleInterval  time.Duration
 	isOutstanding           bool
+	isAuditRequested        bool  // of all nodes, before nextAuditAt
 	completedCount          int64 // effectiveTaskCount at the start of the last survey
 }
 
@@ -72,9 +73,11 @@ func (l *leader) runSurveys(ctx context.Context) {
 	})
 }
 
+func (s *surveyor) isAuditDue() bool { return s.isAuditRequested || time.Now().After(s.nextAuditAt) }
+
 func (s *surveyor) isDue(conditions map[video.NodeID]nodeCondition, isRebalancing bool) bool {
 	elapsed := time.Since(s.finishedAt)
-	if !maps.Equal(conditions, s.conditions) || time.Now().After(s.nextAuditAt) {
+	if !maps.Equal(conditions, s.conditions) || s.isAuditDue() {
 		return elapsed >= s.duration/2
 	}
 	if !s.isOutstanding && !isRebalancing && !s.surveyRequested.Load() {
@@ -96,7 +99,8 @@ func (s *surveyor) runSurvey(ctx context.Context, view *fleetView, rebalancer *r
 	}
 	s.completedCount, s.isOutstanding = completedCount, true
 	s.surveyRequested.Store(false)
-	isFullAudit := startedAt.After(s.nextAuditAt)
+	isFullAudit := s.isAuditDue()
+	s.isAuditRequested = false
 	s.updateAudits(view, isFullAudit)
 	s.findings.removeExpired(view)
 	s.degraded.startSurvey()
@@ -188,7 +192,8 @@ func (s *surveyor) resumeDeletion(ctx context.Context) error {
 			return err
 		}
 		s.logger.Info("inventories reconciled; deletion resumes", "shard", shardIndex)
-		s.nextAuditAt = time.Time{} // finds the files of deleted versions that were kept meanwhile
+		s.garbage.shards[shardIndex].isSuspended.Store(false)
+		s.isAuditRequested = true // finds the files of deleted versions that were kept meanwhile
 	}
 	return nil
 }

@@ -101,29 +101,6 @@ func (l *leader) runTask(ctx context.Context, next *task, state *laneState) erro
 	return errors.Join(append(failures, l.retireStrays(ctx, placement, strays, known))...)
 }
 
-// checkCopies has the task's doubtful copies checked by their own nodes, and returns all verdicts.
-func (l *leader) checkCopies(ctx context.Context, placement *video.Placement, next *task, strays []video.Copy) verdicts {
-	known := l.findings.getVerdicts(placement.Version, l.fleet.getView())
-	copies := placement.ListCopies()
-	states := make([]api.CopyState, len(copies))
-	var group sync.WaitGroup
-	for index, candidate := range copies {
-		isSuspect := containsCopy(next.suspects, candidate)
-		// A stray may be where a home went after the restored backup was taken.
-		hasStray := index < video.TotalFragments && slices.ContainsFunc(strays, func(stray video.Copy) bool { return stray.Fragment == candidate.Fragment })
-		if (isSuspect || hasStray || containsCopy(next.absent, candidate)) && !known.isBad(candidate) {
-			group.Go(func() { states[index], _ = l.verifyCopy(ctx, placement, candidate, !isSuspect) })
-		}
-	}
-	group.Wait()
-	for index, state := range states {
-		if isBadState(state) {
-			known.set(copies[index], state)
-		}
-	}
-	return known
-}
-
 // retireStrays retires each stray whose fragment has a home that is confirmed to exist.
 func (l *leader) retireStrays(ctx context.Context, placement *video.Placement, strays []video.Copy, known verdicts) error {
 	for _, stray := range strays {

@@ -1,0 +1,64 @@
+package controller
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/sovira/vodstore/internal/control"
+	"github.com/sovira/vodstore/internal/wait"
+)
+
+const (
+	// probeCount is the number of storage nodes that a standby tries.
+	probeCount = 8
+	// isolatedPollCount is how many consecutive probes must show that a standby reaches more nodes.
+	isolatedPollCount = 3
+)
+
+// errIsolated ends the term of a leader that reaches fewer storage nodes than a standby does.
+var errIsolated = errors.New("most storage nodes answer a standby controller but not this one")
+
+// pollStandby checks a standby's liveness. While most storage nodes look down it asks the standby
+// to try some of them, and resigns if the standby reaches most of those.
+func (l *leader) pollStandby(standby *peer) {
+	isolatedCount := 0
+	wait.Repeat(standby.ctx, pollInterval, func() {
+		var request control.ProbeRequest
+		if view := l.fleet.getView(); view.isMostlyDown() {
+			down := slices.DeleteFunc(slices.Clone(view.registered), func(server *server) bool { return server.failureCount == 0 })
+			for _, index := range rand.Perm(len(down))[:min(len(down), probeCount)] {
+				request.Addresses = append(request.Addresses, down[index].Address)
+			}
+		}
+		ctx, cancel := context.WithTimeout(standby.ctx, pollTimeout)
+		defer cancel()
+		result, err := control.ProbeNodes.Call(ctx, l.client, l.peers.getRegistration(standby).Address, &request)
+		l.peers.recordPoll(standby, err)
+		if isolatedCount++; err != nil || 2*result.ReachableCount <= len(request.Addresses) {
+			isolatedCount = 0
+		}
+		if isolatedCount >= isolatedPollCount {
+			l.resign(errIsolated)
+		}
+	})
+}
+
+func (p *process) serveProbe(ctx context.Context, request *control.ProbeRequest) (*control.ProbeResult, error) {
+	ctx, cancel := context.WithTimeout(ctx, pollTimeout/2)
+	defer cancel()
+	var reachableCount atomic.Int32
+	var group sync.WaitGroup
+	for _, address := range request.Addresses[:min(len(request.Addresses), probeCount)] {
+		group.Go(func() {
+			if _, err := control.PollStorage.Call(ctx, p.Client, address, &control.StoragePoll{}); err == nil {
+				reachableCount.Add(1)
+			}
+		})
+	}
+	group.Wait()
+	return &control.ProbeResult{ReachableCount: int(reachableCount.Load())}, nil
+}
