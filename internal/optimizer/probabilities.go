@@ -4,6 +4,7 @@ package optimizer
 
 import (
 	"math"
+	"math/bits"
 
 	"github.com/sovira/vodstore/internal/video"
 )
@@ -23,38 +24,38 @@ func ComputeWeight(price, lowestPrice float64) float64 {
 // ComputeProbabilities returns min(1, z*weight) for each fragment, with z such that the sum is
 // count. A fragment's weight is the sum of its copies' weights. If at most count weights are
 // positive, each of them gets probability 1.
-func ComputeProbabilities(weights *PerFragment, count int) PerFragment {
-	var probabilities PerFragment
-	for {
+func ComputeProbabilities(weights *PerFragment, count int) (probabilities PerFragment) {
+	// Each round takes the fragments that reach 1 out of open. The loops over all fragments have no
+	// branches, which would be unpredictable: this is the planner's innermost function.
+	open := *weights
+	for count > 0 {
 		var sum float64
-		for fragment, weight := range weights {
-			if probabilities[fragment] < 1 {
-				sum += weight
-			}
+		for _, weight := range &open {
+			sum += weight
 		}
 		if sum == 0 {
-			return probabilities
+			break
 		}
-		remaining := count
-		for fragment, weight := range weights {
-			if probabilities[fragment] < 1 && weight*float64(count) >= sum && remaining > 0 {
-				probabilities[fragment] = 1
-				remaining--
+		var saturated uint // one bit for each fragment
+		for fragment, weight := range &open {
+			var bit uint
+			if weight*float64(count) >= sum {
+				bit = 1
 			}
+			saturated |= bit << fragment
 		}
-		if remaining == 0 {
-			return probabilities
-		}
-		if remaining == count {
-			for fragment, weight := range weights {
-				if probabilities[fragment] < 1 {
-					probabilities[fragment] = weight * float64(count) / sum
-				}
+		if saturated == 0 {
+			for fragment, weight := range &open {
+				probabilities[fragment] += weight * float64(count) / sum
 			}
-			return probabilities
+			break
 		}
-		count = remaining
+		for ; saturated != 0 && count > 0; saturated, count = saturated&(saturated-1), count-1 {
+			fragment := bits.TrailingZeros(saturated)
+			probabilities[fragment], open[fragment] = 1, 0
+		}
 	}
+	return probabilities
 }
 
 // SampleFragments appends distinct fragment indexes to selected, such that each is included with
