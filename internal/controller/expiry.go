@@ -15,8 +15,6 @@ import (
 const (
 	expiryInterval    = 5 * time.Second
 	tombstoneInterval = time.Hour
-	// scanCostFactor keeps a repeated scan from taking more than a tenth of the time.
-	scanCostFactor = 10
 )
 
 // runExpiry ends the shard's overdue uploads, replaced versions and tombstones.
@@ -25,7 +23,7 @@ func (l *leader) runExpiry(ctx context.Context, shardIndex int) {
 	for ctx.Err() == nil {
 		now := time.Now()
 		includesTombstones := now.After(nextTombstoneScan)
-		err := l.expire(ctx, shardIndex, now, includesTombstones)
+		entryCount, err := l.expire(ctx, shardIndex, now, includesTombstones)
 		l.logFailure(ctx, "expiry", err)
 		if err != nil {
 			wait.Sleep(ctx, expiryInterval)
@@ -34,20 +32,23 @@ func (l *leader) runExpiry(ctx context.Context, shardIndex int) {
 		if includesTombstones {
 			nextTombstoneScan = now.Add(tombstoneInterval)
 		}
-		wait.Sleep(ctx, max(expiryInterval, time.Since(now)*scanCostFactor))
+		wait.Sleep(ctx, max(expiryInterval, estimateScanCost(time.Since(now), entryCount, 0)*scanCostFactor))
 	}
 }
 
-func (l *leader) expire(ctx context.Context, shardIndex int, now time.Time, includesTombstones bool) error {
+// expire returns the number of entries that it scanned.
+func (l *leader) expire(ctx context.Context, shardIndex int, now time.Time, includesTombstones bool) (entryCount int, err error) {
 	var updates errgroup.Group
 	updates.SetLimit(concurrentCalls)
 	uploadsErr := l.catalog.ScanUploads(ctx, shardIndex, func(reference video.Reference, intent catalog.UploadIntent) error {
+		entryCount++
 		if intent.Deadline.Before(now) {
 			updates.Go(func() error { return l.catalog.ExpireUpload(ctx, reference, now) })
 		}
 		return nil
 	})
 	replacedErr := l.catalog.ScanReplaced(ctx, shardIndex, func(record *video.Record) error {
+		entryCount++
 		if reference := record.Reference(); record.ExpiresAt.Before(now) {
 			updates.Go(func() error { return l.catalog.RetireVersion(ctx, reference) })
 		}
@@ -56,11 +57,12 @@ func (l *leader) expire(ctx context.Context, shardIndex int, now time.Time, incl
 	var tombstonesErr error
 	if includesTombstones {
 		tombstonesErr = l.catalog.ScanTombstones(ctx, shardIndex, func(version video.Version, collectedAt time.Time) error {
+			entryCount++
 			if now.Sub(collectedAt) > l.settings.TombstoneRetention {
 				updates.Go(func() error { return l.catalog.RemoveTombstone(ctx, shardIndex, version) })
 			}
 			return nil
 		})
 	}
-	return errors.Join(uploadsErr, replacedErr, tombstonesErr, updates.Wait())
+	return entryCount, errors.Join(uploadsErr, replacedErr, tombstonesErr, updates.Wait())
 }

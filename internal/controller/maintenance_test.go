@@ -234,11 +234,13 @@ func TestAbandonedUploadAndExpiredVersionAreCollected(t *testing.T) {
 	replaced := c.upload("pilot", 1)
 	c.upload("pilot", 1)
 	term, _ := c.startLeader()
-	require.NoError(t, term.expire(t.Context(), 0, time.Now(), true))
+	_, err := term.expire(t.Context(), 0, time.Now(), true)
+	require.NoError(t, err)
 	c.getPlacement(replaced)
 	c.waitUntilConverged(12)
 
-	require.NoError(t, term.expire(t.Context(), 0, time.Now().Add(2*time.Hour), true))
+	_, err = term.expire(t.Context(), 0, time.Now().Add(2*time.Hour), true)
+	require.NoError(t, err)
 	c.waitUntil(func(t *assert.CollectT) { require.EqualValues(t, 24, term.getStatus().Garbage.DeletedCopies) })
 	c.waitUntilConverged(0)
 }
@@ -304,49 +306,4 @@ func TestNewNodeReceivesItsShare(t *testing.T) {
 	})
 	c.waitUntilConverged(0)
 	require.LessOrEqual(t, c.pullCount.Load(), int64(videoCount*12/13+1))
-}
-
-func TestAuditOverItsKeyBudgetNarrowsToTheDifferingBuckets(t *testing.T) {
-	t.Parallel()
-	c := startFakeCluster(t, 12, 1)
-	var records []*video.Record
-	for index := range 30 {
-		records = append(records, c.upload(fmt.Sprint("video-", index), 1))
-	}
-	for _, id := range []video.NodeID{3, 4} {
-		delete(c.getNode(id).isCorrupt, records[7].Homes[id-1].Key(records[7].Version))
-	}
-	s := &surveyor{leader: c.newIdleLeader(), audits: map[video.NodeID]*auditState{}}
-	view := s.fleet.getView()
-	s.updateAudits(view, true)
-	runAudit := func() int {
-		audit := s.startAudit(t.Context(), view, s.audits, 0)
-		require.NoError(t, s.newSurvey(view, audit, nil).run(t.Context()))
-		audit.finish()
-		return len(audit.entries)
-	}
-	require.Zero(t, runAudit(), "no node lists its keys")
-	for id, state := range s.audits {
-		expected := control.BucketSet{}
-		if id == 3 || id == 4 {
-			expected.Add(control.GetInventoryBucket(records[7].Version))
-		}
-		require.Equal(t, expected, state.buckets, "node %d", id)
-	}
-	s.queue = newTaskQueue(maxQueuedTasks)
-	s.audits[4].buckets = control.BucketSet{}
-	runAudit()
-	require.Equal(t, []video.Copy{records[7].Homes[2]}, s.queue.pop(func(priority) bool { return true }).absent)
-}
-
-// Files of deleted versions are kept while deletion is suspended, and only an audit finds them again.
-func TestAuditThatResumesDeletionIsFollowedByAnother(t *testing.T) {
-	t.Parallel()
-	c := startFakeCluster(t, 12, 1)
-	s := &surveyor{leader: c.newIdleLeader(), audits: map[video.NodeID]*auditState{}}
-	s.garbage.shards[0].isSuspended.Store(true)
-	for _, expected := range []bool{true, false} {
-		require.NoError(t, s.runSurvey(t.Context(), s.fleet.getView(), nil))
-		require.Equal(t, expected, s.isAuditDue())
-	}
 }

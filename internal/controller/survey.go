@@ -29,11 +29,11 @@ type survey struct {
 	// isUnusual, by NodeID, marks the nodes that are down, unregistered or being drained.
 	isUnusual []bool
 
-	mutex              sync.Mutex // guards rebalancer and the following fields
-	leaving            map[video.NodeID]*nodeReferences
-	versionsWithExtras []video.Reference
-	reappeared         map[video.NodeID][]video.CopyKey
-	taskCount          int
+	mutex                  sync.Mutex // guards rebalancer and the following fields
+	leaving                map[video.NodeID]*nodeReferences
+	versionsWithExtras     []video.Reference
+	reappeared             map[video.NodeID][]video.CopyKey
+	recordCount, taskCount int
 	// The copies of the tasks that the queue could not hold.
 	droppedRepairs, droppedMoves int
 }
@@ -105,7 +105,15 @@ func (s *survey) scanShard(ctx context.Context, shardIndex int) error {
 			return err
 		}
 	}
-	if err := s.catalog.ScanPlacements(ctx, shardIndex, s.visitPlacement); err != nil {
+	recordCount := 0
+	err = s.catalog.ScanPlacements(ctx, shardIndex, func(placement *video.Placement) error {
+		recordCount++
+		return s.visitPlacement(placement)
+	})
+	s.mutex.Lock()
+	s.recordCount += recordCount
+	s.mutex.Unlock()
+	if err != nil {
 		return err
 	}
 	return scanRetirements(func(references *nodeReferences) { references.retiredCount++ })

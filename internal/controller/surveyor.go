@@ -13,12 +13,11 @@ import (
 
 const (
 	surveyCheckInterval = 250 * time.Millisecond
-	// While work is outstanding, surveys repeat after minSurveyInterval or surveyCostFactor times
-	// their duration, whichever is longer. Without progress the interval doubles.
+	// While work is outstanding, surveys repeat after minSurveyInterval or scanCostFactor times
+	// their cost, whichever is longer. Without progress the interval doubles.
 	minSurveyInterval     = time.Second
 	maxIdleSurveyInterval = 4 * time.Second
-	surveyCostFactor      = 10
-	// All nodes are audited after auditCostFactor times the duration of the last such audit.
+	// All nodes are audited after auditCostFactor times the cost of the last such audit.
 	minAuditInterval = time.Minute
 	auditCostFactor  = 200
 )
@@ -49,7 +48,8 @@ type surveyor struct {
 	rebalance  rebalanceState
 
 	finishedAt, nextAuditAt time.Time
-	duration, idleInterval  time.Duration
+	cost                    time.Duration // of the last survey; see estimateScanCost
+	idleInterval            time.Duration
 	isOutstanding           bool
 	isAuditRequested        bool  // of all nodes, before nextAuditAt
 	completedCount          int64 // effectiveTaskCount at the start of the last survey
@@ -78,18 +78,18 @@ func (s *surveyor) isAuditDue() bool { return s.isAuditRequested || time.Now().A
 func (s *surveyor) isDue(conditions map[video.NodeID]nodeCondition, isRebalancing bool) bool {
 	elapsed := time.Since(s.finishedAt)
 	if !maps.Equal(conditions, s.conditions) || s.isAuditDue() {
-		return elapsed >= s.duration/2
+		return elapsed >= s.cost/2
 	}
 	if !s.isOutstanding && !isRebalancing && !s.surveyRequested.Load() {
 		return false
 	}
 	if s.effectiveTaskCount.Load() == s.completedCount {
-		return elapsed >= max(s.idleInterval, s.duration*surveyCostFactor)
+		return elapsed >= max(s.idleInterval, s.cost*scanCostFactor)
 	}
 	if s.queue.getLength() == 0 {
-		return elapsed >= max(minSurveyInterval, s.duration)
+		return elapsed >= max(minSurveyInterval, s.cost)
 	}
-	return elapsed >= max(minSurveyInterval, s.duration*surveyCostFactor)
+	return elapsed >= max(minSurveyInterval, s.cost*scanCostFactor)
 }
 
 func (s *surveyor) runSurvey(ctx context.Context, view *fleetView, rebalancer *rebalancer) error {
@@ -104,15 +104,16 @@ func (s *surveyor) runSurvey(ctx context.Context, view *fleetView, rebalancer *r
 	s.updateAudits(view, isFullAudit)
 	s.findings.removeExpired(view)
 	s.degraded.startSurvey()
+	current := s.newSurvey(view, s.startAudit(ctx, view, s.audits, maxInventoryKeys), rebalancer)
 	defer func() {
-		s.finishedAt, s.duration = time.Now(), time.Since(startedAt)
-		s.metrics.surveySeconds.Observe(s.duration.Seconds())
+		duration := time.Since(startedAt)
+		s.metrics.surveySeconds.Observe(duration.Seconds())
+		s.finishedAt, s.cost = time.Now(), estimateScanCost(duration, current.recordCount, len(view.registered))
 		if isFullAudit {
-			s.nextAuditAt = s.finishedAt.Add(min(max(s.duration*auditCostFactor, minAuditInterval), s.settings.AuditInterval))
+			s.nextAuditAt = s.finishedAt.Add(min(max(s.cost*auditCostFactor, minAuditInterval), s.settings.AuditInterval))
 		}
 	}()
 
-	current := s.newSurvey(view, s.startAudit(ctx, view, s.audits, maxInventoryKeys), rebalancer)
 	err := current.run(ctx)
 	s.rebalance.finishSurvey(rebalancer, s.settings.MoveGrace)
 	s.loadPlacements(ctx, current.versionsWithExtras)
