@@ -19,6 +19,7 @@ type upCommand struct {
 	StorageNodes   int           `default:"16" help:"Number of storage nodes; at least 12."`
 	Gateways       int           `default:"1" help:"Number of gateways."`
 	BasePort       int           `default:"8080" help:"First port to use on 127.0.0.1; ports in use are skipped."`
+	PortCount      int           `default:"1000" help:"Number of ports that may be used. Each storage node needs one."`
 	CacheBytes     node.ByteSize `default:"256MiB" help:"Each gateway's cap on cached video bytes; 0 disables the cache."`
 	AllowInjection bool          `help:"Allow injected service times."`
 	Policy         string        `default:"full" help:"full, or a comparison policy: static, uniform, read-all, least-loaded, model."`
@@ -26,8 +27,8 @@ type upCommand struct {
 }
 
 func (c *upCommand) Validate() error {
-	if c.StorageNodes == 0 || c.Gateways == 0 || c.BasePort == 0 {
-		return fmt.Errorf("--storage-nodes is %d, --gateways is %d and --base-port is %d, expected positive numbers", c.StorageNodes, c.Gateways, c.BasePort)
+	if c.StorageNodes == 0 || c.Gateways == 0 || c.BasePort == 0 || c.PortCount == 0 {
+		return fmt.Errorf("--storage-nodes is %d, --gateways is %d, --base-port is %d and --port-count is %d, expected positive numbers", c.StorageNodes, c.Gateways, c.BasePort, c.PortCount)
 	}
 	return nil
 }
@@ -39,6 +40,7 @@ func (c *upCommand) Run(ctx context.Context) error {
 		StorageNodes:   c.StorageNodes,
 		Gateways:       c.Gateways,
 		BasePort:       c.BasePort,
+		PortCount:      c.PortCount,
 		CacheBytes:     int64(c.CacheBytes),
 		AllowInjection: c.AllowInjection,
 		Policy:         c.Policy,

@@ -80,6 +80,7 @@ func RunLocal(ctx context.Context, s *scenario.Scenario, options LocalOptions, l
 		StorageNodes: len(s.ListInjections()), Gateways: s.Cluster.Gateways, Policy: s.Cluster.Policy, ExtraFlags: s.Cluster.Flags,
 		CacheBytes: int64(s.Cluster.CacheFraction * float64(s.CountCatalogBytes())),
 	}
+	config.PortCount = max(localcluster.DefaultPortCount, 2*(config.StorageNodes+config.Gateways))
 	if options.CacheBytes != nil {
 		config.CacheBytes = *options.CacheBytes
 	}

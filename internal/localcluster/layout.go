@@ -19,7 +19,7 @@ const (
 
 // planProcesses creates or loads the credentials, and fills in every field but the process IDs.
 func (c *Cluster) planProcesses(config Config) error {
-	ports := portAllocator{first: config.BasePort, next: config.BasePort}
+	ports := portAllocator{first: config.BasePort, next: config.BasePort, count: config.PortCount}
 	httpAddresses := make([]string, config.Gateways)
 	for index := range httpAddresses {
 		httpAddresses[index] = ports.allocateAddress(1)

@@ -40,6 +40,7 @@ type Config struct {
 	Gateways       int
 	ShardCount     int // used only when Directory is new
 	BasePort       int
+	PortCount      int // the size of the port range that starts at BasePort
 	CacheBytes     int64
 	AllowInjection bool
 	Policy         string
@@ -60,9 +61,9 @@ type Cluster struct {
 
 func (c *Config) applyDefaults() (err error) {
 	c.StorageNodes, c.Gateways, c.ShardCount = cmp.Or(c.StorageNodes, 16), cmp.Or(c.Gateways, 1), cmp.Or(c.ShardCount, 1)
-	c.BasePort, c.Policy = cmp.Or(c.BasePort, 8080), cmp.Or(c.Policy, "full")
-	if c.StorageNodes < video.TotalFragments || c.Gateways < 1 || c.StorageNodes > maxPortCount || c.Gateways > maxPortCount {
-		return fmt.Errorf("%d storage nodes and %d gateways requested, expected at least %d and 1, using at most %d ports", c.StorageNodes, c.Gateways, video.TotalFragments, maxPortCount)
+	c.BasePort, c.PortCount, c.Policy = cmp.Or(c.BasePort, 8080), cmp.Or(c.PortCount, DefaultPortCount), cmp.Or(c.Policy, "full")
+	if c.StorageNodes < video.TotalFragments || c.Gateways < 1 || max(c.StorageNodes, c.Gateways) > min(c.PortCount, portLimit) {
+		return fmt.Errorf("%d storage nodes and %d gateways requested, expected at least %d and 1, using at most %d ports (--port-count)", c.StorageNodes, c.Gateways, video.TotalFragments, c.PortCount)
 	}
 	if c.BasePort < 1 || c.BasePort > 65535 {
 		return fmt.Errorf("base port %d is outside 1 to 65535", c.BasePort)
@@ -110,13 +111,11 @@ func (c *Cluster) start(ctx context.Context, config Config) error {
 	if err := c.planProcesses(config); err != nil {
 		return err
 	}
-	for _, process := range c.Processes {
-		if err := errors.Join(os.MkdirAll(process.DataDirectory, 0o700), c.Restart(process.Name)); err != nil {
-			return err
-		}
-	}
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
+	if err := c.startProcesses(ctx); err != nil {
+		return err
+	}
 	if err := c.WaitUntilReady(ctx); err != nil {
 		return err
 	}

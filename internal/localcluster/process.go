@@ -13,7 +13,12 @@ import (
 	"github.com/sovira/vodstore/internal/cluster"
 )
 
-const stopTimeout = 10 * time.Second
+const (
+	stopTimeout = 10 * time.Second
+	// Above manyProcesses, storage nodes get two processors. Each would otherwise start a thread for
+	// every core, and 1,800 of them would exhaust the kernel's default of 32,768 process IDs.
+	manyProcesses = 256
+)
 
 // Process is one node of a local cluster.
 type Process struct {
@@ -98,6 +103,9 @@ func (c *Cluster) Restart(name string) error {
 	defer log.Close()
 	command := exec.Command(process.Arguments[0], process.Arguments[1:]...)
 	command.Stdout, command.Stderr = log, log
+	if process.Role == cluster.RoleStorage && len(c.Processes) > manyProcesses {
+		command.Env = append([]string{"GOMAXPROCS=2"}, os.Environ()...) // The last value of a name is used.
+	}
 	// Its own process group keeps Ctrl-C from the node, so that Stop decides the order.
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
 	if err := command.Start(); err != nil {
@@ -131,11 +139,11 @@ func (p *Process) getState() (*os.Process, <-chan struct{}) {
 	return p.handle, p.exited
 }
 
-// DescribeExits returns one line for each process that is not running, with the end of its log.
+// DescribeExits returns one line for each process that has exited, with the end of its log.
 func (c *Cluster) DescribeExits() []string {
 	var descriptions []string
 	for _, process := range c.Processes {
-		if !process.IsRunning() {
+		if handle, _ := process.getState(); handle != nil && !process.IsRunning() {
 			log, _ := os.ReadFile(c.GetLogPath(process.Name))
 			text := strings.TrimSpace(string(log))
 			descriptions = append(descriptions, fmt.Sprintf("%s exited: %s", process.Name, text[strings.LastIndexByte(text, '\n')+1:]))

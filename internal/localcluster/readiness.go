@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"slices"
 	"strings"
@@ -28,20 +29,32 @@ func (c *Cluster) NewClient() (*client.Client, error) {
 	return client.New(client.Config{Gateways: c.Gateways, Token: c.Token})
 }
 
+func (c *Cluster) newNodeClient() (*http.Client, error) {
+	loaded, err := credentials.Load(c.CredentialsDirectory)
+	if err != nil {
+		return nil, err
+	}
+	return control.NewHTTPClient(loaded.NewTLSConfig()), nil
+}
+
 // WaitUntilReady waits until every running process is ready, a controller leads, and every
 // gateway knows every running storage node. It fails at once if too few processes are running.
 func (c *Cluster) WaitUntilReady(ctx context.Context) error {
-	loaded, err := credentials.Load(c.CredentialsDirectory)
+	nodeClient, err := c.newNodeClient()
 	if err != nil {
 		return err
 	}
-	nodeClient := control.NewHTTPClient(loaded.NewTLSConfig())
 	defer nodeClient.CloseIdleConnections()
+	return c.waitForCheck(ctx, slices.Collect(maps.Keys(minProcessCounts)), func() error { return c.checkReadiness(ctx, nodeClient) })
+}
+
+// waitForCheck polls until check succeeds. It fails at once if one of requiredRoles has too few running processes.
+func (c *Cluster) waitForCheck(ctx context.Context, requiredRoles []cluster.Role, check func() error) error {
 	for {
-		if err := c.checkProcessCounts(); err != nil {
+		if err := c.checkProcessCounts(requiredRoles); err != nil {
 			return err
 		}
-		err := c.checkReadiness(ctx, nodeClient)
+		err := check()
 		if err == nil {
 			return nil
 		}
@@ -55,14 +68,16 @@ func (c *Cluster) listRunning(role cluster.Role) []*Process {
 	return slices.DeleteFunc(slices.Clone(c.Processes), func(process *Process) bool { return process.Role != role || !process.IsRunning() })
 }
 
-func (c *Cluster) checkProcessCounts() error {
-	for role, minimum := range map[cluster.Role]int{
-		cluster.RoleMetadata:   metadataMemberCount/2 + 1,
-		cluster.RoleStorage:    video.DataFragments,
-		cluster.RoleGateway:    1,
-		cluster.RoleController: 1,
-	} {
-		if count := len(c.listRunning(role)); count < minimum {
+var minProcessCounts = map[cluster.Role]int{
+	cluster.RoleMetadata:   metadataMemberCount/2 + 1,
+	cluster.RoleStorage:    video.DataFragments,
+	cluster.RoleGateway:    1,
+	cluster.RoleController: 1,
+}
+
+func (c *Cluster) checkProcessCounts(roles []cluster.Role) error {
+	for _, role := range roles {
+		if count, minimum := len(c.listRunning(role)), minProcessCounts[role]; count < minimum {
 			return fmt.Errorf("%d %s processes are running, expected at least %d:\n%s", count, role, minimum, strings.Join(c.DescribeExits(), "\n"))
 		}
 	}
@@ -72,10 +87,8 @@ func (c *Cluster) checkProcessCounts() error {
 func (c *Cluster) checkReadiness(ctx context.Context, nodeClient *http.Client) error {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout+time.Duration(len(c.Processes))*pollInterval)
 	defer cancel()
-	for _, process := range c.Processes {
-		if process.IsRunning() && !control.IsReady(ctx, nodeClient, process.Address) {
-			return fmt.Errorf("%s is starting; see %s", process.Name, c.GetLogPath(process.Name))
-		}
+	if err := c.checkProcesses(ctx, nodeClient, c.Processes); err != nil {
+		return err
 	}
 	for index, name := range c.ListNames(cluster.RoleGateway) {
 		if !c.GetProcess(name).IsRunning() {
@@ -91,6 +104,18 @@ func (c *Cluster) checkReadiness(ctx context.Context, nodeClient *http.Client) e
 		}
 		if err := c.checkNodeList(nodes); err != nil {
 			return fmt.Errorf("%s: %w", name, err)
+		}
+	}
+	return nil
+}
+
+// checkProcesses fails if one of processes is running and not ready.
+func (c *Cluster) checkProcesses(ctx context.Context, nodeClient *http.Client, processes []*Process) error {
+	for _, process := range processes {
+		probeContext, cancel := context.WithTimeout(ctx, probeTimeout)
+		isStarting := process.IsRunning() && !control.IsReady(probeContext, nodeClient, process.Address)
+		if cancel(); isStarting {
+			return fmt.Errorf("%s is starting; see %s", process.Name, c.GetLogPath(process.Name))
 		}
 	}
 	return nil
