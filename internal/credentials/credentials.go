@@ -3,13 +3,12 @@
 package credentials
 
 import (
-	"crypto/tls"
 	"crypto/x509"
 	"encoding/json"
 	"fmt"
 	"os"
 	"path/filepath"
-	"time"
+	"sync/atomic"
 )
 
 // The files of a credentials directory. Nodes need all but AuthorityKeyFile; only gateways need
@@ -49,6 +48,7 @@ type Credentials struct {
 	Identity
 	Directory string
 	authority *x509.CertPool
+	keys      atomic.Pointer[nodeKeys]
 }
 
 // Load reads the credentials in directory.
@@ -71,43 +71,9 @@ func Load(directory string) (*Credentials, error) {
 	if !loaded.authority.AppendCertsFromPEM(authority) {
 		return nil, fmt.Errorf("%s contains no certificate", loaded.Path(AuthorityFile))
 	}
-	_, err = loaded.loadCertificate()
+	_, err = loaded.loadKeys()
 	return loaded, err
 }
 
 // Path returns the path of one file of the directory.
 func (c *Credentials) Path(file string) string { return filepath.Join(c.Directory, file) }
-
-func (c *Credentials) loadCertificate() (*tls.Certificate, error) {
-	certificate, err := tls.LoadX509KeyPair(c.Path(CertificateFile), c.Path(KeyFile))
-	if err != nil {
-		return nil, fmt.Errorf("load node certificate from %s: %w", c.Directory, err)
-	}
-	return &certificate, nil
-}
-
-// GetCertificateExpiry returns when the node certificate on disk expires, or the zero time if it is
-// unreadable.
-func (c *Credentials) GetCertificateExpiry() time.Time {
-	certificate, err := c.loadCertificate()
-	if err != nil {
-		return time.Time{}
-	}
-	return certificate.Leaf.NotAfter
-}
-
-// NewTLSConfig returns a mutual TLS configuration for clients and servers. It reads the node
-// certificate at each handshake, so a renewal needs no restart.
-func (c *Credentials) NewTLSConfig() *tls.Config {
-	return &tls.Config{
-		MinVersion:                  tls.VersionTLS13,
-		ServerName:                  ServerName,
-		RootCAs:                     c.authority,
-		ClientCAs:                   c.authority,
-		ClientAuth:                  tls.RequireAndVerifyClientCert,
-		SessionTicketsDisabled:      true,
-		DynamicRecordSizingDisabled: true,
-		GetCertificate:              func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return c.loadCertificate() },
-		GetClientCertificate:        func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return c.loadCertificate() },
-	}
-}

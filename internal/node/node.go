@@ -79,7 +79,7 @@ func New(role cluster.Role, config Config) (*Node, error) {
 		Logger:        slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: config.LogLevel})).With("node", config.Name),
 		Metrics:       prometheus.NewRegistry(),
 		Mux:           http.NewServeMux(),
-		Client:        control.NewHTTPClient(loaded.NewTLSConfig()),
+		Client:        control.NewHTTPClient(loaded.NewResumingTLSConfig()),
 		Listener:      listener,
 		metricsListen: config.MetricsListen,
 	}
