@@ -2,6 +2,7 @@
 package fetch
 
 import (
+	"context"
 	"errors"
 	"math"
 	"math/rand/v2"
@@ -77,7 +78,7 @@ type Reader struct {
 func NewReader(config Config) *Reader {
 	reader := &Reader{
 		config: config,
-		client: transport.NewClient(transport.ClientConfig{TLS: config.Credentials.NewTLSConfig(), Plaintext: config.Plaintext, Lazy: config.Lazy}),
+		client: transport.NewClient(transport.ClientConfig{TLS: config.Credentials.NewResumingTLSConfig(), Plaintext: config.Plaintext, Lazy: config.Lazy}),
 		hedger: scheduler.NewHedger(),
 	}
 	reader.peers.Store(new([]*transport.Peer))
@@ -122,6 +123,9 @@ func (r *Reader) updatePeers(nodes []cluster.Node, keepOthers bool) {
 		}
 	}
 }
+
+// ConnectNodes returns once the known nodes that answer are connected, or when ctx ends.
+func (r *Reader) ConnectNodes(ctx context.Context) { r.client.ConnectPeers(ctx) }
 
 // SetPlan replaces the optimizer's prices. Without a plan, reads follow the servers' own reports.
 func (r *Reader) SetPlan(plan *control.Plan) { r.plan.Store(plan) }

@@ -72,6 +72,7 @@ type gateway struct {
 	registry       atomic.Pointer[registry]
 	plan           atomic.Pointer[control.Plan]
 	registryLoaded chan struct{} // closed when registry is first set
+	nodesConnected chan struct{} // closed when the first dials to the storage nodes have ended
 
 	fenceMutex sync.Mutex
 	fence      cluster.Fence // of the newest controller seen
@@ -119,6 +120,10 @@ func Run(ctx context.Context, config Config) error {
 		return nil
 	})
 	group.Go(func() error {
+		g.connectNodes(ctx)
+		return nil
+	})
+	group.Go(func() error {
 		g.reloadSecrets(ctx)
 		return nil
 	})
@@ -134,6 +139,7 @@ func newGateway(config Config, process *node.Node, store *catalog.Catalog) *gate
 		streams:         newStreamTable(),
 		demand:          demand.NewTracker(time.Now),
 		registryLoaded:  make(chan struct{}),
+		nodesConnected:  make(chan struct{}),
 		uploadSlots:     semaphore.NewWeighted(maxUploadCount),
 		uploadMemory:    semaphore.NewWeighted(maxUploadMemoryBytes),
 		downloadMemory:  semaphore.NewWeighted(maxDownloadMemoryBytes),

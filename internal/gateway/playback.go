@@ -20,6 +20,9 @@ var (
 )
 
 func (g *gateway) servePlayback(writer http.ResponseWriter, request *http.Request) error {
+	if err := g.waitForConnections(request.Context()); err != nil {
+		return err
+	}
 	stream, err := g.routePlayback(writer, request)
 	if stream == nil {
 		return err

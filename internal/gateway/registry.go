@@ -43,7 +43,6 @@ func (g *gateway) setNodes(nodes []cluster.Node) {
 	g.reader.SetNodes(nodes)
 	if previous := g.registry.Swap(newRegistry(nodes)); previous == nil {
 		close(g.registryLoaded)
-		g.node.Ready.Store(true)
 	}
 }
 

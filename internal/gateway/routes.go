@@ -34,7 +34,6 @@ func (g *gateway) servePublic(ctx context.Context, listener net.Listener) error 
 	if g.cache.BytesPerConnection = plainConnectionBytes; g.config.TLSCertificate != "" {
 		g.cache.BytesPerConnection = encryptedConnectionBytes
 	}
-	context.AfterFunc(ctx, func() { g.node.Ready.Store(false) })
 	return node.RunHTTPServer(ctx, server, func() error {
 		if g.config.TLSCertificate == "" {
 			return server.Serve(listener)

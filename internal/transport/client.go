@@ -3,9 +3,7 @@ package transport
 import (
 	"context"
 	"crypto/tls"
-	"maps"
 	"runtime"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -15,7 +13,7 @@ import (
 
 const (
 	maintenanceInterval = 100 * time.Millisecond
-	// maxDialsPerInterval paces the dials that no read is waiting for: 250 a second.
+	// maxDialsPerInterval paces the later dials that no read is waiting for: 250 a second.
 	maxDialsPerInterval = 25
 	// After a round of writes with minBatchFrames requests for each peer, the next one starts
 	// roundInterval later. That saves system calls and wake-ups at both ends (journal/read-cpu.md).
@@ -45,6 +43,7 @@ type Client struct {
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
 	wakeup     chan struct{}
+	connecting atomic.Bool // ConnectPeers is running
 
 	mutex       sync.Mutex
 	peers       map[*Peer]struct{}
@@ -57,6 +56,8 @@ func NewClient(config ClientConfig) *Client {
 	client.tlsConfig.NextProtos = []string{encryptedProtocol}
 	if config.Plaintext {
 		client.tlsConfig.NextProtos = []string{plaintextProtocol}
+		// These keys encrypt no fragment, so the post-quantum key exchange would only cost CPU time.
+		client.tlsConfig.CurvePreferences = []tls.CurveID{tls.X25519}
 	}
 	client.context, client.cancel = context.WithCancel(context.Background())
 	client.goroutines.Go(client.sendRequests)
@@ -126,15 +127,12 @@ func (c *Client) maintainPeers() {
 			return
 		case <-ticker.C:
 		}
-		// Map order is random, so gateways that start together dial the servers in different orders.
-		c.mutex.Lock()
-		peers = slices.AppendSeq(peers[:0], maps.Keys(c.peers))
-		c.mutex.Unlock()
+		peers = c.appendPeers(peers[:0])
 		now, dialCount := time.Now(), 0
 		resumed := now.Sub(previous) > interval+time.Second
 		previous = now
 		for _, peer := range peers {
-			if peer.maintain(now, dialCount < maxDialsPerInterval, resumed) {
+			if peer.maintain(now, dialCount < maxDialsPerInterval && !c.connecting.Load(), resumed) {
 				dialCount++
 			}
 		}

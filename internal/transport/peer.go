@@ -35,6 +35,7 @@ type Peer struct {
 	scheduled  bool              // in client.unsentPeers
 	lastError  error
 
+	dialEnded   chan<- struct{} // set while ConnectPeers waits for the dial
 	redialAt    time.Time
 	redialDelay time.Duration
 }
@@ -172,6 +173,7 @@ func (p *Peer) recordFailure(err error, now time.Time) {
 		p.removeCall(call)
 		call.complete(StatusDisconnected)
 	}
+	p.reportDialEnd()
 	p.lastError, p.state.Disconnected = err, true
 	p.redialDelay = min(max(2*p.redialDelay, minRedialDelay), maxRedialDelay)
 	p.redialAt = now.Add(p.redialDelay/2 + rand.N(p.redialDelay))

@@ -39,33 +39,43 @@ type clientConnection struct {
 // close makes the receiving goroutine exit.
 func (c *clientConnection) close() { _ = c.socket.Close() }
 
+// runConnection dials, and leaves the receiving to a new goroutine: the key exchange grows the
+// stack to tens of KiB, which the next dial can then reuse.
 func (p *Peer) runConnection() {
-	err := p.dialAndReceive()
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.connection, p.running, p.unsent = nil, false, nil
-	p.recordFailure(err, time.Now())
-}
-
-func (p *Peer) dialAndReceive() error {
 	dialer := net.Dialer{Timeout: connectTimeout, KeepAlive: -1}
 	dialed, err := nonblock.Dial(p.context, &dialer, p.address)
 	if err != nil {
-		return err
+		p.endConnection(err)
+		return
 	}
 	connection := &clientConnection{socket: newSocket(dialed)}
-	defer connection.close()
-	defer context.AfterFunc(p.context, connection.close)()
+	stopWatching := context.AfterFunc(p.context, connection.close)
+	fail := func(operation string, err error) {
+		stopWatching()
+		connection.close()
+		p.endConnection(fmt.Errorf("%s %s: %w", operation, p.address, err))
+	}
 	greeting, err := connection.performHandshake(p.client.tlsConfig)
 	if err != nil {
-		return fmt.Errorf("handshake with %s: %w", p.address, err)
+		fail("handshake with", err)
+		return
 	}
 	p.activateConnection(connection, greeting.feedback)
-	for {
-		if err := p.receiveFrame(connection); err != nil {
-			return fmt.Errorf("receive from %s: %w", p.address, err)
+	go func() {
+		for {
+			if err := p.receiveFrame(connection); err != nil {
+				fail("receive from", err)
+				return
+			}
 		}
-	}
+	}()
+}
+
+func (p *Peer) endConnection(cause error) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.connection, p.running, p.unsent = nil, false, nil
+	p.recordFailure(cause, time.Now())
 }
 
 func (c *clientConnection) performHandshake(config *tls.Config) (greeting responseHeader, err error) {
@@ -102,6 +112,7 @@ func (p *Peer) activateConnection(connection *clientConnection, feedback Feedbac
 	p.connection, p.redialDelay, connection.usedAt = connection, 0, now
 	p.state.Disconnected, p.state.ProbedAt = false, time.Time{}
 	p.state.RecordFrame(feedback, now)
+	p.reportDialEnd()
 	for _, call := range slices.SortedFunc(maps.Values(p.calls), func(a, b *Call) int { return cmp.Compare(a.id, b.id) }) {
 		p.enqueueCall(call, now)
 	}

@@ -1,0 +1,42 @@
+package gateway
+
+import (
+	"context"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/sovira/vodstore/internal/cluster"
+	"github.com/sovira/vodstore/internal/fetch"
+	"github.com/sovira/vodstore/internal/node"
+	"github.com/sovira/vodstore/internal/transport"
+	"github.com/sovira/vodstore/internal/transport/transporttest"
+)
+
+type idleStorage struct{ transport.Handler }
+
+func (idleStorage) GetFeedback() transport.Feedback { return transport.Feedback{} }
+
+func TestPlaybackAndReadinessWaitForConnections(t *testing.T) {
+	credentials := transporttest.CreateCredentials(t)
+	g := &gateway{
+		node:           &node.Node{Logger: slog.New(slog.DiscardHandler)},
+		reader:         fetch.NewReader(fetch.Config{Credentials: credentials, Lazy: true}),
+		registryLoaded: make(chan struct{}),
+		nodesConnected: make(chan struct{}),
+	}
+	defer g.reader.Close()
+	g.setNodes([]cluster.Node{{ID: 1, Role: cluster.RoleStorage, Address: transporttest.StartServer(t, credentials, idleStorage{})}})
+	require.False(t, g.node.Ready.Load())
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	require.ErrorIs(t, g.servePlayback(httptest.NewRecorder(), httptest.NewRequestWithContext(ctx, http.MethodPost, "/play/", nil)), context.Canceled)
+
+	go g.connectNodes(t.Context())
+	require.ErrorContains(t, g.servePlayback(httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, "/play/", nil)), "method POST")
+	require.False(t, g.reader.GetServerState(1).ReportedAt.IsZero())
+	require.True(t, g.node.Ready.Load())
+}

@@ -1,0 +1,32 @@
+package transport_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/sovira/vodstore/internal/transport"
+	"github.com/sovira/vodstore/internal/transport/transporttest"
+)
+
+func TestConnectPeersIsNotBlockedByPausedOrDeadNodes(t *testing.T) {
+	credentials := transporttest.CreateCredentials(t)
+	address := transporttest.StartServer(t, credentials, &manualHandler{})
+	paused, dead := transporttest.StartProxy(t, address), transporttest.StartProxy(t, address)
+	paused.PauseAfter(0)
+	dead.Kill()
+	// A lazy client starts no dial of its own.
+	client := transport.NewClient(transport.ClientConfig{TLS: credentials.NewResumingTLSConfig(), Lazy: true})
+	defer client.Close()
+	var running []*transport.Peer
+	for range 40 { // More than the initial window.
+		running = append(running, client.AddPeer(address))
+		client.AddPeer(paused.Address)
+		client.AddPeer(dead.Address)
+	}
+	client.ConnectPeers(t.Context())
+	require.EqualValues(t, 120, client.Dials.Load())
+	for _, peer := range running {
+		require.False(t, peer.GetState().ReceivedAt.IsZero())
+	}
+}
