@@ -53,14 +53,14 @@ func ChooseServers(candidates, chosen []Candidate, count int, random *rand.Rand)
 		probability, uniform := min(scale*draws[i].key, maxInclusion), drawUniform()
 		draws[i].key = uniform / (1 - uniform) * (1 - probability) / probability
 	}
-	slices.SortFunc(draws, func(a, b draw) int { return cmp.Compare(a.key, b.key) })
+	sortedCount := 0
 	result := make([]Candidate, 0, count)
 	for limit := MaxPerZone; len(result) < count && limit <= max(MaxPerZone, len(chosen)+count); limit++ {
-		for _, drawn := range draws {
-			candidate := candidates[drawn.index]
-			if len(result) == count {
-				break
+		for index := 0; index < len(draws) && len(result) < count; index++ {
+			if index == sortedCount {
+				sortedCount = extendSortedPrefix(draws, sortedCount)
 			}
+			candidate := candidates[draws[index].index]
 			if !used[candidate.Node] && (candidate.Zone == "" || zoneCounts[candidate.Zone] < limit) {
 				used[candidate.Node] = true
 				zoneCounts[candidate.Zone]++
@@ -79,6 +79,23 @@ func ChooseServers(candidates, chosen []Candidate, count int, random *rand.Rand)
 type draw struct {
 	index int
 	key   float64
+}
+
+// extendSortedPrefix sorts more of draws, of which the lowest sortedCount are in order, and returns
+// the new count. A choice usually needs only the first few of a large fleet.
+func extendSortedPrefix(draws []draw, sortedCount int) int {
+	const maxSelectedCount = 2 * video.TotalFragments
+	rest := draws[sortedCount:]
+	if sortedCount >= maxSelectedCount {
+		slices.SortFunc(rest, func(a, b draw) int { return cmp.Compare(a.key, b.key) })
+		return len(draws)
+	}
+	for index := range rest {
+		if rest[index].key < rest[0].key {
+			rest[0], rest[index] = rest[index], rest[0]
+		}
+	}
+	return sortedCount + 1
 }
 
 // findInclusionScale returns the scale at which min(scale*weight, maxInclusion) sums to count.
