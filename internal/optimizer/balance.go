@@ -23,16 +23,31 @@ type Balance struct {
 // NewBalance balances flows in at most maxPasses passes of block coordinate descent on
 // sum(load^2/capacity). Each step water-fills one flow over its servers.
 func NewBalance(capacities []float64, flows []Flow, maxPasses int) *Balance {
-	b := &Balance{
-		Flows: flows, Capacities: capacities, Loads: make([]float64, len(capacities)),
-		Levels: make([]float64, len(flows)), offsets: make([]int, len(flows)+1),
-	}
-	for i := range flows {
-		b.offsets[i+1] = b.offsets[i] + video.TotalFragments + len(flows[i].Extras)
-	}
-	b.reads = make([]float64, b.offsets[len(flows)])
+	b := &Balance{Flows: flows, Capacities: capacities, Loads: make([]float64, len(capacities)), Levels: make([]float64, len(flows))}
+	b.allocateReads()
 	b.descend(maxPasses)
 	return b
+}
+
+func (b *Balance) allocateReads() {
+	b.offsets = make([]int, len(b.Flows)+1)
+	for i := range b.Flows {
+		b.offsets[i+1] = b.offsets[i] + video.TotalFragments + len(b.Flows[i].Extras)
+	}
+	b.reads = make([]float64, b.offsets[len(b.Flows)])
+}
+
+// IncludeNewExtras continues the descent after extra copies were appended to some of Flows.
+func (b *Balance) IncludeNewExtras(maxPasses int) {
+	previous := *b
+	b.allocateReads()
+	var filler waterFiller
+	for i := range b.Flows {
+		if reads := b.GetReads(i); copy(reads, previous.GetReads(i)) < len(reads) {
+			filler.fill(&b.Flows[i], reads, b.Loads, b.Capacities)
+		}
+	}
+	b.descend(maxPasses)
 }
 
 // ExcludeServers returns the balance of the same flows without the given servers.

@@ -56,10 +56,9 @@ func (p *Planner) Step(input Input) Output {
 	p.fleet.update(input.Servers)
 	p.videos.update(input, elapsed)
 
-	var output Output
 	p.flows = p.listFlows(p.flows[:0], 0)
 	balance := p.computeBalance(optimizer.ThinFlows(p.flows, maxBalancedFlows))
-	output.Proposals, balance = p.proposeReliefs(balance)
+	output := Output{Proposals: p.proposeReliefs(balance)}
 	p.fleet.smoothUtilizations(balance, elapsed)
 	p.plan = &control.Plan{
 		Servers:      p.planServers(balance),

@@ -22,7 +22,7 @@ const (
 	overloadedSourceSeconds = 10
 	// minimumReliefRate keeps single viewers from causing copies.
 	minimumReliefRate = 0.75
-	// maxReliefsPerStep limits a step's CPU time, since each copy needs a new balance.
+	// maxReliefsPerStep limits a step's CPU time, since each copy changes the balance.
 	maxReliefsPerStep = 6
 )
 
@@ -50,10 +50,10 @@ func (p *Planner) getExpectedPlacement(placement *video.Placement) *video.Placem
 	return placement
 }
 
-// proposeReliefs returns new relief copies, and the balance that includes them.
-func (p *Planner) proposeReliefs(balance *optimizer.Balance) ([]Proposal, *optimizer.Balance) {
+// proposeReliefs returns new relief copies, and includes them in p.flows and in balance.
+func (p *Planner) proposeReliefs(balance *optimizer.Balance) []Proposal {
 	if !p.policy.ExtraCopies || p.fleet.downCount == 0 {
-		return nil, balance
+		return nil
 	}
 	pendingCount, pendingBlocks := 0, make([]float64, len(balance.Loads))
 	countPending := func(relief Proposal) {
@@ -77,9 +77,14 @@ func (p *Planner) proposeReliefs(balance *optimizer.Balance) ([]Proposal, *optim
 		// A copy of all objects changes no flow's range or rate, so the flows need no new listing.
 		addExtraToFlows(p.flows, owner, relief.Copy)
 		addExtraToFlows(balance.Flows, owner, relief.Copy)
-		balance = p.computeBalance(balance.Flows)
+		if len(p.flows) > maxBalancedFlows {
+			// The balance of a sample is approximate anyway, and a new one costs four passes.
+			balance.IncludeNewExtras(1)
+		} else {
+			*balance = *p.computeBalance(balance.Flows)
+		}
 	}
-	return reliefs, balance
+	return reliefs
 }
 
 // findRelief returns the relief copy with the highest gain per block, and its video's Flow.Owner.

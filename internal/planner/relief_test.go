@@ -44,11 +44,14 @@ func TestFlowsWithNewReliefsEqualANewListing(t *testing.T) {
 			p.SetPlacement(placement)
 		}
 		p.flows = p.listFlows(nil, 0)
-		reliefs, balance := p.proposeReliefs(p.computeBalance(optimizer.ThinFlows(p.flows, maxBalancedFlows)))
+		balance := p.computeBalance(optimizer.ThinFlows(p.flows, maxBalancedFlows))
+		reliefs := p.proposeReliefs(balance)
 		require.Len(t, reliefs, maxReliefsPerStep)
 		listed := p.listFlows(nil, 0)
 		require.Equal(t, listed, p.flows)
-		require.Equal(t, p.computeBalance(optimizer.ThinFlows(listed, maxBalancedFlows)), balance)
+		expected := p.computeBalance(optimizer.ThinFlows(listed, maxBalancedFlows))
+		require.Equal(t, expected.Flows, balance.Flows)
+		require.InDeltaSlice(t, expected.Loads, balance.Loads, 0.1)
 
 		for _, relief := range reliefs {
 			p.Complete(relief, nil)
