@@ -46,7 +46,7 @@ like one that was retired and whose deletion is still in flight. Instead the fil
 repair, which creates a new copy ID. It costs one copy, verifies every block, and needs no restore mode in the mover: it also
 works for a node that returns long after deletion has resumed.
 
-## Deciding that a node is down: three wrong versions
+## Deciding that a node is down: four wrong versions
 
 1. One failed poll after 1.5 s of silence. A run on 108 servers with no fault counted 6 repairs. The cause was not confirmed, but
    a stall of the controller fails one poll of *every* node, and any video with 3 holders down is repaired at once. Now
@@ -55,6 +55,33 @@ works for a node that returns long after deletion has resumed.
    down and long past the repair delay. Now nothing is repaired for 10 s after the condition changes.
 3. The condition counted nodes already judged down. Under the race detector a test caught a node being declared lost while
    the other 15 were one poll behind. It now counts nodes whose last poll failed.
+4. Two failed polls, whatever the controller did meanwhile. A test of 40 repairs once counted 57 pulls on a busy machine. Single
+   pauses of 0.5 to 4 s did not reproduce it, and neither did the first guess, a copy pulled again after a failed commit. Twelve
+   seconds of SIGSTOP and SIGCONT at under 3% duty, from the start of the repair, did: 66 and 41 pulls in 2 of 32 runs. A starved
+   controller completes some polls and not others, so healthy nodes go down a few at a time, below the guard for "most nodes".
+   One that was down for 4 s cost 26 repairs. With the default delay of 60 s the same happens to every video on three such nodes,
+   and the pulls to those nodes are cancelled.
+
+| Option for version 4 | Verdict |
+| --- | --- |
+| More failed polls, or a longer timeout | Slows every detection, and only moves the threshold |
+| Ignore polls that failed during a pause | A controller that stays slow would never find a failure |
+| Cancel a repair when its node returns | Treats one effect. Plans would still show healthy nodes as down |
+| Count silence in the controller's running time | Chosen. A 10 ms ticker measures the pauses. Without any, detection is as fast as before |
+
+| Healthy nodes found down | Before | After |
+| --- | --- | --- |
+| 32 runs of the starved repair | 203 | 0 |
+| All controller tests at once on one core with `-race`, 100 s | 460 (mean of two runs) | 2 |
+
+The ticker cannot see a delay that affects the polls alone, such as a saturated link.
+
+## Spacing the surveys
+
+Surveys without progress repeated after ten times the last one's duration, to bound the load on the catalog. Under `-race` on busy
+cores, four drains then stood still for over 60 s. A duration includes waiting: a survey that fails after the catalog's 10 s timeout
+delayed the next by 100 s, and one inventory timeout by 10 minutes. The duration now counts up to 10 µs a record and 1 ms a node,
+about ten times the measured cost. Taking the shorter of the last two durations was rejected, since an outage slows both.
 
 ## Rebalancing
 
