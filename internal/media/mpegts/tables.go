@@ -81,6 +81,9 @@ func (s *scanner) readProgram() error {
 
 func (s *scanner) selectStreams() error {
 	entries := s.programMap.listStreams()
+	if len(entries) > track.MaxTrackCount {
+		return track.NewTooLargeError(track.RemuxCommand, "the program has %d streams, expected at most %d", len(entries), track.MaxTrackCount)
+	}
 	probedTypes, err := s.probePrivateStreams(entries)
 	if err != nil {
 		return err
