@@ -1,7 +1,7 @@
 # What hls.js and Chromium need
 
-**Problem.** ffmpeg accepts output that a browser does not, so `test/player` runs both on each of its
-inputs: 57 in ffmpeg and 52 in hls.js 1.7.5. These cases changed the design.
+**Problem.** ffmpeg accepts output that a browser does not, so `test/player` runs both on its
+inputs, with hls.js 1.7.5 as the browser's player. These cases changed the design.
 
 | Observation | Tried | Result |
 | --- | --- | --- |
@@ -33,6 +33,14 @@ Reading RFC 8216 beside the output found five attributes that no player had comp
 was 2 for mono AAC, `AUTOSELECT` was repeated within a language, and `EXT-X-INDEPENDENT-SEGMENTS` was
 declared for HEVC with open GOPs. All but `AUTOSELECT` are stored in the manifest, so a video that was
 uploaded earlier keeps its old values.
+
+## A track name is not only a quoted string
+
+Replacing quotes and control characters, as RFC 8216 requires, was not enough. hls.js finds tags with
+regular expressions that are not anchored to a line, so a Matroska track named `#EXT-X-DEFINE:…` or
+`#EXT-X-CONTENT-STEERING:…` became a tag. It also ends a line at U+2028 and substitutes `{$name}`, and
+ffmpeg reads a final backslash as an escape of the closing quote. Names are sanitized when the playlist
+is rendered, so stored videos are covered too.
 
 ## Two test failures that were not the server's
 

@@ -19,14 +19,14 @@ func buildManifest() *manifest.Manifest {
 			Codecs: "avc1.64001e", Width: 640, Height: 360, FrameRateMilli: 29970, PeakBitrate: 2000, AverageBitrate: 1000, Init: manifest.Slice{Length: 9},
 			Segments: []manifest.Segment{{Object: 1, Length: 50, EndMillis: 4504}, {Object: 2, Offset: 3, Length: 60, EndMillis: 5510}},
 		},
-		audio("mp4a.40.2", "a\"\n#EXT-X-KEY", 10), audio("ac-3", "b", 30), audio("mp4a.40.5", "c", 20),
+		audio("mp4a.40.2", "a\"\n#EXT-X-KEY\u2028{$b}\\", 10), audio("ac-3", "b", 30), audio("mp4a.40.5", "c", 20),
 	}}
 }
 
 func TestMultivariantHasOneVariantForEachAudioCodec(t *testing.T) {
 	require.Equal(t, `#EXTM3U
 #EXT-X-INDEPENDENT-SEGMENTS
-#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="audio0",NAME="a' #EXT-X-KEY",AUTOSELECT=YES,DEFAULT=YES,URI="t/1/index.m3u8"
+#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="audio0",NAME="a' # EXT-X-KEY { $b}/",AUTOSELECT=YES,DEFAULT=YES,URI="t/1/index.m3u8"
 #EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="audio0",NAME="c",URI="t/3/index.m3u8"
 #EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="audio1",NAME="b",AUTOSELECT=YES,URI="t/2/index.m3u8"
 #EXT-X-STREAM-INF:BANDWIDTH=2020,AVERAGE-BANDWIDTH=1020,CODECS="avc1.64001e,mp4a.40.2,mp4a.40.5",RESOLUTION=640x360,FRAME-RATE=29.970,AUDIO="audio0"

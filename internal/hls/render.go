@@ -116,17 +116,18 @@ func appendVariant(playlist []byte, m *manifest.Manifest, groupID string, group 
 	return fmt.Appendf(playlist, "\n%s%d/%s\n", uriPrefix, mainIndex, mediaPlaylistName)
 }
 
-// sanitizeAttribute replaces the characters that a quoted-string cannot contain.
+// syntaxReplacer covers a quoted-string's quote and variable references. hls.js also finds a tag in
+// the middle of a line, and ffmpeg reads a backslash as an escape.
+var syntaxReplacer = strings.NewReplacer(`"`, "'", "{$", "{ $", "#EXT", "# EXT", `\`, "/")
+
+// sanitizeAttribute returns text as the content of a quoted-string that no player interprets.
 func sanitizeAttribute(text string) string {
 	return strings.Map(func(character rune) rune {
-		switch {
-		case character == '"':
-			return '\''
-		case unicode.IsControl(character):
+		if unicode.In(character, unicode.Cc, unicode.Zl, unicode.Zp) {
 			return ' '
 		}
 		return character
-	}, text)
+	}, syntaxReplacer.Replace(text))
 }
 
 func renderMediaPlaylist(m *manifest.Manifest, renditionIndex int) []byte {
