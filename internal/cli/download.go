@@ -33,6 +33,8 @@ func (c *DownloadCommand) Run(ctx context.Context, connection *client.Client) er
 	path := cmp.Or(c.Output, c.ID)
 	if info, err := os.Stat(path); err == nil && info.IsDir() && c.Output != "" && path != "-" {
 		path = filepath.Join(path, c.ID)
+	} else if path == os.Stdout.Name() { // The result line would follow the video's bytes.
+		path = "-"
 	}
 	if err := c.download(ctx, connection, record, path); err != nil || path == "-" {
 		return err

@@ -44,16 +44,17 @@ func containsPlaylist(directory string) bool {
 	return len(matches) > 0
 }
 
-// deriveID turns a relative path into a video ID. If that drops letters or digits, a hash of the
-// name keeps "Фильм 1" from replacing "Сериал 1".
+// deriveID turns a relative path into a video ID. If that drops letters, digits or everything, a hash
+// of the name keeps "Фильм 1" from replacing "Сериал 1".
 func (c *UploadCommand) deriveID(name string, isDirectory bool) string {
 	if !isDirectory && !c.KeepExtension {
 		name = strings.TrimSuffix(name, path.Ext(name))
 	}
-	if droppedLetterPattern.MatchString(name) {
+	convertName := func() string { return strings.Trim(invalidIDCharacters.ReplaceAllString(name, "-"), "-._") }
+	if droppedLetterPattern.MatchString(name) || convertName() == "" {
 		name = fmt.Sprintf("%s %.4x", name, sha256.Sum256([]byte(name)))
 	}
-	return c.Prefix + strings.Trim(invalidIDCharacters.ReplaceAllString(name, "-"), "-._")
+	return c.Prefix + convertName()
 }
 
 // listJobs returns a job for each video under directory, and the names of the other files.

@@ -39,7 +39,7 @@ func (c *UploadCommand) Help() string {
 	vodstore upload pilot pilot.mp4
 	vodstore upload pilot packaged-hls/
 	vodstore upload --prefix season1- episodes/
-	ffmpeg -i in.avi -f matroska - | vodstore upload pilot -`
+	ffmpeg -i in.avi -c:a aac -f matroska - | vodstore upload pilot -`
 }
 
 // Validate checks the flags.

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"net"
 	"net/http"
+	"net/url"
 	"path/filepath"
 	"strings"
 
@@ -115,6 +116,10 @@ func describeRoutingErrors(mux *http.ServeMux) http.Handler {
 		handler, pattern := mux.Handler(request)
 		if err := validatePathID(request, pattern); err != nil {
 			api.NewProblem(http.StatusBadRequest, "%s", err).Write(writer)
+			return
+		}
+		if _, err := url.ParseQuery(request.URL.RawQuery); err != nil { // URL.Query would drop the parameter.
+			api.NewProblem(http.StatusBadRequest, "invalid query string: %s", err).Write(writer)
 			return
 		}
 		if pattern != "" {

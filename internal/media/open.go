@@ -45,13 +45,19 @@ func Open(source io.ReaderAt, size int64) (*Asset, error) {
 }
 
 func describeUnknownFormat(header string) error {
-	const accepted = "MP4, MOV, Matroska, WebM, MPEG-TS or a tar archive of an HLS directory"
+	const accepted = "MP4, MOV, Matroska, WebM, MPEG-TS, M2TS or a tar archive of an HLS directory"
 	if strings.HasPrefix(header, "#EXTM3U") {
 		return fmt.Errorf("%w: the file is an HLS playlist without its segments; upload the whole directory with: vodstore upload ID DIRECTORY", ErrUnsupported)
 	}
+	if strings.HasPrefix(header, "--") && strings.Contains(header, "form-data") {
+		return fmt.Errorf("%w: the body is a multipart form, expected the file's bytes alone; send them with: curl -T FILE", ErrUnsupported)
+	}
+	if strings.HasPrefix(header, "\x1f\x8b") || strings.HasPrefix(header, "PK\x03\x04") {
+		return fmt.Errorf("%w: the file is compressed with gzip or ZIP, expected %s; extract it first", ErrUnsupported, accepted)
+	}
 	for signature, name := range map[string]string{
 		"RIFF": "AVI, WAV or WebP", "FLV\x01": "Flash Video", "OggS": "Ogg", "\x00\x00\x01\xba": "an MPEG program stream", "\x30\x26\xb2\x75": "ASF or WMV",
-		"\x06\x0e\x2b\x34": "MXF", "ID3": "MP3", "\xff\xf1": "raw AAC (ADTS)", "fLaC": "FLAC", "GIF8": "GIF", "\x1f\x8b": "compressed with gzip", "PK\x03\x04": "a ZIP archive",
+		"\x06\x0e\x2b\x34": "MXF", "ID3": "MP3", "\xff\xf1": "raw AAC (ADTS)", "fLaC": "FLAC", "GIF8": "GIF",
 	} {
 		if strings.HasPrefix(header, signature) {
 			return track.NewUnsupportedError(track.TranscodeCommand, "the file is %s, expected %s", name, accepted)

@@ -91,6 +91,14 @@ func TestRefusalsNameTheCause(t *testing.T) {
 	require.ErrorContains(t, err, "empty")
 }
 
+func TestWrappedFilesAreNotAdvisedToUseFFmpeg(t *testing.T) {
+	for source, advice := range map[string]string{"--x\r\nContent-Disposition: form-data": "curl -T", "PK\x03\x04": "extract it", "\x1f\x8b": "extract it"} {
+		_, err := openBytes([]byte(source))
+		require.ErrorIs(t, err, ErrUnsupported)
+		require.ErrorContains(t, err, advice)
+	}
+}
+
 func TestEveryTruncationIsRefused(t *testing.T) {
 	for _, source := range [][]byte{buildMP4(newVideoTrack(1)), buildLacedMatroska()} {
 		for length := range source {

@@ -69,8 +69,11 @@ func New(ctx context.Context, config Config) (http.Handler, error) {
 		}
 		adapter := &responseAdapter{ResponseWriter: writer, maxUploadBytes: config.MaxUploadBytes}
 		protocol.ServeHTTP(adapter, request.WithContext(context.WithValue(request.Context(), exchangeKey{}, exchange{writer, request})))
-		if adapter.errorStatus == http.StatusServiceUnavailable {
+		switch adapter.errorStatus {
+		case http.StatusServiceUnavailable:
 			writer.Header().Set("Retry-After", "1")
+		case http.StatusPreconditionFailed: // The protocol requires the header, which tusd omits.
+			writer.Header().Set("Tus-Version", "1.0.0")
 		}
 		if adapter.errorStatus != 0 {
 			writer.Header().Del("Content-Length")

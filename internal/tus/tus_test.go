@@ -176,6 +176,15 @@ func TestLimitsAreAnnounced(t *testing.T) {
 	}
 }
 
+func TestUnsupportedVersionNamesTheSupportedOne(t *testing.T) {
+	f := startFixture(t)
+	response, err := f.server.Client().Post(f.server.URL+tus.BasePath, "", nil)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	require.Equal(t, http.StatusPreconditionFailed, response.StatusCode)
+	require.Equal(t, "1.0.0", response.Header.Get("Tus-Version"))
+}
+
 func TestInterruptedCreationIsNotFound(t *testing.T) {
 	f := startFixture(t)
 	path := f.create("clip", 5).header.Get("Location")

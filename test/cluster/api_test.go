@@ -122,6 +122,7 @@ func TestAPI(t *testing.T) {
 		h.send(t, http.MethodPost, "/v1/videos/pilot", nil).requireProblem(t, http.StatusMethodNotAllowed, "POST")
 		h.get(t, "/v1/videos?limit=-1").requireProblem(t, http.StatusBadRequest, "limit")
 		h.send(t, http.MethodPut, "/v1/videos/pilot/premiere", []byte(`{"expected_viewers": 5}`)).requireProblem(t, http.StatusBadRequest, "starts_at")
+		h.get(t, "/v1/videos?prefix=100%").requireProblem(t, http.StatusBadRequest, "query string")
 		past := []byte(`{"starts_at": "2020-01-31T20:00:00Z", "ramp_seconds": 600, "expected_viewers": 5}`)
 		h.send(t, http.MethodPut, "/v1/videos/pilot/premiere", past).requireProblem(t, http.StatusBadRequest, "2020-01-31T20:10:00Z, expected a time after")
 		for _, trailer := range []string{"x", "}", ` {"channels": 2}`} {

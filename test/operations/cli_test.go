@@ -37,7 +37,10 @@ func (f *fixture) testVideoCommands(t *testing.T) {
 	require.Zero(t, f.runCommand(t, clip, "upload", "cli-stdin", "-").exitCode)
 	require.Len(t, decodeJSON[api.VideoList](t, f.requireSuccess(t, "list", "cli-", "--json")).Videos, 3)
 	require.Contains(t, f.runCommand(t, nil, "list", "cli-", "--limit=2").stderr, "--after cli-resumable")
-	require.Equal(t, string(clip), f.requireSuccess(t, "download", "cli-stdin", "-"))
+	for _, output := range []string{"-", "/dev/stdout"} {
+		require.Equal(t, string(clip), f.requireSuccess(t, "download", "cli-stdin", output))
+	}
+	require.Contains(t, f.runCommand(t, nil, "upload", "--segment-bytes=1,5MB", path).stderr, `invalid size "1,5MB"`)
 
 	partialPath := fmt.Sprintf("%s.%.8s.part", outputPath, record.SHA256)
 	require.NoError(t, os.WriteFile(partialPath, []byte("corrupt"), 0o600))
@@ -82,7 +85,8 @@ func (f *fixture) testDirectoryUpload(t *testing.T) {
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "one.mkv"), clip, 0o600))
 	require.Contains(t, f.runCommand(t, nil, "upload", directory).stderr, `would both be stored as "one"`)
 
-	directory = writeFiles(t, map[string][]byte{"Фильм 1.mp4": clip, "Сериал 1.mp4": clip, "a – b.mp4": clip})
+	directory = writeFiles(t, map[string][]byte{"Фильм 1.mp4": clip, "Сериал 1.mp4": clip, "a – b.mp4": clip, "🎬.mp4": clip})
+	require.Regexp(t, `^uploaded [0-9a-f]{8}:`, f.requireSuccess(t, "upload", filepath.Join(directory, "🎬.mp4")))
 	for _, name := range []string{"Фильм 1.mp4", "Сериал 1.mp4"} {
 		require.Regexp(t, `^uploaded 1-[0-9a-f]{8}:`, f.requireSuccess(t, "upload", filepath.Join(directory, name)))
 	}
