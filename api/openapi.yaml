@@ -30,7 +30,7 @@ paths:
       parameters:
         - {name: segment_bytes, in: query, description: Store opaque bytes as a synthetic video with segments of this size., schema: {type: integer, minimum: 1}}
       requestBody:
-        description: An MP4, MOV, Matroska, WebM or MPEG-TS file, or a tar of a packaged HLS directory.
+        description: An MP4, MOV, Matroska, WebM, MPEG-TS or M2TS file, or a tar of a packaged HLS directory.
         required: true
         content: {"*/*": {schema: {type: string, format: binary}}}
       responses:
@@ -65,6 +65,7 @@ paths:
     put:
       operationId: announcePremiere
       summary: Announce a peak of demand
+      description: A premiere whose ramp ended over a minute ago gets 400.
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/Premiere"}}}

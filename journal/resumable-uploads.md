@@ -66,3 +66,10 @@ All were found by reading the store, tusd's handler and the rules for `fsync`; n
 | The CLI kept a download whose `fsync` had failed, and did not sync its rename | It removes the file; it syncs the directory | |
 
 Checkpoints are now written every 5 s beside the transfer, instead of every 64 MiB in it ([upload-speed.md](upload-speed.md)).
+
+## The space check
+
+Each creation listed the spool directory and read every upload, under one mutex. Finished uploads stay
+for an hour, so many small uploads took quadratic time. This was found by reading, and not measured. The
+store now keeps upper bounds of the count and the reserved bytes, and scans only when a bound reaches
+its limit. An exact table would need an update on every path that ends an upload.
