@@ -149,7 +149,7 @@ func (q *Queue) IsHung(disk int) bool {
 }
 
 // EstimateUploadWait returns how long the waiting upload operations that are due before deadline
-// take if the foreground load doubles. It is typically twice the real time (journal/upload-overload.md).
+// take if the foreground load doubles. That is usually too long (journal/upload-overload.md).
 func (q *Queue) EstimateUploadWait(deadline time.Time) time.Duration {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
