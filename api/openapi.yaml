@@ -247,7 +247,7 @@ paths:
       security: []
       responses:
         "200": {description: The gateway serves.}
-        "503": {description: The gateway is starting or stopping.}
+        "503": {description: "The gateway is starting, connecting to the storage nodes, or stopping."}
   /metrics:
     get:
       operationId: getMetrics
