@@ -19,6 +19,8 @@ const (
 	probeSilences       = 6
 	probeServiceTimes   = 32
 	confirmationDelay   = time.Second
+	// MaxLocalDelay keeps the pause timeout below FailureTimeout.
+	MaxLocalDelay = time.Second
 	// FailureTimeout is how long a server may leave a heartbeat unanswered before it counts as
 	// failed under every policy.
 	FailureTimeout = 8 * time.Second
@@ -58,6 +60,8 @@ type Server struct {
 	ProbedAt time.Time
 	// RoundTripTime is the smoothed duration of heartbeats, and ResponseTime that of reads.
 	RoundTripTime, ResponseTime time.Duration
+	// LocalDelay is how long this process's runnable goroutines have recently waited for a processor.
+	LocalDelay time.Duration
 	// Disconnected is set from the failure of a connection or dial until the next handshake.
 	Disconnected bool
 }
@@ -80,8 +84,11 @@ func (s *Server) GetProbeTime(urgent bool) time.Time {
 	return s.WaitingSince.Add(delay)
 }
 
-// GetPauseTimeout returns the silence after which the server is suspected.
-func (s *Server) GetPauseTimeout() time.Duration { return minPauseTimeout + 4*s.RoundTripTime }
+// GetPauseTimeout returns the silence after which the server is suspected. A heartbeat waits for a
+// local processor both to be sent and to be received, which is no evidence against the server.
+func (s *Server) GetPauseTimeout() time.Duration {
+	return minPauseTimeout + 4*max(s.RoundTripTime, s.LocalDelay)
+}
 
 // GetHealth classifies the server. Heartbeats bypass the disk queue, so a busy server is healthy.
 func (s *Server) GetHealth(now time.Time) Health {

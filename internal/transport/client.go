@@ -9,10 +9,12 @@ import (
 	"time"
 
 	"github.com/sovira/vodstore/internal/nonblock"
+	"github.com/sovira/vodstore/internal/scheduler"
 )
 
 const (
 	maintenanceInterval = 100 * time.Millisecond
+	localDelayDecayTime = time.Second
 	// maxDialsPerInterval paces the later dials that no read is waiting for: 250 a second.
 	maxDialsPerInterval = 25
 	// After a round of writes with minBatchFrames requests for each peer, the next one starts
@@ -121,18 +123,23 @@ func (c *Client) maintainPeers() {
 	ticker := time.NewTicker(interval)
 	defer ticker.Stop()
 	var peers []*Peer
+	var localDelay time.Duration
 	for previous := time.Now(); ; {
+		var dueAt time.Time
 		select {
 		case <-c.context.Done():
 			return
-		case <-ticker.C:
+		case dueAt = <-ticker.C:
 		}
+		runtime.Gosched() // A timer's goroutine runs first; the sender and the receivers wait in the queue.
 		peers = c.appendPeers(peers[:0])
 		now, dialCount := time.Now(), 0
 		resumed := now.Sub(previous) > interval+time.Second
 		previous = now
+		localDelay -= localDelay * interval / localDelayDecayTime
+		localDelay = max(localDelay, min(now.Sub(dueAt), scheduler.MaxLocalDelay))
 		for _, peer := range peers {
-			if peer.maintain(now, dialCount < maxDialsPerInterval && !c.connecting.Load(), resumed) {
+			if peer.maintain(now, localDelay, dialCount < maxDialsPerInterval && !c.connecting.Load(), resumed) {
 				dialCount++
 			}
 		}

@@ -1,10 +1,14 @@
 package transport_test
 
 import (
+	"runtime"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/sovira/vodstore/internal/scheduler"
 	"github.com/sovira/vodstore/internal/transport"
 	"github.com/sovira/vodstore/internal/transport/transporttest"
 )
@@ -29,4 +33,21 @@ func TestConnectPeersIsNotBlockedByPausedOrDeadNodes(t *testing.T) {
 	for _, peer := range running {
 		require.False(t, peer.GetState().ReceivedAt.IsZero())
 	}
+}
+
+func TestOwnLackOfCPUTimeIsNoEvidenceAgainstANode(t *testing.T) {
+	f := newReadFixture(t, false)
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	var stopped atomic.Bool
+	defer stopped.Store(true)
+	for range 20 { // Each runs for 10 ms or more before it is preempted.
+		go func() {
+			for !stopped.Load() {
+			}
+		}()
+	}
+	isTolerant := func(state *scheduler.Server) bool { return state.GetPauseTimeout() > 500*time.Millisecond }
+	f.waitForState(t, isTolerant)
+	stopped.Store(true)
+	f.waitForState(t, func(state *scheduler.Server) bool { return !isTolerant(state) })
 }

@@ -181,9 +181,10 @@ func (p *Peer) recordFailure(err error, now time.Time) {
 
 // maintain runs periodically and reports whether it started a dial. resumed means that this
 // process was itself paused, so the peer's silence proves nothing.
-func (p *Peer) maintain(now time.Time, mayDial, resumed bool) (dialed bool) {
+func (p *Peer) maintain(now time.Time, localDelay time.Duration, mayDial, resumed bool) (dialed bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	p.state.LocalDelay = localDelay
 	if resumed && p.connection != nil && !p.state.ProbedAt.IsZero() {
 		p.state.ProbedAt = now
 	}
