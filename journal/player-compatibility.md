@@ -37,8 +37,8 @@ uploaded earlier keeps its old values.
 ## A track name is not only a quoted string
 
 Replacing quotes and control characters, as RFC 8216 requires, was not enough. hls.js finds tags with
-regular expressions that are not anchored to a line, so a Matroska track named `#EXT-X-DEFINE:…` or
-`#EXT-X-CONTENT-STEERING:…` became a tag. It also ends a line at U+2028 and substitutes `{$name}`, and
+regular expressions that are not anchored to a line, so a Matroska track named `#EXT-X-STREAM-INF:…`
+replaced the real variant. By its source, it also ends a line at U+2028 and substitutes `{$name}`, and
 ffmpeg reads a final backslash as an escape of the closing quote. Names are sanitized when the playlist
 is rendered, so stored videos are covered too.
 

@@ -79,6 +79,8 @@ func playInChromium(t *testing.T, chromium *testbrowser.Process, f *fixture, rec
 		}
 		p.run(`hls.subtitleTrack = 0`)
 		p.waitUntil(fmt.Sprintf(`[...video.textTracks].some(track => track.cues?.[0]?.text === %q)`, subtitleText))
+	case "tags-in-names.mkv":
+		require.Greater(t, testbrowser.Evaluate[int](p.Browser, `hls.levels[0].bitrate`), 1, "a track's name has become a variant")
 	case "aac-opus.mkv":
 		require.Equal(t, "en", testbrowser.Evaluate[string](p.Browser, `hls.audioTracks[hls.audioTrack].lang`))
 	case "two-audio.mp4", "two-audio.mov", "two-audio.mkv":

@@ -82,7 +82,7 @@ var fixtures = []fixture{
 	{name: "hevc-eac3.mp4", commands: []string{picture + tone + hevc + "-c:a eac3"}, warnings: []string{"HEVC", "Dolby Digital"}, isFFmpegOnly: true},
 
 	{name: "two-audio.mkv", commands: []string{twoAudio}},
-	{name: "tags-in-names.mkv", commands: []string{twoAudio + `-metadata:s:a:0 title={$a}#EXT-X-DEFINE:IMPORT=b -metadata:s:a:1 title=c\`}},
+	{name: "tags-in-names.mkv", commands: []string{twoAudio + `-metadata:s:a:0 title={$a}#EXT-X-STREAM-INF:BANDWIDTH=1, -metadata:s:a:1 title=c\`}},
 	{name: "aac-opus.mkv", commands: []string{twoAudio + "-c:a:1 libopus"}},
 	{name: "flac-mp3.mkv", commands: []string{twoAudio + "-c:a:0 flac -c:a:1 libmp3lame"}},
 	{name: "hevc-dolby.mkv", commands: []string{picture + tone + highTone + "-map 0 -map 1 -map 2 " + hevc + "-c:a:0 ac3 -c:a:1 eac3"}, warnings: []string{"HEVC", "Dolby", "Dolby"}, isFFmpegOnly: true},
