@@ -9,6 +9,7 @@ import (
 	"net/url"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/video"
@@ -72,11 +73,19 @@ func (u *resumableUpload) resume(ctx context.Context, gateway string, record *ap
 		body := io.TeeReader(io.NewSectionReader(u.source, offset, u.size-offset), &progressWriter{byteCount: offset, onProgress: u.options.OnProgress})
 		header := http.Header{"Content-Type": {"application/offset+octet-stream"}, "Upload-Offset": {strconv.FormatInt(offset, 10)}}
 		patch := request{method: http.MethodPatch, path: u.paths[gateway], header: header, body: body, size: u.size - offset, slowResponse: true}
-		if _, err := u.sendTus(ctx, gateway, patch); err != nil {
+		if _, err := u.sendTus(ctx, gateway, patch); isConcurrentChunk(err) {
+			return &transientError{error: err}
+		} else if err != nil {
 			return err
 		}
 	}
 	return u.client.sendAndDecode(ctx, gateway, request{method: http.MethodGet, path: u.paths[gateway]}, record)
+}
+
+// isConcurrentChunk reports whether another request has advanced the offset or interrupted this one.
+// On HTTP/1.1, a chunk that the client has aborted can still do either.
+func isConcurrentChunk(err error) bool {
+	return HasStatus(err, http.StatusConflict) || HasStatus(err, http.StatusBadRequest) && strings.Contains(err.Error(), "ERR_UPLOAD_INTERRUPTED")
 }
 
 // findOrCreate returns the offset at which the upload continues on gateway.

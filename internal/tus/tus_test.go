@@ -15,10 +15,12 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/sovira/vodstore/api"
@@ -250,6 +252,57 @@ func TestClientResumes(t *testing.T) {
 	_, err = uploader.UploadResumable(t.Context(), "clip", bytes.NewReader(data), int64(len(data)), options)
 	require.NoError(t, err)
 	require.Equal(t, ingestCount+1, f.ingestCount.Load(), "the record of a finished upload may be out of date")
+}
+
+type roundTripFunc func(*http.Request) (*http.Response, error)
+
+func (f roundTripFunc) RoundTrip(request *http.Request) (*http.Response, error) { return f(request) }
+
+// On HTTP/1.1, an aborted chunk can reach the gateway after its client has read the offset again.
+func TestClientContinuesAfterADelayedChunk(t *testing.T) {
+	data := make([]byte, 1<<20)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(data)
+	for _, expectedStatus := range []int{http.StatusConflict, http.StatusBadRequest} {
+		f, patchCount := startFixture(t), 0
+		var delayed sync.WaitGroup
+		transport := roundTripFunc(func(request *http.Request) (*http.Response, error) {
+			if request.Method != http.MethodPatch {
+				return f.server.Client().Transport.RoundTrip(request)
+			}
+			if patchCount++; patchCount > 1 {
+				require.NotEqual(t, "0", request.Header.Get("Upload-Offset"))
+				return f.server.Client().Transport.RoundTrip(request)
+			}
+			path := request.URL.Path
+			if expectedStatus == http.StatusConflict { // The delayed chunk precedes this one.
+				require.Equal(t, http.StatusNoContent, f.patch(path, 0, string(data[:1000])).status)
+				request.Body, request.ContentLength = http.NoBody, 0
+			} else { // It interrupts this one, whose second half is never sent.
+				reader, writer := io.Pipe()
+				request.Body = reader
+				defer writer.Close()
+				delayed.Go(func() {
+					_, _ = writer.Write(data[:len(data)/2])
+					assert.Eventually(t, func() bool {
+						file, err := os.Stat(filepath.Join(f.directory, filepath.Base(path)))
+						return err == nil && file.Size() > 0
+					}, time.Minute, time.Millisecond)
+					assert.Equal(t, http.StatusConflict, f.patch(path, 0, string(data[:1000])).status)
+				})
+			}
+			response, err := f.server.Client().Transport.RoundTrip(request)
+			delayed.Wait()
+			require.NoError(t, err)
+			require.Equal(t, expectedStatus, response.StatusCode)
+			return response, nil
+		})
+		uploader, err := client.New(client.Config{Gateways: []string{f.server.URL}, HTTPClient: &http.Client{Transport: transport}})
+		require.NoError(t, err)
+		record, err := uploader.UploadResumable(t.Context(), "clip", bytes.NewReader(data), int64(len(data)), client.ResumableOptions{})
+		require.NoError(t, err)
+		require.Equal(t, fmt.Sprintf("%x", sha256.Sum256(data)), record.SHA256)
+		require.EqualValues(t, 1, f.ingestCount.Load())
+	}
 }
 
 // lateAbortContext reports a cancellation from its second check on, which follows the upload's lock.
