@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"strings"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc/metadata"
@@ -53,13 +54,7 @@ func (c *Catalog) ListVideos(ctx context.Context, after, prefix string, limit in
 }
 
 func (s *shard) listVideos(ctx context.Context, keys keyRange, limit int) ([]*video.Placement, error) {
-	var records []*mvccpb.KeyValue
-	err := s.scanRange(metadata.AppendToOutgoingContext(ctx, PageSizeHeader, strconv.Itoa(limit)), keys, func(entry *mvccpb.KeyValue) error {
-		if records = append(records, entry); len(records) == limit {
-			return errStopScan
-		}
-		return nil
-	})
+	records, err := s.readPage(ctx, keys, limit)
 	if err != nil || len(records) == 0 {
 		return nil, err
 	}
@@ -68,9 +63,13 @@ func (s *shard) listVideos(ctx context.Context, keys keyRange, limit int) ([]*vi
 	for index, record := range records {
 		extrasKeys[index] = extrasPrefix + parseVideoID(record.Key) + "/"
 	}
-	extras, err := s.readExtras(ctx, keyRange{start: slices.Min(extrasKeys), end: clientv3.GetPrefixRangeEnd(slices.Max(extrasKeys))})
+	response, err := s.Get(ctx, slices.Min(extrasKeys), clientv3.WithRange(clientv3.GetPrefixRangeEnd(slices.Max(extrasKeys))))
 	if err != nil {
 		return nil, err
+	}
+	extras := entriesByVideo{}
+	for _, entry := range response.Kvs {
+		extras.add(entry)
 	}
 	page := make([]*video.Placement, len(records))
 	for index, record := range records {
@@ -83,12 +82,14 @@ func (s *shard) listVideos(ctx context.Context, keys keyRange, limit int) ([]*vi
 	return page, nil
 }
 
-// readExtras returns the entries of a range under extrasPrefix by video ID.
-func (s *shard) readExtras(ctx context.Context, keys keyRange) (map[string][]*mvccpb.KeyValue, error) {
-	extras := map[string][]*mvccpb.KeyValue{}
-	return extras, s.scanRange(ctx, keys, func(entry *mvccpb.KeyValue) error {
-		id := parseVideoID(entry.Key)
-		extras[id] = append(extras[id], entry)
-		return nil
+// readPage returns the first limit entries of the range, hedged like a lookup.
+func (s *shard) readPage(ctx context.Context, keys keyRange, limit int) ([]*mvccpb.KeyValue, error) {
+	ctx = metadata.AppendToOutgoingContext(ctx, PageSizeHeader, strconv.Itoa(limit))
+	return readHedged(ctx, s.members, func(ctx context.Context, member pb.KVClient) (page []*mvccpb.KeyValue, err error) {
+		err = receiveRange(ctx, member, keys, func(chunk []*mvccpb.KeyValue) bool {
+			page = append(page, chunk...)
+			return len(page) < limit
+		})
+		return page[:min(limit, len(page))], err
 	})
 }

@@ -8,7 +8,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	"google.golang.org/grpc"
+
+	"github.com/sovira/vodstore/internal/video"
 )
 
 // delayedMember answers every Range after a delay.
@@ -22,19 +25,52 @@ func (m delayedMember) Range(context.Context, *pb.RangeRequest) (*pb.RangeRespon
 	return &pb.RangeResponse{}, nil
 }
 
-// The slow members answer within the hedge delay, so only a race can find the fast one.
-func TestClientFindsFastestMember(t *testing.T) {
-	const fastest, slowDelay = 2, 15 * time.Millisecond
-	var addresses []string
-	for _, delay := range []time.Duration{slowDelay, slowDelay, 0} {
+// listingMember answers every Range at once, but a RangeStream only if it has a record.
+type listingMember struct {
+	delayedMember
+	record *video.Record
+}
+
+func (m listingMember) RangeStream(_ *pb.RangeRequest, stream pb.KV_RangeStreamServer) error {
+	if m.record == nil {
+		<-stream.Context().Done()
+		return stream.Context().Err()
+	}
+	entry := &mvccpb.KeyValue{Key: []byte(formatRecordKey(m.record)), Value: []byte(encodeRecord(m.record))}
+	return stream.Send(&pb.RangeStreamResponse{RangeResponse: &pb.RangeResponse{Kvs: []*mvccpb.KeyValue{entry}}})
+}
+
+func serveMembers(t *testing.T, members ...pb.KVServer) (addresses []string) {
+	for _, member := range members {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		require.NoError(t, err)
 		server := grpc.NewServer()
-		pb.RegisterKVServer(server, delayedMember{delay: delay})
+		pb.RegisterKVServer(server, member)
 		go func() { _ = server.Serve(listener) }() // returns when the server is stopped
 		t.Cleanup(server.Stop)
 		addresses = append(addresses, listener.Addr().String())
 	}
+	return addresses
+}
+
+func TestListingBypassesStalledMembers(t *testing.T) {
+	addresses := serveMembers(t, listingMember{}, listingMember{}, listingMember{record: &video.Record{ID: "pilot"}})
+	client, err := Connect(Endpoints{Shards: [][]string{addresses}})
+	require.NoError(t, err)
+	defer client.Close()
+	client.shards[0].members.preferred.Store(0)
+	ctx, cancel := context.WithTimeout(t.Context(), scanStallTimeout)
+	defer cancel()
+	page, err := client.ListVideos(ctx, "", "", 10)
+	require.NoError(t, err)
+	require.Len(t, page, 1)
+	require.Equal(t, "pilot", page[0].ID)
+}
+
+// The slow members answer within the hedge delay, so only a race can find the fast one.
+func TestClientFindsFastestMember(t *testing.T) {
+	const fastest, slowDelay = 2, 15 * time.Millisecond
+	addresses := serveMembers(t, delayedMember{delay: slowDelay}, delayedMember{delay: slowDelay}, delayedMember{})
 	members, err := newMemberSet(0, addresses, nil)
 	require.NoError(t, err)
 	defer members.close()

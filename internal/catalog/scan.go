@@ -35,9 +35,6 @@ const (
 	maxConcurrentScans = 4
 )
 
-// errStopScan, returned by a visit function, ends a scan without an error.
-var errStopScan = errors.New("stop scan")
-
 // keyRange is the keys in [start, end).
 type keyRange struct {
 	start, end string
@@ -62,9 +59,6 @@ func (s *shard) scanRange(ctx context.Context, keys keyRange, visit func(*mvccpb
 			}
 			return visitErr
 		})
-		if errors.Is(visitErr, errStopScan) {
-			return nil
-		}
 		if visitErr != nil || !errors.Is(err, ErrUnavailable) || ctx.Err() != nil || time.Since(lastProgress) > callTimeout {
 			return err
 		}
@@ -104,20 +98,16 @@ func (s *shard) streamRange(ctx context.Context, keys keyRange, consume func([]*
 	stallTimer := time.AfterFunc(scanStallTimeout, cancel)
 	defer stallTimer.Stop()
 	member := pb.NewKVClient(s.members.connections[s.members.preferred.Load()])
-	stream, err := member.RangeStream(ctx, &pb.RangeRequest{Key: []byte(keys.start), RangeEnd: []byte(keys.end)})
-	for err == nil {
-		var response *pb.RangeStreamResponse
-		if response, err = stream.Recv(); err == nil {
-			stallTimer.Stop()
-			if err := consume(response.GetRangeResponse().GetKvs()); err != nil {
-				return err
-			}
-			stallTimer.Reset(scanStallTimeout)
-		}
-	}
+	var consumeErr error
+	err := receiveRange(ctx, member, keys, func(chunk []*mvccpb.KeyValue) bool {
+		stallTimer.Stop()
+		consumeErr = consume(chunk)
+		stallTimer.Reset(scanStallTimeout)
+		return consumeErr == nil
+	})
 	switch {
-	case errors.Is(err, io.EOF):
-		return nil
+	case err == nil:
+		return consumeErr
 	case isTransient(err):
 		return s.members.newUnavailableError(err)
 	default:
@@ -125,12 +115,37 @@ func (s *shard) streamRange(ctx context.Context, keys keyRange, consume func([]*
 	}
 }
 
+// receiveRange passes each chunk of the range to consume, until that returns false. The stream
+// stays open until ctx ends.
+func receiveRange(ctx context.Context, member pb.KVClient, keys keyRange, consume func([]*mvccpb.KeyValue) bool) error {
+	stream, err := member.RangeStream(ctx, &pb.RangeRequest{Key: []byte(keys.start), RangeEnd: []byte(keys.end)})
+	for err == nil {
+		var response *pb.RangeStreamResponse
+		if response, err = stream.Recv(); errors.Is(err, io.EOF) || (err == nil && !consume(response.GetRangeResponse().GetKvs())) {
+			return nil
+		}
+	}
+	return err
+}
+
+// entriesByVideo groups entries by the video ID in their keys.
+type entriesByVideo map[string][]*mvccpb.KeyValue
+
+func (e entriesByVideo) add(entry *mvccpb.KeyValue) {
+	id := parseVideoID(entry.Key)
+	e[id] = append(e[id], entry)
+}
+
 // ScanPlacements visits, in any order, every current and replaced version that the shard holds at
 // one moment of the call. The extra copies are read first, so they may be older than the record:
 // use GetVersion before acting on a placement. visit may keep its argument.
 func (c *Catalog) ScanPlacements(ctx context.Context, shardIndex int, visit func(*video.Placement) error) error {
 	shard := c.shards[shardIndex]
-	extras, err := shard.readExtras(ctx, getPrefixRange(extrasPrefix))
+	extras := entriesByVideo{}
+	err := shard.scan(ctx, extrasPrefix, func(entry *mvccpb.KeyValue) error {
+		extras.add(entry)
+		return nil
+	})
 	if err != nil {
 		return err
 	}
