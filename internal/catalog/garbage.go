@@ -107,8 +107,8 @@ func (c *Catalog) ScanReplaced(ctx context.Context, shardIndex int, visit func(*
 
 // IsDeletionSuspended reports whether the shard was restored and has not been reconciled since.
 func (c *Catalog) IsDeletionSuspended(ctx context.Context, shardIndex int) (bool, error) {
-	response, err := c.shards[shardIndex].Get(ctx, reconcileKey)
-	return err != nil || len(response.Kvs) > 0, err
+	_, revision, err := c.shards[shardIndex].readRawValue(ctx, reconcileKey)
+	return err != nil || revision != 0, err
 }
 
 // ResumeDeletion records that the shard has been reconciled with the nodes' inventories.

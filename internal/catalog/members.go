@@ -27,8 +27,7 @@ const (
 	// A read asks the next member after 4 times the recent mean latency, within these limits, so
 	// that members that are all slow do not also get every read.
 	minHedgeDelay, maxHedgeDelay = 10 * time.Millisecond, 200 * time.Millisecond
-	// One read in racePeriod goes to two members at once, so that the client finds the fastest. That
-	// is usually the leader, whose reads need one round trip less.
+	// One read in racePeriod goes to two members at once, so that the client finds the fastest.
 	racePeriod = 16
 	// retryDelay separates two attempts of one read on the same member.
 	retryDelay       = 25 * time.Millisecond

@@ -143,16 +143,10 @@ func (c *Catalog) WatchNodes(ctx context.Context, report func(all []cluster.Node
 	reportedToken := "none"
 	for ctx.Err() == nil {
 		delay := registryPollInterval
-		if response, err := c.shards[0].Get(ctx, registryKey); err == nil {
-			token := ""
-			for _, entry := range response.Kvs {
-				token = string(entry.Value)
-			}
-			if token != reportedToken {
-				if nodes, err := c.ListNodes(ctx); err == nil {
-					reportedToken, delay = token, max(delay, time.Duration(len(nodes))*reloadDelayPerNode)
-					report(nodes)
-				}
+		if token, _, err := c.shards[0].readRawValue(ctx, registryKey); err == nil && token != reportedToken {
+			if nodes, err := c.ListNodes(ctx); err == nil {
+				reportedToken, delay = token, max(delay, time.Duration(len(nodes))*reloadDelayPerNode)
+				report(nodes)
 			}
 		}
 		wait.Sleep(ctx, delay)

@@ -73,11 +73,11 @@ func (c *Catalog) checkRestoreComplete(ctx context.Context) error {
 
 // beginRestore marks every shard, unless the catalog holds anything but part of the same backup.
 func (c *Catalog) beginRestore(ctx context.Context, marker string) error {
-	response, err := c.shards[0].Get(ctx, restoreKey)
+	storedMarker, _, err := c.shards[0].readRawValue(ctx, restoreKey)
 	if err != nil {
 		return err
 	}
-	if isResumed := len(response.Kvs) > 0 && string(response.Kvs[0].Value) == marker; !isResumed {
+	if storedMarker != marker {
 		err = c.forEachShard(ctx, func(ctx context.Context, shard *shard) error {
 			return shard.scanRange(ctx, keyRange{start: firstKey, end: lastKey}, func(entry *mvccpb.KeyValue) error {
 				return fmt.Errorf("shard %d has key %q, expected an empty catalog: stop all other nodes and initialize empty data directories", shard.index, entry.Key)

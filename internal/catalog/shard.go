@@ -92,6 +92,15 @@ func (s *shard) read(ctx context.Context, operations ...clientv3.Op) ([][]*mvccp
 	return results, nil
 }
 
+// readRawValue returns the key's value and revision, or "" and 0 if it is absent.
+func (s *shard) readRawValue(ctx context.Context, key string) (value string, revision int64, err error) {
+	response, err := s.Get(ctx, key)
+	if err != nil || len(response.Kvs) == 0 {
+		return "", 0, err
+	}
+	return string(response.Kvs[0].Value), response.Kvs[0].ModRevision, nil
+}
+
 // readValue decodes the key's value into value and returns its revision, or 0 if it is absent.
 func (s *shard) readValue(ctx context.Context, key string, value any) (int64, error) {
 	response, err := s.Get(ctx, key)
@@ -99,6 +108,21 @@ func (s *shard) readValue(ctx context.Context, key string, value any) (int64, er
 		return 0, err
 	}
 	return response.Kvs[0].ModRevision, decodeValue(response.Kvs[0], value)
+}
+
+// setValue stores value, or deletes the key if value is empty.
+func (s *shard) setValue(ctx context.Context, key, value string) error {
+	return s.update(ctx, func(ctx context.Context) (*change, error) {
+		stored, revision, err := s.readRawValue(ctx, key)
+		if err != nil || stored == value {
+			return nil, err
+		}
+		operation := clientv3.OpPut(key, value)
+		if value == "" {
+			operation = clientv3.OpDelete(key)
+		}
+		return &change{[]clientv3.Cmp{hasRevision(key, revision)}, []clientv3.Op{operation}}, nil
+	})
 }
 
 // hasRevision is the condition that key was last written at revision, or is absent for 0.
