@@ -28,6 +28,9 @@ import (
 	"github.com/sovira/vodstore/internal/fsync"
 )
 
+// syncIntervalBytes limits how much of a snapshot another replica's fsync on the disk waits for.
+const syncIntervalBytes = 4 << 20
+
 // initialPosition is the end of the log of a replica that Initialize has created.
 var initialPosition = control.LogPosition{Term: 1, Index: 1}
 
@@ -97,6 +100,7 @@ func (f *replicaFiles) install(database io.Reader) error {
 	if err := errors.Join(os.RemoveAll(staging), os.RemoveAll(replaced), os.MkdirAll(datadir.ToSnapDir(staging), 0o700)); err != nil {
 		return err
 	}
+	defer os.RemoveAll(staging) // after a failure, so that partial copies do not fill the disk
 	if database != nil {
 		if err := writeFile(datadir.ToBackendFileName(staging), database); err != nil {
 			return err
@@ -126,8 +130,11 @@ func writeFile(path string, content io.Reader) error {
 	if err != nil {
 		return err
 	}
-	_, err = io.Copy(file, content)
-	return errors.Join(err, file.Sync(), file.Close())
+	for writtenBytes := int64(syncIntervalBytes); err == nil && writtenBytes == syncIntervalBytes; {
+		writtenBytes, err = io.Copy(file, io.LimitReader(content, syncIntervalBytes))
+		err = errors.Join(err, file.Sync())
+	}
+	return errors.Join(err, file.Close())
 }
 
 // prepareDatabase creates the database in directory if it is absent, stores the members' current
