@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 
+	"github.com/sovira/vodstore/internal/autotune"
 	"github.com/sovira/vodstore/internal/metadata"
 )
 
@@ -10,4 +11,7 @@ type metadataCommand struct {
 	metadata.Config `embed:""`
 }
 
-func (c *metadataCommand) Run(ctx context.Context) error { return metadata.Run(ctx, c.Config) }
+func (c *metadataCommand) Run(ctx context.Context) error {
+	go autotune.ScheduleCollections(ctx)
+	return metadata.Run(ctx, c.Config)
+}

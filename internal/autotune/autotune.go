@@ -1,6 +1,6 @@
 // Package autotune adapts the Go runtime of a server process to its load
 // (journal/scheduler-wakeups.md). GOMAXPROCS in the environment caps the processor count, and GOGC
-// or GOMEMLIMIT turns the heap tuning off.
+// or GOMEMLIMIT turns Run's heap tuning off.
 package autotune
 
 import (

@@ -2,7 +2,6 @@ package metadata
 
 import (
 	"context"
-	"runtime"
 	"time"
 
 	"github.com/sovira/vodstore/internal/wait"
@@ -11,16 +10,14 @@ import (
 // balanceInterval separates two transfers of leadership. Each delays one shard's calls briefly.
 const balanceInterval = 2 * time.Second
 
-// balanceLeaders makes this member lead its share of the shards, until ctx ends. Leaders answer most
-// lookups, and only the shards that a member leads wait for an election when it fails.
+// balanceLeaders makes this member lead its share of the shards, until ctx ends. Leaders take part
+// in every call, and only the shards that a member leads wait for an election when it fails.
 func (m *member) balanceLeaders(ctx context.Context) {
 	for !m.getStatus().IsServing() {
 		if !wait.Sleep(ctx, balanceInterval) {
 			return
 		}
 	}
-	// Loading leaves garbage. Its collection takes every processor, so it must precede leadership.
-	runtime.GC()
 	wait.Repeat(ctx, balanceInterval, func() { m.takeOverShard(ctx) })
 }
 

@@ -66,7 +66,7 @@ func (r rangeStreamer) intercept(service any, stream grpc.ServerStream, info *gr
 
 // sendUnordered reads a snapshot of the database in revision order, without the key index, and
 // forwards the stored encoding of each key's newest revision. It allocates nothing for a record,
-// because a collection that allocation triggers takes every idle processor from the lookups.
+// because each garbage collection marks the whole key index.
 func (r rangeStreamer) sendUnordered(stream grpc.ServerStream, request *pb.RangeRequest) error {
 	snapshot := r.server.Backend().Snapshot()
 	defer snapshot.Close()

@@ -239,8 +239,8 @@ func (g *memberGroup) printResources() {
 			databaseBytes += shard.DatabaseBytes
 		}
 		read := func(name string) float64 { return g.readMetric(index, name)[0] }
-		fmt.Printf("  %s: leads %d, database %.1f GB, resident %.1f GB, heap %.1f GB, next collection at %.1f GB, %.0f collections, CPU %.0f s\n",
+		fmt.Printf("  %s: leads %d, database %.1f GB, resident %.1f GB, heap %.1f GB, %.0f collections, CPU %.0f s\n",
 			status.Name, countLedShards(status), float64(databaseBytes)/1e9, read("process_resident_memory_bytes")/1e9, read("go_memstats_heap_inuse_bytes")/1e9,
-			read("go_memstats_next_gc_bytes")/1e9, read("go_gc_duration_seconds_count"), read("process_cpu_seconds_total"))
+			read("go_gc_duration_seconds_count"), read("process_cpu_seconds_total"))
 	}
 }
