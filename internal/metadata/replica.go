@@ -12,6 +12,7 @@ import (
 
 	"github.com/cenkalti/backoff/v5"
 	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/raft/v3"
 
 	"github.com/sovira/vodstore/internal/control"
 	"github.com/sovira/vodstore/internal/credentials"
@@ -30,6 +31,7 @@ type replica struct {
 	files      *replicaFiles
 	logger     *slog.Logger
 	server     atomic.Pointer[etcdserver.EtcdServer] // nil unless etcd is running
+	raftNode   raft.Node                             // set before server
 	// isCaughtUp is set once the running replica has applied the commits from before its start.
 	isCaughtUp atomic.Bool
 	// previousRevision is the revision at the shard's previous turn for compaction.

@@ -66,7 +66,7 @@ func (r *replica) serve(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	clientServer := v3rpc.Server(server, process.Credentials.NewTLSConfig(), nil,
+	clientServer := v3rpc.Server(server, process.Credentials.NewTLSConfig(), r.interceptRead,
 		grpc.ChainStreamInterceptor(rangeStreamer{server}.intercept),
 		grpc.ForceServerCodecV2(encoding.GetCodecV2(proto.Name)), // unlike etcd's codec, it pools its buffers
 		grpc.WaitForHandlers(true),
@@ -75,6 +75,7 @@ func (r *replica) serve(ctx context.Context) error {
 	defer clientServer.Stop()
 	go func() { failures <- clientServer.Serve(clientListener) }()
 
+	r.raftNode = getRaftNode(server)
 	r.server.Store(server)
 	defer r.server.Store(nil)
 	go r.waitUntilCaughtUp(ctx, server)

@@ -19,6 +19,8 @@ type network struct {
 	mutex    sync.Mutex
 	changed  *sync.Cond
 	isolated int // the member whose traffic is held back, or -1
+	// isControlOpen exempts the control ports, so that only Raft's messages are held back.
+	isControlOpen bool
 }
 
 // newNetwork gives each member an identity in which the other members' addresses are proxies.
@@ -38,11 +40,11 @@ func newNetwork(g *memberGroup) *network {
 			address, err := net.ResolveTCPAddr("tcp", member.Address)
 			require.NoError(g.t, err)
 			identity.Members[target].Address = net.JoinHostPort("127.0.0.1", strconv.Itoa(proxyPort))
-			for range 1 + 2*identity.ShardCount {
+			for portOffset := range 1 + 2*identity.ShardCount {
 				listener, err := net.Listen("tcp", net.JoinHostPort("127.0.0.1", strconv.Itoa(proxyPort)))
 				require.NoError(g.t, err)
 				g.t.Cleanup(func() { listener.Close() })
-				go n.forward(listener, address.String(), source, target)
+				go route{n, source, target, portOffset == 0}.forward(listener, address.String())
 				proxyPort++
 				address.Port++
 			}
@@ -62,7 +64,19 @@ func (n *network) isolate(member int) {
 	n.changed.Broadcast()
 }
 
-func (n *network) forward(listener net.Listener, address string, source, target int) {
+// route is the proxy of one member's connections to one port of another member.
+type route struct {
+	network        *network
+	source, target int
+	isControl      bool
+}
+
+func (r route) isBlocked() bool {
+	isExempt := r.isControl && r.network.isControlOpen
+	return !isExempt && (r.network.isolated == r.source || r.network.isolated == r.target)
+}
+
+func (r route) forward(listener net.Listener, address string) {
 	for {
 		inbound, err := listener.Accept()
 		if err != nil {
@@ -76,7 +90,7 @@ func (n *network) forward(listener net.Listener, address string, source, target 
 		for from, to := range map[net.Conn]net.Conn{inbound: outbound, outbound: inbound} {
 			go func() {
 				defer to.Close()
-				_, _ = io.Copy(gatedWriter{to, n, source, target}, from) // ends with either side
+				_, _ = io.Copy(gatedWriter{to, r}, from) // ends with either side
 			}()
 		}
 	}
@@ -85,13 +99,12 @@ func (n *network) forward(listener net.Listener, address string, source, target 
 // gatedWriter blocks while either end is isolated, as TCP does in a partition.
 type gatedWriter struct {
 	io.Writer
-	network        *network
-	source, target int
+	route
 }
 
 func (w gatedWriter) Write(data []byte) (int, error) {
 	w.network.mutex.Lock()
-	for w.network.isolated == w.source || w.network.isolated == w.target {
+	for w.isBlocked() {
 		w.network.changed.Wait()
 	}
 	w.network.mutex.Unlock()
