@@ -48,6 +48,22 @@ func (r *replica) clearQuotaAlarm(ctx context.Context, server *etcdserver.EtcdSe
 	}
 }
 
+// advanceAppliedIndex commits an empty entry after etcd has applied a Raft snapshot, which does not
+// update its applied index. Until the next entry the replica would refuse writes as overloaded, and
+// a starting one would retry its own first write in a busy loop.
+func (r *replica) advanceAppliedIndex(ctx context.Context, server *etcdserver.EtcdServer) {
+	committedIndex := server.CommittedIndex()
+	select {
+	case <-server.ApplyWait(committedIndex):
+		if server.AppliedIndex() < committedIndex {
+			ctx, cancel := context.WithTimeout(ctx, checkInterval)
+			defer cancel()
+			_ = r.raftNode.Propose(ctx, nil) // the next check repeats a dropped proposal
+		}
+	default:
+	}
+}
+
 // registerMetrics exports the replica's state. etcd's own metrics are global to the process, so
 // they would mix the shards.
 func (r *replica) registerMetrics() {

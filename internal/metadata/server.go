@@ -89,6 +89,7 @@ func (r *replica) serve(ctx context.Context) error {
 			return errors.New("etcd has stopped")
 		case <-checkTicker.C:
 			r.clearQuotaAlarm(ctx, server)
+			r.advanceAppliedIndex(ctx, server)
 			if err := r.saveIncarnation(ctx, server); err != nil {
 				return err
 			}

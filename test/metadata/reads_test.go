@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -101,4 +102,34 @@ func TestMemberIsReadyOnlyAfterCatchingUp(t *testing.T) {
 		}
 		require.True(t, time.Now().Before(deadline), "timeout of %s until member %d serves", waitTimeout, returning)
 	}
+}
+
+// The leader keeps 5,000 entries, and etcd refuses writes while it seems that far behind.
+func TestMemberAcceptsWritesAfterRaftSnapshot(t *testing.T) {
+	t.Parallel()
+	g := newMemberGroup(t, 3, 1)
+	network := newNetwork(g)
+	g.startAndWait(g.listAll()...)
+	leader := g.findLeader()
+	follower := (leader + 1) % 3
+	network.isolate(follower)
+	write := &pb.PutRequest{Key: []byte("any")}
+	leaderClient := pb.NewKVClient(g.connectToShard(leader, 0))
+	var writes errgroup.Group
+	writes.SetLimit(100)
+	for range 7000 {
+		writes.Go(func() error {
+			_, err := leaderClient.Put(t.Context(), write)
+			return err
+		})
+	}
+	require.NoError(t, writes.Wait())
+	expectedIndex := g.getStatuses()[leader].Shards[0].AppliedIndex
+
+	network.isolate(-1)
+	g.waitUntil(waitTimeout, fmt.Sprint("the follower has applied index ", expectedIndex), func(statuses []metadata.Status) bool {
+		return statuses[follower].Err == nil && statuses[follower].Shards[0].AppliedIndex >= expectedIndex
+	})
+	_, err := pb.NewKVClient(g.connectToShard(follower, 0)).Put(t.Context(), write)
+	require.NoError(t, err)
 }
