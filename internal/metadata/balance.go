@@ -2,6 +2,7 @@ package metadata
 
 import (
 	"context"
+	"runtime/debug"
 	"time"
 
 	"github.com/sovira/vodstore/internal/wait"
@@ -18,6 +19,8 @@ func (m *member) balanceLeaders(ctx context.Context) {
 			return
 		}
 	}
+	// Loading leaves garbage, and a count of live bytes that would delay the next collection.
+	debug.FreeOSMemory()
 	wait.Repeat(ctx, balanceInterval, func() { m.takeOverShard(ctx) })
 }
 
