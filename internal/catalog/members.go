@@ -15,10 +15,13 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/connectivity"
 	grpccredentials "google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/status"
+
+	"github.com/sovira/vodstore/internal/wait"
 )
 
 const (
@@ -128,17 +131,15 @@ func readHedged[Response any](ctx context.Context, m *memberSet, read func(conte
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	results := make(chan result, len(m.connections)) // each member has at most one attempt in flight
-	startAttempt := func(member int32, delay time.Duration) {
-		time.AfterFunc(delay, func() {
-			startedAt := time.Now()
-			response, err := read(ctx, pb.NewKVClient(m.connections[member]))
-			results <- result{member, time.Since(startedAt), response, err}
-		})
+	runAttempt := func(member int32) {
+		startedAt := time.Now()
+		response, err := read(ctx, pb.NewKVClient(m.connections[member]))
+		results <- result{member, time.Since(startedAt), response, err}
 	}
 	first := m.preferred.Load()
 	unasked := m.orderMembers(first)
 	if len(unasked) > 1 && rand.N(racePeriod) == 0 {
-		startAttempt(first, 0)
+		go runAttempt(first)
 		unasked = unasked[1:]
 	}
 	meanLatency := time.Duration(m.meanLatency.Load())
@@ -149,7 +150,7 @@ func readHedged[Response any](ctx context.Context, m *memberSet, read func(conte
 	var lastErr error
 	for {
 		if len(unasked) > 0 {
-			startAttempt(unasked[0], 0)
+			go runAttempt(unasked[0])
 			unasked = unasked[1:]
 			hedgeTimer.Reset(hedgeDelay)
 		}
@@ -167,9 +168,19 @@ func readHedged[Response any](ctx context.Context, m *memberSet, read func(conte
 				return none, answer.err
 			}
 			lastErr = answer.err
-			startAttempt(answer.member, retryDelay)
+			go func() {
+				if m.waitUntilRetry(ctx, answer.member) {
+					runAttempt(answer.member)
+				}
+			}()
 		}
 	}
+}
+
+// waitUntilRetry returns false if ctx ends first. It blocks while the member is unreachable: if each
+// waiting read polled it, slow reads would saturate the client and so become slower still.
+func (m *memberSet) waitUntilRetry(ctx context.Context, member int32) bool {
+	return wait.Sleep(ctx, retryDelay) && m.connections[member].WaitForStateChange(ctx, connectivity.TransientFailure)
 }
 
 func (m *memberSet) Range(ctx context.Context, request *pb.RangeRequest, _ ...grpc.CallOption) (*pb.RangeResponse, error) {

@@ -3,6 +3,7 @@ package catalog
 import (
 	"context"
 	"net"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -65,6 +66,44 @@ func TestListingBypassesStalledMembers(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, page, 1)
 	require.Equal(t, "pilot", page[0].ID)
+}
+
+func TestReadDoesNotPollUnreachableMember(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	var isReachable atomic.Bool
+	server := grpc.NewServer()
+	pb.RegisterKVServer(server, delayedMember{})
+	go func() { _ = server.Serve(gatedListener{listener, &isReachable}) }() // returns when the server is stopped
+	defer server.Stop()
+	members, err := newMemberSet(0, []string{listener.Addr().String()}, nil)
+	require.NoError(t, err)
+	defer members.close()
+	time.AfterFunc(20*retryDelay, func() { isReachable.Store(true) })
+	attemptCount := 0
+	_, err = readHedged(t.Context(), members, func(ctx context.Context, member pb.KVClient) (*pb.RangeResponse, error) {
+		attemptCount++
+		return member.Range(ctx, &pb.RangeRequest{})
+	})
+	require.NoError(t, err)
+	require.LessOrEqual(t, attemptCount, 2)
+}
+
+// gatedListener closes the connections that arrive while isOpen is false.
+type gatedListener struct {
+	net.Listener
+	isOpen *atomic.Bool
+}
+
+func (l gatedListener) Accept() (net.Conn, error) {
+	for {
+		connection, err := l.Listener.Accept()
+		if err != nil || l.isOpen.Load() {
+			return connection, err
+		}
+		connection.Close()
+	}
 }
 
 // The slow members answer within the hedge delay, so only a race can find the fast one.
