@@ -42,7 +42,6 @@ Each was uploaded, and each accepted one downloaded, compared with ffmpeg and, w
 | Matroska that starts within a GOP never starts in hls.js; the warning had said only that a seek may fail | All tracks start at the first keyframe, as in a transport stream |
 | Audio with cover art as a video track was refused for its picture | An unserved video track of one frame is ignored |
 | The recommended command failed on cover art and on odd sizes | `-map 0:V` and `crop` |
-| With a truncated fragment, ffmpeg ends the video where the audio is missing | Every complete sample is served. The test reads the source's streams separately |
 | Chromium's MediaRecorder writes VP8 by default, and H.264 in Matroska without `CodecPrivate` | Still refused, with a command |
 | PCM audio is stored but not served | Unchanged. Browsers take no PCM in fragmented MP4, and FLAC would be a second copy |
 
@@ -53,5 +52,8 @@ found, so those count too.
 One shift applies to all streams from the packet that first jumps. Separate shifts would lose the offset
 between audio and video. The video decides the new time, so the audio's priming frame overlaps by about 27 ms.
 
-A truncated download looks like an unfinished recording unless the container declares its size. Only
-progressive MP4 and finished Matroska do, so they are still refused, and the others get a warning.
+## Unfinished MP4 and Matroska files stay refused
+
+`e6b4fae` also accepted them with a warning, up to the last complete sample. That was removed: an interrupted copy of a fragmented MP4 looks
+exactly the same, and would replace a complete version with a 201 that no script questions. The refusal names a remux command that salvages the
+recording, and a test runs it. A transport stream is different: it has no defined start or end, and captures normally stop within a packet.

@@ -86,22 +86,6 @@ func TestRecoveryPointMayFollowOtherMessages(t *testing.T) {
 	require.True(t, stored.HasDependentSegments)
 }
 
-func TestUnfinishedRecordingsPlayTheirCompleteSamples(t *testing.T) {
-	for name, test := range map[string]struct{ shorter, longer []byte }{
-		"fragmented": {buildFragmentedMP4(2), buildFragmentedMP4(3)},
-		"matroska":   {buildUnfinishedMatroska(2), buildUnfinishedMatroska(3)},
-	} {
-		minDuration, maxDuration := storeBytes(t, test.shorter).Duration(), storeBytes(t, test.longer).Duration()
-		for length := len(test.shorter) + 1; length < len(test.longer); length++ {
-			stored := storeBytes(t, test.longer[:length])
-			stored.requireSource(t, test.longer[:length])
-			require.True(t, minDuration <= stored.Duration() && stored.Duration() <= maxDuration, "%s, %d bytes", name, length)
-			require.Len(t, stored.Warnings, 1, "%s, %d bytes", name, length)
-			require.Contains(t, stored.Warnings[0], "unfinished recording")
-		}
-	}
-}
-
 func TestMovieStartsAtItsFirstKeyframe(t *testing.T) {
 	source := patchBox(buildMP4(newVideoTrack(10), newAudioTrack(10)), "stss", 2, 51)
 	stored := storeBytes(t, source)

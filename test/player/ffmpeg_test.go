@@ -62,7 +62,6 @@ func compareWithFFmpeg(t *testing.T, f *fixture, source, playlistURL string) {
 	for index, stream := range expected {
 		require.NotEmpty(t, stream.hashes)
 		if f.hasUnservedPackets {
-			// ffmpeg returns the incomplete last packet of an MP4 file.
 			first := findSubsequence(stream.hashes, actual[index].hashes)
 			require.GreaterOrEqual(t, first, 0, "stream %d: the playlist's packets are not among the source's", index)
 			require.Greater(t, len(actual[index].hashes), len(stream.hashes)*3/4)

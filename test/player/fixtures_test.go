@@ -105,8 +105,6 @@ var fixtures = []fixture{
 	{name: "recording.m2ts", commands: []string{standard}, edit: cutBothEnds, hasUnservedPackets: true, warnings: []string{"first keyframe", "within a packet"}},
 	{name: "concatenated.ts", commands: []string{standard}, edit: func(file []byte) []byte { return slices.Repeat(file, 2) }, isRepeated: true, warnings: []string{"timestamps jump"}},
 
-	{name: "unfinished.mp4", commands: []string{standard + "-movflags frag_keyframe+empty_moov"}, edit: cutEnd, hasUnservedPackets: true, warnings: []string{"unfinished"}},
-	{name: "unfinished.mkv", commands: []string{standard + "-live 1"}, edit: cutEnd, warnings: []string{"unfinished"}},
 	{name: "within-gop.mkv", commands: []string{standard + "whole.mp4", "-i whole.mp4 -ss 0.5 -c copy -copyinkf"}, hasUnservedPackets: true, warnings: []string{"first keyframe"}},
 	{name: "cover-art.mka", commands: []string{tone + "-f lavfi -i testsrc2=rate=1:duration=1 -map 0 -map 1 -c:a aac -c:v mjpeg"}, streams: "-map 0:a", warnings: []string{"V_MJPEG"}},
 

@@ -59,6 +59,8 @@ func TestRecommendedCommandFixesARefusedFile(t *testing.T) {
 		{name: "odd-size.gif", commands: []string{picture + "-s 161x91"}},
 		{name: "cover-art.mp3", commands: []string{tone + "-f lavfi -i testsrc2=rate=1:duration=1 -map 0 -map 1 -c:v mjpeg"}},
 		{name: "vp8.webm", commands: []string{picture + tone + "-c:v libvpx -deadline realtime -c:a libvorbis"}},
+		{name: "unfinished.mp4", commands: []string{standard + "-movflags frag_keyframe+empty_moov"}, edit: cutEnd},
+		{name: "unfinished.mkv", commands: []string{standard + "-live 1"}, edit: cutEnd},
 		{name: "pcm.mov", commands: []string{tone + "-c:a pcm_s16le"}},
 	} {
 		t.Run(f.name, func(t *testing.T) {
@@ -68,7 +70,11 @@ func TestRecommendedCommandFixesARefusedFile(t *testing.T) {
 			}
 			path := f.create(t)
 			_, err := open(path)
-			require.ErrorIs(t, err, media.ErrUnsupported)
+			expected := media.ErrUnsupported
+			if f.edit != nil {
+				expected = media.ErrInvalid
+			}
+			require.ErrorIs(t, err, expected)
 			_, arguments, _ := strings.Cut(err.Error(), "with: ffmpeg ")
 			directory := filepath.Dir(path)
 			runFFmpeg(t, directory, strings.NewReplacer("INPUT", f.name, "'", "").Replace(arguments))

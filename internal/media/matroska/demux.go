@@ -18,8 +18,6 @@ type parser struct {
 	clusterTime  int64
 	elementCount int
 	laceSizes    []int64 // scratch
-	// hasIncompleteEnd marks an unfinished recording that ends within an element.
-	hasIncompleteEnd bool
 }
 
 // trackState is what the parser needs besides the track. Times are in the track's timescale.
@@ -42,7 +40,7 @@ type trackState struct {
 func Demux(reader *track.Reader) (*track.Movie, error) {
 	p := &parser{Reader: reader, tracks: map[uint64]*trackState{}, tickSeconds: 1e-3}
 	segmentCount, hasAttachments := 0, false
-	for current := range p.listFileElements() {
+	for current := range p.listChildren(element{end: p.Size()}) {
 		switch current.id {
 		case idSegment:
 			if segmentCount++; segmentCount > 1 {
@@ -70,11 +68,8 @@ func Demux(reader *track.Reader) (*track.Movie, error) {
 	if hasAttachments {
 		p.movie.AddWarning("the attachments (fonts, cover art) are stored but not served")
 	}
-	if p.hasIncompleteEnd {
-		p.movie.WarnAboutIncompleteEnd("Matroska element")
-	}
 	p.movie.AllocateSamples()
-	for current := range p.listFileElements() {
+	for current := range p.listChildren(element{end: p.Size()}) {
 		switch current.id {
 		case idTimestamp:
 			p.clusterTime = p.readUint(current, 0, 1<<53)

@@ -51,82 +51,30 @@ func (p *parser) readVarint(offset int64) (value uint64, length int) {
 	return p.PeekUint(offset, length) &^ (1 << (7 * length)), length
 }
 
-// readHeader returns the element at offset. A Segment or Cluster of unknown size is empty.
-func (p *parser) readHeader(offset int64) element {
-	if p.elementCount++; p.elementCount > maxElementCount {
-		p.Fail(track.NewTooLargeError(track.RemuxCommand, "the file has more than %d elements", maxElementCount))
-	}
-	id, idLength := p.readVarint(offset)
-	size, sizeLength := p.readVarint(offset + int64(idLength))
-	header := element{id: id | 1<<(7*idLength), offset: offset + int64(idLength+sizeLength)}
-	if isUnknownSize := size == 1<<(7*sizeLength)-1; isUnknownSize && header.isFlattened() {
-		size = 0
-	}
-	header.end = header.offset + int64(size)
-	return header
-}
-
-// hasHeader reports whether the ID and the size of the element at offset end within the file.
-func (p *parser) hasHeader(offset int64) bool {
-	for range 2 {
-		if offset >= p.Size() {
-			return false
-		}
-		offset += int64(bits.LeadingZeros8(p.Peek(offset, 1)[0]) + 1)
-	}
-	return offset <= p.Size()
-}
-
-func (e element) isFlattened() bool { return e.id == idSegment || e.id == idCluster }
-
-func (p *parser) failOverrun(child element, offset, parentEnd int64) {
-	p.Fail(track.NewInvalidError("the file is truncated or damaged: element %#x at offset %d has %d bytes, but %d remain", child.id, offset, child.end-child.offset, parentEnd-child.offset))
-}
-
-// listFileElements yields the top-level elements. A Segment or Cluster is followed by its own
-// children, so one whose size is unknown needs no special case. A recorder sets the Segment's size
-// last: without one, the file may end within an element.
-func (p *parser) listFileElements() iter.Seq[element] {
-	return func(yield func(element) bool) {
-		isUnfinished := false
-		for offset := int64(0); offset < p.Size() && p.Err() == nil; {
-			mayBeIncomplete := isUnfinished && p.Size()-offset <= track.MaxSegmentBytes
-			if mayBeIncomplete && !p.hasHeader(offset) {
-				p.hasIncompleteEnd = true
-				return
-			}
-			child := p.readHeader(offset)
-			switch {
-			case child.end <= p.Size() || (isUnfinished && child.id == idCluster):
-			case mayBeIncomplete:
-				p.hasIncompleteEnd = true
-				return
-			default:
-				p.failOverrun(child, offset, p.Size())
-			}
-			if p.Err() != nil || !yield(child) {
-				return
-			}
-			isUnfinished = isUnfinished || (child.id == idSegment && child.end == child.offset)
-			if offset = child.end; child.isFlattened() {
-				offset = child.offset
-			}
-		}
-	}
-}
-
-// listChildren yields the elements in parent.
+// listChildren yields the elements in parent. A Segment or Cluster is followed by its own
+// children, so one whose size is unknown, as in a live recording, needs no special case.
 func (p *parser) listChildren(parent element) iter.Seq[element] {
 	return func(yield func(element) bool) {
 		for offset := parent.offset; offset < parent.end && p.Err() == nil; {
-			child := p.readHeader(offset)
-			if child.end > parent.end {
-				p.failOverrun(child, offset, parent.end)
+			if p.elementCount++; p.elementCount > maxElementCount {
+				p.Fail(track.NewTooLargeError(track.RemuxCommand, "the file has more than %d elements", maxElementCount))
+			}
+			id, idLength := p.readVarint(offset)
+			size, sizeLength := p.readVarint(offset + int64(idLength))
+			child := element{id: id | 1<<(7*idLength), offset: offset + int64(idLength+sizeLength)}
+			isFlattened := child.id == idSegment || child.id == idCluster
+			if isUnknownSize := size == 1<<(7*sizeLength)-1; isUnknownSize && isFlattened {
+				size = 0
+			}
+			if child.end = child.offset + int64(size); child.end > parent.end {
+				p.Fail(track.NewInvalidError("the file is truncated or damaged: element %#x at offset %d has %d bytes, but %d remain", child.id, offset, size, parent.end-child.offset))
 			}
 			if p.Err() != nil || !yield(child) {
 				return
 			}
-			offset = child.end
+			if offset = child.end; isFlattened {
+				offset = child.offset
+			}
 		}
 	}
 }

@@ -20,8 +20,6 @@ type parser struct {
 	movieTimescale uint32
 	tracks         map[uint32]*trackState
 	boxCount       int
-	// hasIncompleteEnd marks a fragmented file that ends within a fragment.
-	hasIncompleteEnd bool
 }
 
 // trackState is what the parser needs besides the track itself.
@@ -52,11 +50,8 @@ func Demux(reader *track.Reader) (*track.Movie, error) {
 	}
 	for current := range p.listChildren(box{offset: moov.end, end: end}) {
 		if current.boxType == "moof" {
-			p.readFragment(current, current.end == end)
+			p.readFragment(current)
 		}
-	}
-	if p.hasIncompleteEnd {
-		p.movie.WarnAboutIncompleteEnd("fragment")
 	}
 	for _, t := range p.movie.Tracks {
 		if state := p.tracks[uint32(t.Number)]; len(t.Samples) > 0 && state.editList.exists() {
@@ -68,20 +63,16 @@ func Demux(reader *track.Reader) (*track.Movie, error) {
 
 // countSamples is the first pass. It reads the tracks and returns the end of the last top-level box.
 func (p *parser) countSamples() (moov box, offset int64) {
-	const maxIncompleteHeaderBytes = 1 << 20
 	hasFragments := false
 	for offset < p.Size() && p.Err() == nil {
-		if moov.exists() && p.Size()-offset < 8 {
-			p.hasIncompleteEnd = hasFragments
+		// Cameras append data that is not a box to progressive files.
+		allowsTrailer := moov.exists() && !hasFragments
+		if allowsTrailer && p.Size()-offset < 8 {
 			break
 		}
 		current := p.readHeader(offset, p.Size())
 		if current.end > p.Size() || current.end < current.offset {
-			// A recording may stop within any box after its first fragment, and cameras append
-			// data that is not a box to progressive files.
-			p.hasIncompleteEnd = hasFragments && (current.boxType == "mdat" || p.Size()-offset <= maxIncompleteHeaderBytes)
-			isTrailer := moov.exists() && !hasFragments && current.boxType != "mdat" && current.boxType != "moof"
-			if !p.hasIncompleteEnd && !isTrailer {
+			if !allowsTrailer || current.boxType == "mdat" || current.boxType == "moof" {
 				p.Fail(track.NewInvalidError("the file is truncated or damaged: the %q box at offset %d has size %d, but %d bytes remain", current.boxType, offset, current.end-offset, p.Size()-offset))
 			}
 			break

@@ -60,8 +60,7 @@ func (p *parser) countFragment(moof box) {
 	}
 }
 
-// readFragment appends the samples of a moof box. If it is the last complete box, they may end beyond the file.
-func (p *parser) readFragment(moof box, isLastBox bool) {
+func (p *parser) readFragment(moof box) {
 	dataOffset := moof.start
 	for traf := range p.listChildren(moof) {
 		if traf.boxType != "traf" {
@@ -95,9 +94,6 @@ func (p *parser) readFragment(moof box, isLastBox bool) {
 			if run.boxType == "trun" {
 				dataOffset = p.readRun(state, run, defaults, baseOffset, dataOffset)
 			}
-		}
-		for last := len(state.Samples) - 1; isLastBox && last >= 0 && state.Samples[last].Offset+int64(state.Samples[last].Size) > p.Size(); last-- {
-			state.Samples, p.hasIncompleteEnd = state.Samples[:last], true
 		}
 	}
 }

@@ -187,7 +187,7 @@ func (s *scanner) finish() error {
 	}
 	partialBytes := (s.size - s.reader.firstOffset - packetBytes) % s.reader.stride
 	if partialBytes > 0 {
-		s.WarnAboutIncompleteEnd("packet")
+		s.AddWarning("the file ends within a packet, so it is an unfinished recording or truncated; it is played up to there")
 	}
 	s.boundaries = append(s.boundaries, boundary{position: position{s.size - partialBytes, s.servedBytes}, seconds: seconds, frameCount: s.leading.packetCount})
 	if len(s.shifts) > 0 {

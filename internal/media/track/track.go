@@ -120,11 +120,6 @@ func (m *Movie) WarnAboutLeadIn(t *Track, seconds float64) {
 	m.AddWarning("the %.1f s before the first keyframe of %s are stored but not served", seconds, t)
 }
 
-// WarnAboutIncompleteEnd is for a file that ends within a unit of its container.
-func (m *Movie) WarnAboutIncompleteEnd(unit string) {
-	m.AddWarning("the file ends within a %s, so it is an unfinished recording or truncated; it is played up to there", unit)
-}
-
 // AddTrack appends t and decides whether it is served. Demuxers read the samples of served tracks only.
 func (m *Movie) AddTrack(t *Track) error {
 	if len(m.Tracks) == MaxTrackCount {
