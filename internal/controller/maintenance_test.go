@@ -133,7 +133,7 @@ func TestNothingIsRepairedWhileMostNodesLookDown(t *testing.T) {
 	term, _ := c.startLeader()
 	c.setDown(true, 12, 16, 17, 18, 19, 20, 21, 22, 23, 24, 25, 26, 27, 28, 29, 30)
 	c.waitUntil(func(t *assert.CollectT) {
-		require.Greater(t, time.Since(term.fleet.getView().get(12).lastAnswerAt.Time), c.settings.RepairDelay+2*time.Second)
+		require.Greater(t, term.clock.read().getRunningTimeSince(term.fleet.getView().get(12).lastAnswerAt), c.settings.RepairDelay+2*time.Second)
 	})
 	require.Zero(t, c.pullCount.Load())
 	require.Contains(t, term.getStatus().Warnings[0], "16 of 30 storage nodes")
