@@ -71,6 +71,33 @@ were probably the 4-minute calibration videos. The counts above may include thos
 
 `fault-repair.yaml` still uses 0.68 of the spare capacity.
 
+## The cost of a step at 1,800 servers
+
+Each listing of the flows compared every active video with every pending relief copy, and each new copy caused a new listing and a new
+balance. `BenchmarkStepInOutage` took 3.2-3.5 s of CPU time a step, against a limit of 2 s between plans. It now takes 1.3 s (three
+pairs, run at the same time on a loaded machine).
+
+| Change | Gain by itself | Decisions |
+| --- | --- | --- |
+| Pending proposals by version; a new copy is added to the listed flows | 2.74 to 1.55 s a step, single runs | The same |
+| `ComputeProbabilities` without branches on the weights | 510 to 180 ns a call; it was 37% of the step | Bit-identical on a million random inputs |
+| `ChooseServers` sorts only what it needs | 370 to 90 µs for each repair target | The same |
+| The balance continues for one pass after a copy | 6 passes instead of 24, which were 0.2 cores | Only used above 20,000 flows |
+| Counting ranks in place of the balance's insertion sort | None: 52-64 against 57 ms. Removed | |
+
+Continuing the balance on small fleets too made 9 copies instead of 8 in the 24-server test. The optimal loads are unique, but each
+video's share of them is not, and the gain of a copy depends on that share.
+
+| `BenchmarkControlPlaneInOutage`, 4 cores | Longest plan gap, s | Cores | Relief copies in 30 s |
+| --- | --- | --- | --- |
+| Before | 2.5, 3.4, 2.9 | 1.89-1.97 | 35, 18, 21 |
+| After, alternating with those | 2.2, 1.7, 2.5 | 1.92-1.96 | 89, 104, 21 |
+| Later, with TLS session resumption merged | 1.9, 1.5, 1.8 | 1.85-1.95 | 84, 118, 130 |
+
+The simulated nodes use the other two cores, so the leader's CPU time is near what it can get, and may be higher with more cores.
+A profile before the last two changes showed the planner at 0.72 cores, gateway reports at 0.23 and TLS handshakes for pulls at 0.11.
+The gain of the last row was not separated from the machine's changing load.
+
 ## Not solved
 
 With 16 two-hour films on 24 servers, the busiest survivor needed 1.45, and 131 of 349 viewers stalled (one run). A film's viewers
