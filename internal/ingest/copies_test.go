@@ -44,6 +44,7 @@ func TestServersWithALongerBacklogAreChosenLater(t *testing.T) {
 	for node, seconds := range map[video.NodeID]time.Duration{1: 10, 2: 40, 3: 40, 4: 40} {
 		state.recordFailure(node, transport.NewBacklogError(seconds*time.Second, ""))
 	}
+	require.Empty(t, state.failureCounts)
 	require.Zero(t, state.getMaxWait(1))
 	require.Equal(t, preferredWait, state.getMaxWait(5))
 	const drawCount = 1000

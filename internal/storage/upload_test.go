@@ -78,7 +78,7 @@ func TestFirstBlocksOfAnOlderUploadAreWrittenFirst(t *testing.T) {
 
 func TestUploadIsRefusedOnlyAfterItHasWaited(t *testing.T) {
 	target := startNodes(t, catalogtest.StartCredentials(t, 1), 1)[0]
-	occupyDisk(t, target, 100)
+	release := occupyDisk(t, target, 100)
 	open := func(header transport.CopyHeader) (*transport.CopyWriter, error) {
 		return newVideo(t, 1, 800).openFragment(t, target, header)
 	}
@@ -106,14 +106,20 @@ func TestUploadIsRefusedOnlyAfterItHasWaited(t *testing.T) {
 		_, err := open(header)
 		requireBacklog(err)
 	}
-	recent, err := open(transport.CopyHeader{})
-	require.NoError(t, err)
+	recent, recentResult := newVideo(t, 1, 800), make(chan error, 1)
+	go func() { recentResult <- recent.uploadFragment(t.Context(), target, 0) }()
+	waitForUploadOperations(t, target, blockCount+1)
 	oldest, err := open(transport.CopyHeader{Age: 2 * time.Hour, MaxWait: time.Second})
 	require.NoError(t, err, "the waiting writes do not precede it")
 	expiring, err := open(transport.CopyHeader{Age: maxUploadWait - 2*minBacklogCheckDelay})
 	require.NoError(t, err)
 	requireBacklog(waitForFailure(overtaken))
 	requireBacklog(waitForFailure(expiring))
-	require.NoError(t, recent.Context().Err())
 	require.NoError(t, oldest.Context().Err())
+
+	target.updateRegistration(t, func(node *cluster.Node) { node.Injection.ShiftMS = 1 })
+	release()
+	require.NoError(t, <-recentResult, "an upload that has waited less finishes")
+	_, err = open(transport.CopyHeader{MaxWait: time.Second})
+	require.NoError(t, err, "the backlog has ended")
 }
