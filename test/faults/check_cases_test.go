@@ -112,3 +112,22 @@ func TestCheckerAcceptsOnlyConfirmedRefusals(t *testing.T) {
 		assert.Equal(t, expected, slices.Collect(maps.Keys(violations)), "%s: %v", name, violations)
 	}
 }
+
+func TestCheckerExcusesATimeoutOnlyAfterLongFaults(t *testing.T) {
+	for name, example := range map[string]struct {
+		faultSeconds [][2]int64
+		isViolation  bool
+	}{
+		"12 s in all":         {[][2]int64{{50, 70}, {0, 17}}, false},
+		"11 s in all":         {[][2]int64{{50, 70}, {0, 16}}, true},
+		"simultaneous faults": {[][2]int64{{20, 31}, {22, 30}}, true},
+	} {
+		const second = int64(time.Second)
+		faults := []fault{{End: 100 * second, Excuses: []string{"other"}}}
+		for _, seconds := range example.faultSeconds {
+			faults = append(faults, fault{Start: seconds[0] * second, End: seconds[1] * second, Excuses: []string{everyGateway}})
+		}
+		timeout := operation{Kind: kindLookup, ID: "a", Call: 10 * second, Return: 10*second + int64(requestTimeout), Error: "timeout"}
+		assert.Equal(t, example.isViolation, len(checkHistory([]operation{timeout}, faults, true)[promiseReadable]) > 0, name)
+	}
+}

@@ -1,6 +1,7 @@
 package faults_test
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"net/http"
@@ -168,7 +169,7 @@ func (c *checker) checkAvailability(request *operation) {
 		return
 	case request.Version != "" && (isNotFound || request.Status/100 == 2) && c.mayBeDeleted(request):
 		return
-	case request.Status/100 != 4 && c.isExcused(request):
+	case request.Status/100 != 4 && c.isExcused(request) && !c.isUnexplainedTimeout(request):
 		return
 	}
 	broken := promiseReadable
@@ -217,10 +218,30 @@ func (f *fault) overlaps(request *operation) bool {
 	return f.Start <= request.Return && request.Call <= f.End
 }
 
+func (f *fault) excuses(request *operation) bool {
+	return f.overlaps(request) && (slices.Contains(f.Excuses, everyGateway) || slices.Contains(f.Excuses, request.Gateway))
+}
+
 func (c *checker) isExcused(request *operation) bool {
-	return slices.ContainsFunc(c.faults, func(injected fault) bool {
-		return injected.overlaps(request) && (slices.Contains(injected.Excuses, everyGateway) || slices.Contains(injected.Excuses, request.Gateway))
-	})
+	return slices.ContainsFunc(c.faults, func(injected fault) bool { return injected.excuses(request) })
+}
+
+// maxUnimpairedWait is the longest documented wait: an upload's minRefusalWait plus a backlog of 8 s.
+const maxUnimpairedWait = minRefusalWait + 8*time.Second
+
+// isUnexplainedTimeout reports whether a request timed out with more than maxUnimpairedWait outside
+// the faults that excuse it. Nearly every request of that length overlaps one of them.
+func (c *checker) isUnexplainedTimeout(request *operation) bool {
+	if time.Duration(request.Return-request.Call) < requestTimeout {
+		return false
+	}
+	unimpairedTime, position := int64(0), request.Call
+	for _, injected := range slices.SortedFunc(slices.Values(c.faults), func(a, b fault) int { return cmp.Compare(a.Start, b.Start) }) {
+		if injected.excuses(request) {
+			unimpairedTime, position = unimpairedTime+max(0, injected.Start-position), max(position, injected.End)
+		}
+	}
+	return time.Duration(unimpairedTime+max(0, request.Return-position)) > maxUnimpairedWait
 }
 
 // checkOffsets requires that a resumable upload keeps the bytes that it has reported, and reports

@@ -16,7 +16,11 @@ import (
 	"github.com/sovira/vodstore/internal/media"
 )
 
-const demoName = "demo.mp4"
+const (
+	demoName = "demo.mp4"
+	// recordingName begins and ends within a packet, so its download needs bytes that no segment has.
+	recordingName = "cut.m2ts"
+)
 
 // mediaFile is an upload and the response to each of its playback URIs. The responses come from the
 // remuxer, run in this process without faults; test/player checks the remuxer itself.
@@ -65,6 +69,11 @@ func createMediaFiles(t *testing.T, directory string) {
 	}
 	runFFmpeg("-f lavfi -i color=gray:size=320x180:rate=12,noise=alls=100:allf=t -f lavfi -i sine -t 20 -c:v libx264 -preset ultrafast -qp 24 -g 108 -sc_threshold 0 -c:a aac", movie)
 	runFFmpeg("-i", movie, "-c", "copy", filepath.Join(directory, "noise.ts"))
+	recordingPath := filepath.Join(directory, recordingName)
+	runFFmpeg("-i", movie, "-c", "copy", recordingPath)
+	recording, err := os.ReadFile(recordingPath)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(recordingPath, recording[100:len(recording)-100_001], 0o600))
 	runFFmpeg("-i", movie, "-c", "copy", "-hls_playlist_type", "vod", "-hls_flags", "single_file", "-master_pl_name", "master.m3u8", filepath.Join(packageDirectory, "media.m3u8"))
 	var archive bytes.Buffer
 	writer := tar.NewWriter(&archive)

@@ -75,6 +75,7 @@ func TestUpgrade(t *testing.T) {
 func runUpgrade(t *testing.T, upgrade func(*injector)) {
 	directory := filepath.Join(cmp.Or(*outputDirectory, t.TempDir()), t.Name())
 	loadMediaFiles(t, directory)
+	delete(mediaFiles, recordingName) // Releases up to v0.3.0 refuse it.
 	faulty := startInjector(t, *oldExecutable, directory)
 	clients := newWorkload(t, faulty.cluster.Gateways, faulty.cluster.Token, faulty.authorities)
 	records := map[string]*api.Video{}
