@@ -19,9 +19,9 @@ var runsMutants = flag.Bool("mutants", false, "check that the tests detect delib
 // mutants are deliberate bugs, each one replacement in one source file.
 var mutants = []struct {
 	name, file, original, replacement string
-	// crashTestPackage, if set, is tested in place of a cluster, whose kills keep the page cache.
-	crashTestPackage string
-	// arguments override the flags of the cluster test.
+	// testPackage, if set, is tested in place of a cluster, whose random faults do not expose the bug.
+	testPackage string
+	// arguments add to the flags of either test.
 	arguments      []string
 	expectedOutput string
 }{
@@ -46,6 +46,16 @@ var mutants = []struct {
 		expectedOutput: string(promiseLinearizable),
 	},
 	{
+		name: "read-before-apply", file: "internal/metadata/reads.go",
+		original: "server.AppliedIndex() < index {", replacement: "index == 0 {",
+		testPackage: "./test/metadata", arguments: []string{"-run", "TestReadNeedsNoRaftMessage"}, expectedOutput: "count is 1",
+	},
+	{
+		name: "read-without-majority", file: "internal/metadata/reads.go",
+		original: "followerCount >= majority", replacement: "followerCount >= 1",
+		testPackage: "./test/metadata", arguments: []string{"-run", "TestDeposedLeader"}, expectedOutput: "count is 0",
+	},
+	{
 		name: "shifted-spill-file", file: "internal/gateway/spill.go",
 		original: "file.Seek(0, io.SeekStart)", replacement: "file.Seek(1, io.SeekStart)",
 		expectedOutput: string(promiseBytes),
@@ -63,12 +73,12 @@ var mutants = []struct {
 	{
 		name: "no-file-fsync", file: "internal/fragmentstore/writer.go",
 		original: "w.callDisk(w.file.Sync)", replacement: "error(nil)",
-		crashTestPackage: "./internal/fragmentstore", expectedOutput: "--- FAIL: TestCrash",
+		testPackage: "./internal/fragmentstore", expectedOutput: "--- FAIL: TestCrash",
 	},
 	{
 		name: "no-directory-fsync", file: "internal/fragmentstore/writer.go",
 		original: "w.callDisk(w.disk.syncDirectory)", replacement: "error(nil)",
-		crashTestPackage: "./internal/fragmentstore", expectedOutput: "--- FAIL: TestCrash",
+		testPackage: "./internal/fragmentstore", expectedOutput: "--- FAIL: TestCrash",
 	},
 }
 
@@ -96,8 +106,9 @@ func TestMutants(t *testing.T) {
 			require.NoError(t, os.WriteFile(overlay, description, 0o600))
 
 			var output string
-			if mutant.crashTestPackage != "" {
-				output, err = run("go", "test", "-overlay", overlay, mutant.crashTestPackage)
+			if mutant.testPackage != "" {
+				t.Setenv("GOFLAGS", "-overlay="+overlay) // It also reaches the executable that a test builds.
+				output, err = run("go", append([]string{"test", mutant.testPackage}, mutant.arguments...)...)
 			} else {
 				output, err = run("go", "build", "-overlay", overlay, "-o", executable, "./cmd/vodstore")
 				require.NoError(t, err, output)
