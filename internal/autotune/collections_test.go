@@ -3,52 +3,81 @@ package autotune
 import (
 	"context"
 	"math"
+	"runtime"
+	"runtime/debug"
 	"runtime/metrics"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
-func TestPlanCollection(t *testing.T) {
-	const mebibyte, pacerOn = 1 << 20, 2 * garbagePercent
-	for name, test := range map[string]struct {
-		liveMebibytes, totalMebibytes uint64
-		gcPercent, expectedPercent    int
-		isDue                         bool
-	}{
-		"small heap":                         {4, 30, pacerOff, pacerOff, false},
-		"little garbage":                     {1000, 1500, pacerOff, pacerOff, false},
-		"due":                                {1000, 1700, pacerOff, pacerOff, true},
-		"allocation outruns the collector":   {1000, 2300, pacerOff, pacerOn, true},
-		"pacer stays until it has caught up": {1000, 1700, pacerOn, pacerOn, true},
-		"pacer has caught up":                {1000, 1100, pacerOn, pacerOff, false},
-	} {
-		isDue, nextPercent := planCollection(test.liveMebibytes*mebibyte, test.totalMebibytes*mebibyte, test.gcPercent)
-		assert.Equal(t, test.isDue, isDue, name)
-		assert.Equal(t, test.expectedPercent, nextPercent, name)
+type treeNode struct{ left, right *treeNode }
+
+func buildTree(depth int) *treeNode {
+	if depth == 0 {
+		return nil
 	}
+	return &treeNode{buildTree(depth - 1), buildTree(depth - 1)}
 }
 
-var garbage []byte
+// retained makes allocations escape to the heap.
+var retained atomic.Pointer[treeNode]
+
+func readMetric(name string) metrics.Value {
+	samples := []metrics.Sample{{Name: name}}
+	metrics.Read(samples)
+	return samples[0].Value
+}
+
+func isPacerOff() bool { return readMetric("/gc/gogc:percent").Uint64() == math.MaxUint64 }
+
+// It fails with a Go release that accounts for assists differently. Without the shared credit, the
+// goroutines do about half of the collection's work.
+func TestNewGoroutinesDoNotAssist(t *testing.T) {
+	defer debug.SetGCPercent(debug.SetGCPercent(pacerOff))
+	tree := buildTree(24)
+	defer runtime.KeepAlive(tree)
+	readSeconds := func() (assist, total float64) {
+		return readMetric("/cpu/classes/gc/mark/assist:cpu-seconds").Float64(), readMetric("/cpu/classes/gc/total:cpu-seconds").Float64()
+	}
+	runtime.GC()
+	assistBefore, totalBefore := readSeconds()
+	collecting, endCollection := context.WithCancel(t.Context())
+	var group sync.WaitGroup
+	group.Go(func() {
+		for isPacerOff() && collecting.Err() == nil {
+			time.Sleep(markCheckInterval)
+		}
+		for range 4000 {
+			group.Go(func() {
+				retained.Store(&treeNode{})
+				<-collecting.Done()
+			})
+		}
+	})
+	collectWithoutAssists(t.Context(), 100)
+	endCollection()
+	group.Wait()
+	assist, total := readSeconds()
+	require.Less(t, assist-assistBefore, (total-totalBefore)/10)
+	require.True(t, isPacerOff())
+}
 
 func TestScheduleCollectionsReplacesPacer(t *testing.T) {
 	t.Setenv("GOGC", "")
-	readMetric := func(name string) uint64 {
-		samples := []metrics.Sample{{Name: name}}
-		metrics.Read(samples)
-		return samples[0].Value.Uint64()
-	}
+	runtime.GC()
 	ctx, cancel := context.WithCancel(t.Context())
 	var group sync.WaitGroup
 	defer group.Wait()
 	defer cancel()
 	group.Go(func() { ScheduleCollections(ctx) })
-	require.Eventually(t, func() bool { return readMetric("/gc/gogc:percent") == math.MaxUint64 }, time.Minute, time.Millisecond)
-	cycleCount := readMetric("/gc/cycles/forced:gc-cycles")
-	garbage = make([]byte, 3*minGarbageBytes/2)
-	require.Eventually(t, func() bool { return readMetric("/gc/cycles/forced:gc-cycles") > cycleCount }, time.Minute, time.Millisecond)
-	garbage = nil
+	require.Eventually(t, isPacerOff, time.Minute, time.Millisecond)
+	countCycles := func() uint64 { return readMetric("/gc/cycles/forced:gc-cycles").Uint64() }
+	cycleCount := countCycles()
+	garbage := make([]byte, 2*minGarbageBytes)
+	require.Eventually(t, func() bool { return countCycles() > cycleCount }, time.Minute, time.Millisecond)
+	runtime.KeepAlive(garbage)
 }
