@@ -22,6 +22,8 @@ const (
 	pacerOff        = -1
 )
 
+var isReleaseRequested atomic.Bool
+
 // creditAllocation makes an allocation escape to the heap.
 var creditAllocation atomic.Pointer[[64]byte]
 
@@ -38,11 +40,18 @@ func ScheduleCollections(ctx context.Context) {
 		metrics.Read(samples)
 		liveBytes, totalBytes := samples[0].Value.Uint64(), samples[1].Value.Uint64()
 		garbageBytes := max(minGarbageBytes, liveBytes*garbagePercent/100)
-		if totalBytes > liveBytes+garbageBytes {
-			collectWithoutAssists(ctx, computeGCPercent(liveBytes, 2*garbageBytes))
+		gcPercent := computeGCPercent(liveBytes, 2*garbageBytes)
+		if isReleaseRequested.Swap(false) {
+			collectWithoutAssists(ctx, gcPercent, debug.FreeOSMemory)
+		} else if totalBytes > liveBytes+garbageBytes {
+			collectWithoutAssists(ctx, gcPercent, runtime.GC)
 		}
 	})
 }
+
+// RequestRelease makes ScheduleCollections collect once and return the free memory. A direct call of
+// debug.FreeOSMemory would overlap its collections, and so cause a second one with assists.
+func RequestRelease() { isReleaseRequested.Store(true) }
 
 // collectWithoutAssists leaves one collection to the background workers, which get at least a quarter
 // of the processors. The pacer must be off. It runs with gcPercent until the sweep has ended, so it
@@ -52,7 +61,7 @@ func ScheduleCollections(ctx context.Context) {
 // credit covers that. A goroutine that has done so may allocate almost without limit, and at its exit
 // the runtime adds that allowance to the shared credit, at the exchange rate of the heap goal that
 // applies then. One exit after setting a goal therefore covers the whole collection.
-func collectWithoutAssists(ctx context.Context, gcPercent int) {
+func collectWithoutAssists(ctx context.Context, gcPercent int, collect func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	var group sync.WaitGroup
 	pauseCount := countGCPauses()
@@ -65,7 +74,7 @@ func collectWithoutAssists(ctx context.Context, gcPercent int) {
 			}
 		}
 	})
-	runtime.GC()
+	collect()
 	cancel()
 	group.Wait()
 	debug.SetGCPercent(pacerOff)

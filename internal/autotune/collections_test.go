@@ -58,7 +58,7 @@ func TestNewGoroutinesDoNotAssist(t *testing.T) {
 			})
 		}
 	})
-	collectWithoutAssists(t.Context(), 100)
+	collectWithoutAssists(t.Context(), 100, runtime.GC)
 	endCollection()
 	group.Wait()
 	assist, total := readSeconds()
@@ -77,7 +77,11 @@ func TestScheduleCollectionsReplacesPacer(t *testing.T) {
 	require.Eventually(t, isPacerOff, time.Minute, time.Millisecond)
 	countCycles := func() uint64 { return readMetric("/gc/cycles/forced:gc-cycles").Uint64() }
 	cycleCount := countCycles()
-	garbage := make([]byte, 2*minGarbageBytes)
+	RequestRelease()
 	require.Eventually(t, func() bool { return countCycles() > cycleCount }, time.Minute, time.Millisecond)
-	runtime.KeepAlive(garbage)
+	cycleCount = countCycles()
+	require.Eventually(t, func() bool {
+		retained.Store(buildTree(16)) // 1 MiB
+		return countCycles() > cycleCount
+	}, time.Minute, time.Millisecond)
 }

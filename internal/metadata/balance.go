@@ -2,9 +2,9 @@ package metadata
 
 import (
 	"context"
-	"runtime/debug"
 	"time"
 
+	"github.com/sovira/vodstore/internal/autotune"
 	"github.com/sovira/vodstore/internal/wait"
 )
 
@@ -20,7 +20,7 @@ func (m *member) balanceLeaders(ctx context.Context) {
 		}
 	}
 	// Loading leaves garbage, and a count of live bytes that would delay the next collection.
-	debug.FreeOSMemory()
+	autotune.RequestRelease()
 	wait.Repeat(ctx, balanceInterval, func() { m.takeOverShard(ctx) })
 }
 
