@@ -3,6 +3,8 @@
 **Problem.** The target is a lookup p99 under 25 ms at 3,000 lookups/s and 100 uploads/s, also during scans,
 listings, compaction and a member's restart. The only full-size figures had one member on an overloaded machine.
 
+[catalog-read-stalls.md](catalog-read-stalls.md) continues with traces, and corrects the attribution to idle mark workers below.
+
 **Set-up.** `BenchmarkCatalog` on three members and one client, each a virtual machine with 8 cores and 32 GiB.
 A load takes 7 minutes and a restart of all members 4, so the old code ran once and then the new code three times
 on the same data, not alternately. Only the client's change was measured by itself.
