@@ -58,3 +58,21 @@ Hedges still double the reads once the latency exceeds 200 ms.
 - A copied shard was synced once, which delayed other fsyncs on the disk by 75 to 190 ms. With a sync every 4 MiB the probe saw mostly under 40 ms.
 - After a Raft snapshot etcd does not update its applied index. A member that joined an idle catalog refused writes and retried its first one in a busy loop: 6 cores and 44 GB resident.
 - Left: a member that was away for over 5,000 entries of a shard may be sent a Raft snapshot after its own copy, and then loads that shard twice.
+
+## All runs with 40 million records
+
+Lookup p99 in ms. The members changed version as they restarted, so a column names the code of those that served.
+
+| Phase | No heap goal (`8bf595c`) | Credit lent, with the overlap bug (`09e0428`) | Credit lent, no overlap; load generator with `GOGC=1000` |
+| --- | --- | --- | --- |
+| Steady | 15; 36 with up to 27% stolen time | | 12.1 |
+| Scan | 40, in 46 s, beside a build | | 30, in 42 s |
+| Listing | 44, beside a build | | 7 |
+| Compaction | 30, beside a build | | 5 |
+| Stop and restart | 25,352 (cause 3); 697 | 6,406 | 26 |
+| Kill and restart | 714; 565 with one survivor that lent credit | | 14 |
+
+The load generator holds 768 connections in one process. With Go's default it had slow lookups about every 2 s and a TCP handshake p99 of 6 to 46 ms in restarts;
+with `GOGC=1000` that p99 was under 2 ms. So its own collections were probably part of the tail, and the last column has two changes.
+In that column both survivors collected during each restart. They ran `09e0428`; only the restarted member had the overlap fix, and a restart right after another was not repeated.
+In the restart with 26 ms, the densest slow lookups came while both survivors were marking. Staggering the members' collections is the next thing to try.
