@@ -47,19 +47,29 @@ type Inventory struct {
 	InventoryID uint64
 	Digests     InventoryDigests
 	Keys        []video.CopyKey
+	// UnreadableKeys are the files whose header is unreadable, which Keys omits.
+	UnreadableKeys []video.CopyKey
 }
 
 // GetInventory is the storage procedure that audits use.
 const GetInventory Procedure[InventoryRequest, Inventory] = "/vodstore.v1.Storage/GetInventory"
 
-// BuildInventory answers the request for a node that holds keys.
-func (r *InventoryRequest) BuildInventory(inventoryID uint64, keys []video.CopyKey) *Inventory {
+// BuildInventory answers the request for a node that holds keys and unreadableKeys.
+func (r *InventoryRequest) BuildInventory(inventoryID uint64, keys, unreadableKeys []video.CopyKey) *Inventory {
 	inventory := &Inventory{InventoryID: inventoryID}
 	for _, key := range keys {
 		inventory.Digests.Add(key)
 		if r.Buckets.Contains(GetInventoryBucket(key.Version)) {
 			inventory.Keys = append(inventory.Keys, key)
 		}
+	}
+	for _, key := range unreadableKeys {
+		if r.Buckets.Contains(GetInventoryBucket(key.Version)) {
+			inventory.UnreadableKeys = append(inventory.UnreadableKeys, key)
+		}
+		// No record has this fragment index, so the bucket differs whether the file is referenced or not.
+		key.Fragment += video.TotalFragments
+		inventory.Digests.Add(key)
 	}
 	return inventory
 }

@@ -69,6 +69,8 @@ type inventoryEntry struct {
 	fragment    uint8
 	isExplained bool // a record, an intent or a retirement accounts for it
 	isStray     bool // its version has a record that does not reference it
+	// isUnreadable means that its header is damaged, so it counts as absent where a copy is needed.
+	isUnreadable bool
 }
 
 func (e *inventoryEntry) getCopy() video.Copy {
@@ -117,9 +119,11 @@ func (l *leader) startAudit(ctx context.Context, view *fleetView, states map[vid
 			mutex.Lock()
 			defer mutex.Unlock()
 			current.actual, result.nodes[id] = inventory.Digests, current
-			for _, key := range inventory.Keys {
+			for index, key := range append(inventory.Keys, inventory.UnreadableKeys...) {
 				if key.Fragment < video.TotalFragments {
-					result.entries = append(result.entries, inventoryEntry{version: key.Version, id: key.ID, node: id, fragment: key.Fragment})
+					result.entries = append(result.entries, inventoryEntry{
+						version: key.Version, id: key.ID, node: id, fragment: key.Fragment, isUnreadable: index >= len(inventory.Keys),
+					})
 				}
 			}
 			return nil
@@ -164,14 +168,20 @@ func (a *audit) postpone(version video.Version, copies []video.Copy) {
 	defer a.lockVersion(version).Unlock()
 	bucket, entries := control.GetInventoryBucket(version), a.findEntries(version)
 	for _, intended := range copies {
-		if node := a.getNode(intended.Node); node != nil && node.state.buckets.Contains(bucket) && findEntry(entries, intended) < 0 {
+		if node := a.getNode(intended.Node); node != nil && node.state.buckets.Contains(bucket) && !claimEntry(entries, intended) {
 			node.differing.Add(bucket)
 		}
 	}
 }
 
-func findEntry(entries []inventoryEntry, target video.Copy) int {
-	return slices.IndexFunc(entries, func(entry inventoryEntry) bool { return isSameFile(entry.getCopy(), target) })
+// claimEntry marks the file of a needed copy as explained, and reports whether it exists and is readable.
+func claimEntry(entries []inventoryEntry, target video.Copy) bool {
+	index := slices.IndexFunc(entries, func(entry inventoryEntry) bool { return isSameFile(entry.getCopy(), target) })
+	if index < 0 {
+		return false
+	}
+	entries[index].isExplained = true
+	return !entries[index].isUnreadable
 }
 
 // compare returns the placement's copies that their nodes lack, and the version's other files.
@@ -186,9 +196,7 @@ func (a *audit) compare(placement *video.Placement) (absent, strays []video.Copy
 			}
 			if !node.listsKeys {
 				node.expected.Add(referenced.Key(placement.Version))
-			} else if index := findEntry(entries, referenced); index >= 0 {
-				entries[index].isExplained = true
-			} else if node.state.buckets.Contains(bucket) {
+			} else if !claimEntry(entries, referenced) && node.state.buckets.Contains(bucket) {
 				node.differing.Add(bucket)
 				absent = append(absent, referenced)
 			}

@@ -6,9 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"maps"
 	"net/http"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -54,6 +52,8 @@ type fakeNode struct {
 	inventoryID uint64
 	isCorrupt   map[video.CopyKey]bool // has an entry for every file
 	damaged     []control.StoredCopy
+	// hasUnreadableHeaders applies to the corrupt files.
+	hasUnreadableHeaders bool
 }
 
 func startFakeCluster(t testing.TB, nodeCount, shardCount int) *fakeCluster {
@@ -86,11 +86,16 @@ func (c *fakeCluster) addNode(zone string) *fakeNode {
 		}
 	})
 	handleFake(c, mux, node, control.GetInventory, func(request *control.InventoryRequest) *control.Inventory {
-		return request.BuildInventory(node.inventoryID, slices.Collect(maps.Keys(node.isCorrupt)))
+		byUnreadable := map[bool][]video.CopyKey{}
+		for key, isCorrupt := range node.isCorrupt {
+			isUnreadable := isCorrupt && node.hasUnreadableHeaders
+			byUnreadable[isUnreadable] = append(byUnreadable[isUnreadable], key)
+		}
+		return request.BuildInventory(node.inventoryID, byUnreadable[false], byUnreadable[true])
 	})
 	handleFake(c, mux, node, control.VerifyCopy, func(request *control.VerifyRequest) *control.VerifyCopyResult {
 		isCorrupt, exists := node.isCorrupt[request.Key]
-		if isCorrupt && !request.PresenceOnly {
+		if isCorrupt && (!request.PresenceOnly || node.hasUnreadableHeaders) {
 			return &control.VerifyCopyResult{Problem: "checksum mismatch"}
 		}
 		return &control.VerifyCopyResult{Missing: !exists}

@@ -185,6 +185,27 @@ func TestRolledBackDiskIsReconciled(t *testing.T) {
 	})
 }
 
+// The node missed the deletions of two files, and knows that their headers are damaged.
+func TestFilesWithUnreadableHeadersAreRepairedOrDeleted(t *testing.T) {
+	t.Parallel()
+	c := startFakeCluster(t, 13, 1)
+	c.upload("deleted", 1)
+	c.upload("referenced", 1)
+	moved := c.upload("moved", 1)
+	files := maps.Clone(c.getNode(1).isCorrupt)
+	require.NoError(t, c.catalog.DeleteVideo(t.Context(), "deleted"))
+	term, _ := c.startLeader()
+	require.NoError(t, term.mover.createCopy(t.Context(), copyJob{placement: c.getPlacement(moved), target: video.Copy{Node: 13, ID: video.NewCopyID()}}))
+	c.waitUntilConverged(0)
+
+	for key := range files {
+		files[key] = true
+	}
+	c.update(func() { c.getNode(1).isCorrupt, c.getNode(1).hasUnreadableHeaders = files, true })
+	c.setDown(false, 1)
+	c.waitUntilConverged(0)
+}
+
 func TestCopyLostBetweenItsWriteAndItsCommitIsRepaired(t *testing.T) {
 	t.Parallel()
 	c := startFakeCluster(t, 12, 1)

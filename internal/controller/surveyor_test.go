@@ -21,6 +21,9 @@ func TestAuditOverItsKeyBudgetNarrowsToTheDifferingBuckets(t *testing.T) {
 	for _, id := range []video.NodeID{3, 4} {
 		delete(c.getNode(id).isCorrupt, records[7].Homes[id-1].Key(records[7].Version))
 	}
+	c.getNode(5).isCorrupt[records[7].Homes[4].Key(records[7].Version)] = true
+	c.getNode(6).isCorrupt[video.CopyKey{Version: records[7].Version, ID: video.NewCopyID()}] = true
+	c.getNode(5).hasUnreadableHeaders, c.getNode(6).hasUnreadableHeaders = true, true
 	s := &surveyor{leader: c.newIdleLeader(), audits: map[video.NodeID]*auditState{}}
 	view := s.fleet.getView()
 	s.updateAudits(view, true)
@@ -33,13 +36,15 @@ func TestAuditOverItsKeyBudgetNarrowsToTheDifferingBuckets(t *testing.T) {
 	require.Zero(t, runAudit(), "no node lists its keys")
 	for id, state := range s.audits {
 		expected := control.BucketSet{}
-		if id == 3 || id == 4 {
+		if 3 <= id && id <= 6 {
 			expected.Add(control.GetInventoryBucket(records[7].Version))
 		}
 		require.Equal(t, expected, state.buckets, "node %d", id)
 	}
 	s.queue = newTaskQueue(maxQueuedTasks)
-	s.audits[4].buckets = control.BucketSet{}
+	for _, id := range []video.NodeID{4, 5, 6} {
+		s.audits[id].buckets = control.BucketSet{}
+	}
 	runAudit()
 	require.Equal(t, []video.Copy{records[7].Homes[2]}, s.queue.pop(func(priority) bool { return true }).absent)
 }

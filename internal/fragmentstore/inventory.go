@@ -6,36 +6,39 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
-	"slices"
 
 	"github.com/sovira/vodstore/internal/video"
 )
 
 // ListCopies reads the directories, reconciles the index with them, and returns the copies that
-// they hold. It omits the copies of a disk that cannot be listed, and those with an unreadable
-// header, so that an audit repairs them.
-func (s *Store) ListCopies(ctx context.Context) ([]video.CopyKey, error) {
-	var keys []video.CopyKey
+// they hold, those with an unreadable header separately. It omits the copies of a disk that cannot
+// be listed, so that an audit repairs them.
+func (s *Store) ListCopies(ctx context.Context) (keys, unreadable []video.CopyKey, err error) {
 	for _, disk := range s.disks {
 		if ctx.Err() != nil {
-			return nil, context.Cause(ctx)
+			return nil, nil, context.Cause(ctx)
 		}
 		if !disk.claimed.Load() {
 			continue
 		}
 		listed, err := s.reconcileDisk(disk)
 		if isTransient(disk.recordFailure(err)) {
-			return nil, err
+			return nil, nil, err
 		}
 		keys = append(keys, listed...)
 	}
 	s.mutex.RLock()
 	videoIDs := maps.Clone(s.damaged)
 	s.mutex.RUnlock()
-	return slices.DeleteFunc(keys, func(key video.CopyKey) bool {
-		videoID, damaged := videoIDs[key]
-		return damaged && videoID == ""
-	}), nil
+	readable := keys[:0]
+	for _, key := range keys {
+		if videoID, damaged := videoIDs[key]; damaged && videoID == "" {
+			unreadable = append(unreadable, key)
+		} else {
+			readable = append(readable, key)
+		}
+	}
+	return readable, unreadable, nil
 }
 
 func (s *Store) reconcileDisk(disk *disk) ([]video.CopyKey, error) {

@@ -120,8 +120,8 @@ func (s *server) deleteCopies(ctx context.Context, request *control.DeleteReques
 func (s *server) getInventory(ctx context.Context, request *control.InventoryRequest) (*control.Inventory, error) {
 	// The ID is read first, so that a loss during the listing calls for another audit.
 	inventoryID := s.store.GetStatus().InventoryID
-	keys, err := s.store.ListCopies(ctx)
-	return request.BuildInventory(inventoryID, keys), err
+	keys, unreadable, err := s.store.ListCopies(ctx)
+	return request.BuildInventory(inventoryID, keys, unreadable), err
 }
 
 func (s *server) verifyCopy(ctx context.Context, request *control.VerifyRequest) (*control.VerifyCopyResult, error) {

@@ -39,7 +39,7 @@ func computeScrubDelay(statistics diskqueue.Statistics, blockBytes int, bytesPer
 // scrubCopies reconciles the index with the directories and verifies every copy once. The order
 // is random, so frequent restarts leave no copy unchecked. The store records what fails.
 func (s *server) scrubCopies(ctx context.Context) {
-	keys, err := s.store.ListCopies(ctx)
+	keys, _, err := s.store.ListCopies(ctx)
 	if err != nil {
 		s.Logger.Warn("list copies for the scrub", "error", err)
 		return
