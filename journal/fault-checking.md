@@ -106,12 +106,14 @@ The review covered the diff and every changed test. The largest risk was that me
 | A file with an unreadable header was never deleted if its node was down when its retirement became due. The inventory hid such files so that audits repaired them, which also hid them from the tombstones. Only space was lost | The saturated run with seed 31 on `09e0428` left 7 files. The same seed had passed 20 minutes earlier. The node had been corrupted, and a minute later counted as down for 2 s. Reproduced by hand: zero a header, read, delete the video, pause the node | The inventory lists them separately, and they make their digest differ. An audit counts one as absent where a record needs it, and otherwise as any other file. `TestFilesWithUnreadableHeadersAreRepairedOrDeleted` |
 | The Go client failed a resumable upload with the 409 or 400 that a delayed HTTP/1.1 chunk causes | Reading the client. The race cannot corrupt: the offset is compared under the upload's lock, so the late chunk appends the same bytes at the same position or nothing | The client reads the offset again. `TestClientContinuesAfterADelayedChunk`. The checker still reports such a status |
 | Lookups stalled for all 6 s of a one-way partition of one member. No request failed, but a partition of over 10 s would have failed them | The latency tail of a passing run on VMs. Another member's one-way partition had ended 6 s earlier. It had no Raft traffic with the third until 12 s after that heal, when both logged resets of their streams. Probably `TCP_USER_TIMEOUT` ends the listening side silently, and the dialing side, pipeline included, waits for its keepalive | Not fixed and not reproduced; it is now a documented limit. The remedy is a timeout in etcd's dialer, which is out of reach. Local runs did not show it, probably because they wait until a healed member is ready |
-| "No timeout" was hardly checked | Each gateway has a fault every 25 s or so, so nearly every request of 45 s was excused. In one saturated run 64 timed out, all on a gateway that was impaired for half of that time or more | A timeout now needs faults that cover 12 s of it, which is 45 s less the longest documented wait |
+| "No timeout" was hardly checked | Each gateway has a fault every 25 s or so, so nearly every request of 45 s was excused. In one saturated run 64 timed out, all on a gateway that was impaired for about half of that time or more | A timeout now needs faults that cover 12 s of it, which is 45 s less the longest documented wait |
 | The replaced backlog tests had lost three assertions | That a waiting upload finishes, that the node accepts again, and that a short backlog is no failure | Restored; they pass |
 
 - **A leader that answers reads without a majority passed 2 minutes of random faults.** It is stale only between its successor's first commit and its own
   step-down, and by then clients prefer another member. The scripted `TestDeposedLeaderAnswersNoRead` detects it. A follower that does not wait for the read index
   was detected by the history, on 2 IDs. Both mutants now run the scripted tests.
+- **The mutant that refuses uploads after 5 s survived on 4 shared cores.** That run's history was not kept. Probably the clients lacked the CPU time to build a backlog
+  of 8 s, without which the mutant behaves correctly. On 10 idle cores it caused 1,568 refusals, of which the checker reported 978. The mutant's test is unchanged.
 - The confirmation asks only the leader with 3 members and all peers with 5, so the second run on VMs had 5. The local test still has 3.
 - v0.3.0 served a cut M2TS file and a concatenated transport stream that the new code had stored, with the same bytes (one manual run).
 - Requests that took 15 s after a gateway's power loss are probably the test client's own TCP keepalive, followed by its retry on a new connection.
