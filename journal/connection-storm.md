@@ -76,6 +76,12 @@ The first version used `net.Pipe`, which deadlocks when the server sends a ticke
 **X25519 alone** saves another 0.3 ms on each side: 0.5 CPU s for a gateway with 1,800 nodes, once for each start, or 0.3 s on the recommended minimum of 2 cores. The price would be permanent: a quantum computer
 could decrypt recorded fragments, and the ticket's secret would not help, since its key follows from the certificate's elliptic-curve key. The hybrid stays, except with `--plaintext-reads`, where the keys encrypt no fragment.
 
+## At 1,800 servers
+
+docs/deployment.md has the comparison with 24 gateways on a quarter of a core each. Their replacement reads were 306,901; 612,907; 467,518 with v0.3.0, and 8,312; 17,611; 10,832 with all changes.
+Stalls fell a lot, but the full rate returned only after 16 to 18 s against a floor of 6 s. The gateways begin to serve at different times, and the whole machine then had 2% idle CPU; the gap was not profiled.
+The run with 100 gateways on many machines was not repeated.
+
 ## Not built
 
 | Idea | Why not |

@@ -105,7 +105,7 @@ bursts 9 s apart, affected about one gateway machine's share of the starts, and 
 lists the nodes every 9 s. When no leader answered within 1 s, the gateway probed all 1,800 nodes itself over new TLS connections, which made it too slow to hear the
 new leader in time, so that it probed again. An open console would have done the same. Above 256 nodes a gateway now describes storage nodes from its read
 connections, and waits 5 s for the leader. With 270 local nodes and no controller, one list cost the gateway 0.36 CPU s and 269 connections before, and 0.01 s
-and none after (one run each). The cause is inferred from the timeline and the code; the 1,800-node run was not repeated.
+and none after (one run each). The cause is inferred from the timeline and the code; the last section has the repetition.
 
 **Bottleneck 5: all gateways restart under load.** Without load the paced dials had looked fine. With 41,000 viewers every read dials at once.
 
@@ -118,4 +118,16 @@ and none after (one run each). The cause is inferred from the timeline and the c
 The guess was congestion collapse: handshakes that share the processor, time out together and are repeated. The limit removed some redials and gained nothing else. Its run
 had a shorter warm-up, so the loss is not certain either. A read needs 8 of 12 connections, so little flows until two thirds of all handshakes are done, in whatever order. The
 profile of a restarting gateway is 51% dialing, mostly TLS, and the tunnel takes as much again. What would help is fewer or cheaper handshakes: routing each video to a subset of the gateways,
-or session resumption with a ticket key shared by all nodes. Neither is built.
+or session resumption with a ticket key shared by all nodes. That diagnosis was incomplete: [connection-storm.md](connection-storm.md) has the other causes and the fixes.
+
+## 1,800 servers on one machine
+
+The aim was three runs of `peak-eighth.yaml` to check the fix of bottleneck 4. A quarter of it had passed on 6 cores with 8% idle, and the whole of it did not fit on 22. docs/deployment.md has the figures.
+
+- **Process IDs ran out.** The set-up gives each node 64 channels, each blocked write holds a thread, and Go never ends one. At 19 threads a node the machine reached its 32,768, and 277 nodes
+  exited. The reopened cluster reported no degraded video. The set-up was finished by a build that injects 3 channels, at 19,100 threads. An upload of 150 tiny segments costs 0.2 CPU s, hence 25,000 videos instead of 100,000.
+- **Halving the load hardly lowered the CPU use**: 10.7 cores for the storage nodes against 11.6, and 7.4 at a quarter. The profile is flat, and mostly system calls and wake-ups for single reads. The starts over 2 s came in bursts with short disk queues, also outside the fault windows.
+- **Bottleneck 4 did not recur.** In the three later runs no start was slow in the 4 s without a leader. Starts were slow for 2 to 4 s *after* the election, 1.6 s at most with idle CPU. The likely cause is that the new leader opens 1,800 connections at a high priority on the shared cores.
+  Only one run had idle CPU, and it had half the disk load, so three passing runs at load 0.76 are still missing.
+- **A controller without CPU time makes no copies.** In the first run the leader got 0.7 core among 1,800 busy processes. For about a minute its status showed 0 to 800 of 9,500 segments/s, and it completed no extra copy, while the hottest queues grew
+  to 760. Copies then began, and the status was correct 10 s after its priority was raised. The mechanism was not traced; steps of over 5 s, after which the demand tracker restarts, would explain it. The cold start's 120 s are therefore no figure for a controller with its own cores.
