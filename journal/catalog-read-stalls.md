@@ -76,3 +76,9 @@ The load generator holds 768 connections in one process. With Go's default it ha
 with `GOGC=1000` that p99 was under 2 ms. So its own collections were probably part of the tail, and the last column has two changes.
 In that column both survivors collected during each restart. They ran `09e0428`; only the restarted member had the overlap fix, and a restart right after another was not repeated.
 In the restart with 26 ms, the densest slow lookups came while both survivors were marking. Staggering the members' collections is the next thing to try.
+
+## Old and new alternately
+
+The runs above were in sequence on a busy host, so the whole change was repeated against v0.3.0 on an idle one: 10 million records, three runs each
+([metadata.md](../docs/metadata.md#measurements)). A restart's lookup p99 fell from 102-196 ms to 16-49 ms, and the upload p99 in it from 239-350 ms to 54-116 ms. The steady
+lookup p99 is within the old range but no longer varies, and the steady upload p99 did not improve (51-86 ms against 32-153). The three causes were not separated.
