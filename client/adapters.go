@@ -6,7 +6,7 @@ import (
 	"io"
 	"sync/atomic"
 
-	"github.com/sovira/vodstore/internal/digest"
+	"github.com/sovira/vodstore/internal/platform/digest"
 )
 
 // progressWriter counts the bytes written to it.

@@ -9,7 +9,7 @@ import (
 	"net/http"
 
 	"github.com/sovira/vodstore/api"
-	"github.com/sovira/vodstore/internal/digest"
+	"github.com/sovira/vodstore/internal/platform/digest"
 )
 
 // ErrVersionChanged means that a video was replaced during its download.

@@ -12,7 +12,7 @@ import (
 	"strings"
 
 	"github.com/sovira/vodstore/api"
-	"github.com/sovira/vodstore/internal/video"
+	"github.com/sovira/vodstore/internal/format/video"
 )
 
 // ResumableOptions are the optional parameters of UploadResumable.

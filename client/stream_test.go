@@ -15,7 +15,7 @@ import (
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/client"
-	"github.com/sovira/vodstore/internal/cmcd"
+	"github.com/sovira/vodstore/internal/format/cmcd"
 )
 
 const (

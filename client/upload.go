@@ -13,7 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/sovira/vodstore/api"
-	"github.com/sovira/vodstore/internal/digest"
+	"github.com/sovira/vodstore/internal/platform/digest"
 )
 
 // ErrChecksumMismatch means that transferred bytes differ from those that the record describes.

@@ -8,7 +8,7 @@ import (
 	"strconv"
 
 	"github.com/sovira/vodstore/api"
-	"github.com/sovira/vodstore/internal/video"
+	"github.com/sovira/vodstore/internal/format/video"
 )
 
 const listPageSize = 1000

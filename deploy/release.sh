@@ -14,7 +14,7 @@ SOURCE_DATE_EPOCH=$(git log -1 --format=%ct)
 export SOURCE_DATE_EPOCH
 
 print_third_party_licenses() {
-  printf '== hls.js\n\n%s\n\n' "$(cat internal/console/node_modules/hls.js/LICENSE)"
+  printf '== hls.js\n\n%s\n\n' "$(cat internal/gateway/console/node_modules/hls.js/LICENSE)"
   { echo "go $(go env GOROOT)"; go list -deps -f '{{with .Module}}{{if not .Main}}{{.Path}} {{.Dir}}{{end}}{{end}}' ./cmd/vodstore; } | sort -u |
     while read -r module directory; do
       printf '== %s\n\n' "$module"
@@ -43,7 +43,7 @@ build_package() { # tree version architecture
   dpkg-deb --root-owner-group -Zgzip --build "$root" "$output_directory/vodstore_${version}_$3.deb"
 }
 
-(cd internal/console && npm ci --omit=dev --ignore-scripts && npm run embed)
+(cd internal/gateway/console && npm ci --omit=dev --ignore-scripts && npm run embed)
 for architecture in ${ARCHITECTURES:-amd64 arm64}; do
   tree=$staging_directory/$architecture
   GOARCH=$architecture go build -buildvcs=true -trimpath -ldflags='-s -w' -o "$tree/vodstore" ./cmd/vodstore

@@ -11,11 +11,11 @@ import (
 	"runtime"
 	"time"
 
-	"github.com/sovira/vodstore/internal/bench"
-	"github.com/sovira/vodstore/internal/bench/report"
-	"github.com/sovira/vodstore/internal/bench/scenario"
-	"github.com/sovira/vodstore/internal/bench/workload"
-	"github.com/sovira/vodstore/internal/node"
+	"github.com/sovira/vodstore/internal/rpc/node"
+	"github.com/sovira/vodstore/internal/tools/bench"
+	"github.com/sovira/vodstore/internal/tools/bench/report"
+	"github.com/sovira/vodstore/internal/tools/bench/scenario"
+	"github.com/sovira/vodstore/internal/tools/bench/workload"
 )
 
 type benchCommand struct {

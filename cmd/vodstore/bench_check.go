@@ -5,8 +5,8 @@ import (
 
 	"github.com/dustin/go-humanize"
 
-	"github.com/sovira/vodstore/internal/bench/scenario"
-	"github.com/sovira/vodstore/internal/bench/workload"
+	"github.com/sovira/vodstore/internal/tools/bench/scenario"
+	"github.com/sovira/vodstore/internal/tools/bench/workload"
 )
 
 type benchCheckCommand struct {

@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
-	"github.com/sovira/vodstore/internal/autotune"
 	"github.com/sovira/vodstore/internal/gateway"
+	"github.com/sovira/vodstore/internal/platform/autotune"
 )
 
 type gatewayCommand struct {

@@ -6,9 +6,9 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/sovira/vodstore/internal/catalog"
-	"github.com/sovira/vodstore/internal/credentials"
 	"github.com/sovira/vodstore/internal/metadata"
+	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/rpc/credentials"
 )
 
 type initCommand struct {

@@ -3,8 +3,8 @@ package main
 import (
 	"context"
 
-	"github.com/sovira/vodstore/internal/autotune"
 	"github.com/sovira/vodstore/internal/metadata"
+	"github.com/sovira/vodstore/internal/platform/autotune"
 )
 
 type metadataCommand struct {

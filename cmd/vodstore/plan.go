@@ -5,9 +5,9 @@ import (
 	"encoding/json"
 	"os"
 
-	"github.com/sovira/vodstore/internal/bench/scenario"
-	"github.com/sovira/vodstore/internal/planner"
-	"github.com/sovira/vodstore/internal/prediction"
+	"github.com/sovira/vodstore/internal/controller/planner"
+	"github.com/sovira/vodstore/internal/tools/bench/scenario"
+	"github.com/sovira/vodstore/internal/tools/prediction"
 )
 
 type planCommand struct {

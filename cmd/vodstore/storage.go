@@ -7,7 +7,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/sovira/vodstore/internal/autotune"
+	"github.com/sovira/vodstore/internal/platform/autotune"
 	"github.com/sovira/vodstore/internal/storage"
 )
 

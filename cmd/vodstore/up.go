@@ -7,9 +7,9 @@ import (
 	"os"
 
 	"github.com/sovira/vodstore/client"
-	"github.com/sovira/vodstore/internal/localcluster"
-	"github.com/sovira/vodstore/internal/media"
-	"github.com/sovira/vodstore/internal/node"
+	"github.com/sovira/vodstore/internal/format/media"
+	"github.com/sovira/vodstore/internal/rpc/node"
+	"github.com/sovira/vodstore/internal/tools/localcluster"
 )
 
 const demoVideoID = "demo"

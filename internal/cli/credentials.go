@@ -5,7 +5,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/sovira/vodstore/internal/credentials"
+	"github.com/sovira/vodstore/internal/rpc/credentials"
 )
 
 // CredentialsCommand is `vodstore credentials`. It changes local files, which running processes

@@ -13,7 +13,7 @@ import (
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/client"
-	"github.com/sovira/vodstore/internal/fsync"
+	"github.com/sovira/vodstore/internal/platform/fsync"
 )
 
 // DownloadCommand is `vodstore download`.

@@ -8,7 +8,7 @@ import (
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/client"
-	"github.com/sovira/vodstore/internal/cluster"
+	"github.com/sovira/vodstore/internal/model/cluster"
 )
 
 // NodeCommand is `vodstore node`.

@@ -14,7 +14,7 @@ import (
 	"time"
 
 	"github.com/sovira/vodstore/client"
-	"github.com/sovira/vodstore/internal/video"
+	"github.com/sovira/vodstore/internal/format/video"
 )
 
 // videoExtensions includes formats that the server refuses, so that their files fail with advice

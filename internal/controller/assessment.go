@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"github.com/sovira/vodstore/api"
-	"github.com/sovira/vodstore/internal/video"
+	"github.com/sovira/vodstore/internal/format/video"
 )
 
 // endangeredMissingCount is the number of missing fragments at which repair no longer waits.

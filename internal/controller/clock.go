@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/sovira/vodstore/internal/wait"
+	"github.com/sovira/vodstore/internal/platform/wait"
 )
 
 const (

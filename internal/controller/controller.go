@@ -16,13 +16,13 @@ import (
 	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/sovira/vodstore/internal/catalog"
-	"github.com/sovira/vodstore/internal/cluster"
-	"github.com/sovira/vodstore/internal/control"
-	"github.com/sovira/vodstore/internal/node"
-	"github.com/sovira/vodstore/internal/planner"
-	"github.com/sovira/vodstore/internal/policy"
-	"github.com/sovira/vodstore/internal/wait"
+	"github.com/sovira/vodstore/internal/controller/planner"
+	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/model/cluster"
+	"github.com/sovira/vodstore/internal/model/policy"
+	"github.com/sovira/vodstore/internal/platform/wait"
+	"github.com/sovira/vodstore/internal/rpc/control"
+	"github.com/sovira/vodstore/internal/rpc/node"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 	"sync"
 
 	"github.com/sovira/vodstore/api"
-	"github.com/sovira/vodstore/internal/video"
+	"github.com/sovira/vodstore/internal/format/video"
 )
 
 // degradedSet counts the versions that lack fragments. Surveys fill it and tasks keep it current.

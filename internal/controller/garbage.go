@@ -10,10 +10,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/sovira/vodstore/internal/catalog"
-	"github.com/sovira/vodstore/internal/control"
-	"github.com/sovira/vodstore/internal/video"
-	"github.com/sovira/vodstore/internal/wait"
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/platform/wait"
+	"github.com/sovira/vodstore/internal/rpc/control"
 )
 
 const (

@@ -13,10 +13,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/sovira/vodstore/api"
-	"github.com/sovira/vodstore/internal/catalog/catalogtest"
-	"github.com/sovira/vodstore/internal/control"
-	"github.com/sovira/vodstore/internal/optimizer"
-	"github.com/sovira/vodstore/internal/video"
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/metadata/catalog/catalogtest"
+	"github.com/sovira/vodstore/internal/model/optimizer"
+	"github.com/sovira/vodstore/internal/rpc/control"
 )
 
 func (c *fakeCluster) waitUntilDegraded(term *leader, expected map[int]int) {

@@ -11,9 +11,9 @@ import (
 
 	"github.com/cenkalti/backoff/v5"
 
-	"github.com/sovira/vodstore/internal/catalog"
-	"github.com/sovira/vodstore/internal/control"
-	"github.com/sovira/vodstore/internal/video"
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/rpc/control"
 )
 
 // purpose is why a copy is created. It labels metrics and logs.

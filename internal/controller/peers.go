@@ -4,9 +4,9 @@ import (
 	"context"
 	"sync"
 
-	"github.com/sovira/vodstore/internal/cluster"
-	"github.com/sovira/vodstore/internal/control"
-	"github.com/sovira/vodstore/internal/video"
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/model/cluster"
+	"github.com/sovira/vodstore/internal/rpc/control"
 )
 
 // peer is a gateway or a controller. peerSet.mutex guards its fields.

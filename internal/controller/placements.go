@@ -5,8 +5,8 @@ import (
 	"errors"
 	"sync"
 
-	"github.com/sovira/vodstore/internal/catalog"
-	"github.com/sovira/vodstore/internal/video"
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/metadata/catalog"
 )
 
 // loadVersion reads a placement and passes the outcome on to the planner.

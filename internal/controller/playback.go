@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/sovira/vodstore/api"
-	"github.com/sovira/vodstore/internal/control"
+	"github.com/sovira/vodstore/internal/rpc/control"
 )
 
 const playbackWindowDuration = 5 * time.Second

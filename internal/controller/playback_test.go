@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
-	"github.com/sovira/vodstore/internal/control"
+	"github.com/sovira/vodstore/internal/rpc/control"
 )
 
 func TestPlaybackRatesExcludeTimeWithoutLeader(t *testing.T) {

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/sovira/vodstore/internal/video"
+	"github.com/sovira/vodstore/internal/format/video"
 )
 
 const (

@@ -7,9 +7,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/sovira/vodstore/internal/control"
+	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/model"
-	"github.com/sovira/vodstore/internal/video"
+	"github.com/sovira/vodstore/internal/rpc/control"
 )
 
 // Random operations are compared with a map from version to priority.

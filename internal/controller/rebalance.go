@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/sovira/vodstore/internal/video"
+	"github.com/sovira/vodstore/internal/format/video"
 )
 
 const (

@@ -4,9 +4,9 @@ import (
 	"context"
 
 	"github.com/sovira/vodstore/api"
-	"github.com/sovira/vodstore/internal/control"
+	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/model"
-	"github.com/sovira/vodstore/internal/video"
+	"github.com/sovira/vodstore/internal/rpc/control"
 )
 
 func (l *leader) serveSchedule(ctx context.Context, request *control.VideoRequest) (*api.Schedule, error) {

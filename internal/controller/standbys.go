@@ -8,8 +8,8 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/sovira/vodstore/internal/control"
-	"github.com/sovira/vodstore/internal/wait"
+	"github.com/sovira/vodstore/internal/platform/wait"
+	"github.com/sovira/vodstore/internal/rpc/control"
 )
 
 const (

@@ -7,9 +7,9 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/sovira/vodstore/internal/control"
-	"github.com/sovira/vodstore/internal/video"
-	"github.com/sovira/vodstore/internal/wait"
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/platform/wait"
+	"github.com/sovira/vodstore/internal/rpc/control"
 )
 
 // concurrentCalls limits the parallel calls of one scan or one verification.

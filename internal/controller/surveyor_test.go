@@ -7,8 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/sovira/vodstore/internal/control"
-	"github.com/sovira/vodstore/internal/video"
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/rpc/control"
 )
 
 func TestAuditOverItsKeyBudgetNarrowsToTheDifferingBuckets(t *testing.T) {

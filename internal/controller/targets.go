@@ -3,8 +3,8 @@ package controller
 import (
 	"slices"
 
-	"github.com/sovira/vodstore/internal/optimizer"
-	"github.com/sovira/vodstore/internal/video"
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/model/optimizer"
 )
 
 // minTargetWeight keeps a node eligible for repairs when the planner would not upload to it.

@@ -1,8 +1,8 @@
 package controller
 
 import (
-	"github.com/sovira/vodstore/internal/optimizer"
-	"github.com/sovira/vodstore/internal/video"
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/model/optimizer"
 )
 
 // findZoneExcess returns the index of a home in a zone that has more than MaxPerZone, or -1.

@@ -5,8 +5,8 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/sovira/vodstore/internal/nonblock"
-	"github.com/sovira/vodstore/internal/segmentcache"
+	"github.com/sovira/vodstore/internal/gateway/segmentcache"
+	"github.com/sovira/vodstore/internal/platform/nonblock"
 )
 
 const (

@@ -6,8 +6,8 @@ import (
 
 	"github.com/maypok86/otter/v2"
 
-	"github.com/sovira/vodstore/internal/cmcd"
-	"github.com/sovira/vodstore/internal/scheduler"
+	"github.com/sovira/vodstore/internal/format/cmcd"
+	"github.com/sovira/vodstore/internal/fragment/selection"
 )
 
 const (
@@ -162,7 +162,7 @@ func (s *streamState) recordSlack(slack time.Duration) (limited time.Duration, i
 // limitUrgency postpones the deadlines of a stream that claims urgency all the time, such as a
 // download in random order or a player that always reports an empty buffer.
 func (s *streamState) limitUrgency(slack time.Duration, now time.Time) time.Duration {
-	if slack > scheduler.UrgentSlack {
+	if slack > selection.UrgentSlack {
 		return slack
 	}
 	debt := min(max(s.urgentAt.Sub(now), 0)+urgentInterval, urgentBurst+maxSlack)

@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/sovira/vodstore/internal/cmcd"
+	"github.com/sovira/vodstore/internal/format/cmcd"
 )
 
 // segmentRequest is a request for a 4 s segment, and its expected slack. Times are in seconds.

@@ -12,17 +12,17 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
-	"github.com/sovira/vodstore/internal/admission"
-	"github.com/sovira/vodstore/internal/catalog"
-	"github.com/sovira/vodstore/internal/cluster"
-	"github.com/sovira/vodstore/internal/control"
-	"github.com/sovira/vodstore/internal/demand"
-	"github.com/sovira/vodstore/internal/fetch"
-	"github.com/sovira/vodstore/internal/ingest"
-	"github.com/sovira/vodstore/internal/node"
-	"github.com/sovira/vodstore/internal/nonblock"
-	"github.com/sovira/vodstore/internal/policy"
-	"github.com/sovira/vodstore/internal/segmentcache"
+	"github.com/sovira/vodstore/internal/fragment/fetch"
+	"github.com/sovira/vodstore/internal/gateway/admission"
+	"github.com/sovira/vodstore/internal/gateway/ingest"
+	"github.com/sovira/vodstore/internal/gateway/segmentcache"
+	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/model/cluster"
+	"github.com/sovira/vodstore/internal/model/demand"
+	"github.com/sovira/vodstore/internal/model/policy"
+	"github.com/sovira/vodstore/internal/platform/nonblock"
+	"github.com/sovira/vodstore/internal/rpc/control"
+	"github.com/sovira/vodstore/internal/rpc/node"
 )
 
 // Config holds the flags of a gateway.

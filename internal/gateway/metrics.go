@@ -6,7 +6,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/sovira/vodstore/internal/segmentcache"
+	"github.com/sovira/vodstore/internal/gateway/segmentcache"
 )
 
 type metrics struct {

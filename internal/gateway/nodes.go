@@ -6,9 +6,9 @@ import (
 	"slices"
 
 	"github.com/sovira/vodstore/api"
-	"github.com/sovira/vodstore/internal/cluster"
-	"github.com/sovira/vodstore/internal/control"
-	"github.com/sovira/vodstore/internal/credentials"
+	"github.com/sovira/vodstore/internal/model/cluster"
+	"github.com/sovira/vodstore/internal/rpc/control"
+	"github.com/sovira/vodstore/internal/rpc/credentials"
 )
 
 const (

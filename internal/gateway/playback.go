@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/sovira/vodstore/api"
-	"github.com/sovira/vodstore/internal/hls"
+	"github.com/sovira/vodstore/internal/format/hls"
 )
 
 // Header values that every playback response shares. The CORS headers do not depend on Origin, so

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/sovira/vodstore/api"
-	"github.com/sovira/vodstore/internal/signing"
-	"github.com/sovira/vodstore/internal/video"
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/gateway/signing"
 )
 
 // A playback path is /play/<id>/<token>.m3u8. The resources of the stream that it starts are

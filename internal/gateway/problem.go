@@ -8,11 +8,11 @@ import (
 	"net/http"
 
 	"github.com/sovira/vodstore/api"
-	"github.com/sovira/vodstore/internal/catalog"
-	"github.com/sovira/vodstore/internal/fetch"
-	"github.com/sovira/vodstore/internal/ingest"
-	"github.com/sovira/vodstore/internal/media"
-	"github.com/sovira/vodstore/internal/video"
+	"github.com/sovira/vodstore/internal/format/media"
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/fragment/fetch"
+	"github.com/sovira/vodstore/internal/gateway/ingest"
+	"github.com/sovira/vodstore/internal/metadata/catalog"
 )
 
 const maxJSONBodyBytes = 64 << 10

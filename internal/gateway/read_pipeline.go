@@ -6,7 +6,7 @@ import (
 	"time"
 	"unsafe"
 
-	"github.com/sovira/vodstore/internal/buffer"
+	"github.com/sovira/vodstore/internal/platform/buffer"
 )
 
 const (

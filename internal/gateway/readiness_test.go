@@ -9,11 +9,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/sovira/vodstore/internal/cluster"
-	"github.com/sovira/vodstore/internal/fetch"
-	"github.com/sovira/vodstore/internal/node"
-	"github.com/sovira/vodstore/internal/transport"
-	"github.com/sovira/vodstore/internal/transport/transporttest"
+	"github.com/sovira/vodstore/internal/fragment/fetch"
+	"github.com/sovira/vodstore/internal/fragment/transport"
+	"github.com/sovira/vodstore/internal/fragment/transport/transporttest"
+	"github.com/sovira/vodstore/internal/model/cluster"
+	"github.com/sovira/vodstore/internal/rpc/node"
 )
 
 type idleStorage struct{ transport.Handler }

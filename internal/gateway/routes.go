@@ -12,10 +12,10 @@ import (
 	"github.com/rs/cors"
 
 	"github.com/sovira/vodstore/api"
-	"github.com/sovira/vodstore/internal/console"
-	"github.com/sovira/vodstore/internal/node"
-	"github.com/sovira/vodstore/internal/tus"
-	"github.com/sovira/vodstore/internal/video"
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/gateway/console"
+	"github.com/sovira/vodstore/internal/gateway/tus"
+	"github.com/sovira/vodstore/internal/rpc/node"
 )
 
 // The cache yields this much to each connection, so that 10,000 busy ones fit into its cap plus

@@ -11,9 +11,9 @@ import (
 	"time"
 
 	"github.com/sovira/vodstore/api"
-	"github.com/sovira/vodstore/internal/credentials"
-	"github.com/sovira/vodstore/internal/signing"
-	"github.com/sovira/vodstore/internal/wait"
+	"github.com/sovira/vodstore/internal/gateway/signing"
+	"github.com/sovira/vodstore/internal/platform/wait"
+	"github.com/sovira/vodstore/internal/rpc/credentials"
 )
 
 const secretsReloadInterval = 2 * time.Second

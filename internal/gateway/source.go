@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/sovira/vodstore/internal/media"
+	"github.com/sovira/vodstore/internal/format/media"
 )
 
 const (

@@ -9,8 +9,8 @@ import (
 	"os"
 	"time"
 
-	"github.com/sovira/vodstore/internal/nonblock"
-	"github.com/sovira/vodstore/internal/segmentcache"
+	"github.com/sovira/vodstore/internal/gateway/segmentcache"
+	"github.com/sovira/vodstore/internal/platform/nonblock"
 )
 
 var (

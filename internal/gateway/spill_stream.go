@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/sovira/vodstore/internal/buffer"
+	"github.com/sovira/vodstore/internal/platform/buffer"
 )
 
 // Each write to an HTTP/2 stream costs several goroutine switches, so the chunks are large while

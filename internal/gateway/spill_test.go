@@ -18,9 +18,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/sovira/vodstore/internal/buffer"
-	"github.com/sovira/vodstore/internal/nonblock"
-	"github.com/sovira/vodstore/internal/segmentcache"
+	"github.com/sovira/vodstore/internal/gateway/segmentcache"
+	"github.com/sovira/vodstore/internal/platform/buffer"
+	"github.com/sovira/vodstore/internal/platform/nonblock"
 )
 
 // startObjectServer serves object from pooled memory, through a small send buffer.

@@ -11,9 +11,9 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/sovira/vodstore/api"
-	"github.com/sovira/vodstore/internal/cluster"
-	"github.com/sovira/vodstore/internal/control"
 	"github.com/sovira/vodstore/internal/metadata"
+	"github.com/sovira/vodstore/internal/model/cluster"
+	"github.com/sovira/vodstore/internal/rpc/control"
 )
 
 const (

@@ -4,7 +4,7 @@ import (
 	"io"
 	"net/http"
 
-	"github.com/sovira/vodstore/internal/buffer"
+	"github.com/sovira/vodstore/internal/platform/buffer"
 )
 
 // rangeSender writes length bytes of a representation, starting at offset.

@@ -5,11 +5,11 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/sovira/vodstore/internal/buffer"
-	"github.com/sovira/vodstore/internal/cmcd"
-	"github.com/sovira/vodstore/internal/hls"
+	"github.com/sovira/vodstore/internal/format/cmcd"
+	"github.com/sovira/vodstore/internal/format/hls"
+	"github.com/sovira/vodstore/internal/gateway/segmentcache"
 	"github.com/sovira/vodstore/internal/model"
-	"github.com/sovira/vodstore/internal/segmentcache"
+	"github.com/sovira/vodstore/internal/platform/buffer"
 )
 
 // streamRequest is one request of a running stream. Its state is here and not in stack frames: a

@@ -18,8 +18,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/sovira/vodstore/api"
-	"github.com/sovira/vodstore/internal/digest"
-	"github.com/sovira/vodstore/internal/tus"
+	"github.com/sovira/vodstore/internal/gateway/tus"
+	"github.com/sovira/vodstore/internal/platform/digest"
 )
 
 type readerFunc func() error

@@ -10,10 +10,10 @@ import (
 
 	"github.com/maypok86/otter/v2"
 
-	"github.com/sovira/vodstore/internal/buffer"
-	"github.com/sovira/vodstore/internal/catalog"
-	"github.com/sovira/vodstore/internal/fetch"
-	"github.com/sovira/vodstore/internal/video"
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/fragment/fetch"
+	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/platform/buffer"
 )
 
 const (

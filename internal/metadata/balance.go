@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
-	"github.com/sovira/vodstore/internal/autotune"
-	"github.com/sovira/vodstore/internal/wait"
+	"github.com/sovira/vodstore/internal/platform/autotune"
+	"github.com/sovira/vodstore/internal/platform/wait"
 )
 
 // balanceInterval separates two transfers of leadership. Each delays one shard's calls briefly.

@@ -14,8 +14,8 @@ import (
 	"github.com/google/renameio/v2"
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 
-	"github.com/sovira/vodstore/internal/credentials"
-	"github.com/sovira/vodstore/internal/fsync"
+	"github.com/sovira/vodstore/internal/platform/fsync"
+	"github.com/sovira/vodstore/internal/rpc/credentials"
 )
 
 const (

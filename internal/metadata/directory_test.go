@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/sovira/vodstore/internal/credentials"
+	"github.com/sovira/vodstore/internal/rpc/credentials"
 )
 
 func createIdentity(t *testing.T) *credentials.Credentials {

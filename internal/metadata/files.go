@@ -22,10 +22,10 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"go.uber.org/zap"
 
-	"github.com/sovira/vodstore/internal/catalog"
-	"github.com/sovira/vodstore/internal/control"
-	"github.com/sovira/vodstore/internal/credentials"
-	"github.com/sovira/vodstore/internal/fsync"
+	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/platform/fsync"
+	"github.com/sovira/vodstore/internal/rpc/control"
+	"github.com/sovira/vodstore/internal/rpc/credentials"
 )
 
 // syncIntervalBytes limits how much of a snapshot another replica's fsync on the disk waits for.

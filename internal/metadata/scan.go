@@ -16,7 +16,7 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/encoding/protowire"
 
-	"github.com/sovira/vodstore/internal/catalog"
+	"github.com/sovira/vodstore/internal/metadata/catalog"
 )
 
 const (

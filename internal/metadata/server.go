@@ -22,8 +22,8 @@ import (
 	"google.golang.org/grpc/encoding/proto"
 	"google.golang.org/grpc/keepalive"
 
-	"github.com/sovira/vodstore/internal/catalog"
-	"github.com/sovira/vodstore/internal/credentials"
+	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/rpc/credentials"
 )
 
 const (

@@ -11,7 +11,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
-	"github.com/sovira/vodstore/internal/credentials"
+	"github.com/sovira/vodstore/internal/rpc/credentials"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/sovira/vodstore/internal/control"
+	"github.com/sovira/vodstore/internal/rpc/control"
 )
 
 // report is what one member says about its replica of a shard.

@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/sovira/vodstore/internal/control"
+	"github.com/sovira/vodstore/internal/rpc/control"
 )
 
 func newReport(index uint64, isStarted bool) report {

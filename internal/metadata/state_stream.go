@@ -10,7 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/sovira/vodstore/internal/wait"
+	"github.com/sovira/vodstore/internal/platform/wait"
 )
 
 // A state stream is an HTTP connection to a member's control port, upgraded to stateProtocol. The

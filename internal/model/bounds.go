@@ -3,7 +3,7 @@ package model
 import (
 	"math"
 
-	"github.com/sovira/vodstore/internal/video"
+	"github.com/sovira/vodstore/internal/format/video"
 )
 
 const (

@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
-	"github.com/sovira/vodstore/internal/video"
+	"github.com/sovira/vodstore/internal/format/video"
 )
 
 // wholeVideoSystem is the setting of Al-Abbasi and Aggarwal for one video on equal FIFO servers: a

@@ -10,10 +10,10 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"github.com/sovira/vodstore/internal/catalog/catalogtest"
-	"github.com/sovira/vodstore/internal/fragmentstore"
-	"github.com/sovira/vodstore/internal/transport"
-	"github.com/sovira/vodstore/internal/video"
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/fragment/transport"
+	"github.com/sovira/vodstore/internal/metadata/catalog/catalogtest"
+	"github.com/sovira/vodstore/internal/storage/fragmentstore"
 )
 
 func startBenchmarkNode(b *testing.B) *testNode {

@@ -4,7 +4,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/sovira/vodstore/internal/diskqueue"
+	"github.com/sovira/vodstore/internal/storage/diskqueue"
 )
 
 const metricPrefix = "vodstore_storage_"

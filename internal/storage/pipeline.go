@@ -9,11 +9,11 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/sovira/vodstore/internal/buffer"
-	"github.com/sovira/vodstore/internal/cluster"
-	"github.com/sovira/vodstore/internal/diskqueue"
-	"github.com/sovira/vodstore/internal/fragmentstore"
-	"github.com/sovira/vodstore/internal/video"
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/model/cluster"
+	"github.com/sovira/vodstore/internal/platform/buffer"
+	"github.com/sovira/vodstore/internal/storage/diskqueue"
+	"github.com/sovira/vodstore/internal/storage/fragmentstore"
 )
 
 const (

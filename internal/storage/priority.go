@@ -3,7 +3,7 @@ package storage
 import (
 	"time"
 
-	"github.com/sovira/vodstore/internal/diskqueue"
+	"github.com/sovira/vodstore/internal/storage/diskqueue"
 )
 
 // maxAgeAdvance limits how far an old job's operations get ahead of a new one's.

@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/sovira/vodstore/internal/diskqueue"
+	"github.com/sovira/vodstore/internal/storage/diskqueue"
 )
 
 func TestBackgroundJobsAreOrderedByPreferenceAndBoundedAge(t *testing.T) {

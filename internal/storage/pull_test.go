@@ -12,11 +12,11 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/sovira/vodstore/internal/catalog/catalogtest"
-	"github.com/sovira/vodstore/internal/control"
-	"github.com/sovira/vodstore/internal/fragmentstore"
-	"github.com/sovira/vodstore/internal/fragmentstore/faultfs"
-	"github.com/sovira/vodstore/internal/video"
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/metadata/catalog/catalogtest"
+	"github.com/sovira/vodstore/internal/rpc/control"
+	"github.com/sovira/vodstore/internal/storage/fragmentstore"
+	"github.com/sovira/vodstore/internal/storage/fragmentstore/faultfs"
 )
 
 // pullCluster has a video on 12 nodes, and an empty target.

@@ -3,11 +3,11 @@ package storage
 import (
 	"errors"
 
-	"github.com/sovira/vodstore/internal/buffer"
-	"github.com/sovira/vodstore/internal/diskqueue"
-	"github.com/sovira/vodstore/internal/fragmentstore"
-	"github.com/sovira/vodstore/internal/nonblock"
-	"github.com/sovira/vodstore/internal/transport"
+	"github.com/sovira/vodstore/internal/fragment/transport"
+	"github.com/sovira/vodstore/internal/platform/buffer"
+	"github.com/sovira/vodstore/internal/platform/nonblock"
+	"github.com/sovira/vodstore/internal/storage/diskqueue"
+	"github.com/sovira/vodstore/internal/storage/fragmentstore"
 )
 
 // readHandler implements transport.Handler.

@@ -8,10 +8,10 @@ import (
 	"math"
 	"time"
 
-	"github.com/sovira/vodstore/internal/buffer"
-	"github.com/sovira/vodstore/internal/diskqueue"
-	"github.com/sovira/vodstore/internal/fragmentstore"
-	"github.com/sovira/vodstore/internal/transport"
+	"github.com/sovira/vodstore/internal/fragment/transport"
+	"github.com/sovira/vodstore/internal/platform/buffer"
+	"github.com/sovira/vodstore/internal/storage/diskqueue"
+	"github.com/sovira/vodstore/internal/storage/fragmentstore"
 )
 
 const (

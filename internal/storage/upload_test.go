@@ -11,10 +11,10 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/sovira/vodstore/internal/catalog/catalogtest"
-	"github.com/sovira/vodstore/internal/cluster"
-	"github.com/sovira/vodstore/internal/diskqueue"
-	"github.com/sovira/vodstore/internal/transport"
+	"github.com/sovira/vodstore/internal/fragment/transport"
+	"github.com/sovira/vodstore/internal/metadata/catalog/catalogtest"
+	"github.com/sovira/vodstore/internal/model/cluster"
+	"github.com/sovira/vodstore/internal/storage/diskqueue"
 )
 
 // occupyDisk gives the node one channel with a service time of serviceMS, and holds it until release is called.

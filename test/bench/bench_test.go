@@ -11,12 +11,12 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/sovira/vodstore/internal/bench"
-	"github.com/sovira/vodstore/internal/bench/report"
-	"github.com/sovira/vodstore/internal/bench/scenario"
-	"github.com/sovira/vodstore/internal/bench/workload"
-	"github.com/sovira/vodstore/internal/localcluster"
-	"github.com/sovira/vodstore/internal/testcluster"
+	"github.com/sovira/vodstore/internal/testutil/testcluster"
+	"github.com/sovira/vodstore/internal/tools/bench"
+	"github.com/sovira/vodstore/internal/tools/bench/report"
+	"github.com/sovira/vodstore/internal/tools/bench/scenario"
+	"github.com/sovira/vodstore/internal/tools/bench/workload"
+	"github.com/sovira/vodstore/internal/tools/localcluster"
 )
 
 var logger = slog.New(slog.DiscardHandler)

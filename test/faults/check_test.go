@@ -11,7 +11,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"github.com/sovira/vodstore/internal/video"
+	"github.com/sovira/vodstore/internal/format/video"
 )
 
 // promise names what a violation breaks.

@@ -14,9 +14,9 @@ import (
 	"time"
 
 	"github.com/sovira/vodstore/api"
-	"github.com/sovira/vodstore/internal/cluster"
-	"github.com/sovira/vodstore/internal/localcluster"
-	"github.com/sovira/vodstore/internal/wait"
+	"github.com/sovira/vodstore/internal/model/cluster"
+	"github.com/sovira/vodstore/internal/platform/wait"
+	"github.com/sovira/vodstore/internal/tools/localcluster"
 )
 
 var (

@@ -11,7 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/sovira/vodstore/internal/testcluster"
+	"github.com/sovira/vodstore/internal/testutil/testcluster"
 )
 
 var runsMutants = flag.Bool("mutants", false, "check that the tests detect deliberate bugs, in about 20 minutes")
@@ -35,12 +35,12 @@ var mutants = []struct {
 		expectedOutput: "deleted too early",
 	},
 	{
-		name: "no-verification", file: "internal/fetch/read.go",
+		name: "no-verification", file: "internal/fragment/fetch/read.go",
 		original: "checksum == expected.Checksum", replacement: "true",
 		expectedOutput: string(promiseBytes),
 	},
 	{
-		name: "stale-lookup", file: "internal/catalog/members.go",
+		name: "stale-lookup", file: "internal/metadata/catalog/members.go",
 		original:       "isReadOnly(request.Failure) {",
 		replacement:    "isReadOnly(request.Failure) { for _, read := range request.Success { read.GetRequestRange().Serializable = true }",
 		expectedOutput: string(promiseLinearizable),
@@ -61,7 +61,7 @@ var mutants = []struct {
 		expectedOutput: string(promiseBytes),
 	},
 	{
-		name: "short-checkpoint", file: "internal/tus/upload.go",
+		name: "short-checkpoint", file: "internal/gateway/tus/upload.go",
 		original: "checkpoints.write(size))", replacement: "checkpoints.write(size&^4095))",
 		expectedOutput: string(promiseOffset),
 	},
@@ -71,14 +71,14 @@ var mutants = []struct {
 		arguments: []string{"-saturate", "-clients", "400", "-client-pause", "30ms"}, expectedOutput: "write backlog: ",
 	},
 	{
-		name: "no-file-fsync", file: "internal/fragmentstore/writer.go",
+		name: "no-file-fsync", file: "internal/storage/fragmentstore/writer.go",
 		original: "w.callDisk(w.file.Sync)", replacement: "error(nil)",
-		testPackage: "./internal/fragmentstore", expectedOutput: "--- FAIL: TestCrash",
+		testPackage: "./internal/storage/fragmentstore", expectedOutput: "--- FAIL: TestCrash",
 	},
 	{
-		name: "no-directory-fsync", file: "internal/fragmentstore/writer.go",
+		name: "no-directory-fsync", file: "internal/storage/fragmentstore/writer.go",
 		original: "w.callDisk(w.disk.syncDirectory)", replacement: "error(nil)",
-		testPackage: "./internal/fragmentstore", expectedOutput: "--- FAIL: TestCrash",
+		testPackage: "./internal/storage/fragmentstore", expectedOutput: "--- FAIL: TestCrash",
 	},
 }
 

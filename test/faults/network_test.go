@@ -17,8 +17,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/sovira/vodstore/internal/cluster"
-	"github.com/sovira/vodstore/internal/localcluster"
+	"github.com/sovira/vodstore/internal/model/cluster"
+	"github.com/sovira/vodstore/internal/tools/localcluster"
 )
 
 // namespaceVariable passes the executable to the test's copy in a private network namespace.

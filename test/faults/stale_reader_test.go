@@ -11,10 +11,10 @@ import (
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/client"
-	"github.com/sovira/vodstore/internal/cluster"
-	"github.com/sovira/vodstore/internal/localcluster"
-	"github.com/sovira/vodstore/internal/scheduler"
-	"github.com/sovira/vodstore/internal/testcluster"
+	"github.com/sovira/vodstore/internal/fragment/selection"
+	"github.com/sovira/vodstore/internal/model/cluster"
+	"github.com/sovira/vodstore/internal/testutil/testcluster"
+	"github.com/sovira/vodstore/internal/tools/localcluster"
 )
 
 // TestStaleReaderDoesNotWaitForPausedServers is the worst case of P3: the gateway's record names a
@@ -49,5 +49,5 @@ func TestStaleReaderDoesNotWaitForPausedServers(t *testing.T) {
 	read := requests.readSegment(gateway, playback, operation{})
 	require.Empty(t, read.Error)
 	require.Empty(t, checkHistory(requests.history.list(), nil, false))
-	require.Less(t, time.Duration(read.Return-read.Call), scheduler.FailureTimeout, "the read waited until the paused servers counted as failed")
+	require.Less(t, time.Duration(read.Return-read.Call), selection.FailureTimeout, "the read waited until the paused servers counted as failed")
 }

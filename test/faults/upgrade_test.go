@@ -18,9 +18,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/sovira/vodstore/api"
-	"github.com/sovira/vodstore/internal/cluster"
-	"github.com/sovira/vodstore/internal/localcluster"
-	"github.com/sovira/vodstore/internal/testcluster"
+	"github.com/sovira/vodstore/internal/model/cluster"
+	"github.com/sovira/vodstore/internal/testutil/testcluster"
+	"github.com/sovira/vodstore/internal/tools/localcluster"
 )
 
 var (

@@ -16,7 +16,7 @@ import (
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/client"
-	"github.com/sovira/vodstore/internal/wait"
+	"github.com/sovira/vodstore/internal/platform/wait"
 )
 
 const (

@@ -11,7 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/sovira/vodstore/internal/testcluster"
+	"github.com/sovira/vodstore/internal/testutil/testcluster"
 )
 
 // network routes the traffic between members through proxies. Clients reach every member directly.

@@ -14,9 +14,9 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/sovira/vodstore/internal/catalog/catalogtest"
+	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/metadata"
-	"github.com/sovira/vodstore/internal/video"
+	"github.com/sovira/vodstore/internal/metadata/catalog/catalogtest"
 )
 
 // countRecords reads shard 0 through one member, without the client's hedging.

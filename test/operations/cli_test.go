@@ -13,8 +13,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/sovira/vodstore/api"
-	"github.com/sovira/vodstore/internal/media"
-	"github.com/sovira/vodstore/internal/testcluster"
+	"github.com/sovira/vodstore/internal/format/media"
+	"github.com/sovira/vodstore/internal/testutil/testcluster"
 )
 
 func writeFiles(t *testing.T, files map[string][]byte) (directory string) {

@@ -17,7 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/sovira/vodstore/client"
-	"github.com/sovira/vodstore/internal/testcluster"
+	"github.com/sovira/vodstore/internal/testutil/testcluster"
 )
 
 // startProxy runs nginx with deploy/nginx/vodstore.conf, changing only addresses and paths.

@@ -8,10 +8,10 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/sovira/vodstore/internal/bench"
-	"github.com/sovira/vodstore/internal/bench/report"
-	"github.com/sovira/vodstore/internal/bench/scenario"
-	"github.com/sovira/vodstore/internal/testcluster"
+	"github.com/sovira/vodstore/internal/testutil/testcluster"
+	"github.com/sovira/vodstore/internal/tools/bench"
+	"github.com/sovira/vodstore/internal/tools/bench/report"
+	"github.com/sovira/vodstore/internal/tools/bench/scenario"
 )
 
 // The fleet serves about 290 reads per second, or 145 viewers, and its fastest server a tenth of

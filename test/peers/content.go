@@ -11,7 +11,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/sovira/vodstore/internal/buffer"
+	"github.com/sovira/vodstore/internal/platform/buffer"
 )
 
 const (

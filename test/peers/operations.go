@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"github.com/sovira/vodstore/client"
-	"github.com/sovira/vodstore/internal/cluster"
+	"github.com/sovira/vodstore/internal/model/cluster"
 )
 
 // operation is timed once. Its result is the time of one of count repetitions.

@@ -16,9 +16,9 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/sovira/vodstore/internal/cluster"
-	"github.com/sovira/vodstore/internal/credentials"
-	"github.com/sovira/vodstore/internal/video"
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/model/cluster"
+	"github.com/sovira/vodstore/internal/rpc/credentials"
 )
 
 const (

@@ -12,8 +12,8 @@ import (
 	"time"
 
 	"github.com/sovira/vodstore/client"
-	"github.com/sovira/vodstore/internal/cluster"
-	"github.com/sovira/vodstore/internal/localcluster"
+	"github.com/sovira/vodstore/internal/model/cluster"
+	"github.com/sovira/vodstore/internal/tools/localcluster"
 )
 
 const (

@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/sovira/vodstore/api"
-	"github.com/sovira/vodstore/internal/testbrowser"
+	"github.com/sovira/vodstore/internal/testutil/testbrowser"
 )
 
 // page is hls.js with its default settings, on another origin than the gateway.

@@ -14,10 +14,10 @@ import (
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/client"
-	"github.com/sovira/vodstore/internal/localcluster"
-	"github.com/sovira/vodstore/internal/media"
-	"github.com/sovira/vodstore/internal/testbrowser"
-	"github.com/sovira/vodstore/internal/testcluster"
+	"github.com/sovira/vodstore/internal/format/media"
+	"github.com/sovira/vodstore/internal/testutil/testbrowser"
+	"github.com/sovira/vodstore/internal/testutil/testcluster"
+	"github.com/sovira/vodstore/internal/tools/localcluster"
 )
 
 func TestEveryFormatPlaysAndDownloadsUnchanged(t *testing.T) {

@@ -1,0 +1,41 @@
+package planner
+
+import "github.com/sovira/vodstore/internal/format/video"
+
+const (
+	// Copies may use a third of the spare operations, within these fractions of the fleet's, saved up
+	// for at most copyBurstSeconds. Only those that a crowd is about to need are exempt. Within this
+	// budget they compete with playback, because their sources are the servers without spare capacity.
+	minCopyBudget, maxCopyBudget = 0.02, 0.1
+	copyBurstSeconds             = 5
+)
+
+func (p *Planner) addCopyCredit(load, elapsed float64) {
+	capacity := p.fleet.totalCapacity
+	budget := min(max((capacity-load)/3, minCopyBudget*capacity), maxCopyBudget*capacity)
+	p.copyCredit = min(p.copyCredit+budget*elapsed, budget*copyBurstSeconds)
+}
+
+// countCopyOperations returns the reads and writes of copying a range and reading the manifest.
+func countCopyOperations(placement *video.Placement, objects video.ObjectRange) float64 {
+	first, end := getBounds(objects, placement.ObjectCount)
+	return float64(2*(end-first) + 1)
+}
+
+// computeCopyBytes estimates the size of a copy of a range, header included.
+func computeCopyBytes(placement *video.Placement, objects video.ObjectRange) int64 {
+	const headerBytes = 256
+	first, end := getBounds(objects, placement.ObjectCount)
+	return headerBytes + placement.FragmentBytes*int64(end-first)/int64(max(placement.ObjectCount, 1))
+}
+
+// measureExtraBytes returns the size of the existing, pending and undeleted extra copies, and its limit.
+func (p *Planner) measureExtraBytes() (usedBytes, budget int64) {
+	usedBytes = p.statistics.ExtraBytes + p.pending.countUndeletedBytes(p.now)
+	for proposal := range p.pending.all {
+		if proposal.Kind == AddExtra {
+			usedBytes += computeCopyBytes(proposal.Placement, proposal.Copy.Range)
+		}
+	}
+	return usedBytes, int64(p.config.ExtraCopyFraction * float64(p.fleet.storedBytes-usedBytes))
+}

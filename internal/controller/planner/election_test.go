@@ -1,0 +1,23 @@
+package planner_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/sovira/vodstore/internal/controller/planner"
+)
+
+// A new leader that spread the crowd evenly over the video would see its home servers saturated.
+func TestElectionDuringCrowdRefusesNoStart(t *testing.T) {
+	s := newSimulation(simulationConfig{fullPolicy, 200, 8, 2000, 300, 0.01, 0.01})
+	s.populate(0.4)
+	s.run(10, arrivals{load: 0.4})
+	offered := arrivals{load: 0.4, crowdRate: 0.3 * s.countRooflineViewers() / 100}
+	s.run(90, offered)
+	require.NotEmpty(t, s.placements[0].Extras)
+	s.planner, s.pending, s.refusals = planner.New(planner.DefaultConfig, s.policy), nil, 0
+	s.run(10, offered)
+	assert.Zero(t, s.refusals)
+}

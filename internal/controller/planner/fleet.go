@@ -1,0 +1,174 @@
+package planner
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/model"
+	"github.com/sovira/vodstore/internal/model/cluster"
+	"github.com/sovira/vodstore/internal/model/optimizer"
+	"github.com/sovira/vodstore/internal/storage/diskqueue"
+)
+
+const (
+	// placementServiceFloor is the service time below which differences between servers are noise
+	// from page caches and scheduling, and must not decide where data is stored.
+	placementServiceFloor = 0.001
+	// utilizationMemory is the time constant, in seconds, of the utilization that placement uses.
+	utilizationMemory = 10
+	// peakMemory is that of lastingPeak.
+	peakMemory = 30
+	// maxHiccupWait is the part of a hiccup, in seconds, that reads wait for before they go elsewhere.
+	maxHiccupWait = 0.5
+	// idleUtilization is added to utilizations that are compared, so that nearly idle servers are equal.
+	idleUtilization = 0.2
+)
+
+// fleet holds the storage nodes. All slices are indexed by video.NodeID.
+type fleet struct {
+	nodes      []Server
+	servers    []optimizer.Server
+	capacities []float64
+	// utilizations is a moving average of the balanced utilization.
+	utilizations []float64
+	// lastingPeak is a slower average of the highest of them.
+	lastingPeak        float64
+	totalCapacity      float64
+	upCount, downCount int
+	storedBytes        int64
+	// typical is the service model of the median server.
+	typical model.Service
+}
+
+func (f *fleet) update(servers []Server) {
+	count := max(len(f.nodes), 1)
+	var measured []model.Service
+	for _, server := range servers {
+		count = max(count, int(server.Node.ID)+1)
+		if server.Up && server.Status.Service.IsMeasured() {
+			measured = append(measured, server.Status.Service)
+		}
+	}
+	*f = fleet{
+		nodes: make([]Server, count), servers: make([]optimizer.Server, count), capacities: make([]float64, count),
+		utilizations: append(f.utilizations, make([]float64, count-len(f.utilizations))...),
+		lastingPeak:  f.lastingPeak,
+		typical:      model.Service{Channels: 1, ExpMean: placementServiceFloor / 10},
+	}
+	if len(measured) > 0 {
+		slices.SortFunc(measured, func(a, b model.Service) int { return cmp.Compare(a.Mean(), b.Mean()) })
+		f.typical = measured[len(measured)/2]
+	}
+	for _, server := range servers {
+		service := server.Status.Service
+		if !service.IsMeasured() {
+			service = f.typical
+			service.Channels = max(server.Status.Service.Channels, 1)
+		}
+		id := server.Node.ID
+		f.nodes[id], f.servers[id] = server, optimizer.Server{Service: service, Up: server.Up}
+		f.capacities[id] = f.servers[id].GetCapacity()
+		f.totalCapacity += f.capacities[id]
+		f.storedBytes += server.Status.StoredBytes
+		if server.Up {
+			f.upCount++
+		} else if server.Node.Mode != cluster.ModeDrained {
+			f.downCount++
+		}
+	}
+}
+
+// containsPlacement reports whether all nodes of a placement are valid indexes.
+func (f *fleet) containsPlacement(placement *video.Placement) bool {
+	isUnknown := func(held video.Copy) bool { return int(held.Node) >= len(f.nodes) }
+	return !slices.ContainsFunc(placement.Homes[:], isUnknown) && !slices.ContainsFunc(placement.Extras, isUnknown)
+}
+
+func (f *fleet) countDownHomes(placement *video.Placement) (count int) {
+	for _, home := range placement.Homes {
+		if !f.servers[home.Node].Up {
+			count++
+		}
+	}
+	return count
+}
+
+func (f *fleet) getMeanCapacity() float64 { return f.totalCapacity / float64(max(f.upCount, 1)) }
+
+// getPlacementSpeed returns a server's rate with placementServiceFloor applied.
+func (f *fleet) getPlacementSpeed(node video.NodeID) float64 {
+	service := f.servers[node].Service
+	return float64(service.Channels) / max(service.Mean(), placementServiceFloor)
+}
+
+func (f *fleet) sumHomeCapacity(placement *video.Placement) (capacity float64) {
+	for _, home := range placement.Homes {
+		capacity += min(f.capacities[home.Node], f.getPlacementSpeed(home.Node))
+	}
+	return capacity
+}
+
+// computeReservedUtilization returns the fraction of the fleet that playback cannot take from other
+// work. It is not kept by server, because reads avoid the few servers that a copy is busy on.
+func (f *fleet) computeReservedUtilization() float64 {
+	var operations float64
+	for node, capacity := range f.capacities {
+		status := &f.nodes[node].Status
+		operations += min(status.UploadRate, diskqueue.UploadShare*capacity) + min(status.BackgroundRate-status.UploadRate, diskqueue.BackgroundShare*capacity)
+	}
+	return operations / max(f.totalCapacity, 1)
+}
+
+// computeResidualSeconds returns the mean time until a busy server frees a channel, over all reads.
+func (f *fleet) computeResidualSeconds() float64 {
+	var weighted float64
+	for node, capacity := range f.capacities {
+		if service := f.servers[node].Service; capacity > 0 {
+			body, hiccupMean := service.Shift+service.ExpMean, service.HiccupProbability*service.Hiccup
+			secondMoment := body*body + service.ExpMean*service.ExpMean + hiccupMean*(2*body+min(service.Hiccup, maxHiccupWait))
+			weighted += capacity * secondMoment / (2 * service.Mean() * float64(service.Channels))
+		}
+	}
+	return weighted / max(f.totalCapacity, 1e-9)
+}
+
+// canStore reports whether a node accepts a new copy of the given size.
+func (f *fleet) canStore(node video.NodeID, bytes int64) bool {
+	server := &f.nodes[node]
+	return server.Up && !server.Node.IsLeaving() && server.Status.FreeBytes > 2*bytes
+}
+
+func (f *fleet) smoothUtilizations(balance *optimizer.Balance, elapsed float64) {
+	f.lastingPeak += -math.Expm1(-elapsed/peakMemory) * (balance.GetPeakUtilization() - f.lastingPeak)
+	gain := -math.Expm1(-elapsed / utilizationMemory)
+	for node := range f.utilizations {
+		f.utilizations[node] += gain * (balance.GetUtilization(video.NodeID(node)) - f.utilizations[node])
+	}
+}
+
+// computeUploadWeights returns weights that fall with free space below the fleet's mean. If
+// optimized, they are also proportional to speed, and up to twice or half as large for load.
+func (f *fleet) computeUploadWeights(optimized bool) []float64 {
+	var freeSum, utilizationSum, count float64
+	for node := range f.nodes {
+		if f.canStore(video.NodeID(node), 0) {
+			freeSum += float64(f.nodes[node].Status.FreeBytes)
+			utilizationSum += f.utilizations[node]
+			count++
+		}
+	}
+	weights := make([]float64, len(f.nodes))
+	for node := range f.servers {
+		if !f.canStore(video.NodeID(node), 0) {
+			continue
+		}
+		weights[node] = min(1, float64(f.nodes[node].Status.FreeBytes)/(freeSum/count))
+		if optimized {
+			loadFactor := (utilizationSum/count + idleUtilization) / (f.utilizations[node] + idleUtilization)
+			weights[node] *= f.getPlacementSpeed(video.NodeID(node)) * min(max(loadFactor, 0.5), 2)
+		}
+	}
+	return weights
+}

@@ -1,0 +1,115 @@
+package planner
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/model/optimizer"
+)
+
+const (
+	// maxBalancedFlows is the size to which flows are thinned before balancing.
+	maxBalancedFlows = 20_000
+	// balanceBudget limits the flows visited by one balance, and so a step's CPU time.
+	balanceBudget    = 80_000
+	maxBalancePasses = 30
+)
+
+func (p *Planner) computeBalance(thinned []optimizer.Flow) *optimizer.Balance {
+	return optimizer.NewBalance(p.fleet.capacities, thinned, countBalancePasses(thinned))
+}
+
+func countBalancePasses(flows []optimizer.Flow) int {
+	return min(balanceBudget/max(len(flows), 1), maxBalancePasses)
+}
+
+// listFlows returns the committed load plus readWeight times the read rate, ordered by Owner. Videos
+// whose placements are not loaded yet are accounted for by scaling up the videos without positions.
+func (p *Planner) listFlows(flows []optimizer.Flow, readWeight float64) []optimizer.Flow {
+	var unplacedRate, coldRate float64
+	for index, state := range p.videos.states {
+		rate := p.videos.getCommittedRate(state) + readWeight*state.readRate
+		switch {
+		case state.placement == nil || !p.fleet.containsPlacement(state.placement):
+			unplacedRate += rate
+		case rate > 0:
+			flows = appendFlows(flows, p.getExpectedPlacement(state.placement), state.positions, rate, index)
+			if state.positions == nil {
+				coldRate += rate
+			}
+		}
+	}
+	if coldRate > 0 && unplacedRate > 0 {
+		scale := min(1+unplacedRate/coldRate, 4)
+		for i := range flows {
+			if p.videos.states[flows[i].Owner].positions == nil {
+				flows[i].Rate *= scale
+			}
+		}
+	}
+	return flows
+}
+
+// getBounds returns the object indexes [first, end) of a range.
+func getBounds(objects video.ObjectRange, objectCount int) (first, end int) {
+	if objects.IsWhole() {
+		return 0, objectCount
+	}
+	return min(int(objects.First), objectCount), min(int(objects.First+objects.Count), objectCount)
+}
+
+// appendFlows divides rate among the ranges of a video that have different extra copies, in
+// proportion to positions, or uniformly if those are unknown. It omits ranges without reads.
+func appendFlows(flows []optimizer.Flow, placement *video.Placement, positions []float64, rate float64, owner int) []optimizer.Flow {
+	flow := optimizer.Flow{Rate: rate, Owner: owner}
+	for fragment, home := range placement.Homes {
+		flow.Homes[fragment] = home.Node
+	}
+	if len(placement.Extras) == 0 || placement.ObjectCount == 0 {
+		return append(flows, flow)
+	}
+	boundaries := []int{0, placement.ObjectCount}
+	for _, extra := range placement.Extras {
+		first, end := getBounds(extra.Range, placement.ObjectCount)
+		boundaries = append(boundaries, first, end)
+	}
+	slices.Sort(boundaries)
+	boundaries = slices.Compact(boundaries)
+	total := sum(positions)
+	for i, end := range boundaries[1:] {
+		first := boundaries[i]
+		fraction := float64(end-first) / float64(placement.ObjectCount)
+		if total > 0 {
+			fraction = sum(positions[first:end]) / total
+		}
+		if fraction < 1e-5 {
+			continue
+		}
+		flow.Rate, flow.Extras = rate*fraction, nil
+		for _, extra := range placement.Extras {
+			if extra.Range.Contains(first) {
+				flow.Extras = append(flow.Extras, extra)
+			}
+		}
+		flows = append(flows, flow)
+	}
+	return flows
+}
+
+// addExtraToFlows adds a copy of all objects to those flows of one video that do not have it yet.
+func addExtraToFlows(flows []optimizer.Flow, owner int, extra video.Copy) {
+	first, _ := slices.BinarySearchFunc(flows, owner, func(flow optimizer.Flow, owner int) int { return cmp.Compare(flow.Owner, owner) })
+	for index := first; index < len(flows) && flows[index].Owner == owner; index++ {
+		if flow := &flows[index]; !slices.Contains(flow.Extras, extra) {
+			flow.Extras = append(flow.Extras, extra)
+		}
+	}
+}
+
+func sum(values []float64) (total float64) {
+	for _, value := range values {
+		total += value
+	}
+	return total
+}

@@ -1,0 +1,114 @@
+// Package planner is the controller's decision loop. From the servers' measurements and the
+// gateways' demand it computes the plan, and proposes moves and extra copies. It does no I/O.
+package planner
+
+import (
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/model/optimizer"
+	"github.com/sovira/vodstore/internal/model/policy"
+	"github.com/sovira/vodstore/internal/rpc/control"
+)
+
+// Planner holds the state between steps. It is safe for concurrent use.
+type Planner struct {
+	config Config
+	policy policy.Policy
+
+	mutex       sync.Mutex
+	random      *rand.Rand
+	now         time.Time
+	fleet       fleet
+	videos      videoTable
+	solver      optimizer.PriceSolver
+	flows       []optimizer.Flow // the committed load; reused between steps
+	plan        *control.Plan
+	weights     []float64 // of the servers, under plan
+	pending     pendingProposals
+	copyCredit  float64   // storage operations that new copies may spend
+	crowdSeenAt time.Time // the last proposal of an extra copy for a crowd
+	statistics  Statistics
+}
+
+// New returns a Planner for one term of leadership.
+func New(config Config, policy policy.Policy) *Planner {
+	return &Planner{
+		config: config, policy: policy, random: rand.New(rand.NewPCG(1, 1)),
+		videos:  videoTable{byVersion: map[video.Version]*videoState{}, lastReports: map[uint64]receivedReport{}},
+		solver:  optimizer.PriceSolver{TailWeight: config.TailWeight},
+		plan:    &control.Plan{},
+		pending: pendingProposals{byVersion: map[video.Version][]pendingProposal{}, failedAt: map[video.NodeID]time.Time{}},
+	}
+}
+
+// Step computes a new plan. The controller calls it about once a second.
+func (p *Planner) Step(input Input) Output {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	elapsed := 1.0
+	if !p.now.IsZero() {
+		elapsed = max(input.Now.Sub(p.now).Seconds(), 1e-3)
+	}
+	p.now = input.Now
+	p.fleet.update(input.Servers)
+	p.videos.update(input, elapsed)
+
+	p.flows = p.listFlows(p.flows[:0], 0)
+	balance := p.computeBalance(optimizer.ThinFlows(p.flows, maxBalancedFlows))
+	output := Output{Proposals: p.proposeReliefs(balance)}
+	p.fleet.smoothUtilizations(balance, elapsed)
+	p.plan = &control.Plan{
+		Servers:      p.planServers(balance),
+		GatewayCount: len(p.videos.lastReports),
+		ID:           rand.Uint64(),
+	}
+	p.statistics = p.computeStatistics(balance)
+	p.planHeadroom(balance)
+
+	output.Plan, output.Missing = p.plan, p.videos.listMissing(p.now)
+	p.addCopyCredit(sum(balance.Loads), elapsed)
+	output.Proposals = append(output.Proposals, p.proposeExtraCopies()...)
+	// A crowd shifts the load from chunk to chunk, and moves would only chase it.
+	if p.policy.Moves && p.now.Sub(p.crowdSeenAt) > retention {
+		output.Proposals = append(output.Proposals, p.proposeMoves(balance)...)
+	}
+	return output
+}
+
+// SetPlacement supplies a placement: one listed in Output.Missing, one that any move, repair or
+// extra copy changed, and after an election each one that has extra copies. It ignores older
+// generations, and versions that have neither demand nor extra copies.
+func (p *Planner) SetPlacement(placement *video.Placement) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	state := p.videos.byVersion[placement.Version]
+	if state == nil && len(placement.Extras) > 0 {
+		state = p.videos.add(placement.Reference())
+	}
+	if state != nil && (state.placement == nil || state.placement.Generation <= placement.Generation) {
+		state.placement = placement
+		if state.positions == nil && len(placement.Extras) > 0 {
+			// After an election, the next step must already know which ranges are being read.
+			state.positions = make([]float64, placement.ObjectCount)
+		}
+	}
+}
+
+// Forget drops a version that no longer exists.
+func (p *Planner) Forget(version video.Version) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if state := p.videos.byVersion[version]; state != nil {
+		*state = videoState{reference: state.reference, requestedAt: p.now}
+	}
+}
+
+// Complete reports the outcome of a proposal. After a success, call SetPlacement first.
+func (p *Planner) Complete(proposal Proposal, err error) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.pending.complete(proposal, err, p.now)
+}

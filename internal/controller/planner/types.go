@@ -1,0 +1,126 @@
+package planner
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/model"
+	"github.com/sovira/vodstore/internal/model/cluster"
+	"github.com/sovira/vodstore/internal/rpc/control"
+)
+
+// Config holds the operator's settings.
+type Config struct {
+	TailWeight        float64 `default:"0.5" help:"Weight of the stall tail bound against the mean stall bound, from 0 to 1."`
+	ExtraCopyFraction float64 `default:"0.05" help:"Limit on extra copies of hot videos, as a fraction of the stored bytes."`
+}
+
+// DefaultConfig equals the defaults of the flags.
+var DefaultConfig = Config{TailWeight: 0.5, ExtraCopyFraction: 0.05}
+
+// Validate returns an error if a setting is out of range.
+func (c Config) Validate() error {
+	if !(c.TailWeight >= 0 && c.TailWeight <= 1) {
+		return fmt.Errorf("invalid --tail-weight %v: expected 0 to 1", c.TailWeight)
+	}
+	if !(c.ExtraCopyFraction >= 0 && c.ExtraCopyFraction <= 10) {
+		return fmt.Errorf("invalid --extra-copy-fraction %v: expected 0 to 10", c.ExtraCopyFraction)
+	}
+	return nil
+}
+
+// Server is the controller's view of one storage node.
+type Server struct {
+	Node   cluster.Node
+	Up     bool                  // it answered a recent poll
+	Status control.StorageStatus // from the last answered poll
+}
+
+// Premiere is an announced peak with the current version of its video.
+type Premiere struct {
+	video.Premiere
+	Version video.Version
+}
+
+// Input is what the controller learned since the previous step.
+type Input struct {
+	Now       time.Time
+	Servers   []Server         // all registered storage nodes, in any order
+	Demand    []control.Demand // the reports received since the previous step
+	Premieres []Premiere       // all announced peaks; the planner ignores those that are over
+}
+
+// Output is the result of one step.
+type Output struct {
+	Plan *control.Plan
+	// Missing lists active versions whose placements the planner lacks, the most read first. The
+	// controller answers each with SetPlacement or Forget; otherwise it is listed again later.
+	Missing []video.Reference
+	// Proposals are in order of priority and already limited by the I/O budget, so they may all
+	// run concurrently. The controller must call Complete once for each, also if it skips it.
+	Proposals []Proposal
+}
+
+// ProposalKind is the change that a Proposal makes.
+type ProposalKind int
+
+// The kinds of proposals.
+const (
+	MoveHome    ProposalKind = iota // Copy replaces Placement.Homes[Copy.Fragment]
+	AddExtra                        // Copy becomes an extra copy
+	RemoveExtra                     // the extra copy Copy is retired
+)
+
+// Proposal is one change of a placement.
+type Proposal struct {
+	Kind      ProposalKind
+	Placement *video.Placement
+	Copy      video.Copy // a new copy has its ID assigned
+	Urgent    bool       // for control.PullRequest
+}
+
+// Apply returns the placement that results from the proposal. Simulations use it in place of the
+// controller.
+func (p Proposal) Apply(placement *video.Placement) *video.Placement {
+	next := &video.Placement{Record: placement.Record, Extras: slices.Clone(placement.Extras)}
+	next.Generation++
+	switch p.Kind {
+	case MoveHome:
+		next.Homes[p.Copy.Fragment] = p.Copy
+	case AddExtra:
+		next.Extras = append(next.Extras, p.Copy)
+	case RemoveExtra:
+		next.Extras = slices.DeleteFunc(next.Extras, func(extra video.Copy) bool { return extra == p.Copy })
+	}
+	return next
+}
+
+// VideoReport describes how one video is read under the current plan.
+type VideoReport struct {
+	ReadRate float64 // objects read from storage per second
+	// Copies are in the order of Placement.ListCopies.
+	Copies []CopyReport
+	Bounds model.Bounds
+}
+
+// CopyReport is one copy with the probability that a read of an object in its range uses it.
+type CopyReport struct {
+	Copy        video.Copy
+	Probability float64
+	// RangeShare is the fraction of the video's reads that are in the copy's range.
+	RangeShare  float64
+	Utilization float64
+}
+
+// Statistics summarize the last step.
+type Statistics struct {
+	ActiveVideos int
+	// PeakUtilization is the highest utilization of a server under the best possible scheduling.
+	PeakUtilization float64
+	// AdmissionUsage is the load over the load at which starts begin to be refused.
+	AdmissionUsage float64
+	ExtraCopies    int
+	ExtraBytes     int64
+}

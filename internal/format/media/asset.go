@@ -1,0 +1,148 @@
+// Package media turns an uploaded file into the objects of a video, and those objects back into
+// the identical file.
+package media
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/sovira/vodstore/internal/format/manifest"
+	"github.com/sovira/vodstore/internal/format/media/mpegts"
+	"github.com/sovira/vodstore/internal/format/media/track"
+)
+
+// Errors from Open and OpenSynthetic wrap one of these, unless reading the source failed. Emit may return them too.
+var (
+	// ErrUnsupported is a container or codec that HLS cannot carry (HTTP 415).
+	ErrUnsupported = track.ErrUnsupported
+	// ErrInvalid is an empty, truncated or damaged file, or an invalid parameter (HTTP 422).
+	ErrInvalid = track.ErrInvalid
+	// ErrTooLarge is a file beyond a documented limit (HTTP 413).
+	ErrTooLarge = track.ErrTooLarge
+)
+
+var errEmpty = fmt.Errorf("%w: the file is empty (0 bytes)", ErrInvalid)
+
+// Asset is a parsed source. It reads from the source during Emit.
+type Asset struct {
+	// Warnings name each track that is stored but not served, and anything that impairs
+	// playback. They are complete after Emit, and the manifest retains them.
+	Warnings []string
+
+	source io.ReaderAt
+	size   int64
+	layout
+}
+
+// layout is the format-specific division of a source into playback objects.
+type layout struct {
+	// template is the manifest without Objects and Windows.
+	template    manifest.Manifest
+	objectSizes []uint32
+	// fillObject writes playback object index into object, which has the length objectSizes[index].
+	fillObject func(index int, object []byte) error
+	// visitExtents visits the source ranges that playback objects contain. It is nil if the objects
+	// concatenate to the source.
+	visitExtents extentVisitor
+	// inspectSamples, unless nil, completes template from the samples' content, after their first emission.
+	inspectSamples func(template *manifest.Manifest) error
+	// deferredFraming is set for a transport stream whose other fields the first Emit sets.
+	deferredFraming *mpegts.Framing
+}
+
+// Emit calls consume for each object in order and returns the manifest. object is valid only
+// during the call. Emit is deterministic and may be repeated. It fails unless the objects
+// reassemble to the source, which a second goroutine verifies meanwhile.
+func (a *Asset) Emit(ctx context.Context, consume func(object []byte) error) (*manifest.Manifest, error) {
+	output := &emitter{consume: consume}
+	if a.deferredFraming != nil {
+		if err := a.scanAndEmit(ctx, output); err != nil {
+			return nil, err
+		}
+	}
+	if a.visitExtents == nil {
+		return a.emitRemainingObjects(ctx, output)
+	}
+	var emitted *manifest.Manifest
+	verifier := newVerifier(a)
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() (err error) {
+		emitted, err = a.emitRemainingObjects(ctx, output)
+		return err
+	})
+	group.Go(func() error {
+		if err := verifier.verifySource(ctx); err != nil {
+			return fmt.Errorf("verify reassembly: %w", err)
+		}
+		return nil
+	})
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	if err := verifier.compareObjects(emitted.Objects); err != nil {
+		return nil, fmt.Errorf("verify reassembly: %w", err)
+	}
+	return emitted, nil
+}
+
+// emitter passes the objects of one Emit to consume, and describes them.
+type emitter struct {
+	consume    func(object []byte) error
+	objects    []manifest.Object
+	totalBytes int64
+}
+
+func (e *emitter) emitObject(ctx context.Context, object []byte) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	e.objects, e.totalBytes = append(e.objects, describeObject(object)), e.totalBytes+int64(len(object))
+	return e.consume(object)
+}
+
+func (a *Asset) emitRemainingObjects(ctx context.Context, output *emitter) (*manifest.Manifest, error) {
+	output.objects = slices.Grow(output.objects, len(a.objectSizes)-len(output.objects))
+	var buffer []byte
+	for index := len(output.objects); index < len(a.objectSizes); index++ {
+		if buffer == nil {
+			buffer = make([]byte, slices.Max(a.objectSizes))
+		}
+		object := buffer[:a.objectSizes[index]]
+		if err := a.fillObject(index, object); err != nil {
+			return nil, fmt.Errorf("build object %d: %w", index, err)
+		}
+		if err := output.emitObject(ctx, object); err != nil {
+			return nil, err
+		}
+	}
+	if a.inspectSamples != nil {
+		if err := a.inspectSamples(&a.template); err != nil {
+			return nil, err
+		}
+		a.inspectSamples, a.Warnings = nil, a.template.Warnings
+	}
+	m := a.template
+	var err error
+	if a.visitExtents != nil {
+		err = writeRecipes(a.source, a.size, a.visitExtents, func(recipe []byte, length int) error {
+			m.Windows = append(m.Windows, manifest.Window{Object: len(output.objects), Length: length})
+			return output.emitObject(ctx, recipe)
+		})
+	} else if output.totalBytes != a.size {
+		err = fmt.Errorf("verify reassembly: objects total %d bytes, expected %d", output.totalBytes, a.size)
+	}
+	if err != nil {
+		return nil, err
+	}
+	m.Objects = output.objects
+	return &m, nil
+}
+
+func describeObject(object []byte) manifest.Object {
+	return manifest.Object{Size: uint32(len(object)), Checksum: xxh3.Hash(object)}
+}

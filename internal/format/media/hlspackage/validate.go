@@ -1,0 +1,219 @@
+package hlspackage
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/sovira/vodstore/internal/format/hls"
+	"github.com/sovira/vodstore/internal/format/media/track"
+)
+
+// Directory is a validated package: every URI that a player can reach names a file in it.
+type Directory struct {
+	// Files are in archive order.
+	Files []*File
+	// Multivariant is the entry playlist, with URIs relative to the root.
+	Multivariant string
+	// DurationMillis and SegmentCount describe the first variant.
+	DurationMillis, SegmentCount int
+	Warnings                     []string
+}
+
+type validator struct {
+	Directory
+	source                        io.ReaderAt
+	filesByPath                   map[string]*File
+	playlistBytes                 int64
+	referenceCount, playlistCount int
+	isEncrypted                   bool
+}
+
+// Open lists and validates the archive.
+func Open(source io.ReaderAt, size int64) (*Directory, error) {
+	files, err := listFiles(source, size)
+	if err != nil {
+		return nil, err
+	}
+	v := &validator{Directory: Directory{Files: files}, source: source, filesByPath: make(map[string]*File, len(files))}
+	for _, file := range files {
+		if v.filesByPath[file.Path] != nil {
+			return nil, newInvalidError("the archive has %q twice", file.Path)
+		}
+		v.filesByPath[file.Path] = file
+	}
+	entry, isMultivariant, err := v.findEntry()
+	if err != nil {
+		return nil, err
+	}
+	if isMultivariant {
+		err = v.addMultivariant(entry)
+	} else {
+		err = v.addOnlyMediaPlaylist(entry)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if v.isEncrypted {
+		v.Warnings = append(v.Warnings, "segments are encrypted with a key that is in the directory, so every viewer can read the key")
+	}
+	if unreferenced := slices.DeleteFunc(slices.Clone(files), func(file *File) bool { return file.isReferenced }); len(unreferenced) > 0 {
+		v.Warnings = append(v.Warnings, fmt.Sprintf("%d files, such as %q, are stored but not reachable from the entry playlist %q", len(unreferenced), unreferenced[0].Path, entry.Path))
+	}
+	return &v.Directory, nil
+}
+
+// findEntry returns the multivariant playlist nearest to the root or, without one, the only media playlist.
+func (v *validator) findEntry() (entry *File, isMultivariant bool, err error) {
+	var multivariant, media []*File
+	for _, file := range v.Files {
+		if !file.isPlaylist() {
+			continue
+		}
+		text, err := v.readPlaylist(file)
+		if err != nil {
+			return nil, false, err
+		}
+		if strings.Contains(text, "\n#EXT-X-STREAM-INF:") {
+			multivariant = append(multivariant, file)
+		} else {
+			media = append(media, file)
+		}
+	}
+	v.playlistBytes = 0
+	if len(multivariant) > 0 {
+		return slices.MinFunc(multivariant, func(x, y *File) int {
+			return cmp.Or(strings.Count(x.Path, "/")-strings.Count(y.Path, "/"), strings.Compare(x.Path, y.Path))
+		}), true, nil
+	}
+	if len(media) == 0 {
+		return nil, false, track.NewUnsupportedError(packageCommand, "the tar archive has no .m3u8 playlist among its %d files", len(v.Files))
+	}
+	if len(media) > 1 {
+		return nil, false, newInvalidError("there are %d media playlists and no multivariant playlist", len(media))
+	}
+	return media[0], false, nil
+}
+
+func (v *validator) readPlaylist(file *File) (string, error) {
+	if v.playlistBytes += file.Size; file.Size > maxPlaylistBytes || v.playlistBytes > maxTotalPlaylistBytes {
+		return "", newTooLargeError("playlist %q has %d bytes, expected at most %d, and %d in all playlists", file.Path, file.Size, maxPlaylistBytes, maxTotalPlaylistBytes)
+	}
+	data := make([]byte, file.Size)
+	err := track.ReadFull(v.source, data, file.Offset)
+	return string(data), err
+}
+
+// parsePlaylist also checks that each referenced file exists and contains its byte range.
+func (v *validator) parsePlaylist(file *File) (playlist *hls.Playlist, text string, err error) {
+	file.Kind, file.isReferenced = hls.KindPlaylist, true
+	if text, err = v.readPlaylist(file); err != nil {
+		return nil, "", err
+	}
+	playlist, err = hls.ParsePlaylist(file.Path, text, maxReferenceCount-v.referenceCount)
+	if errors.Is(err, hls.ErrTooManyReferences) {
+		return nil, "", newTooLargeError("the playlists have more than %d URIs", maxReferenceCount)
+	} else if err != nil {
+		return nil, "", newInvalidError("playlist %q: %v", file.Path, err)
+	}
+	v.referenceCount += len(playlist.References)
+	for _, reference := range playlist.References {
+		target := v.filesByPath[reference.Path]
+		if target == nil {
+			return nil, "", newInvalidError("playlist %q lists %.200q, which is missing", file.Path, reference.Path)
+		}
+		if end := max(reference.Offset+reference.Length, 1); end > target.Size {
+			return nil, "", newInvalidError("%q is truncated: it has %d bytes, but playlist %q needs %d", target.Path, target.Size, file.Path, end)
+		}
+		target.isReferenced = true
+	}
+	return playlist, text, nil
+}
+
+func (v *validator) addMultivariant(entry *File) error {
+	if entry.Size > maxMultivariantBytes {
+		return newTooLargeError("the multivariant playlist %q has %d bytes, expected at most %d", entry.Path, entry.Size, maxMultivariantBytes)
+	}
+	playlist, text, err := v.parsePlaylist(entry)
+	if err != nil {
+		return err
+	}
+	if playlist.LacksCodecs {
+		v.Warnings = append(v.Warnings, fmt.Sprintf("a variant in %q has no CODECS attribute, so players cannot skip it if they lack its codec", entry.Path))
+	}
+	// Variants come first, so that rendition 0 is the first variant.
+	for _, isVariant := range []bool{true, false} {
+		for _, reference := range playlist.References {
+			target := v.filesByPath[reference.Path]
+			if target == entry {
+				return newInvalidError("the multivariant playlist %q lists itself", entry.Path)
+			}
+			if reference.Kind == hls.KindPlaylist && reference.IsVariant == isVariant && target.Kind != hls.KindPlaylist {
+				if _, err := v.addMediaPlaylist(target); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	v.Multivariant = hls.RewriteURIs(text, func(uri string) string {
+		resolved, _ := hls.ResolveURI(entry.Path, uri) // ParsePlaylist has checked every URI.
+		return hls.EscapePath(resolved)
+	})
+	return nil
+}
+
+func (v *validator) addOnlyMediaPlaylist(file *File) error {
+	segments, err := v.addMediaPlaylist(file)
+	peakBitrate, _ := hls.ComputeBitrates(segments)
+	v.Multivariant = fmt.Sprintf("#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=%d\n%s\n", peakBitrate, hls.EscapePath(file.Path))
+	return err
+}
+
+func (v *validator) addMediaPlaylist(file *File) (segments []hls.SegmentSize, err error) {
+	playlist, _, err := v.parsePlaylist(file)
+	if err != nil {
+		return nil, err
+	}
+	if playlist.IsMultivariant || !playlist.HasEndList {
+		return nil, newInvalidError("%q is not a complete media playlist that ends with EXT-X-ENDLIST", file.Path)
+	}
+	file.Rendition = v.playlistCount
+	v.playlistCount++
+	v.isEncrypted = v.isEncrypted || playlist.IsEncrypted
+	var seconds float64
+	for _, reference := range playlist.References {
+		if reference.Kind != hls.KindSegment && reference.Kind != hls.KindInit {
+			continue
+		}
+		target := v.filesByPath[reference.Path]
+		listed := Range{Offset: reference.Offset, Length: cmp.Or(reference.Length, target.Size), Kind: reference.Kind}
+		if reference.Kind == hls.KindSegment {
+			listed.StartMillis = uint32(math.Round(1000 * seconds))
+			if seconds += reference.Seconds; seconds > track.MaxDuration.Seconds() {
+				return nil, track.NewTooLargeError(track.SplitCommand, "playlist %q is longer than %.0f s", file.Path, track.MaxDuration.Seconds())
+			}
+			listed.DurationMillis = uint32(math.Round(1000*seconds)) - listed.StartMillis
+			segments = append(segments, hls.SegmentSize{ByteCount: listed.Length, Duration: time.Duration(listed.DurationMillis) * time.Millisecond})
+		}
+		// I-frame playlists address parts of segments, which must not split the segments' objects.
+		if target.Kind == hls.KindPlaylist || (playlist.IsIFramesOnly && target.Kind != hls.KindOther && target.Rendition != file.Rendition) {
+			continue
+		}
+		if target.Kind != hls.KindSegment {
+			target.Kind, target.Rendition = reference.Kind, file.Rendition
+		}
+		target.Ranges = append(target.Ranges, listed)
+	}
+	if len(segments) == 0 {
+		return nil, newInvalidError("playlist %q has no segments", file.Path)
+	}
+	if file.Rendition == 0 {
+		v.DurationMillis, v.SegmentCount = int(math.Round(1000*seconds)), len(segments)
+	}
+	return segments, nil
+}

@@ -1,0 +1,82 @@
+package mp4
+
+import (
+	"bytes"
+	"math"
+
+	"github.com/sovira/vodstore/internal/format/media/track"
+)
+
+// readSampleDescription sets the codec fields of t from an stsd box.
+func (p *parser) readSampleDescription(t *track.Track, description box) {
+	if !description.exists() {
+		return
+	}
+	isQuickTimeLayout := description.readUint32()>>24 == 0
+	description.advance(4) // entry_count
+	var first box
+	for entry := range p.listChildren(description) {
+		if !first.exists() {
+			first, t.Codec = entry, entry.boxType
+		} else if t.Kind != track.Data && !bytes.Equal(p.CopyConfig(first.start, first.end), p.CopyConfig(entry.start, entry.end)) {
+			t.UnservedReason = "it has several sample descriptions (its codec parameters change)"
+			return
+		}
+	}
+	const quickTimeMP3 = ".mp3"
+	if t.Codec == quickTimeMP3 {
+		t.Codec, t.Config = "mp4a", track.BuildESDS(track.ObjectTypeMP3, nil)
+	}
+	switch {
+	case t.Codec == "encv" || t.Codec == "enca" || t.Codec == "drms" || t.Codec == "drmi":
+		t.UnservedReason = "it is encrypted"
+	case track.ConfigBoxTypes[t.Codec] == "":
+	case t.Kind == track.Video:
+		p.readVideoEntry(t, first)
+	case t.Kind == track.Audio:
+		p.readAudioEntry(t, first, isQuickTimeLayout)
+	}
+}
+
+// readVideoEntry keeps the child boxes, but not the QuickTime terminator, which browsers reject.
+func (p *parser) readVideoEntry(t *track.Track, entry box) {
+	entry.advance(24)
+	t.Width, t.Height = int(entry.readUint(2)), int(entry.readUint(2))
+	entry.advance(50)
+	for child := range p.listChildren(entry) {
+		payload := p.CopyConfig(child.offset, child.end)
+		if child.boxType == track.ConfigBoxTypes[t.Codec] {
+			t.Config = payload
+		} else if len(t.ExtraBoxes)+len(payload) < track.MaxConfigBytes {
+			t.ExtraBoxes = append(t.ExtraBoxes, BuildBox(child.boxType, payload)...)
+		}
+	}
+}
+
+// readAudioEntry reads the QuickTime versions 1 and 2 too, whose configuration is in a wave box.
+func (p *parser) readAudioEntry(t *track.Track, entry box, isQuickTimeLayout bool) {
+	entry.advance(8)
+	version := entry.readUint(2)
+	entry.advance(6)
+	t.ChannelCount, t.SampleBits = int(entry.readUint(2)), int(entry.readUint(2))
+	entry.advance(4)
+	t.SampleRate = int(entry.readUint32() >> 16)
+	if isQuickTimeLayout && version == 1 {
+		entry.advance(16)
+	} else if isQuickTimeLayout && version == 2 {
+		entry.advance(4)
+		if rate := math.Float64frombits(entry.readUint(8)); rate > 0 && rate < math.MaxInt32 {
+			t.SampleRate = int(rate)
+		}
+		t.ChannelCount = int(entry.readUint32() & math.MaxUint16)
+		entry.advance(20)
+	}
+	configType := track.ConfigBoxTypes[t.Codec]
+	config := p.findBox(entry, configType)
+	if !config.exists() {
+		config = p.findBox(entry, "wave", configType)
+	}
+	if config.exists() {
+		t.Config = p.CopyConfig(config.offset, config.end)
+	}
+}

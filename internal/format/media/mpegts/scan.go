@@ -1,0 +1,229 @@
+// Package mpegts divides an MPEG transport stream (ISO 13818-1) into HLS segments.
+package mpegts
+
+import (
+	"io"
+	"slices"
+
+	"github.com/sovira/vodstore/internal/format/media/track"
+)
+
+// Index describes a transport stream.
+type Index struct {
+	track.Movie
+	// Video and Audio are the streams that players use. One of them may be nil.
+	Video, Audio *track.Track
+	// Tables are the PAT and PMT packets, which each segment needs first.
+	Tables   []byte
+	Segments []Segment
+	// FrameRate is the highest of any segment.
+	FrameRate            float64
+	HasDependentSegments bool
+}
+
+// position is the offset of a packet in the source, and the number of served bytes before it.
+type position struct{ offset, servedBytes int64 }
+
+// boundary is the start of a segment or the end of the last.
+type boundary struct {
+	position
+	seconds float64
+	// frameCount is the number of PES packets of the leading stream before offset.
+	frameCount int
+}
+
+// stream is the state of one elementary stream.
+type stream struct {
+	*track.Track
+	declared streamEntry
+	// streamType differs from the declared one for a private stream.
+	streamType         byte
+	isLayer2, hasEnded bool
+	// firstTime and time are the served, unwrapped decode times of the first and of the current PES packet.
+	firstTime, time, lastStep int64
+	packetCount               int
+	// shiftCount is the number of time shifts before the current PES packet.
+	shiftCount int
+	// head accumulates the current PES packet, which is at start, until it is classified.
+	head         []byte
+	scannedBytes int
+	start        position
+	isClassified bool
+}
+
+type scanner struct {
+	Index
+	reader packetReader
+	size   int64
+
+	programPIDs                             []int
+	tablePID                                int // of programMap
+	programMap                              section
+	associationSections, programMapSections sectionReader
+	filter                                  pidFilter
+
+	streams      []*stream
+	video, audio *stream
+	leading      *stream // decides the cuts
+	shifts       []timeShift
+	servedBytes  int64
+	boundaries   []boundary
+	hasKeyframe  bool
+	hasOpenGOP   bool
+	isCutInGOP   bool
+}
+
+// Scan reads the stream once to find its tables and again for its keyframes, in constant memory.
+// onSegment receives each segment as soon as it is final.
+func Scan(source io.ReaderAt, size int64, framing Framing, onSegment func(Segment) error) (*Index, error) {
+	s := &scanner{reader: packetReader{source, framing}, size: size, boundaries: []boundary{{position: position{offset: framing.firstOffset}}}}
+	if err := s.readProgram(); err != nil {
+		return nil, err
+	}
+	addSegments := func(count int) (err error) {
+		for len(s.Segments) < count && err == nil {
+			s.Segments = append(s.Segments, s.describeSegment(len(s.Segments)))
+			err = onSegment(s.Segments[len(s.Segments)-1])
+		}
+		return err
+	}
+	if err := s.reader.visitPackets(framing.firstOffset, size, func(p *packet) (isDone bool, err error) {
+		if err := s.readPacket(p); err != nil {
+			return false, err
+		}
+		return false, addSegments(len(s.boundaries) - 2) // finish may remove the last boundary.
+	}); err != nil {
+		return nil, err
+	}
+	if err := s.finish(); err != nil {
+		return nil, err
+	}
+	return &s.Index, addSegments(len(s.boundaries) - 1)
+}
+
+func (s *scanner) describeSegment(index int) Segment {
+	start, end := s.boundaries[index], s.boundaries[index+1]
+	return Segment{
+		Size: int(end.servedBytes - start.servedBytes), EndSeconds: end.seconds,
+		reader: s.reader, start: start.offset, end: end.offset, filter: s.filter, shifts: selectShifts(s.shifts, start.offset, end.offset),
+	}
+}
+
+func (s *scanner) readPacket(p *packet) error {
+	index := slices.IndexFunc(s.streams, func(served *stream) bool { return served.Number == p.pid })
+	if index < 0 {
+		if err := s.checkTables(p); err != nil || !s.filter.isServed(p.pid) {
+			return err
+		}
+	}
+	here := position{p.offset, s.servedBytes}
+	s.servedBytes += packetBytes
+	if here.servedBytes-s.boundaries[len(s.boundaries)-1].servedBytes >= track.MaxSegmentBytes {
+		s.isCutInGOP = true
+		s.addBoundary(here)
+	}
+	if index < 0 || len(p.payload) == 0 {
+		return nil
+	}
+	current := s.streams[index]
+	if p.data[3]>>6 != 0 {
+		return track.NewUnsupportedError(track.RemuxCommand, "%s is scrambled and must be decrypted first", current.Track)
+	}
+	// A PES packet without a timestamp continues the previous access unit.
+	timestamps, payload := p.splitPESHeader()
+	if len(timestamps) > 0 {
+		if err := s.advanceTime(current, readTimestamp(timestamps[len(timestamps)-timestampBytes:]), p.offset); err != nil {
+			return err
+		}
+		current.packetCount++
+		current.head, current.scannedBytes, current.start, current.isClassified = current.head[:0], 0, here, false
+	}
+	if current.isClassified || current.packetCount == 0 {
+		return nil
+	}
+	if picture := current.classify(payload); current == s.leading && picture >= pictureOpenKeyframe {
+		s.hasOpenGOP = s.hasOpenGOP || picture == pictureOpenKeyframe
+		s.handleKeyframe()
+	}
+	return nil
+}
+
+// handleKeyframe may start a segment at the current PES packet of the leading stream.
+func (s *scanner) handleKeyframe() {
+	last, start := s.boundaries[len(s.boundaries)-1], s.leading.start
+	if !s.hasKeyframe && len(s.boundaries) == 1 {
+		s.skipLeadIn()
+	} else if s.hasKeyframe && start.offset > last.offset && track.ShouldCutAtKeyframe(s.leading.getElapsedSeconds()-last.seconds, start.servedBytes-last.servedBytes) {
+		s.addBoundary(start)
+	}
+	s.hasKeyframe = true
+}
+
+// skipLeadIn starts the first segment at the first keyframe, which is the current PES packet, if
+// undecodable frames or much audio precede it. A browser would wait for their picture forever.
+func (s *scanner) skipLeadIn() {
+	const toleratedAudioSeconds = 0.9
+	leading, seconds := s.leading, s.leading.getElapsedSeconds()
+	if s.audio != nil && s.audio.packetCount > 0 {
+		seconds = max(seconds, float64(subtractTimes(leading.time, s.audio.firstTime))/timescale)
+	}
+	if leading.packetCount > 1 || seconds > toleratedAudioSeconds {
+		s.WarnAboutLeadIn(leading.Track, seconds)
+		s.boundaries[0].position, leading.firstTime, leading.packetCount = leading.start, leading.time, 1
+	}
+}
+
+func (s *scanner) addBoundary(start position) {
+	s.boundaries = append(s.boundaries, boundary{position: start, seconds: s.leading.getElapsedSeconds(), frameCount: s.leading.packetCount - 1})
+}
+
+func (s *scanner) finish() error {
+	if !s.hasKeyframe || s.leading.CodecString == "" {
+		return track.NewInvalidError("%s has no keyframe with its codec parameters, so the file may be truncated", s.leading.Track)
+	}
+	seconds := float64(s.leading.getEndTime()-s.leading.firstTime) / timescale
+	if last := len(s.boundaries) - 1; last > 0 && seconds-s.boundaries[last].seconds < track.MinLastSegmentSeconds && s.servedBytes-s.boundaries[last-1].servedBytes <= track.MaxSegmentBytes {
+		s.boundaries = s.boundaries[:last]
+	}
+	partialBytes := (s.size - s.reader.firstOffset - packetBytes) % s.reader.stride
+	if partialBytes > 0 {
+		s.AddWarning("the file ends within a packet, so it is an unfinished recording or truncated; it is played up to there")
+	}
+	s.boundaries = append(s.boundaries, boundary{position: position{s.size - partialBytes, s.servedBytes}, seconds: seconds, frameCount: s.leading.packetCount})
+	if len(s.shifts) > 0 {
+		s.AddWarning("the timestamps jump, first at offset %d, and are served without the jumps", s.shifts[0].offset)
+	}
+	if s.audio != nil && s.audio.CodecString == "" {
+		s.AddWarning("%s has no frames that can be served, and players may wait for them; remove it with: %s", s.audio.Track, track.RemuxCommand)
+	} else if s.audio != nil {
+		s.Audio = s.audio.Track
+		s.WarnAboutCodec(s.Audio)
+		if s.audio.isLayer2 {
+			s.AddWarning("%s is MPEG audio layer 2, which HLS does not specify and players may refuse; convert it with: %s", s.Audio, track.AudioCommand)
+		}
+	}
+	if s.video == nil {
+		return nil
+	}
+	s.Video = s.video.Track
+	s.HasDependentSegments = s.isCutInGOP || s.hasOpenGOP
+	s.WarnAboutCodec(s.Video)
+	if s.hasOpenGOP {
+		s.WarnAboutOpenGOP(s.Video)
+	}
+	var longest float64
+	for i, end := range s.boundaries[1:] {
+		duration, frameCount := end.seconds-s.boundaries[i].seconds, end.frameCount-s.boundaries[i].frameCount
+		if longest = max(longest, duration); frameCount > 1 && duration > 0 {
+			s.FrameRate = max(s.FrameRate, float64(frameCount)/duration)
+		}
+	}
+	s.WarnAboutSegments(s.Video, longest, s.isCutInGOP)
+	if s.Audio != nil {
+		const toleratedSeconds = 2
+		if missing := float64(subtractTimes(s.video.time, s.audio.time)) / timescale; missing > toleratedSeconds {
+			s.AddWarning("%s ends %.1f s before the video, and hls.js stalls there in a transport stream; convert it with: %s", s.Audio, missing, track.RemuxCommand)
+		}
+	}
+	return nil
+}

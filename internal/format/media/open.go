@@ -1,0 +1,70 @@
+package media
+
+import (
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/sovira/vodstore/internal/format/manifest"
+	"github.com/sovira/vodstore/internal/format/media/demo"
+	"github.com/sovira/vodstore/internal/format/media/hlspackage"
+	"github.com/sovira/vodstore/internal/format/media/matroska"
+	"github.com/sovira/vodstore/internal/format/media/mp4"
+	"github.com/sovira/vodstore/internal/format/media/mpegts"
+	"github.com/sovira/vodstore/internal/format/media/track"
+)
+
+// Open detects the format of source by its content and parses it. A tar archive is a packaged HLS directory.
+// Work that reads all of source is left to Emit where the format allows it.
+func Open(source io.ReaderAt, size int64) (*Asset, error) {
+	if size <= 0 {
+		return nil, errEmpty
+	}
+	header := make([]byte, min(size, mpegts.HeaderBytes))
+	if err := track.ReadFull(source, header, 0); err != nil {
+		return nil, err
+	}
+	var result layout
+	var err error
+	switch framing, isTransportStream := mpegts.DetectFraming(header); {
+	case hlspackage.HasSignature(header):
+		result, err = layOutPackage(source, size)
+	case mp4.HasSignature(header):
+		result, err = layOutMovie(source, size, manifest.FormatMP4, mp4.Demux)
+	case matroska.HasSignature(header):
+		result, err = layOutMovie(source, size, manifest.FormatMatroska, matroska.Demux)
+	case isTransportStream:
+		result, err = openTransportStream(source, size, framing)
+	default:
+		err = describeUnknownFormat(string(header))
+	}
+	if err != nil {
+		return nil, err
+	}
+	return &Asset{Warnings: result.template.Warnings, source: source, size: size, layout: result}, nil
+}
+
+func describeUnknownFormat(header string) error {
+	const accepted = "MP4, MOV, Matroska, WebM, MPEG-TS, M2TS or a tar archive of an HLS directory"
+	if strings.HasPrefix(header, "#EXTM3U") {
+		return fmt.Errorf("%w: the file is an HLS playlist without its segments; upload the whole directory with: vodstore upload ID DIRECTORY", ErrUnsupported)
+	}
+	if strings.HasPrefix(header, "--") && strings.Contains(header, "form-data") {
+		return fmt.Errorf("%w: the body is a multipart form, expected the file's bytes alone; send them with: curl -T FILE", ErrUnsupported)
+	}
+	if strings.HasPrefix(header, "\x1f\x8b") || strings.HasPrefix(header, "PK\x03\x04") {
+		return fmt.Errorf("%w: the file is compressed with gzip or ZIP, expected %s; extract it first", ErrUnsupported, accepted)
+	}
+	for signature, name := range map[string]string{
+		"RIFF": "AVI, WAV or WebP", "FLV\x01": "Flash Video", "OggS": "Ogg", "\x00\x00\x01\xba": "an MPEG program stream", "\x30\x26\xb2\x75": "ASF or WMV",
+		"\x06\x0e\x2b\x34": "MXF", "ID3": "MP3", "\xff\xf1": "raw AAC (ADTS)", "fLaC": "FLAC", "GIF8": "GIF",
+	} {
+		if strings.HasPrefix(header, signature) {
+			return track.NewUnsupportedError(track.TranscodeCommand, "the file is %s, expected %s", name, accepted)
+		}
+	}
+	return track.NewUnsupportedError(track.TranscodeCommand, "the container format is not recognized (the file starts with %.8x), expected %s", header, accepted)
+}
+
+// GenerateDemo returns a 24-second H.264 clip in fragmented MP4, which it renders and encodes.
+func GenerateDemo() []byte { return demo.Generate() }

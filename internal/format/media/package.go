@@ -1,0 +1,109 @@
+package media
+
+import (
+	"cmp"
+	"io"
+	"slices"
+	"strings"
+
+	"github.com/sovira/vodstore/internal/format/manifest"
+	"github.com/sovira/vodstore/internal/format/media/hlspackage"
+	"github.com/sovira/vodstore/internal/format/media/track"
+)
+
+const (
+	// maxPartBytes splits a large segment or file into several objects.
+	maxPartBytes = 16 << 20
+	// packedObjectBytes limits an object that several playlists, init segments or other files share.
+	packedObjectBytes = 256 << 10
+)
+
+// packagePart is a range of a file that is stored in one object.
+type packagePart struct {
+	*manifest.FilePart
+	sourceOffset int64
+	kind         manifest.FileKind
+}
+
+// layOutPackage stores playlists and init segments first, then the segments of all renditions by
+// start time, then the other files. The tar headers are the residual.
+func layOutPackage(source io.ReaderAt, size int64) (layout, error) {
+	directory, err := hlspackage.Open(source, size)
+	if err != nil {
+		return layout{}, err
+	}
+	stored := &manifest.Package{Multivariant: directory.Multivariant, DurationMillis: directory.DurationMillis, SegmentCount: directory.SegmentCount}
+	var sourceOrder []packagePart
+	for _, file := range directory.Files {
+		fileParts, parts := splitFile(file)
+		stored.Files = append(stored.Files, manifest.File{Path: file.Path, Kind: file.Kind, Rendition: file.Rendition, Parts: fileParts})
+		sourceOrder = append(sourceOrder, parts...)
+	}
+	slices.SortFunc(stored.Files, func(x, y manifest.File) int { return strings.Compare(x.Path, y.Path) })
+
+	objectOrder := slices.Clone(sourceOrder)
+	slices.SortStableFunc(objectOrder, func(x, y packagePart) int {
+		return cmp.Or(cmp.Compare(x.kind, y.kind), cmp.Compare(x.StartMillis, y.StartMillis))
+	})
+	var objectSizes []uint32
+	isShared := false
+	for _, part := range objectOrder {
+		canShare := part.kind != manifest.KindSegment
+		if !isShared || !canShare || int(objectSizes[len(objectSizes)-1])+part.Length > packedObjectBytes {
+			objectSizes, isShared = append(objectSizes, 0), canShare
+		}
+		part.Object = len(objectSizes) - 1
+		part.Offset = int(objectSizes[part.Object])
+		objectSizes[part.Object] += uint32(part.Length)
+	}
+
+	fillObject := func(index int, object []byte) error {
+		first, _ := slices.BinarySearchFunc(objectOrder, index, func(part packagePart, target int) int { return part.Object - target })
+		for _, part := range objectOrder[first:] {
+			if part.Object != index {
+				break
+			}
+			if err := track.ReadFull(source, object[part.Offset:][:part.Length], part.sourceOffset); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	visitExtents := func(visit func(extent) error) error {
+		for _, part := range sourceOrder {
+			if err := visit(extent{sourceOffset: part.sourceOffset, Slice: part.Slice}); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	template := manifest.Manifest{Format: manifest.FormatPackage, Package: stored, Warnings: directory.Warnings}
+	return layout{template: template, objectSizes: objectSizes, fillObject: fillObject, visitExtents: visitExtents}, nil
+}
+
+// splitFile cuts a file at the ends of its listed ranges. parts[i] points to fileParts[i].
+func splitFile(file *hlspackage.File) (fileParts []manifest.FilePart, parts []packagePart) {
+	var position int64
+	cover := func(end int64, listed hlspackage.Range) {
+		for position < end {
+			length := min(end-position, maxPartBytes)
+			fileParts = append(fileParts, manifest.FilePart{Slice: manifest.Slice{Length: int(length)}, StartMillis: listed.StartMillis, DurationMillis: listed.DurationMillis})
+			parts = append(parts, packagePart{sourceOffset: file.Offset + position, kind: listed.Kind})
+			position += length
+		}
+	}
+	unlisted := hlspackage.Range{Kind: manifest.KindOther}
+	if file.Kind == manifest.KindPlaylist {
+		unlisted.Kind = manifest.KindPlaylist
+	}
+	slices.SortStableFunc(file.Ranges, func(x, y hlspackage.Range) int { return cmp.Compare(x.Offset, y.Offset) })
+	for _, listed := range file.Ranges {
+		cover(listed.Offset, unlisted)
+		cover(listed.Offset+listed.Length, listed)
+	}
+	cover(file.Size, unlisted)
+	for i := range parts {
+		parts[i].FilePart = &fileParts[i]
+	}
+	return fileParts, parts
+}

@@ -1,0 +1,109 @@
+package media
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/sovira/vodstore/internal/format/media/mp4"
+	"github.com/sovira/vodstore/internal/format/media/track"
+)
+
+func TestTransportStreamMayBeginAndEndWithinAPacket(t *testing.T) {
+	stream := buildTransportStream(0x1b, 0, 10)
+	lastPacket := stream[len(stream)-188:]
+	padded := slices.Concat(lastPacket, stream, lastPacket)
+	for stride, whole := range map[int][]byte{188: padded, 192: addArrivalTimes(padded)} {
+		for cutBytes := stride - 187; cutBytes < 188; cutBytes++ {
+			source := whole[cutBytes : len(whole)-cutBytes]
+			stored := storeBytes(t, source)
+			stored.requireSource(t, source)
+			require.Equal(t, []uint32{4000, 8000, 10000}, stored.listEndMillis(0))
+			require.Equal(t, stream[18*188:], stored.getResource(t, "0/2.ts")[2*188:], "stride %d, %d bytes cut", stride, cutBytes)
+			require.Len(t, stored.Warnings, 1)
+			require.Contains(t, stored.Warnings[0], "ends within a packet")
+		}
+	}
+}
+
+func TestM2TSPacketsAreStoredOnce(t *testing.T) {
+	var stream []byte
+	for packet := range slices.Chunk(buildTransportStream(0x1b, 0, 20), 188) {
+		stream = append(stream, packet...)
+		for i := 0; i < 1000 && packet[2] == 33; i++ {
+			stream = append(stream, 0x47, 0, 33, 0x10|byte(i&15))
+			stream = append(stream, generateBytes(184 + i%256)[:184]...)
+		}
+	}
+	source := addArrivalTimes(stream)
+	stored := storeBytes(t, source)
+	stored.requireSource(t, source)
+	require.Empty(t, stored.Warnings)
+	require.Equal(t, stream[2*188:], slices.Concat(stored.objects[:stored.SegmentCount()]...))
+	require.Less(t, len(slices.Concat(stored.objects...)), len(source)*102/100)
+}
+
+func TestTimestampJumpsAreRemoved(t *testing.T) {
+	const second = 90000
+	continuous := storeBytes(t, buildTransportStream(0x1b, 1<<33-9*second, 16))
+	for _, startTime := range []int64{1<<33 - 9*second, 5000 * second} {
+		source := slices.Concat(buildTransportStream(0x1b, 1<<33-9*second, 8), buildTransportStream(0x1b, startTime, 8)[2*188:])
+		stored := storeBytes(t, source)
+		stored.requireSource(t, source)
+		require.Equal(t, continuous.objects, stored.objects[:stored.SegmentCount()])
+		require.Contains(t, stored.Warnings[0], "the timestamps jump, first at offset 3384")
+	}
+}
+
+func TestCodecChangeIsRefused(t *testing.T) {
+	changed := buildTransportStream(0x24, 0, 3)
+	binary.BigEndian.PutUint32(changed[188+22:], 0x3f71ecba) // the PMT's checksum
+	source := slices.Concat(buildTransportStream(0x1b, 0, 3), changed)
+	_, err := openBytes(source)
+	require.ErrorIs(t, err, ErrUnsupported)
+	require.ErrorContains(t, err, "changes its PID or codec at offset 1692")
+}
+
+func TestProgramsThatWereNotRecordedAreIgnored(t *testing.T) {
+	source := buildTransportStream(0x1b, 0, 3)
+	source[7] += 4
+	copy(source[17:], []byte{0, 2, 0xe0, 40})
+	require.EqualValues(t, 13, storeBytes(t, source).getResource(t, "0/0.ts")[7], "the served PAT has one program")
+	secondMap := bytes.Clone(source[188:][:188])
+	secondMap[2] = 40
+	_, err := openBytes(slices.Concat(source, secondMap))
+	require.ErrorContains(t, err, "has 2 programs")
+}
+
+func TestRecoveryPointMayFollowOtherMessages(t *testing.T) {
+	const idrSlice, recoveryPointAndSlice = "\x65\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff", "\x06\x01\x02\x10\x10\x06\x01\xc4\x80\x00\x00\x01\x41"
+	source := bytes.ReplaceAll(buildTransportStream(0x1b, 0, 10), []byte(idrSlice), []byte(recoveryPointAndSlice))
+	stored := storeBytes(t, source)
+	require.Equal(t, []uint32{4000, 8000, 10000}, stored.listEndMillis(0))
+	require.True(t, stored.HasDependentSegments)
+}
+
+func TestMovieStartsAtItsFirstKeyframe(t *testing.T) {
+	source := patchBox(buildMP4(newVideoTrack(10), newAudioTrack(10)), "stss", 2, 51)
+	stored := storeBytes(t, source)
+	stored.requireSource(t, source)
+	require.Equal(t, []string{`the 2.0 s before the first keyframe of video track 1 ("avc1") are stored but not served`}, stored.Warnings)
+	for rendition := range 2 {
+		require.Equal(t, []uint32{4000, 8000}, stored.listEndMillis(rendition))
+	}
+}
+
+func TestOnlyAStillImageMayBeMissingFromPlayback(t *testing.T) {
+	picture := testTrack{kind: track.Video, entryType: "mp4v", sampleCount: 1, sampleBytes: 100, sampleMillis: 40, perChunk: 1}
+	source := buildMP4(picture, newAudioTrack(1))
+	require.True(t, storeBytes(t, source).Renditions[0].IsAudioOnly)
+	fragment := mp4.AppendFragmentHeader(nil, 1, 40, []track.Sample{{Duration: 40}})
+	picture.sampleCount++
+	for _, refused := range [][]byte{buildMP4(picture, newAudioTrack(1)), slices.Concat(source, fragment)} {
+		_, err := openBytes(refused)
+		require.ErrorContains(t, err, `("mp4v") cannot be served`)
+	}
+}

@@ -1,0 +1,72 @@
+package fetch
+
+import (
+	"time"
+
+	"github.com/sovira/vodstore/internal/fragment/selection"
+	"github.com/sovira/vodstore/internal/fragment/transport"
+)
+
+// checkPending runs only while a read is late. It probes the servers that the read waits for,
+// hedges if that is due, and sets the timer again.
+func (o *operation) checkPending(count int) {
+	now := time.Now()
+	interval := min(now.Sub(o.startedAt), maxCheckInterval)
+	demand := o.demand.Advance(now.Sub(o.startedAt))
+	urgent := !o.read.Background && (!demand.HasDeadline || demand.IsUrgent())
+	o.forgetTransientFailures(now.Add(-retryInterval))
+	for _, attempt := range o.attempts {
+		if attempt.state != pending {
+			continue
+		}
+		state := attempt.peer.GetState()
+		attempt.health = o.reader.applyPolicy(state.GetHealth(now))
+		silence, untilProbe := state.GetSilence(now), state.GetProbeTime(urgent).Sub(now)
+		if state.ProbedAt.IsZero() && untilProbe > 0 {
+			interval = min(interval, untilProbe)
+		} else if untilReplacement := state.GetReplacementTimeout(demand) - silence; untilReplacement >= 0 {
+			attempt.peer.Probe(now)
+			interval = min(interval, untilReplacement+time.Millisecond)
+			if attempt.health == selection.Suspected {
+				attempt.health = selection.Healthy
+			}
+		}
+		// The transport closes a silent connection after FailureTimeout, so this waits for a new one.
+		if silence > selection.FailureTimeout+retryInterval && now.Sub(attempt.startedAt) > retryInterval {
+			if o.cancelAttempt(attempt); attempt.state == forgotten {
+				attempt.startedAt = now
+				o.failAttempt(attempt, transport.StatusTimeout)
+			}
+		}
+	}
+	if o.reader.config.Policy.Hedging && !o.read.Background {
+		if missingCount := count - o.getProgress().received.Count(); missingCount > 0 && !now.Before(o.hedgeAt) {
+			kind, hedgeCount := selection.PlanLateHedge(demand, missingCount)
+			o.requestHedges(kind, hedgeCount, now)
+			o.hedgeAt = now.Add(selection.GetNextHedgeDelay(demand, now.Sub(o.startedAt)))
+		}
+		interval = min(interval, o.hedgeAt.Sub(now))
+	}
+	o.timer.Reset(max(interval, minCheckInterval))
+}
+
+// requestHedges requests up to count more copies, if the budget allows.
+func (o *operation) requestHedges(kind selection.HedgeKind, count int, now time.Time) {
+	current := o.getProgress()
+	if current.pendingCount >= maxPendingAttempts {
+		return
+	}
+	fragments := selection.AllFragments &^ current.possible
+	if fragments == 0 { // Only second copies of the late fragments are left.
+		fragments = selection.AllFragments &^ current.received
+	}
+	selected := o.selectCopies(fragments, count, now)
+	o.reader.hedgerMutex.Lock()
+	allowed := o.reader.hedger.TakeBudget(kind, len(selected))
+	o.reader.hedgerMutex.Unlock()
+	if allowed {
+		o.startAttempts(selected, o.reader.metrics.hedges, now)
+	} else {
+		o.reader.metrics.deniedHedges.Add(float64(len(selected)))
+	}
+}

@@ -1,0 +1,268 @@
+package fetch
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/fragment/selection"
+	"github.com/sovira/vodstore/internal/fragment/transport"
+	"github.com/sovira/vodstore/internal/platform/buffer"
+)
+
+const (
+	maxPendingAttempts = 48
+	// maxCheckInterval is the longest time for which a read waits without probing its servers.
+	maxCheckInterval = time.Second
+	minCheckInterval = 10 * time.Millisecond
+	// pollInterval is how often a read that waits for unhealthy nodes looks for a newer placement.
+	pollInterval = 100 * time.Millisecond
+	// retryInterval separates requests for a copy whose node was busy or unreachable. It is also
+	// the time that a failed node gets to answer.
+	retryInterval = time.Second
+)
+
+// operation is one read in progress. It runs on the caller's goroutine, which in the usual case
+// blocks once, with one timer. Operations are pooled with their attempts and scratch space.
+type operation struct {
+	reader       *Reader
+	selector     selection.Selector
+	group        *transport.Group
+	timer        *time.Timer
+	attempts     []*attempt
+	completed    []*transport.Call
+	copies       []video.Copy
+	candidates   []selection.Candidate
+	decoderInput [video.TotalFragments][]byte
+	parameters
+}
+
+// parameters is the part of an operation that is reset for each read.
+type parameters struct {
+	placement   *video.Placement
+	copyIndex   *selection.CopyIndex
+	source      PlacementSource
+	objectIndex int
+	read        transport.Read
+	demand      selection.Demand
+	fragments   selection.FragmentSet // those that may be requested
+	healthyOnly bool                  // fail instead of trying suspected nodes
+
+	output *buffer.Buffer // the object; nil when reading a manifest or a block
+	// occupied is the positions in output that an attempt has had as its destination.
+	occupied     selection.FragmentSet
+	outputUnsafe bool
+
+	startedAt, hedgeAt time.Time
+	retried            selection.FragmentSet // those that have had their last try
+}
+
+// progress classifies the fragments of an operation.
+type progress struct {
+	received     selection.FragmentSet
+	expected     selection.FragmentSet // received, or pending on a healthy node
+	possible     selection.FragmentSet // received, or pending on any node
+	retriable    selection.FragmentSet // failed transiently on some node
+	pendingCount int
+}
+
+func newOperation(reader *Reader) *operation {
+	timer := time.NewTimer(time.Hour)
+	timer.Stop()
+	return &operation{reader: reader, selector: reader.newSelector(), group: transport.NewGroup(), timer: timer}
+}
+
+func (r *Reader) startOperation(copyIndex *selection.CopyIndex, objectIndex int, read transport.Read, priority Priority) *operation {
+	o, now := r.operations.Get().(*operation), time.Now()
+	o.parameters = parameters{
+		placement: copyIndex.Placement, copyIndex: copyIndex, objectIndex: objectIndex, read: read,
+		fragments: selection.AllFragments, source: priority.Source, startedAt: now,
+	}
+	o.read.Background, o.read.Expedited = priority.Background, priority.Expedited
+	if r.config.Policy.Deadlines && !priority.Deadline.IsZero() {
+		o.read.Deadline = priority.Deadline
+		o.demand = selection.Demand{HasDeadline: true, Slack: priority.Deadline.Sub(now)}
+	}
+	return o
+}
+
+func (o *operation) finish() {
+	o.timer.Stop()
+	o.cancelPending()
+	for _, attempt := range o.attempts {
+		attempt.releaseBuffer()
+	}
+	o.output.Release()
+	clear(o.decoderInput[:])
+	o.attempts, o.parameters = o.attempts[:0], parameters{}
+	o.reader.operations.Put(o)
+}
+
+func (o *operation) getProgress() (p progress) {
+	for _, attempt := range o.attempts {
+		switch attempt.state {
+		case received:
+			p.received.Add(attempt.copy.Fragment)
+		case failed:
+			if attempt.isTransient() {
+				p.retriable.Add(attempt.copy.Fragment)
+			}
+		case pending:
+			p.pendingCount++
+			p.possible.Add(attempt.copy.Fragment)
+			if attempt.health == selection.Healthy {
+				p.expected.Add(attempt.copy.Fragment)
+			}
+		}
+	}
+	p.expected |= p.received
+	p.possible |= p.received
+	return p
+}
+
+// receiveFragments returns once count distinct fragments are received and no attempt is pending.
+func (o *operation) receiveFragments(ctx context.Context, count int) error {
+	if len(o.attempts) == 0 {
+		o.requestPrimaries(count)
+	}
+	for {
+		current := o.getProgress()
+		if current.received.Count() >= count {
+			o.cancelPending()
+			return nil
+		}
+		if current.expected.Count() < count {
+			current = o.requestReplacements(count)
+			if current.expected.Count() < count && o.adoptNewerPlacement() {
+				continue
+			}
+			if current.possible.Count() < count && current.pendingCount < maxPendingAttempts {
+				// One more try for each fragment covers a connection that broke before its node restarted,
+				// or before a partition ended. Such connections fail at different times.
+				if current.retriable&^o.retried != 0 {
+					o.retried |= current.retriable
+					o.forgetTransientFailures(time.Now())
+					continue
+				}
+				return o.failUnavailable(current.possible, count)
+			}
+		}
+		select {
+		case <-o.group.NotifyAfter(count - current.received.Count()):
+			o.collectCompleted()
+		case <-o.timer.C:
+			o.collectCompleted()
+			o.checkPending(count)
+		case <-ctx.Done():
+			if current.expected.Count() < count {
+				return fmt.Errorf("%w: %w", o.failUnavailable(current.expected, count), context.Cause(ctx))
+			}
+			return context.Cause(ctx)
+		}
+	}
+}
+
+// adoptNewerPlacement keeps the fragments received so far, which do not depend on their location.
+func (o *operation) adoptNewerPlacement() bool {
+	if o.source == nil {
+		return false
+	}
+	o.timer.Reset(pollInterval)
+	latest := o.source.PollPlacement()
+	if latest.Generation <= o.placement.Generation {
+		return false
+	}
+	o.placement, o.copyIndex = latest, selection.NewCopyIndex(latest)
+	return true
+}
+
+func (o *operation) failUnavailable(available selection.FragmentSet, count int) error {
+	if o.healthyOnly {
+		return ErrUnavailable
+	}
+	o.reader.metrics.unavailable.Inc()
+	return fmt.Errorf("%w: at most %d of the required %d (%s)", ErrUnavailable, available.Count(), count, o.describeFailures())
+}
+
+// listCandidates describes those of o.copies that have not been requested.
+func (o *operation) listCandidates(worstHealth selection.Health, now time.Time) []selection.Candidate {
+	o.candidates = o.candidates[:0]
+	for _, stored := range o.copies {
+		if o.isRequested(stored) {
+			continue
+		}
+		if candidate := o.reader.describeCopy(o.placement.Version, stored, now); candidate.Health <= worstHealth {
+			o.candidates = append(o.candidates, candidate)
+		}
+	}
+	return o.candidates
+}
+
+// selectCopies applies the policy to a sample of the healthy copies of fragments.
+func (o *operation) selectCopies(fragments selection.FragmentSet, count int, now time.Time) []selection.Candidate {
+	o.copies = o.copyIndex.AppendSample(o.copies[:0], o.objectIndex, fragments&o.fragments, o.selector.Random)
+	if o.read.Background {
+		return o.selector.SelectBackground(o.listCandidates(selection.Healthy, now), count)
+	}
+	return o.selector.Select(o.listCandidates(selection.Healthy, now), count)
+}
+
+func (o *operation) startAttempts(selected []selection.Candidate, counter prometheus.Counter, now time.Time) {
+	for index := range selected {
+		o.startAttempt(&selected[index], now)
+	}
+	counter.Add(float64(len(selected)))
+}
+
+func (o *operation) requestPrimaries(count int) {
+	reader, now := o.reader, o.startedAt
+	selected := o.selectCopies(selection.AllFragments, o.selector.GetInitialCount(count), now)
+	o.startAttempts(selected, reader.metrics.primaries, now)
+	hedgeCount, delay := 0, maxCheckInterval
+	if !o.read.Background {
+		reader.hedgerMutex.Lock()
+		hedgeCount, delay = reader.hedger.RecordStart(o.demand, selected)
+		reader.hedgerMutex.Unlock()
+		o.hedgeAt = now.Add(delay)
+	}
+	if hedgeCount > 0 && reader.config.Policy.Hedging {
+		o.requestHedges(selection.ImmediateHedge, hedgeCount, now)
+	}
+	o.timer.Reset(min(delay, maxCheckInterval))
+}
+
+// requestReplacements makes up for failed and suspected attempts, outside the hedge budget. If
+// the healthy copies do not suffice, it requests every other copy too.
+func (o *operation) requestReplacements(count int) progress {
+	current, now, counter := o.getProgress(), time.Now(), o.reader.metrics.replacements
+	o.copies = o.copyIndex.AppendAll(o.copies[:0], o.objectIndex, o.fragments&^current.expected)
+	o.startAttempts(o.selector.Select(o.listCandidates(selection.Healthy, now), count-current.expected.Count()), counter, now)
+	if current = o.getProgress(); o.healthyOnly {
+		current.possible = current.expected
+	} else if current.expected.Count() < count {
+		o.copies = o.copyIndex.AppendAll(o.copies[:0], o.objectIndex, o.fragments&^current.expected)
+		candidates := o.listCandidates(selection.Failed, now)
+		for index := 0; index < len(candidates) && current.pendingCount < maxPendingAttempts; index++ {
+			o.startAttempts(candidates[index:index+1], counter, now)
+			current = o.getProgress()
+		}
+	}
+	return current
+}
+
+func (o *operation) recordSuccess() {
+	o.reader.metrics.objects.Inc()
+	if o.read.Background {
+		return
+	}
+	if o.demand.IsUrgent() {
+		o.reader.metrics.urgentObjects.Inc()
+	}
+	latency := time.Since(o.startedAt)
+	o.reader.hedgerMutex.Lock()
+	defer o.reader.hedgerMutex.Unlock()
+	o.reader.hedger.RecordLatency(o.demand, latency)
+}

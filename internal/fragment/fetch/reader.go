@@ -1,0 +1,215 @@
+// Package fetch reads verified objects and manifests from the storage nodes.
+package fetch
+
+import (
+	"context"
+	"errors"
+	"math"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/fragment/selection"
+	"github.com/sovira/vodstore/internal/fragment/transport"
+	"github.com/sovira/vodstore/internal/model/cluster"
+	"github.com/sovira/vodstore/internal/model/policy"
+	"github.com/sovira/vodstore/internal/rpc/control"
+	"github.com/sovira/vodstore/internal/rpc/credentials"
+)
+
+// ErrUnavailable means that every holder was tried and too few intact fragments were obtained.
+// The placement may be outdated, so the caller should refresh it and retry once.
+var ErrUnavailable = errors.New("too few fragments are available")
+
+// Config configures a Reader.
+type Config struct {
+	Credentials *credentials.Credentials
+	Policy      policy.Policy
+	// Plaintext drops encryption, but not authentication.
+	Plaintext bool
+	// Lazy dials only the nodes that reads need. Otherwise every node has a warm connection.
+	Lazy    bool
+	Metrics prometheus.Registerer // optional
+	// OnBadCopy reports a copy that is corrupt, and OnMissingCopy one that its node does not have.
+	// Both are optional and must not block. They are called about once in 5 s for each such copy.
+	OnBadCopy, OnMissingCopy func(video.Reference, video.Copy)
+}
+
+// Priority orders a read in the storage nodes' queues and times its hedges. It does not bound the
+// read; the context does.
+type Priority struct {
+	// Deadline is when the viewer needs the data. Zero means FIFO.
+	Deadline time.Time
+	// Background reads use spare capacity and are not hedged.
+	Background bool
+	// Expedited gives a background read a large share of a busy disk.
+	Expedited bool
+	// Source, if set, lets a read that lacks healthy copies continue with a newer placement.
+	Source PlacementSource
+}
+
+// PlacementSource follows the placement of one version. PollPlacement must not block.
+type PlacementSource interface {
+	// PollPlacement returns the newest known placement, and looks for a newer one in the background.
+	PollPlacement() *video.Placement
+}
+
+// Reader reads from all storage nodes. It is safe for concurrent use.
+type Reader struct {
+	config     Config
+	client     *transport.Client
+	metrics    metrics
+	badCopies  badCopySet
+	operations sync.Pool
+
+	nodesMutex sync.Mutex                        // serializes replacements of peers
+	peers      atomic.Pointer[[]*transport.Peer] // indexed by video.NodeID
+	plan       atomic.Pointer[control.Plan]
+
+	hedgerMutex sync.Mutex
+	hedger      *selection.Hedger
+}
+
+// NewReader returns a Reader that knows no node yet.
+func NewReader(config Config) *Reader {
+	reader := &Reader{
+		config: config,
+		client: transport.NewClient(transport.ClientConfig{TLS: config.Credentials.NewResumingTLSConfig(), Plaintext: config.Plaintext, Lazy: config.Lazy}),
+		hedger: selection.NewHedger(),
+	}
+	reader.peers.Store(new([]*transport.Peer))
+	reader.operations.New = func() any { return newOperation(reader) }
+	reader.metrics = newMetrics(reader)
+	return reader
+}
+
+// Close ends all connections; reads in progress fail.
+func (r *Reader) Close() { r.client.Close() }
+
+// SetNodes replaces the known storage nodes. It ignores nodes of other roles.
+func (r *Reader) SetNodes(nodes []cluster.Node) { r.updatePeers(nodes, false) }
+
+// AddNodes adds storage nodes, or updates their addresses.
+func (r *Reader) AddNodes(nodes []cluster.Node) { r.updatePeers(nodes, true) }
+
+func (r *Reader) updatePeers(nodes []cluster.Node, keepOthers bool) {
+	r.nodesMutex.Lock()
+	defer r.nodesMutex.Unlock()
+	previous := *r.peers.Load()
+	peers := make([]*transport.Peer, len(previous))
+	if keepOthers {
+		copy(peers, previous)
+	}
+	for _, node := range nodes {
+		if node.Role != cluster.RoleStorage {
+			continue
+		}
+		peers = append(peers, make([]*transport.Peer, max(0, int(node.ID)+1-len(peers)))...)
+		if peers[node.ID] == nil {
+			peers[node.ID] = r.getPeer(node.ID)
+		}
+		if peers[node.ID] == nil || peers[node.ID].Address() != node.Address {
+			peers[node.ID] = r.client.AddPeer(node.Address)
+		}
+	}
+	r.peers.Store(&peers)
+	for id, peer := range previous {
+		if peer != nil && peer != peers[id] {
+			peer.Close()
+		}
+	}
+}
+
+// ConnectNodes returns once the known nodes that answer are connected, or when ctx ends.
+func (r *Reader) ConnectNodes(ctx context.Context) { r.client.ConnectPeers(ctx) }
+
+// SetPlan replaces the optimizer's prices. Without a plan, reads follow the servers' own reports.
+func (r *Reader) SetPlan(plan *control.Plan) { r.plan.Store(plan) }
+
+func (r *Reader) getPeer(id video.NodeID) *transport.Peer {
+	if peers := *r.peers.Load(); int(id) < len(peers) {
+		return peers[id]
+	}
+	return nil
+}
+
+// ServerState is the live state of one storage node, as this Reader sees it.
+type ServerState struct {
+	// Suspected is set while the node is unknown or unreachable, or has left a read unanswered for over a second.
+	Suspected bool
+	// Disconnected is set while the node is unknown, and from a failed connection until the next one.
+	Disconnected bool
+	// Backlog is the work in the node's foreground queue, discounted by the age of its report.
+	Backlog     time.Duration
+	Utilization float64
+	Rate        float64   // operations per second
+	ReportedAt  time.Time // zero if the node has never answered
+}
+
+// GetServerState returns the live state of one storage node.
+func (r *Reader) GetServerState(id video.NodeID) ServerState {
+	peer := r.getPeer(id)
+	if peer == nil {
+		return ServerState{Suspected: true, Disconnected: true}
+	}
+	state, now := peer.GetState(), time.Now()
+	return ServerState{
+		Suspected:    state.IsUnavailable(now),
+		Disconnected: state.Disconnected,
+		Backlog:      time.Duration(state.GetReportedBacklog(now) * float64(time.Second)),
+		Utilization:  state.Utilization,
+		Rate:         state.GetRate(),
+		ReportedAt:   state.ReceivedAt,
+	}
+}
+
+// GetProbabilities returns, for each copy of placement.ListCopies(), the probability that a read
+// of objectIndex requests it now.
+func (r *Reader) GetProbabilities(placement *video.Placement, objectIndex int) []float64 {
+	copies, now := placement.ListCopies(), time.Now()
+	var candidates []selection.Candidate
+	var positions []int
+	for position, stored := range copies {
+		if candidate := r.describeCopy(placement.Version, stored, now); stored.Range.Contains(objectIndex) && candidate.Health == selection.Healthy {
+			candidates, positions = append(candidates, candidate), append(positions, position)
+		}
+	}
+	probabilities := make([]float64, len(copies))
+	for index, probability := range r.newSelector().GetProbabilities(candidates) {
+		probabilities[positions[index]] = probability
+	}
+	return probabilities
+}
+
+func (r *Reader) newSelector() selection.Selector {
+	return selection.Selector{Policy: r.config.Policy, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))}
+}
+
+// describeCopy returns what the scheduler needs to know about a copy.
+func (r *Reader) describeCopy(version video.Version, stored video.Copy, now time.Time) selection.Candidate {
+	candidate := selection.Candidate{Copy: stored, Price: math.NaN()}
+	peer := r.getPeer(stored.Node)
+	if peer == nil || r.badCopies.contains(version, stored, now) {
+		candidate.Health = selection.Failed
+		return candidate
+	}
+	state := peer.GetState()
+	candidate.Estimate = state.Estimate(now)
+	candidate.Health = r.applyPolicy(candidate.Health)
+	if plan := r.plan.Load(); plan != nil && int(stored.Node) < len(plan.Servers) && plan.Servers[stored.Node].Up {
+		candidate.Price = plan.Servers[stored.Node].Price
+	}
+	return candidate
+}
+
+// applyPolicy hides suspicion from a policy without pause detection.
+func (r *Reader) applyPolicy(health selection.Health) selection.Health {
+	if health == selection.Suspected && !r.config.Policy.PauseDetection {
+		return selection.Healthy
+	}
+	return health
+}

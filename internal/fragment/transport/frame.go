@@ -1,0 +1,136 @@
+package transport
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/sovira/vodstore/internal/format/video"
+)
+
+// The ALPN names carry the protocol version. With plaintextProtocol, TLS ends after the server's
+// first frame, and later frames use the TCP connection directly.
+const (
+	encryptedProtocol = "vodstore-read/1"
+	plaintextProtocol = "vodstore-read-plaintext/1"
+)
+
+const (
+	requestFrameSize   = 48
+	responseHeaderSize = 28
+	// maxChunkBytes limits the payload of one frame, and so the wait of a more urgent response.
+	maxChunkBytes = 512 << 10
+	// heartbeatID marks a response that carries only feedback.
+	heartbeatID = 0
+)
+
+type requestType uint8
+
+const (
+	typeReadBlock requestType = iota + 1
+	typeReadManifest
+	typeCancel
+	typeHeartbeat
+)
+
+const (
+	flagDeadline = 1 << iota
+	flagBackground
+	flagExpedited
+)
+
+var byteOrder = binary.LittleEndian
+
+type requestFrame struct {
+	kind requestType
+	id   uint32
+	read Read
+}
+
+// appendTo encodes the frame. The deadline is sent relative to now, so clocks need not agree.
+func (f *requestFrame) appendTo(output []byte, now time.Time) []byte {
+	var flags uint8
+	var remaining time.Duration
+	if !f.read.Deadline.IsZero() {
+		flags, remaining = flagDeadline, f.read.Deadline.Sub(now)
+	}
+	if f.read.Background {
+		flags |= flagBackground
+	}
+	if f.read.Expedited {
+		flags |= flagExpedited
+	}
+	output = append(output, byte(f.kind), flags, f.read.Key.Fragment, 0)
+	output = byteOrder.AppendUint32(output, f.id)
+	output = append(output, f.read.Key.Version[:]...)
+	output = byteOrder.AppendUint64(output, uint64(f.read.Key.ID))
+	output = byteOrder.AppendUint64(output, uint64(f.read.Offset))
+	output = byteOrder.AppendUint32(output, uint32(f.read.Length))
+	return byteOrder.AppendUint32(output, uint32(max(math.MinInt32, min(math.MaxInt32, remaining.Microseconds()))))
+}
+
+func parseRequestFrame(input *[requestFrameSize]byte, now time.Time) (requestFrame, error) {
+	frame := requestFrame{kind: requestType(input[0]), id: byteOrder.Uint32(input[4:])}
+	frame.read = Read{
+		Key:        video.CopyKey{Version: video.Version(input[8:24]), Fragment: input[2], ID: video.CopyID(byteOrder.Uint64(input[24:]))},
+		Manifest:   frame.kind == typeReadManifest,
+		Offset:     int64(byteOrder.Uint64(input[32:])),
+		Length:     int(byteOrder.Uint32(input[40:])),
+		Background: input[1]&flagBackground != 0,
+		Expedited:  input[1]&flagExpedited != 0,
+	}
+	if input[1]&flagDeadline != 0 {
+		frame.read.Deadline = now.Add(time.Duration(int32(byteOrder.Uint32(input[44:]))) * time.Microsecond)
+	}
+	if frame.kind < typeReadBlock || frame.kind > typeHeartbeat || (frame.id == heartbeatID) != (frame.kind == typeHeartbeat) ||
+		frame.read.Key.Fragment >= video.TotalFragments || frame.read.Length > MaxPayloadBytes ||
+		frame.read.Offset < 0 || frame.read.Offset > math.MaxInt64/2 {
+		return requestFrame{}, fmt.Errorf("invalid request frame: type=%d id=%d fragment=%d offset=%d length=%d",
+			frame.kind, frame.id, frame.read.Key.Fragment, frame.read.Offset, frame.read.Length)
+	}
+	return frame, nil
+}
+
+// responseHeader precedes chunkBytes of payload. The chunks of one response arrive in order,
+// possibly between those of other responses.
+type responseHeader struct {
+	id                     uint32
+	status                 Status
+	totalBytes, chunkBytes int
+	feedback               Feedback
+}
+
+func (h *responseHeader) appendTo(output []byte) []byte {
+	output = byteOrder.AppendUint32(output, h.id)
+	output = byteOrder.AppendUint32(output, uint32(h.totalBytes))
+	output = byteOrder.AppendUint32(output, uint32(h.chunkBytes))
+	output = byteOrder.AppendUint32(output, uint32(h.feedback.QueueLength))
+	output = byteOrder.AppendUint32(output, uint32(min(h.feedback.ServiceTime.Microseconds(), math.MaxUint32)))
+	output = byteOrder.AppendUint16(output, uint16(min(h.feedback.Channels, math.MaxUint16)))
+	output = byteOrder.AppendUint16(output, uint16(min(h.feedback.ClientCount, math.MaxUint16)))
+	output = byteOrder.AppendUint16(output, uint16(math.Round(max(0, min(1, h.feedback.Utilization))*math.MaxUint16)))
+	return append(output, byte(h.status), 0)
+}
+
+func parseResponseHeader(input *[responseHeaderSize]byte) (responseHeader, error) {
+	header := responseHeader{
+		id:         byteOrder.Uint32(input[0:]),
+		totalBytes: int(byteOrder.Uint32(input[4:])),
+		chunkBytes: int(byteOrder.Uint32(input[8:])),
+		feedback: Feedback{
+			QueueLength: int(byteOrder.Uint32(input[12:])),
+			ServiceTime: time.Duration(byteOrder.Uint32(input[16:])) * time.Microsecond,
+			Channels:    int(byteOrder.Uint16(input[20:])),
+			ClientCount: int(byteOrder.Uint16(input[22:])),
+			Utilization: float64(byteOrder.Uint16(input[24:])) / math.MaxUint16,
+		},
+		status: Status(input[26]),
+	}
+	if header.status >= StatusDisconnected || header.totalBytes > MaxPayloadBytes || header.chunkBytes > min(header.totalBytes, maxChunkBytes) ||
+		(header.totalBytes > 0 && (header.status != StatusOK || header.id == heartbeatID)) {
+		return responseHeader{}, fmt.Errorf("invalid response header: id=%d status=%d total_bytes=%d chunk_bytes=%d",
+			header.id, header.status, header.totalBytes, header.chunkBytes)
+	}
+	return header, nil
+}

@@ -1,0 +1,146 @@
+package admission
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/model"
+	"github.com/sovira/vodstore/internal/model/demand"
+	"github.com/sovira/vodstore/internal/rpc/control"
+)
+
+// fixture is one gateway and 12 idle servers of 100 reads per second, which carry 600 viewers.
+type fixture struct {
+	*Controller
+	now       time.Time
+	placement *video.Placement
+	states    [video.TotalFragments + 1]ServerState
+}
+
+func newFixture() *fixture {
+	f := &fixture{now: time.Unix(1e9, 0), placement: &video.Placement{Record: video.Record{
+		Version: video.NewVersion(), SegmentCount: 150, ObjectCount: 150, Duration: 10 * time.Minute,
+	}}}
+	for fragment := range f.placement.Homes {
+		f.placement.Homes[fragment] = video.Copy{Node: video.NodeID(fragment + 1), Fragment: uint8(fragment)}
+	}
+	f.setStates(ServerState{Rate: 100})
+	getTime := func() time.Time { return f.now }
+	f.Controller = NewController(Config{
+		Enabled: true, Tracker: demand.NewTracker(getTime), Now: getTime,
+		GetServerState: func(id video.NodeID) ServerState { return f.states[id] },
+	})
+	return f
+}
+
+func (f *fixture) setStates(state ServerState) {
+	for index := range f.states {
+		f.states[index] = state
+	}
+}
+
+func createPlan(id uint64, serverHeadroom float64) *control.Plan {
+	plan := &control.Plan{ID: id, GatewayCount: 1, Servers: make([]control.ServerPlan, 13), Budget: control.StartBudget{Headroom: 1000}}
+	for node := 1; node < len(plan.Servers); node++ {
+		plan.Servers[node] = control.ServerPlan{Up: true, Service: model.Service{Channels: 1, Shift: 0.01}, Headroom: serverHeadroom}
+	}
+	return plan
+}
+
+func (f *fixture) countAdmitted(attempts int) (count int) {
+	for range attempts {
+		if admitted, _ := f.Admit(f.placement); admitted {
+			count++
+		}
+	}
+	return count
+}
+
+func TestSurgeIsLimitedToHeadroomAfterPause(t *testing.T) {
+	f := newFixture()
+	plan := createPlan(1, 40)
+	f.SetPlan(plan)
+	// 11 servers with 40 reads per second each carry 220 viewers.
+	assert.InDelta(t, 220, f.countAdmitted(1000), 1)
+	f.SetPlan(plan)
+	assert.Zero(t, f.countAdmitted(10), "a repeated plan renewed the headroom")
+	_, retryAfter := f.Admit(f.placement)
+	assert.GreaterOrEqual(t, retryAfter, time.Second)
+}
+
+func TestOfferedRateThinsStarts(t *testing.T) {
+	f := newFixture()
+	plan := createPlan(1, 1e4)
+	plan.Budget.OfferedRate = 4 * plan.Budget.Headroom / planSeconds
+	f.SetPlan(plan)
+	assert.InDelta(t, 500, f.countAdmitted(2000), 120)
+}
+
+func TestServerReportsReplaceStaleOrAbsentPlan(t *testing.T) {
+	f := newFixture()
+	assert.InDelta(t, 500, f.countAdmitted(1000), 50)
+
+	f = newFixture()
+	f.SetPlan(createPlan(1, 0))
+	assert.Zero(t, f.countAdmitted(10))
+	f.now = f.now.Add(planTimeout)
+	assert.Equal(t, 100, f.countAdmitted(100))
+	f.setStates(ServerState{Rate: 100, Utilization: 0.93})
+	f.now = f.now.Add(time.Minute)
+	assert.Zero(t, f.countAdmitted(10))
+}
+
+func TestUnmeasuredClusterAdmitsAll(t *testing.T) {
+	f := newFixture()
+	f.setStates(ServerState{})
+	assert.Equal(t, 10_000, f.countAdmitted(10_000))
+}
+
+func TestCachedCrowdIsAdmittedWithoutHeadroom(t *testing.T) {
+	f := newFixture()
+	f.SetPlan(createPlan(1, 0))
+	f.config.Tracker.RecordRead(f.placement, 0, f.now)
+	for range 100 {
+		f.config.Tracker.RecordRequest(f.placement)
+	}
+	assert.Equal(t, 1000, f.countAdmitted(1000))
+}
+
+func TestOnlyUrgentBacklogRefuses(t *testing.T) {
+	for slack, expected := range map[time.Duration]int{time.Second: 0, 20 * time.Second: 10} {
+		f := newFixture()
+		f.SetPlan(createPlan(1, 40))
+		f.setStates(ServerState{Rate: 100, Utilization: 1, BacklogSeconds: 3})
+		for index := range 100 {
+			f.config.Tracker.RecordRead(f.placement, index, f.now.Add(slack))
+		}
+		assert.Equal(t, expected, f.countAdmitted(10), "slack %v", slack)
+	}
+}
+
+func TestDelayedReadsRefuseUntilTheyEnd(t *testing.T) {
+	f := newFixture()
+	for index := range 100 {
+		f.config.Tracker.RecordRead(f.placement, index, f.now)
+		if index%5 == 0 {
+			f.config.Tracker.RecordDelayedRead()
+		}
+	}
+	assert.Zero(t, f.countAdmitted(10))
+	f.now = f.now.Add(10 * time.Second)
+	assert.Equal(t, 10, f.countAdmitted(10))
+}
+
+func TestSuspicionDoesNotRefuse(t *testing.T) {
+	for suspectedCount := range video.TotalFragments + 1 {
+		f := newFixture()
+		f.SetPlan(createPlan(1, 40))
+		for node := 1; node <= suspectedCount; node++ {
+			f.states[node].Suspected = true
+		}
+		assert.Equal(t, 10, f.countAdmitted(10), "%d suspected servers", suspectedCount)
+	}
+}

@@ -1,0 +1,178 @@
+// Package ingest makes an upload durable: it registers an intent, writes 12 copies on distinct
+// servers and commits the record.
+package ingest
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
+	"time"
+
+	"github.com/cenkalti/backoff/v5"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/sovira/vodstore/internal/format/erasure"
+	"github.com/sovira/vodstore/internal/format/media"
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/model/optimizer"
+	"github.com/sovira/vodstore/internal/platform/digest"
+	"github.com/sovira/vodstore/internal/platform/wait"
+)
+
+// resolveTimeout bounds the attempts to learn the outcome of a commit or an abort.
+const resolveTimeout = 15 * time.Second
+
+// ErrUnavailable means that the upload cannot be made durable now.
+var ErrUnavailable = errors.New("the upload cannot be made durable now")
+
+// The writes of an upload may take baseWriteTimeout, plus objectWriteTimeout for each object sent.
+// That is long enough for the share of a saturated disk that uploads are guaranteed.
+const (
+	baseWriteTimeout   = 5 * time.Minute
+	objectWriteTimeout = 5 * time.Second
+)
+
+// Server is a storage node that may receive a copy. A Weight of 0 marks a node that is believed to
+// be down or full: it is tried only when the others do not suffice.
+type Server struct {
+	optimizer.Candidate
+	Address string
+}
+
+// Uploader stores videos.
+type Uploader struct {
+	Catalog     *catalog.Catalog
+	Client      *http.Client
+	Logger      *slog.Logger
+	ListServers func() []Server
+	// RetainReplacedFor is how long the version that an upload replaces stays readable.
+	RetainReplacedFor time.Duration
+
+	commits commitQueue
+}
+
+// integrityChecker is a source that can tell whether its earlier reads were correct.
+type integrityChecker interface{ CheckIntegrity() error }
+
+// Upload stores source as the current version of id. parse returns the asset of source; it runs
+// beside the hashing, because it may wait for the end of a source that is still arriving.
+func (u *Uploader) Upload(ctx context.Context, id string, source io.ReaderAt, size int64, parse func() (*media.Asset, error)) (*video.Record, error) {
+	upload := &upload{
+		Uploader:      u,
+		record:        video.Record{ID: id, Version: video.NewVersion(), Size: size, Generation: 1},
+		backlogs:      map[video.NodeID]time.Duration{},
+		failureCounts: map[video.NodeID]int{},
+	}
+	err := upload.write(ctx, source, parse)
+	if checker, found := source.(integrityChecker); found && err == nil {
+		if err = checker.CheckIntegrity(); err != nil {
+			err = fmt.Errorf("%w: %w", ErrUnavailable, err)
+		}
+	}
+	if err == nil {
+		err = upload.commit(ctx)
+	}
+	if err != nil {
+		if upload.hasIntent.Load() {
+			go upload.abort(context.WithoutCancel(ctx))
+		}
+		return nil, err
+	}
+	return &upload.record, nil
+}
+
+// write fills in the record while it writes the copies and renews the intent.
+func (u *upload) write(ctx context.Context, source io.ReaderAt, parse func() (*media.Asset, error)) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go u.renewIntent(ctx, u.record.Reference(), cancel)
+
+	group, groupContext := errgroup.WithContext(ctx)
+	var sum [sha256.Size]byte
+	group.Go(func() (err error) {
+		sum, err = digest.Compute(groupContext, source, u.record.Size)
+		return err
+	})
+	group.Go(func() (err error) {
+		if u.asset, err = parse(); err != nil {
+			return err
+		}
+		go u.enforceWriteTimeout(ctx, cancel)
+		return u.writeCopies(groupContext)
+	})
+	if err := group.Wait(); ctx.Err() != nil {
+		return context.Cause(ctx)
+	} else if err != nil {
+		return err
+	}
+
+	u.record.SHA256, u.record.CreatedAt = sum, time.Now()
+	u.record.Duration, u.record.SegmentCount = u.manifest.Duration(), u.manifest.SegmentCount()
+	u.record.ObjectCount, u.record.FragmentBytes = len(u.manifest.Objects), int64(len(u.encodedManifest))
+	for _, object := range u.manifest.Objects {
+		u.record.FragmentBytes += int64(erasure.BlockSize(int(object.Size)))
+	}
+	u.record.ManifestChecksum = erasure.ChecksumManifest(u.record.Version, u.encodedManifest)
+	return nil
+}
+
+func (u *upload) renewIntent(ctx context.Context, reference video.Reference, cancel context.CancelCauseFunc) {
+	for wait.Sleep(ctx, catalog.UploadRenewInterval) {
+		// Other errors are harmless: the commit fails if the intent has expired by then.
+		if u.hasIntent.Load() && errors.Is(u.Catalog.UpdateUpload(ctx, reference, nil), catalog.ErrUploadAborted) {
+			cancel(fmt.Errorf("%w: its intent expired", ErrUnavailable))
+		}
+	}
+}
+
+func (u *upload) enforceWriteTimeout(ctx context.Context, cancel context.CancelCauseFunc) {
+	startedAt := time.Now()
+	for remaining := baseWriteTimeout; wait.Sleep(ctx, remaining); {
+		objectCount := u.sentObjectCount.Load()
+		timeout := baseWriteTimeout + time.Duration(objectCount)*objectWriteTimeout
+		if remaining = timeout - time.Since(startedAt); remaining <= 0 {
+			cancel(fmt.Errorf("%w: the storage nodes did not write %d objects within %s", ErrUnavailable, objectCount, timeout))
+			return
+		}
+	}
+}
+
+// commit repeats the transaction while its outcome is unknown.
+func (u *upload) commit(ctx context.Context) error {
+	defer u.commits.enter(ctx, u.record.ID)()
+	err := resolveOutcome(ctx, func(ctx context.Context) error {
+		return u.Catalog.CommitUpload(ctx, &u.record, u.RetainReplacedFor)
+	})
+	if errors.Is(err, catalog.ErrUploadAborted) {
+		return fmt.Errorf("%w: %w", ErrUnavailable, err)
+	} else if err != nil {
+		return fmt.Errorf("%w: the commit of version %s is unconfirmed and may still take effect: %w", ErrUnavailable, u.record.Version, err)
+	}
+	return nil
+}
+
+// abort retires the copies unless a commit came first. If it fails, the intent expires.
+func (u *upload) abort(ctx context.Context) {
+	err := resolveOutcome(ctx, func(ctx context.Context) error { return u.Catalog.AbortUpload(ctx, u.record.Reference()) })
+	if err != nil {
+		u.Logger.Info("upload not aborted", "video_id", u.record.ID, "version", u.record.Version.String(), "error", err)
+	}
+}
+
+func resolveOutcome(ctx context.Context, transaction func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(ctx, resolveTimeout)
+	defer cancel()
+	_, err := backoff.Retry(ctx, func() (struct{}, error) {
+		err := transaction(ctx)
+		if err != nil && !errors.Is(err, catalog.ErrUnavailable) {
+			err = backoff.Permanent(err)
+		}
+		return struct{}{}, err
+	}, backoff.WithBackOff(backoff.NewConstantBackOff(200*time.Millisecond)))
+	return err
+}

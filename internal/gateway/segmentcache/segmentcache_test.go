@@ -1,0 +1,196 @@
+package segmentcache
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"math/rand/v2"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/sovira/vodstore/internal/platform/buffer"
+)
+
+const objectSize = 4096
+
+func generateObject(index int) []byte { return bytes.Repeat([]byte{byte(index)}, objectSize) }
+
+// get reads an object that takes delay to fetch, and checks its content.
+func get(t *testing.T, ctx context.Context, cache *Cache, index int, slack, delay time.Duration) (Outcome, error) {
+	entry, outcome, err := cache.Get(ctx, Key{Index: index}, objectSize, time.Now().Add(slack), func() (*buffer.Buffer, error) {
+		select {
+		case <-time.After(delay):
+			return buffer.Copy(generateObject(index)), nil
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	})
+	if err == nil {
+		assert.True(t, bytes.Equal(generateObject(index), entry.Bytes()))
+		entry.Release()
+	}
+	return outcome, err
+}
+
+func TestOnlyReadsWithCompatibleDeadlinesCoalesce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cache := New(0)
+		var group sync.WaitGroup
+		for _, request := range []struct {
+			slack    time.Duration
+			expected Outcome
+		}{{20 * time.Second, Miss}, {25 * time.Second, Coalesced}, {time.Second, Miss}, {time.Second, Coalesced}} {
+			group.Go(func() {
+				outcome, err := get(t, t.Context(), cache, 1, request.slack, time.Second)
+				assert.NoError(t, err)
+				assert.Equal(t, request.expected, outcome)
+			})
+			synctest.Wait()
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
+		defer cancel()
+		_, err := get(t, ctx, cache, 1, time.Second, 0)
+		require.ErrorIs(t, err, context.DeadlineExceeded)
+		group.Wait()
+
+		outcome, _ := get(t, t.Context(), cache, 1, time.Second, 0)
+		require.Equal(t, Miss, outcome, "a cache of 0 bytes retains nothing")
+	})
+}
+
+func TestWaiterRepeatsAnAbandonedRead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cache := New(0)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		go func() {
+			_, err := get(t, ctx, cache, 1, time.Second, time.Hour)
+			assert.ErrorIs(t, err, context.DeadlineExceeded)
+		}()
+		synctest.Wait()
+		startedAt := time.Now()
+		_, err := get(t, t.Context(), cache, 1, time.Second, time.Second)
+		require.NoError(t, err)
+		require.Equal(t, 2*time.Second, time.Since(startedAt))
+	})
+}
+
+func TestUrgentReadPassesPrefetchesAtTheMemoryLimit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cache, startedAt := New(0), time.Now()
+		go func() {
+			entry, _, err := cache.Get(t.Context(), Key{}, int(readingLimit.MaxBytes), startedAt.Add(time.Minute), func() (*buffer.Buffer, error) {
+				time.Sleep(time.Minute)
+				return buffer.Get(1), nil
+			})
+			assert.NoError(t, err)
+			entry.Release()
+		}()
+		synctest.Wait()
+		for _, expected := range []time.Duration{0, time.Minute} {
+			_, err := get(t, t.Context(), cache, 1, expected, 0)
+			require.NoError(t, err)
+			require.Equal(t, expected, time.Since(startedAt))
+		}
+	})
+}
+
+func TestUnsentObjectsCountAgainstALimitThatFallsWithConnections(t *testing.T) {
+	for connections, expectedCount := range map[int64]int{0: 8, 5000: 6, 10_000: 4, 50_000: 4} {
+		synctest.Test(t, func(t *testing.T) {
+			cache, entries := New(1<<20), make(chan *Entry, 20)
+			cache.Connections.Store(connections)
+			for index := range cap(entries) {
+				go func() {
+					entry, _, err := cache.Get(t.Context(), Key{Index: index}, 16<<20, time.Now().Add(time.Minute), func() (*buffer.Buffer, error) { return buffer.Get(1), nil })
+					if err == nil {
+						entries <- entry
+					}
+				}()
+			}
+			for _, finish := range []func(*Entry){(*Entry).Release, (*Entry).EndReservation, (*Entry).Release} {
+				synctest.Wait()
+				require.Len(t, entries, expectedCount)
+				finish(<-entries)
+			}
+		})
+	}
+}
+
+func TestEvictedEntryInUseDelaysReadsUntilItIsReleased(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cache := New(1 << 20)
+		getEntry := func(index int) *Entry {
+			entry, _, err := cache.Get(t.Context(), Key{Index: index}, int(readingLimit.MaxBytes), time.Now().Add(time.Minute), func() (*buffer.Buffer, error) { return buffer.Get(1), nil })
+			assert.NoError(t, err)
+			return entry
+		}
+		getEntry(0).Release()
+		hit, miss, startedAt := getEntry(0), getEntry(1), time.Now()
+		cache.entries.Invalidate(Key{})
+		miss.Release()
+		time.AfterFunc(time.Second, hit.Release)
+		getEntry(2).Release()
+		require.Equal(t, time.Second, time.Since(startedAt))
+	})
+}
+
+func TestCacheYieldsAtMostHalfToConnectionsAndRecovers(t *testing.T) {
+	const entryBytes = objectSize + entryOverhead
+	cache := New(100 * entryBytes)
+	cache.BytesPerConnection = entryBytes / 64
+	for _, step := range []struct{ connections, expectedCount int64 }{{0, 100}, {2000, 68}, {10_000, 50}, {499, 100}} {
+		cache.Connections.Store(step.connections)
+		for index := range 200 {
+			_, err := get(t, t.Context(), cache, index, 0, 0)
+			require.NoError(t, err)
+		}
+		require.EqualValues(t, step.expectedCount*entryBytes, cache.CountBytes())
+	}
+}
+
+func TestFailedReadIsNotCached(t *testing.T) {
+	cache, failure := New(1<<20), errors.New("read failed")
+	_, _, err := cache.Get(t.Context(), Key{}, objectSize, time.Now(), func() (*buffer.Buffer, error) { return nil, failure })
+	require.ErrorIs(t, err, failure)
+	for _, expected := range []Outcome{Miss, Hit} {
+		outcome, err := get(t, t.Context(), cache, 0, 0, 0)
+		require.NoError(t, err)
+		require.Equal(t, expected, outcome)
+	}
+}
+
+func TestFrequentObjectSurvivesScan(t *testing.T) {
+	cache, hitCount := New(50*objectSize), 0
+	for index := 1; index <= 5000; index++ {
+		_, _ = get(t, t.Context(), cache, index, 0, 0)
+		if index%100 == 0 { // Twice the capacity apart: LRU would never hit.
+			if outcome, _ := get(t, t.Context(), cache, 0, 0, 0); outcome == Hit {
+				hitCount++
+			}
+		}
+	}
+	require.Greater(t, hitCount, 25)
+}
+
+func TestEvictionNeverRecyclesAnEntryInUse(t *testing.T) {
+	const maxBytes = 8 * objectSize
+	cache := New(maxBytes)
+	var group sync.WaitGroup
+	for seed := range uint64(8) {
+		group.Go(func() {
+			random := rand.New(rand.NewPCG(seed, 0))
+			for range 3000 {
+				_, err := get(t, t.Context(), cache, random.IntN(30), 0, 0)
+				assert.NoError(t, err)
+			}
+		})
+	}
+	group.Wait()
+	require.LessOrEqual(t, cache.CountBytes(), uint64(maxBytes))
+}

@@ -1,0 +1,201 @@
+package tus
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"log/slog"
+	"net/http"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/tus/tusd/v2/pkg/filestore"
+	tusd "github.com/tus/tusd/v2/pkg/handler"
+
+	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/platform/fsync"
+)
+
+// An upload is the data file named by its ID, tusd's info file, a checkpoint file and, once
+// ingested, a record file.
+const (
+	infoSuffix       = ".info"
+	checkpointSuffix = ".checkpoint"
+	recordSuffix     = ".record"
+
+	maxPartialUploads = 1000
+	// partialExpiry is the time after its last byte at which an upload is removed.
+	partialExpiry = 24 * time.Hour
+	// recordExpiry is how long a client can learn the outcome of a finished upload.
+	recordExpiry = time.Hour
+)
+
+var uploadIDPattern = regexp.MustCompile(`^[0-9a-f]{32}$`)
+
+// store is a tusd data store that reports an upload as complete only once it has been ingested.
+type store struct {
+	config Config
+	files  filestore.FileStore
+	// creationMutex makes the space check and the creation of an upload one step.
+	creationMutex sync.Mutex
+	// partialCount and reservedBytes are upper bounds: only removeExpired finds the uploads that
+	// have ended. It reads every upload of the last hour, so a creation calls it only at a limit.
+	partialCount  int
+	reservedBytes int64
+}
+
+func (s *store) formatPath(uploadID string) string {
+	return filepath.Join(s.config.Directory, uploadID)
+}
+
+func (s *store) isIngested(uploadID string) bool {
+	_, err := os.Stat(s.formatPath(uploadID) + recordSuffix)
+	return err == nil
+}
+
+func parseMetadata(metadata tusd.MetaData) (id string, segmentBytes int, problem *api.Problem) {
+	if err := video.ValidateID(metadata["id"]); err != nil {
+		return "", 0, api.NewProblem(http.StatusBadRequest, "Upload-Metadata key id: %v", err)
+	}
+	text, isSynthetic := metadata["segment_bytes"]
+	segmentBytes, err := strconv.Atoi(text)
+	if isSynthetic && (err != nil || segmentBytes <= 0) {
+		return "", 0, api.NewProblem(http.StatusBadRequest, "Upload-Metadata key segment_bytes is %.40q, expected a positive integer", text)
+	}
+	return metadata["id"], segmentBytes, nil
+}
+
+func (s *store) NewUpload(ctx context.Context, info tusd.FileInfo) (tusd.Upload, error) {
+	s.creationMutex.Lock()
+	defer s.creationMutex.Unlock()
+	_, _, problem := parseMetadata(info.MetaData)
+	if problem = cmp.Or(problem, s.checkSize(ctx, info.Size)); problem != nil {
+		return nil, convertProblem(problem)
+	}
+	s.partialCount, s.reservedBytes = s.partialCount+1, s.reservedBytes+info.Size
+	created, err := s.files.NewUpload(ctx, info)
+	if err == nil {
+		info, err = created.GetInfo(ctx)
+	}
+	if err == nil {
+		err = fsync.SyncPaths(s.formatPath(info.ID)+infoSuffix, s.config.Directory)
+	}
+	return &upload{Upload: created, store: s}, convertDiskError(err)
+}
+
+func (s *store) checkSize(ctx context.Context, size int64) *api.Problem {
+	switch {
+	case size == 0:
+		return api.NewProblem(http.StatusUnprocessableEntity, "Upload-Length is 0: the file is empty")
+	case size > s.config.MaxUploadBytes:
+		return api.NewProblem(http.StatusRequestEntityTooLarge, "Upload-Length %d exceeds the limit of %d bytes", size, s.config.MaxUploadBytes)
+	}
+	hasRoom := func() bool {
+		return s.partialCount < maxPartialUploads && s.reservedBytes+size <= s.config.MaxSpoolBytes
+	}
+	if !hasRoom() {
+		s.partialCount, s.reservedBytes = s.removeExpired(ctx)
+	}
+	if hasRoom() {
+		return nil
+	}
+	return api.NewProblem(http.StatusServiceUnavailable, "the spool has no room for %d bytes: %d of %d partial uploads reserve %d of %d bytes",
+		size, s.partialCount, maxPartialUploads, s.reservedBytes, s.config.MaxSpoolBytes)
+}
+
+// GetUpload runs under the upload's lock, so no write or ingest is in progress. It drops the bytes
+// after the checkpoint, which a power loss may have zeroed. After a failed or interrupted ingest it
+// drops the last byte: a client takes a full offset for success, and sending that byte again
+// repeats the ingest.
+func (s *store) GetUpload(ctx context.Context, uploadID string) (tusd.Upload, error) {
+	if !uploadIDPattern.MatchString(uploadID) {
+		return nil, tusd.ErrNotFound
+	}
+	stored, info, err := s.load(ctx, uploadID)
+	if err != nil {
+		return nil, err
+	}
+	size := min(info.Offset, s.readCheckpoint(uploadID), info.Size-1)
+	if s.isIngested(uploadID) {
+		size = info.Size // The file is sparse, and only reports the offset.
+	}
+	if size != info.Offset {
+		if err := os.Truncate(s.formatPath(uploadID), size); err != nil {
+			return nil, err
+		}
+		stored, _, err = s.load(ctx, uploadID)
+	}
+	return &upload{Upload: stored, store: s}, err
+}
+
+func (s *store) load(ctx context.Context, uploadID string) (tusd.Upload, tusd.FileInfo, error) {
+	stored, err := s.files.GetUpload(ctx, uploadID)
+	if _, isTruncated := errors.AsType[*json.SyntaxError](err); isTruncated {
+		err = tusd.ErrNotFound // A crash interrupted the creation, so the client must start anew.
+	}
+	if err != nil {
+		return nil, tusd.FileInfo{}, err
+	}
+	info, err := stored.GetInfo(ctx)
+	return stored, info, err
+}
+
+func (s *store) AsTerminatableUpload(stored tusd.Upload) tusd.TerminatableUpload {
+	return stored.(*upload)
+}
+
+func (s *store) remove(uploadID string) error {
+	path := s.formatPath(uploadID)
+	return errors.Join(os.RemoveAll(path+infoSuffix), os.RemoveAll(path+checkpointSuffix), os.RemoveAll(path+recordSuffix), os.RemoveAll(path))
+}
+
+// removeExpired returns the number and the declared size of the remaining partial uploads.
+func (s *store) removeExpired(ctx context.Context) (partialCount int, reservedBytes int64) {
+	entries, err := os.ReadDir(s.config.Directory)
+	for _, entry := range entries {
+		uploadID := entry.Name()
+		data, statErr := entry.Info()
+		if !uploadIDPattern.MatchString(uploadID) || statErr != nil {
+			continue
+		}
+		age, isIngested := time.Since(data.ModTime()), s.isIngested(uploadID)
+		if age > partialExpiry || (isIngested && age > recordExpiry) {
+			err = errors.Join(err, s.remove(uploadID))
+		} else if _, info, loadErr := s.load(ctx, uploadID); loadErr == nil && !isIngested {
+			partialCount, reservedBytes = partialCount+1, reservedBytes+info.Size
+		}
+	}
+	if err != nil {
+		slog.Warn("remove expired uploads", "directory", s.config.Directory, "error", err)
+	}
+	return partialCount, reservedBytes
+}
+
+func (s *store) removeExpiredUntilDone(ctx context.Context) {
+	for ticks := time.Tick(time.Minute); ; {
+		select {
+		case <-ticks:
+			s.removeExpired(ctx)
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// serveRecord answers a GET of an upload with the record that its ingest returned.
+func (s *store) serveRecord(writer http.ResponseWriter, uploadID string) {
+	if uploadIDPattern.MatchString(uploadID) {
+		if record, err := os.ReadFile(s.formatPath(uploadID) + recordSuffix); err == nil {
+			writer.Header().Set("Content-Type", "application/json")
+			_, _ = writer.Write(record) // It fails only when the client has disconnected.
+			return
+		}
+	}
+	api.NewProblem(http.StatusNotFound, "upload %.40q is unknown, unfinished or expired on this gateway", uploadID).Write(writer)
+}

@@ -1,0 +1,113 @@
+package tus
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
+	"os"
+
+	tusd "github.com/tus/tusd/v2/pkg/handler"
+
+	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/internal/gateway/spool"
+)
+
+// upload exists for one request.
+type upload struct {
+	tusd.Upload
+	store *store
+	// ingestErr is the outcome that FinishUpload reports.
+	ingestErr error
+}
+
+// WriteChunk receives a request body. If that completes the upload, it also ingests it. It returns
+// once the video or the received bytes are durable.
+func (u *upload) WriteChunk(ctx context.Context, offset int64, body io.Reader) (int64, error) {
+	current := ctx.Value(exchangeKey{}).(exchange)
+	// The client of an aborted request may already have read the offset, which must then stay valid.
+	// ctx itself ends only 10 s after the request.
+	if current.request.Context().Err() != nil {
+		return 0, convertProblem(abortedProblem)
+	}
+	info, err := u.GetInfo(ctx)
+	if err != nil {
+		return 0, err
+	}
+	data, err := os.OpenFile(u.store.formatPath(info.ID), os.O_RDWR, 0)
+	if err != nil {
+		return 0, convertDiskError(err)
+	}
+	// The last close of an ingested file frees its pages, which takes about 0.1 s/GB.
+	defer func() { go data.Close() }()
+	checkpoints, err := openCheckpointWriter(data.Name())
+	if err != nil {
+		return 0, convertDiskError(err)
+	}
+	defer checkpoints.close()
+
+	transfer := spool.Start(data, offset, body, current.clearDeadlines)
+	stopCheckpoints := checkpoints.writePeriodically(transfer.GetSize)
+	expectedSize, isIngested := int64(-1), false
+	if offset+current.request.ContentLength == info.Size {
+		expectedSize = info.Size
+	}
+	transfer.Consume(expectedSize, func(size int64) {
+		if size == info.Size {
+			u.ingestErr = u.store.ingest(ctx, info, transfer)
+			isIngested = u.ingestErr == nil
+		}
+	})
+	size, err := transfer.Wait()
+	if stopCheckpoints(); isIngested {
+		return size - offset, nil
+	}
+	if err = errors.Join(err, checkpoints.write(size)); err != nil {
+		// tusd calls FinishUpload for a full count even after an error.
+		return 0, convertDiskError(err)
+	}
+	return size - offset, nil
+}
+
+func (u *upload) Terminate(ctx context.Context) error {
+	info, err := u.GetInfo(ctx)
+	if err != nil {
+		return err
+	}
+	return u.store.remove(info.ID)
+}
+
+// FinishUpload follows a WriteChunk that completed the upload. It keeps the data after a failure
+// that a retry may not have.
+func (u *upload) FinishUpload(ctx context.Context) error {
+	problem, found := errors.AsType[*api.Problem](u.ingestErr)
+	if !found {
+		return convertDiskError(u.ingestErr)
+	}
+	if problem.Status < http.StatusInternalServerError {
+		return errors.Join(convertProblem(problem), u.Terminate(ctx))
+	}
+	return convertProblem(problem)
+}
+
+func (s *store) ingest(ctx context.Context, info tusd.FileInfo, source io.ReaderAt) error {
+	id, segmentBytes, problem := parseMetadata(info.MetaData)
+	if problem != nil {
+		return problem
+	}
+	record, err := s.config.Ingest(ctx, id, source, info.Size, segmentBytes)
+	if err != nil {
+		return err
+	}
+	encoded, err := json.Marshal(record)
+	if err != nil {
+		return err
+	}
+	// The record must be durable first, or a power loss could leave an upload that consists of zeros.
+	path := s.formatPath(info.ID)
+	if err := replaceFile(path+recordSuffix, encoded); err != nil {
+		return err
+	}
+	return replaceFile(path, nil)
+}

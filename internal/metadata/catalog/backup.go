@@ -1,0 +1,190 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+	"github.com/klauspost/compress/s2"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/model/cluster"
+)
+
+// A backup is an S2 stream, whose blocks have checksums, of CBOR items: a backupHeader, then
+// backupBatches, the last of which holds only the Trailer.
+const (
+	backupFormatVersion = 1
+	// entriesPerBatch keeps a batch within etcd's 128 operations for each transaction.
+	entriesPerBatch = 120
+	bytesPerBatch   = 512 << 10
+)
+
+type backupHeader struct {
+	FormatVersion int
+	ClusterID     string
+	CreatedAt     time.Time
+}
+
+// backupTrailer is read after the shards, so its counters cover everything in the backup.
+type backupTrailer struct {
+	Incarnation uint64
+	LastNodeID  video.NodeID
+}
+
+type backupBatch struct {
+	ShardIndex int
+	Entries    []backupEntry
+	Trailer    *backupTrailer
+}
+
+type backupEntry struct {
+	_     struct{} `cbor:",toarray"`
+	Key   string
+	Value []byte
+}
+
+// entryBatch collects entries up to the limits of one transaction.
+type entryBatch struct {
+	entries []backupEntry
+	bytes   int
+}
+
+// add appends entry and reports whether the batch is full.
+func (b *entryBatch) add(entry backupEntry) bool {
+	b.entries, b.bytes = append(b.entries, entry), b.bytes+len(entry.Key)+len(entry.Value)
+	return len(b.entries) == entriesPerBatch || b.bytes >= bytesPerBatch
+}
+
+func (b *entryBatch) take() []backupEntry {
+	entries := b.entries
+	*b = entryBatch{}
+	return entries
+}
+
+// BackupSummary describes a backup that was written or restored.
+type BackupSummary struct {
+	CreatedAt  time.Time `json:"created_at"`
+	VideoCount int64     `json:"video_count"`
+	KeyCount   int64     `json:"key_count"`
+}
+
+func (s *BackupSummary) count(entries []backupEntry) {
+	for _, entry := range entries {
+		if s.KeyCount++; strings.HasPrefix(entry.Key, currentPrefix) {
+			s.VideoCount++
+		}
+	}
+}
+
+// isBackedUp excludes intents above all: one that is pending in a backup may commit afterwards, so
+// aborting it after a restore would delete the fragments of an acknowledged upload or move.
+func isBackedUp(key string) bool {
+	for _, prefix := range []string{currentPrefix, replacedPrefix, extrasPrefix, retirementPrefix, tombstonePrefix, nodePrefix, premierePrefix} {
+		if strings.HasPrefix(key, prefix) {
+			return true
+		}
+	}
+	return false
+}
+
+// WriteBackup writes the catalog to output while the cluster runs. Each shard is read at one
+// revision, so the backup has every write that was acknowledged before the call.
+func (c *Catalog) WriteBackup(ctx context.Context, clusterID string, output io.Writer) (BackupSummary, error) {
+	summary := BackupSummary{CreatedAt: time.Now().UTC()}
+	header := backupHeader{FormatVersion: backupFormatVersion, ClusterID: clusterID, CreatedAt: summary.CreatedAt}
+	if err := c.checkRestoreComplete(ctx); err != nil {
+		return summary, err
+	}
+	compressor := s2.NewWriter(output)
+	defer compressor.Close()
+	encoder := cborEncoding.NewEncoder(compressor)
+	if err := encoder.Encode(header); err != nil {
+		return summary, err
+	}
+	var mutex sync.Mutex
+	err := c.forEachShard(ctx, func(ctx context.Context, shard *shard) error {
+		var batch entryBatch
+		flush := func() error {
+			mutex.Lock()
+			defer mutex.Unlock()
+			summary.count(batch.entries)
+			return encoder.Encode(backupBatch{ShardIndex: shard.index, Entries: batch.take()})
+		}
+		err := c.scanSnapshot(ctx, shard, keyRange{firstKey, lastKey}, func(entry *mvccpb.KeyValue) error {
+			if key := string(entry.Key); isBackedUp(key) && batch.add(backupEntry{Key: key, Value: entry.Value}) {
+				return flush()
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+		return flush()
+	})
+	if err != nil {
+		return summary, err
+	}
+	var trailer backupTrailer
+	if trailer.Incarnation, trailer.LastNodeID, err = c.readCounters(ctx); err != nil {
+		return summary, err
+	}
+	return summary, errors.Join(encoder.Encode(backupBatch{Trailer: &trailer}), compressor.Close())
+}
+
+// readCounters returns the highest incarnation of any shard and the newest node ID.
+func (c *Catalog) readCounters(ctx context.Context) (incarnation uint64, lastNodeID video.NodeID, err error) {
+	for _, shard := range c.shards {
+		var fence cluster.Fence
+		if _, err := shard.readValue(ctx, fenceKey, &fence); err != nil {
+			return 0, 0, err
+		}
+		incarnation = max(incarnation, fence.Incarnation)
+	}
+	counter, err := c.readNodeCounter(ctx)
+	return incarnation, counter.base + counter.count, err
+}
+
+// backupReader decodes a backup.
+type backupReader struct {
+	backupHeader
+	backupTrailer // set by readBatches
+	decoder       *cbor.Decoder
+}
+
+func newBackupReader(input io.Reader) (*backupReader, error) {
+	reader := &backupReader{decoder: cbor.NewDecoder(s2.NewReader(input))}
+	if err := reader.decoder.Decode(&reader.backupHeader); err != nil {
+		return nil, fmt.Errorf("not a catalog backup: %w", err)
+	}
+	if reader.FormatVersion != backupFormatVersion {
+		return nil, fmt.Errorf("backup has format version %d, expected %d", reader.FormatVersion, backupFormatVersion)
+	}
+	return reader, nil
+}
+
+// readBatches returns an error unless it has visited a complete backup.
+func (r *backupReader) readBatches(visit func(backupBatch) error) error {
+	for {
+		var batch backupBatch
+		if err := r.decoder.Decode(&batch); err != nil {
+			return fmt.Errorf("backup is truncated or corrupt after %d decoded bytes: %w", r.decoder.NumBytesRead(), err)
+		}
+		if batch.Trailer != nil {
+			r.backupTrailer = *batch.Trailer
+			return nil
+		}
+		if batch.ShardIndex < 0 {
+			return fmt.Errorf("backup has shard index %d, expected at least 0", batch.ShardIndex)
+		}
+		if err := visit(batch); err != nil {
+			return err
+		}
+	}
+}

@@ -1,0 +1,89 @@
+package catalog_test
+
+import (
+	"bytes"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/metadata/catalog/catalogtest"
+)
+
+func TestRestoreIntoMoreShards(t *testing.T) {
+	source, target, ctx := catalogtest.Start(t, 2), catalogtest.Start(t, 3), t.Context()
+	const bulkCount = 20_000 // more than one block of the compressed stream
+	require.NoError(t, source.LoadRecords(ctx, func(yield func(*video.Record) bool) {
+		for index := 0; index < bulkCount && yield(catalogtest.NewRecord(fmt.Sprint("clip-", index), 1)); index++ {
+		}
+	}))
+	replaced, current, deleted, pending := catalogtest.NewRecord("a", 1), catalogtest.NewRecord("a", 2), catalogtest.NewRecord("b", 1), catalogtest.NewRecord("c", 1)
+	for _, record := range []*video.Record{replaced, current, deleted} {
+		require.NoError(t, catalogtest.Commit(ctx, source, record))
+	}
+	require.NoError(t, source.SetExtras(ctx, current.Reference(), []video.Copy{{Node: 20, ID: 5}}))
+	require.NoError(t, source.DeleteVideo(ctx, deleted.ID))
+	require.NoError(t, source.BeginUpload(ctx, pending.Reference(), pending.Homes[:]))
+	premiere := video.Premiere{VideoID: "a", StartsAt: time.Now().UTC(), ExpectedViewers: 5}
+	require.NoError(t, source.PutPremiere(ctx, premiere))
+	oldNode, err := registerStorage(ctx, source, "storage-0", 0)
+	require.NoError(t, err)
+
+	var backup bytes.Buffer
+	written, err := source.WriteBackup(ctx, "cluster", &backup)
+	require.NoError(t, err)
+	require.EqualValues(t, bulkCount+1, written.VideoCount)
+	laterNode, err := registerStorage(ctx, source, "storage-1", 0)
+	require.NoError(t, err)
+
+	_, err = source.RestoreBackup(ctx, "cluster", bytes.NewReader(backup.Bytes()))
+	require.ErrorContains(t, err, "expected an empty catalog")
+	_, err = target.RestoreBackup(ctx, "another", bytes.NewReader(backup.Bytes()))
+	require.ErrorContains(t, err, `is of cluster "cluster"`)
+	corrupt := bytes.Clone(backup.Bytes())
+	corrupt[len(corrupt)-100] ^= 1
+	for _, damaged := range [][]byte{backup.Bytes()[:backup.Len()-100], corrupt} {
+		_, err = target.RestoreBackup(ctx, "cluster", bytes.NewReader(damaged))
+		require.ErrorContains(t, err, "truncated or corrupt")
+		_, err = registerStorage(ctx, target, oldNode.Name, oldNode.ID)
+		require.ErrorContains(t, err, "restore of a backup is incomplete")
+	}
+	restored, err := target.RestoreBackup(ctx, "cluster", &backup)
+	require.NoError(t, err)
+	require.Equal(t, written, restored)
+
+	for _, after := range []string{"", "clip-18999"} {
+		expected, err := source.ListVideos(ctx, after, "", catalog.MaxListLimit)
+		require.NoError(t, err)
+		actual, err := target.ListVideos(ctx, after, "", catalog.MaxListLimit)
+		require.NoError(t, err)
+		require.Equal(t, expected, actual)
+	}
+	requireCurrent(t, target, current)
+	_, err = target.GetVersion(ctx, replaced.Reference())
+	require.NoError(t, err)
+	requireRetired(t, target, deleted, deleted.Homes[:])
+	premieres, err := target.ListPremieres(ctx)
+	require.NoError(t, err)
+	require.Equal(t, []video.Premiere{premiere}, premieres)
+
+	// The pending upload may have committed after the backup, so its copies are never retired.
+	require.NoError(t, target.ExpireUpload(ctx, pending.Reference(), time.Now().Add(time.Hour)))
+	requireRetired(t, target, pending, nil)
+	for index := range target.ShardCount() {
+		isSuspended, err := target.IsDeletionSuspended(ctx, index)
+		require.NoError(t, err)
+		require.True(t, isSuspended)
+	}
+	fence, err := target.GetFence(ctx)
+	require.NoError(t, err)
+	require.Positive(t, fence.Incarnation)
+	newNode, err := registerStorage(ctx, target, "storage-2", 0)
+	require.NoError(t, err)
+	require.Greater(t, newNode.ID, laterNode.ID)
+	_, err = registerStorage(ctx, target, laterNode.Name, laterNode.ID)
+	require.NoError(t, err)
+}

@@ -1,0 +1,83 @@
+// Package catalog is the client of the sharded metadata store: its key layout, its value formats
+// and the transactions that keep the records consistent with the stored fragments.
+//
+// Every read is linearizable. Every call is bounded by its context and by a timeout of its own.
+package catalog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/zeebo/xxh3"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/sovira/vodstore/internal/rpc/credentials"
+)
+
+var (
+	// ErrNotFound means that the video, version or node is not in the catalog.
+	ErrNotFound = errors.New("not found")
+	// ErrUnavailable means that no majority of the metadata members answered in time. A write that
+	// returns it may still take effect.
+	ErrUnavailable = errors.New("metadata is unavailable")
+)
+
+// Catalog is safe for concurrent use.
+type Catalog struct {
+	shards    []*shard
+	scanSlots *semaphore.Weighted // for scanSnapshot
+}
+
+// Open returns a client of the cluster's metadata store. It connects to a member on first use.
+func Open(cluster *credentials.Credentials) (*Catalog, error) {
+	endpoints, err := listEndpoints(cluster)
+	if err != nil {
+		return nil, err
+	}
+	return Connect(endpoints)
+}
+
+// Connect is Open for explicit endpoints.
+func Connect(endpoints Endpoints) (*Catalog, error) {
+	if len(endpoints.Shards) == 0 {
+		return nil, errors.New("open catalog: 0 shards are configured, expected at least 1")
+	}
+	catalog := &Catalog{scanSlots: semaphore.NewWeighted(maxConcurrentScans)}
+	for index, addresses := range endpoints.Shards {
+		shard, err := newShard(index, addresses, endpoints.TLS)
+		if err != nil {
+			catalog.Close()
+			return nil, fmt.Errorf("open catalog shard %d: %w", index, err)
+		}
+		catalog.shards = append(catalog.shards, shard)
+	}
+	return catalog, nil
+}
+
+// Close releases the connections.
+func (c *Catalog) Close() {
+	for _, shard := range c.shards {
+		shard.members.close()
+	}
+}
+
+// ShardCount returns the number of shards, which is fixed for the life of a cluster.
+func (c *Catalog) ShardCount() int { return len(c.shards) }
+
+// GetShardIndex returns the shard that holds every key of the video. The hash is a stored format.
+func (c *Catalog) GetShardIndex(videoID string) int {
+	return int(xxh3.HashString(videoID) % uint64(len(c.shards)))
+}
+
+func (c *Catalog) getShard(videoID string) *shard { return c.shards[c.GetShardIndex(videoID)] }
+
+// forEachShard calls task for all shards concurrently and returns the first error.
+func (c *Catalog) forEachShard(ctx context.Context, task func(context.Context, *shard) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	for _, shard := range c.shards {
+		group.Go(func() error { return task(ctx, shard) })
+	}
+	return group.Wait()
+}

@@ -1,0 +1,155 @@
+package catalog
+
+import (
+	"encoding/binary"
+	"fmt"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+
+	"github.com/sovira/vodstore/internal/format/video"
+)
+
+// Every value starts with one of these format bytes.
+const (
+	recordFormat = 1
+	cborFormat   = 2
+	copiesFormat = 3
+)
+
+// The options are constant and valid, so EncMode returns no error.
+var cborEncoding, _ = cbor.EncOptions{Time: cbor.TimeRFC3339NanoUTC}.EncMode()
+
+// encodeValue encodes anything but a record. Fields are stored by name, so new ones can be added.
+func encodeValue(value any) string {
+	encoded, err := cborEncoding.Marshal(value)
+	if err != nil {
+		panic(fmt.Sprintf("catalog value of type %T cannot be encoded: %v", value, err))
+	}
+	return string(append([]byte{cborFormat}, encoded...))
+}
+
+func decodeValue(entry *mvccpb.KeyValue, value any) error {
+	if err := checkFormat(entry, cborFormat); err != nil {
+		return err
+	}
+	if err := cbor.Unmarshal(entry.Value[1:], value); err != nil {
+		return fmt.Errorf("decode catalog key %q: %w", entry.Key, err)
+	}
+	return nil
+}
+
+func checkFormat(entry *mvccpb.KeyValue, expected byte) error {
+	if len(entry.Value) == 0 || entry.Value[0] != expected {
+		return fmt.Errorf("catalog key %q has format %v, expected [%d]", entry.Key, entry.Value[:min(1, len(entry.Value))], expected)
+	}
+	return nil
+}
+
+const recordHeaderBytes = 1 + len(video.Version{}) + 32 + 8
+
+// encodeRecord returns about 125 bytes, plus about 9 for each moved fragment. The ID is in the key.
+func encodeRecord(record *video.Record) string {
+	encoded := append(make([]byte, 0, 256), recordFormat)
+	encoded = append(encoded, record.Version[:]...)
+	encoded = append(encoded, record.SHA256[:]...)
+	encoded = binary.LittleEndian.AppendUint64(encoded, record.ManifestChecksum)
+	for _, field := range []uint64{
+		encodeTime(record.CreatedAt), encodeTime(record.ExpiresAt), uint64(record.Size), uint64(record.Duration),
+		uint64(record.SegmentCount), uint64(record.ObjectCount), uint64(record.FragmentBytes), record.Generation,
+	} {
+		encoded = binary.AppendUvarint(encoded, field)
+	}
+	for _, home := range record.Homes {
+		encoded = binary.AppendUvarint(encoded, uint64(home.Node))
+		encoded = binary.AppendUvarint(encoded, uint64(home.ID))
+	}
+	return string(encoded)
+}
+
+// decodeRecord decodes the value of a current or replaced record into record.
+func decodeRecord(entry *mvccpb.KeyValue, record *video.Record) error {
+	if err := checkFormat(entry, recordFormat); err != nil {
+		return err
+	}
+	var fields [8 + 2*video.TotalFragments]uint64
+	offset, err := readVarints(entry, recordHeaderBytes, fields[:])
+	if err != nil {
+		return err
+	}
+	if offset != len(entry.Value) {
+		return fmt.Errorf("record %q has %d bytes, expected %d", entry.Key, len(entry.Value), offset)
+	}
+	*record = video.Record{
+		ID:               parseVideoID(entry.Key),
+		Version:          video.Version(entry.Value[1:17]),
+		SHA256:           [32]byte(entry.Value[17:49]),
+		ManifestChecksum: binary.LittleEndian.Uint64(entry.Value[49:]),
+		CreatedAt:        decodeTime(fields[0]),
+		ExpiresAt:        decodeTime(fields[1]),
+		Size:             int64(fields[2]),
+		Duration:         time.Duration(fields[3]),
+		SegmentCount:     int(fields[4]),
+		ObjectCount:      int(fields[5]),
+		FragmentBytes:    int64(fields[6]),
+		Generation:       fields[7],
+	}
+	for index := range record.Homes {
+		record.Homes[index] = video.Copy{Node: video.NodeID(fields[8+2*index]), Fragment: uint8(index), ID: video.CopyID(fields[9+2*index])}
+	}
+	return nil
+}
+
+// encodeCopies returns about 15 bytes for each copy. Every start of the video reads them.
+func encodeCopies(copies []video.Copy) string {
+	encoded := []byte{copiesFormat}
+	for _, extra := range copies {
+		for _, field := range []uint64{uint64(extra.Node), uint64(extra.Fragment), uint64(extra.ID), uint64(extra.Range.First), uint64(extra.Range.Count)} {
+			encoded = binary.AppendUvarint(encoded, field)
+		}
+	}
+	return string(encoded)
+}
+
+// appendCopies appends the copies that encodeCopies has encoded.
+func appendCopies(copies []video.Copy, entry *mvccpb.KeyValue) ([]video.Copy, error) {
+	err := checkFormat(entry, copiesFormat)
+	for offset := 1; err == nil && offset < len(entry.Value); {
+		var fields [5]uint64
+		if offset, err = readVarints(entry, offset, fields[:]); err == nil && fields[1] >= video.TotalFragments {
+			err = fmt.Errorf("catalog key %q has fragment index %d, expected less than %d", entry.Key, fields[1], video.TotalFragments)
+		}
+		copies = append(copies, video.Copy{
+			Node: video.NodeID(fields[0]), Fragment: uint8(fields[1]), ID: video.CopyID(fields[2]),
+			Range: video.ObjectRange{First: uint32(fields[3]), Count: uint32(fields[4])},
+		})
+	}
+	return copies, err
+}
+
+// readVarints fills fields from the value, starting at offset, and returns the offset after them.
+func readVarints(entry *mvccpb.KeyValue, offset int, fields []uint64) (int, error) {
+	for index := range fields {
+		field, length := binary.Uvarint(entry.Value[min(offset, len(entry.Value)):])
+		if length <= 0 {
+			return 0, fmt.Errorf("catalog key %q has %d bytes and no valid field at offset %d", entry.Key, len(entry.Value), offset)
+		}
+		fields[index], offset = field, offset+length
+	}
+	return offset, nil
+}
+
+func encodeTime(value time.Time) uint64 {
+	if value.IsZero() {
+		return 0
+	}
+	return uint64(value.UnixNano())
+}
+
+func decodeTime(nanoseconds uint64) time.Time {
+	if nanoseconds == 0 {
+		return time.Time{}
+	}
+	return time.Unix(0, int64(nanoseconds)).UTC()
+}

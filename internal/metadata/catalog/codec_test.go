@@ -1,0 +1,60 @@
+package catalog
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+
+	"github.com/sovira/vodstore/internal/format/video"
+)
+
+func newMovedRecord() *video.Record {
+	record := &video.Record{
+		ID: "pilot", Version: video.NewVersion(), CreatedAt: time.Now().UTC(), Size: 5 << 30, SHA256: [32]byte{1, 2}, Duration: 2 * time.Hour,
+		SegmentCount: 1800, ObjectCount: 3603, FragmentBytes: 640 << 20, ManifestChecksum: 1<<63 + 5, Generation: 12,
+	}
+	for index := range record.Homes {
+		record.Homes[index] = video.Copy{Node: video.NodeID(1700 + index), Fragment: uint8(index), ID: video.NewCopyID()}
+	}
+	return record
+}
+
+func TestRecordRoundTripAndTruncation(t *testing.T) {
+	record := newMovedRecord()
+	entry := &mvccpb.KeyValue{Key: []byte(formatRecordKey(record)), Value: []byte(encodeRecord(record))}
+	require.LessOrEqual(t, len(entry.Value), 240)
+	var decoded video.Record
+	require.NoError(t, decodeRecord(entry, &decoded))
+	require.Equal(t, *record, decoded)
+	for length := range entry.Value {
+		require.Error(t, decodeRecord(&mvccpb.KeyValue{Key: entry.Key, Value: entry.Value[:length]}, &decoded), "length %d", length)
+	}
+	entry.Value[0] = 9
+	require.ErrorContains(t, decodeRecord(entry, &decoded), "has format [9], expected [1]")
+}
+
+// Changing the hash would hide every stored video.
+func TestShardHashIsStable(t *testing.T) {
+	client := &Catalog{shards: make([]*shard, 16)}
+	require.Equal(t, []int{5, 15, 13}, []int{client.GetShardIndex("pilot"), client.GetShardIndex("a"), client.GetShardIndex("episode-0001")})
+}
+
+func FuzzDecodeValues(f *testing.F) {
+	f.Add([]byte(encodeRecord(newMovedRecord())))
+	f.Add([]byte(encodeCopies([]video.Copy{{Node: 7, Fragment: 11, ID: 99, Range: video.ObjectRange{First: 3, Count: 40}}})))
+	f.Fuzz(func(t *testing.T, value []byte) {
+		entry := &mvccpb.KeyValue{Key: []byte("v/pilot"), Value: value}
+		var record, again video.Record
+		if decodeRecord(entry, &record) == nil {
+			require.NoError(t, decodeRecord(&mvccpb.KeyValue{Key: entry.Key, Value: []byte(encodeRecord(&record))}, &again))
+			require.Equal(t, record, again)
+		}
+		if copies, err := appendCopies(nil, entry); err == nil {
+			copiesAgain, err := appendCopies(nil, &mvccpb.KeyValue{Value: []byte(encodeCopies(copies))})
+			require.NoError(t, err)
+			require.Equal(t, copies, copiesAgain)
+		}
+	})
+}

@@ -1,0 +1,207 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/sovira/vodstore/internal/format/video"
+)
+
+const (
+	copyIntentPrefix = "copy/" // copy/<id>/<version>/<copy ID>: CopyIntent
+	// MaxEditCount keeps EditPlacement within etcd's 128 operations for each transaction.
+	MaxEditCount = 100
+)
+
+// ErrEditConflict means that an edit does not apply to the current placement.
+var ErrEditConflict = errors.New("placement conflict")
+
+// CopyIntent is registered before a storage node is asked to create Copy. It ends in the
+// transaction that either references or retires the copy.
+type CopyIntent struct {
+	Reference video.Reference
+	Copy      video.Copy
+}
+
+func (i CopyIntent) formatKey() string {
+	return fmt.Sprintf("%s/%016x", formatVersionKey(copyIntentPrefix, i.Reference), uint64(i.Copy.ID))
+}
+
+// EditKind is the step that an Edit performs.
+type EditKind int
+
+// The kinds of edits.
+const (
+	BeginCopy   EditKind = iota // register the intent to create Copy
+	CommitHome                  // make the durable Copy a home, and retire Home
+	CommitExtra                 // make the durable Copy an extra copy
+	RemoveExtra                 // retire the extra copy Copy
+	RetireStray                 // retire Copy, which nothing references, because Home exists
+)
+
+// Edit is one change of a version's copies.
+type Edit struct {
+	Kind EditKind
+	Copy video.Copy
+	Home video.Copy // for CommitHome and RetireStray: the expected home of Copy's fragment
+}
+
+// EditPlacement applies up to MaxEditCount edits in one transaction. Copies that it retires are
+// kept for grace. It returns the resulting placement and one result for each edit, which is nil or
+// wraps ErrEditConflict. After an error the outcome is unknown; every edit is idempotent.
+func (l *Leadership) EditPlacement(ctx context.Context, reference video.Reference, edits []Edit, grace time.Duration) (*video.Placement, []error, error) {
+	shard := l.getShard(reference.ID)
+	var editor *placementEditor
+	results := make([]error, len(edits))
+	err := l.updateFenced(ctx, shard, func(ctx context.Context) (*change, error) {
+		// Intents are read first: a copy in neither read is then never referenced again.
+		intents, err := shard.Get(ctx, formatVersionKey(copyIntentPrefix, reference)+"/", clientv3.WithPrefix(), clientv3.WithKeysOnly())
+		if err != nil {
+			return nil, err
+		}
+		stored, err := shard.readVersion(ctx, reference)
+		if err != nil {
+			return nil, err
+		}
+		editor = &placementEditor{storedVersion: stored, intentRevisions: map[string]int64{}}
+		for _, entry := range intents.Kvs {
+			editor.intentRevisions[string(entry.Key)] = entry.ModRevision
+		}
+		for index, edit := range edits {
+			results[index] = editor.apply(edit)
+		}
+		return editor.buildChange(grace), nil
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	return &editor.Placement, results, nil
+}
+
+// placementEditor accumulates the transaction of one attempt of EditPlacement.
+type placementEditor struct {
+	*storedVersion
+	change
+	intentRevisions             map[string]int64
+	retired                     []video.Copy
+	homesChanged, extrasChanged bool
+}
+
+func (e *placementEditor) apply(edit Edit) error {
+	target := edit.Copy
+	if int(target.Fragment) >= video.TotalFragments {
+		return fmt.Errorf("%w: fragment index is %d, expected less than %d", ErrEditConflict, target.Fragment, video.TotalFragments)
+	}
+	intent := CopyIntent{e.Reference(), target}
+	intentKey, home := intent.formatKey(), e.Homes[target.Fragment]
+	intentRevision := e.intentRevisions[intentKey]
+	// The range is ignored, because an inventory does not tell it.
+	isTarget := func(other video.Copy) bool {
+		return other.Node == target.Node && other.Fragment == target.Fragment && other.ID == target.ID
+	}
+	isReferenced := isTarget(home) || slices.ContainsFunc(e.Extras, isTarget)
+	switch edit.Kind {
+	case BeginCopy:
+		if intentRevision == 0 && !isReferenced {
+			e.conditions = append(e.conditions, hasRevision(intentKey, 0))
+			e.operations = append(e.operations, clientv3.OpPut(intentKey, encodeValue(intent)))
+		}
+	case CommitHome, CommitExtra:
+		if isReferenced {
+			return nil
+		}
+		if intentRevision == 0 {
+			return fmt.Errorf("%w: copy %+v has no intent", ErrEditConflict, target)
+		}
+		if err := e.addCopy(edit); err != nil {
+			return err
+		}
+		e.conditions = append(e.conditions, hasRevision(intentKey, intentRevision))
+		e.operations = append(e.operations, clientv3.OpDelete(intentKey))
+	case RemoveExtra:
+		if index := slices.IndexFunc(e.Extras, isTarget); index >= 0 {
+			e.retired = append(e.retired, target)
+			e.Extras, e.extrasChanged = slices.Delete(e.Extras, index, index+1), true
+		}
+	case RetireStray:
+		if isReferenced || intentRevision != 0 || home != edit.Home {
+			return fmt.Errorf("%w: copy %+v is in use, or its home is %+v instead of %+v", ErrEditConflict, target, home, edit.Home)
+		}
+		e.retired = append(e.retired, target)
+	}
+	return nil
+}
+
+func (e *placementEditor) addCopy(edit Edit) error {
+	target := edit.Copy
+	if edit.Kind == CommitExtra {
+		e.Extras, e.extrasChanged = append(e.Extras, target), true
+		return nil
+	}
+	if home := e.Homes[target.Fragment]; home != edit.Home || !target.Range.IsWhole() {
+		return fmt.Errorf("%w: copy %+v cannot replace home %+v, expected a whole copy and home %+v", ErrEditConflict, target, home, edit.Home)
+	}
+	for _, other := range e.Homes {
+		if other.Node == target.Node && other.Fragment != target.Fragment {
+			return fmt.Errorf("%w: node %d already holds fragment %d", ErrEditConflict, target.Node, other.Fragment)
+		}
+	}
+	e.retired = append(e.retired, edit.Home)
+	e.Homes[target.Fragment], e.homesChanged = target, true
+	return nil
+}
+
+func (e *placementEditor) buildChange(grace time.Duration) *change {
+	if e.homesChanged || e.extrasChanged {
+		e.Generation++
+		e.operations = append(e.operations, putRecord(&e.Record))
+	}
+	if e.extrasChanged && len(e.Extras) > 0 {
+		e.operations = append(e.operations, putExtras(e.Reference(), 0, e.Extras))
+	} else if e.extrasChanged {
+		e.operations = append(e.operations, clientv3.OpDelete(formatExtrasKey(e.Reference(), 0)))
+	}
+	if len(e.retired) > 0 {
+		e.operations = append(e.operations, putRetirement(Retirement{Reference: e.Reference(), Copies: e.retired, NotBefore: time.Now().Add(grace)}))
+	}
+	if len(e.operations) == 0 {
+		return nil
+	}
+	e.conditions = append(e.conditions, e.isUnchanged())
+	return &e.change
+}
+
+// AbortCopy retires the copy if its intent still exists, after which it can never be committed.
+func (l *Leadership) AbortCopy(ctx context.Context, intent CopyIntent) error {
+	shard, key := l.getShard(intent.Reference.ID), intent.formatKey()
+	return l.updateFenced(ctx, shard, func(ctx context.Context) (*change, error) {
+		revision, err := shard.readValue(ctx, key, &CopyIntent{})
+		if err != nil || revision == 0 {
+			return nil, err
+		}
+		retirement := Retirement{Reference: intent.Reference, Copies: []video.Copy{intent.Copy}, NotBefore: time.Now()}
+		return &change{[]clientv3.Cmp{hasRevision(key, revision)}, []clientv3.Op{clientv3.OpDelete(key), putRetirement(retirement)}}, nil
+	})
+}
+
+// ScanCopyIntents visits the open copy intents of a shard.
+func (c *Catalog) ScanCopyIntents(ctx context.Context, shardIndex int, visit func(CopyIntent) error) error {
+	return scanValues(ctx, c.shards[shardIndex], copyIntentPrefix, func(_ *mvccpb.KeyValue, intent CopyIntent) error { return visit(intent) })
+}
+
+// scanValues is shard.scan for values that encodeValue wrote.
+func scanValues[Value any](ctx context.Context, shard *shard, prefix string, visit func(*mvccpb.KeyValue, Value) error) error {
+	return shard.scan(ctx, prefix, func(entry *mvccpb.KeyValue) error {
+		var value Value
+		if err := decodeValue(entry, &value); err != nil {
+			return err
+		}
+		return visit(entry, value)
+	})
+}

@@ -1,0 +1,59 @@
+package catalog
+
+import (
+	"context"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
+
+	"github.com/sovira/vodstore/internal/format/video"
+)
+
+// InterceptNextWrite makes the next write transaction return failure after a call of
+// intercept, which receives the function that really sends it.
+func (c *Catalog) InterceptNextWrite(failure error, intercept func(send func() (succeeded bool))) {
+	for _, shard := range c.shards {
+		shard.KV = clientv3.NewKVFromKVClient(interceptingClient{shard.members, failure, &intercept}, nil)
+	}
+}
+
+type interceptingClient struct {
+	*memberSet
+	failure   error
+	intercept *func(func() bool)
+}
+
+func (c interceptingClient) Txn(ctx context.Context, request *pb.TxnRequest, _ ...grpc.CallOption) (*pb.TxnResponse, error) {
+	intercept := *c.intercept
+	if isReadOnly(request.Success) || intercept == nil {
+		return c.memberSet.Txn(ctx, request)
+	}
+	*c.intercept = nil
+	intercept(func() bool {
+		response, _ := c.memberSet.Txn(context.Background(), request)
+		return response.GetSucceeded()
+	})
+	return nil, c.failure
+}
+
+// ListRetiredCopies returns the copies of a version that its shard's retirements name.
+func (c *Catalog) ListRetiredCopies(ctx context.Context, reference video.Reference) (copies []video.Copy, err error) {
+	err = c.getShard(reference.ID).scan(ctx, retirementPrefix, func(entry *mvccpb.KeyValue) error {
+		var retirement Retirement
+		err := decodeValue(entry, &retirement)
+		if retirement.Reference == reference {
+			copies = append(copies, retirement.Copies...)
+		}
+		return err
+	})
+	return copies, err
+}
+
+// SetExtras stores the extra copies of a version.
+func (c *Catalog) SetExtras(ctx context.Context, reference video.Reference, copies []video.Copy) error {
+	_, err := c.getShard(reference.ID).read(ctx, putExtras(reference, 0, copies))
+	return err
+}

@@ -1,0 +1,117 @@
+package catalog
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/sovira/vodstore/internal/format/video"
+)
+
+const (
+	// tombstonePrefix + <version> holds the time at which a version that will never be referenced
+	// again was collected. It is the evidence for deleting its files if they reappear.
+	tombstonePrefix = "tombstone/"
+	// retirementsPerWrite keeps a transaction within etcd's 128 operations.
+	retirementsPerWrite = 60
+)
+
+// StoredRetirement is a Retirement with its key.
+type StoredRetirement struct {
+	Retirement
+	key string
+}
+
+// ScanRetirements visits the retirements of a shard in order of NotBefore.
+func (c *Catalog) ScanRetirements(ctx context.Context, shardIndex int, visit func(StoredRetirement) error) error {
+	return scanValues(ctx, c.shards[shardIndex], retirementPrefix, func(entry *mvccpb.KeyValue, retirement Retirement) error {
+		return visit(StoredRetirement{retirement, string(entry.Key)})
+	})
+}
+
+// CompleteRetirements removes retirements of one shard. It leaves a tombstone for each version
+// that has no record, and returns those versions. A retirement is written only when an upload has
+// ended, so such a version cannot get a record later.
+func (l *Leadership) CompleteRetirements(ctx context.Context, shardIndex int, retirements []StoredRetirement) ([]video.Version, error) {
+	var removed []video.Version
+	for batch := range slices.Chunk(retirements, retirementsPerWrite) {
+		references := make([]video.Reference, len(batch))
+		for index, retirement := range batch {
+			references[index] = retirement.Reference
+		}
+		placements, err := l.GetVersions(ctx, shardIndex, references)
+		if err != nil {
+			return removed, err
+		}
+		var operations []clientv3.Op
+		first := len(removed)
+		for index, retirement := range batch {
+			operations = append(operations, clientv3.OpDelete(retirement.key))
+			if version := retirement.Reference.Version; placements[index] == nil && !slices.Contains(removed[first:], version) {
+				removed = append(removed, version)
+				operations = append(operations, clientv3.OpPut(tombstonePrefix+version.String(), encodeValue(time.Now())))
+			}
+		}
+		if err := l.applyFenced(ctx, shardIndex, operations...); err != nil {
+			return removed, err
+		}
+	}
+	return removed, nil
+}
+
+// applyFenced applies idempotent operations.
+func (l *Leadership) applyFenced(ctx context.Context, shardIndex int, operations ...clientv3.Op) error {
+	return l.updateFenced(ctx, l.shards[shardIndex], func(context.Context) (*change, error) { return &change{operations: operations}, nil })
+}
+
+// ScanTombstones visits the collected versions of a shard with the time of their collection.
+func (c *Catalog) ScanTombstones(ctx context.Context, shardIndex int, visit func(video.Version, time.Time) error) error {
+	return scanValues(ctx, c.shards[shardIndex], tombstonePrefix, func(entry *mvccpb.KeyValue, collectedAt time.Time) error {
+		version, err := video.ParseVersion(string(entry.Key[len(tombstonePrefix):]))
+		if err != nil {
+			return err
+		}
+		return visit(version, collectedAt)
+	})
+}
+
+// RemoveTombstone forgets a collected version. Files of it that reappear later are kept.
+func (l *Leadership) RemoveTombstone(ctx context.Context, shardIndex int, version video.Version) error {
+	return l.applyFenced(ctx, shardIndex, clientv3.OpDelete(tombstonePrefix+version.String()))
+}
+
+// ScanUploads visits the pending and the recently finished uploads of a shard.
+func (c *Catalog) ScanUploads(ctx context.Context, shardIndex int, visit func(video.Reference, UploadIntent) error) error {
+	return scanValues(ctx, c.shards[shardIndex], uploadPrefix, func(entry *mvccpb.KeyValue, intent UploadIntent) error {
+		reference, err := parseVersionKey(entry.Key)
+		if err != nil {
+			return err
+		}
+		return visit(reference, intent)
+	})
+}
+
+// ScanReplaced visits the records of a shard's replaced versions. The argument is reused.
+func (c *Catalog) ScanReplaced(ctx context.Context, shardIndex int, visit func(*video.Record) error) error {
+	var record video.Record
+	return c.shards[shardIndex].scan(ctx, replacedPrefix, func(entry *mvccpb.KeyValue) error {
+		if err := decodeRecord(entry, &record); err != nil {
+			return err
+		}
+		return visit(&record)
+	})
+}
+
+// IsDeletionSuspended reports whether the shard was restored and has not been reconciled since.
+func (c *Catalog) IsDeletionSuspended(ctx context.Context, shardIndex int) (bool, error) {
+	_, revision, err := c.shards[shardIndex].readRawValue(ctx, reconcileKey)
+	return err != nil || revision != 0, err
+}
+
+// ResumeDeletion records that the shard has been reconciled with the nodes' inventories.
+func (l *Leadership) ResumeDeletion(ctx context.Context, shardIndex int) error {
+	return l.applyFenced(ctx, shardIndex, clientv3.OpDelete(reconcileKey))
+}

@@ -1,0 +1,169 @@
+package catalog
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/model/cluster"
+	"github.com/sovira/vodstore/internal/platform/wait"
+)
+
+const (
+	registryPollInterval = 200 * time.Millisecond
+	// reloadDelayPerNode follows each reload of the registry. It bounds a watcher's load on shard 0
+	// to 500 registrations a second, however many nodes change (journal/scale.md).
+	reloadDelayPerNode = 2 * time.Millisecond
+)
+
+// ErrNodeConflict means that a registration contradicts the registry; retrying cannot help.
+var ErrNodeConflict = errors.New("registration conflicts with the node registry")
+
+// GetFence returns the incarnation and the epoch of the newest controller.
+func (c *Catalog) GetFence(ctx context.Context) (cluster.Fence, error) {
+	var fence cluster.Fence
+	_, err := c.shards[0].readValue(ctx, fenceKey, &fence)
+	return fence, err
+}
+
+// FenceKey is the key whose value DecodeFence decodes, in every shard.
+const FenceKey = fenceKey
+
+// DecodeFence is for a metadata member, which reads its own replica.
+func DecodeFence(entry *mvccpb.KeyValue) (fence cluster.Fence, err error) {
+	err = decodeValue(entry, &fence)
+	return fence, err
+}
+
+// RegisterNode creates or updates the registration of node.Name and returns it with the current
+// fence. The registry keeps its own ID, Mode and Injection. node.ID is the ID in the storage node's
+// data directories, or 0 if they are empty. It returns ErrNodeConflict for a wrong role or ID.
+func (c *Catalog) RegisterNode(ctx context.Context, node cluster.Node) (cluster.Node, cluster.Fence, error) {
+	if err := c.checkRestoreComplete(ctx); err != nil {
+		return cluster.Node{}, cluster.Fence{}, err
+	}
+	var allocatedID video.NodeID
+	registered, err := c.updateNode(ctx, node.Name, func(ctx context.Context, stored *cluster.Node) (err error) {
+		if stored.Name == "" {
+			*stored = cluster.Node{Name: node.Name, Role: node.Role}
+			if node.Role == cluster.RoleStorage {
+				if allocatedID == 0 {
+					allocatedID, err = c.assignNodeID(ctx, node.ID)
+				}
+				stored.ID, stored.Mode = allocatedID, cluster.ModeActive
+			}
+		}
+		if err == nil && (stored.Role != node.Role || (node.ID != 0 && node.ID != stored.ID)) {
+			return fmt.Errorf("%w: node %q has role %s and ID %d, but is registered with role %s and ID %d",
+				ErrNodeConflict, node.Name, node.Role, node.ID, stored.Role, stored.ID)
+		}
+		stored.Address, stored.Zone, stored.AllowInjection = node.Address, node.Zone, node.AllowInjection
+		return err
+	})
+	if err != nil {
+		return cluster.Node{}, cluster.Fence{}, err
+	}
+	fence, err := c.GetFence(ctx)
+	return registered, fence, err
+}
+
+// GetNode returns the registration of name, or ErrNotFound.
+func (c *Catalog) GetNode(ctx context.Context, name string) (cluster.Node, error) {
+	var node cluster.Node
+	revision, err := c.shards[0].readValue(ctx, nodePrefix+name, &node)
+	if err == nil && revision == 0 {
+		err = fmt.Errorf("node %q: %w", name, ErrNotFound)
+	}
+	return node, err
+}
+
+// UpdateNode applies edit to the registration of name and returns the result, or ErrNotFound, or
+// the error of edit. edit may be called several times and must be idempotent.
+func (c *Catalog) UpdateNode(ctx context.Context, name string, edit func(*cluster.Node) error) (cluster.Node, error) {
+	return c.updateNode(ctx, name, func(_ context.Context, stored *cluster.Node) error {
+		if stored.Name == "" {
+			return fmt.Errorf("node %q: %w", name, ErrNotFound)
+		}
+		return edit(stored)
+	})
+}
+
+// RemoveNode deletes the registration of name, if there is one and check accepts it.
+func (c *Catalog) RemoveNode(ctx context.Context, name string, check func(cluster.Node) error) error {
+	_, err := c.updateNode(ctx, name, func(_ context.Context, stored *cluster.Node) error {
+		if stored.Name == "" {
+			return nil
+		}
+		err := check(*stored)
+		*stored = cluster.Node{}
+		return err
+	})
+	return err
+}
+
+// updateNode stores the result of edit. The zero Node stands for an absent registration.
+func (c *Catalog) updateNode(ctx context.Context, name string, edit func(context.Context, *cluster.Node) error) (cluster.Node, error) {
+	var node cluster.Node
+	key := nodePrefix + name
+	err := c.shards[0].update(ctx, func(ctx context.Context) (*change, error) {
+		var stored cluster.Node
+		revision, err := c.shards[0].readValue(ctx, key, &stored)
+		if err != nil {
+			return nil, err
+		}
+		node = stored
+		if err := edit(ctx, &node); err != nil || node == stored {
+			return nil, err
+		}
+		store := clientv3.OpDelete(key)
+		if node.Name != "" {
+			// Unlike etcd's revision, this one keeps increasing across a restore.
+			node.Revision = max(stored.Revision+1, time.Now().UnixMicro())
+			store = clientv3.OpPut(key, encodeValue(node))
+		}
+		return &change{[]clientv3.Cmp{hasRevision(key, revision)}, []clientv3.Op{store, clientv3.OpPut(registryKey, rand.Text())}}, nil
+	})
+	return node, err
+}
+
+// ListNodes returns all registrations in name order.
+func (c *Catalog) ListNodes(ctx context.Context) ([]cluster.Node, error) {
+	return listValues[cluster.Node](ctx, c.shards[0], nodePrefix)
+}
+
+// WatchNodes calls report with all registrations, at first and after each change, until ctx ends.
+// It polls one key with hedged reads; an etcd watch would stay silent on a paused member.
+func (c *Catalog) WatchNodes(ctx context.Context, report func(all []cluster.Node)) {
+	reportedToken := "none"
+	for ctx.Err() == nil {
+		delay := registryPollInterval
+		if token, _, err := c.shards[0].readRawValue(ctx, registryKey); err == nil && token != reportedToken {
+			if nodes, err := c.ListNodes(ctx); err == nil {
+				reportedToken, delay = token, max(delay, time.Duration(len(nodes))*reloadDelayPerNode)
+				report(nodes)
+			}
+		}
+		wait.Sleep(ctx, delay)
+	}
+}
+
+// listValues decodes every value under a prefix that holds few keys, at one revision.
+func listValues[Value any](ctx context.Context, shard *shard, prefix string) ([]Value, error) {
+	response, err := shard.Get(ctx, prefix, clientv3.WithPrefix())
+	if err != nil {
+		return nil, err
+	}
+	values := make([]Value, len(response.Kvs))
+	for index, entry := range response.Kvs {
+		if err := decodeValue(entry, &values[index]); err != nil {
+			return nil, err
+		}
+	}
+	return values, nil
+}

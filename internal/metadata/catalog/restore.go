@@ -1,0 +1,205 @@
+package catalog
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"io"
+	"iter"
+	"path"
+	"strings"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/model/cluster"
+)
+
+const (
+	// nodeIDMargin skips the IDs that may have been assigned in the lost part of the history.
+	nodeIDMargin   = 1000
+	writesPerShard = 4
+)
+
+// RestoreBackup loads a backup into an empty catalog of any shard count and begins a new
+// incarnation. After a failure it can be called again with the same backup.
+func (c *Catalog) RestoreBackup(ctx context.Context, clusterID string, input io.Reader) (BackupSummary, error) {
+	reader, err := newBackupReader(input)
+	if err != nil {
+		return BackupSummary{}, err
+	}
+	summary := BackupSummary{CreatedAt: reader.CreatedAt}
+	if reader.ClusterID != clusterID {
+		return summary, fmt.Errorf("backup is of cluster %q, expected %q", reader.ClusterID, clusterID)
+	}
+	marker := encodeValue(reader.CreatedAt.Format(time.RFC3339Nano))
+	if err := c.beginRestore(ctx, marker); err != nil {
+		return summary, err
+	}
+	// The condition rejects a write that is delayed beyond the end of the restore.
+	loader := c.newLoader(ctx, clientv3.Compare(clientv3.Value(restoreKey), "=", marker))
+	err = loader.finish(reader.readBatches(func(batch backupBatch) error {
+		summary.count(batch.Entries)
+		for _, entry := range batch.Entries {
+			if err := loader.add(c.routeKey(entry.Key, batch.ShardIndex), entry); err != nil {
+				return err
+			}
+		}
+		return nil
+	}))
+	if err != nil {
+		return summary, err
+	}
+	if err := c.beginIncarnation(ctx, reader.Incarnation, reader.LastNodeID); err != nil {
+		return summary, err
+	}
+	// Shard 0 is last, because its marker keeps nodes from registering.
+	for index := len(c.shards) - 1; index >= 0 && err == nil; index-- {
+		err = c.shards[index].setValue(ctx, restoreKey, "")
+	}
+	return summary, err
+}
+
+func (c *Catalog) checkRestoreComplete(ctx context.Context) error {
+	revision, err := c.shards[0].readValue(ctx, restoreKey, new(string))
+	if err == nil && revision != 0 {
+		return fmt.Errorf("%w: the restore of a backup is incomplete", ErrUnavailable)
+	}
+	return err
+}
+
+// beginRestore marks every shard, unless the catalog holds anything but part of the same backup.
+func (c *Catalog) beginRestore(ctx context.Context, marker string) error {
+	storedMarker, _, err := c.shards[0].readRawValue(ctx, restoreKey)
+	if err != nil {
+		return err
+	}
+	if storedMarker != marker {
+		err = c.forEachShard(ctx, func(ctx context.Context, shard *shard) error {
+			return shard.scanRange(ctx, keyRange{start: firstKey, end: lastKey}, func(entry *mvccpb.KeyValue) error {
+				return fmt.Errorf("shard %d has key %q, expected an empty catalog: stop all other nodes and initialize empty data directories", shard.index, entry.Key)
+			})
+		})
+	}
+	for index := 0; index < len(c.shards) && err == nil; index++ {
+		err = c.shards[index].setValue(ctx, restoreKey, marker)
+	}
+	return err
+}
+
+// routeKey returns the shard for a backed-up key that was in shard oldIndex.
+func (c *Catalog) routeKey(key string, oldIndex int) int {
+	switch {
+	case strings.HasPrefix(key, nodePrefix), strings.HasPrefix(key, premierePrefix):
+		return 0
+	case strings.HasPrefix(key, tombstonePrefix):
+		return oldIndex % len(c.shards)
+	case strings.HasPrefix(key, retirementPrefix):
+		return c.GetShardIndex(path.Base(key))
+	default:
+		return c.GetShardIndex(parseVideoID([]byte(key)))
+	}
+}
+
+// BeginIncarnation must follow any event that may have lost commits, such as a forced recovery. It
+// deposes the controller, drops all intents without retiring their copies, and suspends deletion
+// until a controller has reconciled the catalog with the nodes' inventories.
+func (c *Catalog) BeginIncarnation(ctx context.Context) error { return c.beginIncarnation(ctx, 0, 0) }
+
+func (c *Catalog) beginIncarnation(ctx context.Context, knownIncarnation uint64, knownNodeID video.NodeID) error {
+	incarnation, lastNodeID, err := c.readCounters(ctx)
+	if err != nil {
+		return err
+	}
+	// The clock also puts it after incarnations of which the catalog has lost every trace.
+	fence := cluster.Fence{Incarnation: max(incarnation+1, knownIncarnation+1, uint64(time.Now().Unix()))}
+	err = c.forEachShard(ctx, func(ctx context.Context, shard *shard) error {
+		return shard.update(ctx, func(ctx context.Context) (*change, error) {
+			var stored cluster.Fence
+			revision, err := shard.readValue(ctx, fenceKey, &stored)
+			if err != nil {
+				return nil, err
+			}
+			// A controller may have copied the new incarnation here, so it proves nothing by itself.
+			var suspendedIn uint64
+			if _, err := shard.readValue(ctx, reconcileKey, &suspendedIn); err != nil || suspendedIn == fence.Incarnation {
+				return nil, err
+			}
+			if stored.Precedes(fence) {
+				stored = fence
+			}
+			return &change{[]clientv3.Cmp{hasRevision(fenceKey, revision)}, []clientv3.Op{
+				clientv3.OpPut(fenceKey, encodeValue(stored)),
+				clientv3.OpPut(reconcileKey, encodeValue(fence.Incarnation)),
+				clientv3.OpDelete(uploadPrefix, clientv3.WithPrefix()),
+				clientv3.OpDelete(copyIntentPrefix, clientv3.WithPrefix()),
+			}}, nil
+		})
+	})
+	if err != nil {
+		return err
+	}
+	if err := c.reserveNodeIDs(ctx, max(lastNodeID, knownNodeID)+nodeIDMargin); err != nil {
+		return err
+	}
+	return c.shards[0].setValue(ctx, registryKey, rand.Text())
+}
+
+// LoadRecords writes records in bulk, without intents, as a restore does. It is for benchmarks.
+func (c *Catalog) LoadRecords(ctx context.Context, records iter.Seq[*video.Record]) error {
+	loader := c.newLoader(ctx)
+	for record := range records {
+		if err := loader.add(c.GetShardIndex(record.ID), backupEntry{Key: formatRecordKey(record), Value: []byte(encodeRecord(record))}); err != nil {
+			return loader.finish(err)
+		}
+	}
+	return loader.finish(nil)
+}
+
+// loader writes entries to all shards in concurrent, full transactions.
+type loader struct {
+	catalog    *Catalog
+	ctx        context.Context
+	group      *errgroup.Group
+	conditions []clientv3.Cmp
+	batches    []entryBatch
+}
+
+func (c *Catalog) newLoader(ctx context.Context, conditions ...clientv3.Cmp) *loader {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(writesPerShard * len(c.shards))
+	return &loader{catalog: c, ctx: ctx, group: group, conditions: conditions, batches: make([]entryBatch, len(c.shards))}
+}
+
+func (l *loader) add(shardIndex int, entry backupEntry) error {
+	if !l.batches[shardIndex].add(entry) {
+		return nil
+	}
+	l.flush(shardIndex)
+	return context.Cause(l.ctx)
+}
+
+func (l *loader) flush(shardIndex int) {
+	entries := l.batches[shardIndex].take()
+	l.group.Go(func() error {
+		next := &change{conditions: l.conditions}
+		for _, entry := range entries {
+			next.operations = append(next.operations, clientv3.OpPut(entry.Key, string(entry.Value)))
+		}
+		return l.catalog.shards[shardIndex].update(l.ctx, func(context.Context) (*change, error) { return next, nil })
+	})
+}
+
+// finish writes the remaining entries, unless cause is an error, and waits for all writes.
+func (l *loader) finish(cause error) error {
+	for index := 0; index < len(l.batches) && cause == nil; index++ {
+		l.flush(index)
+	}
+	if err := l.group.Wait(); cause == nil {
+		return err
+	}
+	return cause
+}

@@ -1,0 +1,131 @@
+package catalog
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/sovira/vodstore/internal/platform/wait"
+)
+
+const (
+	// firstWriteTimeout doubles with each attempt. It is short because a proposal that was
+	// forwarded to a dead leader is lost without an error.
+	firstWriteTimeout = time.Second
+	maxConflictDelay  = 100 * time.Millisecond
+)
+
+// shard is one etcd cluster. Its Get and read-only Txn are hedged across the members; its writes
+// are sent once, so use update for them. Use scan in place of GetStream or a paged Get.
+type shard struct {
+	clientv3.KV
+	index   int
+	members *memberSet
+}
+
+func newShard(index int, addresses []string, tlsConfig *tls.Config) (*shard, error) {
+	members, err := newMemberSet(index, addresses, tlsConfig)
+	if err != nil {
+		return nil, err
+	}
+	return &shard{KV: clientv3.NewKVFromKVClient(members, nil), index: index, members: members}, nil
+}
+
+// change is one compare-and-swap transaction, of at most 128 conditions and 128 operations.
+type change struct {
+	conditions []clientv3.Cmp
+	operations []clientv3.Op
+}
+
+// update applies the change that prepare derives from its own reads. After a failed condition or an
+// unknown outcome it calls prepare again, so prepare must recognize its own earlier success, and
+// then return a nil change. The conditions must also reject a delayed duplicate of the change.
+func (s *shard) update(ctx context.Context, prepare func(context.Context) (*change, error)) error {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	writeTimeout, isOverQuota := firstWriteTimeout, false
+	for delay := time.Millisecond; ; delay = min(2*delay, maxConflictDelay) {
+		next, err := prepare(ctx)
+		if err != nil || next == nil {
+			return err
+		}
+		writeContext, cancelWrite := context.WithTimeout(ctx, writeTimeout)
+		response, err := s.Txn(writeContext).If(next.conditions...).Then(next.operations...).Commit()
+		if writeContext.Err() != nil {
+			writeTimeout *= 2
+		}
+		cancelWrite()
+		if err == nil && response.Succeeded {
+			return nil
+		}
+		// etcd applies the write that exceeds its quota and still returns an error.
+		if errors.Is(err, rpctypes.ErrNoSpace) && !isOverQuota {
+			isOverQuota = true
+			continue
+		}
+		if err != nil && !errors.Is(err, ErrUnavailable) {
+			return fmt.Errorf("write to catalog shard %d: %w", s.index, err)
+		}
+		if !wait.Sleep(ctx, delay+rand.N(delay)) {
+			return s.members.newUnavailableError(ctx.Err())
+		}
+	}
+}
+
+// read executes operations in one transaction and returns the entries that each has read.
+func (s *shard) read(ctx context.Context, operations ...clientv3.Op) ([][]*mvccpb.KeyValue, error) {
+	response, err := s.Txn(ctx).Then(operations...).Commit()
+	if err != nil {
+		return nil, err
+	}
+	results := make([][]*mvccpb.KeyValue, len(response.Responses))
+	for index, result := range response.Responses {
+		results[index] = result.GetResponseRange().GetKvs()
+	}
+	return results, nil
+}
+
+// readRawValue returns the key's value and revision, or "" and 0 if it is absent.
+func (s *shard) readRawValue(ctx context.Context, key string) (value string, revision int64, err error) {
+	response, err := s.Get(ctx, key)
+	if err != nil || len(response.Kvs) == 0 {
+		return "", 0, err
+	}
+	return string(response.Kvs[0].Value), response.Kvs[0].ModRevision, nil
+}
+
+// readValue decodes the key's value into value and returns its revision, or 0 if it is absent.
+func (s *shard) readValue(ctx context.Context, key string, value any) (int64, error) {
+	response, err := s.Get(ctx, key)
+	if err != nil || len(response.Kvs) == 0 {
+		return 0, err
+	}
+	return response.Kvs[0].ModRevision, decodeValue(response.Kvs[0], value)
+}
+
+// setValue stores value, or deletes the key if value is empty.
+func (s *shard) setValue(ctx context.Context, key, value string) error {
+	return s.update(ctx, func(ctx context.Context) (*change, error) {
+		stored, revision, err := s.readRawValue(ctx, key)
+		if err != nil || stored == value {
+			return nil, err
+		}
+		operation := clientv3.OpPut(key, value)
+		if value == "" {
+			operation = clientv3.OpDelete(key)
+		}
+		return &change{[]clientv3.Cmp{hasRevision(key, revision)}, []clientv3.Op{operation}}, nil
+	})
+}
+
+// hasRevision is the condition that key was last written at revision, or is absent for 0.
+func hasRevision(key string, revision int64) clientv3.Cmp {
+	return clientv3.Compare(clientv3.ModRevision(key), "=", revision)
+}

@@ -1,0 +1,218 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/sovira/vodstore/internal/format/video"
+)
+
+const (
+	// UploadRenewInterval is how often an upload in progress calls UpdateUpload.
+	UploadRenewInterval = 10 * time.Second
+	// uploadTimeout is how long after its last renewal the controller may abort an upload.
+	uploadTimeout = 45 * time.Second
+	// intentRetention is how long a finished intent is kept to resolve an unknown outcome.
+	intentRetention = 10 * time.Minute
+)
+
+var (
+	// ErrUploadAborted means that the upload was aborted or expired and can never be committed.
+	ErrUploadAborted = errors.New("upload was aborted")
+	// ErrUploadCommitted means that the upload can no longer be changed or aborted.
+	ErrUploadCommitted = errors.New("upload was committed")
+)
+
+// UploadState changes once, from UploadPending to one of the others.
+type UploadState uint8
+
+// The states of an upload.
+const (
+	UploadPending UploadState = iota + 1
+	UploadCommitted
+	UploadAborted
+)
+
+// UploadIntent is registered before an upload writes its first byte.
+type UploadIntent struct {
+	State UploadState
+	// Deadline is when a pending intent may be aborted, and a finished one removed.
+	Deadline time.Time
+	// Copies lists everything that a pending upload may have written.
+	Copies []video.Copy
+}
+
+// updateIntent applies the change that prepare returns, on the condition that the intent is
+// unchanged, and stores the intent as prepare left it. An absent intent has State 0.
+func (c *Catalog) updateIntent(ctx context.Context, reference video.Reference, prepare func(context.Context, *UploadIntent) (*change, error)) error {
+	shard, key := c.getShard(reference.ID), formatVersionKey(uploadPrefix, reference)
+	err := shard.update(ctx, func(ctx context.Context) (*change, error) {
+		var intent UploadIntent
+		revision, err := shard.readValue(ctx, key, &intent)
+		if err != nil {
+			return nil, err
+		}
+		next, err := prepare(ctx, &intent)
+		if err != nil || next == nil {
+			return nil, err
+		}
+		store := clientv3.OpPut(key, encodeValue(intent))
+		if intent.State == 0 {
+			store = clientv3.OpDelete(key)
+		}
+		return &change{append(next.conditions, hasRevision(key, revision)), append(next.operations, store)}, nil
+	})
+	if err != nil {
+		return fmt.Errorf("upload %s of video %q: %w", reference.Version, reference.ID, err)
+	}
+	return nil
+}
+
+func (i *UploadIntent) checkPending() error {
+	switch i.State {
+	case UploadPending:
+		return nil
+	case UploadCommitted:
+		return ErrUploadCommitted
+	case UploadAborted:
+		return ErrUploadAborted
+	default:
+		return fmt.Errorf("intent: %w", ErrNotFound)
+	}
+}
+
+// renew adds copies. It returns no change if an attempt with the same deadline has succeeded.
+func (i *UploadIntent) renew(copies []video.Copy, deadline time.Time) (*change, error) {
+	if err := i.checkPending(); err != nil {
+		return nil, err
+	}
+	added := subtractCopies(copies, i.Copies)
+	if len(added) == 0 && !i.Deadline.Before(deadline) {
+		return nil, nil
+	}
+	i.Copies, i.Deadline = append(i.Copies, added...), deadline
+	return &change{}, nil
+}
+
+// finish ends the intent and returns the change that retires all its copies except kept.
+func (i *UploadIntent) finish(reference video.Reference, state UploadState, kept []video.Copy) *change {
+	next := &change{}
+	if unused := subtractCopies(i.Copies, kept); len(unused) > 0 {
+		next.operations = append(next.operations, putRetirement(Retirement{Reference: reference, Copies: unused, NotBefore: time.Now().Add(RetirementGrace)}))
+	}
+	*i = UploadIntent{State: state, Deadline: time.Now().Add(intentRetention)}
+	return next
+}
+
+func subtractCopies(copies, excluded []video.Copy) []video.Copy {
+	return slices.DeleteFunc(slices.Clone(copies), func(candidate video.Copy) bool { return slices.Contains(excluded, candidate) })
+}
+
+// BeginUpload registers the copies that an upload is about to write.
+func (c *Catalog) BeginUpload(ctx context.Context, reference video.Reference, copies []video.Copy) error {
+	if err := video.ValidateID(reference.ID); err != nil {
+		return err
+	}
+	deadline := time.Now().Add(uploadTimeout)
+	return c.updateIntent(ctx, reference, func(_ context.Context, intent *UploadIntent) (*change, error) {
+		if intent.State == 0 {
+			intent.State = UploadPending
+		}
+		return intent.renew(copies, deadline)
+	})
+}
+
+// UpdateUpload renews the upload's deadline and adds copies, which may be empty or repeat earlier
+// ones. A replacement copy must be added before it is written. It may return ErrUploadAborted.
+func (c *Catalog) UpdateUpload(ctx context.Context, reference video.Reference, copies []video.Copy) error {
+	deadline := time.Now().Add(uploadTimeout)
+	return c.updateIntent(ctx, reference, func(_ context.Context, intent *UploadIntent) (*change, error) {
+		return intent.renew(copies, deadline)
+	})
+}
+
+// CommitUpload makes record, whose home copies are durable, the current version. The version that
+// it replaces is retained for retainReplacedFor, and the upload's other copies are retired. After
+// ErrUnavailable the outcome is unknown: call CommitUpload or AbortUpload again to resolve it.
+func (c *Catalog) CommitUpload(ctx context.Context, record *video.Record, retainReplacedFor time.Duration) error {
+	if err := validateNewRecord(record); err != nil {
+		return err
+	}
+	return c.updateIntent(ctx, record.Reference(), func(ctx context.Context, intent *UploadIntent) (*change, error) {
+		if intent.State == UploadCommitted {
+			return nil, nil
+		}
+		if err := intent.checkPending(); err != nil {
+			return nil, err
+		}
+		if unregistered := subtractCopies(record.Homes[:], intent.Copies); len(unregistered) > 0 {
+			return nil, fmt.Errorf("home copies %+v are not in the intent", unregistered)
+		}
+		current, err := c.getShard(record.ID).Get(ctx, currentPrefix+record.ID)
+		if err != nil {
+			return nil, err
+		}
+		next := intent.finish(record.Reference(), UploadCommitted, record.Homes[:])
+		var currentRevision int64
+		for _, entry := range current.Kvs {
+			var replaced video.Record
+			if err := decodeRecord(entry, &replaced); err != nil {
+				return nil, err
+			}
+			replaced.ExpiresAt, currentRevision = time.Now().Add(retainReplacedFor), entry.ModRevision
+			next.operations = append(next.operations, putRecord(&replaced))
+		}
+		next.conditions = append(next.conditions, hasRevision(currentPrefix+record.ID, currentRevision))
+		next.operations = append(next.operations, putRecord(record))
+		return next, nil
+	})
+}
+
+func validateNewRecord(record *video.Record) error {
+	if !record.ExpiresAt.IsZero() {
+		return fmt.Errorf("record of video %q has ExpiresAt %s, expected the zero time", record.ID, record.ExpiresAt)
+	}
+	for index, home := range record.Homes {
+		isRepeated := slices.ContainsFunc(record.Homes[:index], func(other video.Copy) bool { return other.Node == home.Node })
+		if home.Node == 0 || isRepeated || int(home.Fragment) != index || !home.Range.IsWhole() {
+			return fmt.Errorf("record of video %q has Homes[%d] = %+v, expected a whole copy of fragment %d on a distinct node", record.ID, index, home, index)
+		}
+	}
+	return video.ValidateID(record.ID)
+}
+
+// AbortUpload retires the copies of a pending upload. It returns ErrUploadCommitted if a commit
+// came first, so it is safe after a commit with an unknown outcome.
+func (c *Catalog) AbortUpload(ctx context.Context, reference video.Reference) error {
+	return c.updateIntent(ctx, reference, func(_ context.Context, intent *UploadIntent) (*change, error) {
+		switch intent.State {
+		case UploadPending:
+			return intent.finish(reference, UploadAborted, nil), nil
+		case UploadCommitted:
+			return nil, ErrUploadCommitted
+		default:
+			return nil, nil
+		}
+	})
+}
+
+// ExpireUpload acts on an intent whose deadline is before now: it aborts a pending one and removes
+// a finished one. It is safe at any time, so it needs no fence.
+func (c *Catalog) ExpireUpload(ctx context.Context, reference video.Reference, now time.Time) error {
+	return c.updateIntent(ctx, reference, func(_ context.Context, intent *UploadIntent) (*change, error) {
+		switch {
+		case intent.State == 0 || !intent.Deadline.Before(now):
+			return nil, nil
+		case intent.State == UploadPending:
+			return intent.finish(reference, UploadAborted, nil), nil
+		default:
+			*intent = UploadIntent{}
+			return &change{}, nil
+		}
+	})
+}

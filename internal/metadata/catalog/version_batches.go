@@ -1,0 +1,42 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/sovira/vodstore/internal/format/video"
+)
+
+// versionsPerRead keeps a transaction within etcd's 128 operations.
+const versionsPerRead = 40
+
+// GetVersions returns the placements of versions of one shard, with nil for an absent one.
+func (c *Catalog) GetVersions(ctx context.Context, shardIndex int, references []video.Reference) ([]*video.Placement, error) {
+	placements := make([]*video.Placement, 0, len(references))
+	for batch := range slices.Chunk(references, versionsPerRead) {
+		var operations []clientv3.Op
+		for _, reference := range batch {
+			operations = append(operations, getVersionKeys(reference)...)
+		}
+		results, err := c.shards[shardIndex].read(ctx, operations...)
+		if err != nil {
+			return nil, err
+		}
+		keyCount := len(results) / len(batch)
+		for index, reference := range batch {
+			stored, err := selectVersion(reference, results[index*keyCount:][:keyCount])
+			switch {
+			case errors.Is(err, ErrNotFound):
+				placements = append(placements, nil)
+			case err != nil:
+				return nil, err
+			default:
+				placements = append(placements, &stored.Placement)
+			}
+		}
+	}
+	return placements, nil
+}

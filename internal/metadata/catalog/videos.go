@@ -1,0 +1,88 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/sovira/vodstore/internal/format/video"
+)
+
+const maxConcurrentRetirements = 16
+
+// GetVideo returns the current version, or ErrNotFound.
+func (c *Catalog) GetVideo(ctx context.Context, id string) (*video.Placement, error) {
+	results, err := c.getShard(id).read(ctx, clientv3.OpGet(currentPrefix+id), clientv3.OpGet(extrasPrefix+id+"/", clientv3.WithPrefix()))
+	if err != nil {
+		return nil, err
+	}
+	if len(results[0]) == 0 {
+		return nil, fmt.Errorf("video %q: %w", id, ErrNotFound)
+	}
+	stored, err := decodeVersion(results[0][0], results[1])
+	if err != nil {
+		return nil, err
+	}
+	return &stored.Placement, nil
+}
+
+// GetVersion returns a current or replaced version, or ErrNotFound.
+func (c *Catalog) GetVersion(ctx context.Context, reference video.Reference) (*video.Placement, error) {
+	stored, err := c.getShard(reference.ID).readVersion(ctx, reference)
+	if err != nil {
+		return nil, err
+	}
+	return &stored.Placement, nil
+}
+
+// DeleteVideo retires the current and the replaced versions. It returns ErrNotFound if there is no
+// current version. Only versions that exist at its first read are retired, so a retry after an
+// unknown outcome cannot delete a concurrent upload.
+func (c *Catalog) DeleteVideo(ctx context.Context, id string) error {
+	results, err := c.getShard(id).read(ctx,
+		clientv3.OpGet(currentPrefix+id), clientv3.OpGet(replacedPrefix+id+"/", clientv3.WithPrefix(), clientv3.WithKeysOnly()))
+	if err != nil {
+		return err
+	}
+	// The current version goes last, so that a delete that fails midway can be repeated.
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentRetirements)
+	for _, entry := range results[1] {
+		group.Go(func() error {
+			reference, err := parseVersionKey(entry.Key)
+			if err != nil {
+				return err
+			}
+			return c.RetireVersion(ctx, reference)
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	if len(results[0]) == 0 {
+		return fmt.Errorf("video %q: %w", id, ErrNotFound)
+	}
+	var current video.Record
+	if err := decodeRecord(results[0][0], &current); err != nil {
+		return err
+	}
+	return c.RetireVersion(ctx, current.Reference())
+}
+
+// RetireVersion removes a current or replaced version and retires its copies. It is idempotent.
+func (c *Catalog) RetireVersion(ctx context.Context, reference video.Reference) error {
+	shard := c.getShard(reference.ID)
+	return shard.update(ctx, func(ctx context.Context) (*change, error) {
+		stored, err := shard.readVersion(ctx, reference)
+		if errors.Is(err, ErrNotFound) {
+			return nil, nil
+		}
+		if err != nil {
+			return nil, err
+		}
+		return stored.retire(), nil
+	})
+}

@@ -1,0 +1,67 @@
+// Package cluster defines the membership types that the catalog stores and all processes share.
+package cluster
+
+import "github.com/sovira/vodstore/internal/format/video"
+
+// Role is the job of a process.
+type Role string
+
+// The roles.
+const (
+	RoleMetadata   Role = "metadata"
+	RoleStorage    Role = "storage"
+	RoleGateway    Role = "gateway"
+	RoleController Role = "controller"
+)
+
+// Mode is the operator's setting for a storage node.
+type Mode string
+
+// A draining or drained node serves reads and refuses new copies.
+const (
+	ModeActive   Mode = "active"
+	ModeDraining Mode = "draining"
+	ModeDrained  Mode = "drained"
+)
+
+// Node is the registration of a storage node, gateway or controller.
+type Node struct {
+	Name    string
+	Role    Role
+	Address string // host:port of the mutual TLS listener
+	// The following fields apply to storage nodes only.
+	ID             video.NodeID
+	Zone           string
+	Mode           Mode
+	AllowInjection bool
+	Injection      Injection
+	// Revision is the catalog revision of this value; the higher of two is the newer.
+	Revision int64
+}
+
+// IsLeaving reports whether the node is draining or drained.
+func (n *Node) IsLeaving() bool { return n.Mode == ModeDraining || n.Mode == ModeDrained }
+
+// Injection is an artificial service time that stands in for disks. Channels 0 disables it.
+type Injection struct {
+	Channels          int     `json:"channels"`
+	ShiftMS           float64 `json:"shift_ms"`
+	ExpMeanMS         float64 `json:"exp_mean_ms"`
+	HiccupProbability float64 `json:"hiccup_probability"`
+	HiccupMS          float64 `json:"hiccup_ms"`
+}
+
+// Fence orders controllers. Incarnation increases with each restore of a backup, and Epoch with
+// each election.
+type Fence struct {
+	Incarnation uint64
+	Epoch       uint64
+}
+
+// Precedes reports whether f belongs to an earlier controller than other.
+func (f Fence) Precedes(other Fence) bool {
+	if f.Incarnation != other.Incarnation {
+		return f.Incarnation < other.Incarnation
+	}
+	return f.Epoch < other.Epoch
+}

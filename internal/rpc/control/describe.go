@@ -1,0 +1,59 @@
+package control
+
+import (
+	"math"
+
+	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/internal/model/cluster"
+)
+
+// describedQuantiles are indexes into StorageStatus.ServiceTimeQuantiles. All 100 would make the
+// list of a large cluster several megabytes.
+var describedQuantiles = []int{4, 14, 24, 34, 44, 54, 64, 74, 84, 92, 97, 99}
+
+func roundToFourDecimals(value float64) float64 { return math.Round(value*1e4) / 1e4 }
+
+func convertToMilliseconds(seconds float64) float64 { return roundToFourDecimals(seconds * 1000) }
+
+// DescribeNode returns the public description of a node. status is nil if the node is down, and
+// empty for a gateway or controller that is up.
+func DescribeNode(node cluster.Node, status *StorageStatus) api.Node {
+	described := api.Node{Name: node.Name, Role: string(node.Role), Address: node.Address, Zone: node.Zone, State: api.NodeUp}
+	switch {
+	case node.Mode == cluster.ModeDrained:
+		described.State = api.NodeDrained
+	case node.Mode == cluster.ModeDraining:
+		described.State = api.NodeDraining
+	case status == nil:
+		described.State = api.NodeDown
+	}
+	if node.Injection.Channels > 0 {
+		described.Injection = (*api.Injection)(&node.Injection)
+	}
+	if status == nil {
+		return described
+	}
+	described.FragmentReads, described.CopyCount = status.FragmentReads, int64(status.CopyCount)
+	described.ReadsPerSecond, described.BackgroundRate = roundToFourDecimals(status.ForegroundRate), roundToFourDecimals(status.BackgroundRate)
+	described.Utilization, described.QueueLength = roundToFourDecimals(status.Utilization), status.QueueLength
+	described.ServiceModel = api.ServiceModel{
+		Channels:          status.Service.Channels,
+		ShiftMS:           convertToMilliseconds(status.Service.Shift),
+		ExpMeanMS:         convertToMilliseconds(status.Service.ExpMean),
+		HiccupProbability: status.Service.HiccupProbability,
+		HiccupMS:          convertToMilliseconds(status.Service.Hiccup),
+	}
+	for _, index := range describedQuantiles {
+		if quantiles := status.ServiceTimeQuantiles; index < len(quantiles) {
+			described.Quantiles = append(described.Quantiles, api.Quantile{
+				Probability: (float64(index) + 0.5) / float64(len(quantiles)), Milliseconds: convertToMilliseconds(float64(quantiles[index])),
+			})
+		}
+	}
+	for _, disk := range status.Disks {
+		described.Disks = append(described.Disks, api.Disk{
+			Path: disk.Path, UsedBytes: disk.TotalBytes - disk.FreeBytes, FreeBytes: disk.FreeBytes, Writable: disk.Error == "", Detail: disk.Error,
+		})
+	}
+	return described
+}

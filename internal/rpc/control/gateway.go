@@ -1,0 +1,47 @@
+package control
+
+import (
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/model/cluster"
+)
+
+// PollGateway is called by the leading controller on every gateway once a second.
+const PollGateway Procedure[GatewayPoll, GatewayReport] = "/vodstore.v1.Gateway/Poll"
+
+// GatewayPoll delivers the plan.
+type GatewayPoll struct {
+	Fence cluster.Fence
+	Plan  *Plan
+	// Changes lists the placements that changed since this gateway's last answered poll.
+	Changes []PlacementChange
+}
+
+// PlacementChange tells gateways to reload a placement that is older than Generation.
+type PlacementChange struct {
+	Version    video.Version
+	Generation uint64
+}
+
+// GatewayReport is what a gateway observed since the previous poll.
+type GatewayReport struct {
+	Demand    Demand
+	BadCopies []BadCopy
+	Playback  PlaybackCounters
+}
+
+// BadCopy is a copy that was missing or failed its checksum during a read.
+type BadCopy struct {
+	Reference video.Reference
+	Copy      video.Copy
+}
+
+// PlaybackCounters summarize a gateway's playback traffic since the previous poll.
+type PlaybackCounters struct {
+	Viewers                    int // streams with a recent request
+	Starts, Refusals, Segments int
+	// StartupSeconds is a bounded sample of the times from a start to its first segment.
+	StartupSeconds []float32
+	// LateSeconds is the total time by which segments missed the end of the viewer's buffer, and
+	// MediaSeconds the total duration delivered; their ratio estimates the stall ratio.
+	LateSeconds, MediaSeconds float64
+}

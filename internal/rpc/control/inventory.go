@@ -1,0 +1,75 @@
+package control
+
+import (
+	"encoding/binary"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/sovira/vodstore/internal/format/video"
+)
+
+// InventoryBucketCount is the number of parts into which an inventory is divided by version.
+const InventoryBucketCount = 1024
+
+// GetInventoryBucket returns the bucket of every copy of version.
+func GetInventoryBucket(version video.Version) int {
+	return int(binary.LittleEndian.Uint16(version[:])) % InventoryBucketCount
+}
+
+// BucketSet is a bit set of inventory buckets.
+type BucketSet [InventoryBucketCount / 8]byte
+
+// Add includes bucket in the set.
+func (s *BucketSet) Add(bucket int) { s[bucket/8] |= 1 << (bucket % 8) }
+
+// Contains reports whether bucket is in the set.
+func (s *BucketSet) Contains(bucket int) bool { return s[bucket/8]&(1<<(bucket%8)) != 0 }
+
+// InventoryDigests holds the sum of the key hashes in each bucket, so that an inventory of any
+// size can be compared with the catalog in 8 KiB.
+type InventoryDigests [InventoryBucketCount]uint64
+
+// Add includes key in the digest of its bucket.
+func (d *InventoryDigests) Add(key video.CopyKey) {
+	var encoded [len(key.Version) + 9]byte
+	encoded[copy(encoded[:], key.Version[:])] = key.Fragment
+	binary.LittleEndian.PutUint64(encoded[len(key.Version)+1:], uint64(key.ID))
+	d[GetInventoryBucket(key.Version)] += xxh3.Hash(encoded[:])
+}
+
+// InventoryRequest asks for the digests of all buckets and for the keys in Buckets.
+type InventoryRequest struct {
+	Buckets BucketSet
+}
+
+// Inventory describes the copies in a node's directories.
+type Inventory struct {
+	InventoryID uint64
+	Digests     InventoryDigests
+	Keys        []video.CopyKey
+	// UnreadableKeys are the files whose header is unreadable, which Keys omits.
+	UnreadableKeys []video.CopyKey
+}
+
+// GetInventory is the storage procedure that audits use.
+const GetInventory Procedure[InventoryRequest, Inventory] = "/vodstore.v1.Storage/GetInventory"
+
+// BuildInventory answers the request for a node that holds keys and unreadableKeys.
+func (r *InventoryRequest) BuildInventory(inventoryID uint64, keys, unreadableKeys []video.CopyKey) *Inventory {
+	inventory := &Inventory{InventoryID: inventoryID}
+	for _, key := range keys {
+		inventory.Digests.Add(key)
+		if r.Buckets.Contains(GetInventoryBucket(key.Version)) {
+			inventory.Keys = append(inventory.Keys, key)
+		}
+	}
+	for _, key := range unreadableKeys {
+		if r.Buckets.Contains(GetInventoryBucket(key.Version)) {
+			inventory.UnreadableKeys = append(inventory.UnreadableKeys, key)
+		}
+		// No record has this fragment index, so the bucket differs whether the file is referenced or not.
+		key.Fragment += video.TotalFragments
+		inventory.Digests.Add(key)
+	}
+	return inventory
+}

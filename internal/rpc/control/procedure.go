@@ -1,0 +1,89 @@
+// Package control defines the calls between processes: Connect procedures with CBOR messages over
+// mutual TLS. Fragment data uses package transport instead.
+package control
+
+import (
+	"context"
+	"crypto/tls"
+	"io"
+	"net"
+	"net/http"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/sovira/vodstore/internal/platform/nonblock"
+)
+
+const maxMessageBytes = 64 << 20
+
+var (
+	encoding = must(cbor.EncOptions{Time: cbor.TimeRFC3339Nano}.EncMode())
+	decoding = must(cbor.DecOptions{MaxArrayElements: maxMessageBytes, MaxMapPairs: maxMessageBytes}.DecMode())
+)
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+type codec struct{}
+
+func (codec) Name() string                             { return "cbor" }
+func (codec) Marshal(message any) ([]byte, error)      { return encoding.Marshal(message) }
+func (codec) Unmarshal(data []byte, message any) error { return decoding.Unmarshal(data, message) }
+
+// Empty is the message of a procedure that takes or returns nothing.
+type Empty struct{}
+
+// Procedure is the URL path of a call with its message types.
+type Procedure[Request, Response any] string
+
+// Handle registers handler for the procedure.
+func (p Procedure[Request, Response]) Handle(mux *http.ServeMux, handler func(context.Context, *Request) (*Response, error)) {
+	mux.Handle(string(p), connect.NewUnaryHandlerSimple(string(p), handler,
+		connect.WithCodec(codec{}), connect.WithReadMaxBytes(maxMessageBytes), connect.WithCompression("gzip", nil, nil)))
+}
+
+// Call invokes the procedure on the node at address (host:port). ctx must have a deadline.
+func (p Procedure[Request, Response]) Call(ctx context.Context, client *http.Client, address string, request *Request) (*Response, error) {
+	response, err := connect.NewClient[Request, Response](client, "https://"+address+string(p),
+		connect.WithCodec(codec{}), connect.WithReadMaxBytes(maxMessageBytes), connect.WithAcceptCompression("gzip", nil, nil),
+	).CallUnary(ctx, connect.NewRequest(request))
+	if err != nil {
+		return nil, err
+	}
+	return response.Msg, nil
+}
+
+// IsReady reports whether the node at address answers /readyz with 200 before ctx ends.
+func IsReady(ctx context.Context, client *http.Client, address string) bool {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+address+"/readyz", nil)
+	if err != nil {
+		return false
+	}
+	response, err := client.Do(request)
+	if err != nil {
+		return false
+	}
+	defer response.Body.Close()
+	_, _ = io.Copy(io.Discard, response.Body) // Reaching the end lets the connection be reused.
+	return response.StatusCode == http.StatusOK
+}
+
+// NewHTTPClient returns an HTTP/1.1 client for calls between processes.
+func NewHTTPClient(tlsConfig *tls.Config) *http.Client {
+	return &http.Client{Transport: &http.Transport{
+		DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
+			return nonblock.Dial(ctx, &net.Dialer{Timeout: 5 * time.Second}, address)
+		},
+		TLSClientConfig:     tlsConfig,
+		TLSHandshakeTimeout: 5 * time.Second,
+		MaxIdleConnsPerHost: 64,
+		IdleConnTimeout:     time.Minute,
+		DisableCompression:  true,
+	}}
+}

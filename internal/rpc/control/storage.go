@@ -1,0 +1,93 @@
+package control
+
+import (
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/model"
+	"github.com/sovira/vodstore/internal/model/cluster"
+)
+
+// The procedures of a storage node, besides GetInventory. They fail with CodeUnavailable until the
+// node is ready, and with CodeFailedPrecondition for a stale fence or another node's ID.
+const (
+	PollStorage  Procedure[StoragePoll, StorageStatus]      = "/vodstore.v1.Storage/Poll"
+	PullCopy     Procedure[PullRequest, Empty]              = "/vodstore.v1.Storage/PullCopy"
+	DeleteCopies Procedure[DeleteRequest, Empty]            = "/vodstore.v1.Storage/DeleteCopies"
+	VerifyCopy   Procedure[VerifyRequest, VerifyCopyResult] = "/vodstore.v1.Storage/VerifyCopy"
+)
+
+// StoragePoll asks for a node's status and delivers its settings. The controller sends it every
+// second; a gateway sends it with a zero Fence, which the node ignores.
+type StoragePoll struct {
+	Fence cluster.Fence
+	Node  cluster.Node // applied if its Revision is newer than the node's own
+}
+
+// StorageStatus is a storage node's own measurement of itself.
+type StorageStatus struct {
+	// InventoryID changes at each start and whenever a disk fails, which calls for an audit.
+	InventoryID uint64
+	Service     model.Service
+	// ServiceTimeQuantiles are the measured service times in seconds at 0.5%, 1.5%, ... 99.5%.
+	ServiceTimeQuantiles []float32
+	// ForegroundRate and BackgroundRate are recent arrivals in operations per second.
+	ForegroundRate, BackgroundRate float64
+	// UploadRate is the part of BackgroundRate that is writes of uploads.
+	UploadRate float64
+	// Utilization is the recent fraction of channel time spent on foreground operations.
+	Utilization   float64
+	QueueLength   int
+	FragmentReads uint64
+	CopyCount     int
+	StoredBytes   int64
+	FreeBytes     int64 // on writable disks; 0 when the node cannot accept copies
+	Disks         []DiskStatus
+	// Damaged lists copies that failed a checksum or a read, until they are deleted.
+	Damaged []StoredCopy
+}
+
+// DiskStatus describes one data directory.
+type DiskStatus struct {
+	Path                  string
+	TotalBytes, FreeBytes int64
+	Error                 string // why the disk is not writable; empty if it is
+}
+
+// StoredCopy is one entry of a node's inventory.
+type StoredCopy struct {
+	Key     video.CopyKey
+	VideoID string // set in StorageStatus.Damaged and by VerifyCopy; empty if the header is unreadable
+}
+
+// PullRequest makes the node create Target: from another copy of the same fragment if one is
+// readable, and otherwise by decoding 8 other fragments. It returns once the copy is durable.
+type PullRequest struct {
+	Fence     cluster.Fence
+	Placement video.Placement
+	Sources   []cluster.Node // the nodes of Placement
+	Target    video.Copy
+	// Urgent copies compete with playback reads instead of using spare capacity.
+	Urgent bool
+	// Endangered copies get the spare capacity before other copies do.
+	Endangered bool
+}
+
+// DeleteRequest names retired copies. The node also cancels and refuses writes of these keys.
+type DeleteRequest struct {
+	Fence cluster.Fence
+	Node  video.NodeID // if nonzero, any other node that has taken over the address refuses
+	Keys  []video.CopyKey
+}
+
+// VerifyRequest makes the node check every checksum of one copy.
+type VerifyRequest struct {
+	Key video.CopyKey
+	// PresenceOnly checks the header, the size and earlier findings, and reads no block.
+	PresenceOnly bool
+}
+
+// VerifyCopyResult describes a verified copy. Problem is empty if the copy is intact.
+type VerifyCopyResult struct {
+	StoredCopy
+	Missing bool
+	Problem string
+}

@@ -1,0 +1,191 @@
+package fragmentstore
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+
+	"github.com/sovira/vodstore/internal/format/video"
+)
+
+const (
+	copiesDirectoryName = "copies"
+	temporarySuffix     = ".tmp"
+	probeFileName       = "probe" + temporarySuffix
+	probeBytes          = 64 << 10
+)
+
+// DiskStatus describes one data directory.
+type DiskStatus struct {
+	Path       string
+	TotalBytes int64
+	FreeBytes  int64 // above the reserve
+	Error      error // why the disk is not writable; nil if it is
+}
+
+// disk is one data directory.
+type disk struct {
+	store      *Store
+	index      int
+	root       string
+	directory  string // holds the copies
+	lock       atomic.Pointer[io.Closer]
+	claimed    atomic.Bool // whether the directory is known to belong to this node
+	totalBytes atomic.Int64
+	freeBytes  atomic.Int64 // above the reserve; negative when the reserve is in use
+	failure    atomic.Pointer[error]
+
+	// Concurrent commits share one directory sync: it covers every change counted before it began.
+	changeCount atomic.Uint64
+	syncMutex   sync.Mutex
+	syncedCount uint64
+	// syncErr applies to the changes up to failedCount. Linux reports a write error once, so a
+	// later sync that succeeds says nothing about them.
+	failedCount uint64
+	syncErr     error
+}
+
+func (d *disk) getPath(key video.CopyKey, size int64) string {
+	return filepath.Join(d.directory, formatFileName(key, size))
+}
+
+// claim creates, locks and identifies the data directory. It may be repeated.
+func (d *disk) claim() error {
+	fileSystem := d.store.config.FileSystem
+	if d.lock.Load() == nil {
+		if err := makeDurableDirectory(fileSystem, d.root); err != nil {
+			return err
+		}
+		lock, err := fileSystem.LockDirectory(d.root)
+		if err != nil {
+			return err
+		}
+		d.lock.Store(&lock)
+	}
+	nodeID, err := claimDirectory(fileSystem, d.root, d.store.config.Owner, d.store.GetNodeID())
+	if err != nil {
+		return err
+	}
+	d.store.nodeID.CompareAndSwap(0, uint32(nodeID))
+	if err := makeDurableDirectory(fileSystem, d.directory); err != nil {
+		return err
+	}
+	d.claimed.Store(true)
+	return nil
+}
+
+// load indexes the disk, and removes what an interrupted write left.
+func (d *disk) load() error {
+	store := d.store
+	var leftovers []string
+	err := store.config.FileSystem.ListDirectory(d.directory, func(name string) {
+		key, size, valid := parseFileName(name)
+		if strings.HasSuffix(name, temporarySuffix) {
+			leftovers = append(leftovers, name)
+		} else if valid && !store.adoptFile(key, d, size) {
+			store.config.Logger.Warn("ignoring a second file of one copy", "directory", d.directory, "file", name)
+		}
+	})
+	if err != nil {
+		return err
+	}
+	for _, name := range leftovers {
+		err = errors.Join(err, d.removeFile(filepath.Join(d.directory, name)))
+	}
+	// A killed process may have renamed or removed a file without syncing the directory.
+	return errors.Join(err, d.syncDirectory(), d.measureSpace())
+}
+
+func (d *disk) removeFile(path string) error {
+	if err := d.store.config.FileSystem.Remove(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+// syncDirectory makes the caller's earlier renames and removals durable.
+func (d *disk) syncDirectory() error {
+	required := d.changeCount.Add(1)
+	d.syncMutex.Lock()
+	defer d.syncMutex.Unlock()
+	if d.failedCount >= required {
+		return d.syncErr
+	}
+	if d.syncedCount >= required {
+		return nil
+	}
+	covered := d.changeCount.Load()
+	if err := d.store.config.FileSystem.SyncDirectory(d.directory); err != nil {
+		d.failedCount, d.syncErr = d.changeCount.Load(), err
+		return err
+	}
+	d.syncedCount = covered
+	return nil
+}
+
+func (d *disk) measureSpace() error {
+	totalBytes, freeBytes, err := d.store.config.FileSystem.GetSpace(d.directory)
+	if err != nil {
+		return err
+	}
+	reserve := d.store.config.ReserveBytes
+	if reserve == 0 {
+		reserve = min(totalBytes/50, 4<<30)
+	}
+	d.totalBytes.Store(totalBytes)
+	d.freeBytes.Store(freeBytes - reserve)
+	return nil
+}
+
+// recordFailure stops writes to the disk if err is the disk's fault. It returns err.
+func (d *disk) recordFailure(err error) error {
+	if err == nil || isTransient(err) {
+		return err
+	}
+	failure := err // A pointer to the parameter would move it to the heap on every call.
+	if d.failure.CompareAndSwap(nil, &failure) {
+		d.store.config.Logger.Error("disk stopped accepting writes", "directory", d.root, "error", err)
+		if !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) {
+			d.store.inventoryID.Add(1)
+		}
+	}
+	return err
+}
+
+// isTransient reports whether err is a shortage in the process, which says nothing about a disk.
+func isTransient(err error) bool {
+	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM)
+}
+
+// probe refreshes the free space, and lets a failed disk accept writes once a test write succeeds.
+func (d *disk) probe() {
+	if d.failure.Load() == nil {
+		_ = d.recordFailure(d.measureSpace())
+		return
+	}
+	path := filepath.Join(d.directory, probeFileName)
+	// A directory that has disappeared is not recreated, because its disk may be unmounted.
+	if d.measureSpace() != nil || d.claim() != nil {
+		return
+	}
+	if errors.Join(writeSyncedFile(d.store.config.FileSystem, path, make([]byte, probeBytes)), d.removeFile(path), d.syncDirectory()) == nil {
+		d.failure.Store(nil)
+		d.store.config.Logger.Info("disk accepts writes again", "directory", d.root)
+	}
+}
+
+func (d *disk) getStatus() DiskStatus {
+	status := DiskStatus{Path: d.root, TotalBytes: d.totalBytes.Load(), FreeBytes: max(0, d.freeBytes.Load())}
+	if failure := d.failure.Load(); failure != nil {
+		status.Error = *failure
+	} else if status.FreeBytes == 0 {
+		status.Error = fmt.Errorf("%w: %s is down to its reserve", ErrNoSpace, d.root)
+	}
+	return status
+}

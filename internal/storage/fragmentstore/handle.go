@@ -1,0 +1,149 @@
+package fragmentstore
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"sync/atomic"
+
+	"github.com/sovira/vodstore/internal/format/erasure"
+	"github.com/sovira/vodstore/internal/format/video"
+)
+
+const maxIdleChecks = 6
+
+// handle is an open copy with a valid header.
+type handle struct {
+	header
+	file       File
+	entry      entry
+	references atomic.Int32
+	idleChecks atomic.Int32 // calls of CloseStaleFiles since the last read
+	// sizeErr is set if the file's size differs from the header's. Its intact blocks stay readable.
+	sizeErr error
+}
+
+func (h *handle) GetDescriptor() int { return h.file.GetDescriptor() }
+
+func (h *handle) Retain() { h.references.Add(1) }
+
+func (h *handle) Release() {
+	if h.references.Add(-1) == 0 {
+		// Closing a removed file frees its blocks, which can wait for the disk.
+		go h.file.Close()
+	}
+}
+
+// getCachedHandle returns nil unless the copy is open. The caller must release the result.
+func (s *Store) getCachedHandle(key video.CopyKey) *handle {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	cached := s.handles[packKey(key)]
+	if cached != nil {
+		cached.references.Add(1)
+		cached.idleChecks.Store(0)
+	}
+	return cached
+}
+
+// acquireHandle opens and caches the copy if necessary. The caller must release the result.
+func (s *Store) acquireHandle(key video.CopyKey) (*handle, error) {
+	if cached := s.getCachedHandle(key); cached != nil {
+		return cached, nil
+	}
+	opened, err := s.openHandle(key)
+	if err != nil {
+		return nil, err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.handles[packKey(key)] == nil && s.index.isCurrent(key, opened.entry) && !s.tombstones.contains(key) {
+		// Map iteration starts at a random entry, so this is random eviction.
+		for victim := range s.handles {
+			if len(s.handles) < s.config.MaxOpenFiles {
+				break
+			}
+			s.evictHandle(victim)
+		}
+		opened.references.Add(1)
+		s.handles[packKey(key)] = opened
+	}
+	return opened, nil
+}
+
+// openHandle opens the copy by name, bypassing the cache. The caller must release the result.
+func (s *Store) openHandle(key video.CopyKey) (*handle, error) {
+	s.mutex.RLock()
+	entry, found := s.index.get(key)
+	found = found && !s.tombstones.contains(key)
+	s.mutex.RUnlock()
+	if !found {
+		return nil, ErrNotFound
+	}
+	file, err := s.config.FileSystem.Open(s.disks[entry.diskIndex].getPath(key, entry.getSize()))
+	if err != nil {
+		return nil, s.recordDamage(key, entry, "", err)
+	}
+	opened := &handle{file: file, entry: entry}
+	opened.references.Store(1)
+	if opened.header, err = readHeader(file, key); err != nil {
+		opened.Release()
+		return nil, s.recordDamage(key, entry, "", err)
+	}
+	size, err := file.Size()
+	if err == nil && size != opened.getFileSize() {
+		err = fmt.Errorf("%w: file has %d bytes, expected %d", erasure.ErrCorrupt, size, opened.getFileSize())
+	}
+	if err != nil {
+		opened.sizeErr = s.recordDamage(key, entry, opened.VideoID, err)
+	}
+	return opened, nil
+}
+
+func readHeader(file File, key video.CopyKey) (header, error) {
+	data := make([]byte, maxHeaderSize)
+	count, err := file.ReadAt(data, 0)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return header{}, err
+	}
+	parsed, err := parseHeader(data[:count])
+	if err == nil && parsed.Key != key {
+		err = fmt.Errorf("%w: file contains copy %s", erasure.ErrCorrupt, parsed.Key)
+	}
+	return parsed, err
+}
+
+// evictHandle requires the mutex.
+func (s *Store) evictHandle(key packedKey) {
+	if cached := s.handles[key]; cached != nil {
+		delete(s.handles, key)
+		cached.Release()
+	}
+}
+
+// forgetFile drops what is known about the content of key's file. It requires the mutex.
+func (s *Store) forgetFile(key video.CopyKey) {
+	s.evictHandle(packKey(key))
+	delete(s.damaged, key)
+}
+
+// CloseStaleFiles closes the cached files that another program has replaced, resized or removed,
+// and those that no read has used for maxIdleChecks calls. Call it periodically.
+func (s *Store) CloseStaleFiles() {
+	s.mutex.RLock()
+	handles := slices.Collect(maps.Values(s.handles))
+	for _, cached := range handles {
+		cached.references.Add(1)
+	}
+	s.mutex.RUnlock()
+	for _, cached := range handles {
+		if cached.idleChecks.Add(1) > maxIdleChecks || !cached.file.IsCurrent(cached.getFileSize()) {
+			s.mutex.Lock()
+			s.evictHandle(packKey(cached.Key))
+			s.mutex.Unlock()
+		}
+		cached.Release()
+	}
+}

@@ -1,0 +1,222 @@
+// Package fragmentstore keeps a storage node's copies: immutable, self-identifying files on
+// several disks (docs/formats.md). No lock that reads or status calls need is held during I/O,
+// so a hung disk blocks only the calls that use it.
+package fragmentstore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"math/rand/v2"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+
+	"github.com/sovira/vodstore/internal/format/video"
+)
+
+var (
+	// ErrNotFound means that the store has no such copy, or that the copy lacks the range.
+	ErrNotFound = errors.New("copy not found")
+	// ErrDamaged means that a copy failed a checksum or a read. ListDamaged then includes it.
+	ErrDamaged = errors.New("damaged copy")
+	// ErrDeleted refuses a write of a key that has been deleted.
+	ErrDeleted = errors.New("copy has been deleted")
+	// ErrConflict refuses a write of a key that exists with another size.
+	ErrConflict = errors.New("copy exists with different content")
+	// ErrNoSpace means that no writable disk has room.
+	ErrNoSpace = errors.New("no space")
+	// ErrForeignDirectory refuses a data directory of another node, cluster or format version.
+	ErrForeignDirectory = errors.New("foreign data directory")
+	// ErrLocked refuses a data directory that another process uses.
+	ErrLocked = errors.New("data directory is in use")
+)
+
+// Config describes a store.
+type Config struct {
+	FileSystem  FileSystem
+	Directories []string // one for each disk
+	Owner       Owner
+	// ReserveBytes stay free on each disk. 0 selects 2% of the disk, and at most 4 GiB.
+	ReserveBytes int64
+	MaxOpenFiles int // cached for reads
+	Logger       *slog.Logger
+}
+
+// Store is safe for concurrent use.
+type Store struct {
+	config      Config
+	disks       []*disk
+	inventoryID atomic.Uint64
+	nodeID      atomic.Uint32
+
+	mutex      sync.RWMutex
+	index      index
+	handles    map[packedKey]*handle
+	damaged    map[video.CopyKey]string // to the video ID; empty if the header is unreadable
+	tombstones tombstones
+	writers    map[*Writer]struct{}
+	// commits holds the keys that are between rename and publication; each channel closes afterwards.
+	commits map[video.CopyKey]chan struct{}
+}
+
+// Open locks and indexes the data directories. A directory that fails is reported by GetStatus,
+// unless it is foreign or locked, or all fail to be claimed.
+func Open(config Config) (*Store, error) {
+	if count := len(config.Directories); count == 0 || count > math.MaxUint8 {
+		return nil, fmt.Errorf("%d data directories, expected 1 to %d", count, math.MaxUint8)
+	}
+	store := &Store{
+		config:  config,
+		handles: map[packedKey]*handle{},
+		damaged: map[video.CopyKey]string{},
+		writers: map[*Writer]struct{}{},
+		commits: map[video.CopyKey]chan struct{}{},
+	}
+	store.inventoryID.Store(rand.Uint64())
+	var claimErrors []error
+	for index, root := range config.Directories {
+		disk := &disk{store: store, index: index, root: filepath.Clean(root), directory: filepath.Join(root, copiesDirectoryName)}
+		store.disks = append(store.disks, disk)
+		err := disk.claim()
+		if err != nil {
+			claimErrors = append(claimErrors, err)
+		}
+		if errors.Is(err, ErrForeignDirectory) || errors.Is(err, ErrLocked) || len(claimErrors) == len(config.Directories) {
+			return nil, errors.Join(append(claimErrors, store.Close())...)
+		}
+		_ = disk.recordFailure(err)
+	}
+	var loads sync.WaitGroup
+	for _, disk := range store.disks {
+		if disk.claimed.Load() {
+			loads.Go(func() { _ = disk.recordFailure(disk.load()) })
+		}
+	}
+	loads.Wait()
+	return store, nil
+}
+
+// Close releases the files and the locks.
+func (s *Store) Close() (err error) {
+	s.mutex.Lock()
+	for key := range s.handles {
+		s.evictHandle(key)
+	}
+	s.mutex.Unlock()
+	for _, disk := range s.disks {
+		if lock := disk.lock.Load(); lock != nil {
+			err = errors.Join(err, (*lock).Close())
+		}
+	}
+	return err
+}
+
+// ProbeDisk refreshes the free space of one disk and tests whether a failed disk works again.
+// Call it periodically, from one goroutine for each disk.
+func (s *Store) ProbeDisk(diskIndex int) { s.disks[diskIndex].probe() }
+
+// FailDisk stops writes to one disk until ProbeDisk succeeds.
+func (s *Store) FailDisk(diskIndex int, cause error) { _ = s.disks[diskIndex].recordFailure(cause) }
+
+// Locate returns the index of the disk that holds key.
+func (s *Store) Locate(key video.CopyKey) (diskIndex int, found bool) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	entry, found := s.index.get(key)
+	return int(entry.diskIndex), found
+}
+
+// Delete durably removes keys, and cancels and refuses their writes. Absent keys are no error.
+func (s *Store) Delete(ctx context.Context, keys []video.CopyKey) error {
+	for _, commit := range s.addTombstones(keys) {
+		select {
+		case <-commit:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+	removals := make([][]video.CopyKey, len(s.disks))
+	failures := make([]error, len(s.disks))
+	for _, key := range keys {
+		s.mutex.RLock()
+		entry, found := s.index.get(key)
+		s.mutex.RUnlock()
+		if !found {
+			continue
+		}
+		disk := s.disks[entry.diskIndex]
+		if err := disk.removeFile(disk.getPath(key, entry.getSize())); err != nil {
+			failures[disk.index] = disk.recordFailure(err)
+		} else {
+			removals[disk.index] = append(removals[disk.index], key)
+		}
+	}
+	for diskIndex, removed := range removals {
+		if len(removed) == 0 {
+			continue
+		}
+		// The entries remain until the removal is durable, so that a retry repeats the sync.
+		if err := s.disks[diskIndex].syncDirectory(); err != nil {
+			failures[diskIndex] = s.disks[diskIndex].recordFailure(err)
+			continue
+		}
+		s.mutex.Lock()
+		for _, key := range removed {
+			s.index.remove(key)
+		}
+		s.mutex.Unlock()
+	}
+	return errors.Join(failures...)
+}
+
+// addTombstones stops reads and writes of keys. It returns the commits that are too far to cancel.
+func (s *Store) addTombstones(keys []video.CopyKey) (commits []chan struct{}) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, key := range keys {
+		s.tombstones.add(key)
+		s.forgetFile(key)
+		if commit := s.commits[key]; commit != nil {
+			commits = append(commits, commit)
+		}
+	}
+	for writer := range s.writers {
+		if s.tombstones.contains(writer.header.Key) {
+			writer.cancel(ErrDeleted)
+		}
+	}
+	return commits
+}
+
+// Status is a snapshot of the store.
+type Status struct {
+	// InventoryID changes at each start, and whenever copies may have been lost unnoticed by peers.
+	InventoryID   uint64
+	CopyCount     int
+	DamagedCount  int
+	OpenFileCount int
+	StoredBytes   int64
+	FreeBytes     int64 // on writable disks
+	Disks         []DiskStatus
+}
+
+// GetStatus performs no I/O.
+func (s *Store) GetStatus() Status {
+	s.mutex.RLock()
+	status := Status{
+		InventoryID: s.inventoryID.Load(), CopyCount: s.index.count, DamagedCount: len(s.damaged),
+		OpenFileCount: len(s.handles), StoredBytes: s.index.storedBytes,
+	}
+	s.mutex.RUnlock()
+	for _, disk := range s.disks {
+		diskStatus := disk.getStatus()
+		status.Disks = append(status.Disks, diskStatus)
+		if diskStatus.Error == nil {
+			status.FreeBytes += diskStatus.FreeBytes
+		}
+	}
+	return status
+}

@@ -1,0 +1,296 @@
+package fragmentstore
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"path/filepath"
+	"sync/atomic"
+	"time"
+
+	"github.com/sovira/vodstore/internal/format/erasure"
+	"github.com/sovira/vodstore/internal/format/video"
+)
+
+const (
+	// writebackBytes is the interval at which a large file is sent to the disk, which keeps its
+	// final sync short.
+	writebackBytes = 2 << 20
+	// evictionLagBytes gives a range the time to reach the disk before it is evicted.
+	evictionLagBytes = 2 * writebackBytes
+)
+
+// Writer creates one copy. ReserveBlock, Commit and Close are called from one goroutine, and the
+// last two only after every WriteBlock has returned.
+type Writer struct {
+	// EvictsPages keeps all but the start of the copy out of the page cache. Set it before the first write.
+	EvictsPages bool
+
+	store         *Store
+	disk          *disk
+	ctx           context.Context
+	cancel        context.CancelCauseFunc
+	header        header
+	file          File
+	temporaryPath string // empty once the file is renamed or removed
+	writtenBytes  atomic.Int64
+	// pendingCalls counts file system calls in progress, and progressAt is when the count last
+	// left zero or one of them returned.
+	pendingCalls atomic.Int32
+	progressAt   atomic.Pointer[time.Time]
+}
+
+// Slot is the position of one block in a copy.
+type Slot struct {
+	objectIndex int
+	fileOffset  int64
+	length      int
+}
+
+// Create starts a copy on a writable disk with room for expectedBytes. The caller must close it.
+func (s *Store) Create(ctx context.Context, identity Identity, expectedBytes int64) (*Writer, error) {
+	if err := video.ValidateID(identity.VideoID); err != nil {
+		return nil, err
+	}
+	writer := &Writer{store: s, header: header{Identity: identity}}
+	writer.ctx, writer.cancel = context.WithCancelCause(ctx)
+	s.mutex.Lock()
+	deleted := s.tombstones.contains(identity.Key)
+	s.writers[writer] = struct{}{}
+	s.mutex.Unlock()
+	err := fmt.Errorf("%w: %s", ErrDeleted, identity.Key)
+	if !deleted {
+		err = writer.createFile(expectedBytes)
+	}
+	if err != nil {
+		writer.Close()
+		return nil, err
+	}
+	return writer, nil
+}
+
+// createFile tries disks until one works; each failure excludes a disk from the next selection.
+func (w *Writer) createFile(expectedBytes int64) (err error) {
+	for range w.store.disks {
+		if w.disk, err = w.store.selectDisk(expectedBytes); err != nil {
+			return err
+		}
+		path := filepath.Join(w.disk.directory, fmt.Sprintf("%s.%016x%s", w.header.Key, rand.Uint64(), temporarySuffix))
+		if w.file, err = w.store.config.FileSystem.Create(path); w.disk.recordFailure(err) == nil {
+			w.temporaryPath = path
+			return nil
+		}
+	}
+	return err
+}
+
+// selectDisk draws a disk in proportion to its free space.
+func (s *Store) selectDisk(expectedBytes int64) (selected *disk, err error) {
+	var totalFreeBytes int64
+	for _, disk := range s.disks {
+		if status := disk.getStatus(); status.Error != nil || status.FreeBytes < expectedBytes {
+			err = cmp.Or(status.Error, err)
+		} else if totalFreeBytes += status.FreeBytes; rand.Int64N(totalFreeBytes) < status.FreeBytes {
+			selected = disk
+		}
+	}
+	if selected == nil {
+		return nil, errors.Join(fmt.Errorf("%w: no writable disk has room for %d bytes", ErrNoSpace, expectedBytes), err)
+	}
+	return selected, nil
+}
+
+// Context ends when the copy is deleted, a write fails, or the context given to Create ends.
+func (w *Writer) Context() context.Context { return w.ctx }
+
+// DiskIndex returns the disk that receives the copy.
+func (w *Writer) DiskIndex() int { return w.disk.index }
+
+// ReserveBlock assigns the position of the next object's block.
+func (w *Writer) ReserveBlock(length int) Slot {
+	slot := Slot{objectIndex: int(w.header.Range.First + w.header.blockCount), fileOffset: w.header.getManifestOffset(), length: length}
+	w.header.blockCount++
+	w.header.blockBytes += int64(length)
+	return slot
+}
+
+// VerifyBlock returns erasure.ErrCorrupt unless block belongs in slot. It may be called concurrently.
+func (w *Writer) VerifyBlock(slot Slot, block []byte) error {
+	if len(block) != slot.length || len(block) > maxPayloadBytes {
+		return fmt.Errorf("%w: block of object_index=%d has %d bytes, expected %d and at most %d",
+			erasure.ErrCorrupt, slot.objectIndex, len(block), slot.length, maxPayloadBytes)
+	}
+	return erasure.VerifyBlock(w.header.Key.Version, w.header.Key.Fragment, slot.objectIndex, block)
+}
+
+// WriteBlock writes a verified block. It may be called concurrently. An error fails the copy.
+func (w *Writer) WriteBlock(slot Slot, block []byte) error {
+	if err := w.writeRange(block, slot.fileOffset); err != nil {
+		return err
+	}
+	w.writtenBytes.Add(int64(len(block)))
+	start, end := slot.fileOffset/writebackBytes*writebackBytes, (slot.fileOffset+int64(len(block)))/writebackBytes*writebackBytes
+	if end == start {
+		return nil
+	}
+	return w.callDisk(func() error {
+		w.file.StartWriteback(start, end-start)
+		w.evictPagesBefore(end - evictionLagBytes)
+		return nil
+	})
+}
+
+func (w *Writer) evictPagesBefore(end int64) {
+	if w.EvictsPages && end > writebackBytes {
+		w.file.Evict(writebackBytes, end-writebackBytes)
+	}
+}
+
+func (w *Writer) writeRange(data []byte, fileOffset int64) error {
+	if w.disk.freeBytes.Add(-int64(len(data))) < 0 {
+		w.cancel(fmt.Errorf("%w: %s is down to its reserve", ErrNoSpace, w.disk.root))
+	}
+	if w.ctx.Err() != nil {
+		return context.Cause(w.ctx)
+	}
+	return w.callDisk(func() error {
+		_, err := w.file.WriteAt(data, fileOffset)
+		return err
+	})
+}
+
+// callDisk makes call visible to CheckProgress. An error fails the copy and the disk.
+func (w *Writer) callDisk(call func() error) error {
+	if w.pendingCalls.Load() == 0 {
+		w.progressAt.Store(new(time.Now()))
+	}
+	w.pendingCalls.Add(1)
+	err := call()
+	w.progressAt.Store(new(time.Now()))
+	w.pendingCalls.Add(-1)
+	if err != nil {
+		w.cancel(w.disk.recordFailure(err))
+	}
+	return err
+}
+
+// CheckProgress fails the copy and its disk if no pending file system call has returned within
+// timeout. It returns the cause if the copy has failed, and may be called concurrently.
+func (w *Writer) CheckProgress(timeout time.Duration) error {
+	if w.pendingCalls.Load() > 0 && time.Since(*w.progressAt.Load()) > timeout {
+		w.cancel(w.disk.recordFailure(fmt.Errorf("a write to %s has not returned within %s", w.disk.root, timeout)))
+	}
+	return context.Cause(w.ctx)
+}
+
+// Commit makes the copy durable and readable. It replaces an existing file of the same key and
+// size, so a repeated write is idempotent. manifest is empty for a partial copy.
+func (w *Writer) Commit(manifest []byte) error {
+	header := &w.header
+	header.manifestBytes = uint32(len(manifest))
+	header.manifestChecksum = erasure.ChecksumManifest(header.Key.Version, manifest)
+	if w.ctx.Err() != nil {
+		return context.Cause(w.ctx)
+	}
+	if written := w.writtenBytes.Load(); written != header.blockBytes || (!header.Range.IsWhole() && header.blockCount != header.Range.Count) {
+		return fmt.Errorf("copy %s is incomplete: %d of %d bytes written, block_count=%d range_count=%d",
+			header.Key, written, header.blockBytes, header.blockCount, header.Range.Count)
+	}
+	if len(manifest) > maxPayloadBytes || header.getFileSize() > maxFileBytes {
+		return fmt.Errorf("copy %s is too large: manifest_bytes=%d file_bytes=%d", header.Key, len(manifest), header.getFileSize())
+	}
+	if err := w.writeRange(manifest, header.getManifestOffset()); err != nil {
+		return err
+	}
+	if err := w.writeRange(header.encode(), 0); err != nil {
+		return err
+	}
+	if err := w.callDisk(w.file.Sync); err != nil {
+		return err
+	}
+	w.evictPagesBefore(header.getFileSize())
+	if err := w.beginCommit(); err != nil {
+		return err
+	}
+	defer w.endCommit()
+	return w.publishFile()
+}
+
+// beginCommit excludes other commits of the key, and makes a later Delete wait for this one.
+func (w *Writer) beginCommit() error {
+	store, key := w.store, w.header.Key
+	for {
+		store.mutex.Lock()
+		other := store.commits[key]
+		if existing, found := store.index.get(key); found && existing.getSize() != w.header.getFileSize() {
+			w.cancel(fmt.Errorf("%w: %s has %d bytes, not %d", ErrConflict, key, existing.getSize(), w.header.getFileSize()))
+		}
+		err := context.Cause(w.ctx)
+		if err == nil && other == nil {
+			store.commits[key] = make(chan struct{})
+		}
+		store.mutex.Unlock()
+		if err != nil || other == nil {
+			return err
+		}
+		select {
+		case <-other:
+		case <-w.ctx.Done():
+		}
+	}
+}
+
+func (w *Writer) endCommit() {
+	w.store.mutex.Lock()
+	defer w.store.mutex.Unlock()
+	close(w.store.commits[w.header.Key])
+	delete(w.store.commits, w.header.Key)
+}
+
+func (w *Writer) publishFile() error {
+	store, key, size := w.store, w.header.Key, w.header.getFileSize()
+	if err := w.callDisk(func() error { return store.config.FileSystem.Rename(w.temporaryPath, w.disk.getPath(key, size)) }); err != nil {
+		return err
+	}
+	w.temporaryPath = ""
+	err := w.callDisk(w.disk.syncDirectory)
+
+	store.mutex.Lock()
+	previous, replaced := store.index.get(key)
+	// A file that failed to sync is indexed too, so that Delete finds it, but never in place of a
+	// durable one.
+	if err == nil || !replaced {
+		store.index.put(key, w.disk.index, size)
+		store.forgetFile(key)
+	}
+	deleted := store.tombstones.contains(key)
+	store.mutex.Unlock()
+	if duplicate := store.disks[previous.diskIndex]; replaced && duplicate != w.disk {
+		if err != nil {
+			duplicate = w.disk
+		}
+		_ = duplicate.recordFailure(errors.Join(duplicate.removeFile(duplicate.getPath(key, size)), duplicate.syncDirectory()))
+	}
+	if deleted {
+		return fmt.Errorf("%w: %s", ErrDeleted, key)
+	}
+	return err
+}
+
+// Close discards the copy unless it is committed.
+func (w *Writer) Close() {
+	w.cancel(nil)
+	w.store.mutex.Lock()
+	delete(w.store.writers, w)
+	w.store.mutex.Unlock()
+	if w.file != nil {
+		_ = w.file.Close() // Sync has reported the write errors of a committed file.
+		w.file = nil
+	}
+	if w.temporaryPath != "" {
+		_ = w.disk.recordFailure(w.disk.removeFile(w.temporaryPath))
+		w.temporaryPath = ""
+	}
+}

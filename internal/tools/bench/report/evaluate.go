@@ -1,0 +1,121 @@
+package report
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"github.com/sovira/vodstore/internal/tools/bench/scenario"
+)
+
+// The smooth-stream limits.
+const (
+	defaultDelayLimit = 2 * time.Second
+	maxStalledShare   = 0.01
+	maxStallRatio     = 0.001
+	// maxDeficitGrowth fails a load that buffers hide for the length of a short run. It is in
+	// seconds of buffer lost per second. See journal/benchmark-method.md.
+	maxDeficitGrowth = 0.02
+)
+
+// Summary holds a window's figures. A delay of -1 means refused or not completed.
+type Summary struct {
+	Starts            int64   `json:"starts"`
+	StartupP50Seconds float64 `json:"startup_p50_seconds"`
+	StartupP99Seconds float64 `json:"startup_p99_seconds"`
+	Seeks             int64   `json:"seeks"`
+	SeekP99Seconds    float64 `json:"seek_p99_seconds"`
+	StalledShare      float64 `json:"stalled_viewer_share"`
+	StallRatio        float64 `json:"stall_ratio"`
+	MeanViewers       float64 `json:"mean_viewers"`
+	Efficiency        float64 `json:"efficiency"`
+	// SpareUse is the part of the capacity left by playback that background work used while copies were pending.
+	SpareUse float64  `json:"spare_use"`
+	Failures []string `json:"failures"`
+}
+
+func divide[T int64 | float64](numerator, denominator T) float64 {
+	if denominator == 0 {
+		return 0
+	}
+	return float64(numerator) / float64(denominator)
+}
+
+func convertToSeconds(delay time.Duration) float64 {
+	if delay == Never {
+		return -1
+	}
+	return delay.Seconds()
+}
+
+func (w *Window) evaluate(roofline float64, cluster *Cluster) {
+	counts, seconds := &w.Counts, w.EndSeconds-w.StartSeconds
+	startup, seek := counts.Startup.Quantile(0.99), counts.Seek.Quantile(0.99)
+	w.Summary = Summary{
+		Starts: counts.Startup.Count(), StartupP50Seconds: convertToSeconds(counts.Startup.Quantile(0.5)), StartupP99Seconds: convertToSeconds(startup),
+		Seeks: counts.Seek.Count(), SeekP99Seconds: convertToSeconds(seek),
+		StalledShare: divide(counts.StalledViewers+counts.DrainedViewers, counts.Viewers),
+		StallRatio:   divide(counts.StallSeconds, counts.ViewingSeconds),
+		MeanViewers:  counts.ViewingSeconds / seconds,
+		Efficiency:   float64(counts.SegmentLatency.Count()) / seconds / roofline,
+	}
+	summary := &w.Summary
+	failIf := func(failed bool, format string, arguments ...any) {
+		if failed {
+			summary.Failures = append(summary.Failures, fmt.Sprintf(format, arguments...))
+		}
+	}
+	if limit := cmp.Or(w.Limits.Delay, defaultDelayLimit); !w.Limits.AdmittedOnly {
+		failIf(startup > limit, "p99 startup %s > %v (%d of %d late)", formatDelay(startup), limit, counts.Startup.CountAbove(limit), summary.Starts)
+		failIf(seek > limit, "p99 seek %s > %v (%d of %d late)", formatDelay(seek), limit, counts.Seek.CountAbove(limit), summary.Seeks)
+	}
+	failIf(summary.StalledShare > maxStalledShare, "%d stalled and %d drained of %d viewers > 1%%", counts.StalledViewers, counts.DrainedViewers, counts.Viewers)
+	failIf(summary.StallRatio >= maxStallRatio, "stall ratio %.3f%% >= 0.1%%", 100*summary.StallRatio)
+	failIf(w.Limits.NoRefusals && counts.Refusals > 0, "%d refusals, expected none", counts.Refusals)
+	failIf(summary.Efficiency < w.Limits.MinEfficiency, "efficiency %.3f < %v", summary.Efficiency, w.Limits.MinEfficiency)
+	if cluster != nil {
+		summary.SpareUse = cluster.computeSpareUse(w)
+		failIf(summary.SpareUse < w.Limits.MinSpareUse, "background work used %.2f of the spare capacity < %v", summary.SpareUse, w.Limits.MinSpareUse)
+	}
+	failIf(summary.Efficiency == 0, "no segment was delivered")
+}
+
+// computeDeficitGrowth compares the mean buffer deficit of the run's first and last quarters.
+func (r *Report) computeDeficitGrowth() float64 {
+	duration := r.Windows[0].EndSeconds
+	first, last := r.sumTimeline(0, duration/4), r.sumTimeline(duration*3/4, duration)
+	return (divide(last.DeficitSeconds, float64(last.DeficitSamples)) - divide(first.DeficitSeconds, float64(first.DeficitSamples))) / (duration * 3 / 4)
+}
+
+// Evaluate computes the summaries and the verdict from the counts.
+func (r *Report) Evaluate() {
+	r.Failures = nil
+	addFailure := func(format string, arguments ...any) {
+		r.Failures = append(r.Failures, fmt.Sprintf(format, arguments...))
+	}
+	for index := range r.Windows {
+		window := &r.Windows[index]
+		// Missing shards take their part of the roofline with them.
+		window.evaluate(r.Roofline*float64(len(r.Shards))/float64(r.ShardCount), r.Cluster)
+		for _, failure := range window.Summary.Failures {
+			addFailure("%s: %s", window.Name, failure)
+		}
+		if window.Name == r.EfficiencyWindow {
+			r.Efficiency = window.Summary.Efficiency
+		}
+	}
+	if growth := r.computeDeficitGrowth(); growth > maxDeficitGrowth {
+		addFailure("%s: buffers shrink by %.3f s per second > %v, so the load is not sustainable", scenario.RunWindow, growth, maxDeficitGrowth)
+	}
+	if r.WrongSegments > 0 {
+		addFailure("%d segments had incorrect bytes", r.WrongSegments)
+	}
+	if r.UnopenedResidents > 0 {
+		addFailure("%d viewers of the initial population were not admitted", r.UnopenedResidents)
+	}
+	if r.Cluster != nil {
+		r.Failures = append(r.Failures, r.Cluster.Problems...)
+		r.evaluateCluster()
+	}
+	r.Passed = len(r.Failures) == 0
+}

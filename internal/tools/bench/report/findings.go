@@ -1,0 +1,108 @@
+package report
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/model"
+	"github.com/sovira/vodstore/internal/tools/bench/scenario"
+)
+
+var tailLatencies = []time.Duration{100 * time.Millisecond, 250 * time.Millisecond, 500 * time.Millisecond, time.Second, 2 * time.Second, 4 * time.Second}
+
+// Findings are derived from the cluster's samples by Evaluate.
+type Findings struct {
+	// ReadsPerSegment is 8 without hedges, copies, coalescing and cache hits.
+	ReadsPerSegment float64 `json:"fragment_reads_per_segment"`
+	StoredRatio     float64 `json:"stored_bytes_per_uploaded_byte"`
+	Moves           int64   `json:"moves"`
+	Repairs         int64   `json:"repairs"`
+	// MeanUtilization and MaxUtilization are the servers' reads over their injected rates.
+	MeanUtilization float64 `json:"mean_utilization"`
+	MaxUtilization  float64 `json:"max_utilization"`
+	// The estimator's errors are relative to the injected values.
+	MeanError    EstimatorError `json:"mean_service_time_error"`
+	ShiftError   EstimatorError `json:"shift_error"`
+	ExpMeanError EstimatorError `json:"exp_mean_error"`
+	Tails        []Tail         `json:"segment_latency_tails"`
+}
+
+// EstimatorError summarizes the absolute relative errors of one parameter over all servers.
+type EstimatorError struct {
+	Median float64 `json:"median"`
+	Max    float64 `json:"max"`
+}
+
+// Tail compares the measured P(segment latency > Seconds) with the model's bound at the measured
+// loads and service times. The bound is a theorem for FIFO queues and fixed probabilities only.
+type Tail struct {
+	Seconds  float64 `json:"seconds"`
+	Measured float64 `json:"measured"`
+	Bound    float64 `json:"bound"`
+}
+
+func (c *Cluster) summarizeError(getParameter func(model.Service) float64) EstimatorError {
+	var errors []float64
+	for _, server := range c.Servers {
+		if injected := getParameter(scenario.ConvertToService(server.Injected)); injected > 0 {
+			errors = append(errors, math.Abs(getParameter(scenario.ConvertToService(api.Injection(server.Estimated)))/injected-1))
+		}
+	}
+	if len(errors) == 0 {
+		return EstimatorError{}
+	}
+	slices.Sort(errors)
+	return EstimatorError{Median: errors[len(errors)/2], Max: errors[len(errors)-1]}
+}
+
+func (c *Cluster) sumRates() (capacity, reads float64) {
+	for _, server := range c.Servers {
+		capacity += scenario.ConvertToService(server.Injected).Rate()
+		reads += server.ReadsPerSecond
+	}
+	return capacity, reads
+}
+
+func (c *Cluster) computeSpareUse(window *Window) float64 {
+	capacity, _ := c.sumRates()
+	var used, spare float64
+	for _, sample := range c.Samples {
+		if sample.PendingCopies > 0 && sample.Seconds >= window.StartSeconds && sample.Seconds < window.EndSeconds {
+			used += sample.BackgroundRate
+			spare += capacity * max(0, 1-window.Summary.Efficiency)
+		}
+	}
+	return divide(used, spare)
+}
+
+func (r *Report) evaluateCluster() {
+	cluster, run := r.Cluster, &r.Windows[0]
+	capacity, readRate := cluster.sumRates()
+	findings := Findings{
+		ReadsPerSegment: divide(readRate, run.Summary.Efficiency*r.Roofline),
+		MeanUtilization: divide(readRate, capacity),
+		MeanError:       cluster.summarizeError(model.Service.Mean),
+		ShiftError:      cluster.summarizeError(func(service model.Service) float64 { return service.Shift }),
+		ExpMeanError:    cluster.summarizeError(func(service model.Service) float64 { return service.ExpMean }),
+	}
+	if len(cluster.Samples) > 0 {
+		last := cluster.Samples[len(cluster.Samples)-1]
+		findings.StoredRatio, findings.Moves, findings.Repairs = divide(last.StoredBytes, cluster.UploadedBytes), last.Moves, last.Repairs
+	}
+	// Averaged over the videos by their rates, a server's probability is its share of the reads.
+	var sources []model.Source
+	for _, server := range cluster.Servers {
+		findings.MaxUtilization = max(findings.MaxUtilization, server.ReadsPerSecond/scenario.ConvertToService(server.Injected).Rate())
+		if service := scenario.ConvertToService(api.Injection(server.Estimated)); service.IsMeasured() {
+			sources = append(sources, model.Source{Service: service, Load: server.ReadsPerSecond, Probability: video.DataFragments * divide(server.ReadsPerSecond, readRate)})
+		}
+	}
+	bound, latencies := model.NewLatencyBound(sources), &run.Counts.SegmentLatency
+	for _, latency := range tailLatencies {
+		findings.Tails = append(findings.Tails, Tail{latency.Seconds(), divide(latencies.CountAbove(latency), latencies.Count()), min(1, bound.ComputeTail(latency.Seconds()))})
+	}
+	cluster.Findings = findings
+}

@@ -1,0 +1,178 @@
+// Package scenario defines the benchmark's scenario files. docs/scenarios.md is the reference.
+package scenario
+
+import (
+	"time"
+
+	"github.com/sovira/vodstore/internal/model/cluster"
+)
+
+// Scenario describes a cluster, its catalog, its audience and its faults. Every "at" counts from
+// the start of the measurement, which follows Warmup.
+type Scenario struct {
+	Name    string `yaml:"-"`
+	Version int    `yaml:"version"`
+	Seed    uint64 `yaml:"seed"`
+	// Preroll precedes Warmup. During it the initial population opens its streams.
+	Preroll  time.Duration `yaml:"preroll"`
+	Warmup   time.Duration `yaml:"warmup"`
+	Duration time.Duration `yaml:"duration"`
+
+	Cluster Cluster       `yaml:"cluster"`
+	Fleet   []ServerGroup `yaml:"fleet"`
+	Catalog Catalog       `yaml:"catalog"`
+
+	// Load is the peak segment demand, premieres included, as a fraction of the roofline. Viewers
+	// states it as a number of paced viewers instead.
+	Load        float64      `yaml:"load"`
+	Viewers     int          `yaml:"viewers"`
+	LoadChanges []LoadChange `yaml:"load_changes"`
+	Players     []Player     `yaml:"players"`
+	Behavior    Behavior     `yaml:"behavior"`
+	Premieres   []Premiere   `yaml:"premieres"`
+	Faults      []Fault      `yaml:"faults"`
+	Uploads     Uploads      `yaml:"uploads"`
+
+	Limits  Limits   `yaml:"limits"`
+	Windows []Window `yaml:"windows"`
+	// EfficiencyWindow names the window whose efficiency is quoted; the default is the whole run.
+	EfficiencyWindow string `yaml:"efficiency_window"`
+}
+
+// Cluster configures a local cluster.
+type Cluster struct {
+	Policy   string `yaml:"policy"`
+	Gateways int    `yaml:"gateways"`
+	// CacheFraction is each gateway's cache size as a fraction of the catalog's bytes.
+	CacheFraction float64                   `yaml:"cache_fraction"`
+	Flags         map[cluster.Role][]string `yaml:"flags"`
+}
+
+// ServerGroup is a set of storage nodes whose mean service times, hiccups excluded, are evenly
+// spaced from Fastest to Slowest.
+type ServerGroup struct {
+	Servers           int           `yaml:"servers"`
+	Channels          int           `yaml:"channels"`
+	Fastest           time.Duration `yaml:"fastest"`
+	Slowest           time.Duration `yaml:"slowest"`
+	ShiftFraction     float64       `yaml:"shift_fraction"`
+	HiccupProbability float64       `yaml:"hiccup_probability"`
+	Hiccup            time.Duration `yaml:"hiccup"`
+}
+
+// Catalog describes the synthetic videos.
+type Catalog struct {
+	SegmentBytes int          `yaml:"segment_bytes"`
+	Groups       []VideoGroup `yaml:"groups"`
+	Drift        Drift        `yaml:"drift"`
+}
+
+// VideoGroup is a set of videos of one length with Zipf popularity. Weight is its relative share
+// of the starts.
+type VideoGroup struct {
+	Videos int           `yaml:"videos"`
+	Length time.Duration `yaml:"length"`
+	Zipf   float64       `yaml:"zipf"`
+	Weight float64       `yaml:"weight"`
+}
+
+// Drift gives the top Ranks of each group to other videos once every Interval.
+type Drift struct {
+	Interval time.Duration `yaml:"interval"`
+	Ranks    int           `yaml:"ranks"`
+}
+
+// LoadChange multiplies the arrival rate of ordinary viewers by Factor from At on.
+type LoadChange struct {
+	At     time.Duration `yaml:"at"`
+	Factor float64       `yaml:"factor"`
+}
+
+// Player is a type of player. Weight is its relative share of the starts.
+type Player struct {
+	Weight float64       `yaml:"weight"`
+	Buffer time.Duration `yaml:"buffer"`
+	NoCMCD bool          `yaml:"no_cmcd"`
+	// SeparateAudio requests every segment twice, the second time AudioDelay later, like a player
+	// whose audio and video renditions are slices of one stored object.
+	SeparateAudio bool          `yaml:"separate_audio"`
+	AudioDelay    time.Duration `yaml:"audio_delay"`
+}
+
+// Behavior describes what viewers do.
+type Behavior struct {
+	ResumeProbability float64 `yaml:"resume_probability"`
+	// LeaveProbability is the share of viewers who leave after an exponential time with mean LeaveAfter.
+	LeaveProbability float64       `yaml:"leave_probability"`
+	LeaveAfter       time.Duration `yaml:"leave_after"`
+	// SeekInterval is the mean watch time between seeks; 0 means no seeks.
+	SeekInterval time.Duration `yaml:"seek_interval"`
+	// Retries is how often a viewer repeats a refused start, each time after Retry-After.
+	Retries int `yaml:"retries"`
+}
+
+// Premiere is a crowd that arrives at a constant rate during Ramp and watches a video of its own
+// from Position to the end. Share is its part of the scenario's load.
+type Premiere struct {
+	Name      string        `yaml:"name"`
+	At        time.Duration `yaml:"at"`
+	Ramp      time.Duration `yaml:"ramp"`
+	Share     float64       `yaml:"share"`
+	Length    time.Duration `yaml:"length"`
+	Position  time.Duration `yaml:"position"`
+	Announced bool          `yaml:"announced"`
+	Limits    *Limits       `yaml:"limits"`
+}
+
+// The fault actions.
+const (
+	ActionPause = "pause" // SIGSTOP, and SIGCONT after the duration
+	ActionKill  = "kill"  // SIGKILL, and a restart after the duration
+	ActionWipe  = "wipe"  // SIGKILL, and an immediate restart on an empty data directory
+	ActionSlow  = "slow"  // service times multiplied by the factor for the duration
+	ActionDrain = "drain"
+)
+
+// The fault targets, besides a role, a node's name and a premiere's name.
+const (
+	TargetHottest   = "hottest"
+	TargetOnePerSet = "one-per-set"
+)
+
+// Fault applies Action to Count nodes of Target, and defines a window of the report.
+type Fault struct {
+	Name     string        `yaml:"name"`
+	At       time.Duration `yaml:"at"`
+	Duration time.Duration `yaml:"duration"`
+	Action   string        `yaml:"action"`
+	Target   string        `yaml:"target"`
+	Count    int           `yaml:"count"`
+	Factor   float64       `yaml:"factor"`
+	Limits   *Limits       `yaml:"limits"`
+}
+
+// Uploads adds one video of Length every Interval during the run.
+type Uploads struct {
+	Interval time.Duration `yaml:"interval"`
+	Length   time.Duration `yaml:"length"`
+}
+
+// Window is a period that is reported and checked separately.
+type Window struct {
+	Name     string        `yaml:"name"`
+	At       time.Duration `yaml:"at"`
+	Duration time.Duration `yaml:"duration"`
+	Limits   *Limits       `yaml:"limits"`
+}
+
+// Limits adjusts the smooth-stream limits of a window. The zero value is the standard limits.
+type Limits struct {
+	// Delay is the limit of the p99 startup and seek delays; the default is 2 s.
+	Delay time.Duration `yaml:"delay" json:"delay_nanoseconds,omitempty"`
+	// AdmittedOnly checks stalls only, so that starts may be refused or late.
+	AdmittedOnly  bool    `yaml:"admitted_only" json:"admitted_only,omitempty"`
+	NoRefusals    bool    `yaml:"no_refusals" json:"no_refusals,omitempty"`
+	MinEfficiency float64 `yaml:"min_efficiency" json:"min_efficiency,omitempty"`
+	// MinSpareUse is the part of the capacity left by playback that pending copies must use.
+	MinSpareUse float64 `yaml:"min_spare_use" json:"min_spare_use,omitempty"`
+}

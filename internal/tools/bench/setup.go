@@ -1,0 +1,157 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/client"
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/model/cluster"
+	"github.com/sovira/vodstore/internal/tools/bench/scenario"
+	"github.com/sovira/vodstore/internal/tools/bench/viewer"
+	"github.com/sovira/vodstore/internal/tools/bench/workload"
+)
+
+const (
+	// setupChannelFactor multiplies every node's channels until the warm-up. Uploads then take
+	// seconds, while the estimator and the placement see the real service times and speed ratios.
+	setupChannelFactor = 64
+	maxChannels        = 1024
+	uploadsPerGateway  = 96
+	// localUploads saturate a few cores. Many more starve the busiest nodes of CPU time until
+	// uploads replace them, which distorts the placement.
+	localUploads = 20
+	// calibrationWrites is the mean number of writes from which a node's speed is measured before
+	// the catalog is placed.
+	calibrationWrites = 1500
+	calibrationLength = 4 * time.Minute
+	// planDelay lets the controller poll the nodes and deliver a plan to the gateways.
+	planDelay          = 2500 * time.Millisecond
+	uploadRetryTimeout = 5 * time.Minute
+)
+
+// server is a storage node with its injected service time.
+type server struct {
+	name      string
+	injection api.Injection
+}
+
+func (s server) computeRate() float64 { return scenario.ConvertToService(s.injection).Rate() }
+
+// assignFleet pairs the scenario's service times with the storage nodes in a seeded order.
+func (t *trial) assignFleet(ctx context.Context) error {
+	nodes, err := t.client.ListNodes(ctx)
+	if err != nil {
+		return err
+	}
+	nodes = slices.DeleteFunc(nodes, func(node api.Node) bool { return node.Role != string(cluster.RoleStorage) })
+	injections := t.scenario.ListInjections()
+	if len(nodes) != len(injections) {
+		return fmt.Errorf("the cluster has %d storage nodes, but the scenario's fleet has %d", len(nodes), len(injections))
+	}
+	slices.SortFunc(nodes, func(a, b api.Node) int { return strings.Compare(a.Name, b.Name) })
+	for nodeIndex, injectionIndex := range rand.New(rand.NewPCG(t.scenario.Seed, 0)).Perm(len(nodes)) {
+		t.fleet = append(t.fleet, server{nodes[nodeIndex].Name, injections[injectionIndex]})
+	}
+	return nil
+}
+
+func (t *trial) injectServiceTimes(ctx context.Context, channelFactor int) error {
+	if t.fleet == nil {
+		if err := t.assignFleet(ctx); err != nil {
+			return err
+		}
+	}
+	// One factor for all nodes preserves the ratios of their rates.
+	for _, server := range t.fleet {
+		channelFactor = min(channelFactor, maxChannels/server.injection.Channels)
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(32)
+	for _, server := range t.fleet {
+		server.injection.Channels *= channelFactor
+		group.Go(func() error { return t.client.SetInjection(ctx, server.name, server.injection) })
+	}
+	return group.Wait()
+}
+
+// listRecords returns the scenario's videos that the cluster has, by ID.
+func (t *trial) listRecords(ctx context.Context) (map[string]api.Video, error) {
+	records := map[string]api.Video{}
+	for record, err := range t.client.ListVideos(ctx, client.ListOptions{Prefix: workload.GetIDPrefix(t.scenario)}) {
+		if err != nil {
+			return nil, fmt.Errorf("list the catalog: %w", err)
+		}
+		records[record.ID] = record
+	}
+	return records, nil
+}
+
+func (t *trial) setUp(ctx context.Context) error {
+	if err := t.injectServiceTimes(ctx, setupChannelFactor); err != nil {
+		return fmt.Errorf("inject service times: %w", err)
+	}
+	records, err := t.listRecords(ctx)
+	if err != nil {
+		return err
+	}
+	missing := slices.DeleteFunc(slices.Clone(t.workload.Videos), func(video *workload.Video) bool { return records[video.ID].Size == video.Size() })
+	if len(missing) == 0 {
+		return nil
+	}
+	// The upload order must not reveal popularity. The longest videos go first, because one
+	// upload's writes are sequential.
+	rand.New(rand.NewPCG(t.scenario.Seed, 1)).Shuffle(len(missing), func(a, b int) { missing[a], missing[b] = missing[b], missing[a] })
+	slices.SortStableFunc(missing, func(a, b *workload.Video) int { return b.SegmentCount - a.SegmentCount })
+
+	// Calibration videos give the estimators their first samples. Nobody watches them.
+	calibration := make([]*workload.Video, len(t.fleet)*calibrationWrites/video.TotalFragments/scenario.CountSegments(calibrationLength))
+	for index := range calibration {
+		calibration[index] = workload.NewVideo(t.scenario, fmt.Sprintf("calibration-%d", index), calibrationLength)
+	}
+	for _, videos := range [][]*workload.Video{calibration, missing} {
+		if !(viewer.Clock{Origin: time.Now()}).SleepUntil(ctx, planDelay) {
+			return ctx.Err()
+		}
+		t.logger.Info("uploading", "videos", len(videos))
+		if err := t.uploadVideos(ctx, videos); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func uploadVideo(ctx context.Context, apiClient *client.Client, video *workload.Video) error {
+	if _, err := apiClient.Upload(ctx, video.ID, video, video.Size(), client.UploadOptions{SegmentBytes: video.SegmentBytes}); err != nil {
+		return fmt.Errorf("upload %s: %w", video.ID, err)
+	}
+	return nil
+}
+
+// uploadVideos spreads the uploads over all gateways.
+func (t *trial) uploadVideos(ctx context.Context, videos []*workload.Video) error {
+	gateways := t.target.Gateways
+	clients := make([]*client.Client, len(gateways))
+	for index := range clients {
+		var err error
+		config := client.Config{Gateways: rotateGateways(gateways, index), Token: t.target.Token, RetryTimeout: uploadRetryTimeout, IdleTimeout: uploadRetryTimeout}
+		if clients[index], err = client.New(config); err != nil {
+			return err
+		}
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	if group.SetLimit(uploadsPerGateway * len(gateways)); t.local != nil {
+		group.SetLimit(localUploads)
+	}
+	for index, video := range videos {
+		group.Go(func() error { return uploadVideo(ctx, clients[index%len(clients)], video) })
+	}
+	return group.Wait()
+}

@@ -1,0 +1,80 @@
+// Package viewer plays sessions against gateways as HLS players do, and records what they experience.
+package viewer
+
+import (
+	"context"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/sovira/vodstore/internal/platform/wait"
+	"github.com/sovira/vodstore/internal/tools/bench/report"
+	"github.com/sovira/vodstore/internal/tools/bench/scenario"
+	"github.com/sovira/vodstore/internal/tools/bench/workload"
+)
+
+// Grace is how long the load continues after the measurement, so that the last starts and seeks
+// are timed under load. One that is still incomplete then counts as late.
+const Grace = 3 * time.Second
+
+// Clock tells the time relative to the start of the measurement.
+type Clock struct{ Origin time.Time }
+
+// Now returns the current time.
+func (c Clock) Now() time.Duration { return time.Since(c.Origin) }
+
+// SleepUntil returns at the given time, or with false when ctx ends.
+func (c Clock) SleepUntil(ctx context.Context, at time.Duration) bool {
+	if delay := at - c.Now(); delay > 0 {
+		wait.Sleep(ctx, delay)
+	}
+	return ctx.Err() == nil
+}
+
+// Audience is one shard's viewers.
+type Audience struct {
+	Scenario *scenario.Scenario
+	Clock    Clock
+	Gateways []string
+	// PlaybackPaths is indexed by video ID.
+	PlaybackPaths map[string]string
+	Recorder      *report.Recorder
+
+	httpClient *http.Client
+	dial       func(ctx context.Context, network, address string) (net.Conn, error) // replaced by tests
+	buffers    sync.Pool
+}
+
+// Play starts each session at its arrival time, however the earlier ones fare, and returns when
+// the run is over or ctx ends.
+func (a *Audience) Play(ctx context.Context, sessions []*workload.Session) {
+	a.httpClient = &http.Client{Transport: &http.Transport{DialContext: a.dial, MaxIdleConnsPerHost: 4096, IdleConnTimeout: time.Minute, DisableCompression: true}}
+	defer a.httpClient.CloseIdleConnections()
+	ctx, cancel := context.WithDeadline(ctx, a.Clock.Origin.Add(a.Scenario.Duration+Grace))
+	defer cancel()
+	var group sync.WaitGroup
+	for _, session := range sessions {
+		if !session.Resident && !a.sleepUntil(ctx, session.Arrival) {
+			break
+		}
+		current := &viewer{Audience: a, session: session, record: a.Recorder.NewViewer(session.Premiere)}
+		current.gatewayIndex.Store(rand.Uint32N(uint32(len(a.Gateways))))
+		group.Go(func() { current.watch(ctx) })
+	}
+	group.Wait()
+	<-ctx.Done()
+}
+
+// sleepUntil is Clock.SleepUntil that also records how late the timer fired.
+func (a *Audience) sleepUntil(ctx context.Context, at time.Duration) bool {
+	isFuture := at > a.Clock.Now()
+	if !a.Clock.SleepUntil(ctx, at) {
+		return false
+	}
+	if isFuture && at >= 0 {
+		a.Recorder.RecordLag(a.Clock.Now() - at)
+	}
+	return true
+}

@@ -1,0 +1,45 @@
+package localcluster
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"os"
+	"slices"
+
+	"github.com/sovira/vodstore/internal/model/cluster"
+)
+
+// maxStartingProcesses bounds the processes that are running and not yet ready. Each retries its
+// registration, so hundreds at once leave the metadata members too little CPU time to elect a leader.
+const maxStartingProcesses = 32
+
+// startStages lists the roles so that each stage needs only the earlier ones to become ready.
+var startStages = [][]cluster.Role{{cluster.RoleMetadata}, {cluster.RoleStorage}, {cluster.RoleController, cluster.RoleGateway}}
+
+// startProcesses returns once every process is ready or has exited.
+func (c *Cluster) startProcesses(ctx context.Context) error {
+	nodeClient, err := c.newNodeClient()
+	if err != nil {
+		return err
+	}
+	defer nodeClient.CloseIdleConnections()
+	for _, roles := range startStages {
+		processes := slices.DeleteFunc(slices.Clone(c.Processes), func(process *Process) bool { return !slices.Contains(roles, process.Role) })
+		for batch := range slices.Chunk(processes, maxStartingProcesses) {
+			if err := c.startBatch(ctx, nodeClient, batch); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (c *Cluster) startBatch(ctx context.Context, nodeClient *http.Client, batch []*Process) error {
+	for _, process := range batch {
+		if err := errors.Join(os.MkdirAll(process.DataDirectory, 0o700), c.Restart(process.Name)); err != nil {
+			return err
+		}
+	}
+	return c.waitForCheck(ctx, []cluster.Role{cluster.RoleMetadata}, func() error { return c.checkProcesses(ctx, nodeClient, batch) })
+}

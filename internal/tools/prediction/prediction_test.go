@@ -1,0 +1,53 @@
+package prediction
+
+import (
+	"encoding/json"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/sovira/vodstore/internal/controller/planner"
+	"github.com/sovira/vodstore/internal/tools/bench/scenario"
+)
+
+func predict(t *testing.T, policy, extraKeys string) Prediction {
+	t.Helper()
+	s, err := scenario.Parse([]byte(`
+version: 1
+load: 0.7
+cluster: {policy: "` + policy + `"}
+fleet: [{servers: 36, fastest: 5ms, slowest: 20ms, shift_fraction: 0.4, hiccup_probability: 0.01, hiccup: 400ms}]
+catalog: {groups: [{videos: 200, length: 10m, zipf: 0.8}]}
+` + extraKeys))
+	require.NoError(t, err)
+	result, err := Predict(s, planner.DefaultConfig)
+	require.NoError(t, err)
+	_, err = json.Marshal(result)
+	require.NoError(t, err)
+	return result
+}
+
+func TestPredictionRanksPolicies(t *testing.T) {
+	uniform, optimized, full := predict(t, "uniform", ""), predict(t, "model", ""), predict(t, "full", "")
+	assert.IsIncreasing(t, []float64{0.3, uniform.Efficiency, 0.6, optimized.Efficiency, 0.88, full.Efficiency, 0.96})
+	assert.IsIncreasing(t, []float64{0.2, uniform.LowEfficiency, uniform.Efficiency, uniform.HighEfficiency, 0.6})
+	assert.True(t, uniform.Bounds.Overloaded)
+	assert.Positive(t, full.Bounds.P99StartupSeconds)
+	var text strings.Builder
+	require.NoError(t, full.WriteText(&text))
+	assert.Contains(t, text.String(), "limited by admission")
+}
+
+func TestPredictionAccountsForExtraCopies(t *testing.T) {
+	const premiere = "premieres: [{name: premiere, ramp: 40s, share: 0.8, length: 10m, announced: true}]"
+	with, without := predict(t, "full", premiere), predict(t, "full,no-extra-copies", premiere)
+	assert.Positive(t, with.ExtraBytes)
+	assert.Greater(t, with.Efficiency, 1.3*without.Efficiency)
+}
+
+func TestOfferedViewersMatchErlangTable(t *testing.T) {
+	// 100 circuits block 1% of 84.06 erlangs.
+	assert.InDelta(t, 84.06*0.99, findOfferedViewers(100), 0.01)
+}
