@@ -62,6 +62,7 @@ type Controller struct {
 	planTime time.Time
 	// pauseReserve is the fastest server's fraction of the plan's capacity.
 	pauseReserve float64
+	upCount      int // servers that are up in the plan
 	// The headroom does not reflect the current interval, nor previousWeight of the previous one.
 	current, previous debits
 	previousWeight    float64
@@ -93,8 +94,10 @@ func (c *Controller) SetPlan(plan *control.Plan) {
 		return
 	}
 	var total, fastest float64
+	upCount := 0
 	for _, server := range plan.Servers {
 		if server.Up {
+			upCount++
 			total += server.Service.Rate()
 			fastest = max(fastest, server.Service.Rate())
 		}
@@ -104,7 +107,7 @@ func (c *Controller) SetPlan(plan *control.Plan) {
 	if plan.ID == c.plan.ID {
 		return
 	}
-	c.plan, c.planTime = plan, c.config.Now()
+	c.plan, c.planTime, c.upCount = plan, c.config.Now(), upCount
 	if total > 0 {
 		c.pauseReserve = fastest / total
 	}
@@ -233,7 +236,7 @@ func (c *Controller) computeVideoBudget(placement *video.Placement, copies []vid
 // computeClusterBudget returns the budget for all new viewers. Without a fresh plan, the servers of
 // one video are a sample of the fleet.
 func (c *Controller) computeClusterBudget(states []ServerState, isFresh bool) control.StartBudget {
-	if isFresh && slices.ContainsFunc(c.plan.Servers, func(server control.ServerPlan) bool { return server.Up }) {
+	if isFresh && c.upCount > 0 {
 		return c.plan.Budget
 	}
 	var total float64
@@ -242,7 +245,7 @@ func (c *Controller) computeClusterBudget(states []ServerState, isFresh bool) co
 			total += c.computeReportedHeadroom(state)
 		}
 	}
-	return control.StartBudget{Headroom: total * max(1, float64(len(c.plan.Servers)-1)/float64(len(states))) / video.DataFragments}
+	return control.StartBudget{Headroom: total * max(1, float64(c.upCount)/float64(len(states))) / video.DataFragments}
 }
 
 // computeReportedHeadroom returns the reads per second that a server can add by its own report.

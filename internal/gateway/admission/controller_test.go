@@ -144,3 +144,12 @@ func TestSuspicionDoesNotRefuse(t *testing.T) {
 		assert.Equal(t, 10, f.countAdmitted(10), "%d suspected servers", suspectedCount)
 	}
 }
+
+func TestStalePlanCountsServersAndNotNodeIDs(t *testing.T) {
+	f := newFixture()
+	plan := createPlan(1, 0)
+	plan.Servers = append(plan.Servers, make([]control.ServerPlan, 1000)...)
+	f.SetPlan(plan)
+	f.now = f.now.Add(planTimeout)
+	assert.InDelta(t, 500, f.countAdmitted(10_000), 50)
+}
