@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/model"
 	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/platform/wait"
 	"github.com/sovira/vodstore/internal/rpc/control"
@@ -27,7 +28,7 @@ func (s *peerSet) forEachGateway(visit func(*peer)) {
 	}
 }
 
-func (s *peerSet) publishPlan(plan *control.Plan) {
+func (s *peerSet) publishPlan(plan *model.Plan) {
 	s.forEachGateway(func(gateway *peer) {
 		gateway.plan = plan
 		signal(gateway.notify)

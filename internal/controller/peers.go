@@ -5,8 +5,8 @@ import (
 	"sync"
 
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/model"
 	"github.com/sovira/vodstore/internal/model/cluster"
-	"github.com/sovira/vodstore/internal/rpc/control"
 )
 
 // peer is a gateway or a controller. peerSet.mutex guards its fields.
@@ -18,7 +18,7 @@ type peer struct {
 	pollNow chan struct{}
 	notify  chan struct{}
 	// plan and changes have not been delivered yet.
-	plan    *control.Plan
+	plan    *model.Plan
 	changes map[video.Version]uint64
 }
 

@@ -10,8 +10,8 @@ import (
 	"github.com/sovira/vodstore/internal/controller/planner"
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/model"
 	"github.com/sovira/vodstore/internal/platform/wait"
-	"github.com/sovira/vodstore/internal/rpc/control"
 )
 
 const (
@@ -23,14 +23,14 @@ const (
 // planningState connects the planner's loop with the goroutines that feed it.
 type planningState struct {
 	mutex     sync.Mutex
-	demand    []control.Demand
+	demand    []model.Demand
 	premieres []planner.Premiere
 	// missing holds the newest list of placements to load.
 	missing chan []video.Reference
-	plan    atomic.Pointer[control.Plan]
+	plan    atomic.Pointer[model.Plan]
 }
 
-func (s *planningState) addDemand(demand control.Demand) {
+func (s *planningState) addDemand(demand model.Demand) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if len(s.demand) < maxPendingReports {

@@ -20,6 +20,7 @@ import (
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/metadata/catalog/catalogtest"
+	"github.com/sovira/vodstore/internal/model"
 	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/rpc/control"
 	"github.com/sovira/vodstore/internal/testutil/testcluster"
@@ -39,7 +40,7 @@ type fakeGateway struct {
 	videos     []video.Reference
 	mutex      sync.Mutex
 	pollCount  int
-	hotVideos  []control.VideoDemand
+	hotVideos  []model.VideoDemand
 	lastPlanAt time.Time
 	longestGap time.Duration
 }
@@ -58,9 +59,9 @@ func (g *fakeGateway) report(ctx context.Context, poll *control.GatewayPoll) (*c
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.pollCount++
-	report := &control.GatewayReport{Demand: control.Demand{Source: g.id, Interval: time.Second}}
+	report := &control.GatewayReport{Demand: model.Demand{Source: g.id, Interval: time.Second}}
 	for index, reference := range g.videos {
-		demand := control.VideoDemand{Reference: reference, PlaybackRate: 0.25}
+		demand := model.VideoDemand{Reference: reference, PlaybackRate: 0.25}
 		if (index+g.pollCount)%4 == 0 { // a segment lasts 4 s
 			demand.Reads = 1
 		}
@@ -208,12 +209,12 @@ func BenchmarkControlPlane(b *testing.B) {
 func BenchmarkControlPlaneInOutage(b *testing.B) {
 	const downCount, hotCount, pullDuration = 18, 30, 5 * time.Second
 	c := startControlPlane(b)
-	var hotVideos []control.VideoDemand
+	var hotVideos []model.VideoDemand
 	for index := 0; len(hotVideos) < hotCount; index++ {
 		placement, err := c.catalog.GetVersion(b.Context(), c.references[index])
 		require.NoError(b, err)
 		if slices.ContainsFunc(placement.Homes[:], func(home video.Copy) bool { return home.Node <= downCount }) {
-			hotVideos = append(hotVideos, control.VideoDemand{Reference: placement.Reference(), Reads: 900, PlaybackRate: 900})
+			hotVideos = append(hotVideos, model.VideoDemand{Reference: placement.Reference(), Reads: 900, PlaybackRate: 900})
 		}
 	}
 	delayPull := func(step string, _ *fakeNode) error {

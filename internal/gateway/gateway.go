@@ -17,6 +17,7 @@ import (
 	"github.com/sovira/vodstore/internal/gateway/ingest"
 	"github.com/sovira/vodstore/internal/gateway/segmentcache"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/model"
 	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/model/demand"
 	"github.com/sovira/vodstore/internal/model/policy"
@@ -70,7 +71,7 @@ type gateway struct {
 
 	secrets        atomic.Pointer[secrets]
 	registry       atomic.Pointer[registry]
-	plan           atomic.Pointer[control.Plan]
+	plan           atomic.Pointer[model.Plan]
 	registryLoaded chan struct{} // closed when registry is first set
 	nodesConnected chan struct{} // closed when the first dials to the storage nodes have ended
 

@@ -12,7 +12,7 @@ import (
 
 	"github.com/sovira/vodstore/internal/controller/planner"
 	"github.com/sovira/vodstore/internal/format/video"
-	"github.com/sovira/vodstore/internal/rpc/control"
+	"github.com/sovira/vodstore/internal/model"
 )
 
 const (
@@ -21,12 +21,12 @@ const (
 )
 
 // buildScaleReports returns the demand of one viewer for each video but the first, and the given ones.
-func (s *simulation) buildScaleReports(hotVideos ...control.VideoDemand) []control.Demand {
-	reports := make([]control.Demand, len(s.gateways))
+func (s *simulation) buildScaleReports(hotVideos ...model.VideoDemand) []model.Demand {
+	reports := make([]model.Demand, len(s.gateways))
 	for index, placement := range s.placements[1:] {
 		report := &reports[index%len(reports)]
 		report.Source, report.Interval = uint64(index%len(reports)), time.Second
-		report.Videos = append(report.Videos, control.VideoDemand{
+		report.Videos = append(report.Videos, model.VideoDemand{
 			Reference: placement.Reference(), Reads: uint32(s.random.IntN(4) / 3), PlaybackRate: 0.25,
 		})
 	}
@@ -35,7 +35,7 @@ func (s *simulation) buildScaleReports(hotVideos ...control.VideoDemand) []contr
 }
 
 // runScaleStep returns the proposals of one step and its CPU time.
-func (s *simulation) runScaleStep(reports []control.Demand) ([]planner.Proposal, time.Duration) {
+func (s *simulation) runScaleStep(reports []model.Demand) ([]planner.Proposal, time.Duration) {
 	s.input.Now, s.input.Demand = s.input.Now.Add(time.Second), reports
 	start := getCPUTime()
 	output := s.planner.Step(s.input)
@@ -78,9 +78,9 @@ func (s *simulation) measureSteps(b *testing.B, runStep func() time.Duration) {
 // BenchmarkStepWithCrowd plans for 1,800 servers, 300,000 active videos and a crowd of 50,000 viewers.
 func BenchmarkStepWithCrowd(b *testing.B) {
 	s := newSimulation(simulationConfig{"full", scaleServerCount, scaleGatewayCount, scaleVideoCount, scaleSegmentCount, 0.002, 0.005})
-	crowd := control.VideoDemand{Reference: s.placements[0].Reference(), Reads: 12_500, PlaybackRate: 12_500}
+	crowd := model.VideoDemand{Reference: s.placements[0].Reference(), Reads: 12_500, PlaybackRate: 12_500}
 	for index := range uint32(scaleSegmentCount) {
-		crowd.Positions = append(crowd.Positions, control.ObjectReads{Index: index, Reads: 83})
+		crowd.Positions = append(crowd.Positions, model.ObjectReads{Index: index, Reads: 83})
 	}
 	runStep := func() time.Duration {
 		proposals, duration := s.runScaleStep(s.buildScaleReports(crowd))
@@ -100,7 +100,7 @@ func BenchmarkStepWithCrowd(b *testing.B) {
 func BenchmarkStepInOutage(b *testing.B) {
 	const downCount, hotCount, repairsPerStep, reliefStepCount = 18, 40, 200, 20
 	s := newSimulation(simulationConfig{"full", scaleServerCount, scaleGatewayCount, scaleVideoCount, scaleSegmentCount, 0.001, 0.003})
-	var hotVideos []control.VideoDemand
+	var hotVideos []model.VideoDemand
 	for index, placement := range s.placements[1 : 1+hotCount] {
 		// Each loses 4 servers and saturates its other 8, which are among the slowest.
 		for fragment := range placement.Homes {
@@ -109,7 +109,7 @@ func BenchmarkStepInOutage(b *testing.B) {
 				placement.Homes[fragment].Node = video.NodeID(1 + (index+fragment)%downCount)
 			}
 		}
-		hotVideos = append(hotVideos, control.VideoDemand{Reference: placement.Reference(), Reads: 450, PlaybackRate: 450})
+		hotVideos = append(hotVideos, model.VideoDemand{Reference: placement.Reference(), Reads: 450, PlaybackRate: 450})
 	}
 	var pending [][]planner.Proposal // by step
 	repairIndex := 1 + hotCount

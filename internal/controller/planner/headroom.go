@@ -5,8 +5,8 @@ import (
 	"slices"
 
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/model"
 	"github.com/sovira/vodstore/internal/model/optimizer"
-	"github.com/sovira/vodstore/internal/rpc/control"
 )
 
 const (
@@ -33,7 +33,7 @@ const (
 func (p *Planner) planHeadroom(balance *optimizer.Balance) {
 	turnover := p.computeTurnover(balance.Flows)
 	headrooms := slices.Repeat([]float64{math.Inf(1)}, len(balance.Loads))
-	p.plan.Budget = control.StartBudget{Headroom: math.Inf(1), OfferedRate: p.videos.offeredRate}
+	p.plan.Budget = model.StartBudget{Headroom: math.Inf(1), OfferedRate: p.videos.offeredRate}
 	// After an election, most of the load is on videos whose placements are not loaded yet. Their
 	// reserve is unknown, so it is that of a video with servers of its own.
 	unplacedRate := p.videos.getTotalCommittedRate()
@@ -140,8 +140,8 @@ func (p *Planner) computeTurnover(flows []optimizer.Flow) float64 {
 }
 
 // listHotVideos returns the budgets of the hot videos. A headroom is the mean over the reads.
-func (p *Planner) listHotVideos(flows []optimizer.Flow, headrooms []float64) []control.HotVideo {
-	var hotVideos []control.HotVideo
+func (p *Planner) listHotVideos(flows []optimizer.Flow, headrooms []float64) []model.HotVideo {
+	var hotVideos []model.HotVideo
 	// The flows of one video are adjacent.
 	for first, end := 0, 0; first < len(flows); first = end {
 		state := p.videos.states[flows[first].Owner]
@@ -166,7 +166,7 @@ func (p *Planner) listHotVideos(flows []optimizer.Flow, headrooms []float64) []c
 		if saturatedRate > saturatedFraction*rate {
 			weightedHeadroom = 0
 		}
-		hotVideos = append(hotVideos, control.HotVideo{Version: placement.Version, Budget: control.StartBudget{Headroom: weightedHeadroom / rate, OfferedRate: offeredRate}})
+		hotVideos = append(hotVideos, model.HotVideo{Version: placement.Version, Budget: model.StartBudget{Headroom: weightedHeadroom / rate, OfferedRate: offeredRate}})
 	}
 	return hotVideos
 }

@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/model"
 	"github.com/sovira/vodstore/internal/model/optimizer"
 	"github.com/sovira/vodstore/internal/model/policy"
-	"github.com/sovira/vodstore/internal/rpc/control"
 )
 
 // Planner holds the state between steps. It is safe for concurrent use.
@@ -25,7 +25,7 @@ type Planner struct {
 	videos      videoTable
 	solver      optimizer.PriceSolver
 	flows       []optimizer.Flow // the committed load; reused between steps
-	plan        *control.Plan
+	plan        *model.Plan
 	weights     []float64 // of the servers, under plan
 	pending     pendingProposals
 	copyCredit  float64   // storage operations that new copies may spend
@@ -39,7 +39,7 @@ func New(config Config, policy policy.Policy) *Planner {
 		config: config, policy: policy, random: rand.New(rand.NewPCG(1, 1)),
 		videos:  videoTable{byVersion: map[video.Version]*videoState{}, lastReports: map[uint64]receivedReport{}},
 		solver:  optimizer.PriceSolver{TailWeight: config.TailWeight},
-		plan:    &control.Plan{},
+		plan:    &model.Plan{},
 		pending: pendingProposals{byVersion: map[video.Version][]pendingProposal{}, failedAt: map[video.NodeID]time.Time{}},
 	}
 }
@@ -60,7 +60,7 @@ func (p *Planner) Step(input Input) Output {
 	balance := p.computeBalance(optimizer.ThinFlows(p.flows, maxBalancedFlows))
 	output := Output{Proposals: p.proposeReliefs(balance)}
 	p.fleet.smoothUtilizations(balance, elapsed)
-	p.plan = &control.Plan{
+	p.plan = &model.Plan{
 		Servers:      p.planServers(balance),
 		GatewayCount: len(p.videos.lastReports),
 		ID:           rand.Uint64(),

@@ -2,8 +2,8 @@ package planner
 
 import (
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/model"
 	"github.com/sovira/vodstore/internal/model/optimizer"
-	"github.com/sovira/vodstore/internal/rpc/control"
 )
 
 const (
@@ -18,7 +18,7 @@ const (
 )
 
 // planServers returns each server's price, the load that results from the prices, and its upload weight.
-func (p *Planner) planServers(balance *optimizer.Balance) []control.ServerPlan {
+func (p *Planner) planServers(balance *optimizer.Balance) []model.ServerPlan {
 	flows, peakUtilization := p.flows, balance.GetPeakUtilization()
 	if excess := p.videos.readRate - burstMargin*sum(balance.Loads)/video.DataFragments; excess > 0 {
 		// Admission may ignore reads that fill buffers, but the prices must spread them too.
@@ -38,9 +38,9 @@ func (p *Planner) planServers(balance *optimizer.Balance) []control.ServerPlan {
 	p.weights = optimizer.ComputeWeights(p.fleet.servers, prices)
 	loads := optimizer.ComputeLoads(flows, p.weights)
 	uploadWeights := p.fleet.computeUploadWeights(p.policy.Placement)
-	plans := make([]control.ServerPlan, len(p.fleet.servers))
+	plans := make([]model.ServerPlan, len(p.fleet.servers))
 	for node, server := range p.fleet.servers {
-		plans[node] = control.ServerPlan{
+		plans[node] = model.ServerPlan{
 			Up: server.Up, Service: server.Service, Price: prices[node], Load: loads[node], UploadWeight: uploadWeights[node],
 		}
 	}

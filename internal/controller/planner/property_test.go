@@ -54,11 +54,11 @@ func (e extremeInput) drawPlacement(serverCount int) *video.Placement {
 	return placement
 }
 
-func (e extremeInput) drawDemand(placement *video.Placement) control.VideoDemand {
-	return control.VideoDemand{
+func (e extremeInput) drawDemand(placement *video.Placement) model.VideoDemand {
+	return model.VideoDemand{
 		Reference: placement.Reference(), Reads: uint32(e.drawMagnitude(0, 6)), PlaybackRate: float32(e.drawMagnitude(-1, 6)),
 		AdmittedRate: float32(e.drawMagnitude(-1, 3)), RefusedRate: float32(e.drawMagnitude(-1, 3)),
-		Positions: []control.ObjectReads{{Index: uint32(e.drawMagnitude(0, 3)), Reads: uint32(e.drawMagnitude(0, 4))}},
+		Positions: []model.ObjectReads{{Index: uint32(e.drawMagnitude(0, 3)), Reads: uint32(e.drawMagnitude(0, 4))}},
 	}
 }
 
@@ -98,7 +98,7 @@ func TestOutputIsValidForExtremeInput(t *testing.T) {
 		for range 12 {
 			changed := draw.IntN(len(input.Servers))
 			input.Servers[changed] = draw.drawServer(changed + 1)
-			input.Now, input.Demand = input.Now.Add(time.Duration(draw.drawMagnitude(8, 10.5))), []control.Demand{{Interval: time.Second}}
+			input.Now, input.Demand = input.Now.Add(time.Duration(draw.drawMagnitude(8, 10.5))), []model.Demand{{Interval: time.Second}}
 			for _, version := range versions {
 				input.Demand[0].Videos = append(input.Demand[0].Videos, draw.drawDemand(placements[version]))
 			}

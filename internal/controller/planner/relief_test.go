@@ -19,7 +19,7 @@ func TestFlowsWithNewReliefsEqualANewListing(t *testing.T) {
 	full, err := policy.Parse("full,no-prices")
 	require.NoError(t, err)
 	for _, videoCount := range []int{10, maxBalancedFlows + 1000} {
-		p, input := New(DefaultConfig, full), Input{Now: time.Unix(1e9, 0), Demand: []control.Demand{{Interval: time.Second}}}
+		p, input := New(DefaultConfig, full), Input{Now: time.Unix(1e9, 0), Demand: []model.Demand{{Interval: time.Second}}}
 		for id := video.NodeID(1); id <= 36; id++ {
 			input.Servers = append(input.Servers, Server{Node: cluster.Node{ID: id, Mode: cluster.ModeActive}, Up: id > 4, Status: control.StorageStatus{
 				Service: model.Service{Channels: 1, ExpMean: 0.01}, FreeBytes: 1 << 40, StoredBytes: 1 << 40,
@@ -28,9 +28,9 @@ func TestFlowsWithNewReliefsEqualANewListing(t *testing.T) {
 		// The video in the middle saturates nodes 5 to 12, and the others hardly load nodes 13 to 24.
 		placements := make([]*video.Placement, videoCount)
 		for index := range placements {
-			firstNode, demand := video.NodeID(13), control.VideoDemand{PlaybackRate: 0.002}
+			firstNode, demand := video.NodeID(13), model.VideoDemand{PlaybackRate: 0.002}
 			if index == videoCount/2 {
-				firstNode, demand = 1, control.VideoDemand{Reads: 150, PlaybackRate: 150}
+				firstNode, demand = 1, model.VideoDemand{Reads: 150, PlaybackRate: 150}
 			}
 			placements[index] = &video.Placement{Record: video.Record{Version: video.NewVersion(), ObjectCount: 150, Duration: 10 * time.Minute}}
 			for fragment := range uint8(video.TotalFragments) {

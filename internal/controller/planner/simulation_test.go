@@ -32,7 +32,7 @@ type simulation struct {
 	planner    *planner.Planner
 	policy     policy.Policy
 	input      planner.Input
-	plan       *control.Plan
+	plan       *model.Plan
 	gateways   []simulatedGateway
 	placements []*video.Placement
 	viewers    []simulatedViewer

@@ -47,14 +47,14 @@ type Premiere struct {
 // Input is what the controller learned since the previous step.
 type Input struct {
 	Now       time.Time
-	Servers   []Server         // all registered storage nodes, in any order
-	Demand    []control.Demand // the reports received since the previous step
-	Premieres []Premiere       // all announced peaks; the planner ignores those that are over
+	Servers   []Server       // all registered storage nodes, in any order
+	Demand    []model.Demand // the reports received since the previous step
+	Premieres []Premiere     // all announced peaks; the planner ignores those that are over
 }
 
 // Output is the result of one step.
 type Output struct {
-	Plan *control.Plan
+	Plan *model.Plan
 	// Missing lists active versions whose placements the planner lacks, the most read first. The
 	// controller answers each with SetPlacement or Forget; otherwise it is listed again later.
 	Missing []video.Reference

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/sovira/vodstore/internal/format/video"
-	"github.com/sovira/vodstore/internal/rpc/control"
+	"github.com/sovira/vodstore/internal/model"
 )
 
 // Time constants of the moving averages, in seconds.
@@ -71,7 +71,7 @@ func (s *videoState) getHistory() *videoHistory {
 }
 
 type receivedReport struct {
-	control.Demand
+	model.Demand
 	receivedAt time.Time
 }
 
@@ -185,7 +185,7 @@ func (t *videoTable) addPlaybackRates(input Input, elapsed float64) {
 	}
 }
 
-func (t *videoTable) addReports(reports []control.Demand, elapsed float64) {
+func (t *videoTable) addReports(reports []model.Demand, elapsed float64) {
 	gain, slowGain := computeGain(elapsed, t.age, rateMemory), -math.Expm1(-elapsed/slowMemory)
 	playbackGain := computeGain(elapsed, t.age, playbackMemory)
 	for _, state := range t.states {

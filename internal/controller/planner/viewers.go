@@ -4,7 +4,6 @@ import (
 	"math"
 
 	"github.com/sovira/vodstore/internal/model"
-	"github.com/sovira/vodstore/internal/rpc/control"
 )
 
 const (
@@ -17,9 +16,9 @@ const (
 )
 
 // viewerProfile is a moving sum of the gateways' profiles.
-type viewerProfile control.ViewerProfile
+type viewerProfile model.ViewerProfile
 
-func (v *viewerProfile) addReports(reports []control.Demand, elapsed float64) {
+func (v *viewerProfile) addReports(reports []model.Demand, elapsed float64) {
 	decay := math.Exp(-elapsed / viewerMemory)
 	v.BufferSeconds *= decay
 	for class := range v.RemainingCounts {
@@ -45,7 +44,7 @@ func (v *viewerProfile) computeTolerableExcess() float64 {
 	return model.FindRoot(0, maxExcess, func(excess float64) float64 {
 		var drained, start float64
 		for class, count := range v.RemainingCounts {
-			end := control.GetRemainingLimit(class)
+			end := model.GetRemainingLimit(class)
 			drained += max(0, excess) * (end - start)
 			start, excess = end, excess-count/total
 		}

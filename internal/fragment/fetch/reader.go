@@ -15,9 +15,9 @@ import (
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/fragment/selection"
 	"github.com/sovira/vodstore/internal/fragment/transport"
+	"github.com/sovira/vodstore/internal/model"
 	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/model/policy"
-	"github.com/sovira/vodstore/internal/rpc/control"
 	"github.com/sovira/vodstore/internal/rpc/credentials"
 )
 
@@ -68,7 +68,7 @@ type Reader struct {
 
 	nodesMutex sync.Mutex                        // serializes replacements of peers
 	peers      atomic.Pointer[[]*transport.Peer] // indexed by video.NodeID
-	plan       atomic.Pointer[control.Plan]
+	plan       atomic.Pointer[model.Plan]
 
 	hedgerMutex sync.Mutex
 	hedger      *selection.Hedger
@@ -128,7 +128,7 @@ func (r *Reader) updatePeers(nodes []cluster.Node, keepOthers bool) {
 func (r *Reader) ConnectNodes(ctx context.Context) { r.client.ConnectPeers(ctx) }
 
 // SetPlan replaces the optimizer's prices. Without a plan, reads follow the servers' own reports.
-func (r *Reader) SetPlan(plan *control.Plan) { r.plan.Store(plan) }
+func (r *Reader) SetPlan(plan *model.Plan) { r.plan.Store(plan) }
 
 func (r *Reader) getPeer(id video.NodeID) *transport.Peer {
 	if peers := *r.peers.Load(); int(id) < len(peers) {

@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/model"
 	"github.com/sovira/vodstore/internal/model/demand"
 	"github.com/sovira/vodstore/internal/model/optimizer"
-	"github.com/sovira/vodstore/internal/rpc/control"
 )
 
 const (
@@ -58,7 +58,7 @@ type Controller struct {
 	config Config
 
 	mutex    sync.Mutex
-	plan     *control.Plan
+	plan     *model.Plan
 	planTime time.Time
 	// pauseReserve is the fastest server's fraction of the plan's capacity.
 	pauseReserve float64
@@ -83,13 +83,13 @@ func NewController(config Config) *Controller {
 		config.DrawUniform = rand.Float64
 	}
 	return &Controller{
-		config: config, plan: &control.Plan{}, pauseReserve: 1.0 / video.TotalFragments,
+		config: config, plan: &model.Plan{}, pauseReserve: 1.0 / video.TotalFragments,
 		current: debits{start: config.Now(), byVideo: map[video.Version]float64{}},
 	}
 }
 
 // SetPlan replaces the plan. It ignores nil and the plan of a controller without demand reports.
-func (c *Controller) SetPlan(plan *control.Plan) {
+func (c *Controller) SetPlan(plan *model.Plan) {
 	if plan == nil || plan.GatewayCount == 0 {
 		return
 	}
@@ -179,13 +179,13 @@ func (c *Controller) reserve(placement *video.Placement, activity demand.Activit
 
 // computeAdmittedFraction returns the fraction of the attempted starts that fills the headroom by
 // the next plan. Applying it on every gateway needs no coordination among them.
-func computeAdmittedFraction(budget control.StartBudget) float64 {
+func computeAdmittedFraction(budget model.StartBudget) float64 {
 	return budget.Headroom / (planSeconds*budget.OfferedRate + 1e-9)
 }
 
 // isWithinShare limits a surge that the plan's OfferedRate does not reflect yet. A gateway may use
 // its share of the headroom, and always what chance may add to its share of the expected starts.
-func (c *Controller) isWithinShare(debit float64, budget control.StartBudget, cost float64) bool {
+func (c *Controller) isWithinShare(debit float64, budget model.StartBudget, cost float64) bool {
 	share := max(1/float64(max(c.plan.GatewayCount, 1)), min(1, c.offeredRate/(c.plan.Budget.OfferedRate+1e-9)))
 	expected := share * min(budget.Headroom, planSeconds*budget.OfferedRate)
 	return debit <= max(share*budget.Headroom, expected+(1-share)*(cost+3*math.Sqrt(expected*cost)))
@@ -208,7 +208,7 @@ func findBacklog(copies []video.Copy, states []ServerState) (backlog float64, re
 }
 
 // computeVideoBudget returns the budget for the new viewers of one video.
-func (c *Controller) computeVideoBudget(placement *video.Placement, copies []video.Copy, states []ServerState, isFresh bool) control.StartBudget {
+func (c *Controller) computeVideoBudget(placement *video.Placement, copies []video.Copy, states []ServerState, isFresh bool) model.StartBudget {
 	if isFresh {
 		for _, hot := range c.plan.HotVideos {
 			if hot.Version == placement.Version {
@@ -230,12 +230,12 @@ func (c *Controller) computeVideoBudget(placement *video.Placement, copies []vid
 			supplies[held.Fragment] += c.computeReportedHeadroom(states[i])
 		}
 	}
-	return control.StartBudget{Headroom: optimizer.ComputeMaxRate(supplies, reservePause)}
+	return model.StartBudget{Headroom: optimizer.ComputeMaxRate(supplies, reservePause)}
 }
 
 // computeClusterBudget returns the budget for all new viewers. Without a fresh plan, the servers of
 // one video are a sample of the fleet.
-func (c *Controller) computeClusterBudget(states []ServerState, isFresh bool) control.StartBudget {
+func (c *Controller) computeClusterBudget(states []ServerState, isFresh bool) model.StartBudget {
 	if isFresh && c.upCount > 0 {
 		return c.plan.Budget
 	}
@@ -245,7 +245,7 @@ func (c *Controller) computeClusterBudget(states []ServerState, isFresh bool) co
 			total += c.computeReportedHeadroom(state)
 		}
 	}
-	return control.StartBudget{Headroom: total * max(1, float64(c.upCount)/float64(len(states))) / video.DataFragments}
+	return model.StartBudget{Headroom: total * max(1, float64(c.upCount)/float64(len(states))) / video.DataFragments}
 }
 
 // computeReportedHeadroom returns the reads per second that a server can add by its own report.
@@ -257,9 +257,9 @@ func (c *Controller) computeReportedHeadroom(state ServerState) float64 {
 	return spare * state.Rate
 }
 
-func (c *Controller) getServerPlan(node video.NodeID) control.ServerPlan {
+func (c *Controller) getServerPlan(node video.NodeID) model.ServerPlan {
 	if int(node) >= len(c.plan.Servers) {
-		return control.ServerPlan{}
+		return model.ServerPlan{}
 	}
 	return c.plan.Servers[node]
 }

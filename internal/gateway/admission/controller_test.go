@@ -9,7 +9,6 @@ import (
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/model"
 	"github.com/sovira/vodstore/internal/model/demand"
-	"github.com/sovira/vodstore/internal/rpc/control"
 )
 
 // fixture is one gateway and 12 idle servers of 100 reads per second, which carry 600 viewers.
@@ -42,10 +41,10 @@ func (f *fixture) setStates(state ServerState) {
 	}
 }
 
-func createPlan(id uint64, serverHeadroom float64) *control.Plan {
-	plan := &control.Plan{ID: id, GatewayCount: 1, Servers: make([]control.ServerPlan, 13), Budget: control.StartBudget{Headroom: 1000}}
+func createPlan(id uint64, serverHeadroom float64) *model.Plan {
+	plan := &model.Plan{ID: id, GatewayCount: 1, Servers: make([]model.ServerPlan, 13), Budget: model.StartBudget{Headroom: 1000}}
 	for node := 1; node < len(plan.Servers); node++ {
-		plan.Servers[node] = control.ServerPlan{Up: true, Service: model.Service{Channels: 1, Shift: 0.01}, Headroom: serverHeadroom}
+		plan.Servers[node] = model.ServerPlan{Up: true, Service: model.Service{Channels: 1, Shift: 0.01}, Headroom: serverHeadroom}
 	}
 	return plan
 }
@@ -148,7 +147,7 @@ func TestSuspicionDoesNotRefuse(t *testing.T) {
 func TestStalePlanCountsServersAndNotNodeIDs(t *testing.T) {
 	f := newFixture()
 	plan := createPlan(1, 0)
-	plan.Servers = append(plan.Servers, make([]control.ServerPlan, 1000)...)
+	plan.Servers = append(plan.Servers, make([]model.ServerPlan, 1000)...)
 	f.SetPlan(plan)
 	f.now = f.now.Add(planTimeout)
 	assert.InDelta(t, 500, f.countAdmitted(10_000), 50)

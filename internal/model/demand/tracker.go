@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/sovira/vodstore/internal/format/video"
-	"github.com/sovira/vodstore/internal/rpc/control"
+	"github.com/sovira/vodstore/internal/model"
 )
 
 const (
@@ -42,7 +42,7 @@ type Tracker struct {
 	mutex         sync.Mutex
 	videos        map[video.Version]*videoCounts
 	intervalStart time.Time
-	viewers       control.ViewerProfile
+	viewers       model.ViewerProfile
 	// slots is a timing wheel of the times at which the objects that were read start and stop playing.
 	slots                                    [slotCount]slot
 	origin                                   time.Time
@@ -56,7 +56,7 @@ type slot struct {
 }
 
 type videoCounts struct {
-	report                      control.VideoDemand
+	report                      model.VideoDemand
 	positions                   []uint32
 	recentRequests, recentReads float64
 	lastObject                  int
@@ -206,7 +206,7 @@ func (t *Tracker) update(placement *video.Placement, change func(*videoCounts, t
 		}
 		segmentDuration := placement.Duration / time.Duration(max(placement.SegmentCount, 1))
 		counts = &videoCounts{
-			report:    control.VideoDemand{Reference: placement.Reference()},
+			report:    model.VideoDemand{Reference: placement.Reference()},
 			playSlots: min(max(int(segmentDuration.Round(slotDuration)/slotDuration), 1), slotCount/8),
 		}
 		t.videos[placement.Version] = counts
@@ -233,7 +233,7 @@ func (t *Tracker) advanceSlots(now time.Time) {
 }
 
 // TakeReport returns the demand since the previous report.
-func (t *Tracker) TakeReport() control.Demand {
+func (t *Tracker) TakeReport() model.Demand {
 	now := t.now()
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -249,7 +249,7 @@ func (t *Tracker) TakeReport() control.Demand {
 	slices.SortFunc(active, func(a, b *videoCounts) int {
 		return cmp.Or(cmp.Compare(b.recentReads, a.recentReads), cmp.Compare(a.report.Reference.ID, b.report.Reference.ID))
 	})
-	result := control.Demand{Source: t.id, Viewers: t.viewers, Interval: now.Sub(t.intervalStart), Videos: make([]control.VideoDemand, len(active))}
+	result := model.Demand{Source: t.id, Viewers: t.viewers, Interval: now.Sub(t.intervalStart), Videos: make([]model.VideoDemand, len(active))}
 	for i, counts := range active {
 		result.Videos[i] = counts.report
 		if i < maxHotVideos {
@@ -262,12 +262,12 @@ func (t *Tracker) TakeReport() control.Demand {
 
 func (t *Tracker) endInterval(now time.Time) {
 	decay := math.Exp(-now.Sub(t.intervalStart).Seconds() / memory.Seconds())
-	t.intervalStart, t.viewers = now, control.ViewerProfile{}
+	t.intervalStart, t.viewers = now, model.ViewerProfile{}
 	t.recentReads *= decay
 	t.recentUrgent *= decay
 	t.recentDelayed *= decay
 	for version, counts := range t.videos {
-		counts.report = control.VideoDemand{Reference: counts.report.Reference}
+		counts.report = model.VideoDemand{Reference: counts.report.Reference}
 		counts.positions = counts.positions[:0]
 		counts.recentReads *= decay
 		counts.recentRequests *= decay
@@ -277,12 +277,12 @@ func (t *Tracker) endInterval(now time.Time) {
 	}
 }
 
-func countPositions(objectIndexes []uint32) []control.ObjectReads {
+func countPositions(objectIndexes []uint32) []model.ObjectReads {
 	slices.Sort(objectIndexes)
-	var result []control.ObjectReads
+	var result []model.ObjectReads
 	for i, index := range objectIndexes {
 		if i == 0 || index != objectIndexes[i-1] {
-			result = append(result, control.ObjectReads{Index: index})
+			result = append(result, model.ObjectReads{Index: index})
 		}
 		result[len(result)-1].Reads++
 	}

@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/sovira/vodstore/internal/format/video"
-	"github.com/sovira/vodstore/internal/rpc/control"
+	"github.com/sovira/vodstore/internal/model"
 )
 
 func createPlacement() *video.Placement {
@@ -39,7 +39,7 @@ func TestPlaybackRateExcludesBurst(t *testing.T) {
 		assert.Equal(t, expectedRate, report.Videos[0].PlaybackRate, "second %d", second)
 		if second == 1 {
 			assert.EqualValues(t, 7, report.Videos[0].Reads)
-			assert.Equal(t, control.ObjectReads{Index: 5, Reads: 2}, report.Videos[0].Positions[5])
+			assert.Equal(t, model.ObjectReads{Index: 5, Reads: 2}, report.Videos[0].Positions[5])
 		}
 	}
 	*now = now.Add(time.Second)
@@ -88,7 +88,7 @@ func TestOnlyHotVideosHavePositions(t *testing.T) {
 	}
 	videos := tracker.TakeReport().Videos
 	assert.Equal(t, hot.Reference(), videos[0].Reference)
-	assert.Equal(t, []control.ObjectReads{{Index: 7, Reads: 2 * maxHotVideos}}, videos[0].Positions)
+	assert.Equal(t, []model.ObjectReads{{Index: 7, Reads: 2 * maxHotVideos}}, videos[0].Positions)
 	assert.Nil(t, videos[maxHotVideos].Positions)
 }
 

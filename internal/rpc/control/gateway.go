@@ -2,6 +2,7 @@ package control
 
 import (
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/model"
 	"github.com/sovira/vodstore/internal/model/cluster"
 )
 
@@ -11,7 +12,7 @@ const PollGateway Procedure[GatewayPoll, GatewayReport] = "/vodstore.v1.Gateway/
 // GatewayPoll delivers the plan.
 type GatewayPoll struct {
 	Fence cluster.Fence
-	Plan  *Plan
+	Plan  *model.Plan
 	// Changes lists the placements that changed since this gateway's last answered poll.
 	Changes []PlacementChange
 }
@@ -24,7 +25,7 @@ type PlacementChange struct {
 
 // GatewayReport is what a gateway observed since the previous poll.
 type GatewayReport struct {
-	Demand    Demand
+	Demand    model.Demand
 	BadCopies []BadCopy
 	Playback  PlaybackCounters
 }

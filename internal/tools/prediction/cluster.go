@@ -8,6 +8,7 @@ import (
 
 	"github.com/sovira/vodstore/internal/controller/planner"
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/model"
 	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/model/optimizer"
 	"github.com/sovira/vodstore/internal/model/policy"
@@ -36,7 +37,7 @@ type activeVideo struct {
 type fluidCluster struct {
 	planner *planner.Planner
 	input   planner.Input
-	plan    *control.Plan
+	plan    *model.Plan
 	videos  []*activeVideo
 	random  *rand.Rand
 	// bufferSeconds is the time ahead at which the players with the least buffer request a segment.
@@ -110,13 +111,13 @@ func listActiveVideos(s *scenario.Scenario) []*activeVideo {
 
 // settle runs the planner at a total rate of segment requests until the placement is stable.
 func (c *fluidCluster) settle(rate float64) {
-	report := control.Demand{Interval: reportInterval}
+	report := model.Demand{Interval: reportInterval}
 	for _, active := range c.videos {
 		reads := rate * active.share * reportInterval.Seconds()
-		demand := control.VideoDemand{Reference: active.placement.Reference(), Reads: uint32(reads + 0.5), PlaybackRate: float32(rate * active.share)}
+		demand := model.VideoDemand{Reference: active.placement.Reference(), Reads: uint32(reads + 0.5), PlaybackRate: float32(rate * active.share)}
 		if perObject := uint32(reads) / uint32(active.endObject-active.firstObject); perObject > 1 {
 			for index := active.firstObject; index < active.endObject; index++ {
-				demand.Positions = append(demand.Positions, control.ObjectReads{Index: uint32(index), Reads: perObject})
+				demand.Positions = append(demand.Positions, model.ObjectReads{Index: uint32(index), Reads: perObject})
 			}
 		}
 		report.Videos = append(report.Videos, demand)
@@ -130,7 +131,7 @@ func (c *fluidCluster) settle(rate float64) {
 			report.Viewers.AddRead(c.bufferSeconds, float64(active.placement.ObjectCount-position)*video.SegmentSeconds)
 		}
 	}
-	c.input.Demand = []control.Demand{report}
+	c.input.Demand = []model.Demand{report}
 	byVersion := map[video.Version]*activeVideo{}
 	for _, active := range c.videos {
 		byVersion[active.placement.Version] = active

@@ -1,51 +1,11 @@
-package control
+package model
 
 import (
 	"math"
 	"time"
 
 	"github.com/sovira/vodstore/internal/format/video"
-	"github.com/sovira/vodstore/internal/model"
 )
-
-// Plan is the planner's output. Its size is independent of the catalog's, and it is immutable.
-type Plan struct {
-	// ID distinguishes a new plan from a repetition of the previous one.
-	ID      uint64
-	Servers []ServerPlan // indexed by video.NodeID
-	// GatewayCount is the number of gateways that reported demand.
-	GatewayCount int
-	// Budget applies to all videos together.
-	Budget StartBudget
-	// HotVideos lists the videos that have extra copies or many starts.
-	HotVideos []HotVideo
-}
-
-// StartBudget limits the starts on all gateways together.
-type StartBudget struct {
-	// Headroom is the object reads per second that new streams may add.
-	Headroom float64
-	// OfferedRate is what the attempted starts of one second would add.
-	OfferedRate float64
-}
-
-// ServerPlan is the plan for one storage node.
-type ServerPlan struct {
-	_            struct{} `cbor:",toarray"`
-	Up           bool
-	Service      model.Service
-	Price        float64
-	Load         float64 // planned reads per second
-	UploadWeight float64 // relative chance of receiving a new fragment; 0 excludes the node
-	// Headroom is the reads per second that new streams may add after the reserve for a pause.
-	Headroom float64
-}
-
-// HotVideo is the budget of one version.
-type HotVideo struct {
-	Version video.Version
-	Budget  StartBudget
-}
 
 // Demand is what one gateway observed during Interval.
 type Demand struct {
@@ -92,4 +52,12 @@ type VideoDemand struct {
 type ObjectReads struct {
 	_            struct{} `cbor:",toarray"`
 	Index, Reads uint32
+}
+
+// DiskWork is what the read of one object caused on disks. It is zero for a hit in memory or flash.
+type DiskWork struct {
+	Operations int
+	Bytes      int64
+	// WindowLength is the number of consecutive objects that the operations covered, from this one on.
+	WindowLength int
 }
