@@ -57,6 +57,7 @@ var statusByError = []struct {
 	{media.ErrUnsupported, http.StatusUnsupportedMediaType},
 	{media.ErrInvalid, http.StatusUnprocessableEntity},
 	{media.ErrTooLarge, http.StatusRequestEntityTooLarge},
+	{video.ErrPreconditionFailed, http.StatusPreconditionFailed},
 	{ingest.ErrUnavailable, http.StatusServiceUnavailable},
 	{catalog.ErrUnavailable, http.StatusServiceUnavailable},
 	{fetch.ErrUnavailable, http.StatusServiceUnavailable},
@@ -75,34 +76,6 @@ func toProblem(err error) *api.Problem {
 		}
 	}
 	return api.NewProblem(http.StatusInternalServerError, "%s", err)
-}
-
-// withVideoID validates the path's {id} and the headers of a write.
-func withVideoID(handler func(http.ResponseWriter, *http.Request, string) error) handlerFunc {
-	return func(writer http.ResponseWriter, request *http.Request) error {
-		id := request.PathValue("id")
-		if err := video.ValidateID(id); err != nil {
-			return api.NewProblem(http.StatusBadRequest, "%s", err)
-		}
-		if err := checkWriteHeaders(request); err != nil {
-			return err
-		}
-		return handler(writer, request, id)
-	}
-}
-
-// checkWriteHeaders refuses a partial or conditional write. Ignoring its header would replace or
-// delete a video that the client meant to keep (RFC 9110, sections 13.1 and 14.5).
-func checkWriteHeaders(request *http.Request) error {
-	if request.Method != http.MethodPut && request.Method != http.MethodDelete {
-		return nil
-	}
-	for _, name := range []string{"Content-Range", "If-Match", "If-None-Match"} {
-		if request.Header.Get(name) != "" {
-			return api.NewProblem(http.StatusBadRequest, "%s does not support the header %s: writes are whole and unconditional, and /v1/uploads/ resumes an upload", request.Method, name)
-		}
-	}
-	return nil
 }
 
 func readJSON(writer http.ResponseWriter, request *http.Request, value any) error {

@@ -51,6 +51,8 @@ func (g *gateway) newHandler(ctx context.Context) (http.Handler, error) {
 		Directory:      filepath.Join(g.config.SpoolDir, "resumable"),
 		MaxUploadBytes: int64(g.config.MaxUploadBytes),
 		Ingest:         g.ingest,
+
+		CheckPrecondition: g.checkPrecondition,
 	})
 	if err != nil {
 		return nil, err
@@ -90,7 +92,7 @@ func (g *gateway) newAPIMux() *http.ServeMux {
 	mux := http.NewServeMux()
 	for pattern, handler := range map[string]handlerFunc{
 		"GET /v1/videos":                  g.listVideos,
-		"PUT /v1/videos/{id}":             withVideoID(g.putVideo),
+		"PUT /v1/videos/{id}":             withPrecondition(g.putVideo),
 		"GET /v1/videos/{id}":             withVideoID(g.getVideo),
 		"DELETE /v1/videos/{id}":          withVideoID(g.deleteVideo),
 		"GET /v1/videos/{id}/source":      withVideoID(g.getSource),

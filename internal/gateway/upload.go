@@ -13,6 +13,7 @@ import (
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/format/media"
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/gateway/ingest"
 	"github.com/sovira/vodstore/internal/gateway/spool"
 )
 
@@ -29,8 +30,8 @@ const (
 	bodyIdleTimeout = time.Minute
 )
 
-func (g *gateway) putVideo(writer http.ResponseWriter, request *http.Request, id string) error {
-	segmentBytes, err := parsePositiveParameter(request, "segment_bytes", 0)
+func (g *gateway) putVideo(writer http.ResponseWriter, request *http.Request, id string, precondition video.Precondition) error {
+	upload, err := g.parseUploadRequest(request, id, precondition)
 	if err != nil {
 		return err
 	}
@@ -43,13 +44,13 @@ func (g *gateway) putVideo(writer http.ResponseWriter, request *http.Request, id
 	defer g.uploadSlots.Release(1)
 
 	record, err := g.receiveBody(writer, request, func(source io.ReaderAt, size int64) (*api.Video, error) {
-		return g.ingest(request.Context(), id, source, size, segmentBytes)
+		return g.ingest(request.Context(), upload, source, size)
 	})
 	if err != nil {
 		return err
 	}
 	writer.Header().Set("Location", "/v1/videos/"+id)
-	return writeJSON(writer, http.StatusCreated, record)
+	return writeRecord(writer, http.StatusCreated, record)
 }
 
 type storeFunc func(source io.ReaderAt, size int64) (*api.Video, error)
@@ -100,12 +101,12 @@ func (g *gateway) newTooLargeProblem() error {
 	return api.NewProblem(http.StatusRequestEntityTooLarge, "the upload exceeds the size limit of %d bytes (--max-upload-bytes)", g.config.MaxUploadBytes)
 }
 
-// ingest stores a spooled source. segmentBytes is 0 for a real video. Its errors are problems.
-func (g *gateway) ingest(ctx context.Context, id string, source io.ReaderAt, size int64, segmentBytes int) (*api.Video, error) {
+// ingest stores a spooled source. Its errors are problems.
+func (g *gateway) ingest(ctx context.Context, upload ingest.Request, source io.ReaderAt, size int64) (*api.Video, error) {
 	if err := g.waitForRegistry(ctx); err != nil {
 		return nil, err
 	}
-	objectBytes := int64(min(max(typicalObjectBytes, segmentBytes), maxUploadMemoryBytes))
+	objectBytes := int64(min(max(typicalObjectBytes, upload.SegmentBytes), maxUploadMemoryBytes))
 	memory := min(uploadMemoryFactor*min(size, objectBytes), maxUploadMemoryBytes)
 	if err := g.uploadMemory.Acquire(ctx, memory); err != nil {
 		return nil, toProblem(err)
@@ -113,8 +114,8 @@ func (g *gateway) ingest(ctx context.Context, id string, source io.ReaderAt, siz
 	defer g.uploadMemory.Release(memory)
 
 	var asset *media.Asset
-	record, err := g.uploader.Upload(ctx, id, source, size, func() (_ *media.Asset, err error) {
-		asset, err = openAsset(source, size, segmentBytes)
+	result, err := g.uploader.Upload(ctx, upload, source, size, func() (_ *media.Asset, err error) {
+		asset, err = openAsset(source, size, upload.SegmentBytes)
 		return asset, err
 	})
 	if err != nil {
@@ -122,7 +123,8 @@ func (g *gateway) ingest(ctx context.Context, id string, source io.ReaderAt, siz
 	}
 	g.metrics.uploads.Inc()
 	g.metrics.uploadedBytes.Add(float64(size))
-	description := g.describeVideo(&video.Placement{Record: *record})
+	description := g.describeVideo(&video.Placement{Record: result.Record})
+	description.Replaced = describeVersion(result.Replaced)
 	description.Warnings = asset.Warnings
 	return description, nil
 }

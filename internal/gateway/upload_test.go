@@ -18,6 +18,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/internal/gateway/ingest"
 	"github.com/sovira/vodstore/internal/gateway/tus"
 	"github.com/sovira/vodstore/internal/platform/digest"
 )
@@ -45,7 +46,7 @@ func startBodyReceiver(t *testing.T, isHTTP2 bool) *bodyReceiver {
 	const maxBytes = 1 << 30
 	g := &gateway{config: Config{SpoolDir: t.TempDir(), MaxUploadBytes: maxBytes}}
 	resumable, err := tus.New(t.Context(), tus.Config{Directory: t.TempDir(), MaxUploadBytes: maxBytes,
-		Ingest: func(_ context.Context, _ string, source io.ReaderAt, size int64, _ int) (*api.Video, error) {
+		Ingest: func(_ context.Context, _ ingest.Request, source io.ReaderAt, size int64) (*api.Video, error) {
 			return store(source, size)
 		}})
 	require.NoError(t, err)

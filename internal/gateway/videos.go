@@ -43,12 +43,35 @@ func (g *gateway) describeVideo(placement *video.Placement) *api.Video {
 	}
 }
 
+// describeVersion returns nil for a nil record.
+func describeVersion(record *video.Record) *api.Version {
+	if record == nil {
+		return nil
+	}
+	return &api.Version{
+		Version:         record.Version.String(),
+		Current:         record.ExpiresAt.IsZero(),
+		CreatedAt:       record.CreatedAt.UTC().Truncate(time.Second),
+		Size:            record.Size,
+		SHA256:          hex.EncodeToString(record.SHA256[:]),
+		DurationSeconds: record.Duration.Truncate(time.Millisecond).Seconds(),
+		StoredBytes:     video.TotalFragments * record.FragmentBytes,
+		ExpiresAt:       record.ExpiresAt.UTC().Truncate(time.Second),
+	}
+}
+
+func writeRecord(writer http.ResponseWriter, status int, record *api.Video) error {
+	writer.Header().Set("Etag", strconv.Quote(record.Version))
+	writer.Header().Set("Cache-Control", "no-store") // The playback path and the fragments change within a version.
+	return writeJSON(writer, status, record)
+}
+
 func (g *gateway) getVideo(writer http.ResponseWriter, request *http.Request, id string) error {
 	placement, err := g.catalog.GetVideo(request.Context(), id)
 	if err != nil {
 		return err
 	}
-	return writeJSON(writer, http.StatusOK, g.describeVideo(placement))
+	return writeRecord(writer, http.StatusOK, g.describeVideo(placement))
 }
 
 // deleteVideo is idempotent, so a client may repeat it after a timeout.

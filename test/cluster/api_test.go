@@ -66,8 +66,8 @@ func TestAPI(t *testing.T) {
 		require.Equal(t, "cmcd-request", preflight.header.Get("Access-Control-Allow-Headers"))
 	})
 
-	t.Run("partial and conditional writes change nothing", func(t *testing.T) {
-		for name, value := range map[string]string{"Content-Range": "bytes 0-9/100", "If-None-Match": "*", "If-Match": `"other"`} {
+	t.Run("partial writes change nothing", func(t *testing.T) {
+		for name, value := range map[string]string{"Content-Range": "bytes 0-9/100", "Upload-Concat": "partial", "Upload-Offset": "10"} {
 			h.send(t, http.MethodPut, "/v1/videos/pilot?segment_bytes=5", content[:10], name, value).requireProblem(t, http.StatusBadRequest, name)
 			h.send(t, http.MethodDelete, "/v1/videos/pilot", nil, name, value).requireProblem(t, http.StatusBadRequest, name)
 		}

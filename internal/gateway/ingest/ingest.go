@@ -59,12 +59,12 @@ type Uploader struct {
 // integrityChecker is a source that can tell whether its earlier reads were correct.
 type integrityChecker interface{ CheckIntegrity() error }
 
-// Upload stores source as the current version of id. parse returns the asset of source; it runs
+// Upload stores source as the current version of request.ID. parse returns the asset of source; it runs
 // beside the hashing, because it may wait for the end of a source that is still arriving.
-func (u *Uploader) Upload(ctx context.Context, id string, source io.ReaderAt, size int64, parse func() (*media.Asset, error)) (*video.Record, error) {
+func (u *Uploader) Upload(ctx context.Context, request Request, source io.ReaderAt, size int64, parse func() (*media.Asset, error)) (*Result, error) {
 	upload := &upload{
 		Uploader:      u,
-		record:        video.Record{ID: id, Version: video.NewVersion(), Size: size, Generation: 1},
+		record:        video.Record{ID: request.ID, Version: video.NewVersion(), Size: size, Generation: 1},
 		backlogs:      map[video.NodeID]time.Duration{},
 		failureCounts: map[video.NodeID]int{},
 	}
@@ -74,8 +74,9 @@ func (u *Uploader) Upload(ctx context.Context, id string, source io.ReaderAt, si
 			err = fmt.Errorf("%w: %w", ErrUnavailable, err)
 		}
 	}
+	var replaced *video.Record
 	if err == nil {
-		err = upload.commit(ctx)
+		replaced, err = upload.commit(ctx, request)
 	}
 	if err != nil {
 		if upload.hasIntent.Load() {
@@ -83,7 +84,7 @@ func (u *Uploader) Upload(ctx context.Context, id string, source io.ReaderAt, si
 		}
 		return nil, err
 	}
-	return &upload.record, nil
+	return &Result{Record: upload.record, Replaced: replaced}, nil
 }
 
 // write fills in the record while it writes the copies and renews the intent.
@@ -143,17 +144,21 @@ func (u *upload) enforceWriteTimeout(ctx context.Context, cancel context.CancelC
 }
 
 // commit repeats the transaction while its outcome is unknown.
-func (u *upload) commit(ctx context.Context) error {
+func (u *upload) commit(ctx context.Context, request Request) (replaced *video.Record, err error) {
 	defer u.commits.enter(ctx, u.record.ID)()
-	err := resolveOutcome(ctx, func(ctx context.Context) error {
-		return u.Catalog.CommitUpload(ctx, &u.record, u.RetainReplacedFor)
+	options := catalog.CommitOptions{Precondition: request.Precondition, RetainReplacedFor: u.RetainReplacedFor, PublicPatterns: request.PublicPatterns}
+	err = resolveOutcome(ctx, func(ctx context.Context) (err error) {
+		replaced, err = u.Catalog.CommitUploadWithOptions(ctx, &u.record, options)
+		return err
 	})
-	if errors.Is(err, catalog.ErrUploadAborted) {
-		return fmt.Errorf("%w: %w", ErrUnavailable, err)
-	} else if err != nil {
-		return fmt.Errorf("%w: the commit of version %s is unconfirmed and may still take effect: %w", ErrUnavailable, u.record.Version, err)
+	switch {
+	case err == nil || errors.Is(err, video.ErrPreconditionFailed):
+		return replaced, err
+	case errors.Is(err, catalog.ErrUploadAborted):
+		return nil, fmt.Errorf("%w: %w", ErrUnavailable, err)
+	default:
+		return nil, fmt.Errorf("%w: the commit of version %s is unconfirmed and may still take effect: %w", ErrUnavailable, u.record.Version, err)
 	}
-	return nil
 }
 
 // abort retires the copies unless a commit came first. If it fails, the intent expires.

@@ -1,7 +1,6 @@
 package tus
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -10,7 +9,6 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
-	"strconv"
 	"sync"
 	"time"
 
@@ -18,7 +16,6 @@ import (
 	tusd "github.com/tus/tusd/v2/pkg/handler"
 
 	"github.com/sovira/vodstore/api"
-	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/platform/fsync"
 )
 
@@ -59,23 +56,13 @@ func (s *store) isIngested(uploadID string) bool {
 	return err == nil
 }
 
-func parseMetadata(metadata tusd.MetaData) (id string, segmentBytes int, problem *api.Problem) {
-	if err := video.ValidateID(metadata["id"]); err != nil {
-		return "", 0, api.NewProblem(http.StatusBadRequest, "Upload-Metadata key id: %v", err)
-	}
-	text, isSynthetic := metadata["segment_bytes"]
-	segmentBytes, err := strconv.Atoi(text)
-	if isSynthetic && (err != nil || segmentBytes <= 0) {
-		return "", 0, api.NewProblem(http.StatusBadRequest, "Upload-Metadata key segment_bytes is %.40q, expected a positive integer", text)
-	}
-	return metadata["id"], segmentBytes, nil
-}
-
 func (s *store) NewUpload(ctx context.Context, info tusd.FileInfo) (tusd.Upload, error) {
+	if problem := s.prepareMetadata(ctx.Value(exchangeKey{}).(exchange).request, info.MetaData); problem != nil {
+		return nil, convertProblem(problem)
+	}
 	s.creationMutex.Lock()
 	defer s.creationMutex.Unlock()
-	_, _, problem := parseMetadata(info.MetaData)
-	if problem = cmp.Or(problem, s.checkSize(ctx, info.Size)); problem != nil {
+	if problem := s.checkSize(ctx, info.Size); problem != nil {
 		return nil, convertProblem(problem)
 	}
 	s.partialCount, s.reservedBytes = s.partialCount+1, s.reservedBytes+info.Size

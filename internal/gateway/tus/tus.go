@@ -17,13 +17,15 @@ import (
 	"golang.org/x/exp/slog"
 
 	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/gateway/ingest"
 )
 
 // BasePath is where a gateway mounts the handler, behind its token check.
 const BasePath = "/v1/uploads/"
 
 // Ingest stores a complete upload durably. An *api.Problem error sets the response's status.
-type Ingest func(ctx context.Context, id string, source io.ReaderAt, size int64, segmentBytes int) (*api.Video, error)
+type Ingest func(ctx context.Context, request ingest.Request, source io.ReaderAt, size int64) (*api.Video, error)
 
 // Config configures the handler.
 type Config struct {
@@ -33,6 +35,8 @@ type Config struct {
 	// MaxSpoolBytes limits the declared sizes of all partial uploads; default 4 * MaxUploadBytes.
 	MaxSpoolBytes int64
 	Ingest        Ingest
+	// CheckPrecondition refuses the creation of a conditional upload that Ingest would refuse now.
+	CheckPrecondition func(ctx context.Context, id string, precondition video.Precondition) *api.Problem
 }
 
 // New returns the handler of BasePath. It removes expired uploads until ctx ends.
@@ -61,6 +65,10 @@ func New(ctx context.Context, config Config) (http.Handler, error) {
 	return http.StripPrefix(BasePath, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if request.Method == http.MethodGet {
 			uploads.serveRecord(writer, request.URL.Path)
+			return
+		}
+		if len(request.Header["Upload-Concat"]) > 0 {
+			concatenationProblem.Write(writer)
 			return
 		}
 		if request.Method == http.MethodPatch && request.Context().Err() != nil {

@@ -25,6 +25,7 @@ import (
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/client"
+	"github.com/sovira/vodstore/internal/gateway/ingest"
 	"github.com/sovira/vodstore/internal/gateway/tus"
 )
 
@@ -42,13 +43,13 @@ func startFixture(t *testing.T) *fixture { return startFixtureInDirectory(t, t.T
 func startFixtureInDirectory(t *testing.T, directory string) *fixture {
 	f := &fixture{t: t, directory: directory}
 	handler, err := tus.New(t.Context(), tus.Config{Directory: f.directory, MaxUploadBytes: 8 << 20, MaxSpoolBytes: 10 << 20,
-		Ingest: func(_ context.Context, id string, source io.ReaderAt, size int64, segmentBytes int) (*api.Video, error) {
+		Ingest: func(_ context.Context, request ingest.Request, source io.ReaderAt, size int64) (*api.Video, error) {
 			f.ingestCount.Add(1)
 			if problem := f.nextProblem.Swap(nil); problem != nil {
 				return nil, problem
 			}
 			data, err := io.ReadAll(io.NewSectionReader(source, 0, size))
-			return &api.Video{ID: id, Size: size, SHA256: fmt.Sprintf("%x", sha256.Sum256(data)), SegmentCount: segmentBytes}, err
+			return &api.Video{ID: request.ID, Size: size, SHA256: fmt.Sprintf("%x", sha256.Sum256(data)), SegmentCount: request.SegmentBytes}, err
 		}})
 	require.NoError(t, err)
 	f.server = httptest.NewServer(handler)

@@ -35,6 +35,9 @@ func (u *upload) WriteChunk(ctx context.Context, offset int64, body io.Reader) (
 	if err != nil {
 		return 0, err
 	}
+	if problem := checkRepeatedConditions(current.request.Header, info.MetaData); problem != nil {
+		return 0, convertProblem(problem)
+	}
 	data, err := os.OpenFile(u.store.formatPath(info.ID), os.O_RDWR, 0)
 	if err != nil {
 		return 0, convertDiskError(err)
@@ -92,11 +95,11 @@ func (u *upload) FinishUpload(ctx context.Context) error {
 }
 
 func (s *store) ingest(ctx context.Context, info tusd.FileInfo, source io.ReaderAt) error {
-	id, segmentBytes, problem := parseMetadata(info.MetaData)
+	request, problem := parseMetadata(info.MetaData)
 	if problem != nil {
 		return problem
 	}
-	record, err := s.config.Ingest(ctx, id, source, info.Size, segmentBytes)
+	record, err := s.config.Ingest(ctx, request, source, info.Size)
 	if err != nil {
 		return err
 	}

@@ -13,6 +13,7 @@ const (
 	currentPrefix    = "v/" // v/<id>: the record of the current version
 	replacedPrefix   = "r/" // r/<id>/<version>: the record of a replaced version
 	extrasPrefix     = "x/" // x/<id>/<version>/<batch>: extra copies
+	publicPrefix     = "a/" // a/<id>/<version>: the patterns of video.PublicFiles
 	uploadPrefix     = "u/" // u/<id>/<version>: UploadIntent
 	retirementPrefix = "g/" // g/<not before>/<random>/<id>: Retirement
 	// fenceKey holds the cluster.Fence of the newest controller; absent means the zero Fence.

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/sovira/vodstore/internal/format/video"
@@ -45,6 +46,8 @@ type UploadIntent struct {
 	Deadline time.Time
 	// Copies lists everything that a pending upload may have written.
 	Copies []video.Copy
+	// Replaced is the encoded record that a committed upload replaced, for a repeated commit to report.
+	Replaced []byte `cbor:",omitempty"`
 }
 
 // updateIntent applies the change that prepare returns, on the condition that the intent is
@@ -136,15 +139,30 @@ func (c *Catalog) UpdateUpload(ctx context.Context, reference video.Reference, c
 	})
 }
 
-// CommitUpload makes record, whose home copies are durable, the current version. The version that
-// it replaces is retained for retainReplacedFor, and the upload's other copies are retired. After
-// ErrUnavailable the outcome is unknown: call CommitUpload or AbortUpload again to resolve it.
+// CommitOptions are applied in the transaction of a commit.
+type CommitOptions struct {
+	Precondition      video.Precondition
+	RetainReplacedFor time.Duration
+	// PublicPatterns are the patterns of video.PublicFiles.
+	PublicPatterns []string
+}
+
+// CommitUpload is an unconditional CommitUploadWithOptions.
 func (c *Catalog) CommitUpload(ctx context.Context, record *video.Record, retainReplacedFor time.Duration) error {
+	_, err := c.CommitUploadWithOptions(ctx, record, CommitOptions{RetainReplacedFor: retainReplacedFor})
+	return err
+}
+
+// CommitUploadWithOptions makes record, whose home copies are durable, the current version, and
+// retires the upload's other copies. It retains and returns the version that it replaces, if any.
+// After ErrUnavailable the outcome is unknown: commit again or call AbortUpload to resolve it.
+func (c *Catalog) CommitUploadWithOptions(ctx context.Context, record *video.Record, options CommitOptions) (replaced *video.Record, err error) {
 	if err := validateNewRecord(record); err != nil {
-		return err
+		return nil, err
 	}
-	return c.updateIntent(ctx, record.Reference(), func(ctx context.Context, intent *UploadIntent) (*change, error) {
-		if intent.State == UploadCommitted {
+	var encodedReplaced []byte
+	err = c.updateIntent(ctx, record.Reference(), func(ctx context.Context, intent *UploadIntent) (*change, error) {
+		if encodedReplaced = intent.Replaced; intent.State == UploadCommitted {
 			return nil, nil
 		}
 		if err := intent.checkPending(); err != nil {
@@ -153,24 +171,28 @@ func (c *Catalog) CommitUpload(ctx context.Context, record *video.Record, retain
 		if unregistered := subtractCopies(record.Homes[:], intent.Copies); len(unregistered) > 0 {
 			return nil, fmt.Errorf("home copies %+v are not in the intent", unregistered)
 		}
-		current, err := c.getShard(record.ID).Get(ctx, currentPrefix+record.ID)
+		current, err := c.getShard(record.ID).readCurrent(ctx, record.ID)
 		if err != nil {
 			return nil, err
 		}
-		next := intent.finish(record.Reference(), UploadCommitted, record.Homes[:])
-		var currentRevision int64
-		for _, entry := range current.Kvs {
-			var replaced video.Record
-			if err := decodeRecord(entry, &replaced); err != nil {
-				return nil, err
-			}
-			replaced.ExpiresAt, currentRevision = time.Now().Add(retainReplacedFor), entry.ModRevision
-			next.operations = append(next.operations, putRecord(&replaced))
+		if err := options.Precondition.Check(current.record); err != nil {
+			return nil, err
 		}
-		next.conditions = append(next.conditions, hasRevision(currentPrefix+record.ID, currentRevision))
-		next.operations = append(next.operations, putRecord(record))
+		next := intent.finish(record.Reference(), UploadCommitted, record.Homes[:])
+		if current.replace(next, record, options.RetainReplacedFor); current.record != nil {
+			encodedReplaced = []byte(encodeRecord(current.record))
+			intent.Replaced = encodedReplaced
+		}
+		if len(options.PublicPatterns) > 0 {
+			next.operations = append(next.operations, putPublicPatterns(record.Reference(), options.PublicPatterns))
+		}
 		return next, nil
 	})
+	if err != nil || encodedReplaced == nil {
+		return nil, err
+	}
+	replaced = &video.Record{}
+	return replaced, decodeRecord(&mvccpb.KeyValue{Key: []byte(currentPrefix + record.ID), Value: encodedReplaced}, replaced)
 }
 
 func validateNewRecord(record *video.Record) error {

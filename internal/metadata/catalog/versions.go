@@ -60,6 +60,7 @@ func (v *storedVersion) retire() *change {
 		operations: []clientv3.Op{
 			clientv3.OpDelete(formatRecordKey(&v.Record)),
 			clientv3.OpDelete(formatVersionKey(extrasPrefix, v.Reference())+"/", clientv3.WithPrefix()),
+			clientv3.OpDelete(formatVersionKey(publicPrefix, v.Reference())),
 			putRetirement(Retirement{Reference: v.Reference(), Copies: v.ListCopies(), NotBefore: time.Now().Add(RetirementGrace)}),
 		},
 	}

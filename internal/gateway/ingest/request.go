@@ -1,0 +1,45 @@
+package ingest
+
+import (
+	"cmp"
+	"net/http"
+	"strings"
+
+	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/internal/format/video"
+)
+
+// Request holds the parameters of an upload, whichever protocol carries its bytes.
+type Request struct {
+	ID string
+	// SegmentBytes is 0 for a real video.
+	SegmentBytes int
+	Precondition video.Precondition
+	// PublicPatterns are the patterns of video.PublicFiles.
+	PublicPatterns []string
+}
+
+// Result is a committed upload.
+type Result struct {
+	video.Record
+	// Replaced is nil if the video did not exist.
+	Replaced *video.Record
+}
+
+// ParsePrecondition returns the precondition in the headers of a write, or a problem.
+func ParsePrecondition(header http.Header) (video.Precondition, *api.Problem) {
+	ifMatch, matchErr := parseCondition(header, "If-Match")
+	ifNoneMatch, noneMatchErr := parseCondition(header, "If-None-Match")
+	if err := cmp.Or(matchErr, noneMatchErr); err != nil {
+		return video.Precondition{}, api.NewProblem(http.StatusBadRequest, "%s", err)
+	}
+	return video.Precondition{IfMatch: ifMatch, IfNoneMatch: ifNoneMatch}, nil
+}
+
+func parseCondition(header http.Header, name string) (string, error) {
+	if len(header[name]) == 0 {
+		return "", nil
+	}
+	value := strings.Join(header[name], ", ")
+	return value, video.ValidateCondition(name, value)
+}

@@ -1,0 +1,95 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"net/http"
+
+	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/gateway/ingest"
+	"github.com/sovira/vodstore/internal/metadata/catalog"
+)
+
+// withPrecondition is withVideoID for a write that enforces If-Match and If-None-Match.
+func withPrecondition(handler func(http.ResponseWriter, *http.Request, string, video.Precondition) error) handlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) error {
+		id, err := parseVideoRequest(request)
+		if err != nil {
+			return err
+		}
+		precondition, problem := ingest.ParsePrecondition(request.Header)
+		if problem != nil {
+			return problem
+		}
+		return handler(writer, request, id, precondition)
+	}
+}
+
+// withVideoID validates the path's {id} and the headers of an unconditional write.
+func withVideoID(handler func(http.ResponseWriter, *http.Request, string) error) handlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) error {
+		id, err := parseVideoRequest(request)
+		if err != nil {
+			return err
+		}
+		if err := refuseWriteHeaders(request, "this operation is unconditional", "If-Match", "If-None-Match"); err != nil {
+			return err
+		}
+		return handler(writer, request, id)
+	}
+}
+
+func parseVideoRequest(request *http.Request) (id string, err error) {
+	id = request.PathValue("id")
+	if err := video.ValidateID(id); err != nil {
+		return "", api.NewProblem(http.StatusBadRequest, "%s", err)
+	}
+	return id, refuseWriteHeaders(request, "writes are whole, and /v1/uploads/ resumes an upload", "Content-Range", "Upload-Concat", "Upload-Offset")
+}
+
+// refuseWriteHeaders refuses a write with one of the named headers. Ignoring it would replace or
+// delete something that the client meant to keep (RFC 9110, sections 13.1 and 14.5).
+func refuseWriteHeaders(request *http.Request, reason string, names ...string) error {
+	if request.Method != http.MethodPut && request.Method != http.MethodDelete {
+		return nil
+	}
+	for _, name := range names {
+		if request.Header.Get(name) != "" {
+			return api.NewProblem(http.StatusBadRequest, "%s does not support the header %s: %s", request.Method, name, reason)
+		}
+	}
+	return nil
+}
+
+// checkPrecondition spares a client the transfer of an upload whose commit would be refused.
+func (g *gateway) checkPrecondition(ctx context.Context, id string, precondition video.Precondition) *api.Problem {
+	if precondition == (video.Precondition{}) {
+		return nil
+	}
+	placement, err := g.catalog.GetVideo(ctx, id)
+	if err == nil {
+		err = precondition.Check(&placement.Record)
+	} else if errors.Is(err, catalog.ErrNotFound) {
+		err = precondition.Check(nil)
+	}
+	if err != nil {
+		return toProblem(err)
+	}
+	return nil
+}
+
+// parseUploadRequest validates a PUT before its body is read.
+func (g *gateway) parseUploadRequest(request *http.Request, id string, precondition video.Precondition) (upload ingest.Request, err error) {
+	upload = ingest.Request{ID: id, Precondition: precondition, PublicPatterns: request.URL.Query()["public"]}
+	if upload.SegmentBytes, err = parsePositiveParameter(request, "segment_bytes", 0); err != nil {
+		return upload, err
+	}
+	if _, err := video.ParsePublicFiles(upload.PublicPatterns); err != nil {
+		return upload, api.NewProblem(http.StatusBadRequest, "%s", err)
+	}
+	if problem := g.checkPrecondition(request.Context(), id, precondition); problem != nil {
+		return upload, problem
+	}
+	return upload, nil
+}

@@ -1,0 +1,50 @@
+package catalog
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/sovira/vodstore/internal/format/video"
+)
+
+func putPublicPatterns(reference video.Reference, patterns []string) clientv3.Op {
+	return clientv3.OpPut(formatVersionKey(publicPrefix, reference), encodeValue(patterns))
+}
+
+// GetPublicPatterns returns the patterns of a version's video.PublicFiles.
+func (c *Catalog) GetPublicPatterns(ctx context.Context, reference video.Reference) (patterns []string, err error) {
+	_, err = c.getShard(reference.ID).readValue(ctx, formatVersionKey(publicPrefix, reference), &patterns)
+	return patterns, err
+}
+
+// SetPublicPatterns replaces the patterns of the current version, and returns that version.
+func (c *Catalog) SetPublicPatterns(ctx context.Context, id string, precondition video.Precondition, patterns []string) (version video.Version, err error) {
+	shard := c.getShard(id)
+	err = shard.update(ctx, func(ctx context.Context) (*change, error) {
+		current, err := shard.readCurrent(ctx, id)
+		if err != nil {
+			return nil, err
+		}
+		if current.record == nil {
+			return nil, fmt.Errorf("video %q: %w", id, ErrNotFound)
+		}
+		if err := precondition.Check(current.record); err != nil {
+			return nil, err
+		}
+		version = current.record.Version
+		key := formatVersionKey(publicPrefix, current.record.Reference())
+		var stored []string
+		revision, err := shard.readValue(ctx, key, &stored)
+		if err != nil || slices.Equal(stored, patterns) {
+			return nil, err
+		}
+		return &change{
+			conditions: []clientv3.Cmp{hasRevision(currentPrefix+id, current.revision), hasRevision(key, revision)},
+			operations: []clientv3.Op{putPublicPatterns(current.record.Reference(), patterns)},
+		}, nil
+	})
+	return version, err
+}
