@@ -47,9 +47,11 @@ func (l *leader) expire(ctx context.Context, shardIndex int, now time.Time, incl
 		}
 		return nil
 	})
+	// After a restore, a replaced version may be the target of a rollback that the backup lacks.
+	isSuspended, suspensionErr := l.catalog.IsDeletionSuspended(ctx, shardIndex)
 	replacedErr := l.catalog.ScanReplaced(ctx, shardIndex, func(record *video.Record) error {
 		entryCount++
-		if reference := record.Reference(); record.ExpiresAt.Before(now) {
+		if reference := record.Reference(); record.ExpiresAt.Before(now) && !isSuspended {
 			updates.Go(func() error { return l.catalog.RetireVersion(ctx, reference) })
 		}
 		return nil
@@ -64,5 +66,5 @@ func (l *leader) expire(ctx context.Context, shardIndex int, now time.Time, incl
 			return nil
 		})
 	}
-	return entryCount, errors.Join(uploadsErr, replacedErr, tombstonesErr, updates.Wait())
+	return entryCount, errors.Join(uploadsErr, suspensionErr, replacedErr, tombstonesErr, updates.Wait())
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/cenkalti/backoff/v5"
+	"golang.org/x/sync/singleflight"
 
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
@@ -64,6 +65,8 @@ type mover struct {
 	active map[video.CopyKey]bool
 	// waiting holds the edits of versions that have a transaction in progress.
 	waiting map[video.Version][]*pendingEdit
+	// homeVerifications lets the copies of one fragment share a verification of its home.
+	homeVerifications singleflight.Group
 }
 
 type pendingEdit struct {
@@ -166,11 +169,6 @@ func (m *mover) buildPullRequest(placement *video.Placement, job copyJob) *contr
 		}
 	}
 	return request
-}
-
-func (m *mover) removeExtra(ctx context.Context, reference video.Reference, extra video.Copy) error {
-	_, err := m.edit(ctx, reference, catalog.Edit{Kind: catalog.RemoveExtra, Copy: extra})
-	return err
 }
 
 // edit applies one edit and returns the resulting placement. Edits of a version that arrive during

@@ -7,7 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
 )
@@ -98,23 +97,5 @@ func (l *leader) runTask(ctx context.Context, next *task, state *laneState) erro
 			return containsCopy(copies, old.copy) && !containsCopy(placement.ListCopies(), old.copy)
 		})
 	}
-	return errors.Join(append(failures, l.retireStrays(ctx, placement, strays, known))...)
-}
-
-// retireStrays retires each stray whose fragment has a home that is confirmed to exist.
-func (l *leader) retireStrays(ctx context.Context, placement *video.Placement, strays []video.Copy, known verdicts) error {
-	for _, stray := range strays {
-		home := placement.Homes[stray.Fragment]
-		if known.isBad(home) {
-			continue
-		}
-		if state, _ := l.verifyCopy(ctx, placement, home, true); state != api.CopyHealthy {
-			continue
-		}
-		_, err := l.mover.edit(ctx, placement.Reference(), catalog.Edit{Kind: catalog.RetireStray, Copy: stray, Home: home})
-		if err != nil && !errors.Is(err, catalog.ErrEditConflict) {
-			return err
-		}
-	}
-	return nil
+	return errors.Join(append(failures, l.mover.retireUnreferencedCopies(ctx, placement, strays))...)
 }

@@ -74,7 +74,7 @@ func (l *leader) checkCopies(ctx context.Context, placement *video.Placement, ne
 		// A stray may be where a home went after the restored backup was taken.
 		hasStray := index < video.TotalFragments && slices.ContainsFunc(strays, func(stray video.Copy) bool { return stray.Fragment == candidate.Fragment })
 		if (isSuspect || hasStray || containsCopy(next.absent, candidate)) && !known.isBad(candidate) {
-			group.Go(func() { states[index], _ = l.verifyCopy(ctx, placement, candidate, !isSuspect) })
+			group.Go(func() { states[index], _ = l.verifyCopy(ctx, placement, candidate, !isSuspect && !hasStray) })
 		}
 	}
 	group.Wait()
