@@ -51,8 +51,8 @@ func (l *leader) expire(ctx context.Context, shardIndex int, now time.Time, incl
 	isSuspended, suspensionErr := l.catalog.IsDeletionSuspended(ctx, shardIndex)
 	replacedErr := l.catalog.ScanReplaced(ctx, shardIndex, func(record *video.Record) error {
 		entryCount++
-		if reference := record.Reference(); record.ExpiresAt.Before(now) && !isSuspended {
-			updates.Go(func() error { return l.catalog.RetireVersion(ctx, reference) })
+		if expired := *record; expired.ExpiresAt.Before(now) && !isSuspended {
+			updates.Go(func() error { return l.catalog.PurgeVersions(ctx, expired) })
 		}
 		return nil
 	})

@@ -4,6 +4,8 @@ import (
 	"context"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/mvccpb"
+
 	"github.com/sovira/vodstore/internal/format/video"
 )
 
@@ -15,11 +17,18 @@ type currentVersion struct {
 
 func (s *shard) readCurrent(ctx context.Context, id string) (currentVersion, error) {
 	response, err := s.Get(ctx, currentPrefix+id)
-	if err != nil || len(response.Kvs) == 0 {
+	if err != nil {
 		return currentVersion{}, err
 	}
-	current := currentVersion{record: &video.Record{}, revision: response.Kvs[0].ModRevision}
-	return current, decodeRecord(response.Kvs[0], current.record)
+	return decodeCurrent(response.Kvs)
+}
+
+func decodeCurrent(entries []*mvccpb.KeyValue) (currentVersion, error) {
+	if len(entries) == 0 {
+		return currentVersion{}, nil
+	}
+	current := currentVersion{record: &video.Record{}, revision: entries[0].ModRevision}
+	return current, decodeRecord(entries[0], current.record)
 }
 
 // replace extends next to make successor the current version, and to retain v.record, whose
