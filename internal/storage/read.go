@@ -30,6 +30,8 @@ func (h *readHandler) Submit(request *transport.Request) {
 	class := diskqueue.Foreground
 	if request.Expedited {
 		class = diskqueue.Expedited
+	} else if request.Download {
+		class = diskqueue.Download
 	} else if request.Background {
 		class = diskqueue.Background
 	}

@@ -81,7 +81,7 @@ func (r *Reader) startOperation(copyIndex *selection.CopyIndex, objectIndex int,
 		placement: copyIndex.Placement, copyIndex: copyIndex, objectIndex: objectIndex, read: read,
 		fragments: selection.AllFragments, source: priority.Source, startedAt: now,
 	}
-	o.read.Background, o.read.Expedited = priority.Background, priority.Expedited
+	o.read.Background, o.read.Expedited, o.read.Download = priority.Background, priority.Expedited, priority.Download
 	if r.config.Policy.Deadlines && !priority.Deadline.IsZero() {
 		o.read.Deadline = priority.Deadline
 		o.demand = selection.Demand{HasDeadline: true, Slack: priority.Deadline.Sub(now)}

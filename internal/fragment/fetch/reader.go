@@ -48,6 +48,8 @@ type Priority struct {
 	Background bool
 	// Expedited gives a background read a large share of a busy disk.
 	Expedited bool
+	// Download gives a background read a share of its own, so that it does not wait for repairs.
+	Download bool
 	// Source, if set, lets a read that lacks healthy copies continue with a newer placement.
 	Source PlacementSource
 }

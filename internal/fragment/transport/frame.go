@@ -38,6 +38,7 @@ const (
 	flagDeadline = 1 << iota
 	flagBackground
 	flagExpedited
+	flagDownload
 )
 
 var byteOrder = binary.LittleEndian
@@ -61,6 +62,9 @@ func (f *requestFrame) appendTo(output []byte, now time.Time) []byte {
 	if f.read.Expedited {
 		flags |= flagExpedited
 	}
+	if f.read.Download {
+		flags |= flagDownload
+	}
 	output = append(output, byte(f.kind), flags, f.read.Key.Fragment, 0)
 	output = byteOrder.AppendUint32(output, f.id)
 	output = append(output, f.read.Key.Version[:]...)
@@ -79,6 +83,7 @@ func parseRequestFrame(input *[requestFrameSize]byte, now time.Time) (requestFra
 		Length:     int(byteOrder.Uint32(input[40:])),
 		Background: input[1]&flagBackground != 0,
 		Expedited:  input[1]&flagExpedited != 0,
+		Download:   input[1]&flagDownload != 0,
 	}
 	if input[1]&flagDeadline != 0 {
 		frame.read.Deadline = now.Add(time.Duration(int32(byteOrder.Uint32(input[44:]))) * time.Microsecond)

@@ -55,6 +55,8 @@ type Read struct {
 	Background bool
 	// Expedited gives a background read a large share of a busy disk.
 	Expedited bool
+	// Download gives a background read a share of its own, so that it does not wait for repairs.
+	Download bool
 }
 
 // Handler is the storage side of the read protocol. Its methods must not block.

@@ -11,6 +11,7 @@ const (
 	expeditedShare  = 0.40
 	UploadShare     = 0.10
 	BackgroundShare = 0.03
+	downloadShare   = 0.02
 )
 
 const (
@@ -57,9 +58,9 @@ func (d *device) selectClass() (Class, bool) {
 	if d.lowPriorityCount >= d.channels-d.channels/4 {
 		return Foreground, hasForeground
 	}
-	shares := [classCount]float64{Expedited: expeditedShare, Upload: UploadShare, Background: BackgroundShare}
+	shares := [classCount]float64{Expedited: expeditedShare, Upload: UploadShare, Background: BackgroundShare, Download: downloadShare}
 	if !hasForeground {
-		shares = [classCount]float64{Upload: shareOfSpare, Background: shareOfSpare}
+		shares = [classCount]float64{Upload: shareOfSpare, Background: shareOfSpare, Download: shareOfSpare / 2}
 	}
 	for class := Expedited; class < classCount; class++ {
 		if len(d.waiting[class]) > 0 {

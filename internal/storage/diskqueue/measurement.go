@@ -115,7 +115,7 @@ func (q *Queue) Measure() {
 		countArrivals := func(class Class) float64 { return float64(current.arrivals[class] - m.previous.arrivals[class]) }
 		smooth(&statistics.ForegroundRate, countArrivals(Foreground))
 		smooth(&statistics.UploadRate, countArrivals(Upload))
-		smooth(&statistics.BackgroundRate, countArrivals(Expedited)+countArrivals(Upload)+countArrivals(Background))
+		smooth(&statistics.BackgroundRate, countArrivals(Expedited)+countArrivals(Upload)+countArrivals(Background)+countArrivals(Download))
 		smooth(&statistics.Utilization, (current.busyTime[Foreground]-m.previous.busyTime[Foreground]).Seconds()/float64(q.countChannels()))
 		statistics.Utilization = max(0, min(1, statistics.Utilization))
 		m.previous, m.measuredAt = current, now

@@ -13,11 +13,12 @@ const (
 	Expedited               // copies that relieve a busy server
 	Upload
 	Background // repair, drain and scrub
+	Download   // reads for API clients
 	classCount
 )
 
 func (c Class) String() string {
-	return [classCount]string{"foreground", "expedited", "upload", "background"}[c]
+	return [classCount]string{"foreground", "expedited", "upload", "background", "download"}[c]
 }
 
 // Task is the work of an Operation. Its methods run on a channel's goroutine.

@@ -125,6 +125,7 @@ func TestClassShares(t *testing.T) {
 		"saturated, 4":           {4, [classCount]int{16, 0, 16, 16}, [classCount]float64{0.87, 0, 0.10, 0.03}},
 		"expedited copies":       {1, [classCount]int{8, 100, 8, 8}, [classCount]float64{0.47, 0.40, 0.10, 0.03}},
 		"copies on an idle disk": {1, [classCount]int{0, 8, 8, 8}, [classCount]float64{0, 0.5, 0.25, 0.25}},
+		"downloads":              {1, [classCount]int{8, 0, 0, 8, 100}, [classCount]float64{0.95, 0, 0, 0.03, 0.02}},
 		"no foreground":          {1, [classCount]int{0, 0, 8, 8}, [classCount]float64{0, 0, 0.75, 0.25}},
 		"only background":        {1, [classCount]int{0, 0, 0, 8}, [classCount]float64{0, 0, 0, 1}},
 		"reserved channel":       {4, [classCount]int{0, 0, 8, 0}, [classCount]float64{0, 0, 0.75, 0}},
