@@ -63,12 +63,29 @@ type Quantile struct {
 	Milliseconds float64 `json:"ms"`
 }
 
+// DiskState is the health of a data directory.
+type DiskState string
+
+// The disk states. A full or read-only disk serves its copies. Those of a hung disk are rebuilt after
+// the repair delay, and those of a failed disk at once.
+const (
+	DiskHealthy  DiskState = "healthy"
+	DiskFull     DiskState = "full"
+	DiskReadOnly DiskState = "read-only"
+	DiskHung     DiskState = "hung"
+	DiskFailed   DiskState = "failed"
+)
+
+// IsUnavailable reports whether the disk's copies cannot be read.
+func (s DiskState) IsUnavailable() bool { return s == DiskHung || s == DiskFailed }
+
 // Disk is one data directory of a storage node.
 type Disk struct {
-	Path      string `json:"path"`
-	UsedBytes int64  `json:"used_bytes"`
-	FreeBytes int64  `json:"free_bytes"`
-	Writable  bool   `json:"writable"`
+	Path      string    `json:"path"`
+	State     DiskState `json:"state,omitempty"`
+	UsedBytes int64     `json:"used_bytes"`
+	FreeBytes int64     `json:"free_bytes"`
+	Writable  bool      `json:"writable"`
 	// Detail is the reason why the disk is not writable.
 	Detail string `json:"detail,omitempty"`
 }

@@ -402,6 +402,7 @@ components:
             type: object
             properties:
               path: {type: string}
+              state: {type: string, enum: [healthy, full, read-only, hung, failed]}
               used_bytes: {type: integer, format: int64}
               free_bytes: {type: integer, format: int64}
               writable: {type: boolean}

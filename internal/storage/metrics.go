@@ -67,10 +67,14 @@ func (s *server) collectState(output chan<- prometheus.Metric) {
 	}
 	for _, disk := range store.Disks {
 		labels = prometheus.Labels{"directory": disk.Path}
-		writable := 0.0
+		writable, available := 0.0, 1.0
+		if disk.State.IsUnavailable() {
+			available = 0
+		}
 		if disk.Error == nil {
 			writable = 1
 		}
+		report(gauge, "disk_available", "1 unless the disk is hung or has failed.", available)
 		report(gauge, "disk_writable", "1 if the disk accepts new copies.", writable)
 		report(gauge, "disk_free_bytes", "Free space above the reserve.", float64(disk.FreeBytes))
 		report(gauge, "disk_total_bytes", "Size of the file system.", float64(disk.TotalBytes))

@@ -24,7 +24,8 @@ func (s *server) handleProcedures() {
 	handleProcedure(s, control.PullCopy, s.pullCopy)
 	handleProcedure(s, control.DeleteCopies, s.deleteCopies)
 	handleProcedure(s, control.GetInventory, s.getInventory)
-	handleProcedure(s, control.VerifyCopy, s.verifyCopy)
+	handleProcedure(s, control.VerifyCopy, s.verifyAvailableCopy)
+	handleProcedure(s, control.ListUnavailableCopies, s.listUnavailableCopies)
 }
 
 // handleProcedure refuses calls until the node is ready, and gives errors their codes.
@@ -95,7 +96,7 @@ func (s *server) reportStatus(_ context.Context, poll *control.StoragePoll) (*co
 		status.FreeBytes = 0
 	}
 	for _, disk := range store.Disks {
-		diskStatus := control.DiskStatus{Path: disk.Path, TotalBytes: disk.TotalBytes, FreeBytes: disk.FreeBytes}
+		diskStatus := control.DiskStatus{Path: disk.Path, TotalBytes: disk.TotalBytes, FreeBytes: disk.FreeBytes, State: disk.State, UnavailableFor: disk.UnavailableFor}
 		if disk.Error != nil {
 			diskStatus.Error = disk.Error.Error()
 		}

@@ -27,10 +27,7 @@ import (
 
 const (
 	measureInterval = time.Second
-	probeInterval   = 2 * time.Second
-	// fileCacheLifetime bounds how long a file that another program has replaced is still served.
-	fileCacheLifetime = 10 * time.Second
-	maxDiskChannels   = 1024
+	maxDiskChannels = 1024
 )
 
 // Config holds the flags of a storage node.
@@ -190,19 +187,11 @@ func (s *server) maintain(ctx context.Context) {
 		return
 	}
 	for diskIndex := range s.config.DataDir {
-		go wait.Repeat(ctx, probeInterval, func() { s.store.ProbeDisk(diskIndex) })
+		go s.maintainDisk(ctx, diskIndex)
 	}
 	if s.config.ScrubRate > 0 {
 		go wait.Repeat(ctx, minScrubPassTime, func() { s.scrubCopies(ctx) })
 	}
-	go wait.Repeat(ctx, fileCacheLifetime, s.store.CloseStaleFiles)
-	wait.Repeat(ctx, measureInterval, func() {
-		s.queue.Measure()
-		for diskIndex := range s.config.DataDir {
-			if s.queue.IsHung(diskIndex) {
-				s.store.FailDisk(diskIndex, errDiskHung)
-			}
-		}
-	})
+	wait.Repeat(ctx, measureInterval, s.queue.Measure)
 	s.Ready.Store(false)
 }

@@ -52,7 +52,7 @@ func DescribeNode(node cluster.Node, status *StorageStatus) api.Node {
 	}
 	for _, disk := range status.Disks {
 		described.Disks = append(described.Disks, api.Disk{
-			Path: disk.Path, UsedBytes: disk.TotalBytes - disk.FreeBytes, FreeBytes: disk.FreeBytes, Writable: disk.Error == "", Detail: disk.Error,
+			Path: disk.Path, State: disk.State, UsedBytes: disk.TotalBytes - disk.FreeBytes, FreeBytes: disk.FreeBytes, Writable: disk.Error == "", Detail: disk.Error,
 		})
 	}
 	return described

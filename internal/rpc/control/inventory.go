@@ -2,6 +2,7 @@ package control
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 
@@ -30,11 +31,40 @@ func (s *BucketSet) Contains(bucket int) bool { return s[bucket/8]&(1<<(bucket%8
 type InventoryDigests [InventoryBucketCount]uint64
 
 // Add includes key in the digest of its bucket.
-func (d *InventoryDigests) Add(key video.CopyKey) {
+func (d *InventoryDigests) Add(key video.CopyKey) { d[GetInventoryBucket(key.Version)] += hashKey(key) }
+
+func hashKey(key video.CopyKey) uint64 {
 	var encoded [len(key.Version) + 9]byte
 	encoded[copy(encoded[:], key.Version[:])] = key.Fragment
 	binary.LittleEndian.PutUint64(encoded[len(key.Version)+1:], uint64(key.ID))
-	d[GetInventoryBucket(key.Version)] += xxh3.Hash(encoded[:])
+	return xxh3.Hash(encoded[:])
+}
+
+// KeySet holds the sorted hashes of copy keys: 2 MB for a disk of 10 TB.
+type KeySet []uint64
+
+// NewKeySet returns the set of keys.
+func NewKeySet(keys []video.CopyKey) KeySet {
+	set := make(KeySet, len(keys))
+	for index, key := range keys {
+		set[index] = hashKey(key)
+	}
+	slices.Sort(set)
+	return set
+}
+
+// Contains reports whether key is in the set.
+func (s KeySet) Contains(key video.CopyKey) bool {
+	_, found := slices.BinarySearch(s, hashKey(key))
+	return found
+}
+
+// ListUnavailableCopies is answered from a storage node's memory.
+const ListUnavailableCopies Procedure[Empty, UnavailableCopies] = "/vodstore.v1.Storage/ListUnavailableCopies"
+
+// UnavailableCopies holds the copies of each hung or failed disk, by its index in StorageStatus.Disks.
+type UnavailableCopies struct {
+	ByDisk map[int]KeySet
 }
 
 // InventoryRequest asks for the digests of all buckets and for the keys in Buckets.

@@ -1,6 +1,9 @@
 package control
 
 import (
+	"time"
+
+	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/model"
 	"github.com/sovira/vodstore/internal/model/cluster"
@@ -24,7 +27,7 @@ type StoragePoll struct {
 
 // StorageStatus is a storage node's own measurement of itself.
 type StorageStatus struct {
-	// InventoryID changes at each start and whenever a disk fails, which calls for an audit.
+	// InventoryID changes at each start and whenever a disk fails or returns, which calls for an audit.
 	InventoryID uint64
 	Service     model.Service
 	// ServiceTimeQuantiles are the measured service times in seconds at 0.5%, 1.5%, ... 99.5%.
@@ -50,6 +53,8 @@ type DiskStatus struct {
 	Path                  string
 	TotalBytes, FreeBytes int64
 	Error                 string // why the disk is not writable; empty if it is
+	State                 api.DiskState
+	UnavailableFor        time.Duration // since the disk hung or failed
 }
 
 // StoredCopy is one entry of a node's inventory.

@@ -10,15 +10,15 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
+	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/format/video"
 )
 
 const (
 	copiesDirectoryName = "copies"
 	temporarySuffix     = ".tmp"
-	probeFileName       = "probe" + temporarySuffix
-	probeBytes          = 64 << 10
 )
 
 // DiskStatus describes one data directory.
@@ -27,6 +27,9 @@ type DiskStatus struct {
 	TotalBytes int64
 	FreeBytes  int64 // above the reserve
 	Error      error // why the disk is not writable; nil if it is
+	State      api.DiskState
+	// UnavailableFor is the time since the disk hung or failed.
+	UnavailableFor time.Duration
 }
 
 // disk is one data directory.
@@ -36,12 +39,19 @@ type disk struct {
 	root       string
 	directory  string // holds the copies
 	lock       atomic.Pointer[io.Closer]
-	claimed    atomic.Bool // whether the directory is known to belong to this node
 	totalBytes atomic.Int64
-	freeBytes  atomic.Int64 // above the reserve; negative when the reserve is in use
-	failure    atomic.Pointer[error]
+	freeBytes  atomic.Int64          // above the reserve; negative when the reserve is in use
+	failure    atomic.Pointer[error] // why writes fail
 
-	// Concurrent commits share one directory sync: it covers every change counted before it began.
+	calls        callTracker
+	session      atomic.Pointer[diskSession]
+	probeCount   atomic.Uint64
+	isIndexed    atomic.Bool
+	isMountPoint atomic.Bool
+}
+
+// directorySync lets concurrent commits share one sync, which covers every change counted before it began.
+type directorySync struct {
 	changeCount atomic.Uint64
 	syncMutex   sync.Mutex
 	syncedCount uint64
@@ -76,7 +86,15 @@ func (d *disk) claim() error {
 	if err := makeDurableDirectory(fileSystem, d.directory); err != nil {
 		return err
 	}
-	d.claimed.Store(true)
+	isMountPoint, err := fileSystem.IsMountPoint(d.root)
+	d.isMountPoint.Store(isMountPoint)
+	return err
+}
+
+func (d *disk) unlock() error {
+	if lock := d.lock.Swap(nil); lock != nil {
+		return (*lock).Close()
+	}
 	return nil
 }
 
@@ -93,8 +111,9 @@ func (d *disk) load() error {
 		}
 	})
 	if err != nil {
-		return err
+		return d.markFailed(d.session.Load(), err)
 	}
+	d.isIndexed.Store(true)
 	for _, name := range leftovers {
 		err = errors.Join(err, d.removeFile(filepath.Join(d.directory, name)))
 	}
@@ -111,21 +130,22 @@ func (d *disk) removeFile(path string) error {
 
 // syncDirectory makes the caller's earlier renames and removals durable.
 func (d *disk) syncDirectory() error {
-	required := d.changeCount.Add(1)
-	d.syncMutex.Lock()
-	defer d.syncMutex.Unlock()
-	if d.failedCount >= required {
-		return d.syncErr
+	state := &d.session.Load().directorySync
+	required := state.changeCount.Add(1)
+	state.syncMutex.Lock()
+	defer state.syncMutex.Unlock()
+	if state.failedCount >= required {
+		return state.syncErr
 	}
-	if d.syncedCount >= required {
+	if state.syncedCount >= required {
 		return nil
 	}
-	covered := d.changeCount.Load()
+	covered := state.changeCount.Load()
 	if err := d.store.config.FileSystem.SyncDirectory(d.directory); err != nil {
-		d.failedCount, d.syncErr = d.changeCount.Load(), err
+		state.failedCount, state.syncErr = state.changeCount.Load(), err
 		return err
 	}
-	d.syncedCount = covered
+	state.syncedCount = covered
 	return nil
 }
 
@@ -145,13 +165,13 @@ func (d *disk) measureSpace() error {
 
 // recordFailure stops writes to the disk if err is the disk's fault. It returns err.
 func (d *disk) recordFailure(err error) error {
-	if err == nil || isTransient(err) {
+	if err == nil || isTransient(err) || isOutage(err) {
 		return err
 	}
 	failure := err // A pointer to the parameter would move it to the heap on every call.
 	if d.failure.CompareAndSwap(nil, &failure) {
 		d.store.config.Logger.Error("disk stopped accepting writes", "directory", d.root, "error", err)
-		if !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) {
+		if !isOutOfSpace(err) {
 			d.store.inventoryID.Add(1)
 		}
 	}
@@ -163,29 +183,30 @@ func isTransient(err error) bool {
 	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM)
 }
 
-// probe refreshes the free space, and lets a failed disk accept writes once a test write succeeds.
-func (d *disk) probe() {
-	if d.failure.Load() == nil {
-		_ = d.recordFailure(d.measureSpace())
-		return
-	}
-	path := filepath.Join(d.directory, probeFileName)
-	// A directory that has disappeared is not recreated, because its disk may be unmounted.
-	if d.measureSpace() != nil || d.claim() != nil {
-		return
-	}
-	if errors.Join(writeSyncedFile(d.store.config.FileSystem, path, make([]byte, probeBytes)), d.removeFile(path), d.syncDirectory()) == nil {
-		d.failure.Store(nil)
-		d.store.config.Logger.Info("disk accepts writes again", "directory", d.root)
-	}
+func isOutOfSpace(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || errors.Is(err, ErrNoSpace)
 }
 
 func (d *disk) getStatus() DiskStatus {
 	status := DiskStatus{Path: d.root, TotalBytes: d.totalBytes.Load(), FreeBytes: max(0, d.freeBytes.Load())}
-	if failure := d.failure.Load(); failure != nil {
+	if outage := d.getOutage(); outage != nil {
+		status.Error, status.UnavailableFor = outage, time.Since(outage.startedAt)
+	} else if failure := d.failure.Load(); failure != nil {
 		status.Error = *failure
 	} else if status.FreeBytes == 0 {
 		status.Error = fmt.Errorf("%w: %s is down to its reserve", ErrNoSpace, d.root)
+	}
+	switch {
+	case status.Error == nil:
+		status.State = api.DiskHealthy
+	case errors.Is(status.Error, ErrDiskHung):
+		status.State = api.DiskHung
+	case errors.Is(status.Error, ErrDiskFailed):
+		status.State = api.DiskFailed
+	case isOutOfSpace(status.Error):
+		status.State = api.DiskFull
+	default:
+		status.State = api.DiskReadOnly
 	}
 	return status
 }

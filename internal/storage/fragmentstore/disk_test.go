@@ -28,8 +28,9 @@ func (f *failingOnceFileSystem) SyncDirectory(string) error {
 func TestFailedDirectorySyncFailsEveryChangeThatItMayHaveLost(t *testing.T) {
 	const changeCount = 3
 	failing := &disk{store: &Store{}}
+	failing.session.Store(newDiskSession())
 	failing.store.config.FileSystem = &failingOnceFileSystem{fail: func() {
-		assert.Eventually(t, func() bool { return failing.changeCount.Load() == changeCount }, time.Minute, time.Millisecond)
+		assert.Eventually(t, func() bool { return failing.session.Load().directorySync.changeCount.Load() == changeCount }, time.Minute, time.Millisecond)
 	}}
 	var group sync.WaitGroup
 	for range changeCount {

@@ -27,6 +27,8 @@ type FileSystem interface {
 	// ListDirectory calls visit with the name of each entry.
 	ListDirectory(path string, visit func(name string)) error
 	GetSpace(path string) (totalBytes, freeBytes int64, err error)
+	// IsMountPoint reports whether path is on another file system than its parent.
+	IsMountPoint(path string) (bool, error)
 	// LockDirectory excludes other users of the directory until the result is closed.
 	LockDirectory(path string) (io.Closer, error)
 }
@@ -145,6 +147,14 @@ func (OSFileSystem) GetSpace(path string) (totalBytes, freeBytes int64, err erro
 	}
 	blockSize := uint64(status.Bsize)
 	return int64(status.Blocks * blockSize), int64(status.Bavail * blockSize), nil
+}
+
+func (OSFileSystem) IsMountPoint(path string) (bool, error) {
+	var own, parent unix.Stat_t
+	if err := errors.Join(unix.Stat(path, &own), unix.Stat(path+"/..", &parent)); err != nil {
+		return false, &os.PathError{Op: "stat", Path: path, Err: err}
+	}
+	return own.Dev != parent.Dev, nil
 }
 
 // LockDirectory locks the directory itself, which also works on a read-only disk.

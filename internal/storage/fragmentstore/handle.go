@@ -129,11 +129,22 @@ func (s *Store) forgetFile(key video.CopyKey) {
 	delete(s.damaged, key)
 }
 
-// CloseStaleFiles closes the cached files that another program has replaced, resized or removed,
+// closeDiskFiles closes the cached files of one disk, which would keep it from being unmounted.
+func (s *Store) closeDiskFiles(disk *disk) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for key, cached := range s.handles {
+		if int(cached.entry.diskIndex) == disk.index {
+			s.evictHandle(key)
+		}
+	}
+}
+
+// CloseStaleFiles closes a disk's cached files that another program has replaced, resized or removed,
 // and those that no read has used for maxIdleChecks calls. Call it periodically.
-func (s *Store) CloseStaleFiles() {
+func (s *Store) CloseStaleFiles(diskIndex int) {
 	s.mutex.RLock()
-	handles := slices.Collect(maps.Values(s.handles))
+	handles := slices.DeleteFunc(slices.Collect(maps.Values(s.handles)), func(cached *handle) bool { return int(cached.entry.diskIndex) != diskIndex })
 	for _, cached := range handles {
 		cached.references.Add(1)
 	}

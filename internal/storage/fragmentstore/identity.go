@@ -2,6 +2,7 @@ package fragmentstore
 
 import (
 	"cmp"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -114,7 +115,7 @@ func (s *Store) GetNodeID() video.NodeID { return video.NodeID(s.nodeID.Load()) 
 func (s *Store) SetNodeID(nodeID video.NodeID) {
 	s.nodeID.Store(uint32(nodeID))
 	for _, disk := range s.disks {
-		_ = disk.recordFailure(disk.claim())
+		_ = disk.recordFailure(disk.run(context.Background(), disk.claim))
 	}
 }
 

@@ -6,26 +6,45 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/sovira/vodstore/internal/format/video"
 )
 
-// ListCopies reads the directories, reconciles the index with them, and returns the copies that
-// they hold, those with an unreadable header separately. It omits the copies of a disk that cannot
-// be listed, so that an audit repairs them.
+// ListCopies is ListDiskCopies for all disks.
 func (s *Store) ListCopies(ctx context.Context) (keys, unreadable []video.CopyKey, err error) {
-	for _, disk := range s.disks {
-		if ctx.Err() != nil {
-			return nil, nil, context.Cause(ctx)
-		}
-		if !disk.claimed.Load() {
-			continue
-		}
+	var mutex sync.Mutex
+	var group errgroup.Group
+	for diskIndex := range s.disks {
+		group.Go(func() error {
+			diskKeys, diskUnreadable, err := s.ListDiskCopies(ctx, diskIndex)
+			mutex.Lock()
+			defer mutex.Unlock()
+			keys, unreadable = append(keys, diskKeys...), append(unreadable, diskUnreadable...)
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, nil, err
+	}
+	return keys, unreadable, nil
+}
+
+// ListDiskCopies reads a disk's directory, reconciles the index with it, and returns its copies,
+// those with an unreadable header separately. For an unavailable disk it returns the indexed copies.
+func (s *Store) ListDiskCopies(ctx context.Context, diskIndex int) (keys, unreadable []video.CopyKey, err error) {
+	disk := s.disks[diskIndex]
+	session := disk.session.Load()
+	keys, err = runOnDisk(ctx, disk, func() ([]video.CopyKey, error) {
 		listed, err := s.reconcileDisk(disk)
-		if isTransient(disk.recordFailure(err)) {
-			return nil, nil, err
-		}
-		keys = append(keys, listed...)
+		return listed, disk.markFailed(session, err)
+	})
+	if session.ctx.Err() != nil {
+		keys = s.listIndexedCopies(disk)
+	} else if err != nil {
+		return nil, nil, err
 	}
 	s.mutex.RLock()
 	videoIDs := maps.Clone(s.damaged)
@@ -41,31 +60,66 @@ func (s *Store) ListCopies(ctx context.Context) (keys, unreadable []video.CopyKe
 	return readable, unreadable, nil
 }
 
-func (s *Store) reconcileDisk(disk *disk) ([]video.CopyKey, error) {
-	var listed index
-	err := s.config.FileSystem.ListDirectory(disk.directory, func(name string) {
-		if key, size, valid := parseFileName(name); valid && s.adoptFile(key, disk, size) {
-			listed.put(key, disk.index, size)
+// ListUnavailableCopies returns the indexed copies of each unavailable disk. It performs no I/O.
+func (s *Store) ListUnavailableCopies() (keysByDisk map[int][]video.CopyKey) {
+	keysByDisk = map[int][]video.CopyKey{}
+	for _, disk := range s.disks {
+		if disk.getOutage() != nil {
+			keysByDisk[disk.index] = s.listIndexedCopies(disk)
 		}
-	})
-	if err != nil {
-		return nil, err
 	}
-	keys, unlisted := make([]video.CopyKey, 0, listed.count), []video.CopyKey(nil)
+	return keysByDisk
+}
+
+func (s *Store) listIndexedCopies(disk *disk) (keys []video.CopyKey) {
 	for bucketIndex := range indexBucketCount {
 		s.mutex.RLock() // For one bucket at a time, because a waiting writer would block reads.
 		for _, record := range s.index.buckets[bucketIndex] {
-			if int(record.entry.diskIndex) != disk.index {
-				continue
-			}
-			if _, _, found := listed.search(record.key); found {
+			if int(record.entry.diskIndex) == disk.index {
 				keys = append(keys, record.key.unpack())
-			} else {
-				unlisted = append(unlisted, record.key.unpack())
 			}
 		}
 		s.mutex.RUnlock()
 	}
+	return keys
+}
+
+// listDisk indexes the files in the disk's directory, and divides the disk's index entries into
+// those that the directory lists and the others. It removes the files whose deletion the disk missed.
+func (s *Store) listDisk(disk *disk) (keys, unlisted []video.CopyKey, err error) {
+	var listed index
+	var deletedPaths []string
+	err = s.config.FileSystem.ListDirectory(disk.directory, func(name string) {
+		if key, size, valid := parseFileName(name); valid && s.adoptFile(key, disk, size) {
+			listed.put(key, disk.index, size)
+		} else if valid && s.isDeleted(key) {
+			deletedPaths = append(deletedPaths, disk.getPath(key, size))
+		}
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	for _, path := range deletedPaths {
+		_ = disk.recordFailure(disk.removeFile(path))
+	}
+	for _, key := range s.listIndexedCopies(disk) {
+		if _, found := listed.get(key); found {
+			keys = append(keys, key)
+		} else {
+			unlisted = append(unlisted, key)
+		}
+	}
+	return keys, unlisted, nil
+}
+
+func (s *Store) isDeleted(key video.CopyKey) bool {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.tombstones.contains(key)
+}
+
+func (s *Store) reconcileDisk(disk *disk) ([]video.CopyKey, error) {
+	keys, unlisted, err := s.listDisk(disk)
 	// An unlisted copy was either committed during the listing or removed by another program.
 	for _, key := range unlisted {
 		if handle, err := s.openHandle(key); err == nil {
@@ -75,7 +129,17 @@ func (s *Store) reconcileDisk(disk *disk) ([]video.CopyKey, error) {
 			return nil, err
 		}
 	}
-	return keys, nil
+	return keys, err
+}
+
+// forgetCopies removes keys from the index.
+func (s *Store) forgetCopies(keys []video.CopyKey) {
+	for _, key := range keys {
+		s.mutex.Lock()
+		s.forgetFile(key)
+		s.index.remove(key)
+		s.mutex.Unlock()
+	}
 }
 
 // adoptFile indexes a file unless its key is known. It reports whether the index names this file.
@@ -97,6 +161,9 @@ func (s *Store) adoptFile(key video.CopyKey, disk *disk, size int64) bool {
 func (s *Store) recordDamage(key video.CopyKey, observed entry, videoID string, cause error) error {
 	if isTransient(cause) {
 		return cause
+	}
+	if outage := s.disks[observed.diskIndex].getOutage(); outage != nil {
+		return outage // The copy may be intact when the disk returns.
 	}
 	missing := errors.Is(cause, fs.ErrNotExist)
 	s.mutex.Lock()

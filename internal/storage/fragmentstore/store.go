@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/platform/wait"
 )
 
 var (
@@ -47,10 +48,11 @@ type Config struct {
 
 // Store is safe for concurrent use.
 type Store struct {
-	config      Config
-	disks       []*disk
-	inventoryID atomic.Uint64
-	nodeID      atomic.Uint32
+	config       Config
+	disks        []*disk
+	inventoryID  atomic.Uint64
+	nodeID       atomic.Uint32
+	stopWatchdog context.CancelFunc
 
 	mutex      sync.RWMutex
 	index      index
@@ -62,7 +64,7 @@ type Store struct {
 	commits map[video.CopyKey]chan struct{}
 }
 
-// Open locks and indexes the data directories. A directory that fails is reported by GetStatus,
+// Open locks and indexes the data directories. A directory that fails or hangs is reported by GetStatus,
 // unless it is foreign or locked, or all fail to be claimed.
 func Open(config Config) (*Store, error) {
 	if count := len(config.Directories); count == 0 || count > math.MaxUint8 {
@@ -76,24 +78,30 @@ func Open(config Config) (*Store, error) {
 		commits: map[video.CopyKey]chan struct{}{},
 	}
 	store.inventoryID.Store(rand.Uint64())
-	var claimErrors []error
+	store.config.FileSystem = monitoredFileSystem{config.FileSystem, store}
 	for index, root := range config.Directories {
 		disk := &disk{store: store, index: index, root: filepath.Clean(root), directory: filepath.Join(root, copiesDirectoryName)}
+		disk.session.Store(newDiskSession())
 		store.disks = append(store.disks, disk)
-		err := disk.claim()
+	}
+	ctx, stopWatchdog := context.WithCancel(context.Background())
+	store.stopWatchdog = stopWatchdog
+	go wait.Repeat(ctx, watchdogInterval, store.detectHungDisks)
+
+	var claimErrors []error
+	for _, disk := range store.disks {
+		err := disk.run(ctx, disk.claim)
 		if err != nil {
 			claimErrors = append(claimErrors, err)
 		}
-		if errors.Is(err, ErrForeignDirectory) || errors.Is(err, ErrLocked) || len(claimErrors) == len(config.Directories) {
+		if errors.Is(err, ErrForeignDirectory) || errors.Is(err, ErrLocked) || isTransient(err) || len(claimErrors) == len(config.Directories) {
 			return nil, errors.Join(append(claimErrors, store.Close())...)
 		}
-		_ = disk.recordFailure(err)
+		_ = disk.markFailed(disk.session.Load(), err)
 	}
 	var loads sync.WaitGroup
 	for _, disk := range store.disks {
-		if disk.claimed.Load() {
-			loads.Go(func() { _ = disk.recordFailure(disk.load()) })
-		}
+		loads.Go(func() { _ = disk.recordFailure(disk.run(ctx, disk.load)) })
 	}
 	loads.Wait()
 	return store, nil
@@ -107,19 +115,11 @@ func (s *Store) Close() (err error) {
 	}
 	s.mutex.Unlock()
 	for _, disk := range s.disks {
-		if lock := disk.lock.Load(); lock != nil {
-			err = errors.Join(err, (*lock).Close())
-		}
+		err = errors.Join(err, disk.unlock())
 	}
+	s.stopWatchdog()
 	return err
 }
-
-// ProbeDisk refreshes the free space of one disk and tests whether a failed disk works again.
-// Call it periodically, from one goroutine for each disk.
-func (s *Store) ProbeDisk(diskIndex int) { s.disks[diskIndex].probe() }
-
-// FailDisk stops writes to one disk until ProbeDisk succeeds.
-func (s *Store) FailDisk(diskIndex int, cause error) { _ = s.disks[diskIndex].recordFailure(cause) }
 
 // Locate returns the index of the disk that holds key.
 func (s *Store) Locate(key video.CopyKey) (diskIndex int, found bool) {
@@ -130,6 +130,7 @@ func (s *Store) Locate(key video.CopyKey) (diskIndex int, found bool) {
 }
 
 // Delete durably removes keys, and cancels and refuses their writes. Absent keys are no error.
+// A file on an unavailable disk is removed when the disk returns, or by a later audit.
 func (s *Store) Delete(ctx context.Context, keys []video.CopyKey) error {
 	for _, commit := range s.addTombstones(keys) {
 		select {
@@ -138,38 +139,45 @@ func (s *Store) Delete(ctx context.Context, keys []video.CopyKey) error {
 			return context.Cause(ctx)
 		}
 	}
-	removals := make([][]video.CopyKey, len(s.disks))
-	failures := make([]error, len(s.disks))
+	keysByDisk := make([][]video.CopyKey, len(s.disks))
 	for _, key := range keys {
-		s.mutex.RLock()
-		entry, found := s.index.get(key)
-		s.mutex.RUnlock()
-		if !found {
-			continue
-		}
-		disk := s.disks[entry.diskIndex]
-		if err := disk.removeFile(disk.getPath(key, entry.getSize())); err != nil {
-			failures[disk.index] = disk.recordFailure(err)
-		} else {
-			removals[disk.index] = append(removals[disk.index], key)
+		if diskIndex, found := s.Locate(key); found {
+			keysByDisk[diskIndex] = append(keysByDisk[diskIndex], key)
 		}
 	}
-	for diskIndex, removed := range removals {
-		if len(removed) == 0 {
+	var failures []error
+	for diskIndex, diskKeys := range keysByDisk {
+		if len(diskKeys) == 0 {
 			continue
 		}
-		// The entries remain until the removal is durable, so that a retry repeats the sync.
-		if err := s.disks[diskIndex].syncDirectory(); err != nil {
-			failures[diskIndex] = s.disks[diskIndex].recordFailure(err)
-			continue
+		disk := s.disks[diskIndex]
+		if err := disk.run(ctx, func() error { return s.removeFiles(disk, diskKeys) }); isOutage(err) {
+			s.forgetCopies(diskKeys)
+		} else {
+			failures = append(failures, err)
 		}
-		s.mutex.Lock()
-		for _, key := range removed {
-			s.index.remove(key)
-		}
-		s.mutex.Unlock()
 	}
 	return errors.Join(failures...)
+}
+
+func (s *Store) removeFiles(disk *disk, keys []video.CopyKey) (failure error) {
+	var removed []video.CopyKey
+	for _, key := range keys {
+		s.mutex.RLock()
+		entry, _ := s.index.get(key)
+		s.mutex.RUnlock()
+		if err := disk.removeFile(disk.getPath(key, entry.getSize())); err != nil {
+			failure = err
+		} else {
+			removed = append(removed, key)
+		}
+	}
+	// The entries remain until the removal is durable, so that a retry repeats the sync.
+	if err := disk.syncDirectory(); err != nil {
+		return disk.recordFailure(err)
+	}
+	s.forgetCopies(removed)
+	return disk.recordFailure(failure)
 }
 
 // addTombstones stops reads and writes of keys. It returns the commits that are too far to cancel.

@@ -345,7 +345,7 @@ func TestCloseStaleFilesKeepsOnlyCurrentFilesInUse(t *testing.T) {
 	paths := writeAndReadCopies(t, store, root, removed, replaced, kept)
 	require.NoError(t, os.Rename(paths[removed], paths[replaced]))
 	require.NoError(t, replaced.compareWith(store))
-	store.CloseStaleFiles()
+	store.CloseStaleFiles(0)
 	require.Error(t, removed.compareWith(store))
 	require.ErrorIs(t, replaced.compareWith(store), fragmentstore.ErrDamaged)
 

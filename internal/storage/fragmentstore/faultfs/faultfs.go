@@ -221,6 +221,10 @@ func (f *FileSystem) GetSpace(path string) (totalBytes, freeBytes int64, err err
 	return TotalBytes, freeBytes, err
 }
 
+func (f *FileSystem) IsMountPoint(path string) (bool, error) {
+	return false, f.performOn("IsMountPoint", path, path, func(*inode) error { return nil })
+}
+
 // LockDirectory excludes nothing.
 func (f *FileSystem) LockDirectory(path string) (io.Closer, error) {
 	return io.NopCloser(nil), f.performOn("LockDirectory", path, path, func(*inode) error { return nil })

@@ -1,0 +1,46 @@
+package storage
+
+import (
+	"context"
+	"time"
+
+	"github.com/sovira/vodstore/internal/platform/wait"
+	"github.com/sovira/vodstore/internal/rpc/control"
+	"github.com/sovira/vodstore/internal/storage/fragmentstore"
+)
+
+const (
+	probeInterval = 2 * time.Second
+	// fileCacheLifetime bounds how long a file that another program has replaced is still served.
+	fileCacheLifetime = 10 * time.Second
+)
+
+// maintainDisk probes one disk until ctx ends. It starts the disk's periodic tasks again after each
+// outage, because their previous goroutines may be stuck on a disk that has been replaced.
+func (s *server) maintainDisk(ctx context.Context, diskIndex int) {
+	var previous context.Context
+	wait.Repeat(ctx, probeInterval, func() {
+		s.store.ProbeDisk(diskIndex)
+		available := s.store.GetDiskContext(diskIndex)
+		if available == previous || available.Err() != nil {
+			return
+		}
+		previous = available
+		tasks, stopTasks := context.WithCancel(ctx)
+		context.AfterFunc(available, stopTasks)
+		go wait.Repeat(tasks, fileCacheLifetime, func() { s.store.CloseStaleFiles(diskIndex) })
+	})
+}
+
+func (s *server) listUnavailableCopies(context.Context, *control.Empty) (*control.UnavailableCopies, error) {
+	copies := &control.UnavailableCopies{ByDisk: map[int]control.KeySet{}}
+	for diskIndex, keys := range s.store.ListUnavailableCopies() {
+		copies.ByDisk[diskIndex] = control.NewKeySet(keys)
+	}
+	return copies, nil
+}
+
+// verifyAvailableCopy fails as soon as the copy's disk is unavailable.
+func (s *server) verifyAvailableCopy(ctx context.Context, request *control.VerifyRequest) (*control.VerifyCopyResult, error) {
+	return fragmentstore.RunOnCopy(ctx, s.store, request.Key, func() (*control.VerifyCopyResult, error) { return s.verifyCopy(ctx, request) })
+}

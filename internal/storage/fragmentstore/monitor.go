@@ -1,0 +1,173 @@
+package fragmentstore
+
+import (
+	"io"
+	"path/filepath"
+	"strings"
+	"sync"
+)
+
+// pendingCall is a file system call in progress.
+type pendingCall struct {
+	path   string // empty in an unused slot
+	offset int64  // of the last byte that a read requests
+	// tickCount is its age. Unlike a clock, ticks do not advance while the process is paused.
+	tickCount   int
+	isAbandoned bool
+}
+
+// callTracker holds the calls in progress on one disk.
+type callTracker struct {
+	mutex     sync.Mutex
+	slots     []pendingCall
+	freeSlots []int
+}
+
+func (t *callTracker) begin(path string, offset int64) (slot int) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if last := len(t.freeSlots) - 1; last >= 0 {
+		slot, t.freeSlots = t.freeSlots[last], t.freeSlots[:last]
+	} else {
+		slot, t.slots = len(t.slots), append(t.slots, pendingCall{})
+	}
+	t.slots[slot] = pendingCall{path: path, offset: offset}
+	return slot
+}
+
+func (t *callTracker) end(slot int) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.slots[slot], t.freeSlots = pendingCall{}, append(t.freeSlots, slot)
+}
+
+// forEachCall visits the calls that have not been abandoned.
+func (t *callTracker) forEachCall(visit func(*pendingCall)) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for index := range t.slots {
+		if call := &t.slots[index]; call.path != "" && !call.isAbandoned {
+			visit(call)
+		}
+	}
+}
+
+// monitoredFileSystem registers every call that can block with the callTracker of its disk.
+type monitoredFileSystem struct {
+	FileSystem
+	store *Store
+}
+
+// findDisk returns the disk whose data directory is the longest prefix of path, or nil.
+func (m monitoredFileSystem) findDisk(path string) (found *disk) {
+	for _, disk := range m.store.disks {
+		rest, isPrefix := strings.CutPrefix(path, disk.root)
+		if isPrefix && (rest == "" || rest[0] == filepath.Separator) && (found == nil || len(disk.root) > len(found.root)) {
+			found = disk
+		}
+	}
+	return found
+}
+
+func (m monitoredFileSystem) beginCall(path string) (end func()) {
+	disk := m.findDisk(path)
+	if disk == nil {
+		return func() {}
+	}
+	slot := disk.calls.begin(path, 0)
+	return func() { disk.calls.end(slot) }
+}
+
+func (m monitoredFileSystem) openFile(path string, open func(string) (File, error)) (File, error) {
+	defer m.beginCall(path)()
+	file, err := open(path)
+	if disk := m.findDisk(path); err == nil && disk != nil {
+		file = &monitoredFile{file, disk, path}
+	}
+	return file, err
+}
+
+func (m monitoredFileSystem) Create(path string) (File, error) {
+	return m.openFile(path, m.FileSystem.Create)
+}
+
+func (m monitoredFileSystem) Open(path string) (File, error) {
+	return m.openFile(path, m.FileSystem.Open)
+}
+
+func (m monitoredFileSystem) Rename(oldPath, newPath string) error {
+	defer m.beginCall(newPath)()
+	return m.FileSystem.Rename(oldPath, newPath)
+}
+
+func (m monitoredFileSystem) Remove(path string) error {
+	defer m.beginCall(path)()
+	return m.FileSystem.Remove(path)
+}
+
+func (m monitoredFileSystem) MakeDirectory(path string) error {
+	defer m.beginCall(path)()
+	return m.FileSystem.MakeDirectory(path)
+}
+
+func (m monitoredFileSystem) SyncDirectory(path string) error {
+	defer m.beginCall(path)()
+	return m.FileSystem.SyncDirectory(path)
+}
+
+// ListDirectory counts each entry as progress, because a large directory takes minutes on a busy disk.
+func (m monitoredFileSystem) ListDirectory(path string, visit func(name string)) error {
+	end := m.beginCall(path)
+	defer func() { end() }()
+	return m.FileSystem.ListDirectory(path, func(name string) {
+		end()
+		visit(name)
+		end = m.beginCall(path)
+	})
+}
+
+func (m monitoredFileSystem) GetSpace(path string) (totalBytes, freeBytes int64, err error) {
+	defer m.beginCall(path)()
+	return m.FileSystem.GetSpace(path)
+}
+
+func (m monitoredFileSystem) IsMountPoint(path string) (bool, error) {
+	defer m.beginCall(path)()
+	return m.FileSystem.IsMountPoint(path)
+}
+
+func (m monitoredFileSystem) LockDirectory(path string) (io.Closer, error) {
+	defer m.beginCall(path)()
+	return m.FileSystem.LockDirectory(path)
+}
+
+type monitoredFile struct {
+	File
+	disk *disk
+	path string
+}
+
+func (f *monitoredFile) ReadAt(destination []byte, offset int64) (int, error) {
+	defer f.disk.calls.end(f.disk.calls.begin(f.path, offset+int64(max(0, len(destination)-1))))
+	return f.File.ReadAt(destination, offset)
+}
+
+func (f *monitoredFile) WriteAt(data []byte, offset int64) (int, error) {
+	defer f.disk.calls.end(f.disk.calls.begin(f.path, 0))
+	return f.File.WriteAt(data, offset)
+}
+
+func (f *monitoredFile) Sync() error {
+	defer f.disk.calls.end(f.disk.calls.begin(f.path, 0))
+	return f.File.Sync()
+}
+
+func (f *monitoredFile) IsCurrent(size int64) bool {
+	defer f.disk.calls.end(f.disk.calls.begin(f.path, 0))
+	return f.File.IsCurrent(size)
+}
+
+func (f *monitoredFile) StartWriteback(offset, length int64) {
+	defer f.disk.calls.end(f.disk.calls.begin(f.path, 0))
+	f.File.StartWriteback(offset, length)
+}

@@ -1,0 +1,146 @@
+package fragmentstore
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"time"
+
+	"github.com/sovira/vodstore/internal/format/erasure"
+)
+
+const (
+	probeFileName = "probe" + temporarySuffix
+	probeBytes    = 64 << 10
+	// probesPerTestWrite spaces the test writes of a healthy disk. They find a hang that the page
+	// cache hides from reads.
+	probesPerTestWrite = 15
+)
+
+// ProbeDisk refreshes the free space and the health of one disk, and puts a disk that has recovered
+// or been replaced back into service. Call it periodically, from one goroutine for each disk.
+func (s *Store) ProbeDisk(diskIndex int) {
+	disk, timeout := s.disks[diskIndex], HungTimeout
+	if outage := disk.getOutage(); outage != nil {
+		// Each probe that hangs holds a thread, so they become rarer: about 130 in a month.
+		timeout = max(timeout, time.Since(outage.startedAt)/10)
+	}
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		disk.probe(disk.session.Load())
+	}()
+	select {
+	case <-done:
+	case <-time.After(timeout):
+	}
+}
+
+func (d *disk) probe(session *diskSession) {
+	if session.ctx.Err() != nil {
+		if err := d.reopen(session); err != nil {
+			d.store.config.Logger.Debug("disk is still unavailable", "directory", d.root, "error", err)
+		}
+		return
+	}
+	if d.markFailed(session, errors.Join(d.checkOwner(), d.measureSpace())) != nil {
+		return
+	}
+	if d.probeCount.Add(1)%probesPerTestWrite != 0 && d.failure.Load() == nil {
+		return
+	}
+	if d.recordFailure(d.writeTestFile()) == nil && d.failure.Swap(nil) != nil {
+		d.store.config.Logger.Info("disk accepts writes again", "directory", d.root)
+	}
+}
+
+// checkOwner returns an error if the data directory was unmounted, emptied or exchanged.
+func (d *disk) checkOwner() error {
+	identity, err := readIdentity(d.store.config.FileSystem, filepath.Join(d.root, identityFileName))
+	if errors.Is(err, erasure.ErrCorrupt) {
+		return nil // The next claim rewrites the file.
+	}
+	if expected := d.store.config.Owner; err == nil && identity.Owner != expected {
+		return fmt.Errorf("%w: %s belongs to %+v, expected %+v", ErrForeignDirectory, d.root, identity.Owner, expected)
+	}
+	return err
+}
+
+func (d *disk) writeTestFile() error {
+	if d.failure.Load() != nil {
+		if err := errors.Join(d.claim(), d.syncDirectory()); err != nil {
+			return err
+		}
+	}
+	path := filepath.Join(d.root, probeFileName)
+	return errors.Join(writeSyncedFile(d.store.config.FileSystem, path, make([]byte, probeBytes)), d.removeFile(path))
+}
+
+// reopen ends the outage of session if the same disk works again, or another one is in its place.
+func (d *disk) reopen(session *diskSession) error {
+	d.store.closeDiskFiles(d)
+	d.repeatStuckReads()
+	if d.session.Load() != session {
+		return nil // A later probe has overtaken this one.
+	}
+	wasIndexed := d.isIndexed.Load()
+	if err := d.reclaim(); err != nil {
+		return errors.Join(err, d.unlock()) // The lock would keep the disk from being unmounted.
+	}
+	d.failure.Store(nil)
+	_ = d.recordFailure(d.writeTestFile()) // A disk that is only readable is available too.
+	if !wasIndexed {
+		_ = d.recordFailure(d.load())
+	}
+	_, unlisted, err := d.store.listDisk(d)
+	if err != nil {
+		return errors.Join(err, d.unlock())
+	}
+	d.store.forgetCopies(unlisted)
+	d.calls.forEachCall(func(call *pendingCall) { call.isAbandoned = call.tickCount > 1 })
+	if d.session.CompareAndSwap(session, newDiskSession()) {
+		d.store.inventoryID.Add(1)
+		d.store.config.Logger.Info("disk is available again", "directory", d.root, "lost_copy_count", len(unlisted))
+	}
+	return nil
+}
+
+// repeatStuckReads blocks if the files of the stuck calls still do. The calls themselves may never
+// return from a disk that has been replaced.
+func (d *disk) repeatStuckReads() {
+	offsets := map[string]int64{}
+	d.calls.forEachCall(func(call *pendingCall) {
+		if call.tickCount > hungTickCount {
+			offsets[call.path] = max(offsets[call.path], call.offset)
+		}
+	})
+	for path, offset := range offsets {
+		if file, err := d.store.config.FileSystem.Open(path); err == nil {
+			_, _ = file.ReadAt(make([]byte, 1), offset) // Any result shows that the call returns.
+			_ = file.Close()
+		}
+	}
+}
+
+// reclaim is claim for a running node. It initializes an empty data directory, but creates none and
+// refuses a bare mount point, either of which would put copies on the root file system.
+func (d *disk) reclaim() error {
+	isMountPoint, err := d.store.config.FileSystem.IsMountPoint(d.root)
+	if err != nil {
+		return err
+	}
+	if d.isMountPoint.Load() && !isMountPoint {
+		return fmt.Errorf("no file system is mounted at %s", d.root)
+	}
+	if !errors.Is(d.checkOwner(), fs.ErrNotExist) && d.isIndexed.Load() {
+		if err := d.measureSpace(); err != nil {
+			return err
+		}
+	}
+	_ = d.unlock() // The lock may be on the previous disk, which can fail to close it.
+	if err := d.claim(); err != nil {
+		return err
+	}
+	return d.measureSpace()
+}
