@@ -2,6 +2,7 @@ package planner
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -131,6 +132,9 @@ func (s *moveSearch) findMove(flowIndex int, state *videoState) (target video.Co
 	if fragment < 0 || level < minimumMoveUtilization {
 		return target, false
 	}
+	// A move never makes the fullest zone fuller.
+	zoneCounts[""] = 1
+	zoneLimit := min(slices.Max(slices.Collect(maps.Values(zoneCounts))), optimizer.MaxPerZone)
 	zoneCounts[s.fleet.nodes[flow.Homes[fragment]].Node.Zone]--
 	lostReads := rate * reads[fragment] / flow.Rate
 	bestGain := countCopyOperations(state.placement, video.ObjectRange{}) / paybackSeconds
@@ -141,7 +145,7 @@ func (s *moveSearch) findMove(flowIndex int, state *videoState) (target video.Co
 		}
 		zone := s.fleet.nodes[node].Node.Zone
 		if slices.Contains(flow.Homes[:], node) || slices.Contains(history.vacated[:], node) ||
-			(zone != "" && zoneCounts[zone] >= optimizer.MaxPerZone) || !s.fleet.canStore(node, state.placement.FragmentBytes) {
+			(zone != "" && zoneCounts[zone] >= zoneLimit) || !s.fleet.canStore(node, state.placement.FragmentBytes) {
 			continue
 		}
 		// The fragment's present reads must fit on the target before the other servers gain.

@@ -4,14 +4,12 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 
 	"github.com/sovira/vodstore/internal/format/video"
 )
-
-// MaxPerZone is the number of a video's servers that one failure domain may hold.
-const MaxPerZone = video.ParityFragments
 
 // maxInclusion is the highest probability with which one server is chosen if there is a choice.
 const maxInclusion = 0.99
@@ -27,9 +25,8 @@ type Candidate struct {
 }
 
 // ChooseServers draws count distinct candidates by weight, none of them among chosen, the servers
-// that already hold the video (their weights are ignored). No zone gets more than MaxPerZone of
-// the video's servers, unless the candidates allow nothing else; the limit then rises by one at a
-// time. The result is in random order. A nil random uses the global generator.
+// that already hold the video (their weights are ignored). It spreads them over the zones as
+// evenly as ZoneSizes.GetLimit allows. The result is in random order. A nil random uses the global generator.
 func ChooseServers(candidates, chosen []Candidate, count int, random *rand.Rand) ([]Candidate, error) {
 	drawUniform, shuffle := rand.Float64, rand.Shuffle
 	if random != nil {
@@ -40,10 +37,11 @@ func ChooseServers(candidates, chosen []Candidate, count int, random *rand.Rand)
 		used[server.Node] = true
 		zoneCounts[server.Zone]++
 	}
-	draws := make([]draw, 0, len(candidates))
+	draws, zoneSizes := make([]draw, 0, len(candidates)), ZoneSizes(maps.Clone(zoneCounts))
 	for index, candidate := range candidates {
 		if candidate.Weight > 0 && !used[candidate.Node] {
 			draws = append(draws, draw{index, candidate.Weight})
+			zoneSizes[candidate.Zone]++
 		}
 	}
 	// Pareto sampling includes each server with a probability of almost exactly scale*weight.
@@ -55,7 +53,11 @@ func ChooseServers(candidates, chosen []Candidate, count int, random *rand.Rand)
 	}
 	sortedCount := 0
 	result := make([]Candidate, 0, count)
-	for limit := MaxPerZone; len(result) < count && limit <= max(MaxPerZone, len(chosen)+count); limit++ {
+	firstLimit, isUniform := zoneSizes.GetLimit()
+	if isUniform && firstLimit > 1 {
+		firstLimit--
+	}
+	for limit := firstLimit; len(result) < count && limit <= max(firstLimit, len(chosen)+count); limit++ {
 		for index := 0; index < len(draws) && len(result) < count; index++ {
 			if index == sortedCount {
 				sortedCount = extendSortedPrefix(draws, sortedCount)
