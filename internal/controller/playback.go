@@ -64,8 +64,8 @@ func (w *playbackWindow) summarize(now time.Time) api.PlaybackStatus {
 		slices.Sort(startupSeconds)
 		status.StartupP50Seconds, status.StartupP99Seconds = float64(startupSeconds[count/2]), float64(startupSeconds[count*99/100])
 	}
-	if mediaSeconds > 0 {
-		status.StallRatio = lateSeconds / mediaSeconds
+	if lateSeconds > 0 {
+		status.StallRatio = lateSeconds / (lateSeconds + mediaSeconds)
 	}
 	return status
 }

@@ -22,3 +22,10 @@ func TestPlaybackRatesExcludeTimeWithoutLeader(t *testing.T) {
 	assert.InDelta(t, 150, status.SegmentsPerSecond, 1e-9)
 	assert.Zero(t, window.summarize(now.Add(2*playbackWindowDuration)))
 }
+
+func TestStallRatioIsAFractionOfTheWatchTime(t *testing.T) {
+	var window playbackWindow
+	now := time.Unix(1e9, 0)
+	window.add(now, "gateway-0", control.PlaybackCounters{LateSeconds: 12, MediaSeconds: 4})
+	assert.InDelta(t, 0.75, window.summarize(now).StallRatio, 1e-9)
+}

@@ -43,6 +43,6 @@ type PlaybackCounters struct {
 	// StartupSeconds is a bounded sample of the times from a start to its first segment.
 	StartupSeconds []float32
 	// LateSeconds is the total time by which segments missed the end of the viewer's buffer, and
-	// MediaSeconds the total duration delivered; their ratio estimates the stall ratio.
+	// MediaSeconds the total duration delivered; their sum estimates the watch time.
 	LateSeconds, MediaSeconds float64
 }
