@@ -77,6 +77,7 @@ func (s *server) reportStatus(_ context.Context, poll *control.StoragePoll) (*co
 		if err := s.advanceFence(poll.Fence); err != nil {
 			return nil, err
 		}
+		s.wasPolled.Store(true)
 	}
 	s.mutex.Lock()
 	if poll.Node.Revision > s.registration.Revision {

@@ -15,7 +15,6 @@ import (
 
 	"github.com/sovira/vodstore/internal/fragment/fetch"
 	"github.com/sovira/vodstore/internal/fragment/transport"
-	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/model/policy"
 	"github.com/sovira/vodstore/internal/platform/nonblock"
@@ -65,6 +64,7 @@ type server struct {
 	store *fragmentstore.Store
 
 	fragmentReads atomic.Uint64
+	wasPolled     atomic.Bool // by a controller, since keepRegistration last checked
 	uploadSlots   *semaphore.Weighted
 	uploadMemory  *semaphore.Weighted
 	pullSlots     *semaphore.Weighted
@@ -160,18 +160,6 @@ func (s *server) start(ctx context.Context, fileSystem fragmentstore.FileSystem)
 	return nil
 }
 
-func (s *server) register(ctx context.Context) (registration cluster.Node, fence cluster.Fence, err error) {
-	client, err := catalog.Open(s.Credentials)
-	if err != nil {
-		return registration, fence, err
-	}
-	defer client.Close()
-	return client.JoinCluster(ctx, cluster.Node{
-		Name: s.Name, Role: cluster.RoleStorage, Address: s.Address,
-		ID: s.store.GetNodeID(), Zone: s.config.Zone, AllowInjection: s.config.AllowInjection,
-	}, s.Logger)
-}
-
 // applyRegistration requires the mutex.
 func (s *server) applyRegistration(registration cluster.Node) {
 	s.registration = registration
@@ -192,6 +180,7 @@ func (s *server) maintain(ctx context.Context) {
 	if s.config.ScrubRate > 0 {
 		go wait.Repeat(ctx, minScrubPassTime, func() { s.scrubCopies(ctx) })
 	}
+	go s.keepRegistration(ctx)
 	wait.Repeat(ctx, measureInterval, s.queue.Measure)
 	s.Ready.Store(false)
 }

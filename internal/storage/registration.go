@@ -1,0 +1,83 @@
+package storage
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/model/cluster"
+	"github.com/sovira/vodstore/internal/platform/wait"
+	"github.com/sovira/vodstore/internal/rpc/control"
+)
+
+const (
+	duplicateProbeTimeout = 2 * time.Second
+	// A node that no controller polls checks its registration. While that is intact the interval
+	// doubles, since without a controller all nodes check.
+	minRegistrationCheckInterval = 3 * time.Second
+	maxRegistrationCheckInterval = time.Minute
+)
+
+var errDuplicateNode = errors.New("duplicate storage node")
+
+func (s *server) register(ctx context.Context) (registration cluster.Node, fence cluster.Fence, err error) {
+	client, err := catalog.Open(s.Credentials)
+	if err != nil {
+		return registration, fence, err
+	}
+	defer client.Close()
+	stored, err := client.GetNode(ctx, s.Name)
+	for err != nil && !errors.Is(err, catalog.ErrNotFound) && wait.Sleep(ctx, time.Second) {
+		s.Logger.Warn("waiting for the catalog", "error", err)
+		stored, err = client.GetNode(ctx, s.Name)
+	}
+	if s.isServedElsewhere(ctx, stored) {
+		return registration, fence, fmt.Errorf("%w: a process named %q is serving at %s; stop it, or use another --name and an empty --data-dir",
+			errDuplicateNode, s.Name, stored.Address)
+	}
+	return client.JoinCluster(ctx, cluster.Node{
+		Name: s.Name, Role: cluster.RoleStorage, Address: s.Address,
+		ID: s.store.GetNodeID(), Zone: s.config.Zone, AllowInjection: s.config.AllowInjection,
+	}, s.Logger)
+}
+
+// isServedElsewhere reports whether another process answers as the registered node.
+func (s *server) isServedElsewhere(ctx context.Context, stored cluster.Node) bool {
+	if stored.ID == 0 || stored.Address == s.Address {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, duplicateProbeTimeout)
+	defer cancel()
+	_, err := control.PollStorage.Call(ctx, s.Client, stored.Address, &control.StoragePoll{Node: cluster.Node{ID: stored.ID}})
+	return err == nil
+}
+
+// keepRegistration registers the node again after a duplicate has exited that took its name while
+// the node was paused or cut off.
+func (s *server) keepRegistration(ctx context.Context) {
+	for interval := minRegistrationCheckInterval; wait.Sleep(ctx, interval); {
+		next := minRegistrationCheckInterval
+		if !s.wasPolled.Swap(false) {
+			if !s.isNameTaken(ctx) {
+				next = min(2*interval, maxRegistrationCheckInterval)
+			} else if _, _, err := s.register(ctx); err != nil {
+				s.Logger.Error("another process has taken this node's name", "error", err)
+			}
+		}
+		interval = next
+	}
+}
+
+// isNameTaken reports whether the registry is known to have another address for this node. A node
+// that an operator has removed stays removed.
+func (s *server) isNameTaken(ctx context.Context) bool {
+	client, err := catalog.Open(s.Credentials)
+	if err != nil {
+		return false
+	}
+	defer client.Close()
+	stored, err := client.GetNode(ctx, s.Name)
+	return err == nil && stored.Address != s.Address
+}
