@@ -1,5 +1,7 @@
 package api
 
+import "time"
+
 // NodeState is what a node is doing.
 type NodeState string
 
@@ -24,6 +26,8 @@ type Node struct {
 
 	// The following fields apply to storage nodes only.
 	Zone string `json:"zone,omitempty"`
+	// MaintenanceUntil is set while the node is in maintenance.
+	MaintenanceUntil time.Time `json:"maintenance_until,omitzero"`
 	// FragmentReads counts the reads that reached the disk layer since the process started.
 	FragmentReads  uint64  `json:"fragment_reads"`
 	ReadsPerSecond float64 `json:"reads_per_second"`
@@ -37,6 +41,17 @@ type Node struct {
 	Quantiles []Quantile `json:"service_quantiles,omitempty"`
 	Disks     []Disk     `json:"disks,omitempty"`
 	Injection *Injection `json:"injection,omitempty"`
+}
+
+// MaintenanceRequest starts or extends the maintenance of a storage node or a zone.
+type MaintenanceRequest struct {
+	DurationSeconds float64 `json:"duration_seconds"`
+}
+
+// Maintenance says that the fragments of Nodes are not rebuilt before Until while they are down.
+type Maintenance struct {
+	Nodes []string  `json:"nodes"`
+	Until time.Time `json:"until"`
 }
 
 // NodeList is every node of the cluster.

@@ -196,6 +196,44 @@ paths:
         "2XX": {description: The node is active.}
         default: {$ref: "#/components/responses/Problem"}
 
+  /v1/nodes/{name}/maintenance:
+    parameters: [{$ref: "#/components/parameters/NodeName"}]
+    put:
+      operationId: startNodeMaintenance
+      summary: Keep the fragments of a storage node from being rebuilt while it is down
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/MaintenanceRequest"}}}
+      responses:
+        "200":
+          description: Maintenance is in force until it expires or is ended.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Maintenance"}}}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: endNodeMaintenance
+      summary: End the maintenance of a storage node
+      responses:
+        "2XX": {description: The repair delay applies again.}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/zones/{zone}/maintenance:
+    parameters: [{name: zone, in: path, required: true, schema: {type: string}}]
+    put:
+      operationId: startZoneMaintenance
+      summary: Keep the fragments of a zone from being rebuilt while it is down
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/MaintenanceRequest"}}}
+      responses:
+        "200":
+          description: Maintenance is in force until it expires or is ended.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Maintenance"}}}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: endZoneMaintenance
+      summary: End the maintenance of a zone
+      responses:
+        "2XX": {description: The repair delay applies again.}
+        default: {$ref: "#/components/responses/Problem"}
+
   /v1/nodes/{name}/injection:
     parameters: [{$ref: "#/components/parameters/NodeName"}]
     put:
@@ -381,6 +419,7 @@ components:
         address: {type: string}
         detail: {type: string}
         zone: {type: string}
+        maintenance_until: {type: string, format: date-time}
         fragment_reads: {type: integer, format: int64, description: Since the process started.}
         reads_per_second: {type: number}
         background_operations_per_second: {type: number}
@@ -407,6 +446,15 @@ components:
               free_bytes: {type: integer, format: int64}
               writable: {type: boolean}
               detail: {type: string}
+    MaintenanceRequest:
+      type: object
+      properties:
+        duration_seconds: {type: number, minimum: 1, maximum: 604800, default: 3600}
+    Maintenance:
+      type: object
+      properties:
+        nodes: {type: array, items: {type: string}}
+        until: {type: string, format: date-time}
     NodeList:
       type: object
       required: [nodes]
@@ -434,6 +482,8 @@ components:
             node_count: {type: integer}
             up_count: {type: integer}
             draining_count: {type: integer}
+            maintenance_count: {type: integer}
+            unavailable_disks: {type: integer}
             used_bytes: {type: integer, format: int64}
             free_bytes: {type: integer, format: int64}
             mean_utilization: {type: number}
@@ -453,6 +503,8 @@ components:
           properties:
             degraded_videos: {type: integer}
             unreadable_videos: {type: integer}
+            unreadable_video_ids: {type: array, maxItems: 100, items: {type: string}}
+            zone_excess_videos: {type: integer, description: Versions with more than 4 fragments in one zone.}
             by_missing_fragments: {type: object, additionalProperties: {type: integer}}
             unaudited_nodes: {type: integer}
         repairs: {$ref: "#/components/schemas/Progress"}

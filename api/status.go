@@ -28,6 +28,10 @@ type StorageStatus struct {
 	FreeBytes       int64   `json:"free_bytes"`
 	MeanUtilization float64 `json:"mean_utilization"`
 	MaxUtilization  float64 `json:"max_utilization"`
+
+	MaintenanceCount int `json:"maintenance_count"`
+	// UnavailableDisks counts the hung and failed disks of the nodes that are up. Warnings names them.
+	UnavailableDisks int `json:"unavailable_disks"`
 }
 
 // PlaybackStatus sums up the last few seconds of all gateways.
@@ -38,7 +42,7 @@ type PlaybackStatus struct {
 	SegmentsPerSecond float64 `json:"segments_per_second"`
 	StartupP50Seconds float64 `json:"startup_p50_seconds"`
 	StartupP99Seconds float64 `json:"startup_p99_seconds"`
-	// StallRatio is estimated by the gateways from the segments that missed their deadlines.
+	// StallRatio is the stalled fraction of the watch time, estimated from the segments that missed their deadlines.
 	StallRatio float64 `json:"stall_ratio"`
 }
 
@@ -46,6 +50,10 @@ type PlaybackStatus struct {
 type DurabilityStatus struct {
 	DegradedVideos   int `json:"degraded_videos"`   // fewer than 12
 	UnreadableVideos int `json:"unreadable_videos"` // fewer than 8
+	// UnreadableVideoIDs names up to 100 of them, in ID order.
+	UnreadableVideoIDs []string `json:"unreadable_video_ids,omitempty"`
+	// ZoneExcessVideos counts the versions with more than 4 fragments in one zone, whose loss they would not survive.
+	ZoneExcessVideos int `json:"zone_excess_videos"`
 	// ByMissingFragments[n] counts the versions that lack n fragments, for n from 1 to 12.
 	ByMissingFragments map[int]int `json:"by_missing_fragments,omitempty"`
 	// UnauditedNodes counts the running storage nodes whose files are being compared with the catalog.

@@ -1,9 +1,11 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/sovira/vodstore/api"
@@ -18,6 +20,8 @@ type NodeCommand struct {
 	Undrain nodeUndrainCommand `cmd:"" help:"Let a draining or drained node accept fragments again."`
 	Remove  nodeRemoveCommand  `cmd:"" help:"Remove a drained storage node, or a stopped gateway or controller."`
 	Inject  nodeInjectCommand  `cmd:"" help:"Set a storage node's artificial service time, for experiments."`
+
+	Maintenance nodeMaintenanceCommand `cmd:"" help:"Keep the fragments of a storage node or a zone from being rebuilt while it is down."`
 }
 
 type nodeListCommand struct {
@@ -42,12 +46,27 @@ func (c *nodeListCommand) Run(ctx context.Context, connection *client.Client) er
 			}
 			var freeBytes int64
 			for _, disk := range node.Disks {
-				freeBytes += disk.FreeBytes
+				if disk.Writable {
+					freeBytes += disk.FreeBytes
+				}
 			}
 			output.addRow(node.Name, role, node.State, node.Zone, node.CopyCount, formatBytes(freeBytes), fmt.Sprintf("%.0f", node.ReadsPerSecond),
-				formatPercent(node.Utilization), fmt.Sprintf("%.2f + Exp(%.2f) ms", node.ServiceModel.ShiftMS, node.ServiceModel.ExpMeanMS), node.Detail)
+				formatPercent(node.Utilization), fmt.Sprintf("%.2f + Exp(%.2f) ms", node.ServiceModel.ShiftMS, node.ServiceModel.ExpMeanMS), formatNodeDetail(node))
 		}
 	})
+}
+
+func formatNodeDetail(node api.Node) string {
+	details := []string{node.Detail}
+	if !node.MaintenanceUntil.IsZero() {
+		details = append(details, "in maintenance until "+node.MaintenanceUntil.Format(time.RFC3339))
+	}
+	for _, disk := range node.Disks {
+		if !disk.Writable {
+			details = append(details, fmt.Sprintf("disk %s: %s", disk.Path, cmp.Or(string(disk.State), disk.Detail)))
+		}
+	}
+	return strings.TrimPrefix(strings.Join(details, "; "), "; ")
 }
 
 type nodeTarget struct {

@@ -26,7 +26,8 @@ func (c *StatusCommand) Run(ctx context.Context, connection *client.Client) erro
 		addLine := func(label, format string, values ...any) { output.addRow(label, fmt.Sprintf(format, values...)) }
 		storage, playback, durability := status.Storage, status.Playback, status.Durability
 		addLine("Controller", "%s, policy %s", status.Controller, status.Policy)
-		addLine("Storage", "%d of %d nodes up, %d draining; %s used, %s free", storage.UpCount, storage.NodeCount, storage.DrainingCount, formatBytes(storage.UsedBytes), formatBytes(storage.FreeBytes))
+		addLine("Storage", "%d of %d nodes up, %d draining, %d in maintenance; %s used, %s free",
+			storage.UpCount, storage.NodeCount, storage.DrainingCount, storage.MaintenanceCount, formatBytes(storage.UsedBytes), formatBytes(storage.FreeBytes))
 		addLine("Utilization", "mean %s, maximum %s", formatPercent(storage.MeanUtilization), formatPercent(storage.MaxUtilization))
 		addLine("Viewers", "%d; %.1f segments/s, %.1f starts/s, %.1f refusals/s", playback.Viewers, playback.SegmentsPerSecond, playback.StartsPerSecond, playback.RefusalsPerSecond)
 		addLine("Playback", "startup p50 %s, p99 %s; stall ratio %.3f%%", formatSeconds(playback.StartupP50Seconds), formatSeconds(playback.StartupP99Seconds), 100*playback.StallRatio)

@@ -80,7 +80,7 @@ func (l *leader) run(ctx context.Context, onReady func()) error {
 			l.goroutines.Go(func() { l.runExpiry(ctx, shardIndex) })
 		}
 	})
-	l.catalog.WatchNodes(ctx, func(nodes []cluster.Node) {
+	l.catalog.NewNodeWatcher(func(nodes []cluster.Node) {
 		for _, added := range l.fleet.setNodes(ctx, nodes) {
 			l.goroutines.Go(func() { l.pollStorage(added) })
 		}
@@ -92,7 +92,7 @@ func (l *leader) run(ctx context.Context, onReady func()) error {
 			l.goroutines.Go(func() { poll(added) })
 		}
 		start()
-	})
+	}).Run(ctx)
 	l.goroutines.Wait()
 	return context.Cause(ctx)
 }

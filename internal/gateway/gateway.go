@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"os"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -75,8 +74,8 @@ type gateway struct {
 	registryLoaded chan struct{} // closed when registry is first set
 	nodesConnected chan struct{} // closed when the first dials to the storage nodes have ended
 
-	fenceMutex sync.Mutex
-	fence      cluster.Fence // of the newest controller seen
+	nodeWatcher *catalog.NodeWatcher
+	fence       controllerFence
 
 	sendingStreams  atomic.Int64 // HTTP/2 responses
 	sendingBytes    atomic.Int64
@@ -117,7 +116,7 @@ func Run(ctx context.Context, config Config) error {
 	group.Go(func() error { return g.servePublic(ctx, listener) })
 	group.Go(func() error { return g.register(ctx) })
 	group.Go(func() error {
-		store.WatchNodes(ctx, g.setNodes)
+		g.nodeWatcher.Run(ctx)
 		return nil
 	})
 	group.Go(func() error {
@@ -154,6 +153,7 @@ func newGateway(config Config, process *node.Node, store *catalog.Catalog) *gate
 		OnBadCopy:     g.reportBadCopy,
 		OnMissingCopy: g.reportBadCopy,
 	})
+	g.nodeWatcher = store.NewNodeWatcher(g.setNodes)
 	g.versions = newVersionTable(store, g.reader)
 	g.admission = admission.NewController(admission.Config{
 		Enabled:        config.Policy.Admission,
@@ -174,8 +174,10 @@ func newGateway(config Config, process *node.Node, store *catalog.Catalog) *gate
 
 // register makes the gateway known to the controller, retrying while metadata is unavailable.
 func (g *gateway) register(ctx context.Context) error {
-	_, _, err := g.catalog.JoinCluster(ctx, cluster.Node{Name: g.node.Name, Role: cluster.RoleGateway, Address: g.node.Address}, g.node.Logger)
-	if ctx.Err() != nil {
+	_, fence, err := g.catalog.JoinCluster(ctx, cluster.Node{Name: g.node.Name, Role: cluster.RoleGateway, Address: g.node.Address}, g.node.Logger)
+	if err == nil {
+		g.fence.initialize(fence)
+	} else if ctx.Err() != nil {
 		return nil
 	}
 	return err

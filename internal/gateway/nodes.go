@@ -20,19 +20,23 @@ func (g *gateway) isMetadataMember(name string) bool {
 	return slices.ContainsFunc(g.node.Credentials.Members, func(member credentials.Member) bool { return member.Name == name })
 }
 
-// updateStorageNode edits a registration, then delivers it so that it is in force on return. A
-// node that misses the delivery gets it from the controller's next poll or at its next start.
-func (g *gateway) updateStorageNode(request *http.Request, edit func(*cluster.Node) error) error {
-	name := request.PathValue("name")
+func (g *gateway) editStorageRegistration(ctx context.Context, name string, edit func(*cluster.Node) error) (cluster.Node, error) {
 	if g.isMetadataMember(name) {
-		return api.NewProblem(http.StatusBadRequest, "node %q is a metadata member, expected a storage node", name)
+		return cluster.Node{}, api.NewProblem(http.StatusBadRequest, "node %q is a metadata member, expected a storage node", name)
 	}
-	updated, err := g.catalog.UpdateNode(request.Context(), name, func(registered *cluster.Node) error {
+	return g.catalog.UpdateNode(ctx, name, func(registered *cluster.Node) error {
 		if registered.Role != cluster.RoleStorage {
 			return api.NewProblem(http.StatusBadRequest, "node %q is a %s, expected a storage node", name, registered.Role)
 		}
 		return edit(registered)
 	})
+}
+
+// updateStorageNode edits a registration, then delivers it so that it is in force on return. A
+// node that misses the delivery gets it from the controller's next poll or at its next start.
+func (g *gateway) updateStorageNode(request *http.Request, edit func(*cluster.Node) error) error {
+	name := request.PathValue("name")
+	updated, err := g.editStorageRegistration(request.Context(), name, edit)
 	if err != nil {
 		return err
 	}

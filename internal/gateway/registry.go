@@ -14,12 +14,17 @@ import (
 	"github.com/sovira/vodstore/internal/model/optimizer"
 )
 
-const registryWaitTimeout = 5 * time.Second
+const (
+	registryWaitTimeout = 5 * time.Second
+	// With fewer than minSpareUploadServers, an upload may depend on a node that was just undrained.
+	minSpareUploadServers = video.TotalFragments
+)
 
 // registry is an immutable snapshot of the registered nodes.
 type registry struct {
 	nodes        []cluster.Node
 	storageNames map[video.NodeID]string
+	leavingCount int // storage nodes that are draining or drained
 }
 
 func newRegistry(nodes []cluster.Node) *registry {
@@ -27,6 +32,9 @@ func newRegistry(nodes []cluster.Node) *registry {
 	for _, registered := range nodes {
 		if registered.Role == cluster.RoleStorage {
 			snapshot.storageNames[registered.ID] = registered.Name
+		}
+		if registered.IsLeaving() {
+			snapshot.leavingCount++
 		}
 	}
 	return snapshot
@@ -60,8 +68,27 @@ func (g *gateway) waitForRegistry(ctx context.Context) error {
 	return api.NewProblem(http.StatusServiceUnavailable, "the gateway is starting and has not reached a majority of the metadata members")
 }
 
-// listUploadServers weighs the active storage nodes by the plan. Without one they are equal.
+// listUploadServers is weighUploadServers with every acknowledged undrain in force, if servers are scarce.
 func (g *gateway) listUploadServers() []ingest.Server {
+	servers, usableCount := g.weighUploadServers(), 0
+	for _, server := range servers {
+		if server.Weight > 0 {
+			usableCount++
+		}
+	}
+	if usableCount >= video.TotalFragments+minSpareUploadServers {
+		return servers
+	}
+	if g.registry.Load().leavingCount > 0 {
+		ctx, cancel := context.WithTimeout(context.Background(), probeTimeout)
+		defer cancel()
+		g.nodeWatcher.Refresh(ctx)
+	}
+	return g.weighUploadServers()
+}
+
+// weighUploadServers weighs the active storage nodes by the plan. Without one they are equal.
+func (g *gateway) weighUploadServers() []ingest.Server {
 	plan := g.plan.Load()
 	var servers []ingest.Server
 	for _, registered := range g.registry.Load().nodes {

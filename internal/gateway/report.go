@@ -2,17 +2,14 @@ package gateway
 
 import (
 	"context"
-	"fmt"
 	"math"
 	"sync"
 	"time"
 
-	"connectrpc.com/connect"
 	"github.com/prometheus/client_golang/prometheus"
 	dto "github.com/prometheus/client_model/go"
 
 	"github.com/sovira/vodstore/internal/format/video"
-	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/rpc/control"
 )
 
@@ -47,15 +44,13 @@ func (g *gateway) handlePoll(ctx context.Context, poll *control.GatewayPoll) (*c
 }
 
 func (g *gateway) handleNotification(_ context.Context, poll *control.GatewayPoll) (*control.Empty, error) {
-	g.fenceMutex.Lock()
-	defer g.fenceMutex.Unlock()
-	if poll.Fence.Precedes(g.fence) {
-		return nil, connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("controller fence %+v precedes %+v", poll.Fence, g.fence))
-	}
-	if g.fence != (cluster.Fence{}) && g.fence.Incarnation != poll.Fence.Incarnation {
+	return &control.Empty{}, g.fence.runIfCurrent(poll.Fence, func(isRestored bool) { g.applyNotification(poll, isRestored) })
+}
+
+func (g *gateway) applyNotification(poll *control.GatewayPoll, isRestored bool) {
+	if isRestored {
 		g.versions.versions.InvalidateAll() // A restore can lower generations.
 	}
-	g.fence = poll.Fence
 	if poll.Plan != nil {
 		g.plan.Store(poll.Plan)
 		g.reader.SetPlan(poll.Plan)
@@ -64,7 +59,6 @@ func (g *gateway) handleNotification(_ context.Context, poll *control.GatewayPol
 	for _, change := range poll.Changes {
 		g.versions.markStale(change.Version, change.Generation)
 	}
-	return &control.Empty{}, nil
 }
 
 func (b *reportBuilder) update(edit func(*control.GatewayReport)) {

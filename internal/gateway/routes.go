@@ -106,6 +106,11 @@ func (g *gateway) newAPIMux() *http.ServeMux {
 		"POST /v1/nodes/{name}/drain":     g.drainNode,
 		"DELETE /v1/nodes/{name}/drain":   g.undrainNode,
 		"PUT /v1/nodes/{name}/injection":  g.putInjection,
+
+		"PUT /v1/nodes/{name}/maintenance":    g.startMaintenance,
+		"DELETE /v1/nodes/{name}/maintenance": g.endMaintenance,
+		"PUT /v1/zones/{zone}/maintenance":    g.startMaintenance,
+		"DELETE /v1/zones/{zone}/maintenance": g.endMaintenance,
 	} {
 		mux.Handle(pattern, g.adapt(handler))
 	}

@@ -12,14 +12,6 @@ import (
 
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/model/cluster"
-	"github.com/sovira/vodstore/internal/platform/wait"
-)
-
-const (
-	registryPollInterval = 200 * time.Millisecond
-	// reloadDelayPerNode follows each reload of the registry. It bounds a watcher's load on shard 0
-	// to 500 registrations a second, however many nodes change (journal/scale.md).
-	reloadDelayPerNode = 2 * time.Millisecond
 )
 
 // ErrNodeConflict means that a registration contradicts the registry; retrying cannot help.
@@ -135,22 +127,6 @@ func (c *Catalog) updateNode(ctx context.Context, name string, edit func(context
 // ListNodes returns all registrations in name order.
 func (c *Catalog) ListNodes(ctx context.Context) ([]cluster.Node, error) {
 	return listValues[cluster.Node](ctx, c.shards[0], nodePrefix)
-}
-
-// WatchNodes calls report with all registrations, at first and after each change, until ctx ends.
-// It polls one key with hedged reads; an etcd watch would stay silent on a paused member.
-func (c *Catalog) WatchNodes(ctx context.Context, report func(all []cluster.Node)) {
-	reportedToken := "none"
-	for ctx.Err() == nil {
-		delay := registryPollInterval
-		if token, _, err := c.shards[0].readRawValue(ctx, registryKey); err == nil && token != reportedToken {
-			if nodes, err := c.ListNodes(ctx); err == nil {
-				reportedToken, delay = token, max(delay, time.Duration(len(nodes))*reloadDelayPerNode)
-				report(nodes)
-			}
-		}
-		wait.Sleep(ctx, delay)
-	}
 }
 
 // listValues decodes every value under a prefix that holds few keys, at one revision.

@@ -60,10 +60,10 @@ func TestRegistrationKeepsSettingsAndRefusesConflicts(t *testing.T) {
 	require.EqualValues(t, 10, next.ID)
 }
 
-func TestWatchNodesReportsChanges(t *testing.T) {
+func TestNodeWatcherReportsChanges(t *testing.T) {
 	client, ctx := catalogtest.Start(t, 1), t.Context()
 	reports := make(chan []cluster.Node, 8)
-	go client.WatchNodes(ctx, func(all []cluster.Node) { reports <- all })
+	go client.NewNodeWatcher(func(all []cluster.Node) { reports <- all }).Run(ctx)
 	require.Empty(t, <-reports)
 	node, err := registerStorage(ctx, client, "storage-0", 0)
 	require.NoError(t, err)

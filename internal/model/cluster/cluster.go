@@ -1,7 +1,11 @@
 // Package cluster defines the membership types that the catalog stores and all processes share.
 package cluster
 
-import "github.com/sovira/vodstore/internal/format/video"
+import (
+	"time"
+
+	"github.com/sovira/vodstore/internal/format/video"
+)
 
 // Role is the job of a process.
 type Role string
@@ -35,9 +39,14 @@ type Node struct {
 	Mode           Mode
 	AllowInjection bool
 	Injection      Injection
+	// MaintenanceEnd is the Unix time until which the node's fragments are not rebuilt while it is down.
+	MaintenanceEnd int64 `cbor:",omitempty"`
 	// Revision is the catalog revision of this value; the higher of two is the newer.
 	Revision int64
 }
+
+// IsInMaintenance reports whether now precedes MaintenanceEnd.
+func (n *Node) IsInMaintenance(now time.Time) bool { return now.Unix() < n.MaintenanceEnd }
 
 // IsLeaving reports whether the node is draining or drained.
 func (n *Node) IsLeaving() bool { return n.Mode == ModeDraining || n.Mode == ModeDrained }

@@ -2,6 +2,7 @@ package control
 
 import (
 	"math"
+	"time"
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/model/cluster"
@@ -29,6 +30,9 @@ func DescribeNode(node cluster.Node, status *StorageStatus) api.Node {
 	}
 	if node.Injection.Channels > 0 {
 		described.Injection = (*api.Injection)(&node.Injection)
+	}
+	if node.IsInMaintenance(time.Now()) {
+		described.MaintenanceUntil = time.Unix(node.MaintenanceEnd, 0).UTC()
 	}
 	if status == nil {
 		return described

@@ -1,0 +1,41 @@
+package gateway
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+
+	"connectrpc.com/connect"
+
+	"github.com/sovira/vodstore/internal/model/cluster"
+)
+
+// controllerFence admits the calls of the newest controller only.
+type controllerFence struct {
+	mutex         sync.Mutex
+	newest        cluster.Fence
+	isInitialized bool
+}
+
+// initialize sets the fence that the catalog held when the gateway registered.
+func (f *controllerFence) initialize(fence cluster.Fence) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.newest, f.isInitialized = fence, true
+}
+
+// runIfCurrent calls apply unless fence may be a deposed controller's. isRestored means that a
+// backup was restored since the previous call. Calls of apply are never concurrent.
+func (f *controllerFence) runIfCurrent(fence cluster.Fence, apply func(isRestored bool)) error {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if !f.isInitialized {
+		return connect.NewError(connect.CodeUnavailable, errors.New("the gateway has not read the controller's fence from the catalog"))
+	}
+	if fence.Precedes(f.newest) {
+		return connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("controller fence %+v precedes %+v", fence, f.newest))
+	}
+	apply(fence.Incarnation != f.newest.Incarnation)
+	f.newest = fence
+	return nil
+}

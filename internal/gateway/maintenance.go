@@ -1,0 +1,81 @@
+package gateway
+
+import (
+	"net/http"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/internal/model/cluster"
+)
+
+const (
+	defaultMaintenanceDuration = time.Hour
+	maxMaintenanceDuration     = 7 * 24 * time.Hour
+	concurrentNodeUpdates      = 32
+)
+
+func (g *gateway) startMaintenance(writer http.ResponseWriter, request *http.Request) error {
+	body := api.MaintenanceRequest{DurationSeconds: defaultMaintenanceDuration.Seconds()}
+	if request.ContentLength != 0 {
+		if err := readJSON(writer, request, &body); err != nil {
+			return err
+		}
+	}
+	if body.DurationSeconds < 1 || body.DurationSeconds > maxMaintenanceDuration.Seconds() {
+		return api.NewProblem(http.StatusBadRequest, "duration_seconds is %g, expected 1 to %g", body.DurationSeconds, maxMaintenanceDuration.Seconds())
+	}
+	until := time.Now().Add(time.Duration(body.DurationSeconds * float64(time.Second))).Round(time.Second)
+	names, err := g.setMaintenanceEnd(request, until.Unix())
+	if err != nil {
+		return err
+	}
+	return writeJSON(writer, http.StatusOK, api.Maintenance{Nodes: names, Until: until.UTC()})
+}
+
+func (g *gateway) endMaintenance(writer http.ResponseWriter, request *http.Request) error {
+	_, err := g.setMaintenanceEnd(request, 0)
+	if err == nil {
+		writer.WriteHeader(http.StatusNoContent)
+	}
+	return err
+}
+
+// setMaintenanceEnd updates the node or the zone that the path names, and returns the node names.
+// After an error, some nodes of a zone may be updated; the request can be repeated.
+func (g *gateway) setMaintenanceEnd(request *http.Request, unixSeconds int64) ([]string, error) {
+	names, err := g.listSelectedNodes(request)
+	if err != nil {
+		return nil, err
+	}
+	group, ctx := errgroup.WithContext(request.Context())
+	group.SetLimit(concurrentNodeUpdates)
+	for _, name := range names {
+		group.Go(func() error {
+			_, err := g.editStorageRegistration(ctx, name, func(registered *cluster.Node) error {
+				registered.MaintenanceEnd = unixSeconds
+				return nil
+			})
+			return err
+		})
+	}
+	return names, group.Wait()
+}
+
+func (g *gateway) listSelectedNodes(request *http.Request) (names []string, err error) {
+	zone := request.PathValue("zone")
+	if zone == "" {
+		return []string{request.PathValue("name")}, nil
+	}
+	nodes, err := g.catalog.ListNodes(request.Context())
+	for _, registered := range nodes {
+		if registered.Zone == zone {
+			names = append(names, registered.Name)
+		}
+	}
+	if err == nil && len(names) == 0 {
+		err = api.NewProblem(http.StatusNotFound, "no storage node is in zone %q", zone)
+	}
+	return names, err
+}
