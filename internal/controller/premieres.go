@@ -22,7 +22,11 @@ func (l *leader) runPremiereLoader(ctx context.Context) {
 }
 
 func (l *leader) loadPremieres(ctx context.Context) error {
-	announced, err := l.catalog.ListPremieres(ctx)
+	var announced []video.Premiere
+	err := l.catalog.ScanPremieres(ctx, func(premiere video.Premiere) error {
+		announced = append(announced, premiere)
+		return nil
+	})
 	if err != nil {
 		return err
 	}

@@ -66,7 +66,11 @@ func TestRestoreIntoMoreShards(t *testing.T) {
 	_, err = target.GetVersion(ctx, replaced.Reference())
 	require.NoError(t, err)
 	requireRetired(t, target, deleted, deleted.Homes[:])
-	premieres, err := target.ListPremieres(ctx)
+	var premieres []video.Premiere
+	err = target.ScanPremieres(ctx, func(restored video.Premiere) error {
+		premieres = append(premieres, restored)
+		return nil
+	})
 	require.NoError(t, err)
 	require.Equal(t, []video.Premiere{premiere}, premieres)
 

@@ -38,18 +38,20 @@ type EditKind int
 
 // The kinds of edits.
 const (
-	BeginCopy   EditKind = iota // register the intent to create Copy
-	CommitHome                  // make the durable Copy a home, and retire Home
-	CommitExtra                 // make the durable Copy an extra copy
-	RemoveExtra                 // retire the extra copy Copy
-	RetireStray                 // retire Copy, which nothing references, because Home exists
+	BeginCopy    EditKind = iota // register the intent to create Copy
+	CommitHome                   // make the durable Copy a home, and retire Home
+	CommitExtra                  // make the durable Copy an extra copy
+	RemoveExtra                  // retire the extra copy Copy
+	RetireStray                  // retire Copy, which nothing references, because Home is intact
+	DisplaceHome                 // CommitHome, but Home becomes an extra copy
+	RestoreHome                  // make the verified extra copy Copy a home again, and retire Home
 )
 
 // Edit is one change of a version's copies.
 type Edit struct {
 	Kind EditKind
 	Copy video.Copy
-	Home video.Copy // for CommitHome and RetireStray: the expected home of Copy's fragment
+	Home video.Copy // the expected home of Copy's fragment
 }
 
 // EditPlacement applies up to MaxEditCount edits in one transaction. Copies that it retires are
@@ -112,7 +114,7 @@ func (e *placementEditor) apply(edit Edit) error {
 			e.conditions = append(e.conditions, hasRevision(intentKey, 0))
 			e.operations = append(e.operations, clientv3.OpPut(intentKey, encodeValue(intent)))
 		}
-	case CommitHome, CommitExtra:
+	case CommitHome, DisplaceHome, CommitExtra:
 		if isReferenced {
 			return nil
 		}
@@ -124,6 +126,15 @@ func (e *placementEditor) apply(edit Edit) error {
 		}
 		e.conditions = append(e.conditions, hasRevision(intentKey, intentRevision))
 		e.operations = append(e.operations, clientv3.OpDelete(intentKey))
+	case RestoreHome:
+		if index := slices.Index(e.Extras, target); index >= 0 {
+			if err := e.addCopy(edit); err != nil {
+				return err
+			}
+			e.Extras, e.extrasChanged = slices.Delete(e.Extras, index, index+1), true
+		} else if home != target {
+			return fmt.Errorf("%w: copy %+v is not an extra copy", ErrEditConflict, target)
+		}
 	case RemoveExtra:
 		if index := slices.IndexFunc(e.Extras, isTarget); index >= 0 {
 			e.retired = append(e.retired, target)
@@ -152,7 +163,11 @@ func (e *placementEditor) addCopy(edit Edit) error {
 			return fmt.Errorf("%w: node %d already holds fragment %d", ErrEditConflict, target.Node, other.Fragment)
 		}
 	}
-	e.retired = append(e.retired, edit.Home)
+	if edit.Kind == DisplaceHome {
+		e.Extras, e.extrasChanged = append(e.Extras, edit.Home), true
+	} else {
+		e.retired = append(e.retired, edit.Home)
+	}
 	e.Homes[target.Fragment], e.homesChanged = target, true
 	return nil
 }

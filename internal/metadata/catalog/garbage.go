@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -27,8 +28,25 @@ type StoredRetirement struct {
 
 // ScanRetirements visits the retirements of a shard in order of NotBefore.
 func (c *Catalog) ScanRetirements(ctx context.Context, shardIndex int, visit func(StoredRetirement) error) error {
-	return scanValues(ctx, c.shards[shardIndex], retirementPrefix, func(entry *mvccpb.KeyValue, retirement Retirement) error {
-		return visit(StoredRetirement{retirement, string(entry.Key)})
+	return c.shards[shardIndex].scanRetirements(ctx, getPrefixRange(retirementPrefix), visit)
+}
+
+// ScanDueRetirements is ScanRetirements for those whose NotBefore precedes now. It reads no others.
+func (c *Catalog) ScanDueRetirements(ctx context.Context, shardIndex int, now time.Time, visit func(StoredRetirement) error) error {
+	return c.shards[shardIndex].scanRetirements(ctx, keyRange{retirementPrefix, formatRetirementPrefix(now)}, visit)
+}
+
+func formatRetirementPrefix(notBefore time.Time) string {
+	return fmt.Sprintf("%s%016x/", retirementPrefix, notBefore.UnixMilli())
+}
+
+func (s *shard) scanRetirements(ctx context.Context, keys keyRange, visit func(StoredRetirement) error) error {
+	return s.scanRange(ctx, keys, func(entry *mvccpb.KeyValue) error {
+		retirement := StoredRetirement{key: string(entry.Key)}
+		if err := decodeValue(entry, &retirement.Retirement); err != nil {
+			return err
+		}
+		return visit(retirement)
 	})
 }
 

@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -72,6 +71,11 @@ func (c *Catalog) scanSnapshot(ctx context.Context, shard *shard, keys keyRange,
 		return err
 	}
 	defer c.scanSlots.Release(1)
+	return streamSnapshot(ctx, shard, keys, visit)
+}
+
+// streamSnapshot is scanSnapshot without the limit on concurrent scans.
+func streamSnapshot(ctx context.Context, shard *shard, keys keyRange, visit func(*mvccpb.KeyValue) error) error {
 	ctx, cancel := context.WithTimeout(ctx, snapshotScanTimeout)
 	defer cancel()
 	ctx = metadata.AppendToOutgoingContext(ctx, UnorderedHeader, "true")
@@ -141,22 +145,34 @@ func (e entriesByVideo) add(entry *mvccpb.KeyValue) {
 // use GetVersion before acting on a placement. visit may keep its argument.
 func (c *Catalog) ScanPlacements(ctx context.Context, shardIndex int, visit func(*video.Placement) error) error {
 	shard := c.shards[shardIndex]
-	extras := entriesByVideo{}
-	err := shard.scan(ctx, extrasPrefix, func(entry *mvccpb.KeyValue) error {
-		extras.add(entry)
-		return nil
-	})
+	extras, err := shard.readExtras(ctx)
 	if err != nil {
 		return err
 	}
-	return c.scanSnapshot(ctx, shard, keyRange{replacedPrefix, getPrefixRange(currentPrefix).end}, func(entry *mvccpb.KeyValue) error {
-		if !bytes.HasPrefix(entry.Key, []byte(currentPrefix)) && !bytes.HasPrefix(entry.Key, []byte(replacedPrefix)) {
+	return c.scanSnapshot(ctx, shard, recordRange, extras.decodePlacements(visit))
+}
+
+// recordRange contains the current and the replaced records, and some other keys.
+var recordRange = keyRange{replacedPrefix, getPrefixRange(currentPrefix).end}
+
+func (s *shard) readExtras(ctx context.Context) (entriesByVideo, error) {
+	extras := entriesByVideo{}
+	return extras, s.scan(ctx, extrasPrefix, func(entry *mvccpb.KeyValue) error {
+		extras.add(entry)
+		return nil
+	})
+}
+
+// decodePlacements returns a visitor of recordRange that adds the extra copies in e to each record.
+func (e entriesByVideo) decodePlacements(visit func(*video.Placement) error) func(*mvccpb.KeyValue) error {
+	return func(entry *mvccpb.KeyValue) error {
+		if !isRecordKey(entry.Key) {
 			return nil
 		}
-		stored, err := decodeVersion(entry, extras[parseVideoID(entry.Key)])
+		stored, err := decodeVersion(entry, e[parseVideoID(entry.Key)])
 		if err != nil {
 			return err
 		}
 		return visit(&stored.Placement)
-	})
+	}
 }

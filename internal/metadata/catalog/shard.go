@@ -110,8 +110,8 @@ func (s *shard) readValue(ctx context.Context, key string, value any) (int64, er
 	return response.Kvs[0].ModRevision, decodeValue(response.Kvs[0], value)
 }
 
-// setValue stores value, or deletes the key if value is empty.
-func (s *shard) setValue(ctx context.Context, key, value string) error {
+// setValue stores value, or deletes the key if value is empty. A change includes otherOperations.
+func (s *shard) setValue(ctx context.Context, key, value string, otherOperations ...clientv3.Op) error {
 	return s.update(ctx, func(ctx context.Context) (*change, error) {
 		stored, revision, err := s.readRawValue(ctx, key)
 		if err != nil || stored == value {
@@ -121,7 +121,7 @@ func (s *shard) setValue(ctx context.Context, key, value string) error {
 		if value == "" {
 			operation = clientv3.OpDelete(key)
 		}
-		return &change{[]clientv3.Cmp{hasRevision(key, revision)}, []clientv3.Op{operation}}, nil
+		return &change{[]clientv3.Cmp{hasRevision(key, revision)}, append([]clientv3.Op{operation}, otherOperations...)}, nil
 	})
 }
 

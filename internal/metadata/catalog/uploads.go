@@ -18,6 +18,8 @@ const (
 	UploadRenewInterval = 10 * time.Second
 	// uploadTimeout is how long after its last renewal the controller may abort an upload.
 	uploadTimeout = 45 * time.Second
+	// OverdueUploadMargin is the time until the deadline of an upload that has missed a renewal.
+	OverdueUploadMargin = uploadTimeout - UploadRenewInterval - 2*time.Second
 	// intentRetention is how long a finished intent is kept to resolve an unknown outcome.
 	intentRetention = 10 * time.Minute
 )

@@ -27,7 +27,7 @@ type Retirement struct {
 
 // putRetirement returns the operation that stores retirement. Keys sort by NotBefore.
 func putRetirement(retirement Retirement) clientv3.Op {
-	key := fmt.Sprintf("%s%016x/%016x/%s", retirementPrefix, retirement.NotBefore.UnixMilli(), rand.Uint64(), retirement.Reference.ID)
+	key := fmt.Sprintf("%s%016x/%s", formatRetirementPrefix(retirement.NotBefore), rand.Uint64(), retirement.Reference.ID)
 	return clientv3.OpPut(key, encodeValue(retirement))
 }
 

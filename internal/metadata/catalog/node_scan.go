@@ -1,0 +1,103 @@
+package catalog
+
+import (
+	"bytes"
+	"context"
+	"maps"
+	"slices"
+	"strconv"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"google.golang.org/grpc/metadata"
+
+	"github.com/sovira/vodstore/internal/format/video"
+)
+
+const (
+	// NodeHeader accompanies UnorderedHeader, once for each node ID. It allows a member to send only
+	// the records with a home on one of those nodes.
+	NodeHeader = "vodstore-node"
+	// maxIndexedNodes bounds the headers. Of 1,800 nodes, this many hold a fragment of 84% of the videos.
+	maxIndexedNodes = 256
+	// A scan of at most maxUnqueuedNodes does not wait for the full scans in progress.
+	maxUnqueuedNodes = 16
+)
+
+func isRecordKey(key []byte) bool {
+	return bytes.HasPrefix(key, []byte(currentPrefix)) || bytes.HasPrefix(key, []byte(replacedPrefix))
+}
+
+// DecodeHomes is for a metadata member, which indexes its own replica. isRecord is false for other entries.
+func DecodeHomes(entry *mvccpb.KeyValue) (homes [video.TotalFragments]video.Copy, isRecord bool, err error) {
+	if !isRecordKey(entry.Key) {
+		return homes, false, nil
+	}
+	var record video.Record
+	err = decodeRecord(entry, &record)
+	return record.Homes, err == nil, err
+}
+
+// ScanNodePlacements is ScanPlacements for the versions with a copy on one of nodes. Its cost is
+// proportional to their number, except on an external etcd (journal/node-index.md).
+func (c *Catalog) ScanNodePlacements(ctx context.Context, shardIndex int, nodes []video.NodeID, visit func(*video.Placement) error) error {
+	if len(nodes) == 0 {
+		return nil
+	}
+	isSelected, scanContext := make([]bool, slices.Max(nodes)+1), ctx
+	for _, id := range nodes {
+		if isSelected[id] = true; len(nodes) <= maxIndexedNodes {
+			scanContext = metadata.AppendToOutgoingContext(scanContext, NodeHeader, strconv.Itoa(int(id)))
+		}
+	}
+	isOnSelectedNode := func(stored video.Copy) bool { return int(stored.Node) < len(isSelected) && isSelected[stored.Node] }
+	shard, scan := c.shards[shardIndex], c.scanSnapshot
+	if len(nodes) <= maxUnqueuedNodes {
+		scan = streamSnapshot
+	}
+	extras, err := shard.readExtras(ctx)
+	if err != nil {
+		return err
+	}
+	remaining, err := extras.selectVersions(isOnSelectedNode)
+	if err != nil {
+		return err
+	}
+	err = scan(scanContext, shard, recordRange, extras.decodePlacements(func(placement *video.Placement) error {
+		if !slices.ContainsFunc(placement.Homes[:], isOnSelectedNode) {
+			return nil
+		}
+		delete(remaining, placement.Reference())
+		return visit(placement)
+	}))
+	if err != nil {
+		return err
+	}
+	placements, err := c.GetVersions(ctx, shardIndex, slices.Collect(maps.Keys(remaining)))
+	for _, placement := range placements {
+		if err == nil && placement != nil {
+			err = visit(placement)
+		}
+	}
+	return err
+}
+
+// selectVersions returns the versions of which matches accepts an extra copy.
+func (e entriesByVideo) selectVersions(matches func(video.Copy) bool) (map[video.Reference]bool, error) {
+	selected := map[video.Reference]bool{}
+	for _, entries := range e {
+		for _, entry := range entries {
+			copies, err := appendCopies(nil, entry)
+			if err != nil {
+				return nil, err
+			}
+			reference, err := parseVersionKey(entry.Key)
+			if err != nil {
+				return nil, err
+			}
+			if slices.ContainsFunc(copies, matches) {
+				selected[reference] = true
+			}
+		}
+	}
+	return selected, nil
+}
