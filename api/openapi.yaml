@@ -26,8 +26,11 @@ paths:
     put:
       operationId: uploadVideo
       summary: Store a video, replacing an earlier version atomically
-      description: Like every PUT and DELETE, it is refused with 400 if it has Content-Range, If-Match or If-None-Match.
+      description: Like every PUT and DELETE, it is refused with 400 if it has Content-Range, Upload-Concat or Upload-Offset.
       parameters:
+        - {$ref: "#/components/parameters/IfMatch"}
+        - {$ref: "#/components/parameters/IfNoneMatch"}
+        - {name: public, in: query, description: Patterns of the unreferenced files of a package that viewers may fetch., schema: {type: array, items: {type: string}}}
         - {name: segment_bytes, in: query, description: Store opaque bytes as a synthetic video with segments of this size., schema: {type: integer, minimum: 1}}
       requestBody:
         description: An MP4, MOV, Matroska, WebM, MPEG-TS or M2TS file, or a tar of a packaged HLS directory.
@@ -45,6 +48,7 @@ paths:
     delete:
       operationId: deleteVideo
       summary: Delete a video
+      parameters: [{$ref: "#/components/parameters/IfMatch"}, {$ref: "#/components/parameters/IfNoneMatch"}]
       responses:
         "204": {description: The video does not exist any more.}
         default: {$ref: "#/components/responses/Problem"}
@@ -58,6 +62,91 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Bytes"}
         "206": {$ref: "#/components/responses/Bytes"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/videos/{id}/versions:
+    parameters: [{$ref: "#/components/parameters/VideoID"}]
+    get:
+      operationId: listVersions
+      summary: List the current and the retained versions of a video
+      parameters: [{name: limit, in: query, schema: {type: integer, minimum: 1, default: 1000}}]
+      responses:
+        "200":
+          description: The current version, then up to limit retained ones, the most recently replaced first.
+          content: {application/json: {schema: {$ref: "#/components/schemas/VersionList"}}}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: purgeVersions
+      summary: Purge all retained versions of a video, which ends their streams
+      parameters: [{$ref: "#/components/parameters/IfMatch"}, {$ref: "#/components/parameters/IfNoneMatch"}]
+      responses:
+        "200":
+          description: What was purged.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Purge"}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/videos/{id}/versions/{version}:
+    parameters: [{$ref: "#/components/parameters/VideoID"}, {$ref: "#/components/parameters/Version"}]
+    delete:
+      operationId: purgeVersion
+      summary: Purge one retained version; the current one gets 409
+      responses:
+        "200":
+          description: What was purged, which is nothing for an unknown version.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Purge"}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/videos/{id}/versions/{version}/rollback:
+    parameters: [{$ref: "#/components/parameters/VideoID"}, {$ref: "#/components/parameters/Version"}]
+    post:
+      operationId: rollBackVideo
+      summary: Make a retained version current, and retain the one that it replaces
+      parameters: [{$ref: "#/components/parameters/IfMatch"}, {$ref: "#/components/parameters/IfNoneMatch"}]
+      responses:
+        "200": {$ref: "#/components/responses/Video"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/retained-versions:
+    get:
+      operationId: getRetention
+      summary: Get the space that all retained versions hold
+      parameters: [{name: limit, in: query, schema: {type: integer, minimum: 1, default: 1000}}]
+      responses:
+        "200":
+          description: The totals, and up to limit videos, the largest first.
+          content: {application/json: {schema: {$ref: "#/components/schemas/RetentionReport"}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/videos/{id}/public-files:
+    parameters: [{$ref: "#/components/parameters/VideoID"}]
+    get:
+      operationId: getPublicFiles
+      summary: List the files of a package that no playlist references
+      responses:
+        "200":
+          description: The files of the current version. Viewers can fetch only the public ones.
+          content: {application/json: {schema: {$ref: "#/components/schemas/PublicFiles"}}}
+        default: {$ref: "#/components/responses/Problem"}
+    put:
+      operationId: setPublicFiles
+      summary: Replace the patterns of the current version's public files
+      parameters: [{$ref: "#/components/parameters/IfMatch"}, {$ref: "#/components/parameters/IfNoneMatch"}]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/PublicPatterns"}}}
+      responses:
+        "204": {description: The patterns apply on every gateway.}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/derived-id:
+    get:
+      operationId: deriveID
+      summary: Get the ID that the command line and the console derive from a file name
+      parameters: [{name: name, in: query, required: true, schema: {type: string}}]
+      responses:
+        "200":
+          description: Other names may have the same ID, so upload with If-None-Match.
+          content: {application/json: {schema: {type: object, required: [id], properties: {id: {type: string}}}}}
         default: {$ref: "#/components/responses/Problem"}
 
   /v1/videos/{id}/premiere:
@@ -108,7 +197,9 @@ paths:
       parameters:
         - {$ref: "#/components/parameters/TusResumable"}
         - {name: Upload-Length, in: header, required: true, schema: {type: integer, format: int64}}
-        - {name: Upload-Metadata, in: header, required: true, description: "The key id, and optionally segment_bytes.", schema: {type: string}}
+        - {name: Upload-Metadata, in: header, required: true, description: "The key id, and optionally segment_bytes and public (one pattern per line).", schema: {type: string}}
+        - {$ref: "#/components/parameters/IfMatch"}
+        - {$ref: "#/components/parameters/IfNoneMatch"}
       responses:
         "201":
           description: The upload exists.
@@ -300,6 +391,9 @@ components:
 
   parameters:
     VideoID: {name: id, in: path, required: true, schema: {type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._-]{0,127}$"}}
+    Version: {name: version, in: path, required: true, schema: {type: string, pattern: "^[0-9a-f]{32}$"}}
+    IfMatch: {name: If-Match, in: header, description: "Write only if the current version is one of these quoted versions or, for *, if the video exists.", schema: {type: string}}
+    IfNoneMatch: {name: If-None-Match, in: header, description: "Write only if the current version is none of these quoted versions or, for *, if the video does not exist.", schema: {type: string}}
     NodeName: {name: name, in: path, required: true, schema: {type: string}}
     TusResumable: {name: Tus-Resumable, in: header, required: true, schema: {type: string, enum: [1.0.0]}}
 
@@ -313,7 +407,7 @@ components:
     Problem:
       description: >-
         400 invalid parameter, 401 missing or wrong token, 403 invalid or expired path or injection not allowed,
-        404 not found, 409 wrong state, 412 If-Match failed, 413 too large, 415 unsupported format,
+        404 not found, 409 wrong state, 412 precondition failed, 413 too large, 415 unsupported format,
         416 range beyond the end, 422 invalid or empty file, 503 try again after Retry-After.
       content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
 
@@ -344,6 +438,54 @@ components:
           maxItems: 12
           items: {type: array, items: {type: string}}
         warnings: {type: array, items: {type: string}, description: Only in the response to an upload.}
+        replaced: {$ref: "#/components/schemas/Version"}
+    Version:
+      description: A version of a video. The response to an upload or a rollback has the one that it replaced.
+      type: object
+      properties:
+        version: {type: string}
+        current: {type: boolean}
+        created_at: {type: string, format: date-time}
+        size: {type: integer, format: int64}
+        sha256: {type: string}
+        duration_seconds: {type: number}
+        stored_bytes: {type: integer, format: int64, description: The space that its 12 fragments hold.}
+        expires_at: {type: string, format: date-time, description: When a retained version is purged.}
+    VersionList:
+      type: object
+      properties:
+        video_id: {type: string}
+        versions: {type: array, items: {$ref: "#/components/schemas/Version"}}
+        retained_count: {type: integer}
+        retained_bytes: {type: integer, format: int64}
+    RetentionReport:
+      type: object
+      properties:
+        videos:
+          type: array
+          items: {type: object, properties: {video_id: {type: string}, retained_count: {type: integer}, retained_bytes: {type: integer, format: int64}}}
+        retained_count: {type: integer}
+        retained_bytes: {type: integer, format: int64}
+    Purge:
+      type: object
+      properties:
+        video_id: {type: string}
+        purged_count: {type: integer}
+        freed_bytes: {type: integer, format: int64}
+    PublicPatterns:
+      type: object
+      required: [patterns]
+      properties:
+        patterns: {type: array, items: {type: string}, description: "Paths of files or directories from the root of the package, with the wildcards *, ? and [...]."}
+    PublicFiles:
+      type: object
+      properties:
+        video_id: {type: string}
+        version: {type: string}
+        patterns: {type: array, items: {type: string}}
+        unreferenced:
+          type: array
+          items: {type: object, properties: {path: {type: string}, size: {type: integer, format: int64}, public: {type: boolean}}}
     VideoList:
       type: object
       required: [videos]

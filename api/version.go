@@ -15,3 +15,36 @@ type Version struct {
 	// ExpiresAt is when a retained version is purged. It is absent for the current version.
 	ExpiresAt time.Time `json:"expires_at,omitzero"`
 }
+
+// VersionList holds a video's current version, followed by its retained ones, the most recently
+// replaced first. The totals also count the retained versions beyond the request's limit.
+type VersionList struct {
+	VideoID  string    `json:"video_id"`
+	Versions []Version `json:"versions"`
+	RetainedSpace
+}
+
+// RetainedSpace is the number of retained versions, and the sum of their StoredBytes.
+type RetainedSpace struct {
+	RetainedCount int   `json:"retained_count"`
+	RetainedBytes int64 `json:"retained_bytes"`
+}
+
+// RetainedVideo is the space that one video's retained versions hold.
+type RetainedVideo struct {
+	VideoID string `json:"video_id"`
+	RetainedSpace
+}
+
+// RetentionReport is the space that all retained versions hold, with the videos that hold the most.
+type RetentionReport struct {
+	Videos []RetainedVideo `json:"videos"`
+	RetainedSpace
+}
+
+// Purge is the result of purging retained versions.
+type Purge struct {
+	VideoID     string `json:"video_id"`
+	PurgedCount int    `json:"purged_count"`
+	FreedBytes  int64  `json:"freed_bytes"`
+}

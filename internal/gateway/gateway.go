@@ -62,6 +62,7 @@ type gateway struct {
 	uploader  *ingest.Uploader
 	cache     *segmentcache.Cache
 	versions  *versionTable
+	files     *fileAccess
 	streams   *streamTable
 	demand    *demand.Tracker
 	admission *admission.Controller
@@ -155,6 +156,7 @@ func newGateway(config Config, process *node.Node, store *catalog.Catalog) *gate
 	})
 	g.nodeWatcher = store.NewNodeWatcher(g.setNodes)
 	g.versions = newVersionTable(store, g.reader)
+	g.files = newFileAccess(g.versions)
 	g.admission = admission.NewController(admission.Config{
 		Enabled:        config.Policy.Admission,
 		Tracker:        g.demand,

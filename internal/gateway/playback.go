@@ -51,9 +51,9 @@ func (g *gateway) routePlayback(writer http.ResponseWriter, request *http.Reques
 	if err != nil {
 		return nil, err
 	}
-	resource, found := hls.Resolve(version.layout.Manifest, resourcePath)
-	if !found {
-		return nil, api.NewProblem(http.StatusForbidden, "the path's signature covers no resource %.200q of video %q", resourcePath, claims.ID)
+	resource, err := g.files.resolve(request.Context(), version, resourcePath)
+	if err != nil {
+		return nil, err
 	}
 	header["Content-Type"], header["Etag"], header["Cache-Control"] = []string{resource.ContentType}, version.entityTag, immutable
 	if version.layout.Manifest.Package != nil {

@@ -65,7 +65,11 @@ func (g *gateway) authorizePlayback(writer http.ResponseWriter, request *http.Re
 	if err != nil || strings.Contains(original.Path+"/", "/../") {
 		return api.NewProblem(http.StatusForbidden, "X-Original-URI is not a playback path")
 	}
-	if _, _, err := g.verifyPath(original.Path, time.Now()); err != nil {
+	claims, resourcePath, err := g.verifyPath(original.Path, time.Now())
+	if err != nil {
+		return err
+	}
+	if err := g.files.authorize(request.Context(), claims.Reference, resourcePath); err != nil {
 		return err
 	}
 	writer.WriteHeader(http.StatusNoContent)

@@ -79,8 +79,12 @@ func toProblem(err error) *api.Problem {
 }
 
 func readJSON(writer http.ResponseWriter, request *http.Request, value any) error {
+	return readLimitedJSON(writer, request, maxJSONBodyBytes, value)
+}
+
+func readLimitedJSON(writer http.ResponseWriter, request *http.Request, maxBytes int64, value any) error {
 	extendReadDeadline(writer)
-	decoder := json.NewDecoder(http.MaxBytesReader(writer, request.Body, maxJSONBodyBytes))
+	decoder := json.NewDecoder(http.MaxBytesReader(writer, request.Body, maxBytes))
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(value); err != nil {
 		return api.NewProblem(http.StatusBadRequest, "invalid JSON body: %s", err)

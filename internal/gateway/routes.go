@@ -94,7 +94,7 @@ func (g *gateway) newAPIMux() *http.ServeMux {
 		"GET /v1/videos":                  g.listVideos,
 		"PUT /v1/videos/{id}":             withPrecondition(g.putVideo),
 		"GET /v1/videos/{id}":             withVideoID(g.getVideo),
-		"DELETE /v1/videos/{id}":          withVideoID(g.deleteVideo),
+		"DELETE /v1/videos/{id}":          withPrecondition(g.deleteVideo),
 		"GET /v1/videos/{id}/source":      withVideoID(g.getSource),
 		"PUT /v1/videos/{id}/premiere":    withVideoID(g.putPremiere),
 		"DELETE /v1/videos/{id}/premiere": withVideoID(g.deletePremiere),
@@ -111,6 +111,15 @@ func (g *gateway) newAPIMux() *http.ServeMux {
 		"DELETE /v1/nodes/{name}/maintenance": g.endMaintenance,
 		"PUT /v1/zones/{zone}/maintenance":    g.startMaintenance,
 		"DELETE /v1/zones/{zone}/maintenance": g.endMaintenance,
+
+		"GET /v1/derived-id":                               getDerivedID,
+		"GET /v1/retained-versions":                        g.getRetention,
+		"GET /v1/videos/{id}/versions":                     withVideoID(g.listVersions),
+		"DELETE /v1/videos/{id}/versions":                  withPrecondition(g.purgeVersions),
+		"DELETE /v1/videos/{id}/versions/{version}":        withVideoID(g.purgeVersion),
+		"POST /v1/videos/{id}/versions/{version}/rollback": withPrecondition(g.rollBackVideo),
+		"GET /v1/videos/{id}/public-files":                 withVideoID(g.getPublicFiles),
+		"PUT /v1/videos/{id}/public-files":                 withPrecondition(g.putPublicFiles),
 	} {
 		mux.Handle(pattern, g.adapt(handler))
 	}

@@ -55,7 +55,7 @@ func describeVersion(record *video.Record) *api.Version {
 		Size:            record.Size,
 		SHA256:          hex.EncodeToString(record.SHA256[:]),
 		DurationSeconds: record.Duration.Truncate(time.Millisecond).Seconds(),
-		StoredBytes:     video.TotalFragments * record.FragmentBytes,
+		StoredBytes:     measureStoredBytes(record),
 		ExpiresAt:       record.ExpiresAt.UTC().Truncate(time.Second),
 	}
 }
@@ -75,8 +75,8 @@ func (g *gateway) getVideo(writer http.ResponseWriter, request *http.Request, id
 }
 
 // deleteVideo is idempotent, so a client may repeat it after a timeout.
-func (g *gateway) deleteVideo(writer http.ResponseWriter, request *http.Request, id string) error {
-	if err := g.catalog.DeleteVideo(request.Context(), id); err != nil && !errors.Is(err, catalog.ErrNotFound) {
+func (g *gateway) deleteVideo(writer http.ResponseWriter, request *http.Request, id string, precondition video.Precondition) error {
+	if err := g.catalog.DeleteVideoIf(request.Context(), id, precondition); err != nil && !errors.Is(err, catalog.ErrNotFound) {
 		return err
 	}
 	writer.WriteHeader(http.StatusNoContent)
@@ -85,11 +85,11 @@ func (g *gateway) deleteVideo(writer http.ResponseWriter, request *http.Request,
 
 func (g *gateway) listVideos(writer http.ResponseWriter, request *http.Request) error {
 	query := request.URL.Query()
-	limit, err := parsePositiveParameter(request, "limit", defaultListLimit)
+	limit, err := parseListLimit(request)
 	if err != nil {
 		return err
 	}
-	placements, err := g.catalog.ListVideos(request.Context(), query.Get("after"), query.Get("prefix"), min(limit, catalog.MaxListLimit))
+	placements, err := g.catalog.ListVideos(request.Context(), query.Get("after"), query.Get("prefix"), limit)
 	if err != nil {
 		return err
 	}
@@ -98,6 +98,19 @@ func (g *gateway) listVideos(writer http.ResponseWriter, request *http.Request) 
 		list.Videos[index] = *g.describeVideo(placement)
 	}
 	return writeJSON(writer, http.StatusOK, list)
+}
+
+func getDerivedID(writer http.ResponseWriter, request *http.Request) error {
+	name := request.URL.Query().Get("name")
+	if name == "" {
+		return api.NewProblem(http.StatusBadRequest, "name is missing, expected a file name")
+	}
+	return writeJSON(writer, http.StatusOK, map[string]string{"id": video.DeriveID("", name, false)})
+}
+
+func parseListLimit(request *http.Request) (int, error) {
+	limit, err := parsePositiveParameter(request, "limit", defaultListLimit)
+	return min(limit, catalog.MaxListLimit), err
 }
 
 func parsePositiveParameter(request *http.Request, name string, defaultValue int) (int, error) {

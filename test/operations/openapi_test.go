@@ -41,7 +41,10 @@ func TestOpenAPIDescribesEveryField(t *testing.T) {
 			compare(name, goType.Elem(), schema.Items.Value)
 		case goType.Kind() == reflect.Struct && goType != reflect.TypeFor[time.Time]():
 			var keys []string
-			for field := range goType.Fields() {
+			for _, field := range reflect.VisibleFields(goType) {
+				if field.Anonymous {
+					continue
+				}
 				key, _, _ := strings.Cut(field.Tag.Get("json"), ",")
 				if keys = append(keys, key); schema.Properties[key] != nil {
 					compare(name+"."+key, field.Type, schema.Properties[key].Value)
@@ -51,7 +54,8 @@ func TestOpenAPIDescribesEveryField(t *testing.T) {
 		}
 	}
 	schemas := loadSpecification(t).Components.Schemas
-	for _, document := range []any{api.VideoList{}, api.NodeList{}, api.Status{}, api.Schedule{}, api.Verification{}, api.Premiere{}, api.Problem{}} {
+	for _, document := range []any{api.VideoList{}, api.NodeList{}, api.Status{}, api.Schedule{}, api.Verification{}, api.Premiere{}, api.Problem{},
+		api.VersionList{}, api.RetentionReport{}, api.Purge{}, api.PublicFiles{}, api.PublicPatterns{}} {
 		goType := reflect.TypeOf(document)
 		compare(goType.Name(), goType, schemas[goType.Name()].Value)
 	}
@@ -123,6 +127,14 @@ func (f *fixture) testOpenAPI(t *testing.T) {
 	call("getUploadOffset", http.StatusOK, "", "")
 	call("getUploadResult", http.StatusOK, "", "")
 	call("deleteUpload", http.StatusNoContent, "", "")
+
+	parameters["version"] = record.Version
+	for _, operationID := range []string{"rollBackVideo", "listVersions", "getRetention", "purgeVersions", "getPublicFiles"} {
+		call(operationID, http.StatusOK, "", "")
+	}
+	call("purgeVersion", http.StatusConflict, "", "")
+	call("setPublicFiles", http.StatusNoContent, "", `{"patterns": ["*.jpg"]}`)
+	call("deriveID", http.StatusOK, "?name=a.mp4", "")
 
 	call("setInjection", http.StatusOK, "", `{"channels": 0}`)
 	call("removeNode", http.StatusConflict, "", "")

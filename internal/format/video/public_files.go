@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io/fs"
 	"path"
+	"regexp"
 	"slices"
 	"strings"
 )
@@ -13,6 +14,8 @@ const (
 	maxWildcardPatternCount = 100
 	maxPatternLength        = 400
 )
+
+var escapePattern = regexp.MustCompile(`\\(.)`)
 
 // PublicFiles selects the files of a package that viewers may fetch although no playlist references
 // them. A pattern has the syntax of path.Match, and selects a file or everything below a directory.
@@ -29,10 +32,10 @@ func ParsePublicFiles(patterns []string) (*PublicFiles, error) {
 		if _, err := path.Match(trimmed, ""); err != nil || !fs.ValidPath(trimmed) || trimmed == "." || len(pattern) > maxPatternLength {
 			return nil, fmt.Errorf("invalid public file pattern %.200q: expected a relative path of at most %d bytes, such as poster.jpg, thumbnails or *.vtt", pattern, maxPatternLength)
 		}
-		if totalBytes += len(pattern) + 1; strings.ContainsAny(trimmed, `*?[\`) {
+		if totalBytes += len(pattern) + 1; strings.ContainsAny(escapePattern.ReplaceAllString(trimmed, ""), "*?[") {
 			files.wildcards = append(files.wildcards, trimmed)
 		} else {
-			files.literals[trimmed] = true
+			files.literals[escapePattern.ReplaceAllString(trimmed, "$1")] = true
 		}
 	}
 	if totalBytes > maxPublicPatternBytes || len(files.wildcards) > maxWildcardPatternCount {
@@ -41,6 +44,9 @@ func ParsePublicFiles(patterns []string) (*PublicFiles, error) {
 	}
 	return files, nil
 }
+
+// CountPatterns returns the number of patterns.
+func (f *PublicFiles) CountPatterns() int { return len(f.literals) + len(f.wildcards) }
 
 // Contains reports whether a pattern selects filePath, which is relative to the root of the package.
 func (f *PublicFiles) Contains(filePath string) bool {

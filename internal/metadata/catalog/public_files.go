@@ -20,10 +20,10 @@ func (c *Catalog) GetPublicPatterns(ctx context.Context, reference video.Referen
 	return patterns, err
 }
 
-// SetPublicPatterns replaces the patterns of the current version, and returns that version.
-func (c *Catalog) SetPublicPatterns(ctx context.Context, id string, precondition video.Precondition, patterns []string) (version video.Version, err error) {
+// SetPublicPatterns replaces the patterns of the current version.
+func (c *Catalog) SetPublicPatterns(ctx context.Context, id string, precondition video.Precondition, patterns []string) error {
 	shard := c.getShard(id)
-	err = shard.update(ctx, func(ctx context.Context) (*change, error) {
+	return shard.update(ctx, func(ctx context.Context) (*change, error) {
 		current, err := shard.readCurrent(ctx, id)
 		if err != nil {
 			return nil, err
@@ -34,7 +34,6 @@ func (c *Catalog) SetPublicPatterns(ctx context.Context, id string, precondition
 		if err := precondition.Check(current.record); err != nil {
 			return nil, err
 		}
-		version = current.record.Version
 		key := formatVersionKey(publicPrefix, current.record.Reference())
 		var stored []string
 		revision, err := shard.readValue(ctx, key, &stored)
@@ -46,5 +45,4 @@ func (c *Catalog) SetPublicPatterns(ctx context.Context, id string, precondition
 			operations: []clientv3.Op{putPublicPatterns(current.record.Reference(), patterns)},
 		}, nil
 	})
-	return version, err
 }

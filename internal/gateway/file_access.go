@@ -1,0 +1,118 @@
+package gateway
+
+import (
+	"context"
+	"net/http"
+	"path"
+	"regexp"
+	"sync/atomic"
+	"time"
+
+	"github.com/maypok86/otter/v2"
+
+	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/internal/format/hls"
+	"github.com/sovira/vodstore/internal/format/video"
+)
+
+const (
+	maxFileAccessBytes = 16 << 20 // for each of the two caches
+	// setEntryBytes approximates the memory of one path in a set.
+	setEntryBytes = 96
+	// patternLookupTimeout bounds the wait for metadata when earlier patterns can answer instead.
+	patternLookupTimeout = time.Second
+	// patternRetryInterval is how long the earlier patterns answer after a failed lookup.
+	patternRetryInterval = 3 * time.Second
+)
+
+var streamResourcePattern = regexp.MustCompile(`(\.(m3u8|m4s|ts|bin|cmf[av]|aac|vtt)|^init\.mp4)$`)
+
+// fileAccess decides which files of a package viewers may fetch (journal/unreferenced-files.md).
+type fileAccess struct {
+	versions     *versionTable
+	unreferenced *otter.Cache[video.Version, map[string]bool]
+	// lastPublic answers only while metadata does not.
+	lastPublic *otter.Cache[video.Version, *video.PublicFiles]
+	retryAt    atomic.Int64 // Unix nanoseconds
+}
+
+func newFileAccess(versions *versionTable) *fileAccess {
+	return &fileAccess{
+		versions: versions,
+		unreferenced: otter.Must(&otter.Options[video.Version, map[string]bool]{
+			MaximumWeight: maxFileAccessBytes,
+			Weigher:       func(_ video.Version, paths map[string]bool) uint32 { return uint32(setEntryBytes * (2 + len(paths))) },
+		}),
+		lastPublic: otter.Must(&otter.Options[video.Version, *video.PublicFiles]{
+			MaximumWeight: maxFileAccessBytes,
+			Weigher: func(_ video.Version, public *video.PublicFiles) uint32 {
+				return uint32(setEntryBytes * (2 + public.CountPatterns()))
+			},
+		}),
+	}
+}
+
+// resolve is hls.Resolve for a viewer, to whom a hidden file does not exist.
+func (a *fileAccess) resolve(ctx context.Context, version *openVersion, resourcePath string) (resource hls.Resource, err error) {
+	resource, found := hls.Resolve(version.layout.Manifest, resourcePath)
+	if found && resource.Kind == hls.KindOther {
+		found, err = a.isServed(ctx, version, resourcePath)
+	}
+	if !found && err == nil {
+		err = api.NewProblem(http.StatusForbidden, "the path's signature covers no resource %.200q of video %q", resourcePath, version.placement.Load().ID)
+	}
+	return resource, err
+}
+
+// authorize keeps a proxy from serving a hidden file that it cached while the file was public. A
+// cached playlist or segment must not depend on metadata and disks, so these open no version.
+func (a *fileAccess) authorize(ctx context.Context, reference video.Reference, resourcePath string) error {
+	if resourcePath == "" {
+		return nil
+	}
+	if _, isOpen := a.versions.versions.GetEntryQuietly(reference.Version); !isOpen && streamResourcePattern.MatchString(path.Base(resourcePath)) {
+		return nil
+	}
+	version, err := a.versions.openReference(ctx, reference, time.Now())
+	if err == nil && version.layout.Manifest.Package != nil {
+		_, err = a.resolve(ctx, version, resourcePath)
+	}
+	return err
+}
+
+func (a *fileAccess) isServed(ctx context.Context, version *openVersion, filePath string) (bool, error) {
+	reference := version.placement.Load().Reference()
+	unreferenced, err := a.unreferenced.Get(ctx, reference.Version, otter.LoaderFunc[video.Version, map[string]bool](func(ctx context.Context, _ video.Version) (map[string]bool, error) {
+		return a.versions.findUnreferenced(context.WithoutCancel(ctx), version, urgentSlack) // Concurrent callers share the reads.
+	}))
+	if err != nil || !unreferenced[filePath] {
+		return err == nil, err
+	}
+	public, err := a.loadPublicFiles(ctx, reference)
+	return err == nil && public.Contains(filePath), err
+}
+
+// loadPublicFiles reads the catalog every time, so that a change applies on every gateway at once.
+func (a *fileAccess) loadPublicFiles(ctx context.Context, reference video.Reference) (*video.PublicFiles, error) {
+	last, hasLast := a.lastPublic.GetIfPresent(reference.Version)
+	if hasLast {
+		if time.Now().UnixNano() < a.retryAt.Load() {
+			return last, nil
+		}
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), patternLookupTimeout)
+		defer cancel()
+	}
+	patterns, err := a.versions.catalog.GetPublicPatterns(ctx, reference)
+	if err != nil && hasLast {
+		a.retryAt.Store(time.Now().Add(patternRetryInterval).UnixNano())
+		return last, nil
+	} else if err != nil {
+		return nil, err
+	}
+	public, err := video.ParsePublicFiles(patterns)
+	if err == nil {
+		a.lastPublic.Set(reference.Version, public)
+	}
+	return public, err
+}

@@ -1,0 +1,98 @@
+package gateway
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/internal/format/hls"
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/gateway/references"
+)
+
+// maxPatternsBodyBytes holds the JSON of the longest valid list of patterns.
+const maxPatternsBodyBytes = 4 << 20
+
+// findUnreferenced reads the playlists of a package, each object with the given slack.
+func (t *versionTable) findUnreferenced(ctx context.Context, version *openVersion, slack time.Duration) (map[string]bool, error) {
+	var content []byte
+	contentIndex := -1
+	return references.FindUnreferenced(version.layout.Manifest, func(resource hls.Resource) (string, error) {
+		var text strings.Builder
+		for _, slice := range resource.Slices {
+			if slice.Object != contentIndex {
+				object, err := t.readObject(ctx, version, slice.Object, time.Now().Add(slack))
+				if err != nil {
+					return "", err
+				}
+				content, contentIndex = append(content[:0], object.Bytes()...), slice.Object
+				object.Release()
+			}
+			if slice.Offset+slice.Length > len(content) {
+				return "", fmt.Errorf("slice %+v exceeds its object of %d bytes", slice, len(content))
+			}
+			text.Write(content[slice.Offset:][:slice.Length])
+		}
+		return text.String(), nil
+	})
+}
+
+func (g *gateway) getPublicFiles(writer http.ResponseWriter, request *http.Request, id string) error {
+	placement, err := g.catalog.GetVideo(request.Context(), id)
+	if err != nil {
+		return err
+	}
+	patterns, err := g.catalog.GetPublicPatterns(request.Context(), placement.Reference())
+	if err != nil {
+		return err
+	}
+	list := api.PublicFiles{VideoID: id, Version: placement.Version.String(), Patterns: append([]string{}, patterns...)}
+	if list.Unreferenced, err = g.listUnreferenced(request.Context(), placement, patterns); err != nil {
+		return err
+	}
+	return writeJSON(writer, http.StatusOK, list)
+}
+
+func (g *gateway) listUnreferenced(ctx context.Context, placement *video.Placement, patterns []string) ([]api.UnreferencedFile, error) {
+	public, err := video.ParsePublicFiles(patterns)
+	if err != nil {
+		return nil, err
+	}
+	version, err := g.versions.openPlacement(ctx, placement)
+	if err != nil {
+		return nil, err
+	}
+	unreferenced, err := g.versions.findUnreferenced(ctx, version, downloadSlack)
+	files := make([]api.UnreferencedFile, 0, len(unreferenced))
+	if len(unreferenced) == 0 {
+		return files, err
+	}
+	for _, file := range version.layout.Manifest.Package.Files {
+		if unreferenced[file.Path] {
+			resource, _ := hls.Resolve(version.layout.Manifest, file.Path)
+			files = append(files, api.UnreferencedFile{Path: file.Path, Size: resource.Size(), Public: public.Contains(file.Path)})
+		}
+	}
+	return files, nil
+}
+
+func (g *gateway) putPublicFiles(writer http.ResponseWriter, request *http.Request, id string, precondition video.Precondition) error {
+	var public api.PublicPatterns
+	if err := readLimitedJSON(writer, request, maxPatternsBodyBytes, &public); err != nil {
+		return err
+	}
+	if public.Patterns == nil {
+		return api.NewProblem(http.StatusBadRequest, "patterns is missing, expected a list, which may be empty")
+	}
+	if _, err := video.ParsePublicFiles(public.Patterns); err != nil {
+		return api.NewProblem(http.StatusBadRequest, "%s", err)
+	}
+	if err := g.catalog.SetPublicPatterns(request.Context(), id, precondition, public.Patterns); err != nil {
+		return err
+	}
+	writer.WriteHeader(http.StatusNoContent)
+	return nil
+}

@@ -1,0 +1,149 @@
+package gateway
+
+import (
+	"cmp"
+	"errors"
+	"net/http"
+	"slices"
+
+	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/metadata/catalog"
+)
+
+func addRetained(space *api.RetainedSpace, records ...video.Record) {
+	for index := range records {
+		space.RetainedCount++
+		space.RetainedBytes += measureStoredBytes(&records[index])
+	}
+}
+
+func measureStoredBytes(record *video.Record) int64 {
+	return video.TotalFragments * record.FragmentBytes
+}
+
+// findVersions is catalog.ListVersions for a video that must have a version.
+func (g *gateway) findVersions(request *http.Request, id string) (current *video.Record, retained []video.Record, err error) {
+	current, retained, err = g.catalog.ListVersions(request.Context(), id)
+	if err == nil && current == nil && len(retained) == 0 {
+		err = api.NewProblem(http.StatusNotFound, "video %q: not found", id)
+	}
+	return current, retained, err
+}
+
+func (g *gateway) listVersions(writer http.ResponseWriter, request *http.Request, id string) error {
+	limit, err := parseListLimit(request)
+	if err != nil {
+		return err
+	}
+	current, retained, err := g.findVersions(request, id)
+	if err != nil {
+		return err
+	}
+	list := api.VersionList{VideoID: id}
+	addRetained(&list.RetainedSpace, retained...)
+	if current != nil {
+		list.Versions = append(list.Versions, *describeVersion(current))
+	}
+	for index := range min(limit, len(retained)) {
+		list.Versions = append(list.Versions, *describeVersion(&retained[index]))
+	}
+	return writeJSON(writer, http.StatusOK, list)
+}
+
+func parseReference(request *http.Request, id string) (video.Reference, error) {
+	version, err := video.ParseVersion(request.PathValue("version"))
+	if err != nil {
+		return video.Reference{}, api.NewProblem(http.StatusBadRequest, "%s", err)
+	}
+	return video.Reference{ID: id, Version: version}, nil
+}
+
+func (g *gateway) rollBackVideo(writer http.ResponseWriter, request *http.Request, id string, precondition video.Precondition) error {
+	reference, err := parseReference(request, id)
+	if err != nil {
+		return err
+	}
+	restored, replaced, err := g.catalog.RollBack(request.Context(), reference, precondition, g.uploader.RetainReplacedFor)
+	if err != nil {
+		return err
+	}
+	record := g.describeVideo(restored)
+	record.Replaced = describeVersion(replaced)
+	return writeRecord(writer, http.StatusOK, record)
+}
+
+// purgeVersion is idempotent, like deleteVideo.
+func (g *gateway) purgeVersion(writer http.ResponseWriter, request *http.Request, id string) error {
+	reference, err := parseReference(request, id)
+	if err != nil {
+		return err
+	}
+	placement, err := g.catalog.GetVersion(request.Context(), reference)
+	if err == nil {
+		err = g.catalog.PurgeVersion(request.Context(), reference)
+	}
+	switch {
+	case errors.Is(err, catalog.ErrNotFound):
+		return writePurge(writer, id)
+	case errors.Is(err, catalog.ErrVersionCurrent):
+		return api.NewProblem(http.StatusConflict, "%s: roll back or delete the video instead", err)
+	case err != nil:
+		return err
+	}
+	return writePurge(writer, id, placement.Record)
+}
+
+func (g *gateway) purgeVersions(writer http.ResponseWriter, request *http.Request, id string, precondition video.Precondition) error {
+	current, retained, err := g.findVersions(request, id)
+	if err != nil {
+		return err
+	}
+	if err := precondition.Check(current); err != nil {
+		return err
+	}
+	if err := g.catalog.PurgeVersions(request.Context(), retained...); err != nil {
+		return err
+	}
+	return writePurge(writer, id, retained...)
+}
+
+func writePurge(writer http.ResponseWriter, id string, purged ...video.Record) error {
+	var freed api.RetainedSpace
+	addRetained(&freed, purged...)
+	return writeJSON(writer, http.StatusOK, api.Purge{VideoID: id, PurgedCount: freed.RetainedCount, FreedBytes: freed.RetainedBytes})
+}
+
+// getRetention scans the retained records only: those of the videos replaced within a stream's lifetime.
+func (g *gateway) getRetention(writer http.ResponseWriter, request *http.Request) error {
+	limit, err := parseListLimit(request)
+	if err != nil {
+		return err
+	}
+	report := api.RetentionReport{Videos: []api.RetainedVideo{}}
+	keepLargest := func() {
+		slices.SortFunc(report.Videos, func(x, y api.RetainedVideo) int {
+			return cmp.Or(cmp.Compare(y.RetainedBytes, x.RetainedBytes), cmp.Compare(x.VideoID, y.VideoID))
+		})
+		report.Videos = report.Videos[:min(limit, len(report.Videos))]
+	}
+	previousID := ""
+	addRecord := func(record *video.Record) error {
+		if record.ID != previousID { // The records of one video are adjacent.
+			if previousID = record.ID; len(report.Videos) == 2*limit {
+				keepLargest()
+			}
+			report.Videos = append(report.Videos, api.RetainedVideo{VideoID: record.ID})
+		}
+		addRetained(&report.Videos[len(report.Videos)-1].RetainedSpace, *record)
+		addRetained(&report.RetainedSpace, *record)
+		return nil
+	}
+	for shardIndex := range g.catalog.ShardCount() {
+		if err := g.catalog.ScanReplaced(request.Context(), shardIndex, addRecord); err != nil {
+			return err
+		}
+	}
+	keepLargest()
+	return writeJSON(writer, http.StatusOK, report)
+}
