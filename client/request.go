@@ -115,7 +115,9 @@ func (c *Client) callJSON(ctx context.Context, call request, input, output any) 
 		if encoded, err = json.Marshal(input); err != nil {
 			return err
 		}
-		call.header = http.Header{"Content-Type": {"application/json"}}
+		header := http.Header{"Content-Type": {"application/json"}}
+		maps.Copy(header, call.header)
+		call.header = header
 	}
 	return c.retry(ctx, c.config.RetryTimeout, func(gateway string) error {
 		call.body, call.size = bytes.NewReader(encoded), int64(len(encoded))

@@ -18,7 +18,8 @@ import (
 // ResumableOptions are the optional parameters of UploadResumable.
 type ResumableOptions struct {
 	UploadOptions
-	// UploadURL continues an interrupted upload of the same bytes. An unknown, expired or finished one is ignored.
+	// UploadURL continues an interrupted upload of the same bytes. It is ignored if that upload is
+	// unknown, expired or finished, or has other options.
 	UploadURL string
 	// OnCreate receives the URL with which a later call can continue this upload.
 	OnCreate func(uploadURL string)
@@ -33,8 +34,9 @@ type resumableUpload struct {
 	options ResumableOptions
 	paths   map[string]string // by gateway
 	// maxOffset is the highest offset that a gateway has confirmed.
-	maxOffset int64
-	hasSent   bool
+	maxOffset    int64
+	hasSent      bool
+	attemptCount int
 }
 
 // UploadResumable is Upload with the tus protocol: after an interruption it sends only the rest.
@@ -49,7 +51,7 @@ func (c *Client) UploadResumable(ctx context.Context, id string, source io.Reade
 			c.gatewayIndex.Store(int32(index))
 		}
 	}
-	return sendAndCompare(ctx, source, size, func(ctx context.Context, record *api.Video) error {
+	record, err := sendAndCompare(ctx, source, size, func(ctx context.Context, record *api.Video) error {
 		return c.retryWhileAdvancing(ctx, &upload.maxOffset, func(gateway string) error {
 			// A second try on the same gateway keeps what it has received across a broken connection.
 			err := upload.resume(ctx, gateway, record)
@@ -59,10 +61,15 @@ func (c *Client) UploadResumable(ctx context.Context, id string, source io.Reade
 			return err
 		})
 	})
+	if upload.attemptCount > 1 && HasStatus(err, http.StatusPreconditionFailed) {
+		return c.findEarlierCommit(ctx, id, source, size, options.Precondition, err)
+	}
+	return record, err
 }
 
 // resume sends what gateway lacks and fetches the record.
 func (u *resumableUpload) resume(ctx context.Context, gateway string, record *api.Video) error {
+	u.attemptCount++
 	offset, err := u.findOrCreate(ctx, gateway)
 	if err != nil {
 		return err
@@ -96,20 +103,16 @@ func (u *resumableUpload) findOrCreate(ctx context.Context, gateway string) (int
 			offset, err := strconv.ParseInt(header.Get("Upload-Offset"), 10, 64)
 			// The video of an upload that an earlier call finished may have been replaced since.
 			isStale := offset == u.size && !u.hasSent
-			if err == nil && offset >= 0 && !isStale && header.Get("Upload-Length") == strconv.FormatInt(u.size, 10) {
+			hasSameOptions := slices.Equal(slices.Sorted(strings.SplitSeq(header.Get("Upload-Metadata"), ",")), u.encodeMetadata())
+			if err == nil && offset >= 0 && !isStale && hasSameOptions && header.Get("Upload-Length") == strconv.FormatInt(u.size, 10) {
 				return offset, nil
 			}
 		} else if !HasStatus(err, http.StatusNotFound) {
 			return 0, err
 		}
 	}
-	encode := func(text string) string { return base64.StdEncoding.EncodeToString([]byte(text)) }
-	metadata := "id " + encode(u.id)
-	if u.options.SegmentBytes != 0 {
-		metadata += ",segment_bytes " + encode(strconv.Itoa(u.options.SegmentBytes))
-	}
 	header, err := u.sendTus(ctx, gateway, request{method: http.MethodPost, path: "/v1/uploads/",
-		header: http.Header{"Upload-Length": {strconv.FormatInt(u.size, 10)}, "Upload-Metadata": {metadata}}})
+		header: http.Header{"Upload-Length": {strconv.FormatInt(u.size, 10)}, "Upload-Metadata": {strings.Join(u.encodeMetadata(), ",")}}})
 	if err != nil {
 		return 0, err
 	}
@@ -122,6 +125,25 @@ func (u *resumableUpload) findOrCreate(ctx context.Context, gateway string) (int
 		u.options.OnCreate(gateway + location.Path)
 	}
 	return 0, nil
+}
+
+// encodeMetadata returns the sorted pairs of Upload-Metadata.
+func (u *resumableUpload) encodeMetadata() (pairs []string) {
+	conditions := u.options.Precondition.formatHeader()
+	metadata := map[string]string{
+		"id": u.id, "public": strings.Join(u.options.PublicPatterns, "\n"),
+		"if_match": conditions.Get("If-Match"), "if_none_match": conditions.Get("If-None-Match"),
+	}
+	if u.options.SegmentBytes != 0 {
+		metadata["segment_bytes"] = strconv.Itoa(u.options.SegmentBytes)
+	}
+	for key, value := range metadata {
+		if value != "" {
+			pairs = append(pairs, key+" "+base64.StdEncoding.EncodeToString([]byte(value)))
+		}
+	}
+	slices.Sort(pairs)
+	return pairs
 }
 
 func (u *resumableUpload) sendTus(ctx context.Context, gateway string, call request) (http.Header, error) {

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
@@ -8,7 +9,9 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/url"
 	"strconv"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
 
@@ -23,6 +26,10 @@ var ErrChecksumMismatch = errors.New("SHA-256 mismatch")
 type UploadOptions struct {
 	// SegmentBytes, if positive, stores a synthetic video: opaque bytes cut into segments of this size.
 	SegmentBytes int
+	// Precondition is checked in the transaction that commits the upload.
+	Precondition Precondition
+	// PublicPatterns (api.PublicPatterns) select unreferenced files of a package that viewers may fetch.
+	PublicPatterns []string
 	// OnProgress receives the number of bytes sent. It decreases when an attempt is repeated.
 	OnProgress func(sentBytes int64)
 }
@@ -30,11 +37,35 @@ type UploadOptions struct {
 // Upload stores source as the video id, replacing an earlier version, and returns once it is
 // durable. A failed attempt is repeated from the start; see also UploadResumable.
 func (c *Client) Upload(ctx context.Context, id string, source io.ReaderAt, size int64, options UploadOptions) (*api.Video, error) {
-	return sendAndCompare(ctx, source, size, func(ctx context.Context, record *api.Video) error {
+	attemptCount := 0
+	record, err := sendAndCompare(ctx, source, size, func(ctx context.Context, record *api.Video) error {
 		return c.retry(ctx, c.config.RetryTimeout, func(gateway string) error {
+			attemptCount++
 			return c.putVideo(ctx, gateway, id, io.NewSectionReader(source, 0, size), size, options, record)
 		})
 	})
+	if attemptCount > 1 && HasStatus(err, http.StatusPreconditionFailed) {
+		return c.findEarlierCommit(ctx, id, source, size, options.Precondition, err)
+	}
+	return record, err
+}
+
+// findEarlierCommit returns the record of an attempt whose response was lost, which has made its
+// repetition fail the precondition. If the video is not the result of this upload, it returns refusal.
+func (c *Client) findEarlierCommit(ctx context.Context, id string, source io.ReaderAt, size int64, precondition Precondition, refusal error) (*api.Video, error) {
+	record, err := c.FindIdentical(ctx, id, source, size)
+	if record == nil {
+		return nil, cmp.Or(err, refusal)
+	}
+	if precondition.IfVersion == "" {
+		return record, nil
+	}
+	list, err := c.ListVersions(ctx, id)
+	if err != nil || len(list.Versions) < 2 || list.Versions[1].Version != precondition.IfVersion {
+		return nil, cmp.Or(err, refusal)
+	}
+	record.Replaced = &list.Versions[1]
+	return record, nil
 }
 
 // sendAndCompare hashes source while send uploads it and fills in the record.
@@ -85,11 +116,13 @@ func (c *Client) putVideo(ctx context.Context, gateway, id string, source io.Rea
 	if err != nil {
 		return err
 	}
+	query := url.Values{"public": options.PublicPatterns}
 	if options.SegmentBytes != 0 {
-		path += "?segment_bytes=" + strconv.Itoa(options.SegmentBytes)
+		query.Set("segment_bytes", strconv.Itoa(options.SegmentBytes))
 	}
+	path = strings.TrimSuffix(path+"?"+query.Encode(), "?")
 	body := io.TeeReader(source, &progressWriter{onProgress: options.OnProgress})
-	return c.sendAndDecode(ctx, gateway, request{method: http.MethodPut, path: path, body: body, size: size, slowResponse: true}, record)
+	return c.sendAndDecode(ctx, gateway, request{method: http.MethodPut, path: path, header: options.Precondition.formatHeader(), body: body, size: size, slowResponse: true}, record)
 }
 
 // FindIdentical returns the record of id if it has the content of source, and otherwise nil. It reads

@@ -28,6 +28,10 @@ type commandLine struct {
 	List     cli.ListCommand     `cmd:"" group:"Videos" help:"List videos."`
 	Info     cli.InfoCommand     `cmd:"" group:"Videos" help:"Show a video's URLs, servers, read probabilities and stall bounds."`
 	Delete   cli.DeleteCommand   `cmd:"" group:"Videos" help:"Delete videos."`
+	Versions cli.VersionsCommand `cmd:"" group:"Videos" help:"List the versions that uploads have replaced, and the space that they hold."`
+	Rollback cli.RollbackCommand `cmd:"" group:"Videos" help:"Make a replaced version of a video current again."`
+	Purge    cli.PurgeCommand    `cmd:"" group:"Videos" help:"Remove replaced versions of a video, which ends their streams."`
+	Files    cli.FilesCommand    `cmd:"" group:"Videos" help:"List, publish and hide the files of packages that no playlist references."`
 	Premiere cli.PremiereCommand `cmd:"" group:"Videos" help:"Announce a peak of demand for a video."`
 
 	Status      cli.StatusCommand      `cmd:"" group:"Operations" help:"Show load, playback quality, durability and repair progress."`

@@ -1,14 +1,12 @@
 package cli
 
 import (
-	"crypto/sha256"
 	"fmt"
 	"io"
 	"io/fs"
 	"os"
 	"path"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -20,11 +18,6 @@ import (
 // videoExtensions includes formats that the server refuses, so that their files fail with advice
 // instead of being left out.
 var videoExtensions = strings.Fields(".mp4 .m4v .m4a .mov .mkv .mka .webm .ts .m2ts .mts .avi .flv .wmv .mpg .mpeg .mxf .ogv .3gp")
-
-var (
-	invalidIDCharacters  = regexp.MustCompile(`[^A-Za-z0-9._-]+`)
-	droppedLetterPattern = regexp.MustCompile(`[^[:ascii:]\pP\pS\pZ]`)
-)
 
 // uploadJob is one file or packaged HLS directory.
 type uploadJob struct{ id, path string }
@@ -39,22 +32,16 @@ func isOtherVideoFile(name string, info fs.FileInfo) bool {
 	return err == nil && hasVideoExtension(name) && path.Base(name) != info.Name() && !os.SameFile(other, info)
 }
 
+// containsPlaylist includes DASH manifests, so that such a directory is one title and not its segments.
 func containsPlaylist(directory string) bool {
-	matches, _ := fs.Glob(os.DirFS(directory), "*.m3u8") // It fails only for an invalid pattern.
-	return len(matches) > 0
+	entries, _ := os.ReadDir(directory) // The walk or the upload reports an unreadable directory.
+	return slices.ContainsFunc(entries, func(entry fs.DirEntry) bool {
+		return slices.Contains([]string{".m3u8", ".mpd"}, strings.ToLower(path.Ext(entry.Name())))
+	})
 }
 
-// deriveID turns a relative path into a video ID. If that drops letters, digits or everything, a hash
-// of the name keeps "Фильм 1" from replacing "Сериал 1".
 func (c *UploadCommand) deriveID(name string, isDirectory bool) string {
-	if !isDirectory && !c.KeepExtension {
-		name = strings.TrimSuffix(name, path.Ext(name))
-	}
-	convertName := func() string { return strings.Trim(invalidIDCharacters.ReplaceAllString(name, "-"), "-._") }
-	if droppedLetterPattern.MatchString(name) || convertName() == "" {
-		name = fmt.Sprintf("%s %.4x", name, sha256.Sum256([]byte(name)))
-	}
-	return c.Prefix + convertName()
+	return video.DeriveID(c.Prefix, name, isDirectory || c.KeepExtension)
 }
 
 // listJobs returns a job for each video under directory, and the names of the other files.

@@ -7,7 +7,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"net/http"
 	"os"
 	"path/filepath"
 	"sync"
@@ -16,6 +15,7 @@ import (
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/client"
+	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/rpc/node"
 )
 
@@ -27,6 +27,9 @@ type UploadCommand struct {
 	KeepExtension  bool          `help:"Keep the file name's extension in derived IDs."`
 	Parallel       int           `default:"8" help:"Number of concurrent uploads from a directory."`
 	Force          bool          `help:"Upload even if the same bytes are already stored under the ID."`
+	Replace        *bool         `negatable:"" xor:"replace" help:"Replace a video that has other content. Default: only with an explicit ID and a path."`
+	IfVersion      *string       `xor:"replace" placeholder:"VERSION" help:"Replace the video only if this is its current version."`
+	Public         []string      `sep:"none" placeholder:"PATTERN" help:"File or directory of a package that viewers may fetch although no playlist references it. Repeatable."`
 	SegmentBytes   node.ByteSize `placeholder:"SIZE" help:"Store opaque bytes as a synthetic video with segments of this size, such as 2MB."`
 	ResumableBytes node.ByteSize `default:"64MiB" placeholder:"SIZE" help:"Size from which an interrupted upload is resumed instead of repeated (default ${default})."`
 	Connection     `embed:""`
@@ -51,8 +54,13 @@ func (c *UploadCommand) Validate() error {
 		return errors.New("--prefix applies to derived IDs only, but an ID is given")
 	case c.Parallel < 1:
 		return fmt.Errorf("--parallel is %d, expected at least 1", c.Parallel)
+	case c.IfVersion != nil:
+		if _, err := video.ParseVersion(*c.IfVersion); err != nil {
+			return fmt.Errorf("--if-version: %w", err)
+		}
 	}
-	return nil
+	_, err := video.ParsePublicFiles(c.Public)
+	return err
 }
 
 // transferResult is one line of the output.
@@ -113,14 +121,14 @@ func (c *UploadCommand) uploadDirectory(ctx context.Context, connection *client.
 		return fmt.Errorf("%s contains no videos", directory)
 	}
 	var mutex sync.Mutex
-	var failureCount, skipCount int
+	var failureCount, skipCount, replacementCount int
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(c.Parallel)
 	for _, job := range jobs {
 		group.Go(func() error {
 			result, err := c.upload(groupContext, connection, display, job)
-			if groupContext.Err() != nil || client.HasStatus(err, http.StatusUnauthorized) || errors.Is(err, client.ErrUnreachable) {
-				return err // The remaining files would fail alike.
+			if groupContext.Err() != nil || isBatchError(err) {
+				return err
 			}
 			mutex.Lock()
 			defer mutex.Unlock()
@@ -128,6 +136,8 @@ func (c *UploadCommand) uploadDirectory(ctx context.Context, connection *client.
 				result.Error, failureCount = err.Error(), failureCount+1
 			} else if result.Skipped {
 				skipCount++
+			} else if result.Replaced != nil {
+				replacementCount++
 			}
 			return c.printUpload(display, result)
 		})
@@ -136,32 +146,29 @@ func (c *UploadCommand) uploadDirectory(ctx context.Context, connection *client.
 		return err
 	}
 	summary := fmt.Sprintf("%d uploaded, %d already stored, %d failed", len(jobs)-skipCount-failureCount, skipCount, failureCount)
-	if failureCount > 0 {
-		return errors.New(summary)
+	if replacementCount > 0 {
+		summary += fmt.Sprintf("; %d replaced an earlier version", replacementCount)
 	}
-	fmt.Fprintln(display.stderr, summary)
-	return nil
+	return printSummary(display.stderr, failureCount, summary)
 }
 
 func (c *UploadCommand) upload(ctx context.Context, connection *client.Client, display *progress, job uploadJob) (result transferResult, err error) {
 	result = transferResult{ID: job.id, Path: job.path}
 	input := &source{}
+	var identical *api.Video
 	if job.path != "-" {
 		if input, err = openSource(job.path); err != nil {
 			return result, err
 		}
 		defer input.close() //nolint:errcheck // The file is only read.
-		// A record does not tell its segment size, so synthetic videos are always uploaded.
-		if !c.Force && c.SegmentBytes == 0 {
-			result.Video, err = connection.FindIdentical(ctx, job.id, input, input.size)
-			if result.Skipped = result.Video != nil; result.Skipped || err != nil {
-				return result, err
-			}
+		if identical, result.Skipped, err = c.findIdentical(ctx, connection, job.id, input); result.Skipped || err != nil {
+			result.Video = identical
+			return result, err
 		}
 	}
 	updateBar, removeBar := display.addBar(job.id, input.size)
 	defer removeBar()
-	options := client.UploadOptions{SegmentBytes: int(c.SegmentBytes), OnProgress: updateBar}
+	options := client.UploadOptions{SegmentBytes: int(c.SegmentBytes), Precondition: c.choosePrecondition(identical), PublicPatterns: c.Public, OnProgress: updateBar}
 	switch {
 	case job.path == "-":
 		result.Video, err = connection.UploadStream(ctx, job.id, os.Stdin, options)
@@ -170,7 +177,7 @@ func (c *UploadCommand) upload(ctx context.Context, connection *client.Client, d
 	default:
 		result.Video, err = uploadResumable(ctx, connection, display, job, input, options)
 	}
-	return result, err
+	return result, c.explainRefusal(job.id, err)
 }
 
 // uploadResumable keeps the upload's URL in the user's cache directory, under a key that changes
@@ -209,6 +216,9 @@ func (c *UploadCommand) printUpload(display *progress, result transferResult) (e
 		_, err = fmt.Fprintf(display.stdout, "skipped %s: already stored\n", result.ID)
 	default:
 		_, err = fmt.Fprintf(display.stdout, "uploaded %s: %s, %s\n", result.ID, formatBytes(result.Size), formatSeconds(result.DurationSeconds))
+		if result.Replaced != nil {
+			fmt.Fprintln(display.stdout, describeReplacement(result.Video))
+		}
 		for _, warning := range result.Warnings {
 			fmt.Fprintf(display.stderr, "warning: %s: %s\n", result.ID, EscapeControls(warning))
 		}

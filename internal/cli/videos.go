@@ -36,7 +36,7 @@ func (c *ListCommand) Run(ctx context.Context, connection *client.Client) error 
 	return c.printResult(list, func(output table) {
 		output.addRow("ID", "SIZE", "DURATION", "SEGMENTS", "UPLOADED")
 		for _, record := range list.Videos {
-			output.addRow(record.ID, formatBytes(record.Size), formatSeconds(record.DurationSeconds), record.SegmentCount, record.CreatedAt.Local().Format(time.DateTime))
+			output.addRow(record.ID, formatBytes(record.Size), formatSeconds(record.DurationSeconds), record.SegmentCount, formatTime(record.CreatedAt))
 		}
 	})
 }
@@ -59,19 +59,32 @@ func (c *InfoCommand) Run(ctx context.Context, connection *client.Client) error 
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "warning: read probabilities are unavailable:", EscapeControls(err.Error()))
 	}
+	var retained api.RetainedSpace
+	if versions, err := connection.ListVersions(ctx, c.ID); err == nil {
+		retained = versions.RetainedSpace
+	} else {
+		fmt.Fprintln(os.Stderr, "warning: retained versions are unavailable:", EscapeControls(err.Error()))
+	}
 	result := struct {
 		*api.Video
+		api.RetainedSpace
 		Schedule *api.Schedule `json:"schedule,omitempty"`
-	}{record, schedule}
+	}{record, retained, schedule}
 	return c.printResult(result, func(output table) {
 		output.addRow("ID", record.ID)
 		output.addRow("Version", record.Version)
-		output.addRow("Uploaded", record.CreatedAt.Local().Format(time.DateTime))
+		output.addRow("Uploaded", formatTime(record.CreatedAt))
 		output.addRow("Size", fmt.Sprintf("%s (%d bytes)", formatBytes(record.Size), record.Size))
 		output.addRow("SHA-256", record.SHA256)
 		output.addRow("Duration", fmt.Sprintf("%s in %d segments", formatSeconds(record.DurationSeconds), record.SegmentCount))
 		output.addRow("Playlist", connection.Gateway()+record.PlaybackPath)
 		output.addRow("Watch", formatWatchURL(connection, record))
+		if retained.RetainedCount > 0 {
+			output.addRow("Earlier versions", formatRetainedSpace(retained))
+		}
+		for _, warning := range record.Warnings {
+			output.addRow("Warning", warning)
+		}
 		if schedule != nil {
 			addSchedule(output, schedule)
 			return

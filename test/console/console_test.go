@@ -47,6 +47,7 @@ func TestConsole(t *testing.T) {
 	require.NoError(t, err)
 
 	t.Run("Library", f.testLibrary)
+	t.Run("Replacement", f.testReplacement)
 	t.Run("BuiltInPlayer", func(t *testing.T) { f.testPlayer(t, "built-in", nil) })
 	t.Run("HLSPlayer", func(t *testing.T) { f.testPlayer(t, "hls.js", testbrowser.ReadHLSScript(t)) })
 	t.Run("AudioMenu", f.testAudioMenu)

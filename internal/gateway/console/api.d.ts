@@ -3,7 +3,16 @@ declare namespace Api {
   interface Video {
     id: string; version: string; created_at: string; size: number; sha256: string;
     duration_seconds: number; segment_count: number; playback_path: string;
-    fragments: string[][]; warnings?: string[];
+    fragments: string[][]; warnings?: string[]; replaced?: Version;
+  }
+  interface Version {
+    version: string; current: boolean; created_at: string; duration_seconds: number; stored_bytes: number; expires_at?: string;
+  }
+  interface VersionList {
+    versions: Version[]; retained_count: number; retained_bytes: number;
+  }
+  interface PublicFiles {
+    version: string; patterns: string[]; unreferenced: { path: string; size: number; public: boolean }[];
   }
   interface ScheduledCopy {
     fragment: number; node: string; extra: boolean; up: boolean; probability: number; utilization: number;

@@ -48,3 +48,8 @@ export async function getJson(path, signal) {
 export function formatVideoPath(id) {
   return `/v1/videos/${encodeURIComponent(id)}`;
 }
+
+/** Returns the header that makes a write conditional on the current version. @param {string} version */
+export function formatIfMatch(version) {
+  return { "If-Match": `"${version}"` };
+}

@@ -1,7 +1,7 @@
 // Resumable uploads (tus 1.0). They continue while the user visits other pages of the console.
-import { ApiError, formatVideoPath, getJson, getToken, hasStatus, sendRequest } from "./api.js";
+import { ApiError, formatVideoPath, getJson, getToken, hasStatus, formatIfMatch, sendRequest } from "./api.js";
 import { askConfirmation, create, describeError, setChildren, sleep } from "./dom.js";
-import { formatBytes } from "./format.js";
+import { formatBytes, formatTime } from "./format.js";
 
 const maxAttempts = 6;
 const tusHeader = { "Tus-Resumable": "1.0.0" };
@@ -14,7 +14,6 @@ addEventListener("beforeunload", (event) => pendingCount > 0 && event.preventDef
 /** @param {File[]} files */
 export function enqueueUploads(files) {
   for (const file of files) {
-    const id = file.name.replace(/\.[^.]*$/, "").replace(/[^A-Za-z0-9._-]+/g, "-").replace(/^[-._]+|[-._]+$/g, "");
     const bar = create("progress", { max: file.size || 1, value: 0 });
     const message = create("div", "muted", "Waiting");
     const entry = create("div", "card upload", create("strong", {}, file.name), bar, message);
@@ -26,8 +25,10 @@ export function enqueueUploads(files) {
     pendingCount++;
     queue = queue.then(async () => {
       try {
-        const video = await uploadFile(id, file, reportProgress);
-        setChildren(message, "Stored as ", create("a", { href: `#/videos/${id}` }, id), ...(video.warnings ?? []).map((warning) => create("p", "warning", warning)));
+        const video = await uploadFile(file, reportProgress);
+        setChildren(message, "Stored as ", create("a", { href: `#/videos/${video.id}` }, video.id),
+          video.replaced && create("p", "warning", `It replaced the version of ${formatTime(video.replaced.created_at)}, to which the video's page can roll back.`),
+          ...(video.warnings ?? []).map((warning) => create("p", "warning", warning)));
         dispatchEvent(new Event("videouploaded"));
       } catch (error) {
         setChildren(message, create("span", "bad", describeError(error)));
@@ -38,15 +39,25 @@ export function enqueueUploads(files) {
   }
 }
 
-/** @param {string} id @param {File} file @param {(sentBytes: number) => void} onProgress @returns {Promise<Api.Video>} */
-async function uploadFile(id, file, onProgress) {
-  if (!id) throw new Error("The file name has no letter or digit from which to derive an ID.");
-  const exists = await getJson(formatVideoPath(id)).then(() => true, (error) => (hasStatus(error, 404) ? false : Promise.reject(error)));
-  if (exists && !(await askConfirmation(`${id} exists. Replace it with ${file.name}?`, "Replace"))) throw new Error("Cancelled.");
-  const resumeKey = `vodstore.upload.${JSON.stringify([file.name, file.size, file.lastModified])}`;
+/** Returns the header that limits an upload to what the user has agreed to replace.
+ * @param {string} id @param {File} file @returns {Promise<Record<string, string>>} */
+async function choosePrecondition(id, file) {
+  /** @type {Api.Video | null} */
+  const existing = await getJson(formatVideoPath(id)).catch((error) => (hasStatus(error, 404) ? null : Promise.reject(error)));
+  if (!existing) return { "If-None-Match": "*" };
+  if (!(await askConfirmation(`${id} exists. Replace it with ${file.name}?`, "Replace"))) throw new Error("Cancelled.");
+  return formatIfMatch(existing.version);
+}
+
+/** @param {File} file @param {(sentBytes: number) => void} onProgress @returns {Promise<Api.Video>} */
+async function uploadFile(file, onProgress) {
+  /** @type {{id: string}} */
+  const { id } = await getJson(`/v1/derived-id?${new URLSearchParams({ name: file.name })}`);
+  const precondition = await choosePrecondition(id, file);
+  const resumeKey = `vodstore.upload.${JSON.stringify([file.name, file.size, file.lastModified, precondition])}`;
   for (let attempt = 1; ; attempt++) {
     try {
-      const { path, offset } = await findOrCreateUpload(id, file, resumeKey, attempt > 1);
+      const { path, offset } = await findOrCreateUpload(id, file, precondition, resumeKey, attempt > 1);
       if (offset < file.size) await sendRemainder(path, file, offset, onProgress);
       /** @type {Api.Video} */
       const video = await getJson(path);
@@ -59,8 +70,8 @@ async function uploadFile(id, file, onProgress) {
   }
 }
 
-/** @param {string} id @param {File} file @param {string} resumeKey @param {boolean} isRetry */
-async function findOrCreateUpload(id, file, resumeKey, isRetry) {
+/** @param {string} id @param {File} file @param {Record<string, string>} precondition @param {string} resumeKey @param {boolean} isRetry */
+async function findOrCreateUpload(id, file, precondition, resumeKey, isRetry) {
   const previousPath = localStorage.getItem(resumeKey);
   try {
     if (previousPath) {
@@ -72,7 +83,7 @@ async function findOrCreateUpload(id, file, resumeKey, isRetry) {
   } catch (error) {
     if (!hasStatus(error, 404)) throw error;
   }
-  const headers = { ...tusHeader, "Upload-Length": String(file.size), "Upload-Metadata": `id ${btoa(id)}` };
+  const headers = { ...tusHeader, ...precondition, "Upload-Length": String(file.size), "Upload-Metadata": `id ${btoa(id)}` };
   const path = (await sendRequest("/v1/uploads/", { method: "POST", headers })).headers.get("Location") ?? "";
   localStorage.setItem(resumeKey, path);
   return { path, offset: 0 };

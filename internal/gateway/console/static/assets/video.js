@@ -1,23 +1,42 @@
 // The video page: player, record, read schedule and premiere form.
 import { formatVideoPath, getJson, sendRequest } from "./api.js";
 import { create, createBadge, createButton, createCard, createDefinitions, createRow, createStatistic, createTable, describeError, setChildren, showError, showNotice, startPolling } from "./dom.js";
+import { loadFilesCard } from "./files.js";
 import { formatBytes, formatDuration, formatLatency, formatNumber, formatPercent, formatTime } from "./format.js";
 import { confirmAndDelete } from "./library.js";
 import { createPlayer } from "./player.js";
+import { loadVersionsCard } from "./versions.js";
 
 /** @param {string} id @param {AbortSignal} signal */
 export function createVideoPage(id, signal) {
   const page = create("div", "stack");
-  getJson(formatVideoPath(id), signal).then((/** @type {Api.Video} */ video) => {
-    const actions = create("div", "actions",
-      create("a", { className: "button", href: `/watch#${video.playback_path}`, target: "_blank" }, "Public player page"),
-      createButton("Verify", () => verifyVideo(id)),
-      createButton("Delete", async () => (await confirmAndDelete(id)) && location.assign("#/videos"), "danger"));
-    setChildren(page, create("div", "title", create("h1", {}, video.id), actions), create("div", "columns",
-      create("div", "stack", createPlayer(video.playback_path, signal), createRecordCard(video)),
-      create("div", "stack", createScheduleCard(id, signal), createPremiereCard(id))));
-  }, (error) => setChildren(page, create("p", "card empty bad", describeError(error))));
+  let controller = new AbortController();
+  const reload = () => {
+    controller.abort();
+    controller = new AbortController();
+    const loadSignal = AbortSignal.any([signal, controller.signal]);
+    getJson(formatVideoPath(id), loadSignal).then(
+      (/** @type {Api.Video} */ video) => setChildren(page, ...createContent(video, reload, loadSignal)),
+      (error) => loadSignal.aborted || setChildren(page, create("p", "card empty bad", describeError(error))));
+  };
+  reload();
   return page;
+}
+
+/** @param {Api.Video} video @param {() => void} reload @param {AbortSignal} signal */
+function createContent(video, reload, signal) {
+  const { id } = video;
+  const actions = create("div", "actions",
+    create("a", { className: "button", href: `/watch#${video.playback_path}`, target: "_blank" }, "Public player page"),
+    createButton("Verify", () => verifyVideo(id)),
+    createButton("Delete", async () => (await confirmAndDelete(id)) && location.assign("#/videos"), "danger"));
+  const details = create("div", "stack", createPlayer(video.playback_path, signal), createRecordCard(video));
+  for (const loadCard of [loadVersionsCard, loadFilesCard]) {
+    const placeholder = details.appendChild(new Comment());
+    loadCard(video, reload, signal).then((card) => card && placeholder.replaceWith(card), showError);
+  }
+  return [create("div", "title", create("h1", {}, id), actions),
+    create("div", "columns", details, create("div", "stack", createScheduleCard(id, signal), createPremiereCard(id)))];
 }
 
 /** @param {string} id */
@@ -38,7 +57,7 @@ function createRecordCard(video) {
     ["Version", create("code", {}, video.version)],
     ["SHA-256", create("code", {}, video.sha256)],
     ["HLS URL", playlist],
-  ]));
+  ]), ...(video.warnings ?? []).map((warning) => create("p", "warning", warning)));
 }
 
 /** @param {string} id @param {AbortSignal} signal */

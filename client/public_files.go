@@ -1,0 +1,20 @@
+package client
+
+import (
+	"context"
+	"net/http"
+
+	"github.com/sovira/vodstore/api"
+)
+
+// GetPublicFiles lists the files of a package that no playlist references, and which of them are public.
+func (c *Client) GetPublicFiles(ctx context.Context, id string) (files *api.PublicFiles, err error) {
+	err = c.callVideo(ctx, id, request{method: http.MethodGet, path: "/public-files", slowResponse: true}, nil, &files)
+	return files, err
+}
+
+// SetPublicFiles replaces the patterns (api.PublicPatterns) of a video's current version.
+func (c *Client) SetPublicFiles(ctx context.Context, id string, patterns []string, precondition Precondition) error {
+	body := api.PublicPatterns{Patterns: append([]string{}, patterns...)}
+	return c.callVideo(ctx, id, request{method: http.MethodPut, path: "/public-files", header: precondition.formatHeader()}, body, nil)
+}

@@ -1,0 +1,54 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/sovira/vodstore/client"
+)
+
+// forEachVideo calls visit concurrently for ids or, without any, for the videos that options select.
+// It stops at the first error.
+func forEachVideo(ctx context.Context, connection *client.Client, ids []string, options client.ListOptions, parallel uint8, visit func(context.Context, string) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(max(int(parallel), 1))
+	for _, id := range ids {
+		group.Go(func() error { return visit(ctx, id) })
+	}
+	if len(ids) > 0 {
+		return group.Wait()
+	}
+	for record, err := range connection.ListVideos(ctx, options) {
+		if err != nil || ctx.Err() != nil {
+			group.Go(func() error { return cmp.Or(err, context.Cause(ctx)) })
+			break
+		}
+		group.Go(func() error {
+			if err := visit(ctx, record.ID); !client.HasStatus(err, http.StatusNotFound) {
+				return err
+			}
+			return nil // It was deleted after it was listed.
+		})
+	}
+	return group.Wait()
+}
+
+// isBatchError reports whether the remaining requests of a batch would fail alike.
+func isBatchError(err error) bool {
+	return client.HasStatus(err, http.StatusUnauthorized) || errors.Is(err, client.ErrUnreachable)
+}
+
+// printSummary ends a batch. After any failure, the summary is the command's error.
+func printSummary(output io.Writer, failureCount int, summary string) error {
+	if failureCount > 0 {
+		return errors.New(summary)
+	}
+	_, err := fmt.Fprintln(output, summary)
+	return err
+}
