@@ -20,19 +20,23 @@ import (
 )
 
 type catalogCommand struct {
-	Init    catalogInitCommand    `cmd:"" help:"Prepare one metadata member's data directory for the first start of a new cluster."`
-	Status  catalogStatusCommand  `cmd:"" help:"Show every member's replica of every shard."`
-	Backup  catalogBackupCommand  `cmd:"" help:"Write the catalog of a running cluster to a file."`
-	Restore catalogRestoreCommand `cmd:"" help:"Load a backup into an empty catalog, which may have another shard count."`
-	Recover catalogRecoverCommand `cmd:"" help:"Restart shards that wait for lost members, from the newest remaining disk."`
+	Init      catalogInitCommand      `cmd:"" help:"Prepare one metadata member's data directory for the first start of a new cluster."`
+	Status    catalogStatusCommand    `cmd:"" help:"Show every member's replica of every shard."`
+	Backup    catalogBackupCommand    `cmd:"" help:"Write the catalog of a running cluster to a file."`
+	Restore   catalogRestoreCommand   `cmd:"" help:"Load a backup into an empty catalog, which may have another shard count."`
+	Recover   catalogRecoverCommand   `cmd:"" help:"Restart shards that wait for lost members, from the newest remaining disk."`
+	Rebuild   catalogRebuildCommand   `cmd:"" help:"Recover lost records from the storage nodes, without a backup."`
+	Ambiguous catalogAmbiguousCommand `cmd:"" help:"List the stored versions that have no record and no proof of a commit."`
+	Adopt     catalogAdoptCommand     `cmd:"" help:"Verify ambiguous versions and give them records. The newest version of an ID becomes current."`
+	Purge     catalogPurgeCommand     `cmd:"" help:"Delete the files of ambiguous versions."`
 }
 
 type catalogFlags struct {
 	Credentials string `required:"" type:"path" help:"Directory created by vodstore init."`
 }
 
-// useCatalog calls task with a client of the catalog and the cluster's ID.
-func (f catalogFlags) useCatalog(task func(store *catalog.Catalog, clusterID string) error) error {
+// useCatalog calls task with a client of the catalog and the cluster's credentials.
+func (f catalogFlags) useCatalog(task func(store *catalog.Catalog, identity *credentials.Credentials) error) error {
 	identity, err := credentials.Load(f.Credentials)
 	if err != nil {
 		return err
@@ -42,7 +46,7 @@ func (f catalogFlags) useCatalog(task func(store *catalog.Catalog, clusterID str
 		return err
 	}
 	defer store.Close()
-	return task(store, identity.ClusterID)
+	return task(store, identity)
 }
 
 type catalogInitCommand struct {
@@ -98,13 +102,13 @@ type catalogBackupCommand struct {
 }
 
 func (c *catalogBackupCommand) Run(ctx context.Context) error {
-	return c.useCatalog(func(store *catalog.Catalog, clusterID string) error {
+	return c.useCatalog(func(store *catalog.Catalog, identity *credentials.Credentials) error {
 		file, err := renameio.NewPendingFile(c.File, renameio.WithTempDir(filepath.Dir(c.File)))
 		if err != nil {
 			return err
 		}
 		defer func() { _ = file.Cleanup() }() // only a temporary file remains after a failure
-		summary, err := store.WriteBackup(ctx, clusterID, file)
+		summary, err := store.WriteBackup(ctx, identity.ClusterID, file)
 		if err != nil {
 			return err
 		}
@@ -122,10 +126,10 @@ type catalogRestoreCommand struct {
 }
 
 func (c *catalogRestoreCommand) Run(ctx context.Context) error {
-	return c.useCatalog(func(store *catalog.Catalog, clusterID string) error {
-		summary, err := store.RestoreBackup(ctx, clusterID, c.File)
+	return c.useCatalog(func(store *catalog.Catalog, identity *credentials.Credentials) error {
+		summary, err := store.RestoreBackup(ctx, identity.ClusterID, c.File)
 		if err == nil {
-			fmt.Printf("Restored %d videos as of %s (shard count: %d). Deletion is suspended until a controller has checked the storage nodes.\n",
+			fmt.Printf("Restored %d videos as of %s (shard count: %d). Start the other nodes: the controller then recovers later writes from the storage nodes.\n",
 				summary.VideoCount, summary.CreatedAt.Format(time.RFC3339), store.ShardCount())
 		}
 		return err
@@ -148,6 +152,20 @@ func (c *catalogRecoverCommand) Run(ctx context.Context) error {
 	if err := metadata.Recover(ctx, identity); err != nil {
 		return err
 	}
-	fmt.Println("Every shard serves. Deletion is suspended until a controller has checked the storage nodes.")
+	fmt.Println("Every shard serves. Start the other nodes: the controller then recovers later writes from the storage nodes.")
 	return nil
+}
+
+type catalogRebuildCommand struct {
+	catalogFlags `embed:""`
+}
+
+func (c *catalogRebuildCommand) Run(ctx context.Context) error {
+	return c.useCatalog(func(store *catalog.Catalog, _ *credentials.Credentials) error {
+		if err := store.BeginIncarnation(ctx); err != nil {
+			return err
+		}
+		fmt.Println("The controller rebuilds the catalog as the storage nodes answer. Deletion is suspended until it has finished.")
+		return nil
+	})
 }

@@ -101,7 +101,7 @@ func TestManyExtraCopiesOfOneVideoShareTransactions(t *testing.T) {
 	applyAll(planner.AddExtra, extras)
 	placement := c.getPlacement(record)
 	require.ElementsMatch(t, extras, placement.Extras)
-	require.Less(t, placement.Generation, uint64(extraCount))
+	require.Less(t, placement.Generation-record.Generation, uint64(extraCount))
 	c.waitUntilConverged(0)
 
 	applyAll(planner.RemoveExtra, extras)

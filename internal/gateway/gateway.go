@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/sovira/vodstore/internal/fragment/fetch"
+	"github.com/sovira/vodstore/internal/fragment/markers"
 	"github.com/sovira/vodstore/internal/gateway/admission"
 	"github.com/sovira/vodstore/internal/gateway/ingest"
 	"github.com/sovira/vodstore/internal/gateway/segmentcache"
@@ -163,6 +164,7 @@ func newGateway(config Config, process *node.Node, store *catalog.Catalog) *gate
 		GetServerState: g.getServerState,
 		Now:            time.Now,
 	})
+	store.SetMarkerWriter(markers.Writer{Client: process.Client, GetAddress: g.getStorageAddress}.WriteToHomes)
 	g.uploader = &ingest.Uploader{
 		Catalog:           store,
 		Client:            process.Client,

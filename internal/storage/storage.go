@@ -22,6 +22,7 @@ import (
 	"github.com/sovira/vodstore/internal/rpc/node"
 	"github.com/sovira/vodstore/internal/storage/diskqueue"
 	"github.com/sovira/vodstore/internal/storage/fragmentstore"
+	"github.com/sovira/vodstore/internal/storage/markerlog"
 )
 
 const (
@@ -61,7 +62,8 @@ type server struct {
 	peers   *fetch.Reader
 	metrics metrics
 	// store may be used only once Ready is set.
-	store *fragmentstore.Store
+	store      *fragmentstore.Store
+	markerLogs []*markerlog.Log // by data directory
 
 	fragmentReads atomic.Uint64
 	wasPolled     atomic.Bool // by a controller, since keepRegistration last checked
@@ -107,6 +109,7 @@ func newServer(config Config) (*server, error) {
 	s.queue.Sleep = nonblock.Sleep
 	s.registerMetrics()
 	s.handleProcedures()
+	s.handleMarkerProcedures()
 	transport.HandleWrites(s.Mux, s.openUpload)
 	transport.Serve(s.Node, (*readHandler)(s))
 	s.Server.TLSConfig.GetConfigForClient = s.refuseEarlyReaders
@@ -175,6 +178,7 @@ func (s *server) maintain(ctx context.Context) {
 		return
 	}
 	for diskIndex := range s.config.DataDir {
+		go s.maintainMarkerLog(ctx, diskIndex)
 		go s.maintainDisk(ctx, diskIndex)
 	}
 	if s.config.ScrubRate > 0 {

@@ -44,7 +44,8 @@ type Record struct {
 	// FragmentBytes is the size of the blocks and the manifest in one whole copy.
 	FragmentBytes    int64
 	ManifestChecksum uint64
-	// Generation increases with every change of Homes or of the extra copies.
+	// Generation increases with every change of Homes or of the extra copies, and with
+	// each commit and rollback; see GetCommitOrder.
 	Generation uint64
 	// Homes[i] is the whole copy of fragment i that counts toward durability.
 	Homes [TotalFragments]Copy

@@ -26,8 +26,9 @@ var (
 
 // Catalog is safe for concurrent use.
 type Catalog struct {
-	shards    []*shard
-	scanSlots *semaphore.Weighted // for scanSnapshot
+	shards       []*shard
+	scanSlots    *semaphore.Weighted // for scanSnapshot
+	markerWriter MarkerWriter
 }
 
 // Open returns a client of the cluster's metadata store. It connects to a member on first use.

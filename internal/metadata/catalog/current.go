@@ -34,6 +34,12 @@ func decodeCurrent(entries []*mvccpb.KeyValue) (currentVersion, error) {
 // replace extends next to make successor the current version, and to retain v.record, whose
 // ExpiresAt it sets. Every upload and rollback passes through it.
 func (v currentVersion) replace(next *change, successor *video.Record, retainFor time.Duration) {
+	successor.OrderAfter(v.record, time.Now())
+	v.swap(next, successor, retainFor)
+}
+
+// swap is replace for a successor that already has its commit order.
+func (v currentVersion) swap(next *change, successor *video.Record, retainFor time.Duration) {
 	if v.record != nil {
 		v.record.ExpiresAt = time.Now().Add(retainFor)
 		next.operations = append(next.operations, putRecord(v.record))

@@ -22,11 +22,23 @@ func (c *Catalog) assignNodeID(ctx context.Context, claimedID video.NodeID) (vid
 		if err != nil {
 			return 0, err
 		}
-		return claimedID, c.reserveNodeIDs(ctx, claimedID)
+		return claimedID, c.detectLostHistory(ctx, claimedID)
 	}
 	// An unconditional write increments the key's version, so concurrent registrations never conflict.
 	counter, err := c.readNodeCounter(ctx, clientv3.OpPut(nodeCounterKey, ""))
 	return counter.base + counter.count, err
+}
+
+// detectLostHistory requests a rebuild if this catalog never assigned claimedID, as after a start without a backup.
+func (c *Catalog) detectLostHistory(ctx context.Context, claimedID video.NodeID) error {
+	counter, err := c.readNodeCounter(ctx)
+	if err != nil || claimedID <= counter.base+counter.count {
+		return err
+	}
+	if err := c.requestFullRebuild(ctx, claimedID+nodeIDMargin); err != nil {
+		return err
+	}
+	return c.reserveNodeIDs(ctx, claimedID+nodeIDMargin)
 }
 
 // nodeCounter is the state of ID assignment. The newest ID is base + count.

@@ -40,9 +40,14 @@ func (c *Catalog) RegisterNode(ctx context.Context, node cluster.Node) (cluster.
 	if err := c.checkRestoreComplete(ctx); err != nil {
 		return cluster.Node{}, cluster.Fence{}, err
 	}
+	rebuild, err := c.GetRebuildState(ctx)
+	if err != nil {
+		return cluster.Node{}, cluster.Fence{}, err
+	}
 	var allocatedID video.NodeID
 	registered, err := c.updateNode(ctx, node.Name, func(ctx context.Context, stored *cluster.Node) (err error) {
-		if stored.Name == "" {
+		// IDs only increase, so a higher one was assigned to this name after the restored backup.
+		if stored.Name == "" || stored.Role == node.Role && stored.ID < node.ID && node.ID <= rebuild.LastNodeID {
 			*stored = cluster.Node{Name: node.Name, Role: node.Role}
 			if node.Role == cluster.RoleStorage {
 				if allocatedID == 0 {

@@ -57,7 +57,7 @@ func TestRegistrationKeepsSettingsAndRefusesConflicts(t *testing.T) {
 	require.NoError(t, err)
 	next, err := registerStorage(ctx, client, "storage-new", 0)
 	require.NoError(t, err)
-	require.EqualValues(t, 10, next.ID)
+	require.EqualValues(t, 1010, next.ID)
 }
 
 func TestNodeWatcherReportsChanges(t *testing.T) {

@@ -22,6 +22,8 @@ const (
 	// nodeIDMargin skips the IDs that may have been assigned in the lost part of the history.
 	nodeIDMargin   = 1000
 	writesPerShard = 4
+	// clockSkewAllowance extends the markers that a restore applies to before the time of its backup.
+	clockSkewAllowance = 24 * time.Hour
 )
 
 // RestoreBackup loads a backup into an empty catalog of any shard count and begins a new
@@ -53,7 +55,7 @@ func (c *Catalog) RestoreBackup(ctx context.Context, clusterID string, input io.
 	if err != nil {
 		return summary, err
 	}
-	if err := c.beginIncarnation(ctx, reader.Incarnation, reader.LastNodeID); err != nil {
+	if err := c.beginIncarnation(ctx, reader.Incarnation, reader.LastNodeID, reader.CreatedAt.Add(-clockSkewAllowance)); err != nil {
 		return summary, err
 	}
 	// Shard 0 is last, because its marker keeps nodes from registering.
@@ -106,12 +108,18 @@ func (c *Catalog) routeKey(key string, oldIndex int) int {
 
 // BeginIncarnation must follow any event that may have lost commits, such as a forced recovery. It
 // deposes the controller, drops all intents without retiring their copies, and suspends deletion
-// until a controller has reconciled the catalog with the nodes' inventories.
-func (c *Catalog) BeginIncarnation(ctx context.Context) error { return c.beginIncarnation(ctx, 0, 0) }
+// until a controller has applied the nodes' markers and audited their inventories.
+func (c *Catalog) BeginIncarnation(ctx context.Context) error {
+	return c.beginIncarnation(ctx, 0, 0, time.Time{})
+}
 
-func (c *Catalog) beginIncarnation(ctx context.Context, knownIncarnation uint64, knownNodeID video.NodeID) error {
+func (c *Catalog) beginIncarnation(ctx context.Context, knownIncarnation uint64, knownNodeID video.NodeID, lostSince time.Time) error {
 	incarnation, lastNodeID, err := c.readCounters(ctx)
 	if err != nil {
+		return err
+	}
+	lastNodeID = max(lastNodeID, knownNodeID) + nodeIDMargin
+	if err := c.shards[0].setValue(ctx, rebuildKey, encodeValue(RebuildState{Since: lostSince, LastNodeID: lastNodeID})); err != nil {
 		return err
 	}
 	// The clock also puts it after incarnations of which the catalog has lost every trace.
@@ -142,7 +150,7 @@ func (c *Catalog) beginIncarnation(ctx context.Context, knownIncarnation uint64,
 	if err != nil {
 		return err
 	}
-	if err := c.reserveNodeIDs(ctx, max(lastNodeID, knownNodeID)+nodeIDMargin); err != nil {
+	if err := c.reserveNodeIDs(ctx, lastNodeID); err != nil {
 		return err
 	}
 	return c.shards[0].setValue(ctx, registryKey, rand.Text())

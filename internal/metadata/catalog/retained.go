@@ -71,6 +71,9 @@ func (c *Catalog) RollBack(ctx context.Context, reference video.Reference, preco
 		current.replace(next, &restored.Record, retainReplacedFor)
 		return next, nil
 	})
+	if err == nil {
+		c.writeMarker(ctx, &restored.Record, false)
+	}
 	return restored, replaced, err
 }
 

@@ -75,10 +75,12 @@ func TestConditionalWritesAndRollbacksUnderRaces(t *testing.T) {
 		commitVersion(t, first.ID)
 		_, retained, err := client.ListVersions(ctx, first.ID)
 		require.NoError(t, err)
-		_, _, err = other.RollBack(ctx, first.Reference(), video.Precondition{}, time.Hour)
+		restored, _, err := other.RollBack(ctx, first.Reference(), video.Precondition{}, time.Hour)
 		require.NoError(t, err)
 		require.NoError(t, client.PurgeVersions(ctx, retained...))
 		require.ErrorIs(t, client.PurgeVersion(ctx, first.Reference()), catalog.ErrVersionCurrent)
+		require.Greater(t, restored.Generation, first.Generation)
+		first.Generation = restored.Generation
 		requireCurrent(t, client, first)
 	})
 }

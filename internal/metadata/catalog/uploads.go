@@ -190,8 +190,12 @@ func (c *Catalog) CommitUploadWithOptions(ctx context.Context, record *video.Rec
 		}
 		return next, nil
 	})
-	if err != nil || encodedReplaced == nil {
+	if err != nil {
 		return nil, err
+	}
+	c.writeMarker(ctx, record, false)
+	if encodedReplaced == nil {
+		return nil, nil
 	}
 	replaced = &video.Record{}
 	return replaced, decodeRecord(&mvccpb.KeyValue{Key: []byte(currentPrefix + record.ID), Value: encodedReplaced}, replaced)

@@ -80,7 +80,8 @@ func (c *Catalog) RetireVersion(ctx context.Context, reference video.Reference) 
 // retireVersionIf returns the error of check, which sees the record that the transaction would remove.
 func (c *Catalog) retireVersionIf(ctx context.Context, reference video.Reference, check func(*video.Record) error) error {
 	shard := c.getShard(reference.ID)
-	return shard.update(ctx, func(ctx context.Context) (*change, error) {
+	var retired *video.Record
+	err := shard.update(ctx, func(ctx context.Context) (*change, error) {
 		stored, err := shard.readVersion(ctx, reference)
 		if errors.Is(err, ErrNotFound) {
 			return nil, nil
@@ -88,6 +89,11 @@ func (c *Catalog) retireVersionIf(ctx context.Context, reference video.Reference
 		if err != nil {
 			return nil, err
 		}
-		return stored.retire(), check(&stored.Record)
+		retired = &stored.Record
+		return stored.retire(), check(retired)
 	})
+	if err == nil && retired != nil {
+		c.writeMarker(ctx, retired, true)
+	}
+	return err
 }

@@ -1,0 +1,174 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"text/tabwriter"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/sovira/vodstore/internal/controller/recovery"
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/rpc/control"
+	"github.com/sovira/vodstore/internal/rpc/credentials"
+)
+
+const adoptionBatchSize = 100
+
+type ambiguousTask func(*catalog.Catalog, *credentials.Credentials, *recovery.AmbiguousList) error
+
+// useAmbiguousVersions calls task with the current list of ambiguous versions.
+func (f catalogFlags) useAmbiguousVersions(ctx context.Context, task ambiguousTask) error {
+	return f.useCatalog(func(store *catalog.Catalog, identity *credentials.Credentials) error {
+		list, err := recovery.ListAmbiguousVersions(ctx, store, control.NewHTTPClient(identity.NewTLSConfig()))
+		if err != nil {
+			return err
+		}
+		if list.NodesErr != nil {
+			fmt.Fprintf(os.Stderr, "warning: the files of these storage nodes are not included:\n%v\n", list.NodesErr)
+		}
+		return task(store, identity, list)
+	})
+}
+
+type catalogAmbiguousCommand struct {
+	catalogFlags `embed:""`
+	JSON         bool `help:"Print one JSON object for each version."`
+}
+
+func (c *catalogAmbiguousCommand) Run(ctx context.Context) error {
+	return c.useAmbiguousVersions(ctx, func(store *catalog.Catalog, _ *credentials.Credentials, list *recovery.AmbiguousList) error {
+		table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
+		if !c.JSON {
+			fmt.Fprintln(table, "ID\tVERSION\tWRITTEN\tSIZE\tFRAGMENTS\tCURRENT VERSION CREATED")
+		}
+		for _, version := range list.Versions {
+			currentCreatedAt, size := "", version.FragmentBytes*video.DataFragments
+			if current, err := store.GetVideo(ctx, version.ID); err == nil {
+				currentCreatedAt = current.CreatedAt.Format(time.RFC3339)
+			} else if !errors.Is(err, catalog.ErrNotFound) {
+				return err
+			}
+			if !c.JSON {
+				fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%d\t%s\n", version.ID, version.Version, version.ModifiedAt.Format(time.RFC3339),
+					humanize.Bytes(uint64(size)), version.CountFragments(), currentCreatedAt)
+			} else if err := json.NewEncoder(os.Stdout).Encode(map[string]any{
+				"id": version.ID, "version": version.Version.String(), "written_at": version.ModifiedAt, "approximate_size": size,
+				"fragment_count": version.CountFragments(), "current_created_at": currentCreatedAt,
+			}); err != nil {
+				return err
+			}
+		}
+		return table.Flush()
+	})
+}
+
+// ambiguousSelection holds the arguments that select ambiguous versions.
+type ambiguousSelection struct {
+	catalogFlags `embed:""`
+	All          bool     `help:"Select every ambiguous version."`
+	Names        []string `arg:"" optional:"" name:"id-or-version" help:"Video IDs or versions, as listed by catalog ambiguous."`
+}
+
+func (s *ambiguousSelection) Validate() error {
+	if s.All == (len(s.Names) > 0) {
+		return fmt.Errorf("got --all=%t and %d arguments, expected either --all or video IDs and versions", s.All, len(s.Names))
+	}
+	return nil
+}
+
+func (s *ambiguousSelection) selectVersions(list *recovery.AmbiguousList) (selected []*recovery.AmbiguousVersion, err error) {
+	isMatched := map[string]bool{}
+	for _, version := range list.Versions {
+		if s.All || slices.Contains(s.Names, version.ID) || slices.Contains(s.Names, version.Version.String()) {
+			selected, isMatched[version.ID], isMatched[version.Version.String()] = append(selected, version), true, true
+		}
+	}
+	for _, name := range s.Names {
+		if !isMatched[name] {
+			return nil, fmt.Errorf("%q is neither the video ID nor the version of an ambiguous version", name)
+		}
+	}
+	return selected, nil
+}
+
+// changeVersions calls task with the selected versions, and then requests an audit, which repairs
+// adopted versions and updates the status.
+func (s *ambiguousSelection) changeVersions(ctx context.Context, task ambiguousTask) error {
+	return s.useAmbiguousVersions(ctx, func(store *catalog.Catalog, identity *credentials.Credentials, list *recovery.AmbiguousList) (err error) {
+		if list.Versions, err = s.selectVersions(list); err != nil {
+			return err
+		}
+		defer recovery.RequestAudit(ctx, store, control.NewHTTPClient(identity.NewTLSConfig()))
+		return task(store, identity, list)
+	})
+}
+
+type catalogAdoptCommand struct {
+	ambiguousSelection `embed:""`
+}
+
+func (c *catalogAdoptCommand) Run(ctx context.Context) error {
+	return c.changeVersions(ctx, func(store *catalog.Catalog, identity *credentials.Credentials, list *recovery.AmbiguousList) error {
+		adopter, err := recovery.NewAdopter(ctx, store, identity)
+		if err != nil {
+			return err
+		}
+		defer adopter.Close()
+		failedCount := 0
+		for batch := range slices.Chunk(list.Versions, adoptionBatchSize) {
+			for index, err := range adopter.AdoptVersions(ctx, batch) {
+				if err == nil {
+					err = printAdoption(ctx, store, batch[index].Reference)
+				}
+				if err != nil {
+					failedCount++
+					fmt.Fprintf(os.Stderr, "Failed to adopt %s %s: %v\n", batch[index].ID, batch[index].Version, err)
+				}
+			}
+		}
+		if failedCount > 0 {
+			return fmt.Errorf("%d of %d versions were not adopted", failedCount, len(list.Versions))
+		}
+		fmt.Printf("Adopted %d versions.\n", len(list.Versions))
+		return nil
+	})
+}
+
+func printAdoption(ctx context.Context, store *catalog.Catalog, reference video.Reference) error {
+	adopted, err := store.GetVersion(ctx, reference)
+	if err != nil {
+		return err
+	}
+	state := "current"
+	if !adopted.ExpiresAt.IsZero() {
+		state = "retained until " + adopted.ExpiresAt.Format(time.RFC3339)
+	}
+	fmt.Printf("%s %s is %s.\n", reference.ID, reference.Version, state)
+	return nil
+}
+
+type catalogPurgeCommand struct {
+	ambiguousSelection `embed:""`
+}
+
+func (c *catalogPurgeCommand) Run(ctx context.Context) error {
+	return c.changeVersions(ctx, func(store *catalog.Catalog, _ *credentials.Credentials, list *recovery.AmbiguousList) error {
+		if list.NodesErr != nil {
+			return errors.New("a storage node that does not answer may have the markers of these versions: start it or remove it first")
+		}
+		for _, version := range list.Versions {
+			if err := store.RetireUnknownVersion(ctx, version.Reference, version.Copies); err != nil {
+				return err
+			}
+		}
+		fmt.Printf("Purged %d versions.\n", len(list.Versions))
+		return nil
+	})
+}

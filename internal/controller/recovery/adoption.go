@@ -1,0 +1,119 @@
+package recovery
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/sovira/vodstore/internal/format/media"
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/fragment/fetch"
+	"github.com/sovira/vodstore/internal/fragment/markers"
+	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/model/policy"
+	"github.com/sovira/vodstore/internal/rpc/control"
+	"github.com/sovira/vodstore/internal/rpc/credentials"
+)
+
+const (
+	concurrentAdoptions = 8
+	// objectReadTimeout allows for a background read on a busy disk.
+	objectReadTimeout = 5 * time.Minute
+)
+
+// Adopter gives ambiguous versions a record, on the operator's request.
+type Adopter struct {
+	catalog *catalog.Catalog
+	reader  *fetch.Reader
+	markers markers.Writer
+}
+
+// NewAdopter returns an Adopter that uses the registered storage nodes. The caller must close it.
+func NewAdopter(ctx context.Context, store *catalog.Catalog, identity *credentials.Credentials) (*Adopter, error) {
+	registered, nodesErr := store.ListNodes(ctx)
+	fullPolicy, policyErr := policy.Parse("full")
+	if err := errors.Join(nodesErr, policyErr); err != nil {
+		return nil, err
+	}
+	nodes := newNodeSet(control.NewHTTPClient(identity.NewTLSConfig()), registered)
+	reader := fetch.NewReader(fetch.Config{Credentials: identity, Policy: fullPolicy, Lazy: true})
+	reader.SetNodes(registered)
+	return &Adopter{store, reader, markers.Writer{Client: nodes.client, GetAddress: func(id video.NodeID) string { return nodes.byID[id].Address }}}, nil
+}
+
+// Close releases the connections.
+func (a *Adopter) Close() { a.reader.Close() }
+
+// AdoptVersions verifies the content of each version and records it. A version becomes current if
+// its files are newer than the current version, and is otherwise retained. It returns one result for each.
+func (a *Adopter) AdoptVersions(ctx context.Context, versions []*AmbiguousVersion) []error {
+	results, records, references := make([]error, len(versions)), make([]*video.Record, len(versions)), make([]video.Reference, len(versions))
+	var group errgroup.Group
+	group.SetLimit(concurrentAdoptions)
+	for index, version := range versions {
+		references[index] = version.Reference
+		group.Go(func() error {
+			records[index], results[index] = a.buildRecord(ctx, version)
+			return nil
+		})
+	}
+	_ = group.Wait() // The errors are in results.
+	// A version may have been purged while it was read.
+	isUnknown, err := a.catalog.SelectUnknownVersions(ctx, references)
+	for index, record := range records {
+		switch {
+		case results[index] != nil:
+		case err != nil:
+			results[index] = err
+		case !isUnknown[record.Version]:
+			results[index] = fmt.Errorf("version %s was adopted or purged concurrently", record.Version)
+		default:
+			if _, results[index] = a.catalog.RecoverVersion(ctx, *record, record.GetCommitOrder(), true); results[index] == nil {
+				a.markers.WriteToHomes(ctx, record, catalog.NewMarker(record, false))
+			}
+		}
+	}
+	return results
+}
+
+// buildRecord reads the whole source, which verifies every object and yields the size and the SHA-256.
+func (a *Adopter) buildRecord(ctx context.Context, version *AmbiguousVersion) (*video.Record, error) {
+	if count := version.CountFragments(); count < video.DataFragments {
+		return nil, fmt.Errorf("%d fragments are available, expected at least %d", count, video.DataFragments)
+	}
+	record := video.Record{
+		ID: version.ID, Version: version.Version, CreatedAt: version.ModifiedAt, Generation: 1,
+		FragmentBytes: version.FragmentBytes, ManifestChecksum: version.manifestChecksum, Homes: chooseHomes(nil, version.wholeCopies),
+	}
+	placement, priority := &video.Placement{Record: record}, fetch.Priority{Background: true}
+	for _, stored := range version.wholeCopies {
+		if record.Homes[stored.Fragment] != stored {
+			placement.Extras = append(placement.Extras, stored)
+		}
+	}
+	manifestContext, cancel := context.WithTimeout(ctx, objectReadTimeout)
+	defer cancel()
+	layout, err := a.reader.ReadManifest(manifestContext, placement, priority)
+	if err != nil {
+		return nil, err
+	}
+	hash := sha256.New()
+	record.Size, err = io.Copy(hash, media.NewSourceReader(layout.Manifest, func(index int, evicted []byte) ([]byte, error) {
+		ctx, cancel := context.WithTimeout(ctx, objectReadTimeout)
+		defer cancel()
+		object, err := a.reader.ReadObject(ctx, placement, layout, index, priority)
+		if err != nil {
+			return nil, err
+		}
+		defer object.Release()
+		return append(evicted[:0], object.Bytes()...), nil
+	}))
+	record.SHA256 = [sha256.Size]byte(hash.Sum(nil))
+	record.Duration, record.SegmentCount, record.ObjectCount = layout.Manifest.Duration(), layout.Manifest.SegmentCount(), len(layout.Manifest.Objects)
+	return &record, err
+}

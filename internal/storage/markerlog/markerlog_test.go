@@ -1,0 +1,44 @@
+package markerlog
+
+import (
+	"bytes"
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/sovira/vodstore/internal/format/video"
+)
+
+func listMarkers(t *testing.T, log *Log) (markers []video.Marker) {
+	require.NoError(t, log.Scan(func(marker *video.Marker) { markers = append(markers, *marker) }))
+	return markers
+}
+
+var testMarkers = []video.Marker{
+	{Key: video.CopyKey{Version: video.NewVersion(), Fragment: 3}, VideoID: "pilot", CommitOrder: 7, Record: []byte{1, '\n'}, WrittenAt: 5},
+	{Key: video.CopyKey{Version: video.NewVersion(), ID: 9}, VideoID: "finale", IsDeleted: true},
+}
+
+func TestCompactRemovesOnlyObsoleteMarkers(t *testing.T) {
+	log := New(t.TempDir())
+	require.Empty(t, listMarkers(t, log))
+	require.NoError(t, log.Append(t.Context(), testMarkers))
+	require.NoError(t, log.Sync())
+	require.NoError(t, log.Compact(t.Context(), func(marker *video.Marker) bool { return marker.IsDeleted }))
+	require.Equal(t, testMarkers[:1], listMarkers(t, log))
+	require.NoError(t, log.Append(t.Context(), testMarkers[1:]))
+	require.Equal(t, testMarkers, listMarkers(t, log))
+}
+
+func FuzzMarkersAfterDamageAreRead(f *testing.F) {
+	f.Add(appendLine(nil, &testMarkers[0])[:30])
+	f.Add(bytes.Repeat([]byte{0}, 2*maxLineBytes))
+	f.Fuzz(func(t *testing.T, damage []byte) {
+		log := New(t.TempDir())
+		require.NoError(t, os.WriteFile(log.path, damage, 0o600))
+		expected := append(listMarkers(t, log), testMarkers...)
+		require.NoError(t, log.Append(t.Context(), testMarkers))
+		require.Equal(t, expected, listMarkers(t, log))
+	})
+}

@@ -1,0 +1,54 @@
+package testcluster
+
+import (
+	"os"
+	"os/exec"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/sovira/vodstore/internal/model/cluster"
+)
+
+// RunCatalogCommand runs a subcommand of vodstore catalog and returns its combined output.
+func (c *Cluster) RunCatalogCommand(t testing.TB, subcommand string, arguments ...string) (string, error) {
+	arguments = slices.Concat([]string{"catalog", subcommand, "--credentials", c.CredentialsDirectory}, arguments)
+	output, err := exec.CommandContext(t.Context(), c.Processes[0].Arguments[0], arguments...).CombinedOutput()
+	return string(output), err
+}
+
+// RequireCatalogCommand is RunCatalogCommand for a command that must succeed.
+func (c *Cluster) RequireCatalogCommand(t testing.TB, subcommand string, arguments ...string) string {
+	t.Helper()
+	output, err := c.RunCatalogCommand(t, subcommand, arguments...)
+	require.NoError(t, err, output)
+	return output
+}
+
+// ReplaceCatalog kills every process, starts the metadata members on empty directories, and restores
+// backupPath unless that is empty. It returns the names of the processes that are still stopped.
+func (c *Cluster) ReplaceCatalog(t testing.TB, backupPath string) (stopped []string) {
+	t.Helper()
+	for _, process := range c.Processes {
+		if c.Kill(process.Name); process.Role != cluster.RoleMetadata {
+			stopped = append(stopped, process.Name)
+		}
+	}
+	for _, name := range c.ListNames(cluster.RoleMetadata) {
+		directory := c.GetProcess(name).DataDirectory
+		require.NoError(t, os.RemoveAll(directory))
+		c.RequireCatalogCommand(t, "init", "--name", name, "--data-dir", directory)
+		require.NoError(t, c.Restart(name))
+	}
+	require.EventuallyWithT(t, func(collector *assert.CollectT) {
+		output, err := c.RunCatalogCommand(t, "status")
+		require.NoError(collector, err, output)
+	}, time.Minute, 200*time.Millisecond)
+	if backupPath != "" {
+		c.RequireCatalogCommand(t, "restore", backupPath)
+	}
+	return stopped
+}
