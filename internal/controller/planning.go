@@ -12,6 +12,7 @@ import (
 	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/model"
 	"github.com/sovira/vodstore/internal/platform/wait"
+	"github.com/sovira/vodstore/internal/rpc/control"
 )
 
 const (
@@ -41,12 +42,20 @@ func (s *planningState) addDemand(demand model.Demand) {
 func (s *planningState) takeInput(view *fleetView) planner.Input {
 	input := planner.Input{Now: time.Now(), Servers: make([]planner.Server, len(view.registered))}
 	for index, server := range view.registered {
-		input.Servers[index] = planner.Server{Node: server.Node, Up: server.isUp(), Status: server.status}
+		input.Servers[index] = planner.Server{Node: server.Node, Up: server.isUp(), Status: describeToPlanner(&server.status)}
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	input.Demand, input.Premieres, s.demand = s.demand, s.premieres, nil
 	return input
+}
+
+func describeToPlanner(status *control.StorageStatus) planner.ServerStatus {
+	return planner.ServerStatus{
+		Service: status.Service, Utilization: status.Utilization, QueueLength: status.QueueLength,
+		BackgroundRate: status.BackgroundRate, UploadRate: status.UploadRate,
+		StoredBytes: status.StoredBytes, FreeBytes: status.FreeBytes,
+	}
 }
 
 // getUploadWeight returns the node's share of new copies in the last plan, or 0.

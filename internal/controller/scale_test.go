@@ -61,9 +61,9 @@ func (g *fakeGateway) report(ctx context.Context, poll *control.GatewayPoll) (*c
 	g.pollCount++
 	report := &control.GatewayReport{Demand: model.Demand{Source: g.id, Interval: time.Second}}
 	for index, reference := range g.videos {
-		demand := model.VideoDemand{Reference: reference, PlaybackRate: 0.25}
+		demand := model.VideoDemand{Reference: reference, Playing: model.CountUncached(0.25)}
 		if (index+g.pollCount)%4 == 0 { // a segment lasts 4 s
-			demand.Reads = 1
+			demand.Delivered = model.CountUncached(1)
 		}
 		report.Demand.Videos = append(report.Demand.Videos, demand)
 	}
@@ -214,7 +214,7 @@ func BenchmarkControlPlaneInOutage(b *testing.B) {
 		placement, err := c.catalog.GetVersion(b.Context(), c.references[index])
 		require.NoError(b, err)
 		if slices.ContainsFunc(placement.Homes[:], func(home video.Copy) bool { return home.Node <= downCount }) {
-			hotVideos = append(hotVideos, model.VideoDemand{Reference: placement.Reference(), Reads: 900, PlaybackRate: 900})
+			hotVideos = append(hotVideos, model.VideoDemand{Reference: placement.Reference(), Delivered: model.CountUncached(900), Playing: model.CountUncached(900)})
 		}
 	}
 	delayPull := func(step string, _ *fakeNode) error {

@@ -13,6 +13,7 @@ import (
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/format/hls"
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/gateway/deadline"
 )
 
 const (
@@ -83,7 +84,7 @@ func (a *fileAccess) authorize(ctx context.Context, reference video.Reference, r
 func (a *fileAccess) isServed(ctx context.Context, version *openVersion, filePath string) (bool, error) {
 	reference := version.placement.Load().Reference()
 	unreferenced, err := a.unreferenced.Get(ctx, reference.Version, otter.LoaderFunc[video.Version, map[string]bool](func(ctx context.Context, _ video.Version) (map[string]bool, error) {
-		return a.versions.findUnreferenced(context.WithoutCancel(ctx), version, urgentSlack) // Concurrent callers share the reads.
+		return a.versions.findUnreferenced(context.WithoutCancel(ctx), version, deadline.UrgentSlack) // Concurrent callers share the reads.
 	}))
 	if err != nil || !unreferenced[filePath] {
 		return err == nil, err

@@ -4,6 +4,7 @@ package gateway
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"sync/atomic"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"github.com/sovira/vodstore/internal/fragment/fetch"
 	"github.com/sovira/vodstore/internal/fragment/markers"
 	"github.com/sovira/vodstore/internal/gateway/admission"
+	"github.com/sovira/vodstore/internal/gateway/deadline"
 	"github.com/sovira/vodstore/internal/gateway/ingest"
 	"github.com/sovira/vodstore/internal/gateway/segmentcache"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
@@ -64,7 +66,7 @@ type gateway struct {
 	cache     *segmentcache.Cache
 	versions  *versionTable
 	files     *fileAccess
-	streams   *streamTable
+	streams   *deadline.Table
 	demand    *demand.Tracker
 	admission *admission.Controller
 	metrics   *metrics
@@ -138,7 +140,7 @@ func newGateway(config Config, process *node.Node, store *catalog.Catalog) *gate
 		node:            process,
 		catalog:         store,
 		cache:           segmentcache.New(int64(config.CacheBytes)),
-		streams:         newStreamTable(),
+		streams:         deadline.NewTable(),
 		demand:          demand.NewTracker(time.Now),
 		registryLoaded:  make(chan struct{}),
 		nodesConnected:  make(chan struct{}),
@@ -163,6 +165,7 @@ func newGateway(config Config, process *node.Node, store *catalog.Catalog) *gate
 		Tracker:        g.demand,
 		GetServerState: g.getServerState,
 		Now:            time.Now,
+		DrawUniform:    rand.Float64,
 	})
 	store.SetMarkerWriter(markers.Writer{Client: process.Client, GetAddress: g.getStorageAddress}.WriteToHomes)
 	g.uploader = &ingest.Uploader{

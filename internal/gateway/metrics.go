@@ -29,7 +29,7 @@ func newMetrics(g *gateway) *metrics {
 		return factory.NewHistogram(prometheus.HistogramOpts{Name: name, Help: help, Buckets: buckets})
 	}
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "viewers", Help: "Streams with a recent request."},
-		func() float64 { return float64(g.streams.countViewers()) })
+		func() float64 { return float64(g.streams.CountStreams()) })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "cache_bytes", Help: "Memory of the cached objects."},
 		func() float64 { return float64(g.cache.CountBytes()) })
 	return &metrics{

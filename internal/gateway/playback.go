@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"net/http"
-	"strconv"
 	"time"
 
 	"github.com/sovira/vodstore/api"
@@ -70,17 +69,15 @@ func (g *gateway) startStream(writer http.ResponseWriter, request *http.Request,
 		return err
 	}
 	g.metrics.lookupSeconds.Observe(time.Since(now).Seconds())
-	if admitted, retryAfter := g.admission.Admit(placement); !admitted {
-		g.metrics.refusals.Inc()
-		writer.Header().Set("Retry-After", strconv.Itoa(max(1, int(retryAfter.Seconds()))))
-		return api.NewProblem(http.StatusServiceUnavailable, "the storage nodes of video %q have no capacity for another stream", id)
+	if err := g.admitStart(request.Context(), writer.Header(), placement); err != nil {
+		return err
 	}
 	version, err := g.versions.openPlacement(request.Context(), placement)
 	if err != nil {
 		return err
 	}
 	streamID, uriPrefix := g.signStream(placement.Reference(), now)
-	g.streams.recordStart(streamID, now)
+	g.streams.RecordStart(streamID, now)
 	g.metrics.starts.Inc()
 
 	writer.Header().Set("Content-Type", hls.PlaylistContentType)

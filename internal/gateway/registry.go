@@ -120,6 +120,6 @@ func (g *gateway) getServerState(id video.NodeID) admission.ServerState {
 	const freshAge, lifetime = time.Second, 10 * time.Second
 	freshness := max(0, 1-max(0, time.Since(state.ReportedAt)-freshAge).Seconds()/lifetime.Seconds())
 	return admission.ServerState{
-		Suspected: state.Suspected, BacklogSeconds: freshness * state.Backlog.Seconds(), Utilization: freshness * state.Utilization, Rate: state.Rate,
+		Suspected: state.Suspected, Utilization: freshness * state.Utilization, Rate: state.Rate,
 	}
 }

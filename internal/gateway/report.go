@@ -10,6 +10,7 @@ import (
 	dto "github.com/prometheus/client_model/go"
 
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/gateway/deadline"
 	"github.com/sovira/vodstore/internal/rpc/control"
 )
 
@@ -39,7 +40,8 @@ func (g *gateway) handlePoll(ctx context.Context, poll *control.GatewayPoll) (*c
 		playback.Segments = int(takeIncrease(g.metrics.segments))
 		playback.LateSeconds, playback.MediaSeconds = takeIncrease(g.metrics.lateSeconds), takeIncrease(g.metrics.mediaSeconds)
 	})
-	report.Demand, report.Playback.Viewers = g.demand.TakeReport(), g.streams.countViewers()
+	report.Demand, report.Playback.Viewers = g.demand.TakeReport(), g.streams.CountStreams()
+	report.Demand.CacheBytes = int64(g.config.CacheBytes)
 	return &report, nil
 }
 
@@ -89,19 +91,19 @@ func (g *gateway) reportBadCopy(reference video.Reference, bad video.Copy) {
 	})
 }
 
-func (g *gateway) recordSegment(timing segmentTiming, arrivedAt time.Time, duration time.Duration, size int) {
+func (g *gateway) recordSegment(timing deadline.Timing, arrivedAt time.Time, duration time.Duration, size int) {
 	now := time.Now()
-	if !timing.isUrgent {
-		g.metrics.lateSeconds.Add(max(0, now.Sub(timing.deadline).Seconds()))
+	if !timing.IsUrgent {
+		g.metrics.lateSeconds.Add(max(0, now.Sub(timing.PlayedAt).Seconds()))
 	}
 	g.metrics.segments.Inc()
 	g.metrics.segmentBytes.Add(float64(size))
 	g.metrics.segmentSeconds.Observe(now.Sub(arrivedAt).Seconds())
 	g.metrics.mediaSeconds.Add(duration.Seconds())
-	if timing.startedAt.IsZero() {
+	if timing.StartedAt.IsZero() {
 		return
 	}
-	startupSeconds := now.Sub(timing.startedAt).Seconds()
+	startupSeconds := now.Sub(timing.StartedAt).Seconds()
 	g.metrics.startupSeconds.Observe(startupSeconds)
 	g.report.update(func(report *control.GatewayReport) {
 		if playback := &report.Playback; len(playback.StartupSeconds) < maxReportedStartups {

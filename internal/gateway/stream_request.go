@@ -5,8 +5,9 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/sovira/vodstore/internal/format/cmcd"
 	"github.com/sovira/vodstore/internal/format/hls"
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/gateway/deadline"
 	"github.com/sovira/vodstore/internal/gateway/segmentcache"
 	"github.com/sovira/vodstore/internal/model"
 	"github.com/sovira/vodstore/internal/platform/buffer"
@@ -21,7 +22,9 @@ type streamRequest struct {
 	streamID  uint64
 	arrivedAt time.Time
 	resource  hls.Resource
-	timing    segmentTiming
+	timing    deadline.Timing
+	// releaseExcessSlot is set while timing.IsExcess.
+	releaseExcessSlot func()
 }
 
 func (s *streamRequest) serve(writer http.ResponseWriter) error {
@@ -69,7 +72,10 @@ func findSliceEnd(resource *hls.Resource, offset int64) int64 {
 
 // load fills the body with the verified bytes of the resource.
 func (s *streamRequest) load() error {
-	s.setTiming()
+	if err := s.beginLoad(); err != nil {
+		return err
+	}
+	defer s.endLoad()
 	s.appendBytes(s.resource.Body)
 	for _, slice := range s.resource.Slices {
 		size := int(s.version.layout.Manifest.Objects[slice.Object].Size)
@@ -88,34 +94,18 @@ func (s *streamRequest) load() error {
 	return nil
 }
 
-func (s *streamRequest) setTiming() {
-	s.timing = segmentTiming{deadline: s.arrivedAt.Add(urgentSlack)}
-	if s.resource.Kind == hls.KindSegment {
-		s.timing = s.gateway.streams.recordSegment(s.streamID, s.resource.Start, s.resource.Duration, cmcd.Read(s.request), s.arrivedAt)
-	}
-}
-
 func (s *streamRequest) getObject(index, size int) (*segmentcache.Entry, error) {
-	g, placement := s.gateway, s.version.placement.Load()
-	if s.resource.Rendition == 0 || s.version.layout.Manifest.Package != nil {
-		g.demand.RecordRequest(placement) // The renditions of a remuxed file share each object.
-	}
-	key := segmentcache.Key{Version: placement.Version, Index: index}
-	entry, outcome, err := g.cache.Get(s.request.Context(), key, size, s.timing.deadline, func() (*buffer.Buffer, error) {
-		playback := g.demand.RecordRead(placement, index, s.timing.playedAt)
-		object, err := g.versions.readObject(s.request.Context(), s.version, index, s.timing.deadline)
-		if now := time.Now(); err != nil {
-			g.demand.CancelPlayback(playback)
-		} else if now.After(s.timing.playedAt) && now.Sub(s.arrivedAt).Seconds() > model.StartupSeconds {
-			g.demand.RecordDelayedRead()
-		}
-		return object, err
+	g, key := s.gateway, segmentcache.Key{Version: s.version.placement.Load().Version, Index: index}
+	var work model.DiskWork
+	entry, outcome, err := g.cache.Get(s.request.Context(), key, size, s.timing.Deadline, func() (*buffer.Buffer, error) {
+		work = model.DiskWork{Operations: video.DataFragments, Bytes: int64(size), WindowLength: 1}
+		return g.versions.readObject(s.request.Context(), s.version, index, s.timing.Deadline)
 	})
+	if err == nil {
+		s.recordDelivery(index, work)
+	}
 	if outcome == segmentcache.Queued {
-		if outcome = segmentcache.Coalesced; err == nil {
-			// Admission must not count on sharing that ends with the backlog.
-			g.demand.RecordRead(placement, index, s.timing.playedAt)
-		}
+		outcome = segmentcache.Coalesced
 	}
 	g.metrics.cacheOutcomes[outcome].Inc()
 	return entry, err

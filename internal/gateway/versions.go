@@ -12,6 +12,7 @@ import (
 
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/fragment/fetch"
+	"github.com/sovira/vodstore/internal/gateway/deadline"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/platform/buffer"
 )
@@ -110,7 +111,7 @@ func (t *versionTable) load(ctx context.Context, key video.Version, getPlacement
 		version.placement.Store(placement)
 		version.refreshAt.Store(time.Now().Add(refreshInterval).UnixNano())
 		version.layout, err = readWithRefresh(ctx, t, version, func(placement *video.Placement) (*fetch.Layout, error) {
-			return t.reader.ReadManifest(ctx, placement, fetch.Priority{Deadline: time.Now().Add(urgentSlack), Source: version})
+			return t.reader.ReadManifest(ctx, placement, fetch.Priority{Deadline: time.Now().Add(deadline.UrgentSlack), Source: version})
 		})
 		if err != nil {
 			return nil, fmt.Errorf("read the manifest of video %q: %w", placement.ID, err)
@@ -143,7 +144,7 @@ func (t *versionTable) readObject(ctx context.Context, version *openVersion, ind
 	ctx, cancel := context.WithDeadline(ctx, deadline.Add(readTimeout))
 	defer cancel()
 	object, err := readWithRefresh(ctx, t, version, func(placement *video.Placement) (*buffer.Buffer, error) {
-		return t.reader.ReadObject(ctx, placement, version.layout, index, fetch.Priority{Deadline: getQueueDeadline(deadline, time.Now()), Source: version})
+		return t.reader.ReadObject(ctx, placement, version.layout, index, fetch.Priority{Deadline: deadline, Source: version})
 	})
 	if err != nil {
 		return nil, fmt.Errorf("read object %d of video %q: %w", index, version.placement.Load().ID, err)

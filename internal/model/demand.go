@@ -11,8 +11,10 @@ import (
 type Demand struct {
 	Source   uint64 // identifies the gateway process
 	Interval time.Duration
-	Videos   []VideoDemand
-	Viewers  ViewerProfile
+	// Videos has another key than in v0.4.0, whose elements have another format.
+	Videos     []VideoDemand `cbor:"VideoTraffic"`
+	Viewers    ViewerProfile
+	CacheBytes int64 // the capacity of the gateway's segment cache
 }
 
 // ViewerProfile describes the viewers that caused the reads of all videos.
@@ -33,19 +35,43 @@ func (p *ViewerProfile) AddRead(bufferSeconds, remainingSeconds float64) {
 	p.RemainingCounts[min(int(class), len(p.RemainingCounts)-1)]++
 }
 
-// VideoDemand is the demand for one version.
+// VideoDemand is the demand for one version. The rate of a start is the objects per second that
+// its viewer will request.
 type VideoDemand struct {
 	_         struct{} `cbor:",toarray"`
 	Reference video.Reference
-	Reads     uint32 // objects read from storage nodes
-	// PlaybackRate is the objects per second that are being played, of those read from storage.
-	// Unlike Reads it excludes the burst that fills a new viewer's buffer.
-	PlaybackRate float32
-	// AdmittedRate and RefusedRate are the object reads per second that the interval's admitted
-	// starts will add, and that its refused starts would have added.
-	AdmittedRate, RefusedRate float32
-	// Positions divides Reads by object. Only the gateway's most read videos have it.
+	// Delivered counts the interval's traffic.
+	Delivered Traffic
+	// Playing is the traffic per second, counted while it is played and not when it is delivered. It
+	// therefore excludes the burst that fills a buffer.
+	Playing Traffic
+	// StartingRate is that of the starts that are too recent for Playing.
+	StartingRate float32
+	// OfferedRate is that of the interval's attempted starts, and AdmittedRate that of its admitted ones.
+	OfferedRate, AdmittedRate float32
+	// Positions divides Delivered.Misses by object. Only the gateway's most read videos have it.
 	Positions []ObjectReads
+}
+
+// Traffic is an amount of requests with the disk work that they caused.
+type Traffic struct {
+	_ struct{} `cbor:",toarray"`
+	// Requests counts the objects that viewers requested, and Misses those that disks read.
+	Requests, Misses  float32
+	Operations, Bytes float32
+}
+
+// CountUncached returns the traffic of requests that each need one operation for each fragment.
+func CountUncached(requests float64) Traffic {
+	return Traffic{Requests: float32(requests), Misses: float32(requests), Operations: video.DataFragments * float32(requests)}
+}
+
+// Add adds factor times other.
+func (t *Traffic) Add(other Traffic, factor float32) {
+	t.Requests += factor * other.Requests
+	t.Misses += factor * other.Misses
+	t.Operations += factor * other.Operations
+	t.Bytes += factor * other.Bytes
 }
 
 // ObjectReads is the number of reads of one object.

@@ -3,24 +3,14 @@ package model
 import "github.com/sovira/vodstore/internal/format/video"
 
 // Plan is the planner's output. Its size is independent of the catalog's, and it is immutable.
+//
+// A server's load is disk time per second, in units of its mean operation. A video's load is in
+// reads per second, where a read is one such unit on each of 8 servers.
 type Plan struct {
 	// ID distinguishes a new plan from a repetition of the previous one.
-	ID      uint64
-	Servers []ServerPlan // indexed by video.NodeID
-	// GatewayCount is the number of gateways that reported demand.
-	GatewayCount int
-	// Budget applies to all videos together.
-	Budget StartBudget
-	// HotVideos lists the videos that have extra copies or many starts.
-	HotVideos []HotVideo
-}
-
-// StartBudget limits the starts on all gateways together.
-type StartBudget struct {
-	// Headroom is the object reads per second that new streams may add.
-	Headroom float64
-	// OfferedRate is what the attempted starts of one second would add.
-	OfferedRate float64
+	ID        uint64
+	Servers   []ServerPlan // indexed by video.NodeID
+	Admission AdmissionPlan
 }
 
 // ServerPlan is the plan for one storage node.
@@ -29,14 +19,40 @@ type ServerPlan struct {
 	Up           bool
 	Service      Service
 	Price        float64
-	Load         float64 // planned reads per second
+	Load         float64
 	UploadWeight float64 // relative chance of receiving a new fragment; 0 excludes the node
-	// Headroom is the reads per second that new streams may add after the reserve for a pause.
+	// Headroom is the load that new streams may add after the reserve for a pause.
 	Headroom float64
 }
 
-// HotVideo is the budget of one version.
+// AdmissionPlan limits the starts on all gateways together.
+type AdmissionPlan struct {
+	// GatewayCount is the number of gateways that reported demand. With 0 the plan has no budgets.
+	GatewayCount int
+	// Budget applies to all videos together.
+	Budget StartBudget
+	// HotVideos lists the videos that have extra copies, many viewers or many starts.
+	HotVideos []HotVideo
+	// IsPacing tells gateways to slow the filling of long buffers.
+	IsPacing bool
+}
+
+// StartBudget is the load that new streams may add.
+type StartBudget struct {
+	Headroom float64
+	// Cost is the expected reads for each object that a new viewer requests.
+	Cost float64
+	// OfferedLoad is what the attempted starts of one second would add.
+	OfferedLoad float64
+}
+
+// HotVideo holds the budgets of one version.
 type HotVideo struct {
 	Version video.Version
-	Budget  StartBudget
+	// Budget is that of the video's own servers. It is zero while the planner lacks the placement.
+	Budget StartBudget
+	// ClusterCost replaces the Cost of AdmissionPlan.Budget.
+	ClusterCost float64
+	// Allowance is the load that a video which caches serve may add without any headroom.
+	Allowance float64
 }

@@ -27,7 +27,7 @@ func (s *simulation) buildScaleReports(hotVideos ...model.VideoDemand) []model.D
 		report := &reports[index%len(reports)]
 		report.Source, report.Interval = uint64(index%len(reports)), time.Second
 		report.Videos = append(report.Videos, model.VideoDemand{
-			Reference: placement.Reference(), Reads: uint32(s.random.IntN(4) / 3), PlaybackRate: 0.25,
+			Reference: placement.Reference(), Delivered: model.CountUncached(float64(s.random.IntN(4) / 3)), Playing: model.CountUncached(0.25),
 		})
 	}
 	reports[0].Videos = append(reports[0].Videos, hotVideos...)
@@ -37,6 +37,7 @@ func (s *simulation) buildScaleReports(hotVideos ...model.VideoDemand) []model.D
 // runScaleStep returns the proposals of one step and its CPU time.
 func (s *simulation) runScaleStep(reports []model.Demand) ([]planner.Proposal, time.Duration) {
 	s.input.Now, s.input.Demand = s.input.Now.Add(time.Second), reports
+	s.setUtilizations()
 	start := getCPUTime()
 	output := s.planner.Step(s.input)
 	duration := getCPUTime() - start
@@ -78,7 +79,7 @@ func (s *simulation) measureSteps(b *testing.B, runStep func() time.Duration) {
 // BenchmarkStepWithCrowd plans for 1,800 servers, 300,000 active videos and a crowd of 50,000 viewers.
 func BenchmarkStepWithCrowd(b *testing.B) {
 	s := newSimulation(simulationConfig{"full", scaleServerCount, scaleGatewayCount, scaleVideoCount, scaleSegmentCount, 0.002, 0.005})
-	crowd := model.VideoDemand{Reference: s.placements[0].Reference(), Reads: 12_500, PlaybackRate: 12_500}
+	crowd := model.VideoDemand{Reference: s.placements[0].Reference(), Delivered: model.CountUncached(12_500), Playing: model.CountUncached(12_500)}
 	for index := range uint32(scaleSegmentCount) {
 		crowd.Positions = append(crowd.Positions, model.ObjectReads{Index: index, Reads: 83})
 	}
@@ -109,7 +110,7 @@ func BenchmarkStepInOutage(b *testing.B) {
 				placement.Homes[fragment].Node = video.NodeID(1 + (index+fragment)%downCount)
 			}
 		}
-		hotVideos = append(hotVideos, model.VideoDemand{Reference: placement.Reference(), Reads: 450, PlaybackRate: 450})
+		hotVideos = append(hotVideos, model.VideoDemand{Reference: placement.Reference(), Delivered: model.CountUncached(450), Playing: model.CountUncached(450)})
 	}
 	var pending [][]planner.Proposal // by step
 	repairIndex := 1 + hotCount

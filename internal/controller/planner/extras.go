@@ -106,7 +106,7 @@ func (p *Planner) listHotStates() []*videoState {
 			continue
 		}
 		isHot := len(state.placement.Extras) > 0
-		if !isHot && p.policy.ExtraCopies && (state.premiere != nil || state.readRate+state.admittedRate > lowestHotRate) {
+		if !isHot && p.policy.ExtraCopies && (state.premiere != nil || max(state.readRate, state.present.load) > lowestHotRate) {
 			isHot = state.premiere != nil || (p.fleet.containsPlacement(state.placement) &&
 				p.computeExtraFraction(state.placement, hysteresis*hysteresis*p.forecastRate(state)) > 0)
 		}
@@ -188,8 +188,8 @@ func (p *Planner) appendExtraCopies(copies []extraCopy, state *videoState) []ext
 	}
 	neededAt := make(map[video.CopyID]time.Time, len(held))
 	for i, extra := range held {
-		if p.isRelief(placement, extra) && state.playbackRate >= minimumReliefRate/hysteresis {
-			priorities[i] = max(priorities[i], hysteresis*state.playbackRate/float64(computeCopyBytes(placement, extra.Range)))
+		if p.isRelief(placement, extra) && state.present.load >= minimumReliefRate/hysteresis {
+			priorities[i] = max(priorities[i], hysteresis*state.present.load/float64(computeCopyBytes(placement, extra.Range)))
 		}
 		neededAt[extra.ID] = p.now
 		if previous, found := history.neededAt[extra.ID]; found && priorities[i] == 0 {

@@ -2,7 +2,6 @@ package planner
 
 import (
 	"cmp"
-	"math"
 	"slices"
 
 	"github.com/sovira/vodstore/internal/format/video"
@@ -18,10 +17,8 @@ const (
 	placementServiceFloor = 0.001
 	// utilizationMemory is the time constant, in seconds, of the utilization that placement uses.
 	utilizationMemory = 10
-	// peakMemory is that of lastingPeak.
-	peakMemory = 30
-	// maxHiccupWait is the part of a hiccup, in seconds, that reads wait for before they go elsewhere.
-	maxHiccupWait = 0.5
+	// backlogMemory is that of the backlog that admission uses.
+	backlogMemory = 2
 	// idleUtilization is added to utilizations that are compared, so that nearly idle servers are equal.
 	idleUtilization = 0.2
 )
@@ -33,16 +30,19 @@ type fleet struct {
 	capacities []float64
 	// utilizations is a moving average of the balanced utilization.
 	utilizations []float64
-	// lastingPeak is a slower average of the highest of them.
-	lastingPeak        float64
+	// backlogs is one of the seconds of waiting foreground work.
+	backlogs           []float64
 	totalCapacity      float64
 	upCount, downCount int
 	storedBytes        int64
 	// typical is the service model of the median server.
 	typical model.Service
+	unit    readUnit
+	// cacheBytes is the video bytes that the servers' caches hold.
+	cacheBytes float64
 }
 
-func (f *fleet) update(servers []Server) {
+func (f *fleet) update(servers []Server, elapsed float64) {
 	count := max(len(f.nodes), 1)
 	var measured []model.Service
 	for _, server := range servers {
@@ -54,7 +54,7 @@ func (f *fleet) update(servers []Server) {
 	*f = fleet{
 		nodes: make([]Server, count), servers: make([]optimizer.Server, count), capacities: make([]float64, count),
 		utilizations: append(f.utilizations, make([]float64, count-len(f.utilizations))...),
-		lastingPeak:  f.lastingPeak,
+		backlogs:     append(f.backlogs, make([]float64, count-len(f.backlogs))...),
 		typical:      model.Service{Channels: 1, ExpMean: placementServiceFloor / 10},
 	}
 	if len(measured) > 0 {
@@ -74,10 +74,24 @@ func (f *fleet) update(servers []Server) {
 		f.storedBytes += server.Status.StoredBytes
 		if server.Up {
 			f.upCount++
+			f.backlogs[id] += computeGain(elapsed, backlogMemory) * (float64(server.Status.QueueLength)/f.capacities[id] - f.backlogs[id])
+			f.cacheBytes += float64(server.Status.CacheBytes) * video.DataFragments / video.TotalFragments
 		} else if server.Node.Mode != cluster.ModeDrained {
 			f.downCount++
 		}
 	}
+	f.unit = f.computeReadUnit()
+}
+
+// computeReadUnit divides the time of the fleet's mean operation into positioning and transfer.
+func (f *fleet) computeReadUnit() readUnit {
+	var transferFraction, operationBytes float64
+	for node, capacity := range f.capacities {
+		weight := capacity / max(f.totalCapacity, 1e-9)
+		transferFraction += weight * f.nodes[node].Status.TransferFraction
+		operationBytes += weight * f.nodes[node].Status.OperationBytes
+	}
+	return readUnit{perOperation: (1 - transferFraction) / video.DataFragments, perByte: transferFraction / max(operationBytes, 1) / video.DataFragments}
 }
 
 // containsPlacement reports whether all nodes of a placement are valid indexes.
@@ -121,19 +135,6 @@ func (f *fleet) computeReservedUtilization() float64 {
 	return operations / max(f.totalCapacity, 1)
 }
 
-// computeResidualSeconds returns the mean time until a busy server frees a channel, over all reads.
-func (f *fleet) computeResidualSeconds() float64 {
-	var weighted float64
-	for node, capacity := range f.capacities {
-		if service := f.servers[node].Service; capacity > 0 {
-			body, hiccupMean := service.Shift+service.ExpMean, service.HiccupProbability*service.Hiccup
-			secondMoment := body*body + service.ExpMean*service.ExpMean + hiccupMean*(2*body+min(service.Hiccup, maxHiccupWait))
-			weighted += capacity * secondMoment / (2 * service.Mean() * float64(service.Channels))
-		}
-	}
-	return weighted / max(f.totalCapacity, 1e-9)
-}
-
 // canStore reports whether a node accepts a new copy of the given size.
 func (f *fleet) canStore(node video.NodeID, bytes int64) bool {
 	server := &f.nodes[node]
@@ -141,8 +142,7 @@ func (f *fleet) canStore(node video.NodeID, bytes int64) bool {
 }
 
 func (f *fleet) smoothUtilizations(balance *optimizer.Balance, elapsed float64) {
-	f.lastingPeak += -math.Expm1(-elapsed/peakMemory) * (balance.GetPeakUtilization() - f.lastingPeak)
-	gain := -math.Expm1(-elapsed / utilizationMemory)
+	gain := computeGain(elapsed, utilizationMemory)
 	for node := range f.utilizations {
 		f.utilizations[node] += gain * (balance.GetUtilization(video.NodeID(node)) - f.utilizations[node])
 	}

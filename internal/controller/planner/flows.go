@@ -29,7 +29,7 @@ func countBalancePasses(flows []optimizer.Flow) int {
 func (p *Planner) listFlows(flows []optimizer.Flow, readWeight float64) []optimizer.Flow {
 	var unplacedRate, coldRate float64
 	for index, state := range p.videos.states {
-		rate := p.videos.getCommittedRate(state) + readWeight*state.readRate
+		rate := state.present.load + readWeight*state.readRate
 		switch {
 		case state.placement == nil || !p.fleet.containsPlacement(state.placement):
 			unplacedRate += rate

@@ -43,18 +43,18 @@ type chunk struct {
 
 // forecastRate returns the rate that a video's viewers and attempted starts will soon cause.
 func (p *Planner) forecastRate(state *videoState) float64 {
-	rate := p.videos.getCommittedRate(state)
-	growth := state.growth*p.getRefusalFactor(state) - rate/max(state.placement.Duration.Seconds(), 1)
+	rate := state.present.load
+	growth := state.present.cost*state.admittedRate*p.getRefusalFactor(state) - rate/max(state.placement.Duration.Seconds(), 1)
 	return max(rate+trendSeconds*max(0, growth), lastingReadFraction*state.readRate)
 }
 
 // getRefusalFactor returns attempted starts over admitted ones, if more copies could admit them.
 func (p *Planner) getRefusalFactor(state *videoState) float64 {
 	const minimumHeadroom, maxFactor = 0.05, 3
-	if p.plan.Budget.Headroom*video.DataFragments < minimumHeadroom*p.fleet.totalCapacity {
+	if p.plan.Admission.Budget.Headroom*video.DataFragments < minimumHeadroom*p.fleet.totalCapacity {
 		return 1
 	}
-	return min(1+state.refusedGrowth/(state.growth+demand.EstimateViewerRate(state.placement)), maxFactor)
+	return min(1+max(0, state.offeredRate-state.admittedRate)/(state.admittedRate+demand.EstimateViewerRate(state.placement)), maxFactor)
 }
 
 // computeExtraFraction returns the fraction of rate that should be read from extra copies.
@@ -86,11 +86,12 @@ func (p *Planner) forecastDemand(state *videoState) forecast {
 		}
 	}
 	var arrivalRate, rampSeconds float64
+	viewerLoad := demand.EstimateViewerRate(placement) * p.totals.coldCost
 	if premiere := state.premiere; premiere != nil {
 		rampSeconds = max(premiere.Ramp.Seconds(), video.SegmentSeconds)
 		arrivalRate = float64(premiere.ExpectedViewers) / rampSeconds
-		result.rate = max(result.rate, arrivalRate*min(rampSeconds+burstSeconds/2, duration)*demand.EstimateViewerRate(placement))
-		density = max(density, arrivalRate*demand.EstimateViewerRate(placement)/objectsPerSecond)
+		result.rate = max(result.rate, arrivalRate*min(rampSeconds+burstSeconds/2, duration)*viewerLoad)
+		density = max(density, arrivalRate*viewerLoad/objectsPerSecond)
 	}
 	if density == 0 {
 		return result
@@ -112,7 +113,7 @@ func (p *Planner) forecastDemand(state *videoState) forecast {
 		}
 		if state.premiere != nil {
 			delay := float64(first)/objectsPerSecond - max(0, p.now.Sub(state.premiere.StartsAt).Seconds())
-			rate := arrivalRate * min(float64(end-first)/objectsPerSecond, rampSeconds) * demand.EstimateViewerRate(placement)
+			rate := arrivalRate * min(float64(end-first)/objectsPerSecond, rampSeconds) * viewerLoad
 			if delay <= lookaheadSeconds && rate > next.rate {
 				next.rate, next.delay = rate, max(0, delay)
 			}

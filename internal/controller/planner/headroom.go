@@ -10,67 +10,55 @@ import (
 )
 
 const (
-	// utilizationLimit is the highest committed utilization that can be sustained. The rest covers
-	// hedges, manifests and the error of the service rates.
-	utilizationLimit = 0.985
-	// maxQueueingMargin limits the capacity that is left unused for the sake of short buffers.
-	maxQueueingMargin = 0.06
-	// maxFluctuation is how far chance may take the load above that limit while its average is below.
-	maxFluctuation = 0.025
-	// lagSeconds is the time for which the committed load counts both a viewer that has left and
-	// the one that took its place. With playbacks of D seconds it is lagSeconds/D too high.
-	lagSeconds = 2
-	// maxTurnover is 1/D of the shortest playback duration D for which allowances apply.
-	maxTurnover = 1.0 / 16
-	// A video whose attempted starts add hotOfferedRate per second has a budget of its own.
-	hotOfferedRate = 0.5
-	// saturatedFraction of a hot video's reads on servers without headroom stops its starts.
-	saturatedFraction = 0.1
+	// utilizationLimit is the highest committed utilization that may last. The rest covers queueing
+	// and the error of the measurements.
+	utilizationLimit = 0.97
+	// pacingUtilization is the committed utilization from which long buffers are filled slowly.
+	pacingUtilization = 0.7
 )
 
-// planHeadroom sets the load that new streams may add, such that the admitted streams fit both now
+// planAdmission sets the load that new streams may add, such that the admitted streams fit both now
 // and after the worst pause of one server per video.
-func (p *Planner) planHeadroom(balance *optimizer.Balance) {
-	turnover := p.computeTurnover(balance.Flows)
-	headrooms := slices.Repeat([]float64{math.Inf(1)}, len(balance.Loads))
-	p.plan.Budget = model.StartBudget{Headroom: math.Inf(1), OfferedRate: p.videos.offeredRate}
-	// After an election, most of the load is on videos whose placements are not loaded yet. Their
-	// reserve is unknown, so it is that of a video with servers of its own.
-	unplacedRate := p.videos.getTotalCommittedRate()
-	for i := range balance.Flows {
-		unplacedRate -= balance.Flows[i].Rate
+func (p *Planner) planAdmission(balance *optimizer.Balance) {
+	sustainedLimit := utilizationLimit - p.fleet.computeReservedUtilization()
+	tolerable := p.videos.viewers.computeTolerableLoad(1)
+	// The viewers who end soon may watch other videos than one that dominates a server.
+	excesses := computeLargestVideoShares(balance)
+	for node, share := range excesses {
+		excesses[node] = (tolerable - 1) * (1 - share*share)
 	}
-	unplacedRate = max(0, unplacedRate) * video.TotalFragments / (video.TotalFragments - 1)
-	margin := p.computeQueueingMargin()
-	sustainedLimit := utilizationLimit + lagSeconds*turnover - p.fleet.computeReservedUtilization() - margin
-	applyLimit := func(balance *optimizer.Balance, limit float64) {
-		var total float64
+	headrooms, clusterHeadroom := slices.Repeat([]float64{math.Inf(1)}, len(balance.Loads)), math.Inf(1)
+	applyLimits := func(balance *optimizer.Balance, getLimit func(node int) float64) {
+		// The bottleneck is the servers that are as utilized as the busiest one.
+		var total, bottleneckCapacity, bottleneckLimit, bottleneckLoad float64
+		threshold := 0.97 * balance.GetPeakUtilization()
 		for node, capacity := range balance.Capacities {
-			if capacity > 0 {
-				headroom := max(0, limit*capacity-balance.Loads[node])
-				headrooms[node] = min(headrooms[node], headroom)
-				total += headroom
+			if capacity == 0 {
+				continue
+			}
+			limit, load := getLimit(node)*capacity, balance.Loads[node]
+			headrooms[node] = min(headrooms[node], max(0, limit-load))
+			total += max(0, limit-load)
+			if load >= threshold*capacity {
+				bottleneckCapacity, bottleneckLimit, bottleneckLoad = bottleneckCapacity+capacity, bottleneckLimit+limit, bottleneckLoad+load
 			}
 		}
-		if peak := balance.GetPeakUtilization(); peak > limit/2 && computeBottleneckShare(balance) >= 0.55 {
+		usage := bottleneckLoad / max(bottleneckLimit, 1e-9)
+		if usage > 0.5 && bottleneckCapacity > sum(balance.Capacities)/2 {
 			// Few videos can avoid the bottleneck, so the other servers' headroom is of no use.
-			total = min(total, (limit/peak-1)*sum(balance.Loads))
+			total = min(total, (1/usage-1)*sum(balance.Loads))
 		}
-		p.plan.Budget.Headroom = min(p.plan.Budget.Headroom, max(0, total/video.DataFragments-unplacedRate))
-		p.statistics.AdmissionUsage = max(p.statistics.AdmissionUsage, balance.GetPeakUtilization()/limit)
+		clusterHeadroom = min(clusterHeadroom, total/video.DataFragments)
+		p.statistics.AdmissionUsage = max(p.statistics.AdmissionUsage, usage)
 	}
-	fluctuation := max(0, sustainedLimit-p.fleet.lastingPeak)
-	if p.fleet.downCount <= 1 {
-		// When several servers fail, the buffers alone limit it, so that a short outage refuses no start.
-		fluctuation = min(fluctuation, maxFluctuation)
-	}
-	applyLimit(balance, sustainedLimit+min(fluctuation, p.computeTolerableExcess(balance, turnover)))
+	// The excess is also allowed without a pause, until the queues show that it is real.
+	congestions := p.computeCongestions(balance)
+	applyLimits(balance, func(node int) float64 {
+		return sustainedLimit + excesses[node]*max(0, 1-congestions[node]*congestions[node])
+	})
 	if p.policy.Admission {
 		for _, paused := range p.listPauses(balance) {
-			reduced := balance.ExcludeServers(paused, countBalancePasses(balance.Flows))
-			// The sooner viewers leave, the sooner the margin returns too.
-			excess := p.computeTolerableExcess(reduced, turnover)
-			applyLimit(reduced, sustainedLimit+excess+margin*excess/maxExcess)
+			applyLimits(balance.ExcludeServers(paused, countBalancePasses(balance.Flows)), func(node int) float64 { return sustainedLimit + excesses[node] })
 		}
 	}
 	for node, capacity := range balance.Capacities {
@@ -79,94 +67,62 @@ func (p *Planner) planHeadroom(balance *optimizer.Balance) {
 		}
 		p.plan.Servers[node].Headroom = headrooms[node]
 	}
-	p.plan.HotVideos = p.listHotVideos(balance.Flows, headrooms)
-}
 
-// computeQueueingMargin returns the idle fraction at which the mean wait in a queue, which is the
-// residual service time over that fraction, equals the usable part of the viewers' buffers.
-func (p *Planner) computeQueueingMargin() float64 {
-	return min(p.fleet.computeResidualSeconds()/(p.videos.viewers.getUsableBuffer()+1e-9), maxQueueingMargin)
-}
-
-// computeTolerableExcess returns the overload that ends before it has used up the viewers' buffers.
-func (p *Planner) computeTolerableExcess(balance *optimizer.Balance, turnover float64) float64 {
-	// This holds even if all viewers have just started.
-	excess := min(p.videos.viewers.getUsableBuffer()*turnover, maxExcess)
-	if share := computeBottleneckShare(balance); share >= 0.75 || (share >= 0.3 && computeLargestVideoShare(balance.Flows) < share/3) {
-		// The bottleneck serves many videos, so the viewers that leave are typical of its own.
-		excess = max(excess, p.videos.viewers.computeTolerableExcess())
+	clusterHeadroom -= p.computeUnplacedLoad(balance) + p.computeGrowthReserve(p.totals.presentLoad, p.totals.lastingLoad)
+	p.plan.Admission = model.AdmissionPlan{
+		GatewayCount: len(p.videos.lastReports),
+		Budget:       model.StartBudget{Headroom: max(0, clusterHeadroom), Cost: p.totals.coldCost, OfferedLoad: p.totals.offeredLoad},
+		HotVideos:    p.planHotVideos(headrooms, balance.GetPeakUtilization() < tolerable),
+		IsPacing:     p.policy.Pacing && sum(balance.Loads) > pacingUtilization*p.fleet.totalCapacity,
 	}
-	return excess
 }
 
-// computeBottleneckShare returns the fraction of the capacity that is as utilized as the busiest server.
-func computeBottleneckShare(balance *optimizer.Balance) float64 {
-	const tolerance = 0.97
-	var busy float64
-	threshold := tolerance * balance.GetPeakUtilization()
-	for node, capacity := range balance.Capacities {
-		if balance.GetUtilization(video.NodeID(node)) >= threshold {
-			busy += capacity
-		}
+// computeUnplacedLoad returns the load of the videos whose placements are not loaded yet, as after
+// an election. Their reserve for a pause is unknown, so it is that of a video with servers of its own.
+func (p *Planner) computeUnplacedLoad(balance *optimizer.Balance) float64 {
+	load := p.totals.presentLoad
+	for i := range balance.Flows {
+		load -= balance.Flows[i].Rate
 	}
-	return busy / max(sum(balance.Capacities), 1e-9)
+	return max(0, load) * video.TotalFragments / (video.TotalFragments - 1)
 }
 
-// computeLargestVideoShare returns the fraction of the load that the most read video causes.
-func computeLargestVideoShare(flows []optimizer.Flow) float64 {
-	var largest, current, total float64
-	for i := range flows {
-		if i > 0 && flows[i].Owner != flows[i-1].Owner {
-			current = 0
-		}
-		current, total = current+flows[i].Rate, total+flows[i].Rate
-		largest = max(largest, current)
-	}
-	return largest / max(total, 1e-9)
-}
-
-// computeTurnover returns the least fraction of the load that ends per second.
-func (p *Planner) computeTurnover(flows []optimizer.Flow) float64 {
-	var ending, total float64
-	for i := range flows {
-		duration := p.videos.states[flows[i].Owner].placement.Duration.Seconds()
-		ending += flows[i].Rate * min(1/duration, maxTurnover)
-		total += flows[i].Rate
-	}
-	if total == 0 {
+// computeGrowthReserve returns the load to keep free for hit ratios that will not last.
+func (p *Planner) computeGrowthReserve(presentLoad, lastingLoad float64) float64 {
+	if presentLoad += 1e-6; lastingLoad <= presentLoad {
 		return 0
 	}
-	return ending / total
+	viewers := &p.videos.viewers
+	return presentLoad * (viewers.computeTolerableLoad(1)/viewers.computeTolerableLoad(lastingLoad/presentLoad) - 1)
 }
 
-// listHotVideos returns the budgets of the hot videos. A headroom is the mean over the reads.
-func (p *Planner) listHotVideos(flows []optimizer.Flow, headrooms []float64) []model.HotVideo {
-	var hotVideos []model.HotVideo
-	// The flows of one video are adjacent.
-	for first, end := 0, 0; first < len(flows); first = end {
-		state := p.videos.states[flows[first].Owner]
-		placement, offeredRate := state.placement, max(state.growth+state.refusedGrowth, state.lastOffered)
-		var rate, saturatedRate, weightedHeadroom float64
-		for ; end < len(flows) && flows[end].Owner == flows[first].Owner; end++ {
-			if len(placement.Extras) == 0 && (offeredRate < hotOfferedRate || len(hotVideos) >= maxHotVideos) {
-				continue
-			}
-			// The new load needs a reserve too, unless extra copies or a present pause provide it.
-			reservePause := len(flows[end].Extras) == 0 && p.fleet.countDownHomes(placement) == 0
-			headroom := optimizer.ComputeMaxRate(flows[end].SumByFragment(headrooms), reservePause)
-			rate += flows[end].Rate
-			weightedHeadroom += flows[end].Rate * headroom
-			if headroom == 0 {
-				saturatedRate += flows[end].Rate
-			}
-		}
-		if rate == 0 {
-			continue
-		}
-		if saturatedRate > saturatedFraction*rate {
-			weightedHeadroom = 0
-		}
-		hotVideos = append(hotVideos, model.HotVideo{Version: placement.Version, Budget: model.StartBudget{Headroom: weightedHeadroom / rate, OfferedRate: offeredRate}})
+// computeCongestions returns each server's backlog over the longest one that viewers tolerate. That
+// is half of their usable buffer, and half of the media in one read, since a viewer that waits for
+// every read of 4 s cannot queue more than that.
+func (p *Planner) computeCongestions(balance *optimizer.Balance) []float64 {
+	tolerated := max(min(p.videos.viewers.getUsableBuffer(), p.totals.windowSeconds), 1) / 2
+	congestions := make([]float64, len(balance.Loads))
+	for node, backlog := range p.fleet.backlogs {
+		congestions[node] = backlog / tolerated
 	}
-	return hotVideos
+	return congestions
+}
+
+// computeLargestVideoShares returns the fraction of each server's load that one video causes.
+func computeLargestVideoShares(balance *optimizer.Balance) []float64 {
+	shares, ownLoads, owners := make([]float64, len(balance.Loads)), make([]float64, len(balance.Loads)), make([]int, len(balance.Loads))
+	var nodes []video.NodeID
+	for index := range balance.Flows {
+		flow, reads := &balance.Flows[index], balance.GetReads(index)
+		nodes = flow.ListNodes(nodes[:0])
+		for i, node := range nodes {
+			// The flows of one video are adjacent.
+			if owners[node] != flow.Owner {
+				owners[node], ownLoads[node] = flow.Owner, 0
+			}
+			ownLoads[node] += reads[i]
+			shares[node] = min(1, max(shares[node], ownLoads[node]/max(balance.Loads[node], 1e-9)))
+		}
+	}
+	return shares
 }

@@ -79,7 +79,7 @@ func (p *Planner) proposeMoves(balance *optimizer.Balance) []Proposal {
 }
 
 // getLastingRate returns the part of a video's rate that is not a short-lived drift.
-func getLastingRate(state *videoState) float64 { return min(state.readRate, state.slowRate) }
+func getLastingRate(state *videoState) float64 { return min(state.present.load, state.slowRate) }
 
 // getLevel returns the utilization at which a flow's last fragment is read, now and on average.
 func (s *moveSearch) getLevel(flowIndex int) float64 {

@@ -59,7 +59,7 @@ func (p *Planner) listPauses(balance *optimizer.Balance) [][]video.NodeID {
 	for range min(pausedVideoCount, len(ownerRates)) {
 		hottest := -1
 		for owner, rate := range ownerRates {
-			if hottest < 0 || rate > ownerRates[hottest] {
+			if hottest < 0 || cmp.Or(cmp.Compare(rate, ownerRates[hottest]), hottest-owner) > 0 {
 				hottest = owner
 			}
 		}

@@ -23,6 +23,8 @@ type Planner struct {
 	now         time.Time
 	fleet       fleet
 	videos      videoTable
+	calibration calibration
+	totals      totals
 	solver      optimizer.PriceSolver
 	flows       []optimizer.Flow // the committed load; reused between steps
 	plan        *model.Plan
@@ -37,7 +39,7 @@ type Planner struct {
 func New(config Config, policy policy.Policy) *Planner {
 	return &Planner{
 		config: config, policy: policy, random: rand.New(rand.NewPCG(1, 1)),
-		videos:  videoTable{byVersion: map[video.Version]*videoState{}, lastReports: map[uint64]receivedReport{}},
+		videos:  videoTable{byVersion: map[video.Version]*videoState{}},
 		solver:  optimizer.PriceSolver{TailWeight: config.TailWeight},
 		plan:    &model.Plan{},
 		pending: pendingProposals{byVersion: map[video.Version][]pendingProposal{}, failedAt: map[video.NodeID]time.Time{}},
@@ -53,20 +55,20 @@ func (p *Planner) Step(input Input) Output {
 		elapsed = max(input.Now.Sub(p.now).Seconds(), 1e-3)
 	}
 	p.now = input.Now
-	p.fleet.update(input.Servers)
-	p.videos.update(input, elapsed)
+	p.fleet.update(input.Servers, elapsed)
+	p.videos.update(input, elapsed, p.fleet.unit)
+	if len(input.Demand) > 0 {
+		p.calibration.update(&p.fleet, &p.videos, elapsed)
+	}
+	p.updateCommitments()
 
 	p.flows = p.listFlows(p.flows[:0], 0)
 	balance := p.computeBalance(optimizer.ThinFlows(p.flows, maxBalancedFlows))
 	output := Output{Proposals: p.proposeReliefs(balance)}
 	p.fleet.smoothUtilizations(balance, elapsed)
-	p.plan = &model.Plan{
-		Servers:      p.planServers(balance),
-		GatewayCount: len(p.videos.lastReports),
-		ID:           rand.Uint64(),
-	}
+	p.plan = &model.Plan{ID: uint64(p.now.UnixNano()), Servers: p.planServers(balance)}
 	p.statistics = p.computeStatistics(balance)
-	p.planHeadroom(balance)
+	p.planAdmission(balance)
 
 	output.Plan, output.Missing = p.plan, p.videos.listMissing(p.now)
 	p.addCopyCredit(sum(balance.Loads), elapsed)

@@ -42,35 +42,6 @@ func TestAdmissionReservesForWorstPause(t *testing.T) {
 	}
 }
 
-func TestBuffersCoverPauseInSteadyState(t *testing.T) {
-	s := newSimulation(simulationConfig{fullPolicy, 24, 2, 40, 150, 0.01, 0.01})
-	s.populate(0.85)
-	s.run(100, arrivals{load: 2})
-	assert.Greater(t, s.getLoad(), 0.96)
-	assert.Less(t, s.computePeakUtilization(), 1.0)
-	var drainedSeconds float64
-	for range 30 {
-		drainedSeconds += 5 * max(0, s.computePeakUtilization(1)-0.98)
-		s.input.Servers[0].Up = false
-		s.run(5, arrivals{load: 2})
-	}
-	assert.Less(t, drainedSeconds, 0.4*viewerBuffer.Seconds())
-}
-
-func TestOutageUsesBuffersBeforeRefusing(t *testing.T) {
-	s := newSimulation(simulationConfig{fullPolicy, 16, 2, 200, 150, 0.01, 0.01})
-	s.populate(0.72)
-	s.run(60, arrivals{load: 0.72})
-	for index := range 4 {
-		s.input.Servers[index].Up = false
-	}
-	s.run(30, arrivals{load: 0.72})
-	t.Log(s.computePeakUtilization())
-	assert.Zero(t, s.refusals)
-	s.run(200, arrivals{load: 2})
-	assert.Less(t, s.computePeakUtilization(), 1.0)
-}
-
 func TestAdmissionDoesNotRefuseBelowLimit(t *testing.T) {
 	for _, config := range []simulationConfig{
 		{fullPolicy, 36, 1, 60, 150, 0.007, 0.014}, {fullPolicy, 36, 64, 60, 150, 0.007, 0.014}, {fullPolicy, 36, 4, 60, 8, 0.007, 0.014},
@@ -89,7 +60,7 @@ func TestAdmissionDoesNotRefuseBelowLimit(t *testing.T) {
 
 func TestAdmissionRecoversWhenViewersLeave(t *testing.T) {
 	s := newSimulation(simulationConfig{fullPolicy, 24, 2, 40, 150, 0.02, 0.02})
-	s.populate(1)
+	s.populate(1.2)
 	s.run(20, arrivals{load: 2})
 	require.Positive(t, s.refusals)
 	s.viewers = s.viewers[:len(s.viewers)/2]

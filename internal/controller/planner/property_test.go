@@ -14,7 +14,6 @@ import (
 	"github.com/sovira/vodstore/internal/model"
 	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/model/policy"
-	"github.com/sovira/vodstore/internal/rpc/control"
 )
 
 // extremeInput draws inputs from many orders of magnitude, zero included.
@@ -32,7 +31,8 @@ func (e extremeInput) drawServer(id int) Server {
 	if e.IntN(8) == 0 {
 		server.Node.Mode = cluster.ModeDraining
 	}
-	server.Status = control.StorageStatus{
+	server.Status = ServerStatus{
+		Utilization: e.drawMagnitude(-2, 0), QueueLength: int(e.drawMagnitude(0, 4)), TransferFraction: e.drawMagnitude(-2, 0), OperationBytes: e.drawMagnitude(0, 7),
 		FreeBytes: int64(e.drawMagnitude(6, 12)), StoredBytes: int64(e.drawMagnitude(6, 12)),
 		Service: model.Service{
 			Channels: int(e.drawMagnitude(0, 3)), Shift: e.drawMagnitude(-6, 0), ExpMean: e.drawMagnitude(-8, 0),
@@ -54,10 +54,15 @@ func (e extremeInput) drawPlacement(serverCount int) *video.Placement {
 	return placement
 }
 
+func (e extremeInput) drawTraffic() model.Traffic {
+	draw := func() float32 { return float32(e.drawMagnitude(-1, 6)) }
+	return model.Traffic{Requests: draw(), Misses: draw(), Operations: draw(), Bytes: draw()}
+}
+
 func (e extremeInput) drawDemand(placement *video.Placement) model.VideoDemand {
 	return model.VideoDemand{
-		Reference: placement.Reference(), Reads: uint32(e.drawMagnitude(0, 6)), PlaybackRate: float32(e.drawMagnitude(-1, 6)),
-		AdmittedRate: float32(e.drawMagnitude(-1, 3)), RefusedRate: float32(e.drawMagnitude(-1, 3)),
+		Reference: placement.Reference(), Delivered: e.drawTraffic(), Playing: e.drawTraffic(),
+		AdmittedRate: float32(e.drawMagnitude(-1, 3)), OfferedRate: float32(e.drawMagnitude(-1, 3)),
 		Positions: []model.ObjectReads{{Index: uint32(e.drawMagnitude(0, 3)), Reads: uint32(e.drawMagnitude(0, 4))}},
 	}
 }
@@ -98,17 +103,17 @@ func TestOutputIsValidForExtremeInput(t *testing.T) {
 		for range 12 {
 			changed := draw.IntN(len(input.Servers))
 			input.Servers[changed] = draw.drawServer(changed + 1)
-			input.Now, input.Demand = input.Now.Add(time.Duration(draw.drawMagnitude(8, 10.5))), []model.Demand{{Interval: time.Second}}
+			input.Now, input.Demand = input.Now.Add(time.Duration(draw.drawMagnitude(8, 10.5))), []model.Demand{{Interval: time.Second, CacheBytes: int64(draw.drawMagnitude(3, 12))}}
 			for _, version := range versions {
 				input.Demand[0].Videos = append(input.Demand[0].Videos, draw.drawDemand(placements[version]))
 			}
 			output := planner.Step(input)
-			total := output.Plan.Budget.Headroom + output.Plan.Budget.OfferedRate
+			total := output.Plan.Admission.Budget.Headroom + output.Plan.Admission.Budget.OfferedLoad
 			for _, server := range output.Plan.Servers {
 				total += math.Abs(server.Price) + server.Load + server.UploadWeight + server.Headroom
 			}
-			for _, hot := range output.Plan.HotVideos {
-				total += hot.Budget.Headroom
+			for _, hot := range output.Plan.Admission.HotVideos {
+				total += hot.Budget.Headroom + hot.Budget.Cost + hot.ClusterCost + hot.Allowance
 			}
 			for _, proposal := range output.Proposals {
 				requireValidProposal(t, proposal, input.Servers)

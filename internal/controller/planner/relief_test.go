@@ -11,7 +11,6 @@ import (
 	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/model/optimizer"
 	"github.com/sovira/vodstore/internal/model/policy"
-	"github.com/sovira/vodstore/internal/rpc/control"
 )
 
 // A step adds its relief copies to the flows that it has, in place of listing them again.
@@ -21,16 +20,16 @@ func TestFlowsWithNewReliefsEqualANewListing(t *testing.T) {
 	for _, videoCount := range []int{10, maxBalancedFlows + 1000} {
 		p, input := New(DefaultConfig, full), Input{Now: time.Unix(1e9, 0), Demand: []model.Demand{{Interval: time.Second}}}
 		for id := video.NodeID(1); id <= 36; id++ {
-			input.Servers = append(input.Servers, Server{Node: cluster.Node{ID: id, Mode: cluster.ModeActive}, Up: id > 4, Status: control.StorageStatus{
+			input.Servers = append(input.Servers, Server{Node: cluster.Node{ID: id, Mode: cluster.ModeActive}, Up: id > 4, Status: ServerStatus{
 				Service: model.Service{Channels: 1, ExpMean: 0.01}, FreeBytes: 1 << 40, StoredBytes: 1 << 40,
 			}})
 		}
 		// The video in the middle saturates nodes 5 to 12, and the others hardly load nodes 13 to 24.
 		placements := make([]*video.Placement, videoCount)
 		for index := range placements {
-			firstNode, demand := video.NodeID(13), model.VideoDemand{PlaybackRate: 0.002}
+			firstNode, demand := video.NodeID(13), model.VideoDemand{Playing: model.CountUncached(0.002)}
 			if index == videoCount/2 {
-				firstNode, demand = 1, model.VideoDemand{Reads: 150, PlaybackRate: 150}
+				firstNode, demand = 1, model.VideoDemand{Delivered: model.CountUncached(150), Playing: model.CountUncached(150)}
 			}
 			placements[index] = &video.Placement{Record: video.Record{Version: video.NewVersion(), ObjectCount: 150, Duration: 10 * time.Minute}}
 			for fragment := range uint8(video.TotalFragments) {
@@ -43,6 +42,8 @@ func TestFlowsWithNewReliefsEqualANewListing(t *testing.T) {
 		for _, placement := range placements {
 			p.SetPlacement(placement)
 		}
+		p.calibration = calibration{}
+		p.updateCommitments()
 		p.flows = p.listFlows(nil, 0)
 		balance := p.computeBalance(optimizer.ThinFlows(p.flows, maxBalancedFlows))
 		reliefs := p.proposeReliefs(balance)

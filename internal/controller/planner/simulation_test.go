@@ -15,7 +15,6 @@ import (
 	"github.com/sovira/vodstore/internal/model/demand"
 	"github.com/sovira/vodstore/internal/model/optimizer"
 	"github.com/sovira/vodstore/internal/model/policy"
-	"github.com/sovira/vodstore/internal/rpc/control"
 )
 
 const (
@@ -69,7 +68,7 @@ func newSimulation(config simulationConfig) *simulation {
 		mean := config.fastest + (config.slowest-config.fastest)*float64(index)/float64(config.serverCount-1)
 		s.input.Servers = append(s.input.Servers, planner.Server{
 			Node: cluster.Node{ID: video.NodeID(index + 1), Mode: cluster.ModeActive}, Up: true,
-			Status: control.StorageStatus{
+			Status: planner.ServerStatus{
 				Service: model.Service{Channels: 1, Shift: 0.4 * mean, ExpMean: 0.6 * mean}, FreeBytes: 1 << 40,
 				StoredBytes: int64(config.videoCount*config.segmentCount) * blockBytes * video.TotalFragments / int64(config.serverCount),
 			},
@@ -169,8 +168,9 @@ func (s *simulation) advanceViewers() {
 		viewer := &s.viewers[index]
 		placement, tracker := s.placements[viewer.videoIndex], s.gateways[viewer.gatewayIndex].tracker
 		if deadline := viewer.origin.Add(time.Duration(viewer.nextObject) * video.SegmentDuration); viewer.nextObject < placement.ObjectCount && deadline.Sub(s.now) <= s.buffer {
-			tracker.RecordRequest(placement)
-			tracker.RecordRead(placement, viewer.nextObject, deadline)
+			tracker.RecordDelivery(placement, demand.Delivery{
+				ObjectIndex: viewer.nextObject, Position: deadline.Sub(viewer.origin), PlayedAt: deadline, Work: model.DiskWork{Operations: video.DataFragments},
+			})
 			viewer.nextObject++
 		}
 	}
@@ -191,6 +191,22 @@ func (s *simulation) completeProposal(proposal planner.Proposal) {
 	s.planner.Complete(proposal, nil)
 }
 
+// setUtilizations makes the servers as busy as the demand reports say.
+func (s *simulation) setUtilizations() {
+	var operations, capacity float64
+	for _, report := range s.input.Demand {
+		for _, entry := range report.Videos {
+			operations += float64(entry.Delivered.Operations)
+		}
+	}
+	for _, rate := range s.listCapacities() {
+		capacity += rate
+	}
+	for index := range s.input.Servers {
+		s.input.Servers[index].Status.Utilization = operations / capacity
+	}
+}
+
 func (s *simulation) step() {
 	for _, proposal := range s.pending {
 		s.completeProposal(proposal)
@@ -199,6 +215,7 @@ func (s *simulation) step() {
 	for _, gateway := range s.gateways {
 		s.input.Demand = append(s.input.Demand, gateway.tracker.TakeReport())
 	}
+	s.setUtilizations()
 	output := s.planner.Step(s.input)
 	for _, gateway := range s.gateways {
 		gateway.admission.SetPlan(output.Plan)

@@ -8,7 +8,6 @@ import (
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/model"
 	"github.com/sovira/vodstore/internal/model/cluster"
-	"github.com/sovira/vodstore/internal/rpc/control"
 )
 
 // Config holds the operator's settings.
@@ -34,8 +33,25 @@ func (c Config) Validate() error {
 // Server is the controller's view of one storage node.
 type Server struct {
 	Node   cluster.Node
-	Up     bool                  // it answered a recent poll
-	Status control.StorageStatus // from the last answered poll
+	Up     bool         // it answered a recent poll
+	Status ServerStatus // from the last answered poll
+}
+
+// ServerStatus is a storage node's own measurement of itself.
+type ServerStatus struct {
+	Service model.Service
+	// TransferFraction of the mean operation's time is the transfer of its OperationBytes. It is 0 for
+	// disks that charge for each fragment.
+	TransferFraction, OperationBytes float64
+	// Utilization is the recent fraction of channel time spent on foreground operations, of which
+	// QueueLength are waiting.
+	Utilization float64
+	QueueLength int
+	// BackgroundRate is the other operations per second, and UploadRate those of them that are uploads.
+	BackgroundRate, UploadRate float64
+	StoredBytes, FreeBytes     int64
+	// CacheBytes is the memory and flash that serve reads without a disk.
+	CacheBytes int64
 }
 
 // Premiere is an announced peak with the current version of its video.

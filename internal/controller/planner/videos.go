@@ -15,16 +15,12 @@ const (
 	rateMemory = 4
 	// slowMemory separates lasting popularity from drift.
 	slowMemory = 30
-	// playbackMemory is short because the playback rate has little noise.
-	playbackMemory = 2
 )
 
 const (
 	maxActiveVideos = 1 << 20
 	// reportTimeout is the silence after which a gateway is assumed to be lost.
 	reportTimeout = 3500 * time.Millisecond
-	// gatewayLossDuration is the time in which its viewers play what they had buffered.
-	gatewayLossDuration = time.Minute
 	// minimumRate is the slow rate under which a video is inactive: about 100 s after one read.
 	minimumRate = 0.001
 	// maxMissing placements are requested in a step, each at most once in missingInterval.
@@ -35,24 +31,30 @@ const (
 	premiereLinger = 30 * time.Second
 )
 
-// videoState is the demand for one version. Rates are object reads from storage per second.
+// videoState is the demand for one version.
 type videoState struct {
 	reference   video.Reference
 	placement   *video.Placement // nil until the controller supplies it
 	requestedAt time.Time
-	// readRate counts objects when they are read, and playbackRate while they are played.
-	readRate, playbackRate, slowRate float64
-	// admittedRate is the load of recent starts that playbackRate does not reflect yet.
-	admittedRate float64
-	// growth is the rate that admitted starts add per second, and refusedGrowth that of refused ones.
-	growth, refusedGrowth float64
-	// lastOffered is their sum in the last step alone.
-	lastOffered float64
-	// positions is the read rate of each object. It is nil unless the video is hot.
+	// playing and startingRate are the sums of the gateways' latest reports.
+	playing      model.Traffic
+	startingRate float64
+	// readRate and slowRate are moving averages of the reads per second as they are delivered.
+	readRate, slowRate float64
+	// admittedRate and offeredRate are the objects per second that the admitted and the attempted
+	// starts of one second add, and lastOffered the latter in the last step alone.
+	admittedRate, offeredRate, lastOffered float64
+	// recentStarts is the objects per second of the viewers who have only just been admitted.
+	recentStarts float64
+	// present and lasting are the demand now, and once the viewers have dispersed over the video.
+	present, lasting commitment
+	// positions is the miss rate of each object. It is nil unless the video is hot.
 	positions []float64
 	premiere  *video.Premiere
 	history   *videoHistory // nil until the first proposal
 }
+
+func (s *videoState) getOfferedRate() float64 { return max(s.offeredRate, s.lastOffered) }
 
 // videoHistory is the state that keeps a video's placement from oscillating.
 type videoHistory struct {
@@ -80,12 +82,11 @@ type videoTable struct {
 	states    []*videoState
 	byVersion map[video.Version]*videoState
 	// lastReports holds the latest report of each gateway.
-	lastReports   map[uint64]receivedReport
+	lastReports   []receivedReport
 	viewers       viewerProfile
 	gatewayLostAt time.Time
-	// playbackScale corrects the playback rates by the read rate.
-	playbackScale                                     float64
-	readRate, playbackRate, admittedRate, offeredRate float64 // of all videos
+	// readRate and requestRate are moving averages of the delivered traffic of all videos.
+	readRate, requestRate float64
 	// age is the time in seconds since the first report, for the averages' start-up correction.
 	age float64
 }
@@ -100,27 +101,15 @@ func (t *videoTable) add(reference video.Reference) *videoState {
 	return state
 }
 
-// getCommittedRate returns the load that the admitted streams of a video will sustain.
-func (t *videoTable) getCommittedRate(state *videoState) float64 {
-	return state.playbackRate*t.playbackScale + state.admittedRate
-}
+// computeGain returns the weight of the last elapsed seconds in a moving average.
+func computeGain(elapsed, memory float64) float64 { return -math.Expm1(-elapsed / memory) }
 
-func (t *videoTable) getTotalCommittedRate() float64 {
-	return t.playbackRate*t.playbackScale + t.admittedRate
-}
-
-// computeGain returns the weight of the last elapsed seconds in an average with the given memory
-// that started age seconds ago.
-func computeGain(elapsed, age, memory float64) float64 {
-	return math.Expm1(-elapsed/memory) / math.Expm1(-age/memory)
-}
-
-func (t *videoTable) update(input Input, elapsed float64) {
+func (t *videoTable) update(input Input, elapsed float64, unit readUnit) {
 	if len(input.Demand) > 0 {
 		// Without reports the demand is unknown, not zero, and the averages stay as they are.
 		t.age += elapsed
-		t.addReports(input.Demand, elapsed)
-		t.addPlaybackRates(input, elapsed)
+		t.averageCounts(input.Demand, elapsed, unit)
+		t.sumLatestReports(input)
 		t.viewers.addReports(input.Demand, elapsed)
 	}
 	for _, state := range t.states {
@@ -134,68 +123,52 @@ func (t *videoTable) update(input Input, elapsed float64) {
 			state.premiere = &premiere.Premiere
 		}
 	}
-	var offered, lastOffered float64
-	t.readRate, t.playbackRate, t.admittedRate = 0, 0, 0
 	t.states = slices.DeleteFunc(t.states, func(state *videoState) bool {
-		t.playbackRate += state.playbackRate
-		t.readRate += state.readRate
-		t.admittedRate += state.admittedRate
-		offered += state.growth + state.refusedGrowth
-		lastOffered += state.lastOffered
 		hasExtras := state.placement != nil && len(state.placement.Extras) > 0
-		if hasExtras || state.premiere != nil || state.slowRate+state.playbackRate+state.growth+state.refusedGrowth >= minimumRate {
+		if hasExtras || state.premiere != nil || state.slowRate+float64(state.playing.Requests)+state.offeredRate+state.recentStarts/slowMemory >= minimumRate {
 			return false
 		}
 		delete(t.byVersion, state.reference.Version)
 		return true
 	})
-	t.offeredRate = max(offered, lastOffered)
-	t.updatePlaybackScale(input.Now)
 }
 
-// updatePlaybackScale handles the two cases in which the gateways' playback rates are wrong for as
-// long as a buffer lasts. After many viewers have left, their unplayed reads still count. After a
-// gateway's loss, the reads that its viewers are playing no longer do.
-func (t *videoTable) updatePlaybackScale(now time.Time) {
-	const noiseMargin = 1.15
-	rate := min(t.playbackRate, noiseMargin*t.readRate)
-	if now.Sub(t.gatewayLostAt) < gatewayLossDuration {
-		rate = max(rate, t.readRate)
-	}
-	t.playbackScale = (rate + 1) / (t.playbackRate + 1)
-}
-
-// addPlaybackRates averages each gateway's latest report, so that a late report is not a dip.
-func (t *videoTable) addPlaybackRates(input Input, elapsed float64) {
+// sumLatestReports uses each gateway's latest report, so that a late report is not a dip.
+func (t *videoTable) sumLatestReports(input Input) {
 	for _, report := range input.Demand {
-		t.lastReports[report.Source] = receivedReport{report, input.Now}
+		t.lastReports = slices.DeleteFunc(t.lastReports, func(other receivedReport) bool { return other.Source == report.Source })
+		t.lastReports = append(t.lastReports, receivedReport{report, input.Now})
 	}
-	gain := computeGain(elapsed, t.age, playbackMemory)
-	for source, report := range t.lastReports {
-		if input.Now.Sub(report.receivedAt) > reportTimeout {
-			delete(t.lastReports, source)
-			t.gatewayLostAt = input.Now
-			continue
-		}
+	for input.Now.Sub(t.lastReports[0].receivedAt) > reportTimeout {
+		t.lastReports, t.gatewayLostAt = t.lastReports[1:], input.Now
+	}
+	for _, state := range t.states {
+		state.playing, state.startingRate = model.Traffic{}, 0
+	}
+	for _, report := range t.lastReports {
 		for i := range report.Videos {
 			if state := t.byVersion[report.Videos[i].Reference.Version]; state != nil {
-				state.playbackRate += gain * float64(report.Videos[i].PlaybackRate)
+				state.playing.Add(report.Videos[i].Playing, 1)
+				state.startingRate += max(0, float64(report.Videos[i].StartingRate))
 			}
 		}
 	}
 }
 
-func (t *videoTable) addReports(reports []model.Demand, elapsed float64) {
-	gain, slowGain := computeGain(elapsed, t.age, rateMemory), -math.Expm1(-elapsed/slowMemory)
-	playbackGain := computeGain(elapsed, t.age, playbackMemory)
+func (t *videoTable) averageCounts(reports []model.Demand, elapsed float64, unit readUnit) {
+	gain, slowGain := computeGain(elapsed, rateMemory)/computeGain(t.age, rateMemory), computeGain(elapsed, slowMemory)
+	t.readRate *= 1 - gain
+	t.requestRate *= 1 - gain
 	for _, state := range t.states {
 		state.readRate *= 1 - gain
-		state.playbackRate *= 1 - playbackGain
-		state.growth *= 1 - gain
-		state.refusedGrowth *= 1 - gain
+		state.admittedRate *= 1 - gain
+		state.offeredRate *= 1 - gain
 		state.lastOffered = 0
 		state.slowRate *= 1 - slowGain
-		state.admittedRate *= 1 - playbackGain
+		state.recentStarts *= 1 - slowGain
+		if state.placement != nil {
+			state.recentStarts /= 1 + elapsed/max(state.placement.Duration.Seconds(), 1)
+		}
 		for index := range state.positions {
 			state.positions[index] *= 1 - gain
 		}
@@ -213,12 +186,15 @@ func (t *videoTable) addReports(reports []model.Demand, elapsed float64) {
 			if state == nil {
 				continue
 			}
-			state.readRate += weight * float64(demand.Reads)
-			state.growth += weight * float64(demand.AdmittedRate)
-			state.refusedGrowth += weight * float64(demand.RefusedRate)
-			state.lastOffered += float64(demand.AdmittedRate+demand.RefusedRate) / seconds
-			state.slowRate += slowGain / seconds * float64(demand.Reads)
-			state.admittedRate += float64(demand.AdmittedRate)
+			reads := unit.countReads(demand.Delivered)
+			t.readRate += weight * reads
+			t.requestRate += weight * float64(demand.Delivered.Requests)
+			state.readRate += weight * reads
+			state.slowRate += slowGain / seconds * reads
+			state.admittedRate += weight * float64(demand.AdmittedRate)
+			state.offeredRate += weight * float64(demand.OfferedRate)
+			state.lastOffered += float64(demand.OfferedRate) / seconds
+			state.recentStarts += float64(demand.AdmittedRate)
 			for _, position := range demand.Positions {
 				if int(position.Index) < len(state.positions) {
 					state.positions[position.Index] += weight * float64(position.Reads)
@@ -239,7 +215,7 @@ func (t *videoTable) listMissing(now time.Time) []video.Reference {
 		if state.premiere != nil {
 			return math.Inf(1)
 		}
-		return state.readRate + state.admittedRate
+		return state.readRate + state.present.load
 	}
 	slices.SortFunc(missing, func(a, b *videoState) int { return cmp.Compare(getPriority(b), getPriority(a)) })
 	references := make([]video.Reference, min(len(missing), maxMissing))

@@ -7,12 +7,14 @@ import (
 )
 
 const (
-	// usableBufferFraction is the part of the viewers' mean buffer that a pause may consume.
+	// usableBufferFraction is the part of the viewers' mean buffer that an overload may consume.
 	usableBufferFraction = 0.4
-	// maxExcess is the highest overload, as a fraction of the capacity, that a pause may cause.
-	maxExcess = 0.06
+	// maxExcess is the highest overload, as a fraction of the capacity, that buffers may absorb.
+	maxExcess = 0.2
 	// viewerMemory is the time constant of the profile, in seconds.
 	viewerMemory = 10
+	// dispersalSeconds is the time constant with which hit ratios fall to their lasting values.
+	dispersalSeconds = 120
 )
 
 // viewerProfile is a moving sum of the gateways' profiles.
@@ -32,22 +34,31 @@ func (v *viewerProfile) addReports(reports []model.Demand, elapsed float64) {
 	}
 }
 
-// getUsableBuffer returns the seconds of buffer that a pause may take from each viewer.
+// getUsableBuffer returns the seconds of buffer that an overload may take from each viewer.
 func (v *viewerProfile) getUsableBuffer() float64 {
 	return usableBufferFraction * v.BufferSeconds / (sum(v.RemainingCounts[:]) + 1)
 }
 
-// computeTolerableExcess returns the overload that the buffers absorb if no stream starts. It falls
-// as viewers reach their videos' ends, and until it is gone it drains all buffers at its own rate.
-func (v *viewerProfile) computeTolerableExcess() float64 {
-	total, buffer := sum(v.RemainingCounts[:])+1, v.getUsableBuffer()
-	return model.FindRoot(0, maxExcess, func(excess float64) float64 {
-		var drained, start float64
-		for class, count := range v.RemainingCounts {
-			end := model.GetRemainingLimit(class)
-			drained += max(0, excess) * (end - start)
-			start, excess = end, excess-count/total
-		}
-		return drained - buffer
-	})
+// computeTolerableLoad returns the highest present load, over the capacity, that the admitted viewers
+// survive if no stream starts. Their load falls as they reach their videos' ends, and each one's
+// rises by the factor growth as they disperse. While it exceeds the capacity, it drains their buffers.
+func (v *viewerProfile) computeTolerableLoad(growth float64) float64 {
+	var loads [len(v.RemainingCounts)]float64
+	total, survivors := sum(v.RemainingCounts[:])+1, 1.0
+	for class, count := range v.RemainingCounts {
+		loads[class] = survivors * (1 + (growth-1)*computeGain(model.GetRemainingLimit(class), dispersalSeconds))
+		survivors -= count / total
+	}
+	// Buffers are full before a later peak, so the spare capacity until then is of no use.
+	for class := len(loads) - 2; class >= 0; class-- {
+		loads[class] = max(loads[class], loads[class+1])
+	}
+	tolerable, buffer := 1+maxExcess, v.getUsableBuffer()
+	var work, start float64
+	for class, load := range loads {
+		end := model.GetRemainingLimit(class)
+		work, start = work+load*(end-start), end
+		tolerable = min(tolerable, (end+buffer)/work)
+	}
+	return tolerable
 }

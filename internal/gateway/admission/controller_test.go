@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -29,7 +30,7 @@ func newFixture() *fixture {
 	f.setStates(ServerState{Rate: 100})
 	getTime := func() time.Time { return f.now }
 	f.Controller = NewController(Config{
-		Enabled: true, Tracker: demand.NewTracker(getTime), Now: getTime,
+		Enabled: true, Tracker: demand.NewTracker(getTime), Now: getTime, DrawUniform: rand.New(rand.NewPCG(1, 1)).Float64,
 		GetServerState: func(id video.NodeID) ServerState { return f.states[id] },
 	})
 	return f
@@ -42,7 +43,7 @@ func (f *fixture) setStates(state ServerState) {
 }
 
 func createPlan(id uint64, serverHeadroom float64) *model.Plan {
-	plan := &model.Plan{ID: id, GatewayCount: 1, Servers: make([]model.ServerPlan, 13), Budget: model.StartBudget{Headroom: 1000}}
+	plan := &model.Plan{ID: id, Servers: make([]model.ServerPlan, 13), Admission: model.AdmissionPlan{GatewayCount: 1, Budget: model.StartBudget{Headroom: 1000, Cost: 1}}}
 	for node := 1; node < len(plan.Servers); node++ {
 		plan.Servers[node] = model.ServerPlan{Up: true, Service: model.Service{Channels: 1, Shift: 0.01}, Headroom: serverHeadroom}
 	}
@@ -66,14 +67,18 @@ func TestSurgeIsLimitedToHeadroomAfterPause(t *testing.T) {
 	assert.InDelta(t, 220, f.countAdmitted(1000), 1)
 	f.SetPlan(plan)
 	assert.Zero(t, f.countAdmitted(10), "a repeated plan renewed the headroom")
-	_, retryAfter := f.Admit(f.placement)
-	assert.GreaterOrEqual(t, retryAfter, time.Second)
+	_, nextPlan := f.Admit(f.placement)
+	f.now = f.now.Add(time.Second)
+	f.config.Tracker.TakeReport()
+	f.SetPlan(createPlan(2, 1))
+	<-nextPlan
+	assert.True(t, f.AdmitHeld(f.placement))
 }
 
 func TestOfferedRateThinsStarts(t *testing.T) {
 	f := newFixture()
 	plan := createPlan(1, 1e4)
-	plan.Budget.OfferedRate = 4 * plan.Budget.Headroom / planSeconds
+	plan.Admission.Budget.OfferedLoad = 4 * plan.Admission.Budget.Headroom / planSeconds
 	f.SetPlan(plan)
 	assert.InDelta(t, 500, f.countAdmitted(2000), 120)
 }
@@ -85,7 +90,7 @@ func TestServerReportsReplaceStaleOrAbsentPlan(t *testing.T) {
 	f = newFixture()
 	f.SetPlan(createPlan(1, 0))
 	assert.Zero(t, f.countAdmitted(10))
-	f.now = f.now.Add(planTimeout)
+	f.now = f.now.Add(planLifetime)
 	assert.Equal(t, 100, f.countAdmitted(100))
 	f.setStates(ServerState{Rate: 100, Utilization: 0.93})
 	f.now = f.now.Add(time.Minute)
@@ -98,39 +103,40 @@ func TestUnmeasuredClusterAdmitsAll(t *testing.T) {
 	assert.Equal(t, 10_000, f.countAdmitted(10_000))
 }
 
-func TestCachedCrowdIsAdmittedWithoutHeadroom(t *testing.T) {
+func TestAllowanceAdmitsCachedVideoWithoutHeadroom(t *testing.T) {
 	f := newFixture()
-	f.SetPlan(createPlan(1, 0))
-	f.config.Tracker.RecordRead(f.placement, 0, f.now)
-	for range 100 {
-		f.config.Tracker.RecordRequest(f.placement)
-	}
-	assert.Equal(t, 1000, f.countAdmitted(1000))
+	plan := createPlan(1, 0)
+	plan.Admission.HotVideos = []model.HotVideo{{Version: f.placement.Version, ClusterCost: 0.01, Allowance: 1}}
+	f.SetPlan(plan)
+	assert.InDelta(t, 400, f.countAdmitted(1000), 1)
 }
 
-func TestOnlyUrgentBacklogRefuses(t *testing.T) {
-	for slack, expected := range map[time.Duration]int{time.Second: 0, 20 * time.Second: 10} {
-		f := newFixture()
-		f.SetPlan(createPlan(1, 40))
-		f.setStates(ServerState{Rate: 100, Utilization: 1, BacklogSeconds: 3})
-		for index := range 100 {
-			f.config.Tracker.RecordRead(f.placement, index, f.now.Add(slack))
-		}
-		assert.Equal(t, expected, f.countAdmitted(10), "slack %v", slack)
-	}
-}
-
-func TestDelayedReadsRefuseUntilTheyEnd(t *testing.T) {
+func TestStallsRefuseStartsUntilTheyEnd(t *testing.T) {
 	f := newFixture()
-	for index := range 100 {
-		f.config.Tracker.RecordRead(f.placement, index, f.now)
-		if index%5 == 0 {
-			f.config.Tracker.RecordDelayedRead()
+	stallVideo := func() *video.Placement {
+		other := &video.Placement{Record: f.placement.Record}
+		other.Version = video.NewVersion()
+		for range 10 {
+			f.config.Tracker.RecordCompletion(other, f.now.Add(-3*time.Second), f.now)
 		}
+		return other
 	}
+	assert.False(t, f.AdmitHeld(stallVideo()))
+	assert.Equal(t, 10, f.countAdmitted(10), "the stalls of one video refuse the starts of others")
+	stallVideo()
 	assert.Zero(t, f.countAdmitted(10))
 	f.now = f.now.Add(10 * time.Second)
 	assert.Equal(t, 10, f.countAdmitted(10))
+}
+
+func TestSaturatedDisksAdmitWithinLastPlanDuringFailover(t *testing.T) {
+	f := newFixture()
+	f.SetPlan(createPlan(1, 40))
+	f.setStates(ServerState{Rate: 100, Utilization: 1})
+	f.now = f.now.Add(10 * time.Second)
+	assert.InDelta(t, 220, f.countAdmitted(1000), 1)
+	f.now = f.now.Add(10 * time.Second)
+	assert.Zero(t, f.countAdmitted(10))
 }
 
 func TestSuspicionDoesNotRefuse(t *testing.T) {
@@ -149,6 +155,6 @@ func TestStalePlanCountsServersAndNotNodeIDs(t *testing.T) {
 	plan := createPlan(1, 0)
 	plan.Servers = append(plan.Servers, make([]model.ServerPlan, 1000)...)
 	f.SetPlan(plan)
-	f.now = f.now.Add(planTimeout)
+	f.now = f.now.Add(planLifetime)
 	assert.InDelta(t, 500, f.countAdmitted(10_000), 50)
 }

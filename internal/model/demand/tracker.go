@@ -1,8 +1,9 @@
-// Package demand measures, in a gateway, the storage reads that each video causes.
+// Package demand measures, in a gateway, the disk work that each video causes.
 package demand
 
 import (
 	"cmp"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -18,20 +19,15 @@ const (
 	// maxHotVideos videos of a report have positions, for at most maxPositions reads each.
 	maxHotVideos = 64
 	maxPositions = 1 << 13
-	// Deadlines are kept in slots of slotDuration, up to slotCount slots ahead.
-	slotDuration    = 250 * time.Millisecond
-	slotCount       = 1 << 10
-	maxPendingReads = 1 << 20
-	// urgentSlack is the time to its deadline under which a read counts as urgent.
-	urgentSlack = 5 * time.Second
 	// maxBuffer limits the buffer that is reported, because a longer one is not shared with others.
 	maxBuffer = 30 * time.Second
 	// memory is the time constant of the recent counts.
 	memory = 4 * time.Second
-	// idleTimeout is the time after which a video without requests is forgotten.
-	idleTimeout = 10 * time.Second
 	// reportTimeout is the age at which counts that no controller collected are discarded.
 	reportTimeout = 5 * time.Second
+	// Viewers are stalling if more than maxLateFraction of the recent requests were late, and
+	// more than chanceLateCount.
+	maxLateFraction, chanceLateCount = 0.01, 3
 )
 
 // Tracker counts requests by video in bounded memory. It is safe for concurrent use.
@@ -43,129 +39,115 @@ type Tracker struct {
 	videos        map[video.Version]*videoCounts
 	intervalStart time.Time
 	viewers       model.ViewerProfile
-	// slots is a timing wheel of the times at which the objects that were read start and stop playing.
-	slots                                    [slotCount]slot
-	origin                                   time.Time
-	nextSlot                                 int
-	pendingReads                             int
-	recentReads, recentUrgent, recentDelayed float64
-}
-
-type slot struct {
-	starting, ending []*videoCounts
+	wheel         wheel
+	recent        lateness
+	// mostLate is the highest number of recent late requests of one video.
+	mostLate float64
 }
 
 type videoCounts struct {
-	report                      model.VideoDemand
-	positions                   []uint32
-	recentRequests, recentReads float64
-	lastObject                  int
-	lastUse                     time.Time
-	// pendingReads counts the objects that have not finished playing, and playing those that have begun.
-	pendingReads, playing int
-	playSlots             int // for which one object plays
+	report       model.VideoDemand
+	positions    []uint32
+	recent       lateness
+	pendingCount int // changes in the wheel
 }
+
+type lateness struct{ requests, late float64 }
+
+func (l *lateness) isStalling() bool { return l.late > chanceLateCount+maxLateFraction*l.requests }
+
+func (l *lateness) decay(factor float64) { l.requests, l.late = factor*l.requests, factor*l.late }
 
 // NewTracker returns a Tracker that reads the time from now, normally time.Now.
 func NewTracker(now func() time.Time) *Tracker {
 	start := now()
-	return &Tracker{now: now, id: rand.Uint64(), videos: map[video.Version]*videoCounts{}, intervalStart: start, origin: start}
+	return &Tracker{now: now, id: rand.Uint64(), videos: map[video.Version]*videoCounts{}, intervalStart: start, wheel: wheel{origin: start}}
 }
 
-// RecordRequest counts an object that a viewer requested, whether or not it was cached. An object
-// that a player requests for both video and audio counts once.
-func (t *Tracker) RecordRequest(placement *video.Placement) {
-	t.update(placement, func(counts *videoCounts, _ time.Time) { counts.recentRequests++ })
+// Delivery is one object that a viewer has received, from any source.
+type Delivery struct {
+	ObjectIndex int
+	Position    time.Duration // media time
+	Work        model.DiskWork
+	PlayedAt    time.Time
+	// IsAuxiliary marks a request that adds no media time: for an init segment, or for the audio of
+	// an object that holds the video too.
+	IsAuxiliary bool
+	// IsExcess marks a request that admission has not granted, and that commits no capacity.
+	IsExcess bool
 }
 
-// Playback identifies the slots in which an object that is being read will play.
-type Playback struct {
-	counts             *videoCounts
-	firstSlot, endSlot int
-}
-
-// RecordRead counts an object that is about to be read from storage nodes. deadline is the time at
-// which the viewer's buffer runs out; pass it under every policy.
-func (t *Tracker) RecordRead(placement *video.Placement, objectIndex int, deadline time.Time) (playback Playback) {
+// RecordDelivery counts an object. Its disk work is spread over the time for which its window plays.
+func (t *Tracker) RecordDelivery(placement *video.Placement, delivery Delivery) {
+	work, windowLength := delivery.Work, max(delivery.Work.WindowLength, 1)
+	request := model.Traffic{Requests: 1}
+	reads := model.Traffic{
+		Misses:     float32(windowLength*min(work.Operations, video.DataFragments)) / video.DataFragments,
+		Operations: float32(work.Operations), Bytes: float32(work.Bytes),
+	}
+	segmentDuration := placement.Duration / time.Duration(max(placement.SegmentCount, 1))
 	t.update(placement, func(counts *videoCounts, now time.Time) {
-		counts.report.Reads++
-		counts.recentReads++
-		counts.lastObject = objectIndex
-		if len(counts.positions) < maxPositions {
-			counts.positions = append(counts.positions, uint32(objectIndex))
-		}
-		slack := max(0, deadline.Sub(now))
-		remaining := placement.Duration.Seconds() * (1 - float64(objectIndex)/float64(max(placement.ObjectCount, 1)))
-		t.viewers.AddRead(min(slack, maxBuffer).Seconds(), remaining)
-		t.recentReads++
-		if slack < urgentSlack {
-			t.recentUrgent++
-		}
-		if t.pendingReads == maxPendingReads {
+		if delivery.IsExcess {
+			counts.report.Delivered.Add(reads, 1)
 			return
 		}
-		first := t.nextSlot + min(int(slack/slotDuration), slotCount-1-counts.playSlots)
-		playback = Playback{counts, first, first + counts.playSlots}
-		start, end := &t.slots[playback.firstSlot%slotCount], &t.slots[playback.endSlot%slotCount]
-		start.starting, end.ending = append(start.starting, counts), append(end.ending, counts)
-		counts.pendingReads++
-		t.pendingReads++
+		addTraffic := func(traffic model.Traffic, objectCount int) {
+			counts.report.Delivered.Add(traffic, 1)
+			duration := max((time.Duration(objectCount) * segmentDuration).Round(slotDuration), slotDuration)
+			t.wheel.schedule(change{counts: counts, traffic: traffic, factor: float32(1 / duration.Seconds())}, delivery.PlayedAt.Sub(t.wheel.getTime()), duration)
+		}
+		if !delivery.IsAuxiliary {
+			addTraffic(request, 1)
+			counts.recent.requests++
+			t.recent.requests++
+			t.viewers.AddRead(min(max(delivery.PlayedAt.Sub(now), 0), maxBuffer).Seconds(), (placement.Duration - delivery.Position).Seconds())
+		}
+		if work.Operations > 0 {
+			addTraffic(reads, windowLength)
+			for offset := range min(windowLength, maxPositions-len(counts.positions)) {
+				counts.positions = append(counts.positions, uint32(delivery.ObjectIndex+offset))
+			}
+		}
 	})
-	return playback
 }
 
-// CancelPlayback removes a failed read from the playback rate, where its retry would count again.
-func (t *Tracker) CancelPlayback(playback Playback) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.advanceSlots(t.now())
-	if playback.counts == nil || playback.endSlot < t.nextSlot {
+// RecordCompletion notes the end of a request, successful or not. It is late if the viewer's buffer
+// has run out at playedAt, and it has taken longer than a start may.
+func (t *Tracker) RecordCompletion(placement *video.Placement, arrivedAt, playedAt time.Time) {
+	if now := t.now(); now.Before(playedAt) || now.Sub(arrivedAt).Seconds() <= model.StartupSeconds {
 		return
 	}
-	removeOne := func(list *[]*videoCounts) {
-		index := slices.Index(*list, playback.counts)
-		*list = slices.Delete(*list, index, index+1)
-	}
-	if playback.firstSlot < t.nextSlot {
-		playback.counts.playing--
-	} else {
-		removeOne(&t.slots[playback.firstSlot%slotCount].starting)
-	}
-	removeOne(&t.slots[playback.endSlot%slotCount].ending)
-	playback.counts.pendingReads--
-	t.pendingReads--
+	t.update(placement, func(counts *videoCounts, _ time.Time) {
+		counts.recent.late++
+		t.recent.late++
+		t.mostLate = max(t.mostLate, counts.recent.late)
+	})
 }
 
-// RecordDelayedRead notes that a read which was passed to RecordRead succeeded, but only after its
-// deadline and after more than model.StartupSeconds.
-func (t *Tracker) RecordDelayedRead() {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.recentDelayed++
+// RecordAttempt counts a start, whether or not it will be admitted.
+func (t *Tracker) RecordAttempt(placement *video.Placement) {
+	t.update(placement, func(counts *videoCounts, _ time.Time) {
+		counts.report.OfferedRate += float32(EstimateViewerRate(placement))
+	})
 }
 
-// RecordStart counts an admitted start that is expected to add readRate object reads per second.
-// The admission controller calls it.
-func (t *Tracker) RecordStart(placement *video.Placement, readRate float64) {
-	t.update(placement, func(counts *videoCounts, _ time.Time) { counts.report.AdmittedRate += float32(readRate) })
+// RecordStart counts an admitted start.
+func (t *Tracker) RecordStart(placement *video.Placement) {
+	rate := float32(EstimateViewerRate(placement))
+	t.update(placement, func(counts *videoCounts, _ time.Time) {
+		counts.report.AdmittedRate += rate
+		t.wheel.schedule(change{counts: counts, startingRate: rate, factor: 1}, 0, model.StartupSeconds*time.Second)
+	})
 }
 
-// RecordRefusal counts a refused start that would have added readRate. The admission controller calls it.
-func (t *Tracker) RecordRefusal(placement *video.Placement, readRate float64) {
-	t.update(placement, func(counts *videoCounts, _ time.Time) { counts.report.RefusedRate += float32(readRate) })
-}
-
-// Activity describes the last seconds of one video on this gateway.
-type Activity struct {
-	// MissRatio is its reads from storage per requested object; 1 if there were few. Without a cache
-	// it reaches 2, when players request the video and the audio of an object separately.
-	MissRatio float64
-	// LastObject is the index of the object that was read last.
-	LastObject int
-	// UrgentFraction is the fraction of the reads of all videos that had a near deadline.
-	UrgentFraction float64
-	// DelayedFraction is the fraction of them that were delayed; 0 if only a few were.
-	DelayedFraction float64
+// IsStalling reports whether the viewers of this video are stalling, or those of several others.
+// The latter also covers the limits that are not disks, such as the gateway's processors.
+func (t *Tracker) IsStalling(placement *video.Placement) (isStalling bool) {
+	t.update(placement, func(counts *videoCounts, _ time.Time) {
+		others := lateness{requests: t.recent.requests, late: t.recent.late - t.mostLate}
+		isStalling = counts.recent.isStalling() || others.isStalling()
+	})
+	return isStalling
 }
 
 // GetReportAge returns the time since the last report.
@@ -175,27 +157,12 @@ func (t *Tracker) GetReportAge() time.Duration {
 	return t.now().Sub(t.intervalStart)
 }
 
-// GetActivity returns the recent activity of a video.
-func (t *Tracker) GetActivity(placement *video.Placement) Activity {
-	activity := Activity{MissRatio: 1, UrgentFraction: 1}
-	t.update(placement, func(counts *videoCounts, _ time.Time) {
-		const priorMisses, chanceDelays = 2, 5
-		activity = Activity{
-			MissRatio:       min(2, (counts.recentReads+priorMisses)/(counts.recentRequests+priorMisses)),
-			LastObject:      counts.lastObject,
-			UrgentFraction:  (t.recentUrgent + 1) / (t.recentReads + 1),
-			DelayedFraction: max(0, t.recentDelayed-chanceDelays) / (t.recentReads + 1),
-		}
-	})
-	return activity
-}
-
-// update calls change under the mutex, unless the video is new and the tracker is full.
-func (t *Tracker) update(placement *video.Placement, change func(*videoCounts, time.Time)) {
+// update calls edit under the mutex, unless the video is new and the tracker is full.
+func (t *Tracker) update(placement *video.Placement, edit func(*videoCounts, time.Time)) {
 	now := t.now()
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.advanceSlots(now)
+	t.wheel.advance(now)
 	if now.Sub(t.intervalStart) > reportTimeout {
 		t.endInterval(now)
 	}
@@ -204,50 +171,23 @@ func (t *Tracker) update(placement *video.Placement, change func(*videoCounts, t
 		if len(t.videos) == maxVideos {
 			return
 		}
-		segmentDuration := placement.Duration / time.Duration(max(placement.SegmentCount, 1))
-		counts = &videoCounts{
-			report:    model.VideoDemand{Reference: placement.Reference()},
-			playSlots: min(max(int(segmentDuration.Round(slotDuration)/slotDuration), 1), slotCount/8),
-		}
+		counts = &videoCounts{report: model.VideoDemand{Reference: placement.Reference()}}
 		t.videos[placement.Version] = counts
 	}
-	counts.lastUse = now
-	change(counts, now)
+	edit(counts, now)
 }
 
-// advanceSlots applies the slots that have passed.
-func (t *Tracker) advanceSlots(now time.Time) {
-	current := int(now.Sub(t.origin) / slotDuration)
-	for t.nextSlot = max(t.nextSlot, current-slotCount); t.nextSlot < current; t.nextSlot++ {
-		passed := &t.slots[t.nextSlot%slotCount]
-		for _, counts := range passed.starting {
-			counts.playing++
-		}
-		for _, counts := range passed.ending {
-			counts.playing--
-			counts.pendingReads--
-		}
-		t.pendingReads -= len(passed.ending)
-		*passed = slot{}
-	}
-}
-
-// TakeReport returns the demand since the previous report.
+// TakeReport returns the demand since the previous report. The caller sets CacheBytes.
 func (t *Tracker) TakeReport() model.Demand {
 	now := t.now()
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.advanceSlots(now)
-	var active []*videoCounts
-	for _, counts := range t.videos {
-		report := &counts.report
-		report.PlaybackRate = float32(float64(counts.playing) / (float64(counts.playSlots) * slotDuration.Seconds()))
-		if report.Reads > 0 || report.PlaybackRate+report.AdmittedRate+report.RefusedRate > 0 {
-			active = append(active, counts)
+	t.wheel.advance(now)
+	active := slices.SortedFunc(maps.Values(t.videos), func(a, b *videoCounts) int {
+		if order := cmp.Compare(b.report.Delivered.Misses+b.report.Playing.Misses, a.report.Delivered.Misses+a.report.Playing.Misses); order != 0 {
+			return order
 		}
-	}
-	slices.SortFunc(active, func(a, b *videoCounts) int {
-		return cmp.Or(cmp.Compare(b.recentReads, a.recentReads), cmp.Compare(a.report.Reference.ID, b.report.Reference.ID))
+		return cmp.Compare(a.report.Reference.ID, b.report.Reference.ID)
 	})
 	result := model.Demand{Source: t.id, Viewers: t.viewers, Interval: now.Sub(t.intervalStart), Videos: make([]model.VideoDemand, len(active))}
 	for i, counts := range active {
@@ -263,15 +203,13 @@ func (t *Tracker) TakeReport() model.Demand {
 func (t *Tracker) endInterval(now time.Time) {
 	decay := math.Exp(-now.Sub(t.intervalStart).Seconds() / memory.Seconds())
 	t.intervalStart, t.viewers = now, model.ViewerProfile{}
-	t.recentReads *= decay
-	t.recentUrgent *= decay
-	t.recentDelayed *= decay
+	t.recent.decay(decay)
+	t.mostLate *= decay
 	for version, counts := range t.videos {
-		counts.report = model.VideoDemand{Reference: counts.report.Reference}
+		counts.report.Delivered, counts.report.OfferedRate, counts.report.AdmittedRate = model.Traffic{}, 0, 0
 		counts.positions = counts.positions[:0]
-		counts.recentReads *= decay
-		counts.recentRequests *= decay
-		if counts.pendingReads == 0 && now.Sub(counts.lastUse) > idleTimeout {
+		counts.recent.decay(decay)
+		if counts.pendingCount == 0 && counts.recent.late < 1 {
 			delete(t.videos, version)
 		}
 	}

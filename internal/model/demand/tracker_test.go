@@ -20,71 +20,59 @@ func createTracker() (*Tracker, *time.Time) {
 	return NewTracker(func() time.Time { return now }), &now
 }
 
-func TestPlaybackRateExcludesBurst(t *testing.T) {
+func createMiss(objectIndex int, playedAt time.Time) Delivery {
+	return Delivery{ObjectIndex: objectIndex, Work: model.DiskWork{Operations: video.DataFragments, WindowLength: 1}, PlayedAt: playedAt}
+}
+
+func TestPlayingTrafficExcludesBurst(t *testing.T) {
 	tracker, now := createTracker()
 	placement := createPlacement()
 	for index := range 6 {
-		tracker.RecordRead(placement, index, now.Add(time.Duration(index)*4*time.Second))
+		tracker.RecordDelivery(placement, createMiss(index, now.Add(time.Duration(index)*4*time.Second)))
 	}
-	tracker.RecordRead(placement, 5, now.Add(20*time.Second))
-	for second := 1; second <= 24; second++ {
-		*now = now.Add(time.Second)
+	tracker.RecordDelivery(placement, createMiss(5, now.Add(20*time.Second)))
+	for second := range 24 {
 		report := tracker.TakeReport()
-		require.Equal(t, time.Second, report.Interval)
 		require.Len(t, report.Videos, 1)
-		expectedRate := float32(0.25)
-		if second > 20 {
-			expectedRate = 0.5
-		}
-		assert.Equal(t, expectedRate, report.Videos[0].PlaybackRate, "second %d", second)
-		if second == 1 {
-			assert.EqualValues(t, 7, report.Videos[0].Reads)
+		assert.Equal(t, model.CountUncached(0.25*float64(1+second/20)), report.Videos[0].Playing, "second %d", second)
+		if second == 0 {
+			assert.Equal(t, model.CountUncached(7), report.Videos[0].Delivered)
 			assert.Equal(t, model.ObjectReads{Index: 5, Reads: 2}, report.Videos[0].Positions[5])
 		}
+		*now = now.Add(time.Second)
 	}
-	*now = now.Add(time.Second)
-	assert.Empty(t, tracker.TakeReport().Videos)
+	assert.Zero(t, tracker.TakeReport().Videos[0].Playing)
 	assert.Empty(t, tracker.videos)
 }
 
-func TestRetriedReadPlaysOnce(t *testing.T) {
-	for _, failedAfter := range []time.Duration{0, 10 * time.Second, 12 * time.Second, 14 * time.Second, 20 * time.Second, time.Hour} {
-		tracker, now := createTracker()
-		placement, deadline := createPlacement(), now.Add(10*time.Second)
-		failed := tracker.RecordRead(placement, 3, deadline)
-		*now = now.Add(failedAfter)
-		tracker.CancelPlayback(failed)
-		tracker.RecordRead(placement, 3, deadline)
-		var playedObjects float32
-		for range 20 {
-			*now = now.Add(time.Second)
-			for _, reported := range tracker.TakeReport().Videos {
-				playedObjects += reported.PlaybackRate
-			}
-		}
-		assert.EqualValues(t, 1, playedObjects, "failed after %v", failedAfter)
-		assert.Zero(t, tracker.pendingReads)
-	}
+func TestWindowIsSpreadOverItsPlayback(t *testing.T) {
+	tracker, now := createTracker()
+	placement := createPlacement()
+	tracker.RecordDelivery(placement, Delivery{Work: model.DiskWork{Operations: 8, Bytes: 6400, WindowLength: 16}, PlayedAt: *now})
+	tracker.RecordDelivery(placement, Delivery{ObjectIndex: 15, PlayedAt: now.Add(time.Minute)})
+	tracker.RecordDelivery(placement, Delivery{Work: model.DiskWork{Operations: 8}, PlayedAt: now.Add(time.Minute), IsExcess: true})
+	*now = now.Add(62 * time.Second)
+	assert.Equal(t, model.Traffic{Requests: 0.25, Misses: 0.25, Operations: 0.125, Bytes: 100}, tracker.TakeReport().Videos[0].Playing)
 }
 
 func TestTrackerIsBoundedWithoutReports(t *testing.T) {
 	tracker, now := createTracker()
 	for range maxVideos + 10 {
-		tracker.RecordRead(createPlacement(), 0, now.Add(time.Hour))
+		tracker.RecordDelivery(createPlacement(), createMiss(0, now.Add(time.Minute)))
 	}
 	assert.Len(t, tracker.videos, maxVideos)
 	*now = now.Add(time.Hour)
-	tracker.RecordRequest(createPlacement())
+	tracker.RecordAttempt(createPlacement())
 	assert.Len(t, tracker.videos, 1)
-	assert.Zero(t, tracker.pendingReads)
+	assert.Zero(t, tracker.wheel.pendingCount)
 }
 
 func TestOnlyHotVideosHavePositions(t *testing.T) {
 	tracker, now := createTracker()
 	hot := createPlacement()
 	for range 2 * maxHotVideos {
-		tracker.RecordRead(createPlacement(), 0, *now)
-		tracker.RecordRead(hot, 7, *now)
+		tracker.RecordDelivery(createPlacement(), createMiss(0, *now))
+		tracker.RecordDelivery(hot, createMiss(7, *now))
 	}
 	videos := tracker.TakeReport().Videos
 	assert.Equal(t, hot.Reference(), videos[0].Reference)
@@ -98,18 +86,4 @@ func TestEstimateViewerRate(t *testing.T) {
 	assert.InDelta(t, 0.25, EstimateViewerRate(placement), 1e-9)
 	placement.ObjectCount = 5 * 150
 	assert.InDelta(t, 0.5, EstimateViewerRate(placement), 1e-9)
-}
-
-func TestMissRatioCountsSeparateAudioReads(t *testing.T) {
-	for readsPerObject := range 3 {
-		tracker, now := createTracker()
-		placement := createPlacement()
-		for index := range 100 {
-			tracker.RecordRequest(placement)
-			for range readsPerObject {
-				tracker.RecordRead(placement, index, *now)
-			}
-		}
-		assert.InDelta(t, readsPerObject, tracker.GetActivity(placement).MissRatio, 0.03)
-	}
 }

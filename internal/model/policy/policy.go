@@ -34,6 +34,7 @@ type Policy struct {
 	Hedging        bool
 	PauseDetection bool
 	Admission      bool
+	Pacing         bool // admission slows the filling of long buffers before it refuses starts
 }
 
 var policies = map[string]Policy{
@@ -44,7 +45,7 @@ var policies = map[string]Policy{
 	"model":        {Prices: true, Placement: true, Moves: true},
 	"full": {
 		Prices: true, Placement: true, Moves: true, ExtraCopies: true,
-		Feedback: true, Deadlines: true, Hedging: true, PauseDetection: true, Admission: true,
+		Feedback: true, Deadlines: true, Hedging: true, PauseDetection: true, Admission: true, Pacing: true,
 	},
 }
 
@@ -61,6 +62,7 @@ func Parse(text string) (Policy, error) {
 		"prices": &policy.Prices, "placement": &policy.Placement, "moves": &policy.Moves,
 		"extra-copies": &policy.ExtraCopies, "feedback": &policy.Feedback, "deadlines": &policy.Deadlines,
 		"hedging": &policy.Hedging, "pause-detection": &policy.PauseDetection, "admission": &policy.Admission,
+		"pacing": &policy.Pacing,
 	}
 	for _, term := range terms[1:] {
 		name, disabled := strings.CutPrefix(term, "no-")

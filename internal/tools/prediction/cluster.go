@@ -12,7 +12,6 @@ import (
 	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/model/optimizer"
 	"github.com/sovira/vodstore/internal/model/policy"
-	"github.com/sovira/vodstore/internal/rpc/control"
 	"github.com/sovira/vodstore/internal/tools/bench/scenario"
 	"github.com/sovira/vodstore/internal/tools/bench/workload"
 )
@@ -50,7 +49,7 @@ func newFluidCluster(s *scenario.Scenario, config planner.Config, selected polic
 	for index, injection := range injections {
 		c.input.Servers = append(c.input.Servers, planner.Server{
 			Node: cluster.Node{ID: video.NodeID(index + 1)}, Up: true,
-			Status: control.StorageStatus{
+			Status: planner.ServerStatus{
 				Service: scenario.ConvertToService(injection), FreeBytes: math.MaxInt64,
 				StoredBytes: s.CountCatalogBytes() / video.DataFragments * video.TotalFragments / int64(len(injections)),
 			},
@@ -114,7 +113,7 @@ func (c *fluidCluster) settle(rate float64) {
 	report := model.Demand{Interval: reportInterval}
 	for _, active := range c.videos {
 		reads := rate * active.share * reportInterval.Seconds()
-		demand := model.VideoDemand{Reference: active.placement.Reference(), Reads: uint32(reads + 0.5), PlaybackRate: float32(rate * active.share)}
+		demand := model.VideoDemand{Reference: active.placement.Reference(), Delivered: model.CountUncached(reads), Playing: model.CountUncached(rate * active.share)}
 		if perObject := uint32(reads) / uint32(active.endObject-active.firstObject); perObject > 1 {
 			for index := active.firstObject; index < active.endObject; index++ {
 				demand.Positions = append(demand.Positions, model.ObjectReads{Index: uint32(index), Reads: perObject})
@@ -132,6 +131,13 @@ func (c *fluidCluster) settle(rate float64) {
 		}
 	}
 	c.input.Demand = []model.Demand{report}
+	var capacity float64
+	for _, server := range c.input.Servers {
+		capacity += server.Status.Service.Rate()
+	}
+	for index := range c.input.Servers {
+		c.input.Servers[index].Status.Utilization = rate * video.DataFragments / capacity
+	}
 	byVersion := map[video.Version]*activeVideo{}
 	for _, active := range c.videos {
 		byVersion[active.placement.Version] = active

@@ -119,7 +119,7 @@ func (c *fluidCluster) findCapacity(selected policy.Policy, roofline float64) (l
 	}
 	if selected.Admission {
 		viewers := roofline * video.SegmentSeconds
-		if admitted := findOfferedViewers(viewers*settledLoad/statistics.AdmissionUsage) / viewers; admitted < load {
+		if admitted := findOfferedViewers(viewers*settledLoad/max(statistics.AdmissionUsage, statistics.PeakUtilization)) / viewers; admitted < load {
 			load, limit = admitted, "admission, with its reserve for a paused server"
 		}
 	}

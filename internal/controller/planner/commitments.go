@@ -1,0 +1,146 @@
+package planner
+
+import (
+	"math"
+	"time"
+
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/model"
+)
+
+const (
+	// viewerRate is the objects per second of one viewer, and the weight of every prior.
+	viewerRate = 1.0 / video.SegmentSeconds
+	// calibrationMemory is the time constant, in seconds, of the comparison with the disks' busy time.
+	calibrationMemory = 30
+	// gatewayLossDuration is the time in which a lost gateway's viewers play what it had read.
+	gatewayLossDuration = 90 * time.Second
+)
+
+// commitment is the load of a video's admitted streams.
+type commitment struct {
+	load float64 // reads per second
+	cost float64 // reads for each object of a further viewer
+}
+
+// totals are the commitments of all videos.
+type totals struct {
+	presentLoad, lastingLoad float64
+	// offeredLoad is the lasting load that the attempted starts of one second would add.
+	offeredLoad float64
+	// coldCost is the cost of a video without viewers.
+	coldCost float64
+	// windowSeconds is the mean duration of the media that one operation reads.
+	windowSeconds float64
+}
+
+// readUnit converts disk work to reads. A read is the mean operation on each of 8 servers.
+type readUnit struct{ perOperation, perByte float64 }
+
+func (u readUnit) countReads(traffic model.Traffic) float64 {
+	return max(0, u.perOperation*float64(traffic.Operations)+u.perByte*float64(traffic.Bytes))
+}
+
+// calibration compares the disks' busy time with the work that gateways report. The ratio covers
+// hedges, manifests, abandoned reads, the gain of seek order and the error of the service models.
+type calibration struct{ recent, measured, reported float64 }
+
+func (c *calibration) update(f *fleet, videos *videoTable, elapsed float64) {
+	var measured float64
+	for node, capacity := range f.capacities {
+		measured += capacity * f.nodes[node].Status.Utilization / video.DataFragments
+	}
+	// A server's utilization lags by half as much as readRate does.
+	c.recent += computeGain(elapsed, rateMemory/2) / computeGain(videos.age, rateMemory/2) * (measured - c.recent)
+	gain := computeGain(elapsed, calibrationMemory)
+	c.measured += gain * (c.recent - c.measured)
+	c.reported += gain * (videos.readRate - c.reported)
+}
+
+func (c *calibration) getRatio(f *fleet) float64 {
+	prior := 0.05*f.totalCapacity/video.DataFragments + viewerRate
+	return (c.measured + prior) / (c.reported + prior)
+}
+
+// updateCommitments sets the present and the lasting demand of each video, and of all together.
+func (p *Planner) updateCommitments() {
+	var playing model.Traffic
+	for _, state := range p.videos.states {
+		playing.Add(state.playing, 1)
+	}
+	unit, ratio := p.fleet.unit, p.calibration.getRatio(&p.fleet)
+	scale := p.computePlayingScale(playing)
+	meanMissCost := ratio * (unit.countReads(playing) + viewerRate) / (float64(playing.Misses) + viewerRate)
+	meanCost := ratio * (unit.countReads(playing) + viewerRate) / (float64(playing.Requests) + viewerRate)
+	residence := p.computeCacheResidence()
+	p.totals = totals{
+		coldCost:      max(meanCost, meanMissCost),
+		windowSeconds: video.SegmentSeconds * (video.DataFragments*float64(playing.Misses) + 1) / (float64(playing.Operations) + 1),
+	}
+	for _, state := range p.videos.states {
+		load, requests := ratio*unit.countReads(state.playing), max(0, float64(state.playing.Requests))
+		// The viewers that a CDN serves start at a gateway, and then request nothing from it.
+		originShare := min(1, (requests+viewerRate)/(max(0, state.recentStarts-state.startingRate)+viewerRate))
+		presentCost := (load + viewerRate*p.totals.coldCost) / (requests + viewerRate)
+		missCost := (load + viewerRate*meanMissCost) / (max(0, float64(state.playing.Misses)) + viewerRate)
+		lastingCost := missCost * math.Exp(-residence*computeDensity(state))
+		starting := originShare * state.startingRate
+		state.present = commitment{load: scale*load + starting*presentCost, cost: originShare * presentCost}
+		state.lasting = commitment{load: (scale*requests + starting) * lastingCost, cost: originShare * max(presentCost, lastingCost)}
+		p.totals.presentLoad += state.present.load
+		p.totals.lastingLoad += state.lasting.load
+		p.totals.offeredLoad += state.getOfferedRate() * state.lasting.cost
+	}
+}
+
+// computePlayingScale corrects the two cases in which the playing traffic is wrong for as long as a
+// buffer lasts. After many viewers have left, their unplayed objects still count. After a gateway's
+// loss, the objects that its viewers are playing no longer do.
+func (p *Planner) computePlayingScale(playing model.Traffic) float64 {
+	const noiseMargin = 1.15
+	scale := min(1, (noiseMargin*p.videos.requestRate+1)/(float64(playing.Requests)+1))
+	if p.now.Sub(p.videos.gatewayLostAt) < gatewayLossDuration {
+		scale = max(scale, (p.videos.readRate+1)/(p.fleet.unit.countReads(playing)+1))
+	}
+	return scale
+}
+
+// computeDensity returns the requests per second for each object of a video whose viewers have dispersed.
+func computeDensity(state *videoState) float64 {
+	if state.placement == nil {
+		return 0
+	}
+	return max(0, float64(state.playing.Requests)) / float64(max(state.placement.ObjectCount, 1))
+}
+
+// computeCacheResidence returns the seconds for which the caches keep an object after a request,
+// once all viewers have dispersed (Che's approximation of LRU). An object that is requested density
+// times a second then misses with the probability exp(-residence*density).
+func (p *Planner) computeCacheResidence() float64 {
+	var total, largest float64
+	for _, report := range p.videos.lastReports {
+		total, largest = total+float64(report.CacheBytes), max(largest, float64(report.CacheBytes))
+	}
+	// One gateway may be lost, and the others hold hot objects twice.
+	cacheBytes := max(largest, (total-largest)/2) + p.fleet.cacheBytes
+	if cacheBytes == 0 {
+		return 0
+	}
+	// Videos are grouped by the logarithm of their density, which makes the search independent of their number.
+	const classesPerOctave, classCount, minDensity = 4, 160, 1e-7
+	var bytes, weightedDensities [classCount]float64
+	for _, state := range p.videos.states {
+		if density := computeDensity(state); density > minDensity {
+			class, size := min(int(classesPerOctave*math.Log2(density/minDensity)), classCount-1), float64(video.DataFragments*state.placement.FragmentBytes)
+			bytes[class] += size
+			weightedDensities[class] += size * density
+		}
+	}
+	return math.Exp(model.FindRoot(-10, 20, func(logResidence float64) float64 {
+		var occupied float64
+		for class, size := range bytes {
+			occupied -= size * math.Expm1(-math.Exp(logResidence)*weightedDensities[class]/(size+1))
+		}
+		return math.Log((occupied + 1) / cacheBytes)
+	}))
+}

@@ -1,0 +1,78 @@
+package planner
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/model"
+	"github.com/sovira/vodstore/internal/model/optimizer"
+)
+
+const (
+	// A video has budgets of its own from hotViewerCount viewers, or more than one attempted start
+	// within rateMemory.
+	hotViewerCount = 16
+	// saturatedFraction of a hot video's reads on servers without headroom stops its starts.
+	saturatedFraction = 0.1
+	// allowanceFraction of the capacity is for the videos that caches serve, also without headroom.
+	allowanceFraction = 0.015
+)
+
+// planHotVideos returns the budgets of the videos with the most demand. canProbe means that the
+// cluster tolerates a further viewer, by whom a video shows whether a CDN serves it.
+func (p *Planner) planHotVideos(headrooms []float64, canProbe bool) []model.HotVideo {
+	getRank := func(state *videoState) float64 {
+		return max(float64(state.playing.Requests)/hotViewerCount, state.offeredRate*rateMemory) / viewerRate
+	}
+	var states []*videoState
+	for _, state := range p.videos.states {
+		if getRank(state) > 1 || (state.placement != nil && len(state.placement.Extras) > 0) {
+			states = append(states, state)
+		}
+	}
+	slices.SortStableFunc(states, func(a, b *videoState) int { return cmp.Compare(getRank(b), getRank(a)) })
+	states = states[:min(len(states), 2*maxHotVideos)]
+	slices.SortStableFunc(states, func(a, b *videoState) int { return cmp.Compare(a.lasting.cost, b.lasting.cost) })
+
+	hotVideos := make([]model.HotVideo, len(states))
+	allowance := max(allowanceFraction*p.fleet.totalCapacity/video.DataFragments, 3*viewerRate*p.totals.coldCost)
+	for index, state := range states {
+		hot := model.HotVideo{Version: state.reference.Version, Budget: p.computeVideoBudget(state, headrooms), ClusterCost: state.lasting.cost}
+		isUnknown := canProbe && float64(state.playing.Requests) < 1.5*viewerRate
+		if isCached := state.lasting.cost <= p.totals.coldCost/2; (isCached || isUnknown) && allowance > state.getPeakLoad() {
+			allowance = (allowance - state.getPeakLoad()) / 2
+			hot.Allowance = allowance
+		}
+		hotVideos[index] = hot
+	}
+	return hotVideos
+}
+
+func (s *videoState) getPeakLoad() float64 { return max(s.present.load, s.lasting.load) }
+
+// computeVideoBudget returns the headroom of a video on its own copies, as a mean over its reads.
+func (p *Planner) computeVideoBudget(state *videoState, headrooms []float64) model.StartBudget {
+	placement := state.placement
+	if placement == nil || !p.fleet.containsPlacement(placement) {
+		return model.StartBudget{}
+	}
+	var headroom, saturated float64
+	for _, flow := range appendFlows(nil, p.getExpectedPlacement(placement), state.positions, 1, 0) {
+		// The new load needs a reserve too, unless extra copies or a present pause provide it.
+		reservePause := len(flow.Extras) == 0 && p.fleet.countDownHomes(placement) == 0
+		rate := optimizer.ComputeMaxRate(flow.SumByFragment(headrooms), reservePause)
+		if headroom += flow.Rate * rate; rate == 0 {
+			saturated += flow.Rate
+		}
+	}
+	cost := state.present.cost
+	if float64(video.TotalFragments*placement.FragmentBytes) > liveFraction*p.config.ExtraCopyFraction*float64(p.fleet.storedBytes) || !p.policy.ExtraCopies {
+		// Extra copies cannot cover the whole video, so its dispersed viewers will read from its homes.
+		headroom, cost = headroom-p.computeGrowthReserve(state.present.load, state.lasting.load), state.lasting.cost
+	}
+	if saturated > saturatedFraction {
+		headroom = 0
+	}
+	return model.StartBudget{Headroom: max(0, headroom), Cost: cost, OfferedLoad: cost * state.getOfferedRate()}
+}

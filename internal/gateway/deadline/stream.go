@@ -1,0 +1,191 @@
+// Package deadline infers when a viewer needs a segment, from CMCD or from the stream's requests.
+package deadline
+
+import (
+	"slices"
+	"time"
+
+	"github.com/sovira/vodstore/internal/format/cmcd"
+	"github.com/sovira/vodstore/internal/format/video"
+)
+
+const (
+	// UrgentSlack is the deadline of a request that a viewer is waiting for: a start or a seek.
+	UrgentSlack = 500 * time.Millisecond
+	// excessSlack ranks a request behind those of all viewers.
+	excessSlack = time.Minute
+	// A buffer beyond sufficientSlack is elastic demand. It counts only 1/longSlackDivisor in the
+	// storage queues, because players abandon a request after 10 s.
+	sufficientSlack  = 26 * time.Second
+	longSlackDivisor = 6
+	// positionTolerance covers the rounding of segment times.
+	positionTolerance = 100 * time.Millisecond
+	// A request that adds up to maxSkip to the buffer is a short seek, unless the stream skips all the
+	// time: then it fetches in parallel, or this gateway sees only some of its requests.
+	// A skip adds 2 to the stream's score and a request in order subtracts 1.
+	maxSkip      = 40 * time.Second
+	maxSkipScore = 8
+	// A player that has made minSteadyCount requests at the same buffer level, and then asks for
+	// a later segment over earlyTolerance too soon, has seeked to it.
+	minSteadyCount = 2
+	earlyTolerance = 300 * time.Millisecond
+	// One viewer's rate is maxSpeed times real time over all tracks, with a burst of maxBurst of media.
+	maxSpeed = 8
+	maxBurst = 4 * time.Minute
+)
+
+// Request is a request for the media time [Start, Start+Duration) of one rendition.
+type Request struct {
+	Start, Duration time.Duration
+	Rendition       int
+	Report          cmcd.Data
+	// MaxDelay limits Timing.Delay.
+	MaxDelay time.Duration
+}
+
+// Timing is when a viewer needs a segment.
+type Timing struct {
+	// Deadline orders the request's reads in the storage queues.
+	Deadline time.Time
+	// PlayedAt is when the viewer's buffer runs out.
+	PlayedAt time.Time
+	// Delay is the time to wait before serving the request, so that a sufficient buffer stops growing.
+	Delay time.Duration
+	// IsUrgent means that playback has not begun at this position, so lateness is no stall.
+	IsUrgent bool
+	// IsExcess means that the request is beyond one viewer's rate, which admission has not granted.
+	IsExcess bool
+	// StartedAt is the time of the stream's start, if this is certainly its first segment.
+	StartedAt time.Time
+}
+
+// Stream is one gateway's estimate of a viewer's buffer. The zero value is an unknown stream.
+type Stream struct {
+	startedAt time.Time // when this gateway admitted the stream; zero after its first segment
+	origin    time.Time // the segment at media time t is due at origin + t
+	// first and end delimit the media time requested since the last seek.
+	first, end time.Duration
+	// cursors are the ends of each track's last segment, the most recent first; 0 if unused.
+	cursors    [3]time.Duration
+	renditions uint64 // a bit for each rendition that was requested
+	skipScore  int8
+	// isPartial means that some requests go elsewhere, so a short seek may be unnoticed.
+	isPartial bool
+	// steadyCount is the number of consecutive requests whose inferred slack equalled previousSlack.
+	steadyCount   int8
+	previousSlack time.Duration
+	// steadySlack is the slack of the last steady pace since a seek, or 0.
+	steadySlack time.Duration
+	// delayedUntil is the end of the last request's Timing.Delay, or zero if it had none.
+	delayedUntil time.Time
+	// refilledAt is when the token bucket of one viewer's rate will be full.
+	refilledAt time.Time
+}
+
+// Advance records a request and returns its timing.
+func (s *Stream) Advance(request Request, now time.Time) Timing {
+	s.renditions |= 1 << (request.Rendition & 63)
+	isInOrder := s.moveCursor(request)
+	slack, isSeek := s.inferSlack(request, isInOrder, now)
+	switch report := request.Report; {
+	case report.Startup || (report.HasDeadline && report.Deadline == 0):
+		isSeek = true
+	case report.HasDeadline:
+		isSeek, slack = false, report.Deadline
+	}
+	if isSeek {
+		slack, s.first, s.end, s.steadySlack, s.previousSlack = UrgentSlack, request.Start, request.Start, 0, UrgentSlack
+		clear(s.cursors[1:])
+	}
+	surplus := max(min(slack, excessSlack)-sufficientSlack, 0)
+	timing := Timing{Deadline: now.Add(min(slack, sufficientSlack) + surplus/longSlackDivisor), PlayedAt: now.Add(slack), IsUrgent: isSeek}
+	if request.Report.HasDeadline || !s.isPartial {
+		timing.Delay = min(surplus, request.MaxDelay)
+	}
+	// Filling a long buffer already yields to other viewers, so it takes no tokens.
+	if isElastic := isInOrder && surplus > 0; !isElastic && !s.takeTokens(request.Duration, now) {
+		timing = Timing{Deadline: now.Add(excessSlack), PlayedAt: now.Add(excessSlack), IsExcess: true}
+	}
+	if s.delayedUntil = (time.Time{}); timing.Delay > 0 {
+		// The pace is now the gateway's, and says nothing about the player's buffer.
+		s.delayedUntil, s.steadyCount, s.steadySlack = now.Add(timing.Delay), 0, 0
+	}
+	// A later position may follow segments that a CDN or another gateway has served.
+	if request.Start < request.Duration/2 {
+		timing.StartedAt = s.startedAt
+	}
+	s.origin, s.end, s.startedAt = now.Add(slack-request.Start), max(s.end, request.Start+request.Duration), time.Time{}
+	return timing
+}
+
+// moveCursor reports whether the request continues one of the stream's tracks.
+func (s *Stream) moveCursor(request Request) (isInOrder bool) {
+	track := slices.IndexFunc(s.cursors[:], func(cursor time.Duration) bool {
+		return cursor > 0 && (cursor-request.Start).Abs() < positionTolerance
+	})
+	if isInOrder = track >= 0; !isInOrder {
+		track = len(s.cursors) - 1
+	}
+	copy(s.cursors[1:], s.cursors[:track])
+	s.cursors[0] = request.Start + request.Duration
+	return isInOrder
+}
+
+// inferSlack estimates the time until the viewer's buffer is empty.
+func (s *Stream) inferSlack(request Request, isInOrder bool, now time.Time) (slack time.Duration, isSeek bool) {
+	if s.origin.IsZero() {
+		return 0, true
+	}
+	start, duration := request.Start, request.Duration
+	gain := s.origin.Add(start).Sub(now) - s.previousSlack
+	slack, isEarly := s.recordSlack(s.previousSlack + gain)
+	// A player that continues a track has the previous segment to play, even if it has been paused
+	// or has come from another gateway.
+	minSlack := duration * 3 / 4
+	hasOneTrack := s.renditions&(s.renditions-1) == 0
+	switch {
+	case isInOrder:
+		s.skipScore = max(0, s.skipScore-1)
+		return max(slack, minSlack), isEarly || (hasOneTrack && now.Before(s.delayedUntil))
+	case slack < -duration || (start > s.end && gain > maxSkip):
+		return 0, true
+	case hasOneTrack && start+2*duration < s.end:
+		return 0, true
+	case (start - s.first).Abs() < duration:
+		// The first segment of another track.
+		return max(slack, 0), false
+	case start < s.first:
+		return 0, true
+	}
+	keepsPace := start > s.end && gain < earlyTolerance
+	isSeek = isEarly || (s.skipScore < 2 && !keepsPace)
+	s.skipScore, s.isPartial = min(s.skipScore+2, maxSkipScore), s.isPartial || (!isSeek && start > s.end)
+	return max(slack, minSlack), isSeek
+}
+
+// recordSlack reports whether a request breaks a steady pace by arriving early. It limits the slack
+// to that of the pace, because a seek that went unnoticed would otherwise overstate it for good.
+func (s *Stream) recordSlack(slack time.Duration) (limited time.Duration, isEarly bool) {
+	isEarly = s.steadyCount == minSteadyCount && slack > s.previousSlack+earlyTolerance
+	exceedsPace := s.steadySlack > 0 && slack > s.steadySlack+earlyTolerance
+	if s.steadyCount = min(s.steadyCount+1, minSteadyCount); exceedsPace || (slack-s.previousSlack).Abs() > positionTolerance {
+		s.steadyCount = 0
+	}
+	if s.steadyCount == minSteadyCount {
+		s.steadySlack = slack
+	} else if exceedsPace {
+		slack = s.steadySlack
+	}
+	s.previousSlack = slack
+	return slack, isEarly
+}
+
+// takeTokens reports whether a segment is within one viewer's rate, and debits it if so.
+func (s *Stream) takeTokens(duration time.Duration, now time.Time) bool {
+	debt := max(s.refilledAt.Sub(now), 0) + min(duration, video.SegmentDuration)/maxSpeed
+	if debt > maxBurst/maxSpeed {
+		return false
+	}
+	s.refilledAt = now.Add(debt)
+	return true
+}
