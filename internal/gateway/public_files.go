@@ -9,22 +9,28 @@ import (
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/format/hls"
+	"github.com/sovira/vodstore/internal/format/manifest"
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/fragment/fetch"
 	"github.com/sovira/vodstore/internal/gateway/references"
+	"github.com/sovira/vodstore/internal/platform/buffer"
 )
 
-// maxPatternsBodyBytes holds the JSON of the longest valid list of patterns.
-const maxPatternsBodyBytes = 4 << 20
+const (
+	// maxPatternsBodyBytes holds the JSON of the longest valid list of patterns.
+	maxPatternsBodyBytes = 4 << 20
+	fileListingTimeout   = time.Minute
+)
 
-// findUnreferenced reads the playlists of a package, each object with the given slack.
-func (t *versionTable) findUnreferenced(ctx context.Context, version *openVersion, slack time.Duration) (map[string]bool, error) {
+// findUnreferenced reads the playlists of a package, and holds one object at a time.
+func findUnreferenced(m *manifest.Manifest, readObject func(index int) (*buffer.Buffer, error)) (map[string]bool, error) {
 	var content []byte
 	contentIndex := -1
-	return references.FindUnreferenced(version.layout.Manifest, func(resource hls.Resource) (string, error) {
+	return references.FindUnreferenced(m, func(resource hls.Resource) (string, error) {
 		var text strings.Builder
 		for _, slice := range resource.Slices {
 			if slice.Object != contentIndex {
-				object, err := t.readObject(ctx, version, slice.Object, time.Now().Add(slack))
+				object, err := readObject(slice.Object)
 				if err != nil {
 					return "", err
 				}
@@ -56,23 +62,30 @@ func (g *gateway) getPublicFiles(writer http.ResponseWriter, request *http.Reque
 	return writeJSON(writer, http.StatusOK, list)
 }
 
+// listUnreferenced may be called for every stored video, so it reads behind playback and bypasses
+// the table of open versions.
 func (g *gateway) listUnreferenced(ctx context.Context, placement *video.Placement, patterns []string) ([]api.UnreferencedFile, error) {
 	public, err := video.ParsePublicFiles(patterns)
 	if err != nil {
 		return nil, err
 	}
-	version, err := g.versions.openPlacement(ctx, placement)
+	ctx, cancel := context.WithTimeout(ctx, fileListingTimeout)
+	defer cancel()
+	priority := fetch.Priority{Background: true, Download: true}
+	layout, err := g.reader.ReadManifest(ctx, placement, priority)
 	if err != nil {
 		return nil, err
 	}
-	unreferenced, err := g.versions.findUnreferenced(ctx, version, downloadSlack)
+	unreferenced, err := findUnreferenced(layout.Manifest, func(index int) (*buffer.Buffer, error) {
+		return g.reader.ReadObject(ctx, placement, layout, index, priority)
+	})
 	files := make([]api.UnreferencedFile, 0, len(unreferenced))
 	if len(unreferenced) == 0 {
 		return files, err
 	}
-	for _, file := range version.layout.Manifest.Package.Files {
+	for _, file := range layout.Manifest.Package.Files {
 		if unreferenced[file.Path] {
-			resource, _ := hls.Resolve(version.layout.Manifest, file.Path)
+			resource, _ := hls.Resolve(layout.Manifest, file.Path)
 			files = append(files, api.UnreferencedFile{Path: file.Path, Size: resource.Size(), Public: public.Contains(file.Path)})
 		}
 	}

@@ -34,11 +34,15 @@ type fixture struct {
 	client  *client.Client
 }
 
-func TestOperations(t *testing.T) {
-	f := &fixture{cluster: testcluster.Start(t, localcluster.Config{StorageNodes: 13, Gateways: 2, AllowInjection: true})}
-	var err error
-	f.client, err = client.New(client.Config{Gateways: f.cluster.Gateways, Token: f.cluster.Token})
+func startFixture(t *testing.T, config localcluster.Config) *fixture {
+	cluster := testcluster.Start(t, config)
+	connection, err := client.New(client.Config{Gateways: cluster.Gateways, Token: cluster.Token})
 	require.NoError(t, err)
+	return &fixture{cluster: cluster, client: connection}
+}
+
+func TestOperations(t *testing.T) {
+	f := startFixture(t, localcluster.Config{StorageNodes: 13, Gateways: 2, AllowInjection: true})
 	t.Run("VideoCommands", f.testVideoCommands)
 	t.Run("DirectoryUpload", f.testDirectoryUpload)
 	t.Run("CommandErrors", f.testCommandErrors)

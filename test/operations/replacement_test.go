@@ -17,15 +17,11 @@ import (
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/client"
 	"github.com/sovira/vodstore/internal/format/media"
-	"github.com/sovira/vodstore/internal/testutil/testcluster"
 	"github.com/sovira/vodstore/internal/tools/localcluster"
 )
 
 func TestWrites(t *testing.T) {
-	f := &fixture{cluster: testcluster.Start(t, localcluster.Config{StorageNodes: 12, Gateways: 2})}
-	var err error
-	f.client, err = client.New(client.Config{Gateways: f.cluster.Gateways, Token: f.cluster.Token})
-	require.NoError(t, err)
+	f := startFixture(t, localcluster.Config{StorageNodes: 12, Gateways: 2})
 	t.Run("Preconditions", f.testPreconditions)
 	t.Run("ConcurrentCreations", f.testConcurrentCreations)
 	t.Run("ResumablePreconditions", f.testResumablePreconditions)
