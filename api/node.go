@@ -29,7 +29,10 @@ type Node struct {
 	// MaintenanceUntil is set while the node is in maintenance.
 	MaintenanceUntil time.Time `json:"maintenance_until,omitzero"`
 	// FragmentReads counts the reads that reached the disk layer since the process started.
-	FragmentReads  uint64  `json:"fragment_reads"`
+	FragmentReads uint64 `json:"fragment_reads"`
+	// DiskOperations and DiskReadBytes count what has held a disk since then, for any purpose.
+	DiskOperations uint64  `json:"disk_operations"`
+	DiskReadBytes  uint64  `json:"disk_read_bytes"`
 	ReadsPerSecond float64 `json:"reads_per_second"`
 	// BackgroundRate counts the operations of uploads, moves, repairs and scrubs.
 	BackgroundRate float64      `json:"background_operations_per_second"`
@@ -60,16 +63,22 @@ type NodeList struct {
 }
 
 // ServiceModel says that an operation holds one of Channels for ShiftMS + Exp(mean ExpMeanMS),
-// plus HiccupMS with HiccupProbability.
+// plus HiccupMS with HiccupProbability, plus its bytes / BytesPerSecond.
 type ServiceModel struct {
 	Channels          int     `json:"channels"`
 	ShiftMS           float64 `json:"shift_ms"`
 	ExpMeanMS         float64 `json:"exp_mean_ms"`
 	HiccupProbability float64 `json:"hiccup_probability"`
 	HiccupMS          float64 `json:"hiccup_ms"`
+	// BytesPerSecond is 0 if the time does not depend on the size.
+	BytesPerSecond float64 `json:"bytes_per_second,omitempty"`
+	// SeekMS is the part of the mean time that depends on the distance from the previous operation.
+	// Only an Injection has it.
+	SeekMS float64 `json:"seek_ms,omitempty"`
 }
 
 // Injection is an artificial service time that stands in for disks. Channels 0 turns it off.
+// With BytesPerSecond each channel is one disk. Without it each fragment is one operation.
 type Injection ServiceModel
 
 // Quantile says that a service time is at most Milliseconds with Probability.

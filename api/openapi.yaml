@@ -542,7 +542,7 @@ components:
               state: {type: string, enum: [healthy, corrupt, missing, unreachable]}
               detail: {type: string}
     ServiceModel:
-      description: An operation holds a channel for shift_ms + Exp(mean exp_mean_ms), plus hiccup_ms with hiccup_probability.
+      description: An operation holds a channel for shift_ms + Exp(mean exp_mean_ms), plus hiccup_ms with hiccup_probability, plus its bytes / bytes_per_second.
       type: object
       properties:
         channels: {type: integer}
@@ -550,6 +550,8 @@ components:
         exp_mean_ms: {type: number}
         hiccup_probability: {type: number}
         hiccup_ms: {type: number}
+        bytes_per_second: {type: number, description: "Absent if the time does not depend on the size. In an injection it makes each channel one disk."}
+        seek_ms: {type: number, description: "In an injection with bytes_per_second, the part of the mean time that depends on the seek distance."}
     Node:
       type: object
       required: [name, role, state, leader, fragment_reads, service_model]
@@ -563,6 +565,8 @@ components:
         zone: {type: string}
         maintenance_until: {type: string, format: date-time}
         fragment_reads: {type: integer, format: int64, description: Since the process started.}
+        disk_operations: {type: integer, format: int64, description: "Operations that have held a disk since the process started, for any purpose."}
+        disk_read_bytes: {type: integer, format: int64, description: The bytes that they read.}
         reads_per_second: {type: number}
         background_operations_per_second: {type: number}
         utilization: {type: number}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/sovira/vodstore/client"
 	"github.com/sovira/vodstore/internal/format/media"
+	"github.com/sovira/vodstore/internal/platform/machine"
 	"github.com/sovira/vodstore/internal/rpc/node"
 	"github.com/sovira/vodstore/internal/tools/localcluster"
 )
@@ -15,15 +16,16 @@ import (
 const demoVideoID = "demo"
 
 type upCommand struct {
-	Dir            string        `default:"vodstore-data" type:"path" help:"Directory for the data, credentials, logs and cluster.json."`
-	StorageNodes   int           `default:"16" help:"Number of storage nodes; at least 12."`
-	Gateways       int           `default:"1" help:"Number of gateways."`
-	BasePort       int           `default:"8080" help:"First port to use on 127.0.0.1; ports in use are skipped."`
-	PortCount      int           `default:"1000" help:"Number of ports that may be used. Each storage node needs one."`
-	CacheBytes     node.ByteSize `default:"256MiB" help:"Each gateway's cap on cached video bytes; 0 disables the cache."`
-	AllowInjection bool          `help:"Allow injected service times."`
-	Policy         string        `default:"full" help:"full, or a comparison policy: static, uniform, read-all, least-loaded, model."`
-	Demo           bool          `help:"Upload a demonstration clip and print the URL at which it plays."`
+	Dir               string         `default:"vodstore-data" type:"path" help:"Directory for the data, credentials, logs and cluster.json."`
+	StorageNodes      int            `default:"16" help:"Number of storage nodes; at least 12."`
+	Gateways          int            `default:"1" help:"Number of gateways."`
+	BasePort          int            `default:"8080" help:"First port to use on 127.0.0.1; ports in use are skipped."`
+	PortCount         int            `default:"1000" help:"Number of ports that may be used. Each storage node needs one."`
+	CacheBytes        node.ByteSize  `default:"256MiB" help:"Each gateway's cap on cached video bytes; 0 disables the cache."`
+	StorageCacheBytes *node.ByteSize `help:"Each storage node's cap on cached and read-ahead video bytes (default: together a quarter of the memory)."`
+	AllowInjection    bool           `help:"Allow injected service times."`
+	Policy            string         `default:"full" help:"full, or a comparison policy: static, uniform, read-all, least-loaded, model."`
+	Demo              bool           `help:"Upload a demonstration clip and print the URL at which it plays."`
 }
 
 func (c *upCommand) Validate() error {
@@ -35,15 +37,24 @@ func (c *upCommand) Validate() error {
 
 func (c *upCommand) Run(ctx context.Context) error {
 	fmt.Printf("Starting a cluster in %s ...\n", c.Dir)
+	memoryBytes, err := machine.GetMemoryBytes()
+	if err != nil {
+		return err
+	}
+	storageCacheBytes := memoryBytes / 4 / int64(c.StorageNodes)
+	if c.StorageCacheBytes != nil {
+		storageCacheBytes = int64(*c.StorageCacheBytes)
+	}
 	started, err := localcluster.Start(ctx, localcluster.Config{
-		Directory:      c.Dir,
-		StorageNodes:   c.StorageNodes,
-		Gateways:       c.Gateways,
-		BasePort:       c.BasePort,
-		PortCount:      c.PortCount,
-		CacheBytes:     int64(c.CacheBytes),
-		AllowInjection: c.AllowInjection,
-		Policy:         c.Policy,
+		Directory:         c.Dir,
+		StorageNodes:      c.StorageNodes,
+		Gateways:          c.Gateways,
+		BasePort:          c.BasePort,
+		PortCount:         c.PortCount,
+		CacheBytes:        int64(c.CacheBytes),
+		StorageCacheBytes: &storageCacheBytes,
+		AllowInjection:    c.AllowInjection,
+		Policy:            c.Policy,
 	})
 	if ctx.Err() != nil && err != nil {
 		return nil

@@ -134,9 +134,14 @@ type nodeInjectCommand struct {
 	ExpMeanMS         float64    `name:"exp-mean-ms" help:"Mean of the exponential part."`
 	HiccupProbability float64    `help:"Probability that an operation has a hiccup."`
 	HiccupMS          float64    `name:"hiccup-ms" help:"Duration of a hiccup."`
+	BytesPerSecond    float64    `help:"Transfer rate. If set, each channel is one disk, and one operation covers a range of a file."`
+	SeekMS            float64    `name:"seek-ms" help:"Part of the mean time that depends on the seek distance. It applies with --bytes-per-second."`
 }
 
 func (c *nodeInjectCommand) Run(ctx context.Context, connection *client.Client) error {
-	injection := api.Injection{Channels: c.Channels, ShiftMS: c.ShiftMS, ExpMeanMS: c.ExpMeanMS, HiccupProbability: c.HiccupProbability, HiccupMS: c.HiccupMS}
+	injection := api.Injection{
+		Channels: c.Channels, ShiftMS: c.ShiftMS, ExpMeanMS: c.ExpMeanMS, HiccupProbability: c.HiccupProbability, HiccupMS: c.HiccupMS,
+		BytesPerSecond: c.BytesPerSecond, SeekMS: c.SeekMS,
+	}
 	return c.Target.report("injection set", connection.SetInjection(ctx, c.Target.Name, injection))
 }

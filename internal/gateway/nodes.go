@@ -12,8 +12,9 @@ import (
 )
 
 const (
-	maxInjectedChannels     = 1024
-	maxInjectedMilliseconds = 600_000
+	maxInjectedChannels       = 1024
+	maxInjectedMilliseconds   = 600_000
+	maxInjectedBytesPerSecond = 1e18
 )
 
 func (g *gateway) isMetadataMember(name string) bool {
@@ -124,6 +125,9 @@ func (g *gateway) putInjection(writer http.ResponseWriter, request *http.Request
 }
 
 func validateInjection(injection cluster.Injection) error {
+	if injection.BytesPerSecond > 0 && injection.BytesPerSecond < 1 {
+		return api.NewProblem(http.StatusBadRequest, "bytes_per_second is %g, expected 0 or at least 1", injection.BytesPerSecond)
+	}
 	for _, field := range []struct {
 		name         string
 		value, limit float64
@@ -133,6 +137,8 @@ func validateInjection(injection cluster.Injection) error {
 		{"exp_mean_ms", injection.ExpMeanMS, maxInjectedMilliseconds},
 		{"hiccup_probability", injection.HiccupProbability, 1},
 		{"hiccup_ms", injection.HiccupMS, maxInjectedMilliseconds},
+		{"bytes_per_second", injection.BytesPerSecond, maxInjectedBytesPerSecond},
+		{"seek_ms", injection.SeekMS, injection.ShiftMS + injection.ExpMeanMS},
 	} {
 		if field.value < 0 || field.value > field.limit {
 			return api.NewProblem(http.StatusBadRequest, "%s is %g, expected 0 to %g", field.name, field.value, field.limit)

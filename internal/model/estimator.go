@@ -11,6 +11,8 @@ import (
 const (
 	// windowSize is the number of samples retained while the distribution does not change.
 	windowSize = 1 << 15
+	// The transfer time is fitted again once 1/refitDivisor of the window is new.
+	refitDivisor = 16
 	// maxPending limits the samples taken between two fits.
 	maxPending = 1 << 12
 	// A bin is the exponent and the first 8 mantissa bits of a float32, so it is at most 0.4% wide.
@@ -24,81 +26,103 @@ const (
 	changeThreshold = 22
 )
 
-// Estimator fits a Service to the times for which operations occupied a channel. It uses a long
-// window for precision, and discards the samples from before a change of the distribution.
-// The zero value is ready for concurrent use.
+// Estimator fits a Disk to the sizes of operations and the times for which they occupied a channel.
+// It uses a long window for precision, and discards the samples from before a change of the
+// distribution. The zero value is ready for concurrent use.
 type Estimator struct {
 	mutex sync.Mutex
 	// pending holds new samples until the operations that started before them have ended. In the
 	// order of their ends, the last operations of a burst on many channels look like a slowdown.
-	pending   []sample
-	lastEnd   time.Duration      // of the samples added since the last Fit; 0 if there are none
-	samples   [windowSize]uint16 // ring of bins, in the order of the starts
-	histogram histogram
-	next      int // ring index of the next sample
-	service   Service
+	pending   []pendingSample
+	lastEnd   time.Duration // of the samples added since the last Fit; 0 if there are none
+	samples   []sample      // in the order of the starts
+	histogram histogram     // of the positioning times of samples
+	// unfittedCount is the number of samples since the last fit of the transfer time.
+	unfittedCount int
+	disk          Disk
 }
 
-type sample struct {
+type sample struct{ seconds, bytes float32 }
+
+func (s sample) computePositioning(secondsPerByte float64) float64 {
+	return float64(s.seconds) - float64(secondsPerByte*float64(s.bytes)) // The conversion prevents a fused multiply-add.
+}
+
+type pendingSample struct {
+	sample
 	startedAt time.Duration
-	bin       uint16
 }
 
-// Add records an operation that left the queue at startedAt, on any monotonic clock, and then
-// occupied its channel for serviceTime.
-func (e *Estimator) Add(startedAt, serviceTime time.Duration) {
+// Add records an operation of byteCount bytes that left the queue at startedAt, on any monotonic
+// clock, and then occupied its channel for serviceTime.
+func (e *Estimator) Add(startedAt, serviceTime time.Duration, byteCount int) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	// Omitting samples by their start does not favor short ones.
 	if count := len(e.pending); count < maxPending || (count < 2*maxPending && startedAt < e.pending[maxPending-1].startedAt) {
-		e.pending = append(e.pending, sample{startedAt, uint16(findBin(serviceTime.Seconds()))})
+		e.pending = append(e.pending, pendingSample{sample{float32(serviceTime.Seconds()), float32(byteCount)}, startedAt})
 	}
 	e.lastEnd = max(e.lastEnd, startedAt+serviceTime, 1)
 }
 
 // commitSamples moves pending samples to the window, and reports whether there were any.
 func (e *Estimator) commitSamples(channels int) bool {
-	slices.SortFunc(e.pending, func(a, b sample) int { return cmp.Compare(a.startedAt, b.startedAt) })
+	slices.SortFunc(e.pending, func(a, b pendingSample) int { return cmp.Compare(a.startedAt, b.startedAt) })
 	count := len(e.pending)
 	if e.lastEnd != 0 && channels > 1 {
-		longest := time.Duration(min(e.service.Shift+5*e.service.ExpMean+e.service.Hiccup, 1) * float64(time.Second))
+		service := e.disk.ComputeService()
+		longest := time.Duration(min(service.Shift+5*service.ExpMean+service.Hiccup, 1) * float64(time.Second))
 		for count > 0 && e.pending[count-1].startedAt > e.lastEnd-longest && len(e.pending)-count < maxPending/2 {
 			count--
 		}
 	}
+	e.retainNewest(windowSize - count)
 	for _, committed := range e.pending[:count] {
-		e.retainNewest(windowSize - 1)
-		e.samples[e.next] = committed.bin
-		e.next = (e.next + 1) % windowSize
-		e.histogram.counts[committed.bin]++
+		e.samples = append(e.samples, committed.sample)
+		e.histogram.counts[e.getSample(0)]++
 		e.histogram.total++
 	}
 	e.pending, e.lastEnd = slices.Delete(e.pending, 0, count), 0
+	e.unfittedCount += count
 	return count > 0
 }
 
-// Fit returns the current model. Without samples all its times are zero. Call it about once a second.
-func (e *Estimator) Fit(channels int) Service {
+// Fit returns the current model, with the sizes of all operations in the window. Without samples
+// all its times are zero. Call it about once a second.
+func (e *Estimator) Fit(channels int) Disk {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	if e.commitSamples(channels) {
-		e.service = e.histogram.fit()
+		if e.unfittedCount > len(e.samples)/refitDivisor {
+			e.fitWindow(windowSize)
+		} else {
+			e.disk.Positioning = e.histogram.fit()
+		}
 		if count := e.countSamplesSinceChange(); count < e.histogram.total {
 			// The change point is approximate, and one earlier sample can distort the shift.
-			e.retainNewest(count - count/4)
-			e.service = e.histogram.fit()
+			e.fitWindow(count - count/4)
 		}
 		if count := e.countSamplesSinceSlowdown(); count < e.histogram.total {
-			e.retainNewest(count)
-			e.service = e.histogram.fit()
+			e.fitWindow(count)
 		}
 	}
-	service := e.service
-	service.Channels = channels
-	return service
+	disk := e.disk
+	disk.Positioning.Channels = channels
+	return disk
 }
 
-// Quantiles returns the service times at 0.5%, 1.5%, ... 99.5%, as of the last Fit, or nil.
+// fitWindow fits the whole model to the newest count samples, and discards the others.
+func (e *Estimator) fitWindow(count int) {
+	e.retainNewest(count)
+	e.disk, e.unfittedCount = fitTransfer(e.samples), 0
+	clear(e.histogram.counts[:])
+	for age := range e.samples {
+		e.histogram.counts[e.getSample(age)]++
+	}
+	e.disk.Positioning = e.histogram.fit()
+}
+
+// Quantiles returns the positioning times at 0.5%, 1.5%, ... 99.5%, as of the last Fit, or nil.
 func (e *Estimator) Quantiles() []float32 {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
@@ -118,7 +142,7 @@ func (e *Estimator) Quantiles() []float32 {
 
 // getSample returns the bin of the sample that has age newer samples.
 func (e *Estimator) getSample(age int) int {
-	return int(e.samples[(e.next-1-age+windowSize)%windowSize])
+	return findBin(e.samples[len(e.samples)-1-age].computePositioning(e.disk.SecondsPerByte))
 }
 
 func (e *Estimator) retainNewest(count int) {
@@ -126,6 +150,7 @@ func (e *Estimator) retainNewest(count int) {
 		e.histogram.total--
 		e.histogram.counts[e.getSample(e.histogram.total)]--
 	}
+	e.samples = slices.Delete(e.samples, 0, len(e.samples)-e.histogram.total)
 }
 
 // countSamplesSinceChange returns the number of samples after the most likely change point, or the
@@ -134,8 +159,8 @@ func (e *Estimator) countSamplesSinceChange() int {
 	total := e.histogram.total
 	limits := e.histogram.findQuantileBins(0.03, 0.2, 0.5, 0.8, 0.95)
 	hiccupBin := binCount
-	if e.service.HiccupProbability > 0 {
-		hiccupBin = findBin(e.service.Shift + 0.9*e.service.Hiccup)
+	if e.disk.Positioning.HiccupProbability > 0 {
+		hiccupBin = findBin(e.disk.Positioning.Shift + 0.9*e.disk.Positioning.Hiccup)
 	}
 	limits = append(limits, max(hiccupBin, limits[4]), binCount)
 	var classes [binCount]uint8
@@ -180,7 +205,7 @@ func (e *Estimator) countSamplesSinceSlowdown() int {
 		lowest = min(lowest, e.getSample(age))
 	}
 	// The minimum of n samples exceeds the shift by an exponential time with mean ExpMean/n.
-	limit := findBin(getBinCenter(lowest)-significance*e.service.ExpMean/float64(half)) - 1
+	limit := findBin(getBinCenter(lowest)-significance*e.disk.Positioning.ExpMean/float64(half)) - 1
 	for age := half; age < total; age++ {
 		if e.getSample(age) < limit {
 			return age

@@ -17,7 +17,7 @@ var sampleClock atomic.Int64
 
 // addSample adds an operation that starts a second after the previous one.
 func addSample(estimator *Estimator, seconds float64) {
-	estimator.Add(time.Duration(sampleClock.Add(int64(time.Second))), convertToDuration(seconds))
+	estimator.Add(time.Duration(sampleClock.Add(int64(time.Second))), convertToDuration(seconds), 0)
 }
 
 func convertToDuration(seconds float64) time.Duration {
@@ -30,7 +30,7 @@ func runServer(estimator *Estimator, service Service, seconds int, random *rand.
 		for range int(0.7*service.Rate() + 0.5) {
 			addSample(estimator, drawServiceTime(service, random))
 		}
-		fitted = estimator.Fit(service.Channels)
+		fitted = estimator.Fit(service.Channels).Positioning
 	}
 	return fitted
 }
@@ -46,7 +46,7 @@ func TestEstimatorRecoversParameters(t *testing.T) {
 			for range 4000 {
 				addSample(estimator, drawServiceTime(service, random))
 			}
-			fitted := estimator.Fit(service.Channels)
+			fitted := estimator.Fit(service.Channels).Positioning
 			worstShift = max(worstShift, math.Abs(fitted.Shift/service.Shift-1))
 			worstExpMean = max(worstExpMean, math.Abs(fitted.ExpMean/service.ExpMean-1))
 			assert.InDelta(t, service.HiccupProbability, fitted.HiccupProbability, 0.01, "%+v", service)
@@ -105,9 +105,9 @@ func TestEstimatorIsStableUnderBurstsOnManyChannels(t *testing.T) {
 	slices.SortFunc(operations, func(a, b operation) int { return cmp.Compare(a.end, b.end) })
 	for second := 1.0; second < 100; second++ {
 		for ; len(operations) > 0 && operations[0].end < second; operations = operations[1:] {
-			estimator.Add(convertToDuration(operations[0].start), convertToDuration(operations[0].end-operations[0].start))
+			estimator.Add(convertToDuration(operations[0].start), convertToDuration(operations[0].end-operations[0].start), 0)
 		}
-		require.InEpsilon(t, service.Mean(), estimator.Fit(service.Channels).Mean(), 0.15, "second %v", second)
+		require.InEpsilon(t, service.Mean(), estimator.Fit(service.Channels).Positioning.Mean(), 0.15, "second %v", second)
 	}
 }
 
@@ -125,17 +125,17 @@ func TestEstimatorPreservesMeanOfOtherDistributions(t *testing.T) {
 			addSample(&estimator, seconds)
 			total += seconds
 		}
-		assert.InEpsilon(t, total/4000, estimator.Fit(1).Mean(), 0.01, name)
+		assert.InEpsilon(t, total/4000, estimator.Fit(1).Positioning.Mean(), 0.01, name)
 	}
 }
 
 func TestEstimatorAcceptsDegenerateInput(t *testing.T) {
 	var estimator Estimator
-	require.False(t, estimator.Fit(4).IsMeasured())
+	require.False(t, estimator.Fit(4).Positioning.IsMeasured())
 	require.Nil(t, estimator.Quantiles())
 	for _, seconds := range []float64{0, -1, 1e9} {
 		addSample(&estimator, seconds)
-		rate := estimator.Fit(4).Rate()
+		rate := estimator.Fit(4).Positioning.Rate()
 		assert.True(t, rate > 0 && rate < 1e7, "rate %v after sample %v", rate, seconds)
 	}
 }

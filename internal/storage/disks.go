@@ -25,10 +25,16 @@ func (s *server) maintainDisk(ctx context.Context, diskIndex int) {
 		if available == previous || available.Err() != nil {
 			return
 		}
+		if previous != nil {
+			s.queue.ResetDisk(diskIndex)
+		}
 		previous = available
 		tasks, stopTasks := context.WithCancel(ctx)
 		context.AfterFunc(available, stopTasks)
 		go wait.Repeat(tasks, fileCacheLifetime, func() { s.store.CloseStaleFiles(diskIndex) })
+		if s.config.ScrubRate > 0 {
+			go wait.Repeat(tasks, minScrubPassTime, func() { s.scrubDisk(tasks, diskIndex) })
+		}
 	})
 }
 

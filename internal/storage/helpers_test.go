@@ -179,7 +179,7 @@ func (v *testVideo) compareCopy(owner *testNode, afterCrash *faultfs.FileSystem,
 	defer store.Close()
 	for index, blocks := range v.blocks {
 		expected := blocks.Block(int(stored.Fragment))
-		actual, err := store.ReadBlock(stored.Key(v.Version), v.layout.Offsets[index], len(expected))
+		actual, _, err := store.ReadRange(fragmentstore.Range{Key: stored.Key(v.Version), Offset: v.layout.Offsets[index], Length: len(expected)})
 		switch {
 		case !stored.Range.Contains(index) && errors.Is(err, fragmentstore.ErrNotFound):
 		case err != nil:
@@ -191,7 +191,7 @@ func (v *testVideo) compareCopy(owner *testNode, afterCrash *faultfs.FileSystem,
 	if !stored.Range.IsWhole() {
 		return nil
 	}
-	actual, err := store.ReadManifest(stored.Key(v.Version))
+	actual, _, err := store.ReadRange(fragmentstore.Range{Key: stored.Key(v.Version), Manifest: true})
 	if err == nil && !slices.Equal(v.layout.Encoded, actual.Bytes()) {
 		err = errors.New("manifest differs")
 	}

@@ -55,8 +55,9 @@ func (s *server) collectState(output chan<- prometheus.Metric) {
 	report(gauge, "damaged_copies", "Fragment files that failed a checksum or a read.", float64(store.DamagedCount))
 	report(gauge, "stored_bytes", "Size of all fragment files.", float64(store.StoredBytes))
 	report(gauge, "open_files", "Fragment files that are cached open.", float64(store.OpenFileCount))
-	report(gauge, "channels", "Disk operations that can run at once.", float64(queue.Service.Channels))
-	report(gauge, "service_time_seconds", "Measured mean time for which an operation occupies a channel.", queue.Service.Mean())
+	report(gauge, "channels", "Disk operations that can run at once.", float64(queue.Model.Positioning.Channels))
+	report(gauge, "service_time_seconds", "Measured mean time for which an operation occupies a channel.", queue.Model.ComputeService().Mean())
+	report(counter, "disk_read_bytes_total", "Bytes that disk operations have read, for any purpose.", float64(queue.ReadBytes))
 	report(gauge, "utilization", "Fraction of channel time spent on foreground operations.", queue.Utilization)
 	report(gauge, "longest_operation_seconds", "Age of the oldest running disk operation.", queue.LongestRunning.Seconds())
 	for class, waiting := range queue.Waiting {

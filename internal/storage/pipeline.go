@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,12 +18,14 @@ import (
 )
 
 const (
-	// One copy has at most windowBytes of blocks in progress (but at least one block), and twice
-	// as many blocks as there are channels, within the following bounds.
+	// One copy has at most windowBytes in the disk queue (but at least one operation), and twice
+	// as many operations as there are channels, within the following bounds.
 	windowBytes        = 2 << 20
 	minWindowBlocks    = 16
 	maxWindowBlocks    = 128
 	maxSmallBlockBytes = 16 << 10
+	// A batch that is not full waits for further blocks until none has arrived for batchIdleTimeout.
+	batchIdleTimeout = 500 * time.Millisecond
 	// diskWriteTimeout fails a copy whose file system call does not return.
 	diskWriteTimeout = 30 * time.Second
 )
@@ -35,7 +38,7 @@ var (
 	errDiskHung  = errors.New("disk has hung")
 )
 
-// pipeline writes the blocks of one copy concurrently, each as one operation of the disk queue.
+// pipeline writes one copy in batches of consecutive blocks, each one operation of the disk queue.
 type pipeline struct {
 	server   *server
 	writer   *fragmentstore.Writer
@@ -45,7 +48,32 @@ type pipeline struct {
 	window   *semaphore.Weighted
 	// minWeight makes the window limit the number of small blocks too.
 	minWeight int64
-	blocks    sync.WaitGroup
+	file      diskqueue.File
+	writes    sync.WaitGroup
+
+	mutex        sync.Mutex
+	batch        batch
+	isFirstBatch bool
+	idleTimer    *time.Timer
+}
+
+// batch is blocks that await their write.
+type batch struct {
+	blocks    []pendingBlock
+	byteCount int
+	deadline  time.Time // if not zero, it replaces that of the pipeline's priority
+}
+
+type pendingBlock struct {
+	slot    fragmentstore.Slot
+	data    []byte
+	release func()
+}
+
+func (b *batch) releaseBlocks() {
+	for _, block := range b.blocks {
+		block.release()
+	}
 }
 
 // openPipeline starts a copy. The caller must close it.
@@ -54,11 +82,17 @@ func (s *server) openPipeline(ctx context.Context, identity fragmentstore.Identi
 	if err != nil {
 		return nil, err
 	}
+	file := describeFile(identity.Key, writer.DiskIndex())
 	p := &pipeline{
-		server: s, writer: writer, priority: priority, window: semaphore.NewWeighted(windowBytes),
-		minWeight: windowBytes / int64(min(max(2*s.queue.Channels(), minWindowBlocks), maxWindowBlocks)),
+		server: s, writer: writer, priority: priority, window: semaphore.NewWeighted(windowBytes), file: file, isFirstBatch: true,
+		minWeight: windowBytes / int64(min(max(2*s.queue.Channels(file), minWindowBlocks), maxWindowBlocks)),
 	}
 	p.ctx, p.cancel = context.WithCancelCause(writer.Context())
+	p.idleTimer = time.AfterFunc(batchIdleTimeout, func() {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		p.submitBatch()
+	})
 	return p, nil
 }
 
@@ -86,30 +120,71 @@ func (s *server) checkNodeID(nodeID video.NodeID) error {
 	return nil
 }
 
-// startBlock waits for room in the window, then runs process concurrently for the next block.
-// An error from process fails the copy.
-func (p *pipeline) startBlock(length int, process func(fragmentstore.Slot) error) error {
-	weight := min(max(int64(length), p.minWeight), windowBytes)
-	if p.window.Acquire(p.ctx, weight) != nil {
-		return context.Cause(p.ctx)
-	}
-	slot := p.writer.ReserveBlock(length)
-	p.blocks.Go(func() {
-		defer p.window.Release(weight)
-		if err := process(slot); err != nil {
-			p.cancel(err)
-		}
-	})
-	return nil
-}
-
-// writeBlock verifies block and writes it through the disk queue.
-func (p *pipeline) writeBlock(slot fragmentstore.Slot, block *buffer.Buffer, operation diskqueue.Operation) (err error) {
-	if err := p.writer.VerifyBlock(slot, block.Bytes()); err != nil {
+// appendBlock verifies the next block and adds it to the batch. It calls release once data is no
+// longer needed, also after an error. The deadline of a batch's first block applies to the batch.
+func (p *pipeline) appendBlock(data []byte, release func(), deadline time.Time) error {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	slot := p.writer.ReserveBlock(len(data))
+	if err := p.writer.VerifyBlock(slot, data); err != nil {
+		release()
+		p.cancel(err)
 		return err
 	}
-	queueErr := p.server.queue.Run(p.ctx, operation, func() { err = p.writeVerifiedBlock(slot, block) })
-	return errors.Join(queueErr, err)
+	if len(p.batch.blocks) == 0 {
+		p.batch.deadline = deadline
+	}
+	p.batch.blocks = append(p.batch.blocks, pendingBlock{slot, data, release})
+	p.batch.byteCount += len(data)
+	if queue := p.server.queue; queue.IsWriteThrough() && p.batch.byteCount < min(queue.GetSequentialBytes(p.file), maxSequentialBytes) {
+		p.idleTimer.Reset(batchIdleTimeout)
+	} else {
+		p.submitBatch()
+	}
+	return context.Cause(p.ctx)
+}
+
+// takeBatch requires the mutex.
+func (p *pipeline) takeBatch() *batch {
+	taken := p.batch
+	p.batch, p.isFirstBatch = batch{}, false
+	return &taken
+}
+
+// submitBatch waits for room in the window, and starts the write of the batch. It requires the mutex.
+func (p *pipeline) submitBatch() {
+	if len(p.batch.blocks) == 0 {
+		return
+	}
+	taken := p.takeBatch()
+	weight := min(max(int64(taken.byteCount), p.minWeight), windowBytes)
+	if p.window.Acquire(p.ctx, weight) != nil {
+		taken.releaseBlocks()
+		return
+	}
+	p.writes.Go(func() {
+		defer p.window.Release(weight)
+		p.writeBatch(taken, diskqueue.Access{})
+	})
+}
+
+// writeBatch runs one operation, which also pays for extra. An error fails the copy.
+func (p *pipeline) writeBatch(taken *batch, extra diskqueue.Access) {
+	defer taken.releaseBlocks()
+	operation := p.priority.newOperation(p.file, taken.byteCount+extra.Bytes)
+	operation.BlockCount, operation.Deadline = len(taken.blocks), cmp.Or(taken.deadline, operation.Deadline)
+	var err error
+	queueErr := p.server.queue.Run(p.ctx, operation, func(access *diskqueue.Access) {
+		access.IsWrite, access.HeaderBytes = true, extra.HeaderBytes
+		for _, block := range taken.blocks {
+			if err = p.writeVerifiedBlock(block.slot, block.data); err != nil {
+				return
+			}
+		}
+	})
+	if err = errors.Join(queueErr, err); err != nil {
+		p.cancel(err)
+	}
 }
 
 // tryWriteSmallBlock verifies and writes the next block on the caller's goroutine, if the block is
@@ -118,24 +193,36 @@ func (p *pipeline) tryWriteSmallBlock(block *buffer.Buffer) (attempted bool, err
 	attempted = len(block.Bytes()) <= maxSmallBlockBytes && p.server.queue.TryBypass(p.priority.class, func() bool {
 		slot := p.writer.ReserveBlock(len(block.Bytes()))
 		if err = p.writer.VerifyBlock(slot, block.Bytes()); err == nil {
-			err = p.writeVerifiedBlock(slot, block)
+			err = p.writeVerifiedBlock(slot, block.Bytes())
 		}
 		return true
 	})
 	return attempted, err
 }
 
-func (p *pipeline) writeVerifiedBlock(slot fragmentstore.Slot, block *buffer.Buffer) error {
-	err := p.writer.WriteBlock(slot, block.Bytes())
+func (p *pipeline) writeVerifiedBlock(slot fragmentstore.Slot, block []byte) error {
+	err := p.writer.WriteBlock(slot, block)
 	if err == nil {
-		p.server.metrics.writtenBytes.Add(float64(len(block.Bytes())))
+		p.server.metrics.writtenBytes.Add(float64(len(block)))
 	}
 	return err
 }
 
 // Commit waits for all blocks and makes the copy durable.
 func (p *pipeline) Commit(manifest []byte) error {
-	p.blocks.Wait()
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.server.queue.IsWriteThrough() {
+		// The manifest follows the last batch, and the header precedes the first.
+		access := diskqueue.Access{Bytes: len(manifest), HeaderBytes: p.writer.GetHeaderSize()}
+		if p.isFirstBatch {
+			access = diskqueue.Access{Bytes: access.Bytes + access.HeaderBytes}
+		}
+		p.writeBatch(p.takeBatch(), access)
+	} else {
+		p.submitBatch()
+	}
+	p.writes.Wait()
 	if p.ctx.Err() != nil {
 		return context.Cause(p.ctx)
 	}
@@ -156,6 +243,10 @@ func (p *pipeline) CheckProgress() error {
 // Close discards the copy unless it is committed.
 func (p *pipeline) Close() {
 	p.cancel(nil)
-	p.blocks.Wait()
+	p.idleTimer.Stop()
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.takeBatch().releaseBlocks()
+	p.writes.Wait()
 	p.writer.Close()
 }

@@ -31,6 +31,6 @@ func (p jobPriority) computeDeadline(now time.Time) time.Time {
 	return time.Time{}
 }
 
-func (p jobPriority) newOperation(diskIndex int) diskqueue.Operation {
-	return diskqueue.Operation{Class: p.class, Disk: diskIndex, Deadline: p.computeDeadline(time.Now())}
+func (p jobPriority) newOperation(file diskqueue.File, byteCount int) diskqueue.Operation {
+	return diskqueue.Operation{Class: p.class, File: file, Bytes: byteCount, Deadline: p.computeDeadline(time.Now())}
 }

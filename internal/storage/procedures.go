@@ -88,9 +88,10 @@ func (s *server) reportStatus(_ context.Context, poll *control.StoragePoll) (*co
 	store, statistics := s.store.GetStatus(), s.queue.GetStatistics()
 	status := &control.StorageStatus{
 		InventoryID: store.InventoryID, CopyCount: store.CopyCount, StoredBytes: store.StoredBytes, FreeBytes: store.FreeBytes,
-		Service: statistics.Service, ServiceTimeQuantiles: s.queue.GetQuantiles(),
+		Service: statistics.Model.ComputeService(), Model: statistics.Model, Queues: statistics.Disks, ServiceTimeQuantiles: s.queue.GetQuantiles(),
 		ForegroundRate: statistics.ForegroundRate, BackgroundRate: statistics.BackgroundRate, UploadRate: statistics.UploadRate,
-		Utilization: statistics.Utilization,
+		MemoryReadRate: statistics.MemoryReadRate, Utilization: statistics.Utilization,
+		DiskOperations: statistics.CountOperations(), DiskReadBytes: statistics.ReadBytes,
 		QueueLength: s.queue.GetFeedback().QueueLength, FragmentReads: s.fragmentReads.Load(),
 	}
 	if s.checkAcceptsCopies(0) != nil {
@@ -129,14 +130,13 @@ func (s *server) getInventory(ctx context.Context, request *control.InventoryReq
 func (s *server) verifyCopy(ctx context.Context, request *control.VerifyRequest) (*control.VerifyCopyResult, error) {
 	result := &control.VerifyCopyResult{StoredCopy: control.StoredCopy{Key: request.Key}}
 	var err error
+	// A repair or an operator waits for the result, and it has only one read in progress.
+	scheduler := s.newCopyScheduler(ctx, request.Key, jobPriority{class: diskqueue.Background, startedAt: time.Now(), isPreferred: true})
 	if request.PresenceOnly {
-		result.VideoID, err = s.store.CheckPresence(request.Key)
+		queueErr := scheduler.runHeaderRead(func() { result.VideoID, err = s.store.CheckPresence(request.Key) })
+		err = errors.Join(queueErr, err)
 	} else {
-		// A repair or an operator waits for the result, and it reads only one block at a time.
-		job := jobPriority{class: diskqueue.Background, startedAt: time.Now(), isPreferred: true}
-		result.VideoID, err = s.store.Verify(request.Key, func(diskIndex, _ int, read func()) error {
-			return s.queue.Run(ctx, job.newOperation(diskIndex), read)
-		})
+		result.VideoID, err = s.store.Verify(request.Key, scheduler)
 	}
 	switch {
 	case errors.Is(err, fragmentstore.ErrNotFound):

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/cenkalti/backoff/v5"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/fragment/fetch"
@@ -74,22 +75,42 @@ func (s *server) transferCopy(ctx context.Context, request *control.PullRequest)
 		return err
 	}
 	defer pipeline.Close()
-	for objectIndex := first; objectIndex < end; objectIndex++ {
-		err := pipeline.startBlock(int(layout.Offsets[objectIndex+1]-layout.Offsets[objectIndex]), func(slot fragmentstore.Slot) error {
-			block, err := readFromPeers(pipeline.ctx, job, func(ctx context.Context, priority fetch.Priority) (*buffer.Buffer, error) {
-				return s.peers.ReadBlock(ctx, placement, layout, objectIndex, target.Fragment, priority)
-			})
-			if err != nil {
-				return err
-			}
-			defer block.Release()
-			return pipeline.writeBlock(slot, block, job.newOperation(pipeline.writer.DiskIndex()))
+	err = pipeline.appendFetchedBlocks(layout.Offsets[first:end+1], func(index int) (*buffer.Buffer, error) {
+		return readFromPeers(pipeline.ctx, job, func(ctx context.Context, priority fetch.Priority) (*buffer.Buffer, error) {
+			return s.peers.ReadBlock(ctx, placement, layout, first+index, target.Fragment, priority)
 		})
-		if err != nil {
-			return err
-		}
+	})
+	if err != nil {
+		return err
 	}
 	return pipeline.Commit(manifest)
+}
+
+// appendFetchedBlocks fetches the blocks between offsets concurrently, and appends them in order.
+func (p *pipeline) appendFetchedBlocks(offsets []int64, fetchBlock func(index int) (*buffer.Buffer, error)) error {
+	window, previous := semaphore.NewWeighted(windowBytes), make(chan struct{})
+	close(previous)
+	for index := range len(offsets) - 1 {
+		weight := min(max(offsets[index+1]-offsets[index], p.minWeight), windowBytes)
+		if window.Acquire(p.ctx, weight) != nil {
+			break
+		}
+		predecessor, appended := previous, make(chan struct{})
+		previous = appended
+		go func() {
+			defer close(appended)
+			defer window.Release(weight)
+			block, err := fetchBlock(index)
+			if err != nil {
+				p.cancel(err)
+			}
+			if <-predecessor; err == nil {
+				_ = p.appendBlock(block.Bytes(), block.Release, time.Time{}) // An error ends p.ctx.
+			}
+		}()
+	}
+	<-previous
+	return context.Cause(p.ctx)
 }
 
 // readFromPeers calls read with the priority of job, a timeout and retries.

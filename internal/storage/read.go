@@ -38,7 +38,7 @@ func (h *readHandler) Submit(request *transport.Request) {
 	if !request.Manifest && h.respondFromPageCache(request, class) {
 		return
 	}
-	diskIndex, found := h.store.Locate(request.Key)
+	file, found := (*server)(h).locateFile(request.Key)
 	if !found {
 		h.fail(request, transport.StatusMissing)
 		return
@@ -48,7 +48,7 @@ func (h *readHandler) Submit(request *transport.Request) {
 		read = &queuedRead{handler: h, request: request}
 		read.operation.Task, request.State = read, read
 	}
-	read.operation.Class, read.operation.Disk, read.operation.Deadline = class, diskIndex, request.Deadline
+	read.operation.Class, read.operation.File, read.operation.Bytes, read.operation.Deadline = class, file, request.Length, request.Deadline
 	if err := h.queue.Submit(&read.operation); err != nil {
 		h.fail(request, transport.StatusBusy)
 	}
@@ -60,11 +60,11 @@ func (h *readHandler) respondFromPageCache(request *transport.Request, class dis
 	var file nonblock.FileRange
 	if !h.queue.TryBypass(class, func() (found bool) {
 		if request.PrefersFile() {
-			if file, found = h.store.LocateCachedBlock(request.Key, request.Offset, request.Length); found {
+			if file, found = h.store.LocateCachedBlock(getRange(request)); found {
 				return true
 			}
 		}
-		block = h.store.ReadCachedBlock(request.Key, request.Offset, request.Length)
+		block = h.store.ReadCachedBlock(getRange(request))
 		return block != nil
 	}) {
 		return false
@@ -103,13 +103,20 @@ func (h *readHandler) fail(request *transport.Request, status transport.Status) 
 	request.Fail(status)
 }
 
+func getRange(request *transport.Request) fragmentstore.Range {
+	return fragmentstore.Range{Key: request.Key, Manifest: request.Manifest, Offset: request.Offset, Length: request.Length}
+}
+
 func (r *queuedRead) Execute() {
-	if r.request.Manifest {
-		r.payload, r.err = r.handler.store.ReadManifest(r.request.Key)
-		return
+	if !r.request.Manifest {
+		r.handler.fragmentReads.Add(1)
 	}
-	r.handler.fragmentReads.Add(1)
-	r.payload, r.err = r.handler.store.ReadBlock(r.request.Key, r.request.Offset, r.request.Length)
+	var usage fragmentstore.Usage
+	length := 0
+	if r.payload, usage, r.err = r.handler.store.ReadRange(getRange(r.request)); r.err == nil {
+		length = len(r.payload.Bytes())
+	}
+	r.operation.Access = describeRead(length, usage)
 }
 
 func (r *queuedRead) Complete() {

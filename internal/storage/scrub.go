@@ -7,17 +7,25 @@ import (
 
 	"github.com/sovira/vodstore/internal/platform/wait"
 	"github.com/sovira/vodstore/internal/storage/diskqueue"
+	"github.com/sovira/vodstore/internal/storage/fragmentstore"
 )
 
 const (
 	// minScrubPassTime spreads the pass of a small node, whose steady reads also keep the service
 	// model current while no peer reads from it.
 	minScrubPassTime = 30 * time.Second
-	// A node is busy above busyReadRate foreground operations per second.
-	busyReadRate = 5
-	// The scrub uses at most these fractions of the channel time.
-	idleScrubShare = 0.25
-	busyScrubShare = 0.01
+	// A pass takes at most maxScrubPassTime if a disk is above peakUtilization for half of each day.
+	maxScrubPassTime  = 30 * 24 * time.Hour
+	peakUtilization   = 0.8
+	peakRateFactor    = 0.4
+	offPeakRateFactor = 1.8
+	// A node is busy above busyReadRate foreground reads per second, or above busyUtilization.
+	busyReadRate    = 5
+	busyUtilization = 0.01
+	// To finish sooner, the scrub uses scrubShare of the channel time, and calibrationShare on an idle
+	// node whose transfer rate is unknown.
+	scrubShare       = 0.01
+	calibrationShare = 0.25
 	// busyScrubSlowdown divides the byte and block rates of a busy node.
 	busyScrubSlowdown = 4
 	// minScrubBlockTime bounds the CPU time that small blocks use.
@@ -26,42 +34,75 @@ const (
 	minScrubSleep = 50 * time.Millisecond
 )
 
-// computeScrubDelay returns the time that the scrub allots to one block.
-func computeScrubDelay(statistics diskqueue.Statistics, blockBytes int, bytesPerSecond int64) time.Duration {
-	seconds, share := max(float64(blockBytes)/float64(bytesPerSecond), minScrubBlockTime.Seconds()), idleScrubShare
-	if statistics.ForegroundRate > busyReadRate {
-		seconds, share = seconds*busyScrubSlowdown, busyScrubShare
-	}
-	seconds = max(seconds, statistics.Service.Mean()/float64(statistics.Service.Channels)/share)
-	return time.Duration(seconds * float64(time.Second))
+// scrubPace is the speed of the scrub of one data directory.
+type scrubPace struct {
+	storedBytes, maxBytesPerSecond float64
+	directoryCount                 int
 }
 
-// scrubCopies reconciles the index with the directories and verifies every copy once. The order
-// is random, so frequent restarts leave no copy unchecked. The store records what fails.
-func (s *server) scrubCopies(ctx context.Context) {
-	keys, _, err := s.store.ListCopies(ctx)
+// computeDelay returns the time that the scrub allots to one read.
+func (p scrubPace) computeDelay(statistics diskqueue.Statistics, byteCount float64) time.Duration {
+	seconds, share := max(byteCount/p.maxBytesPerSecond, minScrubBlockTime.Seconds()), scrubShare
+	if statistics.ForegroundRate+statistics.MemoryReadRate > busyReadRate || statistics.Utilization > busyUtilization {
+		seconds *= busyScrubSlowdown
+	} else if statistics.Model.SecondsPerByte == 0 {
+		share = calibrationShare
+	}
+	channels := float64(statistics.Model.Positioning.Channels) / float64(p.directoryCount)
+	seconds = max(seconds, statistics.Model.ComputeTime(1, byteCount)/channels/share)
+
+	factor := offPeakRateFactor
+	if statistics.Utilization > peakUtilization {
+		factor = peakRateFactor
+	}
+	minBytesPerSecond := min(p.maxBytesPerSecond, factor*p.storedBytes/maxScrubPassTime.Seconds())
+	return time.Duration(min(seconds, max(1, byteCount)/minBytesPerSecond) * float64(time.Second))
+}
+
+// scrubPass is a fragmentstore.Scheduler that paces the reads of the current copy's scheduler.
+type scrubPass struct {
+	*copyScheduler
+	server *server
+	pace   scrubPace
+	dueAt  time.Time
+}
+
+func (p *scrubPass) RunRead(expectedLength int, read func() (int, fragmentstore.Usage)) error {
+	if now := time.Now(); p.dueAt.Before(now) {
+		p.dueAt = now
+	}
+	sleepUntil(p.ctx, p.dueAt)
+	statistics := p.queue.GetStatistics()
+	return p.copyScheduler.RunRead(expectedLength, func() (int, fragmentstore.Usage) {
+		length, usage := read()
+		p.dueAt = p.dueAt.Add(p.pace.computeDelay(statistics, float64(length)))
+		p.server.metrics.scrubbedBytes.Add(float64(length))
+		return length, usage
+	})
+}
+
+// scrubDisk reconciles the index with one data directory and verifies each of its copies once. The
+// order is random, so frequent restarts leave no copy unchecked. The store records what fails.
+func (s *server) scrubDisk(ctx context.Context, diskIndex int) {
+	keys, _, err := s.store.ListDiskCopies(ctx, diskIndex)
 	if err != nil {
-		s.Logger.Warn("list copies for the scrub", "error", err)
+		s.Logger.Warn("list copies for the scrub", "directory", s.config.DataDir[diskIndex], "error", err)
 		return
 	}
 	rand.Shuffle(len(keys), func(i, j int) { keys[i], keys[j] = keys[j], keys[i] })
-	bytesPerSecond := int64(s.config.ScrubRate) * int64(len(s.config.DataDir))
+	status := s.store.GetStatus()
+	pass := &scrubPass{server: s, pace: scrubPace{
+		storedBytes:       float64(status.StoredBytes) * float64(len(keys)) / float64(max(1, status.CopyCount)),
+		maxBytesPerSecond: float64(s.config.ScrubRate), directoryCount: len(s.config.DataDir),
+	}}
 	startedAt := time.Now()
-	dueAt := startedAt
 	for index, key := range keys {
 		sleepUntil(ctx, startedAt.Add(minScrubPassTime/time.Duration(len(keys))*time.Duration(index)))
 		if ctx.Err() != nil {
 			return
 		}
-		_, _ = s.store.Verify(key, func(diskIndex, length int, read func()) error {
-			if now := time.Now(); dueAt.Before(now) {
-				dueAt = now
-			}
-			sleepUntil(ctx, dueAt)
-			dueAt = dueAt.Add(computeScrubDelay(s.queue.GetStatistics(), length, bytesPerSecond))
-			s.metrics.scrubbedBytes.Add(float64(length))
-			return s.queue.Run(ctx, diskqueue.Operation{Class: diskqueue.Background, Disk: diskIndex}, read)
-		})
+		pass.copyScheduler = s.newCopyScheduler(ctx, key, jobPriority{class: diskqueue.Background, startedAt: time.Now()})
+		_, _ = s.store.Verify(key, pass)
 	}
 	s.metrics.scrubCompletedAt.SetToCurrentTime()
 }

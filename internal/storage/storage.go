@@ -17,6 +17,7 @@ import (
 	"github.com/sovira/vodstore/internal/fragment/transport"
 	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/model/policy"
+	"github.com/sovira/vodstore/internal/platform/machine"
 	"github.com/sovira/vodstore/internal/platform/nonblock"
 	"github.com/sovira/vodstore/internal/platform/wait"
 	"github.com/sovira/vodstore/internal/rpc/node"
@@ -42,6 +43,17 @@ type Config struct {
 	ReserveBytes   node.ByteSize `help:"Bytes to leave free on each disk (default: 2% of the disk, at most 4 GiB)."`
 	ScrubRate      node.ByteSize `default:"8MiB" help:"Bytes per second that the checksum scrub reads from each disk of an idle node. 0 turns it off."`
 	MaxOpenFiles   int           `default:"2048" help:"Number of fragment files to keep open for reads."`
+	// StorageCacheBytes is nil for the default. Read it with GetCacheBytes.
+	StorageCacheBytes *node.ByteSize `help:"Cap on cached and read-ahead video bytes; 0 turns both off (default: half of the memory)."`
+}
+
+// GetCacheBytes returns the cap on cached and read-ahead video bytes.
+func (c *Config) GetCacheBytes() (int64, error) {
+	if c.StorageCacheBytes != nil {
+		return int64(*c.StorageCacheBytes), nil
+	}
+	memoryBytes, err := machine.GetMemoryBytes()
+	return memoryBytes / 2, err
 }
 
 func (c *Config) validate() error {
@@ -180,9 +192,6 @@ func (s *server) maintain(ctx context.Context) {
 	for diskIndex := range s.config.DataDir {
 		go s.maintainMarkerLog(ctx, diskIndex)
 		go s.maintainDisk(ctx, diskIndex)
-	}
-	if s.config.ScrubRate > 0 {
-		go wait.Repeat(ctx, minScrubPassTime, func() { s.scrubCopies(ctx) })
 	}
 	go s.keepRegistration(ctx)
 	wait.Repeat(ctx, measureInterval, s.queue.Measure)

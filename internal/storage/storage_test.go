@@ -89,7 +89,7 @@ func TestFragmentReadsCountsOnlyPeerReadsThatReachTheDisk(t *testing.T) {
 	require.EqualValues(t, 2, target.getStatus(t).FragmentReads)
 
 	target.queue.Measure()
-	require.Equal(t, [...]uint64{2, 0, 20, 21}, target.queue.GetStatistics().Operations, "each block and manifest is one operation")
+	require.Equal(t, [...]uint64{2, 0, 20, 21, 0}, target.queue.GetStatistics().Operations, "each block and manifest is one operation")
 	families, err := target.Metrics.Gather()
 	require.NoError(t, err)
 	values := map[string]float64{}
@@ -176,19 +176,29 @@ func TestScrubFindsSilentCorruption(t *testing.T) {
 	require.Contains(t, result.Problem, "object_index=0 has checksum")
 }
 
+func TestScrubCoversTenTerabytesInThirtyDaysOfPeaks(t *testing.T) {
+	const storedBytes = 10e12
+	pace := scrubPace{storedBytes: storedBytes, maxBytesPerSecond: 8 << 20, directoryCount: 1}
+	hardDisk := model.Disk{Positioning: model.Service{Channels: 1, Shift: 0.0142}, SecondsPerByte: 1 / 196e6}
+	peak := pace.computeDelay(diskqueue.Statistics{Model: hardDisk, ForegroundRate: 35, Utilization: 0.97}, maxSequentialBytes).Seconds()
+	offPeak := pace.computeDelay(diskqueue.Statistics{Model: hardDisk, ForegroundRate: 25, Utilization: 0.7}, maxSequentialBytes).Seconds()
+	require.Greater(t, 30*12*3600*(maxSequentialBytes/peak+maxSequentialBytes/offPeak), storedBytes)
+	require.Less(t, hardDisk.ComputeTime(1, maxSequentialBytes)/peak, 0.011, "share of the disk's time at the peak")
+}
+
 func TestScrubDelay(t *testing.T) {
-	fastDisk, slowDisk := model.Service{Channels: 8, Shift: 1e-5}, model.Service{Channels: 2, Shift: 0.02}
+	fastDisk, slowDisk := model.Disk{Positioning: model.Service{Channels: 8, Shift: 1e-5}}, model.Disk{Positioning: model.Service{Channels: 2, Shift: 0.02}}
 	for _, test := range []struct {
 		statistics diskqueue.Statistics
-		blockBytes int
+		blockBytes float64
 		expected   time.Duration
 	}{
-		{diskqueue.Statistics{Service: fastDisk}, 1 << 20, time.Second},
-		{diskqueue.Statistics{Service: fastDisk, ForegroundRate: 50}, 1 << 20, 4 * time.Second},
-		{diskqueue.Statistics{Service: fastDisk}, 100, 500 * time.Microsecond},
-		{diskqueue.Statistics{Service: slowDisk}, 100, 40 * time.Millisecond},
-		{diskqueue.Statistics{Service: slowDisk, ForegroundRate: 50}, 100, time.Second},
+		{diskqueue.Statistics{Model: fastDisk}, 1 << 20, time.Second},
+		{diskqueue.Statistics{Model: fastDisk, ForegroundRate: 50}, 1 << 20, 4 * time.Second},
+		{diskqueue.Statistics{Model: fastDisk}, 100, 500 * time.Microsecond},
+		{diskqueue.Statistics{Model: slowDisk}, 100, 40 * time.Millisecond},
+		{diskqueue.Statistics{Model: slowDisk, ForegroundRate: 50}, 100, time.Second},
 	} {
-		require.InEpsilon(t, test.expected, computeScrubDelay(test.statistics, test.blockBytes, 1<<20), 1e-3)
+		require.InEpsilon(t, test.expected, scrubPace{maxBytesPerSecond: 1 << 20, directoryCount: 1}.computeDelay(test.statistics, test.blockBytes), 1e-3)
 	}
 }

@@ -105,18 +105,11 @@ func (u *upload) ReceiveBlock(source io.Reader, length int) error {
 		release()
 		return err
 	}
-	operation := u.priority.newOperation(u.writer.DiskIndex())
+	var deadline time.Time
 	if u.blockCount++; u.blockCount <= rankedBlockCount {
-		operation.Deadline = u.startedAt
+		deadline = u.startedAt
 	}
-	err := u.startBlock(length, func(slot fragmentstore.Slot) error {
-		defer release()
-		return u.writeBlock(slot, block, operation)
-	})
-	if err != nil {
-		release()
-	}
-	return err
+	return u.appendBlock(block.Bytes(), release, deadline)
 }
 
 func (u *upload) Commit(manifest []byte) error {

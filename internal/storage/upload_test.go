@@ -20,10 +20,10 @@ import (
 // occupyDisk gives the node one channel with a service time of serviceMS, and holds it until release is called.
 func occupyDisk(t *testing.T, target *testNode, serviceMS float64) (release func()) {
 	target.updateRegistration(t, func(node *cluster.Node) { node.Injection = cluster.Injection{Channels: 1, ShiftMS: serviceMS} })
-	require.NoError(t, target.queue.Run(t.Context(), diskqueue.Operation{}, func() {}))
+	require.NoError(t, target.queue.Run(t.Context(), diskqueue.Operation{}, func(*diskqueue.Access) {}))
 	started, released := make(chan struct{}), make(chan struct{})
 	go func() {
-		_ = target.queue.Run(t.Context(), diskqueue.Operation{}, func() {
+		_ = target.queue.Run(t.Context(), diskqueue.Operation{}, func(*diskqueue.Access) {
 			close(started)
 			<-released
 		})
@@ -98,7 +98,7 @@ func TestUploadIsRefusedOnlyAfterItHasWaited(t *testing.T) {
 	const blockCount = 300 // at least 40 s
 	for range blockCount {
 		go func() {
-			_ = target.queue.Run(t.Context(), diskqueue.Operation{Class: diskqueue.Upload, Deadline: time.Now().Add(-time.Hour)}, func() {})
+			_ = target.queue.Run(t.Context(), diskqueue.Operation{Class: diskqueue.Upload, Deadline: time.Now().Add(-time.Hour)}, func(*diskqueue.Access) {})
 		}()
 	}
 	waitForUploadOperations(t, target, blockCount)

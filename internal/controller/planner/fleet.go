@@ -8,7 +8,6 @@ import (
 	"github.com/sovira/vodstore/internal/model"
 	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/model/optimizer"
-	"github.com/sovira/vodstore/internal/storage/diskqueue"
 )
 
 const (
@@ -130,7 +129,7 @@ func (f *fleet) computeReservedUtilization() float64 {
 	var operations float64
 	for node, capacity := range f.capacities {
 		status := &f.nodes[node].Status
-		operations += min(status.UploadRate, diskqueue.UploadShare*capacity) + min(status.BackgroundRate-status.UploadRate, diskqueue.BackgroundShare*capacity)
+		operations += min(status.UploadRate, model.UploadShare*capacity) + min(status.BackgroundRate-status.UploadRate, model.BackgroundShare*capacity)
 	}
 	return operations / max(f.totalCapacity, 1)
 }

@@ -58,6 +58,8 @@ type Injection struct {
 	ExpMeanMS         float64 `json:"exp_mean_ms"`
 	HiccupProbability float64 `json:"hiccup_probability"`
 	HiccupMS          float64 `json:"hiccup_ms"`
+	BytesPerSecond    float64 `json:"bytes_per_second,omitempty"`
+	SeekMS            float64 `json:"seek_ms,omitempty"`
 }
 
 // Fence orders controllers. Incarnation increases with each restore of a backup, and Epoch with

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -38,14 +39,19 @@ func DescribeNode(node cluster.Node, status *StorageStatus) api.Node {
 		return described
 	}
 	described.FragmentReads, described.CopyCount = status.FragmentReads, int64(status.CopyCount)
-	described.ReadsPerSecond, described.BackgroundRate = roundToFourDecimals(status.ForegroundRate), roundToFourDecimals(status.BackgroundRate)
+	described.ReadsPerSecond, described.BackgroundRate = roundToFourDecimals(status.ForegroundRate+status.MemoryReadRate), roundToFourDecimals(status.BackgroundRate)
 	described.Utilization, described.QueueLength = roundToFourDecimals(status.Utilization), status.QueueLength
+	described.DiskOperations, described.DiskReadBytes = status.DiskOperations, status.DiskReadBytes
+	positioning := cmp.Or(status.Model.Positioning, status.Service) // v0.4.0 reports no Model.
 	described.ServiceModel = api.ServiceModel{
-		Channels:          status.Service.Channels,
-		ShiftMS:           convertToMilliseconds(status.Service.Shift),
-		ExpMeanMS:         convertToMilliseconds(status.Service.ExpMean),
-		HiccupProbability: status.Service.HiccupProbability,
-		HiccupMS:          convertToMilliseconds(status.Service.Hiccup),
+		Channels:          positioning.Channels,
+		ShiftMS:           convertToMilliseconds(positioning.Shift),
+		ExpMeanMS:         convertToMilliseconds(positioning.ExpMean),
+		HiccupProbability: positioning.HiccupProbability,
+		HiccupMS:          convertToMilliseconds(positioning.Hiccup),
+	}
+	if status.Model.SecondsPerByte > 0 {
+		described.ServiceModel.BytesPerSecond = math.Round(1 / status.Model.SecondsPerByte)
 	}
 	for _, index := range describedQuantiles {
 		if quantiles := status.ServiceTimeQuantiles; index < len(quantiles) {

@@ -29,13 +29,21 @@ type StoragePoll struct {
 type StorageStatus struct {
 	// InventoryID changes at each start and whenever a disk fails or returns, which calls for an audit.
 	InventoryID uint64
-	Service     model.Service
-	// ServiceTimeQuantiles are the measured service times in seconds at 0.5%, 1.5%, ... 99.5%.
+	// Service is the time of a whole playback operation, and Model its parts. Both average Queues,
+	// which has one entry for each disk. Reads from memory are left out of all three.
+	Service model.Service
+	Model   model.Disk
+	Queues  []model.DiskLoad
+	// ServiceTimeQuantiles are the measured positioning times in seconds at 0.5%, 1.5%, ... 99.5%.
 	ServiceTimeQuantiles []float32
 	// ForegroundRate and BackgroundRate are recent arrivals in operations per second.
 	ForegroundRate, BackgroundRate float64
 	// UploadRate is the part of BackgroundRate that is writes of uploads.
 	UploadRate float64
+	// MemoryReadRate is the playback reads per second that needed no operation.
+	MemoryReadRate float64
+	// DiskOperations and DiskReadBytes count what has held a disk since the process started.
+	DiskOperations, DiskReadBytes uint64
 	// Utilization is the recent fraction of channel time spent on foreground operations.
 	Utilization   float64
 	QueueLength   int

@@ -24,7 +24,7 @@ func BenchmarkInjectedRate(b *testing.B) {
 			for range 128 {
 				clients.Go(func() {
 					for started.Add(1) <= int64(b.N) {
-						assert.NoError(b, queue.Run(b.Context(), Operation{}, func() {}))
+						assert.NoError(b, queue.Run(b.Context(), Operation{}, func(*Access) {}))
 					}
 				})
 			}

@@ -4,102 +4,120 @@ import (
 	"container/heap"
 	"slices"
 	"time"
+
+	"github.com/sovira/vodstore/internal/model"
 )
 
-// Each class with waiting operations gets at least its share of the operations that start.
-const (
-	expeditedShare  = 0.40
-	UploadShare     = 0.10
-	BackgroundShare = 0.03
-	downloadShare   = 0.02
-)
-
-const (
-	// Capacity that foreground operations leave unused goes to the first waiting class, except for
-	// shareOfSpare for each later one.
-	shareOfSpare = 0.25
-
-	// An operation is stalled once it has run for stallFactor mean service times and minStallAge.
-	stallFactor = 4
-	minStallAge = 20 * time.Millisecond
-)
+// Disk time that foreground operations leave unused goes to the first waiting class, except for
+// shareOfSpare for each later one.
+const shareOfSpare = 0.25
 
 // device is one set of channels with its waiting operations. It makes decisions only.
 type device struct {
-	channels int
-	waiting  [classCount]operationHeap
-	running  []*Operation // in order of dispatch
+	channels     int
+	waiting      [classCount]operationHeap
+	waitingBytes [classCount]int
+	running      []*Operation // in order of dispatch
 	// lowPriorityCount is the number of running operations outside the foreground class.
 	lowPriorityCount int
-	credits          [classCount]float64
-	hung             bool
+	// credits is the disk time, in seconds, that each class has earned while it waited.
+	credits [classCount]float64
+	// position is that of the latest operation.
+	position uint64
+	hung     bool
+	measurement
+}
+
+func newDevices(count, channels int) []*device {
+	devices := make([]*device, count)
+	for index := range devices {
+		devices[index] = &device{channels: channels}
+	}
+	return devices
+}
+
+func (d *device) enqueue(operation *Operation) {
+	operation.device = d
+	heap.Push(&d.waiting[operation.Class], operation)
+	d.waitingBytes[operation.Class] += operation.Bytes
+}
+
+func (d *device) remove(operation *Operation) {
+	heap.Remove(operation.heap, operation.heapIndex)
+	d.waitingBytes[operation.Class] -= operation.Bytes
 }
 
 // dispatch moves the next operation to running. It returns nil if none may start.
-func (d *device) dispatch() *Operation {
+func (d *device) dispatch(now time.Duration) *Operation {
 	if len(d.running) >= d.channels {
 		return nil
 	}
-	class, found := d.selectClass()
-	if !found {
+	// A quarter of the channels is reserved, so that at low load a read does not wait for a copy.
+	isReserved := d.lowPriorityCount >= d.channels-d.channels/4
+	class := Foreground
+	if !isReserved {
+		class = d.selectClass()
+	}
+	if len(d.waiting[class]) == 0 {
 		return nil
 	}
-	operation := heap.Pop(&d.waiting[class]).(*Operation)
-	d.running = append(d.running, operation)
-	if class != Foreground {
+	operation := d.waiting[class][0]
+	if class == Foreground {
+		operation = d.selectInSeekOrder(now)
+	} else {
 		d.lowPriorityCount++
 	}
+	if !isReserved {
+		d.distributeCredits(operation)
+	}
+	d.remove(operation)
+	d.running, d.position = append(d.running, operation), operation.position
 	return operation
 }
 
-func (d *device) selectClass() (Class, bool) {
-	hasForeground := len(d.waiting[Foreground]) > 0
-	// A quarter of the channels is reserved, so that at low load a read does not wait for a copy.
-	if d.lowPriorityCount >= d.channels-d.channels/4 {
-		return Foreground, hasForeground
-	}
-	shares := [classCount]float64{Expedited: expeditedShare, Upload: UploadShare, Background: BackgroundShare, Download: downloadShare}
-	if !hasForeground {
-		shares = [classCount]float64{Upload: shareOfSpare, Background: shareOfSpare, Download: shareOfSpare / 2}
-	}
+func (d *device) selectClass() Class {
+	selected, hasForeground := Foreground, len(d.waiting[Foreground]) > 0
+	shares := d.getShares()
 	for class := Expedited; class < classCount; class++ {
-		if len(d.waiting[class]) > 0 {
-			d.credits[class] += shares[class]
+		if len(d.waiting[class]) == 0 {
+			continue
 		}
-	}
-	selected := Foreground
-	for class := Expedited; class < classCount; class++ {
-		if len(d.waiting[class]) > 0 && (d.credits[class] >= 1 || !hasForeground && selected == Foreground) {
+		isDue := d.credits[class] >= (1-shares[class])*d.estimateTime(1, d.waiting[class][0].Bytes).Seconds()
+		if isDue || !hasForeground && selected == Foreground {
 			selected = class
 		}
 	}
-	d.credits[selected] = max(0, d.credits[selected]-1)
-	return selected, len(d.waiting[selected]) > 0
+	return selected
 }
 
-func (d *device) finish(operation *Operation) {
+func (d *device) getShares() [classCount]float64 {
+	if len(d.waiting[Foreground]) == 0 {
+		return [classCount]float64{Upload: shareOfSpare, Background: shareOfSpare, Download: shareOfSpare / 2}
+	}
+	return [classCount]float64{Expedited: model.ExpeditedShare, Upload: model.UploadShare, Background: model.BackgroundShare, Download: model.DownloadShare}
+}
+
+// distributeCredits gives each waiting class its share of the time of selected, and charges that
+// time to the class of selected.
+func (d *device) distributeCredits(selected *Operation) {
+	seconds := d.estimateTime(1, selected.Bytes).Seconds()
+	for class, share := range d.getShares() {
+		if len(d.waiting[class]) > 0 {
+			d.credits[class] += share * seconds
+		}
+	}
+	d.credits[selected.Class] = max(0, d.credits[selected.Class]-seconds)
+}
+
+// release frees the channel of operation. It returns false if ResetDisk has already done so.
+func (d *device) release(operation *Operation) bool {
 	index := slices.Index(d.running, operation)
+	if index < 0 {
+		return false
+	}
 	d.running, d.hung = slices.Delete(d.running, index, index+1), false
 	if operation.Class != Foreground {
 		d.lowPriorityCount--
 	}
-}
-
-// estimateWait returns how long a new foreground operation would wait for a channel. A stalled
-// operation is expected to run for as long again as it already has.
-func (d *device) estimateWait(now, serviceTime time.Duration) time.Duration {
-	if len(d.running) < d.channels {
-		return 0
-	}
-	stalledCount := 0
-	for stalledCount < len(d.running) && now-d.running[stalledCount].startedAt > max(minStallAge, stallFactor*serviceTime) {
-		stalledCount++
-	}
-	length := float64(len(d.waiting[Foreground]) + 1)
-	length += min(float64(len(d.waiting[Expedited])), length*expeditedShare/(1-expeditedShare))
-	work := time.Duration(length * float64(serviceTime))
-	if stalledCount < d.channels {
-		return work / time.Duration(d.channels-stalledCount)
-	}
-	return now - d.running[stalledCount-1].startedAt + work/time.Duration(d.channels)
+	return true
 }

@@ -15,181 +15,187 @@ const (
 	// maxBypassStall is the age of a running operation at which TryBypass stops, because even a
 	// nonblocking read can wait for file system metadata.
 	maxBypassStall = 500 * time.Millisecond
-	// serviceTimeWeight is the weight of a new sample in the mean that precedes the first fit.
-	serviceTimeWeight = 0.1
+	// sizeWindow is the number of operations over which their sizes are averaged.
+	sizeWindow = 256
+	// unmeasuredTime is reported as the positioning time until an operation has held a disk.
+	unmeasuredTime = 10 * time.Microsecond
 )
 
-// Statistics is the result of the latest Measure.
+// Statistics is the result of the latest Measure. Except for MemoryReadRate, it leaves out what
+// bypassed the queue.
 type Statistics struct {
-	Service model.Service
+	// Model is the mean of the disks' models, with the channels of all.
+	Model model.Disk
+	Disks []model.DiskLoad
 	// ForegroundRate and BackgroundRate are arrivals per second; the latter includes UploadRate.
 	ForegroundRate, BackgroundRate, UploadRate float64
+	// MemoryReadRate is the foreground reads per second that bypassed the queue.
+	MemoryReadRate float64
 	// Utilization is the fraction of channel time spent on foreground operations.
 	Utilization float64
-	// Waiting, Operations and BusyTime are indexed by Class. The last two count since New.
-	Waiting    [classCount]int
-	Operations [classCount]uint64
-	BusyTime   [classCount]time.Duration
+	// Waiting is indexed by Class.
+	Waiting [classCount]int
+	Totals
 	// LongestRunning is the age of the oldest running operation.
 	LongestRunning time.Duration
 }
 
-// Feedback tells readers how long a new foreground operation would take:
-// about QueueLength * ServiceTime / Channels.
-type Feedback struct {
-	// QueueLength counts waiting foreground operations and the running ones that delay them. A
-	// stalled operation counts as the number of ordinary ones that take as long.
-	QueueLength int
-	Channels    int
-	ServiceTime time.Duration
-	Utilization float64
+// Totals counts what has held a disk since New. The arrays are indexed by Class.
+type Totals struct {
+	Operations [classCount]uint64
+	BusyTime   [classCount]time.Duration
+	ReadBytes  uint64
 }
 
-type totals struct {
-	arrivals   [classCount]uint64
-	operations [classCount]uint64
-	busyTime   [classCount]time.Duration
+// CountOperations returns the operations of all classes.
+func (t *Totals) CountOperations() (count uint64) {
+	for _, operations := range t.Operations {
+		count += operations
+	}
+	return count
 }
 
-// measurement is guarded by Queue.mutex.
+// sizeAverage is a moving mean and variance.
+type sizeAverage struct{ count, mean, variance float64 }
+
+func (a *sizeAverage) addSize(byteCount int) {
+	a.count = min(a.count+1, sizeWindow)
+	delta := float64(byteCount) - a.mean
+	a.mean += delta / a.count
+	a.variance = (1 - 1/a.count) * (a.variance + delta*delta/a.count)
+}
+
+// measurement is what a device knows about its own speed and load.
 type measurement struct {
-	estimator   model.Estimator
-	serviceTime time.Duration
-	fitted      bool
-	totals      totals
-	previous    totals // at measuredAt, including the elapsed time of running operations
-	measuredAt  time.Duration
-	statistics  Statistics
+	estimator model.Estimator
+	fitted    model.Disk
+	// positioning is the fitted mean, or the mean time of all operations before the first fit.
+	positioning               time.Duration
+	allSizes, foregroundSizes sizeAverage
+	// foregroundTime is that of completed operations. measuredTime is its value at the latest
+	// Measure, with the elapsed time of running operations.
+	foregroundTime, measuredTime time.Duration
+	utilization                  float64
 }
 
-func (m *measurement) record(class Class, startedAt, occupancy time.Duration) {
-	m.totals.operations[class]++
-	m.totals.busyTime[class] += occupancy
-	m.estimator.Add(startedAt, occupancy)
-	if m.serviceTime == 0 {
-		m.serviceTime = occupancy
-	} else if !m.fitted {
-		m.serviceTime += time.Duration(serviceTimeWeight * float64(occupancy-m.serviceTime))
+// recordOperation requires the mutex.
+func (q *Queue) recordOperation(c *channel, endedAt time.Duration) {
+	operation, device := c.operation, c.device
+	startedAt := operation.startedAt
+	q.totals.BusyTime[operation.Class] += endedAt - startedAt
+	if operation.Class == Foreground {
+		device.foregroundTime += endedAt - startedAt
+	}
+	for _, sample := range c.samples {
+		q.totals.Operations[operation.Class]++
+		if !operation.Access.IsWrite {
+			q.totals.ReadBytes += uint64(sample.bytes)
+		}
+		if !sample.isFitted {
+			continue
+		}
+		if c.injection.isPerFragment() {
+			sample.bytes = 0 // The sizes of single blocks are not known.
+		}
+		device.estimator.Add(startedAt, sample.time, sample.bytes)
+		startedAt += sample.time
+		device.allSizes.addSize(sample.bytes)
+		if operation.Class == Foreground {
+			device.foregroundSizes.addSize(sample.bytes)
+		}
+		if !device.fitted.Positioning.IsMeasured() {
+			device.positioning += (sample.time - device.positioning) / time.Duration(device.allSizes.count)
+		}
 	}
 }
 
-// listActiveDevices requires the mutex.
-func (q *Queue) listActiveDevices() []device {
-	if q.injection.Channels > 0 {
-		return q.devices[:1]
-	}
-	return q.devices
+// smoother averages the rates of one measurement interval into earlier ones.
+type smoother struct{ elapsedSeconds float64 }
+
+func (s smoother) updateRate(rate *float64, increase float64) {
+	*rate += -math.Expm1(-s.elapsedSeconds/smoothingTime.Seconds()) * (increase/s.elapsedSeconds - *rate)
 }
 
-func (q *Queue) countChannels() int { return len(q.listActiveDevices()) * q.devices[0].channels }
-
-// Measure fits the service model, updates the statistics and detects hung disks. Call it about
-// once a second.
+// Measure fits the models, updates the statistics and detects hung disks. Call it about once a second.
 func (q *Queue) Measure() {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	m, now := &q.measurement, q.getTime()
-	statistics, current := &m.statistics, m.totals
-	statistics.Waiting, statistics.LongestRunning = [classCount]int{}, 0
-	for index := range q.devices {
-		device := &q.devices[index]
+	now, statistics := q.getTime(), &q.statistics
+	interval := smoother{max(now-q.measuredAt, time.Microsecond).Seconds()}
+	statistics.Waiting, statistics.LongestRunning, statistics.Totals = [classCount]int{}, 0, q.totals
+	var busyChannels float64
+	for _, device := range q.devices {
 		for class, waiting := range device.waiting {
 			statistics.Waiting[class] += len(waiting)
 		}
-		stalledCount := 0
-		for _, operation := range device.running {
-			age := now - operation.startedAt
-			current.busyTime[operation.Class] += age
-			statistics.LongestRunning = max(statistics.LongestRunning, age)
-			if age > hungTimeout {
-				stalledCount++
-			}
+		if len(device.running) > 0 {
+			statistics.LongestRunning = max(statistics.LongestRunning, now-device.running[0].startedAt)
 		}
-		device.hung = q.injection.Channels == 0 && stalledCount >= device.channels
+		device.measure(now, interval)
+		busyChannels += device.utilization * float64(device.channels)
+		device.hung = !q.injection.isActive() && len(device.running) >= device.channels && now-device.running[device.channels-1].startedAt > hungTimeout
 	}
-	q.bypassAllowed.Store(q.injection.Channels == 0 && statistics.LongestRunning < maxBypassStall)
+	statistics.Utilization = busyChannels / float64(q.countChannels())
+	q.bypassAllowed.Store(!q.injection.isActive() && statistics.LongestRunning < maxBypassStall)
 
-	if elapsed := (now - m.measuredAt).Seconds(); elapsed > 0 {
-		weight := 1 - math.Exp(-elapsed/smoothingTime.Seconds())
-		smooth := func(value *float64, increase float64) { *value += weight * (increase/elapsed - *value) }
-		countArrivals := func(class Class) float64 { return float64(current.arrivals[class] - m.previous.arrivals[class]) }
-		smooth(&statistics.ForegroundRate, countArrivals(Foreground))
-		smooth(&statistics.UploadRate, countArrivals(Upload))
-		smooth(&statistics.BackgroundRate, countArrivals(Expedited)+countArrivals(Upload)+countArrivals(Background)+countArrivals(Download))
-		smooth(&statistics.Utilization, (current.busyTime[Foreground]-m.previous.busyTime[Foreground]).Seconds()/float64(q.countChannels()))
-		statistics.Utilization = max(0, min(1, statistics.Utilization))
-		m.previous, m.measuredAt = current, now
+	interval.updateRate(&statistics.ForegroundRate, float64(q.arrivals[Foreground]))
+	interval.updateRate(&statistics.UploadRate, float64(q.arrivals[Upload]))
+	interval.updateRate(&statistics.BackgroundRate, float64(q.arrivals[Expedited]+q.arrivals[Upload]+q.arrivals[Background]+q.arrivals[Download]))
+	interval.updateRate(&statistics.MemoryReadRate, float64(q.bypassedReads.Swap(0)))
+	q.arrivals, q.measuredAt = [classCount]uint64{}, now
+}
+
+func (d *device) measure(now time.Duration, interval smoother) {
+	busyTime := d.foregroundTime
+	for _, operation := range d.running {
+		if operation.Class == Foreground {
+			busyTime += now - operation.startedAt
+		}
 	}
-	statistics.Operations, statistics.BusyTime = m.totals.operations, m.totals.busyTime
-	statistics.Service = m.estimator.Fit(q.countChannels())
-	if mean := statistics.Service.Mean(); mean > 0 {
-		m.serviceTime, m.fitted = time.Duration(mean*float64(time.Second)), true
+	interval.updateRate(&d.utilization, (busyTime-d.measuredTime).Seconds()/float64(d.channels))
+	d.utilization, d.measuredTime = max(0, min(1, d.utilization)), busyTime
+	if d.fitted = d.estimator.Fit(d.channels); d.fitted.Positioning.IsMeasured() {
+		d.positioning = convertToDuration(d.fitted.Positioning.Mean())
 	}
 }
 
-// GetStatistics returns the result of the latest Measure, with the current channel count.
+// GetStatistics returns the result of the latest Measure, with the current disks and their backlogs.
 func (q *Queue) GetStatistics() Statistics {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	statistics := q.measurement.statistics
-	statistics.Service.Channels = q.countChannels()
+	statistics, now := q.statistics, q.getTime()
+	var measured []model.Disk
+	for _, device := range q.devices {
+		disk := device.fitted
+		disk.Positioning.Channels = device.channels
+		disk.MeanBytes, disk.BytesDeviation = device.foregroundSizes.mean, math.Sqrt(device.foregroundSizes.variance)
+		if disk.Positioning.IsMeasured() {
+			measured = append(measured, disk)
+		}
+		statistics.Disks = append(statistics.Disks, model.DiskLoad{
+			Model: disk, Utilization: device.utilization,
+			QueueLength: len(device.waiting[Foreground]), BacklogSeconds: device.estimateWait(now, never).Seconds(),
+		})
+	}
+	statistics.Model = model.AverageDisks(measured)
+	statistics.Model.Positioning.Channels = q.countChannels()
+	if len(measured) == 0 && !q.injection.isActive() {
+		statistics.Model.Positioning.Shift = unmeasuredTime.Seconds() // The page cache has served everything.
+	}
 	return statistics
 }
 
-// GetQuantiles returns the measured service times in seconds at 0.5%, 1.5%, ... 99.5%.
+// GetQuantiles returns the first disk's positioning times in seconds at 0.5%, 1.5%, ... 99.5%.
 func (q *Queue) GetQuantiles() []float32 {
-	return q.measurement.estimator.Quantiles()
+	q.mutex.Lock()
+	device := q.devices[0]
+	q.mutex.Unlock()
+	return device.estimator.Quantiles()
 }
 
-// IsHung reports whether every channel of a disk has been stalled for hungTimeout.
-func (q *Queue) IsHung(disk int) bool {
+// IsHung reports whether every channel of a data directory has been stalled for hungTimeout.
+func (q *Queue) IsHung(directory int) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	return q.devices[disk].hung
-}
-
-// EstimateUploadWait returns how long the waiting upload operations that are due before deadline
-// take if the foreground load doubles. That is usually too long (journal/upload-overload.md).
-func (q *Queue) EstimateUploadWait(deadline time.Time) time.Duration {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	waitingCount, spareShare, dueAt := 0, 1-shareOfSpare, deadline.Sub(q.epoch)
-	for index := range q.devices {
-		waiting := &q.devices[index].waiting
-		for _, operation := range waiting[Upload] {
-			if operation.dueAt < dueAt {
-				waitingCount++
-			}
-		}
-		if len(waiting[Expedited]) > 0 {
-			spareShare = shareOfSpare
-		}
-	}
-	share := max(UploadShare, spareShare*(1-2*q.measurement.statistics.Utilization))
-	return time.Duration(float64(waitingCount) * float64(q.measurement.serviceTime) / (share * float64(q.countChannels())))
-}
-
-// GetFeedback returns the current backlog. A hung disk beside working ones is left out, because
-// it refuses its reads at once.
-func (q *Queue) GetFeedback() Feedback {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	now, serviceTime := q.getTime(), max(q.measurement.serviceTime, time.Microsecond)
-	devices := q.listActiveDevices()
-	var length float64
-	for index := range devices {
-		device := &devices[index]
-		if device.hung && len(devices) > 1 {
-			continue
-		}
-		if wait := device.estimateWait(now, serviceTime); wait == 0 {
-			length += float64(len(device.running) - device.lowPriorityCount)
-		} else {
-			length += float64(device.channels)*float64(wait)/float64(serviceTime) + float64(device.channels-1)
-		}
-	}
-	return Feedback{
-		QueueLength: int(math.Round(min(length, math.MaxInt32))), Channels: q.countChannels(),
-		ServiceTime: serviceTime, Utilization: q.measurement.statistics.Utilization,
-	}
+	return q.directories[directory].hung
 }

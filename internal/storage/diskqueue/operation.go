@@ -29,20 +29,47 @@ type Task interface {
 	Complete()
 }
 
-// Operation is a queue entry. It may be reused after Complete is called or Cancel returns true.
+// File says where an operation takes place.
+type File struct {
+	// Directory is the index of the data directory.
+	Directory int
+	// ID is a hash of the file's name. It selects the file's emulated disk and its position there.
+	ID uint64
+	// Address is the position on the real disk, in any unit. It is 0 if unknown.
+	Address uint64
+}
+
+// Operation reads or writes one contiguous range of one file. It may be reused after Complete is
+// called or Cancel returns true.
 type Operation struct {
 	Task  Task
 	Class Class
-	// Disk is the index of the disk that Task uses.
-	Disk int
+	File  File
+	// Bytes is the expected length of the range.
+	Bytes int
+	// BlockCount is the number of blocks in the range. 0 counts as 1.
+	BlockCount int
 	// Deadline orders the operations of a class. Zero stands for the time of submission.
 	Deadline time.Time
+	// Access is preset to Bytes by Submit. Task.Execute corrects it.
+	Access Access
 
 	// The following fields are guarded by Queue.mutex. Times are relative to Queue.epoch.
+	device                        *device
 	heap                          *operationHeap // nil unless the operation is waiting
 	heapIndex                     int
-	sequence                      uint64
+	sequence, position            uint64
 	dueAt, submittedAt, startedAt time.Duration
+}
+
+// Access is what an operation did to its file.
+type Access struct {
+	Bytes int
+	// HeaderBytes is the length of an additional access to the file's header, if there was one.
+	HeaderBytes int
+	IsWrite     bool
+	// IsCached reports that the page cache held the whole range of a read.
+	IsCached bool
 }
 
 // operationHeap implements heap.Interface, ordered by deadline and then by submission.
@@ -74,4 +101,13 @@ func (h *operationHeap) Pop() any {
 	(*h)[last], *h = nil, (*h)[:last]
 	operation.heap = nil
 	return operation
+}
+
+// visitUntil calls visit for each operation that is due at or before dueAt, in the subtree at index.
+func (h operationHeap) visitUntil(index int, dueAt time.Duration, visit func(*Operation)) {
+	if index < len(h) && h[index].dueAt <= dueAt {
+		visit(h[index])
+		h.visitUntil(2*index+1, dueAt, visit)
+		h.visitUntil(2*index+2, dueAt, visit)
+	}
 }

@@ -153,7 +153,7 @@ func TestLateWakeupsDoNotReduceTheRate(t *testing.T) {
 		}})
 		statistics := measureFor(queue, 10)
 		require.InEpsilon(t, 20_000, load.completed[Foreground].Load(), 0.002)
-		require.InEpsilon(t, 2000, statistics.Service.Rate(), 0.01)
+		require.InEpsilon(t, 2000, statistics.Model.Positioning.Rate(), 0.01)
 		require.InEpsilon(t, 2000, statistics.ForegroundRate, 0.02)
 		require.InDelta(t, 1, statistics.Utilization, 0.02)
 	})
@@ -165,7 +165,7 @@ func TestServiceModelIsMeasured(t *testing.T) {
 		queue := newInjectedQueue(injection)
 		startLoad(t, queue, [classCount]int{16}, callbackTask{})
 		time.Sleep(2 * time.Minute)
-		service := measureFor(queue, 1).Service
+		service := measureFor(queue, 1).Model.Positioning
 		require.InEpsilon(t, 0.004, service.Shift, 0.15)
 		require.InEpsilon(t, 0.006, service.ExpMean, 0.15)
 		require.InEpsilon(t, 0.014, service.Mean(), 0.15)
@@ -173,11 +173,11 @@ func TestServiceModelIsMeasured(t *testing.T) {
 		injection.Channels = 2
 		queue.SetInjection(injection)
 		service.Channels = 2
-		require.Equal(t, service, queue.GetStatistics().Service)
+		require.Equal(t, service, queue.GetStatistics().Model.Positioning)
 
 		queue.SetInjection(cluster.Injection{Channels: 2, ShiftMS: 20})
-		require.Equal(t, service, queue.GetStatistics().Service, "the estimator must find the change in its samples")
-		require.InEpsilon(t, 0.020, measureFor(queue, 3).Service.Mean(), 0.01)
+		require.Equal(t, service, queue.GetStatistics().Model.Positioning, "the estimator must find the change in its samples")
+		require.InEpsilon(t, 0.020, measureFor(queue, 3).Model.Positioning.Mean(), 0.01)
 	})
 }
 
@@ -189,9 +189,9 @@ func TestServiceModelFollowsARealSlowdown(t *testing.T) {
 		startLoad(t, queue, [classCount]int{8}, callbackTask{execute: func() {
 			time.Sleep(time.Duration(slowdown.Load()*(3000+count.Add(1)%41*100)) * time.Microsecond)
 		}})
-		require.InEpsilon(t, 0.005, measureFor(queue, 30).Service.Mean(), 0.05)
+		require.InEpsilon(t, 0.005, measureFor(queue, 30).Model.Positioning.Mean(), 0.05)
 		slowdown.Store(10)
-		require.InEpsilon(t, 0.050, measureFor(queue, 3).Service.Mean(), 0.15)
+		require.InEpsilon(t, 0.050, measureFor(queue, 3).Model.Positioning.Mean(), 0.15)
 	})
 }
 
@@ -222,23 +222,23 @@ func TestHungDiskDoesNotBlockTheOthers(t *testing.T) {
 		queue, resume := New(2, 1), make(chan struct{})
 		attempt := func() bool { return true }
 		require.True(t, queue.TryBypass(Foreground, attempt))
-		require.NoError(t, queue.Submit(&Operation{Disk: 1, Task: callbackTask{execute: func() { <-resume }}}))
+		require.NoError(t, queue.Submit(&Operation{File: File{Directory: 1}, Task: callbackTask{execute: func() { <-resume }}}))
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
-		require.ErrorIs(t, queue.Run(ctx, Operation{Disk: 1}, func() { t.Error("cancelled operation ran") }), context.DeadlineExceeded)
+		require.ErrorIs(t, queue.Run(ctx, Operation{File: File{Directory: 1}}, func(*Access) { t.Error("cancelled operation ran") }), context.DeadlineExceeded)
 		feedback := queue.GetFeedback()
 		require.GreaterOrEqual(t, time.Duration(feedback.QueueLength)*feedback.ServiceTime, time.Second)
 
 		measureFor(queue, 10)
 		require.True(t, queue.IsHung(1))
 		require.False(t, queue.TryBypass(Foreground, attempt))
-		require.ErrorIs(t, queue.Run(t.Context(), Operation{Disk: 1}, func() {}), ErrBusy)
-		require.NoError(t, queue.Run(t.Context(), Operation{Disk: 0}, func() {}))
+		require.ErrorIs(t, queue.Run(t.Context(), Operation{File: File{Directory: 1}}, func(*Access) {}), ErrBusy)
+		require.NoError(t, queue.Run(t.Context(), Operation{File: File{Directory: 0}}, func(*Access) {}))
 		require.Zero(t, queue.GetFeedback().QueueLength)
 
 		close(resume)
 		measureFor(queue, 1)
-		require.NoError(t, queue.Run(t.Context(), Operation{Disk: 1}, func() {}))
+		require.NoError(t, queue.Run(t.Context(), Operation{File: File{Directory: 1}}, func(*Access) {}))
 		require.True(t, queue.TryBypass(Foreground, attempt))
 		queue.SetInjection(cluster.Injection{Channels: 1})
 		require.False(t, queue.TryBypass(Foreground, attempt))

@@ -14,9 +14,10 @@ import (
 
 const maxIdleChecks = 6
 
-// handle is an open copy with a valid header.
+// handle is an open copy.
 type handle struct {
 	header
+	hasHeader  bool // if false, only the header's Key is set
 	file       File
 	entry      entry
 	references atomic.Int32
@@ -49,17 +50,24 @@ func (s *Store) getCachedHandle(key video.CopyKey) *handle {
 }
 
 // acquireHandle opens and caches the copy if necessary. The caller must release the result.
-func (s *Store) acquireHandle(key video.CopyKey) (*handle, error) {
+func (s *Store) acquireHandle(key video.CopyKey, needsHeader bool, usage *Usage) (*handle, error) {
 	if cached := s.getCachedHandle(key); cached != nil {
-		return cached, nil
+		if cached.hasHeader || !needsHeader {
+			return cached, nil
+		}
+		cached.Release()
 	}
-	opened, err := s.openHandle(key)
+	opened, err := s.openCopy(key, needsHeader)
 	if err != nil {
 		return nil, err
 	}
+	if opened.hasHeader {
+		usage.HeaderBytes = int(opened.getHeaderSize())
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.handles[packKey(key)] == nil && s.index.isCurrent(key, opened.entry) && !s.tombstones.contains(key) {
+	if s.index.isCurrent(key, opened.entry) && !s.tombstones.contains(key) {
+		s.evictHandle(packKey(key))
 		// Map iteration starts at a random entry, so this is random eviction.
 		for victim := range s.handles {
 			if len(s.handles) < s.config.MaxOpenFiles {
@@ -73,8 +81,11 @@ func (s *Store) acquireHandle(key video.CopyKey) (*handle, error) {
 	return opened, nil
 }
 
-// openHandle opens the copy by name, bypassing the cache. The caller must release the result.
-func (s *Store) openHandle(key video.CopyKey) (*handle, error) {
+// openHandle is openCopy with the header.
+func (s *Store) openHandle(key video.CopyKey) (*handle, error) { return s.openCopy(key, true) }
+
+// openCopy opens the copy by name, bypassing the cache. The caller must release the result.
+func (s *Store) openCopy(key video.CopyKey, needsHeader bool) (*handle, error) {
 	s.mutex.RLock()
 	entry, found := s.index.get(key)
 	found = found && !s.tombstones.contains(key)
@@ -88,22 +99,25 @@ func (s *Store) openHandle(key video.CopyKey) (*handle, error) {
 	}
 	opened := &handle{file: file, entry: entry}
 	opened.references.Store(1)
+	size, sizeErr := file.Size()
+	if opened.Key, opened.hasHeader = key, needsHeader || size != entry.getSize(); !opened.hasHeader {
+		return opened, nil
+	}
 	if opened.header, err = readHeader(file, key); err != nil {
 		opened.Release()
 		return nil, s.recordDamage(key, entry, "", err)
 	}
-	size, err := file.Size()
-	if err == nil && size != opened.getFileSize() {
-		err = fmt.Errorf("%w: file has %d bytes, expected %d", erasure.ErrCorrupt, size, opened.getFileSize())
+	if sizeErr == nil && size != opened.getFileSize() {
+		sizeErr = fmt.Errorf("%w: file has %d bytes, expected %d", erasure.ErrCorrupt, size, opened.getFileSize())
 	}
-	if err != nil {
-		opened.sizeErr = s.recordDamage(key, entry, opened.VideoID, err)
+	if sizeErr != nil {
+		opened.sizeErr = s.recordDamage(key, entry, opened.VideoID, sizeErr)
 	}
 	return opened, nil
 }
 
 func readHeader(file File, key video.CopyKey) (header, error) {
-	data := make([]byte, maxHeaderSize)
+	data := make([]byte, MaxHeaderSize)
 	count, err := file.ReadAt(data, 0)
 	if err != nil && !errors.Is(err, io.EOF) {
 		return header{}, err
@@ -150,7 +164,7 @@ func (s *Store) CloseStaleFiles(diskIndex int) {
 	}
 	s.mutex.RUnlock()
 	for _, cached := range handles {
-		if cached.idleChecks.Add(1) > maxIdleChecks || !cached.file.IsCurrent(cached.getFileSize()) {
+		if cached.idleChecks.Add(1) > maxIdleChecks || !cached.file.IsCurrent(cached.entry.getSize()) {
 			s.mutex.Lock()
 			s.evictHandle(packKey(cached.Key))
 			s.mutex.Unlock()

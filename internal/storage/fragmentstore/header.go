@@ -17,7 +17,8 @@ const (
 	formatVersion = 1
 	// headerOverhead is the size of a header without its video ID.
 	headerOverhead = 79
-	maxHeaderSize  = headerOverhead + 255
+	// MaxHeaderSize is the length of the read of a header.
+	MaxHeaderSize = headerOverhead + 255
 	// maxFileBytes is the largest size that an index entry can hold.
 	maxFileBytes = 1<<40 - 1
 	// maxPayloadBytes limits what a corrupt length field can make the store allocate.

@@ -93,7 +93,7 @@ func (c *testCopy) deleteFrom(store *fragmentstore.Store) error {
 func (c *testCopy) compareWith(store *fragmentstore.Store) error {
 	offset := c.FirstOffset
 	for index, expected := range c.blocks {
-		block, err := store.ReadBlock(c.Key, offset, len(expected))
+		block, _, err := store.ReadRange(fragmentstore.Range{Key: c.Key, Offset: offset, Length: len(expected)})
 		if err != nil {
 			return err
 		}
@@ -105,7 +105,7 @@ func (c *testCopy) compareWith(store *fragmentstore.Store) error {
 	if !c.Range.IsWhole() {
 		return nil
 	}
-	manifest, err := store.ReadManifest(c.Key)
+	manifest, _, err := store.ReadRange(fragmentstore.Range{Key: c.Key, Manifest: true})
 	if err == nil && !bytes.Equal(c.manifest, manifest.Bytes()) {
 		err = fmt.Errorf("manifest of %s differs", c.Key)
 	}
@@ -113,7 +113,7 @@ func (c *testCopy) compareWith(store *fragmentstore.Store) error {
 }
 
 func (c *testCopy) verifyIn(store *fragmentstore.Store) error {
-	_, err := store.Verify(c.Key, func(_, _ int, read func()) error { read(); return nil })
+	_, err := store.Verify(c.Key, directScheduler(100))
 	return err
 }
 
@@ -127,4 +127,14 @@ func listFiles(t testing.TB, fileSystem fragmentstore.FileSystem, root, prefix s
 		}
 	}))
 	return paths
+}
+
+// directScheduler runs reads of the given preferred length at once.
+type directScheduler int
+
+func (s directScheduler) GetReadBytes() int { return int(s) }
+
+func (directScheduler) RunRead(_ int, read func() (int, fragmentstore.Usage)) error {
+	read()
+	return nil
 }

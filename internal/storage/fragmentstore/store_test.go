@@ -36,13 +36,13 @@ func TestCopiesSurviveReopening(t *testing.T) {
 		require.NoError(t, written.verifyIn(store))
 	}
 	for _, offset := range []int64{0, partial.FirstOffset - 1, partial.FirstOffset + 33} {
-		_, err := store.ReadBlock(partial.Key, offset, 22)
+		_, _, err := store.ReadRange(fragmentstore.Range{Key: partial.Key, Offset: offset, Length: 22})
 		require.ErrorIs(t, err, fragmentstore.ErrNotFound, "offset=%d", offset)
-		require.Nil(t, store.ReadCachedBlock(partial.Key, offset, 22))
-		_, found := store.LocateCachedBlock(partial.Key, offset, 22)
+		require.Nil(t, store.ReadCachedBlock(fragmentstore.Range{Key: partial.Key, Offset: offset, Length: 22}))
+		_, found := store.LocateCachedBlock(fragmentstore.Range{Key: partial.Key, Offset: offset, Length: 22})
 		require.False(t, found)
 	}
-	_, err := store.ReadManifest(partial.Key)
+	_, _, err := store.ReadRange(fragmentstore.Range{Key: partial.Key, Manifest: true})
 	require.ErrorIs(t, err, fragmentstore.ErrNotFound)
 	require.Empty(t, store.ListDamaged(10))
 }
@@ -50,9 +50,9 @@ func TestCopiesSurviveReopening(t *testing.T) {
 func TestLocatedBlockStaysReadableUntilItIsReleased(t *testing.T) {
 	store, partial := openStore(t, fragmentstore.OSFileSystem{}, t.TempDir()), newCopy(video.ObjectRange{First: 3, Count: 2}, 10, 20)
 	require.NoError(t, partial.writeTo(store))
-	expected, err := store.ReadBlock(partial.Key, partial.FirstOffset+22, 32)
+	expected, _, err := store.ReadRange(fragmentstore.Range{Key: partial.Key, Offset: partial.FirstOffset + 22, Length: 32})
 	require.NoError(t, err)
-	block, found := store.LocateCachedBlock(partial.Key, partial.FirstOffset+22, 32)
+	block, found := store.LocateCachedBlock(fragmentstore.Range{Key: partial.Key, Offset: partial.FirstOffset + 22, Length: 32})
 	if !found {
 		t.Skip("the kernel has no cachestat, or the file system no RWF_NOWAIT")
 	}

@@ -108,6 +108,9 @@ func (w *Writer) Context() context.Context { return w.ctx }
 // DiskIndex returns the disk that receives the copy.
 func (w *Writer) DiskIndex() int { return w.disk.index }
 
+// GetHeaderSize returns the size of the header that Commit writes.
+func (w *Writer) GetHeaderSize() int { return int(w.header.getHeaderSize()) }
+
 // ReserveBlock assigns the position of the next object's block.
 func (w *Writer) ReserveBlock(length int) Slot {
 	slot := Slot{objectIndex: int(w.header.Range.First + w.header.blockCount), fileOffset: w.header.getManifestOffset(), length: length}

@@ -65,6 +65,9 @@ func (c *Cluster) planProcesses(config Config) error {
 		if config.AllowInjection {
 			flags = append(flags, "--allow-injection")
 		}
+		if config.StorageCacheBytes != nil {
+			flags = append(flags, "--storage-cache-bytes", strconv.FormatInt(*config.StorageCacheBytes, 10))
+		}
 		addProcess(cluster.RoleStorage, index, ports.allocateAddress(1), flags...)
 	}
 	return ports.err

@@ -34,17 +34,18 @@ const (
 // Config describes a local cluster. Zero values select the defaults of `vodstore up`, except that
 // a zero CacheBytes disables the cache.
 type Config struct {
-	Executable     string // the vodstore binary; default: the running one
-	Directory      string
-	StorageNodes   int
-	Gateways       int
-	ShardCount     int // used only when Directory is new
-	BasePort       int
-	PortCount      int // the size of the port range that starts at BasePort
-	CacheBytes     int64
-	AllowInjection bool
-	Policy         string
-	ExtraFlags     map[cluster.Role][]string
+	Executable        string // the vodstore binary; default: the running one
+	Directory         string
+	StorageNodes      int
+	Gateways          int
+	ShardCount        int // used only when Directory is new
+	BasePort          int
+	PortCount         int // the size of the port range that starts at BasePort
+	CacheBytes        int64
+	StorageCacheBytes *int64 // nil omits the flag
+	AllowInjection    bool
+	Policy            string
+	ExtraFlags        map[cluster.Role][]string
 }
 
 // Cluster is a local cluster, and the content of its cluster.json.

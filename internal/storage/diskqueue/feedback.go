@@ -1,0 +1,168 @@
+package diskqueue
+
+import (
+	"math"
+	"time"
+
+	"github.com/sovira/vodstore/internal/model"
+)
+
+const (
+	// An operation is stalled once it has run for stallFactor times its expected time and minStallAge.
+	stallFactor = 4
+	minStallAge = 20 * time.Millisecond
+
+	// The transfer of a sequential operation takes transferFactor positioning times, but on a slow
+	// disk only half as many or maxTransferTime, because an urgent read may have to wait for it.
+	transferFactor  = 4
+	maxTransferTime = 100 * time.Millisecond
+
+	never = time.Duration(math.MaxInt64)
+)
+
+// Feedback tells readers how long a new foreground operation would take:
+// about QueueLength * ServiceTime / Channels.
+type Feedback struct {
+	// QueueLength is the work that delays a new foreground operation, in operations of ServiceTime.
+	QueueLength int
+	Channels    int
+	ServiceTime time.Duration
+	Utilization float64
+}
+
+// DiskFeedback is the state of one disk.
+type DiskFeedback struct {
+	// Wait is the expected time until a foreground operation with the given deadline starts, and
+	// Backlog the same for one that follows all waiting foreground operations.
+	Wait, Backlog time.Duration
+	// An operation of b bytes takes Positioning + b*SecondsPerByte on average, with hiccups.
+	// SecondsPerByte is 0 until operations of different sizes have been measured.
+	Positioning    time.Duration
+	SecondsPerByte float64
+	Utilization    float64
+}
+
+func convertToDuration(seconds float64) time.Duration {
+	return time.Duration(seconds * float64(time.Second))
+}
+
+// estimateTime returns the channel time of operationCount operations that total byteCount bytes.
+func (d *device) estimateTime(operationCount, byteCount int) time.Duration {
+	return time.Duration(operationCount)*max(d.positioning, time.Microsecond) + convertToDuration(float64(byteCount)*d.fitted.SecondsPerByte)
+}
+
+// estimateWork returns the channel time of the waiting operations of class that are due by dueAt.
+func (d *device) estimateWork(class Class, dueAt time.Duration) time.Duration {
+	if dueAt == never {
+		return d.estimateTime(len(d.waiting[class]), d.waitingBytes[class])
+	}
+	operationCount, byteCount := 0, 0
+	d.waiting[class].visitUntil(0, dueAt, func(operation *Operation) {
+		operationCount++
+		byteCount += operation.Bytes
+	})
+	return d.estimateTime(operationCount, byteCount)
+}
+
+func (d *device) estimateBacklog() time.Duration {
+	return d.estimateWork(Foreground, never) / time.Duration(d.channels)
+}
+
+// estimateWait returns how long a new foreground operation that is due at dueAt would wait for a
+// channel. A stalled operation is expected to run for as long again as it already has.
+func (d *device) estimateWait(now, dueAt time.Duration) time.Duration {
+	if len(d.running) < d.channels {
+		return 0
+	}
+	stalledCount, shortestStall, shortestTime := 0, never, never
+	for _, operation := range d.running {
+		age, expected := now-operation.startedAt, d.estimateTime(1, operation.Bytes)
+		if age > max(minStallAge, expected+(stallFactor-1)*d.positioning) {
+			stalledCount, shortestStall = stalledCount+1, min(shortestStall, age)
+		} else {
+			shortestTime = min(shortestTime, max(expected-age, d.estimateTime(1, 0)))
+		}
+	}
+	work := d.estimateWork(Foreground, dueAt)
+	if shortestTime == never {
+		shortestTime = d.estimateTime(1, 0)
+	}
+	work += shortestTime
+	work += min(d.estimateWork(Expedited, never), time.Duration(float64(work)*model.ExpeditedShare/(1-model.ExpeditedShare)))
+	if stalledCount < d.channels {
+		return work / time.Duration(d.channels-stalledCount)
+	}
+	return shortestStall + work/time.Duration(d.channels)
+}
+
+// GetDiskFeedback returns the current state of the disk that holds file.
+func (q *Queue) GetDiskFeedback(file File, deadline time.Time) DiskFeedback {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	device, _ := q.locate(file)
+	now := q.getTime()
+	return DiskFeedback{
+		Wait: device.estimateWait(now, q.convertDeadline(deadline, now)), Backlog: device.estimateWait(now, never),
+		Positioning: device.positioning, SecondsPerByte: device.fitted.SecondsPerByte, Utilization: device.utilization,
+	}
+}
+
+// GetFeedback returns the backlog of the whole node. A hung disk beside working ones is left out,
+// because it refuses its reads at once.
+func (q *Queue) GetFeedback() Feedback {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	var serviceTime time.Duration
+	for _, device := range q.devices {
+		serviceTime += device.estimateTime(1, int(device.foregroundSizes.mean))
+	}
+	serviceTime /= time.Duration(len(q.devices))
+	now, length := q.getTime(), 0.0
+	for _, device := range q.devices {
+		if device.hung && len(q.devices) > 1 {
+			continue
+		}
+		if wait := device.estimateWait(now, never); wait == 0 {
+			length += float64(len(device.running) - device.lowPriorityCount)
+		} else {
+			length += float64(device.channels)*float64(wait)/float64(serviceTime) + float64(device.channels-1)
+		}
+	}
+	return Feedback{
+		QueueLength: int(math.Round(min(length, math.MaxInt32))), Channels: q.countChannels(),
+		ServiceTime: serviceTime, Utilization: q.statistics.Utilization,
+	}
+}
+
+// EstimateUploadWait returns how long the waiting upload operations that are due before deadline
+// take if the foreground load doubles. That is usually too long (journal/upload-overload.md).
+func (q *Queue) EstimateUploadWait(deadline time.Time) time.Duration {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	work, spareShare := time.Duration(0), 1-shareOfSpare
+	for _, device := range q.devices {
+		work += device.estimateWork(Upload, deadline.Sub(q.epoch)-1)
+		if len(device.waiting[Expedited]) > 0 {
+			spareShare = shareOfSpare
+		}
+	}
+	share := max(model.UploadShare, spareShare*(1-2*q.statistics.Utilization))
+	return time.Duration(float64(work) / (share * float64(q.countChannels())))
+}
+
+// GetSequentialBytes returns the size at which an operation on the disk of file is mostly transfer,
+// and still short. It returns 0 if nothing is known, or if larger operations gain nothing.
+func (q *Queue) GetSequentialBytes(file File) int {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	device, _ := q.locate(file)
+	if device.allSizes.mean == 0 {
+		return 0
+	}
+	positioning, secondsPerByte := device.estimateTime(1, 0), device.fitted.SecondsPerByte
+	if secondsPerByte == 0 {
+		secondsPerByte = positioning.Seconds() / device.allSizes.mean // an upper bound
+	}
+	transferTime := min(transferFactor*positioning, max(transferFactor/2*positioning, maxTransferTime))
+	return int(min(transferTime.Seconds()/secondsPerByte, math.MaxInt32))
+}

@@ -1,0 +1,53 @@
+package diskqueue
+
+import "time"
+
+// journal/seek-order.md has the measurements behind these limits.
+const (
+	// Operations run in deadline order while one is due within urgentSlack.
+	urgentSlack = 2 * time.Second
+	// A sweep includes the operations that are due within sweepSlack after the earliest.
+	sweepSlack = 5 * time.Second
+	// A sweep also includes the operations that have waited for agedWait, and only those once one
+	// has waited for twice as long. Players abandon a request after 10 s, whatever their buffer.
+	agedWait = 2500 * time.Millisecond
+)
+
+// selectInSeekOrder returns the next foreground operation of an ascending sweep (C-SCAN).
+func (d *device) selectInSeekOrder(now time.Duration) *Operation {
+	waiting := d.waiting[Foreground]
+	earliest := waiting[0]
+	slack := earliest.dueAt - now - urgentSlack
+	if slack < 0 {
+		return earliest
+	}
+	// New operations join a sweep while it runs, so it takes up to twice the backlog.
+	includesAll := slack > 2*d.estimateBacklog()
+	var next, nextAged *Operation
+	var longestWait time.Duration
+	for _, operation := range waiting {
+		wait := now - operation.submittedAt
+		longestWait = max(longestWait, wait)
+		if wait > agedWait {
+			nextAged = d.selectNearer(nextAged, operation)
+		}
+		if wait > agedWait || includesAll || operation.dueAt <= earliest.dueAt+sweepSlack {
+			next = d.selectNearer(next, operation)
+		}
+	}
+	if longestWait > 2*agedWait {
+		return nextAged
+	}
+	return next
+}
+
+// selectNearer returns the operation that the sweep reaches first, or the one that is due first at
+// the same position. selected may be nil.
+func (d *device) selectNearer(selected, candidate *Operation) *Operation {
+	// The distances wrap around. The current position comes last, so one file cannot hold the sweep.
+	if selected == nil || candidate.position-d.position-1 < selected.position-d.position-1 ||
+		candidate.position == selected.position && candidate.dueAt < selected.dueAt {
+		return candidate
+	}
+	return selected
+}
