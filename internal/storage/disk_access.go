@@ -19,8 +19,10 @@ func describeFile(key video.CopyKey, diskIndex int) diskqueue.File {
 
 // locateFile returns where the operations on a copy take place. It performs no I/O.
 func (s *server) locateFile(key video.CopyKey) (file diskqueue.File, found bool) {
-	diskIndex, found := s.store.Locate(key)
-	return describeFile(key, diskIndex), found
+	diskIndex, address, found := s.store.LocateAddress(key)
+	file = describeFile(key, diskIndex)
+	file.Address = uint64(address)
+	return file, found
 }
 
 func describeRead(length int, usage fragmentstore.Usage) diskqueue.Access {

@@ -39,7 +39,7 @@ type Config struct {
 	// AllowInjection lets benchmarks emulate disks. It is off because an API client could then slow
 	// the node down (journal/benchmark-method.md).
 	AllowInjection bool          `help:"Accept injected service times, which slow the node down. For tests and benchmarks only."`
-	DiskChannels   int           `default:"8" help:"Concurrent operations on each disk: about 2 for a hard disk, 8 to 32 for an SSD."`
+	DiskChannels   int           `help:"Concurrent operations on each disk (default: 1 for a disk that is measured to be serial, otherwise 8)."`
 	ReserveBytes   node.ByteSize `help:"Bytes to leave free on each disk (default: 2% of the disk, at most 4 GiB)."`
 	ScrubRate      node.ByteSize `default:"8MiB" help:"Bytes per second that the checksum scrub reads from each disk of an idle node. 0 turns it off."`
 	MaxOpenFiles   int           `default:"2048" help:"Number of fragment files to keep open for reads."`
@@ -57,8 +57,8 @@ func (c *Config) GetCacheBytes() (int64, error) {
 }
 
 func (c *Config) validate() error {
-	if c.DiskChannels < 1 || c.DiskChannels > maxDiskChannels {
-		return fmt.Errorf("--disk-channels is %d, expected 1 to %d", c.DiskChannels, maxDiskChannels)
+	if c.DiskChannels < 0 || c.DiskChannels > maxDiskChannels {
+		return fmt.Errorf("--disk-channels is %d, expected 0 to %d", c.DiskChannels, maxDiskChannels)
 	}
 	if c.ReserveBytes < 0 || c.ScrubRate < 0 || c.MaxOpenFiles < 1 {
 		return fmt.Errorf("--reserve-bytes=%d and --scrub-rate=%d must not be negative, and --max-open-files=%d must be positive",

@@ -15,10 +15,11 @@ type channel struct {
 	device *device
 
 	// The following fields describe the current operation.
-	operation *Operation
-	injection *injection
-	distance  float64 // from the previous operation, as a fraction of an emulated disk
-	samples   []sample
+	operation    *Operation
+	injection    *injection
+	distance     float64 // from the previous operation, as a fraction of an emulated disk
+	runningCount int     // at its start
+	samples      []sample
 }
 
 // sample is one access that held a disk.
@@ -52,7 +53,7 @@ func (c *channel) startNext(now, freedAt time.Duration) bool {
 		return false
 	}
 	c.operation.startedAt = max(freedAt, c.operation.submittedAt, now-maxCatchUp)
-	c.injection = c.queue.injection
+	c.injection, c.runningCount = c.queue.injection, len(c.device.running)
 	c.distance = math.Abs(float64(c.operation.position)-float64(previousPosition)) / math.MaxUint64
 	return true
 }

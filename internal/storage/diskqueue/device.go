@@ -23,8 +23,9 @@ type device struct {
 	// credits is the disk time, in seconds, that each class has earned while it waited.
 	credits [classCount]float64
 	// position is that of the latest operation.
-	position uint64
-	hung     bool
+	position    uint64
+	hung        bool
+	concurrency *concurrencyDetector // nil if the channel count is configured
 	measurement
 }
 
@@ -32,6 +33,9 @@ func newDevices(count, channels int) []*device {
 	devices := make([]*device, count)
 	for index := range devices {
 		devices[index] = &device{channels: channels}
+		if channels == 0 {
+			devices[index].channels, devices[index].concurrency = parallelChannels, &concurrencyDetector{}
+		}
 	}
 	return devices
 }

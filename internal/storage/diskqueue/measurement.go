@@ -15,8 +15,8 @@ const (
 	// maxBypassStall is the age of a running operation at which TryBypass stops, because even a
 	// nonblocking read can wait for file system metadata.
 	maxBypassStall = 500 * time.Millisecond
-	// sizeWindow is the number of operations over which their sizes are averaged.
-	sizeWindow = 256
+	// averageWindow is the time constant of a movingAverage, in values.
+	averageWindow = 256
 	// unmeasuredTime is reported as the positioning time until an operation has held a disk.
 	unmeasuredTime = 10 * time.Microsecond
 )
@@ -55,12 +55,12 @@ func (t *Totals) CountOperations() (count uint64) {
 	return count
 }
 
-// sizeAverage is a moving mean and variance.
-type sizeAverage struct{ count, mean, variance float64 }
+// movingAverage is a moving mean and variance.
+type movingAverage struct{ count, mean, variance float64 }
 
-func (a *sizeAverage) addSize(byteCount int) {
-	a.count = min(a.count+1, sizeWindow)
-	delta := float64(byteCount) - a.mean
+func (a *movingAverage) addValue(value float64) {
+	a.count = min(a.count+1, averageWindow)
+	delta := value - a.mean
 	a.mean += delta / a.count
 	a.variance = (1 - 1/a.count) * (a.variance + delta*delta/a.count)
 }
@@ -71,7 +71,7 @@ type measurement struct {
 	fitted    model.Disk
 	// positioning is the fitted mean, or the mean time of all operations before the first fit.
 	positioning               time.Duration
-	allSizes, foregroundSizes sizeAverage
+	allSizes, foregroundSizes movingAverage
 	// foregroundTime is that of completed operations. measuredTime is its value at the latest
 	// Measure, with the elapsed time of running operations.
 	foregroundTime, measuredTime time.Duration
@@ -99,9 +99,12 @@ func (q *Queue) recordOperation(c *channel, endedAt time.Duration) {
 		}
 		device.estimator.Add(startedAt, sample.time, sample.bytes)
 		startedAt += sample.time
-		device.allSizes.addSize(sample.bytes)
+		if device.concurrency != nil {
+			device.concurrency.addRead(c.runningCount, sample.time)
+		}
+		device.allSizes.addValue(float64(sample.bytes))
 		if operation.Class == Foreground {
-			device.foregroundSizes.addSize(sample.bytes)
+			device.foregroundSizes.addValue(float64(sample.bytes))
 		}
 		if !device.fitted.Positioning.IsMeasured() {
 			device.positioning += (sample.time - device.positioning) / time.Duration(device.allSizes.count)
@@ -132,6 +135,7 @@ func (q *Queue) Measure() {
 			statistics.LongestRunning = max(statistics.LongestRunning, now-device.running[0].startedAt)
 		}
 		device.measure(now, interval)
+		q.startChannels(device, now)
 		busyChannels += device.utilization * float64(device.channels)
 		device.hung = !q.injection.isActive() && len(device.running) >= device.channels && now-device.running[device.channels-1].startedAt > hungTimeout
 	}
@@ -154,6 +158,9 @@ func (d *device) measure(now time.Duration, interval smoother) {
 	}
 	interval.updateRate(&d.utilization, (busyTime-d.measuredTime).Seconds()/float64(d.channels))
 	d.utilization, d.measuredTime = max(0, min(1, d.utilization)), busyTime
+	if d.concurrency != nil {
+		d.channels = d.concurrency.selectChannels()
+	}
 	if d.fitted = d.estimator.Fit(d.channels); d.fitted.Positioning.IsMeasured() {
 		d.positioning = convertToDuration(d.fitted.Positioning.Mean())
 	}

@@ -48,7 +48,7 @@ type sharedSource struct{}
 
 func (sharedSource) Uint64() uint64 { return rand.Uint64() }
 
-// New returns a queue with no injected service time.
+// New returns a queue with no injected service time. With channelsPerDisk 0, measurements select it.
 func New(directoryCount, channelsPerDisk int) *Queue {
 	devices := newDevices(directoryCount, channelsPerDisk)
 	queue := &Queue{

@@ -99,6 +99,7 @@ func (s *Store) openCopy(key video.CopyKey, needsHeader bool) (*handle, error) {
 	}
 	opened := &handle{file: file, entry: entry}
 	opened.references.Store(1)
+	s.learnAddress(key, file)
 	size, sizeErr := file.Size()
 	if opened.Key, opened.hasHeader = key, needsHeader || size != entry.getSize(); !opened.hasHeader {
 		return opened, nil

@@ -9,7 +9,7 @@ import (
 	"github.com/sovira/vodstore/internal/format/video"
 )
 
-// packedKey and entry have no padding, so a record of the index takes 32 bytes.
+// packedKey and entry have no padding, so a record of the index takes 34 bytes.
 type packedKey [25]byte
 
 func packKey(key video.CopyKey) (packed packedKey) {
@@ -37,8 +37,9 @@ func (e entry) getSize() int64 {
 }
 
 type record struct {
-	key   packedKey
-	entry entry
+	key     packedKey
+	entry   entry
+	address uint16 // see LocateAddress
 }
 
 const indexBucketCount = 1024
@@ -82,6 +83,7 @@ func (i *index) put(key video.CopyKey, diskIndex int, size int64) {
 		*bucket = slices.Insert(*bucket, position, record{key: packKey(key)})
 		i.count++
 	}
+	(*bucket)[position].address = 0
 	updated := &(*bucket)[position].entry
 	if i.generation++; i.generation == updated.generation {
 		i.generation++

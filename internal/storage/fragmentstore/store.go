@@ -123,10 +123,8 @@ func (s *Store) Close() (err error) {
 
 // Locate returns the index of the disk that holds key.
 func (s *Store) Locate(key video.CopyKey) (diskIndex int, found bool) {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	entry, found := s.index.get(key)
-	return int(entry.diskIndex), found
+	diskIndex, _, found = s.LocateAddress(key)
+	return diskIndex, found
 }
 
 // Delete durably removes keys, and cancels and refuses their writes. Absent keys are no error.

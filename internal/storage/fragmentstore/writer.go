@@ -28,14 +28,16 @@ type Writer struct {
 	// EvictsPages keeps all but the start of the copy out of the page cache. Set it before the first write.
 	EvictsPages bool
 
-	store         *Store
-	disk          *disk
-	ctx           context.Context
-	cancel        context.CancelCauseFunc
-	header        header
-	file          File
-	temporaryPath string // empty once the file is renamed or removed
-	writtenBytes  atomic.Int64
+	store          *Store
+	disk           *disk
+	ctx            context.Context
+	cancel         context.CancelCauseFunc
+	header         header
+	file           File
+	temporaryPath  string // empty once the file is renamed or removed
+	expectedBytes  int64
+	allocatedBytes atomic.Int64
+	writtenBytes   atomic.Int64
 	// pendingCalls counts file system calls in progress, and progressAt is when the count last
 	// left zero or one of them returned.
 	pendingCalls atomic.Int32
@@ -54,7 +56,7 @@ func (s *Store) Create(ctx context.Context, identity Identity, expectedBytes int
 	if err := video.ValidateID(identity.VideoID); err != nil {
 		return nil, err
 	}
-	writer := &Writer{store: s, header: header{Identity: identity}}
+	writer := &Writer{store: s, header: header{Identity: identity}, expectedBytes: expectedBytes}
 	writer.ctx, writer.cancel = context.WithCancelCause(ctx)
 	s.mutex.Lock()
 	deleted := s.tombstones.contains(identity.Key)
@@ -130,6 +132,7 @@ func (w *Writer) VerifyBlock(slot Slot, block []byte) error {
 
 // WriteBlock writes a verified block. It may be called concurrently. An error fails the copy.
 func (w *Writer) WriteBlock(slot Slot, block []byte) error {
+	w.allocateThrough(slot.fileOffset + int64(len(block)))
 	if err := w.writeRange(block, slot.fileOffset); err != nil {
 		return err
 	}
@@ -210,7 +213,7 @@ func (w *Writer) Commit(manifest []byte) error {
 	if err := w.writeRange(header.encode(), 0); err != nil {
 		return err
 	}
-	if err := w.callDisk(w.file.Sync); err != nil {
+	if err := w.callDisk(w.syncFile); err != nil {
 		return err
 	}
 	w.evictPagesBefore(header.getFileSize())

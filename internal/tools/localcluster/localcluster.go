@@ -109,15 +109,9 @@ func (c *Cluster) start(ctx context.Context, config Config) error {
 	if err := os.Remove(descriptionPath); err != nil && !errors.Is(err, os.ErrNotExist) {
 		return err
 	}
-	if err := c.planProcesses(config); err != nil {
-		return err
-	}
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
-	if err := c.startProcesses(ctx); err != nil {
-		return err
-	}
-	if err := c.WaitUntilReady(ctx); err != nil {
+	if err := c.startOnFreePorts(ctx, config); err != nil {
 		return err
 	}
 	if err := c.removeFormerGateways(ctx); err != nil {
@@ -170,8 +164,14 @@ func Load(directory string) (*Cluster, error) {
 	return loaded, nil
 }
 
-// Stop shuts every process down, clients of a role before that role.
+// Stop shuts the cluster down.
 func (c *Cluster) Stop() {
+	c.stopProcesses()
+	_ = c.lock.Unlock() // The lock ends with the process in any case.
+}
+
+// stopProcesses shuts every process down, clients of a role before that role.
+func (c *Cluster) stopProcesses() {
 	for _, roles := range [][]cluster.Role{{cluster.RoleGateway, cluster.RoleController}, {cluster.RoleStorage, cluster.RoleMetadata}} {
 		var group sync.WaitGroup
 		for _, role := range roles {
@@ -181,5 +181,4 @@ func (c *Cluster) Stop() {
 		}
 		group.Wait()
 	}
-	_ = c.lock.Unlock() // The lock ends with the process in any case.
 }

@@ -1,11 +1,15 @@
 package localcluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"os"
 	"slices"
+	"strings"
+	"syscall"
 
 	"github.com/sovira/vodstore/internal/model/cluster"
 )
@@ -16,6 +20,36 @@ const maxStartingProcesses = 32
 
 // startStages lists the roles so that each stage needs only the earlier ones to become ready.
 var startStages = [][]cluster.Role{{cluster.RoleMetadata}, {cluster.RoleStorage}, {cluster.RoleController, cluster.RoleGateway}}
+
+// startOnFreePorts starts the cluster, and starts it again on other ports if another program took
+// one between its selection and its use.
+func (c *Cluster) startOnFreePorts(ctx context.Context, config Config) error {
+	const maxAttempts = 3
+	for attempt := 1; ; attempt++ {
+		if err := c.planProcesses(config); err != nil {
+			return err
+		}
+		err := c.startProcesses(ctx)
+		if err == nil {
+			err = c.WaitUntilReady(ctx)
+		}
+		portErr := c.checkPortConflicts()
+		if portErr == nil || attempt == maxAttempts || ctx.Err() != nil {
+			return cmp.Or(portErr, err)
+		}
+		c.stopProcesses()
+		c.Processes, c.Gateways = nil, nil
+	}
+}
+
+func (c *Cluster) checkPortConflicts() error {
+	for _, exit := range c.DescribeExits() {
+		if strings.Contains(exit, syscall.EADDRINUSE.Error()) {
+			return fmt.Errorf("%s; choose another --base-port", exit)
+		}
+	}
+	return nil
+}
 
 // startProcesses returns once every process is ready or has exited.
 func (c *Cluster) startProcesses(ctx context.Context) error {

@@ -34,3 +34,13 @@ func TestPortCountLimitsTheCluster(t *testing.T) {
 	_, err = localcluster.Start(t.Context(), config)
 	require.ErrorContains(t, err, "a larger --port-count")
 }
+
+func TestProcessThatFindsItsPortBusyIsStartedAgain(t *testing.T) {
+	executable := filepath.Join(t.TempDir(), "node.sh")
+	script := "#!/bin/sh\nif [ $3 = storage-3 ] && mkdir $0.failed; then echo bind: address already in use; exit 1; fi\n" +
+		"exec " + testcluster.BuildExecutable(t) + ` "$@"`
+	require.NoError(t, os.WriteFile(executable, []byte(script), 0o700))
+	started := testcluster.Start(t, localcluster.Config{Executable: executable, StorageNodes: 12})
+	require.DirExists(t, executable+".failed")
+	require.Empty(t, started.DescribeExits())
+}

@@ -1,0 +1,89 @@
+package fragmentstore
+
+import (
+	"math"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/sovira/vodstore/internal/format/video"
+)
+
+const (
+	// A copy that outgrows its allocation doubles it, by at most maxAllocationStep.
+	maxAllocationStep = 128 << 20
+	// Addresses are in units of 1 GiB, counted from 1.
+	addressShift = 30
+	// fiemapRequest is FS_IOC_FIEMAP of linux/fs.h.
+	fiemapRequest = 0xc020660b
+)
+
+// allocateThrough allocates space ahead of a write that ends at end. The periodic writeback would
+// otherwise interleave the extents of concurrent copies.
+func (w *Writer) allocateThrough(end int64) {
+	allocated := w.allocatedBytes.Load()
+	if end <= allocated || max(end, w.expectedBytes) <= writebackBytes {
+		return
+	}
+	target := w.expectedBytes + MaxHeaderSize
+	if end > target {
+		target = end + min(end, maxAllocationStep)
+	}
+	// The free space is charged again as the copy is written, so a nearly full disk gets no allocation.
+	if 2*(target-allocated) < w.disk.freeBytes.Load() && w.allocatedBytes.CompareAndSwap(allocated, target) {
+		_ = w.callDisk(func() error {
+			_ = unix.Fallocate(w.file.GetDescriptor(), unix.FALLOC_FL_KEEP_SIZE, allocated, target-allocated) // It is only advice.
+			return nil
+		})
+	}
+}
+
+// syncFile frees the space that was allocated beyond the copy's end, and makes the content durable.
+func (w *Writer) syncFile() error {
+	if size := w.header.getFileSize(); w.allocatedBytes.Load() > size {
+		_ = unix.Ftruncate(w.file.GetDescriptor(), size) // A failure only wastes space.
+	}
+	return w.file.Sync()
+}
+
+// fiemap is struct fiemap of linux/fiemap.h with one extent.
+type fiemap struct {
+	_, length                      uint64
+	_, mappedCount, extentCount, _ uint32
+	_, physical                    uint64
+	_                              [5]uint64
+}
+
+// readAddress returns the address of the file's first extent, or 1 if the file system does not tell.
+func readAddress(descriptor int) uint16 {
+	request := fiemap{length: 1, extentCount: 1}
+	_, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(descriptor), fiemapRequest, uintptr(unsafe.Pointer(&request)))
+	if errno != 0 || request.mappedCount == 0 {
+		return 1
+	}
+	return uint16(min(1+request.physical>>addressShift, math.MaxUint16))
+}
+
+// learnAddress records the address of an open copy, unless it is known.
+func (s *Store) learnAddress(key video.CopyKey, file File) {
+	if _, address, _ := s.LocateAddress(key); address != 0 {
+		return
+	}
+	address := readAddress(file.GetDescriptor())
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if bucket, position, found := s.index.search(packKey(key)); found {
+		(*bucket)[position].address = address
+	}
+}
+
+// LocateAddress is Locate with the copy's position on its disk, which is 0 until it has been opened.
+func (s *Store) LocateAddress(key video.CopyKey) (diskIndex int, address uint16, found bool) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	bucket, position, found := s.index.search(packKey(key))
+	if !found {
+		return 0, 0, false
+	}
+	return int((*bucket)[position].entry.diskIndex), (*bucket)[position].address, true
+}
