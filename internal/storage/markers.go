@@ -112,7 +112,10 @@ func (s *server) maintainMarkerLog(ctx context.Context, diskIndex int) {
 		var err error
 		if log.IsDirty() {
 			// After a refusal by the queue, the log is still dirty.
-			_ = s.queue.Run(ctx, diskqueue.Operation{Class: diskqueue.Background, Disk: diskIndex}, func() { err = log.Sync() })
+			_ = s.queue.Run(ctx, diskqueue.Operation{Class: diskqueue.Background, File: diskqueue.File{Directory: diskIndex}}, func(access *diskqueue.Access) {
+				access.IsWrite = true
+				err = log.Sync()
+			})
 		}
 		if time.Since(compactedAt) > markerCompactionInterval {
 			compactedAt = time.Now()
