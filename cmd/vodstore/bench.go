@@ -30,29 +30,47 @@ type scenarioFlags struct {
 	Scenario string         `arg:"" help:"Scenario file."`
 	Warmup   *time.Duration `help:"Override the scenario's warm-up."`
 	Duration *time.Duration `help:"Override the length of the measurement."`
+	SeekMS   *float64       `name:"seek-ms" help:"Override the part of each disk's positioning time that depends on the order of operations."`
+	Set      []string       `sep:"none" placeholder:"YAML" help:"Override keys of the file, as in --set 'cluster: {gateways: 4}'. Repeatable."`
+}
+
+func (f *scenarioFlags) listOverrides() []string {
+	overrides := f.Set
+	for key, value := range map[string]*time.Duration{"warmup": f.Warmup, "duration": f.Duration} {
+		if value != nil {
+			overrides = append(overrides, fmt.Sprintf("%s: %v", key, *value))
+		}
+	}
+	return overrides
 }
 
 // loadScenario reads the file, lets override change it, and validates the result.
 func (f *scenarioFlags) loadScenario(override func(*scenario.Scenario)) (*scenario.Scenario, error) {
-	s, err := scenario.Load(f.Scenario)
+	s, err := scenario.Load(f.Scenario, f.listOverrides()...)
 	if err != nil {
 		return nil, err
 	}
-	s.Warmup, s.Duration = *cmp.Or(f.Warmup, &s.Warmup), *cmp.Or(f.Duration, &s.Duration)
+	for index := 0; f.SeekMS != nil && index < len(s.Fleet); index++ {
+		s.Fleet[index].Seek = time.Duration(*f.SeekMS * float64(time.Millisecond))
+	}
 	override(s)
 	return s, s.Validate()
 }
 
 type localClusterFlags struct {
-	BasePort   int            `default:"20000" help:"First port of the local cluster."`
-	CacheBytes *node.ByteSize `help:"Override each gateway's cache size."`
-	TempDir    string         `type:"existingdir" help:"Parent of the local cluster's temporary directory. A tmpfs makes the set-up faster."`
-	Executable string         `type:"existingfile" help:"Run the nodes from another build of vodstore."`
-	Keep       bool           `help:"Keep the local cluster's data and logs."`
+	BasePort          int            `default:"20000" help:"First port of the local cluster."`
+	CacheBytes        *node.ByteSize `help:"Override each gateway's memory cap. It is not scaled."`
+	StorageCacheBytes *node.ByteSize `help:"Override each storage node's memory cap. It is not scaled."`
+	TempDir           string         `type:"existingdir" help:"Parent of the local cluster's temporary directory. A tmpfs makes the set-up faster."`
+	Executable        string         `type:"existingfile" help:"Run the nodes from another build of vodstore."`
+	Keep              bool           `help:"Keep the local cluster's data and logs."`
 }
 
 func (f *localClusterFlags) getOptions() bench.LocalOptions {
-	return bench.LocalOptions{Executable: f.Executable, Directory: f.TempDir, BasePort: f.BasePort, CacheBytes: (*int64)(f.CacheBytes), Keep: f.Keep}
+	return bench.LocalOptions{
+		Executable: f.Executable, Directory: f.TempDir, BasePort: f.BasePort, Keep: f.Keep,
+		CacheBytes: (*int64)(f.CacheBytes), StorageCacheBytes: (*int64)(f.StorageCacheBytes),
+	}
 }
 
 type reportFlags struct {
@@ -109,18 +127,19 @@ type benchRunCommand struct {
 	scenarioFlags
 	localClusterFlags
 	reportFlags
-	Policy  string         `help:"Override the local cluster's policy."`
-	Seed    *uint64        `help:"Override the seed."`
-	Load    float64        `help:"Override the load, as a fraction of the roofline."`
-	Gateway []string       `help:"Use the running cluster with these gateway URLs instead of starting one."`
-	Token   string         `help:"API token of the running cluster."`
-	Shard   workload.Shard `default:"0/1" help:"Generate this part of the load, as INDEX/COUNT. Needs 'bench setup' and --start-at."`
-	StartAt time.Time      `help:"Skip the set-up and begin at this RFC 3339 time, the same for all shards."`
+	Policy         string         `help:"Override the local cluster's policy."`
+	Seed           *uint64        `help:"Override the seed."`
+	Load           float64        `xor:"load" help:"Override the load, as a fraction of the roofline."`
+	ViewersPerDisk float64        `xor:"load" help:"Override the load, as playing viewers for each disk."`
+	Gateway        []string       `help:"Use the running cluster with these gateway URLs instead of starting one."`
+	Token          string         `help:"API token of the running cluster."`
+	Shard          workload.Shard `default:"0/1" help:"Generate this part of the load, as INDEX/COUNT. Needs 'bench setup' and --start-at."`
+	StartAt        time.Time      `help:"Skip the set-up and begin at this RFC 3339 time, the same for all shards."`
 }
 
 func (c *benchRunCommand) Run(ctx context.Context) error {
 	s, err := c.loadScenario(func(s *scenario.Scenario) {
-		s.Cluster.Policy, s.Seed, s.Load = cmp.Or(c.Policy, s.Cluster.Policy), *cmp.Or(c.Seed, &s.Seed), cmp.Or(c.Load, s.Load)
+		s.Cluster.Policy, s.Seed, s.Load = cmp.Or(c.Policy, s.Cluster.Policy), *cmp.Or(c.Seed, &s.Seed), cmp.Or(c.Load, s.ConvertToLoad(c.ViewersPerDisk), s.Load)
 	})
 	if err != nil {
 		return err
@@ -161,21 +180,25 @@ type benchSearchCommand struct {
 	scenarioFlags
 	localClusterFlags
 	reportFlags
-	Policies   []string  `name:"policy" sep:"none" default:"full" help:"Policy to measure; repeat the flag for several."`
-	Seeds      []uint64  `default:"1,2,3" help:"Seeds; the capacity is that of the worst."`
-	Low        float64   `default:"0" help:"A load that is assumed to pass."`
-	High       float64   `default:"1.04" help:"A load that is assumed to fail."`
-	Resolution float64   `default:"0.035" help:"Stop when the passing and the failing load are this close."`
-	Probes     int       `default:"1" help:"Loads to try in each round; 1 is bisection."`
-	Loads      []float64 `help:"Try exactly these loads instead of searching."`
-	Parallel   int       `help:"Simultaneous trials. The default is one for every 2 cores."`
-	Plot       string    `type:"path" help:"Write an SVG chart to this file."`
+	Policies       []string  `name:"policy" sep:"none" default:"full" help:"Policy to measure; repeat the flag for several."`
+	Seeds          []uint64  `default:"1,2,3" help:"Seeds; the capacity is that of the worst."`
+	Low            float64   `default:"0" help:"A load that is assumed to pass."`
+	High           float64   `default:"1.04" help:"A load that is assumed to fail."`
+	Resolution     float64   `default:"0.035" help:"Stop when the passing and the failing load are this close."`
+	Probes         int       `default:"1" help:"Loads to try in each round; 1 is bisection."`
+	Loads          []float64 `help:"Try exactly these loads instead of searching."`
+	ViewersPerDisk []float64 `help:"Like --loads, in playing viewers for each disk."`
+	Parallel       int       `help:"Simultaneous trials. The default is one for every 2 cores."`
+	Plot           string    `type:"path" help:"Write an SVG chart to this file."`
 }
 
 func (c *benchSearchCommand) Run(ctx context.Context) error {
 	s, err := c.loadScenario(func(*scenario.Scenario) {})
 	if err != nil {
 		return err
+	}
+	for _, viewerCount := range c.ViewersPerDisk {
+		c.Loads = append(c.Loads, s.ConvertToLoad(viewerCount))
 	}
 	search := bench.Search{
 		Policies: c.Policies, Seeds: c.Seeds, Low: c.Low, High: c.High, Resolution: c.Resolution, Probes: c.Probes, Loads: c.Loads,

@@ -2,20 +2,26 @@ package bench
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io"
 	"math"
+	"math/rand/v2"
 	"sync"
 	"time"
 
 	"github.com/sovira/vodstore/api"
-	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/client"
 	"github.com/sovira/vodstore/internal/tools/bench/report"
 	"github.com/sovira/vodstore/internal/tools/bench/scenario"
 	"github.com/sovira/vodstore/internal/tools/bench/viewer"
 	"github.com/sovira/vodstore/internal/tools/bench/workload"
 )
 
-const maxBackgroundUploads = 64
+const (
+	maxBackgroundUploads = 64
+	lateUploadAge        = time.Minute
+)
 
 // coordinate does everything in a run but the viewing.
 func (t *trial) coordinate(ctx context.Context, records map[string]api.Video) {
@@ -27,9 +33,9 @@ func (t *trial) coordinate(ctx context.Context, records map[string]api.Video) {
 	for index, premiere := range s.Premieres {
 		homeRate := 0.0
 		for _, name := range listHomeServers(records[t.workload.PremiereVideos[index].ID]) {
-			homeRate += t.findServer(name).computeRate()
+			homeRate += t.findServer(name).segmentRate
 		}
-		t.observed.PremiereMultiples[premiere.Name] = premiere.Share * s.Load * s.ComputeRoofline() * video.DataFragments / homeRate
+		t.observed.PremiereMultiples[premiere.Name] = premiere.Share * s.Load * s.ComputeRoofline() / homeRate
 	}
 	ctx, cancel := context.WithDeadline(ctx, t.clock.Origin.Add(s.Duration+viewer.Grace))
 	defer cancel()
@@ -41,6 +47,9 @@ func (t *trial) coordinate(ctx context.Context, records map[string]api.Video) {
 	var group sync.WaitGroup
 	group.Go(func() { t.announcePremieres(ctx) })
 	group.Go(func() { t.uploadInBackground(ctx) })
+	for range s.Downloads {
+		group.Go(func() { t.downloadInBackground(ctx, records) })
+	}
 	group.Go(func() { t.sampleCluster(ctx) })
 	group.Go(func() { t.measureGatewayCounters(ctx) })
 	group.Go(func() { t.sampleProcesses(ctx) })
@@ -67,8 +76,24 @@ func (t *trial) announcePremieres(ctx context.Context) {
 	}
 }
 
-// uploadInBackground skips an upload while maxBackgroundUploads are in progress. Skipped, failed
-// and unfinished uploads are recorded as never completed.
+// downloadInBackground downloads random videos until ctx ends. Incorrect bytes fail the trial.
+func (t *trial) downloadInBackground(ctx context.Context, records map[string]api.Video) {
+	for ctx.Err() == nil {
+		record, start := records[t.workload.Videos[rand.N(len(t.workload.Videos))].ID], time.Now()
+		switch err := t.client.Download(ctx, &record, io.Discard, client.DownloadOptions{}); {
+		case err == nil:
+			t.observe(func(observed *report.Cluster) { observed.Downloads.Add(time.Since(start)) })
+		case errors.Is(err, client.ErrChecksumMismatch):
+			t.recordProblem("download", err)
+			return
+		case t.clock.SleepUntil(ctx, t.clock.Now()+time.Second):
+			t.observe(func(observed *report.Cluster) { observed.Downloads.Add(report.Never) })
+		}
+	}
+}
+
+// uploadInBackground skips an upload while maxBackgroundUploads are in progress. Skipped and failed
+// uploads are recorded as never completed, as are those that the end of the run interrupts after lateUploadAge.
 func (t *trial) uploadInBackground(ctx context.Context) {
 	uploads := t.scenario.Uploads
 	if uploads == (scenario.Uploads{}) {
@@ -85,6 +110,8 @@ func (t *trial) uploadInBackground(ctx context.Context) {
 			case running <- struct{}{}:
 				if start := time.Now(); uploadVideo(ctx, t.client, upload) == nil {
 					latency, uploadedBytes = time.Since(start), upload.Size()
+				} else if ctx.Err() != nil && time.Since(start) < lateUploadAge {
+					return
 				}
 				<-running
 			default:

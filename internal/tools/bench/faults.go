@@ -30,7 +30,7 @@ func (t *trial) findServer(name string) server {
 
 func (t *trial) sortFastestFirst(names []string) []string {
 	return slices.SortedStableFunc(slices.Values(names), func(a, b string) int {
-		return cmp.Compare(t.findServer(b).computeRate(), t.findServer(a).computeRate())
+		return cmp.Compare(t.findServer(b).segmentRate, t.findServer(a).segmentRate)
 	})
 }
 
@@ -121,7 +121,10 @@ func (t *trial) applyFault(ctx context.Context, fault scenario.Fault, records ma
 	t.observe(func(observed *report.Cluster) {
 		observed.Events = append(observed.Events, report.Event{Seconds: t.clock.Now().Seconds(), Action: fault.Action, Nodes: names})
 	})
-	for _, name := range names {
+	for index, name := range names {
+		if fault.Action == scenario.ActionRestart && !t.clock.SleepUntil(ctx, fault.At+fault.Duration*time.Duration(index)/time.Duration(len(names))) {
+			return errors.Join(err, fmt.Errorf("only %d of %d nodes were restarted before the run ended", index, len(names)))
+		}
 		err = errors.Join(err, t.impairNode(ctx, fault, name))
 	}
 	if end := fault.At + fault.Duration; (end < t.scenario.Duration || t.local == nil) && t.clock.SleepUntil(ctx, end) {
@@ -145,6 +148,9 @@ func (t *trial) impairNode(ctx context.Context, fault scenario.Fault, name strin
 	case scenario.ActionKill:
 		t.local.Kill(name)
 		return nil
+	case scenario.ActionRestart:
+		t.local.Terminate(name)
+		return t.restartNode(name)
 	case scenario.ActionWipe:
 		t.local.Kill(name)
 		directory := t.local.GetProcess(name).DataDirectory
@@ -153,6 +159,8 @@ func (t *trial) impairNode(ctx context.Context, fault scenario.Fault, name strin
 		injection := t.findServer(name).injection
 		injection.ShiftMS *= fault.Factor
 		injection.ExpMeanMS *= fault.Factor
+		injection.SeekMS *= fault.Factor
+		injection.BytesPerSecond /= fault.Factor
 		return t.client.SetInjection(ctx, name, injection)
 	default:
 		return t.client.DrainNode(ctx, name)

@@ -38,7 +38,8 @@ func (t *trial) sampleCluster(ctx context.Context) {
 	interval := max(time.Second, s.Duration/maxSampleCount, time.Duration(len(t.fleet))*5*time.Millisecond)
 	var total report.Sample
 	var previousStatus api.Status
-	latest, measuredReads := map[string]api.Node{}, map[string]uint64{}
+	// Until the end, the rates in measured hold sums over the measurement.
+	latest, measured := map[string]api.Node{}, map[string]report.Server{}
 	var firstSeconds, lastSeconds float64
 	for at := -s.Warmup.Truncate(interval); at <= s.Duration && t.clock.SleepUntil(ctx, at); at += interval {
 		pollContext, cancel := context.WithTimeout(ctx, max(interval, sampleTimeout))
@@ -48,7 +49,8 @@ func (t *trial) sampleCluster(ctx context.Context) {
 		if nodesErr != nil || statusErr != nil {
 			continue
 		}
-		total.Seconds, total.BackgroundRate, total.MaxQueueLength = t.clock.Now().Seconds(), 0, 0
+		total.Seconds, total.BackgroundRate, total.MaxQueueLength, total.Utilization = t.clock.Now().Seconds(), 0, 0, 0
+		intervalSeconds := total.Seconds - lastSeconds
 		if lastSeconds = total.Seconds; at <= 0 {
 			firstSeconds = total.Seconds
 		}
@@ -56,13 +58,19 @@ func (t *trial) sampleCluster(ctx context.Context) {
 			if node.FragmentReads == 0 || node.State == api.NodeDown {
 				continue
 			}
-			readCount := computeIncrease(latest[node.Name].FragmentReads, node.FragmentReads)
+			previous := latest[node.Name]
+			readCount := computeIncrease(previous.FragmentReads, node.FragmentReads)
 			latest[node.Name] = node
 			total.FragmentReads += readCount
 			total.BackgroundRate += node.BackgroundRate
 			total.MaxQueueLength = max(total.MaxQueueLength, node.QueueLength)
-			if at > 0 {
-				measuredReads[node.Name] += readCount
+			total.Utilization += node.Utilization / float64(len(t.fleet))
+			if sums := measured[node.Name]; at > 0 {
+				sums.ReadsPerSecond += float64(readCount)
+				sums.DiskOperationsPerSecond += float64(computeIncrease(previous.DiskOperations, node.DiskOperations))
+				sums.DiskBytesPerSecond += float64(computeIncrease(previous.DiskReadBytes, node.DiskReadBytes))
+				sums.Utilization += node.Utilization * intervalSeconds
+				measured[node.Name] = sums
 			}
 		}
 		total.Moves += computeIncrease(previousStatus.Moves.Completed, status.Moves.Completed)
@@ -73,9 +81,11 @@ func (t *trial) sampleCluster(ctx context.Context) {
 	}
 	t.observe(func(observed *report.Cluster) {
 		for _, server := range t.fleet {
+			sums, seconds := measured[server.name], max(1, lastSeconds-firstSeconds)
 			observed.Servers = append(observed.Servers, report.Server{
 				Name: server.name, Injected: server.injection, Estimated: latest[server.name].ServiceModel,
-				ReadsPerSecond: float64(measuredReads[server.name]) / max(1, lastSeconds-firstSeconds),
+				ReadsPerSecond: sums.ReadsPerSecond / seconds, Utilization: sums.Utilization / seconds,
+				DiskOperationsPerSecond: sums.DiskOperationsPerSecond / seconds, DiskBytesPerSecond: sums.DiskBytesPerSecond / seconds,
 			})
 		}
 	})

@@ -28,10 +28,13 @@ const (
 	// localUploads saturate a few cores. Many more starve the busiest nodes of CPU time until
 	// uploads replace them, which distorts the placement.
 	localUploads = 20
+	// largeSegmentBytes is the size above which as few uploads saturate a running cluster too.
+	largeSegmentBytes = 100_000
 	// calibrationWrites is the mean number of writes from which a node's speed is measured before
 	// the catalog is placed.
-	calibrationWrites = 1500
-	calibrationLength = 4 * time.Minute
+	calibrationWrites          = 1500
+	calibrationLength          = 4 * time.Minute
+	maxCalibrationSegmentBytes = 8192
 	// planDelay lets the controller poll the nodes and deliver a plan to the gateways.
 	planDelay          = 2500 * time.Millisecond
 	uploadRetryTimeout = 5 * time.Minute
@@ -41,9 +44,9 @@ const (
 type server struct {
 	name      string
 	injection api.Injection
+	// segmentRate is the node's part of the roofline.
+	segmentRate float64
 }
-
-func (s server) computeRate() float64 { return scenario.ConvertToService(s.injection).Rate() }
 
 // assignFleet pairs the scenario's service times with the storage nodes in a seeded order.
 func (t *trial) assignFleet(ctx context.Context) error {
@@ -58,9 +61,18 @@ func (t *trial) assignFleet(ctx context.Context) error {
 	}
 	slices.SortFunc(nodes, func(a, b api.Node) int { return strings.Compare(a.Name, b.Name) })
 	for nodeIndex, injectionIndex := range rand.New(rand.NewPCG(t.scenario.Seed, 0)).Perm(len(nodes)) {
-		t.fleet = append(t.fleet, server{nodes[nodeIndex].Name, injections[injectionIndex]})
+		t.fleet = append(t.fleet, server{nodes[nodeIndex].Name, injections[injectionIndex], t.scenario.ComputeSegmentRate(injections[injectionIndex])})
 	}
 	return nil
+}
+
+// injectForSetUp makes uploads fast. Physical disks are not injected yet, because their number
+// decides where files lie.
+func (t *trial) injectForSetUp(ctx context.Context) error {
+	if t.scenario.HasPhysicalDisks() {
+		return t.injectServiceTimes(ctx, 0)
+	}
+	return t.injectServiceTimes(ctx, setupChannelFactor)
 }
 
 func (t *trial) injectServiceTimes(ctx context.Context, channelFactor int) error {
@@ -68,6 +80,9 @@ func (t *trial) injectServiceTimes(ctx context.Context, channelFactor int) error
 		if err := t.assignFleet(ctx); err != nil {
 			return err
 		}
+	}
+	if t.scenario.Cluster.NoInjection {
+		return nil
 	}
 	// One factor for all nodes preserves the ratios of their rates.
 	for _, server := range t.fleet {
@@ -95,7 +110,7 @@ func (t *trial) listRecords(ctx context.Context) (map[string]api.Video, error) {
 }
 
 func (t *trial) setUp(ctx context.Context) error {
-	if err := t.injectServiceTimes(ctx, setupChannelFactor); err != nil {
+	if err := t.injectForSetUp(ctx); err != nil {
 		return fmt.Errorf("inject service times: %w", err)
 	}
 	records, err := t.listRecords(ctx)
@@ -111,12 +126,7 @@ func (t *trial) setUp(ctx context.Context) error {
 	rand.New(rand.NewPCG(t.scenario.Seed, 1)).Shuffle(len(missing), func(a, b int) { missing[a], missing[b] = missing[b], missing[a] })
 	slices.SortStableFunc(missing, func(a, b *workload.Video) int { return b.SegmentCount - a.SegmentCount })
 
-	// Calibration videos give the estimators their first samples. Nobody watches them.
-	calibration := make([]*workload.Video, len(t.fleet)*calibrationWrites/video.TotalFragments/scenario.CountSegments(calibrationLength))
-	for index := range calibration {
-		calibration[index] = workload.NewVideo(t.scenario, fmt.Sprintf("calibration-%d", index), calibrationLength)
-	}
-	for _, videos := range [][]*workload.Video{calibration, missing} {
+	for _, videos := range [][]*workload.Video{t.listCalibrationVideos(), missing} {
 		if !(viewer.Clock{Origin: time.Now()}).SleepUntil(ctx, planDelay) {
 			return ctx.Err()
 		}
@@ -128,8 +138,26 @@ func (t *trial) setUp(ctx context.Context) error {
 	return nil
 }
 
+// listCalibrationVideos returns videos that give the estimators their first samples. Nobody watches them.
+func (t *trial) listCalibrationVideos() []*workload.Video {
+	if t.scenario.HasPhysicalDisks() {
+		return nil
+	}
+	s := *t.scenario
+	s.Catalog = scenario.Catalog{SegmentBytes: min(s.ComputeMeanSegmentBytes(), maxCalibrationSegmentBytes)}
+	videos := make([]*workload.Video, len(t.fleet)*calibrationWrites/video.TotalFragments/scenario.CountSegments(calibrationLength))
+	for index := range videos {
+		videos[index] = workload.NewVideo(&s, fmt.Sprintf("calibration-%d", index), calibrationLength)
+	}
+	return videos
+}
+
 func uploadVideo(ctx context.Context, apiClient *client.Client, video *workload.Video) error {
-	if _, err := apiClient.Upload(ctx, video.ID, video, video.Size(), client.UploadOptions{SegmentBytes: video.SegmentBytes}); err != nil {
+	source, options := video.OpenSource(), client.UploadOptions{}
+	if !video.IsLadder() {
+		options.SegmentBytes = video.Renditions[0].SegmentBytes
+	}
+	if _, err := apiClient.Upload(ctx, video.ID, source, source.Size(), options); err != nil {
 		return fmt.Errorf("upload %s: %w", video.ID, err)
 	}
 	return nil
@@ -147,7 +175,7 @@ func (t *trial) uploadVideos(ctx context.Context, videos []*workload.Video) erro
 		}
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	if group.SetLimit(uploadsPerGateway * len(gateways)); t.local != nil {
+	if group.SetLimit(uploadsPerGateway * len(gateways)); t.local != nil || t.scenario.ComputeMeanSegmentBytes() > largeSegmentBytes {
 		group.SetLimit(localUploads)
 	}
 	for index, video := range videos {

@@ -2,10 +2,12 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -14,6 +16,7 @@ import (
 	"time"
 
 	"github.com/sovira/vodstore/client"
+	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/tools/bench/report"
 	"github.com/sovira/vodstore/internal/tools/bench/scenario"
 	"github.com/sovira/vodstore/internal/tools/bench/viewer"
@@ -34,8 +37,8 @@ type LocalOptions struct {
 	// Directory receives a temporary directory for the cluster; the default is the system's.
 	Directory string
 	BasePort  int
-	// CacheBytes overrides the scenario's cache size.
-	CacheBytes *int64
+	// CacheBytes and StorageCacheBytes override the scenario's memory caps. They are not scaled.
+	CacheBytes, StorageCacheBytes *int64
 	// Keep leaves the cluster's data and logs in place.
 	Keep bool
 }
@@ -75,15 +78,19 @@ func RunLocal(ctx context.Context, s *scenario.Scenario, options LocalOptions, l
 	if !options.Keep {
 		defer os.RemoveAll(directory)
 	}
+	gatewayBytes, storageBytes := s.ComputeMemoryCaps()
+	storageBytes = *cmp.Or(options.StorageCacheBytes, &storageBytes)
+	flags := map[cluster.Role][]string{}
+	maps.Copy(flags, s.Cluster.Flags)
+	if s.HasPhysicalDisks() || storageBytes > 0 {
+		flags[cluster.RoleStorage] = slices.Concat(flags[cluster.RoleStorage], []string{"--storage-cache-bytes", fmt.Sprint(storageBytes)})
+	}
 	config := localcluster.Config{
 		Executable: options.Executable, Directory: directory, BasePort: options.BasePort, AllowInjection: true,
-		StorageNodes: len(s.ListInjections()), Gateways: s.Cluster.Gateways, Policy: s.Cluster.Policy, ExtraFlags: s.Cluster.Flags,
-		CacheBytes: int64(s.Cluster.CacheFraction * float64(s.CountCatalogBytes())),
+		StorageNodes: len(s.ListInjections()), Gateways: s.Cluster.Gateways, Policy: s.Cluster.Policy, ExtraFlags: flags,
+		CacheBytes: *cmp.Or(options.CacheBytes, &gatewayBytes),
 	}
 	config.PortCount = max(localcluster.DefaultPortCount, 2*(config.StorageNodes+config.Gateways))
-	if options.CacheBytes != nil {
-		config.CacheBytes = *options.CacheBytes
-	}
 	logger.Info("starting a local cluster", "storage_nodes", config.StorageNodes, "policy", config.Policy, "logs", filepath.Join(directory, "logs"))
 	local, err := localcluster.Start(ctx, config)
 	if err != nil {
@@ -94,7 +101,7 @@ func RunLocal(ctx context.Context, s *scenario.Scenario, options LocalOptions, l
 	if err != nil {
 		return nil, err
 	}
-	t.local, t.observed.CacheBytes = local, config.CacheBytes
+	t.local, t.observed.CacheBytes, t.observed.StorageCacheBytes = local, config.CacheBytes, storageBytes
 	if err := t.setUp(ctx); err != nil {
 		return nil, err
 	}
@@ -156,7 +163,7 @@ func (t *trial) run(ctx context.Context, shard workload.Shard, startAt time.Time
 		playbackPaths[video.ID] = records[video.ID].PlaybackPath
 	}
 	if shard.Index == 0 && !startAt.IsZero() {
-		if err := t.injectServiceTimes(ctx, setupChannelFactor); err != nil {
+		if err := t.injectForSetUp(ctx); err != nil {
 			return nil, err
 		}
 	}

@@ -13,21 +13,33 @@ import (
 
 // Capacity is one policy's result in one scenario. Its figures are those of the worst seed.
 type Capacity struct {
-	Scenario   string         `json:"scenario"`
-	Policy     string         `json:"policy"`
-	Efficiency float64        `json:"efficiency"`
-	Viewers    float64        `json:"viewers"`
-	Seeds      []SeedCapacity `json:"seeds"`
+	Scenario       string         `json:"scenario"`
+	Policy         string         `json:"policy"`
+	Efficiency     float64        `json:"efficiency"`
+	Viewers        float64        `json:"viewers"`
+	ViewersPerDisk float64        `json:"playing_viewers_per_disk,omitempty"`
+	Seeds          []SeedCapacity `json:"seeds"`
 }
 
 // SeedCapacity is the highest passing trial below the lowest failing one. A load of 0 means that
 // there is no such trial.
 type SeedCapacity struct {
-	Seed       uint64  `json:"seed"`
-	PassedLoad float64 `json:"passed_load"`
-	FailedLoad float64 `json:"failed_load"`
-	Efficiency float64 `json:"efficiency"`
-	Viewers    float64 `json:"viewers"`
+	Seed           uint64  `json:"seed"`
+	PassedLoad     float64 `json:"passed_load"`
+	FailedLoad     float64 `json:"failed_load"`
+	Efficiency     float64 `json:"efficiency"`
+	Viewers        float64 `json:"viewers"`
+	ViewersPerDisk float64 `json:"playing_viewers_per_disk,omitempty"`
+}
+
+// getQuotedSummary returns the summary of EfficiencyWindow.
+func (r *Report) getQuotedSummary() Summary {
+	for _, window := range r.Windows {
+		if window.Name == r.EfficiencyWindow {
+			return window.Summary
+		}
+	}
+	return Summary{}
 }
 
 // FindCapacities groups evaluated trials by scenario, policy and seed. The result is ordered by
@@ -48,18 +60,14 @@ func FindCapacities(reports []*Report) []Capacity {
 		case seed.FailedLoad > 0:
 		case trial.Passed:
 			seed.PassedLoad, seed.Efficiency = trial.Load, trial.Efficiency
-			for _, window := range trial.Windows {
-				if window.Name == trial.EfficiencyWindow {
-					seed.Viewers = window.Summary.MeanViewers
-				}
-			}
+			seed.Viewers, seed.ViewersPerDisk = trial.getQuotedSummary().MeanViewers, trial.getQuotedSummary().ViewersPerDisk
 		default:
 			seed.FailedLoad = trial.Load
 		}
 	}
 	for index := range capacities {
 		worst := slices.MinFunc(capacities[index].Seeds, func(a, b SeedCapacity) int { return cmp.Compare(a.Efficiency, b.Efficiency) })
-		capacities[index].Efficiency, capacities[index].Viewers = worst.Efficiency, worst.Viewers
+		capacities[index].Efficiency, capacities[index].Viewers, capacities[index].ViewersPerDisk = worst.Efficiency, worst.Viewers, worst.ViewersPerDisk
 	}
 	slices.SortStableFunc(capacities, func(a, b Capacity) int {
 		return cmp.Or(cmp.Compare(a.Scenario, b.Scenario), cmp.Compare(a.Efficiency, b.Efficiency))
@@ -77,13 +85,13 @@ func formatLoad(load float64) string {
 // WriteCapacities prints capacities as a table.
 func WriteCapacities(output io.Writer, capacities []Capacity) {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "scenario\tpolicy\tefficiency\tviewers\tseed: efficiency (passed load/failed load)")
+	fmt.Fprintln(table, "scenario\tpolicy\tefficiency\tviewers\tper disk\tseed: efficiency (passed load/failed load)")
 	for _, capacity := range capacities {
 		var seeds []string
 		for _, seed := range capacity.Seeds {
 			seeds = append(seeds, fmt.Sprintf("%d: %.3f (%s/%s)", seed.Seed, seed.Efficiency, formatLoad(seed.PassedLoad), formatLoad(seed.FailedLoad)))
 		}
-		fmt.Fprintf(table, "%s\t%s\t%.3f\t%.0f\t%s\n", capacity.Scenario, capacity.Policy, capacity.Efficiency, capacity.Viewers, strings.Join(seeds, "  "))
+		fmt.Fprintf(table, "%s\t%s\t%.3f\t%.0f\t%s\t%s\n", capacity.Scenario, capacity.Policy, capacity.Efficiency, capacity.Viewers, formatLoad(math.Round(capacity.ViewersPerDisk)), strings.Join(seeds, "  "))
 	}
 	table.Flush()
 }

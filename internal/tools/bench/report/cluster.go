@@ -4,9 +4,10 @@ import "github.com/sovira/vodstore/api"
 
 // Cluster holds what the cluster reported about itself during the measurement.
 type Cluster struct {
-	Findings     Findings `json:"findings"`
-	SetupSeconds float64  `json:"setup_seconds"`
-	CacheBytes   int64    `json:"cache_bytes"`
+	Findings          Findings `json:"findings"`
+	SetupSeconds      float64  `json:"setup_seconds"`
+	CacheBytes        int64    `json:"cache_bytes"`
+	StorageCacheBytes int64    `json:"storage_cache_bytes"`
 	// Samples has one row for each answered poll, warm-up included.
 	Samples []Sample `json:"samples"`
 	Servers []Server `json:"servers"`
@@ -14,6 +15,7 @@ type Cluster struct {
 	GatewayCounters map[string]float64 `json:"gateway_counters"`
 	UploadedBytes   int64              `json:"uploaded_bytes"`
 	Uploads         Histogram          `json:"background_upload_latency"`
+	Downloads       Histogram          `json:"download_latency"`
 	// PremiereMultiples is each premiere's steady demand over the read rate of its 12 home servers.
 	PremiereMultiples map[string]float64 `json:"premiere_multiples,omitempty"`
 	Events            []Event            `json:"events,omitempty"`
@@ -31,15 +33,20 @@ type Sample struct {
 	PendingCopies  int     `json:"pending_copies"`
 	StoredBytes    int64   `json:"stored_bytes"`
 	BackgroundRate float64 `json:"background_operations_per_second"`
+	Utilization    float64 `json:"mean_utilization"`
 	MaxQueueLength int     `json:"max_queue_length"`
 }
 
 // Server compares a storage node's injected service time with its own estimate.
 type Server struct {
-	Name           string           `json:"name"`
-	Injected       api.Injection    `json:"injected"`
-	Estimated      api.ServiceModel `json:"estimated"`
-	ReadsPerSecond float64          `json:"reads_per_second"`
+	Name                    string           `json:"name"`
+	Injected                api.Injection    `json:"injected"`
+	Estimated               api.ServiceModel `json:"estimated"`
+	ReadsPerSecond          float64          `json:"reads_per_second"`
+	DiskOperationsPerSecond float64          `json:"disk_operations_per_second"`
+	DiskBytesPerSecond      float64          `json:"disk_read_bytes_per_second"`
+	// Utilization is the mean of the busy fractions that the node reported.
+	Utilization float64 `json:"utilization"`
 }
 
 // Event is an applied fault.

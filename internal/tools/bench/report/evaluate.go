@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/tools/bench/scenario"
 )
 
@@ -13,6 +14,9 @@ const (
 	defaultDelayLimit = 2 * time.Second
 	maxStalledShare   = 0.01
 	maxStallRatio     = 0.001
+	// maxSlowShare of the segments may take over slowLatency on physical disks. Players time out then.
+	maxSlowShare = 0.01
+	slowLatency  = 10 * time.Second
 	// maxDeficitGrowth fails a load that buffers hide for the length of a short run. It is in
 	// seconds of buffer lost per second. See journal/benchmark-method.md.
 	maxDeficitGrowth = 0.02
@@ -28,7 +32,12 @@ type Summary struct {
 	StalledShare      float64 `json:"stalled_viewer_share"`
 	StallRatio        float64 `json:"stall_ratio"`
 	MeanViewers       float64 `json:"mean_viewers"`
-	Efficiency        float64 `json:"efficiency"`
+	// PlayingViewers excludes stalled time.
+	PlayingViewers     float64 `json:"playing_viewers"`
+	ViewersPerDisk     float64 `json:"playing_viewers_per_disk,omitempty"`
+	DeliveredPerPlayed float64 `json:"delivered_per_played_segment"`
+	// Efficiency is the delivered segments over the roofline; on physical disks, the played ones.
+	Efficiency float64 `json:"efficiency"`
 	// SpareUse is the part of the capacity left by playback that background work used while copies were pending.
 	SpareUse float64  `json:"spare_use"`
 	Failures []string `json:"failures"`
@@ -48,7 +57,10 @@ func convertToSeconds(delay time.Duration) float64 {
 	return delay.Seconds()
 }
 
-func (w *Window) evaluate(roofline float64, cluster *Cluster) {
+func (w *Window) evaluate(r *Report) {
+	// Missing shards take their part of the fleet with them.
+	share := float64(len(r.Shards)) / float64(r.ShardCount)
+	roofline, cluster := r.Roofline*share, r.Cluster
 	counts, seconds := &w.Counts, w.EndSeconds-w.StartSeconds
 	startup, seek := counts.Startup.Quantile(0.99), counts.Seek.Quantile(0.99)
 	w.Summary = Summary{
@@ -60,6 +72,12 @@ func (w *Window) evaluate(roofline float64, cluster *Cluster) {
 		Efficiency:   float64(counts.SegmentLatency.Count()) / seconds / roofline,
 	}
 	summary := &w.Summary
+	summary.PlayingViewers = (counts.ViewingSeconds - counts.StallSeconds) / seconds
+	playedRate := summary.PlayingViewers / video.SegmentSeconds
+	summary.DeliveredPerPlayed = divide(float64(counts.SegmentLatency.Count())/seconds, playedRate)
+	if r.DiskCount > 0 {
+		summary.ViewersPerDisk, summary.Efficiency = summary.PlayingViewers/share/float64(r.DiskCount), playedRate/roofline
+	}
 	failIf := func(failed bool, format string, arguments ...any) {
 		if failed {
 			summary.Failures = append(summary.Failures, fmt.Sprintf(format, arguments...))
@@ -77,7 +95,7 @@ func (w *Window) evaluate(roofline float64, cluster *Cluster) {
 		summary.SpareUse = cluster.computeSpareUse(w)
 		failIf(summary.SpareUse < w.Limits.MinSpareUse, "background work used %.2f of the spare capacity < %v", summary.SpareUse, w.Limits.MinSpareUse)
 	}
-	failIf(summary.Efficiency == 0, "no segment was delivered")
+	failIf(counts.SegmentLatency.Count() == 0, "no segment was delivered")
 }
 
 // computeDeficitGrowth compares the mean buffer deficit of the run's first and last quarters.
@@ -95,17 +113,17 @@ func (r *Report) Evaluate() {
 	}
 	for index := range r.Windows {
 		window := &r.Windows[index]
-		// Missing shards take their part of the roofline with them.
-		window.evaluate(r.Roofline*float64(len(r.Shards))/float64(r.ShardCount), r.Cluster)
+		window.evaluate(r)
 		for _, failure := range window.Summary.Failures {
 			addFailure("%s: %s", window.Name, failure)
 		}
-		if window.Name == r.EfficiencyWindow {
-			r.Efficiency = window.Summary.Efficiency
-		}
 	}
+	r.Efficiency = r.getQuotedSummary().Efficiency
 	if growth := r.computeDeficitGrowth(); growth > maxDeficitGrowth {
 		addFailure("%s: buffers shrink by %.3f s per second > %v, so the load is not sustainable", scenario.RunWindow, growth, maxDeficitGrowth)
+	}
+	if latency := &r.Windows[0].Counts.SegmentLatency; r.DiskCount > 0 && divide(latency.CountAbove(slowLatency), latency.Count()) > maxSlowShare {
+		addFailure("%s: %d of %d segments took over %v > 1%%", scenario.RunWindow, latency.CountAbove(slowLatency), latency.Count(), slowLatency)
 	}
 	if r.WrongSegments > 0 {
 		addFailure("%d segments had incorrect bytes", r.WrongSegments)

@@ -16,11 +16,14 @@ var tailLatencies = []time.Duration{100 * time.Millisecond, 250 * time.Milliseco
 // Findings are derived from the cluster's samples by Evaluate.
 type Findings struct {
 	// ReadsPerSegment is 8 without hedges, copies, coalescing and cache hits.
-	ReadsPerSegment float64 `json:"fragment_reads_per_segment"`
-	StoredRatio     float64 `json:"stored_bytes_per_uploaded_byte"`
-	Moves           int64   `json:"moves"`
-	Repairs         int64   `json:"repairs"`
-	// MeanUtilization and MaxUtilization are the servers' reads over their injected rates.
+	ReadsPerSegment       float64 `json:"fragment_reads_per_segment"`
+	OperationsPerPlayed   float64 `json:"disk_operations_per_played_segment"`
+	DiskBytesPerDelivered float64 `json:"disk_bytes_per_delivered_byte"`
+	StoredRatio           float64 `json:"stored_bytes_per_uploaded_byte"`
+	Moves                 int64   `json:"moves"`
+	Repairs               int64   `json:"repairs"`
+	// MeanUtilization and MaxUtilization are the servers' reads over their injected rates, or the
+	// reported busy fractions of physical disks.
 	MeanUtilization float64 `json:"mean_utilization"`
 	MaxUtilization  float64 `json:"max_utilization"`
 	// The estimator's errors are relative to the injected values.
@@ -82,7 +85,7 @@ func (r *Report) evaluateCluster() {
 	cluster, run := r.Cluster, &r.Windows[0]
 	capacity, readRate := cluster.sumRates()
 	findings := Findings{
-		ReadsPerSegment: divide(readRate, run.Summary.Efficiency*r.Roofline),
+		ReadsPerSegment: divide(readRate*run.EndSeconds, float64(run.Counts.SegmentLatency.Count())),
 		MeanUtilization: divide(readRate, capacity),
 		MeanError:       cluster.summarizeError(model.Service.Mean),
 		ShiftError:      cluster.summarizeError(func(service model.Service) float64 { return service.Shift }),
@@ -92,6 +95,27 @@ func (r *Report) evaluateCluster() {
 		last := cluster.Samples[len(cluster.Samples)-1]
 		findings.StoredRatio, findings.Moves, findings.Repairs = divide(last.StoredBytes, cluster.UploadedBytes), last.Moves, last.Repairs
 	}
+	if cluster.Findings = findings; r.DiskCount > 0 {
+		r.evaluateDisks()
+	} else {
+		r.evaluateTails(readRate)
+	}
+}
+
+func (r *Report) evaluateDisks() {
+	findings, run := &r.Cluster.Findings, &r.Windows[0]
+	var operationRate, byteRate, utilization float64
+	for _, server := range r.Cluster.Servers {
+		operationRate, byteRate, utilization = operationRate+server.DiskOperationsPerSecond, byteRate+server.DiskBytesPerSecond, utilization+server.Utilization
+		findings.MaxUtilization = max(findings.MaxUtilization, server.Utilization)
+	}
+	findings.MeanUtilization = divide(utilization, float64(len(r.Cluster.Servers)))
+	findings.OperationsPerPlayed = divide(operationRate*video.SegmentSeconds, run.Summary.PlayingViewers)
+	findings.DiskBytesPerDelivered = divide(byteRate*run.EndSeconds, float64(r.sumTimeline(0, run.EndSeconds).Bytes))
+}
+
+func (r *Report) evaluateTails(readRate float64) {
+	cluster, findings, run := r.Cluster, &r.Cluster.Findings, &r.Windows[0]
 	// Averaged over the videos by their rates, a server's probability is its share of the reads.
 	var sources []model.Source
 	for _, server := range cluster.Servers {
@@ -104,5 +128,4 @@ func (r *Report) evaluateCluster() {
 	for _, latency := range tailLatencies {
 		findings.Tails = append(findings.Tails, Tail{latency.Seconds(), divide(latencies.CountAbove(latency), latencies.Count()), min(1, bound.ComputeTail(latency.Seconds()))})
 	}
-	cluster.Findings = findings
 }

@@ -23,6 +23,9 @@ func NewRecorder(s *scenario.Scenario, shardIndex, shardCount int) *Recorder {
 		Scenario: s.Name, Policy: s.Cluster.Policy, Seed: s.Seed, Load: s.Load, Roofline: s.ComputeRoofline(),
 		EfficiencyWindow: cmp.Or(s.EfficiencyWindow, scenario.RunWindow), ShardCount: shardCount,
 	}}
+	if s.HasPhysicalDisks() {
+		report.DiskCount = s.CountDisks()
+	}
 	for _, window := range s.ListWindows() {
 		report.Windows = append(report.Windows, Window{
 			Name: window.Name, StartSeconds: window.At.Seconds(), EndSeconds: (window.At + window.Duration).Seconds(), Limits: *window.Limits,
@@ -59,6 +62,13 @@ func (r *Recorder) RecordError(at time.Duration, cause string) {
 	defer r.mutex.Unlock()
 	r.getSecond(at).Errors++
 	r.report.countErrors(cause, 1)
+}
+
+// RecordBytes counts the verified bytes of a response.
+func (r *Recorder) RecordBytes(at time.Duration, byteCount int) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.getSecond(at).Bytes += int64(byteCount)
 }
 
 // RecordWrongSegment counts a segment with incorrect bytes.

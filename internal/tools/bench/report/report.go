@@ -49,6 +49,8 @@ type Trial struct {
 	Roofline         float64 `json:"roofline_segments_per_second"`
 	EfficiencyWindow string  `json:"efficiency_window"`
 	ShardCount       int     `json:"shard_count"`
+	// DiskCount is the number of physical disks, or 0 if the servers charge for each fragment.
+	DiskCount int `json:"disk_count,omitempty"`
 }
 
 // Window is a period of the run, or a premiere's audience.
@@ -100,6 +102,7 @@ type Second struct {
 	Starts            int64   `json:"starts"`
 	Refusals          int64   `json:"refusals"`
 	Segments          int64   `json:"segments"`
+	Bytes             int64   `json:"bytes"` // verified segment bytes from the gateways
 	Errors            int64   `json:"errors"`
 	StallSeconds      float64 `json:"stall_seconds"`
 	LatencySeconds    float64 `json:"latency_seconds_sum"`
@@ -117,6 +120,7 @@ func (s *Second) merge(other Second) {
 	s.Starts += other.Starts
 	s.Refusals += other.Refusals
 	s.Segments += other.Segments
+	s.Bytes += other.Bytes
 	s.Errors += other.Errors
 	s.StallSeconds += other.StallSeconds
 	s.LatencySeconds += other.LatencySeconds

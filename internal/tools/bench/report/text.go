@@ -32,6 +32,9 @@ func (r *Report) FormatLine() string {
 	line := fmt.Sprintf("%s %s policy=%s seed=%d load=%.3f efficiency=%.3f startup_p99=%s seek_p99=%s stalled=%d refusals=%d",
 		formatVerdict(r.Passed), r.Scenario, r.Policy, r.Seed, r.Load, r.Efficiency,
 		formatDelay(counts.Startup.Quantile(0.99)), formatDelay(counts.Seek.Quantile(0.99)), counts.StalledViewers, counts.Refusals)
+	if r.DiskCount > 0 {
+		line += fmt.Sprintf(" viewers_per_disk=%.1f", r.getQuotedSummary().ViewersPerDisk)
+	}
 	if !r.Passed {
 		line += " [" + r.Failures[0] + "]"
 	}
@@ -58,6 +61,9 @@ func (r *Report) WriteText(output io.Writer, timelineRows int) {
 	fmt.Fprintf(output, "\nRoofline:   %.0f segments/s; shards %d of %d\n", r.Roofline, len(r.Shards), r.ShardCount)
 	fmt.Fprintf(output, "Segments:   %d verified, %d incorrect; latency p50 %s, p99 %s, p99.9 %s; buffer loss %.4f s/s\n", latency.Count(), r.WrongSegments,
 		formatDelay(latency.Quantile(0.5)), formatDelay(latency.Quantile(0.99)), formatDelay(latency.Quantile(0.999)), r.computeDeficitGrowth())
+	if r.DiskCount > 0 {
+		r.writeDisks(output)
+	}
 	fmt.Fprintf(output, "Generator:  scheduling lag p99 %s, max %s\n", formatDelay(r.SchedulingLag.Quantile(0.99)), formatDelay(r.SchedulingLag.Quantile(1)))
 	for _, cause := range slices.Sorted(maps.Keys(r.Errors)) {
 		fmt.Fprintf(output, "Errors:     %d x %q\n", r.Errors[cause], cause)
@@ -71,20 +77,29 @@ func (r *Report) WriteText(output io.Writer, timelineRows int) {
 	fmt.Fprintf(output, "\n%s\n", r.FormatLine())
 }
 
+func (r *Report) writeDisks(output io.Writer) {
+	summary := &r.Windows[0].Summary
+	fmt.Fprintf(output, "Viewers:    %.1f playing per disk, %.3f of the bandwidth limit; %.2f segments delivered per played one\n", summary.ViewersPerDisk, summary.Efficiency, summary.DeliveredPerPlayed)
+	if r.Cluster != nil {
+		findings := &r.Cluster.Findings
+		fmt.Fprintf(output, "Disks:      %.2f operations per played segment; %.2f bytes read per delivered byte\n", findings.OperationsPerPlayed, findings.DiskBytesPerDelivered)
+	}
+}
+
 func (r *Report) writeTimeline(output io.Writer, maxRows int) {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', tabwriter.AlignRight)
-	fmt.Fprintln(table, "time\tviewers\tefficiency\tstarts\trefusals\tmax start/seek\tmean latency\tmax latency\tstall s\terrors\tmax queue\tbackground/s\tcopies done\tpending\t")
+	fmt.Fprintln(table, "time\tviewers\tefficiency\tstarts\trefusals\tmax start/seek\tmean latency\tmax latency\tstall s\terrors\tbusy\tmax queue\tbackground/s\tcopies done\tpending\t")
 	roofline := r.Roofline * float64(len(r.Shards)) / float64(r.ShardCount)
 	for rows := range slices.Chunk(r.Timeline, (len(r.Timeline)+maxRows-1)/maxRows) {
 		start, end := float64(rows[0].Time), float64(rows[0].Time+len(rows))
 		total := r.sumTimeline(start, end)
 		fmt.Fprintf(table, "%.0f\t%d\t%.2f\t%d\t%d\t%.2f\t%.2f\t%.2f\t%.1f\t%d\t", start, total.Viewers/int64(len(rows)), float64(total.Segments)/(end-start)/roofline,
 			total.Starts, total.Refusals, total.MaxDelaySeconds, divide(total.LatencySeconds, float64(total.Segments)), total.MaxLatencySeconds, total.StallSeconds, total.Errors)
-		clusterColumns := "\t\t\t\t"
+		clusterColumns := "\t\t\t\t\t"
 		if r.Cluster != nil {
 			for _, sample := range r.Cluster.Samples {
 				if sample.Seconds >= start && sample.Seconds < end {
-					clusterColumns = fmt.Sprintf("%d\t%.0f\t%d\t%d\t", sample.MaxQueueLength, sample.BackgroundRate, sample.Moves+sample.Repairs, sample.PendingCopies)
+					clusterColumns = fmt.Sprintf("%.2f\t%d\t%.0f\t%d\t%d\t", sample.Utilization, sample.MaxQueueLength, sample.BackgroundRate, sample.Moves+sample.Repairs, sample.PendingCopies)
 				}
 			}
 		}
@@ -99,14 +114,16 @@ func (e EstimatorError) String() string { return fmt.Sprintf("%.1f%%/%.1f%%", 10
 func (c *Cluster) writeText(output io.Writer, seconds float64) {
 	findings := &c.Findings
 	fmt.Fprintf(output, "Reads:      %.2f per segment; utilization mean %.2f, max %.2f\n", findings.ReadsPerSegment, findings.MeanUtilization, findings.MaxUtilization)
-	fmt.Fprintf(output, "Storage:    %.3f x the %s uploaded; %d moves, %d repairs; cache %s; set-up %.0f s\n", findings.StoredRatio,
-		humanize.IBytes(uint64(c.UploadedBytes)), findings.Moves, findings.Repairs, humanize.IBytes(uint64(c.CacheBytes)), c.SetupSeconds)
+	fmt.Fprintf(output, "Storage:    %.3f x the %s uploaded; %d moves, %d repairs; memory %s per gateway, %s per node; set-up %.0f s\n", findings.StoredRatio,
+		humanize.IBytes(uint64(c.UploadedBytes)), findings.Moves, findings.Repairs, humanize.IBytes(uint64(c.CacheBytes)), humanize.IBytes(uint64(c.StorageCacheBytes)), c.SetupSeconds)
 	fmt.Fprintf(output, "Estimator:  median/max error: mean %v, shift %v, exponential mean %v\n", findings.MeanError, findings.ShiftError, findings.ExpMeanError)
 	var tails, counters []string
 	for _, tail := range findings.Tails {
 		tails = append(tails, fmt.Sprintf(">%vs %.2g/%.2g", tail.Seconds, tail.Measured, tail.Bound))
 	}
-	fmt.Fprintf(output, "Tails:      measured/bound: %s\n", strings.Join(tails, ", "))
+	if len(tails) > 0 {
+		fmt.Fprintf(output, "Tails:      measured/bound: %s\n", strings.Join(tails, ", "))
+	}
 	for _, name := range slices.Sorted(maps.Keys(c.GatewayCounters)) {
 		if c.GatewayCounters[name] > 0 {
 			counters = append(counters, fmt.Sprintf("%s=%.0f", name, c.GatewayCounters[name]))
@@ -114,7 +131,10 @@ func (c *Cluster) writeText(output io.Writer, seconds float64) {
 	}
 	fmt.Fprintf(output, "Gateways:   %s\n", strings.Join(counters, " "))
 	if c.Uploads.Count() > 0 {
-		fmt.Fprintf(output, "Uploads:    %d of %d completed, p50 %s\n", c.Uploads.Count()-c.Uploads.NeverCount, c.Uploads.Count(), formatDelay(c.Uploads.Quantile(0.5)))
+		fmt.Fprintf(output, "Uploads:    %d of %d completed, p50 %s, p99 %s\n", c.Uploads.Count()-c.Uploads.NeverCount, c.Uploads.Count(), formatDelay(c.Uploads.Quantile(0.5)), formatDelay(c.Uploads.Quantile(0.99)))
+	}
+	if c.Downloads.Count() > 0 {
+		fmt.Fprintf(output, "Downloads:  %d of %d completed, p50 %s\n", c.Downloads.Count()-c.Downloads.NeverCount, c.Downloads.Count(), formatDelay(c.Downloads.Quantile(0.5)))
 	}
 	for _, name := range slices.Sorted(maps.Keys(c.PremiereMultiples)) {
 		fmt.Fprintf(output, "Premiere:   %s needs %.1f x the rate of its 12 servers\n", name, c.PremiereMultiples[name])

@@ -2,11 +2,13 @@ package scenario
 
 import (
 	"cmp"
+	"math"
 	"time"
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/model"
+	"github.com/sovira/vodstore/internal/rpc/node"
 )
 
 // RunWindow is the name of the window that covers the whole measurement.
@@ -33,19 +35,83 @@ func (s *Scenario) ListInjections() []api.Injection {
 			injections = append(injections, api.Injection{
 				Channels: group.Channels, ShiftMS: meanMS * group.ShiftFraction, ExpMeanMS: meanMS * (1 - group.ShiftFraction),
 				HiccupProbability: group.HiccupProbability, HiccupMS: 1000 * group.Hiccup.Seconds(),
+				BytesPerSecond: float64(s.ScaleBytes(group.BytesPerSecond)), SeekMS: 1000 * group.Seek.Seconds(),
 			})
 		}
 	}
 	return injections
 }
 
-// ComputeRoofline returns the segments per second that the fleet can serve without a cache.
-func (s *Scenario) ComputeRoofline() float64 {
-	readRate := 0.0
-	for _, injection := range s.ListInjections() {
-		readRate += ConvertToService(injection).Rate()
+// HasPhysicalDisks reports whether the disks charge for operations and bytes, and not for fragments.
+func (s *Scenario) HasPhysicalDisks() bool { return s.Fleet[0].BytesPerSecond > 0 }
+
+// CountDisks returns the number of channels in the fleet.
+func (s *Scenario) CountDisks() (diskCount int) {
+	for _, group := range s.Fleet {
+		diskCount += group.Servers * group.Channels
 	}
-	return readRate / video.DataFragments
+	return diskCount
+}
+
+// ScaleBytes applies ByteScale to a size of the file.
+func (s *Scenario) ScaleBytes(size node.ByteSize) int64 {
+	return int64(math.Ceil(float64(size) * s.ByteScale))
+}
+
+// ComputeSegmentBytes returns the scaled size of a segment with the given bitrate.
+func (s *Scenario) ComputeSegmentBytes(mbps float64) int {
+	return int(s.ScaleBytes(node.ByteSize(math.Round(mbps * 1e6 / 8 * video.SegmentSeconds))))
+}
+
+// ComputeMeanSegmentBytes returns the scaled bytes that the mean viewer plays in one segment.
+func (s *Scenario) ComputeMeanSegmentBytes() int {
+	if len(s.Catalog.Bitrates) == 0 {
+		return s.Catalog.SegmentBytes
+	}
+	mbps := computeMean(s.Catalog.Bitrates, func(bitrate Bitrate) (float64, float64) { return bitrate.Mbps, bitrate.Weight })
+	if s.Catalog.Ladder != nil {
+		mbps += s.Catalog.Ladder.AudioMbps
+	}
+	return s.ComputeSegmentBytes(mbps)
+}
+
+func computeMean[T any](entries []T, split func(T) (value, weight float64)) float64 {
+	var sum, totalWeight float64
+	for _, entry := range entries {
+		value, weight := split(entry)
+		sum, totalWeight = sum+value*weight, totalWeight+weight
+	}
+	return sum / totalWeight
+}
+
+// ComputeSegmentRate returns the segments per second that one node adds to the roofline.
+func (s *Scenario) ComputeSegmentRate(injection api.Injection) float64 {
+	if s.HasPhysicalDisks() {
+		return float64(injection.Channels) * injection.BytesPerSecond / float64(s.ComputeMeanSegmentBytes())
+	}
+	return ConvertToService(injection).Rate() / video.DataFragments
+}
+
+// ComputeRoofline returns the segments per second that the fleet can serve without a cache: the
+// bandwidth limit of physical disks, and otherwise the limit of the read rates.
+func (s *Scenario) ComputeRoofline() (segmentRate float64) {
+	for _, injection := range s.ListInjections() {
+		segmentRate += s.ComputeSegmentRate(injection)
+	}
+	return segmentRate
+}
+
+// ConvertToLoad returns the load of the given number of viewers for each disk.
+func (s *Scenario) ConvertToLoad(viewersPerDisk float64) float64 {
+	return viewersPerDisk * float64(s.CountDisks()) / video.SegmentSeconds / s.ComputeRoofline()
+}
+
+// ComputeMemoryCaps returns the scaled cap of each gateway and of each storage node.
+func (s *Scenario) ComputeMemoryCaps() (gatewayBytes, storageBytes int64) {
+	c := &s.Cluster
+	viewerBytes := s.CountViewers(1) * float64(s.ScaleBytes(c.MemoryPerViewer))
+	gatewayBytes = s.ScaleBytes(c.CacheBytes) + int64(c.CacheFraction*float64(s.CountCatalogBytes())+viewerBytes*c.GatewayMemoryShare/float64(c.Gateways))
+	return gatewayBytes, int64(viewerBytes * (1 - c.GatewayMemoryShare) / float64(len(s.ListInjections())))
 }
 
 // CountViewers returns the number of paced viewers that demand the given share of the load.
@@ -53,16 +119,31 @@ func (s *Scenario) CountViewers(share float64) float64 {
 	return share * s.Load * s.ComputeRoofline() * video.SegmentSeconds
 }
 
-// CountCatalogBytes returns the size of all videos, premieres included.
+// CountCatalogBytes returns the expected size of all videos' segments, premieres included.
 func (s *Scenario) CountCatalogBytes() int64 {
-	segmentCount := 0
+	seconds := 0.0
 	for _, group := range s.Catalog.Groups {
-		segmentCount += group.Videos * CountSegments(group.Length)
+		seconds += float64(group.Videos) * computeMean(group.ListLengths(), func(length Length) (float64, float64) { return length.Length.Seconds(), length.Weight })
 	}
 	for _, premiere := range s.Premieres {
-		segmentCount += CountSegments(premiere.Length)
+		seconds += premiere.Length.Seconds()
 	}
-	return int64(segmentCount) * int64(s.Catalog.SegmentBytes)
+	segmentBytes := s.ComputeMeanSegmentBytes()
+	if s.Catalog.Ladder != nil {
+		segmentBytes = s.ComputeSegmentBytes(s.Catalog.Ladder.AudioMbps)
+		for _, bitrate := range s.Catalog.Bitrates {
+			segmentBytes += s.ComputeSegmentBytes(bitrate.Mbps)
+		}
+	}
+	return int64(seconds/video.SegmentSeconds) * int64(segmentBytes)
+}
+
+// ListLengths returns the distribution of the group's lengths.
+func (g VideoGroup) ListLengths() []Length {
+	if len(g.Lengths) == 0 {
+		return []Length{{g.Length, 1}}
+	}
+	return g.Lengths
 }
 
 // ListWindows returns every window of the report with its effective limits: the whole run, then

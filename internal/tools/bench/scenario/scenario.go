@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/sovira/vodstore/internal/model/cluster"
+	"github.com/sovira/vodstore/internal/rpc/node"
 )
 
 // Scenario describes a cluster, its catalog, its audience and its faults. Every "at" counts from
@@ -12,26 +13,36 @@ import (
 type Scenario struct {
 	Name    string `yaml:"-"`
 	Version int    `yaml:"version"`
+	// Extends is the relative path of the file whose keys this file overrides.
+	Extends string `yaml:"extends"`
 	Seed    uint64 `yaml:"seed"`
+	// ByteScale multiplies every bitrate, bandwidth and memory size of the file.
+	ByteScale float64 `yaml:"byte_scale"`
 	// Preroll precedes Warmup. During it the initial population opens its streams.
 	Preroll  time.Duration `yaml:"preroll"`
 	Warmup   time.Duration `yaml:"warmup"`
 	Duration time.Duration `yaml:"duration"`
+	// Ramp is the first part of Warmup. If it is set, the initial population joins during it.
+	Ramp time.Duration `yaml:"ramp"`
 
 	Cluster Cluster       `yaml:"cluster"`
 	Fleet   []ServerGroup `yaml:"fleet"`
 	Catalog Catalog       `yaml:"catalog"`
 
-	// Load is the peak segment demand, premieres included, as a fraction of the roofline. Viewers
-	// states it as a number of paced viewers instead.
-	Load        float64      `yaml:"load"`
-	Viewers     int          `yaml:"viewers"`
-	LoadChanges []LoadChange `yaml:"load_changes"`
-	Players     []Player     `yaml:"players"`
-	Behavior    Behavior     `yaml:"behavior"`
-	Premieres   []Premiere   `yaml:"premieres"`
-	Faults      []Fault      `yaml:"faults"`
-	Uploads     Uploads      `yaml:"uploads"`
+	// Load is the peak segment demand, premieres included, as a fraction of the roofline. On physical
+	// disks only played segments count. Viewers and ViewersPerDisk state it in other units.
+	Load           float64      `yaml:"load"`
+	Viewers        int          `yaml:"viewers"`
+	ViewersPerDisk float64      `yaml:"viewers_per_disk"`
+	LoadChanges    []LoadChange `yaml:"load_changes"`
+	Players        []Player     `yaml:"players"`
+	Behavior       Behavior     `yaml:"behavior"`
+	Premieres      []Premiere   `yaml:"premieres"`
+	Faults         []Fault      `yaml:"faults"`
+	Uploads        Uploads      `yaml:"uploads"`
+	// Downloads is the number of clients that download one video after another.
+	Downloads   int         `yaml:"downloads"`
+	SharedCache SharedCache `yaml:"shared_cache"`
 
 	Limits  Limits   `yaml:"limits"`
 	Windows []Window `yaml:"windows"`
@@ -44,8 +55,22 @@ type Cluster struct {
 	Policy   string `yaml:"policy"`
 	Gateways int    `yaml:"gateways"`
 	// CacheFraction is each gateway's cache size as a fraction of the catalog's bytes.
-	CacheFraction float64                   `yaml:"cache_fraction"`
-	Flags         map[cluster.Role][]string `yaml:"flags"`
+	CacheFraction float64 `yaml:"cache_fraction"`
+	// CacheBytes is added to each gateway's cache.
+	CacheBytes node.ByteSize `yaml:"cache_bytes"`
+	// MemoryPerViewer is divided among the storage nodes, except for GatewayMemoryShare of it.
+	MemoryPerViewer    node.ByteSize `yaml:"memory_per_viewer"`
+	GatewayMemoryShare float64       `yaml:"gateway_memory_share"`
+	// NoInjection means that Fleet describes the real disks of a running cluster.
+	NoInjection bool                      `yaml:"no_injection"`
+	Flags       map[cluster.Role][]string `yaml:"flags"`
+}
+
+// SharedCache is a segment cache between the viewers of one shard and the gateways, such as a CDN.
+type SharedCache struct {
+	Bytes node.ByteSize `yaml:"bytes"`
+	// Authorize sends each request's URI to a gateway first, as deploy/nginx does.
+	Authorize bool `yaml:"authorize"`
 }
 
 // ServerGroup is a set of storage nodes whose mean service times, hiccups excluded, are evenly
@@ -58,22 +83,59 @@ type ServerGroup struct {
 	ShiftFraction     float64       `yaml:"shift_fraction"`
 	HiccupProbability float64       `yaml:"hiccup_probability"`
 	Hiccup            time.Duration `yaml:"hiccup"`
+	// BytesPerSecond makes each channel a physical disk. Seek is the part of its mean service time
+	// that depends on the order of operations.
+	BytesPerSecond node.ByteSize `yaml:"bytes_per_second"`
+	Seek           time.Duration `yaml:"seek"`
 }
 
 // Catalog describes the synthetic videos.
 type Catalog struct {
-	SegmentBytes int          `yaml:"segment_bytes"`
-	Groups       []VideoGroup `yaml:"groups"`
-	Drift        Drift        `yaml:"drift"`
+	SegmentBytes int `yaml:"segment_bytes"`
+	// Bitrates replaces SegmentBytes. Each video has one of them, unless Ladder is set.
+	Bitrates []Bitrate    `yaml:"bitrates"`
+	Ladder   *Ladder      `yaml:"ladder"`
+	Groups   []VideoGroup `yaml:"groups"`
+	Drift    Drift        `yaml:"drift"`
 }
 
-// VideoGroup is a set of videos of one length with Zipf popularity. Weight is its relative share
-// of the starts.
-type VideoGroup struct {
-	Videos int           `yaml:"videos"`
+// Bitrate has a relative share of the videos, or of a ladder's viewers.
+type Bitrate struct {
+	Mbps   float64 `yaml:"mbps"`
+	Weight float64 `yaml:"weight"`
+}
+
+// Ladder makes each video a packaged HLS directory with all bitrates and a separate audio rendition.
+type Ladder struct {
+	AudioMbps float64 `yaml:"audio_mbps"`
+	// SwitchInterval is the mean media time between a player's switches; 0 means none after the start.
+	SwitchInterval time.Duration `yaml:"switch_interval"`
+}
+
+// Length has a relative share of a group's videos.
+type Length struct {
 	Length time.Duration `yaml:"length"`
-	Zipf   float64       `yaml:"zipf"`
 	Weight float64       `yaml:"weight"`
+}
+
+// Sample makes a group stand for a catalog of Of videos on a fleet that is Stride times as large.
+// Each of its first Head videos has the starts of Stride consecutive ranks. The other videos receive
+// the remaining starts in rotation, so that their viewers share few reads, as in a long tail.
+type Sample struct {
+	Of     int     `yaml:"of"`
+	Stride float64 `yaml:"stride"`
+	Head   int     `yaml:"head"`
+}
+
+// VideoGroup is a set of videos with Zipf popularity. Weight is its relative share of the starts.
+// Length is short for Lengths with one entry.
+type VideoGroup struct {
+	Videos  int           `yaml:"videos"`
+	Length  time.Duration `yaml:"length"`
+	Lengths []Length      `yaml:"lengths"`
+	Zipf    float64       `yaml:"zipf"`
+	Sample  *Sample       `yaml:"sample"`
+	Weight  float64       `yaml:"weight"`
 }
 
 // Drift gives the top Ranks of each group to other videos once every Interval.
@@ -92,7 +154,11 @@ type LoadChange struct {
 type Player struct {
 	Weight float64       `yaml:"weight"`
 	Buffer time.Duration `yaml:"buffer"`
-	NoCMCD bool          `yaml:"no_cmcd"`
+	// BufferBytes extends Buffer to the duration of this many bytes, as hls.js does.
+	BufferBytes node.ByteSize `yaml:"buffer_bytes"`
+	NoCMCD      bool          `yaml:"no_cmcd"`
+	// AnyGateway sends each request to a random gateway, as a per-request load balancer does.
+	AnyGateway bool `yaml:"any_gateway"`
 	// SeparateAudio requests every segment twice, the second time AudioDelay later, like a player
 	// whose audio and video renditions are slices of one stored object.
 	SeparateAudio bool          `yaml:"separate_audio"`
@@ -105,6 +171,10 @@ type Behavior struct {
 	// LeaveProbability is the share of viewers who leave after an exponential time with mean LeaveAfter.
 	LeaveProbability float64       `yaml:"leave_probability"`
 	LeaveAfter       time.Duration `yaml:"leave_after"`
+	// WatchTime is the mean of the other viewers' exponential watch time; 0 means the video's length.
+	WatchTime time.Duration `yaml:"watch_time"`
+	// LinkSpeed is the mean ratio of a viewer's bandwidth to the bitrate; 0 means unlimited.
+	LinkSpeed float64 `yaml:"link_speed"`
 	// SeekInterval is the mean watch time between seeks; 0 means no seeks.
 	SeekInterval time.Duration `yaml:"seek_interval"`
 	// Retries is how often a viewer repeats a refused start, each time after Retry-After.
@@ -126,11 +196,12 @@ type Premiere struct {
 
 // The fault actions.
 const (
-	ActionPause = "pause" // SIGSTOP, and SIGCONT after the duration
-	ActionKill  = "kill"  // SIGKILL, and a restart after the duration
-	ActionWipe  = "wipe"  // SIGKILL, and an immediate restart on an empty data directory
-	ActionSlow  = "slow"  // service times multiplied by the factor for the duration
-	ActionDrain = "drain"
+	ActionPause   = "pause" // SIGSTOP, and SIGCONT after the duration
+	ActionKill    = "kill"  // SIGKILL, and a restart after the duration
+	ActionWipe    = "wipe"  // SIGKILL, and an immediate restart on an empty data directory
+	ActionSlow    = "slow"  // service times multiplied by the factor for the duration
+	ActionDrain   = "drain"
+	ActionRestart = "restart" // SIGTERM and a restart, of one node after another during the duration
 )
 
 // The fault targets, besides a role, a node's name and a premiere's name.

@@ -3,11 +3,12 @@ package viewer
 
 import (
 	"context"
-	"math/rand/v2"
 	"net"
 	"net/http"
 	"sync"
 	"time"
+
+	"github.com/maypok86/otter/v2"
 
 	"github.com/sovira/vodstore/internal/platform/wait"
 	"github.com/sovira/vodstore/internal/tools/bench/report"
@@ -42,9 +43,10 @@ type Audience struct {
 	PlaybackPaths map[string]string
 	Recorder      *report.Recorder
 
-	httpClient *http.Client
-	dial       func(ctx context.Context, network, address string) (net.Conn, error) // replaced by tests
-	buffers    sync.Pool
+	httpClient  *http.Client
+	dial        func(ctx context.Context, network, address string) (net.Conn, error) // replaced by tests
+	buffers     sync.Pool
+	sharedCache *otter.Cache[segmentKey, struct{}]
 }
 
 // Play starts each session at its arrival time, however the earlier ones fare, and returns when
@@ -52,6 +54,7 @@ type Audience struct {
 func (a *Audience) Play(ctx context.Context, sessions []*workload.Session) {
 	a.httpClient = &http.Client{Transport: &http.Transport{DialContext: a.dial, MaxIdleConnsPerHost: 4096, IdleConnTimeout: time.Minute, DisableCompression: true}}
 	defer a.httpClient.CloseIdleConnections()
+	a.sharedCache = newSharedCache(a.Scenario)
 	ctx, cancel := context.WithDeadline(ctx, a.Clock.Origin.Add(a.Scenario.Duration+Grace))
 	defer cancel()
 	var group sync.WaitGroup
@@ -59,8 +62,8 @@ func (a *Audience) Play(ctx context.Context, sessions []*workload.Session) {
 		if !session.Resident && !a.sleepUntil(ctx, session.Arrival) {
 			break
 		}
-		current := &viewer{Audience: a, session: session, record: a.Recorder.NewViewer(session.Premiere)}
-		current.gatewayIndex.Store(rand.Uint32N(uint32(len(a.Gateways))))
+		current := &viewer{Audience: a, session: session, record: a.Recorder.NewViewer(session.Premiere), rung: session.Rung}
+		current.selectRandomGateway()
 		group.Go(func() { current.watch(ctx) })
 	}
 	group.Wait()

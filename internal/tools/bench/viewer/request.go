@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
+	"math/rand/v2"
 	"net/http"
 	"strconv"
 	"time"
@@ -17,8 +19,6 @@ const (
 	retryDelay       = time.Second
 	maxPlaylistBytes = 16 << 20
 )
-
-var errWrongBytes = errors.New("a segment has incorrect bytes")
 
 type refusalError struct{ retryAfter time.Duration }
 
@@ -36,13 +36,14 @@ func (v *viewer) recordError(ctx context.Context, err error) {
 }
 
 // get reads at most maxBytes+1 bytes of path into body, and returns the path after redirects.
-func (v *viewer) get(ctx context.Context, gateway, path string, maxBytes int, body *bytes.Buffer) (string, error) {
+func (v *viewer) get(ctx context.Context, gateway, path string, header http.Header, maxBytes int, body *bytes.Buffer) (string, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, gateway+path, nil)
 	if err != nil {
 		return "", err
 	}
+	maps.Copy(request.Header, header)
 	response, err := v.httpClient.Do(request)
 	if err != nil {
 		return "", err
@@ -53,7 +54,7 @@ func (v *viewer) get(ctx context.Context, gateway, path string, maxBytes int, bo
 		return "", err
 	}
 	switch response.StatusCode {
-	case http.StatusOK:
+	case http.StatusOK, http.StatusNoContent:
 		return response.Request.URL.Path, nil
 	case http.StatusServiceUnavailable:
 		seconds, _ := strconv.Atoi(response.Header.Get("Retry-After"))
@@ -63,10 +64,15 @@ func (v *viewer) get(ctx context.Context, gateway, path string, maxBytes int, bo
 	}
 }
 
+func (v *viewer) selectRandomGateway() { v.gatewayIndex.Store(rand.Uint32N(uint32(len(v.Gateways)))) }
+
 // retry calls attempt until it succeeds or ctx ends. A failure moves the viewer to the next
 // gateway, and after a round of all gateways it waits. A start is not retried after a refusal or
 // after one round.
 func (v *viewer) retry(ctx context.Context, isStart bool, attempt func(gateway string) error) error {
+	if v.session.Player.AnyGateway {
+		v.selectRandomGateway()
+	}
 	for attemptCount := 1; ; attemptCount++ {
 		gatewayIndex := v.gatewayIndex.Load()
 		err := attempt(v.Gateways[gatewayIndex])
@@ -89,61 +95,8 @@ func (v *viewer) retry(ctx context.Context, isStart bool, attempt func(gateway s
 func (v *viewer) fetchPlaylist(ctx context.Context, path string, isStart bool) (body []byte, finalPath string, err error) {
 	var buffer bytes.Buffer
 	err = v.retry(ctx, isStart, func(gateway string) (err error) {
-		finalPath, err = v.get(ctx, gateway, path, maxPlaylistBytes, &buffer)
+		finalPath, err = v.get(ctx, gateway, path, nil, maxPlaylistBytes, &buffer)
 		return err
 	})
 	return buffer.Bytes(), finalPath, err
-}
-
-// fetchSegment fetches every rendition of a segment, and returns false only if ctx ends first.
-// buffered is the media that the player has left.
-func (v *viewer) fetchSegment(ctx context.Context, index int, buffered time.Duration) bool {
-	bufferEnd := v.Clock.Now() + buffered
-	if !v.session.Player.SeparateAudio {
-		return v.fetchRendition(ctx, index, bufferEnd, "av")
-	}
-	audioFetched := make(chan bool)
-	go func() {
-		audioFetched <- v.Clock.SleepUntil(ctx, v.Clock.Now()+v.session.Player.AudioDelay) && v.fetchRendition(ctx, index, bufferEnd, "a")
-	}()
-	videoFetched := v.fetchRendition(ctx, index, bufferEnd, "v")
-	return <-audioFetched && videoFetched
-}
-
-// formatCMCD returns the query that hls.js sends, reduced to the keys that describe urgency.
-func formatCMCD(buffered time.Duration, objectType string) string {
-	milliseconds := strconv.FormatInt(max(0, buffered).Round(100*time.Millisecond).Milliseconds(), 10)
-	query := "?CMCD=bl%3D" + milliseconds + "%2Cd%3D4000%2Cdl%3D" + milliseconds + "%2Cot%3D" + objectType + "%2Csf%3Dh%2Cst%3Dv"
-	if buffered <= 0 {
-		query += "%2Csu"
-	}
-	return query
-}
-
-type segmentBuffers struct {
-	received bytes.Buffer
-	expected []byte
-}
-
-func (v *viewer) fetchRendition(ctx context.Context, index int, bufferEnd time.Duration, objectType string) bool {
-	video := v.session.Video
-	buffers, _ := v.buffers.Get().(*segmentBuffers)
-	if buffers == nil {
-		buffers = &segmentBuffers{expected: make([]byte, video.SegmentBytes)}
-	}
-	defer v.buffers.Put(buffers)
-	return v.retry(ctx, false, func(gateway string) error {
-		path := v.segments[index].Path
-		if !v.session.Player.NoCMCD {
-			path += formatCMCD(bufferEnd-v.Clock.Now(), objectType)
-		}
-		if _, err := v.get(ctx, gateway, path, video.SegmentBytes, &buffers.received); err != nil {
-			return err
-		}
-		if !video.VerifySegment(buffers.received.Bytes(), index, buffers.expected) {
-			v.Recorder.RecordWrongSegment()
-			return errWrongBytes
-		}
-		return nil
-	}) == nil
 }

@@ -2,12 +2,10 @@ package viewer
 
 import (
 	"context"
-	"errors"
 	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
-	"github.com/sovira/vodstore/client"
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/tools/bench/report"
 	"github.com/sovira/vodstore/internal/tools/bench/scenario"
@@ -20,14 +18,17 @@ const (
 	// prefillPeriod is the end of the preroll, in which residents without CMCD fetch their buffers.
 	// They begin in its first half, so that they have finished when the channels are reduced.
 	prefillPeriod = 12 * time.Second
+	// rampPrefillCount limits that fetch during a ramp, where it has no extra channels.
+	rampPrefillCount = 7
 )
 
 type viewer struct {
 	*Audience
-	session      *workload.Session
-	record       *report.Viewer
-	segments     []client.Segment
-	gatewayIndex atomic.Uint32
+	session            *workload.Session
+	record             *report.Viewer
+	tracks             []track // indexed like the renditions
+	gatewayIndex       atomic.Uint32
+	rung, requestCount int
 }
 
 func (v *viewer) watch(ctx context.Context) {
@@ -82,6 +83,9 @@ func (v *viewer) start(ctx context.Context) (playStart time.Duration, fetchedCou
 func (v *viewer) resume(ctx context.Context) (playStart time.Duration, fetchedCount int, playing bool) {
 	session, span := v.session, v.session.Spans[0]
 	attemptTime := session.Arrival - v.Scenario.Preroll + rand.N(v.Scenario.Preroll/2)
+	if v.Scenario.Ramp > 0 {
+		attemptTime = session.Arrival
+	}
 	for admitted := false; !admitted; attemptTime = v.Clock.Now() + time.Second {
 		if attemptTime > max(0, session.Arrival+maxWait) || !v.Clock.SleepUntil(ctx, attemptTime) {
 			v.Recorder.RecordUnopenedResident()
@@ -89,39 +93,20 @@ func (v *viewer) resume(ctx context.Context) (playStart time.Duration, fetchedCo
 		}
 		admitted, _ = v.openStream(ctx)
 	}
-	fetchedCount = span.CountFetched(session.Video, session.Player.Buffer, session.Elapsed)
+	fetchedCount = span.CountFetched(session.Video, session.ComputeBuffer(v.Scenario.ByteScale, v.rung), session.Elapsed)
 	// The gateway can only infer the buffer of a player without CMCD from what it has delivered.
 	halfPeriod := min(prefillPeriod, v.Scenario.Preroll) / 2
 	if session.Player.NoCMCD && v.Clock.SleepUntil(ctx, session.Arrival-halfPeriod-rand.N(halfPeriod)) {
-		for index := scenario.CountSegments(session.Elapsed); index < fetchedCount; index++ {
-			v.fetchRendition(ctx, span.FirstSegment+index, 0, "v")
+		index := scenario.CountSegments(session.Elapsed)
+		if v.Scenario.Ramp > 0 {
+			index = max(index, fetchedCount-rampPrefillCount)
+		}
+		for ; index < fetchedCount; index++ {
+			v.fetchSegment(ctx, span.FirstSegment+index, 0)
 		}
 	}
 	joinTime := max(session.Arrival, v.Clock.Now())
 	return joinTime - session.Elapsed, fetchedCount, v.Clock.SleepUntil(ctx, joinTime)
-}
-
-// openStream loads the playlists. retryAfter is set if the viewer was not admitted.
-func (v *viewer) openStream(ctx context.Context) (admitted bool, retryAfter time.Duration) {
-	presentation, err := client.LoadPresentation(ctx, v.PlaybackPaths[v.session.Video.ID], func(ctx context.Context, path string) ([]byte, string, error) {
-		body, finalPath, err := v.fetchPlaylist(ctx, path, !admitted)
-		admitted = admitted || err == nil
-		return body, finalPath, err
-	})
-	if refusal, isRefusal := errors.AsType[*refusalError](err); isRefusal {
-		v.record.RecordRefusal(v.Clock.Now())
-		return false, refusal.retryAfter
-	}
-	if err == nil && len(presentation.Tracks[0].Segments) != v.session.Video.SegmentCount {
-		v.Recorder.RecordWrongSegment()
-		err = errors.New("the media playlist has an incorrect number of segments")
-	}
-	if err != nil {
-		v.recordError(ctx, err)
-		return false, retryDelay
-	}
-	v.segments = presentation.Tracks[0].Segments
-	return true, 0
 }
 
 // fetchFirstSegment completes a start or a seek that began at the given time.
@@ -143,13 +128,15 @@ func (v *viewer) fetchFirstSegment(ctx context.Context, span workload.Span, bega
 // the span would have begun without stalls; the result is its value after this span's stalls.
 func (v *viewer) playSpan(ctx context.Context, span workload.Span, playStart time.Duration, fetchedCount int) (time.Duration, bool) {
 	viewingStart := v.Clock.Now()
-	refillLevel := v.session.Player.Buffer - video.SegmentDuration
-	fullLevel := min(refillLevel, scenario.PacedBuffer-video.SegmentDuration)
-	wasFull, isDrained := false, false
-	for ; span.FirstSegment+fetchedCount < len(v.segments); fetchedCount++ {
+	var highestLevel time.Duration
+	isDrained := false
+	for ; span.FirstSegment+fetchedCount < v.session.Video.SegmentCount; fetchedCount++ {
 		bufferEnd, spanEnd := playStart+time.Duration(fetchedCount)*video.SegmentDuration, playStart+span.Watch
-		wasFull = wasFull || bufferEnd-v.Clock.Now() >= fullLevel
-		if bufferEnd-refillLevel >= spanEnd || !v.sleepUntil(ctx, bufferEnd-refillLevel) {
+		refillLevel := v.session.ComputeBuffer(v.Scenario.ByteScale, v.rung) - video.SegmentDuration
+		fullLevel := min(refillLevel, scenario.PacedBuffer-video.SegmentDuration)
+		highestLevel = min(refillLevel, max(highestLevel, bufferEnd-v.Clock.Now()))
+		wasFull := highestLevel >= fullLevel
+		if dueTime := max(bufferEnd-refillLevel, v.Clock.Now()+v.session.TransferTime); dueTime >= spanEnd || !v.sleepUntil(ctx, dueTime) {
 			break
 		}
 		// A segment that will not be watched is abandoned when the viewer seeks or leaves.
@@ -171,7 +158,7 @@ func (v *viewer) playSpan(ctx context.Context, span workload.Span, playStart tim
 		}
 		deficit := time.Duration(-1)
 		if wasFull {
-			deficit = max(0, fullLevel-(bufferEnd-now))
+			deficit = max(0, highestLevel-(bufferEnd-now))
 		}
 		v.record.RecordSegment(now, now-requestTime, deficit)
 	}

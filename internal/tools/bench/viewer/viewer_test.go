@@ -68,9 +68,7 @@ func (g *fakeGateway) ServeHTTP(writer http.ResponseWriter, request *http.Reques
 		}
 		fmt.Fprint(writer, "#EXT-X-ENDLIST\n")
 	default:
-		segment := make([]byte, g.video.SegmentBytes)
-		g.video.FillSegment(segment, index)
-		_, _ = writer.Write(segment)
+		_, _ = writer.Write(g.video.Renditions[0].GenerateSegment(nil, index))
 	}
 }
 

@@ -2,11 +2,10 @@
 package workload
 
 import (
-	"bytes"
 	"encoding/binary"
 	"fmt"
-	"io"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -14,56 +13,77 @@ import (
 	"github.com/sovira/vodstore/internal/tools/bench/scenario"
 )
 
+// InitSegment is the index of a ladder rendition's initialization segment.
+const InitSegment = -1
+
+// initSegmentBytes is the unscaled size of an initialization segment.
+const initSegmentBytes = 1000
+
 // Video is a synthetic video whose content is a function of its ID.
 type Video struct {
 	ID           string
 	SegmentCount int
+	// Renditions has one entry, or a ladder's rungs in ascending order followed by its audio.
+	Renditions []Rendition
+}
+
+// Rendition is a sequence of segments of equal size.
+type Rendition struct {
 	SegmentBytes int
+	initBytes    int
 	contentSeed  uint64
 }
 
-// NewVideo returns the video with the given name in the catalog of s.
+// NewVideo returns the video with the given name in the catalog of s, with the median bitrate.
 func NewVideo(s *scenario.Scenario, name string, length time.Duration) *Video {
-	id := fmt.Sprintf("%s%s", GetIDPrefix(s), name)
-	return &Video{ID: id, SegmentCount: scenario.CountSegments(length), SegmentBytes: s.Catalog.SegmentBytes, contentSeed: xxh3.HashString(id)}
+	return newVideoAtQuantile(s, name, length, 0.5)
+}
+
+func newVideoAtQuantile(s *scenario.Scenario, name string, length time.Duration, bitrateQuantile float64) *Video {
+	created := &Video{ID: GetIDPrefix(s) + name, SegmentCount: scenario.CountSegments(length)}
+	addRendition := func(segmentBytes int) {
+		seed := xxh3.HashString(created.ID) + uint64(len(created.Renditions))
+		created.Renditions = append(created.Renditions, Rendition{segmentBytes, int(s.ScaleBytes(initSegmentBytes)), seed})
+	}
+	switch catalog := &s.Catalog; {
+	case catalog.Ladder != nil:
+		for _, bitrate := range catalog.Bitrates {
+			addRendition(s.ComputeSegmentBytes(bitrate.Mbps))
+		}
+		addRendition(s.ComputeSegmentBytes(catalog.Ladder.AudioMbps))
+	case len(catalog.Bitrates) > 0:
+		addRendition(s.ComputeSegmentBytes(catalog.Bitrates[newBitrateDistribution(s).findIndex(bitrateQuantile)].Mbps))
+	default:
+		addRendition(catalog.SegmentBytes)
+	}
+	return created
 }
 
 // GetIDPrefix returns the prefix of every video ID of s.
 func GetIDPrefix(s *scenario.Scenario) string { return fmt.Sprintf("bench-%d-", s.Seed) }
 
-// Size returns the video's length in bytes.
-func (v *Video) Size() int64 { return int64(v.SegmentCount) * int64(v.SegmentBytes) }
+// IsLadder reports whether the video is a packaged HLS directory.
+func (v *Video) IsLadder() bool { return len(v.Renditions) > 1 }
 
-// FillSegment writes the content of a segment to destination, which has SegmentBytes bytes.
-func (v *Video) FillSegment(destination []byte, index int) {
+// GetSize returns the size of a segment.
+func (r *Rendition) GetSize(index int) int {
+	if index == InitSegment {
+		return r.initBytes
+	}
+	return r.SegmentBytes
+}
+
+// GenerateSegment returns the content of a segment, in buffer if that is large enough.
+func (r *Rendition) GenerateSegment(buffer []byte, index int) []byte {
+	segment := slices.Grow(buffer[:0], r.GetSize(index))[:r.GetSize(index)]
 	var generator rand.PCG
-	generator.Seed(v.contentSeed, uint64(index))
-	for ; len(destination) >= 8; destination = destination[8:] {
-		binary.LittleEndian.PutUint64(destination, generator.Uint64())
+	generator.Seed(r.contentSeed, uint64(index))
+	rest := segment
+	for ; len(rest) >= 8; rest = rest[8:] {
+		binary.LittleEndian.PutUint64(rest, generator.Uint64())
 	}
-	for offset := range destination {
-		destination[offset] = byte(generator.Uint64())
+	for offset := range rest {
+		rest[offset] = byte(generator.Uint64())
 	}
-}
-
-// VerifySegment reports whether data is exactly the given segment. It overwrites scratch, which
-// has SegmentBytes bytes.
-func (v *Video) VerifySegment(data []byte, index int, scratch []byte) bool {
-	v.FillSegment(scratch, index)
-	return bytes.Equal(data, scratch)
-}
-
-// ReadAt implements io.ReaderAt for the whole video.
-func (v *Video) ReadAt(destination []byte, offset int64) (int, error) {
-	segment := make([]byte, v.SegmentBytes)
-	byteCount := 0
-	for byteCount < len(destination) {
-		position := offset + int64(byteCount)
-		if position >= v.Size() {
-			return byteCount, io.EOF
-		}
-		v.FillSegment(segment, int(position/int64(v.SegmentBytes)))
-		byteCount += copy(destination[byteCount:], segment[position%int64(v.SegmentBytes):])
-	}
-	return byteCount, nil
+	return segment
 }

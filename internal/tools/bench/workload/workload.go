@@ -41,29 +41,29 @@ type Workload struct {
 	// ArrivalRate is the ordinary viewers' starts per second, and Population their mean number.
 	ArrivalRate, Population float64
 
-	scenario        *scenario.Scenario
-	groupVideos     [][]*Video
-	groups, players distribution
-	popularity      []distribution
-	longestVideo    time.Duration
+	scenario                  *scenario.Scenario
+	groupVideos               [][]*Video
+	groups, players, bitrates distribution
+	popularity                []distribution
+	longestSession            time.Duration
 }
 
 // New builds the catalog, and chooses the arrival rate at which the segment demand, with every
-// buffer that a seek or an early exit discards, equals the scenario's load.
+// buffer that a seek or an early exit discards, equals the scenario's load. On physical disks, the
+// played segments do.
 func New(s *scenario.Scenario) *Workload {
 	w := &Workload{
-		scenario: s,
-		groups:   newDistribution(len(s.Catalog.Groups), func(index int) float64 { return s.Catalog.Groups[index].Weight }),
-		players:  newDistribution(len(s.Players), func(index int) float64 { return s.Players[index].Weight }),
+		scenario: s, bitrates: newBitrateDistribution(s),
+		groups:  newDistribution(len(s.Catalog.Groups), func(index int) float64 { return s.Catalog.Groups[index].Weight }),
+		players: newDistribution(len(s.Players), func(index int) float64 { return s.Players[index].Weight }),
 	}
 	for groupIndex, group := range s.Catalog.Groups {
-		videos := make([]*Video, group.Videos)
-		for rank := range videos {
-			videos[rank] = NewVideo(s, fmt.Sprintf("%d-%d", groupIndex, rank), group.Length)
-		}
+		videos := newGroupVideos(s, groupIndex)
 		w.Videos, w.groupVideos = append(w.Videos, videos...), append(w.groupVideos, videos)
-		w.popularity = append(w.popularity, newDistribution(group.Videos, func(rank int) float64 { return math.Pow(float64(rank+1), -group.Zipf) }))
-		w.longestVideo = max(w.longestVideo, group.Length)
+		w.popularity = append(w.popularity, newPopularity(group))
+		for _, length := range group.ListLengths() {
+			w.longestSession = max(w.longestSession, length.Length, maxWatchTimeFactor*s.Behavior.WatchTime)
+		}
 	}
 	ordinaryShare := 1.0
 	for index, premiere := range s.Premieres {
@@ -81,6 +81,9 @@ func New(s *scenario.Scenario) *Workload {
 			segmentCount += span.CountFetched(session.Video, session.Player.Buffer, span.Watch)
 		}
 	}
+	if s.HasPhysicalDisks() {
+		segmentCount = int(watchSeconds / video.SegmentSeconds)
+	}
 	w.ArrivalRate = max(0, ordinaryShare) * s.Load * s.ComputeRoofline() * calibrationSessionCount / float64(segmentCount)
 	w.Population = w.ArrivalRate * watchSeconds / calibrationSessionCount
 	return w
@@ -92,7 +95,9 @@ func (w *Workload) ListSessions(shard Shard, end time.Duration) []*Session {
 	random := rand.New(rand.NewPCG(s.Seed, ^uint64(shard.Index)))
 	var sessions []*Session
 	for range shard.divide(w.Population) {
-		sessions = append(sessions, w.drawResident(random))
+		if resident := w.drawResident(random); resident != nil {
+			sessions = append(sessions, resident)
+		}
 	}
 	changes := slices.Concat([]scenario.LoadChange{{At: -s.Warmup, Factor: 1}}, s.LoadChanges, []scenario.LoadChange{{At: end}})
 	for index, change := range changes[:len(changes)-1] {
@@ -105,10 +110,14 @@ func (w *Workload) ListSessions(shard Shard, end time.Duration) []*Session {
 		firstSegment := scenario.CountSegments(premiere.Position)
 		spans := []Span{{FirstSegment: firstSegment, Watch: premiere.Length - time.Duration(firstSegment)*video.SegmentDuration}}
 		for range shard.divide(s.CountViewers(premiere.Share)) {
-			sessions = append(sessions, &Session{
-				Arrival: premiere.At + time.Duration(random.Int64N(int64(premiere.Ramp))),
-				Video:   w.PremiereVideos[index], Player: w.drawPlayer(random), Spans: spans, Premiere: index,
-			})
+			session := w.drawViewer(random, premiere.At+time.Duration(random.Int64N(int64(premiere.Ramp))), w.PremiereVideos[index])
+			session.Spans, session.Premiere = spans, index
+			sessions = append(sessions, session)
+		}
+	}
+	for index, group := range s.Catalog.Groups {
+		if group.Sample != nil {
+			rotateTail(w.groupVideos[index][group.Sample.Head:], sessions, shard)
 		}
 	}
 	slices.SortStableFunc(sessions, func(a, b *Session) int { return cmp.Compare(a.Arrival, b.Arrival) })
@@ -119,7 +128,7 @@ func (w *Workload) ListSessions(shard Shard, end time.Duration) []*Session {
 func (w *Workload) FindHottestVideo() (hottest *Video) {
 	highestDemand := 0.0
 	for index, group := range w.scenario.Catalog.Groups {
-		if demand := group.Weight * group.Length.Seconds() / w.popularity[index][group.Videos-1]; demand > highestDemand {
+		if demand := group.Weight * float64(w.groupVideos[index][0].SegmentCount) * w.popularity[index][0] / w.popularity[index][group.Videos-1]; demand > highestDemand {
 			hottest, highestDemand = w.groupVideos[index][0], demand
 		}
 	}

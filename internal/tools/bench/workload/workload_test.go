@@ -3,6 +3,7 @@ package workload
 import (
 	"io"
 	"testing"
+	"testing/iotest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -88,19 +89,17 @@ func TestPremiereAudienceIsDividedAmongShards(t *testing.T) {
 	require.Equal(t, 3200, viewerCount) // 0.1 x 0.8 x 10,000 segments/s x 4 s
 }
 
-func TestVerifySegmentDetectsAnyOtherContent(t *testing.T) {
+func TestSourceConsistsOfDistinctSegments(t *testing.T) {
 	s := parseScenario(t, "catalog: {segment_bytes: 1003, groups: [{videos: 2, length: 1m}]}")
-	videos, scratch := New(s).Videos, make([]byte, 1003)
-	content, err := io.ReadAll(io.NewSectionReader(videos[0], 0, videos[0].Size()+1))
+	videos := New(s).Videos
+	content, err := io.ReadAll(videos[0].OpenSource())
 	require.NoError(t, err)
 	require.Len(t, content, 15*1003)
+	require.NoError(t, iotest.TestReader(videos[0].OpenSource(), content))
 	segment := content[1003:2006]
-	require.True(t, videos[0].VerifySegment(segment, 1, scratch))
-	require.False(t, videos[0].VerifySegment(segment, 2, scratch))
-	require.False(t, videos[1].VerifySegment(segment, 1, scratch))
-	require.False(t, videos[0].VerifySegment(segment[:1002], 1, scratch))
-	segment[1002] ^= 1
-	require.False(t, videos[0].VerifySegment(segment, 1, scratch))
+	require.Equal(t, segment, videos[0].Renditions[0].GenerateSegment(nil, 1))
+	require.NotEqual(t, segment, videos[0].Renditions[0].GenerateSegment(nil, 2))
+	require.NotEqual(t, segment, videos[1].Renditions[0].GenerateSegment(nil, 1))
 }
 
 func TestShardText(t *testing.T) {
