@@ -90,3 +90,26 @@ func TestShardsAddUpToTheLoad(t *testing.T) {
 	merged.WriteText(&text, 5)
 	require.Contains(t, text.String(), "shards 2 of 2")
 }
+
+func TestLadderOnPhysicalDisksThroughARollingRestart(t *testing.T) {
+	t.Parallel()
+	s, err := scenario.Load("../../scenarios/hard-disk-ladder.yaml", `viewers_per_disk: 2
+ramp: 2s
+warmup: 4s
+duration: 12s
+fleet: [{servers: 12, fastest: 2ms, bytes_per_second: 2GB}]
+catalog: {groups: [{videos: 8, length: 5m}]}
+downloads: 1
+faults: [{at: 1s, duration: 6s, action: restart, target: storage, count: 2}]`)
+	require.NoError(t, err)
+	options := bench.LocalOptions{Executable: testcluster.BuildExecutable(t), Directory: t.TempDir(), BasePort: testcluster.ReservePorts(t)}
+	result, err := bench.RunLocal(t.Context(), s, options, logger)
+	require.NoError(t, err)
+
+	require.Empty(t, result.Cluster.Problems)
+	require.Len(t, result.Cluster.Events[0].Nodes, 2)
+	require.Zero(t, result.WrongSegments)
+	require.InEpsilon(t, 2, result.Windows[0].Summary.ViewersPerDisk, 0.3)
+	require.Positive(t, result.Cluster.Findings.OperationsPerPlayed)
+	require.Positive(t, result.Cluster.Findings.DiskBytesPerDelivered)
+}

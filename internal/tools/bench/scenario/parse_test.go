@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -54,12 +55,28 @@ func TestWindowsInheritLimitsButNotMinimums(t *testing.T) {
 	}, s.ListWindows())
 }
 
+func TestLayersOverrideSingleKeysAndTheLoad(t *testing.T) {
+	s, err := Load("../../../../scenarios/hard-disk-cached.yaml", "viewers: 4800", "cluster: {gateway_memory_share: 0.25}")
+	require.NoError(t, err)
+	require.InDelta(t, 100/313.6, s.Load, 1e-4) // 196 MB/s carry 313.6 viewers at 5 Mbit/s.
+	gatewayBytes, storageBytes := s.ComputeMemoryCaps()
+	require.InEpsilon(t, 42.67e6+4800*16e3*0.25/4, gatewayBytes, 1e-3)
+	require.InEpsilon(t, 100*16e3*0.75, storageBytes, 1e-3)
+
+	path := filepath.Join(t.TempDir(), "self.yaml")
+	require.NoError(t, os.WriteFile(path, []byte("extends: self.yaml"), 0o600))
+	_, err = Load(path)
+	require.ErrorContains(t, err, "extends is circular")
+}
+
 func TestParseNamesTheCause(t *testing.T) {
 	for text, expected := range map[string]string{
 		"":                                  "empty",
 		minimal + "lod: 1":                  "line 5: field lod not found",
 		minimal + "load: 1":                 `"load" already defined`,
 		minimal + "viewers: 5":              "both load (0.5) and viewers (5)",
+		minimal + "viewers_per_disk: 5":     "viewers_per_disk (5) is set together with load",
+		minimal + "ramp: 1m":                "ramp is 1m0s, expected 0s to 30s",
 		minimal + "duration: 45":            "cannot unmarshal !!int `45` into time.Duration",
 		minimal + "---\nload: 1":            "more than one YAML document",
 		minimal + "cluster: {policy: fast}": `unknown policy "fast"`,
@@ -70,6 +87,8 @@ func TestParseNamesTheCause(t *testing.T) {
 		minimal + "windows: [{name: run}]":                                   "used twice",
 		strings.Replace(minimal, "servers: 16", "servers: 11", 1):            "servers in fleet is 11, expected 12",
 		strings.Replace(minimal, "length: 1m", "length: 30s", 1):             "multiple of 4s",
+		strings.Replace(minimal, "6ms", "6ms, seek: 1ms", 1):                 "seek needs bytes_per_second",
+		strings.Replace(minimal, "{groups", "{ladder: {}, groups", 1):        "needs at least 2 catalog.bitrates",
 		strings.Replace(minimal, "version: 1", "version: 2", 1):              "version is 2",
 		minimal + "premieres: [{name: p, ramp: 1m, share: 0.5, length: 4m}]": "premieres[0].ramp is 1m0s",
 	} {

@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -14,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/sovira/vodstore/internal/format/cmcd"
+	"github.com/sovira/vodstore/internal/platform/wait"
 	"github.com/sovira/vodstore/internal/tools/bench/report"
 	"github.com/sovira/vodstore/internal/tools/bench/scenario"
 	"github.com/sovira/vodstore/internal/tools/bench/workload"
@@ -23,9 +26,12 @@ import (
 type fakeGateway struct {
 	// intercept may delay or answer a request. index is -1 for a playlist.
 	intercept func(writer http.ResponseWriter, request *http.Request, index int, now time.Duration) (answered bool)
+	// override has additional keys of the scenario.
+	override string
 
 	clock       Clock
 	video       *workload.Video
+	files       []workload.File
 	connections chan net.Conn
 	mutex       sync.Mutex
 	requests    []string // "seconds:segment:deadline"
@@ -52,31 +58,27 @@ func (g *fakeGateway) dial(_ context.Context, _, address string) (net.Conn, erro
 
 func (g *fakeGateway) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	index := -1
-	if _, err := fmt.Sscanf(request.URL.Path, "/%d.bin", &index); err == nil {
+	if _, err := fmt.Sscanf(request.URL.Path, "/0/%d.m4s", &index); err == nil {
 		g.mutex.Lock()
 		g.requests = append(g.requests, fmt.Sprintf("%v:%d:%v", g.clock.Now().Seconds(), index, cmcd.Read(request).Deadline.Seconds()))
 		g.mutex.Unlock()
 	}
-	switch {
-	case g.intercept != nil && g.intercept(writer, request, index, g.clock.Now()):
-	case request.URL.Path == "/play":
-		fmt.Fprint(writer, "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1000,CODECS=\"avc1\"\nmedia.m3u8\n")
-	case index < 0:
-		fmt.Fprint(writer, "#EXTM3U\n#EXT-X-VERSION:3\n#EXT-X-TARGETDURATION:4\n")
-		for segment := range g.video.SegmentCount {
-			fmt.Fprintf(writer, "#EXTINF:4,\n%d.bin\n", segment)
+	if g.intercept != nil && g.intercept(writer, request, index, g.clock.Now()) {
+		return
+	}
+	for _, file := range g.files {
+		if "/"+file.Path == request.URL.Path {
+			_, _ = writer.Write(file.Generate())
 		}
-		fmt.Fprint(writer, "#EXT-X-ENDLIST\n")
-	default:
-		_, _ = writer.Write(g.video.Renditions[0].GenerateSegment(nil, index))
 	}
 }
 
 // play runs one session for 60 s, with one live and one dead gateway.
 func (g *fakeGateway) play(t *testing.T, session workload.Session) (result *report.Report) {
-	s, err := scenario.Parse([]byte("{version: 1, load: 0.5, warmup: 0s, duration: 60s, behavior: {retries: 1}, fleet: [{servers: 12, fastest: 1ms}], catalog: {groups: [{videos: 1, length: 10m}]}}"))
+	s, err := scenario.Parse([]byte("{version: 1, load: 0.5, warmup: 0s, duration: 60s, behavior: {retries: 1}, fleet: [{servers: 12, fastest: 1ms}], catalog: {groups: [{videos: 1, length: 10m}]}}"), []byte("{"+g.override+"}"))
 	require.NoError(t, err)
 	g.video = workload.NewVideo(s, "video", 10*time.Minute)
+	g.files = g.video.ListFiles()
 	session.Video, session.Premiere = g.video, -1
 	if session.Player == nil {
 		session.Player = &s.Players[0]
@@ -91,7 +93,7 @@ func (g *fakeGateway) play(t *testing.T, session workload.Session) (result *repo
 		defer server.Close()
 		audience := Audience{
 			Scenario: s, Clock: g.clock, Gateways: []string{"http://dead", "http://live"},
-			PlaybackPaths: map[string]string{g.video.ID: "/play"}, Recorder: report.NewRecorder(s, 0, 1), dial: g.dial,
+			PlaybackPaths: map[string]string{g.video.ID: "/" + workload.MultivariantPath}, Recorder: report.NewRecorder(s, 0, 1), dial: g.dial,
 		}
 		audience.Play(t.Context(), []*workload.Session{&session})
 		result = audience.Recorder.Report()
@@ -188,4 +190,43 @@ func TestIncorrectBytesFailTheRun(t *testing.T) {
 	result := gateway.play(t, workload.Session{})
 	require.Positive(t, result.WrongSegments)
 	require.False(t, result.Passed)
+}
+
+func TestLadderPlayerStartsOneRungLower(t *testing.T) {
+	var videoPaths []string
+	var audioCount atomic.Int32
+	gateway := &fakeGateway{
+		override: "byte_scale: 0.001, catalog: {bitrates: [{mbps: 1}, {mbps: 2}], ladder: {audio_mbps: 0.1}}",
+		intercept: func(_ http.ResponseWriter, request *http.Request, _ int, _ time.Duration) bool {
+			if strings.HasPrefix(request.URL.Path, "/2/") {
+				audioCount.Add(1)
+			} else {
+				videoPaths = append(videoPaths, request.URL.Path)
+			}
+			return false
+		},
+	}
+	result := gateway.play(t, workload.Session{Rung: 1, Spans: []workload.Span{{FirstSegment: 146, Watch: 16 * time.Second}}})
+	require.True(t, result.Passed, result.Failures)
+	require.Equal(t, strings.Fields("/master.m3u8 /0/media.m3u8 /0/init.mp4 /0/146.m4s /0/147.m4s /1/media.m3u8 /1/init.mp4 /1/148.m4s /1/149.m4s"), videoPaths)
+	require.EqualValues(t, 2+4, audioCount.Load())
+}
+
+func TestSharedCacheServesRepeatedSegments(t *testing.T) {
+	gateway, span := &fakeGateway{override: "shared_cache: {bytes: 1MB, authorize: true}"}, workload.Span{FirstSegment: 148, Watch: 8 * time.Second}
+	result := gateway.play(t, workload.Session{Spans: []workload.Span{span, span}})
+	require.Len(t, gateway.requests, 2)
+	require.EqualValues(t, 4, result.Windows[0].Counts.SegmentLatency.Count())
+}
+
+func TestSlowlyDrainingLongBufferFailsTheRun(t *testing.T) {
+	gateway := &fakeGateway{intercept: func(_ http.ResponseWriter, request *http.Request, index int, _ time.Duration) bool {
+		if index >= 0 {
+			wait.Sleep(request.Context(), 4400*time.Millisecond)
+		}
+		return false
+	}}
+	result := gateway.play(t, workload.Session{Resident: true, Player: &scenario.Player{BufferBytes: 24 * 8192}})
+	require.Len(t, result.Failures, 1)
+	require.Contains(t, result.Failures[0], "buffers shrink")
 }

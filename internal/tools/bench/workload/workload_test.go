@@ -2,12 +2,14 @@ package workload
 
 import (
 	"io"
+	"math"
 	"testing"
 	"testing/iotest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/sovira/vodstore/internal/format/media/hlspackage"
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/tools/bench/scenario"
 )
@@ -109,4 +111,57 @@ func TestShardText(t *testing.T) {
 	for _, text := range []string{"3/3", "-1/3", "1", "1/2x", ""} {
 		require.Error(t, shard.UnmarshalText([]byte(text)), text)
 	}
+}
+
+func loadScenario(t *testing.T, name string, overrides ...string) *scenario.Scenario {
+	s, err := scenario.Load("../../../../scenarios/"+name+".yaml", overrides...)
+	require.NoError(t, err)
+	return s
+}
+
+func TestPlayingViewersAreStationaryAfterTheRamp(t *testing.T) {
+	s := loadScenario(t, "hard-disk", "{viewers: 20000, duration: 10m}")
+	sessions := New(s).ListSessions(Shard{0, 1}, s.Duration)
+	for at := s.Ramp - s.Warmup; at < s.Duration; at += time.Minute {
+		viewerCount, segmentBytes := 0, 0
+		for _, session := range sessions {
+			if session.Arrival <= at && at < session.Arrival-session.Elapsed+session.sumWatchTime() {
+				viewerCount++
+				segmentBytes += session.Video.Renditions[0].SegmentBytes
+			}
+		}
+		require.InEpsilon(t, 20000, viewerCount, 0.03, at)
+		require.InEpsilon(t, 2500, segmentBytes/viewerCount, 0.03, at)
+	}
+}
+
+func TestAnIdealCacheHitsNoMoreOftenThanInProduction(t *testing.T) {
+	s := loadScenario(t, "hard-disk-cached")
+	group := s.Catalog.Groups[0]
+	gatewayBytes, _ := s.ComputeMemoryCaps()
+	cachedCount := int(gatewayBytes * int64(s.Cluster.Gateways*group.Videos) / s.CountCatalogBytes())
+	// The sum of rank^-0.8 up to n is 5 n^0.2 - 4.44.
+	expected := (5*math.Pow(float64(cachedCount)*1800/48, 0.2) - 4.44) / (5*math.Pow(40e6, 0.2) - 4.44)
+	popularity := newPopularity(group)
+	hitRatio := popularity[cachedCount-1] / popularity[group.Videos-1]
+	require.InDelta(t, expected-0.005, hitRatio, 0.0075)
+}
+
+func TestTailVideosAreUsedInRotation(t *testing.T) {
+	s := loadScenario(t, "hard-disk", "catalog: {bitrates: [{mbps: 5}], groups: [{videos: 30000, length: 8m, zipf: 0.8, sample: {of: 40000000, stride: 37.5}}]}")
+	isUsed := map[*Video]bool{}
+	for _, session := range New(s).ListSessions(Shard{0, 1}, s.Duration) {
+		require.False(t, isUsed[session.Video], session.Video.ID)
+		isUsed[session.Video] = true
+	}
+	require.Greater(t, len(isUsed), 4800)
+}
+
+func TestLadderIsAValidPackage(t *testing.T) {
+	source := NewVideo(loadScenario(t, "hard-disk-ladder"), "ladder", time.Minute).OpenSource()
+	directory, err := hlspackage.Open(source, source.Size())
+	require.NoError(t, err)
+	require.Empty(t, directory.Warnings)
+	require.Equal(t, 15, directory.SegmentCount)
+	require.Len(t, directory.Files, 1+6*(15+2))
 }
