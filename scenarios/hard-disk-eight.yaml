@@ -2,7 +2,7 @@
 extends: hard-disk.yaml
 cluster: {gateways: 4}
 fleet:
-  - {servers: 16, channels: 8, fastest: 10.2ms, seek: 6ms, shift_fraction: 0.75, bytes_per_second: 196MB, hiccup_probability: 0.01, hiccup: 400ms}
+  - {servers: 16, channels: 8, fastest: 10.2ms, seek: 5ms, shift_fraction: 0.75, bytes_per_second: 196MB, hiccup_probability: 0.01, hiccup: 400ms}
 catalog:
   groups:
     - videos: 10000

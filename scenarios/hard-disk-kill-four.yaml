@@ -3,7 +3,7 @@ extends: hard-disk.yaml
 viewers_per_disk: 90
 duration: 150s
 fleet:
-  - {servers: 24, fastest: 10.2ms, seek: 6ms, shift_fraction: 0.75, bytes_per_second: 196MB, hiccup_probability: 0.01, hiccup: 400ms}
+  - {servers: 24, fastest: 10.2ms, seek: 5ms, shift_fraction: 0.75, bytes_per_second: 196MB, hiccup_probability: 0.01, hiccup: 400ms}
 catalog:
   groups:
     - {videos: 200, length: 90m, zipf: 0.8}

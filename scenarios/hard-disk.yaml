@@ -8,8 +8,8 @@ warmup: 105s
 duration: 75s
 cluster: {memory_per_viewer: 16MB}
 fleet:
-  # 7,200 rpm: a mean seek of 6 ms and half a rotation.
-  - {servers: 48, fastest: 10.2ms, seek: 6ms, shift_fraction: 0.75, bytes_per_second: 196MB, hiccup_probability: 0.01, hiccup: 400ms}
+  # 7,200 rpm: 1 ms to settle, a mean of 5 ms to travel, and half a rotation.
+  - {servers: 48, fastest: 10.2ms, seek: 5ms, shift_fraction: 0.75, bytes_per_second: 196MB, hiccup_probability: 0.01, hiccup: 400ms}
 catalog:
   bitrates: # mean 5 Mbit/s
     - {mbps: 1.5, weight: 18}
