@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"syscall"
+	"time"
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/tools/bench/report"
@@ -34,36 +35,11 @@ func (t *trial) sortFastestFirst(names []string) []string {
 	})
 }
 
-// selectOnePerSet takes each candidate in turn unless it shares a set with one already taken.
-func selectOnePerSet(candidates []string, sets [][]string) (selected []string) {
-	excluded := map[string]bool{}
-	for _, candidate := range candidates {
-		if excluded[candidate] {
-			continue
-		}
-		selected = append(selected, candidate)
-		for _, set := range sets {
-			if slices.Contains(set, candidate) {
-				for _, member := range set {
-					excluded[member] = true
-				}
-			}
-		}
-	}
-	return selected
-}
-
 // listCandidates returns the nodes of a target in the order in which they are chosen: a video's
 // current home servers fastest first, or a role's nodes in a seeded order with the leader first.
 func (t *trial) listCandidates(ctx context.Context, target string) ([]string, error) {
-	videoID := ""
-	if target == scenario.TargetHottest {
-		videoID = t.workload.FindHottestVideo().ID
-	} else if index := slices.IndexFunc(t.scenario.Premieres, func(premiere scenario.Premiere) bool { return premiere.Name == target }); index >= 0 {
-		videoID = t.workload.PremiereVideos[index].ID
-	}
-	if videoID != "" {
-		record, err := t.client.GetVideo(ctx, videoID)
+	if video := t.workload.FindTargetVideo(target); video != nil {
+		record, err := t.client.GetVideo(ctx, video.ID)
 		if err != nil {
 			return nil, err
 		}
@@ -95,7 +71,7 @@ func (t *trial) selectNodes(ctx context.Context, fault scenario.Fault, records m
 		for _, video := range t.workload.Videos {
 			sets = append(sets, listHomeServers(records[video.ID]))
 		}
-		return selectOnePerSet(t.sortFastestFirst(names), sets), nil
+		return scenario.SelectOnePerSet(t.sortFastestFirst(names), sets), nil
 	}
 	candidates, err := t.listCandidates(ctx, fault.Target)
 	if err != nil {

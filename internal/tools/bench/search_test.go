@@ -44,6 +44,6 @@ func TestSearchBracketsEachCapacity(t *testing.T) {
 
 func TestSelectOnePerSet(t *testing.T) {
 	sets := [][]string{{"a", "b"}, {"b", "c"}, {"c", "d"}}
-	require.Equal(t, []string{"a", "c"}, selectOnePerSet([]string{"a", "b", "c", "d"}, sets))
-	require.Equal(t, []string{"b", "d"}, selectOnePerSet([]string{"b", "a", "c", "d"}, sets))
+	require.Equal(t, []string{"a", "c"}, scenario.SelectOnePerSet([]string{"a", "b", "c", "d"}, sets))
+	require.Equal(t, []string{"b", "d"}, scenario.SelectOnePerSet([]string{"b", "a", "c", "d"}, sets))
 }

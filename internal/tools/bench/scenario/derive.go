@@ -3,6 +3,7 @@ package scenario
 import (
 	"cmp"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/sovira/vodstore/api"
@@ -53,9 +54,9 @@ func (s *Scenario) CountDisks() (diskCount int) {
 	return diskCount
 }
 
-// ScaleBytes applies ByteScale to a size of the file.
+// ScaleBytes applies ByteScale to a size of the file. A positive size stays positive.
 func (s *Scenario) ScaleBytes(size node.ByteSize) int64 {
-	return int64(math.Ceil(float64(size) * s.ByteScale))
+	return max(min(int64(size), 1), int64(math.Round(float64(size)*s.ByteScale)))
 }
 
 // ComputeSegmentBytes returns the scaled size of a segment with the given bitrate.
@@ -163,4 +164,23 @@ func (s *Scenario) ListWindows() []Window {
 		windows = append(windows, Window{window.Name, window.At, window.Duration, cmp.Or(window.Limits, &inherited)})
 	}
 	return windows
+}
+
+// SelectOnePerSet takes each candidate in turn unless it shares a set with one already taken.
+func SelectOnePerSet[T comparable](candidates []T, sets [][]T) (selected []T) {
+	excluded := map[T]bool{}
+	for _, candidate := range candidates {
+		if excluded[candidate] {
+			continue
+		}
+		selected = append(selected, candidate)
+		for _, set := range sets {
+			if slices.Contains(set, candidate) {
+				for _, member := range set {
+					excluded[member] = true
+				}
+			}
+		}
+	}
+	return selected
 }

@@ -58,7 +58,7 @@ func TestWindowsInheritLimitsButNotMinimums(t *testing.T) {
 func TestLayersOverrideSingleKeysAndTheLoad(t *testing.T) {
 	s, err := Load("../../../../scenarios/hard-disk-cached.yaml", "viewers: 4800", "cluster: {gateway_memory_share: 0.25}")
 	require.NoError(t, err)
-	require.InDelta(t, 100/313.6, s.Load, 1e-4) // 196 MB/s carry 313.6 viewers at 5 Mbit/s.
+	require.InDelta(t, 100.0/313, s.Load, 1e-4) // 196 MB/s carry 313 viewers at 5.01 Mbit/s.
 	gatewayBytes, storageBytes := s.ComputeMemoryCaps()
 	require.InEpsilon(t, 42.67e6+4800*16e3*0.25/4, gatewayBytes, 1e-3)
 	require.InEpsilon(t, 100*16e3*0.75, storageBytes, 1e-3)

@@ -158,7 +158,7 @@ func (s *Scenario) validateAudience(p *problems) {
 	earliest := -s.Warmup
 	for index, change := range s.LoadChanges {
 		checkRange(p, fmt.Sprintf("load_changes[%d].at", index), change.At, earliest, s.Duration)
-		checkRange(p, fmt.Sprintf("load_changes[%d].factor", index), change.Factor, 0, maxLoad)
+		checkRange(p, fmt.Sprintf("load_changes[%d].factor", index), change.Factor, 0, 1e5)
 		earliest = change.At
 	}
 }

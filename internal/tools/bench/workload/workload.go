@@ -124,8 +124,19 @@ func (w *Workload) ListSessions(shard Shard, end time.Duration) []*Session {
 	return sessions
 }
 
-// FindHottestVideo returns the ordinary video with the most watch time in the steady state.
-func (w *Workload) FindHottestVideo() (hottest *Video) {
+// FindTargetVideo returns the video that a fault's target names, or nil.
+func (w *Workload) FindTargetVideo(target string) *Video {
+	if target == scenario.TargetHottest {
+		return w.findHottestVideo()
+	}
+	if index := slices.IndexFunc(w.scenario.Premieres, func(premiere scenario.Premiere) bool { return premiere.Name == target }); index >= 0 {
+		return w.PremiereVideos[index]
+	}
+	return nil
+}
+
+// findHottestVideo returns the ordinary video with the most watch time in the steady state.
+func (w *Workload) findHottestVideo() (hottest *Video) {
 	highestDemand := 0.0
 	for index, group := range w.scenario.Catalog.Groups {
 		if demand := group.Weight * float64(w.groupVideos[index][0].SegmentCount) * w.popularity[index][0] / w.popularity[index][group.Videos-1]; demand > highestDemand {
