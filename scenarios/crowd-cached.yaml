@@ -1,21 +1,4 @@
-# An unannounced crowd of the size of premiere.yaml arrives within 60 s, in the middle of a video.
-# With a 0.5% cache, nobody may be refused.
-# Slow servers and 8 gateways keep request coalescing from absorbing the crowd.
-version: 1
-load: 0.85
-duration: 110s
-cluster: {gateways: 8, cache_fraction: 0.005}
-fleet:
-  - {servers: 96, fastest: 30ms, slowest: 60ms, shift_fraction: 0.4, hiccup_probability: 0.01, hiccup: 400ms}
-catalog:
-  groups:
-    - {videos: 400, length: 10m, zipf: 0.8}
-behavior: {resume_probability: 0.1, leave_probability: 0.3, leave_after: 1m, seek_interval: 10m, retries: 30}
-premieres:
-  - {name: crowd, at: 0s, ramp: 60s, share: 0.8, length: 10m, position: 4m}
-faults:
-  - {at: 30s, action: pause, target: crowd}
-limits: {no_refusals: true}
-windows:
-  - {name: settled, at: 90s, limits: {no_refusals: true}}
-efficiency_window: settled
+# crowd.yaml with a 0.5% cache, with which nobody may be refused.
+extends: crowd.yaml
+cluster: {cache_fraction: 0.005}
+limits: {admitted_only: false, no_refusals: true}

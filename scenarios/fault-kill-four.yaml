@@ -1,11 +1,5 @@
 # At 70% of the capacity, the 4 fastest servers of the hottest video die.
-version: 1
+extends: unequal.yaml
 load: 0.65
-fleet:
-  - {servers: 48, fastest: 5ms, slowest: 20ms, shift_fraction: 0.4, hiccup_probability: 0.01, hiccup: 400ms}
-catalog:
-  groups:
-    - {videos: 480, length: 10m, zipf: 0.8}
-behavior: {resume_probability: 0.1, leave_probability: 0.3, leave_after: 1m, seek_interval: 10m}
 faults:
   - {at: 5s, action: kill, target: hottest, count: 4}

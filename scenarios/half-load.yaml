@@ -1,10 +1,5 @@
 # Half of the capacity: starts and seeks must not wait for a 400 ms hiccup.
-version: 1
+extends: unequal.yaml
 load: 0.45
-fleet:
-  - {servers: 48, fastest: 5ms, slowest: 20ms, shift_fraction: 0.4, hiccup_probability: 0.01, hiccup: 400ms}
-catalog:
-  groups:
-    - {videos: 480, length: 10m, zipf: 0.8}
 behavior: {resume_probability: 0.1, leave_probability: 0.3, leave_after: 1m, seek_interval: 2m}
 limits: {delay: 250ms}

@@ -1,9 +1,5 @@
 # Rare hiccups of several seconds: the fleet has about one every 3 s.
-version: 1
+extends: unequal.yaml
 load: 0.85
 fleet:
   - {servers: 48, fastest: 5ms, slowest: 20ms, shift_fraction: 0.4, hiccup_probability: 0.0001, hiccup: 5s}
-catalog:
-  groups:
-    - {videos: 480, length: 10m, zipf: 0.8}
-behavior: {resume_probability: 0.1, leave_probability: 0.3, leave_after: 1m, seek_interval: 10m}

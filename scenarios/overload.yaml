@@ -1,13 +1,8 @@
 # Viewers arrive at twice the roofline and retry. With admission at its limit, one server per set
 # pauses. Then the load falls to half of the roofline.
-version: 1
+extends: unequal.yaml
 load: 0.8
 duration: 420s
-fleet:
-  - {servers: 48, fastest: 5ms, slowest: 20ms, shift_fraction: 0.4, hiccup_probability: 0.01, hiccup: 400ms}
-catalog:
-  groups:
-    - {videos: 480, length: 10m, zipf: 0.8}
 behavior: {resume_probability: 0.1, leave_probability: 0.3, leave_after: 1m, seek_interval: 10m, retries: 3}
 load_changes:
   - {at: 0s, factor: 2.5}

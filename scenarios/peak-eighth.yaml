@@ -1,22 +1,12 @@
-# full-peak.yaml with one channel per server and an eighth of the viewers, in 4 minutes. It has the
-# same fleet and catalog, and needs a fifth of the cores. Apply the faults by hand.
-version: 1
+# An eighth of full-peak.yaml's servers, videos and viewers.
+extends: full-peak.yaml
 viewers: 43750
-preroll: 40s
-warmup: 30s
-duration: 4m
+cluster: {gateways: 12}
 fleet:
-  - {servers: 1800, fastest: 5ms, slowest: 21ms, shift_fraction: 0.4, hiccup_probability: 0.01, hiccup: 400ms}
+  - {servers: 225, channels: 2, fastest: 10.2ms, seek: 5ms, shift_fraction: 0.75, bytes_per_second: 196MB, hiccup_probability: 0.01, hiccup: 400ms}
 catalog:
-  segment_bytes: 1024
   groups:
-    - {videos: 100000, length: 10m, zipf: 0.8}
-premieres:
-  - {name: premiere, at: 0s, ramp: 210s, share: 0.142857, length: 20m, announced: true}
-windows:
-  - {name: pause-premiere-server, at: 40s, duration: 40s}
-  - {name: storage-power-loss, at: 80s, duration: 40s}
-  - {name: kill-gateway, at: 120s, duration: 40s}
-  - {name: kill-controller, at: 160s, duration: 40s}
-  - {name: peak, at: 210s}
-efficiency_window: peak
+    - videos: 18750
+      zipf: 0.8
+      sample: {of: 40000000, stride: 8, head: 37}
+      lengths: [{length: 2m, weight: 35}, {length: 5m, weight: 30}, {length: 10m, weight: 22}, {length: 22m, weight: 10}, {length: 45m, weight: 3}]

@@ -1,9 +1,0 @@
-# unequal.yaml with identical servers.
-version: 1
-load: 0.9
-fleet:
-  - {servers: 48, fastest: 11ms, slowest: 11ms, shift_fraction: 0.4, hiccup_probability: 0.01, hiccup: 400ms}
-catalog:
-  groups:
-    - {videos: 480, length: 10m, zipf: 0.8}
-behavior: {resume_probability: 0.1, leave_probability: 0.3, leave_after: 1m, seek_interval: 10m}
