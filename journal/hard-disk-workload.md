@@ -1,0 +1,39 @@
+# A three-minute trial that stands for 40 million videos on hard disks
+
+**Problem.** The older scenarios have one bitrate, 480 videos and disks that charge for each fragment. Their efficiency of 0.95 counted
+segments that nobody played, and any cache or read-ahead window looked good there, because three viewers watched each video.
+
+## Popularity
+
+48 of 1,800 servers hold every 37.5th video: 1.07 million. With Zipf 0.8, the first has 3.6% of the starts, and only about 200 have
+more than one viewer. Uploading a million videos for each trial is impossible.
+
+| Option | Result (calculated) |
+| --- | --- |
+| Zipf 0.8 over 4,000 videos | A cache of 570 videos (this fleet's share of 6.4 TB) hits 61% of the time; production's hits 20% |
+| Upload only the videos that the drawn sessions use | Exact, but about 8,000 videos that change with load and duration. Ranks 100 to 570 start once in 100 to 500 s, so no cache warms up in a trial |
+| The true head, and a flat tail from where they cross | 24%: a video of the flat tail is three times as popular as production's rank 570 |
+| **8 true videos, and a flat tail in rotation** | 20% for an ideal cache, which a test checks |
+
+Drawing the tail at random would put two viewers of a video within one window of each other about 7% of the time. In rotation, a
+video's starts are 160 s apart, and only seeks bring viewers together.
+
+What remains too favourable: 4,000 manifests fit in a gateway, and 1,000 files stay open on a node, so few starts are cold.
+What is too harsh: at a scale of 1/1,000, manifests, playlists and checksums keep their size, and 2 kB take 10 ms.
+
+## The initial population
+
+All residents used to join at once. With windows, each needs 8 operations of 30 ms for its first segment, which is a backlog of 27 s
+at 115 viewers for each disk, and their windows then end in waves. Extra channels during a preroll, as in the older scenarios,
+would be extra disks with other files. Instead the residents join during a 90 s ramp on the real disks, at a rate that falls
+exponentially, as the spare capacity does. This also works on disks that are not injected. A refused resident retries each second.
+
+## Draining buffers
+
+The deficit was measured from a level of 26 s. Deadline queues starve the longest buffers first, and a third of the players hold up to
+320 s, so they could absorb an overload for minutes. The deficit now counts from each buffer's own highest level.
+
+## Costs
+
+On an 8-core VM, 4,000 videos upload in 20 s and take 2.0 GB; 1,000 ladders take 27 s and 3.2 GB. Players fetch 1.27 segments
+for each one that they play; the separate disk simulation gave 1.29.
