@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -16,7 +15,6 @@ import (
 	"time"
 
 	"github.com/sovira/vodstore/client"
-	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/tools/bench/report"
 	"github.com/sovira/vodstore/internal/tools/bench/scenario"
 	"github.com/sovira/vodstore/internal/tools/bench/viewer"
@@ -80,15 +78,13 @@ func RunLocal(ctx context.Context, s *scenario.Scenario, options LocalOptions, l
 	}
 	gatewayBytes, storageBytes := s.ComputeMemoryCaps()
 	storageBytes = *cmp.Or(options.StorageCacheBytes, &storageBytes)
-	flags := map[cluster.Role][]string{}
-	maps.Copy(flags, s.Cluster.Flags)
-	if s.HasPhysicalDisks() || storageBytes > 0 {
-		flags[cluster.RoleStorage] = slices.Concat(flags[cluster.RoleStorage], []string{"--storage-cache-bytes", fmt.Sprint(storageBytes)})
-	}
 	config := localcluster.Config{
 		Executable: options.Executable, Directory: directory, BasePort: options.BasePort, AllowInjection: true,
-		StorageNodes: len(s.ListInjections()), Gateways: s.Cluster.Gateways, Policy: s.Cluster.Policy, ExtraFlags: flags,
+		StorageNodes: len(s.ListInjections()), Gateways: s.Cluster.Gateways, Policy: s.Cluster.Policy, ExtraFlags: s.Cluster.Flags,
 		CacheBytes: *cmp.Or(options.CacheBytes, &gatewayBytes),
+	}
+	if s.HasPhysicalDisks() || options.StorageCacheBytes != nil || storageBytes > 0 {
+		config.StorageCacheBytes = &storageBytes
 	}
 	config.PortCount = max(localcluster.DefaultPortCount, 2*(config.StorageNodes+config.Gateways))
 	logger.Info("starting a local cluster", "storage_nodes", config.StorageNodes, "policy", config.Policy, "logs", filepath.Join(directory, "logs"))
