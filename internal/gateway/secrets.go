@@ -25,26 +25,45 @@ type secrets struct {
 	certificate tls.Certificate
 }
 
-func (g *gateway) loadSecrets() error {
-	var loaded secrets
-	var tokensErr, keysErr, certificateErr error
-	loaded.tokens, tokensErr = g.node.Credentials.ReadSecrets(credentials.TokensFile)
-	loaded.signingKeys, keysErr = g.node.Credentials.ReadSecrets(credentials.SigningKeysFile)
+// readSecrets updates each kind of secret by itself, and skips invalid lines, so that no mistake
+// keeps a retired secret valid. A file that cannot be read keeps its previous content.
+func (g *gateway) readSecrets(loaded secrets) (*secrets, error) {
+	tokens, tokensErr := g.node.Credentials.ReadSecrets(credentials.TokensFile)
+	if tokensErr == nil || errors.Is(tokensErr, credentials.ErrInvalidSecrets) {
+		loaded.tokens = tokens
+	}
+	keys, keysErr := g.node.Credentials.ReadSecrets(credentials.SigningKeysFile)
+	if len(keys) > 0 {
+		loaded.signingKeys = keys
+	}
+	var certificateErr error
 	if g.config.TLSCertificate != "" {
-		loaded.certificate, certificateErr = tls.LoadX509KeyPair(g.config.TLSCertificate, g.config.TLSKey)
+		var certificate tls.Certificate
+		if certificate, certificateErr = tls.LoadX509KeyPair(g.config.TLSCertificate, g.config.TLSKey); certificateErr == nil {
+			loaded.certificate = certificate
+		}
 	}
-	if err := errors.Join(tokensErr, keysErr, certificateErr); err != nil {
-		return err
-	}
-	g.secrets.Store(&loaded)
-	return nil
+	return &loaded, errors.Join(tokensErr, keysErr, certificateErr)
+}
+
+func (g *gateway) loadSecrets() error {
+	loaded, err := g.readSecrets(secrets{})
+	g.secrets.Store(loaded)
+	return err
 }
 
 func (g *gateway) reloadSecrets(ctx context.Context) {
+	var previousErr error
 	wait.Repeat(ctx, secretsReloadInterval, func() {
-		if err := g.loadSecrets(); err != nil {
-			g.node.Logger.Error("keeping the previous secrets", "error", err)
+		loaded, err := g.readSecrets(*g.secrets.Load())
+		if err != nil {
+			g.node.Logger.Error("some secrets could not be reloaded", "error", err)
 		}
+		// A first error may be a file that is being written.
+		if err == nil || previousErr != nil {
+			g.secrets.Store(loaded)
+		}
+		previousErr = err
 	})
 }
 
