@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log"
 	"log/slog"
 	"net"
 	"net/http"
@@ -112,7 +113,7 @@ func (n *Node) NewHTTPServer(handler http.Handler) *http.Server {
 		ReadHeaderTimeout: 30 * time.Second,
 		IdleTimeout:       2 * time.Minute,
 		MaxHeaderBytes:    32 << 10,
-		ErrorLog:          slog.NewLogLogger(n.Logger.Handler(), slog.LevelDebug),
+		ErrorLog:          log.New(serverLogWriter{n.Logger}, "", 0),
 	}
 }
 
