@@ -128,6 +128,10 @@ func Run(ctx context.Context, config Config) error {
 		return nil
 	})
 	group.Go(func() error {
+		g.versions.takedowns.Run(ctx)
+		return nil
+	})
+	group.Go(func() error {
 		g.reloadSecrets(ctx)
 		return nil
 	})

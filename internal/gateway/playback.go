@@ -6,6 +6,7 @@ import (
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/format/hls"
+	"github.com/sovira/vodstore/internal/gateway/signing"
 )
 
 // Header values that every playback response shares. The CORS headers do not depend on Origin, so
@@ -44,7 +45,7 @@ func (g *gateway) routePlayback(writer http.ResponseWriter, request *http.Reques
 		return nil, err
 	}
 	if resourcePath == "" {
-		return nil, g.startStream(writer, request, claims.ID, now)
+		return nil, g.startStream(writer, request, claims, now)
 	}
 	version, err := g.versions.openReference(request.Context(), claims.Reference, now)
 	if err != nil {
@@ -63,8 +64,8 @@ func (g *gateway) routePlayback(writer http.ResponseWriter, request *http.Reques
 }
 
 // startStream is the only request that admission may refuse.
-func (g *gateway) startStream(writer http.ResponseWriter, request *http.Request, id string, now time.Time) error {
-	placement, err := g.catalog.GetVideo(request.Context(), id)
+func (g *gateway) startStream(writer http.ResponseWriter, request *http.Request, claims signing.Claims, now time.Time) error {
+	placement, err := g.getSignedVideo(request.Context(), claims)
 	if err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"math/rand/v2"
 	"net/http"
 	"net/url"
@@ -19,9 +20,21 @@ const (
 	playbackSuffix = ".m3u8"
 )
 
-func (g *gateway) signPlaybackPath(id string) string {
-	claims := signing.Claims{Reference: video.Reference{ID: id}, ExpiresAt: time.Now().Add(g.config.PlaybackPathLifetime)}
-	return playPrefix + id + "/" + g.secrets.Load().signingKeys.Sign(claims) + playbackSuffix
+func (g *gateway) signPlaybackPath(record *video.Record) string {
+	claims := signing.Claims{
+		Reference: video.Reference{ID: record.ID}, StreamID: uint64(record.CreatedAt.UnixNano()),
+		ExpiresAt: time.Now().Add(g.config.PlaybackPathLifetime),
+	}
+	return playPrefix + record.ID + "/" + g.secrets.Load().signingKeys.Sign(claims) + playbackSuffix
+}
+
+// getSignedVideo returns the current version of the video for which a playback path was issued.
+func (g *gateway) getSignedVideo(ctx context.Context, claims signing.Claims) (*video.Placement, error) {
+	createdAt := time.Unix(0, int64(claims.StreamID))
+	if claims.StreamID == 0 { // A v0.4.0 gateway issued the path, no later than this.
+		createdAt = claims.ExpiresAt.Add(time.Second - g.config.PlaybackPathLifetime)
+	}
+	return g.catalog.GetVideoSince(ctx, claims.ID, createdAt)
 }
 
 // signStream returns a new stream's ID and its URI prefix, relative to the playback path.
@@ -68,6 +81,9 @@ func (g *gateway) authorizePlayback(writer http.ResponseWriter, request *http.Re
 	claims, resourcePath, err := g.verifyPath(original.Path, time.Now())
 	if err != nil {
 		return err
+	}
+	if resourcePath != "" && g.versions.takedowns.IsRemoved(request.Context(), claims.Reference) {
+		return api.NewProblem(http.StatusForbidden, "version %s of video %q has been deleted", claims.Version, claims.ID)
 	}
 	if err := g.files.authorize(request.Context(), claims.Reference, resourcePath); err != nil {
 		return err

@@ -13,6 +13,7 @@ import (
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/fragment/fetch"
 	"github.com/sovira/vodstore/internal/gateway/deadline"
+	"github.com/sovira/vodstore/internal/gateway/takedown"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/platform/buffer"
 )
@@ -58,23 +59,30 @@ func (v *openVersion) PollPlacement() *video.Placement {
 
 // versionTable caches the placements and manifests of the versions in use.
 type versionTable struct {
-	catalog  *catalog.Catalog
-	reader   *fetch.Reader
-	versions *otter.Cache[video.Version, *openVersion]
+	catalog   *catalog.Catalog
+	reader    *fetch.Reader
+	versions  *otter.Cache[video.Version, *openVersion]
+	takedowns *takedown.Monitor
 }
 
 func newVersionTable(store *catalog.Catalog, reader *fetch.Reader) *versionTable {
-	return &versionTable{catalog: store, reader: reader, versions: otter.Must(&otter.Options[video.Version, *openVersion]{
+	table := &versionTable{catalog: store, reader: reader, versions: otter.Must(&otter.Options[video.Version, *openVersion]{
 		MaximumWeight: maxVersionTableBytes,
 		Weigher: func(_ video.Version, version *openVersion) uint32 {
 			return uint32(version.layout.Manifest.EstimateMemory() + 8*len(version.layout.Offsets) + versionOverheadBytes)
 		},
 	})}
+	table.takedowns = takedown.NewMonitor(store, table.listReferences, func(reference video.Reference) { table.versions.Invalidate(reference.Version) })
+	return table
+}
+
+func (t *versionTable) listReferences(yield func(video.Reference) bool) {
+	t.versions.Values()(func(version *openVersion) bool { return yield(version.placement.Load().Reference()) })
 }
 
 // openPlacement opens the version of a placement that was just read from the catalog.
 func (t *versionTable) openPlacement(ctx context.Context, placement *video.Placement) (*openVersion, error) {
-	version, err := t.load(ctx, placement.Version, func(context.Context) (*video.Placement, error) { return placement, nil })
+	version, err := t.load(ctx, placement.Reference(), func(context.Context) (*video.Placement, error) { return placement, nil })
 	if err == nil {
 		version.updatePlacement(placement)
 	}
@@ -85,7 +93,7 @@ func (t *versionTable) openPlacement(ctx context.Context, placement *video.Place
 func (t *versionTable) openReference(ctx context.Context, reference video.Reference, now time.Time) (*openVersion, error) {
 	version, found := t.versions.GetIfPresent(reference.Version)
 	if !found {
-		return t.load(ctx, reference.Version, func(ctx context.Context) (*video.Placement, error) { return t.catalog.GetVersion(ctx, reference) })
+		return t.load(ctx, reference, func(ctx context.Context) (*video.Placement, error) { return t.catalog.GetVersion(ctx, reference) })
 	}
 	// The next time is set before the catalog is read, so a change during the read is not lost.
 	if due := version.refreshAt.Load(); now.UnixNano() >= due && version.refreshAt.CompareAndSwap(due, now.Add(refreshInterval).UnixNano()) {
@@ -99,15 +107,15 @@ func (t *versionTable) openReference(ctx context.Context, reference video.Refere
 }
 
 // load shares one manifest read among concurrent callers, so it outlives each caller's ctx.
-func (t *versionTable) load(ctx context.Context, key video.Version, getPlacement func(context.Context) (*video.Placement, error)) (*openVersion, error) {
-	return t.versions.Get(ctx, key, otter.LoaderFunc[video.Version, *openVersion](func(ctx context.Context, _ video.Version) (*openVersion, error) {
+func (t *versionTable) load(ctx context.Context, reference video.Reference, getPlacement func(context.Context) (*video.Placement, error)) (*openVersion, error) {
+	version, err := t.versions.Get(ctx, reference.Version, otter.LoaderFunc[video.Version, *openVersion](func(ctx context.Context, _ video.Version) (*openVersion, error) {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), readTimeout)
 		defer cancel()
 		placement, err := getPlacement(ctx)
 		if err != nil {
 			return nil, err
 		}
-		version := &openVersion{table: t, entityTag: []string{`"` + key.String() + `"`}}
+		version := &openVersion{table: t, entityTag: []string{`"` + reference.Version.String() + `"`}}
 		version.placement.Store(placement)
 		version.refreshAt.Store(time.Now().Add(refreshInterval).UnixNano())
 		version.layout, err = readWithRefresh(ctx, t, version, func(placement *video.Placement) (*fetch.Layout, error) {
@@ -119,6 +127,11 @@ func (t *versionTable) load(ctx context.Context, key video.Version, getPlacement
 		version.layout.Encoded = nil
 		return version, nil
 	}))
+	if t.takedowns.WasRecentlyRemoved(reference) {
+		t.versions.Invalidate(reference.Version)
+		return nil, fmt.Errorf("version %s of video %q: %w", reference.Version, reference.ID, catalog.ErrNotFound)
+	}
+	return version, err
 }
 
 func (t *versionTable) refresh(ctx context.Context, version *openVersion) error {

@@ -38,7 +38,7 @@ func (g *gateway) describeVideo(placement *video.Placement) *api.Video {
 		SHA256:          hex.EncodeToString(placement.SHA256[:]),
 		DurationSeconds: placement.Duration.Truncate(time.Millisecond).Seconds(),
 		SegmentCount:    placement.SegmentCount,
-		PlaybackPath:    g.signPlaybackPath(placement.ID),
+		PlaybackPath:    g.signPlaybackPath(&placement.Record),
 		Fragments:       fragments,
 	}
 }

@@ -29,7 +29,8 @@ var (
 	ErrExpired = errors.New("the path has expired")
 )
 
-// Claims is what a token grants. A playback token has a zero Version and StreamID.
+// Claims is what a token grants. A playback token has a zero Version, and its StreamID is the
+// creation time, in Unix nanoseconds, of the version that was current when it was issued.
 type Claims struct {
 	video.Reference
 	StreamID  uint64

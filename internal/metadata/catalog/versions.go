@@ -57,12 +57,12 @@ func (v *storedVersion) isUnchanged() clientv3.Cmp {
 func (v *storedVersion) retire() *change {
 	return &change{
 		conditions: []clientv3.Cmp{v.isUnchanged()},
-		operations: []clientv3.Op{
+		operations: append(recordRemoval(&v.Record),
 			clientv3.OpDelete(formatRecordKey(&v.Record)),
 			clientv3.OpDelete(formatVersionKey(extrasPrefix, v.Reference())+"/", clientv3.WithPrefix()),
 			clientv3.OpDelete(formatVersionKey(publicPrefix, v.Reference())),
 			putRetirement(Retirement{Reference: v.Reference(), Copies: v.ListCopies(), NotBefore: time.Now().Add(RetirementGrace)}),
-		},
+		),
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
 
@@ -15,18 +16,25 @@ const maxConcurrentRetirements = 16
 
 // GetVideo returns the current version, or ErrNotFound.
 func (c *Catalog) GetVideo(ctx context.Context, id string) (*video.Placement, error) {
-	results, err := c.getShard(id).read(ctx, clientv3.OpGet(currentPrefix+id), clientv3.OpGet(extrasPrefix+id+"/", clientv3.WithPrefix()))
+	placement, _, err := c.readCurrentVersion(ctx, id)
+	return placement, err
+}
+
+// readCurrentVersion also returns the results of otherReads, from the same revision.
+func (c *Catalog) readCurrentVersion(ctx context.Context, id string, otherReads ...clientv3.Op) (*video.Placement, [][]*mvccpb.KeyValue, error) {
+	reads := []clientv3.Op{clientv3.OpGet(currentPrefix + id), clientv3.OpGet(extrasPrefix+id+"/", clientv3.WithPrefix())}
+	results, err := c.getShard(id).read(ctx, append(reads, otherReads...)...)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if len(results[0]) == 0 {
-		return nil, fmt.Errorf("video %q: %w", id, ErrNotFound)
+		return nil, nil, fmt.Errorf("video %q: %w", id, ErrNotFound)
 	}
 	stored, err := decodeVersion(results[0][0], results[1])
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	return &stored.Placement, nil
+	return &stored.Placement, results[len(reads):], nil
 }
 
 // GetVersion returns a current or replaced version, or ErrNotFound.

@@ -1,0 +1,114 @@
+// Package takedown tells a gateway which of the versions that it serves have been deleted.
+package takedown
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"sync"
+	"time"
+
+	"github.com/maypok86/otter/v2"
+
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/platform/wait"
+)
+
+const (
+	pollInterval = time.Second
+	// lookupTimeout bounds the delay of a proxy's cache hit while metadata is unavailable.
+	lookupTimeout = time.Second
+	// stateLifetime exceeds the time from a start's lookup until its version is open.
+	stateLifetime = 2 * time.Minute
+	maxStateCount = 100_000
+)
+
+// Monitor follows the catalog's log of removed versions.
+type Monitor struct {
+	catalog      *catalog.Catalog
+	openVersions iter.Seq[video.Reference]
+	closeVersion func(video.Reference)
+	isRemoved    *otter.Cache[video.Reference, bool]
+}
+
+// NewMonitor returns a Monitor that calls closeVersion for each removed version. After a gap in
+// the log it looks up all openVersions.
+func NewMonitor(store *catalog.Catalog, openVersions iter.Seq[video.Reference], closeVersion func(video.Reference)) *Monitor {
+	return &Monitor{
+		catalog: store, openVersions: openVersions, closeVersion: closeVersion,
+		isRemoved: otter.Must(&otter.Options[video.Reference, bool]{
+			MaximumSize: maxStateCount, ExpiryCalculator: otter.ExpiryWriting[video.Reference, bool](stateLifetime),
+		}),
+	}
+}
+
+// Run polls every shard until ctx ends.
+func (m *Monitor) Run(ctx context.Context) {
+	var group sync.WaitGroup
+	for shardIndex := range m.catalog.ShardCount() {
+		group.Go(func() {
+			var revision int64
+			wait.Repeat(ctx, pollInterval, func() { revision = m.pollShard(ctx, shardIndex, revision) })
+		})
+	}
+	group.Wait()
+}
+
+// pollShard returns the revision up to which all removals have been applied.
+func (m *Monitor) pollShard(ctx context.Context, shardIndex int, afterRevision int64) int64 {
+	removed, revision, err := m.catalog.ListRemovals(ctx, shardIndex, afterRevision)
+	if errors.Is(err, catalog.ErrRemovalsUnknown) {
+		removed, err = m.findRemovedVersions(ctx, shardIndex)
+	}
+	if err != nil {
+		return afterRevision
+	}
+	for _, reference := range removed {
+		m.isRemoved.Set(reference, true)
+		m.closeVersion(reference)
+	}
+	return revision
+}
+
+func (m *Monitor) findRemovedVersions(ctx context.Context, shardIndex int) (removed []video.Reference, err error) {
+	var references []video.Reference
+	for _, versions := range []iter.Seq[video.Reference]{m.openVersions, m.isRemoved.Keys()} {
+		for reference := range versions {
+			if m.catalog.GetShardIndex(reference.ID) == shardIndex {
+				references = append(references, reference)
+			}
+		}
+	}
+	placements, err := m.catalog.GetVersions(ctx, shardIndex, references)
+	for index, placement := range placements {
+		if placement == nil {
+			removed = append(removed, references[index])
+		}
+	}
+	return removed, err
+}
+
+// WasRecentlyRemoved needs no lookup. Call it after opening a version, whose removal may have been
+// applied while it was being opened.
+func (m *Monitor) WasRecentlyRemoved(reference video.Reference) bool {
+	isRemoved, _ := m.isRemoved.GetIfPresent(reference)
+	return isRemoved
+}
+
+// IsRemoved is for a version that need not be open. It looks the version up once in stateLifetime,
+// and reports false if metadata does not answer.
+func (m *Monitor) IsRemoved(ctx context.Context, reference video.Reference) bool {
+	isRemoved, _ := m.isRemoved.Get(ctx, reference, otter.LoaderFunc[video.Reference, bool](m.lookUpRemoval))
+	return isRemoved
+}
+
+func (m *Monitor) lookUpRemoval(ctx context.Context, reference video.Reference) (bool, error) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), lookupTimeout)
+	defer cancel()
+	_, err := m.catalog.GetVersion(ctx, reference)
+	if errors.Is(err, catalog.ErrNotFound) {
+		return true, nil
+	}
+	return false, err
+}

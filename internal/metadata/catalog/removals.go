@@ -1,0 +1,90 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/sovira/vodstore/internal/format/video"
+)
+
+const (
+	// removalPrefix has removalSlotCount keys. Each removal of a version overwrites one with its
+	// reference, so etcd's revision history is the log of removals (journal/takedowns.md).
+	removalPrefix    = "removal/"
+	removalSlotCount = 64
+	// maxRemovalRounds bounds the reads of one ListRemovals.
+	maxRemovalRounds = 64
+	// deletionPrefix + <id> holds the time at which the ID was last deleted.
+	deletionPrefix = "deleted/"
+)
+
+// ErrRemovalsUnknown means that the removals since a revision can no longer be listed.
+var ErrRemovalsUnknown = errors.New("the log of removed versions is incomplete")
+
+// recordRemoval returns the operations that tell gateways about the removal of record.
+func recordRemoval(record *video.Record) []clientv3.Op {
+	slotKey := fmt.Sprintf("%s%02x", removalPrefix, record.Version[0]%removalSlotCount)
+	operations := []clientv3.Op{clientv3.OpPut(slotKey, encodeValue(record.Reference()))}
+	if record.ExpiresAt.IsZero() {
+		deletedAt := time.Unix(0, max(time.Now().UnixNano(), record.CreatedAt.UnixNano()))
+		operations = append(operations, clientv3.OpPut(deletionPrefix+record.ID, encodeValue(deletedAt)))
+	}
+	return operations
+}
+
+// ListRemovals returns the versions that were removed from a shard after afterRevision, and the
+// revision for the next call. That revision is also valid with ErrRemovalsUnknown.
+func (c *Catalog) ListRemovals(ctx context.Context, shardIndex int, afterRevision int64) (removed []video.Reference, revision int64, err error) {
+	shard := c.shards[shardIndex]
+	response, err := shard.Get(ctx, removalPrefix, clientv3.WithPrefix(), clientv3.WithMinModRev(afterRevision+1))
+	if err != nil {
+		return nil, 0, err
+	}
+	// A restore restarts the revisions.
+	if revision = response.Header.Revision; afterRevision == 0 || revision < afterRevision {
+		return nil, revision, ErrRemovalsUnknown
+	}
+	for entries, round := response.Kvs, 0; len(entries) > 0; round++ {
+		previousValues := make([]clientv3.Op, len(entries))
+		for index, entry := range entries {
+			var reference video.Reference
+			if err := decodeValue(entry, &reference); err != nil {
+				return nil, 0, err
+			}
+			removed = append(removed, reference)
+			previousValues[index] = clientv3.OpGet(string(entry.Key), clientv3.WithRev(entry.ModRevision-1), clientv3.WithMinModRev(afterRevision+1))
+		}
+		results, err := shard.read(ctx, previousValues...)
+		if errors.Is(err, rpctypes.ErrCompacted) || round == maxRemovalRounds {
+			return nil, revision, ErrRemovalsUnknown
+		}
+		if err != nil {
+			return nil, 0, err
+		}
+		entries = slices.Concat(results...)
+	}
+	return removed, revision, nil
+}
+
+// GetVideoSince is GetVideo for a caller who knows the video by a version that was created at
+// createdAt. It follows overwrites, but returns ErrNotFound if the ID has been deleted since.
+func (c *Catalog) GetVideoSince(ctx context.Context, id string, createdAt time.Time) (*video.Placement, error) {
+	placement, results, err := c.readCurrentVersion(ctx, id, clientv3.OpGet(deletionPrefix+id))
+	if err != nil || len(results[0]) == 0 || createdAt.Equal(placement.CreatedAt) {
+		return placement, err
+	}
+	var deletedAt time.Time
+	if err := decodeValue(results[0][0], &deletedAt); err != nil {
+		return nil, err
+	}
+	if !createdAt.After(deletedAt) {
+		return nil, fmt.Errorf("video %q: %w", id, ErrNotFound)
+	}
+	return placement, nil
+}

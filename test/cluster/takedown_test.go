@@ -1,0 +1,63 @@
+package cluster_test
+
+import (
+	"net/http"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/sovira/vodstore/internal/rpc/credentials"
+	"github.com/sovira/vodstore/internal/tools/localcluster"
+)
+
+func TestRevocation(t *testing.T) {
+	const takedownTimeout = 10 * time.Second
+	h := startHarness(t, localcluster.Config{StorageNodes: 12, Gateways: 3})
+
+	t.Run("a delete stops streams on every gateway without a controller", func(t *testing.T) {
+		segments := h.startStream(t, h.upload(t, "pilot", generateContent(1, 3*segmentBytes)))
+		caching, authorizing := h.selectGateway(1), h.selectGateway(2)
+		for range 3 {
+			caching.readSegments(t, segments)
+		}
+		authorizing.get(t, "/play-authorization", "X-Original-URI", segments[0]).requireStatus(t, http.StatusNoContent)
+		h.Kill("controller-0")
+		h.Kill("controller-1")
+		h.send(t, http.MethodDelete, "/v1/videos/pilot", nil).requireStatus(t, http.StatusNoContent)
+		require.EventuallyWithT(t, func(t *assert.CollectT) {
+			caching.get(t, segments[0]).requireStatus(t, http.StatusNotFound)
+			for index := range h.Gateways {
+				h.selectGateway(index).get(t, "/play-authorization", "X-Original-URI", segments[0]).requireStatus(t, http.StatusForbidden)
+			}
+		}, takedownTimeout, pollInterval)
+	})
+
+	t.Run("a playback path follows overwrites and ends with a delete", func(t *testing.T) {
+		contents := [][]byte{generateContent(2, 100), generateContent(3, 100), generateContent(4, 100), generateContent(5, 100)}
+		first, second := h.upload(t, "reused", contents[0]), h.upload(t, "reused", contents[1])
+		h.requireContent(t, first, contents[1])
+		h.send(t, http.MethodDelete, "/v1/videos/reused", nil).requireStatus(t, http.StatusNoContent)
+		unrelated := h.upload(t, "reused", contents[2])
+		h.get(t, first.PlaybackPath).requireStatus(t, http.StatusNotFound)
+		h.get(t, second.PlaybackPath).requireStatus(t, http.StatusNotFound)
+		h.upload(t, "reused", contents[3])
+		h.requireContent(t, unrelated, contents[3])
+	})
+
+	t.Run("a retired token is refused although other secrets are invalid", func(t *testing.T) {
+		const newToken, separator = "new-token-0123456789", "####################"
+		require.NoError(t, os.Remove(filepath.Join(h.CredentialsDirectory, credentials.SigningKeysFile)))
+		text := separator + "\n#" + h.Token + "\nmistyped line\n" + newToken + "\n"
+		require.NoError(t, os.WriteFile(filepath.Join(h.CredentialsDirectory, credentials.TokensFile), []byte(text), 0o600))
+		require.EventuallyWithT(t, func(t *assert.CollectT) {
+			h.get(t, "/v1/videos", "Authorization", "Bearer "+newToken).requireStatus(t, http.StatusOK)
+		}, waitTimeout, pollInterval)
+		for _, token := range []string{h.Token, "#" + h.Token, separator} {
+			h.get(t, "/v1/videos", "Authorization", "Bearer "+token).requireStatus(t, http.StatusUnauthorized)
+		}
+	})
+}
