@@ -13,8 +13,8 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/google/renameio/v2"
 
-	"github.com/sovira/vodstore/internal/metadata"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/metadata/server"
 	"github.com/sovira/vodstore/internal/rpc/control"
 	"github.com/sovira/vodstore/internal/rpc/credentials"
 )
@@ -60,7 +60,7 @@ func (c *catalogInitCommand) Run() error {
 	if err != nil {
 		return err
 	}
-	return metadata.Initialize(identity, c.Name, c.DataDir)
+	return server.Initialize(identity, c.Name, c.DataDir)
 }
 
 type catalogStatusCommand struct {
@@ -77,7 +77,7 @@ func (c *catalogStatusCommand) Run(ctx context.Context) error {
 	if !c.JSON {
 		fmt.Fprintln(table, "MEMBER\tSHARD\tAPPLIED\tDATABASE\tSTATE")
 	}
-	for _, status := range metadata.GetStatuses(ctx, control.NewHTTPClient(identity.NewTLSConfig()), identity.Identity) {
+	for _, status := range catalog.GetMemberStatuses(ctx, control.NewHTTPClient(identity.NewTLSConfig()), identity.Identity) {
 		switch {
 		case status.Err != nil:
 			err = errors.Join(err, fmt.Errorf("%s is unreachable: %w", status.Name, status.Err))
@@ -149,7 +149,7 @@ func (c *catalogRecoverCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := metadata.Recover(ctx, identity); err != nil {
+	if err := server.Recover(ctx, identity); err != nil {
 		return err
 	}
 	fmt.Println("Every shard serves. Start the other nodes: the controller then recovers later writes from the storage nodes.")

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/sovira/vodstore/internal/metadata"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/metadata/server"
 	"github.com/sovira/vodstore/internal/rpc/credentials"
 )
 
@@ -23,7 +23,7 @@ func (c *initCommand) Run() error {
 	if c.ExpectedVideos < 0 || c.ExpectedVideos > maxExpectedVideos {
 		return fmt.Errorf("--expected-videos is %d, expected 0 to %d", c.ExpectedVideos, maxExpectedVideos)
 	}
-	shardCount := metadata.CountShards(c.ExpectedVideos)
+	shardCount := server.CountShards(c.ExpectedVideos)
 	members, err := parseMembers(c.Metadata, shardCount)
 	if err != nil {
 		return err

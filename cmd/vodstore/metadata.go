@@ -3,15 +3,13 @@ package main
 import (
 	"context"
 
-	"github.com/sovira/vodstore/internal/metadata"
-	"github.com/sovira/vodstore/internal/platform/autotune"
+	"github.com/sovira/vodstore/internal/metadata/server"
 )
 
 type metadataCommand struct {
-	metadata.Config `embed:""`
+	server.Config `embed:""`
 }
 
 func (c *metadataCommand) Run(ctx context.Context) error {
-	go autotune.ScheduleCollections(ctx)
-	return metadata.Run(ctx, c.Config)
+	return server.Run(ctx, c.Config)
 }

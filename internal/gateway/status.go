@@ -11,7 +11,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/sovira/vodstore/api"
-	"github.com/sovira/vodstore/internal/metadata"
+	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/rpc/control"
 )
@@ -113,7 +113,7 @@ func (g *gateway) probeMembers(ctx context.Context) []api.Node {
 	defer cancel()
 	identity := g.node.Credentials.Identity
 	nodes := make([]api.Node, len(identity.Members))
-	for index, status := range metadata.GetStatuses(ctx, g.node.Client, identity) {
+	for index, status := range catalog.GetMemberStatuses(ctx, g.node.Client, identity) {
 		member := identity.Members[index]
 		nodes[index] = api.Node{Name: member.Name, Role: string(cluster.RoleMetadata), Address: member.Address, State: api.NodeStarting}
 		if status.Err != nil {

@@ -19,7 +19,6 @@ import (
 	"google.golang.org/grpc"
 	grpccredentials "google.golang.org/grpc/credentials"
 
-	"github.com/sovira/vodstore/internal/metadata"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/metadata/catalog/catalogtest"
 	"github.com/sovira/vodstore/internal/rpc/control"
@@ -158,11 +157,11 @@ func (g *memberGroup) checkLogs() {
 	}
 }
 
-func (g *memberGroup) getStatuses() []metadata.Status {
-	return metadata.GetStatuses(g.t.Context(), g.httpClient, g.identity.Identity)
+func (g *memberGroup) getStatuses() []catalog.MemberStatus {
+	return catalog.GetMemberStatuses(g.t.Context(), g.httpClient, g.identity.Identity)
 }
 
-func (g *memberGroup) waitUntil(timeout time.Duration, description string, condition func([]metadata.Status) bool) {
+func (g *memberGroup) waitUntil(timeout time.Duration, description string, condition func([]catalog.MemberStatus) bool) {
 	g.t.Helper()
 	for deadline := time.Now().Add(timeout); ; time.Sleep(pollInterval) {
 		statuses := g.getStatuses()
@@ -173,8 +172,8 @@ func (g *memberGroup) waitUntil(timeout time.Duration, description string, condi
 	}
 }
 
-func areServing(indexes ...int) func([]metadata.Status) bool {
-	return func(statuses []metadata.Status) bool {
+func areServing(indexes ...int) func([]catalog.MemberStatus) bool {
+	return func(statuses []catalog.MemberStatus) bool {
 		return !slices.ContainsFunc(indexes, func(index int) bool { return statuses[index].Err != nil || !statuses[index].IsServing() })
 	}
 }
@@ -186,8 +185,8 @@ func (g *memberGroup) waitUntilServing(indexes ...int) {
 
 // findLeader returns the member that leads shard 0.
 func (g *memberGroup) findLeader() (leader int) {
-	g.waitUntil(waitTimeout, "shard 0 has a leader", func(statuses []metadata.Status) bool {
-		leader = slices.IndexFunc(statuses, func(status metadata.Status) bool { return status.Err == nil && status.Shards[0].IsLeader })
+	g.waitUntil(waitTimeout, "shard 0 has a leader", func(statuses []catalog.MemberStatus) bool {
+		leader = slices.IndexFunc(statuses, func(status catalog.MemberStatus) bool { return status.Err == nil && status.Shards[0].IsLeader })
 		return leader >= 0
 	})
 	return leader

@@ -13,7 +13,6 @@ import (
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
-	"github.com/sovira/vodstore/internal/metadata"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/metadata/catalog/catalogtest"
 	"github.com/sovira/vodstore/internal/rpc/control"
@@ -29,8 +28,8 @@ func (g *memberGroup) requireNewIncarnation() {
 		require.NoError(g.t, err)
 		require.True(g.t, isSuspended)
 	}
-	g.waitUntil(waitTimeout, "the running members have stored the incarnation", func(statuses []metadata.Status) bool {
-		return !slices.ContainsFunc(statuses, func(status metadata.Status) bool {
+	g.waitUntil(waitTimeout, "the running members have stored the incarnation", func(statuses []catalog.MemberStatus) bool {
+		return !slices.ContainsFunc(statuses, func(status catalog.MemberStatus) bool {
 			return slices.ContainsFunc(status.Shards, func(shard control.ShardStatus) bool { return shard.Incarnation != fence.Incarnation })
 		})
 	})
@@ -146,7 +145,7 @@ func TestEveryShardIsCompacted(t *testing.T) {
 	g.flags = []string{"--compaction-interval", "1s"}
 	g.startAndWait(g.listAll()...)
 	records := g.commitVideos()
-	g.waitUntil(waitTimeout, "every shard is compacted", func([]metadata.Status) bool {
+	g.waitUntil(waitTimeout, "every shard is compacted", func([]catalog.MemberStatus) bool {
 		compacted := g.readMetric(0, "compacted_revision")
 		return compacted[0] > 1 && compacted[1] > 1
 	})
@@ -169,7 +168,7 @@ func TestRestartClearsQuotaAlarm(t *testing.T) {
 	require.ErrorContains(t, g.client.DeleteVideo(t.Context(), records[0].ID), "database space exceeded") // it writes a retirement
 	g.requireVideos(records)
 	g.startAndWait(follower)
-	g.waitUntil(waitTimeout, "the alarm is cleared", func([]metadata.Status) bool { return g.readMetric(leader, "alarms")[0] == 0 })
+	g.waitUntil(waitTimeout, "the alarm is cleared", func([]catalog.MemberStatus) bool { return g.readMetric(leader, "alarms")[0] == 0 })
 	g.commitVideos()
 }
 
@@ -194,12 +193,12 @@ func TestLeadershipReturnsToRestartedMember(t *testing.T) {
 	g := startMemberGroup(t, 3, 3)
 	stop := g.startWorkload()
 	g.kill(0)
-	g.waitUntil(waitTimeout, "the other members lead all shards", func(statuses []metadata.Status) bool {
+	g.waitUntil(waitTimeout, "the other members lead all shards", func(statuses []catalog.MemberStatus) bool {
 		return countLedShards(statuses[1])+countLedShards(statuses[2]) == 3
 	})
 	g.startAndWait(0)
-	g.waitUntil(waitTimeout, "each member leads one shard", func(statuses []metadata.Status) bool {
-		return !slices.ContainsFunc(statuses, func(status metadata.Status) bool { return countLedShards(status) != 1 })
+	g.waitUntil(waitTimeout, "each member leads one shard", func(statuses []catalog.MemberStatus) bool {
+		return !slices.ContainsFunc(statuses, func(status catalog.MemberStatus) bool { return countLedShards(status) != 1 })
 	})
 	result := stop()
 	require.Zero(t, result.unavailableCount)

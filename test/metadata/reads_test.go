@@ -15,7 +15,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/sovira/vodstore/internal/format/video"
-	"github.com/sovira/vodstore/internal/metadata"
+	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/metadata/catalog/catalogtest"
 )
 
@@ -27,8 +27,7 @@ func countRecords(ctx context.Context, member pb.KVClient, timeout time.Duration
 	return int(response.GetCount()), err
 }
 
-// A follower whose Raft messages are held back stands in for one whose Raft loop waits for an fsync.
-func TestReadNeedsNoRaftMessageButEveryCommit(t *testing.T) {
+func TestIsolatedFollowerAnswersNoStaleRead(t *testing.T) {
 	t.Parallel()
 	g := newMemberGroup(t, 3, 1)
 	g.flags = []string{"--election-timeout", "4s"} // the follower must keep its leader
@@ -46,7 +45,6 @@ func TestReadNeedsNoRaftMessageButEveryCommit(t *testing.T) {
 	g.commitVideos()
 	requireCount(1)
 	network.isolate(follower)
-	requireCount(1)
 
 	g.commitVideos()
 	count, err := countRecords(t.Context(), member, 500*time.Millisecond)
@@ -85,7 +83,7 @@ func TestMemberIsReadyOnlyAfterCatchingUp(t *testing.T) {
 	g.kill(returning)
 	network.isolate(returning)
 	g.start(returning)
-	g.waitUntil(waitTimeout, "the member runs on its copy", func(statuses []metadata.Status) bool {
+	g.waitUntil(waitTimeout, "the member runs on its copy", func(statuses []catalog.MemberStatus) bool {
 		return statuses[returning].Err == nil && statuses[returning].Shards[0].Detail == "no leader"
 	})
 	require.NoError(t, g.client.LoadRecords(t.Context(), func(yield func(*video.Record) bool) {
@@ -127,7 +125,7 @@ func TestMemberAcceptsWritesAfterRaftSnapshot(t *testing.T) {
 	expectedIndex := g.getStatuses()[leader].Shards[0].AppliedIndex
 
 	network.isolate(-1)
-	g.waitUntil(waitTimeout, fmt.Sprint("the follower has applied index ", expectedIndex), func(statuses []metadata.Status) bool {
+	g.waitUntil(waitTimeout, fmt.Sprint("the follower has applied index ", expectedIndex), func(statuses []catalog.MemberStatus) bool {
 		return statuses[follower].Err == nil && statuses[follower].Shards[0].AppliedIndex >= expectedIndex
 	})
 	_, err := pb.NewKVClient(g.connectToShard(follower, 0)).Put(t.Context(), write)

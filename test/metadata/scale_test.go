@@ -21,8 +21,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/sovira/vodstore/internal/format/video"
-	"github.com/sovira/vodstore/internal/metadata"
+	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/metadata/catalog/catalogtest"
+	"github.com/sovira/vodstore/internal/metadata/server"
 	"github.com/sovira/vodstore/internal/rpc/control"
 	"github.com/sovira/vodstore/internal/rpc/credentials"
 )
@@ -72,7 +73,7 @@ func isOnLostServer(record *video.Record) bool {
 func BenchmarkCatalog(b *testing.B) {
 	var g *memberGroup
 	if *scaleCredentials == "" {
-		g = startMemberGroup(b, *scaleMembers, metadata.CountShards(int64(*scaleRecords)))
+		g = startMemberGroup(b, *scaleMembers, server.CountShards(int64(*scaleRecords)))
 	} else {
 		g = connectToMemberGroup(b)
 	}
@@ -204,15 +205,15 @@ func (g *memberGroup) writeBackup() {
 // for the operator to restart any member.
 func (g *memberGroup) restartBusiestMember(signal syscall.Signal) {
 	if *scaleCredentials == "" {
-		busiest := slices.MaxFunc(g.getStatuses(), func(a, b metadata.Status) int { return countLedShards(a) - countLedShards(b) })
+		busiest := slices.MaxFunc(g.getStatuses(), func(a, b catalog.MemberStatus) int { return countLedShards(a) - countLedShards(b) })
 		index := slices.IndexFunc(g.identity.Members, func(member credentials.Member) bool { return member.Name == busiest.Name })
 		g.sendSignal(signal, index)
 		require.Equal(g.t, signal == syscall.SIGKILL, g.processes[index].Wait() != nil)
 		g.start(index)
 	} else {
 		fmt.Printf("  waiting for a member to be %s and started again\n", signal)
-		g.waitUntil(operationTimeout, "a member stops", func(statuses []metadata.Status) bool {
-			return slices.ContainsFunc(statuses, func(status metadata.Status) bool { return status.Err != nil })
+		g.waitUntil(operationTimeout, "a member stops", func(statuses []catalog.MemberStatus) bool {
+			return slices.ContainsFunc(statuses, func(status catalog.MemberStatus) bool { return status.Err != nil })
 		})
 	}
 	startedAt := time.Now()
@@ -221,7 +222,7 @@ func (g *memberGroup) restartBusiestMember(signal syscall.Signal) {
 	time.Sleep(*scaleSteady / 10) // clients and leadership return to it
 }
 
-func countLedShards(status metadata.Status) (count int) {
+func countLedShards(status catalog.MemberStatus) (count int) {
 	for _, shard := range status.Shards {
 		if shard.IsLeader {
 			count++

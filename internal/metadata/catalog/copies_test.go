@@ -88,9 +88,9 @@ func TestDeposedControllerChangesNoShard(t *testing.T) {
 	}
 	require.ErrorIs(t, paused.Maintain(t.Context()), catalog.ErrDeposed)
 	require.ErrorIs(t, paused.Resign(t.Context()), catalog.ErrDeposed)
-	leader, err := store.GetLeader(t.Context())
+	leaderName, err := store.GetLeaderName(t.Context())
 	require.NoError(t, err)
-	require.Equal(t, "controller-1", leader.Name)
+	require.Equal(t, "controller-1", leaderName)
 }
 
 func TestStandbyWaitsWhileTheLeaderSendsHeartbeats(t *testing.T) {
@@ -106,6 +106,7 @@ func TestStandbyWaitsWhileTheLeaderSendsHeartbeats(t *testing.T) {
 	require.ErrorIs(t, <-maintained, context.DeadlineExceeded)
 
 	require.NoError(t, leadership.Resign(t.Context()))
-	_, err = store.GetLeader(t.Context())
-	require.ErrorIs(t, err, catalog.ErrNotFound)
+	leaderName, err := store.GetLeaderName(t.Context())
+	require.NoError(t, err)
+	require.Empty(t, leaderName)
 }

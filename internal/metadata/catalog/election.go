@@ -34,17 +34,6 @@ type leaderValue struct {
 	Token string // identifies one call of Campaign
 }
 
-// GetLeader returns the most recently elected controller, which may have died since, or
-// ErrNotFound if there is none.
-func (c *Catalog) GetLeader(ctx context.Context) (cluster.Node, error) {
-	var leader leaderValue
-	revision, err := c.shards[0].readValue(ctx, leaderKey, &leader)
-	if err == nil && revision == 0 {
-		err = fmt.Errorf("leading controller: %w", ErrNotFound)
-	}
-	return leader.Node, err
-}
-
 // Leadership is one term of a controller. Each of its updates compares the fence in the shard that
 // it changes, so none takes effect after a successor has changed that shard.
 type Leadership struct {

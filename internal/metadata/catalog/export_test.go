@@ -57,3 +57,10 @@ func (c *Catalog) SetExtras(ctx context.Context, reference video.Reference, copi
 	_, err := c.getShard(reference.ID).read(ctx, putExtras(reference, 0, copies))
 	return err
 }
+
+// GetLeaderName returns the most recently elected controller, or "".
+func (c *Catalog) GetLeaderName(ctx context.Context) (string, error) {
+	var leader leaderValue
+	_, err := c.shards[0].readValue(ctx, leaderKey, &leader)
+	return leader.Node.Name, err
+}

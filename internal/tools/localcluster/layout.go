@@ -7,7 +7,7 @@ import (
 	"path/filepath"
 	"strconv"
 
-	"github.com/sovira/vodstore/internal/metadata"
+	"github.com/sovira/vodstore/internal/metadata/server"
 	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/rpc/credentials"
 )
@@ -98,7 +98,7 @@ func (c *Cluster) prepareCredentials(shardCount int, ports *portAllocator) (*cre
 		return nil, err
 	}
 	for _, member := range members {
-		if err := metadata.Initialize(created, member.Name, c.getDataDirectory(member.Name)); err != nil {
+		if err := server.Initialize(created, member.Name, c.getDataDirectory(member.Name)); err != nil {
 			return nil, err
 		}
 	}

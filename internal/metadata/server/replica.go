@@ -1,37 +1,31 @@
-package metadata
+package server
 
 import (
 	"context"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"net/http"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/cenkalti/backoff/v5"
-	"go.etcd.io/etcd/server/v3/etcdserver"
-	"go.etcd.io/raft/v3"
 
+	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/metadata/etcdadapter"
 	"github.com/sovira/vodstore/internal/platform/wait"
 	"github.com/sovira/vodstore/internal/rpc/control"
-	"github.com/sovira/vodstore/internal/rpc/credentials"
 )
 
-const (
-	statusTimeout     = time.Second
-	catchUpRetryDelay = 10 * time.Millisecond
-)
+const catchUpRetryDelay = 10 * time.Millisecond
 
 // replica is this member's part of one shard.
 type replica struct {
 	member     *member
 	shardIndex int
-	files      *replicaFiles
+	files      *etcdadapter.Files
 	logger     *slog.Logger
-	server     atomic.Pointer[etcdserver.EtcdServer] // nil unless etcd is running
-	raftNode   raft.Node                             // set before server
+	server     atomic.Pointer[etcdadapter.Server] // nil unless etcd is running
 	// isCaughtUp is set once the running replica has applied the commits from before its start.
 	isCaughtUp atomic.Bool
 	// previousRevision is the revision at the shard's previous turn for compaction.
@@ -42,20 +36,20 @@ type replica struct {
 }
 
 func openReplica(self *member, shardIndex int) (*replica, error) {
-	files, err := newReplicaFiles(self.node.Credentials, self.index, shardIndex, self.config.DataDir)
+	files, err := etcdadapter.NewFiles(self.node.Credentials, self.index, shardIndex, self.config.DataDir)
 	if err != nil {
 		return nil, err
 	}
 	opened := &replica{member: self, shardIndex: shardIndex, files: files, logger: self.node.Logger.With("shard", shardIndex)}
 	opened.loadPosition()
-	opened.status.Incarnation, err = files.readIncarnation()
+	opened.status.Incarnation, err = readIncarnation(files.Directory + incarnationSuffix)
 	return opened, err
 }
 
 func (r *replica) loadPosition() {
-	position, err := r.files.readPosition()
+	position, err := r.files.ReadPosition()
 	if err != nil {
-		r.logger.Error("the log is unreadable; the replica counts as empty", "directory", r.files.directory, "error", err)
+		r.logger.Error("the log is unreadable; the replica counts as empty", "directory", r.files.Directory, "error", err)
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -67,15 +61,15 @@ func (r *replica) getStatus() control.ShardStatus {
 	status := r.status
 	r.mutex.Unlock()
 	if server := r.server.Load(); server != nil {
-		leader := server.Leader()
-		status.HasLeader, status.IsLeader = leader != 0 && r.isCaughtUp.Load(), leader == server.MemberID()
-		status.AppliedIndex, status.DatabaseBytes = server.AppliedIndex(), server.Backend().Size()
+		state := server.GetState()
+		status.HasLeader, status.IsLeader = state.LeaderIndex >= 0 && r.isCaughtUp.Load(), state.IsLeader
+		status.AppliedIndex, status.DatabaseBytes = state.AppliedIndex, state.DatabaseBytes
 		switch {
 		case status.IsLeader:
 			status.Detail = "leader"
 		case status.HasLeader:
 			status.Detail = "follower"
-		case leader != 0:
+		case state.LeaderIndex >= 0:
 			status.Detail = "catching up"
 		default:
 			status.Detail = "no leader"
@@ -102,8 +96,8 @@ func (r *replica) run(ctx context.Context) error {
 }
 
 // waitUntilCaughtUp repeats a linearizable read, which waits for every earlier commit.
-func (r *replica) waitUntilCaughtUp(ctx context.Context, server *etcdserver.EtcdServer) {
-	for server.LinearizableReadNotify(ctx) != nil {
+func (r *replica) waitUntilCaughtUp(ctx context.Context, server *etcdadapter.Server) {
+	for server.WaitForCommits(ctx) != nil {
 		if !wait.Sleep(ctx, catchUpRetryDelay) {
 			return
 		}
@@ -123,10 +117,9 @@ func (r *replica) prepareFiles(ctx context.Context) error {
 		var delay time.Duration
 		switch decision.action {
 		case actionUseDisk:
-			_, err := r.files.prepareDatabase(r.files.directory)
-			return err
+			return r.files.UpdateAddresses()
 		case actionStartEmpty:
-			return r.files.install(nil)
+			return r.files.Install(nil)
 		case actionCopy:
 			source := r.member.node.Credentials.Members[decision.sources[rand.N(len(decision.sources))]]
 			err := r.copyFrom(ctx, source)
@@ -148,7 +141,7 @@ func (r *replica) prepareFiles(ctx context.Context) error {
 func (r *replica) collectReports(ctx context.Context) []report {
 	identity := r.member.node.Credentials
 	reports := make([]report, len(identity.Members))
-	for index, status := range GetStatuses(ctx, r.member.node.Client, identity.Identity) {
+	for index, status := range catalog.GetMemberStatuses(ctx, r.member.node.Client, identity.Identity) {
 		reports[index].name = identity.Members[index].Name
 		if status.Err == nil {
 			reports[index].isReachable, reports[index].ShardStatus = true, status.Shards[r.shardIndex]
@@ -156,31 +149,4 @@ func (r *replica) collectReports(ctx context.Context) []report {
 	}
 	reports[r.member.index].isReachable, reports[r.member.index].ShardStatus = true, r.getStatus()
 	return reports
-}
-
-// Status is the answer of one member, or the reason that there is none.
-type Status struct {
-	control.MemberStatus
-	Err error
-}
-
-// GetStatuses asks all members concurrently and returns their statuses in the order of identity.
-func GetStatuses(ctx context.Context, client *http.Client, identity credentials.Identity) []Status {
-	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
-	defer cancel()
-	statuses := make([]Status, len(identity.Members))
-	var group sync.WaitGroup
-	for index, member := range identity.Members {
-		group.Go(func() {
-			status, err := control.GetMemberStatus.Call(ctx, client, member.Address, &control.Empty{})
-			if err == nil && (status.Name != member.Name || len(status.Shards) != identity.ShardCount) {
-				err = fmt.Errorf("%s is member %q with %d shards, expected %q with %d", member.Address, status.Name, len(status.Shards), member.Name, identity.ShardCount)
-			}
-			if statuses[index].Name, statuses[index].Err = member.Name, err; err == nil {
-				statuses[index].MemberStatus = *status
-			}
-		})
-	}
-	group.Wait()
-	return statuses
 }

@@ -1,4 +1,4 @@
-package metadata
+package etcdadapter
 
 import (
 	"context"
@@ -12,15 +12,15 @@ import (
 )
 
 // newEtcdLogger passes etcd's warnings, sampled, or everything at the debug level.
-func (r *replica) newEtcdLogger() *zap.Logger {
+func (c *Config) newEtcdLogger() *zap.Logger {
 	level := zap.WarnLevel
-	if r.member.config.LogLevel <= slog.LevelDebug {
+	if c.LogLevel <= slog.LevelDebug {
 		level = zap.InfoLevel
 	}
 	format := zap.NewProductionEncoderConfig()
 	format.TimeKey, format.EncodeTime, format.EncodeLevel = slog.TimeKey, zapcore.RFC3339NanoTimeEncoder, zapcore.CapitalLevelEncoder
 	core := cancellationFilter{zapcore.NewCore(zapcore.NewJSONEncoder(format), zapcore.Lock(os.Stderr), level)}
-	return zap.New(zapcore.NewSamplerWithOptions(core, time.Minute, 5, 0)).With(zap.String("node", r.files.self.Name), zap.Int("shard", r.shardIndex))
+	return zap.New(zapcore.NewSamplerWithOptions(core, time.Minute, 5, 0)).With(zap.String("node", c.Files.self.Name), zap.Int("shard", c.ShardIndex))
 }
 
 // cancellationFilter drops the errors that etcd logs when a client cancels a hedged read.

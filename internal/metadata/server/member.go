@@ -1,10 +1,10 @@
-// Package metadata is the process that hosts one member's replica of every catalog shard on
+// Package server is the metadata process. It hosts one member's replica of every catalog shard on
 // embedded etcd.
 //
 // The voters of each shard are always the members in the cluster's identity, so every commit is on
 // a majority of them. A member cannot tell an old disk from a current one, so it starts only
 // through the procedure in startup.go.
-package metadata
+package server
 
 import (
 	"context"
@@ -51,7 +51,6 @@ type member struct {
 	node     *node.Node
 	index    int // in node.Credentials.Members
 	replicas []*replica
-	peers    []*peer // the other members
 	// copySlots limits the shards that this member copies at one time.
 	copySlots *semaphore.Weighted
 	// forcedUntil is the end of a forced recovery, in Unix nanoseconds.
@@ -89,17 +88,8 @@ func Run(ctx context.Context, config Config) error {
 		return &control.Empty{}, nil
 	})
 	process.Mux.HandleFunc("GET "+snapshotPath+"{shard}", self.serveSnapshot)
-	process.Mux.HandleFunc("GET "+statePath+"{member}", self.serveStateStream)
-	for index := range process.Credentials.Members {
-		if index != self.index {
-			self.peers = append(self.peers, &peer{memberIndex: index, queries: make(chan stateQuery, maxQueuedQueries)})
-		}
-	}
 
 	group, ctx := errgroup.WithContext(ctx)
-	for _, peer := range self.peers {
-		go self.maintainStateStream(ctx, peer)
-	}
 	group.Go(func() error { return process.Serve(ctx) })
 	for _, replica := range self.replicas {
 		replica.registerMetrics()

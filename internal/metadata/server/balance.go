@@ -1,10 +1,10 @@
-package metadata
+package server
 
 import (
 	"context"
+	"runtime/debug"
 	"time"
 
-	"github.com/sovira/vodstore/internal/platform/autotune"
 	"github.com/sovira/vodstore/internal/platform/wait"
 )
 
@@ -20,7 +20,7 @@ func (m *member) balanceLeaders(ctx context.Context) {
 		}
 	}
 	// Loading leaves garbage, and a count of live bytes that would delay the next collection.
-	autotune.RequestRelease()
+	debug.FreeOSMemory()
 	wait.Repeat(ctx, balanceInterval, func() { m.takeOverShard(ctx) })
 }
 
@@ -37,7 +37,7 @@ func (m *member) takeOverShard(ctx context.Context) {
 	if server := replica.server.Load(); server != nil {
 		ctx, cancel := context.WithTimeout(ctx, m.config.ElectionTimeout)
 		defer cancel()
-		err := server.MoveLeader(ctx, server.Lead(), uint64(server.MemberID())) // Raft forwards it to the leader
+		err := server.RequestLeadership(ctx)
 		replica.logger.Info("take over leadership", "error", err)
 	}
 }
@@ -45,11 +45,7 @@ func (m *member) takeOverShard(ctx context.Context) {
 // findLeader returns the index of the member that leads the shard, or -1.
 func (r *replica) findLeader() int {
 	if server := r.server.Load(); server != nil {
-		for index, member := range r.files.members {
-			if member.ID == server.Leader() {
-				return index
-			}
-		}
+		return server.GetState().LeaderIndex
 	}
 	return -1
 }

@@ -1,4 +1,4 @@
-package metadata
+package server
 
 import (
 	"context"
@@ -12,7 +12,10 @@ import (
 	"github.com/sovira/vodstore/internal/rpc/credentials"
 )
 
-const recoveryPollInterval = 200 * time.Millisecond
+const (
+	recoveryPollInterval = 200 * time.Millisecond
+	recoveryCallTimeout  = time.Second
+)
 
 // Recover restarts the shards that wait for members that are lost or empty, from the newest log
 // among the reachable members, and begins a new incarnation. Commits that only the other members
@@ -26,7 +29,7 @@ func Recover(ctx context.Context, identity *credentials.Credentials) error {
 	client := control.NewHTTPClient(identity.NewTLSConfig())
 	defer client.CloseIdleConnections()
 	for {
-		statuses := GetStatuses(ctx, client, identity.Identity)
+		statuses := catalog.GetMemberStatuses(ctx, client, identity.Identity)
 		isServing, err := checkRecoverable(statuses, identity.ShardCount)
 		if err != nil {
 			return err
@@ -36,7 +39,7 @@ func Recover(ctx context.Context, identity *credentials.Credentials) error {
 		}
 		for index, status := range statuses {
 			if status.Err == nil {
-				callContext, cancel := context.WithTimeout(ctx, statusTimeout)
+				callContext, cancel := context.WithTimeout(ctx, recoveryCallTimeout)
 				_, err = control.ForceRecovery.Call(callContext, client, identity.Members[index].Address, &control.Empty{})
 				cancel()
 			}
@@ -52,7 +55,7 @@ func Recover(ctx context.Context, identity *credentials.Credentials) error {
 
 // checkRecoverable returns an error unless a majority is reachable and has data for every shard.
 // isServing is true once all reachable members serve.
-func checkRecoverable(statuses []Status, shardCount int) (isServing bool, err error) {
+func checkRecoverable(statuses []catalog.MemberStatus, shardCount int) (isServing bool, err error) {
 	var failures []error
 	hasData := make([]bool, shardCount)
 	isServing = true

@@ -1,4 +1,4 @@
-package metadata
+package etcdadapter
 
 import (
 	"errors"
@@ -31,7 +31,7 @@ import (
 // syncIntervalBytes limits how much of a snapshot another replica's fsync on the disk waits for.
 const syncIntervalBytes = 4 << 20
 
-// initialPosition is the end of the log of a replica that Initialize has created.
+// initialPosition is the end of the log of an empty replica.
 var initialPosition = control.LogPosition{Term: 1, Index: 1}
 
 func init() {
@@ -39,18 +39,19 @@ func init() {
 	wal.SegmentSizeBytes = 8 << 20
 }
 
-// replicaFiles is the etcd data directory of one replica: a database and a write-ahead log.
-type replicaFiles struct {
-	directory string
+// Files is the etcd data directory of one replica: a database and a write-ahead log.
+type Files struct {
+	Directory string
 	clusterID uint64
 	// members are the shard's voters. Their IDs derive from their names and never change.
 	members []*membership.Member
 	self    *membership.Member
 }
 
-func newReplicaFiles(identity *credentials.Credentials, memberIndex, shardIndex int, dataDirectory string) (*replicaFiles, error) {
+// NewFiles describes one member's replica of one shard. It performs no I/O.
+func NewFiles(identity *credentials.Credentials, memberIndex, shardIndex int, dataDirectory string) (*Files, error) {
 	shardName := fmt.Sprintf("shard-%03d", shardIndex)
-	files := &replicaFiles{directory: filepath.Join(dataDirectory, shardName), clusterID: xxh3.HashString(identity.ClusterID + "/" + shardName)}
+	files := &Files{Directory: filepath.Join(dataDirectory, shardName), clusterID: xxh3.HashString(identity.ClusterID + "/" + shardName)}
 	for _, member := range identity.Members {
 		addresses, err := catalog.GetShardAddresses(member.Address, shardIndex)
 		if err != nil {
@@ -66,10 +67,10 @@ func newReplicaFiles(identity *credentials.Credentials, memberIndex, shardIndex 
 	return files, nil
 }
 
-// readPosition returns the end of the log, or the zero position if there is no replica.
-func (f *replicaFiles) readPosition() (control.LogPosition, error) {
-	logDirectory := datadir.ToWALDir(f.directory)
-	if _, err := os.Stat(datadir.ToBackendFileName(f.directory)); errors.Is(err, fs.ErrNotExist) {
+// ReadPosition returns the end of the log, or the zero position if there is no replica.
+func (f *Files) ReadPosition() (control.LogPosition, error) {
+	logDirectory := datadir.ToWALDir(f.Directory)
+	if _, err := os.Stat(datadir.ToBackendFileName(f.Directory)); errors.Is(err, fs.ErrNotExist) {
 		return control.LogPosition{}, nil
 	}
 	snapshots, err := wal.ValidSnapshotEntries(zap.NewNop(), logDirectory)
@@ -93,10 +94,10 @@ func (f *replicaFiles) readPosition() (control.LogPosition, error) {
 	return control.LogPosition{Term: last.GetTerm(), Index: last.GetIndex()}, nil
 }
 
-// install replaces the replica by one that holds database, a snapshot from another member, or an
+// Install replaces the replica by one that holds database, a snapshot from another member, or an
 // empty catalog if database is nil. After a crash the replica is the old one, the new one or absent.
-func (f *replicaFiles) install(database io.Reader) error {
-	staging, replaced := f.directory+".new", f.directory+".old"
+func (f *Files) Install(database io.Reader) error {
+	staging, replaced := f.Directory+".new", f.Directory+".old"
 	if err := errors.Join(os.RemoveAll(staging), os.RemoveAll(replaced), os.MkdirAll(datadir.ToSnapDir(staging), 0o700)); err != nil {
 		return err
 	}
@@ -116,13 +117,13 @@ func (f *replicaFiles) install(database io.Reader) error {
 	if err := fsync.SyncPaths(datadir.ToSnapDir(staging), datadir.ToMemberDir(staging), staging); err != nil {
 		return err
 	}
-	if err := os.Rename(f.directory, replaced); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := os.Rename(f.Directory, replaced); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	if err := os.Rename(staging, f.directory); err != nil {
+	if err := os.Rename(staging, f.Directory); err != nil {
 		return err
 	}
-	return errors.Join(fsync.SyncPaths(filepath.Dir(f.directory)), os.RemoveAll(replaced))
+	return errors.Join(fsync.SyncPaths(filepath.Dir(f.Directory)), os.RemoveAll(replaced))
 }
 
 func writeFile(path string, content io.Reader) error {
@@ -137,9 +138,15 @@ func writeFile(path string, content io.Reader) error {
 	return errors.Join(err, file.Close())
 }
 
+// UpdateAddresses stores the members' current addresses in the database of a stopped replica.
+func (f *Files) UpdateAddresses() error {
+	_, err := f.prepareDatabase(f.Directory)
+	return err
+}
+
 // prepareDatabase creates the database in directory if it is absent, stores the members' current
 // addresses in it, and returns the position of the last entry that it has applied.
-func (f *replicaFiles) prepareDatabase(directory string) (control.LogPosition, error) {
+func (f *Files) prepareDatabase(directory string) (control.LogPosition, error) {
 	logger := zap.NewNop()
 	database := backend.NewDefaultBackend(logger, datadir.ToBackendFileName(directory))
 	members := schema.NewMembershipBackend(logger, database)
@@ -166,7 +173,7 @@ func (f *replicaFiles) prepareDatabase(directory string) (control.LogPosition, e
 }
 
 // writeLog creates a log that starts with a snapshot at position.
-func (f *replicaFiles) writeLog(directory string, position control.LogPosition) error {
+func (f *Files) writeLog(directory string, position control.LogPosition) error {
 	header := pbutil.MustMarshalMessage(&pb.Metadata{NodeID: new(uint64(f.self.ID)), ClusterID: &f.clusterID})
 	log, err := wal.Create(zap.NewNop(), datadir.ToWALDir(directory), header)
 	if err != nil {
@@ -178,7 +185,7 @@ func (f *replicaFiles) writeLog(directory string, position control.LogPosition) 
 		log.Close())
 }
 
-func (f *replicaFiles) getConfState() *raftpb.ConfState {
+func (f *Files) getConfState() *raftpb.ConfState {
 	state := &raftpb.ConfState{}
 	for _, member := range f.members {
 		state.Voters = append(state.Voters, uint64(member.ID))

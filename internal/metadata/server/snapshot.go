@@ -1,4 +1,4 @@
-package metadata
+package server
 
 import (
 	"context"
@@ -9,15 +9,11 @@ import (
 	"strings"
 	"time"
 
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-
 	"github.com/sovira/vodstore/internal/rpc/credentials"
 )
 
 const (
 	snapshotPath = "/vodstore.v1.Metadata/Snapshot/"
-	// probeKey never exists. Deleting it is a commit that changes nothing and works over the quota.
-	probeKey     = "c/probe"
 	probeTimeout = 2 * time.Second
 	// transferStallTimeout ends a transfer whose other side is paused or cut off.
 	transferStallTimeout = 5 * time.Second
@@ -39,11 +35,11 @@ func (m *member) serveSnapshot(writer http.ResponseWriter, request *http.Request
 	}
 	ctx, cancel := context.WithTimeout(request.Context(), probeTimeout)
 	defer cancel()
-	if _, err := server.DeleteRange(ctx, &pb.DeleteRangeRequest{Key: []byte(probeKey)}); err != nil {
+	if err := server.CommitProbe(ctx); err != nil {
 		http.Error(writer, "the other members did not commit a probe: "+err.Error(), http.StatusServiceUnavailable)
 		return
 	}
-	snapshot := server.Backend().Snapshot()
+	snapshot := server.OpenSnapshot()
 	defer snapshot.Close()
 	writer.Header().Set("Content-Length", strconv.FormatInt(snapshot.Size(), 10))
 	if _, err := snapshot.WriteTo(deadlineWriter{writer}); err != nil {
@@ -75,7 +71,7 @@ func (r *replica) copyFrom(ctx context.Context, source credentials.Member) error
 		return fmt.Errorf("status %d: %s", response.StatusCode, strings.TrimSpace(string(text)))
 	}
 	stallTimer.Stop()
-	return r.files.install(timedReader{response.Body, stallTimer})
+	return r.files.Install(timedReader{response.Body, stallTimer})
 }
 
 // deadlineWriter fails a write that takes longer than transferStallTimeout.

@@ -1,4 +1,4 @@
-package metadata
+package etcdadapter
 
 import (
 	"bytes"
@@ -13,9 +13,9 @@ import (
 
 func TestFailedCopyLeavesNoFiles(t *testing.T) {
 	dataDirectory := t.TempDir()
-	files := &replicaFiles{directory: filepath.Join(dataDirectory, "shard-000")}
+	files := &Files{Directory: filepath.Join(dataDirectory, "shard-000")}
 	truncated := io.MultiReader(bytes.NewReader(make([]byte, syncIntervalBytes)), iotest.ErrReader(io.ErrUnexpectedEOF))
-	require.ErrorIs(t, files.install(truncated), io.ErrUnexpectedEOF)
+	require.ErrorIs(t, files.Install(truncated), io.ErrUnexpectedEOF)
 	entries, err := os.ReadDir(dataDirectory)
 	require.NoError(t, err)
 	require.Empty(t, entries)

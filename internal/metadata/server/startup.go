@@ -1,4 +1,4 @@
-package metadata
+package server
 
 import (
 	"cmp"

@@ -1,4 +1,4 @@
-package metadata
+package server
 
 import (
 	"encoding/json"
@@ -14,6 +14,7 @@ import (
 	"github.com/google/renameio/v2"
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 
+	"github.com/sovira/vodstore/internal/metadata/etcdadapter"
 	"github.com/sovira/vodstore/internal/platform/fsync"
 	"github.com/sovira/vodstore/internal/rpc/credentials"
 )
@@ -46,9 +47,9 @@ func Initialize(identity *credentials.Credentials, name, dataDirectory string) e
 	}
 	defer lock.Close()
 	for shardIndex := range identity.ShardCount {
-		files, err := newReplicaFiles(identity, memberIndex, shardIndex, dataDirectory)
-		if err == nil && !fileutil.Exist(files.directory) {
-			err = files.install(nil)
+		files, err := etcdadapter.NewFiles(identity, memberIndex, shardIndex, dataDirectory)
+		if err == nil && !fileutil.Exist(files.Directory) {
+			err = files.Install(nil)
 		}
 		if err != nil {
 			return fmt.Errorf("initialize shard %d in %s: %w", shardIndex, dataDirectory, err)

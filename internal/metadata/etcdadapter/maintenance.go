@@ -1,0 +1,59 @@
+package etcdadapter
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/server/v3/storage/mvcc"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+const (
+	maintenanceTimeout = 10 * time.Second
+	proposalTimeout    = 200 * time.Millisecond
+)
+
+// CompactIfLeader discards the revisions before revision.
+func (s *Server) CompactIfLeader(ctx context.Context, revision int64) error {
+	if revision <= max(1, s.etcd.KV().FirstRev()) || s.etcd.Leader() != s.etcd.MemberID() {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, maintenanceTimeout)
+	defer cancel()
+	if _, err := s.etcd.Compact(ctx, &pb.CompactionRequest{Revision: revision}); !errors.Is(err, mvcc.ErrCompacted) {
+		return err
+	}
+	return nil
+}
+
+// ClearQuotaAlarm lets writes resume once this replica, which had exceeded the quota, has been
+// defragmented by a restart.
+func (s *Server) ClearQuotaAlarm(ctx context.Context) (err error) {
+	for _, alarm := range s.etcd.Alarms() {
+		if alarm.Alarm == pb.AlarmType_NOSPACE && alarm.MemberID == uint64(s.etcd.MemberID()) && s.etcd.Backend().Size() < QuotaBytes*9/10 {
+			ctx, cancel := context.WithTimeout(ctx, maintenanceTimeout)
+			_, err = s.etcd.Alarm(ctx, &pb.AlarmRequest{Action: pb.AlarmRequest_DEACTIVATE, MemberID: alarm.MemberID, Alarm: alarm.Alarm})
+			cancel()
+		}
+	}
+	return err
+}
+
+// AdvanceAppliedIndex commits an empty entry after etcd has applied a Raft snapshot, which does not
+// update its applied index. Until the next entry the replica would refuse writes as overloaded, and
+// a starting one would retry its own first write in a busy loop. Call it periodically.
+func (s *Server) AdvanceAppliedIndex(ctx context.Context) {
+	committedIndex, memberID := s.etcd.CommittedIndex(), uint64(s.etcd.MemberID())
+	select {
+	case <-s.etcd.ApplyWait(committedIndex):
+		if s.etcd.AppliedIndex() < committedIndex {
+			ctx, cancel := context.WithTimeout(ctx, proposalTimeout)
+			defer cancel()
+			// The next call repeats a dropped proposal.
+			_ = s.etcd.Process(ctx, &raftpb.Message{Type: raftpb.MsgProp.Enum(), From: new(memberID), To: new(memberID), Entries: []*raftpb.Entry{{}}})
+		}
+	default:
+	}
+}

@@ -1,0 +1,143 @@
+// Package etcdadapter is the only production code that uses the internals of etcd's server: its
+// files, which a stale disk requires replacing, and the running replica. version_test.go lists the assumptions.
+package etcdadapter
+
+import (
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"math"
+	"net"
+	"net/http"
+	"time"
+
+	bolt "go.etcd.io/bbolt"
+	"go.etcd.io/etcd/client/pkg/v3/transport"
+	"go.etcd.io/etcd/client/pkg/v3/types"
+	"go.etcd.io/etcd/server/v3/config"
+	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3rpc"
+	"go.etcd.io/etcd/server/v3/features"
+	"golang.org/x/crypto/bcrypt"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/encoding"
+	"google.golang.org/grpc/encoding/proto"
+	"google.golang.org/grpc/keepalive"
+
+	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/rpc/credentials"
+	"github.com/sovira/vodstore/internal/rpc/node"
+)
+
+const (
+	// QuotaBytes is etcd's suggested maximum, about 10 times a shard of the default size.
+	QuotaBytes    = 8 << 30
+	electionTicks = 10
+	// handoverTimeout bounds the transfer of leadership at shutdown, when the peers may be stopping too.
+	handoverTimeout = 300 * time.Millisecond
+)
+
+// Config describes one replica.
+type Config struct {
+	Node            *node.Node
+	Files           *Files
+	ShardIndex      int
+	Addresses       catalog.ShardAddresses // to listen on
+	ElectionTimeout time.Duration
+	LogLevel        slog.Level
+}
+
+// Server is a running replica.
+type Server struct {
+	etcd         *etcdserver.EtcdServer
+	files        *Files
+	peerServer   *http.Server
+	clientServer *grpc.Server
+	failures     chan error
+}
+
+// StartServer runs etcd on the replica's files. It opens only two listeners, both with mutual TLS;
+// etcd's HTTP gateway is not part of the binary.
+func StartServer(c Config) (*Server, error) {
+	etcd, err := etcdserver.NewServer(c.newServerConfig())
+	if err != nil {
+		return nil, err
+	}
+	etcd.Start()
+	peerListener, err := listenForPeers(c.Addresses.Peer)
+	if err != nil {
+		etcd.HardStop()
+		return nil, err
+	}
+	clientListener, err := net.Listen("tcp", c.Addresses.Client)
+	if err != nil {
+		etcd.HardStop()
+		return nil, errors.Join(err, peerListener.Close())
+	}
+	s := &Server{etcd: etcd, files: c.Files, failures: make(chan error, 3)}
+	s.peerServer = c.Node.NewHTTPServer(etcdhttp.NewPeerHandler(etcd.Logger(), etcd))
+	s.clientServer = v3rpc.Server(etcd, c.Node.Credentials.NewTLSConfig(), nil,
+		grpc.ChainStreamInterceptor(rangeStreamer{etcd}.intercept),
+		grpc.ForceServerCodecV2(encoding.GetCodecV2(proto.Name)), // unlike etcd's codec, it pools its buffers
+		grpc.WaitForHandlers(true),
+		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: 5 * time.Second}),
+		grpc.KeepaliveParams(keepalive.ServerParameters{Time: time.Minute, Timeout: 20 * time.Second}))
+	go func() {
+		s.failures <- s.peerServer.Serve(tls.NewListener(peerListener, c.Node.Credentials.NewTLSConfig()))
+	}()
+	go func() { s.failures <- s.clientServer.Serve(clientListener) }()
+	go func() {
+		<-etcd.StopNotify()
+		s.failures <- errors.New("etcd has stopped")
+	}()
+	return s, nil
+}
+
+// Failures receives an error when etcd or one of its listeners stops.
+func (s *Server) Failures() <-chan error { return s.failures }
+
+// Stop transfers the leadership if possible, and closes the replica.
+func (s *Server) Stop() {
+	s.clientServer.Stop() // scans must end before the database is closed
+	timer := time.AfterFunc(handoverTimeout, s.etcd.HardStop)
+	defer timer.Stop()
+	s.etcd.Stop()
+	s.peerServer.Close()
+}
+
+func (c *Config) newServerConfig() config.ServerConfig {
+	identity, logger := c.Node.Credentials, c.newEtcdLogger()
+	return config.ServerConfig{
+		Name:       c.Files.self.Name,
+		DataDir:    c.Files.Directory,
+		ClientURLs: types.MustNewURLs(c.Files.self.ClientURLs),
+		PeerURLs:   types.MustNewURLs(c.Files.self.PeerURLs),
+		PeerTLSInfo: transport.TLSInfo{
+			CertFile: identity.Path(credentials.CertificateFile), KeyFile: identity.Path(credentials.KeyFile),
+			TrustedCAFile: identity.Path(credentials.AuthorityFile), ServerName: credentials.ServerName, MinVersion: tls.VersionTLS13,
+		},
+		Logger:            logger,
+		ServerFeatureGate: features.NewDefaultServerFeatureGate(c.Files.self.Name, logger),
+
+		TickMs:        uint(c.ElectionTimeout.Milliseconds() / electionTicks),
+		ElectionTicks: electionTicks,
+		PreVote:       true,
+
+		QuotaBackendBytes:   QuotaBytes,
+		BackendFreelistType: bolt.FreelistMapType,
+		// A commit of the database blocks reads for its two fsyncs. Durability comes from the log.
+		BackendBatchInterval: time.Second,
+		// Defragmentation blocks the replica, so it happens only before the replica serves.
+		BootstrapDefragThresholdMegabytes: 256,
+		MaxSnapFiles:                      2,
+		MaxWALFiles:                       2,
+
+		MaxTxnOps:                   128,
+		MaxRequestBytes:             1536 << 10,
+		MaxConcurrentStreams:        math.MaxUint32,
+		BcryptCost:                  uint(bcrypt.DefaultCost),
+		WarningApplyDuration:        time.Second,
+		WarningUnaryRequestDuration: time.Second,
+	}
+}

@@ -1,0 +1,69 @@
+package server
+
+import (
+	"context"
+	"time"
+
+	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/metadata/etcdadapter"
+)
+
+const checkInterval = 200 * time.Millisecond
+
+// serve runs and maintains etcd until ctx ends.
+func (r *replica) serve(ctx context.Context) error {
+	config := &r.member.config
+	addresses, err := catalog.GetShardAddresses(config.Listen, r.shardIndex)
+	if err != nil {
+		return err
+	}
+	r.setState(true, "loading the database")
+	server, err := etcdadapter.StartServer(etcdadapter.Config{
+		Node: r.member.node, Files: r.files, ShardIndex: r.shardIndex, Addresses: addresses, ElectionTimeout: config.ElectionTimeout, LogLevel: config.LogLevel,
+	})
+	if err != nil {
+		return err
+	}
+	defer server.Stop()
+	r.server.Store(server)
+	defer r.server.Store(nil)
+	go r.waitUntilCaughtUp(ctx, server)
+	r.logger.Info("serving", "revision", server.GetStatistics().Revision)
+	checkTicker, compactionTimer := time.NewTicker(checkInterval), time.NewTimer(r.getCompactionDelay(time.Now()))
+	for {
+		select {
+		case err := <-server.Failures():
+			return err
+		case <-checkTicker.C:
+			if err := server.ClearQuotaAlarm(ctx); err != nil {
+				r.logger.Warn("clear quota alarm", "error", err)
+			}
+			server.AdvanceAppliedIndex(ctx)
+			if err := r.saveIncarnation(server); err != nil {
+				return err
+			}
+		case <-compactionTimer.C:
+			r.compactRevisions(ctx, server)
+			compactionTimer.Reset(r.getCompactionDelay(time.Now()))
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+// getCompactionDelay returns the time until the shard's next compaction. The shards' compactions are spread
+// evenly over the interval by the wall clock, so they stay apart across restarts.
+func (r *replica) getCompactionDelay(now time.Time) time.Duration {
+	interval := r.member.config.CompactionInterval
+	offset := interval / time.Duration(len(r.member.replicas)) * time.Duration(r.shardIndex)
+	return interval - (time.Duration(now.UnixNano())-offset)%interval
+}
+
+// compactRevisions discards the revisions that were already old at its previous call.
+func (r *replica) compactRevisions(ctx context.Context, server *etcdadapter.Server) {
+	revision := r.previousRevision
+	r.previousRevision = server.GetStatistics().Revision
+	if err := server.CompactIfLeader(ctx, revision); err != nil {
+		r.logger.Warn("compact", "revision", revision, "error", err)
+	}
+}
