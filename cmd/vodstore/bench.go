@@ -183,7 +183,7 @@ type benchSearchCommand struct {
 	Policies       []string  `name:"policy" sep:"none" default:"full" help:"Policy to measure; repeat the flag for several."`
 	Seeds          []uint64  `default:"1,2,3" help:"Seeds; the capacity is that of the worst."`
 	Low            float64   `default:"0" help:"A load that is assumed to pass."`
-	High           float64   `default:"1.04" help:"A load that is assumed to fail."`
+	High           float64   `default:"1.3" help:"A load that is assumed to fail."`
 	Resolution     float64   `default:"0.035" help:"Stop when the passing and the failing load are this close."`
 	Probes         int       `default:"1" help:"Loads to try in each round; 1 is bisection."`
 	Loads          []float64 `help:"Try exactly these loads instead of searching."`

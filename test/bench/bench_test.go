@@ -97,7 +97,7 @@ func TestLadderOnPhysicalDisksThroughARollingRestart(t *testing.T) {
 ramp: 2s
 warmup: 4s
 duration: 12s
-fleet: [{servers: 12, fastest: 2ms, bytes_per_second: 2GB}]
+fleet: [{servers: 12, fastest: 2ms, bytes_per_second: 1GB}]
 catalog: {groups: [{videos: 8, length: 5m}]}
 downloads: 1
 faults: [{at: 1s, duration: 6s, action: restart, target: storage, count: 2}]`)
