@@ -9,38 +9,58 @@ import (
 	"github.com/chromedp/chromedp"
 	"github.com/stretchr/testify/require"
 
-	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/testutil/testbrowser"
 )
 
-// page is hls.js with its default settings, on another origin than the gateway.
+// player is a JavaScript player. Its load function takes the playlist's URL and the start position in seconds.
+type player struct{ name, scriptPath, load string }
+
+var (
+	// A stall is expected on a slow machine, and a repeated append for audio that precedes the video.
+	// Any other error, and any fatal one, is a failure. The buffer limit is the default at 16 Mbit/s.
+	hlsJS = player{"hls.js", "hls.js/dist/hls.min.js", `(url, start) => {
+		window.hls = new Hls({maxMaxBufferLength: 30, startPosition: start || -1});
+		hls.on(Hls.Events.ERROR, (_, e) => !e.fatal && /Stalled|Nudge|SeekOverHole|aborted|AppendNoProgress/.test(e.details) ||
+			errors.append(e.details + ": " + e.error + JSON.stringify([e.frag?.url.slice(-12), e.frag?.start, e.frag?.duration, video.currentTime]) + "\n"));
+		hls.on(Hls.Events.FRAG_BUFFERED, (_, e) => bufferedURLs.push(e.frag.url));
+		hls.attachMedia(video), hls.loadSource(url);
+	}`}
+	shaka = player{"shaka", "shaka-player/dist/shaka-player.compiled.js", `async (url, start) => {
+		window.player = new shaka.Player();
+		const report = (error) => errors.append(JSON.stringify([error.code, error.data?.map(String), video.currentTime]));
+		player.addEventListener("error", (event) => report(event.detail));
+		await player.attach(video);
+		await player.load(url, start || null).catch(report);
+	}`}
+	players = []player{hlsJS, shaka}
+)
+
+const playedSecondsExpression = `Array.from(video.played).reduce((sum, _, i) => sum + video.played.end(i) - video.played.start(i), 0)`
+
+// page is a player on another origin than the gateway.
 type page struct {
 	*testbrowser.Browser
 	t *testing.T
 }
 
-func openPage(t *testing.T, chromium *testbrowser.Process, playlistURL string) *page {
+func openPage(t *testing.T, chromium *testbrowser.Process, selected player, playlistURL string, startSeconds float64) *page {
 	t.Helper()
-	script := testbrowser.ReadHLSScript(t)
+	script := testbrowser.ReadScript(t, selected.scriptPath)
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if request.URL.Path == "/hls.js" {
+		if request.URL.Path == "/player.js" {
 			writer.Header().Set("Content-Type", "text/javascript")
 			_, _ = writer.Write(script)
 			return
 		}
-		_, _ = writer.Write([]byte(`<!doctype html><video id="video" muted autoplay></video><pre id="errors"></pre><pre id="state"></pre><script src="hls.js"></script>`))
+		_, _ = writer.Write([]byte(`<!doctype html><video id="video" muted autoplay></video><pre id="errors"></pre><pre id="state"></pre><script src="player.js"></script>`))
 	}))
 	t.Cleanup(server.Close)
 	p := &page{Browser: chromium.OpenWindow(t), t: t}
 	p.Do(chromedp.Navigate(server.URL))
-	p.run(`window.hls = new Hls()`)
-	// A stall is expected on a slow machine, and a repeated append for audio that precedes the
-	// video. Any other error, and any fatal one, is a failure.
-	p.run(`hls.on(Hls.Events.ERROR, (_, e) => !e.fatal && /Stalled|Nudge|SeekOverHole|aborted|AppendNoProgress/.test(e.details) || errors.append(e.details + ": " + e.error + JSON.stringify([e.frag?.url.slice(-12), e.frag?.start, e.frag?.duration, video.currentTime]) + "\n"))`)
-	p.run(`window.bufferedURLs = [], hls.on(Hls.Events.FRAG_BUFFERED, (_, e) => bufferedURLs.push(e.frag.url))`)
-	p.run(`setInterval(() => state.textContent = JSON.stringify({time: video.currentTime, width: video.videoWidth, level: hls.currentLevel, readyState: video.readyState, buffered: bufferedURLs.map(url => url.slice(-16))}), 200)`)
-	p.run(`video.onerror = () => errors.append(video.error.message)`)
-	p.run(fmt.Sprintf(`hls.attachMedia(video), hls.loadSource(%q)`, playlistURL))
+	p.run(`window.bufferedURLs = [], video.onerror = () => errors.append(video.error.message)`)
+	p.run(`setInterval(() => state.textContent = JSON.stringify({time: video.currentTime, duration: video.duration, width: video.videoWidth, readyState: video.readyState,
+		buffered: Array.from(video.buffered, (_, i) => [video.buffered.start(i), video.buffered.end(i)])}), 200)`)
+	p.run(fmt.Sprintf(`(%s)(%q, %g)`, selected.load, playlistURL, startSeconds))
 	return p
 }
 
@@ -61,14 +81,43 @@ func (p *page) seekAndPlay(fraction float64) {
 	p.waitUntil(`!video.seeking && video.currentTime > target + 0.1`)
 }
 
-// playInChromium plays from the start, seeks forward and backward, and plays to the end.
-func playInChromium(t *testing.T, chromium *testbrowser.Process, f *fixture, record *api.Video, playlistURL string) {
+// waitForEnd also checks that the expected tracks were decoded.
+func (p *page) waitForEnd(video *uploadedVideo) {
+	p.t.Helper()
+	p.waitUntil(`video.ended`)
+	require.InDelta(p.t, video.DurationSeconds, testbrowser.Evaluate[float64](p.Browser, `video.currentTime`), 1.1)
+	require.Equal(p.t, []bool{video.hasPicture, video.hasSound},
+		testbrowser.Evaluate[[]bool](p.Browser, `[video.webkitDecodedFrameCount > 0, video.webkitAudioDecodedByteCount > 0]`), "decoded video and audio")
+}
+
+// playWithSeeks plays from the start, seeks forward and backward, and plays the end.
+func playWithSeeks(t *testing.T, chromium *testbrowser.Process, selected player, video *uploadedVideo) {
 	t.Helper()
-	p := openPage(t, chromium, playlistURL)
-	p.waitUntil(`video.played.length && video.played.end(0) > video.played.start(0) + 0.1`)
+	p := openPage(t, chromium, selected, video.playlistURL, 0)
+	p.waitUntil(playedSecondsExpression + ` > 0.1`)
 	p.seekAndPlay(0.7)
 	p.seekAndPlay(0.3)
-	switch f.name {
+	if selected == hlsJS {
+		p.checkRenditions(video.ID)
+	}
+	p.run(`video.currentTime = Math.max(0, video.duration - 0.6), video.play().catch(() => {})`)
+	p.waitForEnd(video)
+}
+
+// playContinuously plays everything from startSeconds on. A seek would hide a position that a player cannot pass.
+func playContinuously(t *testing.T, chromium *testbrowser.Process, selected player, video *uploadedVideo, startSeconds float64) {
+	t.Helper()
+	p := openPage(t, chromium, selected, video.playlistURL, startSeconds)
+	p.waitUntil(`video.played.length`)
+	p.run(`video.playbackRate = 8`)
+	p.waitForEnd(video)
+	require.InDelta(t, video.DurationSeconds-startSeconds, testbrowser.Evaluate[float64](p.Browser, playedSecondsExpression), 1.1)
+}
+
+// checkRenditions has the checks that apply to single fixtures, in hls.js.
+func (p *page) checkRenditions(fixtureName string) {
+	t := p.t
+	switch fixtureName {
 	case "ladder":
 		for _, level := range []struct{ index, width int }{{0, 160}, {1, 320}} {
 			// Chromium may keep the old size if the buffer is replaced during a seek, from any server.
@@ -89,14 +138,5 @@ func playInChromium(t *testing.T, chromium *testbrowser.Process, f *fixture, rec
 		p.waitUntil(`bufferedURLs.some(url => /\/2\/\d+\.m4s$/.test(url))`)
 	case "rotated.mp4":
 		require.Equal(t, []int{90, 160}, testbrowser.Evaluate[[]int](p.Browser, `[video.videoWidth, video.videoHeight]`))
-	}
-	p.run(`video.currentTime = Math.max(0, video.duration - 0.6), video.play().catch(() => {})`)
-	p.waitUntil(`video.ended`)
-	require.InDelta(t, record.DurationSeconds, testbrowser.Evaluate[float64](p.Browser, `video.currentTime`), 1.1)
-	if testbrowser.Evaluate[bool](p.Browser, `Boolean(hls.levels[0].videoCodec)`) {
-		require.Positive(t, testbrowser.Evaluate[int](p.Browser, `video.webkitDecodedFrameCount`))
-	}
-	if testbrowser.Evaluate[bool](p.Browser, `Boolean(hls.levels[0].audioCodec)`) {
-		require.Positive(t, testbrowser.Evaluate[int](p.Browser, `video.webkitAudioDecodedByteCount`))
 	}
 }

@@ -83,6 +83,8 @@ func compareWithFFmpeg(t *testing.T, f *fixture, source, playlistURL string) {
 			// A transport stream stores one time for several audio frames. ffmpeg interpolates the
 			// others, and in a playlist it starts to do so before it knows the frame duration.
 			isInterpolated := strings.HasSuffix(f.name, "ts") && !stream.isVideo && i < 30
+			// ffmpeg applies the timestamp of a packed audio segment to the frames still buffered from the previous one.
+			isInterpolated = isInterpolated || (f.hasPackedAudio && index == len(expected)-1 && seconds > 3.5)
 			// The priming frame of the repetition overlaps the previous frame, so ffmpeg postpones it.
 			if isPostponed := f.isRepeated && !stream.isVideo && i == len(stream.seconds)/2; !isInterpolated && !isPostponed {
 				shifts = append(shifts, actual[index].seconds[first+i]-seconds)

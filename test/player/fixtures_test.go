@@ -31,6 +31,8 @@ type fixture struct {
 	hasTrimmedFrames bool
 	// hasSilence marks a source whose late audio is served after silent frames.
 	hasSilence bool
+	// hasPackedAudio marks a source whose last stream is MP3 that is served without a container.
+	hasPackedAudio bool
 	// edit changes the bytes that ffmpeg has written.
 	edit func(file []byte) []byte
 	// hasUnservedPackets marks a source whose first or last packets are incomplete or undecodable.
@@ -65,8 +67,8 @@ var fixtures = []fixture{
 	{name: "late-audio.mp4", commands: []string{picture + "-itsoffset 6 -t 4 " + tone + h264 + "-c:a aac"}, hasSilence: true},
 	{name: "late-surround.mkv", commands: []string{picture + "-itsoffset 3 -t 7 " + tone + h264 + "-c:a aac -ac 6"}, hasSilence: true},
 	{name: "slightly-late-audio.mp4", commands: []string{picture + "-itsoffset 0.88 -t 9 " + tone + h264 + "-c:a aac"}},
-	{name: "short-audio.mp4", commands: []string{picture + "-t 3 " + tone + h264 + "-c:a aac"}},
-	{name: "short-video.mp4", commands: []string{"-t 2 " + standard}},
+	{name: "slightly-short-audio.mp4", commands: []string{picture + "-t 7.5 " + tone + h264 + "-c:a aac"}},
+	{name: "slightly-short-video.mp4", commands: []string{"-t 7.5 " + standard}},
 	{name: "slides.mp4", commands: []string{standard + "-r 1 -g 5"}},
 	{name: "variable-rate.mp4", commands: []string{standard + `-vf select=lt(t\,3)+not(mod(n\,7)) -vsync vfr`}},
 	{name: "trimmed.mp4", commands: []string{standard + "whole.mp4", "-ss 1 -i whole.mp4 -c copy"}, hasTrimmedFrames: true, warnings: []string{"lead-in of 1.0", "lead-in"}},
@@ -77,14 +79,14 @@ var fixtures = []fixture{
 	{name: "aac-and-ac3.mp4", commands: []string{twoAudio + "-c:a:1 ac3"}, warnings: []string{"Dolby Digital"}},
 	{name: "pcm-timecode.mov", commands: []string{picture + tone + h264 + "-c:a pcm_s16le -timecode 01:00:00:00"}, streams: "-map 0:v", warnings: []string{`"sowt") is stored but not served`, `"tmcd") is stored but not served`}},
 	{name: "audio-only.m4a", commands: []string{tone + "-c:a aac"}},
-	{name: "mp3.mp4", commands: []string{picture + tone + h264 + "-c:a libmp3lame"}},
+	{name: "mp3.mp4", commands: []string{picture + tone + h264 + "-c:a libmp3lame"}, hasPackedAudio: true},
 	{name: "flac.mp4", commands: []string{picture + tone + h264 + "-c:a flac -strict experimental"}},
 	{name: "hevc-eac3.mp4", commands: []string{picture + tone + hevc + "-c:a eac3"}, warnings: []string{"HEVC", "Dolby Digital"}, isFFmpegOnly: true},
 
 	{name: "two-audio.mkv", commands: []string{twoAudio}},
 	{name: "tags-in-names.mkv", commands: []string{twoAudio + `-metadata:s:a:0 title={$a}#EXT-X-STREAM-INF:BANDWIDTH=1, -metadata:s:a:1 title=c\`}},
 	{name: "aac-opus.mkv", commands: []string{twoAudio + "-c:a:1 libopus"}},
-	{name: "flac-mp3.mkv", commands: []string{twoAudio + "-c:a:0 flac -c:a:1 libmp3lame"}},
+	{name: "flac-mp3.mkv", commands: []string{twoAudio + "-c:a:0 flac -c:a:1 libmp3lame"}, hasPackedAudio: true},
 	{name: "hevc-dolby.mkv", commands: []string{picture + tone + highTone + "-map 0 -map 1 -map 2 " + hevc + "-c:a:0 ac3 -c:a:1 eac3"}, warnings: []string{"HEVC", "Dolby", "Dolby"}, isFFmpegOnly: true},
 	{name: "live-vp9.webm", commands: []string{picture + tone + "-c:v libvpx-vp9 -deadline realtime -cpu-used 8 -g 48 -c:a libopus -live 1"}},
 	{name: "av1-vorbis.webm", commands: []string{picture + tone + "-c:v libaom-av1 -usage realtime -cpu-used 8 -g 48 -c:a libvorbis"}, streams: "-map 0:v", warnings: []string{"A_VORBIS"}},
@@ -122,11 +124,11 @@ var fixtures = []fixture{
 	{isShared: true, name: "sample_with_color_info.mp4", warnings: []string{"HEVC", "mebx", "mebx", "mebx"}, isFFmpegOnly: true},
 	{isShared: true, name: "edit_list_positive_shift.mp4", warnings: []string{"hls.js skips"}},
 	{isShared: true, name: "sample_12_5fps_720p_1s.mp4"},
-	{isShared: true, name: "hdr10-av1.mp4"},
+	{isShared: true, name: "hdr10-av1.mp4", warnings: []string{"Shaka Player refuses"}},
 	{isShared: true, name: "bear-640x360-aac_he-silent_right.mp4"},
 	{isShared: true, name: "bear-640x360.ts"},
 	{isShared: true, name: "bear-320x240-vp9-opus.webm"},
-	{isShared: true, name: "sample_with_chapters.mkv", warnings: []string{"profile above High"}},
+	{isShared: true, name: "sample_with_chapters.mkv", warnings: []string{"chapters", "profile above High"}},
 	{isShared: true, name: "hls-multi-segment-mp4-with-custom-path", entry: "output.m3u8"},
 }
 

@@ -7,24 +7,31 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"strings"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/client"
-	"github.com/sovira/vodstore/internal/format/media"
 	"github.com/sovira/vodstore/internal/testutil/testbrowser"
 	"github.com/sovira/vodstore/internal/testutil/testcluster"
 	"github.com/sovira/vodstore/internal/tools/localcluster"
 )
 
-func TestEveryFormatPlaysAndDownloadsUnchanged(t *testing.T) {
+// environment is the cluster and the browser that the fixtures of one test share.
+type environment struct {
+	cluster  *testcluster.Cluster
+	store    *client.Client
+	chromium *testbrowser.Process
+}
+
+// runFixtures calls check for each fixture in parallel, with the path of its file.
+func runFixtures(t *testing.T, fixtures []fixture, check func(t *testing.T, e *environment, f *fixture, path string)) {
 	cluster := testcluster.Start(t, localcluster.Config{StorageNodes: 12, Gateways: 1})
 	store, err := cluster.NewClient()
 	require.NoError(t, err)
-	chromium := testbrowser.NewProcess(t)
+	e := &environment{cluster, store, testbrowser.NewProcess(t)}
 	// The limit keeps players from exhausting a large machine.
 	slots := make(chan struct{}, 8)
 	for _, f := range fixtures {
@@ -32,59 +39,46 @@ func TestEveryFormatPlaysAndDownloadsUnchanged(t *testing.T) {
 			t.Parallel()
 			slots <- struct{}{}
 			defer func() { <-slots }()
-			path := f.create(t)
-			source := readSource(t, &f, path)
-			record, err := store.Upload(t.Context(), f.name, bytes.NewReader(source), int64(len(source)), client.UploadOptions{})
-			require.NoError(t, err)
-			require.Len(t, record.Warnings, len(f.warnings))
-			for i, expected := range f.warnings {
-				require.Contains(t, record.Warnings[i], expected)
-			}
-			compareSource(t, cluster, record, source)
-			playlistURL := cluster.Gateways[0] + record.PlaybackPath
-			t.Run("ffmpeg", func(t *testing.T) { compareWithFFmpeg(t, &f, filepath.Join(path, f.entry), playlistURL) })
-			if !f.isFFmpegOnly {
-				t.Run("chromium", func(t *testing.T) { playInChromium(t, chromium, &f, record, playlistURL) })
-			}
+			check(t, e, &f, f.create(t))
 		})
 	}
 }
 
-// Each refusal recommends an ffmpeg command, whose output must be accepted.
-func TestRecommendedCommandFixesARefusedFile(t *testing.T) {
-	for _, f := range []fixture{
-		{name: "mpeg4.avi", commands: []string{picture + tone}},
-		{name: "prores.mov", commands: []string{picture + "-c:v prores"}},
-		{name: "mpeg2.ts", commands: []string{picture + tone}},
-		{name: "odd-size.gif", commands: []string{picture + "-s 161x91"}},
-		{name: "cover-art.mp3", commands: []string{tone + "-f lavfi -i testsrc2=rate=1:duration=1 -map 0 -map 1 -c:v mjpeg"}},
-		{name: "vp8.webm", commands: []string{picture + tone + "-c:v libvpx -deadline realtime -c:a libvorbis"}},
-		{name: "unfinished.mp4", commands: []string{standard + "-movflags frag_keyframe+empty_moov"}, edit: cutEnd},
-		{name: "unfinished.mkv", commands: []string{standard + "-live 1"}, edit: cutEnd},
-		{name: "pcm.mov", commands: []string{tone + "-c:a pcm_s16le"}},
-	} {
-		t.Run(f.name, func(t *testing.T) {
-			open := func(path string) (*media.Asset, error) {
-				source := readSource(t, &f, path)
-				return media.Open(bytes.NewReader(source), int64(len(source)))
-			}
-			path := f.create(t)
-			_, err := open(path)
-			expected := media.ErrUnsupported
-			if f.edit != nil {
-				expected = media.ErrInvalid
-			}
-			require.ErrorIs(t, err, expected)
-			_, arguments, _ := strings.Cut(err.Error(), "with: ffmpeg ")
-			directory := filepath.Dir(path)
-			runFFmpeg(t, directory, strings.NewReplacer("INPUT", f.name, "'", "").Replace(arguments))
-			asset, err := open(filepath.Join(directory, "OUTPUT.mp4"))
-			require.NoError(t, err)
-			_, err = asset.Emit(t.Context(), func([]byte) error { return nil })
-			require.NoError(t, err)
-			require.Empty(t, asset.Warnings)
-		})
+// uploadedVideo is a stored fixture. hasPicture and hasSound describe the source's served streams.
+type uploadedVideo struct {
+	*api.Video
+	playlistURL          string
+	hasPicture, hasSound bool
+}
+
+// upload also checks the warnings and the download.
+func (e *environment) upload(t *testing.T, f *fixture, path string) *uploadedVideo {
+	t.Helper()
+	source := readSource(t, f, path)
+	record, err := e.store.Upload(t.Context(), f.name, bytes.NewReader(source), int64(len(source)), client.UploadOptions{})
+	require.NoError(t, err)
+	require.Len(t, record.Warnings, len(f.warnings))
+	for i, expected := range f.warnings {
+		require.Contains(t, record.Warnings[i], expected)
 	}
+	compareSource(t, e.cluster, record, source)
+	video := &uploadedVideo{Video: record, playlistURL: e.cluster.Gateways[0] + record.PlaybackPath}
+	for _, stream := range hashStreams(t, filepath.Join(path, f.entry), f.streams+" -c copy") {
+		video.hasPicture, video.hasSound = video.hasPicture || stream.isVideo, video.hasSound || !stream.isVideo
+	}
+	return video
+}
+
+func TestEveryFormatPlaysAndDownloadsUnchanged(t *testing.T) {
+	runFixtures(t, fixtures, func(t *testing.T, e *environment, f *fixture, path string) {
+		video := e.upload(t, f, path)
+		t.Run("ffmpeg", func(t *testing.T) { compareWithFFmpeg(t, f, filepath.Join(path, f.entry), video.playlistURL) })
+		for _, selected := range players {
+			if !f.isFFmpegOnly && (selected != shaka || !slices.Contains(f.warnings, "Shaka Player refuses")) {
+				t.Run(selected.name, func(t *testing.T) { playWithSeeks(t, e.chromium, selected, video) })
+			}
+		}
+	})
 }
 
 func readSource(t *testing.T, f *fixture, path string) []byte {

@@ -26,9 +26,9 @@ func buildManifest() *manifest.Manifest {
 func TestMultivariantHasOneVariantForEachAudioCodec(t *testing.T) {
 	require.Equal(t, `#EXTM3U
 #EXT-X-INDEPENDENT-SEGMENTS
-#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="audio0",NAME="a' # EXT-X-KEY { $b}/",AUTOSELECT=YES,DEFAULT=YES,URI="t/1/index.m3u8"
-#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="audio0",NAME="c",URI="t/3/index.m3u8"
-#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="audio1",NAME="b",AUTOSELECT=YES,URI="t/2/index.m3u8"
+#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="audio0",NAME="a' # EXT-X-KEY { $b}/",AUTOSELECT=YES,DEFAULT=YES,LANGUAGE="und",URI="t/1/index.m3u8"
+#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="audio0",NAME="c",LANGUAGE="und",URI="t/3/index.m3u8"
+#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="audio1",NAME="b",AUTOSELECT=YES,LANGUAGE="und",URI="t/2/index.m3u8"
 #EXT-X-STREAM-INF:BANDWIDTH=2020,AVERAGE-BANDWIDTH=1020,CODECS="avc1.64001e,mp4a.40.2,mp4a.40.5",RESOLUTION=640x360,FRAME-RATE=29.970,AUDIO="audio0"
 t/0/index.m3u8
 #EXT-X-STREAM-INF:BANDWIDTH=2030,AVERAGE-BANDWIDTH=1030,CODECS="avc1.64001e,ac-3",RESOLUTION=640x360,FRAME-RATE=29.970,AUDIO="audio1"
@@ -154,4 +154,12 @@ func BenchmarkResolve(b *testing.B) {
 			}
 		})
 	}
+}
+
+func TestNamesAreDistinctAfterSanitizing(t *testing.T) {
+	m := buildManifest()
+	m.Renditions[1].Name, m.Renditions[3].Name = `A "x"`, "A 'x'"
+	playlist := string(RenderMultivariant(m, ""))
+	require.Contains(t, playlist, `NAME="A 'x'",`)
+	require.Contains(t, playlist, `NAME="A 'x' (2)",`)
 }

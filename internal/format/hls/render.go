@@ -1,6 +1,7 @@
 package hls
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strconv"
@@ -9,6 +10,12 @@ import (
 	"unicode"
 
 	"github.com/sovira/vodstore/internal/format/manifest"
+)
+
+const (
+	captionGroupID = "captions"
+	// Apple's authoring rules require a LANGUAGE for every rendition.
+	undeterminedLanguage = "und"
 )
 
 // RenderMultivariant returns the multivariant playlist. Each URI is uriPrefix, which is empty or
@@ -21,6 +28,9 @@ func RenderMultivariant(m *manifest.Manifest, uriPrefix string) []byte {
 	if !m.HasDependentSegments {
 		playlist = append(playlist, "#EXT-X-INDEPENDENT-SEGMENTS\n"...)
 	}
+	for _, channel := range m.Renditions[0].Video.CaptionChannels {
+		playlist = fmt.Appendf(playlist, "#EXT-X-MEDIA:TYPE=CLOSED-CAPTIONS,GROUP-ID=%q,NAME=%[2]q,LANGUAGE=%q,INSTREAM-ID=%[2]q\n", captionGroupID, channel, undeterminedLanguage)
+	}
 	if len(m.Renditions) == 1 {
 		return appendVariant(playlist, m, "", nil, uriPrefix)
 	}
@@ -29,7 +39,9 @@ func RenderMultivariant(m *manifest.Manifest, uriPrefix string) []byte {
 	// (journal/player-compatibility.md).
 	groups := groupAudioRenditions(m)
 	for groupIndex, group := range groups {
+		var names []string
 		for position, index := range group {
+			names = append(names, chooseDistinctName(m.Renditions[index].Name, names))
 			selection := ""
 			if !slices.ContainsFunc(group[:position], func(other int) bool { return m.Renditions[other].Language == m.Renditions[index].Language }) {
 				selection = ",AUTOSELECT=YES"
@@ -37,13 +49,22 @@ func RenderMultivariant(m *manifest.Manifest, uriPrefix string) []byte {
 			if groupIndex == 0 && position == 0 {
 				selection += ",DEFAULT=YES"
 			}
-			playlist = appendAudioRendition(playlist, &m.Renditions[index], index, groupIndex, selection, uriPrefix)
+			playlist = appendAudioRendition(playlist, &m.Renditions[index], index, groupIndex, names[position], selection, uriPrefix)
 		}
 	}
 	for groupIndex, group := range groups {
 		playlist = appendVariant(playlist, m, "audio"+strconv.Itoa(groupIndex), group, uriPrefix)
 	}
 	return playlist
+}
+
+// chooseDistinctName returns a sanitized NAME that is not in existing. Different names can be equal once sanitized.
+func chooseDistinctName(name string, existing []string) string {
+	name = sanitizeAttribute(name)
+	for slices.Contains(existing, name) {
+		name = fmt.Sprintf("%s (%d)", name, len(existing)+1)
+	}
+	return name
 }
 
 func groupAudioRenditions(m *manifest.Manifest) [][]int {
@@ -71,11 +92,9 @@ func getCodecFamily(codec string) string {
 	return codec
 }
 
-func appendAudioRendition(playlist []byte, r *manifest.Rendition, index, groupIndex int, selection, uriPrefix string) []byte {
-	playlist = fmt.Appendf(playlist, `#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="audio%d",NAME="%s"%s`, groupIndex, sanitizeAttribute(r.Name), selection)
-	if r.Language != "" {
-		playlist = fmt.Appendf(playlist, `,LANGUAGE="%s"`, sanitizeAttribute(r.Language))
-	}
+func appendAudioRendition(playlist []byte, r *manifest.Rendition, index, groupIndex int, name, selection, uriPrefix string) []byte {
+	playlist = fmt.Appendf(playlist, `#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="audio%d",NAME="%s"%s,LANGUAGE="%s"`,
+		groupIndex, name, selection, sanitizeAttribute(cmp.Or(r.Language, undeterminedLanguage)))
 	if r.ChannelCount > 0 {
 		playlist = fmt.Appendf(playlist, `,CHANNELS="%d"`, r.ChannelCount)
 	}
@@ -101,8 +120,18 @@ func appendVariant(playlist []byte, m *manifest.Manifest, groupID string, group 
 		}
 	}
 	playlist = fmt.Appendf(playlist, "#EXT-X-STREAM-INF:BANDWIDTH=%d,AVERAGE-BANDWIDTH=%d", main.PeakBitrate+audioPeak, main.AverageBitrate+audioAverage)
-	if len(codecs) > 0 {
+	// hls.js 1.7 drops an audio group whose codec the browser lacks in MP4, as Chromium does MP3, even if it is packed audio.
+	if hasPackedAudio := len(group) > 0 && isPackedAudio(&m.Renditions[group[0]]); len(codecs) > 0 && !hasPackedAudio {
 		playlist = fmt.Appendf(playlist, `,CODECS="%s"`, sanitizeAttribute(strings.Join(codecs, ",")))
+	}
+	if main.Video.SupplementalCodecs != "" {
+		playlist = fmt.Appendf(playlist, ",SUPPLEMENTAL-CODECS=%q", main.Video.SupplementalCodecs)
+	}
+	if main.Video.Range != "" {
+		playlist = append(append(playlist, ",VIDEO-RANGE="...), main.Video.Range...)
+	}
+	if len(main.Video.CaptionChannels) > 0 {
+		playlist = fmt.Appendf(playlist, ",CLOSED-CAPTIONS=%q", captionGroupID)
 	}
 	if main.Width > 0 && main.Height > 0 {
 		playlist = fmt.Appendf(playlist, ",RESOLUTION=%dx%d", main.Width, main.Height)

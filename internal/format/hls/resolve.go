@@ -130,12 +130,19 @@ func parseIndex(text string, count int) (int, bool) {
 	return index, err == nil && index < count
 }
 
+// isPackedAudio reports whether a rendition of a remuxed file is MP3 without a container.
+func isPackedAudio(rendition *manifest.Rendition) bool {
+	return rendition.Codecs == "mp4a.40.34" && rendition.Init.Length == 0
+}
+
 func getSegmentType(format manifest.Format, rendition *manifest.Rendition) (extension, contentType string) {
 	switch {
 	case format == manifest.FormatSynthetic:
 		return ".bin", "application/octet-stream"
 	case format == manifest.FormatMPEGTS:
 		return ".ts", "video/mp2t"
+	case isPackedAudio(rendition):
+		return ".mp3", "audio/mpeg"
 	case rendition.IsAudioOnly:
 		return ".m4s", "audio/mp4"
 	default:

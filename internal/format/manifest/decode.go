@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
+	"slices"
+	"strings"
 )
 
 // Decode is the inverse of Encode. It checks that every reference is within its object, and the
@@ -121,11 +123,18 @@ func (d *decoder) readSlice(baseObject int) Slice {
 }
 
 func (d *decoder) readRendition() Rendition {
-	r := Rendition{Codecs: d.readString(), Language: d.readString(), Name: d.readString()}
+	r := Rendition{Codecs: d.readString(), Language: d.readString()}
+	label := d.readString()
 	if prefix := d.readString(); prefix != "" {
 		r.Prefix = []byte(prefix)
 	}
-	r.IsAudioOnly = d.readNumber("audio-only flag", 1) == 1
+	if r.IsAudioOnly = d.readNumber("audio-only flag", 1) == 1; r.IsAudioOnly {
+		r.Name = label
+	} else {
+		r.Video.Range, label, _ = strings.Cut(label, " ")
+		r.Video.SupplementalCodecs, label, _ = strings.Cut(label, " ")
+		r.Video.CaptionChannels = slices.Collect(strings.FieldsSeq(label))
+	}
 	for _, field := range []*int{&r.Width, &r.Height, &r.FrameRateMilli, &r.ChannelCount, &r.PeakBitrate, &r.AverageBitrate} {
 		*field = d.readNumber("rendition attribute", math.MaxInt)
 	}

@@ -1,6 +1,9 @@
 package manifest
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"strings"
+)
 
 // formatVersion is the first byte of an encoded manifest. docs/media.md specifies the format.
 const formatVersion = 1
@@ -47,7 +50,12 @@ func (e *encoder) putStrings(values ...string) {
 }
 
 func (e *encoder) putRendition(r *Rendition) {
-	e.putStrings(r.Codecs, r.Language, r.Name, string(r.Prefix))
+	// The label of a video rendition holds its attributes. Readers that do not know them ignore it.
+	label := r.Name
+	if !r.IsAudioOnly {
+		label = strings.TrimRight(strings.Join(append([]string{r.Video.Range, r.Video.SupplementalCodecs}, r.Video.CaptionChannels...), " "), " ")
+	}
+	e.putStrings(r.Codecs, r.Language, label, string(r.Prefix))
 	e.putNumbers(convertBool(r.IsAudioOnly), r.Width, r.Height, r.FrameRateMilli, r.ChannelCount, r.PeakBitrate, r.AverageBitrate)
 	e.putNumbers(r.Init.Object, r.Init.Offset, r.Init.Length, len(r.Segments))
 	var previous Segment

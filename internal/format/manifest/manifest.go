@@ -21,7 +21,7 @@ type Format uint8
 // The numeric values are stored.
 const (
 	FormatSynthetic Format = iota // opaque bytes; object i is segment i of the only rendition
-	FormatMP4                     // served as fragmented MP4
+	FormatMP4                     // served as fragmented MP4; also a transport stream that was remuxed
 	FormatMatroska                // served as fragmented MP4
 	FormatMPEGTS                  // served unchanged, after Rendition.Prefix
 	FormatPackage                 // a tar archive of an HLS directory; Files are served unchanged
@@ -55,7 +55,8 @@ type Rendition struct {
 	// Codecs is the value of the CODECS attribute, such as "avc1.64001e". It is empty if unknown.
 	Codecs         string
 	Language       string // RFC 5646 tag, or empty
-	Name           string
+	Name           string // of an audio-only rendition
+	Video          VideoAttributes
 	Width, Height  int
 	FrameRateMilli int // frames in 1,000 seconds
 	ChannelCount   int
@@ -67,6 +68,14 @@ type Rendition struct {
 	Prefix []byte
 	// Segments is nil for FormatSynthetic. Use CountSegments and GetSegment.
 	Segments []Segment
+}
+
+// VideoAttributes are the optional attributes of a variant with video. No value contains a space.
+type VideoAttributes struct {
+	Range              string // "PQ" or "HLG", or empty for SDR
+	SupplementalCodecs string
+	// CaptionChannels are the INSTREAM-ID values of the embedded captions.
+	CaptionChannels []string
 }
 
 // FileKind is the role of a file in an HLS presentation.

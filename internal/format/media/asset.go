@@ -4,6 +4,7 @@ package media
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -25,6 +26,9 @@ var (
 	// ErrTooLarge is a file beyond a documented limit (HTTP 413).
 	ErrTooLarge = track.ErrTooLarge
 )
+
+// ErrLayoutChanged is returned by at most one Emit of an Asset. The caller discards the objects and calls Emit again.
+var ErrLayoutChanged = errors.New("the source needs another layout than its start suggested")
 
 var errEmpty = fmt.Errorf("%w: the file is empty (0 bytes)", ErrInvalid)
 

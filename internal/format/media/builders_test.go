@@ -144,7 +144,7 @@ func buildTransportStream(streamType byte, startTime int64, seconds int) []byte 
 		time := startTime + int64(frame)*45000
 		payload := []byte{0, 0, 1, 0xe0, 0, 0, 0x80, 0x80, 5, 0x21 | byte(time>>29)&14, byte(time >> 22), byte(time>>14) | 1, byte(time >> 7), byte(time<<1) | 1}
 		if frame%2 == 0 {
-			payload = append(payload, 0, 0, 1, 0x67, 100, 0, 30, 0x80, 0, 0, 1, 0x65)
+			payload = append(payload, 0, 0, 1, 0x67, 100, 0, 30, 0x80, 0, 0, 1, 0x68, 0x80, 0, 0, 1, 0x65)
 		} else {
 			payload = append(payload, 0, 0, 1, 0x41)
 		}
@@ -192,4 +192,32 @@ func buildArchive(files map[string]string) []byte {
 	}
 	_ = writer.Close()
 	return archive.Bytes()
+}
+
+// buildStreamWithParameterSetsOnce turns each later SPS of stream into filler data.
+func buildStreamWithParameterSetsOnce(stream []byte) []byte {
+	const header = "\x00\x00\x01\x67"
+	first, rest, _ := bytes.Cut(stream, []byte(header))
+	return slices.Concat(first, []byte(header), bytes.ReplaceAll(rest, []byte(header), []byte("\x00\x00\x01\x0c")))
+}
+
+// buildStreamWithLateAudio has 6 s of video, and two AAC frames of 78 bytes at 3 s.
+func buildStreamWithLateAudio() []byte {
+	stream := buildTransportStream(0x1b, 0, 6)
+	stream[188+7] += 5
+	copy(stream[188+22:], []byte{0x0f, 0xe0, 34, 0xf0, 0})
+	audio := bytes.Clone(stream[8*188:][:188])
+	audio[2] = 34
+	copy(audio[18:], bytes.Repeat(append([]byte{0xff, 0xf1, 0x4c, 0x80, 85 >> 3, 85&7<<5 | 31, 0xfc}, generateBytes(78)...), 2))
+	return slices.Insert(stream, 9*188, audio...)
+}
+
+// buildVideoMatroska has one keyframe and a track entry with children.
+func buildVideoMatroska(frame string, children ...[]byte) []byte {
+	entry := buildElement("\xae", buildElement("\xd7", []byte{1}), buildElement("\x83", []byte{1}), slices.Concat(children...))
+	return slices.Concat(buildElement("\x1a\x45\xdf\xa3"), buildElement("\x16\x54\xae\x6b", entry), buildElement("\xa3", []byte{0x81, 0, 0, 0x80}, []byte(frame)))
+}
+
+func buildMatroskaWithStartCodes() []byte {
+	return buildVideoMatroska("\x00\x00\x00\x01\x67\x42\x00\x1e\x80\x00\x00\x01\x68\x80\x00\x00\x00\x01\x65\x88", buildElement("\x86", []byte("V_MPEG4/ISO/AVC")))
 }

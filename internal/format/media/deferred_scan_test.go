@@ -75,3 +75,15 @@ func TestLargeTransportStreamIsEmittedBeforeItsEndIsRead(t *testing.T) {
 	require.ErrorIs(t, err, io.ErrClosedPipe)
 	require.Less(t, source.maxEnd.Load(), int64(len(data)/2))
 }
+
+func TestDeferredScanStartsOverIfTheStreamBecomesIrregular(t *testing.T) {
+	source := buildLargeTransportStream(40)
+	copy(source[len(source)/2:], buildStreamWithParameterSetsOnce(source[len(source)/2:]))
+	asset, err := openBytes(source)
+	require.NoError(t, err)
+	_, err = asset.Emit(t.Context(), func([]byte) error { return nil })
+	require.ErrorIs(t, err, ErrLayoutChanged)
+	stored := storeAsset(t, asset)
+	stored.requireSource(t, source)
+	require.Len(t, stored.demuxRendition(t, 0).Samples, 80)
+}

@@ -88,6 +88,8 @@ func listSmallSources() map[string][]byte {
 	return map[string][]byte{
 		"mp4": buildMP4(newAudioTrack(9), newVideoTrack(9)), "fragmented": buildFragmentedMP4(4), "matroska": buildLacedMatroska(),
 		"m2ts": addArrivalTimes(buildTransportStream(0x1b, 0, 6))[:2600], "discontinuity": bytes.Repeat(buildTransportStream(0x1b, 0, 3), 2),
+		"parameter sets once": buildStreamWithParameterSetsOnce(buildTransportStream(0x1b, 0, 6)), "start codes": buildMatroskaWithStartCodes(),
+		"padded video": buildMP4(newVideoTrack(1), newAudioTrack(6)), "padded audio": buildMP4(newVideoTrack(6), newAudioTrack(1)), "late audio": buildStreamWithLateAudio(),
 		"unfinished matroska": buildUnfinishedMatroska(3), "mpegts": buildTransportStream(0x1b, 0, 6), "package": buildArchive(listPackageFiles()),
 	}
 }
@@ -152,8 +154,8 @@ func TestSegmentBoundaries(t *testing.T) {
 	}{
 		"video is the first rendition":      {buildMP4(newAudioTrack(9), newVideoTrack(9)), [][]uint32{{4000, 8000, 9000}, {4000, 8000, 9000}}},
 		"a short ending is merged":          {buildMP4(shortEnding), [][]uint32{{4000, 8200}}},
-		"audio is cut after the video":      {buildMP4(newVideoTrack(5), newAudioTrack(13)), [][]uint32{{4000, 5000}, {4000, 7900, 11800, 13000}}},
-		"audio ends early":                  {buildMP4(newVideoTrack(12), newAudioTrack(3)), [][]uint32{{4000, 8000, 12000}, {3000}}},
+		"audio is cut after the video":      {buildMP4(newVideoTrack(6), newAudioTrack(9)), [][]uint32{{4000, 9000}, {4000, 7900, 9000}}},
+		"audio ends early":                  {buildMP4(newVideoTrack(10), newAudioTrack(8)), [][]uint32{{4000, 8000, 10000}, {4000, 10000}}},
 		"segments are at least a GOP":       {buildMP4(longGOP), [][]uint32{{20000, 30000}}},
 		"fragments are cut anew":            {buildFragmentedMP4(3), [][]uint32{{4000, 9000}}},
 		"a 33-bit timestamp wrap is no gap": {buildTransportStream(0x1b, 1<<33-5*90000, 10), [][]uint32{{4000, 8000, 10000}}},
@@ -221,7 +223,7 @@ func TestPackageServesEveryFileUnchanged(t *testing.T) {
 	}
 	require.Equal(t, 6500*time.Millisecond, stored.Duration())
 	require.Equal(t, 2, stored.SegmentCount())
-	require.Equal(t, []string{`1 files, such as "empty", are stored but not reachable from the entry playlist "film/master.m3u8"`}, stored.Warnings)
+	require.Equal(t, []string{`1 files, such as "empty", are stored but not reachable from the entry playlist "film/master.m3u8", so viewers can fetch them only if they are marked public`}, stored.Warnings)
 	multivariant := string(hls.RenderMultivariant(stored.Manifest, "token/"))
 	require.Contains(t, multivariant, "URI=\"token/text.m3u8\"\n")
 	require.Contains(t, multivariant, "\ntoken/film/low.m3u8\n")

@@ -86,7 +86,8 @@ func TestRefusalsNameTheCause(t *testing.T) {
 			_, err := openBytes(test.source)
 			require.ErrorIs(t, err, test.expected)
 			require.ErrorContains(t, err, cause)
-			require.ErrorContains(t, err, "ffmpeg -i INPUT")
+			isUnreadable := cause == "no moov box" || cause == "it is encrypted"
+			require.Equal(t, !isUnreadable, strings.Contains(err.Error(), "ffmpeg -i INPUT"), err)
 		})
 	}
 	_, err := openBytes(nil)

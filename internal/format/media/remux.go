@@ -2,6 +2,7 @@ package media
 
 import (
 	"cmp"
+	"encoding/binary"
 	"fmt"
 	"io"
 	"math"
@@ -31,18 +32,15 @@ func layOutMovie(source io.ReaderAt, size int64, format manifest.Format, demux f
 	if err != nil {
 		return layout{}, err
 	}
-	served, err := selectTracks(movie)
+	served, err := selectTracks(movie, reader)
 	if err != nil {
-		return layout{}, err
-	}
-	if err := checkSamples(served, size); err != nil {
 		return layout{}, err
 	}
 	skipLeadIn(movie, served)
 	if err := normalizeTimes(served); err != nil {
 		return layout{}, err
 	}
-	alignStartTimes(movie, served)
+	padTracks(movie, served, reader)
 	r := &remuxer{source: source}
 	if r.tracks, err = cutIntervals(served); err != nil {
 		return layout{}, err
@@ -55,6 +53,10 @@ func layOutMovie(source io.ReaderAt, size int64, format manifest.Format, demux f
 		}
 		result.template.Renditions = append(result.template.Renditions, rendition)
 	}
+	alignEnds(result.template.Renditions, uint32(result.template.Duration().Milliseconds()))
+	if len(r.initSegments) == 0 { // Packed audio has none, and no object is empty.
+		r.initSegments = []byte{0}
+	}
 	result.objectSizes[0] = uint32(len(r.initSegments))
 
 	if video := &r.tracks[0]; video.Kind == track.Video {
@@ -65,11 +67,13 @@ func layOutMovie(source io.ReaderAt, size int64, format manifest.Format, demux f
 		}
 		movie.WarnAboutSegments(video.Track, video.ToSeconds(longest), result.template.HasDependentSegments)
 		result.inspectSamples = func(template *manifest.Manifest) error {
-			if hasOpenGOP(reader, video.Track) {
+			samples := video.OpenSamples(reader)
+			if hasOpenGOP := inspectPictures(samples, video.Track); hasOpenGOP {
 				movie.WarnAboutOpenGOP(video.Track)
 				template.HasDependentSegments, template.Warnings = true, movie.Warnings
 			}
-			return reader.Err()
+			template.Renditions[0].Video = describeVideo(video.Track)
+			return samples.Err()
 		}
 	}
 	result.template.Warnings = movie.Warnings
@@ -78,7 +82,10 @@ func layOutMovie(source io.ReaderAt, size int64, format manifest.Format, demux f
 
 // addRendition appends the track's init segment and segments to their objects.
 func (r *remuxer) addRendition(t *trackRuns, objectSizes *[]uint32) manifest.Rendition {
-	initSegment := mp4.BuildInitSegment(t.Track)
+	var initSegment []byte
+	if !t.IsPackedAudio() {
+		initSegment = mp4.BuildInitSegment(t.Track)
+	}
 	rendition := manifest.Rendition{
 		IsAudioOnly: t.Kind == track.Audio, Codecs: t.CodecString, Language: t.Language,
 		Width: t.Width, Height: t.Height, ChannelCount: t.ChannelCount,
@@ -93,18 +100,32 @@ func (r *remuxer) addRendition(t *trackRuns, objectSizes *[]uint32) manifest.Ren
 		for len(*objectSizes) <= object {
 			*objectSizes = append(*objectSizes, 0)
 		}
-		header = mp4.AppendFragmentHeader(header[:0], i+1, current.decodeTime, t.getSamples(current))
+		header = t.appendSegmentHeader(header[:0], i)
 		current.offset, current.headerBytes = (*objectSizes)[object], uint32(len(header))
 		length := current.headerBytes + current.dataBytes
 		(*objectSizes)[object] += length
-		seconds := t.ToSeconds(current.decodeTime + current.duration - t.StartTime + t.RemovedLead)
+		seconds := t.ToSeconds(current.decodeTime + current.duration - t.StartTime)
+		if i == len(t.runs)-1 {
+			seconds += t.ToSeconds(t.RemovedLead)
+		}
 		rendition.Segments[i] = manifest.Segment{Object: uint32(object), Offset: current.offset, Length: length, EndMillis: max(1, uint32(math.Round(1000*seconds)))}
 	}
 	if t.Kind == track.Video {
 		rendition.FrameRateMilli = int(math.Round(1000 * t.findMaxFrameRate()))
 	}
-	setBitrates(&rendition)
 	return rendition
+}
+
+// packedAudioHeader is an ID3 tag up to its last field, the 8 bytes of a 90 kHz timestamp (RFC 8216, section 3.4).
+const packedAudioHeader = "ID3\x04\x00\x00\x00\x00\x00\x3fPRIV\x00\x00\x00\x35\x00\x00com.apple.streaming.transportStreamTimestamp\x00"
+
+// appendSegmentHeader appends the bytes that precede the samples of a run.
+func (t *trackRuns) appendSegmentHeader(data []byte, runIndex int) []byte {
+	current := &t.runs[runIndex]
+	if t.IsPackedAudio() {
+		return binary.BigEndian.AppendUint64(append(data, packedAudioHeader...), uint64(math.Round(90000*t.ToSeconds(current.decodeTime)))%(1<<33))
+	}
+	return mp4.AppendFragmentHeader(data, runIndex+1, current.decodeTime, t.getSamples(current))
 }
 
 // chooseRenditionName returns a name that no rendition in existing has.
@@ -114,6 +135,19 @@ func chooseRenditionName(t *track.Track, existing []manifest.Rendition) string {
 		name = fmt.Sprintf("%s (track %d)", name, t.Number)
 	}
 	return name
+}
+
+// alignEnds extends the last segment of each rendition that ends a little before endMillis, because Shaka
+// Player stops at the end of the shortest playlist. It then sets the bitrates.
+func alignEnds(renditions []manifest.Rendition, endMillis uint32) {
+	const unnoticedMillis, maxExtensionMillis = 250, 1000 * (toleratedEarlyEndSeconds + toleratedVideoDelaySeconds)
+	for i := range renditions {
+		last := &renditions[i].Segments[len(renditions[i].Segments)-1]
+		if missingMillis := endMillis - last.EndMillis; missingMillis > unnoticedMillis && missingMillis <= maxExtensionMillis {
+			last.EndMillis = endMillis
+		}
+		setBitrates(&renditions[i])
+	}
 }
 
 func setBitrates(rendition *manifest.Rendition) {
@@ -140,12 +174,16 @@ func (r *remuxer) fillObject(index int, object []byte) error {
 		}
 		current := &t.runs[runIndex]
 		samples := t.getSamples(current)
-		position := len(mp4.AppendFragmentHeader(object[:current.offset], runIndex+1, current.decodeTime, samples))
+		position := len(t.appendSegmentHeader(object[:current.offset], runIndex))
+		source := r.source
+		if t.Units != nil {
+			source = t.Units
+		}
 		for len(samples) > 0 {
 			count, length := measureContiguous(samples)
-			if samples[0].Offset == track.SilenceOffset {
+			if samples[0].Origin == track.Silent {
 				copy(object[position:], t.SilentFrame)
-			} else if err := track.ReadFull(r.source, object[position:][:length], samples[0].Offset); err != nil {
+			} else if err := track.ReadFull(source, object[position:][:length], samples[0].Offset); err != nil {
 				return err
 			}
 			samples, position = samples[count:], position+length
@@ -154,57 +192,15 @@ func (r *remuxer) fillObject(index int, object []byte) error {
 	return nil
 }
 
-// measureContiguous returns the count and the total size of the leading samples that are adjacent in the source.
+// measureContiguous returns the count and the total size of the leading samples that are adjacent in
+// the source. A padding sample is adjacent to none.
 func measureContiguous(samples []track.Sample) (count, length int) {
-	for count < len(samples) && samples[count].Offset == samples[0].Offset+int64(length) {
+	if samples[0].Origin != track.Original {
+		return 1, int(samples[0].Size)
+	}
+	for count < len(samples) && samples[count].Origin == track.Original && samples[count].Offset == samples[0].Offset+int64(length) {
 		length += int(samples[count].Size)
 		count++
 	}
 	return count, length
-}
-
-// visitExtents merges the extents of the tracks by source offset.
-func (r *remuxer) visitExtents(visit func(extent) error) error {
-	var cursors []extentCursor
-	for i := range r.tracks {
-		if cursor := (extentCursor{trackRuns: r.tracks[i]}); cursor.advance() {
-			cursors = append(cursors, cursor)
-		}
-	}
-	for len(cursors) > 0 {
-		lowest := 0
-		for i := range cursors {
-			if cursors[i].sourceOffset < cursors[lowest].sourceOffset {
-				lowest = i
-			}
-		}
-		if err := visit(cursors[lowest].extent); err != nil {
-			return err
-		}
-		if !cursors[lowest].advance() {
-			cursors = slices.Delete(cursors, lowest, lowest+1)
-		}
-	}
-	return nil
-}
-
-// extentCursor is the current extent of a track. samples and then runs follow it.
-type extentCursor struct {
-	extent
-	trackRuns
-	samples []track.Sample
-}
-
-func (c *extentCursor) advance() (hasExtent bool) {
-	if len(c.samples) == 0 {
-		if len(c.runs) == 0 {
-			return false
-		}
-		c.Slice = manifest.Slice{Object: firstIntervalObject + int(c.runs[0].interval), Offset: int(c.runs[0].offset + c.runs[0].headerBytes)}
-		c.samples, c.runs = c.getSamples(&c.runs[0]), c.runs[1:]
-	}
-	count, length := measureContiguous(c.samples)
-	c.sourceOffset, c.Offset, c.Length = c.samples[0].Offset, c.Offset+c.Length, length
-	c.samples = c.samples[count:]
-	return true
 }

@@ -80,8 +80,7 @@ func TestTransportStreamStartsAtItsFirstKeyframe(t *testing.T) {
 
 func TestMatroskaRotationBecomesAMatrix(t *testing.T) {
 	const minus90, one, minusOne = 0xc2b40000, 0x10000, 0xffff0000
-	entry := buildElement("\xae", buildElement("\xd7", []byte{1}), buildElement("\x83", []byte{1}), buildElement("\x86", []byte("V_MPEG4/ISO/AVC")),
-		buildElement("\x63\xa2", avcConfig), buildElement("\xe0", buildElement("\x76\x70", buildElement("\x76\x75", mp4.EncodeWords(minus90)))))
-	source := slices.Concat(buildElement("\x1a\x45\xdf\xa3"), buildElement("\x16\x54\xae\x6b", entry), buildElement("\xa3", []byte{0x81, 0, 0, 0x80, 0, 0, 0, 1, 0x65}))
+	source := buildVideoMatroska("\x00\x00\x00\x01\x65", buildElement("\x86", []byte("V_MPEG4/ISO/AVC")), buildElement("\x63\xa2", avcConfig),
+		buildElement("\xe0", buildElement("\x76\x70", buildElement("\x76\x75", mp4.EncodeWords(minus90)))))
 	require.Contains(t, string(storeBytes(t, source).getResource(t, "0/init.mp4")), string(mp4.EncodeWords(0, one, 0, minusOne, 0, 0)))
 }

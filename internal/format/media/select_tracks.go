@@ -8,14 +8,22 @@ import (
 
 // selectTracks returns the tracks to serve, video first, and adds a warning for each other track.
 // It refuses a file that would play without its picture.
-func selectTracks(movie *track.Movie) ([]*track.Track, error) {
+func selectTracks(movie *track.Movie, source *track.Reader) ([]*track.Track, error) {
+	if err := checkSamples(movie.Tracks, source.Size()); err != nil {
+		return nil, movie.AdaptCommand(err)
+	}
 	var served []*track.Track
 	var unservedVideo, unservedAudio *track.Track
 	for _, t := range movie.Tracks {
 		if t.IsServed() && len(t.Samples) == 0 {
-			t.UnservedReason = "it has no samples"
-			movie.AddWarning("%s is stored but not served: %s", t, t.UnservedReason)
+			t.UnservedReason = track.EmptyReason
+			movie.WarnIfUnserved(t)
 			continue
+		}
+		if t.IsServed() {
+			if t.ConfigureFromSamples(source); source.Err() != nil {
+				return nil, source.Err()
+			}
 		}
 		switch {
 		case t.IsServed():
@@ -39,9 +47,9 @@ func selectTracks(movie *track.Movie) ([]*track.Track, error) {
 	slices.SortStableFunc(served, func(x, y *track.Track) int { return getRank(x) - getRank(y) })
 	switch {
 	case unservedVideo != nil && (len(served) == 0 || (served[0].Kind != track.Video && !unservedVideo.IsStillImage)):
-		return nil, track.NewUnsupportedError(track.TranscodeCommand, "%s cannot be served: %s", unservedVideo, unservedVideo.UnservedReason)
+		return nil, track.NewUnservedError(track.TranscodeCommand, unservedVideo)
 	case len(served) == 0 && unservedAudio != nil:
-		return nil, track.NewUnsupportedError(track.AudioCommand, "%s cannot be served: %s", unservedAudio, unservedAudio.UnservedReason)
+		return nil, track.NewUnservedError(track.AudioCommand, unservedAudio)
 	case len(served) == 0:
 		return nil, track.NewInvalidError("the file has no video or audio samples, so it may be truncated")
 	}
@@ -53,7 +61,7 @@ func checkSamples(tracks []*track.Track, size int64) error {
 	var totalBytes int64
 	for _, t := range tracks {
 		for index, sample := range t.Samples {
-			if sample.Offset < 0 || sample.Offset > size-int64(sample.Size) {
+			if t.Units == nil && (sample.Offset < 0 || sample.Offset > size-int64(sample.Size)) {
 				return track.NewInvalidError("the file is truncated: sample %d of %s has %d bytes at offset %d, but the file has %d bytes", index, t, sample.Size, sample.Offset, size)
 			}
 			if sample.Size > maxSampleBytes {

@@ -86,20 +86,3 @@ func shortenDecodeLead(t *track.Track) {
 	}
 	t.StartTime, t.RemovedLead = t.StartTime+nextTime, nextTime
 }
-
-// alignStartTimes handles each audio track that starts well before or after the first track.
-// Chromium never starts if a track's buffer begins 1 s or more after the position, so such a
-// delay is filled with silence.
-func alignStartTimes(movie *track.Movie, tracks []*track.Track) {
-	const toleratedLeadSeconds, toleratedDelaySeconds, maxSilenceSeconds = 0.5, 0.95, 600
-	getStartSeconds := func(t *track.Track) float64 { return t.ToSeconds(t.StartTime + int64(t.Samples[0].CompositionOffset)) }
-	for _, t := range tracks[1:] {
-		switch delay := getStartSeconds(t) - getStartSeconds(tracks[0]); {
-		case -delay > toleratedLeadSeconds:
-			movie.AddWarning("%s starts %.3f s before %s, and hls.js skips that interval", t, -delay, tracks[0])
-		case getStartSeconds(t)-tracks[0].ToSeconds(tracks[0].StartTime) <= toleratedDelaySeconds:
-		case delay > maxSilenceSeconds || !t.PrependSilence(max(0, min(delay, t.ToSeconds(t.StartTime)))):
-			movie.AddWarning("%s starts %.3f s after %s, so hls.js may not start; pad it with: %s", t, delay, tracks[0], track.PadAudioCommand)
-		}
-	}
-}

@@ -2,6 +2,7 @@ package media
 
 import (
 	"context"
+	"errors"
 	"io"
 	"math"
 	"slices"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/sovira/vodstore/internal/format/manifest"
 	"github.com/sovira/vodstore/internal/format/media/mpegts"
+	"github.com/sovira/vodstore/internal/format/media/track"
 )
 
 // A transport stream of minDeferredScanBytes is emitted while it is scanned, and so while it arrives.
@@ -21,7 +23,16 @@ func openTransportStream(source io.ReaderAt, size int64, framing mpegts.Framing)
 	if size >= minDeferredScanBytes {
 		return layout{deferredFraming: &framing}, nil
 	}
-	return layOutTransportStream(source, size, framing, func(mpegts.Segment) error { return nil })
+	result, err := layOutTransportStream(source, size, framing, func(mpegts.Segment) error { return nil })
+	if errors.Is(err, mpegts.ErrIrregular) {
+		return remuxTransportStream(source, size, framing)
+	}
+	return result, err
+}
+
+// remuxTransportStream serves an irregular stream as fragmented MP4, whose tracks can be padded.
+func remuxTransportStream(source io.ReaderAt, size int64, framing mpegts.Framing) (layout, error) {
+	return layOutMovie(source, size, manifest.FormatMP4, func(*track.Reader) (*track.Movie, error) { return mpegts.Demux(source, size, framing) })
 }
 
 // scanAndEmit emits the segments in the first Emit of a deferred scan, and completes the layout.
@@ -53,10 +64,18 @@ func (a *Asset) scanAndEmit(ctx context.Context, output *emitter) error {
 		}
 		return nil
 	})
-	if err := group.Wait(); err != nil {
+	err := group.Wait()
+	isIrregular := errors.Is(err, mpegts.ErrIrregular)
+	if isIrregular {
+		scanned, err = remuxTransportStream(a.source, a.size, *a.deferredFraming)
+	}
+	if err != nil {
 		return err
 	}
 	a.layout, a.Warnings = scanned, scanned.template.Warnings
+	if isIrregular && len(output.objects) > 0 {
+		return ErrLayoutChanged
+	}
 	return nil
 }
 
@@ -71,6 +90,7 @@ func layOutTransportStream(source io.ReaderAt, size int64, framing mpegts.Framin
 	var codecs []string
 	if index.Video != nil {
 		codecs, rendition.Width, rendition.Height = append(codecs, index.Video.CodecString), index.Video.Width, index.Video.Height
+		rendition.Video = describeVideo(index.Video)
 	}
 	if index.Audio != nil {
 		codecs = append(codecs, index.Audio.CodecString)

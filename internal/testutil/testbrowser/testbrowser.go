@@ -33,7 +33,7 @@ type Process struct {
 func NewProcess(t *testing.T) *Process {
 	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath("chromium"), chromedp.DisableGPU,
 		chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true), chromedp.Flag("no-sandbox", os.Geteuid() == 0),
-		chromedp.WindowSize(1440, 900), chromedp.WSURLReadTimeout(stepTimeout))
+		chromedp.Flag("autoplay-policy", "no-user-gesture-required"), chromedp.WindowSize(1440, 900), chromedp.WSURLReadTimeout(stepTimeout))
 	allocator, stopAllocator := chromedp.NewExecAllocator(context.Background(), options...)
 	ctx, closeBrowser := chromedp.NewContext(allocator)
 	t.Cleanup(func() {
@@ -105,13 +105,19 @@ func (b *Browser) WaitForText(text string) {
 	b.WaitUntil(fmt.Sprintf("document.body?.innerText.includes(%q)", text))
 }
 
-// ReadHLSScript returns hls.min.js. Where it is not installed the test is skipped, or fails under
-// CI=true.
+// ReadHLSScript returns hls.min.js.
 func ReadHLSScript(t *testing.T) []byte {
 	t.Helper()
-	script, err := os.ReadFile(filepath.Join(testcluster.GetModuleDirectory(), "internal/gateway/console/node_modules/hls.js/dist/hls.min.js"))
+	return ReadScript(t, "hls.js/dist/hls.min.js")
+}
+
+// ReadScript returns a file of an npm package. Where it is not installed the test is skipped, or
+// fails under CI=true.
+func ReadScript(t *testing.T, path string) []byte {
+	t.Helper()
+	script, err := os.ReadFile(filepath.Join(testcluster.GetModuleDirectory(), "internal/gateway/console/node_modules", path))
 	if err != nil && os.Getenv("CI") != "true" {
-		t.Skip("hls.js is not installed: run `npm ci` in internal/gateway/console")
+		t.Skipf("%s is not installed: run `npm ci` in internal/gateway/console", path)
 	}
 	require.NoError(t, err)
 	return script

@@ -27,8 +27,6 @@ const (
 	maxMultivariantBytes  = 256 << 10
 )
 
-const packageCommand = "ffmpeg -i INPUT -c copy -f hls -hls_time 4 -hls_playlist_type vod -hls_segment_type fmp4 -master_pl_name master.m3u8 DIRECTORY/media.m3u8"
-
 // HasSignature reports whether header, the first bytes of a file, starts a tar archive.
 func HasSignature(header []byte) bool {
 	return len(header) >= 262 && string(header[257:262]) == "ustar"
@@ -53,7 +51,7 @@ type Range struct {
 }
 
 func newInvalidError(format string, arguments ...any) error {
-	return fmt.Errorf("%w: packaged HLS: %s; a valid directory can be created with: %s", track.ErrInvalid, fmt.Sprintf(format, arguments...), packageCommand)
+	return fmt.Errorf("%w: packaged HLS: %s; a valid directory can be created with: %s", track.ErrInvalid, fmt.Sprintf(format, arguments...), track.PackageCommand)
 }
 
 func newTooLargeError(format string, arguments ...any) error {

@@ -63,7 +63,7 @@ func Open(source io.ReaderAt, size int64) (*Directory, error) {
 		v.Warnings = append(v.Warnings, "segments are encrypted with a key that is in the directory, so every viewer can read the key")
 	}
 	if unreferenced := slices.DeleteFunc(slices.Clone(files), func(file *File) bool { return file.isReferenced }); len(unreferenced) > 0 {
-		v.Warnings = append(v.Warnings, fmt.Sprintf("%d files, such as %q, are stored but not reachable from the entry playlist %q", len(unreferenced), unreferenced[0].Path, entry.Path))
+		v.Warnings = append(v.Warnings, fmt.Sprintf("%d files, such as %q, are stored but not reachable from the entry playlist %q, so viewers can fetch them only if they are marked public", len(unreferenced), unreferenced[0].Path, entry.Path))
 	}
 	return &v.Directory, nil
 }
@@ -92,7 +92,7 @@ func (v *validator) findEntry() (entry *File, isMultivariant bool, err error) {
 		}), true, nil
 	}
 	if len(media) == 0 {
-		return nil, false, track.NewUnsupportedError(packageCommand, "the tar archive has no .m3u8 playlist among its %d files", len(v.Files))
+		return nil, false, track.NewUnsupportedError(track.PackageCommand, "the tar archive has no .m3u8 playlist among its %d files", len(v.Files))
 	}
 	if len(media) > 1 {
 		return nil, false, newInvalidError("there are %d media playlists and no multivariant playlist", len(media))

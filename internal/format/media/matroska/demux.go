@@ -26,6 +26,7 @@ type trackState struct {
 	declaredAt       int64 // offset of the TrackEntry; earlier blocks are ignored
 	firstBlockOffset int64 // of an unserved track
 	delaySeconds     float64
+	isConfigured     bool
 	// frameDuration is the nominal duration of the next frame, or 0 if unknown.
 	frameDuration float64
 	// nextTime is the presentation time at which the next frame is expected.
@@ -39,34 +40,30 @@ type trackState struct {
 // and counts their frames.
 func Demux(reader *track.Reader) (*track.Movie, error) {
 	p := &parser{Reader: reader, tracks: map[uint64]*trackState{}, tickSeconds: 1e-3}
-	segmentCount, hasAttachments := 0, false
+	var segment element
 	for current := range p.listChildren(element{end: p.Size()}) {
 		switch current.id {
 		case idSegment:
-			if segmentCount++; segmentCount > 1 {
+			if segment.id != 0 {
 				p.Fail(track.NewUnsupportedError(track.RemuxCommand, "the file has a second Segment at offset %d", current.offset))
 			}
-		case idInfo:
-			p.tickSeconds = float64(p.readUint(p.findElement(current, idTimestampScale), 1e6, 1e9)) / 1e9
-		case idTracks:
-			for entry := range p.listChildren(current) {
-				if entry.id == idTrackEntry {
-					p.readTrackEntry(entry)
-				}
-			}
+			segment = current
+		case idTimestampScale:
+			p.tickSeconds = float64(p.readUint(current, 1e6, 1e9)) / 1e9
+		case idTrackEntry:
+			p.readTrackEntry(current)
 		case idAttachments:
-			hasAttachments = true
+			p.movie.WarnAboutUnservedContent("attachments (fonts, cover art)")
+		case idChapters:
+			p.movie.WarnAboutUnservedContent("chapters")
 		case idSimpleBlock, idBlockGroup:
 			if block := p.readBlockHeader(current); block.state != nil {
 				p.Fail(p.movie.ReserveSamples(block.state.Track, len(p.laceSizes)))
 			}
 		}
 	}
-	if p.Err() != nil {
-		return nil, p.Err()
-	}
-	if hasAttachments {
-		p.movie.AddWarning("the attachments (fonts, cover art) are stored but not served")
+	if p.checkEnd(segment, p.Size()); p.Err() != nil {
+		return nil, p.movie.AdaptCommand(p.Err())
 	}
 	p.movie.AllocateSamples()
 	for current := range p.listChildren(element{end: p.Size()}) {
@@ -84,7 +81,7 @@ func Demux(reader *track.Reader) (*track.Movie, error) {
 			p.finishTiming(p.tracks[uint64(t.Number)])
 		}
 	}
-	return &p.movie, p.Err()
+	return &p.movie, p.movie.AdaptCommand(p.Err())
 }
 
 // blockHeader describes a block whose frame sizes are in laceSizes. state is nil unless its track is served.
@@ -126,7 +123,8 @@ func (p *parser) readBlockHeader(container element) blockHeader {
 
 func (p *parser) appendFrames(block blockHeader) {
 	state, offset := block.state, block.offset
-	if len(state.Samples) == 0 {
+	if !state.isConfigured && (block.isKeyframe || state.Kind == track.Audio) {
+		state.isConfigured = true
 		p.configureFromFrame(state, p.Peek(offset, int(min(p.laceSizes[0], 64))))
 	}
 	timescale := float64(state.Timescale)

@@ -26,7 +26,9 @@ const (
 	idTransferCharacteristics, idPrimaries        = 0x55ba, 0x55bb
 	idAudio, idSamplingFrequency, idChannels      = 0xe1, 0xb5, 0x9f
 	idProjection, idProjectionPoseRoll            = 0x7670, 0x7675
-	idBitDepth                                    = 0x6264
+	idBitDepth, idAlphaMode, idChapters           = 0x6264, 0x53c0, 0x1043a770
+	idBlockAdditionMapping                        = 0x41e4
+	idBlockAddIDType, idBlockAddIDExtraData       = 0x41e7, 0x41ed
 )
 
 // maxElementCount bounds the parse time.
@@ -51,8 +53,8 @@ func (p *parser) readVarint(offset int64) (value uint64, length int) {
 	return p.PeekUint(offset, length) &^ (1 << (7 * length)), length
 }
 
-// listChildren yields the elements in parent. A Segment or Cluster is followed by its own
-// children, so one whose size is unknown, as in a live recording, needs no special case.
+// listChildren yields the elements in parent. A Segment, Info, Tracks or Cluster is followed by its own
+// children. So is any other child of a Segment whose size is unknown, as in a live recording.
 func (p *parser) listChildren(parent element) iter.Seq[element] {
 	return func(yield func(element) bool) {
 		for offset := parent.offset; offset < parent.end && p.Err() == nil; {
@@ -62,12 +64,14 @@ func (p *parser) listChildren(parent element) iter.Seq[element] {
 			id, idLength := p.readVarint(offset)
 			size, sizeLength := p.readVarint(offset + int64(idLength))
 			child := element{id: id | 1<<(7*idLength), offset: offset + int64(idLength+sizeLength)}
-			isFlattened := child.id == idSegment || child.id == idCluster
-			if isUnknownSize := size == 1<<(7*sizeLength)-1; isUnknownSize && isFlattened {
-				size = 0
+			isFlattened := child.id == idSegment || child.id == idInfo || child.id == idTracks || child.id == idCluster
+			const topLevelIDBytes = 4
+			if isUnknownSize := size == 1<<(7*sizeLength)-1; isUnknownSize && idLength == topLevelIDBytes {
+				size, isFlattened = 0, true
 			}
-			if child.end = child.offset + int64(size); child.end > parent.end {
-				p.Fail(track.NewInvalidError("the file is truncated or damaged: element %#x at offset %d has %d bytes, but %d remain", child.id, offset, size, parent.end-child.offset))
+			// Demux checks a Segment last, because the remedy for a truncated one depends on its tracks.
+			if child.end = child.offset + int64(size); child.id != idSegment {
+				p.checkEnd(child, parent.end)
 			}
 			if p.Err() != nil || !yield(child) {
 				return
@@ -76,6 +80,12 @@ func (p *parser) listChildren(parent element) iter.Seq[element] {
 				offset = child.offset
 			}
 		}
+	}
+}
+
+func (p *parser) checkEnd(e element, limit int64) {
+	if e.end > limit {
+		p.Fail(track.NewInvalidError("the file is truncated or damaged: element %#x has %d bytes at offset %d, but %d remain", e.id, e.end-e.offset, e.offset, limit-e.offset))
 	}
 }
 

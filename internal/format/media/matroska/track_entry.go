@@ -3,11 +3,10 @@ package matroska
 import (
 	"cmp"
 	"encoding/binary"
+	"errors"
 	"math"
 	"slices"
 
-	"github.com/bluenviron/mediacommon/v2/pkg/codecs/ac3"
-	"github.com/bluenviron/mediacommon/v2/pkg/codecs/eac3"
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg4audio"
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/vp9"
 
@@ -39,6 +38,7 @@ func (p *parser) readTrackEntry(entry element) {
 	case track.Video:
 		t.Width, t.Height = int(getUint(0, math.MaxUint16, idVideo, idPixelWidth)), int(getUint(0, math.MaxUint16, idVideo, idPixelHeight))
 		p.readDisplayProperties(t, p.findElement(entry, idVideo))
+		p.readDolbyVision(t, entry)
 	case track.Audio:
 		t.IsDisabled = getUint(1, 1, idFlagDefault) == 0
 		t.ChannelCount, t.SampleBits = int(getUint(1, 255, idAudio, idChannels)), int(getUint(16, 64, idAudio, idBitDepth))
@@ -67,7 +67,7 @@ func (p *parser) readDisplayProperties(t *track.Track, video element) {
 	displayHeight := p.readUint(p.findElement(video, idDisplayHeight), int64(t.Height), math.MaxUint16)
 	horizontal, vertical := uint32(displayWidth*int64(t.Height)), uint32(displayHeight*int64(t.Width))
 	if horizontal != vertical && horizontal > 0 && vertical > 0 {
-		t.ExtraBoxes = mp4.BuildBox("pasp", mp4.EncodeWords(horizontal, vertical))
+		t.ExtraBoxes = append(t.ExtraBoxes, track.Box{Type: "pasp", Payload: mp4.EncodeWords(horizontal, vertical)})
 	}
 	if degrees := p.readFloat(p.findElement(video, idProjection, idProjectionPoseRoll), 0); degrees != 0 && math.Abs(degrees) <= 180 {
 		t.Geometry = mp4.BuildGeometry(t.Width, t.Height, degrees)
@@ -84,7 +84,24 @@ func (p *parser) readDisplayProperties(t *track.Track, video element) {
 		description[len(description)-1] = 0x80
 	}
 	if isSpecified {
-		t.ExtraBoxes = append(t.ExtraBoxes, mp4.BuildBox("colr", description)...)
+		t.ExtraBoxes = append(t.ExtraBoxes, track.Box{Type: "colr", Payload: description})
+	}
+	if p.readUint(p.findElement(video, idAlphaMode), 0, 1) == 1 {
+		p.movie.WarnAboutUnservedContent("alpha channel's frames (transparency)")
+	}
+}
+
+// readDolbyVision copies the configuration box from the block addition mappings of entry.
+func (p *parser) readDolbyVision(t *track.Track, entry element) {
+	for mapping := range p.listChildren(entry) {
+		if mapping.id != idBlockAdditionMapping {
+			continue
+		}
+		boxType := string(mp4.EncodeWords(uint32(p.readUint(p.findElement(mapping, idBlockAddIDType), 0, math.MaxUint32))))
+		if config := p.findElement(mapping, idBlockAddIDExtraData); slices.Contains(track.DolbyVisionBoxTypes, boxType) {
+			t.ExtraBoxes = append(t.ExtraBoxes, track.Box{Type: boxType, Payload: p.CopyConfig(config.offset, config.end)})
+			return
+		}
 	}
 }
 
@@ -101,7 +118,7 @@ func (s *trackState) convertCodec(private []byte) {
 	case "V_VP9":
 		s.Codec, s.Config = "vp09", make([]byte, 12)
 	case "A_AC3":
-		s.Codec, s.Config, s.frameDuration = "ac-3", make([]byte, 3), 1536
+		s.Codec, s.Config = "ac-3", make([]byte, 3)
 	case "A_EAC3":
 		s.Codec, s.Config = "ec-3", make([]byte, 5)
 	case "A_AAC":
@@ -143,26 +160,15 @@ func (p *parser) configureFromFrame(s *trackState, frame []byte) {
 			p.Fail(track.NewUnsupportedError(track.RemuxCommand, "%s does not start with a keyframe", s.Track))
 		} else if err == nil {
 			const unspecified = 2
-			format := header.ColorConfig.BitDepth<<4 | header.ChromaSubsampling()<<1 | convertFlag(header.ColorConfig.ColorRange)
+			format := header.ColorConfig.BitDepth<<4 | header.ChromaSubsampling()<<1 | track.ConvertFlag(header.ColorConfig.ColorRange)
 			s.Config = []byte{1, 0, 0, 0, header.Profile, chooseVP9Level(s.Width * s.Height), format, unspecified, unspecified, unspecified, 0, 0}
 		}
-	case "ac-3":
-		var info ac3.SyncInfo
-		var stream ac3.BSI
-		if err = info.Unmarshal(frame); err == nil {
-			err = stream.Unmarshal(frame[5:])
-		}
-		s.Config = []byte{
-			info.Fscod<<6 | stream.Bsid<<1 | stream.Bsmod>>2,
-			stream.Bsmod<<6 | stream.Acmod<<3 | convertFlag(stream.LfeOn)<<2 | info.Frmsizecod>>4,
-			info.Frmsizecod >> 1 << 5,
-		}
-	case "ec-3":
-		var info eac3.SyncInfo
-		if err = info.Unmarshal(frame); err == nil {
-			s.frameDuration = float64(256 * info.NumBlocks())
-			kilobitRate := info.FrameSize() * 8 * s.SampleRate / int(s.frameDuration) / 1000
-			s.Config = []byte{byte(kilobitRate >> 5), byte(kilobitRate << 3), info.Fscod<<6 | info.Bsid<<1, info.Acmod<<1 | convertFlag(info.Lfeon), 0}
+	case "ac-3", "ec-3":
+		if header := track.ParseDolbyFrame(slices.Concat(frame, make([]byte, track.AudioHeaderBytes))); header.Size > 0 {
+			s.ConfigureFromAudioFrame(header)
+			s.frameDuration = float64(header.SampleCount)
+		} else {
+			err = errors.New("its header is invalid")
 		}
 	default:
 		return
@@ -186,11 +192,4 @@ func chooseVP9Level(pixelCount int) byte {
 		return 51
 	}
 	return 61
-}
-
-func convertFlag(value bool) byte {
-	if value {
-		return 1
-	}
-	return 0
 }

@@ -114,3 +114,17 @@ func (p *parser) requireBox(parent box, path ...string) box {
 	}
 	return found
 }
+
+// trimTrailer returns parent without any bytes after its last complete child.
+func (p *parser) trimTrailer(parent box) box {
+	end := parent.offset
+	for parent.end-end >= 8 && p.Err() == nil {
+		child := p.readHeader(end, parent.end)
+		if child.end > parent.end || child.end < child.offset {
+			break
+		}
+		end = child.end
+	}
+	parent.end = end
+	return parent
+}

@@ -38,9 +38,10 @@ func Demux(reader *track.Reader) (*track.Movie, error) {
 	moov, end := p.countSamples()
 	if !moov.exists() {
 		p.Fail(track.NewInvalidError("the file has no moov box, so it is truncated or its recording did not finish"))
+		return nil, track.ReplaceAdvice(p.Err(), "upload the complete file, because ffmpeg cannot recover one without its moov box")
 	}
 	if p.Err() != nil {
-		return nil, p.Err()
+		return nil, p.movie.AdaptCommand(p.Err())
 	}
 	p.movie.AllocateSamples()
 	for _, t := range p.movie.Tracks {
@@ -58,7 +59,7 @@ func Demux(reader *track.Reader) (*track.Movie, error) {
 			p.applyEditList(state)
 		}
 	}
-	return &p.movie, p.Err()
+	return &p.movie, p.movie.AdaptCommand(p.Err())
 }
 
 // countSamples is the first pass. It reads the tracks and returns the end of the last top-level box.
@@ -100,6 +101,7 @@ func (p *parser) readMovie(moov box) {
 			p.readTrack(child)
 		}
 	}
+	p.warnAboutUserData(p.findBox(moov, "udta"))
 	for child := range p.listChildren(p.findBox(moov, "mvex")) {
 		if child.boxType != "trex" {
 			continue
@@ -109,6 +111,19 @@ func (p *parser) readMovie(moov box) {
 			child.advance(4) // default_sample_description_index
 			state.defaults = sampleDefaults{duration: child.readUint32(), size: child.readUint32(), flags: child.readUint32()}
 		}
+	}
+}
+
+// warnAboutUserData names the content of a udta box. Cameras fill it with data that is not boxes.
+func (p *parser) warnAboutUserData(userData box) {
+	findChild := func(parent box, boxType string) box { return p.findBox(p.trimTrailer(parent), boxType) }
+	if chapters := findChild(userData, "chpl"); chapters.exists() {
+		p.movie.WarnAboutUnservedContent("chapters")
+	}
+	metadata := findChild(userData, "meta")
+	metadata.offset += 4 // version and flags
+	if cover := findChild(findChild(metadata, "ilst"), "covr"); cover.exists() {
+		p.movie.WarnAboutUnservedContent("cover art images")
 	}
 }
 
@@ -165,13 +180,17 @@ func (p *parser) readTrack(trak box) {
 		t.Name = string(bytes.TrimRight(p.CopyConfig(name.offset, name.end), "\x00"))
 	}
 
+	if chapters := p.findBox(p.trimTrailer(p.findBox(trak, "tref")), "chap"); chapters.exists() {
+		p.movie.WarnAboutUnservedContent("chapters")
+	}
+
 	sampleTable := p.findBox(trak, "mdia", "minf", "stbl")
 	p.readSampleDescription(t, p.findBox(sampleTable, "stsd"))
 	if references := p.findBox(trak, "mdia", "minf", "dinf", "dref"); references.exists() {
 		references.advance(8)
 		for reference := range p.listChildren(references) {
 			if _, flags := reference.readFullHeader(); flags&1 == 0 && reference.offset < reference.end {
-				t.UnservedReason = "its samples are in an external file"
+				t.UnservedReason = track.ExternalReason
 			}
 		}
 	}

@@ -2,6 +2,7 @@ package mp4
 
 import (
 	"bytes"
+	"encoding/binary"
 	"math"
 
 	"github.com/sovira/vodstore/internal/format/media/track"
@@ -29,7 +30,7 @@ func (p *parser) readSampleDescription(t *track.Track, description box) {
 	}
 	switch {
 	case t.Codec == "encv" || t.Codec == "enca" || t.Codec == "drms" || t.Codec == "drmi":
-		t.UnservedReason = "it is encrypted"
+		t.UnservedReason = track.EncryptedReason
 	case track.ConfigBoxTypes[t.Codec] == "":
 	case t.Kind == track.Video:
 		p.readVideoEntry(t, first)
@@ -43,14 +44,32 @@ func (p *parser) readVideoEntry(t *track.Track, entry box) {
 	entry.advance(24)
 	t.Width, t.Height = int(entry.readUint(2)), int(entry.readUint(2))
 	entry.advance(50)
-	for child := range p.listChildren(entry) {
+	extraBytes := 0
+	for child := range p.listChildren(p.trimTrailer(entry)) {
 		payload := p.CopyConfig(child.offset, child.end)
 		if child.boxType == track.ConfigBoxTypes[t.Codec] {
 			t.Config = payload
-		} else if len(t.ExtraBoxes)+len(payload) < track.MaxConfigBytes {
-			t.ExtraBoxes = append(t.ExtraBoxes, BuildBox(child.boxType, payload)...)
+		} else if payload, isValid := repairExtraBox(child.boxType, payload); isValid && extraBytes+len(payload) < track.MaxConfigBytes {
+			t.ExtraBoxes, extraBytes = append(t.ExtraBoxes, track.Box{Type: child.boxType, Payload: payload}), extraBytes+int(child.end-child.start)
 		}
 	}
+}
+
+// minExtraBytes has the payload sizes of optional boxes. Chromium refuses a stream in which one is shorter.
+var minExtraBytes = map[string]int{"colr": 10, "pasp": 8, "clap": 32, "btrt": 12, "fiel": 2, "mdcv": 24, "clli": 4, "SmDm": 28, "CoLL": 8, "dvcC": 24, "dvvC": 24}
+
+// repairExtraBox returns the payload with which a child of a video sample entry is served.
+func repairExtraBox(boxType string, payload []byte) (repaired []byte, isValid bool) {
+	switch {
+	case len(payload) < minExtraBytes[boxType]:
+		return nil, false
+	case boxType == "pasp":
+		return payload, binary.BigEndian.Uint32(payload) > 0 && binary.BigEndian.Uint32(payload[4:]) > 0
+	// Some Android cameras omit the byte of the full range flag.
+	case boxType == "colr" && string(payload[:4]) == "nclx" && len(payload) == 10:
+		return append(payload, 0), true
+	}
+	return payload, true
 }
 
 // readAudioEntry reads the QuickTime versions 1 and 2 too, whose configuration is in a wave box.
@@ -71,6 +90,7 @@ func (p *parser) readAudioEntry(t *track.Track, entry box, isQuickTimeLayout boo
 		t.ChannelCount = int(entry.readUint32() & math.MaxUint16)
 		entry.advance(20)
 	}
+	entry = p.trimTrailer(entry)
 	configType := track.ConfigBoxTypes[t.Codec]
 	config := p.findBox(entry, configType)
 	if !config.exists() {

@@ -72,8 +72,11 @@ func buildSampleEntry(t *track.Track) []byte {
 	const dataReferenceIndex, resolution72DPI, colorDepth = 1, 72 << 16, 24
 	config := BuildBox(track.ConfigBoxTypes[t.Codec], t.Config)
 	if t.Kind == track.Video {
+		for _, extra := range t.ExtraBoxes {
+			config = append(config, BuildBox(extra.Type, extra.Payload)...)
+		}
 		return BuildBox(t.Codec, EncodeWords(0, dataReferenceIndex, 0, 0, 0, 0, uint32(t.Width<<16|t.Height), resolution72DPI, resolution72DPI, 0),
-			[]byte{0, 1}, make([]byte, 32), EncodeWords(colorDepth<<16|0xffff), config, t.ExtraBoxes)
+			[]byte{0, 1}, make([]byte, 32), EncodeWords(colorDepth<<16|0xffff), config)
 	}
 	sampleRate, sampleBits := t.SampleRate, 16
 	for sampleRate > math.MaxUint16 { // The codec configuration has the true rate.

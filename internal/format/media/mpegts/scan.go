@@ -2,6 +2,8 @@
 package mpegts
 
 import (
+	"errors"
+	"fmt"
 	"io"
 	"slices"
 
@@ -37,8 +39,8 @@ type stream struct {
 	*track.Track
 	declared streamEntry
 	// streamType differs from the declared one for a private stream.
-	streamType         byte
-	isLayer2, hasEnded bool
+	streamType byte
+	hasEnded   bool
 	// firstTime and time are the served, unwrapped decode times of the first and of the current PES packet.
 	firstTime, time, lastStep int64
 	packetCount               int
@@ -49,6 +51,12 @@ type stream struct {
 	scannedBytes int
 	start        position
 	isClassified bool
+	// hasParameterSets describes the last classified picture, and hasOtherSPS the last SPS.
+	hasParameterSets, hasOtherSPS bool
+	firstSPS                      []byte
+	frames                        frameSplitter
+	// collector is nil in Scan.
+	collector *sampleCollector
 }
 
 type scanner struct {
@@ -71,13 +79,33 @@ type scanner struct {
 	hasKeyframe  bool
 	hasOpenGOP   bool
 	isCutInGOP   bool
+	// isIrregular is set once players cannot play the segments as they are. See ErrIrregular.
+	isIrregular    bool
+	hasStaleConfig bool
+}
+
+// ErrIrregular means that the stream must be remuxed with Demux: its audio has gaps or does not cover
+// the same time as its video, or a keyframe lacks the parameter sets.
+var ErrIrregular = errors.New("the transport stream cannot be served as it is")
+
+// The differences between the streams that players tolerate in a transport stream.
+const (
+	toleratedAudioDelaySeconds = 0.95
+	toleratedEarlyEndSeconds   = 2
+	// toleratedSkewSeconds includes the distance in the file between packets of the same time.
+	toleratedSkewSeconds = 4
+)
+
+func newScanner(source io.ReaderAt, size int64, framing Framing) (*scanner, error) {
+	s := &scanner{reader: packetReader{source, framing}, size: size, boundaries: []boundary{{position: position{offset: framing.firstOffset}}}}
+	return s, s.readProgram()
 }
 
 // Scan reads the stream once to find its tables and again for its keyframes, in constant memory.
 // onSegment receives each segment as soon as it is final.
 func Scan(source io.ReaderAt, size int64, framing Framing, onSegment func(Segment) error) (*Index, error) {
-	s := &scanner{reader: packetReader{source, framing}, size: size, boundaries: []boundary{{position: position{offset: framing.firstOffset}}}}
-	if err := s.readProgram(); err != nil {
+	s, err := newScanner(source, size, framing)
+	if err != nil {
 		return nil, err
 	}
 	addSegments := func(count int) (err error) {
@@ -90,6 +118,8 @@ func Scan(source io.ReaderAt, size int64, framing Framing, onSegment func(Segmen
 	if err := s.reader.visitPackets(framing.firstOffset, size, func(p *packet) (isDone bool, err error) {
 		if err := s.readPacket(p); err != nil {
 			return false, err
+		} else if s.isIrregular {
+			return false, ErrIrregular
 		}
 		return false, addSegments(len(s.boundaries) - 2) // finish may remove the last boundary.
 	}); err != nil {
@@ -98,6 +128,10 @@ func Scan(source io.ReaderAt, size int64, framing Framing, onSegment func(Segmen
 	if err := s.finish(); err != nil {
 		return nil, err
 	}
+	if s.isIrregular || s.hasIrregularEnds() {
+		return nil, ErrIrregular
+	}
+	s.describeStreams()
 	return &s.Index, addSegments(len(s.boundaries) - 1)
 }
 
@@ -127,7 +161,7 @@ func (s *scanner) readPacket(p *packet) error {
 	}
 	current := s.streams[index]
 	if p.data[3]>>6 != 0 {
-		return track.NewUnsupportedError(track.RemuxCommand, "%s is scrambled and must be decrypted first", current.Track)
+		return fmt.Errorf("%w: %s is scrambled and must be decrypted first", track.ErrUnsupported, current.Track)
 	}
 	// A PES packet without a timestamp continues the previous access unit.
 	timestamps, payload := p.splitPESHeader()
@@ -138,12 +172,24 @@ func (s *scanner) readPacket(p *packet) error {
 		current.packetCount++
 		current.head, current.scannedBytes, current.start, current.isClassified = current.head[:0], 0, here, false
 	}
-	if current.isClassified || current.packetCount == 0 {
+	if current.packetCount == 0 {
 		return nil
 	}
-	if picture := current.classify(payload); current == s.leading && picture >= pictureOpenKeyframe {
+	picture := pictureUnknown
+	if !current.isClassified {
+		picture = current.classify(payload)
+	}
+	if current == s.leading && picture >= pictureOpenKeyframe {
 		s.hasOpenGOP = s.hasOpenGOP || picture == pictureOpenKeyframe
 		s.handleKeyframe()
+	}
+	if current.collector != nil {
+		if err := current.collector.addPacket(p.offset, timestamps, payload, picture); err != nil {
+			return err
+		}
+	}
+	if current == s.audio {
+		return s.readAudio(payload, len(timestamps) > 0)
 	}
 	return nil
 }
@@ -151,22 +197,47 @@ func (s *scanner) readPacket(p *packet) error {
 // handleKeyframe may start a segment at the current PES packet of the leading stream.
 func (s *scanner) handleKeyframe() {
 	last, start := s.boundaries[len(s.boundaries)-1], s.leading.start
+	if s.video != nil && !s.video.hasParameterSets {
+		if s.video.firstSPS == nil {
+			return // It cannot be decoded.
+		}
+		s.isIrregular, s.hasStaleConfig = true, s.hasStaleConfig || s.video.hasOtherSPS
+	}
 	if !s.hasKeyframe && len(s.boundaries) == 1 {
 		s.skipLeadIn()
 	} else if s.hasKeyframe && start.offset > last.offset && track.ShouldCutAtKeyframe(s.leading.getElapsedSeconds()-last.seconds, start.servedBytes-last.servedBytes) {
+		s.isIrregular = s.isIrregular || s.lacksAudio(last.offset, toleratedSkewSeconds)
 		s.addBoundary(start)
 	}
 	s.hasKeyframe = true
 }
 
+// lacksAudio reports whether the audio of a video has no packet from offset on, or is over toleratedSeconds away from the video.
+func (s *scanner) lacksAudio(offset, toleratedSeconds int64) bool {
+	if s.video == nil || s.audio == nil {
+		return false
+	}
+	distance := subtractTimes(s.video.time, s.audio.time)
+	return s.audio.start.offset <= offset || max(distance, -distance) > toleratedSeconds*timescale+s.video.lastStep
+}
+
+func (s *scanner) hasIrregularEnds() bool {
+	return s.lacksAudio(s.boundaries[len(s.boundaries)-2].offset, toleratedEarlyEndSeconds) ||
+		(s.audio != nil && (s.audio.CodecString == "" || subtractTimes(s.audio.firstTime, s.leading.firstTime) > toleratedAudioDelaySeconds*timescale))
+}
+
 // skipLeadIn starts the first segment at the first keyframe, which is the current PES packet, if
-// undecodable frames or much audio precede it. A browser would wait for their picture forever.
+// undecodable frames or some audio precede it. A browser would wait for their picture forever.
 func (s *scanner) skipLeadIn() {
-	const toleratedAudioSeconds = 0.9
+	const toleratedAudioSeconds, maxSkippedAudioSeconds = 0.9, 2
+	if s.leading.collector != nil {
+		return
+	}
 	leading, seconds := s.leading, s.leading.getElapsedSeconds()
 	if s.audio != nil && s.audio.packetCount > 0 {
 		seconds = max(seconds, float64(subtractTimes(leading.time, s.audio.firstTime))/timescale)
 	}
+	s.isIrregular = s.isIrregular || seconds-leading.getElapsedSeconds() > maxSkippedAudioSeconds
 	if leading.packetCount > 1 || seconds > toleratedAudioSeconds {
 		s.WarnAboutLeadIn(leading.Track, seconds)
 		s.boundaries[0].position, leading.firstTime, leading.packetCount = leading.start, leading.time, 1
@@ -193,17 +264,17 @@ func (s *scanner) finish() error {
 	if len(s.shifts) > 0 {
 		s.AddWarning("the timestamps jump, first at offset %d, and are served without the jumps", s.shifts[0].offset)
 	}
-	if s.audio != nil && s.audio.CodecString == "" {
-		s.AddWarning("%s has no frames that can be served, and players may wait for them; remove it with: %s", s.audio.Track, track.RemuxCommand)
-	} else if s.audio != nil {
+	return nil
+}
+
+// describeStreams completes the Index of a stream that is served as it is.
+func (s *scanner) describeStreams() {
+	if s.audio != nil {
 		s.Audio = s.audio.Track
 		s.WarnAboutCodec(s.Audio)
-		if s.audio.isLayer2 {
-			s.AddWarning("%s is MPEG audio layer 2, which HLS does not specify and players may refuse; convert it with: %s", s.Audio, track.AudioCommand)
-		}
 	}
 	if s.video == nil {
-		return nil
+		return
 	}
 	s.Video = s.video.Track
 	s.HasDependentSegments = s.isCutInGOP || s.hasOpenGOP
@@ -219,11 +290,4 @@ func (s *scanner) finish() error {
 		}
 	}
 	s.WarnAboutSegments(s.Video, longest, s.isCutInGOP)
-	if s.Audio != nil {
-		const toleratedSeconds = 2
-		if missing := float64(subtractTimes(s.video.time, s.audio.time)) / timescale; missing > toleratedSeconds {
-			s.AddWarning("%s ends %.1f s before the video, and hls.js stalls there in a transport stream; convert it with: %s", s.Audio, missing, track.RemuxCommand)
-		}
-	}
-	return nil
 }

@@ -3,7 +3,10 @@ package mpegts
 import (
 	"bytes"
 	"encoding/binary"
+	"iter"
 	"slices"
+
+	"github.com/sovira/vodstore/internal/format/media/track"
 )
 
 // The table IDs, and the parts of a section around its body.
@@ -57,29 +60,48 @@ type streamEntry struct {
 	pid        int
 }
 
+// listDescribedStreams yields the entries of a PMT and their descriptors.
+func (s section) listDescribedStreams() iter.Seq2[streamEntry, []byte] {
+	return func(yield func(streamEntry, []byte) bool) {
+		body := s.getBody()
+		if len(body) >= 4 {
+			body = body[min(4+readLength(body[2:]), len(body)):]
+		}
+		for len(body) >= 5 {
+			end := min(5+readLength(body[3:]), len(body))
+			if !yield(streamEntry{body[0], readPID(body[1:])}, body[5:end]) {
+				return
+			}
+			body = body[end:]
+		}
+	}
+}
+
 // listStreams returns the entries of a PMT.
 func (s section) listStreams() (entries []streamEntry) {
-	body := s.getBody()
-	if len(body) >= 4 {
-		body = body[min(4+readLength(body[2:]), len(body)):]
-	}
-	for ; len(body) >= 5; body = body[min(5+readLength(body[3:]), len(body)):] {
-		entries = append(entries, streamEntry{body[0], readPID(body[1:])})
+	for entry := range s.listDescribedStreams() {
+		entries = append(entries, entry)
 	}
 	return entries
 }
 
-// computeChecksum is the CRC of ISO 13818-1, annex A, whose bit order hash/crc32 lacks. It is 0 for an intact section.
-func computeChecksum(data []byte) uint32 {
-	checksum := ^uint32(0)
-	for _, next := range data {
-		checksum ^= uint32(next) << 24
-		for range 8 {
-			checksum = checksum<<1 ^ checksum>>31*0x04c11db7
+// listDolbyVisionBoxes converts the Dolby Vision descriptor of a stream, if it has one, to a configuration box.
+func (s section) listDolbyVisionBoxes(pid int) []track.Box {
+	const dolbyVisionTag, configBytes, firstCompatibleProfile = 0xb0, 24, 8
+	for entry, descriptors := range s.listDescribedStreams() {
+		for ; entry.pid == pid && len(descriptors) >= 7; descriptors = descriptors[min(2+int(descriptors[1]), len(descriptors)):] {
+			if descriptors[0] == dolbyVisionTag && descriptors[1] >= 5 {
+				config := append(bytes.Clone(descriptors[2:7]), make([]byte, configBytes-5)...)
+				config[4] &= 0xf0
+				return []track.Box{{Type: track.DolbyVisionBoxTypes[min(config[2]>>1/firstCompatibleProfile, 1)], Payload: config}}
+			}
 		}
 	}
-	return checksum
+	return nil
 }
+
+// computeChecksum is the CRC of ISO 13818-1, annex A. It is 0 for an intact section.
+func computeChecksum(data []byte) uint32 { return track.ComputeCRC(data, ^uint32(0), 0x04c11db7) }
 
 // buildTables returns a PAT packet and a PMT packet for one program with entries.
 func buildTables(tablePID, clockPID int, entries []streamEntry) []byte {

@@ -20,6 +20,8 @@ const (
 	typeEAC3       = 0x87
 )
 
+const typeEncryptedH264 = 0xdb
+
 type streamDescription struct {
 	kind     track.Kind
 	name     string
@@ -29,7 +31,7 @@ type streamDescription struct {
 var streamTypes = map[byte]streamDescription{
 	typeH264: {track.Video, "H.264", true}, typeHEVC: {track.Video, "HEVC", true},
 	0x01: {track.Video, "MPEG-1 video", false}, 0x02: {track.Video, "MPEG-2 video", false}, 0x10: {track.Video, "MPEG-4 part 2", false},
-	0x33: {track.Video, "VVC", false}, 0xea: {track.Video, "VC-1", false}, 0xdb: {track.Video, "encrypted H.264", false},
+	0x33: {track.Video, "VVC", false}, 0xea: {track.Video, "VC-1", false}, typeEncryptedH264: {track.Video, "encrypted H.264", false},
 	typeAAC: {track.Audio, "AAC", true}, typeAC3: {track.Audio, "AC-3", true}, typeEAC3: {track.Audio, "E-AC-3", true},
 	typeMPEG1Audio: {track.Audio, "MPEG audio", true}, typeMPEG2Audio: {track.Audio, "MPEG audio", true},
 	0x11: {track.Audio, "AAC in LATM", false}, 0x80: {track.Audio, "PCM", false}, 0x82: {track.Audio, "DTS", false},
@@ -97,18 +99,22 @@ func (s *scanner) selectStreams() error {
 		current := &stream{Track: &track.Track{Number: entry.pid, Kind: description.kind, Codec: description.name}, streamType: streamType, declared: entry}
 		s.Tracks = append(s.Tracks, current.Track)
 		switch {
+		case streamType == typeEncryptedH264:
+			current.UnservedReason = track.EncryptedReason
 		case !description.isServed:
 			current.UnservedReason = "HLS players do not read this codec from a transport stream"
 		case current.Kind == track.Video && s.video == nil:
 			s.video, s.streams = current, append(s.streams, current)
+			current.ExtraBoxes = s.programMap.listDolbyVisionBoxes(entry.pid)
 		case current.Kind == track.Audio && s.audio == nil:
 			s.audio, s.streams = current, append(s.streams, current)
+			current.frames.parse = audioParsers[streamType]
 		default:
 			current.UnservedReason = fmt.Sprintf("HLS players use only the first %s stream of a transport stream", current.Kind)
 		}
 	}
 	if index := slices.IndexFunc(s.Tracks, func(t *track.Track) bool { return t.Kind == track.Video }); s.video == nil && index >= 0 {
-		return track.NewUnsupportedError(track.TranscodeCommand, "%s cannot be served: %s", s.Tracks[index], s.Tracks[index].UnservedReason)
+		return track.NewUnservedError(track.TranscodeCommand, s.Tracks[index])
 	}
 	if s.leading = cmp.Or(s.video, s.audio); s.leading == nil {
 		return track.NewUnsupportedError(track.TranscodeCommand, "the transport stream has no H.264, HEVC, AAC, MPEG audio or AC-3 stream")

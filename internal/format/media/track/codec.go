@@ -6,20 +6,15 @@ import (
 	"fmt"
 	"math/bits"
 	"strings"
-
-	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg4audio"
 )
 
 // ConfigBoxTypes maps each sample entry type that is served to the type of its configuration box.
 var ConfigBoxTypes = map[string]string{
-	"avc1": "avcC", "avc3": "avcC", "hvc1": "hvcC", "hev1": "hvcC", "vp09": "vpcC", "av01": "av1C",
+	"avc1": "avcC", "avc3": "avcC", "hvc1": "hvcC", "hev1": "hvcC", "dvh1": "hvcC", "dvhe": "hvcC", "vp09": "vpcC", "av01": "av1C",
 	"mp4a": "esds", "Opus": "dOps", "ac-3": "dac3", "ec-3": "dec3", "fLaC": "dfLa",
 }
 
 var minConfigBytes = map[string]int{"avcC": 7, "hvcC": 23, "vpcC": 12, "av1C": 4, "esds": 4, "dOps": 11, "dac3": 3, "dec3": 5, "dfLa": 42}
-
-// aacChannelCounts is indexed by the channelConfiguration of ISO 14496-3.
-var aacChannelCounts = map[uint8]int{1: 1, 2: 2, 3: 3, 4: 4, 5: 5, 6: 6, 7: 8, 11: 7, 12: 8, 13: 24, 14: 8}
 
 // The objectTypeIndication values of ISO 14496-1.
 const (
@@ -33,6 +28,44 @@ const MP3CodecString = "mp4a.40.34"
 
 // UnsupportedCodecReason is the UnservedReason of a codec that is not in ConfigBoxTypes.
 const UnsupportedCodecReason = "its codec is not one of H.264, HEVC, VP9, AV1, AAC, MP3, Opus, FLAC, AC-3 and E-AC-3"
+
+// IsPackedAudio reports whether t is served without a container. Chromium plays no MP3 in fragmented MP4.
+func (t *Track) IsPackedAudio() bool { return t.CodecString == MP3CodecString }
+
+func (t *Track) getCodecFamily() string {
+	family, _, _ := strings.Cut(t.CodecString, ".")
+	return family
+}
+
+// ConfigureFromSamples completes the description of a served track by its first samples. It may set UnservedReason.
+func (t *Track) ConfigureFromSamples(source *Reader) {
+	if syntax, found := t.GetSyntax(); found {
+		t.configureFromKeyframe(source, syntax)
+		t.DescribeCodec()
+		return
+	}
+	isDolby := t.Codec == "ac-3" || t.Codec == "ec-3"
+	if t.frame.Size > 0 || (!isDolby && !t.IsPackedAudio()) {
+		return
+	}
+	const maxDamagedFrames = 16
+	for _, sample := range t.Samples[:min(len(t.Samples), maxDamagedFrames)] {
+		if sample.Size < AudioHeaderBytes {
+			continue
+		}
+		header := source.Peek(sample.Offset, AudioHeaderBytes)
+		if isDolby {
+			// The container's configuration stays, because it also describes dependent substreams.
+			if t.frame = ParseDolbyFrame(header); t.frame.Size > 0 {
+				return
+			}
+		} else if frame := ParseMPEGAudioFrame(header); frame.Size > 0 {
+			t.ConfigureFromAudioFrame(frame)
+			return
+		}
+	}
+	t.UnservedReason = "its first frames have no valid header"
+}
 
 // DescribeCodec sets CodecString, or else UnservedReason.
 func (t *Track) DescribeCodec() {
@@ -51,6 +84,7 @@ func (t *Track) DescribeCodec() {
 		t.CodecString = fmt.Sprintf("%s.%x", t.Codec, config[1:4])
 	case "hvcC":
 		t.CodecString = FormatHEVCCodec(t.Codec, config[1:13])
+		t.ApplyDolbyVision()
 	case "vpcC":
 		t.CodecString = fmt.Sprintf("vp09.%02d.%02d.%02d", config[4], max(config[5], 10), config[6]>>4)
 	case "av1C":
@@ -62,10 +96,13 @@ func (t *Track) DescribeCodec() {
 		t.CodecString, t.ChannelCount = t.Codec, countAC3Channels(config[1]>>3&7, config[1]>>2&1)
 	case "dec3":
 		t.CodecString, t.ChannelCount = t.Codec, countAC3Channels(config[3]>>1&7, config[3]&1)
+	// Chromium refuses a sample entry that differs from the Opus or FLAC configuration.
 	case "dOps":
-		t.CodecString = "opus"
-	default:
-		t.CodecString = t.Codec
+		t.CodecString, t.ChannelCount, t.SampleRate = "opus", int(config[1]), 48000
+		binary.BigEndian.PutUint32(config[4:], 48000) // InputSampleRate, which does not affect decoding
+	case "dfLa":
+		format := binary.BigEndian.Uint32(config[18:])
+		t.CodecString, t.SampleRate, t.ChannelCount, t.SampleBits = t.Codec, int(format>>12), int(format>>9&7)+1, int(format>>4&31)+1
 	}
 }
 
@@ -91,17 +128,10 @@ func (t *Track) describeMPEG4Audio() {
 	case objectType == ObjectTypeMP3 || objectType == mpeg2Audio:
 		t.CodecString = MP3CodecString
 	case (objectType == ObjectTypeAAC || (objectType >= firstMPEG2AAC && objectType <= lastMPEG2AAC)) && len(specificConfig) >= 2:
-		audioObjectType := int(specificConfig[0] >> 3)
-		if audioObjectType == 31 {
-			audioObjectType = 32 + int(binary.BigEndian.Uint16(specificConfig)>>5&63)
-		}
-		t.CodecString = fmt.Sprintf("mp4a.40.%d", audioObjectType)
-		var config mpeg4audio.AudioSpecificConfig
+		config := parseAACConfig(specificConfig)
 		// The sample entry of an MP4 file often declares 2 channels for any layout.
-		const parametricStereo = 29
-		if config.Unmarshal(specificConfig) == nil && audioObjectType != parametricStereo {
-			t.ChannelCount = cmp.Or(aacChannelCounts[config.ChannelConfig], t.ChannelCount)
-		}
+		t.aac, t.CodecString = &config, fmt.Sprintf("mp4a.40.%d", config.objectType)
+		t.ChannelCount, t.SampleRate = cmp.Or(config.channelCount, t.ChannelCount), cmp.Or(t.SampleRate, config.sampleRate)
 	default:
 		t.UnservedReason = fmt.Sprintf("%s (MPEG-4 object type %#x)", UnsupportedCodecReason, objectType)
 	}
@@ -167,16 +197,34 @@ func BuildESDS(objectType byte, specificConfig []byte) []byte {
 // WarnAboutCodec adds a warning if common browsers cannot decode t.CodecString.
 func (m *Movie) WarnAboutCodec(t *Track) {
 	family, parameters, _ := strings.Cut(t.CodecString, ".")
+	videoRange := t.GetVideoRange()
+	command := chooseTranscodeCommand(videoRange)
 	switch family {
+	case "mp4a":
+		switch {
+		case t.frame.mpegLayer == 2:
+			m.AddWarning("%s is MPEG audio layer 2, which HLS does not specify and players may refuse; convert it with: %s", t, AudioCommand)
+		case t.aac == nil:
+		case !t.aac.hasCommonProfile():
+			m.AddWarning("%s has an AAC profile other than LC and HE (%s), which most browsers do not play; convert it with: %s", t, t.CodecString, AudioCommand)
+		case channelElements[t.aac.channelConfig] == nil:
+			m.AddWarning("%s is AAC with an unusual channel layout (configuration %d), which browsers do not play; convert it with: %s", t, t.aac.channelConfig, AudioCommand)
+		}
+	case "dvh1", "dvhe":
+		m.AddWarning("%s is Dolby Vision without a compatible base layer, which only Dolby Vision devices play", t)
+		return
 	case "hvc1", "hev1":
-		m.AddWarning("%s is HEVC, which browsers play only with a hardware decoder; convert it with: %s", t, TranscodeCommand)
+		m.AddWarning("%s is HEVC, which browsers play only with a hardware decoder; convert it with: %s", t, command)
 	case "ac-3", "ec-3":
 		m.AddWarning("%s is Dolby Digital, which Chromium and Firefox do not play; convert it with: %s", t, AudioCommand)
 	case "avc1", "avc3":
 		const highProfile = "64"
 		if parameters[:2] > highProfile {
-			m.AddWarning("%s has an H.264 profile above High (%s: 10-bit, 4:2:2 or 4:4:4), which most devices do not play; convert it with: %s", t, t.CodecString, TranscodeCommand)
+			m.AddWarning("%s has an H.264 profile above High (%s: 10-bit, 4:2:2 or 4:4:4), which most devices do not play; convert it with: %s", t, t.CodecString, command)
 		}
+	}
+	if videoRange != "" {
+		m.AddWarning("%s is HDR (%s), which Shaka Player refuses on a device without HDR; convert it with: %s", t, videoRange, command)
 	}
 }
 

@@ -56,9 +56,11 @@ func (r *Reader) Peek(offset int64, length int) []byte {
 }
 
 // PeekUint returns the big-endian integer in length bytes, at most 8, from offset.
-func (r *Reader) PeekUint(offset int64, length int) uint64 {
+func (r *Reader) PeekUint(offset int64, length int) uint64 { return decodeUint(r.Peek(offset, length)) }
+
+func decodeUint(data []byte) uint64 {
 	var value uint64
-	for _, next := range r.Peek(offset, length) {
+	for _, next := range data {
 		value = value<<8 | uint64(next)
 	}
 	return value

@@ -3,6 +3,7 @@ package track
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 )
@@ -27,12 +28,36 @@ const (
 	Data     Kind = "data"
 )
 
-// Sample is one coded frame, stored contiguously in the source. Times are in Track.Timescale.
+// Origin tells where the bytes of a Sample come from.
+type Origin uint8
+
+// Repeated and Silent samples are padding.
+const (
+	Original Origin = iota
+	Repeated        // the bytes of an Original sample
+	Silent          // Track.SilentFrame
+)
+
+// The values of UnservedReason for samples that no tool can convert.
+const (
+	EncryptedReason = "it is encrypted"
+	ExternalReason  = "its samples are in an external file"
+	EmptyReason     = "it has no samples"
+)
+
+// Box is an ISO BMFF box.
+type Box struct {
+	Type    string
+	Payload []byte
+}
+
+// Sample is one coded frame, stored contiguously in the source or in Track.Units. Times are in Track.Timescale.
 type Sample struct {
 	Offset            int64
 	Size, Duration    uint32
 	CompositionOffset int32
 	IsSync            bool
+	Origin            Origin
 }
 
 // Track is one elementary stream.
@@ -51,26 +76,30 @@ type Track struct {
 	// Config is the payload of the codec's configuration box (ConfigBoxTypes).
 	Config []byte
 	// ExtraBoxes are further children of the sample entry, such as colr and pasp.
-	ExtraBoxes []byte
+	ExtraBoxes []Box
 	// Width and Height are the coded size.
 	Width, Height int
 	// Geometry is the matrix, width and height of a tkhd box, or nil for the identity.
 	Geometry                             []byte
 	SampleRate, ChannelCount, SampleBits int
 
-	// CodecString (RFC 6381) is set by Movie.AddTrack.
+	// CodecString (RFC 6381) is set by Movie.AddTrack or ConfigureFromSamples.
 	CodecString string
 
 	Timescale uint32
 	// StartTime is the decode time of the first sample on the movie's timeline. It may be negative.
 	StartTime int64
-	// RemovedLead is the time by which the first decode time was postponed. Playlists add it back.
+	// RemovedLead is the time by which the first decode time was postponed. Playlists add it to the last segment.
 	RemovedLead int64
 	Samples     []Sample
-	// SilentFrame is set by PrependSilence.
+	// Units holds the samples if the source does not hold them in the form that is served.
+	Units       *UnitStream
 	SilentFrame []byte
+	Signals     VideoSignals
 
 	reservedCount int
+	aac           *aacConfig // nil for other codecs
+	frame         AudioFrame // the first, if the codec's frames describe themselves
 }
 
 // String names the track in warnings and errors.
@@ -78,6 +107,28 @@ func (t *Track) String() string { return fmt.Sprintf("%s track %d (%.32q)", t.Ki
 
 // IsServed reports whether the track becomes a rendition.
 func (t *Track) IsServed() bool { return t.UnservedReason == "" }
+
+func (t *Track) isConvertible() bool {
+	return t.UnservedReason != EncryptedReason && t.UnservedReason != ExternalReason && t.UnservedReason != EmptyReason
+}
+
+// FindExtraBox returns the payload of the first of ExtraBoxes that has boxType, or nil.
+func (t *Track) FindExtraBox(boxType string) []byte {
+	for _, extra := range t.ExtraBoxes {
+		if extra.Type == boxType {
+			return extra.Payload
+		}
+	}
+	return nil
+}
+
+// OpenSamples returns a new Reader for the offsets of t.Samples.
+func (t *Track) OpenSamples(source *Reader) *Reader {
+	if t.Units != nil {
+		return NewReader(t.Units, t.Units.Size)
+	}
+	return source.Fork()
+}
 
 // ToSeconds converts from the track's timescale.
 func (t *Track) ToSeconds(ticks int64) float64 { return float64(ticks) / float64(t.Timescale) }
@@ -109,10 +160,17 @@ func (m *Movie) WarnIfUnserved(t *Track) {
 		return
 	}
 	advice := ""
-	if t.Kind == Audio {
+	if t.Kind == Audio && t.isConvertible() {
 		advice = "; convert it with: " + AudioCommand
 	}
 	m.AddWarning("%s is stored but not served: %s%s", t, t.UnservedReason, advice)
+}
+
+// WarnAboutUnservedContent is for content other than tracks, named in the plural.
+func (m *Movie) WarnAboutUnservedContent(name string) {
+	if warning := "the " + name + " are stored but not served"; !slices.Contains(m.Warnings, warning) {
+		m.Warnings = append(m.Warnings, warning)
+	}
 }
 
 // WarnAboutLeadIn is for the seconds that are not served because t starts within a GOP.
@@ -131,7 +189,7 @@ func (m *Movie) AddTrack(t *Track) error {
 			servedCount++
 		}
 	}
-	switch {
+	switch _, hasUnits := t.GetSyntax(); {
 	case t.Kind == Subtitle:
 		t.UnservedReason = "subtitles are served only as WebVTT renditions of a packaged HLS directory"
 	case t.Kind == Data:
@@ -141,6 +199,7 @@ func (m *Movie) AddTrack(t *Track) error {
 		t.UnservedReason = "only the first video track is served"
 	case servedCount == MaxAudioTrackCount:
 		t.UnservedReason = fmt.Sprintf("only %d audio tracks are served", MaxAudioTrackCount)
+	case t.Kind == Video && hasUnits: // Its configuration may be in the samples.
 	default:
 		t.DescribeCodec()
 	}

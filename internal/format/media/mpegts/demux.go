@@ -1,0 +1,134 @@
+package mpegts
+
+import (
+	"io"
+	"math"
+	"sort"
+
+	"github.com/sovira/vodstore/internal/format/media/track"
+)
+
+// Demux lists the samples of the streams that Scan would serve, on the same continuous timeline.
+func Demux(source io.ReaderAt, size int64, framing Framing) (*track.Movie, error) {
+	s, err := newScanner(source, size, framing)
+	if err != nil {
+		return nil, err
+	}
+	s.Tracks = nil // The others have their warnings.
+	for _, served := range s.streams {
+		served.collector = &sampleCollector{stream: served, scanner: s}
+		served.Units = &track.UnitStream{Source: track.NewReader(source, size), VisitPayload: served.collector.visitPayload}
+		served.Timescale, s.Tracks = timescale, append(s.Tracks, served.Track)
+	}
+	if s.video != nil {
+		s.video.Units.PrefixBytes = track.LengthPrefixBytes
+		s.video.Codec = map[track.Syntax]string{track.H264: "avc3", track.HEVC: "hev1"}[s.video.getSyntax()]
+	}
+	if err := s.reader.visitPackets(framing.firstOffset, size, func(p *packet) (isDone bool, err error) { return false, s.readPacket(p) }); err != nil {
+		return nil, err
+	}
+	for _, served := range s.streams {
+		if err := served.collector.finishPicture(); err != nil {
+			return nil, err
+		}
+		served.StartTime = subtractTimes(served.StartTime, s.leading.firstTime)
+	}
+	if s.hasStaleConfig {
+		s.AddWarning("%s changes its parameter sets and does not repeat them, so a seek may fail; convert it with: %s", s.video.Track, track.TranscodeCommand)
+	}
+	if s.audio != nil && s.audio.frames.hasFormatChange {
+		s.AddWarning("%s changes its sample rate or channels, and playback may fail there; convert it with: %s", s.audio.Track, track.AudioCommand)
+	}
+	return &s.Movie, s.finish()
+}
+
+// sampleCollector builds the samples of one stream. Its payload is the concatenation of its PES packets' payloads.
+type sampleCollector struct {
+	stream       *stream
+	scanner      *scanner
+	checkpoints  []checkpoint
+	payloadBytes int64
+	lastTime     int64
+	// picture is the payload of the current video PES packet, which has pictureTime and becomes sample.
+	picture     []byte
+	pictureTime int64
+	sample      track.Sample
+}
+
+// checkpoint locates a transport packet in the payload and in the source.
+type checkpoint struct{ payloadOffset, sourceOffset int64 }
+
+const checkpointIntervalBytes = 256 << 10
+
+// addPacket is called for each packet of the stream from its first timestamp on.
+func (c *sampleCollector) addPacket(sourceOffset int64, timestamps, payload []byte, picture pictureType) error {
+	if count := len(c.checkpoints); count == 0 || sourceOffset-c.checkpoints[count-1].sourceOffset >= checkpointIntervalBytes {
+		c.checkpoints = append(c.checkpoints, checkpoint{c.payloadBytes, sourceOffset})
+	}
+	if c.stream.Kind == track.Video {
+		if len(timestamps) > 0 {
+			if err := c.finishPicture(); err != nil {
+				return err
+			}
+			delay := subtractTimes(readTimestamp(timestamps), readTimestamp(timestamps[len(timestamps)-timestampBytes:]))
+			c.pictureTime, c.sample = c.stream.time, track.Sample{CompositionOffset: int32(min(max(delay, 0), math.MaxInt32))}
+		}
+		if c.picture = append(c.picture, payload...); len(c.picture) > track.MaxSegmentBytes {
+			return track.NewTooLargeError(track.TranscodeCommand, "the frame of %s at offset %d has over %d bytes", c.stream.Track, sourceOffset, track.MaxSegmentBytes)
+		}
+		c.sample.IsSync = c.sample.IsSync || (picture >= pictureOpenKeyframe && c.stream.firstSPS != nil)
+	}
+	c.payloadBytes += int64(len(payload))
+	return nil
+}
+
+func (c *sampleCollector) finishPicture() error {
+	units, picture := c.stream.Units, c.picture
+	c.sample.Offset, c.picture = units.Size, picture[:0]
+	if err := units.AppendByteStream(picture, c.payloadBytes-int64(len(picture))); err != nil || units.Size == c.sample.Offset {
+		return err
+	}
+	c.sample.Size = uint32(units.Size - c.sample.Offset)
+	return c.appendSample(c.sample, c.pictureTime)
+}
+
+func (c *sampleCollector) addAudioFrame(frame track.AudioFrame, payloadOffset, time int64) error {
+	if !frame.IsContinuation {
+		if err := c.appendSample(track.Sample{Offset: c.stream.Units.Size}, time); err != nil {
+			return err
+		}
+	}
+	sample := &c.stream.Samples[len(c.stream.Samples)-1]
+	sample.Size = min(sample.Size+uint32(frame.Size-frame.HeaderBytes), math.MaxInt32)
+	return c.stream.Units.AppendUnit(payloadOffset+int64(frame.HeaderBytes), frame.Size-frame.HeaderBytes)
+}
+
+// appendSample ends the previous sample at decodeTime.
+func (c *sampleCollector) appendSample(sample track.Sample, decodeTime int64) error {
+	t := c.stream.Track
+	if len(t.Samples) == 0 {
+		t.StartTime, c.lastTime = decodeTime, decodeTime
+	} else {
+		duration := min(max(decodeTime-c.lastTime, 1), math.MaxUint32)
+		t.Samples[len(t.Samples)-1].Duration, c.lastTime = uint32(duration), c.lastTime+duration
+	}
+	t.Samples = append(t.Samples, sample)
+	return c.scanner.ReserveSamples(t, 1)
+}
+
+// visitPayload implements track.UnitStream.VisitPayload. It is safe for concurrent use.
+func (c *sampleCollector) visitPayload(start, end int64, visit track.ExtentFunc) error {
+	from := c.checkpoints[sort.Search(len(c.checkpoints), func(i int) bool { return c.checkpoints[i].payloadOffset > start })-1]
+	offset := from.payloadOffset
+	return c.scanner.reader.visitPackets(from.sourceOffset, c.scanner.size, func(p *packet) (isDone bool, err error) {
+		if p.pid != c.stream.Number {
+			return false, nil
+		}
+		_, payload := p.splitPESHeader()
+		if offset+int64(len(payload)) > start {
+			err = visit(offset, p.offset+int64(packetBytes-len(payload)), len(payload))
+		}
+		offset += int64(len(payload))
+		return offset >= end, err
+	})
+}
