@@ -437,7 +437,7 @@ components:
           minItems: 12
           maxItems: 12
           items: {type: array, items: {type: string}}
-        warnings: {type: array, items: {type: string}, description: Only in the response to an upload.}
+        warnings: {type: array, items: {type: string}, description: What is stored but not served or impairs playback. Absent from lists.}
         replaced: {$ref: "#/components/schemas/Version"}
     Version:
       description: A version of a video. The response to an upload or a rollback has the one that it replaced.

@@ -18,7 +18,7 @@ type Video struct {
 	Fragments [][]string `json:"fragments"`
 	// Replaced is the version that this write replaced. Only the response to an upload or a rollback has it.
 	Replaced *Version `json:"replaced,omitempty"`
-	// Warnings is set in an upload's response only. It names the tracks that are stored but not
+	// Warnings is absent from lists. It names the tracks that are stored but not
 	// served, and anything that will impair playback.
 	Warnings []string `json:"warnings,omitempty"`
 }

@@ -71,7 +71,9 @@ func (g *gateway) getVideo(writer http.ResponseWriter, request *http.Request, id
 	if err != nil {
 		return err
 	}
-	return writeRecord(writer, http.StatusOK, g.describeVideo(placement))
+	record := g.describeVideo(placement)
+	record.Warnings = g.readWarnings(request.Context(), placement)
+	return writeRecord(writer, http.StatusOK, record)
 }
 
 // deleteVideo is idempotent, so a client may repeat it after a timeout.

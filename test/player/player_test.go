@@ -61,6 +61,9 @@ func (e *environment) upload(t *testing.T, f *fixture, path string) *uploadedVid
 	for i, expected := range f.warnings {
 		require.Contains(t, record.Warnings[i], expected)
 	}
+	stored, err := e.store.GetVideo(t.Context(), f.name)
+	require.NoError(t, err)
+	require.Equal(t, record.Warnings, stored.Warnings)
 	compareSource(t, e.cluster, record, source)
 	video := &uploadedVideo{Video: record, playlistURL: e.cluster.Gateways[0] + record.PlaybackPath}
 	for _, stream := range hashStreams(t, filepath.Join(path, f.entry), f.streams+" -c copy") {

@@ -5,6 +5,7 @@ import (
 	"io"
 
 	"github.com/sovira/vodstore/internal/format/manifest"
+	"github.com/sovira/vodstore/internal/format/media/mpegts"
 	"github.com/sovira/vodstore/internal/format/media/track"
 	"github.com/sovira/vodstore/internal/format/video"
 )
@@ -34,4 +35,10 @@ func OpenSynthetic(source io.ReaderAt, size, segmentBytes int64) (*Asset, error)
 		objectSizes: objectSizes,
 		fillObject:  func(index int, object []byte) error { return track.ReadFull(source, object, int64(index)*segmentBytes) },
 	}}, nil
+}
+
+// IsCertainlySynthetic reports whether record alone shows that its video is synthetic. The only other
+// source whose objects are all segments is a transport stream of whole packets.
+func IsCertainlySynthetic(record *video.Record) bool {
+	return record.ObjectCount == record.SegmentCount && record.Size%mpegts.PacketBytes != 0
 }

@@ -126,7 +126,7 @@ func (c *sampleCollector) visitPayload(start, end int64, visit track.ExtentFunc)
 		}
 		_, payload := p.splitPESHeader()
 		if offset+int64(len(payload)) > start {
-			err = visit(offset, p.offset+int64(packetBytes-len(payload)), len(payload))
+			err = visit(offset, p.offset+int64(PacketBytes-len(payload)), len(payload))
 		}
 		offset += int64(len(payload))
 		return offset >= end, err

@@ -8,7 +8,8 @@ import (
 )
 
 const (
-	packetBytes = 188
+	// PacketBytes is the size of a transport packet.
+	PacketBytes = 188
 	syncByte    = 0x47
 	// timestampedPacketBytes is the stride of M2TS, which has a 4-byte arrival time before each packet.
 	timestampedPacketBytes = 192
@@ -25,7 +26,7 @@ func DetectFraming(header []byte) (framing Framing, found bool) {
 	// A byte of the arrival time or of the PID can equal syncByte in every packet of header. Only
 	// the true offset has continuity counters or null packets.
 	bestCount := -1
-	for _, stride := range []int{packetBytes, timestampedPacketBytes} {
+	for _, stride := range []int{PacketBytes, timestampedPacketBytes} {
 		for offset := range stride {
 			if count, hasSyncBytes := countContinuousPackets(header, offset, stride); hasSyncBytes && count > bestCount {
 				framing, bestCount = Framing{int64(offset), int64(stride)}, count
@@ -67,13 +68,13 @@ type packetReader struct {
 func (r packetReader) visitPackets(offset, end int64, visit func(*packet) (isDone bool, err error)) error {
 	buffer := make([]byte, min(end-offset, 1024*r.stride))
 	var current packet
-	for offset+packetBytes <= end {
+	for offset+PacketBytes <= end {
 		chunk := buffer[:min(int64(len(buffer)), end-offset)]
 		if err := track.ReadFull(r.source, chunk, offset); err != nil {
 			return err
 		}
-		for position := int64(0); position+packetBytes <= int64(len(chunk)); position, offset = position+r.stride, offset+r.stride {
-			data := chunk[position:][:packetBytes]
+		for position := int64(0); position+PacketBytes <= int64(len(chunk)); position, offset = position+r.stride, offset+r.stride {
+			data := chunk[position:][:PacketBytes]
 			if data[0] != syncByte {
 				return track.NewInvalidError("the transport stream is damaged: the packet at offset %d starts with %#x, expected %#x", offset, data[0], syncByte)
 			}
@@ -81,7 +82,7 @@ func (r packetReader) visitPackets(offset, end int64, visit func(*packet) (isDon
 			if hasPayload, isCorrupt := data[3]&0x10 != 0, data[1]&0x80 != 0; !hasPayload || isCorrupt {
 				current.payload, current.startsUnit = nil, false
 			} else if current.hasAdaptationField() {
-				current.payload = data[min(5+int(data[4]), packetBytes):]
+				current.payload = data[min(5+int(data[4]), PacketBytes):]
 			}
 			if isDone, err := visit(&current); isDone || err != nil {
 				return err
@@ -130,7 +131,7 @@ func (p *packet) shiftTimes(ticks int64) (editedBytes int) {
 		field[0] = field[0]&0xf1 | byte(time>>29)&14
 		binary.BigEndian.PutUint32(field[1:], uint32(time>>15)<<17|uint32(time&0x7fff)<<1|0x10001)
 		// A damaged header may declare a length that excludes its timestamps.
-		editedBytes = packetBytes - min(len(payload), len(p.payload)-9-len(timestamps))
+		editedBytes = PacketBytes - min(len(payload), len(p.payload)-9-len(timestamps))
 	}
 	return editedBytes
 }

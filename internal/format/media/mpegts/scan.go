@@ -151,7 +151,7 @@ func (s *scanner) readPacket(p *packet) error {
 		}
 	}
 	here := position{p.offset, s.servedBytes}
-	s.servedBytes += packetBytes
+	s.servedBytes += PacketBytes
 	if here.servedBytes-s.boundaries[len(s.boundaries)-1].servedBytes >= track.MaxSegmentBytes {
 		s.isCutInGOP = true
 		s.addBoundary(here)
@@ -256,7 +256,7 @@ func (s *scanner) finish() error {
 	if last := len(s.boundaries) - 1; last > 0 && seconds-s.boundaries[last].seconds < track.MinLastSegmentSeconds && s.servedBytes-s.boundaries[last-1].servedBytes <= track.MaxSegmentBytes {
 		s.boundaries = s.boundaries[:last]
 	}
-	partialBytes := (s.size - s.reader.firstOffset - packetBytes) % s.reader.stride
+	partialBytes := (s.size - s.reader.firstOffset - PacketBytes) % s.reader.stride
 	if partialBytes > 0 {
 		s.AddWarning("the file ends within a packet, so it is an unfinished recording or truncated; it is played up to there")
 	}

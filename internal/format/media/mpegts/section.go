@@ -109,7 +109,7 @@ func buildTables(tablePID, clockPID int, entries []streamEntry) []byte {
 	buildPacket := func(pid int, tableID byte, body []byte) []byte {
 		table := append([]byte{tableID, 0xb0, byte(sectionHeaderBytes - 3 + len(body) + checksumBytes), 0, 1, 0xc1, 0, 0}, body...)
 		data := slices.Concat([]byte{syncByte, 0x40 | byte(pid>>8), byte(pid), 0x10, 0}, binary.BigEndian.AppendUint32(table, computeChecksum(table)))
-		return append(data, bytes.Repeat([]byte{0xff}, packetBytes-len(data))...)
+		return append(data, bytes.Repeat([]byte{0xff}, PacketBytes-len(data))...)
 	}
 	programMap := append(appendPID(nil, clockPID), 0xf0, 0)
 	for _, entry := range entries {

@@ -50,7 +50,7 @@ func (s *Segment) VisitExtents(visit func(sourceOffset int64, servedOffset, leng
 			err = visit(sourceOffset, start, length)
 			sourceOffset, start, length = p.offset+int64(editedBytes), servedOffset+editedBytes, 0
 		}
-		length += packetBytes - editedBytes
+		length += PacketBytes - editedBytes
 		return err
 	})
 	if err != nil {
@@ -73,7 +73,7 @@ func (s *Segment) visitServedPackets(visit func(p *packet, servedOffset, editedB
 		if ticks != 0 {
 			editedBytes = p.shiftTimes(ticks)
 		}
-		servedOffset += packetBytes
-		return servedOffset == s.Size, visit(p, servedOffset-packetBytes, editedBytes)
+		servedOffset += PacketBytes
+		return servedOffset == s.Size, visit(p, servedOffset-PacketBytes, editedBytes)
 	})
 }

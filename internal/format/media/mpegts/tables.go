@@ -69,7 +69,7 @@ func (s *scanner) readProgram() error {
 	// Players read the first program of tables that fit one packet each, and only standard stream
 	// types. Any other source is served as its selected streams, with new tables.
 	isRetyped := s.audio != nil && s.audio.streamType != s.audio.declared.streamType
-	if isSplit || isRetyped || len(s.programPIDs) > 1 || s.reader.stride != packetBytes {
+	if isSplit || isRetyped || len(s.programPIDs) > 1 || s.reader.stride != PacketBytes {
 		clockPID := readPID(s.programMap.getBody())
 		var entries []streamEntry
 		s.filter = pidFilter{clockPID}
