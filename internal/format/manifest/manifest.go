@@ -2,6 +2,7 @@
 package manifest
 
 import (
+	"sync"
 	"time"
 	"unsafe"
 
@@ -119,7 +120,7 @@ type Window struct {
 // Manifest is stored whole in each of the 12 fragment files of a version. It is immutable once shared.
 type Manifest struct {
 	Format Format
-	// Objects are in playback order, followed by those that only a download needs.
+	// Objects are in playback order, for a package by rendition, followed by those that only a download needs.
 	Objects []Object
 	// Renditions has the video rendition first. For FormatPackage it is empty.
 	Renditions []Rendition
@@ -141,6 +142,9 @@ type Package struct {
 	DurationMillis, SegmentCount int
 	// Files are sorted by Path.
 	Files []File
+
+	runsOnce sync.Once
+	runs     []objectRun
 }
 
 // CountSegments returns the number of segments of Renditions[rendition].

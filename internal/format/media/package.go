@@ -3,6 +3,7 @@ package media
 import (
 	"cmp"
 	"io"
+	"math"
 	"slices"
 	"strings"
 
@@ -14,7 +15,7 @@ import (
 const (
 	// maxPartBytes splits a large segment or file into several objects.
 	maxPartBytes = 16 << 20
-	// packedObjectBytes limits an object that several playlists, init segments or other files share.
+	// packedObjectBytes limits an object that a rendition's playlist and init segments, or other files, share.
 	packedObjectBytes = 256 << 10
 )
 
@@ -23,10 +24,11 @@ type packagePart struct {
 	*manifest.FilePart
 	sourceOffset int64
 	kind         manifest.FileKind
+	rendition    int // math.MaxInt for KindOther
 }
 
-// layOutPackage stores playlists and init segments first, then the segments of all renditions by
-// start time, then the other files. The tar headers are the residual.
+// layOutPackage stores one rendition after another, so that one disk operation reads a playlist, its
+// init segment and the first segments. The other files follow. The tar headers are the residual.
 func layOutPackage(source io.ReaderAt, size int64) (layout, error) {
 	directory, err := hlspackage.Open(source, size)
 	if err != nil {
@@ -35,7 +37,7 @@ func layOutPackage(source io.ReaderAt, size int64) (layout, error) {
 	stored := &manifest.Package{Multivariant: directory.Multivariant, DurationMillis: directory.DurationMillis, SegmentCount: directory.SegmentCount}
 	var sourceOrder []packagePart
 	for _, file := range directory.Files {
-		fileParts, parts := splitFile(file)
+		fileParts, parts := splitFile(file, file == directory.MultivariantFile)
 		stored.Files = append(stored.Files, manifest.File{Path: file.Path, Kind: file.Kind, Rendition: file.Rendition, Parts: fileParts})
 		sourceOrder = append(sourceOrder, parts...)
 	}
@@ -43,13 +45,13 @@ func layOutPackage(source io.ReaderAt, size int64) (layout, error) {
 
 	objectOrder := slices.Clone(sourceOrder)
 	slices.SortStableFunc(objectOrder, func(x, y packagePart) int {
-		return cmp.Or(cmp.Compare(x.kind, y.kind), cmp.Compare(x.StartMillis, y.StartMillis))
+		return cmp.Or(cmp.Compare(x.rendition, y.rendition), cmp.Compare(x.kind, y.kind), cmp.Compare(x.StartMillis, y.StartMillis))
 	})
 	var objectSizes []uint32
 	isShared := false
-	for _, part := range objectOrder {
+	for i, part := range objectOrder {
 		canShare := part.kind != manifest.KindSegment
-		if !isShared || !canShare || int(objectSizes[len(objectSizes)-1])+part.Length > packedObjectBytes {
+		if !isShared || !canShare || part.rendition != objectOrder[i-1].rendition || int(objectSizes[len(objectSizes)-1])+part.Length > packedObjectBytes {
 			objectSizes, isShared = append(objectSizes, 0), canShare
 		}
 		part.Object = len(objectSizes) - 1
@@ -82,7 +84,7 @@ func layOutPackage(source io.ReaderAt, size int64) (layout, error) {
 }
 
 // splitFile cuts a file at the ends of its listed ranges. parts[i] points to fileParts[i].
-func splitFile(file *hlspackage.File) (fileParts []manifest.FilePart, parts []packagePart) {
+func splitFile(file *hlspackage.File, isMultivariant bool) (fileParts []manifest.FilePart, parts []packagePart) {
 	var position int64
 	cover := func(end int64, listed hlspackage.Range) {
 		for position < end {
@@ -93,7 +95,7 @@ func splitFile(file *hlspackage.File) (fileParts []manifest.FilePart, parts []pa
 		}
 	}
 	unlisted := hlspackage.Range{Kind: manifest.KindOther}
-	if file.Kind == manifest.KindPlaylist {
+	if file.Kind == manifest.KindPlaylist && !isMultivariant { // Players get the multivariant playlist from the manifest.
 		unlisted.Kind = manifest.KindPlaylist
 	}
 	slices.SortStableFunc(file.Ranges, func(x, y hlspackage.Range) int { return cmp.Compare(x.Offset, y.Offset) })
@@ -103,7 +105,10 @@ func splitFile(file *hlspackage.File) (fileParts []manifest.FilePart, parts []pa
 	}
 	cover(file.Size, unlisted)
 	for i := range parts {
-		parts[i].FilePart = &fileParts[i]
+		parts[i].FilePart, parts[i].rendition = &fileParts[i], file.Rendition
+		if parts[i].kind == manifest.KindOther {
+			parts[i].rendition = math.MaxInt
+		}
 	}
 	return fileParts, parts
 }

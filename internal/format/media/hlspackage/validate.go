@@ -20,6 +20,8 @@ type Directory struct {
 	Files []*File
 	// Multivariant is the entry playlist, with URIs relative to the root.
 	Multivariant string
+	// MultivariantFile is nil if Multivariant was generated for a single media playlist.
+	MultivariantFile *File
 	// DurationMillis and SegmentCount describe the first variant.
 	DurationMillis, SegmentCount int
 	Warnings                     []string
@@ -52,7 +54,7 @@ func Open(source io.ReaderAt, size int64) (*Directory, error) {
 		return nil, err
 	}
 	if isMultivariant {
-		err = v.addMultivariant(entry)
+		v.MultivariantFile, err = entry, v.addMultivariant(entry)
 	} else {
 		err = v.addOnlyMediaPlaylist(entry)
 	}
