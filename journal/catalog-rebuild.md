@@ -1,0 +1,53 @@
+# Rebuilding the catalog from the storage nodes
+
+## Problem
+
+On `7cb0049`, a restore lost every upload since its backup although all 12 files survived, and listed deleted videos again. A fragment file
+names its video and version, but it is written before the commit. It cannot say whether the commit happened, which version came last, or
+whether the video was deleted since. Its header also lacks the source's SHA-256.
+
+## Where the evidence is stored
+
+| Option | Disk operations for each upload, on each node | Outcome |
+| --- | --- | --- |
+| More fields in the fragment header | 0 | It precedes the commit and is immutable, so it proves no commit and records no rollback |
+| A synced file for each version | 2 or more | Too costly on hard disks, and doubles the directory entries |
+| Renaming the fragment file | 1 | v0.4.0 would not find the file, and a deletion leaves nothing to rename |
+| **An append-only log on each disk** | One sync in 5 s for all uploads | Chosen. v0.4.0 ignores the file and refuses the call, so an upgrade needs no switch |
+
+Only the last was built; the counts are from the designs. The gateway waits for 8 of the 12 appends, at most 1 s, but not for the sync.
+A marker is therefore lost only if the catalog is lost and all of its nodes also lose power within 5 s. The version is then ambiguous, not
+gone. A failed marker does not fail the request, because the commit has already happened.
+
+A node also writes a marker for each whole copy that it pulls, so markers follow moves. The garbage collector repeats deletion markers, which
+covers expiry. A marker whose copy is gone is kept for 90 days, which bounds the age of a backup whose deletions can be replayed.
+
+## Commit order
+
+The first design ordered markers by etcd's revision. Revisions restart in a new catalog and change with the shard count, and a backup does not
+keep them, so a marker could not be compared with a restored record. Creation time fails for rollbacks and under clock skew.
+
+The record's `Generation` already only increases. A commit or rollback now raises it above that of the version it replaces, and to at least the
+current time in nanoseconds. Within one catalog's history the order is exact whatever the clocks do; the clock matters only across a deletion or
+a loss. It costs 8 bytes in each record and no new format.
+
+## Rules of a rebuild
+
+- A deletion marker is final, since a version is never reused.
+- A record is created only if 8 fragments are on nodes whose logs were read. Those overlap the 8 that acknowledged a deletion.
+- If a video's newest version is deleted or unreadable, its older versions stay ambiguous: they may have missed a deletion.
+- A pass is idempotent and is repeated for each node that returns, because without a backup nobody knows how many nodes to wait for.
+- An empty catalog detects the loss itself, when a node registers with an ID that it never assigned.
+
+Video IDs are partitioned so that the controller holds about a million markers at a time. After a restore, only markers from a day before the
+backup onward are read. A rebuild of 40 million videos without a backup was not measured.
+
+## Nodes that were added again
+
+A node that was removed and added again has a new ID under its old name, and the restored registry refused it. IDs only increase, so after a
+loss of history the higher ID now replaces the registration.
+
+## Wrong guesses
+
+- Adoption seemed complete once the record existed. A version adopted with 11 fragments then waited for the periodic audit, up to 6 hours. The command now requests an audit.
+- Expiry looked unrelated. A retained version in the backup may have become current by a rollback, so expiry waits for the rebuild.
