@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -16,6 +17,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/sovira/vodstore/internal/controller/health"
 	"github.com/sovira/vodstore/internal/controller/planner"
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
@@ -37,6 +39,7 @@ type fakeCluster struct {
 	credentials *credentials.Credentials
 	catalog     *catalog.Catalog
 	settings    Settings
+	metrics     *metrics
 	// onStep is called before and after each pull and deletion. Its error fails the call.
 	onStep    atomic.Pointer[func(step string, node *fakeNode) error]
 	pullCount atomic.Int64
@@ -54,11 +57,22 @@ type fakeNode struct {
 	damaged     []control.StoredCopy
 	// hasUnreadableHeaders applies to the corrupt files.
 	hasUnreadableHeaders bool
+	disk                 control.DiskStatus
+	unavailableKeys      []video.CopyKey // the files on disk
+}
+
+func (n *fakeNode) getStatus() *control.StorageStatus {
+	storedBytes := int64(len(n.isCorrupt)) * fakeCopyBytes
+	return &control.StorageStatus{
+		InventoryID: n.inventoryID, CopyCount: len(n.isCorrupt), StoredBytes: storedBytes, FreeBytes: 1<<44 - storedBytes,
+		Service: model.Service{Channels: 8, Shift: 0.004, ExpMean: 0.01}, ServiceTimeQuantiles: make([]float32, 100), Damaged: n.damaged,
+		Disks: []control.DiskStatus{n.disk},
+	}
 }
 
 func startFakeCluster(t testing.TB, nodeCount, shardCount int) *fakeCluster {
 	c := &fakeCluster{t: t, credentials: catalogtest.StartCredentials(t, shardCount), references: map[video.Version]video.Reference{}}
-	c.catalog = catalogtest.Open(t, c.credentials)
+	c.catalog, c.metrics = catalogtest.Open(t, c.credentials), newMetrics(prometheus.NewRegistry(), nil)
 	c.settings = Settings{Planner: planner.DefaultConfig, RepairDelay: time.Hour, AuditInterval: time.Hour, TombstoneRetention: time.Hour, Rebalance: true}
 	require.NoError(t, c.settings.Policy.UnmarshalText([]byte("full")))
 	for range nodeCount {
@@ -79,11 +93,10 @@ func (c *fakeCluster) serve(handler http.Handler) (address string) {
 func (c *fakeCluster) addNode(zone string) *fakeNode {
 	node, mux := &fakeNode{isCorrupt: map[video.CopyKey]bool{}}, http.NewServeMux()
 	handleFake(c, mux, node, control.PollStorage, func(*control.StoragePoll) *control.StorageStatus {
-		storedBytes := int64(len(node.isCorrupt)) * fakeCopyBytes
-		return &control.StorageStatus{
-			InventoryID: node.inventoryID, CopyCount: len(node.isCorrupt), StoredBytes: storedBytes, FreeBytes: 1<<44 - storedBytes,
-			Service: model.Service{Channels: 8, Shift: 0.004, ExpMean: 0.01}, ServiceTimeQuantiles: make([]float32, 100), Damaged: node.damaged,
-		}
+		return node.getStatus()
+	})
+	handleFake(c, mux, node, control.ListUnavailableCopies, func(*control.Empty) *control.UnavailableCopies {
+		return &control.UnavailableCopies{ByDisk: map[int]control.KeySet{0: control.NewKeySet(node.unavailableKeys)}}
 	})
 	handleFake(c, mux, node, control.GetInventory, func(request *control.InventoryRequest) *control.Inventory {
 		byUnreadable := map[bool][]video.CopyKey{}
@@ -119,7 +132,7 @@ func handleFake[Request, Response any](c *fakeCluster, mux *http.ServeMux, node 
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		if node.isDown {
-			return nil, errNodeDown
+			return nil, health.ErrNodeDown
 		}
 		return answer(request), nil
 	})
@@ -132,7 +145,7 @@ func (c *fakeCluster) runSteps(name string, node *fakeNode, operation func() err
 		}
 		c.update(func() {
 			if node.isDown {
-				err = errNodeDown
+				err = health.ErrNodeDown
 			}
 		})
 		return err
@@ -151,7 +164,7 @@ func (c *fakeCluster) pullCopy(node *fakeNode, request *control.PullRequest) err
 	defer c.mutex.Unlock()
 	readable := map[uint8]bool{}
 	for _, source := range request.Placement.ListCopies() {
-		if c.isIntact(request.Placement.Version, source) && !c.getNode(source.Node).isDown {
+		if source.Node != 0 && c.isIntact(request.Placement.Version, source) && !c.getNode(source.Node).isDown {
 			readable[source.Fragment] = true
 		}
 	}
@@ -170,7 +183,7 @@ func (c *fakeCluster) deleteCopies(ctx context.Context, node *fakeNode, keys []v
 		c.update(func() { reference = c.references[key.Version] })
 		placement, err := c.catalog.GetVersion(ctx, reference)
 		if err == nil {
-			assert.False(c.t, containsCopy(placement.ListCopies(), video.Copy{Node: node.ID, Fragment: key.Fragment, ID: key.ID}), "deleted referenced copy %s", key)
+			assert.False(c.t, slices.ContainsFunc(placement.ListCopies(), video.Copy{Node: node.ID, Fragment: key.Fragment, ID: key.ID}.IsSameFile), "deleted referenced copy %s", key)
 		} else if !errors.Is(err, catalog.ErrNotFound) {
 			return err
 		}
@@ -237,7 +250,7 @@ func (c *fakeCluster) electLeader() *leader {
 	leadership, err := c.catalog.Campaign(c.t.Context(), cluster.Node{Name: "controller-0"})
 	require.NoError(c.t, err)
 	client, logger := control.NewHTTPClient(c.credentials.NewTLSConfig()), slog.New(slog.NewTextHandler(c.t.Output(), nil))
-	return newLeader("controller-0", c.settings, leadership, client, logger, newMetrics(prometheus.NewRegistry(), nil))
+	return newLeader("controller-0", c.settings, leadership, client, logger, c.metrics)
 }
 
 // newIdleLeader returns a leader that knows the nodes and runs no loop.
@@ -245,8 +258,11 @@ func (c *fakeCluster) newIdleLeader() *leader {
 	term := c.electLeader()
 	nodes, err := c.catalog.ListNodes(c.t.Context())
 	require.NoError(c.t, err)
-	for _, polled := range term.fleet.setNodes(c.t.Context(), nodes) {
-		term.fleet.recordPoll(polled, polled.Revision, &control.StorageStatus{CopyCount: len(c.getNode(polled.ID).isCorrupt)}, nil)
+	for index, polled := range term.fleet.SetNodes(c.t.Context(), nodes) {
+		node := c.getNode(nodes[index].ID)
+		term.fleet.RecordPoll(polled, health.PollResult{Revision: nodes[index].Revision, Status: *node.getStatus()})
+		for node.isDown && term.fleet.RecordPoll(polled, health.PollResult{Err: health.ErrNodeDown}).Level == health.Up {
+		}
 	}
 	return term
 }
@@ -255,12 +271,14 @@ func (c *fakeCluster) newIdleLeader() *leader {
 func (c *fakeCluster) startLeader() (term *leader, stop context.CancelFunc) {
 	ctx, stop := context.WithCancel(c.t.Context())
 	term = c.electLeader()
-	isReady, isDone := make(chan struct{}), make(chan struct{})
-	go func() {
-		defer close(isDone)
-		_ = term.run(ctx, func() { close(isReady) })
-	}()
-	c.t.Cleanup(func() { <-isDone })
+	isReady := make(chan struct{})
+	c.runUntilCleanup(func(context.Context) { _ = term.run(ctx, func() { close(isReady) }) })
 	<-isReady
 	return term, stop
+}
+
+func (c *fakeCluster) runUntilCleanup(run func(context.Context)) {
+	var group sync.WaitGroup
+	group.Go(func() { run(c.t.Context()) })
+	c.t.Cleanup(group.Wait)
 }

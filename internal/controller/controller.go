@@ -1,9 +1,8 @@
 // Package controller is the elected process that runs the planner and maintains the stored copies:
 // moves, repair, drain, rebalancing, audits and garbage collection. It moves no bytes itself.
 //
-// Maintenance is level-triggered. A survey compares the catalog with the state of the storage nodes
-// and queues the versions that need work; a task reloads its version and decides again. Nothing in
-// memory has to survive a failover. See docs/maintenance.md.
+// Packages health, audit, repair, mover and gc do the maintenance, and this one connects them with
+// the planner and the gateways. Nothing in memory has to survive a failover. See docs/maintenance.md.
 package controller
 
 import (
@@ -42,7 +41,7 @@ type Settings struct {
 	Policy  policy.Policy  `default:"full" help:"Placement and read policy; the same on all gateways and controllers."`
 	Planner planner.Config `embed:""`
 
-	RepairDelay        time.Duration `default:"60s" help:"How long a storage node may be down before its fragments are rebuilt. Videos with 9 fragments or fewer do not wait."`
+	RepairDelay        time.Duration `default:"60s" help:"How long a storage node may be down, or a disk hung, before its fragments are rebuilt. Endangered videos do not wait."`
 	MoveGrace          time.Duration `default:"15s" help:"How long a moved fragment or removed extra copy stays readable at its old location."`
 	AuditInterval      time.Duration `default:"6h" help:"Longest time between comparisons of all inventories with the catalog. Small catalogs are compared every minute."`
 	TombstoneRetention time.Duration `default:"720h" help:"How long a deleted version is remembered, so that its files are deleted if a node returns with them."`
@@ -139,13 +138,5 @@ func (p *process) runTerms(ctx context.Context) error {
 		_ = leadership.Resign(resignContext) // Without it, a standby takes over a few seconds later.
 		cancel()
 		wait.Sleep(ctx, handoverDelay)
-	}
-}
-
-// signal sends on a channel of capacity 1 unless a signal is already waiting.
-func signal(channel chan struct{}) {
-	select {
-	case channel <- struct{}{}:
-	default:
 	}
 }

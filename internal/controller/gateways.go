@@ -4,6 +4,8 @@ import (
 	"context"
 	"time"
 
+	"github.com/sovira/vodstore/internal/controller/health"
+	"github.com/sovira/vodstore/internal/controller/loop"
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/model"
 	"github.com/sovira/vodstore/internal/model/cluster"
@@ -29,9 +31,10 @@ func (s *peerSet) forEachGateway(visit func(*peer)) {
 }
 
 func (s *peerSet) publishPlan(plan *model.Plan) {
+	encoded := control.EncodePlan(plan)
 	s.forEachGateway(func(gateway *peer) {
-		gateway.plan = plan
-		signal(gateway.notify)
+		gateway.plan = encoded
+		loop.Signal(gateway.notify)
 	})
 }
 
@@ -42,47 +45,47 @@ func (s *peerSet) publishChange(placement *video.Placement, isUrgent bool) {
 			gateway.changes[placement.Version] = max(gateway.changes[placement.Version], placement.Generation)
 		}
 		if isUrgent {
-			signal(gateway.notify)
+			loop.Signal(gateway.notify)
 		}
 	})
 }
 
 // pollGateway serves one gateway until it leaves the registry.
-func (l *leader) pollGateway(entry *peer) {
-	registration := l.peers.getRegistration(entry)
+func (s *peerSet) pollGateway(entry *peer, applyReport func(gatewayName string, report *control.GatewayReport)) {
+	registration := s.getRegistration(entry)
 	for entry.ctx.Err() == nil {
 		select {
 		case <-entry.ctx.Done():
 		case <-entry.pollNow:
-			report, err := callGateway(l, entry, control.PollGateway)
-			l.peers.recordPoll(entry, err)
+			report, err := callGateway(s, entry, control.PollGateway)
+			s.recordPoll(entry, err)
 			if err == nil {
-				l.applyGatewayReport(registration.Name, report)
+				applyReport(registration.Name, report)
 			}
 		case <-entry.notify:
-			_, _ = callGateway(l, entry, control.NotifyGateway) // The next poll repeats what failed.
+			_, _ = callGateway(s, entry, control.NotifyGateway) // The next poll repeats what failed.
 			wait.Sleep(entry.ctx, minNotifyInterval)
 		}
 	}
 }
 
 // callGateway sends what the gateway has not received yet.
-func callGateway[Response any](l *leader, gateway *peer, procedure control.Procedure[control.GatewayPoll, Response]) (*Response, error) {
-	l.peers.mutex.Lock()
-	address, request := gateway.Address, &control.GatewayPoll{Fence: l.catalog.Fence, Plan: gateway.plan}
+func callGateway[Response any](s *peerSet, gateway *peer, procedure control.Procedure[control.GatewayPoll, Response]) (*Response, error) {
+	s.mutex.Lock()
+	address, request := gateway.Address, &control.EncodedGatewayPoll{Fence: s.fence, Plan: gateway.plan}
 	for version, generation := range gateway.changes {
 		request.Changes = append(request.Changes, control.PlacementChange{Version: version, Generation: generation})
 	}
-	l.peers.mutex.Unlock()
+	s.mutex.Unlock()
 
-	ctx, cancel := context.WithTimeout(gateway.ctx, pollTimeout)
+	ctx, cancel := context.WithTimeout(gateway.ctx, health.PollTimeout)
 	defer cancel()
-	response, err := procedure.Call(ctx, l.client, address, request)
+	response, err := control.Procedure[control.EncodedGatewayPoll, Response](procedure).Call(ctx, s.client, address, request)
 	if err != nil {
 		return nil, err
 	}
-	l.peers.mutex.Lock()
-	defer l.peers.mutex.Unlock()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	if gateway.plan == request.Plan {
 		gateway.plan = nil
 	}
@@ -92,12 +95,4 @@ func callGateway[Response any](l *leader, gateway *peer, procedure control.Proce
 		}
 	}
 	return response, nil
-}
-
-func (l *leader) applyGatewayReport(gatewayName string, report *control.GatewayReport) {
-	l.planning.addDemand(report.Demand)
-	l.playback.add(time.Now(), gatewayName, report.Playback)
-	for _, bad := range report.BadCopies {
-		l.reportSuspect(bad.Reference, bad.Copy)
-	}
 }

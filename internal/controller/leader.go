@@ -5,101 +5,128 @@ import (
 	"log/slog"
 	"net/http"
 	"sync"
-	"sync/atomic"
+	"time"
 
+	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/internal/controller/audit"
+	"github.com/sovira/vodstore/internal/controller/gc"
+	"github.com/sovira/vodstore/internal/controller/health"
+	"github.com/sovira/vodstore/internal/controller/mover"
 	"github.com/sovira/vodstore/internal/controller/planner"
+	"github.com/sovira/vodstore/internal/controller/repair"
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/model/cluster"
+	"github.com/sovira/vodstore/internal/platform/pause"
+	"github.com/sovira/vodstore/internal/rpc/control"
 )
 
-// leader is the state of one term.
+// leader is one term. It connects the components, each of which has its own state.
 type leader struct {
 	name     string
 	settings Settings
 	catalog  *catalog.Leadership
-	client   *http.Client
-	logger   *slog.Logger
-	metrics  *metrics
-	resign   context.CancelCauseFunc
-	// goroutines holds everything that the term starts, so that run can wait for it.
-	goroutines sync.WaitGroup
+	clock    *pause.Clock
 
-	clock    *runningClock
-	fleet    *fleet
-	peers    *peerSet
-	playback playbackWindow
-	planner  *planner.Planner
-	planning planningState
-	mover    *mover
-	queue    *taskQueue
-	findings *findingSet
-	degraded *degradedSet
-
-	repairProgress, moveProgress progressMeter
-	garbage                      garbageState
-	lastSurvey                   atomic.Pointer[surveyReport]
-	effectiveTaskCount           atomic.Int64 // tasks that changed a placement
-	surveyRequested              atomic.Bool
+	fleet     *health.Fleet
+	verifier  *health.Verifier
+	mover     *mover.Mover
+	repairer  *repair.Repairer
+	auditor   *audit.Auditor
+	collector *gc.Collector
+	peers     *peerSet
+	planning  *planningLoop
+	playback  playbackWindow
 }
 
 func newLeader(name string, settings Settings, leadership *catalog.Leadership, client *http.Client, logger *slog.Logger, metrics *metrics) *leader {
-	clock := &runningClock{}
-	l := &leader{
-		name: name, settings: settings, catalog: leadership, client: client, logger: logger, metrics: metrics,
-		clock:    clock,
-		fleet:    newFleet(settings.RepairDelay, clock),
-		peers:    &peerSet{clock: clock, byName: map[string]*peer{}},
-		planner:  planner.New(settings.Planner, settings.Policy),
-		queue:    newTaskQueue(maxQueuedTasks),
-		findings: &findingSet{byVersion: map[video.Version][]finding{}},
-		degraded: &degradedSet{entries: map[video.Version]degradedEntry{}},
+	l := &leader{name: name, settings: settings, catalog: leadership, clock: &pause.Clock{MaxTickGap: health.MaxTickGap}}
+	observer := placementObserver{l, metrics}
+	l.fleet = health.NewFleet(settings.RepairDelay, l.clock, leadership.Fence, client, logger)
+	l.verifier = health.NewVerifier(l.fleet)
+	l.peers = &peerSet{clock: l.clock, fence: leadership.Fence, client: client}
+	l.mover = mover.New(mover.Config{
+		Catalog: leadership, Fleet: l.fleet, Verifier: l.verifier, Observer: observer, Logger: logger, MoveGrace: settings.MoveGrace,
+	})
+	l.planning = &planningLoop{
+		planner: planner.New(settings.Planner, settings.Policy), premieres: newPremiereLoader(leadership, logger),
+		fleet: l.fleet, peers: l.peers, mover: l.mover, missing: make(chan []video.Reference, 1), planSeconds: metrics.planSeconds,
 	}
-	l.planning.missing = make(chan []video.Reference, 1)
-	l.mover = newMover(l)
-	l.garbage.shards = make([]shardGarbage, leadership.ShardCount())
-	l.lastSurvey.Store(&surveyReport{})
+	l.repairer = repair.New(repair.Config{
+		Catalog: leadership.Catalog, Fleet: l.fleet, Verifier: l.verifier, Mover: l.mover, Logger: logger,
+		GetUploadWeight: l.planning.getUploadWeight, RecordScan: metrics.recordScan, Rebalance: settings.Rebalance, MoveGrace: settings.MoveGrace,
+	})
+	l.planning.repairer = l.repairer
+	l.collector = gc.New(gc.Config{
+		Catalog: leadership, Fleet: l.fleet, Logger: logger, IsCopyActive: l.mover.IsActive, ForgetVersion: observer.ForgetVersion,
+		DeletedCopies: metrics.deletedCopies, TombstoneRetention: settings.TombstoneRetention,
+	})
+	l.auditor = audit.New(audit.Config{
+		Catalog: leadership, Fleet: l.fleet, Mover: l.mover, Repairer: l.repairer, Collector: l.collector, Logger: logger,
+		RecordScan: metrics.recordScan, MaxInterval: settings.AuditInterval,
+	})
 	return l
 }
 
 // run leads until ctx ends, a successor is elected or the leader resigns, and returns the reason.
 // It calls onReady when the leader can answer requests.
 func (l *leader) run(ctx context.Context, onReady func()) error {
-	ctx, l.resign = context.WithCancelCause(ctx)
-	defer l.resign(nil)
-	l.goroutines.Go(func() { l.clock.run(ctx) })
-	l.goroutines.Go(func() { l.resign(l.catalog.Maintain(ctx)) })
-	start := sync.OnceFunc(func() {
-		l.fleet.waitForFirstPolls(ctx)
+	ctx, resign := context.WithCancelCause(ctx)
+	defer resign(nil)
+	var group sync.WaitGroup
+	group.Go(func() { l.clock.Run(ctx) })
+	group.Go(func() { resign(l.catalog.Maintain(ctx)) })
+	startComponents := sync.OnceFunc(func() {
+		l.fleet.WaitForFirstPolls(ctx)
 		onReady()
-		for _, loop := range []func(context.Context){l.runPlanner, l.runPlacementLoader, l.runPremiereLoader, l.runSurveys, l.runTasks} {
-			l.goroutines.Go(func() { loop(ctx) })
-		}
-		for shardIndex := range l.catalog.ShardCount() {
-			l.goroutines.Go(func() { l.runCollector(ctx, shardIndex) })
-			l.goroutines.Go(func() { l.runExpiry(ctx, shardIndex) })
+		for _, run := range []func(context.Context){l.planning.run, l.verifier.RunExpiry, l.repairer.Run, l.auditor.Run, l.collector.Run} {
+			group.Go(func() { run(ctx) })
 		}
 	})
 	l.catalog.NewNodeWatcher(func(nodes []cluster.Node) {
-		for _, added := range l.fleet.setNodes(ctx, nodes) {
-			l.goroutines.Go(func() { l.pollStorage(added) })
+		for _, added := range l.fleet.SetNodes(ctx, nodes) {
+			group.Go(func() { l.fleet.RunPolls(added, l.repairer.ReportDamaged) })
 		}
 		for _, added := range l.peers.setNodes(ctx, nodes, l.name) {
-			poll := l.pollGateway
 			if added.Role == cluster.RoleController {
-				poll = l.pollStandby
+				group.Go(func() { l.peers.pollStandby(added, l.fleet, resign) })
+			} else {
+				group.Go(func() { l.peers.pollGateway(added, l.applyGatewayReport) })
 			}
-			l.goroutines.Go(func() { poll(added) })
 		}
-		start()
+		startComponents()
 	}).Run(ctx)
-	l.goroutines.Wait()
+	group.Wait()
 	return context.Cause(ctx)
 }
 
-// logFailure logs an error that a loop recovers from by repeating its work.
-func (l *leader) logFailure(ctx context.Context, operation string, err error) {
-	if err != nil && ctx.Err() == nil {
-		l.logger.Warn(operation+" failed", "error", err)
+func (l *leader) applyGatewayReport(gatewayName string, report *control.GatewayReport) {
+	l.planning.addDemand(report.Demand)
+	l.playback.add(time.Now(), gatewayName, report.Playback)
+	for _, bad := range report.BadCopies {
+		l.repairer.ReportSuspect(bad.Reference, bad.Copy)
 	}
+}
+
+func (l *leader) serveVerification(ctx context.Context, request *control.VideoRequest) (*api.Verification, error) {
+	return l.repairer.VerifyVideo(ctx, request.VideoID)
+}
+
+// placementObserver implements mover.Observer.
+type placementObserver struct {
+	leader *leader
+	*metrics
+}
+
+func (o placementObserver) SetPlacement(placement *video.Placement) {
+	o.leader.planning.planner.SetPlacement(mover.OmitDisplacedHomes(placement))
+}
+
+func (o placementObserver) ForgetVersion(version video.Version) {
+	o.leader.planning.planner.Forget(version)
+	o.leader.repairer.ForgetVersion(version)
+}
+
+func (o placementObserver) PublishChange(placement *video.Placement, isUrgent bool) {
+	o.leader.peers.publishChange(placement, isUrgent)
 }

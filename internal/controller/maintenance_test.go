@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"maps"
-	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -12,10 +11,11 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/internal/controller/audit"
+	"github.com/sovira/vodstore/internal/controller/mover"
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/metadata/catalog/catalogtest"
-	"github.com/sovira/vodstore/internal/model/optimizer"
 	"github.com/sovira/vodstore/internal/rpc/control"
 )
 
@@ -48,12 +48,8 @@ func TestRepairWaitsForTheDelayUnlessAVideoIsEndangered(t *testing.T) {
 // apart, and three of them already start repairs.
 func (c *fakeCluster) startLeaderWithFourNodesDown() *leader {
 	c.setDown(true, 1, 2, 3, 4)
-	term, _ := c.startLeader()
-	term.fleet.mutex.Lock()
-	defer term.fleet.mutex.Unlock()
-	for id := video.NodeID(1); id <= 4; id++ {
-		term.fleet.servers[id].health, term.fleet.view = healthDown, nil
-	}
+	term := c.newIdleLeader()
+	c.runUntilCleanup(term.repairer.Run)
 	return term
 }
 
@@ -133,7 +129,7 @@ func TestNothingIsRepairedWhileMostNodesLookDown(t *testing.T) {
 	term, _ := c.startLeader()
 	c.setDown(true, 12, 16, 17, 18, 19, 20, 21, 22, 23, 24, 25, 26, 27, 28, 29, 30)
 	c.waitUntil(func(t *assert.CollectT) {
-		require.Greater(t, term.clock.read().getRunningTimeSince(term.fleet.getView().get(12).lastAnswerAt), c.settings.RepairDelay+2*time.Second)
+		require.Greater(t, term.clock.Now().GetRunningTimeSince(term.fleet.GetView().Get(12).LastAnswerAt), c.settings.RepairDelay+2*time.Second)
 	})
 	require.Zero(t, c.pullCount.Load())
 	require.Contains(t, term.getStatus().Warnings[0], "16 of 30 storage nodes")
@@ -155,8 +151,8 @@ func TestCorruptCopiesAreReplacedInPlaceAndFalseReportsIgnored(t *testing.T) {
 		c.getNode(1).damaged = []control.StoredCopy{{Key: record.Homes[0].Key(record.Version), VideoID: "pilot"}}
 		c.getNode(2).damaged = []control.StoredCopy{{Key: record.Homes[1].Key(record.Version)}}
 	})
-	term.reportSuspect(record.Reference(), record.Homes[2])
-	term.reportSuspect(record.Reference(), record.Homes[3])
+	term.repairer.ReportSuspect(record.Reference(), record.Homes[2])
+	term.repairer.ReportSuspect(record.Reference(), record.Homes[3])
 	c.waitUntilConverged(0)
 	require.Equal(t, record.Homes[3:], c.getPlacement(record).Homes[3:])
 }
@@ -172,7 +168,7 @@ func TestRolledBackDiskIsReconciled(t *testing.T) {
 	require.NoError(t, c.catalog.DeleteVideo(t.Context(), "deleted"))
 	c.upload("new", 1)
 	term, _ := c.startLeader()
-	require.NoError(t, term.mover.createCopy(t.Context(), copyJob{placement: c.getPlacement(moved), target: video.Copy{Node: 13, ID: video.NewCopyID()}}))
+	require.NoError(t, term.mover.CreateCopy(t.Context(), mover.Job{Placement: c.getPlacement(moved), Target: video.Copy{Node: 13, ID: video.NewCopyID()}}))
 	c.waitUntilConverged(12)
 
 	c.update(func() { c.getNode(1).isCorrupt = oldDisk })
@@ -195,7 +191,7 @@ func TestFilesWithUnreadableHeadersAreRepairedOrDeleted(t *testing.T) {
 	files := maps.Clone(c.getNode(1).isCorrupt)
 	require.NoError(t, c.catalog.DeleteVideo(t.Context(), "deleted"))
 	term, _ := c.startLeader()
-	require.NoError(t, term.mover.createCopy(t.Context(), copyJob{placement: c.getPlacement(moved), target: video.Copy{Node: 13, ID: video.NewCopyID()}}))
+	require.NoError(t, term.mover.CreateCopy(t.Context(), mover.Job{Placement: c.getPlacement(moved), Target: video.Copy{Node: 13, ID: video.NewCopyID()}}))
 	c.waitUntilConverged(0)
 
 	for key := range files {
@@ -232,20 +228,6 @@ func TestFragmentsThatMovedWithoutTheCatalogAreAdopted(t *testing.T) {
 	c.waitUntilConverged(0)
 }
 
-func TestDecodingIsTriedWithCorruptButNotWithAbsentSources(t *testing.T) {
-	placement := &video.Placement{Record: *catalogtest.NewRecord("pilot", 1)}
-	view := &fleetView{byID: slices.Repeat([]server{{liveness: liveness{health: healthUp}}}, 13)}
-	for state, expectedCount := range map[api.CopyState]int{api.CopyCorrupt: 5, api.CopyMissing: 0} {
-		var known verdicts
-		for _, home := range placement.Homes[:5] {
-			known.set(home, state)
-		}
-		needs := assess(placement, view, known, nil)
-		require.Equal(t, 5, needs.missingCount)
-		require.Len(t, needs.replacements, expectedCount, state)
-	}
-}
-
 func TestAbandonedUploadAndExpiredVersionAreCollected(t *testing.T) {
 	t.Parallel()
 	c := startFakeCluster(t, 12, 1)
@@ -255,12 +237,12 @@ func TestAbandonedUploadAndExpiredVersionAreCollected(t *testing.T) {
 	replaced := c.upload("pilot", 1)
 	c.upload("pilot", 1)
 	term, _ := c.startLeader()
-	_, err := term.expire(t.Context(), 0, time.Now(), true)
+	_, err := term.collector.ExpireEntries(t.Context(), 0, time.Now(), true)
 	require.NoError(t, err)
 	c.getPlacement(replaced)
 	c.waitUntilConverged(12)
 
-	_, err = term.expire(t.Context(), 0, time.Now().Add(2*time.Hour), true)
+	_, err = term.collector.ExpireEntries(t.Context(), 0, time.Now().Add(2*time.Hour), true)
 	require.NoError(t, err)
 	c.waitUntil(func(t *assert.CollectT) { require.EqualValues(t, 24, term.getStatus().Garbage.DeletedCopies) })
 	c.waitUntilConverged(0)
@@ -279,38 +261,27 @@ func TestDrainExplainsWhyItCannotFinishAndWaitsForOpenUploads(t *testing.T) {
 	})
 	c.addNode("")
 	c.waitUntil(func(t *assert.CollectT) {
-		require.Equal(t, &nodeReferences{intentCount: 1}, term.lastSurvey.Load().leaving[1])
+		require.Equal(t, &audit.DrainProgress{IntentCount: 1}, term.auditor.GetReport().Drains[1])
 	})
 	c.writeFiles(open)
 	require.NoError(t, c.catalog.CommitUpload(t.Context(), open, time.Hour))
 	c.waitUntilConverged(0)
 }
 
-func TestZoneRuleIsRestoredAndKept(t *testing.T) {
+func TestDrainAbortsTheUploadOfADeadGatewayBeforeItsTimeout(t *testing.T) {
 	t.Parallel()
-	c := startFakeCluster(t, 0, 1)
-	for index := range 18 {
-		c.addNode(fmt.Sprint("zone-", index/6))
-	}
-	var records []*video.Record
-	for index := range 5 {
-		records = append(records, c.upload(fmt.Sprint("video-", index), 1))
-	}
-	checkZones := func(t *assert.CollectT) {
-		for _, record := range records {
-			counts := map[string]int{}
-			for _, home := range c.getPlacement(record).Homes {
-				counts[c.getNode(home.Node).Zone]++
-				require.LessOrEqual(t, counts[c.getNode(home.Node).Zone], optimizer.MaxPerZone)
-			}
-		}
-	}
-	c.startLeader()
-	c.waitUntil(checkZones)
-	c.drain(2)
-	c.waitUntilConverged(0)
-	c.waitUntil(checkZones)
-	require.EqualValues(t, 5*5, c.pullCount.Load(), "4 corrections and 1 drained fragment for each video")
+	c := startFakeCluster(t, 13, 1)
+	abandoned := catalogtest.NewRecord("abandoned", 1)
+	require.NoError(t, c.catalog.BeginUpload(t.Context(), abandoned.Reference(), abandoned.Homes[:]))
+	c.drain(1)
+	// Without a collector, nothing else expires the upload.
+	c.runUntilCleanup(c.newIdleLeader().auditor.Run)
+	c.waitUntil(func(t *assert.CollectT) {
+		require.NoError(t, c.catalog.ScanUploads(c.t.Context(), 0, func(_ video.Reference, intent catalog.UploadIntent) error {
+			assert.Equal(t, catalog.UploadAborted, intent.State)
+			return nil
+		}))
+	})
 }
 
 func TestNewNodeReceivesItsShare(t *testing.T) {
@@ -323,7 +294,7 @@ func TestNewNodeReceivesItsShare(t *testing.T) {
 	c.startLeader()
 	added := c.addNode("")
 	c.waitUntil(func(t *assert.CollectT) {
-		c.update(func() { assert.Greater(t, float64(len(added.isCorrupt)), stopFraction*videoCount*12/13) })
+		c.update(func() { assert.Greater(t, float64(len(added.isCorrupt)), 0.9*videoCount*12/13) })
 	})
 	c.waitUntilConverged(0)
 	require.LessOrEqual(t, c.pullCount.Load(), int64(videoCount*12/13+1))

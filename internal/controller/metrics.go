@@ -2,11 +2,13 @@ package controller
 
 import (
 	"strconv"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/internal/controller/mover"
 	"github.com/sovira/vodstore/internal/format/video"
 )
 
@@ -14,10 +16,10 @@ const metricPrefix = "vodstore_controller_"
 
 // metrics outlive a term. The gauges are read from the current leader at each scrape.
 type metrics struct {
-	copies, copiedBytes        *prometheus.CounterVec
-	deletedCopies              prometheus.Counter
-	planSeconds, surveySeconds prometheus.Histogram
-	getLeader                  func() *leader
+	copies, copiedBytes           *prometheus.CounterVec
+	deletedCopies, scannedRecords prometheus.Counter
+	planSeconds, scanSeconds      prometheus.Histogram
+	getLeader                     func() *leader
 }
 
 func newMetrics(registry prometheus.Registerer, getLeader func() *leader) *metrics {
@@ -27,11 +29,12 @@ func newMetrics(registry prometheus.Registerer, getLeader func() *leader) *metri
 			[]string{"purpose", "result"}),
 		copiedBytes: factory.NewCounterVec(prometheus.CounterOpts{Name: metricPrefix + "copied_bytes_total", Help: "Bytes of the committed copies."},
 			[]string{"purpose"}),
-		deletedCopies: factory.NewCounter(prometheus.CounterOpts{Name: metricPrefix + "deleted_copies_total", Help: "Retired copies that were deleted."}),
+		deletedCopies:  factory.NewCounter(prometheus.CounterOpts{Name: metricPrefix + "deleted_copies_total", Help: "Retired copies that were deleted."}),
+		scannedRecords: factory.NewCounter(prometheus.CounterOpts{Name: metricPrefix + "scanned_records_total", Help: "Records that scans for repairs and audits have assessed."}),
 		planSeconds: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: metricPrefix + "plan_seconds", Help: "Duration of one step of the planner.", Buckets: prometheus.ExponentialBuckets(0.001, 4, 8),
 		}),
-		surveySeconds: factory.NewHistogram(prometheus.HistogramOpts{
+		scanSeconds: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: metricPrefix + "survey_seconds", Help: "Duration of one scan of the catalog.", Buckets: prometheus.ExponentialBuckets(0.01, 4, 8),
 		}),
 		getLeader: getLeader,
@@ -40,7 +43,13 @@ func newMetrics(registry prometheus.Registerer, getLeader func() *leader) *metri
 	return m
 }
 
-func (m *metrics) recordCopy(purpose purpose, byteCount int64, err error) {
+func (m *metrics) recordScan(recordCount int, duration time.Duration) {
+	m.scannedRecords.Add(float64(recordCount))
+	m.scanSeconds.Observe(duration.Seconds())
+}
+
+// RecordCopy is part of mover.Observer.
+func (m *metrics) RecordCopy(purpose mover.Purpose, byteCount int64, err error) {
 	if err != nil {
 		m.copies.WithLabelValues(string(purpose), "failed").Inc()
 		return
@@ -62,12 +71,15 @@ func (m *metrics) Collect(output chan<- prometheus.Metric) {
 	if l == nil {
 		return
 	}
-	status, statistics := l.getStatus(), l.planner.GetStatistics()
+	status, statistics := l.getStatus(), l.planning.planner.GetStatistics()
 	send("epoch", "Epoch of the current term.", float64(l.catalog.Fence.Epoch), nil)
 	for state, count := range map[string]int{"up": status.Storage.UpCount, "down": status.Storage.NodeCount - status.Storage.UpCount} {
 		send("storage_nodes", "Registered storage nodes.", float64(count), prometheus.Labels{"state": state})
 	}
 	send("draining_nodes", "Storage nodes that are being drained.", float64(status.Storage.DrainingCount), nil)
+	send("maintenance_nodes", "Storage nodes in maintenance.", float64(status.Storage.MaintenanceCount), nil)
+	send("unavailable_disks", "Hung and failed disks of the storage nodes that are up.", float64(status.Storage.UnavailableDisks), nil)
+	send("zone_excess_videos", "Video versions with more than 4 fragments in one zone.", float64(status.Durability.ZoneExcessVideos), nil)
 	send("unaudited_nodes", "Storage nodes whose files are being compared with the catalog.", float64(status.Durability.UnauditedNodes), nil)
 	for missingCount := 1; missingCount <= video.TotalFragments; missingCount++ {
 		send("degraded_videos", "Video versions that lack fragments.", float64(status.Durability.ByMissingFragments[missingCount]),

@@ -87,7 +87,7 @@ func TestManyExtraCopiesOfOneVideoShareTransactions(t *testing.T) {
 		var group sync.WaitGroup
 		for _, extra := range copies {
 			group.Go(func() {
-				assert.NoError(t, term.applyProposal(t.Context(), planner.Proposal{Kind: kind, Placement: placement, Copy: extra}))
+				assert.NoError(t, term.planning.applyProposal(t.Context(), planner.Proposal{Kind: kind, Placement: placement, Copy: extra}))
 			})
 		}
 		group.Wait()
@@ -106,7 +106,7 @@ func TestManyExtraCopiesOfOneVideoShareTransactions(t *testing.T) {
 
 	applyAll(planner.RemoveExtra, extras)
 	require.Empty(t, c.getPlacement(record).Extras)
-	require.NoError(t, term.collect(t.Context(), 0))
+	c.runUntilCleanup(term.collector.Run)
 	c.waitUntilConverged(0)
 }
 
@@ -117,7 +117,7 @@ func TestMoveProposedForAnOldPlacementIsRefused(t *testing.T) {
 	term := c.newIdleLeader()
 	moveTo := func(fragment uint8) error {
 		target := video.Copy{Node: 13, Fragment: fragment, ID: video.NewCopyID()}
-		return term.applyProposal(t.Context(), planner.Proposal{Kind: planner.MoveHome, Placement: placement, Copy: target})
+		return term.planning.applyProposal(t.Context(), planner.Proposal{Kind: planner.MoveHome, Placement: placement, Copy: target})
 	}
 	require.NoError(t, moveTo(0))
 	require.ErrorIs(t, moveTo(1), catalog.ErrEditConflict)

@@ -2,29 +2,36 @@ package controller
 
 import (
 	"context"
+	"net/http"
 	"sync"
 
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/sovira/vodstore/internal/controller/health"
 	"github.com/sovira/vodstore/internal/format/video"
-	"github.com/sovira/vodstore/internal/model"
 	"github.com/sovira/vodstore/internal/model/cluster"
+	"github.com/sovira/vodstore/internal/platform/pause"
 )
 
 // peer is a gateway or a controller. peerSet.mutex guards its fields.
 type peer struct {
 	cluster.Node
-	liveness
+	health.Liveness
 	ctx     context.Context // ends when the node leaves the registry
 	stop    context.CancelFunc
 	pollNow chan struct{}
 	notify  chan struct{}
 	// plan and changes have not been delivered yet.
-	plan    *model.Plan
+	plan    *cbor.RawMessage
 	changes map[video.Version]uint64
 }
 
 // peerSet tracks the registered gateways and controllers.
 type peerSet struct {
-	clock  *runningClock
+	clock  *pause.Clock
+	fence  cluster.Fence
+	client *http.Client
+
 	mutex  sync.Mutex
 	byName map[string]*peer
 }
@@ -41,10 +48,10 @@ func (s *peerSet) setNodes(ctx context.Context, nodes []cluster.Node, leaderName
 		}
 		entry := previous[registration.Name]
 		if entry == nil {
-			entry = &peer{liveness: newLiveness(s.clock.read()), pollNow: make(chan struct{}, 1), notify: make(chan struct{}, 1), changes: map[video.Version]uint64{}}
+			entry = &peer{Liveness: health.NewLiveness(s.clock.Now()), pollNow: make(chan struct{}, 1), notify: make(chan struct{}, 1), changes: map[video.Version]uint64{}}
 			entry.ctx, entry.stop = context.WithCancel(ctx)
 			if registration.Name == leaderName {
-				entry.health = healthUp
+				entry.Level = health.Up
 			} else {
 				added = append(added, entry)
 			}
@@ -68,5 +75,5 @@ func (s *peerSet) getRegistration(entry *peer) cluster.Node {
 func (s *peerSet) recordPoll(entry *peer, err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	entry.recordPoll(s.clock.read(), err)
+	entry.RecordPoll(s.clock.Now(), err)
 }

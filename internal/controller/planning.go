@@ -2,14 +2,18 @@ package controller
 
 import (
 	"context"
-	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/sovira/vodstore/internal/controller/health"
+	"github.com/sovira/vodstore/internal/controller/loop"
+	"github.com/sovira/vodstore/internal/controller/mover"
 	"github.com/sovira/vodstore/internal/controller/planner"
+	"github.com/sovira/vodstore/internal/controller/repair"
 	"github.com/sovira/vodstore/internal/format/video"
-	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/model"
 	"github.com/sovira/vodstore/internal/platform/wait"
 	"github.com/sovira/vodstore/internal/rpc/control"
@@ -21,32 +25,39 @@ const (
 	maxPendingReports = 10_000
 )
 
-// planningState connects the planner's loop with the goroutines that feed it.
-type planningState struct {
-	mutex     sync.Mutex
-	demand    []model.Demand
-	premieres []planner.Premiere
+// planningLoop feeds the planner, publishes its plans and applies its proposals.
+type planningLoop struct {
+	planner     *planner.Planner
+	premieres   *premiereLoader
+	fleet       *health.Fleet
+	peers       *peerSet
+	mover       *mover.Mover
+	repairer    *repair.Repairer
+	planSeconds prometheus.Observer
+
 	// missing holds the newest list of placements to load.
 	missing chan []video.Reference
 	plan    atomic.Pointer[model.Plan]
+	mutex   sync.Mutex
+	demand  []model.Demand
 }
 
-func (s *planningState) addDemand(demand model.Demand) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if len(s.demand) < maxPendingReports {
-		s.demand = append(s.demand, demand)
+func (p *planningLoop) addDemand(demand model.Demand) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if len(p.demand) < maxPendingReports {
+		p.demand = append(p.demand, demand)
 	}
 }
 
-func (s *planningState) takeInput(view *fleetView) planner.Input {
-	input := planner.Input{Now: time.Now(), Servers: make([]planner.Server, len(view.registered))}
-	for index, server := range view.registered {
-		input.Servers[index] = planner.Server{Node: server.Node, Up: server.isUp(), Status: describeToPlanner(&server.status)}
+func (p *planningLoop) takeInput(view *health.View) planner.Input {
+	input := planner.Input{Now: time.Now(), Servers: make([]planner.Server, len(view.Registered))}
+	for index, server := range view.Registered {
+		input.Servers[index] = planner.Server{Node: server.Node, Up: server.IsUp(), Status: describeToPlanner(&server.Status)}
 	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	input.Demand, input.Premieres, s.demand = s.demand, s.premieres, nil
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	input.Demand, input.Premieres, p.demand = p.demand, *p.premieres.resolved.Load(), nil
 	return input
 }
 
@@ -59,60 +70,60 @@ func describeToPlanner(status *control.StorageStatus) planner.ServerStatus {
 }
 
 // getUploadWeight returns the node's share of new copies in the last plan, or 0.
-func (s *planningState) getUploadWeight(id video.NodeID) float64 {
-	if plan := s.plan.Load(); plan != nil && int(id) < len(plan.Servers) {
+func (p *planningLoop) getUploadWeight(id video.NodeID) float64 {
+	if plan := p.plan.Load(); plan != nil && int(id) < len(plan.Servers) {
 		return plan.Servers[id].UploadWeight
 	}
 	return 0
 }
 
-func (l *leader) runPlanner(ctx context.Context) {
-	wait.Repeat(ctx, pollInterval, func() {
-		l.peers.forEachGateway(func(gateway *peer) { signal(gateway.pollNow) })
+func (p *planningLoop) run(ctx context.Context) {
+	var group sync.WaitGroup
+	defer group.Wait()
+	group.Go(func() { p.premieres.run(ctx) })
+	group.Go(func() { p.loadMissingPlacements(ctx) })
+	wait.Repeat(ctx, health.PollInterval, func() {
+		p.peers.forEachGateway(func(gateway *peer) { loop.Signal(gateway.pollNow) })
 		wait.Sleep(ctx, reportWait)
-		view := l.fleet.getView()
-		input := l.planning.takeInput(view)
-		output := l.planner.Step(input)
-		l.metrics.planSeconds.Observe(time.Since(input.Now).Seconds())
+		view := p.fleet.GetView()
+		input := p.takeInput(view)
+		output := p.planner.Step(input)
+		p.planSeconds.Observe(time.Since(input.Now).Seconds())
 		// A plan in which most nodes are down would make the gateways refuse every start. Without
 		// one they rely on their own observations.
-		if 2*view.upCount >= len(view.registered) {
-			l.planning.plan.Store(output.Plan)
-			l.peers.publishPlan(output.Plan)
+		if 2*view.UpCount >= len(view.Registered) {
+			p.plan.Store(output.Plan)
+			p.peers.publishPlan(output.Plan)
 		}
 		select {
-		case <-l.planning.missing:
+		case <-p.missing:
 		default:
 		}
-		l.planning.missing <- output.Missing
+		p.missing <- output.Missing
 		for _, proposal := range output.Proposals {
-			l.goroutines.Go(func() { l.planner.Complete(proposal, l.applyProposal(ctx, proposal)) })
+			group.Go(func() { p.planner.Complete(proposal, p.applyProposal(ctx, proposal)) })
 		}
 	})
 }
 
-func (l *leader) applyProposal(ctx context.Context, proposal planner.Proposal) error {
-	placement := proposal.Placement
-	job := copyJob{placement: placement, target: proposal.Copy, isUrgent: proposal.Urgent}
+func (p *planningLoop) loadMissingPlacements(ctx context.Context) {
+	for ctx.Err() == nil {
+		select {
+		case <-ctx.Done():
+		case references := <-p.missing:
+			p.mover.LoadPlacements(ctx, references)
+		}
+	}
+}
+
+func (p *planningLoop) applyProposal(ctx context.Context, proposal planner.Proposal) error {
+	job := mover.Job{Purpose: mover.PurposeExtra, Placement: proposal.Placement, Target: proposal.Copy, IsUrgent: proposal.Urgent}
 	switch proposal.Kind {
 	case planner.RemoveExtra:
-		return l.mover.removeExtra(ctx, placement.Reference(), proposal.Copy)
+		return p.repairer.RemoveExtra(ctx, proposal.Placement.Reference(), proposal.Copy)
 	case planner.AddExtra:
-		job.purpose = purposeExtra
-		return l.mover.createCopy(ctx, job)
+		return p.mover.CreateCopy(ctx, job)
 	}
-	// The claim keeps a repair from changing other homes while the zone rule is being relied on.
-	if !l.queue.claim(placement.Version) {
-		return fmt.Errorf("version %s is being repaired or moved", placement.Version)
-	}
-	defer l.queue.release(placement.Version)
-	current, err := l.loadVersion(ctx, placement.Reference())
-	if err != nil {
-		return err
-	}
-	if current.Homes != placement.Homes {
-		return fmt.Errorf("%w: version %s has generation %d, expected %d", catalog.ErrEditConflict, current.Version, current.Generation, placement.Generation)
-	}
-	job.purpose, job.placement = purposeOptimizer, current
-	return l.mover.createCopy(ctx, job)
+	job.Purpose = mover.PurposeOptimizer
+	return p.repairer.MoveHome(ctx, job)
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/internal/controller/health"
 	"github.com/sovira/vodstore/internal/rpc/control"
 )
 
@@ -53,7 +54,7 @@ func (w *playbackWindow) summarize(now time.Time) api.PlaybackStatus {
 		last := reports[len(reports)-1]
 		status.Viewers += last.Viewers
 		// The first report only marks the start, since after an election it covers an unknown time.
-		seconds := max(last.receivedAt.Sub(reports[0].receivedAt), pollInterval).Seconds()
+		seconds := max(last.receivedAt.Sub(reports[0].receivedAt), health.PollInterval).Seconds()
 		for _, report := range reports[1:] {
 			status.StartsPerSecond += float64(report.Starts) / seconds
 			status.RefusalsPerSecond += float64(report.Refusals) / seconds

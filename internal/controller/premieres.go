@@ -1,10 +1,17 @@
 package controller
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync/atomic"
 	"time"
 
+	"github.com/sovira/vodstore/internal/controller/health"
+	"github.com/sovira/vodstore/internal/controller/loop"
 	"github.com/sovira/vodstore/internal/controller/planner"
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
@@ -12,41 +19,114 @@ import (
 )
 
 const (
-	// A premiere is resolved until premiereTail after its ramp, and removed after premiereRetention.
-	premiereTail      = 6 * time.Hour
+	// A premiere is tracked from premiereHorizon before its start, which exceeds the planner's lead
+	// plus maxPremiereScanInterval, until premiereTail after its ramp.
+	premiereHorizon = 45 * time.Minute
+	premiereTail    = 10 * time.Minute
+	// It is removed from the catalog premiereRetention after its ramp.
 	premiereRetention = 7 * 24 * time.Hour
+
+	minPremiereScanInterval = 15 * time.Second
+	maxPremiereScanInterval = 10 * time.Minute
+	premiereScanCostFactor  = 500
+	// maxPremiereLookups bounds the lookups of current versions in one refresh.
+	maxPremiereLookups = 100
 )
 
-func (l *leader) runPremiereLoader(ctx context.Context) {
-	wait.Repeat(ctx, pollInterval, func() { l.logFailure(ctx, "loading premieres", l.loadPremieres(ctx)) })
+// premiereLoader tracks the premieres that are near. Each second it reads only the changes; a
+// periodic scan finds the others as they approach, and those that a gateway of v0.4 has announced.
+type premiereLoader struct {
+	catalog *catalog.Leadership
+	logger  *slog.Logger
+	// resolved holds the near premieres whose video exists.
+	resolved atomic.Pointer[[]planner.Premiere]
+
+	near       map[string]*trackedPremiere
+	nextScanAt time.Time
 }
 
-func (l *leader) loadPremieres(ctx context.Context) error {
-	var announced []video.Premiere
-	err := l.catalog.ScanPremieres(ctx, func(premiere video.Premiere) error {
-		announced = append(announced, premiere)
+type trackedPremiere struct {
+	planner.Premiere // Version is zero if the video does not exist
+	resolvedAt       time.Time
+}
+
+func newPremiereLoader(leadership *catalog.Leadership, logger *slog.Logger) *premiereLoader {
+	loader := &premiereLoader{catalog: leadership, logger: logger, near: map[string]*trackedPremiere{}}
+	loader.resolved.Store(new([]planner.Premiere))
+	return loader
+}
+
+func (p *premiereLoader) run(ctx context.Context) {
+	wait.Repeat(ctx, health.PollInterval, func() { loop.LogFailure(ctx, p.logger, "loading premieres", p.refresh(ctx, time.Now())) })
+}
+
+func (p *premiereLoader) refresh(ctx context.Context, now time.Time) error {
+	err := p.catalog.TakePremiereChanges(ctx, func(premiere video.Premiere) { p.track(premiere, now) })
+	if err == nil && now.After(p.nextScanAt) {
+		err = p.scanPremieres(ctx, now)
+	}
+	if err != nil {
+		return err
+	}
+	return p.resolveVersions(ctx, now)
+}
+
+func getPremiereAge(premiere video.Premiere, now time.Time) time.Duration {
+	return now.Sub(premiere.StartsAt.Add(premiere.Ramp))
+}
+
+func (p *premiereLoader) track(premiere video.Premiere, now time.Time) {
+	if premiere.ExpectedViewers == 0 || premiere.StartsAt.Sub(now) > premiereHorizon || getPremiereAge(premiere, now) > premiereTail {
+		delete(p.near, premiere.VideoID)
+	} else if tracked := p.near[premiere.VideoID]; tracked != nil {
+		tracked.Premiere.Premiere = premiere
+	} else {
+		p.near[premiere.VideoID] = &trackedPremiere{Premiere: planner.Premiere{Premiere: premiere}}
+	}
+}
+
+func (p *premiereLoader) scanPremieres(ctx context.Context, now time.Time) error {
+	var pacer loop.Pacer
+	pacer.Start(loop.Progress{})
+	deleted, entryCount := maps.Clone(p.near), 0
+	err := p.catalog.ScanPremieres(ctx, func(premiere video.Premiere) error {
+		entryCount++
+		delete(deleted, premiere.VideoID)
+		if p.track(premiere, now); getPremiereAge(premiere, now) > premiereRetention {
+			return p.catalog.DeletePremiere(ctx, premiere.VideoID)
+		}
 		return nil
 	})
 	if err != nil {
 		return err
 	}
+	for videoID := range deleted {
+		delete(p.near, videoID)
+	}
+	pacer.Finish(entryCount, 0)
+	p.nextScanAt = now.Add(min(max(pacer.GetDelay(premiereScanCostFactor), minPremiereScanInterval), maxPremiereScanInterval))
+	return nil
+}
+
+// resolveVersions looks up the current versions of the premieres that have waited longest.
+func (p *premiereLoader) resolveVersions(ctx context.Context, now time.Time) error {
 	var resolved []planner.Premiere
-	for _, premiere := range announced {
-		switch age := time.Since(premiere.StartsAt.Add(premiere.Ramp)); {
-		case age > premiereRetention:
-			err = l.catalog.DeletePremiere(ctx, premiere.VideoID)
-		case age < premiereTail:
-			var placement *video.Placement
-			if placement, err = l.catalog.GetVideo(ctx, premiere.VideoID); err == nil {
-				resolved = append(resolved, planner.Premiere{Premiere: premiere, Version: placement.Version})
+	for index, tracked := range slices.SortedFunc(maps.Values(p.near), func(a, b *trackedPremiere) int {
+		return cmp.Or(a.resolvedAt.Compare(b.resolvedAt), a.StartsAt.Compare(b.StartsAt))
+	}) {
+		if index < maxPremiereLookups {
+			placement, err := p.catalog.GetVideo(ctx, tracked.VideoID)
+			if errors.Is(err, catalog.ErrNotFound) {
+				placement = &video.Placement{}
+			} else if err != nil {
+				return err
 			}
+			tracked.Version, tracked.resolvedAt = placement.Version, now
 		}
-		if err != nil && !errors.Is(err, catalog.ErrNotFound) {
-			return err
+		if tracked.Version != (video.Version{}) {
+			resolved = append(resolved, tracked.Premiere)
 		}
 	}
-	l.planning.mutex.Lock()
-	defer l.planning.mutex.Unlock()
-	l.planning.premieres = resolved
+	p.resolved.Store(&resolved)
 	return nil
 }

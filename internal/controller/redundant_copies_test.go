@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/sovira/vodstore/internal/controller/mover"
 	"github.com/sovira/vodstore/internal/format/video"
 )
 
@@ -28,10 +29,10 @@ func TestExtraCopyIsKeptWhileItsHomeIsCorrupt(t *testing.T) {
 	term := c.newIdleLeader()
 	extras := []video.Copy{{Node: 13, Fragment: 0, ID: video.NewCopyID()}, {Node: 13, Fragment: 1, ID: video.NewCopyID()}}
 	for _, extra := range extras {
-		require.NoError(t, term.mover.createCopy(t.Context(), copyJob{purpose: purposeExtra, placement: c.getPlacement(record), target: extra}))
+		require.NoError(t, term.mover.CreateCopy(t.Context(), mover.Job{Purpose: mover.PurposeExtra, Placement: c.getPlacement(record), Target: extra}))
 	}
 	c.update(func() { c.getNode(1).isCorrupt[record.Homes[0].Key(record.Version)] = true })
-	require.ErrorContains(t, term.mover.removeExtra(t.Context(), record.Reference(), extras[0]), "its home is corrupt")
-	require.NoError(t, term.mover.removeExtra(t.Context(), record.Reference(), extras[1]))
+	require.ErrorContains(t, term.mover.RemoveExtra(t.Context(), record.Reference(), extras[0]), "its home is corrupt")
+	require.NoError(t, term.mover.RemoveExtra(t.Context(), record.Reference(), extras[1]))
 	require.Equal(t, extras[:1], c.getPlacement(record).Extras)
 }

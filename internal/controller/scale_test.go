@@ -244,27 +244,3 @@ func BenchmarkControlPlaneInOutage(b *testing.B) {
 	b.ReportMetric(float64(reliefCount), "reliefs")
 	b.ReportMetric(float64(status.Repairs.Completed), "repairs")
 }
-
-// BenchmarkSurvey scans a catalog for the copies of one lost node, with and without an audit of all
-// nodes by digest. The metadata members and the storage nodes run in this process too.
-func BenchmarkSurvey(b *testing.B) {
-	c := startFakeCluster(b, scaleNodeCount, 4)
-	c.loadCatalog(*catalogSize)
-	s := &surveyor{leader: c.newIdleLeader(), audits: map[video.NodeID]*auditState{}}
-	view := s.fleet.getView()
-	view.get(1).health = healthLost
-	for _, isAudit := range []bool{false, true} {
-		b.Run(fmt.Sprint("audit=", isAudit), func(b *testing.B) {
-			if isAudit {
-				s.updateAudits(view, true)
-			}
-			audit := s.startAudit(b.Context(), view, s.audits, 0)
-			for b.Loop() {
-				current := s.newSurvey(view, audit, nil)
-				require.NoError(b, current.run(b.Context()))
-				require.Len(b, c.getNode(1).isCorrupt, current.taskCount)
-			}
-			b.ReportMetric(float64(b.N**catalogSize)/b.Elapsed().Seconds(), "records/s")
-		})
-	}
-}

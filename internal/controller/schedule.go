@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/internal/controller/mover"
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/model"
 	"github.com/sovira/vodstore/internal/rpc/control"
@@ -14,12 +15,12 @@ func (l *leader) serveSchedule(ctx context.Context, request *control.VideoReques
 	if err != nil {
 		return nil, err
 	}
-	view, report := l.fleet.getView(), l.planner.DescribeVideo(placement)
+	view, report := l.fleet.GetView(), l.planning.planner.DescribeVideo(mover.OmitDisplacedHomes(placement))
 	schedule := &api.Schedule{VideoID: placement.ID, Version: placement.Version.String(), ReadsPerSecond: report.ReadRate}
 	for index, described := range report.Copies {
 		schedule.Copies = append(schedule.Copies, api.ScheduledCopy{
-			Fragment: int(described.Copy.Fragment), Node: view.getName(described.Copy.Node), Extra: index >= video.TotalFragments,
-			Up: view.get(described.Copy.Node).isUp(), Probability: described.Probability, Utilization: described.Utilization,
+			Fragment: int(described.Copy.Fragment), Node: view.GetName(described.Copy.Node), Extra: index >= video.TotalFragments,
+			Up: view.Get(described.Copy.Node).IsUp(), Probability: described.Probability, Utilization: described.Utilization,
 		})
 	}
 	if bounds := report.Bounds; !bounds.Overloaded && bounds.MeanStartupSeconds > 0 {

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/sovira/vodstore/internal/controller/health"
 	"github.com/sovira/vodstore/internal/platform/wait"
 	"github.com/sovira/vodstore/internal/rpc/control"
 )
@@ -24,31 +25,31 @@ var errIsolated = errors.New("most storage nodes answer a standby controller but
 
 // pollStandby checks a standby's liveness. While most storage nodes look down it asks the standby
 // to try some of them, and resigns if the standby reaches most of those.
-func (l *leader) pollStandby(standby *peer) {
+func (s *peerSet) pollStandby(standby *peer, fleet *health.Fleet, resign context.CancelCauseFunc) {
 	isolatedCount := 0
-	wait.Repeat(standby.ctx, pollInterval, func() {
+	wait.Repeat(standby.ctx, health.PollInterval, func() {
 		var request control.ProbeRequest
-		if view := l.fleet.getView(); view.isMostlyDown() {
-			down := slices.DeleteFunc(slices.Clone(view.registered), func(server *server) bool { return server.failureCount == 0 })
+		if view := fleet.GetView(); view.IsMostlyDown() {
+			down := slices.DeleteFunc(slices.Clone(view.Registered), func(server *health.Server) bool { return server.FailureCount == 0 })
 			for _, index := range rand.Perm(len(down))[:min(len(down), probeCount)] {
 				request.Addresses = append(request.Addresses, down[index].Address)
 			}
 		}
-		ctx, cancel := context.WithTimeout(standby.ctx, pollTimeout)
+		ctx, cancel := context.WithTimeout(standby.ctx, health.PollTimeout)
 		defer cancel()
-		result, err := control.ProbeNodes.Call(ctx, l.client, l.peers.getRegistration(standby).Address, &request)
-		l.peers.recordPoll(standby, err)
+		result, err := control.ProbeNodes.Call(ctx, s.client, s.getRegistration(standby).Address, &request)
+		s.recordPoll(standby, err)
 		if isolatedCount++; err != nil || 2*result.ReachableCount <= len(request.Addresses) {
 			isolatedCount = 0
 		}
 		if isolatedCount >= isolatedPollCount {
-			l.resign(errIsolated)
+			resign(errIsolated)
 		}
 	})
 }
 
 func (p *process) serveProbe(ctx context.Context, request *control.ProbeRequest) (*control.ProbeResult, error) {
-	ctx, cancel := context.WithTimeout(ctx, pollTimeout/2)
+	ctx, cancel := context.WithTimeout(ctx, health.PollTimeout/2)
 	defer cancel()
 	var reachableCount atomic.Int32
 	var group sync.WaitGroup

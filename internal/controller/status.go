@@ -9,9 +9,19 @@ import (
 	"time"
 
 	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/internal/controller/audit"
+	"github.com/sovira/vodstore/internal/controller/health"
+	"github.com/sovira/vodstore/internal/controller/repair"
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/model/cluster"
+	"github.com/sovira/vodstore/internal/model/optimizer"
 	"github.com/sovira/vodstore/internal/rpc/control"
+)
+
+// The limits of the warnings. The list of nodes has every disk.
+const (
+	maxDiskWarnings = 50
+	maxWarnedVideos = 20
 )
 
 func (l *leader) serveStatus(context.Context, *control.Empty) (*api.Status, error) {
@@ -19,51 +29,60 @@ func (l *leader) serveStatus(context.Context, *control.Empty) (*api.Status, erro
 }
 
 func (l *leader) getStatus() *api.Status {
-	now, view, report := time.Now(), l.fleet.getView(), l.lastSurvey.Load()
-	repairCount, moveCount := l.queue.countCopies()
+	now, view, report := time.Now(), l.fleet.GetView(), l.auditor.GetReport()
 	status := &api.Status{
 		Time: now, Controller: l.name, Policy: l.settings.Policy.Name,
-		Storage:    api.StorageStatus{NodeCount: len(view.registered), UpCount: view.upCount},
+		Storage:    api.StorageStatus{NodeCount: len(view.Registered), UpCount: view.UpCount},
 		Playback:   l.playback.summarize(now),
-		Durability: l.degraded.summarize(),
-		Repairs:    l.repairProgress.summarize(now, repairCount+report.droppedRepairs),
-		Moves:      l.moveProgress.summarize(now, moveCount+report.droppedMoves),
-		Garbage: api.GarbageStatus{
-			DeletedCopies: l.garbage.deletedCount.Load(), UnknownCopies: report.unknownCount, DeletionSuspended: l.garbage.isSuspended(),
-		},
+		Durability: l.repairer.GetDurability(),
+		Garbage:    l.collector.GetStatus(),
 	}
-	status.Durability.UnauditedNodes = report.unauditedCount
-	for index := range l.garbage.shards {
-		status.Garbage.PendingCopies += int(l.garbage.shards[index].pendingCount.Load())
-	}
-	for _, server := range view.registered {
-		status.Storage.UsedBytes += server.status.StoredBytes
-		if server.isUp() {
-			status.Storage.FreeBytes += server.status.FreeBytes
-			status.Storage.MeanUtilization += server.status.Utilization / float64(view.upCount)
-			status.Storage.MaxUtilization = max(status.Storage.MaxUtilization, server.status.Utilization)
+	status.Repairs, status.Moves = l.mover.GetProgress(l.repairer.CountPendingCopies())
+	status.Durability.UnauditedNodes, status.Garbage.UnknownCopies = report.UnauditedNodeCount, report.UnknownCopyCount
+	var diskWarnings []string
+	for _, server := range view.Registered {
+		status.Storage.UsedBytes += server.Status.StoredBytes
+		if server.IsUp() {
+			status.Storage.FreeBytes += server.Status.FreeBytes
+			status.Storage.MeanUtilization += server.Status.Utilization / float64(view.UpCount)
+			status.Storage.MaxUtilization = max(status.Storage.MaxUtilization, server.Status.Utilization)
+			for _, disk := range server.Status.Disks {
+				if disk.State.IsUnavailable() {
+					status.Storage.UnavailableDisks++
+				}
+				if disk.State.IsUnavailable() || disk.State == api.DiskReadOnly {
+					diskWarnings = append(diskWarnings, fmt.Sprintf("disk %s of %s is %s: %s", disk.Path, server.Name, disk.State, disk.Error))
+				}
+			}
+		}
+		if server.IsInMaintenance(now) {
+			status.Storage.MaintenanceCount++
 		}
 		if server.Mode == cluster.ModeDraining {
 			status.Storage.DrainingCount++
-			if detail, isBlocked := describeDrain(view, report.leaving[server.ID]); isBlocked {
+			if detail, isBlocked := describeDrain(view, report.Drains[server.ID]); isBlocked {
 				status.Warnings = append(status.Warnings, fmt.Sprintf("the drain of %s %s", server.Name, detail))
 			}
 		}
 	}
-	status.Warnings = append(status.Warnings, listWarnings(status, view)...)
+	status.Warnings = slices.Concat(status.Warnings, listWarnings(status, view), diskWarnings[:min(len(diskWarnings), maxDiskWarnings)])
 	return status
 }
 
-func listWarnings(status *api.Status, view *fleetView) (warnings []string) {
-	if view.isMostlyDown() {
+func listWarnings(status *api.Status, view *health.View) (warnings []string) {
+	if view.IsMostlyDown() {
 		warnings = append(warnings, fmt.Sprintf("%d of %d storage nodes do not answer the controller: only videos with %d or more missing fragments are repaired",
-			view.failingCount, len(view.registered), endangeredMissingCount))
+			view.FailingCount, len(view.Registered), repair.EndangeredMissingCount))
 	}
-	if writableCount, _ := countPlaceable(view, 0); writableCount < video.TotalFragments {
+	if writableCount := view.CountWritable(); writableCount < video.TotalFragments {
 		warnings = append(warnings, fmt.Sprintf("%d storage nodes accept copies: uploads and complete repairs need %d", writableCount, video.TotalFragments))
 	}
-	if count := status.Durability.UnreadableVideos; count > 0 {
-		warnings = append(warnings, fmt.Sprintf("%d video versions have fewer than %d available fragments", count, video.DataFragments))
+	if count, ids := status.Durability.UnreadableVideos, status.Durability.UnreadableVideoIDs; count > 0 {
+		warnings = append(warnings, fmt.Sprintf("%d video versions have fewer than %d available fragments, among them %s",
+			count, video.DataFragments, strings.Join(ids[:min(len(ids), maxWarnedVideos)], ", ")))
+	}
+	if count := status.Durability.ZoneExcessVideos; count > 0 {
+		warnings = append(warnings, fmt.Sprintf("%d video versions have more than %d fragments in one zone, and are unreadable while that zone is down", count, optimizer.MaxPerZone))
 	}
 	if status.Garbage.DeletionSuspended {
 		warnings = append(warnings, "deletion is suspended after a restore until the inventories of all storage nodes are reconciled")
@@ -72,35 +91,35 @@ func listWarnings(status *api.Status, view *fleetView) (warnings []string) {
 }
 
 // describeDrain says what a drain is waiting for, and whether that needs an operator.
-func describeDrain(view *fleetView, references *nodeReferences) (detail string, isBlocked bool) {
-	writableCount, _ := countPlaceable(view, 0)
+func describeDrain(view *health.View, drain *audit.DrainProgress) (detail string, isBlocked bool) {
+	writableCount := view.CountWritable()
 	switch {
-	case references == nil || *references == nodeReferences{}:
+	case drain == nil || *drain == audit.DrainProgress{}:
 		return "is comparing the node's files with the catalog", false
-	case references.copyCount > 0 && writableCount < video.TotalFragments:
+	case drain.CopyCount > 0 && writableCount < video.TotalFragments:
 		return fmt.Sprintf("cannot finish: %d copies remain and %d other storage nodes accept copies, expected at least %d",
-			references.copyCount, writableCount, video.TotalFragments), true
-	case references.blockedVideoID != "":
-		return fmt.Sprintf("may not finish: video %q has fewer than %d available fragments", references.blockedVideoID, video.DataFragments), true
+			drain.CopyCount, writableCount, video.TotalFragments), true
+	case drain.BlockedVideoID != "":
+		return fmt.Sprintf("may not finish: video %q has fewer than %d available fragments", drain.BlockedVideoID, video.DataFragments), true
 	}
 	return fmt.Sprintf("has %d copies to move, %d open writes to resolve and %d copies to delete",
-		references.copyCount, references.intentCount, references.retiredCount), false
+		drain.CopyCount, drain.IntentCount, drain.RetiredCount), false
 }
 
 func (l *leader) serveNodes(context.Context, *control.Empty) (*api.NodeList, error) {
-	view, report := l.fleet.getView(), l.lastSurvey.Load()
+	view, report := l.fleet.GetView(), l.auditor.GetReport()
 	list := &api.NodeList{}
-	for _, server := range view.registered {
-		described := describeNode(server.Node, &server.status, server.liveness)
+	for _, server := range view.Registered {
+		described := describeNode(server.Node, &server.Status, server.Liveness)
 		if server.Mode == cluster.ModeDraining {
-			detail, _ := describeDrain(view, report.leaving[server.ID])
+			detail, _ := describeDrain(view, report.Drains[server.ID])
 			described.Detail = strings.TrimSuffix("the drain "+detail+"; "+described.Detail, "; ")
 		}
 		list.Nodes = append(list.Nodes, described)
 	}
 	l.peers.mutex.Lock()
 	for _, entry := range l.peers.byName {
-		described := describeNode(entry.Node, &control.StorageStatus{}, entry.liveness)
+		described := describeNode(entry.Node, &control.StorageStatus{}, entry.Liveness)
 		described.Leader = entry.Name == l.name
 		list.Nodes = append(list.Nodes, described)
 	}
@@ -112,15 +131,15 @@ func (l *leader) serveNodes(context.Context, *control.Empty) (*api.NodeList, err
 	return list, nil
 }
 
-func describeNode(registration cluster.Node, status *control.StorageStatus, observed liveness) api.Node {
-	if observed.health == healthUp {
+func describeNode(registration cluster.Node, status *control.StorageStatus, observed health.Liveness) api.Node {
+	if observed.Level == health.Up {
 		return control.DescribeNode(registration, status)
 	}
 	described := control.DescribeNode(registration, nil)
 	// The last count remains, so that a sum over the nodes does not drop when one is paused.
 	described.FragmentReads = status.FragmentReads
-	if observed.health != healthUnknown {
-		described.Detail = fmt.Sprintf("no answer for %s: %v", time.Since(observed.lastAnswerAt.Time).Round(time.Second), observed.lastError)
+	if observed.Level != health.Unknown {
+		described.Detail = fmt.Sprintf("no answer for %s: %v", time.Since(observed.LastAnswerAt.Time).Round(time.Second), observed.LastError)
 	} else if described.State == api.NodeDown {
 		described.State = api.NodeStarting
 	}

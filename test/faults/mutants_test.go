@@ -26,10 +26,11 @@ var mutants = []struct {
 	expectedOutput string
 }{
 	{
-		name: "delete-before-commit", file: "internal/controller/mover.go",
+		name: "delete-before-commit", file: "internal/controller/mover/mover.go",
 		original: "\tcommit := catalog.Edit{Kind: catalog.CommitHome,",
-		replacement: `	if home := job.placement.Homes[job.target.Fragment]; job.purpose != purposeExtra {
-		m.deleteCopies(ctx, map[video.NodeID][]video.CopyKey{home.Node: {home.Key(job.placement.Version)}})
+		replacement: `	if home := job.Placement.Homes[job.Target.Fragment]; job.Purpose != PurposeExtra {
+		_, _ = health.Call(ctx, m.config.Fleet, home.Node, timeout, control.DeleteCopies,
+			&control.DeleteRequest{Fence: m.config.Catalog.Fence, Keys: []video.CopyKey{home.Key(job.Placement.Version)}})
 	}
 	commit := catalog.Edit{Kind: catalog.CommitHome,`,
 		expectedOutput: "deleted too early",

@@ -81,7 +81,7 @@ func (f *fixture) testOpenAPI(t *testing.T) {
 		}
 	}
 	uncalled := maps.Clone(routes)
-	parameters := map[string]string{"id": "openapi", "name": "storage-1"}
+	parameters := map[string]string{"id": "openapi", "name": "storage-1", "zone": "absent"}
 	call := func(operationID string, expectedStatus int, query, body string, headerPairs ...string) httpResult {
 		route := routes[operationID]
 		delete(uncalled, operationID)
@@ -138,6 +138,10 @@ func (f *fixture) testOpenAPI(t *testing.T) {
 
 	call("setInjection", http.StatusOK, "", `{"channels": 0}`)
 	call("removeNode", http.StatusConflict, "", "")
+	call("startNodeMaintenance", http.StatusOK, "", `{"duration_seconds": 60}`)
+	call("endNodeMaintenance", http.StatusNoContent, "", "")
+	call("startZoneMaintenance", http.StatusNotFound, "", "")
+	call("endZoneMaintenance", http.StatusNotFound, "", "")
 	call("drainNode", http.StatusAccepted, "", "")
 	call("undrainNode", http.StatusNoContent, "", "")
 	call("deleteVideo", http.StatusNoContent, "", "")

@@ -78,3 +78,8 @@ type Premiere struct {
 	Ramp            time.Duration
 	ExpectedViewers int
 }
+
+// IsSameFile compares two copies of one version without their ranges, which inventories lack.
+func (c Copy) IsSameFile(other Copy) bool {
+	return c.Node == other.Node && c.Fragment == other.Fragment && c.ID == other.ID
+}

@@ -38,13 +38,13 @@ type EditKind int
 
 // The kinds of edits.
 const (
-	BeginCopy    EditKind = iota // register the intent to create Copy
-	CommitHome                   // make the durable Copy a home, and retire Home
-	CommitExtra                  // make the durable Copy an extra copy
-	RemoveExtra                  // retire the extra copy Copy
-	RetireStray                  // retire Copy, which nothing references, because Home is intact
-	DisplaceHome                 // CommitHome, but Home becomes an extra copy
-	RestoreHome                  // make the verified extra copy Copy a home again, and retire Home
+	BeginCopy          EditKind = iota // register the intent to create Copy
+	CommitHome                         // make the durable Copy a home, and retire Home
+	CommitExtra                        // make the durable Copy an extra copy
+	RemoveExtra                        // retire the extra copy Copy
+	RetireUnreferenced                 // retire Copy, which nothing references, because Home is intact
+	DisplaceHome                       // CommitHome, but Home becomes an extra copy
+	RestoreHome                        // make the verified extra copy Copy a home again, and retire Home
 )
 
 // Edit is one change of a version's copies.
@@ -103,11 +103,7 @@ func (e *placementEditor) apply(edit Edit) error {
 	intent := CopyIntent{e.Reference(), target}
 	intentKey, home := intent.formatKey(), e.Homes[target.Fragment]
 	intentRevision := e.intentRevisions[intentKey]
-	// The range is ignored, because an inventory does not tell it.
-	isTarget := func(other video.Copy) bool {
-		return other.Node == target.Node && other.Fragment == target.Fragment && other.ID == target.ID
-	}
-	isReferenced := isTarget(home) || slices.ContainsFunc(e.Extras, isTarget)
+	isReferenced := target.IsSameFile(home) || slices.ContainsFunc(e.Extras, target.IsSameFile)
 	switch edit.Kind {
 	case BeginCopy:
 		if intentRevision == 0 && !isReferenced {
@@ -136,11 +132,11 @@ func (e *placementEditor) apply(edit Edit) error {
 			return fmt.Errorf("%w: copy %+v is not an extra copy", ErrEditConflict, target)
 		}
 	case RemoveExtra:
-		if index := slices.IndexFunc(e.Extras, isTarget); index >= 0 {
+		if index := slices.IndexFunc(e.Extras, target.IsSameFile); index >= 0 {
 			e.retired = append(e.retired, target)
 			e.Extras, e.extrasChanged = slices.Delete(e.Extras, index, index+1), true
 		}
-	case RetireStray:
+	case RetireUnreferenced:
 		if isReferenced || intentRevision != 0 || home != edit.Home {
 			return fmt.Errorf("%w: copy %+v is in use, or its home is %+v instead of %+v", ErrEditConflict, target, home, edit.Home)
 		}

@@ -1,6 +1,8 @@
 package control
 
 import (
+	"github.com/fxamacker/cbor/v2"
+
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/model"
 	"github.com/sovira/vodstore/internal/model/cluster"
@@ -10,9 +12,19 @@ import (
 const PollGateway Procedure[GatewayPoll, GatewayReport] = "/vodstore.v1.Gateway/Poll"
 
 // GatewayPoll delivers the plan.
-type GatewayPoll struct {
+type GatewayPoll = gatewayPoll[*model.Plan]
+
+// EncodedGatewayPoll is a GatewayPoll on the wire. It lets all gateways share one encoding of a plan.
+type EncodedGatewayPoll = gatewayPoll[*cbor.RawMessage]
+
+// EncodePlan returns the Plan of an EncodedGatewayPoll.
+func EncodePlan(plan *model.Plan) *cbor.RawMessage {
+	return new(cbor.RawMessage(must(encoding.Marshal(plan))))
+}
+
+type gatewayPoll[Plan any] struct {
 	Fence cluster.Fence
-	Plan  *model.Plan
+	Plan  Plan
 	// Changes lists the placements that changed since this gateway's last answered poll.
 	Changes []PlacementChange
 }

@@ -31,9 +31,10 @@ func (s *BucketSet) Contains(bucket int) bool { return s[bucket/8]&(1<<(bucket%8
 type InventoryDigests [InventoryBucketCount]uint64
 
 // Add includes key in the digest of its bucket.
-func (d *InventoryDigests) Add(key video.CopyKey) { d[GetInventoryBucket(key.Version)] += hashKey(key) }
+func (d *InventoryDigests) Add(key video.CopyKey) { d[GetInventoryBucket(key.Version)] += HashKey(key) }
 
-func hashKey(key video.CopyKey) uint64 {
+// HashKey returns the hash of key in digests and key sets.
+func HashKey(key video.CopyKey) uint64 {
 	var encoded [len(key.Version) + 9]byte
 	encoded[copy(encoded[:], key.Version[:])] = key.Fragment
 	binary.LittleEndian.PutUint64(encoded[len(key.Version)+1:], uint64(key.ID))
@@ -47,7 +48,7 @@ type KeySet []uint64
 func NewKeySet(keys []video.CopyKey) KeySet {
 	set := make(KeySet, len(keys))
 	for index, key := range keys {
-		set[index] = hashKey(key)
+		set[index] = HashKey(key)
 	}
 	slices.Sort(set)
 	return set
@@ -55,7 +56,7 @@ func NewKeySet(keys []video.CopyKey) KeySet {
 
 // Contains reports whether key is in the set.
 func (s KeySet) Contains(key video.CopyKey) bool {
-	_, found := slices.BinarySearch(s, hashKey(key))
+	_, found := slices.BinarySearch(s, HashKey(key))
 	return found
 }
 

@@ -1,0 +1,62 @@
+package audit
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/sovira/vodstore/internal/controller/health"
+	"github.com/sovira/vodstore/internal/controller/loop"
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/model/cluster"
+)
+
+// overdueUploadGrace lets a gateway renew its upload after an outage of the metadata store.
+const overdueUploadGrace = 3 * time.Second
+
+// isDrainEnding reports whether a drain waits only for intents or retirements, which end by time.
+func (a *Auditor) isDrainEnding() bool {
+	for _, drain := range a.GetReport().Drains {
+		if drain.CopyCount == 0 && drain.IntentCount+drain.RetiredCount > 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// abortOverdueUploads keeps a drain from waiting for the full timeout of uploads whose gateway has died.
+func (a *Auditor) abortOverdueUploads(ctx context.Context, references []video.Reference) {
+	now, previous := time.Now(), a.overdueUploads
+	a.overdueUploads = map[video.Reference]time.Time{}
+	for _, reference := range references {
+		if a.overdueUploads[reference] = cmp.Or(previous[reference], now); now.Sub(a.overdueUploads[reference]) >= overdueUploadGrace {
+			err := a.config.Catalog.ExpireUpload(ctx, reference, now.Add(catalog.OverdueUploadMargin))
+			loop.LogFailure(ctx, a.config.Logger, "aborting an overdue upload", err)
+		}
+	}
+}
+
+// finishDrain marks the node drained if a scan that began after the node started to refuse writes
+// found no reference to it. A node that is down accepts no writes and serves no reads.
+func (a *Auditor) finishDrain(ctx context.Context, server *health.Server, drain *DrainProgress) error {
+	if drain.CopyCount+drain.IntentCount > 0 {
+		return nil
+	}
+	// After a restore, an unreferenced file may be the only copy of a fragment.
+	if server.IsAvailable() && (server.ConfirmedRevision != server.Revision || drain.RetiredCount > 0 || !a.states[server.ID].isReconciled) {
+		return nil
+	}
+	_, err := a.config.Catalog.UpdateNode(ctx, server.Name, func(stored *cluster.Node) error {
+		if stored.Mode != cluster.ModeDrained && stored.Revision != server.Revision {
+			return fmt.Errorf("node %q changed to revision %d during the scan of revision %d", server.Name, stored.Revision, server.Revision)
+		}
+		stored.Mode = cluster.ModeDrained
+		return nil
+	})
+	if err == nil {
+		a.config.Logger.Info("storage node drained", "storage_node", server.Name)
+	}
+	return err
+}

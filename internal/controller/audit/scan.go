@@ -1,0 +1,165 @@
+package audit
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/sovira/vodstore/internal/controller/loop"
+	"github.com/sovira/vodstore/internal/controller/mover"
+	"github.com/sovira/vodstore/internal/controller/repair"
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/metadata/catalog"
+)
+
+// DrainProgress counts what still refers to a node that is being drained.
+type DrainProgress struct {
+	CopyCount, IntentCount, RetiredCount int
+	// BlockedVideoID is a video that has too few readable fragments to leave the node.
+	BlockedVideoID string
+}
+
+// catalogScan is one pass over every shard. It serves all audited and draining nodes at once.
+type catalogScan struct {
+	catalog *catalog.Catalog
+	// nodes selects the records to read, unless isFull selects all.
+	nodes      []video.NodeID
+	isFull     bool
+	comparison *comparison
+	repairs    *repair.Scan
+
+	mutex              sync.Mutex // guards the following fields
+	drains             map[video.NodeID]*DrainProgress
+	overdueUploads     []video.Reference // write to a draining node and have missed a renewal
+	versionsWithExtras []video.Reference
+	deletedCopies      map[video.NodeID][]video.CopyKey
+	// entryCount also counts the intents and retirements.
+	recordCount, entryCount int
+}
+
+func (s *catalogScan) run(ctx context.Context) error {
+	err := loop.ForEachShard(s.catalog.ShardCount(), func(shardIndex int) error { return s.scanShard(ctx, shardIndex) })
+	if err == nil && s.isFull && s.comparison.hasUnknownEntries() {
+		err = loop.ForEachShard(s.catalog.ShardCount(), func(shardIndex int) error { return s.scanTombstones(ctx, shardIndex) })
+	}
+	return err
+}
+
+// scanShard reads intents, then records, then retirements. A copy passes through them in the same
+// order, so the scan sees every copy that existed when it began, although it is not a snapshot.
+func (s *catalogScan) scanShard(ctx context.Context, shardIndex int) error {
+	if err := s.scanIntents(ctx, shardIndex); err != nil {
+		return err
+	}
+	scanRetirements := func(count func(*DrainProgress)) error {
+		return s.catalog.ScanRetirements(ctx, shardIndex, func(retirement catalog.StoredRetirement) error {
+			s.recordCopies(retirement.Reference.Version, retirement.Copies, count)
+			return nil
+		})
+	}
+	// A copy in its grace period is not unreferenced, so a comparison needs the retirements beforehand too.
+	if len(s.comparison.entries) > 0 {
+		if err := scanRetirements(func(*DrainProgress) {}); err != nil {
+			return err
+		}
+	}
+	if err := s.scanPlacements(ctx, shardIndex); err != nil {
+		return err
+	}
+	return scanRetirements(func(drain *DrainProgress) { drain.RetiredCount++ })
+}
+
+func (s *catalogScan) scanIntents(ctx context.Context, shardIndex int) error {
+	err := s.catalog.ScanUploads(ctx, shardIndex, func(reference video.Reference, intent catalog.UploadIntent) error {
+		s.comparison.keepIntentsOpen(reference.Version, intent.Copies)
+		s.recordCopies(reference.Version, intent.Copies, func(drain *DrainProgress) {
+			if drain.IntentCount++; time.Until(intent.Deadline) < catalog.OverdueUploadMargin {
+				s.overdueUploads = append(s.overdueUploads, reference)
+			}
+		})
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return s.catalog.ScanCopyIntents(ctx, shardIndex, func(intent catalog.CopyIntent) error {
+		copies := []video.Copy{intent.Copy}
+		s.comparison.keepIntentsOpen(intent.Reference.Version, copies)
+		s.recordCopies(intent.Reference.Version, copies, func(drain *DrainProgress) { drain.IntentCount++ })
+		return nil
+	})
+}
+
+// recordCopies accounts for the copies of an intent or a retirement.
+func (s *catalogScan) recordCopies(version video.Version, copies []video.Copy, count func(*DrainProgress)) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.entryCount++
+	s.comparison.markReferencedEntries(version, copies)
+	s.countOnDrainingNodes(copies, count)
+}
+
+// countOnDrainingNodes requires the mutex.
+func (s *catalogScan) countOnDrainingNodes(copies []video.Copy, count func(*DrainProgress)) {
+	for _, stored := range copies {
+		if drain := s.drains[stored.Node]; drain != nil {
+			count(drain)
+		}
+	}
+}
+
+func (s *catalogScan) scanPlacements(ctx context.Context, shardIndex int) (err error) {
+	recordCount := 0
+	visit := func(placement *video.Placement) error {
+		recordCount++
+		s.visitPlacement(placement)
+		return nil
+	}
+	if s.isFull {
+		err = s.catalog.ScanPlacements(ctx, shardIndex, visit)
+	} else {
+		err = s.catalog.ScanNodePlacements(ctx, shardIndex, s.nodes, visit)
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.recordCount, s.entryCount = s.recordCount+recordCount, s.entryCount+recordCount
+	return err
+}
+
+func (s *catalogScan) visitPlacement(placement *video.Placement) {
+	absent, unreferenced := s.comparison.comparePlacement(placement)
+	missingCount := s.repairs.Visit(placement, absent, unreferenced)
+	if len(placement.Extras)+len(s.drains) == 0 {
+		return
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.isFull && len(mover.OmitDisplacedHomes(placement).Extras) > 0 {
+		s.versionsWithExtras = append(s.versionsWithExtras, placement.Reference())
+	}
+	s.countOnDrainingNodes(placement.ListCopies(), func(drain *DrainProgress) {
+		if drain.CopyCount++; missingCount > video.ParityFragments {
+			drain.BlockedVideoID = placement.ID
+		}
+	})
+}
+
+// scanTombstones finds the files of deleted versions, which a rolled-back disk, a node that was
+// down or a late write has left.
+func (s *catalogScan) scanTombstones(ctx context.Context, shardIndex int) error {
+	isSuspended, err := s.catalog.IsDeletionSuspended(ctx, shardIndex)
+	if err != nil || isSuspended {
+		return err
+	}
+	return s.catalog.ScanTombstones(ctx, shardIndex, func(version video.Version, _ time.Time) error {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.entryCount++
+		for _, entry := range s.comparison.findEntries(version) {
+			if entry.isUnknown() {
+				s.deletedCopies[entry.node] = append(s.deletedCopies[entry.node], entry.getCopy().Key(version))
+			}
+		}
+		return nil
+	})
+}

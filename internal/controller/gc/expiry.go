@@ -1,0 +1,74 @@
+package gc
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/sovira/vodstore/internal/controller/loop"
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/platform/wait"
+)
+
+const (
+	expiryInterval    = 5 * time.Second
+	tombstoneInterval = time.Hour
+)
+
+// runExpiry ends the shard's overdue uploads, replaced versions and tombstones.
+func (c *Collector) runExpiry(ctx context.Context, shardIndex int) {
+	var nextTombstoneScan time.Time
+	for ctx.Err() == nil {
+		var pacer loop.Pacer
+		pacer.Start(loop.Progress{})
+		now := time.Now()
+		includesTombstones := now.After(nextTombstoneScan)
+		entryCount, err := c.ExpireEntries(ctx, shardIndex, now, includesTombstones)
+		loop.LogFailure(ctx, c.config.Logger, "expiry", err)
+		if err != nil {
+			wait.Sleep(ctx, expiryInterval)
+			continue
+		}
+		if includesTombstones {
+			nextTombstoneScan = now.Add(tombstoneInterval)
+		}
+		pacer.Finish(entryCount, 0)
+		wait.Sleep(ctx, max(expiryInterval, pacer.GetDelay(loop.BackgroundFactor)))
+	}
+}
+
+// ExpireEntries is one pass of the expiry of a shard. It returns the number of entries that it scanned.
+func (c *Collector) ExpireEntries(ctx context.Context, shardIndex int, now time.Time, includesTombstones bool) (entryCount int, err error) {
+	var updates errgroup.Group
+	updates.SetLimit(loop.ConcurrentCalls)
+	uploadsErr := c.config.Catalog.ScanUploads(ctx, shardIndex, func(reference video.Reference, intent catalog.UploadIntent) error {
+		entryCount++
+		if intent.Deadline.Before(now) {
+			updates.Go(func() error { return c.config.Catalog.ExpireUpload(ctx, reference, now) })
+		}
+		return nil
+	})
+	// After a restore, a replaced version may be the target of a rollback that the backup lacks.
+	isSuspended, suspensionErr := c.config.Catalog.IsDeletionSuspended(ctx, shardIndex)
+	replacedErr := c.config.Catalog.ScanReplaced(ctx, shardIndex, func(record *video.Record) error {
+		entryCount++
+		if expired := *record; expired.ExpiresAt.Before(now) && !isSuspended {
+			updates.Go(func() error { return c.config.Catalog.PurgeVersions(ctx, expired) })
+		}
+		return nil
+	})
+	var tombstonesErr error
+	if includesTombstones {
+		tombstonesErr = c.config.Catalog.ScanTombstones(ctx, shardIndex, func(version video.Version, collectedAt time.Time) error {
+			entryCount++
+			if now.Sub(collectedAt) > c.config.TombstoneRetention {
+				updates.Go(func() error { return c.config.Catalog.RemoveTombstone(ctx, shardIndex, version) })
+			}
+			return nil
+		})
+	}
+	return entryCount, errors.Join(uploadsErr, suspensionErr, replacedErr, tombstonesErr, updates.Wait())
+}

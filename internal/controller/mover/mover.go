@@ -1,0 +1,207 @@
+// Package mover creates, commits and retires the copies of stored versions.
+package mover
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cenkalti/backoff/v5"
+	"golang.org/x/sync/singleflight"
+
+	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/internal/controller/health"
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/rpc/control"
+)
+
+// Purpose is why a copy is created. It labels metrics and logs.
+type Purpose string
+
+// The purposes.
+const (
+	PurposeRepair    Purpose = "repair"
+	PurposeDrain     Purpose = "drain"
+	PurposeRebalance Purpose = "rebalance"
+	PurposeOptimizer Purpose = "optimizer"
+	PurposeExtra     Purpose = "extra"
+)
+
+// commitRetryLimit keeps a short outage of the metadata store from discarding finished copies.
+const commitRetryLimit = time.Minute
+
+// Job creates Target: an extra copy for PurposeExtra, and otherwise a new home.
+type Job struct {
+	Purpose   Purpose
+	Placement *video.Placement
+	Target    video.Copy
+	// UnreferencedCopies may serve as sources.
+	UnreferencedCopies     []video.Copy
+	IsUrgent, IsEndangered bool
+	// AvoidsHome makes the target decode the fragment although its home is readable.
+	AvoidsHome bool
+	// DisplacesHome keeps the replaced home; see IsDisplacedHome.
+	DisplacesHome bool
+}
+
+// Config holds a Mover's dependencies and settings.
+type Config struct {
+	Catalog  *catalog.Leadership
+	Fleet    *health.Fleet
+	Verifier *health.Verifier
+	Observer Observer
+	Logger   *slog.Logger
+	// MoveGrace is how long a retired copy stays readable.
+	MoveGrace time.Duration
+}
+
+// Mover is the only code that changes a placement. A copy goes through these steps:
+//
+//  1. Register its intent.
+//  2. The target node pulls, verifies and fsyncs it.
+//  3. One transaction, conditional on the intent and the fence, references the copy, removes the
+//     intent and retires the replaced copy.
+//  4. After the grace period, the collector deletes the retired copy by its unique ID.
+//
+// There is no rollback code. The collector aborts every intent that is not in active, whether this
+// mover gave up on it or an earlier controller left it.
+type Mover struct {
+	config                       Config
+	repairProgress, moveProgress progressMeter
+
+	mutex  sync.Mutex
+	active map[video.CopyKey]bool
+	// waiting holds the edits of versions that have a transaction in progress.
+	waiting map[video.Version][]*pendingEdit
+	// homeVerifications lets the copies of one fragment share a verification of its home.
+	homeVerifications singleflight.Group
+}
+
+// New returns a Mover.
+func New(config Config) *Mover {
+	return &Mover{config: config, active: map[video.CopyKey]bool{}, waiting: map[video.Version][]*pendingEdit{}}
+}
+
+// GetProgress describes the repairs and the other copies, given how many of each are waiting.
+func (m *Mover) GetProgress(pendingRepairCount, pendingMoveCount int) (repairs, moves api.Progress) {
+	now := time.Now()
+	return m.repairProgress.summarize(now, pendingRepairCount), m.moveProgress.summarize(now, pendingMoveCount)
+}
+
+func (m *Mover) setActive(key video.CopyKey, isActive bool) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if isActive {
+		m.active[key] = true
+	} else {
+		delete(m.active, key)
+	}
+}
+
+// IsActive reports whether this mover is working on intent.
+func (m *Mover) IsActive(intent catalog.CopyIntent) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.active[intent.Copy.Key(intent.Reference.Version)]
+}
+
+// CreateCopy runs steps 1 to 3. After an error the copy is either committed or will be collected.
+func (m *Mover) CreateCopy(ctx context.Context, job Job) error {
+	key := job.Target.Key(job.Placement.Version)
+	m.setActive(key, true)
+	defer m.setActive(key, false)
+	progress := &m.moveProgress
+	if job.Purpose == PurposeRepair {
+		progress = &m.repairProgress
+	}
+	progress.start()
+	err := m.runSteps(ctx, job)
+	byteCount := job.Placement.FragmentBytes
+	if !job.Target.Range.IsWhole() {
+		byteCount = byteCount * int64(job.Target.Range.Count) / int64(max(1, job.Placement.ObjectCount))
+	}
+	progress.finish(time.Now(), byteCount, err)
+	m.config.Observer.RecordCopy(job.Purpose, byteCount, err)
+	if err != nil && !errors.Is(err, catalog.ErrNotFound) && ctx.Err() == nil {
+		m.config.Logger.Warn("copy failed", "purpose", job.Purpose, "video_id", job.Placement.ID, "copy", key.String(), "error", err)
+	}
+	return err
+}
+
+func (m *Mover) runSteps(ctx context.Context, job Job) error {
+	reference := job.Placement.Reference()
+	placement, err := m.applyEdit(ctx, reference, catalog.Edit{Kind: catalog.BeginCopy, Copy: job.Target})
+	if err != nil {
+		return fmt.Errorf("register intent: %w", err)
+	}
+	timeout := health.GetTransferTimeout(cmp.Or(int(job.Target.Range.Count), placement.ObjectCount))
+	if _, err := health.Call(ctx, m.config.Fleet, job.Target.Node, timeout, control.PullCopy, m.buildPullRequest(placement, job)); err != nil {
+		return fmt.Errorf("pull: %w", err)
+	}
+	commit := catalog.Edit{Kind: catalog.CommitHome, Copy: job.Target, Home: job.Placement.Homes[job.Target.Fragment]}
+	if job.Purpose == PurposeExtra {
+		commit.Kind = catalog.CommitExtra
+	} else if job.DisplacesHome {
+		commit.Kind = catalog.DisplaceHome
+	}
+	_, err = backoff.Retry(ctx, func() (*video.Placement, error) {
+		placement, err := m.applyEdit(ctx, reference, commit)
+		if err != nil && !errors.Is(err, catalog.ErrUnavailable) {
+			err = backoff.Permanent(err)
+		}
+		return placement, err
+	}, backoff.WithMaxElapsedTime(commitRetryLimit))
+	if err != nil {
+		return fmt.Errorf("commit: %w", err)
+	}
+	return nil
+}
+
+// buildPullRequest lists as sources the homes, the unreferenced copies, and the extra copies in the target's range.
+func (m *Mover) buildPullRequest(placement *video.Placement, job Job) *control.PullRequest {
+	request := &control.PullRequest{
+		Fence: m.config.Catalog.Fence, Placement: video.Placement{Record: placement.Record}, Target: job.Target,
+		Urgent: job.IsUrgent, Endangered: job.IsEndangered,
+	}
+	if job.AvoidsHome {
+		request.Placement.Homes[job.Target.Fragment].Node = 0
+	}
+	needed := job.Target.Range
+	for _, extra := range slices.Concat(placement.Extras, job.UnreferencedCopies) {
+		if needed.Contains(int(extra.Range.First)) || extra.Range.Contains(int(needed.First)) {
+			request.Placement.Extras = append(request.Placement.Extras, extra)
+		}
+	}
+	view, isListed := m.config.Fleet.GetView(), map[video.NodeID]bool{}
+	omitUnavailableSources(&request.Placement, view)
+	for _, source := range request.Placement.ListCopies() {
+		if server := view.Get(source.Node); server.Name != "" && !isListed[source.Node] {
+			isListed[source.Node] = true
+			request.Sources = append(request.Sources, server.Node)
+		}
+	}
+	return request
+}
+
+// omitUnavailableSources keeps a pull from waiting for a hung disk, whose node still answers. With
+// too few other fragments it omits nothing, since the controller's knowledge may be wrong.
+func omitUnavailableSources(sources *video.Placement, view *health.View) {
+	isUnavailable := func(source video.Copy) bool { return view.GetCopyLevel(sources.Version, source) < health.Unknown }
+	homes, availableCount := sources.Homes, 0
+	for index, home := range homes {
+		if isUnavailable(home) {
+			homes[index].Node = 0
+		} else {
+			availableCount++
+		}
+	}
+	if availableCount >= video.DataFragments {
+		sources.Homes, sources.Extras = homes, slices.DeleteFunc(sources.Extras, isUnavailable)
+	}
+}

@@ -1,0 +1,54 @@
+package mover
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/metadata/catalog"
+)
+
+// An unreferenced or extra copy may be the only intact instance of its fragment, so it is retired
+// only after every block of that fragment's home has been verified (journal/verified-deletion.md).
+
+// verifyHome returns the state of the fragment's home after a verification of all its blocks.
+func (m *Mover) verifyHome(ctx context.Context, placement *video.Placement, fragment uint8) api.CopyState {
+	home := placement.Homes[fragment]
+	state, _, _ := m.homeVerifications.Do(home.Key(placement.Version).String(), func() (any, error) {
+		state := m.config.Verifier.GetStates(placement.Version, m.config.Fleet.GetView()).Get(home)
+		if state == "" {
+			state, _ = m.config.Verifier.VerifyCopy(ctx, placement, home, false)
+		}
+		return state, nil
+	})
+	return state.(api.CopyState)
+}
+
+// RetireUnreferencedCopies retires each of copies whose home is intact. The next audit lists the others again.
+func (m *Mover) RetireUnreferencedCopies(ctx context.Context, placement *video.Placement, copies []video.Copy) error {
+	for _, unreferenced := range copies {
+		if m.verifyHome(ctx, placement, unreferenced.Fragment) != api.CopyHealthy {
+			continue
+		}
+		_, err := m.applyEdit(ctx, placement.Reference(), catalog.Edit{Kind: catalog.RetireUnreferenced, Copy: unreferenced, Home: placement.Homes[unreferenced.Fragment]})
+		if err != nil && !errors.Is(err, catalog.ErrEditConflict) {
+			return err
+		}
+	}
+	return nil
+}
+
+// RemoveExtra retires extra, or returns an error if its home is not intact.
+func (m *Mover) RemoveExtra(ctx context.Context, reference video.Reference, extra video.Copy) error {
+	placement, err := m.LoadVersion(ctx, reference)
+	if err != nil {
+		return err
+	}
+	if state := m.verifyHome(ctx, placement, extra.Fragment); state != api.CopyHealthy {
+		return fmt.Errorf("extra copy %s is kept: its home is %s, expected %s", extra.Key(reference.Version), state, api.CopyHealthy)
+	}
+	_, err = m.applyEdit(ctx, reference, catalog.Edit{Kind: catalog.RemoveExtra, Copy: extra})
+	return err
+}

@@ -1,0 +1,53 @@
+package repair
+
+import (
+	"time"
+
+	"github.com/sovira/vodstore/internal/controller/health"
+)
+
+// The rate of copying follows from the storage nodes' disk queues, which give background operations
+// all spare capacity and a guaranteed minimum. These limits only keep those queues supplied. More
+// concurrency would add no throughput and delay every completion: see journal/repair-rate.md.
+const (
+	minTaskLimit = 6
+	maxTaskLimit = 1024
+	// The limit starts at one task for every channelsPerTask channels, and changes by limitStep each
+	// second until background work uses between lowSpareUse and highSpareUse of the spare capacity.
+	channelsPerTask = 4
+	limitStep       = 1.08
+	lowSpareUse     = 0.6
+	highSpareUse    = 0.75
+	// Beyond tasksPerSpareChannel, tasks only queue at the busiest servers, and none finishes.
+	tasksPerSpareChannel = 4
+)
+
+// taskLimiter finds the least number of concurrent tasks that keeps the spare capacity busy.
+type taskLimiter struct {
+	limit      float64
+	adjustedAt time.Time
+}
+
+// update returns the limit, which rises only while it is what keeps tasks from starting.
+func (t *taskLimiter) update(view *health.View, runningCount int) int {
+	if view.CreatedAt.Sub(t.adjustedAt) < health.PollInterval && t.limit > 0 {
+		return int(t.limit)
+	}
+	var channelCount, spareChannels, usedChannels float64
+	for _, server := range view.Registered {
+		if status := &server.Status; server.IsUp() {
+			spare := float64(status.Service.Channels) * (1 - status.Utilization)
+			channelCount, spareChannels = channelCount+float64(status.Service.Channels), spareChannels+spare
+			usedChannels += min(spare, status.BackgroundRate*status.Service.Mean())
+		}
+	}
+	switch {
+	case runningCount < int(t.limit) || usedChannels > highSpareUse*spareChannels:
+		t.limit /= limitStep
+	case usedChannels < lowSpareUse*spareChannels:
+		t.limit *= limitStep
+	}
+	t.limit = min(max(min(t.limit, tasksPerSpareChannel*spareChannels), channelCount/channelsPerTask, minTaskLimit), float64(pullsPerTarget*view.UpCount), maxTaskLimit)
+	t.adjustedAt = view.CreatedAt
+	return int(t.limit)
+}
