@@ -31,7 +31,7 @@ import (
 // The flags of BenchmarkCatalog.
 var (
 	scaleRecords     = flag.Int("records", 200_000, "number of records")
-	scalePhases      = flag.String("phases", "load,steady,scan,list,compact,backup,restart,kill", "phases to run, in order; see BenchmarkCatalog")
+	scalePhases      = flag.String("phases", "load,steady,scan,node-scan,list,compact,backup,restart,kill", "phases to run, in order; see BenchmarkCatalog")
 	scaleSteady      = flag.Duration("steady", 130*time.Second, "duration of the phase steady, and 4 times that of list")
 	scaleClients     = flag.Int("clients", 16, "number of catalog clients, each with its own connections, that share the load")
 	scaleMembers     = flag.Int("members", 3, "number of metadata members to start on this machine")
@@ -79,13 +79,14 @@ func BenchmarkCatalog(b *testing.B) {
 	}
 	fmt.Printf("%d records, %d shards, %d members\n", *scaleRecords, g.client.ShardCount(), len(g.processes))
 	operations := map[string]func(){
-		"steady":  func() { time.Sleep(*scaleSteady) },
-		"scan":    g.scanInChildProcess,
-		"list":    g.listRandomPages,
-		"compact": func() { g.compactShard(rand.IntN(g.client.ShardCount())) },
-		"backup":  g.writeBackup,
-		"restart": func() { g.restartBusiestMember(syscall.SIGTERM) },
-		"kill":    func() { g.restartBusiestMember(syscall.SIGKILL) },
+		"steady":    func() { time.Sleep(*scaleSteady) },
+		"scan":      func() { g.scanInChildProcess("full") },
+		"node-scan": func() { g.scanInChildProcess("indexed") },
+		"list":      g.listRandomPages,
+		"compact":   func() { g.compactShard(rand.IntN(g.client.ShardCount())) },
+		"backup":    g.writeBackup,
+		"restart":   func() { g.restartBusiestMember(syscall.SIGTERM) },
+		"kill":      func() { g.restartBusiestMember(syscall.SIGKILL) },
 	}
 	load := newLoadGenerator(g)
 	for phase := range strings.SplitSeq(*scalePhases, ",") {
@@ -120,8 +121,8 @@ func (g *memberGroup) loadRecords() {
 }
 
 // scanInChildProcess scans as a controller does: in a process that serves no lookups.
-func (g *memberGroup) scanInChildProcess() {
-	command := exec.CommandContext(g.t.Context(), os.Args[0], "-test.run=^$", "-test.bench=^BenchmarkScanForLostServer$", "-test.benchtime=1x",
+func (g *memberGroup) scanInChildProcess(method string) {
+	command := exec.CommandContext(g.t.Context(), os.Args[0], "-test.run=^$", "-test.bench=^BenchmarkScanForLostServer$/"+method, "-test.benchtime=1x",
 		"-credentials", g.identity.Directory)
 	output, err := command.CombinedOutput()
 	require.NoError(g.t, err, "%s", output)
@@ -147,20 +148,29 @@ func BenchmarkScanForLostServer(b *testing.B) {
 		b.Skip("BenchmarkCatalog runs this with -credentials")
 	}
 	client := connectToMemberGroup(b).client
-	var count atomic.Int64
-	var group errgroup.Group
-	for index := range client.ShardCount() {
-		group.Go(func() error {
-			return client.ScanPlacements(b.Context(), index, func(placement *video.Placement) error {
-				if isOnLostServer(&placement.Record) {
-					count.Add(1)
-				}
-				return nil
-			})
+	for method, scan := range map[string]func(context.Context, int, func(*video.Placement) error) error{
+		"full": client.ScanPlacements,
+		"indexed": func(ctx context.Context, shardIndex int, visit func(*video.Placement) error) error {
+			return client.ScanNodePlacements(ctx, shardIndex, []video.NodeID{lostServer}, visit)
+		},
+	} {
+		b.Run(method, func(b *testing.B) {
+			var count atomic.Int64
+			var group errgroup.Group
+			for index := range client.ShardCount() {
+				group.Go(func() error {
+					return scan(b.Context(), index, func(placement *video.Placement) error {
+						if isOnLostServer(&placement.Record) {
+							count.Add(1)
+						}
+						return nil
+					})
+				})
+			}
+			require.NoError(b, group.Wait())
+			fmt.Printf("found %d videos\n", count.Load())
 		})
 	}
-	require.NoError(b, group.Wait())
-	fmt.Printf("found %d videos\n", count.Load())
 }
 
 func (g *memberGroup) listRandomPages() {

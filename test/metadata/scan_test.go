@@ -23,7 +23,7 @@ func TestScanAndListingMatchModel(t *testing.T) {
 	current, replaced := map[string]video.Version{}, map[string][]video.Version{}
 	require.NoError(t, g.client.LoadRecords(ctx, func(yield func(*video.Record) bool) {
 		for index := range 2000 { // several chunks
-			record := catalogtest.NewRecord(fmt.Sprint("clip-", index), 1)
+			record := catalogtest.NewRecord(fmt.Sprint("clip-", index), video.NodeID(1+random.IntN(60)))
 			if current[record.ID] = record.Version; !yield(record) {
 				return
 			}
@@ -39,7 +39,7 @@ func TestScanAndListingMatchModel(t *testing.T) {
 				delete(replaced, id)
 				continue
 			}
-			record := catalogtest.NewRecord(id, 1)
+			record := catalogtest.NewRecord(id, video.NodeID(1+random.IntN(60)))
 			require.NoError(t, catalogtest.Commit(ctx, g.client, record))
 			if current[id] = record.Version; exists {
 				replaced[id] = append(replaced[id], version)
@@ -54,10 +54,20 @@ func TestScanAndListingMatchModel(t *testing.T) {
 				expected[video.Reference{ID: id, Version: version}] = 1
 			}
 		}
+		nodes := []video.NodeID{video.NodeID(1 + random.IntN(70)), 30, 35}
+		expectedOnNodes, scannedOnNodes := map[video.Record]int{}, map[video.Record]int{}
 		require.NoError(t, g.client.ScanPlacements(ctx, 0, func(placement *video.Placement) error {
 			scanned[placement.Reference()]++
+			if slices.ContainsFunc(placement.Homes[:], func(home video.Copy) bool { return slices.Contains(nodes, home.Node) }) {
+				expectedOnNodes[placement.Record]++
+			}
 			return nil
 		}))
+		require.NoError(t, g.client.ScanNodePlacements(ctx, 0, nodes, func(placement *video.Placement) error {
+			scannedOnNodes[placement.Record]++
+			return nil
+		}))
+		require.True(t, maps.Equal(expectedOnNodes, scannedOnNodes), "round %d: %d versions on %v, expected %d", round, len(scannedOnNodes), nodes, len(expectedOnNodes))
 		require.True(t, maps.Equal(expected, scanned), "round %d: %d versions, expected %d", round, len(scanned), len(expected))
 
 		ids, first := slices.Sorted(maps.Keys(current)), random.IntN(len(current))

@@ -23,18 +23,16 @@ const (
 	maxUnqueuedNodes = 16
 )
 
-func isRecordKey(key []byte) bool {
+// IsRecordKey reports whether key holds a current or a replaced record.
+func IsRecordKey(key []byte) bool {
 	return bytes.HasPrefix(key, []byte(currentPrefix)) || bytes.HasPrefix(key, []byte(replacedPrefix))
 }
 
-// DecodeHomes is for a metadata member, which indexes its own replica. isRecord is false for other entries.
-func DecodeHomes(entry *mvccpb.KeyValue) (homes [video.TotalFragments]video.Copy, isRecord bool, err error) {
-	if !isRecordKey(entry.Key) {
-		return homes, false, nil
-	}
+// DecodeHomes is for a metadata member, which indexes the records of its own replica.
+func DecodeHomes(entry *mvccpb.KeyValue) ([video.TotalFragments]video.Copy, error) {
 	var record video.Record
-	err = decodeRecord(entry, &record)
-	return record.Homes, err == nil, err
+	err := decodeRecord(entry, &record)
+	return record.Homes, err
 }
 
 // ScanNodePlacements is ScanPlacements for the versions with a copy on one of nodes. Its cost is

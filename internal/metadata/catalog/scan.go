@@ -166,7 +166,7 @@ func (s *shard) readExtras(ctx context.Context) (entriesByVideo, error) {
 // decodePlacements returns a visitor of recordRange that adds the extra copies in e to each record.
 func (e entriesByVideo) decodePlacements(visit func(*video.Placement) error) func(*mvccpb.KeyValue) error {
 	return func(entry *mvccpb.KeyValue) error {
-		if !isRecordKey(entry.Key) {
+		if !IsRecordKey(entry.Key) {
 			return nil
 		}
 		stored, err := decodeVersion(entry, e[parseVideoID(entry.Key)])

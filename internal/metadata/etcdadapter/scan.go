@@ -2,20 +2,19 @@ package etcdadapter
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
+	"iter"
 	"strconv"
 
-	bolt "go.etcd.io/bbolt"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/txn"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
-	"go.etcd.io/etcd/server/v3/storage/schema"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
 )
 
@@ -24,14 +23,15 @@ const (
 	chunkBytes           = 30 << 10
 	maxRevisionsPerChunk = 4096
 	// Field numbers of mvccpb.KeyValue and pb.RangeResponse.
-	keyField, versionField = 1, 4
-	entriesField           = 2
+	keyField, versionField, valueField = 1, 4, 5
+	entriesField                       = 2
 )
 
 // rangeStreamer answers the RangeStream calls that have one of package catalog's headers, at a
 // fraction of etcd's cost. See journal/catalog-scans.md.
 type rangeStreamer struct {
 	server *etcdserver.EtcdServer
+	nodes  *nodeScanner
 }
 
 func (r rangeStreamer) intercept(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, next grpc.StreamHandler) error {
@@ -46,6 +46,9 @@ func (r rangeStreamer) intercept(service any, stream grpc.ServerStream, info *gr
 		return err
 	}
 	if err := r.server.LinearizableReadNotify(ctx); err != nil {
+		return err
+	}
+	if isSent, err := r.sendNodeRecords(stream); isSent || err != nil {
 		return err
 	}
 	if isUnordered {
@@ -64,84 +67,64 @@ func (r rangeStreamer) intercept(service any, stream grpc.ServerStream, info *gr
 	return stream.SendMsg(&pb.RangeStreamResponse{RangeResponse: response})
 }
 
+// sendNodeRecords answers a call that has catalog.NodeHeader, if the index is ready.
+func (r rangeStreamer) sendNodeRecords(stream grpc.ServerStream) (isSent bool, err error) {
+	var nodes []video.NodeID
+	for _, text := range metadata.ValueFromIncomingContext(stream.Context(), catalog.NodeHeader) {
+		id, err := strconv.ParseUint(text, 10, 32)
+		if err != nil {
+			return false, fmt.Errorf("%s is %q, expected a node ID", catalog.NodeHeader, text)
+		}
+		nodes = append(nodes, video.NodeID(id))
+	}
+	if len(nodes) == 0 {
+		return false, nil
+	}
+	return r.nodes.sendRecords(stream, nodes)
+}
+
 // sendUnordered reads a snapshot of the database in revision order, without the key index, and
 // forwards the stored encoding of each key's newest revision. It allocates nothing for a record,
 // because each garbage collection marks the whole key index.
 func (r rangeStreamer) sendUnordered(stream grpc.ServerStream, request *pb.RangeRequest) error {
-	snapshot := r.server.Backend().Snapshot()
-	defer snapshot.Close()
-	// etcd's snapshot embeds a bbolt transaction. Its own readers copy each range into new slices.
-	database := snapshot.(interface{ Bucket([]byte) *bolt.Bucket })
-	revisions := database.Bucket(schema.Key.Name()).Cursor()
-	// Up to the compacted revision each key occurs once, so only later revisions can supersede one.
-	var compacted mvcc.Revision
-	if encoded := database.Bucket(schema.Meta.Name()).Get(schema.FinishedCompactKeyName); encoded != nil {
-		compacted = mvcc.BytesToRev(encoded)
-	}
-	newest := map[string]mvcc.Revision{}
-	err := sendRevisions(stream, revisions, compacted.Main+1, func(stored storedRevision) bool {
-		if _, isKnown := newest[string(stored.key)]; isKnown || stored.version != 1 {
-			newest[string(stored.key)] = stored.revision
-		}
+	database, newest := openSnapshot(r.server), map[string]mvcc.Revision{}
+	defer database.Close()
+	err := sendRevisions(stream, database.iterateFrom(database.compacted.Main+1), func(stored storedRevision) bool {
+		stored.recordIfRewritten(newest)
 		return false
 	})
 	if err != nil {
 		return err
 	}
-	return sendRevisions(stream, revisions, 1, func(stored storedRevision) bool {
-		last, isKnown := newest[string(stored.key)]
-		return stored.version > 0 && (!isKnown || last == stored.revision) &&
-			bytes.Compare(stored.key, request.Key) >= 0 && bytes.Compare(stored.key, request.RangeEnd) < 0
+	return sendRevisions(stream, database.iterateFrom(1), func(stored storedRevision) bool {
+		return stored.isCurrent(newest) && bytes.Compare(stored.key, request.Key) >= 0 && bytes.Compare(stored.key, request.RangeEnd) < 0
 	})
 }
 
-// storedRevision is one write in the database.
-type storedRevision struct {
-	revision mvcc.Revision
-	key      []byte
-	version  uint64 // 1 when the write created the key, 0 when it deleted it
-}
-
-// sendRevisions sends the writes from revision first on that isSelected accepts. It sends empty
-// chunks too, which tell the client that the scan makes progress.
-func sendRevisions(stream grpc.ServerStream, revisions *bolt.Cursor, first int64, isSelected func(storedRevision) bool) error {
+// sendRevisions sends those of the encoded writes that isSelected accepts. It sends empty chunks too,
+// which tell the client that the scan makes progress.
+func sendRevisions(stream grpc.ServerStream, writes iter.Seq2[mvcc.Revision, []byte], isSelected func(storedRevision) bool) error {
 	var chunk []byte
-	for revision, value := revisions.Seek(mvcc.RevToBytes(mvcc.Revision{Main: first}, mvcc.NewRevBytes())); revision != nil; {
-		chunk = chunk[:0]
-		for count := 0; revision != nil && count < maxRevisionsPerChunk && len(chunk) < chunkBytes; count++ {
-			stored := storedRevision{revision: mvcc.BytesToRev(revision)}
-			if err := stored.parse(value); err != nil {
-				return err
-			}
-			if isSelected(stored) {
-				chunk = protowire.AppendBytes(protowire.AppendTag(chunk, entriesField, protowire.BytesType), value)
-			}
-			revision, value = revisions.Next()
-		}
+	sendChunk := func() error {
 		response := &pb.RangeResponse{}
 		response.ProtoReflect().SetUnknown(chunk) // marshaled verbatim, as the field Kvs
-		if err := stream.SendMsg(&pb.RangeStreamResponse{RangeResponse: response}); err != nil {
+		chunk = chunk[:0]
+		return stream.SendMsg(&pb.RangeStreamResponse{RangeResponse: response})
+	}
+	count := 0
+	for revision, value := range writes {
+		stored := storedRevision{revision: revision}
+		if err := stored.parse(value); err != nil {
 			return err
 		}
-	}
-	return nil
-}
-
-// parse reads the key and version of an encoded mvccpb.KeyValue without allocating.
-func (s *storedRevision) parse(encoded []byte) error {
-	for len(encoded) > 0 {
-		number, wireType, tagLength := protowire.ConsumeTag(encoded)
-		valueLength := protowire.ConsumeFieldValue(number, wireType, encoded[max(tagLength, 0):])
-		if tagLength < 0 || valueLength < 0 {
-			return fmt.Errorf("decode revision %d: %w", s.revision.Main, errors.Join(protowire.ParseError(tagLength), protowire.ParseError(valueLength)))
+		if isSelected(stored) {
+			chunk = protowire.AppendBytes(protowire.AppendTag(chunk, entriesField, protowire.BytesType), value)
 		}
-		switch number {
-		case keyField:
-			s.key, _ = protowire.ConsumeBytes(encoded[tagLength:])
-		case versionField:
-			s.version, _ = protowire.ConsumeVarint(encoded[tagLength:])
+		if count++; count%maxRevisionsPerChunk == 0 || len(chunk) >= chunkBytes {
+			if err := sendChunk(); err != nil {
+				return err
+			}
 		}
-		encoded = encoded[tagLength+valueLength:]
 	}
-	return nil
+	return sendChunk()
 }

@@ -3,12 +3,14 @@
 package etcdadapter
 
 import (
+	"context"
 	"crypto/tls"
 	"errors"
 	"log/slog"
 	"math"
 	"net"
 	"net/http"
+	"sync"
 	"time"
 
 	bolt "go.etcd.io/bbolt"
@@ -55,6 +57,8 @@ type Server struct {
 	peerServer   *http.Server
 	clientServer *grpc.Server
 	failures     chan error
+	indexing     sync.WaitGroup
+	stopIndexing context.CancelFunc
 }
 
 // StartServer runs etcd on the replica's files. It opens only two listeners, both with mutual TLS;
@@ -76,9 +80,13 @@ func StartServer(c Config) (*Server, error) {
 		return nil, errors.Join(err, peerListener.Close())
 	}
 	s := &Server{etcd: etcd, files: c.Files, failures: make(chan error, 3)}
+	nodes := &nodeScanner{server: etcd}
+	ctx, stopIndexing := context.WithCancel(context.Background())
+	s.stopIndexing = stopIndexing
+	s.indexing.Go(func() { nodes.run(ctx) })
 	s.peerServer = c.Node.NewHTTPServer(etcdhttp.NewPeerHandler(etcd.Logger(), etcd))
 	s.clientServer = v3rpc.Server(etcd, c.Node.Credentials.NewTLSConfig(), nil,
-		grpc.ChainStreamInterceptor(rangeStreamer{etcd}.intercept),
+		grpc.ChainStreamInterceptor(rangeStreamer{etcd, nodes}.intercept),
 		grpc.ForceServerCodecV2(encoding.GetCodecV2(proto.Name)), // unlike etcd's codec, it pools its buffers
 		grpc.WaitForHandlers(true),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: 5 * time.Second}),
@@ -100,6 +108,8 @@ func (s *Server) Failures() <-chan error { return s.failures }
 // Stop transfers the leadership if possible, and closes the replica.
 func (s *Server) Stop() {
 	s.clientServer.Stop() // scans must end before the database is closed
+	s.stopIndexing()
+	s.indexing.Wait()
 	timer := time.AfterFunc(handoverTimeout, s.etcd.HardStop)
 	defer timer.Stop()
 	s.etcd.Stop()
