@@ -13,6 +13,9 @@ type gatewayCommand struct {
 }
 
 func (c *gatewayCommand) Run(ctx context.Context) error {
-	go autotune.Run(ctx, autotune.Config{Interval: 50 * time.Millisecond, MinGarbageBytes: 32 << 20, TargetBytes: uint64(c.CacheBytes) + 400<<20})
+	if err := c.ResolveMemory(); err != nil {
+		return err
+	}
+	go autotune.Run(ctx, autotune.Config{Interval: 50 * time.Millisecond, MinGarbageBytes: 32 << 20, TargetBytes: uint64(c.MemoryBytes)})
 	return gateway.Run(ctx, c.Config)
 }

@@ -85,7 +85,7 @@ func (a *fileAccess) authorize(ctx context.Context, reference video.Reference, r
 func (a *fileAccess) isServed(ctx context.Context, version *openVersion, filePath string) (bool, error) {
 	reference := version.placement.Load().Reference()
 	unreferenced, err := a.unreferenced.Get(ctx, reference.Version, otter.LoaderFunc[video.Version, map[string]bool](func(ctx context.Context, _ video.Version) (map[string]bool, error) {
-		ctx = context.WithoutCancel(ctx)                                                              // Concurrent callers share the reads.
+		ctx = context.WithoutCancel(ctx) // Concurrent callers share the reads.
 		return findUnreferenced(version.layout.Manifest, func(index int) (*buffer.Buffer, error) {
 			return a.versions.readObject(ctx, version, index, time.Now().Add(deadline.UrgentSlack))
 		})

@@ -16,8 +16,10 @@ import (
 	"github.com/sovira/vodstore/internal/fragment/markers"
 	"github.com/sovira/vodstore/internal/gateway/admission"
 	"github.com/sovira/vodstore/internal/gateway/deadline"
+	"github.com/sovira/vodstore/internal/gateway/download"
 	"github.com/sovira/vodstore/internal/gateway/ingest"
 	"github.com/sovira/vodstore/internal/gateway/segmentcache"
+	"github.com/sovira/vodstore/internal/gateway/spool"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/model"
 	"github.com/sovira/vodstore/internal/model/cluster"
@@ -32,15 +34,16 @@ import (
 type Config struct {
 	node.Config `embed:""`
 
-	HTTPListen           string        `name:"http-listen" required:"" help:"host:port for players and API clients."`
-	TLSCertificate       string        `name:"tls-certificate" type:"existingfile" and:"tls" help:"PEM certificate chain; serves HTTPS on --http-listen. Reread every 2 s."`
-	TLSKey               string        `name:"tls-key" type:"existingfile" and:"tls" help:"PEM private key of --tls-certificate."`
-	SpoolDir             string        `required:"" type:"path" help:"Directory for uploads in progress and for responses to slow viewers."`
-	CacheBytes           node.ByteSize `default:"256MiB" help:"Cap on cached video bytes; 0 disables the cache."`
-	MaxUploadBytes       node.ByteSize `default:"256GiB" help:"Largest accepted upload."`
-	PlaybackPathLifetime time.Duration `default:"24h" help:"How long a playback_path can start streams."`
-	StreamLifetime       time.Duration `default:"24h" help:"How long a stream lasts, and therefore how long a replaced version is kept. Use one value on all gateways."`
-	Policy               policy.Policy `default:"full" help:"Read and placement policy; values other than full are for benchmarks."`
+	HTTPListen           string          `name:"http-listen" required:"" help:"host:port for players and API clients."`
+	TLSCertificate       string          `name:"tls-certificate" type:"existingfile" and:"tls" help:"PEM certificate chain; serves HTTPS on --http-listen. Reread every 2 s."`
+	TLSKey               string          `name:"tls-key" type:"existingfile" and:"tls" help:"PEM private key of --tls-certificate."`
+	SpoolDir             spool.Directory `required:"" type:"path" help:"Directory for uploads in progress and for responses to slow viewers."`
+	MemoryBytes          node.ByteSize   `help:"Memory budget, from which all limits are derived (default: 75% of the machine's or cgroup's memory)."`
+	CacheBytes           *node.ByteSize  `help:"Cap on cached video bytes; 0 disables the cache (default: half of --memory-bytes)."`
+	MaxUploadBytes       node.ByteSize   `default:"256GiB" help:"Largest accepted upload."`
+	PlaybackPathLifetime time.Duration   `default:"24h" help:"How long a playback_path can start streams."`
+	StreamLifetime       time.Duration   `default:"24h" help:"How long a stream lasts, and therefore how long a replaced version is kept. Use one value on all gateways."`
+	Policy               policy.Policy   `default:"full" help:"Read and placement policy; values other than full are for benchmarks."`
 	// PlaintextReads saves the CPU of encrypting fragments. It is off because it exposes video
 	// bytes on the cluster network; enable it on a trusted network (journal/fragment-transport.md).
 	PlaintextReads bool `help:"Authenticate fragment reads with mutual TLS, but do not encrypt them."`
@@ -81,17 +84,22 @@ type gateway struct {
 	nodeWatcher *catalog.NodeWatcher
 	fence       controllerFence
 
-	sendingStreams  atomic.Int64 // HTTP/2 responses
-	sendingBytes    atomic.Int64
-	uploadSlots     *semaphore.Weighted
-	uploadMemory    *semaphore.Weighted
-	downloadMemory  *semaphore.Weighted
-	readAheadMemory *semaphore.Weighted
+	sendingStreams atomic.Int64 // HTTP/2 responses
+	sendingBytes   atomic.Int64
+	uploadSlots    *semaphore.Weighted
+	limits         memoryLimits
+	downloads      *download.Pool
+	// The quotas bound what slow clients hold in the spool and, while that fails, in memory.
+	spillQuota, unspilledQuota spool.Quota
 }
 
 // Run serves until ctx ends.
 func Run(ctx context.Context, config Config) error {
-	if err := os.MkdirAll(config.SpoolDir, 0o700); err != nil {
+	if err := os.MkdirAll(string(config.SpoolDir), 0o700); err != nil {
+		return err
+	}
+	spoolBytes, err := config.SpoolDir.GetAvailableBytes()
+	if err != nil {
 		return err
 	}
 	process, err := node.New(cluster.RoleGateway, config.Config)
@@ -105,6 +113,7 @@ func Run(ctx context.Context, config Config) error {
 	defer store.Close()
 	g := newGateway(config, process, store)
 	defer g.reader.Close()
+	g.spillQuota.MaxBytes = max(min(spoolBytes/4, maxSpillBytes), g.limits.slowSending)
 	if err := g.loadSecrets(); err != nil {
 		return err
 	}
@@ -139,19 +148,19 @@ func Run(ctx context.Context, config Config) error {
 }
 
 func newGateway(config Config, process *node.Node, store *catalog.Catalog) *gateway {
+	limits := divideMemory(&config)
 	g := &gateway{
-		config:          config,
-		node:            process,
-		catalog:         store,
-		cache:           segmentcache.New(int64(config.CacheBytes)),
-		streams:         deadline.NewTable(),
-		demand:          demand.NewTracker(time.Now),
-		registryLoaded:  make(chan struct{}),
-		nodesConnected:  make(chan struct{}),
-		uploadSlots:     semaphore.NewWeighted(maxUploadCount),
-		uploadMemory:    semaphore.NewWeighted(maxUploadMemoryBytes),
-		downloadMemory:  semaphore.NewWeighted(maxDownloadMemoryBytes),
-		readAheadMemory: semaphore.NewWeighted(maxReadAheadBytes),
+		config:         config,
+		node:           process,
+		catalog:        store,
+		cache:          segmentcache.New(int64(*config.CacheBytes), limits.reading),
+		streams:        deadline.NewTable(),
+		demand:         demand.NewTracker(time.Now),
+		registryLoaded: make(chan struct{}),
+		nodesConnected: make(chan struct{}),
+		uploadSlots:    semaphore.NewWeighted(maxUploadCount),
+		limits:         limits,
+		unspilledQuota: spool.Quota{MaxBytes: limits.sending},
 	}
 	g.reader = fetch.NewReader(fetch.Config{
 		Credentials:   process.Credentials,
@@ -172,7 +181,9 @@ func newGateway(config Config, process *node.Node, store *catalog.Catalog) *gate
 		DrawUniform:    rand.Float64,
 	})
 	store.SetMarkerWriter(markers.Writer{Client: process.Client, GetAddress: g.getStorageAddress}.WriteToHomes)
+	g.downloads = download.NewPool(limits.downloads, config.SpoolDir, &g.spillQuota)
 	g.uploader = &ingest.Uploader{
+		Memory:            ingest.NewMemory(limits.uploads),
 		Catalog:           store,
 		Client:            process.Client,
 		Logger:            process.Logger,

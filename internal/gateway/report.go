@@ -41,7 +41,7 @@ func (g *gateway) handlePoll(ctx context.Context, poll *control.GatewayPoll) (*c
 		playback.LateSeconds, playback.MediaSeconds = takeIncrease(g.metrics.lateSeconds), takeIncrease(g.metrics.mediaSeconds)
 	})
 	report.Demand, report.Playback.Viewers = g.demand.TakeReport(), g.streams.CountStreams()
-	report.Demand.CacheBytes = int64(g.config.CacheBytes)
+	report.Demand.CacheBytes = int64(*g.config.CacheBytes)
 	return &report, nil
 }
 

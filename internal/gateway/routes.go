@@ -18,23 +18,13 @@ import (
 	"github.com/sovira/vodstore/internal/rpc/node"
 )
 
-// The cache yields this much to each connection, so that 10,000 busy ones fit into its cap plus
-// 500 MB (journal/gateway-memory.md).
-const (
-	plainConnectionBytes     = 5 << 10
-	encryptedConnectionBytes = 16 << 10
-)
-
 func (g *gateway) servePublic(ctx context.Context, listener net.Listener) error {
 	handler, err := g.newHandler(ctx)
 	if err != nil {
 		return err
 	}
 	server := g.node.NewHTTPServer(handler)
-	server.ConnContext, server.ConnState = addConnection, g.countConnection
-	if g.cache.BytesPerConnection = plainConnectionBytes; g.config.TLSCertificate != "" {
-		g.cache.BytesPerConnection = encryptedConnectionBytes
-	}
+	server.ConnContext = addConnection
 	return node.RunHTTPServer(ctx, server, func() error {
 		if g.config.TLSCertificate == "" {
 			return server.Serve(listener)
@@ -48,7 +38,8 @@ func (g *gateway) servePublic(ctx context.Context, listener net.Listener) error 
 
 func (g *gateway) newHandler(ctx context.Context) (http.Handler, error) {
 	resumable, err := tus.New(ctx, tus.Config{
-		Directory:      filepath.Join(g.config.SpoolDir, "resumable"),
+		Directory:      filepath.Join(string(g.config.SpoolDir), "resumable"),
+		Logger:         g.node.Logger,
 		MaxUploadBytes: int64(g.config.MaxUploadBytes),
 		Ingest:         g.ingest,
 

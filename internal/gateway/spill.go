@@ -5,21 +5,11 @@ import (
 	"errors"
 	"io"
 	"net"
-	"net/http"
 	"os"
 	"time"
 
-	"github.com/sovira/vodstore/internal/gateway/segmentcache"
+	"github.com/sovira/vodstore/internal/gateway/spool"
 	"github.com/sovira/vodstore/internal/platform/nonblock"
-)
-
-var (
-	// sendingLimit bounds the objects that responses hold in memory. Beyond it the rest of a
-	// response that has to wait goes to a temporary file, so slow viewers cost disk space instead.
-	sendingLimit = segmentcache.Limit{MaxBytes: 96 << 20, MinBytes: 24 << 20}
-	// Responses older than slowResponseTime spill beyond slowSendingLimit, which leaves the rest
-	// of the memory to fast viewers.
-	slowSendingLimit = segmentcache.Limit{MaxBytes: 32 << 20, MinBytes: 8 << 20}
 )
 
 const (
@@ -29,11 +19,6 @@ const (
 	coalescedRecordBytes = 32 << 10
 )
 
-// exceedsSendingLimit reports whether the objects that responses hold are more than limit.
-func (g *gateway) exceedsSendingLimit(limit segmentcache.Limit) bool {
-	return g.sendingBytes.Load() > g.cache.GetLimitBytes(limit)
-}
-
 // endReservations moves the body from the limit on reads to that on responses.
 func (b *body) endReservations() {
 	for _, entry := range b.entries {
@@ -41,27 +26,52 @@ func (b *body) endReservations() {
 	}
 }
 
-// createSpillFile returns nil if the response may or must stay in memory: a full spool disk must
-// not fail playback.
-func (b *body) createSpillFile() *os.File {
-	if len(b.entries) == 0 || !b.gateway.exceedsSendingLimit(slowSendingLimit) {
-		return nil
-	}
-	file, err := b.gateway.createSpoolFile()
-	if err == nil {
-		b.gateway.metrics.spilledResponses.Inc()
-	}
-	return file
+// transmission bounds what one response holds while it waits for its viewer.
+type transmission struct {
+	body *body
+	file *os.File // the unsent bytes; nil until the response spills
+	// abort fails the response's writes. The quotas call it for the oldest responses.
+	abort        func()
+	releaseQuota func()
 }
 
-func (g *gateway) countConnection(_ net.Conn, state http.ConnState) {
-	switch state {
-	case http.StateNew:
-		g.cache.Connections.Add(1)
-	case http.StateClosed, http.StateHijacked:
-		g.cache.Connections.Add(-1)
+// openSpillFile does nothing if the response may stay in memory.
+func (t *transmission) openSpillFile() {
+	g := t.body.gateway
+	if len(t.body.entries) == 0 || t.releaseQuota != nil || g.sendingBytes.Load() <= g.limits.slowSending {
+		return
+	}
+	var err error
+	if t.file, err = g.config.SpoolDir.CreateFile(); err != nil {
+		t.reserve(&g.unspilledQuota) // A full spool disk must not fail playback.
+		return
+	}
+	g.metrics.spilledResponses.Inc()
+	t.reserve(&g.spillQuota)
+}
+
+// reserve replaces any earlier reservation.
+func (t *transmission) reserve(quota *spool.Quota) {
+	if t.releaseQuota != nil {
+		t.releaseQuota()
+	}
+	t.releaseQuota = quota.Reserve(int64(t.body.size), t.abort)
+}
+
+func (t *transmission) closeFile() {
+	if t.file != nil {
+		t.file.Close()
+		t.file = nil
 	}
 }
+
+func (t *transmission) finish() {
+	if t.closeFile(); t.releaseQuota != nil {
+		t.releaseQuota()
+	}
+}
+
+func (g *gateway) exceedsSendingLimit() bool { return g.sendingBytes.Load() > g.limits.sending }
 
 // connectionKey is the context key of a request's *nonblock.Conn.
 type connectionKey struct{}
@@ -72,16 +82,17 @@ func addConnection(ctx context.Context, connection net.Conn) context.Context {
 
 // spillingSink receives the bytes of one HTTP/1 response below net/http and TLS.
 type spillingSink struct {
-	body             *body
+	transmission
 	connection       *nonblock.Conn
 	slowAt, deadline time.Time
-	file             *os.File // the bytes that follow those sent; nil until the response spills
 }
 
 // transmitOnConnection writes the whole HTTP/1 response from memory, and releases the body. It
 // waits for a slow viewer only after that.
 func (b *body) transmitOnConnection(writer io.Writer, connection *nonblock.Conn, isEncrypted bool, deadline time.Time) error {
-	sink := &spillingSink{body: b, connection: connection, slowAt: time.Now().Add(slowResponseTime), deadline: deadline}
+	sink := &spillingSink{connection: connection, slowAt: time.Now().Add(slowResponseTime), deadline: deadline}
+	sink.body, sink.abort = b, func() { go connection.Close() }
+	defer sink.finish()
 	capacity := coalescedHeaderBytes
 	if isEncrypted {
 		capacity = coalescedRecordBytes
@@ -103,12 +114,13 @@ func (s *spillingSink) consume(pieces [][]byte) (err error) {
 		if pieces, err = s.sendWhileFast(pieces); err != nil || len(pieces) == 0 {
 			return err
 		}
-		s.file = s.body.createSpillFile()
+		s.openSpillFile()
 	}
 	if s.file != nil {
 		if _, err := (*net.Buffers)(&pieces).WriteTo(s.file); err == nil {
 			return nil
 		}
+		s.reserve(&s.body.gateway.unspilledQuota)
 	}
 	s.body.endReservations()
 	if err := s.sendFile(); err != nil {
@@ -120,7 +132,7 @@ func (s *spillingSink) consume(pieces [][]byte) (err error) {
 
 // sendWhileFast returns what is unsent at slowAt or, if the memory is used up, without waiting.
 func (s *spillingSink) sendWhileFast(pieces [][]byte) (unsent [][]byte, err error) {
-	if unsent, err = s.connection.WriteVector(pieces, false); err != nil || len(unsent) == 0 || s.body.gateway.exceedsSendingLimit(sendingLimit) {
+	if unsent, err = s.connection.WriteVector(pieces, false); err != nil || len(unsent) == 0 || s.body.gateway.exceedsSendingLimit() {
 		return unsent, err
 	}
 	s.body.endReservations()
@@ -132,15 +144,13 @@ func (s *spillingSink) sendWhileFast(pieces [][]byte) (unsent [][]byte, err erro
 }
 
 func (s *spillingSink) sendFile() error {
-	file := s.file
-	if file == nil {
+	if s.file == nil {
 		return nil
 	}
-	s.file = nil
-	defer file.Close()
-	if _, err := file.Seek(0, io.SeekStart); err != nil {
+	defer s.closeFile()
+	if _, err := s.file.Seek(0, io.SeekStart); err != nil {
 		return err
 	}
-	_, err := s.connection.ReadFrom(file)
+	_, err := s.connection.ReadFrom(s.file)
 	return err
 }

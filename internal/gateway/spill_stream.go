@@ -3,7 +3,7 @@ package gateway
 import (
 	"io"
 	"net"
-	"os"
+	"net/http"
 	"slices"
 	"sync"
 	"time"
@@ -21,18 +21,18 @@ const (
 
 // spillingReader reads a body, whose unread part can move to a file between two reads.
 type spillingReader struct {
-	mutex  sync.Mutex
-	body   *body // nil once closed, because its owner reuses it
-	unread net.Buffers
-	file   *os.File
+	mutex        sync.Mutex
+	transmission // its body is nil once closed, because the owner reuses it
+	unread       net.Buffers
 }
 
 // transmitOnStream writes an HTTP/2 response and releases the body. A write keeps its argument for
 // as long as the viewer likes, so each one gets a copy.
-func (b *body) transmitOnStream(writer io.Writer) error {
-	reader, unsentBytes := &spillingReader{body: b, unread: b.parts}, b.size
+func (b *body) transmitOnStream(writer http.ResponseWriter) error {
+	reader, unsentBytes := &spillingReader{unread: b.parts}, b.size
+	reader.body, reader.abort = b, func() { _ = http.NewResponseController(writer).SetWriteDeadline(time.Unix(1, 0)) }
 	defer reader.close()
-	if b.gateway.exceedsSendingLimit(sendingLimit) {
+	if b.gateway.exceedsSendingLimit() {
 		reader.spill()
 	} else {
 		defer time.AfterFunc(slowResponseTime, reader.spill).Stop()
@@ -74,20 +74,20 @@ func (r *spillingReader) spill() {
 	if r.body == nil {
 		return
 	}
-	file := r.body.createSpillFile()
-	if file == nil {
+	if r.openSpillFile(); r.file == nil {
 		return
 	}
 	pieces := slices.Clone(r.unread)
-	_, err := pieces.WriteTo(file)
+	_, err := pieces.WriteTo(r.file)
 	if err == nil {
-		_, err = file.Seek(0, io.SeekStart)
+		_, err = r.file.Seek(0, io.SeekStart)
 	}
 	if err != nil {
-		file.Close()
+		r.closeFile()
+		r.reserve(&r.body.gateway.unspilledQuota)
 		return
 	}
-	r.file, r.unread = file, nil
+	r.unread = nil
 	r.body.release()
 }
 
@@ -95,7 +95,6 @@ func (r *spillingReader) close() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.body.release()
-	if r.body = nil; r.file != nil {
-		r.file.Close()
-	}
+	r.body = nil
+	r.finish()
 }

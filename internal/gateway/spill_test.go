@@ -10,7 +10,6 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
-	"path/filepath"
 	"testing"
 	"time"
 
@@ -19,14 +18,25 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/sovira/vodstore/internal/gateway/segmentcache"
+	"github.com/sovira/vodstore/internal/gateway/spool"
 	"github.com/sovira/vodstore/internal/platform/buffer"
 	"github.com/sovira/vodstore/internal/platform/nonblock"
 )
 
+var testLimits = memoryLimits{sending: 96 << 20, slowSending: 32 << 20}
+
+func newSendingGateway(t *testing.T) *gateway {
+	return &gateway{
+		config: Config{SpoolDir: spool.Directory(t.TempDir())}, limits: testLimits, cache: segmentcache.New(0, 128<<20),
+		metrics: &metrics{spilledResponses: prometheus.NewCounter(prometheus.CounterOpts{})},
+	}
+}
+
 // startObjectServer serves object from pooled memory, through a small send buffer.
-func startObjectServer(t *testing.T, g *gateway, object []byte, protocol string) *httptest.Server {
-	g.cache = segmentcache.New(0)
+func startObjectServer(t *testing.T, g *gateway, object []byte, protocol string) (_ *httptest.Server, finished chan struct{}) {
+	finished = make(chan struct{}, 8)
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		defer func() { finished <- struct{}{} }()
 		entry, _, err := g.cache.Get(request.Context(), segmentcache.Key{}, len(object), time.Now(), func() (*buffer.Buffer, error) { return buffer.Copy(object), nil })
 		assert.NoError(t, err)
 		response := body{gateway: g}
@@ -46,23 +56,23 @@ func startObjectServer(t *testing.T, g *gateway, object []byte, protocol string)
 		server.Start()
 	}
 	t.Cleanup(server.Close)
-	return server
+	return server, finished
 }
 
 func TestSlowViewerHoldsNoMemoryAndReceivesEveryByte(t *testing.T) {
 	object := make([]byte, 12<<20+1)
 	rand.Read(object)
 	for _, protocol := range []string{"http", "https", "h2"} {
-		for _, otherBytes := range []int64{slowSendingLimit.MaxBytes, sendingLimit.MaxBytes} {
+		for _, otherBytes := range []int64{testLimits.slowSending, testLimits.sending} {
 			for _, hasSpool := range []bool{true, false} {
 				t.Run(fmt.Sprintf("%s,other_bytes=%d,spool=%t", protocol, otherBytes, hasSpool), func(t *testing.T) {
 					t.Parallel()
-					g := &gateway{config: Config{SpoolDir: t.TempDir()}, metrics: &metrics{spilledResponses: prometheus.NewCounter(prometheus.CounterOpts{})}}
+					g := newSendingGateway(t)
 					if !hasSpool {
-						g.config.SpoolDir = filepath.Join(g.config.SpoolDir, "missing")
+						g.config.SpoolDir += "/missing"
 					}
 					g.sendingBytes.Store(otherBytes)
-					server := startObjectServer(t, g, object, protocol)
+					server, _ := startObjectServer(t, g, object, protocol)
 					for _, offset := range []int{0, 5000} { // The second request reuses the connection.
 						request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, server.URL, nil)
 						require.NoError(t, err)
@@ -87,11 +97,39 @@ func TestSlowViewerHoldsNoMemoryAndReceivesEveryByte(t *testing.T) {
 	}
 }
 
+func TestOldestStalledViewerIsAbortedBeyondTheQuota(t *testing.T) {
+	object := make([]byte, 12<<20)
+	for _, protocol := range []string{"http", "h2"} {
+		for _, suffix := range []spool.Directory{"", "/missing"} {
+			g := newSendingGateway(t)
+			g.config.SpoolDir += suffix
+			g.spillQuota.MaxBytes, g.unspilledQuota.MaxBytes = 2*int64(len(object)), 2*int64(len(object))
+			g.sendingBytes.Store(testLimits.sending)
+			server, finished := startObjectServer(t, g, object, protocol)
+			var stalled []io.Reader
+			for range 3 {
+				response, err := server.Client().Get(server.URL)
+				require.NoError(t, err)
+				defer response.Body.Close()
+				stalled = append(stalled, response.Body)
+			}
+			<-finished
+			abortedCount := 0
+			for _, body := range stalled {
+				if _, err := io.Copy(io.Discard, body); err != nil {
+					abortedCount++
+				}
+			}
+			require.Equal(t, 1, abortedCount, "%s, spool suffix %q", protocol, suffix)
+		}
+	}
+}
+
 func TestLateSpillLeavesTheReusedBodyAlone(t *testing.T) {
-	g := &gateway{config: Config{SpoolDir: t.TempDir()}, cache: segmentcache.New(0), metrics: &metrics{spilledResponses: prometheus.NewCounter(prometheus.CounterOpts{})}}
-	g.sendingBytes.Store(sendingLimit.MaxBytes)
+	g := newSendingGateway(t)
+	g.sendingBytes.Store(testLimits.sending)
 	response := body{gateway: g}
-	reader := &spillingReader{body: &response}
+	reader := &spillingReader{transmission: transmission{body: &response}}
 	reader.close()
 	entry, _, err := g.cache.Get(t.Context(), segmentcache.Key{}, 4, time.Now(), func() (*buffer.Buffer, error) { return buffer.Copy([]byte("next")), nil })
 	require.NoError(t, err)

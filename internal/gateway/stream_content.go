@@ -3,8 +3,6 @@ package gateway
 import (
 	"io"
 	"net/http"
-
-	"github.com/sovira/vodstore/internal/platform/buffer"
 )
 
 // rangeSender writes length bytes of a representation, starting at offset.
@@ -56,25 +54,4 @@ func (w *deferredWriter) ReadFrom(content io.Reader) (int64, error) {
 	length := content.(*io.LimitedReader).N
 	w.err = w.send(w, offset, length)
 	return length, w.err
-}
-
-// streamContent serves content that can fail, as serveRange does. It fills each chunk, because the
-// source of a remuxed video consists of many short extents.
-func streamContent(writer http.ResponseWriter, request *http.Request, content *io.SectionReader) error {
-	return serveRange(writer, request, content.Size(), func(writer http.ResponseWriter, offset, length int64) error {
-		chunk := buffer.Get(spoolChunkBytes)
-		defer chunk.Release()
-		for source := io.NewSectionReader(content, offset, length); length > 0; {
-			count, err := io.ReadFull(source, chunk.Bytes()[:min(length, spoolChunkBytes)])
-			if err != nil {
-				return err
-			}
-			extendWriteDeadline(writer, count)
-			if _, err := writer.Write(chunk.Bytes()[:count]); err != nil {
-				return err
-			}
-			length -= int64(count)
-		}
-		return nil
-	})
 }

@@ -7,7 +7,6 @@ import (
 	"io"
 	"io/fs"
 	"net/http"
-	"os"
 	"time"
 
 	"github.com/sovira/vodstore/api"
@@ -19,12 +18,6 @@ import (
 
 const (
 	maxUploadCount = 512
-	// maxUploadMemoryBytes bounds the working memory of all uploads; others wait.
-	maxUploadMemoryBytes = 256 << 20
-	// An upload holds about uploadMemoryFactor times one object: the object, its 12 blocks, and
-	// the blocks in flight.
-	uploadMemoryFactor = 6
-	typicalObjectBytes = 3 << 20
 	// A body of at most spoolChunkBytes is kept in memory.
 	spoolChunkBytes = 256 << 10
 	bodyIdleTimeout = time.Minute
@@ -72,7 +65,10 @@ func (g *gateway) receiveToMemory(writer http.ResponseWriter, request *http.Requ
 }
 
 func (g *gateway) receiveToFile(writer http.ResponseWriter, request *http.Request, store storeFunc) (record *api.Video, err error) {
-	file, err := g.createSpoolFile()
+	if err := g.config.SpoolDir.CheckSpace(request.ContentLength); err != nil {
+		return nil, g.describeSpoolError(err)
+	}
+	file, err := g.config.SpoolDir.CreateFile()
 	if err != nil {
 		return nil, g.describeSpoolError(err)
 	}
@@ -91,7 +87,8 @@ func (g *gateway) describeSpoolError(err error) error {
 	if _, found := errors.AsType[*http.MaxBytesError](err); found {
 		return g.newTooLargeProblem()
 	}
-	if _, found := errors.AsType[*fs.PathError](err); found {
+	if _, found := errors.AsType[*fs.PathError](err); found || spool.IsFull(err) {
+		g.node.Logger.Warn("cannot spool an upload", "error", err)
 		return api.NewProblem(http.StatusServiceUnavailable, "cannot spool the upload: %s", err)
 	}
 	return api.NewProblem(http.StatusBadRequest, "the request body is incomplete: %s", err)
@@ -106,13 +103,6 @@ func (g *gateway) ingest(ctx context.Context, upload ingest.Request, source io.R
 	if err := g.waitForRegistry(ctx); err != nil {
 		return nil, err
 	}
-	objectBytes := int64(min(max(typicalObjectBytes, upload.SegmentBytes), maxUploadMemoryBytes))
-	memory := min(uploadMemoryFactor*min(size, objectBytes), maxUploadMemoryBytes)
-	if err := g.uploadMemory.Acquire(ctx, memory); err != nil {
-		return nil, toProblem(err)
-	}
-	defer g.uploadMemory.Release(memory)
-
 	var asset *media.Asset
 	result, err := g.uploader.Upload(ctx, upload, source, size, func() (_ *media.Asset, err error) {
 		asset, err = openAsset(source, size, upload.SegmentBytes)
@@ -134,19 +124,6 @@ func openAsset(source io.ReaderAt, size int64, segmentBytes int) (*media.Asset, 
 		return media.OpenSynthetic(source, size, int64(segmentBytes))
 	}
 	return media.Open(source, size)
-}
-
-// createSpoolFile returns an unlinked file, which a crash cannot leave behind.
-func (g *gateway) createSpoolFile() (*os.File, error) {
-	file, err := os.CreateTemp(g.config.SpoolDir, "spool-")
-	if err != nil {
-		return nil, err
-	}
-	if err := os.Remove(file.Name()); err != nil {
-		file.Close()
-		return nil, err
-	}
-	return file, nil
 }
 
 type idleTimeoutReader struct {

@@ -19,6 +19,7 @@ import (
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/gateway/ingest"
+	"github.com/sovira/vodstore/internal/gateway/spool"
 	"github.com/sovira/vodstore/internal/gateway/tus"
 	"github.com/sovira/vodstore/internal/platform/digest"
 )
@@ -44,7 +45,7 @@ func startBodyReceiver(t *testing.T, isHTTP2 bool) *bodyReceiver {
 		return &api.Video{}, nil
 	}
 	const maxBytes = 1 << 30
-	g := &gateway{config: Config{SpoolDir: t.TempDir(), MaxUploadBytes: maxBytes}}
+	g := &gateway{config: Config{SpoolDir: spool.Directory(t.TempDir()), MaxUploadBytes: maxBytes}}
 	resumable, err := tus.New(t.Context(), tus.Config{Directory: t.TempDir(), MaxUploadBytes: maxBytes,
 		Ingest: func(_ context.Context, _ ingest.Request, source io.ReaderAt, size int64) (*api.Video, error) {
 			return store(source, size)

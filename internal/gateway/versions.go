@@ -115,23 +115,28 @@ func (t *versionTable) load(ctx context.Context, reference video.Reference, getP
 		if err != nil {
 			return nil, err
 		}
-		version := &openVersion{table: t, entityTag: []string{`"` + reference.Version.String() + `"`}}
-		version.placement.Store(placement)
-		version.refreshAt.Store(time.Now().Add(refreshInterval).UnixNano())
-		version.layout, err = readWithRefresh(ctx, t, version, func(placement *video.Placement) (*fetch.Layout, error) {
-			return t.reader.ReadManifest(ctx, placement, fetch.Priority{Deadline: time.Now().Add(deadline.UrgentSlack), Source: version})
-		})
-		if err != nil {
-			return nil, fmt.Errorf("read the manifest of video %q: %w", placement.ID, err)
-		}
-		version.layout.Encoded = nil
-		return version, nil
+		return t.readVersion(ctx, placement, fetch.Priority{Deadline: time.Now().Add(deadline.UrgentSlack)})
 	}))
 	if t.takedowns.WasRecentlyRemoved(reference) {
 		t.versions.Invalidate(reference.Version)
 		return nil, fmt.Errorf("version %s of video %q: %w", reference.Version, reference.ID, catalog.ErrNotFound)
 	}
 	return version, err
+}
+
+func (t *versionTable) readVersion(ctx context.Context, placement *video.Placement, priority fetch.Priority) (_ *openVersion, err error) {
+	version := &openVersion{table: t, entityTag: []string{`"` + placement.Version.String() + `"`}}
+	version.placement.Store(placement)
+	version.refreshAt.Store(time.Now().Add(refreshInterval).UnixNano())
+	priority.Source = version
+	version.layout, err = readWithRefresh(ctx, t, version, func(placement *video.Placement) (*fetch.Layout, error) {
+		return t.reader.ReadManifest(ctx, placement, priority)
+	})
+	if err != nil {
+		return nil, fmt.Errorf("read the manifest of video %q: %w", placement.ID, err)
+	}
+	version.layout.Encoded = nil
+	return version, nil
 }
 
 func (t *versionTable) refresh(ctx context.Context, version *openVersion) error {

@@ -2,9 +2,11 @@ package cluster_test
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
+	"regexp"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -12,13 +14,16 @@ import (
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/model/cluster"
+	"github.com/sovira/vodstore/internal/rpc/control"
+	"github.com/sovira/vodstore/internal/rpc/credentials"
 	"github.com/sovira/vodstore/internal/tools/localcluster"
 )
 
 func TestStalledDownloadsBlockNoOtherTransfer(t *testing.T) {
 	t.Parallel()
-	h := startHarness(t, twelveServers)
-	// Each download reserves 4 segments, so the gateway's memory suffices for 3 at a time.
+	// The downloads' memory suffices for one segment.
+	h := startHarness(t, localcluster.Config{StorageNodes: 12, ExtraFlags: map[cluster.Role][]string{cluster.RoleGateway: {"--memory-bytes", "512MiB"}}})
 	const largeSegmentBytes = 16 << 20
 	content := generateContent(1, 4*largeSegmentBytes)
 	h.send(t, http.MethodPut, fmt.Sprint("/v1/videos/large?segment_bytes=", largeSegmentBytes), content).requireStatus(t, http.StatusCreated)
@@ -38,8 +43,31 @@ func TestStalledDownloadsBlockNoOtherTransfer(t *testing.T) {
 	for _, body := range stalled[:2] {
 		received, err := io.ReadAll(body)
 		require.NoError(t, err)
-		require.True(t, bytes.Equal(content, received), "a download that lost its memory continues with other bytes")
+		require.True(t, bytes.Equal(content, received), "a spilled download has other bytes")
 	}
+}
+
+func TestDownloadsStayOutOfThePlaybackClass(t *testing.T) {
+	t.Parallel()
+	h := startHarness(t, twelveServers)
+	content := generateContent(1, 20*segmentBytes)
+	h.upload(t, "pilot", content)
+	require.Equal(t, content, h.get(t, "/v1/videos/pilot/source").body)
+	loaded, err := credentials.Load(h.CredentialsDirectory)
+	require.NoError(t, err)
+	client := control.NewHTTPClient(loaded.NewTLSConfig())
+	require.EventuallyWithT(t, func(t *assert.CollectT) {
+		activeClasses := ""
+		for index := range video.TotalFragments {
+			response, err := client.Get("https://" + h.GetProcess(fmt.Sprint("storage-", index)).Address + "/metrics")
+			require.NoError(t, err)
+			text, err := io.ReadAll(response.Body)
+			require.NoError(t, errors.Join(err, response.Body.Close()))
+			activeClasses += fmt.Sprintf("%s", regexp.MustCompile(`operations_total{class="\w+"} [1-9]`).FindAll(text, -1))
+		}
+		require.Contains(t, activeClasses, "download")
+		require.NotContains(t, activeClasses, "foreground")
+	}, waitTimeout, pollInterval)
 }
 
 func TestRangeReadsOnlyItsSegments(t *testing.T) {

@@ -103,7 +103,7 @@ func (a *Adopter) buildRecord(ctx context.Context, version *AmbiguousVersion) (*
 		return nil, err
 	}
 	hash := sha256.New()
-	record.Size, err = io.Copy(hash, media.NewSourceReader(layout.Manifest, func(index int, evicted []byte) ([]byte, error) {
+	record.Size, err = io.Copy(hash, media.NewSourceReader(layout.Manifest, media.CacheObjects(layout.Manifest.Objects, func(index int, evicted []byte) ([]byte, error) {
 		ctx, cancel := context.WithTimeout(ctx, objectReadTimeout)
 		defer cancel()
 		object, err := a.reader.ReadObject(ctx, placement, layout, index, priority)
@@ -112,7 +112,7 @@ func (a *Adopter) buildRecord(ctx context.Context, version *AmbiguousVersion) (*
 		}
 		defer object.Release()
 		return append(evicted[:0], object.Bytes()...), nil
-	}))
+	})))
 	record.SHA256 = [sha256.Size]byte(hash.Sum(nil))
 	record.Duration, record.SegmentCount, record.ObjectCount = layout.Manifest.Duration(), layout.Manifest.SegmentCount(), len(layout.Manifest.Objects)
 	return &record, err

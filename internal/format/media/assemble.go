@@ -19,13 +19,17 @@ const (
 	maxCachedBytes   = 32 << 20
 )
 
-// assembler executes recipes.
-type assembler struct {
-	objects []manifest.Object
-	// readObject may reuse the memory of evicted, an object that has left the cache, or nil.
+// CacheObjects returns a SliceReader that retains a few objects. readObject may reuse the memory of
+// evicted, which is nil or an earlier result.
+func CacheObjects(objects []manifest.Object, readObject func(index int, evicted []byte) ([]byte, error)) SliceReader {
+	return (&objectCache{objects: objects, readObject: readObject}).readSlice
+}
+
+// objectCache keeps the most recently used objects.
+type objectCache struct {
+	objects    []manifest.Object
 	readObject func(index int, evicted []byte) ([]byte, error)
 	cache      []cachedObject // least recently used first
-	steps      []step         // scratch
 }
 
 type cachedObject struct {
@@ -33,57 +37,63 @@ type cachedObject struct {
 	data  []byte
 }
 
-func (a *assembler) findCached(index int) int {
-	return slices.IndexFunc(a.cache, func(entry cachedObject) bool { return entry.index == index })
+func (c *objectCache) findCached(index int) int {
+	return slices.IndexFunc(c.cache, func(entry cachedObject) bool { return entry.index == index })
 }
 
 // getObject returns bytes that are valid until the next call.
-func (a *assembler) getObject(index int) ([]byte, error) {
-	if position := a.findCached(index); position >= 0 {
-		entry := a.cache[position]
-		a.cache = append(slices.Delete(a.cache, position, position+1), entry)
+func (c *objectCache) getObject(index int) ([]byte, error) {
+	if position := c.findCached(index); position >= 0 {
+		entry := c.cache[position]
+		c.cache = append(slices.Delete(c.cache, position, position+1), entry)
 		return entry.data, nil
 	}
-	size := int(a.objects[index].Size)
+	size := int(c.objects[index].Size)
 	totalBytes := size
-	for _, entry := range a.cache {
+	for _, entry := range c.cache {
 		totalBytes += cap(entry.data)
 	}
 	var evicted []byte
-	for len(a.cache) >= maxCachedObjects || (len(a.cache) >= minCachedObjects && totalBytes > maxCachedBytes) {
-		evicted = a.cache[0].data
+	for len(c.cache) >= maxCachedObjects || (len(c.cache) >= minCachedObjects && totalBytes > maxCachedBytes) {
+		evicted = c.cache[0].data
 		totalBytes -= cap(evicted)
-		a.cache = slices.Delete(a.cache, 0, 1)
+		c.cache = slices.Delete(c.cache, 0, 1)
 	}
-	data, err := a.readObject(index, evicted)
+	data, err := c.readObject(index, evicted)
 	if err != nil {
 		return nil, err
 	}
 	if len(data) != size {
 		return nil, fmt.Errorf("object %d has %d bytes, expected %d", index, len(data), size)
 	}
-	a.cache = append(a.cache, cachedObject{index, data})
+	c.cache = append(c.cache, cachedObject{index, data})
 	return data, nil
 }
 
+func (c *objectCache) readSlice(destination []byte, objectIndex, offset int) error {
+	data, err := c.getObject(objectIndex)
+	if err == nil {
+		copy(destination, data[offset:])
+	}
+	return err
+}
+
 // assembleBlock fills block with the bytes of the recipe's window from offset.
-func (a *assembler) assembleBlock(r *recipe, offset int64, block []byte) error {
+func (r *recipe) assembleBlock(block []byte, offset int64, readSlice SliceReader) error {
 	end := offset + int64(len(block))
 	first := sort.Search(len(r.steps), func(i int) bool { return r.steps[i].end > offset })
 	last := sort.Search(len(r.steps), func(i int) bool { return r.steps[i].end >= end })
-	a.steps = append(a.steps[:0], r.steps[first:last+1]...)
-	slices.SortFunc(a.steps, func(x, y step) int { return cmp.Compare(x.Object, y.Object) })
-	for _, current := range a.steps {
-		data := r.residual
-		if current.Object != residualObject {
-			var err error
-			if data, err = a.getObject(current.Object); err != nil {
-				return err
-			}
-		}
+	steps := slices.Clone(r.steps[first : last+1])
+	slices.SortFunc(steps, func(x, y step) int { return cmp.Compare(x.Object, y.Object) })
+	for _, current := range steps {
 		start := current.end - int64(current.Length)
 		skipped := max(offset-start, 0)
-		copy(block[start+skipped-offset:], data[current.Offset+int(skipped):current.Offset+current.Length])
+		destination := block[start+skipped-offset : min(current.end, end)-offset]
+		if current.Object == residualObject {
+			copy(destination, r.residual[current.Offset+int(skipped):])
+		} else if err := readSlice(destination, current.Object, current.Offset+int(skipped)); err != nil {
+			return err
+		}
 	}
 	return nil
 }

@@ -37,6 +37,8 @@ type Asset struct {
 	// Warnings name each track that is stored but not served, and anything that impairs
 	// playback. They are complete after Emit, and the manifest retains them.
 	Warnings []string
+	// ReserveMemory, if set, is called before Emit allocates for an object of objectBytes. Its error ends Emit.
+	ReserveMemory func(objectBytes int) error
 
 	source io.ReaderAt
 	size   int64
@@ -69,6 +71,9 @@ func (a *Asset) Emit(ctx context.Context, consume func(object []byte) error) (*m
 			return nil, err
 		}
 	}
+	if err := a.reserveMemory(int(slices.Max(a.objectSizes))); err != nil {
+		return nil, err
+	}
 	if a.visitExtents == nil {
 		return a.emitRemainingObjects(ctx, output)
 	}
@@ -92,6 +97,13 @@ func (a *Asset) Emit(ctx context.Context, consume func(object []byte) error) (*m
 		return nil, fmt.Errorf("verify reassembly: %w", err)
 	}
 	return emitted, nil
+}
+
+func (a *Asset) reserveMemory(objectBytes int) error {
+	if a.ReserveMemory == nil {
+		return nil
+	}
+	return a.ReserveMemory(objectBytes)
 }
 
 // emitter passes the objects of one Emit to consume, and describes them.

@@ -52,11 +52,11 @@ func storeBytes(t testing.TB, source []byte) *storedVideo {
 }
 
 func (s *storedVideo) openSource() io.ReadSeeker {
-	return NewSourceReader(s.Manifest, func(index int, evicted []byte) ([]byte, error) {
+	return NewSourceReader(s.Manifest, CacheObjects(s.Objects, func(index int, evicted []byte) ([]byte, error) {
 		s.readCount++
 		clear(evicted) // The reader must not use it again.
 		return bytes.Clone(s.objects[index]), nil
-	})
+	}))
 }
 
 func (s *storedVideo) getResource(t testing.TB, path string) []byte {

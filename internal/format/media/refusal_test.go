@@ -179,6 +179,7 @@ func FuzzDecodeRecipe(f *testing.F) {
 		const windowBytes = 10
 		m := &manifest.Manifest{Objects: []manifest.Object{{Size: 20}, {}}, Windows: []manifest.Window{{Object: 1, Length: windowBytes}}}
 		stored := storedVideo{Manifest: m, objects: [][]byte{make([]byte, 20), getCompressor().EncodeAll(plain, []byte{recipeVersion})}}
+		m.Objects[1].Size = uint32(len(stored.objects[1]))
 		if source, err := io.ReadAll(stored.openSource()); err == nil {
 			require.Len(t, source, windowBytes)
 		}

@@ -8,12 +8,13 @@ import (
 	"github.com/sovira/vodstore/internal/format/manifest"
 )
 
-// NewSourceReader returns the uploaded bytes of m. Seek does no I/O. readObject returns a verified
-// object; the reader retains up to 5 of them and does not modify them, so they must not be
-// reused until the reader passes them back as evicted. An error from readObject is returned by Read.
-func NewSourceReader(m *manifest.Manifest, readObject func(index int, evicted []byte) ([]byte, error)) io.ReadSeeker {
-	reader := &sourceReader{windows: m.Windows, recipeWindow: -1}
-	reader.assembler = assembler{objects: m.Objects, readObject: readObject}
+// SliceReader fills destination with the verified bytes at offset of an object.
+type SliceReader func(destination []byte, objectIndex, offset int) error
+
+// NewSourceReader returns the uploaded bytes of m, for one goroutine. It retains no object. Each
+// read calls readSlice in ascending object order within a window, and returns its errors.
+func NewSourceReader(m *manifest.Manifest, readSlice SliceReader) *io.SectionReader {
+	reader := &sourceReader{manifest: m, readSlice: readSlice, recipeWindow: -1}
 	var size int64
 	if len(m.Windows) == 0 {
 		for _, object := range m.Objects {
@@ -28,66 +29,48 @@ func NewSourceReader(m *manifest.Manifest, readObject func(index int, evicted []
 	return io.NewSectionReader(reader, 0, size)
 }
 
-// sourceReader is an io.ReaderAt for one goroutine, with offsets below the source's size.
+// sourceReader is an io.ReaderAt for offsets below the source's size.
 type sourceReader struct {
-	assembler assembler
-	windows   []manifest.Window
+	manifest  *manifest.Manifest
+	readSlice SliceReader
 	ends      []int64 // source offset after each window or, without windows, after each object
 
-	recipe        recipe
-	encodedRecipe []byte
-	recipeWindow  int
-
-	block       []byte
-	blockOffset int64
+	recipe       recipe
+	recipeWindow int
 }
 
-func (r *sourceReader) ReadAt(buffer []byte, offset int64) (int, error) {
-	count := 0
-	for count < len(buffer) {
+func (r *sourceReader) ReadAt(destination []byte, offset int64) (int, error) {
+	for count := 0; count < len(destination); {
 		position := offset + int64(count)
-		if position < r.blockOffset || position >= r.blockOffset+int64(len(r.block)) {
-			if err := r.loadBlock(position, len(buffer)-count); err != nil {
-				r.block = nil
-				return count, err
-			}
+		index, _ := slices.BinarySearch(r.ends, position+1)
+		length := int(min(int64(len(destination)-count), r.ends[index]-position))
+		if index > 0 {
+			position -= r.ends[index-1]
 		}
-		count += copy(buffer[count:], r.block[position-r.blockOffset:])
+		if err := r.readPart(destination[count:][:length], index, position); err != nil {
+			return count, err
+		}
+		count += length
 	}
-	return count, nil
+	return len(destination), nil
 }
 
-// loadBlock makes block contain position. Blocks double in size while reads are sequential, so a
-// small range reads few objects and a download reads each object about once.
-func (r *sourceReader) loadBlock(position int64, requestedBytes int) (err error) {
-	index, _ := slices.BinarySearch(r.ends, position+1)
-	var start int64
-	if index > 0 {
-		start = r.ends[index-1]
-	}
-	if len(r.windows) == 0 {
-		r.blockOffset = start
-		r.block, err = r.assembler.readObject(index, r.block)
-		if err == nil && int64(len(r.block)) != r.ends[index]-start {
-			err = fmt.Errorf("object %d has %d bytes, expected %d", index, len(r.block), r.ends[index]-start)
-		}
-		return err
+// readPart reads from one window or, without windows, from one object.
+func (r *sourceReader) readPart(destination []byte, index int, offset int64) error {
+	if len(r.manifest.Windows) == 0 {
+		return r.readSlice(destination, index, int(offset))
 	}
 	if index != r.recipeWindow {
-		window := r.windows[index]
+		window := r.manifest.Windows[index]
 		r.recipeWindow = -1
-		if r.encodedRecipe, err = r.assembler.readObject(window.Object, r.encodedRecipe); err != nil {
+		encoded := make([]byte, r.manifest.Objects[window.Object].Size)
+		if err := r.readSlice(encoded, window.Object, 0); err != nil {
 			return err
 		}
-		if err := r.recipe.decode(r.encodedRecipe, r.assembler.objects, window.Length); err != nil {
+		if err := r.recipe.decode(encoded, r.manifest.Objects, window.Length); err != nil {
 			return fmt.Errorf("object %d: %w", window.Object, err)
 		}
 		r.recipeWindow = index
 	}
-	if position == r.blockOffset+int64(len(r.block)) {
-		requestedBytes = max(requestedBytes, 2*len(r.block))
-	}
-	length := int(min(int64(requestedBytes), maxBlockBytes, r.ends[index]-position))
-	r.block, r.blockOffset = slices.Grow(r.block[:0], length)[:length], position
-	return r.assembler.assembleBlock(&r.recipe, position-start, r.block)
+	return r.recipe.assembleBlock(destination, offset, r.readSlice)
 }

@@ -54,6 +54,9 @@ func (a *Asset) scanAndEmit(ctx context.Context, output *emitter) error {
 	group.Go(func() error {
 		var object []byte
 		for segment := range segments {
+			if err := a.reserveMemory(segment.Size); err != nil {
+				return err
+			}
 			object = slices.Grow(object[:0], segment.Size)[:segment.Size]
 			if err := segment.Fill(object); err != nil {
 				return err

@@ -14,7 +14,7 @@ import (
 // It builds its own objects and recipes; their checksums prove that they are the emitted ones.
 type verifier struct {
 	asset            *Asset
-	assembler        assembler
+	cache            objectCache
 	recipe           recipe
 	position         int64
 	actual, expected []byte
@@ -30,10 +30,10 @@ func newVerifier(asset *Asset) *verifier {
 		built: map[int]manifest.Object{}, objectCount: len(asset.objectSizes),
 	}
 	for _, size := range asset.objectSizes {
-		v.assembler.objects = append(v.assembler.objects, manifest.Object{Size: size})
+		v.cache.objects = append(v.cache.objects, manifest.Object{Size: size})
 	}
 	maxObjectBytes := slices.Max(asset.objectSizes)
-	v.assembler.readObject = func(index int, object []byte) ([]byte, error) {
+	v.cache.readObject = func(index int, object []byte) ([]byte, error) {
 		if object == nil {
 			object = make([]byte, maxObjectBytes)
 		}
@@ -83,7 +83,7 @@ func (v *verifier) compareObject(index int, object manifest.Object) error {
 
 // verifyWindow checks the next window of the source.
 func (v *verifier) verifyWindow(ctx context.Context, encodedRecipe []byte, length int) error {
-	if err := v.recipe.decode(encodedRecipe, v.assembler.objects, length); err != nil {
+	if err := v.recipe.decode(encodedRecipe, v.cache.objects, length); err != nil {
 		return err
 	}
 	for offset := 0; offset < length; offset += len(v.actual) {
@@ -91,7 +91,7 @@ func (v *verifier) verifyWindow(ctx context.Context, encodedRecipe []byte, lengt
 			return err
 		}
 		count := min(len(v.actual), length-offset)
-		if err := v.assembler.assembleBlock(&v.recipe, int64(offset), v.actual[:count]); err != nil {
+		if err := v.recipe.assembleBlock(v.actual[:count], int64(offset), v.cache.readSlice); err != nil {
 			return err
 		}
 		if err := track.ReadFull(v.asset.source, v.expected[:count], v.position); err != nil {

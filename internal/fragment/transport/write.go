@@ -38,10 +38,13 @@ var (
 type writeBatch struct {
 	frames, shared []byte
 	owner          *buffer.Buffer
+	released       chan struct{} // optional
 }
 
 func (b *writeBatch) release() {
-	b.owner.Release()
+	if b.owner.Release(); b.released != nil {
+		close(b.released)
+	}
 	*b = writeBatch{frames: b.frames[:0]}
 	writeBatchPool.Put(b)
 }
@@ -146,6 +149,28 @@ func (w *CopyWriter) WriteBlock(block []byte, owner *buffer.Buffer) error {
 	return w.sendPending()
 }
 
+// Flush returns once the writer retains no block.
+func (w *CopyWriter) Flush() error {
+	if err := w.appendFrame(writeFrameKeepAlive, nil, nil); err != nil {
+		return err
+	}
+	released := make(chan struct{})
+	w.pending.released = released
+	if err := w.sendPending(); err != nil {
+		return err
+	}
+	return w.waitUntilClosed(released)
+}
+
+func (w *CopyWriter) waitUntilClosed(event <-chan struct{}) error {
+	select {
+	case <-event:
+		return nil
+	case <-w.ctx.Done():
+		return w.getError()
+	}
+}
+
 // Commit appends the encoded manifest and returns once the copy is durable. After an error the
 // copy may or may not exist.
 func (w *CopyWriter) Commit(manifest []byte) error {
@@ -157,12 +182,7 @@ func (w *CopyWriter) Commit(manifest []byte) error {
 		return err
 	}
 	close(w.batches)
-	select {
-	case <-w.committed:
-		return nil
-	case <-w.ctx.Done():
-		return w.getError()
-	}
+	return w.waitUntilClosed(w.committed)
 }
 
 // Abort discards an uncommitted copy. It does nothing after Commit.

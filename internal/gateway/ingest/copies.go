@@ -280,9 +280,20 @@ func (u *upload) sendObjects(ctx context.Context) error {
 				target.err = target.writer.WriteBlock(blocks.Block(fragment), blocks.Buffer)
 			}
 		}
+		for fragment := range u.targets {
+			if target := &u.targets[fragment]; target.isWritable() && len(object) > maxPipelinedObjectBytes {
+				target.err = target.writer.Flush()
+			}
+		}
 		return nil
 	})
-	if errors.Is(err, errNoWriter) {
+	if errors.Is(err, errNoWriter) || errors.Is(err, media.ErrLayoutChanged) {
+		for fragment := range u.targets {
+			if target := &u.targets[fragment]; target.isWritable() {
+				target.writer.Abort()
+				target.err = transport.ErrWriteFinished
+			}
+		}
 		return nil
 	} else if err != nil {
 		return err

@@ -27,7 +27,7 @@ func newUploader(nodeCount video.NodeID, address string) *Uploader {
 	for node := range nodeCount {
 		servers = append(servers, Server{Candidate: optimizer.Candidate{Node: node + 1, Weight: 1}, Address: address})
 	}
-	return &Uploader{Logger: slog.New(slog.DiscardHandler), ListServers: func() []Server { return servers }}
+	return &Uploader{Memory: NewMemory(1 << 30), Logger: slog.New(slog.DiscardHandler), ListServers: func() []Server { return servers }}
 }
 
 func newUploadState(nodeCount video.NodeID) *upload {

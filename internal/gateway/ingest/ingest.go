@@ -3,6 +3,7 @@
 package ingest
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -50,6 +51,7 @@ type Uploader struct {
 	Client      *http.Client
 	Logger      *slog.Logger
 	ListServers func() []Server
+	Memory      *Memory
 	// RetainReplacedFor is how long the version that an upload replaces stays readable.
 	RetainReplacedFor time.Duration
 
@@ -62,6 +64,25 @@ type integrityChecker interface{ CheckIntegrity() error }
 // Upload stores source as the current version of request.ID. parse returns the asset of source; it runs
 // beside the hashing, because it may wait for the end of a source that is still arriving.
 func (u *Uploader) Upload(ctx context.Context, request Request, source io.ReaderAt, size int64, parse func() (*media.Asset, error)) (*Result, error) {
+	reserved := &reservation{Memory: u.Memory, sourceBytes: size, objectBytes: int64(cmp.Or(request.SegmentBytes, typicalObjectBytes))}
+	for {
+		if err := reserved.acquire(ctx, source); err != nil {
+			return nil, err
+		}
+		result, err := u.attemptUpload(ctx, request, source, size, func() (*media.Asset, error) {
+			asset, err := parse()
+			if err == nil {
+				asset.ReserveMemory = reserved.grow
+			}
+			return asset, err
+		})
+		if reserved.release(); !errors.Is(err, errNeedsMemory) {
+			return result, err
+		}
+	}
+}
+
+func (u *Uploader) attemptUpload(ctx context.Context, request Request, source io.ReaderAt, size int64, parse func() (*media.Asset, error)) (*Result, error) {
 	upload := &upload{
 		Uploader:      u,
 		record:        video.Record{ID: request.ID, Version: video.NewVersion(), Size: size, Generation: 1},
@@ -103,7 +124,7 @@ func (u *upload) write(ctx context.Context, source io.ReaderAt, parse func() (*m
 		if u.asset, err = parse(); err != nil {
 			return err
 		}
-		go u.enforceWriteTimeout(ctx, cancel)
+		go u.enforceWriteTimeout(ctx, source, cancel)
 		return u.writeCopies(groupContext)
 	})
 	if err := group.Wait(); ctx.Err() != nil {
@@ -131,7 +152,11 @@ func (u *upload) renewIntent(ctx context.Context, reference video.Reference, can
 	}
 }
 
-func (u *upload) enforceWriteTimeout(ctx context.Context, cancel context.CancelCauseFunc) {
+// enforceWriteTimeout counts from the end of source, which arrives regardless of the storage nodes.
+func (u *upload) enforceWriteTimeout(ctx context.Context, source io.ReaderAt, cancel context.CancelCauseFunc) {
+	if arriving, found := source.(arrivingSource); found {
+		_, _ = arriving.Wait() // Reads of source report its failure.
+	}
 	startedAt := time.Now()
 	for remaining := baseWriteTimeout; wait.Sleep(ctx, remaining); {
 		objectCount := u.sentObjectCount.Load()

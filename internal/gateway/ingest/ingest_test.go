@@ -11,17 +11,17 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestWriteTimeoutGrowsWithSentObjects(t *testing.T) {
+func TestWriteTimeoutExcludesTheClientAndGrowsWithSentObjects(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancelCause(t.Context())
 		var stalled upload
 		startedAt := time.Now()
-		go stalled.enforceWriteTimeout(ctx, cancel)
+		go stalled.enforceWriteTimeout(ctx, pausedSource{endsAt: startedAt.Add(time.Hour)}, cancel)
 		time.Sleep(time.Minute)
 		stalled.sentObjectCount.Add(100)
 		<-ctx.Done()
 		require.ErrorIs(t, context.Cause(ctx), ErrUnavailable)
-		require.Equal(t, baseWriteTimeout+100*objectWriteTimeout, time.Since(startedAt))
+		require.Equal(t, time.Hour+baseWriteTimeout+100*objectWriteTimeout, time.Since(startedAt))
 	})
 }
 

@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/maypok86/otter/v2"
@@ -56,23 +55,17 @@ type flight struct {
 
 // Cache is safe for concurrent use.
 type Cache struct {
-	// Connections is the number of open client connections. The caller maintains it.
-	Connections atomic.Int64
-	// BytesPerConnection is what each connection takes from the cap, up to half of it. Set it before use.
-	BytesPerConnection int64
-
 	entries                *otter.Cache[Key, *Entry] // nil when caching is off
-	maxBytes               int64
 	reading, urgentReading *budget
 
 	mutex   sync.Mutex
 	flights map[Key]*flight
 }
 
-// New returns a cache of at most maxBytes. With 0 it only coalesces.
-func New(maxBytes int64) *Cache {
+// New returns a cache of at most maxBytes. With 0 it only coalesces. readingBytes bounds the objects in transit.
+func New(maxBytes, readingBytes int64) *Cache {
 	cache := &Cache{
-		maxBytes: maxBytes, reading: newBudget(readingLimit), urgentReading: newBudget(urgentLimit), flights: map[Key]*flight{},
+		reading: newBudget(readingBytes - readingBytes/urgentDivisor), urgentReading: newBudget(readingBytes / urgentDivisor), flights: map[Key]*flight{},
 	}
 	if maxBytes > 0 {
 		cache.entries = otter.Must(&otter.Options[Key, *Entry]{
@@ -146,7 +139,7 @@ func (c *Cache) run(ctx context.Context, key Key, size int, own *flight, read fu
 		if c.entries != nil {
 			own.entry.references.Add(cacheReference)
 			c.entries.Set(key, own.entry)
-			c.enforceCapacity()
+			c.entries.CleanUp() // Set does not evict if another goroutine holds the eviction lock.
 		}
 	}
 	c.mutex.Lock()

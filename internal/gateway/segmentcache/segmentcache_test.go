@@ -16,7 +16,10 @@ import (
 	"github.com/sovira/vodstore/internal/platform/buffer"
 )
 
-const objectSize = 4096
+const (
+	objectSize   = 4096
+	readingBytes = 128 << 20
+)
 
 func generateObject(index int) []byte { return bytes.Repeat([]byte{byte(index)}, objectSize) }
 
@@ -39,7 +42,7 @@ func get(t *testing.T, ctx context.Context, cache *Cache, index int, slack, dela
 
 func TestOnlyReadsWithCompatibleDeadlinesCoalesce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		cache := New(0)
+		cache := New(0, readingBytes)
 		var group sync.WaitGroup
 		for _, request := range []struct {
 			slack    time.Duration
@@ -65,7 +68,7 @@ func TestOnlyReadsWithCompatibleDeadlinesCoalesce(t *testing.T) {
 
 func TestWaiterRepeatsAnAbandonedRead(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		cache := New(0)
+		cache := New(0, readingBytes)
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
 		go func() {
@@ -82,9 +85,9 @@ func TestWaiterRepeatsAnAbandonedRead(t *testing.T) {
 
 func TestUrgentReadPassesPrefetchesAtTheMemoryLimit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		cache, startedAt := New(0), time.Now()
+		cache, startedAt := New(0, readingBytes), time.Now()
 		go func() {
-			entry, _, err := cache.Get(t.Context(), Key{}, int(readingLimit.MaxBytes), startedAt.Add(time.Minute), func() (*buffer.Buffer, error) {
+			entry, _, err := cache.Get(t.Context(), Key{}, readingBytes, startedAt.Add(time.Minute), func() (*buffer.Buffer, error) {
 				time.Sleep(time.Minute)
 				return buffer.Get(1), nil
 			})
@@ -100,33 +103,31 @@ func TestUrgentReadPassesPrefetchesAtTheMemoryLimit(t *testing.T) {
 	})
 }
 
-func TestUnsentObjectsCountAgainstALimitThatFallsWithConnections(t *testing.T) {
-	for connections, expectedCount := range map[int64]int{0: 8, 5000: 6, 10_000: 4, 50_000: 4} {
-		synctest.Test(t, func(t *testing.T) {
-			cache, entries := New(1<<20), make(chan *Entry, 20)
-			cache.Connections.Store(connections)
-			for index := range cap(entries) {
-				go func() {
-					entry, _, err := cache.Get(t.Context(), Key{Index: index}, 16<<20, time.Now().Add(time.Minute), func() (*buffer.Buffer, error) { return buffer.Get(1), nil })
-					if err == nil {
-						entries <- entry
-					}
-				}()
-			}
-			for _, finish := range []func(*Entry){(*Entry).Release, (*Entry).EndReservation, (*Entry).Release} {
-				synctest.Wait()
-				require.Len(t, entries, expectedCount)
-				finish(<-entries)
-			}
-		})
-	}
+func TestUnsentObjectsCountAgainstTheReadLimit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const expectedCount = 6
+		cache, entries := New(1<<20, readingBytes), make(chan *Entry, 20)
+		for index := range cap(entries) {
+			go func() {
+				entry, _, err := cache.Get(t.Context(), Key{Index: index}, 16<<20, time.Now().Add(time.Minute), func() (*buffer.Buffer, error) { return buffer.Get(1), nil })
+				if err == nil {
+					entries <- entry
+				}
+			}()
+		}
+		for _, finish := range []func(*Entry){(*Entry).Release, (*Entry).EndReservation, (*Entry).Release} {
+			synctest.Wait()
+			require.Len(t, entries, expectedCount)
+			finish(<-entries)
+		}
+	})
 }
 
 func TestEvictedEntryInUseDelaysReadsUntilItIsReleased(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		cache := New(1 << 20)
+		cache := New(1<<20, readingBytes)
 		getEntry := func(index int) *Entry {
-			entry, _, err := cache.Get(t.Context(), Key{Index: index}, int(readingLimit.MaxBytes), time.Now().Add(time.Minute), func() (*buffer.Buffer, error) { return buffer.Get(1), nil })
+			entry, _, err := cache.Get(t.Context(), Key{Index: index}, readingBytes, time.Now().Add(time.Minute), func() (*buffer.Buffer, error) { return buffer.Get(1), nil })
 			assert.NoError(t, err)
 			return entry
 		}
@@ -140,22 +141,8 @@ func TestEvictedEntryInUseDelaysReadsUntilItIsReleased(t *testing.T) {
 	})
 }
 
-func TestCacheYieldsAtMostHalfToConnectionsAndRecovers(t *testing.T) {
-	const entryBytes = objectSize + entryOverhead
-	cache := New(100 * entryBytes)
-	cache.BytesPerConnection = entryBytes / 64
-	for _, step := range []struct{ connections, expectedCount int64 }{{0, 100}, {2000, 68}, {10_000, 50}, {499, 100}} {
-		cache.Connections.Store(step.connections)
-		for index := range 200 {
-			_, err := get(t, t.Context(), cache, index, 0, 0)
-			require.NoError(t, err)
-		}
-		require.EqualValues(t, step.expectedCount*entryBytes, cache.CountBytes())
-	}
-}
-
 func TestFailedReadIsNotCached(t *testing.T) {
-	cache, failure := New(1<<20), errors.New("read failed")
+	cache, failure := New(1<<20, readingBytes), errors.New("read failed")
 	_, _, err := cache.Get(t.Context(), Key{}, objectSize, time.Now(), func() (*buffer.Buffer, error) { return nil, failure })
 	require.ErrorIs(t, err, failure)
 	for _, expected := range []Outcome{Miss, Hit} {
@@ -166,7 +153,7 @@ func TestFailedReadIsNotCached(t *testing.T) {
 }
 
 func TestFrequentObjectSurvivesScan(t *testing.T) {
-	cache, hitCount := New(50*objectSize), 0
+	cache, hitCount := New(50*objectSize, readingBytes), 0
 	for index := 1; index <= 5000; index++ {
 		_, _ = get(t, t.Context(), cache, index, 0, 0)
 		if index%100 == 0 { // Twice the capacity apart: LRU would never hit.
@@ -180,7 +167,7 @@ func TestFrequentObjectSurvivesScan(t *testing.T) {
 
 func TestEvictionNeverRecyclesAnEntryInUse(t *testing.T) {
 	const maxBytes = 8 * objectSize
-	cache := New(maxBytes)
+	cache := New(maxBytes, readingBytes)
 	var group sync.WaitGroup
 	for seed := range uint64(8) {
 		group.Go(func() {

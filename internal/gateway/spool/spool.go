@@ -26,7 +26,7 @@ const (
 	earlyStartTime  = 250 * time.Millisecond
 )
 
-// earlyStarts bounds the memory that clients can hold by stalling after a fast start.
+// earlyStarts bounds the open copies that clients can hold by stalling after a fast start.
 var earlyStarts = semaphore.NewWeighted(8)
 
 // Transfer appends one request body to a file.
@@ -97,6 +97,13 @@ func (t *Transfer) waitForSize(minSize int64) (int64, error) {
 func (t *Transfer) GetSize() int64 {
 	size, _ := t.waitForSize(0)
 	return size
+}
+
+// IsFinished reports whether Wait would return at once.
+func (t *Transfer) IsFinished() bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.finished
 }
 
 // Wait returns the final size, and the failure of reading the body or writing the file.

@@ -82,3 +82,9 @@ func TestOnlyAFastBodyOfKnownSizeIsConsumedEarly(t *testing.T) {
 		})
 	}
 }
+
+func TestSizeBeyondTheFreeSpaceIsRefused(t *testing.T) {
+	directory := Directory(t.TempDir())
+	require.NoError(t, directory.CheckSpace(1))
+	require.True(t, IsFull(directory.CheckSpace(1<<62)))
+}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"log/slog"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -16,6 +15,7 @@ import (
 	tusd "github.com/tus/tusd/v2/pkg/handler"
 
 	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/internal/gateway/spool"
 	"github.com/sovira/vodstore/internal/platform/fsync"
 )
 
@@ -27,6 +27,8 @@ const (
 	recordSuffix     = ".record"
 
 	maxPartialUploads = 1000
+	// A spool with less than minFreeBytes is full.
+	minFreeBytes = 1 << 20
 	// partialExpiry is the time after its last byte at which an upload is removed.
 	partialExpiry = 24 * time.Hour
 	// recordExpiry is how long a client can learn the outcome of a finished upload.
@@ -39,12 +41,11 @@ var uploadIDPattern = regexp.MustCompile(`^[0-9a-f]{32}$`)
 type store struct {
 	config Config
 	files  filestore.FileStore
-	// creationMutex makes the space check and the creation of an upload one step.
+	// creationMutex makes the count check and the creation of an upload one step.
 	creationMutex sync.Mutex
-	// partialCount and reservedBytes are upper bounds: only removeExpired finds the uploads that
-	// have ended. It reads every upload of the last hour, so a creation calls it only at a limit.
-	partialCount  int
-	reservedBytes int64
+	// partialCount is an upper bound: only removeExpired finds the uploads that have ended. It
+	// reads every upload of the last hour, so a creation calls it only at the limit.
+	partialCount int
 }
 
 func (s *store) formatPath(uploadID string) string {
@@ -65,7 +66,10 @@ func (s *store) NewUpload(ctx context.Context, info tusd.FileInfo) (tusd.Upload,
 	if problem := s.checkSize(ctx, info.Size); problem != nil {
 		return nil, convertProblem(problem)
 	}
-	s.partialCount, s.reservedBytes = s.partialCount+1, s.reservedBytes+info.Size
+	if err := s.checkSpace(info.Size); err != nil {
+		return nil, s.convertDiskError(err)
+	}
+	s.partialCount++
 	created, err := s.files.NewUpload(ctx, info)
 	if err == nil {
 		info, err = created.GetInfo(ctx)
@@ -73,7 +77,7 @@ func (s *store) NewUpload(ctx context.Context, info tusd.FileInfo) (tusd.Upload,
 	if err == nil {
 		err = fsync.SyncPaths(s.formatPath(info.ID)+infoSuffix, s.config.Directory)
 	}
-	return &upload{Upload: created, store: s}, convertDiskError(err)
+	return &upload{Upload: created, store: s}, s.convertDiskError(err)
 }
 
 func (s *store) checkSize(ctx context.Context, size int64) *api.Problem {
@@ -83,17 +87,16 @@ func (s *store) checkSize(ctx context.Context, size int64) *api.Problem {
 	case size > s.config.MaxUploadBytes:
 		return api.NewProblem(http.StatusRequestEntityTooLarge, "Upload-Length %d exceeds the limit of %d bytes", size, s.config.MaxUploadBytes)
 	}
-	hasRoom := func() bool {
-		return s.partialCount < maxPartialUploads && s.reservedBytes+size <= s.config.MaxSpoolBytes
+	if s.partialCount >= maxPartialUploads {
+		if s.partialCount = s.removeExpired(ctx); s.partialCount >= maxPartialUploads {
+			return api.NewProblem(http.StatusServiceUnavailable, "this gateway is at its limit of %d partial uploads", maxPartialUploads)
+		}
 	}
-	if !hasRoom() {
-		s.partialCount, s.reservedBytes = s.removeExpired(ctx)
-	}
-	if hasRoom() {
-		return nil
-	}
-	return api.NewProblem(http.StatusServiceUnavailable, "the spool has no room for %d bytes: %d of %d partial uploads reserve %d of %d bytes",
-		size, s.partialCount, maxPartialUploads, s.reservedBytes, s.config.MaxSpoolBytes)
+	return nil
+}
+
+func (s *store) checkSpace(size int64) error {
+	return spool.Directory(s.config.Directory).CheckSpace(size)
 }
 
 // GetUpload runs under the upload's lock, so no write or ingest is in progress. It drops the bytes
@@ -142,8 +145,14 @@ func (s *store) remove(uploadID string) error {
 	return errors.Join(os.RemoveAll(path+infoSuffix), os.RemoveAll(path+checkpointSuffix), os.RemoveAll(path+recordSuffix), os.RemoveAll(path))
 }
 
-// removeExpired returns the number and the declared size of the remaining partial uploads.
-func (s *store) removeExpired(ctx context.Context) (partialCount int, reservedBytes int64) {
+// removeOversized frees the space of an upload that has filled the spool, which would fail all others.
+func (s *store) removeOversized(info tusd.FileInfo) error {
+	s.config.Logger.Warn("removing a resumable upload that has filled the spool", "upload_id", info.ID, "video_id", info.MetaData["id"], "size", info.Size)
+	return s.remove(info.ID)
+}
+
+// removeExpired returns the number of the remaining partial uploads.
+func (s *store) removeExpired(ctx context.Context) (partialCount int) {
 	entries, err := os.ReadDir(s.config.Directory)
 	for _, entry := range entries {
 		uploadID := entry.Name()
@@ -155,13 +164,17 @@ func (s *store) removeExpired(ctx context.Context) (partialCount int, reservedBy
 		if age > partialExpiry || (isIngested && age > recordExpiry) {
 			err = errors.Join(err, s.remove(uploadID))
 		} else if _, info, loadErr := s.load(ctx, uploadID); loadErr == nil && !isIngested {
-			partialCount, reservedBytes = partialCount+1, reservedBytes+info.Size
+			if info.Offset >= minFreeBytes && spool.IsFull(s.checkSpace(min(info.Size-info.Offset, minFreeBytes))) {
+				err = errors.Join(err, s.removeOversized(info))
+			} else {
+				partialCount++
+			}
 		}
 	}
 	if err != nil {
-		slog.Warn("remove expired uploads", "directory", s.config.Directory, "error", err)
+		s.config.Logger.Warn("remove expired uploads", "directory", s.config.Directory, "error", err)
 	}
-	return partialCount, reservedBytes
+	return partialCount
 }
 
 func (s *store) removeExpiredUntilDone(ctx context.Context) {

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"io"
+	"log/slog"
 	"net/http"
 	"os"
 	"strconv"
@@ -14,7 +15,7 @@ import (
 	"github.com/tus/tusd/v2/pkg/filestore"
 	tusd "github.com/tus/tusd/v2/pkg/handler"
 	"github.com/tus/tusd/v2/pkg/memorylocker"
-	"golang.org/x/exp/slog"
+	expslog "golang.org/x/exp/slog"
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/format/video"
@@ -32,21 +33,20 @@ type Config struct {
 	// Directory holds the partial uploads, which survive a restart. Nothing else may use it.
 	Directory      string
 	MaxUploadBytes int64
-	// MaxSpoolBytes limits the declared sizes of all partial uploads; default 4 * MaxUploadBytes.
-	MaxSpoolBytes int64
-	Ingest        Ingest
+	Logger         *slog.Logger
+	Ingest         Ingest
 	// CheckPrecondition refuses the creation of a conditional upload that Ingest would refuse now.
 	CheckPrecondition func(ctx context.Context, id string, precondition video.Precondition) *api.Problem
 }
 
 // New returns the handler of BasePath. It removes expired uploads until ctx ends.
 func New(ctx context.Context, config Config) (http.Handler, error) {
-	config.MaxSpoolBytes = cmp.Or(config.MaxSpoolBytes, 4*config.MaxUploadBytes)
+	config.Logger = cmp.Or(config.Logger, slog.Default())
 	if err := os.MkdirAll(config.Directory, 0o700); err != nil {
 		return nil, err
 	}
 	uploads := &store{config: config, files: filestore.FileStore{Path: config.Directory, DirModePerm: 0o700, FileModePerm: 0o600}}
-	uploads.partialCount, uploads.reservedBytes = uploads.removeExpired(ctx)
+	uploads.partialCount = uploads.removeExpired(ctx)
 	composer := tusd.NewStoreComposer()
 	composer.UseCore(uploads)
 	composer.UseTerminater(uploads)
@@ -56,7 +56,7 @@ func New(ctx context.Context, config Config) (http.Handler, error) {
 		BasePath:        BasePath,
 		DisableDownload: true,
 		Cors:            &tusd.CorsConfig{Disable: true},
-		Logger:          slog.New(slog.NewTextHandler(io.Discard, nil)),
+		Logger:          expslog.New(expslog.NewTextHandler(io.Discard, nil)),
 	})
 	if err != nil {
 		return nil, err
@@ -151,9 +151,10 @@ func convertProblem(problem *api.Problem) error {
 }
 
 // convertDiskError makes a full or failing spool disk a reason to retry, possibly on another gateway.
-func convertDiskError(err error) error {
+func (s *store) convertDiskError(err error) error {
 	if err == nil {
 		return nil
 	}
+	s.config.Logger.Warn("cannot spool a resumable upload", "error", err)
 	return convertProblem(api.NewProblem(http.StatusServiceUnavailable, "cannot spool the upload: %s", err))
 }

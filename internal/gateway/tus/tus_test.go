@@ -17,6 +17,7 @@ import (
 	"strconv"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -42,7 +43,7 @@ func startFixture(t *testing.T) *fixture { return startFixtureInDirectory(t, t.T
 
 func startFixtureInDirectory(t *testing.T, directory string) *fixture {
 	f := &fixture{t: t, directory: directory}
-	handler, err := tus.New(t.Context(), tus.Config{Directory: f.directory, MaxUploadBytes: 8 << 20, MaxSpoolBytes: 10 << 20,
+	handler, err := tus.New(t.Context(), tus.Config{Directory: f.directory, MaxUploadBytes: 8 << 20,
 		Ingest: func(_ context.Context, request ingest.Request, source io.ReaderAt, size int64) (*api.Video, error) {
 			f.ingestCount.Add(1)
 			if problem := f.nextProblem.Swap(nil); problem != nil {
@@ -102,7 +103,6 @@ func TestCreationIsValidatedAndBounded(t *testing.T) {
 		{"../x", 1, http.StatusBadRequest, "invalid video ID"},
 		{"empty", 0, http.StatusUnprocessableEntity, "empty"},
 		{"large", 8<<20 + 1, http.StatusRequestEntityTooLarge, "8388608"},
-		{"second", 3 << 20, http.StatusServiceUnavailable, "no room"},
 	} {
 		refusal := f.create(test.id, test.size)
 		require.Equal(t, test.status, refusal.status, test.id)
@@ -111,19 +111,14 @@ func TestCreationIsValidatedAndBounded(t *testing.T) {
 
 	firstPath, past := first.header.Get("Location"), time.Now().Add(-25*time.Hour)
 	require.NoError(t, os.Chtimes(filepath.Join(f.directory, filepath.Base(firstPath)), past, past))
+	f = startFixtureInDirectory(t, f.directory) // A start removes expired uploads.
 	second := f.create("second", 3<<20)
-	require.Equal(t, http.StatusCreated, second.status, "the expired upload frees its reservation")
+	require.Equal(t, http.StatusCreated, second.status)
 	require.Equal(t, http.StatusNotFound, f.head(firstPath).status)
 	require.Equal(t, http.StatusNoContent, f.send(http.MethodDelete, second.header.Get("Location"), http.Header{}, "").status)
 	entries, err := os.ReadDir(f.directory)
 	require.NoError(t, err)
 	require.Empty(t, entries)
-}
-
-func TestReservationsSurviveARestart(t *testing.T) {
-	f := startFixture(t)
-	require.Equal(t, http.StatusCreated, f.create("clip", 6<<20).status)
-	require.Equal(t, http.StatusServiceUnavailable, startFixtureInDirectory(t, f.directory).create("clip", 6<<20).status)
 }
 
 func TestCreationBelowTheLimitsReadsNoOtherUpload(t *testing.T) {
@@ -204,6 +199,26 @@ func TestFailingSpoolDiskIsUnavailableAndKeepsNoBytes(t *testing.T) {
 	require.Equal(t, http.StatusServiceUnavailable, refusal.status)
 	require.Contains(t, refusal.detail, "cannot spool")
 	require.Equal(t, "0", f.head(path).header.Get("Upload-Offset"))
+}
+
+func TestDeclaredBytesReserveNoSpace(t *testing.T) {
+	f := startFixture(t)
+	for range 10 {
+		require.Equal(t, http.StatusCreated, f.create("empty", 8<<20).status)
+	}
+}
+
+func TestUploadThatFillsTheSpoolIsRemoved(t *testing.T) {
+	f := startFixture(t)
+	path := f.create("clip", 8<<20).header.Get("Location")
+	var limit syscall.Rlimit
+	require.NoError(t, syscall.Getrlimit(syscall.RLIMIT_FSIZE, &limit))
+	require.NoError(t, syscall.Setrlimit(syscall.RLIMIT_FSIZE, &syscall.Rlimit{Cur: 4 << 20, Max: limit.Max}))
+	defer func() { require.NoError(t, syscall.Setrlimit(syscall.RLIMIT_FSIZE, &limit)) }()
+	require.Equal(t, http.StatusServiceUnavailable, f.patch(path, 0, string(make([]byte, 4<<20+1))).status)
+	entries, err := os.ReadDir(f.directory)
+	require.NoError(t, err)
+	require.Empty(t, entries)
 }
 
 func TestRejectedUploadIsRemoved(t *testing.T) {

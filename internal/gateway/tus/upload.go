@@ -40,13 +40,13 @@ func (u *upload) WriteChunk(ctx context.Context, offset int64, body io.Reader) (
 	}
 	data, err := os.OpenFile(u.store.formatPath(info.ID), os.O_RDWR, 0)
 	if err != nil {
-		return 0, convertDiskError(err)
+		return 0, u.store.convertDiskError(err)
 	}
 	// The last close of an ingested file frees its pages, which takes about 0.1 s/GB.
 	defer func() { go data.Close() }()
 	checkpoints, err := openCheckpointWriter(data.Name())
 	if err != nil {
-		return 0, convertDiskError(err)
+		return 0, u.store.convertDiskError(err)
 	}
 	defer checkpoints.close()
 
@@ -67,8 +67,12 @@ func (u *upload) WriteChunk(ctx context.Context, offset int64, body io.Reader) (
 		return size - offset, nil
 	}
 	if err = errors.Join(err, checkpoints.write(size)); err != nil {
+		if spool.IsFull(err) {
+			// Truncating frees the space before the response; closing the file does so later.
+			err = errors.Join(err, u.store.removeOversized(info), data.Truncate(0))
+		}
 		// tusd calls FinishUpload for a full count even after an error.
-		return 0, convertDiskError(err)
+		return 0, u.store.convertDiskError(err)
 	}
 	return size - offset, nil
 }
@@ -86,7 +90,7 @@ func (u *upload) Terminate(ctx context.Context) error {
 func (u *upload) FinishUpload(ctx context.Context) error {
 	problem, found := errors.AsType[*api.Problem](u.ingestErr)
 	if !found {
-		return convertDiskError(u.ingestErr)
+		return u.store.convertDiskError(u.ingestErr)
 	}
 	if problem.Status < http.StatusInternalServerError {
 		return errors.Join(convertProblem(problem), u.Terminate(ctx))

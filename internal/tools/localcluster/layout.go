@@ -9,6 +9,7 @@ import (
 
 	"github.com/sovira/vodstore/internal/metadata/server"
 	"github.com/sovira/vodstore/internal/model/cluster"
+	"github.com/sovira/vodstore/internal/platform/machine"
 	"github.com/sovira/vodstore/internal/rpc/credentials"
 )
 
@@ -16,6 +17,9 @@ const (
 	metadataMemberCount = 3
 	controllerCount     = 2
 )
+
+// The gateways share half of the machine's memory, but each gets at least minGatewayBytes.
+const minGatewayBytes = 512 << 20
 
 // planProcesses creates or loads the credentials, and fills in every field but the process IDs.
 func (c *Cluster) planProcesses(config Config) error {
@@ -56,8 +60,14 @@ func (c *Cluster) planProcesses(config Config) error {
 	for index := range controllerCount {
 		addProcess(cluster.RoleController, index, ports.allocateAddress(1))
 	}
+	memoryBytes, err := machine.GetMemoryBytes()
+	if err != nil {
+		return err
+	}
+	gatewayBytes := max(memoryBytes/2/int64(config.Gateways), minGatewayBytes)
 	for index, httpAddress := range httpAddresses {
-		addProcess(cluster.RoleGateway, index, ports.allocateAddress(1), "--http-listen", httpAddress, "--cache-bytes", strconv.FormatInt(config.CacheBytes, 10))
+		addProcess(cluster.RoleGateway, index, ports.allocateAddress(1), "--http-listen", httpAddress,
+			"--memory-bytes", strconv.FormatInt(gatewayBytes, 10), "--cache-bytes", strconv.FormatInt(config.CacheBytes, 10))
 	}
 	// The storage nodes of an earlier run hold fragments, so they start even beyond StorageNodes.
 	for index := 0; index < config.StorageNodes || pathExists(c.getDataDirectory(getProcessName(cluster.RoleStorage, index))); index++ {

@@ -1,0 +1,140 @@
+package download
+
+import (
+	"context"
+	"errors"
+	"io"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/sovira/vodstore/internal/format/manifest"
+	"github.com/sovira/vodstore/internal/format/media"
+	"github.com/sovira/vodstore/internal/platform/buffer"
+)
+
+const (
+	chunkBytes = 256 << 10
+	// A download retains objects because sources interleave their tracks across segments.
+	minRetainedObjects = 2
+	maxRetainedObjects = 5
+	maxRetainedBytes   = 32 << 20
+	// Read-ahead deepens while reads take more than 1/waitDivisor of the time that the client takes.
+	waitDivisor = 8
+)
+
+// download is the state of one call of Copy.
+type download struct {
+	pool    *Pool
+	ctx     context.Context
+	objects []manifest.Object
+	read    ReadFunc
+
+	retained    []*object // least recently used first
+	ahead       map[int]*object
+	depth       int
+	loadedAt    time.Time
+	unreadBytes int64
+}
+
+// Copy writes length bytes of the source of m, from offset.
+func (p *Pool) Copy(ctx context.Context, writer io.Writer, m *manifest.Manifest, offset, length int64, read ReadFunc) error {
+	ctx, cancel := context.WithCancel(ctx)
+	d := &download{pool: p, ctx: ctx, objects: m.Objects, read: read, ahead: map[int]*object{}, unreadBytes: length}
+	defer d.close()
+	defer cancel()
+	chunk := buffer.Get(chunkBytes)
+	// Wrapping writer hides its ReadFrom method, which would ignore the chunk.
+	_, err := io.CopyBuffer(struct{ io.Writer }{writer}, io.NewSectionReader(media.NewSourceReader(m, d.readSlice), offset, length), chunk.Bytes())
+	if err == nil { // After a failed write, net/http may still be reading the chunk.
+		chunk.Release()
+	}
+	return err
+}
+
+func (d *download) close() {
+	for _, retained := range d.retained {
+		retained.release()
+	}
+	for _, unused := range d.ahead {
+		unused.release()
+	}
+}
+
+func (d *download) readSlice(destination []byte, objectIndex, offset int) error {
+	for {
+		current, err := d.getObject(objectIndex, offset)
+		if err != nil {
+			return err
+		}
+		if err := current.readAt(destination, offset); !errors.Is(err, os.ErrClosed) {
+			d.unreadBytes -= int64(len(destination))
+			return err
+		}
+		d.dropRetained(len(d.retained) - 1) // The quota has evicted its file.
+	}
+}
+
+func (d *download) findRetained(index int) int {
+	return slices.IndexFunc(d.retained, func(o *object) bool { return o.index == index })
+}
+
+func (d *download) dropRetained(position int) {
+	d.retained[position].release()
+	d.retained = slices.Delete(d.retained, position, position+1)
+}
+
+// getObject makes the object the last of d.retained. The response continues at its offset.
+func (d *download) getObject(index, offset int) (*object, error) {
+	if position := d.findRetained(index); position >= 0 {
+		current := d.retained[position]
+		d.retained = append(slices.Delete(d.retained, position, position+1), current)
+		return current, nil
+	}
+	if position := slices.IndexFunc(d.retained, func(o *object) bool { return o.isInTransit }); position >= 0 {
+		d.dropRetained(position)
+	}
+	for len(d.retained) >= min(max(maxRetainedBytes/int(d.objects[index].Size+1), minRetainedObjects), maxRetainedObjects) {
+		d.dropRetained(0)
+	}
+	startedAt, current := time.Now(), d.ahead[index]
+	delete(d.ahead, index)
+	isSequential := d.findRetained(index-1) >= 0
+	if isSequential {
+		d.readAhead(index, offset)
+	}
+	if current == nil {
+		current = newObject(index, int64(d.objects[index].Size))
+		d.pool.load(d.ctx, current, d.read)
+	}
+	<-current.loaded
+	if isSequential && time.Since(startedAt) > startedAt.Sub(d.loadedAt)/waitDivisor {
+		d.depth = min(d.depth+1, maxReadAheadReads)
+	}
+	d.retained, d.loadedAt = append(d.retained, current), time.Now()
+	return current, current.err
+}
+
+// readAhead loads the objects after index, as far as the response needs them.
+func (d *download) readAhead(index, offset int) {
+	for next, unused := range d.ahead {
+		if next < index || next > index+d.depth {
+			delete(d.ahead, next)
+			go unused.release()
+		}
+	}
+	unreadBytes := d.unreadBytes + int64(offset)
+	for next := index + 1; next <= index+d.depth && next < len(d.objects); next++ {
+		if unreadBytes -= int64(d.objects[next-1].Size); unreadBytes <= 0 {
+			return
+		}
+		if d.ahead[next] != nil {
+			continue
+		}
+		started := newObject(next, int64(d.objects[next].Size))
+		if !d.pool.tryLoadAhead(d.ctx, started, d.read) {
+			return
+		}
+		d.ahead[next] = started
+	}
+}

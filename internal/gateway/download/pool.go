@@ -1,0 +1,137 @@
+// Package download reads the sources of videos in bounded memory. A slow client delays no other
+// download, and causes no repeated read (journal/download-memory.md).
+package download
+
+import (
+	"context"
+	"os"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/sovira/vodstore/internal/gateway/spool"
+	"github.com/sovira/vodstore/internal/platform/buffer"
+)
+
+const (
+	// An object of at most smallObjectBytes needs no reservation: a download retains only a few.
+	smallObjectBytes = 256 << 10
+	// maxReadAheadReads bounds the read-ahead that waits in the storage nodes' queues, ahead of
+	// the next download's first read.
+	maxReadAheadReads = 32
+)
+
+// ReadFunc returns one verified object.
+type ReadFunc func(ctx context.Context, objectIndex int) (*buffer.Buffer, error)
+
+// Pool holds the resources of all downloads.
+type Pool struct {
+	// retainedMemory is held for as long as clients like, so nothing waits for it.
+	// transitMemory is held only while an object is read and written to the spool.
+	retainedMemory, transitMemory *semaphore.Weighted
+	transitBytes                  int64
+	readAheadSlots                *semaphore.Weighted
+	directory                     spool.Directory
+	quota                         *spool.Quota
+}
+
+// NewPool returns a Pool that keeps about memoryBytes of objects in memory, and others in directory.
+func NewPool(memoryBytes int64, directory spool.Directory, quota *spool.Quota) *Pool {
+	return &Pool{
+		retainedMemory: semaphore.NewWeighted(memoryBytes / 2), transitMemory: semaphore.NewWeighted(memoryBytes / 2), transitBytes: memoryBytes / 2,
+		readAheadSlots: semaphore.NewWeighted(maxReadAheadReads), directory: directory, quota: quota,
+	}
+}
+
+// object is in memory or in a file. Its fields are valid once loaded is closed.
+type object struct {
+	index  int
+	size   int64
+	loaded chan struct{}
+	memory *buffer.Buffer
+	file   *os.File
+	err    error
+	// unreserve returns the object's memory or spool quota.
+	unreserve func()
+	// isInTransit is set if the spool has failed. The download must release it before it waits for memory.
+	isInTransit bool
+}
+
+func newObject(index int, size int64) *object {
+	return &object{index: index, size: size, loaded: make(chan struct{}), unreserve: func() {}}
+}
+
+func (o *object) readAt(destination []byte, offset int) error {
+	if o.file == nil {
+		copy(destination, o.memory.Bytes()[offset:])
+		return nil
+	}
+	_, err := o.file.ReadAt(destination, int64(offset))
+	return err
+}
+
+func (o *object) release() {
+	<-o.loaded
+	if o.memory.Release(); o.file != nil {
+		o.file.Close()
+	}
+	o.unreserve()
+}
+
+func (p *Pool) tryRetain(o *object) bool {
+	if !p.retainedMemory.TryAcquire(o.size) {
+		return false
+	}
+	o.unreserve = func() { p.retainedMemory.Release(o.size) }
+	return true
+}
+
+// tryLoadAhead starts to load o if that needs no wait and no file.
+func (p *Pool) tryLoadAhead(ctx context.Context, o *object, read ReadFunc) bool {
+	if !p.readAheadSlots.TryAcquire(1) {
+		return false
+	}
+	if !p.tryRetain(o) {
+		p.readAheadSlots.Release(1)
+		return false
+	}
+	go func() {
+		defer close(o.loaded)
+		defer p.readAheadSlots.Release(1)
+		o.memory, o.err = read(ctx, o.index)
+	}()
+	return true
+}
+
+func (p *Pool) load(ctx context.Context, o *object, read ReadFunc) {
+	defer close(o.loaded)
+	if o.size <= smallObjectBytes || p.tryRetain(o) {
+		o.memory, o.err = read(ctx, o.index)
+		return
+	}
+	weight := min(o.size, p.transitBytes)
+	if o.err = p.transitMemory.Acquire(ctx, weight); o.err != nil {
+		return
+	}
+	o.unreserve = func() { p.transitMemory.Release(weight) }
+	if o.memory, o.err = read(ctx, o.index); o.err == nil {
+		p.spill(o)
+		o.isInTransit = o.file == nil
+	}
+}
+
+// spill moves o to a file. If the spool fails, o stays in memory and keeps its reservation.
+func (p *Pool) spill(o *object) {
+	file, err := p.directory.CreateFile()
+	if err != nil {
+		return
+	}
+	releaseQuota := p.quota.Reserve(o.size, func() { go file.Close() })
+	if _, err := file.Write(o.memory.Bytes()); err != nil {
+		file.Close()
+		releaseQuota()
+		return
+	}
+	o.memory.Release()
+	o.unreserve()
+	o.memory, o.file, o.unreserve = nil, file, releaseQuota
+}

@@ -1,0 +1,53 @@
+package gateway
+
+import (
+	"fmt"
+
+	"github.com/sovira/vodstore/internal/platform/machine"
+	"github.com/sovira/vodstore/internal/rpc/node"
+)
+
+const (
+	minMemoryBytes = 128 << 20
+	// Uploads and downloads are limited by processors and networks beyond these sizes.
+	maxUploadMemoryBytes   = 1 << 30
+	maxDownloadMemoryBytes = 512 << 20
+	// maxSpillBytes bounds the files of slow clients, as does a quarter of the free space of the spool.
+	maxSpillBytes = 8 << 30
+)
+
+// memoryLimits divides --memory-bytes (docs/architecture.md). A quarter remains for connections and garbage.
+type memoryLimits struct {
+	// reading bounds the objects being read, until their responses end or wait for their viewers.
+	reading int64
+	// sending bounds the objects that responses hold. Beyond it, a response that has to wait goes to
+	// a file. Those older than slowResponseTime do so beyond slowSending, in favour of fast viewers.
+	sending, slowSending int64
+	uploads, downloads   int64
+}
+
+func divideMemory(config *Config) memoryLimits {
+	// A cache that leaves less than an eighth adds to the budget.
+	working := int64(max(config.MemoryBytes-*config.CacheBytes, config.MemoryBytes/8))
+	return memoryLimits{
+		reading: working * 3 / 8, sending: working / 8, slowSending: working / 64,
+		uploads: min(working/6, maxUploadMemoryBytes), downloads: min(working/12, maxDownloadMemoryBytes),
+	}
+}
+
+// ResolveMemory sets the defaults of MemoryBytes and CacheBytes. Call it before Run.
+func (c *Config) ResolveMemory() error {
+	if c.MemoryBytes == 0 {
+		memoryBytes, err := machine.GetMemoryBytes()
+		if err != nil {
+			return fmt.Errorf("find the default of --memory-bytes: %w", err)
+		}
+		c.MemoryBytes = node.ByteSize(memoryBytes) * 3 / 4
+	} else if c.MemoryBytes < minMemoryBytes {
+		return fmt.Errorf("--memory-bytes is %d, expected at least %d", c.MemoryBytes, minMemoryBytes)
+	}
+	if c.CacheBytes == nil {
+		c.CacheBytes = new(c.MemoryBytes / 2)
+	}
+	return nil
+}
