@@ -63,7 +63,8 @@ func (p *planningLoop) takeInput(view *health.View) planner.Input {
 
 func describeToPlanner(status *control.StorageStatus) planner.ServerStatus {
 	return planner.ServerStatus{
-		Service: status.Service, Utilization: status.Utilization, QueueLength: status.QueueLength,
+		Service: status.Service, Model: status.Model, DiskCount: len(status.Queues),
+		Utilization: status.Utilization, QueueLength: status.QueueLength,
 		BackgroundRate: status.BackgroundRate, UploadRate: status.UploadRate,
 		StoredBytes: status.StoredBytes, FreeBytes: status.FreeBytes,
 	}

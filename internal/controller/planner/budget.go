@@ -16,10 +16,11 @@ func (p *Planner) addCopyCredit(load, elapsed float64) {
 	p.copyCredit = min(p.copyCredit+budget*elapsed, budget*copyBurstSeconds)
 }
 
-// countCopyOperations returns the reads and writes of copying a range and reading the manifest.
-func countCopyOperations(placement *video.Placement, objects video.ObjectRange) float64 {
-	first, end := getBounds(objects, placement.ObjectCount)
-	return float64(2*(end-first) + 1)
+// countCopyOperations returns the disk time, in mean operations, of copying a range and reading the
+// manifest. Reading a block costs what it does for a viewer, and so does writing it.
+func (s *videoState) countCopyOperations(objects video.ObjectRange) float64 {
+	first, end := getBounds(objects, s.placement.ObjectCount)
+	return 2*s.missCost*float64(end-first) + 1
 }
 
 // computeCopyBytes estimates the size of a copy of a range, header included.

@@ -82,8 +82,8 @@ func (p *Planner) updateCommitments() {
 		// The viewers that a CDN serves start at a gateway, and then request nothing from it.
 		originShare := min(1, (requests+viewerRate)/(max(0, state.recentStarts-state.startingRate)+viewerRate))
 		presentCost := (load + viewerRate*p.totals.coldCost) / (requests + viewerRate)
-		missCost := (load + viewerRate*meanMissCost) / (max(0, float64(state.playing.Misses)) + viewerRate)
-		lastingCost := missCost * math.Exp(-residence*computeDensity(state))
+		state.missCost = (load + viewerRate*meanMissCost) / (max(0, float64(state.playing.Misses)) + viewerRate)
+		lastingCost := state.missCost * math.Exp(-residence*computeDensity(state))
 		starting := originShare * state.startingRate
 		state.present = commitment{load: scale*load + starting*presentCost, cost: originShare * presentCost}
 		state.lasting = commitment{load: (scale*requests + starting) * lastingCost, cost: originShare * max(presentCost, lastingCost)}

@@ -86,7 +86,7 @@ func (p *Planner) proposeExtraCopies() []Proposal {
 			if extra.urgent {
 				p.crowdSeenAt = p.now
 			} else {
-				p.copyCredit -= countCopyOperations(placement, extra.copy.Range)
+				p.copyCredit -= extra.state.countCopyOperations(extra.copy.Range)
 			}
 		}
 		pendingCounts[proposal.Kind]++
@@ -100,7 +100,7 @@ func (p *Planner) proposeExtraCopies() []Proposal {
 // the tracking of positions.
 func (p *Planner) listHotStates() []*videoState {
 	var hot []*videoState
-	lowestHotRate := max(homeShare*p.fleet.getMeanCapacity()/16, minimumHotRate/2)
+	lowestHotRate := max(homeShare*p.fleet.getMeanDiskCapacity()/16, minimumHotRate/2)
 	for _, state := range p.videos.states {
 		if state.placement == nil {
 			continue
@@ -175,10 +175,10 @@ func (p *Planner) appendExtraCopies(copies []extraCopy, state *videoState) []ext
 				first, end := getBounds(extra.Range, placement.ObjectCount)
 				// A copy that is longer than the chunk is shared with the chunks that are read with it.
 				sharing := math.Sqrt(max(1, float64(end-first)/float64(chunk.objects.Count)))
-				supply += getSupply(p.fleet.capacities[extra.Node] / sharing)
+				supply += getSupply(p.fleet.getDiskCapacity(extra.Node) / sharing)
 			}
 		}
-		next := getSupply(p.fleet.getMeanCapacity())
+		next := getSupply(p.fleet.getMeanDiskCapacity())
 		for ; supply+next/2 < fraction*reads && count < p.fleet.upCount; supply, count = supply+next, count+1 {
 			copies = append(copies, extraCopy{
 				state: state, copy: video.Copy{Range: chunk.objects}, priority: getPriority(),

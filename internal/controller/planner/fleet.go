@@ -30,10 +30,10 @@ type fleet struct {
 	// utilizations is a moving average of the balanced utilization.
 	utilizations []float64
 	// backlogs is one of the seconds of waiting foreground work.
-	backlogs           []float64
-	totalCapacity      float64
-	upCount, downCount int
-	storedBytes        int64
+	backlogs                      []float64
+	totalCapacity                 float64
+	upCount, downCount, diskCount int
+	storedBytes                   int64
 	// typical is the service model of the median server.
 	typical model.Service
 	unit    readUnit
@@ -73,6 +73,7 @@ func (f *fleet) update(servers []Server, elapsed float64) {
 		f.storedBytes += server.Status.StoredBytes
 		if server.Up {
 			f.upCount++
+			f.diskCount += max(server.Status.DiskCount, 1)
 			f.backlogs[id] += computeGain(elapsed, backlogMemory) * (float64(server.Status.QueueLength)/f.capacities[id] - f.backlogs[id])
 			f.cacheBytes += float64(server.Status.CacheBytes) * video.DataFragments / video.TotalFragments
 		} else if server.Node.Mode != cluster.ModeDrained {
@@ -86,9 +87,9 @@ func (f *fleet) update(servers []Server, elapsed float64) {
 func (f *fleet) computeReadUnit() readUnit {
 	var transferFraction, operationBytes float64
 	for node, capacity := range f.capacities {
-		weight := capacity / max(f.totalCapacity, 1e-9)
-		transferFraction += weight * f.nodes[node].Status.TransferFraction
-		operationBytes += weight * f.nodes[node].Status.OperationBytes
+		weight, disk := capacity/max(f.totalCapacity, 1e-9), &f.nodes[node].Status.Model
+		transferFraction += weight * disk.ComputeTime(0, disk.MeanBytes) / max(disk.ComputeTime(1, disk.MeanBytes), 1e-9)
+		operationBytes += weight * disk.MeanBytes
 	}
 	return readUnit{perOperation: (1 - transferFraction) / video.DataFragments, perByte: transferFraction / max(operationBytes, 1) / video.DataFragments}
 }
@@ -108,7 +109,12 @@ func (f *fleet) countDownHomes(placement *video.Placement) (count int) {
 	return count
 }
 
-func (f *fleet) getMeanCapacity() float64 { return f.totalCapacity / float64(max(f.upCount, 1)) }
+func (f *fleet) getMeanDiskCapacity() float64 { return f.totalCapacity / float64(max(f.diskCount, 1)) }
+
+// getDiskCapacity returns the capacity that one copy on a server can use.
+func (f *fleet) getDiskCapacity(node video.NodeID) float64 {
+	return f.capacities[node] / float64(max(f.nodes[node].Status.DiskCount, 1))
+}
 
 // getPlacementSpeed returns a server's rate with placementServiceFloor applied.
 func (f *fleet) getPlacementSpeed(node video.NodeID) float64 {
@@ -118,7 +124,7 @@ func (f *fleet) getPlacementSpeed(node video.NodeID) float64 {
 
 func (f *fleet) sumHomeCapacity(placement *video.Placement) (capacity float64) {
 	for _, home := range placement.Homes {
-		capacity += min(f.capacities[home.Node], f.getPlacementSpeed(home.Node))
+		capacity += min(f.getDiskCapacity(home.Node), f.getPlacementSpeed(home.Node))
 	}
 	return capacity
 }

@@ -130,7 +130,9 @@ func (p *Planner) forecastDemand(state *videoState) forecast {
 // chunks need more bytes, and shorter ones more copies. It never exceeds the length of an existing
 // copy, so that every copy covers whole chunks.
 func (p *Planner) chooseChunkLength(placement *video.Placement, density float64) int {
-	length := min(2*copyShare*p.fleet.getMeanCapacity()/density, chunkCopySeconds/p.fleet.typical.Mean(), maxChunkLength)
+	length := min(2*copyShare*p.fleet.getMeanDiskCapacity()/density, chunkCopySeconds/p.fleet.typical.Mean()/p.totals.coldCost, maxChunkLength)
+	// The end of a chunk cuts a window short.
+	length = max(length, minChunkLength*p.totals.windowSeconds/video.SegmentSeconds)
 	for _, extra := range append(p.pending.listCopies(AddExtra, placement.Version), placement.Extras...) {
 		if first, end := getBounds(extra.Range, placement.ObjectCount); end < placement.ObjectCount {
 			length = min(length, float64(end-first))

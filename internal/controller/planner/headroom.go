@@ -13,6 +13,9 @@ const (
 	// utilizationLimit is the highest committed utilization that may last. The rest covers queueing
 	// and the error of the measurements.
 	utilizationLimit = 0.97
+	// maxBacklog is in seconds. In seek order a read waits up to three times the backlog, and players
+	// abandon it after 10 s.
+	maxBacklog = 2.5
 	// pacingUtilization is the committed utilization from which long buffers are filled slowly.
 	pacingUtilization = 0.7
 )
@@ -73,7 +76,7 @@ func (p *Planner) planAdmission(balance *optimizer.Balance) {
 		GatewayCount: len(p.videos.lastReports),
 		Budget:       model.StartBudget{Headroom: max(0, clusterHeadroom), Cost: p.totals.coldCost, OfferedLoad: p.totals.offeredLoad},
 		HotVideos:    p.planHotVideos(headrooms, balance.GetPeakUtilization() < tolerable),
-		IsPacing:     p.policy.Pacing && sum(balance.Loads) > pacingUtilization*p.fleet.totalCapacity,
+		IsPacing:     p.policy.Pacing && (sum(balance.Loads) > pacingUtilization*p.fleet.totalCapacity || sum(congestions) > float64(p.fleet.upCount)/2),
 	}
 }
 
@@ -100,7 +103,7 @@ func (p *Planner) computeGrowthReserve(presentLoad, lastingLoad float64) float64
 // is half of their usable buffer, and half of the media in one read, since a viewer that waits for
 // every read of 4 s cannot queue more than that.
 func (p *Planner) computeCongestions(balance *optimizer.Balance) []float64 {
-	tolerated := max(min(p.videos.viewers.getUsableBuffer(), p.totals.windowSeconds), 1) / 2
+	tolerated := min(max(min(p.videos.viewers.getUsableBuffer(), p.totals.windowSeconds), 1)/2, maxBacklog)
 	congestions := make([]float64, len(balance.Loads))
 	for node, backlog := range p.fleet.backlogs {
 		congestions[node] = backlog / tolerated

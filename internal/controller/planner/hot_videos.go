@@ -66,6 +66,14 @@ func (p *Planner) computeVideoBudget(state *videoState, headrooms []float64) mod
 			saturated += flow.Rate
 		}
 	}
+	if p.fleet.diskCount > p.fleet.upCount {
+		// The other disks of a server are of no use to a copy.
+		var diskSupplies optimizer.PerFragment
+		for _, held := range placement.ListCopies() {
+			diskSupplies[held.Fragment] += utilizationLimit * p.fleet.getDiskCapacity(held.Node)
+		}
+		headroom = min(headroom, optimizer.ComputeMaxRate(diskSupplies, p.fleet.countDownHomes(placement) == 0)-state.present.load)
+	}
 	cost := state.present.cost
 	if float64(video.TotalFragments*placement.FragmentBytes) > liveFraction*p.config.ExtraCopyFraction*float64(p.fleet.storedBytes) || !p.policy.ExtraCopies {
 		// Extra copies cannot cover the whole video, so its dispersed viewers will read from its homes.

@@ -70,7 +70,7 @@ func (p *Planner) proposeMoves(balance *optimizer.Balance) []Proposal {
 		history := state.getHistory()
 		history.movedAt[target.Fragment], history.vacated[target.Fragment] = p.now, state.placement.Homes[target.Fragment].Node
 		search.targets = slices.DeleteFunc(search.targets, func(node video.NodeID) bool { return node == target.Node })
-		p.copyCredit -= countCopyOperations(state.placement, video.ObjectRange{})
+		p.copyCredit -= state.countCopyOperations(video.ObjectRange{})
 		slots--
 		proposals = append(proposals, Proposal{Kind: MoveHome, Placement: state.placement, Copy: target, Urgent: p.policy.Feedback})
 	}
@@ -137,7 +137,7 @@ func (s *moveSearch) findMove(flowIndex int, state *videoState) (target video.Co
 	zoneLimit := min(slices.Max(slices.Collect(maps.Values(zoneCounts))), optimizer.MaxPerZone)
 	zoneCounts[s.fleet.nodes[flow.Homes[fragment]].Node.Zone]--
 	lostReads := rate * reads[fragment] / flow.Rate
-	bestGain := countCopyOperations(state.placement, video.ObjectRange{}) / paybackSeconds
+	bestGain := state.countCopyOperations(video.ObjectRange{}) / paybackSeconds
 	for _, node := range s.targets {
 		gap := level - s.utilizations[node]
 		if gap < minimumMoveGap*level {

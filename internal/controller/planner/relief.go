@@ -55,10 +55,10 @@ func (p *Planner) proposeReliefs(balance *optimizer.Balance) []Proposal {
 	if !p.policy.ExtraCopies || p.fleet.downCount == 0 {
 		return nil
 	}
-	pendingCount, pendingBlocks := 0, make([]float64, len(balance.Loads))
+	pendingCount, pendingOperations := 0, make([]float64, len(balance.Loads))
 	countPending := func(relief Proposal) {
 		pendingCount++
-		pendingBlocks[relief.Placement.Homes[relief.Copy.Fragment].Node] += float64(relief.Copy.Range.Count)
+		pendingOperations[relief.Placement.Homes[relief.Copy.Fragment].Node] += p.totals.coldCost * float64(relief.Copy.Range.Count)
 	}
 	for proposal := range p.pending.all {
 		if proposal.isRelief {
@@ -67,7 +67,7 @@ func (p *Planner) proposeReliefs(balance *optimizer.Balance) []Proposal {
 	}
 	var reliefs []Proposal
 	for len(reliefs) < maxReliefsPerStep && pendingCount < maxPendingExtras {
-		relief, owner := p.findRelief(balance, pendingBlocks)
+		relief, owner := p.findRelief(balance, pendingOperations)
 		if owner < 0 {
 			break
 		}
@@ -88,8 +88,8 @@ func (p *Planner) proposeReliefs(balance *optimizer.Balance) []Proposal {
 }
 
 // findRelief returns the relief copy with the highest gain per block, and its video's Flow.Owner.
-// owner is -1 if none is justified. pendingBlocks is what relief copies read from each source.
-func (p *Planner) findRelief(balance *optimizer.Balance, pendingBlocks []float64) (best Proposal, owner int) {
+// owner is -1 if none is justified. pendingOperations is what relief copies read from each source.
+func (p *Planner) findRelief(balance *optimizer.Balance, pendingOperations []float64) (best Proposal, owner int) {
 	owner = -1
 	usedBytes, budget := p.measureExtraBytes()
 	threshold := min(max(sum(balance.Loads)/p.fleet.totalCapacity+reliefGap/2, minReliefUtilization), maxReliefUtilization)
@@ -100,8 +100,8 @@ func (p *Planner) findRelief(balance *optimizer.Balance, pendingBlocks []float64
 		}
 		flow := &balance.Flows[index]
 		state := p.videos.states[flow.Owner]
-		placement, blockCount := state.placement, float64(state.placement.ObjectCount)
-		if blockCount == 0 || min(flow.Rate, state.readRate) < max(minimumReliefRate, blockCount/reliefPaybackSeconds) ||
+		placement, operationCount := state.placement, state.missCost*float64(state.placement.ObjectCount)
+		if operationCount == 0 || min(flow.Rate, state.readRate) < max(minimumReliefRate, operationCount/reliefPaybackSeconds) ||
 			p.fleet.countDownHomes(placement) == 0 || float64(usedBytes+placement.FragmentBytes) > liveFraction*float64(budget) {
 			continue
 		}
@@ -112,15 +112,15 @@ func (p *Planner) findRelief(balance *optimizer.Balance, pendingBlocks []float64
 		}
 		target, spareRate := p.findReliefTarget(balance, placement, level)
 		for fragment, source := range flow.Homes {
-			allowedBlocks := sourceSeconds*balance.Capacities[source] - pendingBlocks[source]
+			allowedOperations := sourceSeconds*balance.Capacities[source] - pendingOperations[source]
 			// Only a fragment on the flow's busiest servers lowers its level.
-			if balance.GetUtilization(source) < level-reliefGap/4 || blockCount > allowedBlocks {
+			if balance.GetUtilization(source) < level-reliefGap/4 || operationCount > allowedOperations {
 				continue
 			}
 			shiftedRate := min(balance.GetReads(index)[fragment], spareRate)
 			// Among equal gains, the source with the most time to spare is preferred.
-			gain := shiftedRate * (level - threshold) / blockCount * (1 + 1e-6*allowedBlocks)
-			if shiftedRate*reliefPaybackSeconds >= blockCount && gain > bestGain {
+			gain := shiftedRate * (level - threshold) / operationCount * (1 + 1e-6*allowedOperations)
+			if shiftedRate*reliefPaybackSeconds >= operationCount && gain > bestGain {
 				bestGain, owner = gain, flow.Owner
 				best = Proposal{Kind: AddExtra, Placement: placement, Urgent: true, Copy: video.Copy{
 					Node: target, Fragment: uint8(fragment), ID: video.NewCopyID(), Range: getReliefRange(placement),

@@ -68,7 +68,7 @@ func (c *targetChooser) assign(extra *video.Copy, state *videoState, bytes int64
 		// All chunks share the home copy, so it counts for little.
 		capacities[fragment], freePulls[fragment] = c.fleet.capacities[home.Node]/4, pullsPerSource
 	}
-	if float64(c.pulledBlocks[placement.Version]) >= sourceSeconds*c.fleet.sumHomeCapacity(placement) {
+	if state.missCost*float64(c.pulledBlocks[placement.Version]) >= sourceSeconds*c.fleet.sumHomeCapacity(placement) {
 		return false
 	}
 	for _, move := range c.pending.listCopies(MoveHome, placement.Version) {

@@ -40,9 +40,10 @@ type Server struct {
 // ServerStatus is a storage node's own measurement of itself.
 type ServerStatus struct {
 	Service model.Service
-	// TransferFraction of the mean operation's time is the transfer of its OperationBytes. It is 0 for
-	// disks that charge for each fragment.
-	TransferFraction, OperationBytes float64
+	// Model divides Service into positioning and transfer.
+	Model model.Disk
+	// DiskCount is the number of queues. A copy is read through one of them.
+	DiskCount int
 	// Utilization is the recent fraction of channel time spent on foreground operations, of which
 	// QueueLength are waiting.
 	Utilization float64

@@ -48,6 +48,8 @@ type videoState struct {
 	recentStarts float64
 	// present and lasting are the demand now, and once the viewers have dispersed over the video.
 	present, lasting commitment
+	// missCost is the reads for each object that disks read. Windows make it less than 1.
+	missCost float64
 	// positions is the miss rate of each object. It is nil unless the video is hot.
 	positions []float64
 	premiere  *video.Premiere

@@ -14,10 +14,9 @@ const (
 	UrgentSlack = 500 * time.Millisecond
 	// excessSlack ranks a request behind those of all viewers.
 	excessSlack = time.Minute
-	// A buffer beyond sufficientSlack is elastic demand. It counts only 1/longSlackDivisor in the
-	// storage queues, because players abandon a request after 10 s.
-	sufficientSlack  = 26 * time.Second
-	longSlackDivisor = 6
+	// A buffer beyond sufficientSlack is elastic demand. It does not count in the storage queues,
+	// because players abandon a request after 10 s.
+	sufficientSlack = 26 * time.Second
 	// positionTolerance covers the rounding of segment times.
 	positionTolerance = 100 * time.Millisecond
 	// A request that adds up to maxSkip to the buffer is a short seek, unless the stream skips all the
@@ -29,6 +28,8 @@ const (
 	// a later segment over earlyTolerance too soon, has seeked to it.
 	minSteadyCount = 2
 	earlyTolerance = 300 * time.Millisecond
+	// A request that is repeated after retryAge has timed out.
+	retryAge = 7 * time.Second
 	// One viewer's rate is maxSpeed times real time over all tracks, with a burst of maxBurst of media.
 	maxSpeed = 8
 	maxBurst = 4 * time.Minute
@@ -61,8 +62,9 @@ type Timing struct {
 
 // Stream is one gateway's estimate of a viewer's buffer. The zero value is an unknown stream.
 type Stream struct {
-	startedAt time.Time // when this gateway admitted the stream; zero after its first segment
-	origin    time.Time // the segment at media time t is due at origin + t
+	startedAt   time.Time // when this gateway admitted the stream; zero after its first segment
+	origin      time.Time // the segment at media time t is due at origin + t
+	requestedAt time.Time // of the last request
 	// first and end delimit the media time requested since the last seek.
 	first, end time.Duration
 	// cursors are the ends of each track's last segment, the most recent first; 0 if unused.
@@ -97,12 +99,12 @@ func (s *Stream) Advance(request Request, now time.Time) Timing {
 		slack, s.first, s.end, s.steadySlack, s.previousSlack = UrgentSlack, request.Start, request.Start, 0, UrgentSlack
 		clear(s.cursors[1:])
 	}
-	surplus := max(min(slack, excessSlack)-sufficientSlack, 0)
-	timing := Timing{Deadline: now.Add(min(slack, sufficientSlack) + surplus/longSlackDivisor), PlayedAt: now.Add(slack), IsUrgent: isSeek}
+	surplus := max(slack-sufficientSlack, 0)
+	timing := Timing{Deadline: now.Add(min(slack, sufficientSlack)), PlayedAt: now.Add(slack), IsUrgent: isSeek}
 	if request.Report.HasDeadline || !s.isPartial {
 		timing.Delay = min(surplus, request.MaxDelay)
 	}
-	// Filling a long buffer already yields to other viewers, so it takes no tokens.
+	// Delay already limits the filling of a long buffer, so it takes no tokens.
 	if isElastic := isInOrder && surplus > 0; !isElastic && !s.takeTokens(request.Duration, now) {
 		timing = Timing{Deadline: now.Add(excessSlack), PlayedAt: now.Add(excessSlack), IsExcess: true}
 	}
@@ -115,6 +117,7 @@ func (s *Stream) Advance(request Request, now time.Time) Timing {
 		timing.StartedAt = s.startedAt
 	}
 	s.origin, s.end, s.startedAt = now.Add(slack-request.Start), max(s.end, request.Start+request.Duration), time.Time{}
+	s.requestedAt = now
 	return timing
 }
 
@@ -137,8 +140,9 @@ func (s *Stream) inferSlack(request Request, isInOrder bool, now time.Time) (sla
 		return 0, true
 	}
 	start, duration := request.Start, request.Duration
-	gain := s.origin.Add(start).Sub(now) - s.previousSlack
-	slack, isEarly := s.recordSlack(s.previousSlack + gain)
+	inferred := s.origin.Add(start).Sub(now)
+	gain := inferred - s.previousSlack
+	slack, isEarly := s.recordSlack(inferred)
 	// A player that continues a track has the previous segment to play, even if it has been paused
 	// or has come from another gateway.
 	minSlack := duration * 3 / 4
@@ -147,9 +151,12 @@ func (s *Stream) inferSlack(request Request, isInOrder bool, now time.Time) (sla
 	case isInOrder:
 		s.skipScore = max(0, s.skipScore-1)
 		return max(slack, minSlack), isEarly || (hasOneTrack && now.Before(s.delayedUntil))
+	case (start+duration-s.end).Abs() < positionTolerance && now.Sub(s.requestedAt) > retryAge:
+		return max(slack, 0), false
 	case slack < -duration || (start > s.end && gain > maxSkip):
 		return 0, true
-	case hasOneTrack && start+2*duration < s.end:
+	case hasOneTrack && start < s.end && now.Sub(s.requestedAt) > earlyTolerance:
+		// Only parallel requests overtake each other.
 		return 0, true
 	case (start - s.first).Abs() < duration:
 		// The first segment of another track.
@@ -157,8 +164,9 @@ func (s *Stream) inferSlack(request Request, isInOrder bool, now time.Time) (sla
 	case start < s.first:
 		return 0, true
 	}
-	keepsPace := start > s.end && gain < earlyTolerance
-	isSeek = isEarly || (s.skipScore < 2 && !keepsPace)
+	isFilling := s.end-s.first <= 3*duration
+	keepsPace := start > s.end && (gain < earlyTolerance || isFilling)
+	isSeek = inferred > slack || (s.skipScore < 2 && !keepsPace)
 	s.skipScore, s.isPartial = min(s.skipScore+2, maxSkipScore), s.isPartial || (!isSeek && start > s.end)
 	return max(slack, minSlack), isSeek
 }

@@ -36,6 +36,7 @@ func TestInferredDeadlines(t *testing.T) {
 		"seek to the next segment":            append(burst, []segmentRequest{{4, 20, 16.5}, {8, 24, 16.5}, {10, 28, 0.5}, {10, 32, 4.5}}...),
 		"unnoticed seek to the next segment":  append(burst, []segmentRequest{{4, 20, 16.5}, {8, 24, 16.5}, {11.8, 28, 16.7}, {12, 32, 16.5}, {12, 36, 16.5}}...),
 		"irregular pace":                      append(burst, []segmentRequest{{4, 20, 16.5}, {9, 24, 15.5}, {12, 28, 16.5}, {15, 32, 17.5}}...),
+		"retry after a timeout":               append(burst, segmentRequest{11, 16, 5.5}),
 		"resume":                              {{0, 400, 0.5}, {0, 404, 4.5}},
 		"far seek":                            append(burst, segmentRequest{1, 400, 0.5}, segmentRequest{1, 404, 4.5}),
 		"seek just past the buffer":           append(burst, segmentRequest{1, 28, 0.5}, segmentRequest{1, 32, 4.5}),
@@ -45,10 +46,10 @@ func TestInferredDeadlines(t *testing.T) {
 		"moved from another gateway":          {{0, 400, 0.5}, {4, 404, 3}, {8, 408, 3}},
 		"audio behind video":                  append(burst, segmentRequest{0.1, 0, 0.4}, segmentRequest{0.1, 4, 4.4}, segmentRequest{1, 20, 19.5}),
 		"audio on other boundaries":           {{0, 100, 0.5}, {0, 99, 0}, {0, 104, 5}, {0, 103, 4}},
-		"every third request":                 {{0, 0, 0.5}, {0, 12, 0.5}, {0, 24, 12.5}, {0, 36, 24.5}, {12, 48, 24.5}, {13, 400, 0.5}},
+		"every third request":                 {{0, 0, 0.5}, {0, 12, 12.5}, {0, 24, 24.5}, {0, 36, 36.5}, {12, 48, 36.5}, {13, 400, 0.5}},
 		"every twentieth request":             append(burst, []segmentRequest{{80, 96, 16.5}, {160, 176, 16.5}, {161, 196, 0.5}}...),
 		"seek into the buffer among gateways": append(burst, []segmentRequest{{12, 28, 16.5}, {13, 16, 0.5}}...),
-		"parallel out of order":               {{0, 0, 0.5}, {0, 8, 0.5}, {0, 16, 8.5}, {0, 12, 4.5}, {0, 24, 16.5}, {0, 20, 12.5}},
+		"parallel out of order":               {{0, 0, 0.5}, {0, 8, 8.5}, {0, 16, 16.5}, {0, 12, 12.5}, {0, 24, 24.5}, {0, 20, 20.5}},
 	} {
 		var state Stream
 		if strings.HasPrefix(name, "audio") {
@@ -94,13 +95,13 @@ func TestRequestsBeyondOneViewersRateAreLast(t *testing.T) {
 	}
 }
 
-func TestLongBufferYieldsBrieflyAndCanStillSeek(t *testing.T) {
+func TestLongBufferIsNoExcess(t *testing.T) {
 	var state Stream
 	var timing Timing
 	for index := range 200 {
 		timing = state.Advance(Request{Start: time.Duration(index) * 4 * time.Second, Duration: 4 * time.Second}, getTime(0))
 	}
-	require.InDelta(t, 31.7, timing.Deadline.Sub(getTime(0)).Seconds(), 0.1)
+	require.InDelta(t, 26, timing.Deadline.Sub(getTime(0)).Seconds(), 0.1)
 	require.Equal(t, getTime(1.5), advanceStream(&state, 1, 2000, cmcd.Data{}).Deadline)
 }
 
