@@ -51,6 +51,9 @@ func (s *server) collectState(output chan<- prometheus.Metric) {
 	}
 	store, queue := s.store.GetStatus(), s.queue.GetStatistics()
 	report(counter, "fragment_reads_total", "Fragment reads by peers that reached the disk layer.", float64(s.fragmentReads.Load()))
+	windows := s.windows.GetStatistics()
+	report(gauge, "window_bytes", "Bytes that were read ahead and not yet requested.", float64(windows.HeldBytes))
+	report(counter, "truncated_windows_total", "Windows that were shortened for lack of memory.", float64(windows.TruncatedCount))
 	report(gauge, "copies", "Fragment files.", float64(store.CopyCount))
 	report(gauge, "damaged_copies", "Fragment files that failed a checksum or a read.", float64(store.DamagedCount))
 	report(gauge, "stored_bytes", "Size of all fragment files.", float64(store.StoredBytes))

@@ -8,18 +8,33 @@ import (
 	"github.com/sovira/vodstore/internal/platform/nonblock"
 	"github.com/sovira/vodstore/internal/storage/diskqueue"
 	"github.com/sovira/vodstore/internal/storage/fragmentstore"
+	"github.com/sovira/vodstore/internal/storage/readahead"
 )
 
 // readHandler implements transport.Handler.
 type readHandler server
 
-// queuedRead is the queue entry of a transport.Request, and is reused with it.
+// queuedRead is the state of a transport.Request, and is reused with it.
 type queuedRead struct {
+	handler *readHandler
+	request *transport.Request
+	// A request uses window if it is part of one, and otherwise the remaining fields.
+	window    readahead.Request
 	operation diskqueue.Operation
-	handler   *readHandler
-	request   *transport.Request
 	payload   *buffer.Buffer
 	err       error
+}
+
+func getClass(request *transport.Request) diskqueue.Class {
+	switch {
+	case request.Expedited:
+		return diskqueue.Expedited
+	case request.Download:
+		return diskqueue.Download
+	case request.Background:
+		return diskqueue.Background
+	}
+	return diskqueue.Foreground
 }
 
 func (h *readHandler) Submit(request *transport.Request) {
@@ -27,15 +42,8 @@ func (h *readHandler) Submit(request *transport.Request) {
 		h.fail(request, transport.StatusBusy)
 		return
 	}
-	class := diskqueue.Foreground
-	if request.Expedited {
-		class = diskqueue.Expedited
-	} else if request.Download {
-		class = diskqueue.Download
-	} else if request.Background {
-		class = diskqueue.Background
-	}
-	if !request.Manifest && h.respondFromPageCache(request, class) {
+	class, isInWindow := getClass(request), request.ReaderID != 0 && !request.Manifest && h.queue.AllowsMemory()
+	if !request.Manifest && !request.Report && !isInWindow && h.respondFromPageCache(request, class) {
 		return
 	}
 	file, found := (*server)(h).locateFile(request.Key)
@@ -46,11 +54,33 @@ func (h *readHandler) Submit(request *transport.Request) {
 	read, allocated := request.State.(*queuedRead)
 	if !allocated {
 		read = &queuedRead{handler: h, request: request}
-		read.operation.Task, request.State = read, read
+		read.operation.Task, read.window.Complete, request.State = read, read.completeWindowRead, read
 	}
-	read.operation.Class, read.operation.File, read.operation.Bytes, read.operation.Deadline = class, file, request.Length, request.Deadline
-	if err := h.queue.Submit(&read.operation); err != nil {
-		h.fail(request, transport.StatusBusy)
+	read.window.Range, read.window.Window = getRange(request), request.Window
+	read.window.Class, read.window.File, read.window.Deadline = class, file, request.Deadline
+	switch {
+	case request.Report:
+		request.RespondReport(h.describeBlock(&read.window))
+	case !isInWindow:
+		read.submitOperation()
+	case !h.windows.TrySubmit(&read.window) && !h.respondFromPageCache(request, class):
+		h.windows.Submit(&read.window)
+	}
+}
+
+func (r *queuedRead) submitOperation() {
+	r.operation.Class, r.operation.File, r.operation.Bytes, r.operation.Deadline = r.window.Class, r.window.File, r.request.Length, r.request.Deadline
+	if err := r.handler.queue.Submit(&r.operation); err != nil {
+		r.handler.fail(r.request, transport.StatusBusy)
+	}
+}
+
+// completeWindowRead reads the block by itself after a failure, which another block may have caused.
+func (r *queuedRead) completeWindowRead(block *buffer.Buffer, err error) {
+	if err != nil {
+		r.submitOperation()
+	} else {
+		r.handler.respond(r.request, block)
 	}
 }
 
@@ -80,7 +110,7 @@ func (h *readHandler) respondFromPageCache(request *transport.Request, class dis
 }
 
 func (h *readHandler) Cancel(request *transport.Request) {
-	if read, allocated := request.State.(*queuedRead); allocated && h.queue.Cancel(&read.operation) {
+	if read, allocated := request.State.(*queuedRead); allocated && (h.windows.Cancel(&read.window, request.KeepsWindow) || h.queue.Cancel(&read.operation)) {
 		h.fail(request, transport.StatusCancelled)
 	}
 }
@@ -89,7 +119,7 @@ func (h *readHandler) GetFeedback() transport.Feedback {
 	feedback := h.queue.GetFeedback()
 	return transport.Feedback{
 		QueueLength: feedback.QueueLength, Channels: feedback.Channels,
-		ServiceTime: feedback.ServiceTime, Utilization: feedback.Utilization,
+		ServiceTime: feedback.ServiceTime, Utilization: feedback.Utilization, PrefersWindows: h.prefersWindows.Load(),
 	}
 }
 
@@ -104,7 +134,10 @@ func (h *readHandler) fail(request *transport.Request, status transport.Status) 
 }
 
 func getRange(request *transport.Request) fragmentstore.Range {
-	return fragmentstore.Range{Key: request.Key, Manifest: request.Manifest, Offset: request.Offset, Length: request.Length}
+	return fragmentstore.Range{
+		Key: request.Key, Manifest: request.Manifest, Offset: request.Offset, Length: request.Length,
+		VideoIDLength: request.VideoIDLength, FirstOffset: request.FirstOffset,
+	}
 }
 
 func (r *queuedRead) Execute() {

@@ -24,6 +24,7 @@ import (
 	"github.com/sovira/vodstore/internal/storage/diskqueue"
 	"github.com/sovira/vodstore/internal/storage/fragmentstore"
 	"github.com/sovira/vodstore/internal/storage/markerlog"
+	"github.com/sovira/vodstore/internal/storage/readahead"
 )
 
 const (
@@ -71,17 +72,19 @@ type server struct {
 	*node.Node
 	config  Config
 	queue   *diskqueue.Queue
+	windows *readahead.Reader
 	peers   *fetch.Reader
 	metrics metrics
 	// store may be used only once Ready is set.
 	store      *fragmentstore.Store
 	markerLogs []*markerlog.Log // by data directory
 
-	fragmentReads atomic.Uint64
-	wasPolled     atomic.Bool // by a controller, since keepRegistration last checked
-	uploadSlots   *semaphore.Weighted
-	uploadMemory  *semaphore.Weighted
-	pullSlots     *semaphore.Weighted
+	fragmentReads  atomic.Uint64
+	prefersWindows atomic.Bool
+	wasPolled      atomic.Bool // by a controller, since keepRegistration last checked
+	uploadSlots    *semaphore.Weighted
+	uploadMemory   *semaphore.Weighted
+	pullSlots      *semaphore.Weighted
 
 	mutex        sync.Mutex
 	registration cluster.Node
@@ -105,6 +108,10 @@ func newServer(config Config) (*server, error) {
 	if err != nil {
 		return nil, err
 	}
+	cacheBytes, err := config.GetCacheBytes()
+	if err != nil {
+		return nil, err
+	}
 	process, err := node.New(cluster.RoleStorage, config.Config)
 	if err != nil {
 		return nil, err
@@ -119,6 +126,7 @@ func newServer(config Config) (*server, error) {
 		pullSlots:    semaphore.NewWeighted(maxPulls),
 	}
 	s.queue.Sleep = nonblock.Sleep
+	s.windows = s.newWindowReader(cacheBytes)
 	s.registerMetrics()
 	s.handleProcedures()
 	s.handleMarkerProcedures()
@@ -194,6 +202,7 @@ func (s *server) maintain(ctx context.Context) {
 		go s.maintainDisk(ctx, diskIndex)
 	}
 	go s.keepRegistration(ctx)
+	go s.maintainWindows(ctx)
 	wait.Repeat(ctx, measureInterval, s.queue.Measure)
 	s.Ready.Store(false)
 }

@@ -80,7 +80,7 @@ func TestFragmentReadsCountsOnlyPeerReadsThatReachTheDisk(t *testing.T) {
 	running, cancelled, queued := reader.startRead(clip, 0, 0), reader.startRead(clip, 0, 1), reader.startRead(clip, 0, 2)
 	// The hung disk delays neither answers that need no disk nor status calls.
 	require.Equal(t, transport.StatusMissing, waitForStatus(reader.startRead(clip, 1, 0)))
-	reader.peer.Cancel(cancelled)
+	reader.peer.Cancel(cancelled, false)
 	require.Equal(t, transport.StatusMissing, waitForStatus(reader.startRead(clip, 1, 0)))
 	require.GreaterOrEqual(t, target.getStatus(t).QueueLength, 2)
 	close(resume)

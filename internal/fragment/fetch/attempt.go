@@ -29,6 +29,8 @@ type attempt struct {
 	state     attemptState
 	health    selection.Health // at the last check
 	startedAt time.Time
+	// keepsWindow lets the node finish its window after a cancellation.
+	keepsWindow bool
 }
 
 func (o *operation) getFragmentSize() int { return o.read.Length - erasure.BlockHeaderSize }
@@ -50,13 +52,19 @@ func (o *operation) allocateAttempt() *attempt {
 }
 
 // startAttempt requests a copy. A data fragment is received at its position in the output.
-func (o *operation) startAttempt(candidate *selection.Candidate, now time.Time) {
+func (o *operation) startAttempt(candidate *selection.Candidate, readsWindow bool, now time.Time) {
 	stored, started := candidate.Copy, o.allocateAttempt()
 	*started = attempt{
 		Call: transport.Call{Read: o.read, Group: o.group, Tag: started.Tag},
 		copy: stored, peer: o.reader.getPeer(stored.Node), health: candidate.Health, startedAt: now,
 	}
 	started.Key = stored.Key(o.placement.Version)
+	if !stored.Range.IsWhole() {
+		started.FirstOffset = o.layout.Offsets[stored.Range.First]
+	}
+	if !readsWindow {
+		started.FollowingLengths = nil
+	}
 	if started.peer == nil {
 		o.failAttempt(started, transport.StatusDisconnected)
 		return
@@ -105,7 +113,7 @@ func (o *operation) collectCompleted() {
 
 // cancelAttempt forgets a pending attempt, unless it turns out to have completed.
 func (o *operation) cancelAttempt(attempt *attempt) {
-	if attempt.peer.Cancel(&attempt.Call) && attempt.Buffer == o.output {
+	if attempt.peer.Cancel(&attempt.Call, attempt.keepsWindow) && attempt.Buffer == o.output {
 		o.outputUnsafe = true
 	}
 	if o.collectCompleted(); attempt.state == pending {

@@ -65,7 +65,8 @@ func (o *operation) requestHedges(kind selection.HedgeKind, count int, now time.
 	allowed := o.reader.hedger.TakeBudget(kind, len(selected))
 	o.reader.hedgerMutex.Unlock()
 	if allowed {
-		o.startAttempts(selected, o.reader.metrics.hedges, now)
+		// A hiccup delays one block. A node that is later than that is replaced for the whole window.
+		o.startAttempts(selected, now.Sub(o.startedAt) > selection.UrgentSlack/2, o.reader.metrics.hedges, now)
 	} else {
 		o.reader.metrics.deniedHedges.Add(float64(len(selected)))
 	}

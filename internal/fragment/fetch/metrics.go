@@ -10,10 +10,10 @@ import (
 )
 
 type metrics struct {
-	objects, urgentObjects, unavailable prometheus.Counter
-	primaries, hedges, deniedHedges     prometheus.Counter
-	replacements, cancellations         prometheus.Counter
-	corruptCopies, missingCopies        prometheus.Counter
+	objects, urgentObjects, unavailable  prometheus.Counter
+	primaries, hedges, deniedHedges      prometheus.Counter
+	replacements, cancellations, reports prometheus.Counter
+	corruptCopies, missingCopies         prometheus.Counter
 }
 
 func newMetrics(reader *Reader) metrics {
@@ -33,6 +33,7 @@ func newMetrics(reader *Reader) metrics {
 		hedges:        newCounter("hedges", "Additional requests for slow reads."),
 		deniedHedges:  newCounter("denied_hedges", "Hedges that the budget did not allow."),
 		replacements:  newCounter("replacement_reads", "Requests in place of a failed, corrupt or suspected copy."),
+		reports:       newCounter("block_reports", "Requests for the cost of a read, which precede a window."),
 		cancellations: newCounter("cancellations", "Requests cancelled before their response."),
 		corruptCopies: newCounter("corrupt_copies", "Reports of a corrupt copy."),
 		missingCopies: newCounter("missing_copies", "Reports of a copy that its node does not have."),

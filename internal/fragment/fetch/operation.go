@@ -10,6 +10,7 @@ import (
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/fragment/selection"
 	"github.com/sovira/vodstore/internal/fragment/transport"
+	"github.com/sovira/vodstore/internal/model"
 	"github.com/sovira/vodstore/internal/platform/buffer"
 )
 
@@ -28,15 +29,17 @@ const (
 // operation is one read in progress. It runs on the caller's goroutine, which in the usual case
 // blocks once, with one timer. Operations are pooled with their attempts and scratch space.
 type operation struct {
-	reader       *Reader
-	selector     selection.Selector
-	group        *transport.Group
-	timer        *time.Timer
-	attempts     []*attempt
-	completed    []*transport.Call
-	copies       []video.Copy
-	candidates   []selection.Candidate
-	decoderInput [video.TotalFragments][]byte
+	reader           *Reader
+	selector         selection.Selector
+	group            *transport.Group
+	timer            *time.Timer
+	attempts         []*attempt
+	completed        []*transport.Call
+	copies           []video.Copy
+	candidates       []selection.Candidate
+	reportCalls      []transport.Call
+	followingLengths []uint32
+	decoderInput     [video.TotalFragments][]byte
 	parameters
 }
 
@@ -45,6 +48,10 @@ type parameters struct {
 	placement   *video.Placement
 	copyIndex   *selection.CopyIndex
 	source      PlacementSource
+	layout      *Layout // nil when reading a manifest
+	sequence    Sequence
+	window      knownWindow
+	work        *model.DiskWork
 	objectIndex int
 	read        transport.Read
 	demand      selection.Demand
@@ -79,12 +86,13 @@ func (r *Reader) startOperation(copyIndex *selection.CopyIndex, objectIndex int,
 	o, now := r.operations.Get().(*operation), time.Now()
 	o.parameters = parameters{
 		placement: copyIndex.Placement, copyIndex: copyIndex, objectIndex: objectIndex, read: read,
-		fragments: selection.AllFragments, source: priority.Source, startedAt: now,
+		fragments: selection.AllFragments, source: priority.Source, work: priority.Work, startedAt: now,
 	}
 	o.read.Background, o.read.Expedited, o.read.Download = priority.Background, priority.Expedited, priority.Download
+	o.read.VideoIDLength, o.demand.IsBackground = uint8(len(o.placement.ID)), priority.Background
 	if r.config.Policy.Deadlines && !priority.Deadline.IsZero() {
 		o.read.Deadline = priority.Deadline
-		o.demand = selection.Demand{HasDeadline: true, Slack: priority.Deadline.Sub(now)}
+		o.demand.HasDeadline, o.demand.Slack = true, priority.Deadline.Sub(now)
 	}
 	return o
 }
@@ -94,6 +102,9 @@ func (o *operation) finish() {
 	o.cancelPending()
 	for _, attempt := range o.attempts {
 		attempt.releaseBuffer()
+	}
+	if len(o.window.copies) > 0 && len(o.read.FollowingLengths) > 0 {
+		o.layout.windows.add(o.window)
 	}
 	o.output.Release()
 	clear(o.decoderInput[:])
@@ -131,6 +142,7 @@ func (o *operation) receiveFragments(ctx context.Context, count int) error {
 	for {
 		current := o.getProgress()
 		if current.received.Count() >= count {
+			o.keepWindow(count)
 			o.cancelPending()
 			return nil
 		}
@@ -204,28 +216,35 @@ func (o *operation) listCandidates(worstHealth selection.Health, now time.Time) 
 // selectCopies applies the policy to a sample of the healthy copies of fragments.
 func (o *operation) selectCopies(fragments selection.FragmentSet, count int, now time.Time) []selection.Candidate {
 	o.copies = o.copyIndex.AppendSample(o.copies[:0], o.objectIndex, fragments&o.fragments, o.selector.Random)
-	if o.read.Background {
-		return o.selector.SelectBackground(o.listCandidates(selection.Healthy, now), count)
-	}
-	return o.selector.Select(o.listCandidates(selection.Healthy, now), count)
+	return o.selector.SelectForDemand(o.listCandidates(selection.Healthy, now), count, o.demand)
 }
 
-func (o *operation) startAttempts(selected []selection.Candidate, counter prometheus.Counter, now time.Time) {
+func (o *operation) startAttempts(selected []selection.Candidate, readsWindow bool, counter prometheus.Counter, now time.Time) {
 	for index := range selected {
-		o.startAttempt(&selected[index], now)
+		o.startAttempt(&selected[index], readsWindow, now)
 	}
 	counter.Add(float64(len(selected)))
 }
 
 func (o *operation) requestPrimaries(count int) {
 	reader, now := o.reader, o.startedAt
-	selected := o.selectCopies(selection.AllFragments, o.selector.GetInitialCount(count), now)
-	o.startAttempts(selected, reader.metrics.primaries, now)
+	selected := o.selectWindowCopies(count)
+	usesWindows := selected != nil
+	if usesWindows {
+		now = time.Now()
+	} else {
+		selected = o.selectCopies(selection.AllFragments, o.selector.GetInitialCount(count), now)
+		o.recordDiskWork(selected)
+	}
+	o.startAttempts(selected, true, reader.metrics.primaries, now)
 	hedgeCount, delay := 0, maxCheckInterval
 	if !o.read.Background {
 		reader.hedgerMutex.Lock()
 		hedgeCount, delay = reader.hedger.RecordStart(o.demand, selected)
 		reader.hedgerMutex.Unlock()
+		if usesWindows {
+			hedgeCount, delay = 0, selection.GetWindowHedgeDelay(selected, o.getWindowBytes(), o.demand)
+		}
 		o.hedgeAt = now.Add(delay)
 	}
 	if hedgeCount > 0 && reader.config.Policy.Hedging {
@@ -239,14 +258,14 @@ func (o *operation) requestPrimaries(count int) {
 func (o *operation) requestReplacements(count int) progress {
 	current, now, counter := o.getProgress(), time.Now(), o.reader.metrics.replacements
 	o.copies = o.copyIndex.AppendAll(o.copies[:0], o.objectIndex, o.fragments&^current.expected)
-	o.startAttempts(o.selector.Select(o.listCandidates(selection.Healthy, now), count-current.expected.Count()), counter, now)
+	o.startAttempts(o.selector.Select(o.listCandidates(selection.Healthy, now), count-current.expected.Count()), true, counter, now)
 	if current = o.getProgress(); o.healthyOnly {
 		current.possible = current.expected
 	} else if current.expected.Count() < count {
 		o.copies = o.copyIndex.AppendAll(o.copies[:0], o.objectIndex, o.fragments&^current.expected)
 		candidates := o.listCandidates(selection.Failed, now)
 		for index := 0; index < len(candidates) && current.pendingCount < maxPendingAttempts; index++ {
-			o.startAttempts(candidates[index:index+1], counter, now)
+			o.startAttempts(candidates[index:index+1], true, counter, now)
 			current = o.getProgress()
 		}
 	}

@@ -24,6 +24,7 @@ type Layout struct {
 	Offsets []int64
 
 	copyIndex atomic.Pointer[selection.CopyIndex]
+	windows   knownWindows
 }
 
 // NewLayout computes the block offsets of a manifest.
@@ -119,7 +120,10 @@ func (r *Reader) startBlockOperation(placement *video.Placement, layout *Layout,
 		return nil, fmt.Errorf("read object: video_id=%s has %d objects, requested object_index=%d", placement.ID, count, objectIndex)
 	}
 	read := transport.Read{Offset: layout.Offsets[objectIndex], Length: int(layout.Offsets[objectIndex+1] - layout.Offsets[objectIndex])}
-	return r.startOperation(layout.getCopyIndex(placement), objectIndex, read, priority), nil
+	operation := r.startOperation(layout.getCopyIndex(placement), objectIndex, read, priority)
+	operation.layout, operation.sequence = layout, priority.Sequence
+	operation.sequence.End = min(operation.sequence.End, len(layout.Manifest.Objects))
+	return operation, nil
 }
 
 // receiveVerified returns the first response that verify accepts.

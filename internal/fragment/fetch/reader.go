@@ -51,7 +51,10 @@ type Priority struct {
 	// Download gives a background read a share of its own, so that it does not wait for repairs.
 	Download bool
 	// Source, if set, lets a read that lacks healthy copies continue with a newer placement.
-	Source PlacementSource
+	Source   PlacementSource
+	Sequence Sequence
+	// Work, if set, receives the disk operations of the read, without hedges and replacements.
+	Work *model.DiskWork
 }
 
 // PlacementSource follows the placement of one version. PollPlacement must not block.
@@ -167,24 +170,6 @@ func (r *Reader) GetServerState(id video.NodeID) ServerState {
 		Rate:         state.GetRate(),
 		ReportedAt:   state.ReceivedAt,
 	}
-}
-
-// GetProbabilities returns, for each copy of placement.ListCopies(), the probability that a read
-// of objectIndex requests it now.
-func (r *Reader) GetProbabilities(placement *video.Placement, objectIndex int) []float64 {
-	copies, now := placement.ListCopies(), time.Now()
-	var candidates []selection.Candidate
-	var positions []int
-	for position, stored := range copies {
-		if candidate := r.describeCopy(placement.Version, stored, now); stored.Range.Contains(objectIndex) && candidate.Health == selection.Healthy {
-			candidates, positions = append(candidates, candidate), append(positions, position)
-		}
-	}
-	probabilities := make([]float64, len(copies))
-	for index, probability := range r.newSelector().GetProbabilities(candidates) {
-		probabilities[positions[index]] = probability
-	}
-	return probabilities
 }
 
 func (r *Reader) newSelector() selection.Selector {

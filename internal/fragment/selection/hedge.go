@@ -59,8 +59,9 @@ func NewHedger() *Hedger {
 type Demand struct {
 	// Slack is the time from the start of the read to its deadline. It has no meaning unless
 	// HasDeadline is set.
-	Slack       time.Duration
-	HasDeadline bool
+	Slack        time.Duration
+	HasDeadline  bool
+	IsBackground bool
 }
 
 // IsUrgent reports whether the deadline is within UrgentSlack.

@@ -26,7 +26,8 @@ type Candidate struct {
 	Copy video.Copy
 	Estimate
 	// Price is the plan's price of the server, or NaN if it has none.
-	Price float64
+	Price  float64
+	Report BlockReport
 
 	cost   float64 // lower is better; the weight is exp(-cost)
 	weight float64
@@ -58,6 +59,14 @@ func (s Selector) Select(candidates []Candidate, count int) []Candidate {
 		candidates[position], candidates[index] = candidates[index], candidates[position]
 	}
 	return candidates[:len(fragments)]
+}
+
+// SelectForDemand is Select or SelectBackground.
+func (s Selector) SelectForDemand(candidates []Candidate, count int, demand Demand) []Candidate {
+	if demand.IsBackground {
+		return s.SelectBackground(candidates, count)
+	}
+	return s.Select(candidates, count)
 }
 
 // SelectBackground is Select for a read that waits for spare capacity. The foreground backlog says

@@ -33,6 +33,8 @@ type Feedback struct {
 	ServiceTime time.Duration // recent mean time for which an operation occupies a channel
 	Utilization float64       // recent fraction of channel time spent on foreground operations
 	ClientCount int           // connections that send foreground reads; set by the transport
+	// PrefersWindows is set by a server whose disks are slow to position. It then answers requests for reports.
+	PrefersWindows bool
 }
 
 // Health is a server's reachability, from best to worst.

@@ -14,8 +14,8 @@ type Call struct {
 	Read
 	Group *Group
 	// For a block, the caller sets Data to the destination of the fragment, which is part of
-	// Buffer and has Length - erasure.BlockHeaderSize bytes. For a manifest the transport sets
-	// both, and the caller releases Buffer.
+	// Buffer and has Length - erasure.BlockHeaderSize bytes. For a manifest or a report the
+	// transport sets both, and the caller releases Buffer.
 	Buffer *buffer.Buffer
 	Data   []byte
 	Header [erasure.BlockHeaderSize]byte
@@ -27,6 +27,8 @@ type Call struct {
 	receivedBytes int
 	sentAt        time.Time
 }
+
+func (c *Call) isBlock() bool { return !c.Manifest && !c.Report }
 
 // Group collects the completions of related calls, so that their owner wakes once, not for each.
 type Group struct {

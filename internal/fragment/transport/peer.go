@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/sovira/vodstore/internal/fragment/selection"
@@ -23,6 +24,8 @@ type Peer struct {
 	address string
 	context context.Context
 	cancel  context.CancelFunc
+	// prefersWindows repeats state.PrefersWindows, because every read checks it on 12 peers.
+	prefersWindows atomic.Bool
 
 	mutex      sync.Mutex
 	state      selection.Server
@@ -57,6 +60,9 @@ func (p *Peer) GetState() selection.Server {
 	defer p.mutex.Unlock()
 	return p.state
 }
+
+// PrefersWindows reports whether the node has asked for windows in its last response.
+func (p *Peer) PrefersWindows() bool { return p.prefersWindows.Load() }
 
 // GetLastError returns the cause of the last failed dial or connection.
 func (p *Peer) GetLastError() error {
@@ -94,8 +100,8 @@ func (p *Peer) Send(call *Call, now time.Time) {
 
 // Cancel ends a call; one that has already completed stays in its Group. If receiving is true,
 // the transport may still write to call.Data: it holds a reference to call.Buffer meanwhile, and
-// the caller must not use that part of the buffer again.
-func (p *Peer) Cancel(call *Call) (receiving bool) {
+// the caller must not use that part of the buffer again. With keepsWindow the node still reads the following blocks.
+func (p *Peer) Cancel(call *Call, keepsWindow bool) (receiving bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.calls[call.id] != call {
@@ -103,7 +109,7 @@ func (p *Peer) Cancel(call *Call) (receiving bool) {
 	}
 	p.removeCall(call)
 	call.Status = StatusCancelled
-	p.enqueueFrame(&requestFrame{kind: typeCancel, id: call.id}, call.sentAt)
+	p.enqueueFrame(&requestFrame{kind: typeCancel, id: call.id, keepsWindow: keepsWindow}, call.sentAt)
 	if receiving = p.receiving == call; receiving {
 		p.receiving = nil
 	}
@@ -128,7 +134,11 @@ func (p *Peer) sendHeartbeat(now time.Time) {
 }
 
 func (p *Peer) enqueueCall(call *Call, now time.Time) {
-	frame := requestFrame{kind: typeReadBlock, id: call.id, read: call.Read}
+	if call.Report && !p.connection.acceptsExtension {
+		p.finishCall(call, StatusBusy, now)
+		return
+	}
+	frame := requestFrame{kind: typeReadBlock, id: call.id, read: call.Read, isExtended: p.connection.acceptsExtension}
 	if call.Manifest {
 		frame.kind = typeReadManifest
 	}

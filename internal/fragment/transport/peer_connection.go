@@ -24,8 +24,9 @@ const (
 )
 
 type clientConnection struct {
-	socket *socket
-	stream io.ReadWriter
+	socket           *socket
+	stream           io.ReadWriter
+	acceptsExtension bool
 	// header and blockHeader belong to the receiving goroutine.
 	header      [responseHeaderSize]byte
 	blockHeader [erasure.BlockHeaderSize]byte
@@ -93,7 +94,7 @@ func (c *clientConnection) performHandshake(config *tls.Config) (greeting respon
 	if greeting, err = c.readHeader(); err != nil {
 		return greeting, err
 	}
-	c.stream = c.socket.enableBatching(secure)
+	c.stream, c.acceptsExtension = c.socket.enableBatching(secure), c.header[27]&flagAcceptsExtension != 0
 	return greeting, c.socket.SetDeadline(time.Time{})
 }
 
@@ -111,7 +112,7 @@ func (p *Peer) activateConnection(connection *clientConnection, feedback Feedbac
 	defer p.mutex.Unlock()
 	p.connection, p.redialDelay, connection.usedAt = connection, 0, now
 	p.state.Disconnected, p.state.ProbedAt = false, time.Time{}
-	p.state.RecordFrame(feedback, now)
+	p.recordFrame(feedback, now)
 	p.reportDialEnd()
 	for _, call := range slices.SortedFunc(maps.Values(p.calls), func(a, b *Call) int { return cmp.Compare(a.id, b.id) }) {
 		p.enqueueCall(call, now)
@@ -194,7 +195,7 @@ func (p *Peer) receiveFrame(connection *clientConnection) error {
 func (p *Peer) beginChunk(connection *clientConnection, header *responseHeader, now time.Time) (owner *buffer.Buffer, blockHeader, destination []byte, err error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.state.RecordFrame(header.feedback, now)
+	p.recordFrame(header.feedback, now)
 	call := p.calls[header.id]
 	switch {
 	case call == nil:
@@ -202,16 +203,16 @@ func (p *Peer) beginChunk(connection *clientConnection, header *responseHeader, 
 	case header.status != StatusOK:
 		p.finishCall(call, header.status, now)
 		return nil, nil, nil, nil
-	case call.Manifest && call.Buffer == nil:
+	case !call.isBlock() && call.Buffer == nil:
 		call.Buffer = buffer.Get(header.totalBytes)
 		call.Data = call.Buffer.Bytes()
 	}
 	start, end, size := call.receivedBytes, call.receivedBytes+header.chunkBytes, len(call.Data)
-	if header.totalBytes != size && call.Manifest || header.totalBytes != size+erasure.BlockHeaderSize && !call.Manifest {
+	if header.totalBytes != size && !call.isBlock() || header.totalBytes != size+erasure.BlockHeaderSize && call.isBlock() {
 		p.finishCall(call, StatusCorrupt, now)
 		return nil, nil, nil, nil
 	}
-	if !call.Manifest {
+	if call.isBlock() {
 		if start == 0 {
 			blockHeader = connection.blockHeader[:]
 		}
@@ -225,9 +226,14 @@ func (p *Peer) beginChunk(connection *clientConnection, header *responseHeader, 
 	return call.Buffer, blockHeader, call.Data[start:end], nil
 }
 
+func (p *Peer) recordFrame(feedback Feedback, now time.Time) {
+	p.state.RecordFrame(feedback, now)
+	p.prefersWindows.Store(feedback.PrefersWindows)
+}
+
 func (p *Peer) finishCall(call *Call, status Status, now time.Time) {
 	p.removeCall(call)
-	if status == StatusOK && !call.Background {
+	if status == StatusOK && !call.Background && !call.Report {
 		p.state.RecordResponse(now.Sub(call.sentAt))
 	}
 	call.complete(status)

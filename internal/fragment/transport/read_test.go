@@ -151,7 +151,7 @@ func TestCancelDuringReceiveKeepsBufferOutOfPool(t *testing.T) {
 			call = f.sendBlockRead(size, time.Time{})
 			(<-f.handler.submitted).Respond(generatePayload(size))
 			f.waitForState(t, func(state *selection.Server) bool { return state.ReceivedAt.After(sentAt) })
-			return f.peer.Cancel(call)
+			return f.peer.Cancel(call, false)
 		}, testTimeout, time.Millisecond)
 		call.Buffer.Release()
 		reused := buffer.Get(size)
@@ -174,7 +174,7 @@ func TestPausedPeerIsSuspectedAndNeverBlocks(t *testing.T) {
 		}
 		require.Equal(t, transport.StatusBusy, f.waitForCalls(t, 1)[0].Status)
 		for _, call := range calls {
-			f.peer.Cancel(call)
+			f.peer.Cancel(call, false)
 		}
 		f.waitForState(t, func(state *selection.Server) bool {
 			f.peer.Probe(time.Now())

@@ -49,6 +49,12 @@ type Read struct {
 	Manifest bool
 	Offset   int64
 	Length   int
+	// Report asks for a selection.BlockReport in place of the data.
+	Report bool
+	// VideoIDLength and FirstOffset repeat the copy's header, which the node then need not read.
+	VideoIDLength uint8
+	FirstOffset   int64
+	selection.Window
 	// Deadline orders the disk queue and may be in the past; it is no reason to drop a read.
 	// Zero means FIFO: the arrival time is the deadline.
 	Deadline   time.Time
@@ -77,6 +83,8 @@ type Request struct {
 	Read
 	// State belongs to the handler and survives reuse, so a queue entry is allocated only once.
 	State any
+	// KeepsWindow is set during Handler.Cancel if the reader will still request the following blocks.
+	KeepsWindow bool
 
 	connection *serverConnection
 	id         uint32

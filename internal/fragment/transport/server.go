@@ -123,10 +123,11 @@ func (c *serverConnection) receiveRequests() error {
 		now = time.Now()
 		c.setCorked(true)
 		frames := input[:length+count]
-		for ; len(frames) >= requestFrameSize; frames = frames[requestFrameSize:] {
-			if err := c.handleFrame((*[requestFrameSize]byte)(frames), now); err != nil {
+		for size := measureRequestFrame(frames); len(frames) >= size; size = measureRequestFrame(frames) {
+			if err := c.handleFrame(frames[:size], now); err != nil {
 				return err
 			}
+			frames = frames[size:]
 		}
 		c.setCorked(false)
 		length = copy(input, frames)
@@ -148,7 +149,7 @@ func (c *serverConnection) unlockAndSend() {
 	}
 }
 
-func (c *serverConnection) handleFrame(input *[requestFrameSize]byte, now time.Time) error {
+func (c *serverConnection) handleFrame(input []byte, now time.Time) error {
 	frame, err := parseRequestFrame(input, now)
 	if err != nil {
 		return err
@@ -159,7 +160,7 @@ func (c *serverConnection) handleFrame(input *[requestFrameSize]byte, now time.T
 		c.heartbeatDue = true
 		c.mutex.Unlock()
 	case typeCancel:
-		c.cancelRequest(frame.id)
+		c.cancelRequest(frame.id, frame.keepsWindow)
 	default:
 		return c.submitRequest(&frame)
 	}
@@ -195,11 +196,11 @@ func (c *serverConnection) submitRequest(frame *requestFrame) error {
 	return nil
 }
 
-func (c *serverConnection) cancelRequest(id uint32) {
+func (c *serverConnection) cancelRequest(id uint32, keepsWindow bool) {
 	c.mutex.Lock()
 	request := c.requests[id]
 	if request != nil {
-		request.cancelled = true
+		request.cancelled, request.KeepsWindow = true, keepsWindow
 	}
 	c.mutex.Unlock()
 	if request != nil && !request.rejected {
@@ -221,7 +222,7 @@ func (c *serverConnection) close() {
 	}
 	c.mutex.Unlock()
 	for _, id := range ids {
-		c.cancelRequest(id)
+		c.cancelRequest(id, false)
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

@@ -31,6 +31,7 @@ type Policy struct {
 	ExtraCopies    bool
 	Feedback       bool // queue lengths correct the read probabilities
 	Deadlines      bool // storage queues are earliest-deadline-first instead of FIFO
+	Windows        bool // hard disks read several segments in one operation
 	Hedging        bool
 	PauseDetection bool
 	Admission      bool
@@ -45,7 +46,7 @@ var policies = map[string]Policy{
 	"model":        {Prices: true, Placement: true, Moves: true},
 	"full": {
 		Prices: true, Placement: true, Moves: true, ExtraCopies: true,
-		Feedback: true, Deadlines: true, Hedging: true, PauseDetection: true, Admission: true, Pacing: true,
+		Feedback: true, Deadlines: true, Windows: true, Hedging: true, PauseDetection: true, Admission: true, Pacing: true,
 	},
 }
 
@@ -61,7 +62,7 @@ func Parse(text string) (Policy, error) {
 	mechanisms := map[string]*bool{
 		"prices": &policy.Prices, "placement": &policy.Placement, "moves": &policy.Moves,
 		"extra-copies": &policy.ExtraCopies, "feedback": &policy.Feedback, "deadlines": &policy.Deadlines,
-		"hedging": &policy.Hedging, "pause-detection": &policy.PauseDetection, "admission": &policy.Admission,
+		"windows": &policy.Windows, "hedging": &policy.Hedging, "pause-detection": &policy.PauseDetection, "admission": &policy.Admission,
 		"pacing": &policy.Pacing,
 	}
 	for _, term := range terms[1:] {

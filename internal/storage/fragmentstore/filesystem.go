@@ -40,6 +40,8 @@ type File interface {
 	io.Closer
 	Sync() error
 	Size() (int64, error)
+	// ReadVectorAt fills destinations with consecutive bytes, in one request to the disk.
+	ReadVectorAt(destinations [][]byte, offset int64) error
 	// IsCurrent reports whether the path that was opened still names this file, with this size.
 	IsCurrent(size int64) bool
 	// ReadCached fills destination and returns true if that needs no disk access.
@@ -81,6 +83,18 @@ func (f *osFile) IsCurrent(size int64) bool {
 	var opened, named unix.Stat_t
 	return unix.Fstat(f.descriptor, &opened) == nil && unix.Stat(f.Name(), &named) == nil &&
 		named.Dev == opened.Dev && named.Ino == opened.Ino && named.Size == size
+}
+
+func (f *osFile) ReadVectorAt(destinations [][]byte, offset int64) error {
+	count, _ := unix.Preadv(f.descriptor, destinations, offset) // ReadAt continues a short read, and reports errors.
+	for _, destination := range destinations {
+		filled := max(0, min(count, len(destination)))
+		if _, err := f.ReadAt(destination[filled:], offset+int64(filled)); err != nil {
+			return err
+		}
+		count, offset = count-filled, offset+int64(len(destination))
+	}
+	return nil
 }
 
 func (f *osFile) ReadCached(destination []byte, offset int64) bool {

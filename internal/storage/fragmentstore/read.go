@@ -88,10 +88,29 @@ func (s *Store) ReadRange(requested Range) (data *buffer.Buffer, usage Usage, er
 	}
 	fileOffset, covered := handle.locateRange(requested)
 	if !covered {
-		return nil, usage, fmt.Errorf("%w: %s does not cover offset=%d length=%d", ErrNotFound, requested.Key, requested.Offset, requested.Length)
+		return nil, usage, newUncoveredError(requested)
 	}
 	data, usage.IsCached, err = s.readFile(handle, fileOffset, requested.Length)
 	return data, usage, err
+}
+
+// ReadBlocks is ReadRange for blocks, in one operation, into destinations that total requested.Length bytes.
+func (s *Store) ReadBlocks(requested Range, destinations [][]byte) (usage Usage, err error) {
+	handle, err := s.acquireHandle(requested.Key, requested.VideoIDLength == 0, &usage)
+	if err != nil {
+		return usage, err
+	}
+	defer handle.Release()
+	fileOffset, covered := handle.locateRange(requested)
+	if !covered {
+		return usage, newUncoveredError(requested)
+	}
+	usage.IsCached, err = s.fillFromFile(handle, fileOffset, destinations)
+	return usage, err
+}
+
+func newUncoveredError(requested Range) error {
+	return fmt.Errorf("%w: %s does not cover offset=%d length=%d", ErrNotFound, requested.Key, requested.Offset, requested.Length)
 }
 
 func (s *Store) readManifest(handle *handle) (manifest *buffer.Buffer, isCached bool, err error) {
@@ -110,14 +129,24 @@ func (s *Store) readManifest(handle *handle) (manifest *buffer.Buffer, isCached 
 
 func (s *Store) readFile(handle *handle, fileOffset int64, length int) (data *buffer.Buffer, isCached bool, err error) {
 	data = buffer.Get(length)
-	if handle.file.ReadCached(data.Bytes(), fileOffset) {
-		return data, true, nil
-	}
-	if _, err := handle.file.ReadAt(data.Bytes(), fileOffset); err != nil {
+	if isCached, err = s.fillFromFile(handle, fileOffset, [][]byte{data.Bytes()}); err != nil {
 		data.Release()
-		return nil, false, s.recordHandleDamage(handle, fmt.Errorf("read %d bytes at offset %d: %w", length, fileOffset, err))
+		return nil, false, err
 	}
-	return data, false, nil
+	return data, isCached, nil
+}
+
+func (s *Store) fillFromFile(handle *handle, fileOffset int64, destinations [][]byte) (isCached bool, err error) {
+	for len(destinations) > 0 && handle.file.ReadCached(destinations[0], fileOffset) {
+		fileOffset, destinations = fileOffset+int64(len(destinations[0])), destinations[1:]
+	}
+	if len(destinations) == 0 {
+		return true, nil
+	}
+	if err := handle.file.ReadVectorAt(destinations, fileOffset); err != nil {
+		return false, s.recordHandleDamage(handle, fmt.Errorf("read %d blocks at offset %d: %w", len(destinations), fileOffset, err))
+	}
+	return false, nil
 }
 
 func (s *Store) recordHandleDamage(damaged *handle, cause error) error {

@@ -63,3 +63,13 @@ func (f *file) Close() error {
 	f.fileSystem.openFileCount--
 	return nil
 }
+
+func (f *file) ReadVectorAt(destinations [][]byte, offset int64) error {
+	for _, destination := range destinations {
+		if _, err := f.ReadAt(destination, offset); err != nil {
+			return err
+		}
+		offset += int64(len(destination))
+	}
+	return nil
+}

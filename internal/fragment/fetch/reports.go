@@ -1,0 +1,67 @@
+package fetch
+
+import (
+	"slices"
+	"time"
+
+	"github.com/sovira/vodstore/internal/fragment/selection"
+	"github.com/sovira/vodstore/internal/fragment/transport"
+)
+
+// A read waits at most maxReportWait for reports. Once it has enough of them, it waits for the
+// others as long again, and at least minReportWait.
+const (
+	minReportWait = 20 * time.Millisecond
+	maxReportWait = 300 * time.Millisecond
+)
+
+// collectReports asks each candidate's node what the read would cost there. That uses no disk.
+func (o *operation) collectReports(candidates []selection.Candidate, count int) {
+	o.reportCalls = slices.Grow(o.reportCalls[:0], len(candidates))[:len(candidates)]
+	peers := make([]*transport.Peer, len(candidates))
+	for index := range candidates {
+		call := &o.reportCalls[index]
+		*call = transport.Call{Read: o.read, Group: o.group, Tag: index}
+		call.Key, call.Report, call.ReaderID = candidates[index].Copy.Key(o.placement.Version), true, o.sequence.ReaderID
+		if peers[index] = o.reader.getPeer(candidates[index].Copy.Node); peers[index] != nil {
+			peers[index].Send(call, o.startedAt)
+		}
+	}
+	o.reader.metrics.reports.Add(float64(len(candidates)))
+	o.completed = o.completed[:0]
+	if o.waitForCalls(min(count, len(candidates)), maxReportWait) {
+		o.waitForCalls(len(candidates), max(minReportWait, time.Since(o.startedAt)))
+	}
+	for index, peer := range peers {
+		if peer != nil {
+			peer.Cancel(&o.reportCalls[index], false)
+		}
+	}
+	o.completed = o.group.TakeCompleted(o.completed)
+	for index := range o.reportCalls {
+		switch call := &o.reportCalls[index]; call.Status {
+		case transport.StatusOK:
+			candidates[index].Report = transport.ParseReport(call.Data)
+		case transport.StatusCancelled:
+			peers[index].Probe(time.Now())
+		case transport.StatusMissing:
+			o.reader.reportCopy(o.placement, candidates[index].Copy, call.Status)
+		}
+		o.reportCalls[index].Buffer.Release()
+	}
+	clear(o.reportCalls)
+}
+
+// waitForCalls reports whether o.completed has reached count calls within timeout.
+func (o *operation) waitForCalls(count int, timeout time.Duration) bool {
+	o.timer.Reset(timeout)
+	for len(o.completed) < count {
+		select {
+		case <-o.group.NotifyAfter(count - len(o.completed)):
+			o.completed = o.group.TakeCompleted(o.completed)
+		case <-o.timer.C:
+			return false
+		}
+	}
+	return true
+}

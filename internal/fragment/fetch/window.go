@@ -1,0 +1,170 @@
+package fetch
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/fragment/selection"
+	"github.com/sovira/vodstore/internal/fragment/transport"
+	"github.com/sovira/vodstore/internal/model"
+)
+
+const (
+	// maxKnownWindows bounds the windows that are remembered for one version. Reports find the others.
+	maxKnownWindows     = 64
+	knownWindowLifetime = 30 * time.Second
+)
+
+// Sequence describes a reader that is likely to continue with the following objects. Where disks
+// are slow to position, the nodes then read a window of its blocks in one operation.
+type Sequence struct {
+	// ReaderID is the same for all reads of a stream, on every gateway.
+	ReaderID uint32
+	// End is the index after the last object that may follow. 0 means that none does.
+	End int
+	// ObjectDuration is the playing time of one object. It is 0 for a reader that is no player.
+	ObjectDuration time.Duration
+	// UseCount is the number of times that the reader reads each object. 0 counts as 1.
+	UseCount uint8
+}
+
+// knownWindow is a window that nodes hold for a reader.
+type knownWindow struct {
+	readerID   uint32
+	first, end int
+	copies     []video.Copy
+	usedAt     time.Time
+}
+
+// knownWindows lets the later reads of a window skip the reports.
+type knownWindows struct {
+	mutex   sync.Mutex
+	windows []knownWindow // oldest first
+}
+
+// take removes and returns the reader's window that contains objectIndex.
+func (k *knownWindows) take(readerID uint32, objectIndex int, now time.Time) (taken knownWindow, found bool) {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	k.windows = slices.DeleteFunc(k.windows, func(known knownWindow) bool {
+		if now.Sub(known.usedAt) > knownWindowLifetime {
+			return true
+		}
+		isMatch := known.readerID == readerID && known.first <= objectIndex && objectIndex < known.end
+		if isMatch {
+			taken, found = known, true
+		}
+		return isMatch
+	})
+	return taken, found
+}
+
+func (k *knownWindows) add(known knownWindow) {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	k.windows = append(slices.Delete(k.windows, 0, max(0, len(k.windows)+1-maxKnownWindows)), known)
+}
+
+// selectWindowCopies selects the primary copies of a read from nodes with slow disks, and sets
+// o.window. It returns nil for other nodes.
+func (o *operation) selectWindowCopies(count int) []selection.Candidate {
+	if !o.reader.config.Policy.Windows || !o.hasSlowDisks() {
+		return nil
+	}
+	if o.sequence.End > 0 {
+		if known, found := o.layout.windows.take(o.sequence.ReaderID, o.objectIndex, o.startedAt); found {
+			o.copies = append(o.copies[:0], known.copies...)
+			if selected := o.listCandidates(selection.Healthy, o.startedAt); len(selected) == count {
+				o.setWindow(known)
+				return selected
+			}
+		}
+	}
+	o.copies = o.copyIndex.AppendSample(o.copies[:0], o.objectIndex, o.fragments, o.selector.Random)
+	candidates := o.listCandidates(selection.Healthy, o.startedAt)
+	o.collectReports(candidates, count)
+	selected := o.selector.SelectReported(candidates, o.selector.GetInitialCount(count), o.demand)
+	o.setWindow(knownWindow{readerID: o.sequence.ReaderID, first: o.objectIndex, end: o.objectIndex + o.planWindow(selected)})
+	o.recordDiskWork(selected)
+	return selected
+}
+
+// hasSlowDisks reports whether the read has no way around nodes that ask for windows.
+func (o *operation) hasSlowDisks() bool {
+	slowCount := 0
+	for _, home := range o.placement.Homes {
+		if peer := o.reader.getPeer(home.Node); peer != nil && peer.PrefersWindows() {
+			slowCount++
+		}
+	}
+	return slowCount > video.TotalFragments-video.DataFragments
+}
+
+func (o *operation) planWindow(selected []selection.Candidate) int {
+	end := o.sequence.End
+	for index := range selected {
+		if covered := selected[index].Copy.Range; !covered.IsWhole() {
+			end = min(end, int(covered.First+covered.Count))
+		}
+	}
+	if end <= o.objectIndex+1 || len(selected) == 0 {
+		return 1
+	}
+	offsets := o.layout.Offsets[o.objectIndex : end+1]
+	length := selection.PlanWindow(selected, selection.Run{Offsets: offsets, BlockDuration: o.sequence.ObjectDuration}, o.demand)
+	for length > 1 && offsets[length]-offsets[0] > transport.MaxPayloadBytes {
+		length--
+	}
+	return length
+}
+
+// setWindow makes every request name the rest of the window, so that a node that has lost the window,
+// or that replaces another, reads all of it in one operation.
+func (o *operation) setWindow(window knownWindow) {
+	o.window, o.followingLengths = window, o.followingLengths[:0]
+	for index := o.objectIndex + 1; index < window.end; index++ {
+		o.followingLengths = append(o.followingLengths, uint32(o.layout.Offsets[index+1]-o.layout.Offsets[index]))
+	}
+	o.read.Window = selection.Window{ReaderID: o.sequence.ReaderID, UseCount: o.sequence.UseCount, FollowingLengths: o.followingLengths}
+}
+
+func (o *operation) getWindowBytes() int64 {
+	if len(o.read.FollowingLengths) == 0 {
+		return int64(o.read.Length)
+	}
+	return o.layout.Offsets[o.window.end] - o.read.Offset
+}
+
+func (o *operation) recordDiskWork(selected []selection.Candidate) {
+	if o.work == nil {
+		return
+	}
+	for index := range selected {
+		if !selected[index].Report.IsResident() {
+			*o.work = model.DiskWork{
+				Operations: o.work.Operations + 1, Bytes: o.work.Bytes + o.getWindowBytes(), WindowLength: 1 + len(o.read.FollowingLengths),
+			}
+		}
+	}
+}
+
+// keepWindow is called when count fragments are received. It remembers the copies that hold the
+// rest of the window. A hedge has read one block only, so the late node that it replaced continues.
+func (o *operation) keepWindow(count int) {
+	if len(o.read.FollowingLengths) == 0 {
+		return
+	}
+	copies, fragments := o.window.copies[:0], selection.FragmentSet(0)
+	for _, state := range [...]attemptState{received, pending} {
+		for _, attempt := range o.attempts {
+			isUsable := attempt.state == state && (state == received || attempt.health == selection.Healthy)
+			if isUsable && len(copies) < count && len(attempt.FollowingLengths) > 0 && !fragments.Contains(attempt.copy.Fragment) {
+				copies, attempt.keepsWindow = append(copies, attempt.copy), true
+				fragments.Add(attempt.copy.Fragment)
+			}
+		}
+	}
+	o.window.copies, o.window.usedAt = copies, time.Now()
+}

@@ -1,0 +1,183 @@
+package selection
+
+import (
+	"math"
+	"slices"
+	"time"
+)
+
+// MaxWindowBlocks bounds a window: the consecutive blocks that one disk operation reads.
+const MaxWindowBlocks = 128
+
+const (
+	// burstBuffer is the buffer that every player fills at once after a start or a seek.
+	burstBuffer = 28 * time.Second
+	// urgentBacklogWeight is how much an urgent read counts the work that it would overtake.
+	urgentBacklogWeight = 0.02
+	// unansweredBacklog, in seconds, ranks a server that has not reported behind those that have.
+	unansweredBacklog = 60.0
+	// A window is hedged this long after twice its expected time, because seek order may delay it.
+	seekOrderDelay = 3 * time.Second
+)
+
+// Residence is where a server has a block, from the most to the least expensive.
+type Residence uint8
+
+// The residences. The values are part of the read protocol.
+const (
+	Unreported Residence = iota
+	OnDisk
+	BeingRead
+	OnFlash
+	InMemory
+)
+
+// BlockReport is a server's answer to the question of what a read of one block would cost now.
+type BlockReport struct {
+	Residence Residence
+	// HeldBlocks counts the consecutive blocks, from this one on, that need no new disk operation.
+	HeldBlocks int
+	// Wait is the time until an operation with the read's deadline would start on the block's disk,
+	// and Backlog the same for one that follows all others.
+	Wait, Backlog time.Duration
+	// An operation of b bytes takes Positioning + b*SecondsPerByte.
+	Positioning    time.Duration
+	SecondsPerByte float64
+	WindowLimits
+}
+
+// WindowLimits is what the holder of windows has measured about them.
+type WindowLimits struct {
+	// A window of blocks of b bytes may have Allowance*sqrt(b) bytes. For a given total memory, that
+	// proportion minimizes the number of operations.
+	Allowance float64
+	// LeaveProbability is the chance that a reader does not request the next block.
+	LeaveProbability float64
+}
+
+// IsResident reports whether a read of the block causes no disk operation.
+func (r *BlockReport) IsResident() bool { return r.Residence > OnDisk }
+
+// SelectReported is Select for candidates with reports. It takes the copies that need no disk
+// operation, and selects the others by the backlog of their own disks.
+func (s Selector) SelectReported(candidates []Candidate, count int, demand Demand) []Candidate {
+	residentCount := 0
+	for index := range candidates {
+		candidate := &candidates[index]
+		candidate.applyReport(demand)
+		if candidate.Report.IsResident() {
+			candidate.cost = -float64(candidate.Report.Residence)*MaxWindowBlocks - float64(candidate.Report.HeldBlocks)
+			candidates[residentCount], candidates[index] = candidates[index], candidates[residentCount]
+			residentCount++
+		}
+	}
+	selected := selectCheapest(candidates[:residentCount], count)
+	others := slices.DeleteFunc(candidates[len(selected):], func(other Candidate) bool {
+		return slices.ContainsFunc(selected, func(taken Candidate) bool { return taken.Copy.Fragment == other.Copy.Fragment })
+	})
+	if len(selected) == count {
+		return selected
+	}
+	return candidates[:len(selected)+len(s.SelectForDemand(others, count-len(selected), demand))]
+}
+
+func (c *Candidate) applyReport(demand Demand) {
+	switch report := &c.Report; {
+	case report.Residence == Unreported:
+		c.Backlog += unansweredBacklog
+	case demand.IsUrgent():
+		c.Backlog = (report.Wait + report.Positioning).Seconds() + urgentBacklogWeight*report.Backlog.Seconds()
+	default:
+		c.Backlog = (report.Backlog + report.Positioning).Seconds()
+	}
+}
+
+// Run is the consecutive blocks that a reader may request, from the one that it requests now.
+type Run struct {
+	// Offsets has the offset of each block, and then the end of the last.
+	Offsets []int64
+	// BlockDuration is the playing time of one block. It is 0 for a reader that needs all of them.
+	BlockDuration time.Duration
+}
+
+// PlanWindow returns the number of blocks of run that the selected servers read or keep for a reader.
+func PlanWindow(selected []Candidate, run Run, demand Demand) int {
+	summary, residentCount := SummarizeReports(selected)
+	// Windows that end together make one request in each window wait for disks, instead of several.
+	if 2*residentCount >= len(selected) {
+		return min(summary.HeldBlocks, len(run.Offsets)-1)
+	}
+	return ComputeWindowLength(summary, run, demand)
+}
+
+// SummarizeReports returns the mean disk model and limits of the selected servers, and the fewest
+// blocks that one of the resident copies holds.
+func SummarizeReports(selected []Candidate) (summary BlockReport, residentCount int) {
+	summary.HeldBlocks = MaxWindowBlocks
+	lowestAllowance, count := math.Inf(1), float64(len(selected))
+	for index := range selected {
+		report := &selected[index].Report
+		if report.IsResident() {
+			summary.HeldBlocks, residentCount = min(summary.HeldBlocks, max(report.HeldBlocks, 1)), residentCount+1
+		}
+		summary.Positioning += report.Positioning / time.Duration(count)
+		summary.SecondsPerByte += report.SecondsPerByte / count
+		summary.LeaveProbability += report.LeaveProbability / count
+		lowestAllowance = min(lowestAllowance, report.Allowance)
+	}
+	summary.Allowance = lowestAllowance
+	return summary, residentCount
+}
+
+// ComputeWindowLength returns the length with the least disk time for each requested block, within
+// the memory allowance.
+func ComputeWindowLength(disk BlockReport, run Run, demand Demand) int {
+	remaining := len(run.Offsets) - 1
+	sampled := min(remaining, 16)
+	blockBytes := float64(run.Offsets[sampled]-run.Offsets[0]) / float64(sampled)
+	length := disk.Allowance / math.Sqrt(blockBytes)
+	if demand.HasDeadline && run.BlockDuration > 0 {
+		// The blocks that fill the player's buffer occupy memory only briefly.
+		length += min(length, max(0, float64(burstBuffer-demand.Slack)/float64(run.BlockDuration)))
+	}
+	length = min(length, float64(findCheapestLength(disk, blockBytes)))
+	if length < 2 {
+		return 1
+	}
+	// The run is divided evenly, so that no operation is spent on a short remainder.
+	windowCount := max(1, math.Round(float64(remaining)/length))
+	return min(int(math.Round(float64(remaining)/windowCount)), MaxWindowBlocks)
+}
+
+// findCheapestLength minimizes the time of an operation over the expected number of its blocks that are requested.
+func findCheapestLength(disk BlockReport, blockBytes float64) (length int) {
+	transferSeconds := blockBytes * disk.SecondsPerByte
+	seconds, requestedCount, stayProbability := disk.Positioning.Seconds()+transferSeconds, 1.0, 1.0
+	for length = 1; length < MaxWindowBlocks; length++ {
+		if stayProbability *= 1 - disk.LeaveProbability; transferSeconds >= stayProbability*seconds/requestedCount {
+			break
+		}
+		seconds, requestedCount = seconds+transferSeconds, requestedCount+stayProbability
+	}
+	return length
+}
+
+// GetWindowHedgeDelay returns when a read of windows of windowBytes is late. The reports have shown
+// the hiccups in progress, so such a read is not hedged at once.
+func GetWindowHedgeDelay(selected []Candidate, windowBytes int64, demand Demand) time.Duration {
+	var expected time.Duration
+	for index := range selected {
+		if report := &selected[index].Report; report.Residence < OnFlash {
+			transferTime := time.Duration(float64(windowBytes) * report.SecondsPerByte * float64(time.Second))
+			expected = max(expected, report.Wait+report.Positioning+transferTime)
+		}
+	}
+	delay := expected + 2*minHedgeDelay
+	switch {
+	case demand.IsUrgent():
+		return min(delay, UrgentSlack/4)
+	case demand.HasDeadline:
+		return max(min(2*expected+seekOrderDelay, demand.Slack-UrgentSlack), min(delay, UrgentSlack/4))
+	}
+	return 2 * delay
+}

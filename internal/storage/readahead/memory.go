@@ -1,0 +1,208 @@
+package readahead
+
+import (
+	"cmp"
+	"container/list"
+	"slices"
+	"time"
+
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/fragment/selection"
+	"github.com/sovira/vodstore/internal/platform/buffer"
+)
+
+// maxIdleTime is how long a window is kept for a paused viewer while its memory is not needed.
+const maxIdleTime = 2 * time.Minute
+
+// block is shared by the windows that claim it. It is absent if it has neither data nor load.
+type block struct {
+	offset     int64
+	length     int
+	data       *buffer.Buffer
+	load       *load
+	claimCount int
+}
+
+type claim struct {
+	block *block
+	// useCount is the number of times that the reader will still request the block.
+	useCount int
+}
+
+func (c claim) isHeld() bool { return c.useCount > 0 && (c.block.data != nil || c.block.load != nil) }
+
+// window is one reader's claims on consecutive blocks.
+type window struct {
+	key        video.CopyKey
+	readerID   uint32
+	claims     []claim
+	claimCount int // of claims with a useCount above 0
+	blockBytes int // the mean
+	usedAt     time.Time
+	// The window is in memory.active or memory.idle until it is removed.
+	list    *list.List
+	element *list.Element
+}
+
+func (w *window) findClaim(offset int64) (index int, found bool) {
+	return slices.BinarySearchFunc(w.claims, offset, func(candidate claim, offset int64) int { return cmp.Compare(candidate.block.offset, offset) })
+}
+
+// countBlocks returns the number of consecutive held blocks from index on.
+func (w *window) countBlocks(index int) (count int) {
+	for index+count < len(w.claims) && w.claims[index+count].isHeld() {
+		count++
+	}
+	return count
+}
+
+func (w *window) listBlocks(index, maxCount int) []*block {
+	blocks := make([]*block, min(w.countBlocks(index), maxCount))
+	for position := range blocks {
+		blocks[position] = w.claims[index+position].block
+	}
+	return blocks
+}
+
+// memory holds the windows of a node. Reader.mutex guards it.
+type memory struct {
+	capacityBytes, heldBytes int64
+	windows                  map[video.CopyKey][]*window
+	// The lists are ordered by usedAt. The reader of an idle window has probably left.
+	active, idle   list.List
+	budget         *selection.WindowBudget
+	truncatedCount uint64
+}
+
+// findWindow returns the reader's own window with the requested block, or else the one that holds
+// the most blocks after it. A request does not wait for an operation of another class.
+func (m *memory) findWindow(request *Request) (best *window, bestIndex int) {
+	for _, candidate := range m.windows[request.Key] {
+		index, found := candidate.findClaim(request.Offset)
+		if !found || !candidate.claims[index].isHeld() {
+			continue
+		}
+		switch held := candidate.claims[index].block; {
+		case held.length != request.Length, held.load != nil && held.load.operation.Class != request.Class:
+		case candidate.readerID == request.ReaderID:
+			return candidate, index
+		case best == nil || len(candidate.claims)-index > len(best.claims)-bestIndex:
+			best, bestIndex = candidate, index
+		}
+	}
+	return best, bestIndex
+}
+
+func (m *memory) addWindow(request *Request, blocks []*block, now time.Time) *window {
+	added := &window{key: request.Key, readerID: request.ReaderID, claims: make([]claim, len(blocks)), claimCount: len(blocks), usedAt: now}
+	for index, claimed := range blocks {
+		added.claims[index] = claim{block: claimed, useCount: max(int(request.UseCount), 1)}
+		added.blockBytes += claimed.length / len(blocks)
+		claimed.claimCount++
+	}
+	m.windows[request.Key] = append(m.windows[request.Key], added)
+	m.moveWindow(added, &m.active)
+	return added
+}
+
+// moveWindow makes a window the newest of destination, or takes it off both lists if that is nil.
+func (m *memory) moveWindow(moved *window, destination *list.List) {
+	if moved.list == destination {
+		destination.MoveToBack(moved.element)
+		return
+	}
+	if moved.list != nil {
+		moved.list.Remove(moved.element)
+	}
+	switch &m.active {
+	case moved.list:
+		m.budget.RemoveWindow(moved.blockBytes)
+	case destination:
+		m.budget.AddWindow(moved.blockBytes)
+	}
+	if moved.list = destination; destination != nil {
+		moved.element = destination.PushBack(moved)
+	}
+}
+
+// consumeBlock notes that the reader of a window has received a block.
+func (m *memory) consumeBlock(used *window, consumed *block, now time.Time) {
+	index, _ := used.findClaim(consumed.offset)
+	if used.claims[index].useCount == 0 {
+		return
+	}
+	if used.claims[index].useCount == 1 {
+		m.budget.RecordRequest(now.Sub(used.usedAt), used.list == &m.idle)
+		m.releaseClaim(used, index)
+	} else {
+		used.claims[index].useCount--
+	}
+	if used.usedAt = now; used.claimCount == 0 {
+		m.removeWindow(used)
+	} else {
+		m.moveWindow(used, &m.active)
+	}
+}
+
+func (m *memory) releaseClaim(owner *window, index int) {
+	released := &owner.claims[index]
+	released.useCount, owner.claimCount = 0, owner.claimCount-1
+	if released.block.claimCount--; released.block.claimCount == 0 {
+		m.releaseData(released.block)
+	}
+}
+
+func (m *memory) releaseData(released *block) {
+	if released.data != nil {
+		released.data.Release()
+		released.data, m.heldBytes = nil, m.heldBytes-int64(released.length)
+	}
+}
+
+func (m *memory) removeWindow(removed *window) {
+	if removed.list == nil {
+		return
+	}
+	for index := range removed.claims {
+		if removed.claims[index].useCount > 0 {
+			m.releaseClaim(removed, index)
+		}
+	}
+	m.moveWindow(removed, nil)
+	m.windows[removed.key] = slices.DeleteFunc(m.windows[removed.key], func(other *window) bool { return other == removed })
+	if len(m.windows[removed.key]) == 0 {
+		delete(m.windows, removed.key)
+	}
+}
+
+// freeBytes evicts idle windows until byteCount more bytes fit, and reports whether they do.
+func (m *memory) freeBytes(byteCount int) bool {
+	for m.heldBytes+int64(byteCount) > m.capacityBytes {
+		if m.idle.Len() == 0 {
+			return false
+		}
+		m.removeWindow(getOldestWindow(&m.idle))
+	}
+	return true
+}
+
+func getOldestWindow(windows *list.List) *window { return windows.Front().Value.(*window) }
+
+func (m *memory) expireWindows(now time.Time) {
+	for m.active.Len() > 0 && now.Sub(getOldestWindow(&m.active).usedAt) > m.budget.GetIdleTimeout() {
+		m.moveWindow(getOldestWindow(&m.active), &m.idle)
+		m.budget.RecordLeave()
+	}
+	for m.idle.Len() > 0 && now.Sub(getOldestWindow(&m.idle).usedAt) > maxIdleTime {
+		m.removeWindow(getOldestWindow(&m.idle))
+	}
+	activeBytes := m.heldBytes
+	for element := m.idle.Front(); element != nil; element = element.Next() {
+		for _, idle := range element.Value.(*window).claims {
+			if idle.useCount > 0 && idle.block.data != nil {
+				activeBytes -= int64(idle.block.length / idle.block.claimCount)
+			}
+		}
+	}
+	m.budget.Adjust(activeBytes, m.capacityBytes)
+}

@@ -1,0 +1,151 @@
+// Package readahead reads a window of consecutive blocks in one disk operation, and keeps each block
+// in memory until its reader has requested it. It does no I/O itself.
+package readahead
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/fragment/selection"
+	"github.com/sovira/vodstore/internal/platform/buffer"
+	"github.com/sovira/vodstore/internal/storage/diskqueue"
+	"github.com/sovira/vodstore/internal/storage/fragmentstore"
+)
+
+// Config connects a Reader to a node's disks.
+type Config struct {
+	CapacityBytes int64
+	Queue         *diskqueue.Queue
+	Now           func() time.Time
+	// ReadBlocks fills destinations with the consecutive blocks of a range. It runs in the disk queue.
+	ReadBlocks func(blocks fragmentstore.Range, destinations [][]byte) (diskqueue.Access, error)
+}
+
+// Request is the read of one block.
+type Request struct {
+	fragmentstore.Range
+	selection.Window
+	Class    diskqueue.Class
+	File     diskqueue.File
+	Deadline time.Time
+	// Complete is called once, without a lock, unless Cancel returns true. It takes over one reference to block.
+	Complete func(block *buffer.Buffer, err error)
+
+	// Set while the request waits for a disk.
+	window *window
+	block  *block
+}
+
+// Reader is safe for concurrent use.
+type Reader struct {
+	config Config
+	mutex  sync.Mutex
+	memory memory
+}
+
+// New returns a Reader without windows.
+func New(config Config) *Reader {
+	return &Reader{config: config, memory: memory{
+		capacityBytes: config.CapacityBytes, windows: map[video.CopyKey][]*window{}, budget: selection.NewWindowBudget(),
+	}}
+}
+
+// TrySubmit starts request and returns true if its block is in memory or being read.
+func (r *Reader) TrySubmit(request *Request) bool { return r.submit(request, false) }
+
+// Submit starts request. If its block is not held, one operation reads it and the following ones.
+func (r *Reader) Submit(request *Request) { r.submit(request, true) }
+
+func (r *Reader) submit(request *Request, mayLoad bool) bool {
+	r.mutex.Lock()
+	now := r.config.Now()
+	claimed, index := r.memory.findWindow(request)
+	switch {
+	case claimed == nil && !mayLoad:
+		r.mutex.Unlock()
+		return false
+	case claimed == nil:
+		started, err := r.startLoad(request)
+		if err != nil {
+			r.mutex.Unlock()
+			request.Complete(nil, err)
+			return true
+		}
+		claimed, index = r.memory.addWindow(request, started.blocks, now), 0
+	case claimed.readerID != request.ReaderID:
+		claimed, index = r.memory.addWindow(request, claimed.listBlocks(index, 1+len(request.FollowingLengths)), now), 0
+	}
+	requested := claimed.claims[index].block
+	if requested.load != nil {
+		request.window, request.block = claimed, requested
+		requested.load.waiters = append(requested.load.waiters, request)
+		r.config.Queue.Advance(&requested.load.operation, request.Deadline)
+		r.mutex.Unlock()
+		return true
+	}
+	data := requested.data
+	data.Retain()
+	r.memory.consumeBlock(claimed, requested, now)
+	r.mutex.Unlock()
+	request.Complete(data, nil)
+	return true
+}
+
+// Cancel ends request and returns true if it is waiting. With keepsWindow the following blocks are
+// still read, because the reader has obtained only this block elsewhere.
+func (r *Reader) Cancel(request *Request, keepsWindow bool) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if request.block == nil {
+		return false
+	}
+	pending := request.block.load
+	pending.waiters = slices.DeleteFunc(pending.waiters, func(waiter *Request) bool { return waiter == request })
+	if keepsWindow {
+		r.memory.consumeBlock(request.window, request.block, r.config.Now())
+	} else {
+		r.memory.removeWindow(request.window)
+	}
+	request.window, request.block = nil, nil
+	if pending.countNeededBlocks() == 0 {
+		r.config.Queue.Cancel(&pending.operation)
+	}
+	return true
+}
+
+// Describe returns the part of a report that concerns memory.
+func (r *Reader) Describe(request *Request) selection.BlockReport {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	report := selection.BlockReport{Residence: selection.OnDisk, WindowLimits: r.memory.budget.GetLimits(r.memory.capacityBytes, request.Length)}
+	if held, index := r.memory.findWindow(request); held != nil {
+		report.Residence, report.HeldBlocks = selection.InMemory, held.countBlocks(index)
+		if held.claims[index].block.load != nil {
+			report.Residence = selection.BeingRead
+		}
+	}
+	return report
+}
+
+// Maintain must be called about once a second.
+func (r *Reader) Maintain() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.memory.expireWindows(r.config.Now())
+}
+
+// Statistics describes the windows of a Reader.
+type Statistics struct {
+	HeldBytes int64
+	// TruncatedCount counts the operations that read less than was requested, for lack of memory.
+	TruncatedCount uint64
+}
+
+// GetStatistics returns the current values.
+func (r *Reader) GetStatistics() Statistics {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return Statistics{HeldBytes: r.memory.heldBytes, TruncatedCount: r.memory.truncatedCount}
+}
