@@ -13,6 +13,7 @@ import (
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/format/hls"
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/fragment/fetch"
 	"github.com/sovira/vodstore/internal/gateway/deadline"
 	"github.com/sovira/vodstore/internal/platform/buffer"
 )
@@ -87,7 +88,7 @@ func (a *fileAccess) isServed(ctx context.Context, version *openVersion, filePat
 	unreferenced, err := a.unreferenced.Get(ctx, reference.Version, otter.LoaderFunc[video.Version, map[string]bool](func(ctx context.Context, _ video.Version) (map[string]bool, error) {
 		ctx = context.WithoutCancel(ctx) // Concurrent callers share the reads.
 		return findUnreferenced(version.layout.Manifest, func(index int) (*buffer.Buffer, error) {
-			return a.versions.readObject(ctx, version, index, time.Now().Add(deadline.UrgentSlack))
+			return a.versions.readObject(ctx, version, index, fetch.Priority{Deadline: time.Now().Add(deadline.UrgentSlack)})
 		})
 	}))
 	if err != nil || !unreferenced[filePath] {

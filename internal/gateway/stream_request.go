@@ -1,12 +1,14 @@
 package gateway
 
 import (
+	"cmp"
 	"fmt"
 	"net/http"
 	"time"
 
 	"github.com/sovira/vodstore/internal/format/hls"
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/fragment/fetch"
 	"github.com/sovira/vodstore/internal/gateway/deadline"
 	"github.com/sovira/vodstore/internal/gateway/segmentcache"
 	"github.com/sovira/vodstore/internal/model"
@@ -98,8 +100,7 @@ func (s *streamRequest) getObject(index, size int) (*segmentcache.Entry, error) 
 	g, key := s.gateway, segmentcache.Key{Version: s.version.placement.Load().Version, Index: index}
 	var work model.DiskWork
 	entry, outcome, err := g.cache.Get(s.request.Context(), key, size, s.timing.Deadline, func() (*buffer.Buffer, error) {
-		work = model.DiskWork{Operations: video.DataFragments, Bytes: int64(size), WindowLength: 1}
-		return g.versions.readObject(s.request.Context(), s.version, index, s.timing.Deadline)
+		return g.versions.readObject(s.request.Context(), s.version, index, fetch.Priority{Deadline: s.timing.Deadline, Sequence: s.describeSequence(index), Work: &work})
 	})
 	if err == nil {
 		s.recordDelivery(index, work)
@@ -109,4 +110,15 @@ func (s *streamRequest) getObject(index, size int) (*segmentcache.Entry, error) 
 	}
 	g.metrics.cacheOutcomes[outcome].Inc()
 	return entry, err
+}
+
+// describeSequence returns the objects that the stream is likely to request from index on.
+func (s *streamRequest) describeSequence(index int) fetch.Sequence {
+	if s.timing.IsExcess || s.resource.Kind == hls.KindOther {
+		return fetch.Sequence{}
+	}
+	return fetch.Sequence{
+		ReaderID: uint32(s.streamID) | 1, End: s.version.layout.Manifest.GetRunEnd(index),
+		ObjectDuration: cmp.Or(s.resource.Duration, video.SegmentDuration),
+	}
 }

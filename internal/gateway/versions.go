@@ -158,11 +158,12 @@ func (t *versionTable) markStale(key video.Version, generation uint64) {
 	}
 }
 
-func (t *versionTable) readObject(ctx context.Context, version *openVersion, index int, deadline time.Time) (*buffer.Buffer, error) {
-	ctx, cancel := context.WithDeadline(ctx, deadline.Add(readTimeout))
+func (t *versionTable) readObject(ctx context.Context, version *openVersion, index int, priority fetch.Priority) (*buffer.Buffer, error) {
+	ctx, cancel := context.WithDeadline(ctx, priority.Deadline.Add(readTimeout))
 	defer cancel()
+	priority.Source = version
 	object, err := readWithRefresh(ctx, t, version, func(placement *video.Placement) (*buffer.Buffer, error) {
-		return t.reader.ReadObject(ctx, placement, version.layout, index, fetch.Priority{Deadline: deadline, Source: version})
+		return t.reader.ReadObject(ctx, placement, version.layout, index, priority)
 	})
 	if err != nil {
 		return nil, fmt.Errorf("read object %d of video %q: %w", index, version.placement.Load().ID, err)
