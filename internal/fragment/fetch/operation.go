@@ -10,7 +10,6 @@ import (
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/fragment/selection"
 	"github.com/sovira/vodstore/internal/fragment/transport"
-	"github.com/sovira/vodstore/internal/model"
 	"github.com/sovira/vodstore/internal/platform/buffer"
 )
 
@@ -45,18 +44,18 @@ type operation struct {
 
 // parameters is the part of an operation that is reset for each read.
 type parameters struct {
-	placement   *video.Placement
-	copyIndex   *selection.CopyIndex
-	source      PlacementSource
-	layout      *Layout // nil when reading a manifest
-	sequence    Sequence
-	window      knownWindow
-	work        *model.DiskWork
-	objectIndex int
-	read        transport.Read
-	demand      selection.Demand
-	fragments   selection.FragmentSet // those that may be requested
-	healthyOnly bool                  // fail instead of trying suspected nodes
+	placement    *video.Placement
+	copyIndex    *selection.CopyIndex
+	priority     Priority
+	layout       *Layout // nil when reading a manifest
+	sequence     Sequence
+	window       knownWindow
+	localObjects []*localObject
+	objectIndex  int
+	read         transport.Read
+	demand       selection.Demand
+	fragments    selection.FragmentSet // those that may be requested
+	healthyOnly  bool                  // fail instead of trying suspected nodes
 
 	output *buffer.Buffer // the object; nil when reading a manifest or a block
 	// occupied is the positions in output that an attempt has had as its destination.
@@ -86,7 +85,7 @@ func (r *Reader) startOperation(copyIndex *selection.CopyIndex, objectIndex int,
 	o, now := r.operations.Get().(*operation), time.Now()
 	o.parameters = parameters{
 		placement: copyIndex.Placement, copyIndex: copyIndex, objectIndex: objectIndex, read: read,
-		fragments: selection.AllFragments, source: priority.Source, work: priority.Work, startedAt: now,
+		fragments: selection.AllFragments, priority: priority, startedAt: now,
 	}
 	o.read.Background, o.read.Expedited, o.read.Download = priority.Background, priority.Expedited, priority.Download
 	o.read.VideoIDLength, o.demand.IsBackground = uint8(len(o.placement.ID)), priority.Background
@@ -103,7 +102,8 @@ func (o *operation) finish() {
 	for _, attempt := range o.attempts {
 		attempt.releaseBuffer()
 	}
-	if len(o.window.copies) > 0 && len(o.read.FollowingLengths) > 0 {
+	if o.window.readerID != 0 {
+		o.window.usedAt = time.Now()
 		o.layout.windows.add(o.window)
 	}
 	o.output.Release()
@@ -179,11 +179,11 @@ func (o *operation) receiveFragments(ctx context.Context, count int) error {
 
 // adoptNewerPlacement keeps the fragments received so far, which do not depend on their location.
 func (o *operation) adoptNewerPlacement() bool {
-	if o.source == nil {
+	if o.priority.Source == nil {
 		return false
 	}
 	o.timer.Reset(pollInterval)
-	latest := o.source.PollPlacement()
+	latest := o.priority.Source.PollPlacement()
 	if latest.Generation <= o.placement.Generation {
 		return false
 	}
@@ -247,6 +247,7 @@ func (o *operation) requestPrimaries(count int) {
 		}
 		o.hedgeAt = now.Add(delay)
 	}
+	o.requestLocalWindow(selected, delay)
 	if hedgeCount > 0 && reader.config.Policy.Hedging {
 		o.requestHedges(selection.ImmediateHedge, hedgeCount, now)
 	}

@@ -66,11 +66,15 @@ func (r *Reader) ReadManifest(ctx context.Context, placement *video.Placement, p
 
 // ReadObject returns one object, verified against the manifest. The caller must release it.
 func (r *Reader) ReadObject(ctx context.Context, placement *video.Placement, layout *Layout, objectIndex int, priority Priority) (*buffer.Buffer, error) {
+	if object := r.localWindows.take(ctx, localKey{placement.Version, priority.Sequence.ReaderID, objectIndex}); object != nil {
+		return object, nil
+	}
 	operation, err := r.startBlockOperation(placement, layout, objectIndex, priority)
 	if err != nil {
 		return nil, err
 	}
 	defer operation.finish()
+	operation.output = buffer.Get(video.DataFragments * operation.getFragmentSize())
 	object, err := operation.receiveObject(ctx, layout.Manifest.Objects[objectIndex])
 	if err != nil {
 		return nil, fmt.Errorf("read object: video_id=%s object_index=%d: %w", placement.ID, objectIndex, err)
@@ -144,7 +148,6 @@ func (o *operation) receiveVerified(ctx context.Context, verify func(*attempt) b
 // receiveObject makes one checksum pass, over the decoded object. Block checksums serve only to
 // find the cause of a mismatch.
 func (o *operation) receiveObject(ctx context.Context, expected manifest.Object) (*buffer.Buffer, error) {
-	o.output = buffer.Get(video.DataFragments * o.getFragmentSize())
 	for {
 		if err := o.receiveFragments(ctx, video.DataFragments); err != nil {
 			return nil, err

@@ -32,8 +32,9 @@ type Config struct {
 	// Plaintext drops encryption, but not authentication.
 	Plaintext bool
 	// Lazy dials only the nodes that reads need. Otherwise every node has a warm connection.
-	Lazy    bool
-	Metrics prometheus.Registerer // optional
+	Lazy         bool
+	Metrics      prometheus.Registerer // optional
+	WindowMemory WindowMemory          // optional; see Reader.ExpireWindows
 	// OnBadCopy reports a copy that is corrupt, and OnMissingCopy one that its node does not have.
 	// Both are optional and must not block. They are called about once in 5 s for each such copy.
 	OnBadCopy, OnMissingCopy func(video.Reference, video.Copy)
@@ -65,11 +66,12 @@ type PlacementSource interface {
 
 // Reader reads from all storage nodes. It is safe for concurrent use.
 type Reader struct {
-	config     Config
-	client     *transport.Client
-	metrics    metrics
-	badCopies  badCopySet
-	operations sync.Pool
+	config       Config
+	client       *transport.Client
+	metrics      metrics
+	badCopies    badCopySet
+	operations   sync.Pool
+	localWindows *localWindows
 
 	nodesMutex sync.Mutex                        // serializes replacements of peers
 	peers      atomic.Pointer[[]*transport.Peer] // indexed by video.NodeID
@@ -84,7 +86,7 @@ func NewReader(config Config) *Reader {
 	reader := &Reader{
 		config: config,
 		client: transport.NewClient(transport.ClientConfig{TLS: config.Credentials.NewResumingTLSConfig(), Plaintext: config.Plaintext, Lazy: config.Lazy}),
-		hedger: selection.NewHedger(),
+		hedger: selection.NewHedger(), localWindows: newLocalWindows(config.WindowMemory),
 	}
 	reader.peers.Store(new([]*transport.Peer))
 	reader.operations.New = func() any { return newOperation(reader) }

@@ -7,7 +7,6 @@ import (
 
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/fragment/selection"
-	"github.com/sovira/vodstore/internal/fragment/transport"
 	"github.com/sovira/vodstore/internal/model"
 )
 
@@ -28,14 +27,18 @@ type Sequence struct {
 	ObjectDuration time.Duration
 	// UseCount is the number of times that the reader reads each object. 0 counts as 1.
 	UseCount uint8
+	// HasAffinity means that all of the reader's reads come to this process.
+	HasAffinity bool
 }
 
 // knownWindow is a window that nodes hold for a reader.
 type knownWindow struct {
-	readerID   uint32
-	first, end int
-	copies     []video.Copy
-	usedAt     time.Time
+	readerID uint32
+	// lastIndex is the latest object that this process has read, after consecutiveCount others without a gap.
+	lastIndex, consecutiveCount int
+	first, end                  int
+	copies                      []video.Copy
+	usedAt                      time.Time
 }
 
 // knownWindows lets the later reads of a window skip the reports.
@@ -44,7 +47,7 @@ type knownWindows struct {
 	windows []knownWindow // oldest first
 }
 
-// take removes and returns the reader's window that contains objectIndex.
+// take removes and returns the reader's window that contains objectIndex or ends there.
 func (k *knownWindows) take(readerID uint32, objectIndex int, now time.Time) (taken knownWindow, found bool) {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
@@ -52,7 +55,7 @@ func (k *knownWindows) take(readerID uint32, objectIndex int, now time.Time) (ta
 		if now.Sub(known.usedAt) > knownWindowLifetime {
 			return true
 		}
-		isMatch := known.readerID == readerID && known.first <= objectIndex && objectIndex < known.end
+		isMatch := !found && known.readerID == readerID && known.first <= objectIndex && objectIndex <= known.end
 		if isMatch {
 			taken, found = known, true
 		}
@@ -70,14 +73,17 @@ func (k *knownWindows) add(known knownWindow) {
 // selectWindowCopies selects the primary copies of a read from nodes with slow disks, and sets
 // o.window. It returns nil for other nodes.
 func (o *operation) selectWindowCopies(count int) []selection.Candidate {
-	if !o.reader.config.Policy.Windows || !o.hasSlowDisks() {
+	if !o.reader.UsesWindows(o.placement) {
 		return nil
 	}
 	if o.sequence.End > 0 {
 		if known, found := o.layout.windows.take(o.sequence.ReaderID, o.objectIndex, o.startedAt); found {
-			o.copies = append(o.copies[:0], known.copies...)
-			if selected := o.listCandidates(selection.Healthy, o.startedAt); len(selected) == count {
-				o.setWindow(known)
+			if known.consecutiveCount++; o.objectIndex > known.lastIndex+1 {
+				known.consecutiveCount = 0
+			}
+			o.window, o.copies = known, append(o.copies[:0], known.copies...)
+			if selected := o.listCandidates(selection.Healthy, o.startedAt); len(selected) == count && o.objectIndex < known.end {
+				o.setWindow(known.first, known.end)
 				return selected
 			}
 		}
@@ -86,20 +92,21 @@ func (o *operation) selectWindowCopies(count int) []selection.Candidate {
 	candidates := o.listCandidates(selection.Healthy, o.startedAt)
 	o.collectReports(candidates, count)
 	selected := o.selector.SelectReported(candidates, o.selector.GetInitialCount(count), o.demand)
-	o.setWindow(knownWindow{readerID: o.sequence.ReaderID, first: o.objectIndex, end: o.objectIndex + o.planWindow(selected)})
+	o.setWindow(o.objectIndex, o.objectIndex+o.planWindow(selected))
 	o.recordDiskWork(selected)
 	return selected
 }
 
-// hasSlowDisks reports whether the read has no way around nodes that ask for windows.
-func (o *operation) hasSlowDisks() bool {
+// UsesWindows reports whether a read has no way around nodes that ask for windows. The objects of a
+// Sequence should then be read one at a time.
+func (r *Reader) UsesWindows(placement *video.Placement) bool {
 	slowCount := 0
-	for _, home := range o.placement.Homes {
-		if peer := o.reader.getPeer(home.Node); peer != nil && peer.PrefersWindows() {
+	for _, home := range placement.Homes {
+		if peer := r.getPeer(home.Node); peer != nil && peer.PrefersWindows() {
 			slowCount++
 		}
 	}
-	return slowCount > video.TotalFragments-video.DataFragments
+	return r.config.Policy.Windows && slowCount > video.TotalFragments-video.DataFragments
 }
 
 func (o *operation) planWindow(selected []selection.Candidate) int {
@@ -112,22 +119,30 @@ func (o *operation) planWindow(selected []selection.Candidate) int {
 	if end <= o.objectIndex+1 || len(selected) == 0 {
 		return 1
 	}
-	offsets := o.layout.Offsets[o.objectIndex : end+1]
-	length := selection.PlanWindow(selected, selection.Run{Offsets: offsets, BlockDuration: o.sequence.ObjectDuration}, o.demand)
-	for length > 1 && offsets[length]-offsets[0] > transport.MaxPayloadBytes {
-		length--
+	run := selection.Run{Offsets: o.layout.Offsets[o.objectIndex : end+1], BlockDuration: o.sequence.ObjectDuration}
+	length := selection.PlanWindow(selected, run, o.demand)
+	if localLength := o.planLocalWindow(selected, run, length); localLength > 0 {
+		o.localObjects = o.reader.localWindows.addWindow(o.getLocalKey(), o.objectIndex+localLength, o.layout, o.sequence.UseCount)
+	}
+	if len(o.localObjects) > 0 {
+		return 1 + len(o.localObjects)
 	}
 	return length
 }
 
 // setWindow makes every request name the rest of the window, so that a node that has lost the window,
 // or that replaces another, reads all of it in one operation.
-func (o *operation) setWindow(window knownWindow) {
-	o.window, o.followingLengths = window, o.followingLengths[:0]
-	for index := o.objectIndex + 1; index < window.end; index++ {
+func (o *operation) setWindow(first, end int) {
+	o.window.readerID, o.window.first, o.window.end, o.window.lastIndex = o.sequence.ReaderID, first, end, o.objectIndex
+	o.window.copies, o.followingLengths = o.window.copies[:0], o.followingLengths[:0]
+	for index := o.objectIndex + 1; index < end; index++ {
 		o.followingLengths = append(o.followingLengths, uint32(o.layout.Offsets[index+1]-o.layout.Offsets[index]))
 	}
 	o.read.Window = selection.Window{ReaderID: o.sequence.ReaderID, UseCount: o.sequence.UseCount, FollowingLengths: o.followingLengths}
+	if len(o.localObjects) > 0 {
+		o.read.UseCount, o.read.IsRequestedAtOnce = 1, true
+		o.window.first, o.window.lastIndex = end, end-1 // The nodes keep nothing.
+	}
 }
 
 func (o *operation) getWindowBytes() int64 {
@@ -138,13 +153,14 @@ func (o *operation) getWindowBytes() int64 {
 }
 
 func (o *operation) recordDiskWork(selected []selection.Candidate) {
-	if o.work == nil {
+	work := o.priority.Work
+	if work == nil {
 		return
 	}
 	for index := range selected {
 		if !selected[index].Report.IsResident() {
-			*o.work = model.DiskWork{
-				Operations: o.work.Operations + 1, Bytes: o.work.Bytes + o.getWindowBytes(), WindowLength: 1 + len(o.read.FollowingLengths),
+			*work = model.DiskWork{
+				Operations: work.Operations + 1, Bytes: work.Bytes + o.getWindowBytes(), WindowLength: 1 + len(o.read.FollowingLengths),
 			}
 		}
 	}
@@ -166,5 +182,5 @@ func (o *operation) keepWindow(count int) {
 			}
 		}
 	}
-	o.window.copies, o.window.usedAt = copies, time.Now()
+	o.window.copies = copies
 }

@@ -6,8 +6,11 @@ import (
 	"time"
 )
 
-// MaxWindowBlocks bounds a window: the consecutive blocks that one disk operation reads.
-const MaxWindowBlocks = 128
+// The limits of a window: the consecutive blocks that one disk operation reads.
+const (
+	MaxWindowBlocks = 128
+	MaxWindowBytes  = 64 << 20
+)
 
 const (
 	// burstBuffer is the buffer that every player fills at once after a start or a seek.
@@ -100,12 +103,20 @@ type Run struct {
 	BlockDuration time.Duration
 }
 
+func (r Run) limitLength(length int) int {
+	length = min(length, len(r.Offsets)-1, MaxWindowBlocks)
+	for length > 1 && r.Offsets[length]-r.Offsets[0] > MaxWindowBytes {
+		length--
+	}
+	return length
+}
+
 // PlanWindow returns the number of blocks of run that the selected servers read or keep for a reader.
 func PlanWindow(selected []Candidate, run Run, demand Demand) int {
 	summary, residentCount := SummarizeReports(selected)
 	// Windows that end together make one request in each window wait for disks, instead of several.
 	if 2*residentCount >= len(selected) {
-		return min(summary.HeldBlocks, len(run.Offsets)-1)
+		return run.limitLength(summary.HeldBlocks)
 	}
 	return ComputeWindowLength(summary, run, demand)
 }
@@ -146,7 +157,7 @@ func ComputeWindowLength(disk BlockReport, run Run, demand Demand) int {
 	}
 	// The run is divided evenly, so that no operation is spent on a short remainder.
 	windowCount := max(1, math.Round(float64(remaining)/length))
-	return min(int(math.Round(float64(remaining)/windowCount)), MaxWindowBlocks)
+	return run.limitLength(int(math.Round(float64(remaining) / windowCount)))
 }
 
 // findCheapestLength minimizes the time of an operation over the expected number of its blocks that are requested.

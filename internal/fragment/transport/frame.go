@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/fragment/selection"
 )
 
 // The ALPN names carry the protocol version. With plaintextProtocol, TLS ends after the server's
@@ -45,6 +46,7 @@ const (
 	flagExtended
 	flagReport
 	flagKeepWindow
+	flagRequestedAtOnce
 )
 
 // The flags of a response. A v0.4.0 node sends none.
@@ -72,7 +74,8 @@ func (f *requestFrame) appendTo(output []byte, now time.Time) []byte {
 	}
 	flags := encodeFlag(!f.read.Deadline.IsZero(), flagDeadline) | encodeFlag(f.read.Background, flagBackground) |
 		encodeFlag(f.read.Expedited, flagExpedited) | encodeFlag(f.read.Download, flagDownload) |
-		encodeFlag(f.isExtended, flagExtended) | encodeFlag(f.read.Report, flagReport) | encodeFlag(f.keepsWindow, flagKeepWindow)
+		encodeFlag(f.isExtended, flagExtended) | encodeFlag(f.read.Report, flagReport) | encodeFlag(f.keepsWindow, flagKeepWindow) |
+		encodeFlag(f.read.IsRequestedAtOnce, flagRequestedAtOnce)
 	output = append(output, byte(f.kind), flags, f.read.Key.Fragment, encodeFlag(f.isExtended, f.read.VideoIDLength))
 	output = byteOrder.AppendUint32(output, f.id)
 	output = append(output, f.read.Key.Version[:]...)
@@ -135,6 +138,7 @@ func parseRequestFrame(input []byte, now time.Time) (requestFrame, error) {
 		Expedited:  input[1]&flagExpedited != 0,
 		Download:   input[1]&flagDownload != 0,
 		Report:     input[1]&flagReport != 0,
+		Window:     selection.Window{IsRequestedAtOnce: input[1]&flagRequestedAtOnce != 0},
 	}
 	windowBytes := frame.read.Length
 	if frame.isExtended {

@@ -10,11 +10,12 @@ import (
 
 // load is the disk operation that reads the blocks of a window. It holds no memory while it is queued.
 type load struct {
-	reader    *Reader
-	operation diskqueue.Operation
-	source    fragmentstore.Range
-	blocks    []*block
-	waiters   []*Request
+	reader            *Reader
+	operation         diskqueue.Operation
+	source            fragmentstore.Range
+	blocks            []*block
+	waiters           []*Request
+	isRequestedAtOnce bool
 	// buffers[i] is the content of blocks[i]. It and err belong to the operation until it completes.
 	buffers []*buffer.Buffer
 	err     error
@@ -22,7 +23,7 @@ type load struct {
 
 func (r *Reader) startLoad(request *Request) (*load, error) {
 	blocks := make([]block, 1+len(request.FollowingLengths))
-	started := &load{reader: r, source: request.Range, blocks: make([]*block, len(blocks))}
+	started := &load{reader: r, source: request.Range, blocks: make([]*block, len(blocks)), isRequestedAtOnce: request.IsRequestedAtOnce}
 	offset, length := request.Offset, request.Length
 	for index := range blocks {
 		if index > 0 {
@@ -62,7 +63,8 @@ func (l *load) reserveBlocks() (count int) {
 	defer l.reader.mutex.Unlock()
 	memory, awaitedCount := &l.reader.memory, max(l.countAwaitedBlocks(), 1)
 	for neededCount := max(l.countNeededBlocks(), 1); count < neededCount; count++ {
-		if !memory.freeBytes(l.blocks[count].length) && count >= awaitedCount {
+		l.blocks[count].exceedsCapacity = !l.isRequestedAtOnce && !memory.freeBytes(l.blocks[count].length)
+		if l.blocks[count].exceedsCapacity && count >= awaitedCount {
 			memory.truncatedCount++
 			break
 		}
@@ -109,7 +111,7 @@ func (l *load) storeBlocks() (waiters []*Request, results []*buffer.Buffer) {
 	}
 	for index, data := range l.buffers {
 		loaded := l.blocks[index]
-		if loaded.load, loaded.data = nil, data; loaded.claimCount == 0 || l.err != nil {
+		if loaded.load, loaded.data = nil, data; loaded.claimCount == 0 || loaded.exceedsCapacity || l.err != nil {
 			memory.releaseData(loaded)
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/fragment/selection"
 	"github.com/sovira/vodstore/internal/platform/buffer"
+	"github.com/sovira/vodstore/internal/storage/diskqueue"
 )
 
 // maxIdleTime is how long a window is kept for a paused viewer while its memory is not needed.
@@ -21,6 +22,8 @@ type block struct {
 	data       *buffer.Buffer
 	load       *load
 	claimCount int
+	// exceedsCapacity marks a block that is read only for the requests that wait for it.
+	exceedsCapacity bool
 }
 
 type claim struct {
@@ -37,8 +40,11 @@ type window struct {
 	readerID   uint32
 	claims     []claim
 	claimCount int // of claims with a useCount above 0
+	useCount   int // of a new claim
 	blockBytes int // the mean
 	usedAt     time.Time
+	// isPaced marks the window of a player. Only such windows enter the budget.
+	isPaced bool
 	// The window is in memory.active or memory.idle until it is removed.
 	list    *list.List
 	element *list.Element
@@ -95,8 +101,10 @@ func (m *memory) findWindow(request *Request) (best *window, bestIndex int) {
 
 func (m *memory) addWindow(request *Request, blocks []*block, now time.Time) *window {
 	added := &window{key: request.Key, readerID: request.ReaderID, claims: make([]claim, len(blocks)), claimCount: len(blocks), usedAt: now}
+	added.useCount = max(int(request.UseCount), 1)
+	added.isPaced = request.Class == diskqueue.Foreground && !request.IsRequestedAtOnce && len(blocks) > 1
 	for index, claimed := range blocks {
-		added.claims[index] = claim{block: claimed, useCount: max(int(request.UseCount), 1)}
+		added.claims[index] = claim{block: claimed, useCount: added.useCount}
 		added.blockBytes += claimed.length / len(blocks)
 		claimed.claimCount++
 	}
@@ -114,10 +122,11 @@ func (m *memory) moveWindow(moved *window, destination *list.List) {
 	if moved.list != nil {
 		moved.list.Remove(moved.element)
 	}
-	switch &m.active {
-	case moved.list:
+	switch {
+	case !moved.isPaced:
+	case moved.list == &m.active:
 		m.budget.RemoveWindow(moved.blockBytes)
-	case destination:
+	case destination == &m.active:
 		m.budget.AddWindow(moved.blockBytes)
 	}
 	if moved.list = destination; destination != nil {
@@ -131,11 +140,11 @@ func (m *memory) consumeBlock(used *window, consumed *block, now time.Time) {
 	if used.claims[index].useCount == 0 {
 		return
 	}
-	if used.claims[index].useCount == 1 {
+	if used.isPaced && used.claims[index].useCount == used.useCount {
 		m.budget.RecordRequest(now.Sub(used.usedAt), used.list == &m.idle)
+	}
+	if used.claims[index].useCount--; used.claims[index].useCount == 0 {
 		m.releaseClaim(used, index)
-	} else {
-		used.claims[index].useCount--
 	}
 	if used.usedAt = now; used.claimCount == 0 {
 		m.removeWindow(used)
@@ -190,8 +199,10 @@ func getOldestWindow(windows *list.List) *window { return windows.Front().Value.
 
 func (m *memory) expireWindows(now time.Time) {
 	for m.active.Len() > 0 && now.Sub(getOldestWindow(&m.active).usedAt) > m.budget.GetIdleTimeout() {
+		if getOldestWindow(&m.active).isPaced {
+			m.budget.RecordLeave()
+		}
 		m.moveWindow(getOldestWindow(&m.active), &m.idle)
-		m.budget.RecordLeave()
 	}
 	for m.idle.Len() > 0 && now.Sub(getOldestWindow(&m.idle).usedAt) > maxIdleTime {
 		m.removeWindow(getOldestWindow(&m.idle))
