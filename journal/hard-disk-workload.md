@@ -30,8 +30,10 @@ exponentially, as the spare capacity does. This also works on disks that are not
 
 ## Draining buffers
 
-The deficit was measured from a level of 26 s. Deadline queues starve the longest buffers first, and a third of the players hold up to
-320 s, so they could absorb an overload for minutes. The deficit now counts from each buffer's own highest level.
+A third of the players hold up to 320 s, which could absorb an overload for minutes. The first version therefore counted the deficit from
+each buffer's own highest level. That was wrong once gateways paced long buffers on purpose: 18 viewers for each disk failed at 0.046 s/s
+on disks 68% busy, while 26 passed. The deficit again counts from 26 s, and the initial population starts with 30 s at most, so the disks
+have read every longer buffer during the trial. Policies without pacing start with full buffers, which is their steady state.
 
 ## Costs
 

@@ -4,6 +4,7 @@ viewers_per_disk: 100
 byte_scale: 0.001
 preroll: 1s
 ramp: 90s
+initial_buffer: 30s # use 0s for policies without pacing
 warmup: 105s
 duration: 75s
 cluster: {memory_per_viewer: 16MB}

@@ -1,6 +1,7 @@
 package viewer
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"sync/atomic"
@@ -93,7 +94,8 @@ func (v *viewer) resume(ctx context.Context) (playStart time.Duration, fetchedCo
 		}
 		admitted, _ = v.openStream(ctx)
 	}
-	fetchedCount = span.CountFetched(session.Video, session.ComputeBuffer(v.Scenario.ByteScale, v.rung), session.Elapsed)
+	buffer := session.ComputeBuffer(v.Scenario.ByteScale, v.rung)
+	fetchedCount = span.CountFetched(session.Video, min(buffer, cmp.Or(v.Scenario.InitialBuffer, buffer)), session.Elapsed)
 	// The gateway can only infer the buffer of a player without CMCD from what it has delivered.
 	halfPeriod := min(prefillPeriod, v.Scenario.Preroll) / 2
 	if session.Player.NoCMCD && v.Clock.SleepUntil(ctx, session.Arrival-halfPeriod-rand.N(halfPeriod)) {
@@ -128,14 +130,12 @@ func (v *viewer) fetchFirstSegment(ctx context.Context, span workload.Span, bega
 // the span would have begun without stalls; the result is its value after this span's stalls.
 func (v *viewer) playSpan(ctx context.Context, span workload.Span, playStart time.Duration, fetchedCount int) (time.Duration, bool) {
 	viewingStart := v.Clock.Now()
-	var highestLevel time.Duration
-	isDrained := false
+	wasFull, isDrained := false, false
 	for ; span.FirstSegment+fetchedCount < v.session.Video.SegmentCount; fetchedCount++ {
 		bufferEnd, spanEnd := playStart+time.Duration(fetchedCount)*video.SegmentDuration, playStart+span.Watch
 		refillLevel := v.session.ComputeBuffer(v.Scenario.ByteScale, v.rung) - video.SegmentDuration
 		fullLevel := min(refillLevel, scenario.PacedBuffer-video.SegmentDuration)
-		highestLevel = min(refillLevel, max(highestLevel, bufferEnd-v.Clock.Now()))
-		wasFull := highestLevel >= fullLevel
+		wasFull = wasFull || bufferEnd-v.Clock.Now() >= fullLevel
 		if dueTime := max(bufferEnd-refillLevel, v.Clock.Now()+v.session.TransferTime); dueTime >= spanEnd || !v.sleepUntil(ctx, dueTime) {
 			break
 		}
@@ -158,7 +158,7 @@ func (v *viewer) playSpan(ctx context.Context, span workload.Span, playStart tim
 		}
 		deficit := time.Duration(-1)
 		if wasFull {
-			deficit = max(0, highestLevel-(bufferEnd-now))
+			deficit = max(0, fullLevel-(bufferEnd-now))
 		}
 		v.record.RecordSegment(now, now-requestTime, deficit)
 	}

@@ -220,7 +220,7 @@ func TestSharedCacheServesRepeatedSegments(t *testing.T) {
 }
 
 func TestSlowlyDrainingLongBufferFailsTheRun(t *testing.T) {
-	gateway := &fakeGateway{intercept: func(_ http.ResponseWriter, request *http.Request, index int, _ time.Duration) bool {
+	gateway := &fakeGateway{override: "initial_buffer: 30s", intercept: func(_ http.ResponseWriter, request *http.Request, index int, _ time.Duration) bool {
 		if index >= 0 {
 			wait.Sleep(request.Context(), 4400*time.Millisecond)
 		}
