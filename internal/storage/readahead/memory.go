@@ -108,6 +108,11 @@ func (m *memory) addWindow(request *Request, blocks []*block, now time.Time) *wi
 		added.blockBytes += claimed.length / len(blocks)
 		claimed.claimCount++
 	}
+	if added.isPaced {
+		// The first block stays until the second is requested, for a player that gives up waiting for
+		// another node and repeats its request.
+		added.claims[0].useCount++
+	}
 	m.windows[request.Key] = append(m.windows[request.Key], added)
 	m.moveWindow(added, &m.active)
 	return added
@@ -140,16 +145,25 @@ func (m *memory) consumeBlock(used *window, consumed *block, now time.Time) {
 	if used.claims[index].useCount == 0 {
 		return
 	}
-	if used.isPaced && used.claims[index].useCount == used.useCount {
+	if used.isPaced && used.claims[index].useCount >= used.useCount {
 		m.budget.RecordRequest(now.Sub(used.usedAt), used.list == &m.idle)
+		if index == 1 {
+			m.useClaim(used, 0)
+		}
 	}
-	if used.claims[index].useCount--; used.claims[index].useCount == 0 {
-		m.releaseClaim(used, index)
-	}
+	m.useClaim(used, index)
 	if used.usedAt = now; used.claimCount == 0 {
 		m.removeWindow(used)
 	} else {
 		m.moveWindow(used, &m.active)
+	}
+}
+
+func (m *memory) useClaim(owner *window, index int) {
+	if owner.claims[index].useCount == 1 {
+		m.releaseClaim(owner, index)
+	} else if owner.claims[index].useCount > 1 {
+		owner.claims[index].useCount--
 	}
 }
 

@@ -113,7 +113,7 @@ func TestBlockIsKeptForEachUse(t *testing.T) {
 }
 
 func TestFullMemoryShortensWindowsUntilOneIsIdle(t *testing.T) {
-	f := newFixture(t, 12)
+	f := newFixture(t, 13)
 	f.read(firstReader, 0, 0, 10)
 	f.read(secondReader, 20, 22, 30)
 	f.now = f.now.Add(time.Minute)
