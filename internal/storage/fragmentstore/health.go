@@ -11,9 +11,9 @@ import (
 
 const (
 	watchdogInterval = time.Second
-	// HungTimeout is how long a file system call may take before its disk counts as hung.
-	HungTimeout   = 10 * time.Second
-	hungTickCount = int(HungTimeout / watchdogInterval)
+	// A disk is hung when a call takes longer. A write may wait for the writeback of many files.
+	hungReadTimeout  = 10 * time.Second
+	hungWriteTimeout = 30 * time.Second
 )
 
 var (
@@ -72,14 +72,14 @@ func (d *disk) markFailed(session *diskSession, err error) error {
 // detectHungDisks is one tick of the watchdog.
 func (s *Store) detectHungDisks() {
 	for _, disk := range s.disks {
-		session, stuckPath := disk.session.Load(), ""
+		session, stuck := disk.session.Load(), pendingCall{}
 		disk.calls.forEachCall(func(call *pendingCall) {
-			if call.tickCount++; call.tickCount > hungTickCount {
-				stuckPath = call.path
+			if call.age += watchdogInterval; call.age > call.timeout {
+				stuck = *call
 			}
 		})
-		if stuckPath != "" {
-			disk.startOutage(session, fmt.Errorf("%w: a call on %s has not returned within %s", ErrDiskHung, stuckPath, HungTimeout), time.Now().Add(-HungTimeout))
+		if stuck.path != "" {
+			disk.startOutage(session, fmt.Errorf("%w: a call on %s has not returned within %s", ErrDiskHung, stuck.path, stuck.timeout), time.Now().Add(-stuck.timeout))
 		}
 	}
 }

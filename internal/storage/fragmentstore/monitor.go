@@ -5,15 +5,16 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"time"
 )
 
 // pendingCall is a file system call in progress.
 type pendingCall struct {
 	path   string // empty in an unused slot
 	offset int64  // of the last byte that a read requests
-	// tickCount is its age. Unlike a clock, ticks do not advance while the process is paused.
-	tickCount   int
-	isAbandoned bool
+	// age grows with the watchdog's ticks, so a pause of the process does not count.
+	age, timeout time.Duration
+	isAbandoned  bool
 }
 
 // callTracker holds the calls in progress on one disk.
@@ -23,7 +24,7 @@ type callTracker struct {
 	freeSlots []int
 }
 
-func (t *callTracker) begin(path string, offset int64) (slot int) {
+func (t *callTracker) begin(path string, offset int64, timeout time.Duration) (slot int) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if last := len(t.freeSlots) - 1; last >= 0 {
@@ -31,7 +32,7 @@ func (t *callTracker) begin(path string, offset int64) (slot int) {
 	} else {
 		slot, t.slots = len(t.slots), append(t.slots, pendingCall{})
 	}
-	t.slots[slot] = pendingCall{path: path, offset: offset}
+	t.slots[slot] = pendingCall{path: path, offset: offset, timeout: timeout}
 	return slot
 }
 
@@ -69,17 +70,17 @@ func (m monitoredFileSystem) findDisk(path string) (found *disk) {
 	return found
 }
 
-func (m monitoredFileSystem) beginCall(path string) (end func()) {
+func (m monitoredFileSystem) beginCall(path string, timeout time.Duration) (end func()) {
 	disk := m.findDisk(path)
 	if disk == nil {
 		return func() {}
 	}
-	slot := disk.calls.begin(path, 0)
+	slot := disk.calls.begin(path, 0, timeout)
 	return func() { disk.calls.end(slot) }
 }
 
-func (m monitoredFileSystem) openFile(path string, open func(string) (File, error)) (File, error) {
-	defer m.beginCall(path)()
+func (m monitoredFileSystem) openFile(path string, timeout time.Duration, open func(string) (File, error)) (File, error) {
+	defer m.beginCall(path, timeout)()
 	file, err := open(path)
 	if disk := m.findDisk(path); err == nil && disk != nil {
 		file = &monitoredFile{file, disk, path}
@@ -88,56 +89,56 @@ func (m monitoredFileSystem) openFile(path string, open func(string) (File, erro
 }
 
 func (m monitoredFileSystem) Create(path string) (File, error) {
-	return m.openFile(path, m.FileSystem.Create)
+	return m.openFile(path, hungWriteTimeout, m.FileSystem.Create)
 }
 
 func (m monitoredFileSystem) Open(path string) (File, error) {
-	return m.openFile(path, m.FileSystem.Open)
+	return m.openFile(path, hungReadTimeout, m.FileSystem.Open)
 }
 
 func (m monitoredFileSystem) Rename(oldPath, newPath string) error {
-	defer m.beginCall(newPath)()
+	defer m.beginCall(newPath, hungWriteTimeout)()
 	return m.FileSystem.Rename(oldPath, newPath)
 }
 
 func (m monitoredFileSystem) Remove(path string) error {
-	defer m.beginCall(path)()
+	defer m.beginCall(path, hungWriteTimeout)()
 	return m.FileSystem.Remove(path)
 }
 
 func (m monitoredFileSystem) MakeDirectory(path string) error {
-	defer m.beginCall(path)()
+	defer m.beginCall(path, hungWriteTimeout)()
 	return m.FileSystem.MakeDirectory(path)
 }
 
 func (m monitoredFileSystem) SyncDirectory(path string) error {
-	defer m.beginCall(path)()
+	defer m.beginCall(path, hungWriteTimeout)()
 	return m.FileSystem.SyncDirectory(path)
 }
 
 // ListDirectory counts each entry as progress, because a large directory takes minutes on a busy disk.
 func (m monitoredFileSystem) ListDirectory(path string, visit func(name string)) error {
-	end := m.beginCall(path)
+	end := m.beginCall(path, hungReadTimeout)
 	defer func() { end() }()
 	return m.FileSystem.ListDirectory(path, func(name string) {
 		end()
 		visit(name)
-		end = m.beginCall(path)
+		end = m.beginCall(path, hungReadTimeout)
 	})
 }
 
 func (m monitoredFileSystem) GetSpace(path string) (totalBytes, freeBytes int64, err error) {
-	defer m.beginCall(path)()
+	defer m.beginCall(path, hungReadTimeout)()
 	return m.FileSystem.GetSpace(path)
 }
 
 func (m monitoredFileSystem) IsMountPoint(path string) (bool, error) {
-	defer m.beginCall(path)()
+	defer m.beginCall(path, hungReadTimeout)()
 	return m.FileSystem.IsMountPoint(path)
 }
 
 func (m monitoredFileSystem) LockDirectory(path string) (io.Closer, error) {
-	defer m.beginCall(path)()
+	defer m.beginCall(path, hungReadTimeout)()
 	return m.FileSystem.LockDirectory(path)
 }
 
@@ -148,26 +149,26 @@ type monitoredFile struct {
 }
 
 func (f *monitoredFile) ReadAt(destination []byte, offset int64) (int, error) {
-	defer f.disk.calls.end(f.disk.calls.begin(f.path, offset+int64(max(0, len(destination)-1))))
+	defer f.disk.calls.end(f.disk.calls.begin(f.path, offset+int64(max(0, len(destination)-1)), hungReadTimeout))
 	return f.File.ReadAt(destination, offset)
 }
 
 func (f *monitoredFile) WriteAt(data []byte, offset int64) (int, error) {
-	defer f.disk.calls.end(f.disk.calls.begin(f.path, 0))
+	defer f.disk.calls.end(f.disk.calls.begin(f.path, 0, hungWriteTimeout))
 	return f.File.WriteAt(data, offset)
 }
 
 func (f *monitoredFile) Sync() error {
-	defer f.disk.calls.end(f.disk.calls.begin(f.path, 0))
+	defer f.disk.calls.end(f.disk.calls.begin(f.path, 0, hungWriteTimeout))
 	return f.File.Sync()
 }
 
 func (f *monitoredFile) IsCurrent(size int64) bool {
-	defer f.disk.calls.end(f.disk.calls.begin(f.path, 0))
+	defer f.disk.calls.end(f.disk.calls.begin(f.path, 0, hungReadTimeout))
 	return f.File.IsCurrent(size)
 }
 
 func (f *monitoredFile) StartWriteback(offset, length int64) {
-	defer f.disk.calls.end(f.disk.calls.begin(f.path, 0))
+	defer f.disk.calls.end(f.disk.calls.begin(f.path, 0, hungWriteTimeout))
 	f.File.StartWriteback(offset, length)
 }

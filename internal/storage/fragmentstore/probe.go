@@ -21,7 +21,7 @@ const (
 // ProbeDisk refreshes the free space and the health of one disk, and puts a disk that has recovered
 // or been replaced back into service. Call it periodically, from one goroutine for each disk.
 func (s *Store) ProbeDisk(diskIndex int) {
-	disk, timeout := s.disks[diskIndex], HungTimeout
+	disk, timeout := s.disks[diskIndex], hungReadTimeout
 	if outage := disk.getOutage(); outage != nil {
 		// Each probe that hangs holds a thread, so they become rarer: about 130 in a month.
 		timeout = max(timeout, time.Since(outage.startedAt)/10)
@@ -98,7 +98,7 @@ func (d *disk) reopen(session *diskSession) error {
 		return errors.Join(err, d.unlock())
 	}
 	d.store.forgetCopies(unlisted)
-	d.calls.forEachCall(func(call *pendingCall) { call.isAbandoned = call.tickCount > 1 })
+	d.calls.forEachCall(func(call *pendingCall) { call.isAbandoned = call.age > watchdogInterval })
 	if d.session.CompareAndSwap(session, newDiskSession()) {
 		d.store.inventoryID.Add(1)
 		d.store.config.Logger.Info("disk is available again", "directory", d.root, "lost_copy_count", len(unlisted))
@@ -111,7 +111,7 @@ func (d *disk) reopen(session *diskSession) error {
 func (d *disk) repeatStuckReads() {
 	offsets := map[string]int64{}
 	d.calls.forEachCall(func(call *pendingCall) {
-		if call.tickCount > hungTickCount {
+		if call.age > call.timeout {
 			offsets[call.path] = max(offsets[call.path], call.offset)
 		}
 	})
