@@ -10,6 +10,7 @@ import (
 
 	"github.com/sovira/vodstore/internal/fragment/selection"
 	"github.com/sovira/vodstore/internal/platform/nonblock"
+	"github.com/sovira/vodstore/internal/platform/pause"
 )
 
 const (
@@ -124,7 +125,8 @@ func (c *Client) maintainPeers() {
 	defer ticker.Stop()
 	var peers []*Peer
 	var localDelay time.Duration
-	for previous := time.Now(); ; {
+	clock := pause.Clock{MaxTickGap: interval + time.Second}
+	for clock.Tick(); ; {
 		var dueAt time.Time
 		select {
 		case <-c.context.Done():
@@ -134,8 +136,7 @@ func (c *Client) maintainPeers() {
 		runtime.Gosched() // A timer's goroutine runs first; the sender and the receivers wait in the queue.
 		peers = c.appendPeers(peers[:0])
 		now, dialCount := time.Now(), 0
-		resumed := now.Sub(previous) > interval+time.Second
-		previous = now
+		resumed := clock.Tick() > 0
 		localDelay -= localDelay * interval / localDelayDecayTime
 		localDelay = max(localDelay, min(now.Sub(dueAt), selection.MaxLocalDelay))
 		for _, peer := range peers {
