@@ -27,7 +27,7 @@ func TestOnlyTheCopiesOfAnUnavailableDiskAreRepaired(t *testing.T) {
 			node.inventoryID++
 		})
 		c.waitUntilDegraded(term, map[int]int{1: 1})
-		require.Equal(t, []string{"disk /disk of storage-1 is hung: no answer"}, term.getStatus().Warnings)
+		require.Equal(t, []string{"disk /disk of storage-1 is hung (no answer)"}, term.getStatus().Warnings)
 		require.Zero(t, c.pullCount.Load(), "a hung disk has the repair delay")
 
 		c.update(func() { node.disk = lost })

@@ -39,6 +39,8 @@ func TestChecker(t *testing.T) {
 	resume := func(sentOffset, reportedOffset int) operation {
 		return operation{Kind: kindResumable, Status: 204, SentOffset: sentOffset, ReportedOffset: &reportedOffset}
 	}
+	oldPathStart, refusedStart := operation{Kind: kindStart, Status: 200, Version: "v2", PathVersion: "v1"}, fail(kindStart, 404, "")
+	refusedStart.PathVersion = "v1"
 	interruptedChunk := operation{Kind: kindResumable, Error: "interrupted", IsInterrupted: true, SentOffset: 200}
 
 	for name, example := range map[string]struct {
@@ -53,6 +55,10 @@ func TestChecker(t *testing.T) {
 		"stale lookup":             {[]operation{upload("v1"), upload("v2"), lookUp("v1")}, promiseLinearizable},
 		"undone delete":            {[]operation{upload("v1"), deletion, lookUp("v1")}, promiseLinearizable},
 		"undone unknown upload":    {[]operation{upload("v1"), unknownUpload, lookUp("v2"), lookUp("v1")}, promiseLinearizable},
+		"path across an overwrite": {[]operation{upload("v1"), upload("v2"), oldPathStart}, ""},
+		"path ended by a delete":   {[]operation{upload("v1"), deletion, upload("v2"), refusedStart}, ""},
+		"path without a delete":    {[]operation{upload("v1"), upload("v2"), refusedStart}, promiseLinearizable},
+		"path of a deleted video":  {[]operation{upload("v1"), deletion, upload("v2"), oldPathStart}, promiseLinearizable},
 		"stale segment":            {[]operation{upload("v1"), upload("v2"), readSegment("v2", "v1", 0, 0)}, promiseBytes},
 		"reordered segment":        {[]operation{upload("v1"), readSegment("v1", "v1", 0, 1)}, promiseBytes},
 		"eleven servers":           {[]operation{sharedHome}, promiseRecord},

@@ -167,7 +167,7 @@ func (c *checker) checkAvailability(request *operation) {
 	case (request.Kind == kindUpload || request.Kind == kindResumable) && request.Status == http.StatusServiceUnavailable &&
 		strings.Contains(request.Error, "write backlog") && c.hasWriteBacklog(request):
 		return
-	case request.Version != "" && (isNotFound || request.Status/100 == 2) && c.mayBeDeleted(request):
+	case request.Version != "" && (isNotFound || request.Status/100 == 2) && c.mayBeDeleted(request, request.Version):
 		return
 	case request.Status/100 != 4 && c.isExcused(request) && !c.isUnexplainedTimeout(request):
 		return
@@ -206,9 +206,9 @@ func (c *checker) hasWriteBacklog(refusal *operation) bool {
 	return false
 }
 
-// mayBeDeleted reports whether a delete may have ended the version before read returned.
-func (c *checker) mayBeDeleted(read *operation) bool {
-	upload := c.uploads[read.Version]
+// mayBeDeleted reports whether a delete may have ended version before read returned.
+func (c *checker) mayBeDeleted(read *operation, version string) bool {
+	upload := c.uploads[version]
 	return slices.ContainsFunc(c.byID[read.ID], func(write *operation) bool {
 		return write.Kind == kindDelete && !write.IsUnsent && write.Call < read.Return && (upload == nil || getLatestEffect(write) > upload.Call)
 	})

@@ -157,7 +157,7 @@ func (i *injector) watchFiles(ctx context.Context) {
 		for _, name := range i.cluster.ListNames(cluster.RoleStorage) {
 			files := listCopyFiles(i.cluster.GetProcess(name))
 			for key, kind := range before[name] {
-				if _, isDamaged := i.damagedFiles.Load(storedFile{name, key}); kind >= referenceExtra && files[key] == "" && !isDamaged {
+				if kind >= referenceExtra && files[key] == "" && !i.mayBeRemoved(storedFile{name, key}) {
 					absent = append(absent, storedFile{name, key})
 				}
 			}

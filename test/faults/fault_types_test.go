@@ -22,7 +22,8 @@ import (
 var (
 	processFaults  = []faultType{{"kill", killOne}, {"terminate", terminateOne}, {"pause", pauseOne}, {"partition", partitionOne}, {"partition", partitionOne}}
 	diskFaults     = []faultType{{"empty-disk", emptyDisk}, {"old-disk", rollBackDisk}}
-	storageFaults  = slices.Concat(processFaults, diskFaults, []faultType{{"kill", killOne}, {"pause", pauseOne}, {"corrupt", corruptFiles}, {"corrupt", corruptFiles}})
+	deviceFaults   = []faultType{{"hung-disk", hangDisk}, {"failed-disk", failDisk}, {"full-disk", fillDisk}}
+	storageFaults  = slices.Concat(processFaults, diskFaults, deviceFaults, []faultType{{"kill", killOne}, {"pause", pauseOne}, {"corrupt", corruptFiles}, {"corrupt", corruptFiles}})
 	operatorFaults = []faultType{{"drain", drainOne}, {"service-time", changeServiceTime}, {"service-time", changeServiceTime}}
 	// The outage is in the metadata lane because it needs all members.
 	metadataFaults = slices.Concat(processFaults, diskFaults, processFaults, diskFaults, []faultType{{"outage", causeOutage}})

@@ -53,6 +53,8 @@ type operation struct {
 	// Version is the one that the response named, or that the stream's URI requested.
 	Version string         `json:",omitempty"`
 	Records []recordDigest `json:",omitempty"`
+	// PathVersion is the version for which the playback path of a start was issued.
+	PathVersion string `json:",omitempty"`
 	// First and Length are the requested byte range of a download or segment. Length 0 requests all bytes.
 	First  int `json:",omitempty"`
 	Length int `json:",omitempty"`

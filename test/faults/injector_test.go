@@ -45,6 +45,7 @@ type injector struct {
 	faults      recorder[fault]
 	// damagedFiles is the set of storedFile that a fault may have removed.
 	damagedFiles sync.Map
+	failedDisks  sync.Map // the set of node names whose data directory is removed
 
 	mutex  sync.Mutex
 	isBusy map[*localcluster.Process]bool

@@ -16,8 +16,8 @@ const slowViewerCount = 16
 
 // largeVideo is an acknowledged upload of one of mediaFiles.
 type largeVideo struct {
-	id, playbackPath string
-	file             *mediaFile
+	record *api.Video
+	file   *mediaFile
 }
 
 func chooseMediaName(random *rand.Rand) string {
@@ -43,8 +43,8 @@ func (w *workload) replaceLargeVideo(random *rand.Rand, name string) {
 		const size = 8 << 20
 		w.interruptUpload(chooseOne(random, w.gateways), record.ID, w.newContent(size, 1<<20), size-1-random.IntN(2<<20))
 	}
-	if previous, found := w.largeVideos.Swap(name, &largeVideo{record.ID, record.PlaybackPath, mediaFiles[name]}); found {
-		w.deleteVideo(chooseOne(random, w.gateways), previous.(*largeVideo).id)
+	if previous, found := w.largeVideos.Swap(name, &largeVideo{record, mediaFiles[name]}); found {
+		w.deleteVideo(chooseOne(random, w.gateways), previous.(*largeVideo).record.ID)
 	}
 }
 
@@ -55,7 +55,7 @@ func (w *workload) startLargeVideo(random *rand.Rand, gateway string) (*stream, 
 		return nil, nil
 	}
 	chosen := value.(*largeVideo)
-	return w.startStream(gateway, chosen.id, chosen.playbackPath), chosen.file
+	return w.startStream(gateway, chosen.record), chosen.file
 }
 
 // selectResource draws a resource, and for every other one a byte range.

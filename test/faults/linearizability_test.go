@@ -70,11 +70,24 @@ func (c *checker) listReads() map[string][]access {
 				}
 			}
 		case next.Kind != kindLookup && next.Kind != kindStart && next.Kind != kindDownload:
+		case next.Kind == kindStart && next.Status == http.StatusNotFound && c.mayBeDeleted(next, next.PathVersion):
+			// A delete ends a playback path for good, so this says nothing about the current value.
+		case next.Kind == kindStart && next.isSuccess() && c.isPathDeleted(next):
+			c.report(promiseLinearizable, next, "the playback path of the deleted version %s started a stream", next.PathVersion)
 		case next.Status == http.StatusNotFound || c.uploads[next.Version] != nil:
 			reads[next.ID] = append(reads[next.ID], access{source: next, value: c.uploads[next.Version]})
 		}
 	}
 	return reads
+}
+
+// isPathDeleted reports whether an acknowledged delete lies between the upload that issued the
+// playback path of start, and start.
+func (c *checker) isPathDeleted(start *operation) bool {
+	upload := c.uploads[start.PathVersion]
+	return upload != nil && slices.ContainsFunc(c.byID[start.ID], func(write *operation) bool {
+		return write.Kind == kindDelete && write.isSuccess() && getLatestEffect(upload) < write.Call && write.Return < start.Call
+	})
 }
 
 // removeImpliedReads drops each read that spans another read of the same value, since both can take

@@ -218,8 +218,10 @@ func (s *stream) formatPath(resource string) string {
 }
 
 // startStream returns nil after a failure.
-func (r *requester) startStream(gateway, id, playbackPath string) (started *stream) {
-	r.send(operation{Kind: kindStart, ID: id, Gateway: gateway}, http.MethodGet, playbackPath, nil, func(result *operation, _ http.Header, body []byte) {
+func (r *requester) startStream(gateway string, record *api.Video) (started *stream) {
+	id, playbackPath := record.ID, record.PlaybackPath
+	next := operation{Kind: kindStart, ID: id, Gateway: gateway, PathVersion: record.Version}
+	r.send(next, http.MethodGet, playbackPath, nil, func(result *operation, _ http.Header, body []byte) {
 		if paths := listURIs(playbackPath, body); result.Error == "" && len(paths) > 0 {
 			result.Version = strings.Split(paths[0], "/")[3]
 			started = &stream{id: id, version: result.Version, playlistPath: paths[0]}

@@ -28,7 +28,7 @@ func TestStaleReaderDoesNotWaitForPausedServers(t *testing.T) {
 	requests, gateway := newRequester(started.Gateways, started.Token, nil), started.Gateways[0]
 	record := requests.upload(gateway, "pilot", requests.newContent(10_000, 1000))
 	require.NotNil(t, record, requests.history.list())
-	playback := requests.startStream(gateway, record.ID, record.PlaybackPath)
+	playback := requests.startStream(gateway, record)
 	require.NotNil(t, playback, requests.history.list())
 	require.Empty(t, requests.readPlaylist(gateway, playback).Error)
 

@@ -99,7 +99,7 @@ func runUpgrade(t *testing.T, upgrade func(*injector)) {
 }
 
 func (w *workload) readResources(t *testing.T, record *api.Video, file *mediaFile) map[string][]byte {
-	started := w.startStream(w.gateways[0], record.ID, record.PlaybackPath)
+	started := w.startStream(w.gateways[0], record)
 	require.NotNil(t, started, record.ID)
 	resources := map[string][]byte{}
 	for resource := range file.resources {

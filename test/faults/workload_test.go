@@ -35,10 +35,10 @@ const (
 // workload is the clients of one run. All its video IDs start with prefix.
 type workload struct {
 	*requester
-	prefix        string
-	admin         *client.Client // for operator requests, which are not recorded
-	archiveCount  atomic.Int64
-	playbackPaths sync.Map // by video ID
+	prefix       string
+	admin        *client.Client // for operator requests, which are not recorded
+	archiveCount atomic.Int64
+	lastRecords  sync.Map // the *api.Video of the last upload, by video ID
 	// largeVideos holds the latest *largeVideo of each kind.
 	largeVideos sync.Map
 }
@@ -101,7 +101,7 @@ func (w *workload) uploadRandom(random *rand.Rand, id string) {
 	}
 	size := 64 + random.IntN(segmentBytes*20)
 	if record := w.upload(chooseOne(random, w.gateways), id, w.newContent(size, segmentBytes)); record != nil {
-		w.playbackPaths.Store(id, record.PlaybackPath)
+		w.lastRecords.Store(id, record)
 	}
 }
 
@@ -178,11 +178,11 @@ func (w *workload) act(ctx context.Context, random *rand.Rand) {
 
 // openStream starts a synthetic video and reads its media playlist. It returns nil after a failure.
 func (w *workload) openStream(ctx context.Context, gateway, id string) *stream {
-	playbackPath, isKnown := w.playbackPaths.Load(id)
+	record, isKnown := w.lastRecords.Load(id)
 	if !isKnown {
 		return nil
 	}
-	started := w.startStream(gateway, id, playbackPath.(string))
+	started := w.startStream(gateway, record.(*api.Video))
 	if started == nil || ctx.Err() != nil {
 		return nil
 	}

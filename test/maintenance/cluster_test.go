@@ -84,6 +84,12 @@ func (f *fixture) checkContent(ctx context.Context, id string, expected []byte) 
 	return nil
 }
 
+func (f *fixture) requireReadable() {
+	for id, content := range f.contents {
+		require.NoError(f.t, f.checkContent(f.t.Context(), id, content))
+	}
+}
+
 // startReading downloads the current videos again and again, until stop is called.
 func (f *fixture) startReading() (stop func()) {
 	ctx, cancel := context.WithCancel(f.t.Context())
@@ -117,12 +123,16 @@ func (f *fixture) waitForStatus(check func(*assert.CollectT, *api.Status)) {
 	})
 }
 
+func (f *fixture) getNode(t require.TestingT, name string) api.Node {
+	nodes, err := f.client.ListNodes(f.t.Context())
+	require.NoError(t, err)
+	return nodes[slices.IndexFunc(nodes, func(node api.Node) bool { return node.Name == name })]
+}
+
 func (f *fixture) waitUntilDrained(name string) {
 	f.t.Helper()
 	f.waitUntil(func(t *assert.CollectT) {
-		nodes, err := f.client.ListNodes(f.t.Context())
-		require.NoError(t, err)
-		node := nodes[slices.IndexFunc(nodes, func(node api.Node) bool { return node.Name == name })]
+		node := f.getNode(t, name)
 		require.Equal(t, api.NodeDrained, node.State, node.Detail)
 	})
 }
