@@ -90,7 +90,7 @@ func (s *server) reportStatus(_ context.Context, poll *control.StoragePoll) (*co
 		InventoryID: store.InventoryID, CopyCount: store.CopyCount, StoredBytes: store.StoredBytes, FreeBytes: store.FreeBytes,
 		Service: statistics.Model.ComputeService(), Model: statistics.Model, Queues: statistics.Disks, ServiceTimeQuantiles: s.queue.GetQuantiles(),
 		ForegroundRate: statistics.ForegroundRate, BackgroundRate: statistics.BackgroundRate, UploadRate: statistics.UploadRate,
-		MemoryReadRate: statistics.MemoryReadRate, Utilization: statistics.Utilization,
+		MemoryReadRate: statistics.MemoryReadRate, Utilization: statistics.Utilization, BackgroundUtilization: statistics.BackgroundUtilization,
 		DiskOperations: statistics.CountOperations(), DiskReadBytes: statistics.ReadBytes,
 		QueueLength: s.queue.GetFeedback().QueueLength, FragmentReads: s.fragmentReads.Load(),
 	}

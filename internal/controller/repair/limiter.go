@@ -38,7 +38,7 @@ func (t *taskLimiter) update(view *health.View, runningCount int) int {
 		if status := &server.Status; server.IsUp() {
 			spare := float64(status.Service.Channels) * (1 - status.Utilization)
 			channelCount, spareChannels = channelCount+float64(status.Service.Channels), spareChannels+spare
-			usedChannels += min(spare, status.BackgroundRate*status.Service.Mean())
+			usedChannels += min(spare, status.BackgroundUtilization*float64(status.Service.Channels))
 		}
 	}
 	switch {

@@ -76,7 +76,7 @@ func TestTaskLimitFollowsTheUseOfSpareCapacity(t *testing.T) {
 			limit = int(limiter.limit)
 			for _, server := range view.Registered {
 				server.Status = control.StorageStatus{
-					Service: model.Service{Channels: 1, ExpMean: 0.01}, Utilization: 0.7, BackgroundRate: min(30, operationsPerTask*float64(limit)),
+					Service: model.Service{Channels: 1, ExpMean: 0.01}, Utilization: 0.7, BackgroundUtilization: min(30, operationsPerTask*float64(limit)) / 100,
 				}
 			}
 			view.CreatedAt = view.CreatedAt.Add(time.Second)

@@ -44,6 +44,8 @@ type StorageStatus struct {
 	MemoryReadRate float64
 	// DiskOperations and DiskReadBytes count what has held a disk since the process started.
 	DiskOperations, DiskReadBytes uint64
+	// BackgroundUtilization is the recent fraction of channel time spent on all but foreground operations.
+	BackgroundUtilization float64
 	// Utilization is the recent fraction of channel time spent on foreground operations.
 	Utilization   float64
 	QueueLength   int

@@ -33,6 +33,8 @@ type Statistics struct {
 	MemoryReadRate float64
 	// Utilization is the fraction of channel time spent on foreground operations.
 	Utilization float64
+	// BackgroundUtilization is the same for the completed operations of all other classes.
+	BackgroundUtilization float64
 	// Waiting is indexed by Class.
 	Waiting [classCount]int
 	Totals
@@ -53,6 +55,13 @@ func (t *Totals) CountOperations() (count uint64) {
 		count += operations
 	}
 	return count
+}
+
+func (t *Totals) sumBackgroundTime() (sum time.Duration) {
+	for _, busyTime := range t.BusyTime {
+		sum += busyTime
+	}
+	return sum - t.BusyTime[Foreground]
 }
 
 // movingAverage is a moving mean and variance.
@@ -125,6 +134,8 @@ func (q *Queue) Measure() {
 	defer q.mutex.Unlock()
 	now, statistics := q.getTime(), &q.statistics
 	interval := smoother{max(now-q.measuredAt, time.Microsecond).Seconds()}
+	backgroundTime := q.totals.sumBackgroundTime() - statistics.sumBackgroundTime()
+	interval.updateRate(&statistics.BackgroundUtilization, backgroundTime.Seconds()/float64(q.countChannels()))
 	statistics.Waiting, statistics.LongestRunning, statistics.Totals = [classCount]int{}, 0, q.totals
 	var busyChannels float64
 	for _, device := range q.devices {
