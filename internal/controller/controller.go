@@ -85,6 +85,7 @@ func Run(ctx context.Context, config Config) error {
 	handleOnLeader(p, control.ListNodes, (*leader).serveNodes)
 	handleOnLeader(p, control.GetSchedule, (*leader).serveSchedule)
 	handleOnLeader(p, control.VerifyVideo, (*leader).serveVerification)
+	handleOnLeader(p, control.RequestAudit, (*leader).serveAuditRequest)
 	control.ProbeNodes.Handle(p.Mux, p.serveProbe)
 
 	group, groupContext := errgroup.WithContext(ctx)

@@ -13,6 +13,7 @@ import (
 	"github.com/sovira/vodstore/internal/controller/health"
 	"github.com/sovira/vodstore/internal/controller/mover"
 	"github.com/sovira/vodstore/internal/controller/planner"
+	"github.com/sovira/vodstore/internal/controller/recovery"
 	"github.com/sovira/vodstore/internal/controller/repair"
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
@@ -34,6 +35,7 @@ type leader struct {
 	repairer  *repair.Repairer
 	auditor   *audit.Auditor
 	collector *gc.Collector
+	rebuilder *recovery.Rebuilder
 	peers     *peerSet
 	planning  *planningLoop
 	playback  playbackWindow
@@ -58,11 +60,12 @@ func newLeader(name string, settings Settings, leadership *catalog.Leadership, c
 	})
 	l.planning.repairer = l.repairer
 	l.collector = gc.New(gc.Config{
-		Catalog: leadership, Fleet: l.fleet, Logger: logger, IsCopyActive: l.mover.IsActive, ForgetVersion: observer.ForgetVersion,
+		Catalog: leadership, Fleet: l.fleet, Client: client, Logger: logger, IsCopyActive: l.mover.IsActive, ForgetVersion: observer.ForgetVersion,
 		DeletedCopies: metrics.deletedCopies, TombstoneRetention: settings.TombstoneRetention,
 	})
+	l.rebuilder = &recovery.Rebuilder{Catalog: leadership, Fleet: l.fleet, Client: client, Logger: logger, OnChange: func() { l.auditor.RequestAudit() }}
 	l.auditor = audit.New(audit.Config{
-		Catalog: leadership, Fleet: l.fleet, Mover: l.mover, Repairer: l.repairer, Collector: l.collector, Logger: logger,
+		Catalog: leadership, Fleet: l.fleet, Mover: l.mover, Repairer: l.repairer, Collector: l.collector, Rebuilder: l.rebuilder, Logger: logger,
 		RecordScan: metrics.recordScan, MaxInterval: settings.AuditInterval,
 	})
 	return l
@@ -79,7 +82,7 @@ func (l *leader) run(ctx context.Context, onReady func()) error {
 	startComponents := sync.OnceFunc(func() {
 		l.fleet.WaitForFirstPolls(ctx)
 		onReady()
-		for _, run := range []func(context.Context){l.planning.run, l.verifier.RunExpiry, l.repairer.Run, l.auditor.Run, l.collector.Run} {
+		for _, run := range []func(context.Context){l.planning.run, l.verifier.RunExpiry, l.repairer.Run, l.auditor.Run, l.collector.Run, l.rebuilder.Run} {
 			group.Go(func() { run(ctx) })
 		}
 	})
@@ -110,6 +113,11 @@ func (l *leader) applyGatewayReport(gatewayName string, report *control.GatewayR
 
 func (l *leader) serveVerification(ctx context.Context, request *control.VideoRequest) (*api.Verification, error) {
 	return l.repairer.VerifyVideo(ctx, request.VideoID)
+}
+
+func (l *leader) serveAuditRequest(context.Context, *control.Empty) (*control.Empty, error) {
+	l.auditor.RequestAudit()
+	return &control.Empty{}, nil
 }
 
 // placementObserver implements mover.Observer.

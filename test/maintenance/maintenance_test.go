@@ -2,7 +2,6 @@ package maintenance_test
 
 import (
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"syscall"
@@ -111,17 +110,12 @@ func TestDrainSurvivesPausedAndKilledParticipants(t *testing.T) {
 	require.Empty(t, f.listFiles(drained, ""))
 }
 
-func TestRestoreAdoptsMovedFragmentsAndKeepsUnknownVideos(t *testing.T) {
+func TestRestoreAdoptsMovedFragmentsAndLaterVideos(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, 17)
 	f.uploadVideos(2)
-	runCatalogCommand := func(arguments ...string) {
-		arguments = slices.Concat([]string{"catalog"}, arguments, []string{"--credentials", f.CredentialsDirectory})
-		output, err := exec.CommandContext(t.Context(), f.Config.Executable, arguments...).CombinedOutput()
-		require.NoError(t, err, "%s", output)
-	}
 	backup := filepath.Join(t.TempDir(), "backup")
-	runCatalogCommand("backup", backup)
+	f.RequireCatalogCommand(t, "backup", backup)
 	// With five homes gone, the restored record alone cannot be read.
 	drained := f.getVideo("video-0").Fragments[:video.ParityFragments+1]
 	for _, holders := range drained {
@@ -131,20 +125,9 @@ func TestRestoreAdoptsMovedFragmentsAndKeepsUnknownVideos(t *testing.T) {
 		f.waitUntilDrained(holders[0])
 	}
 	f.upload("after-backup")
-	delete(f.contents, "after-backup")
 
-	f.Stop()
-	for _, name := range f.ListNames(cluster.RoleMetadata) {
-		directory := f.GetProcess(name).DataDirectory
-		require.NoError(t, os.RemoveAll(directory))
-		runCatalogCommand("init", "--name", name, "--data-dir", directory)
-		require.NoError(t, f.Restart(name))
-	}
-	f.waitUntil(func(t *assert.CollectT) {
-		require.NoError(t, exec.Command(f.Config.Executable, "catalog", "restore", backup, "--credentials", f.CredentialsDirectory).Run())
-	})
+	others := f.ReplaceCatalog(t, backup)
 	absent := drained[0][0]
-	others := slices.Concat(f.ListNames(cluster.RoleController), f.ListNames(cluster.RoleGateway), f.ListNames(cluster.RoleStorage))
 	f.RestartAndWait(t, slices.DeleteFunc(others, func(name string) bool { return name == absent })...)
 	f.waitForStatus(func(t *assert.CollectT, status *api.Status) {
 		require.Positive(t, status.Repairs.Completed)
@@ -152,9 +135,9 @@ func TestRestoreAdoptsMovedFragmentsAndKeepsUnknownVideos(t *testing.T) {
 		require.Zero(t, status.Garbage.DeletedCopies)
 	})
 	f.RestartAndWait(t, absent)
-	f.waitUntilConverged(1)
+	f.waitUntilConverged(0)
 	f.waitForStatus(func(t *assert.CollectT, status *api.Status) {
 		require.False(t, status.Garbage.DeletionSuspended)
-		require.Equal(t, video.TotalFragments, status.Garbage.UnknownCopies)
+		require.Zero(t, status.Garbage.UnknownCopies)
 	})
 }

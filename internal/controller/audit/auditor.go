@@ -15,6 +15,7 @@ import (
 	"github.com/sovira/vodstore/internal/controller/health"
 	"github.com/sovira/vodstore/internal/controller/loop"
 	"github.com/sovira/vodstore/internal/controller/mover"
+	"github.com/sovira/vodstore/internal/controller/recovery"
 	"github.com/sovira/vodstore/internal/controller/repair"
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
@@ -36,6 +37,7 @@ type Config struct {
 	Mover     *mover.Mover
 	Repairer  *repair.Repairer
 	Collector *gc.Collector
+	Rebuilder *recovery.Rebuilder
 	Logger    *slog.Logger
 	// RecordScan receives the size and the duration of each scan.
 	RecordScan func(recordCount int, duration time.Duration)
@@ -57,10 +59,11 @@ type nodeCondition struct {
 	isConfirmed bool
 }
 
-// Auditor decides when to scan, and acts on the outcome. Only GetReport may be called during Run.
+// Auditor decides when to scan, and acts on the outcome. Only GetReport and RequestAudit may be called during Run.
 type Auditor struct {
-	config Config
-	report atomic.Pointer[Report]
+	config           Config
+	report           atomic.Pointer[Report]
+	isAuditRequested atomic.Bool
 
 	states         map[video.NodeID]*auditState
 	conditions     map[video.NodeID]nodeCondition // at the start of the last scan
@@ -84,9 +87,15 @@ func New(config Config) *Auditor {
 // GetReport returns the outcome of the last scan.
 func (a *Auditor) GetReport() *Report { return a.report.Load() }
 
+// RequestAudit makes the next scan audit all nodes.
+func (a *Auditor) RequestAudit() { a.isAuditRequested.Store(true) }
+
 // Run scans whenever that is due, until ctx ends.
 func (a *Auditor) Run(ctx context.Context) {
 	wait.Repeat(ctx, loop.CheckInterval, func() {
+		if a.isAuditRequested.Swap(false) {
+			a.nextAuditAt = time.Now()
+		}
 		view := a.config.Fleet.GetView()
 		conditions := make(map[video.NodeID]nodeCondition, len(view.Registered))
 		for _, server := range view.Registered {
@@ -215,7 +224,7 @@ func (a *Auditor) applyScan(ctx context.Context, view *health.View, scan *catalo
 		}
 	}
 	a.report.Store(report)
-	if isReconciled && len(view.Registered) > 0 && a.config.Collector.IsSuspended() {
+	if isReconciled && len(view.Registered) > 0 && a.config.Collector.IsSuspended() && !a.config.Rebuilder.IsPending(ctx) {
 		return a.resumeDeletion(ctx)
 	}
 	return nil

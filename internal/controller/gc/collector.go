@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"net/http"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -39,6 +40,7 @@ const (
 type Config struct {
 	Catalog *catalog.Leadership
 	Fleet   *health.Fleet
+	Client  *http.Client
 	Logger  *slog.Logger
 	// IsCopyActive reports whether the mover is working on an intent. All others are aborted.
 	IsCopyActive func(catalog.CopyIntent) bool
@@ -178,6 +180,7 @@ func (c *Collector) deleteRetired(ctx context.Context, shardIndex int, retiremen
 	for _, version := range removed {
 		c.config.ForgetVersion(version)
 	}
+	c.writeDeletionMarkers(ctx, completed, removed)
 	return err
 }
 

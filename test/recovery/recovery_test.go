@@ -1,0 +1,137 @@
+package recovery_test
+
+import (
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/client"
+	"github.com/sovira/vodstore/internal/format/media/demo"
+	"github.com/sovira/vodstore/internal/format/video"
+)
+
+func TestAcknowledgedWritesSurviveTheLossOfTheCatalog(t *testing.T) {
+	f := startFixture(t, 13)
+	f.uploadVideo("unchanged")
+	replaced, rolledBack := f.uploadVideo("replaced"), f.uploadVideo("rolled-back")
+	removed := []*api.Video{f.uploadVideo("rolled-back"), f.uploadVideo("deleted"), f.uploadVideo("reused"), nil}
+	backupPath := f.writeBackup()
+
+	f.uploadVideo("replaced")
+	_, err := f.client.RollBack(t.Context(), rolledBack.ID, rolledBack.Version, client.Precondition{})
+	require.NoError(t, err)
+	f.expected[rolledBack.ID] = rolledBack
+	_, err = f.client.PurgeVersion(t.Context(), rolledBack.ID, removed[0].Version)
+	require.NoError(t, err)
+	f.deleteVideo("deleted")
+	f.deleteVideo("reused")
+	f.uploadVideo("reused")
+	removed[3] = f.uploadVideo("temporary")
+	f.deleteVideo("temporary")
+
+	for index, path := range []string{backupPath, ""} {
+		f.uploadVideo(fmt.Sprint("created-", index))
+		f.restoreBackup(path)
+		f.waitUntilRecovered(0)
+		require.Len(t, f.listCopies(replaced), video.TotalFragments)
+		for _, record := range removed {
+			f.waitUntil(func(t *assert.CollectT) { require.Empty(t, f.listCopies(record), record.ID) })
+		}
+	}
+	_, err = f.client.RollBack(t.Context(), replaced.ID, replaced.Version, client.Precondition{})
+	require.NoError(t, err)
+}
+
+func TestRestoreKeepsTheRepairedCopiesOfCorruptHomes(t *testing.T) {
+	f := startFixture(t, 17)
+	record := f.uploadVideo("pilot")
+	backupPath := f.writeBackup()
+	for _, holders := range [][][]string{record.Fragments[:4], record.Fragments[4:5]} {
+		var names []string
+		for _, holder := range holders {
+			names = append(names, holder[0])
+			f.Kill(holder[0])
+			path := f.listFiles(holder[0], "copies/"+record.Version+"*")[0]
+			content, err := os.ReadFile(path)
+			require.NoError(t, err)
+			content[len(content)/2] ^= 0xff
+			require.NoError(t, os.WriteFile(path, content, 0o600))
+		}
+		f.drainNodes(names...)
+	}
+	for _, process := range f.Processes {
+		if strings.HasPrefix(process.Name, "storage") {
+			process.Arguments = append(process.Arguments, "--scrub-rate=0") // A large node is not scrubbed before its audit.
+		}
+	}
+	f.restoreBackup(backupPath)
+	// No read or verification may reveal the corruption before the redundant copies are deleted.
+	f.waitUntil(func(t *assert.CollectT) { require.Len(t, f.listCopies(record), video.TotalFragments) })
+	f.waitUntilRecovered(0)
+}
+
+func TestNodesThatWereReplacedAfterTheBackupStart(t *testing.T) {
+	f := startFixture(t, 18)
+	names := []string{}
+	for _, holders := range f.uploadVideo("pilot").Fragments {
+		names = append(names, holders[0])
+	}
+	backupPath := f.writeBackup()
+	f.drainNodes(names[:6]...)
+	for _, name := range names[:6] {
+		f.Kill(name)
+		f.waitUntil(func(collector *assert.CollectT) { require.NoError(collector, f.client.RemoveNode(t.Context(), name)) })
+		require.NoError(t, os.RemoveAll(f.GetProcess(name).DataDirectory))
+	}
+	f.RestartAndWait(t, names[:6]...)
+	f.drainNodes(names[6:]...)
+	f.uploadVideo("finale")
+	// Every fragment of the pilot has moved, so without a backup its record depends on the moves' markers.
+	for _, name := range names[6:] {
+		require.NoError(t, os.Remove(f.listFiles(name, "markers.log")[0]))
+	}
+	for _, path := range []string{"", backupPath} {
+		f.restoreBackup(path)
+		f.waitUntilRecovered(0)
+	}
+}
+
+func TestVersionsWithoutMarkersAreLeftToTheOperator(t *testing.T) {
+	f := startFixture(t, 12)
+	f.uploadVideo("replaced")
+	backupPath := f.writeBackup()
+	original := f.expected["replaced"]
+	adopted := []*api.Video{f.uploadVideo("replaced"), f.uploadContent("remuxed", demo.Generate(), client.UploadOptions{})}
+	purged := f.uploadVideo("purged")
+	stopped := f.ReplaceCatalog(t, backupPath)
+	for _, path := range append(f.listFiles("storage-*", "markers.log"), f.listCopies(adopted[0])[0]) {
+		require.NoError(t, os.Remove(path))
+	}
+	f.RestartAndWait(t, stopped...)
+	f.expected = map[string]*api.Video{original.ID: original}
+	f.waitUntilRecovered(3*video.TotalFragments - 1)
+
+	listing := f.RequireCatalogCommand(t, "ambiguous", "--json")
+	require.Equal(t, 3, strings.Count(listing, "\n"), listing)
+	require.Contains(t, listing, `"fragment_count":11,"id":"replaced","version":"`+adopted[0].Version)
+	for expected, arguments := range map[string][]string{"either --all or": nil, "neither the video ID nor": {original.Version}} {
+		output, err := f.RunCatalogCommand(t, "purge", arguments...)
+		require.Error(t, err)
+		require.Contains(t, output, expected)
+	}
+	require.Equal(t, "Purged 1 versions.\n", f.RequireCatalogCommand(t, "purge", purged.ID))
+	require.Contains(t, f.RequireCatalogCommand(t, "adopt", "--all"), "Adopted 2 versions.")
+	f.expected = map[string]*api.Video{adopted[0].ID: adopted[0], adopted[1].ID: adopted[1]}
+	f.waitUntilRecovered(0)
+	f.waitUntil(func(t *assert.CollectT) { require.Empty(t, f.listCopies(purged)) })
+
+	stopped = f.ReplaceCatalog(t, "")
+	f.RequireCatalogCommand(t, "rebuild")
+	f.RestartAndWait(t, stopped...)
+	f.waitUntilRecovered(video.TotalFragments) // The adopted versions have markers now, and the original has none.
+}
