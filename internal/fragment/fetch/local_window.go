@@ -170,7 +170,7 @@ func (o *operation) planLocalWindow(selected []selection.Candidate, run selectio
 		return 0
 	}
 	disk.WindowLimits = o.reader.localWindows.getLimits(o.read.Length)
-	length := selection.ComputeWindowLength(disk, run, o.demand)
+	length := selection.ComputeWindowLength(disk, run)
 	if length <= nodeLength || !isLikelyToStay && length <= 3*nodeLength {
 		return 0
 	}

@@ -29,6 +29,8 @@ type Sequence struct {
 	UseCount uint8
 	// HasAffinity means that all of the reader's reads come to this process.
 	HasAffinity bool
+	// IsTentative marks the rendition with which an adaptive player starts.
+	IsTentative bool
 }
 
 // knownWindow is a window that nodes hold for a reader.
@@ -119,8 +121,8 @@ func (o *operation) planWindow(selected []selection.Candidate) int {
 	if end <= o.objectIndex+1 || len(selected) == 0 {
 		return 1
 	}
-	run := selection.Run{Offsets: o.layout.Offsets[o.objectIndex : end+1], BlockDuration: o.sequence.ObjectDuration}
-	length := selection.PlanWindow(selected, run, o.demand)
+	run := selection.Run{Offsets: o.layout.Offsets[o.objectIndex : end+1], IsTentative: o.sequence.IsTentative}
+	length := selection.PlanWindow(selected, run)
 	if localLength := o.planLocalWindow(selected, run, length); localLength > 0 {
 		o.localObjects = o.reader.localWindows.addWindow(o.getLocalKey(), o.objectIndex+localLength, o.layout, o.sequence.UseCount)
 	}

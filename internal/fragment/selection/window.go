@@ -13,8 +13,6 @@ const (
 )
 
 const (
-	// burstBuffer is the buffer that every player fills at once after a start or a seek.
-	burstBuffer = 28 * time.Second
 	// urgentBacklogWeight is how much an urgent read counts the work that it would overtake.
 	urgentBacklogWeight = 0.02
 	// unansweredBacklog, in seconds, ranks a server that has not reported behind those that have.
@@ -99,8 +97,9 @@ func (c *Candidate) applyReport(demand Demand) {
 type Run struct {
 	// Offsets has the offset of each block, and then the end of the last.
 	Offsets []int64
-	// BlockDuration is the playing time of one block. It is 0 for a reader that needs all of them.
-	BlockDuration time.Duration
+	// IsTentative means that the reader often changes to another run after a few blocks. The transfer
+	// of the window then takes only about half as long as its positioning.
+	IsTentative bool
 }
 
 func (r Run) limitLength(length int) int {
@@ -112,13 +111,13 @@ func (r Run) limitLength(length int) int {
 }
 
 // PlanWindow returns the number of blocks of run that the selected servers read or keep for a reader.
-func PlanWindow(selected []Candidate, run Run, demand Demand) int {
+func PlanWindow(selected []Candidate, run Run) int {
 	summary, residentCount := SummarizeReports(selected)
 	// Windows that end together make one request in each window wait for disks, instead of several.
 	if 2*residentCount >= len(selected) {
 		return run.limitLength(summary.HeldBlocks)
 	}
-	return ComputeWindowLength(summary, run, demand)
+	return ComputeWindowLength(summary, run)
 }
 
 // SummarizeReports returns the mean disk model and limits of the selected servers, and the fewest
@@ -142,14 +141,13 @@ func SummarizeReports(selected []Candidate) (summary BlockReport, residentCount 
 
 // ComputeWindowLength returns the length with the least disk time for each requested block, within
 // the memory allowance.
-func ComputeWindowLength(disk BlockReport, run Run, demand Demand) int {
+func ComputeWindowLength(disk BlockReport, run Run) int {
 	remaining := len(run.Offsets) - 1
 	sampled := min(remaining, 16)
 	blockBytes := float64(run.Offsets[sampled]-run.Offsets[0]) / float64(sampled)
 	length := disk.Allowance / math.Sqrt(blockBytes)
-	if demand.HasDeadline && run.BlockDuration > 0 {
-		// The blocks that fill the player's buffer occupy memory only briefly.
-		length += min(length, max(0, float64(burstBuffer-demand.Slack)/float64(run.BlockDuration)))
+	if run.IsTentative {
+		length = min(length, 2+disk.Positioning.Seconds()/(2*blockBytes*disk.SecondsPerByte+1e-9))
 	}
 	length = min(length, float64(findCheapestLength(disk, blockBytes)))
 	if length < 2 {

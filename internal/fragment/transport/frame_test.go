@@ -67,8 +67,8 @@ func FuzzReport(f *testing.F) {
 	require.Equal(f, seed, ParseReport(appendReport(nil, seed)))
 	f.Add(appendReport(nil, seed))
 	f.Fuzz(func(t *testing.T, input []byte) {
-		run := selection.Run{Offsets: []int64{0, 100, 200, 300}, BlockDuration: time.Second}
-		length := selection.PlanWindow([]selection.Candidate{{Report: ParseReport(input)}}, run, selection.Demand{HasDeadline: true})
+		run := selection.Run{Offsets: []int64{0, 100, 200, 300}}
+		length := selection.PlanWindow([]selection.Candidate{{Report: ParseReport(input)}}, run)
 		require.True(t, length >= 1 && length <= 3, "length %d", length)
 	})
 }
