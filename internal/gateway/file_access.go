@@ -68,12 +68,12 @@ func (a *fileAccess) resolve(ctx context.Context, version *openVersion, resource
 }
 
 // authorize keeps a proxy from serving a hidden file that it cached while the file was public. A
-// cached playlist or segment must not depend on metadata and disks, so these open no version.
+// cached playlist or segment must not depend on metadata and disks, so it is allowed if they are late.
 func (a *fileAccess) authorize(ctx context.Context, reference video.Reference, resourcePath string) error {
 	if resourcePath == "" {
 		return nil
 	}
-	if _, isOpen := a.versions.versions.GetEntryQuietly(reference.Version); !isOpen && streamResourcePattern.MatchString(path.Base(resourcePath)) {
+	if _, isOpen := a.versions.versions.GetEntryQuietly(reference.Version); !isOpen && streamResourcePattern.MatchString(path.Base(resourcePath)) && !a.tryOpen(ctx, reference) {
 		return nil
 	}
 	version, err := a.versions.openReference(ctx, reference, time.Now())
@@ -81,6 +81,21 @@ func (a *fileAccess) authorize(ctx context.Context, reference video.Reference, r
 		_, err = a.resolve(ctx, version, resourcePath)
 	}
 	return err
+}
+
+// tryOpen reports whether the version has opened within patternLookupTimeout.
+func (a *fileAccess) tryOpen(ctx context.Context, reference video.Reference) bool {
+	result := make(chan error, 1)
+	go func() {
+		_, err := a.versions.openReference(ctx, reference, time.Now())
+		result <- err
+	}()
+	select {
+	case err := <-result:
+		return err == nil
+	case <-time.After(patternLookupTimeout):
+		return false
+	}
 }
 
 func (a *fileAccess) isServed(ctx context.Context, version *openVersion, filePath string) (bool, error) {

@@ -45,6 +45,9 @@ func parseVideoRequest(request *http.Request) (id string, err error) {
 	if err := video.ValidateID(id); err != nil {
 		return "", api.NewProblem(http.StatusBadRequest, "%s", err)
 	}
+	if err := refuseWriteHeaders(request, "use If-Match with the version", "If-Unmodified-Since"); err != nil {
+		return "", err
+	}
 	return id, refuseWriteHeaders(request, "writes are whole, and /v1/uploads/ resumes an upload", "Content-Range", "Upload-Concat", "Upload-Offset")
 }
 

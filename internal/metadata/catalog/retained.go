@@ -106,7 +106,8 @@ var errRoleChanged = errors.New("the version was replaced or rolled back")
 
 func (c *Catalog) retireIfUnchanged(ctx context.Context, listed *video.Record) error {
 	return c.retireVersionIf(ctx, listed.Reference(), func(stored *video.Record) error {
-		if !stored.ExpiresAt.Equal(listed.ExpiresAt) {
+		// A current version that was replaced and rolled back has a new generation.
+		if !stored.ExpiresAt.Equal(listed.ExpiresAt) || listed.ExpiresAt.IsZero() && stored.Generation != listed.Generation {
 			return errRoleChanged
 		}
 		return nil

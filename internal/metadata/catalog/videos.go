@@ -7,7 +7,6 @@ import (
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/sovira/vodstore/internal/format/video"
 )
@@ -47,37 +46,25 @@ func (c *Catalog) GetVersion(ctx context.Context, reference video.Reference) (*v
 }
 
 // DeleteVideo retires the current and the replaced versions. It returns ErrNotFound if there is no
-// current version. Only versions that exist at its first read are retired, so a retry after an
-// unknown outcome cannot delete a concurrent upload.
+// current version. It takes effect when it retires a version that is current, so a retry after an
+// unknown outcome cannot delete a later upload.
 func (c *Catalog) DeleteVideo(ctx context.Context, id string) error {
-	results, err := c.getShard(id).read(ctx,
-		clientv3.OpGet(currentPrefix+id), clientv3.OpGet(replacedPrefix+id+"/", clientv3.WithPrefix(), clientv3.WithKeysOnly()))
-	if err != nil {
-		return err
+	for {
+		current, retained, err := c.ListVersions(ctx, id)
+		if err != nil {
+			return err
+		}
+		// The current version goes last, so that a delete that fails midway is seen to have failed.
+		if err := c.PurgeVersions(ctx, retained...); err != nil {
+			return err
+		}
+		if current == nil {
+			return fmt.Errorf("video %q: %w", id, ErrNotFound)
+		}
+		if err := c.retireIfUnchanged(ctx, current); !errors.Is(err, errRoleChanged) {
+			return err
+		}
 	}
-	// The current version goes last, so that a delete that fails midway can be repeated.
-	var group errgroup.Group
-	group.SetLimit(maxConcurrentRetirements)
-	for _, entry := range results[1] {
-		group.Go(func() error {
-			reference, err := parseVersionKey(entry.Key)
-			if err != nil {
-				return err
-			}
-			return c.RetireVersion(ctx, reference)
-		})
-	}
-	if err := group.Wait(); err != nil {
-		return err
-	}
-	if len(results[0]) == 0 {
-		return fmt.Errorf("video %q: %w", id, ErrNotFound)
-	}
-	var current video.Record
-	if err := decodeRecord(results[0][0], &current); err != nil {
-		return err
-	}
-	return c.RetireVersion(ctx, current.Reference())
 }
 
 // RetireVersion removes a current or replaced version and retires its copies. It is idempotent.
