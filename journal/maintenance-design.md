@@ -88,3 +88,11 @@ about ten times the measured cost. Taking the shorter of the last two durations 
 Starting below half of a node's share queued 52 moves in a benchmark with no new node. Upload weights swing between 0.5 and
 2 times with load, so the threshold is now a quarter. (The estimator also misjudged speeds during that benchmark's set-up,
 which may have contributed.)
+
+## A drain that waited for nothing
+
+After random kills under uploads, a node that no record named stayed `draining` for over 30 s. One cause reproduces it: a
+gateway killed in mid-upload leaves an intent that names the node, and the drain waited for its 45 s timeout, the expiry pass
+and the grace period. That took 58 s on `7cb0049`. A shorter timeout for all uploads would fail them in metadata outages that
+they now survive. A drain aborts only the uploads on its node that have missed a renewal, 3 s after it first sees that, and
+took 22 s (one run each).

@@ -66,7 +66,13 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.directory }} on {{ $labels.instance }} is full, failing or read-only."
+          summary: "{{ $labels.directory }} on {{ $labels.instance }} is full, read-only, hung or failed."
+      - alert: VodstoreZoneToleranceLost
+        expr: vodstore_controller_zone_excess_videos > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} videos have more than 4 fragments in one zone."
       - alert: VodstoreStorageAlmostFull
         expr: sum(vodstore_storage_disk_free_bytes) / sum(vodstore_storage_disk_total_bytes) < 0.1
         for: 30m

@@ -36,7 +36,7 @@ const (
 type Config struct {
 	node.Config `embed:""`
 	DataDir     []string `required:"" type:"path" help:"Data directory. Repeat it, once for each disk."`
-	Zone        string   `help:"Failure domain, such as a rack. A video has at most 4 fragments in one zone where possible."`
+	Zone        string   `help:"Failure domain, such as a rack. A video's fragments are spread evenly over the zones."`
 	// AllowInjection lets benchmarks emulate disks. It is off because an API client could then slow
 	// the node down (journal/benchmark-method.md).
 	AllowInjection bool          `help:"Accept injected service times, which slow the node down. For tests and benchmarks only."`
