@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -18,6 +19,7 @@ import (
 	"github.com/sovira/vodstore/internal/gateway/deadline"
 	"github.com/sovira/vodstore/internal/gateway/download"
 	"github.com/sovira/vodstore/internal/gateway/ingest"
+	"github.com/sovira/vodstore/internal/gateway/peercache"
 	"github.com/sovira/vodstore/internal/gateway/segmentcache"
 	"github.com/sovira/vodstore/internal/gateway/spool"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
@@ -61,19 +63,20 @@ func (c *Config) Validate() error {
 const clockSkewAllowance = time.Minute
 
 type gateway struct {
-	config    Config
-	node      *node.Node
-	catalog   *catalog.Catalog
-	reader    *fetch.Reader
-	uploader  *ingest.Uploader
-	cache     *segmentcache.Cache
-	versions  *versionTable
-	files     *fileAccess
-	streams   *deadline.Table
-	demand    *demand.Tracker
-	admission *admission.Controller
-	metrics   *metrics
-	report    reportBuilder
+	config      Config
+	node        *node.Node
+	catalog     *catalog.Catalog
+	reader      *fetch.Reader
+	uploader    *ingest.Uploader
+	cache       *segmentcache.Cache
+	sharedCache *peercache.Cache
+	versions    *versionTable
+	files       *fileAccess
+	streams     *deadline.Table
+	demand      *demand.Tracker
+	admission   *admission.Controller
+	metrics     *metrics
+	report      reportBuilder
 
 	secrets        atomic.Pointer[secrets]
 	registry       atomic.Pointer[registry]
@@ -84,6 +87,7 @@ type gateway struct {
 	nodeWatcher *catalog.NodeWatcher
 	fence       controllerFence
 
+	pinMutex       sync.Mutex   // orders a video request and an audio request that have shared a read
 	sendingStreams atomic.Int64 // HTTP/2 responses
 	sendingBytes   atomic.Int64
 	uploadSlots    *semaphore.Weighted
@@ -141,6 +145,10 @@ func Run(ctx context.Context, config Config) error {
 		return nil
 	})
 	group.Go(func() error {
+		g.sharedCache.Run(ctx)
+		return nil
+	})
+	group.Go(func() error {
 		g.reloadSecrets(ctx)
 		return nil
 	})
@@ -170,6 +178,7 @@ func newGateway(config Config, process *node.Node, store *catalog.Catalog) *gate
 		OnBadCopy:     g.reportBadCopy,
 		OnMissingCopy: g.reportBadCopy,
 	})
+	g.sharedCache = peercache.New(peercache.Config{Name: process.Name, Local: g.cache, Client: process.Client, DirectoryBytes: limits.directory}, process.Mux)
 	g.nodeWatcher = store.NewNodeWatcher(g.setNodes)
 	g.versions = newVersionTable(store, g.reader)
 	g.files = newFileAccess(g.versions)

@@ -24,6 +24,8 @@ type memoryLimits struct {
 	// a file. Those older than slowResponseTime do so beyond slowSending, in favour of fast viewers.
 	sending, slowSending int64
 	uploads, downloads   int64
+	// directory bounds the request history and the holders of cached objects.
+	directory int64
 }
 
 func divideMemory(config *Config) memoryLimits {
@@ -32,6 +34,7 @@ func divideMemory(config *Config) memoryLimits {
 	return memoryLimits{
 		reading: working * 3 / 8, sending: working / 8, slowSending: working / 64,
 		uploads: min(working/6, maxUploadMemoryBytes), downloads: min(working/12, maxDownloadMemoryBytes),
+		directory: working / 32,
 	}
 }
 

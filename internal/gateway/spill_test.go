@@ -32,12 +32,18 @@ func newSendingGateway(t *testing.T) *gateway {
 	}
 }
 
+func newConstantRead(object []byte) segmentcache.ReadFunc {
+	return func() (*buffer.Buffer, segmentcache.Retention, error) {
+		return buffer.Copy(object), segmentcache.Retention{}, nil
+	}
+}
+
 // startObjectServer serves object from pooled memory, through a small send buffer.
 func startObjectServer(t *testing.T, g *gateway, object []byte, protocol string) (_ *httptest.Server, finished chan struct{}) {
 	finished = make(chan struct{}, 8)
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		defer func() { finished <- struct{}{} }()
-		entry, _, err := g.cache.Get(request.Context(), segmentcache.Key{}, len(object), time.Now(), func() (*buffer.Buffer, error) { return buffer.Copy(object), nil })
+		entry, _, err := g.cache.Get(request.Context(), segmentcache.Key{}, time.Now(), newConstantRead(object))
 		assert.NoError(t, err)
 		response := body{gateway: g}
 		defer response.release()
@@ -131,7 +137,7 @@ func TestLateSpillLeavesTheReusedBodyAlone(t *testing.T) {
 	response := body{gateway: g}
 	reader := &spillingReader{transmission: transmission{body: &response}}
 	reader.close()
-	entry, _, err := g.cache.Get(t.Context(), segmentcache.Key{}, 4, time.Now(), func() (*buffer.Buffer, error) { return buffer.Copy([]byte("next")), nil })
+	entry, _, err := g.cache.Get(t.Context(), segmentcache.Key{}, time.Now(), newConstantRead([]byte("next")))
 	require.NoError(t, err)
 	response.appendSlice(entry, 0, 4)
 	reader.spill()

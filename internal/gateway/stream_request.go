@@ -1,18 +1,13 @@
 package gateway
 
 import (
-	"cmp"
-	"fmt"
 	"net/http"
 	"time"
 
 	"github.com/sovira/vodstore/internal/format/hls"
-	"github.com/sovira/vodstore/internal/format/video"
-	"github.com/sovira/vodstore/internal/fragment/fetch"
 	"github.com/sovira/vodstore/internal/gateway/deadline"
-	"github.com/sovira/vodstore/internal/gateway/segmentcache"
+	"github.com/sovira/vodstore/internal/gateway/peercache"
 	"github.com/sovira/vodstore/internal/model"
-	"github.com/sovira/vodstore/internal/platform/buffer"
 )
 
 // streamRequest is one request of a running stream. Its state is here and not in stack frames: a
@@ -27,12 +22,15 @@ type streamRequest struct {
 	timing    deadline.Timing
 	// releaseExcessSlot is set while timing.IsExcess.
 	releaseExcessSlot func()
+	// object and work describe the slice being loaded.
+	object peercache.Request
+	work   model.DiskWork
 }
 
 func (s *streamRequest) serve(writer http.ResponseWriter) error {
 	defer s.release()
-	if len(s.resource.Slices) > 1 || s.request.Method == http.MethodHead || len(s.request.Header["If-None-Match"]) > 0 {
-		// These may need only some of the resource's objects, or none.
+	if len(s.resource.Slices) > 1 || s.request.Method == http.MethodHead || len(s.request.Header["If-None-Match"])+len(s.request.Header["Range"]) > 0 {
+		// These may need only a part of the resource, or none.
 		return s.serveBySlice(writer)
 	}
 	if err := s.load(); err != nil {
@@ -48,12 +46,11 @@ func (s *streamRequest) serveBySlice(writer http.ResponseWriter) error {
 	whole := s.resource
 	return serveRange(writer, s.request, whole.Size(), func(writer http.ResponseWriter, offset, length int64) error {
 		for end := offset + length; offset < end; {
-			sliceEnd := findSliceEnd(&whole, offset)
+			sliceEnd := min(findSliceEnd(&whole, offset), end)
 			s.resource, s.arrivedAt = whole.SelectRange(offset, sliceEnd-offset), time.Now()
 			if err := s.load(); err != nil {
 				return err
 			}
-			s.selectRange(0, int(end-offset))
 			s.transmit(writer, s.request)
 			offset = sliceEnd
 		}
@@ -80,45 +77,12 @@ func (s *streamRequest) load() error {
 	defer s.endLoad()
 	s.appendBytes(s.resource.Body)
 	for _, slice := range s.resource.Slices {
-		size := int(s.version.layout.Manifest.Objects[slice.Object].Size)
-		if slice.Offset+slice.Length > size {
-			return fmt.Errorf("slice %+v exceeds its object of %d bytes", slice, size)
-		}
-		entry, err := s.getObject(slice.Object, size)
-		if err != nil {
+		if err := s.loadSlice(slice); err != nil {
 			return err
 		}
-		s.appendSlice(entry, slice.Offset, slice.Length)
 	}
 	if s.resource.Kind == hls.KindSegment {
 		s.gateway.recordSegment(s.timing, s.arrivedAt, s.resource.Duration, s.size)
 	}
 	return nil
-}
-
-func (s *streamRequest) getObject(index, size int) (*segmentcache.Entry, error) {
-	g, key := s.gateway, segmentcache.Key{Version: s.version.placement.Load().Version, Index: index}
-	var work model.DiskWork
-	entry, outcome, err := g.cache.Get(s.request.Context(), key, size, s.timing.Deadline, func() (*buffer.Buffer, error) {
-		return g.versions.readObject(s.request.Context(), s.version, index, fetch.Priority{Deadline: s.timing.Deadline, Sequence: s.describeSequence(index), Work: &work})
-	})
-	if err == nil {
-		s.recordDelivery(index, work)
-	}
-	if outcome == segmentcache.Queued {
-		outcome = segmentcache.Coalesced
-	}
-	g.metrics.cacheOutcomes[outcome].Inc()
-	return entry, err
-}
-
-// describeSequence returns the objects that the stream is likely to request from index on.
-func (s *streamRequest) describeSequence(index int) fetch.Sequence {
-	if s.timing.IsExcess || s.resource.Kind == hls.KindOther {
-		return fetch.Sequence{}
-	}
-	return fetch.Sequence{
-		ReaderID: uint32(s.streamID) | 1, End: s.version.layout.Manifest.GetRunEnd(index),
-		ObjectDuration: cmp.Or(s.resource.Duration, video.SegmentDuration),
-	}
 }

@@ -76,18 +76,19 @@ func TestRangeReadsOnlyItsSegments(t *testing.T) {
 	h := startHarness(t, localcluster.Config{StorageNodes: 12, Policy: "static"})
 	content := generateContent(1, 100*segmentBytes)
 	h.upload(t, "pilot", content)
-	countReads := func(t require.TestingT) (count int) {
-		for _, node := range decodeBody[api.NodeList](t, h.get(t, "/v1/nodes")).Nodes {
-			count += int(node.FragmentReads)
-		}
-		return count
-	}
 	const first, end = segmentBytes + 5, 41*segmentBytes - 5
 	received := h.get(t, "/v1/videos/pilot/source", "Range", fmt.Sprintf("bytes=%d-%d", first, end-1))
 	require.Equal(t, content[first:end], received.body)
 
 	const expectedReads = 40 * video.DataFragments
-	require.EventuallyWithT(t, func(t *assert.CollectT) { require.GreaterOrEqual(t, countReads(t), expectedReads) }, waitTimeout, pollInterval)
+	require.EventuallyWithT(t, func(t *assert.CollectT) { require.GreaterOrEqual(t, h.countFragmentReads(t), expectedReads) }, waitTimeout, pollInterval)
 	// Up to 12 more reads may be those of the manifest.
-	require.LessOrEqual(t, countReads(t), expectedReads+video.TotalFragments)
+	require.LessOrEqual(t, h.countFragmentReads(t), expectedReads+video.TotalFragments)
+}
+
+func (h harness) countFragmentReads(t require.TestingT) (count int) {
+	for _, node := range decodeBody[api.NodeList](t, h.get(t, "/v1/nodes")).Nodes {
+		count += int(node.FragmentReads)
+	}
+	return count
 }

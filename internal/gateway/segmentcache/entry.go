@@ -12,10 +12,14 @@ const cacheReference = 1 << 30
 // Entry is a verified object. It counts its own references, because a pooled buffer that eviction
 // has released may already belong to another read.
 type Entry struct {
+	key        Key
+	slotIndex  int // guarded by Cache.mutex
 	buffer     *buffer.Buffer
 	references atomic.Int32
 	// Senders counts the responses that are sending from the entry; it belongs to the caller.
 	Senders atomic.Int32
+	// UnreportedHits counts the hits since ReportedAt, in Unix nanoseconds. Both belong to the caller.
+	UnreportedHits, ReportedAt atomic.Int64
 	// While isReserved is set, the entry holds weight of limit.
 	limit      *budget
 	weight     int64
@@ -40,7 +44,7 @@ func (e *Entry) releaseWeight() {
 
 // evict drops the cache's reference. An entry that requests still use delays further reads.
 func (e *Entry) evict() {
-	e.limit.overdraw(e.weight)
+	e.limit.overcommitBytes(e.weight)
 	if e.isReserved.Swap(true) {
 		e.limit.release(e.weight)
 	}
@@ -61,17 +65,5 @@ func (e *Entry) subtractReferences(count int32) {
 	if remaining%cacheReference == 0 {
 		e.isExempt.Store(false)
 		e.releaseWeight()
-	}
-}
-
-func (e *Entry) tryRetain() bool {
-	for {
-		count := e.references.Load()
-		if count == 0 {
-			return false
-		}
-		if e.references.CompareAndSwap(count, count+1) {
-			return true
-		}
 	}
 }

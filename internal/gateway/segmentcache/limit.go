@@ -10,30 +10,30 @@ import (
 // urgentDivisor sets aside part of the read limit for urgent reads, which must not wait for prefetches.
 const urgentDivisor = 4
 
-// budget is a semaphore that can be overdrawn. Releases repay the overdraft first.
+// budget is a semaphore that can be overcommitted. Releases reduce the excess first.
 type budget struct {
 	*semaphore.Weighted
-	maxBytes  int64
-	mutex     sync.Mutex
-	overdraft int64
+	maxBytes    int64
+	mutex       sync.Mutex
+	excessBytes int64
 }
 
 func newBudget(maxBytes int64) *budget {
 	return &budget{Weighted: semaphore.NewWeighted(maxBytes), maxBytes: maxBytes}
 }
 
-func (b *budget) overdraw(weight int64) {
+func (b *budget) overcommitBytes(weight int64) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.overdraft += weight
+	b.excessBytes += weight
 }
 
 func (b *budget) release(weight int64) {
 	b.mutex.Lock()
-	repaid := min(weight, b.overdraft)
-	b.overdraft -= repaid
+	absorbed := min(weight, b.excessBytes)
+	b.excessBytes -= absorbed
 	b.mutex.Unlock()
-	b.Release(weight - repaid)
+	b.Release(weight - absorbed)
 }
 
 // reserveMemory waits until a read may start. A larger object than a limit takes all of it.

@@ -1,5 +1,5 @@
-// Package segmentcache holds a gateway's decoded objects: a bounded cache with frequency-aware
-// admission, coalescing of concurrent reads, and a bound on the bytes in transit.
+// Package segmentcache holds a gateway's decoded objects: a bounded cache that evicts by forecast,
+// coalescing of concurrent reads, and a bound on the bytes in transit.
 package segmentcache
 
 import (
@@ -8,28 +8,36 @@ import (
 	"sync"
 	"time"
 
-	"github.com/maypok86/otter/v2"
-
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/fragment/selection"
+	"github.com/sovira/vodstore/internal/gateway/reuse"
 	"github.com/sovira/vodstore/internal/platform/buffer"
 )
 
-const (
-	// entryOverhead is the memory of a cached entry apart from its buffer.
-	entryOverhead = 256
-	// joinTolerance is how much later than its own deadline a request accepts that of a shared
-	// read. Storage queues order by deadline, so a start must not wait for a prefetch.
-	joinTolerance = 500 * time.Millisecond
-)
+// joinTolerance is how much later than its own deadline a request accepts that of a shared
+// read. Storage queues order by deadline, so a start must not wait for a prefetch.
+const joinTolerance = 500 * time.Millisecond
 
 var errAbandoned = errors.New("the request that started the read has ended")
 
-// Key identifies an object.
+// Key identifies an object, or Length bytes at Offset of it.
 type Key struct {
-	Version video.Version
-	Index   int
+	Version               video.Version
+	Checksum              uint64 // of the whole object
+	Index, Offset, Length uint32
+	IsPart                bool
 }
+
+// Retention tells how valuable an entry is.
+type Retention struct {
+	reuse.Forecast
+	// ReplicaCount is 0, unless another gateway holds the object too. It is then the number of
+	// gateways that share its requests.
+	ReplicaCount int
+}
+
+// ReadFunc returns the verified bytes of a Key.
+type ReadFunc func() (*buffer.Buffer, Retention, error)
 
 // Outcome tells how Get obtained an object.
 type Outcome int
@@ -39,8 +47,6 @@ const (
 	Miss Outcome = iota
 	Coalesced
 	Hit
-	// Queued is Coalesced with a read older than joinTolerance, which only a backlog makes possible.
-	Queued
 )
 
 type flight struct {
@@ -55,100 +61,70 @@ type flight struct {
 
 // Cache is safe for concurrent use.
 type Cache struct {
-	entries                *otter.Cache[Key, *Entry] // nil when caching is off
 	reading, urgentReading *budget
 
 	mutex   sync.Mutex
 	flights map[Key]*flight
+	store
 }
 
 // New returns a cache of at most maxBytes. With 0 it only coalesces. readingBytes bounds the objects in transit.
 func New(maxBytes, readingBytes int64) *Cache {
-	cache := &Cache{
-		reading: newBudget(readingBytes - readingBytes/urgentDivisor), urgentReading: newBudget(readingBytes / urgentDivisor), flights: map[Key]*flight{},
+	return &Cache{
+		reading: newBudget(readingBytes - readingBytes/urgentDivisor), urgentReading: newBudget(readingBytes / urgentDivisor),
+		flights: map[Key]*flight{}, store: store{maxBytes: maxBytes, epoch: time.Now(), entries: map[Key]*Entry{}},
 	}
-	if maxBytes > 0 {
-		cache.entries = otter.Must(&otter.Options[Key, *Entry]{
-			MaximumWeight: uint64(maxBytes),
-			Weigher: func(_ Key, entry *Entry) uint32 {
-				return uint32(entry.buffer.Capacity() + entryOverhead)
-			},
-			OnAtomicDeletion: func(event otter.DeletionEvent[Key, *Entry]) { event.Value.evict() },
-			// Evicting in the writer's goroutine keeps the cap strict.
-			Executor: func(task func()) { task() },
-		})
-	}
-	return cache
-}
-
-// CountBytes returns the memory of the cached entries.
-func (c *Cache) CountBytes() uint64 {
-	if c.entries == nil {
-		return 0
-	}
-	return c.entries.WeightedSize()
 }
 
 // Get returns the object, calling read unless it is cached or a read with a similar or earlier
 // deadline is in progress. read should stop when ctx ends; the requests that shared it then
 // start another.
-func (c *Cache) Get(ctx context.Context, key Key, size int, deadline time.Time, read func() (*buffer.Buffer, error)) (*Entry, Outcome, error) {
-	if c.entries != nil {
-		if entry, found := c.entries.GetIfPresent(key); found && entry.tryRetain() {
-			return entry, Hit, nil
-		}
-	}
+func (c *Cache) Get(ctx context.Context, key Key, deadline time.Time, read ReadFunc) (*Entry, Outcome, error) {
 	c.mutex.Lock()
+	if entry := c.retain(key); entry != nil {
+		c.mutex.Unlock()
+		return entry, Hit, nil
+	}
 	if shared := c.flights[key]; shared != nil && shared.deadline.Sub(deadline) <= joinTolerance {
 		shared.waiterCount++
 		c.mutex.Unlock()
-		outcome := Coalesced
-		if time.Since(shared.startedAt) > joinTolerance {
-			outcome = Queued
-		}
 		entry, err := c.wait(ctx, shared)
 		if errors.Is(err, errAbandoned) {
-			return c.Get(ctx, key, size, deadline, read)
+			return c.Get(ctx, key, deadline, read)
 		}
-		return entry, outcome, err
+		return entry, Coalesced, err
 	}
 	own := &flight{deadline: deadline, startedAt: time.Now(), done: make(chan struct{})}
 	c.flights[key] = own
 	c.mutex.Unlock()
-	if c.run(ctx, key, size, own, read); errors.Is(own.err, errAbandoned) {
+	if c.run(ctx, key, own, read); errors.Is(own.err, errAbandoned) {
 		return nil, Miss, ctx.Err()
 	}
 	return own.entry, Miss, own.err
 }
 
-func (c *Cache) run(ctx context.Context, key Key, size int, own *flight, read func() (*buffer.Buffer, error)) {
-	limit, weight, err := c.reserveMemory(ctx, size, own.deadline.Sub(own.startedAt) <= selection.UrgentSlack)
+func (c *Cache) run(ctx context.Context, key Key, own *flight, read ReadFunc) {
+	limit, weight, err := c.reserveMemory(ctx, int(key.Length), own.deadline.Sub(own.startedAt) <= selection.UrgentSlack)
 	var object *buffer.Buffer
+	var retention Retention
 	if err == nil {
-		if object, err = read(); err != nil {
+		if object, retention, err = read(); err != nil {
 			limit.release(weight)
 		}
 	}
 	if err != nil && ctx.Err() != nil {
 		err = errAbandoned
 	}
-	if own.err = err; err == nil {
-		own.entry = &Entry{buffer: object, limit: limit, weight: weight}
-		own.entry.isReserved.Store(true)
-		own.entry.references.Store(1)
-		if c.entries != nil {
-			own.entry.references.Add(cacheReference)
-			c.entries.Set(key, own.entry)
-			c.entries.CleanUp() // Set does not evict if another goroutine holds the eviction lock.
-		}
-	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.flights[key] == own {
 		delete(c.flights, key)
 	}
-	if err == nil {
-		own.entry.references.Add(own.waiterCount)
+	if own.err = err; err == nil {
+		own.entry = &Entry{key: key, buffer: object, limit: limit, weight: weight}
+		own.entry.isReserved.Store(true)
+		own.entry.references.Store(1 + own.waiterCount)
+		c.insert(slot{entry: own.entry, Retention: retention})
 	}
 	own.finished = true
 	close(own.done)

@@ -23,14 +23,16 @@ const (
 
 func generateObject(index int) []byte { return bytes.Repeat([]byte{byte(index)}, objectSize) }
 
+func newKey(index int) Key { return Key{Index: uint32(index), Length: objectSize} }
+
 // get reads an object that takes delay to fetch, and checks its content.
 func get(t *testing.T, ctx context.Context, cache *Cache, index int, slack, delay time.Duration) (Outcome, error) {
-	entry, outcome, err := cache.Get(ctx, Key{Index: index}, objectSize, time.Now().Add(slack), func() (*buffer.Buffer, error) {
+	entry, outcome, err := cache.Get(ctx, newKey(index), time.Now().Add(slack), func() (*buffer.Buffer, Retention, error) {
 		select {
 		case <-time.After(delay):
-			return buffer.Copy(generateObject(index)), nil
+			return buffer.Copy(generateObject(index)), Retention{}, nil
 		case <-ctx.Done():
-			return nil, ctx.Err()
+			return nil, Retention{}, ctx.Err()
 		}
 	})
 	if err == nil {
@@ -87,9 +89,9 @@ func TestUrgentReadPassesPrefetchesAtTheMemoryLimit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cache, startedAt := New(0, readingBytes), time.Now()
 		go func() {
-			entry, _, err := cache.Get(t.Context(), Key{}, readingBytes, startedAt.Add(time.Minute), func() (*buffer.Buffer, error) {
+			entry, _, err := cache.Get(t.Context(), Key{Length: readingBytes}, startedAt.Add(time.Minute), func() (*buffer.Buffer, Retention, error) {
 				time.Sleep(time.Minute)
-				return buffer.Get(1), nil
+				return buffer.Get(1), Retention{}, nil
 			})
 			assert.NoError(t, err)
 			entry.Release()
@@ -109,7 +111,7 @@ func TestUnsentObjectsCountAgainstTheReadLimit(t *testing.T) {
 		cache, entries := New(1<<20, readingBytes), make(chan *Entry, 20)
 		for index := range cap(entries) {
 			go func() {
-				entry, _, err := cache.Get(t.Context(), Key{Index: index}, 16<<20, time.Now().Add(time.Minute), func() (*buffer.Buffer, error) { return buffer.Get(1), nil })
+				entry, _, err := cache.Get(t.Context(), Key{Index: uint32(index), Length: 16 << 20}, time.Now().Add(time.Minute), func() (*buffer.Buffer, Retention, error) { return buffer.Get(1), Retention{}, nil })
 				if err == nil {
 					entries <- entry
 				}
@@ -125,15 +127,14 @@ func TestUnsentObjectsCountAgainstTheReadLimit(t *testing.T) {
 
 func TestEvictedEntryInUseDelaysReadsUntilItIsReleased(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		cache := New(1<<20, readingBytes)
+		cache := New(readingBytes, readingBytes)
 		getEntry := func(index int) *Entry {
-			entry, _, err := cache.Get(t.Context(), Key{Index: index}, readingBytes, time.Now().Add(time.Minute), func() (*buffer.Buffer, error) { return buffer.Get(1), nil })
+			entry, _, err := cache.Get(t.Context(), Key{Index: uint32(index), Length: readingBytes}, time.Now().Add(time.Minute), func() (*buffer.Buffer, Retention, error) { return buffer.Get(1), Retention{}, nil })
 			assert.NoError(t, err)
 			return entry
 		}
 		getEntry(0).Release()
 		hit, miss, startedAt := getEntry(0), getEntry(1), time.Now()
-		cache.entries.Invalidate(Key{})
 		miss.Release()
 		time.AfterFunc(time.Second, hit.Release)
 		getEntry(2).Release()
@@ -143,26 +144,13 @@ func TestEvictedEntryInUseDelaysReadsUntilItIsReleased(t *testing.T) {
 
 func TestFailedReadIsNotCached(t *testing.T) {
 	cache, failure := New(1<<20, readingBytes), errors.New("read failed")
-	_, _, err := cache.Get(t.Context(), Key{}, objectSize, time.Now(), func() (*buffer.Buffer, error) { return nil, failure })
+	_, _, err := cache.Get(t.Context(), newKey(0), time.Now(), func() (*buffer.Buffer, Retention, error) { return nil, Retention{}, failure })
 	require.ErrorIs(t, err, failure)
 	for _, expected := range []Outcome{Miss, Hit} {
 		outcome, err := get(t, t.Context(), cache, 0, 0, 0)
 		require.NoError(t, err)
 		require.Equal(t, expected, outcome)
 	}
-}
-
-func TestFrequentObjectSurvivesScan(t *testing.T) {
-	cache, hitCount := New(50*objectSize, readingBytes), 0
-	for index := 1; index <= 5000; index++ {
-		_, _ = get(t, t.Context(), cache, index, 0, 0)
-		if index%100 == 0 { // Twice the capacity apart: LRU would never hit.
-			if outcome, _ := get(t, t.Context(), cache, 0, 0, 0); outcome == Hit {
-				hitCount++
-			}
-		}
-	}
-	require.Greater(t, hitCount, 25)
 }
 
 func TestEvictionNeverRecyclesAnEntryInUse(t *testing.T) {
@@ -179,5 +167,5 @@ func TestEvictionNeverRecyclesAnEntryInUse(t *testing.T) {
 		})
 	}
 	group.Wait()
-	require.LessOrEqual(t, cache.CountBytes(), uint64(maxBytes))
+	require.LessOrEqual(t, cache.CountBytes(), int64(maxBytes))
 }

@@ -1,0 +1,121 @@
+package segmentcache
+
+import (
+	"time"
+
+	"github.com/sovira/vodstore/internal/gateway/reuse"
+	"github.com/sovira/vodstore/internal/platform/buffer"
+)
+
+// Find returns a cached entry, which the caller must release, or nil.
+func (c *Cache) Find(key Key) *Entry {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.retain(key)
+}
+
+// WrapBuffer returns an uncached entry, which takes over the reference to data.
+func (c *Cache) WrapBuffer(key Key, data *buffer.Buffer) *Entry {
+	entry := &Entry{key: key, buffer: data, limit: c.reading}
+	entry.references.Store(1)
+	return entry
+}
+
+// UpdateRetention calls update, with the cache locked, if key is cached.
+func (c *Cache) UpdateRetention(key Key, update func(*Retention)) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if found := c.findSlot(key); found != nil {
+		c.replicaBytes -= found.countReplicaBytes()
+		update(&found.Retention)
+		c.replicaBytes += found.countReplicaBytes()
+	}
+}
+
+// Pin caches key until Unpin has been called as often as Pin, or for lifetime. Only newer pins and
+// TryReserve can evict it earlier. source is the entry of key, or of the whole object.
+func (c *Cache) Pin(key Key, source *Entry, lifetime time.Duration) {
+	if key != source.key {
+		part := c.Find(key)
+		if part == nil {
+			part = c.WrapBuffer(key, buffer.Copy(source.Bytes()[key.Offset:][:key.Length]))
+		}
+		defer part.Release()
+		source = part
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	now := c.getTime()
+	found := c.findSlot(key)
+	if found == nil {
+		c.insert(slot{entry: source, pinnedUntil: now + lifetime, pinCount: 1})
+		return
+	}
+	if now >= found.pinnedUntil {
+		found.pinCount = 0
+	}
+	found.pinCount, found.pinnedUntil = found.pinCount+1, now+lifetime
+}
+
+// Unpin reports whether key was pinned.
+func (c *Cache) Unpin(key Key) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	found := c.findSlot(key)
+	if found == nil || found.getWait(c.getTime()) >= 0 {
+		return false
+	}
+	found.pinCount--
+	return true
+}
+
+// TryReserve takes size bytes of the cap for objects that are held elsewhere, and evicts to make room.
+func (c *Cache) TryReserve(size int64) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.reservedBytes+size > c.maxBytes {
+		return false
+	}
+	for c.reservedBytes += size; c.getFreeBytes() < 0; {
+		c.remove(c.selectVictim(c.getTime()).entry)
+	}
+	return true
+}
+
+// Release returns bytes that TryReserve took.
+func (c *Cache) Release(size int64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.reservedBytes -= size
+}
+
+// CountBytes returns the cached and reserved bytes.
+func (c *Cache) CountBytes() int64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.cachedBytes + c.reservedBytes
+}
+
+// CanHold reports whether an object of size bytes fits into the cap.
+func (c *Cache) CanHold(size int) bool { return max(int64(size), minEntryBytes) <= c.maxBytes }
+
+// GetPrice returns the requests per second that an object needs to stay cached.
+func (c *Cache) GetPrice() float64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	shortage := 1 - float64(c.getFreeBytes()+c.replicaBytes)/(minSpareShare*float64(c.maxBytes))
+	if shortage <= 0 {
+		return 0
+	}
+	return max(c.price, shortage/reuse.UnknownWait.Seconds())
+}
+
+// UpdatePrice lets the price of a cache without requests fall. Call it about once a second.
+func (c *Cache) UpdatePrice() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if previous := c.price; len(c.slots) > 0 {
+		c.selectVictim(c.getTime())
+		c.price = min(c.price, previous)
+	}
+}

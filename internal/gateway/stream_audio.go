@@ -1,0 +1,62 @@
+package gateway
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/sovira/vodstore/internal/format/manifest"
+	"github.com/sovira/vodstore/internal/gateway/segmentcache"
+)
+
+// A remuxed file's object is a video segment followed by its audio, which players request
+// separately and in either order. The first request pins what the second needs (journal/audio-retention.md).
+const (
+	audioPinLifetime  = 2 * time.Minute
+	objectPinLifetime = 30 * time.Second
+)
+
+// findAudioPart returns the bytes of the selected object that follow the first rendition's.
+func (s *streamRequest) findAudioPart() (part segmentcache.Key, found bool) {
+	renditions, part := s.version.layout.Manifest.Renditions, s.object.Key
+	if len(renditions) < 2 {
+		return part, false
+	}
+	segments := renditions[0].Segments
+	index, found := slices.BinarySearchFunc(segments, part.Index, func(segment manifest.Segment, object uint32) int { return cmp.Compare(segment.Object, object) })
+	if !found {
+		return part, false
+	}
+	part.Offset, part.IsPart = min(segments[index].Offset+segments[index].Length, part.Length), true
+	part.Length -= part.Offset
+	return part, part.Length > 0
+}
+
+func (s *streamRequest) loadAudio(slice manifest.Slice, audio segmentcache.Key) error {
+	entry, outcome := s.gateway.sharedCache.FindPart(s.request.Context(), &s.object, audio)
+	if entry == nil {
+		return s.loadPairedSlice(slice, audio, s.object.Key)
+	}
+	s.gateway.cache.Unpin(audio)
+	s.appendEntry(entry, audio, slice, outcome)
+	return nil
+}
+
+// loadPairedSlice ends the pin of own or, if this is the first request of the pair, pins other.
+func (s *streamRequest) loadPairedSlice(slice manifest.Slice, own, other segmentcache.Key) error {
+	s.object.WillPin = true
+	entry, err := s.loadWholeObject(slice)
+	if err != nil {
+		return err
+	}
+	g, lifetime := s.gateway, objectPinLifetime
+	if other.IsPart {
+		lifetime = audioPinLifetime
+	}
+	g.pinMutex.Lock()
+	defer g.pinMutex.Unlock()
+	if !g.cache.Unpin(own) {
+		g.cache.Pin(other, entry, lifetime)
+	}
+	return nil
+}

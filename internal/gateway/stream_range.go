@@ -1,0 +1,56 @@
+package gateway
+
+import (
+	"context"
+
+	"github.com/sovira/vodstore/internal/format/erasure"
+	"github.com/sovira/vodstore/internal/format/hls"
+	"github.com/sovira/vodstore/internal/format/manifest"
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/fragment/fetch"
+	"github.com/sovira/vodstore/internal/gateway/segmentcache"
+	"github.com/sovira/vodstore/internal/platform/buffer"
+)
+
+// isSmallRange reports whether slice, such as a key frame for trick play, lies within two data fragments.
+func (s *streamRequest) isSmallRange(slice manifest.Slice) bool {
+	return len(s.request.Header["Range"]) > 0 && s.resource.Kind == hls.KindSegment && slice.Length <= int(s.object.Key.Length)/video.DataFragments
+}
+
+// loadSmallRange reads only the data fragments that contain slice. Their block checksums, which
+// cover the version and the position, verify them in place of the object's.
+func (s *streamRequest) loadSmallRange(slice manifest.Slice) error {
+	cache, whole := s.gateway.cache, s.object.Key
+	if entry := cache.Find(whole); entry != nil {
+		s.appendEntry(entry, whole, slice, segmentcache.Hit)
+		return nil
+	}
+	fragmentBytes := erasure.BlockSize(int(whole.Length)) - erasure.BlockHeaderSize
+	for fragment := slice.Offset / fragmentBytes; fragment*fragmentBytes < slice.Offset+slice.Length; fragment++ {
+		key := whole
+		key.Offset, key.IsPart = uint32(fragment*fragmentBytes), true
+		key.Length = min(uint32(fragmentBytes), whole.Length-key.Offset)
+		entry, outcome, err := cache.Get(s.request.Context(), key, s.timing.Deadline, func() (*buffer.Buffer, segmentcache.Retention, error) {
+			data, err := s.readFragment(key, uint8(fragment))
+			return data, segmentcache.Retention{}, err
+		})
+		if err != nil {
+			return err
+		}
+		s.appendEntry(entry, key, slice, outcome)
+	}
+	return nil
+}
+
+func (s *streamRequest) readFragment(key segmentcache.Key, fragment uint8) (*buffer.Buffer, error) {
+	ctx, cancel := context.WithDeadline(s.request.Context(), s.timing.Deadline.Add(readTimeout))
+	defer cancel()
+	block, err := readWithRefresh(ctx, s.gateway.versions, s.version, func(placement *video.Placement) (*buffer.Buffer, error) {
+		return s.gateway.reader.ReadBlock(ctx, placement, s.version.layout, int(key.Index), fragment, fetch.Priority{Deadline: s.timing.Deadline, Source: s.version, Work: &s.work})
+	})
+	if err != nil {
+		return nil, err
+	}
+	defer block.Release()
+	return buffer.Copy(block.Bytes()[erasure.BlockHeaderSize:][:key.Length]), nil
+}

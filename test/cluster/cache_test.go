@@ -1,0 +1,116 @@
+package cluster_test
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/testutil/testcluster"
+	"github.com/sovira/vodstore/internal/tools/localcluster"
+)
+
+// sumCounter adds up a counter of all gateways.
+func (h harness) sumCounter(t require.TestingT, name string) (sum int) {
+	for index := range h.Gateways {
+		match := regexp.MustCompile(`\nvodstore_gateway_` + name + ` (\d+)`).FindSubmatch(h.selectGateway(index).get(t, "/metrics").body)
+		require.NotNil(t, match, name)
+		value, err := strconv.Atoi(string(match[1]))
+		require.NoError(t, err)
+		sum += value
+	}
+	return sum
+}
+
+// waitForSharedCache returns once each of two gateways has had a hit in the other's cache.
+func (h harness) waitForSharedCache(t *testing.T) {
+	require.EventuallyWithT(t, func(t *assert.CollectT) {
+		paths, previous := h.startStream(t, h.upload(t, "probe", generateContent(1, 2*segmentBytes))), h.sumCounter(t, "cache_peer_hits_total")
+		for first := range 2 {
+			h.selectGateway(first).get(t, paths[1-first])
+			h.selectGateway(1-first).get(t, paths[1-first])
+		}
+		require.Equal(t, previous+2, h.sumCounter(t, "cache_peer_hits_total"))
+	}, waitTimeout, pollInterval)
+}
+
+func TestGatewaysShareTheirCachesAndSurviveAPause(t *testing.T) {
+	t.Parallel()
+	h := startHarness(t, localcluster.Config{StorageNodes: 12, Gateways: 2, CacheBytes: 1 << 20})
+	h.waitForSharedCache(t)
+	const segmentCount = 10
+	content := generateContent(2, segmentCount*segmentBytes)
+	record, previous := h.upload(t, "pilot", content), h.sumCounter(t, "cache_misses_total")
+	h.requireContent(t, record, content)
+	h.selectGateway(1).requireContent(t, record, content)
+	require.Equal(t, previous+segmentCount, h.sumCounter(t, "cache_misses_total"))
+
+	record = h.upload(t, "sequel", content)
+	h.selectGateway(1).requireContent(t, record, content)
+	require.NoError(t, h.Signal("gateway-1", syscall.SIGSTOP))
+	h.requireContent(t, record, content)
+}
+
+func TestAudioIsReadOnceWithAFullCache(t *testing.T) {
+	t.Parallel()
+	file := filepath.Join(t.TempDir(), "clip.mp4")
+	arguments := "-v error -f lavfi -i testsrc2=s=320x180:r=10:d=64 -f lavfi -i sine=d=64 -c:v libx264 -preset ultrafast -g 10 -b:v 200k -b:a 16k " + file
+	output, err := exec.CommandContext(t.Context(), testcluster.RequireProgram(t, "ffmpeg"), strings.Fields(arguments)...).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	source, err := os.ReadFile(file)
+	require.NoError(t, err)
+
+	const cacheBytes = 40 * segmentBytes
+	h := startHarness(t, localcluster.Config{StorageNodes: 12, CacheBytes: cacheBytes})
+	popular := h.upload(t, "popular", generateContent(1, cacheBytes))
+	for range 5 {
+		h.readSegments(t, h.startStream(t, popular))
+	}
+	videoPaths := h.startStream(t, decodeBody[api.Video](t, h.send(t, http.MethodPut, "/v1/videos/clip", source).requireStatus(t, http.StatusCreated)))
+	var audioPaths []string
+	for _, videoPath := range videoPaths {
+		audioPaths = append(audioPaths, strings.Replace(videoPath, "/0/", "/1/", 1))
+	}
+	previous, half := h.sumCounter(t, "cache_misses_total"), len(videoPaths)/2
+	h.readSegments(t, videoPaths[:half])
+	pinnedAudio := h.readSegments(t, audioPaths[:half])
+	for index := half; index < len(videoPaths); index++ {
+		h.readSegments(t, []string{audioPaths[index], videoPaths[index]})
+	}
+	require.Equal(t, previous+len(videoPaths), h.sumCounter(t, "cache_misses_total"))
+	h.readSegments(t, h.startStream(t, popular))
+	require.Equal(t, pinnedAudio, h.readSegments(t, audioPaths[:half]))
+}
+
+func TestSmallRangeReadsOnlyItsFragments(t *testing.T) {
+	t.Parallel()
+	h := startHarness(t, localcluster.Config{StorageNodes: 12, Policy: "static"})
+	content := generateContent(1, segmentBytes-3)
+	record := h.upload(t, "pilot", content)
+	segmentPath := h.startStream(t, record)[0]
+	requireRange := func(offset, length int) {
+		require.Equal(t, content[offset:][:length], h.get(t, segmentPath, "Range", fmt.Sprintf("bytes=%d-%d", offset, offset+length-1)).body)
+	}
+	requireRange(10, 100)
+	requireRange(segmentBytes/video.DataFragments-50, 100)
+	requireRange(len(content)-100, 100)
+	require.EventuallyWithT(t, func(t *assert.CollectT) { require.Equal(t, 4, h.countFragmentReads(t)) }, waitTimeout, pollInterval)
+
+	file := h.findFragmentFile(t, record, 0)
+	stored, err := os.ReadFile(file)
+	require.NoError(t, err)
+	stored[strings.Index(string(stored), string(content[10:110]))] ^= 1
+	require.NoError(t, os.WriteFile(file, stored, 0o600))
+	requireRange(10, 100)
+}
