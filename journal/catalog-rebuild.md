@@ -50,4 +50,8 @@ loss of history the higher ID now replaces the registration.
 ## Wrong guesses
 
 - Adoption seemed complete once the record existed. A version adopted with 11 fragments then waited for the periodic audit, up to 6 hours. The command now requests an audit.
+- The first version told the operator to admit clients only after the rebuild. In the seconds before it, gateways answered 404 for acknowledged uploads, and
+  `If-None-Match: *` displaced them. Gateways now refuse until the rebuild is complete.
+- Records seemed to be all that mattered. A restore also revived the playback paths of deleted videos and republished hidden files. A deletion marker's commit
+  order now restores the ID's deletion time, and changes of public files have markers too.
 - Expiry looked unrelated. A retained version in the backup may have become current by a rollback, so expiry waits for the rebuild.

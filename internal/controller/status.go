@@ -85,7 +85,9 @@ func listWarnings(status *api.Status, view *health.View) (warnings []string) {
 		warnings = append(warnings, fmt.Sprintf("%d video versions have more than %d fragments in one zone, and are unreadable while that zone is down", count, optimizer.MaxPerZone))
 	}
 	if status.Garbage.DeletionSuspended {
-		warnings = append(warnings, "deletion is suspended after a restore until the inventories of all storage nodes are reconciled")
+		warnings = append(warnings, "the catalog is being rebuilt: deletion is suspended until every storage node has answered or has been down for the repair delay")
+	} else if count := status.Garbage.UnknownCopies; count > 0 {
+		warnings = append(warnings, fmt.Sprintf("%d files belong to no record, so they are neither repaired nor drained: see vodstore catalog ambiguous", count))
 	}
 	return warnings
 }

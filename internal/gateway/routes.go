@@ -66,7 +66,7 @@ func (g *gateway) newHandler(ctx context.Context) (http.Handler, error) {
 	apiHandler := crossOrigin.Handler(g.requireToken(describeRoutingErrors(apiMux)))
 	otherHandler := crossOrigin.Handler(mux)
 	playback := g.adapt(g.servePlayback)
-	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+	return g.addRebuildGate(ctx, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		// A ServeMux would redirect a path with dot segments, which these prefixes must refuse.
 		switch path := request.URL.Path; {
 		case strings.HasPrefix(path, playPrefix) && request.Method != http.MethodOptions:
@@ -76,7 +76,7 @@ func (g *gateway) newHandler(ctx context.Context) (http.Handler, error) {
 		default:
 			otherHandler.ServeHTTP(writer, request)
 		}
-	}), nil
+	})), nil
 }
 
 func (g *gateway) newAPIMux() *http.ServeMux {

@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"math/rand/v2"
+	"net/http"
 	"path/filepath"
 	"testing"
 	"time"
@@ -58,6 +59,16 @@ func (f *fixture) uploadContent(id string, content []byte, options client.Upload
 func (f *fixture) deleteVideo(id string) {
 	require.NoError(f.t, f.client.DeleteVideo(f.t.Context(), id))
 	delete(f.expected, id)
+}
+
+// getStatusCode returns 0 without a response.
+func (f *fixture) getStatusCode(path string) int {
+	response, err := http.Get(f.Gateways[0] + path)
+	if err != nil {
+		return 0
+	}
+	defer response.Body.Close()
+	return response.StatusCode
 }
 
 func (f *fixture) writeBackup() (path string) {

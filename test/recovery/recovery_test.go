@@ -2,6 +2,7 @@ package recovery_test
 
 import (
 	"fmt"
+	"net/http"
 	"os"
 	"strings"
 	"testing"
@@ -30,13 +31,20 @@ func TestAcknowledgedWritesSurviveTheLossOfTheCatalog(t *testing.T) {
 	require.NoError(t, err)
 	f.deleteVideo("deleted")
 	f.deleteVideo("reused")
+	reused := f.uploadVideo("reused")
 	f.uploadVideo("reused")
 	removed[3] = f.uploadVideo("temporary")
 	f.deleteVideo("temporary")
+	f.uploadVideo("temporary")
 
 	for index, path := range []string{backupPath, ""} {
 		f.uploadVideo(fmt.Sprint("created-", index))
 		f.restoreBackup(path)
+		// The first answers of a ready gateway are already right.
+		require.Equal(t, http.StatusOK, f.getStatusCode(reused.PlaybackPath))
+		for _, record := range removed[1:] {
+			require.Equal(t, http.StatusNotFound, f.getStatusCode(record.PlaybackPath), record.ID)
+		}
 		f.waitUntilRecovered(0)
 		require.Len(t, f.listCopies(replaced), video.TotalFragments)
 		for _, record := range removed {
@@ -45,6 +53,19 @@ func TestAcknowledgedWritesSurviveTheLossOfTheCatalog(t *testing.T) {
 	}
 	_, err = f.client.RollBack(t.Context(), replaced.ID, replaced.Version, client.Precondition{})
 	require.NoError(t, err)
+}
+
+func TestGatewayAnswersForNoVideoBeforeTheRebuild(t *testing.T) {
+	f := startFixture(t, 12)
+	deleted := f.uploadVideo("deleted")
+	backupPath := f.writeBackup()
+	f.deleteVideo(deleted.ID)
+	f.ReplaceCatalog(t, backupPath)
+	require.NoError(t, f.Restart("gateway-0"))
+	f.waitUntil(func(t *assert.CollectT) { require.Equal(t, http.StatusOK, f.getStatusCode("/healthz")) })
+	for _, path := range []string{deleted.PlaybackPath, "/v1/videos/deleted", "/readyz"} {
+		require.Equal(t, http.StatusServiceUnavailable, f.getStatusCode(path), path)
+	}
 }
 
 func TestRestoreKeepsTheRepairedCopiesOfCorruptHomes(t *testing.T) {

@@ -12,10 +12,13 @@ import (
 // versionEvidence merges the markers of one version. The order of the markers does not matter.
 type versionEvidence struct {
 	reference   video.Reference
-	record      *video.Record // of the highest generation; nil if every marker is a deletion
+	record      *video.Record // of the highest generation; nil if no marker has one
 	commitOrder uint64
 	isDeleted   bool
-	copies      []video.Copy // that are stored
+	// deletionOrder is the commit order if the version was deleted while it was current.
+	deletionOrder uint64
+	patternChange *video.PatternChange // the latest
+	copies        []video.Copy         // that are stored
 }
 
 // evidenceSet holds the versions of each video ID.
@@ -31,6 +34,12 @@ func (s evidenceSet) addMarker(node video.NodeID, marker *video.Marker, isStored
 		s[marker.VideoID][marker.Key.Version] = evidence
 	}
 	evidence.commitOrder, evidence.isDeleted = max(evidence.commitOrder, marker.CommitOrder), evidence.isDeleted || marker.IsDeleted
+	if marker.IsDeleted {
+		evidence.deletionOrder = max(evidence.deletionOrder, marker.CommitOrder)
+	}
+	if next := marker.PatternChange; next != nil && (evidence.patternChange == nil || next.ChangedAt > evidence.patternChange.ChangedAt) {
+		evidence.patternChange = next
+	}
 	if record, err := catalog.DecodeMarkerRecord(marker); err == nil && (evidence.record == nil || record.Generation > evidence.record.Generation) {
 		evidence.record = record
 	}

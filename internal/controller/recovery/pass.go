@@ -18,7 +18,7 @@ import (
 // The video IDs are partitioned so that the controller's memory and each response stay bounded.
 const (
 	markersPerPartition = 1_000_000
-	markersPerResponse  = 50_000
+	markersPerResponse  = 10_000
 )
 
 // rebuildPass applies the markers of one set of nodes. It is idempotent, and safe beside clients' writes.
@@ -73,9 +73,8 @@ func (p *rebuildPass) applyEvidence(ctx context.Context, evidence evidenceSet) e
 	return group.Wait()
 }
 
-// rebuildVideo applies the evidence of one video ID: deletions first, then versions from the newest.
+// rebuildVideo applies the evidence of one video ID.
 func (p *rebuildPass) rebuildVideo(ctx context.Context, versions []*versionEvidence, isUnknown map[video.Version]bool) error {
-	slices.SortFunc(versions, func(a, b *versionEvidence) int { return cmp.Compare(b.commitOrder, a.commitOrder) })
 	for _, version := range versions {
 		if version.isDeleted {
 			if err := p.deleteVersion(ctx, version, isUnknown[version.reference.Version]); err != nil {
@@ -83,6 +82,18 @@ func (p *rebuildPass) rebuildVideo(ctx context.Context, versions []*versionEvide
 			}
 		}
 	}
+	err := p.recoverRecords(ctx, versions, isUnknown)
+	for _, version := range versions {
+		if version.patternChange != nil && err == nil {
+			err = p.catalog.RecoverPublicPatterns(ctx, version.reference, version.patternChange)
+		}
+	}
+	return err
+}
+
+// recoverRecords makes the newest version current, and retains the others.
+func (p *rebuildPass) recoverRecords(ctx context.Context, versions []*versionEvidence, isUnknown map[video.Version]bool) error {
+	slices.SortFunc(versions, func(a, b *versionEvidence) int { return cmp.Compare(b.commitOrder, a.commitOrder) })
 	for index, version := range versions {
 		isNewest, needsRecord := index == 0, isUnknown[version.reference.Version]
 		isRecoverable := !version.isDeleted && version.record != nil && (!needsRecord || p.confirmCopies(ctx, version))
@@ -107,6 +118,11 @@ func (p *rebuildPass) rebuildVideo(ctx context.Context, versions []*versionEvide
 }
 
 func (p *rebuildPass) deleteVersion(ctx context.Context, version *versionEvidence, isUnknown bool) error {
+	if version.deletionOrder > 0 {
+		if err := p.catalog.RecoverDeletionTime(ctx, version.reference.ID, version.deletionOrder); err != nil {
+			return err
+		}
+	}
 	if isUnknown {
 		if len(version.copies) == 0 {
 			return nil
@@ -114,12 +130,11 @@ func (p *rebuildPass) deleteVersion(ctx context.Context, version *versionEvidenc
 		p.deletedCount.Add(1)
 		return p.catalog.RetireUnknownVersion(ctx, version.reference, version.copies)
 	}
-	placements, err := p.catalog.GetVersions(ctx, p.catalog.GetShardIndex(version.reference.ID), []video.Reference{version.reference})
-	if err != nil || placements[0] == nil {
-		return err
+	isChanged, err := p.catalog.RecoverDeletion(ctx, version.reference)
+	if isChanged {
+		p.deletedCount.Add(1)
 	}
-	p.deletedCount.Add(1)
-	return p.catalog.RetireVersion(ctx, version.reference)
+	return err
 }
 
 // confirmCopies reports whether 8 fragments are on the nodes whose markers were listed. The version

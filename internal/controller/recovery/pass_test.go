@@ -19,18 +19,20 @@ const videoCount = 12
 
 func getVideoID(index int) string { return fmt.Sprint("video-", index) }
 
-// applyRandomWrite uploads with a skewed creation time, rolls back, purges or deletes.
+// applyRandomWrite uploads with a skewed creation time, rolls back, purges, deletes or sets the public files.
 func applyRandomWrite(t *testing.T, store *catalog.Catalog, random *rand.Rand) {
 	ctx, id := t.Context(), getVideoID(random.IntN(videoCount))
 	current, retained, err := store.ListVersions(ctx, id)
 	require.NoError(t, err)
-	switch draw := random.IntN(10); {
+	switch draw := random.IntN(12); {
 	case draw == 0 && current != nil:
 		err = store.DeleteVideo(ctx, id)
 	case draw <= 2 && len(retained) > 0:
 		err = store.PurgeVersion(ctx, retained[random.IntN(len(retained))].Reference())
 	case draw <= 5 && len(retained) > 0:
 		_, _, err = store.RollBack(ctx, retained[random.IntN(len(retained))].Reference(), video.Precondition{}, time.Hour)
+	case draw <= 7 && current != nil:
+		err = store.SetPublicPatterns(ctx, id, video.Precondition{}, []string{"poster.jpg", "*.vtt"}[:random.IntN(3)])
 	default:
 		record := catalogtest.NewRecord(id, 1)
 		record.CreatedAt = record.CreatedAt.Add(-time.Duration(random.IntN(60)) * time.Minute)
@@ -39,16 +41,17 @@ func applyRandomWrite(t *testing.T, store *catalog.Catalog, random *rand.Rand) {
 	require.NoError(t, err)
 }
 
-// listVersions maps every version to whether it is current.
-func listVersions(t *testing.T, store *catalog.Catalog) map[video.Reference]bool {
-	isCurrent := map[video.Reference]bool{}
+// listVersions maps every version to whether it is current, and its public files.
+func listVersions(t *testing.T, store *catalog.Catalog) map[video.Reference]string {
+	states := map[video.Reference]string{}
 	for shardIndex := range store.ShardCount() {
 		require.NoError(t, store.ScanPlacements(t.Context(), shardIndex, func(placement *video.Placement) error {
-			isCurrent[placement.Reference()] = placement.ExpiresAt.IsZero()
-			return nil
+			patterns, err := store.GetPublicPatterns(t.Context(), placement.Reference())
+			states[placement.Reference()] = fmt.Sprint(placement.ExpiresAt.IsZero(), patterns)
+			return err
 		}))
 	}
-	return isCurrent
+	return states
 }
 
 // applyMarkers runs a pass in which the first nodeCount homes answer and still store every copy.

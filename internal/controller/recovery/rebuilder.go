@@ -11,12 +11,17 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/sovira/vodstore/internal/controller/health"
+	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/platform/wait"
 )
 
-const checkInterval = time.Second
+const (
+	checkInterval = 500 * time.Millisecond
+	// registrationDelay is how long a catalog without a backup, and so without a list of its nodes, waits for a further one.
+	registrationDelay = 3 * time.Second
+)
 
 // Rebuilder runs in the leading controller. After a loss of commits it applies the markers of all
 // nodes that are up, and does so again whenever a further node returns.
@@ -31,14 +36,12 @@ type Rebuilder struct {
 
 // Run starts a pass whenever one is pending and the number of nodes is stable, until ctx ends.
 func (r *Rebuilder) Run(ctx context.Context) {
-	previousCount := 0
+	previousCount, changedAt := 0, time.Now()
 	wait.Repeat(ctx, checkInterval, func() {
 		nodes := r.listUpNodes()
-		isStable := len(nodes) == previousCount
-		if previousCount = len(nodes); !isStable {
-			return
-		}
-		if err := r.rebuildIfPending(ctx, nodes); err != nil && ctx.Err() == nil {
+		if len(nodes) != previousCount {
+			previousCount, changedAt = len(nodes), time.Now()
+		} else if err := r.advanceRebuild(ctx, nodes, time.Since(changedAt)); err != nil && ctx.Err() == nil {
 			r.Logger.Warn("catalog rebuild failed", "error", err)
 		}
 	})
@@ -47,7 +50,7 @@ func (r *Rebuilder) Run(ctx context.Context) {
 // IsPending reports whether the markers of a node that is up may not have been applied.
 func (r *Rebuilder) IsPending(ctx context.Context) bool {
 	state, err := r.Catalog.GetRebuildState(ctx)
-	return err != nil || hasPendingNode(&state, r.listUpNodes())
+	return err != nil || state.IsIncomplete || hasPendingNode(&state, r.listUpNodes())
 }
 
 func (r *Rebuilder) listUpNodes() (nodes []cluster.Node) {
@@ -66,13 +69,36 @@ func hasPendingNode(state *catalog.RebuildState, nodes []cluster.Node) bool {
 	})
 }
 
-func (r *Rebuilder) rebuildIfPending(ctx context.Context, nodes []cluster.Node) error {
+func (r *Rebuilder) advanceRebuild(ctx context.Context, nodes []cluster.Node, stableFor time.Duration) error {
 	state, err := r.Catalog.GetRebuildState(ctx)
-	if err != nil || !hasPendingNode(&state, nodes) {
+	switch {
+	case err != nil:
 		return err
+	case hasPendingNode(&state, nodes):
+		return r.runPass(ctx, state, nodes)
+	case state.IsIncomplete && r.hasEnoughNodes(&state) && (!state.Since.IsZero() || stableFor >= registrationDelay):
+		state.IsIncomplete = false
+		return r.Catalog.SaveRebuildState(ctx, state)
 	}
+	return nil
+}
+
+// hasEnoughNodes reports whether every version has 8 homes among the applied nodes, unless its nodes are lost.
+func (r *Rebuilder) hasEnoughNodes(state *catalog.RebuildState) bool {
+	missingCount, expectedCount := 0, 0
+	for _, server := range r.Fleet.GetView().Registered {
+		if hasPendingNode(state, []cluster.Node{server.Node}) {
+			if missingCount++; server.Level != health.Lost {
+				expectedCount++
+			}
+		}
+	}
+	return len(r.listUpNodes()) >= video.DataFragments && (missingCount <= video.ParityFragments || expectedCount == 0)
+}
+
+func (r *Rebuilder) runPass(ctx context.Context, state catalog.RebuildState, nodes []cluster.Node) error {
 	pass := newRebuildPass(r.Catalog.Catalog, newNodeSet(r.Client, nodes))
-	err = pass.run(ctx, state.Since)
+	err := pass.run(ctx, state.Since)
 	if recoveredCount, deletedCount := pass.recoveredCount.Load(), pass.deletedCount.Load(); recoveredCount+deletedCount > 0 {
 		r.Logger.Info("catalog rebuilt from markers", "node_count", len(nodes), "recovered_versions", recoveredCount, "deleted_versions", deletedCount)
 		r.OnChange()

@@ -29,8 +29,17 @@ type Marker struct {
 	// CommitOrder is 0 unless the version was the current one.
 	CommitOrder uint64 `cbor:"3,keyasint,omitempty"`
 	IsDeleted   bool   `cbor:"4,keyasint,omitempty"`
-	// Record is in the catalog's format. It is empty if IsDeleted.
+	// Record is in the catalog's format. Only commits, rollbacks and pulls have one.
 	Record []byte `cbor:"5,keyasint,omitempty"`
 	// WrittenAt is in Unix seconds. The storage node sets it.
-	WrittenAt int64 `cbor:"6,keyasint,omitempty"`
+	WrittenAt     int64          `cbor:"6,keyasint,omitempty"`
+	PatternChange *PatternChange `cbor:"7,keyasint,omitempty"`
+}
+
+// PatternChange records the patterns of a version's PublicFiles.
+type PatternChange struct {
+	_         struct{} `cbor:",toarray"`
+	ChangedAt int64    // Unix nanoseconds
+	Checksum  uint64
+	Patterns  []string // omitted if they are large
 }

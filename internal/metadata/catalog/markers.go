@@ -14,9 +14,9 @@ type MarkerWriter func(ctx context.Context, record *video.Record, marker video.M
 // SetMarkerWriter makes each commit, rollback and deletion call write before it returns. It must precede them.
 func (c *Catalog) SetMarkerWriter(write MarkerWriter) { c.markerWriter = write }
 
-func (c *Catalog) writeMarker(ctx context.Context, record *video.Record, isDeleted bool) {
+func (c *Catalog) writeMarker(ctx context.Context, record *video.Record, marker video.Marker) {
 	if c.markerWriter != nil {
-		c.markerWriter(ctx, record, NewMarker(record, isDeleted))
+		c.markerWriter(ctx, record, marker)
 	}
 }
 

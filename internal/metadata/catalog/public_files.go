@@ -23,7 +23,8 @@ func (c *Catalog) GetPublicPatterns(ctx context.Context, reference video.Referen
 // SetPublicPatterns replaces the patterns of the current version.
 func (c *Catalog) SetPublicPatterns(ctx context.Context, id string, precondition video.Precondition, patterns []string) error {
 	shard := c.getShard(id)
-	return shard.update(ctx, func(ctx context.Context) (*change, error) {
+	var record *video.Record
+	err := shard.update(ctx, func(ctx context.Context) (*change, error) {
 		current, err := shard.readCurrent(ctx, id)
 		if err != nil {
 			return nil, err
@@ -34,6 +35,7 @@ func (c *Catalog) SetPublicPatterns(ctx context.Context, id string, precondition
 		if err := precondition.Check(current.record); err != nil {
 			return nil, err
 		}
+		record = current.record
 		key := formatVersionKey(publicPrefix, current.record.Reference())
 		var stored []string
 		revision, err := shard.readValue(ctx, key, &stored)
@@ -45,4 +47,8 @@ func (c *Catalog) SetPublicPatterns(ctx context.Context, id string, precondition
 			operations: []clientv3.Op{putPublicPatterns(current.record.Reference(), patterns)},
 		}, nil
 	})
+	if err == nil {
+		c.writeMarker(ctx, record, video.Marker{VideoID: id, PatternChange: newPatternChange(patterns)})
+	}
+	return err
 }

@@ -26,6 +26,8 @@ type RebuildState struct {
 	LastNodeID video.NodeID
 	// AppliedNodes are the sorted IDs of the nodes whose markers have been applied.
 	AppliedNodes []video.NodeID
+	// IsIncomplete means that too few nodes have been applied for the catalog to answer clients.
+	IsIncomplete bool
 	revision     int64
 }
 
@@ -52,7 +54,7 @@ func (c *Catalog) requestFullRebuild(ctx context.Context, lastNodeID video.NodeI
 		if err != nil || stored.LastNodeID >= lastNodeID {
 			return nil, err
 		}
-		return &change{[]clientv3.Cmp{hasRevision(rebuildKey, stored.revision)}, []clientv3.Op{clientv3.OpPut(rebuildKey, encodeValue(RebuildState{LastNodeID: lastNodeID}))}}, nil
+		return &change{[]clientv3.Cmp{hasRevision(rebuildKey, stored.revision)}, []clientv3.Op{clientv3.OpPut(rebuildKey, encodeValue(RebuildState{LastNodeID: lastNodeID, IsIncomplete: true}))}}, nil
 	})
 }
 

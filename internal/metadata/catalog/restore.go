@@ -119,7 +119,7 @@ func (c *Catalog) beginIncarnation(ctx context.Context, knownIncarnation uint64,
 		return err
 	}
 	lastNodeID = max(lastNodeID, knownNodeID) + nodeIDMargin
-	if err := c.shards[0].setValue(ctx, rebuildKey, encodeValue(RebuildState{Since: lostSince, LastNodeID: lastNodeID})); err != nil {
+	if err := c.shards[0].setValue(ctx, rebuildKey, encodeValue(RebuildState{Since: lostSince, LastNodeID: lastNodeID, IsIncomplete: true})); err != nil {
 		return err
 	}
 	// The clock also puts it after incarnations of which the catalog has lost every trace.

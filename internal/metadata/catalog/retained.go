@@ -72,7 +72,7 @@ func (c *Catalog) RollBack(ctx context.Context, reference video.Reference, preco
 		return next, nil
 	})
 	if err == nil {
-		c.writeMarker(ctx, &restored.Record, false)
+		c.writeMarker(ctx, &restored.Record, NewMarker(&restored.Record, false))
 	}
 	return restored, replaced, err
 }

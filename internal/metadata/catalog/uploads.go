@@ -193,7 +193,11 @@ func (c *Catalog) CommitUploadWithOptions(ctx context.Context, record *video.Rec
 	if err != nil {
 		return nil, err
 	}
-	c.writeMarker(ctx, record, false)
+	marker := NewMarker(record, false)
+	if len(options.PublicPatterns) > 0 {
+		marker.PatternChange = newPatternChange(options.PublicPatterns)
+	}
+	c.writeMarker(ctx, record, marker)
 	if encodedReplaced == nil {
 		return nil, nil
 	}

@@ -74,21 +74,27 @@ func (c *Catalog) RetireVersion(ctx context.Context, reference video.Reference) 
 
 // retireVersionIf returns the error of check, which sees the record that the transaction would remove.
 func (c *Catalog) retireVersionIf(ctx context.Context, reference video.Reference, check func(*video.Record) error) error {
-	shard := c.getShard(reference.ID)
 	var retired *video.Record
-	err := shard.update(ctx, func(ctx context.Context) (*change, error) {
-		stored, err := shard.readVersion(ctx, reference)
-		if errors.Is(err, ErrNotFound) {
-			return nil, nil
-		}
-		if err != nil {
-			return nil, err
-		}
+	err := c.updateVersionIfPresent(ctx, reference, func(_ context.Context, stored *storedVersion) (*change, error) {
 		retired = &stored.Record
 		return stored.retire(), check(retired)
 	})
 	if err == nil && retired != nil {
-		c.writeMarker(ctx, retired, true)
+		c.writeMarker(ctx, retired, NewMarker(retired, true))
 	}
 	return err
+}
+
+// updateVersionIfPresent applies the change that prepare derives from a current or replaced version.
+func (c *Catalog) updateVersionIfPresent(ctx context.Context, reference video.Reference, prepare func(context.Context, *storedVersion) (*change, error)) error {
+	shard := c.getShard(reference.ID)
+	return shard.update(ctx, func(ctx context.Context) (*change, error) {
+		stored, err := shard.readVersion(ctx, reference)
+		if errors.Is(err, ErrNotFound) {
+			return nil, nil
+		} else if err != nil {
+			return nil, err
+		}
+		return prepare(ctx, stored)
+	})
 }
