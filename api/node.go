@@ -73,8 +73,11 @@ type ServiceModel struct {
 	// BytesPerSecond is 0 if the time does not depend on the size.
 	BytesPerSecond float64 `json:"bytes_per_second,omitempty"`
 	// SeekMS is the part of the mean time that depends on the distance from the previous operation.
-	// Only an Injection has it.
+	// Only an Injection has it and the following fields.
 	SeekMS float64 `json:"seek_ms,omitempty"`
+	// With FlashBytesPerSecond, an operation holds a flash directory for FlashShiftMS plus its transfer.
+	FlashShiftMS        float64 `json:"flash_shift_ms,omitempty"`
+	FlashBytesPerSecond float64 `json:"flash_bytes_per_second,omitempty"`
 }
 
 // Injection is an artificial service time that stands in for disks. Channels 0 turns it off.

@@ -552,6 +552,8 @@ components:
         hiccup_ms: {type: number}
         bytes_per_second: {type: number, description: "Absent if the time does not depend on the size. In an injection it makes each channel one disk."}
         seek_ms: {type: number, description: "In an injection with bytes_per_second, the part of the mean time that depends on the seek distance."}
+        flash_shift_ms: {type: number, description: "In an injection with flash_bytes_per_second, the fixed time of an operation on flash."}
+        flash_bytes_per_second: {type: number, description: "In an injection, the transfer rate of each flash directory."}
     Node:
       type: object
       required: [name, role, state, leader, fragment_reads, service_model]

@@ -66,7 +66,7 @@ func describeToPlanner(status *control.StorageStatus) planner.ServerStatus {
 		Service: status.Service, Model: status.Model, DiskCount: len(status.Queues),
 		Utilization: status.Utilization, QueueLength: status.QueueLength,
 		BackgroundRate: status.BackgroundRate, UploadRate: status.UploadRate,
-		StoredBytes: status.StoredBytes, FreeBytes: status.FreeBytes,
+		StoredBytes: status.StoredBytes, FreeBytes: status.FreeBytes, CacheBytes: status.CacheBytes,
 	}
 }
 

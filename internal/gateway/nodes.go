@@ -12,9 +12,8 @@ import (
 )
 
 const (
-	maxInjectedChannels       = 1024
-	maxInjectedMilliseconds   = 600_000
-	maxInjectedBytesPerSecond = 1e18
+	maxInjectedChannels     = 1024
+	maxInjectedMilliseconds = 600_000
 )
 
 func (g *gateway) isMetadataMember(name string) bool {
@@ -125,8 +124,10 @@ func (g *gateway) putInjection(writer http.ResponseWriter, request *http.Request
 }
 
 func validateInjection(injection cluster.Injection) error {
-	if injection.BytesPerSecond > 0 && injection.BytesPerSecond < 1 {
-		return api.NewProblem(http.StatusBadRequest, "bytes_per_second is %g, expected 0 or at least 1", injection.BytesPerSecond)
+	for name, rate := range map[string]float64{"bytes_per_second": injection.BytesPerSecond, "flash_bytes_per_second": injection.FlashBytesPerSecond} {
+		if rate != 0 && rate < 1 {
+			return api.NewProblem(http.StatusBadRequest, "%s is %g, expected 0 or at least 1", name, rate)
+		}
 	}
 	for _, field := range []struct {
 		name         string
@@ -137,7 +138,7 @@ func validateInjection(injection cluster.Injection) error {
 		{"exp_mean_ms", injection.ExpMeanMS, maxInjectedMilliseconds},
 		{"hiccup_probability", injection.HiccupProbability, 1},
 		{"hiccup_ms", injection.HiccupMS, maxInjectedMilliseconds},
-		{"bytes_per_second", injection.BytesPerSecond, maxInjectedBytesPerSecond},
+		{"flash_shift_ms", injection.FlashShiftMS, maxInjectedMilliseconds},
 		{"seek_ms", injection.SeekMS, injection.ShiftMS + injection.ExpMeanMS},
 	} {
 		if field.value < 0 || field.value > field.limit {

@@ -20,6 +20,7 @@ import (
 	"github.com/sovira/vodstore/internal/format/media"
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/fragment/fetch"
+	"github.com/sovira/vodstore/internal/fragment/selection"
 	"github.com/sovira/vodstore/internal/fragment/transport"
 	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/platform/buffer"
@@ -199,17 +200,20 @@ func (v *testVideo) compareCopy(owner *testNode, afterCrash *faultfs.FileSystem,
 }
 
 // testReader speaks the read protocol to one node.
-type testReader struct{ peer *transport.Peer }
+type testReader struct {
+	peer   *transport.Peer
+	window selection.Window
+}
 
 func newReader(t testing.TB, target *testNode) testReader {
 	client := transport.NewClient(transport.ClientConfig{TLS: target.Credentials.NewTLSConfig()})
 	t.Cleanup(client.Close)
-	return testReader{client.AddPeer(target.Address)}
+	return testReader{peer: client.AddPeer(target.Address)}
 }
 
 func (r testReader) startRead(v *testVideo, fragment, objectIndex int) *transport.Call {
 	length := len(v.blocks[objectIndex].Block(fragment))
-	started := &transport.Call{Group: transport.NewGroup(), Read: transport.Read{Key: v.getKey(fragment), Offset: v.layout.Offsets[objectIndex], Length: length}}
+	started := &transport.Call{Group: transport.NewGroup(), Read: transport.Read{Key: v.getKey(fragment), Offset: v.layout.Offsets[objectIndex], Length: length, Window: r.window}}
 	started.Buffer = buffer.Get(length - erasure.BlockHeaderSize)
 	started.Data = started.Buffer.Bytes()
 	r.peer.Send(started, time.Now())

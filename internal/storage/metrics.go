@@ -10,9 +10,10 @@ import (
 const metricPrefix = "vodstore_storage_"
 
 type metrics struct {
-	readBytes, writtenBytes, scrubbedBytes prometheus.Counter
-	failedReads, writes                    *prometheus.CounterVec
-	scrubCompletedAt                       prometheus.Gauge
+	readBytes, writtenBytes, scrubbedBytes         prometheus.Counter
+	flashReadBytes, flashWrittenBytes, flashErrors prometheus.Counter
+	failedReads, writes                            *prometheus.CounterVec
+	scrubCompletedAt                               prometheus.Gauge
 }
 
 func (m *metrics) countWrite(source string, committed bool) {
@@ -29,12 +30,15 @@ func (s *server) registerMetrics() {
 		return prometheus.CounterOpts{Name: metricPrefix + name, Help: help}
 	}
 	s.metrics = metrics{
-		readBytes:        factory.NewCounter(counter("read_bytes_total", "Bytes of blocks and manifests read for peers.")),
-		writtenBytes:     factory.NewCounter(counter("written_bytes_total", "Bytes of blocks written.")),
-		scrubbedBytes:    factory.NewCounter(counter("scrubbed_bytes_total", "Bytes that the scrub has read.")),
-		failedReads:      factory.NewCounterVec(counter("failed_reads_total", "Reads answered without data."), []string{"status"}),
-		writes:           factory.NewCounterVec(counter("writes_total", "Writes of copies."), []string{"source", "result"}),
-		scrubCompletedAt: factory.NewGauge(prometheus.GaugeOpts(counter("scrub_completed_timestamp_seconds", "End of the latest full scrub pass."))),
+		readBytes:         factory.NewCounter(counter("read_bytes_total", "Bytes of blocks and manifests read for peers.")),
+		writtenBytes:      factory.NewCounter(counter("written_bytes_total", "Bytes of blocks written.")),
+		scrubbedBytes:     factory.NewCounter(counter("scrubbed_bytes_total", "Bytes that the scrub has read.")),
+		flashReadBytes:    factory.NewCounter(counter("flash_read_bytes_total", "Bytes served from flash.")),
+		flashWrittenBytes: factory.NewCounter(counter("flash_written_bytes_total", "Bytes of ranges written to flash.")),
+		flashErrors:       factory.NewCounter(counter("flash_errors_total", "Failed reads from flash, and failures of a flash directory.")),
+		failedReads:       factory.NewCounterVec(counter("failed_reads_total", "Reads answered without data."), []string{"status"}),
+		writes:            factory.NewCounterVec(counter("writes_total", "Writes of copies."), []string{"source", "result"}),
+		scrubCompletedAt:  factory.NewGauge(prometheus.GaugeOpts(counter("scrub_completed_timestamp_seconds", "End of the latest full scrub pass."))),
 	}
 	s.Metrics.MustRegister(prometheus.CollectorFunc(s.collectState))
 }
@@ -58,6 +62,10 @@ func (s *server) collectState(output chan<- prometheus.Metric) {
 	report(gauge, "damaged_copies", "Fragment files that failed a checksum or a read.", float64(store.DamagedCount))
 	report(gauge, "stored_bytes", "Size of all fragment files.", float64(store.StoredBytes))
 	report(gauge, "open_files", "Fragment files that are cached open.", float64(store.OpenFileCount))
+	flashBytes, _ := s.sumFlashBytes()
+	report(gauge, "flash_cache_bytes", "Size of the ranges on flash.", float64(flashBytes))
+	report(gauge, "memory_cache_bytes", "Size of the ranges cached in memory.", float64(s.windows.Cache.GetUsedBytes()))
+	report(counter, "memory_cache_read_bytes_total", "Bytes served from them.", float64(s.windows.GetStatistics().CacheReadBytes))
 	report(gauge, "channels", "Disk operations that can run at once.", float64(queue.Model.Positioning.Channels))
 	report(gauge, "service_time_seconds", "Measured mean time for which an operation occupies a channel.", queue.Model.ComputeService().Mean())
 	report(counter, "disk_read_bytes_total", "Bytes that disk operations have read, for any purpose.", float64(queue.ReadBytes))

@@ -1,10 +1,12 @@
 package storage
 
 import (
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/metadata/catalog/catalogtest"
 	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/rpc/control"
@@ -43,4 +45,28 @@ func TestUploadsAndVerificationsUseSequentialOperations(t *testing.T) {
 	require.InDelta(t, 6, target.countOperations(diskqueue.Background), 4)
 	status := target.getStatus(t)
 	require.InEpsilon(t, status.StoredBytes, status.DiskReadBytes-bytesBefore, 0.1)
+}
+
+func TestPullsReadAndWriteSequentially(t *testing.T) {
+	const blockCount = 150
+	c := startPullCluster(t, blockCount)
+	var injections sync.WaitGroup
+	for _, node := range append(c.homes, c.target) {
+		injections.Go(func() { node.injectPhysicalDisk(t) })
+	}
+	injections.Wait()
+	for _, home := range c.homes {
+		require.Eventually(t, home.prefersWindows.Load, testTimeout, pollInterval)
+	}
+	c.requireDurablePull(t, c.newCopy(3, video.ObjectRange{}), false)
+	require.Less(t, c.homes[3].countOperations(diskqueue.Background), blockCount/5, "copy")
+	require.Less(t, c.target.countOperations(diskqueue.Background), blockCount/5, "writes")
+
+	require.NoError(t, c.homes[3].stop())
+	c.requireDurablePull(t, c.newCopy(3, video.ObjectRange{}), true)
+	operationCount := 0
+	for _, home := range c.homes {
+		operationCount += home.countOperations(diskqueue.Expedited)
+	}
+	require.Less(t, operationCount, video.DataFragments*blockCount/5, "decode")
 }

@@ -8,6 +8,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/rpc/control"
 	"github.com/sovira/vodstore/internal/storage/diskqueue"
@@ -91,7 +92,7 @@ func (s *server) reportStatus(_ context.Context, poll *control.StoragePoll) (*co
 		Service: statistics.Model.ComputeService(), Model: statistics.Model, Queues: statistics.Disks, ServiceTimeQuantiles: s.queue.GetQuantiles(),
 		ForegroundRate: statistics.ForegroundRate, BackgroundRate: statistics.BackgroundRate, UploadRate: statistics.UploadRate,
 		MemoryReadRate: statistics.MemoryReadRate, Utilization: statistics.Utilization, BackgroundUtilization: statistics.BackgroundUtilization,
-		DiskOperations: statistics.CountOperations(), DiskReadBytes: statistics.ReadBytes,
+		DiskOperations: statistics.CountOperations(), DiskReadBytes: statistics.ReadBytes, CacheBytes: s.getCacheCapacity(),
 		QueueLength: s.queue.GetFeedback().QueueLength, FragmentReads: s.fragmentReads.Load(),
 	}
 	if s.checkAcceptsCopies(0) != nil {
@@ -136,6 +137,8 @@ func (s *server) verifyCopy(ctx context.Context, request *control.VerifyRequest)
 		queueErr := scheduler.runHeaderRead(func() { result.VideoID, err = s.store.CheckPresence(request.Key) })
 		err = errors.Join(queueErr, err)
 	} else {
+		// A reader may have reported bytes that were misread once and then cached.
+		s.evictCopies(func(key video.CopyKey) bool { return key == request.Key })
 		result.VideoID, err = s.store.Verify(request.Key, scheduler)
 	}
 	switch {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"time"
 
 	"github.com/cenkalti/backoff/v5"
@@ -75,8 +76,11 @@ func (s *server) transferCopy(ctx context.Context, request *control.PullRequest)
 		return err
 	}
 	defer pipeline.Close()
-	err = pipeline.appendFetchedBlocks(layout.Offsets[first:end+1], func(index int) (*buffer.Buffer, error) {
+	sequence := fetch.Sequence{ReaderID: rand.Uint32() | 1, End: end}
+	usesWindows := func() bool { return s.peers.UsesWindows(placement) }
+	err = pipeline.appendFetchedBlocks(layout.Offsets[first:end+1], usesWindows, func(index int) (*buffer.Buffer, error) {
 		return readFromPeers(pipeline.ctx, job, func(ctx context.Context, priority fetch.Priority) (*buffer.Buffer, error) {
+			priority.Sequence = sequence
 			return s.peers.ReadBlock(ctx, placement, layout, first+index, target.Fragment, priority)
 		})
 	})
@@ -86,12 +90,16 @@ func (s *server) transferCopy(ctx context.Context, request *control.PullRequest)
 	return pipeline.Commit(manifest)
 }
 
-// appendFetchedBlocks fetches the blocks between offsets concurrently, and appends them in order.
-func (p *pipeline) appendFetchedBlocks(offsets []int64, fetchBlock func(index int) (*buffer.Buffer, error)) error {
+// appendFetchedBlocks fetches the blocks between offsets and appends them in order. It fetches
+// concurrently, unless the sources read ahead.
+func (p *pipeline) appendFetchedBlocks(offsets []int64, usesWindows func() bool, fetchBlock func(index int) (*buffer.Buffer, error)) error {
 	window, previous := semaphore.NewWeighted(windowBytes), make(chan struct{})
 	close(previous)
 	for index := range len(offsets) - 1 {
 		weight := min(max(offsets[index+1]-offsets[index], p.minWeight), windowBytes)
+		if usesWindows() {
+			weight = windowBytes
+		}
 		if window.Acquire(p.ctx, weight) != nil {
 			break
 		}

@@ -63,8 +63,20 @@ func (h *readHandler) Submit(request *transport.Request) {
 		request.RespondReport(h.describeBlock(&read.window))
 	case !isInWindow:
 		read.submitOperation()
-	case !h.windows.TrySubmit(&read.window) && !h.respondFromPageCache(request, class):
-		h.windows.Submit(&read.window)
+	default:
+		read.submitInWindow()
+	}
+}
+
+// submitInWindow uses the first of memory, the page cache, flash and the disk that has the block.
+func (r *queuedRead) submitInWindow() {
+	h, request := r.handler, r.request
+	device, flash := (*server)(h).getFlash(request.Key)
+	if flash != nil && r.window.Class == diskqueue.Foreground {
+		flash.Record(request.Key, request.Offset, request.Length)
+	}
+	if !h.windows.TrySubmit(&r.window) && !h.respondFromPageCache(request, r.window.Class) && !r.submitToFlash(device, flash) {
+		h.windows.Submit(&r.window)
 	}
 }
 

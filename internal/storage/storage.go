@@ -46,6 +46,8 @@ type Config struct {
 	MaxOpenFiles   int           `default:"2048" help:"Number of fragment files to keep open for reads."`
 	// StorageCacheBytes is nil for the default. Read it with GetCacheBytes.
 	StorageCacheBytes *node.ByteSize `help:"Cap on cached and read-ahead video bytes; 0 turns both off (default: half of the memory)."`
+	FlashDir          []string       `type:"path" help:"Directory on flash that caches the most played ranges of the hard disks. Repeat it, once for each device."`
+	FlashBytes        node.ByteSize  `help:"Capacity of each flash directory, and limit on its writes in a day (default: 90% of its free space)."`
 }
 
 // GetCacheBytes returns the cap on cached and read-ahead video bytes.
@@ -70,11 +72,12 @@ func (c *Config) validate() error {
 
 type server struct {
 	*node.Node
-	config  Config
-	queue   *diskqueue.Queue
-	windows *readahead.Reader
-	peers   *fetch.Reader
-	metrics metrics
+	config       Config
+	queue        *diskqueue.Queue
+	windows      *readahead.Reader
+	flashDevices []*flashDevice
+	peers        *fetch.Reader
+	metrics      metrics
 	// store may be used only once Ready is set.
 	store      *fragmentstore.Store
 	markerLogs []*markerlog.Log // by data directory
@@ -121,6 +124,7 @@ func newServer(config Config) (*server, error) {
 		config:       config,
 		queue:        diskqueue.New(len(config.DataDir), config.DiskChannels),
 		peers:        fetch.NewReader(fetch.Config{Credentials: process.Credentials, Policy: fullPolicy, Lazy: true}),
+		flashDevices: newFlashDevices(config.FlashDir),
 		uploadSlots:  semaphore.NewWeighted(maxUploads),
 		uploadMemory: semaphore.NewWeighted(uploadMemoryBytes),
 		pullSlots:    semaphore.NewWeighted(maxPulls),
@@ -188,6 +192,9 @@ func (s *server) applyRegistration(registration cluster.Node) {
 	s.registration = registration
 	if s.config.AllowInjection {
 		s.queue.SetInjection(registration.Injection)
+		for _, device := range s.flashDevices {
+			device.setInjection(registration.Injection)
+		}
 	}
 }
 
@@ -203,6 +210,7 @@ func (s *server) maintain(ctx context.Context) {
 	}
 	go s.keepRegistration(ctx)
 	go s.maintainWindows(ctx)
-	wait.Repeat(ctx, measureInterval, s.queue.Measure)
-	s.Ready.Store(false)
+	go wait.Repeat(ctx, measureInterval, s.queue.Measure)
+	context.AfterFunc(ctx, func() { s.Ready.Store(false) })
+	s.maintainCaches(ctx)
 }

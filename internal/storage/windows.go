@@ -24,6 +24,9 @@ func (s *server) newWindowReader(capacityBytes int64) *readahead.Reader {
 		ReadBlocks: func(blocks fragmentstore.Range, destinations [][]byte) (diskqueue.Access, error) {
 			s.fragmentReads.Add(uint64(len(destinations)))
 			usage, err := s.store.ReadBlocks(blocks, destinations)
+			if err == nil {
+				s.offerToFlash(blocks, destinations)
+			}
 			return describeRead(blocks.Length, usage), err
 		},
 	})
@@ -41,7 +44,9 @@ func (s *server) maintainWindows(ctx context.Context) {
 }
 
 func (h *readHandler) describeBlock(request *readahead.Request) selection.BlockReport {
-	report, disk := h.windows.Describe(request), h.queue.GetDiskFeedback(request.File, request.Deadline)
-	report.Wait, report.Backlog, report.Positioning, report.SecondsPerByte = disk.Wait, disk.Backlog, disk.Positioning, disk.SecondsPerByte
+	report := h.windows.Describe(request)
+	if _, flash := (*server)(h).getFlash(request.Key); flash != nil {
+		report.AddCache(selection.OnFlash, request.Length, func(length int) int { return flash.CountCached(request.Key, request.Offset, length) })
+	}
 	return report
 }

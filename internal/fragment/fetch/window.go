@@ -108,7 +108,8 @@ func (r *Reader) UsesWindows(placement *video.Placement) bool {
 			slowCount++
 		}
 	}
-	return r.config.Policy.Windows && slowCount > video.TotalFragments-video.DataFragments
+	// A lazy Reader has heard only from the nodes that it reads from.
+	return r.config.Policy.Windows && (slowCount > video.TotalFragments-video.DataFragments || r.config.Lazy && slowCount > 0)
 }
 
 func (o *operation) planWindow(selected []selection.Candidate) int {

@@ -53,13 +53,15 @@ func (n *Node) IsLeaving() bool { return n.Mode == ModeDraining || n.Mode == Mod
 
 // Injection is an artificial service time that stands in for disks. Channels 0 disables it.
 type Injection struct {
-	Channels          int     `json:"channels"`
-	ShiftMS           float64 `json:"shift_ms"`
-	ExpMeanMS         float64 `json:"exp_mean_ms"`
-	HiccupProbability float64 `json:"hiccup_probability"`
-	HiccupMS          float64 `json:"hiccup_ms"`
-	BytesPerSecond    float64 `json:"bytes_per_second,omitempty"`
-	SeekMS            float64 `json:"seek_ms,omitempty"`
+	Channels            int     `json:"channels"`
+	ShiftMS             float64 `json:"shift_ms"`
+	ExpMeanMS           float64 `json:"exp_mean_ms"`
+	HiccupProbability   float64 `json:"hiccup_probability"`
+	HiccupMS            float64 `json:"hiccup_ms"`
+	BytesPerSecond      float64 `json:"bytes_per_second,omitempty"`
+	SeekMS              float64 `json:"seek_ms,omitempty"`
+	FlashShiftMS        float64 `json:"flash_shift_ms,omitempty"`
+	FlashBytesPerSecond float64 `json:"flash_bytes_per_second,omitempty"`
 }
 
 // Fence orders controllers. Incarnation increases with each restore of a backup, and Epoch with

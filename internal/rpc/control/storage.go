@@ -42,6 +42,8 @@ type StorageStatus struct {
 	UploadRate float64
 	// MemoryReadRate is the playback reads per second that needed no operation.
 	MemoryReadRate float64
+	// CacheBytes is the capacity of the flash, and of the memory that windows leave free.
+	CacheBytes int64
 	// DiskOperations and DiskReadBytes count what has held a disk since the process started.
 	DiskOperations, DiskReadBytes uint64
 	// BackgroundUtilization is the recent fraction of channel time spent on all but foreground operations.

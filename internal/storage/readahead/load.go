@@ -73,6 +73,7 @@ func (l *load) reserveBlocks() (count int) {
 	for _, omitted := range l.blocks[count:] {
 		omitted.load = nil
 	}
+	memory.limitCache(l.reader.config.Now())
 	return count
 }
 
@@ -86,6 +87,9 @@ func (l *load) Execute() {
 		l.source.Length += l.blocks[index].length
 	}
 	l.operation.Access, l.err = l.reader.config.ReadBlocks(l.source, destinations)
+	if l.err == nil && l.operation.Class == diskqueue.Foreground {
+		l.reader.Cache.Offer(l.source.Key, l.source.Offset, destinations...)
+	}
 }
 
 func (l *load) Complete() {

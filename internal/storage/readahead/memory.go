@@ -10,10 +10,12 @@ import (
 	"github.com/sovira/vodstore/internal/fragment/selection"
 	"github.com/sovira/vodstore/internal/platform/buffer"
 	"github.com/sovira/vodstore/internal/storage/diskqueue"
+	"github.com/sovira/vodstore/internal/storage/rangecache"
 )
 
-// maxIdleTime is how long a window is kept for a paused viewer while its memory is not needed.
-const maxIdleTime = 2 * time.Minute
+// A window is kept for a paused viewer for maxIdleTime while its memory is not needed, and for
+// minIdleTime if only the cache needs it.
+const minIdleTime, maxIdleTime = 20 * time.Second, 2 * time.Minute
 
 // block is shared by the windows that claim it. It is absent if it has neither data nor load.
 type block struct {
@@ -78,6 +80,7 @@ type memory struct {
 	active, idle   list.List
 	budget         *selection.WindowBudget
 	truncatedCount uint64
+	cache          *rangecache.Memory
 }
 
 // findWindow returns the reader's own window with the requested block, or else the one that holds
@@ -207,6 +210,14 @@ func (m *memory) freeBytes(byteCount int) bool {
 		m.removeWindow(getOldestWindow(&m.idle))
 	}
 	return true
+}
+
+// limitCache gives the cache the memory that the windows do not need.
+func (m *memory) limitCache(now time.Time) {
+	for m.idle.Len() > 0 && now.Sub(getOldestWindow(&m.idle).usedAt) > minIdleTime && m.heldBytes+m.cache.GetUsedBytes() > m.capacityBytes {
+		m.removeWindow(getOldestWindow(&m.idle))
+	}
+	m.cache.SetLimit(m.capacityBytes - m.heldBytes)
 }
 
 func getOldestWindow(windows *list.List) *window { return windows.Front().Value.(*window) }

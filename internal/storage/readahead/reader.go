@@ -5,6 +5,7 @@ package readahead
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/sovira/vodstore/internal/format/video"
@@ -12,6 +13,7 @@ import (
 	"github.com/sovira/vodstore/internal/platform/buffer"
 	"github.com/sovira/vodstore/internal/storage/diskqueue"
 	"github.com/sovira/vodstore/internal/storage/fragmentstore"
+	"github.com/sovira/vodstore/internal/storage/rangecache"
 )
 
 // Config connects a Reader to a node's disks.
@@ -40,15 +42,20 @@ type Request struct {
 
 // Reader is safe for concurrent use.
 type Reader struct {
-	config Config
-	mutex  sync.Mutex
-	memory memory
+	// Cache keeps the most played ranges in the memory that windows leave free.
+	Cache *rangecache.Memory
+
+	config         Config
+	mutex          sync.Mutex
+	memory         memory
+	cacheReadBytes atomic.Uint64
 }
 
 // New returns a Reader without windows.
 func New(config Config) *Reader {
-	return &Reader{config: config, memory: memory{
-		capacityBytes: config.CapacityBytes, windows: map[video.CopyKey][]*window{}, budget: selection.NewWindowBudget(),
+	cache := rangecache.NewMemory(config.CapacityBytes)
+	return &Reader{Cache: cache, config: config, memory: memory{
+		cache: cache, capacityBytes: config.CapacityBytes, windows: map[video.CopyKey][]*window{}, budget: selection.NewWindowBudget(),
 	}}
 }
 
@@ -62,10 +69,23 @@ func (r *Reader) submit(request *Request, mayLoad bool) bool {
 	r.mutex.Lock()
 	now := r.config.Now()
 	claimed, index := r.memory.findWindow(request)
-	switch {
-	case claimed == nil && !mayLoad:
+	var cached *buffer.Buffer
+	if claimed == nil || claimed.readerID != request.ReaderID {
+		cached = r.Cache.Read(request.Key, request.Offset, request.Length)
+	}
+	if claimed == nil && cached == nil && !mayLoad {
 		r.mutex.Unlock()
 		return false
+	}
+	if request.Class == diskqueue.Foreground {
+		r.Cache.Record(request.Key, request.Offset, request.Length)
+	}
+	switch {
+	case cached != nil:
+		r.mutex.Unlock()
+		r.cacheReadBytes.Add(uint64(request.Length))
+		request.Complete(cached, nil)
+		return true
 	case claimed == nil:
 		started, err := r.startLoad(request)
 		if err != nil {
@@ -115,8 +135,15 @@ func (r *Reader) Cancel(request *Request, keepsWindow bool) bool {
 	return true
 }
 
-// Describe returns the part of a report that concerns memory.
+// Describe returns the report on a block, without regard to flash.
 func (r *Reader) Describe(request *Request) selection.BlockReport {
+	report, disk := r.describeWindows(request), r.config.Queue.GetDiskFeedback(request.File, request.Deadline)
+	report.Wait, report.Backlog, report.Positioning, report.SecondsPerByte = disk.Wait, disk.Backlog, disk.Positioning, disk.SecondsPerByte
+	report.AddCache(selection.InMemory, request.Length, func(length int) int { return r.Cache.CountCached(request.Key, request.Offset, length) })
+	return report
+}
+
+func (r *Reader) describeWindows(request *Request) selection.BlockReport {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	report := selection.BlockReport{Residence: selection.OnDisk, WindowLimits: r.memory.budget.GetLimits(r.memory.capacityBytes, request.Length)}
@@ -138,7 +165,9 @@ func (r *Reader) Maintain() {
 
 // Statistics describes the windows of a Reader.
 type Statistics struct {
-	HeldBytes int64
+	// FreeBytes is available to the cache, which has served CacheReadBytes.
+	HeldBytes, FreeBytes int64
+	CacheReadBytes       uint64
 	// TruncatedCount counts the operations that read less than was requested, for lack of memory.
 	TruncatedCount uint64
 }
@@ -147,5 +176,8 @@ type Statistics struct {
 func (r *Reader) GetStatistics() Statistics {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return Statistics{HeldBytes: r.memory.heldBytes, TruncatedCount: r.memory.truncatedCount}
+	return Statistics{
+		HeldBytes: r.memory.heldBytes, FreeBytes: max(0, r.memory.capacityBytes-r.memory.heldBytes),
+		CacheReadBytes: r.cacheReadBytes.Load(), TruncatedCount: r.memory.truncatedCount,
+	}
 }

@@ -81,7 +81,7 @@ func RunLocal(ctx context.Context, s *scenario.Scenario, options LocalOptions, l
 	config := localcluster.Config{
 		Executable: options.Executable, Directory: directory, BasePort: options.BasePort, AllowInjection: true,
 		StorageNodes: len(s.ListInjections()), Gateways: s.Cluster.Gateways, Policy: s.Cluster.Policy, ExtraFlags: s.Cluster.Flags,
-		CacheBytes: *cmp.Or(options.CacheBytes, &gatewayBytes),
+		CacheBytes: *cmp.Or(options.CacheBytes, &gatewayBytes), FlashBytes: s.ScaleBytes(s.Cluster.FlashBytes),
 	}
 	if s.HasPhysicalDisks() || options.StorageCacheBytes != nil || storageBytes > 0 {
 		config.StorageCacheBytes = &storageBytes

@@ -78,6 +78,10 @@ func (c *Cluster) planProcesses(config Config) error {
 		if config.StorageCacheBytes != nil {
 			flags = append(flags, "--storage-cache-bytes", strconv.FormatInt(*config.StorageCacheBytes, 10))
 		}
+		if config.FlashBytes > 0 {
+			directory := filepath.Join(c.Directory, "flash", getProcessName(cluster.RoleStorage, index))
+			flags = append(flags, "--flash-dir", directory, "--flash-bytes", strconv.FormatInt(config.FlashBytes, 10))
+		}
 		addProcess(cluster.RoleStorage, index, ports.allocateAddress(1), flags...)
 	}
 	return ports.err

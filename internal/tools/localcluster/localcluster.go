@@ -43,6 +43,7 @@ type Config struct {
 	PortCount         int // the size of the port range that starts at BasePort
 	CacheBytes        int64
 	StorageCacheBytes *int64 // nil omits the flag
+	FlashBytes        int64  // of each storage node; 0 for no flash directory
 	AllowInjection    bool
 	Policy            string
 	ExtraFlags        map[cluster.Role][]string

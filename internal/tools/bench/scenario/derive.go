@@ -37,6 +37,7 @@ func (s *Scenario) ListInjections() []api.Injection {
 				Channels: group.Channels, ShiftMS: meanMS * group.ShiftFraction, ExpMeanMS: meanMS * (1 - group.ShiftFraction),
 				HiccupProbability: group.HiccupProbability, HiccupMS: 1000 * group.Hiccup.Seconds(),
 				BytesPerSecond: float64(s.ScaleBytes(group.BytesPerSecond)), SeekMS: 1000 * group.Seek.Seconds(),
+				FlashShiftMS: 1000 * group.FlashLatency.Seconds(), FlashBytesPerSecond: float64(s.ScaleBytes(group.FlashBytesPerSecond)),
 			})
 		}
 	}
@@ -112,7 +113,7 @@ func (s *Scenario) ComputeMemoryCaps() (gatewayBytes, storageBytes int64) {
 	c := &s.Cluster
 	viewerBytes := s.CountViewers(1) * float64(s.ScaleBytes(c.MemoryPerViewer))
 	gatewayBytes = s.ScaleBytes(c.CacheBytes) + int64(c.CacheFraction*float64(s.CountCatalogBytes())+viewerBytes*c.GatewayMemoryShare/float64(c.Gateways))
-	return gatewayBytes, int64(viewerBytes * (1 - c.GatewayMemoryShare) / float64(len(s.ListInjections())))
+	return gatewayBytes, s.ScaleBytes(c.StorageCacheBytes) + int64(viewerBytes*(1-c.GatewayMemoryShare)/float64(len(s.ListInjections())))
 }
 
 // CountViewers returns the number of paced viewers that demand the given share of the load.

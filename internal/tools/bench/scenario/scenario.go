@@ -60,6 +60,9 @@ type Cluster struct {
 	CacheFraction float64 `yaml:"cache_fraction"`
 	// CacheBytes is added to each gateway's cache.
 	CacheBytes node.ByteSize `yaml:"cache_bytes"`
+	// StorageCacheBytes is added to each storage node's memory, and FlashBytes is its flash.
+	StorageCacheBytes node.ByteSize `yaml:"storage_cache_bytes"`
+	FlashBytes        node.ByteSize `yaml:"flash_bytes"`
 	// MemoryPerViewer is divided among the storage nodes, except for GatewayMemoryShare of it.
 	MemoryPerViewer    node.ByteSize `yaml:"memory_per_viewer"`
 	GatewayMemoryShare float64       `yaml:"gateway_memory_share"`
@@ -89,6 +92,9 @@ type ServerGroup struct {
 	// that depends on the order of operations.
 	BytesPerSecond node.ByteSize `yaml:"bytes_per_second"`
 	Seek           time.Duration `yaml:"seek"`
+	// FlashLatency and FlashBytesPerSecond are the service time of each server's flash.
+	FlashLatency        time.Duration `yaml:"flash_latency"`
+	FlashBytesPerSecond node.ByteSize `yaml:"flash_bytes_per_second"`
 }
 
 // Catalog describes the synthetic videos.

@@ -1,0 +1,169 @@
+package storage
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/model/cluster"
+	"github.com/sovira/vodstore/internal/platform/buffer"
+	"github.com/sovira/vodstore/internal/platform/nonblock"
+	"github.com/sovira/vodstore/internal/platform/wait"
+	"github.com/sovira/vodstore/internal/storage/diskqueue"
+	"github.com/sovira/vodstore/internal/storage/fragmentstore"
+	"github.com/sovira/vodstore/internal/storage/rangecache"
+)
+
+const (
+	// Reads use the disks while they would wait for flash longer than maxFlashWait.
+	maxFlashWait = 100 * time.Millisecond
+	// maxFlashWrites bounds the memory of the windows that await their write to one device.
+	maxFlashWrites     = 8
+	flashRetryInterval = time.Minute
+	flashSaveInterval  = time.Hour
+	// flashCloseTimeout keeps a hung device from preventing a shutdown.
+	flashCloseTimeout = 2 * time.Second
+)
+
+// flashDevice is one flash directory. Its failures cost only disk reads.
+type flashDevice struct {
+	directory  string
+	queue      *diskqueue.Queue
+	writeSlots *semaphore.Weighted
+	cache      atomic.Pointer[rangecache.Flash] // nil while the directory is not open
+	// writeErrors makes maintainFlash open the directory again.
+	writeErrors chan error
+}
+
+func newFlashDevices(directories []string) (devices []*flashDevice) {
+	for _, directory := range directories {
+		device := &flashDevice{directory: directory, queue: diskqueue.New(1, 0), writeSlots: semaphore.NewWeighted(maxFlashWrites), writeErrors: make(chan error, 1)}
+		device.queue.Sleep = nonblock.Sleep
+		devices = append(devices, device)
+	}
+	return devices
+}
+
+func (d *flashDevice) setInjection(injection cluster.Injection) {
+	var own cluster.Injection
+	if injection.Channels > 0 && injection.FlashBytesPerSecond > 0 {
+		own = cluster.Injection{Channels: 1, ShiftMS: injection.FlashShiftMS, BytesPerSecond: injection.FlashBytesPerSecond}
+	}
+	d.queue.SetInjection(own)
+}
+
+// getFlash returns the device for a copy and its cache, which is nil if it cannot be used now.
+func (s *server) getFlash(key video.CopyKey) (*flashDevice, *rangecache.Flash) {
+	if len(s.flashDevices) == 0 || !s.queue.AllowsMemory() {
+		return nil, nil
+	}
+	device := s.flashDevices[describeFile(key, 0).ID%uint64(len(s.flashDevices))]
+	if device.queue.GetDiskFeedback(diskqueue.File{}, time.Time{}).Backlog > maxFlashWait {
+		return device, nil
+	}
+	return device, device.cache.Load()
+}
+
+// offerToFlash starts the write of those blocks that are worth caching.
+func (s *server) offerToFlash(source fragmentstore.Range, blocks [][]byte) {
+	device, cache := s.getFlash(source.Key)
+	if cache == nil || !device.writeSlots.TryAcquire(1) {
+		return
+	}
+	write, byteCount := cache.Offer(source.Key, source.Offset, blocks...)
+	if write == nil {
+		device.writeSlots.Release(1)
+		return
+	}
+	go func() {
+		defer device.writeSlots.Release(1)
+		// The queue refuses only if the device has hung.
+		_ = device.queue.Run(context.Background(), diskqueue.Operation{Class: diskqueue.Upload, Bytes: byteCount}, func(access *diskqueue.Access) {
+			access.IsWrite = true
+			s.metrics.flashWrittenBytes.Add(float64(byteCount))
+			if err := write(); err != nil {
+				select {
+				case device.writeErrors <- err:
+				default:
+				}
+			}
+		})
+	}()
+}
+
+// flashRead is the read of one block from flash. It is too short to be worth cancelling.
+type flashRead struct {
+	operation diskqueue.Operation
+	read      *queuedRead
+	cache     *rangecache.Flash
+	block     *buffer.Buffer
+	err       error
+}
+
+// submitToFlash reports whether flash has the block and has taken over the request.
+func (r *queuedRead) submitToFlash(device *flashDevice, cache *rangecache.Flash) bool {
+	if cache == nil || cache.CountCached(r.request.Key, r.request.Offset, r.request.Length) < r.request.Length {
+		return false
+	}
+	task := &flashRead{read: r, cache: cache}
+	task.operation = diskqueue.Operation{Task: task, Class: r.window.Class, Bytes: r.request.Length}
+	return device.queue.Submit(&task.operation) == nil
+}
+
+func (f *flashRead) Execute() {
+	f.block, f.err = f.cache.Read(f.read.request.Key, f.read.request.Offset, f.read.request.Length)
+}
+
+func (f *flashRead) Complete() {
+	handler := f.read.handler
+	if f.err == nil {
+		handler.metrics.flashReadBytes.Add(float64(f.operation.Bytes))
+		handler.respond(f.read.request, f.block)
+		return
+	}
+	if !errors.Is(f.err, rangecache.ErrNotCached) {
+		handler.metrics.flashErrors.Inc()
+	}
+	handler.windows.Submit(&f.read.window)
+}
+
+// maintainFlash keeps a device open until ctx ends. It opens the directory again after a failed write,
+// which also finds a replaced or emptied device.
+func (s *server) maintainFlash(ctx context.Context, device *flashDevice) {
+	go wait.Repeat(ctx, measureInterval, device.queue.Measure)
+	for {
+		cache, err := rangecache.OpenFlash(device.directory, int64(s.config.FlashBytes))
+		if err == nil {
+			device.cache.Store(cache)
+			err = device.saveUntilFailure(ctx, cache)
+			device.cache.Store(nil)
+			err = errors.Join(err, cache.Close())
+		}
+		if err != nil {
+			s.metrics.flashErrors.Inc()
+			s.Logger.Warn("flash directory is unusable", "directory", device.directory, "error", err)
+		}
+		if !wait.Sleep(ctx, flashRetryInterval) {
+			return
+		}
+	}
+}
+
+func (d *flashDevice) saveUntilFailure(ctx context.Context, cache *rangecache.Flash) (err error) {
+	saves, removals := time.Tick(flashSaveInterval), time.Tick(flashRetryInterval)
+	for err == nil && ctx.Err() == nil {
+		select {
+		case <-ctx.Done():
+		case err = <-d.writeErrors:
+		case <-saves:
+			err = cache.SaveState()
+		case <-removals:
+			err = cache.RemoveEvictedFiles()
+		}
+	}
+	return errors.Join(err, cache.SaveState())
+}
