@@ -5,6 +5,8 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"testing"
+	"testing/fstest"
+	"time"
 
 	"github.com/chromedp/chromedp"
 	"github.com/stretchr/testify/require"
@@ -40,28 +42,46 @@ const playedSecondsExpression = `Array.from(video.played).reduce((sum, _, i) => 
 // page is a player on another origin than the gateway.
 type page struct {
 	*testbrowser.Browser
-	t *testing.T
+	t   *testing.T
+	url string
 }
 
-func openPage(t *testing.T, chromium *testbrowser.Process, selected player, playlistURL string, startSeconds float64) *page {
+// startPageServer serves a page at /NAME/ for each player, and returns its URL.
+func startPageServer(t *testing.T) string {
 	t.Helper()
-	script := testbrowser.ReadScript(t, selected.scriptPath)
-	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if request.URL.Path == "/player.js" {
-			writer.Header().Set("Content-Type", "text/javascript")
-			_, _ = writer.Write(script)
-			return
+	files := fstest.MapFS{}
+	for _, selected := range players {
+		files[selected.name+"/player.js"] = &fstest.MapFile{Data: testbrowser.ReadScript(t, selected.scriptPath), ModTime: time.Unix(1e9, 0)}
+		files[selected.name+"/index.html"] = &fstest.MapFile{
+			Data: []byte(`<!doctype html><video id="video" muted autoplay></video><pre id="errors"></pre><pre id="state"></pre><script src="player.js"></script>`),
 		}
-		_, _ = writer.Write([]byte(`<!doctype html><video id="video" muted autoplay></video><pre id="errors"></pre><pre id="state"></pre><script src="player.js"></script>`))
-	}))
+	}
+	server := httptest.NewServer(http.FileServerFS(files))
 	t.Cleanup(server.Close)
-	p := &page{Browser: chromium.OpenWindow(t), t: t}
-	p.Do(chromedp.Navigate(server.URL))
+	return server.URL
+}
+
+func (e *environment) openPage(t *testing.T) *page {
+	t.Helper()
+	return &page{Browser: e.chromium.OpenWindow(t), t: t, url: e.pageURL}
+}
+
+func (e *environment) playInAllPlayers(t *testing.T, video *uploadedVideo) {
+	t.Helper()
+	p := e.openPage(t)
+	for _, selected := range players {
+		p.playWithSeeks(selected, video)
+	}
+}
+
+func (p *page) load(selected player, playlistURL string, startSeconds float64) {
+	p.t.Helper()
+	p.t.Logf("playing in %s from %.1f s", selected.name, startSeconds)
+	p.Do(chromedp.Navigate(p.url + "/" + selected.name + "/"))
 	p.run(`window.bufferedURLs = [], video.onerror = () => errors.append(video.error.message)`)
 	p.run(`setInterval(() => state.textContent = JSON.stringify({time: video.currentTime, duration: video.duration, width: video.videoWidth, readyState: video.readyState,
-		buffered: Array.from(video.buffered, (_, i) => [video.buffered.start(i), video.buffered.end(i)])}), 200)`)
+		buffered: Array.from(video.buffered, (_, i) => [video.buffered.start(i), video.buffered.end(i)])}), 5000)`)
 	p.run(fmt.Sprintf(`(%s)(%q, %g)`, selected.load, playlistURL, startSeconds))
-	return p
 }
 
 func (p *page) run(expression string) {
@@ -91,9 +111,9 @@ func (p *page) waitForEnd(video *uploadedVideo) {
 }
 
 // playWithSeeks plays from the start, seeks forward and backward, and plays the end.
-func playWithSeeks(t *testing.T, chromium *testbrowser.Process, selected player, video *uploadedVideo) {
-	t.Helper()
-	p := openPage(t, chromium, selected, video.playlistURL, 0)
+func (p *page) playWithSeeks(selected player, video *uploadedVideo) {
+	p.t.Helper()
+	p.load(selected, video.playlistURL, 0)
 	p.waitUntil(playedSecondsExpression + ` > 0.1`)
 	p.seekAndPlay(0.7)
 	p.seekAndPlay(0.3)
@@ -105,13 +125,13 @@ func playWithSeeks(t *testing.T, chromium *testbrowser.Process, selected player,
 }
 
 // playContinuously plays everything from startSeconds on. A seek would hide a position that a player cannot pass.
-func playContinuously(t *testing.T, chromium *testbrowser.Process, selected player, video *uploadedVideo, startSeconds float64) {
-	t.Helper()
-	p := openPage(t, chromium, selected, video.playlistURL, startSeconds)
+func (p *page) playContinuously(selected player, video *uploadedVideo, startSeconds float64) {
+	p.t.Helper()
+	p.load(selected, video.playlistURL, startSeconds)
 	p.waitUntil(`video.played.length`)
 	p.run(`video.playbackRate = 8`)
 	p.waitForEnd(video)
-	require.InDelta(t, video.DurationSeconds-startSeconds, testbrowser.Evaluate[float64](p.Browser, playedSecondsExpression), 1.1)
+	require.InDelta(p.t, video.DurationSeconds-startSeconds, testbrowser.Evaluate[float64](p.Browser, playedSecondsExpression), 1.1)
 }
 
 // checkRenditions has the checks that apply to single fixtures, in hls.js.

@@ -85,17 +85,15 @@ func compareWithFFmpeg(t *testing.T, f *fixture, source, playlistURL string) {
 			isInterpolated := strings.HasSuffix(f.name, "ts") && !stream.isVideo && i < 30
 			// ffmpeg applies the timestamp of a packed audio segment to the frames still buffered from the previous one.
 			isInterpolated = isInterpolated || (f.hasPackedAudio && index == len(expected)-1 && seconds > 3.5)
-			// The priming frame of the repetition overlaps the previous frame, so ffmpeg postpones it.
-			if isPostponed := f.isRepeated && !stream.isVideo && i == len(stream.seconds)/2; !isInterpolated && !isPostponed {
+			if !isInterpolated {
 				shifts = append(shifts, actual[index].seconds[first+i]-seconds)
 			}
 		}
 	}
 	require.InDelta(t, slices.Min(shifts), slices.Max(shifts), 0.003, "all presentation times must move equally")
 	if f.hasSilence {
-		samples := runFFmpeg(t, "", "-xerror -i "+playlistURL+" -map 0:a -t 2.5 -ac 1 -ar 8000 -f s8 -")
-		require.Greater(t, len(samples), 2*8000)
-		require.Empty(t, strings.Trim(samples, "\x00"))
+		samples := runFFmpeg(t, "", "-xerror -i "+playlistURL+" -map 0:a -ac 1 -ar 8000 -f s8 -")
+		require.InDelta(t, expected[1].seconds[0], float64(len(samples)-len(strings.TrimLeft(samples, "\x00")))/8000, 0.15, "seconds of silence")
 	}
 	if !expected[0].isVideo {
 		return

@@ -37,6 +37,8 @@ var irregularFixtures = []fixture{
 	{name: "gaps-opus.mkv", commands: []string{audioGaps + "-c:a libopus -frame_duration 60"}},
 	{name: "gaps.ts", commands: []string{audioGaps + "-c:a aac"}},
 	{name: "overlaps.mkv", commands: []string{standard + `-af volume=0:enable=between(t\,7\,8),asetpts=PTS*0.96`}},
+	{name: "paused-video.mkv", commands: []string{standard + `-vf select=not(between(t\,2\,5)) -vsync vfr`}},
+	{name: "concatenated.ts", commands: []string{standard + `-af volume=0:enable=between(t\,2\,3)`}, edit: func(file []byte) []byte { return slices.Repeat(file, 2) }, warnings: []string{"timestamps jump"}},
 	{name: "mono-mp3.mp4", commands: []string{picture + tone + h264 + "-c:a libmp3lame"}},
 	{name: "parameter-sets-once.ts", commands: []string{standard}, edit: keepFirstParameterSets},
 	{name: "short-colr.mp4", commands: []string{standard + "-color_primaries bt709 -color_trc bt709 -colorspace bt709 -movflags write_colr"}, edit: shortenColorBox},
@@ -75,23 +77,22 @@ func TestIrregularFilesPlayToTheEndInSync(t *testing.T) {
 func checkContinuousPlayback(t *testing.T, e *environment, f *fixture, path string) {
 	video := e.upload(t, f, path)
 	// Like a browser, the second decode ignores the timestamps.
-	expected, actual := listSoundChanges(t, path, "aresample=async=1:min_hard_comp=0.02:first_pts=0"), listSoundChanges(t, video.playlistURL, "asetpts=N/SR/TB")
+	expected, actual := listSoundChanges(t, path, "-af aresample=async=1:min_hard_comp=0.02:first_pts=0"), listSoundChanges(t, video.playlistURL, "-xerror -af asetpts=N/SR/TB")
 	require.NotEmpty(t, expected)
 	require.Len(t, actual, len(expected), "expected changes at %v", expected)
 	require.InDeltaSlice(t, expected, actual, 0.15)
+	p := e.openPage(t)
 	for _, selected := range players {
-		t.Run(selected.name, func(t *testing.T) {
-			playContinuously(t, e.chromium, selected, video, 0)
-			playContinuously(t, e.chromium, selected, video, video.DurationSeconds-1.5)
-		})
+		p.playContinuously(selected, video, 0)
+		p.playContinuously(selected, video, video.DurationSeconds-1.5)
 	}
 }
 
 // listSoundChanges returns the seconds at which the decoded audio becomes audible or silent for at least 0.2 s.
-func listSoundChanges(t *testing.T, input, filter string) (seconds []float64) {
+func listSoundChanges(t *testing.T, input, options string) (seconds []float64) {
 	t.Helper()
 	const sampleRate = 8000
-	samples := runFFmpeg(t, "", "-xerror -i", slices.Concat([]string{input, "-af", filter}, strings.Fields("-map 0:a -ac 1 -ar 8000 -f s8 - -map 0:v? -f null -"))...)
+	samples := runFFmpeg(t, "", "-i", slices.Concat([]string{input}, strings.Fields(options+" -map 0:a -ac 1 -ar 8000 -f s8 - -map 0:v? -f null -"))...)
 	for index, sample := range []byte(samples) {
 		switch time := float64(index) / sampleRate; {
 		case int8(sample) < 3:

@@ -24,6 +24,7 @@ type environment struct {
 	cluster  *testcluster.Cluster
 	store    *client.Client
 	chromium *testbrowser.Process
+	pageURL  string
 }
 
 // runFixtures calls check for each fixture in parallel, with the path of its file.
@@ -31,7 +32,7 @@ func runFixtures(t *testing.T, fixtures []fixture, check func(t *testing.T, e *e
 	cluster := testcluster.Start(t, localcluster.Config{StorageNodes: 12, Gateways: 1})
 	store, err := cluster.NewClient()
 	require.NoError(t, err)
-	e := &environment{cluster, store, testbrowser.NewProcess(t)}
+	e := &environment{cluster, store, testbrowser.NewProcess(t), startPageServer(t)}
 	// The limit keeps players from exhausting a large machine.
 	slots := make(chan struct{}, 8)
 	for _, f := range fixtures {
@@ -76,10 +77,12 @@ func TestEveryFormatPlaysAndDownloadsUnchanged(t *testing.T) {
 	runFixtures(t, fixtures, func(t *testing.T, e *environment, f *fixture, path string) {
 		video := e.upload(t, f, path)
 		t.Run("ffmpeg", func(t *testing.T) { compareWithFFmpeg(t, f, filepath.Join(path, f.entry), video.playlistURL) })
-		for _, selected := range players {
-			if !f.isFFmpegOnly && (selected != shaka || !slices.Contains(f.warnings, "Shaka Player refuses")) {
-				t.Run(selected.name, func(t *testing.T) { playWithSeeks(t, e.chromium, selected, video) })
-			}
+		switch {
+		case f.isFFmpegOnly:
+		case slices.Contains(f.warnings, "Shaka Player refuses"):
+			e.openPage(t).playWithSeeks(hlsJS, video)
+		default:
+			e.playInAllPlayers(t, video)
 		}
 	})
 }

@@ -64,10 +64,8 @@ func TestRecommendedCommandsWork(t *testing.T) {
 		require.NotEmpty(t, outputs)
 		video := e.upload(t, &fixture{name: "fixed-" + f.name}, outputs[0])
 		require.Equal(t, hasSound, video.hasSound)
-		for _, selected := range players {
-			if !f.isFFmpegOnly {
-				t.Run(selected.name, func(t *testing.T) { playWithSeeks(t, e.chromium, selected, video) })
-			}
+		if !f.isFFmpegOnly {
+			e.playInAllPlayers(t, video)
 		}
 	})
 }
@@ -79,9 +77,7 @@ func TestRecommendedPackagingCommandWorks(t *testing.T) {
 		require.NoError(t, os.Mkdir(directory, 0o700))
 		runRecommendedCommand(t, e, live, live.create(t), path)
 		video := e.upload(t, &fixture{name: "package", entry: "master.m3u8"}, directory)
-		for _, selected := range players {
-			playWithSeeks(t, e.chromium, selected, video)
-		}
+		e.playInAllPlayers(t, video)
 	})
 }
 

@@ -178,12 +178,11 @@ func TestEditListsBecomeDecodeTimes(t *testing.T) {
 	stored := storeBytes(t, buildMP4(video, audio))
 	require.Len(t, stored.Warnings, 1)
 	require.Contains(t, stored.Warnings[0], "has 2 edits")
-	for rendition, expected := range map[string]int64{"0": 0, "1": 200 + 700 - 20} {
-		output := slices.Concat(stored.getResource(t, rendition+"/init.mp4"), stored.getResource(t, rendition+"/0.m4s"))
-		require.NotContains(t, string(output), "elst")
-		movie, err := mp4.Demux(track.NewReader(bytes.NewReader(output), int64(len(output))))
-		require.NoError(t, err)
-		require.Equal(t, expected, movie.Tracks[0].StartTime)
+	for rendition, expected := range []int64{0, 200 + 700 - 20} {
+		require.NotContains(t, string(stored.objects[0]), "elst")
+		served := stored.demuxRendition(t, rendition)
+		served.Samples = served.Samples[:slices.IndexFunc(served.Samples, func(sample track.Sample) bool { return int(sample.Size) >= audio.sampleBytes })]
+		require.Equal(t, expected, served.StartTime+served.SumDurations(), "the time of the first sample after any silence")
 	}
 }
 

@@ -12,13 +12,13 @@ import (
 // A browser plays only where every track has samples, and plays audio frames back to back whatever
 // their timestamps. Differences up to these limits need no padding (journal/track-padding.md).
 const (
-	toleratedAudioDelaySeconds = 0.95
-	// Packed audio is positioned by the playlist, which starts at 0.
-	toleratedPackedDelaySeconds = 0.1
-	toleratedVideoDelaySeconds  = 1.5
-	toleratedEarlyEndSeconds    = 3
-	toleratedGapSeconds         = 0.08
-	toleratedOverlapSeconds     = 0.1
+	// Shaka Player starts all tracks together, so their delay becomes an error of synchronization.
+	toleratedDelaySeconds = 0.125
+	// A repeated keyframe is visible, so up to this delay the video gets a warning instead.
+	toleratedVideoDelaySeconds = 1.5
+	toleratedEarlyEndSeconds   = 3
+	toleratedGapSeconds        = 0.08
+	toleratedOverlapSeconds    = 0.1
 	// minPaddingBudgetBytes is the padding that any file may get. A larger file may get its own size.
 	minPaddingBudgetBytes = 64 << 20
 )
@@ -75,7 +75,7 @@ func spreadDuration(samples []track.Sample, ticks int64) []track.Sample {
 }
 
 // padEnds extends t to the start with first and to the end with last. It returns the seconds that were and were not filled.
-func (p *padder) padEnds(t *track.Track, first, last track.Sample, fillerTicks, toleratedDelaySeconds float64) (filled, missing float64) {
+func (p *padder) padEnds(t *track.Track, first, last track.Sample, fillerTicks, maxDelaySeconds float64) (filled, missing float64) {
 	pad := func(filler track.Sample, ticks int64, toleratedSeconds float64) (padding []track.Sample) {
 		if t.ToSeconds(ticks) <= toleratedSeconds {
 			return nil
@@ -87,7 +87,7 @@ func (p *padder) padEnds(t *track.Track, first, last track.Sample, fillerTicks, 
 		}
 		return padding
 	}
-	leading := pad(first, t.StartTime, toleratedDelaySeconds)
+	leading := pad(first, t.StartTime, maxDelaySeconds)
 	trailing := pad(last, int64(p.endSeconds*float64(t.Timescale))-t.StartTime-t.SumDurations(), toleratedEarlyEndSeconds)
 	if leading != nil {
 		t.StartTime, t.RemovedLead = 0, 0
@@ -107,15 +107,21 @@ func (p *padder) padVideo(t *track.Track) {
 		}
 	}
 	first.Origin, last.Origin = track.Repeated, track.Repeated
-	const unnoticedDelaySeconds = 0.5
 	command := track.FormatPadVideoCommand(p.endSeconds)
 	switch filled, missing := p.padEnds(t, first, last, float64(t.Timescale), toleratedVideoDelaySeconds); {
 	case missing > 0:
 		p.movie.AddWarning("%s has no pictures for %.1f s of the audio, which players skip or stall at; pad it with: %s", t, missing, command)
-	case t.ToSeconds(t.StartTime) > unnoticedDelaySeconds:
-		p.movie.AddWarning("the audio starts %.3f s before %s, and hls.js skips that interval; pad it with: %s", t.ToSeconds(t.StartTime), t, command)
+	case t.ToSeconds(t.StartTime) > 2*toleratedDelaySeconds: // Late sound is less noticeable than early sound.
+		p.movie.AddWarning("the audio starts %.3f s before %s, so hls.js skips that interval and Shaka Player loses synchronization; pad it with: %s", t.ToSeconds(t.StartTime), t, command)
 	case filled > 0:
 		p.movie.AddWarning("%s has no pictures for %.1f s of the audio, where its nearest keyframe is shown", t, filled)
+	}
+	// A start within the last seconds needs those further pictures too.
+	const maxDecoderDelayFrames = 16
+	if final := t.Samples[len(t.Samples)-1]; final.Origin == track.Repeated {
+		if padding := p.repeatSample(final, float64(final.Duration)/maxDecoderDelayFrames, int64(final.Duration)); padding != nil {
+			t.Samples = append(t.Samples[:len(t.Samples)-1], padding...)
+		}
 	}
 }
 
@@ -123,10 +129,6 @@ func (p *padder) padAudio(t *track.Track) {
 	frame, frameSeconds := t.BuildSilence()
 	t.SilentFrame = frame
 	silence, silenceTicks := track.Sample{Size: uint32(len(frame)), IsSync: true, Origin: track.Silent}, frameSeconds*float64(t.Timescale)
-	toleratedDelaySeconds := toleratedAudioDelaySeconds
-	if t.IsPackedAudio() {
-		toleratedDelaySeconds = toleratedPackedDelaySeconds
-	}
 	missingInside := p.synchronizeAudio(t, silence, silenceTicks)
 	if _, missing := p.padEnds(t, silence, silence, silenceTicks, toleratedDelaySeconds); missing+missingInside > 0 {
 		p.movie.AddWarning("%s has no frames for %.1f s, where players may stall or lose synchronization; convert it with: %s", t, missing+missingInside, track.AudioCommand)

@@ -68,14 +68,14 @@ func normalizeTimes(tracks []*track.Track) error {
 // long before the first is shown, as with B-frames at 1 frame a second. hls.js starts at the first
 // decode time, and waits forever for a picture that is seconds later. No presentation time changes.
 func shortenDecodeLead(t *track.Track) {
-	const toleratedSeconds, maxReorderedFrames = 0.5, 32
+	const maxReorderedFrames = 32
 	leading := t.Samples[:min(maxReorderedFrames, len(t.Samples))]
 	lead, decodeTimes := int64(math.MaxInt64), make([]int64, len(leading)+1)
 	for i, sample := range leading {
 		lead, decodeTimes[i+1] = min(lead, decodeTimes[i]+int64(sample.CompositionOffset)), decodeTimes[i]+int64(sample.Duration)
 	}
 	earlyCount, _ := slices.BinarySearch(decodeTimes, lead)
-	if t.ToSeconds(lead) <= toleratedSeconds || earlyCount >= len(leading) {
+	if t.ToSeconds(lead) <= toleratedDelaySeconds || earlyCount >= len(leading) {
 		return
 	}
 	step, nextTime := int64(max(t.Timescale/1000, 1)), decodeTimes[earlyCount]

@@ -196,7 +196,8 @@ func (p *parser) readLacing(lacing byte, offset, end int64) int64 {
 	return offset
 }
 
-// finishTiming derives decode times, which Matroska does not store: the presentation times in ascending order.
+// finishTiming derives decode times, which Matroska does not store: the presentation times in ascending
+// order, delayed by as many frames as are reordered. A delay by a constant time would be as long as the longest frames.
 func (p *parser) finishTiming(state *trackState) {
 	samples := state.Samples
 	decodeTimes := make([]int64, len(samples))
@@ -206,6 +207,24 @@ func (p *parser) finishTiming(state *trackState) {
 		decodeTimes[i] = presentationTime
 	}
 	slices.Sort(decodeTimes)
+	const maxReorderedFrames = 16
+	delay := 0
+	presentationTime = state.StartTime
+	for i := range samples {
+		for presentationTime += int64(samples[i].CompositionOffset); delay < maxReorderedFrames && decodeTimes[max(i-delay, 0)] > presentationTime; {
+			delay++
+		}
+	}
+	// The last frame lasts until the last picture has been shown.
+	lastDuration := int64(math.Round(state.frameDuration))
+	if last := len(samples) - 1; delay > 0 {
+		step := min(decodeTimes[1]-decodeTimes[0], int64(state.Timescale))
+		lastDuration += max(decodeTimes[last]-decodeTimes[last-delay]-int64(delay)*step, 0)
+		copy(decodeTimes[delay:], decodeTimes)
+		for i := delay - 1; i >= 0; i-- {
+			decodeTimes[i] = decodeTimes[i+1] - step
+		}
+	}
 	presentationTime, state.StartTime = state.StartTime, decodeTimes[0]
 	for i := range samples {
 		presentationTime += int64(samples[i].CompositionOffset)
@@ -218,7 +237,7 @@ func (p *parser) finishTiming(state *trackState) {
 		if i+1 < len(samples) {
 			samples[i].Duration = uint32(decodeTimes[i+1] - decodeTimes[i])
 		} else {
-			samples[i].Duration = uint32(math.Round(state.frameDuration))
+			samples[i].Duration = uint32(lastDuration)
 		}
 	}
 }

@@ -27,7 +27,7 @@ const (
 	RemuxCommand     = selectStreams + " -c copy -strict experimental OUTPUT.mp4"
 	TranscodeCommand = selectStreams + encodeVideo + convertPixels + encodeAudio + " OUTPUT.mp4"
 	AudioCommand     = selectStreams + " -c:v copy" + encodeAudio + " OUTPUT.mp4"
-	PackageCommand   = "ffmpeg -i INPUT -sn -c:v copy" + encodeAudio + " -f hls -hls_time 4 -hls_playlist_type vod -hls_segment_type fmp4 -master_pl_name master.m3u8 DIRECTORY/media.m3u8"
+	PackageCommand   = "ffmpeg -i INPUT -sn" + encodeVideo + convertPixels + encodeAudio + " -f hls -hls_time 4 -hls_playlist_type vod -hls_segment_type fmp4 -master_pl_name master.m3u8 DIRECTORY/media.m3u8"
 	SplitCommand     = selectStreams + " -c copy -f segment -segment_time 7200 -reset_timestamps 1 OUTPUT%03d.mkv"
 )
 
