@@ -107,8 +107,15 @@ func TestUnknownOutcomes(t *testing.T) {
 				require.NoError(t, catalogtest.Commit(ctx, other, second))
 			})
 			require.NoError(t, client.DeleteVideo(ctx, id))
-			requireCurrent(t, client, second)
 			requireRetired(t, client, first, first.Homes[:])
+			if isApplied {
+				requireCurrent(t, client, second)
+				return
+			}
+			// The upload replaced first, so it is ordered before the delete, which was still in progress.
+			_, err := client.GetVideo(ctx, id)
+			require.ErrorIs(t, err, catalog.ErrNotFound)
+			requireRetired(t, client, second, second.Homes[:])
 		})
 	}
 }
