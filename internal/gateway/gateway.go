@@ -28,6 +28,7 @@ import (
 	"github.com/sovira/vodstore/internal/model/demand"
 	"github.com/sovira/vodstore/internal/model/policy"
 	"github.com/sovira/vodstore/internal/platform/nonblock"
+	"github.com/sovira/vodstore/internal/platform/wait"
 	"github.com/sovira/vodstore/internal/rpc/control"
 	"github.com/sovira/vodstore/internal/rpc/node"
 )
@@ -149,6 +150,10 @@ func Run(ctx context.Context, config Config) error {
 		return nil
 	})
 	group.Go(func() error {
+		wait.Repeat(ctx, time.Second, func() { g.reader.ExpireWindows(time.Now()) })
+		return nil
+	})
+	group.Go(func() error {
 		g.reloadSecrets(ctx)
 		return nil
 	})
@@ -175,6 +180,7 @@ func newGateway(config Config, process *node.Node, store *catalog.Catalog) *gate
 		Policy:        config.Policy,
 		Plaintext:     config.PlaintextReads,
 		Metrics:       process.Metrics,
+		WindowMemory:  g.cache,
 		OnBadCopy:     g.reportBadCopy,
 		OnMissingCopy: g.reportBadCopy,
 	})

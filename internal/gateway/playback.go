@@ -60,7 +60,10 @@ func (g *gateway) routePlayback(writer http.ResponseWriter, request *http.Reques
 		// A package may contain any file, and shares its origin with the console.
 		header["X-Content-Type-Options"], header["Content-Security-Policy"] = noSniff, sandboxDocument
 	}
-	return &streamRequest{body: body{gateway: g}, request: request, version: version, streamID: claims.StreamID, arrivedAt: now, resource: resource}, nil
+	return &streamRequest{
+		body: body{gateway: g}, request: request, version: version, resource: resource,
+		streamID: claims.StreamID, startedAt: claims.ExpiresAt.Add(-g.config.StreamLifetime), arrivedAt: now,
+	}, nil
 }
 
 // startStream is the only request that admission may refuse.

@@ -3,11 +3,13 @@ package gateway
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"time"
 
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/fragment/fetch"
+	"github.com/sovira/vodstore/internal/gateway/download"
 	"github.com/sovira/vodstore/internal/platform/buffer"
 )
 
@@ -28,7 +30,13 @@ func (g *gateway) getSource(writer http.ResponseWriter, request *http.Request, i
 	header.Set("X-Content-Type-Options", "nosniff")
 	header.Set("Etag", version.entityTag[0])
 	return serveRange(writer, request, placement.Size, func(writer http.ResponseWriter, offset, length int64) error {
-		return g.downloads.Copy(request.Context(), timeoutWriter{writer}, version.layout.Manifest, offset, length, version.downloadObject)
+		readerID := rand.Uint32() | 1
+		return g.downloads.Copy(request.Context(), timeoutWriter{writer}, download.Source{
+			Manifest: version.layout.Manifest, ReadsAhead: g.reader.UsesWindows(placement),
+			Read: func(ctx context.Context, index, end int) (*buffer.Buffer, error) {
+				return version.downloadObject(ctx, index, fetch.Sequence{ReaderID: readerID, End: end, HasAffinity: true})
+			},
+		}, offset, length)
 	})
 }
 
@@ -53,11 +61,11 @@ func (t *versionTable) openForDownload(ctx context.Context, placement *video.Pla
 }
 
 // downloadObject bypasses the cache.
-func (v *openVersion) downloadObject(ctx context.Context, index int) (*buffer.Buffer, error) {
+func (v *openVersion) downloadObject(ctx context.Context, index int, sequence fetch.Sequence) (*buffer.Buffer, error) {
 	ctx, cancel := context.WithTimeout(ctx, downloadReadTimeout)
 	defer cancel()
 	object, err := readWithRefresh(ctx, v.table, v, func(placement *video.Placement) (*buffer.Buffer, error) {
-		return v.table.reader.ReadObject(ctx, placement, v.layout, index, fetch.Priority{Background: true, Download: true, Source: v})
+		return v.table.reader.ReadObject(ctx, placement, v.layout, index, fetch.Priority{Background: true, Download: true, Source: v, Sequence: sequence})
 	})
 	if err != nil {
 		return nil, fmt.Errorf("download: %w", err)

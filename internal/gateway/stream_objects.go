@@ -1,10 +1,8 @@
 package gateway
 
 import (
-	"cmp"
 	"fmt"
 
-	"github.com/sovira/vodstore/internal/format/hls"
 	"github.com/sovira/vodstore/internal/format/manifest"
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/fragment/fetch"
@@ -72,19 +70,4 @@ func (s *streamRequest) loadWholeObject(slice manifest.Slice) (*segmentcache.Ent
 		s.appendEntry(entry, s.object.Key, slice, outcome)
 	}
 	return entry, err
-}
-
-// describeSequence returns the objects that the stream is likely to request from index on.
-func (s *streamRequest) describeSequence(index int) fetch.Sequence {
-	if s.timing.IsExcess || s.resource.Kind == hls.KindOther {
-		return fetch.Sequence{}
-	}
-	sequence := fetch.Sequence{
-		ReaderID: uint32(s.streamID) | 1, End: s.version.layout.Manifest.GetRunEnd(index),
-		ObjectDuration: cmp.Or(s.resource.Duration, video.SegmentDuration),
-	}
-	if s.object.WillPin && !s.gateway.cache.CanHold(int(s.object.Key.Length)) {
-		sequence.UseCount = 2 // The storage nodes hold the object for its other rendition.
-	}
-	return sequence
 }

@@ -17,6 +17,7 @@ type streamRequest struct {
 	request   *http.Request
 	version   *openVersion
 	streamID  uint64
+	startedAt time.Time // of the stream
 	arrivedAt time.Time
 	resource  hls.Resource
 	timing    deadline.Timing

@@ -20,15 +20,24 @@ const (
 	maxRetainedObjects = 5
 	maxRetainedBytes   = 32 << 20
 	// Read-ahead deepens while reads take more than 1/waitDivisor of the time that the client takes.
-	waitDivisor = 8
+	waitDivisor   = 8
+	maxRunObjects = 128
 )
+
+// Source is a stored video.
+type Source struct {
+	Manifest *manifest.Manifest
+	Read     ReadFunc
+	// ReadsAhead means that Read does its own read-ahead, and should not be called concurrently.
+	ReadsAhead bool
+}
 
 // download is the state of one call of Copy.
 type download struct {
 	pool    *Pool
 	ctx     context.Context
 	objects []manifest.Object
-	read    ReadFunc
+	source  Source
 
 	retained    []*object // least recently used first
 	ahead       map[int]*object
@@ -37,15 +46,15 @@ type download struct {
 	unreadBytes int64
 }
 
-// Copy writes length bytes of the source of m, from offset.
-func (p *Pool) Copy(ctx context.Context, writer io.Writer, m *manifest.Manifest, offset, length int64, read ReadFunc) error {
+// Copy writes length bytes of source, from offset.
+func (p *Pool) Copy(ctx context.Context, writer io.Writer, source Source, offset, length int64) error {
 	ctx, cancel := context.WithCancel(ctx)
-	d := &download{pool: p, ctx: ctx, objects: m.Objects, read: read, ahead: map[int]*object{}, unreadBytes: length}
+	d := &download{pool: p, ctx: ctx, objects: source.Manifest.Objects, source: source, ahead: map[int]*object{}, unreadBytes: length}
 	defer d.close()
 	defer cancel()
 	chunk := buffer.Get(chunkBytes)
 	// Wrapping writer hides its ReadFrom method, which would ignore the chunk.
-	_, err := io.CopyBuffer(struct{ io.Writer }{writer}, io.NewSectionReader(media.NewSourceReader(m, d.readSlice), offset, length), chunk.Bytes())
+	_, err := io.CopyBuffer(struct{ io.Writer }{writer}, io.NewSectionReader(media.NewSourceReader(source.Manifest, d.readSlice), offset, length), chunk.Bytes())
 	if err == nil { // After a failed write, net/http may still be reading the chunk.
 		chunk.Release()
 	}
@@ -100,12 +109,15 @@ func (d *download) getObject(index, offset int) (*object, error) {
 	startedAt, current := time.Now(), d.ahead[index]
 	delete(d.ahead, index)
 	isSequential := d.findRetained(index-1) >= 0
-	if isSequential {
+	if isSequential && !d.source.ReadsAhead {
 		d.readAhead(index, offset)
 	}
 	if current == nil {
 		current = newObject(index, int64(d.objects[index].Size))
-		d.pool.load(d.ctx, current, d.read)
+		if d.source.ReadsAhead {
+			current.runEnd = d.findEnd(index, offset, min(d.source.Manifest.GetRunEnd(index), index+maxRunObjects))
+		}
+		d.pool.load(d.ctx, current, d.source.Read)
 	}
 	<-current.loaded
 	if isSequential && time.Since(startedAt) > startedAt.Sub(d.loadedAt)/waitDivisor {
@@ -113,6 +125,14 @@ func (d *download) getObject(index, offset int) (*object, error) {
 	}
 	d.retained, d.loadedAt = append(d.retained, current), time.Now()
 	return current, current.err
+}
+
+// findEnd returns the index after the last object that the response needs, up to limit.
+func (d *download) findEnd(index, offset, limit int) int {
+	for unreadBytes := d.unreadBytes + int64(offset); unreadBytes > 0 && index < limit; index++ {
+		unreadBytes -= int64(d.objects[index].Size)
+	}
+	return index
 }
 
 // readAhead loads the objects after index, as far as the response needs them.
@@ -123,16 +143,12 @@ func (d *download) readAhead(index, offset int) {
 			go unused.release()
 		}
 	}
-	unreadBytes := d.unreadBytes + int64(offset)
-	for next := index + 1; next <= index+d.depth && next < len(d.objects); next++ {
-		if unreadBytes -= int64(d.objects[next-1].Size); unreadBytes <= 0 {
-			return
-		}
+	for next, end := index+1, d.findEnd(index, offset, min(index+1+d.depth, len(d.objects))); next < end; next++ {
 		if d.ahead[next] != nil {
 			continue
 		}
 		started := newObject(next, int64(d.objects[next].Size))
-		if !d.pool.tryLoadAhead(d.ctx, started, d.read) {
+		if !d.pool.tryLoadAhead(d.ctx, started, d.source.Read) {
 			return
 		}
 		d.ahead[next] = started

@@ -40,7 +40,7 @@ func newSource(objectCount, size int) *source {
 	return s
 }
 
-func (s *source) read(_ context.Context, index int) (*buffer.Buffer, error) {
+func (s *source) read(_ context.Context, index, _ int) (*buffer.Buffer, error) {
 	s.readCount.Add(1)
 	time.Sleep(readTime)
 	size := int(s.manifest.Objects[index].Size)
@@ -60,7 +60,7 @@ func (w *slowWriter) Write(data []byte) (int, error) {
 
 func (s *source) download(t *testing.T, pool *Pool, chunkDelay time.Duration) {
 	writer := &slowWriter{delay: chunkDelay}
-	assert.NoError(t, pool.Copy(t.Context(), writer, &s.manifest, 0, int64(len(s.content)), s.read))
+	assert.NoError(t, pool.Copy(t.Context(), writer, Source{Manifest: &s.manifest, Read: s.read}, 0, int64(len(s.content))))
 	assert.True(t, bytes.Equal(s.content, writer.received))
 }
 
@@ -107,7 +107,7 @@ func TestReadAheadOverlapsReadsWithinTheRange(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const size, rangeObjects = 1000, 200
 		small, startedAt := newSource(2*rangeObjects, size), time.Now()
-		require.NoError(t, NewPool(poolBytes, "", nil).Copy(t.Context(), io.Discard, &small.manifest, size+5, rangeObjects*size-10, small.read))
+		require.NoError(t, NewPool(poolBytes, "", nil).Copy(t.Context(), io.Discard, Source{Manifest: &small.manifest, Read: small.read}, size+5, rangeObjects*size-10))
 		require.EqualValues(t, rangeObjects, small.readCount.Load())
 		require.Less(t, time.Since(startedAt), rangeObjects*readTime/5)
 	})

@@ -20,8 +20,8 @@ const (
 	maxReadAheadReads = 32
 )
 
-// ReadFunc returns one verified object.
-type ReadFunc func(ctx context.Context, objectIndex int) (*buffer.Buffer, error)
+// ReadFunc returns one verified object. Unless end is 0, the objects before it are likely to follow.
+type ReadFunc func(ctx context.Context, index, end int) (*buffer.Buffer, error)
 
 // Pool holds the resources of all downloads.
 type Pool struct {
@@ -44,12 +44,12 @@ func NewPool(memoryBytes int64, directory spool.Directory, quota *spool.Quota) *
 
 // object is in memory or in a file. Its fields are valid once loaded is closed.
 type object struct {
-	index  int
-	size   int64
-	loaded chan struct{}
-	memory *buffer.Buffer
-	file   *os.File
-	err    error
+	index, runEnd int
+	size          int64
+	loaded        chan struct{}
+	memory        *buffer.Buffer
+	file          *os.File
+	err           error
 	// unreserve returns the object's memory or spool quota.
 	unreserve func()
 	// isInTransit is set if the spool has failed. The download must release it before it waits for memory.
@@ -97,7 +97,7 @@ func (p *Pool) tryLoadAhead(ctx context.Context, o *object, read ReadFunc) bool 
 	go func() {
 		defer close(o.loaded)
 		defer p.readAheadSlots.Release(1)
-		o.memory, o.err = read(ctx, o.index)
+		o.memory, o.err = read(ctx, o.index, o.runEnd)
 	}()
 	return true
 }
@@ -105,7 +105,7 @@ func (p *Pool) tryLoadAhead(ctx context.Context, o *object, read ReadFunc) bool 
 func (p *Pool) load(ctx context.Context, o *object, read ReadFunc) {
 	defer close(o.loaded)
 	if o.size <= smallObjectBytes || p.tryRetain(o) {
-		o.memory, o.err = read(ctx, o.index)
+		o.memory, o.err = read(ctx, o.index, o.runEnd)
 		return
 	}
 	weight := min(o.size, p.transitBytes)
@@ -113,7 +113,7 @@ func (p *Pool) load(ctx context.Context, o *object, read ReadFunc) {
 		return
 	}
 	o.unreserve = func() { p.transitMemory.Release(weight) }
-	if o.memory, o.err = read(ctx, o.index); o.err == nil {
+	if o.memory, o.err = read(ctx, o.index, o.runEnd); o.err == nil {
 		p.spill(o)
 		o.isInTransit = o.file == nil
 	}

@@ -86,7 +86,8 @@ func (c *Cache) findCoordinator(version video.Version) (coordinator *member) {
 	return coordinator
 }
 
-func (c *Cache) countGateways() int { return len(*c.members.Load()) + 1 }
+// CountGateways returns the number of registered gateways.
+func (c *Cache) CountGateways() int { return len(*c.members.Load()) + 1 }
 
 // Run exchanges heartbeats until ctx ends.
 func (c *Cache) Run(ctx context.Context) {
@@ -97,7 +98,7 @@ func (c *Cache) Run(ctx context.Context) {
 		case <-ticks:
 		case <-c.membersChanged:
 		}
-		c.Local.UpdatePrice()
+		c.Local.UpdateEstimates()
 		var group sync.WaitGroup
 		for _, known := range *c.members.Load() {
 			group.Go(func() {

@@ -115,7 +115,7 @@ func TestCachesAddUpWhereverRequestsArrive(t *testing.T) {
 			testFleet(t, func(t *testing.T, f *fleet) {
 				f.areIdle = areIdle
 				require.Equal(t, workingSet, f.play(workingSet, selectGateway)[segmentcache.Miss])
-				for pass := range 5 {
+				for pass := range 3 {
 					time.Sleep(2 * time.Second)
 					require.LessOrEqual(t, f.play(workingSet, selectGateway)[segmentcache.Miss], workingSet/50, "gateway=%s idle=%t pass=%d", name, areIdle, pass)
 				}

@@ -98,5 +98,5 @@ func (c *Cache) sendEntry(writer http.ResponseWriter, request *http.Request) {
 }
 
 func (c *Cache) markAsReplica(key segmentcache.Key) {
-	c.Local.UpdateRetention(key, func(retention *segmentcache.Retention) { retention.ReplicaCount = c.countGateways() })
+	c.Local.UpdateRetention(key, func(retention *segmentcache.Retention) { retention.ReplicaCount = c.CountGateways() })
 }

@@ -110,12 +110,27 @@ func (c *Cache) GetPrice() float64 {
 	return max(c.price, shortage/reuse.UnknownWait.Seconds())
 }
 
-// UpdatePrice lets the price of a cache without requests fall. Call it about once a second.
-func (c *Cache) UpdatePrice() {
+// GetCapacity returns the bytes that read-ahead should use: those that hold no more valuable entry.
+func (c *Cache) GetCapacity() int64 {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	return max(0, c.maxBytes-c.valuableBytes)
+}
+
+// UpdateEstimates samples the entries for GetCapacity, and lets the price of a cache without
+// requests fall. Call it about once a second.
+func (c *Cache) UpdateEstimates() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	now, stride := c.getTime(), max(1, len(c.slots)/(8*sampleCount))
+	c.valuableBytes = 0
+	for index := 0; index < len(c.slots); index += stride {
+		if sampled := &c.slots[index]; sampled.getWait(now) < readAheadWait {
+			c.valuableBytes += int64(stride) * sampled.entry.key.countBytes()
+		}
+	}
 	if previous := c.price; len(c.slots) > 0 {
-		c.selectVictim(c.getTime())
+		c.selectVictim(now)
 		c.price = min(c.price, previous)
 	}
 }

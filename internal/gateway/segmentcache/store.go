@@ -20,6 +20,8 @@ const (
 	priceWeight   = 1.0 / 64
 	// Memory has a price once less than minSpareShare of it is free or holds replicas.
 	minSpareShare = 0.1
+	// An entry with a shorter wait than readAheadWait saves more disk time than longer windows would.
+	readAheadWait = 100 * time.Second
 )
 
 // slot holds what eviction compares. Times are relative to store.epoch.
@@ -52,7 +54,7 @@ func (s *slot) countReplicaBytes() int64 {
 // store is the cached entries. Cache.mutex guards it.
 type store struct {
 	maxBytes, cachedBytes, reservedBytes int64
-	replicaBytes                         int64 // a part of cachedBytes
+	replicaBytes, valuableBytes          int64 // parts of cachedBytes; the second is an estimate
 
 	epoch   time.Time
 	entries map[Key]*Entry

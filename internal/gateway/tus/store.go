@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"sync"
 	"time"
 
@@ -88,6 +89,7 @@ func (s *store) checkSize(ctx context.Context, size int64) *api.Problem {
 		return api.NewProblem(http.StatusRequestEntityTooLarge, "Upload-Length %d exceeds the limit of %d bytes", size, s.config.MaxUploadBytes)
 	}
 	if s.partialCount >= maxPartialUploads {
+		s.removeOldestEmpty()
 		if s.partialCount = s.removeExpired(ctx); s.partialCount >= maxPartialUploads {
 			return api.NewProblem(http.StatusServiceUnavailable, "this gateway is at its limit of %d partial uploads", maxPartialUploads)
 		}
@@ -149,6 +151,21 @@ func (s *store) remove(uploadID string) error {
 func (s *store) removeOversized(info tusd.FileInfo) error {
 	s.config.Logger.Warn("removing a resumable upload that has filled the spool", "upload_id", info.ID, "video_id", info.MetaData["id"], "size", info.Size)
 	return s.remove(info.ID)
+}
+
+// removeOldestEmpty keeps uploads that have received no byte from taking over half of the limit.
+func (s *store) removeOldestEmpty() {
+	entries, _ := os.ReadDir(s.config.Directory) // removeExpired reports the failures of the directory.
+	var empty []os.FileInfo
+	for _, entry := range entries {
+		if data, err := entry.Info(); err == nil && data.Size() == 0 && uploadIDPattern.MatchString(data.Name()) && !s.isIngested(data.Name()) {
+			empty = append(empty, data)
+		}
+	}
+	slices.SortFunc(empty, func(a, b os.FileInfo) int { return a.ModTime().Compare(b.ModTime()) })
+	for _, data := range empty[:max(0, len(empty)-maxPartialUploads/2)] {
+		_ = s.remove(data.Name())
+	}
 }
 
 // removeExpired returns the number of the remaining partial uploads.

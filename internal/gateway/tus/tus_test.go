@@ -201,9 +201,9 @@ func TestFailingSpoolDiskIsUnavailableAndKeepsNoBytes(t *testing.T) {
 	require.Equal(t, "0", f.head(path).header.Get("Upload-Offset"))
 }
 
-func TestDeclaredBytesReserveNoSpace(t *testing.T) {
+func TestEmptyUploadsBlockNoOther(t *testing.T) {
 	f := startFixture(t)
-	for range 10 {
+	for range 1010 {
 		require.Equal(t, http.StatusCreated, f.create("empty", 8<<20).status)
 	}
 }

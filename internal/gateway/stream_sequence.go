@@ -1,0 +1,45 @@
+package gateway
+
+import (
+	"cmp"
+	"strings"
+	"time"
+
+	"github.com/sovira/vodstore/internal/format/hls"
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/fragment/fetch"
+)
+
+// startPeriod covers a player's first requests. A stream's expiry gives its age only to the second.
+const startPeriod = 2 * time.Second
+
+// describeSequence returns the objects that the stream is likely to request from index on.
+func (s *streamRequest) describeSequence(index int) fetch.Sequence {
+	if s.timing.IsExcess || s.resource.Kind == hls.KindOther {
+		return fetch.Sequence{}
+	}
+	sequence := fetch.Sequence{
+		ReaderID: uint32(s.streamID) | 1, End: s.version.layout.Manifest.GetRunEnd(index),
+		ObjectDuration: cmp.Or(s.resource.Duration, video.SegmentDuration), HasAffinity: s.gateway.sharedCache.CountGateways() == 1,
+	}
+	if s.object.WillPin && !s.gateway.cache.CanHold(int(s.object.Key.Length)) {
+		sequence.UseCount = 2 // The storage nodes hold the object for its other rendition.
+	}
+	if s.version.layout.Manifest.Package != nil {
+		s.adaptToPackage(&sequence, index)
+	}
+	return sequence
+}
+
+// adaptToPackage corrects the sequence of a request for a package, whose player chooses among renditions.
+func (s *streamRequest) adaptToPackage(sequence *fetch.Sequence, index int) {
+	isStarting := s.arrivedAt.Sub(s.startedAt) < startPeriod
+	isSegment := s.resource.Kind == hls.KindSegment
+	if !isSegment && !isStarting {
+		// After a switch the player requests the playlist and the init segment, which share this object,
+		// and continues elsewhere.
+		sequence.End, sequence.UseCount = index+1, 2
+	}
+	sequence.IsTentative = isStarting && (!isSegment || s.timing.IsUrgent) &&
+		strings.Count(s.version.layout.Manifest.Package.Multivariant, "#EXT-X-STREAM-INF") > 1
+}
