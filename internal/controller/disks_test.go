@@ -2,6 +2,7 @@ package controller
 
 import (
 	"fmt"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -36,6 +37,24 @@ func TestOnlyTheCopiesOfAnUnavailableDiskAreRepaired(t *testing.T) {
 		require.Equal(t, other.Homes, c.getPlacement(other).Homes)
 		require.EqualValues(t, 1, c.pullCount.Load())
 	}
+}
+
+func TestPullThatIsStuckOnAHungDiskIsRepeated(t *testing.T) {
+	t.Parallel()
+	c := startFakeCluster(t, 13, 1)
+	c.upload("pilot", 1)
+	var hasHung atomic.Bool
+	onStep := func(step string, node *fakeNode) error {
+		if step == "before pull" && !hasHung.Swap(true) {
+			c.update(func() { node.disk.State = api.DiskHung })
+			<-t.Context().Done()
+		}
+		return t.Context().Err()
+	}
+	c.onStep.Store(&onStep)
+	c.startLeader()
+	c.drain(1)
+	c.waitUntilConverged(0)
 }
 
 func TestStatusNamesUnreadableVideos(t *testing.T) {

@@ -16,6 +16,7 @@ import (
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/metadata/catalog/catalogtest"
+	"github.com/sovira/vodstore/internal/platform/wait"
 	"github.com/sovira/vodstore/internal/rpc/control"
 )
 
@@ -254,6 +255,10 @@ func TestDrainExplainsWhyItCannotFinishAndWaitsForOpenUploads(t *testing.T) {
 	c.upload("pilot", 1)
 	open := catalogtest.NewRecord("open", 1)
 	require.NoError(t, c.catalog.BeginUpload(t.Context(), open.Reference(), open.Homes[:]))
+	c.runUntilCleanup(func(ctx context.Context) {
+		// A renewal fails once the upload is committed.
+		wait.Repeat(ctx, catalog.UploadRenewInterval/2, func() { _ = c.catalog.UpdateUpload(ctx, open.Reference(), nil) })
+	})
 	term, _ := c.startLeader()
 	c.drain(1)
 	c.waitUntil(func(t *assert.CollectT) {

@@ -26,6 +26,9 @@ const (
 // ErrNodeDown fails a call to a node that is down.
 var ErrNodeDown = errors.New("node is down")
 
+// errDiskUnavailable ends the calls in progress on a node that loses a disk, since they may be stuck on it.
+var errDiskUnavailable = errors.New("a disk of the node has become unavailable")
+
 // PolledServer is the mutable state behind a Server. Fleet.mutex guards it.
 type PolledServer struct {
 	state       Server
@@ -156,7 +159,7 @@ func (f *Fleet) RecordPoll(polled *PolledServer, result PollResult) Server {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	server := &polled.state
-	previousLevel, previousSession := server.Level, server.Session
+	previousLevel, previousSession, previousDiskCount := server.Level, server.Session, len(server.unavailableCopies)
 	server.RecordPoll(f.clock.Now(), result.Err)
 	if result.Err == nil {
 		if previousLevel != Up {
@@ -172,7 +175,8 @@ func (f *Fleet) RecordPoll(polled *PolledServer, result PollResult) Server {
 	}
 	if server.Level == Down {
 		polled.cancelCalls(ErrNodeDown)
-	} else if previousLevel == Down {
+	} else if previousLevel == Down || len(server.unavailableCopies) > previousDiskCount {
+		polled.cancelCalls(errDiskUnavailable)
 		server.calls, polled.cancelCalls = context.WithCancelCause(polled.ctx)
 	}
 	return *server

@@ -22,7 +22,7 @@ type Server struct {
 	ConfirmedRevision int64
 	// unavailableCopies holds the copies of each hung or failed disk, by its index in Status.Disks.
 	unavailableCopies map[int]control.KeySet
-	// calls ends when the node is found down, which cancels the calls in progress.
+	// calls ends when the node is found down or loses a disk, which cancels the calls in progress.
 	calls context.Context
 }
 

@@ -97,8 +97,10 @@ func (v *versionState) assessHomes(homes *homeSet, needs *assessment) {
 		case v.getLevel(home) == health.Down && !server.IsLeaving() && (!isUrgent || server.IsInMaintenance(v.view.CreatedAt)):
 			continue
 		}
-		hasOtherFile := slices.ContainsFunc(v.unreferenced, func(other video.Copy) bool { return other.Fragment == home.Fragment && v.isReadable(other) })
-		if v.isReadable(home) || hasOtherFile || sourceCount >= video.DataFragments {
+		isWholeSource := func(other video.Copy) bool {
+			return other.Fragment == home.Fragment && other.Range.IsWhole() && v.isReadable(other)
+		}
+		if v.isReadable(home) || sourceCount >= video.DataFragments || slices.ContainsFunc(slices.Concat(v.unreferenced, v.Extras), isWholeSource) {
 			needs.replacements = append(needs.replacements, next)
 		}
 	}
