@@ -25,14 +25,15 @@ What is too harsh: at a scale of 1/1,000, manifests, playlists and checksums kee
 
 All residents used to join at once. With windows, each needs 8 operations of 30 ms for its first segment, which is a backlog of 27 s
 at 115 viewers for each disk, and their windows then end in waves. Extra channels during a preroll, as in the older scenarios,
-would be extra disks with other files. Instead the residents join during a 90 s ramp on the real disks, at a rate that falls
+would be extra disks with other files. Instead the residents join during a 2-minute ramp on the real disks, at a rate that falls
 exponentially, as the spare capacity does. This also works on disks that are not injected. A refused resident retries each second.
+The first ramp, of 90 s with a time constant of 36 s, saturated the disks for a minute at 78% load, and 2,500 requests timed out.
 
 ## Draining buffers
 
 A third of the players hold up to 320 s, which could absorb an overload for minutes. The first version therefore counted the deficit from
 each buffer's own highest level. That was wrong once gateways paced long buffers on purpose: 18 viewers for each disk failed at 0.046 s/s
-on disks 68% busy, while 26 passed. The deficit again counts from 26 s, and the initial population starts with 30 s at most, so the disks
+on disks 68% busy, while 26 passed. The deficit again counts from 26 s, and the initial population keeps 30 s at most, so the disks
 have read every longer buffer during the trial. Policies without pacing start with full buffers, which is their steady state.
 
 ## Costs

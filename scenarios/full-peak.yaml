@@ -2,8 +2,6 @@
 # viewers and a premiere of 50,000. Apply the faults by hand at the start of the declared windows.
 extends: hard-disk.yaml
 viewers: 350000
-ramp: 2m
-warmup: 130s
 duration: 5m
 cluster: {gateways: 100}
 fleet:

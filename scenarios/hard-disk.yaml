@@ -3,9 +3,9 @@ version: 1
 viewers_per_disk: 100
 byte_scale: 0.001
 preroll: 1s
-ramp: 90s
+ramp: 2m
 initial_buffer: 30s # use 0s for policies without pacing
-warmup: 105s
+warmup: 135s
 duration: 75s
 cluster: {memory_per_viewer: 16MB}
 fleet:

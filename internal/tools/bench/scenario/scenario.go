@@ -24,7 +24,7 @@ type Scenario struct {
 	Duration time.Duration `yaml:"duration"`
 	// Ramp is the first part of Warmup. If it is set, the initial population joins during it.
 	Ramp time.Duration `yaml:"ramp"`
-	// InitialBuffer limits the buffers of the initial population, unless it is 0.
+	// InitialBuffer limits the buffers of the initial population until their first seek, unless it is 0.
 	InitialBuffer time.Duration `yaml:"initial_buffer"`
 
 	Cluster Cluster       `yaml:"cluster"`

@@ -30,6 +30,12 @@ type viewer struct {
 	tracks             []track // indexed like the renditions
 	gatewayIndex       atomic.Uint32
 	rung, requestCount int
+	bufferLimit        time.Duration // 0 for none
+}
+
+func (v *viewer) computeBuffer() time.Duration {
+	buffer := v.session.ComputeBuffer(v.Scenario.ByteScale, v.rung)
+	return min(buffer, cmp.Or(v.bufferLimit, buffer))
 }
 
 func (v *viewer) watch(ctx context.Context) {
@@ -43,7 +49,7 @@ func (v *viewer) watch(ctx context.Context) {
 			seekTime := playStart + v.session.Spans[index-1].Watch
 			playStart, playing = v.fetchFirstSegment(ctx, span, seekTime)
 			v.record.RecordSeek(seekTime, computeDelay(seekTime, playStart, playing))
-			fetchedCount = 1
+			fetchedCount, v.bufferLimit = 1, 0
 		}
 		if !playing {
 			return
@@ -94,8 +100,8 @@ func (v *viewer) resume(ctx context.Context) (playStart time.Duration, fetchedCo
 		}
 		admitted, _ = v.openStream(ctx)
 	}
-	buffer := session.ComputeBuffer(v.Scenario.ByteScale, v.rung)
-	fetchedCount = span.CountFetched(session.Video, min(buffer, cmp.Or(v.Scenario.InitialBuffer, buffer)), session.Elapsed)
+	v.bufferLimit = v.Scenario.InitialBuffer
+	fetchedCount = span.CountFetched(session.Video, v.computeBuffer(), session.Elapsed)
 	// The gateway can only infer the buffer of a player without CMCD from what it has delivered.
 	halfPeriod := min(prefillPeriod, v.Scenario.Preroll) / 2
 	if session.Player.NoCMCD && v.Clock.SleepUntil(ctx, session.Arrival-halfPeriod-rand.N(halfPeriod)) {
@@ -133,7 +139,7 @@ func (v *viewer) playSpan(ctx context.Context, span workload.Span, playStart tim
 	wasFull, isDrained := false, false
 	for ; span.FirstSegment+fetchedCount < v.session.Video.SegmentCount; fetchedCount++ {
 		bufferEnd, spanEnd := playStart+time.Duration(fetchedCount)*video.SegmentDuration, playStart+span.Watch
-		refillLevel := v.session.ComputeBuffer(v.Scenario.ByteScale, v.rung) - video.SegmentDuration
+		refillLevel := v.computeBuffer() - video.SegmentDuration
 		fullLevel := min(refillLevel, scenario.PacedBuffer-video.SegmentDuration)
 		wasFull = wasFull || bufferEnd-v.Clock.Now() >= fullLevel
 		if dueTime := max(bufferEnd-refillLevel, v.Clock.Now()+v.session.TransferTime); dueTime >= spanEnd || !v.sleepUntil(ctx, dueTime) {

@@ -227,6 +227,6 @@ func TestSlowlyDrainingLongBufferFailsTheRun(t *testing.T) {
 		return false
 	}}
 	result := gateway.play(t, workload.Session{Resident: true, Player: &scenario.Player{BufferBytes: 24 * 8192}})
-	require.Len(t, result.Failures, 1)
-	require.Contains(t, result.Failures[0], "buffers shrink")
+	require.Zero(t, result.Windows[0].Counts.StalledViewers)
+	require.Contains(t, strings.Join(result.Failures, "\n"), "buffers shrink")
 }

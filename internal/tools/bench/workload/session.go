@@ -14,7 +14,7 @@ const (
 	maxWatchTimeFactor = 8
 	// rampTimeConstants is the length of the ramp in time constants of the rate of joins. A resident's
 	// first reads cost more than its later ones, so that rate falls with the spare capacity.
-	rampTimeConstants = 2.5
+	rampTimeConstants = 1.6
 )
 
 // Span is uninterrupted viewing. Every span of a session but the first begins with a seek.
