@@ -10,6 +10,7 @@ import (
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/fragment/selection"
 	"github.com/sovira/vodstore/internal/fragment/transport"
+	"github.com/sovira/vodstore/internal/model"
 	"github.com/sovira/vodstore/internal/platform/buffer"
 )
 
@@ -18,6 +19,8 @@ const (
 	// maxCheckInterval is the longest time for which a read waits without probing its servers.
 	maxCheckInterval = time.Second
 	minCheckInterval = 10 * time.Millisecond
+	// A request that ends after minPlayerTimeout is probably repeated, so its windows stay queued.
+	minPlayerTimeout = 4 * time.Second
 	// pollInterval is how often a read that waits for unhealthy nodes looks for a newer placement.
 	pollInterval = 100 * time.Millisecond
 	// retryInterval separates requests for a copy whose node was busy or unreachable. It is also
@@ -50,6 +53,7 @@ type parameters struct {
 	layout       *Layout // nil when reading a manifest
 	sequence     Sequence
 	window       knownWindow
+	work         model.DiskWork
 	localObjects []*localObject
 	objectIndex  int
 	read         transport.Read
@@ -169,6 +173,9 @@ func (o *operation) receiveFragments(ctx context.Context, count int) error {
 			o.collectCompleted()
 			o.checkPending(count)
 		case <-ctx.Done():
+			if time.Since(o.startedAt) > minPlayerTimeout {
+				o.keepWindow(count)
+			}
 			if current.expected.Count() < count {
 				return fmt.Errorf("%w: %w", o.failUnavailable(current.expected, count), context.Cause(ctx))
 			}
@@ -240,11 +247,13 @@ func (o *operation) requestPrimaries(count int) {
 	hedgeCount, delay := 0, maxCheckInterval
 	if !o.read.Background {
 		reader.hedgerMutex.Lock()
-		hedgeCount, delay = reader.hedger.RecordStart(o.demand, selected)
-		reader.hedgerMutex.Unlock()
 		if usesWindows {
-			hedgeCount, delay = 0, selection.GetWindowHedgeDelay(selected, o.getWindowBytes(), o.demand)
+			reader.hedger.RecordWindowStart(o.work.Operations)
+			delay = selection.GetWindowHedgeDelay(selected, o.getWindowBytes(), o.demand)
+		} else {
+			hedgeCount, delay = reader.hedger.RecordStart(o.demand, selected)
 		}
+		reader.hedgerMutex.Unlock()
 		o.hedgeAt = now.Add(delay)
 	}
 	o.requestLocalWindow(selected, delay)

@@ -122,7 +122,7 @@ func (o *operation) planWindow(selected []selection.Candidate) int {
 	if end <= o.objectIndex+1 || len(selected) == 0 {
 		return 1
 	}
-	run := selection.Run{Offsets: o.layout.Offsets[o.objectIndex : end+1], IsTentative: o.sequence.IsTentative}
+	run := selection.Run{Offsets: o.layout.Offsets[o.objectIndex : end+1], IsTentative: o.sequence.IsTentative, Jitter: 2*o.selector.Random.Float64() - 1}
 	length := selection.PlanWindow(selected, run)
 	if localLength := o.planLocalWindow(selected, run, length); localLength > 0 {
 		o.localObjects = o.reader.localWindows.addWindow(o.getLocalKey(), o.objectIndex+localLength, o.layout, o.sequence.UseCount)
@@ -156,21 +156,20 @@ func (o *operation) getWindowBytes() int64 {
 }
 
 func (o *operation) recordDiskWork(selected []selection.Candidate) {
-	work := o.priority.Work
-	if work == nil {
-		return
-	}
 	for index := range selected {
 		if !selected[index].Report.IsResident() {
-			*work = model.DiskWork{
-				Operations: work.Operations + 1, Bytes: work.Bytes + o.getWindowBytes(), WindowLength: 1 + len(o.read.FollowingLengths),
+			o.work = model.DiskWork{
+				Operations: o.work.Operations + 1, Bytes: o.work.Bytes + o.getWindowBytes(), WindowLength: 1 + len(o.read.FollowingLengths),
 			}
 		}
 	}
+	if o.priority.Work != nil {
+		*o.priority.Work = o.work
+	}
 }
 
-// keepWindow is called when count fragments are received. It remembers the copies that hold the
-// rest of the window. A hedge has read one block only, so the late node that it replaced continues.
+// keepWindow remembers count copies that hold the rest of the window, or are reading it. A hedge
+// has read one block only, so the late node that it replaced continues.
 func (o *operation) keepWindow(count int) {
 	if len(o.read.FollowingLengths) == 0 {
 		return

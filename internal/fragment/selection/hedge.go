@@ -16,6 +16,8 @@ const (
 	// idleUtilization to busyHedgeShare at busyUtilization.
 	idleHedgeShare, idleUtilization = 0.15, 0.5
 	busyHedgeShare, busyUtilization = 0.035, 0.7
+	// A hedge of one block takes about a third of a window's disk time.
+	windowHedgeShare = 0.12
 	// Up to earlyHedgeUtilization, even a viewer with a full buffer is hedged early.
 	earlyHedgeUtilization = 0.2
 	maxHedgeTokens        = 200
@@ -111,6 +113,11 @@ func (h *Hedger) RecordStart(demand Demand, selected []Candidate) (immediateCoun
 		delay = min(delay, max(demand.Slack, UrgentSlack)/4)
 	}
 	return immediateCount, max(delay, minHedgeDelay)
+}
+
+// RecordWindowStart is RecordStart for a read that uses windows and starts operationCount disk operations.
+func (h *Hedger) RecordWindowStart(operationCount int) {
+	h.tokens = min(maxHedgeTokens, h.tokens+windowHedgeShare*float64(operationCount))
 }
 
 // measureBusyness is 0 up to the utilization low, and rises to 1 at high.

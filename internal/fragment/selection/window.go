@@ -13,6 +13,12 @@ const (
 )
 
 const (
+	// The transfer of a window takes at most this many positioning times.
+	maxTransferFactor, tentativeTransferFactor = 3, 0.5
+	// unmeasuredBlocksPerPositioning applies until a disk has had operations of different sizes.
+	unmeasuredBlocksPerPositioning = 5.0
+	// maxJitter keeps viewers who have started together from ending their windows together.
+	maxJitter = 0.2
 	// urgentBacklogWeight is how much an urgent read counts the work that it would overtake.
 	urgentBacklogWeight = 0.02
 	// unansweredBacklog, in seconds, ranks a server that has not reported behind those that have.
@@ -97,9 +103,10 @@ func (c *Candidate) applyReport(demand Demand) {
 type Run struct {
 	// Offsets has the offset of each block, and then the end of the last.
 	Offsets []int64
-	// IsTentative means that the reader often changes to another run after a few blocks. The transfer
-	// of the window then takes only about half as long as its positioning.
+	// IsTentative means that the reader often changes to another run after a few blocks.
 	IsTentative bool
+	// Jitter is a random value from -1 to 1.
+	Jitter float64
 }
 
 func (r Run) limitLength(length int) int {
@@ -146,16 +153,26 @@ func ComputeWindowLength(disk BlockReport, run Run) int {
 	sampled := min(remaining, 16)
 	blockBytes := float64(run.Offsets[sampled]-run.Offsets[0]) / float64(sampled)
 	length := disk.Allowance / math.Sqrt(blockBytes)
-	if run.IsTentative {
-		length = min(length, 2+disk.Positioning.Seconds()/(2*blockBytes*disk.SecondsPerByte+1e-9))
-	}
-	length = min(length, float64(findCheapestLength(disk, blockBytes)))
+	length = min(length, float64(findCheapestLength(disk, blockBytes)), getTransferLimit(disk, run, blockBytes))
+	length *= 1 + run.Jitter*maxJitter
 	if length < 2 {
 		return 1
 	}
 	// The run is divided evenly, so that no operation is spent on a short remainder.
 	windowCount := max(1, math.Round(float64(remaining)/length))
 	return run.limitLength(int(math.Round(float64(remaining) / windowCount)))
+}
+
+// getTransferLimit returns the length up to which an operation does not delay urgent reads much.
+func getTransferLimit(disk BlockReport, run Run, blockBytes float64) float64 {
+	blocksPerPositioning := unmeasuredBlocksPerPositioning
+	if disk.SecondsPerByte > 0 {
+		blocksPerPositioning = disk.Positioning.Seconds() / (blockBytes * disk.SecondsPerByte)
+	}
+	if run.IsTentative {
+		return 2 + tentativeTransferFactor*blocksPerPositioning
+	}
+	return 1 + maxTransferFactor*blocksPerPositioning
 }
 
 // findCheapestLength minimizes the time of an operation over the expected number of its blocks that are requested.

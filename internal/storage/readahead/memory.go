@@ -154,7 +154,9 @@ func (m *memory) consumeBlock(used *window, consumed *block, now time.Time) {
 			m.useClaim(used, 0)
 		}
 	}
-	m.useClaim(used, index)
+	if isKeptForRetry := used.isPaced && index == 0 && used.claims[0].useCount == 1 && used.claims[1].useCount == used.useCount; !isKeptForRetry {
+		m.useClaim(used, index)
+	}
 	if used.usedAt = now; used.claimCount == 0 {
 		m.removeWindow(used)
 	} else {

@@ -1,0 +1,87 @@
+package selection
+
+import (
+	"math"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/model/policy"
+)
+
+func newRun(blockCount int, blockBytes int64) (run Run) {
+	for index := range blockCount + 1 {
+		run.Offsets = append(run.Offsets, int64(index)*blockBytes)
+	}
+	return run
+}
+
+func TestWindowLengthFollowsItsInputsAtAnyScale(t *testing.T) {
+	for _, blockBytes := range []float64{312, 312_500} {
+		for name, test := range map[string]struct {
+			positioning                     time.Duration
+			allowedBlocks, leaveProbability float64
+			blockCount, expected            int
+			isTentative                     bool
+		}{
+			"memory":             {14 * time.Millisecond, 10, 0.01, 1000, 10, false},
+			"no memory":          {14 * time.Millisecond, 0, 0.01, 1000, 1, false},
+			"viewers who leave":  {14 * time.Millisecond, 100, 0.2, 1000, 7, false},
+			"transfer time":      {14 * time.Millisecond, 100, 0, 1000, 27, false},
+			"no positioning":     {0, 100, 0.01, 1000, 1, false},
+			"no short remainder": {14 * time.Millisecond, 10, 0.01, 13, 13, false},
+			"tentative":          {14 * time.Millisecond, 100, 0.01, 1000, 6, true},
+		} {
+			disk := BlockReport{
+				Positioning: test.positioning, SecondsPerByte: 0.0016 / blockBytes,
+				WindowLimits: WindowLimits{Allowance: test.allowedBlocks * math.Sqrt(blockBytes), LeaveProbability: test.leaveProbability},
+			}
+			run := newRun(test.blockCount, int64(blockBytes))
+			run.IsTentative = test.isTentative
+			require.Equal(t, test.expected, ComputeWindowLength(disk, run), name)
+		}
+	}
+}
+
+func TestReportedSelectionPrefersMemoryAndThenShortQueues(t *testing.T) {
+	selector := Selector{Policy: policy.Policy{Feedback: true}, Random: rand.New(rand.NewPCG(1, 1))}
+	var candidates []Candidate
+	for fragment := range uint8(video.TotalFragments) {
+		report := BlockReport{Residence: OnDisk, Backlog: time.Duration(fragment) * time.Second}
+		candidates = append(candidates, Candidate{Copy: video.Copy{Fragment: fragment}, Estimate: Estimate{Rate: 1}, Report: report})
+	}
+	candidates[0].Report = BlockReport{}
+	candidates[11].Report.Residence = BeingRead
+	candidates = append(candidates, Candidate{Copy: video.Copy{Fragment: 1, ID: 1}, Report: BlockReport{Residence: InMemory}})
+	var selected []video.Copy
+	for _, candidate := range selector.SelectReported(candidates, 4, Demand{}) {
+		selected = append(selected, candidate.Copy)
+	}
+	require.ElementsMatch(t, []video.Copy{{Fragment: 1, ID: 1}, {Fragment: 11}, {Fragment: 2}, {Fragment: 3}}, selected)
+}
+
+// Each viewer consumes a block every 4 s, and then starts a window of the allowed length.
+func TestBudgetFillsTheMemoryWithoutExceedingIt(t *testing.T) {
+	const viewerCount, blockBytes, capacityBytes = 1000, 300, 2_000_000
+	budget, random := NewWindowBudget(), rand.New(rand.NewPCG(1, 1))
+	heldBlocks := make([]float64, viewerCount)
+	for viewer := range heldBlocks {
+		heldBlocks[viewer] = 12 * random.Float64()
+		budget.AddWindow(blockBytes)
+	}
+	for second := range 600 {
+		usedBytes := 0.0
+		for viewer := range heldBlocks {
+			if heldBlocks[viewer] -= 0.25; heldBlocks[viewer] <= 0 {
+				heldBlocks[viewer] = budget.GetLimits(capacityBytes, blockBytes).Allowance / math.Sqrt(blockBytes) * (0.8 + 0.4*random.Float64())
+			}
+			usedBytes += heldBlocks[viewer] * blockBytes
+		}
+		if budget.Adjust(int64(usedBytes), capacityBytes); second > 300 {
+			require.InDelta(t, 0.9, usedBytes/capacityBytes, 0.1, "second %d", second)
+		}
+	}
+}
