@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"fmt"
 	"io"
 	"net/http"
 	"regexp"
@@ -11,46 +12,68 @@ import (
 )
 
 // ignoredRangePattern matches several ranges and an empty suffix. A server may ignore them, and must
-// ignore an unknown unit (RFC 9110, section 14.2). For several ranges, ServeContent would read content
-// from a goroutine that can outlive the handler, and with it the pooled buffers.
+// ignore an unknown unit (RFC 9110, section 14.2).
 var ignoredRangePattern = regexp.MustCompile(`,|=\s*-0+$`)
 
-// serveContent is http.ServeContent with errors that are problems, and that no cache stores.
-func serveContent(writer http.ResponseWriter, request *http.Request, content io.ReadSeeker) {
+// rangeSender writes length bytes of a representation, starting at offset.
+type rangeSender func(writer http.ResponseWriter, offset, length int64) error
+
+// serveRange evaluates the Range and conditional headers, and calls send if the response has a
+// body. A failure before the first byte is returned, to become the response; a later one aborts
+// the connection. Content-Type must be set.
+func serveRange(writer http.ResponseWriter, request *http.Request, size int64, send rangeSender) (err error) {
+	status := evaluateHeaders(writer, request, size)
+	if status >= http.StatusBadRequest {
+		name := "Range"
+		if status == http.StatusPreconditionFailed {
+			name = "If-Match"
+		}
+		writer.Header().Set("Cache-Control", "no-store")
+		api.NewProblem(status, "the resource does not satisfy the header %s: %.100s", name, request.Header.Get(name)).Write(writer)
+		return nil
+	}
+	first, last := int64(0), size-1
+	if status == http.StatusPartialContent {
+		_, err = fmt.Sscanf(writer.Header().Get("Content-Range"), "bytes %d-%d/", &first, &last)
+	}
+	deferred := &deferredWriter{ResponseWriter: writer, status: status}
+	if err == nil && request.Method != http.MethodHead && status != http.StatusNotModified {
+		err = send(deferred, first, last+1-first)
+	}
+	if err == nil {
+		deferred.sendHeader()
+	} else if deferred.status == 0 {
+		panic(http.ErrAbortHandler)
+	}
+	return err
+}
+
+// evaluateHeaders sets the headers of http.ServeContent's answer to a HEAD request, and returns its status.
+func evaluateHeaders(writer http.ResponseWriter, request *http.Request, size int64) (status int) {
 	if byteRange := request.Header.Get("Range"); !strings.HasPrefix(byteRange, "bytes=") || ignoredRangePattern.MatchString(byteRange) {
 		request.Header.Del("Range")
 	}
-	http.ServeContent(&problemWriter{ResponseWriter: writer, request: request}, request, "", time.Time{}, content)
+	recorder := &statusRecorder{ResponseWriter: writer}
+	http.ServeContent(recorder, &http.Request{Method: http.MethodHead, Header: request.Header}, "", time.Time{}, io.NewSectionReader(nil, 0, size))
+	return recorder.status
 }
 
-// problemWriter replaces the error responses of http.ServeContent.
-type problemWriter struct {
+// deferredWriter withholds the status line until the first byte of the body.
+type deferredWriter struct {
 	http.ResponseWriter
-	request   *http.Request
-	hasFailed bool
+	status int // 0 once sent
 }
 
-func (w *problemWriter) WriteHeader(status int) {
-	if w.hasFailed = status >= http.StatusBadRequest; !w.hasFailed {
-		w.ResponseWriter.WriteHeader(status)
-		return
+func (w *deferredWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
+
+func (w *deferredWriter) sendHeader() {
+	if w.status != 0 {
+		w.WriteHeader(w.status)
+		w.status = 0
 	}
-	name := "Range"
-	if status == http.StatusPreconditionFailed {
-		name = "If-Match"
-	}
-	w.Header().Set("Cache-Control", "no-store")
-	api.NewProblem(status, "the resource does not satisfy the header %s: %.100s", name, w.request.Header.Get(name)).Write(w.ResponseWriter)
 }
 
-func (w *problemWriter) Write(data []byte) (int, error) {
-	if w.hasFailed {
-		return len(data), nil
-	}
+func (w *deferredWriter) Write(data []byte) (int, error) {
+	w.sendHeader()
 	return w.ResponseWriter.Write(data)
-}
-
-// ReadFrom passes the copying of the body on to the wrapped writer.
-func (w *problemWriter) ReadFrom(content io.Reader) (int64, error) {
-	return io.Copy(w.ResponseWriter, content)
 }
