@@ -2,7 +2,6 @@ package transport
 
 import (
 	"bufio"
-	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -98,8 +97,7 @@ func (w *CopyWriter) sendRequest(client *http.Client, url string) (io.ReadCloser
 	}
 	if response.StatusCode != http.StatusOK {
 		defer response.Body.Close()
-		message := readWriteFailure(response.Body)
-		return nil, cmp.Or(parseBacklogError(message), fmt.Errorf("%w: %s", ErrWriteRefused, message))
+		return nil, readRefusal(response)
 	}
 	return response.Body, nil
 }
@@ -125,8 +123,7 @@ func (w *CopyWriter) readStatuses(body io.ReadCloser) {
 			close(w.committed)
 			return
 		default:
-			message := readWriteFailure(body)
-			w.cancel(cmp.Or(parseBacklogError(message), errors.New(message)))
+			w.cancel(readFailure(status[0], body))
 			return
 		}
 	}

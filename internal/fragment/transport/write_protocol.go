@@ -33,6 +33,7 @@ const (
 	writeStatusHeartbeat = 'H'
 	writeStatusCommitted = 'D'
 	writeStatusFailed    = 'E'
+	writeStatusBacklog   = 'W'
 )
 
 // CopyHeader describes a whole copy to be uploaded.
@@ -93,13 +94,9 @@ func HandleWrites(mux *http.ServeMux, open func(context.Context, CopyHeader) (Co
 		if err == nil {
 			status = http.StatusServiceUnavailable
 			sink, err = open(ctx, header)
-			if _, found := errors.AsType[*BacklogError](err); found {
-				status = http.StatusTooManyRequests
-			}
 		}
 		if err != nil {
-			response.Header().Set("Connection", "close")
-			http.Error(response, err.Error(), status)
+			writeRefusal(response, status, err)
 			_ = controller.SetReadDeadline(time.Now().Add(writeIdleTimeout))
 			return
 		}
@@ -147,7 +144,7 @@ func reportWriteStatus(response io.Writer, controller *http.ResponseController, 
 				return
 			}
 		}
-		_, _ = fmt.Fprintf(response, "%c%v\n", writeStatusFailed, err)
+		_, _ = response.Write(encodeFailure(err))
 		_ = controller.Flush()
 		cancel()
 		return
