@@ -20,13 +20,14 @@ import (
 const namespaceVariable = "PEERS_SERVER_CPUS"
 
 type options struct {
-	Suites       []string      `arg:"" optional:"" enum:"vodstore,minio,seaweedfs,nginx,viewers,operations,uploads" help:"What to measure: ${enum} (default: the first four)."`
+	Suites       []string      `arg:"" optional:"" enum:"vodstore,minio,seaweedfs,nginx,viewers,gateway,operations,uploads" help:"What to measure: ${enum} (default: the first four)."`
 	Executable   string        `type:"existingfile" help:"The vodstore binary (default: build ./cmd/vodstore)."`
 	ServerCores  int           `default:"12" help:"Cores that all server processes share."`
 	ClientCores  int           `default:"8" help:"Other cores, for the load generator."`
 	Duration     time.Duration `default:"4s" help:"Length of each closed-loop measurement."`
 	Pause        time.Duration `default:"30s" help:"Time for which one storage process is paused; 0 omits that measurement."`
-	AllAudiences bool          `help:"In the suite viewers, also measure HTTPS, HTTP/2 and viewers that never read, who need 25 GB of disk."`
+	Viewers      int           `default:"5000" help:"In the suite gateway, the viewers of 5 Mbit/s."`
+	AllAudiences bool          `help:"In the suite viewers, also measure HTTPS, HTTP/2 and viewers that never read, who need 8 GB of disk."`
 }
 
 var suites = map[string]func(*harness, context.Context) error{
@@ -35,6 +36,7 @@ var suites = map[string]func(*harness, context.Context) error{
 	"seaweedfs":  (*harness).measureSeaweedFS,
 	"nginx":      (*harness).measureNginx,
 	"viewers":    (*harness).measureViewers,
+	"gateway":    (*harness).measureGateway,
 	"operations": (*harness).measureOperations,
 	"uploads":    (*harness).compareUploads,
 }

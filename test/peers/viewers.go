@@ -142,14 +142,21 @@ func (h *harness) measureOtherAudiences(ctx context.Context, running *vodstore, 
 		{name: "HTTPS", slowCount: slowViewerCount, readDelay: time.Second, tls: loaded.NewTLSConfig()},
 		{name: "HTTP/2", slowCount: slowViewerCount, readDelay: time.Second, tls: loaded.NewTLSConfig(), http2: true},
 	} {
-		if err := h.runViewersOnNewGateway(ctx, running, viewers, objects); err != nil {
+		if err := h.runWithNewGateway(ctx, running, viewers, nil, func(origin string, pid int) error {
+			moved := slices.Clone(objects)
+			for index := range moved {
+				moved[index].url = origin + strings.TrimPrefix(moved[index].url, running.Gateways[0])
+			}
+			return h.runViewers(ctx, pid, viewers, moved)
+		}); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (h *harness) runViewersOnNewGateway(ctx context.Context, running *vodstore, viewers audience, objects []object) error {
+// runWithNewGateway starts a gateway for viewers, with prefix before its command.
+func (h *harness) runWithNewGateway(ctx context.Context, running *vodstore, viewers audience, prefix []string, run func(origin string, pid int) error) error {
 	const httpAddress, metricsAddress = "127.0.0.1:7000", "127.0.0.1:7001"
 	directory, origin := running.CredentialsDirectory, "http://"+httpAddress
 	arguments := []string{h.Executable, "gateway", "--name=audience", "--credentials", directory, "--spool-dir=spool",
@@ -158,7 +165,7 @@ func (h *harness) runViewersOnNewGateway(ctx context.Context, running *vodstore,
 		origin = "https://" + httpAddress
 		arguments = append(arguments, "--tls-certificate", filepath.Join(directory, credentials.CertificateFile), "--tls-key", filepath.Join(directory, credentials.KeyFile))
 	}
-	gateway, err := h.startProcess(arguments...)
+	gateway, err := h.startProcess(append(prefix, arguments...)...)
 	if err != nil {
 		return err
 	}
@@ -166,11 +173,7 @@ func (h *harness) runViewersOnNewGateway(ctx context.Context, running *vodstore,
 	if err := waitUntilServing(ctx, "http://"+metricsAddress+"/readyz"); err != nil {
 		return err
 	}
-	objects = slices.Clone(objects)
-	for index := range objects {
-		objects[index].url = origin + strings.TrimPrefix(objects[index].url, running.Gateways[0])
-	}
-	return h.runViewers(ctx, gateway.Process.Pid, viewers, objects)
+	return run(origin, gateway.Process.Pid)
 }
 
 func (h *harness) runViewers(ctx context.Context, gatewayPID int, viewers audience, objects []object) error {

@@ -1,0 +1,123 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/client"
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/model/cluster"
+	"github.com/sovira/vodstore/internal/rpc/credentials"
+)
+
+const (
+	gatewayCores                    = 8
+	gatewayWarmup, gatewayMeasuring = 2 * video.SegmentDuration, 3 * video.SegmentDuration
+)
+
+// measureGateway plays uncached streams through one gateway on cores of its own, with reads of 300 ms.
+func (h *harness) measureGateway(ctx context.Context) error {
+	cpus := strings.Split(h.serverCPUs, ",")
+	if len(cpus) <= gatewayCores {
+		return fmt.Errorf("--server-cores is %d, expected more than the gateway's %d", len(cpus), gatewayCores)
+	}
+	h.serverCPUs = strings.Join(cpus[gatewayCores:], ",")
+	running, err := h.startVodstore(ctx, 16, "VODSTORE_ALLOW_INJECTION=true")
+	if err != nil {
+		return err
+	}
+	defer running.stop()
+	// With this many videos, about a tenth of the requests can share a read.
+	videoCount := max(1, h.Viewers/25)
+	objects, err := running.putSegments(ctx, videoCount*segmentsPerVideo, largeBytes)
+	if err != nil {
+		return err
+	}
+	streams := make([][]client.Segment, h.Viewers)
+	if err := runConcurrently(h.Viewers, 8, func(index int) error {
+		return waitUntilSuccess(ctx, func() (err error) {
+			streams[index], err = running.startStream(ctx, fmt.Sprintf("%d-%d", largeBytes, index%videoCount))
+			return err
+		})
+	}); err != nil {
+		return err
+	}
+	for _, name := range running.ListNames(cluster.RoleStorage) {
+		if err := running.client.SetInjection(ctx, name, api.Injection{Channels: 1024, ShiftMS: 300}); err != nil {
+			return err
+		}
+	}
+	loaded, err := credentials.Load(running.CredentialsDirectory)
+	if err != nil {
+		return err
+	}
+	prefix := []string{"VODSTORE_CACHE_BYTES=0", "taskset", "-c", strings.Join(cpus[:gatewayCores], ",")}
+	for _, viewers := range []audience{{name: "HTTP/1.1"}, {name: "HTTPS", tls: loaded.NewTLSConfig()}, {name: "HTTP/2", tls: loaded.NewTLSConfig(), http2: true}} {
+		if err := h.runWithNewGateway(ctx, running, viewers, prefix, func(origin string, pid int) error {
+			return h.playStreams(ctx, viewers, pid, func(viewer, position int) object {
+				return object{origin + streams[viewer][position].Path, objects[viewer%videoCount*segmentsPerVideo+position].expected}
+			})
+		}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// playStreams gives each viewer its own connection, and a browser's HTTP/2 frame size.
+func (h *harness) playStreams(ctx context.Context, viewers audience, gatewayPID int, getSegment func(viewer, position int) object) error {
+	ctx, cancel := context.WithTimeout(ctx, gatewayWarmup+gatewayMeasuring)
+	defer cancel()
+	var mutex sync.Mutex
+	var latencies []time.Duration
+	cpuSeconds, measuredFrom := make(chan float64, 2), time.Now().Add(gatewayWarmup)
+	for _, delay := range []time.Duration{gatewayWarmup, gatewayWarmup + gatewayMeasuring} {
+		time.AfterFunc(delay, func() {
+			seconds, _ := readServerCPU() // readMemory reports a failure of /proc.
+			cpuSeconds <- seconds[gatewayPID]
+		})
+	}
+	err := runConcurrently(h.Viewers, h.Viewers, func(viewer int) error {
+		transport := &http.Transport{TLSClientConfig: viewers.tls.Clone(), ForceAttemptHTTP2: viewers.http2, HTTP2: &http.HTTP2Config{MaxReadFrameSize: 16 << 10}}
+		defer transport.CloseIdleConnections()
+		time.Sleep(rand.N(video.SegmentDuration))
+		for position, ticks := rand.N(segmentsPerVideo), time.Tick(video.SegmentDuration); ; position++ {
+			segment, startedAt := getSegment(viewer, position%segmentsPerVideo), time.Now()
+			response, err := openResponse(ctx, &http.Client{Transport: transport}, http.MethodGet, segment.url, nil)
+			if err == nil {
+				err = segment.expected.compare(response, 64<<10)
+				response.Close()
+			}
+			if ctx.Err() != nil {
+				return nil
+			} else if err != nil {
+				return err
+			}
+			if mutex.Lock(); time.Now().After(measuredFrom) {
+				latencies = append(latencies, time.Since(startedAt))
+			}
+			mutex.Unlock()
+			select {
+			case <-ticks:
+			case <-ctx.Done():
+			}
+		}
+	})
+	if err != nil || len(latencies) == 0 {
+		return fmt.Errorf("%s: %d responses: %w", viewers.name, len(latencies), err)
+	}
+	memory, err := readMemory(gatewayPID)
+	slices.Sort(latencies)
+	before, after := <-cpuSeconds, <-cpuSeconds
+	h.add("vodstore", viewers.name+": MB/s, median and p99 ms, gateway cores, peak MB", "%.0f %d %d %.2f %.0f",
+		float64(len(latencies))*largeBytes/1e6/gatewayMeasuring.Seconds(), latencies[len(latencies)/2].Milliseconds(),
+		latencies[len(latencies)*99/100].Milliseconds(), (after-before)/gatewayMeasuring.Seconds(), memory.peak)
+	return err
+}
