@@ -11,7 +11,7 @@ import (
 	"runtime"
 	"time"
 
-	"github.com/sovira/vodstore/internal/rpc/node"
+	"github.com/sovira/vodstore/internal/platform/bytesize"
 	"github.com/sovira/vodstore/internal/tools/bench"
 	"github.com/sovira/vodstore/internal/tools/bench/report"
 	"github.com/sovira/vodstore/internal/tools/bench/scenario"
@@ -59,8 +59,8 @@ func (f *scenarioFlags) loadScenario(override func(*scenario.Scenario)) (*scenar
 
 type localClusterFlags struct {
 	BasePort          int            `default:"20000" help:"First port of the local cluster."`
-	CacheBytes        *node.ByteSize `help:"Override each gateway's memory cap. It is not scaled."`
-	StorageCacheBytes *node.ByteSize `help:"Override each storage node's memory cap. It is not scaled."`
+	CacheBytes        *bytesize.Size `help:"Override each gateway's memory cap. It is not scaled."`
+	StorageCacheBytes *bytesize.Size `help:"Override each storage node's memory cap. It is not scaled."`
 	TempDir           string         `type:"existingdir" help:"Parent of the local cluster's temporary directory. A tmpfs makes the set-up faster."`
 	Executable        string         `type:"existingfile" help:"Run the nodes from another build of vodstore."`
 	Keep              bool           `help:"Keep the local cluster's data and logs."`

@@ -8,8 +8,8 @@ import (
 
 	"github.com/sovira/vodstore/client"
 	"github.com/sovira/vodstore/internal/format/media"
+	"github.com/sovira/vodstore/internal/platform/bytesize"
 	"github.com/sovira/vodstore/internal/platform/machine"
-	"github.com/sovira/vodstore/internal/rpc/node"
 	"github.com/sovira/vodstore/internal/tools/localcluster"
 )
 
@@ -21,8 +21,8 @@ type upCommand struct {
 	Gateways          int            `default:"1" help:"Number of gateways."`
 	BasePort          int            `default:"8080" help:"First port to use on 127.0.0.1; ports in use are skipped."`
 	PortCount         int            `default:"1000" help:"Number of ports that may be used. Each storage node needs one."`
-	CacheBytes        node.ByteSize  `default:"256MiB" help:"Each gateway's cap on cached video bytes; 0 disables the cache."`
-	StorageCacheBytes *node.ByteSize `help:"Each storage node's cap on cached and read-ahead video bytes (default: together a quarter of the memory)."`
+	CacheBytes        bytesize.Size  `default:"256MiB" help:"Each gateway's cap on cached video bytes; 0 disables the cache."`
+	StorageCacheBytes *bytesize.Size `help:"Each storage node's cap on cached and read-ahead video bytes (default: together a quarter of the memory)."`
 	AllowInjection    bool           `help:"Allow injected service times."`
 	Policy            string         `default:"full" help:"full, or a comparison policy: static, uniform, read-all, least-loaded, model."`
 	Demo              bool           `help:"Upload a demonstration clip and print the URL at which it plays."`

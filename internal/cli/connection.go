@@ -16,8 +16,6 @@ import (
 	"github.com/alecthomas/kong"
 
 	"github.com/sovira/vodstore/client"
-	"github.com/sovira/vodstore/internal/rpc/credentials"
-	"github.com/sovira/vodstore/internal/tools/localcluster"
 )
 
 // Connection holds the flags that every client command has.
@@ -36,7 +34,7 @@ func (c *Connection) connect() (*client.Client, error) {
 	if len(c.Gateway) > 0 && c.Token != "" {
 		return client.New(config)
 	}
-	local, err := localcluster.Load(c.Dir)
+	local, err := loadLocalCluster(c.Dir)
 	switch {
 	case len(c.Gateway) > 0 && (err != nil || !containsAll(local.Gateways, c.Gateway)):
 		// The local cluster's token is never sent to another cluster.
@@ -48,9 +46,7 @@ func (c *Connection) connect() (*client.Client, error) {
 	case len(c.Gateway) == 0:
 		config.Gateways = local.Gateways
 	}
-	// The tokens file is newer than cluster.json after a rotation.
-	tokens, _ := (&credentials.Credentials{Directory: local.CredentialsDirectory}).ReadSecrets(credentials.TokensFile)
-	config.Token = cmp.Or(c.Token, cmp.Or(tokens...), local.Token)
+	config.Token = cmp.Or(c.Token, local.Token)
 	return client.New(config)
 }
 

@@ -9,11 +9,9 @@ import (
 	"path/filepath"
 
 	"github.com/gofrs/flock"
-	"golang.org/x/sys/unix"
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/client"
-	"github.com/sovira/vodstore/internal/platform/fsync"
 )
 
 // DownloadCommand is `vodstore download`.
@@ -94,7 +92,7 @@ func downloadFile(ctx context.Context, connection *client.Client, record *api.Vi
 	if err := os.Rename(partialPath, path); err != nil {
 		return err
 	}
-	return fsync.SyncPaths(filepath.Dir(path))
+	return syncDirectory(filepath.Dir(path))
 }
 
 // writebackFile sends what it writes to the disk at once, which keeps the final fsync short.
@@ -107,7 +105,7 @@ func (w *writebackFile) Write(data []byte) (int, error) {
 	const writebackBytes = 8 << 20
 	if w.pendingBytes += len(data); w.pendingBytes > writebackBytes {
 		w.pendingBytes = 0
-		_ = unix.SyncFileRange(int(w.file.Fd()), 0, 0, unix.SYNC_FILE_RANGE_WRITE) // Sync reports write errors.
+		startWriteback(w.file)
 	}
 	return w.file.Write(data)
 }

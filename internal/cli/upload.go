@@ -16,7 +16,7 @@ import (
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/client"
 	"github.com/sovira/vodstore/internal/format/video"
-	"github.com/sovira/vodstore/internal/rpc/node"
+	"github.com/sovira/vodstore/internal/platform/bytesize"
 )
 
 // UploadCommand is `vodstore upload`.
@@ -30,8 +30,8 @@ type UploadCommand struct {
 	Replace        *bool         `negatable:"" xor:"replace" help:"Replace a video that has other content. Default: only with an explicit ID and a path."`
 	IfVersion      *string       `xor:"replace" placeholder:"VERSION" help:"Replace the video only if this is its current version."`
 	Public         []string      `sep:"none" placeholder:"PATTERN" help:"File or directory of a package that viewers may fetch although no playlist references it. Repeatable."`
-	SegmentBytes   node.ByteSize `placeholder:"SIZE" help:"Store opaque bytes as a synthetic video with segments of this size, such as 2MB."`
-	ResumableBytes node.ByteSize `default:"64MiB" placeholder:"SIZE" help:"Size from which an interrupted upload is resumed instead of repeated (default ${default})."`
+	SegmentBytes   bytesize.Size `placeholder:"SIZE" help:"Store opaque bytes as a synthetic video with segments of this size, such as 2MB."`
+	ResumableBytes bytesize.Size `default:"64MiB" placeholder:"SIZE" help:"Size from which an interrupted upload is resumed instead of repeated (default ${default})."`
 	Connection     `embed:""`
 }
 

@@ -27,6 +27,7 @@ import (
 	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/model/demand"
 	"github.com/sovira/vodstore/internal/model/policy"
+	"github.com/sovira/vodstore/internal/platform/bytesize"
 	"github.com/sovira/vodstore/internal/platform/nonblock"
 	"github.com/sovira/vodstore/internal/platform/wait"
 	"github.com/sovira/vodstore/internal/rpc/control"
@@ -41,9 +42,9 @@ type Config struct {
 	TLSCertificate       string          `name:"tls-certificate" type:"existingfile" and:"tls" help:"PEM certificate chain; serves HTTPS on --http-listen. Reread every 2 s."`
 	TLSKey               string          `name:"tls-key" type:"existingfile" and:"tls" help:"PEM private key of --tls-certificate."`
 	SpoolDir             spool.Directory `required:"" type:"path" help:"Directory for uploads in progress and for responses to slow viewers."`
-	MemoryBytes          node.ByteSize   `help:"Memory budget, from which all limits are derived (default: 75% of the machine's or cgroup's memory)."`
-	CacheBytes           *node.ByteSize  `help:"Cap on cached video bytes; 0 disables the cache (default: half of --memory-bytes)."`
-	MaxUploadBytes       node.ByteSize   `default:"256GiB" help:"Largest accepted upload."`
+	MemoryBytes          bytesize.Size   `help:"Memory budget, from which all limits are derived (default: 75% of the machine's or cgroup's memory)."`
+	CacheBytes           *bytesize.Size  `help:"Cap on cached video bytes; 0 disables the cache (default: half of --memory-bytes)."`
+	MaxUploadBytes       bytesize.Size   `default:"256GiB" help:"Largest accepted upload."`
 	PlaybackPathLifetime time.Duration   `default:"24h" help:"How long a playback_path can start streams."`
 	StreamLifetime       time.Duration   `default:"24h" help:"How long a stream lasts, and therefore how long a replaced version is kept. Use one value on all gateways."`
 	Policy               policy.Policy   `default:"full" help:"Read and placement policy; values other than full are for benchmarks."`

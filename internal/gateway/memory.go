@@ -3,8 +3,8 @@ package gateway
 import (
 	"fmt"
 
+	"github.com/sovira/vodstore/internal/platform/bytesize"
 	"github.com/sovira/vodstore/internal/platform/machine"
-	"github.com/sovira/vodstore/internal/rpc/node"
 )
 
 const (
@@ -45,7 +45,7 @@ func (c *Config) ResolveMemory() error {
 		if err != nil {
 			return fmt.Errorf("find the default of --memory-bytes: %w", err)
 		}
-		c.MemoryBytes = node.ByteSize(memoryBytes) * 3 / 4
+		c.MemoryBytes = bytesize.Size(memoryBytes) * 3 / 4
 	} else if c.MemoryBytes < minMemoryBytes {
 		return fmt.Errorf("--memory-bytes is %d, expected at least %d", c.MemoryBytes, minMemoryBytes)
 	}

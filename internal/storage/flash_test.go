@@ -13,8 +13,8 @@ import (
 	"github.com/sovira/vodstore/internal/fragment/transport"
 	"github.com/sovira/vodstore/internal/metadata/catalog/catalogtest"
 	"github.com/sovira/vodstore/internal/model/cluster"
+	"github.com/sovira/vodstore/internal/platform/bytesize"
 	"github.com/sovira/vodstore/internal/rpc/control"
-	"github.com/sovira/vodstore/internal/rpc/node"
 	"github.com/sovira/vodstore/internal/storage/diskqueue"
 	"github.com/sovira/vodstore/internal/storage/fragmentstore/faultfs"
 )
@@ -26,7 +26,7 @@ type cachingNode struct {
 	reader testReader
 }
 
-func startCachingNode(t *testing.T, memoryBytes node.ByteSize, flashDirectories ...string) *cachingNode {
+func startCachingNode(t *testing.T, memoryBytes bytesize.Size, flashDirectories ...string) *cachingNode {
 	config := newConfig(catalogtest.StartCredentials(t, 1), "storage-0", dataDirectory)
 	config.StorageCacheBytes, config.FlashDir, config.FlashBytes = &memoryBytes, flashDirectories, 64<<20
 	started := &cachingNode{testNode: launchNode(t, config, faultfs.New()).waitUntilReady(t), clip: newVideo(t, 5, 8000)}

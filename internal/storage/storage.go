@@ -17,6 +17,7 @@ import (
 	"github.com/sovira/vodstore/internal/fragment/transport"
 	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/model/policy"
+	"github.com/sovira/vodstore/internal/platform/bytesize"
 	"github.com/sovira/vodstore/internal/platform/machine"
 	"github.com/sovira/vodstore/internal/platform/nonblock"
 	"github.com/sovira/vodstore/internal/platform/wait"
@@ -41,13 +42,13 @@ type Config struct {
 	// the node down (journal/benchmark-method.md).
 	AllowInjection bool          `help:"Accept injected service times, which slow the node down. For tests and benchmarks only."`
 	DiskChannels   int           `help:"Concurrent operations on each disk (default: 1 for a disk that is measured to be serial, otherwise 8)."`
-	ReserveBytes   node.ByteSize `help:"Bytes to leave free on each disk (default: 2% of the disk, at most 4 GiB)."`
-	ScrubRate      node.ByteSize `default:"8MiB" help:"Bytes per second that the checksum scrub reads from each disk of an idle node. 0 turns it off."`
+	ReserveBytes   bytesize.Size `help:"Bytes to leave free on each disk (default: 2% of the disk, at most 4 GiB)."`
+	ScrubRate      bytesize.Size `default:"8MiB" help:"Bytes per second that the checksum scrub reads from each disk of an idle node. 0 turns it off."`
 	MaxOpenFiles   int           `default:"2048" help:"Number of fragment files to keep open for reads."`
 	// StorageCacheBytes is nil for the default. Read it with GetCacheBytes.
-	StorageCacheBytes *node.ByteSize `help:"Cap on cached and read-ahead video bytes; 0 turns both off (default: half of the memory)."`
+	StorageCacheBytes *bytesize.Size `help:"Cap on cached and read-ahead video bytes; 0 turns both off (default: half of the memory)."`
 	FlashDir          []string       `type:"path" help:"Directory on flash that caches the most played ranges of the hard disks. Repeat it, once for each device."`
-	FlashBytes        node.ByteSize  `help:"Capacity of each flash directory, and limit on its writes in a day (default: 90% of its free space)."`
+	FlashBytes        bytesize.Size  `help:"Capacity of each flash directory, and limit on its writes in a day (default: 90% of its free space)."`
 }
 
 // GetCacheBytes returns the cap on cached and read-ahead video bytes.

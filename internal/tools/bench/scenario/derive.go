@@ -9,7 +9,7 @@ import (
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/model"
-	"github.com/sovira/vodstore/internal/rpc/node"
+	"github.com/sovira/vodstore/internal/platform/bytesize"
 )
 
 // RunWindow is the name of the window that covers the whole measurement.
@@ -56,13 +56,13 @@ func (s *Scenario) CountDisks() (diskCount int) {
 }
 
 // ScaleBytes applies ByteScale to a size of the file. A positive size stays positive.
-func (s *Scenario) ScaleBytes(size node.ByteSize) int64 {
+func (s *Scenario) ScaleBytes(size bytesize.Size) int64 {
 	return max(min(int64(size), 1), int64(math.Round(float64(size)*s.ByteScale)))
 }
 
 // ComputeSegmentBytes returns the scaled size of a segment with the given bitrate.
 func (s *Scenario) ComputeSegmentBytes(mbps float64) int {
-	return int(s.ScaleBytes(node.ByteSize(math.Round(mbps * 1e6 / 8 * video.SegmentSeconds))))
+	return int(s.ScaleBytes(bytesize.Size(math.Round(mbps * 1e6 / 8 * video.SegmentSeconds))))
 }
 
 // ComputeMeanSegmentBytes returns the scaled bytes that the mean viewer plays in one segment.

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/sovira/vodstore/internal/model/cluster"
-	"github.com/sovira/vodstore/internal/rpc/node"
+	"github.com/sovira/vodstore/internal/platform/bytesize"
 )
 
 // Scenario describes a cluster, its catalog, its audience and its faults. Every "at" counts from
@@ -59,12 +59,12 @@ type Cluster struct {
 	// CacheFraction is each gateway's cache size as a fraction of the catalog's bytes.
 	CacheFraction float64 `yaml:"cache_fraction"`
 	// CacheBytes is added to each gateway's cache.
-	CacheBytes node.ByteSize `yaml:"cache_bytes"`
+	CacheBytes bytesize.Size `yaml:"cache_bytes"`
 	// StorageCacheBytes is added to each storage node's memory, and FlashBytes is its flash.
-	StorageCacheBytes node.ByteSize `yaml:"storage_cache_bytes"`
-	FlashBytes        node.ByteSize `yaml:"flash_bytes"`
+	StorageCacheBytes bytesize.Size `yaml:"storage_cache_bytes"`
+	FlashBytes        bytesize.Size `yaml:"flash_bytes"`
 	// MemoryPerViewer is divided among the storage nodes, except for GatewayMemoryShare of it.
-	MemoryPerViewer    node.ByteSize `yaml:"memory_per_viewer"`
+	MemoryPerViewer    bytesize.Size `yaml:"memory_per_viewer"`
 	GatewayMemoryShare float64       `yaml:"gateway_memory_share"`
 	// NoInjection means that Fleet describes the real disks of a running cluster.
 	NoInjection bool                      `yaml:"no_injection"`
@@ -73,7 +73,7 @@ type Cluster struct {
 
 // SharedCache is a segment cache between the viewers of one shard and the gateways, such as a CDN.
 type SharedCache struct {
-	Bytes node.ByteSize `yaml:"bytes"`
+	Bytes bytesize.Size `yaml:"bytes"`
 	// Authorize sends each request's URI to a gateway first, as deploy/nginx does.
 	Authorize bool `yaml:"authorize"`
 }
@@ -90,11 +90,11 @@ type ServerGroup struct {
 	Hiccup            time.Duration `yaml:"hiccup"`
 	// BytesPerSecond makes each channel a physical disk. Seek is the part of its mean service time
 	// that depends on the order of operations.
-	BytesPerSecond node.ByteSize `yaml:"bytes_per_second"`
+	BytesPerSecond bytesize.Size `yaml:"bytes_per_second"`
 	Seek           time.Duration `yaml:"seek"`
 	// FlashLatency and FlashBytesPerSecond are the service time of each server's flash.
 	FlashLatency        time.Duration `yaml:"flash_latency"`
-	FlashBytesPerSecond node.ByteSize `yaml:"flash_bytes_per_second"`
+	FlashBytesPerSecond bytesize.Size `yaml:"flash_bytes_per_second"`
 }
 
 // Catalog describes the synthetic videos.
@@ -163,7 +163,7 @@ type Player struct {
 	Weight float64       `yaml:"weight"`
 	Buffer time.Duration `yaml:"buffer"`
 	// BufferBytes extends Buffer to the duration of this many bytes, as hls.js does.
-	BufferBytes node.ByteSize `yaml:"buffer_bytes"`
+	BufferBytes bytesize.Size `yaml:"buffer_bytes"`
 	NoCMCD      bool          `yaml:"no_cmcd"`
 	// AnyGateway sends each request to a random gateway, as a per-request load balancer does.
 	AnyGateway bool `yaml:"any_gateway"`

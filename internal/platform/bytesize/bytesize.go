@@ -1,4 +1,5 @@
-package node
+// Package bytesize parses sizes in flags and files.
+package bytesize
 
 import (
 	"fmt"
@@ -11,15 +12,15 @@ import (
 // ParseBytes drops every comma, so it would read 1,5GB as 15GB.
 var decimalCommaPattern = regexp.MustCompile(`,\d{0,2}(\D|$)`)
 
-// ByteSize is a flag value such as 1048576, 500MB or 2GiB.
-type ByteSize int64
+// Size is a flag value such as 1048576, 500MB or 2GiB.
+type Size int64
 
 // UnmarshalText parses the flag.
-func (s *ByteSize) UnmarshalText(text []byte) error {
+func (s *Size) UnmarshalText(text []byte) error {
 	size, err := humanize.ParseBytes(string(text))
 	if err != nil || size > math.MaxInt64 || decimalCommaPattern.Match(text) {
 		return fmt.Errorf("invalid size %q: expected a number of bytes such as 1048576, 500MB or 2GiB", text)
 	}
-	*s = ByteSize(size)
+	*s = Size(size)
 	return nil
 }
