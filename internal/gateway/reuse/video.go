@@ -11,6 +11,8 @@ const (
 	pacedWeight = 0.6
 	// Subtracting priorWeight keeps a chance pair of requests from looking popular.
 	priorWeight = 3.0
+	// One viewer may repeat a request for its audio or after a timeout. More repeats are viewers that share a stream.
+	maxRepeats = 3
 )
 
 // Access is one stream's request for an object.
@@ -31,7 +33,7 @@ type ObjectState struct {
 	stream                         uint32
 	startSeconds, bufferedSeconds  float32
 	requestCount, unannouncedCount float32
-	rendition                      int32
+	rendition, repeatCount         int16
 }
 
 // Video holds the state of each object of a version.
@@ -41,11 +43,13 @@ type Video []ObjectState
 func (v Video) Record(access Access, now time.Duration) Forecast {
 	state := &v[access.Object]
 	follower, isPaced := v.findFollower(access, now)
-	// The renditions of a remuxed file share each object, so a stream requests it repeatedly.
-	if isRepeated := state.requestCount > 0 && state.stream == access.Stream && now-state.requestedAt < followerTimeout; !isRepeated || access.SkippedCount > 0 {
+	if state.repeatCount = min(state.repeatCount, maxRepeats) + 1; state.requestCount == 0 || state.stream != access.Stream {
+		state.repeatCount = 0
+	}
+	if state.repeatCount == 0 || state.repeatCount > maxRepeats || access.SkippedCount > 0 {
 		state.countRequests(float32(1+access.SkippedCount), isPaced, now)
 	}
-	state.requestedAt, state.stream, state.rendition = now, access.Stream, int32(access.Rendition)
+	state.requestedAt, state.stream, state.rendition = now, access.Stream, int16(access.Rendition)
 	state.startSeconds, state.bufferedSeconds = float32(access.Start.Seconds()), float32(access.Buffered.Seconds())
 	forecast := Forecast{Follower: follower}
 	if count := float64(max(state.unannouncedCount-priorWeight, (state.unannouncedCount-1)/maxRequestCount)); count > 0 {
@@ -72,7 +76,7 @@ func (v Video) findFollower(access Access, now time.Duration) (wait time.Duratio
 	leader, isPrevious := v[access.Object].stream, true
 	for index := access.Object - 1; index >= max(0, access.Object-maxLookback) && access.Duration > 0; index-- {
 		state := &v[index]
-		if state.requestCount == 0 || state.rendition != int32(access.Rendition) {
+		if state.requestCount == 0 || state.rendition != int16(access.Rendition) {
 			continue
 		}
 		age := now - state.requestedAt
