@@ -12,8 +12,8 @@ import (
 
 // simulateLatencies returns the sorted latencies of Poisson requests that each read from 8 of 12
 // equal FIFO servers.
-func simulateLatencies(service Service, utilization float64, count int) []float64 {
-	random := rand.New(rand.NewPCG(1, 7))
+func simulateLatencies(disk Disk, drawBytes func(*rand.Rand) float64, utilization float64, count int) []float64 {
+	random, service := rand.New(rand.NewPCG(1, 7)), disk.ComputeService()
 	requestRate := utilization * service.Rate() * 12 / 8
 	freeAt := make([]float64, 12*service.Channels)
 	latencies := make([]float64, count)
@@ -23,7 +23,7 @@ func simulateLatencies(service Service, utilization float64, count int) []float6
 		for _, server := range random.Perm(12)[:8] {
 			channels := freeAt[server*service.Channels:][:service.Channels]
 			channel := slices.Index(channels, slices.Min(channels))
-			channels[channel] = max(channels[channel], now) + drawServiceTime(service, random)
+			channels[channel] = max(channels[channel], now) + drawServiceTime(disk.Positioning, random) + drawBytes(random)*disk.SecondsPerByte
 			latencies[i] = max(latencies[i], channels[channel]-now)
 		}
 	}
@@ -37,7 +37,7 @@ func TestBoundsHoldInMonteCarlo(t *testing.T) {
 		newService(8, 0.02, 0.03, 0), newService(8, 0.002, 0.003, 0.01), newService(2, 0.004, 0.006, 0.01),
 	} {
 		for _, utilization := range []float64{0.3, 0.6, 0.85} {
-			latencies := simulateLatencies(service, utilization, 100_000)
+			latencies := simulateLatencies(Disk{Positioning: service}, func(*rand.Rand) float64 { return 0 }, utilization, 100_000)
 			sources := slices.Repeat([]Source{{Service: service, Load: utilization * service.Rate(), Probability: 8.0 / 12}}, 12)
 			bounds := ComputeBounds(sources, 1)
 			var mean, excess float64
@@ -51,6 +51,28 @@ func TestBoundsHoldInMonteCarlo(t *testing.T) {
 			assert.LessOrEqual(t, p99, bounds.P99StartupSeconds)
 			assert.LessOrEqual(t, excess, bounds.MeanStallSeconds)
 			assert.Less(t, bounds.P99StartupSeconds, 4*p99, "the bound is too loose to be useful")
+		}
+	}
+}
+
+func TestBoundsHoldForOperationsOfVaryingSize(t *testing.T) {
+	for _, sizes := range [][]float64{{4e6}, {0.3e6, 4e6}, {0.3e6, 1.5e6, 3e6, 4e6, 4e6, 7e6}, append(slices.Repeat([]float64{0.3e6}, 9), 20e6)} {
+		for _, hiccupProbability := range []float64{0, 0.01} {
+			var samples []sample
+			for _, size := range sizes {
+				samples = append(samples, sample{bytes: float32(size)})
+			}
+			disk := fitTransfer(samples)
+			disk.Positioning, disk.SecondsPerByte = newService(1, 0.00765, 0.00255, hiccupProbability), hardDisk.SecondsPerByte
+			service := disk.ComputeService()
+			for _, utilization := range []float64{0.3, 0.85} {
+				latencies := simulateLatencies(disk, func(random *rand.Rand) float64 { return sizes[random.IntN(len(sizes))] }, utilization, 40_000)
+				bounds := ComputeBounds(slices.Repeat([]Source{{Service: service, Load: utilization * service.Rate(), Probability: 8.0 / 12}}, 12), 1)
+				p99 := latencies[len(latencies)*99/100]
+				t.Logf("sizes %v at %.2f: p99 %.3f <= %.3f", sizes, utilization, p99, bounds.P99StartupSeconds)
+				assert.LessOrEqual(t, p99, bounds.P99StartupSeconds)
+				assert.Less(t, bounds.P99StartupSeconds, 4*p99)
+			}
 		}
 	}
 }

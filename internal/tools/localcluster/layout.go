@@ -66,8 +66,11 @@ func (c *Cluster) planProcesses(config Config) error {
 	}
 	gatewayBytes := max(memoryBytes/2/int64(config.Gateways), minGatewayBytes)
 	for index, httpAddress := range httpAddresses {
-		addProcess(cluster.RoleGateway, index, ports.allocateAddress(1), "--http-listen", httpAddress,
-			"--memory-bytes", strconv.FormatInt(gatewayBytes, 10), "--cache-bytes", strconv.FormatInt(config.CacheBytes, 10))
+		flags := []string{"--http-listen", httpAddress, "--cache-bytes", strconv.FormatInt(config.CacheBytes, 10)}
+		if config.isOwnExecutable {
+			flags = append(flags, "--memory-bytes", strconv.FormatInt(gatewayBytes, 10))
+		}
+		addProcess(cluster.RoleGateway, index, ports.allocateAddress(1), flags...)
 	}
 	// The storage nodes of an earlier run hold fragments, so they start even beyond StorageNodes.
 	for index := 0; index < config.StorageNodes || pathExists(c.getDataDirectory(getProcessName(cluster.RoleStorage, index))); index++ {

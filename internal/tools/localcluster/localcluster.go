@@ -47,6 +47,8 @@ type Config struct {
 	AllowInjection    bool
 	Policy            string
 	ExtraFlags        map[cluster.Role][]string
+
+	isOwnExecutable bool // Another may be an earlier release, which lacks some flags.
 }
 
 // Cluster is a local cluster, and the content of its cluster.json.
@@ -76,6 +78,7 @@ func (c *Config) applyDefaults() (err error) {
 	if c.Directory, err = filepath.Abs(c.Directory); err != nil || c.Executable != "" {
 		return err
 	}
+	c.isOwnExecutable = true
 	c.Executable, err = os.Executable()
 	return err
 }
