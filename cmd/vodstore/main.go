@@ -36,6 +36,7 @@ type commandLine struct {
 
 	Status      cli.StatusCommand      `cmd:"" group:"Operations" help:"Show load, playback quality, durability and repair progress."`
 	Verify      cli.VerifyCommand      `cmd:"" group:"Operations" help:"Check every stored block of some or all videos."`
+	Convert     cli.ConvertCommand     `cmd:"" group:"Operations" help:"Store packages from v0.4.0 by rendition, so that they need fewer disk operations."`
 	Node        cli.NodeCommand        `cmd:"" group:"Operations" help:"List, drain and remove nodes."`
 	Credentials cli.CredentialsCommand `cmd:"" group:"Operations" help:"Rotate secrets and renew certificates."`
 	Catalog     catalogCommand         `cmd:"" group:"Operations" help:"Initialize, inspect, back up and recover the metadata store."`

@@ -16,7 +16,7 @@ func (l *leader) serveSchedule(ctx context.Context, request *control.VideoReques
 		return nil, err
 	}
 	view, report := l.fleet.GetView(), l.planning.planner.DescribeVideo(mover.OmitDisplacedHomes(placement))
-	schedule := &api.Schedule{VideoID: placement.ID, Version: placement.Version.String(), ReadsPerSecond: report.ReadRate}
+	schedule := &api.Schedule{VideoID: placement.ID, Version: placement.GetPublicVersion().String(), ReadsPerSecond: report.ReadRate}
 	for index, described := range report.Copies {
 		schedule.Copies = append(schedule.Copies, api.ScheduledCopy{
 			Fragment: int(described.Copy.Fragment), Node: view.GetName(described.Copy.Node), Extra: index >= video.TotalFragments,

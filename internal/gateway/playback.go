@@ -80,7 +80,7 @@ func (g *gateway) startStream(writer http.ResponseWriter, request *http.Request,
 	if err != nil {
 		return err
 	}
-	streamID, uriPrefix := g.signStream(placement.Reference(), now)
+	streamID, uriPrefix := g.signStream(&placement.Record, now)
 	g.streams.RecordStart(streamID, now)
 	g.metrics.starts.Inc()
 

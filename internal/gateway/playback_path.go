@@ -14,7 +14,8 @@ import (
 )
 
 // A playback path is /play/<id>/<token>.m3u8. The resources of the stream that it starts are
-// /play/<id>/<version>/<stream token>/<resource>.
+// /play/<id>/<version>/<stream token>/<resource>. The token of a converted video starts with the
+// version of its files and a dot, so the rest of the path, which caches use as their key, is unchanged.
 const (
 	playPrefix     = "/play/"
 	playbackSuffix = ".m3u8"
@@ -38,16 +39,40 @@ func (g *gateway) getSignedVideo(ctx context.Context, claims signing.Claims) (*v
 }
 
 // signStream returns a new stream's ID and its URI prefix, relative to the playback path.
-func (g *gateway) signStream(reference video.Reference, now time.Time) (streamID uint64, uriPrefix string) {
-	claims := signing.Claims{Reference: reference, StreamID: rand.Uint64(), ExpiresAt: now.Add(g.config.StreamLifetime)}
-	return claims.StreamID, reference.Version.String() + "/" + g.secrets.Load().signingKeys.Sign(claims) + "/"
+func (g *gateway) signStream(record *video.Record, now time.Time) (streamID uint64, uriPrefix string) {
+	claims := signing.Claims{Reference: record.Reference(), StreamID: rand.Uint64(), ExpiresAt: now.Add(g.config.StreamLifetime)}
+	uriPrefix = record.GetPublicVersion().String() + "/"
+	if record.IsConverted() {
+		claims.Reference, uriPrefix = bindOrigin(record.ID, record.Origin, record.Version), uriPrefix+record.Version.String()+"."
+	}
+	return claims.StreamID, uriPrefix + g.secrets.Load().signingKeys.Sign(claims) + "/"
+}
+
+// bindOrigin returns a reference whose signature covers both versions. No video ID contains a slash.
+func bindOrigin(id string, origin, version video.Version) video.Reference {
+	return video.Reference{ID: id + "/" + origin.String(), Version: version}
+}
+
+// verifyToken returns claims whose version is that of the files.
+func (g *gateway) verifyToken(token string, reference video.Reference, now time.Time) (signing.Claims, error) {
+	signed := reference
+	if versionText, rest, isConverted := strings.Cut(token, "."); isConverted {
+		version, _ := video.ParseVersion(versionText)
+		if versionText != version.String() {
+			return signing.Claims{}, signing.ErrInvalid
+		}
+		token, signed = rest, bindOrigin(reference.ID, reference.Version, version)
+	}
+	claims, err := g.secrets.Load().signingKeys.Verify(token, signed, now)
+	claims.ID = reference.ID
+	return claims, err
 }
 
 // verifyPath returns what path grants. resourcePath is empty for a playback path.
 func (g *gateway) verifyPath(path string, now time.Time) (claims signing.Claims, resourcePath string, err error) {
 	reference, token, resourcePath, valid := splitPath(path)
 	if err = signing.ErrInvalid; valid {
-		claims, err = g.secrets.Load().signingKeys.Verify(token, reference, now)
+		claims, err = g.verifyToken(token, reference, now)
 	}
 	if err != nil {
 		return claims, "", api.NewProblem(http.StatusForbidden, "%s", err)

@@ -55,7 +55,7 @@ func (g *gateway) getPublicFiles(writer http.ResponseWriter, request *http.Reque
 	if err != nil {
 		return err
 	}
-	list := api.PublicFiles{VideoID: id, Version: placement.Version.String(), Patterns: append([]string{}, patterns...)}
+	list := api.PublicFiles{VideoID: id, Version: placement.GetPublicVersion().String(), Patterns: append([]string{}, patterns...)}
 	if list.Unreferenced, err = g.listUnreferenced(request.Context(), placement, patterns); err != nil {
 		return err
 	}

@@ -51,20 +51,29 @@ func (g *gateway) listVersions(writer http.ResponseWriter, request *http.Request
 	return writeJSON(writer, http.StatusOK, list)
 }
 
-func parseReference(request *http.Request, id string) (video.Reference, error) {
+// findLayouts returns the records of the path's version, a conversion before its origin.
+func (g *gateway) findLayouts(request *http.Request, id string) ([]video.Record, error) {
 	version, err := video.ParseVersion(request.PathValue("version"))
 	if err != nil {
-		return video.Reference{}, api.NewProblem(http.StatusBadRequest, "%s", err)
+		return nil, api.NewProblem(http.StatusBadRequest, "%s", err)
 	}
-	return video.Reference{ID: id, Version: version}, nil
+	current, records, err := g.catalog.ListVersions(request.Context(), id)
+	if current != nil {
+		records = append(records, *current)
+	}
+	records = slices.DeleteFunc(records, func(record video.Record) bool { return record.GetPublicVersion() != version })
+	slices.SortFunc(records, func(x, y video.Record) int { return cmp.Compare(y.GetCommitOrder(), x.GetCommitOrder()) })
+	return records, err
 }
 
 func (g *gateway) rollBackVideo(writer http.ResponseWriter, request *http.Request, id string, precondition video.Precondition) error {
-	reference, err := parseReference(request, id)
+	layouts, err := g.findLayouts(request, id)
 	if err != nil {
 		return err
+	} else if len(layouts) == 0 {
+		return api.NewProblem(http.StatusNotFound, "version %s of video %q: not found", request.PathValue("version"), id)
 	}
-	restored, replaced, err := g.catalog.RollBack(request.Context(), reference, precondition, g.uploader.RetainReplacedFor)
+	restored, replaced, err := g.catalog.RollBack(request.Context(), layouts[0].Reference(), precondition, g.uploader.RetainReplacedFor)
 	if err != nil {
 		return err
 	}
@@ -73,25 +82,21 @@ func (g *gateway) rollBackVideo(writer http.ResponseWriter, request *http.Reques
 	return writeRecord(writer, http.StatusOK, record)
 }
 
-// purgeVersion is idempotent, like deleteVideo.
+// purgeVersion is idempotent, like deleteVideo. Of a current version, it purges only an earlier layout.
 func (g *gateway) purgeVersion(writer http.ResponseWriter, request *http.Request, id string) error {
-	reference, err := parseReference(request, id)
-	if err != nil {
-		return err
+	layouts, err := g.findLayouts(request, id)
+	if len(layouts) > 1 {
+		layouts = slices.DeleteFunc(layouts, func(record video.Record) bool { return record.ExpiresAt.IsZero() })
 	}
-	placement, err := g.catalog.GetVersion(request.Context(), reference)
-	if err == nil {
-		err = g.catalog.PurgeVersion(request.Context(), reference)
+	for index := 0; index < len(layouts) && err == nil; index++ {
+		err = g.catalog.PurgeVersion(request.Context(), layouts[index].Reference())
 	}
-	switch {
-	case errors.Is(err, catalog.ErrNotFound):
-		return writePurge(writer, id)
-	case errors.Is(err, catalog.ErrVersionCurrent):
+	if errors.Is(err, catalog.ErrVersionCurrent) {
 		return api.NewProblem(http.StatusConflict, "%s: roll back or delete the video instead", err)
-	case err != nil:
+	} else if err != nil {
 		return err
 	}
-	return writePurge(writer, id, placement.Record)
+	return writePurge(writer, id, layouts...)
 }
 
 func (g *gateway) purgeVersions(writer http.ResponseWriter, request *http.Request, id string, precondition video.Precondition) error {

@@ -91,6 +91,7 @@ func (g *gateway) newAPIMux() *http.ServeMux {
 		"DELETE /v1/videos/{id}/premiere": withVideoID(g.deletePremiere),
 		"GET /v1/videos/{id}/schedule":    withVideoID(g.getSchedule),
 		"POST /v1/videos/{id}/verify":     withVideoID(g.verifyVideo),
+		"POST /v1/videos/{id}/convert":    withVideoID(g.convertVideo),
 		"GET /v1/status":                  g.getStatus,
 		"GET /v1/nodes":                   g.listNodes,
 		"DELETE /v1/nodes/{name}":         g.removeNode,

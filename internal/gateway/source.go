@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"net/http"
 	"time"
@@ -30,14 +31,19 @@ func (g *gateway) getSource(writer http.ResponseWriter, request *http.Request, i
 	header.Set("X-Content-Type-Options", "nosniff")
 	header.Set("Etag", version.entityTag[0])
 	return serveRange(writer, request, placement.Size, func(writer http.ResponseWriter, offset, length int64) error {
-		readerID := rand.Uint32() | 1
-		return g.downloads.Copy(request.Context(), timeoutWriter{writer}, download.Source{
-			Manifest: version.layout.Manifest, ReadsAhead: g.reader.UsesWindows(placement),
-			Read: func(ctx context.Context, index, end int) (*buffer.Buffer, error) {
-				return version.downloadObject(ctx, index, fetch.Sequence{ReaderID: readerID, End: end, HasAffinity: true})
-			},
-		}, offset, length)
+		return g.copySource(request.Context(), timeoutWriter{writer}, version, offset, length)
 	})
+}
+
+// copySource writes a range of the uploaded bytes.
+func (g *gateway) copySource(ctx context.Context, destination io.Writer, version *openVersion, offset, length int64) error {
+	readerID := rand.Uint32() | 1
+	return g.downloads.Copy(ctx, destination, download.Source{
+		Manifest: version.layout.Manifest, ReadsAhead: g.reader.UsesWindows(version.placement.Load()),
+		Read: func(ctx context.Context, index, end int) (*buffer.Buffer, error) {
+			return version.downloadObject(ctx, index, fetch.Sequence{ReaderID: readerID, End: end, HasAffinity: true})
+		},
+	}, offset, length)
 }
 
 // timeoutWriter gives each write a deadline of its own.

@@ -32,7 +32,7 @@ func (g *gateway) putVideo(writer http.ResponseWriter, request *http.Request, id
 		return g.newTooLargeProblem()
 	}
 	if !g.uploadSlots.TryAcquire(1) {
-		return api.NewProblem(http.StatusServiceUnavailable, "this gateway is at its limit of %d concurrent uploads", maxUploadCount)
+		return newUploadLimitProblem()
 	}
 	defer g.uploadSlots.Release(1)
 
@@ -92,6 +92,10 @@ func (g *gateway) describeSpoolError(err error) error {
 		return api.NewProblem(http.StatusServiceUnavailable, "cannot spool the upload: %s", err)
 	}
 	return api.NewProblem(http.StatusBadRequest, "the request body is incomplete: %s", err)
+}
+
+func newUploadLimitProblem() error {
+	return api.NewProblem(http.StatusServiceUnavailable, "this gateway is at its limit of %d concurrent uploads", maxUploadCount)
 }
 
 func (g *gateway) newTooLargeProblem() error {

@@ -125,7 +125,7 @@ func (t *versionTable) load(ctx context.Context, reference video.Reference, getP
 }
 
 func (t *versionTable) readVersion(ctx context.Context, placement *video.Placement, priority fetch.Priority) (_ *openVersion, err error) {
-	version := &openVersion{table: t, entityTag: []string{`"` + placement.Version.String() + `"`}}
+	version := &openVersion{table: t, entityTag: []string{placement.GetPublicVersion().FormatEntityTag()}}
 	version.placement.Store(placement)
 	version.refreshAt.Store(time.Now().Add(refreshInterval).UnixNano())
 	priority.Source = version

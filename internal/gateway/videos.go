@@ -32,7 +32,7 @@ func (g *gateway) describeVideo(placement *video.Placement) *api.Video {
 	}
 	return &api.Video{
 		ID:              placement.ID,
-		Version:         placement.Version.String(),
+		Version:         placement.GetPublicVersion().String(),
 		CreatedAt:       placement.CreatedAt.UTC().Truncate(time.Second),
 		Size:            placement.Size,
 		SHA256:          hex.EncodeToString(placement.SHA256[:]),
@@ -49,7 +49,7 @@ func describeVersion(record *video.Record) *api.Version {
 		return nil
 	}
 	return &api.Version{
-		Version:         record.Version.String(),
+		Version:         record.GetPublicVersion().String(),
 		Current:         record.ExpiresAt.IsZero(),
 		CreatedAt:       record.CreatedAt.UTC().Truncate(time.Second),
 		Size:            record.Size,

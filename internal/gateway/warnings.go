@@ -6,7 +6,6 @@ import (
 
 	"github.com/sovira/vodstore/internal/format/media"
 	"github.com/sovira/vodstore/internal/format/video"
-	"github.com/sovira/vodstore/internal/fragment/fetch"
 )
 
 // warningsTimeout bounds the time for which a record waits for the storage nodes.
@@ -18,14 +17,11 @@ func (g *gateway) readWarnings(ctx context.Context, placement *video.Placement) 
 	if media.IsCertainlySynthetic(&placement.Record) {
 		return nil
 	}
-	if version, found := g.versions.versions.GetIfPresent(placement.Version); found {
-		return version.layout.Manifest.Warnings
-	}
 	ctx, cancel := context.WithTimeout(ctx, warningsTimeout)
 	defer cancel()
-	layout, err := g.versions.reader.ReadManifest(ctx, placement, fetch.Priority{Background: true, Download: true})
+	version, err := g.versions.openForDownload(ctx, placement)
 	if err != nil {
 		return []string{"the video's warnings cannot be read now: " + err.Error()}
 	}
-	return layout.Manifest.Warnings
+	return version.layout.Manifest.Warnings
 }

@@ -54,7 +54,7 @@ func TestOpenAPIDescribesEveryField(t *testing.T) {
 		}
 	}
 	schemas := loadSpecification(t).Components.Schemas
-	for _, document := range []any{api.VideoList{}, api.NodeList{}, api.Status{}, api.Schedule{}, api.Verification{}, api.Premiere{}, api.Problem{},
+	for _, document := range []any{api.VideoList{}, api.NodeList{}, api.Status{}, api.Schedule{}, api.Verification{}, api.Conversion{}, api.Premiere{}, api.Problem{},
 		api.VersionList{}, api.RetentionReport{}, api.Purge{}, api.PublicFiles{}, api.PublicPatterns{}} {
 		goType := reflect.TypeOf(document)
 		compare(goType.Name(), goType, schemas[goType.Name()].Value)
@@ -110,7 +110,7 @@ func (f *fixture) testOpenAPI(t *testing.T) {
 
 	call("uploadVideo", http.StatusUnsupportedMediaType, "", strings.Repeat("not a video", 100), "Content-Type", "application/octet-stream")
 	record := decodeJSON[api.Video](t, string(call("uploadVideo", http.StatusCreated, "?segment_bytes=4", "0123456789", "Content-Type", "application/octet-stream").body))
-	for _, operationID := range []string{"listVideos", "getVideo", "downloadVideo", "getSchedule", "verifyVideo", "getStatus", "listNodes", "checkLiveness", "checkReadiness", "getMetrics"} {
+	for _, operationID := range []string{"listVideos", "getVideo", "downloadVideo", "getSchedule", "verifyVideo", "convertVideo", "getStatus", "listNodes", "checkLiveness", "checkReadiness", "getMetrics"} {
 		call(operationID, http.StatusOK, "", "")
 	}
 	call("downloadVideo", http.StatusPartialContent, "", "", "Range", "bytes=1-2")

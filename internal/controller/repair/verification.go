@@ -68,7 +68,7 @@ func (r *Repairer) VerifyVideo(ctx context.Context, videoID string) (*api.Verifi
 		return nil, err
 	}
 	view, copies := r.config.Fleet.GetView(), placement.ListCopies()
-	verification := &api.Verification{VideoID: placement.ID, Version: placement.Version.String(), Copies: make([]api.VerifiedCopy, len(copies))}
+	verification := &api.Verification{VideoID: placement.ID, Version: placement.GetPublicVersion().String(), Copies: make([]api.VerifiedCopy, len(copies))}
 	var group errgroup.Group
 	group.SetLimit(loop.ConcurrentCalls)
 	for index, target := range copies {

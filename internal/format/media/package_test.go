@@ -25,6 +25,7 @@ func TestPackageIsStoredByRendition(t *testing.T) {
 	} {
 		require.Equal(t, expected, string(stored.objects[index]), "object %d", index)
 	}
+	require.False(t, stored.IsInterleaved())
 	require.Equal(t, []int{3, 3, 3, 6, 6, 6, 8, 8, 9, 10, 11}, stored.listRunEnds())
 }
 

@@ -42,7 +42,7 @@ func (p Precondition) Check(current *Record) error {
 		}
 		return nil
 	}
-	tag := current.Version.FormatEntityTag()
+	tag := current.GetPublicVersion().FormatEntityTag()
 	if p.IfMatch != "" && !matchesTag(p.IfMatch, tag) {
 		return fmt.Errorf("%w: If-Match is %.80s, but video %q has version %s", ErrPreconditionFailed, p.IfMatch, current.ID, tag)
 	}

@@ -49,6 +49,8 @@ type Record struct {
 	Generation uint64
 	// Homes[i] is the whole copy of fragment i that counts toward durability.
 	Homes [TotalFragments]Copy
+	// Origin is the version that this one was converted from, or zero. Version always identifies the files.
+	Origin Version
 	// ExpiresAt is zero for the current version. A replaced version is retained until then.
 	ExpiresAt time.Time
 }

@@ -17,6 +17,8 @@ type Request struct {
 	Precondition video.Precondition
 	// PublicPatterns are the patterns of video.PublicFiles.
 	PublicPatterns []string
+	// Origin is the current version, if the upload is its conversion.
+	Origin video.Version
 }
 
 // Result is a committed upload.

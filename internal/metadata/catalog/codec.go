@@ -16,6 +16,8 @@ const (
 	recordFormat = 1
 	cborFormat   = 2
 	copiesFormat = 3
+	// ConvertedRecordFormat is recordFormat followed by the 16 bytes of Record.Origin.
+	ConvertedRecordFormat = 4
 )
 
 // The options are constant and valid, so EncMode returns no error.
@@ -65,12 +67,19 @@ func encodeRecord(record *video.Record) string {
 		encoded = binary.AppendUvarint(encoded, uint64(home.Node))
 		encoded = binary.AppendUvarint(encoded, uint64(home.ID))
 	}
+	if record.IsConverted() {
+		encoded[0] = ConvertedRecordFormat
+		encoded = append(encoded, record.Origin[:]...)
+	}
 	return string(encoded)
 }
 
 // decodeRecord decodes the value of a current or replaced record into record.
 func decodeRecord(entry *mvccpb.KeyValue, record *video.Record) error {
-	if err := checkFormat(entry, recordFormat); err != nil {
+	originBytes := 0
+	if len(entry.Value) > 0 && entry.Value[0] == ConvertedRecordFormat {
+		originBytes = len(record.Origin)
+	} else if err := checkFormat(entry, recordFormat); err != nil {
 		return err
 	}
 	var fields [8 + 2*video.TotalFragments]uint64
@@ -78,8 +87,8 @@ func decodeRecord(entry *mvccpb.KeyValue, record *video.Record) error {
 	if err != nil {
 		return err
 	}
-	if offset != len(entry.Value) {
-		return fmt.Errorf("record %q has %d bytes, expected %d", entry.Key, len(entry.Value), offset)
+	if offset+originBytes != len(entry.Value) {
+		return fmt.Errorf("record %q has %d bytes, expected %d", entry.Key, len(entry.Value), offset+originBytes)
 	}
 	*record = video.Record{
 		ID:               parseVideoID(entry.Key),
@@ -95,6 +104,7 @@ func decodeRecord(entry *mvccpb.KeyValue, record *video.Record) error {
 		FragmentBytes:    int64(fields[6]),
 		Generation:       fields[7],
 	}
+	copy(record.Origin[:], entry.Value[offset:])
 	for index := range record.Homes {
 		record.Homes[index] = video.Copy{Node: video.NodeID(fields[8+2*index]), Fragment: uint8(index), ID: video.CopyID(fields[9+2*index])}
 	}

@@ -105,13 +105,23 @@ func (c *Catalog) PurgeVersions(ctx context.Context, records ...video.Record) er
 var errRoleChanged = errors.New("the version was replaced or rolled back")
 
 func (c *Catalog) retireIfUnchanged(ctx context.Context, listed *video.Record) error {
-	return c.retireVersionIf(ctx, listed.Reference(), func(stored *video.Record) error {
-		// A current version that was replaced and rolled back has a new generation.
-		if !stored.ExpiresAt.Equal(listed.ExpiresAt) || listed.ExpiresAt.IsZero() && stored.Generation != listed.Generation {
+	isPresent := false
+	err := c.retireVersionIf(ctx, listed.Reference(), func(stored *video.Record) error {
+		if isPresent = true; !stored.ExpiresAt.Equal(listed.ExpiresAt) {
 			return errRoleChanged
 		}
 		return nil
 	})
+	if err != nil || isPresent || !listed.ExpiresAt.IsZero() {
+		return err
+	}
+	// The version may still be current in another layout.
+	if current, err := c.GetVideo(ctx, listed.ID); err == nil && current.Origin == listed.Version {
+		return errRoleChanged
+	} else if !errors.Is(err, ErrNotFound) {
+		return err
+	}
+	return nil
 }
 
 // DeleteVideoIf is DeleteVideo under a precondition. The current version goes first, because

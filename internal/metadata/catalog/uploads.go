@@ -181,6 +181,9 @@ func (c *Catalog) CommitUploadWithOptions(ctx context.Context, record *video.Rec
 			return nil, err
 		}
 		next := intent.finish(record.Reference(), UploadCommitted, record.Homes[:])
+		if record.IsConverted() {
+			return next, c.getShard(record.ID).commitConversion(ctx, next, current, record, &options)
+		}
 		if current.replace(next, record, options.RetainReplacedFor); current.record != nil {
 			encodedReplaced = []byte(encodeRecord(current.record))
 			intent.Replaced = encodedReplaced

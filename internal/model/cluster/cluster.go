@@ -33,6 +33,8 @@ type Node struct {
 	Name    string
 	Role    Role
 	Address string // host:port of the mutual TLS listener
+	// RecordFormat is the newest format of records that the process reads. v0.4.0 drops the field.
+	RecordFormat uint8 `cbor:",omitempty"`
 	// The following fields apply to storage nodes only.
 	ID             video.NodeID
 	Zone           string

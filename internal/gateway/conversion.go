@@ -1,0 +1,60 @@
+package gateway
+
+import (
+	"context"
+	"net/http"
+
+	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/internal/gateway/ingest"
+	"github.com/sovira/vodstore/internal/metadata/catalog"
+)
+
+// convertVideo stores an interleaved package again by rendition. It is idempotent.
+func (g *gateway) convertVideo(writer http.ResponseWriter, request *http.Request, id string) error {
+	placement, err := g.catalog.GetVideo(request.Context(), id)
+	if err != nil {
+		return err
+	}
+	version, err := g.versions.openForDownload(request.Context(), placement)
+	if err != nil {
+		return err
+	}
+	result := api.Conversion{VideoID: id, Converted: version.layout.Manifest.IsInterleaved()}
+	if result.Converted {
+		if err := g.storeAgain(request.Context(), version); err != nil {
+			return err
+		}
+	}
+	return writeJSON(writer, http.StatusOK, result)
+}
+
+// storeAgain is a download to the spool and an upload from it, so playback outranks both.
+func (g *gateway) storeAgain(ctx context.Context, version *openVersion) error {
+	nodes, err := g.catalog.ListNodes(ctx)
+	if err != nil {
+		return err
+	}
+	for _, registered := range nodes {
+		if registered.RecordFormat < catalog.ConvertedRecordFormat {
+			return api.NewProblem(http.StatusConflict, "%s %q is registered by a release that cannot read converted videos; upgrade and restart it, or remove it", registered.Role, registered.Name)
+		}
+	}
+	if !g.uploadSlots.TryAcquire(1) {
+		return newUploadLimitProblem()
+	}
+	defer g.uploadSlots.Release(1)
+	origin := version.placement.Load()
+	if err := g.config.SpoolDir.CheckSpace(origin.Size); err != nil {
+		return g.describeSpoolError(err)
+	}
+	file, err := g.config.SpoolDir.CreateFile()
+	if err != nil {
+		return g.describeSpoolError(err)
+	}
+	defer file.Close()
+	if err := g.copySource(ctx, file, version, 0, origin.Size); err != nil {
+		return err
+	}
+	_, err = g.ingest(ctx, ingest.Request{ID: origin.ID, Origin: origin.Version}, file, origin.Size)
+	return err
+}

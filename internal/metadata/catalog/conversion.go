@@ -1,0 +1,36 @@
+package catalog
+
+import (
+	"context"
+	"fmt"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/sovira/vodstore/internal/format/video"
+)
+
+// commitConversion extends next to replace current by its conversion (journal/package-layout.md).
+// It sets options.PublicPatterns to those of current.
+func (s *shard) commitConversion(ctx context.Context, next *change, current currentVersion, converted *video.Record, options *CommitOptions) error {
+	if current.record == nil || current.record.Version != converted.Origin {
+		return fmt.Errorf("%w: version %s was replaced, deleted or converted during its conversion", video.ErrPreconditionFailed, converted.Origin)
+	}
+	if converted.SHA256 != current.record.SHA256 {
+		return fmt.Errorf("%w: the conversion has SHA-256 %x, expected %x", video.ErrPreconditionFailed, converted.SHA256, current.record.SHA256)
+	}
+	// A restored shard may still lack the deletion of the origin.
+	if results, err := s.read(ctx, clientv3.OpGet(reconcileKey)); err != nil {
+		return err
+	} else if len(results[0]) > 0 {
+		return fmt.Errorf("%w: the catalog was restored, and is not yet reconciled with the storage nodes", video.ErrPreconditionFailed)
+	}
+	converted.OrderDirectlyAfter(current.record)
+	current.swap(next, converted, options.RetainReplacedFor)
+	key := formatVersionKey(publicPrefix, current.record.Reference())
+	options.PublicPatterns = nil
+	revision, err := s.readValue(ctx, key, &options.PublicPatterns)
+	if next.conditions = append(next.conditions, hasRevision(key, revision)); len(options.PublicPatterns) > 0 {
+		next.operations = append(next.operations, putPublicPatterns(converted.Reference(), options.PublicPatterns))
+	}
+	return err
+}
