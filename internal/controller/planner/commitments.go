@@ -13,6 +13,8 @@ const (
 	viewerRate = 1.0 / video.SegmentSeconds
 	// calibrationMemory is the time constant, in seconds, of the comparison with the disks' busy time.
 	calibrationMemory = 30
+	// The lasting cost is at least its mean over rippleMemory seconds, up to maxRipple times its value.
+	rippleMemory, maxRipple = 60, 1.2
 	// gatewayLossDuration is the time in which a lost gateway's viewers play what it had read.
 	gatewayLossDuration = 90 * time.Second
 )
@@ -63,20 +65,21 @@ func (c *calibration) getRatio(f *fleet) float64 {
 }
 
 // updateCommitments sets the present and the lasting demand of each video, and of all together.
-func (p *Planner) updateCommitments() {
+func (p *Planner) updateCommitments(elapsed float64) {
 	var playing model.Traffic
 	for _, state := range p.videos.states {
 		playing.Add(state.playing, 1)
 	}
 	unit, ratio := p.fleet.unit, p.calibration.getRatio(&p.fleet)
-	scale := p.computePlayingScale(playing)
 	meanMissCost := ratio * (unit.countReads(playing) + viewerRate) / (float64(playing.Misses) + viewerRate)
 	meanCost := ratio * (unit.countReads(playing) + viewerRate) / (float64(playing.Requests) + viewerRate)
-	residence := p.computeCacheResidence()
 	p.totals = totals{
 		coldCost:      max(meanCost, meanMissCost),
 		windowSeconds: video.SegmentSeconds * (video.DataFragments*float64(playing.Misses) + 1) / (float64(playing.Operations) + 1),
 	}
+	scale := p.computePlayingScale(playing)
+	// Viewers also share the windows of those who are just behind them.
+	residence := p.computeCacheResidence() + max(0, p.totals.windowSeconds-video.SegmentSeconds)/4
 	for _, state := range p.videos.states {
 		load, requests := ratio*unit.countReads(state.playing), max(0, float64(state.playing.Requests))
 		// The viewers that a CDN serves start at a gateway, and then request nothing from it.
@@ -91,6 +94,11 @@ func (p *Planner) updateCommitments() {
 		p.totals.lastingLoad += state.lasting.load
 		p.totals.offeredLoad += state.getOfferedRate() * state.lasting.cost
 	}
+	// Viewers who started together read their windows together. Admitting in every trough of that
+	// ripple would fill the cluster to its lowest load, and not to its mean.
+	unitLoad := (scale*float64(playing.Requests) + viewerRate) / p.fleet.typical.Mean()
+	p.lastingSeconds += computeGain(elapsed, rippleMemory) * (p.totals.lastingLoad/unitLoad - p.lastingSeconds)
+	p.totals.lastingLoad = max(p.totals.lastingLoad, min(p.lastingSeconds*unitLoad, maxRipple*p.totals.lastingLoad))
 }
 
 // computePlayingScale corrects the two cases in which the playing traffic is wrong for as long as a
@@ -98,7 +106,10 @@ func (p *Planner) updateCommitments() {
 // loss, the objects that its viewers are playing no longer do.
 func (p *Planner) computePlayingScale(playing model.Traffic) float64 {
 	const noiseMargin = 1.15
-	scale := min(1, (noiseMargin*p.videos.requestRate+1)/(float64(playing.Requests)+1))
+	scale := 1.0
+	if !p.isCongested() {
+		scale = min(1, (noiseMargin*p.videos.requestRate+1)/(float64(playing.Requests)+1))
+	}
 	if p.now.Sub(p.videos.gatewayLostAt) < gatewayLossDuration {
 		scale = max(scale, (p.videos.readRate+1)/(p.fleet.unit.countReads(playing)+1))
 	}

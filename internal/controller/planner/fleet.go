@@ -76,7 +76,7 @@ func (f *fleet) update(servers []Server, elapsed float64) {
 			f.diskCount += max(server.Status.DiskCount, 1)
 			f.backlogs[id] += computeGain(elapsed, backlogMemory) * (float64(server.Status.QueueLength)/f.capacities[id] - f.backlogs[id])
 			f.cacheBytes += float64(server.Status.CacheBytes) * video.DataFragments / video.TotalFragments
-		} else if server.Node.Mode != cluster.ModeDrained {
+		} else if f.backlogs[id] = 0; server.Node.Mode != cluster.ModeDrained {
 			f.downCount++
 		}
 	}

@@ -55,9 +55,8 @@ func (p *Planner) planAdmission(balance *optimizer.Balance) {
 		p.statistics.AdmissionUsage = max(p.statistics.AdmissionUsage, usage)
 	}
 	// The excess is also allowed without a pause, until the queues show that it is real.
-	congestions := p.computeCongestions(balance)
 	applyLimits(balance, func(node int) float64 {
-		return sustainedLimit + excesses[node]*max(0, 1-congestions[node]*congestions[node])
+		return sustainedLimit + excesses[node]*max(0, 1-math.Pow(p.fleet.backlogs[node]/p.computeTolerableBacklog(), 2))
 	})
 	if p.policy.Admission {
 		for _, paused := range p.listPauses(balance) {
@@ -68,15 +67,19 @@ func (p *Planner) planAdmission(balance *optimizer.Balance) {
 		if capacity == 0 {
 			headrooms[node] = 0
 		}
+		// Whatever the forecast, a start adds a burst of reads to the backlog.
+		headrooms[node] *= min(max(2*(1.5-p.fleet.backlogs[node]/maxBacklog), 0), 1)
 		p.plan.Servers[node].Headroom = headrooms[node]
 	}
 
-	clusterHeadroom -= p.computeUnplacedLoad(balance) + p.computeGrowthReserve(p.totals.presentLoad, p.totals.lastingLoad)
+	clusterHeadroom = min(clusterHeadroom, sum(headrooms)/video.DataFragments)
+	reserve := p.computeUnplacedLoad(balance) + p.computeGrowthReserve(p.totals.presentLoad, p.totals.lastingLoad)
+	p.statistics.AdmissionUsage *= 1 + reserve/max(p.totals.presentLoad, viewerRate)
 	p.plan.Admission = model.AdmissionPlan{
 		GatewayCount: len(p.videos.lastReports),
-		Budget:       model.StartBudget{Headroom: max(0, clusterHeadroom), Cost: p.totals.coldCost, OfferedLoad: p.totals.offeredLoad},
-		HotVideos:    p.planHotVideos(headrooms, balance.GetPeakUtilization() < tolerable),
-		IsPacing:     p.policy.Pacing && (sum(balance.Loads) > pacingUtilization*p.fleet.totalCapacity || sum(congestions) > float64(p.fleet.upCount)/2),
+		Budget:       model.StartBudget{Headroom: max(0, clusterHeadroom-reserve), Cost: p.totals.coldCost, OfferedLoad: p.totals.offeredLoad},
+		HotVideos:    p.planHotVideos(headrooms),
+		IsPacing:     p.policy.Pacing && (sum(balance.Loads) > pacingUtilization*p.fleet.totalCapacity || p.isCongested()),
 	}
 }
 
@@ -99,16 +102,15 @@ func (p *Planner) computeGrowthReserve(presentLoad, lastingLoad float64) float64
 	return presentLoad * (viewers.computeTolerableLoad(1)/viewers.computeTolerableLoad(lastingLoad/presentLoad) - 1)
 }
 
-// computeCongestions returns each server's backlog over the longest one that viewers tolerate. That
-// is half of their usable buffer, and half of the media in one read, since a viewer that waits for
+// computeTolerableBacklog returns the seconds of queued work at which a server is overloaded. That is
+// half of the viewers' usable buffer, and half of the media in one read, since viewers who wait for
 // every read of 4 s cannot queue more than that.
-func (p *Planner) computeCongestions(balance *optimizer.Balance) []float64 {
-	tolerated := min(max(min(p.videos.viewers.getUsableBuffer(), p.totals.windowSeconds), 1)/2, maxBacklog)
-	congestions := make([]float64, len(balance.Loads))
-	for node, backlog := range p.fleet.backlogs {
-		congestions[node] = backlog / tolerated
-	}
-	return congestions
+func (p *Planner) computeTolerableBacklog() float64 {
+	return min(max(min(p.videos.viewers.getUsableBuffer(), p.totals.windowSeconds), 1)/2, maxBacklog)
+}
+
+func (p *Planner) isCongested() bool {
+	return sum(p.fleet.backlogs) > float64(p.fleet.upCount)*p.computeTolerableBacklog()/2
 }
 
 // computeLargestVideoShares returns the fraction of each server's load that one video causes.

@@ -19,9 +19,8 @@ const (
 	allowanceFraction = 0.015
 )
 
-// planHotVideos returns the budgets of the videos with the most demand. canProbe means that the
-// cluster tolerates a further viewer, by whom a video shows whether a CDN serves it.
-func (p *Planner) planHotVideos(headrooms []float64, canProbe bool) []model.HotVideo {
+// planHotVideos returns the budgets of the videos with the most demand.
+func (p *Planner) planHotVideos(headrooms []float64) []model.HotVideo {
 	getRank := func(state *videoState) float64 {
 		return max(float64(state.playing.Requests)/hotViewerCount, state.offeredRate*rateMemory) / viewerRate
 	}
@@ -39,7 +38,9 @@ func (p *Planner) planHotVideos(headrooms []float64, canProbe bool) []model.HotV
 	allowance := max(allowanceFraction*p.fleet.totalCapacity/video.DataFragments, 3*viewerRate*p.totals.coldCost)
 	for index, state := range states {
 		hot := model.HotVideo{Version: state.reference.Version, Budget: p.computeVideoBudget(state, headrooms), ClusterCost: state.lasting.cost}
-		isUnknown := canProbe && float64(state.playing.Requests) < 1.5*viewerRate
+		// Only a viewer can show whether a CDN serves the video.
+		isUnknown := p.statistics.AdmissionUsage < 1+allowanceFraction && float64(state.playing.Requests) < 1.5*viewerRate &&
+			allowance > viewerRate*state.lasting.cost
 		if isCached := state.lasting.cost <= p.totals.coldCost/2; (isCached || isUnknown) && allowance > state.getPeakLoad() {
 			allowance = (allowance - state.getPeakLoad()) / 2
 			hot.Allowance = allowance

@@ -25,14 +25,16 @@ type Planner struct {
 	videos      videoTable
 	calibration calibration
 	totals      totals
-	solver      optimizer.PriceSolver
-	flows       []optimizer.Flow // the committed load; reused between steps
-	plan        *model.Plan
-	weights     []float64 // of the servers, under plan
-	pending     pendingProposals
-	copyCredit  float64   // storage operations that new copies may spend
-	crowdSeenAt time.Time // the last proposal of an extra copy for a crowd
-	statistics  Statistics
+	// lastingSeconds is a moving average of the lasting disk time for each requested object and server.
+	lastingSeconds float64
+	solver         optimizer.PriceSolver
+	flows          []optimizer.Flow // the committed load; reused between steps
+	plan           *model.Plan
+	weights        []float64 // of the servers, under plan
+	pending        pendingProposals
+	copyCredit     float64   // storage operations that new copies may spend
+	crowdSeenAt    time.Time // the last proposal of an extra copy for a crowd
+	statistics     Statistics
 }
 
 // New returns a Planner for one term of leadership.
@@ -60,7 +62,7 @@ func (p *Planner) Step(input Input) Output {
 	if len(input.Demand) > 0 {
 		p.calibration.update(&p.fleet, &p.videos, elapsed)
 	}
-	p.updateCommitments()
+	p.updateCommitments(elapsed)
 
 	p.flows = p.listFlows(p.flows[:0], 0)
 	balance := p.computeBalance(optimizer.ThinFlows(p.flows, maxBalancedFlows))
