@@ -39,35 +39,43 @@ func (g *gateway) admitStart(ctx context.Context, header http.Header, placement 
 	return api.NewProblem(http.StatusServiceUnavailable, "the storage nodes of video %q have no capacity for another stream", placement.ID)
 }
 
+// loadTiming is the state of a request from beginLoad to endLoad.
+type loadTiming struct {
+	deadline.Timing
+	tracked demand.Request
+	// releaseExcessSlot is set if IsExcess is.
+	releaseExcessSlot func()
+}
+
 // beginLoad sets the request's timing, and delays it if it is elastic or beyond one viewer's rate.
 // Unless it fails, the caller must call endLoad.
 func (s *streamRequest) beginLoad() (err error) {
 	if s.resource.Kind != hls.KindSegment {
 		dueAt := s.arrivedAt.Add(deadline.UrgentSlack)
-		s.timing = deadline.Timing{Deadline: dueAt, PlayedAt: dueAt}
+		s.timing = loadTiming{Timing: deadline.Timing{Deadline: dueAt, PlayedAt: dueAt}}
 		return nil
 	}
 	g, ctx := s.gateway, s.request.Context()
-	s.timing = g.streams.Advance(s.streamID, deadline.Request{
+	s.timing = loadTiming{Timing: g.streams.Advance(s.streamID, deadline.Request{
 		Start: s.resource.Start, Duration: s.resource.Duration, Rendition: s.resource.Rendition, Report: cmcd.Read(s.request),
 		MaxDelay: g.admission.GetMaxDelay(s.resource.Duration, s.version.layout.Manifest.Package != nil, s.arrivedAt),
-	}, s.arrivedAt)
+	}, s.arrivedAt)}
 	if s.timing.IsExcess {
-		s.releaseExcessSlot, err = g.streams.AcquireExcessSlot(ctx, s.streamID)
+		s.timing.releaseExcessSlot, err = g.streams.AcquireExcessSlot(ctx, s.streamID)
 		return err
 	}
 	if s.timing.Delay > 0 && !wait.Sleep(ctx, s.timing.Delay) {
 		return ctx.Err()
 	}
+	s.timing.tracked = g.demand.BeginRequest(s.version.placement.Load(), s.arrivedAt, s.timing.PlayedAt)
 	return nil
 }
 
 func (s *streamRequest) endLoad() {
 	if s.timing.IsExcess {
-		s.releaseExcessSlot()
-		return
+		s.timing.releaseExcessSlot()
 	}
-	s.gateway.demand.RecordCompletion(s.version.placement.Load(), s.arrivedAt, s.timing.PlayedAt)
+	s.gateway.demand.EndRequest(s.timing.tracked)
 }
 
 // recordDelivery counts an object of the response. work is zero unless this request read it from disks.

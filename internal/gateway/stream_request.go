@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/sovira/vodstore/internal/format/hls"
-	"github.com/sovira/vodstore/internal/gateway/deadline"
 	"github.com/sovira/vodstore/internal/gateway/peercache"
 	"github.com/sovira/vodstore/internal/model"
 )
@@ -20,9 +19,7 @@ type streamRequest struct {
 	startedAt time.Time // of the stream
 	arrivedAt time.Time
 	resource  hls.Resource
-	timing    deadline.Timing
-	// releaseExcessSlot is set while timing.IsExcess.
-	releaseExcessSlot func()
+	timing    loadTiming
 	// object and work describe the slice being loaded.
 	object peercache.Request
 	work   model.DiskWork
@@ -83,7 +80,7 @@ func (s *streamRequest) load() error {
 		}
 	}
 	if s.resource.Kind == hls.KindSegment {
-		s.gateway.recordSegment(s.timing, s.arrivedAt, s.resource.Duration, s.size)
+		s.gateway.recordSegment(s.timing.Timing, s.arrivedAt, s.resource.Duration, s.size)
 	}
 	return nil
 }

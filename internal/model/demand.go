@@ -45,8 +45,8 @@ type VideoDemand struct {
 	// Playing is the traffic per second, counted while it is played and not when it is delivered. It
 	// therefore excludes the burst that fills a buffer.
 	Playing Traffic
-	// StartingRate is that of the starts that are too recent for Playing.
-	StartingRate float32
+	// Playing lacks the viewers who have only just started, and those who wait for an overdue object.
+	StartingRate, WaitingRate float32
 	// OfferedRate is that of the interval's attempted starts, and AdmittedRate that of its admitted ones.
 	OfferedRate, AdmittedRate float32
 	// Positions divides Delivered.Misses by object. Only the gateway's most read videos have it.

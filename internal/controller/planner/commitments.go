@@ -83,11 +83,11 @@ func (p *Planner) updateCommitments(elapsed float64) {
 	for _, state := range p.videos.states {
 		load, requests := ratio*unit.countReads(state.playing), max(0, float64(state.playing.Requests))
 		// The viewers that a CDN serves start at a gateway, and then request nothing from it.
-		originShare := min(1, (requests+viewerRate)/(max(0, state.recentStarts-state.startingRate)+viewerRate))
+		originShare := min(1, (requests+state.waitingRate+viewerRate)/(max(0, state.recentStarts-state.startingRate)+viewerRate))
 		presentCost := (load + viewerRate*p.totals.coldCost) / (requests + viewerRate)
 		state.missCost = (load + viewerRate*meanMissCost) / (max(0, float64(state.playing.Misses)) + viewerRate)
 		lastingCost := state.missCost * math.Exp(-residence*computeDensity(state))
-		starting := originShare * state.startingRate
+		starting := originShare*state.startingRate + state.waitingRate
 		state.present = commitment{load: scale*load + starting*presentCost, cost: originShare * presentCost}
 		state.lasting = commitment{load: (scale*requests + starting) * lastingCost, cost: originShare * max(presentCost, lastingCost)}
 		p.totals.presentLoad += state.present.load

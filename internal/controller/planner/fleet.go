@@ -16,8 +16,8 @@ const (
 	placementServiceFloor = 0.001
 	// utilizationMemory is the time constant, in seconds, of the utilization that placement uses.
 	utilizationMemory = 10
-	// backlogMemory is that of the backlog that admission uses.
-	backlogMemory = 2
+	// Those of the backlogs that admission uses.
+	backlogMemory, lastingBacklogMemory = 2, 15
 	// idleUtilization is added to utilizations that are compared, so that nearly idle servers are equal.
 	idleUtilization = 0.2
 )
@@ -29,8 +29,8 @@ type fleet struct {
 	capacities []float64
 	// utilizations is a moving average of the balanced utilization.
 	utilizations []float64
-	// backlogs is one of the seconds of waiting foreground work.
-	backlogs                      []float64
+	// backlogs and lastingBacklogs are averages of the seconds of waiting foreground work.
+	backlogs, lastingBacklogs     []float64
 	totalCapacity                 float64
 	upCount, downCount, diskCount int
 	storedBytes                   int64
@@ -52,9 +52,10 @@ func (f *fleet) update(servers []Server, elapsed float64) {
 	}
 	*f = fleet{
 		nodes: make([]Server, count), servers: make([]optimizer.Server, count), capacities: make([]float64, count),
-		utilizations: append(f.utilizations, make([]float64, count-len(f.utilizations))...),
-		backlogs:     append(f.backlogs, make([]float64, count-len(f.backlogs))...),
-		typical:      model.Service{Channels: 1, ExpMean: placementServiceFloor / 10},
+		utilizations:    append(f.utilizations, make([]float64, count-len(f.utilizations))...),
+		backlogs:        append(f.backlogs, make([]float64, count-len(f.backlogs))...),
+		lastingBacklogs: append(f.lastingBacklogs, make([]float64, count-len(f.lastingBacklogs))...),
+		typical:         model.Service{Channels: 1, ExpMean: placementServiceFloor / 10},
 	}
 	if len(measured) > 0 {
 		slices.SortFunc(measured, func(a, b model.Service) int { return cmp.Compare(a.Mean(), b.Mean()) })
@@ -75,7 +76,8 @@ func (f *fleet) update(servers []Server, elapsed float64) {
 			f.upCount++
 			f.diskCount += max(server.Status.DiskCount, 1)
 			f.backlogs[id] += computeGain(elapsed, backlogMemory) * (float64(server.Status.QueueLength)/f.capacities[id] - f.backlogs[id])
-			f.cacheBytes += float64(server.Status.CacheBytes) * video.DataFragments / video.TotalFragments
+			f.lastingBacklogs[id] += computeGain(elapsed, lastingBacklogMemory) * (f.backlogs[id] - f.lastingBacklogs[id])
+			f.cacheBytes += float64(server.Status.CacheBytes)
 		} else if f.backlogs[id] = 0; server.Node.Mode != cluster.ModeDrained {
 			f.downCount++
 		}

@@ -54,9 +54,12 @@ func (p *Planner) planAdmission(balance *optimizer.Balance) {
 		clusterHeadroom = min(clusterHeadroom, total/video.DataFragments)
 		p.statistics.AdmissionUsage = max(p.statistics.AdmissionUsage, usage)
 	}
-	// The excess is also allowed without a pause, until the queues show that it is real.
 	applyLimits(balance, func(node int) float64 {
-		return sustainedLimit + excesses[node]*max(0, 1-math.Pow(p.fleet.backlogs[node]/p.computeTolerableBacklog(), 2))
+		// The excess is also allowed without a pause, until the queues show that it is real.
+		congestion := p.fleet.backlogs[node] / p.computeTolerableBacklog()
+		// Viewers who wait for every read request no more than they get, which hides an overload.
+		hidden := max(0, p.fleet.lastingBacklogs[node]/min(0.4*p.totals.windowSeconds, maxBacklog)-1) / 2
+		return max(0.1, sustainedLimit+excesses[node]*max(0, 1-congestion*congestion)-hidden)
 	})
 	if p.policy.Admission {
 		for _, paused := range p.listPauses(balance) {

@@ -36,9 +36,9 @@ type videoState struct {
 	reference   video.Reference
 	placement   *video.Placement // nil until the controller supplies it
 	requestedAt time.Time
-	// playing and startingRate are the sums of the gateways' latest reports.
-	playing      model.Traffic
-	startingRate float64
+	// playing, startingRate and waitingRate are the sums of the gateways' latest reports.
+	playing                   model.Traffic
+	startingRate, waitingRate float64
 	// readRate and slowRate are moving averages of the reads per second as they are delivered.
 	readRate, slowRate float64
 	// admittedRate and offeredRate are the objects per second that the admitted and the attempted
@@ -127,7 +127,7 @@ func (t *videoTable) update(input Input, elapsed float64, unit readUnit) {
 	}
 	t.states = slices.DeleteFunc(t.states, func(state *videoState) bool {
 		hasExtras := state.placement != nil && len(state.placement.Extras) > 0
-		if hasExtras || state.premiere != nil || state.slowRate+float64(state.playing.Requests)+state.offeredRate+state.recentStarts/slowMemory >= minimumRate {
+		if hasExtras || state.premiere != nil || state.slowRate+float64(state.playing.Requests)+state.waitingRate+state.offeredRate+state.recentStarts/slowMemory >= minimumRate {
 			return false
 		}
 		delete(t.byVersion, state.reference.Version)
@@ -145,13 +145,14 @@ func (t *videoTable) sumLatestReports(input Input) {
 		t.lastReports, t.gatewayLostAt = t.lastReports[1:], input.Now
 	}
 	for _, state := range t.states {
-		state.playing, state.startingRate = model.Traffic{}, 0
+		state.playing, state.startingRate, state.waitingRate = model.Traffic{}, 0, 0
 	}
 	for _, report := range t.lastReports {
 		for i := range report.Videos {
 			if state := t.byVersion[report.Videos[i].Reference.Version]; state != nil {
 				state.playing.Add(report.Videos[i].Playing, 1)
 				state.startingRate += max(0, float64(report.Videos[i].StartingRate))
+				state.waitingRate += max(0, float64(report.Videos[i].WaitingRate))
 			}
 		}
 	}

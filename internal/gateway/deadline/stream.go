@@ -166,6 +166,10 @@ func (s *Stream) inferSlack(request Request, isInOrder bool, now time.Time) (sla
 	}
 	isFilling := s.end-s.first <= 3*duration
 	keepsPace := start > s.end && (gain < earlyTolerance || isFilling)
+	if start > s.end && gain.Abs() < positionTolerance && slack < 2*duration {
+		// The player waits between requests, so it has filled its buffer elsewhere.
+		slack, s.previousSlack, s.steadySlack = 2*duration, 2*duration, 0
+	}
 	isSeek = inferred > slack || (s.skipScore < 2 && !keepsPace)
 	s.skipScore, s.isPartial = min(s.skipScore+2, maxSkipScore), s.isPartial || (!isSeek && start > s.end)
 	return max(slack, minSlack), isSeek

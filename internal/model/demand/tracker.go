@@ -21,6 +21,8 @@ const (
 	maxPositions = 1 << 13
 	// maxBuffer limits the buffer that is reported, because a longer one is not shared with others.
 	maxBuffer = 30 * time.Second
+	// maxRequestDuration is the time after which players have abandoned a request.
+	maxRequestDuration = 20 * time.Second
 	// memory is the time constant of the recent counts.
 	memory = 4 * time.Second
 	// reportTimeout is the age at which counts that no controller collected are discarded.
@@ -49,7 +51,7 @@ type videoCounts struct {
 	report       model.VideoDemand
 	positions    []uint32
 	recent       lateness
-	pendingCount int // changes in the wheel
+	pendingCount int // changes in the wheel, and requests in progress
 }
 
 type lateness struct{ requests, late float64 }
@@ -94,7 +96,7 @@ func (t *Tracker) RecordDelivery(placement *video.Placement, delivery Delivery) 
 		addTraffic := func(traffic model.Traffic, objectCount int) {
 			counts.report.Delivered.Add(traffic, 1)
 			duration := max((time.Duration(objectCount) * segmentDuration).Round(slotDuration), slotDuration)
-			t.wheel.schedule(change{counts: counts, traffic: traffic, factor: float32(1 / duration.Seconds())}, delivery.PlayedAt.Sub(t.wheel.getTime()), duration)
+			t.wheel.schedule(change{counts: counts, traffic: traffic, factor: float32(1 / duration.Seconds())}, delivery.PlayedAt, duration)
 		}
 		if !delivery.IsAuxiliary {
 			addTraffic(request, 1)
@@ -111,17 +113,42 @@ func (t *Tracker) RecordDelivery(placement *video.Placement, delivery Delivery) 
 	})
 }
 
-// RecordCompletion notes the end of a request, successful or not. It is late if the viewer's buffer
-// has run out at playedAt, and it has taken longer than a start may.
-func (t *Tracker) RecordCompletion(placement *video.Placement, arrivedAt, playedAt time.Time) {
-	if now := t.now(); now.Before(playedAt) || now.Sub(arrivedAt).Seconds() <= model.StartupSeconds {
+// Request is a request that may outlast its viewer's buffer. The zero value is any other.
+type Request struct {
+	waiting             change
+	arrivedAt, playedAt time.Time
+}
+
+// BeginRequest notes a request whose viewer's buffer runs out at playedAt.
+func (t *Tracker) BeginRequest(placement *video.Placement, arrivedAt, playedAt time.Time) (request Request) {
+	if playedAt.Sub(arrivedAt) < maxRequestDuration {
+		t.update(placement, func(counts *videoCounts, _ time.Time) {
+			request = Request{change{counts: counts, waitingRate: 1.0 / video.SegmentSeconds, factor: 1}, arrivedAt, playedAt}
+			t.wheel.insert(request.waiting, t.wheel.countSlotsUntil(playedAt))
+			counts.pendingCount++
+		})
+	}
+	return request
+}
+
+// EndRequest notes the end of a request, successful or not. It is late if the viewer's buffer has
+// run out, and it has taken longer than a start may.
+func (t *Tracker) EndRequest(request Request) {
+	counts := request.waiting.counts
+	if counts == nil {
 		return
 	}
-	t.update(placement, func(counts *videoCounts, _ time.Time) {
+	now := t.now()
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	request.waiting.factor = -1
+	t.wheel.insert(request.waiting, t.wheel.countSlotsUntil(request.playedAt))
+	counts.pendingCount--
+	if now.After(request.playedAt) && now.Sub(request.arrivedAt).Seconds() > model.StartupSeconds {
 		counts.recent.late++
 		t.recent.late++
 		t.mostLate = max(t.mostLate, counts.recent.late)
-	})
+	}
 }
 
 // RecordAttempt counts a start, whether or not it will be admitted.
@@ -134,9 +161,9 @@ func (t *Tracker) RecordAttempt(placement *video.Placement) {
 // RecordStart counts an admitted start.
 func (t *Tracker) RecordStart(placement *video.Placement) {
 	rate := float32(EstimateViewerRate(placement))
-	t.update(placement, func(counts *videoCounts, _ time.Time) {
+	t.update(placement, func(counts *videoCounts, now time.Time) {
 		counts.report.AdmittedRate += rate
-		t.wheel.schedule(change{counts: counts, startingRate: rate, factor: 1}, 0, model.StartupSeconds*time.Second)
+		t.wheel.schedule(change{counts: counts, startingRate: rate, factor: 1}, now, model.StartupSeconds*time.Second)
 	})
 }
 

@@ -20,22 +20,23 @@ type wheel struct {
 	pendingCount int
 }
 
-// change adds factor times its traffic and startingRate to a video.
+// change adds factor times its traffic and rates to a video.
 type change struct {
-	counts               *videoCounts
-	traffic              model.Traffic
-	startingRate, factor float32
+	counts                            *videoCounts
+	traffic                           model.Traffic
+	startingRate, waitingRate, factor float32
 }
 
 func (c *change) apply() {
 	c.counts.report.Playing.Add(c.traffic, c.factor)
 	c.counts.report.StartingRate += c.factor * c.startingRate
+	c.counts.report.WaitingRate += c.factor * c.waitingRate
 }
 
-// schedule applies added after delay and reverts it after duration more. It drops an interval that
+// schedule applies added at start and reverts it after duration. It drops an interval that
 // ends beyond the wheel, which is 17 minutes ahead of playback.
-func (w *wheel) schedule(added change, delay, duration time.Duration) {
-	first := int(max(delay, 0) / slotDuration)
+func (w *wheel) schedule(added change, start time.Time, duration time.Duration) {
+	first := w.countSlotsUntil(start)
 	end := first + int(duration/slotDuration)
 	if end > slotCount || w.pendingCount >= maxPendingChanges {
 		return
@@ -56,8 +57,9 @@ func (w *wheel) insert(added change, delaySlots int) {
 	w.pendingCount++
 }
 
-// getTime returns the start of the current slot, from which delays count.
-func (w *wheel) getTime() time.Time { return w.origin.Add(time.Duration(w.nextSlot) * slotDuration) }
+func (w *wheel) countSlotsUntil(due time.Time) int {
+	return max(0, int(due.Sub(w.origin)/slotDuration)-w.nextSlot)
+}
 
 // advance applies the changes that are due.
 func (w *wheel) advance(now time.Time) {
@@ -67,7 +69,7 @@ func (w *wheel) advance(now time.Time) {
 		for _, due := range *slot {
 			due.apply()
 			if due.counts.pendingCount--; due.counts.pendingCount == 0 {
-				due.counts.report.Playing, due.counts.report.StartingRate = model.Traffic{}, 0 // without rounding errors
+				due.counts.report.Playing = model.Traffic{} // without rounding errors
 			}
 		}
 		w.pendingCount -= len(*slot)
