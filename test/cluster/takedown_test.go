@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"sync"
 	"testing"
 	"time"
 
@@ -46,6 +47,27 @@ func TestRevocation(t *testing.T) {
 		h.get(t, second.PlaybackPath).requireStatus(t, http.StatusNotFound)
 		h.upload(t, "reused", contents[3])
 		h.requireContent(t, unrelated, contents[3])
+	})
+
+	t.Run("no conditional upload or rollback outlives a concurrent delete", func(t *testing.T) {
+		const path = "/v1/videos/raced"
+		for attempt := range 20 {
+			retained, startedAt := h.upload(t, "raced", generateContent(6, 100)), time.Now()
+			current := h.upload(t, "raced", generateContent(7, 100))
+			delay := time.Since(startedAt) * time.Duration(attempt) / 20
+			var group sync.WaitGroup
+			if attempt%3 == 0 {
+				group.Go(func() { h.send(t, http.MethodPost, path+"/versions/"+retained.Version+"/rollback", nil) })
+			} else {
+				group.Go(func() {
+					h.send(t, http.MethodPut, path+"?segment_bytes=100", generateContent(8, 100), "If-Match", `"`+current.Version+`"`)
+				})
+				time.Sleep(delay)
+			}
+			h.send(t, http.MethodDelete, path, nil).requireStatus(t, http.StatusNoContent)
+			group.Wait()
+			h.get(t, path+"/versions").requireStatus(t, http.StatusNotFound)
+		}
 	})
 
 	t.Run("a retired token is refused although other secrets are invalid", func(t *testing.T) {

@@ -86,6 +86,40 @@ func TestChecker(t *testing.T) {
 	}
 }
 
+func TestCheckerOfVersions(t *testing.T) {
+	write := func(kind operationKind, version, condition, replaced string) operation {
+		sent := content{Offset: int(version[0]), Size: 300, SegmentBytes: 300}
+		record := recordDigest{ID: editedPurpose, Version: version, SHA256: fmt.Sprintf("%x", sha256.Sum256(sent.getBytes())), Size: 300, DistinctHomes: 12}
+		return operation{Kind: kind, Status: 200, Content: sent, Version: version, Condition: condition, ReplacedVersion: replaced, Records: []recordDigest{record}}
+	}
+	refuse := func(condition string) operation {
+		return operation{Kind: kindDelete, Status: 412, Error: "failed", Condition: condition}
+	}
+	deletion, purge := operation{Kind: kindDelete, Status: 204}, operation{Kind: kindPurge, Status: 200, Version: "a"}
+	rollback, playlist := write(kindRollback, "a", "", "b"), operation{Kind: kindPlaylist, Status: 200, Version: "a", Index: 1}
+
+	// Each history follows the uploads of a and b. Its requests are 6 s apart.
+	for expected, histories := range map[promise][][]operation{
+		"": {{rollback, refuse("b"), write(kindUpload, "c", "a", "a"), purge, playlist}},
+		promiseLinearizable: {
+			{write(kindUpload, "c", "a", "b")}, {write(kindUpload, "c", conditionAbsent, "b")}, {write(kindUpload, "c", "", "")},
+			{refuse("b")}, {purge, rollback}, {deletion, write(kindRollback, "a", "", "")}, {rollback, write(kindLookup, "b", "", "")},
+		},
+		promiseReadable: {{{Kind: kindRollback, Status: 404, Error: "failed", Version: "a"}}},
+		promiseTakedown: {{deletion, playlist, playlist}, {purge, playlist, playlist}},
+	} {
+		for _, history := range histories {
+			history = append([]operation{write(kindUpload, "a", conditionAbsent, ""), write(kindUpload, "b", "", "a")}, history...)
+			for index := range history {
+				calledAt := int64(index) * int64(6*time.Second)
+				history[index].ID, history[index].Call, history[index].Return = editedPurpose, calledAt, calledAt+1
+			}
+			violations := checkHistory(history, nil, false)
+			assert.Equal(t, "["+string(expected)+"]", fmt.Sprint(slices.Collect(maps.Keys(violations))), "%+v: %v", history[2:], violations)
+		}
+	}
+}
+
 func TestCheckerAcceptsOnlyConfirmedRefusals(t *testing.T) {
 	const second = int64(time.Second)
 	sent := content{Offset: 1, Size: 300, SegmentBytes: 100}

@@ -24,6 +24,7 @@ const (
 	promiseReadable     promise = "unreadable video"
 	promiseWritable     promise = "refused write"
 	promiseOffset       promise = "wrong upload offset"
+	promiseTakedown     promise = "served after a delete"
 	promiseSmooth       promise = "stalled streams"
 )
 
@@ -41,7 +42,7 @@ type checker struct {
 func checkHistory(history []operation, faults []fault, isSaturated bool) map[promise][]string {
 	c := &checker{history: history, faults: faults, isSaturated: isSaturated, byID: map[string][]*operation{}, uploads: map[string]*operation{}, violations: map[promise][]string{}}
 	for index := range history {
-		if next := &history[index]; next.Kind == kindUpload && !next.IsInterrupted || next.Kind == kindDelete {
+		if next := &history[index]; next.Kind == kindUpload && !next.IsInterrupted || slices.Contains([]operationKind{kindDelete, kindRollback, kindPurge}, next.Kind) {
 			c.byID[next.ID] = append(c.byID[next.ID], next)
 		}
 	}
@@ -51,6 +52,7 @@ func checkHistory(history []operation, faults []fault, isSaturated bool) map[pro
 	}
 	for index := range history {
 		c.checkAvailability(&history[index])
+		c.checkTakedown(&history[index])
 	}
 	c.checkLinearizability()
 	c.checkOffsets()
@@ -153,14 +155,15 @@ func (c *checker) checkBytes(read *operation) {
 const minIdentifyingBytes = 8
 
 func (c *checker) checkAvailability(request *operation) {
-	isNotFound := request.Status == http.StatusNotFound
+	isNotFound := request.Status == http.StatusNotFound || request.IsProxied && request.Version != "" && request.Status == http.StatusForbidden
 	switch {
 	case request.IsInterrupted && request.Status/100 == 2:
 		c.report(promiseRecord, request, "status %d for an incomplete body", request.Status)
 		return
 	case request.isSuccess() || request.IsInterrupted:
 		return
-	case isNotFound && slices.Contains([]operationKind{kindLookup, kindStart, kindDownload}, request.Kind):
+	case isNotFound && slices.Contains([]operationKind{kindLookup, kindStart, kindDownload}, request.Kind),
+		request.Condition != "" && request.Status == http.StatusPreconditionFailed, request.Kind == kindPurge && request.Status == http.StatusConflict:
 		return // The linearizability check decides.
 	case request.Kind == kindStart && request.Status == http.StatusServiceUnavailable && strings.Contains(request.Error, "no capacity for another stream"):
 		return // P4 allows it.
@@ -210,7 +213,7 @@ func (c *checker) hasWriteBacklog(refusal *operation) bool {
 func (c *checker) mayBeDeleted(read *operation, version string) bool {
 	upload := c.uploads[version]
 	return slices.ContainsFunc(c.byID[read.ID], func(write *operation) bool {
-		return write.Kind == kindDelete && !write.IsUnsent && write.Call < read.Return && (upload == nil || getLatestEffect(write) > upload.Call)
+		return write.removesVersion(version) && write.Call < read.Return && (upload == nil || getLatestEffect(write) > upload.Call)
 	})
 }
 

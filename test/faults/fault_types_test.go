@@ -164,6 +164,10 @@ func corruptFiles(n *injection) error {
 			damagedKeys = append(damagedKeys, key)
 		}
 	}
+	flashPaths, _ := filepath.Glob(filepath.Join(process.DataDirectory+flashSuffix, "*", "*")) // The pattern is valid.
+	for _, path := range flashPaths {
+		corruptFile(n.random, kind, path, chooseOne(n.random, flashPaths))
+	}
 	return n.waitUntilRepaired(process, damagedKeys)
 }
 
@@ -233,7 +237,7 @@ func listServiceTimes() []api.Injection {
 }
 
 func changeServiceTime(n *injection) error {
-	name, serviceTime := chooseOne(n.random, n.cluster.ListNames(n.role)), chooseOne(n.random, listServiceTimes())
+	name, serviceTime := chooseOne(n.random, n.cluster.ListNames(n.role)), chooseOne(n.random, n.serviceTimes)
 	n.Targets = []string{name}
 	return waitUntil(recoveryTimeout, func(ctx context.Context) error { return n.admin.SetInjection(ctx, name, serviceTime) })
 }

@@ -26,6 +26,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"github.com/zeebo/xxh3"
 
+	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/client"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/model/cluster"
@@ -63,8 +64,8 @@ func newRandom(purpose string, index int) *rand.Rand {
 	return rand.New(rand.NewPCG(*seed, xxh3.HashString(purpose)+uint64(index)))
 }
 
-// TestLocalCluster injects faults into a cluster of 26 processes on this machine.
-func TestLocalCluster(t *testing.T) {
+// runWithPartitions calls run in a child process with its own network namespace, where that is possible.
+func runWithPartitions(t *testing.T, run func(executable, directory string)) {
 	executable, isInNamespace := os.LookupEnv(namespaceVariable)
 	if isInNamespace {
 		executable = prepareNamespace(t, executable)
@@ -78,23 +79,27 @@ func TestLocalCluster(t *testing.T) {
 	}
 	directory := cmp.Or(*outputDirectory, t.TempDir())
 	loadMediaFiles(t, directory)
-	faulty := startInjector(t, executable, directory)
-	if isInNamespace {
-		faulty.network = newNetwork(t, faulty.cluster.Processes)
-	}
-	clients := newWorkload(t, faulty.cluster.Gateways, faulty.cluster.Token, faulty.authorities)
-	if *isLong {
-		*duration = longDuration
-	}
-	faultContext, stopFaults := context.WithTimeout(t.Context(), *duration)
-	defer stopFaults()
-	var group sync.WaitGroup
-	group.Go(func() { clients.run(faultContext) })
-	faulty.run(faultContext)
-	group.Wait()
-	if faults := checkLocalRun(t, faulty, clients, directory); *isLong {
-		assert.GreaterOrEqual(t, len(faults), longFaultCount)
-	}
+	run(executable, directory)
+}
+
+// TestLocalCluster injects faults into a cluster of 26 processes on this machine.
+func TestLocalCluster(t *testing.T) {
+	runWithPartitions(t, func(executable, directory string) {
+		faulty := startInjector(t, executable, directory)
+		clients := newWorkload(t, faulty.cluster.Gateways, faulty.cluster.Token, faulty.authorities)
+		if *isLong {
+			*duration = longDuration
+		}
+		faultContext, stopFaults := context.WithTimeout(t.Context(), *duration)
+		defer stopFaults()
+		var group sync.WaitGroup
+		group.Go(func() { clients.run(faultContext) })
+		faulty.run(faultContext, 0)
+		group.Wait()
+		if faults := checkLocalRun(t, faulty, clients, directory); *isLong {
+			assert.GreaterOrEqual(t, len(faults), longFaultCount)
+		}
+	})
 }
 
 // checkLocalRun checks the final state and the history, and returns the faults.
@@ -120,6 +125,10 @@ func startInjector(t *testing.T, executable, directory string) *injector {
 			cluster.RoleMetadata:   {"--compaction-interval", "20s"},
 		},
 	})
+	return newInjector(t, started, listServiceTimes())
+}
+
+func newInjector(t *testing.T, started *testcluster.Cluster, serviceTimes []api.Injection) *injector {
 	identity, err := credentials.Load(started.CredentialsDirectory)
 	require.NoError(t, err)
 	store, err := catalog.Open(identity)
@@ -130,14 +139,17 @@ func startInjector(t *testing.T, executable, directory string) *injector {
 	transport := &http.Transport{TLSClientConfig: &tls.Config{RootCAs: authorities}}
 	admin, err := client.New(client.Config{Gateways: started.Gateways, Token: started.Token, HTTPClient: &http.Client{Transport: transport}})
 	require.NoError(t, err)
-	serviceTimes := listServiceTimes()
 	for index, name := range started.ListNames(cluster.RoleStorage) {
 		require.NoError(t, admin.SetInjection(t.Context(), name, serviceTimes[index%len(serviceTimes)]))
 	}
-	return &injector{
+	faulty := &injector{
 		t: t, cluster: started.Cluster, catalog: store, admin: admin, authorities: authorities,
-		nodeClient: nodeClient, isBusy: map[*localcluster.Process]bool{},
+		nodeClient: nodeClient, serviceTimes: serviceTimes, isBusy: map[*localcluster.Process]bool{},
 	}
+	if os.Getenv(namespaceVariable) != "" {
+		faulty.network = newNetwork(t, started.Processes)
+	}
+	return faulty
 }
 
 // varyGateways makes the second gateway read without encryption, so that storage nodes use sendfile,

@@ -24,9 +24,14 @@ const (
 	kindStart    operationKind = "start"
 	kindPlaylist operationKind = "playlist"
 	kindSegment  operationKind = "segment"
+	kindRollback operationKind = "rollback"
+	kindPurge    operationKind = "purge"
 	// kindResumable is one tus request. A kindUpload spans those that may have stored the video.
 	kindResumable operationKind = "resumable"
 )
+
+// conditionAbsent is the Condition of If-None-Match: *.
+const conditionAbsent = "absent"
 
 // operation is one HTTP request and its response. Times are Unix nanoseconds.
 type operation struct {
@@ -53,6 +58,10 @@ type operation struct {
 	// Version is the one that the response named, or that the stream's URI requested.
 	Version string         `json:",omitempty"`
 	Records []recordDigest `json:",omitempty"`
+	// Condition is the version in If-Match, or conditionAbsent. ReplacedVersion is from the response.
+	Condition       string `json:",omitempty"`
+	ReplacedVersion string `json:",omitempty"`
+	IsProxied       bool   `json:",omitempty"`
 	// PathVersion is the version for which the playback path of a start was issued.
 	PathVersion string `json:",omitempty"`
 	// First and Length are the requested byte range of a download or segment. Length 0 requests all bytes.
@@ -75,6 +84,10 @@ type recordDigest struct {
 }
 
 func (o *operation) isSuccess() bool { return o.Error == "" && o.Status/100 == 2 }
+
+func (o *operation) removesVersion(version string) bool {
+	return (o.Kind == kindDelete || o.Kind == kindPurge && o.Version == version) && !o.IsUnsent && o.Status/100 != 4
+}
 
 // content identifies the bytes of one upload: a window of contentPool, or one of mediaFiles.
 type content struct {

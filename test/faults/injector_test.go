@@ -35,14 +35,15 @@ const (
 // injector applies faults to a local cluster. Each lane applies one fault at a time and waits until
 // its targets have recovered, so the number of lanes bounds the number of impaired nodes.
 type injector struct {
-	t           *testing.T
-	cluster     *localcluster.Cluster
-	network     *network // nil without a network namespace
-	catalog     *catalog.Catalog
-	nodeClient  *http.Client
-	admin       *client.Client
-	authorities *x509.CertPool // of the HTTPS gateway
-	faults      recorder[fault]
+	t            *testing.T
+	cluster      *localcluster.Cluster
+	network      *network // nil without a network namespace
+	catalog      *catalog.Catalog
+	nodeClient   *http.Client
+	admin        *client.Client
+	authorities  *x509.CertPool // of the HTTPS gateway
+	serviceTimes []api.Injection
+	faults       recorder[fault]
 	// damagedFiles is the set of storedFile that a fault may have removed.
 	damagedFiles sync.Map
 	failedDisks  sync.Map // the set of node names whose data directory is removed
@@ -67,11 +68,11 @@ type injection struct {
 	claimed []*localcluster.Process
 }
 
-func (i *injector) run(ctx context.Context) {
+func (i *injector) run(ctx context.Context, round int) {
 	var group sync.WaitGroup
 	startLanes := func(name string, role cluster.Role, laneCount int, maxPause time.Duration, types []faultType) {
 		for index := range laneCount {
-			group.Go(func() { i.runLane(ctx, newRandom(name, index), role, maxPause, types) })
+			group.Go(func() { i.runLane(ctx, newRandom(name, round*laneCount+index), role, maxPause, types) })
 		}
 	}
 	startLanes("storage", cluster.RoleStorage, video.ParityFragments, 200*time.Millisecond, storageFaults)

@@ -15,7 +15,7 @@ import (
 const unknownOutcomeWindow = time.Minute
 
 func getLatestEffect(write *operation) int64 {
-	if write.isSuccess() {
+	if write.isSuccess() || write.Status == http.StatusPreconditionFailed || write.Kind == kindPurge && write.Status == http.StatusConflict {
 		return write.Return
 	}
 	return write.Return + int64(unknownOutcomeWindow)
@@ -105,32 +105,41 @@ func removeImpliedReads(reads []access) []access {
 	})
 }
 
+// listRegisterOperations is the input of registerModel.
+func listRegisterOperations(writes []*operation, reads []access) (operations []porcupine.Operation) {
+	readCounts := map[*operation]int{}
+	for _, read := range removeImpliedReads(reads) {
+		readCounts[read.value]++
+		operations = append(operations, porcupine.Operation{Input: read, Output: read.source, Call: read.source.Call, Return: read.source.Return})
+	}
+	for _, write := range writes {
+		input := access{source: write, isWrite: true, isOptional: write.Kind == kindDelete && !write.isSuccess()}
+		if write.Kind == kindUpload {
+			input.value, input.readCount = write, readCounts[write]
+		}
+		// An upload that nobody observed constrains nothing if it may have had no effect, or if it
+		// can take effect just before a write that it spans.
+		isIrrelevant := write.Kind == kindUpload && readCounts[write] == 0 && (!write.isSuccess() || slices.ContainsFunc(writes, func(other *operation) bool {
+			return other.isSuccess() && write.Call < other.Call && other.Return < write.Return
+		}))
+		if !write.IsUnsent && !isIrrelevant {
+			operations = append(operations, porcupine.Operation{Input: input, Output: write, Call: write.Call, Return: getLatestEffect(write)})
+		}
+	}
+	return operations
+}
+
 func (c *checker) checkLinearizability() {
 	reads := c.listReads()
 	for id, writes := range c.byID {
-		var operations []porcupine.Operation
-		readCounts := map[*operation]int{}
-		for _, read := range removeImpliedReads(reads[id]) {
-			readCounts[read.value]++
-			operations = append(operations, porcupine.Operation{Input: read, Call: read.source.Call, Return: read.source.Return})
+		model, listOperations := registerModel, listRegisterOperations
+		if strings.Contains(id, editedPurpose) {
+			model, listOperations = versionsModel, c.listVersionOperations
 		}
-		for _, write := range writes {
-			input := access{source: write, isWrite: true, isOptional: write.Kind == kindDelete && !write.isSuccess()}
-			if write.Kind == kindUpload {
-				input.value, input.readCount = write, readCounts[write]
-			}
-			// An upload that nobody observed constrains nothing if it may have had no effect, or if it
-			// can take effect just before a write that it spans.
-			isIrrelevant := write.Kind == kindUpload && readCounts[write] == 0 && (!write.isSuccess() || slices.ContainsFunc(writes, func(other *operation) bool {
-				return other.isSuccess() && write.Call < other.Call && other.Return < write.Return
-			}))
-			if !write.IsUnsent && !isIrrelevant {
-				operations = append(operations, porcupine.Operation{Input: input, Call: write.Call, Return: getLatestEffect(write)})
-			}
-		}
-		result := porcupine.CheckOperationsTimeout(registerModel, operations, 5*time.Minute)
+		operations := listOperations(writes, reads[id])
+		result := porcupine.CheckOperationsTimeout(model, operations, 5*time.Minute)
 		if result == porcupine.Illegal {
-			c.report(promiseLinearizable, findFirstUnexplained(operations), "no order of the %d operations on %s explains the responses from here on", len(operations), id)
+			c.report(promiseLinearizable, findFirstUnexplained(model, operations), "no order of the %d operations on %s explains the responses from here on", len(operations), id)
 		} else if result != porcupine.Ok {
 			c.violations[promiseLinearizable] = append(c.violations[promiseLinearizable], fmt.Sprintf("the check of %d operations on %s timed out", len(operations), id))
 		}
@@ -138,8 +147,8 @@ func (c *checker) checkLinearizability() {
 }
 
 // findFirstUnexplained returns the earliest response that the longest partial linearization lacks.
-func findFirstUnexplained(operations []porcupine.Operation) *operation {
-	_, information := porcupine.CheckOperationsVerbose(registerModel, operations, time.Minute)
+func findFirstUnexplained(model porcupine.Model, operations []porcupine.Operation) *operation {
+	_, information := porcupine.CheckOperationsVerbose(model, operations, time.Minute)
 	var longest []int
 	for _, partial := range information.PartialLinearizations()[0] {
 		if len(partial) > len(longest) {
@@ -156,5 +165,5 @@ func findFirstUnexplained(operations []porcupine.Operation) *operation {
 			first = index
 		}
 	}
-	return operations[max(first, 0)].Input.(access).source
+	return operations[max(first, 0)].Output.(*operation)
 }

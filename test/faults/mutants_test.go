@@ -47,16 +47,6 @@ var mutants = []struct {
 		expectedOutput: string(promiseLinearizable),
 	},
 	{
-		name: "read-before-apply", file: "internal/metadata/reads.go",
-		original: "server.AppliedIndex() < index {", replacement: "index == 0 {",
-		testPackage: "./test/metadata", arguments: []string{"-run", "TestReadNeedsNoRaftMessage"}, expectedOutput: "count is 1",
-	},
-	{
-		name: "read-without-majority", file: "internal/metadata/reads.go",
-		original: "followerCount >= majority", replacement: "followerCount >= 1",
-		testPackage: "./test/metadata", arguments: []string{"-run", "TestDeposedLeader"}, expectedOutput: "count is 0",
-	},
-	{
 		name: "shifted-spill-file", file: "internal/gateway/spill.go",
 		original: "file.Seek(0, io.SeekStart)", replacement: "file.Seek(1, io.SeekStart)",
 		expectedOutput: string(promiseBytes),

@@ -28,6 +28,7 @@ const requestTimeout = 45 * time.Second
 // and verification would hide what the gateways return.
 type requester struct {
 	gateways    []string
+	proxy       string // if set, receives the playback requests of gateways[0]
 	token       string
 	httpClient  *http.Client
 	slowClient  *http.Client // for operations with a ReadDelay
@@ -63,13 +64,22 @@ func (r *requester) newRequest(method, url string, body io.Reader) *http.Request
 }
 
 func (r *requester) send(next operation, method, target string, body []byte, parse responseParser) operation {
-	return r.sendRequest(next, r.newRequest(method, next.Gateway+target, bytes.NewReader(body)), parse)
+	origin := next.Gateway
+	if r.proxy != "" && origin == r.gateways[0] && strings.HasPrefix(target, "/play/") {
+		origin, next.IsProxied = r.proxy, true
+	}
+	return r.sendRequest(next, r.newRequest(method, origin+target, bytes.NewReader(body)), parse)
 }
 
 // sendRequest performs request and records it as next. parse may be nil.
 func (r *requester) sendRequest(next operation, request *http.Request, parse responseParser) operation {
 	if next.Length > 0 {
 		request.Header.Set("Range", fmt.Sprintf("bytes=%d-%d", next.First, next.First+next.Length-1))
+	}
+	if next.Condition == conditionAbsent {
+		request.Header.Set("If-None-Match", "*")
+	} else if next.Condition != "" {
+		request.Header.Set("If-Match", `"`+next.Condition+`"`)
 	}
 	httpClient := r.httpClient
 	if next.ReadDelay > 0 {
@@ -117,6 +127,9 @@ func parseRecord(result *operation, body []byte) (record *api.Video) {
 		return nil
 	}
 	result.Version, result.Records = record.Version, []recordDigest{digestRecord(record)}
+	if record.Replaced != nil {
+		result.ReplacedVersion = record.Replaced.Version
+	}
 	return record
 }
 

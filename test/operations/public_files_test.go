@@ -87,6 +87,8 @@ func (f *fixture) testUnreferencedFiles(t *testing.T) {
 	f.requireSuccess(t, "upload", "package-marked", directory, "--public=stills/*.jpg", "--public=notes.txt")
 	f.requireSuccess(t, "upload", "package-resumable", directory, "--public=stills/", "--resumable-bytes=1KiB")
 	plain, marked := f.startPackageStream(t, "package-plain"), f.startPackageStream(t, "package-marked")
+	f.cluster.RestartAndWait(t, "gateway-0")
+	require.Equal(t, http.StatusForbidden, f.callAPI(t, http.MethodGet, "/play-authorization", "", "X-Original-URI", plain+"draft/0.ts").status, "before the gateway has opened the version")
 	requirePublic(plain)
 	requirePublic(marked, "stills/1.jpg", "notes.txt")
 	requirePublic(f.startPackageStream(t, "package-resumable"), "stills/1.jpg", "stills/raw/2.jpg")

@@ -1,0 +1,45 @@
+package testcluster
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"os/user"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// StartProxy runs nginx in front of the first gateway, with deploy/nginx/vodstore.conf. It changes
+// only addresses and paths.
+func (c *Cluster) StartProxy(t *testing.T) (origin string) {
+	nginx := RequireProgram(t, "nginx")
+	directory, address := t.TempDir(), fmt.Sprint("127.0.0.1:", ReservePorts(t))
+	example, err := os.ReadFile(filepath.Join(GetModuleDirectory(), "deploy/nginx/vodstore.conf"))
+	require.NoError(t, err)
+	site := strings.NewReplacer("127.0.0.1:8080", strings.TrimPrefix(c.Gateways[0], "http://"), "listen 8000", "listen "+address,
+		"/var/cache/nginx-vodstore", "cache").Replace(string(example))
+	currentUser, err := user.Current()
+	require.NoError(t, err)
+	configuration := "daemon off; pid nginx.pid; user " + currentUser.Username + "; events {} http { access_log off;\n"
+	for _, module := range []string{"client_body", "proxy", "fastcgi", "uwsgi", "scgi"} {
+		configuration += module + "_temp_path " + module + ";\n"
+	}
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "nginx.conf"), []byte(configuration+site+"}\n"), 0o600))
+
+	command := exec.Command(nginx, "-p", directory, "-c", "nginx.conf", "-e", "error.log")
+	command.Stderr = t.Output()
+	require.NoError(t, command.Start())
+	t.Cleanup(func() { require.NoError(t, errors.Join(command.Process.Signal(syscall.SIGTERM), command.Wait())) })
+	require.Eventually(t, func() bool {
+		connection, err := net.Dial("tcp", address)
+		return err == nil && connection.Close() == nil
+	}, time.Minute, 50*time.Millisecond, "nginx does not listen on %s", address)
+	return "http://" + address
+}

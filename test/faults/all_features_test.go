@@ -1,0 +1,122 @@
+package faults_test
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/internal/model/cluster"
+	"github.com/sovira/vodstore/internal/testutil/testcluster"
+	"github.com/sovira/vodstore/internal/tools/localcluster"
+)
+
+const (
+	zoneCount, nodesPerZone = 4, 5
+	flashSuffix             = ".flash"
+	maxRoundDuration        = 3 * time.Minute
+)
+
+var (
+	// hardDisks are slow enough for the nodes to read windows.
+	hardDisks = []api.Injection{
+		{Channels: 8, ShiftMS: 7, ExpMeanMS: 3, BytesPerSecond: 196e6, HiccupProbability: 0.01, HiccupMS: 400},
+		{Channels: 4, ShiftMS: 4, ExpMeanMS: 2, BytesPerSecond: 250e6},
+	}
+	cachedBytesPattern = regexp.MustCompile(`(window|flash_read)_bytes\w* (\d+)`)
+)
+
+// TestAllFeatures runs the default timers, hard disks, flash, zones and nginx at once. Each round takes a
+// backup, applies the random faults, fails two zones in turn, and restores the backup. The clients never stop.
+func TestAllFeatures(t *testing.T) {
+	runWithPartitions(t, func(executable, directory string) {
+		started := testcluster.Start(t, localcluster.Config{
+			Executable: executable, Directory: filepath.Join(directory, "cluster"),
+			StorageNodes: zoneCount * nodesPerZone, Gateways: 3, ShardCount: shardCount, AllowInjection: true,
+			CacheBytes: 8 << 20, StorageCacheBytes: new(int64(4 << 20)),
+		})
+		assignZonesAndFlash(t, started)
+		faulty := newInjector(t, started, hardDisks)
+		clients := newWorkload(t, started.Gateways, started.Token, faulty.authorities)
+		clients.proxy = started.StartProxy(t)
+
+		ctx, stopClients := context.WithCancel(t.Context())
+		defer stopClients()
+		var group sync.WaitGroup
+		var cachedBytes map[string]int
+		group.Go(func() { clients.run(ctx) })
+		group.Go(func() { clients.runEditors(ctx) })
+		group.Go(func() { cachedBytes = faulty.sumCounters(ctx, cluster.RoleStorage, cachedBytesPattern) })
+		for round := 0; time.Duration(round)*maxRoundDuration < *duration && !t.Failed(); round++ {
+			faulty.runRound(round, filepath.Join(directory, "catalog.backup"))
+		}
+		stopClients()
+		group.Wait()
+		assert.Positive(t, cachedBytes["flash_read"], "bytes read from flash")
+		assert.Positive(t, cachedBytes["window"], "bytes in the storage nodes' windows")
+
+		// The uploads that a restore interrupted are ambiguous. The history shows whether an acknowledged one was.
+		started.RequireCatalogCommand(t, "purge", "--all")
+		checkLocalRun(t, faulty, clients, directory)
+	})
+}
+
+func formatZoneFlag(index int) string { return fmt.Sprint("--zone=zone-", index%zoneCount) }
+
+func assignZonesAndFlash(t *testing.T, started *testcluster.Cluster) {
+	names := started.ListNames(cluster.RoleStorage)
+	for index, name := range names {
+		process := started.GetProcess(name)
+		process.Arguments = append(process.Arguments, formatZoneFlag(index), "--flash-dir", process.DataDirectory+flashSuffix, "--flash-bytes", "1GiB")
+	}
+	started.RestartAndWait(t, names...)
+}
+
+func (i *injector) runRound(round int, backupPath string) {
+	operator := &testcluster.Cluster{Cluster: i.cluster}
+	operator.RequireCatalogCommand(i.t, "backup", backupPath)
+	ctx, cancel := context.WithTimeout(i.t.Context(), min(*duration, maxRoundDuration))
+	defer cancel()
+	i.run(ctx, round)
+	for index, kind := range []faultType{
+		{"zone-kill", func(n *injection) error { return n.kill(n.claimZone(round)) }},
+		{"zone-pause", func(n *injection) error { return n.pause(n.claimZone(round + 1)) }},
+		{"restore", func(n *injection) error { return n.restoreCatalog(operator, backupPath) }},
+	} {
+		(&injection{injector: i, ctx: i.t.Context(), role: "cluster", random: newRandom(fmt.Sprint("round", round), index)}).inject(kind)
+	}
+}
+
+// claimZone requires that no other fault is in progress.
+func (n *injection) claimZone(index int) []*localcluster.Process {
+	for _, process := range n.cluster.Processes {
+		if slices.Contains(process.Arguments, formatZoneFlag(index)) {
+			n.addTarget(process)
+		}
+	}
+	return n.claimed
+}
+
+// restoreCatalog starts all roles at once, so the gateways must themselves wait for the rebuild.
+func (n *injection) restoreCatalog(operator *testcluster.Cluster, backupPath string) error {
+	var terminations sync.WaitGroup
+	for _, process := range n.claim(cluster.RoleGateway, math.MaxInt) {
+		// A kill could leave a commit without markers that a lookup has seen but no response has acknowledged.
+		terminations.Go(func() { n.cluster.Terminate(process.Name) })
+	}
+	terminations.Wait()
+	n.claim(cluster.RoleStorage, math.MaxInt)
+	for _, name := range operator.ReplaceCatalog(n.t, backupPath) {
+		require.NoError(n.t, n.cluster.Restart(name))
+	}
+	return waitUntilReady(n.nodeClient, n.cluster.Processes...)
+}

@@ -1,0 +1,88 @@
+package faults_test
+
+import (
+	"context"
+	"math/rand/v2"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/sovira/vodstore/internal/platform/wait"
+)
+
+const (
+	editorCount = 8
+	// editedPurpose is in the IDs that get conditional writes, rollbacks and purges.
+	editedPurpose   = "edited"
+	takedownTimeout = 10 * time.Second
+)
+
+// runEditors is apart from run because the gateways of TestUpgrade lack these requests.
+func (w *workload) runEditors(ctx context.Context) {
+	var group sync.WaitGroup
+	for index := range editorCount {
+		group.Go(func() {
+			for random := newRandom("editor", index); ctx.Err() == nil; {
+				wait.Sleep(ctx, drawDuration(random, 0, 2*time.Second))
+				w.editVideo(ctx, random, w.newID(editedPurpose))
+			}
+		})
+	}
+	group.Wait()
+}
+
+// editVideo fills every cache with two versions, races writes against each other, deletes the video,
+// and requests the cached segments again after takedownTimeout.
+func (w *workload) editVideo(ctx context.Context, random *rand.Rand, id string) {
+	var streams []*stream
+	for range 2 {
+		w.uploadRandom(random, id)
+		started := w.openStream(ctx, chooseOne(random, w.gateways), id)
+		if started == nil {
+			return
+		}
+		streams = append(streams, started)
+	}
+	readOnAllGateways := func() {
+		for _, started := range streams {
+			for _, gateway := range w.gateways {
+				w.readSegment(gateway, started, operation{})
+			}
+		}
+	}
+	readOnAllGateways()
+	for range 3 {
+		var group sync.WaitGroup
+		for range 3 {
+			writerRandom, version := rand.New(rand.NewPCG(random.Uint64(), 0)), chooseOne(random, streams).version
+			group.Go(func() { w.sendEdit(writerRandom, id, version) })
+		}
+		group.Wait()
+	}
+	w.deleteVideo(chooseOne(random, w.gateways), id)
+	wait.Sleep(ctx, takedownTimeout)
+	readOnAllGateways()
+}
+
+// sendEdit sends one random write that names version, and then a lookup.
+func (w *workload) sendEdit(random *rand.Rand, id, version string) {
+	next := operation{ID: id, Gateway: chooseOne(random, w.gateways), Condition: chooseOne(random, []string{"", "", version, version, conditionAbsent})}
+	defer w.lookUp(next.Gateway, id)
+	next.Kind = chooseOne(random, []operationKind{kindUpload, kindUpload, kindUpload, kindRollback, kindRollback, kindRollback, kindDelete, kindPurge})
+	if next.Kind != kindUpload {
+		time.Sleep(drawDuration(random, 0, 80*time.Millisecond)) // An upload takes about that long to reach its commit.
+	}
+	switch next.Kind {
+	case kindUpload:
+		next.Content = w.newContent(2000, 1001)
+		w.sendForRecord(next, http.MethodPut, next.Content.formatQuery(), next.Content.getBytes())
+	case kindRollback:
+		next.Version = version
+		w.sendForRecord(next, http.MethodPost, "/versions/"+version+"/rollback", nil)
+	case kindPurge:
+		next.Version, next.Condition = version, ""
+		w.send(next, http.MethodDelete, "/v1/videos/"+id+"/versions/"+version, nil, nil)
+	default:
+		w.send(next, http.MethodDelete, "/v1/videos/"+id, nil, nil)
+	}
+}
