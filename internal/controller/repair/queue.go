@@ -158,6 +158,16 @@ func (q *taskQueue) release(version video.Version) {
 	loop.Signal(q.changed)
 }
 
+// limitCopyCount corrects the estimate of a task that a scan queued while its work was in progress.
+func (q *taskQueue) limitCopyCount(version video.Version, copyCount int) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if queued := q.tasks[version]; queued != nil && queued.copyCount > copyCount {
+		q.copyCounts[queued.priority] -= queued.copyCount - copyCount
+		queued.copyCount = copyCount
+	}
+}
+
 // countCopies returns the estimated copies of the queued repairs and of the other queued tasks.
 func (q *taskQueue) countCopies() (repairCount, moveCount int) {
 	q.mutex.Lock()

@@ -64,6 +64,14 @@ func TestQueueIsBoundedAndReturnsTheMostUrgentUnclaimedTask(t *testing.T) {
 	}
 }
 
+func TestFinishedWorkThatWasQueuedAgainIsNotPending(t *testing.T) {
+	queue := newTaskQueue(1)
+	queue.push(&task{priority: priorityRepair, copyCount: 3})
+	queue.limitCopyCount(video.Version{}, 1)
+	repairCount, _ := queue.countCopies()
+	require.Equal(t, 1, repairCount)
+}
+
 func TestTaskLimitFollowsTheUseOfSpareCapacity(t *testing.T) {
 	view := &health.View{UpCount: 48}
 	for range view.UpCount {

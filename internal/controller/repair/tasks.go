@@ -129,6 +129,7 @@ func (r *Repairer) replaceCopies(ctx context.Context, state *versionState, needs
 		return err
 	}
 	remaining := r.reassess(state)
+	r.queue.limitCopyCount(state.Version, len(remaining.replacements))
 	zoneHomeCount, _ := findFullestZone(&state.Homes, state.view)
 	if len(jobs) > 0 && results[0] == nil && (maxJobs < len(planned) || remaining.isComplete() && zoneHomeCount > zoneLimit) {
 		r.queue.push(&task{
