@@ -1,0 +1,66 @@
+# Windows: several segments in one disk operation
+
+## Problem
+
+A fragment of a 5 Mbit/s segment is 312 kB: 1.6 ms of transfer after 14 ms of positioning and hiccups. With one operation for
+each fragment, a hard disk carries under 30 viewers ([hard-disk-workload.md](hard-disk-workload.md)). Consecutive blocks are
+adjacent in a fragment file, so one operation can read many. The questions were who holds them, how a gateway finds them,
+and how many to read.
+
+## Finding a window
+
+The same 8 nodes must serve all segments of a window, but any gateway may get the next request.
+
+| Option | Result |
+| --- | --- |
+| Draw the 8 from a hash of the stream and the window's index | Needs fixed window boundaries, and ignores the queues. Not built. |
+| Send each stream to one gateway | A second network hop for every byte, and a lost gateway loses its windows. Not built. |
+| **Ask the 12 holders** | Chosen. |
+
+A report costs no disk time. It says whether the block is in memory, and gives the backlog of the one disk that has the file.
+That replaced three other mechanisms: gateways need not know which disk holds a file, the feedback is not stale, and
+caches on the nodes need no directory. A gateway remembers its own windows, so a stream that stays on it asks once in a window.
+Measured with a third of the players choosing a gateway for each request: 1.45 reports beside 8 reads for each segment.
+
+Every read names the rest of its window. A node that has restarted, or that replaces a paused one, therefore reads the rest
+in one operation, without a special case.
+
+## Length
+
+Simulated, with 48 disks, seek order and two seeds. Each row changes one thing from the third. The allowance is a window's
+size on one disk at 5 Mbit/s.
+
+| Rule | Viewers for each disk | MB held for each viewer | p99 start |
+| --- | --- | --- | --- |
+| 4 MB; urgent reads hedged at once | 118.1 | 10.8 | 0.23 s |
+| 4 MB; hedged only when late | 124.0 | 10.8 | 0.37 s |
+| Allowance 5 MB by the square root of the bitrate, leave probability 0.025, a longer first window, even division | 131.9 | 16.7 | 0.40 s |
+| Without the longer first window (**chosen**) | 132.5 | 14.1 | 0.38 s |
+| Without even division | 131.6 | 15.3 | 0.40 s |
+| Leave probability 0.01; 0.04 | 131.7; 132.3 | 17.3; 14.6 | 0.39 s |
+| Allowance 3.5 MB; 8 MB | 126.8; 133.5 | 11.6; 21.2 | 0.38 s |
+| Allowance 8 MB and leave probability 0.01 | 130.8 | 28.0 | 0.54 s |
+
+The optimum is flat, and memory beyond 14 MB gains under 1%. Wrong guess: a player fetches its first 7 segments at once, so
+adding them to the first window looked free. Those are also the viewers who leave, and it was removed (b954bf5 has it).
+
+On a ladder, the window of the rendition that a player starts with is mostly wasted. Shortening only that one raised the
+simulated capacity from 84 to 89, which no single leave probability did (83.8 at 0.04, 84.8 at 0.08).
+
+A node derives the allowance from its memory and the windows in use, so it reacts to a crowd at once. A slow integrator
+corrects the assumption that windows are half consumed. A controller on the memory in use alone would lag by a window's
+life, which is a minute.
+
+## Failures on the running cluster
+
+- **Congestion collapse.** At 115 viewers for each disk the first version (b954bf5) stayed 99% busy at 1.11 operations for each
+  played segment, although 0.8 suffice. A player gives up after 10 s. Seven nodes had by then served and freed the first
+  block, and the eighth lost its position in the queue, so each retry read the window again. Now a node keeps the first
+  block until the second is requested, and a request that ends after 4 s leaves its windows queued.
+- **The hedge budget grew tenfold**, because memory hits refilled it. It is now refilled by disk operations only.
+- **A rendition switch read a window from the start of the video**, because the playlist and the init segment precede the
+  first segment. The ladder failed at 70, with 1.74 bytes read for each delivered. Only a start reads on from there now.
+- **On an empty cluster the first windows were as long as allowed**, and saturated the disks at 8% load (simulated). The transfer
+  is now limited to three positioning times.
+- **Viewers who start together end their windows together**, and the backlog resonated (simulated: 3,536 timeouts, and 159 with
+  jittered lengths).
