@@ -81,10 +81,10 @@ func (b *body) send(writer http.ResponseWriter, request *http.Request) {
 func (b *body) transmit(writer http.ResponseWriter, request *http.Request) {
 	var err error
 	deadline := extendWriteDeadline(writer, b.size)
-	if connection, _ := request.Context().Value(connectionKey{}).(*nonblock.Conn); connection != nil && request.ProtoMajor == 1 {
+	if connection := request.Context().Value(connectionKey{}).(*nonblock.Conn); request.ProtoMajor == 1 {
 		err = b.transmitOnConnection(writer, connection, request.TLS != nil, deadline)
 	} else {
-		err = b.transmitOnStream(writer)
+		err = b.transmitOnStream(writer, connection)
 	}
 	if err != nil {
 		panic(http.ErrAbortHandler) // net/http may believe that it has sent everything.

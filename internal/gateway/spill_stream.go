@@ -9,14 +9,15 @@ import (
 	"time"
 
 	"github.com/sovira/vodstore/internal/platform/buffer"
+	"github.com/sovira/vodstore/internal/platform/nonblock"
 )
 
 // Each write to an HTTP/2 stream costs several goroutine switches, so the chunks are large while
-// at most maxLargeChunkStreams are being sent.
+// those of all streams take at most 1/chunkMemoryDivisor of the limit on responses.
 const (
-	smallChunkBytes      = 32 << 10
-	largeChunkBytes      = 512 << 10
-	maxLargeChunkStreams = 64
+	smallChunkBytes    = 32 << 10
+	largeChunkBytes    = 256 << 10
+	chunkMemoryDivisor = 4
 )
 
 // spillingReader reads a body, whose unread part can move to a file between two reads.
@@ -28,7 +29,11 @@ type spillingReader struct {
 
 // transmitOnStream writes an HTTP/2 response and releases the body. A write keeps its argument for
 // as long as the viewer likes, so each one gets a copy.
-func (b *body) transmitOnStream(writer http.ResponseWriter) error {
+func (b *body) transmitOnStream(writer http.ResponseWriter, connection *nonblock.Conn) error {
+	if b.size > smallChunkBytes {
+		connection.Cork() // Each frame would cost two system calls and two packets.
+		defer connection.Uncork()
+	}
 	reader, unsentBytes := &spillingReader{unread: b.parts}, b.size
 	reader.body, reader.abort = b, func() { _ = http.NewResponseController(writer).SetWriteDeadline(time.Unix(1, 0)) }
 	defer reader.close()
@@ -43,7 +48,7 @@ func (b *body) transmitOnStream(writer http.ResponseWriter) error {
 	defer streamCount.Add(-1)
 	for unsentBytes > 0 {
 		chunkBytes := smallChunkBytes
-		if streamCount.Load() <= maxLargeChunkStreams {
+		if streamCount.Load()*largeChunkBytes <= b.gateway.limits.sending/chunkMemoryDivisor {
 			chunkBytes = largeChunkBytes
 		}
 		chunk := buffer.Get(min(chunkBytes, unsentBytes))

@@ -47,6 +47,9 @@ func (c *Conn) Coalesce(capacity int, sink Sink, write func() error) error {
 func (c *Conn) Write(data []byte) (int, error) {
 	c.collectMutex.Lock()
 	defer c.collectMutex.Unlock()
+	if c.cork.memory != nil || c.cork.count.Load() > 0 {
+		return c.writeCorked(data)
+	}
 	if len(data) <= cap(c.collected)-len(c.collected) {
 		c.collected = append(c.collected, data...)
 		return len(data), nil

@@ -49,6 +49,7 @@ type Conn struct {
 	collected    []byte // has capacity only during Coalesce
 	sink         Sink
 	pair         [2][]byte
+	cork         corkState
 }
 
 // NewConn wraps a connection that net.Dial or Accept returned for the network "tcp". It

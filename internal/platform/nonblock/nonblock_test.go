@@ -143,3 +143,24 @@ func TestClusterConnectionsReplaceOnlyBBR(t *testing.T) {
 		}))
 	}
 }
+
+func TestCorkKeepsTheOrderAndSendsWithoutUncork(t *testing.T) {
+	client, server := connectPair(t)
+	data := generateBytes(3*corkBytes + 1)
+	go func() {
+		client.Cork()
+		for index, piece := range slices.Collect(slices.Chunk(data, 1000)) {
+			if index == 200 {
+				client.Uncork()
+			} else if index == 210 {
+				client.Cork()
+			}
+			_, err := client.Write(piece)
+			assert.NoError(t, err)
+		}
+	}()
+	received := make([]byte, len(data))
+	_, err := io.ReadFull(server, received)
+	require.NoError(t, err)
+	require.True(t, bytes.Equal(data, received))
+}
