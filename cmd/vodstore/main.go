@@ -20,8 +20,7 @@ import (
 type commandLine struct {
 	Version kong.VersionFlag `env:"-" help:"Print the version."`
 
-	Up   upCommand   `cmd:"" group:"Cluster" help:"Start a local cluster, one process for each node."`
-	Init initCommand `cmd:"" group:"Cluster" help:"Create the credentials of a multi-machine cluster."`
+	Cluster clusterCommands `embed:""`
 
 	Upload   cli.UploadCommand   `cmd:"" group:"Videos" help:"Store a file, a packaged HLS directory or a directory of videos."`
 	Download cli.DownloadCommand `cmd:"" group:"Videos" help:"Fetch the uploaded bytes of a video."`
@@ -34,20 +33,13 @@ type commandLine struct {
 	Files    cli.FilesCommand    `cmd:"" group:"Videos" help:"List, publish and hide the files of packages that no playlist references."`
 	Premiere cli.PremiereCommand `cmd:"" group:"Videos" help:"Announce a peak of demand for a video."`
 
-	Status      cli.StatusCommand      `cmd:"" group:"Operations" help:"Show load, playback quality, durability and repair progress."`
-	Verify      cli.VerifyCommand      `cmd:"" group:"Operations" help:"Check every stored block of some or all videos."`
-	Convert     cli.ConvertCommand     `cmd:"" group:"Operations" help:"Store packages from v0.4.0 by rendition, so that they need fewer disk operations."`
-	Node        cli.NodeCommand        `cmd:"" group:"Operations" help:"List, drain and remove nodes."`
-	Credentials cli.CredentialsCommand `cmd:"" group:"Operations" help:"Rotate secrets and renew certificates."`
-	Catalog     catalogCommand         `cmd:"" group:"Operations" help:"Initialize, inspect, back up and recover the metadata store."`
-	Plan        planCommand            `cmd:"" group:"Operations" help:"Predict the capacity and stall bounds of a scenario's fleet and load, without a cluster."`
-	Bench       benchCommand           `cmd:"" group:"Operations" help:"Measure playback under load, or search for the capacity."`
-	Completion  cli.CompletionCommand  `cmd:"" group:"Operations" help:"Print the shell completion script."`
+	Status     cli.StatusCommand     `cmd:"" group:"Operations" help:"Show load, playback quality, durability and repair progress."`
+	Verify     cli.VerifyCommand     `cmd:"" group:"Operations" help:"Check every stored block of some or all videos."`
+	Convert    cli.ConvertCommand    `cmd:"" group:"Operations" help:"Store packages from v0.4.0 by rendition, so that they need fewer disk operations."`
+	Node       cli.NodeCommand       `cmd:"" group:"Operations" help:"List, drain and remove nodes."`
+	Completion cli.CompletionCommand `cmd:"" group:"Operations" help:"Print the shell completion script."`
 
-	Metadata   metadataCommand   `cmd:"" group:"Nodes" help:"Run a metadata member."`
-	Storage    storageCommand    `cmd:"" group:"Nodes" help:"Run a storage node."`
-	Gateway    gatewayCommand    `cmd:"" group:"Nodes" help:"Run a gateway."`
-	Controller controllerCommand `cmd:"" group:"Nodes" help:"Run a controller; one of them is elected leader."`
+	Server serverCommands `embed:""`
 }
 
 func main() {
