@@ -78,37 +78,6 @@ func (s Selector) SelectBackground(candidates []Candidate, count int) []Candidat
 	return selectCheapest(candidates, count)
 }
 
-// GetProbabilities returns for each candidate the probability that a read of 8 fragments requests it.
-func (s Selector) GetProbabilities(candidates []Candidate) []float64 {
-	result := make([]float64, len(candidates))
-	if s.Policy.Selection == policy.SelectWeighted && !s.prefersDataFragments(candidates, video.DataFragments) {
-		weights := s.assignWeights(candidates)
-		probabilities := optimizer.ComputeProbabilities(&weights, video.DataFragments)
-		for index, candidate := range candidates {
-			result[index] = probabilities[candidate.Copy.Fragment] * candidate.weight / weights[candidate.Copy.Fragment]
-		}
-		return result
-	}
-	// The other rules have no closed form.
-	const trialCount = 1000
-	indexes := make(map[video.Copy]int, len(candidates))
-	for index := range candidates {
-		indexes[candidates[index].Copy] = index
-	}
-	count := s.GetInitialCount(video.DataFragments)
-	scratch := make([]Candidate, len(candidates))
-	for range trialCount {
-		copy(scratch, candidates)
-		for _, candidate := range s.Select(scratch, count) {
-			result[indexes[candidate.Copy]]++
-		}
-	}
-	for index := range result {
-		result[index] /= trialCount
-	}
-	return result
-}
-
 // GetInitialCount returns how many copies a read that needs count of them requests at first.
 func (s Selector) GetInitialCount(count int) int {
 	if s.Policy.Selection == policy.SelectAll {

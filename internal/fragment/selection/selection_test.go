@@ -104,7 +104,6 @@ func TestSelectionRules(t *testing.T) {
 			selector, candidates := newSelector(t, test.policy), newCandidates(test.serviceTime)
 			test.change(candidates)
 			require.InDeltaSlice(t, test.expected, measureFrequencies(selector, candidates), 0.015)
-			require.InDeltaSlice(t, test.expected, selector.GetProbabilities(candidates), 0.06)
 		})
 	}
 }
