@@ -22,6 +22,8 @@ type Disk struct {
 	SecondsPerByte float64
 	// MeanBytes and BytesDeviation describe the sizes of recent playback operations.
 	MeanBytes, BytesDeviation float64
+	// MaxBytes is the size of the largest recent operation.
+	MaxBytes float64
 }
 
 // ComputeTime returns the mean channel time of operationCount operations that total byteCount bytes.
@@ -29,13 +31,20 @@ func (d Disk) ComputeTime(operationCount, byteCount float64) float64 {
 	return operationCount*d.Positioning.Mean() + byteCount*d.SecondsPerByte
 }
 
-// ComputeService returns the time of a whole operation, with the mean and the variance of
-// positioning plus transfer. The stall bounds and the prices apply to it (docs/storage.md).
+// ComputeService returns a time with the mean of a whole operation, and a moment generating function
+// that is nowhere lower. The stall bounds and the prices therefore apply to it (docs/storage.md).
+// Its Shift is negative if the sizes are very unequal.
 func (d Disk) ComputeService() Service {
-	service := d.Positioning
-	bodyMean := service.Shift + service.ExpMean + d.MeanBytes*d.SecondsPerByte
-	service.ExpMean = min(bodyMean, math.Hypot(service.ExpMean, d.BytesDeviation*d.SecondsPerByte))
-	service.Shift = bodyMean - service.ExpMean
+	const highestOrder = 16
+	service, positioningMean := d.Positioning, d.Positioning.ExpMean
+	deviation := d.BytesDeviation * d.SecondsPerByte
+	excess := max(deviation, (d.MaxBytes-d.MeanBytes)*d.SecondsPerByte)
+	// term is that of Bennett's inequality, which the same cumulant of the exponential part must cover.
+	for order, term := 2.0, deviation*deviation; order <= highestOrder && term > 0; order++ {
+		service.ExpMean = max(service.ExpMean, math.Pow(math.Pow(positioningMean, order)+term, 1/order))
+		term *= excess / order
+	}
+	service.Shift += d.MeanBytes*d.SecondsPerByte + (positioningMean - service.ExpMean)
 	return service
 }
 
@@ -43,6 +52,7 @@ func (d Disk) ComputeService() Service {
 func AverageDisks(disks []Disk) (average Disk) {
 	var hiccupSeconds, meanSquareBytes, sizedCount, ratedCount float64
 	for _, disk := range disks {
+		average.MaxBytes = max(average.MaxBytes, disk.MaxBytes)
 		if disk.SecondsPerByte > 0 {
 			ratedCount++
 			average.SecondsPerByte += (disk.SecondsPerByte - average.SecondsPerByte) / ratedCount

@@ -22,6 +22,7 @@ func fitTransfer(samples []sample) (disk Disk) {
 	var all regression
 	for _, s := range samples {
 		all.addSample(s)
+		disk.MaxBytes = max(disk.MaxBytes, float64(s.bytes))
 	}
 	disk.MeanBytes, disk.BytesDeviation = all.meanBytes, math.Sqrt(all.bytesSquares/max(1, all.count))
 	var small, large []sample

@@ -4,10 +4,10 @@ import "time"
 
 // journal/seek-order.md has the measurements behind these limits.
 const (
-	// Operations run in deadline order while one is due within urgentSlack.
-	urgentSlack = 2 * time.Second
-	// A sweep includes the operations that are due within sweepSlack after the earliest.
-	sweepSlack = 5 * time.Second
+	// Operations run in deadline order while one is due within minSweepSlack.
+	minSweepSlack = 2 * time.Second
+	// A sweep includes the operations that are due within sweepHorizon after the earliest.
+	sweepHorizon = 5 * time.Second
 	// A sweep also includes the operations that have waited for agedWait, and only those once one
 	// has waited for twice as long. Players abandon a request after 10 s, whatever their buffer.
 	agedWait = 2500 * time.Millisecond
@@ -17,7 +17,7 @@ const (
 func (d *device) selectInSeekOrder(now time.Duration) *Operation {
 	waiting := d.waiting[Foreground]
 	earliest := waiting[0]
-	slack := earliest.dueAt - now - urgentSlack
+	slack := earliest.dueAt - now - minSweepSlack
 	if slack < 0 {
 		return earliest
 	}
@@ -31,7 +31,7 @@ func (d *device) selectInSeekOrder(now time.Duration) *Operation {
 		if wait > agedWait {
 			nextAged = d.selectNearer(nextAged, operation)
 		}
-		if wait > agedWait || includesAll || operation.dueAt <= earliest.dueAt+sweepSlack {
+		if wait > agedWait || includesAll || operation.dueAt <= earliest.dueAt+sweepHorizon {
 			next = d.selectNearer(next, operation)
 		}
 	}
