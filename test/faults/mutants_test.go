@@ -14,17 +14,22 @@ import (
 	"github.com/sovira/vodstore/internal/testutil/testcluster"
 )
 
-var runsMutants = flag.Bool("mutants", false, "check that the tests detect deliberate bugs, in about 20 minutes")
+var (
+	runsMutants        = flag.Bool("mutants", false, "check that package tests detect deliberate bugs, in about 2 minutes")
+	runsClusterMutants = flag.Bool("cluster-mutants", false, "check that TestLocalCluster detects deliberate bugs, in about 20 minutes")
+)
 
-// mutants are deliberate bugs, each one replacement in one source file.
-var mutants = []struct {
+// mutant is a deliberate bug: one replacement in one source file.
+type mutant struct {
 	name, file, original, replacement string
-	// testPackage, if set, is tested in place of a cluster, whose random faults do not expose the bug.
-	testPackage string
-	// arguments add to the flags of either test.
-	arguments      []string
-	expectedOutput string
-}{
+	// testName in testPackage must fail.
+	testPackage, testName string
+	// clusterOutput, if set, is what TestLocalCluster must report with clusterArguments.
+	clusterOutput    string
+	clusterArguments []string
+}
+
+var mutants = []mutant{
 	{
 		name: "delete-before-commit", file: "internal/controller/mover/mover.go",
 		original: "\tcommit := catalog.Edit{Kind: catalog.CommitHome,",
@@ -33,82 +38,93 @@ var mutants = []struct {
 			&control.DeleteRequest{Fence: m.config.Catalog.Fence, Keys: []video.CopyKey{home.Key(job.Placement.Version)}})
 	}
 	commit := catalog.Edit{Kind: catalog.CommitHome,`,
-		expectedOutput: "deleted too early",
+		testPackage: "./internal/controller", testName: "TestCorruptCopiesAreReplacedInPlaceAndFalseReportsIgnored", clusterOutput: "deleted too early",
+	},
+	{
+		name: "presence-as-verification", file: "internal/controller/health/verifier.go",
+		original: "PresenceOnly: presenceOnly", replacement: "PresenceOnly: true",
+		testPackage: "./internal/controller", testName: "TestExtraCopyIsKeptWhileItsHomeIsCorrupt",
+	},
+	{
+		name: "no-commit-order", file: "internal/metadata/catalog/current.go",
+		original: "successor.OrderAfter(v.record, time.Now())", replacement: "",
+		testPackage: "./internal/controller/recovery", testName: "TestRebuildReproducesRandomHistories",
 	},
 	{
 		name: "no-verification", file: "internal/fragment/fetch/read.go",
 		original: "checksum == expected.Checksum", replacement: "true",
-		expectedOutput: string(promiseBytes),
+		testPackage: "./internal/fragment/fetch", testName: "TestInconsistentFragmentsAreNotReturned", clusterOutput: string(promiseBytes),
 	},
 	{
 		name: "stale-lookup", file: "internal/metadata/catalog/members.go",
-		original:       "isReadOnly(request.Failure) {",
-		replacement:    "isReadOnly(request.Failure) { for _, read := range request.Success { read.GetRequestRange().Serializable = true }",
-		expectedOutput: string(promiseLinearizable),
+		original:    "isReadOnly(request.Failure) {",
+		replacement: "isReadOnly(request.Failure) { for _, read := range request.Success { read.GetRequestRange().Serializable = true }",
+		testPackage: "./test/metadata", testName: "TestIsolatedFollowerAnswersNoStaleRead", clusterOutput: string(promiseLinearizable),
 	},
 	{
-		name: "shifted-spill-file", file: "internal/gateway/spill.go",
-		original: "file.Seek(0, io.SeekStart)", replacement: "file.Seek(1, io.SeekStart)",
-		expectedOutput: string(promiseBytes),
+		name: "corrupt-spill-file", file: "internal/gateway/spill.go",
+		original: "if _, err := s.file.Seek(", replacement: "_, _ = s.file.WriteAt(make([]byte, 16), 0); if _, err := s.file.Seek(",
+		testPackage: "./internal/gateway", testName: "TestSlowViewerHoldsNoMemoryAndReceivesEveryByte", clusterOutput: string(promiseBytes),
 	},
 	{
 		name: "short-checkpoint", file: "internal/gateway/tus/upload.go",
 		original: "checkpoints.write(size))", replacement: "checkpoints.write(size&^4095))",
-		expectedOutput: string(promiseOffset),
+		testPackage: "./internal/gateway/tus", testName: "TestBytesThatWereNeverSyncedAreRequestedAgain", clusterOutput: string(promiseOffset),
 	},
 	{
 		name: "early-refusal", file: "internal/storage/upload.go",
 		original: "= 25 * time.Second", replacement: "= 5 * time.Second",
-		arguments: []string{"-saturate", "-clients", "400", "-client-pause", "30ms"}, expectedOutput: "write backlog: ",
+		clusterArguments: []string{"-saturate", "-clients", "400", "-client-pause", "30ms"}, clusterOutput: "write backlog",
 	},
 	{
 		name: "no-file-fsync", file: "internal/storage/fragmentstore/writer.go",
-		original: "w.callDisk(w.file.Sync)", replacement: "error(nil)",
-		testPackage: "./internal/storage/fragmentstore", expectedOutput: "--- FAIL: TestCrash",
+		original: "w.callDisk(w.syncFile)", replacement: "error(nil)",
+		testPackage: "./internal/storage/fragmentstore", testName: "TestCrashAtEveryStep",
 	},
 	{
 		name: "no-directory-fsync", file: "internal/storage/fragmentstore/writer.go",
 		original: "w.callDisk(w.disk.syncDirectory)", replacement: "error(nil)",
-		testPackage: "./internal/storage/fragmentstore", expectedOutput: "--- FAIL: TestCrash",
+		testPackage: "./internal/storage/fragmentstore", testName: "TestCrashAtEveryStep",
 	},
 }
 
+// runGo runs the go command on the mutated source tree.
+func (m *mutant) runGo(t *testing.T, arguments ...string) (string, error) {
+	root, directory := testcluster.GetModuleDirectory(), t.TempDir()
+	path, mutated, overlay := filepath.Join(root, m.file), filepath.Join(directory, "mutant.go"), filepath.Join(directory, "overlay.json")
+	source, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.Equal(t, 1, strings.Count(string(source), m.original), "occurrences of %q in %s", m.original, m.file)
+	require.NoError(t, os.WriteFile(mutated, []byte(strings.Replace(string(source), m.original, m.replacement, 1)), 0o600))
+	description, err := json.Marshal(map[string]any{"Replace": map[string]string{path: mutated}})
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(overlay, description, 0o600))
+	command := exec.CommandContext(t.Context(), "go", arguments...)
+	// GOFLAGS also reaches the executable that a test builds.
+	command.Dir, command.Env = root, append(os.Environ(), "GOFLAGS=-overlay="+overlay)
+	output, err := command.CombinedOutput()
+	return string(output), err
+}
+
+// TestMutants replaces the executable that other tests share, so run it alone.
 func TestMutants(t *testing.T) {
-	if !*runsMutants {
-		t.Skip("-mutants is not set")
-	}
-	root := testcluster.GetModuleDirectory()
-	run := func(program string, arguments ...string) (string, error) {
-		command := exec.CommandContext(t.Context(), program, arguments...)
-		command.Dir = root
-		output, err := command.CombinedOutput()
-		return string(output), err
+	if !*runsMutants && !*runsClusterMutants {
+		t.Skip("neither -mutants nor -cluster-mutants is set")
 	}
 	for _, mutant := range mutants {
-		t.Run(mutant.name, func(t *testing.T) {
-			directory, path := t.TempDir(), filepath.Join(root, mutant.file)
-			mutated, overlay, executable := filepath.Join(directory, "mutant.go"), filepath.Join(directory, "overlay.json"), filepath.Join(directory, "vodstore")
-			source, err := os.ReadFile(path)
-			require.NoError(t, err)
-			require.Equal(t, 1, strings.Count(string(source), mutant.original), "occurrences of %q in %s", mutant.original, mutant.file)
-			require.NoError(t, os.WriteFile(mutated, []byte(strings.Replace(string(source), mutant.original, mutant.replacement, 1)), 0o600))
-			description, err := json.Marshal(map[string]any{"Replace": map[string]string{path: mutated}})
-			require.NoError(t, err)
-			require.NoError(t, os.WriteFile(overlay, description, 0o600))
-
-			var output string
-			if mutant.testPackage != "" {
-				t.Setenv("GOFLAGS", "-overlay="+overlay) // It also reaches the executable that a test builds.
-				output, err = run("go", append([]string{"test", mutant.testPackage}, mutant.arguments...)...)
-			} else {
-				output, err = run("go", "build", "-overlay", overlay, "-o", executable, "./cmd/vodstore")
-				require.NoError(t, err, output)
-				output, err = run("go", append([]string{"test", "./test/faults", "-run", "^TestLocalCluster$", "-executable", executable, "-duration", "2m", "-clients", "40"}, mutant.arguments...)...)
-			}
-			require.Error(t, err, "the tests passed")
-			index := strings.Index(output, mutant.expectedOutput)
-			require.GreaterOrEqual(t, index, 0, "the tests failed without %q:\n%s", mutant.expectedOutput, output)
-			t.Logf("%d reports, the first: %.300s", strings.Count(output, mutant.expectedOutput), output[index:])
-		})
+		if *runsMutants && mutant.testName != "" {
+			t.Run(mutant.name, func(t *testing.T) {
+				t.Parallel()
+				output, _ := mutant.runGo(t, "test", "-vet=off", "-timeout=3m", mutant.testPackage, "-run", "^"+mutant.testName+"$")
+				require.True(t, strings.Contains(output, "--- FAIL: "+mutant.testName), "expected a failure of %s:\n%.4000s", mutant.testName, output)
+			})
+		}
+		if *runsClusterMutants && mutant.clusterOutput != "" {
+			t.Run("cluster-"+mutant.name, func(t *testing.T) {
+				output, err := mutant.runGo(t, append([]string{"test", "./test/faults", "-run", "^TestLocalCluster$", "-duration", "2m", "-clients", "40"}, mutant.clusterArguments...)...)
+				require.Error(t, err, "TestLocalCluster passed")
+				require.True(t, strings.Contains(output, mutant.clusterOutput), "expected %q:\n%.4000s", mutant.clusterOutput, output)
+			})
+		}
 	}
 }

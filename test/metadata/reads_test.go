@@ -17,6 +17,7 @@ import (
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/metadata/catalog/catalogtest"
+	"github.com/sovira/vodstore/internal/rpc/credentials"
 )
 
 // countRecords reads shard 0 through one member, without the client's hedging.
@@ -49,6 +50,14 @@ func TestIsolatedFollowerAnswersNoStaleRead(t *testing.T) {
 	g.commitVideos()
 	count, err := countRecords(t.Context(), member, 500*time.Millisecond)
 	require.Equal(t, codes.DeadlineExceeded, status.Code(err), "count is %d", count)
+	isolated, err := credentials.Load(g.identity.Directory)
+	require.NoError(t, err)
+	isolated.Members = isolated.Members[follower : follower+1]
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	defer cancel()
+	_, err = catalogtest.Open(t, isolated).GetVideo(ctx, "absent")
+	require.Error(t, err)
+	require.NotErrorIs(t, err, catalog.ErrNotFound)
 	network.isolate(-1)
 	requireCount(2)
 }
