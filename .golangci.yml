@@ -5,37 +5,29 @@ linters:
   settings:
     depguard:
       rules:
-        # Shared packages import no role, and a role imports no other, except for the catalog's client.
-        shared:
-          files: ["!$test", "**/api/**", "**/client/**", "**/internal/fragment/**", "**/internal/rpc/**", "**/internal/model/**", "**/internal/format/**", "**/internal/platform/**", "**/internal/metadata/catalog/**"]
-          deny: &roles
+        # A role is imported only by itself, the commands and the tools. The catalog's client is shared.
+        gateway:
+          files: ["$all", "!$test", "!**/cmd/vodstore/**", "!**/test/peers/**", "!**/internal/tools/**", "!**/internal/gateway/**"]
+          deny:
             - pkg: github.com/sovira/vodstore/internal/gateway
+        storage:
+          files: ["$all", "!$test", "!**/cmd/vodstore/**", "!**/test/peers/**", "!**/internal/tools/**", "!**/internal/storage/**"]
+          deny:
             - pkg: github.com/sovira/vodstore/internal/storage
+        controller:
+          files: ["$all", "!$test", "!**/cmd/vodstore/**", "!**/test/peers/**", "!**/internal/tools/**", "!**/internal/controller/**"]
+          deny:
             - pkg: github.com/sovira/vodstore/internal/controller
+        metadata:
+          files: ["$all", "!$test", "!**/cmd/vodstore/**", "!**/test/peers/**", "!**/internal/tools/**", "!**/internal/metadata/server/**"]
+          deny:
             - pkg: github.com/sovira/vodstore/internal/metadata/server
             - pkg: github.com/sovira/vodstore/internal/metadata/etcdadapter
+        tools:
+          files: ["$all", "!$test", "!**/cmd/vodstore/**", "!**/test/peers/**", "!**/internal/tools/**", "!**/internal/cli/**", "!**/internal/testutil/**"]
+          deny:
             - pkg: github.com/sovira/vodstore/internal/cli
             - pkg: github.com/sovira/vodstore/internal/tools
-        gateway:
-          files: ["!$test", "**/internal/gateway/**"]
-          list-mode: lax
-          allow: [github.com/sovira/vodstore/internal/gateway]
-          deny: *roles
-        storage:
-          files: ["!$test", "**/internal/storage/**"]
-          list-mode: lax
-          allow: [github.com/sovira/vodstore/internal/storage]
-          deny: *roles
-        controller:
-          files: ["!$test", "**/internal/controller/**"]
-          list-mode: lax
-          allow: [github.com/sovira/vodstore/internal/controller]
-          deny: *roles
-        metadata:
-          files: ["!$test", "**/internal/metadata/server/**", "**/internal/metadata/etcdadapter/**"]
-          list-mode: lax
-          allow: [github.com/sovira/vodstore/internal/metadata/etcdadapter]
-          deny: *roles
         # Formats and platform code know no protocol.
         formats:
           files: ["!$test", "**/internal/format/**", "**/internal/platform/**"]
