@@ -136,7 +136,7 @@ func (p *pipeline) appendBlock(data []byte, release func(), deadline time.Time) 
 	}
 	p.batch.blocks = append(p.batch.blocks, pendingBlock{slot, data, release})
 	p.batch.byteCount += len(data)
-	if queue := p.server.queue; queue.IsWriteThrough() && p.batch.byteCount < min(queue.GetSequentialBytes(p.file), maxSequentialBytes) {
+	if queue := p.server.queue; queue.IsEmulated() && p.batch.byteCount < min(queue.GetSequentialBytes(p.file), maxSequentialBytes) {
 		p.idleTimer.Reset(batchIdleTimeout)
 	} else {
 		p.submitBatch()
@@ -212,7 +212,7 @@ func (p *pipeline) writeVerifiedBlock(slot fragmentstore.Slot, block []byte) err
 func (p *pipeline) Commit(manifest []byte) error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.server.queue.IsWriteThrough() {
+	if p.server.queue.IsEmulated() {
 		// The manifest follows the last batch, and the header precedes the first.
 		access := diskqueue.Access{Bytes: len(manifest), HeaderBytes: p.writer.GetHeaderSize()}
 		if p.isFirstBatch {

@@ -40,6 +40,7 @@ func (s *server) maintainWindows(ctx context.Context) {
 			slowAt = time.Now()
 		}
 		s.prefersWindows.Store(s.queue.AllowsMemory() && time.Since(slowAt) < windowHoldTime)
+		s.store.SetDirectReads(s.prefersWindows.Load() && !s.queue.IsEmulated())
 	})
 }
 

@@ -17,7 +17,7 @@ func ReadCached(descriptor int, destination []byte, offset int64) bool {
 	}
 	// RWF_NOWAIT alone is not enough: on a miss it submits a read, which can wait for the disk too.
 	present, err := hasAllPages(descriptor, offset, len(destination))
-	if err != nil || len(destination) > maxCallBytes {
+	if err != nil || present && len(destination) > maxCallBytes {
 		count, err := unix.Preadv2(descriptor, [][]byte{destination}, offset, unix.RWF_NOWAIT)
 		return err == nil && count == len(destination)
 	}

@@ -96,9 +96,9 @@ func (q *Queue) locate(file File) (_ *device, position uint64) {
 // may replace several. It is false while a service time is injected for each fragment.
 func (q *Queue) AllowsMemory() bool { return q.allowsMemory.Load() }
 
-// IsWriteThrough reports whether each write reaches the disk by itself, so that writers should
-// batch their blocks. On a real disk the page cache does that.
-func (q *Queue) IsWriteThrough() bool {
+// IsEmulated reports whether physical disks are emulated. They have no page cache, so writers must
+// batch their blocks themselves.
+func (q *Queue) IsEmulated() bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	return q.injection.isPhysical()

@@ -1,6 +1,7 @@
 package fragmentstore_test
 
 import (
+	"os"
 	"path/filepath"
 	"slices"
 	"syscall"
@@ -69,4 +70,21 @@ func TestCommitFreesThePreallocatedExcess(t *testing.T) {
 	var status syscall.Stat_t
 	require.NoError(t, syscall.Stat(paths[0], &status))
 	require.Less(t, status.Blocks*512, status.Size+1<<20)
+}
+
+func TestDirectReadReturnsUnalignedRanges(t *testing.T) {
+	path, content := filepath.Join(t.TempDir(), "copy"), newCopy(video.ObjectRange{}, 18<<20).blocks[0]
+	require.NoError(t, os.WriteFile(path, content, 0o600))
+	file, err := fragmentstore.OSFileSystem{}.Open(path)
+	require.NoError(t, err)
+	defer file.Close()
+	if !file.ReadDirect([][]byte{make([]byte, 4096)}, 0) {
+		t.Skip("the file system has no O_DIRECT")
+	}
+	for _, offset := range []int{0, 91, len(content) - 5000} {
+		destinations := [][]byte{make([]byte, 1000), nil, make([]byte, len(content)-offset-1000)}
+		require.True(t, file.ReadDirect(destinations, int64(offset)))
+		require.True(t, slices.Equal(content[offset:], slices.Concat(destinations...)), "offset=%d", offset)
+		require.False(t, file.ReadDirect(destinations, int64(offset+1)), "beyond the end")
+	}
 }

@@ -153,6 +153,16 @@ func (f *monitoredFile) ReadAt(destination []byte, offset int64) (int, error) {
 	return f.File.ReadAt(destination, offset)
 }
 
+func (f *monitoredFile) ReadVectorAt(destinations [][]byte, offset int64) error {
+	defer f.disk.calls.end(f.disk.calls.begin(f.path, offset+countBytes(destinations)-1, hungReadTimeout))
+	return f.File.ReadVectorAt(destinations, offset)
+}
+
+func (f *monitoredFile) ReadDirect(destinations [][]byte, offset int64) bool {
+	defer f.disk.calls.end(f.disk.calls.begin(f.path, offset+countBytes(destinations)-1, hungReadTimeout))
+	return f.File.ReadDirect(destinations, offset)
+}
+
 func (f *monitoredFile) WriteAt(data []byte, offset int64) (int, error) {
 	defer f.disk.calls.end(f.disk.calls.begin(f.path, 0, hungWriteTimeout))
 	return f.File.WriteAt(data, offset)

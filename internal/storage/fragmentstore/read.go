@@ -143,6 +143,9 @@ func (s *Store) fillFromFile(handle *handle, fileOffset int64, destinations [][]
 	if len(destinations) == 0 {
 		return true, nil
 	}
+	if s.readsDirectly.Load() && countBytes(destinations) >= minDirectBytes && handle.file.ReadDirect(destinations, fileOffset) {
+		return false, nil
+	}
 	if err := handle.file.ReadVectorAt(destinations, fileOffset); err != nil {
 		return false, s.recordHandleDamage(handle, fmt.Errorf("read %d blocks at offset %d: %w", len(destinations), fileOffset, err))
 	}

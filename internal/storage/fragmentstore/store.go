@@ -48,11 +48,12 @@ type Config struct {
 
 // Store is safe for concurrent use.
 type Store struct {
-	config       Config
-	disks        []*disk
-	inventoryID  atomic.Uint64
-	nodeID       atomic.Uint32
-	stopWatchdog context.CancelFunc
+	config        Config
+	disks         []*disk
+	inventoryID   atomic.Uint64
+	nodeID        atomic.Uint32
+	readsDirectly atomic.Bool
+	stopWatchdog  context.CancelFunc
 
 	mutex      sync.RWMutex
 	index      index

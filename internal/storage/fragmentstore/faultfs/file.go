@@ -73,3 +73,5 @@ func (f *file) ReadVectorAt(destinations [][]byte, offset int64) error {
 	}
 	return nil
 }
+
+func (*file) ReadDirect([][]byte, int64) bool { return false }

@@ -1,0 +1,83 @@
+package fragmentstore
+
+import (
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// The block layer splits a request after about 250 scattered pages, so a window that is read through
+// the page cache takes several disk operations. A direct read into huge pages takes one.
+const (
+	minDirectBytes  = 512 << 10
+	directAlignment = 4096
+	hugePageBytes   = 2 << 20
+	// Only the part of a direct buffer that reads have used occupies memory.
+	directBufferBytes = 16 << 20
+	maxIdleBuffers    = 16
+)
+
+// idleMappings holds the memory of direct buffers.
+var idleMappings = make(chan []byte, maxIdleBuffers)
+
+func acquireMapping() ([]byte, error) {
+	select {
+	case mapping := <-idleMappings:
+		return mapping, nil
+	default:
+	}
+	mapping, err := unix.Mmap(-1, 0, directBufferBytes+hugePageBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+	if err == nil {
+		_ = unix.Madvise(mapping, unix.MADV_HUGEPAGE) // Small pages work too.
+	}
+	return mapping, err
+}
+
+func releaseMapping(mapping []byte) {
+	select {
+	case idleMappings <- mapping:
+	default:
+		_ = unix.Munmap(mapping) // It fails only for memory that Mmap did not return.
+	}
+}
+
+func (f *osFile) ReadDirect(destinations [][]byte, offset int64) bool {
+	descriptor, err := unix.Open(f.Name(), unix.O_RDONLY|unix.O_DIRECT|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return false
+	}
+	defer unix.Close(descriptor)
+	mapping, err := acquireMapping()
+	if err != nil {
+		return false
+	}
+	defer releaseMapping(mapping)
+	aligned := mapping[-uintptr(unsafe.Pointer(&mapping[0]))%hugePageBytes:]
+	end, available := offset+countBytes(destinations), []byte(nil)
+	for _, destination := range destinations {
+		for len(destination) > 0 {
+			if len(available) == 0 {
+				start := offset - offset%directAlignment
+				length := min((end-start+directAlignment-1)/directAlignment*directAlignment, directBufferBytes)
+				count, err := unix.Pread(descriptor, aligned[:length], start)
+				if err != nil || int64(count) <= offset-start {
+					return false
+				}
+				available = aligned[offset-start : count]
+			}
+			count := copy(destination, available)
+			destination, available, offset = destination[count:], available[count:], offset+int64(count)
+		}
+	}
+	return true
+}
+
+func countBytes(slices [][]byte) (byteCount int64) {
+	for _, slice := range slices {
+		byteCount += int64(len(slice))
+	}
+	return byteCount
+}
+
+// SetDirectReads selects whether large reads that miss the page cache bypass it.
+func (s *Store) SetDirectReads(isEnabled bool) { s.readsDirectly.Store(isEnabled) }
