@@ -60,6 +60,9 @@ func (c *Catalog) RollBack(ctx context.Context, reference video.Reference, preco
 		if err := precondition.Check(current.record); err != nil {
 			return nil, err
 		}
+		if current.record == nil { // A conditional delete has taken effect, and is purging the retained versions.
+			return nil, fmt.Errorf("video %q: %w", reference.ID, ErrNotFound)
+		}
 		if restored, attemptedExpiry = &target.Placement, target.ExpiresAt; attemptedExpiry.IsZero() {
 			return nil, nil
 		}

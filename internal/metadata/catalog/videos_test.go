@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -70,4 +71,14 @@ func TestListVideosMergesShardsInOrder(t *testing.T) {
 			require.Equal(t, expected, listed, "prefix %q, limit %d", prefix, limit)
 		}
 	}
+}
+
+func TestRollbackDoesNotReviveADeletedVideo(t *testing.T) {
+	client, ctx := catalogtest.Start(t, 1), t.Context()
+	retained, current := catalogtest.NewRecord("pilot", 1), catalogtest.NewRecord("pilot", 1)
+	require.NoError(t, catalogtest.Commit(ctx, client, retained))
+	require.NoError(t, catalogtest.Commit(ctx, client, current))
+	require.NoError(t, client.RetireVersion(ctx, current.Reference())) // the first step of DeleteVideoIf
+	_, _, err := client.RollBack(ctx, retained.Reference(), video.Precondition{}, time.Hour)
+	require.ErrorIs(t, err, catalog.ErrNotFound)
 }
