@@ -17,6 +17,7 @@ const (
 	shortVideo  = "-t 3 " + picture + longTone + h264 + "-c:a aac "
 	lateAudio   = picture + "-itsoffset 6 -t 4 " + tone + h264
 	lateVideo   = "-itsoffset 5 -t 5 " + picture + tone + h264 + "-vsync passthrough -c:a aac "
+	pausedVideo = longPicture + longTone + h264 + `-vf select=not(between(t\,5\,25)) -vsync passthrough -c:a aac `
 	audioGaps   = picture + tone + h264 + `-af aselect=not(between(t\,1\,1.3)+between(t\,3.5\,8.3)) -pes_payload_size 0 `
 )
 
@@ -24,7 +25,8 @@ const (
 var irregularFixtures = []fixture{
 	{name: "short-audio.mp4", commands: []string{shortAudio + "-c:a aac"}},
 	{name: "short-opus.mkv", commands: []string{shortAudio + "-c:a libopus -ac 6"}},
-	{name: "short-audio.ts", commands: []string{shortAudio + "-c:a aac -ar 44100"}},
+	// The upload of these 20 MB has stored several segments when it finds the end of the audio.
+	{name: "short-audio.ts", commands: []string{longPicture + "-t 20 " + longTone + h264 + "-c:a aac -ar 44100 -muxrate 4M"}},
 	{name: "short-video.mp4", commands: []string{shortVideo}, warnings: []string{"nearest keyframe is shown"}},
 	{name: "short-video.m2ts", commands: []string{shortVideo}, warnings: []string{"nearest keyframe is shown"}},
 	{name: "late-audio.ts", commands: []string{lateAudio + "-c:a aac"}},
@@ -37,7 +39,9 @@ var irregularFixtures = []fixture{
 	{name: "gaps-opus.mkv", commands: []string{audioGaps + "-c:a libopus -frame_duration 60"}},
 	{name: "gaps.ts", commands: []string{audioGaps + "-c:a aac"}},
 	{name: "overlaps.mkv", commands: []string{standard + `-af volume=0:enable=between(t\,7\,8),asetpts=PTS*0.96`}},
-	{name: "paused-video.mkv", commands: []string{standard + `-vf select=not(between(t\,2\,5)) -vsync vfr`}},
+	{name: "paused-video.mkv", commands: []string{pausedVideo}, warnings: []string{"s apart"}},
+	{name: "paused-video.mp4", commands: []string{pausedVideo}, warnings: []string{"s apart"}},
+	{name: "paused-video.ts", commands: []string{pausedVideo}, warnings: []string{"s apart"}},
 	{name: "concatenated.ts", commands: []string{standard + `-af volume=0:enable=between(t\,2\,3)`}, edit: func(file []byte) []byte { return slices.Repeat(file, 2) }, warnings: []string{"timestamps jump"}},
 	{name: "mono-mp3.mp4", commands: []string{picture + tone + h264 + "-c:a libmp3lame"}},
 	{name: "parameter-sets-once.ts", commands: []string{standard}, edit: keepFirstParameterSets},

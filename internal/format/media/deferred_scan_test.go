@@ -77,7 +77,7 @@ func TestLargeTransportStreamIsEmittedBeforeItsEndIsRead(t *testing.T) {
 }
 
 func TestDeferredScanStartsOverIfTheStreamBecomesIrregular(t *testing.T) {
-	source := buildLargeTransportStream(40)
+	source := buildLargeTransportStream(200) // Its first half has more segments than the scan can queue.
 	copy(source[len(source)/2:], buildStreamWithParameterSetsOnce(source[len(source)/2:]))
 	asset, err := openBytes(source)
 	require.NoError(t, err)
@@ -85,5 +85,5 @@ func TestDeferredScanStartsOverIfTheStreamBecomesIrregular(t *testing.T) {
 	require.ErrorIs(t, err, ErrLayoutChanged)
 	stored := storeAsset(t, asset)
 	stored.requireSource(t, source)
-	require.Len(t, stored.demuxRendition(t, 0).Samples, 80)
+	require.Len(t, stored.demuxRendition(t, 0).Samples, 400)
 }

@@ -1,6 +1,7 @@
 package media
 
 import (
+	"math"
 	"slices"
 
 	"github.com/sovira/vodstore/internal/format/manifest"
@@ -32,17 +33,17 @@ func (t *trackRuns) getSamples(r *run) []track.Sample {
 	return t.Samples[r.firstSample:][:r.sampleCount]
 }
 
-// findMaxFrameRate returns the highest mean rate of any run. It omits each run's last duration,
-// which is often a guess at the end of a track.
+// findMaxFrameRate returns the highest mean rate of any run, from its first to its last picture.
 func (t *trackRuns) findMaxFrameRate() (rate float64) {
 	for i := range t.runs {
-		samples := t.getSamples(&t.runs[i])
-		ticks := t.runs[i].duration - int64(samples[len(samples)-1].Duration)
-		if i == 0 {
-			ticks += t.RemovedLead
+		var time, lastTime int64
+		firstTime := int64(math.MaxInt64)
+		for _, sample := range t.getSamples(&t.runs[i]) {
+			firstTime, lastTime = min(firstTime, time+int64(sample.CompositionOffset)), max(lastTime, time+int64(sample.CompositionOffset))
+			time += int64(sample.Duration)
 		}
-		if ticks > 0 {
-			rate = max(rate, float64(len(samples)-1)/t.ToSeconds(ticks))
+		if lastTime > firstTime {
+			rate = max(rate, float64(t.runs[i].sampleCount-1)/t.ToSeconds(lastTime-firstTime))
 		}
 	}
 	return rate

@@ -14,6 +14,7 @@ import (
 const (
 	// Shaka Player starts all tracks together, so their delay becomes an error of synchronization.
 	toleratedDelaySeconds = 0.125
+	maxDecodeLeadSeconds  = 0.1
 	// A repeated keyframe is visible, so up to this delay the video gets a warning instead.
 	toleratedVideoDelaySeconds = 1.5
 	toleratedEarlyEndSeconds   = 3
@@ -90,7 +91,7 @@ func (p *padder) padEnds(t *track.Track, first, last track.Sample, fillerTicks, 
 	leading := pad(first, t.StartTime, maxDelaySeconds)
 	trailing := pad(last, int64(p.endSeconds*float64(t.Timescale))-t.StartTime-t.SumDurations(), toleratedEarlyEndSeconds)
 	if leading != nil {
-		t.StartTime, t.RemovedLead = 0, 0
+		t.StartTime = 0
 	}
 	if filled > 0 {
 		t.Samples = slices.Concat(leading, t.Samples, trailing)

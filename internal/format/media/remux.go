@@ -105,9 +105,6 @@ func (r *remuxer) addRendition(t *trackRuns, objectSizes *[]uint32) manifest.Ren
 		length := current.headerBytes + current.dataBytes
 		(*objectSizes)[object] += length
 		seconds := t.ToSeconds(current.decodeTime + current.duration - t.StartTime)
-		if i == len(t.runs)-1 {
-			seconds += t.ToSeconds(t.RemovedLead)
-		}
 		rendition.Segments[i] = manifest.Segment{Object: uint32(object), Offset: current.offset, Length: length, EndMillis: max(1, uint32(math.Round(1000*seconds)))}
 	}
 	if t.Kind == track.Video {

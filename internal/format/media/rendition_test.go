@@ -41,7 +41,7 @@ func TestSlowVideoIsShownSoonAfterItsFirstDecodeTime(t *testing.T) {
 		require.GreaterOrEqual(t, sample.CompositionOffset, int32(0))
 		presentationTimes, decodeTime = append(presentationTimes, decodeTime+int64(sample.CompositionOffset)), decodeTime+int64(sample.Duration)
 	}
-	require.Equal(t, []int64{2, 3002, 1002, 2002}, presentationTimes)
+	require.Equal(t, []int64{100, 3100, 1100, 2100}, presentationTimes)
 }
 
 func TestHEVCSegmentsAreIndependentOnlyAtIDRPictures(t *testing.T) {
@@ -83,4 +83,25 @@ func TestMatroskaRotationBecomesAMatrix(t *testing.T) {
 	source := buildVideoMatroska("\x00\x00\x00\x01\x65", buildElement("\x86", []byte("V_MPEG4/ISO/AVC")), buildElement("\x63\xa2", avcConfig),
 		buildElement("\xe0", buildElement("\x76\x70", buildElement("\x76\x75", mp4.EncodeWords(minus90)))))
 	require.Contains(t, string(storeBytes(t, source).getResource(t, "0/init.mp4")), string(mp4.EncodeWords(0, one, 0, minusOne, 0, 0)))
+}
+
+func TestDecodeLeadIsBoundedAndKeepsPresentationTimes(t *testing.T) {
+	listPresentationTimes := func(video *track.Track) (times []int64) {
+		time := video.StartTime
+		for _, sample := range video.Samples {
+			require.Positive(t, sample.Duration)
+			require.GreaterOrEqual(t, sample.CompositionOffset, int32(0))
+			times, time = append(times, time+int64(sample.CompositionOffset)), time+int64(sample.Duration)
+		}
+		return times
+	}
+	// A pause of 20 s after the second picture, which an encoder with B-frames gives to the fourth sample.
+	paused := &track.Track{Timescale: 1000, Samples: []track.Sample{
+		{Duration: 40, CompositionOffset: 80}, {Duration: 40, CompositionOffset: 80}, {Duration: 40, CompositionOffset: 20080},
+		{Duration: 20000, CompositionOffset: 20000}, {Duration: 40, CompositionOffset: 80},
+	}}
+	expected := listPresentationTimes(paused)
+	shortenDecodeLead(paused)
+	require.Equal(t, expected, listPresentationTimes(paused))
+	require.InDelta(t, 20000, paused.Samples[1].Duration, 100)
 }

@@ -1,6 +1,7 @@
 package media
 
 import (
+	"errors"
 	"io"
 	"os"
 	"runtime"
@@ -72,6 +73,9 @@ func benchmarkRemux(b *testing.B, create func() (io.ReaderAt, int64)) {
 		asset, err := Open(source, size)
 		require.NoError(b, err)
 		m, err := asset.Emit(b.Context(), func([]byte) error { return nil })
+		if errors.Is(err, ErrLayoutChanged) {
+			m, err = asset.Emit(b.Context(), func([]byte) error { return nil })
+		}
 		require.NoError(b, err)
 		b.ReportMetric(float64(len(manifest.Encode(m))), "manifest-bytes")
 	}

@@ -64,25 +64,22 @@ func normalizeTimes(tracks []*track.Track) error {
 	return nil
 }
 
-// shortenDecodeLead decodes the first frames in quick succession if they would otherwise be decoded
-// long before the first is shown, as with B-frames at 1 frame a second. hls.js starts at the first
-// decode time, and waits forever for a picture that is seconds later. No presentation time changes.
+// shortenDecodeLead postpones frames that would be decoded long before they or any later frame are
+// shown, as B-frames cause at a low frame rate and after a pause. Players take a sample's duration
+// for that of its picture, and start at the first decode time. No presentation time changes.
 func shortenDecodeLead(t *track.Track) {
-	const maxReorderedFrames = 32
-	leading := t.Samples[:min(maxReorderedFrames, len(t.Samples))]
-	lead, decodeTimes := int64(math.MaxInt64), make([]int64, len(leading)+1)
-	for i, sample := range leading {
-		lead, decodeTimes[i+1] = min(lead, decodeTimes[i]+int64(sample.CompositionOffset)), decodeTimes[i]+int64(sample.Duration)
+	maxLead, step := int64(maxDecodeLeadSeconds*float64(t.Timescale)), int64(max(t.Timescale/1000, 1))
+	time, latestTime := t.SumDurations(), int64(math.MaxInt64)
+	var nextShift int64
+	for i := len(t.Samples) - 1; i >= 0; i-- {
+		sample := &t.Samples[i]
+		time -= int64(sample.Duration)
+		latestTime = min(time+int64(sample.CompositionOffset), latestTime-step)
+		shift := max(latestTime-maxLead-time, 0)
+		if i < len(t.Samples)-1 {
+			sample.Duration = uint32(int64(sample.Duration) + nextShift - shift)
+		}
+		sample.CompositionOffset, nextShift = sample.CompositionOffset-int32(shift), shift
 	}
-	earlyCount, _ := slices.BinarySearch(decodeTimes, lead)
-	if t.ToSeconds(lead) <= toleratedDelaySeconds || earlyCount >= len(leading) {
-		return
-	}
-	step, nextTime := int64(max(t.Timescale/1000, 1)), decodeTimes[earlyCount]
-	for i := earlyCount - 1; i >= 0; i-- {
-		time := max(decodeTimes[i], lead-int64(earlyCount-i)*step)
-		leading[i].Duration, leading[i].CompositionOffset = uint32(nextTime-time), leading[i].CompositionOffset-int32(time-decodeTimes[i])
-		nextTime = time
-	}
-	t.StartTime, t.RemovedLead = t.StartTime+nextTime, nextTime
+	t.StartTime += nextShift
 }

@@ -215,11 +215,8 @@ func (p *parser) finishTiming(state *trackState) {
 			delay++
 		}
 	}
-	// The last frame lasts until the last picture has been shown.
-	lastDuration := int64(math.Round(state.frameDuration))
-	if last := len(samples) - 1; delay > 0 {
+	if delay > 0 {
 		step := min(decodeTimes[1]-decodeTimes[0], int64(state.Timescale))
-		lastDuration += max(decodeTimes[last]-decodeTimes[last-delay]-int64(delay)*step, 0)
 		copy(decodeTimes[delay:], decodeTimes)
 		for i := delay - 1; i >= 0; i-- {
 			decodeTimes[i] = decodeTimes[i+1] - step
@@ -237,7 +234,7 @@ func (p *parser) finishTiming(state *trackState) {
 		if i+1 < len(samples) {
 			samples[i].Duration = uint32(decodeTimes[i+1] - decodeTimes[i])
 		} else {
-			samples[i].Duration = uint32(lastDuration)
+			samples[i].Duration = uint32(math.Round(state.frameDuration))
 		}
 	}
 }

@@ -29,9 +29,10 @@ type AudioParser func(header []byte) AudioFrame
 // ConfigureFromAudioFrame describes t's codec by a valid frame.
 func (t *Track) ConfigureFromAudioFrame(frame AudioFrame) {
 	t.Codec, t.Config, t.SampleRate, t.ChannelCount, t.frame = frame.codec, frame.config, frame.SampleRate, frame.ChannelCount, frame
-	if frame.objectType == ObjectTypeAAC {
+	switch frame.objectType {
+	case ObjectTypeAAC:
 		t.Config = BuildESDS(ObjectTypeAAC, frame.config)
-	} else if frame.objectType == ObjectTypeMP3 {
+	case ObjectTypeMP3:
 		t.Config = BuildESDS(ObjectTypeMP3, nil)
 	}
 	t.DescribeCodec()

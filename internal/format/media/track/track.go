@@ -89,9 +89,7 @@ type Track struct {
 	Timescale uint32
 	// StartTime is the decode time of the first sample on the movie's timeline. It may be negative.
 	StartTime int64
-	// RemovedLead is the time by which the first decode time was postponed. Playlists add it to the last segment.
-	RemovedLead int64
-	Samples     []Sample
+	Samples   []Sample
 	// Units holds the samples if the source does not hold them in the form that is served.
 	Units       *UnitStream
 	SilentFrame []byte

@@ -1,0 +1,51 @@
+# Tracks that do not cover the timeline
+
+**Problem.** v0.4.0 accepted files that then stalled, played out of sync or played without sound, mostly
+without a warning. The tests had missed them: they sought across each file instead of playing it, used
+10 s clips that fit any buffer, and skipped the audio check when hls.js reported no audio codec.
+
+The observations are from hls.js 1.7.5 and Shaka Player 5.3.8 in Chromium. Sound was timed with an
+`AnalyserNode` against `currentTime`, at normal speed, in single runs of 30 generated files.
+
+| Observation | Tried | Result |
+| --- | --- | --- |
+| Chromium plays audio frames back to back, so after a gap of 0.8 s the sound is 0.8 s early | Track the decoded duration against the timestamps; insert silent frames, and drop frames at overlaps | Chosen. The tone resumed at 6.34-6.44 s for 6.3 s, with AAC, MP3, MP2, Opus and FLAC; 0.07 s of that is the video's decode lead |
+| | A tolerance of 50 ms | Padded every fragmented MP4 from ffmpeg, whose first audio frame is 62 ms too long. Now 80 ms |
+| Shaka ends at its shortest playlist, without an error: at 32 s of 40 s | Pad only beyond 8.5 s, on the guess that the buffer size is the only limit | Wrong. Tracks are padded beyond 3 s, and below that the last `EXTINF` is extended |
+| Shaka moves each track's first decode time to 0, so audio that is 0.7 s late plays 0.7 s early | `EXT-X-PROGRAM-DATE-TIME` | In sync, but Shaka truncates the playlists before it applies the dates, and 3 of 3 files never ended. Not committed |
+| | Silence from a delay of 0.125 s | Chosen: 0.77 s in hls.js and 0.78 s in Shaka |
+| The video ends long before the audio | Repeat the last keyframe once a second | Chosen, within a budget of the file's size or 64 MiB. A start in the last 2 s hung until the last second had 16 frames |
+| With B-frames, a pause of 20 s becomes the duration of a frame after it, and hls.js never ends | Postpone decode times to at most 0.1 s before the next presentation | Chosen. It replaced a special case for the first frames of slides |
+| Matroska got decode times that were early by its longest pause: 60 s for a 40 s file | Delay by a number of frames, as encoders do | Chosen |
+| MP3 in fragmented MP4 is silent | Packed audio (`.mp3` with an ID3 timestamp) | Shaka plays. hls.js still drops the group, because it tests the codec in `audio/mp4` |
+| | Also omit `CODECS` from that variant | Chosen. ffmpeg times packed segments after the first up to 0.12 s late, because of its read buffer |
+| With `VIDEO-RANGE=PQ`, Shaka refuses a video on a device without HDR (error 4032) | Nothing: Apple requires the attribute | A warning with a tone-mapping command |
+
+## Transport streams
+
+| Option | Result |
+| --- | --- |
+| Insert PES packets with silence and parameter sets | Not built: a second implementation of all padding |
+| Remux every stream to fragmented MP4 | Not built: regular streams would lose the upload that overlaps its transfer, and need two recipe steps for each packet |
+| Remux only irregular streams | Chosen. `track.UnitStream` presents NAL units with lengths and frames without ADTS headers, and also serves Matroska with start codes. A large upload starts over when the scan finds the first irregularity |
+
+A concatenation with AAC is irregular too: its priming frame overlaps by 27 ms, which is fatal in Shaka.
+
+## Formats
+
+A new manifest version would be unreadable for v0.4.0 gateways during an upgrade. HDR, Dolby Vision and captions
+are therefore stored in the name field of the video rendition, which those gateways ignore. Warnings stay
+in the manifest instead of the catalog, so stored videos have them too; a list of 1,000 records omits them.
+
+## Commands that did not work
+
+Running each printed command found these: AAC from a `5.1(side)` source has a program config element; `-c copy`
+to MP4 fails for VP8; and the packaging command fails on AAC from a transport stream. By reading, `-g 96` is 96 s at
+one frame a second, and no command can recover a file without its `moov` box or an encrypted one.
+
+## Left
+
+- hls.js never starts at a position in an unpadded ending (up to 3 s), or within the last picture of slides.
+- Video that starts 0.25 to 1.5 s late gets a warning, not repeated keyframes.
+- AC-3 and E-AC-3 have no silent frame here, so their gaps get a warning.
+- Dolby Vision and captions are tested with constructed boxes and SEI units only, and nothing in Safari.
