@@ -10,10 +10,15 @@ Operations are counted for one fragment at a start with video and audio, after t
 | Option | Operations | Result |
 | --- | --- | --- |
 | All playlists and init segments in one object, then renditions | 3 | Not built |
-| Each rendition's playlist and init segment in one object before its segments | 2 | Chosen |
+| Each rendition's playlist and init segment in one object before its segments | 2 | Chosen, and still used during an upgrade. Each rendition switch costs one more |
+| The same, with a copy of those objects in the manifest | 2, both for segments | Chosen: playlists and init segments need no read, at a start or a switch |
 
-The manifest's format is unchanged. `GetRunEnd` derives the runs from the files' renditions, so it is
-right for both layouts.
+`GetRunEnd` derives the runs from the files' renditions, so it is right for both layouts. The objects stay in the
+fragment files, so recipes and repairs need no special case.
+
+The copies need manifest version 2, which also stores the file table as compressed differences. For 6 renditions of 120
+segments, without init segments, it has 8,209 bytes instead of 21,875 (`TestCompactManifestIsSmallerDespiteItsPlaylists`).
+5,800 of those are the objects' checksums.
 
 A trick-play range still reads its whole segment. Splitting segments at I-frames would at least double the objects
 of normal playback, and a second copy of the I-frames costs space for every video. Either saves only transfer time:
@@ -36,6 +41,6 @@ Three cases needed more than a precondition:
 - A delete that has read the origin must not succeed while its conversion stays current. It reads again if the origin is replaced or gone.
 - Ordered by the clock, a conversion on a restored catalog would outrank an overwrite that is still only in the markers.
   Its commit order is directly after its origin's, and it is refused until the shard is reconciled.
-- v0.4.0 cannot decode the record. Nodes register the format that they read, and v0.4.0 drops that field.
+- v0.4.0 cannot decode the record. Nodes register a format level, and v0.4.0 drops that field.
 
 Conversion is a command and not automatic, because it doubles a package's space until the old layout expires.

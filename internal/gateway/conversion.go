@@ -6,10 +6,10 @@ import (
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/gateway/ingest"
-	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/model/cluster"
 )
 
-// convertVideo stores an interleaved package again by rendition. It is idempotent.
+// convertVideo stores a package of an earlier release again, by rendition and with a compact manifest. It is idempotent.
 func (g *gateway) convertVideo(writer http.ResponseWriter, request *http.Request, id string) error {
 	placement, err := g.catalog.GetVideo(request.Context(), id)
 	if err != nil {
@@ -19,7 +19,8 @@ func (g *gateway) convertVideo(writer http.ResponseWriter, request *http.Request
 	if err != nil {
 		return err
 	}
-	result := api.Conversion{VideoID: id, Converted: version.layout.Manifest.IsInterleaved()}
+	stored := version.layout.Manifest.Package
+	result := api.Conversion{VideoID: id, Converted: stored != nil && !stored.IsCompact}
 	if result.Converted {
 		if err := g.storeAgain(request.Context(), version); err != nil {
 			return err
@@ -34,10 +35,8 @@ func (g *gateway) storeAgain(ctx context.Context, version *openVersion) error {
 	if err != nil {
 		return err
 	}
-	for _, registered := range nodes {
-		if registered.RecordFormat < catalog.ConvertedRecordFormat {
-			return api.NewProblem(http.StatusConflict, "%s %q is registered by a release that cannot read converted videos; upgrade and restart it, or remove it", registered.Role, registered.Name)
-		}
+	if err := checkFormatLevels(nodes); err != nil {
+		return err
 	}
 	if !g.uploadSlots.TryAcquire(1) {
 		return newUploadLimitProblem()
@@ -57,4 +56,14 @@ func (g *gateway) storeAgain(ctx context.Context, version *openVersion) error {
 	}
 	_, err = g.ingest(ctx, ingest.Request{ID: origin.ID, Origin: origin.Version}, file, origin.Size)
 	return err
+}
+
+// checkFormatLevels returns a problem unless all nodes read converted records and compact manifests.
+func checkFormatLevels(nodes []cluster.Node) error {
+	for index := range nodes {
+		if registered := &nodes[index]; registered.FormatLevel < cluster.FormatLevel {
+			return api.NewProblem(http.StatusConflict, "%s %q is registered by a release that cannot read converted videos; upgrade and restart it, or remove it", registered.Role, registered.Name)
+		}
+	}
+	return nil
 }

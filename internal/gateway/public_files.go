@@ -28,6 +28,7 @@ func findUnreferenced(m *manifest.Manifest, readObject func(index int) (*buffer.
 	contentIndex := -1
 	return references.FindUnreferenced(m, func(resource hls.Resource) (string, error) {
 		var text strings.Builder
+		text.Write(resource.Body)
 		for _, slice := range resource.Slices {
 			if slice.Object != contentIndex {
 				object, err := readObject(slice.Object)

@@ -37,7 +37,7 @@ func (s *streamRequest) adaptToPackage(sequence *fetch.Sequence, index int) {
 	isSegment := s.resource.Kind == hls.KindSegment
 	if !isSegment && !isStarting {
 		// After a switch the player requests the playlist and the init segment, which share this object,
-		// and continues elsewhere.
+		// and continues elsewhere. A compact manifest usually holds both, and then nothing is read.
 		sequence.End, sequence.UseCount = index+1, 2
 	}
 	sequence.IsTentative = isStarting && (!isSegment || s.timing.IsUrgent) &&

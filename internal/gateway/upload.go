@@ -110,6 +110,9 @@ func (g *gateway) ingest(ctx context.Context, upload ingest.Request, source io.R
 	var asset *media.Asset
 	result, err := g.uploader.Upload(ctx, upload, source, size, func() (_ *media.Asset, err error) {
 		asset, err = openAsset(source, size, upload.SegmentBytes)
+		if isConversion := upload.Origin != (video.Version{}); err == nil && (isConversion || checkFormatLevels(g.registry.Load().nodes) == nil) {
+			err = asset.CompactManifest()
+		}
 		return asset, err
 	})
 	if err != nil {

@@ -32,7 +32,7 @@ const (
 )
 
 // Resource is the response to one URI: Body followed by the bytes of Slices. Either may be empty
-// for any Kind; the playlists of a package are Slices. Body must not be modified.
+// for any Kind. Body must not be modified.
 type Resource struct {
 	ContentType string
 	Body        []byte
@@ -71,6 +71,9 @@ func (r *Resource) SelectRange(offset, length int64) Resource {
 			}
 		}
 		position += int64(slice.Length)
+	}
+	if r.Kind == KindSegment && r.parts != nil && selected.parts == nil { // The range is the file's inline init segment.
+		selected.Kind, selected.Start, selected.Duration = KindInit, 0, 0
 	}
 	selected.setIntervalFromParts()
 	return selected
@@ -166,8 +169,14 @@ func resolveFile(p *manifest.Package, relativePath string) (Resource, bool) {
 		return Resource{}, false
 	}
 	file := &p.Files[index]
-	resource := Resource{Kind: file.Kind, Rendition: file.Rendition, Slices: make([]manifest.Slice, len(file.Parts)), parts: file.Parts}
-	for i, part := range file.Parts {
+	resource := Resource{Kind: file.Kind, Rendition: file.Rendition, parts: file.Parts}
+	if len(file.Parts) > 0 {
+		if first := file.Parts[0]; p.InlineObjects[first.Object] != nil {
+			resource.Body, resource.parts = p.InlineObjects[first.Object][first.Offset:][:first.Length:first.Length], file.Parts[1:]
+		}
+	}
+	resource.Slices = make([]manifest.Slice, len(resource.parts))
+	for i, part := range resource.parts {
 		resource.Slices[i] = part.Slice
 	}
 	resource.setIntervalFromParts()

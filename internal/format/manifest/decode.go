@@ -6,14 +6,17 @@ import (
 	"math"
 	"slices"
 	"strings"
+
+	"github.com/zeebo/xxh3"
 )
 
 // Decode is the inverse of Encode. It checks that every reference is within its object, and the
 // result shares no memory with encoded.
 func Decode(encoded []byte) (*Manifest, error) {
 	d := decoder{data: encoded}
-	if version := d.readNumber("version", math.MaxInt); d.err == nil && version != formatVersion {
-		return nil, fmt.Errorf("decode manifest: format version %d, expected %d", version, formatVersion)
+	version := d.readNumber("version", math.MaxInt)
+	if d.err == nil && version != plainVersion && version != compactVersion {
+		return nil, fmt.Errorf("decode manifest: format version %d, expected %d or %d", version, plainVersion, compactVersion)
 	}
 	m := &Manifest{Format: Format(d.readNumber("format", int(formatCount)-1))}
 	m.HasDependentSegments = d.readNumber("dependent segments flag", 1) == 1
@@ -30,7 +33,9 @@ func Decode(encoded []byte) (*Manifest, error) {
 	})
 	m.Warnings = readList(&d, "warning count", 1, d.readString)
 	if m.Format == FormatPackage {
-		m.Package = d.readPackage()
+		m.Package = d.readPackage(version == compactVersion)
+	} else if version == compactVersion {
+		d.fail("format version %d is for packages only", version)
 	} else if len(m.Renditions) == 0 {
 		d.fail("rendition count is 0")
 	}
@@ -45,9 +50,10 @@ func Decode(encoded []byte) (*Manifest, error) {
 
 // decoder returns zero values after its first error.
 type decoder struct {
-	data    []byte
-	objects []Object
-	err     error
+	data         []byte
+	objects      []Object
+	previousPart FilePart
+	err          error
 }
 
 func (d *decoder) fail(format string, arguments ...any) {
@@ -149,8 +155,16 @@ func (d *decoder) readRendition() Rendition {
 	return r
 }
 
-func (d *decoder) readPackage() *Package {
-	p := &Package{Multivariant: d.readString()}
+func (d *decoder) readPackage(isCompact bool) *Package {
+	readPart := d.readPlainPart
+	if isCompact {
+		readPart = d.readCompactPart
+		var err error
+		if d.data, err = getDecompressor().DecodeAll(d.data, nil); err != nil {
+			d.fail("package section is damaged, truncated or has trailing bytes: %w", err)
+		}
+	}
+	p := &Package{IsCompact: isCompact, Multivariant: d.readString()}
 	p.DurationMillis = d.readNumber("package duration", math.MaxUint32)
 	p.SegmentCount = d.readNumber("package segment count", math.MaxInt32)
 	previousPath := ""
@@ -163,14 +177,49 @@ func (d *decoder) readPackage() *Package {
 		previousPath = file.Path
 		file.Kind = FileKind(d.readNumber("file kind", int(kindCount)-1))
 		file.Rendition = d.readNumber("file rendition", math.MaxInt32)
-		file.Parts = readList(d, "part count", 5, func() FilePart {
-			return FilePart{
-				Slice:          d.readSlice(0),
-				StartMillis:    uint32(d.readNumber("part start", math.MaxUint32)),
-				DurationMillis: uint32(d.readNumber("part duration", math.MaxUint32)),
-			}
-		})
+		file.Parts = readList(d, "part count", 5, readPart)
 		return file
 	})
+	if isCompact {
+		p.InlineObjects = map[int][]byte{}
+		for range d.readNumber("inline object count", len(d.objects)) {
+			index, object := d.readNumber("inline object", len(d.objects)-1), []byte(d.readString())
+			if p.InlineObjects[index] = object; d.objects[index] != (Object{uint32(len(object)), xxh3.Hash(object)}) {
+				d.fail("inline object %d differs from its size or checksum", index)
+			}
+		}
+	}
 	return p
+}
+
+func (d *decoder) readPlainPart() FilePart {
+	return FilePart{
+		Slice:          d.readSlice(0),
+		StartMillis:    uint32(d.readNumber("part start", math.MaxUint32)),
+		DurationMillis: uint32(d.readNumber("part duration", math.MaxUint32)),
+	}
+}
+
+func (d *decoder) readCompactPart() FilePart {
+	part := &d.previousPart
+	part.Object = d.readDifference("part object", part.Object, len(d.objects)-1)
+	if part.StartMillis = uint32(d.readDifference("part start", int(part.StartMillis), math.MaxUint32)); d.err != nil {
+		return FilePart{}
+	}
+	size := int(d.objects[part.Object].Size)
+	part.Offset = d.readNumber("part offset", size)
+	part.Length = size - part.Offset - d.readNumber("bytes after the part", size-part.Offset)
+	part.DurationMillis = uint32(d.readNumber("part duration", math.MaxUint32))
+	return *part
+}
+
+// readDifference returns previous plus a zigzag varint.
+func (d *decoder) readDifference(name string, previous, maximum int) int {
+	zigzag := d.readNumber(name, math.MaxInt)
+	value := previous + (zigzag>>1 ^ -(zigzag & 1))
+	if value < 0 || value > maximum {
+		d.fail("%s is %d, expected 0 to %d", name, value, maximum)
+		return 0
+	}
+	return value
 }

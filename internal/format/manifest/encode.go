@@ -2,16 +2,38 @@ package manifest
 
 import (
 	"encoding/binary"
+	"maps"
+	"slices"
 	"strings"
+	"sync"
+
+	"github.com/klauspost/compress/zstd"
 )
 
-// formatVersion is the first byte of an encoded manifest. docs/media.md specifies the format.
-const formatVersion = 1
+// The first byte of an encoded manifest is its version. docs/media.md specifies the formats.
+const (
+	plainVersion   = 1
+	compactVersion = 2
+	// maxDecompressedBytes exceeds what the limits of a package allow.
+	maxDecompressedBytes = 64 << 20
+)
+
+// The options are constant and valid, so the constructors cannot fail.
+var (
+	getCompressor = sync.OnceValue(func() *zstd.Encoder {
+		encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithEncoderLevel(zstd.SpeedBetterCompression), zstd.WithEncoderCRC(false), zstd.WithWindowSize(1<<20))
+		return encoder
+	})
+	getDecompressor = sync.OnceValue(func() *zstd.Decoder {
+		decoder, _ := zstd.NewReader(nil, zstd.WithDecoderMaxMemory(maxDecompressedBytes))
+		return decoder
+	})
+)
 
 // Encode returns the stored form of m.
 func Encode(m *Manifest) []byte {
 	e := encoder{data: make([]byte, 0, 64+12*len(m.Objects))}
-	e.putNumbers(formatVersion, int(m.Format), convertBool(m.HasDependentSegments), len(m.Objects))
+	e.putNumbers(plainVersion, int(m.Format), convertBool(m.HasDependentSegments), len(m.Objects))
 	var previousSize int64
 	for _, object := range m.Objects {
 		e.data = binary.AppendVarint(e.data, int64(object.Size)-previousSize)
@@ -28,8 +50,13 @@ func Encode(m *Manifest) []byte {
 	}
 	e.putNumbers(len(m.Warnings))
 	e.putStrings(m.Warnings...)
-	if m.Format == FormatPackage {
-		e.putPackage(m.Package)
+	if m.Format == FormatPackage && m.Package.IsCompact {
+		var section encoder
+		section.putPackage(m.Package, m.Objects)
+		e.data[0] = compactVersion
+		return getCompressor().EncodeAll(section.data, e.data)
+	} else if m.Format == FormatPackage {
+		e.putPackage(m.Package, m.Objects)
 	}
 	return e.data
 }
@@ -65,10 +92,10 @@ func (e *encoder) putRendition(r *Rendition) {
 	}
 }
 
-func (e *encoder) putPackage(p *Package) {
+func (e *encoder) putPackage(p *Package, objects []Object) {
 	e.putStrings(p.Multivariant)
 	e.putNumbers(p.DurationMillis, p.SegmentCount, len(p.Files))
-	previousPath := ""
+	previousPath, previousPart := "", FilePart{}
 	for _, file := range p.Files {
 		shared := 0
 		for shared < min(len(previousPath), len(file.Path), maxSharedPrefix) && previousPath[shared] == file.Path[shared] {
@@ -78,9 +105,24 @@ func (e *encoder) putPackage(p *Package) {
 		e.putStrings(file.Path[shared:])
 		e.putNumbers(int(file.Kind), file.Rendition, len(file.Parts))
 		for _, part := range file.Parts {
-			e.putNumbers(part.Object, part.Offset, part.Length, int(part.StartMillis), int(part.DurationMillis))
+			if p.IsCompact {
+				// These values repeat in every rendition, so they compress to almost nothing.
+				e.data = binary.AppendVarint(e.data, int64(part.Object-previousPart.Object))
+				e.data = binary.AppendVarint(e.data, int64(part.StartMillis)-int64(previousPart.StartMillis))
+				e.putNumbers(part.Offset, int(objects[part.Object].Size)-part.Offset-part.Length, int(part.DurationMillis))
+				previousPart = part
+			} else {
+				e.putNumbers(part.Object, part.Offset, part.Length, int(part.StartMillis), int(part.DurationMillis))
+			}
 		}
 		previousPath = file.Path
+	}
+	if p.IsCompact {
+		e.putNumbers(len(p.InlineObjects))
+		for _, index := range slices.Sorted(maps.Keys(p.InlineObjects)) {
+			e.putNumbers(index)
+			e.putStrings(string(p.InlineObjects[index]))
+		}
 	}
 }
 

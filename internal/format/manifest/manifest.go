@@ -142,6 +142,10 @@ type Package struct {
 	DurationMillis, SegmentCount int
 	// Files are sorted by Path.
 	Files []File
+	// IsCompact selects format version 2, which v0.4.0 cannot read. Only that version stores InlineObjects.
+	IsCompact bool
+	// InlineObjects has copies of the objects with playlists and init segments, by index, so that they need no read.
+	InlineObjects map[int][]byte
 
 	runsOnce sync.Once
 	runs     []objectRun
@@ -205,6 +209,9 @@ func (m *Manifest) EstimateMemory() int {
 	}
 	if m.Package != nil {
 		total += len(m.Package.Multivariant) + measureSlice(m.Package.Files)
+		for _, object := range m.Package.InlineObjects {
+			total += len(object)
+		}
 		for i := range m.Package.Files {
 			total += len(m.Package.Files[i].Path) + measureSlice(m.Package.Files[i].Parts)
 		}

@@ -18,22 +18,6 @@ func (m *Manifest) GetRunEnd(objectIndex int) int {
 	return objectIndex + 1
 }
 
-// IsInterleaved reports whether m is a package whose renditions' segments alternate, as v0.4.0 stored them.
-func (m *Manifest) IsInterleaved() bool {
-	if m.Package == nil {
-		return false
-	}
-	renditions := slices.Repeat([]int{-1}, len(m.Objects))
-	for _, file := range m.Package.Files {
-		for _, part := range file.Parts {
-			if part.DurationMillis > 0 {
-				renditions[part.Object] = file.Rendition
-			}
-		}
-	}
-	return !slices.IsSorted(slices.DeleteFunc(renditions, func(rendition int) bool { return rendition < 0 }))
-}
-
 // objectRun is the objects [first, end).
 type objectRun struct{ first, end int }
 

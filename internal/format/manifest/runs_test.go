@@ -12,7 +12,6 @@ func TestInterleavedRenditionsHaveNoRuns(t *testing.T) {
 		m.Package.Files = append(m.Package.Files, File{Kind: KindPlaylist, Rendition: rendition, Parts: []FilePart{{}}},
 			File{Kind: KindSegment, Rendition: rendition, Parts: []FilePart{{Slice{Object: 1 + rendition}, 0, 4000}, {Slice{Object: 3 + rendition}, 4000, 4000}}})
 	}
-	require.True(t, m.IsInterleaved())
 	for index := range m.Objects {
 		require.Equal(t, index+1, m.GetRunEnd(index))
 	}

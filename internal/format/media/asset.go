@@ -57,6 +57,8 @@ type layout struct {
 	visitExtents extentVisitor
 	// inspectSamples, unless nil, completes template from the samples' content, after their first emission.
 	inspectSamples func(template *manifest.Manifest) error
+	// startObjects are the objects of a package that players need before segments.
+	startObjects []int
 	// deferredFraming is set for a transport stream whose other fields the first Emit sets.
 	deferredFraming *mpegts.Framing
 }

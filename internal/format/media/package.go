@@ -17,6 +17,8 @@ const (
 	maxPartBytes = 16 << 20
 	// packedObjectBytes limits an object that a rendition's playlist and init segments, or other files, share.
 	packedObjectBytes = 256 << 10
+	// maxInlineBytes limits the copies of playlists and init segments in the manifest, before compression.
+	maxInlineBytes = 1 << 20
 )
 
 // packagePart is a range of a file that is stored in one object.
@@ -80,7 +82,7 @@ func layOutPackage(source io.ReaderAt, size int64) (layout, error) {
 		return nil
 	}
 	template := manifest.Manifest{Format: manifest.FormatPackage, Package: stored, Warnings: directory.Warnings}
-	return layout{template: template, objectSizes: objectSizes, fillObject: fillObject, visitExtents: visitExtents}, nil
+	return layout{template: template, objectSizes: objectSizes, fillObject: fillObject, visitExtents: visitExtents, startObjects: listStartObjects(objectOrder)}, nil
 }
 
 // splitFile cuts a file at the ends of its listed ranges. parts[i] points to fileParts[i].
@@ -111,4 +113,41 @@ func splitFile(file *hlspackage.File, isMultivariant bool) (fileParts []manifest
 		}
 	}
 	return fileParts, parts
+}
+
+// CompactManifest selects the compact manifest for a package, with copies of the playlists and init
+// segments that precede each rendition's segments. It precedes Emit, and does nothing for other formats.
+func (a *Asset) CompactManifest() error {
+	stored := a.template.Package
+	if stored == nil {
+		return nil
+	}
+	stored.IsCompact, stored.InlineObjects = true, map[int][]byte{}
+	remainingBytes := maxInlineBytes
+	for _, index := range a.startObjects {
+		if size := int(a.objectSizes[index]); size <= remainingBytes {
+			stored.InlineObjects[index], remainingBytes = make([]byte, size), remainingBytes-size
+			if err := a.fillObject(index, stored.InlineObjects[index]); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// listStartObjects returns the objects before the first segment of each rendition that has segments.
+func listStartObjects(objectOrder []packagePart) (objects []int) {
+	next := 0
+	for i, part := range objectOrder {
+		if i > 0 && part.rendition != objectOrder[i-1].rendition {
+			next = part.Object
+		}
+		if part.kind == manifest.KindSegment {
+			for ; next < part.Object; next++ {
+				objects = append(objects, next)
+			}
+			next++
+		}
+	}
+	return objects
 }

@@ -16,8 +16,8 @@ const (
 	recordFormat = 1
 	cborFormat   = 2
 	copiesFormat = 3
-	// ConvertedRecordFormat is recordFormat followed by the 16 bytes of Record.Origin.
-	ConvertedRecordFormat = 4
+	// convertedRecordFormat is recordFormat followed by the 16 bytes of Record.Origin.
+	convertedRecordFormat = 4
 )
 
 // The options are constant and valid, so EncMode returns no error.
@@ -68,7 +68,7 @@ func encodeRecord(record *video.Record) string {
 		encoded = binary.AppendUvarint(encoded, uint64(home.ID))
 	}
 	if record.IsConverted() {
-		encoded[0] = ConvertedRecordFormat
+		encoded[0] = convertedRecordFormat
 		encoded = append(encoded, record.Origin[:]...)
 	}
 	return string(encoded)
@@ -77,7 +77,7 @@ func encodeRecord(record *video.Record) string {
 // decodeRecord decodes the value of a current or replaced record into record.
 func decodeRecord(entry *mvccpb.KeyValue, record *video.Record) error {
 	originBytes := 0
-	if len(entry.Value) > 0 && entry.Value[0] == ConvertedRecordFormat {
+	if len(entry.Value) > 0 && entry.Value[0] == convertedRecordFormat {
 		originBytes = len(record.Origin)
 	} else if err := checkFormat(entry, recordFormat); err != nil {
 		return err

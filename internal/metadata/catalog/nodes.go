@@ -60,7 +60,7 @@ func (c *Catalog) RegisterNode(ctx context.Context, node cluster.Node) (cluster.
 			return fmt.Errorf("%w: node %q has role %s and ID %d, but is registered with role %s and ID %d",
 				ErrNodeConflict, node.Name, node.Role, node.ID, stored.Role, stored.ID)
 		}
-		stored.RecordFormat = ConvertedRecordFormat
+		stored.FormatLevel = cluster.FormatLevel
 		stored.Address, stored.Zone, stored.AllowInjection = node.Address, node.Zone, node.AllowInjection
 		return err
 	})

@@ -28,13 +28,16 @@ const (
 	ModeDrained  Mode = "drained"
 )
 
+// FormatLevel increases with each release that adds stored formats: 1 has converted records and compact manifests.
+const FormatLevel = 1
+
 // Node is the registration of a storage node, gateway or controller.
 type Node struct {
 	Name    string
 	Role    Role
 	Address string // host:port of the mutual TLS listener
-	// RecordFormat is the newest format of records that the process reads. v0.4.0 drops the field.
-	RecordFormat uint8 `cbor:",omitempty"`
+	// FormatLevel is that of the process. v0.4.0 drops the field.
+	FormatLevel uint8 `cbor:",omitempty"`
 	// The following fields apply to storage nodes only.
 	ID             video.NodeID
 	Zone           string
