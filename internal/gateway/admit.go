@@ -20,17 +20,17 @@ import (
 
 // admitStart returns a problem unless the stream fits, now or under the next plan.
 func (g *gateway) admitStart(ctx context.Context, header http.Header, placement *video.Placement) error {
-	admitted, nextPlan := g.admission.Admit(placement)
-	if admitted {
+	hold := g.admission.Admit(placement)
+	if hold == nil {
 		return nil
 	}
 	select {
 	case <-ctx.Done():
 		return ctx.Err()
-	case <-nextPlan:
+	case <-hold.NextPlan:
 	case <-time.After(admission.MaxHold):
 	}
-	if g.admission.AdmitHeld(placement) {
+	if g.admission.AdmitHeld(hold) {
 		return nil
 	}
 	g.metrics.refusals.Inc()

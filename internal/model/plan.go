@@ -33,6 +33,9 @@ type AdmissionPlan struct {
 	Budget StartBudget
 	// HotVideos lists the videos that have extra copies, many viewers or many starts.
 	HotVideos []HotVideo
+	// RequestUtilization is the forecast utilization for each requested object per second.
+	// It keeps gateways from counting on a passing hit ratio while there is no controller.
+	RequestUtilization float64
 	// IsPacing tells gateways to slow the filling of long buffers.
 	IsPacing bool
 }

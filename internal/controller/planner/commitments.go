@@ -28,6 +28,7 @@ type commitment struct {
 // totals are the commitments of all videos.
 type totals struct {
 	presentLoad, lastingLoad float64
+	requestRate              float64 // objects per second
 	// offeredLoad is the lasting load that the attempted starts of one second would add.
 	offeredLoad float64
 	// coldCost is the cost of a video without viewers.
@@ -74,6 +75,7 @@ func (p *Planner) updateCommitments(elapsed float64) {
 	meanMissCost := ratio * (unit.countReads(playing) + viewerRate) / (float64(playing.Misses) + viewerRate)
 	meanCost := ratio * (unit.countReads(playing) + viewerRate) / (float64(playing.Requests) + viewerRate)
 	p.totals = totals{
+		requestRate:   viewerRate,
 		coldCost:      max(meanCost, meanMissCost),
 		windowSeconds: video.SegmentSeconds * (video.DataFragments*float64(playing.Misses) + 1) / (float64(playing.Operations) + 1),
 	}
@@ -90,13 +92,14 @@ func (p *Planner) updateCommitments(elapsed float64) {
 		starting := originShare*state.startingRate + state.waitingRate
 		state.present = commitment{load: scale*load + starting*presentCost, cost: originShare * presentCost}
 		state.lasting = commitment{load: (scale*requests + starting) * lastingCost, cost: originShare * max(presentCost, lastingCost)}
+		p.totals.requestRate += scale*requests + starting
 		p.totals.presentLoad += state.present.load
 		p.totals.lastingLoad += state.lasting.load
 		p.totals.offeredLoad += state.getOfferedRate() * state.lasting.cost
 	}
 	// Viewers who started together read their windows together. Admitting in every trough of that
 	// ripple would fill the cluster to its lowest load, and not to its mean.
-	unitLoad := (scale*float64(playing.Requests) + viewerRate) / p.fleet.typical.Mean()
+	unitLoad := p.totals.requestRate / p.fleet.typical.Mean()
 	p.lastingSeconds += computeGain(elapsed, rippleMemory) * (p.totals.lastingLoad/unitLoad - p.lastingSeconds)
 	p.totals.lastingLoad = max(p.totals.lastingLoad, min(p.lastingSeconds*unitLoad, maxRipple*p.totals.lastingLoad))
 }

@@ -79,10 +79,11 @@ func (p *Planner) planAdmission(balance *optimizer.Balance) {
 	reserve := p.computeUnplacedLoad(balance) + p.computeGrowthReserve(p.totals.presentLoad, p.totals.lastingLoad)
 	p.statistics.AdmissionUsage *= 1 + reserve/max(p.totals.presentLoad, viewerRate)
 	p.plan.Admission = model.AdmissionPlan{
-		GatewayCount: len(p.videos.lastReports),
-		Budget:       model.StartBudget{Headroom: max(0, clusterHeadroom-reserve), Cost: p.totals.coldCost, OfferedLoad: p.totals.offeredLoad},
-		HotVideos:    p.planHotVideos(headrooms),
-		IsPacing:     p.policy.Pacing && (sum(balance.Loads) > pacingUtilization*p.fleet.totalCapacity || p.isCongested()),
+		GatewayCount:       len(p.videos.lastReports),
+		Budget:             model.StartBudget{Headroom: max(0, clusterHeadroom-reserve), Cost: p.totals.coldCost, OfferedLoad: p.totals.offeredLoad},
+		HotVideos:          p.planHotVideos(headrooms),
+		RequestUtilization: min(p.statistics.AdmissionUsage, 1) / p.totals.requestRate,
+		IsPacing:           p.policy.Pacing && (sum(balance.Loads) > pacingUtilization*p.fleet.totalCapacity || p.isCongested()),
 	}
 }
 

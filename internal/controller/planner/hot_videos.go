@@ -36,6 +36,9 @@ func (p *Planner) planHotVideos(headrooms []float64) []model.HotVideo {
 
 	hotVideos := make([]model.HotVideo, len(states))
 	allowance := max(allowanceFraction*p.fleet.totalCapacity/video.DataFragments, 3*viewerRate*p.totals.coldCost)
+	if p.statistics.AdmissionUsage > 1+maxExcess {
+		allowance = 0
+	}
 	for index, state := range states {
 		hot := model.HotVideo{Version: state.reference.Version, Budget: p.computeVideoBudget(state, headrooms), ClusterCost: state.lasting.cost}
 		// Only a viewer can show whether a CDN serves the video.
@@ -78,7 +81,7 @@ func (p *Planner) computeVideoBudget(state *videoState, headrooms []float64) mod
 	cost := state.present.cost
 	if float64(video.TotalFragments*placement.FragmentBytes) > liveFraction*p.config.ExtraCopyFraction*float64(p.fleet.storedBytes) || !p.policy.ExtraCopies {
 		// Extra copies cannot cover the whole video, so its dispersed viewers will read from its homes.
-		headroom, cost = headroom-p.computeGrowthReserve(state.present.load, state.lasting.load), state.lasting.cost
+		headroom, cost = headroom-p.computeGrowthReserve(state.present.load, max(state.lasting.load, state.slowRate)), state.lasting.cost
 	}
 	if saturated > saturatedFraction {
 		headroom = 0

@@ -155,7 +155,7 @@ func (s *simulation) run(seconds int, offered arrivals) {
 func (s *simulation) startViewers(rate float64, drawVideo func() int, position int) {
 	for remaining := rate/ticksPerSecond - s.random.ExpFloat64(); remaining > 0; remaining -= s.random.ExpFloat64() {
 		viewer := simulatedViewer{drawVideo(), s.random.IntN(len(s.gateways)), position, s.now.Add(-time.Duration(position) * video.SegmentDuration)}
-		if admitted, _ := s.gateways[viewer.gatewayIndex].admission.Admit(s.placements[viewer.videoIndex]); admitted {
+		if s.gateways[viewer.gatewayIndex].admission.Admit(s.placements[viewer.videoIndex]) == nil {
 			s.viewers = append(s.viewers, viewer)
 		} else {
 			s.refusals++

@@ -82,21 +82,32 @@ func (c *Controller) SetPlan(plan *model.Plan) {
 	c.nextPlan = make(chan struct{})
 }
 
-// Admit decides on a new start. If it is not admitted, the caller should hold it until nextPlan is
+// Hold is a start that does not fit under the present plan. The caller should wait until NextPlan is
 // closed, for at most MaxHold, and then call AdmitHeld.
-func (c *Controller) Admit(placement *video.Placement) (admitted bool, nextPlan <-chan struct{}) {
+type Hold struct {
+	NextPlan  <-chan struct{}
+	placement *video.Placement
+	// draw is kept, because a second draw would admit more than the plan's fraction of the starts.
+	draw float64
+}
+
+// Admit returns nil if it has admitted a new start.
+func (c *Controller) Admit(placement *video.Placement) *Hold {
 	c.config.Tracker.RecordAttempt(placement)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.offeredSincePlan += demand.EstimateViewerRate(placement) * c.plan.getClusterBudget(placement).Cost
-	return c.decide(placement), c.nextPlan
+	if draw := c.config.DrawUniform(); !c.decide(placement, draw) {
+		return &Hold{c.nextPlan, placement, draw}
+	}
+	return nil
 }
 
-// AdmitHeld makes the final decision on a start that Admit did not admit.
-func (c *Controller) AdmitHeld(placement *video.Placement) bool {
+// AdmitHeld makes the final decision on a start.
+func (c *Controller) AdmitHeld(hold *Hold) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.decide(placement)
+	return c.decide(hold.placement, hold.draw)
 }
 
 // GetMaxDelay returns how long a request for a segment of the given duration may be delayed if its
@@ -112,8 +123,8 @@ func (c *Controller) GetMaxDelay(duration time.Duration, isAdaptive bool, now ti
 	return min(duration, video.SegmentDuration)
 }
 
-func (c *Controller) decide(placement *video.Placement) bool {
-	if c.config.Enabled && (c.config.Tracker.IsStalling(placement) || !c.reserve(placement)) {
+func (c *Controller) decide(placement *video.Placement, draw float64) bool {
+	if c.config.Enabled && (c.config.Tracker.IsStalling(placement) || !c.reserve(placement, draw)) {
 		return false
 	}
 	c.config.Tracker.RecordStart(placement)
@@ -121,16 +132,18 @@ func (c *Controller) decide(placement *video.Placement) bool {
 }
 
 // reserve debits a start if the cluster and the video have the headroom for it.
-func (c *Controller) reserve(placement *video.Placement) bool {
+func (c *Controller) reserve(placement *video.Placement, draw float64) bool {
 	now, rate := c.config.Now(), demand.EstimateViewerRate(placement)
 	if now.Sub(c.reported.start) > reportLag {
 		c.reported.startInterval(now, reportLag)
 	}
 	var states homeStates
+	lastingUtilization := c.plan.Admission.RequestUtilization * c.config.Tracker.GetPlayingRate() / c.getShare()
 	for fragment, home := range placement.Homes {
 		states[fragment] = c.config.GetServerState(home.Node)
+		states[fragment].Utilization = max(states[fragment].Utilization, lastingUtilization)
 	}
-	draw, clusterBudget := c.config.DrawUniform(), c.plan.getClusterBudget(placement)
+	clusterBudget := c.plan.getClusterBudget(placement)
 	fitsVideo := func(debits *ledger, budget model.StartBudget) bool {
 		return c.isWithinShare(budget, budget.Cost*debits.getRate(placement.Version), rate, draw)
 	}
@@ -151,6 +164,12 @@ func (c *Controller) reserve(placement *video.Placement) bool {
 	return true
 }
 
+// getShare returns this gateway's fraction of the starts.
+func (c *Controller) getShare() float64 {
+	limits := &c.plan.Admission
+	return max(1/float64(max(limits.GatewayCount, 1)), min(1, c.offeredLoad/(limits.Budget.OfferedLoad+1e-9)))
+}
+
 // isWithinShare reports whether a budget, of which this gateway has spent debit, allows a start.
 //
 // Every gateway admits the fraction of the attempts that fills the headroom by the next plan, which
@@ -160,8 +179,7 @@ func (c *Controller) isWithinShare(budget model.StartBudget, debit, rate, draw f
 	if draw*planSeconds*budget.OfferedLoad >= budget.Headroom {
 		return false
 	}
-	limits, load := &c.plan.Admission, rate*budget.Cost
-	share := max(1/float64(max(limits.GatewayCount, 1)), min(1, c.offeredLoad/(limits.Budget.OfferedLoad+1e-9)))
+	share, load := c.getShare(), rate*budget.Cost
 	expected := share * min(budget.Headroom, planSeconds*budget.OfferedLoad)
 	return debit <= max(share*budget.Headroom, expected+(1-share)*(load+3*math.Sqrt(expected*load)))
 }

@@ -52,7 +52,7 @@ func createPlan(id uint64, serverHeadroom float64) *model.Plan {
 
 func (f *fixture) countAdmitted(attempts int) (count int) {
 	for range attempts {
-		if admitted, _ := f.Admit(f.placement); admitted {
+		if f.Admit(f.placement) == nil {
 			count++
 		}
 	}
@@ -67,12 +67,12 @@ func TestSurgeIsLimitedToHeadroomAfterPause(t *testing.T) {
 	assert.InDelta(t, 220, f.countAdmitted(1000), 1)
 	f.SetPlan(plan)
 	assert.Zero(t, f.countAdmitted(10), "a repeated plan renewed the headroom")
-	_, nextPlan := f.Admit(f.placement)
+	hold := f.Admit(f.placement)
 	f.now = f.now.Add(time.Second)
 	f.config.Tracker.TakeReport()
 	f.SetPlan(createPlan(2, 1))
-	<-nextPlan
-	assert.True(t, f.AdmitHeld(f.placement))
+	<-hold.NextPlan
+	assert.True(t, f.AdmitHeld(hold))
 }
 
 func TestOfferedRateThinsStarts(t *testing.T) {
@@ -121,7 +121,7 @@ func TestStallsRefuseStartsUntilTheyEnd(t *testing.T) {
 		}
 		return other
 	}
-	assert.False(t, f.AdmitHeld(stallVideo()))
+	assert.NotNil(t, f.Admit(stallVideo()))
 	assert.Equal(t, 10, f.countAdmitted(10), "the stalls of one video refuse the starts of others")
 	stallVideo()
 	assert.Zero(t, f.countAdmitted(10))

@@ -177,6 +177,13 @@ func (t *Tracker) IsStalling(placement *video.Placement) (isStalling bool) {
 	return isStalling
 }
 
+// GetPlayingRate returns the objects per second that this gateway's viewers are playing.
+func (t *Tracker) GetPlayingRate() float64 {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.wheel.playingRate
+}
+
 // GetReportAge returns the time since the last report.
 func (t *Tracker) GetReportAge() time.Duration {
 	t.mutex.Lock()

@@ -18,6 +18,7 @@ type wheel struct {
 	slots        [slotCount][]change
 	nextSlot     int
 	pendingCount int
+	playingRate  float64 // requested objects per second, of all videos
 }
 
 // change adds factor times its traffic and rates to a video.
@@ -27,7 +28,8 @@ type change struct {
 	startingRate, waitingRate, factor float32
 }
 
-func (c *change) apply() {
+func (w *wheel) apply(c change) {
+	w.playingRate += float64(c.factor * c.traffic.Requests)
 	c.counts.report.Playing.Add(c.traffic, c.factor)
 	c.counts.report.StartingRate += c.factor * c.startingRate
 	c.counts.report.WaitingRate += c.factor * c.waitingRate
@@ -48,7 +50,7 @@ func (w *wheel) schedule(added change, start time.Time, duration time.Duration) 
 
 func (w *wheel) insert(added change, delaySlots int) {
 	if delaySlots == 0 {
-		added.apply()
+		w.apply(added)
 		return
 	}
 	slot := &w.slots[(w.nextSlot+delaySlots-1)%slotCount]
@@ -67,7 +69,7 @@ func (w *wheel) advance(now time.Time) {
 	for w.nextSlot = max(w.nextSlot, current-slotCount); w.nextSlot < current; w.nextSlot++ {
 		slot := &w.slots[w.nextSlot%slotCount]
 		for _, due := range *slot {
-			due.apply()
+			w.apply(due)
 			if due.counts.pendingCount--; due.counts.pendingCount == 0 {
 				due.counts.report.Playing = model.Traffic{} // without rounding errors
 			}
