@@ -51,7 +51,7 @@ type loadTiming struct {
 // Unless it fails, the caller must call endLoad.
 func (s *streamRequest) beginLoad() (err error) {
 	if s.resource.Kind != hls.KindSegment {
-		dueAt := s.arrivedAt.Add(deadline.UrgentSlack)
+		dueAt := s.arrivedAt.Add(deadline.StartSlack)
 		s.timing = loadTiming{Timing: deadline.Timing{Deadline: dueAt, PlayedAt: dueAt}}
 		return nil
 	}

@@ -103,7 +103,7 @@ func (a *fileAccess) isServed(ctx context.Context, version *openVersion, filePat
 	unreferenced, err := a.unreferenced.Get(ctx, reference.Version, otter.LoaderFunc[video.Version, map[string]bool](func(ctx context.Context, _ video.Version) (map[string]bool, error) {
 		ctx = context.WithoutCancel(ctx) // Concurrent callers share the reads.
 		return findUnreferenced(version.layout.Manifest, func(index int) (*buffer.Buffer, error) {
-			return a.versions.readObject(ctx, version, index, fetch.Priority{Deadline: time.Now().Add(deadline.UrgentSlack)})
+			return a.versions.readObject(ctx, version, index, fetch.Priority{Deadline: time.Now().Add(deadline.StartSlack)})
 		})
 	}))
 	if err != nil || !unreferenced[filePath] {

@@ -117,10 +117,5 @@ func (g *gateway) weighUploadServers() []ingest.Server {
 
 func (g *gateway) getServerState(id video.NodeID) admission.ServerState {
 	state := g.reader.GetServerState(id)
-	// Only reads bring new reports, so an old report must not keep refusing the starts that cause them.
-	const freshAge, lifetime = time.Second, 10 * time.Second
-	freshness := max(0, 1-max(0, time.Since(state.ReportedAt)-freshAge).Seconds()/lifetime.Seconds())
-	return admission.ServerState{
-		Suspected: state.Suspected, Utilization: freshness * state.Utilization, Rate: state.Rate,
-	}
+	return admission.ServerState{Suspected: state.Suspected, Utilization: state.Utilization, Rate: state.Rate}
 }

@@ -115,7 +115,7 @@ func (t *versionTable) load(ctx context.Context, reference video.Reference, getP
 		if err != nil {
 			return nil, err
 		}
-		return t.readVersion(ctx, placement, fetch.Priority{Deadline: time.Now().Add(deadline.UrgentSlack)})
+		return t.readVersion(ctx, placement, fetch.Priority{Deadline: time.Now().Add(deadline.StartSlack)})
 	}))
 	if t.takedowns.WasRecentlyRemoved(reference) {
 		t.versions.Invalidate(reference.Version)

@@ -76,7 +76,11 @@ func (p *Planner) planAdmission(balance *optimizer.Balance) {
 	}
 
 	clusterHeadroom = min(clusterHeadroom, sum(headrooms)/video.DataFragments)
-	reserve := p.computeUnplacedLoad(balance) + p.computeGrowthReserve(p.totals.presentLoad, p.totals.lastingLoad)
+	unplacedLoad := p.computeUnplacedLoad(balance)
+	if unplacedLoad > p.fleet.totalCapacity/video.DataFragments/2 {
+		return // The gateways' last plan is better informed.
+	}
+	reserve := unplacedLoad + p.computeGrowthReserve(p.totals.presentLoad, p.totals.lastingLoad)
 	p.statistics.AdmissionUsage *= 1 + reserve/max(p.totals.presentLoad, viewerRate)
 	p.plan.Admission = model.AdmissionPlan{
 		GatewayCount:       len(p.videos.lastReports),

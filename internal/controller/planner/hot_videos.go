@@ -2,6 +2,7 @@ package planner
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/sovira/vodstore/internal/format/video"
@@ -10,8 +11,7 @@ import (
 )
 
 const (
-	// A video has budgets of its own from hotViewerCount viewers, or more than one attempted start
-	// within rateMemory.
+	// A video has budgets of its own from hotViewerCount viewers, or more than one recent start.
 	hotViewerCount = 16
 	// saturatedFraction of a hot video's reads on servers without headroom stops its starts.
 	saturatedFraction = 0.1
@@ -22,7 +22,7 @@ const (
 // planHotVideos returns the budgets of the videos with the most demand.
 func (p *Planner) planHotVideos(headrooms []float64) []model.HotVideo {
 	getRank := func(state *videoState) float64 {
-		return max(float64(state.playing.Requests)/hotViewerCount, state.offeredRate*rateMemory) / viewerRate
+		return max(float64(state.playing.Requests)/hotViewerCount, state.offeredRate*rateMemory, state.recentStarts) / viewerRate
 	}
 	var states []*videoState
 	for _, state := range p.videos.states {
@@ -35,16 +35,14 @@ func (p *Planner) planHotVideos(headrooms []float64) []model.HotVideo {
 	slices.SortStableFunc(states, func(a, b *videoState) int { return cmp.Compare(a.lasting.cost, b.lasting.cost) })
 
 	hotVideos := make([]model.HotVideo, len(states))
-	allowance := max(allowanceFraction*p.fleet.totalCapacity/video.DataFragments, 3*viewerRate*p.totals.coldCost)
-	if p.statistics.AdmissionUsage > 1+maxExcess {
-		allowance = 0
-	}
+	allowance := max(allowanceFraction*p.fleet.totalCapacity/video.DataFragments, 5*viewerRate*p.totals.coldCost)
+	maxCachedCost := p.totals.coldCost / 2 / math.Pow(max(1, p.statistics.AdmissionUsage), 2)
 	for index, state := range states {
 		hot := model.HotVideo{Version: state.reference.Version, Budget: p.computeVideoBudget(state, headrooms), ClusterCost: state.lasting.cost}
 		// Only a viewer can show whether a CDN serves the video.
-		isUnknown := p.statistics.AdmissionUsage < 1+allowanceFraction && float64(state.playing.Requests) < 1.5*viewerRate &&
+		isUnknown := p.statistics.AdmissionUsage < 1+allowanceFraction*getRank(state) && float64(state.playing.Requests) < 1.5*viewerRate &&
 			allowance > viewerRate*state.lasting.cost
-		if isCached := state.lasting.cost <= p.totals.coldCost/2; (isCached || isUnknown) && allowance > state.getPeakLoad() {
+		if isCached := state.lasting.cost <= maxCachedCost; (isCached || isUnknown) && allowance > state.getPeakLoad() {
 			allowance = (allowance - state.getPeakLoad()) / 2
 			hot.Allowance = allowance
 		}

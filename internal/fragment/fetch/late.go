@@ -62,7 +62,7 @@ func (o *operation) requestHedges(kind selection.HedgeKind, count int, now time.
 	}
 	selected := o.selectCopies(fragments, count, now)
 	o.reader.hedgerMutex.Lock()
-	allowed := o.reader.hedger.TakeBudget(kind, len(selected))
+	allowed := o.demand.GainsFromHedges(selected) && o.reader.hedger.TakeBudget(kind, len(selected))
 	o.reader.hedgerMutex.Unlock()
 	if allowed {
 		// A hiccup delays one block. A node that is later than that is replaced for the whole window.

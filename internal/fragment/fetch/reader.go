@@ -150,11 +150,9 @@ type ServerState struct {
 	Suspected bool
 	// Disconnected is set while the node is unknown, and from a failed connection until the next one.
 	Disconnected bool
-	// Backlog is the work in the node's foreground queue, discounted by the age of its report.
-	Backlog     time.Duration
-	Utilization float64
-	Rate        float64   // operations per second
-	ReportedAt  time.Time // zero if the node has never answered
+	Utilization  float64   // discounted by the age of its report
+	Rate         float64   // operations per second
+	ReportedAt   time.Time // zero if the node has never answered
 }
 
 // GetServerState returns the live state of one storage node.
@@ -167,8 +165,7 @@ func (r *Reader) GetServerState(id video.NodeID) ServerState {
 	return ServerState{
 		Suspected:    state.IsUnavailable(now),
 		Disconnected: state.Disconnected,
-		Backlog:      time.Duration(state.GetReportedBacklog(now) * float64(time.Second)),
-		Utilization:  state.Utilization,
+		Utilization:  state.GetRecentUtilization(now),
 		Rate:         state.GetRate(),
 		ReportedAt:   state.ReceivedAt,
 	}

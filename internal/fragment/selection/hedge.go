@@ -1,6 +1,9 @@
 package selection
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 const (
 	// UrgentSlack is the longest time to its deadline for which a read is urgent: a start, a seek,
@@ -68,6 +71,12 @@ type Demand struct {
 
 // IsUrgent reports whether the deadline is within UrgentSlack.
 func (d Demand) IsUrgent() bool { return d.HasDeadline && d.Slack <= UrgentSlack }
+
+// GainsFromHedges reports whether hedges to selected can shorten a read that began with this demand.
+// In an overload they would only lengthen the queues that made it late.
+func (d Demand) GainsFromHedges(selected []Candidate) bool {
+	return d.IsUrgent() || slices.ContainsFunc(selected, func(candidate Candidate) bool { return candidate.Backlog < seekOrderDelay.Seconds() })
+}
 
 // Advance returns the demand of a read that has been running for elapsed.
 func (d Demand) Advance(elapsed time.Duration) Demand {

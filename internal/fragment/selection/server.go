@@ -128,9 +128,10 @@ func (s *Server) GetServiceTime() float64 {
 // GetRate returns the server's capacity in operations per second.
 func (s *Server) GetRate() float64 { return float64(max(s.Channels, 1)) / s.GetServiceTime() }
 
-// GetReportedBacklog returns the seconds of work in the server's last report, discounted by age.
-func (s *Server) GetReportedBacklog(now time.Time) float64 {
-	return s.discountQueueLength(now) / s.GetRate()
+// GetRecentUtilization discounts a report that is over a second old. Only reads bring new reports,
+// so an old one must not keep refusing the starts that cause them.
+func (s *Server) GetRecentUtilization(now time.Time) float64 {
+	return s.discountByAge(s.Utilization, now.Add(-time.Second))
 }
 
 func (s *Server) discountQueueLength(now time.Time) float64 {

@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// UrgentSlack is the deadline of a request that a viewer is waiting for: a start or a seek.
-	UrgentSlack = 500 * time.Millisecond
+	// StartSlack is the deadline of a request that a viewer is waiting for: a start or a seek.
+	StartSlack = 500 * time.Millisecond
 	// excessSlack ranks a request behind those of all viewers.
 	excessSlack = time.Minute
 	// A buffer beyond sufficientSlack is elastic demand. It does not count in the storage queues,
@@ -96,7 +96,7 @@ func (s *Stream) Advance(request Request, now time.Time) Timing {
 		isSeek, slack = false, report.Deadline
 	}
 	if isSeek {
-		slack, s.first, s.end, s.steadySlack, s.previousSlack = UrgentSlack, request.Start, request.Start, 0, UrgentSlack
+		slack, s.first, s.end, s.steadySlack, s.previousSlack = StartSlack, request.Start, request.Start, 0, StartSlack
 		clear(s.cursors[1:])
 	}
 	surplus := max(slack-sufficientSlack, 0)
