@@ -1,7 +1,6 @@
 package planner
 
 import (
-	"math"
 	"time"
 
 	"github.com/sovira/vodstore/internal/format/video"
@@ -80,15 +79,14 @@ func (p *Planner) updateCommitments(elapsed float64) {
 		windowSeconds: video.SegmentSeconds * (video.DataFragments*float64(playing.Misses) + 1) / (float64(playing.Operations) + 1),
 	}
 	scale := p.computePlayingScale(playing)
-	// Viewers also share the windows of those who are just behind them.
-	residence := p.computeCacheResidence() + max(0, p.totals.windowSeconds-video.SegmentSeconds)/4
+	caches := p.forecastCaches()
 	for _, state := range p.videos.states {
 		load, requests := ratio*unit.countReads(state.playing), max(0, float64(state.playing.Requests))
 		// The viewers that a CDN serves start at a gateway, and then request nothing from it.
 		originShare := min(1, (requests+state.waitingRate+viewerRate)/(max(0, state.recentStarts-state.startingRate)+viewerRate))
 		presentCost := (load + viewerRate*p.totals.coldCost) / (requests + viewerRate)
 		state.missCost = (load + viewerRate*meanMissCost) / (max(0, float64(state.playing.Misses)) + viewerRate)
-		lastingCost := state.missCost * math.Exp(-residence*computeDensity(state))
+		lastingCost := state.missCost * caches.computeMissRatio(state)
 		starting := originShare*state.startingRate + state.waitingRate
 		state.present = commitment{load: scale*load + starting*presentCost, cost: originShare * presentCost}
 		state.lasting = commitment{load: (scale*requests + starting) * lastingCost, cost: originShare * max(presentCost, lastingCost)}
@@ -117,44 +115,4 @@ func (p *Planner) computePlayingScale(playing model.Traffic) float64 {
 		scale = max(scale, (p.videos.readRate+1)/(p.fleet.unit.countReads(playing)+1))
 	}
 	return scale
-}
-
-// computeDensity returns the requests per second for each object of a video whose viewers have dispersed.
-func computeDensity(state *videoState) float64 {
-	if state.placement == nil {
-		return 0
-	}
-	return max(0, float64(state.playing.Requests)) / float64(max(state.placement.ObjectCount, 1))
-}
-
-// computeCacheResidence returns the seconds for which the caches keep an object after a request,
-// once all viewers have dispersed (Che's approximation of LRU). An object that is requested density
-// times a second then misses with the probability exp(-residence*density).
-func (p *Planner) computeCacheResidence() float64 {
-	var total, largest float64
-	for _, report := range p.videos.lastReports {
-		total, largest = total+float64(report.CacheBytes), max(largest, float64(report.CacheBytes))
-	}
-	// One gateway may be lost, and the others hold hot objects twice.
-	cacheBytes := max(largest, (total-largest)/2) + p.fleet.cacheBytes
-	if cacheBytes == 0 {
-		return 0
-	}
-	// Videos are grouped by the logarithm of their density, which makes the search independent of their number.
-	const classesPerOctave, classCount, minDensity = 4, 160, 1e-7
-	var bytes, weightedDensities [classCount]float64
-	for _, state := range p.videos.states {
-		if density := computeDensity(state); density > minDensity {
-			class, size := min(int(classesPerOctave*math.Log2(density/minDensity)), classCount-1), float64(video.DataFragments*state.placement.FragmentBytes)
-			bytes[class] += size
-			weightedDensities[class] += size * density
-		}
-	}
-	return math.Exp(model.FindRoot(-10, 20, func(logResidence float64) float64 {
-		var occupied float64
-		for class, size := range bytes {
-			occupied -= size * math.Expm1(-math.Exp(logResidence)*weightedDensities[class]/(size+1))
-		}
-		return math.Log((occupied + 1) / cacheBytes)
-	}))
 }

@@ -32,26 +32,22 @@ func (p *Planner) planAdmission(balance *optimizer.Balance) {
 	}
 	headrooms, clusterHeadroom := slices.Repeat([]float64{math.Inf(1)}, len(balance.Loads)), math.Inf(1)
 	applyLimits := func(balance *optimizer.Balance, getLimit func(node int) float64) {
-		// The bottleneck is the servers that are as utilized as the busiest one.
-		var total, bottleneckCapacity, bottleneckLimit, bottleneckLoad float64
-		threshold := 0.97 * balance.GetPeakUtilization()
+		limits := make([]float64, len(headrooms))
+		spares := make([]float64, len(headrooms))
 		for node, capacity := range balance.Capacities {
-			if capacity == 0 {
-				continue
-			}
-			limit, load := getLimit(node)*capacity, balance.Loads[node]
-			headrooms[node] = min(headrooms[node], max(0, limit-load))
-			total += max(0, limit-load)
-			if load >= threshold*capacity {
-				bottleneckCapacity, bottleneckLimit, bottleneckLoad = bottleneckCapacity+capacity, bottleneckLimit+limit, bottleneckLoad+load
+			if capacity > 0 {
+				limits[node] = getLimit(node) * capacity
+				spares[node] = max(0, limits[node]-balance.Loads[node])
+				headrooms[node] = min(headrooms[node], spares[node])
 			}
 		}
-		usage := bottleneckLoad / max(bottleneckLimit, 1e-9)
-		if usage > 0.5 && bottleneckCapacity > sum(balance.Capacities)/2 {
+		// Without flows no pause has been tried.
+		clusterHeadroom = min(clusterHeadroom, optimizer.ComputeMaxRate(spares, len(balance.Flows) == 0))
+		usage, isFleetWide := measureBottleneck(balance, limits)
+		if isFleetWide && usage > 0.5 {
 			// Few videos can avoid the bottleneck, so the other servers' headroom is of no use.
-			total = min(total, (1/usage-1)*sum(balance.Loads))
+			clusterHeadroom = min(clusterHeadroom, (1/usage-1)*sum(balance.Loads)/video.DataFragments)
 		}
-		clusterHeadroom = min(clusterHeadroom, total/video.DataFragments)
 		p.statistics.AdmissionUsage = max(p.statistics.AdmissionUsage, usage)
 	}
 	applyLimits(balance, func(node int) float64 {
@@ -89,6 +85,19 @@ func (p *Planner) planAdmission(balance *optimizer.Balance) {
 		RequestUtilization: min(p.statistics.AdmissionUsage, 1) / p.totals.requestRate,
 		IsPacing:           p.policy.Pacing && (sum(balance.Loads) > pacingUtilization*p.fleet.totalCapacity || p.isCongested()),
 	}
+}
+
+// measureBottleneck returns the load over the limit of the servers that are as utilized as the
+// busiest one, and whether they have most of the capacity.
+func measureBottleneck(balance *optimizer.Balance, limits []float64) (usage float64, isFleetWide bool) {
+	var capacity, limit, load float64
+	threshold := 0.97 * balance.GetPeakUtilization()
+	for node := range limits {
+		if balance.GetUtilization(video.NodeID(node)) >= threshold {
+			capacity, limit, load = capacity+balance.Capacities[node], limit+limits[node], load+balance.Loads[node]
+		}
+	}
+	return load / max(limit, 1e-9), capacity > sum(balance.Capacities)/2
 }
 
 // computeUnplacedLoad returns the load of the videos whose placements are not loaded yet, as after

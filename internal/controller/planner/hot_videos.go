@@ -63,7 +63,8 @@ func (p *Planner) computeVideoBudget(state *videoState, headrooms []float64) mod
 	for _, flow := range appendFlows(nil, p.getExpectedPlacement(placement), state.positions, 1, 0) {
 		// The new load needs a reserve too, unless extra copies or a present pause provide it.
 		reservePause := len(flow.Extras) == 0 && p.fleet.countDownHomes(placement) == 0
-		rate := optimizer.ComputeMaxRate(flow.SumByFragment(headrooms), reservePause)
+		supplies := flow.SumByFragment(headrooms)
+		rate := optimizer.ComputeMaxRate(supplies[:], reservePause)
 		if headroom += flow.Rate * rate; rate == 0 {
 			saturated += flow.Rate
 		}
@@ -74,7 +75,7 @@ func (p *Planner) computeVideoBudget(state *videoState, headrooms []float64) mod
 		for _, held := range placement.ListCopies() {
 			diskSupplies[held.Fragment] += utilizationLimit * p.fleet.getDiskCapacity(held.Node)
 		}
-		headroom = min(headroom, optimizer.ComputeMaxRate(diskSupplies, p.fleet.countDownHomes(placement) == 0)-state.present.load)
+		headroom = min(headroom, optimizer.ComputeMaxRate(diskSupplies[:], p.fleet.countDownHomes(placement) == 0)-state.present.load)
 	}
 	cost := state.present.cost
 	if float64(video.TotalFragments*placement.FragmentBytes) > liveFraction*p.config.ExtraCopyFraction*float64(p.fleet.storedBytes) || !p.policy.ExtraCopies {

@@ -108,7 +108,7 @@ func (p *indexedPlan) combineHeadrooms(placement *video.Placement, states *homeS
 			supplies[fragment] = getHeadroom(fragment)
 		}
 	}
-	return model.StartBudget{Headroom: optimizer.ComputeMaxRate(supplies, states.countSuspected() == 0), Cost: p.getClusterBudget(placement).Cost}
+	return model.StartBudget{Headroom: optimizer.ComputeMaxRate(supplies[:], states.countSuspected() == 0), Cost: p.getClusterBudget(placement).Cost}
 }
 
 // estimateHeadroom returns the load that a server can add by its own report.

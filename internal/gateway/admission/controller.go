@@ -181,5 +181,5 @@ func (c *Controller) isWithinShare(budget model.StartBudget, debit, rate, draw f
 	}
 	share, load := c.getShare(), rate*budget.Cost
 	expected := share * min(budget.Headroom, planSeconds*budget.OfferedLoad)
-	return debit <= max(share*budget.Headroom, expected+(1-share)*(load+3*math.Sqrt(expected*load)))
+	return debit <= max(share*budget.Headroom-load, expected+(1-share)*(load+3*math.Sqrt(expected*load)))
 }

@@ -187,9 +187,10 @@ func (w *waterFiller) findLevel(amount float64) float64 {
 
 // ComputeMaxRate returns the highest object rate that a video can be read at if fragment f can
 // supply supplies[f] reads per second. With reservePause it does without the largest supply.
-func ComputeMaxRate(supplies PerFragment, reservePause bool) float64 {
-	slices.Sort(supplies[:])
-	usable := supplies[:]
+// It sorts supplies.
+func ComputeMaxRate(supplies []float64, reservePause bool) float64 {
+	slices.Sort(supplies)
+	usable := supplies
 	if reservePause {
 		usable = usable[:len(usable)-1]
 	}

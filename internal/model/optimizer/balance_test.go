@@ -72,9 +72,9 @@ func TestThinFlowsPreservesRateAndHotFlows(t *testing.T) {
 }
 
 func TestComputeMaxRate(t *testing.T) {
-	equal := PerFragment{8, 8, 8, 8, 8, 8, 8, 8, 8, 8, 8, 8}
+	equal := []float64{8, 8, 8, 8, 8, 8, 8, 8, 8, 8, 8, 8}
 	assert.InDelta(t, 12, ComputeMaxRate(equal, false), 1e-9)
 	assert.InDelta(t, 11, ComputeMaxRate(equal, true), 1e-9)
-	assert.InDelta(t, 10.0/6, ComputeMaxRate(PerFragment{100, 100, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1}, false), 1e-9)
-	assert.Zero(t, ComputeMaxRate(PerFragment{1, 1, 1, 1, 1, 1, 1, 1}, true))
+	assert.InDelta(t, 10.0/6, ComputeMaxRate([]float64{100, 100, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1}, false), 1e-9)
+	assert.Zero(t, ComputeMaxRate([]float64{1, 1, 1, 1, 1, 1, 1, 1, 0}, true))
 }
