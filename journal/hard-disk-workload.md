@@ -36,6 +36,22 @@ each buffer's own highest level. That was wrong once gateways paced long buffers
 on disks 68% busy, while 26 passed. The deficit again counts from 26 s, and the initial population keeps 30 s at most, so the disks
 have read every longer buffer during the trial. Policies without pacing start with full buffers, which is their steady state.
 
+## The baseline before windows
+
+Commit `519d058` has physical disks and admission by disk time, and reads one block in each operation. It ran with `--seek-ms 0`, so that
+seek order gains nothing, under the generator of `90b579f`. Cells are the playing viewers for each disk of seeds 1 to 3; bold ones failed.
+
+| Scenario | Offered | Measured | Operations for each played segment |
+| --- | --- | --- | --- |
+| `hard-disk` | 24 | 25.4, 23.5, 23.7 | 9.7-10.1 |
+| | 26 | **25.7**, **25.8** (drained buffers), 24.8 | 9.6-9.9 |
+| | 28 | **27.5**, **27.5**, **27.1** (refusals) | 9.1-9.2 |
+| `hard-disk-ladder` | 13 | **12.8**, 12.9, **13.3** (refusals) | 19.0-19.3 |
+| `hard-disk-cached` | 29 | 29.0, 28.7, **28.2** (seeks) | 8.7-8.9 |
+
+The capacities are about **25, 13 and 29**, where the simulation gave 29, 18 and 31. Here a segment also pays for its share of hedges,
+headers, and unscaled manifests and playlists; the ladder read 2.3 bytes for each delivered one.
+
 ## Costs
 
 On an 8-core VM, 4,000 videos upload in 20 s and take 2.0 GB; 1,000 ladders take 27 s and 3.2 GB. Players fetch 1.27 segments

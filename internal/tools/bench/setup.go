@@ -127,6 +127,9 @@ func (t *trial) setUp(ctx context.Context) error {
 	slices.SortStableFunc(missing, func(a, b *workload.Video) int { return b.SegmentCount - a.SegmentCount })
 
 	for _, videos := range [][]*workload.Video{t.listCalibrationVideos(), missing} {
+		if len(videos) == 0 {
+			continue
+		}
 		if !(viewer.Clock{Origin: time.Now()}).SleepUntil(ctx, planDelay) {
 			return ctx.Err()
 		}

@@ -91,7 +91,8 @@ func (w *Window) evaluate(r *Report) {
 	failIf(summary.StallRatio >= maxStallRatio, "stall ratio %.3f%% >= 0.1%%", 100*summary.StallRatio)
 	failIf(w.Limits.NoRefusals && counts.Refusals > 0, "%d refusals, expected none", counts.Refusals)
 	failIf(summary.Efficiency < w.Limits.MinEfficiency, "efficiency %.3f < %v", summary.Efficiency, w.Limits.MinEfficiency)
-	if cluster != nil {
+	// SpareUse counts operations, which on physical disks differ in size.
+	if cluster != nil && r.DiskCount == 0 {
 		summary.SpareUse = cluster.computeSpareUse(w)
 		failIf(summary.SpareUse < w.Limits.MinSpareUse, "background work used %.2f of the spare capacity < %v", summary.SpareUse, w.Limits.MinSpareUse)
 	}
