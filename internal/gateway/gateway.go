@@ -185,7 +185,9 @@ func newGateway(config Config, process *node.Node, store *catalog.Catalog) *gate
 		OnBadCopy:     g.reportBadCopy,
 		OnMissingCopy: g.reportBadCopy,
 	})
-	g.sharedCache = peercache.New(peercache.Config{Name: process.Name, Local: g.cache, Client: process.Client, DirectoryBytes: limits.directory}, process.Mux)
+	g.sharedCache = peercache.New(peercache.Config{
+		Name: process.Name, Local: g.cache, Client: process.Client, DirectoryBytes: limits.directory, ReadForPeer: g.readForPeer,
+	}, process.Mux)
 	g.nodeWatcher = store.NewNodeWatcher(g.setNodes)
 	g.versions = newVersionTable(store, g.reader)
 	g.files = newFileAccess(g.versions)

@@ -1,7 +1,9 @@
 package gateway
 
 import (
+	"context"
 	"fmt"
+	"time"
 
 	"github.com/sovira/vodstore/internal/format/manifest"
 	"github.com/sovira/vodstore/internal/format/video"
@@ -62,12 +64,32 @@ func (s *streamRequest) appendEntry(entry *segmentcache.Entry, key segmentcache.
 
 // loadWholeObject returns an entry that the body references.
 func (s *streamRequest) loadWholeObject(slice manifest.Slice) (*segmentcache.Entry, error) {
-	g, ctx := s.gateway, s.request.Context()
-	entry, outcome, err := g.sharedCache.Get(ctx, &s.object, func() (*buffer.Buffer, error) {
-		return g.versions.readObject(ctx, s.version, slice.Object, fetch.Priority{Deadline: s.timing.Deadline, Sequence: s.describeSequence(slice.Object), Work: &s.work})
-	})
+	entry, outcome, err := s.gateway.sharedCache.Get(s.request.Context(), &s.object, s.readObject)
 	if err == nil {
 		s.appendEntry(entry, s.object.Key, slice, outcome)
 	}
 	return entry, err
+}
+
+func (s *streamRequest) readObject() (*buffer.Buffer, error) {
+	g, ctx, index := s.gateway, s.request.Context(), s.object.Access.Object
+	sequence := s.describeSequence(index)
+	if sequence.End > 0 && g.reader.NeedsAffinity() {
+		read := &peercache.ForwardedRead{Reference: s.version.placement.Load().Reference(), Key: s.object.Key, Slack: time.Until(s.timing.Deadline), Sequence: sequence}
+		if object := g.sharedCache.ForwardRead(ctx, s.streamID, read, &s.work); object != nil {
+			return object, nil
+		}
+		sequence.HasAffinity = true
+	}
+	return g.versions.readObject(ctx, s.version, index, fetch.Priority{Deadline: s.timing.Deadline, Sequence: sequence, Work: &s.work})
+}
+
+func (g *gateway) readForPeer(ctx context.Context, read *peercache.ForwardedRead, work *model.DiskWork) (*buffer.Buffer, error) {
+	now := time.Now()
+	version, err := g.versions.openReference(ctx, read.Reference, now)
+	if err != nil {
+		return nil, err
+	}
+	read.Sequence.HasAffinity = true
+	return g.versions.readObject(ctx, version, int(read.Key.Index), fetch.Priority{Deadline: now.Add(read.Slack), Sequence: read.Sequence, Work: work})
 }

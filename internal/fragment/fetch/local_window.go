@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/sovira/vodstore/internal/format/video"
@@ -13,7 +14,8 @@ import (
 
 const (
 	// After affinityCount consecutive reads, a reader is expected to stay with this process.
-	affinityCount = 8
+	affinityCount    = 8
+	maxShortageScore = 32
 	// prefetchTimeout is how long past its deadline the read of a local window is still attempted.
 	prefetchTimeout = 15 * time.Second
 )
@@ -56,6 +58,8 @@ type localWindows struct {
 	windows   map[*localWindow]struct{}
 	budget    *selection.WindowBudget
 	heldBytes int64
+	// shortageScore rises with each window for which the nodes have far less memory, and otherwise falls.
+	shortageScore atomic.Int32
 }
 
 func newLocalWindows(memory WindowMemory) *localWindows {
@@ -171,10 +175,26 @@ func (o *operation) planLocalWindow(selected []selection.Candidate, run selectio
 	}
 	disk.WindowLimits = o.reader.localWindows.getLimits(o.read.Length)
 	length := selection.ComputeWindowLength(disk, run)
+	if length > 3 {
+		o.reader.localWindows.recordShortage(length > 3*nodeLength)
+	}
 	if length <= nodeLength || !isLikelyToStay && length <= 3*nodeLength {
 		return 0
 	}
 	return length
+}
+
+func (l *localWindows) recordShortage(isShort bool) {
+	if score := l.shortageScore.Load(); isShort {
+		l.shortageScore.Store(min(score+1, maxShortageScore))
+	} else {
+		l.shortageScore.Store(max(score-1, 0))
+	}
+}
+
+// NeedsAffinity reports whether windows are mostly local, so that one process should make all reads of a stream.
+func (r *Reader) NeedsAffinity() bool {
+	return r.localWindows.shortageScore.Load() > maxShortageScore/2
 }
 
 func (o *operation) getLocalKey() localKey {

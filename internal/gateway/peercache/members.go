@@ -75,15 +75,17 @@ func (c *Cache) findMember(id memberID) *member {
 	return nil
 }
 
-// findCoordinator selects by rendezvous hashing among the gateways that are up. nil is this one.
-func (c *Cache) findCoordinator(version video.Version) (coordinator *member) {
-	highest := xxh3.HashSeed(version[:], uint64(c.id))
+func (c *Cache) findCoordinator(version video.Version) *member { return c.selectMember(version[:]) }
+
+// selectMember selects by rendezvous hashing among the gateways that are up. nil is this one.
+func (c *Cache) selectMember(key []byte) (selected *member) {
+	highest := xxh3.HashSeed(key, uint64(c.id))
 	for _, known := range *c.members.Load() {
-		if score := xxh3.HashSeed(version[:], uint64(known.id)); score > highest && known.isUp.Load() {
-			coordinator, highest = known, score
+		if score := xxh3.HashSeed(key, uint64(known.id)); score > highest && known.isUp.Load() {
+			selected, highest = known, score
 		}
 	}
-	return coordinator
+	return selected
 }
 
 // CountGateways returns the number of registered gateways.

@@ -1,8 +1,8 @@
 // Package peercache joins the caches of all gateways into one (journal/cooperative-cache.md).
 //
 // One gateway coordinates each video: it sees all requests for it, forecasts each object's next
-// request, and remembers who holds it. An object moves to the gateway that requested it last. No
-// gateway reads for another, so a call is answered at once, and its failure costs only a cache miss.
+// request, and remembers who holds it. An object moves to the gateway that requested it last.
+// Lookups and transfers are answered at once, and the failure of any call costs only a cache miss.
 package peercache
 
 import (
@@ -17,6 +17,7 @@ import (
 
 	"github.com/sovira/vodstore/internal/gateway/reuse"
 	"github.com/sovira/vodstore/internal/gateway/segmentcache"
+	"github.com/sovira/vodstore/internal/model"
 	"github.com/sovira/vodstore/internal/platform/buffer"
 )
 
@@ -41,6 +42,8 @@ type Config struct {
 	Client *http.Client
 	// DirectoryBytes bounds the state of the videos that this gateway coordinates.
 	DirectoryBytes int64
+	// ReadForPeer reads from the storage nodes, and sets the disk work.
+	ReadForPeer func(context.Context, *ForwardedRead, *model.DiskWork) (*buffer.Buffer, error)
 }
 
 // Request is a viewer's request for a whole object.
@@ -82,6 +85,7 @@ func New(config Config, mux *http.ServeMux) *Cache {
 		lookUpProcedure.Handle(mux, c.directory.lookUp)
 		offloadProcedure.Handle(mux, c.handleOffload)
 		mux.HandleFunc("GET "+transferPath+"{key}", c.sendEntry)
+		mux.HandleFunc("POST "+forwardPath, c.serveForwardedRead)
 	}
 	return c
 }

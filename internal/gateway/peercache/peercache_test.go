@@ -20,6 +20,7 @@ import (
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/gateway/reuse"
 	"github.com/sovira/vodstore/internal/gateway/segmentcache"
+	"github.com/sovira/vodstore/internal/model"
 	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/platform/buffer"
 )
@@ -168,5 +169,25 @@ func TestSequentialStreamsNeedFewLookupsWhileDisksAreIdle(t *testing.T) {
 		f.play(objectCount, selectFixed(0))
 		require.LessOrEqual(t, f.lookupCount.Load(), int64(objectCount/8))
 		require.Equal(t, objectCount, f.play(objectCount, selectFixed(1))[PeerHit])
+	})
+}
+
+func TestReadIsForwardedToTheHomeUnlessItIsPaused(t *testing.T) {
+	testFleet(t, func(t *testing.T, f *fleet) {
+		content, streamID := []byte("segment"), f.caches[2].NewStreamID()
+		f.caches[2].ReadForPeer = func(_ context.Context, _ *ForwardedRead, work *model.DiskWork) (*buffer.Buffer, error) {
+			work.Operations = 8
+			return buffer.Copy(content), nil
+		}
+		var work model.DiskWork
+		read := &ForwardedRead{Key: segmentcache.Key{Length: uint32(len(content)), Checksum: erasure.ChecksumObject(content)}, Slack: time.Minute}
+		require.Nil(t, f.caches[2].ForwardRead(t.Context(), streamID, read, &work))
+		require.Equal(t, content, f.caches[0].ForwardRead(t.Context(), streamID, read, &work).Bytes())
+		require.EqualValues(t, 8, work.Operations)
+
+		f.isPaused[2].Store(true)
+		startedAt := time.Now()
+		require.Nil(t, f.caches[0].ForwardRead(t.Context(), streamID, read, &work))
+		require.Less(t, time.Since(startedAt), 3*heartbeatInterval)
 	})
 }

@@ -35,43 +35,51 @@ func (c *Cache) takeFromHolders(ctx context.Context, holders holderList, key seg
 		if holder == nil || !holder.isUp.Load() {
 			continue
 		}
-		object, err := c.receiveEntry(ctx, holder, key, computeTransferTimeout(callTimeout, key))
-		if err != nil && ctx.Err() == nil {
+		encoded, _ := binary.Append(nil, binary.LittleEndian, key) // A Key has a fixed size.
+		callContext, cancel := context.WithTimeout(ctx, computeTransferTimeout(callTimeout, key))
+		object, header, err := c.requestObject(callContext, http.MethodGet, holder.address+transferPath+hex.EncodeToString(encoded), nil, key)
+		if cancel(); err != nil && ctx.Err() == nil {
 			holder.isUp.Store(false)
 		}
-		if object != nil && (key.IsPart || erasure.ChecksumObject(object.Bytes()) == key.Checksum) {
+		if priceBits, err := strconv.ParseUint(header.Get(priceHeader), 16, 64); err == nil {
+			holder.priceBits.Store(priceBits)
+		}
+		if object != nil {
 			return object
 		}
-		object.Release()
 	}
 	return nil
 }
 
-func (c *Cache) receiveEntry(ctx context.Context, holder *member, key segmentcache.Key, timeout time.Duration) (*buffer.Buffer, error) {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	encoded, _ := binary.Append(nil, binary.LittleEndian, key) // A Key has a fixed size.
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+holder.address+transferPath+hex.EncodeToString(encoded), nil)
+// requestObject returns no object unless the response has the bytes of key. The sender has verified
+// a part, and TLS protects it.
+func (c *Cache) requestObject(ctx context.Context, method, target string, body io.Reader, key segmentcache.Key) (*buffer.Buffer, http.Header, error) {
+	request, err := http.NewRequestWithContext(ctx, method, "https://"+target, body)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	response, err := c.Client.Do(request)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	defer response.Body.Close()
-	if priceBits, err := strconv.ParseUint(response.Header.Get(priceHeader), 16, 64); err == nil {
-		holder.priceBits.Store(priceBits)
+	if response.StatusCode != http.StatusOK {
+		return nil, response.Header, nil
 	}
-	var object *buffer.Buffer
-	if response.StatusCode == http.StatusOK {
-		object = buffer.Get(int(key.Length))
-		if _, err := io.ReadFull(response.Body, object.Bytes()); err != nil {
-			object.Release()
-			return nil, err
-		}
+	object := buffer.Get(int(key.Length))
+	if _, err := io.ReadFull(response.Body, object.Bytes()); err != nil || (!key.IsPart && erasure.ChecksumObject(object.Bytes()) != key.Checksum) {
+		object.Release()
+		return nil, response.Header, err
 	}
-	return object, nil
+	return object, response.Header, nil
+}
+
+func sendObject(writer http.ResponseWriter, key segmentcache.Key, data []byte) error {
+	writer.Header().Set("Content-Type", "application/octet-stream")
+	writer.Header().Set("Content-Length", strconv.Itoa(len(data)))
+	_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(computeTransferTimeout(maxCallTimeout, key))) // net/http supports deadlines.
+	_, err := writer.Write(data)
+	return err
 }
 
 func (c *Cache) sendEntry(writer http.ResponseWriter, request *http.Request) {
@@ -89,10 +97,7 @@ func (c *Cache) sendEntry(writer http.ResponseWriter, request *http.Request) {
 	defer entry.Release()
 	c.Local.Unpin(key)
 	writer.Header().Set(priceHeader, strconv.FormatUint(math.Float64bits(c.Local.GetPrice()), 16))
-	writer.Header().Set("Content-Type", "application/octet-stream")
-	writer.Header().Set("Content-Length", strconv.Itoa(len(entry.Bytes())))
-	_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(computeTransferTimeout(maxCallTimeout, key))) // net/http supports deadlines.
-	if _, err := writer.Write(entry.Bytes()); err == nil {
+	if sendObject(writer, key, entry.Bytes()) == nil {
 		c.markAsReplica(key)
 	}
 }
