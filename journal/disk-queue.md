@@ -23,7 +23,7 @@ Samples survive a change of the channel count alone, since the occupancy does no
 
 ## Shares
 
-Strict priority starves repair under load, and equal sharing takes capacity that admitted viewers need. Each waiting class earns credit at each dispatch: uploads 10% and other background work 3%. With at least 4 channels a quarter is kept for foreground work, because a running operation cannot be preempted. These values are judgement; no alternatives were measured. Shares count operations and not bytes, which is exact under injection and approximate on real disks.
+Strict priority starves repair under load, and equal sharing takes capacity that admitted viewers need. Each waiting class earns credit at each dispatch: uploads 10% and other background work 3%. With at least 4 channels a quarter is kept for foreground work, because a running operation cannot be preempted. These values are judgement; no alternatives were measured. Shares first counted operations; they now count fitted disk time ([physical-disks.md](physical-disks.md)).
 
 ## One queue for each disk
 

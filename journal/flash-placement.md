@@ -1,0 +1,65 @@
+# What to keep on flash and in memory
+
+**Problem.** One hard disk carries about 130 viewers and must carry 194. Flash for 1.5% of the source bytes can serve about 42% of
+the reads, but the marginal video starts once an hour, and the flash may be written only once a day.
+
+## Designs
+
+`BenchmarkWeek` in `internal/storage/rangecache` plays a week on one of 1,800 nodes, from an empty cache: 40 million videos, Zipf 0.8,
+a daily cycle, drift, releases, seeks and early exits. The gain is disk time without the cache over disk time with it, in the peak
+hours. One seed. The local rows run the production policy; the others exist only in the benchmark.
+
+| 100 GB of flash | Gain on day 1 | On days 4 to 7 | GB written a day (most) |
+| --- | --- | --- | --- |
+| **Local frequency, data fragments, write budget** | 1.62 | **1.86** | 73 (76) |
+| The same for all 12 fragments | 1.59 | 1.74 | 90 (92) |
+| The same without the budget's thresholds | 1.79 | 1.87 | 1,349 (1,361) |
+| Central optimizer, nightly | 1.00 | 1.82 | 12 (100) |
+| Central optimizer, every 6 hours | 1.73 | 1.86 | 16 (159) |
+
+| 3.6 GB of memory | Gain |
+| --- | --- |
+| **Local frequency, data fragments** | **1.30** |
+| The same for all 12 fragments | 1.27 |
+| Central optimizer, every 6 hours | 1.31 |
+
+The optimizer is idealized: it knows the disk time of every range exactly, ranks by saved time for each byte, and fills at no cost.
+**It gains no capacity over the local cache (ratio 0.98 to 1.00), and writes 4.5 to 6 times less.** A node holds 178,000 data
+fragments, so all nodes have nearly the same threshold and there is nothing to balance. The local cache stays within the write limit,
+needs no controller state and survives failovers, so it was kept.
+
+Uncoded copies of whole segments were not simulated. They take the same bytes as 8 fragments and avoid the same disk reads, so the
+optimizer's rows bound their gain. They would save 7 of 8 network requests, and need a directory and replication of hot segments.
+
+## The local policy
+
+- **Eight of twelve.** Every node prefers data fragments, which also need no decoding. Parity counts a sixteenth, so the hottest
+  videos survive a node's loss.
+- **Counts** are in a set-associative table with fingerprints, 2 MB for flash. In a count-min sketch of similar size, the long tail
+  would add about as much to each counter as the marginal range has (calculated). Counts decay with traffic, not with time, so one
+  rule suits both tiers at any scale; for flash the half-life is about three days.
+- **Filling** uses windows that viewers have read. Off-peak filling is therefore unnecessary.
+- **Granules** of 4 MB gained 1.88 and those of 2 MB 1.82, probably because one missing granule makes the rest of its window a
+  disk read. Flash uses 8 MB.
+- **Thresholds** rise as the day's budget is spent. From 2 to 8 requests, the budget ran out daily and the gain was 1.84. From 4 to 16
+  it was 1.87. From 6 to 30, with slower decay, writes fell to 50 GB and the first day's gain to 1.49.
+
+**A simulation error.** Memory seemed to gain up to 1.42, more than the optimizer, and more with more churn. Sessions were played in
+one instant, so a viewer who sought backward hit what it had just read. The requests of each hour are now shuffled. The threshold and
+granule figures predate that correction.
+
+The simulation assumes that an uncached data fragment gets 8 of 12 reads. It gets fewer once the others are cached, so the real
+gain is probably lower.
+
+## On a running cluster
+
+48 emulated disks at 6cf9d28, one seed each:
+
+| Scenario | Viewers for each disk | Utilization | Operations for each played segment |
+| --- | --- | --- | --- |
+| `hard-disk.yaml` | 136, passed | 0.93 | 0.77 |
+| `hard-disk-node-cached.yaml` | 145, passed | 0.87 | |
+| `hard-disk-flash.yaml` | 194, passed | 0.84 | 0.37 |
+
+The flash scenario concentrates the popularity of 600,000 videos in 120, to learn in minutes. Even so the flash was only half full
+after 6 minutes of a local run; 99.7% of it held data fragments.
