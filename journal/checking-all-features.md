@@ -1,0 +1,35 @@
+# Checking every feature at once
+
+The check of v0.4.0 ([fault-checking.md](fault-checking.md)) passed while P4 failed and a restore destroyed videos, because it left those
+features out. This one was again written apart from the code, and used three methods.
+
+1. Read every place that deletes a file or serves from memory, and aim a schedule at each assumption, on a cluster with default settings.
+2. `TestAllFeatures`: the random faults with default timers, hard disks, flash, zones, nginx and a restore under load.
+3. 43 generated media files with gaps, late tracks and unusual codecs, played to their end in hls.js and Shaka Player.
+
+## The model of versions
+
+The register model prunes its search by assuming that no upload becomes current twice, which a rollback breaks. Conditional writes,
+rollbacks and purges therefore go to IDs of their own with 12 writes each, and a second model whose state is the current version and the
+set of stored ones. It also checks `replaced` in each response, which reveals the order of the writes. A separate test package would
+have needed a copy of the recorder and the injector, so the test is in `test/faults`.
+
+## Findings
+
+| Fault | Found by |
+| --- | --- |
+| After a restore, gateways answered before the rebuild: 404 for acknowledged uploads, and `If-None-Match: *` displaced one. The manual told operators to wait | Reading the caveats |
+| After a restore, a deleted video's playback path played its successor, and a live video's path got 404 | 1 |
+| A delete beside an upload with `If-Match` succeeded and left the video, in 15 of 60 tries. Without conditions, that outcome is linearizable, so the register model had accepted it | 1 |
+| A conditional delete beside a rollback succeeded and left the video, in 22 of 40 tries | 1 |
+| Two concurrent rollbacks both reported that they had replaced the same version | 2, once in 70,344 requests |
+| One hung disk blocked 9 of 30 downloads for over 60 s, because background reads were never hedged | 1. The random test ends a hang within 20 s, less than its clients' timeout |
+| A gateway that had not opened a package authorized its hidden `.ts` files | 1 |
+| `files hide` did not reach streams that began before a conversion | 1 |
+| 1,000 empty resumable uploads blocked all others for 24 h | 1 |
+| A video gap across which B-frames are reordered turned 40 s into 60 s, and players did not reach the end | 3 |
+
+Random faults found one fault of ten. They show that the known mechanisms hold together, and are no substitute for reading.
+
+These guesses were wrong: that a restore could still retire an intact copy, that two zone outages 3 s apart would leave videos unreadable,
+and that corrupt flash or a cached window could outlive a takedown or reach a viewer.
