@@ -1,0 +1,140 @@
+package simulator
+
+import (
+	"sync"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/sovira/vodstore/internal/format/cmcd"
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/fragment/selection"
+	"github.com/sovira/vodstore/internal/gateway/admission"
+	"github.com/sovira/vodstore/internal/gateway/deadline"
+	"github.com/sovira/vodstore/internal/model"
+	"github.com/sovira/vodstore/internal/model/demand"
+)
+
+// joinTolerance is how much later than its own deadline a request accepts that of a shared read.
+const joinTolerance = 500 * time.Millisecond
+
+// ownedRunLength consecutive objects are cached by the same gateway.
+const ownedRunLength = 4
+
+type gateway struct {
+	*simulation
+	isDown     bool
+	tracker    *demand.Tracker
+	admission  *admission.Controller
+	hedger     *selection.Hedger
+	cacheBytes int64
+	cache      *cache
+	reads      map[objectKey]*read
+	heldStarts []func()
+}
+
+// request is a viewer's request for one segment.
+type request struct {
+	key         objectKey
+	knownWindow *knownWindow
+	stream      *deadline.Stream
+	report      cmcd.Data
+	onResponse  func()
+
+	gateway   *gateway
+	arrivedAt time.Time
+	timing    deadline.Timing
+	tracked   demand.Request
+	read      *read // nil unless the request waits for one
+	hasEnded  bool
+}
+
+func (s *simulation) newGateway() *gateway {
+	g := &gateway{
+		simulation: s, tracker: demand.NewTracker(s.Now), hedger: selection.NewHedger(), reads: map[objectKey]*read{},
+	}
+	g.cacheBytes, _ = s.scenario.ComputeMemoryCaps()
+	g.cache = newCache(g.cacheBytes)
+	g.admission = admission.NewController(admission.Config{
+		Enabled: s.policy.Admission, Tracker: g.tracker, Now: s.Now, DrawUniform: s.random.Float64,
+		GetServerState: func(node video.NodeID) admission.ServerState {
+			state := s.getServer(node).estimate(s.Now())
+			return admission.ServerState{Suspected: state.Health != selection.Healthy, Utilization: state.Utilization, Rate: state.Rate}
+		},
+	})
+	return g
+}
+
+func (g *gateway) startStream(source *storedVideo, onDecision func(admitted bool)) {
+	hold := g.admission.Admit(source.copies.Placement)
+	if hold == nil {
+		onDecision(true)
+		return
+	}
+	decide := sync.OnceFunc(func() { onDecision(g.admission.AdmitHeld(hold)) })
+	g.heldStarts = append(g.heldStarts, decide)
+	g.AfterFunc(admission.MaxHold, decide)
+}
+
+func (g *gateway) setPlan(plan *model.Plan) {
+	g.admission.SetPlan(plan)
+	for _, decide := range g.heldStarts {
+		decide()
+	}
+	g.heldStarts = nil
+}
+
+func (g *gateway) serveRequest(r *request) {
+	r.gateway, r.arrivedAt = g, g.Now()
+	r.timing = r.stream.Advance(deadline.Request{
+		Start: r.getPosition(), Duration: video.SegmentDuration, Rendition: r.key.getRendition(), Report: r.report,
+		MaxDelay: g.admission.GetMaxDelay(video.SegmentDuration, false, r.arrivedAt),
+	}, r.arrivedAt)
+	r.tracked = g.tracker.BeginRequest(r.key.video.copies.Placement, r.arrivedAt, r.timing.PlayedAt)
+	g.AfterFunc(r.timing.Delay, func() {
+		if r.hasEnded {
+			return
+		}
+		if g.findCache(r.key).lookUp(r.key) {
+			r.deliver(model.DiskWork{})
+			return
+		}
+		if r.read = g.reads[r.key]; r.read == nil || r.read.deadline.Sub(r.timing.Deadline) > joinTolerance {
+			r.read = g.startRead(r)
+		}
+		r.read.requests = append(r.read.requests, r)
+	})
+}
+
+// findCache returns the cache of the gateway that owns an object.
+func (g *gateway) findCache(key objectKey) *cache {
+	if owner := g.gateways[xxh3.HashStringSeed(key.video.ID, uint64(key.index/ownedRunLength))%uint64(len(g.gateways))]; !owner.isDown {
+		return owner.cache
+	}
+	return g.cache
+}
+
+func (r *request) getPosition() time.Duration {
+	return time.Duration(r.key.getSegment()) * video.SegmentDuration
+}
+
+func (r *request) deliver(work model.DiskWork) {
+	r.gateway.tracker.RecordDelivery(r.key.video.copies.Placement, demand.Delivery{
+		ObjectIndex: r.key.index, Position: r.getPosition(), Work: work, PlayedAt: r.timing.PlayedAt, IsExcess: r.timing.IsExcess,
+	})
+	r.read = nil
+	r.end()
+	r.onResponse()
+}
+
+// end completes or abandons the request.
+func (r *request) end() {
+	if r.hasEnded {
+		return
+	}
+	r.hasEnded = true
+	r.gateway.tracker.EndRequest(r.tracked)
+	if r.read != nil {
+		r.read.removeRequest(r)
+	}
+}

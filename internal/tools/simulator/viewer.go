@@ -1,0 +1,221 @@
+package simulator
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/sovira/vodstore/internal/format/cmcd"
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/gateway/deadline"
+	"github.com/sovira/vodstore/internal/tools/bench/report"
+	"github.com/sovira/vodstore/internal/tools/bench/scenario"
+	"github.com/sovira/vodstore/internal/tools/bench/workload"
+)
+
+// The timeout and the retry delay of a segment are those of hls.js.
+const requestTimeout, retryDelay, retryAfter = 10 * time.Second, time.Second, 3 * time.Second
+
+// viewer plays one session. It requests one segment at a time.
+type viewer struct {
+	*simulation
+	session      *workload.Session
+	record       *report.Viewer
+	windows      []knownWindow // by rendition
+	gatewayIndex int
+	streams      map[*gateway]*deadline.Stream
+	requests     []*request
+	rung         int
+	// spanIndex also invalidates the timers of earlier spans.
+	spanIndex, fetchedCount int
+	// playStart is when the span would have begun without stalls, and viewingStart when it did.
+	playStart, viewingStart time.Duration
+	// onFirstSegment is set during a start or a seek.
+	onFirstSegment     func()
+	isPlaying, wasFull bool
+}
+
+func (s *simulation) addViewer(session *workload.Session) *viewer {
+	v := &viewer{
+		simulation: s, session: session, record: s.recorder.NewViewer(session.Premiere),
+		gatewayIndex: s.random.IntN(len(s.gateways)), streams: map[*gateway]*deadline.Stream{}, rung: session.Rung,
+		windows: slices.Repeat([]knownWindow{{readerID: s.random.Uint32() | 1}}, len(session.Video.Renditions)),
+	}
+	if session.Resident {
+		s.schedule(session.Arrival, v.resume)
+	} else {
+		s.schedule(session.Arrival, func() { v.start(0) })
+	}
+	return v
+}
+
+// selectGateway returns the gateway of the next request, and its state of this stream.
+func (v *viewer) selectGateway() (*gateway, *deadline.Stream) {
+	if v.session.Player.AnyGateway {
+		v.gatewayIndex = v.random.IntN(len(v.gateways))
+	}
+	for v.gateways[v.gatewayIndex].isDown {
+		v.gatewayIndex = (v.gatewayIndex + 1) % len(v.gateways)
+	}
+	selected := v.gateways[v.gatewayIndex]
+	if v.streams[selected] == nil {
+		v.streams[selected] = &deadline.Stream{}
+	}
+	return selected, v.streams[selected]
+}
+
+func (v *viewer) start(retryCount int) {
+	selected, _ := v.selectGateway()
+	attemptTime := v.now
+	recordStartup := func(delay time.Duration) {
+		if retryCount == 0 {
+			v.record.RecordStartup(attemptTime, delay)
+		}
+	}
+	selected.startStream(v.videos[v.session.Video.ID], func(admitted bool) {
+		if admitted {
+			v.onFirstSegment = func() {
+				recordStartup(v.now - attemptTime)
+				v.record.RecordAdmittedStartup(attemptTime, v.now-attemptTime)
+			}
+			v.requestSegment()
+			return
+		}
+		recordStartup(report.Never)
+		v.record.RecordRefusal(v.now)
+		if retryCount < v.scenario.Behavior.Retries {
+			v.AfterFunc(retryAfter, func() { v.start(retryCount + 1) })
+		}
+	})
+}
+
+// resume joins as a viewer of the initial population, with a full buffer that no disk has read.
+func (v *viewer) resume() {
+	span := v.getSpan()
+	v.fetchedCount = span.CountFetched(v.session.Video, min(v.getBuffer(), cmp.Or(v.scenario.InitialBuffer, v.getBuffer())), v.session.Elapsed)
+	v.playStart, v.viewingStart, v.isPlaying = v.now-v.session.Elapsed, v.now, true
+	for _, known := range v.gateways {
+		v.streams[known] = &deadline.Stream{}
+		v.streams[known].Advance(deadline.Request{
+			Start: time.Duration(span.FirstSegment+v.fetchedCount-1) * video.SegmentDuration, Duration: video.SegmentDuration,
+			Report: cmcd.Data{HasDeadline: true, Deadline: v.getBufferEnd() - video.SegmentDuration - v.now},
+		}, v.Now())
+	}
+	v.scheduleNextAction()
+}
+
+func (v *viewer) getSpan() workload.Span { return v.session.Spans[v.spanIndex] }
+
+func (v *viewer) getBuffer() time.Duration {
+	return v.session.ComputeBuffer(v.scenario.ByteScale, v.rung)
+}
+
+func (v *viewer) getBufferEnd() time.Duration {
+	return v.playStart + time.Duration(v.fetchedCount)*video.SegmentDuration
+}
+
+// scheduleInSpan runs action at the given time, unless the span has ended by then.
+func (v *viewer) scheduleInSpan(at time.Duration, action func()) {
+	spanIndex := v.spanIndex
+	v.schedule(at, func() {
+		if v.spanIndex == spanIndex {
+			action()
+		}
+	})
+}
+
+func (v *viewer) scheduleNextAction() {
+	span := v.getSpan()
+	if spanEnd := v.playStart + span.Watch; v.getBufferEnd() >= spanEnd {
+		v.scheduleInSpan(spanEnd, v.endSpan)
+	}
+	if span.FirstSegment+v.fetchedCount < v.session.Video.SegmentCount {
+		v.scheduleInSpan(max(v.getBufferEnd()-v.getBuffer()+video.SegmentDuration, v.now+v.session.TransferTime), v.requestSegment)
+	}
+}
+
+// requestSegment requests the next segment's video, and its audio if that is separate.
+func (v *viewer) requestSegment() {
+	source, renditions := v.session.Video, []int{0}
+	if source.IsLadder() {
+		audio := len(source.Renditions) - 1
+		if interval := v.scenario.Catalog.Ladder.SwitchInterval; interval > 0 && v.random.Int64N(int64(interval)) < int64(video.SegmentDuration) {
+			v.rung = min(max(2*v.session.Rung-1-v.rung, 0), audio-1)
+		}
+		renditions = []int{v.rung, audio}
+	}
+	pendingCount, requestTime := len(renditions), v.now
+	v.requests = nil
+	for _, rendition := range renditions {
+		v.requestObject(objectKey{v.videos[source.ID], rendition*source.SegmentCount + v.getSpan().FirstSegment + v.fetchedCount}, func() {
+			if pendingCount--; pendingCount == 0 {
+				v.receiveSegment(v.now - requestTime)
+			}
+		})
+	}
+}
+
+func (v *viewer) requestObject(key objectKey, onResponse func()) {
+	receive := func() { v.scheduleInSpan(v.now+time.Millisecond, onResponse) }
+	if v.sharedCache.lookUp(key) {
+		receive()
+		return
+	}
+	v.sharedCache.insert(key) // A CDN collapses concurrent requests.
+	selected, stream := v.selectGateway()
+	sent := &request{key: key, knownWindow: &v.windows[key.getRendition()], stream: stream, onResponse: receive}
+	if v.requests = append(v.requests, sent); !v.session.Player.NoCMCD {
+		sent.report = cmcd.Data{HasDeadline: true, Deadline: max(0, v.getBufferEnd()-v.now), Startup: !v.isPlaying}
+	}
+	selected.serveRequest(sent)
+	v.scheduleInSpan(v.now+requestTimeout, func() {
+		if !sent.hasEnded {
+			sent.end()
+			v.recorder.RecordError(v.now, "timeout")
+			v.scheduleInSpan(v.now+retryDelay, func() { v.requestObject(key, onResponse) })
+		}
+	})
+}
+
+func (v *viewer) receiveSegment(latency time.Duration) {
+	deficit, fullLevel := time.Duration(-1), min(v.getBuffer(), scenario.PacedBuffer)-video.SegmentDuration
+	if !v.isPlaying {
+		v.onFirstSegment()
+		v.playStart, v.viewingStart, v.isPlaying = v.now, v.now, true
+	}
+	v.recordStall()
+	if v.wasFull = v.wasFull || v.getBufferEnd()-v.now+latency >= fullLevel; v.wasFull {
+		deficit = max(0, fullLevel-(v.getBufferEnd()-v.now))
+	}
+	v.record.RecordSegment(v.now, latency, deficit)
+	v.fetchedCount++
+	v.scheduleNextAction()
+}
+
+func (v *viewer) recordStall() {
+	if bufferEnd := v.getBufferEnd(); bufferEnd < v.now {
+		v.record.RecordStall(bufferEnd, v.now)
+		v.playStart += v.now - bufferEnd
+	}
+}
+
+func (v *viewer) stopPlayback() {
+	if v.isPlaying {
+		v.recordStall()
+		v.record.RecordViewing(v.viewingStart, v.now)
+	}
+	v.isPlaying, v.wasFull, v.fetchedCount = false, false, 0
+}
+
+// endSpan seeks to the next span, or leaves.
+func (v *viewer) endSpan() {
+	v.stopPlayback()
+	for _, abandoned := range v.requests {
+		abandoned.end()
+	}
+	if v.spanIndex++; v.spanIndex < len(v.session.Spans) {
+		seekTime := v.now
+		v.onFirstSegment = func() { v.record.RecordSeek(seekTime, v.now-seekTime) }
+		v.requestSegment()
+	}
+}
