@@ -15,7 +15,7 @@ whether the video was deleted since. Its header also lacks the source's SHA-256.
 | Renaming the fragment file | 1 | v0.4.0 would not find the file, and a deletion leaves nothing to rename |
 | **An append-only log on each disk** | One sync in 5 s for all uploads | Chosen. v0.4.0 ignores the file and refuses the call, so an upgrade needs no switch |
 
-Only the last was built; the counts are from the designs. The gateway waits for 8 of the 12 appends, at most 1 s, but not for the sync.
+Only the last was built; the counts are from the designs, and the CPU cost of 12 more calls for each upload was not measured. The gateway waits for 8 of the 12 appends, at most 1 s, but not for the sync.
 A marker is therefore lost only if the catalog is lost and all of its nodes also lose power within 5 s. The version is then ambiguous, not
 gone. A failed marker does not fail the request, because the commit has already happened.
 

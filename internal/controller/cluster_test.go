@@ -236,7 +236,7 @@ func (c *fakeCluster) upload(id string, firstNode video.NodeID) *video.Record {
 	record := catalogtest.NewRecord(id, firstNode)
 	assert.NoError(c.t, c.catalog.BeginUpload(c.t.Context(), record.Reference(), record.Homes[:]))
 	c.writeFiles(record)
-	assert.NoError(c.t, c.catalog.CommitUpload(c.t.Context(), record, time.Hour))
+	assert.NoError(c.t, catalogtest.CommitIntent(c.t.Context(), c.catalog, record, time.Hour))
 	return record
 }
 

@@ -212,7 +212,7 @@ func TestCopyLostBetweenItsWriteAndItsCommitIsRepaired(t *testing.T) {
 	clear(c.getNode(1).isCorrupt)
 	term, _ := c.startLeader()
 	c.waitUntil(func(t *assert.CollectT) { require.Equal(t, 1, term.getStatus().Durability.UnauditedNodes) })
-	require.NoError(t, c.catalog.CommitUpload(t.Context(), record, time.Hour))
+	require.NoError(t, catalogtest.CommitIntent(t.Context(), c.catalog, record, time.Hour))
 	c.waitUntilConverged(0)
 }
 
@@ -269,7 +269,7 @@ func TestDrainExplainsWhyItCannotFinishAndWaitsForOpenUploads(t *testing.T) {
 		require.Equal(t, &audit.DrainProgress{IntentCount: 1}, term.auditor.GetReport().Drains[1])
 	})
 	c.writeFiles(open)
-	require.NoError(t, c.catalog.CommitUpload(t.Context(), open, time.Hour))
+	require.NoError(t, catalogtest.CommitIntent(t.Context(), c.catalog, open, time.Hour))
 	c.waitUntilConverged(0)
 }
 

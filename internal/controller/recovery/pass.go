@@ -75,6 +75,11 @@ func (p *rebuildPass) applyEvidence(ctx context.Context, evidence evidenceSet) e
 
 // rebuildVideo applies the evidence of one video ID.
 func (p *rebuildPass) rebuildVideo(ctx context.Context, versions []*versionEvidence, isUnknown map[video.Version]bool) error {
+	slices.SortFunc(versions, func(a, b *versionEvidence) int { return cmp.Compare(b.commitOrder, a.commitOrder) })
+	// The garbage collector's markers have no order, but the newest version was current when it was deleted.
+	if newest := versions[0]; newest.isDeleted {
+		newest.deletionOrder = newest.commitOrder
+	}
 	for _, version := range versions {
 		if version.isDeleted {
 			if err := p.deleteVersion(ctx, version, isUnknown[version.reference.Version]); err != nil {
@@ -91,9 +96,8 @@ func (p *rebuildPass) rebuildVideo(ctx context.Context, versions []*versionEvide
 	return err
 }
 
-// recoverRecords makes the newest version current, and retains the others.
+// recoverRecords makes versions[0], the newest, current, and retains the others.
 func (p *rebuildPass) recoverRecords(ctx context.Context, versions []*versionEvidence, isUnknown map[video.Version]bool) error {
-	slices.SortFunc(versions, func(a, b *versionEvidence) int { return cmp.Compare(b.commitOrder, a.commitOrder) })
 	for index, version := range versions {
 		isNewest, needsRecord := index == 0, isUnknown[version.reference.Version]
 		isRecoverable := !version.isDeleted && version.record != nil && (!needsRecord || p.confirmCopies(ctx, version))

@@ -27,7 +27,7 @@ func TestMonitorClosesExactlyTheRemovedVersions(t *testing.T) {
 
 			deleted := open[:100] // more than the log has keys
 			for _, reference := range deleted {
-				require.NoError(t, store.RetireVersion(ctx, reference))
+				require.NoError(t, store.DeleteVideo(ctx, reference.ID))
 			}
 			revision = monitor.pollShard(ctx, 0, revision+revisionOffset)
 			monitor.pollShard(ctx, 0, revision)

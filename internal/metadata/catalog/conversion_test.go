@@ -50,7 +50,7 @@ func TestConversionLosesRaces(t *testing.T) {
 			require.NoError(t, other.DeleteVideo(ctx, converted.ID))
 			require.False(t, send())
 		})
-		require.ErrorIs(t, client.CommitUpload(ctx, converted, time.Hour), video.ErrPreconditionFailed)
+		require.ErrorIs(t, catalogtest.CommitIntent(ctx, client, converted, time.Hour), video.ErrPreconditionFailed)
 	})
 	for name, precondition := range map[string]video.Precondition{"unconditional": {}, "conditional": {IfMatch: "*"}} {
 		t.Run("commit between the read and the write of a delete: "+name, func(t *testing.T) {

@@ -64,3 +64,8 @@ func (c *Catalog) GetLeaderName(ctx context.Context) (string, error) {
 	_, err := c.shards[0].readValue(ctx, leaderKey, &leader)
 	return leader.Node.Name, err
 }
+
+// RetireVersion removes a current or replaced version.
+func (c *Catalog) RetireVersion(ctx context.Context, reference video.Reference) error {
+	return c.retireVersionIf(ctx, reference, func(*video.Record) error { return nil })
+}

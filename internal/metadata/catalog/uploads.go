@@ -149,12 +149,6 @@ type CommitOptions struct {
 	PublicPatterns []string
 }
 
-// CommitUpload is an unconditional CommitUploadWithOptions.
-func (c *Catalog) CommitUpload(ctx context.Context, record *video.Record, retainReplacedFor time.Duration) error {
-	_, err := c.CommitUploadWithOptions(ctx, record, CommitOptions{RetainReplacedFor: retainReplacedFor})
-	return err
-}
-
 // CommitUploadWithOptions makes record, whose home copies are durable, the current version, and
 // retires the upload's other copies. It retains and returns the version that it replaces, if any.
 // After ErrUnavailable the outcome is unknown: commit again or call AbortUpload to resolve it.

@@ -35,11 +35,11 @@ func TestCommitRetiresReplacedTargets(t *testing.T) {
 	require.NoError(t, client.BeginUpload(ctx, record.Reference(), record.Homes[:]))
 	failed := record.Homes[3]
 	record.Homes[3].Node = 1
-	require.ErrorContains(t, client.CommitUpload(ctx, record, time.Hour), "distinct node")
+	require.ErrorContains(t, catalogtest.CommitIntent(ctx, client, record, time.Hour), "distinct node")
 	record.Homes[3].Node = 40
-	require.ErrorContains(t, client.CommitUpload(ctx, record, time.Hour), "not in the intent")
+	require.ErrorContains(t, catalogtest.CommitIntent(ctx, client, record, time.Hour), "not in the intent")
 	require.NoError(t, client.UpdateUpload(ctx, record.Reference(), record.Homes[:]))
-	require.NoError(t, client.CommitUpload(ctx, record, time.Hour))
+	require.NoError(t, catalogtest.CommitIntent(ctx, client, record, time.Hour))
 	require.ErrorIs(t, client.AbortUpload(ctx, record.Reference()), catalog.ErrUploadCommitted)
 	requireCurrent(t, client, record)
 	requireRetired(t, client, record, []video.Copy{failed})
@@ -53,9 +53,9 @@ func TestExpiredUploadCannotCommit(t *testing.T) {
 	requireRetired(t, client, record, nil)
 	require.NoError(t, client.ExpireUpload(ctx, record.Reference(), time.Now().Add(time.Minute)))
 	require.ErrorIs(t, client.UpdateUpload(ctx, record.Reference(), nil), catalog.ErrUploadAborted)
-	require.ErrorIs(t, client.CommitUpload(ctx, record, time.Hour), catalog.ErrUploadAborted)
+	require.ErrorIs(t, catalogtest.CommitIntent(ctx, client, record, time.Hour), catalog.ErrUploadAborted)
 	require.NoError(t, client.ExpireUpload(ctx, record.Reference(), time.Now().Add(time.Hour)))
-	require.ErrorIs(t, client.CommitUpload(ctx, record, time.Hour), catalog.ErrNotFound)
+	require.ErrorIs(t, catalogtest.CommitIntent(ctx, client, record, time.Hour), catalog.ErrNotFound)
 	requireRetired(t, client, record, record.Homes[:])
 }
 
@@ -70,14 +70,14 @@ func TestUnknownOutcomes(t *testing.T) {
 			require.True(t, send())
 			require.NoError(t, catalogtest.Commit(ctx, other, second))
 		})
-		require.NoError(t, client.CommitUpload(ctx, first, time.Hour))
+		require.NoError(t, catalogtest.CommitIntent(ctx, client, first, time.Hour))
 		requireCurrent(t, client, second)
 	})
 	t.Run("commit applied, but over the quota", func(t *testing.T) {
 		record := catalogtest.NewRecord("quota", 1)
 		require.NoError(t, client.BeginUpload(ctx, record.Reference(), record.Homes[:]))
 		client.InterceptNextWrite(rpctypes.ErrGRPCNoSpace, func(send func() bool) { require.True(t, send()) })
-		require.NoError(t, client.CommitUpload(ctx, record, time.Hour))
+		require.NoError(t, catalogtest.CommitIntent(ctx, client, record, time.Hour))
 		requireCurrent(t, client, record)
 	})
 	t.Run("commit delayed beyond its retry and a delete", func(t *testing.T) {
@@ -85,7 +85,7 @@ func TestUnknownOutcomes(t *testing.T) {
 		require.NoError(t, client.BeginUpload(ctx, record.Reference(), record.Homes[:]))
 		var sendDelayed func() bool
 		client.InterceptNextWrite(catalog.ErrUnavailable, func(send func() bool) { sendDelayed = send })
-		require.NoError(t, client.CommitUpload(ctx, record, time.Hour))
+		require.NoError(t, catalogtest.CommitIntent(ctx, client, record, time.Hour))
 		require.NoError(t, client.DeleteVideo(ctx, record.ID))
 		require.False(t, sendDelayed())
 	})
@@ -96,7 +96,7 @@ func TestUnknownOutcomes(t *testing.T) {
 			require.NoError(t, other.AbortUpload(ctx, record.Reference()))
 			require.False(t, send())
 		})
-		require.ErrorIs(t, client.CommitUpload(ctx, record, time.Hour), catalog.ErrUploadAborted)
+		require.ErrorIs(t, catalogtest.CommitIntent(ctx, client, record, time.Hour), catalog.ErrUploadAborted)
 	})
 	for id, isApplied := range map[string]bool{"delete-applied": true, "delete-lost": false} {
 		t.Run(id+", then uploaded again", func(t *testing.T) {

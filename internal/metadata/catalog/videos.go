@@ -67,11 +67,6 @@ func (c *Catalog) DeleteVideo(ctx context.Context, id string) error {
 	}
 }
 
-// RetireVersion removes a current or replaced version and retires its copies. It is idempotent.
-func (c *Catalog) RetireVersion(ctx context.Context, reference video.Reference) error {
-	return c.retireVersionIf(ctx, reference, func(*video.Record) error { return nil })
-}
-
 // retireVersionIf returns the error of check, which sees the record that the transaction would remove.
 func (c *Catalog) retireVersionIf(ctx context.Context, reference video.Reference, check func(*video.Record) error) error {
 	var retired *video.Record

@@ -54,5 +54,11 @@ func Commit(ctx context.Context, client *catalog.Catalog, record *video.Record) 
 	if err := client.BeginUpload(ctx, record.Reference(), record.Homes[:]); err != nil {
 		return err
 	}
-	return client.CommitUpload(ctx, record, time.Hour)
+	return CommitIntent(ctx, client, record, time.Hour)
+}
+
+// CommitIntent commits an upload that has begun, without a precondition.
+func CommitIntent(ctx context.Context, client *catalog.Catalog, record *video.Record, retainReplacedFor time.Duration) error {
+	_, err := client.CommitUploadWithOptions(ctx, record, catalog.CommitOptions{RetainReplacedFor: retainReplacedFor})
+	return err
 }
