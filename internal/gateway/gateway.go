@@ -182,6 +182,7 @@ func newGateway(config Config, process *node.Node, store *catalog.Catalog) *gate
 		Plaintext:     config.PlaintextReads,
 		Metrics:       process.Metrics,
 		WindowMemory:  g.cache,
+		OnCongestion:  g.cache.ThrottleReads,
 		OnBadCopy:     g.reportBadCopy,
 		OnMissingCopy: g.reportBadCopy,
 	})

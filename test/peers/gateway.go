@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
@@ -77,6 +78,7 @@ func (h *harness) playStreams(ctx context.Context, viewers audience, gatewayPID 
 	defer cancel()
 	var mutex sync.Mutex
 	var latencies []time.Duration
+	errorCount := 0
 	cpuSeconds, measuredFrom := make(chan float64, 2), time.Now().Add(gatewayWarmup)
 	for _, delay := range []time.Duration{gatewayWarmup, gatewayWarmup + gatewayMeasuring} {
 		time.AfterFunc(delay, func() {
@@ -97,10 +99,12 @@ func (h *harness) playStreams(ctx context.Context, viewers audience, gatewayPID 
 			}
 			if ctx.Err() != nil {
 				return nil
-			} else if err != nil {
+			} else if errors.Is(err, errIncorrect) {
 				return err
 			}
-			if mutex.Lock(); time.Now().After(measuredFrom) {
+			if mutex.Lock(); err != nil {
+				errorCount++
+			} else if time.Now().After(measuredFrom) {
 				latencies = append(latencies, time.Since(startedAt))
 			}
 			mutex.Unlock()
@@ -116,8 +120,8 @@ func (h *harness) playStreams(ctx context.Context, viewers audience, gatewayPID 
 	memory, err := readMemory(gatewayPID)
 	slices.Sort(latencies)
 	before, after := <-cpuSeconds, <-cpuSeconds
-	h.add("vodstore", viewers.name+": MB/s, median and p99 ms, gateway cores, peak MB", "%.0f %d %d %.2f %.0f",
+	h.add("vodstore", viewers.name+": MB/s, median and p99 ms, errors, gateway cores, peak MB", "%.0f %d %d %d %.2f %.0f",
 		float64(len(latencies))*largeBytes/1e6/gatewayMeasuring.Seconds(), latencies[len(latencies)/2].Milliseconds(),
-		latencies[len(latencies)*99/100].Milliseconds(), (after-before)/gatewayMeasuring.Seconds(), memory.peak)
+		latencies[len(latencies)*99/100].Milliseconds(), errorCount, (after-before)/gatewayMeasuring.Seconds(), memory.peak)
 	return err
 }

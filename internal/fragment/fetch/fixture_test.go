@@ -27,11 +27,11 @@ const testTimeout = 20 * time.Second
 
 // memoryNode serves every fragment of the fixture's video.
 type memoryNode struct {
-	fixture                  *fixture
-	proxy                    *transporttest.Proxy
-	corrupt, missing, hiccup atomic.Bool
-	readCount                atomic.Int32
-	held                     sync.Map // the set of requests in a hiccup
+	fixture                             *fixture
+	proxy                               *transporttest.Proxy
+	corrupt, missing, hiccup, congested atomic.Bool
+	readCount                           atomic.Int32
+	held                                sync.Map // the set of requests in a hiccup
 }
 
 func (n *memoryNode) Submit(request *transport.Request) {
@@ -43,6 +43,8 @@ func (n *memoryNode) Submit(request *transport.Request) {
 	switch {
 	case n.missing.Load():
 		request.Fail(transport.StatusMissing)
+	case n.congested.Load():
+		request.Fail(transport.StatusCongested)
 	case n.hiccup.Load():
 		n.held.Store(request, nil)
 	default:

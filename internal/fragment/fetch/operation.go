@@ -76,6 +76,7 @@ type progress struct {
 	expected     selection.FragmentSet // received, or pending on a healthy node
 	possible     selection.FragmentSet // received, or pending on any node
 	retriable    selection.FragmentSet // failed transiently on some node
+	congested    selection.FragmentSet // will be available when earlier responses have been taken
 	pendingCount int
 }
 
@@ -122,7 +123,9 @@ func (o *operation) getProgress() (p progress) {
 		case received:
 			p.received.Add(attempt.copy.Fragment)
 		case failed:
-			if attempt.isTransient() {
+			if attempt.Status == transport.StatusCongested {
+				p.congested.Add(attempt.copy.Fragment)
+			} else if attempt.isTransient() {
 				p.retriable.Add(attempt.copy.Fragment)
 			}
 		case pending:
@@ -155,7 +158,11 @@ func (o *operation) receiveFragments(ctx context.Context, count int) error {
 			if current.expected.Count() < count && o.adoptNewerPlacement() {
 				continue
 			}
-			if current.possible.Count() < count && current.pendingCount < maxPendingAttempts {
+			if current.possible.Count() < count && (current.possible|current.congested).Count() >= count {
+				if report := o.reader.config.OnCongestion; report != nil {
+					report() // checkPending repeats the requests.
+				}
+			} else if current.possible.Count() < count && current.pendingCount < maxPendingAttempts {
 				// One more try for each fragment covers a connection that broke before its node restarted,
 				// or before a partition ended. Such connections fail at different times.
 				if current.retriable&^o.retried != 0 {

@@ -38,6 +38,8 @@ type Config struct {
 	// OnBadCopy reports a copy that is corrupt, and OnMissingCopy one that its node does not have.
 	// Both are optional and must not block. They are called about once in 5 s for each such copy.
 	OnBadCopy, OnMissingCopy func(video.Reference, video.Copy)
+	// OnCongestion, which is optional, reports that a read waits because this process is slow to take responses.
+	OnCongestion func()
 }
 
 // Priority orders a read in the storage nodes' queues and times its hedges. It does not bound the

@@ -53,6 +53,7 @@ const (
 const (
 	flagAcceptsExtension = 1 << iota
 	flagPrefersWindows
+	flagCongested
 )
 
 var byteOrder = binary.LittleEndian
@@ -175,7 +176,11 @@ func (h *responseHeader) appendTo(output []byte) []byte {
 	output = byteOrder.AppendUint16(output, uint16(min(h.feedback.Channels, math.MaxUint16)))
 	output = byteOrder.AppendUint16(output, uint16(min(h.feedback.ClientCount, math.MaxUint16)))
 	output = byteOrder.AppendUint16(output, uint16(math.Round(max(0, min(1, h.feedback.Utilization))*math.MaxUint16)))
-	return append(output, byte(h.status), flagAcceptsExtension|encodeFlag(h.feedback.PrefersWindows, flagPrefersWindows))
+	flags := flagAcceptsExtension | encodeFlag(h.feedback.PrefersWindows, flagPrefersWindows)
+	if h.status == StatusCongested {
+		return append(output, byte(StatusBusy), flags|flagCongested)
+	}
+	return append(output, byte(h.status), flags)
 }
 
 func parseResponseHeader(input *[responseHeaderSize]byte) (responseHeader, error) {
@@ -197,6 +202,9 @@ func parseResponseHeader(input *[responseHeaderSize]byte) (responseHeader, error
 		(header.totalBytes > 0 && (header.status != StatusOK || header.id == heartbeatID)) {
 		return responseHeader{}, fmt.Errorf("invalid response header: id=%d status=%d total_bytes=%d chunk_bytes=%d",
 			header.id, header.status, header.totalBytes, header.chunkBytes)
+	}
+	if header.status == StatusBusy && input[27]&flagCongested != 0 {
+		header.status = StatusCongested
 	}
 	return header, nil
 }

@@ -30,9 +30,10 @@ const (
 	StatusCancelled           // the request was removed from the queue
 	StatusDisconnected        // the connection or the dial failed
 	StatusTimeout             // the node answers no heartbeat
+	StatusCongested           // the client has not taken earlier responses; sent as StatusBusy with a flag
 )
 
-var statusNames = [...]string{"ok", "missing", "corrupt", "busy", "cancelled", "disconnected", "timeout"}
+var statusNames = [...]string{"ok", "missing", "corrupt", "busy", "cancelled", "disconnected", "timeout", "congested"}
 
 func (s Status) String() string {
 	if int(s) < len(statusNames) {

@@ -13,12 +13,13 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/sovira/vodstore/internal/fragment/selection"
 	"github.com/sovira/vodstore/internal/rpc/node"
 )
 
 const (
 	// A connection with maxRequests unanswered reads, or with maxQueuedBytes of unsent responses,
-	// gets StatusBusy. A client that has twice maxRequests is disconnected.
+	// gets StatusCongested; an urgent read, at twice the bytes. A client that has twice maxRequests is disconnected.
 	maxRequests    = 16384
 	maxQueuedBytes = 64 << 20
 	// maxBatchFrames and maxChunkBytes limit one write.
@@ -162,12 +163,12 @@ func (c *serverConnection) handleFrame(input []byte, now time.Time) error {
 	case typeCancel:
 		c.cancelRequest(frame.id, frame.keepsWindow)
 	default:
-		return c.submitRequest(&frame)
+		return c.submitRequest(&frame, now)
 	}
 	return nil
 }
 
-func (c *serverConnection) submitRequest(frame *requestFrame) error {
+func (c *serverConnection) submitRequest(frame *requestFrame, now time.Time) error {
 	if !c.counted && !frame.read.Background {
 		c.counted = true
 		c.clientCount.Add(1)
@@ -184,12 +185,13 @@ func (c *serverConnection) submitRequest(frame *requestFrame) error {
 		request = new(Request)
 	}
 	*request = Request{Read: frame.read, State: request.State, connection: c, id: frame.id}
-	busy := len(c.requests) >= maxRequests || c.queuedBytes >= maxQueuedBytes
+	isUrgent := !frame.read.Background && frame.read.Deadline.Sub(now) <= selection.UrgentSlack
+	isCongested := len(c.requests) >= maxRequests || c.queuedBytes >= 2*maxQueuedBytes || c.queuedBytes >= maxQueuedBytes && !isUrgent
 	c.requests[frame.id] = request
 	c.mutex.Unlock()
-	if busy {
+	if isCongested {
 		request.rejected = true
-		request.Fail(StatusBusy)
+		request.Fail(StatusCongested)
 	} else {
 		c.handler.Submit(request)
 	}

@@ -2,48 +2,101 @@ package segmentcache
 
 import (
 	"context"
+	"slices"
 	"sync"
+	"time"
 
-	"golang.org/x/sync/semaphore"
+	"github.com/sovira/vodstore/internal/fragment/selection"
 )
 
-// urgentDivisor sets aside part of the read limit for urgent reads, which must not wait for prefetches.
-const urgentDivisor = 4
+const (
+	// Urgent reads, which must not wait for prefetches, may exceed the limit by 1/urgentDivisor.
+	urgentDivisor = 3
+	// Congestion lowers the limit by a quarter, once in throttleInterval and not below
+	// minThrottledBytes. Each finished read raises it by 1/recoveryDivisor of its size.
+	throttleInterval  = time.Second
+	minThrottledBytes = 64 << 20
+	recoveryDivisor   = 32
+)
 
-// budget is a semaphore that can be overcommitted. Releases reduce the excess first.
+// budget bounds the objects in transit, and starts waiting reads in deadline order.
 type budget struct {
-	*semaphore.Weighted
-	maxBytes    int64
-	mutex       sync.Mutex
-	excessBytes int64
+	mutex                sync.Mutex
+	maxBytes, limitBytes int64
+	usedBytes            int64
+	throttledAt          time.Time
+	waiters              []*waiter // the earliest deadline last
 }
 
-func newBudget(maxBytes int64) *budget {
-	return &budget{Weighted: semaphore.NewWeighted(maxBytes), maxBytes: maxBytes}
+type waiter struct {
+	deadline time.Time
+	weight   int64
+	granted  chan struct{}
 }
 
+func newBudget(totalBytes int64) *budget {
+	maxBytes := totalBytes * urgentDivisor / (urgentDivisor + 1)
+	return &budget{maxBytes: maxBytes, limitBytes: maxBytes}
+}
+
+// tryTake requires the mutex.
+func (b *budget) tryTake(weight int64, deadline time.Time) bool {
+	excessBytes := b.usedBytes + weight - b.limitBytes
+	if b.usedBytes > 0 && excessBytes > 0 && (excessBytes > b.limitBytes/urgentDivisor || time.Until(deadline) > selection.UrgentSlack) {
+		return false
+	}
+	b.usedBytes += weight
+	return true
+}
+
+func (b *budget) acquire(ctx context.Context, weight int64, deadline time.Time) error {
+	b.mutex.Lock()
+	position, _ := slices.BinarySearchFunc(b.waiters, deadline, func(w *waiter, deadline time.Time) int { return deadline.Compare(w.deadline) })
+	if position == len(b.waiters) && b.tryTake(weight, deadline) {
+		b.mutex.Unlock()
+		return nil
+	}
+	own := &waiter{deadline: deadline, weight: weight, granted: make(chan struct{})}
+	b.waiters = slices.Insert(b.waiters, position, own)
+	b.mutex.Unlock()
+	select {
+	case <-own.granted:
+		return nil
+	case <-ctx.Done():
+	}
+	b.mutex.Lock()
+	if position := slices.Index(b.waiters, own); position >= 0 {
+		b.waiters, weight = slices.Delete(b.waiters, position, position+1), 0
+	}
+	b.mutex.Unlock()
+	b.release(weight)
+	return ctx.Err()
+}
+
+// overcommitBytes takes weight without waiting.
 func (b *budget) overcommitBytes(weight int64) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.excessBytes += weight
+	b.usedBytes += weight
 }
 
 func (b *budget) release(weight int64) {
 	b.mutex.Lock()
-	absorbed := min(weight, b.excessBytes)
-	b.excessBytes -= absorbed
-	b.mutex.Unlock()
-	b.Release(weight - absorbed)
+	defer b.mutex.Unlock()
+	b.usedBytes, b.limitBytes = b.usedBytes-weight, min(b.limitBytes+weight/recoveryDivisor, b.maxBytes)
+	for last := len(b.waiters) - 1; last >= 0 && b.tryTake(b.waiters[last].weight, b.waiters[last].deadline); last-- {
+		close(b.waiters[last].granted)
+		b.waiters = slices.Delete(b.waiters, last, last+1)
+	}
 }
 
-// reserveMemory waits until a read may start. A larger object than a limit takes all of it.
-func (c *Cache) reserveMemory(ctx context.Context, size int, isUrgent bool) (_ *budget, weight int64, _ error) {
-	if weight = min(int64(size), c.reading.maxBytes); !isUrgent {
-		return c.reading, weight, c.reading.Acquire(ctx, weight)
+// ThrottleReads reports that fragments arrive faster than this gateway's processors or network take
+// them. More concurrent reads would then only use memory, here and on the storage nodes.
+func (c *Cache) ThrottleReads() {
+	b := c.reading
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if now := time.Now(); now.Sub(b.throttledAt) >= throttleInterval {
+		b.throttledAt, b.limitBytes = now, min(max(min(b.usedBytes, b.limitBytes)*3/4, minThrottledBytes), b.maxBytes)
 	}
-	if c.reading.TryAcquire(weight) {
-		return c.reading, weight, nil
-	}
-	weight = min(int64(size), c.urgentReading.maxBytes)
-	return c.urgentReading, weight, c.urgentReading.Acquire(ctx, weight)
 }

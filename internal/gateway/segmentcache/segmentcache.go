@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/sovira/vodstore/internal/format/video"
-	"github.com/sovira/vodstore/internal/fragment/selection"
 	"github.com/sovira/vodstore/internal/gateway/reuse"
 	"github.com/sovira/vodstore/internal/platform/buffer"
 )
@@ -61,7 +60,7 @@ type flight struct {
 
 // Cache is safe for concurrent use.
 type Cache struct {
-	reading, urgentReading *budget
+	reading *budget
 
 	mutex   sync.Mutex
 	flights map[Key]*flight
@@ -71,8 +70,7 @@ type Cache struct {
 // New returns a cache of at most maxBytes. With 0 it only coalesces. readingBytes bounds the objects in transit.
 func New(maxBytes, readingBytes int64) *Cache {
 	return &Cache{
-		reading: newBudget(readingBytes - readingBytes/urgentDivisor), urgentReading: newBudget(readingBytes / urgentDivisor),
-		flights: map[Key]*flight{}, store: store{maxBytes: maxBytes, epoch: time.Now(), entries: map[Key]*Entry{}},
+		reading: newBudget(readingBytes), flights: map[Key]*flight{}, store: store{maxBytes: maxBytes, epoch: time.Now(), entries: map[Key]*Entry{}},
 	}
 }
 
@@ -104,7 +102,8 @@ func (c *Cache) Get(ctx context.Context, key Key, deadline time.Time, read ReadF
 }
 
 func (c *Cache) run(ctx context.Context, key Key, own *flight, read ReadFunc) {
-	limit, weight, err := c.reserveMemory(ctx, int(key.Length), own.deadline.Sub(own.startedAt) <= selection.UrgentSlack)
+	limit, weight := c.reading, min(int64(key.Length), c.reading.maxBytes)
+	err := limit.acquire(ctx, weight, own.deadline)
 	var object *buffer.Buffer
 	var retention Retention
 	if err == nil {

@@ -142,6 +142,25 @@ func TestEvictedEntryInUseDelaysReadsUntilItIsReleased(t *testing.T) {
 	})
 }
 
+func TestThrottledReadsStartInDeadlineOrder(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cache, startedAt := New(0, 100*minThrottledBytes), time.Now()
+		cache.ThrottleReads()
+		var group sync.WaitGroup
+		for _, rank := range []time.Duration{0, 3, 1, 2} {
+			group.Go(func() {
+				assert.NoError(t, cache.reading.acquire(t.Context(), minThrottledBytes, startedAt.Add(time.Hour+rank)))
+				assert.Equal(t, rank*time.Second, time.Since(startedAt))
+				time.Sleep(time.Second)
+				cache.reading.release(minThrottledBytes)
+			})
+			synctest.Wait()
+		}
+		group.Wait()
+		require.Greater(t, cache.reading.limitBytes, int64(minThrottledBytes))
+	})
+}
+
 func TestFailedReadIsNotCached(t *testing.T) {
 	cache, failure := New(1<<20, readingBytes), errors.New("read failed")
 	_, _, err := cache.Get(t.Context(), newKey(0), time.Now(), func() (*buffer.Buffer, Retention, error) { return nil, Retention{}, failure })
