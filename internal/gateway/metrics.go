@@ -29,8 +29,8 @@ func newMetrics(g *gateway) *metrics {
 		buckets := []float64{0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1, 2, 4, 8, 16}
 		return factory.NewHistogram(prometheus.HistogramOpts{Name: name, Help: help, Buckets: buckets})
 	}
-	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "viewers", Help: "Streams with a recent request."},
-		func() float64 { return float64(g.streams.CountStreams()) })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "viewers", Help: "Estimated viewers with a recent request."},
+		func() float64 { return float64(g.countViewers()) })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "cache_bytes", Help: "Memory of the cached objects."},
 		func() float64 { return float64(g.cache.CountBytes()) })
 	return &metrics{

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"sync"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/gateway/deadline"
+	"github.com/sovira/vodstore/internal/model"
 	"github.com/sovira/vodstore/internal/rpc/control"
 )
 
@@ -40,9 +42,13 @@ func (g *gateway) handlePoll(ctx context.Context, poll *control.GatewayPoll) (*c
 		playback.Segments = int(takeIncrease(g.metrics.segments))
 		playback.LateSeconds, playback.MediaSeconds = takeIncrease(g.metrics.lateSeconds), takeIncrease(g.metrics.mediaSeconds)
 	})
-	report.Demand, report.Playback.Viewers = g.demand.TakeReport(), g.streams.CountStreams()
+	report.Demand, report.Playback.Viewers = g.demand.TakeReport(), g.countViewers()
 	report.Demand.CacheBytes = int64(*g.config.CacheBytes)
 	return &report, nil
+}
+
+func (g *gateway) countViewers() int {
+	return g.streams.CountViewers(cmp.Or(g.plan.Load(), &model.Plan{}).Admission.GatewayCount, time.Now())
 }
 
 func (g *gateway) handleNotification(_ context.Context, poll *control.GatewayPoll) (*control.Empty, error) {

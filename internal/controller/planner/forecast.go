@@ -72,7 +72,10 @@ func (p *Planner) computeExtraFraction(placement *video.Placement, rate float64)
 func (p *Planner) forecastDemand(state *videoState) forecast {
 	placement := state.placement
 	duration := max(placement.Duration.Seconds(), 1)
-	objectsPerSecond := float64(placement.ObjectCount) / duration
+	// A package is stored as one run of objects for each rendition.
+	runCount := max(1, math.Round(float64(placement.ObjectCount)/float64(placement.SegmentCount+1)))
+	runLength := max(1, placement.ObjectCount/int(runCount))
+	objectsPerSecond := float64(runLength) / duration
 	result := forecast{rate: p.forecastRate(state)}
 
 	// prefix[i] is the rate of the objects before i.
@@ -91,7 +94,7 @@ func (p *Planner) forecastDemand(state *videoState) forecast {
 		rampSeconds = max(premiere.Ramp.Seconds(), video.SegmentSeconds)
 		arrivalRate = float64(premiere.ExpectedViewers) / rampSeconds
 		result.rate = max(result.rate, arrivalRate*min(rampSeconds+burstSeconds/2, duration)*viewerLoad)
-		density = max(density, arrivalRate*viewerLoad/objectsPerSecond)
+		density = max(density, arrivalRate*viewerLoad/runCount/objectsPerSecond)
 	}
 	if density == 0 {
 		return result
@@ -112,8 +115,8 @@ func (p *Planner) forecastDemand(state *videoState) forecast {
 			}
 		}
 		if state.premiere != nil {
-			delay := float64(first)/objectsPerSecond - max(0, p.now.Sub(state.premiere.StartsAt).Seconds())
-			rate := arrivalRate * min(float64(end-first)/objectsPerSecond, rampSeconds) * viewerLoad
+			delay := float64(min(first%runLength, (end-1)%runLength))/objectsPerSecond - max(0, p.now.Sub(state.premiere.StartsAt).Seconds())
+			rate := arrivalRate * min(float64(end-first)/objectsPerSecond, rampSeconds) * viewerLoad / runCount
 			if delay <= lookaheadSeconds && rate > next.rate {
 				next.rate, next.delay = rate, max(0, delay)
 			}

@@ -2,11 +2,14 @@ package deadline
 
 import (
 	"context"
+	"math"
 	"sync"
 	"time"
 
 	"github.com/maypok86/otter/v2"
 	"golang.org/x/sync/semaphore"
+
+	"github.com/sovira/vodstore/internal/format/video"
 )
 
 const (
@@ -14,6 +17,8 @@ const (
 	maxStreamCount = 500_000
 	// maxExcessRequests of one stream may be reading at once.
 	maxExcessRequests = 16
+	// excessMemory is the time constant of their rate.
+	excessMemory = 4 * time.Second
 )
 
 // Table holds a gateway's streams. Losing an entry only makes a stream's next request urgent. It is
@@ -26,6 +31,8 @@ type entry struct {
 	mutex       sync.Mutex
 	stream      Stream
 	excessSlots *semaphore.Weighted
+	// excessViewers is the media seconds per second of the excess requests, as of the last request.
+	excessViewers float64
 }
 
 // NewTable returns an empty Table.
@@ -36,12 +43,37 @@ func NewTable() *Table {
 	})}
 }
 
-// CountStreams returns the number of streams with a recent request.
-func (t *Table) CountStreams() int { return t.entries.EstimatedSize() }
+// CountViewers estimates this gateway's part of the viewers. A stream that is balanced over
+// gatewayCount gateways counts once in all, and a shared stream once for each of its clients.
+func (t *Table) CountViewers(gatewayCount int, now time.Time) int {
+	gateways := float64(max(gatewayCount, 1))
+	visitedGateways := gateways * (1 - math.Pow(1-1/gateways, idleTimeout.Seconds()/video.SegmentSeconds))
+	var count float64
+	for current := range t.entries.Values() {
+		current.mutex.Lock()
+		if count += current.getExcessViewers(now); current.stream.isPartial {
+			count += 1 / visitedGateways
+		} else {
+			count++
+		}
+		current.mutex.Unlock()
+	}
+	return int(math.Round(count))
+}
+
+func (e *entry) getExcessViewers(now time.Time) float64 {
+	if e.excessViewers == 0 {
+		return 0
+	}
+	return e.excessViewers * math.Exp(-max(0, now.Sub(e.stream.requestedAt).Seconds())/excessMemory.Seconds())
+}
 
 // RecordStart notes that this gateway has admitted a new stream.
 func (t *Table) RecordStart(streamID uint64, now time.Time) {
-	t.getEntry(streamID).stream.startedAt = now
+	started := t.getEntry(streamID)
+	started.mutex.Lock()
+	defer started.mutex.Unlock()
+	started.stream.startedAt = now
 }
 
 // Advance records a request of a stream and returns its timing.
@@ -49,7 +81,12 @@ func (t *Table) Advance(streamID uint64, request Request, now time.Time) Timing 
 	current := t.getEntry(streamID)
 	current.mutex.Lock()
 	defer current.mutex.Unlock()
-	return current.stream.Advance(request, now)
+	current.excessViewers = current.getExcessViewers(now)
+	timing := current.stream.Advance(request, now)
+	if timing.IsExcess {
+		current.excessViewers += request.Duration.Seconds() / excessMemory.Seconds()
+	}
+	return timing
 }
 
 // AcquireExcessSlot blocks a request with Timing.IsExcess until its stream has few others. Clients
