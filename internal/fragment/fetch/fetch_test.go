@@ -156,6 +156,19 @@ func TestHiccupIsHedgedAndCancelled(t *testing.T) {
 	}, testTimeout, time.Millisecond)
 }
 
+func TestDownloadReadsAroundAHungDisk(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, fetch.Config{Policy: parsePolicy(t, "full")}, 16384)
+	for _, node := range f.nodes[:4] {
+		node.hiccup.Store(true)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	defer cancel()
+	object, err := f.reader.ReadObject(ctx, f.placement, f.layout, 0, fetch.Priority{Background: true, Download: true})
+	require.NoError(t, err)
+	require.Equal(t, f.objects[0], object.Bytes())
+}
+
 func TestExtraCopiesServeOnlyTheirRange(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, fetch.Config{Policy: parsePolicy(t, "full")}, 1000, 1000, 1000)

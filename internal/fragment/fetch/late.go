@@ -7,6 +7,13 @@ import (
 	"github.com/sovira/vodstore/internal/fragment/transport"
 )
 
+// A node with a hung disk answers heartbeats, and background reads are not hedged. Their requests
+// are therefore replaced after these times. A copy waits longer, because decoding costs 8 reads.
+const (
+	downloadReplacementTimeout = 3 * time.Second
+	copyReplacementTimeout     = 15 * time.Second
+)
+
 // checkPending runs only while a read is late. It probes the servers that the read waits for,
 // hedges if that is due, and sets the timer again.
 func (o *operation) checkPending(count int) {
@@ -30,6 +37,9 @@ func (o *operation) checkPending(count int) {
 			if attempt.health == selection.Suspected {
 				attempt.health = selection.Healthy
 			}
+		}
+		if age := now.Sub(attempt.startedAt); o.read.Download && age > downloadReplacementTimeout || o.read.Background && age > copyReplacementTimeout {
+			attempt.health = max(attempt.health, selection.Suspected)
 		}
 		// The transport closes a silent connection after FailureTimeout, so this waits for a new one.
 		if silence > selection.FailureTimeout+retryInterval && now.Sub(attempt.startedAt) > retryInterval {
