@@ -197,7 +197,7 @@ func (l *Leadership) AbortCopy(ctx context.Context, intent CopyIntent) error {
 			return nil, err
 		}
 		retirement := Retirement{Reference: intent.Reference, Copies: []video.Copy{intent.Copy}, NotBefore: time.Now()}
-		return &change{[]clientv3.Cmp{hasRevision(key, revision)}, []clientv3.Op{clientv3.OpDelete(key), putRetirement(retirement)}}, nil
+		return &change{conditions: []clientv3.Cmp{hasRevision(key, revision)}, operations: []clientv3.Op{clientv3.OpDelete(key), putRetirement(retirement)}}, nil
 	})
 }
 

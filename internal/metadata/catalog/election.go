@@ -85,10 +85,9 @@ func (l *Leadership) takeOver(ctx context.Context, leaderRevision int64) error {
 		}
 		l.Fence = l.findNewestFence(ctx, fence)
 		l.Fence.Epoch++
-		return &change{
-			[]clientv3.Cmp{hasRevision(leaderKey, revision), hasRevision(fenceKey, fenceRevision), hasRevision(restoreKey, 0)},
-			[]clientv3.Op{clientv3.OpPut(leaderKey, encodeValue(l.value)), clientv3.OpPut(fenceKey, encodeValue(l.Fence))},
-		}, nil
+		return &change{conditions: []clientv3.Cmp{hasRevision(leaderKey, revision), hasRevision(fenceKey, fenceRevision), hasRevision(restoreKey, 0)}, operations: []clientv3.Op{clientv3.OpPut(leaderKey, encodeValue(l.value)), clientv3.OpPut(fenceKey, encodeValue(l.Fence))}},
+
+			nil
 	})
 }
 
@@ -154,7 +153,7 @@ func (l *Leadership) installFence(ctx context.Context, shard *shard) error {
 		if l.Fence.Precedes(stored) || shard.index == 0 {
 			return nil, fmt.Errorf("%w: shard %d has fence %+v, expected %+v", ErrDeposed, shard.index, stored, l.Fence)
 		}
-		return &change{[]clientv3.Cmp{hasRevision(fenceKey, revision)}, []clientv3.Op{clientv3.OpPut(fenceKey, encodeValue(l.Fence))}}, nil
+		return &change{conditions: []clientv3.Cmp{hasRevision(fenceKey, revision)}, operations: []clientv3.Op{clientv3.OpPut(fenceKey, encodeValue(l.Fence))}}, nil
 	})
 	l.installed[shard.index].Store(err == nil)
 	return err

@@ -67,9 +67,8 @@ func (c *Catalog) reserveNodeIDs(ctx context.Context, lastID video.NodeID) error
 		if err != nil || counter.base+counter.count >= lastID {
 			return nil, err
 		}
-		return &change{
-			[]clientv3.Cmp{hasRevision(nodeIDBaseKey, counter.baseRevision)},
-			[]clientv3.Op{clientv3.OpPut(nodeIDBaseKey, encodeValue(lastID-counter.count))},
-		}, nil
+		return &change{conditions: []clientv3.Cmp{hasRevision(nodeIDBaseKey, counter.baseRevision)}, operations: []clientv3.Op{clientv3.OpPut(nodeIDBaseKey, encodeValue(lastID-counter.count))}},
+
+			nil
 	})
 }

@@ -125,7 +125,7 @@ func (c *Catalog) updateNode(ctx context.Context, name string, edit func(context
 			node.Revision = max(stored.Revision+1, time.Now().UnixMicro())
 			store = clientv3.OpPut(key, encodeValue(node))
 		}
-		return &change{[]clientv3.Cmp{hasRevision(key, revision)}, []clientv3.Op{store, clientv3.OpPut(registryKey, rand.Text())}}, nil
+		return &change{conditions: []clientv3.Cmp{hasRevision(key, revision)}, operations: []clientv3.Op{store, clientv3.OpPut(registryKey, rand.Text())}}, nil
 	})
 	return node, err
 }

@@ -42,10 +42,9 @@ func (c *Catalog) SetPublicPatterns(ctx context.Context, id string, precondition
 		if err != nil || slices.Equal(stored, patterns) {
 			return nil, err
 		}
-		return &change{
-			conditions: []clientv3.Cmp{hasRevision(currentPrefix+id, current.revision), hasRevision(key, revision)},
-			operations: []clientv3.Op{putPublicPatterns(current.record.Reference(), patterns)},
-		}, nil
+		return &change{conditions: []clientv3.Cmp{hasRevision(currentPrefix+id, current.revision), hasRevision(key, revision)}, operations: []clientv3.Op{putPublicPatterns(current.record.Reference(), patterns)}},
+
+			nil
 	})
 	if err == nil {
 		c.writeMarker(ctx, record, video.Marker{VideoID: id, PatternChange: newPatternChange(patterns)})

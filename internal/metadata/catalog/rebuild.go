@@ -43,7 +43,7 @@ func (l *Leadership) SaveRebuildState(ctx context.Context, state RebuildState) e
 		if stored, err := l.GetRebuildState(ctx); err != nil || stored.revision != state.revision {
 			return nil, err
 		}
-		return &change{[]clientv3.Cmp{hasRevision(rebuildKey, state.revision)}, []clientv3.Op{clientv3.OpPut(rebuildKey, encodeValue(state))}}, nil
+		return &change{conditions: []clientv3.Cmp{hasRevision(rebuildKey, state.revision)}, operations: []clientv3.Op{clientv3.OpPut(rebuildKey, encodeValue(state))}}, nil
 	})
 }
 
@@ -54,7 +54,7 @@ func (c *Catalog) requestFullRebuild(ctx context.Context, lastNodeID video.NodeI
 		if err != nil || stored.LastNodeID >= lastNodeID {
 			return nil, err
 		}
-		return &change{[]clientv3.Cmp{hasRevision(rebuildKey, stored.revision)}, []clientv3.Op{clientv3.OpPut(rebuildKey, encodeValue(RebuildState{LastNodeID: lastNodeID, IsIncomplete: true}))}}, nil
+		return &change{conditions: []clientv3.Cmp{hasRevision(rebuildKey, stored.revision)}, operations: []clientv3.Op{clientv3.OpPut(rebuildKey, encodeValue(RebuildState{LastNodeID: lastNodeID, IsIncomplete: true}))}}, nil
 	})
 }
 
@@ -141,6 +141,6 @@ func (c *Catalog) RetireUnknownVersion(ctx context.Context, reference video.Refe
 			return nil, err
 		}
 		conditions := []clientv3.Cmp{hasRevision(currentPrefix+reference.ID, current.revision), hasRevision(formatVersionKey(replacedPrefix, reference), 0)}
-		return &change{conditions, []clientv3.Op{retirement}}, nil
+		return &change{conditions: conditions, operations: []clientv3.Op{retirement}}, nil
 	})
 }

@@ -38,7 +38,7 @@ func (c *Catalog) RecoverDeletionTime(ctx context.Context, id string, commitOrde
 		if err != nil || !stored.Before(deletedAt) {
 			return nil, err
 		}
-		return &change{[]clientv3.Cmp{hasRevision(key, revision)}, []clientv3.Op{clientv3.OpPut(key, encodeValue(deletedAt))}}, nil
+		return &change{conditions: []clientv3.Cmp{hasRevision(key, revision)}, operations: []clientv3.Op{clientv3.OpPut(key, encodeValue(deletedAt))}}, nil
 	})
 }
 
@@ -60,6 +60,6 @@ func (c *Catalog) RecoverPublicPatterns(ctx context.Context, reference video.Ref
 		if err != nil || newPatternChange(patterns).Checksum == latest.Checksum || slices.Equal(patterns, latest.Patterns) {
 			return nil, err
 		}
-		return &change{[]clientv3.Cmp{stored.isUnchanged(), hasRevision(key, revision)}, []clientv3.Op{putPublicPatterns(reference, latest.Patterns)}}, nil
+		return &change{conditions: []clientv3.Cmp{stored.isUnchanged(), hasRevision(key, revision)}, operations: []clientv3.Op{putPublicPatterns(reference, latest.Patterns)}}, nil
 	})
 }

@@ -139,12 +139,14 @@ func (c *Catalog) beginIncarnation(ctx context.Context, knownIncarnation uint64,
 			if stored.Precedes(fence) {
 				stored = fence
 			}
-			return &change{[]clientv3.Cmp{hasRevision(fenceKey, revision)}, []clientv3.Op{
-				clientv3.OpPut(fenceKey, encodeValue(stored)),
-				clientv3.OpPut(reconcileKey, encodeValue(fence.Incarnation)),
-				clientv3.OpDelete(uploadPrefix, clientv3.WithPrefix()),
-				clientv3.OpDelete(copyIntentPrefix, clientv3.WithPrefix()),
-			}}, nil
+			return &change{conditions: []clientv3.Cmp{hasRevision(fenceKey, revision)}, operations: []clientv3.Op{
+					clientv3.OpPut(fenceKey, encodeValue(stored)),
+					clientv3.OpPut(reconcileKey, encodeValue(fence.Incarnation)),
+					clientv3.OpDelete(uploadPrefix, clientv3.WithPrefix()),
+					clientv3.OpDelete(copyIntentPrefix, clientv3.WithPrefix()),
+				}},
+
+				nil
 		})
 	})
 	if err != nil {

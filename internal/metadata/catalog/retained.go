@@ -44,6 +44,7 @@ func (c *Catalog) ListVersions(ctx context.Context, id string) (current *video.R
 func (c *Catalog) RollBack(ctx context.Context, reference video.Reference, precondition video.Precondition, retainReplacedFor time.Duration) (restored *video.Placement, replaced *video.Record, err error) {
 	shard := c.getShard(reference.ID)
 	var attemptedExpiry time.Time
+	var attempts []*change
 	err = shard.update(ctx, func(ctx context.Context) (*change, error) {
 		results, err := shard.read(ctx, getVersionKeys(reference)...)
 		if err != nil {
@@ -54,7 +55,8 @@ func (c *Catalog) RollBack(ctx context.Context, reference video.Reference, preco
 		if err := cmp.Or(currentErr, targetErr); err != nil {
 			return nil, err
 		}
-		if restored != nil && !target.ExpiresAt.Equal(attemptedExpiry) {
+		mayHaveSucceeded := slices.ContainsFunc(attempts, func(attempt *change) bool { return !attempt.wasRejected })
+		if mayHaveSucceeded && !target.ExpiresAt.Equal(attemptedExpiry) {
 			return nil, nil // The version has been current since the last attempt.
 		}
 		if err := precondition.Check(current.record); err != nil {
@@ -63,15 +65,16 @@ func (c *Catalog) RollBack(ctx context.Context, reference video.Reference, preco
 		if current.record == nil { // A conditional delete has taken effect, and is purging the retained versions.
 			return nil, fmt.Errorf("video %q: %w", reference.ID, ErrNotFound)
 		}
-		if restored, attemptedExpiry = &target.Placement, target.ExpiresAt; attemptedExpiry.IsZero() {
+		if restored, replaced, attemptedExpiry = &target.Placement, nil, target.ExpiresAt; attemptedExpiry.IsZero() {
 			return nil, nil
 		}
 		if attemptedExpiry.Before(time.Now()) {
 			return nil, fmt.Errorf("version %s of video %q has expired: %w", reference.Version, reference.ID, ErrNotFound)
 		}
-		next := &change{[]clientv3.Cmp{target.isUnchanged()}, []clientv3.Op{clientv3.OpDelete(formatRecordKey(&target.Record))}}
+		next := &change{conditions: []clientv3.Cmp{target.isUnchanged()}, operations: []clientv3.Op{clientv3.OpDelete(formatRecordKey(&target.Record))}}
 		restored.ExpiresAt, replaced = time.Time{}, current.record
 		current.replace(next, &restored.Record, retainReplacedFor)
+		attempts = append(attempts, next)
 		return next, nil
 	})
 	if err == nil {

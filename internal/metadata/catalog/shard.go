@@ -42,6 +42,8 @@ func newShard(index int, addresses []string, tlsConfig *tls.Config) (*shard, err
 type change struct {
 	conditions []clientv3.Cmp
 	operations []clientv3.Op
+	// wasRejected is set by update when a condition has failed, so the change certainly had no effect.
+	wasRejected bool
 }
 
 // update applies the change that prepare derives from its own reads. After a failed condition or an
@@ -65,6 +67,7 @@ func (s *shard) update(ctx context.Context, prepare func(context.Context) (*chan
 		if err == nil && response.Succeeded {
 			return nil
 		}
+		next.wasRejected = err == nil
 		// etcd applies the write that exceeds its quota and still returns an error.
 		if errors.Is(err, rpctypes.ErrNoSpace) && !isOverQuota {
 			isOverQuota = true
@@ -121,7 +124,7 @@ func (s *shard) setValue(ctx context.Context, key, value string, otherOperations
 		if value == "" {
 			operation = clientv3.OpDelete(key)
 		}
-		return &change{[]clientv3.Cmp{hasRevision(key, revision)}, append([]clientv3.Op{operation}, otherOperations...)}, nil
+		return &change{conditions: []clientv3.Cmp{hasRevision(key, revision)}, operations: append([]clientv3.Op{operation}, otherOperations...)}, nil
 	})
 }
 

@@ -70,7 +70,7 @@ func (c *Catalog) updateIntent(ctx context.Context, reference video.Reference, p
 		if intent.State == 0 {
 			store = clientv3.OpDelete(key)
 		}
-		return &change{append(next.conditions, hasRevision(key, revision)), append(next.operations, store)}, nil
+		return &change{conditions: append(next.conditions, hasRevision(key, revision)), operations: append(next.operations, store)}, nil
 	})
 	if err != nil {
 		return fmt.Errorf("upload %s of video %q: %w", reference.Version, reference.ID, err)

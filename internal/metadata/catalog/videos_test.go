@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -81,4 +83,22 @@ func TestRollbackDoesNotReviveADeletedVideo(t *testing.T) {
 	require.NoError(t, client.RetireVersion(ctx, current.Reference())) // the first step of DeleteVideoIf
 	_, _, err := client.RollBack(ctx, retained.Reference(), video.Precondition{}, time.Hour)
 	require.ErrorIs(t, err, catalog.ErrNotFound)
+}
+
+func TestOnlyOneOfConcurrentRollbacksReplaces(t *testing.T) {
+	client, ctx := catalogtest.Start(t, 1), t.Context()
+	retained, current := catalogtest.NewRecord("pilot", 1), catalogtest.NewRecord("pilot", 1)
+	require.NoError(t, catalogtest.Commit(ctx, client, retained))
+	require.NoError(t, catalogtest.Commit(ctx, client, current))
+	var replacementCount atomic.Int32
+	var rollbacks sync.WaitGroup
+	for range 16 {
+		rollbacks.Go(func() {
+			if _, replaced, err := client.RollBack(ctx, retained.Reference(), video.Precondition{}, time.Hour); err == nil && replaced != nil {
+				replacementCount.Add(1)
+			}
+		})
+	}
+	rollbacks.Wait()
+	require.EqualValues(t, 1, replacementCount.Load())
 }
