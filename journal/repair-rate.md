@@ -55,3 +55,22 @@ The first measurement, 1.2 cores, was too good: the simulated gateways reported 
 almost no load to price. With it the leader takes 1.8-2.0 cores: planner 0.52, garbage collector 0.25, and most of the
 rest in 1,940 HTTP calls a second. That is at the limit of 2 cores. Polling idle nodes less often, or streaming their
 status, would be the next step.
+
+## Hard disks
+
+**Target.** 10 TB in an hour on 1,800 disks is 1.54 MB/s rebuilt for each disk. With 8 reads and a write for each byte, that is
+7% of a disk's time in transfer alone.
+
+`hard-disk-rebuild.yaml` empties one of 48 servers. The rate is the growth of the stored bytes over the next 120 s, scaled back by
+1,000; it includes the 2 to 18 moves of each run. The load average was 40 to 100, and no viewer stalled.
+
+| Sources are read | Viewers for each disk | Rebuilt for each disk | 10 TB on 1,800 disks |
+| --- | --- | --- | --- |
+| One block in each operation, seed 1 | 80 | 0.67 MB/s | 139 minutes |
+| In windows, seeds 1 to 3 | 92 | 1.80, 2.08, 1.73 MB/s | 51, 45, 53 minutes |
+
+This is optimistic in two ways. The benchmark uploads its longest videos first, so they are also repaired first, and their fixed
+costs weigh least. And 92 viewers are 80% of the target capacity, at which playback used 70 to 72% of the disks.
+
+The limiter had estimated background time as operations times the mean time of a playback operation, which fails once their sizes
+differ. Nodes now report that time. The runs settled near one task for each disk, so the limit of 1,024 tasks became 2,048.

@@ -11,7 +11,9 @@ import (
 // concurrency would add no throughput and delay every completion: see journal/repair-rate.md.
 const (
 	minTaskLimit = 6
-	maxTaskLimit = 1024
+	// Hard disks need about one task each, and maxTaskLimit allows that for 1,800 of them.
+	maxInitialTaskLimit = 1024
+	maxTaskLimit        = 2048
 	// The limit starts at one task for every channelsPerTask channels, and changes by limitStep each
 	// second until background work uses between lowSpareUse and highSpareUse of the spare capacity.
 	channelsPerTask = 4
@@ -47,7 +49,8 @@ func (t *taskLimiter) update(view *health.View, runningCount int) int {
 	case usedChannels < lowSpareUse*spareChannels:
 		t.limit *= limitStep
 	}
-	t.limit = min(max(min(t.limit, tasksPerSpareChannel*spareChannels), channelCount/channelsPerTask, minTaskLimit), float64(pullsPerTarget*view.UpCount), maxTaskLimit)
+	initialLimit := min(max(channelCount/channelsPerTask, minTaskLimit), maxInitialTaskLimit)
+	t.limit = min(max(min(t.limit, tasksPerSpareChannel*spareChannels), initialLimit), float64(pullsPerTarget*view.UpCount), maxTaskLimit)
 	t.adjustedAt = view.CreatedAt
 	return int(t.limit)
 }
