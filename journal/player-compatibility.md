@@ -2,6 +2,7 @@
 
 **Problem.** ffmpeg accepts output that a browser does not, so `test/player` runs both on its
 inputs, with hls.js 1.7.5 as the browser's player. These cases changed the design.
+[track-padding.md](track-padding.md) has since replaced the thresholds for delays and decode times.
 
 | Observation | Tried | Result |
 | --- | --- | --- |

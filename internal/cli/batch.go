@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"os"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -37,6 +39,30 @@ func forEachVideo(ctx context.Context, connection *client.Client, ids []string, 
 		})
 	}
 	return group.Wait()
+}
+
+// processVideos calls process concurrently for the selected videos, and report for one result at a
+// time. It continues after a video that fails.
+func processVideos[T any](ctx context.Context, connection *client.Client, selection *packageSelection, process func(context.Context, string) (T, error), report func(T) error) (videoCount, failureCount int, err error) {
+	if len(selection.IDs) > 0 && selection.Prefix != "" {
+		return 0, 0, errors.New("--prefix cannot be combined with video IDs")
+	}
+	var mutex sync.Mutex
+	err = forEachVideo(ctx, connection, selection.IDs, client.ListOptions{Prefix: selection.Prefix}, selection.Parallel, func(ctx context.Context, id string) error {
+		result, err := process(ctx, id)
+		if ctx.Err() != nil || isBatchError(err) || client.HasStatus(err, http.StatusConflict) || (len(selection.IDs) == 0 && client.HasStatus(err, http.StatusNotFound)) {
+			return err
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		if videoCount++; err != nil {
+			failureCount++
+			fmt.Fprintln(os.Stderr, EscapeControls("failed "+id+": "+err.Error()))
+			return nil
+		}
+		return report(result)
+	})
+	return videoCount, failureCount, errors.Join(err, ctx.Err())
 }
 
 // isBatchError reports whether the remaining requests of a batch would fail alike.

@@ -7,12 +7,10 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"net/http"
 	"os"
 	"path"
 	"slices"
 	"strings"
-	"sync"
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/client"
@@ -46,30 +44,18 @@ type packageSelection struct {
 // printFiles prints the files that handle returns for each selected video, and continues after a
 // video that fails. description completes the summary.
 func (s *packageSelection) printFiles(ctx context.Context, connection *client.Client, description string, handle func(context.Context, *api.PublicFiles) ([]api.UnreferencedFile, error)) error {
-	if len(s.IDs) > 0 && s.Prefix != "" {
-		return errors.New("--prefix cannot be combined with video IDs")
-	}
-	var mutex sync.Mutex
-	var videoCount, fileCount, failureCount int
-	err := forEachVideo(ctx, connection, s.IDs, client.ListOptions{Prefix: s.Prefix}, s.Parallel, func(ctx context.Context, id string) error {
+	fileCount := 0
+	videoCount, failureCount, err := processVideos(ctx, connection, s, func(ctx context.Context, id string) (*api.PublicFiles, error) {
 		files, err := connection.GetPublicFiles(ctx, id)
 		if err == nil {
 			files.Unreferenced, err = handle(ctx, files)
 		}
-		if ctx.Err() != nil || isBatchError(err) || (len(s.IDs) == 0 && client.HasStatus(err, http.StatusNotFound)) {
-			return err
-		}
-		mutex.Lock()
-		defer mutex.Unlock()
-		if videoCount++; err != nil {
-			failureCount++
-			fmt.Fprintln(os.Stderr, EscapeControls("failed "+id+": "+err.Error()))
-			return nil
-		}
+		return files, err
+	}, func(files *api.PublicFiles) error {
 		fileCount += len(files.Unreferenced)
 		return s.printPackage(files)
 	})
-	if err = errors.Join(err, ctx.Err()); err != nil {
+	if err != nil {
 		return err
 	}
 	return printSummary(os.Stderr, failureCount, fmt.Sprintf("%d files %s; %d videos examined, %d failed", fileCount, description, videoCount, failureCount))
