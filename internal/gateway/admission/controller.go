@@ -112,13 +112,13 @@ func (c *Controller) AdmitHeld(hold *Hold) bool {
 
 // GetMaxDelay returns how long a request for a segment of the given duration may be delayed if its
 // viewer has more buffer than it needs. Short buffers waste fewer reads when their viewers seek or
-// leave. An adaptive player must still measure twice its bitrate.
+// leave. An adaptive player must still measure three times its bitrate, to switch to the next rung.
 func (c *Controller) GetMaxDelay(duration time.Duration, isAdaptive bool, now time.Time) time.Duration {
 	if now.UnixNano() >= c.pacingEnd.Load() {
 		return 0
 	}
 	if isAdaptive {
-		duration /= 2
+		duration /= 3
 	}
 	return min(duration, video.SegmentDuration)
 }
