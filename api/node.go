@@ -23,6 +23,11 @@ type Node struct {
 	Address string    `json:"address,omitempty"`
 	// Detail explains the state: why the node is down, or what its drain is waiting for.
 	Detail string `json:"detail,omitempty"`
+	// Down means that the node does not answer, also while its State is draining or drained. Its
+	// counters, service model and disks are then the last that the leading controller has received.
+	Down bool `json:"down"`
+	// DownSince is the node's last answer, or the leader's election if that is later.
+	DownSince time.Time `json:"down_since,omitzero"`
 
 	// The following fields apply to storage nodes only.
 	Zone string `json:"zone,omitempty"`

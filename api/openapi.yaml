@@ -13,6 +13,7 @@ paths:
       summary: List videos in ID order
       parameters:
         - {name: after, in: query, description: Start after this ID., schema: {type: string}, allowEmptyValue: true}
+        - {name: search, in: query, description: "The start of an ID or a file name, in any case. It excludes prefix.", schema: {type: string}}
         - {name: prefix, in: query, schema: {type: string}, allowEmptyValue: true}
         - {name: limit, in: query, schema: {type: integer, minimum: 1}}
       responses:
@@ -149,8 +150,29 @@ paths:
           content: {application/json: {schema: {type: object, required: [id], properties: {id: {type: string}}}}}
         default: {$ref: "#/components/responses/Problem"}
 
+  /v1/premieres:
+    get:
+      operationId: listPremieres
+      summary: List the premieres whose ramp has not ended
+      parameters:
+        - {name: after, in: query, schema: {type: string}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, default: 1000}}
+      responses:
+        "200":
+          description: One page in video ID order. A page shorter than the limit is the last.
+          content: {application/json: {schema: {$ref: "#/components/schemas/PremiereList"}}}
+        default: {$ref: "#/components/responses/Problem"}
+
   /v1/videos/{id}/premiere:
     parameters: [{$ref: "#/components/parameters/VideoID"}]
+    get:
+      operationId: getPremiere
+      summary: Get the announcement
+      responses:
+        "200":
+          description: The announcement, which is kept for 7 days after its ramp.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Premiere"}}}
+        default: {$ref: "#/components/responses/Problem"}
     put:
       operationId: announcePremiere
       summary: Announce a peak of demand
@@ -252,6 +274,16 @@ paths:
       parameters: [{$ref: "#/components/parameters/TusResumable"}]
       responses:
         "204": {description: The upload is discarded.}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/health:
+    get:
+      operationId: getHealth
+      summary: Get the health of every role and disk
+      responses:
+        "200":
+          description: The health, also when no controller leads.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Health"}}}
         default: {$ref: "#/components/responses/Problem"}
 
   /v1/status:
@@ -443,6 +475,7 @@ components:
         duration_seconds: {type: number}
         segment_count: {type: integer}
         playback_path: {type: string, description: Signed and expiring; valid on every gateway.}
+        playback_expires_at: {type: string, format: date-time}
         fragments:
           description: For each fragment index, the home server and then the servers of extra copies.
           type: array
@@ -513,9 +546,29 @@ components:
       type: object
       required: [starts_at, ramp_seconds, expected_viewers]
       properties:
+        video_id: {type: string, readOnly: true}
         starts_at: {type: string, format: date-time}
         ramp_seconds: {type: number}
         expected_viewers: {type: integer}
+    PremiereList:
+      type: object
+      required: [premieres]
+      properties:
+        premieres: {type: array, items: {$ref: "#/components/schemas/Premiere"}}
+    Health:
+      type: object
+      required: [level]
+      properties:
+        level: {type: string, enum: [ok, warning, critical], description: Critical means that some uploads or starts fail.}
+        conditions:
+          type: array
+          items:
+            type: object
+            properties:
+              level: {type: string, enum: [warning, critical]}
+              message: {type: string}
+              nodes: {type: array, maxItems: 20, items: {type: string}}
+              videos: {type: array, maxItems: 20, items: {type: string}}
     Schedule:
       type: object
       properties:
@@ -580,6 +633,8 @@ components:
         role: {type: string, enum: [metadata, storage, gateway, controller]}
         state: {type: string, enum: [up, down, starting, draining, drained]}
         leader: {type: boolean}
+        down: {type: boolean, description: "The node does not answer, also while it is draining or drained."}
+        down_since: {type: string, format: date-time}
         address: {type: string}
         detail: {type: string}
         zone: {type: string}
@@ -640,6 +695,7 @@ components:
       properties:
         time: {type: string, format: date-time}
         controller: {type: string}
+        health: {$ref: "#/components/schemas/Health"}
         policy: {type: string}
         warnings: {type: array, items: {type: string}}
         storage:

@@ -8,6 +8,7 @@ type Status struct {
 	Controller string    `json:"controller"`
 	Policy     string    `json:"policy"`
 
+	Health     Health           `json:"health"`
 	Storage    StorageStatus    `json:"storage"`
 	Playback   PlaybackStatus   `json:"playback"`
 	Durability DurabilityStatus `json:"durability"`

@@ -13,7 +13,8 @@ type Video struct {
 	DurationSeconds float64   `json:"duration_seconds"`
 	SegmentCount    int       `json:"segment_count"`
 	// PlaybackPath is signed, expires, and works on every gateway.
-	PlaybackPath string `json:"playback_path"`
+	PlaybackPath      string    `json:"playback_path"`
+	PlaybackExpiresAt time.Time `json:"playback_expires_at,omitzero"`
 	// Fragments[i] names the servers that hold fragment index i: the home server, then extra copies.
 	Fragments [][]string `json:"fragments"`
 	// Replaced is the version that this write replaced. Only the response to an upload or a rollback has it.
@@ -30,9 +31,15 @@ type VideoList struct {
 
 // Premiere announces that ExpectedViewers will start within RampSeconds after StartsAt.
 type Premiere struct {
+	VideoID         string    `json:"video_id,omitempty"` // in responses only
 	StartsAt        time.Time `json:"starts_at"`
 	RampSeconds     float64   `json:"ramp_seconds"`
 	ExpectedViewers int       `json:"expected_viewers"`
+}
+
+// PremiereList is one page of the premieres whose ramp has not ended, in video ID order.
+type PremiereList struct {
+	Premieres []Premiere `json:"premieres"`
 }
 
 // Schedule is how the current plan reads one video.

@@ -16,6 +16,12 @@ func (c *Client) GetStatus(ctx context.Context) (status *api.Status, err error) 
 	return status, err
 }
 
+// GetHealth returns the health of every role and disk. Unlike GetStatus, it needs no controller.
+func (c *Client) GetHealth(ctx context.Context) (health *api.Health, err error) {
+	err = c.callJSON(ctx, request{method: http.MethodGet, path: "/v1/health"}, nil, &health)
+	return health, err
+}
+
 // ListNodes returns the nodes of every role.
 func (c *Client) ListNodes(ctx context.Context) ([]api.Node, error) {
 	var list api.NodeList

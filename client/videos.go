@@ -35,16 +35,6 @@ func (c *Client) DeleteVideo(ctx context.Context, id string) error {
 	return c.callVideo(ctx, id, request{method: http.MethodDelete}, nil, nil)
 }
 
-// AnnouncePremiere prepares the cluster for a peak of demand for a video.
-func (c *Client) AnnouncePremiere(ctx context.Context, id string, premiere api.Premiere) error {
-	return c.callVideo(ctx, id, request{method: http.MethodPut, path: "/premiere"}, premiere, nil)
-}
-
-// CancelPremiere withdraws the announcement for a video.
-func (c *Client) CancelPremiere(ctx context.Context, id string) error {
-	return c.callVideo(ctx, id, request{method: http.MethodDelete, path: "/premiere"}, nil, nil)
-}
-
 // GetSchedule returns a video's read probabilities and stall bounds.
 func (c *Client) GetSchedule(ctx context.Context, id string) (schedule *api.Schedule, err error) {
 	err = c.callVideo(ctx, id, request{method: http.MethodGet, path: "/schedule"}, nil, &schedule)

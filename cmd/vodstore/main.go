@@ -22,16 +22,17 @@ type commandLine struct {
 
 	Cluster clusterCommands `embed:""`
 
-	Upload   cli.UploadCommand   `cmd:"" group:"Videos" help:"Store a file, a packaged HLS directory or a directory of videos."`
-	Download cli.DownloadCommand `cmd:"" group:"Videos" help:"Fetch the uploaded bytes of a video."`
-	List     cli.ListCommand     `cmd:"" group:"Videos" help:"List videos."`
-	Info     cli.InfoCommand     `cmd:"" group:"Videos" help:"Show a video's URLs, servers, read probabilities and stall bounds."`
-	Delete   cli.DeleteCommand   `cmd:"" group:"Videos" help:"Delete videos."`
-	Versions cli.VersionsCommand `cmd:"" group:"Videos" help:"List the versions that uploads have replaced, and the space that they hold."`
-	Rollback cli.RollbackCommand `cmd:"" group:"Videos" help:"Make a replaced version of a video current again."`
-	Purge    cli.PurgeCommand    `cmd:"" group:"Videos" help:"Remove replaced versions of a video, which ends their streams."`
-	Files    cli.FilesCommand    `cmd:"" group:"Videos" help:"List, publish and hide the files of packages that no playlist references."`
-	Premiere cli.PremiereCommand `cmd:"" group:"Videos" help:"Announce a peak of demand for a video."`
+	Upload    cli.UploadCommand    `cmd:"" group:"Videos" help:"Store a file, a packaged HLS directory or a directory of videos."`
+	Download  cli.DownloadCommand  `cmd:"" group:"Videos" help:"Fetch the uploaded bytes of a video."`
+	List      cli.ListCommand      `cmd:"" group:"Videos" help:"List videos."`
+	Info      cli.InfoCommand      `cmd:"" group:"Videos" help:"Show a video's URLs, servers, read probabilities and stall bounds."`
+	Delete    cli.DeleteCommand    `cmd:"" group:"Videos" help:"Delete videos."`
+	Versions  cli.VersionsCommand  `cmd:"" group:"Videos" help:"List the versions that uploads have replaced, and the space that they hold."`
+	Rollback  cli.RollbackCommand  `cmd:"" group:"Videos" help:"Make a replaced version of a video current again."`
+	Purge     cli.PurgeCommand     `cmd:"" group:"Videos" help:"Remove replaced versions of a video, which ends their streams."`
+	Files     cli.FilesCommand     `cmd:"" group:"Videos" help:"List, publish and hide the files of packages that no playlist references."`
+	Premiere  cli.PremiereCommand  `cmd:"" group:"Videos" help:"Announce or cancel a peak of demand for a video."`
+	Premieres cli.PremieresCommand `cmd:"" group:"Videos" help:"List the announced peaks of demand."`
 
 	Status     cli.StatusCommand     `cmd:"" group:"Operations" help:"Show load, playback quality, durability and repair progress."`
 	Verify     cli.VerifyCommand     `cmd:"" group:"Operations" help:"Check every stored block of some or all videos."`

@@ -40,6 +40,9 @@ func (c *nodeListCommand) Run(ctx context.Context, connection *client.Client) er
 			if node.Leader {
 				role += " (leader)"
 			}
+			if node.Down && node.State != api.NodeDown {
+				node.State = api.NodeDown + ", " + node.State
+			}
 			if node.Role != string(cluster.RoleStorage) {
 				output.addRow(node.Name, role, node.State, "", "", "", "", "", "", node.Detail)
 				continue

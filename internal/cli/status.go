@@ -1,10 +1,14 @@
 package cli
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
+	"net/http"
 	"slices"
+	"strings"
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/client"
@@ -20,11 +24,17 @@ type StatusCommand struct {
 func (c *StatusCommand) Run(ctx context.Context, connection *client.Client) error {
 	status, err := connection.GetStatus(ctx)
 	if err != nil {
+		if client.HasStatus(err, http.StatusServiceUnavailable) {
+			if health, healthErr := connection.GetHealth(ctx); healthErr == nil && health.Level != api.HealthOK {
+				return errors.New(formatHealth(*health))
+			}
+		}
 		return err
 	}
 	return c.printResult(status, func(output table) {
 		addLine := func(label, format string, values ...any) { output.addRow(label, fmt.Sprintf(format, values...)) }
 		storage, playback, durability := status.Storage, status.Playback, status.Durability
+		addLine("Health", "%s", formatHealth(status.Health))
 		addLine("Controller", "%s, policy %s", status.Controller, status.Policy)
 		addLine("Storage", "%d of %d nodes up, %d draining, %d in maintenance; %s used, %s free",
 			storage.UpCount, storage.NodeCount, storage.DrainingCount, storage.MaintenanceCount, formatBytes(storage.UsedBytes), formatBytes(storage.FreeBytes))
@@ -48,6 +58,17 @@ func (c *StatusCommand) Run(ctx context.Context, connection *client.Client) erro
 			addLine("Warning", "%s", warning)
 		}
 	})
+}
+
+func formatHealth(health api.Health) string {
+	var conditions []string
+	for _, condition := range health.Conditions {
+		if names := slices.Concat(condition.Nodes, condition.Videos); len(names) > 0 {
+			condition.Message += " (" + strings.Join(names, ", ") + ")"
+		}
+		conditions = append(conditions, condition.Message)
+	}
+	return strings.TrimSuffix(fmt.Sprintf("%s: %s", cmp.Or(health.Level, "unknown"), strings.Join(conditions, "; ")), ": ")
 }
 
 func formatProgress(progress api.Progress) string {

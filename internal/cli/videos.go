@@ -144,34 +144,3 @@ func (c *DeleteCommand) Run(ctx context.Context, connection *client.Client) (fai
 	}
 	return failures
 }
-
-// PremiereCommand is `vodstore premiere`.
-type PremiereCommand struct {
-	ID         string        `arg:"" help:"Video ID."`
-	Viewers    int           `required:"" xor:"action" placeholder:"N" help:"Expected number of viewers."`
-	Cancel     bool          `required:"" xor:"action" help:"Withdraw the announcement."`
-	At         time.Time     `xor:"start" placeholder:"TIME" help:"Start, in RFC 3339 such as 2030-01-31T20:00:00Z."`
-	In         time.Duration `xor:"start" placeholder:"DURATION" help:"Start, relative to now, such as 30m. Default: now."`
-	Ramp       time.Duration `default:"10m" help:"Time within which the viewers arrive."`
-	Connection `embed:""`
-}
-
-// Run announces the premiere.
-func (c *PremiereCommand) Run(ctx context.Context, connection *client.Client) error {
-	if c.Cancel {
-		if err := connection.CancelPremiere(ctx, c.ID); err != nil {
-			return err
-		}
-		return c.printAction("id", c.ID, "premiere cancelled")
-	}
-	premiere := api.Premiere{StartsAt: c.At, RampSeconds: c.Ramp.Seconds(), ExpectedViewers: c.Viewers}
-	if c.At.IsZero() {
-		premiere.StartsAt = time.Now().Add(c.In).Truncate(time.Second)
-	}
-	if err := connection.AnnouncePremiere(ctx, c.ID, premiere); err != nil {
-		return err
-	}
-	return c.printResult(premiere, func(output table) {
-		output.addRow(fmt.Sprintf("%s: expecting %d viewers within %s from %s", c.ID, c.Viewers, c.Ramp, premiere.StartsAt.Format(time.RFC3339)))
-	})
-}

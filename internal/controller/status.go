@@ -66,6 +66,7 @@ func (l *leader) getStatus() *api.Status {
 		}
 	}
 	status.Warnings = slices.Concat(status.Warnings, listWarnings(status, view), diskWarnings[:min(len(diskWarnings), maxDiskWarnings)])
+	status.Health = l.assessHealth(status, view, report)
 	return status
 }
 
@@ -137,10 +138,12 @@ func describeNode(registration cluster.Node, status *control.StorageStatus, obse
 	if observed.Level == health.Up {
 		return control.DescribeNode(registration, status)
 	}
-	described := control.DescribeNode(registration, nil)
-	// The last count remains, so that a sum over the nodes does not drop when one is paused.
-	described.FragmentReads = status.FragmentReads
-	if observed.Level != health.Unknown {
+	// What is not a rate remains as last reported, so a sum over the nodes does not drop when one is paused.
+	described, last := control.DescribeNode(registration, nil), control.DescribeNode(registration, status)
+	described.FragmentReads, described.DiskOperations, described.DiskReadBytes = last.FragmentReads, last.DiskOperations, last.DiskReadBytes
+	described.CopyCount, described.Disks, described.ServiceModel, described.Quantiles = last.CopyCount, last.Disks, last.ServiceModel, last.Quantiles
+	if described.Down = observed.Level != health.Unknown; described.Down {
+		described.DownSince = observed.LastAnswerAt.UTC().Truncate(time.Second)
 		described.Detail = fmt.Sprintf("no answer for %s: %v", time.Since(observed.LastAnswerAt.Time).Round(time.Second), observed.LastError)
 	} else if described.State == api.NodeDown {
 		described.State = api.NodeStarting

@@ -20,12 +20,12 @@ const (
 	playbackSuffix = ".m3u8"
 )
 
-func (g *gateway) signPlaybackPath(record *video.Record) string {
+func (g *gateway) signPlaybackPath(record *video.Record) (path string, expiresAt time.Time) {
 	claims := signing.Claims{
 		Reference: video.Reference{ID: record.ID}, StreamID: uint64(record.CreatedAt.UnixNano()),
 		ExpiresAt: time.Now().Add(g.config.PlaybackPathLifetime),
 	}
-	return playPrefix + record.ID + "/" + g.secrets.Load().signingKeys.Sign(claims) + playbackSuffix
+	return playPrefix + record.ID + "/" + g.secrets.Load().signingKeys.Sign(claims) + playbackSuffix, claims.ExpiresAt
 }
 
 // getSignedVideo returns the current version of the video for which a playback path was issued.

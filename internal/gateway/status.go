@@ -64,10 +64,6 @@ func relayFromLeader[Request, Response any](g *gateway, writer http.ResponseWrit
 	return writeJSON(writer, http.StatusOK, response)
 }
 
-func (g *gateway) getStatus(writer http.ResponseWriter, request *http.Request) error {
-	return relayFromLeader(g, writer, request, control.GetStatus, &control.Empty{}, statusTimeout)
-}
-
 func (g *gateway) getSchedule(writer http.ResponseWriter, request *http.Request, id string) error {
 	return relayFromLeader(g, writer, request, control.GetSchedule, &control.VideoRequest{VideoID: id}, statusTimeout)
 }
@@ -103,7 +99,7 @@ func (g *gateway) markDisconnectedNodes(nodes []api.Node) {
 	}
 	for index := range nodes {
 		if node := &nodes[index]; node.Role == string(cluster.RoleStorage) && node.State == api.NodeUp && !isConnected[node.Name] {
-			node.State, node.Detail = api.NodeDown, "no connection from "+g.node.Name
+			node.State, node.Down, node.Detail = api.NodeDown, true, "no connection from "+g.node.Name
 		}
 	}
 }
@@ -117,7 +113,7 @@ func (g *gateway) probeMembers(ctx context.Context) []api.Node {
 		member := identity.Members[index]
 		nodes[index] = api.Node{Name: member.Name, Role: string(cluster.RoleMetadata), Address: member.Address, State: api.NodeStarting}
 		if status.Err != nil {
-			nodes[index].State = api.NodeDown
+			nodes[index].State, nodes[index].Down = api.NodeDown, true
 		} else if status.IsServing() {
 			nodes[index].State, nodes[index].Leader = api.NodeUp, status.Shards[0].IsLeader
 		}
@@ -157,10 +153,8 @@ func (g *gateway) probeNode(ctx context.Context, registered cluster.Node) api.No
 		status, _ := control.PollStorage.Call(ctx, g.node.Client, registered.Address, &control.StoragePoll{Node: registered})
 		return control.DescribeNode(registered, status) // The status is nil after an error.
 	}
-	description := control.DescribeNode(registered, nil)
-	description.State = api.NodeDown
 	if control.IsReady(ctx, g.node.Client, registered.Address) {
-		description.State = api.NodeUp
+		return control.DescribeNode(registered, &control.StorageStatus{})
 	}
-	return description
+	return control.DescribeNode(registered, nil)
 }

@@ -15,10 +15,6 @@ import (
 
 const (
 	defaultListLimit = 1000
-	maxRamp          = 7 * 24 * time.Hour
-	maxViewers       = 1_000_000_000
-	// maxPremiereAge is the time after its ramp for which a premiere is accepted, for clock skew and retries.
-	maxPremiereAge = time.Minute
 )
 
 func (g *gateway) describeVideo(placement *video.Placement) *api.Video {
@@ -30,16 +26,18 @@ func (g *gateway) describeVideo(placement *video.Placement) *api.Video {
 			fragments[stored.Fragment] = append(fragments[stored.Fragment], name)
 		}
 	}
+	playbackPath, expiresAt := g.signPlaybackPath(&placement.Record)
 	return &api.Video{
-		ID:              placement.ID,
-		Version:         placement.GetPublicVersion().String(),
-		CreatedAt:       placement.CreatedAt.UTC().Truncate(time.Second),
-		Size:            placement.Size,
-		SHA256:          hex.EncodeToString(placement.SHA256[:]),
-		DurationSeconds: placement.Duration.Truncate(time.Millisecond).Seconds(),
-		SegmentCount:    placement.SegmentCount,
-		PlaybackPath:    g.signPlaybackPath(&placement.Record),
-		Fragments:       fragments,
+		ID:                placement.ID,
+		Version:           placement.GetPublicVersion().String(),
+		CreatedAt:         placement.CreatedAt.UTC().Truncate(time.Second),
+		Size:              placement.Size,
+		SHA256:            hex.EncodeToString(placement.SHA256[:]),
+		DurationSeconds:   placement.Duration.Truncate(time.Millisecond).Seconds(),
+		SegmentCount:      placement.SegmentCount,
+		PlaybackPath:      playbackPath,
+		PlaybackExpiresAt: expiresAt.UTC().Truncate(time.Second),
+		Fragments:         fragments,
 	}
 }
 
@@ -91,7 +89,13 @@ func (g *gateway) listVideos(writer http.ResponseWriter, request *http.Request) 
 	if err != nil {
 		return err
 	}
-	placements, err := g.catalog.ListVideos(request.Context(), query.Get("after"), query.Get("prefix"), limit)
+	listMatches, prefix := g.catalog.ListVideos, query.Get("prefix")
+	if search := query.Get("search"); search != "" && prefix != "" {
+		return api.NewProblem(http.StatusBadRequest, "both search and prefix are set, expected at most one")
+	} else if search != "" {
+		listMatches, prefix = g.catalog.SearchVideos, video.DeriveID("", search, true)
+	}
+	placements, err := listMatches(request.Context(), query.Get("after"), prefix, limit)
 	if err != nil {
 		return err
 	}
@@ -125,44 +129,4 @@ func parsePositiveParameter(request *http.Request, name string, defaultValue int
 		return 0, api.NewProblem(http.StatusBadRequest, "%s is %.40q, expected a positive integer", name, query.Get(name))
 	}
 	return value, nil
-}
-
-func (g *gateway) putPremiere(writer http.ResponseWriter, request *http.Request, id string) error {
-	var premiere api.Premiere
-	if err := readJSON(writer, request, &premiere); err != nil {
-		return err
-	}
-	ramp := time.Duration(premiere.RampSeconds * float64(time.Second))
-	switch {
-	case premiere.StartsAt.IsZero():
-		return api.NewProblem(http.StatusBadRequest, "starts_at is missing, expected an RFC 3339 time")
-	case premiere.RampSeconds < 0 || premiere.RampSeconds > maxRamp.Seconds():
-		return api.NewProblem(http.StatusBadRequest, "ramp_seconds is %g, expected 0 to %.0f", premiere.RampSeconds, maxRamp.Seconds())
-	case premiere.ExpectedViewers < 1 || premiere.ExpectedViewers > maxViewers:
-		return api.NewProblem(http.StatusBadRequest, "expected_viewers is %d, expected 1 to %d", premiere.ExpectedViewers, maxViewers)
-	case time.Since(premiere.StartsAt.Add(ramp)) > maxPremiereAge:
-		return api.NewProblem(http.StatusBadRequest, "starts_at plus ramp_seconds is %s, expected a time after the present, %s",
-			premiere.StartsAt.Add(ramp).UTC().Format(time.RFC3339), time.Now().UTC().Format(time.RFC3339))
-	}
-	if _, err := g.catalog.GetVideo(request.Context(), id); err != nil {
-		return err
-	}
-	err := g.catalog.PutPremiere(request.Context(), video.Premiere{
-		VideoID:         id,
-		StartsAt:        premiere.StartsAt,
-		Ramp:            ramp,
-		ExpectedViewers: premiere.ExpectedViewers,
-	})
-	if err != nil {
-		return err
-	}
-	return writeJSON(writer, http.StatusOK, premiere)
-}
-
-func (g *gateway) deletePremiere(writer http.ResponseWriter, request *http.Request, id string) error {
-	if err := g.catalog.DeletePremiere(request.Context(), id); err != nil {
-		return err
-	}
-	writer.WriteHeader(http.StatusNoContent)
-	return nil
 }

@@ -54,7 +54,7 @@ func TestOpenAPIDescribesEveryField(t *testing.T) {
 		}
 	}
 	schemas := loadSpecification(t).Components.Schemas
-	for _, document := range []any{api.VideoList{}, api.NodeList{}, api.Status{}, api.Schedule{}, api.Verification{}, api.Conversion{}, api.Premiere{}, api.Problem{},
+	for _, document := range []any{api.VideoList{}, api.NodeList{}, api.Status{}, api.Schedule{}, api.Verification{}, api.Conversion{}, api.PremiereList{}, api.Problem{},
 		api.VersionList{}, api.RetentionReport{}, api.Purge{}, api.PublicFiles{}, api.PublicPatterns{}} {
 		goType := reflect.TypeOf(document)
 		compare(goType.Name(), goType, schemas[goType.Name()].Value)
@@ -115,7 +115,11 @@ func (f *fixture) testOpenAPI(t *testing.T) {
 	}
 	call("downloadVideo", http.StatusPartialContent, "", "", "Range", "bytes=1-2")
 	call("announcePremiere", http.StatusOK, "", `{"starts_at": "`+time.Now().Add(24*time.Hour).Format(time.RFC3339)+`", "ramp_seconds": 600, "expected_viewers": 5}`)
+	for _, operationID := range []string{"getPremiere", "listPremieres", "getHealth"} {
+		call(operationID, http.StatusOK, "", "")
+	}
 	call("cancelPremiere", http.StatusNoContent, "", "")
+	call("getPremiere", http.StatusNotFound, "", "")
 	parameters["token"] = strings.TrimSuffix(path.Base(record.PlaybackPath), ".m3u8")
 	call("startStream", http.StatusOK, "", "")
 	call("authorizeResource", http.StatusNoContent, "", "", "X-Original-URI", record.PlaybackPath)

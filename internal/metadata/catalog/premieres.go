@@ -2,7 +2,10 @@ package catalog
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"slices"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -30,6 +33,36 @@ func (c *Catalog) DeletePremiere(ctx context.Context, videoID string) error {
 
 func putPremiereChange(premiere video.Premiere) clientv3.Op {
 	return clientv3.OpPut(premiereChangePrefix+premiere.VideoID, encodeValue(premiere))
+}
+
+// GetPremiere returns the announced peak of the video, or ErrNotFound.
+func (c *Catalog) GetPremiere(ctx context.Context, videoID string) (premiere video.Premiere, err error) {
+	revision, err := c.shards[0].readValue(ctx, premierePrefix+videoID, &premiere)
+	if err == nil && revision == 0 {
+		err = fmt.Errorf("premiere of video %q: %w", videoID, ErrNotFound)
+	}
+	return premiere, err
+}
+
+// ListPremieres returns, in ID order, up to limit peaks whose video ID is greater than after and whose
+// ramp ends after endsAfter.
+func (c *Catalog) ListPremieres(ctx context.Context, after string, limit int, endsAfter time.Time) (premieres []video.Premiere, err error) {
+	errPageFull, keys := errors.New("page is full"), getPrefixRange(premierePrefix)
+	keys.start += after + "\x00"
+	err = c.shards[0].scanRange(ctx, keys, func(entry *mvccpb.KeyValue) error {
+		var premiere video.Premiere
+		if err := decodeValue(entry, &premiere); err != nil || !premiere.StartsAt.Add(premiere.Ramp).After(endsAfter) {
+			return err
+		}
+		if premieres = append(premieres, premiere); len(premieres) == limit {
+			return errPageFull
+		}
+		return nil
+	})
+	if errors.Is(err, errPageFull) {
+		err = nil
+	}
+	return premieres, err
 }
 
 // ScanPremieres visits all announced peaks in ID order.

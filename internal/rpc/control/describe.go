@@ -20,7 +20,7 @@ func convertToMilliseconds(seconds float64) float64 { return roundToFourDecimals
 // DescribeNode returns the public description of a node. status is nil if the node is down, and
 // empty for a gateway or controller that is up.
 func DescribeNode(node cluster.Node, status *StorageStatus) api.Node {
-	described := api.Node{Name: node.Name, Role: string(node.Role), Address: node.Address, Zone: node.Zone, State: api.NodeUp}
+	described := api.Node{Name: node.Name, Role: string(node.Role), Address: node.Address, Zone: node.Zone, State: api.NodeUp, Down: status == nil}
 	switch {
 	case node.Mode == cluster.ModeDrained:
 		described.State = api.NodeDrained

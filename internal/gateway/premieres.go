@@ -1,0 +1,85 @@
+package gateway
+
+import (
+	"net/http"
+	"time"
+
+	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/internal/format/video"
+)
+
+const (
+	maxRamp    = 7 * 24 * time.Hour
+	maxViewers = 1_000_000_000
+	// maxPremiereAge is the time after its ramp for which a premiere is accepted, for clock skew and retries.
+	maxPremiereAge = time.Minute
+)
+
+func (g *gateway) putPremiere(writer http.ResponseWriter, request *http.Request, id string) error {
+	var premiere api.Premiere
+	if err := readJSON(writer, request, &premiere); err != nil {
+		return err
+	}
+	ramp := time.Duration(premiere.RampSeconds * float64(time.Second))
+	switch {
+	case premiere.StartsAt.IsZero():
+		return api.NewProblem(http.StatusBadRequest, "starts_at is missing, expected an RFC 3339 time")
+	case premiere.RampSeconds < 0 || premiere.RampSeconds > maxRamp.Seconds():
+		return api.NewProblem(http.StatusBadRequest, "ramp_seconds is %g, expected 0 to %.0f", premiere.RampSeconds, maxRamp.Seconds())
+	case premiere.ExpectedViewers < 1 || premiere.ExpectedViewers > maxViewers:
+		return api.NewProblem(http.StatusBadRequest, "expected_viewers is %d, expected 1 to %d", premiere.ExpectedViewers, maxViewers)
+	case time.Since(premiere.StartsAt.Add(ramp)) > maxPremiereAge:
+		return api.NewProblem(http.StatusBadRequest, "starts_at plus ramp_seconds is %s, expected a time after the present, %s",
+			premiere.StartsAt.Add(ramp).UTC().Format(time.RFC3339), time.Now().UTC().Format(time.RFC3339))
+	}
+	if _, err := g.catalog.GetVideo(request.Context(), id); err != nil {
+		return err
+	}
+	err := g.catalog.PutPremiere(request.Context(), video.Premiere{
+		VideoID:         id,
+		StartsAt:        premiere.StartsAt,
+		Ramp:            ramp,
+		ExpectedViewers: premiere.ExpectedViewers,
+	})
+	if err != nil {
+		return err
+	}
+	premiere.VideoID = id
+	return writeJSON(writer, http.StatusOK, premiere)
+}
+
+func (g *gateway) deletePremiere(writer http.ResponseWriter, request *http.Request, id string) error {
+	if err := g.catalog.DeletePremiere(request.Context(), id); err != nil {
+		return err
+	}
+	writer.WriteHeader(http.StatusNoContent)
+	return nil
+}
+
+func describePremiere(premiere video.Premiere) api.Premiere {
+	return api.Premiere{VideoID: premiere.VideoID, StartsAt: premiere.StartsAt, RampSeconds: premiere.Ramp.Seconds(), ExpectedViewers: premiere.ExpectedViewers}
+}
+
+func (g *gateway) getPremiere(writer http.ResponseWriter, request *http.Request, id string) error {
+	premiere, err := g.catalog.GetPremiere(request.Context(), id)
+	if err != nil {
+		return err
+	}
+	return writeJSON(writer, http.StatusOK, describePremiere(premiere))
+}
+
+func (g *gateway) listPremieres(writer http.ResponseWriter, request *http.Request) error {
+	limit, err := parseListLimit(request)
+	if err != nil {
+		return err
+	}
+	premieres, err := g.catalog.ListPremieres(request.Context(), request.URL.Query().Get("after"), limit, time.Now().Add(-maxPremiereAge))
+	if err != nil {
+		return err
+	}
+	list := api.PremiereList{Premieres: make([]api.Premiere, len(premieres))}
+	for index, premiere := range premieres {
+		list.Premieres[index] = describePremiere(premiere)
+	}
+	return writeJSON(writer, http.StatusOK, list)
+}
