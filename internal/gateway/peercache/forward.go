@@ -22,8 +22,6 @@ const (
 	forwardPath     = "/vodstore.v1.Gateway/ReadObject"
 	diskWorkHeader  = "Vodstore-Disk-Work"
 	maxForwardBytes = 4 << 10
-	// A forwarded read may take half of its slack, and at least minForwardTimeout.
-	minForwardTimeout = 600 * time.Millisecond
 )
 
 // ForwardedRead is a read that a stream's home gateway makes for another. Where windows are held on
@@ -49,16 +47,18 @@ func (c *Cache) NewStreamID() uint64 {
 	}
 }
 
-// ForwardRead returns nil if this gateway is the stream's home, or if the home fails or is late.
+// ForwardRead returns nil if this gateway is the stream's home, or if the home fails. It has no timeout,
+// because reading again what saturated disks are late with would only add to their load.
 func (c *Cache) ForwardRead(ctx context.Context, streamID uint64, read *ForwardedRead, work *model.DiskWork) *buffer.Buffer {
 	home := c.findHome(streamID)
 	if home == nil {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, max(read.Slack/2, minForwardTimeout))
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go func() {
 		for wait.Sleep(ctx, minCallTimeout) && home.isUp.Load() {
+			c.requestHeartbeats()
 		}
 		cancel()
 	}()

@@ -12,6 +12,7 @@ import (
 
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/model/cluster"
+	"github.com/sovira/vodstore/internal/platform/wait"
 	"github.com/sovira/vodstore/internal/rpc/control"
 )
 
@@ -61,8 +62,15 @@ func (c *Cache) SetNodes(nodes []cluster.Node) {
 		}
 		members = append(members, known)
 	}
-	if previous := c.members.Swap(&members); !slices.Equal(*previous, members) && len(c.membersChanged) == 0 {
-		c.membersChanged <- struct{}{}
+	if previous := c.members.Swap(&members); !slices.Equal(*previous, members) {
+		c.requestHeartbeats()
+	}
+}
+
+func (c *Cache) requestHeartbeats() {
+	select {
+	case c.heartbeatRequests <- struct{}{}:
+	default:
 	}
 }
 
@@ -98,7 +106,7 @@ func (c *Cache) Run(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-ticks:
-		case <-c.membersChanged:
+		case <-c.heartbeatRequests:
 		}
 		c.Local.UpdateEstimates()
 		var group sync.WaitGroup
@@ -109,6 +117,7 @@ func (c *Cache) Run(ctx context.Context) {
 				known.recordHeartbeat(heartbeatProcedure.Call(ctx, c.Client, known.address, &control.Empty{}))
 			})
 		}
+		wait.Sleep(ctx, minCallTimeout)
 		group.Wait()
 	}
 }

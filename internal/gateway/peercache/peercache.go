@@ -66,18 +66,18 @@ func (r *Request) getCallTimeout() time.Duration {
 // Cache is safe for concurrent use.
 type Cache struct {
 	Config
-	id              memberID
-	members         atomic.Pointer[[]*member]
-	membersChanged  chan struct{}
-	directory       *directory
-	leases          *otter.Cache[uint32, lease] // by stream
-	backgroundCalls *semaphore.Weighted
+	id                memberID
+	members           atomic.Pointer[[]*member]
+	heartbeatRequests chan struct{}
+	directory         *directory
+	leases            *otter.Cache[uint32, lease] // by stream
+	backgroundCalls   *semaphore.Weighted
 }
 
 // New returns a Cache that serves the other gateways on mux.
 func New(config Config, mux *http.ServeMux) *Cache {
 	c := &Cache{
-		Config: config, id: newMemberID(config.Name), membersChanged: make(chan struct{}, 1), directory: newDirectory(config.DirectoryBytes),
+		Config: config, id: newMemberID(config.Name), heartbeatRequests: make(chan struct{}, 1), directory: newDirectory(config.DirectoryBytes),
 		leases: otter.Must(&otter.Options[uint32, lease]{MaximumSize: maxLeaseCount}), backgroundCalls: semaphore.NewWeighted(maxBackgroundCalls),
 	}
 	if c.members.Store(new([]*member)); c.Local.CanHold(0) {
