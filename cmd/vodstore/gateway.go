@@ -18,6 +18,6 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 	if err := c.ResolveMemory(); err != nil {
 		return err
 	}
-	go autotune.Run(ctx, autotune.Config{Interval: 50 * time.Millisecond, MinGarbageBytes: 32 << 20, TargetBytes: uint64(c.MemoryBytes)})
+	go autotune.Run(ctx, autotune.Config{Interval: 50 * time.Millisecond, MinGarbageBytes: 32 << 20, GarbagePercent: 200, TargetBytes: uint64(c.MemoryBytes)})
 	return gateway.Run(ctx, c.Config)
 }

@@ -22,6 +22,6 @@ func (c *storageCommand) Run(ctx context.Context) error {
 	if !strings.Contains(os.Getenv("GODEBUG"), "memprofilerate=") {
 		runtime.MemProfileRate = 0
 	}
-	go autotune.Run(ctx, autotune.Config{Interval: 250 * time.Millisecond, MinGarbageBytes: 8 << 20})
+	go autotune.Run(ctx, autotune.Config{Interval: 250 * time.Millisecond, MinGarbageBytes: 8 << 20, GarbagePercent: 25})
 	return storage.Run(ctx, c.Config)
 }

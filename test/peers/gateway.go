@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/sovira/vodstore/api"
@@ -19,9 +21,14 @@ import (
 )
 
 const (
-	gatewayCores                    = 8
-	gatewayWarmup, gatewayMeasuring = 2 * video.SegmentDuration, 3 * video.SegmentDuration
+	gatewayCores     = 8
+	gatewayRamp      = 3 * video.SegmentDuration
+	gatewayWarmup    = gatewayRamp + video.SegmentDuration
+	gatewayMeasuring = 2 * video.SegmentDuration
 )
+
+// browserSettings has a browser's frame size. Its window keeps the load generator's memory small.
+var browserSettings = &http.HTTP2Config{MaxReadFrameSize: 16 << 10, MaxReceiveBufferPerStream: 512 << 10}
 
 // measureGateway plays uncached streams through one gateway on cores of its own, with reads of 300 ms.
 func (h *harness) measureGateway(ctx context.Context) error {
@@ -35,6 +42,7 @@ func (h *harness) measureGateway(ctx context.Context) error {
 		return err
 	}
 	defer running.stop()
+	defer debug.SetGCPercent(debug.SetGCPercent(400))
 	// With this many videos, about a tenth of the requests can share a read.
 	videoCount := max(1, h.Viewers/25)
 	objects, err := running.putSegments(ctx, videoCount*segmentsPerVideo, largeBytes)
@@ -55,6 +63,7 @@ func (h *harness) measureGateway(ctx context.Context) error {
 			return err
 		}
 	}
+	syscall.Sync()
 	loaded, err := credentials.Load(running.CredentialsDirectory)
 	if err != nil {
 		return err
@@ -72,7 +81,7 @@ func (h *harness) measureGateway(ctx context.Context) error {
 	return nil
 }
 
-// playStreams gives each viewer its own connection, and a browser's HTTP/2 frame size.
+// playStreams gives each viewer its own connection.
 func (h *harness) playStreams(ctx context.Context, viewers audience, gatewayPID int, getSegment func(viewer, position int) object) error {
 	ctx, cancel := context.WithTimeout(ctx, gatewayWarmup+gatewayMeasuring)
 	defer cancel()
@@ -87,9 +96,9 @@ func (h *harness) playStreams(ctx context.Context, viewers audience, gatewayPID 
 		})
 	}
 	err := runConcurrently(h.Viewers, h.Viewers, func(viewer int) error {
-		transport := &http.Transport{TLSClientConfig: viewers.tls.Clone(), ForceAttemptHTTP2: viewers.http2, HTTP2: &http.HTTP2Config{MaxReadFrameSize: 16 << 10}}
+		transport := &http.Transport{TLSClientConfig: viewers.tls.Clone(), ForceAttemptHTTP2: viewers.http2, HTTP2: browserSettings}
 		defer transport.CloseIdleConnections()
-		time.Sleep(rand.N(video.SegmentDuration))
+		time.Sleep(rand.N(gatewayRamp))
 		for position, ticks := rand.N(segmentsPerVideo), time.Tick(video.SegmentDuration); ; position++ {
 			segment, startedAt := getSegment(viewer, position%segmentsPerVideo), time.Now()
 			response, err := openResponse(ctx, &http.Client{Transport: transport}, http.MethodGet, segment.url, nil)

@@ -26,6 +26,8 @@ type Config struct {
 	Interval time.Duration
 	// MinGarbageBytes may accumulate between collections, however small the heap's pointers are.
 	MinGarbageBytes uint64
+	// GarbagePercent of the bytes that a collection scans may accumulate, if that is more.
+	GarbagePercent uint64
 	// TargetBytes, unless 0, is a soft memory limit. It yields when the live data needs more, so it
 	// never makes the collector run continuously.
 	TargetBytes uint64

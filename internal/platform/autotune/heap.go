@@ -61,7 +61,7 @@ func (c *heapController) update(usedCores float64) {
 	}
 	metrics.Read(c.samples)
 	live, stacks := c.getSample(liveHeap), c.getSample(scannedStacks)
-	garbageBytes := max(c.MinGarbageBytes, (min(c.getSample(scannedHeap), live)+stacks)/4)
+	garbageBytes := max(c.MinGarbageBytes, (min(c.getSample(scannedHeap), live)+stacks)*c.GarbagePercent/100)
 	// Both settings stop the world, so small changes are not worth it.
 	if percent := computeGCPercent(live+stacks, garbageBytes); 4*percent < 3*c.percent || 3*percent > 4*c.percent {
 		c.percent = percent
