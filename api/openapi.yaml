@@ -54,6 +54,21 @@ paths:
         "204": {description: The video does not exist any more.}
         default: {$ref: "#/components/responses/Problem"}
 
+  /v1/videos/{id}/link:
+    parameters: [{$ref: "#/components/parameters/VideoID"}]
+    get:
+      operationId: getLink
+      summary: Sign a path of a video's playlist, MP4 file or public file
+      parameters:
+        - {name: type, in: query, description: The type mp4 gets 409 unless an MP4 or MOV file was uploaded., schema: {type: string, enum: [hls, mp4, file], default: hls}}
+        - {name: file, in: query, description: A public file of a package; only for the type file., schema: {type: string}}
+        - {name: lifetime_seconds, in: query, description: "By default that of playback_path, and unlimited for the type file.", schema: {type: integer, minimum: 1, maximum: 316224000}}
+      responses:
+        "200":
+          description: The path needs no header and works on every gateway.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Link"}}}
+        default: {$ref: "#/components/responses/Problem"}
+
   /v1/videos/{id}/source:
     parameters: [{$ref: "#/components/parameters/VideoID"}]
     get:
@@ -537,6 +552,12 @@ components:
       properties:
         video_id: {type: string}
         converted: {type: boolean, description: False if the video needed no conversion.}
+    Link:
+      type: object
+      required: [path]
+      properties:
+        path: {type: string}
+        expires_at: {type: string, format: date-time, description: Absent if the link does not expire.}
     VideoList:
       type: object
       required: [videos]

@@ -26,6 +26,7 @@ type commandLine struct {
 	Download  cli.DownloadCommand  `cmd:"" group:"Videos" help:"Fetch the uploaded bytes of a video."`
 	List      cli.ListCommand      `cmd:"" group:"Videos" help:"List videos."`
 	Info      cli.InfoCommand      `cmd:"" group:"Videos" help:"Show a video's URLs, servers, read probabilities and stall bounds."`
+	Link      cli.LinkCommand      `cmd:"" group:"Videos" help:"Print a signed URL of a video's playlist, MP4 file or poster."`
 	Delete    cli.DeleteCommand    `cmd:"" group:"Videos" help:"Delete videos."`
 	Versions  cli.VersionsCommand  `cmd:"" group:"Videos" help:"List the versions that uploads have replaced, and the space that they hold."`
 	Rollback  cli.RollbackCommand  `cmd:"" group:"Videos" help:"Make a replaced version of a video current again."`

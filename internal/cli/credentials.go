@@ -14,6 +14,7 @@ import (
 // reread; the operator copies them to the other machines.
 type CredentialsCommand struct {
 	Rotate rotateCommand `cmd:"" help:"Run one step of replacing the API token or the signing key."`
+	Token  tokenCommand  `cmd:"" help:"Add, revoke and list API tokens with limited scopes."`
 	Renew  renewCommand  `cmd:"" help:"Sign a new node certificate."`
 }
 
@@ -40,7 +41,7 @@ func (c *rotateCommand) Run() error {
 	if err != nil {
 		return err
 	}
-	fmt.Fprintf(os.Stderr, "Updated %s. Copy it to every gateway.\n", loaded.Path(file))
+	printCopyReminder(loaded.Path(file))
 	switch credentials.RotationStep(c.Step) {
 	case credentials.StepAdd:
 		fmt.Fprintf(os.Stderr, "Then run: vodstore credentials rotate %s promote\n", c.Secret)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"net/url"
 	"os"
 	"sync"
 	"sync/atomic"
@@ -22,6 +23,7 @@ import (
 	"github.com/sovira/vodstore/internal/gateway/peercache"
 	"github.com/sovira/vodstore/internal/gateway/segmentcache"
 	"github.com/sovira/vodstore/internal/gateway/spool"
+	"github.com/sovira/vodstore/internal/gateway/takedown"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/model"
 	"github.com/sovira/vodstore/internal/model/cluster"
@@ -47,6 +49,7 @@ type Config struct {
 	MaxUploadBytes       bytesize.Size   `default:"256GiB" help:"Largest accepted upload."`
 	PlaybackPathLifetime time.Duration   `default:"24h" help:"How long a playback_path can start streams."`
 	StreamLifetime       time.Duration   `default:"24h" help:"How long a stream lasts, and therefore how long a replaced version is kept. Use one value on all gateways."`
+	PurgeURL             *url.URL        `name:"purge-url" placeholder:"URL" help:"Receives a POST for each takedown until it answers 2xx, so that a CDN can be purged. Use one value on all gateways."`
 	Policy               policy.Policy   `default:"full" help:"Read and placement policy; values other than full are for benchmarks."`
 	// PlaintextReads saves the CPU of encrypting fragments. It is off because it exposes video
 	// bytes on the cluster network; enable it on a trusted network (journal/fragment-transport.md).
@@ -57,6 +60,9 @@ type Config struct {
 func (c *Config) Validate() error {
 	if c.PlaybackPathLifetime < time.Second || c.StreamLifetime < time.Second {
 		return fmt.Errorf("--playback-path-lifetime is %s and --stream-lifetime is %s, expected at least 1s", c.PlaybackPathLifetime, c.StreamLifetime)
+	}
+	if c.PurgeURL != nil && (c.PurgeURL.Host == "" || (c.PurgeURL.Scheme != "http" && c.PurgeURL.Scheme != "https")) {
+		return fmt.Errorf("--purge-url is %q, expected an http:// or https:// URL", c.PurgeURL.Redacted())
 	}
 	return nil
 }
@@ -131,6 +137,13 @@ func Run(ctx context.Context, config Config) error {
 	control.NotifyGateway.Handle(process.Mux, g.handleNotification)
 
 	group, ctx := errgroup.WithContext(ctx)
+	if config.PurgeURL != nil {
+		hook := takedown.NewPurgeHook(store, config.PurgeURL.String(), process.Logger, process.Metrics)
+		group.Go(func() error {
+			hook.Run(ctx)
+			return nil
+		})
+	}
 	group.Go(func() error { return process.Serve(ctx) })
 	group.Go(func() error { return g.servePublic(ctx, listener) })
 	group.Go(func() error { return g.register(ctx) })

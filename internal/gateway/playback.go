@@ -39,6 +39,9 @@ func (g *gateway) routePlayback(writer http.ResponseWriter, request *http.Reques
 		header.Set("Allow", "GET, HEAD, OPTIONS")
 		return nil, api.NewProblem(http.StatusMethodNotAllowed, "playback does not support the method %s", request.Method)
 	}
+	if isDirectLink(request.URL.Path) {
+		return nil, g.serveDirectLink(writer, request)
+	}
 	now := time.Now()
 	claims, resourcePath, err := g.verifyPath(request.URL.Path, now)
 	if err != nil {
@@ -72,8 +75,14 @@ func (g *gateway) startStream(writer http.ResponseWriter, request *http.Request,
 	if err != nil {
 		return err
 	}
+	header := writer.Header()
+	header.Set("Content-Type", hls.PlaylistContentType)
+	header.Set("Cache-Control", "no-store")
+	if request.Method == http.MethodHead { // Link checkers and previews are not viewers.
+		return nil
+	}
 	g.metrics.lookupSeconds.Observe(time.Since(now).Seconds())
-	if err := g.admitStart(request.Context(), writer.Header(), placement); err != nil {
+	if err := g.admitStart(request.Context(), header, placement); err != nil {
 		return err
 	}
 	version, err := g.versions.openPlacement(request.Context(), placement)
@@ -84,10 +93,11 @@ func (g *gateway) startStream(writer http.ResponseWriter, request *http.Request,
 	g.streams.RecordStart(streamID, now)
 	g.metrics.starts.Inc()
 
-	writer.Header().Set("Content-Type", hls.PlaylistContentType)
-	writer.Header().Set("Cache-Control", "no-store")
 	response := body{gateway: g}
 	response.appendBytes(hls.RenderMultivariant(version.layout.Manifest, uriPrefix))
+	if negotiateGzip(header, request, int64(response.size)) {
+		response.compress(header)
+	}
 	response.send(writer, request)
 	return nil
 }

@@ -21,11 +21,13 @@ const (
 )
 
 func (g *gateway) signPlaybackPath(record *video.Record) (path string, expiresAt time.Time) {
-	claims := signing.Claims{
-		Reference: video.Reference{ID: record.ID}, StreamID: uint64(record.CreatedAt.UnixNano()),
-		ExpiresAt: time.Now().Add(g.config.PlaybackPathLifetime),
-	}
-	return playPrefix + record.ID + "/" + g.secrets.Load().signingKeys.Sign(claims) + playbackSuffix, claims.ExpiresAt
+	expiresAt = time.Now().Add(g.config.PlaybackPathLifetime)
+	return g.signPlaybackPathUntil(record, expiresAt), expiresAt
+}
+
+func (g *gateway) signPlaybackPathUntil(record *video.Record, expiresAt time.Time) string {
+	claims := signing.Claims{Reference: video.Reference{ID: record.ID}, StreamID: uint64(record.CreatedAt.UnixNano()), ExpiresAt: expiresAt}
+	return playPrefix + record.ID + "/" + g.secrets.Load().signingKeys.Sign(claims) + playbackSuffix
 }
 
 // getSignedVideo returns the current version of the video for which a playback path was issued.

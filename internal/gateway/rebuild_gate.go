@@ -31,7 +31,7 @@ func (g *rebuildGate) isBlocked(path string) bool {
 	case strings.HasPrefix(path, playPrefix):
 		// Running streams continue on a gateway that was already serving.
 		isStart := strings.Count(path[len(playPrefix):], "/") == 1
-		return isStart || !g.wasOpen.Load()
+		return isStart || isDirectLink(path) || !g.wasOpen.Load()
 	}
 	return strings.HasPrefix(path, "/v1/videos") || strings.HasPrefix(path, tus.BasePath)
 }

@@ -18,6 +18,8 @@ import (
 	"github.com/sovira/vodstore/internal/rpc/node"
 )
 
+const tusHeaders = "Location, Upload-Offset, Upload-Length, Upload-Metadata, Upload-Expires, Tus-Resumable, Tus-Version, Tus-Extension, Tus-Max-Size"
+
 func (g *gateway) servePublic(ctx context.Context, listener net.Listener) error {
 	handler, err := g.newHandler(ctx)
 	if err != nil {
@@ -60,13 +62,13 @@ func (g *gateway) newHandler(ctx context.Context) (http.Handler, error) {
 	crossOrigin := cors.New(cors.Options{
 		AllowedMethods: []string{http.MethodGet, http.MethodHead, http.MethodPut, http.MethodPost, http.MethodPatch, http.MethodDelete},
 		AllowedHeaders: []string{"*"},
-		ExposedHeaders: strings.Split(exposedHeaders[0]+", Location, Upload-Offset, Upload-Length, Tus-Resumable", ", "),
+		ExposedHeaders: strings.Split(exposedHeaders[0]+", "+tusHeaders, ", "),
 		MaxAge:         86400,
 	})
-	apiHandler := crossOrigin.Handler(g.requireToken(describeRoutingErrors(apiMux)))
+	apiHandler := crossOrigin.Handler(g.authorizeAPI(apiMux))
 	otherHandler := crossOrigin.Handler(mux)
 	playback := g.adapt(g.servePlayback)
-	return g.addRebuildGate(ctx, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+	return addUploadSlash(g.addRebuildGate(ctx, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		// A ServeMux would redirect a path with dot segments, which these prefixes must refuse.
 		switch path := request.URL.Path; {
 		case strings.HasPrefix(path, playPrefix) && request.Method != http.MethodOptions:
@@ -76,7 +78,17 @@ func (g *gateway) newHandler(ctx context.Context) (http.Handler, error) {
 		default:
 			otherHandler.ServeHTTP(writer, request)
 		}
-	})), nil
+	}))), nil
+}
+
+// addUploadSlash serves tus.BasePath without its final slash, because tus clients do not follow a redirect.
+func addUploadSlash(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Path == strings.TrimSuffix(tus.BasePath, "/") {
+			request.URL.Path, request.URL.RawPath = tus.BasePath, ""
+		}
+		next.ServeHTTP(writer, request)
+	})
 }
 
 func (g *gateway) newAPIMux() *http.ServeMux {
@@ -86,6 +98,7 @@ func (g *gateway) newAPIMux() *http.ServeMux {
 		"PUT /v1/videos/{id}":             withPrecondition(g.putVideo),
 		"GET /v1/videos/{id}":             withVideoID(g.getVideo),
 		"DELETE /v1/videos/{id}":          withPrecondition(g.deleteVideo),
+		"GET /v1/videos/{id}/link":        withVideoID(g.getLink),
 		"GET /v1/videos/{id}/source":      withVideoID(g.getSource),
 		"GET /v1/premieres":               g.listPremieres,
 		"GET /v1/videos/{id}/premiere":    withVideoID(g.getPremiere),

@@ -2,15 +2,10 @@ package gateway
 
 import (
 	"context"
-	"crypto/subtle"
 	"crypto/tls"
 	"errors"
-	"net/http"
-	"slices"
-	"strings"
 	"time"
 
-	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/gateway/signing"
 	"github.com/sovira/vodstore/internal/platform/wait"
 	"github.com/sovira/vodstore/internal/rpc/credentials"
@@ -20,9 +15,9 @@ const secretsReloadInterval = 2 * time.Second
 
 // secrets is everything that an operator can rotate without a restart.
 type secrets struct {
-	tokens      []string
-	signingKeys signing.Keys
-	certificate tls.Certificate
+	fullTokens, scopedTokens map[string]principal // by digest
+	signingKeys              signing.Keys
+	certificate              tls.Certificate
 }
 
 // readSecrets updates each kind of secret by itself, and skips invalid lines, so that no mistake
@@ -30,7 +25,18 @@ type secrets struct {
 func (g *gateway) readSecrets(loaded secrets) (*secrets, error) {
 	tokens, tokensErr := g.node.Credentials.ReadSecrets(credentials.TokensFile)
 	if tokensErr == nil || errors.Is(tokensErr, credentials.ErrInvalidSecrets) {
-		loaded.tokens = tokens
+		loaded.fullTokens = map[string]principal{}
+		for _, token := range tokens {
+			digest := credentials.DigestToken(token)
+			loaded.fullTokens[digest] = principal{name: "full:" + digest[:8], hasFullAccess: true}
+		}
+	}
+	scoped, scopedErr := g.node.Credentials.ReadScopedTokens()
+	if scopedErr == nil || errors.Is(scopedErr, credentials.ErrInvalidSecrets) {
+		loaded.scopedTokens = map[string]principal{}
+		for _, token := range scoped {
+			loaded.scopedTokens[token.Digest] = principal{name: token.Name, scopes: token.Scopes}
+		}
 	}
 	keys, keysErr := g.node.Credentials.ReadSecrets(credentials.SigningKeysFile)
 	if len(keys) > 0 {
@@ -43,7 +49,7 @@ func (g *gateway) readSecrets(loaded secrets) (*secrets, error) {
 			loaded.certificate = certificate
 		}
 	}
-	return &loaded, errors.Join(tokensErr, keysErr, certificateErr)
+	return &loaded, errors.Join(tokensErr, scopedErr, keysErr, certificateErr)
 }
 
 func (g *gateway) loadSecrets() error {
@@ -64,21 +70,5 @@ func (g *gateway) reloadSecrets(ctx context.Context) {
 			g.secrets.Store(loaded)
 		}
 		previousErr = err
-	})
-}
-
-func (g *gateway) requireToken(next http.Handler) http.Handler {
-	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		scheme, presented, _ := strings.Cut(request.Header.Get("Authorization"), " ")
-		isPresented := func(token string) bool {
-			return subtle.ConstantTimeCompare([]byte(token), []byte(strings.TrimSpace(presented))) == 1
-		}
-		writer.Header().Set("Cache-Control", "no-store")
-		if !strings.EqualFold(scheme, "Bearer") || !slices.ContainsFunc(g.secrets.Load().tokens, isPresented) {
-			writer.Header().Set("WWW-Authenticate", "Bearer")
-			api.NewProblem(http.StatusUnauthorized, "the API token is missing or wrong; send Authorization: Bearer <token>").Write(writer)
-			return
-		}
-		next.ServeHTTP(writer, request)
 	})
 }

@@ -37,13 +37,17 @@ func (g *gateway) getSource(writer http.ResponseWriter, request *http.Request, i
 
 // copySource writes a range of the uploaded bytes.
 func (g *gateway) copySource(ctx context.Context, destination io.Writer, version *openVersion, offset, length int64) error {
+	return g.downloads.Copy(ctx, destination, g.newDownloadSource(version), offset, length)
+}
+
+func (g *gateway) newDownloadSource(version *openVersion) download.Source {
 	readerID := rand.Uint32() | 1
-	return g.downloads.Copy(ctx, destination, download.Source{
+	return download.Source{
 		Manifest: version.layout.Manifest, ReadsAhead: g.reader.UsesWindows(version.placement.Load()),
 		Read: func(ctx context.Context, index, end int) (*buffer.Buffer, error) {
 			return version.downloadObject(ctx, index, fetch.Sequence{ReaderID: readerID, End: end, HasAffinity: true})
 		},
-	}, offset, length)
+	}
 }
 
 // timeoutWriter gives each write a deadline of its own.

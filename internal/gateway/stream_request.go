@@ -27,12 +27,16 @@ type streamRequest struct {
 
 func (s *streamRequest) serve(writer http.ResponseWriter) error {
 	defer s.release()
+	isCompressed := s.resource.Kind == hls.KindPlaylist && negotiateGzip(writer.Header(), s.request, s.resource.Size())
 	if len(s.resource.Slices) > 1 || s.request.Method == http.MethodHead || len(s.request.Header["If-None-Match"])+len(s.request.Header["Range"]) > 0 {
 		// These may need only a part of the resource, or none.
 		return s.serveBySlice(writer)
 	}
 	if err := s.load(); err != nil {
 		return err
+	}
+	if isCompressed {
+		s.compress(writer.Header())
 	}
 	s.send(writer, s.request)
 	return nil

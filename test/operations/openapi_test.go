@@ -55,7 +55,7 @@ func TestOpenAPIDescribesEveryField(t *testing.T) {
 	}
 	schemas := loadSpecification(t).Components.Schemas
 	for _, document := range []any{api.VideoList{}, api.NodeList{}, api.Status{}, api.Schedule{}, api.Verification{}, api.Conversion{}, api.PremiereList{}, api.Problem{},
-		api.VersionList{}, api.RetentionReport{}, api.Purge{}, api.PublicFiles{}, api.PublicPatterns{}} {
+		api.Link{}, api.VersionList{}, api.RetentionReport{}, api.Purge{}, api.PublicFiles{}, api.PublicPatterns{}} {
 		goType := reflect.TypeOf(document)
 		compare(goType.Name(), goType, schemas[goType.Name()].Value)
 	}
@@ -113,6 +113,7 @@ func (f *fixture) testOpenAPI(t *testing.T) {
 	for _, operationID := range []string{"listVideos", "getVideo", "downloadVideo", "getSchedule", "verifyVideo", "convertVideo", "getStatus", "listNodes", "checkLiveness", "checkReadiness", "getMetrics"} {
 		call(operationID, http.StatusOK, "", "")
 	}
+	call("getLink", http.StatusOK, "?lifetime_seconds=60", "")
 	call("downloadVideo", http.StatusPartialContent, "", "", "Range", "bytes=1-2")
 	call("announcePremiere", http.StatusOK, "", `{"starts_at": "`+time.Now().Add(24*time.Hour).Format(time.RFC3339)+`", "ramp_seconds": 600, "expected_viewers": 5}`)
 	for _, operationID := range []string{"getPremiere", "listPremieres", "getHealth"} {

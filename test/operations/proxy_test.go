@@ -3,26 +3,37 @@ package operations_test
 import (
 	"context"
 	"net/http"
+	"os"
 	"strings"
+	"syscall"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/sovira/vodstore/client"
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/gateway/signing"
+	"github.com/sovira/vodstore/internal/rpc/credentials"
+	"github.com/sovira/vodstore/internal/testutil/testcluster"
 )
+
+// listSegments starts a stream.
+func listSegments(t *testing.T, origin, playbackPath string) []client.Segment {
+	presentation, err := client.LoadPresentation(t.Context(), playbackPath, func(_ context.Context, path string) ([]byte, string, error) {
+		return sendRequest(t, http.MethodGet, origin+path, nil, nil).body, path, nil
+	})
+	require.NoError(t, err)
+	return presentation.Tracks[0].Segments
+}
 
 func (f *fixture) testCachingProxy(t *testing.T) {
 	origin := f.cluster.StartProxy(t)
 	get := func(path string, header http.Header) httpResult {
 		return sendRequest(t, http.MethodGet, origin+path, header, nil)
 	}
-	startStream := func(playbackPath string) []client.Segment {
-		presentation, err := client.LoadPresentation(t.Context(), playbackPath, func(_ context.Context, path string) ([]byte, string, error) {
-			return get(path, nil).body, path, nil
-		})
-		require.NoError(t, err)
-		return presentation.Tracks[0].Segments
-	}
+	startStream := func(playbackPath string) []client.Segment { return listSegments(t, origin, playbackPath) }
 	record, data := f.uploadSynthetic(t, "proxied")
 	firstViewer, secondViewer := startStream(record.PlaybackPath), startStream(record.PlaybackPath)
 	require.NotEqual(t, firstViewer[1].Path, secondViewer[1].Path, "each start reaches the gateway")
@@ -42,4 +53,67 @@ func (f *fixture) testCachingProxy(t *testing.T) {
 
 	replacement, _ := f.uploadSynthetic(t, "proxied")
 	require.Equal(t, "MISS", get(startStream(replacement.PlaybackPath)[1].Path, nil).header.Get("X-Cache"), "a new version has new keys")
+}
+
+func (f *fixture) testProxyRanges(t *testing.T) {
+	origin := f.cluster.StartProxy(t)
+	record, data := f.uploadSynthetic(t, "ranges")
+	url := origin + listSegments(t, origin, record.PlaybackPath)[0].Path
+	require.Equal(t, http.StatusOK, sendRequest(t, http.MethodHead, url, nil, nil).status)
+	for _, step := range []struct {
+		byteRange, cacheStatus string
+		expected               []byte
+	}{
+		{"bytes=5-9", "MISS", data[5:10]}, {"bytes=5-9", "HIT", data[5:10]}, {"bytes=5-19", "MISS", data[5:20]}, {"bytes=100-", "", data[100:segmentBytes]},
+		{"bytes=0-", "MISS", data[:segmentBytes]}, {"", "HIT", data[:segmentBytes]},
+	} {
+		response := sendRequest(t, http.MethodGet, url, http.Header{"Range": {step.byteRange}}, nil)
+		require.Equal(t, step.cacheStatus, response.header.Get("X-Cache"), step.byteRange)
+		require.Equal(t, step.expected, response.body, step.byteRange)
+	}
+	require.NoError(t, f.client.DeleteVideo(t.Context(), record.ID))
+	require.EventuallyWithT(t, func(t *assert.CollectT) {
+		response := sendRequest(t, http.MethodGet, url, nil, nil)
+		require.Equal(t, http.StatusForbidden, response.status, "a takedown stops cached segments")
+		require.Equal(t, []string{"*"}, response.header["Access-Control-Allow-Origin"])
+	}, waitTimeout, pollInterval)
+}
+
+func (f *fixture) testProxyWithoutGateway(t *testing.T) {
+	if _, err := os.Stat(testcluster.NginxScriptModule); err != nil && os.Getenv("CI") != "true" {
+		t.Skip("libnginx-mod-http-js is not installed")
+	}
+	origin := f.cluster.StartProxy(t)
+	record, data := f.uploadSynthetic(t, "edge")
+	cachedURL, otherViewerURL := origin+listSegments(t, origin, record.PlaybackPath)[0].Path, origin+listSegments(t, origin, record.PlaybackPath)[0].Path
+	require.Equal(t, data[:segmentBytes], sendRequest(t, http.MethodGet, cachedURL, nil, nil).body)
+	defer f.cluster.RestartAndWait(t, "gateway-0")
+	require.NoError(t, f.cluster.Signal("gateway-0", syscall.SIGSTOP))
+	assert.Equal(t, data[:segmentBytes], sendRequest(t, http.MethodGet, otherViewerURL, nil, nil).body)
+	f.cluster.Kill("gateway-0")
+	require.Equal(t, data[:segmentBytes], sendRequest(t, http.MethodGet, otherViewerURL+"?CMCD=su", nil, nil).body)
+
+	loaded, err := credentials.Load(f.cluster.CredentialsDirectory)
+	require.NoError(t, err)
+	keys, err := loaded.RotateSecrets(credentials.SigningKeysFile, credentials.StepAdd)
+	require.NoError(t, err)
+	version, err := video.ParseVersion(record.Version)
+	require.NoError(t, err)
+	signToken := func(key, id string, version video.Version, lifetime time.Duration) string {
+		return signing.Keys{key}.Sign(signing.Claims{Reference: video.Reference{ID: id, Version: version}, ExpiresAt: time.Now().Add(lifetime)})
+	}
+	converted := video.Version{0xff, 1}
+	for token, expectedStatus := range map[string]int{
+		signToken(keys[1], "edge", version, time.Hour):                                              http.StatusOK,
+		converted.String() + "." + signToken(keys[0], "edge/"+record.Version, converted, time.Hour): http.StatusOK,
+
+		signToken(keys[0], "edge", version, -time.Second):            http.StatusForbidden,
+		signToken(keys[0], "other", version, time.Hour):              http.StatusForbidden,
+		signToken(keys[0], "edge", converted, time.Hour):             http.StatusForbidden,
+		signToken("", "edge", version, time.Hour):                    http.StatusForbidden,
+		signToken("another-key-0123456", "edge", version, time.Hour): http.StatusForbidden,
+		"wrong": http.StatusForbidden,
+	} {
+		require.Equal(t, expectedStatus, sendRequest(t, http.MethodGet, origin+"/play/edge/"+record.Version+"/"+token+"/0/0.bin", nil, nil).status, token)
+	}
 }

@@ -8,6 +8,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
@@ -29,6 +30,7 @@ type Catalog struct {
 	shards       []*shard
 	scanSlots    *semaphore.Weighted // for scanSnapshot
 	markerWriter MarkerWriter
+	purgeDelay   time.Duration // 0 until EnablePurgeNotices
 }
 
 // Open returns a client of the cluster's metadata store. It connects to a member on first use.

@@ -42,9 +42,14 @@ func (c *Catalog) SetPublicPatterns(ctx context.Context, id string, precondition
 		if err != nil || slices.Equal(stored, patterns) {
 			return nil, err
 		}
-		return &change{conditions: []clientv3.Cmp{hasRevision(currentPrefix+id, current.revision), hasRevision(key, revision)}, operations: []clientv3.Op{putPublicPatterns(current.record.Reference(), patterns)}},
-
-			nil
+		next := &change{
+			conditions: []clientv3.Cmp{hasRevision(currentPrefix+id, current.revision), hasRevision(key, revision)},
+			operations: []clientv3.Op{putPublicPatterns(current.record.Reference(), patterns)},
+		}
+		if len(stored) == 0 { // No cache can hold a file that is hidden now.
+			return next, nil
+		}
+		return c.addPurgeNotice(next, EventFilesChanged, record), nil
 	})
 	if err == nil {
 		c.writeMarker(ctx, record, video.Marker{VideoID: id, PatternChange: newPatternChange(patterns)})

@@ -72,7 +72,11 @@ func (c *Catalog) retireVersionIf(ctx context.Context, reference video.Reference
 	var retired *video.Record
 	err := c.updateVersionIfPresent(ctx, reference, func(_ context.Context, stored *storedVersion) (*change, error) {
 		retired = &stored.Record
-		return stored.retire(), check(retired)
+		event := EventVersionPurged
+		if retired.ExpiresAt.IsZero() {
+			event = EventVideoDeleted
+		}
+		return c.addPurgeNotice(stored.retire(), event, retired), check(retired)
 	})
 	if err == nil && retired != nil {
 		c.writeMarker(ctx, retired, NewMarker(retired, true))

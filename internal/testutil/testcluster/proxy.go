@@ -16,6 +16,22 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+// NginxScriptModule is where Debian installs njs. Without it, StartProxy omits the edge's check of tokens.
+const NginxScriptModule = "/usr/lib/nginx/modules/ngx_http_js_module.so"
+
+// installTokenCheck returns the directive that loads the module.
+func (c *Cluster) installTokenCheck(t *testing.T, directory string) string {
+	if _, err := os.Stat(NginxScriptModule); err != nil {
+		return ""
+	}
+	require.NoError(t, os.CopyFS(directory, os.DirFS(filepath.Join(GetModuleDirectory(), "deploy/nginx"))))
+	path := filepath.Join(directory, "vodstore/token.conf")
+	text, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(path, []byte(strings.ReplaceAll(string(text), "/etc/nginx/vodstore", c.CredentialsDirectory)), 0o600))
+	return "load_module " + NginxScriptModule + ";"
+}
+
 // StartProxy runs nginx in front of the first gateway, with deploy/nginx/vodstore.conf. It changes
 // only addresses and paths.
 func (c *Cluster) StartProxy(t *testing.T) (origin string) {
@@ -27,7 +43,7 @@ func (c *Cluster) StartProxy(t *testing.T) (origin string) {
 		"/var/cache/nginx-vodstore", "cache").Replace(string(example))
 	currentUser, err := user.Current()
 	require.NoError(t, err)
-	configuration := "daemon off; pid nginx.pid; user " + currentUser.Username + "; events {} http { access_log off;\n"
+	configuration := c.installTokenCheck(t, directory) + "daemon off; pid nginx.pid; user " + currentUser.Username + "; events {} http { access_log off;\n"
 	for _, module := range []string{"client_body", "proxy", "fastcgi", "uwsgi", "scgi"} {
 		configuration += module + "_temp_path " + module + ";\n"
 	}

@@ -1,0 +1,33 @@
+package cli
+
+import (
+	"context"
+	"time"
+
+	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/client"
+)
+
+// LinkCommand is `vodstore link`.
+type LinkCommand struct {
+	ID         string        `arg:"" help:"Video ID."`
+	MP4        bool          `name:"mp4" xor:"type" help:"Link to the uploaded MP4 file instead of the HLS playlist."`
+	File       string        `xor:"type" placeholder:"PATH" help:"Link to a public file of a package, such as poster.jpg."`
+	Lifetime   time.Duration `placeholder:"DURATION" help:"How long the link works. Default: the gateway's --playback-path-lifetime, or no limit with --file."`
+	Connection `embed:""`
+}
+
+// Run prints a signed URL.
+func (c *LinkCommand) Run(ctx context.Context, connection *client.Client) error {
+	options := client.LinkOptions{File: c.File, Lifetime: c.Lifetime}
+	if c.MP4 {
+		options.Type = api.LinkMP4
+	} else if c.File != "" {
+		options.Type = api.LinkFile
+	}
+	link, err := connection.GetLink(ctx, c.ID, options)
+	if err != nil {
+		return err
+	}
+	return c.printResult(link, func(output table) { output.addRow(connection.Gateway() + link.Path) })
+}

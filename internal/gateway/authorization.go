@@ -1,0 +1,80 @@
+package gateway
+
+import (
+	"net/http"
+	"slices"
+	"strings"
+
+	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/internal/gateway/tus"
+	"github.com/sovira/vodstore/internal/rpc/credentials"
+)
+
+// patternsByScope lists the route patterns that each scope allows. An entry without a method allows
+// every method of that route. A route that is not listed needs a token with full access.
+var patternsByScope = map[credentials.Scope][]string{
+	credentials.ScopeLinks: {"GET /v1/videos/{id}", "/v1/videos/{id}/link"},
+	credentials.ScopeUpload: {
+		"GET /v1/videos", "GET /v1/videos/{id}", "PUT /v1/videos/{id}", tus.BasePath, "/v1/derived-id",
+		"GET /v1/videos/{id}/versions", "/v1/videos/{id}/versions/{version}/rollback", "/v1/videos/{id}/public-files",
+	},
+	credentials.ScopeDownload: {"GET /v1/videos", "GET /v1/videos/{id}", "/v1/videos/{id}/source"},
+	credentials.ScopeDelete: {
+		"GET /v1/videos", "GET /v1/videos/{id}", "DELETE /v1/videos/{id}",
+		"/v1/videos/{id}/versions", "/v1/videos/{id}/versions/{version}", "/v1/retained-versions",
+	},
+	credentials.ScopeOperate: {
+		"GET /v1/videos", "GET /v1/videos/{id}", "GET /v1/videos/{id}/versions", "/v1/retained-versions",
+		"/v1/videos/{id}/premiere", "/v1/videos/{id}/schedule", "/v1/videos/{id}/verify", "/v1/videos/{id}/convert",
+		"/v1/health", "/v1/premieres", "/v1/status", "/v1/nodes", "/v1/nodes/{name}", "/v1/nodes/{name}/drain", "/v1/nodes/{name}/injection",
+		"/v1/nodes/{name}/maintenance", "/v1/zones/{zone}/maintenance",
+	},
+}
+
+// principal is the holder of an API token.
+type principal struct {
+	name          string
+	hasFullAccess bool
+	scopes        []credentials.Scope
+}
+
+func (p principal) isAllowed(pattern string) bool {
+	_, route, _ := strings.Cut(pattern, " ")
+	return p.hasFullAccess || slices.ContainsFunc(p.scopes, func(scope credentials.Scope) bool {
+		return slices.Contains(patternsByScope[scope], pattern) || slices.Contains(patternsByScope[scope], route)
+	})
+}
+
+// findPrincipal looks tokens up by digest, so its duration reveals nothing about them.
+func (g *gateway) findPrincipal(request *http.Request) (caller principal, found bool) {
+	scheme, token, _ := strings.Cut(request.Header.Get("Authorization"), " ")
+	loaded, digest := g.secrets.Load(), credentials.DigestToken(strings.TrimSpace(token))
+	if caller, found = loaded.fullTokens[digest]; !found {
+		caller, found = loaded.scopedTokens[digest]
+	}
+	return caller, found && strings.EqualFold(scheme, "Bearer")
+}
+
+// authorizeAPI serves the routes of mux that the request's token allows, and audits each write.
+func (g *gateway) authorizeAPI(mux *http.ServeMux) http.Handler {
+	next := describeRoutingErrors(mux)
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		writer.Header().Set("Cache-Control", "no-store")
+		caller, found := g.findPrincipal(request)
+		if !found {
+			writer.Header().Set("WWW-Authenticate", "Bearer")
+			api.NewProblem(http.StatusUnauthorized, "the API token is missing or wrong; send Authorization: Bearer <token>").Write(writer)
+			return
+		}
+		if request.Method != http.MethodGet && request.Method != http.MethodHead && request.Method != http.MethodOptions {
+			audited := &auditedWriter{ResponseWriter: writer, logger: g.node.Logger, tokenName: caller.name, request: request}
+			defer audited.logOnce(0) // The handler aborted without a response.
+			writer = audited
+		}
+		if _, pattern := mux.Handler(request); pattern != "" && !caller.isAllowed(pattern) {
+			api.NewProblem(http.StatusForbidden, "token %q has the scopes %v, which do not allow %s", caller.name, caller.scopes, pattern).Write(writer)
+			return
+		}
+		next.ServeHTTP(writer, request)
+	})
+}

@@ -1,0 +1,138 @@
+package gateway
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/internal/format/hls"
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/gateway/signing"
+)
+
+// A direct link serves one file without starting a stream. It is not admitted, so it reads in the
+// class of downloads. Its path is /play/<id>/<type>/<token>/<name>, and its signature covers
+// "<id>/<type>/<name>", so no token is valid for another type of path.
+const (
+	mp4Suffix = ".mp4"
+	// A shared cache asks again within the time that a takedown may take.
+	fileCacheControl = "public, max-age=300, s-maxage=8"
+)
+
+// noExpiry makes a link the same each time that it is issued.
+var noExpiry = time.Date(9999, time.January, 1, 0, 0, 0, 0, time.UTC)
+
+type directLink struct {
+	id          string
+	linkType    api.LinkType
+	token, name string
+}
+
+func parseDirectLink(path string) (link directLink, found bool) {
+	id, rest, _ := strings.Cut(strings.TrimPrefix(path, playPrefix), "/")
+	linkType, rest, _ := strings.Cut(rest, "/")
+	link.id, link.linkType = id, api.LinkType(linkType)
+	link.token, link.name, _ = strings.Cut(rest, "/")
+	return link, link.linkType == api.LinkMP4 || link.linkType == api.LinkFile
+}
+
+func (l *directLink) getSignedReference() video.Reference {
+	return video.Reference{ID: l.id + "/" + string(l.linkType) + "/" + l.name}
+}
+
+func (g *gateway) signDirectLink(record *video.Record, linkType api.LinkType, name string, expiresAt time.Time) string {
+	link := directLink{id: record.ID, linkType: linkType, name: name}
+	token := g.secrets.Load().signingKeys.Sign(signing.Claims{Reference: link.getSignedReference(), StreamID: uint64(record.CreatedAt.UnixNano()), ExpiresAt: expiresAt})
+	return fmt.Sprintf("%s%s/%s/%s/%s", playPrefix, record.ID, linkType, token, hls.EscapePath(name))
+}
+
+// signMP4Path names the version: a player requests many ranges, which must be of one file.
+func (g *gateway) signMP4Path(record *video.Record, expiresAt time.Time) string {
+	return g.signDirectLink(record, api.LinkMP4, record.Version.String()+mp4Suffix, expiresAt)
+}
+
+// signFilePath returns a path that follows overwrites. A zero expiresAt means no expiry.
+func (g *gateway) signFilePath(record *video.Record, filePath string, expiresAt time.Time) string {
+	return g.signDirectLink(record, api.LinkFile, filePath, cmp.Or(expiresAt, noExpiry))
+}
+
+func isDirectLink(path string) bool {
+	_, found := parseDirectLink(path)
+	return found
+}
+
+func (g *gateway) serveDirectLink(writer http.ResponseWriter, request *http.Request) error {
+	link, _ := parseDirectLink(request.URL.Path)
+	claims, err := g.secrets.Load().signingKeys.Verify(link.token, link.getSignedReference(), time.Now())
+	if err != nil {
+		return api.NewProblem(http.StatusForbidden, "%s", err)
+	}
+	writer.Header()["X-Content-Type-Options"] = noSniff
+	if claims.ID = link.id; link.linkType == api.LinkFile {
+		return g.servePublicFile(writer, request, claims, link.name)
+	}
+	if claims.Version, err = video.ParseVersion(strings.TrimSuffix(link.name, mp4Suffix)); err != nil {
+		return err
+	}
+	placement, err := g.catalog.GetVersion(request.Context(), claims.Reference)
+	if err != nil {
+		return err
+	}
+	version, err := g.versions.openForDownload(request.Context(), placement)
+	if err != nil {
+		return err
+	}
+	header := writer.Header()
+	header["Content-Type"], header["Etag"], header["Cache-Control"] = []string{"video/mp4"}, version.entityTag, []string{"private"}
+	return serveRange(writer, request, placement.Size, func(writer http.ResponseWriter, offset, length int64) error {
+		isRemoved := func() bool { return g.versions.takedowns.IsRemoved(request.Context(), claims.Reference) }
+		return g.copySource(request.Context(), revocableWriter{timeoutWriter{writer}, isRemoved}, version, offset, length)
+	})
+}
+
+// revocableWriter lets a takedown end a response, which may last as long as the video.
+type revocableWriter struct {
+	destination io.Writer
+	isRemoved   func() bool
+}
+
+func (w revocableWriter) Write(data []byte) (int, error) {
+	if w.isRemoved() {
+		return 0, api.NewProblem(http.StatusNotFound, "the video has been deleted")
+	}
+	return w.destination.Write(data)
+}
+
+func (g *gateway) servePublicFile(writer http.ResponseWriter, request *http.Request, claims signing.Claims, filePath string) error {
+	ctx, header := request.Context(), writer.Header()
+	placement, err := g.getSignedVideo(ctx, claims)
+	if err != nil {
+		return err
+	}
+	if err := g.checkFileIsPublic(ctx, placement, filePath); err != nil {
+		return err
+	}
+	entityTag := placement.GetPublicVersion().FormatEntityTag()
+	header["Etag"], header["Cache-Control"], header["Content-Security-Policy"] = []string{entityTag}, []string{fileCacheControl}, sandboxDocument
+	if request.Header.Get("If-None-Match") == entityTag { // A cache's revalidation reads no disk.
+		writer.WriteHeader(http.StatusNotModified)
+		return nil
+	}
+	version, resource, err := g.openPackageFile(ctx, placement, filePath)
+	if err != nil {
+		return err
+	}
+	header.Set("Content-Type", resource.ContentType)
+	return serveRange(writer, request, resource.Size(), func(writer http.ResponseWriter, offset, length int64) error {
+		selected, destination := resource.SelectRange(offset, length), timeoutWriter{writer}
+		if _, err := bytes.NewReader(selected.Body).WriteTo(destination); err != nil {
+			return err
+		}
+		return g.downloads.CopySlices(ctx, destination, g.newDownloadSource(version), selected.Slices)
+	})
+}

@@ -1,0 +1,106 @@
+package takedown
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/platform/wait"
+)
+
+const (
+	// purgeDelay is the time within which gateways apply a takedown. After an earlier purge, a cache could fill again.
+	purgeDelay        = 10 * time.Second
+	purgePollInterval = 2 * time.Second
+	purgeTimeout      = 10 * time.Second
+	maxRetryDelay     = 5 * time.Minute
+	maxDeliveryCount  = 8
+)
+
+// PurgeHook posts each takedown to a URL, at least once. The notices are in the catalog, so any
+// gateway continues the retries of another (journal/edge-access.md).
+type PurgeHook struct {
+	catalog  *catalog.Catalog
+	url      string
+	logger   *slog.Logger
+	failures prometheus.Counter
+	client   http.Client
+}
+
+// NewPurgeHook also makes the takedowns of store write notices.
+func NewPurgeHook(store *catalog.Catalog, url string, logger *slog.Logger, metrics prometheus.Registerer) *PurgeHook {
+	store.EnablePurgeNotices(purgeDelay)
+	return &PurgeHook{
+		catalog: store, url: url, logger: logger,
+		failures: promauto.With(metrics).NewCounter(prometheus.CounterOpts{Name: "vodstore_gateway_purge_failures_total", Help: "Failed calls of the purge hook."}),
+		// A redirect would turn the POST into a GET, whose success means nothing.
+		client: http.Client{Timeout: purgeTimeout, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }},
+	}
+}
+
+// Run delivers notices until ctx ends.
+func (h *PurgeHook) Run(ctx context.Context) {
+	wait.Repeat(ctx, purgePollInterval, func() { h.deliverDueNotices(ctx, time.Now) })
+}
+
+func getRetryDelay(attemptCount int) time.Duration {
+	return min(time.Duration(attemptCount)*purgeTimeout, maxRetryDelay)
+}
+
+// deliverDueNotices takes from the shards in turn, so that the backlog of one cannot delay the others.
+func (h *PurgeHook) deliverDueNotices(ctx context.Context, getTime func() time.Time) {
+	var group errgroup.Group
+	group.SetLimit(maxDeliveryCount)
+	for hasClaimed := true; hasClaimed; {
+		hasClaimed = false
+		for shardIndex := range h.catalog.ShardCount() {
+			if notice, err := h.catalog.ClaimPurgeNotice(ctx, shardIndex, getTime(), getRetryDelay); err == nil && notice != nil {
+				hasClaimed = true
+				group.Go(func() error { return h.deliverNotice(ctx, notice) })
+			}
+		}
+	}
+	_ = group.Wait() // A notice that was not completed becomes due again.
+}
+
+func (h *PurgeHook) deliverNotice(ctx context.Context, notice *catalog.PurgeNotice) error {
+	id, version := notice.Reference.ID, notice.Reference.Version.String()
+	if err := h.postEvent(ctx, api.PurgeEvent{Event: notice.Event, VideoID: id, Version: version, PathPrefix: "/play/" + id + "/"}); err != nil {
+		h.failures.Inc()
+		h.logger.Warn("the purge hook failed and will be called again", "video", id, "version", version, "attempt", notice.AttemptCount, "error", err)
+		return err
+	}
+	return h.catalog.CompletePurgeNotice(ctx, notice)
+}
+
+func (h *PurgeHook) postEvent(ctx context.Context, event api.PurgeEvent) error {
+	encoded, err := json.Marshal(event)
+	if err != nil {
+		return err
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, h.url, bytes.NewReader(encoded))
+	if err != nil {
+		return err
+	}
+	request.Header.Set("Content-Type", "application/json")
+	response, err := h.client.Do(request)
+	if err != nil {
+		return errors.Unwrap(err) // The *url.Error quotes the URL, which may contain a secret.
+	}
+	defer response.Body.Close()
+	if response.StatusCode/100 != 2 {
+		return fmt.Errorf("the response has status %d, expected 2xx", response.StatusCode)
+	}
+	return nil
+}

@@ -1,0 +1,63 @@
+package takedown
+
+import (
+	"encoding/json"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/metadata/catalog/catalogtest"
+)
+
+func TestPurgeHookIsRetriedByAnyGatewayUntilItSucceeds(t *testing.T) {
+	var status atomic.Int32
+	received := make(chan api.PurgeEvent, 100)
+	receiver := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		var event api.PurgeEvent
+		assert.NoError(t, json.NewDecoder(request.Body).Decode(&event))
+		received <- event
+		writer.Header().Set("Location", "/other")
+		writer.WriteHeader(int(status.Load()))
+	}))
+	defer receiver.Close()
+	cluster, ctx := catalogtest.StartCredentials(t, 2), t.Context()
+	newHook := func() *PurgeHook {
+		return NewPurgeHook(catalogtest.Open(t, cluster), receiver.URL, slog.New(slog.DiscardHandler), nil)
+	}
+	startedAt := time.Now()
+	deliverAfter := func(elapsed time.Duration, responseStatus int32) (events []api.PurgeEvent) {
+		status.Store(responseStatus)
+		newHook().deliverDueNotices(ctx, func() time.Time { return startedAt.Add(elapsed) })
+		for len(received) > 0 {
+			events = append(events, <-received)
+		}
+		return events
+	}
+
+	store, replaced, current := newHook().catalog, catalogtest.NewRecord("pilot", 1), catalogtest.NewRecord("pilot", 1)
+	require.NoError(t, catalogtest.Commit(ctx, store, replaced))
+	require.NoError(t, catalogtest.Commit(ctx, store, current))
+	require.NoError(t, store.SetPublicPatterns(ctx, "pilot", video.Precondition{}, []string{"*"}))
+	require.NoError(t, store.SetPublicPatterns(ctx, "pilot", video.Precondition{}, []string{"poster.jpg"}))
+	require.NoError(t, store.DeleteVideo(ctx, "pilot"))
+	expected := []api.PurgeEvent{
+		{Event: catalog.EventFilesChanged, VideoID: "pilot", Version: current.Version.String(), PathPrefix: "/play/pilot/"},
+		{Event: catalog.EventVersionPurged, VideoID: "pilot", Version: replaced.Version.String(), PathPrefix: "/play/pilot/"},
+		{Event: catalog.EventVideoDeleted, VideoID: "pilot", Version: current.Version.String(), PathPrefix: "/play/pilot/"},
+	}
+	require.Empty(t, deliverAfter(purgeDelay/2, http.StatusOK), "gateways may still serve the video")
+	require.ElementsMatch(t, expected, deliverAfter(time.Hour, http.StatusInternalServerError))
+	require.Empty(t, deliverAfter(time.Hour+time.Second, http.StatusOK), "the retry is delayed")
+	require.ElementsMatch(t, expected, deliverAfter(2*time.Hour, http.StatusFound))
+	require.ElementsMatch(t, expected, deliverAfter(3*time.Hour, http.StatusNoContent))
+	require.Empty(t, deliverAfter(4*time.Hour, http.StatusOK))
+}
