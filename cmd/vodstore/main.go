@@ -23,6 +23,7 @@ type commandLine struct {
 	Cluster clusterCommands `embed:""`
 
 	Upload    cli.UploadCommand    `cmd:"" group:"Videos" help:"Store a file, a packaged HLS directory or a directory of videos."`
+	Import    cli.ImportCommand    `cmd:"" group:"Videos" help:"Store the videos and packages of an S3 bucket."`
 	Download  cli.DownloadCommand  `cmd:"" group:"Videos" help:"Fetch the uploaded bytes of a video."`
 	List      cli.ListCommand      `cmd:"" group:"Videos" help:"List videos."`
 	Info      cli.InfoCommand      `cmd:"" group:"Videos" help:"Show a video's URLs, servers, read probabilities and stall bounds."`

@@ -67,7 +67,43 @@ func processVideos[T any](ctx context.Context, connection *client.Client, select
 
 // isBatchError reports whether the remaining requests of a batch would fail alike.
 func isBatchError(err error) bool {
-	return client.HasStatus(err, http.StatusUnauthorized) || errors.Is(err, client.ErrUnreachable)
+	return client.HasStatus(err, http.StatusUnauthorized) || client.HasStatus(err, http.StatusForbidden) || errors.Is(err, client.ErrUnreachable)
+}
+
+// transferTotals counts the results of a batch of uploads.
+type transferTotals struct {
+	mutex                                                  sync.Mutex
+	uploadCount, skipCount, failureCount, replacementCount int
+}
+
+// addResult counts and prints one result at a time. It returns the errors that end the batch.
+func (t *transferTotals) addResult(ctx context.Context, result transferResult, err error, printResult func(transferResult) error) error {
+	if err != nil && (ctx.Err() != nil || isBatchError(err)) {
+		return err
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	switch {
+	case err != nil:
+		result.Error, t.failureCount = err.Error(), t.failureCount+1
+	case result.Skipped:
+		t.skipCount++
+	default:
+		if t.uploadCount++; result.Replaced != nil {
+			t.replacementCount++
+		}
+	}
+	return printResult(result)
+}
+
+func (t *transferTotals) formatSummary() string {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	summary := fmt.Sprintf("%d uploaded, %d already stored, %d failed", t.uploadCount, t.skipCount, t.failureCount)
+	if t.replacementCount > 0 {
+		summary += fmt.Sprintf("; %d replaced an earlier version", t.replacementCount)
+	}
+	return summary
 }
 
 // printSummary ends a batch. After any failure, the summary is the command's error.

@@ -87,7 +87,7 @@ func startProgress(ctx context.Context, enabled bool) *progress {
 // addBar returns the functions that update and remove a bar. A totalBytes of 0 is unknown.
 func (p *progress) addBar(name string, totalBytes int64) (update func(int64), remove func()) {
 	if p.bars == nil {
-		return nil, func() {}
+		return func(int64) {}, func() {}
 	}
 	// A bar that is created without a total stays until it is removed, so it covers the ingest too.
 	bar := p.bars.AddBar(0, mpb.PrependDecorators(decor.Name(name, decor.WCSyncSpaceR)),

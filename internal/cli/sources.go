@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"io/fs"
@@ -17,10 +18,13 @@ import (
 
 // videoExtensions includes formats that the server refuses, so that their files fail with advice
 // instead of being left out.
-var videoExtensions = strings.Fields(".mp4 .m4v .m4a .mov .mkv .mka .webm .ts .m2ts .mts .avi .flv .wmv .mpg .mpeg .mxf .ogv .3gp")
+var videoExtensions = strings.Fields(".mp4 .m4v .m4a .mov .mkv .mka .webm .ts .m2ts .mts .avi .flv .wmv .mpg .mpeg .mxf .ogv .3gp .3g2 .m2t .f4v .asf .vob .ismv")
 
 // uploadJob is one file or packaged HLS directory.
-type uploadJob struct{ id, path string }
+type uploadJob struct {
+	id, path string
+	err      error // why it cannot be uploaded
+}
 
 func hasVideoExtension(name string) bool {
 	return slices.Contains(videoExtensions, strings.ToLower(path.Ext(name)))
@@ -32,46 +36,67 @@ func isOtherVideoFile(name string, info fs.FileInfo) bool {
 	return err == nil && hasVideoExtension(name) && path.Base(name) != info.Name() && !os.SameFile(other, info)
 }
 
-// containsPlaylist includes DASH manifests, so that such a directory is one title and not its segments.
+// hasPlaylistExtension includes DASH manifests, so that such a directory is one title and not its segments.
+func hasPlaylistExtension(name string) bool {
+	return slices.Contains([]string{".m3u8", ".mpd"}, strings.ToLower(path.Ext(name))) && !strings.HasPrefix(path.Base(name), ".")
+}
+
 func containsPlaylist(directory string) bool {
 	entries, _ := os.ReadDir(directory) // The walk or the upload reports an unreadable directory.
-	return slices.ContainsFunc(entries, func(entry fs.DirEntry) bool {
-		return slices.Contains([]string{".m3u8", ".mpd"}, strings.ToLower(path.Ext(entry.Name())))
-	})
+	return slices.ContainsFunc(entries, func(entry fs.DirEntry) bool { return hasPlaylistExtension(entry.Name()) })
 }
 
 func (c *UploadCommand) deriveID(name string, isDirectory bool) string {
 	return video.DeriveID(c.Prefix, name, isDirectory || c.KeepExtension)
 }
 
-// listJobs returns a job for each video under directory, and the names of the other files.
+// listJobs returns a job for each title under directory, and the names of the other files.
 func (c *UploadCommand) listJobs(directory string) (jobs []uploadJob, ignored []string, err error) {
-	pathByID := map[string]string{}
-	err = fs.WalkDir(os.DirFS(directory), ".", func(name string, entry fs.DirEntry, err error) error {
-		if err != nil || name == "." {
-			return err
+	err = fs.WalkDir(os.DirFS(directory), ".", func(name string, entry fs.DirEntry, walkErr error) error {
+		if name == "." {
+			return walkErr
 		}
-		job := uploadJob{id: c.deriveID(name, entry.IsDir()), path: filepath.Join(directory, name)}
-		switch {
+		job := uploadJob{path: filepath.Join(directory, name), err: walkErr}
+		target, err := os.Stat(job.path) // The upload reports an error.
+		isDirectory := err == nil && target.IsDir()
+		job.id = c.deriveID(name, isDirectory)
+		switch isCollection := isDirectory && !containsPlaylist(job.path); {
+		case walkErr != nil:
+			jobs = append(jobs, job)
 		case strings.HasPrefix(entry.Name(), "."):
-		case entry.IsDir() && !containsPlaylist(job.path):
+		case isCollection && entry.IsDir():
 			return nil
-		case !entry.IsDir() && c.SegmentBytes == 0 && !hasVideoExtension(name):
+		case isCollection:
+			job.err = errors.New("a symbolic link to a directory of videos is not followed: upload that directory by itself")
+			jobs = append(jobs, job)
+		case err == nil && !isDirectory && c.SegmentBytes == 0 && !hasVideoExtension(name):
 			ignored = append(ignored, name)
-		case pathByID[job.id] != "":
-			return fmt.Errorf("%s and %s would both be stored as %q: rename one, or pass --keep-extension", pathByID[job.id], job.path, job.id)
 		default:
-			if err := video.ValidateID(job.id); err != nil {
-				return fmt.Errorf("derive an ID from %s: %w", job.path, err)
-			}
-			pathByID[job.id], jobs = job.path, append(jobs, job)
+			jobs = append(jobs, job)
 		}
 		if entry.IsDir() {
 			return fs.SkipDir
 		}
 		return nil
 	})
+	failCollisions(jobs)
 	return jobs, ignored, err
+}
+
+// failCollisions fails all jobs that share an ID, because nothing tells which one is meant.
+func failCollisions(jobs []uploadJob) {
+	jobByID := map[string]*uploadJob{}
+	for index := range jobs {
+		job := &jobs[index]
+		if job.err != nil {
+			continue
+		}
+		if other := jobByID[job.id]; other != nil {
+			job.err = fmt.Errorf("%s and %s would both be stored as %q: rename one, or pass --keep-extension", other.path, job.path, job.id)
+			other.err = job.err
+		}
+		jobByID[job.id] = job
+	}
 }
 
 // source is an opened uploadJob.

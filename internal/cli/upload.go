@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -87,7 +86,7 @@ func (c *UploadCommand) Run(ctx context.Context, connection *client.Client) erro
 		case c.Path != "" && !c.Force && isOtherVideoFile(job.id, info): // as from `vodstore upload *.mp4`
 			return fmt.Errorf("the ID %q is also a file: to upload several files pass their directory, or pass --force to store %s under this ID", job.id, job.path)
 		case isCollection && c.Path != "":
-			return fmt.Errorf("%s contains no .m3u8 playlist; to upload each file in it as a video, omit the ID", job.path)
+			return fmt.Errorf("%s contains no .m3u8 or .mpd playlist; to upload each file in it as a video, omit the ID", job.path)
 		case isCollection:
 			return c.uploadDirectory(ctx, connection, display, job.path)
 		case c.Path == "":
@@ -115,45 +114,32 @@ func (c *UploadCommand) uploadDirectory(ctx context.Context, connection *client.
 		return err
 	}
 	for _, name := range ignored {
-		fmt.Fprintf(display.stderr, "ignored %s: not a video file name\n", EscapeControls(name))
+		printIgnored(display, name)
 	}
 	if len(jobs) == 0 {
 		return fmt.Errorf("%s contains no videos", directory)
 	}
-	var mutex sync.Mutex
-	var failureCount, skipCount, replacementCount int
-	group, groupContext := errgroup.WithContext(ctx)
+	var totals transferTotals
+	printResult := func(result transferResult) error { return c.printUpload(display, result) }
+	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(c.Parallel)
 	for _, job := range jobs {
 		group.Go(func() error {
-			result, err := c.upload(groupContext, connection, display, job)
-			if groupContext.Err() != nil || isBatchError(err) {
-				return err
-			}
-			mutex.Lock()
-			defer mutex.Unlock()
-			if err != nil {
-				result.Error, failureCount = err.Error(), failureCount+1
-			} else if result.Skipped {
-				skipCount++
-			} else if result.Replaced != nil {
-				replacementCount++
-			}
-			return c.printUpload(display, result)
+			result, err := c.upload(ctx, connection, display, job)
+			return totals.addResult(ctx, result, err, printResult)
 		})
 	}
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	summary := fmt.Sprintf("%d uploaded, %d already stored, %d failed", len(jobs)-skipCount-failureCount, skipCount, failureCount)
-	if replacementCount > 0 {
-		summary += fmt.Sprintf("; %d replaced an earlier version", replacementCount)
-	}
-	return printSummary(display.stderr, failureCount, summary)
+	return printSummary(display.stderr, totals.failureCount, totals.formatSummary())
 }
 
 func (c *UploadCommand) upload(ctx context.Context, connection *client.Client, display *progress, job uploadJob) (result transferResult, err error) {
 	result = transferResult{ID: job.id, Path: job.path}
+	if job.err != nil {
+		return result, job.err
+	}
 	input := &source{}
 	var identical *api.Video
 	if job.path != "-" {
@@ -211,7 +197,7 @@ func (c *UploadCommand) printUpload(display *progress, result transferResult) (e
 	case c.JSON:
 		return json.NewEncoder(display.stdout).Encode(result)
 	case result.Error != "":
-		_, err = fmt.Fprintln(display.stderr, EscapeControls("failed "+result.Path+": "+result.Error))
+		printFailure(display, result)
 	case result.Skipped:
 		_, err = fmt.Fprintf(display.stdout, "skipped %s: already stored\n", result.ID)
 	default:
@@ -219,11 +205,23 @@ func (c *UploadCommand) printUpload(display *progress, result transferResult) (e
 		if result.Replaced != nil {
 			fmt.Fprintln(display.stdout, describeReplacement(result.Video))
 		}
-		for _, warning := range result.Warnings {
-			fmt.Fprintf(display.stderr, "warning: %s: %s\n", result.ID, EscapeControls(warning))
-		}
+		printWarnings(display, result)
 	}
 	return err
+}
+
+func printIgnored(display *progress, name string) {
+	fmt.Fprintf(display.stderr, "ignored %s: not a video file name\n", EscapeControls(name))
+}
+
+func printFailure(display *progress, result transferResult) {
+	fmt.Fprintln(display.stderr, EscapeControls("failed "+result.Path+": "+result.Error))
+}
+
+func printWarnings(display *progress, result transferResult) {
+	for _, warning := range result.Warnings {
+		fmt.Fprintf(display.stderr, "warning: %s: %s\n", result.ID, EscapeControls(warning))
+	}
 }
 
 func formatWatchURL(connection *client.Client, record *api.Video) string {

@@ -43,6 +43,8 @@ func TestAccess(t *testing.T) {
 	t.Run("MP4Link", f.testMP4Link)
 	t.Run("FileLink", f.testFileLink)
 	t.Run("Playlists", f.testPlaylists)
+	t.Run("Import", f.testImport)
+	t.Run("BatchFailures", f.testBatchFailures)
 	require.Eventually(t, func() bool {
 		_, found := purgeEvents.Load(api.PurgeEvent{Event: "video_deleted", VideoID: deleted.ID, Version: deleted.Version, PathPrefix: "/play/deleted/"})
 		return found
