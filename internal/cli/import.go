@@ -85,6 +85,11 @@ func (c *ImportCommand) Run(ctx context.Context, connection *client.Client) (err
 	if run.bucket, err = s3source.Open(c.Source, c.S3); err != nil {
 		return err
 	}
+	for _, err := range connection.ListVideos(ctx, client.ListOptions{Limit: 1}) {
+		if err != nil { // A wrong --gateway fails here, and not after importRetryTimeout.
+			return err
+		}
+	}
 	if run.state, err = openImportState(c.WorkDir, fmt.Sprintln(c.S3.Endpoint, run.bucket.FormatURL(""), c.ShardIndex, c.ShardCount)); err != nil {
 		return err
 	}
@@ -153,8 +158,10 @@ func (i *importer) importTitle(ctx context.Context, id string, title *s3source.T
 		return transferResult{Video: stored, Skipped: true}, nil
 	}
 	upload := &UploadCommand{Public: i.Public, ResumableBytes: importResumableBytes}
-	// Comparing the times keeps two keys with one ID from replacing each other.
-	upload.Replace = new(i.Replace && stored != nil && !title.ModifiedAt.Before(stored.CreatedAt.Add(time.Second)))
+	// The times and the precondition keep two keys with one ID from replacing each other.
+	if i.Replace && stored != nil && !title.ModifiedAt.Before(stored.CreatedAt.Add(time.Second)) {
+		upload.IfVersion = &stored.Version
+	}
 	result, err = i.transferTitle(ctx, id, title, upload)
 	switch {
 	case errors.Is(err, errAlreadyExists):
