@@ -23,12 +23,12 @@ func TestOnlyTheCopiesOfAnUnavailableDiskAreRepaired(t *testing.T) {
 		term, _ := c.startLeader()
 		node := c.getNode(1)
 		c.update(func() {
-			node.disk = control.DiskStatus{Path: "/disk", State: api.DiskHung, Error: "no answer"}
+			node.disk = control.DiskStatus{Path: "/disk", State: api.DiskHung}
 			node.unavailableKeys = []video.CopyKey{affected.Homes[0].Key(affected.Version)}
 			node.inventoryID++
 		})
 		c.waitUntilDegraded(term, map[int]int{1: 1})
-		require.Equal(t, []string{"disk /disk of storage-1 is hung (no answer)"}, term.getStatus().Warnings)
+		require.Equal(t, []string{"disk /disk of storage-1 is hung"}, term.getStatus().Warnings)
 		require.Equal(t, api.Health{Level: api.HealthWarning, Conditions: []api.Condition{
 			{Level: api.HealthWarning, Message: "1 hung disk", Nodes: []string{"storage-1"}}, {Level: api.HealthWarning, Message: "1 video lacks fragments"},
 		}}, term.getStatus().Health)

@@ -51,7 +51,7 @@ func (l *leader) getStatus() *api.Status {
 					status.Storage.UnavailableDisks++
 				}
 				if disk.State.IsUnavailable() || disk.State == api.DiskReadOnly {
-					diskWarnings = append(diskWarnings, fmt.Sprintf("disk %s of %s is %s (%s)", disk.Path, server.Name, disk.State, disk.Error))
+					diskWarnings = append(diskWarnings, fmt.Sprintf("disk %s of %s is %s", disk.Path, server.Name, disk.State))
 				}
 			}
 		}

@@ -37,16 +37,20 @@ func (g *gateway) loadStatus(ctx context.Context, timeout time.Duration) (*api.S
 
 func listMemberConditions(members []api.Node) []api.Condition {
 	condition := api.Condition{Level: api.HealthWarning}
+	byState := map[api.NodeState][]string{}
 	for _, member := range members {
-		if member.State != api.NodeUp {
-			condition.Nodes = append(condition.Nodes, member.Name)
-		}
+		byState[member.State] = append(byState[member.State], member.Name)
 	}
-	if len(condition.Nodes) == 0 {
+	// A member that answers but does not serve usually waits for those that are down.
+	state := api.NodeDown
+	if len(byState[state]) == 0 {
+		state = api.NodeStarting
+	}
+	if condition.Nodes = byState[state]; len(condition.Nodes) == 0 {
 		return nil
 	}
-	condition.Message = fmt.Sprintf("%d of %d metadata members down", len(condition.Nodes), len(members))
-	if 2*len(condition.Nodes) >= len(members) {
+	condition.Message = fmt.Sprintf("%d of %d metadata members %s", len(condition.Nodes), len(members), state)
+	if 2*len(byState[api.NodeUp]) <= len(members) {
 		condition.Level, condition.Message = api.HealthCritical, "starts and uploads fail with "+condition.Message
 	}
 	return []api.Condition{condition}

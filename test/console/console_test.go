@@ -36,7 +36,7 @@ type fixture struct {
 	demo    *api.Video
 }
 
-func TestConsole(t *testing.T) {
+func startFixture(t *testing.T) *fixture {
 	testcluster.RequireProgram(t, "chromium")
 	f := &fixture{cluster: testcluster.Start(t, localcluster.Config{StorageNodes: 13})}
 	var err error
@@ -45,8 +45,14 @@ func TestConsole(t *testing.T) {
 	clip := media.GenerateDemo()
 	f.demo, err = f.client.Upload(t.Context(), "demo", bytes.NewReader(clip), int64(len(clip)), client.UploadOptions{})
 	require.NoError(t, err)
+	return f
+}
 
+func TestConsole(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t)
 	t.Run("Library", f.testLibrary)
+	t.Run("UploadEditing", f.testUploadEditing)
 	t.Run("Replacement", f.testReplacement)
 	t.Run("BuiltInPlayer", func(t *testing.T) { f.testPlayer(t, "built-in", nil) })
 	t.Run("HLSPlayer", func(t *testing.T) { f.testPlayer(t, "hls.js", testbrowser.ReadHLSScript(t)) })
@@ -54,6 +60,41 @@ func TestConsole(t *testing.T) {
 	t.Run("VideoPageAndOverview", f.testVideoPageAndOverview)
 	t.Run("Drain", f.testDrain)
 	t.Run("LargeFleet", f.testLargeFleet)
+}
+
+func TestPlaybackResumesAfterANetworkOutage(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t)
+	t.Run("BuiltInPlayer", func(t *testing.T) { f.testNetworkOutage(t, nil) })
+	t.Run("HLSPlayer", func(t *testing.T) { f.testNetworkOutage(t, testbrowser.ReadHLSScript(t)) })
+}
+
+func (f *fixture) testNetworkOutage(t *testing.T, hlsScript []byte) {
+	t.Parallel()
+	const servedCount, outageDuration = 5, 40 * time.Second // The playlists and the init segments are served.
+	var requestCount, failureCount atomic.Int32
+	getOutageStart := sync.OnceValue(time.Now)
+	origin := f.startProxy(t, func(writer http.ResponseWriter, request *http.Request) bool {
+		if strings.HasPrefix(request.URL.Path, "/play/") && requestCount.Add(1) > servedCount && time.Since(getOutageStart()) < outageDuration {
+			failureCount.Add(1)
+			panic(http.ErrAbortHandler)
+		}
+		return serveHLSScript(writer, request, hlsScript)
+	})
+	browser := testbrowser.NewProcess(t).OpenWindow(t)
+	browser.Do(chromedp.Navigate(origin + "/watch#" + f.demo.PlaybackPath))
+	require.Eventually(t, func() bool { return failureCount.Load() > 0 }, time.Minute, 10*time.Millisecond)
+	time.Sleep(outageDuration)
+	browser.WaitUntil(`document.querySelector("video").currentTime > 5 && !document.querySelector(".player-message").innerText`)
+}
+
+// serveHLSScript reports whether it has answered request.
+func serveHLSScript(writer http.ResponseWriter, request *http.Request, script []byte) bool {
+	if request.URL.Path != "/assets/hls.min.js" {
+		return false
+	}
+	http.ServeContent(writer, request, "hls.min.js", time.Time{}, bytes.NewReader(script))
+	return true
 }
 
 // startProxy returns the URL of a proxy to the gateway. intercept reports whether it has answered.
@@ -117,8 +158,7 @@ func (f *fixture) testPlayer(t *testing.T, engine string, hlsScript []byte) {
 		mutex.Lock()
 		defer mutex.Unlock()
 		switch {
-		case request.URL.Path == "/assets/hls.min.js":
-			http.ServeContent(writer, request, "hls.min.js", time.Time{}, bytes.NewReader(hlsScript))
+		case serveHLSScript(writer, request, hlsScript):
 			return true
 		case request.URL.Path == f.demo.PlaybackPath:
 			if startTimes = append(startTimes, time.Now()); len(startTimes) == 1 {
@@ -161,11 +201,7 @@ func (f *fixture) testAudioMenu(t *testing.T) {
 		if strings.HasSuffix(request.URL.Path, "/2/init.mp4") {
 			hasLoadedCommentary.Store(true)
 		}
-		if request.URL.Path != "/assets/hls.min.js" {
-			return false
-		}
-		http.ServeContent(writer, request, "hls.min.js", time.Time{}, bytes.NewReader(hlsScript))
-		return true
+		return serveHLSScript(writer, request, hlsScript)
 	})
 	browser := testbrowser.NewProcess(t).OpenWindow(t)
 	browser.Do(chromedp.Navigate(origin + "/watch#" + record.PlaybackPath))
@@ -187,9 +223,15 @@ func (f *fixture) testVideoPageAndOverview(t *testing.T) {
 	browser.WaitForText("12 of 12 fragments are healthy")
 	browser.Do(chromedp.Click(`//button[.="Announce"]`))
 	browser.WaitForText("Announced 1,000 viewers")
+	browser.Do(chromedp.Reload())
+	browser.WaitUntil(`/Links expire\s+\w.*10 min\s+1,000/s.test(document.body.innerText)`)
 
 	browser.Do(chromedp.Click(`//a[.="Overview"]`))
 	browser.WaitForText("13 / 13")
+	browser.Do(chromedp.Click(`//tr[td="demo"]//button[.="Cancel"]`))
+	browser.WaitForText("Cancelled the premiere of demo")
+	_, err := f.client.GetPremiere(t.Context(), "demo")
+	require.True(t, client.HasStatus(err, http.StatusNotFound))
 	browser.WaitUntil(`/Viewers [1-9]/.test(document.querySelector(".chart")?.innerText) && document.querySelector(".chart path").getAttribute("d").includes("L")`)
 }
 

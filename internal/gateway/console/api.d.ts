@@ -2,7 +2,7 @@
 declare namespace Api {
   interface Video {
     id: string; version: string; created_at: string; size: number; sha256: string;
-    duration_seconds: number; segment_count: number; playback_path: string;
+    duration_seconds: number; segment_count: number; playback_path: string; playback_expires_at: string;
     fragments: string[][]; warnings?: string[]; replaced?: Version;
   }
   interface Version {
@@ -29,9 +29,19 @@ declare namespace Api {
   }
   interface Node {
     name: string; role: string; state: string; leader: boolean; address?: string; detail?: string; zone?: string;
+    down: boolean; down_since?: string; maintenance_until?: string;
     reads_per_second: number; utilization: number; queue_length: number; copy_count: number;
     service_model: ServiceModel; service_quantiles?: { probability: number; ms: number }[];
-    disks?: { path: string; used_bytes: number; free_bytes: number; writable: boolean; detail?: string }[];
+    disks?: { path: string; used_bytes: number; free_bytes: number; writable: boolean; state?: string }[];
+  }
+  interface Premiere {
+    video_id: string; starts_at: string; ramp_seconds: number; expected_viewers: number;
+  }
+  interface Condition {
+    message: string; nodes?: string[]; videos?: string[];
+  }
+  interface Health {
+    level: "ok" | "warning" | "critical"; conditions?: Condition[];
   }
   interface Progress {
     pending: number; running: number; completed: number; failed: number;

@@ -1,13 +1,23 @@
 // The console's entry point: login, navigation and routing.
 import { getToken, hasStatus, sendRequest, setToken } from "./api.js";
-import { create, describeError, setChildren } from "./dom.js";
+import { create, setChildren } from "./dom.js";
+import { describeError } from "./errors.js";
 import { createFleetPage } from "./fleet.js";
+import { createHealthLine } from "./health.js";
 import { createLibraryPage } from "./library.js";
 import { createOverviewPage, startRecording } from "./overview.js";
+import { staleBanner } from "./polling.js";
 import { createVideoPage } from "./video.js";
 
 let pageController = new AbortController();
-const statusNotice = startRecording();
+/** What lasts from signing in to signing out. @type {{controller: AbortController, healthLine: HTMLElement} | undefined} */
+let session;
+
+function startSession() {
+  const controller = new AbortController();
+  startRecording(controller.signal);
+  return { controller, healthLine: createHealthLine(controller.signal) };
+}
 
 function createBrand() {
   return create("a", { className: "brand", href: "#/" }, create("img", { src: "/assets/logo.svg", alt: "" }), "vodstore");
@@ -21,10 +31,10 @@ function createLogin() {
   form.onsubmit = (event) => {
     event.preventDefault();
     const token = input.value.trim();
-    sendRequest("/v1/videos?limit=1", {}, token).then(() => setToken(token), (error) => {
+    sendRequest("/v1/health", {}, token).then(() => setToken(token), (error) => {
       // Any other response has passed the token check, and the console must open during an outage.
       if (hasStatus(error, 503)) setToken(token);
-      message.textContent = hasStatus(error, 401) ? "The token is wrong." : describeError(error);
+      message.textContent = describeError(error);
     });
   };
   return form;
@@ -38,12 +48,17 @@ function renderPage() {
   }
   pageController.abort();
   pageController = new AbortController();
-  if (!getToken()) return setChildren(document.body, createLogin());
+  if (!getToken()) {
+    session?.controller.abort();
+    session = undefined;
+    return setChildren(document.body, createLogin());
+  }
+  session ??= startSession();
 
   const { signal } = pageController;
   const [, section = "", name = ""] = location.hash.split("/");
   let page;
-  if (section === "overview") page = createOverviewPage(statusNotice, signal);
+  if (section === "overview") page = createOverviewPage(signal);
   else if (section === "fleet") page = createFleetPage(name, signal);
   else if (section === "videos" && name) page = createVideoPage(name, signal);
   else page = createLibraryPage(signal);
@@ -52,6 +67,7 @@ function renderPage() {
     create("a", { href: `#/${target}`, ariaCurrent: target === (section || "videos") ? "page" : null }, label));
   setChildren(document.body,
     create("header", {}, createBrand(), create("nav", {}, ...links), create("button", { className: "quiet", onclick: () => setToken("") }, "Sign out")),
+    create("div", "banners", session.healthLine, staleBanner),
     create("main", {}, page));
 }
 

@@ -1,4 +1,5 @@
 // DOM helpers. Text is only ever inserted as text nodes.
+import { describeError } from "./errors.js";
 
 /** @typedef {Node | string | false | null | undefined} Child */
 
@@ -18,6 +19,27 @@ export function create(tag, properties = {}, ...children) {
 /** @param {Element} element @param {...Child} children */
 export function setChildren(element, ...children) {
   element.replaceChildren(...children.flatMap((child) => (child ? [child] : [])));
+}
+
+/** Is setChildren for periodic updates. It changes the existing nodes where it can, which keeps
+ * focus, scroll positions, selections and clicks in progress. Of the handlers, it copies onclick.
+ * @param {Element} element @param {...Child} children */
+export function updateChildren(element, ...children) {
+  const previous = [...element.childNodes];
+  const next = children.flatMap((child) => (child ? [typeof child === "string" ? new Text(child) : child] : []));
+  next.forEach((node, index) => (previous[index] ? updateNode(previous[index], node) : element.append(node)));
+  for (const surplus of previous.slice(next.length)) surplus.remove();
+}
+
+/** @param {ChildNode} node @param {Node} next */
+function updateNode(node, next) {
+  if (node.nodeName !== next.nodeName) return node.replaceWith(next);
+  if (node.nodeValue !== next.nodeValue) node.nodeValue = next.nodeValue;
+  if (!(node instanceof Element && next instanceof Element)) return;
+  for (const name of node.getAttributeNames()) if (!next.hasAttribute(name)) node.removeAttribute(name);
+  for (const { name, value } of next.attributes) if (node.getAttribute(name) !== value) node.setAttribute(name, value);
+  if (node instanceof HTMLElement && next instanceof HTMLElement) node.onclick = next.onclick;
+  updateChildren(node, ...next.childNodes);
 }
 
 /** @param {string} title @param {...Child} children */
@@ -72,45 +94,37 @@ export function showNotice(text, tone = "good") {
 }
 
 /** @param {unknown} error */
-export function describeError(error) {
-  return error instanceof Error ? error.message : String(error);
-}
-
-/** @param {unknown} error */
 export function showError(error) {
   if (!(error instanceof DOMException && error.name === "AbortError")) showNotice(describeError(error), "bad");
 }
 
-/** @param {string} question @param {string} actionLabel @returns {Promise<boolean>} */
-export function askConfirmation(question, actionLabel) {
-  const dialog = create("dialog", "card", create("p", {}, question), create("div", "actions",
+/** @param {string} question @param {string} actionLabel @param {Child} [warning] @returns {Promise<boolean>} */
+export async function askConfirmation(question, actionLabel, warning) {
+  const dialog = create("dialog", "card", create("p", {}, question), warning && create("p", "notice bad", warning), create("div", "actions",
     create("button", { onclick: () => dialog.close() }, "Cancel"),
     create("button", { className: "danger", onclick: () => dialog.close("confirmed") }, actionLabel)));
   document.body.append(dialog);
   dialog.showModal();
-  return new Promise((resolve) => {
-    dialog.onclose = () => {
-      dialog.remove();
-      resolve(dialog.returnValue === "confirmed");
-    };
+  // Leaving the page declines.
+  const controller = new AbortController();
+  await Promise.any([waitForEvent(dialog, "close"), waitForEvent(window, "hashchange", controller.signal), waitForEvent(window, "tokenchange", controller.signal)]);
+  controller.abort();
+  dialog.remove();
+  return dialog.returnValue === "confirmed";
+}
+
+/** Rejects when signal aborts. @param {EventTarget} target @param {string} type @param {AbortSignal} [signal] */
+export function waitForEvent(target, type, signal) {
+  return new Promise((resolve, reject) => {
+    signal?.throwIfAborted();
+    signal?.addEventListener("abort", () => reject(signal.reason));
+    target.addEventListener(type, resolve, { once: true, signal });
   });
 }
 
-/** @param {number} milliseconds @returns {Promise<void>} */
-export function sleep(milliseconds) {
-  return new Promise((resolve) => setTimeout(resolve, milliseconds));
-}
-
-/** Calls update repeatedly until signal aborts, and shows its latest error in a notice.
- * @param {() => Promise<void>} update @param {number} intervalMs @param {AbortSignal} signal */
-export function startPolling(update, intervalMs, signal) {
-  const notice = create("div", { className: "notice bad", hidden: true, role: "alert" });
-  (async () => {
-    for (; !signal.aborted; await sleep(intervalMs)) {
-      if (document.hidden) continue;
-      notice.textContent = await update().then(() => "", (error) => `Not up to date: ${describeError(error)}`);
-      notice.hidden = !notice.textContent;
-    }
-  })();
-  return notice;
+/** Rejects when signal aborts. @param {number} milliseconds @param {AbortSignal} [signal] */
+export function sleep(milliseconds, signal) {
+  const timer = new EventTarget();
+  setTimeout(() => timer.dispatchEvent(new Event("timeout")), milliseconds);
+  return waitForEvent(timer, "timeout", signal);
 }

@@ -1,5 +1,5 @@
 // The video page's card of a package's unreferenced files.
-import { formatVideoPath, getJson, formatIfMatch, sendRequest } from "./api.js";
+import { formatIfMatch, formatVideoPath, getJson, sendRequest } from "./api.js";
 import { create, createButton, createCard, createRow, createTable, showNotice } from "./dom.js";
 import { formatBytes, formatNumber } from "./format.js";
 

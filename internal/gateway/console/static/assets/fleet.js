@@ -1,9 +1,17 @@
 // The fleet page: heat map, the selected server, and the nodes of the other roles.
 import { getJson, sendRequest } from "./api.js";
 import { createChart, fitAxis } from "./chart.js";
-import { askConfirmation, create, createBadge, createButton, createCard, createDefinitions, createRow, createTable, setChildren, showNotice, startPolling } from "./dom.js";
-import { formatBytes, formatNumber, formatPercent } from "./format.js";
-import { HeatMap, metrics } from "./heatmap.js";
+import { askConfirmation, create, createBadge, createButton, createCard, createDefinitions, createRow, createTable, setChildren, showNotice, updateChildren } from "./dom.js";
+import { formatBytes, formatNumber, formatPercent, formatTime } from "./format.js";
+import { getShownState, HeatMap, metrics } from "./heatmap.js";
+import { startPolling } from "./polling.js";
+
+const fragmentCount = 12, maxPerZone = 4;
+
+/** @param {AbortSignal} [signal] */
+async function listNodes(signal) {
+  return /** @type {{nodes: Api.Node[]}} */ (await getJson("/v1/nodes", signal)).nodes;
+}
 
 /** Returns the model's P(service time <= milliseconds). @param {Api.ServiceModel} model @param {number} milliseconds */
 function computeDistribution(model, milliseconds) {
@@ -29,12 +37,15 @@ function createServerDetails(node) {
   const model = node.service_model, slowest = node.service_quantiles?.at(-1);
   /** @type {[string, string][]} */
   const disks = (node.disks ?? []).map((disk, index) =>
-    [`Disk ${index}`, `${formatBytes(disk.used_bytes)} used, ${formatBytes(disk.free_bytes)} free${disk.writable ? "" : `; not writable: ${disk.detail}`}`]);
+    [`Disk ${index}`, `${formatBytes(disk.used_bytes)} used, ${formatBytes(disk.free_bytes)} free${disk.writable ? "" : `; ${disk.state ?? "not writable"}`} (${disk.path})`]);
+  const outage = `No answer${node.down_since ? ` since ${formatTime(node.down_since)}` : ""}.`;
+  if (node.down && !node.disks) return [create("div", "notice bad", `${outage} The leading controller has no values of this server.`)];
+  const notes = [node.down ? `${outage} These are the last known values.` : node.detail, node.maintenance_until && `In maintenance until ${formatTime(node.maintenance_until)}.`];
   return [
-    node.detail && create("div", "notice warning", node.detail),
+    create("div", { className: `notice ${node.down ? "bad" : "warning"}`, hidden: !notes.some(Boolean) }, notes.filter(Boolean).join(" ")),
     createDefinitions([
       ["Address", `${node.address ?? ""}${node.zone ? `, zone ${node.zone}` : ""}`],
-      ["Load", `${formatPercent(node.utilization)}, ${formatNumber(node.reads_per_second)} reads/s, ${node.queue_length} queued`],
+      ["Load", node.down ? "–" : `${formatPercent(node.utilization)}, ${formatNumber(node.reads_per_second)} reads/s, ${node.queue_length} queued`],
       ["Model", `${formatNumber(model.shift_ms)} ms + Exp(${formatNumber(model.exp_mean_ms)} ms), ${model.channels} channel${model.channels === 1 ? "" : "s"}`],
       ["Hiccups", model.hiccup_probability > 0 ? `${formatPercent(model.hiccup_probability)} × ${formatNumber(model.hiccup_ms)} ms` : "none"],
       ["Tail", slowest ? `p${formatNumber(100 * slowest.probability)} ${formatNumber(slowest.ms)} ms` : "–"],
@@ -46,6 +57,18 @@ function createServerDetails(node) {
   ];
 }
 
+/** Returns what a drain of the named server would break, or "". @param {string} name @param {Api.Node[]} nodes */
+function describeDrainRisk(name, nodes) {
+  const writable = nodes.filter((node) => node.state === "up" && node.disks?.some((disk) => disk.writable));
+  const remaining = writable.filter((node) => node.name !== name);
+  if (remaining.length < fragmentCount) {
+    return `Uploads will stop and the drain cannot finish: only ${remaining.length} other servers accept fragments, and each video needs ${fragmentCount}.`;
+  }
+  const countPlaceable = (/** @type {Api.Node[]} */ servers) =>
+    [...Map.groupBy(servers, (node) => node.zone || node).values()].reduce((sum, zone) => sum + Math.min(zone.length, maxPerZone), 0);
+  return countPlaceable(remaining) < Math.min(fragmentCount, countPlaceable(writable)) ? "Videos will no longer survive the outage of a zone: too few servers remain in this one." : "";
+}
+
 /** @param {Api.Node} node */
 function createDrainButton({ name, state }) {
   const path = `/v1/nodes/${encodeURIComponent(name)}/drain`;
@@ -53,7 +76,8 @@ function createDrainButton({ name, state }) {
     return createButton("Undrain", () => sendRequest(path, { method: "DELETE" }).then(() => showNotice(`${name} accepts fragments again.`)));
   }
   return createButton("Drain", async () => {
-    if (!(await askConfirmation(`Move every fragment off ${name}? It keeps serving reads until they have moved.`, "Drain"))) return;
+    const risk = describeDrainRisk(name, await listNodes());
+    if (!(await askConfirmation(`Move every fragment off ${name}? It keeps serving reads until they have moved.`, "Drain", risk))) return;
     await sendRequest(path, { method: "POST" });
     showNotice(`Draining ${name}.`);
   }, "danger");
@@ -76,31 +100,39 @@ export function createFleetPage(selectedName, signal) {
     render();
   }
 
+  /** @param {Api.Node | undefined} node */
+  function renderSelection(node) {
+    const isServer = node?.role === "storage", titleKey = JSON.stringify([node?.name, node?.state, node?.down]);
+    if (serverTitleKey !== titleKey) {
+      serverTitleKey = titleKey;
+      const badges = node ? [...new Set([getShownState(node), node.state])].flatMap((state) => [" ", createBadge(state)]) : [];
+      setChildren(serverTitle, create("h2", {}, node?.name ?? "No match", ...badges), isServer && createDrainButton(node));
+    }
+    if (isServer) return updateChildren(serverDetails, ...createServerDetails(node));
+    updateChildren(serverDetails, node ? createDefinitions([["Role", node.role], ["Address", node.address]]) : create("p", "empty", `No server's name contains “${selectedName}”.`));
+  }
+
   function render() {
     const metric = metrics[metricSelect.value];
     const servers = nodes.filter((node) => node.role === "storage");
     const ranked = servers.toSorted((a, b) => metric.getValue(b) - metric.getValue(a));
-    const selected = servers.find((node) => node.name === selectedName) ?? ranked.find((node) => node.name.includes(selectedName)) ?? ranked[0];
-    if (!selected) return;
-    selectedName = selected.name;
+    if (nodes.length === 0) return;
+    const selected = nodes.find((node) => node.name === selectedName) ?? ranked.find((node) => node.name.includes(selectedName));
+    selectedName = selected?.name ?? selectedName;
     summary.textContent = `${formatNumber(servers.length)} storage nodes`;
     heatMap.update(servers, metric, selectedName);
-    if (serverTitleKey !== `${selected.name} ${selected.state}`) {
-      serverTitleKey = `${selected.name} ${selected.state}`;
-      setChildren(serverTitle, create("h2", {}, `${selected.name} `, createBadge(selected.state)), createDrainButton(selected));
-    }
-    setChildren(serverDetails, ...createServerDetails(selected));
-    setChildren(highest, createTable(["Server", metricSelect.value], ranked.slice(0, 5).map((node) =>
+    renderSelection(selected);
+    updateChildren(highest, createTable(["Server", metricSelect.value], ranked.slice(0, 5).map((node) =>
       createRow(create("button", { className: "link", onclick: () => selectServer(node.name) }, node.name), metric.format(metric.getValue(node))))));
-    setChildren(otherNodes, createTable(["Name", "Role", "Address", "State"], nodes.filter((node) => node.role !== "storage").map((node) =>
+    updateChildren(otherNodes, createTable(["Name", "Role", "Address", "State"], nodes.filter((node) => node.role !== "storage").map((node) =>
       createRow(node.name, `${node.role}${node.leader ? " (leader)" : ""}`, node.address, createBadge(node.state)))));
   }
 
-  const notice = startPolling(async () => {
-    nodes = /** @type {{nodes: Api.Node[]}} */ (await getJson("/v1/nodes", signal)).nodes;
+  startPolling(async () => {
+    nodes = await listNodes(signal);
     render();
   }, 2000, signal);
-  return create("div", "stack", create("div", "title", create("h1", {}, "Fleet"), create("div", "actions", search, metricSelect)), notice,
+  return create("div", "stack", create("div", "title", create("h1", {}, "Fleet"), create("div", "actions", search, metricSelect)),
     create("div", "columns fleet",
       create("div", "stack", create("section", "card", summary, heatMap.element), createCard("Metadata members, controllers and gateways", otherNodes)),
       create("div", "stack", create("section", "card server", serverTitle, serverDetails), createCard("Highest values", highest))));

@@ -1,5 +1,5 @@
 // The fleet's heat map: one cell for each storage node, grouped by zone.
-import { create, setChildren } from "./dom.js";
+import { create, setChildren, updateChildren } from "./dom.js";
 import { formatLatency, formatNumber, formatPercent } from "./format.js";
 
 /** @typedef {{getValue: (node: Api.Node) => number, format: (value: number) => string, max?: number}} Metric */
@@ -21,6 +21,11 @@ const compareNames = new Intl.Collator("en", { numeric: true }).compare;
 function computeDiskUsage({ disks = [] }) {
   const usedBytes = disks.reduce((sum, disk) => sum + disk.used_bytes, 0);
   return usedBytes / (disks.reduce((sum, disk) => sum + disk.free_bytes, usedBytes) || 1);
+}
+
+/** A draining node that does not answer is down. @param {Api.Node} node */
+export function getShownState(node) {
+  return node.down && node.state === "draining" ? "down" : node.state;
 }
 
 export class HeatMap {
@@ -66,12 +71,12 @@ export class HeatMap {
       const cell = /** @type {HTMLButtonElement} */ (this.cells.get(node.name));
       const value = metric.getValue(node);
       const level = Math.min(Math.floor((value / maxValue) * colours.length), colours.length - 1);
-      const text = node.state === "up" ? metric.format(value) : node.state;
-      cell.className = `cell ${node.state} ${level >= 5 && node.state === "up" ? "light" : ""}`;
+      const state = getShownState(node), text = state === "up" ? metric.format(value) : state;
+      cell.className = `cell ${state} ${level >= 5 && state === "up" ? "light" : ""}`;
       cell.style.setProperty("--level", colours[level]);
       cell.ariaPressed = String(node.name === selectedName);
       cell.title = cell.ariaLabel = `${node.name}: ${text}`;
-      /** @type {Element} */ (cell.lastChild).textContent = text;
+      updateChildren(/** @type {Element} */ (cell.lastChild), text);
     }
     const swatches = colours.map((colour) => {
       const swatch = create("i");
@@ -80,6 +85,6 @@ export class HeatMap {
     });
     setChildren(this.legend, create("span", {}, metric.format(0), create("span", "scale", ...swatches), metric.format(maxValue)),
       ...["down", "starting", "draining", "drained"].map((state) =>
-        create("span", {}, create("i", `cell ${state}`), `${nodes.filter((node) => node.state === state).length} ${state}`)));
+        create("span", {}, create("i", `cell ${state}`), `${nodes.filter((node) => getShownState(node) === state).length} ${state}`)));
   }
 }

@@ -1,6 +1,7 @@
 // The library page: search, upload and delete.
 import { formatVideoPath, getJson, sendRequest } from "./api.js";
-import { askConfirmation, create, createButton, createRow, createTable, describeError, setChildren, showNotice } from "./dom.js";
+import { askConfirmation, create, createButton, createRow, createTable, setChildren, showNotice } from "./dom.js";
+import { describeError } from "./errors.js";
 import { formatBytes, formatDuration, formatNumber, formatTime } from "./format.js";
 import { enqueueUploads, uploadList } from "./upload.js";
 
@@ -43,7 +44,7 @@ function createDropZone(signal) {
 
 /** @param {AbortSignal} signal */
 export function createLibraryPage(signal) {
-  const search = create("input", { type: "search", placeholder: "Search by ID prefix", ariaLabel: "Search by ID prefix", spellcheck: false });
+  const search = create("input", { type: "search", placeholder: "Name starts with", ariaLabel: "Search", spellcheck: false });
   const results = create("section", "card library");
   let searchController = new AbortController();
 
@@ -54,7 +55,7 @@ export function createLibraryPage(signal) {
     const prefix = search.value.trim();
     try {
       /** @type {{videos: Api.Video[]}} */
-      const { videos } = await getJson(`/v1/videos?${new URLSearchParams({ prefix, after, limit: String(pageSize + 1) })}`, searchSignal);
+      const { videos } = await getJson(`/v1/videos?${new URLSearchParams({ search: prefix, after, limit: String(pageSize + 1) })}`, searchSignal);
       const rows = [...previousRows.filter((row) => row.isConnected), ...videos.slice(0, pageSize).map(createVideoRow)];
       setChildren(results,
         rows.length > 0 ? createTable(["ID", "Duration", "Size", "Segments", "Uploaded", ""], rows) :

@@ -1,10 +1,11 @@
 // The built-in player for builds without hls.js: one fMP4 variant through Media Source Extensions.
 import { ApiError } from "./api.js";
-import { sleep } from "./dom.js";
+import { sleep, waitForEvent } from "./dom.js";
+import { isTemporary } from "./errors.js";
 
 /** @typedef {import("./playlist.js").Track} Track @typedef {import("./playlist.js").Segment} Segment */
 
-const forwardBufferSeconds = 30, maxAttempts = 6, attemptTimeoutMs = 60000;
+const forwardBufferSeconds = 30, maxRetryDelayMs = 2000, attemptTimeoutMs = 60000;
 
 /** @param {Track} track */
 function formatMimeType(track) {
@@ -14,11 +15,6 @@ function formatMimeType(track) {
 /** @param {Track[]} tracks */
 export function canPlayTracks(tracks) {
   return "MediaSource" in window && tracks.every((track) => track.init && MediaSource.isTypeSupported(formatMimeType(track)));
-}
-
-/** @param {EventTarget} target @param {string} type */
-function waitForEvent(target, type) {
-  return new Promise((resolve) => target.addEventListener(type, resolve, { once: true }));
 }
 
 /** @param {Segment} segment @param {() => string} formatCmcd @param {AbortSignal} signal */
@@ -31,8 +27,8 @@ async function fetchSegment(segment, formatCmcd, signal) {
       if (!response.ok) throw new ApiError(response.status, await response.text());
       return await response.arrayBuffer();
     } catch (error) {
-      if (signal.aborted || attempt === maxAttempts || (error instanceof ApiError && error.status < 500)) throw error;
-      await sleep(250 * 2 ** attempt);
+      if (signal.aborted || !isTemporary(error)) throw error;
+      await sleep(Math.min(250 * 2 ** attempt, maxRetryDelayMs));
     }
   }
 }

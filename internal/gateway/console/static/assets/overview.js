@@ -1,24 +1,25 @@
 // The overview page: the cluster's status and its history since the console was opened.
-import { getJson, getToken } from "./api.js";
+import { getJson } from "./api.js";
 import { createChart, fitAxis } from "./chart.js";
-import { create, createCard, createStatistic, setChildren, startPolling } from "./dom.js";
+import { create, createCard, createStatistic, updateChildren } from "./dom.js";
 import { formatBytes, formatDuration, formatLatency, formatNumber, formatPercent } from "./format.js";
+import { startPolling } from "./polling.js";
+import { createPremiereList } from "./premieres.js";
 
 const maxHistorySeconds = 900, maxGapSeconds = 5;
 
 /** @type {{time: number, status: Api.Status}[]} */
 let samples = [];
 
-/** Records the status on every page. Returns the notice that shows its errors. */
-export function startRecording() {
-  return startPolling(async () => {
-    if (!getToken()) return;
+/** Records the status on every page. @param {AbortSignal} signal */
+export function startRecording(signal) {
+  startPolling(async () => {
     /** @type {Api.Status} */
-    const status = await getJson("/v1/status");
+    const status = await getJson("/v1/status", signal);
     const time = Date.now() / 1000;
     samples = [...samples.filter((sample) => sample.time > time - maxHistorySeconds), { time, status }];
     dispatchEvent(new Event("statusrecorded"));
-  }, 1000, new AbortController().signal);
+  }, 1000, signal);
 }
 
 /** @param {string} title @param {(value: number) => string} format @param {number} minAxisValue
@@ -49,21 +50,22 @@ function createStatistics({ playback, storage, durability, repairs, moves }) {
   const durabilityTone = durability.unreadable_videos > 0 ? "bad" : durability.degraded_videos > 0 ? "warning" : "good";
   return create("div", "statistics",
     createStatistic("Viewers", formatNumber(playback.viewers), `${formatNumber(playback.segments_per_second)} segments/s`),
-    createStatistic("Storage nodes up", `${formatNumber(storage.up_count)} / ${formatNumber(storage.node_count)}`, `${storage.draining_count} draining`,
-      storage.up_count + storage.draining_count < storage.node_count ? "warning" : "good"),
+    createStatistic("Storage nodes up", `${formatNumber(storage.up_count)} / ${formatNumber(storage.node_count)}`,
+      `${formatNumber(storage.node_count - storage.up_count)} down, ${formatNumber(storage.draining_count)} draining`, storage.up_count < storage.node_count ? "warning" : "good"),
     createStatistic("Stored", formatBytes(storage.used_bytes), `${formatBytes(storage.free_bytes)} free`),
     createStatistic("Degraded videos", formatNumber(durability.degraded_videos), `${formatNumber(durability.unreadable_videos)} unreadable`, durabilityTone),
     createProgressStatistic("Repairs", repairs), createProgressStatistic("Moves", moves));
 }
 
-/** @param {HTMLElement} statusNotice @param {AbortSignal} signal */
-export function createOverviewPage(statusNotice, signal) {
+/** @param {AbortSignal} signal */
+export function createOverviewPage(signal) {
   const page = create("div", "stack");
   function render() {
     const status = samples.at(-1)?.status;
     const title = create("div", "title", create("h1", {}, "Overview"), status && create("span", "muted", `Led by ${status.controller}, policy ${status.policy}`));
-    if (!status) return setChildren(page, title, statusNotice);
-    setChildren(page, title, statusNotice, ...(status.warnings ?? []).map((warning) => create("div", "notice warning", warning)), createStatistics(status),
+    if (!status) return updateChildren(page, title);
+    const warnings = (status.warnings ?? []).map((warning) => create("div", "notice warning", warning));
+    updateChildren(page, title, create("div", { className: "stack", hidden: warnings.length === 0 }, ...warnings), createStatistics(status),
       create("div", "charts",
         createHistoryCard("Viewers", formatNumber, 4, { Viewers: (s) => s.playback.viewers }),
         createHistoryCard("Startup delay", formatLatency, 0.02, { Median: (s) => s.playback.startup_p50_seconds, p99: (s) => s.playback.startup_p99_seconds }),
@@ -74,5 +76,5 @@ export function createOverviewPage(statusNotice, signal) {
   }
   addEventListener("statusrecorded", render, { signal });
   render();
-  return page;
+  return create("div", "stack", page, createPremiereList(signal));
 }

@@ -1,10 +1,19 @@
 // The player. It makes the admission request itself, because no HLS engine honours Retry-After.
-import { ApiError } from "./api.js";
-import { create, describeError, sleep } from "./dom.js";
+import { ApiError, hasStatus } from "./api.js";
+import { create, sleep } from "./dom.js";
+import { describeError } from "./errors.js";
 import { canPlayTracks, playTracks } from "./mse.js";
 import { loadTracks } from "./playlist.js";
 
 /** @typedef {{text: string, url: string}} Playlist */
+
+const decodingFailure = "This browser cannot play the video.";
+
+/** By default hls.js gives up after about 30 s without a network. @type {import("hls.js").RetryConfig} */
+const endlessRetry = {
+  maxNumRetry: Infinity, retryDelayMs: 500, maxRetryDelayMs: 2000,
+  shouldRetry: (_config, _count, _isTimeout, response) => !response?.code || response.code >= 500,
+};
 
 /** @type {Promise<unknown> | undefined} */
 let hlsLoaded;
@@ -40,7 +49,11 @@ function playWithHls(Hls, video, playlist, menus, signal) {
     load = (context, config, callbacks) => context.type === "manifest" ?
       queueMicrotask(() => callbacks.onSuccess({ url: playlist.url, data: playlist.text }, this.stats, context, null)) : super.load(context, config, callbacks);
   }
-  const hls = new Hls({ cmcd: {}, pLoader: /** @type {import("hls.js").PlaylistLoaderConstructor} */ (/** @type {unknown} */ (AdmittedLoader)) });
+  const loadPolicy = { default: { ...Hls.DefaultConfig.fragLoadPolicy.default, timeoutRetry: endlessRetry, errorRetry: endlessRetry } };
+  const hls = new Hls({
+    cmcd: {}, fragLoadPolicy: loadPolicy, playlistLoadPolicy: loadPolicy,
+    pLoader: /** @type {import("hls.js").PlaylistLoaderConstructor} */ (/** @type {unknown} */ (AdmittedLoader)),
+  });
   signal.addEventListener("abort", () => hls.destroy());
   /** @param {string} label @param {string[]} names @param {number} selectedIndex @param {(index: number) => void} onSelect */
   const addMenu = (label, names, selectedIndex, onSelect) => {
@@ -65,7 +78,15 @@ function playWithHls(Hls, video, playlist, menus, signal) {
   });
   hls.attachMedia(video);
   hls.loadSource(playlist.url);
-  return new Promise((_, reject) => hls.on(Hls.Events.ERROR, (__, { fatal, error }) => fatal && reject(error)));
+  return new Promise((_, reject) => hls.on(Hls.Events.ERROR, (__, { fatal, response }) => {
+    if (fatal) reject(response?.code && response.code >= 400 ? new ApiError(response.code, "") : new Error(decodingFailure));
+  }));
+}
+
+/** @param {unknown} error */
+function describePlaybackError(error) {
+  if (hasStatus(error, 403)) return "This link has expired or is not valid.";
+  return hasStatus(error, 404) ? "This video has been removed." : describeError(error);
 }
 
 /** @param {string} playbackPath @param {AbortSignal} signal */
@@ -75,8 +96,7 @@ export function createPlayer(playbackPath, signal) {
   const message = create("div", { className: "player-message", role: "status" });
   const menus = create("div", "player-menus");
   const showMessage = (/** @type {string} */ text) => { message.textContent = text; };
-  const showFailure = (/** @type {string} */ cause) => showMessage(`Cannot play this video: ${cause}`);
-  video.onerror = () => showFailure(video.error?.message || "this browser cannot decode it");
+  video.onerror = () => showMessage(video.error?.code === MediaError.MEDIA_ERR_NETWORK ? "The connection was lost. Reload the page." : decodingFailure);
 
   async function play() {
     const [Hls, playlist] = await Promise.all([loadHls(), waitForAdmission(playbackPath, showMessage, signal)]);
@@ -90,11 +110,11 @@ export function createPlayer(playbackPath, signal) {
       video.dataset.engine = "built-in";
       return playTracks(video, tracks, signal);
     }
-    if (tracks.every((track) => track.init && track.codecs) && "MediaSource" in window) throw new Error(`this browser lacks a codec of ${tracks.map((track) => track.codecs).join(",")}`);
-    if (!video.canPlayType("application/vnd.apple.mpegurl")) throw new Error("its format needs a browser with native HLS, or a vodstore build with hls.js");
+    if (tracks.every((track) => track.init && track.codecs) && "MediaSource" in window) throw new Error("This browser lacks a codec that the video needs.");
+    if (!video.canPlayType("application/vnd.apple.mpegurl")) throw new Error("This video needs a browser with built-in HLS, or a vodstore build with hls.js.");
     video.dataset.engine = "native";
     video.src = playlist.url;
   }
-  play().catch((error) => showFailure(describeError(error)));
+  play().catch((error) => showMessage(describePlaybackError(error)));
   return create("div", "player", video, menus, message);
 }

@@ -1,105 +1,129 @@
-// Resumable uploads (tus 1.0). They continue while the user visits other pages of the console.
-import { ApiError, formatVideoPath, getJson, getToken, hasStatus, formatIfMatch, sendRequest } from "./api.js";
-import { askConfirmation, create, describeError, setChildren, sleep } from "./dom.js";
+// The list of uploads. They run one at a time, and continue while the user visits other pages.
+import { formatIfMatch, formatVideoPath, getJson, hasStatus } from "./api.js";
+import { askConfirmation, create, setChildren, sleep, waitForEvent } from "./dom.js";
+import { describeError } from "./errors.js";
 import { formatBytes, formatTime } from "./format.js";
+import { maxAttempts, sendFile } from "./tus.js";
 
-const maxAttempts = 6;
-const tusHeader = { "Tus-Resumable": "1.0.0" };
+// An upload starts by itself after this time, unless the user has begun to edit its ID.
+const startDelaySeconds = 5;
 
 export const uploadList = create("div", "uploads");
 let queue = Promise.resolve();
 let pendingCount = 0;
 addEventListener("beforeunload", (event) => pendingCount > 0 && event.preventDefault());
 
+/** Runs task after all earlier ones. @template Result @param {() => Promise<Result>} task */
+function enqueueTask(task) {
+  const result = queue.then(task);
+  queue = result.then(() => {}, () => {});
+  return result;
+}
+
+class UploadEntry {
+  controller = new AbortController();
+  idInput = create("input", {
+    ariaLabel: "Video ID", required: true, maxLength: 128, spellcheck: false, pattern: "[A-Za-z0-9][A-Za-z0-9._\\-]*",
+    title: "Letters A to Z, digits, dots, hyphens and underscores, starting with a letter or a digit",
+  });
+  form = create("form", { onsubmit: (event) => event.preventDefault() }, create("span", "muted", "ID"), this.idInput, create("button", "primary", "Upload"));
+  button = create("button", { className: "quiet", onclick: () => this.remove() }, "Cancel");
+  message = create("div", "muted");
+
+  /** @param {File} file */
+  constructor(file) {
+    this.file = file;
+    this.bar = create("progress", { max: file.size || 1, value: 0, hidden: true });
+    this.element = create("div", "card upload", create("strong", {}, file.name), this.button, this.form, this.bar, this.message);
+  }
+
+  remove() {
+    this.controller.abort();
+    this.element.remove();
+  }
+
+  /** Returns when the file is stored, and rejects when it is cancelled. After a failure the user can try again. */
+  async run() {
+    const { signal } = this.controller;
+    for (let isFirstAttempt = true; ; isFirstAttempt = false) {
+      try {
+        await (isFirstAttempt ? this.proposeId() : waitForEvent(this.form, "submit", signal));
+        this.showForm(false, "Waiting for earlier uploads");
+        return this.showResult(await enqueueTask(() => this.transferFile(this.idInput.value)));
+      } catch (error) {
+        signal.throwIfAborted();
+        this.showForm(true, create("span", "bad", describeError(error)));
+      }
+    }
+  }
+
+  /** Returns when the user has accepted an ID, or has left the derived one alone. */
+  async proposeId() {
+    const { signal } = this.controller;
+    this.idInput.disabled = true;
+    /** @type {{id: string}} */
+    const { id } = await getJson(`/v1/derived-id?${new URLSearchParams({ name: this.file.name })}`, signal).finally(() => (this.idInput.disabled = false));
+    this.idInput.value = id;
+    const submitted = waitForEvent(this.form, "submit", signal);
+    let isEdited = false;
+    this.idInput.onfocus = () => {
+      isEdited = true;
+      this.message.textContent = "Press Upload when the ID is right.";
+    };
+    this.message.textContent = `Starts in ${startDelaySeconds} seconds, unless you edit the ID.`;
+    await Promise.race([submitted, sleep(1000 * startDelaySeconds, signal).then(() => isEdited && submitted)]);
+  }
+
+  /** @param {boolean} isShown @param {Node | string} message */
+  showForm(isShown, message) {
+    this.form.hidden = !isShown;
+    this.bar.hidden = isShown;
+    this.button.hidden = false;
+    setChildren(this.message, message);
+  }
+
+  /** @param {string} id */
+  async transferFile(id) {
+    const { file, controller: { signal } } = this;
+    this.message.textContent = "Starting";
+    return sendFile({
+      file, id, signal, precondition: await this.choosePrecondition(id),
+      onProgress: (sentBytes) => {
+        this.bar.value = sentBytes;
+        this.message.textContent = sentBytes < file.size ? `${formatBytes(sentBytes)} of ${formatBytes(file.size)}` : "Storing fragments";
+        this.button.hidden = sentBytes === file.size; // The gateway may store a complete file in any case.
+      },
+      onRetry: (error, attempt) => this.showForm(false, create("span", "warning", `${describeError(error)} Retrying: attempt ${attempt} of ${maxAttempts}.`)),
+    });
+  }
+
+  /** Returns the header that limits the upload to what the user has agreed to replace.
+   * @param {string} id @returns {Promise<Record<string, string>>} */
+  async choosePrecondition(id) {
+    /** @type {Api.Video | null} */
+    const existing = await getJson(formatVideoPath(id), this.controller.signal).catch((error) => (hasStatus(error, 404) ? null : Promise.reject(error)));
+    if (!existing) return { "If-None-Match": "*" };
+    if (!(await askConfirmation(`${id} exists. Replace it with ${this.file.name}?`, "Replace"))) throw new Error(`${id} was not replaced. You can choose another ID.`);
+    return formatIfMatch(existing.version);
+  }
+
+  /** @param {Api.Video} video */
+  showResult(video) {
+    this.bar.hidden = true;
+    Object.assign(this.button, { hidden: false, textContent: "Dismiss" });
+    setChildren(this.message, "Stored as ", create("a", { href: `#/videos/${video.id}` }, video.id),
+      video.replaced && create("p", "warning", `It replaced the version of ${formatTime(video.replaced.created_at)}, to which the video's page can roll back.`),
+      ...(video.warnings ?? []).map((warning) => create("p", "warning", warning)));
+    dispatchEvent(new Event("videouploaded"));
+  }
+}
+
 /** @param {File[]} files */
 export function enqueueUploads(files) {
   for (const file of files) {
-    const bar = create("progress", { max: file.size || 1, value: 0 });
-    const message = create("div", "muted", "Waiting");
-    const entry = create("div", "card upload", create("strong", {}, file.name), bar, message);
-    uploadList.append(entry);
-    const reportProgress = (/** @type {number} */ sentBytes) => {
-      bar.value = sentBytes;
-      message.textContent = sentBytes < file.size ? `${formatBytes(sentBytes)} of ${formatBytes(file.size)}` : "Storing fragments";
-    };
+    const entry = new UploadEntry(file);
+    uploadList.append(entry.element);
     pendingCount++;
-    queue = queue.then(async () => {
-      try {
-        const video = await uploadFile(file, reportProgress);
-        setChildren(message, "Stored as ", create("a", { href: `#/videos/${video.id}` }, video.id),
-          video.replaced && create("p", "warning", `It replaced the version of ${formatTime(video.replaced.created_at)}, to which the video's page can roll back.`),
-          ...(video.warnings ?? []).map((warning) => create("p", "warning", warning)));
-        dispatchEvent(new Event("videouploaded"));
-      } catch (error) {
-        setChildren(message, create("span", "bad", describeError(error)));
-      }
-      pendingCount--;
-      bar.replaceWith(create("button", { className: "quiet", onclick: () => entry.remove() }, "Dismiss"));
-    });
+    Promise.race([entry.run(), waitForEvent(entry.controller.signal, "abort")]).finally(() => pendingCount--);
   }
-}
-
-/** Returns the header that limits an upload to what the user has agreed to replace.
- * @param {string} id @param {File} file @returns {Promise<Record<string, string>>} */
-async function choosePrecondition(id, file) {
-  /** @type {Api.Video | null} */
-  const existing = await getJson(formatVideoPath(id)).catch((error) => (hasStatus(error, 404) ? null : Promise.reject(error)));
-  if (!existing) return { "If-None-Match": "*" };
-  if (!(await askConfirmation(`${id} exists. Replace it with ${file.name}?`, "Replace"))) throw new Error("Cancelled.");
-  return formatIfMatch(existing.version);
-}
-
-/** @param {File} file @param {(sentBytes: number) => void} onProgress @returns {Promise<Api.Video>} */
-async function uploadFile(file, onProgress) {
-  /** @type {{id: string}} */
-  const { id } = await getJson(`/v1/derived-id?${new URLSearchParams({ name: file.name })}`);
-  const precondition = await choosePrecondition(id, file);
-  const resumeKey = `vodstore.upload.${JSON.stringify([file.name, file.size, file.lastModified, precondition])}`;
-  for (let attempt = 1; ; attempt++) {
-    try {
-      const { path, offset } = await findOrCreateUpload(id, file, precondition, resumeKey, attempt > 1);
-      if (offset < file.size) await sendRemainder(path, file, offset, onProgress);
-      /** @type {Api.Video} */
-      const video = await getJson(path);
-      localStorage.removeItem(resumeKey);
-      return video;
-    } catch (error) {
-      if (attempt === maxAttempts || (error instanceof ApiError && error.status < 500)) throw error;
-      await sleep(1000 * attempt);
-    }
-  }
-}
-
-/** @param {string} id @param {File} file @param {Record<string, string>} precondition @param {string} resumeKey @param {boolean} isRetry */
-async function findOrCreateUpload(id, file, precondition, resumeKey, isRetry) {
-  const previousPath = localStorage.getItem(resumeKey);
-  try {
-    if (previousPath) {
-      const response = await sendRequest(previousPath, { method: "HEAD", headers: tusHeader });
-      const offset = Number(response.headers.get("Upload-Offset"));
-      // The video of an upload that finished in an earlier visit may have been replaced since.
-      if (offset < file.size || isRetry) return { path: previousPath, offset };
-    }
-  } catch (error) {
-    if (!hasStatus(error, 404)) throw error;
-  }
-  const headers = { ...tusHeader, ...precondition, "Upload-Length": String(file.size), "Upload-Metadata": `id ${btoa(id)}` };
-  const path = (await sendRequest("/v1/uploads/", { method: "POST", headers })).headers.get("Location") ?? "";
-  localStorage.setItem(resumeKey, path);
-  return { path, offset: 0 };
-}
-
-/** Uses XMLHttpRequest because fetch reports no upload progress.
- * @param {string} path @param {File} file @param {number} offset @param {(sentBytes: number) => void} onProgress @returns {Promise<void>} */
-function sendRemainder(path, file, offset, onProgress) {
-  return new Promise((resolve, reject) => {
-    const request = new XMLHttpRequest();
-    request.open("PATCH", path);
-    const headers = { ...tusHeader, Authorization: `Bearer ${getToken()}`, "Content-Type": "application/offset+octet-stream", "Upload-Offset": String(offset) };
-    for (const [name, value] of Object.entries(headers)) request.setRequestHeader(name, value);
-    request.upload.onprogress = (event) => onProgress(offset + event.loaded);
-    request.onload = () => (request.status === 204 ? resolve() : reject(new ApiError(request.status, request.responseText)));
-    request.onerror = () => reject(new Error("The connection failed. Add the file again to resume."));
-    request.send(file.slice(offset));
-  });
 }

@@ -1,5 +1,5 @@
 // The video page's card of retained versions.
-import { formatVideoPath, getJson, formatIfMatch, sendRequest } from "./api.js";
+import { formatIfMatch, formatVideoPath, getJson, sendRequest } from "./api.js";
 import { askConfirmation, create, createButton, createCard, createRow, createTable, showNotice } from "./dom.js";
 import { formatBytes, formatDuration, formatNumber, formatTime } from "./format.js";
 

@@ -1,10 +1,13 @@
 // The video page: player, record, read schedule and premiere form.
 import { formatVideoPath, getJson, sendRequest } from "./api.js";
-import { create, createBadge, createButton, createCard, createDefinitions, createRow, createStatistic, createTable, describeError, setChildren, showError, showNotice, startPolling } from "./dom.js";
+import { create, createBadge, createButton, createCard, createDefinitions, createRow, createStatistic, createTable, setChildren, showError, showNotice, updateChildren } from "./dom.js";
+import { describeError } from "./errors.js";
 import { loadFilesCard } from "./files.js";
 import { formatBytes, formatDuration, formatLatency, formatNumber, formatPercent, formatTime } from "./format.js";
 import { confirmAndDelete } from "./library.js";
 import { createPlayer } from "./player.js";
+import { startPolling } from "./polling.js";
+import { createPremiereCard } from "./premieres.js";
 import { loadVersionsCard } from "./versions.js";
 
 /** @param {string} id @param {AbortSignal} signal */
@@ -36,7 +39,7 @@ function createContent(video, reload, signal) {
     loadCard(video, reload, signal).then((card) => card && placeholder.replaceWith(card), showError);
   }
   return [create("div", "title", create("h1", {}, id), actions),
-    create("div", "columns", details, create("div", "stack", createScheduleCard(id, signal), createPremiereCard(id)))];
+    create("div", "columns", details, create("div", "stack", createScheduleCard(id, signal), createPremiereCard(id, signal)))];
 }
 
 /** @param {string} id */
@@ -49,21 +52,30 @@ async function verifyVideo(id) {
 
 /** @param {Api.Video} video */
 function createRecordCard(video) {
-  const playlist = create("input", { readOnly: true, value: location.origin + video.playback_path, ariaLabel: "HLS playlist URL", onfocus: () => playlist.select() });
+  const expiry = formatTime(video.playback_expires_at);
+  /** @param {string} label @param {string} path @returns {[string, HTMLElement]} */
+  const createLink = (label, path) => {
+    const input = create("input", { readOnly: true, value: location.origin + path, ariaLabel: label, onfocus: () => input.select() });
+    // Browsers offer the clipboard to HTTPS and localhost only.
+    const copy = isSecureContext && createButton("Copy", () => navigator.clipboard.writeText(input.value).then(() => showNotice(`Copied. The link expires on ${expiry}.`)), "quiet");
+    return [label, create("div", "copyable", input, copy)];
+  };
   return createCard("Record", createDefinitions([
     ["Duration", `${formatDuration(video.duration_seconds)} in ${formatNumber(video.segment_count)} segments`],
     ["Size", formatBytes(video.size)],
     ["Uploaded", formatTime(video.created_at)],
     ["Version", create("code", {}, video.version)],
     ["SHA-256", create("code", {}, video.sha256)],
-    ["HLS URL", playlist],
+    createLink("Watch link", `/watch#${video.playback_path}`),
+    createLink("HLS URL", video.playback_path),
+    ["Links expire", expiry],
   ]), ...(video.warnings ?? []).map((warning) => create("p", "warning", warning)));
 }
 
 /** @param {string} id @param {AbortSignal} signal */
 function createScheduleCard(id, signal) {
   const content = create("div", "stack");
-  const notice = startPolling(async () => {
+  startPolling(async () => {
     /** @type {Api.Schedule} */
     const { bounds, copies, reads_per_second } = await getJson(`${formatVideoPath(id)}/schedule`, signal);
     const rows = copies.map((copy) => createRow(`${copy.fragment}${copy.extra ? " (extra)" : ""}`,
@@ -72,29 +84,12 @@ function createScheduleCard(id, signal) {
       copy.up ? formatPercent(copy.utilization) : createBadge("down")));
     const formatProbability = (/** @type {number} */ value) => (value < 1e-6 ? "< 10⁻⁶" : `≤ ${value < 1e-3 ? value.toExponential(1) : formatNumber(value)}`);
     const formatTimeBound = (/** @type {number} */ seconds) => (seconds < 1e-3 ? "< 1 ms" : `≤ ${formatLatency(seconds)}`);
-    setChildren(content, create("div", "statistics compact",
+    updateChildren(content, create("div", "statistics compact",
       createStatistic("Demand", formatNumber(Number(reads_per_second.toFixed(2))), "segments/s"),
       createStatistic("Startup", bounds ? formatTimeBound(bounds.p99_startup_seconds) : "–", "p99 bound"),
       createStatistic("Stall time", bounds ? formatTimeBound(bounds.mean_stall_seconds) : "–", "mean bound"),
       createStatistic("Any stall", bounds ? formatProbability(bounds.stall_tail_probability) : "–", "probability")),
     create("div", "schedule", createTable(["Fragment", "Server", "Read probability", "Load"], rows)));
   }, 2000, signal);
-  return createCard("Read schedule", notice, content);
-}
-
-/** @param {string} id */
-function createPremiereCard(id) {
-  const inOneHour = new Date(Date.now() + 3600e3 - new Date().getTimezoneOffset() * 60e3);
-  const start = create("input", { type: "datetime-local", required: true, value: inOneHour.toISOString().slice(0, 16) });
-  const viewers = create("input", { type: "number", name: "viewers", required: true, min: "1", value: "1000" });
-  const ramp = create("input", { type: "number", required: true, min: "1", value: "10" });
-  const form = create("form", "premiere", create("label", {}, "Start", start), create("label", {}, "Viewers", viewers),
-    create("label", {}, "Ramp (min)", ramp), create("button", "primary", "Announce"));
-  form.onsubmit = (event) => {
-    event.preventDefault();
-    const premiere = { starts_at: new Date(start.value).toISOString(), ramp_seconds: 60 * ramp.valueAsNumber, expected_viewers: viewers.valueAsNumber };
-    sendRequest(`${formatVideoPath(id)}/premiere`, { method: "PUT", headers: { "Content-Type": "application/json" }, body: JSON.stringify(premiere) })
-      .then(() => showNotice(`Announced ${formatNumber(premiere.expected_viewers)} viewers from ${formatTime(premiere.starts_at)}.`), showError);
-  };
-  return createCard("Premiere", form);
+  return createCard("Read schedule", content);
 }

@@ -1,0 +1,79 @@
+// The client of resumable uploads (tus 1.0).
+import { ApiError, getJson, getToken, hasStatus, sendRequest } from "./api.js";
+import { sleep } from "./dom.js";
+import { isTemporary } from "./errors.js";
+
+export const maxAttempts = 10;
+const tusHeader = { "Tus-Resumable": "1.0.0" };
+
+/** @typedef {object} Transfer
+ * @property {File} file
+ * @property {string} id
+ * @property {Record<string, string>} precondition
+ * @property {AbortSignal} signal cancels the upload and discards what the gateway has received
+ * @property {(sentBytes: number) => void} onProgress
+ * @property {(error: unknown, nextAttempt: number) => void} onRetry */
+
+/** @param {Transfer} transfer @returns {Promise<Api.Video>} */
+export async function sendFile(transfer) {
+  const { file, id, precondition, signal } = transfer;
+  const resumeKey = `vodstore.upload.${JSON.stringify([id, file.name, file.size, file.lastModified, precondition])}`;
+  signal.addEventListener("abort", () => discardUpload(resumeKey));
+  for (let attempt = 1; ; attempt++) {
+    try {
+      const { path, offset } = await findOrCreateUpload(transfer, resumeKey, attempt > 1);
+      if (offset < file.size) await sendRemainder(transfer, path, offset);
+      /** @type {Api.Video} */
+      const video = await getJson(path);
+      localStorage.removeItem(resumeKey);
+      return video;
+    } catch (error) {
+      if (attempt === maxAttempts || !isTemporary(error)) throw error;
+      transfer.onRetry(error, attempt + 1);
+      await sleep(1000 * attempt, signal);
+    }
+  }
+}
+
+/** @param {string} resumeKey */
+function discardUpload(resumeKey) {
+  const path = localStorage.getItem(resumeKey);
+  localStorage.removeItem(resumeKey);
+  if (path) sendRequest(path, { method: "DELETE", headers: tusHeader }).catch(() => {}); // Otherwise it expires.
+}
+
+/** @param {Transfer} transfer @param {string} resumeKey @param {boolean} isRetry */
+async function findOrCreateUpload({ file, id, precondition, signal }, resumeKey, isRetry) {
+  const previousPath = localStorage.getItem(resumeKey);
+  try {
+    if (previousPath) {
+      const response = await sendRequest(previousPath, { method: "HEAD", headers: tusHeader, signal });
+      const offset = Number(response.headers.get("Upload-Offset"));
+      // The video of an upload that finished in an earlier visit may have been replaced since.
+      if (offset < file.size || isRetry) return { path: previousPath, offset };
+    }
+  } catch (error) {
+    if (!hasStatus(error, 404)) throw error;
+  }
+  const headers = { ...tusHeader, ...precondition, "Upload-Length": String(file.size), "Upload-Metadata": `id ${btoa(id)}` };
+  const path = (await sendRequest("/v1/uploads/", { method: "POST", headers, signal })).headers.get("Location") ?? "";
+  localStorage.setItem(resumeKey, path);
+  return { path, offset: 0 };
+}
+
+/** Uses XMLHttpRequest because fetch reports no upload progress. It fails as fetch would.
+ * @param {Transfer} transfer @param {string} path @param {number} offset @returns {Promise<void>} */
+function sendRemainder({ file, signal, onProgress }, path, offset) {
+  return new Promise((resolve, reject) => {
+    const request = new XMLHttpRequest();
+    request.open("PATCH", path);
+    const headers = { ...tusHeader, Authorization: `Bearer ${getToken()}`, "Content-Type": "application/offset+octet-stream", "Upload-Offset": String(offset) };
+    for (const [name, value] of Object.entries(headers)) request.setRequestHeader(name, value);
+    request.upload.onprogress = (event) => onProgress(offset + event.loaded);
+    request.onload = () => (request.status === 204 ? resolve() : reject(new ApiError(request.status, request.responseText)));
+    request.onerror = () => reject(new TypeError("The connection failed."));
+    request.onabort = () => reject(signal.reason);
+    signal.addEventListener("abort", () => request.abort());
+    request.send(file.slice(offset));
+  });
+}
