@@ -13,6 +13,7 @@ import (
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/model/cluster"
+	"github.com/sovira/vodstore/internal/testutil/testcluster"
 	"github.com/sovira/vodstore/internal/tools/localcluster"
 )
 
@@ -149,4 +150,18 @@ func TestUploadFindsTheResumedServerAmongPausedOnes(t *testing.T) {
 	h.put(t, "pilot", content).requireProblem(t, http.StatusServiceUnavailable, "fewer than 12")
 	require.NoError(t, h.Signal("storage-2", syscall.SIGCONT))
 	h.requireContent(t, h.upload(t, "pilot", content), content)
+}
+
+func TestVideoIsReadableWithFourHungDisks(t *testing.T) {
+	t.Parallel()
+	h := startHarness(t, twelveServers)
+	content := generateContent(1, 20*segmentBytes)
+	record := h.upload(t, "pilot", content)
+	for _, names := range record.Fragments[:4] {
+		resume, err := testcluster.HangDisk(h.GetProcess(names[0]).DataDirectory)
+		require.NoError(t, err)
+		t.Cleanup(func() { assert.NoError(t, resume()) })
+	}
+	require.Equal(t, content, h.get(t, "/v1/videos/pilot/source").body)
+	h.requireContent(t, record, content)
 }

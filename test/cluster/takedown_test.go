@@ -70,6 +70,21 @@ func TestRevocation(t *testing.T) {
 		}
 	})
 
+	t.Run("one of several conditional rollbacks succeeds", func(t *testing.T) {
+		for range 5 {
+			retained, current := h.upload(t, "rolled", generateContent(6, 100)), h.upload(t, "rolled", generateContent(7, 100))
+			statuses := make([]int, 3)
+			var group sync.WaitGroup
+			for index := range statuses {
+				group.Go(func() {
+					statuses[index] = h.selectGateway(index).send(t, http.MethodPost, "/v1/videos/rolled/versions/"+retained.Version+"/rollback", nil, "If-Match", `"`+current.Version+`"`).status
+				})
+			}
+			group.Wait()
+			require.ElementsMatch(t, []int{http.StatusOK, http.StatusPreconditionFailed, http.StatusPreconditionFailed}, statuses)
+		}
+	})
+
 	t.Run("a retired token is refused although other secrets are invalid", func(t *testing.T) {
 		const newToken, separator = "new-token-0123456789", "####################"
 		require.NoError(t, os.Remove(filepath.Join(h.CredentialsDirectory, credentials.SigningKeysFile)))
