@@ -42,3 +42,10 @@ at most 2% of the time. A digest of a node's unknown files keeps the same ones f
 | All retirements were read | Their keys sort by due time, so only the due range is read. The count for `status` takes 0.5% of the time |
 | All premieres were read, with one lookup each | A change also writes a key that the leader consumes. Only premieres within 45 minutes are tracked, with at most 100 lookups a second |
 | The plan was encoded for each gateway | It is encoded once |
+
+## A cost
+
+`BenchmarkControlPlane` uses plain etcd, without the index. Run side by side once at a load average of 60, the old controller
+committed a lost node's 2,000 instantaneous copies in 8.0 s and the new one in 12.0 s; in a trace, the first copy started 2 s after
+the loss. The cause was not isolated. One candidate is that two loops now each read all records there. The rebuild of 10 TB in an
+hour needs 75 copies a second.
