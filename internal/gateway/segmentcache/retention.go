@@ -70,15 +70,21 @@ func (c *Cache) Unpin(key Key) bool {
 }
 
 // TryReserve takes size bytes of the cap for objects that are held elsewhere, and evicts to make room.
+// Valuable entries may keep half of the cap.
 func (c *Cache) TryReserve(size int64) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.reservedBytes+size > c.maxBytes {
 		return false
 	}
-	for c.reservedBytes += size; c.getFreeBytes() < 0; {
-		c.remove(c.selectVictim(c.getTime()).entry)
+	for now := c.getTime(); size > c.getFreeBytes(); {
+		victim := c.selectVictim(now)
+		if victim.getWait(now) < readAheadWait && c.reservedBytes+size > c.maxBytes/2 {
+			return false
+		}
+		c.remove(victim.entry)
 	}
+	c.reservedBytes += size
 	return true
 }
 
@@ -114,7 +120,7 @@ func (c *Cache) GetPrice() float64 {
 func (c *Cache) GetCapacity() int64 {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return max(0, c.maxBytes-c.valuableBytes)
+	return max(c.maxBytes/2, c.maxBytes-c.valuableBytes)
 }
 
 // UpdateEstimates samples the entries for GetCapacity, and lets the price of a cache without

@@ -74,7 +74,7 @@ func TestReservationsShareTheCap(t *testing.T) {
 	load(t, cache, 1, time.Hour, 0)
 	require.True(t, cache.TryReserve(objectSize))
 	requireCached(t, cache, 0)
-	require.False(t, cache.TryReserve(objectSize+1))
+	require.False(t, cache.TryReserve(objectSize), "a popular entry keeps its half")
 	cache.Release(objectSize)
 	load(t, cache, 1, time.Hour, 0)
 	requireCached(t, cache, 0, 1)
