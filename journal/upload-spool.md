@@ -27,3 +27,19 @@ suffice. Giving it a tiny weight in one draw is wrong: the zone rule would force
 to be tried one after another, 3 s each, before it relaxed the limit of 4.
 
 **Later changes** are in [upload-speed.md](upload-speed.md): the early start needs 4 MiB in 250 ms and allows 8 uploads, and tus uses the same spool.
+
+## Bounds
+
+**Memory** was reserved before parsing, for objects of 3 MiB. Twelve concurrent uploads of a 464 MB MP4 file (120 Mbit/s, 10 s GOPs) took the
+gateway of 7cb0049 to 4.5 GB. An upload now reserves for its real objects, sends one large object's blocks before it encodes the next, and starts
+again if it cannot grow its reservation without waiting. The same uploads peaked at 0.60 GB, and took 12 s against 14 (one run each, on a loaded machine).
+
+One semaphore let a paused or large upload block all others. There are now three pools: for bodies that are still arriving, which nothing waits
+for; for ordinary uploads; and for large ones. Aborting an early start when its client slows down was the alternative. It wastes the written copies,
+and with its own pool a paused client only takes an optimization from others. The write timeout starts when the body has ended.
+
+**Space** was reserved by declared size, against a limit that had nothing to do with the disk. So four empty uploads blocked all others, and
+one large upload filled the disk for a day. Now a size is only checked against the free space, and an upload that fills the disk is removed.
+The limit of 1,000 partial uploads had the same defect, which the first fix missed: empty ones are now evicted at that limit.
+
+**Slow clients' files** share a quota that aborts the oldest response. Refusing to spill instead would move the unbounded use to memory.

@@ -150,9 +150,10 @@ func TestCorkKeepsTheOrderAndSendsWithoutUncork(t *testing.T) {
 	go func() {
 		client.Cork()
 		for index, piece := range slices.Collect(slices.Chunk(data, 1000)) {
-			if index == 200 {
+			switch index {
+			case 200:
 				client.Uncork()
-			} else if index == 210 {
+			case 210:
 				client.Cork()
 			}
 			_, err := client.Write(piece)
