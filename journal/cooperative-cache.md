@@ -49,3 +49,7 @@ caching objects that wait about 100 s, so windows get what such objects leave, a
 Without memory on the nodes, a stream that is balanced by request made each gateway read its own window, and the disks read 1.45 to 1.8 times what was
 delivered. Such reads now go to the gateway that started the stream. The first version read locally after half of the slack. At saturation that doubled
 the reads, and 105 viewers for each disk collapsed to 28. Now only a failed heartbeat ends the wait.
+At 100 viewers for each disk, with all memory on
+the gateways, the disks were then 72% busy and read 1.09 times the delivered bytes; without forwarding they were 99% busy at 85.
+Refusing a window memory that holds popular objects cut windows short: 0.88 operations for each played segment against 0.78. Only pins are protected now.
+These are single runs on a loaded machine.

@@ -70,7 +70,7 @@ func (c *Cache) Unpin(key Key) bool {
 }
 
 // TryReserve takes size bytes of the cap for objects that are held elsewhere, and evicts to make room.
-// Valuable entries may keep half of the cap.
+// Pinned entries may keep half of the cap.
 func (c *Cache) TryReserve(size int64) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -79,7 +79,7 @@ func (c *Cache) TryReserve(size int64) bool {
 	}
 	for now := c.getTime(); size > c.getFreeBytes(); {
 		victim := c.selectVictim(now)
-		if victim.getWait(now) < readAheadWait && c.reservedBytes+size > c.maxBytes/2 {
+		if victim.getWait(now) < 0 && c.reservedBytes+size > c.maxBytes/2 {
 			return false
 		}
 		c.remove(victim.entry)
