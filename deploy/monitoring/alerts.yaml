@@ -79,6 +79,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $value | humanizePercentage }} of the disk space is free."
+      - alert: VodstorePurgeHookFailing
+        expr: sum(increase(vodstore_gateway_purge_failures_total[10m])) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "The purge hook fails, so a CDN may still serve deleted videos."
       - alert: VodstoreCertificateExpiring
         expr: min(vodstore_certificate_expiry_timestamp_seconds) - time() < 30 * 86400
         for: 1h

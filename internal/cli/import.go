@@ -180,7 +180,7 @@ func (i *importer) transferTitle(ctx context.Context, id string, title *s3source
 	if err != nil {
 		return transferResult{}, err
 	}
-	defer os.RemoveAll(directory) //nolint:errcheck // The next run removes it.
+	defer os.RemoveAll(directory) // After a kill, the next run removes it.
 	job := uploadJob{id: id, path: filepath.Join(directory, "title")}
 	var receivedBytes atomic.Int64
 	updateBar, removeBar := i.display.addBar(id+" (download)", title.Size)

@@ -90,7 +90,7 @@ func (g *gateway) serveDirectLink(writer http.ResponseWriter, request *http.Requ
 	header := writer.Header()
 	header["Content-Type"], header["Etag"], header["Cache-Control"] = []string{"video/mp4"}, version.entityTag, []string{"private"}
 	return serveRange(writer, request, placement.Size, func(writer http.ResponseWriter, offset, length int64) error {
-		isRemoved := func() bool { return g.versions.takedowns.IsRemoved(request.Context(), claims.Reference) }
+		isRemoved := func() bool { return g.versions.takedowns.WasRecentlyRemoved(claims.Reference) }
 		return g.copySource(request.Context(), revocableWriter{timeoutWriter{writer}, isRemoved}, version, offset, length)
 	})
 }

@@ -138,7 +138,7 @@ func Run(ctx context.Context, config Config) error {
 
 	group, ctx := errgroup.WithContext(ctx)
 	if config.PurgeURL != nil {
-		hook := takedown.NewPurgeHook(store, config.PurgeURL.String(), process.Logger, process.Metrics)
+		hook := takedown.NewPurgeHook(store, config.PurgeURL.String(), process.Logger, g.metrics.purgeFailures.Inc)
 		group.Go(func() error {
 			hook.Run(ctx)
 			return nil

@@ -14,6 +14,7 @@ type metrics struct {
 	starts, refusals, segments, segmentBytes prometheus.Counter
 	lateSeconds, mediaSeconds                prometheus.Counter
 	uploads, uploadedBytes, spilledResponses prometheus.Counter
+	purgeFailures                            prometheus.Counter
 	cacheOutcomes                            [peercache.PeerHit + 1]prometheus.Counter // by segmentcache.Outcome
 	problems                                 *prometheus.CounterVec
 
@@ -43,6 +44,7 @@ func newMetrics(g *gateway) *metrics {
 		uploads:          newCounter("uploads_total", "Uploads acknowledged."),
 		uploadedBytes:    newCounter("uploaded_bytes_total", "Source bytes of the acknowledged uploads."),
 		spilledResponses: newCounter("spilled_responses_total", "Responses sent from the spool directory to bound memory."),
+		purgeFailures:    newCounter("purge_failures_total", "Failed calls of the purge hook."),
 		cacheOutcomes: [...]prometheus.Counter{
 			segmentcache.Miss:      newCounter("cache_misses_total", "Objects read from storage nodes for playback."),
 			segmentcache.Coalesced: newCounter("cache_coalesced_total", "Objects shared with a read in progress."),

@@ -10,8 +10,6 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/sovira/vodstore/api"
@@ -31,19 +29,18 @@ const (
 // PurgeHook posts each takedown to a URL, at least once. The notices are in the catalog, so any
 // gateway continues the retries of another (journal/edge-access.md).
 type PurgeHook struct {
-	catalog  *catalog.Catalog
-	url      string
-	logger   *slog.Logger
-	failures prometheus.Counter
-	client   http.Client
+	catalog   *catalog.Catalog
+	url       string
+	logger    *slog.Logger
+	onFailure func()
+	client    http.Client
 }
 
 // NewPurgeHook also makes the takedowns of store write notices.
-func NewPurgeHook(store *catalog.Catalog, url string, logger *slog.Logger, metrics prometheus.Registerer) *PurgeHook {
+func NewPurgeHook(store *catalog.Catalog, url string, logger *slog.Logger, onFailure func()) *PurgeHook {
 	store.EnablePurgeNotices(purgeDelay)
 	return &PurgeHook{
-		catalog: store, url: url, logger: logger,
-		failures: promauto.With(metrics).NewCounter(prometheus.CounterOpts{Name: "vodstore_gateway_purge_failures_total", Help: "Failed calls of the purge hook."}),
+		catalog: store, url: url, logger: logger, onFailure: onFailure,
 		// A redirect would turn the POST into a GET, whose success means nothing.
 		client: http.Client{Timeout: purgeTimeout, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }},
 	}
@@ -77,7 +74,7 @@ func (h *PurgeHook) deliverDueNotices(ctx context.Context, getTime func() time.T
 func (h *PurgeHook) deliverNotice(ctx context.Context, notice *catalog.PurgeNotice) error {
 	id, version := notice.Reference.ID, notice.Reference.Version.String()
 	if err := h.postEvent(ctx, api.PurgeEvent{Event: notice.Event, VideoID: id, Version: version, PathPrefix: "/play/" + id + "/"}); err != nil {
-		h.failures.Inc()
+		h.onFailure()
 		h.logger.Warn("the purge hook failed and will be called again", "video", id, "version", version, "attempt", notice.AttemptCount, "error", err)
 		return err
 	}

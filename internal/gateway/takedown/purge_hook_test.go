@@ -31,7 +31,7 @@ func TestPurgeHookIsRetriedByAnyGatewayUntilItSucceeds(t *testing.T) {
 	defer receiver.Close()
 	cluster, ctx := catalogtest.StartCredentials(t, 2), t.Context()
 	newHook := func() *PurgeHook {
-		return NewPurgeHook(catalogtest.Open(t, cluster), receiver.URL, slog.New(slog.DiscardHandler), nil)
+		return NewPurgeHook(catalogtest.Open(t, cluster), receiver.URL, slog.New(slog.DiscardHandler), func() {})
 	}
 	startedAt := time.Now()
 	deliverAfter := func(elapsed time.Duration, responseStatus int32) (events []api.PurgeEvent) {
