@@ -13,8 +13,10 @@ import (
 
 // A node asks for windows while its operations take over minWindowServiceTime, and for
 // windowHoldTime afterwards: a disk with a cap on operations looks fast once windows relieve it.
+// It does not while the page cache serves maxPageCacheHits reads for each that reaches a disk.
 const (
 	minWindowServiceTime = 2 * time.Millisecond
+	maxPageCacheHits     = 50
 	windowHoldTime       = 10 * time.Minute
 )
 
@@ -39,7 +41,9 @@ func (s *server) maintainWindows(ctx context.Context) {
 		if s.queue.GetFeedback().ServiceTime > minWindowServiceTime {
 			slowAt = time.Now()
 		}
-		s.prefersWindows.Store(s.queue.AllowsMemory() && time.Since(slowAt) < windowHoldTime)
+		statistics := s.queue.GetStatistics()
+		isInPageCache := statistics.MemoryReadRate > maxPageCacheHits*(statistics.ForegroundRate+1)
+		s.prefersWindows.Store(s.queue.AllowsMemory() && !isInPageCache && time.Since(slowAt) < windowHoldTime)
 		s.store.SetDirectReads(s.prefersWindows.Load() && !s.queue.IsEmulated())
 	})
 }
