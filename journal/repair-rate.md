@@ -62,15 +62,16 @@ status, would be the next step.
 7% of a disk's time in transfer alone.
 
 `hard-disk-rebuild.yaml` empties one of 48 servers. The rate is the growth of the stored bytes over the next 120 s, scaled back by
-1,000; it includes the 2 to 18 moves of each run. The load average was 40 to 100, and no viewer stalled.
+1,000; it includes the 2 to 18 moves of each run. The first rows had a load average of 40 to 100. Every run met the smooth-stream limits.
 
 | Sources are read | Viewers for each disk | Rebuilt for each disk | 10 TB on 1,800 disks |
 | --- | --- | --- | --- |
 | One block in each operation, seed 1 | 80 | 0.67 MB/s | 139 minutes |
 | In windows, seeds 1 to 3 | 92 | 1.80, 2.08, 1.73 MB/s | 51, 45, 53 minutes |
+| The same at `2c49a3b` on idle machines, seeds 1 and 2 | 106 | 1.94, 1.66 MB/s | 48, 56 minutes |
 
-This is optimistic in two ways. The benchmark uploads its longest videos first, so they are also repaired first, and their fixed
-costs weigh least. And 92 viewers are 80% of the target capacity, at which playback used 70 to 72% of the disks.
+This is optimistic: the benchmark uploads its longest videos first, so they are also repaired first, and their fixed
+costs weigh least. 92 viewers are 80% of the target capacity, and 106 of the measured one.
 
 The limiter had estimated background time as operations times the mean time of a playback operation, which fails once their sizes
 differ. Nodes now report that time. The runs settled near one task for each disk, so the limit of 1,024 tasks became 2,048.
