@@ -8,6 +8,7 @@ type LinkType string
 // The types of links.
 const (
 	LinkHLS  LinkType = "hls"  // a playback path
+	LinkDASH LinkType = "dash" // the same for DASH players
 	LinkMP4  LinkType = "mp4"  // the uploaded MP4 file, for progressive playback
 	LinkFile LinkType = "file" // a public file of a package, such as a poster
 )

@@ -60,7 +60,7 @@ paths:
       operationId: getLink
       summary: Sign a path of a video's playlist, MP4 file or public file
       parameters:
-        - {name: type, in: query, description: The type mp4 gets 409 unless an MP4 or MOV file was uploaded., schema: {type: string, enum: [hls, mp4, file], default: hls}}
+        - {name: type, in: query, description: The type mp4 gets 409 unless an MP4 or MOV file was uploaded., schema: {type: string, enum: [hls, dash, mp4, file], default: hls}}
         - {name: file, in: query, description: A public file of a package; only for the type file., schema: {type: string}}
         - {name: lifetime_seconds, in: query, description: "By default that of playback_path, and unlimited for the type file.", schema: {type: integer, minimum: 1, maximum: 316224000}}
       responses:
@@ -152,6 +152,54 @@ paths:
         content: {application/json: {schema: {$ref: "#/components/schemas/PublicPatterns"}}}
       responses:
         "204": {description: The patterns apply on every gateway.}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/videos/{id}/hidden-files:
+    parameters: [{$ref: "#/components/parameters/VideoID"}]
+    post:
+      operationId: hideFiles
+      summary: Hide files in the current and all retained versions
+      parameters: [{$ref: "#/components/parameters/IfMatch"}, {$ref: "#/components/parameters/IfNoneMatch"}]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/PublicPatterns"}}}
+      responses:
+        "200":
+          description: The files that were public in some version.
+          content: {application/json: {schema: {type: object, required: [hidden], properties: {hidden: {$ref: "#/components/schemas/UnreferencedFiles"}}}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/videos/{id}/tracks:
+    parameters: [{$ref: "#/components/parameters/VideoID"}]
+    get:
+      operationId: listTracks
+      summary: List the files from which a video is made
+      responses:
+        "200":
+          description: The files of the current version. A package, transport stream or synthetic video gets 409.
+          content: {application/json: {schema: {$ref: "#/components/schemas/TrackList"}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/videos/{id}/tracks/{name}:
+    parameters:
+      - {$ref: "#/components/parameters/VideoID"}
+      - {name: name, in: path, required: true, description: A file name such as 720p.mp4 or film.de.srt., schema: {type: string}}
+      - {$ref: "#/components/parameters/IfMatch"}
+      - {$ref: "#/components/parameters/IfNoneMatch"}
+    put:
+      operationId: putTrack
+      summary: Add or replace a video, audio or subtitle file, creating the video if necessary
+      requestBody:
+        required: true
+        content: {application/octet-stream: {schema: {type: string, format: binary}}}
+      responses:
+        "200": {description: The new version., content: {application/json: {schema: {$ref: "#/components/schemas/Video"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: deleteTrack
+      summary: Remove a file from a title
+      responses:
+        "200": {description: The new version., content: {application/json: {schema: {$ref: "#/components/schemas/Video"}}}}
         default: {$ref: "#/components/responses/Problem"}
 
   /v1/derived-id:
@@ -491,6 +539,7 @@ components:
         segment_count: {type: integer}
         playback_path: {type: string, description: Signed and expiring; valid on every gateway.}
         playback_expires_at: {type: string, format: date-time}
+        dash_path: {type: string, description: "The playback path for DASH players. Absent in lists, and without an MPD."}
         fragments:
           description: For each fragment index, the home server and then the servers of extra copies.
           type: array
@@ -543,9 +592,17 @@ components:
         video_id: {type: string}
         version: {type: string}
         patterns: {type: array, items: {type: string}}
-        unreferenced:
-          type: array
-          items: {type: object, properties: {path: {type: string}, size: {type: integer, format: int64}, public: {type: boolean}}}
+        unreferenced: {$ref: "#/components/schemas/UnreferencedFiles"}
+    TrackList:
+      type: object
+      required: [video_id, version, tracks]
+      properties:
+        video_id: {type: string}
+        version: {type: string}
+        tracks: {type: array, items: {type: object, properties: {name: {type: string}, size: {type: integer, format: int64}}}}
+    UnreferencedFiles:
+      type: array
+      items: {type: object, properties: {path: {type: string}, size: {type: integer, format: int64}, public: {type: boolean}}}
     Conversion:
       type: object
       required: [video_id, converted]

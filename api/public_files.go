@@ -1,5 +1,11 @@
 package api
 
+import (
+	"path"
+	"slices"
+	"strings"
+)
+
 // PublicPatterns selects the files of a package that viewers may fetch although no playlist
 // references them. A pattern has the syntax of path.Match, and selects a file or a whole directory.
 type PublicPatterns struct {
@@ -20,3 +26,37 @@ type UnreferencedFile struct {
 	Size   int64  `json:"size"`
 	Public bool   `json:"public"`
 }
+
+// HiddenFiles lists the files that a request has hidden in at least one version.
+type HiddenFiles struct {
+	Hidden []UnreferencedFile `json:"hidden"`
+}
+
+var wildcardEscaper = strings.NewReplacer(`\`, `\\`, `*`, `\*`, `?`, `\?`, `[`, `\[`)
+
+// BuildPublicPatterns selects exactly the public files, naming whole directories where it can.
+func BuildPublicPatterns(files []UnreferencedFile) []string {
+	hasHiddenFile := map[string]bool{}
+	for _, file := range files {
+		for directory := file.Path; !file.Public && directory != "."; {
+			directory = path.Dir(directory)
+			hasHiddenFile[directory] = true
+		}
+	}
+	if len(hasHiddenFile) == 0 {
+		return []string{"*"}
+	}
+	patterns := []string{}
+	for _, file := range files {
+		if name := file.Path; file.Public {
+			for !hasHiddenFile[path.Dir(name)] {
+				name = path.Dir(name)
+			}
+			patterns = append(patterns, EscapePattern(name))
+		}
+	}
+	return slices.Compact(patterns) // The files are sorted by path.
+}
+
+// EscapePattern returns the pattern that selects filePath literally.
+func EscapePattern(filePath string) string { return wildcardEscaper.Replace(filePath) }

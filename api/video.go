@@ -15,6 +15,8 @@ type Video struct {
 	// PlaybackPath is signed, expires, and works on every gateway.
 	PlaybackPath      string    `json:"playback_path"`
 	PlaybackExpiresAt time.Time `json:"playback_expires_at,omitzero"`
+	// DASHPath is PlaybackPath for DASH players. It is empty in lists, and for a video without an MPD.
+	DASHPath string `json:"dash_path,omitempty"`
 	// Fragments[i] names the servers that hold fragment index i: the home server, then extra copies.
 	Fragments [][]string `json:"fragments"`
 	// Replaced is the version that this write replaced. Only the response to an upload or a rollback has it.

@@ -18,3 +18,10 @@ func (c *Client) SetPublicFiles(ctx context.Context, id string, patterns []strin
 	body := api.PublicPatterns{Patterns: append([]string{}, patterns...)}
 	return c.callVideo(ctx, id, request{method: http.MethodPut, path: "/public-files", header: precondition.formatHeader()}, body, nil)
 }
+
+// HideFiles hides the files that patterns select in every version of a video, and returns those that were public.
+func (c *Client) HideFiles(ctx context.Context, id string, patterns []string) ([]api.UnreferencedFile, error) {
+	var result api.HiddenFiles
+	err := c.callVideo(ctx, id, request{method: http.MethodPost, path: "/hidden-files", slowResponse: true}, api.PublicPatterns{Patterns: patterns}, &result)
+	return result.Hidden, err
+}

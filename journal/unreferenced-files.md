@@ -35,3 +35,9 @@ line lists before it publishes, to print what changed.
 | --- | --- | --- | --- | --- |
 | List 1 / 20,000 files | 20 / 46 | 63 / 137 | 4 / 54 | 85 / 110 |
 | Publish 1 / 20,000 files | 23 / 22 | 67 / 142 | 5 / 6 | |
+
+## Hiding in retained versions
+
+Patterns belong to a version, and only the current one could be changed. A stream that started before a conversion or a replacement therefore kept a
+hidden file. Checking the current version's patterns too would have hidden a retained version's files at each upload, and would have republished them at a rollback.
+Hiding now rewrites the patterns of every version, and repeats until a pass changes nothing, because a concurrent conversion copies them.

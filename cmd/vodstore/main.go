@@ -32,6 +32,7 @@ type commandLine struct {
 	Versions  cli.VersionsCommand  `cmd:"" group:"Videos" help:"List the versions that uploads have replaced, and the space that they hold."`
 	Rollback  cli.RollbackCommand  `cmd:"" group:"Videos" help:"Make a replaced version of a video current again."`
 	Purge     cli.PurgeCommand     `cmd:"" group:"Videos" help:"Remove replaced versions of a video, which ends their streams."`
+	Tracks    cli.TracksCommand    `cmd:"" group:"Videos" help:"Add or remove a video's renditions, audio and subtitles."`
 	Files     cli.FilesCommand     `cmd:"" group:"Videos" help:"List, publish and hide the files of packages that no playlist references."`
 	Premiere  cli.PremiereCommand  `cmd:"" group:"Videos" help:"Announce or cancel a peak of demand for a video."`
 	Premieres cli.PremieresCommand `cmd:"" group:"Videos" help:"List the announced peaks of demand."`

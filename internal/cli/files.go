@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"maps"
 	"os"
-	"path"
 	"slices"
 	"strings"
 
@@ -83,6 +82,9 @@ func (c *filesListCommand) Run(ctx context.Context, connection *client.Client) e
 	})
 }
 
+// patternBatchSize keeps a list of literal patterns within the limit of video.ParsePublicFiles.
+const patternBatchSize = 1000
+
 // fileChange selects the files that publish and hide change.
 type fileChange struct {
 	Patterns  []string         `name:"pattern" required:"" xor:"files" sep:"none" placeholder:"PATTERN" help:"A file or directory, from the root of the package. * matches within one name, so '*' selects everything. Repeatable."`
@@ -96,7 +98,25 @@ type filesPublishCommand struct {
 }
 
 func (c *filesPublishCommand) Run(ctx context.Context, connection *client.Client) error {
-	return c.Change.setPublic(ctx, connection, true, "published")
+	return c.Change.applyChange(ctx, connection, "published", func(ctx context.Context, files *api.PublicFiles, patterns []string) (changed []api.UnreferencedFile, err error) {
+		for batch := range slices.Chunk(patterns, patternBatchSize) {
+			selected, err := video.ParsePublicFiles(batch)
+			if err != nil {
+				return nil, err
+			}
+			for index := range files.Unreferenced {
+				if file := &files.Unreferenced[index]; !file.Public && selected.Contains(file.Path) {
+					file.Public = true
+					changed = append(changed, *file)
+				}
+			}
+		}
+		if len(changed) == 0 {
+			return nil, nil
+		}
+		files.Patterns = api.BuildPublicPatterns(files.Unreferenced)
+		return changed, connection.SetPublicFiles(ctx, files.VideoID, files.Patterns, client.Precondition{IfVersion: files.Version})
+	})
 }
 
 type filesHideCommand struct {
@@ -104,46 +124,52 @@ type filesHideCommand struct {
 }
 
 func (c *filesHideCommand) Run(ctx context.Context, connection *client.Client) error {
-	return c.Change.setPublic(ctx, connection, false, "hidden")
+	return c.Change.applyChange(ctx, connection, "hidden", func(ctx context.Context, files *api.PublicFiles, patterns []string) (changed []api.UnreferencedFile, err error) {
+		for batch := range slices.Chunk(patterns, patternBatchSize) {
+			hidden, err := connection.HideFiles(ctx, files.VideoID, batch)
+			if err != nil {
+				return nil, err
+			}
+			changed = append(changed, hidden...)
+		}
+		if len(changed) == 0 || !c.Change.Selection.JSON {
+			return changed, nil
+		}
+		remaining, err := connection.GetPublicFiles(ctx, files.VideoID)
+		if err == nil {
+			files.Patterns = remaining.Patterns
+		}
+		return changed, err
+	})
 }
 
-func (c *fileChange) setPublic(ctx context.Context, connection *client.Client, isPublic bool, description string) error {
-	isSelected, err := c.parseSelection()
+func (c *fileChange) applyChange(ctx context.Context, connection *client.Client, description string, change func(context.Context, *api.PublicFiles, []string) ([]api.UnreferencedFile, error)) error {
+	getPatterns, err := c.parseSelection()
 	if err != nil {
 		return err
 	}
 	if c.From != nil && len(c.Selection.IDs) == 0 {
 		return printSummary(os.Stderr, 0, "0 files "+description+": the list is empty")
 	}
-	return c.Selection.printFiles(ctx, connection, description, func(ctx context.Context, files *api.PublicFiles) (changed []api.UnreferencedFile, err error) {
-		for index := range files.Unreferenced {
-			if file := &files.Unreferenced[index]; file.Public != isPublic && isSelected(files.VideoID, file.Path) {
-				file.Public = isPublic
-				changed = append(changed, *file)
-			}
-		}
-		if len(changed) == 0 {
-			return nil, nil
-		}
-		files.Patterns = buildPublicPatterns(files.Unreferenced)
-		return changed, connection.SetPublicFiles(ctx, files.VideoID, files.Patterns, client.Precondition{IfVersion: files.Version})
+	return c.Selection.printFiles(ctx, connection, description, func(ctx context.Context, files *api.PublicFiles) ([]api.UnreferencedFile, error) {
+		return change(ctx, files, getPatterns(files.VideoID))
 	})
 }
 
 // parseSelection also sets the IDs of c.Selection to those in c.From.
-func (c *fileChange) parseSelection() (isSelected func(id, filePath string) bool, err error) {
+func (c *fileChange) parseSelection() (getPatterns func(id string) []string, err error) {
 	hasVideos := len(c.Selection.IDs) > 0 || c.Selection.Prefix != ""
 	if c.From == nil {
 		if hasVideos == c.All {
 			return nil, errors.New("--pattern needs one of: video IDs, --prefix, --all")
 		}
-		selected, err := video.ParsePublicFiles(c.Patterns)
-		return func(_, filePath string) bool { return selected.Contains(filePath) }, err
+		_, err := video.ParsePublicFiles(c.Patterns)
+		return func(string) []string { return c.Patterns }, err
 	}
 	if hasVideos || c.All {
 		return nil, errors.New("--from names its videos, so it cannot be combined with video IDs, --prefix or --all")
 	}
-	pathsByID := map[string]map[string]bool{}
+	patternsByID := map[string][]string{}
 	lines := bufio.NewScanner(c.From)
 	for lineNumber := 1; lines.Scan(); lineNumber++ {
 		fields := strings.Split(lines.Text(), "\t")
@@ -152,37 +178,8 @@ func (c *fileChange) parseSelection() (isSelected func(id, filePath string) bool
 		} else if len(fields) < 2 || video.ValidateID(fields[0]) != nil {
 			return nil, fmt.Errorf("line %d of %s is %.200q, expected a video ID, a tab and a path", lineNumber, c.From.Name(), lines.Text())
 		}
-		if pathsByID[fields[0]] == nil {
-			pathsByID[fields[0]] = map[string]bool{}
-		}
-		pathsByID[fields[0]][fields[1]] = true
+		patternsByID[fields[0]] = append(patternsByID[fields[0]], api.EscapePattern(fields[1]))
 	}
-	c.Selection.IDs = slices.Sorted(maps.Keys(pathsByID))
-	return func(id, filePath string) bool { return pathsByID[id][filePath] }, lines.Err()
-}
-
-var wildcardEscaper = strings.NewReplacer(`\`, `\\`, `*`, `\*`, `?`, `\?`, `[`, `\[`)
-
-// buildPublicPatterns selects exactly the public files, naming whole directories where it can.
-func buildPublicPatterns(files []api.UnreferencedFile) []string {
-	hasHiddenFile := map[string]bool{}
-	for _, file := range files {
-		for directory := file.Path; !file.Public && directory != "."; {
-			directory = path.Dir(directory)
-			hasHiddenFile[directory] = true
-		}
-	}
-	if len(hasHiddenFile) == 0 {
-		return []string{"*"}
-	}
-	patterns := []string{}
-	for _, file := range files {
-		if name := file.Path; file.Public {
-			for !hasHiddenFile[path.Dir(name)] {
-				name = path.Dir(name)
-			}
-			patterns = append(patterns, wildcardEscaper.Replace(name))
-		}
-	}
-	return slices.Compact(patterns) // The files are sorted by path.
+	c.Selection.IDs = slices.Sorted(maps.Keys(patternsByID))
+	return func(id string) []string { return patternsByID[id] }, lines.Err()
 }

@@ -25,6 +25,7 @@ type UploadCommand struct {
 	Prefix         string        `help:"Prefix of the IDs that are derived from file names."`
 	KeepExtension  bool          `help:"Keep the file name's extension in derived IDs."`
 	Parallel       int           `default:"8" help:"Number of concurrent uploads from a directory."`
+	Parts          bool          `help:"Combine the renditions, audio files and subtitles in the directory in one title."`
 	Force          bool          `help:"Upload even if the same bytes are already stored under the ID."`
 	Replace        *bool         `negatable:"" xor:"replace" help:"Replace a video that has other content. Default: only with an explicit ID and a path."`
 	IfVersion      *string       `xor:"replace" placeholder:"VERSION" help:"Replace the video only if this is its current version."`
@@ -81,12 +82,12 @@ func (c *UploadCommand) Run(ctx context.Context, connection *client.Client) erro
 		if err != nil {
 			return err
 		}
-		isCollection := info.IsDir() && !containsPlaylist(job.path)
+		isCollection := info.IsDir() && !c.Parts && !containsPlaylist(job.path)
 		switch {
 		case c.Path != "" && !c.Force && isOtherVideoFile(job.id, info): // as from `vodstore upload *.mp4`
 			return fmt.Errorf("the ID %q is also a file: to upload several files pass their directory, or pass --force to store %s under this ID", job.id, job.path)
 		case isCollection && c.Path != "":
-			return fmt.Errorf("%s contains no .m3u8 or .mpd playlist; to upload each file in it as a video, omit the ID", job.path)
+			return fmt.Errorf("%s contains no .m3u8 or .mpd playlist; to upload each file in it as a video, omit the ID, or pass --parts to combine them in one title", job.path)
 		case isCollection:
 			return c.uploadDirectory(ctx, connection, display, job.path)
 		case c.Path == "":

@@ -17,6 +17,7 @@ var patternsByScope = map[credentials.Scope][]string{
 	credentials.ScopeUpload: {
 		"GET /v1/videos", "GET /v1/videos/{id}", "PUT /v1/videos/{id}", tus.BasePath, "/v1/derived-id",
 		"GET /v1/videos/{id}/versions", "/v1/videos/{id}/versions/{version}/rollback", "/v1/videos/{id}/public-files",
+		"/v1/videos/{id}/hidden-files", "/v1/videos/{id}/tracks", "/v1/videos/{id}/tracks/{name}",
 	},
 	credentials.ScopeDownload: {"GET /v1/videos", "GET /v1/videos/{id}", "/v1/videos/{id}/source"},
 	credentials.ScopeDelete: {

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"io"
 	"net/http"
 
 	"github.com/sovira/vodstore/api"
@@ -11,11 +12,7 @@ import (
 
 // convertVideo stores a package of an earlier release again, by rendition and with a compact manifest. It is idempotent.
 func (g *gateway) convertVideo(writer http.ResponseWriter, request *http.Request, id string) error {
-	placement, err := g.catalog.GetVideo(request.Context(), id)
-	if err != nil {
-		return err
-	}
-	version, err := g.versions.openForDownload(request.Context(), placement)
+	version, err := g.openCurrentVersion(request.Context(), id)
 	if err != nil {
 		return err
 	}
@@ -43,18 +40,9 @@ func (g *gateway) storeAgain(ctx context.Context, version *openVersion) error {
 	}
 	defer g.uploadSlots.Release(1)
 	origin := version.placement.Load()
-	if err := g.config.SpoolDir.CheckSpace(origin.Size); err != nil {
-		return g.describeSpoolError(err)
-	}
-	file, err := g.config.SpoolDir.CreateFile()
-	if err != nil {
-		return g.describeSpoolError(err)
-	}
-	defer file.Close()
-	if err := g.copySource(ctx, file, version, 0, origin.Size); err != nil {
-		return err
-	}
-	_, err = g.ingest(ctx, ingest.Request{ID: origin.ID, Origin: origin.Version}, file, origin.Size)
+	_, err = g.ingestGenerated(ctx, ingest.Request{ID: origin.ID, Origin: origin.Version}, origin.Size, func(destination io.Writer) error {
+		return g.copySource(ctx, destination, version, 0, origin.Size)
+	})
 	return err
 }
 

@@ -13,9 +13,7 @@ import (
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/format/hls"
 	"github.com/sovira/vodstore/internal/format/video"
-	"github.com/sovira/vodstore/internal/fragment/fetch"
-	"github.com/sovira/vodstore/internal/gateway/deadline"
-	"github.com/sovira/vodstore/internal/platform/buffer"
+	"github.com/sovira/vodstore/internal/gateway/references"
 )
 
 const (
@@ -33,6 +31,7 @@ var streamResourcePattern = regexp.MustCompile(`(\.(m3u8|m4s|ts|bin|cmf[av]|aac|
 // fileAccess decides which files of a package viewers may fetch (journal/unreferenced-files.md).
 type fileAccess struct {
 	versions     *versionTable
+	mpds         *otter.Cache[video.Version, []byte]
 	unreferenced *otter.Cache[video.Version, map[string]bool]
 	// lastPublic answers only while metadata does not.
 	lastPublic *otter.Cache[video.Version, *video.PublicFiles]
@@ -41,7 +40,7 @@ type fileAccess struct {
 
 func newFileAccess(versions *versionTable) *fileAccess {
 	return &fileAccess{
-		versions: versions,
+		versions: versions, mpds: newMPDCache(),
 		unreferenced: otter.Must(&otter.Options[video.Version, map[string]bool]{
 			MaximumWeight: maxFileAccessBytes,
 			Weigher:       func(_ video.Version, paths map[string]bool) uint32 { return uint32(setEntryBytes * (2 + len(paths))) },
@@ -101,10 +100,7 @@ func (a *fileAccess) tryOpen(ctx context.Context, reference video.Reference) boo
 func (a *fileAccess) isServed(ctx context.Context, version *openVersion, filePath string) (bool, error) {
 	reference := version.placement.Load().Reference()
 	unreferenced, err := a.unreferenced.Get(ctx, reference.Version, otter.LoaderFunc[video.Version, map[string]bool](func(ctx context.Context, _ video.Version) (map[string]bool, error) {
-		ctx = context.WithoutCancel(ctx) // Concurrent callers share the reads.
-		return findUnreferenced(version.layout.Manifest, func(index int) (*buffer.Buffer, error) {
-			return a.versions.readObject(ctx, version, index, fetch.Priority{Deadline: time.Now().Add(deadline.StartSlack)})
-		})
+		return references.FindUnreferenced(version.layout.Manifest, a.newSharedReader(ctx, version))
 	}))
 	if err != nil || !unreferenced[filePath] {
 		return err == nil, err

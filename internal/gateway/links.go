@@ -38,6 +38,8 @@ func (g *gateway) getLink(writer http.ResponseWriter, request *http.Request, id 
 	switch linkType {
 	case api.LinkHLS:
 		link.Path = g.signPlaybackPathUntil(&placement.Record, link.ExpiresAt)
+	case api.LinkDASH:
+		link.Path = formatDASHPath(g.signPlaybackPathUntil(&placement.Record, link.ExpiresAt))
 	case api.LinkMP4:
 		link.Path, err = g.signMP4Path(&placement.Record, link.ExpiresAt), g.checkMP4Source(ctx, placement)
 	case api.LinkFile:
@@ -49,7 +51,7 @@ func (g *gateway) getLink(writer http.ResponseWriter, request *http.Request, id 
 			_, _, err = g.openPackageFile(ctx, placement, filePath)
 		}
 	default:
-		err = api.NewProblem(http.StatusBadRequest, "type is %.40q, expected hls, mp4 or file", linkType)
+		err = api.NewProblem(http.StatusBadRequest, "type is %.40q, expected hls, dash, mp4 or file", linkType)
 	}
 	if err != nil {
 		return err

@@ -6,6 +6,7 @@ import (
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/format/hls"
+	"github.com/sovira/vodstore/internal/format/manifest"
 	"github.com/sovira/vodstore/internal/gateway/signing"
 )
 
@@ -63,6 +64,9 @@ func (g *gateway) routePlayback(writer http.ResponseWriter, request *http.Reques
 		// A package may contain any file, and shares its origin with the console.
 		header["X-Content-Type-Options"], header["Content-Security-Policy"] = noSniff, sandboxDocument
 	}
+	if version.layout.Manifest.Format == manifest.FormatTitle {
+		setTitleCacheHeaders(header, resourcePath)
+	}
 	return &streamRequest{
 		body: body{gateway: g}, request: request, version: version, resource: resource,
 		streamID: claims.StreamID, startedAt: claims.ExpiresAt.Add(-g.config.StreamLifetime), arrivedAt: now,
@@ -77,6 +81,9 @@ func (g *gateway) startStream(writer http.ResponseWriter, request *http.Request,
 	}
 	header := writer.Header()
 	header.Set("Content-Type", hls.PlaylistContentType)
+	if isDASHStart(request) {
+		header.Set("Content-Type", hls.MPDContentType)
+	}
 	header.Set("Cache-Control", "no-store")
 	if request.Method == http.MethodHead { // Link checkers and previews are not viewers.
 		return nil
@@ -89,12 +96,19 @@ func (g *gateway) startStream(writer http.ResponseWriter, request *http.Request,
 	if err != nil {
 		return err
 	}
-	streamID, uriPrefix := g.signStream(&placement.Record, now)
+	streamID, uriPrefix := g.signStream(&placement.Record, version.getURLVersion(), now)
+	contentType, pieces, err := g.files.renderStart(request, version, uriPrefix)
+	if err != nil {
+		return err
+	}
 	g.streams.RecordStart(streamID, now)
 	g.metrics.starts.Inc()
 
 	response := body{gateway: g}
-	response.appendBytes(hls.RenderMultivariant(version.layout.Manifest, uriPrefix))
+	for _, piece := range pieces {
+		response.appendBytes(piece)
+	}
+	header.Set("Content-Type", contentType)
 	if negotiateGzip(header, request, int64(response.size)) {
 		response.compress(header)
 	}

@@ -13,7 +13,7 @@ import (
 )
 
 // A playback path is /play/<id>/<token>.m3u8. The resources of the stream that it starts are
-// /play/<id>/<version>/<stream token>/<resource>. The token of a converted video starts with the
+// /play/<id>/<version>/<stream token>/<resource>. The token of a converted video or a title starts with the
 // version of its files and a dot, so the rest of the path, which caches use as their key, is unchanged.
 const (
 	playPrefix     = "/play/"
@@ -40,11 +40,11 @@ func (g *gateway) getSignedVideo(ctx context.Context, claims signing.Claims) (*v
 }
 
 // signStream returns a new stream's ID and its URI prefix, relative to the playback path.
-func (g *gateway) signStream(record *video.Record, now time.Time) (streamID uint64, uriPrefix string) {
+func (g *gateway) signStream(record *video.Record, urlVersion video.Version, now time.Time) (streamID uint64, uriPrefix string) {
 	claims := signing.Claims{Reference: record.Reference(), StreamID: g.sharedCache.NewStreamID(), ExpiresAt: now.Add(g.config.StreamLifetime)}
-	uriPrefix = record.GetPublicVersion().String() + "/"
-	if record.IsConverted() {
-		claims.Reference, uriPrefix = bindOrigin(record.ID, record.Origin, record.Version), uriPrefix+record.Version.String()+"."
+	uriPrefix = urlVersion.String() + "/"
+	if urlVersion != record.Version {
+		claims.Reference, uriPrefix = bindOrigin(record.ID, urlVersion, record.Version), uriPrefix+record.Version.String()+"."
 	}
 	return claims.StreamID, uriPrefix + g.secrets.Load().signingKeys.Sign(claims) + "/"
 }
@@ -86,7 +86,9 @@ func splitPath(path string) (reference video.Reference, token, resourcePath stri
 	reference.ID, rest, _ = strings.Cut(rest, "/")
 	versionText, streamPath, isStream := strings.Cut(rest, "/")
 	if !isStream {
-		token, valid = strings.CutSuffix(rest, playbackSuffix)
+		if token, valid = strings.CutSuffix(rest, playbackSuffix); !valid {
+			token, valid = strings.CutSuffix(rest, dashSuffix)
+		}
 		return reference, token, "", valid && hasPrefix
 	}
 	token, resourcePath, _ = strings.Cut(streamPath, "/")

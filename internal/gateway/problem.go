@@ -8,6 +8,7 @@ import (
 	"net/http"
 
 	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/internal/format/dash"
 	"github.com/sovira/vodstore/internal/format/media"
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/fragment/fetch"
@@ -55,6 +56,8 @@ var statusByError = []struct {
 	status int
 }{
 	{media.ErrUnsupported, http.StatusUnsupportedMediaType},
+	{media.ErrNeedsUpgrade, http.StatusConflict},
+	{dash.ErrNoMPD, http.StatusNotFound},
 	{media.ErrInvalid, http.StatusUnprocessableEntity},
 	{media.ErrTooLarge, http.StatusRequestEntityTooLarge},
 	{video.ErrPreconditionFailed, http.StatusPreconditionFailed},

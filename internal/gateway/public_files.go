@@ -9,7 +9,6 @@ import (
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/format/hls"
-	"github.com/sovira/vodstore/internal/format/manifest"
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/fragment/fetch"
 	"github.com/sovira/vodstore/internal/gateway/references"
@@ -22,11 +21,11 @@ const (
 	fileListingTimeout   = time.Minute
 )
 
-// findUnreferenced reads the playlists of a package, and holds one object at a time.
-func findUnreferenced(m *manifest.Manifest, readObject func(index int) (*buffer.Buffer, error)) (map[string]bool, error) {
+// newResourceReader returns a function that reads whole resources, and holds one object at a time.
+func newResourceReader(readObject func(index int) (*buffer.Buffer, error)) func(hls.Resource) (string, error) {
 	var content []byte
 	contentIndex := -1
-	return references.FindUnreferenced(m, func(resource hls.Resource) (string, error) {
+	return func(resource hls.Resource) (string, error) {
 		var text strings.Builder
 		text.Write(resource.Body)
 		for _, slice := range resource.Slices {
@@ -44,7 +43,7 @@ func findUnreferenced(m *manifest.Manifest, readObject func(index int) (*buffer.
 			text.Write(content[slice.Offset:][:slice.Length])
 		}
 		return text.String(), nil
-	})
+	}
 }
 
 func (g *gateway) getPublicFiles(writer http.ResponseWriter, request *http.Request, id string) error {
@@ -77,9 +76,9 @@ func (g *gateway) listUnreferenced(ctx context.Context, placement *video.Placeme
 	if err != nil {
 		return nil, err
 	}
-	unreferenced, err := findUnreferenced(layout.Manifest, func(index int) (*buffer.Buffer, error) {
+	unreferenced, err := references.FindUnreferenced(layout.Manifest, newResourceReader(func(index int) (*buffer.Buffer, error) {
 		return g.reader.ReadObject(ctx, placement, layout, index, priority)
-	})
+	}))
 	files := make([]api.UnreferencedFile, 0, len(unreferenced))
 	if len(unreferenced) == 0 {
 		return files, err
@@ -93,18 +92,30 @@ func (g *gateway) listUnreferenced(ctx context.Context, placement *video.Placeme
 	return files, nil
 }
 
+func readPatterns(writer http.ResponseWriter, request *http.Request) ([]string, *video.PublicFiles, error) {
+	var body api.PublicPatterns
+	if err := readLimitedJSON(writer, request, maxPatternsBodyBytes, &body); err != nil {
+		return nil, nil, err
+	}
+	if body.Patterns == nil {
+		return nil, nil, api.NewProblem(http.StatusBadRequest, "patterns is missing, expected a list, which may be empty")
+	}
+	selected, err := video.ParsePublicFiles(body.Patterns)
+	if err != nil {
+		return nil, nil, api.NewProblem(http.StatusBadRequest, "%s", err)
+	}
+	return body.Patterns, selected, nil
+}
+
 func (g *gateway) putPublicFiles(writer http.ResponseWriter, request *http.Request, id string, precondition video.Precondition) error {
-	var public api.PublicPatterns
-	if err := readLimitedJSON(writer, request, maxPatternsBodyBytes, &public); err != nil {
+	patterns, public, err := readPatterns(writer, request)
+	if err != nil {
 		return err
 	}
-	if public.Patterns == nil {
-		return api.NewProblem(http.StatusBadRequest, "patterns is missing, expected a list, which may be empty")
+	if err := g.hideWithdrawnFiles(request, id, precondition, public); err != nil {
+		return err
 	}
-	if _, err := video.ParsePublicFiles(public.Patterns); err != nil {
-		return api.NewProblem(http.StatusBadRequest, "%s", err)
-	}
-	if err := g.catalog.SetPublicPatterns(request.Context(), id, precondition, public.Patterns); err != nil {
+	if err := g.catalog.SetPublicPatterns(request.Context(), id, precondition, patterns); err != nil {
 		return err
 	}
 	writer.WriteHeader(http.StatusNoContent)

@@ -127,7 +127,12 @@ func (g *gateway) newAPIMux() *http.ServeMux {
 		"DELETE /v1/videos/{id}/versions/{version}":        withVideoID(g.purgeVersion),
 		"POST /v1/videos/{id}/versions/{version}/rollback": withPrecondition(g.rollBackVideo),
 		"GET /v1/videos/{id}/public-files":                 withVideoID(g.getPublicFiles),
+		"POST /v1/videos/{id}/hidden-files":                withPrecondition(g.postHiddenFiles),
 		"PUT /v1/videos/{id}/public-files":                 withPrecondition(g.putPublicFiles),
+
+		"GET /v1/videos/{id}/tracks":           withVideoID(g.listTracks),
+		"PUT /v1/videos/{id}/tracks/{name}":    withPrecondition(g.editTrack),
+		"DELETE /v1/videos/{id}/tracks/{name}": withPrecondition(g.editTrack),
 	} {
 		mux.Handle(pattern, g.adapt(handler))
 	}

@@ -107,11 +107,10 @@ func (g *gateway) ingest(ctx context.Context, upload ingest.Request, source io.R
 	if err := g.waitForRegistry(ctx); err != nil {
 		return nil, err
 	}
-	var asset *media.Asset
-	result, err := g.uploader.Upload(ctx, upload, source, size, func() (_ *media.Asset, err error) {
-		asset, err = openAsset(source, size, upload.SegmentBytes)
-		if isConversion := upload.Origin != (video.Version{}); err == nil && (isConversion || checkFormatLevels(g.registry.Load().nodes) == nil) {
-			err = asset.CompactManifest()
+	result, err := g.uploader.Upload(ctx, upload, source, size, func() (*media.Asset, error) {
+		asset, err := openAsset(source, size, upload.SegmentBytes)
+		if isConversion := upload.Origin != (video.Version{}); err == nil {
+			err = asset.SelectFormats(isConversion || checkFormatLevels(g.registry.Load().nodes) == nil)
 		}
 		return asset, err
 	})
@@ -122,8 +121,30 @@ func (g *gateway) ingest(ctx context.Context, upload ingest.Request, source io.R
 	g.metrics.uploadedBytes.Add(float64(size))
 	description := g.describeVideo(&video.Placement{Record: result.Record})
 	description.Replaced = describeVersion(result.Replaced)
-	description.Warnings = asset.Warnings
+	addManifestFields(description, result.Manifest)
 	return description, nil
+}
+
+// ingestGenerated spools what write produces, which is about expectedBytes, and stores it.
+func (g *gateway) ingestGenerated(ctx context.Context, upload ingest.Request, expectedBytes int64, write func(io.Writer) error) (*api.Video, error) {
+	if err := g.config.SpoolDir.CheckSpace(expectedBytes); err != nil {
+		return nil, g.describeSpoolError(err)
+	}
+	file, err := g.config.SpoolDir.CreateFile()
+	if err != nil {
+		return nil, g.describeSpoolError(err)
+	}
+	defer file.Close()
+	if err := write(file); spool.IsFull(err) {
+		return nil, g.describeSpoolError(err)
+	} else if err != nil {
+		return nil, err
+	}
+	size, err := file.Seek(0, io.SeekCurrent)
+	if err != nil {
+		return nil, err
+	}
+	return g.ingest(ctx, upload, file, size)
 }
 
 func openAsset(source io.ReaderAt, size int64, segmentBytes int) (*media.Asset, error) {

@@ -70,7 +70,7 @@ func (g *gateway) getVideo(writer http.ResponseWriter, request *http.Request, id
 		return err
 	}
 	record := g.describeVideo(placement)
-	record.Warnings = g.readWarnings(request.Context(), placement)
+	g.readManifestFields(request.Context(), placement, record)
 	return writeRecord(writer, http.StatusOK, record)
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/format/media"
 	"github.com/sovira/vodstore/internal/format/video"
 )
@@ -11,17 +12,18 @@ import (
 // warningsTimeout bounds the time for which a record waits for the storage nodes.
 const warningsTimeout = 2 * time.Second
 
-// readWarnings returns the warnings in a version's manifest. A record stays readable without its
+// readManifestFields adds the warnings and the DASH path. A record stays readable without its
 // storage nodes, so a failure becomes a warning too.
-func (g *gateway) readWarnings(ctx context.Context, placement *video.Placement) []string {
+func (g *gateway) readManifestFields(ctx context.Context, placement *video.Placement, record *api.Video) {
 	if media.IsCertainlySynthetic(&placement.Record) {
-		return nil
+		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, warningsTimeout)
 	defer cancel()
 	version, err := g.versions.openForDownload(ctx, placement)
 	if err != nil {
-		return []string{"the video's warnings cannot be read now: " + err.Error()}
+		record.Warnings = []string{"the video's warnings cannot be read now: " + err.Error()}
+		return
 	}
-	return version.layout.Manifest.Warnings
+	addManifestFields(record, version.layout.Manifest)
 }

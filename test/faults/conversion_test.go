@@ -128,4 +128,12 @@ func TestUpgradeConvertsPackages(t *testing.T) {
 		}, time.Minute, 200*time.Millisecond, id)
 	}
 	require.Contains(t, convertAll(), "3 videos examined, 0 converted, 0 failed")
+
+	hidden, err := store.HideFiles(ctx, overwritten.ID, []string{"poster.jpg"})
+	require.NoError(t, err)
+	require.Len(t, hidden, 1)
+	for _, stream := range []string{earlierStreams[overwritten.ID], convertedStreams[overwritten.ID]} {
+		status, _, _ := fetchURL(t, stream+"poster.jpg")
+		require.Equal(t, http.StatusForbidden, status)
+	}
 }

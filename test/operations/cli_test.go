@@ -109,7 +109,7 @@ func (f *fixture) testCommandErrors(t *testing.T) {
 		"invalid metadata address":           {"init", "--credentials=new", "--metadata=a=host:port"},
 		"both listen on host:7101":           {"init", "--credentials=new", "--metadata=a=host:7100,b=host:7101"},
 		"--expected-videos is -5":            {"init", "--credentials=new", "--metadata=a=host:7100", "--expected-videos=-5"},
-		"contains no .m3u8 or .mpd playlist":         {"upload", "id", "."},
+		"contains no .m3u8 or .mpd playlist": {"upload", "id", "."},
 	} {
 		result := f.runCommand(t, nil, arguments...)
 		assert.NotZero(t, result.exitCode, arguments)

@@ -139,6 +139,10 @@ func (f *fixture) testOpenAPI(t *testing.T) {
 	}
 	call("purgeVersion", http.StatusConflict, "", "")
 	call("setPublicFiles", http.StatusNoContent, "", `{"patterns": ["*.jpg"]}`)
+	call("hideFiles", http.StatusOK, "", `{"patterns": ["*.jpg"]}`)
+	call("listTracks", http.StatusConflict, "", "")
+	call("putTrack", http.StatusBadRequest, "", "WEBVTT", "Content-Type", "application/octet-stream")
+	call("deleteTrack", http.StatusBadRequest, "", "")
 	call("deriveID", http.StatusOK, "?name=a.mp4", "")
 
 	call("setInjection", http.StatusOK, "", `{"channels": 0}`)

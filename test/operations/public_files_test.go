@@ -109,6 +109,14 @@ func (f *fixture) testUnreferencedFiles(t *testing.T) {
 	requirePublic(plain, "poster1.jpg")
 	require.Equal(t, http.StatusBadRequest, f.callAPI(t, http.MethodPut, "/v1/videos/package-plain/public-files", `{"patterns": ["../x"]}`).status)
 
+	files["notes.txt"] = []byte("replaced")
+	f.requireSuccess(t, "upload", "package-marked", writeFiles(t, files), "--public=stills/1.jpg")
+	requirePublic(marked, "stills/1.jpg", "stills/raw/2.jpg")
+	require.Equal(t, "package-marked\tstills/raw/2.jpg\t1\n", f.requireSuccess(t, "files", "hide", "package-marked", "--pattern=stills/raw"), "public in the retained version only")
+	requirePublic(marked, "stills/1.jpg")
+	require.Equal(t, http.StatusNoContent, f.callAPI(t, http.MethodPut, "/v1/videos/package-marked/public-files", `{"patterns": []}`).status)
+	requirePublic(marked)
+
 	f.cluster.Terminate("metadata-0")
 	f.cluster.Terminate("metadata-1")
 	requirePublic(plain, "poster1.jpg")

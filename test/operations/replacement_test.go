@@ -28,6 +28,7 @@ func TestWrites(t *testing.T) {
 	t.Run("LostResponse", f.testLostResponse)
 	t.Run("UploadCommandKeepsOtherContent", f.testUploadCommandKeepsOtherContent)
 	t.Run("RollbackAndPurge", f.testRollbackAndPurge)
+	t.Run("ConcurrentTrackEdits", f.testConcurrentTrackEdits)
 	t.Run("UnreferencedFiles", f.testUnreferencedFiles) // It stops the metadata nodes.
 }
 

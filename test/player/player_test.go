@@ -27,12 +27,16 @@ type environment struct {
 	pageURL  string
 }
 
-// runFixtures calls check for each fixture in parallel, with the path of its file.
-func runFixtures(t *testing.T, fixtures []fixture, check func(t *testing.T, e *environment, f *fixture, path string)) {
+func startEnvironment(t *testing.T) *environment {
 	cluster := testcluster.Start(t, localcluster.Config{StorageNodes: 12, Gateways: 1})
 	store, err := cluster.NewClient()
 	require.NoError(t, err)
-	e := &environment{cluster, store, testbrowser.NewProcess(t), startPageServer(t)}
+	return &environment{cluster, store, testbrowser.NewProcess(t), startPageServer(t)}
+}
+
+// runFixtures calls check for each fixture in parallel, with the path of its file.
+func runFixtures(t *testing.T, fixtures []fixture, check func(t *testing.T, e *environment, f *fixture, path string)) {
+	e := startEnvironment(t)
 	// The limit keeps players from exhausting a large machine.
 	slots := make(chan struct{}, 8)
 	for _, f := range fixtures {
@@ -52,8 +56,8 @@ type uploadedVideo struct {
 	hasPicture, hasSound bool
 }
 
-// upload also checks the warnings and the download.
-func (e *environment) upload(t *testing.T, f *fixture, path string) *uploadedVideo {
+// uploadPath also checks the warnings and the download.
+func (e *environment) uploadPath(t *testing.T, f *fixture, path string) *api.Video {
 	t.Helper()
 	source := readSource(t, f, path)
 	record, err := e.store.Upload(t.Context(), f.name, bytes.NewReader(source), int64(len(source)), client.UploadOptions{})
@@ -65,7 +69,14 @@ func (e *environment) upload(t *testing.T, f *fixture, path string) *uploadedVid
 	stored, err := e.store.GetVideo(t.Context(), f.name)
 	require.NoError(t, err)
 	require.Equal(t, record.Warnings, stored.Warnings)
+	require.Equal(t, record.DASHPath != "", stored.DASHPath != "")
 	compareSource(t, e.cluster, record, source)
+	return record
+}
+
+func (e *environment) upload(t *testing.T, f *fixture, path string) *uploadedVideo {
+	t.Helper()
+	record := e.uploadPath(t, f, path)
 	video := &uploadedVideo{Video: record, playlistURL: e.cluster.Gateways[0] + record.PlaybackPath}
 	for _, stream := range hashStreams(t, filepath.Join(path, f.entry), f.streams+" -c copy") {
 		video.hasPicture, video.hasSound = video.hasPicture || stream.isVideo, video.hasSound || !stream.isVideo

@@ -2,7 +2,8 @@ package hls
 
 import "strings"
 
-// RewriteURIs returns playlist with each URI line and URI attribute replaced by rewrite(uri).
+// RewriteURIs returns playlist with each URI line and URI attribute replaced by rewrite(uri), except
+// for the URIs of key servers.
 func RewriteURIs(playlist string, rewrite func(uri string) string) string {
 	var result strings.Builder
 	result.Grow(2 * len(playlist))
@@ -10,7 +11,7 @@ func RewriteURIs(playlist string, rewrite func(uri string) string) string {
 		line = strings.TrimSpace(line)
 		if line != "" && line[0] != '#' {
 			line = rewrite(line)
-		} else if start, end, found := findAttribute(line, "URI"); found {
+		} else if start, end, found := findAttribute(line, "URI"); found && !externalURIPattern.MatchString(line[start:end]) {
 			line = line[:start] + rewrite(line[start:end]) + line[end:]
 		}
 		result.WriteString(line)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/url"
 	"path"
+	"regexp"
 	"strconv"
 	"strings"
 	"unicode/utf8"
@@ -15,7 +16,10 @@ type Playlist struct {
 	IsMultivariant bool
 	IsIFramesOnly  bool
 	IsEncrypted    bool
-	HasEndList     bool
+	// HasInternalKey and HasExternalKey tell whether a key's URI names a file of the package or something else.
+	HasInternalKey, HasExternalKey bool
+	HasDiscontinuity               bool
+	HasEndList                     bool
 	// LacksCodecs is true if some variant has no CODECS attribute.
 	LacksCodecs bool
 	// References are in playlist order.
@@ -32,7 +36,18 @@ type Reference struct {
 	// Offset and Length are the byte range. Length is 0 for the whole file.
 	Offset, Length int64
 	Seconds        float64
+	// tag is the line that describes a playlist.
+	tag string
 }
+
+// GetAttribute returns an attribute of the tag that references a playlist, or "".
+func (r *Reference) GetAttribute(name string) string {
+	value, _ := getAttribute(r.tag, name)
+	return value
+}
+
+// externalURIPattern matches a URI with a scheme or an absolute path. Only a key may have one.
+var externalURIPattern = regexp.MustCompile(`^(/|[A-Za-z][A-Za-z0-9+.-]*:)`)
 
 // ResolveURI returns the package path that uri names in the playlist at playlistPath. It fails
 // unless uri is relative and stays inside the package.
@@ -112,9 +127,11 @@ func (p *playlistParser) parseLine(line string) error {
 		p.pending = &Reference{Kind: KindSegment, Seconds: seconds}
 	case tag == "#EXT-X-STREAM-INF":
 		_, hasCodecs := getAttribute(line, "CODECS")
-		p.IsMultivariant, p.LacksCodecs, p.pending = true, p.LacksCodecs || !hasCodecs, &Reference{Kind: KindPlaylist, IsVariant: true}
+		p.IsMultivariant, p.LacksCodecs, p.pending = true, p.LacksCodecs || !hasCodecs, &Reference{Kind: KindPlaylist, IsVariant: true, tag: line}
 	case tag == "#EXT-X-BYTERANGE":
 		p.byteRange = value
+	case tag == "#EXT-X-DISCONTINUITY":
+		p.HasDiscontinuity = true
 	case tag == "#EXT-X-ENDLIST":
 		p.HasEndList = true
 	case tag == "#EXT-X-I-FRAMES-ONLY":
@@ -133,11 +150,16 @@ func (p *playlistParser) parseURIAttribute(tag, line string) error {
 	reference := Reference{Kind: KindOther}
 	switch tag {
 	case "#EXT-X-MEDIA", "#EXT-X-I-FRAME-STREAM-INF", "#EXT-X-IMAGE-STREAM-INF":
-		reference.Kind = KindPlaylist
+		reference.Kind, reference.tag = KindPlaylist, line
 	case "#EXT-X-MAP":
 		reference.Kind = KindInit
-	case "#EXT-X-KEY":
-		p.IsEncrypted = true
+	case "#EXT-X-KEY", "#EXT-X-SESSION-KEY":
+		// Only the player resolves the URI of a key server. A file URI would name the viewer's own files.
+		if p.IsEncrypted = true; externalURIPattern.MatchString(uri) && !strings.HasPrefix(strings.ToLower(uri), "file:") {
+			p.HasExternalKey = true
+			return nil
+		}
+		p.HasInternalKey = true
 	}
 	byteRange, _ := getAttribute(line, "BYTERANGE")
 	return p.addReference(reference, uri, byteRange)

@@ -6,14 +6,14 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 	"unicode"
 
 	"github.com/sovira/vodstore/internal/format/manifest"
 )
 
 const (
-	captionGroupID = "captions"
+	captionGroupID  = "captions"
+	subtitleGroupID = "subtitles"
 	// Apple's authoring rules require a LANGUAGE for every rendition.
 	undeterminedLanguage = "und"
 )
@@ -21,9 +21,15 @@ const (
 // RenderMultivariant returns the multivariant playlist. Each URI is uriPrefix, which is empty or
 // ends with a slash, followed by a path for Resolve.
 func RenderMultivariant(m *manifest.Manifest, uriPrefix string) []byte {
-	if m.Package != nil {
-		return []byte(RewriteURIs(m.Package.Multivariant, func(uri string) string { return uriPrefix + uri }))
+	if m.Package == nil {
+		return RenderLadder(m, func(index int) string { return uriPrefix + strconv.Itoa(index) + "/" + mediaPlaylistName })
 	}
+	return []byte(RewriteURIs(m.Package.Multivariant, func(uri string) string { return uriPrefix + uri }))
+}
+
+// RenderLadder returns the multivariant playlist of m.Renditions, which are ordered by rank. getURI
+// returns the URI of a rendition's media playlist.
+func RenderLadder(m *manifest.Manifest, getURI func(renditionIndex int) string) []byte {
 	playlist := append(make([]byte, 0, 512), "#EXTM3U\n"...)
 	if !m.HasDependentSegments {
 		playlist = append(playlist, "#EXT-X-INDEPENDENT-SEGMENTS\n"...)
@@ -31,13 +37,38 @@ func RenderMultivariant(m *manifest.Manifest, uriPrefix string) []byte {
 	for _, channel := range m.Renditions[0].Video.CaptionChannels {
 		playlist = fmt.Appendf(playlist, "#EXT-X-MEDIA:TYPE=CLOSED-CAPTIONS,GROUP-ID=%q,NAME=%[2]q,LANGUAGE=%q,INSTREAM-ID=%[2]q\n", captionGroupID, channel, undeterminedLanguage)
 	}
-	if len(m.Renditions) == 1 {
-		return appendVariant(playlist, m, "", nil, uriPrefix)
+	var groups [][]int
+	if len(m.Renditions) > 1 {
+		groups = groupAudioRenditions(m)
 	}
-	// A group holds one codec, because a player refuses a variant if it lacks any of its codecs. Only
-	// the first group has a default, or a player would choose the language by its preferred codec
-	// (journal/player-compatibility.md).
-	groups := groupAudioRenditions(m)
+	playlist = appendSubtitles(appendAudioGroups(playlist, m, groups, getURI), m, getURI)
+	if len(groups) == 0 {
+		groups = [][]int{nil}
+	}
+	for groupIndex, group := range groups {
+		for index := 0; index == 0 || index < len(m.Renditions) && m.Renditions[index].IsVideo(); index++ {
+			playlist = appendVariant(playlist, m, index, groupIndex, group, getURI)
+		}
+	}
+	return playlist
+}
+
+func appendSubtitles(playlist []byte, m *manifest.Manifest, getURI func(int) string) []byte {
+	var names []string
+	for index := range m.Renditions {
+		if r := &m.Renditions[index]; r.IsText {
+			names = append(names, chooseDistinctName(r.Name, names))
+			playlist = fmt.Appendf(playlist, "#EXT-X-MEDIA:TYPE=SUBTITLES,GROUP-ID=%q,NAME=\"%s\",LANGUAGE=\"%s\",URI=\"%s\"\n",
+				subtitleGroupID, names[len(names)-1], sanitizeAttribute(cmp.Or(r.Language, undeterminedLanguage)), getURI(index))
+		}
+	}
+	return playlist
+}
+
+// appendAudioGroups appends groups of one codec each, because a player refuses a variant if it lacks any
+// of its codecs. Only the first group has a default, or a player would choose the language by its
+// preferred codec (journal/player-compatibility.md).
+func appendAudioGroups(playlist []byte, m *manifest.Manifest, groups [][]int, getURI func(int) string) []byte {
 	for groupIndex, group := range groups {
 		var names []string
 		for position, index := range group {
@@ -49,11 +80,8 @@ func RenderMultivariant(m *manifest.Manifest, uriPrefix string) []byte {
 			if groupIndex == 0 && position == 0 {
 				selection += ",DEFAULT=YES"
 			}
-			playlist = appendAudioRendition(playlist, &m.Renditions[index], index, groupIndex, names[position], selection, uriPrefix)
+			playlist = appendAudioRendition(playlist, &m.Renditions[index], groupIndex, names[position], selection, getURI(index))
 		}
-	}
-	for groupIndex, group := range groups {
-		playlist = appendVariant(playlist, m, "audio"+strconv.Itoa(groupIndex), group, uriPrefix)
 	}
 	return playlist
 }
@@ -92,18 +120,18 @@ func getCodecFamily(codec string) string {
 	return codec
 }
 
-func appendAudioRendition(playlist []byte, r *manifest.Rendition, index, groupIndex int, name, selection, uriPrefix string) []byte {
+func appendAudioRendition(playlist []byte, r *manifest.Rendition, groupIndex int, name, selection, uri string) []byte {
 	playlist = fmt.Appendf(playlist, `#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="audio%d",NAME="%s"%s,LANGUAGE="%s"`,
 		groupIndex, name, selection, sanitizeAttribute(cmp.Or(r.Language, undeterminedLanguage)))
 	if r.ChannelCount > 0 {
 		playlist = fmt.Appendf(playlist, `,CHANNELS="%d"`, r.ChannelCount)
 	}
-	return fmt.Appendf(playlist, ",URI=\"%s%d/%s\"\n", uriPrefix, index, mediaPlaylistName)
+	return fmt.Appendf(playlist, ",URI=\"%s\"\n", uri)
 }
 
-// appendVariant appends the variant that combines the first rendition with the audio renditions in group.
-func appendVariant(playlist []byte, m *manifest.Manifest, groupID string, group []int, uriPrefix string) []byte {
-	mainIndex, main := 0, &m.Renditions[0]
+// appendVariant appends the variant that combines rendition mainIndex with the audio renditions in group.
+func appendVariant(playlist []byte, m *manifest.Manifest, mainIndex, groupIndex int, group []int, getURI func(int) string) []byte {
+	main := &m.Renditions[mainIndex]
 	if main.IsAudioOnly && len(group) > 0 {
 		mainIndex, main = group[0], &manifest.Rendition{}
 	}
@@ -130,7 +158,7 @@ func appendVariant(playlist []byte, m *manifest.Manifest, groupID string, group 
 	if main.Video.Range != "" {
 		playlist = append(append(playlist, ",VIDEO-RANGE="...), main.Video.Range...)
 	}
-	if len(main.Video.CaptionChannels) > 0 {
+	if len(m.Renditions[0].Video.CaptionChannels) > 0 {
 		playlist = fmt.Appendf(playlist, ",CLOSED-CAPTIONS=%q", captionGroupID)
 	}
 	if main.Width > 0 && main.Height > 0 {
@@ -139,10 +167,13 @@ func appendVariant(playlist []byte, m *manifest.Manifest, groupID string, group 
 	if main.FrameRateMilli > 0 {
 		playlist = appendThousandths(append(playlist, ",FRAME-RATE="...), int64(main.FrameRateMilli))
 	}
-	if groupID != "" {
-		playlist = fmt.Appendf(playlist, `,AUDIO="%s"`, groupID)
+	if len(group) > 0 {
+		playlist = fmt.Appendf(playlist, `,AUDIO="audio%d"`, groupIndex)
 	}
-	return fmt.Appendf(playlist, "\n%s%d/%s\n", uriPrefix, mainIndex, mediaPlaylistName)
+	if m.Renditions[len(m.Renditions)-1].IsText {
+		playlist = fmt.Appendf(playlist, ",SUBTITLES=%q", subtitleGroupID)
+	}
+	return fmt.Appendf(playlist, "\n%s\n", getURI(mainIndex))
 }
 
 // syntaxReplacer covers a quoted-string's quote and variable references. hls.js also finds a tag in
@@ -157,34 +188,4 @@ func sanitizeAttribute(text string) string {
 		}
 		return character
 	}, syntaxReplacer.Replace(text))
-}
-
-func renderMediaPlaylist(m *manifest.Manifest, renditionIndex int) []byte {
-	rendition := &m.Renditions[renditionIndex]
-	segmentCount := m.CountSegments(renditionIndex)
-	var longest time.Duration
-	for index := range segmentCount {
-		_, _, duration := m.GetSegment(renditionIndex, index)
-		longest = max(longest, duration)
-	}
-	version, mapTag := 3, ""
-	if rendition.Init.Length > 0 {
-		version, mapTag = 6, `#EXT-X-MAP:URI="`+initSegmentName+"\"\n"
-	}
-	playlist := fmt.Appendf(make([]byte, 0, 160+25*segmentCount),
-		"#EXTM3U\n#EXT-X-VERSION:%d\n#EXT-X-TARGETDURATION:%d\n#EXT-X-MEDIA-SEQUENCE:0\n#EXT-X-PLAYLIST-TYPE:VOD\n%s",
-		version, int(computeTargetDuration(longest)/time.Second), mapTag)
-	extension, _ := getSegmentType(m.Format, rendition)
-	for index := range segmentCount {
-		_, _, duration := m.GetSegment(renditionIndex, index)
-		playlist = appendThousandths(append(playlist, "#EXTINF:"...), duration.Milliseconds())
-		playlist = strconv.AppendInt(append(playlist, ",\n"...), int64(index), 10)
-		playlist = append(append(playlist, extension...), '\n')
-	}
-	return append(playlist, "#EXT-X-ENDLIST\n"...)
-}
-
-func appendThousandths(text []byte, value int64) []byte {
-	text = strconv.AppendInt(text, value/1000, 10)
-	return append(text, '.', byte('0'+value/100%10), byte('0'+value/10%10), byte('0'+value%10))
 }

@@ -3,8 +3,8 @@
 package hls
 
 import (
+	"cmp"
 	"path"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -14,6 +14,9 @@ import (
 
 // PlaylistContentType is the media type of every playlist.
 const PlaylistContentType = "application/vnd.apple.mpegurl"
+
+// MPDContentType is the media type of a DASH manifest.
+const MPDContentType = "application/dash+xml"
 
 // Kind is the role of a Resource.
 type Kind = manifest.FileKind
@@ -120,6 +123,9 @@ func Resolve(m *manifest.Manifest, relativePath string) (Resource, bool) {
 		var slice manifest.Slice
 		slice, resource.Start, resource.Duration = m.GetSegment(renditionIndex, segmentIndex)
 		resource.Kind, resource.Body, resource.Slices = KindSegment, rendition.Prefix, []manifest.Slice{slice}
+		if rendition.IsText { // It spans the video, so it tells nothing about the viewer's position or rate.
+			resource.Kind, resource.Duration = KindOther, 0
+		}
 	}
 	return resource, true
 }
@@ -144,6 +150,8 @@ func getSegmentType(format manifest.Format, rendition *manifest.Rendition) (exte
 		return ".bin", "application/octet-stream"
 	case format == manifest.FormatMPEGTS:
 		return ".ts", "video/mp2t"
+	case rendition.IsText:
+		return ".vtt", "text/vtt"
 	case isPackedAudio(rendition):
 		return ".mp3", "audio/mpeg"
 	case rendition.IsAudioOnly:
@@ -159,16 +167,15 @@ var contentTypes = map[string]string{
 	".mp4": "video/mp4", ".m4s": "video/mp4", ".m4v": "video/mp4", ".cmfv": "video/mp4",
 	".m4a": "audio/mp4", ".cmfa": "audio/mp4", ".aac": "audio/aac", ".mp3": "audio/mpeg", ".ac3": "audio/ac3", ".ec3": "audio/eac3",
 	".vtt": "text/vtt", ".webvtt": "text/vtt", ".jpg": "image/jpeg", ".jpeg": "image/jpeg", ".png": "image/png",
+	".webp": "image/webp", ".avif": "image/avif", ".gif": "image/gif", ".json": "application/json", ".srt": "application/x-subrip",
+	".mpd": MPDContentType, ".webm": "video/webm", ".weba": "audio/webm", ".cmft": "application/mp4", ".ttml": "application/ttml+xml", ".dfxp": "application/ttml+xml",
 }
 
 func resolveFile(p *manifest.Package, relativePath string) (Resource, bool) {
-	index, found := slices.BinarySearchFunc(p.Files, relativePath, func(file manifest.File, target string) int {
-		return strings.Compare(file.Path, target)
-	})
-	if !found {
+	file := p.FindFile(relativePath)
+	if file == nil {
 		return Resource{}, false
 	}
-	file := &p.Files[index]
 	resource := Resource{Kind: file.Kind, Rendition: file.Rendition, parts: file.Parts}
 	if len(file.Parts) > 0 {
 		if first := file.Parts[0]; p.InlineObjects[first.Object] != nil {
@@ -180,10 +187,10 @@ func resolveFile(p *manifest.Package, relativePath string) (Resource, bool) {
 		resource.Slices[i] = part.Slice
 	}
 	resource.setIntervalFromParts()
-	if file.Kind == KindPlaylist {
+	if file.Kind == KindPlaylist && file.Path != p.MPDPath {
 		resource.ContentType = PlaylistContentType
-	} else if resource.ContentType, found = contentTypes[strings.ToLower(path.Ext(file.Path))]; !found {
-		resource.ContentType = "application/octet-stream"
+	} else {
+		resource.ContentType = cmp.Or(contentTypes[strings.ToLower(path.Ext(file.Path))], "application/octet-stream")
 	}
 	return resource, true
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
+	"path"
 	"slices"
 	"strings"
 
@@ -32,10 +33,15 @@ func Decode(encoded []byte) (*Manifest, error) {
 		return Window{Object: d.readNumber("window object", len(m.Objects)-1), Length: d.readNumber("window length", math.MaxInt32)}
 	})
 	m.Warnings = readList(&d, "warning count", 1, d.readString)
-	if m.Format == FormatPackage {
+	var parts []Part
+	if m.Format == FormatTitle {
+		parts = readList(&d, "title part count", 2, func() Part { return Part{d.readString(), d.readNumber("title part size", math.MaxInt)} })
+	}
+	if m.Format == FormatPackage || m.Format == FormatTitle {
 		m.Package = d.readPackage(version == compactVersion)
-	} else if version == compactVersion {
-		d.fail("format version %d is for packages only", version)
+		m.Package.Parts = parts
+	} else if (version == compactVersion) != (m.countTextRenditions() > 0) {
+		d.fail("format version %d with %d text renditions", version, m.countTextRenditions())
 	} else if len(m.Renditions) == 0 {
 		d.fail("rendition count is 0")
 	}
@@ -134,7 +140,8 @@ func (d *decoder) readRendition() Rendition {
 	if prefix := d.readString(); prefix != "" {
 		r.Prefix = []byte(prefix)
 	}
-	if r.IsAudioOnly = d.readNumber("audio-only flag", 1) == 1; r.IsAudioOnly {
+	rank := d.readNumber("rendition type", 2)
+	if r.IsAudioOnly, r.IsText = rank == 1, rank == 2; !r.IsVideo() {
 		r.Name = label
 	} else {
 		r.Video.Range, label, _ = strings.Cut(label, " ")
@@ -176,6 +183,9 @@ func (d *decoder) readPackage(isCompact bool) *Package {
 		}
 		previousPath = file.Path
 		file.Kind = FileKind(d.readNumber("file kind", int(kindCount)-1))
+		if file.Kind == KindPlaylist && strings.EqualFold(path.Ext(file.Path), ".mpd") {
+			p.MPDPath = file.Path
+		}
 		file.Rendition = d.readNumber("file rendition", math.MaxInt32)
 		file.Parts = readList(d, "part count", 5, readPart)
 		return file

@@ -50,12 +50,22 @@ func Encode(m *Manifest) []byte {
 	}
 	e.putNumbers(len(m.Warnings))
 	e.putStrings(m.Warnings...)
-	if m.Format == FormatPackage && m.Package.IsCompact {
+	if m.countTextRenditions() > 0 {
+		e.data[0] = compactVersion
+	}
+	if m.Format == FormatTitle {
+		e.putNumbers(len(m.Package.Parts))
+		for _, part := range m.Package.Parts {
+			e.putStrings(part.Path)
+			e.putNumbers(part.Size)
+		}
+	}
+	if m.Package != nil && m.Package.IsCompact {
 		var section encoder
 		section.putPackage(m.Package, m.Objects)
 		e.data[0] = compactVersion
 		return getCompressor().EncodeAll(section.data, e.data)
-	} else if m.Format == FormatPackage {
+	} else if m.Package != nil {
 		e.putPackage(m.Package, m.Objects)
 	}
 	return e.data
@@ -79,11 +89,11 @@ func (e *encoder) putStrings(values ...string) {
 func (e *encoder) putRendition(r *Rendition) {
 	// The label of a video rendition holds its attributes. Readers that do not know them ignore it.
 	label := r.Name
-	if !r.IsAudioOnly {
+	if r.IsVideo() {
 		label = strings.TrimRight(strings.Join(append([]string{r.Video.Range, r.Video.SupplementalCodecs}, r.Video.CaptionChannels...), " "), " ")
 	}
 	e.putStrings(r.Codecs, r.Language, label, string(r.Prefix))
-	e.putNumbers(convertBool(r.IsAudioOnly), r.Width, r.Height, r.FrameRateMilli, r.ChannelCount, r.PeakBitrate, r.AverageBitrate)
+	e.putNumbers(r.GetRank(), r.Width, r.Height, r.FrameRateMilli, r.ChannelCount, r.PeakBitrate, r.AverageBitrate)
 	e.putNumbers(r.Init.Object, r.Init.Offset, r.Init.Length, len(r.Segments))
 	var previous Segment
 	for _, segment := range r.Segments {

@@ -2,6 +2,8 @@
 package manifest
 
 import (
+	"slices"
+	"strings"
 	"sync"
 	"time"
 	"unsafe"
@@ -25,12 +27,13 @@ const (
 	FormatMP4                     // served as fragmented MP4; also a transport stream that was remuxed
 	FormatMatroska                // served as fragmented MP4
 	FormatMPEGTS                  // served unchanged, after Rendition.Prefix
-	FormatPackage                 // a tar archive of an HLS directory; Files are served unchanged
+	FormatPackage                 // a tar archive of an HLS or DASH directory; Files are served unchanged
+	FormatTitle                   // a tar archive of parts; Files are their tracks as fragmented MP4 and WebVTT
 	formatCount
 )
 
 func (f Format) String() string {
-	return [formatCount]string{"synthetic", "mp4", "matroska", "mpegts", "hls"}[f]
+	return [formatCount]string{"synthetic", "mp4", "matroska", "mpegts", "hls", "title"}[f]
 }
 
 // Object is one erasure-coded unit: a segment, the init segments, or part of the residual.
@@ -53,10 +56,12 @@ type Segment struct {
 // Rendition is one media playlist.
 type Rendition struct {
 	IsAudioOnly bool
+	// IsText marks subtitles, which are one WebVTT segment.
+	IsText bool
 	// Codecs is the value of the CODECS attribute, such as "avc1.64001e". It is empty if unknown.
 	Codecs         string
 	Language       string // RFC 5646 tag, or empty
-	Name           string // of an audio-only rendition
+	Name           string // of an audio or text rendition
 	Video          VideoAttributes
 	Width, Height  int
 	FrameRateMilli int // frames in 1,000 seconds
@@ -70,6 +75,12 @@ type Rendition struct {
 	// Segments is nil for FormatSynthetic. Use CountSegments and GetSegment.
 	Segments []Segment
 }
+
+// IsVideo reports whether the rendition is neither audio only nor text.
+func (r *Rendition) IsVideo() bool { return !r.IsAudioOnly && !r.IsText }
+
+// GetRank orders video before audio, and audio before text.
+func (r *Rendition) GetRank() int { return convertBool(r.IsAudioOnly) + 2*convertBool(r.IsText) }
 
 // VideoAttributes are the optional attributes of a variant with video. No value contains a space.
 type VideoAttributes struct {
@@ -128,16 +139,21 @@ type Manifest struct {
 	HasDependentSegments bool
 	// Windows reassemble the source. If it is empty, the source is the concatenation of Objects.
 	Windows []Window
-	// Package is set for FormatPackage only.
+	// Package is set for FormatPackage and FormatTitle.
 	Package *Package
 	// Warnings name the tracks that are not served and anything that impairs playback.
 	Warnings []string
 }
 
-// Package is an HLS directory that was uploaded already packaged.
+// Package is a directory of playlists and segments.
 type Package struct {
-	// Multivariant is the entry playlist, with URIs relative to the root of the directory.
+	// Multivariant is the entry playlist, with URIs relative to the root of the directory. It is
+	// empty if only DASH players can play the package.
 	Multivariant string
+	// MPDPath names the uploaded MPD, if there is one: the file of KindPlaylist with that extension.
+	MPDPath string
+	// Parts are set for FormatTitle, in archive order.
+	Parts []Part
 	// DurationMillis and SegmentCount describe the first variant.
 	DurationMillis, SegmentCount int
 	// Files are sorted by Path.
@@ -149,6 +165,23 @@ type Package struct {
 
 	runsOnce sync.Once
 	runs     []objectRun
+}
+
+// FindFile returns the file at filePath, or nil.
+func (p *Package) FindFile(filePath string) *File {
+	index, found := slices.BinarySearchFunc(p.Files, filePath, func(file File, target string) int { return strings.Compare(file.Path, target) })
+	if !found {
+		return nil
+	}
+	return &p.Files[index]
+}
+
+// countTextRenditions returns the number of text renditions, which are the last ones.
+func (m *Manifest) countTextRenditions() (count int) {
+	for count < len(m.Renditions) && m.Renditions[len(m.Renditions)-1-count].IsText {
+		count++
+	}
+	return count
 }
 
 // CountSegments returns the number of segments of Renditions[rendition].

@@ -7,7 +7,7 @@ import "slices"
 // same rendition. It is objectIndex+1 if the next object is unrelated.
 func (m *Manifest) GetRunEnd(objectIndex int) int {
 	if m.Package == nil {
-		return max(len(m.Objects)-len(m.Windows), objectIndex+1)
+		return max(len(m.Objects)-len(m.Windows)-m.countTextRenditions(), objectIndex+1)
 	}
 	p := m.Package
 	p.runsOnce.Do(func() { p.runs = p.listRuns(len(m.Objects)) })

@@ -59,6 +59,11 @@ type layout struct {
 	inspectSamples func(template *manifest.Manifest) error
 	// startObjects are the objects of a package that players need before segments.
 	startObjects []int
+	// textTracks are not yet renditions, and newFeature names what v0.4.0 cannot serve. See SelectFormats.
+	textTracks []textTrack
+	newFeature string
+	// remuxer is set for a file that is served as fragmented MP4.
+	remuxer *remuxer
 	// deferredFraming is set for a transport stream whose other fields the first Emit sets.
 	deferredFraming *mpegts.Framing
 }

@@ -33,7 +33,7 @@ func openBytes(source []byte) (*Asset, error) {
 func storeAsset(t testing.TB, asset *Asset) *storedVideo {
 	t.Helper()
 	stored := &storedVideo{}
-	require.NoError(t, asset.CompactManifest())
+	require.NoError(t, asset.SelectFormats(true))
 	m, err := asset.Emit(t.Context(), func(object []byte) error {
 		require.NotEmpty(t, object)
 		stored.objects = append(stored.objects, bytes.Clone(object))

@@ -14,7 +14,7 @@ import (
 	"github.com/sovira/vodstore/internal/format/media/track"
 )
 
-// Open detects the format of source by its content and parses it. A tar archive is a packaged HLS directory.
+// Open detects the format of source by its content and parses it. A tar archive is a package or the parts of a title.
 // Work that reads all of source is left to Emit where the format allows it.
 func Open(source io.ReaderAt, size int64) (*Asset, error) {
 	if size <= 0 {
@@ -28,7 +28,7 @@ func Open(source io.ReaderAt, size int64) (*Asset, error) {
 	var err error
 	switch framing, isTransportStream := mpegts.DetectFraming(header); {
 	case hlspackage.HasSignature(header):
-		result, err = layOutPackage(source, size)
+		result, err = layOutArchive(source, size)
 	case mp4.HasSignature(header):
 		result, err = layOutMovie(source, size, manifest.FormatMP4, mp4.Demux)
 	case matroska.HasSignature(header):
@@ -45,9 +45,9 @@ func Open(source io.ReaderAt, size int64) (*Asset, error) {
 }
 
 func describeUnknownFormat(header string) error {
-	const accepted = "MP4, MOV, Matroska, WebM, MPEG-TS, M2TS or a tar archive of an HLS directory"
-	if strings.HasPrefix(header, "#EXTM3U") {
-		return fmt.Errorf("%w: the file is an HLS playlist without its segments; upload the whole directory with: vodstore upload ID DIRECTORY", ErrUnsupported)
+	const accepted = "MP4, MOV, Matroska, WebM, MPEG-TS, M2TS or a tar archive of an HLS or DASH directory"
+	if strings.HasPrefix(header, "#EXTM3U") || strings.Contains(header, "<MPD") {
+		return fmt.Errorf("%w: the file is an MPD or an HLS playlist without its segments; upload the whole directory with: vodstore upload ID DIRECTORY", ErrUnsupported)
 	}
 	if strings.HasPrefix(header, "--") && strings.Contains(header, "form-data") {
 		return fmt.Errorf("%w: the body is a multipart form, expected the file's bytes alone; send them with: curl -T FILE", ErrUnsupported)

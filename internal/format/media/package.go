@@ -25,18 +25,31 @@ const (
 type packagePart struct {
 	*manifest.FilePart
 	sourceOffset int64
-	kind         manifest.FileKind
-	rendition    int // math.MaxInt for KindOther
+	// generated, unless nil, replaces the source.
+	generated io.ReaderAt
+	kind      manifest.FileKind
+	rendition int // math.MaxInt for KindOther
 }
 
-// layOutPackage stores one rendition after another, so that one disk operation reads a playlist, its
-// init segment and the first segments. The other files follow. The tar headers are the residual.
-func layOutPackage(source io.ReaderAt, size int64) (layout, error) {
-	directory, err := hlspackage.Open(source, size)
+func layOutArchive(source io.ReaderAt, size int64) (layout, error) {
+	files, err := hlspackage.ListFiles(source, size)
 	if err != nil {
 		return layout{}, err
 	}
-	stored := &manifest.Package{Multivariant: directory.Multivariant, DurationMillis: directory.DurationMillis, SegmentCount: directory.SegmentCount}
+	if parts := selectParts(files); len(parts) > 0 {
+		return layOutTitle(source, files, parts)
+	}
+	directory, err := hlspackage.Open(source, files)
+	if err != nil {
+		return layout{}, err
+	}
+	return layOutDirectory(source, directory), nil
+}
+
+// layOutDirectory stores one rendition after another, so that one disk operation reads a playlist, its
+// init segment and the first segments. The other files follow. The tar headers are the residual.
+func layOutDirectory(source io.ReaderAt, directory *hlspackage.Directory) layout {
+	stored := &manifest.Package{Multivariant: directory.Multivariant, MPDPath: directory.MPDPath, DurationMillis: directory.DurationMillis, SegmentCount: directory.SegmentCount}
 	var sourceOrder []packagePart
 	for _, file := range directory.Files {
 		fileParts, parts := splitFile(file, file == directory.MultivariantFile)
@@ -67,7 +80,7 @@ func layOutPackage(source io.ReaderAt, size int64) (layout, error) {
 			if part.Object != index {
 				break
 			}
-			if err := track.ReadFull(source, object[part.Offset:][:part.Length], part.sourceOffset); err != nil {
+			if err := track.ReadFull(cmp.Or(part.generated, source), object[part.Offset:][:part.Length], part.sourceOffset); err != nil {
 				return err
 			}
 		}
@@ -75,6 +88,9 @@ func layOutPackage(source io.ReaderAt, size int64) (layout, error) {
 	}
 	visitExtents := func(visit func(extent) error) error {
 		for _, part := range sourceOrder {
+			if part.generated != nil {
+				continue
+			}
 			if err := visit(extent{sourceOffset: part.sourceOffset, Slice: part.Slice}); err != nil {
 				return err
 			}
@@ -82,7 +98,7 @@ func layOutPackage(source io.ReaderAt, size int64) (layout, error) {
 		return nil
 	}
 	template := manifest.Manifest{Format: manifest.FormatPackage, Package: stored, Warnings: directory.Warnings}
-	return layout{template: template, objectSizes: objectSizes, fillObject: fillObject, visitExtents: visitExtents, startObjects: listStartObjects(objectOrder)}, nil
+	return layout{template: template, objectSizes: objectSizes, fillObject: fillObject, visitExtents: visitExtents, startObjects: listStartObjects(objectOrder), newFeature: directory.NewFeature}
 }
 
 // splitFile cuts a file at the ends of its listed ranges. parts[i] points to fileParts[i].
@@ -92,7 +108,7 @@ func splitFile(file *hlspackage.File, isMultivariant bool) (fileParts []manifest
 		for position < end {
 			length := min(end-position, maxPartBytes)
 			fileParts = append(fileParts, manifest.FilePart{Slice: manifest.Slice{Length: int(length)}, StartMillis: listed.StartMillis, DurationMillis: listed.DurationMillis})
-			parts = append(parts, packagePart{sourceOffset: file.Offset + position, kind: listed.Kind})
+			parts = append(parts, packagePart{sourceOffset: file.Offset + position, generated: file.Generated, kind: listed.Kind})
 			position += length
 		}
 	}
@@ -115,9 +131,9 @@ func splitFile(file *hlspackage.File, isMultivariant bool) (fileParts []manifest
 	return fileParts, parts
 }
 
-// CompactManifest selects the compact manifest for a package, with copies of the playlists and init
-// segments that precede each rendition's segments. It precedes Emit, and does nothing for other formats.
-func (a *Asset) CompactManifest() error {
+// compactManifest selects the compact manifest for a package, with copies of the playlists and init
+// segments that precede each rendition's segments. It does nothing for other formats.
+func (a *Asset) compactManifest() error {
 	stored := a.template.Package
 	if stored == nil {
 		return nil

@@ -32,12 +32,14 @@ func layOutMovie(source io.ReaderAt, size int64, format manifest.Format, demux f
 	if err != nil {
 		return layout{}, err
 	}
+	textTracks := removeTextTracks(movie)
 	served, err := selectTracks(movie, reader)
 	if err != nil {
 		return layout{}, err
 	}
 	skipLeadIn(movie, served)
-	if err := normalizeTimes(served); err != nil {
+	originSeconds, err := normalizeTimes(served, format == manifest.FormatTitle)
+	if err != nil {
 		return layout{}, err
 	}
 	padTracks(movie, served, reader)
@@ -45,7 +47,8 @@ func layOutMovie(source io.ReaderAt, size int64, format manifest.Format, demux f
 	if r.tracks, err = cutIntervals(served); err != nil {
 		return layout{}, err
 	}
-	result := layout{template: manifest.Manifest{Format: format}, objectSizes: []uint32{0}, fillObject: r.fillObject, visitExtents: r.visitExtents}
+	result := layout{template: manifest.Manifest{Format: format}, objectSizes: []uint32{0}, fillObject: r.fillObject, visitExtents: r.visitExtents, remuxer: r}
+	result.textTracks = convertTextTracks(movie, textTracks, reader, originSeconds)
 	for i := range r.tracks {
 		rendition := r.addRendition(&r.tracks[i], &result.objectSizes)
 		if rendition.IsAudioOnly {
@@ -69,6 +72,7 @@ func layOutMovie(source io.ReaderAt, size int64, format manifest.Format, demux f
 		result.inspectSamples = func(template *manifest.Manifest) error {
 			samples := video.OpenSamples(reader)
 			if hasOpenGOP := inspectPictures(samples, video.Track); hasOpenGOP {
+				movie.Warnings = template.Warnings
 				movie.WarnAboutOpenGOP(video.Track)
 				template.HasDependentSegments, template.Warnings = true, movie.Warnings
 			}
@@ -169,22 +173,29 @@ func (r *remuxer) fillObject(index int, object []byte) error {
 		if !found {
 			continue
 		}
-		current := &t.runs[runIndex]
-		samples := t.getSamples(current)
-		position := len(t.appendSegmentHeader(object[:current.offset], runIndex))
-		source := r.source
-		if t.Units != nil {
-			source = t.Units
+		if err := r.fillSegment(&t, runIndex, object[t.runs[runIndex].offset:]); err != nil {
+			return err
 		}
-		for len(samples) > 0 {
-			count, length := measureContiguous(samples)
-			if samples[0].Origin == track.Silent {
-				copy(object[position:], t.SilentFrame)
-			} else if err := track.ReadFull(source, object[position:][:length], samples[0].Offset); err != nil {
-				return err
-			}
-			samples, position = samples[count:], position+length
+	}
+	return nil
+}
+
+// fillSegment writes a run at the start of segment.
+func (r *remuxer) fillSegment(t *trackRuns, runIndex int, segment []byte) error {
+	samples := t.getSamples(&t.runs[runIndex])
+	position := len(t.appendSegmentHeader(segment[:0], runIndex))
+	source := r.source
+	if t.Units != nil {
+		source = t.Units
+	}
+	for len(samples) > 0 {
+		count, length := measureContiguous(samples)
+		if samples[0].Origin == track.Silent {
+			copy(segment[position:], t.SilentFrame)
+		} else if err := track.ReadFull(source, segment[position:][:length], samples[0].Offset); err != nil {
+			return err
 		}
+		samples, position = samples[count:], position+length
 	}
 	return nil
 }

@@ -33,7 +33,8 @@ func TestSlowVideoIsShownSoonAfterItsFirstDecodeTime(t *testing.T) {
 	for _, offset := range []int32{2000, 4000, 1000, 1000} {
 		slides.Samples = append(slides.Samples, track.Sample{Duration: 1000, CompositionOffset: offset})
 	}
-	require.NoError(t, normalizeTimes([]*track.Track{slides}))
+	_, timeErr := normalizeTimes([]*track.Track{slides}, false)
+	require.NoError(t, timeErr)
 	var presentationTimes []int64
 	decodeTime := slides.StartTime
 	for _, sample := range slides.Samples {

@@ -29,9 +29,9 @@ func skipLeadIn(movie *track.Movie, tracks []*track.Track) {
 }
 
 // normalizeTimes makes composition offsets non-negative and starts the earliest track at 0. The
-// presentation times of all tracks keep their differences.
-func normalizeTimes(tracks []*track.Track) error {
-	origin := math.Inf(1)
+// presentation times of all tracks keep their differences. It returns the source time that becomes 0.
+func normalizeTimes(tracks []*track.Track, isPart bool) (origin float64, err error) {
+	origin = math.Inf(1)
 	for _, t := range tracks {
 		var lowest int32
 		for i := range t.Samples {
@@ -43,7 +43,7 @@ func normalizeTimes(tracks []*track.Track) error {
 		for i := range t.Samples {
 			offset := int64(t.Samples[i].CompositionOffset) - int64(lowest)
 			if offset > math.MaxInt32 {
-				return track.NewInvalidError("sample %d of %s has a composition offset of %d ticks", i, t, offset)
+				return 0, track.NewInvalidError("sample %d of %s has a composition offset of %d ticks", i, t, offset)
 			}
 			t.Samples[i].CompositionOffset = int32(offset)
 		}
@@ -54,14 +54,18 @@ func normalizeTimes(tracks []*track.Track) error {
 		shortenDecodeLead(t)
 		origin = min(origin, t.ToSeconds(t.StartTime))
 	}
+	// The parts of a title differ in decode lead and audio priming, so they need a common origin to stay synchronized.
+	if isPart && origin < maxDecodeLeadSeconds {
+		origin = min(origin, -maxDecodeLeadSeconds)
+	}
 	for _, t := range tracks {
 		start := t.ToSeconds(t.StartTime) - origin
 		if end := start + t.ToSeconds(t.SumDurations()); end > track.MaxDuration.Seconds() {
-			return track.NewTooLargeError(track.SplitCommand, "%s ends at %.0f s, expected at most %.0f s", t, end, track.MaxDuration.Seconds())
+			return 0, track.NewTooLargeError(track.SplitCommand, "%s ends at %.0f s, expected at most %.0f s", t, end, track.MaxDuration.Seconds())
 		}
 		t.StartTime = int64(math.Round(start * float64(t.Timescale)))
 	}
-	return nil
+	return origin, nil
 }
 
 // shortenDecodeLead postpones frames that would be decoded long before they or any later frame are

@@ -105,7 +105,7 @@ func (u *Uploader) attemptUpload(ctx context.Context, request Request, source io
 		}
 		return nil, err
 	}
-	return &Result{Record: upload.record, Replaced: replaced}, nil
+	return &Result{Record: upload.record, Manifest: upload.manifest, Replaced: replaced}, nil
 }
 
 // write fills in the record while it writes the copies and renews the intent.
@@ -171,7 +171,7 @@ func (u *upload) enforceWriteTimeout(ctx context.Context, source io.ReaderAt, ca
 // commit repeats the transaction while its outcome is unknown.
 func (u *upload) commit(ctx context.Context, request Request) (replaced *video.Record, err error) {
 	defer u.commits.enter(ctx, u.record.ID)()
-	options := catalog.CommitOptions{Precondition: request.Precondition, RetainReplacedFor: u.RetainReplacedFor, PublicPatterns: request.PublicPatterns}
+	options := catalog.CommitOptions{Precondition: request.Precondition, RetainReplacedFor: u.RetainReplacedFor, PublicPatterns: request.PublicPatterns, KeepsPublicPatterns: request.KeepsPublicPatterns}
 	err = resolveOutcome(ctx, func(ctx context.Context) (err error) {
 		replaced, err = u.Catalog.CommitUploadWithOptions(ctx, &u.record, options)
 		return err

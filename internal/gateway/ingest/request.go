@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/internal/format/manifest"
 	"github.com/sovira/vodstore/internal/format/video"
 )
 
@@ -17,6 +18,8 @@ type Request struct {
 	Precondition video.Precondition
 	// PublicPatterns are the patterns of video.PublicFiles.
 	PublicPatterns []string
+	// KeepsPublicPatterns takes them from the version that the upload replaces.
+	KeepsPublicPatterns bool
 	// Origin is the current version, if the upload is its conversion.
 	Origin video.Version
 }
@@ -24,6 +27,7 @@ type Request struct {
 // Result is a committed upload.
 type Result struct {
 	video.Record
+	Manifest *manifest.Manifest
 	// Replaced is nil if the video did not exist.
 	Replaced *video.Record
 }

@@ -10,7 +10,6 @@ import (
 )
 
 // commitConversion extends next to replace current by its conversion (journal/package-layout.md).
-// It sets options.PublicPatterns to those of current.
 func (s *shard) commitConversion(ctx context.Context, next *change, current currentVersion, converted *video.Record, options *CommitOptions) error {
 	if current.record == nil || current.record.Version != converted.Origin {
 		return fmt.Errorf("%w: version %s was replaced, deleted or converted during its conversion", video.ErrPreconditionFailed, converted.Origin)
@@ -26,11 +25,16 @@ func (s *shard) commitConversion(ctx context.Context, next *change, current curr
 	}
 	converted.OrderDirectlyAfter(current.record)
 	current.swap(next, converted, options.RetainReplacedFor)
-	key := formatVersionKey(publicPrefix, current.record.Reference())
+	return s.copyPublicPatterns(ctx, next, current.record, converted, options)
+}
+
+// copyPublicPatterns extends next to give target the patterns of source, and sets options.PublicPatterns to them.
+func (s *shard) copyPublicPatterns(ctx context.Context, next *change, source, target *video.Record, options *CommitOptions) error {
+	key := formatVersionKey(publicPrefix, source.Reference())
 	options.PublicPatterns = nil
 	revision, err := s.readValue(ctx, key, &options.PublicPatterns)
 	if next.conditions = append(next.conditions, hasRevision(key, revision)); len(options.PublicPatterns) > 0 {
-		next.operations = append(next.operations, putPublicPatterns(converted.Reference(), options.PublicPatterns))
+		next.operations = append(next.operations, putPublicPatterns(target.Reference(), options.PublicPatterns))
 	}
 	return err
 }

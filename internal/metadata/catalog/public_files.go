@@ -56,3 +56,21 @@ func (c *Catalog) SetPublicPatterns(ctx context.Context, id string, precondition
 	}
 	return err
 }
+
+// SwapPublicPatterns replaces the patterns of a current or retained version, if they equal expected.
+func (c *Catalog) SwapPublicPatterns(ctx context.Context, record *video.Record, expected, patterns []string) error {
+	key, isStored := formatVersionKey(publicPrefix, record.Reference()), false
+	err := c.updateVersionIfPresent(ctx, record.Reference(), func(ctx context.Context, version *storedVersion) (*change, error) {
+		var stored []string
+		revision, err := c.getShard(record.ID).readValue(ctx, key, &stored)
+		if isStored = slices.Equal(stored, patterns); err != nil || !slices.Equal(stored, expected) {
+			return nil, err
+		}
+		isStored = true
+		return &change{conditions: []clientv3.Cmp{version.isUnchanged(), hasRevision(key, revision)}, operations: []clientv3.Op{putPublicPatterns(record.Reference(), patterns)}}, nil
+	})
+	if err == nil && isStored {
+		c.writeMarker(ctx, record, video.Marker{VideoID: record.ID, PatternChange: newPatternChange(patterns)})
+	}
+	return err
+}

@@ -147,6 +147,8 @@ type CommitOptions struct {
 	RetainReplacedFor time.Duration
 	// PublicPatterns are the patterns of video.PublicFiles.
 	PublicPatterns []string
+	// KeepsPublicPatterns takes them from the replaced version instead.
+	KeepsPublicPatterns bool
 }
 
 // CommitUploadWithOptions makes record, whose home copies are durable, the current version, and
@@ -181,6 +183,9 @@ func (c *Catalog) CommitUploadWithOptions(ctx context.Context, record *video.Rec
 		if current.replace(next, record, options.RetainReplacedFor); current.record != nil {
 			encodedReplaced = []byte(encodeRecord(current.record))
 			intent.Replaced = encodedReplaced
+			if options.KeepsPublicPatterns {
+				return next, c.getShard(record.ID).copyPublicPatterns(ctx, next, current.record, record, &options)
+			}
 		}
 		if len(options.PublicPatterns) > 0 {
 			next.operations = append(next.operations, putPublicPatterns(record.Reference(), options.PublicPatterns))

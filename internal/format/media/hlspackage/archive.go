@@ -1,8 +1,9 @@
-// Package hlspackage validates a tar archive of a packaged HLS directory.
+// Package hlspackage validates a tar archive of a packaged HLS or DASH directory.
 package hlspackage
 
 import (
 	"archive/tar"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -36,8 +37,10 @@ func HasSignature(header []byte) bool {
 type File struct {
 	Path         string
 	Offset, Size int64
-	Kind         hls.Kind
-	Rendition    int
+	// Generated has the content of a file that is not in the archive.
+	Generated io.ReaderAt
+	Kind      hls.Kind
+	Rendition int
 	// Ranges are the segments and init segments in the file, in any order.
 	Ranges       []Range
 	isReferenced bool
@@ -51,11 +54,11 @@ type Range struct {
 }
 
 func newInvalidError(format string, arguments ...any) error {
-	return fmt.Errorf("%w: packaged HLS: %s; a valid directory can be created with: %s", track.ErrInvalid, fmt.Sprintf(format, arguments...), track.PackageCommand)
+	return fmt.Errorf("%w: package: %s; a valid directory can be created with: %s", track.ErrInvalid, fmt.Sprintf(format, arguments...), track.PackageCommand)
 }
 
 func newTooLargeError(format string, arguments ...any) error {
-	return fmt.Errorf("%w: packaged HLS: %s; use shorter paths, longer segments or fewer renditions", track.ErrTooLarge, fmt.Sprintf(format, arguments...))
+	return fmt.Errorf("%w: package: %s; use shorter paths, longer segments or fewer renditions", track.ErrTooLarge, fmt.Sprintf(format, arguments...))
 }
 
 // sourceReader retains a failure to read the source, to tell it apart from a damaged archive.
@@ -72,12 +75,12 @@ func (r *sourceReader) Read(buffer []byte) (int, error) {
 	return count, err
 }
 
-// listFiles returns the regular files in archive order.
-func listFiles(source io.ReaderAt, size int64) ([]*File, error) {
+// ListFiles returns the regular files in archive order.
+func ListFiles(source io.ReaderAt, size int64) ([]*File, error) {
 	section := &sourceReader{SectionReader: io.NewSectionReader(source, 0, size)}
 	archive := tar.NewReader(section)
 	var files []*File
-	totalPathBytes := 0
+	totalPathBytes, isListed := 0, map[string]bool{}
 	for range maxEntryCount + 1 {
 		header, err := archive.Next()
 		switch {
@@ -99,14 +102,25 @@ func listFiles(source io.ReaderAt, size int64) ([]*File, error) {
 		if totalPathBytes += len(filePath); len(filePath) > maxPathBytes || totalPathBytes > maxTotalPathBytes {
 			return nil, newTooLargeError("the path %.200q has %d bytes, expected at most %d, and %d in all paths", filePath, len(filePath), maxPathBytes, maxTotalPathBytes)
 		}
+		if isListed[filePath] {
+			return nil, newInvalidError("the archive has %q twice", filePath)
+		}
 		offset, _ := section.Seek(0, io.SeekCurrent) // cannot fail on a SectionReader
 		// The clone releases the header's extended records.
 		files = append(files, &File{Path: strings.Clone(filePath), Offset: offset, Size: header.Size, Kind: hls.KindOther})
+		isListed[files[len(files)-1].Path] = true
 	}
 	return nil, newTooLargeError("the archive has more than %d entries", maxEntryCount)
 }
 
-// isPlaylist excludes the AppleDouble files that macOS adds to archives.
-func (f *File) isPlaylist() bool {
-	return slices.Contains([]string{".m3u8", ".m3u"}, strings.ToLower(path.Ext(f.Path))) && !strings.HasPrefix(path.Base(f.Path), "._")
+// HasExtension ignores case, and excludes the AppleDouble files that macOS adds to archives.
+func (f *File) HasExtension(extensions ...string) bool {
+	return slices.Contains(extensions, strings.ToLower(path.Ext(f.Path))) && !strings.HasPrefix(path.Base(f.Path), "._")
+}
+
+// GetDepth returns the number of directories in the path.
+func (f *File) GetDepth() int { return strings.Count(f.Path, "/") }
+
+func findNearestToRoot(files []*File) *File {
+	return slices.MinFunc(files, func(x, y *File) int { return cmp.Or(x.GetDepth()-y.GetDepth(), strings.Compare(x.Path, y.Path)) })
 }

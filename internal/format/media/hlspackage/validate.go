@@ -25,6 +25,9 @@ type Directory struct {
 	// DurationMillis and SegmentCount describe the first variant.
 	DurationMillis, SegmentCount int
 	Warnings                     []string
+	// NewFeature names what v0.4.0 cannot serve, or is empty.
+	NewFeature string
+	MPDPath    string
 }
 
 type validator struct {
@@ -33,35 +36,21 @@ type validator struct {
 	filesByPath                   map[string]*File
 	playlistBytes                 int64
 	referenceCount, playlistCount int
-	isEncrypted                   bool
+	hasInternalKey                bool
+	sourceErr                     error // of ReadRange
 }
 
-// Open lists and validates the archive.
-func Open(source io.ReaderAt, size int64) (*Directory, error) {
-	files, err := listFiles(source, size)
-	if err != nil {
-		return nil, err
-	}
+// Open validates the files of an archive.
+func Open(source io.ReaderAt, files []*File) (*Directory, error) {
 	v := &validator{Directory: Directory{Files: files}, source: source, filesByPath: make(map[string]*File, len(files))}
 	for _, file := range files {
-		if v.filesByPath[file.Path] != nil {
-			return nil, newInvalidError("the archive has %q twice", file.Path)
-		}
 		v.filesByPath[file.Path] = file
 	}
-	entry, isMultivariant, err := v.findEntry()
+	entry, err := v.addEntries()
 	if err != nil {
 		return nil, err
 	}
-	if isMultivariant {
-		v.MultivariantFile, err = entry, v.addMultivariant(entry)
-	} else {
-		err = v.addOnlyMediaPlaylist(entry)
-	}
-	if err != nil {
-		return nil, err
-	}
-	if v.isEncrypted {
+	if v.hasInternalKey {
 		v.Warnings = append(v.Warnings, "segments are encrypted with a key that is in the directory, so every viewer can read the key")
 	}
 	if unreferenced := slices.DeleteFunc(slices.Clone(files), func(file *File) bool { return file.isReferenced }); len(unreferenced) > 0 {
@@ -70,11 +59,30 @@ func Open(source io.ReaderAt, size int64) (*Directory, error) {
 	return &v.Directory, nil
 }
 
+// addEntries adds the entry playlist and the MPD, of which one may be missing, and returns the first.
+func (v *validator) addEntries() (*File, error) {
+	entry, isMultivariant, err := v.findEntry()
+	mpd := v.findMPD(entry)
+	switch {
+	case mpd != nil && (errors.Is(err, track.ErrUnsupported) || errors.Is(err, track.ErrInvalid)):
+		return mpd, v.addMPD(mpd)
+	case err != nil:
+	case isMultivariant:
+		v.MultivariantFile, err = entry, v.addMultivariant(entry)
+	default:
+		err = v.addOnlyMediaPlaylist(entry)
+	}
+	if err == nil && mpd != nil {
+		err = v.addOptionalMPD(mpd)
+	}
+	return entry, err
+}
+
 // findEntry returns the multivariant playlist nearest to the root or, without one, the only media playlist.
 func (v *validator) findEntry() (entry *File, isMultivariant bool, err error) {
 	var multivariant, media []*File
 	for _, file := range v.Files {
-		if !file.isPlaylist() {
+		if !file.HasExtension(".m3u8", ".m3u") {
 			continue
 		}
 		text, err := v.readPlaylist(file)
@@ -89,12 +97,10 @@ func (v *validator) findEntry() (entry *File, isMultivariant bool, err error) {
 	}
 	v.playlistBytes = 0
 	if len(multivariant) > 0 {
-		return slices.MinFunc(multivariant, func(x, y *File) int {
-			return cmp.Or(strings.Count(x.Path, "/")-strings.Count(y.Path, "/"), strings.Compare(x.Path, y.Path))
-		}), true, nil
+		return findNearestToRoot(multivariant), true, nil
 	}
 	if len(media) == 0 {
-		return nil, false, track.NewUnsupportedError(track.PackageCommand, "the tar archive has no .m3u8 playlist among its %d files", len(v.Files))
+		return nil, false, track.NewUnsupportedError(track.PackageCommand, "the tar archive has no .m3u8 playlist, MPD or MP4 file among its %d files", len(v.Files))
 	}
 	if len(media) > 1 {
 		return nil, false, newInvalidError("there are %d media playlists and no multivariant playlist", len(media))
@@ -118,23 +124,38 @@ func (v *validator) parsePlaylist(file *File) (playlist *hls.Playlist, text stri
 		return nil, "", err
 	}
 	playlist, err = hls.ParsePlaylist(file.Path, text, maxReferenceCount-v.referenceCount)
-	if errors.Is(err, hls.ErrTooManyReferences) {
-		return nil, "", newTooLargeError("the playlists have more than %d URIs", maxReferenceCount)
-	} else if err != nil {
-		return nil, "", newInvalidError("playlist %q: %v", file.Path, err)
+	if err != nil {
+		return nil, "", describeParseError(file, err)
+	}
+	if err := v.checkReferences(file, playlist.References); err != nil {
+		return nil, "", err
 	}
 	v.referenceCount += len(playlist.References)
+	v.hasInternalKey = v.hasInternalKey || playlist.HasInternalKey
 	for _, reference := range playlist.References {
-		target := v.filesByPath[reference.Path]
-		if target == nil {
-			return nil, "", newInvalidError("playlist %q lists %.200q, which is missing", file.Path, reference.Path)
-		}
-		if end := max(reference.Offset+reference.Length, 1); end > target.Size {
-			return nil, "", newInvalidError("%q is truncated: it has %d bytes, but playlist %q needs %d", target.Path, target.Size, file.Path, end)
-		}
-		target.isReferenced = true
+		v.filesByPath[reference.Path].isReferenced = true
 	}
 	return playlist, text, nil
+}
+
+func describeParseError(file *File, err error) error {
+	if errors.Is(err, hls.ErrTooManyReferences) {
+		return newTooLargeError("the playlists have more than %d URIs", maxReferenceCount)
+	}
+	return newInvalidError("playlist %q: %v", file.Path, err)
+}
+
+func (v *validator) checkReferences(file *File, references []hls.Reference) error {
+	for _, reference := range references {
+		target := v.filesByPath[reference.Path]
+		if target == nil {
+			return newInvalidError("playlist %q lists %.200q, which is missing", file.Path, reference.Path)
+		}
+		if end := max(reference.Offset+reference.Length, 1); end > target.Size {
+			return newInvalidError("%q is truncated: it has %d bytes, but playlist %q needs %d", target.Path, target.Size, file.Path, end)
+		}
+	}
+	return nil
 }
 
 func (v *validator) addMultivariant(entry *File) error {
@@ -144,6 +165,9 @@ func (v *validator) addMultivariant(entry *File) error {
 	playlist, text, err := v.parsePlaylist(entry)
 	if err != nil {
 		return err
+	}
+	if playlist.HasExternalKey {
+		v.NewFeature = "a package whose EXT-X-SESSION-KEY names a key server"
 	}
 	if playlist.LacksCodecs {
 		v.Warnings = append(v.Warnings, fmt.Sprintf("a variant in %q has no CODECS attribute, so players cannot skip it if they lack its codec", entry.Path))
@@ -185,10 +209,24 @@ func (v *validator) addMediaPlaylist(file *File) (segments []hls.SegmentSize, er
 		return nil, newInvalidError("%q is not a complete media playlist that ends with EXT-X-ENDLIST", file.Path)
 	}
 	file.Rendition = v.playlistCount
+	if segments, err = v.addRendition(file, playlist.References, 0, playlist.IsIFramesOnly); err == nil && len(segments) == 0 {
+		err = newInvalidError("playlist %q has no segments", file.Path)
+	}
+	if file.Rendition == 0 {
+		v.SegmentCount = len(segments)
+		for _, segment := range segments {
+			v.DurationMillis += int(segment.Duration.Milliseconds())
+		}
+	}
+	return segments, err
+}
+
+// addRendition marks the segments that file lists from seconds on. If isSecondary, it skips the files of earlier
+// renditions: an I-frame playlist addresses parts of segments, which must not split the segments' objects.
+func (v *validator) addRendition(file *File, references []hls.Reference, seconds float64, isSecondary bool) (segments []hls.SegmentSize, err error) {
+	rendition := v.playlistCount
 	v.playlistCount++
-	v.isEncrypted = v.isEncrypted || playlist.IsEncrypted
-	var seconds float64
-	for _, reference := range playlist.References {
+	for _, reference := range references {
 		if reference.Kind != hls.KindSegment && reference.Kind != hls.KindInit {
 			continue
 		}
@@ -202,20 +240,14 @@ func (v *validator) addMediaPlaylist(file *File) (segments []hls.SegmentSize, er
 			listed.DurationMillis = uint32(math.Round(1000*seconds)) - listed.StartMillis
 			segments = append(segments, hls.SegmentSize{ByteCount: listed.Length, Duration: time.Duration(listed.DurationMillis) * time.Millisecond})
 		}
-		// I-frame playlists address parts of segments, which must not split the segments' objects.
-		if target.Kind == hls.KindPlaylist || (playlist.IsIFramesOnly && target.Kind != hls.KindOther && target.Rendition != file.Rendition) {
+		target.isReferenced = true
+		if target.Kind == hls.KindPlaylist || (isSecondary && target.Kind != hls.KindOther && target.Rendition != rendition) {
 			continue
 		}
 		if target.Kind != hls.KindSegment {
-			target.Kind, target.Rendition = reference.Kind, file.Rendition
+			target.Kind, target.Rendition = reference.Kind, rendition
 		}
 		target.Ranges = append(target.Ranges, listed)
-	}
-	if len(segments) == 0 {
-		return nil, newInvalidError("playlist %q has no segments", file.Path)
-	}
-	if file.Rendition == 0 {
-		v.DurationMillis, v.SegmentCount = int(math.Round(1000*seconds)), len(segments)
 	}
 	return segments, nil
 }

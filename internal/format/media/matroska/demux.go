@@ -71,13 +71,17 @@ func Demux(reader *track.Reader) (*track.Movie, error) {
 		case idTimestamp:
 			p.clusterTime = p.readUint(current, 0, 1<<53)
 		case idSimpleBlock, idBlockGroup:
-			if block := p.readBlockHeader(current); block.state != nil && p.Err() == nil {
+			if block := p.readBlockHeader(current); block.state == nil || p.Err() != nil {
+				continue
+			} else if block.state.Kind == track.Subtitle {
+				p.appendCue(current, block)
+			} else {
 				p.appendFrames(block)
 			}
 		}
 	}
 	for _, t := range p.movie.Tracks {
-		if len(t.Samples) > 0 && p.Err() == nil {
+		if len(t.Samples) > 0 && t.Kind != track.Subtitle && p.Err() == nil {
 			p.finishTiming(p.tracks[uint64(t.Number)])
 		}
 	}
@@ -119,6 +123,24 @@ func (p *parser) readBlockHeader(container element) blockHeader {
 		header.isKeyframe = p.findElement(container, idReferenceBlock).id == 0
 	}
 	return header
+}
+
+// appendCue adds a subtitle. Cues may overlap or leave gaps, so the composition offset gives each its own time.
+func (p *parser) appendCue(container element, block blockHeader) {
+	const defaultCueMillis = 3000
+	state, maxMillis := block.state, float64(track.MaxDuration.Milliseconds())
+	millis := cmp.Or(state.frameDuration, defaultCueMillis)
+	if container.id == idBlockGroup {
+		if duration := p.findElement(container, idBlockDuration); duration.id != 0 {
+			millis = 1000 * float64(p.readUint(duration, 0, math.MaxInt64)) * p.tickSeconds
+		}
+	}
+	startMillis := int64(math.Round(min(1000*float64(p.clusterTime+block.relativeTime)*p.tickSeconds, maxMillis)))
+	sample := track.Sample{Offset: block.offset, Size: uint32(min(p.laceSizes[0], math.MaxUint32)), Duration: uint32(math.Round(min(millis, maxMillis))), CompositionOffset: int32(startMillis - state.lastTime)}
+	if state.lastTime += int64(sample.Duration); state.lastTime > math.MaxInt32 {
+		state.UnservedReason = "its cues last more than 24 days in all"
+	}
+	state.Samples = append(state.Samples, sample)
 }
 
 func (p *parser) appendFrames(block blockHeader) {

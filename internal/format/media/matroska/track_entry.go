@@ -46,11 +46,14 @@ func (p *parser) readTrackEntry(entry element) {
 			t.SampleRate = int(rate)
 		}
 		t.Timescale = uint32(t.SampleRate)
+	case track.Subtitle:
+		t.Timescale = 1000
 	}
-	if t.Kind == track.Video || t.Kind == track.Audio {
+	if t.Kind != track.Data {
 		state.frameDuration = float64(getUint(0, 1e11, idDefaultDuration)) / 1e9 * float64(t.Timescale)
-		private := p.findElement(entry, idCodecPrivate)
-		state.convertCodec(p.CopyConfig(private.offset, private.end))
+		if private := p.findElement(entry, idCodecPrivate); t.Kind != track.Subtitle {
+			state.convertCodec(p.CopyConfig(private.offset, private.end))
+		}
 		if p.findElement(entry, idContentEncodings).id != 0 {
 			t.UnservedReason = "its frames are compressed or encrypted by the container"
 		} else if t.Timescale == 0 {

@@ -240,6 +240,7 @@ func (p *parser) applyEditList(state *trackState) {
 	// Encoders trim up to about 0.15 s of audio priming and padding from every file.
 	const trimToleranceSeconds = 0.25
 	switch {
+	case state.Kind == track.Subtitle:
 	case editCount > 1:
 		p.movie.AddWarning("%s has %d edits, but all of its samples are played in order; apply the edits with: %s", state.Track, editCount, track.TranscodeCommand)
 	case leadIn > trimToleranceSeconds || (state.Kind == track.Video && leadIn > 0.001):

@@ -4,9 +4,9 @@ import "golang.org/x/text/language"
 
 const maxLanguageTagBytes = 35
 
-// normalizeLanguage converts an ISO 639-2 code to the shortest tag, as RFC 5646 requires. It
+// NormalizeLanguage converts an ISO 639-2 code to the shortest tag, as RFC 5646 requires. It
 // returns "" for an undetermined or invalid language.
-func normalizeLanguage(code string) string {
+func NormalizeLanguage(code string) string {
 	tag, err := language.Parse(code)
 	if err != nil || tag == language.Und || len(code) > maxLanguageTagBytes {
 		return ""

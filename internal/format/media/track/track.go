@@ -20,13 +20,16 @@ const (
 // Kind is the media type of a track.
 type Kind string
 
-// Only Video and Audio tracks can be served.
+// Data tracks are never served.
 const (
 	Video    Kind = "video"
 	Audio    Kind = "audio"
 	Subtitle Kind = "subtitle"
 	Data     Kind = "data"
 )
+
+// textCodecs are the subtitle codecs that are served as WebVTT.
+var textCodecs = []string{"tx3g", "S_TEXT/UTF8", "S_TEXT/ASS", "S_TEXT/SSA", "S_TEXT/WEBVTT", "D_WEBVTT/SUBTITLES", "D_WEBVTT/CAPTIONS"}
 
 // Origin tells where the bytes of a Sample come from.
 type Origin uint8
@@ -188,11 +191,11 @@ func (m *Movie) AddTrack(t *Track) error {
 		}
 	}
 	switch _, hasUnits := t.GetSyntax(); {
-	case t.Kind == Subtitle:
-		t.UnservedReason = "subtitles are served only as WebVTT renditions of a packaged HLS directory"
+	case t.Kind == Subtitle && !slices.Contains(textCodecs, t.Codec):
+		t.UnservedReason = "only tx3g subtitles, and SRT, ASS and WebVTT in Matroska, are served"
 	case t.Kind == Data:
-		t.UnservedReason = "only video and audio tracks are served"
-	case !t.IsServed():
+		t.UnservedReason = "only video, audio and subtitle tracks are served"
+	case !t.IsServed() || t.Kind == Subtitle:
 	case t.Kind == Video && servedCount > 0:
 		t.UnservedReason = "only the first video track is served"
 	case servedCount == MaxAudioTrackCount:
@@ -202,7 +205,7 @@ func (m *Movie) AddTrack(t *Track) error {
 		t.DescribeCodec()
 	}
 	t.Name = strings.ToValidUTF8(t.Name[:min(len(t.Name), 64)], "")
-	t.Language = normalizeLanguage(t.Language)
+	t.Language = NormalizeLanguage(t.Language)
 	m.Tracks = append(m.Tracks, t)
 	return nil
 }

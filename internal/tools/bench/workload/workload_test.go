@@ -159,7 +159,9 @@ func TestTailVideosAreUsedInRotation(t *testing.T) {
 
 func TestLadderIsAValidPackage(t *testing.T) {
 	source := NewVideo(loadScenario(t, "hard-disk-ladder"), "ladder", time.Minute).OpenSource()
-	directory, err := hlspackage.Open(source, source.Size())
+	files, err := hlspackage.ListFiles(source, source.Size())
+	require.NoError(t, err)
+	directory, err := hlspackage.Open(source, files)
 	require.NoError(t, err)
 	require.Empty(t, directory.Warnings)
 	require.Equal(t, 15, directory.SegmentCount)

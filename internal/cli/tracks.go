@@ -1,0 +1,88 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"path/filepath"
+	"strconv"
+
+	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/client"
+)
+
+// TracksCommand is `vodstore tracks`.
+type TracksCommand struct {
+	List   tracksListCommand   `cmd:"" help:"List the files from which a video is made."`
+	Add    tracksAddCommand    `cmd:"" help:"Add or replace a rendition, an audio file or subtitles."`
+	Remove tracksRemoveCommand `cmd:"" help:"Remove one of the files."`
+}
+
+// Help returns the examples of the command's help.
+func (c *TracksCommand) Help() string {
+	return `Examples:
+
+	vodstore tracks add pilot 720p.mp4
+	vodstore tracks add pilot pilot.de.srt
+	vodstore tracks remove pilot pilot.de.srt`
+}
+
+type trackTarget struct {
+	ID         string `arg:"" help:"Video ID."`
+	Connection `embed:""`
+}
+
+func (t *trackTarget) printEdit(action string, record *api.Video, err error) error {
+	if err != nil {
+		return err
+	}
+	return t.printResult(record, func(output table) {
+		output.addRow(action + "; " + record.ID + " is now version " + record.Version)
+		for _, warning := range record.Warnings {
+			output.addRow("warning: " + warning)
+		}
+	})
+}
+
+type tracksListCommand struct {
+	Target trackTarget `embed:""`
+}
+
+func (c *tracksListCommand) Run(ctx context.Context, connection *client.Client) error {
+	list, err := connection.ListTracks(ctx, c.Target.ID)
+	if err != nil {
+		return err
+	}
+	return c.Target.printResult(list, func(output table) {
+		output.addRow("NAME", "BYTES")
+		for _, file := range list.Tracks {
+			output.addRow(file.Name, strconv.FormatInt(file.Size, 10))
+		}
+	})
+}
+
+type tracksAddCommand struct {
+	Target trackTarget `embed:""`
+	Path   string      `arg:"" type:"existingfile" help:"An MP4, Matroska, SRT or WebVTT file. A name such as pilot.de.srt sets the language."`
+	Name   string      `help:"The file name in the video. Default: that of the path."`
+}
+
+func (c *tracksAddCommand) Run(ctx context.Context, connection *client.Client) error {
+	file, err := openSource(c.Path)
+	if err != nil {
+		return err
+	}
+	defer file.close() //nolint:errcheck // The file is only read.
+	name := cmp.Or(c.Name, filepath.Base(c.Path))
+	record, err := connection.PutTrack(ctx, c.Target.ID, name, file, file.size, client.Precondition{})
+	return c.Target.printEdit("added "+name, record, err)
+}
+
+type tracksRemoveCommand struct {
+	Target trackTarget `embed:""`
+	Name   string      `arg:"" help:"A name that 'tracks list' prints."`
+}
+
+func (c *tracksRemoveCommand) Run(ctx context.Context, connection *client.Client) error {
+	record, err := connection.DeleteTrack(ctx, c.Target.ID, c.Name, client.Precondition{})
+	return c.Target.printEdit("removed "+c.Name, record, err)
+}

@@ -1,0 +1,135 @@
+package dash
+
+import (
+	"cmp"
+	"encoding/xml"
+	"errors"
+	"fmt"
+	"regexp"
+	"strconv"
+	"strings"
+
+	"github.com/sovira/vodstore/internal/format/hls"
+	"github.com/sovira/vodstore/internal/format/manifest"
+	"github.com/sovira/vodstore/internal/format/media/track"
+)
+
+// maxLevelCount bounds the memory of a decoded document.
+const maxLevelCount = 100_000
+
+// Files gives Parse the files of a package.
+type Files interface {
+	HasFile(path string) bool
+	// ReadRange returns the bytes of a reference that has a Length.
+	ReadRange(reference hls.Reference) ([]byte, error)
+}
+
+// Representation is one track of one period.
+type Representation struct {
+	// Rendition has the attributes only.
+	manifest.Rendition
+	// HasHLSForm is false for encrypted media, and for formats that HLS does not carry.
+	HasHLSForm bool
+	// IsAudioVisual is false for subtitles and thumbnails.
+	IsAudioVisual bool
+	// StartSeconds and EndSeconds are the interval of the period.
+	StartSeconds, EndSeconds float64
+	// References are the init segment, the index and the media segments, in playback order.
+	References []hls.Reference
+}
+
+type parser struct {
+	files          Files
+	remainingCount int // of references
+}
+
+// Parse returns the representations of the MPD at mpdPath, which may have up to maxReferences segments.
+func Parse(mpdPath, text string, files Files, maxReferences int) (result []Representation, err error) {
+	if strings.Count(text, "Representation")+strings.Count(text, "AdaptationSet")+strings.Count(text, "Period") > maxLevelCount || strings.Count(text, "<") > maxReferences+maxLevelCount {
+		return nil, hls.ErrTooManyReferences
+	}
+	var root document
+	if err := xml.Unmarshal([]byte(text), &root); err != nil {
+		return nil, fmt.Errorf("it is not a valid MPD: %.200s", err.Error())
+	} else if root.Type == "dynamic" {
+		return nil, errors.New(`its type is "dynamic" (live), expected "static"`)
+	} else if len(root.Locations) > 0 {
+		return nil, errors.New("it has a Location element, whose target cannot be checked")
+	}
+	p, startSeconds := parser{files, maxReferences}, 0.0
+	for index := range root.Periods {
+		current := &root.Periods[index]
+		var seconds float64
+		if startSeconds, seconds, err = root.getPeriodInterval(index, startSeconds); err != nil {
+			return nil, err
+		}
+		for _, set := range current.AdaptationSets {
+			for position := range set.Representations {
+				own := &set.Representations[position]
+				representation := describeRepresentation(set, own)
+				representation.StartSeconds, representation.EndSeconds = startSeconds, startSeconds+seconds
+				if representation.References, err = p.listReferences(mpdPath, seconds, &level{BaseURLs: root.BaseURLs}, &current.level, &set.level, own); err != nil {
+					return nil, fmt.Errorf("representation %.40q: %w", own.ID, err)
+				}
+				result = append(result, representation)
+			}
+		}
+		startSeconds += seconds
+		if current.Link != "" {
+			return nil, errRemoteElement
+		}
+	}
+	if len(result) == 0 {
+		return nil, errors.New("it has no Representation")
+	}
+	return result, nil
+}
+
+var errRemoteElement = errors.New("xlink:href is not supported, because its target cannot be checked")
+
+func describeRepresentation(set *adaptationSet, own *level) Representation {
+	mimeType := cmp.Or(own.MIMEType, set.MIMEType)
+	rendition := manifest.Rendition{
+		IsAudioOnly: strings.HasPrefix(mimeType, "audio/"), IsText: mimeType == "text/vtt", Codecs: fmt.Sprintf("%.100s", cmp.Or(own.Codecs, set.Codecs)),
+		Language: track.NormalizeLanguage(set.Language), Name: fmt.Sprintf("%.64s", cmp.Or(set.Label, set.Language, own.ID, "Track")),
+		PeakBitrate: int(own.Bandwidth), AverageBitrate: int(own.Bandwidth),
+		Width: int(cmp.Or(own.Width, set.Width)), Height: int(cmp.Or(own.Height, set.Height)),
+	}
+	return Representation{
+		Rendition: rendition, IsAudioVisual: rendition.IsAudioOnly || strings.HasPrefix(mimeType, "video/"),
+		HasHLSForm: cmp.Or(own.Protection, set.Protection) == nil && (rendition.IsText || mimeType == "video/mp4" || mimeType == "audio/mp4"),
+	}
+}
+
+func (d *document) getPeriodInterval(index int, previousEnd float64) (start, seconds float64, err error) {
+	current, endText := &d.Periods[index], d.Duration
+	if index+1 < len(d.Periods) {
+		endText = d.Periods[index+1].Start
+	}
+	if start = previousEnd; current.Start != "" {
+		if start, err = parseDuration(current.Start); err != nil {
+			return 0, 0, err
+		}
+	}
+	if seconds, err = parseDuration(cmp.Or(current.Duration, endText)); current.Duration == "" {
+		seconds -= start
+	}
+	if err == nil && (seconds <= 0 || start+seconds > track.MaxDuration.Seconds()) {
+		err = fmt.Errorf("period %d starts at %g s and lasts %g s, expected an interval within %g s", index+1, start, seconds, track.MaxDuration.Seconds())
+	}
+	return start, seconds, err
+}
+
+var durationPattern = regexp.MustCompile(`^P(?:0+Y)?(?:0+M)?(?:(\d{1,9})D)?(?:T(?:(\d{1,9})H)?(?:(\d{1,9})M)?(?:(\d{1,9}(?:\.\d*)?)S)?)?$`)
+
+func parseDuration(text string) (seconds float64, err error) {
+	match := durationPattern.FindStringSubmatch(text)
+	if match == nil {
+		return 0, fmt.Errorf("a period's start or duration is %.40q, expected a value such as PT1M30.5S", text)
+	}
+	for index, unit := range []float64{86400, 3600, 60, 1} {
+		value, _ := strconv.ParseFloat(match[index+1], 64) // An absent field is 0.
+		seconds += unit * value
+	}
+	return seconds, nil
+}

@@ -1,0 +1,91 @@
+package dash
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/sovira/vodstore/internal/format/hls"
+	"github.com/sovira/vodstore/internal/format/media/mp4"
+)
+
+// testFiles has every file without a 9 in its path. Each range is an index of two segments.
+type testFiles struct{}
+
+func (testFiles) HasFile(path string) bool { return !strings.Contains(path, "9") }
+
+func (testFiles) ReadRange(hls.Reference) ([]byte, error) {
+	return mp4.BuildBox("sidx", mp4.EncodeWords(0, 1, 10, 0, 0, 2, 500, 40, 0, 300, 20, 0)), nil
+}
+
+func formatMPD(set, representation string) string {
+	return `<MPD xmlns="urn:mpeg:dash:schema:mpd:2011" mediaPresentationDuration="PT0M6.1S"><Period><AdaptationSet mimeType="video/mp4">` + set +
+		`<Representation id="v" bandwidth="7">` + representation + `</Representation></AdaptationSet></Period></MPD>`
+}
+
+// mpdsByReferences writes a reference as path:offset+length:seconds.
+var mpdsByReferences = map[string]string{
+	"d/v$.mp4:0+0:0 d/007.m4s:0+0:3 d/008.m4s:0+0:3": formatMPD(`<SegmentTemplate duration="3" initialization="$RepresentationID$$$.mp4" media="$Number%03d$.m4s"/>`, `<SegmentTemplate startNumber="7"/>`),
+	"d/a/b/7-10:0+0:2 d/a/b/7-30:0+0:2 d/a/b/7-50:0+0:1": formatMPD(`<BaseURL>a/</BaseURL>`,
+		`<BaseURL>b/</BaseURL><SegmentTemplate timescale="10" media="$Bandwidth$-$Time$"><SegmentTimeline><S t="10" d="20" r="-1"/><S t="50" d="10"/></SegmentTimeline></SegmentTemplate>`),
+	"d/f:0+10:0 d/f:10+5:4 g:0+0:2.1":                      formatMPD("", `<BaseURL>f</BaseURL><SegmentList duration="4"><Initialization range="0-9"/><SegmentURL mediaRange="10-14"/><SegmentURL media="../g"/></SegmentList>`),
+	"d/f:0+100:0 d/f:100+56:0 d/f:156+500:4 d/f:656+300:2": formatMPD("", `<BaseURL>f</BaseURL><SegmentBase indexRange="100-155"/>`),
+	"d/en.vtt:0+0:0": formatMPD("", `<BaseURL>en.vtt</BaseURL>`),
+}
+
+func TestParseListsSegments(t *testing.T) {
+	for expected, text := range mpdsByReferences {
+		representations, err := Parse("d/a.mpd", text, testFiles{}, 100)
+		require.NoError(t, err, expected)
+		var actual []string
+		for _, reference := range representations[0].References {
+			actual = append(actual, fmt.Sprintf("%s:%d+%d:%.3g", reference.Path, reference.Offset, reference.Length, reference.Seconds))
+		}
+		require.Equal(t, strings.Fields(expected), actual)
+	}
+}
+
+func TestParseNamesTheCause(t *testing.T) {
+	for expected, text := range map[string]string{
+		"not a valid MPD":          "<MPD>",
+		"live":                     `<MPD type="dynamic"/>`,
+		"expected a value such as": `<MPD><Period/></MPD>`,
+		"not a relative path":      formatMPD("<BaseURL>https://example.com/</BaseURL>", ""),
+		"leaves the directory":     formatMPD("", "<BaseURL>../../a</BaseURL>"),
+		`"d/9", which is missing`:  formatMPD("", `<SegmentTemplate duration="3" startNumber="8" media="$Number$"/>`),
+		"xlink:href":               formatMPD("", `<SegmentList xlink:href="a"/>`),
+		"too many URIs":            formatMPD("", `<SegmentTemplate media="a"><SegmentTimeline><S d="0" r="-1"/></SegmentTimeline></SegmentTemplate>`),
+	} {
+		_, err := Parse("d/a.mpd", text, testFiles{}, 100)
+		require.ErrorContains(t, err, expected)
+	}
+}
+
+func TestPrefixURLs(t *testing.T) {
+	for source, expected := range map[string]string{
+		"<MPD><ProgramInformation><Title/></ProgramInformation> <Period/></MPD>": "<MPD><ProgramInformation><Title/></ProgramInformation> <BaseURL>a&amp;/</BaseURL><Period/></MPD>",
+		"<!-- <a> --><MPD><BaseURL> b/ </BaseURL><Period/></MPD>":                "<!-- <a> --><MPD><BaseURL>a&amp;/b/</BaseURL><Period/></MPD>",
+	} {
+		pieces, err := PrefixURLs([]byte(source), "a&/")
+		require.NoError(t, err)
+		require.Equal(t, expected, string(slices.Concat(pieces...)))
+	}
+}
+
+func FuzzParse(f *testing.F) {
+	for _, text := range mpdsByReferences {
+		f.Add(text)
+	}
+	f.Fuzz(func(t *testing.T, text string) {
+		representations, _ := Parse("d/a.mpd", text, testFiles{}, 100)
+		for _, representation := range representations {
+			require.LessOrEqual(t, len(representation.References), 100)
+			for _, reference := range representation.References {
+				require.NotRegexp(t, `^(/|\.\./)`, reference.Path)
+			}
+		}
+	})
+}

@@ -1,0 +1,130 @@
+package dash
+
+import (
+	"cmp"
+	"encoding/xml"
+	"fmt"
+	"math"
+	"regexp"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/sovira/vodstore/internal/format/hls"
+	"github.com/sovira/vodstore/internal/format/manifest"
+)
+
+// Render returns an MPD for the segments that the playlists of m list. Its URLs are paths for hls.Resolve.
+func Render(m *manifest.Manifest, read ResourceReader) ([]byte, error) {
+	if m.Package == nil && !HasMPD(m) {
+		return nil, fmt.Errorf("%w: not all of its segments are fragmented MP4", ErrNoMPD)
+	}
+	tracks, err := readTracks(m, read)
+	var startMillis, longestMillis uint64
+	if err == nil && m.Format == manifest.FormatPackage {
+		startMillis, err = tracks[0].probeStart(m, read)
+	}
+	if err != nil {
+		return nil, err
+	}
+	only, sets := period{level: level{ID: "0"}, Start: "PT0S"}, map[string]*adaptationSet{}
+	for index, t := range tracks {
+		key := t.Path
+		if t.IsVariant { // A player switches only among variants of one codec.
+			key, _, _ = strings.Cut(t.codecs, ".")
+		}
+		if sets[key] == nil {
+			sets[key] = t.newAdaptationSet(len(sets))
+			only.AdaptationSets = append(only.AdaptationSets, sets[key])
+		}
+		representation, millis := t.newRepresentation(m, index, startMillis)
+		if sets[key].Representations = append(sets[key].Representations, representation); t.contentType != "text" {
+			longestMillis = max(longestMillis, millis)
+		}
+	}
+	encoded, err := xml.Marshal(document{
+		Namespace: "urn:mpeg:dash:schema:mpd:2011", Profiles: "urn:mpeg:dash:profile:isoff-main:2011", Type: "static",
+		Duration: fmt.Sprintf("PT%.3fS", float64(longestMillis)/1000), MinBufferTime: "PT4S", Periods: []period{only},
+	})
+	return append([]byte(xml.Header), encoded...), err
+}
+
+func (t *playlistTrack) newAdaptationSet(id int) *adaptationSet {
+	set := &adaptationSet{ContentType: t.contentType, Language: t.GetAttribute("LANGUAGE"), level: level{ID: strconv.Itoa(id), MIMEType: t.contentType + "/mp4", Label: t.GetAttribute("NAME")}}
+	const roleScheme = "urn:mpeg:dash:role:2011"
+	if t.contentType == "text" {
+		if set.MIMEType, set.Role = "application/mp4", (&descriptor{roleScheme, "subtitle"}); t.init.Path == "" {
+			set.MIMEType = "text/vtt"
+		}
+	} else if t.GetAttribute("DEFAULT") == "YES" {
+		set.Role = &descriptor{roleScheme, "main"}
+	}
+	if channels, _, _ := strings.Cut(t.GetAttribute("CHANNELS"), "/"); channels != "" {
+		set.Channels = &descriptor{"urn:mpeg:dash:23003:3:audio_channel_configuration:2011", channels}
+	}
+	return set
+}
+
+func (t *playlistTrack) newRepresentation(m *manifest.Manifest, id int, startMillis uint64) (representation level, durationMillis uint64) {
+	segments := &addressing{Timescale: 1000, TimeOffset: startMillis}
+	sizes, seconds := make([]hls.SegmentSize, len(t.segments)), 0.0
+	for index, segment := range t.segments {
+		seconds += segment.Seconds
+		millis := max(uint64(math.Round(1000*seconds)), durationMillis+1) - durationMillis
+		if last := len(segments.Timeline) - 1; last >= 0 && segments.Timeline[last].Duration == millis {
+			segments.Timeline[last].RepeatCount++
+		} else {
+			segments.Timeline = append(segments.Timeline, timelineEntry{Duration: millis})
+		}
+		sizes[index], durationMillis = hls.SegmentSize{ByteCount: segment.Length, Duration: time.Duration(millis) * time.Millisecond}, durationMillis+millis
+		if segment.Length == 0 {
+			resource := resolveReference(m, segment)
+			sizes[index].ByteCount = resource.Size()
+		}
+	}
+	segments.Timeline[0].Time = &startMillis
+	peakBitrate, _ := hls.ComputeBitrates(sizes)
+	representation = level{ID: strconv.Itoa(id), Bandwidth: uint32(min(int64(peakBitrate), math.MaxUint32))}
+	_, _ = fmt.Sscanf(t.GetAttribute("RESOLUTION"), "%dx%d", &representation.Width, &representation.Height) // The attribute is optional.
+	if t.init.Path != "" {
+		representation.Codecs = t.codecs
+	}
+	switch {
+	case t.init.Path == "" && len(t.segments) == 1:
+		representation.BaseURLs = []string{hls.EscapePath(t.segments[0].Path)}
+	case t.setTemplate(segments):
+		representation.Template = segments
+	default:
+		representation.List = segments
+		if t.init.Path != "" {
+			segments.Initialization = &initialization{hls.EscapePath(t.init.Path), formatRange(t.init.Offset, t.init.Length)}
+		}
+		for _, segment := range t.segments {
+			segments.URLs = append(segments.URLs, segmentURL{hls.EscapePath(segment.Path), formatRange(segment.Offset, segment.Length)})
+		}
+	}
+	return representation, durationMillis
+}
+
+var numberedPathPattern = regexp.MustCompile(`^(.*?)(\d{1,9})(\.\w+)$`)
+
+// setTemplate reports whether the segments are whole files with consecutive numbers.
+func (t *playlistTrack) setTemplate(segments *addressing) bool {
+	match := numberedPathPattern.FindStringSubmatch(t.segments[0].Path)
+	if match == nil || strings.Contains(match[1]+t.init.Path, "$") {
+		return false
+	}
+	first, _ := strconv.Atoi(match[2])
+	padding := ""
+	if len(match[2]) > 1 {
+		padding = fmt.Sprintf("%%0%dd", len(match[2]))
+	}
+	for index, segment := range t.segments {
+		if segment.Length+t.init.Length > 0 || segment.Path != match[1]+fmt.Sprintf(cmp.Or(padding, "%d"), first+index)+match[3] {
+			return false
+		}
+	}
+	segments.StartNumber, segments.InitTemplate = new(uint32(first)), hls.EscapePath(t.init.Path)
+	segments.MediaTemplate = hls.EscapePath(match[1]) + "$Number" + padding + "$" + match[3]
+	return true
+}

@@ -1,0 +1,37 @@
+package subtitle
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+const sampleSRT = "\ufeff1\r\n0:00:01,5 --> 00:00:02,250 X1:1\r\n{\\an8}<font color=red><I>a</I></font> --> <b\r\n\r\n42\r\n\r\n2\r\n01:01:01.000 --> 01:01:02.000\r\n&"
+
+func TestConvertFile(t *testing.T) {
+	for source, expected := range map[string]string{
+		sampleSRT:                                "WEBVTT\n\n00:00:01.500 --> 00:00:02.250\n<i>a</i> --&gt; &lt;b\n42\n\n01:01:01.000 --> 01:01:02.000\n&amp;\n",
+		"\xff\xfeW\x00E\x00B\x00V\x00T\x00T\x00": "WEBVTT",
+	} {
+		actual, err := ConvertFile([]byte(source))
+		require.NoError(t, err)
+		require.Equal(t, expected, string(actual))
+	}
+	for source, expected := range map[string]string{"caf\xe9": "iconv", "text": "neither SRT nor WebVTT"} {
+		_, err := ConvertFile([]byte(source))
+		require.ErrorContains(t, err, expected)
+	}
+}
+
+func FuzzSampleBecomesOneCue(f *testing.F) {
+	f.Add([]byte(sampleSRT))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		_, _ = ConvertFile(data)
+		for _, codec := range []string{"tx3g", "S_TEXT/UTF8", "S_TEXT/ASS", "S_TEXT/WEBVTT", "D_WEBVTT/SUBTITLES"} {
+			cue := string(appendCue(nil, 0, 1, decodeSample(codec, data)))
+			require.LessOrEqual(t, strings.Count(cue, "-->"), 1)
+			require.NotContains(t, cue, "\n\n")
+		}
+	})
+}

@@ -1,0 +1,148 @@
+package media
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/sovira/vodstore/internal/format/hls"
+	"github.com/sovira/vodstore/internal/format/manifest"
+	"github.com/sovira/vodstore/internal/format/media/hlspackage"
+	"github.com/sovira/vodstore/internal/format/media/track"
+)
+
+const maxTitleFileCount = 200_000
+
+// titleBuilder packages separate video, audio and subtitle files as one ladder (journal/titles.md).
+type titleBuilder struct {
+	hlspackage.Directory
+	tracks                     []*titleTrack
+	extentsByPart              map[*hlspackage.File]extentVisitor
+	hasDependentSegments       bool
+	sampleCount, subtitleBytes int
+}
+
+// layOutTitle takes the files of the archive, of which parts is a subset.
+func layOutTitle(source io.ReaderAt, files, parts []*hlspackage.File) (layout, error) {
+	if len(parts) > maxPartCount {
+		return layout{}, fmt.Errorf("%w: the directory has %d media and subtitle files and no playlist, expected at most %d parts of one title", ErrTooLarge, len(parts), maxPartCount)
+	}
+	b := &titleBuilder{extentsByPart: map[*hlspackage.File]extentVisitor{}}
+	var listed []manifest.Part
+	for _, file := range files {
+		if manifest.GetTrackHash(file.Path) != "" {
+			return layout{}, fmt.Errorf("%w: the path %q is in the reserved directory %s", ErrInvalid, file.Path, manifest.TrackDirectory)
+		} else if !slices.Contains(parts, file) {
+			b.Files = append(b.Files, file)
+		} else if err := b.addPart(source, file); err != nil {
+			return layout{}, fmt.Errorf("part %q: %w", file.Path, err)
+		} else {
+			listed = append(listed, manifest.Part{Path: file.Path, Size: int(file.Size)})
+		}
+	}
+	if len(b.Files) > 0 {
+		b.Warnings = append(b.Warnings, fmt.Sprintf("%d files, such as %q, are no tracks, so viewers can fetch them only if they are marked public", len(b.Files), b.Files[0].Path))
+	}
+	b.orderTracks()
+	if err := b.checkTracks(); err != nil {
+		return layout{}, err
+	}
+	presentation, playlistPaths := manifest.Manifest{HasDependentSegments: b.hasDependentSegments}, []string{}
+	for index, t := range b.tracks {
+		playlist, err := t.assignPaths(index, b.DurationMillis)
+		if err != nil {
+			return layout{}, err
+		} else if !slices.Contains(playlistPaths, playlist.Path) {
+			b.Files = append(append(b.Files, playlist), t.files...)
+		}
+		presentation.Renditions, playlistPaths = append(presentation.Renditions, t.Rendition), append(playlistPaths, playlist.Path)
+	}
+	b.Multivariant = string(hls.RenderLadder(&presentation, func(index int) string { return playlistPaths[index] }))
+	b.NewFeature = "a title from parts"
+	result := layOutDirectory(source, &b.Directory)
+	result.template.Format, result.template.Package.Parts = manifest.FormatTitle, listed
+	result.visitExtents = func(visit func(extent) error) error { return b.visitExtents(files, result.template.Package, visit) }
+	return result, nil
+}
+
+// orderTracks sorts the videos by bitrate, and omits the audio that other renditions of the ladder repeat.
+func (b *titleBuilder) orderTracks() {
+	all := slices.Clone(b.tracks)
+	b.tracks = slices.DeleteFunc(b.tracks, func(t *titleTrack) bool {
+		return t.isMuxedAudio && slices.ContainsFunc(all, func(other *titleTrack) bool {
+			isRepeated := other.isMuxedAudio && other.Name == t.Name && other.Codecs == t.Codecs && other.ChannelCount == t.ChannelCount
+			return isRepeated && cmp.Or(cmp.Compare(t.AverageBitrate, other.AverageBitrate), cmp.Compare(other.part.Offset, t.part.Offset)) < 0
+		})
+	})
+	for _, t := range all {
+		if !slices.Contains(b.tracks, t) {
+			b.Warnings = append(b.Warnings, fmt.Sprintf("%q: audio track %q is stored but not served: another rendition has a track of the same name and codec", t.part.Path, t.Name))
+		}
+	}
+	slices.SortStableFunc(b.tracks, func(x, y *titleTrack) int {
+		if x.IsVideo() && y.IsVideo() {
+			return cmp.Compare(x.AverageBitrate, y.AverageBitrate)
+		}
+		// The audio of a video file is the original, so it becomes the default.
+		return cmp.Or(x.GetRank()-y.GetRank(), cmp.Compare(track.ConvertFlag(y.isMuxedAudio), track.ConvertFlag(x.isMuxedAudio)))
+	})
+}
+
+// checkTracks also sets the duration. Players stall where one track ends long before another.
+func (b *titleBuilder) checkTracks() error {
+	first, fileCount := b.tracks[0], 0
+	if first.IsText {
+		return fmt.Errorf("%w: the title has no video or audio file", ErrInvalid)
+	}
+	getMillis := func(t *titleTrack) int { return int(t.Segments[len(t.Segments)-1].EndMillis) }
+	b.DurationMillis, b.SegmentCount = getMillis(first), len(first.Segments)
+	for _, t := range b.tracks {
+		if fileCount += len(t.files); fileCount > maxTitleFileCount || len(b.tracks) > 2*maxPartCount {
+			return fmt.Errorf("%w: the title has more than %d tracks or %d segments", ErrTooLarge, 2*maxPartCount, maxTitleFileCount)
+		}
+		if !t.IsText && max(getMillis(t)-b.DurationMillis, b.DurationMillis-getMillis(t)) > 1000*toleratedEarlyEndSeconds {
+			return fmt.Errorf("%w: %q lasts %.1f s and %q lasts %.1f s, expected parts of one title that differ by at most %d s",
+				ErrInvalid, t.part.Path, float64(getMillis(t))/1000, first.part.Path, float64(b.DurationMillis)/1000, toleratedEarlyEndSeconds)
+		}
+	}
+	return nil
+}
+
+// assignPaths moves the files to a directory named by the hash of their content, and returns their playlist.
+// Such a path means the same bytes in every version, so an edit of another track keeps its cache key.
+func (t *titleTrack) assignPaths(rendition, titleMillis int) (*hlspackage.File, error) {
+	references := make([]hls.Reference, len(t.files))
+	for index, file := range t.files {
+		references[index] = hls.Reference{Path: file.Path, Kind: file.Kind, Seconds: float64(file.Ranges[0].DurationMillis) / 1000}
+	}
+	if t.IsText {
+		references[0].Kind, references[0].Seconds = hls.KindSegment, float64(titleMillis)/1000
+	}
+	playlist := hlspackage.NewGeneratedFile("", hls.RenderReferences(references))
+	playlistHash, err := hashFiles(playlist) // That of subtitles depends on the other tracks' duration.
+	if err != nil {
+		return nil, err
+	}
+	playlist.Kind, playlist.Path = hls.KindPlaylist, playlistHash[:16]+".m3u8"
+	trackHash, err := hashFiles(t.files...)
+	for _, file := range append([]*hlspackage.File{playlist}, t.files...) {
+		file.Path, file.Rendition = manifest.TrackDirectory+trackHash+"/"+file.Path, rendition
+	}
+	return playlist, err
+}
+
+func hashFiles(files ...*hlspackage.File) (string, error) {
+	hash := sha256.New()
+	var content []byte
+	for _, file := range files {
+		content = slices.Grow(content[:0], int(file.Size))[:file.Size]
+		if err := track.ReadFull(file.Generated, content, 0); err != nil {
+			return "", err
+		}
+		fmt.Fprintln(hash, file.Path, file.Size)
+		hash.Write(content)
+	}
+	return fmt.Sprintf("%.16x", hash.Sum(nil)), nil
+}

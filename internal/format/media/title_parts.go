@@ -1,0 +1,136 @@
+package media
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"io/fs"
+	"path"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/sovira/vodstore/internal/format/manifest"
+	"github.com/sovira/vodstore/internal/format/media/hlspackage"
+	"github.com/sovira/vodstore/internal/format/media/matroska"
+	"github.com/sovira/vodstore/internal/format/media/mp4"
+	"github.com/sovira/vodstore/internal/format/media/subtitle"
+	"github.com/sovira/vodstore/internal/format/media/track"
+)
+
+const maxPartCount = 128
+
+var (
+	subtitleExtensions = []string{".srt", ".vtt"}
+	partExtensions     = append(strings.Fields(".mp4 .m4v .m4a .mov .mkv .mka .webm"), subtitleExtensions...)
+	// languageSuffixPattern matches the end of "en", "film.pt-BR" and "audio_deu".
+	languageSuffixPattern = regexp.MustCompile(`(?:^|[._-])([a-z]{2}(?:-[A-Za-z0-9]{2,4})?|[a-z]{3})$`)
+)
+
+// ValidatePartName returns an error unless a file of this name becomes a part of a title.
+func ValidatePartName(name string) error {
+	if file := (hlspackage.File{Path: name}); !file.HasExtension(partExtensions...) || !fs.ValidPath(name) || path.Base(name)[0] == '.' {
+		return fmt.Errorf("the track name %.200q is not a file name that ends with one of %s", name, strings.Join(partExtensions, " "))
+	}
+	return nil
+}
+
+// selectParts returns the media and subtitle files.
+// An archive with a playlist or an MPD has no parts.
+func selectParts(files []*hlspackage.File) []*hlspackage.File {
+	parts := slices.DeleteFunc(slices.Clone(files), func(file *hlspackage.File) bool { return ValidatePartName(file.Path) != nil })
+	if len(parts) == 0 || slices.ContainsFunc(files, func(file *hlspackage.File) bool { return file.HasExtension(".m3u8", ".m3u", ".mpd") }) {
+		return nil
+	}
+	return parts
+}
+
+// titleTrack is one rendition of a title.
+type titleTrack struct {
+	manifest.Rendition
+	part *hlspackage.File
+	// isMuxedAudio is true for the audio of a part that also has video.
+	isMuxedAudio bool
+	// files are the init segment, if there is one, and then the segments.
+	files []*hlspackage.File
+}
+
+// addPart adds the tracks of one file.
+func (b *titleBuilder) addPart(source io.ReaderAt, file *hlspackage.File) error {
+	section := io.NewSectionReader(source, file.Offset, file.Size)
+	if file.HasExtension(subtitleExtensions...) {
+		return b.addSubtitleFile(section, file)
+	}
+	header := make([]byte, min(file.Size, 8))
+	if err := track.ReadFull(section, header, 0); err != nil {
+		return err
+	}
+	demux := mp4.Demux
+	if matroska.HasSignature(header) {
+		demux = matroska.Demux
+	} else if !mp4.HasSignature(header) {
+		return track.NewUnsupportedError(track.RemuxCommand, "the file is not MP4, MOV, Matroska or WebM")
+	}
+	movie, err := layOutMovie(section, file.Size, manifest.FormatTitle, demux)
+	if err == nil && movie.inspectSamples != nil {
+		err = movie.inspectSamples(&movie.template)
+	}
+	if err != nil {
+		return err
+	}
+	b.extentsByPart[file] = movie.visitExtents
+	b.hasDependentSegments = b.hasDependentSegments || movie.template.HasDependentSegments
+	for _, warning := range movie.template.Warnings {
+		b.Warnings = append(b.Warnings, fmt.Sprintf("%q: %s", file.Path, warning))
+	}
+	for index, rendition := range movie.template.Renditions {
+		t := &titleTrack{Rendition: rendition, part: file, files: movie.remuxer.listTrackFiles(index, &rendition)}
+		if t.isMuxedAudio = rendition.IsAudioOnly && !movie.template.Renditions[0].IsAudioOnly; rendition.IsAudioOnly && len(movie.template.Renditions) == 1 {
+			name, language := parsePartName(file.Path)
+			t.Name, t.Language = cmp.Or(movie.remuxer.tracks[0].Name, name), cmp.Or(language, t.Language)
+		}
+		b.tracks = append(b.tracks, t)
+		if b.sampleCount += len(movie.remuxer.tracks[index].Samples); b.sampleCount > 2*track.MaxSampleCount {
+			return fmt.Errorf("%w: the parts have more than %d samples", ErrTooLarge, 2*track.MaxSampleCount)
+		}
+	}
+	return b.addTextTracks(file, movie.textTracks...)
+}
+
+func (b *titleBuilder) addSubtitleFile(source io.ReaderAt, file *hlspackage.File) error {
+	if file.Size > subtitle.MaxBytes {
+		return fmt.Errorf("%w: the subtitles have %d bytes, expected at most %d", ErrTooLarge, file.Size, subtitle.MaxBytes)
+	}
+	data := make([]byte, file.Size)
+	if err := track.ReadFull(source, data, 0); err != nil {
+		return err
+	}
+	content, err := subtitle.ConvertFile(data)
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	name, language := parsePartName(file.Path)
+	return b.addTextTracks(file, textTrack{manifest.Rendition{IsText: true, Name: name, Language: language}, content})
+}
+
+func (b *titleBuilder) addTextTracks(part *hlspackage.File, tracks ...textTrack) error {
+	for _, t := range tracks {
+		if b.subtitleBytes += len(t.content); b.subtitleBytes > maxTotalSubtitleBytes {
+			return fmt.Errorf("%w: the subtitles have more than %d bytes in all", ErrTooLarge, maxTotalSubtitleBytes)
+		}
+		b.tracks = append(b.tracks, &titleTrack{Rendition: t.Rendition, part: part, files: []*hlspackage.File{newWholeFile("0.vtt", t.content)}})
+	}
+	return nil
+}
+
+// parsePartName returns the file name without its extension, and the language with which that ends, or "".
+func parsePartName(filePath string) (name, language string) {
+	name = strings.TrimSuffix(path.Base(filePath), path.Ext(filePath))
+	if match := languageSuffixPattern.FindStringSubmatch(name); match != nil {
+		language = track.NormalizeLanguage(match[1])
+	}
+	if len(language) == 3 { // Words such as "sub" and "aac" are codes of rare languages too.
+		language = ""
+	}
+	return name, language
+}

@@ -1,0 +1,180 @@
+package gateway
+
+import (
+	"archive/tar"
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"path"
+	"slices"
+
+	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/internal/format/manifest"
+	"github.com/sovira/vodstore/internal/format/media"
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/gateway/ingest"
+	"github.com/sovira/vodstore/internal/metadata/catalog"
+)
+
+// trackEdit stores a title again with one part added, replaced or removed (journal/titles.md).
+type trackEdit struct {
+	id, name string
+	// current is nil if the edit creates the video.
+	current *openVersion
+	// content is nil if the edit removes the part.
+	content *io.SectionReader
+}
+
+// listParts treats a video from one file as a title of one part.
+func listParts(version *openVersion) ([]manifest.Part, error) {
+	placement := version.placement.Load()
+	switch m := version.layout.Manifest; m.Format {
+	case manifest.FormatTitle:
+		return m.Package.Parts, nil
+	case manifest.FormatMP4:
+		return []manifest.Part{{Path: "main.mp4", Size: int(placement.Size)}}, nil
+	case manifest.FormatMatroska:
+		return []manifest.Part{{Path: "main.mkv", Size: int(placement.Size)}}, nil
+	default:
+		return nil, api.NewProblem(http.StatusConflict, "video %q has no separate tracks, because it was not uploaded as MP4 or Matroska files", placement.ID)
+	}
+}
+
+func (g *gateway) openCurrentVersion(ctx context.Context, id string) (*openVersion, error) {
+	placement, err := g.catalog.GetVideo(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	return g.versions.openForDownload(ctx, placement)
+}
+
+func (g *gateway) listTracks(writer http.ResponseWriter, request *http.Request, id string) error {
+	version, err := g.openCurrentVersion(request.Context(), id)
+	if err != nil {
+		return err
+	}
+	parts, err := listParts(version)
+	if err != nil {
+		return err
+	}
+	list := api.TrackList{VideoID: id, Version: version.placement.Load().GetPublicVersion().String()}
+	for _, part := range parts {
+		list.Tracks = append(list.Tracks, api.TrackFile{Name: part.Path, Size: int64(part.Size)})
+	}
+	return writeJSON(writer, http.StatusOK, list)
+}
+
+// editTrack handles PUT and DELETE.
+func (g *gateway) editTrack(writer http.ResponseWriter, request *http.Request, id string, precondition video.Precondition) error {
+	edit, err := g.prepareTrackEdit(request, id, precondition)
+	if err != nil {
+		return err
+	}
+	if !g.uploadSlots.TryAcquire(1) {
+		return newUploadLimitProblem()
+	}
+	defer g.uploadSlots.Release(1)
+	var record *api.Video
+	if request.Method == http.MethodDelete {
+		record, err = g.storeTrackEdit(request.Context(), edit)
+	} else {
+		record, err = g.receiveBody(writer, request, func(source io.ReaderAt, size int64) (*api.Video, error) {
+			edit.content = io.NewSectionReader(source, 0, size)
+			return g.storeTrackEdit(request.Context(), edit)
+		})
+	}
+	if err != nil && precondition == (video.Precondition{}) && toProblem(err).Status == http.StatusPreconditionFailed {
+		return api.NewProblem(http.StatusServiceUnavailable, "another write changed video %q during the edit; try again", id)
+	} else if err != nil {
+		return err
+	}
+	return writeRecord(writer, http.StatusOK, record)
+}
+
+func (g *gateway) prepareTrackEdit(request *http.Request, id string, precondition video.Precondition) (edit *trackEdit, err error) {
+	edit = &trackEdit{id: id, name: request.PathValue("name")}
+	if err := media.ValidatePartName(edit.name); err != nil {
+		return nil, api.NewProblem(http.StatusBadRequest, "%s", err)
+	}
+	if edit.current, err = g.openCurrentVersion(request.Context(), id); errors.Is(err, catalog.ErrNotFound) && request.Method == http.MethodPut {
+		return edit, precondition.Check(nil)
+	} else if err != nil {
+		return nil, err
+	}
+	parts, err := listParts(edit.current)
+	if err != nil {
+		return nil, err
+	}
+	if request.Method == http.MethodDelete && !slices.ContainsFunc(parts, func(part manifest.Part) bool { return part.Path == edit.name }) {
+		return nil, api.NewProblem(http.StatusNotFound, "video %q has no track %.200q", id, edit.name)
+	}
+	return edit, precondition.Check(&edit.current.placement.Load().Record)
+}
+
+// storeTrackEdit commits only over the version that it has read, so no concurrent write is lost.
+func (g *gateway) storeTrackEdit(ctx context.Context, edit *trackEdit) (*api.Video, error) {
+	upload := ingest.Request{ID: edit.id, Precondition: video.Precondition{IfNoneMatch: "*"}}
+	var size int64
+	if edit.current != nil {
+		upload.Precondition, upload.KeepsPublicPatterns = video.Precondition{IfMatch: edit.current.entityTag[0]}, true
+		size = edit.current.placement.Load().Size
+	}
+	if edit.content != nil {
+		if size += edit.content.Size(); size < 0 || size > int64(g.config.MaxUploadBytes) {
+			return nil, g.newTooLargeProblem()
+		}
+	}
+	return g.ingestGenerated(ctx, upload, size, func(destination io.Writer) error {
+		archive := tar.NewWriter(destination)
+		if err := g.copyOtherParts(ctx, archive, edit); err != nil {
+			return err
+		}
+		if edit.content != nil {
+			if err := addArchiveFile(archive, edit.name, edit.content.Size(), edit.content); err != nil {
+				return err
+			}
+		}
+		return archive.Close()
+	})
+}
+
+func (g *gateway) copyOtherParts(ctx context.Context, archive *tar.Writer, edit *trackEdit) error {
+	if edit.current == nil {
+		return nil
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	size := edit.current.placement.Load().Size
+	source, input := io.Pipe()
+	defer source.Close()
+	go func() { input.CloseWithError(g.copySource(ctx, input, edit.current, 0, size)) }()
+	copyFile := func(name string, size int64, content io.Reader) error {
+		if name == edit.name {
+			return nil
+		}
+		return addArchiveFile(archive, name, size, content)
+	}
+	if parts, _ := listParts(edit.current); edit.current.layout.Manifest.Format != manifest.FormatTitle {
+		return copyFile(parts[0].Path, size, source)
+	}
+	for files := tar.NewReader(source); ; {
+		header, err := files.Next()
+		if err == io.EOF { //nolint:errorlint // An error of a storage node may wrap io.EOF, and must not end the archive.
+			return nil
+		} else if err == nil && header.Typeflag == tar.TypeReg {
+			err = copyFile(path.Clean(header.Name), header.Size, files)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func addArchiveFile(archive *tar.Writer, name string, size int64, content io.Reader) error {
+	if err := archive.WriteHeader(&tar.Header{Name: name, Size: size, Mode: 0o644, Format: tar.FormatPAX}); err != nil {
+		return err
+	}
+	_, err := io.CopyBuffer(archive, content, make([]byte, spoolChunkBytes))
+	return err
+}
