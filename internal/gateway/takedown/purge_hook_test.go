@@ -48,12 +48,14 @@ func TestPurgeHookIsRetriedByAnyGatewayUntilItSucceeds(t *testing.T) {
 	require.NoError(t, catalogtest.Commit(ctx, store, current))
 	require.NoError(t, store.SetPublicPatterns(ctx, "pilot", video.Precondition{}, []string{"*"}))
 	require.NoError(t, store.SetPublicPatterns(ctx, "pilot", video.Precondition{}, []string{"poster.jpg"}))
+	require.NoError(t, store.SwapPublicPatterns(ctx, current, []string{"poster.jpg"}, nil))
 	require.NoError(t, store.DeleteVideo(ctx, "pilot"))
 	expected := []api.PurgeEvent{
 		{Event: catalog.EventFilesChanged, VideoID: "pilot", Version: current.Version.String(), PathPrefix: "/play/pilot/"},
 		{Event: catalog.EventVersionPurged, VideoID: "pilot", Version: replaced.Version.String(), PathPrefix: "/play/pilot/"},
 		{Event: catalog.EventVideoDeleted, VideoID: "pilot", Version: current.Version.String(), PathPrefix: "/play/pilot/"},
 	}
+	expected = append(expected, expected[0]) // Files were hidden twice.
 	require.Empty(t, deliverAfter(purgeDelay/2, http.StatusOK), "gateways may still serve the video")
 	require.ElementsMatch(t, expected, deliverAfter(time.Hour, http.StatusInternalServerError))
 	require.Empty(t, deliverAfter(time.Hour+time.Second, http.StatusOK), "the retry is delayed")

@@ -67,7 +67,8 @@ func (c *Catalog) SwapPublicPatterns(ctx context.Context, record *video.Record, 
 			return nil, err
 		}
 		isStored = true
-		return &change{conditions: []clientv3.Cmp{version.isUnchanged(), hasRevision(key, revision)}, operations: []clientv3.Op{putPublicPatterns(record.Reference(), patterns)}}, nil
+		next := &change{conditions: []clientv3.Cmp{version.isUnchanged(), hasRevision(key, revision)}, operations: []clientv3.Op{putPublicPatterns(record.Reference(), patterns)}}
+		return c.addPurgeNotice(next, EventFilesChanged, record), nil
 	})
 	if err == nil && isStored {
 		c.writeMarker(ctx, record, video.Marker{VideoID: record.ID, PatternChange: newPatternChange(patterns)})
