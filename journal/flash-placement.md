@@ -51,6 +51,23 @@ granule figures predate that correction.
 The simulation assumes that an uncached data fragment gets 8 of 12 reads. It gets fewer once the others are cached, so the real
 gain is probably lower.
 
+## Dividing memory between windows and the cache
+
+With spare memory, windows grew to their cheapest length, where the last blocks save nothing. The production code in the simulator,
+on `hard-disk-node-cached.yaml` at 150 viewers for each disk, after 5 minutes:
+
+| A further block must save | A new range must be read | Windows, cache (GB) | Utilization |
+| --- | --- | --- | --- |
+| Its transfer | As often as the one it replaces | 3.7, 2.3 | 0.914 |
+| 1.2 times that | The same | 2.8, 3.1 | 0.892 |
+| 1.3 times | The same | 2.4, 3.6 | 0.894 |
+| 1.2 times | 1.5 times as often | 2.8, 3.2 | 0.881 |
+| **1.3 times, only while the cache is full** | **1.5 times as often** | 2.3, 3.7 | **0.889** |
+
+The unconditional factor also shortened windows where no cache wanted the memory, and failed the tests that count operations. So the
+node lowers its allowance instead. `hard-disk.yaml` has 0.911 at 125 viewers with or without that, so the cache gains **1.23** times
+in disk time, short of the target of 1.25. The factor of 1.5 left the simulated week's memory rows unchanged.
+
 ## On a running cluster
 
 48 emulated disks at 6cf9d28, one seed each:
@@ -60,6 +77,8 @@ gain is probably lower.
 | `hard-disk.yaml` | 136, passed | 0.93 | 0.77 |
 | `hard-disk-node-cached.yaml` | 145, passed | 0.87 | |
 | `hard-disk-flash.yaml` | 194, passed | 0.84 | 0.37 |
+| The same at 00547fb | 224, passed | 0.93 | 0.36 |
 
-The flash scenario concentrates the popularity of 600,000 videos in 120, to learn in minutes. Even so the flash was only half full
+At equal utilization, flash carried 1.65 times the viewers. Its catalog was not run without flash, so part of that may come from
+memory. The flash scenario concentrates the popularity of 600,000 videos in 120, to learn in minutes. Even so the flash was only half full
 after 6 minutes of a local run; 99.7% of it held data fragments.

@@ -68,4 +68,6 @@ scattered pages. Requests for one 4 MiB read on that kernel:
 | --- | --- | --- |
 | 2.1 to 4 | 8 | 1.0 |
 
-Slow disks therefore read directly into a pooled huge-page buffer, and copy from it.
+Slow disks therefore read directly into a pooled huge-page buffer, and copy from it. On those VMs the capacity rose from 57 to at least 84
+viewers for each disk (00547fb, which has other changes too). The mean request was still only 1.74 MB. The fit is poor under such a
+cap, because operations within its burst take no time.

@@ -9,8 +9,15 @@ func (r *BlockReport) AddCache(residence Residence, blockBytes int, countCached 
 		return
 	}
 	// Nodes that lack the range read as many blocks from their disks, so it ends where a window would.
-	windowLength := max(1, min(findCheapestLength(*r, float64(blockBytes)), int(r.Allowance/math.Sqrt(float64(blockBytes)))))
+	windowLength := max(1, min(findCheapestLength(*r, float64(blockBytes), 1), int(r.Allowance/math.Sqrt(float64(blockBytes)))))
 	if heldBlocks := countCached(windowLength*blockBytes) / blockBytes; heldBlocks > 0 {
 		r.Residence, r.HeldBlocks = residence, heldBlocks
 	}
+}
+
+// YieldToCache lowers the allowance, because the last blocks of the cheapest window save less than
+// their memory does in a full cache (journal/flash-placement.md).
+func (r *BlockReport) YieldToCache(blockBytes int) {
+	const minSaving = 1.3
+	r.Allowance = min(r.Allowance, float64(findCheapestLength(*r, float64(blockBytes), minSaving))*math.Sqrt(float64(blockBytes)))
 }

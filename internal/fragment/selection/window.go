@@ -153,7 +153,7 @@ func ComputeWindowLength(disk BlockReport, run Run) int {
 	sampled := min(remaining, 16)
 	blockBytes := float64(run.Offsets[sampled]-run.Offsets[0]) / float64(sampled)
 	length := disk.Allowance / math.Sqrt(blockBytes)
-	length = min(length, float64(findCheapestLength(disk, blockBytes)), getTransferLimit(disk, run, blockBytes))
+	length = min(length, float64(findCheapestLength(disk, blockBytes, 1)), getTransferLimit(disk, run, blockBytes))
 	length *= 1 + run.Jitter*maxJitter
 	if length < 2 {
 		return 1
@@ -176,11 +176,12 @@ func getTransferLimit(disk BlockReport, run Run, blockBytes float64) float64 {
 }
 
 // findCheapestLength minimizes the time of an operation over the expected number of its blocks that are requested.
-func findCheapestLength(disk BlockReport, blockBytes float64) (length int) {
+// Each further block must save minSaving times its transfer.
+func findCheapestLength(disk BlockReport, blockBytes, minSaving float64) (length int) {
 	transferSeconds := blockBytes * disk.SecondsPerByte
 	seconds, requestedCount, stayProbability := disk.Positioning.Seconds()+transferSeconds, 1.0, 1.0
 	for length = 1; length < MaxWindowBlocks; length++ {
-		if stayProbability *= 1 - disk.LeaveProbability; transferSeconds >= stayProbability*seconds/requestedCount {
+		if stayProbability *= 1 - disk.LeaveProbability; minSaving*transferSeconds >= stayProbability*seconds/requestedCount {
 			break
 		}
 		seconds, requestedCount = seconds+transferSeconds, requestedCount+stayProbability

@@ -9,7 +9,7 @@ import (
 const memoryGranuleCount = 1024
 
 // Free memory takes any range of a data fragment, so that its second request is already a hit.
-var memoryThreshold = threshold{minRequests: -1, margin: 1}
+var memoryThreshold = threshold{minRequests: -1, margin: 1.5}
 
 // Memory is a cache in memory. It is safe for concurrent use, and deterministic.
 type Memory struct {
@@ -40,4 +40,11 @@ func (m *Memory) Read(key video.CopyKey, offset int64, length int) *buffer.Buffe
 		copy(data.Bytes()[start-offset:], cached.value[start-cached.start:])
 	}
 	return data
+}
+
+// IsFull reports whether the cache is near its limit, which varies with the windows.
+func (m *Memory) IsFull() bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.usedBytes > m.limitBytes/4*3
 }

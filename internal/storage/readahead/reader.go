@@ -139,6 +139,9 @@ func (r *Reader) Cancel(request *Request, keepsWindow bool) bool {
 func (r *Reader) Describe(request *Request) selection.BlockReport {
 	report, disk := r.describeWindows(request), r.config.Queue.GetDiskFeedback(request.File, request.Deadline)
 	report.Wait, report.Backlog, report.Positioning, report.SecondsPerByte = disk.Wait, disk.Backlog, disk.Positioning, disk.SecondsPerByte
+	if r.Cache.IsFull() {
+		report.YieldToCache(request.Length)
+	}
 	report.AddCache(selection.InMemory, request.Length, func(length int) int { return r.Cache.CountCached(request.Key, request.Offset, length) })
 	return report
 }
