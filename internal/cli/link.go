@@ -11,6 +11,7 @@ import (
 // LinkCommand is `vodstore link`.
 type LinkCommand struct {
 	ID         string        `arg:"" help:"Video ID."`
+	DASH       bool          `name:"dash" xor:"type" help:"Link to the MPD instead of the HLS playlist."`
 	MP4        bool          `name:"mp4" xor:"type" help:"Link to the uploaded MP4 file instead of the HLS playlist."`
 	File       string        `xor:"type" placeholder:"PATH" help:"Link to a public file of a package, such as poster.jpg."`
 	Lifetime   time.Duration `placeholder:"DURATION" help:"How long the link works. Default: the gateway's --playback-path-lifetime, or no limit with --file."`
@@ -20,9 +21,12 @@ type LinkCommand struct {
 // Run prints a signed URL.
 func (c *LinkCommand) Run(ctx context.Context, connection *client.Client) error {
 	options := client.LinkOptions{File: c.File, Lifetime: c.Lifetime}
-	if c.MP4 {
+	switch {
+	case c.DASH:
+		options.Type = api.LinkDASH
+	case c.MP4:
 		options.Type = api.LinkMP4
-	} else if c.File != "" {
+	case c.File != "":
 		options.Type = api.LinkFile
 	}
 	link, err := connection.GetLink(ctx, c.ID, options)

@@ -125,6 +125,7 @@ func (f *fixture) testLinkLifetime(t *testing.T) {
 func (f *fixture) testMP4Link(t *testing.T) {
 	origin, clip := f.cluster.StartProxy(t), media.GenerateDemo()
 	require.Zero(t, f.runCommand(t, clip, "upload", "progressive", "-").exitCode)
+	require.Contains(t, string(sendRequest(t, http.MethodGet, origin+f.getLink(t, "progressive", "--dash").Path, nil, nil).body), "<MPD")
 	link := f.getLink(t, "progressive", "--mp4")
 	response := sendRequest(t, http.MethodGet, origin+link.Path, nil, nil)
 	require.Equal(t, "video/mp4", response.header.Get("Content-Type"))
