@@ -10,8 +10,9 @@ import (
 )
 
 const (
-	badCopyLifetime = 5 * time.Second
-	maxBadCopies    = 16384
+	badCopyLifetime  = 5 * time.Second
+	lateCopyLifetime = time.Minute
+	maxBadCopies     = 16384
 )
 
 type copyIdentity struct {
@@ -19,9 +20,10 @@ type copyIdentity struct {
 	copy    video.Copy
 }
 
-// badCopySet holds the copies that were found missing or corrupt. Reads use them only as a last
-// resort. The set is emptied every badCopyLifetime, so that a repaired copy is used again.
+// badCopySet holds copies that reads use only as a last resort. The set is emptied every lifetime,
+// so that a repaired copy is used again.
 type badCopySet struct {
+	lifetime time.Duration
 	// current is nil while the set is empty, so the usual read does no lookup.
 	current atomic.Pointer[badCopyGeneration]
 }
@@ -54,7 +56,7 @@ func (s *badCopySet) contains(version video.Version, stored video.Copy, now time
 func (s *badCopySet) add(version video.Version, stored video.Copy, now time.Time) bool {
 	generation := s.getGeneration(now)
 	for ; generation == nil; generation = s.getGeneration(now) {
-		s.current.CompareAndSwap(nil, &badCopyGeneration{expiresAt: now.Add(badCopyLifetime)})
+		s.current.CompareAndSwap(nil, &badCopyGeneration{expiresAt: now.Add(s.lifetime)})
 	}
 	if generation.size.Load() >= maxBadCopies {
 		return false

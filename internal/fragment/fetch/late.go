@@ -40,6 +40,7 @@ func (o *operation) checkPending(count int) {
 		}
 		if age := now.Sub(attempt.startedAt); o.read.Download && age > downloadReplacementTimeout || o.read.Background && age > copyReplacementTimeout {
 			attempt.health = max(attempt.health, selection.Suspected)
+			o.reader.lateCopies.add(o.placement.Version, attempt.copy, now)
 		}
 		// The transport closes a silent connection after FailureTimeout, so this waits for a new one.
 		if silence > selection.FailureTimeout+retryInterval && now.Sub(attempt.startedAt) > retryInterval {

@@ -275,7 +275,7 @@ func (o *operation) requestPrimaries(count int) {
 func (o *operation) requestReplacements(count int) progress {
 	current, now, counter := o.getProgress(), time.Now(), o.reader.metrics.replacements
 	o.copies = o.copyIndex.AppendAll(o.copies[:0], o.objectIndex, o.fragments&^current.expected)
-	o.startAttempts(o.selector.Select(o.listCandidates(selection.Healthy, now), count-current.expected.Count()), true, counter, now)
+	o.startAttempts(o.selector.SelectForDemand(o.listCandidates(selection.Healthy, now), count-current.expected.Count(), o.demand), true, counter, now)
 	if current = o.getProgress(); o.healthyOnly {
 		current.possible = current.expected
 	} else if current.expected.Count() < count {

@@ -71,7 +71,8 @@ type Reader struct {
 	config       Config
 	client       *transport.Client
 	metrics      metrics
-	badCopies    badCopySet
+	badCopies    badCopySet // missing or corrupt
+	lateCopies   badCopySet // too late for a background read
 	operations   sync.Pool
 	localWindows *localWindows
 
@@ -90,6 +91,7 @@ func NewReader(config Config) *Reader {
 		client: transport.NewClient(transport.ClientConfig{TLS: config.Credentials.NewResumingTLSConfig(), Plaintext: config.Plaintext, Lazy: config.Lazy}),
 		hedger: selection.NewHedger(), localWindows: newLocalWindows(config.WindowMemory),
 	}
+	reader.badCopies.lifetime, reader.lateCopies.lifetime = badCopyLifetime, lateCopyLifetime
 	reader.peers.Store(new([]*transport.Peer))
 	reader.operations.New = func() any { return newOperation(reader) }
 	reader.metrics = newMetrics(reader)
@@ -188,6 +190,9 @@ func (r *Reader) describeCopy(version video.Version, stored video.Copy, now time
 	state := peer.GetState()
 	candidate.Estimate = state.Estimate(now)
 	candidate.Health = r.applyPolicy(candidate.Health)
+	if r.lateCopies.contains(version, stored, now) {
+		candidate.BackgroundDelay += copyReplacementTimeout.Seconds()
+	}
 	if plan := r.plan.Load(); plan != nil && int(stored.Node) < len(plan.Servers) && plan.Servers[stored.Node].Up {
 		candidate.Price = plan.Servers[stored.Node].Price
 	}
