@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"math"
 	"time"
 
 	"github.com/sovira/vodstore/internal/format/video"
@@ -12,8 +13,6 @@ const (
 	viewerRate = 1.0 / video.SegmentSeconds
 	// calibrationMemory is the time constant, in seconds, of the comparison with the disks' busy time.
 	calibrationMemory = 30
-	// The lasting cost is at least its mean over rippleMemory seconds, up to maxRipple times its value.
-	rippleMemory, maxRipple = 60, 1.2
 	// gatewayLossDuration is the time in which a lost gateway's viewers play what it had read.
 	gatewayLossDuration = 90 * time.Second
 )
@@ -65,7 +64,7 @@ func (c *calibration) getRatio(f *fleet) float64 {
 }
 
 // updateCommitments sets the present and the lasting demand of each video, and of all together.
-func (p *Planner) updateCommitments(elapsed float64) {
+func (p *Planner) updateCommitments() {
 	var playing model.Traffic
 	for _, state := range p.videos.states {
 		playing.Add(state.playing, 1)
@@ -95,20 +94,15 @@ func (p *Planner) updateCommitments(elapsed float64) {
 		p.totals.lastingLoad += state.lasting.load
 		p.totals.offeredLoad += state.getOfferedRate() * state.lasting.cost
 	}
-	// Viewers who started together read their windows together. Admitting in every trough of that
-	// ripple would fill the cluster to its lowest load, and not to its mean.
-	unitLoad := p.totals.requestRate / p.fleet.typical.Mean()
-	p.lastingSeconds += computeGain(elapsed, rippleMemory) * (p.totals.lastingLoad/unitLoad - p.lastingSeconds)
-	p.totals.lastingLoad = max(p.totals.lastingLoad, min(p.lastingSeconds*unitLoad, maxRipple*p.totals.lastingLoad))
 }
 
 // computePlayingScale corrects the two cases in which the playing traffic is wrong for as long as a
 // buffer lasts. After many viewers have left, their unplayed objects still count. After a gateway's
 // loss, the objects that its viewers are playing no longer do.
 func (p *Planner) computePlayingScale(playing model.Traffic) float64 {
-	const noiseMargin = 1.15
+	noiseMargin := 1.02 + 2/math.Sqrt(2*rateMemory*p.videos.requestRate+1)
 	scale := 1.0
-	if !p.isCongested() {
+	if p.videos.age > 2*rateMemory && !p.isCongested() {
 		scale = min(1, (noiseMargin*p.videos.requestRate+1)/(float64(playing.Requests)+1))
 	}
 	if p.now.Sub(p.videos.gatewayLostAt) < gatewayLossDuration {

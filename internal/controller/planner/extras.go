@@ -35,7 +35,7 @@ const (
 type extraCopy struct {
 	state *videoState
 	copy  video.Copy // Node and ID are 0 while it is only needed
-	// priority is the expected reads per second per byte, discounted for delay and redundancy.
+	// priority is the expected reads per second per byte, discounted for delay, redundancy and idle homes.
 	priority float64
 	urgent   bool
 	expired  bool
@@ -152,7 +152,7 @@ func (p *Planner) appendExtraCopies(copies []extraCopy, state *videoState) []ext
 	if fraction < minimumExtraFraction || expected.rate < minimumHotRate {
 		fraction = 0
 	}
-	isCrowd := video.DataFragments*expected.rate >= urgentHomeUtilization*p.fleet.sumHomeCapacity(placement)
+	homeUtilization := video.DataFragments * expected.rate / max(p.fleet.sumHomeCapacity(placement), 1e-9)
 	retainedFraction := p.computeExtraFraction(placement, hysteresis*expected.rate)
 	for _, chunk := range expected.chunks {
 		// A copy supplies part of its server's capacity, and at most 8/12 of the chunk's rate.
@@ -161,7 +161,7 @@ func (p *Planner) appendExtraCopies(copies []extraCopy, state *videoState) []ext
 		}
 		reads, supply := video.DataFragments*chunk.rate, 0.0
 		getPriority := func() float64 {
-			return chunk.rate / float64(computeCopyBytes(placement, chunk.objects)) /
+			return min(homeUtilization, 2) * chunk.rate / float64(computeCopyBytes(placement, chunk.objects)) /
 				(1 + chunk.delay/burstSeconds) / (1 + 4*supply/reads)
 		}
 		count := video.TotalFragments
@@ -182,7 +182,7 @@ func (p *Planner) appendExtraCopies(copies []extraCopy, state *videoState) []ext
 		for ; supply+next/2 < fraction*reads && count < p.fleet.upCount; supply, count = supply+next, count+1 {
 			copies = append(copies, extraCopy{
 				state: state, copy: video.Copy{Range: chunk.objects}, priority: getPriority(),
-				urgent: chunk.delay <= urgentSeconds && isCrowd,
+				urgent: chunk.delay <= urgentSeconds && homeUtilization >= urgentHomeUtilization,
 			})
 		}
 	}

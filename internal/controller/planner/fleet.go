@@ -2,6 +2,7 @@ package planner
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/sovira/vodstore/internal/format/video"
@@ -42,6 +43,9 @@ type fleet struct {
 }
 
 func (f *fleet) update(servers []Server, elapsed float64) {
+	if f.nodes == nil {
+		elapsed = math.Inf(1) // The averages start at the first values.
+	}
 	count := max(len(f.nodes), 1)
 	var measured []model.Service
 	for _, server := range servers {

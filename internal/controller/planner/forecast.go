@@ -3,6 +3,7 @@ package planner
 import (
 	"math"
 	"math/bits"
+	"slices"
 
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/model/demand"
@@ -66,80 +67,95 @@ func (p *Planner) computeExtraFraction(placement *video.Placement, rate float64)
 	return max(0, 1-homeCapacity*max(homeShare, reads/p.fleet.totalCapacity)/reads)
 }
 
-// forecastDemand predicts each chunk's peak: viewers advance through the video, so the rate that
-// is now up to lookaheadSeconds before a chunk will pass over it. It has no chunks while the
-// positions are unknown and no premiere is announced.
-func (p *Planner) forecastDemand(state *videoState) forecast {
-	placement := state.placement
-	duration := max(placement.Duration.Seconds(), 1)
-	// A package is stored as one run of objects for each rendition.
-	runCount := max(1, math.Round(float64(placement.ObjectCount)/float64(placement.SegmentCount+1)))
-	runLength := max(1, placement.ObjectCount/int(runCount))
-	objectsPerSecond := float64(runLength) / duration
-	result := forecast{rate: p.forecastRate(state)}
-
+// audience is where a video's viewers are, and how those of an announced premiere will arrive.
+type audience struct {
 	// prefix[i] is the rate of the objects before i.
-	prefix := make([]float64, placement.ObjectCount+1)
-	var density float64 // highest mean rate of minChunkLength adjacent objects
-	if total := sum(state.positions); total > 0 {
-		scale := result.rate / total
-		for index, rate := range state.positions {
-			prefix[index+1] = prefix[index] + rate*scale
-			density = max(density, (prefix[index+1]-prefix[max(index+1-minChunkLength, 0)])/minChunkLength)
-		}
-	}
-	var arrivalRate, rampSeconds float64
-	viewerLoad := demand.EstimateViewerRate(placement) * p.totals.coldCost
-	if premiere := state.premiere; premiere != nil {
-		rampSeconds = max(premiere.Ramp.Seconds(), video.SegmentSeconds)
-		arrivalRate = float64(premiere.ExpectedViewers) / rampSeconds
-		result.rate = max(result.rate, arrivalRate*min(rampSeconds+burstSeconds/2, duration)*viewerLoad)
-		density = max(density, arrivalRate*viewerLoad/runCount/objectsPerSecond)
-	}
-	if density == 0 {
-		return result
-	}
+	prefix []float64
+	// A package is stored as one run of objects for each rendition.
+	runLength        int
+	objectsPerSecond float64
+	// arrivalLoad is what the premiere adds to each run per second, for rampSeconds, since elapsedSeconds.
+	arrivalLoad, rampSeconds, elapsedSeconds float64
+}
 
-	length := p.chooseChunkLength(placement, density)
-	lookahead := int(lookaheadSeconds * objectsPerSecond)
-	for first := 0; first < placement.ObjectCount; first += length {
-		end := min(first+length, placement.ObjectCount)
-		next := chunk{objects: video.ObjectRange{First: uint32(first), Count: uint32(end - first)}}
-		// A higher rate further back replaces the delay only if it is much higher.
-		var rateAtDelay float64
-		for shift := 0; shift <= min(lookahead, end); shift++ {
-			rate := prefix[end-shift] - prefix[max(first-shift, 0)]
-			next.rate = max(next.rate, rate)
-			if rate > 2*rateAtDelay {
-				rateAtDelay, next.delay = rate, float64(shift)/objectsPerSecond
-			}
+// forecastChunk predicts the peak of the objects [first, end): viewers advance through the video,
+// so the rate that is now up to lookaheadSeconds before them will pass over them.
+func (a *audience) forecastChunk(first, end int) chunk {
+	result := chunk{objects: video.ObjectRange{First: uint32(first), Count: uint32(end - first)}}
+	// A higher rate further back replaces the delay only if it is much higher.
+	var rateAtDelay float64
+	for shift := range 1 + min(int(lookaheadSeconds*a.objectsPerSecond), end) {
+		rate := a.prefix[end-shift] - a.prefix[max(first-shift, 0)]
+		result.rate = max(result.rate, rate)
+		if rate > 2*rateAtDelay {
+			rateAtDelay, result.delay = rate, float64(shift)/a.objectsPerSecond
 		}
-		if state.premiere != nil {
-			delay := float64(min(first%runLength, (end-1)%runLength))/objectsPerSecond - max(0, p.now.Sub(state.premiere.StartsAt).Seconds())
-			rate := arrivalRate * min(float64(end-first)/objectsPerSecond, rampSeconds) * viewerLoad / runCount
-			if delay <= lookaheadSeconds && rate > next.rate {
-				next.rate, next.delay = rate, max(0, delay)
-			}
-		}
-		// The remains of viewers that have passed, and stray viewers, do not justify copies.
-		if next.rate >= 0.05*min(density*float64(end-first), result.rate) {
-			result.chunks = append(result.chunks, next)
-		}
+	}
+	delay := float64(min(first%a.runLength, (end-1)%a.runLength))/a.objectsPerSecond - a.elapsedSeconds
+	if rate := a.arrivalLoad * min(float64(end-first)/a.objectsPerSecond, a.rampSeconds); delay <= lookaheadSeconds && rate > result.rate {
+		result.rate, result.delay = rate, max(0, delay)
 	}
 	return result
 }
 
-// chooseChunkLength returns the length at which one copy can carry a chunk's whole rate. Longer
-// chunks need more bytes, and shorter ones more copies. It never exceeds the length of an existing
-// copy, so that every copy covers whole chunks.
-func (p *Planner) chooseChunkLength(placement *video.Placement, density float64) int {
-	length := min(2*copyShare*p.fleet.getMeanDiskCapacity()/density, chunkCopySeconds/p.fleet.typical.Mean()/p.totals.coldCost, maxChunkLength)
-	// The end of a chunk cuts a window short.
-	length = max(length, minChunkLength*p.totals.windowSeconds/video.SegmentSeconds)
-	for _, extra := range append(p.pending.listCopies(AddExtra, placement.Version), placement.Extras...) {
-		if first, end := getBounds(extra.Range, placement.ObjectCount); end < placement.ObjectCount {
-			length = min(length, float64(end-first))
+// forecastDemand has no chunks while the positions are unknown and no premiere is announced.
+func (p *Planner) forecastDemand(state *videoState) forecast {
+	placement := state.placement
+	duration, result := max(placement.Duration.Seconds(), 1), forecast{rate: p.forecastRate(state)}
+	runCount := max(1, math.Round(float64(placement.ObjectCount)/float64(placement.SegmentCount+1)))
+	viewers := audience{prefix: make([]float64, placement.ObjectCount+1), runLength: max(1, placement.ObjectCount/int(runCount))}
+	viewers.objectsPerSecond = float64(viewers.runLength) / duration
+	if total := sum(state.positions); total > 0 {
+		for index, rate := range state.positions {
+			viewers.prefix[index+1] = viewers.prefix[index] + rate/total*result.rate
 		}
 	}
-	return 1 << (bits.Len(uint(math.Max(length, minChunkLength))) - 1)
+	if premiere := state.premiere; premiere != nil {
+		viewers.rampSeconds, viewers.elapsedSeconds = max(premiere.Ramp.Seconds(), video.SegmentSeconds), max(0, p.now.Sub(premiere.StartsAt).Seconds())
+		arrivalLoad := float64(premiere.ExpectedViewers) / viewers.rampSeconds * demand.EstimateViewerRate(placement) * p.totals.coldCost
+		result.rate = max(result.rate, arrivalLoad*min(viewers.rampSeconds+burstSeconds/2, duration))
+		viewers.arrivalLoad = arrivalLoad / runCount
+	}
+
+	// Stray viewers do not justify copies, as long as the homes could serve them all over the video.
+	strayDensity := homeShare * p.fleet.sumHomeCapacity(placement) / video.DataFragments / float64(max(placement.ObjectCount, 1))
+	// The end of a chunk cuts a window short.
+	minLength := roundDownToPowerOfTwo(minChunkLength * max(1, p.totals.windowSeconds/video.SegmentSeconds))
+	maxLength := max(minLength, roundDownToPowerOfTwo(min(chunkCopySeconds/p.fleet.typical.Mean()/p.totals.coldCost, maxChunkLength)))
+	limits := p.listLengthLimits(placement, maxLength)
+	var addChunks func(first, length int)
+	addChunks = func(first, length int) {
+		end := min(first+length, placement.ObjectCount)
+		if first >= end {
+			return
+		}
+		// One copy should carry a chunk's rate. Longer chunks need more bytes, and shorter ones more copies.
+		next := viewers.forecastChunk(first, end)
+		if (length > minLength && next.rate > 2*copyShare*p.fleet.getMeanDiskCapacity()) || length > slices.Min(limits[first:end]) {
+			addChunks(first, length/2)
+			addChunks(first+length/2, length/2)
+		} else if next.rate > strayDensity*float64(end-first) {
+			result.chunks = append(result.chunks, next)
+		}
+	}
+	for first := 0; first < placement.ObjectCount; first += maxLength {
+		addChunks(first, maxLength)
+	}
+	return result
 }
+
+// listLengthLimits returns for each object the length of its shortest extra copy, at most maxLength.
+// A chunk is no longer, so that every copy covers whole chunks.
+func (p *Planner) listLengthLimits(placement *video.Placement, maxLength int) []int {
+	limits := slices.Repeat([]int{maxLength}, placement.ObjectCount)
+	for _, extra := range append(p.pending.listCopies(AddExtra, placement.Version), placement.Extras...) {
+		first, end := getBounds(extra.Range, placement.ObjectCount)
+		length := roundDownToPowerOfTwo(float64(2*(end-first) - 1)) // The last chunk may be truncated.
+		for index := first; index < end; index++ {
+			limits[index] = min(limits[index], length)
+		}
+	}
+	return limits
+}
+
+func roundDownToPowerOfTwo(value float64) int { return 1 << (bits.Len(uint(max(value, 1))) - 1) }

@@ -23,14 +23,16 @@ const (
 // planAdmission sets the load that new streams may add, such that the admitted streams fit both now
 // and after the worst pause of one server per video.
 func (p *Planner) planAdmission(balance *optimizer.Balance) {
-	sustainedLimit := utilizationLimit - p.fleet.computeReservedUtilization()
+	// The load of few viewers is noisy, and each of its dips would admit another.
+	noise := 0.5 / math.Sqrt(max(p.totals.requestRate/viewerRate, 25))
+	sustainedLimit := min(utilizationLimit, 1-noise) - p.fleet.computeReservedUtilization()
 	tolerable := p.videos.viewers.computeTolerableLoad(1)
 	// The viewers who end soon may watch other videos than one that dominates a server.
 	excesses := computeLargestVideoShares(balance)
 	for node, share := range excesses {
 		excesses[node] = (tolerable - 1) * (1 - share*share)
 	}
-	headrooms, clusterHeadroom := slices.Repeat([]float64{math.Inf(1)}, len(balance.Loads)), math.Inf(1)
+	headrooms, clusterHeadroom := slices.Clone(balance.Capacities), math.Inf(1)
 	applyLimits := func(balance *optimizer.Balance, getLimit func(node int) float64) {
 		limits := make([]float64, len(headrooms))
 		spares := make([]float64, len(headrooms))
@@ -43,12 +45,7 @@ func (p *Planner) planAdmission(balance *optimizer.Balance) {
 		}
 		// Without flows no pause has been tried.
 		clusterHeadroom = min(clusterHeadroom, optimizer.ComputeMaxRate(spares, len(balance.Flows) == 0))
-		usage, isFleetWide := measureBottleneck(balance, limits)
-		if isFleetWide && usage > 0.5 {
-			// Few videos can avoid the bottleneck, so the other servers' headroom is of no use.
-			clusterHeadroom = min(clusterHeadroom, (1/usage-1)*sum(balance.Loads)/video.DataFragments)
-		}
-		p.statistics.AdmissionUsage = max(p.statistics.AdmissionUsage, usage)
+		p.statistics.AdmissionUsage = max(p.statistics.AdmissionUsage, measureBottleneck(balance, limits))
 	}
 	applyLimits(balance, func(node int) float64 {
 		// The excess is also allowed without a pause, until the queues show that it is real.
@@ -58,20 +55,16 @@ func (p *Planner) planAdmission(balance *optimizer.Balance) {
 		return max(0.1, sustainedLimit+excesses[node]*max(0, 1-congestion*congestion)-hidden)
 	})
 	if p.policy.Admission {
-		for _, paused := range p.listPauses(balance) {
-			applyLimits(balance.ExcludeServers(paused, countBalancePasses(balance.Flows)), func(node int) float64 { return sustainedLimit + excesses[node] })
-		}
+		paused := balance.ExcludeServers(listPausedServers(balance), countBalancePasses(balance.Flows))
+		applyLimits(paused, func(node int) float64 { return sustainedLimit + excesses[node] })
 	}
+	var burstHeadroom float64
 	for node, capacity := range balance.Capacities {
-		if capacity == 0 {
-			headrooms[node] = 0
-		}
-		// Whatever the forecast, a start adds a burst of reads to the backlog.
-		headrooms[node] *= min(max(2*(1.5-p.fleet.backlogs[node]/maxBacklog), 0), 1)
-		p.plan.Servers[node].Headroom = headrooms[node]
+		// Whatever the forecast, each start adds a read to the backlog at once.
+		burst := max(0, 1.5*maxBacklog-p.fleet.backlogs[node]) * capacity * viewerRate * p.totals.coldCost
+		burstHeadroom += burst / video.DataFragments
+		p.plan.Servers[node].Headroom = min(headrooms[node], burst)
 	}
-
-	clusterHeadroom = min(clusterHeadroom, sum(headrooms)/video.DataFragments)
 	unplacedLoad := p.computeUnplacedLoad(balance)
 	if unplacedLoad > p.fleet.totalCapacity/video.DataFragments/2 {
 		return // The gateways' last plan is better informed.
@@ -80,24 +73,23 @@ func (p *Planner) planAdmission(balance *optimizer.Balance) {
 	p.statistics.AdmissionUsage *= 1 + reserve/max(p.totals.presentLoad, viewerRate)
 	p.plan.Admission = model.AdmissionPlan{
 		GatewayCount:       len(p.videos.lastReports),
-		Budget:             model.StartBudget{Headroom: max(0, clusterHeadroom-reserve), Cost: p.totals.coldCost, OfferedLoad: p.totals.offeredLoad},
+		Budget:             model.StartBudget{Headroom: min(max(0, clusterHeadroom-reserve), burstHeadroom), Cost: p.totals.coldCost, OfferedLoad: p.totals.offeredLoad},
 		HotVideos:          p.planHotVideos(headrooms),
 		RequestUtilization: min(p.statistics.AdmissionUsage, 1) / p.totals.requestRate,
 		IsPacing:           p.policy.Pacing && (sum(balance.Loads) > pacingUtilization*p.fleet.totalCapacity || p.isCongested()),
 	}
 }
 
-// measureBottleneck returns the load over the limit of the servers that are as utilized as the
-// busiest one, and whether they have most of the capacity.
-func measureBottleneck(balance *optimizer.Balance, limits []float64) (usage float64, isFleetWide bool) {
-	var capacity, limit, load float64
+// measureBottleneck returns the load over the limit of the servers that are as utilized as the busiest one.
+func measureBottleneck(balance *optimizer.Balance, limits []float64) float64 {
+	var limit, load float64
 	threshold := 0.97 * balance.GetPeakUtilization()
 	for node := range limits {
 		if balance.GetUtilization(video.NodeID(node)) >= threshold {
-			capacity, limit, load = capacity+balance.Capacities[node], limit+limits[node], load+balance.Loads[node]
+			limit, load = limit+limits[node], load+balance.Loads[node]
 		}
 	}
-	return load / max(limit, 1e-9), capacity > sum(balance.Capacities)/2
+	return load / max(limit, 1e-9)
 }
 
 // computeUnplacedLoad returns the load of the videos whose placements are not loaded yet, as after

@@ -25,16 +25,14 @@ type Planner struct {
 	videos      videoTable
 	calibration calibration
 	totals      totals
-	// lastingSeconds is a moving average of the lasting disk time for each requested object and server.
-	lastingSeconds float64
-	solver         optimizer.PriceSolver
-	flows          []optimizer.Flow // the committed load; reused between steps
-	plan           *model.Plan
-	weights        []float64 // of the servers, under plan
-	pending        pendingProposals
-	copyCredit     float64   // storage operations that new copies may spend
-	crowdSeenAt    time.Time // the last proposal of an extra copy for a crowd
-	statistics     Statistics
+	solver      optimizer.PriceSolver
+	flows       []optimizer.Flow // the committed load; reused between steps
+	plan        *model.Plan
+	weights     []float64 // of the servers, under plan
+	pending     pendingProposals
+	copyCredit  float64   // storage operations that new copies may spend
+	crowdSeenAt time.Time // the last proposal of an extra copy for a crowd
+	statistics  Statistics
 }
 
 // New returns a Planner for one term of leadership.
@@ -62,7 +60,7 @@ func (p *Planner) Step(input Input) Output {
 	if len(input.Demand) > 0 {
 		p.calibration.update(&p.fleet, &p.videos, elapsed)
 	}
-	p.updateCommitments(elapsed)
+	p.updateCommitments()
 
 	p.flows = p.listFlows(p.flows[:0], 0)
 	balance := p.computeBalance(optimizer.ThinFlows(p.flows, maxBalancedFlows))

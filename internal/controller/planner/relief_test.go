@@ -43,7 +43,7 @@ func TestFlowsWithNewReliefsEqualANewListing(t *testing.T) {
 			p.SetPlacement(placement)
 		}
 		p.calibration = calibration{}
-		p.updateCommitments(0)
+		p.updateCommitments()
 		p.flows = p.listFlows(nil, 0)
 		balance := p.computeBalance(optimizer.ThinFlows(p.flows, maxBalancedFlows))
 		reliefs := p.proposeReliefs(balance)

@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/model/optimizer"
 )
 
 const (
@@ -23,13 +24,13 @@ type targetChooser struct {
 	copyCounts, pullCounts []int
 	held                   map[*videoState][]video.Copy
 	pulling                map[video.CopyID]bool
-	pulledBlocks           map[video.Version]int
+	pulledBlocks           map[video.Version]optimizer.PerFragment
 }
 
 func (p *Planner) newTargetChooser(copies []extraCopy) *targetChooser {
 	chooser := &targetChooser{
 		Planner: p, copyCounts: make([]int, len(p.fleet.nodes)), pullCounts: make([]int, len(p.fleet.nodes)),
-		held: map[*videoState][]video.Copy{}, pulling: map[video.CopyID]bool{}, pulledBlocks: map[video.Version]int{},
+		held: map[*videoState][]video.Copy{}, pulling: map[video.CopyID]bool{}, pulledBlocks: map[video.Version]optimizer.PerFragment{},
 	}
 	for _, extra := range copies {
 		if extra.copy.Node != 0 {
@@ -52,11 +53,14 @@ func (c *targetChooser) addCopy(state *videoState, extra video.Copy) {
 func (c *targetChooser) addPull(version video.Version, extra video.Copy) {
 	c.pulling[extra.ID] = true
 	c.pullCounts[extra.Node]++
-	c.pulledBlocks[version] += int(extra.Range.Count)
+	blocks := c.pulledBlocks[version]
+	blocks[extra.Fragment] += float64(extra.Range.Count)
+	c.pulledBlocks[version] = blocks
 }
 
 // assign completes a copy of which only the range is set, unless a limit on transfers is reached.
-// It takes the fragment with the least capacity in the range, and deals servers out in proportion
+// It takes the fragment with the least capacity in the range and the fewest blocks in transfer,
+// since all chunks would otherwise wait for the slowest home. It deals servers out in proportion
 // to their capacities, so that adjacent chunks get different ones. Less utilized servers get more.
 func (c *targetChooser) assign(extra *video.Copy, state *videoState, bytes int64) bool {
 	placement := state.placement
@@ -68,7 +72,8 @@ func (c *targetChooser) assign(extra *video.Copy, state *videoState, bytes int64
 		// All chunks share the home copy, so it counts for little.
 		capacities[fragment], freePulls[fragment] = c.fleet.capacities[home.Node]/4, pullsPerSource
 	}
-	if state.missCost*float64(c.pulledBlocks[placement.Version]) >= sourceSeconds*c.fleet.sumHomeCapacity(placement) {
+	pulledBlocks := c.pulledBlocks[placement.Version]
+	if state.missCost*sum(pulledBlocks[:]) >= sourceSeconds*c.fleet.sumHomeCapacity(placement) {
 		return false
 	}
 	for _, move := range c.pending.listCopies(MoveHome, placement.Version) {
@@ -87,11 +92,11 @@ func (c *targetChooser) assign(extra *video.Copy, state *videoState, bytes int64
 			}
 		}
 	}
-	fragment := -1
+	fragment, lowestRank := -1, math.Inf(1)
 	for candidate, capacity := range capacities {
 		// A fragment without a readable copy would be decoded, at 8 reads a block from busy servers.
-		if capacity > 0 && freePulls[candidate] > 0 && (fragment < 0 || capacity < capacities[fragment]) {
-			fragment = candidate
+		if rank := capacity + state.missCost*pulledBlocks[candidate]; capacity > 0 && freePulls[candidate] > 0 && rank < lowestRank {
+			fragment, lowestRank = candidate, rank
 		}
 	}
 	target, lowestScore := video.NodeID(0), math.Inf(1)

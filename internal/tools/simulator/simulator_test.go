@@ -3,6 +3,7 @@ package simulator_test
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -97,4 +98,11 @@ func TestTitleInCDNIsAdmittedDuringLongTailOverload(t *testing.T) {
 	assert.Greater(t, all.Counts.Refusals, all.Summary.Starts/3)
 	assert.Less(t, title.Counts.Refusals, title.Summary.Starts/10)
 	assert.Less(t, all.Summary.StallRatio, 0.001)
+}
+
+func TestBurstOfStartsIsLimitedToWhatDisksCanBegin(t *testing.T) {
+	t.Parallel()
+	burst := runFile(t, "hard-disk-surge", "warmup: 40s", "duration: 30s", "load_changes: [{at: 0s, factor: 100000}, {at: 4s, factor: 0}]",
+		"faults: [{name: paused, at: 10s, action: pause, target: hottest}]").Windows[0]
+	assert.Less(t, burst.Counts.AdmittedStartup.Quantile(0.99), 8*time.Second)
 }
