@@ -155,12 +155,13 @@ func (s *Stream) inferSlack(request Request, isInOrder bool, now time.Time) (sla
 		return max(slack, 0), false
 	case slack < -duration || (start > s.end && gain > maxSkip):
 		return 0, true
+	case (start - s.first).Abs() < duration:
+		// The first segment of another track, which may share its rendition.
+		s.renditions |= 0b11
+		return max(slack, 0), false
 	case hasOneTrack && start < s.end && now.Sub(s.requestedAt) > earlyTolerance:
 		// Only parallel requests overtake each other.
 		return 0, true
-	case (start - s.first).Abs() < duration:
-		// The first segment of another track.
-		return max(slack, 0), false
 	case start < s.first:
 		return 0, true
 	}

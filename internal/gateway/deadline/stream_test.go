@@ -1,7 +1,6 @@
 package deadline
 
 import (
-	"strings"
 	"testing"
 	"time"
 
@@ -52,9 +51,6 @@ func TestInferredDeadlines(t *testing.T) {
 		"parallel out of order":               {{0, 0, 0.5}, {0, 8, 8.5}, {0, 16, 16.5}, {0, 12, 12.5}, {0, 24, 24.5}, {0, 20, 20.5}},
 	} {
 		var state Stream
-		if strings.HasPrefix(name, "audio") {
-			state.renditions = 0b11
-		}
 		for index, request := range requests {
 			require.InDelta(t, request.expectedSlack, computeSlack(&state, request.at, request.start, cmcd.Data{}), 1e-6, "%s: request %d", name, index)
 		}
