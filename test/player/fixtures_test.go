@@ -140,7 +140,7 @@ func cutBothEnds(file []byte) []byte { return cutEnd(file[20_001:]) }
 // runFFmpeg splits arguments at spaces. A tab stands for a space inside one argument.
 func runFFmpeg(t *testing.T, directory, arguments string, lastArguments ...string) string {
 	t.Helper()
-	command := exec.CommandContext(t.Context(), testcluster.RequireProgram(t, "ffmpeg"), "-nostdin", "-loglevel", "error")
+	command := exec.CommandContext(t.Context(), testcluster.RequireProgram(t, "ffmpeg"), "-nostdin", "-cpucount", "1", "-loglevel", "error")
 	for argument := range strings.SplitSeq(strings.TrimSpace(arguments), " ") {
 		command.Args = append(command.Args, strings.ReplaceAll(argument, "\t", " "))
 	}

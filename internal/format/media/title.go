@@ -45,6 +45,7 @@ func layOutTitle(source io.ReaderAt, files, parts []*hlspackage.File) (layout, e
 	if len(b.Files) > 0 {
 		b.Warnings = append(b.Warnings, fmt.Sprintf("%d files, such as %q, are no tracks, so viewers can fetch them only if they are marked public", len(b.Files), b.Files[0].Path))
 	}
+	b.omitRepeatedAudio()
 	b.orderTracks()
 	if err := b.checkTracks(); err != nil {
 		return layout{}, err
@@ -67,20 +68,27 @@ func layOutTitle(source io.ReaderAt, files, parts []*hlspackage.File) (layout, e
 	return result, nil
 }
 
-// orderTracks sorts the videos by bitrate, and omits the audio that other renditions of the ladder repeat.
-func (b *titleBuilder) orderTracks() {
-	all := slices.Clone(b.tracks)
-	b.tracks = slices.DeleteFunc(b.tracks, func(t *titleTrack) bool {
-		return t.isMuxedAudio && slices.ContainsFunc(all, func(other *titleTrack) bool {
-			isRepeated := other.isMuxedAudio && other.Name == t.Name && other.Codecs == t.Codecs && other.ChannelCount == t.ChannelCount
-			return isRepeated && cmp.Or(cmp.Compare(t.AverageBitrate, other.AverageBitrate), cmp.Compare(other.part.Offset, t.part.Offset)) < 0
+// omitRepeatedAudio serves one copy of the audio that several renditions of a ladder contain. A later part's
+// copy has other cache keys, so it replaces an earlier one only if its bitrate is a quarter higher.
+func (b *titleBuilder) omitRepeatedAudio() {
+	var served []*titleTrack
+	for _, t := range b.tracks {
+		index := slices.IndexFunc(served, func(other *titleTrack) bool {
+			return t.isMuxedAudio && other.isMuxedAudio && other.Name == t.Name && other.Language == t.Language && other.Codecs == t.Codecs && other.ChannelCount == t.ChannelCount
 		})
-	})
-	for _, t := range all {
-		if !slices.Contains(b.tracks, t) {
-			b.Warnings = append(b.Warnings, fmt.Sprintf("%q: audio track %q is stored but not served: another rendition has a track of the same name and codec", t.part.Path, t.Name))
+		if index < 0 {
+			served = append(served, t)
+			continue
+		} else if t.AverageBitrate > served[index].AverageBitrate*5/4 {
+			t, served[index] = served[index], t
 		}
+		b.Warnings = append(b.Warnings, fmt.Sprintf("%q: audio track %q is stored but not served: another rendition has a track of the same name and codec", t.part.Path, t.Name))
 	}
+	b.tracks = served
+}
+
+// orderTracks sorts by rank, and the videos by bitrate.
+func (b *titleBuilder) orderTracks() {
 	slices.SortStableFunc(b.tracks, func(x, y *titleTrack) int {
 		if x.IsVideo() && y.IsVideo() {
 			return cmp.Compare(x.AverageBitrate, y.AverageBitrate)

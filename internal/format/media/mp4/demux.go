@@ -20,6 +20,7 @@ type parser struct {
 	movieTimescale uint32
 	tracks         map[uint32]*trackState
 	boxCount       int
+	chapterTrackID uint32
 }
 
 // trackState is what the parser needs besides the track itself.
@@ -101,6 +102,9 @@ func (p *parser) readMovie(moov box) {
 			p.readTrack(child)
 		}
 	}
+	if chapters := p.tracks[p.chapterTrackID]; chapters != nil && chapters.Kind == track.Subtitle {
+		chapters.UnservedReason = "it holds chapter titles"
+	}
 	p.warnAboutUserData(p.findBox(moov, "udta"))
 	for child := range p.listChildren(p.findBox(moov, "mvex")) {
 		if child.boxType != "trex" {
@@ -181,6 +185,9 @@ func (p *parser) readTrack(trak box) {
 	}
 
 	if chapters := p.findBox(p.trimTrailer(p.findBox(trak, "tref")), "chap"); chapters.exists() {
+		if chapters.end-chapters.offset >= 4 {
+			p.chapterTrackID = chapters.readUint32()
+		}
 		p.movie.WarnAboutUnservedContent("chapters")
 	}
 
