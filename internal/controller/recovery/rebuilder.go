@@ -71,16 +71,28 @@ func hasPendingNode(state *catalog.RebuildState, nodes []cluster.Node) bool {
 
 func (r *Rebuilder) advanceRebuild(ctx context.Context, nodes []cluster.Node, stableFor time.Duration) error {
 	state, err := r.Catalog.GetRebuildState(ctx)
-	switch {
-	case err != nil:
+	if err != nil {
 		return err
-	case hasPendingNode(&state, nodes):
-		return r.runPass(ctx, state, nodes)
-	case state.IsIncomplete && r.hasEnoughNodes(&state) && (!state.Since.IsZero() || stableFor >= registrationDelay):
-		state.IsIncomplete = false
-		return r.Catalog.SaveRebuildState(ctx, state)
 	}
-	return nil
+	isComplete := func() bool {
+		return r.hasEnoughNodes(&state) && (!state.Since.IsZero() || stableFor >= registrationDelay)
+	}
+	var nodeErr error
+	switch {
+	case hasPendingNode(&state, nodes):
+		if nodeErr, err = r.runPass(ctx, &state, nodes); err != nil {
+			return err
+		}
+		// A node that is up but fails to list its markers stays pending, and counts like one that is down.
+		if nodeErr != nil && isComplete() {
+			state.IsIncomplete = false
+		}
+	case state.IsIncomplete && isComplete():
+		state.IsIncomplete = false
+	default:
+		return nil
+	}
+	return errors.Join(nodeErr, r.Catalog.SaveRebuildState(ctx, state))
 }
 
 // hasEnoughNodes reports whether every version has 8 homes among the applied nodes, unless its nodes are lost.
@@ -96,25 +108,26 @@ func (r *Rebuilder) hasEnoughNodes(state *catalog.RebuildState) bool {
 	return len(r.listUpNodes()) >= video.DataFragments && (missingCount <= video.ParityFragments || expectedCount == 0)
 }
 
-func (r *Rebuilder) runPass(ctx context.Context, state catalog.RebuildState, nodes []cluster.Node) error {
+// runPass adds the nodes whose markers it has applied to state. nodeErr is the error of one of the others.
+func (r *Rebuilder) runPass(ctx context.Context, state *catalog.RebuildState, nodes []cluster.Node) (nodeErr, err error) {
 	pass := newRebuildPass(r.Catalog.Catalog, newNodeSet(r.Client, nodes))
-	err := pass.run(ctx, state.Since)
+	err = pass.run(ctx, state.Since)
 	if recoveredCount, deletedCount := pass.recoveredCount.Load(), pass.deletedCount.Load(); recoveredCount+deletedCount > 0 {
 		r.Logger.Info("catalog rebuilt from markers", "node_count", len(nodes), "recovered_versions", recoveredCount, "deleted_versions", deletedCount)
 		r.OnChange()
 	}
 	if err != nil {
-		return err
+		return nil, err
 	}
 	for _, node := range nodes {
 		// A node of v0.4.0 has no markers.
 		if failure := pass.failures[node.ID]; failure == nil || connect.CodeOf(failure) == connect.CodeUnimplemented {
 			state.AppliedNodes = append(state.AppliedNodes, node.ID)
 		} else {
-			err = failure
+			nodeErr = failure
 		}
 	}
 	slices.Sort(state.AppliedNodes)
 	state.AppliedNodes = slices.Compact(state.AppliedNodes)
-	return errors.Join(err, r.Catalog.SaveRebuildState(ctx, state))
+	return nodeErr, nil
 }
