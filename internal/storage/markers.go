@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/platform/wait"
@@ -34,11 +36,24 @@ func (s *server) handleMarkerProcedures() {
 	handleProcedure(s, control.DescribeCopy, s.describeCopy)
 }
 
-// writeMarkers appends each marker to the log on its copy's disk.
+// acceptsMarkers includes a full disk, whose reserve has room for markers.
+func acceptsMarkers(disk fragmentstore.DiskStatus) bool {
+	return disk.State == api.DiskHealthy || disk.State == api.DiskFull
+}
+
+// writeMarkers appends each marker to the log on its copy's disk. If the copy is deleted or that
+// disk is not writable, it uses the first writable disk.
 func (s *server) writeMarkers(ctx context.Context, request *control.WriteMarkersRequest) (_ *control.Empty, err error) {
-	byDisk := map[int][]video.Marker{}
+	byDisk, disks := map[int][]video.Marker{}, s.store.GetStatus().Disks
+	writableIndex := slices.IndexFunc(disks, acceptsMarkers)
+	if writableIndex < 0 {
+		return nil, errors.New("no disk is writable")
+	}
 	for _, marker := range request.Markers {
-		diskIndex, _ := s.store.Locate(marker.Key) // 0 for a copy that is already deleted
+		diskIndex, isStored := s.store.Locate(marker.Key)
+		if !isStored || !acceptsMarkers(disks[diskIndex]) {
+			diskIndex = writableIndex
+		}
 		marker.WrittenAt = time.Now().Unix()
 		byDisk[diskIndex] = append(byDisk[diskIndex], marker)
 	}

@@ -81,10 +81,14 @@ func (l *Log) Append(ctx context.Context, markers []video.Marker) error {
 // IsDirty reports whether markers were appended since the last Sync.
 func (l *Log) IsDirty() bool { return l.isDirty.Load() }
 
-// Sync makes the appended markers durable.
+// Sync makes the appended markers durable. After an error the log stays dirty, unless its file is gone.
 func (l *Log) Sync() error {
 	l.isDirty.Store(false)
-	return fsync.SyncPaths(l.path, filepath.Dir(l.path))
+	err := fsync.SyncPaths(l.path, filepath.Dir(l.path))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		l.isDirty.Store(true)
+	}
+	return err
 }
 
 // Scan visits the markers in the order of their writes. It skips damaged lines.

@@ -42,3 +42,15 @@ func FuzzMarkersAfterDamageAreRead(f *testing.F) {
 		require.Equal(t, expected, listMarkers(t, log))
 	})
 }
+
+func TestLogStaysDirtyAfterAFailedSync(t *testing.T) {
+	log := New(t.TempDir())
+	require.NoError(t, log.Append(t.Context(), testMarkers))
+	require.NoError(t, os.Rename(log.path, log.path+".saved"))
+	require.NoError(t, os.Symlink(log.path, log.path)) // It fails to open with ELOOP.
+	require.Error(t, log.Sync())
+	require.True(t, log.IsDirty())
+	require.NoError(t, os.Rename(log.path+".saved", log.path))
+	require.NoError(t, log.Sync())
+	require.False(t, log.IsDirty())
+}

@@ -1,0 +1,29 @@
+package storage
+
+import (
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/metadata/catalog/catalogtest"
+	"github.com/sovira/vodstore/internal/rpc/control"
+	"github.com/sovira/vodstore/internal/storage/fragmentstore"
+)
+
+func TestDeletionMarkerIsStoredWhileTheFirstDiskHasFailed(t *testing.T) {
+	config := newConfig(catalogtest.StartCredentials(t, 1), "storage-0", t.TempDir())
+	config.DataDir = append(config.DataDir, t.TempDir())
+	target := launchNode(t, config, fragmentstore.OSFileSystem{}).waitUntilReady(t)
+	require.NoError(t, os.Rename(config.DataDir[0], config.DataDir[0]+"-removed"))
+	target.store.ProbeDisk(0)
+
+	marker := video.Marker{Key: video.CopyKey{Version: video.NewVersion()}, VideoID: "pilot", IsDeleted: true}
+	_, err := call(t.Context(), target, control.WriteMarkers, control.WriteMarkersRequest{Markers: []video.Marker{marker}})
+	require.NoError(t, err)
+	list, err := call(t.Context(), target, control.ListMarkers, control.ListMarkersRequest{PartitionCount: 1})
+	require.NoError(t, err)
+	require.Len(t, list.Absent, 1)
+	require.Equal(t, marker.Key, list.Absent[0].Key)
+}
