@@ -43,6 +43,18 @@ type localObject struct {
 	data     *buffer.Buffer // set before done is closed; nil after a failure
 }
 
+// waitForRead reports whether the read has ended. It waits until deadline, and at least for
+// UrgentSlack: the read is hedged by the playing time before its object, which a seek skips.
+func (o *localObject) waitForRead(ctx context.Context, deadline time.Time) bool {
+	select {
+	case <-o.done:
+		return true
+	case <-time.After(max(time.Until(deadline), selection.UrgentSlack)):
+	case <-ctx.Done():
+	}
+	return false
+}
+
 type localWindow struct {
 	keys       []localKey // of the objects that are still held
 	blockBytes int
@@ -93,16 +105,11 @@ func (l *localWindows) addWindow(key localKey, end int, layout *Layout, useCount
 }
 
 // take returns a reference to a held object, after waiting for its read. It returns nil if there is none.
-func (l *localWindows) take(ctx context.Context, key localKey) *buffer.Buffer {
+func (l *localWindows) take(ctx context.Context, key localKey, deadline time.Time) *buffer.Buffer {
 	l.mutex.Lock()
 	object := l.objects[key]
 	l.mutex.Unlock()
-	if object == nil {
-		return nil
-	}
-	select {
-	case <-object.done:
-	case <-ctx.Done():
+	if object == nil || !object.waitForRead(ctx, deadline) {
 		return nil
 	}
 	l.mutex.Lock()
