@@ -80,5 +80,5 @@ In the restart with 26 ms, the densest slow lookups came while both survivors we
 ## Old and new alternately
 
 The runs above were in sequence on a busy host, so the whole change was repeated against v0.3.0 on an idle one: 10 million records, three runs each
-(`docs/metadata.md` at `7cb0049`). A restart's lookup p99 fell from 102-196 ms to 16-49 ms, and the upload p99 in it from 239-350 ms to 54-116 ms. The steady
+(the manual's metadata page at `7cb0049`). A restart's lookup p99 fell from 102-196 ms to 16-49 ms, and the upload p99 in it from 239-350 ms to 54-116 ms. The steady
 lookup p99 is within the old range but no longer varies, and the steady upload p99 did not improve (51-86 ms against 32-153). The three causes were not separated.

@@ -78,7 +78,7 @@ could decrypt recorded fragments, and the ticket's secret would not help, since 
 
 ## At 1,800 servers
 
-docs/deployment.md has the comparison with 24 gateways on a quarter of a core each. Their replacement reads were 306,901; 612,907; 467,518 with v0.3.0, and 8,312; 17,611; 10,832 with all changes.
+[figures-v0.4.0.md](figures-v0.4.0.md) has the comparison with 24 gateways on a quarter of a core each. Their replacement reads were 306,901; 612,907; 467,518 with v0.3.0, and 8,312; 17,611; 10,832 with all changes.
 Stalls fell a lot, but the full rate returned only after 16 to 18 s against a floor of 6 s. The gateways begin to serve at different times, and the whole machine then had 2% idle CPU; the gap was not profiled.
 The run with 100 gateways on many machines was not repeated.
 
@@ -99,3 +99,12 @@ Viewers that retry on the next gateway gather on those that listen first: the bu
 `vodstore up` started all processes at once. The storage nodes retried their registration and left each metadata member 1/400 of the processors, so that no leader was ever elected: three of three
 starts failed after 5 minutes with no node ready. It now starts the metadata members first, and then 32 processes at a time: 26, 27 and 30 s, and once 47 s. Each Go process also starts a thread for every core, so above 256 processes
 storage nodes get `GOMAXPROCS=2`; 1,800 would otherwise approach the kernel's default limit of 32,768 process IDs.
+
+## The rules in v0.5.0
+
+A gateway that starts dials all storage nodes, 32 at a time. `/readyz` is 503 until those dials have ended, for 30 s at most.
+
+A TLS session with one node can be resumed with any other, because the ticket key is derived (HKDF-SHA256) from the node key and
+certificate. A resumed handshake omits the signatures. It still checks that the certificates in the session have not expired, and a renewal
+invalidates all tickets. Every handshake has an ephemeral key exchange, so a leaked node key does not decrypt recorded traffic.
+The exchange is the post-quantum hybrid X25519MLKEM768, or X25519 on the read connections of `--plaintext-reads`.

@@ -53,3 +53,17 @@ At 100 viewers for each disk, with all memory on
 the gateways, the disks were then 72% busy and read 1.09 times the delivered bytes; without forwarding they were 99% busy at 85.
 Refusing a window memory that holds popular objects cut windows short: 0.88 operations for each played segment against 0.78. Only pins are protected now.
 These are single runs on a loaded machine.
+
+## The rules in v0.5.0
+
+The gateways' caches act as one. For each video, one gateway is the **coordinator**: it hears of every request, remembers which gateway holds
+each object, and forecasts the object's next request from the nearest following viewer and from its popularity. A cache evicts the object
+with the longest expected wait.
+
+- A gateway that misses takes the object from its holder, and becomes the new holder. The old copy is evicted first, unless its gateway gets
+  over one request a second for it. A full gateway passes new objects to one with spare memory.
+- A gateway that does not answer within 0.15 to 1 s, depending on the viewer's buffer, is skipped until its next heartbeat.
+- Where gateways hold the windows, the gateway that started a stream reads for it.
+- A remuxed file's video and audio share one object. After the video request, the audio stays cached until it is served or for 2 minutes; after the
+  audio request, the object stays for 30 s. With `--cache-bytes 0`, the storage nodes hold it instead.
+- A range of at most an eighth of a segment reads only the one or two data fragments that contain it, verified by their block checksums.

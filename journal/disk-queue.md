@@ -36,3 +36,27 @@ Reading on the connection's goroutine is cheapest, but a hung disk would then bl
 ## A miss: CPU for each injected read
 
 At about 70 reads a second, a node used 192 ms of CPU and 4,100 context switches in 4 s: roughly 0.7 ms and 15 switches a read. `strace` shows the Go scheduler, not the queue: the monitor thread wakes after each socket call and timer, and each handoff (receiver to channel, channel to sender) wakes an idle thread. It is not fixed here.
+
+## The rules in v0.5.0
+
+Each disk has its own queue. A class with work gets at least its share of the disk's time.
+
+| Class | Operations | Order | Share of a saturated disk | Share of spare time |
+| --- | --- | --- | --- | --- |
+| Foreground | Playback reads | Deadline and position | 45% | |
+| Expedited | The optimizer's moves and extra copies | Oldest copy first | 40% | 37% |
+| Upload | Writes of uploads | Oldest upload first for 32 blocks, then arrival | 10% | 25% |
+| Background | Repair, drain, verification, scrub | Endangered videos, then oldest copy first | 3% | 25% |
+| Download | Reads for `/v1/` | Arrival | 2% | 12% |
+
+Playback reads that are due within 2 s run first. The others run in the order of their positions on the disk, and those that have
+waited for 5 s narrow that sweep to the oldest. Each class holds at most 8,192 waiting operations. Page cache hits bypass the queue.
+
+Copies are preallocated, so that they are contiguous. On slow disks, reads of 512 KiB or more use `O_DIRECT`. Leave transparent huge
+pages at `madvise` or `always`; otherwise the kernel splits each window into several requests.
+
+### Scrub
+
+The scrub verifies every checksum on each disk, continuously and in random order. It uses 1% of the disk's time, or more if a pass
+would otherwise take over 30 days. A 10 TB disk is read at 6.9 MB/s, and at 1.5 MB/s while playback uses over 80% of it. An idle
+disk whose rate is unknown gives the scrub 25%. A pass takes at least 30 s.

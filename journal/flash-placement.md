@@ -82,3 +82,9 @@ in disk time, short of the target of 1.25. The factor of 1.5 left the simulated 
 At equal utilization, flash carried 1.65 times the viewers. Its catalog was not run without flash, so part of that may come from
 memory. The flash scenario concentrates the popularity of 600,000 videos in 120, to learn in minutes. Even so the flash was only half full
 after 6 minutes of a local run; 99.7% of it held data fragments.
+
+## The rules in v0.5.0
+
+Nodes with slow disks keep the most played ranges on flash, and in the memory that windows leave free. Each node counts reads by
+position in the file, and admits a range only if it is read more often than the one that it replaces. Parity fragments count a
+sixteenth, so 8 of a range's 12 fragments are cached without coordination, and gateways read those.

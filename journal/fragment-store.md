@@ -60,3 +60,17 @@ Deleted keys are remembered in memory only. A write that arrives after a restart
 ## Scrub
 
 Four overwritten bytes in a parity file of an idle 14-node cluster were found and repaired after 39 s (one run).
+
+## The rules in v0.5.0
+
+| Operation | Order of steps |
+| --- | --- |
+| Write | Create the `.tmp` file; verify and write each block; write the manifest and the header; `fsync`; rename; `fsync` the directory; index; acknowledge |
+| Delete | Refuse reads and writes of the key; wait for a rename in progress; unlink; `fsync` the directory; acknowledge |
+| Start | List the directory; remove `.tmp` files; `fsync` the directory |
+
+After a crash a copy is intact or absent. Writing a key again replaces its file atomically, unless the size differs, which is an error.
+
+A node remembers at least its last 65,536 deleted keys, in memory. A write that arrives after the key has been forgotten leaves an unreferenced file.
+
+Open files are compared with their paths every 10 s, which bounds the time for which a file that another program has replaced is still read. A file is closed after a minute without reads.

@@ -31,7 +31,7 @@ in the middle of a frame, which stalls every response on the connection. A trunc
 
 ## Encryption
 
-TLS on fragment reads adds about 0.6 s/GB, a third more than plaintext (docs/performance.md). `--plaintext-reads` is off because
+TLS on fragment reads adds about 0.6 s/GB, a third more than plaintext ([figures-v0.4.0.md](figures-v0.4.0.md)). `--plaintext-reads` is off because
 it exposes video bytes on the cluster network. Turn it on where that network is trusted and CPU limits the gateways.
 
 ## Each change by itself, at saturation
@@ -65,7 +65,7 @@ All changes together, on the idle machine with 12 server cores (19430e4, three r
 | Four uploads, MB/s | 647-1,322 | 1,012-1,277 |
 
 A third run of the new build was lost when SeaweedFS's balancer dropped a `.vif` file and the benchmark stopped. Its
-replacement (7cff00a, in docs/performance.md) had uploads of only 290 and 854 MB/s. Like the worst run of the old build, it was the first on
+replacement (7cff00a) had uploads of only 290 and 854 MB/s. Like the worst run of the old build, it was the first on
 a newly booted machine; the first use of guest memory is the likely cause, but that was not confirmed.
 
 ## Uploads

@@ -96,3 +96,49 @@ gateway killed in mid-upload leaves an intent that names the node, and the drain
 and the grace period. That took 58 s on `7cb0049`. A shorter timeout for all uploads would fail them in metadata outages that
 they now survive. A drain aborts only the uploads on its node that have missed a renewal, 3 s after it first sees that, and
 took 22 s (one run each).
+
+## The rules in v0.5.0
+
+### Drain and rebalancing
+
+A draining node serves reads and refuses new copies. It becomes `drained` when no record or open upload names it and its moved
+files are deleted. An upload whose gateway has died delays that by about 22 s. A dead node is drained by repair, without the delay.
+
+`vodstore node list` shows what a drain waits for. `vodstore status` warns when it cannot finish: when fewer than 12 other
+nodes accept copies, or when a video has fewer than 8 available fragments.
+
+A node with less than a quarter of its share of the bytes receives fragments from the fullest nodes until it has 90%. Its share
+is the smaller of its shares of disk space and of upload weight.
+
+### Audits
+
+An **audit** compares a node's files with the catalog, after it restarts or returns, after an election, and periodically.
+
+| An audit finds | Action |
+| --- | --- |
+| A referenced copy is absent | Repair it |
+| An unreferenced file of a known version | Use it as a source, and retire it once its fragment's home is verified |
+| A file of a deleted version | Delete it |
+| A file of an unknown version | Keep it; see docs/recovery.md |
+
+The metadata members index the records by node, so a repair, a drain or a node's audit reads only that node's records. The
+whole catalog is read for audits of all nodes, rebalancing, zone corrections and unreferenced files. The last two take at
+most 2% of the time, so at 40 million videos they can wait for most of an hour. An external etcd has no such index.
+
+### Garbage collection
+
+A file is deleted only because of a retirement or its version's tombstone, never because a record is absent.
+
+| Garbage | Deleted |
+| --- | --- |
+| A deleted video or an aborted upload | After about 6 s; within a minute if the upload's gateway died |
+| A replaced version | After the gateway's `--stream-lifetime` (24 h) |
+| Any of these on a node or disk that was unavailable | At the node's next audit |
+
+A controller whose clock is far ahead aborts running uploads and ends streams of replaced versions early. It cannot remove a
+current version.
+
+#### A controller that is cut off
+
+When most storage nodes do not answer, the leader assumes that it is cut off. It sends no plans, repairs only endangered
+videos, and resigns if a standby reaches those nodes. For 10 s after this begins or ends, it repairs nothing for down nodes.

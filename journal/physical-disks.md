@@ -22,7 +22,7 @@ Page cache hits and buffered writes are left out. A node that has served only th
 be planned as a typical one.
 
 **Wrong guess: matching the variance is enough for the bounds.** With nine operations of 0.3 MB for each of 20 MB, the simulated p99
-was 1.38 s against a "bound" of 1.19 s. Covering every term of Bennett's inequality gives 2.05 s, and is a theorem (docs/storage.md).
+was 1.38 s against a "bound" of 1.19 s. Covering every term of Bennett's inequality gives 2.05 s, and is a theorem ([below](#the-rules-in-v050)).
 
 ## One operation for a cold read
 
@@ -71,3 +71,19 @@ scattered pages. Requests for one 4 MiB read on that kernel:
 Slow disks therefore read directly into a pooled huge-page buffer, and copy from it. On those VMs the capacity rose from 57 to at least 84
 viewers for each disk (00547fb, which has other changes too). The mean request was still only 1.74 MB. The fit is poor under such a
 cap, because operations within its burst take no time.
+
+## The rules in v0.5.0
+
+An operation of `B` bytes holds a disk for `X = P + B/rate`, where the positioning time `P` is a shift, an exponential part with mean
+`m`, and occasional hiccups. Each disk fits all of these every second, without memory hits. The rate stays unknown until operations
+of different sizes have run. Verification and the scrub read as many bytes at once as take four positioning times to transfer.
+
+The stall bounds need the moment generating function of `X`, which is that of `P` times that of the transfer
+time. If the transfer time has variance `v` and exceeds its mean by at most `d`, Bennett's inequality bounds the `n`-th term of its
+cumulant series by `v * d^(n-2)`. An exponential part contributes `(n-1)! * m^n`. The bounds therefore hold with `m` replaced by
+
+```
+m' = max over n >= 2 of (m^n + v * d^(n-2) / (n-1)!)^(1/n)
+```
+
+and the shift chosen to keep the mean of `X`.

@@ -89,7 +89,7 @@ One trial each, p99 startup / seek in seconds, with a seek every 20-30 s:
 
 Later 60 s and 45 s trials missed on the 16 servers (0.26 / 0.32, at a realized load of 0.50) and once on `half-load` (2 of 94 starts late,
 while other trials were setting up on the machine). After the gateway learned to recognize a seek to the next segment, nine
-trials passed; docs/read-path.md has them.
+trials passed.
 
 The last row misses. There two thirds of the busy time is hiccups, so at load 0.46 a server is blocked 31% of the time, and 11.5% of the time for more than
 another 250 ms. With its own 1% risk, at least 5 of the 12 are that late for about 1.1% of the starts. No choice of fragments avoids that.
@@ -111,3 +111,44 @@ The last row still fails, without a stall: a hot video's four fastest servers ar
 72 of 99 starts were refused. A repetition on 24 servers refused 40 starts, and without admission carried only 0.47: videos that are
 down to 8 fragments force reads from the slowest servers until they are repaired. With *equal* servers, 24 pass; 16 refuse 15 of 97
 starts, and pass without admission. Repairing the most watched videos in the expedited class might close this gap; it was not built. Only the 40% share was tried.
+
+## The rules in v0.5.0
+
+### Selection
+
+Each copy has the weight `exp(-cost)`, where the backlog is the time that its disk needs for the reads that it already has:
+
+```
+cost = min(3, (price - lowest price) / 0.1) + backlog / 20 ms     with a plan
+cost = -ln(node's rate) + backlog / 20 ms                         without one
+```
+
+The weights become probabilities that sum to 8, and 8 distinct fragments are drawn with exactly those probabilities.
+docs/scheduling.md explains the prices. Without windows, the backlog comes from the queue length in the node's
+last response, and idle nodes serve the 8 data fragments, which need no decoding. Copies, repairs and downloads read from the
+nodes with the most spare capacity.
+
+### Hedging
+
+A **hedge** is an additional fragment request for a late read. When 8 fragments have arrived, the others are cancelled. A read
+is **urgent** if its deadline is at most 1.5 s away.
+
+With windows, an urgent read is hedged 40 ms after the time that the reports predicted, and any other read when it becomes
+urgent or takes far longer than predicted. The hedge reads one block, unless the node is so late that it is replaced for the
+whole window. Hedges are limited to 12% of the disk operations.
+
+Without windows, an urgent read on busy disks requests all 12 fragments at once, and other reads are hedged after the 98th
+percentile of their latency. The limit is 3.5% of the requests on busy disks, and 15% on idle ones.
+
+### Failures
+
+A late read sends its node a heartbeat. Heartbeats bypass the disk queue, so they distinguish a paused node from a busy one.
+
+| Event | Reaction |
+| --- | --- |
+| A heartbeat is unanswered for 100 ms plus 4 round trips | The node is suspected until its next frame. New reads avoid it, and pending ones are replaced. |
+| No answer for 8 s, or the connection fails | Its reads are replaced. It is dialed again every 50 to 750 ms. |
+| The decoded segment has the wrong checksum | Block checksums identify the bad fragments, which are replaced and reported for repair. |
+| A node does not have the copy | The copy is replaced, and the gateway reloads the record. |
+| Fewer than 8 fragments are on healthy nodes | Every holder is tried, and the record is reloaded each second. |
+| Fewer than 8 fragments remain possible | The read fails with an error that names each node and its cause. |

@@ -43,7 +43,7 @@ copies still refresh at once.
 
 The first attempt, with 2-core gateways and 3-core storage machines, carried 310,000 viewers with the
 machines at 90%, and was stopped. With one more core on each, and the cheaper reads of
-[scheduler-wakeups.md](scheduler-wakeups.md), the complete run passed; docs/deployment.md has its figures.
+[scheduler-wakeups.md](scheduler-wakeups.md), the complete run passed; [figures-v0.4.0.md](figures-v0.4.0.md) has its figures.
 
 Seen in that run:
 
@@ -122,7 +122,7 @@ or session resumption with a ticket key shared by all nodes. That diagnosis was 
 
 ## 1,800 servers on one machine
 
-The aim was three runs of `peak-eighth.yaml` to check the fix of bottleneck 4. A quarter of it had passed on 6 cores with 8% idle, and the whole of it did not fit on 22. docs/deployment.md has the figures.
+The aim was three runs of `peak-eighth.yaml` to check the fix of bottleneck 4. A quarter of it had passed on 6 cores with 8% idle, and the whole of it did not fit on 22. [figures-v0.4.0.md](figures-v0.4.0.md) has the figures.
 
 - **Process IDs ran out.** The set-up gives each node 64 channels, each blocked write holds a thread, and Go never ends one. At 19 threads a node the machine reached its 32,768, and 277 nodes
   exited. The reopened cluster reported no degraded video. The set-up was finished by a build that injects 3 channels, at 19,100 threads. An upload of 150 tiny segments costs 0.2 CPU s, hence 25,000 videos instead of 100,000.

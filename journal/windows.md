@@ -64,3 +64,19 @@ life, which is a minute.
   is now limited to three positioning times.
 - **Viewers who start together end their windows together**, and the backlog resonated (simulated: 3,536 timeouts, and 159 with
   jittered lengths).
+
+## The rules in v0.5.0
+
+1. At a start, a seek or the end of a window, the gateway asks the 12 holders for a **report**, which uses no disk. It says
+   whether the block is in memory or on flash, and how long the queue of the file's disk is.
+2. The gateway takes the holders that need no disk operation, and selects the others as described below. Any gateway thus
+   finds a stream's window, and streams at the same position share one.
+3. Each request names the rest of the window, so a node that has restarted, or that replaces another, reads it in one operation.
+
+A window has the length with the least disk time for each requested block, given the disk's fitted model and the measured
+chance that a viewer leaves. Its transfer takes at most three positioning times, and half of one for the rendition that an
+adaptive player starts with. Memory is divided in proportion to the square root of the bitrate. At 5 Mbit/s with 16 MB for
+each viewer, a window has about 16 segments.
+
+Windows are held in `--storage-cache-bytes`. If the gateway's `--cache-bytes` allows longer ones and the stream stays on that
+gateway, it holds them instead. A window that has had no request for 6 s, or for longer if players usually pause longer, may be evicted.

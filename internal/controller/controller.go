@@ -2,7 +2,7 @@
 // moves, repair, drain, rebalancing, audits and garbage collection. It moves no bytes itself.
 //
 // Packages health, audit, repair, mover and gc do the maintenance, and this one connects them with
-// the planner and the gateways. Nothing in memory has to survive a failover. See docs/maintenance.md.
+// the planner and the gateways. Nothing in memory has to survive a failover. See docs/architecture.md.
 package controller
 
 import (

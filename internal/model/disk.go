@@ -32,7 +32,7 @@ func (d Disk) ComputeTime(operationCount, byteCount float64) float64 {
 }
 
 // ComputeService returns a time with the mean of a whole operation, and a moment generating function
-// that is nowhere lower. The stall bounds and the prices therefore apply to it (docs/storage.md).
+// that is nowhere lower. The stall bounds and the prices therefore apply to it (journal/physical-disks.md).
 // Its Shift is negative if the sizes are very unequal.
 func (d Disk) ComputeService() Service {
 	const highestOrder = 16

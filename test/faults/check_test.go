@@ -189,7 +189,7 @@ func (c *checker) checkAvailability(request *operation) {
 }
 
 const (
-	// minRefusalWait is how long an upload waits before it may be refused (docs/storage.md).
+	// minRefusalWait is how long an upload waits before it may be refused (docs/operations.md).
 	minRefusalWait = 25 * time.Second
 	minBacklog     = 10 * time.Second
 )

@@ -69,7 +69,7 @@ func isOnLostServer(record *video.Record) bool {
 }
 
 // BenchmarkCatalog loads a catalog of records without fragments, and measures lookups and commits
-// during each maintenance operation. See docs/metadata.md.
+// during each maintenance operation. See docs/benchmarks.md.
 func BenchmarkCatalog(b *testing.B) {
 	var g *memberGroup
 	if *scaleCredentials == "" {

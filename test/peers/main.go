@@ -1,5 +1,5 @@
 // Command peers measures vodstore, MinIO, SeaweedFS and nginx one after another, with one load
-// generator that verifies every byte. docs/performance.md describes the method.
+// generator that verifies every byte. docs/benchmarks.md describes the method.
 package main
 
 import (

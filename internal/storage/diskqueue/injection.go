@@ -12,7 +12,7 @@ import (
 // meanRootDistance is the mean square root of the distance between two uniform positions in [0, 1].
 const meanRootDistance = 8.0 / 15
 
-// injection emulates disks (docs/storage.md). No other code reads its times and its rate.
+// injection emulates disks (docs/cli.md). No other code reads its times and its rate.
 type injection cluster.Injection
 
 func (i *injection) isActive() bool      { return i.Channels > 0 }

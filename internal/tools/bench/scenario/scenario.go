@@ -1,4 +1,4 @@
-// Package scenario defines the benchmark's scenario files. docs/scenarios.md is the reference.
+// Package scenario defines the benchmark's scenario files. scenarios/README.md is the reference.
 package scenario
 
 import (

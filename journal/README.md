@@ -1,0 +1,98 @@
+# Journal
+
+Each entry records one design decision: the problem, the options, their numbers and what failed. An entry describes the code of its time, and the [manual](../docs/README.md) describes the present.
+Start with [hard-disk-workload](hard-disk-workload.md), [windows](windows.md), [mechanism-gains](mechanism-gains.md) and [fault-checking](fault-checking.md).
+
+## Disks and caches
+
+- [windows](windows.md): Reading several segments in one disk operation.
+- [physical-disks](physical-disks.md): Emulating disks, and counting disk time instead of reads.
+- [seek-order](seek-order.md): Ordering reads by position within their deadlines.
+- [disk-queue](disk-queue.md): Exact injected rates, class shares and the page cache.
+- [flash-placement](flash-placement.md): What a storage node keeps on flash and in memory.
+- [cooperative-cache](cooperative-cache.md): One cache out of all gateways.
+- [audio-retention](audio-retention.md): Reading a segment once for its video and audio.
+
+## Scheduling and admission
+
+- [estimator](estimator.md): Fitting service times, and noticing changes of speed.
+- [optimizer](optimizer.md): Prices, load balance and placement.
+- [read-scheduling](read-scheduling.md): Queue feedback, hedging and pause detection.
+- [deadline-inference](deadline-inference.md): Deadlines for players that report no buffer.
+- [admission](admission.md): Refusing starts, with a reserve for a later pause.
+- [extra-copies](extra-copies.md): Striped copies for a crowd.
+- [outage-relief](outage-relief.md): Four dead servers on a small fleet.
+- [capacity-prediction](capacity-prediction.md): `vodstore plan`.
+- [mechanism-gains](mechanism-gains.md): What each mechanism gains by itself.
+
+## Durability and repair
+
+- [fragment-store](fragment-store.md): File layout, index and crash safety.
+- [maintenance-design](maintenance-design.md): Repair, drain and garbage collection that survive a failover.
+- [repair-rate](repair-rate.md): Using the spare disk time.
+- [disk-health](disk-health.md): Hung and failed disks.
+- [zone-tolerance](zone-tolerance.md): Repairing during a zone outage without losing zone tolerance.
+- [verified-deletion](verified-deletion.md): Deleting a copy only in favour of a verified one.
+- [node-state](node-state.md): What `up` means.
+
+## Catalog
+
+- [metadata-startup](metadata-startup.md): Rejoining with an old or empty disk.
+- [catalog-client](catalog-client.md): Hedged reads, and retries by identity.
+- [catalog-rebuild](catalog-rebuild.md): Rebuilding records from the storage nodes.
+- [node-index](node-index.md): Finding a lost node's videos without a scan.
+- [catalog-without-tricks](catalog-without-tricks.md): Removing two latency optimizations, and their cost.
+- [catalog-scans](catalog-scans.md): Scanning 40 million records. *Superseded for repairs by node-index.*
+- [catalog-tail-latency](catalog-tail-latency.md): Lookups at 40 million records. *Partly superseded by catalog-without-tricks.*
+- [catalog-read-stalls](catalog-read-stalls.md): Traces of slow lookups. *Superseded by catalog-without-tricks.*
+
+## Uploads and versions
+
+- [upload-spool](upload-spool.md): Spooling every upload.
+- [write-protocol](write-protocol.md): Telling a busy node from a paused one.
+- [upload-overload](upload-overload.md): Uploads on saturated disks.
+- [upload-speed](upload-speed.md): Storing a file while it arrives.
+- [resumable-uploads](resumable-uploads.md): tus with a durable last byte.
+- [s3-import](s3-import.md): Importing a bucket.
+- [replaced-versions](replaced-versions.md): How long a replaced version is kept.
+- [accidental-replacement](accidental-replacement.md): Conditional writes and rollback.
+
+## Media
+
+- [reversible-remux](reversible-remux.md): One stored copy for playback and download.
+- [manifest-format](manifest-format.md): A manifest that is small enough to store 12 times.
+- [track-padding](track-padding.md): Tracks that do not cover the timeline.
+- [package-layout](package-layout.md): Storing packages by rendition, and converting them.
+- [titles](titles.md): Titles from parts, and track edits.
+- [dash](dash.md): DASH and DRM.
+- [console-player](console-player.md): A player without a build step.
+- [player-compatibility](player-compatibility.md): What hls.js and Chromium need. *Partly superseded by track-padding.*
+- [transport-streams](transport-streams.md): Cut and concatenated recordings. *Partly superseded by track-padding.*
+
+## Access
+
+- [edge-access](edge-access.md): Scoped tokens, links, edge checks and the purge hook.
+- [takedowns](takedowns.md): Ending a deleted video's playback everywhere.
+- [unreferenced-files](unreferenced-files.md): Hiding a package's private files.
+
+## Network, CPU and memory
+
+- [cluster-communication](cluster-communication.md): Which role calls which.
+- [fragment-transport](fragment-transport.md): The read protocol.
+- [fragment-receive](fragment-receive.md): Receiving in place from peers that may pause.
+- [read-cpu](read-cpu.md): The CPU of a read at saturation.
+- [scheduler-wakeups](scheduler-wakeups.md): The CPU of a read at a low rate.
+- [connection-storm](connection-storm.md): Restarting all gateways.
+- [gateway-memory](gateway-memory.md): A gateway with 10,000 viewers.
+- [download-memory](download-memory.md): Slow downloads that block nobody.
+
+## Testing and measuring
+
+- [fault-checking](fault-checking.md): Checking the guarantees from recorded histories.
+- [checking-all-features](checking-all-features.md): The same check with every feature at once.
+- [benchmark-method](benchmark-method.md): Measuring a steady state in a minute.
+- [hard-disk-workload](hard-disk-workload.md): A short trial that stands for 40 million videos on hard disks.
+- [scale](scale.md): Running 1,800 servers.
+- [component-timings](component-timings.md): Timings of procedures, clients and components.
+- [figures-v0.4.0](figures-v0.4.0.md): The measurements of v0.4.0. *Superseded by the [current figures](../docs/benchmarks.md).*
+- [baseline](baseline.md): The measurements of v0.1.0. *Superseded likewise.*
