@@ -81,7 +81,7 @@ func (s *streamRequest) endLoad() {
 // recordDelivery counts an object of the response. work is zero unless this request read it from disks.
 func (s *streamRequest) recordDelivery(objectIndex int, work model.DiskWork) {
 	// The renditions of a remuxed file share each object.
-	isRepeated := s.resource.Rendition > 0 && s.version.layout.Manifest.Package == nil
+	isRepeated := s.version.layout.Manifest.Package == nil && (s.resource.Rendition > 0 || s.timing.IsRepeated)
 	s.gateway.demand.RecordDelivery(s.version.placement.Load(), demand.Delivery{
 		ObjectIndex: objectIndex, Position: s.resource.Start, Work: work, PlayedAt: s.timing.PlayedAt,
 		IsAuxiliary: isRepeated || s.resource.Kind != hls.KindSegment, IsExcess: s.timing.IsExcess,

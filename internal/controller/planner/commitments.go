@@ -86,6 +86,9 @@ func (p *Planner) updateCommitments() {
 		presentCost := (load + viewerRate*p.totals.coldCost) / (requests + viewerRate)
 		state.missCost = (load + viewerRate*meanMissCost) / (max(0, float64(state.playing.Misses)) + viewerRate)
 		lastingCost := state.missCost * caches.computeMissRatio(state)
+		if requests < 2.5*viewerRate {
+			lastingCost = min(lastingCost, presentCost) // So few viewers do not owe their hits to each other.
+		}
 		starting := originShare*state.startingRate + state.waitingRate
 		state.present = commitment{load: scale*load + starting*presentCost, cost: originShare * presentCost}
 		state.lasting = commitment{load: (scale*requests + starting) * lastingCost, cost: originShare * max(presentCost, lastingCost)}

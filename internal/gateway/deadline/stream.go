@@ -54,6 +54,8 @@ type Timing struct {
 	Delay time.Duration
 	// IsUrgent means that playback has not begun at this position, so lateness is no stall.
 	IsUrgent bool
+	// IsRepeated means that the stream has only one rendition, and has already requested this segment.
+	IsRepeated bool
 	// IsExcess means that the request is beyond one viewer's rate, which admission has not granted.
 	IsExcess bool
 	// StartedAt is the time of the stream's start, if this is certainly its first segment.
@@ -68,9 +70,10 @@ type Stream struct {
 	// first and end delimit the media time requested since the last seek.
 	first, end time.Duration
 	// cursors are the ends of each track's last segment, the most recent first; 0 if unused.
-	cursors    [3]time.Duration
-	renditions uint64 // a bit for each rendition that was requested
-	skipScore  int8
+	cursors       [3]time.Duration
+	renditions    uint64 // a bit for each rendition that was requested
+	hasOtherTrack bool
+	skipScore     int8
 	// isPartial means that some requests go elsewhere, so a short seek may be unnoticed.
 	isPartial bool
 	// steadyCount is the number of consecutive requests whose inferred slack equalled previousSlack.
@@ -87,7 +90,7 @@ type Stream struct {
 // Advance records a request and returns its timing.
 func (s *Stream) Advance(request Request, now time.Time) Timing {
 	s.renditions |= 1 << (request.Rendition & 63)
-	isInOrder := s.moveCursor(request)
+	isInOrder, isRepeated := s.moveCursor(request), s.renditions == 1 && s.first <= request.Start && request.Start < s.end
 	slack, isSeek := s.inferSlack(request, isInOrder, now)
 	switch report := request.Report; {
 	case report.Startup || (report.HasDeadline && report.Deadline == 0):
@@ -100,7 +103,7 @@ func (s *Stream) Advance(request Request, now time.Time) Timing {
 		clear(s.cursors[1:])
 	}
 	surplus := max(slack-sufficientSlack, 0)
-	timing := Timing{Deadline: now.Add(min(slack, sufficientSlack)), PlayedAt: now.Add(slack), IsUrgent: isSeek}
+	timing := Timing{Deadline: now.Add(min(slack, sufficientSlack)), PlayedAt: now.Add(slack), IsUrgent: isSeek, IsRepeated: isRepeated}
 	if request.Report.HasDeadline || !s.isPartial {
 		timing.Delay = min(surplus, request.MaxDelay)
 	}
@@ -146,7 +149,7 @@ func (s *Stream) inferSlack(request Request, isInOrder bool, now time.Time) (sla
 	// A player that continues a track has the previous segment to play, even if it has been paused
 	// or has come from another gateway.
 	minSlack := duration * 3 / 4
-	hasOneTrack := s.renditions&(s.renditions-1) == 0
+	hasOneTrack := s.renditions&(s.renditions-1) == 0 && !s.hasOtherTrack
 	switch {
 	case isInOrder:
 		s.skipScore = max(0, s.skipScore-1)
@@ -157,7 +160,7 @@ func (s *Stream) inferSlack(request Request, isInOrder bool, now time.Time) (sla
 		return 0, true
 	case (start - s.first).Abs() < duration:
 		// The first segment of another track, which may share its rendition.
-		s.renditions |= 0b11
+		s.hasOtherTrack = true
 		return max(slack, 0), false
 	case hasOneTrack && start < s.end && now.Sub(s.requestedAt) > earlyTolerance:
 		// Only parallel requests overtake each other.

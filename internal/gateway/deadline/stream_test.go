@@ -127,3 +127,12 @@ func TestStartupIsNotTimedByLaterCacheMiss(t *testing.T) {
 	require.Equal(t, getTime(0), advanceStream(&Stream{startedAt: getTime(0)}, 0.1, 0, cmcd.Data{}).StartedAt)
 	require.Zero(t, advanceStream(&Stream{startedAt: getTime(0)}, 16, 40, cmcd.Data{}).StartedAt)
 }
+
+func TestSecondTrackOfOneRenditionIsRepeated(t *testing.T) {
+	var state Stream
+	for index := range 20 {
+		timing := advanceStream(&state, float64(index), float64(index/2*4), cmcd.Data{})
+		require.Equal(t, index%2 == 1, timing.IsRepeated)
+		require.Equal(t, index == 0, timing.IsUrgent)
+	}
+}
