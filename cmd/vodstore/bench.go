@@ -165,9 +165,10 @@ func (c *benchRunCommand) Run(ctx context.Context) error {
 
 type benchSetupCommand struct {
 	scenarioFlags
-	Seed    *uint64  `help:"Override the seed."`
-	Gateway []string `required:"" help:"Gateway URLs."`
-	Token   string   `required:"" help:"API token."`
+	Seed    *uint64        `help:"Override the seed."`
+	Gateway []string       `required:"" help:"Gateway URLs."`
+	Token   string         `required:"" help:"API token."`
+	Shard   workload.Shard `default:"0/1" help:"Upload this part of the catalog, as INDEX/COUNT."`
 }
 
 func (c *benchSetupCommand) Run(ctx context.Context) error {
@@ -175,7 +176,7 @@ func (c *benchSetupCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return bench.SetUp(ctx, s, bench.Target{Gateways: c.Gateway, Token: c.Token}, slog.Default())
+	return bench.SetUp(ctx, s, bench.Target{Gateways: c.Gateway, Token: c.Token}, c.Shard, slog.Default())
 }
 
 type benchSearchCommand struct {

@@ -64,7 +64,9 @@ func TestShardsAddUpToTheLoad(t *testing.T) {
 	target := bench.Target{Gateways: cluster.Gateways, Token: cluster.Token}
 	_, err := bench.Run(t.Context(), s, target, workload.Shard{Count: 1}, time.Now().Add(time.Minute), logger)
 	require.ErrorContains(t, err, "run the set-up")
-	require.NoError(t, bench.SetUp(t.Context(), s, target, logger))
+	for index := range 2 {
+		require.NoError(t, bench.SetUp(t.Context(), s, target, workload.Shard{Index: index, Count: 2}, logger))
+	}
 	_, err = bench.Run(t.Context(), s, target, workload.Shard{Count: 1}, time.Now(), logger)
 	require.ErrorContains(t, err, "before this shard was ready")
 

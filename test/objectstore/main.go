@@ -50,10 +50,9 @@ func main() {
 func (o *options) uploadCatalog(ctx context.Context, s *scenario.Scenario) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(concurrentUploads)
-	videos := workload.New(s).Videos
-	for index := o.Shard.Index; index < len(videos); index += o.Shard.Count {
-		for _, file := range videos[index].ListFiles() {
-			url := o.Endpoint[rand.N(len(o.Endpoint))] + path.Join("/", o.Bucket, videos[index].ID, file.Path)
+	for _, video := range o.Shard.SelectVideos(workload.New(s).Videos) {
+		for _, file := range video.ListFiles() {
+			url := o.Endpoint[rand.N(len(o.Endpoint))] + path.Join("/", o.Bucket, video.ID, file.Path)
 			group.Go(func() error {
 				_, err := backoff.Retry(ctx, func() (any, error) { return nil, putObject(ctx, url, file.Generate()) }, backoff.WithMaxTries(5))
 				return err

@@ -109,15 +109,17 @@ func (t *trial) listRecords(ctx context.Context) (map[string]api.Video, error) {
 	return records, nil
 }
 
-func (t *trial) setUp(ctx context.Context) error {
-	if err := t.injectForSetUp(ctx); err != nil {
-		return fmt.Errorf("inject service times: %w", err)
+func (t *trial) setUp(ctx context.Context, shard workload.Shard) error {
+	if shard.Index == 0 {
+		if err := t.injectForSetUp(ctx); err != nil {
+			return fmt.Errorf("inject service times: %w", err)
+		}
 	}
 	records, err := t.listRecords(ctx)
 	if err != nil {
 		return err
 	}
-	missing := slices.DeleteFunc(slices.Clone(t.workload.Videos), func(video *workload.Video) bool { return records[video.ID].Size == video.Size() })
+	missing := slices.DeleteFunc(shard.SelectVideos(t.workload.Videos), func(video *workload.Video) bool { return records[video.ID].Size == video.Size() })
 	if len(missing) == 0 {
 		return nil
 	}
@@ -126,7 +128,7 @@ func (t *trial) setUp(ctx context.Context) error {
 	rand.New(rand.NewPCG(t.scenario.Seed, 1)).Shuffle(len(missing), func(a, b int) { missing[a], missing[b] = missing[b], missing[a] })
 	slices.SortStableFunc(missing, func(a, b *workload.Video) int { return b.SegmentCount - a.SegmentCount })
 
-	for _, videos := range [][]*workload.Video{t.listCalibrationVideos(), missing} {
+	for _, videos := range [][]*workload.Video{shard.SelectVideos(t.listCalibrationVideos()), missing} {
 		if len(videos) == 0 {
 			continue
 		}
@@ -134,7 +136,7 @@ func (t *trial) setUp(ctx context.Context) error {
 			return ctx.Err()
 		}
 		t.logger.Info("uploading", "videos", len(videos))
-		if err := t.uploadVideos(ctx, videos); err != nil {
+		if err := t.uploadVideos(ctx, videos, shard.Count); err != nil {
 			return err
 		}
 	}
@@ -167,7 +169,7 @@ func uploadVideo(ctx context.Context, apiClient *client.Client, video *workload.
 }
 
 // uploadVideos spreads the uploads over all gateways.
-func (t *trial) uploadVideos(ctx context.Context, videos []*workload.Video) error {
+func (t *trial) uploadVideos(ctx context.Context, videos []*workload.Video, shardCount int) error {
 	gateways := t.target.Gateways
 	clients := make([]*client.Client, len(gateways))
 	for index := range clients {
@@ -178,7 +180,7 @@ func (t *trial) uploadVideos(ctx context.Context, videos []*workload.Video) erro
 		}
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	if group.SetLimit(uploadsPerGateway * len(gateways)); t.local != nil || t.scenario.ComputeMeanSegmentBytes() > largeSegmentBytes {
+	if group.SetLimit(max(1, uploadsPerGateway*len(gateways)/shardCount)); t.local != nil || t.scenario.ComputeMeanSegmentBytes() > largeSegmentBytes {
 		group.SetLimit(localUploads)
 	}
 	for index, video := range videos {

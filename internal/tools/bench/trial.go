@@ -98,21 +98,21 @@ func RunLocal(ctx context.Context, s *scenario.Scenario, options LocalOptions, l
 		return nil, err
 	}
 	t.local, t.observed.CacheBytes, t.observed.StorageCacheBytes = local, config.CacheBytes, storageBytes
-	if err := t.setUp(ctx); err != nil {
+	if err := t.setUp(ctx, workload.Shard{Count: 1}); err != nil {
 		return nil, err
 	}
 	t.observed.SetupSeconds = time.Since(setupStart).Seconds()
 	return t.run(ctx, workload.Shard{Count: 1}, time.Time{})
 }
 
-// SetUp injects the scenario's service times into a running cluster and uploads the videos that
+// SetUp injects the scenario's service times into a running cluster and uploads the shard's videos that
 // it lacks. It leaves the nodes with extra channels, which the next Run removes.
-func SetUp(ctx context.Context, s *scenario.Scenario, target Target, logger *slog.Logger) error {
+func SetUp(ctx context.Context, s *scenario.Scenario, target Target, shard workload.Shard, logger *slog.Logger) error {
 	t, err := newTrial(s, target, logger)
 	if err != nil {
 		return err
 	}
-	return t.setUp(ctx)
+	return t.setUp(ctx, shard)
 }
 
 // Run plays one shard of the audience against a running cluster. The preroll begins at startAt,
@@ -138,7 +138,7 @@ func Run(ctx context.Context, s *scenario.Scenario, target Target, shard workloa
 	actual.Cluster.Policy = status.Policy
 	t.scenario = &actual
 	if startAt.IsZero() {
-		if err := t.setUp(ctx); err != nil {
+		if err := t.setUp(ctx, shard); err != nil {
 			return nil, err
 		}
 	}

@@ -34,6 +34,14 @@ func (s Shard) divide(total float64) int {
 	return (int(math.Round(total)) + s.Count - 1 - s.Index) / s.Count
 }
 
+// SelectVideos returns this shard's part of videos.
+func (s Shard) SelectVideos(videos []*Video) (selected []*Video) {
+	for index := s.Index; index < len(videos); index += s.Count {
+		selected = append(selected, videos[index])
+	}
+	return selected
+}
+
 // Workload is the catalog and the audience of a scenario.
 type Workload struct {
 	// Videos is the whole catalog, and PremiereVideos the part that belongs to the premieres.
