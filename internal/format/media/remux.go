@@ -141,10 +141,10 @@ func chooseRenditionName(t *track.Track, existing []manifest.Rendition) string {
 // alignEnds extends the last segment of each rendition that ends a little before endMillis, because Shaka
 // Player stops at the end of the shortest playlist. It then sets the bitrates.
 func alignEnds(renditions []manifest.Rendition, endMillis uint32) {
-	const unnoticedMillis, maxExtensionMillis = 250, 1000 * (toleratedEarlyEndSeconds + toleratedVideoDelaySeconds)
+	const toleratedGapMillis, maxExtensionMillis = 250, 1000 * (toleratedEarlyEndSeconds + toleratedVideoDelaySeconds)
 	for i := range renditions {
 		last := &renditions[i].Segments[len(renditions[i].Segments)-1]
-		if missingMillis := endMillis - last.EndMillis; missingMillis > unnoticedMillis && missingMillis <= maxExtensionMillis {
+		if missingMillis := endMillis - last.EndMillis; missingMillis > toleratedGapMillis && missingMillis <= maxExtensionMillis {
 			last.EndMillis = endMillis
 		}
 		setBitrates(&renditions[i])

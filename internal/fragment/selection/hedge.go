@@ -96,8 +96,8 @@ func (h *Hedger) RecordStart(demand Demand, selected []Candidate) (immediateCoun
 		longestBacklog = max(longestBacklog, selected[index].Backlog)
 		h.utilization += (selected[index].Utilization - h.utilization) / 256
 	}
-	busyness := h.measureBusyness(idleUtilization, busyUtilization)
-	share := idleHedgeShare + busyness*(busyHedgeShare-idleHedgeShare)
+	loadFactor := h.computeLoadFactor(idleUtilization, busyUtilization)
+	share := idleHedgeShare + loadFactor*(busyHedgeShare-idleHedgeShare)
 	h.tokens = min(maxHedgeTokens, h.tokens+share*float64(len(selected)))
 
 	seconds, isDiskBound := max(h.relaxedTail.seconds, 2*slowestService), slowestService > idleLatency
@@ -111,11 +111,11 @@ func (h *Hedger) RecordStart(demand Demand, selected []Candidate) (immediateCoun
 		// Spare capacity shortens other reads too. Their hedges cause hiccups that starts then meet,
 		// so for a viewer with a buffer this ends at a lower load.
 		if !demand.HasDeadline || demand.Slack > lowBufferSlack {
-			busyness = h.measureBusyness(earlyHedgeUtilization, 2*earlyHedgeUtilization)
+			loadFactor = h.computeLoadFactor(earlyHedgeUtilization, 2*earlyHedgeUtilization)
 		}
 		early := min(seconds, max(2*h.relaxedQuartile.seconds, 3*slowestService))
 		// A wait that the selection foresaw is no reason to hedge.
-		seconds = max(early+busyness*(seconds-early), longestBacklog+2*slowestService)
+		seconds = max(early+loadFactor*(seconds-early), longestBacklog+2*slowestService)
 	}
 	delay = time.Duration(seconds * float64(time.Second))
 	if demand.HasDeadline {
@@ -129,8 +129,8 @@ func (h *Hedger) RecordWindowStart(operationCount int) {
 	h.tokens = min(maxHedgeTokens, h.tokens+windowHedgeShare*float64(operationCount))
 }
 
-// measureBusyness is 0 up to the utilization low, and rises to 1 at high.
-func (h *Hedger) measureBusyness(low, high float64) float64 {
+// computeLoadFactor is 0 up to the utilization low, and rises to 1 at high.
+func (h *Hedger) computeLoadFactor(low, high float64) float64 {
 	return max(0, min(1, (h.utilization-low)/(high-low)))
 }
 

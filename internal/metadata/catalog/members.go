@@ -137,10 +137,10 @@ func readHedged[Response any](ctx context.Context, m *memberSet, read func(conte
 		results <- result{member, time.Since(startedAt), response, err}
 	}
 	first := m.preferred.Load()
-	unasked := m.orderMembers(first)
-	if len(unasked) > 1 && rand.N(racePeriod) == 0 {
+	remainingMembers := m.orderMembers(first)
+	if len(remainingMembers) > 1 && rand.N(racePeriod) == 0 {
 		go runAttempt(first)
-		unasked = unasked[1:]
+		remainingMembers = remainingMembers[1:]
 	}
 	meanLatency := time.Duration(m.meanLatency.Load())
 	hedgeDelay := min(max(4*meanLatency, minHedgeDelay), maxHedgeDelay)
@@ -149,9 +149,9 @@ func readHedged[Response any](ctx context.Context, m *memberSet, read func(conte
 	var none Response
 	var lastErr error
 	for {
-		if len(unasked) > 0 {
-			go runAttempt(unasked[0])
-			unasked = unasked[1:]
+		if len(remainingMembers) > 0 {
+			go runAttempt(remainingMembers[0])
+			remainingMembers = remainingMembers[1:]
 			hedgeTimer.Reset(hedgeDelay)
 		}
 		select {

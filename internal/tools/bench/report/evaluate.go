@@ -106,7 +106,7 @@ func (r *Report) computeDeficitGrowth() float64 {
 	return (divide(last.DeficitSeconds, float64(last.DeficitSamples)) - divide(first.DeficitSeconds, float64(first.DeficitSamples))) / (duration * 3 / 4)
 }
 
-// Evaluate computes the summaries and the verdict from the counts.
+// Evaluate computes the summaries and the outcome from the counts.
 func (r *Report) Evaluate() {
 	r.Failures = nil
 	addFailure := func(format string, arguments ...any) {

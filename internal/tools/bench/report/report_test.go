@@ -124,7 +124,7 @@ func FuzzDecodeReports(f *testing.F) {
 			decoded.Evaluate()
 			var output strings.Builder
 			decoded.WriteText(&output, 5)
-			require.Contains(t, output.String(), formatVerdict(decoded.Passed))
+			require.Contains(t, output.String(), formatOutcome(decoded.Passed))
 		}
 	})
 }

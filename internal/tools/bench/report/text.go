@@ -19,18 +19,18 @@ func formatDelay(delay time.Duration) string {
 	return fmt.Sprintf("%.3fs", delay.Seconds())
 }
 
-func formatVerdict(passed bool) string {
+func formatOutcome(passed bool) string {
 	if passed {
 		return "PASS"
 	}
 	return "FAIL"
 }
 
-// FormatLine returns the verdict in one line.
+// FormatLine returns the outcome in one line.
 func (r *Report) FormatLine() string {
 	counts := &r.Windows[0].Counts
 	line := fmt.Sprintf("%s %s policy=%s seed=%d load=%.3f efficiency=%.3f startup_p99=%s seek_p99=%s stalled=%d refusals=%d",
-		formatVerdict(r.Passed), r.Scenario, r.Policy, r.Seed, r.Load, r.Efficiency,
+		formatOutcome(r.Passed), r.Scenario, r.Policy, r.Seed, r.Load, r.Efficiency,
 		formatDelay(counts.Startup.Quantile(0.99)), formatDelay(counts.Seek.Quantile(0.99)), counts.StalledViewers, counts.Refusals)
 	if r.DiskCount > 0 {
 		line += fmt.Sprintf(" viewers_per_disk=%.1f", r.getQuotedSummary().ViewersPerDisk)
@@ -54,7 +54,7 @@ func (r *Report) WriteText(output io.Writer, timelineRows int) {
 			window.Name, window.StartSeconds, window.EndSeconds, summary.MeanViewers, summary.Efficiency,
 			summary.Starts, formatDelay(counts.Startup.Quantile(0.5)), formatDelay(counts.Startup.Quantile(0.99)), formatDelay(counts.AdmittedStartup.Quantile(0.99)),
 			counts.Refusals, summary.Seeks, formatDelay(counts.Seek.Quantile(0.99)), counts.StalledViewers, counts.DrainedViewers,
-			100*summary.StallRatio, summary.SpareUse, formatVerdict(len(summary.Failures) == 0))
+			100*summary.StallRatio, summary.SpareUse, formatOutcome(len(summary.Failures) == 0))
 	}
 	table.Flush()
 	latency := &r.Windows[0].Counts.SegmentLatency
