@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/sovira/vodstore/internal/fragment/fetch"
+	"github.com/sovira/vodstore/internal/fragment/selection"
 	"github.com/sovira/vodstore/internal/fragment/transport"
 	"github.com/sovira/vodstore/internal/fragment/transport/transporttest"
 	"github.com/sovira/vodstore/internal/gateway/peercache"
@@ -20,7 +21,7 @@ import (
 
 type idleStorage struct{ transport.Handler }
 
-func (idleStorage) GetFeedback() transport.Feedback { return transport.Feedback{} }
+func (idleStorage) GetFeedback() selection.Feedback { return selection.Feedback{} }
 
 func TestPlaybackAndReadinessWaitForConnections(t *testing.T) {
 	credentials := transporttest.CreateCredentials(t)

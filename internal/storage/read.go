@@ -3,6 +3,7 @@ package storage
 import (
 	"errors"
 
+	"github.com/sovira/vodstore/internal/fragment/selection"
 	"github.com/sovira/vodstore/internal/fragment/transport"
 	"github.com/sovira/vodstore/internal/platform/buffer"
 	"github.com/sovira/vodstore/internal/platform/nonblock"
@@ -127,12 +128,10 @@ func (h *readHandler) Cancel(request *transport.Request) {
 	}
 }
 
-func (h *readHandler) GetFeedback() transport.Feedback {
+func (h *readHandler) GetFeedback() selection.Feedback {
 	feedback := h.queue.GetFeedback()
-	return transport.Feedback{
-		QueueLength: feedback.QueueLength, Channels: feedback.Channels,
-		ServiceTime: feedback.ServiceTime, Utilization: feedback.Utilization, PrefersWindows: h.prefersWindows.Load(),
-	}
+	feedback.PrefersWindows = h.prefersWindows.Load()
+	return feedback
 }
 
 func (h *readHandler) respond(request *transport.Request, payload *buffer.Buffer) {

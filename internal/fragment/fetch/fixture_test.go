@@ -16,6 +16,7 @@ import (
 	"github.com/sovira/vodstore/internal/format/manifest"
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/fragment/fetch"
+	"github.com/sovira/vodstore/internal/fragment/selection"
 	"github.com/sovira/vodstore/internal/fragment/transport"
 	"github.com/sovira/vodstore/internal/fragment/transport/transporttest"
 	"github.com/sovira/vodstore/internal/model/cluster"
@@ -62,8 +63,8 @@ func (n *memoryNode) Cancel(request *transport.Request) {
 	}
 }
 
-func (n *memoryNode) GetFeedback() transport.Feedback {
-	return transport.Feedback{Channels: 1, ServiceTime: 100 * time.Microsecond}
+func (n *memoryNode) GetFeedback() selection.Feedback {
+	return selection.Feedback{Channels: 1, ServiceTime: 100 * time.Microsecond}
 }
 
 // fixture is one video whose fragment i has its home on nodes[i]. Later nodes are for extra copies.

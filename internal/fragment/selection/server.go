@@ -28,7 +28,7 @@ const (
 
 // Feedback is a server's report on its disk queue. Every response carries one.
 type Feedback struct {
-	QueueLength int           // foreground operations that are waiting or running
+	QueueLength int           // work that delays a new foreground operation, in operations of ServiceTime
 	Channels    int           // operations that can run at once
 	ServiceTime time.Duration // recent mean time for which an operation occupies a channel
 	Utilization float64       // recent fraction of channel time spent on foreground operations

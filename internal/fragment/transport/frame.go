@@ -164,7 +164,7 @@ type responseHeader struct {
 	id                     uint32
 	status                 Status
 	totalBytes, chunkBytes int
-	feedback               Feedback
+	feedback               selection.Feedback
 }
 
 func (h *responseHeader) appendTo(output []byte) []byte {
@@ -188,7 +188,7 @@ func parseResponseHeader(input *[responseHeaderSize]byte) (responseHeader, error
 		id:         byteOrder.Uint32(input[0:]),
 		totalBytes: int(byteOrder.Uint32(input[4:])),
 		chunkBytes: int(byteOrder.Uint32(input[8:])),
-		feedback: Feedback{
+		feedback: selection.Feedback{
 			QueueLength:    int(byteOrder.Uint32(input[12:])),
 			ServiceTime:    time.Duration(byteOrder.Uint32(input[16:])) * time.Microsecond,
 			Channels:       int(byteOrder.Uint16(input[20:])),

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/sovira/vodstore/internal/format/erasure"
+	"github.com/sovira/vodstore/internal/fragment/selection"
 	"github.com/sovira/vodstore/internal/platform/buffer"
 	"github.com/sovira/vodstore/internal/platform/nonblock"
 )
@@ -106,7 +107,7 @@ func (c *clientConnection) readHeader() (responseHeader, error) {
 }
 
 // activateConnection sends the calls that have waited for the dial.
-func (p *Peer) activateConnection(connection *clientConnection, feedback Feedback) {
+func (p *Peer) activateConnection(connection *clientConnection, feedback selection.Feedback) {
 	now := time.Now()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -226,7 +227,7 @@ func (p *Peer) beginChunk(connection *clientConnection, header *responseHeader, 
 	return call.Buffer, blockHeader, call.Data[start:end], nil
 }
 
-func (p *Peer) recordFrame(feedback Feedback, now time.Time) {
+func (p *Peer) recordFrame(feedback selection.Feedback, now time.Time) {
 	p.state.RecordFrame(feedback, now)
 	p.prefersWindows.Store(feedback.PrefersWindows)
 }

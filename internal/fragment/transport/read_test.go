@@ -26,8 +26,8 @@ type manualHandler struct {
 
 func (h *manualHandler) Submit(request *transport.Request) { h.submitted <- request }
 func (h *manualHandler) Cancel(*transport.Request)         { h.cancelledCount.Add(1) }
-func (h *manualHandler) GetFeedback() transport.Feedback {
-	return transport.Feedback{QueueLength: 3, Channels: 2, ServiceTime: time.Millisecond}
+func (h *manualHandler) GetFeedback() selection.Feedback {
+	return selection.Feedback{QueueLength: 3, Channels: 2, ServiceTime: time.Millisecond}
 }
 
 type readFixture struct {
@@ -102,7 +102,7 @@ func TestBlocksAndManifestsArriveIntact(t *testing.T) {
 			require.True(t, bytes.Equal(expected, manifest.Data))
 		}
 		state := f.peer.GetState()
-		require.Equal(t, transport.Feedback{QueueLength: 3, Channels: 2, ServiceTime: time.Millisecond, ClientCount: 1}, state.Feedback)
+		require.Equal(t, selection.Feedback{QueueLength: 3, Channels: 2, ServiceTime: time.Millisecond, ClientCount: 1}, state.Feedback)
 		require.Zero(t, state.Outstanding)
 	})
 }

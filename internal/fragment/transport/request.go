@@ -15,9 +15,6 @@ import (
 // MaxPayloadBytes limits a block or a manifest.
 const MaxPayloadBytes = 64 << 20
 
-// Feedback is a server's report on its disk queue.
-type Feedback = selection.Feedback
-
 // Status is the outcome of a read. Every Status but StatusOK is an error.
 type Status uint8
 
@@ -76,7 +73,7 @@ type Handler interface {
 	// and never after the Request has been reused.
 	Cancel(*Request)
 	// GetFeedback is called once for each batch of responses, with no lock of the transport held.
-	GetFeedback() Feedback
+	GetFeedback() selection.Feedback
 }
 
 // Request is a read that a server has received. Requests are reused.

@@ -64,7 +64,7 @@ type server struct {
 	clientCount atomic.Int32
 }
 
-func (s *server) getFeedback() Feedback {
+func (s *server) getFeedback() selection.Feedback {
 	feedback := s.handler.GetFeedback()
 	feedback.ClientCount = int(s.clientCount.Load())
 	return feedback

@@ -3,6 +3,8 @@ package transport
 import (
 	"slices"
 	"time"
+
+	"github.com/sovira/vodstore/internal/fragment/selection"
 )
 
 // maxInlineBatches bounds the sending that one call of Respond does itself.
@@ -80,7 +82,7 @@ func (c *serverConnection) finishSending() (finished bool) {
 
 // collectFrames takes the next chunks of the most urgent responses. It returns false if the
 // connection is closed.
-func (c *serverConnection) collectFrames(feedback Feedback) bool {
+func (c *serverConnection) collectFrames(feedback selection.Feedback) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.closed {

@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/sovira/vodstore/internal/fragment/selection"
 	"github.com/sovira/vodstore/internal/model"
 )
 
@@ -20,16 +21,6 @@ const (
 	never = time.Duration(math.MaxInt64)
 )
 
-// Feedback tells readers how long a new foreground operation would take:
-// about QueueLength * ServiceTime / Channels.
-type Feedback struct {
-	// QueueLength is the work that delays a new foreground operation, in operations of ServiceTime.
-	QueueLength int
-	Channels    int
-	ServiceTime time.Duration
-	Utilization float64
-}
-
 // DiskFeedback is the state of one disk.
 type DiskFeedback struct {
 	// Wait is the expected time until a foreground operation with the given deadline starts, and
@@ -39,7 +30,6 @@ type DiskFeedback struct {
 	// SecondsPerByte is 0 until operations of different sizes have been measured.
 	Positioning    time.Duration
 	SecondsPerByte float64
-	Utilization    float64
 }
 
 func convertToDuration(seconds float64) time.Duration {
@@ -103,13 +93,13 @@ func (q *Queue) GetDiskFeedback(file File, deadline time.Time) DiskFeedback {
 	now := q.getTime()
 	return DiskFeedback{
 		Wait: device.estimateWait(now, q.convertDeadline(deadline, now)), Backlog: device.estimateWait(now, never),
-		Positioning: device.positioning, SecondsPerByte: device.fitted.SecondsPerByte, Utilization: device.utilization,
+		Positioning: device.positioning, SecondsPerByte: device.fitted.SecondsPerByte,
 	}
 }
 
 // GetFeedback returns the backlog of the whole node. A hung disk beside working ones is left out,
 // because it refuses its reads at once.
-func (q *Queue) GetFeedback() Feedback {
+func (q *Queue) GetFeedback() selection.Feedback {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	var serviceTime time.Duration
@@ -128,7 +118,7 @@ func (q *Queue) GetFeedback() Feedback {
 			length += float64(device.channels)*float64(wait)/float64(serviceTime) + float64(device.channels-1)
 		}
 	}
-	return Feedback{
+	return selection.Feedback{
 		QueueLength: int(math.Round(min(length, math.MaxInt32))), Channels: q.countChannels(),
 		ServiceTime: serviceTime, Utilization: q.statistics.Utilization,
 	}

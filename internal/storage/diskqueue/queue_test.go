@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/sovira/vodstore/internal/fragment/selection"
 	"github.com/sovira/vodstore/internal/model/cluster"
 )
 
@@ -203,7 +204,7 @@ func TestFeedbackCountsForegroundWorkAndStalls(t *testing.T) {
 		}
 		submit(Foreground, 10*time.Millisecond)
 		time.Sleep(time.Second)
-		require.Equal(t, Feedback{Channels: 1, ServiceTime: 10 * time.Millisecond}, queue.GetFeedback())
+		require.Equal(t, selection.Feedback{Channels: 1, ServiceTime: 10 * time.Millisecond}, queue.GetFeedback())
 		submit(Background, 400*time.Millisecond)
 		for range 5 {
 			submit(Foreground, 10*time.Millisecond)

@@ -67,10 +67,7 @@ func (s *server) isSilentFor(duration time.Duration, now time.Time) bool {
 }
 
 func (s *server) estimate(now time.Time) selection.Estimate {
-	feedback := s.queue.GetFeedback()
-	observed := selection.Server{ReceivedAt: now, Disconnected: s.isSilentFor(suspicionDelay, now), Feedback: selection.Feedback{
-		QueueLength: feedback.QueueLength, Channels: feedback.Channels, ServiceTime: feedback.ServiceTime, Utilization: feedback.Utilization,
-	}}
+	observed := selection.Server{ReceivedAt: now, Disconnected: s.isSilentFor(suspicionDelay, now), Feedback: s.queue.GetFeedback()}
 	return observed.Estimate(now)
 }
 
