@@ -14,12 +14,14 @@ import (
 	"github.com/sovira/vodstore/internal/storage/fragmentstore/faultfs"
 )
 
+const calibrationOperationCount = 10
+
 // injectPhysicalDisk makes 8 ms of positioning equal to 8 kB, and lets the node measure that.
 func (n *testNode) injectPhysicalDisk(t *testing.T) {
 	n.updateRegistration(t, func(node *cluster.Node) {
 		node.Injection = cluster.Injection{Channels: 1, ShiftMS: 8, BytesPerSecond: 1e6}
 	})
-	for index := range 10 {
+	for index := range calibrationOperationCount {
 		require.NoError(t, n.queue.Run(t.Context(), diskqueue.Operation{Bytes: 2000 * index}, func(*diskqueue.Access) {}))
 	}
 	n.queue.Measure()

@@ -20,7 +20,11 @@ import (
 	"github.com/sovira/vodstore/internal/storage/fragmentstore/faultfs"
 )
 
-const streamLength = 80
+const (
+	streamLength = 80
+	// A window has about 20 blocks, and at least 13 with jitter and beside its predecessor.
+	maxWindowCount = 6
+)
 
 // windowCluster has one video on 12 nodes with hard disks.
 type windowCluster struct {
@@ -74,7 +78,7 @@ func (c *windowCluster) read(t *testing.T, reader *fetch.Reader, index int) (wor
 
 func (c *windowCluster) countOperations() (count int) {
 	for _, home := range c.nodes {
-		count += home.countOperations(diskqueue.Foreground)
+		count += home.countOperations(diskqueue.Foreground) - calibrationOperationCount
 	}
 	return count
 }
@@ -91,7 +95,7 @@ func TestStreamUsesFewOperationsAcrossGatewaysAndFailures(t *testing.T) {
 		}
 		c.read(t, gateways[index%2], index)
 	}
-	require.Less(t, c.countOperations(), 2*streamLength, "one operation for each fragment would be 8 for each segment")
+	require.LessOrEqual(t, c.countOperations(), maxWindowCount*video.DataFragments+4, "8 operations for each window, and one for each stopped node")
 }
 
 type countedMemory struct{ reservedBytes atomic.Int64 }
@@ -109,7 +113,7 @@ func TestGatewayHoldsWindowsForNodesWithoutMemory(t *testing.T) {
 	for index := range streamLength {
 		c.read(t, gateway, index)
 	}
-	require.Less(t, c.countOperations(), 2*streamLength)
+	require.Less(t, c.countOperations(), streamLength/2)
 	require.Zero(t, memory.reservedBytes.Load())
 	for _, home := range c.nodes {
 		require.Zero(t, home.windows.GetStatistics().HeldBytes)
