@@ -113,7 +113,7 @@ func TestGatewayHoldsWindowsForNodesWithoutMemory(t *testing.T) {
 	for index := range streamLength {
 		c.read(t, gateway, index)
 	}
-	require.Less(t, c.countOperations(), streamLength/2)
+	require.LessOrEqual(t, c.countOperations(), maxWindowCount*video.DataFragments)
 	require.Zero(t, memory.reservedBytes.Load())
 	for _, home := range c.nodes {
 		require.Zero(t, home.windows.GetStatistics().HeldBytes)
