@@ -11,8 +11,8 @@ import (
 const (
 	// viewerRate is the objects per second of one viewer, and the weight of every prior.
 	viewerRate = 1.0 / video.SegmentSeconds
-	// calibrationMemory is the time constant, in seconds, of the comparison with the disks' busy time.
-	calibrationMemory = 30
+	// calibrationTimeConstantSeconds is the time constant, in seconds, of the comparison with the disks' busy time.
+	calibrationTimeConstantSeconds = 30
 	// gatewayLossDuration is the time in which a lost gateway's viewers play what it had read.
 	gatewayLossDuration = 90 * time.Second
 )
@@ -52,8 +52,8 @@ func (c *calibration) update(f *fleet, videos *videoTable, elapsed float64) {
 		measured += capacity * f.nodes[node].Status.Utilization / video.DataFragments
 	}
 	// A server's utilization lags by half as much as readRate does.
-	c.recent += computeGain(elapsed, rateMemory/2) / computeGain(videos.age, rateMemory/2) * (measured - c.recent)
-	gain := computeGain(elapsed, calibrationMemory)
+	c.recent += computeGain(elapsed, rateTimeConstantSeconds/2) / computeGain(videos.age, rateTimeConstantSeconds/2) * (measured - c.recent)
+	gain := computeGain(elapsed, calibrationTimeConstantSeconds)
 	c.measured += gain * (c.recent - c.measured)
 	c.reported += gain * (videos.readRate - c.reported)
 }
@@ -103,9 +103,9 @@ func (p *Planner) updateCommitments() {
 // buffer lasts. After many viewers have left, their unplayed objects still count. After a gateway's
 // loss, the objects that its viewers are playing no longer do.
 func (p *Planner) computePlayingScale(playing model.Traffic) float64 {
-	noiseMargin := 1.02 + 2/math.Sqrt(2*rateMemory*p.videos.requestRate+1)
+	noiseMargin := 1.02 + 2/math.Sqrt(2*rateTimeConstantSeconds*p.videos.requestRate+1)
 	scale := 1.0
-	if p.videos.age > 2*rateMemory && !p.isCongested() {
+	if p.videos.age > 2*rateTimeConstantSeconds && !p.isCongested() {
 		scale = min(1, (noiseMargin*p.videos.requestRate+1)/(float64(playing.Requests)+1))
 	}
 	if p.now.Sub(p.videos.gatewayLostAt) < gatewayLossDuration {

@@ -84,7 +84,7 @@ func (p *Planner) proposeExtraCopies() []Proposal {
 			}
 			usedBytes += bytes
 			if extra.urgent {
-				p.crowdSeenAt = p.now
+				p.urgentCopyProposedAt = p.now
 			} else {
 				p.copyCredit -= extra.state.countCopyOperations(extra.copy.Range)
 			}

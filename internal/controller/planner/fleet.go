@@ -15,10 +15,10 @@ const (
 	// placementServiceFloor is the service time below which differences between servers are noise
 	// from page caches and scheduling, and must not decide where data is stored.
 	placementServiceFloor = 0.001
-	// utilizationMemory is the time constant, in seconds, of the utilization that placement uses.
-	utilizationMemory = 10
+	// utilizationTimeConstantSeconds is the time constant, in seconds, of the utilization that placement uses.
+	utilizationTimeConstantSeconds = 10
 	// Those of the backlogs that admission uses.
-	backlogMemory, lastingBacklogMemory = 2, 15
+	backlogTimeConstantSeconds, lastingBacklogTimeConstantSeconds = 2, 15
 	// idleUtilization is added to utilizations that are compared, so that nearly idle servers are equal.
 	idleUtilization = 0.2
 )
@@ -79,8 +79,8 @@ func (f *fleet) update(servers []Server, elapsed float64) {
 		if server.Up {
 			f.upCount++
 			f.diskCount += max(server.Status.DiskCount, 1)
-			f.backlogs[id] += computeGain(elapsed, backlogMemory) * (float64(server.Status.QueueLength)/f.capacities[id] - f.backlogs[id])
-			f.lastingBacklogs[id] += computeGain(elapsed, lastingBacklogMemory) * (f.backlogs[id] - f.lastingBacklogs[id])
+			f.backlogs[id] += computeGain(elapsed, backlogTimeConstantSeconds) * (float64(server.Status.QueueLength)/f.capacities[id] - f.backlogs[id])
+			f.lastingBacklogs[id] += computeGain(elapsed, lastingBacklogTimeConstantSeconds) * (f.backlogs[id] - f.lastingBacklogs[id])
 			f.cacheBytes += float64(server.Status.CacheBytes)
 		} else if f.backlogs[id] = 0; server.Node.Mode != cluster.ModeDrained {
 			f.downCount++
@@ -153,7 +153,7 @@ func (f *fleet) canStore(node video.NodeID, bytes int64) bool {
 }
 
 func (f *fleet) smoothUtilizations(balance *optimizer.Balance, elapsed float64) {
-	gain := computeGain(elapsed, utilizationMemory)
+	gain := computeGain(elapsed, utilizationTimeConstantSeconds)
 	for node := range f.utilizations {
 		f.utilizations[node] += gain * (balance.GetUtilization(video.NodeID(node)) - f.utilizations[node])
 	}

@@ -22,7 +22,7 @@ const (
 // planHotVideos returns the budgets of the videos with the most demand.
 func (p *Planner) planHotVideos(headrooms []float64) []model.HotVideo {
 	getRank := func(state *videoState) float64 {
-		return max(float64(state.playing.Requests)/hotViewerCount, state.offeredRate*rateMemory, state.recentStarts) / viewerRate
+		return max(float64(state.playing.Requests)/hotViewerCount, state.offeredRate*rateTimeConstantSeconds, state.recentStarts) / viewerRate
 	}
 	var states []*videoState
 	for _, state := range p.videos.states {

@@ -18,21 +18,21 @@ type Planner struct {
 	config Config
 	policy policy.Policy
 
-	mutex       sync.Mutex
-	random      *rand.Rand
-	now         time.Time
-	fleet       fleet
-	videos      videoTable
-	calibration calibration
-	totals      totals
-	solver      optimizer.PriceSolver
-	flows       []optimizer.Flow // the committed load; reused between steps
-	plan        *model.Plan
-	weights     []float64 // of the servers, under plan
-	pending     pendingProposals
-	copyCredit  float64   // storage operations that new copies may spend
-	crowdSeenAt time.Time // the last proposal of an extra copy for a crowd
-	statistics  Statistics
+	mutex                sync.Mutex
+	random               *rand.Rand
+	now                  time.Time
+	fleet                fleet
+	videos               videoTable
+	calibration          calibration
+	totals               totals
+	solver               optimizer.PriceSolver
+	flows                []optimizer.Flow // the committed load; reused between steps
+	plan                 *model.Plan
+	weights              []float64 // of the servers, under plan
+	pending              pendingProposals
+	copyCredit           float64   // storage operations that new copies may spend
+	urgentCopyProposedAt time.Time // the last proposal of an extra copy for a crowd
+	statistics           Statistics
 }
 
 // New returns a Planner for one term of leadership.
@@ -74,7 +74,7 @@ func (p *Planner) Step(input Input) Output {
 	p.addCopyCredit(sum(balance.Loads), elapsed)
 	output.Proposals = append(output.Proposals, p.proposeExtraCopies()...)
 	// A crowd shifts the load from chunk to chunk, and moves would only chase it.
-	if p.policy.Moves && p.now.Sub(p.crowdSeenAt) > retention {
+	if p.policy.Moves && p.now.Sub(p.urgentCopyProposedAt) > retention {
 		output.Proposals = append(output.Proposals, p.proposeMoves(balance)...)
 	}
 	return output

@@ -12,9 +12,9 @@ import (
 
 // Time constants of the moving averages, in seconds.
 const (
-	rateMemory = 4
-	// slowMemory separates lasting popularity from drift.
-	slowMemory = 30
+	rateTimeConstantSeconds = 4
+	// slowTimeConstantSeconds separates lasting popularity from drift.
+	slowTimeConstantSeconds = 30
 )
 
 const (
@@ -127,7 +127,7 @@ func (t *videoTable) update(input Input, elapsed float64, unit readUnit) {
 	}
 	t.states = slices.DeleteFunc(t.states, func(state *videoState) bool {
 		hasExtras := state.placement != nil && len(state.placement.Extras) > 0
-		if hasExtras || state.premiere != nil || state.slowRate+float64(state.playing.Requests)+state.waitingRate+state.offeredRate+state.recentStarts/slowMemory >= minimumRate {
+		if hasExtras || state.premiere != nil || state.slowRate+float64(state.playing.Requests)+state.waitingRate+state.offeredRate+state.recentStarts/slowTimeConstantSeconds >= minimumRate {
 			return false
 		}
 		delete(t.byVersion, state.reference.Version)
@@ -159,7 +159,7 @@ func (t *videoTable) sumLatestReports(input Input) {
 }
 
 func (t *videoTable) averageCounts(reports []model.Demand, elapsed float64, unit readUnit) {
-	gain, slowGain := computeGain(elapsed, rateMemory)/computeGain(t.age, rateMemory), computeGain(elapsed, slowMemory)
+	gain, slowGain := computeGain(elapsed, rateTimeConstantSeconds)/computeGain(t.age, rateTimeConstantSeconds), computeGain(elapsed, slowTimeConstantSeconds)
 	t.readRate *= 1 - gain
 	t.requestRate *= 1 - gain
 	for _, state := range t.states {

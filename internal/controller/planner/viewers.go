@@ -11,8 +11,8 @@ const (
 	usableBufferFraction = 0.4
 	// maxExcess is the highest overload, as a fraction of the capacity, that buffers may absorb.
 	maxExcess = 0.2
-	// viewerMemory is the time constant of the profile, in seconds.
-	viewerMemory = 10
+	// viewerTimeConstantSeconds is the time constant of the profile, in seconds.
+	viewerTimeConstantSeconds = 10
 	// dispersalSeconds is the time constant with which hit ratios fall to their lasting values.
 	dispersalSeconds = 120
 )
@@ -21,7 +21,7 @@ const (
 type viewerProfile model.ViewerProfile
 
 func (v *viewerProfile) addReports(reports []model.Demand, elapsed float64) {
-	decay := math.Exp(-elapsed / viewerMemory)
+	decay := math.Exp(-elapsed / viewerTimeConstantSeconds)
 	v.BufferSeconds *= decay
 	for class := range v.RemainingCounts {
 		v.RemainingCounts[class] *= decay
