@@ -115,7 +115,20 @@ func (n *injection) restoreCatalog(operator *testcluster.Cluster, backupPath str
 	}
 	terminations.Wait()
 	n.claim(cluster.RoleStorage, math.MaxInt)
-	for _, name := range operator.ReplaceCatalog(n.t, backupPath) {
+	stopped := operator.ReplaceCatalog(n.t, backupPath)
+	var references map[string]map[string]reference
+	require.NoError(n.t, waitUntil(recoveryTimeout, func(ctx context.Context) (err error) {
+		references, err = listReferences(ctx, n.catalog)
+		return err
+	}))
+	for _, name := range stopped {
+		// The backup refers to files whose deletion watchFiles has already checked.
+		files := listCopyFiles(n.cluster.GetProcess(name))
+		for key := range references[name] {
+			if files[key] == "" {
+				n.damagedFiles.Store(storedFile{name, key}, nil)
+			}
+		}
 		require.NoError(n.t, n.cluster.Restart(name))
 	}
 	return waitUntilReady(n.nodeClient, n.cluster.Processes...)

@@ -12,7 +12,7 @@ import (
 	"github.com/zeebo/xxh3"
 )
 
-// TestChecker gives the checker short histories whose verdict is known.
+// TestChecker gives the checker short histories whose result is known.
 func TestChecker(t *testing.T) {
 	contents := map[string]content{"v1": {Offset: 1, Size: 300, SegmentBytes: 100}, "v2": {Offset: 1000, Size: 300, SegmentBytes: 100}}
 	describe := func(version string) []recordDigest {

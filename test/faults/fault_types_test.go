@@ -25,7 +25,7 @@ var (
 	deviceFaults   = []faultType{{"hung-disk", hangDisk}, {"failed-disk", failDisk}, {"full-disk", fillDisk}}
 	storageFaults  = slices.Concat(processFaults, diskFaults, deviceFaults, []faultType{{"kill", killOne}, {"pause", pauseOne}, {"corrupt", corruptFiles}, {"corrupt", corruptFiles}})
 	operatorFaults = []faultType{{"drain", drainOne}, {"service-time", changeServiceTime}, {"service-time", changeServiceTime}}
-	// The outage is in the metadata lane because it needs all members.
+	// The outage is in the metadata worker because it needs all members.
 	metadataFaults = slices.Concat(processFaults, diskFaults, processFaults, diskFaults, []faultType{{"outage", causeOutage}})
 )
 

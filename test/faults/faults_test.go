@@ -79,6 +79,7 @@ func runWithPartitions(t *testing.T, run func(executable, directory string)) {
 	}
 	directory := cmp.Or(*outputDirectory, t.TempDir())
 	loadMediaFiles(t, directory)
+	t.Setenv("VODSTORE_MEMORY_BYTES", gatewayMemory)
 	run(executable, directory)
 }
 

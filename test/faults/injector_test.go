@@ -32,8 +32,8 @@ const (
 	slowScrubTime = 20 * time.Second
 )
 
-// injector applies faults to a local cluster. Each lane applies one fault at a time and waits until
-// its targets have recovered, so the number of lanes bounds the number of impaired nodes.
+// injector applies faults to a local cluster. Each worker applies one fault at a time and waits until
+// its targets have recovered, so the number of workers bounds the number of impaired nodes.
 type injector struct {
 	t            *testing.T
 	cluster      *localcluster.Cluster
@@ -70,16 +70,16 @@ type injection struct {
 
 func (i *injector) run(ctx context.Context, round int) {
 	var group sync.WaitGroup
-	startLanes := func(name string, role cluster.Role, laneCount int, maxPause time.Duration, types []faultType) {
-		for index := range laneCount {
-			group.Go(func() { i.runLane(ctx, newRandom(name, round*laneCount+index), role, maxPause, types) })
+	startWorkers := func(name string, role cluster.Role, workerCount int, maxPause time.Duration, types []faultType) {
+		for index := range workerCount {
+			group.Go(func() { i.runWorker(ctx, newRandom(name, round*workerCount+index), role, maxPause, types) })
 		}
 	}
-	startLanes("storage", cluster.RoleStorage, video.ParityFragments, 200*time.Millisecond, storageFaults)
-	startLanes("metadata", cluster.RoleMetadata, 1, 2*time.Second, metadataFaults)
-	startLanes("gateway", cluster.RoleGateway, 1, 3*time.Second, processFaults)
-	startLanes("controller", cluster.RoleController, 2, 10*time.Second, processFaults)
-	startLanes("operator", cluster.RoleStorage, 1, 3*time.Second, operatorFaults)
+	startWorkers("storage", cluster.RoleStorage, video.ParityFragments, 200*time.Millisecond, storageFaults)
+	startWorkers("metadata", cluster.RoleMetadata, 1, 2*time.Second, metadataFaults)
+	startWorkers("gateway", cluster.RoleGateway, 1, 3*time.Second, processFaults)
+	startWorkers("controller", cluster.RoleController, 2, 10*time.Second, processFaults)
+	startWorkers("operator", cluster.RoleStorage, 1, 3*time.Second, operatorFaults)
 	group.Go(func() { i.watchFiles(ctx) })
 	group.Go(func() {
 		i.t.Logf("committed copies by purpose, at least: %v", i.sumCounters(ctx, cluster.RoleController, copiesPattern))
@@ -90,7 +90,7 @@ func (i *injector) run(ctx context.Context, round int) {
 	group.Wait()
 }
 
-func (i *injector) runLane(ctx context.Context, random *rand.Rand, role cluster.Role, maxPause time.Duration, types []faultType) {
+func (i *injector) runWorker(ctx context.Context, random *rand.Rand, role cluster.Role, maxPause time.Duration, types []faultType) {
 	for {
 		for _, index := range random.Perm(len(types)) {
 			if wait.Sleep(ctx, drawDuration(random, 0, maxPause)); ctx.Err() != nil {
@@ -104,7 +104,7 @@ func (i *injector) runLane(ctx context.Context, random *rand.Rand, role cluster.
 	}
 }
 
-// inject returns false if the cluster has not recovered, so the lane must apply no further fault.
+// inject returns false if the cluster has not recovered, so the worker must apply no further fault.
 func (n *injection) inject(kind faultType) bool {
 	n.Kind, n.Start = string(n.role)+" "+kind.name, getTime()
 	err := kind.apply(n)

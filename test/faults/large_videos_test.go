@@ -11,8 +11,11 @@ import (
 	"github.com/sovira/vodstore/api"
 )
 
-// A gateway moves responses to files beyond 32 MiB, which slowViewerCount large segments exceed.
-const slowViewerCount = 16
+// With gatewayMemory, responses move to files beyond 16 MiB, which slowViewerCount large segments exceed.
+const (
+	gatewayMemory   = "1GiB"
+	slowViewerCount = 16
+)
 
 // largeVideo is an acknowledged upload of one of mediaFiles.
 type largeVideo struct {
