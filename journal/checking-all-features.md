@@ -23,13 +23,16 @@ have needed a copy of the recorder and the injector, so the test is in `test/fau
 | A delete beside an upload with `If-Match` succeeded and left the video, in 15 of 60 tries. Without conditions, that outcome is linearizable, so the register model had accepted it | 1 |
 | A conditional delete beside a rollback succeeded and left the video, in 22 of 40 tries | 1 |
 | Two concurrent rollbacks both reported that they had replaced the same version | 2, once in 70,344 requests |
+| Two concurrent deletes with the same `If-Match` both succeeded | 2, once in 115,295 requests |
+| After a restore, videos whose fragments had moved since the backup got 503 until each fragment had been copied again | 2, in the second round |
+| `tracks add` replaced a rendition with the same file name, and printed "added" | 1 |
 | One hung disk blocked 9 of 30 downloads for over 60 s, because background reads were never hedged | 1. The random test ends a hang within 20 s, less than its clients' timeout |
 | A gateway that had not opened a package authorized its hidden `.ts` files | 1 |
 | `files hide` did not reach streams that began before a conversion | 1 |
 | 1,000 empty resumable uploads blocked all others for 24 h | 1 |
 | A video gap across which B-frames are reordered turned 40 s into 60 s, and players did not reach the end | 3 |
 
-Random faults found one fault of ten. They show that the known mechanisms hold together, and are no substitute for reading.
+Random faults found 3 faults of 13, none of them in the default 30 s. They are no substitute for reading.
 
 These guesses were wrong: that a restore could still retire an intact copy, that two zone outages 3 s apart would leave videos unreadable,
 and that corrupt flash or a cached window could outlive a takedown or reach a viewer.

@@ -187,7 +187,10 @@ func TestExternalCluster(t *testing.T) {
 	clients := newWorkload(t, strings.Split(*gatewayList, ","), os.Getenv("VODSTORE_TOKEN"), nil)
 	ctx, cancel := context.WithTimeout(t.Context(), *duration)
 	defer cancel()
+	var editors sync.WaitGroup
+	editors.Go(func() { clients.runEditors(ctx) })
 	clients.run(ctx)
+	editors.Wait()
 	clients.checkRedundancy(t)
 	clients.checkCollection(t)
 	history := clients.history.list()
