@@ -29,4 +29,19 @@ popular videos. The prediction draws its own placement, so it matches their aver
 So for policies without moves the command now draws up to 41 placements, and prints their median and range. On `unequal.yaml`
 90% of them give 0.41 to 0.49 for `uniform`, and 0.35 to 0.45 for `static`: most of the error was the spread of the trials themselves.
 
-`full-peak.yaml` takes 34 s.
+## Hard disks
+
+The planner's balance says little here: capacity follows from the disk time of a viewer. The simulator needs minutes, and cannot
+hold 40 million videos. So the command samples 4,000 sessions, cuts them into windows with the production rule at the allowance that
+fills the memory, and takes the hit ratio from the Zipf distribution. `full-peak.yaml` takes under a second.
+
+| Viewers per disk | Predicted | Highest real pass (busy fraction) |
+| --- | --- | --- |
+| `hard-disk.yaml` | 142 | 141 (0.95) |
+| `hard-disk-ladder.yaml` | 93 | 81 (0.90) |
+| `hard-disk-cached.yaml` | 173 | 147 (0.96) |
+| `hard-disk-node-cached.yaml` | 174 | 150 (0.92) |
+| `hard-disk-flash.yaml` | 248 | 224 (0.93) |
+
+The factor 0.92 was fitted to the first row; the other constants are estimates. The passes are lower bounds, not ends of a search, so the
+errors are at most 11 to 18%. The prediction assumes warm caches, which a trial of three minutes does not have.

@@ -48,3 +48,13 @@ stall, but players give up after 10 s and ask again: 1,668 timeouts in one run, 
 - A read is now cancelled when its viewer disconnects; a request that shared it starts its own.
 - Urgent reads have their own memory limit. The single FIFO limit admitted 51 segments of 2.5 MB, and a start waited behind
   prefetches there before its deadline could matter.
+
+## Windows, pacing and shared streams
+
+- Slack beyond 26 s no longer counts at all. Pacing now makes long buffers yield, and one sixth of their slack only added timeouts: 254
+  against 175 at capacity, but 321 against 446 above it (simulator, one run each).
+- Behind a per-request balancer, a skip that keeps the stream's pace is no seek, however long it is. A skip that exceeds the pace is
+  one. That cut the p99 seek in an overload from 2.4 to 1.4 s (simulator). Such streams are not paced, because a missed seek would wait 4 s.
+- The limit on urgent requests became one token bucket for all of a stream's requests. Clients that share a URL and report
+  long buffers had escaped the old limit.
+- A start is timed only by a request for position 0. Behind a CDN, the first request had been a miss 16 s later.

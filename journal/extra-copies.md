@@ -72,3 +72,15 @@ Quiet 8-core VMs unless marked; the crowd's fastest server is paused in each. No
 
 Concurrent requests for one segment share a read even without a cache, so these runs needed 6.0 to 7.3 fragment reads per
 segment instead of 8 (3.2 with the cache). [mechanism-gains.md](mechanism-gains.md) has the loss without extra copies: half of the premiere's capacity.
+
+## Viewers who seek
+
+On 216 and 432 servers, a premiere whose viewers seek every 3 minutes stalled 9% and 4% of all viewers (simulator). I suspected the
+byte budget. A trace showed two other causes:
+
+- Each chunk's first copy duplicated the fragment with the least capacity, so all of them were pulled from the slowest home, at 10
+  blocks a second. The choice now also counts the blocks in transfer.
+- One chunk length applied to the whole video. The crowd's chunks of 2 objects were kept after it had dispersed, which needed
+  more copies than a video may have. Chunks are now halved only where the demand is dense.
+
+Together they left 0 and 0.02% stalled. Ranking copies also by their homes' overload cut the refusals on 432 servers from 62 to 18 of 3,458.

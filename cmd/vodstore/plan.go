@@ -5,6 +5,7 @@ package main
 import (
 	"cmp"
 	"encoding/json"
+	"io"
 	"os"
 
 	"github.com/sovira/vodstore/internal/controller/planner"
@@ -13,15 +14,17 @@ import (
 )
 
 type planCommand struct {
-	Scenario string         `arg:"" help:"Scenario file."`
-	Policy   string         `help:"Override the scenario's policy."`
-	Load     float64        `help:"Override the scenario's load, as a fraction of the roofline."`
-	JSON     bool           `help:"Print JSON instead of text."`
-	Planner  planner.Config `embed:""`
+	Scenario    string         `arg:"" help:"Scenario file."`
+	Policy      string         `help:"Override the scenario's policy."`
+	Load        float64        `help:"Override the scenario's load, as a fraction of the roofline."`
+	Set         []string       `sep:"none" placeholder:"YAML" help:"Override keys of the file, as in --set 'viewers: 500000'. Repeatable."`
+	CDNHitRatio float64        `name:"cdn-hit-ratio" help:"Fraction of the bytes that a CDN serves, for a fleet with bytes_per_second."`
+	JSON        bool           `help:"Print JSON instead of text."`
+	Planner     planner.Config `embed:""`
 }
 
 func (c *planCommand) Run() error {
-	flags := scenarioFlags{Scenario: c.Scenario}
+	flags := scenarioFlags{Scenario: c.Scenario, Set: c.Set}
 	s, err := flags.loadScenario(func(s *scenario.Scenario) {
 		s.Cluster.Policy, s.Load = cmp.Or(c.Policy, s.Cluster.Policy), cmp.Or(c.Load, s.Load)
 	})
@@ -31,7 +34,12 @@ func (c *planCommand) Run() error {
 	if err := c.Planner.Validate(); err != nil {
 		return err
 	}
-	result, err := prediction.Predict(s, c.Planner)
+	var result interface{ WriteText(io.Writer) error }
+	if s.HasPhysicalDisks() || c.CDNHitRatio != 0 {
+		result, err = prediction.SizeCluster(s, c.CDNHitRatio)
+	} else {
+		result, err = prediction.Predict(s, c.Planner)
+	}
 	if err != nil {
 		return err
 	}

@@ -10,7 +10,7 @@ const (
 	// usableBufferFraction is the part of the viewers' mean buffer that an overload may consume.
 	usableBufferFraction = 0.4
 	// maxExcess is the highest overload, as a fraction of the capacity, that buffers may absorb.
-	maxExcess = 0.2
+	maxExcess = 0.4
 	// viewerTimeConstantSeconds is the time constant of the profile, in seconds.
 	viewerTimeConstantSeconds = 10
 	// dispersalSeconds is the time constant with which hit ratios fall to their lasting values.

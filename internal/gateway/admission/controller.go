@@ -70,9 +70,9 @@ func (c *Controller) SetPlan(plan *model.Plan) {
 	if plan.Admission.GatewayCount == 0 || indexed.upCount == 0 || plan.ID == c.plan.ID {
 		return
 	}
-	const memory = 4 // seconds, as in the planner
+	const timeConstantSeconds = 4 // as in the planner
 	elapsed := max(now.Sub(c.planned.start).Seconds(), 1e-3)
-	c.offeredLoad += -math.Expm1(-elapsed/memory) * (c.offeredSincePlan/elapsed - c.offeredLoad)
+	c.offeredLoad += -math.Expm1(-elapsed/timeConstantSeconds) * (c.offeredSincePlan/elapsed - c.offeredLoad)
 	c.plan, c.offeredSincePlan = indexed, 0
 	c.planned.startInterval(now, c.config.Tracker.GetReportAge())
 	if c.pacingEnd.Store(0); c.config.Enabled && plan.Admission.IsPacing {

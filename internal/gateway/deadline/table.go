@@ -17,8 +17,8 @@ const (
 	maxStreamCount = 500_000
 	// maxExcessRequests of one stream may be reading at once.
 	maxExcessRequests = 16
-	// excessMemory is the time constant of their rate.
-	excessMemory = 4 * time.Second
+	// excessTimeConstant is the time constant of their rate.
+	excessTimeConstant = 4 * time.Second
 )
 
 // Table holds a gateway's streams. Losing an entry only makes a stream's next request urgent. It is
@@ -65,7 +65,7 @@ func (e *entry) getExcessViewers(now time.Time) float64 {
 	if e.excessViewers == 0 {
 		return 0
 	}
-	return e.excessViewers * math.Exp(-max(0, now.Sub(e.stream.requestedAt).Seconds())/excessMemory.Seconds())
+	return e.excessViewers * math.Exp(-max(0, now.Sub(e.stream.requestedAt).Seconds())/excessTimeConstant.Seconds())
 }
 
 // RecordStart notes that this gateway has admitted a new stream.
@@ -84,7 +84,7 @@ func (t *Table) Advance(streamID uint64, request Request, now time.Time) Timing 
 	current.excessViewers = current.getExcessViewers(now)
 	timing := current.stream.Advance(request, now)
 	if timing.IsExcess {
-		current.excessViewers += request.Duration.Seconds() / excessMemory.Seconds()
+		current.excessViewers += request.Duration.Seconds() / excessTimeConstant.Seconds()
 	}
 	return timing
 }

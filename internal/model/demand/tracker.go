@@ -23,8 +23,8 @@ const (
 	maxBuffer = 30 * time.Second
 	// maxRequestDuration is the time after which players have abandoned a request.
 	maxRequestDuration = 20 * time.Second
-	// memory is the time constant of the recent counts.
-	memory = 4 * time.Second
+	// timeConstant is that of the recent counts.
+	timeConstant = 4 * time.Second
 	// reportTimeout is the age at which counts that no controller collected are discarded.
 	reportTimeout = 5 * time.Second
 	// Viewers are stalling if more than maxLateFraction of the recent requests were late, and
@@ -235,7 +235,7 @@ func (t *Tracker) TakeReport() model.Demand {
 }
 
 func (t *Tracker) endInterval(now time.Time) {
-	decay := math.Exp(-now.Sub(t.intervalStart).Seconds() / memory.Seconds())
+	decay := math.Exp(-now.Sub(t.intervalStart).Seconds() / timeConstant.Seconds())
 	t.intervalStart, t.viewers = now, model.ViewerProfile{}
 	t.recent.decay(decay)
 	t.mostLate *= decay

@@ -51,3 +51,24 @@ func TestOfferedViewersMatchErlangTable(t *testing.T) {
 	// 100 circuits block 1% of 84.06 erlangs.
 	assert.InDelta(t, 84.06*0.99, findOfferedViewers(100), 0.01)
 }
+
+func sizeFile(t *testing.T, name string, cdnHitRatio float64, overrides ...string) Sizing {
+	t.Helper()
+	s, err := scenario.Load("../../../scenarios/"+name+".yaml", overrides...)
+	require.NoError(t, err)
+	result, err := SizeCluster(s, cdnHitRatio)
+	require.NoError(t, err)
+	return result
+}
+
+func TestSizingIsNearMeasuredCapacities(t *testing.T) {
+	assert.InEpsilon(t, 141, sizeFile(t, "hard-disk", 0, "viewers_per_disk: 141").ViewersPerDisk, 0.1)
+	assert.InEpsilon(t, 224, sizeFile(t, "hard-disk-flash", 0, "viewers_per_disk: 224").ViewersPerDisk, 0.15)
+}
+
+func TestSizingOfWholeCatalogFollowsCDNHitRatio(t *testing.T) {
+	direct, cached := sizeFile(t, "full-peak", 0), sizeFile(t, "full-peak", 0.5)
+	assert.InEpsilon(t, 10e12, direct.StoredBytes, 0.05)
+	assert.InEpsilon(t, direct.BitsPerSecond/2, cached.BitsPerSecond, 0.01)
+	assert.InEpsilon(t, direct.RequiredDisks/2, cached.RequiredDisks, 0.15)
+}

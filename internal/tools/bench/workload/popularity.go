@@ -49,8 +49,8 @@ func newGroupVideos(s *scenario.Scenario, groupIndex int) []*Video {
 	return videos
 }
 
-// sumZipfWeights returns the sum of rank^-exponent up to rankCount. High ranks use the midpoint rule.
-func sumZipfWeights(rankCount, exponent float64) (sum float64) {
+// SumZipfWeights returns the sum of rank^-exponent up to rankCount. High ranks use the midpoint rule.
+func SumZipfWeights(rankCount, exponent float64) (sum float64) {
 	for covered := 0.0; covered < rankCount; {
 		width := min(max(1, math.Floor(covered/100)), rankCount-covered)
 		sum += width * math.Pow(covered+(width+1)/2, -exponent)
@@ -64,8 +64,8 @@ func newPopularity(group scenario.VideoGroup) distribution {
 	if sample == nil {
 		return newDistribution(group.Videos, func(rank int) float64 { return math.Pow(float64(rank+1), -group.Zipf) })
 	}
-	sumHead := func(videoCount int) float64 { return sumZipfWeights(float64(videoCount)*sample.Stride, group.Zipf) }
-	tailWeight := (sumZipfWeights(float64(sample.Of), group.Zipf) - sumHead(sample.Head)) / float64(group.Videos-sample.Head)
+	sumHead := func(videoCount int) float64 { return SumZipfWeights(float64(videoCount)*sample.Stride, group.Zipf) }
+	tailWeight := (SumZipfWeights(float64(sample.Of), group.Zipf) - sumHead(sample.Head)) / float64(group.Videos-sample.Head)
 	return newDistribution(group.Videos, func(rank int) float64 {
 		if rank < sample.Head {
 			return sumHead(rank+1) - sumHead(rank)
