@@ -3,6 +3,7 @@
 package readahead
 
 import (
+	"container/list"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -48,13 +49,14 @@ type Reader struct {
 	config         Config
 	mutex          sync.Mutex
 	memory         memory
+	manifests      manifestSet
 	cacheReadBytes atomic.Uint64
 }
 
 // New returns a Reader without windows.
 func New(config Config) *Reader {
 	cache := rangecache.NewMemory(config.CapacityBytes)
-	return &Reader{Cache: cache, config: config, memory: memory{
+	return &Reader{Cache: cache, config: config, manifests: manifestSet{elements: map[video.CopyKey]*list.Element{}}, memory: memory{
 		cache: cache, capacityBytes: config.CapacityBytes, windows: map[video.CopyKey][]*window{}, budget: selection.NewWindowBudget(),
 	}}
 }
@@ -150,7 +152,9 @@ func (r *Reader) describeWindows(request *Request) selection.BlockReport {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	report := selection.BlockReport{Residence: selection.OnDisk, WindowLimits: r.memory.budget.GetLimits(r.memory.capacityBytes, request.Length)}
-	if held, index := r.memory.findWindow(request); held != nil {
+	if request.Manifest && r.manifests.elements[request.Key] != nil {
+		report.Residence = selection.InMemory
+	} else if held, index := r.memory.findWindow(request); held != nil {
 		report.Residence, report.HeldBlocks = selection.InMemory, held.countBlocks(index)
 		if held.claims[index].block.load != nil {
 			report.Residence = selection.BeingRead
@@ -163,6 +167,7 @@ func (r *Reader) describeWindows(request *Request) selection.BlockReport {
 func (r *Reader) Maintain() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	r.evictManifests(0, r.config.Now())
 	r.memory.expireWindows(r.config.Now())
 }
 
