@@ -55,8 +55,7 @@ func (c *Catalog) RollBack(ctx context.Context, reference video.Reference, preco
 		if err := cmp.Or(currentErr, targetErr); err != nil {
 			return nil, err
 		}
-		mayHaveSucceeded := slices.ContainsFunc(attempts, func(attempt *change) bool { return !attempt.wasRejected })
-		if mayHaveSucceeded && !target.ExpiresAt.Equal(attemptedExpiry) {
+		if mayHaveSucceeded(attempts) && !target.ExpiresAt.Equal(attemptedExpiry) {
 			return nil, nil // The version has been current since the last attempt.
 		}
 		if err := precondition.Check(current.record); err != nil {
@@ -86,7 +85,7 @@ func (c *Catalog) RollBack(ctx context.Context, reference video.Reference, preco
 // PurgeVersion retires a retained version. It is idempotent, and may return ErrVersionCurrent.
 func (c *Catalog) PurgeVersion(ctx context.Context, reference video.Reference) error {
 	return c.retireVersionIf(ctx, reference, func(record *video.Record) error {
-		if record.ExpiresAt.IsZero() {
+		if record != nil && record.ExpiresAt.IsZero() {
 			return fmt.Errorf("cannot purge version %s of video %q: %w", reference.Version, reference.ID, ErrVersionCurrent)
 		}
 		return nil
@@ -108,26 +107,16 @@ func (c *Catalog) PurgeVersions(ctx context.Context, records ...video.Record) er
 	return group.Wait()
 }
 
-var errRoleChanged = errors.New("the version was replaced or rolled back")
+var errRoleChanged = errors.New("the version was replaced, rolled back or removed")
 
 func (c *Catalog) retireIfUnchanged(ctx context.Context, listed *video.Record) error {
-	isPresent := false
-	err := c.retireVersionIf(ctx, listed.Reference(), func(stored *video.Record) error {
-		if isPresent = true; !stored.ExpiresAt.Equal(listed.ExpiresAt) {
+	return c.retireVersionIf(ctx, listed.Reference(), func(stored *video.Record) error {
+		// A current version that was replaced and rolled back has a new generation.
+		if stored == nil || !stored.ExpiresAt.Equal(listed.ExpiresAt) || listed.ExpiresAt.IsZero() && stored.Generation != listed.Generation {
 			return errRoleChanged
 		}
 		return nil
 	})
-	if err != nil || isPresent || !listed.ExpiresAt.IsZero() {
-		return err
-	}
-	// The version may still be current in another layout.
-	if current, err := c.GetVideo(ctx, listed.ID); err == nil && current.Origin == listed.Version {
-		return errRoleChanged
-	} else if !errors.Is(err, ErrNotFound) {
-		return err
-	}
-	return nil
 }
 
 // DeleteVideoIf is DeleteVideo under a precondition. The current version goes first, because

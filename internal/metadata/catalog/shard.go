@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -131,4 +132,9 @@ func (s *shard) setValue(ctx context.Context, key, value string, otherOperations
 // hasRevision is the condition that key was last written at revision, or is absent for 0.
 func hasRevision(key string, revision int64) clientv3.Cmp {
 	return clientv3.Compare(clientv3.ModRevision(key), "=", revision)
+}
+
+// mayHaveSucceeded reports whether one of the changes that update has sent may have had an effect.
+func mayHaveSucceeded(attempts []*change) bool {
+	return slices.ContainsFunc(attempts, func(attempt *change) bool { return !attempt.wasRejected })
 }

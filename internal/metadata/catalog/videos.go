@@ -67,21 +67,31 @@ func (c *Catalog) DeleteVideo(ctx context.Context, id string) error {
 	}
 }
 
-// retireVersionIf returns the error of check, which sees the record that the transaction would remove.
+// retireVersionIf returns the error of check, which sees the record that the transaction would remove,
+// or nil if another caller has removed it.
 func (c *Catalog) retireVersionIf(ctx context.Context, reference video.Reference, check func(*video.Record) error) error {
 	var retired *video.Record
+	var attempts []*change
 	err := c.updateVersionIfPresent(ctx, reference, func(_ context.Context, stored *storedVersion) (*change, error) {
 		retired = &stored.Record
 		event := EventVersionPurged
 		if retired.ExpiresAt.IsZero() {
 			event = EventVideoDeleted
 		}
-		return c.addPurgeNotice(stored.retire(), event, retired), check(retired)
+		next := c.addPurgeNotice(stored.retire(), event, retired)
+		attempts = append(attempts, next)
+		return next, check(retired)
 	})
-	if err == nil && retired != nil {
+	if err != nil {
+		return err
+	}
+	if retired != nil {
 		c.writeMarker(ctx, retired, NewMarker(retired, true))
 	}
-	return err
+	if !mayHaveSucceeded(attempts) {
+		return check(nil)
+	}
+	return nil
 }
 
 // updateVersionIfPresent applies the change that prepare derives from a current or replaced version.
