@@ -59,9 +59,10 @@ func (p *Planner) planAdmission(balance *optimizer.Balance) {
 		applyLimits(paused, func(node int) float64 { return sustainedLimit + excesses[node] })
 	}
 	var burstHeadroom float64
+	diskShare := min(1, p.calibration.getRatio(&p.fleet)) // The other reads hit the page cache.
 	for node, capacity := range balance.Capacities {
 		// Whatever the forecast, each start adds a read to the backlog at once.
-		burst := max(0, 1.5*maxBacklog-p.fleet.backlogs[node]) * capacity * viewerRate * p.totals.coldCost
+		burst := max(0, 1.5*maxBacklog-p.fleet.backlogs[node]) * capacity * viewerRate * p.totals.coldCost / diskShare
 		burstHeadroom += burst / video.DataFragments
 		p.plan.Servers[node].Headroom = min(headrooms[node], burst)
 	}
