@@ -82,7 +82,7 @@ func (p *Planner) updateCommitments() {
 	for _, state := range p.videos.states {
 		load, requests := ratio*unit.countReads(state.playing), max(0, float64(state.playing.Requests))
 		// The viewers that a CDN serves start at a gateway, and then request nothing from it.
-		originShare := min(1, (requests+state.waitingRate+viewerRate)/(max(0, state.recentStarts-state.startingRate)+viewerRate))
+		originShare := min(1, (requests+state.waitingRate+viewerRate)/(max(0, state.recentStarts-state.lastAdmitted)+viewerRate))
 		presentCost := (load + viewerRate*p.totals.coldCost) / (requests + viewerRate)
 		state.missCost = (load + viewerRate*meanMissCost) / (max(0, float64(state.playing.Misses)) + viewerRate)
 		lastingCost := state.missCost * caches.computeMissRatio(state)

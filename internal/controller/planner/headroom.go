@@ -33,7 +33,7 @@ func (p *Planner) planAdmission(balance *optimizer.Balance) {
 		excesses[node] = (tolerable - 1) * (1 - share*share)
 	}
 	headrooms, clusterHeadroom := slices.Clone(balance.Capacities), math.Inf(1)
-	applyLimits := func(balance *optimizer.Balance, getLimit func(node int) float64) {
+	applyLimits := func(balance *optimizer.Balance, getLimit func(node int) float64) (usage float64) {
 		limits := make([]float64, len(headrooms))
 		spares := make([]float64, len(headrooms))
 		for node, capacity := range balance.Capacities {
@@ -45,19 +45,21 @@ func (p *Planner) planAdmission(balance *optimizer.Balance) {
 		}
 		// Without flows no pause has been tried.
 		clusterHeadroom = min(clusterHeadroom, optimizer.ComputeMaxRate(spares, len(balance.Flows) == 0))
-		p.statistics.AdmissionUsage = max(p.statistics.AdmissionUsage, measureBottleneck(balance, limits))
+		return measureBottleneck(balance, limits)
 	}
-	applyLimits(balance, func(node int) float64 {
+	usage := applyLimits(balance, func(node int) float64 {
 		// The excess is also allowed without a pause, until the queues show that it is real.
 		congestion := p.fleet.backlogs[node] / p.computeTolerableBacklog()
 		// Viewers who wait for every read request no more than they get, which hides an overload.
 		hidden := max(0, p.fleet.lastingBacklogs[node]/min(0.4*p.totals.windowSeconds, maxBacklog)-1) / 2
 		return max(0.1, sustainedLimit+excesses[node]*max(0, 1-congestion*congestion)-hidden)
 	})
+	var pausedUsage float64
 	if p.policy.Admission {
 		paused := balance.ExcludeServers(listPausedServers(balance), countBalancePasses(balance.Flows))
-		applyLimits(paused, func(node int) float64 { return sustainedLimit + excesses[node] })
+		pausedUsage = applyLimits(paused, func(node int) float64 { return sustainedLimit + excesses[node] })
 	}
+	p.statistics.AdmissionUsage = max(usage, pausedUsage)
 	var burstHeadroom float64
 	diskShare := min(1, p.calibration.getRatio(&p.fleet)) // The other reads hit the page cache.
 	for node, capacity := range balance.Capacities {
@@ -71,11 +73,12 @@ func (p *Planner) planAdmission(balance *optimizer.Balance) {
 		return // The gateways' last plan is better informed.
 	}
 	reserve := unplacedLoad + p.computeGrowthReserve(p.totals.presentLoad, p.totals.lastingLoad)
-	p.statistics.AdmissionUsage *= 1 + reserve/max(p.totals.presentLoad, viewerRate)
+	reserveFactor := 1 + reserve/max(p.totals.presentLoad, viewerRate)
+	p.statistics.AdmissionUsage *= reserveFactor
 	p.plan.Admission = model.AdmissionPlan{
 		GatewayCount:       len(p.videos.lastReports),
 		Budget:             model.StartBudget{Headroom: min(max(0, clusterHeadroom-reserve), burstHeadroom), Cost: p.totals.coldCost, OfferedLoad: p.totals.offeredLoad},
-		HotVideos:          p.planHotVideos(headrooms),
+		HotVideos:          p.planHotVideos(headrooms, pausedUsage*reserveFactor),
 		RequestUtilization: min(p.statistics.AdmissionUsage, 1) / p.totals.requestRate,
 		IsPacing:           p.policy.Pacing && (sum(balance.Loads) > pacingUtilization*p.fleet.totalCapacity || p.isCongested()),
 	}

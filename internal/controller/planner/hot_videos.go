@@ -19,8 +19,9 @@ const (
 	allowanceFraction = 0.015
 )
 
-// planHotVideos returns the budgets of the videos with the most demand.
-func (p *Planner) planHotVideos(headrooms []float64) []model.HotVideo {
+// planHotVideos returns the budgets of the videos with the most demand. pausedUsage is the forecast load
+// over its limit.
+func (p *Planner) planHotVideos(headrooms []float64, pausedUsage float64) []model.HotVideo {
 	getRank := func(state *videoState) float64 {
 		return max(float64(state.playing.Requests)/hotViewerCount, state.offeredRate*rateTimeConstantSeconds, state.recentStarts) / viewerRate
 	}
@@ -40,11 +41,12 @@ func (p *Planner) planHotVideos(headrooms []float64) []model.HotVideo {
 	for index, state := range states {
 		hot := model.HotVideo{Version: state.reference.Version, Budget: p.computeVideoBudget(state, headrooms), ClusterCost: state.lasting.cost}
 		// Only a viewer can show whether a CDN serves the video.
-		isUnknown := p.statistics.AdmissionUsage < 1+allowanceFraction*getRank(state) && float64(state.playing.Requests) < 1.5*viewerRate &&
+		isUnknown := pausedUsage < 1+allowanceFraction*getRank(state) && float64(state.playing.Requests) < 1.5*viewerRate &&
 			allowance > viewerRate*state.lasting.cost
 		if isCached := state.lasting.cost <= maxCachedCost; (isCached || isUnknown) && allowance > state.getPeakLoad() {
 			allowance = (allowance - state.getPeakLoad()) / 2
-			hot.Allowance = allowance
+			// The sooner many starts show their cost, the fewer of them are refused.
+			hot.Allowance = allowance * min(max(1, state.getOfferedRate()/viewerRate), 4)
 		}
 		hotVideos[index] = hot
 	}

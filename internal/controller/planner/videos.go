@@ -44,8 +44,9 @@ type videoState struct {
 	// admittedRate and offeredRate are the objects per second that the admitted and the attempted
 	// starts of one second add, and lastOffered the latter in the last step alone.
 	admittedRate, offeredRate, lastOffered float64
-	// recentStarts is the objects per second of the viewers who have only just been admitted.
-	recentStarts float64
+	// recentStarts is the objects per second of the viewers who have only just been admitted, and
+	// lastAdmitted that of the last step's.
+	recentStarts, lastAdmitted float64
 	// present and lasting are the demand now, and once the viewers have dispersed over the video.
 	present, lasting commitment
 	// missCost is the reads for each object that disks read. Windows make it less than 1.
@@ -166,7 +167,7 @@ func (t *videoTable) averageCounts(reports []model.Demand, elapsed float64, unit
 		state.readRate *= 1 - gain
 		state.admittedRate *= 1 - gain
 		state.offeredRate *= 1 - gain
-		state.lastOffered = 0
+		state.lastOffered, state.lastAdmitted = 0, 0
 		state.slowRate *= 1 - slowGain
 		state.recentStarts *= 1 - slowGain
 		if state.placement != nil {
@@ -197,6 +198,7 @@ func (t *videoTable) averageCounts(reports []model.Demand, elapsed float64, unit
 			state.admittedRate += weight * float64(demand.AdmittedRate)
 			state.offeredRate += weight * float64(demand.OfferedRate)
 			state.lastOffered += float64(demand.OfferedRate) / seconds
+			state.lastAdmitted += float64(demand.AdmittedRate)
 			state.recentStarts += float64(demand.AdmittedRate)
 			for _, position := range demand.Positions {
 				if int(position.Index) < len(state.positions) {

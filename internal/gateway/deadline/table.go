@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/maypok86/otter/v2"
@@ -28,9 +29,10 @@ type Table struct {
 }
 
 type entry struct {
-	mutex       sync.Mutex
-	stream      Stream
-	excessSlots *semaphore.Weighted
+	mutex        sync.Mutex
+	stream       Stream
+	excessSlots  *semaphore.Weighted
+	blockedCount atomic.Int32 // requests that wait for a slot
 	// excessViewers is the media seconds per second of the excess requests, as of the last request.
 	excessViewers float64
 }
@@ -51,7 +53,7 @@ func (t *Table) CountViewers(gatewayCount int, now time.Time) int {
 	var count float64
 	for current := range t.entries.Values() {
 		current.mutex.Lock()
-		if count += current.getExcessViewers(now); current.stream.isPartial {
+		if count += current.getExcessViewers(now) + float64(current.blockedCount.Load()); current.stream.isPartial {
 			count += 1 / visitedGateways
 		} else {
 			count++
@@ -92,8 +94,10 @@ func (t *Table) Advance(streamID uint64, request Request, now time.Time) Timing 
 // AcquireExcessSlot blocks a request with Timing.IsExcess until its stream has few others. Clients
 // that share a stream token therefore queue here, and not for the gateway's memory or the disks.
 func (t *Table) AcquireExcessSlot(ctx context.Context, streamID uint64) (release func(), err error) {
-	slots := t.getEntry(streamID).excessSlots
-	return func() { slots.Release(1) }, slots.Acquire(ctx, 1)
+	current := t.getEntry(streamID)
+	current.blockedCount.Add(1)
+	defer current.blockedCount.Add(-1)
+	return func() { current.excessSlots.Release(1) }, current.excessSlots.Acquire(ctx, 1)
 }
 
 func (t *Table) getEntry(streamID uint64) *entry {

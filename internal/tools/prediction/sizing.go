@@ -121,7 +121,7 @@ func (s Sizing) WriteText(output io.Writer) error {
 Capacity:    %.0f viewers, %.0f for each disk, with a hit ratio of %.0f%%
 Required:    %d such disks at %.0f%% load, and %d gateways of 25 Gbit/s
 Each server: %s stored, %s of memory (%s for windows), %s of flash, %.2f Gbit/s
-Rebuild:     %.0f minutes for one server, under this load
+Rebuild:     %.0f min for one server, under this load
 `, s.Servers, s.Disks, s.Videos, s.Viewers, s.CapacityViewers, s.ViewersPerDisk, 100*s.HitRatio, s.RequiredDisks, 100*recommendedLoad, s.RequiredGateways,
 		formatBytes(s.StoredBytes), formatBytes(s.MemoryBytes), formatBytes(s.WindowBytes), formatBytes(s.FlashBytes), s.BitsPerSecond/1e9, s.RebuildSeconds/60)
 	return err
