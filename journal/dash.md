@@ -15,3 +15,6 @@ it would publish, for example, a draft directory.
 **DRM** needs only that key URIs are not treated as files. ffmpeg 5.1 is not used for CENC: the browser test encrypts the audio track itself. Widevine, PlayReady
 and FairPlay are untested. Checked once, outside the suite: Shaka Packager 3.4.2 output (`SegmentBase`, `$Time$`, CENC video) in Shaka Player, and the unencrypted
 packages and generated MPDs in dash.js 5.3.0.
+
+**Nested BaseURLs.** The stream's prefix first went into one top-level `BaseURL`. Shaka Player resolved it, but ffmpeg 5.1 ignores a relative `BaseURL` above another,
+so single-file and `SegmentBase` packages got 403. The prefix now extends the outermost `BaseURL` of each Representation. The gateway caches the cut MPD, so a start parses nothing.

@@ -25,10 +25,15 @@ const (
 	maxMPDCacheBytes = 16 << 20
 )
 
-func newMPDCache() *otter.Cache[video.Version, []byte] {
-	return otter.Must(&otter.Options[video.Version, []byte]{
+func newMPDCache() *otter.Cache[video.Version, dash.SplitMPD] {
+	return otter.Must(&otter.Options[video.Version, dash.SplitMPD]{
 		MaximumWeight: maxMPDCacheBytes,
-		Weigher:       func(_ video.Version, mpd []byte) uint32 { return uint32(cap(mpd)) },
+		Weigher: func(_ video.Version, mpd dash.SplitMPD) (byteCount uint32) {
+			for _, piece := range mpd {
+				byteCount += uint32(cap(piece))
+			}
+			return byteCount
+		},
 	})
 }
 
@@ -55,18 +60,34 @@ func (a *fileAccess) renderStart(request *http.Request, version *openVersion, ur
 	if m.Package != nil {
 		uploadedPath = m.Package.MPDPath
 	}
-	mpd, err := a.mpds.Get(request.Context(), version.placement.Load().Version, otter.LoaderFunc[video.Version, []byte](func(ctx context.Context, _ video.Version) ([]byte, error) {
-		read := a.newSharedReader(ctx, version)
-		if uploaded, found := hls.Resolve(m, uploadedPath); found {
-			text, err := read(uploaded)
-			return []byte(text), err
+	mpd, err := a.mpds.Get(request.Context(), version.placement.Load().Version, otter.LoaderFunc[video.Version, dash.SplitMPD](func(ctx context.Context, _ video.Version) (dash.SplitMPD, error) {
+		text, err := loadMPD(m, uploadedPath, a.newSharedReader(ctx, version))
+		if err != nil {
+			return nil, err
 		}
-		return dash.Render(m, read)
+		return dash.Split(text)
 	}))
 	if directory, _ := path.Split(uploadedPath); err == nil {
-		pieces, err = dash.PrefixURLs(mpd, uriPrefix+hls.EscapePath(directory))
+		pieces = mpd.AddPrefix(uriPrefix + hls.EscapePath(directory))
 	}
 	return hls.MPDContentType, pieces, err
+}
+
+func loadMPD(m *manifest.Manifest, uploadedPath string, read dash.ResourceReader) ([]byte, error) {
+	if uploaded, found := hls.Resolve(m, uploadedPath); found {
+		text, err := read(uploaded)
+		return []byte(text), err
+	}
+	return dash.Render(m, read)
+}
+
+// checkMPD keeps a link from being issued that no viewer could play.
+func (g *gateway) checkMPD(ctx context.Context, placement *video.Placement) error {
+	version, err := g.versions.openForDownload(ctx, placement)
+	if err == nil && !dash.HasMPD(version.layout.Manifest) {
+		err = api.NewProblem(http.StatusConflict, "video %q has no DASH link, because its segments are not plain fragmented MP4 and it was not uploaded with an MPD", placement.ID)
+	}
+	return err
 }
 
 // newSharedReader returns a reader for a result that concurrent callers share, so it outlives ctx.

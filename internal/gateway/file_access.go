@@ -11,6 +11,7 @@ import (
 	"github.com/maypok86/otter/v2"
 
 	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/internal/format/dash"
 	"github.com/sovira/vodstore/internal/format/hls"
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/gateway/references"
@@ -31,7 +32,7 @@ var streamResourcePattern = regexp.MustCompile(`(\.(m3u8|m4s|ts|bin|cmf[av]|aac|
 // fileAccess decides which files of a package viewers may fetch (journal/unreferenced-files.md).
 type fileAccess struct {
 	versions     *versionTable
-	mpds         *otter.Cache[video.Version, []byte]
+	mpds         *otter.Cache[video.Version, dash.SplitMPD]
 	unreferenced *otter.Cache[video.Version, map[string]bool]
 	// lastPublic answers only while metadata does not.
 	lastPublic *otter.Cache[video.Version, *video.PublicFiles]

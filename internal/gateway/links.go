@@ -39,7 +39,7 @@ func (g *gateway) getLink(writer http.ResponseWriter, request *http.Request, id 
 	case api.LinkHLS:
 		link.Path = g.signPlaybackPathUntil(&placement.Record, link.ExpiresAt)
 	case api.LinkDASH:
-		link.Path = formatDASHPath(g.signPlaybackPathUntil(&placement.Record, link.ExpiresAt))
+		link.Path, err = formatDASHPath(g.signPlaybackPathUntil(&placement.Record, link.ExpiresAt)), g.checkMPD(ctx, placement)
 	case api.LinkMP4:
 		link.Path, err = g.signMP4Path(&placement.Record, link.ExpiresAt), g.checkMP4Source(ctx, placement)
 	case api.LinkFile:

@@ -40,6 +40,9 @@ func TestDASHSubtitlesTitlesAndDRMPlay(t *testing.T) {
 			t.Parallel()
 			record, p := e.uploadPath(t, &f, f.create(t)), e.openPage(t)
 			p.playWithSeeks(shaka, e.describeVideo(record, record.DASHPath))
+			if f.name == "ranges" { // Each Representation has a BaseURL.
+				require.Len(t, hashStreams(t, e.cluster.Gateways[0]+record.DASHPath, "-c copy -map 0"), 2)
+			}
 			if f.name == "timeline" || f.name == "ranges" { // Their playlists are generated.
 				p.playWithSeeks(hlsJS, e.describeVideo(record, record.PlaybackPath))
 			}

@@ -5,7 +5,9 @@ import (
 	"encoding/xml"
 	"errors"
 	"fmt"
+	"io"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -30,7 +32,7 @@ type Representation struct {
 	manifest.Rendition
 	// HasHLSForm is false for encrypted media, and for formats that HLS does not carry.
 	HasHLSForm bool
-	// IsAudioVisual is false for subtitles and thumbnails.
+	// IsAudioVisual is false for subtitles, thumbnails and trick mode.
 	IsAudioVisual bool
 	// StartSeconds and EndSeconds are the interval of the period.
 	StartSeconds, EndSeconds float64
@@ -49,7 +51,9 @@ func Parse(mpdPath, text string, files Files, maxReferences int) (result []Repre
 		return nil, hls.ErrTooManyReferences
 	}
 	var root document
-	if err := xml.Unmarshal([]byte(text), &root); err != nil {
+	decoder := xml.NewDecoder(strings.NewReader(text))
+	decoder.CharsetReader = func(string, io.Reader) (io.Reader, error) { return nil, errors.New("expected UTF-8") }
+	if err := decoder.Decode(&root); err != nil {
 		return nil, fmt.Errorf("it is not a valid MPD: %.200s", err.Error())
 	} else if root.Type == "dynamic" {
 		return nil, errors.New(`its type is "dynamic" (live), expected "static"`)
@@ -87,6 +91,10 @@ func Parse(mpdPath, text string, files Files, maxReferences int) (result []Repre
 
 var errRemoteElement = errors.New("xlink:href is not supported, because its target cannot be checked")
 
+func isTrickMode(property descriptor) bool {
+	return property.Scheme == "http://dashif.org/guidelines/trickmode"
+}
+
 func describeRepresentation(set *adaptationSet, own *level) Representation {
 	mimeType := cmp.Or(own.MIMEType, set.MIMEType)
 	rendition := manifest.Rendition{
@@ -94,6 +102,9 @@ func describeRepresentation(set *adaptationSet, own *level) Representation {
 		Language: track.NormalizeLanguage(set.Language), Name: fmt.Sprintf("%.64s", cmp.Or(set.Label, set.Language, own.ID, "Track")),
 		PeakBitrate: int(own.Bandwidth), AverageBitrate: int(own.Bandwidth),
 		Width: int(cmp.Or(own.Width, set.Width)), Height: int(cmp.Or(own.Height, set.Height)),
+	}
+	if slices.ContainsFunc(set.Essential, isTrickMode) || slices.ContainsFunc(own.Essential, isTrickMode) {
+		return Representation{Rendition: rendition}
 	}
 	return Representation{
 		Rendition: rendition, IsAudioVisual: rendition.IsAudioOnly || strings.HasPrefix(mimeType, "video/"),

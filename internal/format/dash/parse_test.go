@@ -33,6 +33,7 @@ var mpdsByReferences = map[string]string{
 		`<BaseURL>b/</BaseURL><SegmentTemplate timescale="10" media="$Bandwidth$-$Time$"><SegmentTimeline><S t="10" d="20" r="-1"/><S t="50" d="10"/></SegmentTimeline></SegmentTemplate>`),
 	"d/f:0+10:0 d/f:10+5:4 g:0+0:2.1":                      formatMPD("", `<BaseURL>f</BaseURL><SegmentList duration="4"><Initialization range="0-9"/><SegmentURL mediaRange="10-14"/><SegmentURL media="../g"/></SegmentList>`),
 	"d/f:0+100:0 d/f:100+56:0 d/f:156+500:4 d/f:656+300:2": formatMPD("", `<BaseURL>f</BaseURL><SegmentBase indexRange="100-155"/>`),
+	"d/a/f:0+0:0":    formatMPD("<BaseURL>a/b/..</BaseURL>", "<BaseURL>f</BaseURL>"),
 	"d/en.vtt:0+0:0": formatMPD("", `<BaseURL>en.vtt</BaseURL>`),
 }
 
@@ -51,6 +52,7 @@ func TestParseListsSegments(t *testing.T) {
 func TestParseNamesTheCause(t *testing.T) {
 	for expected, text := range map[string]string{
 		"not a valid MPD":          "<MPD>",
+		"expected UTF-8":           `<?xml version="1.0" encoding="ISO-8859-1"?><MPD/>`,
 		"live":                     `<MPD type="dynamic"/>`,
 		"expected a value such as": `<MPD><Period/></MPD>`,
 		"not a relative path":      formatMPD("<BaseURL>https://example.com/</BaseURL>", ""),
@@ -64,15 +66,24 @@ func TestParseNamesTheCause(t *testing.T) {
 	}
 }
 
-func TestPrefixURLs(t *testing.T) {
+func TestAddPrefix(t *testing.T) {
 	for source, expected := range map[string]string{
 		"<MPD><ProgramInformation><Title/></ProgramInformation> <Period/></MPD>": "<MPD><ProgramInformation><Title/></ProgramInformation> <BaseURL>a&amp;/</BaseURL><Period/></MPD>",
-		"<!-- <a> --><MPD><BaseURL> b/ </BaseURL><Period/></MPD>":                "<!-- <a> --><MPD><BaseURL>a&amp;/b/</BaseURL><Period/></MPD>",
+		formatMPD("<BaseURL>b/</BaseURL>", "<BaseURL>c</BaseURL>"):               formatMPD("<BaseURL>a&amp;/b/</BaseURL>", "<BaseURL>c</BaseURL>"),
+		formatMPD("<Representation/><Representation><Label/><SegmentList/></Representation>", "<BaseURL>c</BaseURL>"): formatMPD(
+			"<Representation><BaseURL>a&amp;/</BaseURL></Representation><Representation><Label/><BaseURL>a&amp;/</BaseURL><SegmentList/></Representation>", "<BaseURL>a&amp;/c</BaseURL>"),
+		"<!-- <a> --><MPD><BaseURL> b/ </BaseURL><Period/></MPD>": "<!-- <a> --><MPD><BaseURL>a&amp;/b/</BaseURL><Period/></MPD>",
 	} {
-		pieces, err := PrefixURLs([]byte(source), "a&/")
+		mpd, err := Split([]byte(source))
 		require.NoError(t, err)
-		require.Equal(t, expected, string(slices.Concat(pieces...)))
+		require.Equal(t, expected, string(slices.Concat(mpd.AddPrefix("a&/")...)))
 	}
+}
+
+func TestTrickModeIsNoHLSVariant(t *testing.T) {
+	representations, err := Parse("a.mpd", formatMPD(`<EssentialProperty schemeIdUri="http://dashif.org/guidelines/trickmode" value="0"/>`, "<BaseURL>f</BaseURL>"), testFiles{}, 100)
+	require.NoError(t, err)
+	require.False(t, representations[0].HasHLSForm || representations[0].IsAudioVisual)
 }
 
 func FuzzParse(f *testing.F) {
@@ -80,7 +91,11 @@ func FuzzParse(f *testing.F) {
 		f.Add(text)
 	}
 	f.Fuzz(func(t *testing.T, text string) {
-		representations, _ := Parse("d/a.mpd", text, testFiles{}, 100)
+		representations, err := Parse("d/a.mpd", text, testFiles{}, 100)
+		if err == nil {
+			_, err = Split([]byte(text))
+			require.NoError(t, err)
+		}
 		for _, representation := range representations {
 			require.LessOrEqual(t, len(representation.References), 100)
 			for _, reference := range representation.References {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"path"
 	"regexp"
 	"strconv"
 	"strings"
@@ -67,7 +68,7 @@ func (l *segmentLister) enterLevel(current *level) (err error) {
 	if base := strings.TrimSpace(strings.Join(current.BaseURLs, "")); base != "" {
 		if l.basePath, err = hls.ResolveURI(l.basePath, base); err != nil {
 			return err
-		} else if strings.HasSuffix(base, "/") {
+		} else if _, name := path.Split(base); name == "" || name == "." || name == ".." {
 			l.basePath += "/"
 		}
 	}
