@@ -9,6 +9,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"unicode"
 
 	"github.com/sovira/vodstore/internal/format/manifest"
 	"github.com/sovira/vodstore/internal/format/media/hlspackage"
@@ -23,12 +24,15 @@ const maxPartCount = 128
 var (
 	subtitleExtensions = []string{".srt", ".vtt"}
 	partExtensions     = append(strings.Fields(".mp4 .m4v .m4a .mov .mkv .mka .webm"), subtitleExtensions...)
-	// languageSuffixPattern matches the end of "en", "film.pt-BR" and "audio_deu".
-	languageSuffixPattern = regexp.MustCompile(`(?:^|[._-])([a-z]{2}(?:-[A-Za-z0-9]{2,4})?|[a-z]{3})$`)
+	// languageSuffixPattern matches the end of "en", "film.pt-BR", "audio_deu", "Film.EN" and "film.en.forced".
+	languageSuffixPattern = regexp.MustCompile(`(?:(?:^|[._-])([a-z]{2}(?:-[A-Za-z0-9]{2,4}|_[A-Z]{2})?|[a-z]{3})|\.([A-Z]{2,3}))(?i:\.(?:forced|sdh|cc|default))*$`)
 )
 
 // ValidatePartName returns an error unless a file of this name becomes a part of a title.
 func ValidatePartName(name string) error {
+	if len(name) > hlspackage.MaxPathBytes || strings.ContainsFunc(name, unicode.IsControl) {
+		return fmt.Errorf("the track name %.200q has a control character or more than %d bytes", name, hlspackage.MaxPathBytes)
+	}
 	if file := (hlspackage.File{Path: name}); !file.HasExtension(partExtensions...) || !fs.ValidPath(name) || path.Base(name)[0] == '.' {
 		return fmt.Errorf("the track name %.200q is not a file name that ends with one of %s", name, strings.Join(partExtensions, " "))
 	}
@@ -127,7 +131,7 @@ func (b *titleBuilder) addTextTracks(part *hlspackage.File, tracks ...textTrack)
 func parsePartName(filePath string) (name, language string) {
 	name = strings.TrimSuffix(path.Base(filePath), path.Ext(filePath))
 	if match := languageSuffixPattern.FindStringSubmatch(name); match != nil {
-		language = track.NormalizeLanguage(match[1])
+		language = track.NormalizeLanguage(match[1] + match[2])
 	}
 	if len(language) == 3 { // Words such as "sub" and "aac" are codes of rare languages too.
 		language = ""

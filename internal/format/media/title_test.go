@@ -39,7 +39,10 @@ func TestTitleRefusals(t *testing.T) {
 }
 
 func TestPartNameSetsLanguage(t *testing.T) {
-	for name, expected := range map[string]string{"en.srt": "en", "a/film.pt-BR.vtt": "pt-BR", "audio_deu.m4a": "de", "sub.srt": "", "720p.mp4": ""} {
+	for name, expected := range map[string]string{
+		"en.srt": "en", "a/film.pt-BR.vtt": "pt-BR", "audio_deu.m4a": "de", "sub.srt": "", "720p.mp4": "",
+		"Film.EN.SRT": "en", "film.en.forced.srt": "en", "film.de.sdh.srt": "de", "film.pt_BR.srt": "pt-BR", "film.AAC.m4a": "",
+	} {
 		_, actual := parsePartName(name)
 		require.Equal(t, expected, actual, name)
 	}

@@ -20,7 +20,7 @@ import (
 // The limits of a package.
 const (
 	maxEntryCount         = 100_000
-	maxPathBytes          = 200
+	MaxPathBytes          = 200
 	maxTotalPathBytes     = 8 << 20
 	maxReferenceCount     = 300_000
 	maxPlaylistBytes      = 16 << 20
@@ -99,8 +99,8 @@ func ListFiles(source io.ReaderAt, size int64) ([]*File, error) {
 		if !fs.ValidPath(filePath) || filePath == "." || strings.ContainsFunc(filePath, unicode.IsControl) {
 			return nil, newInvalidError("%.200q is not a relative path inside the directory", header.Name)
 		}
-		if totalPathBytes += len(filePath); len(filePath) > maxPathBytes || totalPathBytes > maxTotalPathBytes {
-			return nil, newTooLargeError("the path %.200q has %d bytes, expected at most %d, and %d in all paths", filePath, len(filePath), maxPathBytes, maxTotalPathBytes)
+		if totalPathBytes += len(filePath); len(filePath) > MaxPathBytes || totalPathBytes > maxTotalPathBytes {
+			return nil, newTooLargeError("the path %.200q has %d bytes, expected at most %d, and %d in all paths", filePath, len(filePath), MaxPathBytes, maxTotalPathBytes)
 		}
 		if isListed[filePath] {
 			return nil, newInvalidError("the archive has %q twice", filePath)

@@ -19,27 +19,33 @@ import (
 
 const (
 	// MaxBytes limits one subtitle file or track.
-	MaxBytes = 8 << 20
-	header   = "WEBVTT\n"
+	MaxBytes   = 8 << 20
+	header     = "WEBVTT\n"
+	timeSyntax = `(\d{1,3}):(\d\d?):(\d\d?(?:[,.]\d+)?)`
 )
 
 var (
-	timingPattern = regexp.MustCompile(`(?m)^(?:[ \t]*\d+[ \t]*\n)?[ \t]*(\d{1,3}):(\d\d?):(\d\d?[,.]\d{1,3}) *--> *(\d{1,3}):(\d\d?):(\d\d?[,.]\d{1,3}).*$`)
+	timingPattern = regexp.MustCompile(`(?m)^(?:[ \t]*\d+[ \t]*\n|\n\d+\n\n)?[ \t]*` + timeSyntax + `[ \t]*-->[ \t]*` + timeSyntax + `(?:[ \t].*)?$`)
+	// timingLikePattern matches a line that was meant as a timing line.
+	timingLikePattern = regexp.MustCompile(`^[\s-]*\d+:\d[\d:,.\s]*-+ ?>[\s-]*\d+:`)
 	// stylePattern matches ASS drawings and overrides, and the tags that have no equivalent without a style sheet.
 	stylePattern      = regexp.MustCompile(`(?i)\{[^{}]*\\p[1-9][^{}]*\}[^{]*|\{\\[^{}]*\}|</?font[^<>]*>`)
 	escapedTagPattern = regexp.MustCompile(`(?i)&lt;/?[biu]&gt;`)
 	textEscaper       = strings.NewReplacer("&", "&amp;", "<", "&lt;", ">", "&gt;")
-	newlineReplacer   = strings.NewReplacer("\r\n", "\n", "\r", "\n", "\x00", "")
+	newlineReplacer   = strings.NewReplacer("\r\r\n", "\n", "\r\n", "\n", "\r", "\n", "\x00", "", "\x1a", "", "\ufeff", "")
 	assReplacer       = strings.NewReplacer(`\N`, "\n", `\n`, " ", `\h`, "\u00a0")
 )
 
 // ConvertFile returns an SRT or WebVTT file as WebVTT.
 func ConvertFile(data []byte) ([]byte, error) {
 	text := decodeText(data)
-	if !utf8.ValidString(text) {
-		return nil, errors.New("the subtitles are neither UTF-8 nor UTF-16; convert them from their encoding with: iconv -f CP1252 -t UTF-8")
+	if !utf8.ValidString(text) || isUnmarkedUTF16(data) {
+		return nil, errors.New("the subtitles are neither UTF-8 nor UTF-16 with a byte order mark; convert them from their encoding, for example with: iconv -f CP1252 -t UTF-8")
 	} else if strings.HasPrefix(text, "WEBVTT") {
 		return []byte(text), nil
+	}
+	if err := checkTimingLines(text); err != nil {
+		return nil, err
 	}
 	matches := timingPattern.FindAllStringSubmatchIndex(text, -1)
 	if matches == nil {
@@ -59,6 +65,20 @@ func ConvertFile(data []byte) ([]byte, error) {
 		output = appendCue(output, times[0], times[1], escapeText(text[match[1]:end]))
 	}
 	return output, nil
+}
+
+// isUnmarkedUTF16 relies on the first character being ASCII. Such a file can pass as UTF-8 with wrong letters.
+func isUnmarkedUTF16(data []byte) bool { return len(data) > 1 && (data[0] == 0 || data[1] == 0) }
+
+// checkTimingLines keeps a cue with invalid times from being dropped, or shown as text of the previous cue.
+func checkTimingLines(text string) error {
+	lineNumber := 0
+	for line := range strings.Lines(text) {
+		if lineNumber++; timingLikePattern.MatchString(line) && !timingPattern.MatchString(line) {
+			return fmt.Errorf("line %d of the subtitles is %.80q, expected times such as 00:01:02,500 --> 00:01:04,000", lineNumber, strings.TrimSpace(line))
+		}
+	}
+	return nil
 }
 
 // ConvertTrack returns the samples of t as WebVTT whose times count from originSeconds, or nil if that exceeds maxBytes.

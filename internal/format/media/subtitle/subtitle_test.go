@@ -24,6 +24,21 @@ func TestConvertFile(t *testing.T) {
 	}
 }
 
+func TestSRTVariantsGiveTheSameCues(t *testing.T) {
+	const source = "1\n00:00:01,000 --> 00:00:02,000\na\n\n2\n00:00:03,000 --> 00:00:04,000\nb\n"
+	for _, change := range [][2]string{{"\n", "\r\r\n"}, {"\n", "\n\n"}, {"\n2\n", "\n\ufeff2\n"}, {"b\n", "b\n\x1a"}, {"3,000", "3"}, {" ", "\t"}} {
+		actual, err := ConvertFile([]byte(strings.ReplaceAll(source, change[0], change[1])))
+		require.NoError(t, err, change)
+		require.Equal(t, "WEBVTT\n\n00:00:01.000 --> 00:00:02.000\na\n\n00:00:03.000 --> 00:00:04.000\nb\n", string(actual), "%q", change)
+	}
+	for _, change := range [][2]string{{"3,000", "3:000"}, {"00:00:03", "00:03"}, {"3,000 -->", "3,000 ->"}, {"00:00:03", "-00:00:03"}} {
+		_, err := ConvertFile([]byte(strings.ReplaceAll(source, change[0], change[1])))
+		require.ErrorContains(t, err, "line 6", change)
+	}
+	_, err := ConvertFile([]byte(strings.Join(strings.Split(source, ""), "\x00") + "\x00\x1f\x04"))
+	require.ErrorContains(t, err, "byte order mark")
+}
+
 func FuzzSampleBecomesOneCue(f *testing.F) {
 	f.Add([]byte(sampleSRT))
 	f.Fuzz(func(t *testing.T, data []byte) {
