@@ -82,6 +82,14 @@ func (f *fixture) testScopedTokens(t *testing.T) {
 		}
 	}
 
+	f.requireSuccess(t, "upload", "--parts", "private", writeFiles(t, map[string][]byte{"a.mp4": media.GenerateDemo(), "contract.pdf": {1}}))
+	for scope := range tokens {
+		record := sendRequest(t, http.MethodGet, f.cluster.Gateways[0]+"/v1/videos/private", getHeader(scope), nil).body
+		require.Equal(t, scope != "links", bytes.Contains(record, []byte("contract.pdf")), "the scope %s and the name of a hidden file", scope)
+	}
+	f.waitForStatus(t, http.StatusConflict, "/v1/videos/private/link?type=mp4", getHeader("links"))
+	f.waitForStatus(t, http.StatusNotFound, "/v1/videos/private/link?type=file&file=contract.pdf", getHeader("links"))
+
 	file := writeFiles(t, map[string][]byte{"clip.mp4": media.GenerateDemo()}) + "/clip.mp4"
 	f.requireSuccess(t, "upload", "--token="+tokens["upload"], "--resumable-bytes=1KiB", "resumed", file)
 	record := decodeJSON[api.Video](t, f.requireSuccess(t, "upload", "--json", "--token="+tokens["upload"], "scoped", file))
@@ -135,6 +143,7 @@ func (f *fixture) testMP4Link(t *testing.T) {
 	replacement, _ := f.uploadSynthetic(t, "progressive")
 	require.Equal(t, clip[100:], sendRequest(t, http.MethodGet, origin+link.Path, http.Header{"Range": {"bytes=100-"}}, nil).body, "the link keeps its version")
 	require.Contains(t, f.runCommand(t, nil, "link", "progressive", "--mp4").stderr, "has no MP4 link")
+	require.Contains(t, f.runCommand(t, nil, "link", "progressive", "--dash").stderr, "has no DASH link")
 	playbackToken := strings.TrimSuffix(path.Base(replacement.PlaybackPath), ".m3u8")
 	f.waitForStatus(t, http.StatusForbidden, strings.Replace(link.Path, path.Base(path.Dir(link.Path)), playbackToken, 1), nil)
 	f.requireSuccess(t, "delete", "progressive")
