@@ -24,3 +24,8 @@ so separate parts would have been 62 ms apart. All parts now count from -100 ms,
 **Subtitles** are one WebVTT file for each track. Served as a segment, a file of two hours would count as two hours of the viewer's rate, so it is not one.
 
 **Public files** pass to the new version in the commit's transaction. Reading them before the copy would republish a file that was hidden meanwhile.
+
+**Concurrent edits.** The loser of a commit first got 503, and the client sent its track again. Of six concurrent `tracks add` on a 251 MB title, three failed
+after 18.6 s, because every round rewrote the title several times for one commit. A gateway now runs its edits of one video in turn, and starts an edit again
+from the spooled track if another gateway commits first. All six succeed in 10.6 s, six times one edit (one run each, loaded machine). An edit that finds
+its video deleted gets 404: the client's retry used to create the video again.

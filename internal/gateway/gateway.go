@@ -99,6 +99,7 @@ type gateway struct {
 	sendingStreams atomic.Int64 // HTTP/2 responses
 	sendingBytes   atomic.Int64
 	uploadSlots    *semaphore.Weighted
+	trackEdits     videoLocks
 	limits         memoryLimits
 	downloads      *download.Pool
 	// The quotas bound what slow clients hold in the spool and, while that fails, in memory.

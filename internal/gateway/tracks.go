@@ -17,9 +17,14 @@ import (
 	"github.com/sovira/vodstore/internal/metadata/catalog"
 )
 
+// maxEditAttemptCount bounds how often an edit starts again because another write has committed first.
+const maxEditAttemptCount = 16
+
 // trackEdit stores a title again with one part added, replaced or removed (journal/titles.md).
 type trackEdit struct {
-	id, name string
+	id, name     string
+	isRemoval    bool
+	precondition video.Precondition
 	// current is nil if the edit creates the video.
 	current *openVersion
 	// content is nil if the edit removes the part.
@@ -67,7 +72,11 @@ func (g *gateway) listTracks(writer http.ResponseWriter, request *http.Request, 
 
 // editTrack handles PUT and DELETE.
 func (g *gateway) editTrack(writer http.ResponseWriter, request *http.Request, id string, precondition video.Precondition) error {
-	edit, err := g.prepareTrackEdit(request, id, precondition)
+	edit := &trackEdit{id: id, name: request.PathValue("name"), isRemoval: request.Method == http.MethodDelete, precondition: precondition}
+	if err := media.ValidatePartName(edit.name); err != nil {
+		return api.NewProblem(http.StatusBadRequest, "%s", err)
+	}
+	err := g.loadEditedVersion(request.Context(), edit)
 	if err != nil {
 		return err
 	}
@@ -76,40 +85,60 @@ func (g *gateway) editTrack(writer http.ResponseWriter, request *http.Request, i
 	}
 	defer g.uploadSlots.Release(1)
 	var record *api.Video
-	if request.Method == http.MethodDelete {
-		record, err = g.storeTrackEdit(request.Context(), edit)
+	if edit.isRemoval {
+		record, err = g.applyTrackEdit(request.Context(), edit)
 	} else {
 		record, err = g.receiveBody(writer, request, func(source io.ReaderAt, size int64) (*api.Video, error) {
 			edit.content = io.NewSectionReader(source, 0, size)
-			return g.storeTrackEdit(request.Context(), edit)
+			// This waits for the end of the body, so that a slow client delays no other edit.
+			if _, err := io.Copy(io.Discard, io.NewSectionReader(edit.content, max(size-1, 0), 1)); err != nil {
+				return nil, err
+			}
+			return g.applyTrackEdit(request.Context(), edit)
 		})
 	}
-	if err != nil && precondition == (video.Precondition{}) && toProblem(err).Status == http.StatusPreconditionFailed {
-		return api.NewProblem(http.StatusServiceUnavailable, "another write changed video %q during the edit; try again", id)
-	} else if err != nil {
+	if err != nil {
 		return err
 	}
 	return writeRecord(writer, http.StatusOK, record)
 }
 
-func (g *gateway) prepareTrackEdit(request *http.Request, id string, precondition video.Precondition) (edit *trackEdit, err error) {
-	edit = &trackEdit{id: id, name: request.PathValue("name")}
-	if err := media.ValidatePartName(edit.name); err != nil {
-		return nil, api.NewProblem(http.StatusBadRequest, "%s", err)
-	}
-	if edit.current, err = g.openCurrentVersion(request.Context(), id); errors.Is(err, catalog.ErrNotFound) && request.Method == http.MethodPut {
-		return edit, precondition.Check(nil)
+// loadEditedVersion sets edit.current, and checks that the edit applies to it. An edit that has seen
+// the video does not create it again after a delete.
+func (g *gateway) loadEditedVersion(ctx context.Context, edit *trackEdit) (err error) {
+	mayCreate := !edit.isRemoval && edit.current == nil
+	if edit.current, err = g.openCurrentVersion(ctx, edit.id); errors.Is(err, catalog.ErrNotFound) && mayCreate {
+		return edit.precondition.Check(nil)
 	} else if err != nil {
-		return nil, err
+		return err
 	}
-	parts, err := listParts(edit.current)
+	switch parts, err := listParts(edit.current); {
+	case err != nil:
+		return err
+	case edit.isRemoval && !slices.ContainsFunc(parts, func(part manifest.Part) bool { return part.Path == edit.name }):
+		return api.NewProblem(http.StatusNotFound, "video %q has no track %.200q", edit.id, edit.name)
+	case edit.isRemoval && len(parts) == 1:
+		return api.NewProblem(http.StatusConflict, "%q is the only track of video %q; delete the video instead", edit.name, edit.id)
+	}
+	return edit.precondition.Check(&edit.current.placement.Load().Record)
+}
+
+// applyTrackEdit runs this gateway's edits of a video one at a time, because only one of them could commit.
+func (g *gateway) applyTrackEdit(ctx context.Context, edit *trackEdit) (*api.Video, error) {
+	unlock, err := g.trackEdits.lock(ctx, edit.id)
 	if err != nil {
 		return nil, err
 	}
-	if request.Method == http.MethodDelete && !slices.ContainsFunc(parts, func(part manifest.Part) bool { return part.Path == edit.name }) {
-		return nil, api.NewProblem(http.StatusNotFound, "video %q has no track %.200q", id, edit.name)
+	defer unlock()
+	for range maxEditAttemptCount {
+		if err := g.loadEditedVersion(ctx, edit); err != nil {
+			return nil, err
+		}
+		if record, err := g.storeTrackEdit(ctx, edit); err == nil || toProblem(err).Status != http.StatusPreconditionFailed {
+			return record, err
+		}
 	}
-	return edit, precondition.Check(&edit.current.placement.Load().Record)
+	return nil, api.NewProblem(http.StatusServiceUnavailable, "other writes changed video %q during each of %d attempts of the edit; try again", edit.id, maxEditAttemptCount)
 }
 
 // storeTrackEdit commits only over the version that it has read, so no concurrent write is lost.
@@ -131,7 +160,7 @@ func (g *gateway) storeTrackEdit(ctx context.Context, edit *trackEdit) (*api.Vid
 			return err
 		}
 		if edit.content != nil {
-			if err := addArchiveFile(archive, edit.name, edit.content.Size(), edit.content); err != nil {
+			if err := addArchiveFile(archive, edit.name, edit.content.Size(), io.NewSectionReader(edit.content.Outer())); err != nil {
 				return err
 			}
 		}

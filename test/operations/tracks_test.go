@@ -19,12 +19,19 @@ func (f *fixture) testConcurrentTrackEdits(t *testing.T) {
 	files := map[string][]byte{"main.mp4": media.GenerateDemo(), "en.vtt": []byte("WEBVTT a"), "de.vtt": []byte("WEBVTT b"), "fr.vtt": []byte("WEBVTT c")}
 	directory := writeFiles(t, files)
 	f.requireSuccess(t, "upload", "edited", filepath.Join(directory, "main.mp4"))
+	require.Contains(t, f.runCommand(t, nil, "tracks", "remove", "edited", "main.mp4").stderr, "the only track")
+	require.Equal(t, http.StatusBadRequest, f.putTrack(t, f.cluster.Gateways[0], "a%0Ab.vtt", nil))
 	var edits sync.WaitGroup
 	for _, name := range []string{"en.vtt", "de.vtt", "fr.vtt"} {
 		edits.Go(func() {
 			result := f.runCommand(t, nil, "tracks", "add", "edited", filepath.Join(directory, name))
 			assert.Zero(t, result.exitCode, result.stderr)
 		})
+		for _, gateway := range f.cluster.Gateways { // These requests are not retried.
+			edits.Go(func() {
+				assert.Equal(t, http.StatusOK, f.putTrack(t, gateway, name, bytes.NewReader(files[name])))
+			})
+		}
 	}
 	edits.Wait()
 	require.Contains(t, f.requireSuccess(t, "tracks", "list", "edited"), "fr.vtt")
@@ -39,4 +46,26 @@ func (f *fixture) testConcurrentTrackEdits(t *testing.T) {
 	}
 	delete(files, "fr.vtt")
 	require.True(t, assert.ObjectsAreEqual(files, stored), "the source has %d files, expected exactly the remaining parts", len(stored))
+
+	body, input := io.Pipe()
+	edits.Go(func() {
+		assert.Equal(t, http.StatusNotFound, f.putTrack(t, f.cluster.Gateways[0], "main.mp4", body), "an edit in progress does not undo a delete")
+	})
+	_, err := input.Write(files["main.mp4"])
+	require.NoError(t, err)
+	f.requireSuccess(t, "delete", "edited")
+	require.NoError(t, input.Close())
+	edits.Wait()
+}
+
+// putTrack reads body only after the gateway has asked for it, and returns the status.
+func (f *fixture) putTrack(t *testing.T, gateway, name string, body io.Reader) int {
+	request, _ := http.NewRequestWithContext(t.Context(), http.MethodPut, gateway+"/v1/videos/edited/tracks/"+name, body)
+	request.Header = http.Header{"Authorization": {"Bearer " + f.cluster.Token}, "Expect": {"100-continue"}}
+	response, err := (&http.Transport{ExpectContinueTimeout: waitTimeout, DisableKeepAlives: true}).RoundTrip(request)
+	if !assert.NoError(t, err) {
+		return 0
+	}
+	defer response.Body.Close()
+	return response.StatusCode
 }
