@@ -189,6 +189,8 @@ paths:
     put:
       operationId: putTrack
       summary: Add or replace a video, audio or subtitle file, creating the video if necessary
+      parameters:
+        - {name: replace, in: query, description: "If false, a track of this name with other content gives 409.", schema: {type: boolean, default: true}}
       requestBody:
         required: true
         content: {application/octet-stream: {schema: {type: string, format: binary}}}
@@ -548,6 +550,7 @@ components:
           items: {type: array, items: {type: string}}
         warnings: {type: array, items: {type: string}, description: What is stored but not served or impairs playback. Absent from lists.}
         replaced: {$ref: "#/components/schemas/Version"}
+        replaced_track: {type: object, description: The file with other content that the upload of a track replaced., properties: {name: {type: string}, size: {type: integer, format: int64}}}
     Version:
       description: A version of a video. The response to an upload or a rollback has the one that it replaced.
       type: object

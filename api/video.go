@@ -21,6 +21,8 @@ type Video struct {
 	Fragments [][]string `json:"fragments"`
 	// Replaced is the version that this write replaced. Only the response to an upload or a rollback has it.
 	Replaced *Version `json:"replaced,omitempty"`
+	// ReplacedTrack is the file of the same name that the upload of a track replaced.
+	ReplacedTrack *TrackFile `json:"replaced_track,omitempty"`
 	// Warnings is absent from lists. It names the tracks that are stored but not
 	// served, and anything that will impair playback.
 	Warnings []string `json:"warnings,omitempty"`

@@ -16,9 +16,18 @@ func (c *Client) ListTracks(ctx context.Context, id string) (list *api.TrackList
 }
 
 // PutTrack adds or replaces a video, audio or subtitle file, and returns the new version. It creates a missing video.
-func (c *Client) PutTrack(ctx context.Context, id, name string, source io.ReaderAt, size int64, precondition Precondition) (record *api.Video, err error) {
+func (c *Client) PutTrack(ctx context.Context, id, name string, source io.ReaderAt, size int64, precondition Precondition) (*api.Video, error) {
+	return c.sendTrack(ctx, id, url.PathEscape(name), source, size, precondition)
+}
+
+// AddTrack is PutTrack, but fails with status 409 if the video has a file of this name with other content.
+func (c *Client) AddTrack(ctx context.Context, id, name string, source io.ReaderAt, size int64, precondition Precondition) (*api.Video, error) {
+	return c.sendTrack(ctx, id, url.PathEscape(name)+"?replace=false", source, size, precondition)
+}
+
+func (c *Client) sendTrack(ctx context.Context, id, relativeURL string, source io.ReaderAt, size int64, precondition Precondition) (record *api.Video, err error) {
 	call := request{method: http.MethodPut, header: precondition.formatHeader(), size: size, slowResponse: true}
-	if call.path, err = formatVideoPath(id, "/tracks/"+url.PathEscape(name)); err != nil {
+	if call.path, err = formatVideoPath(id, "/tracks/"+relativeURL); err != nil {
 		return nil, err
 	}
 	err = c.retry(ctx, c.config.RetryTimeout, func(gateway string) error {

@@ -61,9 +61,10 @@ func (c *tracksListCommand) Run(ctx context.Context, connection *client.Client) 
 }
 
 type tracksAddCommand struct {
-	Target trackTarget `embed:""`
-	Path   string      `arg:"" type:"existingfile" help:"An MP4, Matroska, SRT or WebVTT file. A name such as pilot.de.srt sets the language."`
-	Name   string      `help:"The file name in the video. Default: that of the path."`
+	Target  trackTarget `embed:""`
+	Path    string      `arg:"" type:"existingfile" help:"An MP4, Matroska, SRT or WebVTT file. A name such as pilot.de.srt sets the language."`
+	Name    string      `help:"The file name in the video. Default: that of the path."`
+	Replace bool        `help:"Replace a track of the same name that has other content."`
 }
 
 func (c *tracksAddCommand) Run(ctx context.Context, connection *client.Client) error {
@@ -73,8 +74,15 @@ func (c *tracksAddCommand) Run(ctx context.Context, connection *client.Client) e
 	}
 	defer file.close() //nolint:errcheck // The file is only read.
 	name := cmp.Or(c.Name, filepath.Base(c.Path))
-	record, err := connection.PutTrack(ctx, c.Target.ID, name, file, file.size, client.Precondition{})
-	return c.Target.printEdit("added "+name, record, err)
+	sendTrack, action := connection.AddTrack, "added "
+	if c.Replace {
+		sendTrack = connection.PutTrack
+	}
+	record, err := sendTrack(ctx, c.Target.ID, name, file, file.size, client.Precondition{})
+	if err == nil && record.ReplacedTrack != nil {
+		action = "replaced "
+	}
+	return c.Target.printEdit(action+name, record, err)
 }
 
 type tracksRemoveCommand struct {

@@ -2,12 +2,16 @@ package gateway
 
 import (
 	"archive/tar"
+	"bytes"
+	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"io"
 	"net/http"
 	"path"
 	"slices"
+	"strconv"
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/format/manifest"
@@ -22,7 +26,10 @@ const maxEditAttemptCount = 16
 
 // trackEdit stores a title again with one part added, replaced or removed (journal/titles.md).
 type trackEdit struct {
-	id, name     string
+	id, name   string
+	mayReplace bool
+	// replaced is set by copyOtherParts if it omits a part whose content differs.
+	replaced     *api.TrackFile
 	isRemoval    bool
 	precondition video.Precondition
 	// current is nil if the edit creates the video.
@@ -76,8 +83,11 @@ func (g *gateway) editTrack(writer http.ResponseWriter, request *http.Request, i
 	if err := media.ValidatePartName(edit.name); err != nil {
 		return api.NewProblem(http.StatusBadRequest, "%s", err)
 	}
-	err := g.loadEditedVersion(request.Context(), edit)
-	if err != nil {
+	var err error
+	if edit.mayReplace, err = strconv.ParseBool(cmp.Or(request.URL.Query().Get("replace"), "true")); err != nil {
+		return api.NewProblem(http.StatusBadRequest, "replace is %.40q, expected true or false", request.URL.Query().Get("replace"))
+	}
+	if err := g.loadEditedVersion(request.Context(), edit); err != nil {
 		return err
 	}
 	if !g.uploadSlots.TryAcquire(1) {
@@ -134,8 +144,11 @@ func (g *gateway) applyTrackEdit(ctx context.Context, edit *trackEdit) (*api.Vid
 		if err := g.loadEditedVersion(ctx, edit); err != nil {
 			return nil, err
 		}
-		if record, err := g.storeTrackEdit(ctx, edit); err == nil || toProblem(err).Status != http.StatusPreconditionFailed {
-			return record, err
+		if record, err := g.storeTrackEdit(ctx, edit); err == nil {
+			record.ReplacedTrack = edit.replaced
+			return record, nil
+		} else if toProblem(err).Status != http.StatusPreconditionFailed {
+			return nil, err
 		}
 	}
 	return nil, api.NewProblem(http.StatusServiceUnavailable, "other writes changed video %q during each of %d attempts of the edit; try again", edit.id, maxEditAttemptCount)
@@ -169,7 +182,7 @@ func (g *gateway) storeTrackEdit(ctx context.Context, edit *trackEdit) (*api.Vid
 }
 
 func (g *gateway) copyOtherParts(ctx context.Context, archive *tar.Writer, edit *trackEdit) error {
-	if edit.current == nil {
+	if edit.replaced = nil; edit.current == nil {
 		return nil
 	}
 	ctx, cancel := context.WithCancel(ctx)
@@ -180,7 +193,7 @@ func (g *gateway) copyOtherParts(ctx context.Context, archive *tar.Writer, edit 
 	go func() { input.CloseWithError(g.copySource(ctx, input, edit.current, 0, size)) }()
 	copyFile := func(name string, size int64, content io.Reader) error {
 		if name == edit.name {
-			return nil
+			return edit.checkReplacement(size, content)
 		}
 		return addArchiveFile(archive, name, size, content)
 	}
@@ -198,6 +211,26 @@ func (g *gateway) copyOtherParts(ctx context.Context, archive *tar.Writer, edit 
 			return err
 		}
 	}
+}
+
+// checkReplacement accepts equal content in any case, so that a client can repeat an edit whose response was lost.
+func (e *trackEdit) checkReplacement(size int64, stored io.Reader) error {
+	if e.isRemoval {
+		return nil
+	}
+	if size == e.content.Size() {
+		storedDigest, newDigest := sha256.New(), sha256.New()
+		_, storedErr := io.Copy(storedDigest, stored)
+		_, newErr := io.Copy(newDigest, io.NewSectionReader(e.content.Outer()))
+		if err := cmp.Or(storedErr, newErr); err != nil || bytes.Equal(storedDigest.Sum(nil), newDigest.Sum(nil)) {
+			return err
+		}
+	}
+	if !e.mayReplace {
+		return api.NewProblem(http.StatusConflict, "video %q already has a track %q with other content, which was kept: choose another name (--name), or replace it (--replace)", e.id, e.name)
+	}
+	e.replaced = &api.TrackFile{Name: e.name, Size: size}
+	return nil
 }
 
 func addArchiveFile(archive *tar.Writer, name string, size int64, content io.Reader) error {

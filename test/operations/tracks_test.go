@@ -35,6 +35,9 @@ func (f *fixture) testConcurrentTrackEdits(t *testing.T) {
 	}
 	edits.Wait()
 	require.Contains(t, f.requireSuccess(t, "tracks", "list", "edited"), "fr.vtt")
+	other := filepath.Join(writeFiles(t, map[string][]byte{"fr.vtt": []byte("WEBVTT d")}), "fr.vtt")
+	require.Contains(t, f.runCommand(t, nil, "tracks", "add", "edited", other).stderr, "with other content, which was kept")
+	require.Contains(t, f.requireSuccess(t, "tracks", "add", "edited", other, "--replace"), "replaced fr.vtt")
 	f.requireSuccess(t, "tracks", "remove", "edited", "fr.vtt")
 	require.Contains(t, f.runCommand(t, nil, "tracks", "remove", "edited", "fr.vtt").stderr, `has no track "fr.vtt"`)
 	require.Contains(t, f.runCommand(t, nil, "tracks", "remove", "edited", "main.mp4").stderr, "no video or audio file")
