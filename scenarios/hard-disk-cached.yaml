@@ -2,3 +2,5 @@
 extends: hard-disk.yaml
 viewers_per_disk: 125
 cluster: {gateways: 4, cache_bytes: 42.67GB}
+ramp: 5m
+warmup: 6m
