@@ -77,7 +77,7 @@ func (p *Planner) updateCommitments() {
 		coldCost:      max(meanCost, meanMissCost),
 		windowSeconds: video.SegmentSeconds * (video.DataFragments*float64(playing.Misses) + 1) / (float64(playing.Operations) + 1),
 	}
-	scale := p.computePlayingScale(playing)
+	loadScale, requestScale := p.computePlayingScales(playing)
 	caches := p.forecastCaches()
 	for _, state := range p.videos.states {
 		load, requests := ratio*unit.countReads(state.playing), max(0, float64(state.playing.Requests))
@@ -90,26 +90,26 @@ func (p *Planner) updateCommitments() {
 			lastingCost = min(lastingCost, presentCost) // So few viewers do not owe their hits to each other.
 		}
 		starting := originShare*state.startingRate + state.waitingRate
-		state.present = commitment{load: scale*load + starting*presentCost, cost: originShare * presentCost}
-		state.lasting = commitment{load: (scale*requests + starting) * lastingCost, cost: originShare * max(presentCost, lastingCost)}
-		p.totals.requestRate += scale*requests + starting
+		state.present = commitment{load: loadScale*load + starting*presentCost, cost: originShare * presentCost}
+		state.lasting = commitment{load: (requestScale*requests + starting) * lastingCost, cost: originShare * max(presentCost, lastingCost)}
+		p.totals.requestRate += requestScale*requests + starting
 		p.totals.presentLoad += state.present.load
 		p.totals.lastingLoad += state.lasting.load
 		p.totals.offeredLoad += state.getOfferedRate() * state.lasting.cost
 	}
 }
 
-// computePlayingScale corrects the two cases in which the playing traffic is wrong for as long as a
+// computePlayingScales corrects the two cases in which the playing traffic is wrong for as long as a
 // buffer lasts. After many viewers have left, their unplayed objects still count. After a gateway's
 // loss, the objects that its viewers are playing no longer do.
-func (p *Planner) computePlayingScale(playing model.Traffic) float64 {
+func (p *Planner) computePlayingScales(playing model.Traffic) (loadScale, requestScale float64) {
 	noiseMargin := 1.02 + 2/math.Sqrt(2*rateTimeConstantSeconds*p.videos.requestRate+1)
 	scale := 1.0
 	if p.videos.age > 2*rateTimeConstantSeconds && !p.isCongested() {
 		scale = min(1, (noiseMargin*p.videos.requestRate+1)/(float64(playing.Requests)+1))
 	}
 	if p.now.Sub(p.videos.gatewayLostAt) < gatewayLossDuration {
-		scale = max(scale, (p.videos.readRate+1)/(p.fleet.unit.countReads(playing)+1))
+		return max(scale, (p.videos.readRate+1)/(p.fleet.unit.countReads(playing)+1)), max(scale, (p.videos.requestRate+1)/(float64(playing.Requests)+1))
 	}
-	return scale
+	return scale, scale
 }
