@@ -21,8 +21,8 @@ allowances for hedges, manifests, abandoned reads and seek order.
 ## The forecast
 
 For a survival curve `s(t)` from the viewers' remaining times, a growth `g(t)` of their miss ratio, and a usable buffer `B`, the
-highest tolerable load is the minimum over `t` of `(t + B) / integral(s * g)`. It is 1.00 after a surge into films, and 1.15 to 1.20 in
-a steady state of mixed videos. So the reserve for a pause costs nothing in the steady state.
+highest tolerable load is the minimum over `t` of `(t + B) / integral(s * g)`. It is 1.00 after a surge into films, 1.15 to 1.20 in
+a steady state of mixed videos, and limited to 1.4 for clips. So the reserve for a pause costs nothing in the steady state.
 
 The same excess is allowed without a pause, but only while the queues are short. The estimate of the load is wrong by up to 10%
 in either direction, and the backlog is not. On `hard-disk.yaml`, admission first refuses at 157 viewers per disk; with pacing alone
@@ -30,7 +30,7 @@ that load passes and 164 fails (sim, 5 minutes).
 
 Measured departure rates are not used. After a surge, the viewers who leave in the first half minute look like a lasting turnover.
 By calculation that allows an excess of 12% for films that then nobody leaves. The price is paid by catalogs of long films with short
-watch times: in `hard-disk-kill-four.yaml`, 115 viewers per disk pass and 120 are refused, though 130 pass without admission (sim).
+watch times: in `hard-disk-kill-four.yaml`, 115 viewers per disk pass and 120 are refused, though 130 hardly stall without admission (sim). A real cluster passes 105 and fails 112.
 
 ## Hit ratios
 
@@ -40,8 +40,10 @@ been seen, and frequency-based caches lose a moving crowd even without seeks. Th
 seeks, and the real cluster stays a third busy at the limit.
 
 A CDN's size is unknown, so its hits count as lasting. A video with starts but no requests gets an allowance beyond the headroom.
-In a long-tail overload, 12 of about 160 starts of a title that was new to the CDN were refused (sim). Without the allowance a
-refused title could never show that it is cheap.
+Without it a refused title could never show that it is cheap. Behind nginx on a full cluster of 16 servers, the first version still refused
+115 of 120 starts, though its simulation passed: the backlog of other viewers' filling buffers had closed the allowance. It now follows the
+forecast, and 8 were refused (one run). In that run, 600 clients on one stream URL stalled no other viewer, and two uploads of 10 minutes took 38
+and 39 s. Emptying nginx then stalled nobody, because the title's 112 viewers were within 24 s of each other. Dispersed viewers were not tried.
 
 ## Pacing
 

@@ -37,11 +37,11 @@ fills the memory, and takes the hit ratio from the Zipf distribution. `full-peak
 
 | Viewers per disk | Predicted | Highest real pass (busy fraction) |
 | --- | --- | --- |
-| `hard-disk.yaml` | 142 | 141 (0.95) |
+| `hard-disk.yaml` | 142 | 147 (0.98) |
 | `hard-disk-ladder.yaml` | 93 | 81 (0.90) |
-| `hard-disk-cached.yaml` | 173 | 147 (0.96) |
+| `hard-disk-cached.yaml` | 173 | 159 |
 | `hard-disk-node-cached.yaml` | 174 | 150 (0.92) |
 | `hard-disk-flash.yaml` | 248 | 224 (0.93) |
 
-The factor 0.92 was fitted to the first row; the other constants are estimates. The passes are lower bounds, not ends of a search, so the
-errors are at most 11 to 18%. The prediction assumes warm caches, which a trial of three minutes does not have.
+The factor 0.92 was fitted to an earlier pass at 141; the other constants are estimates. The passes are lower bounds, not ends of a search, so the
+overestimates are at most 9 to 16%. The prediction assumes warm caches, which a trial of three minutes does not have.
