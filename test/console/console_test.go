@@ -201,6 +201,9 @@ func (f *fixture) testAudioMenu(t *testing.T) {
 		if strings.HasSuffix(request.URL.Path, "/2/init.mp4") {
 			hasLoadedCommentary.Store(true)
 		}
+		if strings.HasSuffix(request.URL.Path, ".m4s") { // On a slow network, hls.js prefers the variant with the other audio.
+			time.Sleep(300 * time.Millisecond)
+		}
 		return serveHLSScript(writer, request, hlsScript)
 	})
 	browser := testbrowser.NewProcess(t).OpenWindow(t)

@@ -66,6 +66,9 @@ function playWithHls(Hls, video, playlist, menus, signal) {
     ["Auto", ...levels.map((level) => (level.height ? `${level.height}p` : `${Math.round(level.bitrate / 1000)} kbit/s`))], 0, (index) => (hls.currentLevel = index - 1)));
   const selectAudio = (/** @type {string} */ name) => {
     if (hls.setAudioOption({ name })) return;
+    // Only another variant has this track. Adaptive switching would leave it on a slow network, and change the audio back.
+    const variantIndex = hls.loadLevel;
+    hls.loadLevel = variantIndex;
     // The track has another codec. Chromium stalls after that switch unless its buffers are recreated.
     const wasPlaying = !video.paused;
     hls.recoverMediaError();
