@@ -17,6 +17,12 @@ The restored records name the five corrupt files, and the five repaired files ar
 | A replaced version at its expiry | No other copy | After a restore, it may be the target of a rollback that the backup lacks. Expiry now waits while deletion is suspended |
 | A deleted version, an aborted upload or copy, a file with a tombstone, a `.tmp` file | No other copy | Correct: each needs positive evidence |
 
+## Deletions that fail
+
+The collector skips a node that is down, and relies on the audit at its return. That audit could still see the retirement, and count the file as accounted for.
+It also remembered a file with a tombstone as an unknown file, so after a failed deletion the same file caused no further scan. Either way the file stayed until
+the periodic audit. A file whose deletion is due now keeps its node's audit open until an inventory lacks it.
+
 ## Cost
 
 A node that returns after its repair costs one more read of each repaired copy, an eighth of what the repair read. The extra copies of one

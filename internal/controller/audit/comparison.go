@@ -80,10 +80,14 @@ type inventoryEntry struct {
 	isUnreferenced bool // its version has a record that does not reference it
 	// isUnreadable means that its header is damaged, so it counts as absent where a copy is needed.
 	isUnreadable bool
+	// isGarbage means that its deletion is due. That may fail, so its bucket is listed until the file is gone.
+	isGarbage bool
 }
 
 // isUnknown reports whether the scan has not met the file or its version.
-func (e *inventoryEntry) isUnknown() bool { return !e.isReferenced && !e.isUnreferenced }
+func (e *inventoryEntry) isUnknown() bool {
+	return !e.isReferenced && !e.isUnreferenced && !e.isGarbage
+}
 
 func (e *inventoryEntry) getCopy() video.Copy {
 	return video.Copy{Node: e.node, Fragment: e.fragment, ID: e.id}
@@ -160,13 +164,25 @@ func (c *comparison) findEntries(version video.Version) []inventoryEntry {
 	return c.entries[first:end]
 }
 
-// markReferencedEntries marks the files of a version that are among copies.
-func (c *comparison) markReferencedEntries(version video.Version, copies []video.Copy) {
+// visitEntries visits the files of a version that are among copies.
+func (c *comparison) visitEntries(version video.Version, copies []video.Copy, visit func(*inventoryEntry)) {
 	defer c.lockVersion(version).Unlock()
 	entries := c.findEntries(version)
 	for index := range entries {
-		entries[index].isReferenced = entries[index].isReferenced || slices.ContainsFunc(copies, entries[index].getCopy().IsSameFile)
+		if slices.ContainsFunc(copies, entries[index].getCopy().IsSameFile) {
+			visit(&entries[index])
+		}
 	}
+}
+
+// markReferencedEntries marks the files of a version that are among copies as referenced.
+func (c *comparison) markReferencedEntries(version video.Version, copies []video.Copy) {
+	c.visitEntries(version, copies, func(entry *inventoryEntry) { entry.isReferenced = true })
+}
+
+// markGarbageEntries marks the files of a version that are among copies as due for deletion.
+func (c *comparison) markGarbageEntries(version video.Version, copies []video.Copy) {
+	c.visitEntries(version, copies, func(entry *inventoryEntry) { entry.isGarbage = true })
 }
 
 // getNode returns the audit of a node, or nil.
@@ -236,6 +252,8 @@ func (c *comparison) finish(isFull bool) {
 	for _, entry := range c.entries {
 		node, bucket := c.nodes[entry.node], control.GetInventoryBucket(entry.version)
 		switch {
+		case entry.isGarbage:
+			node.differing.Add(bucket)
 		case entry.isReferenced:
 		case entry.isUnreferenced:
 			node.differing.Add(bucket)

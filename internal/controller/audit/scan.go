@@ -51,9 +51,17 @@ func (s *catalogScan) scanShard(ctx context.Context, shardIndex int) error {
 	if err := s.scanIntents(ctx, shardIndex); err != nil {
 		return err
 	}
+	isSuspended, err := s.catalog.IsDeletionSuspended(ctx, shardIndex)
+	if err != nil {
+		return err
+	}
 	scanRetirements := func(count func(*DrainProgress)) error {
 		return s.catalog.ScanRetirements(ctx, shardIndex, func(retirement catalog.StoredRetirement) error {
 			s.recordCopies(retirement.Reference.Version, retirement.Copies, count)
+			// The collector may have skipped a node that was down, and be about to remove the retirement.
+			if !isSuspended && retirement.NotBefore.Before(time.Now()) {
+				s.comparison.markGarbageEntries(retirement.Reference.Version, retirement.Copies)
+			}
 			return nil
 		})
 	}
@@ -155,8 +163,10 @@ func (s *catalogScan) scanTombstones(ctx context.Context, shardIndex int) error 
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		s.entryCount++
-		for _, entry := range s.comparison.findEntries(version) {
-			if entry.isUnknown() {
+		entries := s.comparison.findEntries(version)
+		for index := range entries {
+			if entry := &entries[index]; entry.isUnknown() {
+				entry.isGarbage = true
 				s.deletedCopies[entry.node] = append(s.deletedCopies[entry.node], entry.getCopy().Key(version))
 			}
 		}
