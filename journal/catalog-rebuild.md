@@ -42,6 +42,17 @@ a loss. It costs 8 bytes in each record and no new format.
 Video IDs are partitioned so that the controller holds about a million markers at a time. After a restore, only markers from a day before the
 backup onward are read. A rebuild of 40 million videos without a backup was not measured.
 
+## Moves after the backup
+
+At first the rebuild left existing records to the audit, which copies each moved fragment again. A video with five moved fragments therefore answered 503 on
+ready gateways, for 5 s in a fault test and for as long as the repair queue lasts in a large cluster. The pass now makes the latest stored copy of each fragment
+its home. The record's generation in a pull's marker orders the copies, so a repaired copy also outranks a corrupt home that still exists.
+
+The pass reads no block and retires nothing: a replaced home becomes unreferenced, and is retired once the new one has been verified. A copy with an intent or a
+retirement never becomes a home. The retirement of an unreferenced copy raises the record's generation, so it conflicts with a concurrent pass, and homes
+are recovered only while deletion is suspended. Recording the copies as extra copies was rejected, because repair would still have copied each of them.
+The audit waits for the first pass. When both started together, repair copied the fragments anyway, and could take the node of a moved copy for another fragment.
+
 ## Nodes that were added again
 
 A node that was removed and added again has a new ID under its old name, and the restored registry refused it. IDs only increase, so after a

@@ -129,8 +129,10 @@ func TestRestoreAdoptsMovedFragmentsAndLaterVideos(t *testing.T) {
 	others := f.ReplaceCatalog(t, backup)
 	absent := drained[0][0]
 	f.RestartAndWait(t, slices.DeleteFunc(others, func(name string) bool { return name == absent })...)
+	f.requireReadable()
 	f.waitForStatus(func(t *assert.CollectT, status *api.Status) {
-		require.Positive(t, status.Repairs.Completed)
+		require.Equal(t, api.NodeDown, f.getNode(t, absent).State)
+		require.Zero(t, status.Garbage.UnknownCopies)
 		require.True(t, status.Garbage.DeletionSuspended, "one inventory is outstanding")
 		require.Zero(t, status.Garbage.DeletedCopies)
 	})

@@ -103,6 +103,9 @@ func (a *Auditor) Run(ctx context.Context) {
 		}
 		rebalancer := a.config.Repairer.PlanRebalancing(view)
 		if isFull := a.isFullScanDue(view, rebalancer != nil); isFull || a.isScanDue(conditions) {
+			if a.config.Rebuilder.IsInitialPassDue(ctx) {
+				return // A scan would copy the moved fragments that the pass is about to record.
+			}
 			a.conditions = conditions
 			// After a restore, any record may lack the present location of a fragment.
 			isFull = isFull || a.config.Collector.IsSuspended()

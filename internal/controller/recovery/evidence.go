@@ -19,6 +19,8 @@ type versionEvidence struct {
 	deletionOrder uint64
 	patternChange *video.PatternChange // the latest
 	copies        []video.Copy         // that are stored
+	// generationByCopy holds the highest generation in which each copy is known to have been a home.
+	generationByCopy map[video.Copy]uint64
 }
 
 // evidenceSet holds the versions of each video ID.
@@ -30,7 +32,7 @@ func (s evidenceSet) addMarker(node video.NodeID, marker *video.Marker, isStored
 	}
 	evidence := s[marker.VideoID][marker.Key.Version]
 	if evidence == nil {
-		evidence = &versionEvidence{reference: video.Reference{ID: marker.VideoID, Version: marker.Key.Version}}
+		evidence = &versionEvidence{reference: video.Reference{ID: marker.VideoID, Version: marker.Key.Version}, generationByCopy: map[video.Copy]uint64{}}
 		s[marker.VideoID][marker.Key.Version] = evidence
 	}
 	evidence.commitOrder, evidence.isDeleted = max(evidence.commitOrder, marker.CommitOrder), evidence.isDeleted || marker.IsDeleted
@@ -40,12 +42,25 @@ func (s evidenceSet) addMarker(node video.NodeID, marker *video.Marker, isStored
 	if next := marker.PatternChange; next != nil && (evidence.patternChange == nil || next.ChangedAt > evidence.patternChange.ChangedAt) {
 		evidence.patternChange = next
 	}
-	if record, err := catalog.DecodeMarkerRecord(marker); err == nil && (evidence.record == nil || record.Generation > evidence.record.Generation) {
-		evidence.record = record
+	stored := video.Copy{Node: node, Fragment: marker.Key.Fragment, ID: marker.Key.ID}
+	if record, err := catalog.DecodeMarkerRecord(marker); err == nil {
+		evidence.addRecord(record, stored)
 	}
-	if stored := (video.Copy{Node: node, Fragment: marker.Key.Fragment, ID: marker.Key.ID}); isStored && !slices.Contains(evidence.copies, stored) {
+	if isStored && !slices.Contains(evidence.copies, stored) {
 		evidence.copies = append(evidence.copies, stored)
 	}
+}
+
+// addRecord merges the record in the marker of stored.
+func (e *versionEvidence) addRecord(record *video.Record, stored video.Copy) {
+	if e.record == nil || record.Generation > e.record.Generation {
+		e.record = record
+	}
+	generation := record.Generation
+	if !slices.Contains(record.Homes[:], stored) {
+		generation++ // A pull's marker has the record that precedes its commit.
+	}
+	e.generationByCopy[stored] = max(e.generationByCopy[stored], generation)
 }
 
 func countFragments(copies []video.Copy) int {

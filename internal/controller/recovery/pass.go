@@ -65,12 +65,15 @@ func (p *rebuildPass) applyEvidence(ctx context.Context, evidence evidenceSet) e
 	if err != nil {
 		return err
 	}
-	group, ctx := errgroup.WithContext(ctx)
+	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(concurrentCalls)
 	for _, versions := range evidence {
-		group.Go(func() error { return p.rebuildVideo(ctx, slices.Collect(maps.Values(versions)), isUnknown) })
+		group.Go(func() error { return p.rebuildVideo(groupContext, slices.Collect(maps.Values(versions)), isUnknown) })
 	}
-	return group.Wait()
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return p.recoverHomes(ctx, evidence)
 }
 
 // rebuildVideo applies the evidence of one video ID.

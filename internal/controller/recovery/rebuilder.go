@@ -53,6 +53,12 @@ func (r *Rebuilder) IsPending(ctx context.Context) bool {
 	return err != nil || state.IsIncomplete || hasPendingNode(&state, r.listUpNodes())
 }
 
+// IsInitialPassDue reports whether the rebuild is incomplete and a pass over the nodes that are up is due or running.
+func (r *Rebuilder) IsInitialPassDue(ctx context.Context) bool {
+	state, err := r.Catalog.GetRebuildState(ctx)
+	return err == nil && state.IsIncomplete && hasPendingNode(&state, r.listUpNodes())
+}
+
 func (r *Rebuilder) listUpNodes() (nodes []cluster.Node) {
 	for _, server := range r.Fleet.GetView().Registered {
 		if server.IsUp() {

@@ -90,9 +90,9 @@ func (l *Leadership) EditPlacement(ctx context.Context, reference video.Referenc
 type placementEditor struct {
 	*storedVersion
 	change
-	intentRevisions             map[string]int64
-	retired                     []video.Copy
-	homesChanged, extrasChanged bool
+	intentRevisions                map[string]int64
+	retired                        []video.Copy
+	needsGeneration, extrasChanged bool
 }
 
 func (e *placementEditor) apply(edit Edit) error {
@@ -140,7 +140,8 @@ func (e *placementEditor) apply(edit Edit) error {
 		if isReferenced || intentRevision != 0 || home != edit.Home {
 			return fmt.Errorf("%w: copy %+v is in use, or its home is %+v instead of %+v", ErrEditConflict, target, home, edit.Home)
 		}
-		e.retired = append(e.retired, target)
+		// The new generation fails a concurrent RecoverHomes, which could otherwise reference target.
+		e.retired, e.needsGeneration = append(e.retired, target), true
 	}
 	return nil
 }
@@ -164,12 +165,12 @@ func (e *placementEditor) addCopy(edit Edit) error {
 	} else {
 		e.retired = append(e.retired, edit.Home)
 	}
-	e.Homes[target.Fragment], e.homesChanged = target, true
+	e.Homes[target.Fragment], e.needsGeneration = target, true
 	return nil
 }
 
 func (e *placementEditor) buildChange(grace time.Duration) *change {
-	if e.homesChanged || e.extrasChanged {
+	if e.needsGeneration || e.extrasChanged {
 		e.Generation++
 		e.operations = append(e.operations, putRecord(&e.Record))
 	}
