@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -50,12 +51,13 @@ func (g *gateway) newDownloadSource(version *openVersion) download.Source {
 	}
 }
 
-// timeoutWriter gives each write a deadline of its own.
+// timeoutWriter sends each write at once, with a deadline of its own.
 type timeoutWriter struct{ response http.ResponseWriter }
 
 func (w timeoutWriter) Write(data []byte) (int, error) {
 	extendWriteDeadline(w.response, len(data))
-	return w.response.Write(data)
+	count, err := w.response.Write(data)
+	return count, cmp.Or(err, http.NewResponseController(w.response).Flush())
 }
 
 // openForDownload is openPlacement for anything but playback. It does not share its manifest read,

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	chunkBytes = 256 << 10
+	minChunkBytes, maxChunkBytes = 512, 256 << 10
 	// A download retains objects because sources interleave their tracks across segments.
 	minRetainedObjects = 2
 	maxRetainedObjects = 5
@@ -52,9 +52,11 @@ func (p *Pool) Copy(ctx context.Context, writer io.Writer, source Source, offset
 	d := &download{pool: p, ctx: ctx, objects: source.Manifest.Objects, source: source, ahead: map[int]*object{}, unreadBytes: length}
 	defer d.close()
 	defer cancel()
-	chunk := buffer.Get(chunkBytes)
+	// On saturated disks, a chunk of many objects would take so long that the client gives up.
+	reader := media.NewSourceReader(source.Manifest, d.readSlice)
+	chunk := buffer.Get(int(min(max(reader.Size()/int64(len(d.objects)), minChunkBytes), maxChunkBytes)))
 	// Wrapping writer hides its ReadFrom method, which would ignore the chunk.
-	_, err := io.CopyBuffer(struct{ io.Writer }{writer}, io.NewSectionReader(media.NewSourceReader(source.Manifest, d.readSlice), offset, length), chunk.Bytes())
+	_, err := io.CopyBuffer(struct{ io.Writer }{writer}, io.NewSectionReader(reader, offset, length), chunk.Bytes())
 	if err == nil { // After a failed write, net/http may still be reading the chunk.
 		chunk.Release()
 	}

@@ -112,3 +112,14 @@ func TestReadAheadOverlapsReadsWithinTheRange(t *testing.T) {
 		require.Less(t, time.Since(startedAt), rangeObjects*readTime/5)
 	})
 }
+
+func TestSmallObjectsAreSentAsTheyArrive(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		small := newSource(100, 1000)
+		reader, writer := io.Pipe()
+		reader.Close()
+		err := NewPool(poolBytes, "", nil).Copy(t.Context(), writer, Source{Manifest: &small.manifest, Read: small.read}, 0, int64(len(small.content)))
+		require.ErrorIs(t, err, io.ErrClosedPipe)
+		require.EqualValues(t, 1, small.readCount.Load())
+	})
+}

@@ -15,7 +15,7 @@ func (p *Pool) CopySlices(ctx context.Context, writer io.Writer, source Source, 
 	for _, part := range parts {
 		d.unreadBytes += int64(part.Length)
 	}
-	chunk := make([]byte, min(d.unreadBytes, chunkBytes))
+	chunk := make([]byte, min(d.unreadBytes, maxChunkBytes))
 	for _, part := range parts {
 		for offset := 0; offset < part.Length; offset += len(chunk) {
 			data := chunk[:min(len(chunk), part.Length-offset)]
