@@ -16,5 +16,8 @@ that share one read would each pin the other's part, so a mutex orders them. The
 With `--cache-bytes 0` the storage nodes keep the block for a second request. That does not apply under the per-fragment injection, which by
 definition gives no discount for a node's memory.
 
+With a real MP4 file, physical injection and a random one of 3 gateways for each request, video alone cost 0.59 disk operations for each segment. With audio
+after, before and beside it, the cost was 0.60, 0.50 and 0.75, and with `--cache-bytes 0` it was 0.60, 0.53 and 0.53 (80 segments each).
+
 **Small ranges.** A 30 kB trick-play range read 42 times its bytes. It now reads one or two data fragments, so about 5 times. The object's checksum
 cannot verify a part, so the block's checksum does, which covers the version, object and fragment. Reading less than a block needs finer checksums, and so a new format.

@@ -18,7 +18,9 @@ went wrong in a test whose working set is 75% of four caches:
 - An offload to a gateway that still had its old replica changed nothing, and up to a third was lost. The replica is now promoted.
 - Replicas of objects seen twice would outrank the only copies of objects seen once. A replica now competes only above one local request a second.
 
-While a video's disks are under 30% busy, one lookup leases the next 16 objects, and hits are reported every 30 s.
+While the disks are under 30% busy, one lookup leases the next 16 objects, and hits are reported every 30 s. That still misses the target of 5% more CPU:
+with 4 gateways, 24 MB caches and 620 viewers on a loaded machine, gateways and nodes used 1.32-1.50 cores against 1.22-1.27 for 7cb0049, all other
+changes included. Offloads were the suspect, but turning them off gave 1.32-1.36.
 
 ## What to evict
 

@@ -96,6 +96,7 @@ type gateway struct {
 	fence       controllerFence
 
 	pinMutex       sync.Mutex   // orders a video request and an audio request that have shared a read
+	areDisksBusy   atomic.Bool  // sampled at each cache miss
 	sendingStreams atomic.Int64 // HTTP/2 responses
 	sendingBytes   atomic.Int64
 	uploadSlots    *semaphore.Weighted

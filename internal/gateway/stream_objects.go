@@ -48,7 +48,7 @@ func (s *streamRequest) selectObject(index int) {
 		Access: reuse.Access{
 			Object: index, Stream: uint32(s.streamID), Start: s.resource.Start, Duration: s.resource.Duration, Buffered: s.timing.PlayedAt.Sub(s.arrivedAt),
 		},
-		AreDisksBusy: s.gateway.reader.GetServerState(placement.Homes[index%video.TotalFragments].Node).Utilization > busyUtilization,
+		AreDisksBusy: s.gateway.areDisksBusy.Load(),
 	}
 	if m.Package != nil { // The renditions of a remuxed file share each object.
 		s.object.Access.Rendition = s.resource.Rendition
@@ -73,6 +73,8 @@ func (s *streamRequest) loadWholeObject(slice manifest.Slice) (*segmentcache.Ent
 
 func (s *streamRequest) readObject() (*buffer.Buffer, error) {
 	g, ctx, index := s.gateway, s.request.Context(), s.object.Access.Object
+	sampled := s.version.placement.Load().Homes[index%video.TotalFragments]
+	g.areDisksBusy.Store(g.reader.GetServerState(sampled.Node).Utilization > busyUtilization)
 	sequence := s.describeSequence(index)
 	if sequence.End > 0 && g.reader.NeedsAffinity() {
 		read := &peercache.ForwardedRead{Reference: s.version.placement.Load().Reference(), Key: s.object.Key, Slack: time.Until(s.timing.Deadline), Sequence: sequence}

@@ -66,6 +66,10 @@ func (c *Cache) claimObject(ctx context.Context, request *Request) *lookupResult
 // reportHit tells the coordinator of a local hit, and updates the entry's forecast.
 func (c *Cache) reportHit(request *Request, entry *segmentcache.Entry) {
 	key, now := request.Key, time.Now().UnixNano()
+	if !request.AreDisksBusy && now-entry.ReportedAt.Load() < int64(hotReportInterval) {
+		entry.UnreportedHits.Add(1)
+		return
+	}
 	var current segmentcache.Retention
 	c.Local.UpdateRetention(key, func(retention *segmentcache.Retention) { current = *retention })
 	var interval time.Duration

@@ -52,7 +52,7 @@ type Request struct {
 	ObjectCount int // of the version
 	Access      reuse.Access
 	Deadline    time.Time `cbor:"-"`
-	// AreDisksBusy is false if the video's storage nodes have so much spare capacity that saving
+	// AreDisksBusy is false if the storage nodes have so much spare capacity that saving
 	// calls between gateways matters more than exact forecasts.
 	AreDisksBusy bool `cbor:"-"`
 	// WillPin is set if the caller may pin the object, or a part of it.
