@@ -85,7 +85,7 @@ Start with [hard-disk-workload](hard-disk-workload.md), [windows](windows.md), [
 - [scheduler-wakeups](scheduler-wakeups.md): The CPU of a read at a low rate.
 - [connection-storm](connection-storm.md): Restarting all gateways.
 - [gateway-memory](gateway-memory.md): A gateway with 10,000 viewers.
-- [A gateway limited by its hardware](gateway-budget.md)
+- [gateway-budget](gateway-budget.md): One memory budget, flow control for reads, and HTTP/2.
 - [download-memory](download-memory.md): Slow downloads that block nobody.
 
 ## Testing and measuring
