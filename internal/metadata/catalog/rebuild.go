@@ -110,8 +110,15 @@ func (c *Catalog) RecoverVersion(ctx context.Context, record video.Record, commi
 		case err != nil || !isNewest || stored.ExpiresAt.IsZero() || commitOrder <= stored.GetCommitOrder():
 			return nil, err
 		}
+		var deletedAt time.Time
+		deletionRevision, err := shard.readValue(ctx, deletionPrefix+record.ID, &deletedAt)
+		if err != nil || isNewest && encodeTime(deletedAt) > commitOrder {
+			return nil, err // A client has deleted the ID while this version's nodes were down.
+		}
 		isChanged = true
-		next := &change{conditions: []clientv3.Cmp{hasRevision(replacedKey, stored.revision), hasRevision(currentPrefix+record.ID, current.revision)}}
+		next := &change{conditions: []clientv3.Cmp{
+			hasRevision(replacedKey, stored.revision), hasRevision(currentPrefix+record.ID, current.revision), hasRevision(deletionPrefix+record.ID, deletionRevision),
+		}}
 		if !isNewest {
 			stored.ExpiresAt = time.Now().Add(RecoveredRetention)
 			next.operations = append(next.operations, putRecord(&stored.Record))
