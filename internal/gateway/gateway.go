@@ -205,7 +205,7 @@ func newGateway(config Config, process *node.Node, store *catalog.Catalog) *gate
 		Name: process.Name, Local: g.cache, Client: process.Client, DirectoryBytes: limits.directory, ReadForPeer: g.readForPeer,
 	}, process.Mux)
 	g.nodeWatcher = store.NewNodeWatcher(g.setNodes)
-	g.versions = newVersionTable(store, g.reader)
+	g.versions = newVersionTable(store, g.reader, limits.versions)
 	g.files = newFileAccess(g.versions)
 	g.admission = admission.NewController(admission.Config{
 		Enabled:        config.Policy.Admission,

@@ -8,7 +8,8 @@ import (
 )
 
 const (
-	minMemoryBytes = 128 << 20
+	minMemoryBytes        = 128 << 20
+	minVersionMemoryBytes = 128 << 20
 	// Uploads and downloads are limited by processors and networks beyond these sizes.
 	maxUploadMemoryBytes   = 1 << 30
 	maxDownloadMemoryBytes = 512 << 20
@@ -26,6 +27,8 @@ type memoryLimits struct {
 	uploads, downloads   int64
 	// directory bounds the request history and the holders of cached objects.
 	directory int64
+	// versions bounds the manifests and placements in use.
+	versions int64
 }
 
 func divideMemory(config *Config) memoryLimits {
@@ -34,7 +37,7 @@ func divideMemory(config *Config) memoryLimits {
 	return memoryLimits{
 		reading: working * 3 / 8, sending: working / 8, slowSending: working / 64,
 		uploads: min(working/6, maxUploadMemoryBytes), downloads: min(working/12, maxDownloadMemoryBytes),
-		directory: working / 32,
+		directory: working / 32, versions: max(working/16, minVersionMemoryBytes),
 	}
 }
 

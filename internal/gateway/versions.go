@@ -19,7 +19,6 @@ import (
 )
 
 const (
-	maxVersionTableBytes = 128 << 20
 	versionOverheadBytes = 1024
 	// refreshInterval bounds the age of a placement in use if the controller's notice is lost.
 	refreshInterval      = 5 * time.Minute
@@ -32,13 +31,15 @@ const (
 
 // openVersion is what a gateway needs to serve a version without metadata.
 type openVersion struct {
-	table     *versionTable
-	layout    *fetch.Layout
-	entityTag []string
-	placement atomic.Pointer[video.Placement]
-	refreshAt atomic.Int64 // Unix nanoseconds; the first use after it reloads the placement
-	pollAt    atomic.Int64 // Unix nanoseconds; the same for PollPlacement
-	mutex     sync.Mutex   // orders updates of placement
+	table       *versionTable
+	layout      *fetch.Layout
+	entityTag   []string
+	memoryBytes int64
+	usedAt      atomic.Int64 // Unix seconds
+	placement   atomic.Pointer[video.Placement]
+	refreshAt   atomic.Int64 // Unix nanoseconds; the first use after it reloads the placement
+	pollAt      atomic.Int64 // Unix nanoseconds; the same for PollPlacement
+	mutex       sync.Mutex   // orders updates of placement
 }
 
 func (v *openVersion) updatePlacement(placement *video.Placement) {
@@ -63,15 +64,14 @@ type versionTable struct {
 	reader    *fetch.Reader
 	versions  *otter.Cache[video.Version, *openVersion]
 	takedowns *takedown.Monitor
+	maxBytes  int64
+
+	evictionMutex  sync.Mutex
+	estimatedBytes int64 // at least the memory of the open versions
 }
 
-func newVersionTable(store *catalog.Catalog, reader *fetch.Reader) *versionTable {
-	table := &versionTable{catalog: store, reader: reader, versions: otter.Must(&otter.Options[video.Version, *openVersion]{
-		MaximumWeight: maxVersionTableBytes,
-		Weigher: func(_ video.Version, version *openVersion) uint32 {
-			return uint32(version.layout.Manifest.EstimateMemory() + 8*len(version.layout.Offsets) + versionOverheadBytes)
-		},
-	})}
+func newVersionTable(store *catalog.Catalog, reader *fetch.Reader, maxBytes int64) *versionTable {
+	table := &versionTable{catalog: store, reader: reader, maxBytes: maxBytes, versions: otter.Must(&otter.Options[video.Version, *openVersion]{})}
 	table.takedowns = takedown.NewMonitor(store, table.listReferences, func(reference video.Reference) { table.versions.Invalidate(reference.Version) })
 	return table
 }
@@ -95,6 +95,9 @@ func (t *versionTable) openReference(ctx context.Context, reference video.Refere
 	if !found {
 		return t.load(ctx, reference, func(ctx context.Context) (*video.Placement, error) { return t.catalog.GetVersion(ctx, reference) })
 	}
+	if version.usedAt.Load() != now.Unix() {
+		version.usedAt.Store(now.Unix())
+	}
 	// The next time is set before the catalog is read, so a change during the read is not lost.
 	if due := version.refreshAt.Load(); now.UnixNano() >= due && version.refreshAt.CompareAndSwap(due, now.Add(refreshInterval).UnixNano()) {
 		go func() {
@@ -115,7 +118,13 @@ func (t *versionTable) load(ctx context.Context, reference video.Reference, getP
 		if err != nil {
 			return nil, err
 		}
-		return t.readVersion(ctx, placement, fetch.Priority{Deadline: time.Now().Add(deadline.StartSlack)})
+		version, err := t.readVersion(ctx, placement, fetch.Priority{Deadline: time.Now().Add(deadline.StartSlack)})
+		if err == nil {
+			version.memoryBytes = int64(version.layout.Manifest.EstimateMemory() + 8*len(version.layout.Offsets) + versionOverheadBytes)
+			version.usedAt.Store(time.Now().Unix())
+			t.addVersionBytes(version.memoryBytes)
+		}
+		return version, err
 	}))
 	if t.takedowns.WasRecentlyRemoved(reference) {
 		t.versions.Invalidate(reference.Version)

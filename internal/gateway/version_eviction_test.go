@@ -1,0 +1,27 @@
+package gateway
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/sovira/vodstore/internal/format/video"
+)
+
+func TestFullTableKeepsRecentVersionsInsteadOfFrequentOnes(t *testing.T) {
+	table := newVersionTable(nil, nil, 80)
+	for index := range 200 {
+		key, version := video.Version{byte(index)}, &openVersion{memoryBytes: 1}
+		version.usedAt.Store(int64(index))
+		table.addVersionBytes(version.memoryBytes)
+		table.versions.Set(key, version)
+		for range 200 - index {
+			table.versions.GetIfPresent(key)
+		}
+	}
+	require.LessOrEqual(t, table.versions.EstimatedSize(), 80)
+	for index := 130; index < 200; index++ {
+		_, isOpen := table.versions.GetIfPresent(video.Version{byte(index)})
+		require.True(t, isOpen, "version %d", index)
+	}
+}
