@@ -83,6 +83,10 @@ func TestChecker(t *testing.T) {
 			expected = append(expected, example.expected)
 		}
 		assert.Equal(t, expected, slices.Collect(maps.Keys(violations)), "%s: %v", name, violations)
+		if name == "path of a deleted video" {
+			assert.Empty(t, checkHistory(example.history, []fault{{Kind: "gateway upgrade", End: 1}}, false), "issued during an upgrade")
+			assert.NotEmpty(t, checkHistory(example.history, []fault{{Kind: "gateway upgrade", End: 0}}, false), "issued after an upgrade")
+		}
 	}
 }
 
