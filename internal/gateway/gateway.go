@@ -102,6 +102,7 @@ type gateway struct {
 	uploadSlots    *semaphore.Weighted
 	trackEdits     videoLocks
 	limits         memoryLimits
+	rebuildGate    rebuildGate
 	downloads      *download.Pool
 	// The quotas bound what slow clients hold in the spool and, while that fails, in memory.
 	spillQuota, unspilledQuota spool.Quota
@@ -154,6 +155,7 @@ func Run(ctx context.Context, config Config) error {
 		return nil
 	})
 	group.Go(func() error {
+		g.rebuildGate.waitUntilOpened(ctx)
 		g.connectNodes(ctx)
 		return nil
 	})

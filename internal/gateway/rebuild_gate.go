@@ -26,7 +26,7 @@ func (g *rebuildGate) isBlocked(path string) bool {
 	switch {
 	case g.isOpen.Load():
 		return false
-	case path == "/readyz" || path == "/play-authorization":
+	case path == "/play-authorization":
 		return !g.wasOpen.Load()
 	case strings.HasPrefix(path, playPrefix):
 		// Running streams continue on a gateway that was already serving.
@@ -36,9 +36,18 @@ func (g *rebuildGate) isBlocked(path string) bool {
 	return strings.HasPrefix(path, "/v1/videos") || strings.HasPrefix(path, tus.BasePath)
 }
 
+// waitUntilOpened returns once the catalog has been complete, or when ctx ends.
+func (g *rebuildGate) waitUntilOpened(ctx context.Context) {
+	for !g.wasOpen.Load() {
+		if !wait.Sleep(ctx, rebuildCheckInterval) {
+			return
+		}
+	}
+}
+
 // addRebuildGate delays and then refuses the requests that need a catalog whose rebuild is incomplete.
 func (g *gateway) addRebuildGate(ctx context.Context, next http.Handler) http.Handler {
-	gate := &rebuildGate{}
+	gate := &g.rebuildGate
 	go wait.Repeat(ctx, rebuildPollInterval, func() {
 		if state, err := g.catalog.GetRebuildState(ctx); err == nil {
 			gate.isOpen.Store(!state.IsIncomplete)
@@ -47,7 +56,7 @@ func (g *gateway) addRebuildGate(ctx context.Context, next http.Handler) http.Ha
 	})
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		for waited := time.Duration(0); gate.isBlocked(request.URL.Path); waited += rebuildCheckInterval {
-			if request.URL.Path == "/readyz" || waited >= registryWaitTimeout || !wait.Sleep(request.Context(), rebuildCheckInterval) {
+			if waited >= registryWaitTimeout || !wait.Sleep(request.Context(), rebuildCheckInterval) {
 				writer.Header().Set("Access-Control-Allow-Origin", "*")
 				g.writeError(writer, request, api.NewProblem(http.StatusServiceUnavailable,
 					"the catalog is being rebuilt from the storage nodes, or the gateway has not reached a majority of the metadata members: see vodstore status"))
