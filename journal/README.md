@@ -93,6 +93,7 @@ Start with [hard-disk-workload](hard-disk-workload.md), [windows](windows.md), [
 - [fault-checking](fault-checking.md): Checking the guarantees from recorded histories.
 - [checking-all-features](checking-all-features.md): The same check with every feature at once.
 - [benchmark-method](benchmark-method.md): Measuring a steady state in a minute.
+- [hard-disk-results](hard-disk-results.md): What the runs on emulated disks, capped disks and 1,800 servers found.
 - [hard-disk-workload](hard-disk-workload.md): A short trial that stands for 40 million videos on hard disks.
 - [scale](scale.md): Running 1,800 servers.
 - [component-timings](component-timings.md): Timings of procedures, clients and components.

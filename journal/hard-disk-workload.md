@@ -1,4 +1,4 @@
-# A three-minute trial that stands for 40 million videos on hard disks
+# A four-minute trial that stands for 40 million videos on hard disks
 
 **Problem.** The older scenarios have one bitrate, 480 videos and disks that charge for each fragment. Their efficiency of 0.95 counted
 segments that nobody played, and any cache or read-ahead window looked good there, because three viewers watched each video.
@@ -46,10 +46,11 @@ seek order gains nothing, under the generator of `90b579f`. Cells are the playin
 | `hard-disk` | 24 | 25.4, 23.5, 23.7 | 9.7-10.1 |
 | | 26 | **25.7**, **25.8** (drained buffers), 24.8 | 9.6-9.9 |
 | | 28 | **27.5**, **27.5**, **27.1** (refusals) | 9.1-9.2 |
-| `hard-disk-ladder` | 13 | **12.8**, 12.9, **13.3** (refusals) | 19.0-19.3 |
+| `hard-disk-ladder` | 12 | 12.4, 12.0, 12.4 | 20.2-20.7 |
+| | 13 | **12.8**, 12.9, **13.3** (refusals) | 19.0-19.3 |
 | `hard-disk-cached` | 29 | 29.0, 28.7, **28.2** (seeks) | 8.7-8.9 |
 
-The capacities are about **25, 13 and 29**, where the simulation gave 29, 18 and 31. Here a segment also pays for its share of hedges,
+The capacities are about **25, 12 and 28**, where the simulation gave 29, 18 and 31. Here a segment also pays for its share of hedges,
 headers, and unscaled manifests and playlists; the ladder read 2.3 bytes for each delivered one.
 
 ## Costs

@@ -1,7 +1,7 @@
 # hard-disk.yaml with real segment sizes and no injection, for a running cluster of 24 machines
 # whose disks are capped at 40 operations and 100 MiB a second.
 extends: hard-disk.yaml
-viewers_per_disk: 60
+viewers_per_disk: 85
 byte_scale: 1
 cluster: {no_injection: true}
 fleet:

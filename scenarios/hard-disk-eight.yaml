@@ -1,8 +1,9 @@
-# hard-disk.yaml with 8 disks in each of 16 servers.
+# hard-disk.yaml with 8 disks in each of 12 servers.
 extends: hard-disk.yaml
+viewers_per_disk: 132
 cluster: {gateways: 4}
 fleet:
-  - {servers: 16, channels: 8, fastest: 10.2ms, seek: 5ms, shift_fraction: 0.75, bytes_per_second: 196MB, hiccup_probability: 0.01, hiccup: 400ms}
+  - {servers: 12, channels: 8, fastest: 10.2ms, seek: 5ms, shift_fraction: 0.75, bytes_per_second: 196MB, hiccup_probability: 0.01, hiccup: 400ms}
 catalog:
   groups:
     - videos: 10000

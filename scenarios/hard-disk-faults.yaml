@@ -1,6 +1,6 @@
 # A paused server, a slow disk, a lost gateway, and a rolling restart of all storage nodes.
 extends: hard-disk.yaml
-viewers_per_disk: 90
+viewers_per_disk: 120
 duration: 330s
 cluster: {gateways: 3}
 faults:

@@ -1,7 +1,7 @@
 # hard-disk.yaml with packaged ladders: five rungs, separate audio, and players that switch rungs.
 # Viewers spread over the rungs, so a quarter of the videos share as few reads.
 extends: hard-disk.yaml
-viewers_per_disk: 70
+viewers_per_disk: 75
 catalog:
   ladder: {audio_mbps: 0.128, switch_interval: 2m}
   groups:

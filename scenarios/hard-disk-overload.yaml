@@ -1,6 +1,6 @@
 # Viewers arrive at twice the capacity. With admission at its limit, one server per set pauses.
 extends: hard-disk.yaml
-viewers_per_disk: 90
+viewers_per_disk: 130
 duration: 5m
 load_changes:
   - {at: 0s, factor: 2.3}

@@ -1,6 +1,6 @@
 # The headline: 48 hard disks, mixed bitrates and players, and memory for read-ahead only.
 version: 1
-viewers_per_disk: 100
+viewers_per_disk: 140
 byte_scale: 0.001
 preroll: 1s
 ramp: 2m
