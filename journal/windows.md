@@ -80,3 +80,21 @@ each viewer, a window has about 16 segments.
 
 Windows are held in `--storage-cache-bytes`. If the gateway's `--cache-bytes` allows longer ones and the stream stays on that
 gateway, it holds them instead. A window that has had no request for 6 s, or for longer if players usually pause longer, may be evicted.
+- **Windows on a fast disk cost CPU.** A few slow reads after a restart made nodes ask for windows for ten minutes, and a 16 KiB
+  segment from the page cache then took 0.30 ms instead of 0.20 (three alternating runs). A node now does not ask while the page cache serves its reads.
+- **A long tail of ladders read the manifest for every request.** The gateway's table of open versions evicted by frequency, so once
+  full it rejected each single viewer's video: 4.6 bytes were read for each delivered. The first guess, that 12 gateways each read
+  the manifest once, was wrong; the nodes' retention of manifests remains from it. The table now evicts by recency.
+
+## Nodes or gateways
+
+Both are built, because the operator's two caps decide where the memory is. With 16 MB for each viewer, in single runs:
+
+| Memory on gateways | Result |
+| --- | --- |
+| None | 125 viewers for each disk at 0.86 utilization, 0.78 operations for each played segment |
+| Half | 125 at 0.90, 0.85 operations |
+| All | 100 at 0.72; collapses at 130 |
+
+Nodes are better: a stream that is balanced for each request needs no second hop, and unused bytes stay off the network. A gateway
+holds a window only if it can make it longer.
