@@ -16,6 +16,7 @@ Numbers are playing viewers for each disk, from single runs with seed 1 or 2.
 | `a1b8408` | 141 | 69; 81 at 3/1,000 | `least-loaded,windows` 134; cached 159 |
 | `975f76f`, `054091d` | 147 | 80; 85 at 3/1,000 | `crowd`, `premiere` and `unequal` pass again. `least-loaded,windows` fails at 138; `full,no-admission` 141; node-cached 162 |
 | `24b48db` | 151 | 84 | Cached 169; 140 without `seek_ms` |
+| `a0ced79`, three new seeds | 149 to 153 | 83 to 86 | The first ladder trials, at 80, shared their VMs with other trials: scheduling lags of 27, 84 and 149 ms gave p99 starts of 1.9, 2.4 and 3.5 s. Alone, the same seeds gave 0.28, 0.28 and 0.24 s |
 
 The result exceeds the simulation's 117 although it has admission. Pacing reduces the delivered segments from 1.38 to 1.18 for each
 played one, and there are 0.75 operations for each instead of 1.3. Seek order is worth about 1% (95% against 96% busy at 141), because queues are short.
@@ -42,7 +43,8 @@ With all metadata in memory it could reach v0.4.0's 20, so the fair claim is 4 t
 4,700 ladders on 225 disks and 12 gateways (`a1b8408`) read 4.6 bytes for each delivered one, and 42 of 62 viewers were admitted.
 The first guess was that a viewer who is balanced for each request makes every gateway read the manifest. But 1,000 ladders on 12 gateways
 read only 1.45, and 3,500 read 1.98. The gateway's table of manifests had a fixed 128 MiB, and its frequency filter rejected new entries once full.
-`a0ced79` evicts by recency, within the memory budget.
+`a0ced79` evicts by recency, within the memory budget. With 4,700 ladders on 48 disks and 12 gateways it no longer collapses, but reads 2.3 bytes and admits 52 of 62.
+The rest is probably cold manifests, which keep their size at a scale of 1/1,000; a larger scale was not tried with this catalog.
 
 The guess still applies to 100 gateways (calculated): nearly every request of such a viewer would cost a lookup and a manifest read. The full-size
 run therefore gave each load generator 4 gateways.
