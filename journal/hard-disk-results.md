@@ -21,6 +21,9 @@ Numbers are playing viewers for each disk, from single runs with seed 1 or 2.
 The result exceeds the simulation's 117 although it has admission. Pacing reduces the delivered segments from 1.38 to 1.18 for each
 played one, and there are 0.75 operations for each instead of 1.3. Seek order is worth about 1% (95% against 96% busy at 141), because queues are short.
 
+**A rolling restart of the storage nodes regressed.** `2c49a3b` passed it at 120 with 8 refusals. `6f0a45f` refused 839 starts at 130, `1c028ce` about 500 at 125, and
+`a0ced79` 273 at 120 (seed 7101). Admitted viewers met the stall limits each time. Admission changed in between, but the cause was not isolated, and no lower load was tried.
+
 `unequal` alternated with older releases on seeds 7101 to 7103: `a0ced79` and v0.4.0 both pass a load of 0.96. v0.1.0 (`55c58ab`) passes 0.90, and failed 0.96 on the one seed tried.
 
 ## Capped disks
