@@ -41,7 +41,7 @@ These guesses were wrong: that a restore could still retire an intact copy, that
 and that corrupt flash or a cached window could outlive a takedown or reach a viewer.
 
 One report of a referenced but absent file, 8 s after a restore, is not explained with certainty. Its node had just lost most of its copies,
-probably to a drain, so the rebuilt record probably named the former home. No request failed for it.
+probably to a drain, so the rebuilt record probably named the former home.
 
 ## At the admission limit
 
