@@ -56,6 +56,6 @@ type HotVideo struct {
 	Budget StartBudget
 	// ClusterCost replaces the Cost of AdmissionPlan.Budget.
 	ClusterCost float64
-	// Allowance is the load that a video which caches serve may add without any headroom.
-	Allowance float64
+	// CachedHeadroom is the load that a video which caches serve may add without any headroom.
+	CachedHeadroom float64
 }

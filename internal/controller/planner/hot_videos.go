@@ -46,7 +46,7 @@ func (p *Planner) planHotVideos(headrooms []float64, pausedUsage float64) []mode
 		if isCached := state.lasting.cost <= maxCachedCost; (isCached || isUnknown) && allowance > state.getPeakLoad() {
 			allowance = (allowance - state.getPeakLoad()) / 2
 			// The sooner many starts show their cost, the fewer of them are refused.
-			hot.Allowance = allowance * min(max(1, state.getOfferedRate()/viewerRate), 4)
+			hot.CachedHeadroom = allowance * min(max(1, state.getOfferedRate()/viewerRate), 4)
 		}
 		hotVideos[index] = hot
 	}

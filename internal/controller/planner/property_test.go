@@ -114,7 +114,7 @@ func TestOutputIsValidForExtremeInput(t *testing.T) {
 				total += math.Abs(server.Price) + server.Load + server.UploadWeight + server.Headroom
 			}
 			for _, hot := range output.Plan.Admission.HotVideos {
-				total += hot.Budget.Headroom + hot.Budget.Cost + hot.ClusterCost + hot.Allowance
+				total += hot.Budget.Headroom + hot.Budget.Cost + hot.ClusterCost + hot.CachedHeadroom
 			}
 			for _, proposal := range output.Proposals {
 				requireValidProposal(t, proposal, input.Servers)

@@ -19,8 +19,8 @@ const (
 func (o *operation) checkPending(count int) {
 	now := time.Now()
 	interval := min(now.Sub(o.startedAt), maxCheckInterval)
-	demand := o.demand.Advance(now.Sub(o.startedAt))
-	urgent := !o.read.Background && (!demand.HasDeadline || demand.IsUrgent())
+	readPriority := o.readPriority.Advance(now.Sub(o.startedAt))
+	urgent := !o.read.Background && (!readPriority.HasDeadline || readPriority.IsUrgent())
 	o.forgetTransientFailures(now.Add(-retryInterval))
 	for _, attempt := range o.attempts {
 		if attempt.state != pending {
@@ -31,7 +31,7 @@ func (o *operation) checkPending(count int) {
 		silence, untilProbe := state.GetSilence(now), state.GetProbeTime(urgent).Sub(now)
 		if state.ProbedAt.IsZero() && untilProbe > 0 {
 			interval = min(interval, untilProbe)
-		} else if untilReplacement := state.GetReplacementTimeout(demand) - silence; untilReplacement >= 0 {
+		} else if untilReplacement := state.GetReplacementTimeout(readPriority) - silence; untilReplacement >= 0 {
 			attempt.peer.Probe(now)
 			interval = min(interval, untilReplacement+time.Millisecond)
 			if attempt.health == selection.Suspected {
@@ -52,9 +52,9 @@ func (o *operation) checkPending(count int) {
 	}
 	if o.reader.config.Policy.Hedging && !o.read.Background {
 		if missingCount := count - o.getProgress().received.Count(); missingCount > 0 && !now.Before(o.hedgeAt) {
-			kind, hedgeCount := selection.PlanLateHedge(demand, missingCount)
+			kind, hedgeCount := selection.PlanLateHedge(readPriority, missingCount)
 			o.requestHedges(kind, hedgeCount, now)
-			o.hedgeAt = now.Add(selection.GetNextHedgeDelay(demand, now.Sub(o.startedAt)))
+			o.hedgeAt = now.Add(selection.GetNextHedgeDelay(readPriority, now.Sub(o.startedAt)))
 		}
 		interval = min(interval, o.hedgeAt.Sub(now))
 	}
@@ -73,7 +73,7 @@ func (o *operation) requestHedges(kind selection.HedgeKind, count int, now time.
 	}
 	selected := o.selectCopies(fragments, count, now)
 	o.reader.hedgerMutex.Lock()
-	allowed := o.demand.GainsFromHedges(selected) && o.reader.hedger.TakeBudget(kind, len(selected))
+	allowed := o.readPriority.GainsFromHedges(selected) && o.reader.hedger.TakeBudget(kind, len(selected))
 	o.reader.hedgerMutex.Unlock()
 	if allowed {
 		// A hiccup delays one block. A node that is later than that is replaced for the whole window.

@@ -226,7 +226,7 @@ func (o *operation) requestLocalWindow(selected []selection.Candidate, hedgeDela
 }
 
 func (o *operation) receiveLocalObject(object *localObject) {
-	ctx, cancel := context.WithTimeout(context.Background(), max(o.demand.Slack, 0)+prefetchTimeout)
+	ctx, cancel := context.WithTimeout(context.Background(), max(o.readPriority.Slack, 0)+prefetchTimeout)
 	defer cancel()
 	defer o.finish()
 	data, _ := o.receiveObject(ctx, o.layout.Manifest.Objects[o.objectIndex]) // The reader's own read reports a lasting error.

@@ -57,7 +57,7 @@ type parameters struct {
 	localObjects []*localObject
 	objectIndex  int
 	read         transport.Read
-	demand       selection.Demand
+	readPriority selection.ReadPriority
 	fragments    selection.FragmentSet // those that may be requested
 	healthyOnly  bool                  // fail instead of trying suspected nodes
 
@@ -93,10 +93,10 @@ func (r *Reader) startOperation(copyIndex *selection.CopyIndex, objectIndex int,
 		fragments: selection.AllFragments, priority: priority, startedAt: now,
 	}
 	o.read.Background, o.read.Expedited, o.read.Download = priority.Background, priority.Expedited, priority.Download
-	o.read.VideoIDLength, o.demand.IsBackground = uint8(len(o.placement.ID)), priority.Background
+	o.read.VideoIDLength, o.readPriority.IsBackground = uint8(len(o.placement.ID)), priority.Background
 	if r.config.Policy.Deadlines && !priority.Deadline.IsZero() {
 		o.read.Deadline = priority.Deadline
-		o.demand.HasDeadline, o.demand.Slack = true, priority.Deadline.Sub(now)
+		o.readPriority.HasDeadline, o.readPriority.Slack = true, priority.Deadline.Sub(now)
 	}
 	return o
 }
@@ -230,7 +230,7 @@ func (o *operation) listCandidates(worstHealth selection.Health, now time.Time) 
 // selectCopies applies the policy to a sample of the healthy copies of fragments.
 func (o *operation) selectCopies(fragments selection.FragmentSet, count int, now time.Time) []selection.Candidate {
 	o.copies = o.copyIndex.AppendSample(o.copies[:0], o.objectIndex, fragments&o.fragments, o.selector.Random)
-	return o.selector.SelectForDemand(o.listCandidates(selection.Healthy, now), count, o.demand)
+	return o.selector.SelectForPriority(o.listCandidates(selection.Healthy, now), count, o.readPriority)
 }
 
 func (o *operation) startAttempts(selected []selection.Candidate, readsWindow bool, counter prometheus.Counter, now time.Time) {
@@ -256,9 +256,9 @@ func (o *operation) requestPrimaries(count int) {
 		reader.hedgerMutex.Lock()
 		if usesWindows {
 			reader.hedger.RecordWindowStart(o.work.Operations)
-			delay = selection.GetWindowHedgeDelay(selected, o.getWindowBytes(), o.demand)
+			delay = selection.GetWindowHedgeDelay(selected, o.getWindowBytes(), o.readPriority)
 		} else {
-			hedgeCount, delay = reader.hedger.RecordStart(o.demand, selected)
+			hedgeCount, delay = reader.hedger.RecordStart(o.readPriority, selected)
 		}
 		reader.hedgerMutex.Unlock()
 		o.hedgeAt = now.Add(delay)
@@ -275,7 +275,7 @@ func (o *operation) requestPrimaries(count int) {
 func (o *operation) requestReplacements(count int) progress {
 	current, now, counter := o.getProgress(), time.Now(), o.reader.metrics.replacements
 	o.copies = o.copyIndex.AppendAll(o.copies[:0], o.objectIndex, o.fragments&^current.expected)
-	o.startAttempts(o.selector.SelectForDemand(o.listCandidates(selection.Healthy, now), count-current.expected.Count(), o.demand), true, counter, now)
+	o.startAttempts(o.selector.SelectForPriority(o.listCandidates(selection.Healthy, now), count-current.expected.Count(), o.readPriority), true, counter, now)
 	if current = o.getProgress(); o.healthyOnly {
 		current.possible = current.expected
 	} else if current.expected.Count() < count {
@@ -294,11 +294,11 @@ func (o *operation) recordSuccess() {
 	if o.read.Background {
 		return
 	}
-	if o.demand.IsUrgent() {
+	if o.readPriority.IsUrgent() {
 		o.reader.metrics.urgentObjects.Inc()
 	}
 	latency := time.Since(o.startedAt)
 	o.reader.hedgerMutex.Lock()
 	defer o.reader.hedgerMutex.Unlock()
-	o.reader.hedger.RecordLatency(o.demand, latency)
+	o.reader.hedger.RecordLatency(o.readPriority, latency)
 }

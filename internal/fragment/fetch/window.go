@@ -93,7 +93,7 @@ func (o *operation) selectWindowCopies(count int) []selection.Candidate {
 	o.copies = o.copyIndex.AppendSample(o.copies[:0], o.objectIndex, o.fragments, o.selector.Random)
 	candidates := o.listCandidates(selection.Healthy, o.startedAt)
 	o.collectReports(candidates, count)
-	selected := o.selector.SelectReported(candidates, o.selector.GetInitialCount(count), o.demand)
+	selected := o.selector.SelectReported(candidates, o.selector.GetInitialCount(count), o.readPriority)
 	o.setWindow(o.objectIndex, o.objectIndex+o.planWindow(selected))
 	o.recordDiskWork(selected)
 	return selected

@@ -60,8 +60,8 @@ func NewHedger() *Hedger {
 	}
 }
 
-// Demand describes one read to the Hedger.
-type Demand struct {
+// ReadPriority describes one read to the Hedger.
+type ReadPriority struct {
 	// Slack is the time from the start of the read to its deadline. It has no meaning unless
 	// HasDeadline is set.
 	Slack        time.Duration
@@ -70,18 +70,18 @@ type Demand struct {
 }
 
 // IsUrgent reports whether the deadline is within UrgentSlack.
-func (d Demand) IsUrgent() bool { return d.HasDeadline && d.Slack <= UrgentSlack }
+func (p ReadPriority) IsUrgent() bool { return p.HasDeadline && p.Slack <= UrgentSlack }
 
-// GainsFromHedges reports whether hedges to selected can shorten a read that began with this demand.
+// GainsFromHedges reports whether hedges to selected can shorten a read that began with this priority.
 // In an overload they would only lengthen the queues that made it late.
-func (d Demand) GainsFromHedges(selected []Candidate) bool {
-	return d.IsUrgent() || slices.ContainsFunc(selected, func(candidate Candidate) bool { return candidate.Backlog < seekOrderDelay.Seconds() })
+func (p ReadPriority) GainsFromHedges(selected []Candidate) bool {
+	return p.IsUrgent() || slices.ContainsFunc(selected, func(candidate Candidate) bool { return candidate.Backlog < seekOrderDelay.Seconds() })
 }
 
-// Advance returns the demand of a read that has been running for elapsed.
-func (d Demand) Advance(elapsed time.Duration) Demand {
-	d.Slack -= elapsed
-	return d
+// Advance returns the priority of a read that has been running for elapsed.
+func (p ReadPriority) Advance(elapsed time.Duration) ReadPriority {
+	p.Slack -= elapsed
+	return p
 }
 
 // RecordStart adds the selected primary reads to the budget. It returns the number of hedges to
@@ -89,7 +89,7 @@ func (d Demand) Advance(elapsed time.Duration) Demand {
 //
 // An urgent read of disks that are not idle hedges at once: by the time a hiccup is evident, a
 // hedge would need a second service time, and could meet a hiccup itself.
-func (h *Hedger) RecordStart(demand Demand, selected []Candidate) (immediateCount int, delay time.Duration) {
+func (h *Hedger) RecordStart(priority ReadPriority, selected []Candidate) (immediateCount int, delay time.Duration) {
 	var slowestService, longestBacklog float64
 	for index := range selected {
 		slowestService = max(slowestService, selected[index].ServiceTime)
@@ -102,7 +102,7 @@ func (h *Hedger) RecordStart(demand Demand, selected []Candidate) (immediateCoun
 
 	seconds, isDiskBound := max(h.relaxedTail.seconds, 2*slowestService), slowestService > idleLatency
 	switch {
-	case demand.IsUrgent():
+	case priority.IsUrgent():
 		seconds = max(1.5*h.urgentQuartile.seconds, slowestService)
 		if isDiskBound {
 			immediateCount = max(len(selected)/2, 2)
@@ -110,7 +110,7 @@ func (h *Hedger) RecordStart(demand Demand, selected []Candidate) (immediateCoun
 	case isDiskBound:
 		// Spare capacity shortens other reads too. Their hedges cause hiccups that starts then meet,
 		// so for a viewer with a buffer this ends at a lower load.
-		if !demand.HasDeadline || demand.Slack > lowBufferSlack {
+		if !priority.HasDeadline || priority.Slack > lowBufferSlack {
 			loadFactor = h.computeLoadFactor(earlyHedgeUtilization, 2*earlyHedgeUtilization)
 		}
 		early := min(seconds, max(2*h.relaxedQuartile.seconds, 3*slowestService))
@@ -118,8 +118,8 @@ func (h *Hedger) RecordStart(demand Demand, selected []Candidate) (immediateCoun
 		seconds = max(early+loadFactor*(seconds-early), longestBacklog+2*slowestService)
 	}
 	delay = time.Duration(seconds * float64(time.Second))
-	if demand.HasDeadline {
-		delay = min(delay, max(demand.Slack, UrgentSlack)/4)
+	if priority.HasDeadline {
+		delay = min(delay, max(priority.Slack, UrgentSlack)/4)
 	}
 	return immediateCount, max(delay, minHedgeDelay)
 }
@@ -135,8 +135,8 @@ func (h *Hedger) computeLoadFactor(low, high float64) float64 {
 }
 
 // RecordLatency notes the duration of a completed object read.
-func (h *Hedger) RecordLatency(demand Demand, latency time.Duration) {
-	if demand.IsUrgent() {
+func (h *Hedger) RecordLatency(priority ReadPriority, latency time.Duration) {
+	if priority.IsUrgent() {
 		h.urgentQuartile.add(latency)
 	} else {
 		h.relaxedQuartile.add(latency)
@@ -157,8 +157,8 @@ const (
 
 // PlanLateHedge returns the kind and the number of hedges for a late read that lacks missingCount
 // fragments.
-func PlanLateHedge(demand Demand, missingCount int) (HedgeKind, int) {
-	if demand.IsUrgent() {
+func PlanLateHedge(priority ReadPriority, missingCount int) (HedgeKind, int) {
+	if priority.IsUrgent() {
 		return LateUrgentHedge, missingCount + 1
 	}
 	return LateRelaxedHedge, missingCount
@@ -166,11 +166,11 @@ func PlanLateHedge(demand Demand, missingCount int) (HedgeKind, int) {
 
 // GetNextHedgeDelay returns the time from one late hedge to the next. It doubles the read's age,
 // but ends when the read becomes urgent, and is short from then on.
-func GetNextHedgeDelay(demand Demand, elapsed time.Duration) time.Duration {
-	if !demand.HasDeadline {
+func GetNextHedgeDelay(priority ReadPriority, elapsed time.Duration) time.Duration {
+	if !priority.HasDeadline {
 		return elapsed
 	}
-	return min(elapsed, max(demand.Slack-UrgentSlack, UrgentSlack/4))
+	return min(elapsed, max(priority.Slack-UrgentSlack, UrgentSlack/4))
 }
 
 // TakeBudget reports whether count hedges may be sent, and debits them if so. It grants all or

@@ -61,9 +61,9 @@ func (s Selector) Select(candidates []Candidate, count int) []Candidate {
 	return candidates[:len(fragments)]
 }
 
-// SelectForDemand is Select or SelectBackground.
-func (s Selector) SelectForDemand(candidates []Candidate, count int, demand Demand) []Candidate {
-	if demand.IsBackground {
+// SelectForPriority is Select or SelectBackground.
+func (s Selector) SelectForPriority(candidates []Candidate, count int, priority ReadPriority) []Candidate {
+	if priority.IsBackground {
 		return s.SelectBackground(candidates, count)
 	}
 	return s.Select(candidates, count)

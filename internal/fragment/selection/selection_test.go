@@ -205,7 +205,7 @@ func TestHedgeBudgetNearCapacity(t *testing.T) {
 	const readCount = 20_000
 	granted := map[HedgeKind]int{}
 	for range readCount {
-		hedger.RecordStart(Demand{}, selected)
+		hedger.RecordStart(ReadPriority{}, selected)
 		for _, kind := range []HedgeKind{LateRelaxedHedge, LateUrgentHedge} {
 			if hedger.TakeBudget(kind, 1) {
 				granted[kind]++
@@ -218,7 +218,7 @@ func TestHedgeBudgetNearCapacity(t *testing.T) {
 
 func TestHedgeDelayAdaptsToLatency(t *testing.T) {
 	hedger, random := NewHedger(), rand.New(rand.NewPCG(1, 2))
-	relaxed, urgent := Demand{HasDeadline: true, Slack: 26 * time.Second}, Demand{HasDeadline: true, Slack: time.Second}
+	relaxed, urgent := ReadPriority{HasDeadline: true, Slack: 26 * time.Second}, ReadPriority{HasDeadline: true, Slack: time.Second}
 	for _, slowest := range []time.Duration{2 * time.Second, 100 * time.Millisecond} {
 		for range 3000 {
 			hedger.RecordLatency(relaxed, time.Duration(random.Int64N(int64(slowest))))
@@ -241,7 +241,7 @@ func TestHedgeDelayAdaptsToLatency(t *testing.T) {
 
 func TestAHedgeIsDueBeforeTheDeadline(t *testing.T) {
 	for slack := 2 * time.Second; slack < time.Minute; slack += 100 * time.Millisecond {
-		demand, elapsed := Demand{HasDeadline: true, Slack: slack}, minHedgeDelay
+		demand, elapsed := ReadPriority{HasDeadline: true, Slack: slack}, minHedgeDelay
 		for !demand.Advance(elapsed).IsUrgent() {
 			elapsed += GetNextHedgeDelay(demand.Advance(elapsed), elapsed)
 		}

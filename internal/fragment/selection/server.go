@@ -113,8 +113,8 @@ func (s *Server) IsUnavailable(now time.Time) bool {
 
 // GetReplacementTimeout returns the silence after which a pending read is replaced. A read with much slack
 // waits longer than GetPauseTimeout, so that a lack of CPU time does not multiply the requests.
-func (s *Server) GetReplacementTimeout(demand Demand) time.Duration {
-	return max(s.GetPauseTimeout(), demand.Slack/32)
+func (s *Server) GetReplacementTimeout(priority ReadPriority) time.Duration {
+	return max(s.GetPauseTimeout(), priority.Slack/32)
 }
 
 // GetServiceTime returns the server's mean service time in seconds.

@@ -130,7 +130,7 @@ func (s *simulation) submit(request *simulatedRequest) {
 // readSegment follows package fetch, without failures.
 func (s *simulation) readSegment(gateway *simulatedGateway, homes []int, slack float64, done func()) {
 	selector, startedAt, missing := Selector{Policy: s.policy, Random: s.random}, s.now, video.DataFragments
-	demand := Demand{Slack: convertSeconds(slack), HasDeadline: s.policy.Deadlines}
+	demand := ReadPriority{Slack: convertSeconds(slack), HasDeadline: s.policy.Deadlines}
 	if !demand.HasDeadline {
 		slack = 0
 	}

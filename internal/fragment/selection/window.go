@@ -27,12 +27,12 @@ const (
 	seekOrderDelay = 3 * time.Second
 )
 
-// Residence is where a server has a block, from the most to the least expensive.
-type Residence uint8
+// BlockLocation is where a server has a block, from the most to the least expensive.
+type BlockLocation uint8
 
-// The residences. The values are part of the read protocol.
+// The locations. The values are part of the read protocol.
 const (
-	Unreported Residence = iota
+	Unreported BlockLocation = iota
 	OnDisk
 	BeingRead
 	OnFlash
@@ -41,7 +41,7 @@ const (
 
 // BlockReport is a server's answer to the question of what a read of one block would cost now.
 type BlockReport struct {
-	Residence Residence
+	Location BlockLocation
 	// HeldBlocks counts the consecutive blocks, from this one on, that need no new disk operation.
 	HeldBlocks int
 	// Wait is the time until an operation with the read's deadline would start on the block's disk,
@@ -55,25 +55,25 @@ type BlockReport struct {
 
 // WindowLimits is what the holder of windows has measured about them.
 type WindowLimits struct {
-	// A window of blocks of b bytes may have Allowance*sqrt(b) bytes. For a given total memory, that
+	// A window of blocks of b bytes may have SizeFactor*sqrt(b) bytes. For a given total memory, that
 	// proportion minimizes the number of operations.
-	Allowance float64
+	SizeFactor float64
 	// LeaveProbability is the chance that a reader does not request the next block.
 	LeaveProbability float64
 }
 
 // IsResident reports whether a read of the block causes no disk operation.
-func (r *BlockReport) IsResident() bool { return r.Residence > OnDisk }
+func (r *BlockReport) IsResident() bool { return r.Location > OnDisk }
 
 // SelectReported is Select for candidates with reports. It takes the copies that need no disk
 // operation, and selects the others by the backlog of their own disks.
-func (s Selector) SelectReported(candidates []Candidate, count int, demand Demand) []Candidate {
+func (s Selector) SelectReported(candidates []Candidate, count int, priority ReadPriority) []Candidate {
 	residentCount := 0
 	for index := range candidates {
 		candidate := &candidates[index]
-		candidate.applyReport(demand)
+		candidate.applyReport(priority)
 		if candidate.Report.IsResident() {
-			candidate.cost = -float64(candidate.Report.Residence)*MaxWindowBlocks - float64(candidate.Report.HeldBlocks)
+			candidate.cost = -float64(candidate.Report.Location)*MaxWindowBlocks - float64(candidate.Report.HeldBlocks)
 			candidates[residentCount], candidates[index] = candidates[index], candidates[residentCount]
 			residentCount++
 		}
@@ -85,14 +85,14 @@ func (s Selector) SelectReported(candidates []Candidate, count int, demand Deman
 	if len(selected) == count {
 		return selected
 	}
-	return candidates[:len(selected)+len(s.SelectForDemand(others, count-len(selected), demand))]
+	return candidates[:len(selected)+len(s.SelectForPriority(others, count-len(selected), priority))]
 }
 
-func (c *Candidate) applyReport(demand Demand) {
+func (c *Candidate) applyReport(priority ReadPriority) {
 	switch report := &c.Report; {
-	case report.Residence == Unreported:
+	case report.Location == Unreported:
 		c.Backlog += unansweredBacklog
-	case demand.IsUrgent():
+	case priority.IsUrgent():
 		c.Backlog = (report.Wait + report.Positioning).Seconds() + urgentBacklogWeight*report.Backlog.Seconds()
 	default:
 		c.Backlog = (report.Backlog + report.Positioning).Seconds()
@@ -131,7 +131,7 @@ func PlanWindow(selected []Candidate, run Run) int {
 // blocks that one of the resident copies holds.
 func SummarizeReports(selected []Candidate) (summary BlockReport, residentCount int) {
 	summary.HeldBlocks = MaxWindowBlocks
-	lowestAllowance, count := math.Inf(1), float64(len(selected))
+	lowestSizeFactor, count := math.Inf(1), float64(len(selected))
 	for index := range selected {
 		report := &selected[index].Report
 		if report.IsResident() {
@@ -140,19 +140,19 @@ func SummarizeReports(selected []Candidate) (summary BlockReport, residentCount 
 		summary.Positioning += report.Positioning / time.Duration(count)
 		summary.SecondsPerByte += report.SecondsPerByte / count
 		summary.LeaveProbability += report.LeaveProbability / count
-		lowestAllowance = min(lowestAllowance, report.Allowance)
+		lowestSizeFactor = min(lowestSizeFactor, report.SizeFactor)
 	}
-	summary.Allowance = lowestAllowance
+	summary.SizeFactor = lowestSizeFactor
 	return summary, residentCount
 }
 
 // ComputeWindowLength returns the length with the least disk time for each requested block, within
-// the memory allowance.
+// the memory limit.
 func ComputeWindowLength(disk BlockReport, run Run) int {
 	remaining := len(run.Offsets) - 1
 	sampled := min(remaining, 16)
 	blockBytes := float64(run.Offsets[sampled]-run.Offsets[0]) / float64(sampled)
-	length := disk.Allowance / math.Sqrt(blockBytes)
+	length := disk.SizeFactor / math.Sqrt(blockBytes)
 	length = min(length, float64(findCheapestLength(disk, blockBytes, 1)), getTransferLimit(disk, run, blockBytes))
 	length *= 1 + run.Jitter*maxJitter
 	if length < 2 {
@@ -191,20 +191,20 @@ func findCheapestLength(disk BlockReport, blockBytes, minSaving float64) (length
 
 // GetWindowHedgeDelay returns when a read of windows of windowBytes is late. The reports have shown
 // the hiccups in progress, so such a read is not hedged at once.
-func GetWindowHedgeDelay(selected []Candidate, windowBytes int64, demand Demand) time.Duration {
+func GetWindowHedgeDelay(selected []Candidate, windowBytes int64, priority ReadPriority) time.Duration {
 	var expected time.Duration
 	for index := range selected {
-		if report := &selected[index].Report; report.Residence < OnFlash {
+		if report := &selected[index].Report; report.Location < OnFlash {
 			transferTime := time.Duration(float64(windowBytes) * report.SecondsPerByte * float64(time.Second))
 			expected = max(expected, report.Wait+report.Positioning+transferTime)
 		}
 	}
 	delay := expected + 2*minHedgeDelay
 	switch {
-	case demand.IsUrgent():
+	case priority.IsUrgent():
 		return min(delay, UrgentSlack/4)
-	case demand.HasDeadline:
-		return max(min(2*expected+seekOrderDelay, demand.Slack-UrgentSlack), min(delay, UrgentSlack/4))
+	case priority.HasDeadline:
+		return max(min(2*expected+seekOrderDelay, priority.Slack-UrgentSlack), min(delay, UrgentSlack/4))
 	}
 	return 2 * delay
 }

@@ -73,7 +73,7 @@ func (b *WindowBudget) GetIdleTimeout() time.Duration {
 // Adjust must be called each second, with the bytes that the windows in use occupy.
 func (b *WindowBudget) Adjust(usedBytes, capacityBytes int64) {
 	b.leaveCount, b.requestCount = b.leaveCount*countDecay, b.requestCount*countDecay
-	// Below half, something other than the allowance limits the windows.
+	// Below half, something other than SizeFactor limits the windows.
 	if fill := float64(usedBytes) / float64(max(capacityBytes, 1)); fill > 0.5 {
 		b.overcommit = max(minOvercommit, min(maxOvercommit, b.overcommit*(1+overcommitGain*(targetFill-fill))))
 	}
@@ -84,7 +84,7 @@ func (b *WindowBudget) GetLimits(capacityBytes int64, blockBytes int) WindowLimi
 	// The second term keeps the only window within half of the memory.
 	weight := b.totalWeight/b.overcommit + 2*math.Sqrt(float64(max(blockBytes, 1)))
 	return WindowLimits{
-		Allowance:        float64(capacityBytes) / weight,
+		SizeFactor:       float64(capacityBytes) / weight,
 		LeaveProbability: min(1, (b.leaveCount+priorLeaveCount)/(b.requestCount+priorRequestCount)),
 	}
 }

@@ -37,7 +37,7 @@ func TestWindowLengthFollowsItsInputsAtAnyScale(t *testing.T) {
 		} {
 			disk := BlockReport{
 				Positioning: test.positioning, SecondsPerByte: 0.0016 / blockBytes,
-				WindowLimits: WindowLimits{Allowance: test.allowedBlocks * math.Sqrt(blockBytes), LeaveProbability: test.leaveProbability},
+				WindowLimits: WindowLimits{SizeFactor: test.allowedBlocks * math.Sqrt(blockBytes), LeaveProbability: test.leaveProbability},
 			}
 			run := newRun(test.blockCount, int64(blockBytes))
 			run.IsTentative = test.isTentative
@@ -50,14 +50,14 @@ func TestReportedSelectionPrefersMemoryAndThenShortQueues(t *testing.T) {
 	selector := Selector{Policy: policy.Policy{Feedback: true}, Random: rand.New(rand.NewPCG(1, 1))}
 	var candidates []Candidate
 	for fragment := range uint8(video.TotalFragments) {
-		report := BlockReport{Residence: OnDisk, Backlog: time.Duration(fragment) * time.Second}
+		report := BlockReport{Location: OnDisk, Backlog: time.Duration(fragment) * time.Second}
 		candidates = append(candidates, Candidate{Copy: video.Copy{Fragment: fragment}, Estimate: Estimate{Rate: 1}, Report: report})
 	}
 	candidates[0].Report = BlockReport{}
-	candidates[11].Report.Residence = BeingRead
-	candidates = append(candidates, Candidate{Copy: video.Copy{Fragment: 1, ID: 1}, Report: BlockReport{Residence: InMemory}})
+	candidates[11].Report.Location = BeingRead
+	candidates = append(candidates, Candidate{Copy: video.Copy{Fragment: 1, ID: 1}, Report: BlockReport{Location: InMemory}})
 	var selected []video.Copy
-	for _, candidate := range selector.SelectReported(candidates, 4, Demand{}) {
+	for _, candidate := range selector.SelectReported(candidates, 4, ReadPriority{}) {
 		selected = append(selected, candidate.Copy)
 	}
 	require.ElementsMatch(t, []video.Copy{{Fragment: 1, ID: 1}, {Fragment: 11}, {Fragment: 2}, {Fragment: 3}}, selected)
@@ -76,7 +76,7 @@ func TestBudgetFillsTheMemoryWithoutExceedingIt(t *testing.T) {
 		usedBytes := 0.0
 		for viewer := range heldBlocks {
 			if heldBlocks[viewer] -= 0.25; heldBlocks[viewer] <= 0 {
-				heldBlocks[viewer] = budget.GetLimits(capacityBytes, blockBytes).Allowance / math.Sqrt(blockBytes) * (0.8 + 0.4*random.Float64())
+				heldBlocks[viewer] = budget.GetLimits(capacityBytes, blockBytes).SizeFactor / math.Sqrt(blockBytes) * (0.8 + 0.4*random.Float64())
 			}
 			usedBytes += heldBlocks[viewer] * blockBytes
 		}

@@ -61,8 +61,8 @@ func FuzzResponseHeader(f *testing.F) {
 
 func FuzzReport(f *testing.F) {
 	seed := selection.BlockReport{
-		Residence: selection.InMemory, HeldBlocks: 3, Wait: time.Second / 4, Backlog: time.Second, Positioning: time.Second / 64, SecondsPerByte: 0.5,
-		WindowLimits: selection.WindowLimits{Allowance: 7000, LeaveProbability: 0.125},
+		Location: selection.InMemory, HeldBlocks: 3, Wait: time.Second / 4, Backlog: time.Second, Positioning: time.Second / 64, SecondsPerByte: 0.5,
+		WindowLimits: selection.WindowLimits{SizeFactor: 7000, LeaveProbability: 0.125},
 	}
 	require.Equal(f, seed, ParseReport(appendReport(nil, seed)))
 	f.Add(appendReport(nil, seed))

@@ -8,7 +8,7 @@ import (
 	"github.com/sovira/vodstore/internal/platform/buffer"
 )
 
-// A report is the residence (1 byte), the held blocks (1 byte) and reportValueCount float32 values.
+// A report is the location (1 byte), the held blocks (1 byte) and reportValueCount float32 values.
 const (
 	reportValueCount = 6
 	reportSize       = 2 + 4*reportValueCount
@@ -22,9 +22,9 @@ func (r *Request) RespondReport(report selection.BlockReport) {
 }
 
 func appendReport(output []byte, report selection.BlockReport) []byte {
-	output = append(output, byte(report.Residence), byte(min(report.HeldBlocks, selection.MaxWindowBlocks)))
+	output = append(output, byte(report.Location), byte(min(report.HeldBlocks, selection.MaxWindowBlocks)))
 	for _, value := range [reportValueCount]float64{
-		report.Wait.Seconds(), report.Backlog.Seconds(), report.Positioning.Seconds(), report.SecondsPerByte, report.Allowance, report.LeaveProbability,
+		report.Wait.Seconds(), report.Backlog.Seconds(), report.Positioning.Seconds(), report.SecondsPerByte, report.SizeFactor, report.LeaveProbability,
 	} {
 		output = byteOrder.AppendUint32(output, math.Float32bits(float32(value)))
 	}
@@ -45,8 +45,8 @@ func ParseReport(input []byte) selection.BlockReport {
 	}
 	toDuration := func(seconds float64) time.Duration { return time.Duration(min(seconds, 3600) * float64(time.Second)) }
 	return selection.BlockReport{
-		Residence: selection.Residence(input[0]), HeldBlocks: int(input[1]),
+		Location: selection.BlockLocation(input[0]), HeldBlocks: int(input[1]),
 		Wait: toDuration(values[0]), Backlog: toDuration(values[1]), Positioning: toDuration(values[2]), SecondsPerByte: values[3],
-		WindowLimits: selection.WindowLimits{Allowance: values[4], LeaveProbability: min(values[5], 1)},
+		WindowLimits: selection.WindowLimits{SizeFactor: values[4], LeaveProbability: min(values[5], 1)},
 	}
 }

@@ -64,9 +64,9 @@ func (p *indexedPlan) getClusterBudget(placement *video.Placement) model.StartBu
 	return budget
 }
 
-func (p *indexedPlan) getAllowance(placement *video.Placement) model.StartBudget {
+func (p *indexedPlan) getCachedHeadroom(placement *video.Placement) model.StartBudget {
 	if hot := p.hotVideos[placement.Version]; hot != nil {
-		return model.StartBudget{Headroom: hot.Allowance, Cost: hot.ClusterCost}
+		return model.StartBudget{Headroom: hot.CachedHeadroom, Cost: hot.ClusterCost}
 	}
 	return model.StartBudget{}
 }

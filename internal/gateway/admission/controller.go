@@ -154,7 +154,7 @@ func (c *Controller) reserve(placement *video.Placement, draw float64) bool {
 	case states.countSuspected() > video.ParityFragments:
 		// Suspicion is not overload: the reads will try every server.
 	case age < planLifetime && fitsBoth(&c.planned, clusterBudget, c.plan.getVideoBudget(placement, &states)):
-	case age < planLifetime && fitsVideo(&c.planned, c.plan.getAllowance(placement)):
+	case age < planLifetime && fitsVideo(&c.planned, c.plan.getCachedHeadroom(placement)):
 	case age >= staleAge && fitsBoth(&c.reported, c.plan.estimateClusterBudget(placement, &states), c.plan.estimateVideoBudget(placement, &states)):
 	default:
 		return false

@@ -103,10 +103,10 @@ func TestUnmeasuredClusterAdmitsAll(t *testing.T) {
 	assert.Equal(t, 10_000, f.countAdmitted(10_000))
 }
 
-func TestAllowanceAdmitsCachedVideoWithoutHeadroom(t *testing.T) {
+func TestCachedHeadroomAdmitsCachedVideoWithoutHeadroom(t *testing.T) {
 	f := newFixture()
 	plan := createPlan(1, 0)
-	plan.Admission.HotVideos = []model.HotVideo{{Version: f.placement.Version, ClusterCost: 0.01, Allowance: 1}}
+	plan.Admission.HotVideos = []model.HotVideo{{Version: f.placement.Version, ClusterCost: 0.01, CachedHeadroom: 1}}
 	f.SetPlan(plan)
 	assert.InDelta(t, 400, f.countAdmitted(1000), 1)
 }

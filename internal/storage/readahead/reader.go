@@ -151,13 +151,13 @@ func (r *Reader) Describe(request *Request) selection.BlockReport {
 func (r *Reader) describeWindows(request *Request) selection.BlockReport {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	report := selection.BlockReport{Residence: selection.OnDisk, WindowLimits: r.memory.budget.GetLimits(r.memory.capacityBytes, request.Length)}
+	report := selection.BlockReport{Location: selection.OnDisk, WindowLimits: r.memory.budget.GetLimits(r.memory.capacityBytes, request.Length)}
 	if request.Manifest && r.manifests.elements[request.Key] != nil {
-		report.Residence = selection.InMemory
+		report.Location = selection.InMemory
 	} else if held, index := r.memory.findWindow(request); held != nil {
-		report.Residence, report.HeldBlocks = selection.InMemory, held.countBlocks(index)
+		report.Location, report.HeldBlocks = selection.InMemory, held.countBlocks(index)
 		if held.claims[index].block.load != nil {
-			report.Residence = selection.BeingRead
+			report.Location = selection.BeingRead
 		}
 	}
 	return report

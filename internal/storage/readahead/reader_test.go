@@ -172,11 +172,11 @@ func TestManifestIsKeptWhileGatewaysRequestIt(t *testing.T) {
 	for range 3 {
 		f.now = f.now.Add(manifestLifetime)
 		f.Maintain()
-		require.Equal(t, selection.InMemory, f.Describe(request).Residence)
+		require.Equal(t, selection.InMemory, f.Describe(request).Location)
 		require.Equal(t, "manifest", string(f.GetManifest(request.Key).Bytes()))
 	}
 	f.now = f.now.Add(2 * manifestLifetime)
 	f.Maintain()
-	require.Equal(t, selection.OnDisk, f.Describe(request).Residence)
+	require.Equal(t, selection.OnDisk, f.Describe(request).Location)
 	require.Zero(t, f.GetStatistics().HeldBytes)
 }

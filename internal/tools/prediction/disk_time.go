@@ -99,13 +99,13 @@ func (a *audienceSample) computeUsage(disk selection.BlockReport) (diskSeconds, 
 
 // countUncachedViewers returns the viewers that the fleet's disks carry with memoryBytes for windows.
 func (a *audienceSample) countUncachedViewers(s *scenario.Scenario, memoryBytes float64) (viewers, usedBytes float64) {
-	evaluate := func(logAllowance float64) float64 {
+	evaluate := func(logSizeFactor float64) float64 {
 		viewers, usedBytes = 0, 0
 		for _, group := range s.Fleet {
 			positioning := (group.Fastest+group.Slowest)/2 + time.Duration(group.HiccupProbability*float64(group.Hiccup)-savedSeekFraction*float64(group.Seek))
 			diskSeconds, viewerBytes := a.computeUsage(selection.BlockReport{
 				Positioning: positioning, SecondsPerByte: 1 / float64(s.ScaleBytes(group.BytesPerSecond)),
-				WindowLimits: selection.WindowLimits{Allowance: math.Exp(logAllowance), LeaveProbability: leaveProbability},
+				WindowLimits: selection.WindowLimits{SizeFactor: math.Exp(logSizeFactor), LeaveProbability: leaveProbability},
 			})
 			groupViewers := usableFraction * float64(group.Servers*group.Channels) / diskSeconds
 			viewers, usedBytes = viewers+groupViewers, usedBytes+groupViewers*viewerBytes

@@ -41,7 +41,7 @@ func (g *gateway) startRead(first *request) *read {
 		return r
 	}
 	var selected []selection.Candidate
-	selector, demand, length := r.getSelector(), r.getDemand(r.startedAt), 1
+	selector, demand, length := r.getSelector(), r.getPriority(r.startedAt), 1
 	if count := selector.GetInitialCount(video.DataFragments); g.policy.Windows && g.scenario.HasPhysicalDisks() {
 		r.window.ReaderID = known.readerID
 		selected = selector.SelectReported(r.listCandidates(), count, demand)
@@ -94,8 +94,8 @@ func (r *read) getSelector() selection.Selector {
 	return selection.Selector{Policy: r.policy, Random: r.random}
 }
 
-func (r *read) getDemand(now time.Time) selection.Demand {
-	return selection.Demand{Slack: r.deadline.Sub(now), HasDeadline: r.policy.Deadlines}
+func (r *read) getPriority(now time.Time) selection.ReadPriority {
+	return selection.ReadPriority{Slack: r.deadline.Sub(now), HasDeadline: r.policy.Deadlines}
 }
 
 // listCandidates returns healthy copies of the fragments that are neither received nor pending.
@@ -146,14 +146,14 @@ func (r *read) requestHedges(kind selection.HedgeKind, count int) {
 		window.FollowingLengths = nil
 	}
 	selected := r.getSelector().Select(r.listCandidates(), count)
-	if r.getDemand(r.startedAt).GainsFromHedges(selected) && r.hedger.TakeBudget(kind, len(selected)) {
+	if r.getPriority(r.startedAt).GainsFromHedges(selected) && r.hedger.TakeBudget(kind, len(selected)) {
 		r.requestCopies(selected, window)
 	}
 }
 
 func (r *read) hedgeLateRead() {
 	if !r.hasEnded {
-		demand := r.getDemand(r.Now())
+		demand := r.getPriority(r.Now())
 		r.requestHedges(selection.PlanLateHedge(demand, video.DataFragments-r.received.Count()))
 		r.AfterFunc(selection.GetNextHedgeDelay(demand, r.Now().Sub(r.startedAt)), r.hedgeLateRead)
 	}
@@ -172,7 +172,7 @@ func (r *read) endAccess(fragment uint8, succeeded bool) {
 
 func (r *read) complete() {
 	r.end()
-	r.hedger.RecordLatency(r.getDemand(r.startedAt), r.Now().Sub(r.startedAt))
+	r.hedger.RecordLatency(r.getPriority(r.startedAt), r.Now().Sub(r.startedAt))
 	r.findCache(r.key).insert(r.key)
 	for _, waiting := range r.requests {
 		waiting.deliver(r.work)
