@@ -18,7 +18,7 @@ func ParseCopyKey(text string) (CopyKey, error) {
 		_, versionErr := hex.Decode(key.Version[:], []byte(text[:32]))
 		fragment, fragmentErr := strconv.ParseUint(text[33:35], 10, 8)
 		_, idErr := hex.Decode(id[:], []byte(text[36:]))
-		if versionErr == nil && fragmentErr == nil && idErr == nil && fragment < TotalFragments {
+		if versionErr == nil && fragmentErr == nil && idErr == nil && fragment <= ReplicaFragment {
 			key.Fragment, key.ID = uint8(fragment), CopyID(binary.BigEndian.Uint64(id[:]))
 			return key, nil
 		}

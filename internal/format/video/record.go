@@ -13,17 +13,22 @@ type ObjectRange struct {
 // IsWhole reports whether the range covers every object.
 func (r ObjectRange) IsWhole() bool { return r.Count == 0 }
 
+// End returns the index after the last object of a range that is not whole.
+func (r ObjectRange) End() int { return int(r.First) + int(r.Count) }
+
 // Contains reports whether the range covers objectIndex.
 func (r ObjectRange) Contains(objectIndex int) bool {
-	return r.IsWhole() || (objectIndex >= int(r.First) && objectIndex < int(r.First)+int(r.Count))
+	return r.IsWhole() || (objectIndex >= int(r.First) && objectIndex < r.End())
 }
 
-// Copy is one durable fragment file. Only whole copies contain the manifest.
+// Copy is one durable file: of one fragment, or a read replica. Only whole copies contain the manifest.
 type Copy struct {
 	Node     NodeID
 	Fragment uint8
 	ID       CopyID
 	Range    ObjectRange
+	// Objects is set only for a read replica, whose Range is the bounds of this set.
+	Objects ObjectSet `cbor:",omitempty"`
 }
 
 // Key returns the name of the copy's file on its node.

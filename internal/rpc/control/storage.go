@@ -16,6 +16,7 @@ const (
 	PullCopy     Procedure[PullRequest, Empty]              = "/vodstore.v1.Storage/PullCopy"
 	DeleteCopies Procedure[DeleteRequest, Empty]            = "/vodstore.v1.Storage/DeleteCopies"
 	VerifyCopy   Procedure[VerifyRequest, VerifyCopyResult] = "/vodstore.v1.Storage/VerifyCopy"
+	AssignFlash  Procedure[FlashAssignment, Empty]          = "/vodstore.v1.Storage/AssignFlash"
 )
 
 // StoragePoll asks for a node's status and delivers its settings. The controller sends it every
@@ -44,6 +45,11 @@ type StorageStatus struct {
 	MemoryReadRate float64
 	// CacheBytes is the capacity of the flash, and of the memory that windows leave free.
 	CacheBytes int64
+	// FlashBytes is the capacity of the usable flash, and FlashPendingBytes the part of the latest
+	// FlashAssignment that the node has yet to process.
+	FlashBytes, FlashPendingBytes int64
+	// PrefersWindows is set while the node's disks are slow to position, so that read replicas save disk time.
+	PrefersWindows bool
 	// DiskOperations and DiskReadBytes count what has held a disk since the process started.
 	DiskOperations, DiskReadBytes uint64
 	// BackgroundUtilization is the recent fraction of channel time spent on all but foreground operations.
@@ -86,6 +92,14 @@ type PullRequest struct {
 	Urgent bool
 	// Endangered copies get the spare capacity before other copies do.
 	Endangered bool
+}
+
+// FlashAssignment replaces the read replicas that a node keeps wholly on flash. The node copies them
+// there in idle disk time, as far as they fit, and forgets the assignment when it restarts.
+type FlashAssignment struct {
+	Fence cluster.Fence
+	Node  video.NodeID
+	Keys  []video.CopyKey // the most valuable first
 }
 
 // DeleteRequest names retired copies. The node also cancels and refuses writes of these keys.
