@@ -35,6 +35,7 @@ type flashDevice struct {
 	queue      *diskqueue.Queue
 	writeSlots *semaphore.Weighted
 	cache      atomic.Pointer[rangecache.Flash] // nil while the directory is not open
+	assignment atomic.Pointer[flashAssignment]
 	// writeErrors makes maintainFlash open the directory again.
 	writeErrors chan error
 }
@@ -56,12 +57,16 @@ func (d *flashDevice) setInjection(injection cluster.Injection) {
 	d.queue.SetInjection(own)
 }
 
+func (s *server) selectFlashDevice(key video.CopyKey) *flashDevice {
+	return s.flashDevices[describeFile(key, 0).ID%uint64(len(s.flashDevices))]
+}
+
 // getFlash returns the device for a copy and its cache, which is nil if it cannot be used now.
 func (s *server) getFlash(key video.CopyKey) (*flashDevice, *rangecache.Flash) {
 	if len(s.flashDevices) == 0 || !s.queue.AllowsMemory() {
 		return nil, nil
 	}
-	device := s.flashDevices[describeFile(key, 0).ID%uint64(len(s.flashDevices))]
+	device := s.selectFlashDevice(key)
 	if device.queue.GetDiskFeedback(diskqueue.File{}, time.Time{}).Backlog > maxFlashWait {
 		return device, nil
 	}
@@ -81,18 +86,23 @@ func (s *server) offerToFlash(source fragmentstore.Range, blocks [][]byte) {
 	}
 	go func() {
 		defer device.writeSlots.Release(1)
-		// The queue refuses only if the device has hung.
-		_ = device.queue.Run(context.Background(), diskqueue.Operation{Class: diskqueue.Upload, Bytes: byteCount}, func(access *diskqueue.Access) {
-			access.IsWrite = true
-			s.metrics.flashWrittenBytes.Add(float64(byteCount))
-			if err := write(); err != nil {
-				select {
-				case device.writeErrors <- err:
-				default:
-				}
-			}
-		})
+		_ = s.writeToFlash(context.Background(), device, write, byteCount) // maintainFlash handles a failed device.
 	}()
+}
+
+// writeToFlash runs a write that rangecache.Flash.Offer has returned.
+func (s *server) writeToFlash(ctx context.Context, device *flashDevice, write func() error, byteCount int) (err error) {
+	queueErr := device.queue.Run(ctx, diskqueue.Operation{Class: diskqueue.Upload, Bytes: byteCount}, func(access *diskqueue.Access) {
+		access.IsWrite = true
+		s.metrics.flashWrittenBytes.Add(float64(byteCount))
+		if err = write(); err != nil {
+			select {
+			case device.writeErrors <- err:
+			default:
+			}
+		}
+	})
+	return errors.Join(queueErr, err)
 }
 
 // flashRead is the read of one block from flash. It is too short to be worth cancelling.
@@ -135,6 +145,7 @@ func (f *flashRead) Complete() {
 // which also finds a replaced or emptied device.
 func (s *server) maintainFlash(ctx context.Context, device *flashDevice) {
 	go wait.Repeat(ctx, measureInterval, device.queue.Measure)
+	go s.fillFlash(ctx, device)
 	for {
 		cache, err := rangecache.OpenFlash(device.directory, int64(s.config.FlashBytes))
 		if err == nil {

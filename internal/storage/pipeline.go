@@ -47,9 +47,10 @@ type pipeline struct {
 	priority jobPriority
 	window   *semaphore.Weighted
 	// minWeight makes the window limit the number of small blocks too.
-	minWeight int64
-	file      diskqueue.File
-	writes    sync.WaitGroup
+	minWeight         int64
+	file              diskqueue.File
+	fragmentsPerBlock int
+	writes            sync.WaitGroup
 
 	mutex        sync.Mutex
 	batch        batch
@@ -85,7 +86,7 @@ func (s *server) openPipeline(ctx context.Context, identity fragmentstore.Identi
 	file := describeFile(identity.Key, writer.DiskIndex())
 	p := &pipeline{
 		server: s, writer: writer, priority: priority, window: semaphore.NewWeighted(windowBytes), file: file, isFirstBatch: true,
-		minWeight: windowBytes / int64(min(max(2*s.queue.Channels(file), minWindowBlocks), maxWindowBlocks)),
+		minWeight: windowBytes / int64(min(max(2*s.queue.Channels(file), minWindowBlocks), maxWindowBlocks)), fragmentsPerBlock: countFragmentsPerBlock(identity.Key),
 	}
 	p.ctx, p.cancel = context.WithCancelCause(writer.Context())
 	p.idleTimer = time.AfterFunc(batchIdleTimeout, func() {
@@ -172,7 +173,7 @@ func (p *pipeline) submitBatch() {
 func (p *pipeline) writeBatch(taken *batch, extra diskqueue.Access) {
 	defer taken.releaseBlocks()
 	operation := p.priority.newOperation(p.file, taken.byteCount+extra.Bytes)
-	operation.BlockCount, operation.Deadline = len(taken.blocks), cmp.Or(taken.deadline, operation.Deadline)
+	operation.BlockCount, operation.Deadline = len(taken.blocks)*p.fragmentsPerBlock, cmp.Or(taken.deadline, operation.Deadline)
 	var err error
 	queueErr := p.server.queue.Run(p.ctx, operation, func(access *diskqueue.Access) {
 		access.IsWrite, access.HeaderBytes = true, extra.HeaderBytes

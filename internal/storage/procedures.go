@@ -23,6 +23,7 @@ var errStaleFence = errors.New("stale controller")
 func (s *server) handleProcedures() {
 	handleProcedure(s, control.PollStorage, s.reportStatus)
 	handleProcedure(s, control.PullCopy, s.pullCopy)
+	handleProcedure(s, control.AssignFlash, s.assignFlash)
 	handleProcedure(s, control.DeleteCopies, s.deleteCopies)
 	handleProcedure(s, control.GetInventory, s.getInventory)
 	handleProcedure(s, control.VerifyCopy, s.verifyAvailableCopy)
@@ -94,7 +95,9 @@ func (s *server) reportStatus(_ context.Context, poll *control.StoragePoll) (*co
 		MemoryReadRate: statistics.MemoryReadRate, Utilization: statistics.Utilization, BackgroundUtilization: statistics.BackgroundUtilization,
 		DiskOperations: statistics.CountOperations(), DiskReadBytes: statistics.ReadBytes, CacheBytes: s.getCacheCapacity(),
 		QueueLength: s.queue.GetFeedback().QueueLength, FragmentReads: s.fragmentReads.Load(),
+		FlashPendingBytes: s.sumPendingFlashBytes(), PrefersWindows: s.prefersWindows.Load(),
 	}
+	_, status.FlashBytes = s.sumFlashBytes()
 	if s.checkAcceptsCopies(0) != nil {
 		status.FreeBytes = 0
 	}

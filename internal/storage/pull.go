@@ -4,18 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"time"
 
 	"github.com/cenkalti/backoff/v5"
 	"golang.org/x/sync/semaphore"
 
-	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/fragment/fetch"
 	"github.com/sovira/vodstore/internal/platform/buffer"
 	"github.com/sovira/vodstore/internal/rpc/control"
 	"github.com/sovira/vodstore/internal/storage/diskqueue"
-	"github.com/sovira/vodstore/internal/storage/fragmentstore"
 )
 
 const (
@@ -50,7 +47,7 @@ func (s *server) pullCopy(ctx context.Context, request *control.PullRequest) (*c
 }
 
 func (s *server) transferCopy(ctx context.Context, request *control.PullRequest) error {
-	placement, target := &request.Placement, request.Target
+	placement := &request.Placement
 	job := jobPriority{class: diskqueue.Background, startedAt: time.Now(), isPreferred: request.Endangered}
 	if request.Urgent {
 		job.class = diskqueue.Expedited
@@ -61,33 +58,25 @@ func (s *server) transferCopy(ctx context.Context, request *control.PullRequest)
 	if err != nil {
 		return err
 	}
-	objectCount := len(layout.Manifest.Objects)
-	first, end, manifest := int(target.Range.First), int(target.Range.First)+int(target.Range.Count), []byte(nil)
-	if target.Range.IsWhole() {
-		end, manifest = objectCount, layout.Encoded
+	source, err := s.newPullSource(placement, layout, request.Target)
+	if err != nil {
+		return err
 	}
-	if target.Fragment >= video.TotalFragments || end > objectCount || (target.Range.IsWhole() && first != 0) {
-		return fmt.Errorf("%w: fragment=%d range=%+v, but the video has %d objects", errInvalidTarget, target.Fragment, target.Range, objectCount)
-	}
-	pipeline, err := s.openPipeline(ctx, fragmentstore.Identity{
-		Key: target.Key(placement.Version), VideoID: placement.ID, Range: target.Range, FirstOffset: layout.Offsets[first],
-	}, layout.Offsets[end]-layout.Offsets[first]+int64(len(manifest)), job)
+	pipeline, err := s.openPipeline(ctx, source.identity, source.offsets[len(source.offsets)-1]-source.offsets[0]+int64(len(source.manifest)), job)
 	if err != nil {
 		return err
 	}
 	defer pipeline.Close()
-	sequence := fetch.Sequence{ReaderID: rand.Uint32() | 1, End: end}
 	usesWindows := func() bool { return s.peers.UsesWindows(placement) }
-	err = pipeline.appendFetchedBlocks(layout.Offsets[first:end+1], usesWindows, func(index int) (*buffer.Buffer, error) {
+	err = pipeline.appendFetchedBlocks(source.offsets, usesWindows, func(index int) (*buffer.Buffer, error) {
 		return readFromPeers(pipeline.ctx, job, func(ctx context.Context, priority fetch.Priority) (*buffer.Buffer, error) {
-			priority.Sequence = sequence
-			return s.peers.ReadBlock(ctx, placement, layout, first+index, target.Fragment, priority)
+			return source.readBlock(ctx, index, priority)
 		})
 	})
 	if err != nil {
 		return err
 	}
-	return pipeline.Commit(manifest)
+	return pipeline.Commit(source.manifest)
 }
 
 // appendFetchedBlocks fetches the blocks between offsets and appends them in order. It fetches

@@ -3,6 +3,7 @@ package storage
 import (
 	"errors"
 
+	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/fragment/selection"
 	"github.com/sovira/vodstore/internal/fragment/transport"
 	"github.com/sovira/vodstore/internal/platform/buffer"
@@ -36,6 +37,14 @@ func getClass(request *transport.Request) diskqueue.Class {
 		return diskqueue.Background
 	}
 	return diskqueue.Foreground
+}
+
+// countFragmentsPerBlock returns what one block of a copy counts in diskqueue.Operation.BlockCount.
+func countFragmentsPerBlock(key video.CopyKey) int {
+	if key.IsReplica() {
+		return video.DataFragments
+	}
+	return 1
 }
 
 func (h *readHandler) Submit(request *transport.Request) {
@@ -84,6 +93,7 @@ func (r *queuedRead) submitInWindow() {
 
 func (r *queuedRead) submitOperation() {
 	r.operation.Class, r.operation.File, r.operation.Bytes, r.operation.Deadline = r.window.Class, r.window.File, r.request.Length, r.request.Deadline
+	r.operation.BlockCount = countFragmentsPerBlock(r.request.Key)
 	if err := r.handler.queue.Submit(&r.operation); err != nil {
 		r.handler.fail(r.request, transport.StatusBusy)
 	}

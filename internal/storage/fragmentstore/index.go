@@ -68,6 +68,14 @@ func (i *index) get(key video.CopyKey) (entry, bool) {
 	return entry{}, false
 }
 
+// GetFileSize returns the size of a copy's file. It performs no I/O.
+func (s *Store) GetFileSize(key video.CopyKey) (size int64, found bool) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	entry, found := s.index.get(key)
+	return entry.getSize(), found
+}
+
 // isCurrent reports whether observed is still the entry of key.
 func (i *index) isCurrent(key video.CopyKey, observed entry) bool {
 	current, exists := i.get(key)

@@ -79,7 +79,7 @@ type piece[Value any] struct {
 
 type granule[Value any] struct {
 	granuleKey
-	listIndex int
+	listIndex int            // has no meaning while the copy is pinned
 	pieces    []piece[Value] // ascending and disjoint
 }
 
@@ -100,7 +100,8 @@ type policy[Value any] struct {
 	decayIndex            int     // of the next bucket to decay
 	pendingDecays         float64 // in buckets
 	granules              map[granuleKey]*granule[Value]
-	list                  []*granule[Value] // for sampling
+	list                  []*granule[Value] // those that are not pinned, for sampling
+	pinned                map[video.CopyKey]bool
 	usedBytes, limitBytes int64
 }
 
@@ -129,6 +130,8 @@ func (p *policy[Value]) splitExtent(whole extent) iter.Seq2[granuleKey, extent] 
 	}
 }
 
+func isParity(key video.CopyKey) bool { return key.Fragment >= video.DataFragments && !key.IsReplica() }
+
 // Record counts a viewer's read of a block. Counts belong to the boundaries between granules, so a
 // viewer adds the same whatever the size of the blocks.
 func (p *policy[Value]) Record(key video.CopyKey, offset int64, length int) {
@@ -140,10 +143,10 @@ func (p *policy[Value]) Record(key video.CopyKey, offset int64, length int) {
 			continue
 		}
 		increment := requestCount
-		if p.granules[requested] == nil { // All viewers read a cached fragment, and 8 of 12 any other.
+		if p.granules[requested] == nil && !key.IsReplica() { // All viewers read a cached fragment, and 8 of 12 any other.
 			increment = increment * video.TotalFragments / video.DataFragments
 		}
-		if key.Fragment >= video.DataFragments {
+		if isParity(key) {
 			increment /= parityDiscount
 		}
 		p.counts.addCount(requested.computeHash(), increment)
@@ -194,11 +197,13 @@ func (p *policy[Value]) selectMissing(offered extent, required threshold) (missi
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	minCount := required.minRequests * requestCount
-	if offered.key.Fragment >= video.DataFragments {
+	if isParity(offered.key) {
 		minCount = max(minCount, requestCount/2)
 	}
-	if p.usedBytes+offered.getLength() > p.limitBytes {
-		if offered.getLength() > p.limitBytes {
+	if p.pinned[offered.key] {
+		minCount = -1
+	} else if p.usedBytes+offered.getLength() > p.limitBytes {
+		if offered.getLength() > p.limitBytes || len(p.list) == 0 {
 			return nil
 		}
 		_, victimCount := p.drawVictim()
@@ -232,7 +237,7 @@ func (p *policy[Value]) insertPiece(added piece[Value]) {
 	key := granuleKey{added.key, added.start / p.granuleBytes}
 	cached := p.granules[key]
 	if cached == nil {
-		cached = &granule[Value]{granuleKey: key, listIndex: len(p.list)}
+		cached = &granule[Value]{granuleKey: key}
 	}
 	index := cached.findPiece(added.start)
 	if (added.end-1)/p.granuleBytes != key.index || index < len(cached.pieces) && cached.pieces[index].start < added.end {
@@ -240,11 +245,21 @@ func (p *policy[Value]) insertPiece(added piece[Value]) {
 		return
 	}
 	if len(cached.pieces) == 0 {
-		p.granules[key], p.list = cached, append(p.list, cached)
+		p.granules[key] = cached
+		p.addToList(cached)
 	}
 	cached.pieces = slices.Insert(cached.pieces, index, added)
 	p.usedBytes += p.computeCharge(added.extent)
-	p.evictExcess()
+	if p.evictExcess(); p.usedBytes > p.limitBytes {
+		p.removeGranule(cached) // Only pinned granules are left.
+	}
+}
+
+// addToList makes a granule a candidate for eviction, unless it is pinned. It requires the mutex.
+func (p *policy[Value]) addToList(cached *granule[Value]) {
+	if !p.pinned[cached.key] {
+		cached.listIndex, p.list = len(p.list), append(p.list, cached)
+	}
 }
 
 func (p *policy[Value]) computeCharge(cached extent) int64 {
@@ -264,7 +279,7 @@ func (p *policy[Value]) drawVictim() (victim *granule[Value], victimCount int) {
 
 // evictExcess requires the mutex.
 func (p *policy[Value]) evictExcess() {
-	for p.usedBytes > p.limitBytes {
+	for p.usedBytes > p.limitBytes && len(p.list) > 0 {
 		victim, _ := p.drawVictim()
 		p.removeGranule(victim)
 	}
@@ -272,9 +287,11 @@ func (p *policy[Value]) evictExcess() {
 
 // removeGranule requires the mutex.
 func (p *policy[Value]) removeGranule(removed *granule[Value]) {
-	last := p.list[len(p.list)-1]
-	p.list[removed.listIndex], last.listIndex = last, removed.listIndex
-	p.list = slices.Delete(p.list, len(p.list)-1, len(p.list))
+	if !p.pinned[removed.key] {
+		last := p.list[len(p.list)-1]
+		p.list[removed.listIndex], last.listIndex = last, removed.listIndex
+		p.list = slices.Delete(p.list, len(p.list)-1, len(p.list))
+	}
 	delete(p.granules, removed.granuleKey)
 	for _, cached := range removed.pieces {
 		p.usedBytes -= p.computeCharge(cached.extent)
@@ -294,9 +311,9 @@ func (p *policy[Value]) SetLimit(limitBytes int64) {
 func (p *policy[Value]) RemoveCopies(isRemoved func(video.CopyKey) bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	for index := len(p.list) - 1; index >= 0; index-- {
-		if isRemoved(p.list[index].key) {
-			p.removeGranule(p.list[index])
+	for _, cached := range p.granules {
+		if isRemoved(cached.key) {
+			p.removeGranule(cached)
 		}
 	}
 }

@@ -30,6 +30,13 @@ func (b *writeBudget) getSpentBytes(now time.Time) (spentBytes int64) {
 	return spentBytes
 }
 
+// HasWriteBudget reports whether byteCount more bytes may be written now.
+func (f *Flash) HasWriteBudget(byteCount int64) bool {
+	f.budgetMutex.Lock()
+	defer f.budgetMutex.Unlock()
+	return f.budget.getSpentBytes(time.Now())+byteCount <= f.capacityBytes
+}
+
 // selectWrites returns the parts of offered that cache should store, and charges them.
 func (b *writeBudget) selectWrites(cache *policy[fileNumber], offered extent, now time.Time) []extent {
 	spentBytes := b.getSpentBytes(now) + offered.getLength()

@@ -1,0 +1,63 @@
+package storage
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+
+	"github.com/sovira/vodstore/internal/format/erasure"
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/fragment/fetch"
+	"github.com/sovira/vodstore/internal/platform/buffer"
+	"github.com/sovira/vodstore/internal/storage/fragmentstore"
+)
+
+// pullSource is the content of a copy that a node reads from its peers.
+type pullSource struct {
+	identity fragmentstore.Identity
+	// offsets has the logical offset of each block, and then the end of the last.
+	offsets   []int64
+	manifest  []byte // nil unless the copy is whole
+	readBlock func(ctx context.Context, blockIndex int, priority fetch.Priority) (*buffer.Buffer, error)
+}
+
+func (s *server) newPullSource(placement *video.Placement, layout *fetch.Layout, target video.Copy) (*pullSource, error) {
+	objectCount := len(layout.Manifest.Objects)
+	isValid := target.Fragment < video.TotalFragments && (!target.Range.IsWhole() || target.Range.First == 0) ||
+		target.IsReplica() && !target.Range.IsWhole() && target.Range == target.Objects.GetBounds()
+	if !isValid || target.Range.End() > objectCount {
+		return nil, fmt.Errorf("%w: fragment=%d range=%+v, but the video has %d objects", errInvalidTarget, target.Fragment, target.Range, objectCount)
+	}
+	source := &pullSource{identity: fragmentstore.Identity{Key: target.Key(placement.Version), VideoID: placement.ID}}
+	readerID := rand.Uint32() | 1
+	if !target.IsReplica() {
+		first, end := int(target.Range.First), target.Range.End()
+		if target.Range.IsWhole() {
+			end, source.manifest = objectCount, layout.Encoded
+		}
+		source.identity.Range, source.identity.FirstOffset, source.offsets = target.Range, layout.Offsets[first], layout.Offsets[first:end+1]
+		source.readBlock = func(ctx context.Context, blockIndex int, priority fetch.Priority) (*buffer.Buffer, error) {
+			priority.Sequence = fetch.Sequence{ReaderID: readerID, End: end}
+			return s.peers.ReadBlock(ctx, placement, layout, first+blockIndex, target.Fragment, priority)
+		}
+		return source, nil
+	}
+	objectIndexes := target.Objects.ListIndexes()
+	source.identity.Range, source.offsets = video.ObjectRange{Count: uint32(len(objectIndexes))}, []int64{0}
+	for blockIndex, objectIndex := range objectIndexes {
+		if size := layout.Manifest.Objects[objectIndex].Size; size > video.MaxReplicaObjectBytes {
+			return nil, fmt.Errorf("%w: object_index=%d has %d bytes, expected at most %d in a read replica", errInvalidTarget, objectIndex, size, video.MaxReplicaObjectBytes)
+		}
+		source.offsets = append(source.offsets, source.offsets[blockIndex]+layout.SumReplicaBytes(objectIndex, objectIndex+1))
+	}
+	source.readBlock = func(ctx context.Context, blockIndex int, priority fetch.Priority) (*buffer.Buffer, error) {
+		priority.Sequence = fetch.Sequence{ReaderID: readerID, End: target.GetRangeEnd(objectIndexes[blockIndex])}
+		object, err := s.peers.ReadObject(ctx, placement, layout, objectIndexes[blockIndex], priority)
+		if err != nil {
+			return nil, err
+		}
+		defer object.Release()
+		return erasure.EncodeReplicaBlock(placement.Version, blockIndex, object.Bytes()), nil
+	}
+	return source, nil
+}
