@@ -1,6 +1,6 @@
-# hard-disk.yaml with this fleet's share of 6.4 TB of gateway caches: 171 GB for 48 of 1,800 servers.
+# hard-disk.yaml with 6.4 TB of cache memory divided among 1,800 storage nodes.
 extends: hard-disk.yaml
 viewers_per_disk: 160
-cluster: {gateways: 4, cache_bytes: 42.67GB}
+cluster: {storage_cache_bytes: 3.56GB}
 ramp: 5m
 warmup: 6m

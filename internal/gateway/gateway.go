@@ -20,7 +20,6 @@ import (
 	"github.com/sovira/vodstore/internal/gateway/deadline"
 	"github.com/sovira/vodstore/internal/gateway/download"
 	"github.com/sovira/vodstore/internal/gateway/ingest"
-	"github.com/sovira/vodstore/internal/gateway/peercache"
 	"github.com/sovira/vodstore/internal/gateway/segmentcache"
 	"github.com/sovira/vodstore/internal/gateway/spool"
 	"github.com/sovira/vodstore/internal/gateway/takedown"
@@ -31,7 +30,6 @@ import (
 	"github.com/sovira/vodstore/internal/model/policy"
 	"github.com/sovira/vodstore/internal/platform/bytesize"
 	"github.com/sovira/vodstore/internal/platform/nonblock"
-	"github.com/sovira/vodstore/internal/platform/wait"
 	"github.com/sovira/vodstore/internal/rpc/control"
 	"github.com/sovira/vodstore/internal/rpc/node"
 )
@@ -71,20 +69,19 @@ func (c *Config) Validate() error {
 const clockSkewAllowance = time.Minute
 
 type gateway struct {
-	config      Config
-	node        *node.Node
-	catalog     *catalog.Catalog
-	reader      *fetch.Reader
-	uploader    *ingest.Uploader
-	cache       *segmentcache.Cache
-	sharedCache *peercache.Cache
-	versions    *versionTable
-	files       *fileAccess
-	streams     *deadline.Table
-	demand      *demand.Tracker
-	admission   *admission.Controller
-	metrics     *metrics
-	report      reportBuilder
+	config    Config
+	node      *node.Node
+	catalog   *catalog.Catalog
+	reader    *fetch.Reader
+	uploader  *ingest.Uploader
+	cache     *segmentcache.Cache
+	versions  *versionTable
+	files     *fileAccess
+	streams   *deadline.Table
+	demand    *demand.Tracker
+	admission *admission.Controller
+	metrics   *metrics
+	report    reportBuilder
 
 	secrets        atomic.Pointer[secrets]
 	registry       atomic.Pointer[registry]
@@ -96,7 +93,6 @@ type gateway struct {
 	fence       controllerFence
 
 	pinMutex       sync.Mutex   // orders a video request and an audio request that have shared a read
-	areDisksBusy   atomic.Bool  // sampled at each cache miss
 	sendingStreams atomic.Int64 // HTTP/2 responses
 	sendingBytes   atomic.Int64
 	uploadSlots    *semaphore.Weighted
@@ -164,14 +160,6 @@ func Run(ctx context.Context, config Config) error {
 		return nil
 	})
 	group.Go(func() error {
-		g.sharedCache.Run(ctx)
-		return nil
-	})
-	group.Go(func() error {
-		wait.Repeat(ctx, time.Second, func() { g.reader.ExpireWindows(time.Now()) })
-		return nil
-	})
-	group.Go(func() error {
 		g.reloadSecrets(ctx)
 		return nil
 	})
@@ -198,14 +186,10 @@ func newGateway(config Config, process *node.Node, store *catalog.Catalog) *gate
 		Policy:        config.Policy,
 		Plaintext:     config.PlaintextReads,
 		Metrics:       process.Metrics,
-		WindowMemory:  g.cache,
 		OnCongestion:  g.cache.ThrottleReads,
 		OnBadCopy:     g.reportBadCopy,
 		OnMissingCopy: g.reportBadCopy,
 	})
-	g.sharedCache = peercache.New(peercache.Config{
-		Name: process.Name, Local: g.cache, Client: process.Client, DirectoryBytes: limits.directory, ReadForPeer: g.readForPeer,
-	}, process.Mux)
 	g.nodeWatcher = store.NewNodeWatcher(g.setNodes)
 	g.versions = newVersionTable(store, g.reader, limits.versions)
 	g.files = newFileAccess(g.versions)

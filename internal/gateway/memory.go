@@ -25,8 +25,6 @@ type memoryLimits struct {
 	// a file. Those older than slowResponseTime do so beyond slowSending, in favour of fast viewers.
 	sending, slowSending int64
 	uploads, downloads   int64
-	// directory bounds the request history and the holders of cached objects.
-	directory int64
 	// versions bounds the manifests and placements in use.
 	versions int64
 }
@@ -37,7 +35,7 @@ func divideMemory(config *Config) memoryLimits {
 	return memoryLimits{
 		reading: working * 3 / 8, sending: working / 8, slowSending: working / 64,
 		uploads: min(working/6, maxUploadMemoryBytes), downloads: min(working/12, maxDownloadMemoryBytes),
-		directory: working / 32, versions: max(working/16, minVersionMemoryBytes),
+		versions: max(working*3/32, minVersionMemoryBytes),
 	}
 }
 

@@ -6,7 +6,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/sovira/vodstore/internal/gateway/peercache"
 	"github.com/sovira/vodstore/internal/gateway/segmentcache"
 )
 
@@ -15,7 +14,7 @@ type metrics struct {
 	lateSeconds, mediaSeconds                prometheus.Counter
 	uploads, uploadedBytes, spilledResponses prometheus.Counter
 	purgeFailures                            prometheus.Counter
-	cacheOutcomes                            [peercache.PeerHit + 1]prometheus.Counter // by segmentcache.Outcome
+	cacheOutcomes                            [segmentcache.Hit + 1]prometheus.Counter // by segmentcache.Outcome
 	problems                                 *prometheus.CounterVec
 
 	lookupSeconds, startupSeconds, segmentSeconds prometheus.Histogram
@@ -49,7 +48,6 @@ func newMetrics(g *gateway) *metrics {
 			segmentcache.Miss:      newCounter("cache_misses_total", "Objects read from storage nodes for playback."),
 			segmentcache.Coalesced: newCounter("cache_coalesced_total", "Objects shared with a read in progress."),
 			segmentcache.Hit:       newCounter("cache_hits_total", "Objects found in the cache."),
-			peercache.PeerHit:      newCounter("cache_peer_hits_total", "Objects found in another gateway's cache."),
 		},
 		problems:       factory.NewCounterVec(prometheus.CounterOpts{Name: "errors_total", Help: "Error responses by HTTP status."}, []string{"status"}),
 		lookupSeconds:  newHistogram("lookup_seconds", "Catalog lookups of stream starts."),

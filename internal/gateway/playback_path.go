@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"math/rand/v2"
 	"net/http"
 	"net/url"
 	"strings"
@@ -41,7 +42,7 @@ func (g *gateway) getSignedVideo(ctx context.Context, claims signing.Claims) (*v
 
 // signStream returns a new stream's ID and its URI prefix, relative to the playback path.
 func (g *gateway) signStream(record *video.Record, urlVersion video.Version, now time.Time) (streamID uint64, uriPrefix string) {
-	claims := signing.Claims{Reference: record.Reference(), StreamID: g.sharedCache.NewStreamID(), ExpiresAt: now.Add(g.config.StreamLifetime)}
+	claims := signing.Claims{Reference: record.Reference(), StreamID: rand.Uint64(), ExpiresAt: now.Add(g.config.StreamLifetime)}
 	uriPrefix = urlVersion.String() + "/"
 	if urlVersion != record.Version {
 		claims.Reference, uriPrefix = bindOrigin(record.ID, urlVersion, record.Version), uriPrefix+record.Version.String()+"."

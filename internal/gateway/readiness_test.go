@@ -13,8 +13,6 @@ import (
 	"github.com/sovira/vodstore/internal/fragment/selection"
 	"github.com/sovira/vodstore/internal/fragment/transport"
 	"github.com/sovira/vodstore/internal/fragment/transport/transporttest"
-	"github.com/sovira/vodstore/internal/gateway/peercache"
-	"github.com/sovira/vodstore/internal/gateway/segmentcache"
 	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/rpc/node"
 )
@@ -32,7 +30,6 @@ func TestPlaybackAndReadinessWaitForConnections(t *testing.T) {
 		nodesConnected: make(chan struct{}),
 	}
 	defer g.reader.Close()
-	g.sharedCache = peercache.New(peercache.Config{Local: segmentcache.New(0, 0), DirectoryBytes: 1}, nil)
 	g.setNodes([]cluster.Node{{ID: 1, Role: cluster.RoleStorage, Address: transporttest.StartServer(t, credentials, idleStorage{})}})
 	require.False(t, g.node.Ready.Load())
 	ctx, cancel := context.WithCancel(t.Context())

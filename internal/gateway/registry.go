@@ -50,7 +50,6 @@ func (r *registry) getStorageName(id video.NodeID) string {
 
 func (g *gateway) setNodes(nodes []cluster.Node) {
 	g.reader.SetNodes(nodes)
-	g.sharedCache.SetNodes(nodes)
 	if previous := g.registry.Swap(newRegistry(nodes)); previous == nil {
 		close(g.registryLoaded)
 	}

@@ -46,7 +46,7 @@ func (g *gateway) newDownloadSource(version *openVersion) download.Source {
 	return download.Source{
 		Manifest: version.layout.Manifest, ReadsAhead: g.reader.UsesWindows(version.placement.Load()),
 		Read: func(ctx context.Context, index, end int) (*buffer.Buffer, error) {
-			return version.downloadObject(ctx, index, fetch.Sequence{ReaderID: readerID, End: end, HasAffinity: true})
+			return version.downloadObject(ctx, index, fetch.Sequence{ReaderID: readerID, End: end})
 		},
 	}
 }

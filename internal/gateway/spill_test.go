@@ -33,8 +33,8 @@ func newSendingGateway(t *testing.T) *gateway {
 }
 
 func newConstantRead(object []byte) segmentcache.ReadFunc {
-	return func() (*buffer.Buffer, segmentcache.Retention, error) {
-		return buffer.Copy(object), segmentcache.Retention{}, nil
+	return func() (*buffer.Buffer, error) {
+		return buffer.Copy(object), nil
 	}
 }
 

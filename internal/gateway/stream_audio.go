@@ -18,7 +18,7 @@ const (
 
 // findAudioPart returns the bytes of the selected object that follow the first rendition's.
 func (s *streamRequest) findAudioPart() (part segmentcache.Key, found bool) {
-	renditions, part := s.version.layout.Manifest.Renditions, s.object.Key
+	renditions, part := s.version.layout.Manifest.Renditions, s.object
 	if len(renditions) < 2 {
 		return part, false
 	}
@@ -33,18 +33,18 @@ func (s *streamRequest) findAudioPart() (part segmentcache.Key, found bool) {
 }
 
 func (s *streamRequest) loadAudio(slice manifest.Slice, audio segmentcache.Key) error {
-	entry, outcome := s.gateway.sharedCache.FindPart(s.request.Context(), &s.object, audio)
+	entry := s.gateway.cache.Find(audio)
 	if entry == nil {
-		return s.loadPairedSlice(slice, audio, s.object.Key)
+		return s.loadPairedSlice(slice, audio, s.object)
 	}
 	s.gateway.cache.Unpin(audio)
-	s.appendEntry(entry, audio, slice, outcome)
+	s.appendEntry(entry, audio, slice, segmentcache.Hit)
 	return nil
 }
 
 // loadPairedSlice ends the pin of own or, if this is the first request of the pair, pins other.
 func (s *streamRequest) loadPairedSlice(slice manifest.Slice, own, other segmentcache.Key) error {
-	s.object.WillPin = true
+	s.isPaired = true
 	entry, err := s.loadWholeObject(slice)
 	if err != nil {
 		return err

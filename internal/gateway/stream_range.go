@@ -14,13 +14,13 @@ import (
 
 // isSmallRange reports whether slice, such as a key frame for trick play, lies within two data fragments.
 func (s *streamRequest) isSmallRange(slice manifest.Slice) bool {
-	return len(s.request.Header["Range"]) > 0 && s.resource.Kind == hls.KindSegment && slice.Length <= int(s.object.Key.Length)/video.DataFragments
+	return len(s.request.Header["Range"]) > 0 && s.resource.Kind == hls.KindSegment && slice.Length <= int(s.object.Length)/video.DataFragments
 }
 
 // loadSmallRange reads only the data fragments that contain slice. Their block checksums, which
 // cover the version and the position, verify them in place of the object's.
 func (s *streamRequest) loadSmallRange(slice manifest.Slice) error {
-	cache, whole := s.gateway.cache, s.object.Key
+	cache, whole := s.gateway.cache, s.object
 	if entry := cache.Find(whole); entry != nil {
 		s.appendEntry(entry, whole, slice, segmentcache.Hit)
 		return nil
@@ -30,10 +30,7 @@ func (s *streamRequest) loadSmallRange(slice manifest.Slice) error {
 		key := whole
 		key.Offset, key.IsPart = uint32(fragment*fragmentBytes), true
 		key.Length = min(uint32(fragmentBytes), whole.Length-key.Offset)
-		entry, outcome, err := cache.Get(s.request.Context(), key, s.timing.Deadline, func() (*buffer.Buffer, segmentcache.Retention, error) {
-			data, err := s.readFragment(key, uint8(fragment))
-			return data, segmentcache.Retention{}, err
-		})
+		entry, outcome, err := cache.Get(s.request.Context(), key, s.timing.Deadline, func() (*buffer.Buffer, error) { return s.readFragment(key, uint8(fragment)) })
 		if err != nil {
 			return err
 		}

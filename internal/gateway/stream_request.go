@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/sovira/vodstore/internal/format/hls"
-	"github.com/sovira/vodstore/internal/gateway/peercache"
+	"github.com/sovira/vodstore/internal/gateway/segmentcache"
 	"github.com/sovira/vodstore/internal/model"
 )
 
@@ -20,9 +20,10 @@ type streamRequest struct {
 	arrivedAt time.Time
 	resource  hls.Resource
 	timing    loadTiming
-	// object and work describe the slice being loaded.
-	object peercache.Request
-	work   model.DiskWork
+	// The following fields describe the slice being loaded.
+	object   segmentcache.Key
+	isPaired bool // The object also holds another rendition, which the player requests too.
+	work     model.DiskWork
 }
 
 func (s *streamRequest) serve(writer http.ResponseWriter) error {

@@ -1,12 +1,10 @@
 package gateway
 
 import (
-	"cmp"
 	"strings"
 	"time"
 
 	"github.com/sovira/vodstore/internal/format/hls"
-	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/fragment/fetch"
 )
 
@@ -18,11 +16,8 @@ func (s *streamRequest) describeSequence(index int) fetch.Sequence {
 	if s.timing.IsExcess || s.resource.Kind == hls.KindOther {
 		return fetch.Sequence{}
 	}
-	sequence := fetch.Sequence{
-		ReaderID: uint32(s.streamID) | 1, End: s.version.layout.Manifest.GetRunEnd(index),
-		ObjectDuration: cmp.Or(s.resource.Duration, video.SegmentDuration), HasAffinity: s.gateway.sharedCache.CountGateways() == 1,
-	}
-	if s.object.WillPin && !s.gateway.cache.CanHold(int(s.object.Key.Length)) {
+	sequence := fetch.Sequence{ReaderID: uint32(s.streamID) | 1, End: s.version.layout.Manifest.GetRunEnd(index)}
+	if s.isPaired && !s.gateway.cache.CanHold(int(s.object.Length)) {
 		sequence.UseCount = 2 // The storage nodes hold the object for its other rendition.
 	}
 	if s.version.layout.Manifest.Package != nil {

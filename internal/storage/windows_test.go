@@ -3,7 +3,6 @@ package storage
 import (
 	"fmt"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -51,10 +50,10 @@ func startWindowCluster(t *testing.T, cacheBytes bytesize.Size) *windowCluster {
 }
 
 // connect returns a reader whose number of operations does not depend on timing.
-func (c *windowCluster) connect(t *testing.T, memory fetch.WindowMemory) *fetch.Reader {
+func (c *windowCluster) connect(t *testing.T) *fetch.Reader {
 	untimed, err := policy.Parse("full,no-hedging,no-pause-detection")
 	require.NoError(t, err)
-	reader := fetch.NewReader(fetch.Config{Credentials: c.nodes[0].Credentials, Policy: untimed, WindowMemory: memory})
+	reader := fetch.NewReader(fetch.Config{Credentials: c.nodes[0].Credentials, Policy: untimed})
 	t.Cleanup(reader.Close)
 	for _, home := range c.nodes {
 		reader.AddNodes([]cluster.Node{home.getRegistration()})
@@ -68,7 +67,7 @@ func (c *windowCluster) connect(t *testing.T, memory fetch.WindowMemory) *fetch.
 func (c *windowCluster) read(t *testing.T, reader *fetch.Reader, index int) (work model.DiskWork) {
 	object, err := reader.ReadObject(t.Context(), &c.film.Placement, c.film.layout, index, fetch.Priority{
 		Deadline: time.Now().Add(time.Minute), Work: &work,
-		Sequence: fetch.Sequence{ReaderID: 1, End: streamLength, ObjectDuration: video.SegmentDuration},
+		Sequence: fetch.Sequence{ReaderID: 1, End: streamLength},
 	})
 	require.NoError(t, err)
 	require.Equal(t, c.film.blocks[index].Block(0)[12:], object.Bytes()[:1000])
@@ -85,7 +84,7 @@ func (c *windowCluster) countOperations() (count int) {
 
 func TestStreamUsesFewOperationsAcrossGatewaysAndFailures(t *testing.T) {
 	c := startWindowCluster(t, 40_000)
-	gateways := []*fetch.Reader{c.connect(t, nil), c.connect(t, nil)}
+	gateways := []*fetch.Reader{c.connect(t), c.connect(t)}
 	require.Equal(t, video.DataFragments, c.read(t, gateways[0], 0).Operations)
 	for index := 1; index < streamLength; index++ {
 		if index == streamLength/2 {
@@ -96,33 +95,4 @@ func TestStreamUsesFewOperationsAcrossGatewaysAndFailures(t *testing.T) {
 		c.read(t, gateways[index%2], index)
 	}
 	require.LessOrEqual(t, c.countOperations(), maxWindowCount*video.DataFragments+4, "8 operations for each window, and one for each stopped node")
-}
-
-type countedMemory struct{ reservedBytes atomic.Int64 }
-
-func (m *countedMemory) GetCapacity() int64      { return 1 << 20 }
-func (m *countedMemory) Release(byteCount int64) { m.reservedBytes.Add(-byteCount) }
-func (m *countedMemory) TryReserve(byteCount int64) bool {
-	m.reservedBytes.Add(byteCount)
-	return true
-}
-
-func TestGatewayHoldsWindowsForNodesWithoutMemory(t *testing.T) {
-	c, memory := startWindowCluster(t, 0), &countedMemory{}
-	gateway := c.connect(t, memory)
-	for index := range streamLength {
-		c.read(t, gateway, index)
-	}
-	require.LessOrEqual(t, c.countOperations(), maxWindowCount*video.DataFragments)
-	require.Zero(t, memory.reservedBytes.Load())
-	for _, home := range c.nodes {
-		require.Zero(t, home.windows.GetStatistics().HeldBytes)
-	}
-
-	c.read(t, gateway, 0)
-	require.Positive(t, memory.reservedBytes.Load())
-	require.Eventually(t, func() bool {
-		gateway.ExpireWindows(time.Now().Add(time.Hour))
-		return memory.reservedBytes.Load() == 0
-	}, testTimeout, pollInterval)
 }

@@ -9,7 +9,6 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
-	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -31,35 +30,6 @@ func (h harness) sumCounter(t require.TestingT, name string) (sum int) {
 		sum += value
 	}
 	return sum
-}
-
-// waitForSharedCache returns once each of two gateways has had a hit in the other's cache.
-func (h harness) waitForSharedCache(t *testing.T) {
-	require.EventuallyWithT(t, func(t *assert.CollectT) {
-		paths, previous := h.startStream(t, h.upload(t, "probe", generateContent(1, 2*segmentBytes))), h.sumCounter(t, "cache_peer_hits_total")
-		for first := range 2 {
-			h.selectGateway(first).get(t, paths[1-first])
-			h.selectGateway(1-first).get(t, paths[1-first])
-		}
-		require.Equal(t, previous+2, h.sumCounter(t, "cache_peer_hits_total"))
-	}, waitTimeout, pollInterval)
-}
-
-func TestGatewaysShareTheirCachesAndSurviveAPause(t *testing.T) {
-	t.Parallel()
-	h := startHarness(t, localcluster.Config{StorageNodes: 12, Gateways: 2, CacheBytes: 1 << 20})
-	h.waitForSharedCache(t)
-	const segmentCount = 10
-	content := generateContent(2, segmentCount*segmentBytes)
-	record, previous := h.upload(t, "pilot", content), h.sumCounter(t, "cache_misses_total")
-	h.requireContent(t, record, content)
-	h.selectGateway(1).requireContent(t, record, content)
-	require.Equal(t, previous+segmentCount, h.sumCounter(t, "cache_misses_total"))
-
-	record = h.upload(t, "sequel", content)
-	h.selectGateway(1).requireContent(t, record, content)
-	require.NoError(t, h.Signal("gateway-1", syscall.SIGSTOP))
-	h.requireContent(t, record, content)
 }
 
 func TestAudioIsReadOnceWithAFullCache(t *testing.T) {

@@ -17,12 +17,11 @@ type cacheForecast struct {
 }
 
 func (p *Planner) forecastCaches() cacheForecast {
-	var total, largest float64
+	// Each gateway caches the same popular objects, so together they act as one cache of the mean size.
+	var gatewayBytes float64
 	for _, report := range p.videos.lastReports {
-		total, largest = total+float64(report.CacheBytes), max(largest, float64(report.CacheBytes))
+		gatewayBytes += float64(report.CacheBytes) / float64(len(p.videos.lastReports))
 	}
-	// One gateway may be lost. Hot objects are held twice, or by servers whose memory is full.
-	gatewayBytes := max(largest, (total-largest)/2)
 	var classes densityClasses
 	for _, state := range p.videos.states {
 		classes.addVideo(state)

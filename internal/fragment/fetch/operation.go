@@ -54,7 +54,6 @@ type parameters struct {
 	sequence     Sequence
 	window       knownWindow
 	work         model.DiskWork
-	localObjects []*localObject
 	objectIndex  int
 	read         transport.Read
 	readPriority selection.ReadPriority
@@ -263,7 +262,6 @@ func (o *operation) requestPrimaries(count int) {
 		reader.hedgerMutex.Unlock()
 		o.hedgeAt = now.Add(delay)
 	}
-	o.requestLocalWindow(selected, delay)
 	if hedgeCount > 0 && reader.config.Policy.Hedging {
 		o.requestHedges(selection.ImmediateHedge, hedgeCount, now)
 	}

@@ -66,9 +66,6 @@ func (r *Reader) ReadManifest(ctx context.Context, placement *video.Placement, p
 
 // ReadObject returns one object, verified against the manifest. The caller must release it.
 func (r *Reader) ReadObject(ctx context.Context, placement *video.Placement, layout *Layout, objectIndex int, priority Priority) (*buffer.Buffer, error) {
-	if object := r.localWindows.take(ctx, localKey{placement.Version, priority.Sequence.ReaderID, objectIndex}, priority.Deadline); object != nil {
-		return object, nil
-	}
 	operation, err := r.startBlockOperation(placement, layout, objectIndex, priority)
 	if err != nil {
 		return nil, err

@@ -32,9 +32,8 @@ type Config struct {
 	// Plaintext drops encryption, but not authentication.
 	Plaintext bool
 	// Lazy dials only the nodes that reads need. Otherwise every node has a warm connection.
-	Lazy         bool
-	Metrics      prometheus.Registerer // optional
-	WindowMemory WindowMemory          // optional; see Reader.ExpireWindows
+	Lazy    bool
+	Metrics prometheus.Registerer // optional
 	// OnBadCopy reports a copy that is corrupt, and OnMissingCopy one that its node does not have.
 	// Both are optional and must not block. They are called about once in 5 s for each such copy.
 	OnBadCopy, OnMissingCopy func(video.Reference, video.Copy)
@@ -68,13 +67,12 @@ type PlacementSource interface {
 
 // Reader reads from all storage nodes. It is safe for concurrent use.
 type Reader struct {
-	config       Config
-	client       *transport.Client
-	metrics      metrics
-	badCopies    badCopySet // missing or corrupt
-	lateCopies   badCopySet // too late for a background read
-	operations   sync.Pool
-	localWindows *localWindows
+	config     Config
+	client     *transport.Client
+	metrics    metrics
+	badCopies  badCopySet // missing or corrupt
+	lateCopies badCopySet // too late for a background read
+	operations sync.Pool
 
 	nodesMutex sync.Mutex                        // serializes replacements of peers
 	peers      atomic.Pointer[[]*transport.Peer] // indexed by video.NodeID
@@ -89,7 +87,7 @@ func NewReader(config Config) *Reader {
 	reader := &Reader{
 		config: config,
 		client: transport.NewClient(transport.ClientConfig{TLS: config.Credentials.NewResumingTLSConfig(), Plaintext: config.Plaintext, Lazy: config.Lazy}),
-		hedger: selection.NewHedger(), localWindows: newLocalWindows(config.WindowMemory),
+		hedger: selection.NewHedger(),
 	}
 	reader.badCopies.lifetime, reader.lateCopies.lifetime = badCopyLifetime, lateCopyLifetime
 	reader.peers.Store(new([]*transport.Peer))

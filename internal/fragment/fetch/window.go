@@ -23,24 +23,18 @@ type Sequence struct {
 	ReaderID uint32
 	// End is the index after the last object that may follow. 0 means that none does.
 	End int
-	// ObjectDuration is the playing time of one object. It is 0 for a reader that is no player.
-	ObjectDuration time.Duration
 	// UseCount is the number of times that the reader reads each object. 0 counts as 1.
 	UseCount uint8
-	// HasAffinity means that all of the reader's reads come to this process.
-	HasAffinity bool
 	// IsTentative marks the rendition with which an adaptive player starts.
 	IsTentative bool
 }
 
 // knownWindow is a window that nodes hold for a reader.
 type knownWindow struct {
-	readerID uint32
-	// lastIndex is the latest object that this process has read, after consecutiveCount others without a gap.
-	lastIndex, consecutiveCount int
-	first, end                  int
-	copies                      []video.Copy
-	usedAt                      time.Time
+	readerID   uint32
+	first, end int
+	copies     []video.Copy
+	usedAt     time.Time
 }
 
 // knownWindows lets the later reads of a window skip the reports.
@@ -80,9 +74,6 @@ func (o *operation) selectWindowCopies(count int) []selection.Candidate {
 	}
 	if o.sequence.End > 0 {
 		if known, found := o.layout.windows.take(o.sequence.ReaderID, o.objectIndex, o.startedAt); found {
-			if known.consecutiveCount++; o.objectIndex > known.lastIndex+1 {
-				known.consecutiveCount = 0
-			}
 			o.window, o.copies = known, append(o.copies[:0], known.copies...)
 			if selected := o.listCandidates(selection.Healthy, o.startedAt); len(selected) == count && o.objectIndex < known.end {
 				o.setWindow(known.first, known.end)
@@ -123,29 +114,18 @@ func (o *operation) planWindow(selected []selection.Candidate) int {
 		return 1
 	}
 	run := selection.Run{Offsets: o.layout.Offsets[o.objectIndex : end+1], IsTentative: o.sequence.IsTentative, Jitter: 2*o.selector.Random.Float64() - 1}
-	length := selection.PlanWindow(selected, run)
-	if localLength := o.planLocalWindow(selected, run, length); localLength > 0 {
-		o.localObjects = o.reader.localWindows.addWindow(o.getLocalKey(), o.objectIndex+localLength, o.layout, o.sequence.UseCount)
-	}
-	if len(o.localObjects) > 0 {
-		return 1 + len(o.localObjects)
-	}
-	return length
+	return selection.PlanWindow(selected, run)
 }
 
 // setWindow makes every request name the rest of the window, so that a node that has lost the window,
 // or that replaces another, reads all of it in one operation.
 func (o *operation) setWindow(first, end int) {
-	o.window.readerID, o.window.first, o.window.end, o.window.lastIndex = o.sequence.ReaderID, first, end, o.objectIndex
+	o.window.readerID, o.window.first, o.window.end = o.sequence.ReaderID, first, end
 	o.window.copies, o.followingLengths = o.window.copies[:0], o.followingLengths[:0]
 	for index := o.objectIndex + 1; index < end; index++ {
 		o.followingLengths = append(o.followingLengths, uint32(o.layout.Offsets[index+1]-o.layout.Offsets[index]))
 	}
 	o.read.Window = selection.Window{ReaderID: o.sequence.ReaderID, UseCount: o.sequence.UseCount, FollowingLengths: o.followingLengths}
-	if len(o.localObjects) > 0 {
-		o.read.UseCount, o.read.IsRequestedAtOnce = 1, true
-		o.window.first, o.window.lastIndex = end, end-1 // The nodes keep nothing.
-	}
 }
 
 func (o *operation) getWindowBytes() int64 {

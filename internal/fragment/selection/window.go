@@ -119,7 +119,7 @@ func (r Run) limitLength(length int) int {
 
 // PlanWindow returns the number of blocks of run that the selected servers read or keep for a reader.
 func PlanWindow(selected []Candidate, run Run) int {
-	summary, residentCount := SummarizeReports(selected)
+	summary, residentCount := summarizeReports(selected)
 	// Windows that end together make one request in each window wait for disks, instead of several.
 	if 2*residentCount >= len(selected) {
 		return run.limitLength(summary.HeldBlocks)
@@ -127,9 +127,9 @@ func PlanWindow(selected []Candidate, run Run) int {
 	return ComputeWindowLength(summary, run)
 }
 
-// SummarizeReports returns the mean disk model and limits of the selected servers, and the fewest
+// summarizeReports returns the mean disk model and limits of the selected servers, and the fewest
 // blocks that one of the resident copies holds.
-func SummarizeReports(selected []Candidate) (summary BlockReport, residentCount int) {
+func summarizeReports(selected []Candidate) (summary BlockReport, residentCount int) {
 	summary.HeldBlocks = MaxWindowBlocks
 	lowestSizeFactor, count := math.Inf(1), float64(len(selected))
 	for index := range selected {

@@ -18,8 +18,6 @@ type Entry struct {
 	references atomic.Int32
 	// Senders counts the responses that are sending from the entry; it belongs to the caller.
 	Senders atomic.Int32
-	// UnreportedHits counts the hits since ReportedAt, in Unix nanoseconds. Both belong to the caller.
-	UnreportedHits, ReportedAt atomic.Int64
 	// While isReserved is set, the entry holds weight of limit.
 	limit      *budget
 	weight     int64

@@ -1,4 +1,4 @@
-// Package segmentcache holds a gateway's decoded objects: a bounded cache that evicts by forecast,
+// Package segmentcache holds a gateway's decoded objects: a bounded cache for crowds,
 // coalescing of concurrent reads, and a bound on the bytes in transit.
 package segmentcache
 
@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/sovira/vodstore/internal/format/video"
-	"github.com/sovira/vodstore/internal/gateway/reuse"
 	"github.com/sovira/vodstore/internal/platform/buffer"
 )
 
@@ -27,16 +26,8 @@ type Key struct {
 	IsPart                bool
 }
 
-// Retention tells how valuable an entry is.
-type Retention struct {
-	reuse.Forecast
-	// ReplicaCount is 0, unless another gateway holds the object too. It is then the number of
-	// gateways that share its requests.
-	ReplicaCount int
-}
-
 // ReadFunc returns the verified bytes of a Key.
-type ReadFunc func() (*buffer.Buffer, Retention, error)
+type ReadFunc func() (*buffer.Buffer, error)
 
 // Outcome tells how Get obtained an object.
 type Outcome int
@@ -50,7 +41,6 @@ const (
 
 type flight struct {
 	deadline    time.Time
-	startedAt   time.Time
 	waiterCount int32 // guarded by Cache.mutex
 	finished    bool  // guarded by Cache.mutex
 	done        chan struct{}
@@ -92,7 +82,7 @@ func (c *Cache) Get(ctx context.Context, key Key, deadline time.Time, read ReadF
 		}
 		return entry, Coalesced, err
 	}
-	own := &flight{deadline: deadline, startedAt: time.Now(), done: make(chan struct{})}
+	own := &flight{deadline: deadline, done: make(chan struct{})}
 	c.flights[key] = own
 	c.mutex.Unlock()
 	if c.run(ctx, key, own, read); errors.Is(own.err, errAbandoned) {
@@ -105,9 +95,8 @@ func (c *Cache) run(ctx context.Context, key Key, own *flight, read ReadFunc) {
 	limit, weight := c.reading, min(int64(key.Length), c.reading.maxBytes)
 	err := limit.acquire(ctx, weight, own.deadline)
 	var object *buffer.Buffer
-	var retention Retention
 	if err == nil {
-		if object, retention, err = read(); err != nil {
+		if object, err = read(); err != nil {
 			limit.release(weight)
 		}
 	}
@@ -123,7 +112,7 @@ func (c *Cache) run(ctx context.Context, key Key, own *flight, read ReadFunc) {
 		own.entry = &Entry{key: key, buffer: object, limit: limit, weight: weight}
 		own.entry.isReserved.Store(true)
 		own.entry.references.Store(1 + own.waiterCount)
-		c.insert(slot{entry: own.entry, Retention: retention})
+		c.insert(slot{entry: own.entry})
 	}
 	own.finished = true
 	close(own.done)
@@ -142,3 +131,20 @@ func (c *Cache) wait(ctx context.Context, shared *flight) (*Entry, error) {
 	}
 	return shared.entry, shared.err
 }
+
+// Find returns a cached entry, which the caller must release, or nil.
+func (c *Cache) Find(key Key) *Entry {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.retain(key)
+}
+
+// CountBytes returns the cached bytes.
+func (c *Cache) CountBytes() int64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.cachedBytes
+}
+
+// CanHold reports whether an object of size bytes fits into the cap.
+func (c *Cache) CanHold(size int) bool { return max(int64(size), minEntryBytes) <= c.maxBytes }

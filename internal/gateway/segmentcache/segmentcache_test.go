@@ -27,12 +27,12 @@ func newKey(index int) Key { return Key{Index: uint32(index), Length: objectSize
 
 // get reads an object that takes delay to fetch, and checks its content.
 func get(t *testing.T, ctx context.Context, cache *Cache, index int, slack, delay time.Duration) (Outcome, error) {
-	entry, outcome, err := cache.Get(ctx, newKey(index), time.Now().Add(slack), func() (*buffer.Buffer, Retention, error) {
+	entry, outcome, err := cache.Get(ctx, newKey(index), time.Now().Add(slack), func() (*buffer.Buffer, error) {
 		select {
 		case <-time.After(delay):
-			return buffer.Copy(generateObject(index)), Retention{}, nil
+			return buffer.Copy(generateObject(index)), nil
 		case <-ctx.Done():
-			return nil, Retention{}, ctx.Err()
+			return nil, ctx.Err()
 		}
 	})
 	if err == nil {
@@ -89,9 +89,9 @@ func TestUrgentReadPassesPrefetchesAtTheMemoryLimit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cache, startedAt := New(0, readingBytes), time.Now()
 		go func() {
-			entry, _, err := cache.Get(t.Context(), Key{Length: readingBytes}, startedAt.Add(time.Minute), func() (*buffer.Buffer, Retention, error) {
+			entry, _, err := cache.Get(t.Context(), Key{Length: readingBytes}, startedAt.Add(time.Minute), func() (*buffer.Buffer, error) {
 				time.Sleep(time.Minute)
-				return buffer.Get(1), Retention{}, nil
+				return buffer.Get(1), nil
 			})
 			assert.NoError(t, err)
 			entry.Release()
@@ -111,7 +111,7 @@ func TestUnsentObjectsCountAgainstTheReadLimit(t *testing.T) {
 		cache, entries := New(1<<20, readingBytes), make(chan *Entry, 20)
 		for index := range cap(entries) {
 			go func() {
-				entry, _, err := cache.Get(t.Context(), Key{Index: uint32(index), Length: 16 << 20}, time.Now().Add(time.Minute), func() (*buffer.Buffer, Retention, error) { return buffer.Get(1), Retention{}, nil })
+				entry, _, err := cache.Get(t.Context(), Key{Index: uint32(index), Length: 16 << 20}, time.Now().Add(time.Minute), func() (*buffer.Buffer, error) { return buffer.Get(1), nil })
 				if err == nil {
 					entries <- entry
 				}
@@ -129,7 +129,7 @@ func TestEvictedEntryInUseDelaysReadsUntilItIsReleased(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cache := New(readingBytes, readingBytes)
 		getEntry := func(index int) *Entry {
-			entry, _, err := cache.Get(t.Context(), Key{Index: uint32(index), Length: readingBytes}, time.Now().Add(time.Minute), func() (*buffer.Buffer, Retention, error) { return buffer.Get(1), Retention{}, nil })
+			entry, _, err := cache.Get(t.Context(), Key{Index: uint32(index), Length: readingBytes}, time.Now().Add(time.Minute), func() (*buffer.Buffer, error) { return buffer.Get(1), nil })
 			assert.NoError(t, err)
 			return entry
 		}
@@ -163,7 +163,7 @@ func TestThrottledReadsStartInDeadlineOrder(t *testing.T) {
 
 func TestFailedReadIsNotCached(t *testing.T) {
 	cache, failure := New(1<<20, readingBytes), errors.New("read failed")
-	_, _, err := cache.Get(t.Context(), newKey(0), time.Now(), func() (*buffer.Buffer, Retention, error) { return nil, Retention{}, failure })
+	_, _, err := cache.Get(t.Context(), newKey(0), time.Now(), func() (*buffer.Buffer, error) { return nil, failure })
 	require.ErrorIs(t, err, failure)
 	for _, expected := range []Outcome{Miss, Hit} {
 		outcome, err := get(t, t.Context(), cache, 0, 0, 0)

@@ -59,7 +59,8 @@ func SizeCluster(s *scenario.Scenario, cdnHitRatio float64) (Sizing, error) {
 	servers, disks, sample := float64(len(s.ListInjections())), float64(s.CountDisks()), sampleAudience(s)
 	gatewayBytes, storageBytes := s.ComputeMemoryCaps()
 	uncachedViewers, windowBytes := sample.countUncachedViewers(s, servers*float64(storageBytes))
-	cacheBytes := float64(s.Cluster.Gateways)*float64(gatewayBytes) + servers*float64(storageBytes+s.ScaleBytes(s.Cluster.FlashBytes)) - windowBytes
+	// All gateways cache the same objects, so one of them counts.
+	cacheBytes := float64(gatewayBytes) + servers*float64(storageBytes+s.ScaleBytes(s.Cluster.FlashBytes)) - windowBytes
 	catalog := describeCatalog(s)
 	missRatio := max(catalog.computeMissRatio(cdnHitRatio, cacheEfficiency*max(0, cacheBytes)/catalog.bytes), 0.01*(1-cdnHitRatio))
 

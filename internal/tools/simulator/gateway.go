@@ -4,8 +4,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/zeebo/xxh3"
-
 	"github.com/sovira/vodstore/internal/format/cmcd"
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/fragment/selection"
@@ -17,9 +15,6 @@ import (
 
 // joinTolerance is how much later than its own deadline a request accepts that of a shared read.
 const joinTolerance = 500 * time.Millisecond
-
-// ownedRunLength consecutive objects are cached by the same gateway.
-const ownedRunLength = 4
 
 type gateway struct {
 	*simulation
@@ -95,7 +90,7 @@ func (g *gateway) serveRequest(r *request) {
 		if r.hasEnded {
 			return
 		}
-		if g.findCache(r.key).lookUp(r.key) {
+		if g.cache.lookUp(r.key) {
 			r.deliver(model.DiskWork{})
 			return
 		}
@@ -104,14 +99,6 @@ func (g *gateway) serveRequest(r *request) {
 		}
 		r.read.requests = append(r.read.requests, r)
 	})
-}
-
-// findCache returns the cache of the gateway that owns an object.
-func (g *gateway) findCache(key objectKey) *cache {
-	if owner := g.gateways[xxh3.HashStringSeed(key.video.ID, uint64(key.index/ownedRunLength))%uint64(len(g.gateways))]; !owner.isDown {
-		return owner.cache
-	}
-	return g.cache
 }
 
 func (r *request) getPosition() time.Duration {

@@ -173,7 +173,7 @@ func (r *read) endAccess(fragment uint8, succeeded bool) {
 func (r *read) complete() {
 	r.end()
 	r.hedger.RecordLatency(r.getPriority(r.startedAt), r.Now().Sub(r.startedAt))
-	r.findCache(r.key).insert(r.key)
+	r.cache.insert(r.key)
 	for _, waiting := range r.requests {
 		waiting.deliver(r.work)
 		r.work = model.DiskWork{}

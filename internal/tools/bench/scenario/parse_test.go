@@ -60,8 +60,8 @@ func TestLayersOverrideSingleKeysAndTheLoad(t *testing.T) {
 	require.NoError(t, err)
 	require.InDelta(t, 100.0/313, s.Load, 1e-4) // 196 MB/s carry 313 viewers at 5.01 Mbit/s.
 	gatewayBytes, storageBytes := s.ComputeMemoryCaps()
-	require.InEpsilon(t, 42.67e6+4800*16e3*0.25/4, gatewayBytes, 1e-3)
-	require.InEpsilon(t, 100*16e3*0.75, storageBytes, 1e-3)
+	require.InEpsilon(t, 4800*16e3*0.25/2, gatewayBytes, 1e-3)
+	require.InEpsilon(t, 3.56e6+100*16e3*0.75, storageBytes, 1e-3)
 
 	path := filepath.Join(t.TempDir(), "self.yaml")
 	require.NoError(t, os.WriteFile(path, []byte("extends: self.yaml"), 0o600))

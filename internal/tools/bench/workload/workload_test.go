@@ -138,8 +138,7 @@ func TestPlayingViewersAreStationaryAfterTheRamp(t *testing.T) {
 func TestAnIdealCacheHitsNoMoreOftenThanInProduction(t *testing.T) {
 	s := loadScenario(t, "hard-disk-cached")
 	group := s.Catalog.Groups[0]
-	gatewayBytes, _ := s.ComputeMemoryCaps()
-	cachedCount := int(gatewayBytes * int64(s.Cluster.Gateways*group.Videos) / s.CountCatalogBytes())
+	cachedCount := int(s.ScaleBytes(s.Cluster.StorageCacheBytes) * int64(48*group.Videos) / s.CountCatalogBytes())
 	// The sum of rank^-0.8 up to n is 5 n^0.2 - 4.44.
 	expected := (5*math.Pow(float64(cachedCount)*1800/48, 0.2) - 4.44) / (5*math.Pow(40e6, 0.2) - 4.44)
 	popularity := newPopularity(group)
