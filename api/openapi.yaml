@@ -548,6 +548,8 @@ components:
           minItems: 12
           maxItems: 12
           items: {type: array, items: {type: string}}
+        replicas: {type: array, items: {type: string}, description: The servers that hold read replicas of the video.}
+        replica_bytes: {type: integer, format: int64, description: The approximate size of its read replicas.}
         warnings: {type: array, items: {type: string}, description: What is stored but not served or impairs playback. Absent from lists.}
         replaced: {$ref: "#/components/schemas/Version"}
         replaced_track: {type: object, description: The file with other content that the upload of a track replaced., properties: {name: {type: string}, size: {type: integer, format: int64}}}
@@ -691,6 +693,7 @@ components:
               fragment: {type: integer}
               node: {type: string}
               extra: {type: boolean}
+              replica: {type: boolean, description: "A read replica, whose fragment is 12."}
               state: {type: string, enum: [healthy, corrupt, missing, unreachable]}
               detail: {type: string}
     ServiceModel:
@@ -812,6 +815,17 @@ components:
             unaudited_nodes: {type: integer}
         repairs: {$ref: "#/components/schemas/Progress"}
         moves: {$ref: "#/components/schemas/Progress"}
+        replicas:
+          type: object
+          properties:
+            count: {type: integer, format: int64}
+            bytes: {type: integer, format: int64}
+            budget_bytes: {type: integer, format: int64}
+            flash_bytes: {type: integer, format: int64, description: The bytes that are assigned to flash.}
+            flash_pending_bytes: {type: integer, format: int64}
+            progress: {$ref: "#/components/schemas/Progress"}
+            converged: {type: boolean, description: "The replicas and the flash match the ranking, and loaded view counts are saved."}
+            detail: {type: string, description: Why no replicas are being created.}
         garbage:
           type: object
           properties:

@@ -14,8 +14,9 @@ type Status struct {
 	Durability DurabilityStatus `json:"durability"`
 	Repairs    Progress         `json:"repairs"`
 	// Moves covers drains, rebalancing, the optimizer's moves and extra copies.
-	Moves   Progress      `json:"moves"`
-	Garbage GarbageStatus `json:"garbage"`
+	Moves    Progress      `json:"moves"`
+	Replicas ReplicaStatus `json:"replicas"`
+	Garbage  GarbageStatus `json:"garbage"`
 	// Warnings names the conditions that need an operator, such as a drain that cannot finish.
 	Warnings []string `json:"warnings,omitempty"`
 }

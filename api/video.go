@@ -19,6 +19,9 @@ type Video struct {
 	DASHPath string `json:"dash_path,omitempty"`
 	// Fragments[i] names the servers that hold fragment index i: the home server, then extra copies.
 	Fragments [][]string `json:"fragments"`
+	// Replicas names the servers that hold read replicas of the video, which total about ReplicaBytes.
+	Replicas     []string `json:"replicas"`
+	ReplicaBytes int64    `json:"replica_bytes,omitempty"`
 	// Replaced is the version that this write replaced. Only the response to an upload or a rollback has it.
 	Replaced *Version `json:"replaced,omitempty"`
 	// ReplacedTrack is the file of the same name that the upload of a track replaced.
@@ -90,11 +93,13 @@ type Verification struct {
 
 // VerifiedCopy is the result for one copy.
 type VerifiedCopy struct {
-	Fragment int       `json:"fragment"`
-	Node     string    `json:"node"`
-	Extra    bool      `json:"extra"`
-	State    CopyState `json:"state"`
-	Detail   string    `json:"detail,omitempty"`
+	Fragment int    `json:"fragment"`
+	Node     string `json:"node"`
+	Extra    bool   `json:"extra"`
+	// Replica marks a read replica, whose Fragment is 12.
+	Replica bool      `json:"replica,omitempty"`
+	State   CopyState `json:"state"`
+	Detail  string    `json:"detail,omitempty"`
 }
 
 // CopyState is the outcome of verifying a copy.

@@ -127,7 +127,7 @@ type placementObserver struct {
 }
 
 func (o placementObserver) SetPlacement(placement *video.Placement) {
-	o.leader.planning.planner.SetPlacement(mover.OmitDisplacedHomes(placement))
+	o.leader.planning.planner.SetPlacement(mover.KeepCrowdCopies(placement))
 }
 
 func (o placementObserver) ForgetVersion(version video.Version) {

@@ -49,7 +49,7 @@ func (g *gateway) storeAgain(ctx context.Context, version *openVersion) error {
 // checkFormatLevels returns a problem unless all nodes read converted records and compact manifests.
 func checkFormatLevels(nodes []cluster.Node) error {
 	for index := range nodes {
-		if registered := &nodes[index]; registered.FormatLevel < cluster.FormatLevel {
+		if registered := &nodes[index]; registered.FormatLevel < cluster.ConversionFormatLevel {
 			return api.NewProblem(http.StatusConflict, "%s %q is registered by a release that cannot read converted videos; upgrade and restart it, or remove it", registered.Role, registered.Name)
 		}
 	}

@@ -19,11 +19,16 @@ const (
 
 func (g *gateway) describeVideo(placement *video.Placement) *api.Video {
 	nodes := g.registry.Load()
-	fragments := make([][]string, video.TotalFragments)
+	holders := make([][]string, video.ReplicaFragment+1)
+	holders[video.ReplicaFragment] = []string{}
+	var replicaBytes int64
 	for _, stored := range placement.ListCopies() {
-		// One server may hold several ranges of a fragment.
-		if name := nodes.getStorageName(stored.Node); !slices.Contains(fragments[stored.Fragment], name) {
-			fragments[stored.Fragment] = append(fragments[stored.Fragment], name)
+		// One server may hold several ranges.
+		if name := nodes.getStorageName(stored.Node); !slices.Contains(holders[stored.Fragment], name) {
+			holders[stored.Fragment] = append(holders[stored.Fragment], name)
+		}
+		if stored.IsReplica() {
+			replicaBytes += placement.EstimateCopyBytes(stored)
 		}
 	}
 	playbackPath, expiresAt := g.signPlaybackPath(&placement.Record)
@@ -37,7 +42,9 @@ func (g *gateway) describeVideo(placement *video.Placement) *api.Video {
 		SegmentCount:      placement.SegmentCount,
 		PlaybackPath:      playbackPath,
 		PlaybackExpiresAt: expiresAt.UTC().Truncate(time.Second),
-		Fragments:         fragments,
+		Fragments:         holders[:video.TotalFragments],
+		Replicas:          holders[video.ReplicaFragment],
+		ReplicaBytes:      replicaBytes,
 	}
 }
 

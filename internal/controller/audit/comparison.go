@@ -139,7 +139,7 @@ func newComparison(view *health.View, states map[video.NodeID]*auditState, keyBu
 			defer mutex.Unlock()
 			current.actual, result.nodes[id] = inventory.Digests, current
 			for index, key := range append(inventory.Keys, inventory.UnreadableKeys...) {
-				if key.Fragment < video.TotalFragments {
+				if key.Fragment <= video.ReplicaFragment {
 					result.entries = append(result.entries, inventoryEntry{
 						version: key.Version, id: key.ID, node: id, fragment: key.Fragment, isUnreadable: index >= len(inventory.Keys),
 					})

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -137,12 +138,13 @@ func (s *catalogScan) scanPlacements(ctx context.Context, shardIndex int) (err e
 func (s *catalogScan) visitPlacement(placement *video.Placement) {
 	absent, unreferenced := s.comparison.comparePlacement(placement)
 	missingCount := s.repairs.Visit(placement, absent, unreferenced)
-	if len(placement.Extras)+len(s.drains) == 0 {
+	hasCrowdCopies := slices.ContainsFunc(placement.Extras, mover.IsCrowdCopy)
+	if !hasCrowdCopies && len(s.drains) == 0 {
 		return
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.isFull && len(mover.OmitDisplacedHomes(placement).Extras) > 0 {
+	if s.isFull && hasCrowdCopies {
 		s.versionsWithExtras = append(s.versionsWithExtras, placement.Reference())
 	}
 	s.countOnDrainingNodes(placement.ListCopies(), func(drain *DrainProgress) {

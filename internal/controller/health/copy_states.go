@@ -10,16 +10,19 @@ type CopyStates map[video.Copy]api.CopyState
 
 // Get returns the state of target, or "" if it is not known.
 func (s CopyStates) Get(target video.Copy) api.CopyState {
-	target.Range = video.ObjectRange{}
-	return s[target]
+	return s[omitObjects(target)]
+}
+
+func omitObjects(stored video.Copy) video.Copy {
+	return video.Copy{Node: stored.Node, Fragment: stored.Fragment, ID: stored.ID}
 }
 
 // Set records the state of target.
 func (s *CopyStates) Set(target video.Copy, state api.CopyState) {
-	if target.Range = (video.ObjectRange{}); *s == nil {
+	if *s == nil {
 		*s = CopyStates{}
 	}
-	(*s)[target] = state
+	(*s)[omitObjects(target)] = state
 }
 
 // IsBad reports whether target is known to be corrupt or missing.

@@ -15,12 +15,16 @@ import (
 // zone from the moment that copy returns. The planner's extra copies always have a range.
 func IsDisplacedHome(extra video.Copy) bool { return extra.Range.IsWhole() }
 
-// OmitDisplacedHomes returns placement with only the extra copies that add read capacity.
-func OmitDisplacedHomes(placement *video.Placement) *video.Placement {
-	if !slices.ContainsFunc(placement.Extras, IsDisplacedHome) {
+// IsCrowdCopy reports whether an extra copy is one of the planner's: a range of one fragment.
+func IsCrowdCopy(extra video.Copy) bool { return !IsDisplacedHome(extra) && !extra.IsReplica() }
+
+// KeepCrowdCopies returns placement without its displaced homes and read replicas.
+func KeepCrowdCopies(placement *video.Placement) *video.Placement {
+	isOmitted := func(extra video.Copy) bool { return !IsCrowdCopy(extra) }
+	if !slices.ContainsFunc(placement.Extras, isOmitted) {
 		return placement
 	}
-	return &video.Placement{Record: placement.Record, Extras: slices.DeleteFunc(slices.Clone(placement.Extras), IsDisplacedHome)}
+	return &video.Placement{Record: placement.Record, Extras: slices.DeleteFunc(slices.Clone(placement.Extras), isOmitted)}
 }
 
 // RestoreHome verifies every block of a displaced home, and then retires its replacement in its favour.

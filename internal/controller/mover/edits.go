@@ -48,8 +48,8 @@ func (m *Mover) commitEdits(ctx context.Context, reference video.Reference) {
 		isChange, isUrgent := false, false
 		for index, pending := range batch {
 			edits[index] = pending.Edit
-			isChange = isChange || pending.Kind != catalog.BeginCopy
-			isUrgent = isUrgent || pending.Kind == catalog.CommitExtra
+			isChange = isChange || pending.Kind != catalog.BeginCopy && pending.Kind != catalog.SetRuns
+			isUrgent = isUrgent || pending.Kind == catalog.CommitExtra && !pending.Copy.IsReplica()
 		}
 		placement, results, err := m.config.Catalog.EditPlacement(ctx, reference, edits, m.config.MoveGrace)
 		if errors.Is(err, catalog.ErrNotFound) {

@@ -31,12 +31,13 @@ const (
 	PurposeRebalance Purpose = "rebalance"
 	PurposeOptimizer Purpose = "optimizer"
 	PurposeExtra     Purpose = "extra"
+	PurposeReplica   Purpose = "replica"
 )
 
 // commitRetryLimit keeps a short outage of the metadata store from discarding finished copies.
 const commitRetryLimit = time.Minute
 
-// Job creates Target: an extra copy for PurposeExtra, and otherwise a new home.
+// Job creates Target: an extra copy for PurposeExtra and PurposeReplica, and otherwise a new home.
 type Job struct {
 	Purpose   Purpose
 	Placement *video.Placement
@@ -72,8 +73,8 @@ type Config struct {
 // There is no rollback code. The collector aborts every intent that is not in active, whether this
 // mover gave up on it or an earlier controller left it.
 type Mover struct {
-	config                       Config
-	repairProgress, moveProgress progressMeter
+	config                                        Config
+	repairProgress, moveProgress, replicaProgress progressMeter
 
 	mutex  sync.Mutex
 	active map[video.CopyKey]bool
@@ -92,6 +93,11 @@ func New(config Config) *Mover {
 func (m *Mover) GetProgress(pendingRepairCount, pendingMoveCount int) (repairs, moves api.Progress) {
 	now := time.Now()
 	return m.repairProgress.summarize(now, pendingRepairCount), m.moveProgress.summarize(now, pendingMoveCount)
+}
+
+// GetReplicaProgress is GetProgress for read replicas.
+func (m *Mover) GetReplicaProgress(pendingCount int) api.Progress {
+	return m.replicaProgress.summarize(time.Now(), pendingCount)
 }
 
 func (m *Mover) setActive(key video.CopyKey, isActive bool) {
@@ -117,15 +123,15 @@ func (m *Mover) CreateCopy(ctx context.Context, job Job) error {
 	m.setActive(key, true)
 	defer m.setActive(key, false)
 	progress := &m.moveProgress
-	if job.Purpose == PurposeRepair {
+	switch job.Purpose {
+	case PurposeRepair:
 		progress = &m.repairProgress
+	case PurposeReplica:
+		progress = &m.replicaProgress
 	}
 	progress.start()
 	err := m.runSteps(ctx, job)
-	byteCount := job.Placement.FragmentBytes
-	if !job.Target.Range.IsWhole() {
-		byteCount = byteCount * int64(job.Target.Range.Count) / int64(max(1, job.Placement.ObjectCount))
-	}
+	byteCount := job.Placement.EstimateCopyBytes(job.Target)
 	progress.finish(time.Now(), byteCount, err)
 	m.config.Observer.RecordCopy(job.Purpose, byteCount, err)
 	if err != nil && !errors.Is(err, catalog.ErrNotFound) && ctx.Err() == nil {
@@ -144,8 +150,8 @@ func (m *Mover) runSteps(ctx context.Context, job Job) error {
 	if _, err := health.Call(ctx, m.config.Fleet, job.Target.Node, timeout, control.PullCopy, m.buildPullRequest(placement, job)); err != nil {
 		return fmt.Errorf("pull: %w", err)
 	}
-	commit := catalog.Edit{Kind: catalog.CommitHome, Copy: job.Target, Home: job.Placement.Homes[job.Target.Fragment]}
-	if job.Purpose == PurposeExtra {
+	commit := catalog.Edit{Kind: catalog.CommitHome, Copy: job.Target, Home: job.Placement.GetHome(job.Target)}
+	if job.Purpose == PurposeExtra || job.Purpose == PurposeReplica {
 		commit.Kind = catalog.CommitExtra
 	} else if job.DisplacesHome {
 		commit.Kind = catalog.DisplaceHome
@@ -174,7 +180,8 @@ func (m *Mover) buildPullRequest(placement *video.Placement, job Job) *control.P
 	}
 	needed := job.Target.Range
 	for _, extra := range slices.Concat(placement.Extras, job.UnreferencedCopies) {
-		if needed.Contains(int(extra.Range.First)) || extra.Range.Contains(int(needed.First)) {
+		isOverlapping := needed.Contains(int(extra.Range.First)) || extra.Range.Contains(int(needed.First))
+		if isOverlapping && (job.Target.IsReplica() || !extra.IsReplica()) {
 			request.Placement.Extras = append(request.Placement.Extras, extra)
 		}
 	}

@@ -12,6 +12,7 @@ import (
 
 // An unreferenced or extra copy may be the only intact instance of its fragment, so it is retired
 // only after every block of that fragment's home has been verified (journal/verified-deletion.md).
+// A read replica stands for no fragment and never counts for durability, so it needs no verification.
 
 // verifyHome returns the state of the fragment's home after a verification of all its blocks.
 func (m *Mover) verifyHome(ctx context.Context, placement *video.Placement, fragment uint8) api.CopyState {
@@ -29,10 +30,10 @@ func (m *Mover) verifyHome(ctx context.Context, placement *video.Placement, frag
 // RetireUnreferencedCopies retires each of copies whose home is intact. The next audit lists the others again.
 func (m *Mover) RetireUnreferencedCopies(ctx context.Context, placement *video.Placement, copies []video.Copy) error {
 	for _, unreferenced := range copies {
-		if m.verifyHome(ctx, placement, unreferenced.Fragment) != api.CopyHealthy {
+		if !unreferenced.IsReplica() && m.verifyHome(ctx, placement, unreferenced.Fragment) != api.CopyHealthy {
 			continue
 		}
-		_, err := m.applyEdit(ctx, placement.Reference(), catalog.Edit{Kind: catalog.RetireUnreferenced, Copy: unreferenced, Home: placement.Homes[unreferenced.Fragment]})
+		_, err := m.applyEdit(ctx, placement.Reference(), catalog.Edit{Kind: catalog.RetireUnreferenced, Copy: unreferenced, Home: placement.GetHome(unreferenced)})
 		if err != nil && !errors.Is(err, catalog.ErrEditConflict) {
 			return err
 		}
@@ -42,13 +43,15 @@ func (m *Mover) RetireUnreferencedCopies(ctx context.Context, placement *video.P
 
 // RemoveExtra retires extra, or returns an error if its home is not intact.
 func (m *Mover) RemoveExtra(ctx context.Context, reference video.Reference, extra video.Copy) error {
-	placement, err := m.LoadVersion(ctx, reference)
-	if err != nil {
-		return err
+	if !extra.IsReplica() {
+		placement, err := m.LoadVersion(ctx, reference)
+		if err != nil {
+			return err
+		}
+		if state := m.verifyHome(ctx, placement, extra.Fragment); state != api.CopyHealthy {
+			return fmt.Errorf("extra copy %s is kept: its home is %s, expected %s", extra.Key(reference.Version), state, api.CopyHealthy)
+		}
 	}
-	if state := m.verifyHome(ctx, placement, extra.Fragment); state != api.CopyHealthy {
-		return fmt.Errorf("extra copy %s is kept: its home is %s, expected %s", extra.Key(reference.Version), state, api.CopyHealthy)
-	}
-	_, err = m.applyEdit(ctx, reference, catalog.Edit{Kind: catalog.RemoveExtra, Copy: extra})
+	_, err := m.applyEdit(ctx, reference, catalog.Edit{Kind: catalog.RemoveExtra, Copy: extra})
 	return err
 }

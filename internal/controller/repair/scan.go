@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"slices"
 	"sync"
 
 	"github.com/sovira/vodstore/api"
@@ -57,10 +58,11 @@ func (r *Repairer) StartScan(view *health.View, rebalancer *Rebalancer) *Scan {
 // unreferenced are the differences that an audit has found. It may be called concurrently.
 func (s *Scan) Visit(placement *video.Placement, absent, unreferenced []video.Copy) (missingCount int) {
 	state := versionState{placement, s.view, s.repairer.config.Verifier.GetStates(placement.Version, s.view), unreferenced}
-	needsAssessment := len(state.known)+len(placement.Extras)+len(absent)+len(unreferenced) > 0
-	for _, home := range placement.Homes {
-		needsAssessment = needsAssessment || int(home.Node) >= len(s.isImpaired) || s.isImpaired[home.Node]
+	isOnImpairedNode := func(stored video.Copy) bool {
+		return int(stored.Node) >= len(s.isImpaired) || s.isImpaired[stored.Node]
 	}
+	needsAssessment := len(state.known)+len(absent)+len(unreferenced) > 0 || slices.ContainsFunc(placement.Homes[:], isOnImpairedNode) ||
+		slices.ContainsFunc(placement.Extras, isOnImpairedNode) || slices.ContainsFunc(placement.Extras, mover.IsDisplacedHome)
 	zoneHomeCount := 0
 	if s.view.Topology.HasZones {
 		zoneHomeCount, _ = findFullestZone(&placement.Homes, s.view)

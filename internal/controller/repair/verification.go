@@ -75,7 +75,8 @@ func (r *Repairer) VerifyVideo(ctx context.Context, videoID string) (*api.Verifi
 		group.Go(func() error {
 			state, detail := r.config.Verifier.VerifyCopy(ctx, placement, target, false)
 			verification.Copies[index] = api.VerifiedCopy{
-				Fragment: int(target.Fragment), Node: view.GetName(target.Node), Extra: index >= video.TotalFragments, State: state, Detail: detail,
+				Fragment: int(target.Fragment), Node: view.GetName(target.Node), Extra: index >= video.TotalFragments, Replica: target.IsReplica(),
+				State: state, Detail: detail,
 			}
 			return ctx.Err()
 		})

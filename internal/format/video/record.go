@@ -58,16 +58,30 @@ type Record struct {
 	Origin Version
 	// ExpiresAt is zero for the current version. A replaced version is retained until then.
 	ExpiresAt time.Time
+	// ReplicaSection is the catalog's encoding of a Placement's runs and read replicas. It is here so
+	// that every transaction that rewrites the record retains them.
+	ReplicaSection string `cbor:"-"`
 }
 
 // Placement is a record with its extra copies. It is immutable once shared.
 type Placement struct {
 	Record
+	// Extras are further copies of fragments, and read replicas.
 	Extras []Copy
+	// Runs is nil until the controller has read them from the manifest, and empty if nothing can have a replica.
+	Runs []Run `cbor:"-"`
 }
 
 // ListCopies returns the home copies in fragment order, followed by the extra copies.
 func (p *Placement) ListCopies() []Copy { return slices.Concat(p.Homes[:], p.Extras) }
+
+// GetHome returns the home of the copy's fragment, or the zero Copy for a read replica.
+func (r *Record) GetHome(stored Copy) Copy {
+	if stored.IsReplica() {
+		return Copy{}
+	}
+	return r.Homes[stored.Fragment]
+}
 
 // Reference identifies one version of one video; ID selects the catalog shard.
 type Reference struct {

@@ -71,24 +71,32 @@ func encodeRecord(record *video.Record) string {
 		encoded[0] = convertedRecordFormat
 		encoded = append(encoded, record.Origin[:]...)
 	}
-	return string(encoded)
+	if record.ReplicaSection != "" {
+		encoded[0] |= replicaSectionFlag
+	}
+	return string(encoded) + record.ReplicaSection
 }
 
 // decodeRecord decodes the value of a current or replaced record into record.
 func decodeRecord(entry *mvccpb.KeyValue, record *video.Record) error {
+	var format byte
+	if len(entry.Value) > 0 {
+		format = entry.Value[0] &^ replicaSectionFlag
+	}
 	originBytes := 0
-	if len(entry.Value) > 0 && entry.Value[0] == convertedRecordFormat {
+	if format == convertedRecordFormat {
 		originBytes = len(record.Origin)
-	} else if err := checkFormat(entry, recordFormat); err != nil {
-		return err
+	} else if format != recordFormat {
+		return checkFormat(entry, recordFormat)
 	}
 	var fields [8 + 2*video.TotalFragments]uint64
 	offset, err := readVarints(entry, recordHeaderBytes, fields[:])
 	if err != nil {
 		return err
 	}
-	if offset+originBytes != len(entry.Value) {
-		return fmt.Errorf("record %q has %d bytes, expected %d", entry.Key, len(entry.Value), offset+originBytes)
+	end, hasSection := offset+originBytes, entry.Value[0] != format
+	if end > len(entry.Value) || hasSection != (end < len(entry.Value)) {
+		return fmt.Errorf("record %q of format %d has %d bytes, expected %d before any replicas", entry.Key, entry.Value[0], len(entry.Value), end)
 	}
 	*record = video.Record{
 		ID:               parseVideoID(entry.Key),
@@ -103,8 +111,9 @@ func decodeRecord(entry *mvccpb.KeyValue, record *video.Record) error {
 		ObjectCount:      int(fields[5]),
 		FragmentBytes:    int64(fields[6]),
 		Generation:       fields[7],
+		ReplicaSection:   string(entry.Value[end:]),
 	}
-	copy(record.Origin[:], entry.Value[offset:])
+	copy(record.Origin[:], entry.Value[offset:end])
 	for index := range record.Homes {
 		record.Homes[index] = video.Copy{Node: video.NodeID(fields[8+2*index]), Fragment: uint8(index), ID: video.CopyID(fields[9+2*index])}
 	}
@@ -115,9 +124,7 @@ func decodeRecord(entry *mvccpb.KeyValue, record *video.Record) error {
 func encodeCopies(copies []video.Copy) string {
 	encoded := []byte{copiesFormat}
 	for _, extra := range copies {
-		for _, field := range []uint64{uint64(extra.Node), uint64(extra.Fragment), uint64(extra.ID), uint64(extra.Range.First), uint64(extra.Range.Count)} {
-			encoded = binary.AppendUvarint(encoded, field)
-		}
+		encoded = appendVarints(encoded, uint64(extra.Node), uint64(extra.Fragment), uint64(extra.ID), uint64(extra.Range.First), uint64(extra.Range.Count))
 	}
 	return string(encoded)
 }

@@ -45,13 +45,15 @@ const (
 	RetireUnreferenced                 // retire Copy, which nothing references, because Home is intact
 	DisplaceHome                       // CommitHome, but Home becomes an extra copy
 	RestoreHome                        // make the verified extra copy Copy a home again, and retire Home
+	SetRuns                            // store Runs
 )
 
 // Edit is one change of a version's copies.
 type Edit struct {
 	Kind EditKind
 	Copy video.Copy
-	Home video.Copy // the expected home of Copy's fragment
+	Home video.Copy // the expected home of Copy's fragment; zero for a read replica
+	Runs []video.Run
 }
 
 // EditPlacement applies up to MaxEditCount edits in one transaction. Copies that it retires are
@@ -97,11 +99,12 @@ type placementEditor struct {
 
 func (e *placementEditor) apply(edit Edit) error {
 	target := edit.Copy
-	if int(target.Fragment) >= video.TotalFragments {
+	becomesHome := edit.Kind == CommitHome || edit.Kind == DisplaceHome || edit.Kind == RestoreHome
+	if target.Fragment > video.ReplicaFragment || target.IsReplica() && becomesHome {
 		return fmt.Errorf("%w: fragment index is %d, expected less than %d", ErrEditConflict, target.Fragment, video.TotalFragments)
 	}
 	intent := CopyIntent{e.Reference(), target}
-	intentKey, home := intent.formatKey(), e.Homes[target.Fragment]
+	intentKey, home := intent.formatKey(), e.GetHome(target)
 	intentRevision := e.intentRevisions[intentKey]
 	isReferenced := target.IsSameFile(home) || slices.ContainsFunc(e.Extras, target.IsSameFile)
 	switch edit.Kind {
@@ -142,6 +145,10 @@ func (e *placementEditor) apply(edit Edit) error {
 		}
 		// The new generation fails a concurrent RecoverHomes, which could otherwise reference target.
 		e.retired, e.needsGeneration = append(e.retired, target), true
+	case SetRuns:
+		if e.Runs == nil {
+			e.Runs, e.needsGeneration = append([]video.Run{}, edit.Runs...), true
+		}
 	}
 	return nil
 }
@@ -171,11 +178,11 @@ func (e *placementEditor) addCopy(edit Edit) error {
 
 func (e *placementEditor) buildChange(grace time.Duration) *change {
 	if e.needsGeneration || e.extrasChanged {
-		e.Generation++
+		e.Generation, e.ReplicaSection = e.Generation+1, encodeReplicaSection(&e.Placement)
 		e.operations = append(e.operations, putRecord(&e.Record))
 	}
-	if e.extrasChanged && len(e.Extras) > 0 {
-		e.operations = append(e.operations, putExtras(e.Reference(), 0, e.Extras))
+	if fragments := slices.DeleteFunc(slices.Clone(e.Extras), video.Copy.IsReplica); e.extrasChanged && len(fragments) > 0 {
+		e.operations = append(e.operations, putExtras(e.Reference(), 0, fragments))
 	} else if e.extrasChanged {
 		e.operations = append(e.operations, clientv3.OpDelete(formatExtrasKey(e.Reference(), 0)))
 	}

@@ -27,7 +27,9 @@ func NewMarker(record *video.Record, isDeleted bool) video.Marker {
 		marker.CommitOrder = record.GetCommitOrder()
 	}
 	if !isDeleted {
-		marker.Record = []byte(encodeRecord(record))
+		withoutReplicas := *record
+		withoutReplicas.ReplicaSection = ""
+		marker.Record = []byte(encodeRecord(&withoutReplicas))
 	}
 	return marker
 }

@@ -15,7 +15,7 @@ import (
 
 const (
 	// NodeHeader accompanies UnorderedHeader, once for each node ID. It allows a member to send only
-	// the records with a home on one of those nodes.
+	// the records with a home or a read replica on one of those nodes.
 	NodeHeader = "vodstore-node"
 	// maxIndexedNodes bounds the headers. Of 1,800 nodes, this many hold a fragment of 84% of the videos.
 	maxIndexedNodes = 256
@@ -28,11 +28,20 @@ func IsRecordKey(key []byte) bool {
 	return bytes.HasPrefix(key, []byte(currentPrefix)) || bytes.HasPrefix(key, []byte(replacedPrefix))
 }
 
-// DecodeHomes is for a metadata member, which indexes the records of its own replica.
-func DecodeHomes(entry *mvccpb.KeyValue) ([video.TotalFragments]video.Copy, error) {
-	var record video.Record
-	err := decodeRecord(entry, &record)
-	return record.Homes, err
+// VisitRecordNodes visits the node of each home and read replica in a record. It is for a metadata
+// member, which indexes its own database.
+func VisitRecordNodes(entry *mvccpb.KeyValue, visit func(video.NodeID)) error {
+	var placement video.Placement
+	if err := decodeRecord(entry, &placement.Record); err != nil {
+		return err
+	}
+	err := decodeReplicaSection(entry.Key, &placement)
+	for _, copies := range [...][]video.Copy{placement.Homes[:], placement.Extras} {
+		for _, stored := range copies {
+			visit(stored.Node)
+		}
+	}
+	return err
 }
 
 // ScanNodePlacements is ScanPlacements for the versions with a copy on one of nodes. Its cost is
@@ -61,7 +70,7 @@ func (c *Catalog) ScanNodePlacements(ctx context.Context, shardIndex int, nodes 
 		return err
 	}
 	err = scan(scanContext, shard, recordRange, extras.decodePlacements(func(placement *video.Placement) error {
-		if !slices.ContainsFunc(placement.Homes[:], isOnSelectedNode) {
+		if !slices.ContainsFunc(placement.Homes[:], isOnSelectedNode) && !slices.ContainsFunc(placement.Extras, isOnSelectedNode) {
 			return nil
 		}
 		delete(remaining, placement.Reference())

@@ -70,6 +70,9 @@ func decodeVersion(record *mvccpb.KeyValue, extras []*mvccpb.KeyValue) (*storedV
 	if err := decodeRecord(record, &stored.Record); err != nil {
 		return nil, err
 	}
+	if err := decodeReplicaSection(record.Key, &stored.Placement); err != nil {
+		return nil, err
+	}
 	for _, entry := range extras {
 		reference, err := parseVersionKey(entry.Key)
 		if err != nil {

@@ -46,8 +46,8 @@ func (l postingList) appendTo(revisions []mvcc.Revision) []mvcc.Revision {
 	return revisions
 }
 
-// nodeIndex maps each storage node to the revisions that wrote a record with a home on it. It is
-// derived from the database and never stored. See journal/node-index.md.
+// nodeIndex maps each storage node to the revisions that wrote a record with a home or a read
+// replica on it. It is derived from the database and never stored. See journal/node-index.md.
 type nodeIndex struct {
 	lists    map[video.NodeID]*postingList
 	nextMain int64 // the first revision that is not indexed
@@ -94,20 +94,15 @@ func (i *nodeIndex) addRecord(stored storedRevision, entry *mvccpb.KeyValue, com
 	if stored.version == 0 {
 		return nil
 	}
-	homes, err := catalog.DecodeHomes(entry)
-	if err != nil {
-		return err
-	}
 	i.recordCount++
-	for _, home := range homes {
-		list := i.lists[home.Node]
+	return catalog.VisitRecordNodes(entry, func(id video.NodeID) {
+		list := i.lists[id]
 		if list == nil {
 			list = &postingList{}
-			i.lists[home.Node] = list
+			i.lists[id] = list
 		}
 		list.add(stored.revision)
-	}
-	return nil
+	})
 }
 
 // copyLists returns the lists of nodes, which later additions do not change.

@@ -28,8 +28,12 @@ const (
 	ModeDrained  Mode = "drained"
 )
 
-// FormatLevel increases with each release that adds stored formats: 1 has converted records and compact manifests.
-const FormatLevel = 1
+// FormatLevel increases with each release that adds stored formats.
+const (
+	ConversionFormatLevel = 1 // converted records and compact manifests
+	ReplicaFormatLevel    = 2 // read replicas
+	FormatLevel           = ReplicaFormatLevel
+)
 
 // Node is the registration of a storage node, gateway or controller.
 type Node struct {

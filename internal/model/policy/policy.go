@@ -29,6 +29,7 @@ type Policy struct {
 	Placement      bool // the optimizer chooses the servers of an upload
 	Moves          bool // the optimizer moves fragments
 	ExtraCopies    bool
+	Replicas       bool // disks that seek get uncoded copies of the most read ranges
 	Feedback       bool // queue lengths correct the read probabilities
 	Deadlines      bool // storage queues are earliest-deadline-first instead of FIFO
 	Windows        bool // hard disks read several segments in one operation
@@ -45,7 +46,7 @@ var policies = map[string]Policy{
 	"least-loaded": {Selection: SelectRanked, Hedging: true, PauseDetection: true},
 	"model":        {Prices: true, Placement: true, Moves: true},
 	"full": {
-		Prices: true, Placement: true, Moves: true, ExtraCopies: true,
+		Prices: true, Placement: true, Moves: true, ExtraCopies: true, Replicas: true,
 		Feedback: true, Deadlines: true, Windows: true, Hedging: true, PauseDetection: true, Admission: true, Pacing: true,
 	},
 }
@@ -63,7 +64,7 @@ func Parse(text string) (Policy, error) {
 		"prices": &policy.Prices, "placement": &policy.Placement, "moves": &policy.Moves,
 		"extra-copies": &policy.ExtraCopies, "feedback": &policy.Feedback, "deadlines": &policy.Deadlines,
 		"windows": &policy.Windows, "hedging": &policy.Hedging, "pause-detection": &policy.PauseDetection, "admission": &policy.Admission,
-		"pacing": &policy.Pacing,
+		"pacing": &policy.Pacing, "replicas": &policy.Replicas,
 	}
 	for _, term := range terms[1:] {
 		name, disabled := strings.CutPrefix(term, "no-")

@@ -1,0 +1,35 @@
+package video
+
+// replicaHeaderBytes approximates the header of a replica's file.
+const replicaHeaderBytes = 128
+
+// Run is the consecutive objects that hold the segments of one rendition, or of a whole single file.
+type Run struct {
+	Segments ObjectRange
+	// SegmentBytes is the mean size of one of them in a read replica.
+	SegmentBytes uint32
+	// IsAuxiliary marks audio and subtitles, which a player requests beside one of the other runs.
+	IsAuxiliary bool
+}
+
+// CountShared returns the number of objects in both ranges, neither of which may be whole.
+func (r ObjectRange) CountShared(other ObjectRange) int {
+	return max(0, min(r.End(), other.End())-int(max(r.First, other.First)))
+}
+
+// EstimateCopyBytes returns the approximate size of a copy of the version.
+func (p *Placement) EstimateCopyBytes(stored Copy) int64 {
+	switch {
+	case stored.Range.IsWhole():
+		return p.FragmentBytes
+	case !stored.IsReplica():
+		return p.FragmentBytes * int64(stored.Range.Count) / int64(max(1, p.ObjectCount))
+	}
+	byteCount := int64(replicaHeaderBytes)
+	for covered := range stored.Objects.Ranges() {
+		for _, run := range p.Runs {
+			byteCount += int64(covered.CountShared(run.Segments)) * int64(run.SegmentBytes)
+		}
+	}
+	return byteCount
+}
