@@ -14,7 +14,8 @@ type Demand struct {
 	// Videos has another key than in v0.4.0, whose elements have another format.
 	Videos     []VideoDemand `cbor:"VideoTraffic"`
 	Viewers    ViewerProfile
-	CacheBytes int64 // the capacity of the gateway's segment cache
+	Viewing    *Viewing `cbor:",omitempty"` // nil without traffic
+	CacheBytes int64    // the capacity of the gateway's segment cache
 }
 
 // ViewerProfile describes the viewers that caused the reads of all videos.

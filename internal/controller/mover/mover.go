@@ -18,6 +18,7 @@ import (
 	"github.com/sovira/vodstore/internal/controller/health"
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/rpc/control"
 )
 
@@ -185,15 +186,21 @@ func (m *Mover) buildPullRequest(placement *video.Placement, job Job) *control.P
 			request.Placement.Extras = append(request.Placement.Extras, extra)
 		}
 	}
+	request.Sources = m.selectSources(&request.Placement)
+	return request
+}
+
+// selectSources removes the unavailable copies from sources, and returns the nodes of the others.
+func (m *Mover) selectSources(sources *video.Placement) (nodes []cluster.Node) {
 	view, isListed := m.config.Fleet.GetView(), map[video.NodeID]bool{}
-	omitUnavailableSources(&request.Placement, view)
-	for _, source := range request.Placement.ListCopies() {
+	omitUnavailableSources(sources, view)
+	for _, source := range sources.ListCopies() {
 		if server := view.Get(source.Node); server.Name != "" && !isListed[source.Node] {
 			isListed[source.Node] = true
-			request.Sources = append(request.Sources, server.Node)
+			nodes = append(nodes, server.Node)
 		}
 	}
-	return request
+	return nodes
 }
 
 // omitUnavailableSources keeps a pull from waiting for a hung disk, whose node still answers. With

@@ -52,8 +52,3 @@ func (m *Mover) LoadPlacements(ctx context.Context, references []video.Reference
 		return err
 	}))
 }
-
-// SetRuns stores the runs of a version, unless it has them, and returns its placement.
-func (m *Mover) SetRuns(ctx context.Context, reference video.Reference, runs []video.Run) (*video.Placement, error) {
-	return m.applyEdit(ctx, reference, catalog.Edit{Kind: catalog.SetRuns, Runs: runs})
-}

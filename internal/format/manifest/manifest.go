@@ -163,8 +163,10 @@ type Package struct {
 	// InlineObjects has copies of the objects with playlists and init segments, by index, so that they need no read.
 	InlineObjects map[int][]byte
 
-	runsOnce sync.Once
-	runs     []objectRun
+	runsOnce        sync.Once
+	runs            []objectRun
+	segmentRunsOnce sync.Once
+	segmentRuns     []video.Run
 }
 
 // FindFile returns the file at filePath, or nil.

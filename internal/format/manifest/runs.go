@@ -9,17 +9,21 @@ func (m *Manifest) GetRunEnd(objectIndex int) int {
 	if m.Package == nil {
 		return max(len(m.Objects)-len(m.Windows)-m.countTextRenditions(), objectIndex+1)
 	}
-	p := m.Package
-	p.runsOnce.Do(func() { p.runs = p.listRuns(len(m.Objects)) })
-	index, _ := slices.BinarySearchFunc(p.runs, objectIndex+1, func(r objectRun, end int) int { return r.end - end })
-	if index < len(p.runs) && p.runs[index].first <= objectIndex {
-		return p.runs[index].end
+	runs := m.Package.getRuns(len(m.Objects))
+	index, _ := slices.BinarySearchFunc(runs, objectIndex+1, func(r objectRun, end int) int { return r.end - end })
+	if index < len(runs) && runs[index].first <= objectIndex {
+		return runs[index].end
 	}
 	return objectIndex + 1
 }
 
 // objectRun is the objects [first, end).
 type objectRun struct{ first, end int }
+
+func (p *Package) getRuns(objectCount int) []objectRun {
+	p.runsOnce.Do(func() { p.runs = p.listRuns(objectCount) })
+	return p.runs
+}
 
 // listRuns returns the runs of several objects that belong to one rendition and end with a segment.
 func (p *Package) listRuns(objectCount int) (runs []objectRun) {

@@ -1,7 +1,11 @@
 package video
 
-// replicaHeaderBytes approximates the header of a replica's file.
-const replicaHeaderBytes = 128
+const (
+	// MaxRunCount limits the runs in one record.
+	MaxRunCount = 48
+	// replicaHeaderBytes approximates the header of a replica's file.
+	replicaHeaderBytes = 128
+)
 
 // Run is the consecutive objects that hold the segments of one rendition, or of a whole single file.
 type Run struct {
@@ -11,6 +15,9 @@ type Run struct {
 	// IsAuxiliary marks audio and subtitles, which a player requests beside one of the other runs.
 	IsAuxiliary bool
 }
+
+// GetBytes returns the size of the run in a read replica.
+func (r Run) GetBytes() int64 { return int64(r.Segments.Count) * int64(r.SegmentBytes) }
 
 // CountShared returns the number of objects in both ranges, neither of which may be whole.
 func (r ObjectRange) CountShared(other ObjectRange) int {

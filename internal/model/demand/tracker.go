@@ -41,6 +41,7 @@ type Tracker struct {
 	videos        map[video.Version]*videoCounts
 	intervalStart time.Time
 	viewers       model.ViewerProfile
+	viewing       *model.Viewing
 	wheel         wheel
 	recent        lateness
 	// mostLate is the highest number of recent late requests of one video.
@@ -70,13 +71,31 @@ func NewTracker(now func() time.Time) *Tracker {
 type Delivery struct {
 	ObjectIndex int
 	Position    time.Duration // media time
-	Work        model.DiskWork
-	PlayedAt    time.Time
+	// Duration is the media time that the object adds, and Runs are those of its package, if any.
+	Duration time.Duration
+	Runs     []video.Run
+	Work     model.DiskWork
+	PlayedAt time.Time
 	// IsAuxiliary marks a request that adds no media time: for an init segment, or for the audio of
 	// an object that holds the video too.
 	IsAuxiliary bool
 	// IsExcess marks a request that admission has not granted, and that commits no capacity.
 	IsExcess bool
+}
+
+func (d *Delivery) classifyRun() (class model.RunClass) {
+	if index := slices.IndexFunc(d.Runs, func(run video.Run) bool { return run.Segments.Contains(d.ObjectIndex) }); index >= 0 {
+		class = model.ClassifyRun(d.Runs, index)
+	}
+	return class
+}
+
+// getViewing requires the mutex.
+func (t *Tracker) getViewing() *model.Viewing {
+	if t.viewing == nil {
+		t.viewing = &model.Viewing{Starts: map[string]uint32{}}
+	}
+	return t.viewing
 }
 
 // RecordDelivery counts an object. Its disk work is spread over the time for which its window plays.
@@ -100,6 +119,7 @@ func (t *Tracker) RecordDelivery(placement *video.Placement, delivery Delivery) 
 		}
 		if !delivery.IsAuxiliary {
 			addTraffic(request, 1)
+			t.getViewing().Profile.AddSegment(placement.Duration, delivery.classifyRun(), delivery.Position, delivery.Duration)
 			counts.recent.requests++
 			t.recent.requests++
 			t.viewers.AddRead(min(max(delivery.PlayedAt.Sub(now), 0), maxBuffer).Seconds(), (placement.Duration - delivery.Position).Seconds())
@@ -163,6 +183,8 @@ func (t *Tracker) RecordStart(placement *video.Placement) {
 	rate := float32(EstimateViewerRate(placement))
 	t.update(placement, func(counts *videoCounts, now time.Time) {
 		counts.report.AdmittedRate += rate
+		t.getViewing().Starts[placement.ID]++
+		t.viewing.Profile.AddStart(placement.Duration)
 		t.wheel.schedule(change{counts: counts, startingRate: rate, factor: 1}, now, model.StartupSeconds*time.Second)
 	})
 }
@@ -223,7 +245,7 @@ func (t *Tracker) TakeReport() model.Demand {
 		}
 		return cmp.Compare(a.report.Reference.ID, b.report.Reference.ID)
 	})
-	result := model.Demand{Source: t.id, Viewers: t.viewers, Interval: now.Sub(t.intervalStart), Videos: make([]model.VideoDemand, len(active))}
+	result := model.Demand{Source: t.id, Viewers: t.viewers, Viewing: t.viewing, Interval: now.Sub(t.intervalStart), Videos: make([]model.VideoDemand, len(active))}
 	for i, counts := range active {
 		result.Videos[i] = counts.report
 		if i < maxHotVideos {
@@ -236,7 +258,7 @@ func (t *Tracker) TakeReport() model.Demand {
 
 func (t *Tracker) endInterval(now time.Time) {
 	decay := math.Exp(-now.Sub(t.intervalStart).Seconds() / timeConstant.Seconds())
-	t.intervalStart, t.viewers = now, model.ViewerProfile{}
+	t.intervalStart, t.viewers, t.viewing = now, model.ViewerProfile{}, nil
 	t.recent.decay(decay)
 	t.mostLate *= decay
 	for version, counts := range t.videos {

@@ -1,0 +1,53 @@
+package catalog
+
+import (
+	"context"
+	"sync"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+)
+
+const (
+	// popularityPrefix + <name> holds one part of the controller's view counts, in the shard of that name.
+	popularityPrefix = "w/"
+	// The limits of one transaction, within etcd's 128 operations and 1.5 MiB.
+	popularityPartsPerWrite, popularityBytesPerWrite = 100, 512 << 10
+)
+
+// SavePopularity stores parts of at most 512 KiB by name. A name contains no slash.
+func (l *Leadership) SavePopularity(ctx context.Context, parts map[string][]byte) error {
+	return l.forEachShard(ctx, func(ctx context.Context, shard *shard) error {
+		var operations []clientv3.Op
+		byteCount := 0
+		for name, part := range parts {
+			if l.GetShardIndex(name) != shard.index {
+				continue
+			}
+			if len(operations) == popularityPartsPerWrite || byteCount > popularityBytesPerWrite {
+				if err := l.applyFenced(ctx, shard.index, operations...); err != nil {
+					return err
+				}
+				operations, byteCount = nil, 0
+			}
+			operations, byteCount = append(operations, clientv3.OpPut(popularityPrefix+name, encodeValue(part))), byteCount+len(part)
+		}
+		if len(operations) == 0 {
+			return nil
+		}
+		return l.applyFenced(ctx, shard.index, operations...)
+	})
+}
+
+// ScanPopularity visits the saved parts, one at a time.
+func (c *Catalog) ScanPopularity(ctx context.Context, visit func(name string, part []byte)) error {
+	var mutex sync.Mutex
+	return c.forEachShard(ctx, func(ctx context.Context, shard *shard) error {
+		return scanValues(ctx, shard, popularityPrefix, func(entry *mvccpb.KeyValue, part []byte) error {
+			mutex.Lock()
+			defer mutex.Unlock()
+			visit(string(entry.Key[len(popularityPrefix):]), part)
+			return nil
+		})
+	})
+}

@@ -1,0 +1,115 @@
+// Package replica estimates the disk time that a read replica of each part of a video would save.
+// It does no I/O. See docs/replicas.md and journal/replica-ranking.md.
+package replica
+
+import (
+	"math"
+	"time"
+
+	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/fragment/selection"
+	"github.com/sovira/vodstore/internal/model"
+)
+
+// PriorViews is added to each video's count. Under a Zipf distribution, videos with 0, 1 and 2 views
+// then have about the right ratios of future views.
+const PriorViews = 1.5
+
+const (
+	// The first fixedRangeCount ranges of a run are position classes. The others last rangeSeconds, so
+	// that a popular rendition spreads over disks, unless that would make more than maxRangeCount.
+	fixedRangeCount, maxRangeCount = 5, 16
+	rangeSeconds                   = 180
+	auxiliaryRangeFactor           = 8
+	// A size class spans a factor of 2^(1/sizeClassesPerOctave).
+	sizeClassesPerOctave, sizeClassCount = 8, 8 * 32
+)
+
+// leaveProbabilities are the chances, in each phase, that a player does not request a run's next
+// segment because it switches, seeks or stops.
+var leaveProbabilities = [model.PhaseCount]float64{0.4, 0.12, 0.08, 0.08}
+
+// Range is a part of one run that is replicated as a whole or not at all.
+type Range struct {
+	Objects video.ObjectRange
+	Bytes   int64
+	// Gain is the disk seconds that a replica saves for each byte and each view of the video.
+	// FlashGain is the same for the disk time that remains, which flash would save.
+	Gain, FlashGain float64
+	// IsHead marks the small ranges that every view needs first. Those of one video share a file.
+	IsHead bool
+}
+
+// byteTimes are the disk seconds for each requested byte.
+type byteTimes struct{ fragments, replica float64 }
+
+// Model is immutable.
+type Model struct {
+	requests requestModel
+	// times is indexed by the size class of video.SegmentSeconds of a run, and by the phase.
+	times [sizeClassCount][model.PhaseCount]byteTimes
+}
+
+// NewModel returns the model of a typical disk and of the viewers. bitrateShares may be empty.
+func NewModel(disk model.Disk, profile *model.ViewingProfile, bitrateShares []api.BitrateShare) *Model {
+	m := &Model{requests: newRequestModel(profile, bitrateShares)}
+	report := selection.BlockReport{Positioning: time.Duration(disk.Positioning.Mean() * float64(time.Second)), SecondsPerByte: disk.SecondsPerByte}
+	for class := range m.times {
+		size := math.Exp2((float64(class) + 0.5) / sizeClassesPerOctave)
+		for phase := range leaveProbabilities {
+			report.LeaveProbability = leaveProbabilities[phase]
+			m.times[class][phase] = byteTimes{
+				fragments: selection.EstimateObjectTime(report, size, video.DataFragments) / size,
+				replica:   selection.EstimateObjectTime(report, size, 1) / size,
+			}
+		}
+	}
+	return m
+}
+
+// AppendRanges appends the ranges of a video of the given length, in object order. They partition
+// its runs, and their bounds depend on nothing but runs and length.
+func (m *Model) AppendRanges(ranges []Range, runs []video.Run, length time.Duration) []Range {
+	length, runs = max(length, time.Second), runs[:min(len(runs), video.MaxRunCount)]
+	listedShares := m.requests.assignBitrateShares(runs, length)
+	for index, run := range runs {
+		shares := m.requests.estimateShares(model.ClassifyRun(runs, index), listedShares[index])
+		segmentSeconds := length.Seconds() / float64(run.Segments.Count)
+		sizeClass := int(sizeClassesPerOctave * math.Log2(max(1, float64(run.SegmentBytes)*video.SegmentSeconds/segmentSeconds)))
+		for rangeIndex, first := 0, uint32(0); first < run.Segments.Count; rangeIndex++ {
+			end := uint32(math.Round(getRangeEnd(rangeIndex, length.Seconds(), run.IsAuxiliary) / segmentSeconds))
+			if end <= first {
+				continue
+			}
+			phase := min(rangeIndex, model.PhaseCount-1)
+			requestCount := shares[phase] * m.requests.estimateRetention(length, float64(first+end)/2*segmentSeconds)
+			times := m.times[min(sizeClass, sizeClassCount-1)][phase]
+			ranges = append(ranges, Range{
+				Objects: video.ObjectRange{First: run.Segments.First + first, Count: end - first}, Bytes: int64(end-first) * int64(run.SegmentBytes),
+				Gain: requestCount * (times.fragments - times.replica), FlashGain: requestCount * times.replica,
+				IsHead: rangeIndex < model.PhaseCount-1 || run.IsAuxiliary && rangeIndex <= fixedRangeCount,
+			})
+			first = end
+		}
+	}
+	return ranges
+}
+
+// getRangeEnd returns the seconds at which a range ends. It absorbs a remainder of under a third of its length.
+func getRangeEnd(rangeIndex int, lengthSeconds float64, isAuxiliary bool) float64 {
+	var end, width float64
+	if rangeIndex < fixedRangeCount {
+		end = model.PositionLimits[rangeIndex+1]
+		width = end - model.PositionLimits[rangeIndex]
+	} else {
+		if width = max(rangeSeconds, lengthSeconds/maxRangeCount); isAuxiliary {
+			width *= auxiliaryRangeFactor
+		}
+		end = model.PositionLimits[fixedRangeCount] + float64(rangeIndex+1-fixedRangeCount)*width
+	}
+	if end+width/3 > lengthSeconds {
+		return lengthSeconds
+	}
+	return end
+}
