@@ -7,6 +7,7 @@ import (
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/gateway/ingest"
+	"github.com/sovira/vodstore/internal/gateway/versions"
 	"github.com/sovira/vodstore/internal/model/cluster"
 )
 
@@ -16,7 +17,7 @@ func (g *gateway) convertVideo(writer http.ResponseWriter, request *http.Request
 	if err != nil {
 		return err
 	}
-	stored := version.layout.Manifest.Package
+	stored := version.Layout.Manifest.Package
 	result := api.Conversion{VideoID: id, Converted: stored != nil && !stored.IsCompact}
 	if result.Converted {
 		if err := g.storeAgain(request.Context(), version); err != nil {
@@ -27,7 +28,7 @@ func (g *gateway) convertVideo(writer http.ResponseWriter, request *http.Request
 }
 
 // storeAgain is a download to the spool and an upload from it, so playback outranks both.
-func (g *gateway) storeAgain(ctx context.Context, version *openVersion) error {
+func (g *gateway) storeAgain(ctx context.Context, version *versions.Version) error {
 	nodes, err := g.catalog.ListNodes(ctx)
 	if err != nil {
 		return err
@@ -39,9 +40,9 @@ func (g *gateway) storeAgain(ctx context.Context, version *openVersion) error {
 		return newUploadLimitProblem()
 	}
 	defer g.uploadSlots.Release(1)
-	origin := version.placement.Load()
+	origin := version.GetPlacement()
 	_, err = g.ingestGenerated(ctx, ingest.Request{ID: origin.ID, Origin: origin.Version}, origin.Size, func(destination io.Writer) error {
-		return g.copySource(ctx, destination, version, 0, origin.Size)
+		return g.downloads.Copy(ctx, destination, version.NewDownloadSource(), 0, origin.Size)
 	})
 	return err
 }

@@ -4,29 +4,30 @@ package gateway
 import (
 	"context"
 	"fmt"
-	"math/rand/v2"
 	"net/url"
 	"os"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/sovira/vodstore/internal/fragment/fetch"
 	"github.com/sovira/vodstore/internal/fragment/markers"
-	"github.com/sovira/vodstore/internal/gateway/admission"
-	"github.com/sovira/vodstore/internal/gateway/deadline"
 	"github.com/sovira/vodstore/internal/gateway/download"
 	"github.com/sovira/vodstore/internal/gateway/ingest"
+	"github.com/sovira/vodstore/internal/gateway/playback"
+	"github.com/sovira/vodstore/internal/gateway/response"
 	"github.com/sovira/vodstore/internal/gateway/segmentcache"
+	"github.com/sovira/vodstore/internal/gateway/signing"
 	"github.com/sovira/vodstore/internal/gateway/spool"
 	"github.com/sovira/vodstore/internal/gateway/takedown"
+	"github.com/sovira/vodstore/internal/gateway/versions"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/model"
 	"github.com/sovira/vodstore/internal/model/cluster"
-	"github.com/sovira/vodstore/internal/model/demand"
 	"github.com/sovira/vodstore/internal/model/policy"
 	"github.com/sovira/vodstore/internal/platform/bytesize"
 	"github.com/sovira/vodstore/internal/platform/nonblock"
@@ -74,14 +75,10 @@ type gateway struct {
 	catalog   *catalog.Catalog
 	reader    *fetch.Reader
 	uploader  *ingest.Uploader
-	cache     *segmentcache.Cache
-	versions  *versionTable
-	files     *fileAccess
-	streams   *deadline.Table
-	demand    *demand.Tracker
-	admission *admission.Controller
+	versions  *versions.Table
 	metrics   *metrics
-	report    reportBuilder
+	playback  *playback.Server
+	badCopies badCopyQueue
 
 	secrets        atomic.Pointer[secrets]
 	registry       atomic.Pointer[registry]
@@ -92,16 +89,11 @@ type gateway struct {
 	nodeWatcher *catalog.NodeWatcher
 	fence       controllerFence
 
-	pinMutex       sync.Mutex   // orders a video request and an audio request that have shared a read
-	sendingStreams atomic.Int64 // HTTP/2 responses
-	sendingBytes   atomic.Int64
-	uploadSlots    *semaphore.Weighted
-	trackEdits     videoLocks
-	limits         memoryLimits
-	rebuildGate    rebuildGate
-	downloads      *download.Pool
-	// The quotas bound what slow clients hold in the spool and, while that fails, in memory.
-	spillQuota, unspilledQuota spool.Quota
+	uploadSlots *semaphore.Weighted
+	trackEdits  videoLocks
+	rebuildGate rebuildGate
+	downloads   *download.Pool
+	spillQuota  spool.Quota // bounds what slow clients hold in the spool
 }
 
 // Run serves until ctx ends.
@@ -124,7 +116,7 @@ func Run(ctx context.Context, config Config) error {
 	defer store.Close()
 	g := newGateway(config, process, store)
 	defer g.reader.Close()
-	g.spillQuota.MaxBytes = max(min(spoolBytes/4, maxSpillBytes), g.limits.slowSending)
+	g.spillQuota.MaxBytes = max(min(spoolBytes/4, maxSpillBytes), divideMemory(&config).sending.SlowMemoryBytes)
 	if err := g.loadSecrets(); err != nil {
 		return err
 	}
@@ -156,7 +148,7 @@ func Run(ctx context.Context, config Config) error {
 		return nil
 	})
 	group.Go(func() error {
-		g.versions.takedowns.Run(ctx)
+		g.versions.Takedowns.Run(ctx)
 		return nil
 	})
 	group.Go(func() error {
@@ -168,38 +160,26 @@ func Run(ctx context.Context, config Config) error {
 
 func newGateway(config Config, process *node.Node, store *catalog.Catalog) *gateway {
 	limits := divideMemory(&config)
+	cache, registerer := segmentcache.New(int64(*config.CacheBytes), limits.reading), prometheus.WrapRegistererWithPrefix("vodstore_gateway_", process.Metrics)
 	g := &gateway{
 		config:         config,
 		node:           process,
 		catalog:        store,
-		cache:          segmentcache.New(int64(*config.CacheBytes), limits.reading),
-		streams:        deadline.NewTable(),
-		demand:         demand.NewTracker(time.Now),
 		registryLoaded: make(chan struct{}),
 		nodesConnected: make(chan struct{}),
 		uploadSlots:    semaphore.NewWeighted(maxUploadCount),
-		limits:         limits,
-		unspilledQuota: spool.Quota{MaxBytes: limits.sending},
 	}
 	g.reader = fetch.NewReader(fetch.Config{
 		Credentials:   process.Credentials,
 		Policy:        config.Policy,
 		Plaintext:     config.PlaintextReads,
 		Metrics:       process.Metrics,
-		OnCongestion:  g.cache.ThrottleReads,
+		OnCongestion:  cache.ThrottleReads,
 		OnBadCopy:     g.reportBadCopy,
 		OnMissingCopy: g.reportBadCopy,
 	})
 	g.nodeWatcher = store.NewNodeWatcher(g.setNodes)
-	g.versions = newVersionTable(store, g.reader, limits.versions)
-	g.files = newFileAccess(g.versions)
-	g.admission = admission.NewController(admission.Config{
-		Enabled:        config.Policy.Admission,
-		Tracker:        g.demand,
-		GetServerState: g.getServerState,
-		Now:            time.Now,
-		DrawUniform:    rand.Float64,
-	})
+	g.versions = versions.NewTable(store, g.reader, limits.versions)
 	store.SetMarkerWriter(markers.Writer{Client: process.Client, GetAddress: g.getStorageAddress}.WriteToHomes)
 	g.downloads = download.NewPool(limits.downloads, config.SpoolDir, &g.spillQuota)
 	g.uploader = &ingest.Uploader{
@@ -210,7 +190,13 @@ func newGateway(config Config, process *node.Node, store *catalog.Catalog) *gate
 		ListServers:       g.listUploadServers,
 		RetainReplacedFor: config.StreamLifetime + clockSkewAllowance,
 	}
-	g.metrics = newMetrics(g)
+	g.playback = playback.NewServer(playback.Config{
+		PlaybackPathLifetime: config.PlaybackPathLifetime, StreamLifetime: config.StreamLifetime, Policy: config.Policy,
+		Catalog: store, Reader: g.reader, Versions: g.versions, Cache: cache, Downloads: g.downloads, Metrics: registerer,
+		Sender:         response.NewSender(limits.sending, config.SpoolDir, &g.spillQuota, registerer),
+		GetSigningKeys: func() signing.Keys { return g.secrets.Load().signingKeys },
+	})
+	g.metrics = newMetrics(registerer)
 	return g
 }
 

@@ -3,6 +3,7 @@ package gateway
 import (
 	"fmt"
 
+	"github.com/sovira/vodstore/internal/gateway/response"
 	"github.com/sovira/vodstore/internal/platform/bytesize"
 	"github.com/sovira/vodstore/internal/platform/machine"
 )
@@ -20,11 +21,9 @@ const (
 // memoryLimits divides --memory-bytes (docs/architecture.md). A quarter remains for connections and garbage.
 type memoryLimits struct {
 	// reading bounds the objects being read, until their responses end or wait for their viewers.
-	reading int64
-	// sending bounds the objects that responses hold. Beyond it, a response that has to wait goes to
-	// a file. Those older than slowResponseTime do so beyond slowSending, in favour of fast viewers.
-	sending, slowSending int64
-	uploads, downloads   int64
+	reading            int64
+	sending            response.Limits
+	uploads, downloads int64
 	// versions bounds the manifests and placements in use.
 	versions int64
 }
@@ -33,7 +32,7 @@ func divideMemory(config *Config) memoryLimits {
 	// A cache that leaves less than an eighth adds to the budget.
 	working := int64(max(config.MemoryBytes-*config.CacheBytes, config.MemoryBytes/8))
 	return memoryLimits{
-		reading: working * 3 / 8, sending: working / 8, slowSending: working / 64,
+		reading: working * 3 / 8, sending: response.Limits{MemoryBytes: working / 8, SlowMemoryBytes: working / 64},
 		uploads: min(working/6, maxUploadMemoryBytes), downloads: min(working/12, maxDownloadMemoryBytes),
 		versions: max(working*3/32, minVersionMemoryBytes),
 	}

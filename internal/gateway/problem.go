@@ -13,6 +13,7 @@ import (
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/fragment/fetch"
 	"github.com/sovira/vodstore/internal/gateway/ingest"
+	"github.com/sovira/vodstore/internal/gateway/response"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
 )
 
@@ -105,7 +106,7 @@ func writeJSON(writer http.ResponseWriter, status int, value any) error {
 	if err != nil {
 		return err
 	}
-	extendWriteDeadline(writer, len(encoded))
+	response.ExtendWriteDeadline(writer, len(encoded))
 	writer.Header().Set("Content-Type", "application/json")
 	writer.WriteHeader(status)
 	_, _ = writer.Write(append(encoded, '\n')) // An error means that the client has gone.

@@ -2,9 +2,7 @@ package gateway
 
 import (
 	"context"
-	"fmt"
 	"net/http"
-	"strings"
 	"time"
 
 	"github.com/sovira/vodstore/api"
@@ -20,31 +18,6 @@ const (
 	maxPatternsBodyBytes = 4 << 20
 	fileListingTimeout   = time.Minute
 )
-
-// newResourceReader returns a function that reads whole resources, and holds one object at a time.
-func newResourceReader(readObject func(index int) (*buffer.Buffer, error)) func(hls.Resource) (string, error) {
-	var content []byte
-	contentIndex := -1
-	return func(resource hls.Resource) (string, error) {
-		var text strings.Builder
-		text.Write(resource.Body)
-		for _, slice := range resource.Slices {
-			if slice.Object != contentIndex {
-				object, err := readObject(slice.Object)
-				if err != nil {
-					return "", err
-				}
-				content, contentIndex = append(content[:0], object.Bytes()...), slice.Object
-				object.Release()
-			}
-			if slice.Offset+slice.Length > len(content) {
-				return "", fmt.Errorf("slice %+v exceeds its object of %d bytes", slice, len(content))
-			}
-			text.Write(content[slice.Offset:][:slice.Length])
-		}
-		return text.String(), nil
-	}
-}
 
 func (g *gateway) getPublicFiles(writer http.ResponseWriter, request *http.Request, id string) error {
 	placement, err := g.catalog.GetVideo(request.Context(), id)
@@ -76,7 +49,7 @@ func (g *gateway) listUnreferenced(ctx context.Context, placement *video.Placeme
 	if err != nil {
 		return nil, err
 	}
-	unreferenced, err := references.FindUnreferenced(layout.Manifest, newResourceReader(func(index int) (*buffer.Buffer, error) {
+	unreferenced, err := references.FindUnreferenced(layout.Manifest, references.NewResourceReader(func(index int) (*buffer.Buffer, error) {
 		return g.reader.ReadObject(ctx, placement, layout, index, priority)
 	}))
 	files := make([]api.UnreferencedFile, 0, len(unreferenced))

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"net/http"
 	"time"
 )
 
@@ -38,4 +39,11 @@ func (g *gateway) waitForConnections(ctx context.Context) error {
 	case <-ctx.Done():
 		return ctx.Err()
 	}
+}
+
+func (g *gateway) servePlayback(writer http.ResponseWriter, request *http.Request) error {
+	if err := g.waitForConnections(request.Context()); err != nil {
+		return err
+	}
+	return g.playback.Serve(writer, request)
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/sovira/vodstore/internal/fragment/selection"
 	"github.com/sovira/vodstore/internal/fragment/transport"
 	"github.com/sovira/vodstore/internal/fragment/transport/transporttest"
+	"github.com/sovira/vodstore/internal/gateway/playback"
 	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/rpc/node"
 )
@@ -26,6 +27,7 @@ func TestPlaybackAndReadinessWaitForConnections(t *testing.T) {
 	g := &gateway{
 		node:           &node.Node{Logger: slog.New(slog.DiscardHandler)},
 		reader:         fetch.NewReader(fetch.Config{Credentials: credentials, Lazy: true}),
+		playback:       &playback.Server{},
 		registryLoaded: make(chan struct{}),
 		nodesConnected: make(chan struct{}),
 	}

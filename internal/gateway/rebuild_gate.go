@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/internal/gateway/playback"
 	"github.com/sovira/vodstore/internal/gateway/tus"
 	"github.com/sovira/vodstore/internal/platform/wait"
 )
@@ -28,10 +29,10 @@ func (g *rebuildGate) isBlocked(path string) bool {
 		return false
 	case path == "/play-authorization":
 		return !g.wasOpen.Load()
-	case strings.HasPrefix(path, playPrefix):
+	case strings.HasPrefix(path, playback.PathPrefix):
 		// Running streams continue on a gateway that was already serving.
-		isStart := strings.Count(path[len(playPrefix):], "/") == 1
-		return isStart || isDirectLink(path) || !g.wasOpen.Load()
+		isStart := strings.Count(path[len(playback.PathPrefix):], "/") == 1
+		return isStart || playback.IsDirectLink(path) || !g.wasOpen.Load()
 	}
 	return strings.HasPrefix(path, "/v1/videos") || strings.HasPrefix(path, tus.BasePath)
 }

@@ -8,7 +8,6 @@ import (
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/format/video"
-	"github.com/sovira/vodstore/internal/gateway/admission"
 	"github.com/sovira/vodstore/internal/gateway/ingest"
 	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/model/optimizer"
@@ -112,9 +111,4 @@ func (g *gateway) weighUploadServers() []ingest.Server {
 		})
 	}
 	return servers
-}
-
-func (g *gateway) getServerState(id video.NodeID) admission.ServerState {
-	state := g.reader.GetServerState(id)
-	return admission.ServerState{Suspected: state.Suspected, Utilization: state.Utilization, Rate: state.Rate}
 }

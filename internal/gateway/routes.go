@@ -14,6 +14,8 @@ import (
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/gateway/console"
+	"github.com/sovira/vodstore/internal/gateway/playback"
+	"github.com/sovira/vodstore/internal/gateway/response"
 	"github.com/sovira/vodstore/internal/gateway/tus"
 	"github.com/sovira/vodstore/internal/rpc/node"
 )
@@ -26,7 +28,7 @@ func (g *gateway) servePublic(ctx context.Context, listener net.Listener) error 
 		return err
 	}
 	server := g.node.NewHTTPServer(handler)
-	server.ConnContext = addConnection
+	server.ConnContext = response.AddConnection
 	return node.RunHTTPServer(ctx, server, func() error {
 		if g.config.TLSCertificate == "" {
 			return server.Serve(listener)
@@ -54,7 +56,7 @@ func (g *gateway) newHandler(ctx context.Context) (http.Handler, error) {
 	apiMux.Handle(tus.BasePath, resumable)
 
 	mux := http.NewServeMux()
-	mux.Handle("GET /play-authorization", g.adapt(g.authorizePlayback))
+	mux.Handle("GET /play-authorization", g.adapt(g.playback.Authorize))
 	mux.Handle("/", console.Handler())
 	g.node.HandleHealth(mux)
 
@@ -62,17 +64,17 @@ func (g *gateway) newHandler(ctx context.Context) (http.Handler, error) {
 	crossOrigin := cors.New(cors.Options{
 		AllowedMethods: []string{http.MethodGet, http.MethodHead, http.MethodPut, http.MethodPost, http.MethodPatch, http.MethodDelete},
 		AllowedHeaders: []string{"*"},
-		ExposedHeaders: strings.Split(exposedHeaders[0]+", "+tusHeaders, ", "),
+		ExposedHeaders: strings.Split(playback.ExposedHeaders+", "+tusHeaders, ", "),
 		MaxAge:         86400,
 	})
 	apiHandler := crossOrigin.Handler(g.authorizeAPI(apiMux))
 	otherHandler := crossOrigin.Handler(mux)
-	playback := g.adapt(g.servePlayback)
+	playbackHandler := g.adapt(g.servePlayback)
 	return addUploadSlash(g.addRebuildGate(ctx, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		// A ServeMux would redirect a path with dot segments, which these prefixes must refuse.
 		switch path := request.URL.Path; {
-		case strings.HasPrefix(path, playPrefix) && request.Method != http.MethodOptions:
-			playback.ServeHTTP(writer, request)
+		case strings.HasPrefix(path, playback.PathPrefix) && request.Method != http.MethodOptions:
+			playbackHandler.ServeHTTP(writer, request)
 		case strings.HasPrefix(path, "/v1/"):
 			apiHandler.ServeHTTP(writer, request)
 		default:
@@ -155,9 +157,9 @@ func describeRoutingErrors(mux *http.ServeMux) http.Handler {
 			mux.ServeHTTP(writer, request)
 			return
 		}
-		recorder := &statusRecorder{ResponseWriter: writer}
+		recorder := &response.StatusRecorder{ResponseWriter: writer}
 		handler.ServeHTTP(recorder, request)
-		api.NewProblem(recorder.status, "the API has no operation %s %.200q", request.Method, request.URL.Path).Write(writer)
+		api.NewProblem(recorder.Status, "the API has no operation %s %.200q", request.Method, request.URL.Path).Write(writer)
 	})
 }
 
@@ -173,12 +175,3 @@ func validatePathID(request *http.Request, pattern string) error {
 	}
 	return video.ValidateID(id)
 }
-
-// statusRecorder keeps the status and the headers of a response, and discards its body.
-type statusRecorder struct {
-	http.ResponseWriter
-	status int
-}
-
-func (r *statusRecorder) WriteHeader(status int)         { r.status = status }
-func (r *statusRecorder) Write(data []byte) (int, error) { return len(data), nil }

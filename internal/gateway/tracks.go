@@ -18,6 +18,7 @@ import (
 	"github.com/sovira/vodstore/internal/format/media"
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/gateway/ingest"
+	"github.com/sovira/vodstore/internal/gateway/versions"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
 )
 
@@ -33,15 +34,15 @@ type trackEdit struct {
 	isRemoval    bool
 	precondition video.Precondition
 	// current is nil if the edit creates the video.
-	current *openVersion
+	current *versions.Version
 	// content is nil if the edit removes the part.
 	content *io.SectionReader
 }
 
 // listParts treats a video from one file as a title of one part.
-func listParts(version *openVersion) ([]manifest.Part, error) {
-	placement := version.placement.Load()
-	switch m := version.layout.Manifest; m.Format {
+func listParts(version *versions.Version) ([]manifest.Part, error) {
+	placement := version.GetPlacement()
+	switch m := version.Layout.Manifest; m.Format {
 	case manifest.FormatTitle:
 		return m.Package.Parts, nil
 	case manifest.FormatMP4:
@@ -53,12 +54,12 @@ func listParts(version *openVersion) ([]manifest.Part, error) {
 	}
 }
 
-func (g *gateway) openCurrentVersion(ctx context.Context, id string) (*openVersion, error) {
+func (g *gateway) openCurrentVersion(ctx context.Context, id string) (*versions.Version, error) {
 	placement, err := g.catalog.GetVideo(ctx, id)
 	if err != nil {
 		return nil, err
 	}
-	return g.versions.openForDownload(ctx, placement)
+	return g.versions.OpenForDownload(ctx, placement)
 }
 
 func (g *gateway) listTracks(writer http.ResponseWriter, request *http.Request, id string) error {
@@ -70,7 +71,7 @@ func (g *gateway) listTracks(writer http.ResponseWriter, request *http.Request, 
 	if err != nil {
 		return err
 	}
-	list := api.TrackList{VideoID: id, Version: version.placement.Load().GetPublicVersion().String()}
+	list := api.TrackList{VideoID: id, Version: version.GetPlacement().GetPublicVersion().String()}
 	for _, part := range parts {
 		list.Tracks = append(list.Tracks, api.TrackFile{Name: part.Path, Size: int64(part.Size)})
 	}
@@ -130,7 +131,7 @@ func (g *gateway) loadEditedVersion(ctx context.Context, edit *trackEdit) (err e
 	case edit.isRemoval && len(parts) == 1:
 		return api.NewProblem(http.StatusConflict, "%q is the only track of video %q; delete the video instead", edit.name, edit.id)
 	}
-	return edit.precondition.Check(&edit.current.placement.Load().Record)
+	return edit.precondition.Check(&edit.current.GetPlacement().Record)
 }
 
 // applyTrackEdit runs this gateway's edits of a video one at a time, because only one of them could commit.
@@ -159,8 +160,8 @@ func (g *gateway) storeTrackEdit(ctx context.Context, edit *trackEdit) (*api.Vid
 	upload := ingest.Request{ID: edit.id, Precondition: video.Precondition{IfNoneMatch: "*"}}
 	var size int64
 	if edit.current != nil {
-		upload.Precondition, upload.KeepsPublicPatterns = video.Precondition{IfMatch: edit.current.entityTag[0]}, true
-		size = edit.current.placement.Load().Size
+		upload.Precondition, upload.KeepsPublicPatterns = video.Precondition{IfMatch: edit.current.EntityTag[0]}, true
+		size = edit.current.GetPlacement().Size
 	}
 	if edit.content != nil {
 		if size += edit.content.Size(); size < 0 || size > int64(g.config.MaxUploadBytes) {
@@ -187,17 +188,17 @@ func (g *gateway) copyOtherParts(ctx context.Context, archive *tar.Writer, edit 
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	size := edit.current.placement.Load().Size
+	size := edit.current.GetPlacement().Size
 	source, input := io.Pipe()
 	defer source.Close()
-	go func() { input.CloseWithError(g.copySource(ctx, input, edit.current, 0, size)) }()
+	go func() { input.CloseWithError(g.downloads.Copy(ctx, input, edit.current.NewDownloadSource(), 0, size)) }()
 	copyFile := func(name string, size int64, content io.Reader) error {
 		if name == edit.name {
 			return edit.checkReplacement(size, content)
 		}
 		return addArchiveFile(archive, name, size, content)
 	}
-	if parts, _ := listParts(edit.current); edit.current.layout.Manifest.Format != manifest.FormatTitle {
+	if parts, _ := listParts(edit.current); edit.current.Layout.Manifest.Format != manifest.FormatTitle {
 		return copyFile(parts[0].Path, size, source)
 	}
 	for files := tar.NewReader(source); ; {

@@ -13,6 +13,7 @@ import (
 	"github.com/sovira/vodstore/internal/format/media"
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/gateway/ingest"
+	"github.com/sovira/vodstore/internal/gateway/playback"
 	"github.com/sovira/vodstore/internal/gateway/spool"
 )
 
@@ -121,7 +122,7 @@ func (g *gateway) ingest(ctx context.Context, upload ingest.Request, source io.R
 	g.metrics.uploadedBytes.Add(float64(size))
 	description := g.describeVideo(&video.Placement{Record: result.Record})
 	description.Replaced = describeVersion(result.Replaced)
-	addManifestFields(description, result.Manifest)
+	playback.AddManifestFields(description, result.Manifest)
 	return description, nil
 }
 

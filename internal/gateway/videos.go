@@ -31,7 +31,7 @@ func (g *gateway) describeVideo(placement *video.Placement) *api.Video {
 			replicaBytes += placement.EstimateCopyBytes(stored)
 		}
 	}
-	playbackPath, expiresAt := g.signPlaybackPath(&placement.Record)
+	playbackPath, expiresAt := g.playback.SignPlaybackPath(&placement.Record)
 	return &api.Video{
 		ID:                placement.ID,
 		Version:           placement.GetPublicVersion().String(),

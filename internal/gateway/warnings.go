@@ -7,6 +7,7 @@ import (
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/format/media"
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/gateway/playback"
 )
 
 // warningsTimeout bounds the time for which a record waits for the storage nodes.
@@ -20,10 +21,10 @@ func (g *gateway) readManifestFields(ctx context.Context, placement *video.Place
 	}
 	ctx, cancel := context.WithTimeout(ctx, warningsTimeout)
 	defer cancel()
-	version, err := g.versions.openForDownload(ctx, placement)
+	version, err := g.versions.OpenForDownload(ctx, placement)
 	if err != nil {
 		record.Warnings = []string{"the video's warnings cannot be read now: " + err.Error()}
 		return
 	}
-	addManifestFields(record, version.layout.Manifest)
+	playback.AddManifestFields(record, version.Layout.Manifest)
 }

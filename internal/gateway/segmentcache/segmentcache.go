@@ -148,3 +148,6 @@ func (c *Cache) CountBytes() int64 {
 
 // CanHold reports whether an object of size bytes fits into the cap.
 func (c *Cache) CanHold(size int) bool { return max(int64(size), minEntryBytes) <= c.maxBytes }
+
+// GetCapacity returns the cap on the cached bytes.
+func (c *Cache) GetCapacity() int64 { return c.maxBytes }

@@ -1,4 +1,4 @@
-package gateway
+package response
 
 import (
 	"context"
@@ -20,7 +20,7 @@ const (
 )
 
 // endReservations moves the body from the limit on reads to that on responses.
-func (b *body) endReservations() {
+func (b *Body) endReservations() {
 	for _, entry := range b.entries {
 		entry.EndReservation()
 	}
@@ -28,7 +28,7 @@ func (b *body) endReservations() {
 
 // transmission bounds what one response holds while it waits for its viewer.
 type transmission struct {
-	body *body
+	body *Body
 	file *os.File // the unsent bytes; nil until the response spills
 	// abort fails the response's writes. The quotas call it for the oldest responses.
 	abort        func()
@@ -37,17 +37,17 @@ type transmission struct {
 
 // openSpillFile does nothing if the response may stay in memory.
 func (t *transmission) openSpillFile() {
-	g := t.body.gateway
-	if len(t.body.entries) == 0 || t.releaseQuota != nil || g.sendingBytes.Load() <= g.limits.slowSending {
+	sender := t.body.sender
+	if len(t.body.entries) == 0 || t.releaseQuota != nil || sender.sendingBytes.Load() <= sender.limits.SlowMemoryBytes {
 		return
 	}
 	var err error
-	if t.file, err = g.config.SpoolDir.CreateFile(); err != nil {
-		t.reserve(&g.unspilledQuota) // A full spool disk must not fail playback.
+	if t.file, err = sender.directory.CreateFile(); err != nil {
+		t.reserve(&sender.unspilledQuota) // A full spool disk must not fail playback.
 		return
 	}
-	g.metrics.spilledResponses.Inc()
-	t.reserve(&g.spillQuota)
+	sender.spilledResponses.Inc()
+	t.reserve(sender.spillQuota)
 }
 
 // reserve replaces any earlier reservation.
@@ -71,12 +71,13 @@ func (t *transmission) finish() {
 	}
 }
 
-func (g *gateway) exceedsSendingLimit() bool { return g.sendingBytes.Load() > g.limits.sending }
+func (s *Sender) exceedsSendingLimit() bool { return s.sendingBytes.Load() > s.limits.MemoryBytes }
 
 // connectionKey is the context key of a request's *nonblock.Conn.
 type connectionKey struct{}
 
-func addConnection(ctx context.Context, connection net.Conn) context.Context {
+// AddConnection is the ConnContext of a server that sends a Body.
+func AddConnection(ctx context.Context, connection net.Conn) context.Context {
 	return context.WithValue(ctx, connectionKey{}, nonblock.Unwrap(connection))
 }
 
@@ -89,7 +90,7 @@ type spillingSink struct {
 
 // transmitOnConnection writes the whole HTTP/1 response from memory, and releases the body. It
 // waits for a slow viewer only after that.
-func (b *body) transmitOnConnection(writer io.Writer, connection *nonblock.Conn, isEncrypted bool, deadline time.Time) error {
+func (b *Body) transmitOnConnection(writer io.Writer, connection *nonblock.Conn, isEncrypted bool, deadline time.Time) error {
 	sink := &spillingSink{connection: connection, slowAt: time.Now().Add(slowResponseTime), deadline: deadline}
 	sink.body, sink.abort = b, func() { go connection.Close() }
 	defer sink.finish()
@@ -105,7 +106,7 @@ func (b *body) transmitOnConnection(writer io.Writer, connection *nonblock.Conn,
 		}
 		return nil
 	})
-	b.release()
+	b.Release()
 	return errors.Join(err, sink.sendFile())
 }
 
@@ -120,7 +121,7 @@ func (s *spillingSink) consume(pieces [][]byte) (err error) {
 		if _, err := (*net.Buffers)(&pieces).WriteTo(s.file); err == nil {
 			return nil
 		}
-		s.reserve(&s.body.gateway.unspilledQuota)
+		s.reserve(&s.body.sender.unspilledQuota)
 	}
 	s.body.endReservations()
 	if err := s.sendFile(); err != nil {
@@ -132,7 +133,7 @@ func (s *spillingSink) consume(pieces [][]byte) (err error) {
 
 // sendWhileFast returns what is unsent at slowAt or, if the memory is used up, without waiting.
 func (s *spillingSink) sendWhileFast(pieces [][]byte) (unsent [][]byte, err error) {
-	if unsent, err = s.connection.WriteVector(pieces, false); err != nil || len(unsent) == 0 || s.body.gateway.exceedsSendingLimit() {
+	if unsent, err = s.connection.WriteVector(pieces, false); err != nil || len(unsent) == 0 || s.body.sender.exceedsSendingLimit() {
 		return unsent, err
 	}
 	s.body.endReservations()

@@ -1,4 +1,4 @@
-package gateway
+package response
 
 import (
 	"bytes"
@@ -17,8 +17,8 @@ var (
 	varyByEncoding     = []string{"Accept-Encoding"}
 )
 
-// negotiateGzip sets Vary, and reports whether to compress a playlist of size bytes.
-func negotiateGzip(header http.Header, request *http.Request, size int64) bool {
+// NegotiateGzip sets Vary, and reports whether to compress a playlist of size bytes.
+func NegotiateGzip(header http.Header, request *http.Request, size int64) bool {
 	if size < minCompressedBytes {
 		return false
 	}
@@ -27,8 +27,8 @@ func negotiateGzip(header http.Header, request *http.Request, size int64) bool {
 		acceptsGzipPattern.MatchString(request.Header.Get("Accept-Encoding"))
 }
 
-// compress replaces the body by its gzip encoding.
-func (b *body) compress(header http.Header) {
+// Compress replaces the body by its gzip encoding.
+func (b *Body) Compress(header http.Header) {
 	var compressed bytes.Buffer
 	// The level is valid, and a bytes.Buffer returns no error.
 	encoder, _ := gzip.NewWriterLevel(&compressed, gzip.StatelessCompression)
@@ -36,8 +36,8 @@ func (b *body) compress(header http.Header) {
 		_, _ = encoder.Write(part)
 	}
 	_ = encoder.Close()
-	b.release()
-	b.appendBytes(compressed.Bytes())
+	b.Release()
+	b.AppendBytes(compressed.Bytes())
 	header.Set("Content-Encoding", "gzip")
 	if entityTag := header.Get("Etag"); entityTag != "" {
 		header.Set("Etag", "W/"+entityTag)

@@ -1,4 +1,4 @@
-package gateway
+package versions
 
 import (
 	"testing"
@@ -9,9 +9,9 @@ import (
 )
 
 func TestFullTableKeepsRecentVersionsInsteadOfFrequentOnes(t *testing.T) {
-	table := newVersionTable(nil, nil, 80)
+	table := NewTable(nil, nil, 80)
 	for index := range 200 {
-		key, version := video.Version{byte(index)}, &openVersion{memoryBytes: 1}
+		key, version := video.Version{byte(index)}, &Version{memoryBytes: 1}
 		version.usedAt.Store(int64(index))
 		table.addVersionBytes(version.memoryBytes)
 		table.versions.Set(key, version)

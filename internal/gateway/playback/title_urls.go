@@ -1,18 +1,19 @@
-package gateway
+package playback
 
 import (
 	"net/http"
 
 	"github.com/sovira/vodstore/internal/format/manifest"
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/gateway/versions"
 )
 
 // getURLVersion returns the version in the URLs of a stream, and thus in a proxy's cache keys.
-func (v *openVersion) getURLVersion() video.Version {
-	if v.layout.Manifest.Format == manifest.FormatTitle {
+func getURLVersion(v *versions.Version) video.Version {
+	if v.Layout.Manifest.Format == manifest.FormatTitle {
 		return video.TitleURLVersion
 	}
-	return v.placement.Load().GetPublicVersion()
+	return v.GetPlacement().GetPublicVersion()
 }
 
 // setTitleCacheHeaders allows for the URL that all versions of a title share: only a track's path determines its content.

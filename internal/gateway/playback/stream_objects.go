@@ -1,4 +1,4 @@
-package gateway
+package playback
 
 import (
 	"fmt"
@@ -33,21 +33,21 @@ func (s *streamRequest) loadSlice(slice manifest.Slice) (err error) {
 }
 
 func (s *streamRequest) selectObject(index int) {
-	object := s.version.layout.Manifest.Objects[index]
-	s.object = segmentcache.Key{Version: s.version.placement.Load().Version, Index: uint32(index), Length: object.Size, Checksum: object.Checksum}
+	object := s.version.Layout.Manifest.Objects[index]
+	s.object = segmentcache.Key{Version: s.version.GetPlacement().Version, Index: uint32(index), Length: object.Size, Checksum: object.Checksum}
 	s.isPaired, s.work = false, model.DiskWork{}
 }
 
 // appendEntry appends what the entry of key contains of slice, and takes over the reference.
 func (s *streamRequest) appendEntry(entry *segmentcache.Entry, key segmentcache.Key, slice manifest.Slice, outcome segmentcache.Outcome) {
 	start, end := max(slice.Offset, int(key.Offset)), min(slice.Offset+slice.Length, int(key.Offset+key.Length))
-	s.appendSlice(entry, start-int(key.Offset), end-start)
-	s.gateway.metrics.cacheOutcomes[outcome].Inc()
+	s.body.AppendSlice(entry, start-int(key.Offset), end-start)
+	s.server.metrics.cacheOutcomes[outcome].Inc()
 }
 
 // loadWholeObject returns an entry that the body references.
 func (s *streamRequest) loadWholeObject(slice manifest.Slice) (*segmentcache.Entry, error) {
-	entry, outcome, err := s.gateway.cache.Get(s.request.Context(), s.object, s.timing.Deadline, s.readObject)
+	entry, outcome, err := s.server.Cache.Get(s.request.Context(), s.object, s.timing.Deadline, s.readObject)
 	if err == nil {
 		s.appendEntry(entry, s.object, slice, outcome)
 	}
@@ -56,5 +56,5 @@ func (s *streamRequest) loadWholeObject(slice manifest.Slice) (*segmentcache.Ent
 
 func (s *streamRequest) readObject() (*buffer.Buffer, error) {
 	index := int(s.object.Index)
-	return s.gateway.versions.readObject(s.request.Context(), s.version, index, fetch.Priority{Deadline: s.timing.Deadline, Sequence: s.describeSequence(index), Work: &s.work})
+	return s.server.Versions.ReadObject(s.request.Context(), s.version, index, fetch.Priority{Deadline: s.timing.Deadline, Sequence: s.describeSequence(index), Work: &s.work})
 }

@@ -1,4 +1,4 @@
-package gateway
+package response
 
 import (
 	"io"
@@ -29,7 +29,7 @@ type spillingReader struct {
 
 // transmitOnStream writes an HTTP/2 response and releases the body. A write keeps its argument for
 // as long as the viewer likes, so each one gets a copy.
-func (b *body) transmitOnStream(writer http.ResponseWriter, connection *nonblock.Conn) error {
+func (b *Body) transmitOnStream(writer http.ResponseWriter, connection *nonblock.Conn) error {
 	if b.size > smallChunkBytes {
 		connection.Cork() // Each frame would cost two system calls and two packets.
 		defer connection.Uncork()
@@ -37,18 +37,18 @@ func (b *body) transmitOnStream(writer http.ResponseWriter, connection *nonblock
 	reader, unsentBytes := &spillingReader{unread: b.parts}, b.size
 	reader.body, reader.abort = b, func() { _ = http.NewResponseController(writer).SetWriteDeadline(time.Unix(1, 0)) }
 	defer reader.close()
-	if b.gateway.exceedsSendingLimit() {
+	if b.sender.exceedsSendingLimit() {
 		reader.spill()
 	} else {
 		defer time.AfterFunc(slowResponseTime, reader.spill).Stop()
 	}
 	b.endReservations()
-	streamCount := &b.gateway.sendingStreams
+	streamCount := &b.sender.sendingStreams
 	streamCount.Add(1)
 	defer streamCount.Add(-1)
 	for unsentBytes > 0 {
 		chunkBytes := smallChunkBytes
-		if streamCount.Load()*largeChunkBytes <= b.gateway.limits.sending/chunkMemoryDivisor {
+		if streamCount.Load()*largeChunkBytes <= b.sender.limits.MemoryBytes/chunkMemoryDivisor {
 			chunkBytes = largeChunkBytes
 		}
 		chunk := buffer.Get(min(chunkBytes, unsentBytes))
@@ -89,17 +89,17 @@ func (r *spillingReader) spill() {
 	}
 	if err != nil {
 		r.closeFile()
-		r.reserve(&r.body.gateway.unspilledQuota)
+		r.reserve(&r.body.sender.unspilledQuota)
 		return
 	}
 	r.unread = nil
-	r.body.release()
+	r.body.Release()
 }
 
 func (r *spillingReader) close() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.body.release()
+	r.body.Release()
 	r.body = nil
 	r.finish()
 }

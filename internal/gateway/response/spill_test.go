@@ -1,4 +1,4 @@
-package gateway
+package response
 
 import (
 	"bytes"
@@ -13,7 +13,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -23,13 +22,10 @@ import (
 	"github.com/sovira/vodstore/internal/platform/nonblock"
 )
 
-var testLimits = memoryLimits{sending: 96 << 20, slowSending: 32 << 20}
+var testLimits = Limits{MemoryBytes: 96 << 20, SlowMemoryBytes: 32 << 20}
 
-func newSendingGateway(t *testing.T) *gateway {
-	return &gateway{
-		config: Config{SpoolDir: spool.Directory(t.TempDir())}, limits: testLimits, cache: segmentcache.New(0, 128<<20),
-		metrics: &metrics{spilledResponses: prometheus.NewCounter(prometheus.CounterOpts{})},
-	}
+func newTestSender(t *testing.T) *Sender {
+	return NewSender(testLimits, spool.Directory(t.TempDir()), &spool.Quota{}, nil)
 }
 
 func newConstantRead(object []byte) segmentcache.ReadFunc {
@@ -39,22 +35,22 @@ func newConstantRead(object []byte) segmentcache.ReadFunc {
 }
 
 // startObjectServer serves object from pooled memory, through a small send buffer.
-func startObjectServer(t *testing.T, g *gateway, object []byte, protocol string) (_ *httptest.Server, finished chan struct{}) {
+func startObjectServer(t *testing.T, sender *Sender, object []byte, protocol string) (_ *httptest.Server, finished chan struct{}) {
 	finished = make(chan struct{}, 8)
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		defer func() { finished <- struct{}{} }()
-		entry, _, err := g.cache.Get(request.Context(), segmentcache.Key{}, time.Now(), newConstantRead(object))
+		entry, _, err := segmentcache.New(0, 128<<20).Get(request.Context(), segmentcache.Key{}, time.Now(), newConstantRead(object))
 		assert.NoError(t, err)
-		response := body{gateway: g}
-		defer response.release()
-		response.appendSlice(entry, 0, len(object))
+		response := sender.NewBody()
+		defer response.Release()
+		response.AppendSlice(entry, 0, len(object))
 		writer.Header().Set("Content-Type", "video/mp4")
-		response.send(writer, request)
+		response.Send(writer, request)
 	}))
 	server.Listener = nonblock.Listener{Listener: server.Listener}
 	server.Config.ConnContext = func(ctx context.Context, connection net.Conn) context.Context {
 		assert.NoError(t, nonblock.Unwrap(connection).SetWriteBuffer(64<<10))
-		return addConnection(ctx, connection)
+		return AddConnection(ctx, connection)
 	}
 	if server.EnableHTTP2 = protocol == "h2"; protocol != "http" {
 		server.StartTLS()
@@ -69,16 +65,16 @@ func TestSlowViewerHoldsNoMemoryAndReceivesEveryByte(t *testing.T) {
 	object := make([]byte, 12<<20+1)
 	rand.Read(object)
 	for _, protocol := range []string{"http", "https", "h2"} {
-		for _, otherBytes := range []int64{testLimits.slowSending, testLimits.sending} {
+		for _, otherBytes := range []int64{testLimits.SlowMemoryBytes, testLimits.MemoryBytes} {
 			for _, hasSpool := range []bool{true, false} {
 				t.Run(fmt.Sprintf("%s,other_bytes=%d,spool=%t", protocol, otherBytes, hasSpool), func(t *testing.T) {
 					t.Parallel()
-					g := newSendingGateway(t)
+					sender := newTestSender(t)
 					if !hasSpool {
-						g.config.SpoolDir += "/missing"
+						sender.directory += "/missing"
 					}
-					g.sendingBytes.Store(otherBytes)
-					server, _ := startObjectServer(t, g, object, protocol)
+					sender.sendingBytes.Store(otherBytes)
+					server, _ := startObjectServer(t, sender, object, protocol)
 					for _, offset := range []int{0, 5000} { // The second request reuses the connection.
 						request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, server.URL, nil)
 						require.NoError(t, err)
@@ -88,7 +84,7 @@ func TestSlowViewerHoldsNoMemoryAndReceivesEveryByte(t *testing.T) {
 						response, err := server.Client().Do(request)
 						require.NoError(t, err)
 						if hasSpool {
-							require.Eventually(t, func() bool { return g.sendingBytes.Load() == otherBytes }, time.Minute, time.Millisecond)
+							require.Eventually(t, func() bool { return sender.sendingBytes.Load() == otherBytes }, time.Minute, time.Millisecond)
 						} else {
 							time.Sleep(slowResponseTime + 100*time.Millisecond)
 						}
@@ -96,7 +92,7 @@ func TestSlowViewerHoldsNoMemoryAndReceivesEveryByte(t *testing.T) {
 						require.NoError(t, errors.Join(err, response.Body.Close()))
 						require.True(t, bytes.Equal(object[offset:], received))
 					}
-					require.Eventually(t, func() bool { return g.sendingBytes.Load() == otherBytes }, time.Minute, time.Millisecond)
+					require.Eventually(t, func() bool { return sender.sendingBytes.Load() == otherBytes }, time.Minute, time.Millisecond)
 				})
 			}
 		}
@@ -107,11 +103,11 @@ func TestOldestStalledViewerIsAbortedBeyondTheQuota(t *testing.T) {
 	object := make([]byte, 12<<20)
 	for _, protocol := range []string{"http", "h2"} {
 		for _, suffix := range []spool.Directory{"", "/missing"} {
-			g := newSendingGateway(t)
-			g.config.SpoolDir += suffix
-			g.spillQuota.MaxBytes, g.unspilledQuota.MaxBytes = 2*int64(len(object)), 2*int64(len(object))
-			g.sendingBytes.Store(testLimits.sending)
-			server, finished := startObjectServer(t, g, object, protocol)
+			sender := newTestSender(t)
+			sender.directory += suffix
+			sender.spillQuota.MaxBytes, sender.unspilledQuota.MaxBytes = 2*int64(len(object)), 2*int64(len(object))
+			sender.sendingBytes.Store(testLimits.MemoryBytes)
+			server, finished := startObjectServer(t, sender, object, protocol)
 			var stalled []io.Reader
 			for range 3 {
 				response, err := server.Client().Get(server.URL)
@@ -132,14 +128,14 @@ func TestOldestStalledViewerIsAbortedBeyondTheQuota(t *testing.T) {
 }
 
 func TestLateSpillLeavesTheReusedBodyAlone(t *testing.T) {
-	g := newSendingGateway(t)
-	g.sendingBytes.Store(testLimits.sending)
-	response := body{gateway: g}
+	sender := newTestSender(t)
+	sender.sendingBytes.Store(testLimits.MemoryBytes)
+	response := sender.NewBody()
 	reader := &spillingReader{transmission: transmission{body: &response}}
 	reader.close()
-	entry, _, err := g.cache.Get(t.Context(), segmentcache.Key{}, time.Now(), newConstantRead([]byte("next")))
+	entry, _, err := segmentcache.New(0, 128<<20).Get(t.Context(), segmentcache.Key{}, time.Now(), newConstantRead([]byte("next")))
 	require.NoError(t, err)
-	response.appendSlice(entry, 0, 4)
+	response.AppendSlice(entry, 0, 4)
 	reader.spill()
 	require.Equal(t, [][]byte{[]byte("next")}, response.parts)
 }

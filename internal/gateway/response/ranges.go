@@ -1,4 +1,4 @@
-package gateway
+package response
 
 import (
 	"fmt"
@@ -18,10 +18,10 @@ var ignoredRangePattern = regexp.MustCompile(`,|=\s*-0+$`)
 // rangeSender writes length bytes of a representation, starting at offset.
 type rangeSender func(writer http.ResponseWriter, offset, length int64) error
 
-// serveRange evaluates the Range and conditional headers, and calls send if the response has a
+// ServeRange evaluates the Range and conditional headers, and calls send if the response has a
 // body. A failure before the first byte is returned, to become the response; a later one aborts
 // the connection. Content-Type must be set.
-func serveRange(writer http.ResponseWriter, request *http.Request, size int64, send rangeSender) (err error) {
+func ServeRange(writer http.ResponseWriter, request *http.Request, size int64, send rangeSender) (err error) {
 	status := evaluateHeaders(writer, request, size)
 	if status >= http.StatusBadRequest {
 		name := "Range"
@@ -53,9 +53,9 @@ func evaluateHeaders(writer http.ResponseWriter, request *http.Request, size int
 	if byteRange := request.Header.Get("Range"); !strings.HasPrefix(byteRange, "bytes=") || ignoredRangePattern.MatchString(byteRange) {
 		request.Header.Del("Range")
 	}
-	recorder := &statusRecorder{ResponseWriter: writer}
+	recorder := &StatusRecorder{ResponseWriter: writer}
 	http.ServeContent(recorder, &http.Request{Method: http.MethodHead, Header: request.Header}, "", time.Time{}, io.NewSectionReader(nil, 0, size))
-	return recorder.status
+	return recorder.Status
 }
 
 // deferredWriter withholds the status line until the first byte of the body.
@@ -77,3 +77,12 @@ func (w *deferredWriter) Write(data []byte) (int, error) {
 	w.sendHeader()
 	return w.ResponseWriter.Write(data)
 }
+
+// StatusRecorder keeps the status and the headers of a response, and discards its body.
+type StatusRecorder struct {
+	http.ResponseWriter
+	Status int
+}
+
+func (r *StatusRecorder) WriteHeader(status int)         { r.Status = status }
+func (r *StatusRecorder) Write(data []byte) (int, error) { return len(data), nil }

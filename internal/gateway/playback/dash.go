@@ -1,4 +1,4 @@
-package gateway
+package playback
 
 import (
 	"context"
@@ -16,6 +16,8 @@ import (
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/fragment/fetch"
 	"github.com/sovira/vodstore/internal/gateway/deadline"
+	"github.com/sovira/vodstore/internal/gateway/references"
+	"github.com/sovira/vodstore/internal/gateway/versions"
 	"github.com/sovira/vodstore/internal/platform/buffer"
 )
 
@@ -43,16 +45,16 @@ func formatDASHPath(playbackPath string) string {
 
 func isDASHStart(request *http.Request) bool { return strings.HasSuffix(request.URL.Path, dashSuffix) }
 
-// addManifestFields completes a record with what only the manifest tells.
-func addManifestFields(record *api.Video, m *manifest.Manifest) {
+// AddManifestFields completes a record with what only the manifest tells.
+func AddManifestFields(record *api.Video, m *manifest.Manifest) {
 	if record.Warnings = m.Warnings; dash.HasMPD(m) {
 		record.DASHPath = formatDASHPath(record.PlaybackPath)
 	}
 }
 
 // renderStart returns the pieces of a stream's first document. A package without playlists starts with its MPD in any case.
-func (a *fileAccess) renderStart(request *http.Request, version *openVersion, uriPrefix string) (contentType string, pieces [][]byte, err error) {
-	m := version.layout.Manifest
+func (a *fileAccess) renderStart(request *http.Request, version *versions.Version, uriPrefix string) (contentType string, pieces [][]byte, err error) {
+	m := version.Layout.Manifest
 	if !isDASHStart(request) && (m.Package == nil || m.Package.Multivariant != "") {
 		return hls.PlaylistContentType, [][]byte{hls.RenderMultivariant(m, uriPrefix)}, nil
 	}
@@ -60,7 +62,7 @@ func (a *fileAccess) renderStart(request *http.Request, version *openVersion, ur
 	if m.Package != nil {
 		uploadedPath = m.Package.MPDPath
 	}
-	mpd, err := a.mpds.Get(request.Context(), version.placement.Load().Version, otter.LoaderFunc[video.Version, dash.SplitMPD](func(ctx context.Context, _ video.Version) (dash.SplitMPD, error) {
+	mpd, err := a.mpds.Get(request.Context(), version.GetPlacement().Version, otter.LoaderFunc[video.Version, dash.SplitMPD](func(ctx context.Context, _ video.Version) (dash.SplitMPD, error) {
 		text, err := loadMPD(m, uploadedPath, a.newSharedReader(ctx, version))
 		if err != nil {
 			return nil, err
@@ -82,17 +84,17 @@ func loadMPD(m *manifest.Manifest, uploadedPath string, read dash.ResourceReader
 }
 
 // checkMPD keeps a link from being issued that no viewer could play.
-func (g *gateway) checkMPD(ctx context.Context, placement *video.Placement) error {
-	version, err := g.versions.openForDownload(ctx, placement)
-	if err == nil && !dash.HasMPD(version.layout.Manifest) {
+func (s *Server) checkMPD(ctx context.Context, placement *video.Placement) error {
+	version, err := s.Versions.OpenForDownload(ctx, placement)
+	if err == nil && !dash.HasMPD(version.Layout.Manifest) {
 		err = api.NewProblem(http.StatusConflict, "video %q has no DASH link, because its segments are not plain fragmented MP4 and it was not uploaded with an MPD", placement.ID)
 	}
 	return err
 }
 
 // newSharedReader returns a reader for a result that concurrent callers share, so it outlives ctx.
-func (a *fileAccess) newSharedReader(ctx context.Context, version *openVersion) func(hls.Resource) (string, error) {
-	return newResourceReader(func(index int) (*buffer.Buffer, error) {
-		return a.versions.readObject(context.WithoutCancel(ctx), version, index, fetch.Priority{Deadline: time.Now().Add(deadline.StartSlack)})
+func (a *fileAccess) newSharedReader(ctx context.Context, version *versions.Version) func(hls.Resource) (string, error) {
+	return references.NewResourceReader(func(index int) (*buffer.Buffer, error) {
+		return a.versions.ReadObject(context.WithoutCancel(ctx), version, index, fetch.Priority{Deadline: time.Now().Add(deadline.StartSlack)})
 	})
 }

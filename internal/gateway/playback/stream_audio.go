@@ -1,4 +1,4 @@
-package gateway
+package playback
 
 import (
 	"cmp"
@@ -18,7 +18,7 @@ const (
 
 // findAudioPart returns the bytes of the selected object that follow the first rendition's.
 func (s *streamRequest) findAudioPart() (part segmentcache.Key, found bool) {
-	renditions, part := s.version.layout.Manifest.Renditions, s.object
+	renditions, part := s.version.Layout.Manifest.Renditions, s.object
 	if len(renditions) < 2 {
 		return part, false
 	}
@@ -33,11 +33,11 @@ func (s *streamRequest) findAudioPart() (part segmentcache.Key, found bool) {
 }
 
 func (s *streamRequest) loadAudio(slice manifest.Slice, audio segmentcache.Key) error {
-	entry := s.gateway.cache.Find(audio)
+	entry := s.server.Cache.Find(audio)
 	if entry == nil {
 		return s.loadPairedSlice(slice, audio, s.object)
 	}
-	s.gateway.cache.Unpin(audio)
+	s.server.Cache.Unpin(audio)
 	s.appendEntry(entry, audio, slice, segmentcache.Hit)
 	return nil
 }
@@ -49,14 +49,14 @@ func (s *streamRequest) loadPairedSlice(slice manifest.Slice, own, other segment
 	if err != nil {
 		return err
 	}
-	g, lifetime := s.gateway, objectPinLifetime
+	server, lifetime := s.server, objectPinLifetime
 	if other.IsPart {
 		lifetime = audioPinLifetime
 	}
-	g.pinMutex.Lock()
-	defer g.pinMutex.Unlock()
-	if !g.cache.Unpin(own) {
-		g.cache.Pin(other, entry, lifetime)
+	server.pinMutex.Lock()
+	defer server.pinMutex.Unlock()
+	if !server.Cache.Unpin(own) {
+		server.Cache.Pin(other, entry, lifetime)
 	}
 	return nil
 }

@@ -1,4 +1,4 @@
-package gateway
+package playback
 
 import (
 	"context"
@@ -17,37 +17,38 @@ import (
 // /play/<id>/<version>/<stream token>/<resource>. The token of a converted video or a title starts with the
 // version of its files and a dot, so the rest of the path, which caches use as their key, is unchanged.
 const (
-	playPrefix     = "/play/"
+	PathPrefix     = "/play/"
 	playbackSuffix = ".m3u8"
 )
 
-func (g *gateway) signPlaybackPath(record *video.Record) (path string, expiresAt time.Time) {
-	expiresAt = time.Now().Add(g.config.PlaybackPathLifetime)
-	return g.signPlaybackPathUntil(record, expiresAt), expiresAt
+// SignPlaybackPath returns a path with the default lifetime.
+func (s *Server) SignPlaybackPath(record *video.Record) (path string, expiresAt time.Time) {
+	expiresAt = time.Now().Add(s.PlaybackPathLifetime)
+	return s.signPlaybackPathUntil(record, expiresAt), expiresAt
 }
 
-func (g *gateway) signPlaybackPathUntil(record *video.Record, expiresAt time.Time) string {
+func (s *Server) signPlaybackPathUntil(record *video.Record, expiresAt time.Time) string {
 	claims := signing.Claims{Reference: video.Reference{ID: record.ID}, StreamID: uint64(record.CreatedAt.UnixNano()), ExpiresAt: expiresAt}
-	return playPrefix + record.ID + "/" + g.secrets.Load().signingKeys.Sign(claims) + playbackSuffix
+	return PathPrefix + record.ID + "/" + s.GetSigningKeys().Sign(claims) + playbackSuffix
 }
 
 // getSignedVideo returns the current version of the video for which a playback path was issued.
-func (g *gateway) getSignedVideo(ctx context.Context, claims signing.Claims) (*video.Placement, error) {
+func (s *Server) getSignedVideo(ctx context.Context, claims signing.Claims) (*video.Placement, error) {
 	createdAt := time.Unix(0, int64(claims.StreamID))
 	if claims.StreamID == 0 { // A v0.4.0 gateway issued the path, no later than this.
-		createdAt = claims.ExpiresAt.Add(time.Second - g.config.PlaybackPathLifetime)
+		createdAt = claims.ExpiresAt.Add(time.Second - s.PlaybackPathLifetime)
 	}
-	return g.catalog.GetVideoSince(ctx, claims.ID, createdAt)
+	return s.Catalog.GetVideoSince(ctx, claims.ID, createdAt)
 }
 
 // signStream returns a new stream's ID and its URI prefix, relative to the playback path.
-func (g *gateway) signStream(record *video.Record, urlVersion video.Version, now time.Time) (streamID uint64, uriPrefix string) {
-	claims := signing.Claims{Reference: record.Reference(), StreamID: rand.Uint64(), ExpiresAt: now.Add(g.config.StreamLifetime)}
+func (s *Server) signStream(record *video.Record, urlVersion video.Version, now time.Time) (streamID uint64, uriPrefix string) {
+	claims := signing.Claims{Reference: record.Reference(), StreamID: rand.Uint64(), ExpiresAt: now.Add(s.StreamLifetime)}
 	uriPrefix = urlVersion.String() + "/"
 	if urlVersion != record.Version {
 		claims.Reference, uriPrefix = bindOrigin(record.ID, urlVersion, record.Version), uriPrefix+record.Version.String()+"."
 	}
-	return claims.StreamID, uriPrefix + g.secrets.Load().signingKeys.Sign(claims) + "/"
+	return claims.StreamID, uriPrefix + s.GetSigningKeys().Sign(claims) + "/"
 }
 
 // bindOrigin returns a reference whose signature covers both versions. No video ID contains a slash.
@@ -56,7 +57,7 @@ func bindOrigin(id string, origin, version video.Version) video.Reference {
 }
 
 // verifyToken returns claims whose version is that of the files.
-func (g *gateway) verifyToken(token string, reference video.Reference, now time.Time) (signing.Claims, error) {
+func (s *Server) verifyToken(token string, reference video.Reference, now time.Time) (signing.Claims, error) {
 	signed := reference
 	if versionText, rest, isConverted := strings.Cut(token, "."); isConverted {
 		version, _ := video.ParseVersion(versionText)
@@ -65,16 +66,16 @@ func (g *gateway) verifyToken(token string, reference video.Reference, now time.
 		}
 		token, signed = rest, bindOrigin(reference.ID, reference.Version, version)
 	}
-	claims, err := g.secrets.Load().signingKeys.Verify(token, signed, now)
+	claims, err := s.GetSigningKeys().Verify(token, signed, now)
 	claims.ID = reference.ID
 	return claims, err
 }
 
 // verifyPath returns what path grants. resourcePath is empty for a playback path.
-func (g *gateway) verifyPath(path string, now time.Time) (claims signing.Claims, resourcePath string, err error) {
+func (s *Server) verifyPath(path string, now time.Time) (claims signing.Claims, resourcePath string, err error) {
 	reference, token, resourcePath, valid := splitPath(path)
 	if err = signing.ErrInvalid; valid {
-		claims, err = g.verifyToken(token, reference, now)
+		claims, err = s.verifyToken(token, reference, now)
 	}
 	if err != nil {
 		return claims, "", api.NewProblem(http.StatusForbidden, "%s", err)
@@ -83,7 +84,7 @@ func (g *gateway) verifyPath(path string, now time.Time) (claims signing.Claims,
 }
 
 func splitPath(path string) (reference video.Reference, token, resourcePath string, valid bool) {
-	rest, hasPrefix := strings.CutPrefix(path, playPrefix)
+	rest, hasPrefix := strings.CutPrefix(path, PathPrefix)
 	reference.ID, rest, _ = strings.Cut(rest, "/")
 	versionText, streamPath, isStream := strings.Cut(rest, "/")
 	if !isStream {
@@ -99,22 +100,22 @@ func splitPath(path string) (reference video.Reference, token, resourcePath stri
 	return reference, token, resourcePath, valid
 }
 
-// authorizePlayback lets a caching proxy check the path in X-Original-URI before it serves a
+// Authorize lets a caching proxy check the path in X-Original-URI before it serves a
 // resource that it shares among viewers.
-func (g *gateway) authorizePlayback(writer http.ResponseWriter, request *http.Request) error {
+func (s *Server) Authorize(writer http.ResponseWriter, request *http.Request) error {
 	original, err := url.ParseRequestURI(request.Header.Get("X-Original-Uri"))
 	// A proxy that resolves dot segments would serve another resource than the one signed for.
 	if err != nil || strings.Contains(original.Path+"/", "/../") {
 		return api.NewProblem(http.StatusForbidden, "X-Original-URI is not a playback path")
 	}
-	claims, resourcePath, err := g.verifyPath(original.Path, time.Now())
+	claims, resourcePath, err := s.verifyPath(original.Path, time.Now())
 	if err != nil {
 		return err
 	}
-	if resourcePath != "" && g.versions.takedowns.IsRemoved(request.Context(), claims.Reference) {
+	if resourcePath != "" && s.Versions.Takedowns.IsRemoved(request.Context(), claims.Reference) {
 		return api.NewProblem(http.StatusForbidden, "version %s of video %q has been deleted", claims.Version, claims.ID)
 	}
-	if err := g.files.authorize(request.Context(), claims.Reference, resourcePath); err != nil {
+	if err := s.files.authorize(request.Context(), claims.Reference, resourcePath); err != nil {
 		return err
 	}
 	writer.WriteHeader(http.StatusNoContent)

@@ -1,20 +1,23 @@
-package gateway
+package playback
 
 import (
 	"net/http"
 	"time"
 
 	"github.com/sovira/vodstore/internal/format/hls"
+	"github.com/sovira/vodstore/internal/gateway/response"
 	"github.com/sovira/vodstore/internal/gateway/segmentcache"
+	"github.com/sovira/vodstore/internal/gateway/versions"
 	"github.com/sovira/vodstore/internal/model"
 )
 
 // streamRequest is one request of a running stream. Its state is here and not in stack frames: a
 // request that waits with under 3.2 KiB of frames has a stack of 8 KiB, not 16 (journal/gateway-memory.md).
 type streamRequest struct {
-	body
+	server    *Server
+	body      response.Body
 	request   *http.Request
-	version   *openVersion
+	version   *versions.Version
 	streamID  uint64
 	startedAt time.Time // of the stream
 	arrivedAt time.Time
@@ -27,8 +30,8 @@ type streamRequest struct {
 }
 
 func (s *streamRequest) serve(writer http.ResponseWriter) error {
-	defer s.release()
-	isCompressed := s.resource.Kind == hls.KindPlaylist && negotiateGzip(writer.Header(), s.request, s.resource.Size())
+	defer s.body.Release()
+	isCompressed := s.resource.Kind == hls.KindPlaylist && response.NegotiateGzip(writer.Header(), s.request, s.resource.Size())
 	if len(s.resource.Slices) > 1 || s.request.Method == http.MethodHead || len(s.request.Header["If-None-Match"])+len(s.request.Header["Range"]) > 0 {
 		// These may need only a part of the resource, or none.
 		return s.serveBySlice(writer)
@@ -37,9 +40,9 @@ func (s *streamRequest) serve(writer http.ResponseWriter) error {
 		return err
 	}
 	if isCompressed {
-		s.compress(writer.Header())
+		s.body.Compress(writer.Header())
 	}
-	s.send(writer, s.request)
+	s.body.Send(writer, s.request)
 	return nil
 }
 
@@ -47,14 +50,14 @@ func (s *streamRequest) serve(writer http.ResponseWriter) error {
 // a file that playlists address by byte range has one slice for each segment of a whole rendition.
 func (s *streamRequest) serveBySlice(writer http.ResponseWriter) error {
 	whole := s.resource
-	return serveRange(writer, s.request, whole.Size(), func(writer http.ResponseWriter, offset, length int64) error {
+	return response.ServeRange(writer, s.request, whole.Size(), func(writer http.ResponseWriter, offset, length int64) error {
 		for end := offset + length; offset < end; {
 			sliceEnd := min(findSliceEnd(&whole, offset), end)
 			s.resource, s.arrivedAt = whole.SelectRange(offset, sliceEnd-offset), time.Now()
 			if err := s.load(); err != nil {
 				return err
 			}
-			s.transmit(writer, s.request)
+			s.body.Transmit(writer, s.request)
 			offset = sliceEnd
 		}
 		return nil
@@ -78,14 +81,14 @@ func (s *streamRequest) load() error {
 		return err
 	}
 	defer s.endLoad()
-	s.appendBytes(s.resource.Body)
+	s.body.AppendBytes(s.resource.Body)
 	for _, slice := range s.resource.Slices {
 		if err := s.loadSlice(slice); err != nil {
 			return err
 		}
 	}
 	if s.resource.Kind == hls.KindSegment {
-		s.gateway.recordSegment(s.timing.Timing, s.arrivedAt, s.resource.Duration, s.size)
+		s.server.recordSegment(s.timing.Timing, s.arrivedAt, s.resource.Duration, s.body.GetSize())
 	}
 	return nil
 }

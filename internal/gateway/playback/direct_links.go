@@ -1,4 +1,4 @@
-package gateway
+package playback
 
 import (
 	"bytes"
@@ -12,6 +12,7 @@ import (
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/format/hls"
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/gateway/response"
 	"github.com/sovira/vodstore/internal/gateway/signing"
 )
 
@@ -34,7 +35,7 @@ type directLink struct {
 }
 
 func parseDirectLink(path string) (link directLink, found bool) {
-	id, rest, _ := strings.Cut(strings.TrimPrefix(path, playPrefix), "/")
+	id, rest, _ := strings.Cut(strings.TrimPrefix(path, PathPrefix), "/")
 	linkType, rest, _ := strings.Cut(rest, "/")
 	link.id, link.linkType = id, api.LinkType(linkType)
 	link.token, link.name, _ = strings.Cut(rest, "/")
@@ -45,53 +46,54 @@ func (l *directLink) getSignedReference() video.Reference {
 	return video.Reference{ID: l.id + "/" + string(l.linkType) + "/" + l.name}
 }
 
-func (g *gateway) signDirectLink(record *video.Record, linkType api.LinkType, name string, expiresAt time.Time) string {
+func (s *Server) signDirectLink(record *video.Record, linkType api.LinkType, name string, expiresAt time.Time) string {
 	link := directLink{id: record.ID, linkType: linkType, name: name}
-	token := g.secrets.Load().signingKeys.Sign(signing.Claims{Reference: link.getSignedReference(), StreamID: uint64(record.CreatedAt.UnixNano()), ExpiresAt: expiresAt})
-	return fmt.Sprintf("%s%s/%s/%s/%s", playPrefix, record.ID, linkType, token, hls.EscapePath(name))
+	token := s.GetSigningKeys().Sign(signing.Claims{Reference: link.getSignedReference(), StreamID: uint64(record.CreatedAt.UnixNano()), ExpiresAt: expiresAt})
+	return fmt.Sprintf("%s%s/%s/%s/%s", PathPrefix, record.ID, linkType, token, hls.EscapePath(name))
 }
 
 // signMP4Path names the version: a player requests many ranges, which must be of one file.
-func (g *gateway) signMP4Path(record *video.Record, expiresAt time.Time) string {
-	return g.signDirectLink(record, api.LinkMP4, record.Version.String()+mp4Suffix, expiresAt)
+func (s *Server) signMP4Path(record *video.Record, expiresAt time.Time) string {
+	return s.signDirectLink(record, api.LinkMP4, record.Version.String()+mp4Suffix, expiresAt)
 }
 
 // signFilePath returns a path that follows overwrites. A zero expiresAt means no expiry.
-func (g *gateway) signFilePath(record *video.Record, filePath string, expiresAt time.Time) string {
-	return g.signDirectLink(record, api.LinkFile, filePath, cmp.Or(expiresAt, noExpiry))
+func (s *Server) signFilePath(record *video.Record, filePath string, expiresAt time.Time) string {
+	return s.signDirectLink(record, api.LinkFile, filePath, cmp.Or(expiresAt, noExpiry))
 }
 
-func isDirectLink(path string) bool {
+// IsDirectLink reports whether path has the form of an MP4 link or a file link.
+func IsDirectLink(path string) bool {
 	_, found := parseDirectLink(path)
 	return found
 }
 
-func (g *gateway) serveDirectLink(writer http.ResponseWriter, request *http.Request) error {
+func (s *Server) serveDirectLink(writer http.ResponseWriter, request *http.Request) error {
 	link, _ := parseDirectLink(request.URL.Path)
-	claims, err := g.secrets.Load().signingKeys.Verify(link.token, link.getSignedReference(), time.Now())
+	claims, err := s.GetSigningKeys().Verify(link.token, link.getSignedReference(), time.Now())
 	if err != nil {
 		return api.NewProblem(http.StatusForbidden, "%s", err)
 	}
 	writer.Header()["X-Content-Type-Options"] = noSniff
 	if claims.ID = link.id; link.linkType == api.LinkFile {
-		return g.servePublicFile(writer, request, claims, link.name)
+		return s.servePublicFile(writer, request, claims, link.name)
 	}
 	if claims.Version, err = video.ParseVersion(strings.TrimSuffix(link.name, mp4Suffix)); err != nil {
 		return err
 	}
-	placement, err := g.catalog.GetVersion(request.Context(), claims.Reference)
+	placement, err := s.Catalog.GetVersion(request.Context(), claims.Reference)
 	if err != nil {
 		return err
 	}
-	version, err := g.versions.openForDownload(request.Context(), placement)
+	version, err := s.Versions.OpenForDownload(request.Context(), placement)
 	if err != nil {
 		return err
 	}
 	header := writer.Header()
-	header["Content-Type"], header["Etag"], header["Cache-Control"] = []string{"video/mp4"}, version.entityTag, []string{"private"}
-	return serveRange(writer, request, placement.Size, func(writer http.ResponseWriter, offset, length int64) error {
-		isRemoved := func() bool { return g.versions.takedowns.WasRecentlyRemoved(claims.Reference) }
-		return g.copySource(request.Context(), revocableWriter{timeoutWriter{writer}, isRemoved}, version, offset, length)
+	header["Content-Type"], header["Etag"], header["Cache-Control"] = []string{"video/mp4"}, version.EntityTag, []string{"private"}
+	return response.ServeRange(writer, request, placement.Size, func(writer http.ResponseWriter, offset, length int64) error {
+		isRemoved := func() bool { return s.Versions.Takedowns.WasRecentlyRemoved(claims.Reference) }
+		return s.Downloads.Copy(request.Context(), revocableWriter{response.TimeoutWriter{Response: writer}, isRemoved}, version.NewDownloadSource(), offset, length)
 	})
 }
 
@@ -108,13 +110,13 @@ func (w revocableWriter) Write(data []byte) (int, error) {
 	return w.destination.Write(data)
 }
 
-func (g *gateway) servePublicFile(writer http.ResponseWriter, request *http.Request, claims signing.Claims, filePath string) error {
+func (s *Server) servePublicFile(writer http.ResponseWriter, request *http.Request, claims signing.Claims, filePath string) error {
 	ctx, header := request.Context(), writer.Header()
-	placement, err := g.getSignedVideo(ctx, claims)
+	placement, err := s.getSignedVideo(ctx, claims)
 	if err != nil {
 		return err
 	}
-	if err := g.checkFileIsPublic(ctx, placement, filePath); err != nil {
+	if err := s.checkFileIsPublic(ctx, placement, filePath); err != nil {
 		return err
 	}
 	entityTag := placement.GetPublicVersion().FormatEntityTag()
@@ -123,16 +125,16 @@ func (g *gateway) servePublicFile(writer http.ResponseWriter, request *http.Requ
 		writer.WriteHeader(http.StatusNotModified)
 		return nil
 	}
-	version, resource, err := g.openPackageFile(ctx, placement, filePath)
+	version, resource, err := s.openPackageFile(ctx, placement, filePath)
 	if err != nil {
 		return err
 	}
 	header.Set("Content-Type", resource.ContentType)
-	return serveRange(writer, request, resource.Size(), func(writer http.ResponseWriter, offset, length int64) error {
-		selected, destination := resource.SelectRange(offset, length), timeoutWriter{writer}
+	return response.ServeRange(writer, request, resource.Size(), func(writer http.ResponseWriter, offset, length int64) error {
+		selected, destination := resource.SelectRange(offset, length), response.TimeoutWriter{Response: writer}
 		if _, err := bytes.NewReader(selected.Body).WriteTo(destination); err != nil {
 			return err
 		}
-		return g.downloads.CopySlices(ctx, destination, g.newDownloadSource(version), selected.Slices)
+		return s.Downloads.CopySlices(ctx, destination, version.NewDownloadSource(), selected.Slices)
 	})
 }

@@ -1,4 +1,4 @@
-package gateway
+package versions
 
 import (
 	"cmp"
@@ -9,7 +9,7 @@ import (
 
 // addVersionBytes counts a version that is being opened. Beyond the limit it closes the least recently
 // used eighth. Eviction by frequency would reject the video of a single viewer on each of its requests.
-func (t *versionTable) addVersionBytes(byteCount int64) {
+func (t *Table) addVersionBytes(byteCount int64) {
 	t.evictionMutex.Lock()
 	defer t.evictionMutex.Unlock()
 	if t.estimatedBytes += byteCount; t.estimatedBytes <= t.maxBytes {

@@ -1,8 +1,6 @@
-package gateway
+package playback
 
 import (
-	"context"
-
 	"github.com/sovira/vodstore/internal/format/erasure"
 	"github.com/sovira/vodstore/internal/format/hls"
 	"github.com/sovira/vodstore/internal/format/manifest"
@@ -20,7 +18,7 @@ func (s *streamRequest) isSmallRange(slice manifest.Slice) bool {
 // loadSmallRange reads only the data fragments that contain slice. Their block checksums, which
 // cover the version and the position, verify them in place of the object's.
 func (s *streamRequest) loadSmallRange(slice manifest.Slice) error {
-	cache, whole := s.gateway.cache, s.object
+	cache, whole := s.server.Cache, s.object
 	if entry := cache.Find(whole); entry != nil {
 		s.appendEntry(entry, whole, slice, segmentcache.Hit)
 		return nil
@@ -40,11 +38,7 @@ func (s *streamRequest) loadSmallRange(slice manifest.Slice) error {
 }
 
 func (s *streamRequest) readFragment(key segmentcache.Key, fragment uint8) (*buffer.Buffer, error) {
-	ctx, cancel := context.WithDeadline(s.request.Context(), s.timing.Deadline.Add(readTimeout))
-	defer cancel()
-	block, err := readWithRefresh(ctx, s.gateway.versions, s.version, func(placement *video.Placement) (*buffer.Buffer, error) {
-		return s.gateway.reader.ReadBlock(ctx, placement, s.version.layout, int(key.Index), fragment, fetch.Priority{Deadline: s.timing.Deadline, Source: s.version, Work: &s.work})
-	})
+	block, err := s.server.Versions.ReadBlock(s.request.Context(), s.version, int(key.Index), fragment, fetch.Priority{Deadline: s.timing.Deadline, Work: &s.work})
 	if err != nil {
 		return nil, err
 	}

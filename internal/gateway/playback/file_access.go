@@ -1,4 +1,4 @@
-package gateway
+package playback
 
 import (
 	"context"
@@ -15,6 +15,8 @@ import (
 	"github.com/sovira/vodstore/internal/format/hls"
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/gateway/references"
+	"github.com/sovira/vodstore/internal/gateway/versions"
+	"github.com/sovira/vodstore/internal/metadata/catalog"
 )
 
 const (
@@ -31,7 +33,8 @@ var streamResourcePattern = regexp.MustCompile(`(\.(m3u8|m4s|ts|bin|cmf[av]|aac|
 
 // fileAccess decides which files of a package viewers may fetch (journal/unreferenced-files.md).
 type fileAccess struct {
-	versions     *versionTable
+	catalog      *catalog.Catalog
+	versions     *versions.Table
 	mpds         *otter.Cache[video.Version, dash.SplitMPD]
 	unreferenced *otter.Cache[video.Version, map[string]bool]
 	// lastPublic answers only while metadata does not.
@@ -39,9 +42,9 @@ type fileAccess struct {
 	retryAt    atomic.Int64 // Unix nanoseconds
 }
 
-func newFileAccess(versions *versionTable) *fileAccess {
+func newFileAccess(store *catalog.Catalog, table *versions.Table) *fileAccess {
 	return &fileAccess{
-		versions: versions, mpds: newMPDCache(),
+		catalog: store, versions: table, mpds: newMPDCache(),
 		unreferenced: otter.Must(&otter.Options[video.Version, map[string]bool]{
 			MaximumWeight: maxFileAccessBytes,
 			Weigher:       func(_ video.Version, paths map[string]bool) uint32 { return uint32(setEntryBytes * (2 + len(paths))) },
@@ -56,13 +59,13 @@ func newFileAccess(versions *versionTable) *fileAccess {
 }
 
 // resolve is hls.Resolve for a viewer, to whom a hidden file does not exist.
-func (a *fileAccess) resolve(ctx context.Context, version *openVersion, resourcePath string) (resource hls.Resource, err error) {
-	resource, found := hls.Resolve(version.layout.Manifest, resourcePath)
+func (a *fileAccess) resolve(ctx context.Context, version *versions.Version, resourcePath string) (resource hls.Resource, err error) {
+	resource, found := hls.Resolve(version.Layout.Manifest, resourcePath)
 	if found && resource.Kind == hls.KindOther {
 		found, err = a.isServed(ctx, version, resourcePath)
 	}
 	if !found && err == nil {
-		err = api.NewProblem(http.StatusForbidden, "the path's signature covers no resource %.200q of video %q", resourcePath, version.placement.Load().ID)
+		err = api.NewProblem(http.StatusForbidden, "the path's signature covers no resource %.200q of video %q", resourcePath, version.GetPlacement().ID)
 	}
 	return resource, err
 }
@@ -73,11 +76,11 @@ func (a *fileAccess) authorize(ctx context.Context, reference video.Reference, r
 	if resourcePath == "" {
 		return nil
 	}
-	if _, isOpen := a.versions.versions.GetEntryQuietly(reference.Version); !isOpen && streamResourcePattern.MatchString(path.Base(resourcePath)) && !a.tryOpen(ctx, reference) {
+	if !a.versions.IsOpen(reference.Version) && streamResourcePattern.MatchString(path.Base(resourcePath)) && !a.tryOpen(ctx, reference) {
 		return nil
 	}
-	version, err := a.versions.openReference(ctx, reference, time.Now())
-	if err == nil && version.layout.Manifest.Package != nil {
+	version, err := a.versions.OpenReference(ctx, reference, time.Now())
+	if err == nil && version.Layout.Manifest.Package != nil {
 		_, err = a.resolve(ctx, version, resourcePath)
 	}
 	return err
@@ -87,7 +90,7 @@ func (a *fileAccess) authorize(ctx context.Context, reference video.Reference, r
 func (a *fileAccess) tryOpen(ctx context.Context, reference video.Reference) bool {
 	result := make(chan error, 1)
 	go func() {
-		_, err := a.versions.openReference(ctx, reference, time.Now())
+		_, err := a.versions.OpenReference(ctx, reference, time.Now())
 		result <- err
 	}()
 	select {
@@ -98,10 +101,10 @@ func (a *fileAccess) tryOpen(ctx context.Context, reference video.Reference) boo
 	}
 }
 
-func (a *fileAccess) isServed(ctx context.Context, version *openVersion, filePath string) (bool, error) {
-	reference := version.placement.Load().Reference()
+func (a *fileAccess) isServed(ctx context.Context, version *versions.Version, filePath string) (bool, error) {
+	reference := version.GetPlacement().Reference()
 	unreferenced, err := a.unreferenced.Get(ctx, reference.Version, otter.LoaderFunc[video.Version, map[string]bool](func(ctx context.Context, _ video.Version) (map[string]bool, error) {
-		return references.FindUnreferenced(version.layout.Manifest, a.newSharedReader(ctx, version))
+		return references.FindUnreferenced(version.Layout.Manifest, a.newSharedReader(ctx, version))
 	}))
 	if err != nil || !unreferenced[filePath] {
 		return err == nil, err
@@ -121,7 +124,7 @@ func (a *fileAccess) loadPublicFiles(ctx context.Context, reference video.Refere
 		ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), patternLookupTimeout)
 		defer cancel()
 	}
-	patterns, err := a.versions.catalog.GetPublicPatterns(ctx, reference)
+	patterns, err := a.catalog.GetPublicPatterns(ctx, reference)
 	if err != nil && hasLast {
 		a.retryAt.Store(time.Now().Add(patternRetryInterval).UnixNano())
 		return last, nil

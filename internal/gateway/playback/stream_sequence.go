@@ -1,4 +1,4 @@
-package gateway
+package playback
 
 import (
 	"strings"
@@ -16,11 +16,11 @@ func (s *streamRequest) describeSequence(index int) fetch.Sequence {
 	if s.timing.IsExcess || s.resource.Kind == hls.KindOther {
 		return fetch.Sequence{}
 	}
-	sequence := fetch.Sequence{ReaderID: uint32(s.streamID) | 1, End: s.version.layout.Manifest.GetRunEnd(index)}
-	if s.isPaired && !s.gateway.cache.CanHold(int(s.object.Length)) {
+	sequence := fetch.Sequence{ReaderID: uint32(s.streamID) | 1, End: s.version.Layout.Manifest.GetRunEnd(index)}
+	if s.isPaired && !s.server.Cache.CanHold(int(s.object.Length)) {
 		sequence.UseCount = 2 // The storage nodes hold the object for its other rendition.
 	}
-	if s.version.layout.Manifest.Package != nil {
+	if s.version.Layout.Manifest.Package != nil {
 		s.adaptToPackage(&sequence, index)
 	}
 	return sequence
@@ -36,5 +36,5 @@ func (s *streamRequest) adaptToPackage(sequence *fetch.Sequence, index int) {
 		sequence.End, sequence.UseCount = index+1, 2
 	}
 	sequence.IsTentative = isStarting && (!isSegment || s.timing.IsUrgent) &&
-		strings.Count(s.version.layout.Manifest.Package.Multivariant, "#EXT-X-STREAM-INF") > 1
+		strings.Count(s.version.Layout.Manifest.Package.Multivariant, "#EXT-X-STREAM-INF") > 1
 }

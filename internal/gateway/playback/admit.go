@@ -1,0 +1,39 @@
+package playback
+
+import (
+	"context"
+	"math/rand/v2"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/gateway/admission"
+)
+
+// admitStart returns a problem unless the stream fits, now or under the next plan.
+func (s *Server) admitStart(ctx context.Context, header http.Header, placement *video.Placement) error {
+	hold := s.admission.Admit(placement)
+	if hold == nil {
+		return nil
+	}
+	select {
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-hold.NextPlan:
+	case <-time.After(admission.MaxHold):
+	}
+	if s.admission.AdmitHeld(hold) {
+		return nil
+	}
+	s.metrics.refusals.Inc()
+	// A random delay keeps refused viewers from returning together.
+	header.Set("Retry-After", strconv.Itoa(2+rand.IntN(4)))
+	return api.NewProblem(http.StatusServiceUnavailable, "the storage nodes of video %q have no capacity for another stream", placement.ID)
+}
+
+func (s *Server) getServerState(id video.NodeID) admission.ServerState {
+	state := s.Reader.GetServerState(id)
+	return admission.ServerState{Suspected: state.Suspected, Utilization: state.Utilization, Rate: state.Rate}
+}

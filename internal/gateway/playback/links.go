@@ -1,0 +1,74 @@
+package playback
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"net/http"
+	"time"
+
+	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/internal/format/hls"
+	"github.com/sovira/vodstore/internal/format/manifest"
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/gateway/versions"
+)
+
+// IssueLink signs a path. A lifetime of 0 is the default of its type.
+func (s *Server) IssueLink(ctx context.Context, placement *video.Placement, linkType api.LinkType, filePath string, lifetime time.Duration) (link api.Link, err error) {
+	// A token's expiry is in whole seconds, so it is rounded up.
+	link.ExpiresAt = time.Now().UTC().Add(cmp.Or(lifetime, s.PlaybackPathLifetime) + time.Second - 1).Truncate(time.Second)
+	switch linkType {
+	case api.LinkHLS:
+		link.Path = s.signPlaybackPathUntil(&placement.Record, link.ExpiresAt)
+	case api.LinkDASH:
+		link.Path, err = formatDASHPath(s.signPlaybackPathUntil(&placement.Record, link.ExpiresAt)), s.checkMPD(ctx, placement)
+	case api.LinkMP4:
+		link.Path, err = s.signMP4Path(&placement.Record, link.ExpiresAt), s.checkMP4Source(ctx, placement)
+	case api.LinkFile:
+		if lifetime == 0 {
+			link.ExpiresAt = time.Time{}
+		}
+		link.Path = s.signFilePath(&placement.Record, filePath, link.ExpiresAt)
+		if err = s.checkFileIsPublic(ctx, placement, filePath); err == nil {
+			_, _, err = s.openPackageFile(ctx, placement, filePath)
+		}
+	default:
+		err = api.NewProblem(http.StatusBadRequest, "type is %.40q, expected hls, dash, mp4 or file", linkType)
+	}
+	return link, err
+}
+
+// checkMP4Source reads the first box, because FormatMP4 also describes a remuxed transport stream.
+func (s *Server) checkMP4Source(ctx context.Context, placement *video.Placement) error {
+	const boxHeaderBytes = 8
+	var header bytes.Buffer
+	version, err := s.Versions.OpenForDownload(ctx, placement)
+	if err == nil && version.Layout.Manifest.Format == manifest.FormatMP4 {
+		err = s.Downloads.Copy(ctx, &header, version.NewDownloadSource(), 0, boxHeaderBytes)
+	}
+	if err == nil && !bytes.HasSuffix(header.Bytes(), []byte("ftyp")) {
+		err = api.NewProblem(http.StatusConflict, "video %q was not uploaded as an MP4 or MOV file, so it has no MP4 link", placement.ID)
+	}
+	return err
+}
+
+func (s *Server) checkFileIsPublic(ctx context.Context, placement *video.Placement, filePath string) error {
+	public, err := s.files.loadPublicFiles(ctx, placement.Reference())
+	if err == nil && !public.Contains(filePath) {
+		err = api.NewProblem(http.StatusNotFound, "video %q has no public file %.200q", placement.ID, filePath)
+	}
+	return err
+}
+
+func (s *Server) openPackageFile(ctx context.Context, placement *video.Placement, filePath string) (*versions.Version, hls.Resource, error) {
+	version, err := s.Versions.OpenForDownload(ctx, placement)
+	if err != nil {
+		return nil, hls.Resource{}, err
+	}
+	resource, found := hls.Resolve(version.Layout.Manifest, filePath)
+	if !found || resource.Kind != hls.KindOther {
+		err = api.NewProblem(http.StatusNotFound, "video %q has no file %.200q besides its playlists and segments", placement.ID, filePath)
+	}
+	return version, resource, err
+}

@@ -1,0 +1,72 @@
+package playback
+
+import (
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	dto "github.com/prometheus/client_model/go"
+
+	"github.com/sovira/vodstore/internal/gateway/deadline"
+	"github.com/sovira/vodstore/internal/rpc/control"
+)
+
+const maxReportedStartups = 256
+
+// reportBuilder collects what the controller's next poll returns. mutex guards its fields.
+type reportBuilder struct {
+	mutex          sync.Mutex
+	startupSeconds []float32
+	// reported holds the value of each counter at the previous poll.
+	reported map[prometheus.Counter]float64
+}
+
+// FillReport sets the demand and the counters since the previous call.
+func (s *Server) FillReport(report *control.GatewayReport) {
+	counters, takeIncrease := &report.Playback, s.report.takeIncrease
+	report.Demand, counters.Viewers = s.demand.TakeReport(), s.countViewers()
+	report.Demand.CacheBytes = s.Cache.GetCapacity()
+	s.report.mutex.Lock()
+	defer s.report.mutex.Unlock()
+	counters.Starts, counters.Refusals = int(takeIncrease(s.metrics.starts)), int(takeIncrease(s.metrics.refusals))
+	counters.Segments = int(takeIncrease(s.metrics.segments))
+	counters.LateSeconds, counters.MediaSeconds = takeIncrease(s.metrics.lateSeconds), takeIncrease(s.metrics.mediaSeconds)
+	counters.StartupSeconds, s.report.startupSeconds = s.report.startupSeconds, nil
+}
+
+func (s *Server) countViewers() int {
+	return s.streams.CountViewers(int(s.gatewayCount.Load()), time.Now())
+}
+
+// takeIncrease returns what counter gained since the previous poll. The caller holds the mutex.
+func (b *reportBuilder) takeIncrease(counter prometheus.Counter) float64 {
+	if b.reported == nil {
+		b.reported = map[prometheus.Counter]float64{}
+	}
+	var metric dto.Metric
+	_ = counter.Write(&metric) // It fails only for a metric of an unknown type.
+	increase := metric.GetCounter().GetValue() - b.reported[counter]
+	b.reported[counter] = metric.GetCounter().GetValue()
+	return increase
+}
+
+func (s *Server) recordSegment(timing deadline.Timing, arrivedAt time.Time, duration time.Duration, size int) {
+	now := time.Now()
+	if !timing.IsUrgent {
+		s.metrics.lateSeconds.Add(max(0, now.Sub(timing.PlayedAt).Seconds()))
+	}
+	s.metrics.segments.Inc()
+	s.metrics.segmentBytes.Add(float64(size))
+	s.metrics.segmentSeconds.Observe(now.Sub(arrivedAt).Seconds())
+	s.metrics.mediaSeconds.Add(duration.Seconds())
+	if timing.StartedAt.IsZero() {
+		return
+	}
+	startupSeconds := now.Sub(timing.StartedAt).Seconds()
+	s.metrics.startupSeconds.Observe(startupSeconds)
+	s.report.mutex.Lock()
+	defer s.report.mutex.Unlock()
+	if len(s.report.startupSeconds) < maxReportedStartups {
+		s.report.startupSeconds = append(s.report.startupSeconds, float32(startupSeconds))
+	}
+}

@@ -1,0 +1,73 @@
+// Package playback serves everything under /play/: starts, the resources of running streams, and direct links.
+package playback
+
+import (
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/sovira/vodstore/internal/fragment/fetch"
+	"github.com/sovira/vodstore/internal/gateway/admission"
+	"github.com/sovira/vodstore/internal/gateway/deadline"
+	"github.com/sovira/vodstore/internal/gateway/download"
+	"github.com/sovira/vodstore/internal/gateway/response"
+	"github.com/sovira/vodstore/internal/gateway/segmentcache"
+	"github.com/sovira/vodstore/internal/gateway/signing"
+	"github.com/sovira/vodstore/internal/gateway/versions"
+	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/model"
+	"github.com/sovira/vodstore/internal/model/demand"
+	"github.com/sovira/vodstore/internal/model/policy"
+)
+
+// Config holds the settings and dependencies of a Server.
+type Config struct {
+	PlaybackPathLifetime, StreamLifetime time.Duration
+	Policy                               policy.Policy
+
+	Catalog        *catalog.Catalog
+	Reader         *fetch.Reader
+	Versions       *versions.Table
+	Cache          *segmentcache.Cache
+	Sender         *response.Sender
+	Downloads      *download.Pool
+	Metrics        prometheus.Registerer
+	GetSigningKeys func() signing.Keys
+}
+
+// Server is safe for concurrent use.
+type Server struct {
+	Config
+	files     *fileAccess
+	streams   *deadline.Table
+	demand    *demand.Tracker
+	admission *admission.Controller
+	metrics   *metrics
+	report    reportBuilder
+
+	gatewayCount atomic.Int64
+	pinMutex     sync.Mutex // orders a video request and an audio request that have shared a read
+}
+
+// NewServer returns a Server without a plan.
+func NewServer(config Config) *Server {
+	s := &Server{Config: config, files: newFileAccess(config.Catalog, config.Versions), streams: deadline.NewTable(), demand: demand.NewTracker(time.Now)}
+	s.admission = admission.NewController(admission.Config{
+		Enabled:        config.Policy.Admission,
+		Tracker:        s.demand,
+		GetServerState: s.getServerState,
+		Now:            time.Now,
+		DrawUniform:    rand.Float64,
+	})
+	s.metrics = newMetrics(s)
+	return s
+}
+
+// SetPlan applies the controller's plan to admission and pacing.
+func (s *Server) SetPlan(plan *model.Plan) {
+	s.gatewayCount.Store(int64(plan.Admission.GatewayCount))
+	s.admission.SetPlan(plan)
+}

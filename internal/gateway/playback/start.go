@@ -1,0 +1,53 @@
+package playback
+
+import (
+	"net/http"
+	"time"
+
+	"github.com/sovira/vodstore/internal/format/hls"
+	"github.com/sovira/vodstore/internal/gateway/response"
+	"github.com/sovira/vodstore/internal/gateway/signing"
+)
+
+// startStream is the only request that admission may refuse.
+func (s *Server) startStream(writer http.ResponseWriter, request *http.Request, claims signing.Claims, now time.Time) error {
+	placement, err := s.getSignedVideo(request.Context(), claims)
+	if err != nil {
+		return err
+	}
+	header := writer.Header()
+	header.Set("Content-Type", hls.PlaylistContentType)
+	if isDASHStart(request) {
+		header.Set("Content-Type", hls.MPDContentType)
+	}
+	header.Set("Cache-Control", "no-store")
+	if request.Method == http.MethodHead { // Link checkers and previews are not viewers.
+		return nil
+	}
+	s.metrics.lookupSeconds.Observe(time.Since(now).Seconds())
+	if err := s.admitStart(request.Context(), header, placement); err != nil {
+		return err
+	}
+	version, err := s.Versions.OpenPlacement(request.Context(), placement)
+	if err != nil {
+		return err
+	}
+	streamID, uriPrefix := s.signStream(&placement.Record, getURLVersion(version), now)
+	contentType, pieces, err := s.files.renderStart(request, version, uriPrefix)
+	if err != nil {
+		return err
+	}
+	s.streams.RecordStart(streamID, now)
+	s.metrics.starts.Inc()
+
+	body := s.Sender.NewBody()
+	for _, piece := range pieces {
+		body.AppendBytes(piece)
+	}
+	header.Set("Content-Type", contentType)
+	if response.NegotiateGzip(header, request, int64(body.GetSize())) {
+		body.Compress(header)
+	}
+	body.Send(writer, request)
+	return nil
+}

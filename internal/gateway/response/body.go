@@ -1,0 +1,90 @@
+package response
+
+import (
+	"net/http"
+	"strconv"
+
+	"github.com/sovira/vodstore/internal/gateway/segmentcache"
+	"github.com/sovira/vodstore/internal/platform/nonblock"
+)
+
+var acceptRanges = []string{"bytes"}
+
+// Body is a response assembled from parts of cache entries.
+type Body struct {
+	sender  *Sender
+	parts   [][]byte
+	entries []*segmentcache.Entry
+	size    int
+}
+
+// GetSize returns the length of the body.
+func (b *Body) GetSize() int { return b.size }
+
+// AppendBytes appends part without copying it.
+func (b *Body) AppendBytes(part []byte) {
+	if len(part) > 0 {
+		b.parts = append(b.parts, part)
+		b.size += len(part)
+	}
+}
+
+// AppendSlice takes over the reference to entry.
+func (b *Body) AppendSlice(entry *segmentcache.Entry, offset, length int) {
+	b.entries = append(b.entries, entry)
+	if entry.Senders.Add(1) == 1 {
+		b.sender.sendingBytes.Add(int64(len(entry.Bytes())))
+	}
+	b.AppendBytes(entry.Bytes()[offset : offset+length])
+}
+
+// Release empties the body.
+func (b *Body) Release() {
+	for _, entry := range b.entries {
+		if entry.Senders.Add(-1) == 0 {
+			b.sender.sendingBytes.Add(-int64(len(entry.Bytes())))
+		}
+		entry.Release()
+	}
+	b.entries, b.parts, b.size = nil, nil, 0
+}
+
+// selectRange drops the bytes outside a range.
+func (b *Body) selectRange(offset, length int) {
+	parts := b.parts
+	b.parts, b.size = nil, 0
+	for _, part := range parts {
+		skipped := min(offset, len(part))
+		offset, part = offset-skipped, part[skipped:]
+		b.AppendBytes(part[:min(len(part), length-b.size)])
+	}
+}
+
+// Send answers request, honouring Range and conditional headers.
+func (b *Body) Send(writer http.ResponseWriter, request *http.Request) {
+	if header := request.Header; len(header["Range"])+len(header["If-None-Match"])+len(header["If-Match"]) > 0 {
+		_ = ServeRange(writer, request, int64(b.size), func(writer http.ResponseWriter, offset, length int64) error {
+			b.selectRange(int(offset), int(length))
+			b.Transmit(writer, request)
+			return nil
+		})
+		return
+	}
+	writer.Header()["Content-Length"] = []string{strconv.Itoa(b.size)}
+	writer.Header()["Accept-Ranges"] = acceptRanges
+	b.Transmit(writer, request)
+}
+
+// Transmit writes the body and releases it. A slow viewer holds it only within the bounds of spill.go.
+func (b *Body) Transmit(writer http.ResponseWriter, request *http.Request) {
+	var err error
+	deadline := ExtendWriteDeadline(writer, b.size)
+	if connection := request.Context().Value(connectionKey{}).(*nonblock.Conn); request.ProtoMajor == 1 {
+		err = b.transmitOnConnection(writer, connection, request.TLS != nil, deadline)
+	} else {
+		err = b.transmitOnStream(writer, connection)
+	}
+	if err != nil {
+		panic(http.ErrAbortHandler) // net/http may believe that it has sent everything.
+	}
+}

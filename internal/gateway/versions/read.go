@@ -1,0 +1,54 @@
+package versions
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/fragment/fetch"
+	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/platform/buffer"
+)
+
+// ReadObject returns one verified object, which the caller must release.
+func (t *Table) ReadObject(ctx context.Context, version *Version, index int, priority fetch.Priority) (*buffer.Buffer, error) {
+	ctx, cancel := context.WithDeadline(ctx, priority.Deadline.Add(readTimeout))
+	defer cancel()
+	priority.Source = version
+	object, err := readWithRefresh(ctx, t, version, func(placement *video.Placement) (*buffer.Buffer, error) {
+		return t.reader.ReadObject(ctx, placement, version.Layout, index, priority)
+	})
+	if err != nil {
+		return nil, fmt.Errorf("read object %d of video %q: %w", index, version.GetPlacement().ID, err)
+	}
+	return object, nil
+}
+
+// ReadBlock returns one verified block of an object, which the caller must release.
+func (t *Table) ReadBlock(ctx context.Context, version *Version, index int, fragment uint8, priority fetch.Priority) (*buffer.Buffer, error) {
+	ctx, cancel := context.WithDeadline(ctx, priority.Deadline.Add(readTimeout))
+	defer cancel()
+	priority.Source = version
+	return readWithRefresh(ctx, t, version, func(placement *video.Placement) (*buffer.Buffer, error) {
+		return t.reader.ReadBlock(ctx, placement, version.Layout, index, fragment, priority)
+	})
+}
+
+// readWithRefresh repeats a read that found too few fragments for as long as the catalog has a
+// newer placement, so no sequence of moves can fail it.
+func readWithRefresh[T any](ctx context.Context, table *Table, version *Version, read func(*video.Placement) (T, error)) (T, error) {
+	for {
+		placement := version.GetPlacement()
+		result, err := read(placement)
+		if !errors.Is(err, fetch.ErrUnavailable) {
+			return result, err
+		}
+		if refreshErr := table.refresh(ctx, version); errors.Is(refreshErr, catalog.ErrNotFound) {
+			return result, refreshErr
+		}
+		if version.GetPlacement() == placement {
+			return result, err
+		}
+	}
+}

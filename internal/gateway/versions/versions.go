@@ -1,0 +1,181 @@
+// Package versions holds the manifests and placements of the versions that a gateway reads.
+package versions
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/maypok86/otter/v2"
+
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/fragment/fetch"
+	"github.com/sovira/vodstore/internal/gateway/deadline"
+	"github.com/sovira/vodstore/internal/gateway/takedown"
+	"github.com/sovira/vodstore/internal/metadata/catalog"
+)
+
+const (
+	versionOverheadBytes = 1024
+	// refreshInterval bounds the age of a placement in use if the controller's notice is lost.
+	refreshInterval      = 5 * time.Minute
+	refreshRetryInterval = 2 * time.Second
+	// pollInterval separates the refreshes of a version whose reads lack healthy copies.
+	pollInterval = time.Second
+	// readTimeout is how long past its deadline a read is still attempted.
+	readTimeout = 15 * time.Second
+)
+
+// Version is what a gateway needs to serve a version without metadata.
+type Version struct {
+	table       *Table
+	Layout      *fetch.Layout
+	EntityTag   []string
+	memoryBytes int64
+	usedAt      atomic.Int64 // Unix seconds
+	placement   atomic.Pointer[video.Placement]
+	refreshAt   atomic.Int64 // Unix nanoseconds; the first use after it reloads the placement
+	pollAt      atomic.Int64 // Unix nanoseconds; the same for PollPlacement
+	mutex       sync.Mutex   // orders updates of placement
+}
+
+// GetPlacement returns the newest known placement.
+func (v *Version) GetPlacement() *video.Placement { return v.placement.Load() }
+
+func (v *Version) updatePlacement(placement *video.Placement) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	if placement.Generation > v.GetPlacement().Generation {
+		v.placement.Store(placement)
+	}
+}
+
+// PollPlacement implements fetch.PlacementSource. The read does not wait for metadata, which may be down.
+func (v *Version) PollPlacement() *video.Placement {
+	if due, now := v.pollAt.Load(), time.Now(); now.UnixNano() >= due && v.pollAt.CompareAndSwap(due, now.Add(pollInterval).UnixNano()) {
+		go v.table.refresh(context.Background(), v) //nolint:errcheck // The next poll tries again.
+	}
+	return v.GetPlacement()
+}
+
+// Table caches the placements and manifests of the versions in use.
+type Table struct {
+	catalog   *catalog.Catalog
+	reader    *fetch.Reader
+	versions  *otter.Cache[video.Version, *Version]
+	Takedowns *takedown.Monitor
+	maxBytes  int64
+
+	evictionMutex  sync.Mutex
+	estimatedBytes int64 // at least the memory of the open versions
+}
+
+// NewTable returns a Table whose versions take about maxBytes at most.
+func NewTable(store *catalog.Catalog, reader *fetch.Reader, maxBytes int64) *Table {
+	table := &Table{catalog: store, reader: reader, maxBytes: maxBytes, versions: otter.Must(&otter.Options[video.Version, *Version]{})}
+	table.Takedowns = takedown.NewMonitor(store, table.listReferences, func(reference video.Reference) { table.versions.Invalidate(reference.Version) })
+	return table
+}
+
+func (t *Table) listReferences(yield func(video.Reference) bool) {
+	t.versions.Values()(func(version *Version) bool { return yield(version.GetPlacement().Reference()) })
+}
+
+// IsOpen reports whether a version can be served without metadata.
+func (t *Table) IsOpen(key video.Version) bool {
+	_, found := t.versions.GetEntryQuietly(key)
+	return found
+}
+
+// CloseAll makes every version load again at its next use.
+func (t *Table) CloseAll() { t.versions.InvalidateAll() }
+
+// OpenPlacement opens the version of a placement that was just read from the catalog.
+func (t *Table) OpenPlacement(ctx context.Context, placement *video.Placement) (*Version, error) {
+	version, err := t.load(ctx, placement.Reference(), func(context.Context) (*video.Placement, error) { return placement, nil })
+	if err == nil {
+		version.updatePlacement(placement)
+	}
+	return version, err
+}
+
+// OpenReference opens the version of a running stream.
+func (t *Table) OpenReference(ctx context.Context, reference video.Reference, now time.Time) (*Version, error) {
+	version, found := t.versions.GetIfPresent(reference.Version)
+	if !found {
+		return t.load(ctx, reference, func(ctx context.Context) (*video.Placement, error) { return t.catalog.GetVersion(ctx, reference) })
+	}
+	if version.usedAt.Load() != now.Unix() {
+		version.usedAt.Store(now.Unix())
+	}
+	// The next time is set before the catalog is read, so a change during the read is not lost.
+	if due := version.refreshAt.Load(); now.UnixNano() >= due && version.refreshAt.CompareAndSwap(due, now.Add(refreshInterval).UnixNano()) {
+		go func() {
+			if t.refresh(context.Background(), version) != nil {
+				version.refreshAt.Store(time.Now().Add(refreshRetryInterval).UnixNano())
+			}
+		}()
+	}
+	return version, nil
+}
+
+// load shares one manifest read among concurrent callers, so it outlives each caller's ctx.
+func (t *Table) load(ctx context.Context, reference video.Reference, getPlacement func(context.Context) (*video.Placement, error)) (*Version, error) {
+	version, err := t.versions.Get(ctx, reference.Version, otter.LoaderFunc[video.Version, *Version](func(ctx context.Context, _ video.Version) (*Version, error) {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), readTimeout)
+		defer cancel()
+		placement, err := getPlacement(ctx)
+		if err != nil {
+			return nil, err
+		}
+		version, err := t.readVersion(ctx, placement, fetch.Priority{Deadline: time.Now().Add(deadline.StartSlack)})
+		if err == nil {
+			version.memoryBytes = int64(version.Layout.Manifest.EstimateMemory() + 8*len(version.Layout.Offsets) + versionOverheadBytes)
+			version.usedAt.Store(time.Now().Unix())
+			t.addVersionBytes(version.memoryBytes)
+		}
+		return version, err
+	}))
+	if t.Takedowns.WasRecentlyRemoved(reference) {
+		t.versions.Invalidate(reference.Version)
+		return nil, fmt.Errorf("version %s of video %q: %w", reference.Version, reference.ID, catalog.ErrNotFound)
+	}
+	return version, err
+}
+
+func (t *Table) readVersion(ctx context.Context, placement *video.Placement, priority fetch.Priority) (_ *Version, err error) {
+	version := &Version{table: t, EntityTag: []string{placement.GetPublicVersion().FormatEntityTag()}}
+	version.placement.Store(placement)
+	version.refreshAt.Store(time.Now().Add(refreshInterval).UnixNano())
+	priority.Source = version
+	version.Layout, err = readWithRefresh(ctx, t, version, func(placement *video.Placement) (*fetch.Layout, error) {
+		return t.reader.ReadManifest(ctx, placement, priority)
+	})
+	if err != nil {
+		return nil, fmt.Errorf("read the manifest of video %q: %w", placement.ID, err)
+	}
+	version.Layout.Encoded = nil
+	return version, nil
+}
+
+func (t *Table) refresh(ctx context.Context, version *Version) error {
+	reference := version.GetPlacement().Reference()
+	placement, err := t.catalog.GetVersion(ctx, reference)
+	switch {
+	case err == nil:
+		version.updatePlacement(placement)
+	case errors.Is(err, catalog.ErrNotFound):
+		t.versions.Invalidate(reference.Version)
+	}
+	return err
+}
+
+// MarkStale makes the next use of a version reload its placement, if that is older than generation.
+func (t *Table) MarkStale(key video.Version, generation uint64) {
+	if entry, found := t.versions.GetEntryQuietly(key); found && entry.Value.GetPlacement().Generation < generation {
+		entry.Value.refreshAt.Store(0)
+	}
+}
