@@ -51,16 +51,24 @@ func (o *operation) allocateAttempt() *attempt {
 	return o.attempts[index]
 }
 
-// startAttempt requests a copy. A data fragment is received at its position in the output.
+// describeRead returns o.read for one copy.
+func (o *operation) describeRead(stored video.Copy) transport.Read {
+	read := o.read
+	read.Key = stored.Key(o.placement.Version)
+	if stored.IsReplica() {
+		o.layout.locateInReplica(&read, stored, o.objectIndex)
+	} else if !stored.Range.IsWhole() {
+		read.FirstOffset = o.layout.Offsets[stored.Range.First]
+	}
+	return read
+}
+
+// startAttempt requests a copy. A data fragment or a read replica is received at its position in the output.
 func (o *operation) startAttempt(candidate *selection.Candidate, readsWindow bool, now time.Time) {
 	stored, started := candidate.Copy, o.allocateAttempt()
 	*started = attempt{
-		Call: transport.Call{Read: o.read, Group: o.group, Tag: started.Tag},
+		Call: transport.Call{Read: o.describeRead(stored), Group: o.group, Tag: started.Tag},
 		copy: stored, peer: o.reader.getPeer(stored.Node), health: candidate.Health, startedAt: now,
-	}
-	started.Key = stored.Key(o.placement.Version)
-	if !stored.Range.IsWhole() {
-		started.FirstOffset = o.layout.Offsets[stored.Range.First]
 	}
 	if !readsWindow {
 		started.FollowingLengths = nil
@@ -69,8 +77,12 @@ func (o *operation) startAttempt(candidate *selection.Candidate, readsWindow boo
 		o.failAttempt(started, transport.StatusDisconnected)
 		return
 	}
-	switch size := o.getFragmentSize(); {
+	switch size := started.Length - erasure.BlockHeaderSize; {
 	case o.read.Manifest:
+	case stored.IsReplica() && o.occupied == 0:
+		o.occupied = selection.AllFragments
+		o.output.Retain()
+		started.Buffer, started.Data = o.output, o.output.Bytes()
 	case o.output != nil && stored.Fragment < video.DataFragments && !o.occupied.Contains(stored.Fragment):
 		o.occupied.Add(stored.Fragment)
 		o.output.Retain()

@@ -13,6 +13,7 @@ type metrics struct {
 	objects, urgentObjects, unavailable  prometheus.Counter
 	primaries, hedges, deniedHedges      prometheus.Counter
 	replacements, cancellations, reports prometheus.Counter
+	replicaObjects, avoidedReplicas      prometheus.Counter
 	corruptCopies, missingCopies         prometheus.Counter
 }
 
@@ -26,17 +27,19 @@ func newMetrics(reader *Reader) metrics {
 	factory.NewCounterFunc(describe("dials", "Connection attempts to storage nodes."), func() float64 { return float64(reader.client.Dials.Load()) })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "vodstore_fetch_suspected_nodes", Help: "Storage nodes that are paused or unreachable."}, reader.countSuspectedNodes)
 	return metrics{
-		objects:       newCounter("objects", "Objects read and verified."),
-		urgentObjects: newCounter("urgent_objects", "Objects read with a deadline that was at most 1.5 s away."),
-		unavailable:   newCounter("unavailable", "Reads that failed for lack of fragments."),
-		primaries:     newCounter("primary_reads", "Fragment and manifest requests of the first selection."),
-		hedges:        newCounter("hedges", "Additional requests for slow reads."),
-		deniedHedges:  newCounter("denied_hedges", "Hedges that the budget did not allow."),
-		replacements:  newCounter("replacement_reads", "Requests in place of a failed, corrupt or suspected copy."),
-		reports:       newCounter("block_reports", "Requests for the cost of a read, which precede a window."),
-		cancellations: newCounter("cancellations", "Requests cancelled before their response."),
-		corruptCopies: newCounter("corrupt_copies", "Reports of a corrupt copy."),
-		missingCopies: newCounter("missing_copies", "Reports of a copy that its node does not have."),
+		objects:         newCounter("objects", "Objects read and verified."),
+		urgentObjects:   newCounter("urgent_objects", "Objects read with a deadline that was at most 1.5 s away."),
+		replicaObjects:  newCounter("replica_objects", "Objects that a read replica delivered."),
+		avoidedReplicas: newCounter("avoided_replicas", "Windows read from fragments although a read replica had reported."),
+		unavailable:     newCounter("unavailable", "Reads that failed for lack of fragments."),
+		primaries:       newCounter("primary_reads", "Fragment and manifest requests of the first selection."),
+		hedges:          newCounter("hedges", "Additional requests for slow reads."),
+		deniedHedges:    newCounter("denied_hedges", "Hedges that the budget did not allow."),
+		replacements:    newCounter("replacement_reads", "Requests in place of a failed, corrupt or suspected copy."),
+		reports:         newCounter("block_reports", "Requests for the cost of a read, which precede a window."),
+		cancellations:   newCounter("cancellations", "Requests cancelled before their response."),
+		corruptCopies:   newCounter("corrupt_copies", "Reports of a corrupt copy."),
+		missingCopies:   newCounter("missing_copies", "Reports of a copy that its node does not have."),
 	}
 }
 

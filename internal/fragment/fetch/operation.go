@@ -71,12 +71,21 @@ type parameters struct {
 
 // progress classifies the fragments of an operation.
 type progress struct {
-	received     selection.FragmentSet
-	expected     selection.FragmentSet // received, or pending on a healthy node
-	possible     selection.FragmentSet // received, or pending on any node
-	retriable    selection.FragmentSet // failed transiently on some node
-	congested    selection.FragmentSet // will be available when earlier responses have been taken
-	pendingCount int
+	received      selection.FragmentSet
+	expected      selection.FragmentSet // received, or pending on a healthy node
+	possible      selection.FragmentSet // received, or pending on any node
+	retriable     selection.FragmentSet // failed transiently on some node
+	congested     selection.FragmentSet // will be available when earlier responses have been taken
+	pendingCount  int
+	awaitsReplica bool
+}
+
+// countAwaitedCalls returns the fewest responses that could complete a read of count fragments.
+func (p progress) countAwaitedCalls(count int) int {
+	if p.awaitsReplica {
+		return 1
+	}
+	return count - p.received.Count()
 }
 
 func newOperation(reader *Reader) *operation {
@@ -118,20 +127,21 @@ func (o *operation) finish() {
 
 func (o *operation) getProgress() (p progress) {
 	for _, attempt := range o.attempts {
-		switch attempt.state {
+		switch fragments := selection.GetFragments(attempt.copy); attempt.state {
 		case received:
-			p.received.Add(attempt.copy.Fragment)
+			p.received |= fragments
 		case failed:
 			if attempt.Status == transport.StatusCongested {
-				p.congested.Add(attempt.copy.Fragment)
+				p.congested |= fragments
 			} else if attempt.isTransient() {
-				p.retriable.Add(attempt.copy.Fragment)
+				p.retriable |= fragments
 			}
 		case pending:
 			p.pendingCount++
-			p.possible.Add(attempt.copy.Fragment)
+			p.possible |= fragments
+			p.awaitsReplica = p.awaitsReplica || attempt.copy.IsReplica()
 			if attempt.health == selection.Healthy {
-				p.expected.Add(attempt.copy.Fragment)
+				p.expected |= fragments
 			}
 		}
 	}
@@ -173,7 +183,7 @@ func (o *operation) receiveFragments(ctx context.Context, count int) error {
 			}
 		}
 		select {
-		case <-o.group.NotifyAfter(count - current.received.Count()):
+		case <-o.group.NotifyAfter(current.countAwaitedCalls(count)):
 			o.collectCompleted()
 		case <-o.timer.C:
 			o.collectCompleted()
@@ -255,7 +265,7 @@ func (o *operation) requestPrimaries(count int) {
 		reader.hedgerMutex.Lock()
 		if usesWindows {
 			reader.hedger.RecordWindowStart(o.work.Operations)
-			delay = selection.GetWindowHedgeDelay(selected, o.getWindowBytes(), o.readPriority)
+			delay = selection.GetWindowHedgeDelay(selected, o.getWindowBytes(selected), o.readPriority)
 		} else {
 			hedgeCount, delay = reader.hedger.RecordStart(o.readPriority, selected)
 		}
@@ -277,7 +287,7 @@ func (o *operation) requestReplacements(count int) progress {
 	if current = o.getProgress(); o.healthyOnly {
 		current.possible = current.expected
 	} else if current.expected.Count() < count {
-		o.copies = o.copyIndex.AppendAll(o.copies[:0], o.objectIndex, o.fragments&^current.expected)
+		o.copies = o.appendReplicas(o.copyIndex.AppendAll(o.copies[:0], o.objectIndex, o.fragments&^current.expected))
 		candidates := o.listCandidates(selection.Failed, now)
 		for index := 0; index < len(candidates) && current.pendingCount < maxPendingAttempts; index++ {
 			o.startAttempts(candidates[index:index+1], true, counter, now)

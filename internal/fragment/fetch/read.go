@@ -76,6 +76,8 @@ func (r *Reader) ReadObject(ctx context.Context, placement *video.Placement, lay
 	if err != nil {
 		return nil, fmt.Errorf("read object: video_id=%s object_index=%d: %w", placement.ID, objectIndex, err)
 	}
+	operation.recordSuccess()
+	object.Truncate(int(layout.Manifest.Objects[objectIndex].Size))
 	return object, nil
 }
 
@@ -142,23 +144,26 @@ func (o *operation) receiveVerified(ctx context.Context, verify func(*attempt) b
 	}
 }
 
-// receiveObject makes one checksum pass, over the decoded object. Block checksums serve only to
+// receiveObject returns the zero-padded object after one checksum pass. Block checksums serve only to
 // find the cause of a mismatch.
 func (o *operation) receiveObject(ctx context.Context, expected manifest.Object) (*buffer.Buffer, error) {
 	for {
 		if err := o.receiveFragments(ctx, video.DataFragments); err != nil {
 			return nil, err
 		}
+		if object := o.takeReplicaObject(expected); object != nil {
+			return object, nil
+		}
+		if o.getProgress().received.Count() < video.DataFragments {
+			continue
+		}
 		if err := o.decodeObject(); err != nil {
 			return nil, err
 		}
 		checksum := erasure.ChecksumObject(o.output.Bytes()[:expected.Size])
 		if checksum == expected.Checksum {
-			o.recordSuccess()
-			object := o.output
-			o.output = nil
-			object.Truncate(int(expected.Size))
-			return object, nil
+			o.output.Retain()
+			return o.output, nil
 		}
 		if o.rejectCorrupt(o.verifyBlock) == 0 {
 			return nil, fmt.Errorf("%w: intact fragments decode to checksum %#x, expected %#x", erasure.ErrCorrupt, checksum, expected.Checksum)

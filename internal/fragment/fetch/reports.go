@@ -18,19 +18,19 @@ const (
 // collectReports asks each candidate's node what the read would cost there. That uses no disk.
 func (o *operation) collectReports(candidates []selection.Candidate, count int) {
 	o.reportCalls = slices.Grow(o.reportCalls[:0], len(candidates))[:len(candidates)]
-	peers := make([]*transport.Peer, len(candidates))
+	peers, sentAt := make([]*transport.Peer, len(candidates)), time.Now()
 	for index := range candidates {
 		call := &o.reportCalls[index]
-		*call = transport.Call{Read: o.read, Group: o.group, Tag: index}
-		call.Key, call.Report, call.ReaderID = candidates[index].Copy.Key(o.placement.Version), true, o.sequence.ReaderID
+		*call = transport.Call{Read: o.describeRead(candidates[index].Copy), Group: o.group, Tag: index}
+		call.Report, call.ReaderID = true, o.sequence.ReaderID
 		if peers[index] = o.reader.getPeer(candidates[index].Copy.Node); peers[index] != nil {
-			peers[index].Send(call, o.startedAt)
+			peers[index].Send(call, sentAt)
 		}
 	}
 	o.reader.metrics.reports.Add(float64(len(candidates)))
 	o.completed = o.completed[:0]
 	if o.waitForCalls(min(count, len(candidates)), maxReportWait) {
-		o.waitForCalls(len(candidates), max(minReportWait, time.Since(o.startedAt)))
+		o.waitForCalls(len(candidates), max(minReportWait, time.Since(sentAt)))
 	}
 	for index, peer := range peers {
 		if peer != nil {

@@ -75,19 +75,39 @@ func (o *operation) selectWindowCopies(count int) []selection.Candidate {
 	if o.sequence.End > 0 {
 		if known, found := o.layout.windows.take(o.sequence.ReaderID, o.objectIndex, o.startedAt); found {
 			o.window, o.copies = known, append(o.copies[:0], known.copies...)
-			if selected := o.listCandidates(selection.Healthy, o.startedAt); len(selected) == count && o.objectIndex < known.end {
+			if selected := o.listCandidates(selection.Healthy, o.startedAt); (len(selected) == count || isReplica(selected)) && o.objectIndex < known.end {
 				o.setWindow(known.first, known.end)
 				return selected
 			}
 		}
 	}
-	o.copies = o.copyIndex.AppendSample(o.copies[:0], o.objectIndex, o.fragments, o.selector.Random)
-	candidates := o.listCandidates(selection.Healthy, o.startedAt)
-	o.collectReports(candidates, count)
-	selected := o.selector.SelectReported(candidates, o.selector.GetInitialCount(count), o.readPriority)
+	selected := o.selectByReports(count)
 	o.setWindow(o.objectIndex, o.objectIndex+o.planWindow(selected))
 	o.recordDiskWork(selected)
 	return selected
+}
+
+// selectByReports returns the copies for a new window: one read replica, or count fragments.
+func (o *operation) selectByReports(count int) []selection.Candidate {
+	replica, isFinal := o.findReplica()
+	if !isFinal {
+		o.copies = o.copyIndex.AppendSample(o.copies[:0], o.objectIndex, o.fragments, o.selector.Random)
+		candidates := o.listCandidates(selection.Healthy, o.startedAt)
+		o.collectReports(candidates, count)
+		selected := o.selector.SelectReported(candidates, o.selector.GetInitialCount(count), o.readPriority)
+		if replica == nil {
+			return selected
+		}
+		if !replica.Report.BeatsFragments(selected, o.getObjectBytes(), o.readPriority) {
+			o.reader.metrics.avoidedReplicas.Inc()
+			return selected
+		}
+	}
+	return append(o.candidates[:0], *replica)
+}
+
+func isReplica(selected []selection.Candidate) bool {
+	return len(selected) == 1 && selected[0].Copy.IsReplica()
 }
 
 // UsesWindows reports whether a read has no way around nodes that ask for windows. The objects of a
@@ -106,14 +126,13 @@ func (r *Reader) UsesWindows(placement *video.Placement) bool {
 func (o *operation) planWindow(selected []selection.Candidate) int {
 	end := o.sequence.End
 	for index := range selected {
-		if covered := selected[index].Copy.Range; !covered.IsWhole() {
-			end = min(end, int(covered.First+covered.Count))
-		}
+		end = min(end, selected[index].Copy.GetRangeEnd(o.objectIndex))
 	}
 	if end <= o.objectIndex+1 || len(selected) == 0 {
 		return 1
 	}
 	run := selection.Run{Offsets: o.layout.Offsets[o.objectIndex : end+1], IsTentative: o.sequence.IsTentative, Jitter: 2*o.selector.Random.Float64() - 1}
+	run.IsReplica = isReplica(selected)
 	return selection.PlanWindow(selected, run)
 }
 
@@ -128,8 +147,12 @@ func (o *operation) setWindow(first, end int) {
 	o.read.Window = selection.Window{ReaderID: o.sequence.ReaderID, UseCount: o.sequence.UseCount, FollowingLengths: o.followingLengths}
 }
 
-func (o *operation) getWindowBytes() int64 {
-	if len(o.read.FollowingLengths) == 0 {
+// getWindowBytes returns the size of the rest of the window in each selected copy.
+func (o *operation) getWindowBytes(selected []selection.Candidate) int64 {
+	switch {
+	case isReplica(selected):
+		return o.layout.SumReplicaBytes(o.objectIndex, o.window.end)
+	case len(o.read.FollowingLengths) == 0:
 		return int64(o.read.Length)
 	}
 	return o.layout.Offsets[o.window.end] - o.read.Offset
@@ -139,7 +162,7 @@ func (o *operation) recordDiskWork(selected []selection.Candidate) {
 	for index := range selected {
 		if !selected[index].Report.IsResident() {
 			o.work = model.DiskWork{
-				Operations: o.work.Operations + 1, Bytes: o.work.Bytes + o.getWindowBytes(), WindowLength: 1 + len(o.read.FollowingLengths),
+				Operations: o.work.Operations + 1, Bytes: o.work.Bytes + o.getWindowBytes(selected), WindowLength: 1 + len(o.read.FollowingLengths),
 			}
 		}
 	}
@@ -148,7 +171,7 @@ func (o *operation) recordDiskWork(selected []selection.Candidate) {
 	}
 }
 
-// keepWindow remembers count copies that hold the rest of the window, or are reading it. A hedge
+// keepWindow remembers a read replica or count copies that hold the rest of the window, or are reading it. A hedge
 // has read one block only, so the late node that it replaced continues.
 func (o *operation) keepWindow(count int) {
 	if len(o.read.FollowingLengths) == 0 {
@@ -158,9 +181,9 @@ func (o *operation) keepWindow(count int) {
 	for _, state := range [...]attemptState{received, pending} {
 		for _, attempt := range o.attempts {
 			isUsable := attempt.state == state && (state == received || attempt.health == selection.Healthy)
-			if isUsable && len(copies) < count && len(attempt.FollowingLengths) > 0 && !fragments.Contains(attempt.copy.Fragment) {
+			if isUsable && len(copies) < count && len(attempt.FollowingLengths) > 0 && fragments&selection.GetFragments(attempt.copy) == 0 {
 				copies, attempt.keepsWindow = append(copies, attempt.copy), true
-				fragments.Add(attempt.copy.Fragment)
+				fragments |= selection.GetFragments(attempt.copy)
 			}
 		}
 	}

@@ -20,6 +20,14 @@ type FragmentSet uint16
 // AllFragments contains every fragment index.
 const AllFragments FragmentSet = 1<<video.TotalFragments - 1
 
+// GetFragments returns the fragments for which one block of a copy stands: its own, or all for a read replica.
+func GetFragments(stored video.Copy) FragmentSet {
+	if stored.IsReplica() {
+		return AllFragments
+	}
+	return 1 << stored.Fragment
+}
+
 // Add inserts fragment.
 func (s *FragmentSet) Add(fragment uint8) { *s |= 1 << fragment }
 
@@ -34,6 +42,7 @@ func (s FragmentSet) Count() int { return bits.OnesCount16(uint16(s)) }
 // for concurrent use.
 type CopyIndex struct {
 	Placement *video.Placement
+	replicas  []video.Copy
 	cache     []atomic.Pointer[objectCopies] // direct-mapped by object index
 }
 
@@ -45,7 +54,24 @@ type objectCopies struct {
 
 // NewCopyIndex returns an index of placement.
 func NewCopyIndex(placement *video.Placement) *CopyIndex {
-	return &CopyIndex{Placement: placement, cache: make([]atomic.Pointer[objectCopies], min(len(placement.Extras), 256))}
+	index := &CopyIndex{Placement: placement}
+	for _, extra := range placement.Extras {
+		if extra.IsReplica() {
+			index.replicas = append(index.replicas, extra)
+		}
+	}
+	index.cache = make([]atomic.Pointer[objectCopies], min(len(placement.Extras)-len(index.replicas), 256))
+	return index
+}
+
+// AppendReplicas appends the read replicas that contain objectIndex. The other methods omit them.
+func (x *CopyIndex) AppendReplicas(output []video.Copy, objectIndex int) []video.Copy {
+	for _, replica := range x.replicas {
+		if replica.Range.Contains(objectIndex) && replica.Contains(objectIndex) {
+			output = append(output, replica)
+		}
+	}
+	return output
 }
 
 func (x *CopyIndex) listCopies(objectIndex int, fragment uint8) []video.Copy {

@@ -62,7 +62,7 @@ func SelectReplica(replicas []Candidate, priority ReadPriority) (selected Candid
 
 // BeatsIdleDisks reports whether a replica is better than any fragments that are on disks only.
 func (r *BlockReport) BeatsIdleDisks(objectBytes float64, priority ReadPriority) bool {
-	return r.IsResident() || !r.isTooLate(priority) && r.isCheaper(objectBytes, idleDiskWeight)
+	return !r.isTooLate(priority) && r.isCheaper(objectBytes, idleDiskWeight)
 }
 
 // BeatsFragments reports whether a replica is better than the selected fragments.

@@ -4,6 +4,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"github.com/sovira/vodstore/internal/format/erasure"
 )
 
 // The limits of a window: the consecutive blocks that one disk operation reads.
@@ -101,17 +103,27 @@ func (c *Candidate) applyReport(priority ReadPriority) {
 
 // Run is the consecutive blocks that a reader may request, from the one that it requests now.
 type Run struct {
-	// Offsets has the offset of each block, and then the end of the last.
+	// Offsets has the offset of each block in a fragment's copy, and then the end of the last.
 	Offsets []int64
+	// IsReplica means that the blocks are read from a read replica instead.
+	IsReplica bool
 	// IsTentative means that the reader often changes to another run after a few blocks.
 	IsTentative bool
 	// Jitter is a random value from -1 to 1.
 	Jitter float64
 }
 
+// sumBytes returns the size of the first length blocks.
+func (r Run) sumBytes(length int) int64 {
+	if r.IsReplica {
+		return erasure.ComputeReplicaBytes(r.Offsets[length]-r.Offsets[0], length)
+	}
+	return r.Offsets[length] - r.Offsets[0]
+}
+
 func (r Run) limitLength(length int) int {
 	length = min(length, len(r.Offsets)-1, MaxWindowBlocks)
-	for length > 1 && r.Offsets[length]-r.Offsets[0] > MaxWindowBytes {
+	for length > 1 && r.sumBytes(length) > MaxWindowBytes {
 		length--
 	}
 	return length
@@ -151,7 +163,7 @@ func summarizeReports(selected []Candidate) (summary BlockReport, residentCount 
 func ComputeWindowLength(disk BlockReport, run Run) int {
 	remaining := len(run.Offsets) - 1
 	sampled := min(remaining, 16)
-	blockBytes := float64(run.Offsets[sampled]-run.Offsets[0]) / float64(sampled)
+	blockBytes := float64(run.sumBytes(sampled)) / float64(sampled)
 	length := disk.SizeFactor / math.Sqrt(blockBytes)
 	length = min(length, float64(findCheapestLength(disk, blockBytes, 1)), getTransferLimit(disk, run, blockBytes))
 	length *= 1 + run.Jitter*maxJitter

@@ -150,7 +150,7 @@ func parseRequestFrame(input []byte, now time.Time) (requestFrame, error) {
 		frame.read.Deadline = now.Add(time.Duration(int32(byteOrder.Uint32(input[44:]))) * time.Microsecond)
 	}
 	if frame.kind < typeReadBlock || frame.kind > typeHeartbeat || (frame.id == heartbeatID) != (frame.kind == typeHeartbeat) ||
-		frame.read.Key.Fragment >= video.TotalFragments || windowBytes > MaxPayloadBytes ||
+		frame.read.Key.Fragment > video.ReplicaFragment || windowBytes > MaxPayloadBytes ||
 		frame.read.Offset < 0 || frame.read.Offset > math.MaxInt64/2 {
 		return requestFrame{}, fmt.Errorf("invalid request frame: type=%d id=%d fragment=%d offset=%d length=%d",
 			frame.kind, frame.id, frame.read.Key.Fragment, frame.read.Offset, windowBytes)

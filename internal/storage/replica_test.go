@@ -1,0 +1,105 @@
+package storage
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/fragment/fetch"
+	"github.com/sovira/vodstore/internal/model/cluster"
+	"github.com/sovira/vodstore/internal/model/policy"
+	"github.com/sovira/vodstore/internal/platform/bytesize"
+	"github.com/sovira/vodstore/internal/rpc/control"
+	"github.com/sovira/vodstore/internal/storage/diskqueue"
+	"github.com/sovira/vodstore/internal/storage/fragmentstore/faultfs"
+)
+
+// addReplica replaces the film's extra copies by a read replica of two ranges on a new node.
+func (c *windowCluster) addReplica(t *testing.T, name string, cacheBytes bytesize.Size) (*testNode, video.Copy) {
+	config := newConfig(c.nodes[0].Credentials, name, dataDirectory)
+	config.StorageCacheBytes, config.FlashDir, config.FlashBytes = &cacheBytes, []string{t.TempDir()}, 1<<20
+	holder := launchNode(t, config, faultfs.New()).waitUntilReady(t)
+	replica := video.NewReplica(holder.store.GetNodeID(), video.NewCopyID(), video.ObjectRange{First: 2, Count: 5}, video.ObjectRange{First: 40, Count: 20})
+	c.film.Extras = nil
+	require.NoError(t, (&pullCluster{homes: c.nodes, target: holder, clip: c.film}).pullCopy(t.Context(), replica, false))
+	c.film = &testVideo{Placement: video.Placement{Record: c.film.Record, Extras: []video.Copy{replica}}, layout: fetch.NewLayout(c.film.layout.Manifest, c.film.layout.Encoded), blocks: c.film.blocks}
+	holder.injectPhysicalDisk(t)
+	return holder, replica
+}
+
+func TestReadReplica(t *testing.T) {
+	c := startWindowCluster(t, 0)
+	// playReplica returns the number of operations on the homes.
+	playReplica := func(t *testing.T, holder *testNode, replica video.Copy) int {
+		gateway, countBefore := c.connect(t), c.countOperations()
+		gateway.AddNodes([]cluster.Node{holder.getRegistration()})
+		ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+		defer cancel()
+		gateway.ConnectNodes(ctx)
+		for _, index := range replica.Objects.ListIndexes() {
+			c.read(t, gateway, index)
+		}
+		return c.countOperations() - countBefore
+	}
+	const fragmentOperationCount = 25 * video.DataFragments
+
+	t.Run("replaces the fragments", func(t *testing.T) {
+		holder, replica := c.addReplica(t, "intact", 1<<20)
+		result, err := call(t.Context(), holder, control.VerifyCopy, control.VerifyRequest{Key: replica.Key(c.film.Version)})
+		require.NoError(t, err)
+		require.Empty(t, result.Problem)
+		require.Less(t, playReplica(t, holder, replica), fragmentOperationCount/4, "only a late report causes a read of fragments")
+	})
+	t.Run("is read from flash once assigned", func(t *testing.T) {
+		holder, replica := c.addReplica(t, "flash", 0)
+		require.Eventually(t, func() bool { return holder.getStatus(t).FlashBytes > 0 }, testTimeout, pollInterval)
+		_, err := call(t.Context(), holder, control.AssignFlash, control.FlashAssignment{Fence: holder.fence, Keys: []video.CopyKey{replica.Key(c.film.Version)}})
+		require.NoError(t, err)
+		require.Eventually(t, func() bool { return holder.getStatus(t).FlashPendingBytes == 0 }, testTimeout, pollInterval)
+		require.Less(t, playReplica(t, holder, replica), fragmentOperationCount/4)
+		require.Equal(t, calibrationOperationCount, holder.countOperations(diskqueue.Foreground))
+	})
+	t.Run("is not served when corrupt", func(t *testing.T) {
+		holder, replica := c.addReplica(t, "corrupt", 1<<20)
+		require.NoError(t, holder.fileSystem.EditFile(holder.listFiles(t, replica.Key(c.film.Version).String())[0], func(content []byte) []byte {
+			slices.Reverse(content[100:])
+			return content
+		}))
+		require.Equal(t, fragmentOperationCount, playReplica(t, holder, replica))
+	})
+	t.Run("falls back when its node stops", func(t *testing.T) {
+		holder, replica := c.addReplica(t, "stopped", 1<<20)
+		require.NoError(t, holder.stop())
+		require.Equal(t, fragmentOperationCount, playReplica(t, holder, replica))
+	})
+	t.Run("is hedged when its disk stalls", func(t *testing.T) {
+		holder, _ := c.addReplica(t, "stalled", 1<<20)
+		holder.updateRegistration(t, func(node *cluster.Node) { node.Injection.ShiftMS = 2 * float64(testTimeout.Milliseconds()) })
+		full, err := policy.Parse("full")
+		require.NoError(t, err)
+		gateway := fetch.NewReader(fetch.Config{Credentials: holder.Credentials, Policy: full})
+		defer gateway.Close()
+		for _, node := range append(slices.Clone(c.nodes), holder) {
+			gateway.AddNodes([]cluster.Node{node.getRegistration()})
+		}
+		gateway.ConnectNodes(t.Context())
+		ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+		defer cancel()
+		for holder.fragmentReads.Load() == 0 {
+			object, err := gateway.ReadObject(ctx, &c.film.Placement, c.film.layout, 40, fetch.Priority{Deadline: time.Now()})
+			require.NoError(t, err)
+			object.Release()
+		}
+	})
+	t.Run("serves when five homes are down", func(t *testing.T) {
+		holder, replica := c.addReplica(t, "last", 1<<20)
+		for _, stopped := range c.nodes[:5] {
+			require.NoError(t, stopped.stop())
+		}
+		playReplica(t, holder, replica)
+	})
+}
