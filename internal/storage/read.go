@@ -71,7 +71,6 @@ func (h *readHandler) Submit(request *transport.Request) {
 	switch {
 	case request.Report:
 		request.RespondReport(h.describeBlock(&read.window))
-	case request.Manifest && h.respondFromHeldManifest(request):
 	case !isInWindow:
 		read.submitOperation()
 	default:
@@ -106,18 +105,6 @@ func (r *queuedRead) completeWindowRead(block *buffer.Buffer, err error) {
 	} else {
 		r.handler.respond(r.request, block)
 	}
-}
-
-// respondFromHeldManifest reports whether the manifest was in memory.
-func (h *readHandler) respondFromHeldManifest(request *transport.Request) bool {
-	if !h.queue.AllowsMemory() {
-		return false
-	}
-	manifest := h.windows.GetManifest(request.Key)
-	if manifest != nil {
-		h.respond(request, manifest)
-	}
-	return manifest != nil
 }
 
 // respondFromPageCache reports whether the block was available without the disk queue.
@@ -191,9 +178,6 @@ func (r *queuedRead) Complete() {
 	r.payload, r.err = nil, nil
 	switch {
 	case err == nil:
-		if r.request.Manifest && !r.request.Background && r.handler.prefersWindows.Load() {
-			r.handler.windows.OfferManifest(r.request.Key, payload.Bytes())
-		}
 		r.handler.respond(r.request, payload)
 	case errors.Is(err, fragmentstore.ErrNotFound):
 		r.handler.fail(r.request, transport.StatusMissing)

@@ -3,7 +3,6 @@
 package readahead
 
 import (
-	"container/list"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -49,14 +48,13 @@ type Reader struct {
 	config         Config
 	mutex          sync.Mutex
 	memory         memory
-	manifests      manifestSet
 	cacheReadBytes atomic.Uint64
 }
 
 // New returns a Reader without windows.
 func New(config Config) *Reader {
 	cache := rangecache.NewMemory(config.CapacityBytes)
-	return &Reader{Cache: cache, config: config, manifests: manifestSet{elements: map[video.CopyKey]*list.Element{}}, memory: memory{
+	return &Reader{Cache: cache, config: config, memory: memory{
 		cache: cache, capacityBytes: config.CapacityBytes, windows: map[video.CopyKey][]*window{}, budget: selection.NewWindowBudget(),
 	}}
 }
@@ -152,9 +150,7 @@ func (r *Reader) describeWindows(request *Request) selection.BlockReport {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	report := selection.BlockReport{Location: selection.OnDisk, WindowLimits: r.memory.budget.GetLimits(r.memory.capacityBytes, request.Length)}
-	if request.Manifest && r.manifests.elements[request.Key] != nil {
-		report.Location = selection.InMemory
-	} else if held, index := r.memory.findWindow(request); held != nil {
+	if held, index := r.memory.findWindow(request); held != nil {
 		report.Location, report.HeldBlocks = selection.InMemory, held.countBlocks(index)
 		if held.claims[index].block.load != nil {
 			report.Location = selection.BeingRead
@@ -167,7 +163,6 @@ func (r *Reader) describeWindows(request *Request) selection.BlockReport {
 func (r *Reader) Maintain() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.evictManifests(0, r.config.Now())
 	r.memory.expireWindows(r.config.Now())
 }
 

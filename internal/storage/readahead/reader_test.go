@@ -163,20 +163,3 @@ func TestRandomRequestsCompleteOnceAndLeakNoMemory(t *testing.T) {
 		require.Empty(t, f.memory.windows, "seed %d", seed)
 	}
 }
-
-func TestManifestIsKeptWhileGatewaysRequestIt(t *testing.T) {
-	f, request := newFixture(t, 6), &Request{Range: fragmentstore.Range{Manifest: true}}
-	f.OfferManifest(request.Key, make([]byte, blockBytes+1))
-	require.Nil(t, f.GetManifest(request.Key))
-	f.OfferManifest(request.Key, []byte("manifest"))
-	for range 3 {
-		f.now = f.now.Add(manifestLifetime)
-		f.Maintain()
-		require.Equal(t, selection.InMemory, f.Describe(request).Location)
-		require.Equal(t, "manifest", string(f.GetManifest(request.Key).Bytes()))
-	}
-	f.now = f.now.Add(2 * manifestLifetime)
-	f.Maintain()
-	require.Equal(t, selection.OnDisk, f.Describe(request).Location)
-	require.Zero(t, f.GetStatistics().HeldBytes)
-}
