@@ -78,8 +78,8 @@ func (b *batch) releaseBlocks() {
 }
 
 // openPipeline starts a copy. The caller must close it.
-func (s *server) openPipeline(ctx context.Context, identity fragmentstore.Identity, expectedBytes int64, priority jobPriority) (*pipeline, error) {
-	writer, err := s.store.Create(ctx, identity, expectedBytes)
+func (s *server) openPipeline(ctx context.Context, identity fragmentstore.Identity, expectedBytes int64, preferredDisk string, priority jobPriority) (*pipeline, error) {
+	writer, err := s.store.Create(ctx, identity, expectedBytes, preferredDisk)
 	if err != nil {
 		return nil, err
 	}

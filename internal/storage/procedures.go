@@ -103,7 +103,10 @@ func (s *server) reportStatus(_ context.Context, poll *control.StoragePoll) (*co
 		status.FreeBytes = 0
 	}
 	for _, disk := range store.Disks {
-		diskStatus := control.DiskStatus{Path: disk.Path, TotalBytes: disk.TotalBytes, FreeBytes: disk.FreeBytes, State: disk.State, UnavailableFor: disk.UnavailableFor}
+		diskStatus := control.DiskStatus{
+			Path: disk.Path, TotalBytes: disk.TotalBytes, FreeBytes: disk.FreeBytes, State: disk.State, UnavailableFor: disk.UnavailableFor,
+			CopyCount: disk.CopyCount, StoredBytes: disk.StoredBytes,
+		}
 		if disk.Error != nil {
 			diskStatus.Error = disk.Error.Error()
 		}

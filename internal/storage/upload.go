@@ -65,7 +65,7 @@ func (s *server) openUpload(ctx context.Context, header transport.CopyHeader) (_
 	if !s.uploadSlots.TryAcquire(1) {
 		return nil, fmt.Errorf("%w: %s is receiving %d uploads", errTooMany, s.Name, maxUploads)
 	}
-	pipeline, err := s.openPipeline(ctx, fragmentstore.Identity{Key: header.Key, VideoID: header.VideoID}, header.ExpectedBytes, jobPriority{class: diskqueue.Upload})
+	pipeline, err := s.openPipeline(ctx, fragmentstore.Identity{Key: header.Key, VideoID: header.VideoID}, header.ExpectedBytes, "", jobPriority{class: diskqueue.Upload})
 	if err != nil {
 		s.uploadSlots.Release(1)
 		return nil, err

@@ -42,3 +42,32 @@ func TestHungDiskIsRepairedAroundAndReplacedWithoutARestart(t *testing.T) {
 	}
 	f.requireReadable()
 }
+
+// With 12 nodes the copies come from the node's other disk, and with more also from other nodes.
+func TestReplacedDiskIsRefilled(t *testing.T) {
+	t.Parallel()
+	for _, nodeCount := range []int{12, 14} {
+		t.Run(fmt.Sprint(nodeCount, "Nodes"), func(t *testing.T) {
+			t.Parallel()
+			f := startFixture(t, nodeCount)
+			process := f.GetProcess("storage-0")
+			replacedDisk := filepath.Join(f.Directory, "second-disk")
+			process.Arguments = append(process.Arguments, "--data-dir", replacedDisk)
+			f.RestartAndWait(t, process.Name)
+			require.NoError(t, os.Rename(replacedDisk, replacedDisk+".removed"))
+			f.waitForStatus(func(t *assert.CollectT, status *api.Status) { require.Equal(t, 1, status.Storage.UnavailableDisks) })
+			for index := 0; len(f.listFiles(process.Name, "")) < 70; index++ {
+				f.upload(fmt.Sprint("video-", index))
+			}
+
+			require.NoError(t, os.Mkdir(replacedDisk, 0o700))
+			f.waitForStatus(func(t *assert.CollectT, status *api.Status) {
+				refilled, err := os.ReadDir(filepath.Join(replacedDisk, "copies"))
+				require.NoError(t, err)
+				require.InDelta(t, 0.5, float64(len(refilled))/float64(len(refilled)+len(f.listFiles(process.Name, ""))), 0.06)
+				require.Zero(t, status.Moves.Pending+status.Moves.Running+status.Durability.DegradedVideos)
+			})
+			f.requireReadable()
+		})
+	}
+}

@@ -43,6 +43,8 @@ type Job struct {
 	Purpose   Purpose
 	Placement *video.Placement
 	Target    video.Copy
+	// PreferredDisk is the path of a disk of the target node, or empty.
+	PreferredDisk string
 	// UnreferencedCopies may serve as sources.
 	UnreferencedCopies     []video.Copy
 	IsUrgent, IsEndangered bool
@@ -174,7 +176,7 @@ func (m *Mover) runSteps(ctx context.Context, job Job) error {
 func (m *Mover) buildPullRequest(placement *video.Placement, job Job) *control.PullRequest {
 	request := &control.PullRequest{
 		Fence: m.config.Catalog.Fence, Placement: video.Placement{Record: placement.Record}, Target: job.Target,
-		Urgent: job.IsUrgent, Endangered: job.IsEndangered,
+		Urgent: job.IsUrgent, Endangered: job.IsEndangered, PreferredDisk: job.PreferredDisk,
 	}
 	if job.AvoidsHome {
 		request.Placement.Homes[job.Target.Fragment].Node = 0

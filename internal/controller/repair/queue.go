@@ -40,14 +40,14 @@ type task struct {
 	absent       []video.Copy // not in their node's inventory; their presence is checked
 	unreferenced []video.Copy // in a node's inventory, but not referenced
 	// rebalancing, unless its Node is 0, is a move that evens out the stored bytes.
-	rebalancing video.Copy
+	rebalancing homeMove
 }
 
 func (t *task) merge(other *task) {
 	t.priority, t.copyCount = max(t.priority, other.priority), max(t.copyCount, other.copyCount)
 	t.suspects, t.absent = mergeCopies(t.suspects, other.suspects), mergeCopies(t.absent, other.absent)
 	t.unreferenced = mergeCopies(t.unreferenced, other.unreferenced)
-	if other.rebalancing.Node != 0 {
+	if other.rebalancing.node != 0 {
 		t.rebalancing = other.rebalancing
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/controller/health"
 	"github.com/sovira/vodstore/internal/format/video"
 )
@@ -17,6 +18,10 @@ const (
 	startFraction  = 0.25
 	stopFraction   = 0.9
 	minShareCopies = 32
+	// The disks of one node differ only by random placement. One starts to receive copies below
+	// diskStartFraction of its share, if it also lacks diskStartDeviations standard deviations of copies.
+	diskStartFraction   = 0.8
+	diskStartDeviations = 4
 	// samplingMargin makes one scan likely to find enough movable copies.
 	samplingMargin = 1.5
 	// reportDelay lets the nodes' reports catch up with finished moves and their deletions.
@@ -25,22 +30,40 @@ const (
 	retryInterval = 10 * time.Minute
 )
 
+// location is a node, or its disk with diskPath.
+type location struct {
+	node     video.NodeID
+	diskPath string
+}
+
+// homeMove is the new location of one home. A disk may be one of its present node.
+type homeMove struct {
+	location
+	fragment uint8
+}
+
+// receiver is a location that holds lackingBytes less than its share.
+type receiver struct {
+	location
+	lackingBytes float64
+}
+
 // rebalanceState is what rebalancing keeps between scans.
 type rebalanceState struct {
-	isReceiving map[video.NodeID]bool
+	isReceiving map[location]bool
 	notBefore   time.Time
 }
 
 // Rebalancer proposes moves during one scan. A nil Rebalancer proposes none.
 type Rebalancer struct {
-	receivers []video.NodeID
-	// surplus, by NodeID, is the bytes above the mean fill; for a receiver, minus the bytes it lacks.
+	receivers []receiver
+	// surplus, by NodeID, is the bytes above the mean fill.
 	surplus     []float64
 	probability float64 // of considering one version, which spreads the moves over the catalog
 	moveCount   int
 }
 
-// PlanRebalancing returns a Rebalancer if some node holds too little and the cluster is otherwise at rest. A
+// PlanRebalancing returns a Rebalancer if a node or disk holds too little and the cluster is otherwise at rest. A
 // node's share follows its disk space, but never exceeds its share of uploads: the planner gives
 // slow nodes little on purpose. It must not be called concurrently with itself or with Scan.Finish.
 func (r *Repairer) PlanRebalancing(view *health.View) *Rebalancer {
@@ -63,25 +86,54 @@ func (r *Repairer) PlanRebalancing(view *health.View) *Rebalancer {
 		return nil
 	}
 	next := &Rebalancer{surplus: make([]float64, len(view.ByID))}
-	isReceiving := map[video.NodeID]bool{}
 	for _, server := range servers {
 		spaceShare := float64(server.Status.StoredBytes+server.Status.FreeBytes) / spaceBytes
 		share := min(spaceShare, r.config.GetUploadWeight(server.ID)/uploadWeight, 1.0/video.TotalFragments)
 		held := float64(server.Status.StoredBytes) / storedBytes
 		// Bytes alone would mistake a few large videos for an imbalance.
 		isNearlyEmpty := held < startFraction*share && float64(server.Status.CopyCount) < startFraction*share*copyCount
-		if share*copyCount >= minShareCopies && (isNearlyEmpty || s.isReceiving[server.ID] && held < stopFraction*share) {
-			isReceiving[server.ID], next.receivers = true, append(next.receivers, server.ID)
-			next.surplus[server.ID] = (held - share) * storedBytes
-			next.probability += samplingMargin * (share - held) * video.TotalFragments
+		if share*copyCount >= minShareCopies && (isNearlyEmpty || s.isReceiving[location{node: server.ID}] && held < stopFraction*share) {
+			next.receivers = append(next.receivers, receiver{location{node: server.ID}, (share - held) * storedBytes})
+		} else if disks := s.listReceivingDisks(server); len(disks) > 0 {
+			next.receivers = append(next.receivers, disks...)
 		} else {
 			next.surplus[server.ID] = max(0, held-spaceShare) * storedBytes
 		}
 	}
-	if s.isReceiving = isReceiving; len(next.receivers) == 0 {
+	s.isReceiving = map[location]bool{}
+	for _, target := range next.receivers {
+		s.isReceiving[target.location] = true
+		next.probability += samplingMargin * target.lackingBytes / storedBytes * video.TotalFragments
+	}
+	if len(next.receivers) == 0 {
 		return nil
 	}
 	return next
+}
+
+// listReceivingDisks returns the disks that hold too little of their node's bytes, such as a
+// replaced one. The share of a healthy disk follows its space.
+func (s *rebalanceState) listReceivingDisks(server *health.Server) (receivers []receiver) {
+	var storedBytes, spaceBytes, copyCount float64
+	for _, disk := range server.Status.Disks {
+		if disk.State == api.DiskHealthy || disk.State == api.DiskFull {
+			storedBytes += float64(disk.StoredBytes)
+			spaceBytes += float64(disk.StoredBytes + disk.FreeBytes)
+			copyCount += float64(disk.CopyCount)
+		}
+	}
+	for _, disk := range server.Status.Disks {
+		share, target := float64(disk.StoredBytes+disk.FreeBytes)/max(spaceBytes, 1), location{server.ID, disk.Path}
+		heldBytes, expectedBytes, expectedCount := float64(disk.StoredBytes), share*storedBytes, share*copyCount
+		if disk.State != api.DiskHealthy || expectedCount < minShareCopies {
+			continue
+		}
+		isUnderfilled := heldBytes < diskStartFraction*expectedBytes && float64(disk.CopyCount) < expectedCount-diskStartDeviations*math.Sqrt(expectedCount)
+		if isUnderfilled || s.isReceiving[target] && heldBytes < stopFraction*expectedBytes {
+			receivers = append(receivers, receiver{target, expectedBytes - heldBytes})
+		}
+	}
+	return receivers
 }
 
 func (s *rebalanceState) finishScan(finished *Rebalancer, grace time.Duration) {
@@ -93,31 +145,36 @@ func (s *rebalanceState) finishScan(finished *Rebalancer, grace time.Duration) {
 	}
 }
 
-// proposeMove returns the new location of one home of the placement, or the zero Copy.
-func (r *Rebalancer) proposeMove(placement *video.Placement, view *health.View, zoneLimit int) video.Copy {
+// proposeMove returns the move of one home of the placement, or the zero value.
+func (r *Rebalancer) proposeMove(placement *video.Placement, view *health.View, zoneLimit int) homeMove {
 	if r == nil || len(r.receivers) == 0 || !placement.ExpiresAt.IsZero() || rand.Float64() >= r.probability {
-		return video.Copy{}
+		return homeMove{}
 	}
 	index := rand.N(len(r.receivers))
-	receiver, byteCount := r.receivers[index], float64(placement.FragmentBytes)
-	var move video.Copy
-	largestSurplus := math.SmallestNonzeroFloat64
-	for _, home := range placement.Homes {
-		if home.Node == receiver {
-			return video.Copy{}
-		}
-		candidate := video.Copy{Node: receiver, Fragment: home.Fragment}
-		if surplus := r.surplus[home.Node]; surplus >= largestSurplus && fitsZone(&placement.Homes, candidate, view, zoneLimit) {
-			move, largestSurplus = candidate, surplus
-		}
-	}
-	if move.Node == 0 || byteCount > -2*r.surplus[receiver] {
-		return video.Copy{}
+	target, byteCount := r.receivers[index], float64(placement.FragmentBytes)
+	source, found := r.selectSource(&placement.Homes, target.location, view, zoneLimit)
+	if !found || byteCount > 2*target.lackingBytes {
+		return homeMove{}
 	}
 	r.moveCount++
-	r.surplus[placement.Homes[move.Fragment].Node] -= byteCount
-	if r.surplus[receiver] += byteCount; r.surplus[receiver] >= 0 {
-		r.surplus[receiver], r.receivers = 0, slices.Delete(r.receivers, index, index+1)
+	r.surplus[source.Node] -= byteCount
+	if r.receivers[index].lackingBytes -= byteCount; byteCount >= target.lackingBytes {
+		r.receivers = slices.Delete(r.receivers, index, index+1)
 	}
-	return move
+	return homeMove{target.location, source.Fragment}
+}
+
+// selectSource returns the home on the fullest node that can move to target. A node holds one home
+// of a version, so if target's node has one, only that can move, and only to another disk.
+func (r *Rebalancer) selectSource(homes *homeSet, target location, view *health.View, zoneLimit int) (source video.Copy, found bool) {
+	largestSurplus := math.SmallestNonzeroFloat64
+	for _, home := range homes {
+		if home.Node == target.node {
+			return home, target.diskPath != ""
+		}
+		if surplus := r.surplus[home.Node]; surplus >= largestSurplus && fitsZone(homes, video.Copy{Node: target.node, Fragment: home.Fragment}, view, zoneLimit) {
+			source, found, largestSurplus = home, true, surplus
+		}
+	}
+	return source, found
 }

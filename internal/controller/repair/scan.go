@@ -86,7 +86,7 @@ func (s *Scan) Visit(placement *video.Placement, absent, unreferenced []video.Co
 	if needs.isComplete() && isUneven {
 		next.copyCount, s.summary.HasZoneWork = 1, true
 	} else if needs.isComplete() {
-		if next.rebalancing = s.rebalancer.proposeMove(placement, s.view, s.view.Topology.CurrentLimit); next.rebalancing.Node != 0 {
+		if next.rebalancing = s.rebalancer.proposeMove(placement, s.view, s.view.Topology.CurrentLimit); next.rebalancing.node != 0 {
 			next.copyCount = 1
 		}
 	}

@@ -18,11 +18,12 @@ const (
 // plannedReplacement is a replacement with a restriction on its target.
 type plannedReplacement struct {
 	replacement
-	accepts func(video.NodeID) bool // nil accepts every node
+	accepts  func(video.NodeID) bool // nil accepts every node
+	diskPath string
 }
 
 // listReplacements adds to the necessary replacements an optional one, if the version is complete.
-func (v *versionState) listReplacements(needs *assessment, move video.Copy, zoneLimit int) (planned []plannedReplacement) {
+func (v *versionState) listReplacements(needs *assessment, move homeMove, zoneLimit int) (planned []plannedReplacement) {
 	for _, necessary := range needs.replacements {
 		planned = append(planned, plannedReplacement{replacement: necessary})
 	}
@@ -30,14 +31,14 @@ func (v *versionState) listReplacements(needs *assessment, move video.Copy, zone
 		return planned
 	}
 	if homeCount, fragment := findFullestZone(&v.Homes, v.view); homeCount > zoneLimit {
-		move = video.Copy{Fragment: fragment}
-	} else if move.Node == 0 {
+		move = homeMove{fragment: fragment}
+	} else if move.node == 0 {
 		return nil
 	}
-	return []plannedReplacement{{replacement{move.Fragment, mover.PurposeRebalance}, func(id video.NodeID) bool {
-		return (move.Node == 0 || id == move.Node) && id != v.Homes[move.Fragment].Node &&
-			fitsZone(&v.Homes, video.Copy{Node: id, Fragment: move.Fragment}, v.view, zoneLimit)
-	}}}
+	return []plannedReplacement{{replacement{move.fragment, mover.PurposeRebalance}, func(id video.NodeID) bool {
+		return (move.node == 0 || id == move.node) && (id != v.Homes[move.fragment].Node || move.diskPath != "") &&
+			fitsZone(&v.Homes, video.Copy{Node: id, Fragment: move.fragment}, v.view, zoneLimit)
+	}, move.diskPath}}
 }
 
 // assignTargets chooses a node for up to maxJobs replacements that can get one. A home that is bad
@@ -92,7 +93,7 @@ func (r *Repairer) assignTargets(version *versionState, planned []plannedReplace
 		class.targets[id].assignedCount++
 		jobs = append(jobs, mover.Job{
 			Purpose: next.purpose, Placement: placement, UnreferencedCopies: version.unreferenced,
-			Target: video.Copy{Node: id, Fragment: next.fragment, ID: video.NewCopyID()},
+			Target: video.Copy{Node: id, Fragment: next.fragment, ID: video.NewCopyID()}, PreferredDisk: next.diskPath,
 		})
 	}
 	r.markDisplacedHomes(version, jobs)

@@ -73,6 +73,9 @@ type DiskStatus struct {
 	Error                 string // why the disk is not writable; empty if it is
 	State                 api.DiskState
 	UnavailableFor        time.Duration // since the disk hung or failed
+	// CopyCount and StoredBytes are 0 before v0.6.0.
+	CopyCount   int
+	StoredBytes int64
 }
 
 // StoredCopy is one entry of a node's inventory.
@@ -88,6 +91,8 @@ type PullRequest struct {
 	Placement video.Placement
 	Sources   []cluster.Node // the nodes of Placement
 	Target    video.Copy
+	// PreferredDisk is the path of the disk that receives Target if it can.
+	PreferredDisk string
 	// Urgent copies compete with playback reads instead of using spare capacity.
 	Urgent bool
 	// Endangered copies get the spare capacity before other copies do.

@@ -30,6 +30,8 @@ type DiskStatus struct {
 	State      api.DiskState
 	// UnavailableFor is the time since the disk hung or failed.
 	UnavailableFor time.Duration
+	CopyCount      int
+	StoredBytes    int64
 }
 
 // disk is one data directory.

@@ -74,7 +74,7 @@ func (c *testCopy) writeBlocks(writer *fragmentstore.Writer) error {
 }
 
 func (c *testCopy) writeTo(store *fragmentstore.Store) error {
-	writer, err := store.Create(context.Background(), c.Identity, 0)
+	writer, err := store.Create(context.Background(), c.Identity, 0, "")
 	if err != nil {
 		return err
 	}

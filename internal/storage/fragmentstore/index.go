@@ -3,6 +3,7 @@ package fragmentstore
 import (
 	"bytes"
 	"encoding/binary"
+	"math"
 	"slices"
 	"sort"
 
@@ -50,7 +51,21 @@ type index struct {
 	buckets     [indexBucketCount][]record
 	count       int
 	storedBytes int64
-	generation  uint8
+	// byDisk divides count and storedBytes by entry.diskIndex.
+	byDisk     [math.MaxUint8 + 1]diskUsage
+	generation uint8
+}
+
+type diskUsage struct {
+	copyCount   int
+	storedBytes int64
+}
+
+// addUsage counts the file of stored once more, or once less if sign is -1.
+func (i *index) addUsage(stored entry, sign int) {
+	byteCount, usage := int64(sign)*stored.getSize(), &i.byDisk[stored.diskIndex]
+	i.count, i.storedBytes = i.count+sign, i.storedBytes+byteCount
+	usage.copyCount, usage.storedBytes = usage.copyCount+sign, usage.storedBytes+byteCount
 }
 
 // search returns the bucket of key, and the position at which key is or belongs.
@@ -84,28 +99,28 @@ func (i *index) isCurrent(key video.CopyKey, observed entry) bool {
 
 func (i *index) put(key video.CopyKey, diskIndex int, size int64) {
 	bucket, position, found := i.search(packKey(key))
-	if !found {
+	if found {
+		i.addUsage((*bucket)[position].entry, -1)
+	} else {
 		if length := len(*bucket); length == cap(*bucket) {
 			*bucket = append(make([]record, 0, length+length/8+4), *bucket...) // append would double it.
 		}
 		*bucket = slices.Insert(*bucket, position, record{key: packKey(key)})
-		i.count++
 	}
 	(*bucket)[position].address = 0
 	updated := &(*bucket)[position].entry
 	if i.generation++; i.generation == updated.generation {
 		i.generation++
 	}
-	i.storedBytes += size - updated.getSize()
 	updated.diskIndex, updated.generation, updated.size[4] = uint8(diskIndex), i.generation, byte(size>>32)
 	binary.LittleEndian.PutUint32(updated.size[:], uint32(size))
+	i.addUsage(*updated, 1)
 }
 
 func (i *index) remove(key video.CopyKey) {
 	if bucket, position, found := i.search(packKey(key)); found {
-		i.storedBytes -= (*bucket)[position].entry.getSize()
+		i.addUsage((*bucket)[position].entry, -1)
 		*bucket = slices.Delete(*bucket, position, position+1)
-		i.count--
 	}
 }
 

@@ -217,9 +217,11 @@ func (s *Store) GetStatus() Status {
 		InventoryID: s.inventoryID.Load(), CopyCount: s.index.count, DamagedCount: len(s.damaged),
 		OpenFileCount: len(s.handles), StoredBytes: s.index.storedBytes,
 	}
+	usage := s.index.byDisk
 	s.mutex.RUnlock()
 	for _, disk := range s.disks {
 		diskStatus := disk.getStatus()
+		diskStatus.CopyCount, diskStatus.StoredBytes = usage[disk.index].copyCount, usage[disk.index].storedBytes
 		status.Disks = append(status.Disks, diskStatus)
 		if diskStatus.Error == nil {
 			status.FreeBytes += diskStatus.FreeBytes

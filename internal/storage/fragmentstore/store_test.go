@@ -118,7 +118,7 @@ func TestRepeatedWriteIsIdempotent(t *testing.T) {
 
 func TestInvalidCopyIsNotCommitted(t *testing.T) {
 	store, written := openStore(t, faultfs.New()), newWholeCopy()
-	writer, err := store.Create(t.Context(), written.Identity, 0)
+	writer, err := store.Create(t.Context(), written.Identity, 0, "")
 	require.NoError(t, err)
 	defer writer.Close()
 	require.ErrorIs(t, writer.VerifyBlock(writer.ReserveBlock(len(written.blocks[2])), written.blocks[2]), erasure.ErrCorrupt)
@@ -310,7 +310,7 @@ func TestReserveIsKeptFree(t *testing.T) {
 	fileSystem := faultfs.New()
 	fileSystem.SetFreeBytes(faultfs.TotalBytes/50 + 1000)
 	store := openStore(t, fileSystem)
-	_, err := store.Create(t.Context(), newWholeCopy().Identity, 1001)
+	_, err := store.Create(t.Context(), newWholeCopy().Identity, 1001, "")
 	require.ErrorIs(t, err, fragmentstore.ErrNoSpace)
 	require.ErrorIs(t, newCopy(video.ObjectRange{}, 600, 600).writeTo(store), fragmentstore.ErrNoSpace)
 	require.Empty(t, listFiles(t, fileSystem, dataDirectory, ""))
@@ -322,7 +322,7 @@ func TestHungWriteFailsItsDisk(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		fileSystem := faultfs.New()
 		store, written := openStore(t, fileSystem), newWholeCopy()
-		writer, err := store.Create(t.Context(), written.Identity, 0)
+		writer, err := store.Create(t.Context(), written.Identity, 0, "")
 		require.NoError(t, err)
 		defer writer.Close()
 		time.Sleep(time.Hour)

@@ -51,8 +51,9 @@ type Slot struct {
 	length      int
 }
 
-// Create starts a copy on a writable disk with room for expectedBytes. The caller must close it.
-func (s *Store) Create(ctx context.Context, identity Identity, expectedBytes int64) (*Writer, error) {
+// Create starts a copy on a writable disk with room for expectedBytes: the one whose path is
+// preferredDisk, if possible. The caller must close it.
+func (s *Store) Create(ctx context.Context, identity Identity, expectedBytes int64, preferredDisk string) (*Writer, error) {
 	if err := video.ValidateID(identity.VideoID); err != nil {
 		return nil, err
 	}
@@ -64,7 +65,7 @@ func (s *Store) Create(ctx context.Context, identity Identity, expectedBytes int
 	s.mutex.Unlock()
 	err := fmt.Errorf("%w: %s", ErrDeleted, identity.Key)
 	if !deleted {
-		err = writer.createFile(expectedBytes)
+		err = writer.createFile(expectedBytes, preferredDisk)
 	}
 	if err != nil {
 		writer.Close()
@@ -74,9 +75,9 @@ func (s *Store) Create(ctx context.Context, identity Identity, expectedBytes int
 }
 
 // createFile tries disks until one works; each failure excludes a disk from the next selection.
-func (w *Writer) createFile(expectedBytes int64) (err error) {
+func (w *Writer) createFile(expectedBytes int64, preferredDisk string) (err error) {
 	for range w.store.disks {
-		if w.disk, err = w.store.selectDisk(expectedBytes); err != nil {
+		if w.disk, err = w.store.selectDisk(expectedBytes, preferredDisk); err != nil {
 			return err
 		}
 		path := filepath.Join(w.disk.directory, fmt.Sprintf("%s.%016x%s", w.header.Key, rand.Uint64(), temporarySuffix))
@@ -88,12 +89,14 @@ func (w *Writer) createFile(expectedBytes int64) (err error) {
 	return err
 }
 
-// selectDisk draws a disk in proportion to its free space.
-func (s *Store) selectDisk(expectedBytes int64) (selected *disk, err error) {
+// selectDisk returns the preferred disk, or draws one in proportion to its free space.
+func (s *Store) selectDisk(expectedBytes int64, preferredDisk string) (selected *disk, err error) {
 	var totalFreeBytes int64
 	for _, disk := range s.disks {
 		if status := disk.getStatus(); status.Error != nil || status.FreeBytes < expectedBytes {
 			err = cmp.Or(status.Error, err)
+		} else if disk.root == preferredDisk {
+			return disk, nil
 		} else if totalFreeBytes += status.FreeBytes; rand.Int64N(totalFreeBytes) < status.FreeBytes {
 			selected = disk
 		}
