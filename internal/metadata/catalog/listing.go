@@ -54,7 +54,7 @@ func (c *Catalog) ListVideos(ctx context.Context, after, prefix string, limit in
 }
 
 func (s *shard) listVideos(ctx context.Context, keys keyRange, limit int) ([]*video.Placement, error) {
-	records, err := s.readPage(ctx, keys, limit)
+	records, err := s.readPage(ctx, keys.newRequest(), limit)
 	if err != nil || len(records) == 0 {
 		return nil, err
 	}
@@ -83,10 +83,10 @@ func (s *shard) listVideos(ctx context.Context, keys keyRange, limit int) ([]*vi
 }
 
 // readPage returns the first limit entries of the range, hedged like a lookup.
-func (s *shard) readPage(ctx context.Context, keys keyRange, limit int) ([]*mvccpb.KeyValue, error) {
+func (s *shard) readPage(ctx context.Context, request *pb.RangeRequest, limit int) ([]*mvccpb.KeyValue, error) {
 	ctx = metadata.AppendToOutgoingContext(ctx, PageSizeHeader, strconv.Itoa(limit))
 	return readHedged(ctx, s.members, func(ctx context.Context, member pb.KVClient) (page []*mvccpb.KeyValue, err error) {
-		err = receiveRange(ctx, member, keys, func(chunk []*mvccpb.KeyValue) bool {
+		err = receiveRange(ctx, member, request, func(chunk []*mvccpb.KeyValue) bool {
 			page = append(page, chunk...)
 			return len(page) < limit
 		})

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -92,6 +93,31 @@ func (c *Catalog) UpdateNode(ctx context.Context, name string, edit func(*cluste
 	})
 }
 
+// UpdateNodeInRegistry is UpdateNode for an edit that depends on all registrations. Its result is
+// stored only if none of them has changed meanwhile.
+func (c *Catalog) UpdateNodeInRegistry(ctx context.Context, name string, edit func(node *cluster.Node, registered []cluster.Node) error) (node cluster.Node, err error) {
+	err = c.shards[0].update(ctx, func(ctx context.Context) (*change, error) {
+		_, revision, err := c.shards[0].readRawValue(ctx, registryKey)
+		if err != nil {
+			return nil, err
+		}
+		registered, err := c.ListNodes(ctx)
+		if err != nil {
+			return nil, err
+		}
+		index := slices.IndexFunc(registered, func(other cluster.Node) bool { return other.Name == name })
+		if index < 0 {
+			return nil, fmt.Errorf("node %q: %w", name, ErrNotFound)
+		}
+		node = registered[index]
+		if err := edit(&node, registered); err != nil || node == registered[index] {
+			return nil, err
+		}
+		return prepareNodeChange(name, &node, registered[index].Revision, hasRevision(registryKey, revision)), nil
+	})
+	return node, err
+}
+
 // RemoveNode deletes the registration of name, if there is one and check accepts it.
 func (c *Catalog) RemoveNode(ctx context.Context, name string, check func(cluster.Node) error) error {
 	_, err := c.updateNode(ctx, name, func(_ context.Context, stored *cluster.Node) error {
@@ -119,15 +145,20 @@ func (c *Catalog) updateNode(ctx context.Context, name string, edit func(context
 		if err := edit(ctx, &node); err != nil || node == stored {
 			return nil, err
 		}
-		store := clientv3.OpDelete(key)
-		if node.Name != "" {
-			// Unlike etcd's revision, this one keeps increasing across a restore.
-			node.Revision = max(stored.Revision+1, time.Now().UnixMicro())
-			store = clientv3.OpPut(key, encodeValue(node))
-		}
-		return &change{conditions: []clientv3.Cmp{hasRevision(key, revision)}, operations: []clientv3.Op{store, clientv3.OpPut(registryKey, rand.Text())}}, nil
+		return prepareNodeChange(name, &node, stored.Revision, hasRevision(key, revision)), nil
 	})
 	return node, err
+}
+
+// prepareNodeChange gives node a Revision above previousRevision and stores it. The zero Node is deleted.
+func prepareNodeChange(name string, node *cluster.Node, previousRevision int64, condition clientv3.Cmp) *change {
+	store := clientv3.OpDelete(nodePrefix + name)
+	if node.Name != "" {
+		// Unlike etcd's revision, this one keeps increasing across a restore.
+		node.Revision = max(previousRevision+1, time.Now().UnixMicro())
+		store = clientv3.OpPut(nodePrefix+name, encodeValue(*node))
+	}
+	return &change{conditions: []clientv3.Cmp{condition}, operations: []clientv3.Op{store, clientv3.OpPut(registryKey, rand.Text())}}
 }
 
 // ListNodes returns all registrations in name order.

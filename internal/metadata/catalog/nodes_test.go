@@ -71,3 +71,22 @@ func TestNodeWatcherReportsChanges(t *testing.T) {
 	require.NoError(t, client.RemoveNode(ctx, node.Name, func(cluster.Node) error { return nil }))
 	require.Empty(t, <-reports)
 }
+
+func TestRegistryUpdateIsRepeatedAfterAnotherNodeChanges(t *testing.T) {
+	client := catalogtest.Start(t, 1)
+	for _, name := range []string{"first", "second"} {
+		_, _, err := client.RegisterNode(t.Context(), cluster.Node{Name: name, Role: cluster.RoleStorage, Address: name + ":1"})
+		require.NoError(t, err)
+	}
+	var seenModes []cluster.Mode
+	_, err := client.UpdateNodeInRegistry(t.Context(), "first", func(first *cluster.Node, registered []cluster.Node) error {
+		first.Mode, seenModes = cluster.ModeDraining, append(seenModes, registered[1].Mode)
+		_, err := client.UpdateNode(t.Context(), "second", func(second *cluster.Node) error {
+			second.Mode = cluster.ModeDraining
+			return nil
+		})
+		return err
+	})
+	require.NoError(t, err)
+	require.Equal(t, []cluster.Mode{cluster.ModeActive, cluster.ModeDraining}, seenModes)
+}

@@ -39,6 +39,10 @@ type keyRange struct {
 	start, end string
 }
 
+func (r keyRange) newRequest() *pb.RangeRequest {
+	return &pb.RangeRequest{Key: []byte(r.start), RangeEnd: []byte(r.end)}
+}
+
 func getPrefixRange(prefix string) keyRange {
 	return keyRange{prefix, clientv3.GetPrefixRangeEnd(prefix)}
 }
@@ -103,7 +107,7 @@ func (s *shard) streamRange(ctx context.Context, keys keyRange, consume func([]*
 	defer stallTimer.Stop()
 	member := pb.NewKVClient(s.members.connections[s.members.preferred.Load()])
 	var consumeErr error
-	err := receiveRange(ctx, member, keys, func(chunk []*mvccpb.KeyValue) bool {
+	err := receiveRange(ctx, member, keys.newRequest(), func(chunk []*mvccpb.KeyValue) bool {
 		stallTimer.Stop()
 		consumeErr = consume(chunk)
 		stallTimer.Reset(scanStallTimeout)
@@ -121,8 +125,8 @@ func (s *shard) streamRange(ctx context.Context, keys keyRange, consume func([]*
 
 // receiveRange passes each chunk of the range to consume, until that returns false. The stream
 // stays open until ctx ends.
-func receiveRange(ctx context.Context, member pb.KVClient, keys keyRange, consume func([]*mvccpb.KeyValue) bool) error {
-	stream, err := member.RangeStream(ctx, &pb.RangeRequest{Key: []byte(keys.start), RangeEnd: []byte(keys.end)})
+func receiveRange(ctx context.Context, member pb.KVClient, request *pb.RangeRequest, consume func([]*mvccpb.KeyValue) bool) error {
+	stream, err := member.RangeStream(ctx, request)
 	for err == nil {
 		var response *pb.RangeStreamResponse
 		if response, err = stream.Recv(); errors.Is(err, io.EOF) || (err == nil && !consume(response.GetRangeResponse().GetKvs())) {

@@ -1,0 +1,127 @@
+package video
+
+import (
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"golang.org/x/text/unicode/norm"
+)
+
+const (
+	maxQueryLength = 256
+	// In a hashed ID, one in lettersPerGuess ASCII letters of a word may be among the dropped ones.
+	lettersPerGuess = 3
+	// noMatch is a number of guesses that exceeds every word's limit.
+	noMatch = maxQueryLength + 1
+)
+
+// hashSuffixPattern matches the last 9 characters of an ID from which DeriveID may have dropped letters.
+var hashSuffixPattern = regexp.MustCompile(`^-?[0-9a-f]{8}$`)
+
+func hasHashSuffix(id string) bool { return hashSuffixPattern.MatchString(id[max(0, len(id)-9):]) }
+
+// Query selects the IDs that contain all words of a text, in any order, ignoring case, accents and
+// punctuation. It also finds what DeriveID has made of a name: "Cafe Muller" matches "Caf-M-ller-1f0c39ab".
+type Query struct {
+	words []queryWord
+	// derivedIDs are the text's IDs as a file name with and without an extension.
+	derivedIDs []string
+}
+
+type queryWord struct {
+	letters    []queryLetter
+	text       string // the letters' bases
+	asciiCount int
+}
+
+type queryLetter struct {
+	base rune // in lower case, without accents
+	// guessCount is the cost of presuming that DeriveID has dropped the letter.
+	guessCount int
+}
+
+// ParseQuery returns the Query for text.
+func ParseQuery(text string) (*Query, error) {
+	text = strings.TrimSpace(text)
+	if length := utf8.RuneCountInString(text); length == 0 || length > maxQueryLength {
+		return nil, fmt.Errorf("the search text has %d characters, expected 1 to %d", length, maxQueryLength)
+	}
+	query := &Query{}
+	for _, name := range []string{norm.NFC.String(text), norm.NFD.String(text)} {
+		query.derivedIDs = append(query.derivedIDs, DeriveID("", name, true), DeriveID("", name, false))
+	}
+	isSeparator := func(character rune) bool { return !unicode.In(character, unicode.Letter, unicode.Number, unicode.Mark) }
+	for field := range strings.FieldsFuncSeq(norm.NFC.String(text), isSeparator) {
+		query.words = append(query.words, parseQueryWord(field))
+	}
+	if !slices.ContainsFunc(query.words, func(word queryWord) bool { return word.asciiCount > 0 }) {
+		query.words = nil // They would match every hashed ID.
+	}
+	return query, nil
+}
+
+func parseQueryWord(text string) (word queryWord) {
+	for _, character := range text {
+		base, _ := utf8.DecodeRuneInString(norm.NFD.String(string(character)))
+		letter := queryLetter{base: unicode.ToLower(base)}
+		if character <= unicode.MaxASCII {
+			word.asciiCount++
+			if letter.guessCount = 1; unicode.IsDigit(character) {
+				letter.guessCount = noMatch
+			}
+		}
+		word.letters, word.text = append(word.letters, letter), word.text+string(letter.base)
+	}
+	return word
+}
+
+// Matches reports whether the query selects id. It is safe for concurrent use.
+func (q *Query) Matches(id string) bool {
+	for _, derived := range q.derivedIDs {
+		if id == derived || strings.HasSuffix(id, derived) && hasHashSuffix(derived) {
+			return true
+		}
+	}
+	folded := strings.Map(foldIDCharacter, id)
+	for _, word := range q.words {
+		if !strings.Contains(folded, word.text) && (!hasHashSuffix(id) || word.countGuesses(id) > word.asciiCount/lettersPerGuess) {
+			return false
+		}
+	}
+	return len(q.words) > 0
+}
+
+// foldIDCharacter returns character in lower case, or -1 for punctuation.
+func foldIDCharacter(character rune) rune {
+	if character == '-' || character == '.' || character == '_' {
+		return -1
+	}
+	return unicode.ToLower(character)
+}
+
+// countGuesses returns the least cost at which id contains the word, if each hyphen and the start
+// of id may stand for dropped letters.
+func (w *queryWord) countGuesses(id string) int {
+	// costs[n] is the least cost of matching the first n letters so that they end at the present character.
+	costs, least := slices.Repeat([]int{noMatch}, len(w.letters)+1), noMatch
+	costs[0] = 0
+	for _, character := range "-" + id {
+		if character == '-' {
+			for index, letter := range w.letters {
+				costs[index+1] = min(costs[index+1], costs[index]+letter.guessCount)
+			}
+		} else if folded := foldIDCharacter(character); folded >= 0 {
+			for index, letter := range slices.Backward(w.letters) {
+				if costs[index+1] = costs[index]; letter.base != folded {
+					costs[index+1] = noMatch
+				}
+			}
+		}
+		least = min(least, costs[len(w.letters)])
+	}
+	return least
+}

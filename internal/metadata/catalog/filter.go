@@ -1,0 +1,112 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/sovira/vodstore/internal/format/video"
+)
+
+const (
+	// A filter reads firstFilterPageSize IDs from each shard, which is enough for a frequent word, and
+	// then doubles the page up to maxFilterPageSize, which holds a member's index for about a millisecond.
+	firstFilterPageSize = 64
+	maxFilterPageSize   = 4096
+	concurrentLookups   = 16
+)
+
+// FilterLimits end a scan. ScannedCount and Duration are checked after each page of all shards.
+type FilterLimits struct {
+	MatchCount, ScannedCount int
+	Duration                 time.Duration
+}
+
+// FilterResult is complete for the IDs up to NextAfter, or for all if that is empty.
+type FilterResult struct {
+	Matches      []*video.Placement
+	ScannedCount int
+	NextAfter    string
+}
+
+// FilterVideos returns, in ID order, the current versions whose ID is greater than after and
+// satisfies isMatch, which is called concurrently. It reads the records of the matches only.
+func (c *Catalog) FilterVideos(ctx context.Context, after string, isMatch func(id string) bool, limits FilterLimits) (result FilterResult, err error) {
+	var matchedIDs []string
+	startedAt := time.Now()
+	for pageSize := firstFilterPageSize; ; pageSize = min(2*pageSize, maxFilterPageSize) {
+		pages, matches := make([][]string, len(c.shards)), make([][]string, len(c.shards))
+		err := c.forEachShard(ctx, func(ctx context.Context, shard *shard) (err error) {
+			pages[shard.index], err = shard.listVideoIDs(ctx, after, pageSize)
+			matches[shard.index] = slices.DeleteFunc(slices.Clone(pages[shard.index]), func(id string) bool { return !isMatch(id) })
+			return err
+		})
+		if err != nil {
+			return result, err
+		}
+		// The round is complete up to the first ID at which a page or the list of matches is cut off.
+		matchedIDs, after = slices.Sorted(slices.Values(slices.Concat(append(matches, matchedIDs)...))), lastKey
+		if len(matchedIDs) >= limits.MatchCount {
+			after = matchedIDs[limits.MatchCount-1]
+		}
+		for _, page := range pages {
+			if len(page) == pageSize {
+				after = min(after, page[pageSize-1])
+			}
+		}
+		matchedIDs = matchedIDs[:countThrough(matchedIDs, after)]
+		for _, page := range pages {
+			result.ScannedCount += countThrough(page, after)
+		}
+		if after == lastKey {
+			break
+		}
+		if len(matchedIDs) == limits.MatchCount || result.ScannedCount >= limits.ScannedCount || time.Since(startedAt) >= limits.Duration {
+			result.NextAfter = after
+			break
+		}
+	}
+	result.Matches, err = c.getExistingVideos(ctx, matchedIDs)
+	return result, err
+}
+
+// countThrough returns the number of sortedIDs that are not greater than last.
+func countThrough(sortedIDs []string, last string) int {
+	count, _ := slices.BinarySearch(sortedIDs, last+"\x00")
+	return count
+}
+
+func (s *shard) listVideoIDs(ctx context.Context, after string, limit int) ([]string, error) {
+	keys := getPrefixRange(currentPrefix)
+	keys.start += after + "\x00"
+	request := keys.newRequest()
+	request.KeysOnly = true
+	entries, err := s.readPage(ctx, request, limit)
+	ids := make([]string, len(entries))
+	for index, entry := range entries {
+		ids[index] = parseVideoID(entry.Key)
+	}
+	return ids, err
+}
+
+// getExistingVideos returns the current versions of ids, omitting those that have been deleted.
+func (c *Catalog) getExistingVideos(ctx context.Context, ids []string) ([]*video.Placement, error) {
+	placements := make([]*video.Placement, len(ids))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(concurrentLookups)
+	for index, id := range ids {
+		group.Go(func() (err error) {
+			if placements[index], err = c.GetVideo(ctx, id); errors.Is(err, ErrNotFound) {
+				return nil
+			}
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	return slices.DeleteFunc(placements, func(placement *video.Placement) bool { return placement == nil }), nil
+}
