@@ -60,6 +60,9 @@ type DurabilityStatus struct {
 	ByMissingFragments map[int]int `json:"by_missing_fragments,omitempty"`
 	// UnauditedNodes counts the running storage nodes whose files are being compared with the catalog.
 	UnauditedNodes int `json:"unaudited_nodes"`
+	// Stale means that a node or a disk has left or returned since the versions were counted. It
+	// lasts until a scan of the catalog succeeds.
+	Stale bool `json:"stale,omitempty"`
 }
 
 // GarbageStatus describes the deletion of retired copies.

@@ -45,7 +45,7 @@ type Settings struct {
 	MoveGrace          time.Duration `default:"15s" help:"How long a moved fragment or removed extra copy stays readable at its old location."`
 	AuditInterval      time.Duration `default:"6h" help:"Longest time between comparisons of all inventories with the catalog. Small catalogs are compared every minute."`
 	TombstoneRetention time.Duration `default:"720h" help:"How long a deleted version is remembered, so that its files are deleted if a node returns with them."`
-	Rebalance          bool          `default:"true" negatable:"" help:"Move fragments onto storage nodes that hold less than a quarter of their share."`
+	Rebalance          bool          `default:"true" negatable:"" help:"Move fragments onto new storage nodes and replaced disks."`
 }
 
 func (s Settings) validate() error {
@@ -83,6 +83,7 @@ func Run(ctx context.Context, config Config) error {
 	p.metrics = newMetrics(base.Metrics, p.term.Load)
 	handleOnLeader(p, control.GetStatus, (*leader).serveStatus)
 	handleOnLeader(p, control.ListNodes, (*leader).serveNodes)
+	handleOnLeader(p, control.ListVideosAtRisk, (*leader).serveVideosAtRisk)
 	handleOnLeader(p, control.GetSchedule, (*leader).serveSchedule)
 	handleOnLeader(p, control.VerifyVideo, (*leader).serveVerification)
 	handleOnLeader(p, control.RequestAudit, (*leader).serveAuditRequest)

@@ -30,7 +30,7 @@ func TestOnlyTheCopiesOfAnUnavailableDiskAreRepaired(t *testing.T) {
 		c.waitUntilDegraded(term, map[int]int{1: 1})
 		require.Equal(t, []string{"disk /disk of storage-1 is hung"}, term.getStatus().Warnings)
 		require.Equal(t, api.Health{Level: api.HealthWarning, Conditions: []api.Condition{
-			{Level: api.HealthWarning, Message: "1 hung disk", Nodes: []string{"storage-1"}}, {Level: api.HealthWarning, Message: "1 video lacks fragments"},
+			{Level: api.HealthWarning, Message: "1 hung disk", Nodes: []string{"storage-1"}}, {Level: api.HealthWarning, Message: "1 video lacks fragments", VideosAtRisk: true},
 		}}, term.getStatus().Health)
 		require.Zero(t, c.pullCount.Load(), "a hung disk has the repair delay")
 
@@ -73,7 +73,7 @@ func TestStatusNamesUnreadableVideos(t *testing.T) {
 	c.waitUntilDegraded(term, map[int]int{5: 1})
 	status := term.getStatus()
 	require.Equal(t, []string{"lost"}, status.Durability.UnreadableVideoIDs)
-	require.Equal(t, api.Condition{Level: api.HealthCritical, Message: "1 video cannot be played", Videos: []string{"lost"}}, status.Health.Conditions[0])
+	require.Equal(t, api.Condition{Level: api.HealthCritical, Message: "1 video cannot be played", Videos: []string{"lost"}, VideosAtRisk: true}, status.Health.Conditions[0])
 	require.Contains(t, status.Warnings, "1 video versions have fewer than 8 available fragments, among them lost")
 }
 

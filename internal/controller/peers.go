@@ -3,7 +3,6 @@ package controller
 import (
 	"context"
 	"net/http"
-	"slices"
 	"sync"
 
 	"github.com/fxamacker/cbor/v2"
@@ -77,17 +76,4 @@ func (s *peerSet) recordPoll(entry *peer, err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	entry.RecordPoll(s.clock.Now(), err)
-}
-
-// listDown returns the sorted names of the peers of role that are down.
-func (s *peerSet) listDown(role cluster.Role) (names []string) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for name, entry := range s.byName {
-		if entry.Role == role && entry.Level == health.Down {
-			names = append(names, name)
-		}
-	}
-	slices.Sort(names)
-	return names
 }

@@ -1,7 +1,6 @@
 package controller
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -26,6 +25,10 @@ const (
 
 func (l *leader) serveStatus(context.Context, *control.Empty) (*api.Status, error) {
 	return l.getStatus(), nil
+}
+
+func (l *leader) serveVideosAtRisk(ctx context.Context, request *control.RiskRequest) (*api.RiskList, error) {
+	return l.repairer.ListVideosAtRisk(ctx, request)
 }
 
 func (l *leader) getStatus() *api.Status {
@@ -110,28 +113,27 @@ func describeDrain(view *health.View, drain *audit.DrainProgress) (detail string
 }
 
 func (l *leader) serveNodes(context.Context, *control.Empty) (*api.NodeList, error) {
-	view, report := l.fleet.GetView(), l.auditor.GetReport()
-	list := &api.NodeList{}
+	return &api.NodeList{Nodes: l.describeNodes(l.fleet.GetView(), l.auditor.GetReport())}, nil
+}
+
+func (l *leader) describeNodes(view *health.View, report *audit.Report) (nodes []api.Node) {
 	for _, server := range view.Registered {
 		described := describeNode(server.Node, &server.Status, server.Liveness)
 		if server.Mode == cluster.ModeDraining {
 			detail, _ := describeDrain(view, report.Drains[server.ID])
 			described.Detail = strings.TrimSuffix("the drain "+detail+"; "+described.Detail, "; ")
 		}
-		list.Nodes = append(list.Nodes, described)
+		nodes = append(nodes, described)
 	}
 	l.peers.mutex.Lock()
 	for _, entry := range l.peers.byName {
 		described := describeNode(entry.Node, &control.StorageStatus{}, entry.Liveness)
 		described.Leader = entry.Name == l.name
-		list.Nodes = append(list.Nodes, described)
+		nodes = append(nodes, described)
 	}
 	l.peers.mutex.Unlock()
-	// Comparing lengths first puts storage-2 before storage-10.
-	slices.SortFunc(list.Nodes, func(a, b api.Node) int {
-		return cmp.Or(cmp.Compare(a.Role, b.Role), cmp.Compare(len(a.Name), len(b.Name)), cmp.Compare(a.Name, b.Name))
-	})
-	return list, nil
+	control.SortNodes(nodes)
+	return nodes
 }
 
 func describeNode(registration cluster.Node, status *control.StorageStatus, observed health.Liveness) api.Node {

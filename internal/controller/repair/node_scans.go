@@ -62,7 +62,7 @@ func (r *Repairer) scanImpairedNodes(ctx context.Context) {
 		view := r.config.Fleet.GetView()
 		current := getConditions(view)
 		isDue := pacer.IsRepeatDue(r.GetProgress()) || !maps.Equal(current, previous) && pacer.HasWaited(loop.UrgentFactor)
-		if !isDue || !r.isScanRequested.Swap(false) {
+		if !isDue || !r.isScanRequested.Swap(false) && !r.areCountsStale(view) {
 			return
 		}
 		previous = current
@@ -77,6 +77,7 @@ func (r *Repairer) scanImpairedNodes(ctx context.Context) {
 		if err == nil {
 			r.missingFragments.removeOlder(scan.missingGeneration, scan.missingOverflow, r.queue.contains)
 			r.droppedRepairCount.Store(scan.droppedRepairCount)
+			r.countedConditions.Store(current)
 		}
 		if err != nil || scan.summary.TaskCount > 0 {
 			r.isScanRequested.Store(true)

@@ -13,7 +13,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/controller/health"
 	"github.com/sovira/vodstore/internal/controller/loop"
 	"github.com/sovira/vodstore/internal/controller/mover"
@@ -48,6 +47,8 @@ type Repairer struct {
 	completedCount  atomic.Int64 // tasks that changed a placement
 	displacedCount  atomic.Int64 // an upper bound of the displaced homes
 	isScanRequested atomic.Bool
+	// countedConditions is the result of getConditions under which missingFragments was last complete.
+	countedConditions atomic.Value
 	// unregisteredNodes is the set of video.NodeID that records name and the registry lacks.
 	unregisteredNodes sync.Map
 	// The copies of the tasks that the queue could not hold in the last scans.
@@ -77,23 +78,6 @@ func (r *Repairer) GetProgress() loop.Progress {
 func (r *Repairer) CountPendingCopies() (repairCount, moveCount int) {
 	repairCount, moveCount = r.queue.countCopies()
 	return repairCount + int(r.droppedRepairCount.Load()), moveCount + int(r.droppedMoveCount.Load())
-}
-
-// GetDurability summarizes the versions that lack fragments or zone tolerance.
-func (r *Repairer) GetDurability() api.DurabilityStatus {
-	status := api.DurabilityStatus{ByMissingFragments: r.missingFragments.getHistogram()}
-	for missingCount, count := range status.ByMissingFragments {
-		if status.DegradedVideos += count; missingCount > video.ParityFragments {
-			status.UnreadableVideos += count
-		}
-	}
-	if status.UnreadableVideos > 0 {
-		status.UnreadableVideoIDs = r.missingFragments.listVideosAbove(video.ParityFragments)
-	}
-	for _, count := range r.zoneExcess.getHistogram() {
-		status.ZoneExcessVideos += count
-	}
-	return status
 }
 
 // ForgetVersion stops counting a version that has no record.

@@ -7,9 +7,6 @@ import (
 	"github.com/sovira/vodstore/internal/format/video"
 )
 
-// maxListedVideos bounds the video IDs in a status.
-const maxListedVideos = 100
-
 // histogram holds a number of versions for each number of fragments.
 type histogram [video.TotalFragments + 1]int
 
@@ -82,17 +79,41 @@ func (c *versionCounts) getHistogram() map[int]int {
 	return counts
 }
 
-// listVideosAbove returns the first maxListedVideos IDs with more than fragmentCount fragments.
-func (c *versionCounts) listVideosAbove(fragmentCount uint8) (ids []string) {
+// countOverflow returns the number of versions that were counted but have no entry.
+func (c *versionCounts) countOverflow() (total int) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for _, entry := range c.entries {
-		if entry.fragmentCount <= fragmentCount {
-			continue
-		}
-		if index, found := slices.BinarySearch(ids, entry.videoID); !found {
-			ids = slices.Insert(ids, index, entry.videoID)[:min(len(ids)+1, maxListedVideos)]
-		}
+	for _, count := range c.overflow {
+		total += count
 	}
+	return total
+}
+
+func (c *versionCounts) contains(version video.Version) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	_, found := c.entries[version]
+	return found
+}
+
+// visitAll visits the entries in any order, holding the mutex.
+func (c *versionCounts) visitAll(visit func(reference video.Reference, fragmentCount int)) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for version, entry := range c.entries {
+		visit(video.Reference{ID: entry.videoID, Version: version}, int(entry.fragmentCount))
+	}
+}
+
+// listVideosAbove returns the first maxListedVideos IDs with more than threshold fragments.
+func (c *versionCounts) listVideosAbove(threshold int) (ids []string) {
+	c.visitAll(func(reference video.Reference, fragmentCount int) {
+		if fragmentCount <= threshold {
+			return
+		}
+		if index, found := slices.BinarySearch(ids, reference.ID); !found {
+			ids = slices.Insert(ids, index, reference.ID)[:min(len(ids)+1, maxListedVideos)]
+		}
+	})
 	return ids
 }

@@ -3,6 +3,7 @@ package control
 import (
 	"cmp"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/sovira/vodstore/api"
@@ -16,6 +17,13 @@ var describedQuantiles = []int{4, 14, 24, 34, 44, 54, 64, 74, 84, 92, 97, 99}
 func roundToFourDecimals(value float64) float64 { return math.Round(value*1e4) / 1e4 }
 
 func convertToMilliseconds(seconds float64) float64 { return roundToFourDecimals(seconds * 1000) }
+
+// SortNodes orders nodes by role and name, with storage-2 before storage-10.
+func SortNodes(nodes []api.Node) {
+	slices.SortFunc(nodes, func(a, b api.Node) int {
+		return cmp.Or(cmp.Compare(a.Role, b.Role), cmp.Compare(len(a.Name), len(b.Name)), cmp.Compare(a.Name, b.Name))
+	})
+}
 
 // DescribeNode returns the public description of a node. status is nil if the node is down, and
 // empty for a gateway or controller that is up.
