@@ -73,3 +73,17 @@ Each creation listed the spool directory and read every upload, under one mutex.
 for an hour, so many small uploads took quadratic time. This was found by reading, and not measured. The
 store now keeps upper bounds of the count and the reserved bytes, and scans only when a bound reaches
 its limit. An exact table would need an update on every path that ends an upload.
+
+## A full spool
+
+v0.5.0 removed a resumable upload whose write met `ENOSPC`, and once a minute every partial upload of a
+full spool, so that one upload could not block all others. But the upload that meets the error need not be
+its cause: another client's `PUT` that filled the spool for a second destroyed acknowledged bytes.
+
+| Option | Outcome |
+| --- | --- |
+| Reserve the declared size | A client blocks the spool with bytes that it never sends. v0.4.0 did this. |
+| Only stop removing | Two uploads of 60% of the spool each stop at 50%, and block each other for 24 h. |
+| Accept bytes only while the upload's whole remainder fits (chosen) | The last upload that was allowed to write can always finish, as in the banker's algorithm. It costs one `statfs` for each MiB. |
+
+An abandoned upload now holds its bytes until it expires or is terminated, also in a full spool.

@@ -10,13 +10,13 @@ import (
 	"regexp"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tus/tusd/v2/pkg/filestore"
 	tusd "github.com/tus/tusd/v2/pkg/handler"
 
 	"github.com/sovira/vodstore/api"
-	"github.com/sovira/vodstore/internal/gateway/spool"
 	"github.com/sovira/vodstore/internal/platform/fsync"
 )
 
@@ -28,8 +28,6 @@ const (
 	recordSuffix     = ".record"
 
 	maxPartialUploads = 1000
-	// A spool with less than minFreeBytes is full.
-	minFreeBytes = 1 << 20
 	// partialExpiry is the time after its last byte at which an upload is removed.
 	partialExpiry = 24 * time.Hour
 	// recordExpiry is how long a client can learn the outcome of a finished upload.
@@ -46,7 +44,8 @@ type store struct {
 	creationMutex sync.Mutex
 	// partialCount is an upper bound: only removeExpired finds the uploads that have ended. It
 	// reads every upload of the last hour, so a creation calls it only at the limit.
-	partialCount int
+	partialCount  int
+	transferCount atomic.Int64 // request bodies that are being received
 }
 
 func (s *store) formatPath(uploadID string) string {
@@ -67,7 +66,7 @@ func (s *store) NewUpload(ctx context.Context, info tusd.FileInfo) (tusd.Upload,
 	if problem := s.checkSize(ctx, info.Size); problem != nil {
 		return nil, convertProblem(problem)
 	}
-	if err := s.checkSpace(info.Size); err != nil {
+	if err := s.config.CheckSpace(info.Size); err != nil {
 		return nil, s.convertDiskError(err)
 	}
 	s.partialCount++
@@ -95,10 +94,6 @@ func (s *store) checkSize(ctx context.Context, size int64) *api.Problem {
 		}
 	}
 	return nil
-}
-
-func (s *store) checkSpace(size int64) error {
-	return spool.Directory(s.config.Directory).CheckSpace(size)
 }
 
 // GetUpload runs under the upload's lock, so no write or ingest is in progress. It drops the bytes
@@ -147,12 +142,6 @@ func (s *store) remove(uploadID string) error {
 	return errors.Join(os.RemoveAll(path+infoSuffix), os.RemoveAll(path+checkpointSuffix), os.RemoveAll(path+recordSuffix), os.RemoveAll(path))
 }
 
-// removeOversized frees the space of an upload that has filled the spool, which would fail all others.
-func (s *store) removeOversized(info tusd.FileInfo) error {
-	s.config.Logger.Warn("removing a resumable upload that has filled the spool", "upload_id", info.ID, "video_id", info.MetaData["id"], "size", info.Size)
-	return s.remove(info.ID)
-}
-
 // removeOldestEmpty keeps uploads that have received no byte from taking over half of the limit.
 func (s *store) removeOldestEmpty() {
 	entries, _ := os.ReadDir(s.config.Directory) // removeExpired reports the failures of the directory.
@@ -180,12 +169,8 @@ func (s *store) removeExpired(ctx context.Context) (partialCount int) {
 		age, isIngested := time.Since(data.ModTime()), s.isIngested(uploadID)
 		if age > partialExpiry || (isIngested && age > recordExpiry) {
 			err = errors.Join(err, s.remove(uploadID))
-		} else if _, info, loadErr := s.load(ctx, uploadID); loadErr == nil && !isIngested {
-			if info.Offset >= minFreeBytes && spool.IsFull(s.checkSpace(min(info.Size-info.Offset, minFreeBytes))) {
-				err = errors.Join(err, s.removeOversized(info))
-			} else {
-				partialCount++
-			}
+		} else if _, _, loadErr := s.load(ctx, uploadID); loadErr == nil && !isIngested {
+			partialCount++
 		}
 	}
 	if err != nil {

@@ -20,6 +20,7 @@ import (
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/gateway/ingest"
+	"github.com/sovira/vodstore/internal/gateway/spool"
 )
 
 // BasePath is where a gateway mounts the handler, behind its token check.
@@ -35,6 +36,8 @@ type Config struct {
 	MaxUploadBytes int64
 	Logger         *slog.Logger
 	Ingest         Ingest
+	// CheckSpace fails unless size more bytes fit in Directory. The default asks the file system.
+	CheckSpace func(size int64) error
 	// CheckPrecondition refuses the creation of a conditional upload that Ingest would refuse now.
 	CheckPrecondition func(ctx context.Context, id string, precondition video.Precondition) *api.Problem
 }
@@ -42,6 +45,9 @@ type Config struct {
 // New returns the handler of BasePath. It removes expired uploads until ctx ends.
 func New(ctx context.Context, config Config) (http.Handler, error) {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
+	if config.CheckSpace == nil {
+		config.CheckSpace = spool.Directory(config.Directory).CheckSpace
+	}
 	if err := os.MkdirAll(config.Directory, 0o700); err != nil {
 		return nil, err
 	}

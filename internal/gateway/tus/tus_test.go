@@ -17,7 +17,6 @@ import (
 	"strconv"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"testing"
 	"time"
 
@@ -42,8 +41,12 @@ type fixture struct {
 func startFixture(t *testing.T) *fixture { return startFixtureInDirectory(t, t.TempDir()) }
 
 func startFixtureInDirectory(t *testing.T, directory string) *fixture {
+	return startFixtureWithSpaceCheck(t, directory, nil)
+}
+
+func startFixtureWithSpaceCheck(t *testing.T, directory string, checkSpace func(size int64) error) *fixture {
 	f := &fixture{t: t, directory: directory}
-	handler, err := tus.New(t.Context(), tus.Config{Directory: f.directory, MaxUploadBytes: 8 << 20,
+	handler, err := tus.New(t.Context(), tus.Config{Directory: f.directory, MaxUploadBytes: 8 << 20, CheckSpace: checkSpace,
 		Ingest: func(_ context.Context, request ingest.Request, source io.ReaderAt, size int64) (*api.Video, error) {
 			f.ingestCount.Add(1)
 			if problem := f.nextProblem.Swap(nil); problem != nil {
@@ -206,19 +209,6 @@ func TestEmptyUploadsBlockNoOther(t *testing.T) {
 	for range 1010 {
 		require.Equal(t, http.StatusCreated, f.create("empty", 8<<20).status)
 	}
-}
-
-func TestUploadThatFillsTheSpoolIsRemoved(t *testing.T) {
-	f := startFixture(t)
-	path := f.create("clip", 8<<20).header.Get("Location")
-	var limit syscall.Rlimit
-	require.NoError(t, syscall.Getrlimit(syscall.RLIMIT_FSIZE, &limit))
-	require.NoError(t, syscall.Setrlimit(syscall.RLIMIT_FSIZE, &syscall.Rlimit{Cur: 4 << 20, Max: limit.Max}))
-	defer func() { require.NoError(t, syscall.Setrlimit(syscall.RLIMIT_FSIZE, &limit)) }()
-	require.Equal(t, http.StatusServiceUnavailable, f.patch(path, 0, string(make([]byte, 4<<20+1))).status)
-	entries, err := os.ReadDir(f.directory)
-	require.NoError(t, err)
-	require.Empty(t, entries)
 }
 
 func TestRejectedUploadIsRemoved(t *testing.T) {

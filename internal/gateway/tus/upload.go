@@ -50,6 +50,9 @@ func (u *upload) WriteChunk(ctx context.Context, offset int64, body io.Reader) (
 	}
 	defer checkpoints.close()
 
+	u.store.transferCount.Add(1)
+	defer u.store.transferCount.Add(-1)
+	body = &spaceCheckingReader{store: u.store, body: body, remainingBytes: info.Size - offset}
 	transfer := spool.Start(data, offset, body, current.clearDeadlines)
 	stopCheckpoints := checkpoints.writePeriodically(transfer.GetSize)
 	expectedSize, isIngested := int64(-1), false
@@ -67,10 +70,6 @@ func (u *upload) WriteChunk(ctx context.Context, offset int64, body io.Reader) (
 		return size - offset, nil
 	}
 	if err = errors.Join(err, checkpoints.write(size)); err != nil {
-		if spool.IsFull(err) {
-			// Truncating frees the space before the response; closing the file does so later.
-			err = errors.Join(err, u.store.removeOversized(info), data.Truncate(0))
-		}
 		// tusd calls FinishUpload for a full count even after an error.
 		return 0, u.store.convertDiskError(err)
 	}
