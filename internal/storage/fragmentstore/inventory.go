@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
+	"path/filepath"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -92,8 +93,8 @@ func (s *Store) listDisk(disk *disk) (keys, unlisted []video.CopyKey, err error)
 	err = s.config.FileSystem.ListDirectory(disk.directory, func(name string) {
 		if key, size, valid := parseFileName(name); valid && s.adoptFile(key, disk, size) {
 			listed.put(key, disk.index, size)
-		} else if valid && s.isDeleted(key) {
-			deletedPaths = append(deletedPaths, disk.getPath(key, size))
+		} else if valid && s.isDeleted(key) || s.isAbandonedFile(name) {
+			deletedPaths = append(deletedPaths, filepath.Join(disk.directory, name))
 		}
 	})
 	if err != nil {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -34,6 +35,7 @@ type Writer struct {
 	cancel         context.CancelCauseFunc
 	header         header
 	file           File
+	temporaryName  string // never changes
 	temporaryPath  string // empty once the file is renamed or removed
 	expectedBytes  int64
 	allocatedBytes atomic.Int64
@@ -58,6 +60,7 @@ func (s *Store) Create(ctx context.Context, identity Identity, expectedBytes int
 		return nil, err
 	}
 	writer := &Writer{store: s, header: header{Identity: identity}, expectedBytes: expectedBytes}
+	writer.temporaryName = fmt.Sprintf("%s.%016x%s", identity.Key, rand.Uint64(), temporarySuffix)
 	writer.ctx, writer.cancel = context.WithCancelCause(ctx)
 	s.mutex.Lock()
 	deleted := s.tombstones.contains(identity.Key)
@@ -80,13 +83,29 @@ func (w *Writer) createFile(expectedBytes int64, preferredDisk string) (err erro
 		if w.disk, err = w.store.selectDisk(expectedBytes, preferredDisk); err != nil {
 			return err
 		}
-		path := filepath.Join(w.disk.directory, fmt.Sprintf("%s.%016x%s", w.header.Key, rand.Uint64(), temporarySuffix))
+		path := filepath.Join(w.disk.directory, w.temporaryName)
 		if w.file, err = w.store.config.FileSystem.Create(path); w.disk.recordFailure(err) == nil {
 			w.temporaryPath = path
 			return nil
 		}
 	}
 	return err
+}
+
+// isAbandonedFile reports whether name is a temporary file without a Writer, which a failing disk
+// did not remove. A Writer is registered before it creates its file.
+func (s *Store) isAbandonedFile(name string) bool {
+	if !strings.HasSuffix(name, temporarySuffix) {
+		return false
+	}
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	for writer := range s.writers {
+		if writer.temporaryName == name {
+			return false
+		}
+	}
+	return true
 }
 
 // selectDisk returns the preferred disk, or draws one in proportion to its free space.
