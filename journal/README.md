@@ -33,6 +33,7 @@ Start with [hard-disk-workload](hard-disk-workload.md), [windows](windows.md), [
 - [repair-rate](repair-rate.md): Using the spare disk time.
 - [disk-health](disk-health.md): Hung and failed disks.
 - [zone-tolerance](zone-tolerance.md): Repairing during a zone outage without losing zone tolerance.
+- [cluster-time](cluster-time.md): Deadlines that survive a wrong clock.
 - [verified-deletion](verified-deletion.md): Deleting a copy only in favour of a verified one.
 - [node-state](node-state.md): What `up` means.
 

@@ -20,6 +20,7 @@ import (
 	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/model/policy"
 	"github.com/sovira/vodstore/internal/platform/wait"
+	"github.com/sovira/vodstore/internal/rpc/clustertime"
 	"github.com/sovira/vodstore/internal/rpc/control"
 	"github.com/sovira/vodstore/internal/rpc/node"
 )
@@ -56,11 +57,12 @@ func (s Settings) validate() error {
 	return s.Planner.Validate()
 }
 
-// process is a controller across its terms.
-type process struct {
+// Process is a controller across its terms.
+type Process struct {
 	*node.Node
 	settings Settings
 	catalog  *catalog.Catalog
+	clock    *clustertime.Clock
 	metrics  *metrics
 	term     atomic.Pointer[leader] // nil on a standby
 }
@@ -79,7 +81,24 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer store.Close()
-	p := &process{Node: base, settings: config.Settings, catalog: store}
+	controller := New(base, store, config.Settings)
+	group, groupContext := errgroup.WithContext(ctx)
+	group.Go(func() error { return base.Serve(groupContext) })
+	group.Go(func() error { return controller.RunTerms(groupContext) })
+	if err := group.Wait(); ctx.Err() == nil {
+		return err
+	}
+	return nil
+}
+
+// New adds the controller's procedures to base.Mux, and sets the clock of store.
+func New(base *node.Node, store *catalog.Catalog, settings Settings) *Process {
+	p := &Process{Node: base, settings: settings, catalog: store}
+	p.clock = base.NewClusterClock(func(ctx context.Context) []cluster.Node {
+		registered, _ := store.ListNodes(ctx) // After a failure, the metadata members remain.
+		return registered
+	})
+	store.SetClock(p.clock.Now)
 	p.metrics = newMetrics(base.Metrics, p.term.Load)
 	handleOnLeader(p, control.GetStatus, (*leader).serveStatus)
 	handleOnLeader(p, control.ListNodes, (*leader).serveNodes)
@@ -88,17 +107,10 @@ func Run(ctx context.Context, config Config) error {
 	handleOnLeader(p, control.VerifyVideo, (*leader).serveVerification)
 	handleOnLeader(p, control.RequestAudit, (*leader).serveAuditRequest)
 	control.ProbeNodes.Handle(p.Mux, p.serveProbe)
-
-	group, groupContext := errgroup.WithContext(ctx)
-	group.Go(func() error { return p.Serve(groupContext) })
-	group.Go(func() error { return p.runTerms(groupContext) })
-	if err := group.Wait(); ctx.Err() == nil {
-		return err
-	}
-	return nil
+	return p
 }
 
-func handleOnLeader[Request, Response any](p *process, procedure control.Procedure[Request, Response],
+func handleOnLeader[Request, Response any](p *Process, procedure control.Procedure[Request, Response],
 	serve func(*leader, context.Context, *Request) (*Response, error),
 ) {
 	procedure.Handle(p.Mux, func(ctx context.Context, request *Request) (*Response, error) {
@@ -117,12 +129,17 @@ func handleOnLeader[Request, Response any](p *process, procedure control.Procedu
 	})
 }
 
-func (p *process) runTerms(ctx context.Context) error {
+// RunTerms registers the controller, and campaigns and leads until ctx ends.
+func (p *Process) RunTerms(ctx context.Context) error {
 	self, _, err := p.catalog.JoinCluster(ctx, cluster.Node{Name: p.Name, Role: p.Role, Address: p.Address}, p.Logger)
 	if err != nil {
 		return err
 	}
 	p.Ready.Store(true)
+	go p.clock.Run(ctx)
+	if !p.clock.WaitUntilSynchronized(ctx) {
+		return ctx.Err()
+	}
 	for {
 		leadership, err := p.catalog.Campaign(ctx, self)
 		if err != nil {
@@ -130,6 +147,7 @@ func (p *process) runTerms(ctx context.Context) error {
 		}
 		p.Logger.Info("elected", "incarnation", leadership.Fence.Incarnation, "epoch", leadership.Fence.Epoch)
 		term := newLeader(p.Name, p.settings, leadership, p.Client, p.Logger, p.metrics)
+		term.clocks.members = p.ListMembers()
 		err = term.run(ctx, func() { p.term.Store(term) })
 		p.term.Store(nil)
 		p.Logger.Info("term ended", "reason", err)

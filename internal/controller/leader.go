@@ -37,6 +37,7 @@ type leader struct {
 	collector *gc.Collector
 	rebuilder *recovery.Rebuilder
 	peers     *peerSet
+	clocks    *clockMonitor
 	planning  *planningLoop
 	playback  playbackWindow
 }
@@ -47,6 +48,7 @@ func newLeader(name string, settings Settings, leadership *catalog.Leadership, c
 	l.fleet = health.NewFleet(settings.RepairDelay, l.clock, leadership.Fence, client, logger)
 	l.verifier = health.NewVerifier(l.fleet)
 	l.peers = &peerSet{clock: l.clock, fence: leadership.Fence, client: client}
+	l.clocks = &clockMonitor{catalog: leadership.Catalog, client: client}
 	l.mover = mover.New(mover.Config{
 		Catalog: leadership, Fleet: l.fleet, Verifier: l.verifier, Observer: observer, Logger: logger, MoveGrace: settings.MoveGrace,
 	})
@@ -82,7 +84,7 @@ func (l *leader) run(ctx context.Context, onReady func()) error {
 	startComponents := sync.OnceFunc(func() {
 		l.fleet.WaitForFirstPolls(ctx)
 		onReady()
-		for _, run := range []func(context.Context){l.planning.run, l.verifier.RunExpiry, l.repairer.Run, l.auditor.Run, l.collector.Run, l.rebuilder.Run} {
+		for _, run := range []func(context.Context){l.planning.run, l.clocks.run, l.verifier.RunExpiry, l.repairer.Run, l.auditor.Run, l.collector.Run, l.rebuilder.Run} {
 			group.Go(func() { run(ctx) })
 		}
 	})

@@ -48,7 +48,7 @@ func (s *peerSet) pollStandby(standby *peer, fleet *health.Fleet, resign context
 	})
 }
 
-func (p *process) serveProbe(ctx context.Context, request *control.ProbeRequest) (*control.ProbeResult, error) {
+func (p *Process) serveProbe(ctx context.Context, request *control.ProbeRequest) (*control.ProbeResult, error) {
 	ctx, cancel := context.WithTimeout(ctx, health.PollTimeout/2)
 	defer cancel()
 	var reachableCount atomic.Int32

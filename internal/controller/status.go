@@ -68,7 +68,7 @@ func (l *leader) getStatus() *api.Status {
 			}
 		}
 	}
-	status.Warnings = slices.Concat(status.Warnings, listWarnings(status, view), diskWarnings[:min(len(diskWarnings), maxDiskWarnings)])
+	status.Warnings = slices.Concat(status.Warnings, listWarnings(status, view), l.clocks.listWarnings(), diskWarnings[:min(len(diskWarnings), maxDiskWarnings)])
 	status.Health = l.assessHealth(status, view, report)
 	return status
 }

@@ -67,13 +67,18 @@ func (g *gateway) authorizeAPI(mux *http.ServeMux) http.Handler {
 			api.NewProblem(http.StatusUnauthorized, "the API token is missing or wrong; send Authorization: Bearer <token>").Write(writer)
 			return
 		}
-		if request.Method != http.MethodGet && request.Method != http.MethodHead && request.Method != http.MethodOptions {
+		isWrite := request.Method != http.MethodGet && request.Method != http.MethodHead && request.Method != http.MethodOptions
+		if isWrite {
 			audited := &auditedWriter{ResponseWriter: writer, logger: g.node.Logger, tokenName: caller.name, request: request}
 			defer audited.logOnce(0) // The handler aborted without a response.
 			writer = audited
 		}
 		if _, pattern := mux.Handler(request); pattern != "" && !caller.isAllowed(pattern) {
 			api.NewProblem(http.StatusForbidden, "token %q has the scopes %v, which do not allow %s", caller.name, caller.scopes, pattern).Write(writer)
+			return
+		}
+		if isWrite && !g.waitForClock(request.Context()) {
+			g.writeError(writer, request, api.NewProblem(http.StatusServiceUnavailable, "the gateway is starting and has reached too few metadata members and other nodes to check its clock"))
 			return
 		}
 		next.ServeHTTP(writer, request)

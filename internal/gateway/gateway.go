@@ -31,6 +31,7 @@ import (
 	"github.com/sovira/vodstore/internal/model/policy"
 	"github.com/sovira/vodstore/internal/platform/bytesize"
 	"github.com/sovira/vodstore/internal/platform/nonblock"
+	"github.com/sovira/vodstore/internal/rpc/clustertime"
 	"github.com/sovira/vodstore/internal/rpc/control"
 	"github.com/sovira/vodstore/internal/rpc/node"
 )
@@ -73,6 +74,7 @@ type gateway struct {
 	config    Config
 	node      *node.Node
 	catalog   *catalog.Catalog
+	clock     *clustertime.Clock
 	reader    *fetch.Reader
 	uploader  *ingest.Uploader
 	versions  *versions.Table
@@ -138,6 +140,7 @@ func Run(ctx context.Context, config Config) error {
 	group.Go(func() error { return process.Serve(ctx) })
 	group.Go(func() error { return g.servePublic(ctx, listener) })
 	group.Go(func() error { return g.register(ctx) })
+	go g.clock.Run(ctx)
 	group.Go(func() error {
 		g.nodeWatcher.Run(ctx)
 		return nil
@@ -178,6 +181,8 @@ func newGateway(config Config, process *node.Node, store *catalog.Catalog) *gate
 		OnBadCopy:     g.reportBadCopy,
 		OnMissingCopy: g.reportBadCopy,
 	})
+	g.clock = process.NewClusterClock(g.listRegisteredNodes)
+	store.SetClock(g.clock.Now)
 	g.nodeWatcher = store.NewNodeWatcher(g.setNodes)
 	g.versions = versions.NewTable(store, g.reader, limits.versions)
 	store.SetMarkerWriter(markers.Writer{Client: process.Client, GetAddress: g.getStorageAddress}.WriteToHomes)

@@ -28,7 +28,7 @@ func (a *Auditor) isDrainEnding() bool {
 
 // abortOverdueUploads keeps a drain from waiting for the full timeout of uploads whose gateway has died.
 func (a *Auditor) abortOverdueUploads(ctx context.Context, references []video.Reference) {
-	now, previous := time.Now(), a.overdueUploads
+	now, previous := a.config.Catalog.Now(), a.overdueUploads
 	a.overdueUploads = map[video.Reference]time.Time{}
 	for _, reference := range references {
 		if a.overdueUploads[reference] = cmp.Or(previous[reference], now); now.Sub(a.overdueUploads[reference]) >= overdueUploadGrace {

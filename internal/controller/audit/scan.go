@@ -60,7 +60,7 @@ func (s *catalogScan) scanShard(ctx context.Context, shardIndex int) error {
 		return s.catalog.ScanRetirements(ctx, shardIndex, func(retirement catalog.StoredRetirement) error {
 			s.recordCopies(retirement.Reference.Version, retirement.Copies, count)
 			// The collector may have skipped a node that was down, and be about to remove the retirement.
-			if !isSuspended && retirement.NotBefore.Before(time.Now()) {
+			if !isSuspended && retirement.NotBefore.Before(s.catalog.Now()) {
 				s.comparison.markGarbageEntries(retirement.Reference.Version, retirement.Copies)
 			}
 			return nil
@@ -82,7 +82,7 @@ func (s *catalogScan) scanIntents(ctx context.Context, shardIndex int) error {
 	err := s.catalog.ScanUploads(ctx, shardIndex, func(reference video.Reference, intent catalog.UploadIntent) error {
 		s.comparison.keepIntentsOpen(reference.Version, intent.Copies)
 		s.recordCopies(reference.Version, intent.Copies, func(drain *DrainProgress) {
-			if drain.IntentCount++; time.Until(intent.Deadline) < catalog.OverdueUploadMargin {
+			if drain.IntentCount++; intent.Deadline.Sub(s.catalog.Now()) < catalog.OverdueUploadMargin {
 				s.overdueUploads = append(s.overdueUploads, reference)
 			}
 		})

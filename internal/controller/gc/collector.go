@@ -151,7 +151,7 @@ func (c *Collector) collectShard(ctx context.Context, shardIndex int) error {
 	}
 
 	var due []catalog.StoredRetirement
-	err = c.config.Catalog.ScanDueRetirements(ctx, shardIndex, time.Now(), func(retirement catalog.StoredRetirement) (err error) {
+	err = c.config.Catalog.ScanDueRetirements(ctx, shardIndex, c.config.Catalog.Now(), func(retirement catalog.StoredRetirement) (err error) {
 		if due = append(due, retirement); len(due) == retirementBatchSize {
 			err, due = c.deleteRetired(ctx, shardIndex, due), nil
 		}
@@ -173,7 +173,7 @@ func (c *Collector) deleteRetired(ctx context.Context, shardIndex int, retiremen
 	}
 	hasFailed := c.DeleteCopies(ctx, keys)
 	completed := slices.DeleteFunc(retirements, func(retirement catalog.StoredRetirement) bool {
-		return time.Since(retirement.NotBefore) < deletionRetryLimit &&
+		return c.config.Catalog.Now().Sub(retirement.NotBefore) < deletionRetryLimit &&
 			slices.ContainsFunc(retirement.Copies, func(retired video.Copy) bool { return hasFailed[retired.Node] })
 	})
 	removed, err := c.config.Catalog.CompleteRetirements(ctx, shardIndex, completed)

@@ -24,7 +24,7 @@ func (c *Collector) runExpiry(ctx context.Context, shardIndex int) {
 	for ctx.Err() == nil {
 		var pacer loop.Pacer
 		pacer.Start(loop.Progress{})
-		now := time.Now()
+		now := c.config.Catalog.Now()
 		includesTombstones := now.After(nextTombstoneScan)
 		entryCount, err := c.ExpireEntries(ctx, shardIndex, now, includesTombstones)
 		loop.LogFailure(ctx, c.config.Logger, "expiry", err)
@@ -47,6 +47,9 @@ func (c *Collector) ExpireEntries(ctx context.Context, shardIndex int, now time.
 	uploadsErr := c.config.Catalog.ScanUploads(ctx, shardIndex, func(reference video.Reference, intent catalog.UploadIntent) error {
 		entryCount++
 		if intent.Deadline.Before(now) {
+			if intent.State == catalog.UploadPending {
+				c.config.Logger.Warn("aborting an upload that its gateway has not renewed", "video_id", reference.ID, "version", reference.Version, "deadline", intent.Deadline)
+			}
 			updates.Go(func() error { return c.config.Catalog.ExpireUpload(ctx, reference, now) })
 		}
 		return nil

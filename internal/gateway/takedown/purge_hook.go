@@ -48,7 +48,7 @@ func NewPurgeHook(store *catalog.Catalog, url string, logger *slog.Logger, onFai
 
 // Run delivers notices until ctx ends.
 func (h *PurgeHook) Run(ctx context.Context) {
-	wait.Repeat(ctx, purgePollInterval, func() { h.deliverDueNotices(ctx, time.Now) })
+	wait.Repeat(ctx, purgePollInterval, func() { h.deliverDueNotices(ctx, h.catalog.Now) })
 }
 
 func getRetryDelay(attemptCount int) time.Duration {

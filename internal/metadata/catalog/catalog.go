@@ -49,7 +49,7 @@ func Connect(endpoints Endpoints) (*Catalog, error) {
 	}
 	catalog := &Catalog{scanSlots: semaphore.NewWeighted(maxConcurrentScans)}
 	for index, addresses := range endpoints.Shards {
-		shard, err := newShard(index, addresses, endpoints.TLS)
+		shard, err := newShard(index, addresses, endpoints.TLS, endpoints.DialOptions...)
 		if err != nil {
 			catalog.Close()
 			return nil, fmt.Errorf("open catalog shard %d: %w", index, err)

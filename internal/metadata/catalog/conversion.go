@@ -24,7 +24,7 @@ func (s *shard) commitConversion(ctx context.Context, next *change, current curr
 		return fmt.Errorf("%w: the catalog was restored, and is not yet reconciled with the storage nodes", video.ErrPreconditionFailed)
 	}
 	converted.OrderDirectlyAfter(current.record)
-	current.swap(next, converted, options.RetainReplacedFor)
+	current.swap(next, converted, s.now().Add(options.RetainReplacedFor))
 	return s.copyPublicPatterns(ctx, next, current.record, converted, options)
 }
 

@@ -80,7 +80,7 @@ func (l *Leadership) EditPlacement(ctx context.Context, reference video.Referenc
 		for index, edit := range edits {
 			results[index] = editor.apply(edit)
 		}
-		return editor.buildChange(grace), nil
+		return editor.buildChange(l.Now().Add(grace)), nil
 	})
 	if err != nil {
 		return nil, nil, err
@@ -176,7 +176,7 @@ func (e *placementEditor) addCopy(edit Edit) error {
 	return nil
 }
 
-func (e *placementEditor) buildChange(grace time.Duration) *change {
+func (e *placementEditor) buildChange(graceEnd time.Time) *change {
 	if e.needsGeneration || e.extrasChanged {
 		e.Generation, e.ReplicaSection = e.Generation+1, encodeReplicaSection(&e.Placement)
 		e.operations = append(e.operations, putRecord(&e.Record))
@@ -187,7 +187,7 @@ func (e *placementEditor) buildChange(grace time.Duration) *change {
 		e.operations = append(e.operations, clientv3.OpDelete(formatExtrasKey(e.Reference(), 0)))
 	}
 	if len(e.retired) > 0 {
-		e.operations = append(e.operations, putRetirement(Retirement{Reference: e.Reference(), Copies: e.retired, NotBefore: time.Now().Add(grace)}))
+		e.operations = append(e.operations, putRetirement(Retirement{Reference: e.Reference(), Copies: e.retired, NotBefore: graceEnd}))
 	}
 	if len(e.operations) == 0 {
 		return nil
@@ -204,7 +204,7 @@ func (l *Leadership) AbortCopy(ctx context.Context, intent CopyIntent) error {
 		if err != nil || revision == 0 {
 			return nil, err
 		}
-		retirement := Retirement{Reference: intent.Reference, Copies: []video.Copy{intent.Copy}, NotBefore: time.Now()}
+		retirement := Retirement{Reference: intent.Reference, Copies: []video.Copy{intent.Copy}, NotBefore: l.Now()}
 		return &change{conditions: []clientv3.Cmp{hasRevision(key, revision)}, operations: []clientv3.Op{clientv3.OpDelete(key), putRetirement(retirement)}}, nil
 	})
 }

@@ -33,15 +33,15 @@ func decodeCurrent(entries []*mvccpb.KeyValue) (currentVersion, error) {
 
 // replace extends next to make successor the current version, and to retain v.record, whose
 // ExpiresAt it sets. Every upload and rollback passes through it.
-func (v currentVersion) replace(next *change, successor *video.Record, retainFor time.Duration) {
+func (v currentVersion) replace(next *change, successor *video.Record, retainUntil time.Time) {
 	successor.OrderAfter(v.record, time.Now())
-	v.swap(next, successor, retainFor)
+	v.swap(next, successor, retainUntil)
 }
 
 // swap is replace for a successor that already has its commit order.
-func (v currentVersion) swap(next *change, successor *video.Record, retainFor time.Duration) {
+func (v currentVersion) swap(next *change, successor *video.Record, retainUntil time.Time) {
 	if v.record != nil {
-		v.record.ExpiresAt = time.Now().Add(retainFor)
+		v.record.ExpiresAt = retainUntil
 		next.operations = append(next.operations, putRecord(v.record))
 	}
 	next.conditions = append(next.conditions, hasRevision(currentPrefix+successor.ID, v.revision))

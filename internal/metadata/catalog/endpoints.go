@@ -12,6 +12,7 @@ import (
 	"strconv"
 
 	"go.etcd.io/etcd/client/pkg/v3/transport"
+	"google.golang.org/grpc"
 
 	"github.com/sovira/vodstore/internal/rpc/credentials"
 )
@@ -24,6 +25,8 @@ const ExternalEtcdFile = "external-etcd.json"
 type Endpoints struct {
 	Shards [][]string  // the host:port of every member of every shard
 	TLS    *tls.Config // nil in tests only
+	// DialOptions let a test replace the transport.
+	DialOptions []grpc.DialOption
 }
 
 // ShardAddresses are the two listeners of one member for one shard.

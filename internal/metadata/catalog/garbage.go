@@ -70,7 +70,7 @@ func (l *Leadership) CompleteRetirements(ctx context.Context, shardIndex int, re
 			operations = append(operations, clientv3.OpDelete(retirement.key))
 			if version := retirement.Reference.Version; placements[index] == nil && !slices.Contains(removed[first:], version) {
 				removed = append(removed, version)
-				operations = append(operations, clientv3.OpPut(tombstonePrefix+version.String(), encodeValue(time.Now())))
+				operations = append(operations, clientv3.OpPut(tombstonePrefix+version.String(), encodeValue(l.Now())))
 			}
 		}
 		if err := l.applyFenced(ctx, shardIndex, operations...); err != nil {

@@ -51,7 +51,7 @@ type memberSet struct {
 	meanLatency atomic.Int64 // of recent answers, in nanoseconds
 }
 
-func newMemberSet(shardIndex int, addresses []string, tlsConfig *tls.Config) (*memberSet, error) {
+func newMemberSet(shardIndex int, addresses []string, tlsConfig *tls.Config, options ...grpc.DialOption) (*memberSet, error) {
 	if len(addresses) == 0 {
 		return nil, errors.New("0 members are configured, expected at least 1")
 	}
@@ -62,7 +62,7 @@ func newMemberSet(shardIndex int, addresses []string, tlsConfig *tls.Config) (*m
 	set := &memberSet{shardIndex: shardIndex}
 	set.preferred.Store(rand.Int32N(int32(len(addresses))))
 	for _, address := range addresses {
-		connection, err := grpc.NewClient("passthrough:///"+address,
+		connection, err := grpc.NewClient("passthrough:///"+address, append(options,
 			grpc.WithTransportCredentials(security),
 			grpc.WithNoProxy(),
 			grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: 10 * time.Second, Timeout: 5 * time.Second}),
@@ -72,7 +72,7 @@ func newMemberSet(shardIndex int, addresses []string, tlsConfig *tls.Config) (*m
 			}),
 			grpc.WithStaticStreamWindowSize(streamWindowBytes),
 			grpc.WithStaticConnWindowSize(connectionWindowBytes),
-			grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxResponseBytes)))
+			grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxResponseBytes)))...)
 		if err != nil {
 			set.close()
 			return nil, err

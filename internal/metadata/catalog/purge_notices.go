@@ -39,7 +39,7 @@ func (c *Catalog) EnablePurgeNotices(delay time.Duration) { c.purgeDelay = delay
 func (c *Catalog) addPurgeNotice(next *change, event string, record *video.Record) *change {
 	if c.purgeDelay > 0 {
 		notice := PurgeNotice{Event: event, Reference: video.Reference{ID: record.ID, Version: record.GetPublicVersion()}}
-		next.operations = append(next.operations, notice.schedule(time.Now().Add(c.purgeDelay)))
+		next.operations = append(next.operations, notice.schedule(c.Now().Add(c.purgeDelay)))
 	}
 	return next
 }

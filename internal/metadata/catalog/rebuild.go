@@ -120,14 +120,14 @@ func (c *Catalog) RecoverVersion(ctx context.Context, record video.Record, commi
 			hasRevision(replacedKey, stored.revision), hasRevision(currentPrefix+record.ID, current.revision), hasRevision(deletionPrefix+record.ID, deletionRevision),
 		}}
 		if !isNewest {
-			stored.ExpiresAt = time.Now().Add(RecoveredRetention)
+			stored.ExpiresAt = c.Now().Add(RecoveredRetention)
 			next.operations = append(next.operations, putRecord(&stored.Record))
 			return next, nil
 		}
 		// Unlike a new commit, a recovered one keeps its order, so that later markers still outrank it.
 		stored.ExpiresAt, stored.Generation = time.Time{}, max(stored.Generation, commitOrder)
 		next.operations = append(next.operations, clientv3.OpDelete(replacedKey))
-		current.swap(next, &stored.Record, RecoveredRetention)
+		current.swap(next, &stored.Record, c.Now().Add(RecoveredRetention))
 		return next, nil
 	})
 	return isChanged, err
@@ -136,7 +136,7 @@ func (c *Catalog) RecoverVersion(ctx context.Context, record video.Record, commi
 // RetireUnknownVersion retires the copies of a version that SelectUnknownVersions has reported.
 func (c *Catalog) RetireUnknownVersion(ctx context.Context, reference video.Reference, copies []video.Copy) error {
 	shard := c.getShard(reference.ID)
-	retirement := putRetirement(Retirement{Reference: reference, Copies: copies, NotBefore: time.Now()})
+	retirement := putRetirement(Retirement{Reference: reference, Copies: copies, NotBefore: c.Now()})
 	return shard.update(ctx, func(ctx context.Context) (*change, error) {
 		current, err := shard.readCurrent(ctx, reference.ID)
 		if err != nil {

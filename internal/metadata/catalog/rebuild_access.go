@@ -20,7 +20,7 @@ const maxMarkerPatternBytes = 4 << 10
 // RecoverDeletion retires a version without changing the deletion time of its ID. It reports whether the version existed.
 func (c *Catalog) RecoverDeletion(ctx context.Context, reference video.Reference) (isChanged bool, err error) {
 	err = c.updateVersionIfPresent(ctx, reference, func(_ context.Context, stored *storedVersion) (*change, error) {
-		next := stored.retire()
+		next := stored.retire(c.Now())
 		next.operations = slices.DeleteFunc(next.operations, func(operation clientv3.Op) bool { return string(operation.KeyBytes()) == deletionPrefix+reference.ID })
 		isChanged = true
 		return next, nil

@@ -67,12 +67,12 @@ func (c *Catalog) RollBack(ctx context.Context, reference video.Reference, preco
 		if restored, replaced, attemptedExpiry = &target.Placement, nil, target.ExpiresAt; attemptedExpiry.IsZero() {
 			return nil, nil
 		}
-		if attemptedExpiry.Before(time.Now()) {
+		if attemptedExpiry.Before(c.Now()) {
 			return nil, fmt.Errorf("version %s of video %q has expired: %w", reference.Version, reference.ID, ErrNotFound)
 		}
 		next := &change{conditions: []clientv3.Cmp{target.isUnchanged()}, operations: []clientv3.Op{clientv3.OpDelete(formatRecordKey(&target.Record))}}
 		restored.ExpiresAt, replaced = time.Time{}, current.record
-		current.replace(next, &restored.Record, retainReplacedFor)
+		current.replace(next, &restored.Record, c.Now().Add(retainReplacedFor))
 		attempts = append(attempts, next)
 		return next, nil
 	})

@@ -12,6 +12,7 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
 
 	"github.com/sovira/vodstore/internal/platform/wait"
 )
@@ -29,14 +30,15 @@ type shard struct {
 	clientv3.KV
 	index   int
 	members *memberSet
+	now     func() time.Time // see Catalog.Now
 }
 
-func newShard(index int, addresses []string, tlsConfig *tls.Config) (*shard, error) {
-	members, err := newMemberSet(index, addresses, tlsConfig)
+func newShard(index int, addresses []string, tlsConfig *tls.Config, options ...grpc.DialOption) (*shard, error) {
+	members, err := newMemberSet(index, addresses, tlsConfig, options...)
 	if err != nil {
 		return nil, err
 	}
-	return &shard{KV: clientv3.NewKVFromKVClient(members, nil), index: index, members: members}, nil
+	return &shard{KV: clientv3.NewKVFromKVClient(members, nil), index: index, members: members, now: time.Now}, nil
 }
 
 // change is one compare-and-swap transaction, of at most 128 conditions and 128 operations.

@@ -105,12 +105,12 @@ func (i *UploadIntent) renew(copies []video.Copy, deadline time.Time) (*change, 
 }
 
 // finish ends the intent and returns the change that retires all its copies except kept.
-func (i *UploadIntent) finish(reference video.Reference, state UploadState, kept []video.Copy) *change {
+func (i *UploadIntent) finish(reference video.Reference, state UploadState, kept []video.Copy, now time.Time) *change {
 	next := &change{}
 	if unused := subtractCopies(i.Copies, kept); len(unused) > 0 {
-		next.operations = append(next.operations, putRetirement(Retirement{Reference: reference, Copies: unused, NotBefore: time.Now().Add(RetirementGrace)}))
+		next.operations = append(next.operations, putRetirement(Retirement{Reference: reference, Copies: unused, NotBefore: now.Add(RetirementGrace)}))
 	}
-	*i = UploadIntent{State: state, Deadline: time.Now().Add(intentRetention)}
+	*i = UploadIntent{State: state, Deadline: now.Add(intentRetention)}
 	return next
 }
 
@@ -123,7 +123,7 @@ func (c *Catalog) BeginUpload(ctx context.Context, reference video.Reference, co
 	if err := video.ValidateID(reference.ID); err != nil {
 		return err
 	}
-	deadline := time.Now().Add(uploadTimeout)
+	deadline := c.Now().Add(uploadTimeout)
 	return c.updateIntent(ctx, reference, func(_ context.Context, intent *UploadIntent) (*change, error) {
 		if intent.State == 0 {
 			intent.State = UploadPending
@@ -135,7 +135,7 @@ func (c *Catalog) BeginUpload(ctx context.Context, reference video.Reference, co
 // UpdateUpload renews the upload's deadline and adds copies, which may be empty or repeat earlier
 // ones. A replacement copy must be added before it is written. It may return ErrUploadAborted.
 func (c *Catalog) UpdateUpload(ctx context.Context, reference video.Reference, copies []video.Copy) error {
-	deadline := time.Now().Add(uploadTimeout)
+	deadline := c.Now().Add(uploadTimeout)
 	return c.updateIntent(ctx, reference, func(_ context.Context, intent *UploadIntent) (*change, error) {
 		return intent.renew(copies, deadline)
 	})
@@ -176,11 +176,11 @@ func (c *Catalog) CommitUploadWithOptions(ctx context.Context, record *video.Rec
 		if err := options.Precondition.Check(current.record); err != nil {
 			return nil, err
 		}
-		next := intent.finish(record.Reference(), UploadCommitted, record.Homes[:])
+		next := intent.finish(record.Reference(), UploadCommitted, record.Homes[:], c.Now())
 		if record.IsConverted() {
 			return next, c.getShard(record.ID).commitConversion(ctx, next, current, record, &options)
 		}
-		if current.replace(next, record, options.RetainReplacedFor); current.record != nil {
+		if current.replace(next, record, c.Now().Add(options.RetainReplacedFor)); current.record != nil {
 			encodedReplaced = []byte(encodeRecord(current.record))
 			intent.Replaced = encodedReplaced
 			if options.KeepsPublicPatterns {
@@ -226,7 +226,7 @@ func (c *Catalog) AbortUpload(ctx context.Context, reference video.Reference) er
 	return c.updateIntent(ctx, reference, func(_ context.Context, intent *UploadIntent) (*change, error) {
 		switch intent.State {
 		case UploadPending:
-			return intent.finish(reference, UploadAborted, nil), nil
+			return intent.finish(reference, UploadAborted, nil, c.Now()), nil
 		case UploadCommitted:
 			return nil, ErrUploadCommitted
 		default:
@@ -243,7 +243,7 @@ func (c *Catalog) ExpireUpload(ctx context.Context, reference video.Reference, n
 		case intent.State == 0 || !intent.Deadline.Before(now):
 			return nil, nil
 		case intent.State == UploadPending:
-			return intent.finish(reference, UploadAborted, nil), nil
+			return intent.finish(reference, UploadAborted, nil, c.Now()), nil
 		default:
 			*intent = UploadIntent{}
 			return &change{}, nil

@@ -54,12 +54,12 @@ func (v *storedVersion) isUnchanged() clientv3.Cmp {
 }
 
 // retire returns the change that removes the version and retires all its copies.
-func (v *storedVersion) retire() *change {
+func (v *storedVersion) retire(now time.Time) *change {
 	return &change{conditions: []clientv3.Cmp{v.isUnchanged()}, operations: append(recordRemoval(&v.Record),
 		clientv3.OpDelete(formatRecordKey(&v.Record)),
 		clientv3.OpDelete(formatVersionKey(extrasPrefix, v.Reference())+"/", clientv3.WithPrefix()),
 		clientv3.OpDelete(formatVersionKey(publicPrefix, v.Reference())),
-		putRetirement(Retirement{Reference: v.Reference(), Copies: v.ListCopies(), NotBefore: time.Now().Add(RetirementGrace)}),
+		putRetirement(Retirement{Reference: v.Reference(), Copies: v.ListCopies(), NotBefore: now.Add(RetirementGrace)}),
 	)}
 
 }

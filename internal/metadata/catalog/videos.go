@@ -78,7 +78,7 @@ func (c *Catalog) retireVersionIf(ctx context.Context, reference video.Reference
 		if retired.ExpiresAt.IsZero() {
 			event = EventVideoDeleted
 		}
-		next := c.addPurgeNotice(stored.retire(), event, retired)
+		next := c.addPurgeNotice(stored.retire(c.Now()), event, retired)
 		attempts = append(attempts, next)
 		return next, check(retired)
 	})

@@ -55,6 +55,8 @@ type Node struct {
 	Client      *http.Client // for control calls to other nodes
 	Listener    net.Listener // may be wrapped before Serve
 	Ready       atomic.Bool
+	// ReadWallClock is time.Now, except in tests of wrong clocks.
+	ReadWallClock func() time.Time
 
 	metricsListen string
 }
@@ -82,6 +84,7 @@ func New(role cluster.Role, config Config) (*Node, error) {
 		Mux:           http.NewServeMux(),
 		Client:        control.NewHTTPClient(loaded.NewResumingTLSConfig()),
 		Listener:      listener,
+		ReadWallClock: time.Now,
 		metricsListen: config.MetricsListen,
 	}
 	node.Metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))

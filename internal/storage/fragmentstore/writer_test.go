@@ -19,7 +19,7 @@ func TestTemporaryFileIsRemovedAfterItsDiskReturns(t *testing.T) {
 		t.Run(string(state), func(t *testing.T) {
 			fileSystem, interrupted := faultfs.New(), newWholeCopy()
 			store := openStore(t, fileSystem)
-			writer, err := store.Create(t.Context(), interrupted.Identity, 0)
+			writer, err := store.Create(t.Context(), interrupted.Identity, 0, "")
 			require.NoError(t, err)
 			fileSystem.SetHook(func(call, _ string) error {
 				if slices.Contains(failingCalls, call) {
@@ -44,7 +44,7 @@ func TestTemporaryFileIsRemovedAfterItsDiskReturns(t *testing.T) {
 
 func TestListingKeepsTheTemporaryFileOfAWriteInProgress(t *testing.T) {
 	store, written := openStore(t, faultfs.New()), newWholeCopy()
-	writer, err := store.Create(t.Context(), written.Identity, 0)
+	writer, err := store.Create(t.Context(), written.Identity, 0, "")
 	require.NoError(t, err)
 	defer writer.Close()
 	require.NoError(t, written.writeBlocks(writer))
