@@ -77,17 +77,7 @@ type ServiceModel struct {
 	HiccupMS          float64 `json:"hiccup_ms"`
 	// BytesPerSecond is 0 if the time does not depend on the size.
 	BytesPerSecond float64 `json:"bytes_per_second,omitempty"`
-	// SeekMS is the part of the mean time that depends on the distance from the previous operation.
-	// Only an Injection has it and the following fields.
-	SeekMS float64 `json:"seek_ms,omitempty"`
-	// With FlashBytesPerSecond, an operation holds a flash directory for FlashShiftMS plus its transfer.
-	FlashShiftMS        float64 `json:"flash_shift_ms,omitempty"`
-	FlashBytesPerSecond float64 `json:"flash_bytes_per_second,omitempty"`
 }
-
-// Injection is an artificial service time that stands in for disks. Channels 0 turns it off.
-// With BytesPerSecond each channel is one disk. Without it each fragment is one operation.
-type Injection ServiceModel
 
 // Quantile says that a service time is at most Milliseconds with Probability.
 type Quantile struct {

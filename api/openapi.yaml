@@ -442,7 +442,7 @@ paths:
       description: Channels 0 turns it off.
       requestBody:
         required: true
-        content: {application/json: {schema: {$ref: "#/components/schemas/ServiceModel"}}}
+        content: {application/json: {schema: {$ref: "#/components/schemas/Injection"}}}
       responses:
         "2XX": {description: The injection is in force until it is replaced.}
         default: {$ref: "#/components/responses/Problem"}
@@ -705,10 +705,26 @@ components:
         exp_mean_ms: {type: number}
         hiccup_probability: {type: number}
         hiccup_ms: {type: number}
-        bytes_per_second: {type: number, description: "Absent if the time does not depend on the size. In an injection it makes each channel one disk."}
-        seek_ms: {type: number, description: "In an injection with bytes_per_second, the part of the mean time that depends on the seek distance."}
-        flash_shift_ms: {type: number, description: "In an injection with flash_bytes_per_second, the fixed time of an operation on flash."}
-        flash_bytes_per_second: {type: number, description: "In an injection, the transfer rate of each flash directory."}
+        bytes_per_second: {type: number, description: Absent if the time does not depend on the size.}
+    Injection:
+      description: An artificial ServiceModel. The properties from seek_ms on apply only with bytes_per_second.
+      type: object
+      properties:
+        channels: {type: integer}
+        shift_ms: {type: number}
+        exp_mean_ms: {type: number}
+        hiccup_probability: {type: number}
+        hiccup_ms: {type: number}
+        bytes_per_second: {type: number, description: Makes each channel one disk.}
+        hiccup_period_ms: {type: number, description: "Makes hiccup_probability apply to each such period of busy time, and not to each operation."}
+        flash_shift_ms: {type: number, description: "With flash_bytes_per_second, the fixed time of an operation on flash."}
+        flash_bytes_per_second: {type: number, description: The transfer rate of each flash directory.}
+        seek_ms: {type: number, description: The part of the mean time that depends on the seek distance.}
+        open_operations: {type: integer, description: The random accesses that opening a file costs.}
+        metadata_byte_scale: {type: number, description: Multiplies the transferred bytes of manifests and headers.}
+        limit_operations_per_second: {type: number, description: The limit of each disk's sustained operations.}
+        limit_bytes_per_second: {type: number, description: The limit of each disk's sustained transfer rate.}
+        burst_seconds: {type: number, description: The time for which an idle disk accumulates the allowance of those limits.}
     Node:
       type: object
       required: [name, role, state, leader, fragment_reads, service_model]
@@ -732,7 +748,7 @@ components:
         queue_length: {type: integer}
         copy_count: {type: integer, format: int64}
         service_model: {$ref: "#/components/schemas/ServiceModel"}
-        injection: {$ref: "#/components/schemas/ServiceModel"}
+        injection: {$ref: "#/components/schemas/Injection"}
         service_quantiles:
           type: array
           items:

@@ -129,6 +129,7 @@ type benchRunCommand struct {
 	scenarioFlags
 	localClusterFlags
 	reportFlags
+	ClusterDir     string         `type:"path" help:"Keep the local cluster in this directory. A later trial with the same catalog and seed reuses its set-up."`
 	Policy         string         `help:"Override the local cluster's policy."`
 	Seed           *uint64        `help:"Override the seed."`
 	Load           float64        `xor:"load" help:"Override the load, as a fraction of the roofline."`
@@ -153,7 +154,9 @@ func (c *benchRunCommand) Run(ctx context.Context) error {
 	case len(c.Gateway) == 0 && !c.StartAt.IsZero():
 		return errors.New("--start-at needs --gateway")
 	case len(c.Gateway) == 0:
-		result, err = bench.RunLocal(ctx, s, c.getOptions(), slog.Default())
+		options := c.getOptions()
+		options.ClusterDirectory = c.ClusterDir
+		result, err = bench.RunLocal(ctx, s, options, slog.Default())
 	default:
 		result, err = bench.Run(ctx, s, bench.Target{Gateways: c.Gateway, Token: c.Token}, c.Shard, c.StartAt, slog.Default())
 	}

@@ -129,24 +129,3 @@ type nodeRemoveCommand struct {
 func (c *nodeRemoveCommand) Run(ctx context.Context, connection *client.Client) error {
 	return c.Target.report("removed", connection.RemoveNode(ctx, c.Target.Name))
 }
-
-type nodeInjectCommand struct {
-	Target              nodeTarget `embed:""`
-	Channels            int        `required:"" help:"Concurrent operations; 0 turns the injection off."`
-	ShiftMS             float64    `name:"shift-ms" help:"Fixed part of the service time."`
-	ExpMeanMS           float64    `name:"exp-mean-ms" help:"Mean of the exponential part."`
-	HiccupProbability   float64    `help:"Probability that an operation has a hiccup."`
-	HiccupMS            float64    `name:"hiccup-ms" help:"Duration of a hiccup."`
-	BytesPerSecond      float64    `help:"Transfer rate. If set, each channel is one disk, and one operation covers a range of a file."`
-	SeekMS              float64    `name:"seek-ms" help:"Part of the mean time that depends on the seek distance. It applies with --bytes-per-second."`
-	FlashShiftMS        float64    `name:"flash-shift-ms" help:"Fixed time of an operation on a flash directory. It applies with --flash-bytes-per-second."`
-	FlashBytesPerSecond float64    `help:"Transfer rate of each flash directory."`
-}
-
-func (c *nodeInjectCommand) Run(ctx context.Context, connection *client.Client) error {
-	injection := api.Injection{
-		Channels: c.Channels, ShiftMS: c.ShiftMS, ExpMeanMS: c.ExpMeanMS, HiccupProbability: c.HiccupProbability, HiccupMS: c.HiccupMS,
-		BytesPerSecond: c.BytesPerSecond, SeekMS: c.SeekMS, FlashShiftMS: c.FlashShiftMS, FlashBytesPerSecond: c.FlashBytesPerSecond,
-	}
-	return c.Target.report("injection set", connection.SetInjection(ctx, c.Target.Name, injection))
-}

@@ -11,11 +11,6 @@ import (
 	"github.com/sovira/vodstore/internal/rpc/credentials"
 )
 
-const (
-	maxInjectedChannels     = 1024
-	maxInjectedMilliseconds = 600_000
-)
-
 func (g *gateway) isMetadataMember(name string) bool {
 	return slices.ContainsFunc(g.node.Credentials.Members, func(member credentials.Member) bool { return member.Name == name })
 }
@@ -103,47 +98,4 @@ func (g *gateway) isRunning(ctx context.Context, target cluster.Node) bool {
 		return other.Address == target.Address && other.Revision > target.Revision && other.Name != target.Name
 	})
 	return !isTakenOver && g.probeNode(ctx, target).State == api.NodeUp
-}
-
-func (g *gateway) putInjection(writer http.ResponseWriter, request *http.Request) error {
-	var injection cluster.Injection
-	if err := readJSON(writer, request, &injection); err != nil {
-		return err
-	}
-	err := g.updateStorageNode(request, func(registered *cluster.Node) error {
-		if !registered.AllowInjection {
-			return api.NewProblem(http.StatusForbidden, "storage node %q was started without --allow-injection", registered.Name)
-		}
-		registered.Injection = injection
-		return validateInjection(injection)
-	})
-	if err != nil {
-		return err
-	}
-	return writeJSON(writer, http.StatusOK, injection)
-}
-
-func validateInjection(injection cluster.Injection) error {
-	for name, rate := range map[string]float64{"bytes_per_second": injection.BytesPerSecond, "flash_bytes_per_second": injection.FlashBytesPerSecond} {
-		if rate != 0 && rate < 1 {
-			return api.NewProblem(http.StatusBadRequest, "%s is %g, expected 0 or at least 1", name, rate)
-		}
-	}
-	for _, field := range []struct {
-		name         string
-		value, limit float64
-	}{
-		{"channels", float64(injection.Channels), maxInjectedChannels},
-		{"shift_ms", injection.ShiftMS, maxInjectedMilliseconds},
-		{"exp_mean_ms", injection.ExpMeanMS, maxInjectedMilliseconds},
-		{"hiccup_probability", injection.HiccupProbability, 1},
-		{"hiccup_ms", injection.HiccupMS, maxInjectedMilliseconds},
-		{"flash_shift_ms", injection.FlashShiftMS, maxInjectedMilliseconds},
-		{"seek_ms", injection.SeekMS, injection.ShiftMS + injection.ExpMeanMS},
-	} {
-		if field.value < 0 || field.value > field.limit {
-			return api.NewProblem(http.StatusBadRequest, "%s is %g, expected 0 to %g", field.name, field.value, field.limit)
-		}
-	}
-	return nil
 }

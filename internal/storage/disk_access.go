@@ -26,7 +26,7 @@ func (s *server) locateFile(key video.CopyKey) (file diskqueue.File, found bool)
 }
 
 func describeRead(length int, usage fragmentstore.Usage) diskqueue.Access {
-	return diskqueue.Access{Bytes: length, HeaderBytes: usage.HeaderBytes, IsCached: usage.IsCached}
+	return diskqueue.Access{Bytes: length, HeaderBytes: usage.HeaderBytes, IsOpened: usage.IsOpened, IsManifest: usage.IsManifest, IsCached: usage.IsCached}
 }
 
 // copyScheduler implements fragmentstore.Scheduler with the disk queue.

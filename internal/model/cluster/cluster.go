@@ -4,6 +4,7 @@ package cluster
 import (
 	"time"
 
+	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/format/video"
 )
 
@@ -61,17 +62,7 @@ func (n *Node) IsInMaintenance(now time.Time) bool { return now.Unix() < n.Maint
 func (n *Node) IsLeaving() bool { return n.Mode == ModeDraining || n.Mode == ModeDrained }
 
 // Injection is an artificial service time that stands in for disks. Channels 0 disables it.
-type Injection struct {
-	Channels            int     `json:"channels"`
-	ShiftMS             float64 `json:"shift_ms"`
-	ExpMeanMS           float64 `json:"exp_mean_ms"`
-	HiccupProbability   float64 `json:"hiccup_probability"`
-	HiccupMS            float64 `json:"hiccup_ms"`
-	BytesPerSecond      float64 `json:"bytes_per_second,omitempty"`
-	SeekMS              float64 `json:"seek_ms,omitempty"`
-	FlashShiftMS        float64 `json:"flash_shift_ms,omitempty"`
-	FlashBytesPerSecond float64 `json:"flash_bytes_per_second,omitempty"`
-}
+type Injection = api.Injection
 
 // Fence orders controllers. Incarnation increases with each restore of a backup, and Epoch with
 // each election.

@@ -93,19 +93,7 @@ func (c *channel) execute() (endsAt time.Duration) {
 		}
 		return now
 	}
-	var occupancy time.Duration
-	addSample := func(distance float64, byteCount int) {
-		drawn := c.injection.drawTime(c.queue.random, distance, byteCount)
-		c.samples, occupancy = append(c.samples, sample{drawn, byteCount, true}), occupancy+drawn
-	}
-	addSample(c.distance, access.Bytes)
-	if c.injection.isPerFragment() {
-		for range c.operation.BlockCount - 1 {
-			addSample(0, 0)
-		}
-	} else if access.HeaderBytes > 0 {
-		addSample(0, access.HeaderBytes)
-	}
+	occupancy := c.emulateAccess(access)
 	excess := max(0, now-executedAt-occupancy) // The real I/O may take longer.
 	c.samples[0].time += excess
 	return c.operation.startedAt + occupancy + excess

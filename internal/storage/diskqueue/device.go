@@ -23,9 +23,11 @@ type device struct {
 	// credits is the disk time, in seconds, that each class has earned while it waited.
 	credits [classCount]float64
 	// position is that of the latest operation.
-	position    uint64
-	hung        bool
-	concurrency *concurrencyDetector // nil if the channel count is configured
+	position uint64
+	hung     bool
+	// operationLimiter and byteLimiter apply the rate limits of an injection.
+	operationLimiter, byteLimiter rateLimiter
+	concurrency                   *concurrencyDetector // nil if the channel count is configured
 	measurement
 }
 

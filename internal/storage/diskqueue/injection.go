@@ -1,16 +1,10 @@
 package diskqueue
 
 import (
-	"math"
 	"math/bits"
-	"math/rand/v2"
-	"time"
 
 	"github.com/sovira/vodstore/internal/model/cluster"
 )
-
-// meanRootDistance is the mean square root of the distance between two uniform positions in [0, 1].
-const meanRootDistance = 8.0 / 15
 
 // injection emulates disks (docs/cli.md). No other code reads its times and its rate.
 type injection cluster.Injection
@@ -18,21 +12,6 @@ type injection cluster.Injection
 func (i *injection) isActive() bool      { return i.Channels > 0 }
 func (i *injection) isPhysical() bool    { return i.BytesPerSecond > 0 }
 func (i *injection) isPerFragment() bool { return i.isActive() && !i.isPhysical() }
-
-// drawTime returns the time of one access that follows a seek over distance, a fraction of the disk.
-func (i *injection) drawTime(random *rand.Rand, distance float64, byteCount int) time.Duration {
-	shift, expMean, milliseconds := i.ShiftMS, i.ExpMeanMS, 0.0
-	if i.isPhysical() {
-		// The seek replaces the same mean time of the shift, and then of the exponential part.
-		shift, expMean = max(0, shift-i.SeekMS), max(0, expMean-max(0, i.SeekMS-shift))
-		milliseconds = i.SeekMS*math.Sqrt(distance)/meanRootDistance + 1000*float64(byteCount)/i.BytesPerSecond
-	}
-	milliseconds += shift + expMean*random.ExpFloat64()
-	if random.Float64() < i.HiccupProbability {
-		milliseconds += i.HiccupMS
-	}
-	return time.Duration(milliseconds * float64(time.Millisecond))
-}
 
 // SetInjection replaces the injected service time for operations that have not started. The models
 // start anew only if the set of disks changes; a new service time must be found by measurement.

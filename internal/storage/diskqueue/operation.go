@@ -68,6 +68,8 @@ type Access struct {
 	// HeaderBytes is the length of an additional access to the file's header, if there was one.
 	HeaderBytes int
 	IsWrite     bool
+	// IsOpened reports that the operation opened the file, and IsManifest that the range is its manifest.
+	IsOpened, IsManifest bool
 	// IsCached reports that the page cache held the whole range of a read.
 	IsCached bool
 }

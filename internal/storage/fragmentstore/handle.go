@@ -51,7 +51,8 @@ func (s *Store) getCachedHandle(key video.CopyKey) *handle {
 
 // acquireHandle opens and caches the copy if necessary. The caller must release the result.
 func (s *Store) acquireHandle(key video.CopyKey, needsHeader bool, usage *Usage) (*handle, error) {
-	if cached := s.getCachedHandle(key); cached != nil {
+	cached := s.getCachedHandle(key)
+	if usage.IsOpened = cached == nil; cached != nil {
 		if cached.hasHeader || !needsHeader {
 			return cached, nil
 		}

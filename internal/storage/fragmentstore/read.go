@@ -23,6 +23,8 @@ type Range struct {
 // Usage is the disk access of a read, besides that to the bytes it returns.
 type Usage struct {
 	HeaderBytes int
+	// IsOpened reports that the read opened the file, and IsManifest that it returns the manifest.
+	IsOpened, IsManifest bool
 	// IsCached reports that the page cache held the returned bytes.
 	IsCached bool
 }
@@ -83,6 +85,7 @@ func (s *Store) ReadRange(requested Range) (data *buffer.Buffer, usage Usage, er
 	}
 	defer handle.Release()
 	if requested.Manifest {
+		usage.IsManifest = true
 		data, usage.IsCached, err = s.readManifest(handle)
 		return data, usage, err
 	}

@@ -34,7 +34,9 @@ type LocalOptions struct {
 	Executable string
 	// Directory receives a temporary directory for the cluster; the default is the system's.
 	Directory string
-	BasePort  int
+	// ClusterDirectory replaces the temporary directory. It is kept, and a later trial reopens its catalog.
+	ClusterDirectory string
+	BasePort         int
 	// CacheBytes and StorageCacheBytes override the scenario's memory caps. They are not scaled.
 	CacheBytes, StorageCacheBytes *int64
 	// Keep leaves the cluster's data and logs in place.
@@ -69,12 +71,15 @@ func newTrial(s *scenario.Scenario, target Target, logger *slog.Logger) (*trial,
 // RunLocal starts a cluster, uploads the catalog, runs the scenario and removes the cluster.
 func RunLocal(ctx context.Context, s *scenario.Scenario, options LocalOptions, logger *slog.Logger) (*report.Report, error) {
 	setupStart := time.Now()
-	directory, err := os.MkdirTemp(options.Directory, "vodstore-bench-")
-	if err != nil {
-		return nil, err
-	}
-	if !options.Keep {
-		defer os.RemoveAll(directory)
+	directory := options.ClusterDirectory
+	if directory == "" {
+		var err error
+		if directory, err = os.MkdirTemp(options.Directory, "vodstore-bench-"); err != nil {
+			return nil, err
+		}
+		if !options.Keep {
+			defer os.RemoveAll(directory)
+		}
 	}
 	gatewayBytes, storageBytes := s.ComputeMemoryCaps()
 	storageBytes = *cmp.Or(options.StorageCacheBytes, &storageBytes)

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/tools/bench/scenario"
 	"github.com/sovira/vodstore/internal/tools/bench/workload"
@@ -78,6 +77,6 @@ func (s *simulation) listHomes(source *workload.Video) (homes []*server) {
 }
 
 func sortFastestFirst(servers []*server) []*server {
-	getRate := func(rated *server) float64 { return scenario.ConvertToService(api.Injection(rated.injection)).Rate() }
+	getRate := func(rated *server) float64 { return scenario.ConvertToService(rated.injection).Rate() }
 	return slices.SortedStableFunc(slices.Values(servers), func(a, b *server) int { return cmp.Compare(getRate(b), getRate(a)) })
 }

@@ -39,7 +39,7 @@ type access struct {
 }
 
 func (s *simulation) newServer(injection api.Injection) *server {
-	created := &server{queue: diskqueue.NewSimulated(&s.clock, s.random), injection: cluster.Injection(injection)}
+	created := &server{queue: diskqueue.NewSimulated(&s.clock, s.random), injection: injection}
 	created.queue.SetInjection(created.injection)
 	var memoryBytes int64
 	if s.scenario.HasPhysicalDisks() {

@@ -16,12 +16,16 @@ var tailLatencies = []time.Duration{100 * time.Millisecond, 250 * time.Milliseco
 // Findings are derived from the cluster's samples by Evaluate.
 type Findings struct {
 	// ReadsPerSegment is 8 without hedges, copies, coalescing and cache hits.
-	ReadsPerSegment       float64 `json:"fragment_reads_per_segment"`
-	OperationsPerPlayed   float64 `json:"disk_operations_per_played_segment"`
-	DiskBytesPerDelivered float64 `json:"disk_bytes_per_delivered_byte"`
-	StoredRatio           float64 `json:"stored_bytes_per_uploaded_byte"`
-	Moves                 int64   `json:"moves"`
-	Repairs               int64   `json:"repairs"`
+	ReadsPerSegment     float64 `json:"fragment_reads_per_segment"`
+	OperationsPerPlayed float64 `json:"disk_operations_per_played_segment"`
+	DiskMSPerPlayed     float64 `json:"disk_ms_per_played_segment"`
+	DiskBytesPerPlayed  float64 `json:"disk_bytes_per_played_segment"`
+	// CountsPerPlayed has the gateway counters of playedCounterNames, for each played segment.
+	CountsPerPlayed       map[string]float64 `json:"counts_per_played_segment,omitempty"`
+	DiskBytesPerDelivered float64            `json:"disk_bytes_per_delivered_byte"`
+	StoredRatio           float64            `json:"stored_bytes_per_uploaded_byte"`
+	Moves                 int64              `json:"moves"`
+	Repairs               int64              `json:"repairs"`
 	// MeanUtilization and MaxUtilization are the servers' reads over their injected rates, or the
 	// reported busy fractions of physical disks.
 	MeanUtilization float64 `json:"mean_utilization"`
@@ -47,11 +51,18 @@ type Tail struct {
 	Bound    float64 `json:"bound"`
 }
 
+func (s *Server) getEstimatedService() model.Service {
+	estimated := s.Estimated
+	return scenario.ConvertToService(api.Injection{
+		Channels: estimated.Channels, ShiftMS: estimated.ShiftMS, ExpMeanMS: estimated.ExpMeanMS, HiccupProbability: estimated.HiccupProbability, HiccupMS: estimated.HiccupMS,
+	})
+}
+
 func (c *Cluster) summarizeError(getParameter func(model.Service) float64) EstimatorError {
 	var errors []float64
 	for _, server := range c.Servers {
 		if injected := getParameter(scenario.ConvertToService(server.Injected)); injected > 0 {
-			errors = append(errors, math.Abs(getParameter(scenario.ConvertToService(api.Injection(server.Estimated)))/injected-1))
+			errors = append(errors, math.Abs(getParameter(server.getEstimatedService())/injected-1))
 		}
 	}
 	if len(errors) == 0 {
@@ -102,25 +113,13 @@ func (r *Report) evaluateCluster() {
 	}
 }
 
-func (r *Report) evaluateDisks() {
-	findings, run := &r.Cluster.Findings, &r.Windows[0]
-	var operationRate, byteRate, utilization float64
-	for _, server := range r.Cluster.Servers {
-		operationRate, byteRate, utilization = operationRate+server.DiskOperationsPerSecond, byteRate+server.DiskBytesPerSecond, utilization+server.Utilization
-		findings.MaxUtilization = max(findings.MaxUtilization, server.Utilization)
-	}
-	findings.MeanUtilization = divide(utilization, float64(len(r.Cluster.Servers)))
-	findings.OperationsPerPlayed = divide(operationRate*video.SegmentSeconds, run.Summary.PlayingViewers)
-	findings.DiskBytesPerDelivered = divide(byteRate*run.EndSeconds, float64(r.sumTimeline(0, run.EndSeconds).Bytes))
-}
-
 func (r *Report) evaluateTails(readRate float64) {
 	cluster, findings, run := r.Cluster, &r.Cluster.Findings, &r.Windows[0]
 	// Averaged over the videos by their rates, a server's probability is its share of the reads.
 	var sources []model.Source
 	for _, server := range cluster.Servers {
 		findings.MaxUtilization = max(findings.MaxUtilization, server.ReadsPerSecond/scenario.ConvertToService(server.Injected).Rate())
-		if service := scenario.ConvertToService(api.Injection(server.Estimated)); service.IsMeasured() {
+		if service := server.getEstimatedService(); service.IsMeasured() {
 			sources = append(sources, model.Source{Service: service, Load: server.ReadsPerSecond, Probability: video.DataFragments * divide(server.ReadsPerSecond, readRate)})
 		}
 	}

@@ -77,15 +77,6 @@ func (r *Report) WriteText(output io.Writer, timelineRows int) {
 	fmt.Fprintf(output, "\n%s\n", r.FormatLine())
 }
 
-func (r *Report) writeDisks(output io.Writer) {
-	summary := &r.Windows[0].Summary
-	fmt.Fprintf(output, "Viewers:    %.1f playing per disk, %.3f of the bandwidth limit; %.2f segments delivered per played one\n", summary.ViewersPerDisk, summary.Efficiency, summary.DeliveredPerPlayed)
-	if r.Cluster != nil {
-		findings := &r.Cluster.Findings
-		fmt.Fprintf(output, "Disks:      %.2f operations per played segment; %.2f bytes read per delivered byte\n", findings.OperationsPerPlayed, findings.DiskBytesPerDelivered)
-	}
-}
-
 func (r *Report) writeTimeline(output io.Writer, maxRows int) {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', tabwriter.AlignRight)
 	fmt.Fprintln(table, "time\tviewers\tefficiency\tstarts\trefusals\tmax start/seek\tmean latency\tmax latency\tstall s\terrors\tbusy\tmax queue\tbackground/s\tcopies done\tpending\t")

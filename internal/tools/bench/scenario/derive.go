@@ -38,6 +38,8 @@ func (s *Scenario) ListInjections() []api.Injection {
 				HiccupProbability: group.HiccupProbability, HiccupMS: 1000 * group.Hiccup.Seconds(),
 				BytesPerSecond: float64(s.ScaleBytes(group.BytesPerSecond)), SeekMS: 1000 * group.Seek.Seconds(),
 				FlashShiftMS: 1000 * group.FlashLatency.Seconds(), FlashBytesPerSecond: float64(s.ScaleBytes(group.FlashBytesPerSecond)),
+				HiccupPeriodMS: 1000 * group.HiccupPeriod.Seconds(), OpenOperations: group.OpenOperations, MetadataByteScale: s.MetadataByteScale,
+				LimitOperationsPerSecond: group.LimitOperationsPerSecond, LimitBytesPerSecond: float64(s.ScaleBytes(group.LimitBytesPerSecond)), BurstSeconds: group.Burst.Seconds(),
 			})
 		}
 	}
@@ -89,7 +91,7 @@ func computeMean[T any](entries []T, split func(T) (value, weight float64)) floa
 // ComputeSegmentRate returns the segments per second that one node adds to the roofline.
 func (s *Scenario) ComputeSegmentRate(injection api.Injection) float64 {
 	if s.HasPhysicalDisks() {
-		return float64(injection.Channels) * injection.BytesPerSecond / float64(s.ComputeMeanSegmentBytes())
+		return float64(injection.Channels) * min(injection.BytesPerSecond, cmp.Or(injection.LimitBytesPerSecond, math.Inf(1))) / float64(s.ComputeMeanSegmentBytes())
 	}
 	return ConvertToService(injection).Rate() / video.DataFragments
 }
@@ -146,6 +148,16 @@ func (g VideoGroup) ListLengths() []Length {
 		return []Length{{g.Length, 1}}
 	}
 	return g.Lengths
+}
+
+// GetSwitchInterval returns the mean media time between a ladder player's switches at the given time.
+func (s *Scenario) GetSwitchInterval(at time.Duration) time.Duration {
+	for _, change := range slices.Backward(s.BehaviorChanges) {
+		if change.At <= at && change.SwitchInterval > 0 {
+			return change.SwitchInterval
+		}
+	}
+	return s.Catalog.Ladder.SwitchInterval
 }
 
 // ListWindows returns every window of the report with its effective limits: the whole run, then

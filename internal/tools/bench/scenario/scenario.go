@@ -18,6 +18,8 @@ type Scenario struct {
 	Seed    uint64 `yaml:"seed"`
 	// ByteScale multiplies every bitrate, bandwidth and memory size of the file.
 	ByteScale float64 `yaml:"byte_scale"`
+	// MetadataByteScale multiplies the bytes that physical disks charge for manifests and headers; 0 means 1.
+	MetadataByteScale float64 `yaml:"metadata_byte_scale"`
 	// Preroll precedes Warmup. During it the initial population opens its streams.
 	Preroll  time.Duration `yaml:"preroll"`
 	Warmup   time.Duration `yaml:"warmup"`
@@ -33,15 +35,16 @@ type Scenario struct {
 
 	// Load is the peak segment demand, premieres included, as a fraction of the roofline. On physical
 	// disks only played segments count. Viewers and ViewersPerDisk state it in other units.
-	Load           float64      `yaml:"load"`
-	Viewers        int          `yaml:"viewers"`
-	ViewersPerDisk float64      `yaml:"viewers_per_disk"`
-	LoadChanges    []LoadChange `yaml:"load_changes"`
-	Players        []Player     `yaml:"players"`
-	Behavior       Behavior     `yaml:"behavior"`
-	Premieres      []Premiere   `yaml:"premieres"`
-	Faults         []Fault      `yaml:"faults"`
-	Uploads        Uploads      `yaml:"uploads"`
+	Load            float64          `yaml:"load"`
+	Viewers         int              `yaml:"viewers"`
+	ViewersPerDisk  float64          `yaml:"viewers_per_disk"`
+	LoadChanges     []LoadChange     `yaml:"load_changes"`
+	Players         []Player         `yaml:"players"`
+	Behavior        Behavior         `yaml:"behavior"`
+	BehaviorChanges []BehaviorChange `yaml:"behavior_changes"`
+	Premieres       []Premiere       `yaml:"premieres"`
+	Faults          []Fault          `yaml:"faults"`
+	Uploads         Uploads          `yaml:"uploads"`
 	// Downloads is the number of clients that download one video after another.
 	Downloads   int         `yaml:"downloads"`
 	SharedCache SharedCache `yaml:"shared_cache"`
@@ -88,10 +91,19 @@ type ServerGroup struct {
 	ShiftFraction     float64       `yaml:"shift_fraction"`
 	HiccupProbability float64       `yaml:"hiccup_probability"`
 	Hiccup            time.Duration `yaml:"hiccup"`
+	// HiccupPeriod makes HiccupProbability apply to each such period of busy time.
+	HiccupPeriod time.Duration `yaml:"hiccup_period"`
 	// BytesPerSecond makes each channel a physical disk. Seek is the part of its mean service time
 	// that depends on the order of operations.
 	BytesPerSecond bytesize.Size `yaml:"bytes_per_second"`
 	Seek           time.Duration `yaml:"seek"`
+	// OpenOperations is the number of random accesses that opening a file costs.
+	OpenOperations int `yaml:"open_operations"`
+	// LimitOperationsPerSecond and LimitBytesPerSecond limit each physical disk's sustained rates. An
+	// idle disk accumulates the allowance of at most Burst.
+	LimitOperationsPerSecond float64       `yaml:"limit_operations_per_second"`
+	LimitBytesPerSecond      bytesize.Size `yaml:"limit_bytes_per_second"`
+	Burst                    time.Duration `yaml:"burst"`
 	// FlashLatency and FlashBytesPerSecond are the service time of each server's flash.
 	FlashLatency        time.Duration `yaml:"flash_latency"`
 	FlashBytesPerSecond bytesize.Size `yaml:"flash_bytes_per_second"`
@@ -118,6 +130,8 @@ type Ladder struct {
 	AudioMbps float64 `yaml:"audio_mbps"`
 	// SwitchInterval is the mean media time between a player's switches; 0 means none after the start.
 	SwitchInterval time.Duration `yaml:"switch_interval"`
+	// Climb starts players on the lowest rung, and not on the one below their preferred rung.
+	Climb bool `yaml:"climb"`
 }
 
 // Length has a relative share of a group's videos.
@@ -187,6 +201,19 @@ type Behavior struct {
 	SeekInterval time.Duration `yaml:"seek_interval"`
 	// Retries is how often a viewer repeats a refused start, each time after Retry-After.
 	Retries int `yaml:"retries"`
+}
+
+// BehaviorChange changes what the ordinary viewers do at At.
+type BehaviorChange struct {
+	At time.Duration `yaml:"at"`
+	// SeekShare of the viewers seek once and PauseShare pause for Pause, each at a random time within Spread.
+	SeekShare  float64       `yaml:"seek_share"`
+	PauseShare float64       `yaml:"pause_share"`
+	Pause      time.Duration `yaml:"pause"`
+	Spread     time.Duration `yaml:"spread"`
+	// SeekInterval and SwitchInterval replace those of Behavior and Ladder from At on, unless they are 0.
+	SeekInterval   time.Duration `yaml:"seek_interval"`
+	SwitchInterval time.Duration `yaml:"switch_interval"`
 }
 
 // Premiere is a crowd that arrives at a constant rate during Ramp and watches a video of its own

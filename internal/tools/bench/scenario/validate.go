@@ -48,6 +48,7 @@ func (s *Scenario) validateRoofline() error {
 	var p problems
 	checkRange(&p, "version", s.Version, formatVersion, formatVersion)
 	checkRange(&p, "byte_scale", s.ByteScale, 1e-6, 1)
+	checkRange(&p, "metadata_byte_scale", s.MetadataByteScale, 0, 1)
 	checkRange(&p, "catalog.segment_bytes", s.Catalog.SegmentBytes, minSegmentBytes, maxSegmentBytes)
 	checkRange(&p, "the number of catalog.bitrates", len(s.Catalog.Bitrates), 0, 16)
 	for index, bitrate := range s.Catalog.Bitrates {
@@ -69,6 +70,12 @@ func (s *Scenario) validateRoofline() error {
 		checkRange(&p, key+"hiccup", group.Hiccup, 0, time.Minute)
 		checkRange(&p, key+"seek", group.Seek, 0, group.Fastest)
 		p.require((group.BytesPerSecond > 0) == s.HasPhysicalDisks(), "%sbytes_per_second is %d, expected it in all groups or in none", key, group.BytesPerSecond)
+		checkRange(&p, key+"hiccup_period", group.HiccupPeriod, 0, time.Minute)
+		checkRange(&p, key+"open_operations", group.OpenOperations, 0, 16)
+		checkRange(&p, key+"limit_operations_per_second", cmp.Or(group.LimitOperationsPerSecond, 1), 1, 1e9)
+		checkRange(&p, key+"burst", group.Burst, 0, maxDuration)
+		p.require(group.OpenOperations == 0 && group.LimitOperationsPerSecond == 0 && group.LimitBytesPerSecond == 0 || s.HasPhysicalDisks(),
+			"%sopen_operations and the rate limits need bytes_per_second", key)
 		p.require(group.Seek == 0 || s.HasPhysicalDisks(), "%sseek needs bytes_per_second", key)
 	}
 	checkRange(&p, "the number of servers in fleet", serverCount, video.TotalFragments, maxServerCount)
@@ -100,6 +107,7 @@ func (s *Scenario) Validate() error {
 	}
 	s.validateCatalog(&p)
 	s.validateAudience(&p)
+	s.validateBehaviorChanges(&p)
 	s.validateEvents(&p)
 	return errors.Join(p...)
 }
@@ -161,6 +169,24 @@ func (s *Scenario) validateAudience(p *problems) {
 		checkRange(p, fmt.Sprintf("load_changes[%d].at", index), change.At, earliest, s.Duration)
 		checkRange(p, fmt.Sprintf("load_changes[%d].factor", index), change.Factor, 0, 1e5)
 		earliest = change.At
+	}
+}
+
+func (s *Scenario) validateBehaviorChanges(p *problems) {
+	earliest := -s.Warmup
+	for index, change := range s.BehaviorChanges {
+		key := fmt.Sprintf("behavior_changes[%d].", index)
+		checkRange(p, key+"at", change.At, earliest, s.Duration)
+		checkRange(p, key+"seek_share", change.SeekShare, 0, 1)
+		checkRange(p, key+"pause_share", change.PauseShare, 0, 1)
+		checkRange(p, key+"spread", change.Spread, 0, maxDuration)
+		checkRange(p, key+"seek_interval", cmp.Or(change.SeekInterval, time.Second), time.Second, maxDuration)
+		checkRange(p, key+"switch_interval", change.SwitchInterval, 0, maxDuration)
+		if change.PauseShare > 0 {
+			checkRange(p, key+"pause", change.Pause, time.Second, maxDuration)
+		}
+		p.require(change.SwitchInterval == 0 || s.Catalog.Ladder != nil, "%sswitch_interval needs catalog.ladder", key)
+		earliest = change.At + change.Spread
 	}
 }
 

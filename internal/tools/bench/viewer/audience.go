@@ -3,6 +3,7 @@ package viewer
 
 import (
 	"context"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"sync"
@@ -58,11 +59,12 @@ func (a *Audience) Play(ctx context.Context, sessions []*workload.Session) {
 	ctx, cancel := context.WithDeadline(ctx, a.Clock.Origin.Add(a.Scenario.Duration+Grace))
 	defer cancel()
 	var group sync.WaitGroup
-	for _, session := range sessions {
+	for index, session := range sessions {
 		if !session.Resident && !a.sleepUntil(ctx, session.Arrival) {
 			break
 		}
 		current := &viewer{Audience: a, session: session, record: a.Recorder.NewViewer(session.Premiere), rung: session.Rung}
+		current.random = rand.New(rand.NewPCG(uint64(index), uint64(session.Arrival)))
 		current.selectRandomGateway()
 		group.Go(func() { current.watch(ctx) })
 	}

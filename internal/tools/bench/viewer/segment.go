@@ -4,20 +4,15 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"math/rand/v2"
 	"net/http"
 	"strconv"
 	"time"
 
 	"github.com/maypok86/otter/v2"
 
-	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/tools/bench/scenario"
 	"github.com/sovira/vodstore/internal/tools/bench/workload"
 )
-
-// startupSegmentCount segments of a ladder are fetched one rung below the preferred one.
-const startupSegmentCount = 2
 
 var errWrongBytes = errors.New("a segment has incorrect bytes")
 
@@ -37,31 +32,13 @@ func newSharedCache(s *scenario.Scenario) *otter.Cache[segmentKey, struct{}] {
 	})
 }
 
-// switchRung alternates between the preferred rung and an adjacent one.
-func (v *viewer) switchRung() {
-	preferred, catalog := v.session.Rung, &v.Scenario.Catalog
-	v.requestCount++
-	switch {
-	case !v.session.Resident && v.requestCount <= startupSegmentCount:
-		v.rung = max(0, preferred-1)
-	case !v.session.Resident && v.requestCount == startupSegmentCount+1:
-		v.rung = preferred
-	case catalog.Ladder.SwitchInterval == 0 || rand.N(catalog.Ladder.SwitchInterval) >= video.SegmentDuration:
-	case v.rung != preferred:
-		v.rung = preferred
-	case v.rung == 0 || v.rung < len(catalog.Bitrates)-1 && rand.Float64() < 0.4:
-		v.rung++
-	default:
-		v.rung--
-	}
-}
-
 // fetchSegment fetches the video and the audio of a segment, and returns false only if ctx ends
 // first. buffered is the media that the player has left.
 func (v *viewer) fetchSegment(ctx context.Context, index int, buffered time.Duration) bool {
 	bufferEnd := v.Clock.Now() + buffered
 	if v.session.Video.IsLadder() {
-		v.switchRung()
+		v.rung = v.session.SelectRung(v.Scenario, v.random, v.rung, v.requestCount, v.Clock.Now())
+		v.requestCount++
 	} else if !v.session.Player.SeparateAudio {
 		return v.fetchTrack(ctx, &v.tracks[0], index, bufferEnd, "av")
 	}

@@ -29,6 +29,7 @@ type viewer struct {
 	record             *report.Viewer
 	tracks             []track // indexed like the renditions
 	gatewayIndex       atomic.Uint32
+	random             *rand.Rand // for the rung switches
 	rung, requestCount int
 	bufferLimit        time.Duration // 0 for none
 }
@@ -137,12 +138,25 @@ func (v *viewer) fetchFirstSegment(ctx context.Context, span workload.Span, bega
 func (v *viewer) playSpan(ctx context.Context, span workload.Span, playStart time.Duration, fetchedCount int) (time.Duration, bool) {
 	viewingStart := v.Clock.Now()
 	wasFull, isDrained := false, false
-	for ; span.FirstSegment+fetchedCount < v.session.Video.SegmentCount; fetchedCount++ {
+	for span.FirstSegment+fetchedCount < v.session.Video.SegmentCount {
 		bufferEnd, spanEnd := playStart+time.Duration(fetchedCount)*video.SegmentDuration, playStart+span.Watch
 		refillLevel := v.computeBuffer() - video.SegmentDuration
 		fullLevel := min(refillLevel, scenario.PacedBuffer-video.SegmentDuration)
 		wasFull = wasFull || bufferEnd-v.Clock.Now() >= fullLevel
-		if dueTime := max(bufferEnd-refillLevel, v.Clock.Now()+v.session.TransferTime); dueTime >= spanEnd || !v.sleepUntil(ctx, dueTime) {
+		dueTime := max(bufferEnd-refillLevel, v.Clock.Now()+v.session.TransferTime)
+		if len(span.Pauses) > 0 && playStart+span.Pauses[0].After <= min(dueTime, bufferEnd) {
+			if !v.sleepUntil(ctx, playStart+span.Pauses[0].After) {
+				break
+			}
+			v.record.RecordViewing(viewingStart, v.Clock.Now())
+			playStart += span.Pauses[0].Duration
+			if !v.sleepUntil(ctx, playStart+span.Pauses[0].After) {
+				return playStart, false
+			}
+			viewingStart, span.Pauses = v.Clock.Now(), span.Pauses[1:]
+			continue
+		}
+		if dueTime >= spanEnd || !v.sleepUntil(ctx, dueTime) {
 			break
 		}
 		// A segment that will not be watched is abandoned when the viewer seeks or leaves.
@@ -167,6 +181,7 @@ func (v *viewer) playSpan(ctx context.Context, span workload.Span, playStart tim
 			deficit = max(0, fullLevel-(bufferEnd-now))
 		}
 		v.record.RecordSegment(now, now-requestTime, deficit)
+		fetchedCount++
 	}
 	playing := v.sleepUntil(ctx, playStart+span.Watch)
 	v.record.RecordViewing(viewingStart, v.Clock.Now())

@@ -130,6 +130,15 @@ func TestResidentContinuesAtTheSteadyPace(t *testing.T) {
 	require.EqualValues(t, 15, result.Windows[0].Counts.SegmentLatency.Count())
 }
 
+func TestPausedViewerKeepsItsBufferAndSendsNoRequests(t *testing.T) {
+	gateway := &fakeGateway{}
+	span := workload.Span{Watch: 10 * time.Minute, Pauses: []workload.Pause{{After: 7 * time.Second, Duration: 40 * time.Second}}}
+	counts := gateway.play(t, workload.Session{Spans: []workload.Span{span}}).Windows[0].Counts
+	require.Equal(t, []string{"6:8:26", "50:9:26"}, gateway.requests[8:10])
+	require.InDelta(t, 20, counts.ViewingSeconds, 1e-6)
+	require.Zero(t, counts.StallSeconds)
+}
+
 func TestSeparateAudioDoublesRequestsButNotSegments(t *testing.T) {
 	gateway := &fakeGateway{}
 	result := gateway.play(t, workload.Session{Player: &scenario.Player{Buffer: 96 * time.Second, NoCMCD: true, SeparateAudio: true}, Spans: []workload.Span{{Watch: time.Second}}})

@@ -17,11 +17,17 @@ const (
 	rampTimeConstants = 1.6
 )
 
-// Span is uninterrupted viewing. Every span of a session but the first begins with a seek.
+// Span is viewing without a seek. Every span of a session but the first begins with a seek.
 type Span struct {
 	FirstSegment int
 	Watch        time.Duration
+	// Pauses are in playback order. Watch excludes them.
+	Pauses []Pause
 }
+
+// Pause stops playback and requests for Duration, once After of its span has been watched. The
+// player keeps its buffer.
+type Pause struct{ After, Duration time.Duration }
 
 // CountFetched returns how many segments a player with the given buffer has fetched after watching
 // for elapsed, if requests take no time.
@@ -44,6 +50,9 @@ type Session struct {
 	// Resident marks a viewer of the initial population, who is Elapsed into Spans[0] at Arrival.
 	Resident bool
 	Elapsed  time.Duration
+
+	// watchLimit is the watch time, from the beginning of Spans[0], after which the viewer leaves.
+	watchLimit time.Duration
 }
 
 // ComputeBuffer returns the duration that the player buffers of the given rendition.
@@ -55,7 +64,7 @@ func (s *Session) ComputeBuffer(byteScale float64, rung int) time.Duration {
 // skipTo drops the first elapsed of the watch time, and reports whether any is left.
 func (s *Session) skipTo(elapsed time.Duration) bool {
 	for s.Elapsed = elapsed; len(s.Spans) > 0 && s.Elapsed >= s.Spans[0].Watch; s.Spans = s.Spans[1:] {
-		s.Elapsed -= s.Spans[0].Watch
+		s.Elapsed, s.watchLimit = s.Elapsed-s.Spans[0].Watch, s.watchLimit-s.Spans[0].Watch
 	}
 	return len(s.Spans) > 0
 }
@@ -92,26 +101,37 @@ func (w *Workload) drawSession(random *rand.Rand, arrival time.Duration) *Sessio
 	if random.Float64() < behavior.ResumeProbability {
 		position = random.IntN(segmentCount)
 	}
-	remaining := time.Duration(segmentCount) * video.SegmentDuration
+	session.watchLimit = time.Duration(segmentCount) * video.SegmentDuration
 	if behavior.WatchTime > 0 {
-		remaining = min(drawExponential(random, behavior.WatchTime), w.longestSession)
+		session.watchLimit = min(drawExponential(random, behavior.WatchTime), w.longestSession)
 	}
 	if random.Float64() < behavior.LeaveProbability {
-		remaining = min(remaining, drawExponential(random, behavior.LeaveAfter))
+		session.watchLimit = min(session.watchLimit, drawExponential(random, behavior.LeaveAfter))
 	}
-	for {
-		untilSeek := time.Duration(math.MaxInt64)
-		if behavior.SeekInterval > 0 {
-			untilSeek = drawExponential(random, behavior.SeekInterval)
+	session.Spans = []Span{{FirstSegment: position}}
+	session.drawRemainder(random, behavior.SeekInterval)
+	return session
+}
+
+// drawRemainder extends the last span, and adds others, until the viewer leaves or the video ends.
+func (s *Session) drawRemainder(random *rand.Rand, seekInterval time.Duration) {
+	for remaining := s.watchLimit - s.sumWatchTime(); ; {
+		untilSeek, last := time.Duration(math.MaxInt64), &s.Spans[len(s.Spans)-1]
+		if seekInterval > 0 {
+			untilSeek = drawExponential(random, seekInterval)
 		}
-		untilEnd := min(remaining, time.Duration(segmentCount-position)*video.SegmentDuration)
-		session.Spans = append(session.Spans, Span{FirstSegment: position, Watch: min(untilSeek, untilEnd)})
+		untilEnd := min(remaining, time.Duration(s.Video.SegmentCount-last.FirstSegment)*video.SegmentDuration-last.Watch)
+		last.Watch += min(untilSeek, untilEnd)
 		if untilEnd <= untilSeek {
-			return session
+			return
 		}
 		remaining -= untilSeek
-		position = random.IntN(segmentCount)
+		s.addSeek(random)
 	}
+}
+
+func (s *Session) addSeek(random *rand.Rand) {
+	s.Spans = append(s.Spans, Span{FirstSegment: random.IntN(s.Video.SegmentCount)})
 }
 
 // drawResident draws a viewer who is watching at a random instant of the steady state: sessions

@@ -114,6 +114,9 @@ func (w *Workload) ListSessions(shard Shard, end time.Duration) []*Session {
 			sessions = append(sessions, w.drawSession(random, time.Duration(seconds*float64(time.Second))))
 		}
 	}
+	for _, session := range sessions {
+		w.applyBehaviorChanges(random, session)
+	}
 	for index, premiere := range s.Premieres {
 		firstSegment := scenario.CountSegments(premiere.Position)
 		spans := []Span{{FirstSegment: firstSegment, Watch: premiere.Length - time.Duration(firstSegment)*video.SegmentDuration}}

@@ -84,7 +84,7 @@ func TestPremiereAudienceIsDividedAmongShards(t *testing.T) {
 			if session.Premiere == 0 {
 				viewerCount++
 				require.InDelta(t, 20, session.Arrival.Seconds(), 10)
-				require.Equal(t, []Span{{15, 3 * time.Minute}}, session.Spans)
+				require.Equal(t, []Span{{FirstSegment: 15, Watch: 3 * time.Minute}}, session.Spans)
 			}
 		}
 	}
