@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"strconv"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -26,7 +27,8 @@ func TestUpPlaysDemoAndStopsEveryProcess(t *testing.T) {
 	require.NoError(t, err)
 	defer output.Close()
 	up := exec.CommandContext(t.Context(), executable, "up", "--demo", "--dir", directory)
-	up.Env = append(os.Environ(), "VODSTORE_STORAGE_NODES=12", "VODSTORE_BASE_PORT="+strconv.Itoa(testcluster.ReservePorts(t)))
+	up.Env = append(os.Environ(), "VODSTORE_STORAGE_NODES=12", "VODSTORE_MEMORY_BYTES=400MB", "VODSTORE_FLASH_BYTES=64MB",
+		"VODSTORE_SPOOL_DIR="+t.TempDir(), "VODSTORE_BASE_PORT="+strconv.Itoa(testcluster.ReservePorts(t)))
 	up.Stdout, up.Stderr = output, output
 	require.NoError(t, up.Start())
 
@@ -35,6 +37,7 @@ func TestUpPlaysDemoAndStopsEveryProcess(t *testing.T) {
 		printed, _ := os.ReadFile(output.Name())
 		match := regexp.MustCompile(`/watch#(\S+)\n`).FindSubmatch(printed)
 		require.NotNil(t, match, "%s", printed)
+		require.Contains(t, string(printed), "VODSTORE_SPOOL_DIR does not apply")
 		playbackPath = string(match[1])
 	}, waitTimeout, pollInterval)
 	description, err := os.Stat(filepath.Join(directory, "cluster.json"))
@@ -43,6 +46,8 @@ func TestUpPlaysDemoAndStopsEveryProcess(t *testing.T) {
 	loaded, err := localcluster.Load(directory)
 	require.NoError(t, err)
 	require.Len(t, loaded.Processes, 3+2+1+12)
+	require.Contains(t, strings.Join(loaded.GetProcess("gateway-0").Arguments, " "), "--cache-bytes 200000000 --memory-bytes 400000000")
+	require.Contains(t, strings.Join(loaded.GetProcess("storage-0").Arguments, " "), "--flash-bytes 64000000")
 
 	second, err := exec.Command(executable, "up", "--dir", directory).CombinedOutput()
 	require.Error(t, err)
@@ -58,6 +63,20 @@ func TestUpPlaysDemoAndStopsEveryProcess(t *testing.T) {
 	require.NoError(t, up.Wait())
 	for _, process := range loaded.Processes {
 		require.ErrorIs(t, syscall.Kill(process.PID, 0), syscall.ESRCH, process.Name)
+	}
+}
+
+func TestUpRefusesVariablesThatItsNodesCannotUse(t *testing.T) {
+	t.Parallel()
+	for variable, expected := range map[string]string{
+		"VODSTORE_FLASH_DIR=" + t.TempDir(): "VODSTORE_FLASH_DIR is set",
+		"VODSTORE_MEMORY_BYTES=1MB":         "--memory-bytes is 1000000, expected at least",
+	} {
+		up := exec.CommandContext(t.Context(), testcluster.BuildExecutable(t), "up", "--dir", t.TempDir(), "--base-port", strconv.Itoa(testcluster.ReservePorts(t)))
+		up.Env = append(os.Environ(), variable)
+		output, err := up.CombinedOutput()
+		require.Error(t, err)
+		require.Contains(t, string(output), expected)
 	}
 }
 

@@ -1,6 +1,7 @@
 package localcluster
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -18,7 +19,7 @@ const (
 	controllerCount     = 2
 )
 
-// The gateways share half of the machine's memory, but each gets at least minGatewayBytes.
+// By default the gateways share half of the machine's memory, but each gets at least minGatewayBytes.
 const minGatewayBytes = 512 << 20
 
 // planProcesses creates or loads the credentials, and fills in every field but the process IDs.
@@ -64,7 +65,7 @@ func (c *Cluster) planProcesses(config Config) error {
 	if err != nil {
 		return err
 	}
-	gatewayBytes := max(memoryBytes/2/int64(config.Gateways), minGatewayBytes)
+	gatewayBytes := cmp.Or(config.MemoryBytes, max(memoryBytes/2/int64(config.Gateways), minGatewayBytes))
 	for index, httpAddress := range httpAddresses {
 		flags := []string{"--http-listen", httpAddress, "--cache-bytes", strconv.FormatInt(config.CacheBytes, 10)}
 		if config.isOwnExecutable {

@@ -40,7 +40,8 @@ type Config struct {
 	Gateways          int
 	ShardCount        int // used only when Directory is new
 	BasePort          int
-	PortCount         int // the size of the port range that starts at BasePort
+	PortCount         int   // the size of the port range that starts at BasePort
+	MemoryBytes       int64 // of each gateway
 	CacheBytes        int64
 	StorageCacheBytes *int64 // nil omits the flag
 	FlashBytes        int64  // of each storage node; 0 for no flash directory
