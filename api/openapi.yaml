@@ -204,6 +204,21 @@ paths:
         "200": {description: The new version., content: {application/json: {schema: {$ref: "#/components/schemas/Video"}}}}
         default: {$ref: "#/components/responses/Problem"}
 
+  /v1/search:
+    get:
+      operationId: searchVideos
+      summary: Find the videos whose IDs contain some words
+      description: One request scans about 1,000,000 IDs at most, for about 1 s at most.
+      parameters:
+        - {name: text, in: query, required: true, description: "Words or a file name. Order, case, accents and punctuation are ignored.", schema: {type: string, maxLength: 256}}
+        - {name: after, in: query, description: Start after this ID., schema: {type: string}, allowEmptyValue: true}
+        - {name: limit, in: query, description: A limit above 1000 counts as 1000., schema: {type: integer, minimum: 1, default: 100}}
+      responses:
+        "200":
+          description: The matches among the scanned IDs, in ID order.
+          content: {application/json: {schema: {$ref: "#/components/schemas/SearchResult"}}}
+        default: {$ref: "#/components/responses/Problem"}
+
   /v1/derived-id:
     get:
       operationId: deriveID
@@ -361,6 +376,19 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}
         default: {$ref: "#/components/responses/Problem"}
 
+  /v1/videos-at-risk:
+    get:
+      operationId: listVideosAtRisk
+      summary: List the versions that lack fragments or depend on one zone
+      parameters:
+        - {name: after, in: query, description: The next_after of the previous page., schema: {type: string}, allowEmptyValue: true}
+        - {name: limit, in: query, description: A limit above 1000 counts as 1000., schema: {type: integer, minimum: 1, default: 1000}}
+      responses:
+        "200":
+          description: One page, with the fewest available fragments first. Any page may be shorter than the limit.
+          content: {application/json: {schema: {$ref: "#/components/schemas/RiskList"}}}
+        default: {$ref: "#/components/responses/Problem"}
+
   /v1/nodes:
     get:
       operationId: listNodes
@@ -383,9 +411,19 @@ paths:
 
   /v1/nodes/{name}/drain:
     parameters: [{$ref: "#/components/parameters/NodeName"}]
+    get:
+      operationId: assessDrain
+      summary: Get what the drain of a storage node would break
+      responses:
+        "200":
+          description: The present risk.
+          content: {application/json: {schema: {$ref: "#/components/schemas/DrainAssessment"}}}
+        default: {$ref: "#/components/responses/Problem"}
     post:
       operationId: drainNode
       summary: Move everything off a storage node
+      parameters:
+        - {name: accepted_risk, in: query, description: A more severe risk gets 409. By default any risk is accepted., schema: {$ref: "#/components/schemas/DrainRisk"}}
       responses:
         "202": {description: The node's state becomes drained when it is empty.}
         default: {$ref: "#/components/responses/Problem"}
@@ -638,11 +676,47 @@ components:
       required: [premieres]
       properties:
         premieres: {type: array, items: {$ref: "#/components/schemas/Premiere"}}
+    SearchResult:
+      type: object
+      required: [videos, scanned_count]
+      properties:
+        videos: {type: array, items: {$ref: "#/components/schemas/Video"}}
+        scanned_count: {type: integer}
+        next_after: {type: string, description: The last scanned ID. Absent if the scan has reached the end.}
+    RiskList:
+      type: object
+      required: [videos]
+      properties:
+        videos:
+          type: array
+          items:
+            type: object
+            properties:
+              id: {type: string}
+              version: {type: string}
+              current: {type: boolean, description: False for a retained version.}
+              available_fragments: {type: integer, description: Playback needs 8 of the 12.}
+              unavailable_nodes: {type: array, items: {type: string}}
+              required_zone: {type: string, description: A zone that holds more than 4 fragments.}
+        next_after: {type: string, description: Absent on the last page.}
+        unlisted_count: {type: integer, description: Versions beyond the 600000 that the controller can list.}
+        stale: {type: boolean, description: "A node or disk has changed since the last count, so versions may be missing."}
+    DrainRisk:
+      description: "In order of severity: nothing breaks; videos would depend on one zone; uploads would stop."
+      type: string
+      enum: [none, zones, uploads]
+    DrainAssessment:
+      type: object
+      required: [risk, remaining_nodes]
+      properties:
+        risk: {$ref: "#/components/schemas/DrainRisk"}
+        remaining_nodes: {type: integer, description: The other storage nodes that accept copies.}
     Health:
       type: object
       required: [level]
       properties:
-        level: {type: string, enum: [ok, warning, critical], description: Critical means that some uploads or starts fail.}
+        level: {type: string, enum: [ok, warning, critical], description: "Critical means that some uploads or starts fail, or that a video may stop playing with the next failure."}
+        leaderless: {type: boolean, description: "No controller leads, so the conditions are the gateway's own observations."}
         conditions:
           type: array
           items:
@@ -652,6 +726,7 @@ components:
               message: {type: string}
               nodes: {type: array, maxItems: 20, items: {type: string}}
               videos: {type: array, maxItems: 20, items: {type: string}}
+              videos_at_risk: {type: boolean, description: /v1/videos-at-risk lists the videos that the message counts.}
     Schedule:
       type: object
       properties:
@@ -829,6 +904,7 @@ components:
             zone_excess_videos: {type: integer, description: Versions with more than 4 fragments in one zone.}
             by_missing_fragments: {type: object, additionalProperties: {type: integer}}
             unaudited_nodes: {type: integer}
+            stale: {type: boolean, description: A node or disk has left or returned since the versions were counted.}
         repairs: {$ref: "#/components/schemas/Progress"}
         moves: {$ref: "#/components/schemas/Progress"}
         replicas:

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"net/url"
+	"strconv"
 
 	"github.com/sovira/vodstore/api"
 )
@@ -22,6 +23,14 @@ func (c *Client) GetHealth(ctx context.Context) (health *api.Health, err error) 
 	return health, err
 }
 
+// ListVideosAtRisk returns up to limit versions that lack fragments or zone tolerance. after is
+// empty, or the NextAfter of the previous page.
+func (c *Client) ListVideosAtRisk(ctx context.Context, after string, limit int) (list *api.RiskList, err error) {
+	query := url.Values{"after": {after}, "limit": {strconv.Itoa(limit)}}
+	err = c.callJSON(ctx, request{method: http.MethodGet, path: "/v1/videos-at-risk?" + query.Encode()}, nil, &list)
+	return list, err
+}
+
 // ListNodes returns the nodes of every role.
 func (c *Client) ListNodes(ctx context.Context) ([]api.Node, error) {
 	var list api.NodeList
@@ -31,7 +40,12 @@ func (c *Client) ListNodes(ctx context.Context) ([]api.Node, error) {
 
 // DrainNode starts to move everything off a storage node. Its state becomes api.NodeDrained.
 func (c *Client) DrainNode(ctx context.Context, name string) error {
-	return c.callJSON(ctx, request{method: http.MethodPost, path: formatNodePath(name, "/drain")}, nil, nil)
+	return c.DrainNodeWithRisk(ctx, name, api.DrainRiskUploads)
+}
+
+// DrainNodeWithRisk is DrainNode, but fails with 409 if the drain's risk is more severe than accepted.
+func (c *Client) DrainNodeWithRisk(ctx context.Context, name string, accepted api.DrainRisk) error {
+	return c.callJSON(ctx, request{method: http.MethodPost, path: formatNodePath(name, "/drain?accepted_risk="+url.QueryEscape(string(accepted)))}, nil, nil)
 }
 
 // UndrainNode lets a draining or drained storage node accept copies again.

@@ -26,6 +26,7 @@ type commandLine struct {
 	Import    cli.ImportCommand    `cmd:"" group:"Videos" help:"Store the videos and packages of an S3 bucket."`
 	Download  cli.DownloadCommand  `cmd:"" group:"Videos" help:"Fetch the uploaded bytes of a video."`
 	List      cli.ListCommand      `cmd:"" group:"Videos" help:"List videos."`
+	Search    cli.SearchCommand    `cmd:"" group:"Videos" help:"Find the videos whose IDs contain some words."`
 	Info      cli.InfoCommand      `cmd:"" group:"Videos" help:"Show a video's URLs, servers, read probabilities and stall bounds."`
 	Link      cli.LinkCommand      `cmd:"" group:"Videos" help:"Print a signed URL of a video's playlist, MP4 file or poster."`
 	Delete    cli.DeleteCommand    `cmd:"" group:"Videos" help:"Delete videos."`
@@ -38,6 +39,7 @@ type commandLine struct {
 	Premieres cli.PremieresCommand `cmd:"" group:"Videos" help:"List the announced peaks of demand."`
 
 	Status     cli.StatusCommand     `cmd:"" group:"Operations" help:"Show load, playback quality, durability and repair progress."`
+	AtRisk     cli.AtRiskCommand     `cmd:"" group:"Operations" help:"List the videos that lack fragments or depend on one zone."`
 	Verify     cli.VerifyCommand     `cmd:"" group:"Operations" help:"Check every stored block of some or all videos."`
 	Convert    cli.ConvertCommand    `cmd:"" group:"Operations" help:"Store packages from v0.4.0 by rendition, so that they need fewer disk operations."`
 	Node       cli.NodeCommand       `cmd:"" group:"Operations" help:"List, drain and remove nodes."`

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"net/http"
 	"slices"
 	"strings"
 	"time"
@@ -87,10 +88,17 @@ func (t *nodeTarget) report(action string, err error) error {
 type nodeDrainCommand struct {
 	Target nodeTarget `embed:""`
 	Wait   bool       `help:"Return once the node is drained."`
+	Force  bool       `env:"-" help:"Drain even if uploads would stop, or videos would depend on one zone."`
 }
 
 func (c *nodeDrainCommand) Run(ctx context.Context, connection *client.Client) error {
-	if err := connection.DrainNode(ctx, c.Target.Name); err != nil || !c.Wait {
+	accepted := api.DrainRiskNone
+	if c.Force {
+		accepted = api.DrainRiskUploads
+	}
+	if err := connection.DrainNodeWithRisk(ctx, c.Target.Name, accepted); client.HasStatus(err, http.StatusConflict) {
+		return fmt.Errorf("%w; add a storage node first, or pass --force", err)
+	} else if err != nil || !c.Wait {
 		return c.Target.report(string(api.NodeDraining), err)
 	}
 	wasDraining := false // The list may not show the drain at first.

@@ -41,7 +41,7 @@ func (c *StatusCommand) Run(ctx context.Context, connection *client.Client) erro
 		addLine("Utilization", "mean %s, maximum %s", formatPercent(storage.MeanUtilization), formatPercent(storage.MaxUtilization))
 		addLine("Viewers", "%d; %.1f segments/s, %.1f starts/s, %.1f refusals/s", playback.Viewers, playback.SegmentsPerSecond, playback.StartsPerSecond, playback.RefusalsPerSecond)
 		addLine("Playback", "startup p50 %s, p99 %s; stall ratio %.3f%%", formatSeconds(playback.StartupP50Seconds), formatSeconds(playback.StartupP99Seconds), 100*playback.StallRatio)
-		addLine("Durability", "%d videos degraded, %d unreadable", durability.DegradedVideos, durability.UnreadableVideos)
+		addLine("Durability", "%s", formatDurability(durability))
 		for _, missingCount := range slices.Sorted(maps.Keys(durability.ByMissingFragments)) {
 			addLine("", "%d with %d of %d fragments missing", durability.ByMissingFragments[missingCount], missingCount, video.TotalFragments)
 		}
@@ -69,6 +69,17 @@ func formatHealth(health api.Health) string {
 		conditions = append(conditions, condition.Message)
 	}
 	return strings.TrimSuffix(fmt.Sprintf("%s: %s", cmp.Or(health.Level, "unknown"), strings.Join(conditions, "; ")), ": ")
+}
+
+func formatDurability(durability api.DurabilityStatus) string {
+	text := fmt.Sprintf("%d videos degraded, %d unreadable", durability.DegradedVideos, durability.UnreadableVideos)
+	if durability.Stale {
+		return "unknown until the catalog is scanned; before a node or disk changed, " + text
+	}
+	if durability.DegradedVideos+durability.ZoneExcessVideos > 0 {
+		text += "; see vodstore at-risk"
+	}
+	return text
 }
 
 func formatProgress(progress api.Progress) string {

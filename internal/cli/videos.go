@@ -33,12 +33,14 @@ func (c *ListCommand) Run(ctx context.Context, connection *client.Client) error 
 		}
 		list.Videos = append(list.Videos, record)
 	}
-	return c.printResult(list, func(output table) {
-		output.addRow("ID", "SIZE", "DURATION", "SEGMENTS", "UPLOADED")
-		for _, record := range list.Videos {
-			output.addRow(record.ID, formatBytes(record.Size), formatSeconds(record.DurationSeconds), record.SegmentCount, formatTime(record.CreatedAt))
-		}
-	})
+	return c.printResult(list, func(output table) { addVideoRows(output, list.Videos) })
+}
+
+func addVideoRows(output table, videos []api.Video) {
+	output.addRow("ID", "SIZE", "DURATION", "SEGMENTS", "UPLOADED")
+	for _, record := range videos {
+		output.addRow(record.ID, formatBytes(record.Size), formatSeconds(record.DurationSeconds), record.SegmentCount, formatTime(record.CreatedAt))
+	}
 }
 
 // InfoCommand is `vodstore info`.

@@ -15,20 +15,20 @@ import (
 var patternsByScope = map[credentials.Scope][]string{
 	credentials.ScopeLinks: {"GET /v1/videos/{id}", "/v1/videos/{id}/link"},
 	credentials.ScopeUpload: {
-		"GET /v1/videos", "GET /v1/videos/{id}", "PUT /v1/videos/{id}", tus.BasePath, "/v1/derived-id",
+		"GET /v1/videos", "/v1/search", "GET /v1/videos/{id}", "PUT /v1/videos/{id}", tus.BasePath, "/v1/derived-id",
 		"GET /v1/videos/{id}/versions", "/v1/videos/{id}/versions/{version}/rollback", "/v1/videos/{id}/public-files",
 		"/v1/videos/{id}/hidden-files", "/v1/videos/{id}/tracks", "/v1/videos/{id}/tracks/{name}",
 	},
-	credentials.ScopeDownload: {"GET /v1/videos", "GET /v1/videos/{id}", "/v1/videos/{id}/source"},
+	credentials.ScopeDownload: {"GET /v1/videos", "/v1/search", "GET /v1/videos/{id}", "/v1/videos/{id}/source"},
 	credentials.ScopeDelete: {
-		"GET /v1/videos", "GET /v1/videos/{id}", "DELETE /v1/videos/{id}",
+		"GET /v1/videos", "/v1/search", "GET /v1/videos/{id}", "DELETE /v1/videos/{id}",
 		"/v1/videos/{id}/versions", "/v1/videos/{id}/versions/{version}", "/v1/retained-versions",
 	},
 	credentials.ScopeOperate: {
-		"GET /v1/videos", "GET /v1/videos/{id}", "GET /v1/videos/{id}/versions", "/v1/retained-versions",
+		"GET /v1/videos", "/v1/search", "GET /v1/videos/{id}", "GET /v1/videos/{id}/versions", "/v1/retained-versions",
 		"/v1/videos/{id}/premiere", "/v1/videos/{id}/schedule", "/v1/videos/{id}/verify", "/v1/videos/{id}/convert",
 		"/v1/health", "/v1/premieres", "/v1/status", "/v1/nodes", "/v1/nodes/{name}", "/v1/nodes/{name}/drain", "/v1/nodes/{name}/injection",
-		"/v1/nodes/{name}/maintenance", "/v1/zones/{zone}/maintenance",
+		"/v1/nodes/{name}/maintenance", "/v1/zones/{zone}/maintenance", "/v1/videos-at-risk",
 	},
 }
 

@@ -4,9 +4,11 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/rpc/control"
 )
@@ -21,18 +23,35 @@ func (g *gateway) loadStatus(ctx context.Context, timeout time.Duration) (*api.S
 	go func() { members <- g.probeMembers(ctx) }()
 	status, err := callLeader(ctx, g, control.GetStatus, &control.Empty{}, timeout)
 	if err != nil {
-		leaderless := api.Condition{Level: api.HealthWarning, Message: "no controller leads, so nothing is monitored or repaired"}
-		for _, registered := range g.registry.Load().nodes {
-			if registered.Role == cluster.RoleController {
-				leaderless.Nodes = append(leaderless.Nodes, registered.Name)
-			}
-		}
-		status = &api.Status{Health: api.Health{Conditions: []api.Condition{leaderless}}}
+		status = &api.Status{Health: api.Health{Conditions: listLeaderlessConditions(g.describeNodes(ctx, g.registry.Load().nodes))}}
 	} else if status.Health.Level == "" { // The leader runs v0.4.
 		status.Health.Conditions = []api.Condition{{Level: api.HealthWarning, Message: "the leading controller is too old to report health", Nodes: []string{status.Controller}}}
 	}
-	status.Health = control.NewHealth(append(listMemberConditions(<-members), status.Health.Conditions...))
+	conditions := listMemberConditions(<-members)
+	if hasQuorum := len(conditions) == 0 || conditions[0].Level != api.HealthCritical; !hasQuorum && status.Durability.Stale {
+		conditions = append(conditions, api.Condition{Level: api.HealthWarning, Message: "the videos at risk cannot be counted"})
+	}
+	status.Health = control.NewHealth(append(conditions, status.Health.Conditions...))
+	status.Health.Leaderless = err != nil
 	return status, err
+}
+
+// listLeaderlessConditions describes nodes that the gateway has probed. Only a leader knows which
+// videos they hold, so as many impaired storage nodes as a video can lose are critical.
+func listLeaderlessConditions(nodes []api.Node) []api.Condition {
+	leaderless, impairedCount := api.Condition{Level: api.HealthWarning, Message: "no controller leads, so nothing is repaired and the videos at risk are unknown"}, 0
+	for _, node := range nodes {
+		isImpaired := node.Down || slices.ContainsFunc(node.Disks, func(disk api.Disk) bool { return disk.State.IsUnavailable() })
+		if isImpaired && node.Role == string(cluster.RoleStorage) && node.State != api.NodeDrained {
+			impairedCount++
+		}
+	}
+	if impairedCount >= video.ParityFragments {
+		leaderless.Level = api.HealthCritical
+	}
+	conditions := control.ConditionList{leaderless}
+	conditions.AddNodeStates(nodes)
+	return conditions
 }
 
 func listMemberConditions(members []api.Node) []api.Condition {

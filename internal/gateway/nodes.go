@@ -15,56 +15,49 @@ func (g *gateway) isMetadataMember(name string) bool {
 	return slices.ContainsFunc(g.node.Credentials.Members, func(member credentials.Member) bool { return member.Name == name })
 }
 
-func (g *gateway) editStorageRegistration(ctx context.Context, name string, edit func(*cluster.Node) error) (cluster.Node, error) {
+func (g *gateway) checkNotMetadataMember(name string) error {
 	if g.isMetadataMember(name) {
-		return cluster.Node{}, api.NewProblem(http.StatusBadRequest, "node %q is a metadata member, expected a storage node", name)
+		return api.NewProblem(http.StatusBadRequest, "node %q is a metadata member, expected a storage node", name)
+	}
+	return nil
+}
+
+func checkStorageRole(registered *cluster.Node) error {
+	if registered.Role != cluster.RoleStorage {
+		return api.NewProblem(http.StatusBadRequest, "node %q is a %s, expected a storage node", registered.Name, registered.Role)
+	}
+	return nil
+}
+
+func (g *gateway) editStorageRegistration(ctx context.Context, name string, edit func(*cluster.Node) error) (cluster.Node, error) {
+	if err := g.checkNotMetadataMember(name); err != nil {
+		return cluster.Node{}, err
 	}
 	return g.catalog.UpdateNode(ctx, name, func(registered *cluster.Node) error {
-		if registered.Role != cluster.RoleStorage {
-			return api.NewProblem(http.StatusBadRequest, "node %q is a %s, expected a storage node", name, registered.Role)
+		if err := checkStorageRole(registered); err != nil {
+			return err
 		}
 		return edit(registered)
 	})
 }
 
-// updateStorageNode edits a registration, then delivers it so that it is in force on return. A
-// node that misses the delivery gets it from the controller's next poll or at its next start.
+// updateStorageNode edits a registration, then delivers it so that it is in force on return.
 func (g *gateway) updateStorageNode(request *http.Request, edit func(*cluster.Node) error) error {
-	name := request.PathValue("name")
-	updated, err := g.editStorageRegistration(request.Context(), name, edit)
-	if err != nil {
-		return err
+	updated, err := g.editStorageRegistration(request.Context(), request.PathValue("name"), edit)
+	if err == nil {
+		g.deliverRegistration(request.Context(), updated)
 	}
-	ctx, cancel := context.WithTimeout(request.Context(), probeTimeout)
+	return err
+}
+
+// deliverRegistration sends a storage node its registration. A node that misses the delivery gets
+// it from the controller's next poll or at its next start.
+func (g *gateway) deliverRegistration(ctx context.Context, updated cluster.Node) {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	if _, err := control.PollStorage.Call(ctx, g.node.Client, updated.Address, &control.StoragePoll{Node: updated}); err != nil {
-		g.node.Logger.Info("settings not delivered yet", "storage_node", name, "error", err)
+		g.node.Logger.Info("settings not delivered yet", "storage_node", updated.Name, "error", err)
 	}
-	return nil
-}
-
-func (g *gateway) drainNode(writer http.ResponseWriter, request *http.Request) error {
-	err := g.updateStorageNode(request, func(registered *cluster.Node) error {
-		if registered.Mode == cluster.ModeActive {
-			registered.Mode = cluster.ModeDraining
-		}
-		return nil
-	})
-	if err == nil {
-		writer.WriteHeader(http.StatusAccepted)
-	}
-	return err
-}
-
-func (g *gateway) undrainNode(writer http.ResponseWriter, request *http.Request) error {
-	err := g.updateStorageNode(request, func(registered *cluster.Node) error {
-		registered.Mode = cluster.ModeActive
-		return nil
-	})
-	if err == nil {
-		writer.WriteHeader(http.StatusNoContent)
-	}
-	return err
 }
 
 func (g *gateway) removeNode(writer http.ResponseWriter, request *http.Request) error {

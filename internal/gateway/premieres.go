@@ -1,11 +1,14 @@
 package gateway
 
 import (
+	"context"
+	"errors"
 	"net/http"
 	"time"
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/metadata/catalog"
 )
 
 const (
@@ -41,6 +44,9 @@ func (g *gateway) putPremiere(writer http.ResponseWriter, request *http.Request,
 		Ramp:            ramp,
 		ExpectedViewers: premiere.ExpectedViewers,
 	})
+	if err == nil {
+		err = g.removeOrphanedPremiere(request.Context(), id) // A concurrent delete may have missed it.
+	}
 	if err != nil {
 		return err
 	}
@@ -54,6 +60,20 @@ func (g *gateway) deletePremiere(writer http.ResponseWriter, request *http.Reque
 	}
 	writer.WriteHeader(http.StatusNoContent)
 	return nil
+}
+
+// removeOrphanedPremiere cancels the premiere of id if there is no such video. The two may be in
+// different shards, so both a video's delete and an announcement call it after their own write.
+func (g *gateway) removeOrphanedPremiere(ctx context.Context, id string) error {
+	if _, err := g.catalog.GetPremiere(ctx, id); errors.Is(err, catalog.ErrNotFound) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if _, err := g.catalog.GetVideo(ctx, id); !errors.Is(err, catalog.ErrNotFound) {
+		return err
+	}
+	return g.catalog.DeletePremiere(ctx, id)
 }
 
 func describePremiere(premiere video.Premiere) api.Premiere {

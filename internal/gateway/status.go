@@ -22,7 +22,8 @@ const (
 	verifyTimeout = time.Hour
 	// Each probe needs a TLS handshake. In a cluster of more than maxProbedNodes they would delay
 	// this gateway's viewers (journal/scale.md).
-	maxProbedNodes = 256
+	maxProbedNodes   = 256
+	maxRiskListLimit = 1000
 )
 
 // callLeader calls every controller and returns the leader's answer; a standby refuses at once.
@@ -72,22 +73,38 @@ func (g *gateway) verifyVideo(writer http.ResponseWriter, request *http.Request,
 	return relayFromLeader(g, writer, request, control.VerifyVideo, &control.VideoRequest{VideoID: id}, verifyTimeout)
 }
 
-// listNodes uses the leader's recent polls. Operators need the list most when there is no leader,
-// so the gateway then describes the nodes itself.
+func (g *gateway) listVideosAtRisk(writer http.ResponseWriter, request *http.Request) error {
+	limit, err := parsePositiveParameter(request, "limit", maxRiskListLimit)
+	if err != nil {
+		return err
+	}
+	after, err := control.ParseRiskKey(request.URL.Query().Get("after"))
+	if err != nil {
+		return api.NewProblem(http.StatusBadRequest, "after is %.200q, expected the next_after of a page", request.URL.Query().Get("after"))
+	}
+	return relayFromLeader(g, writer, request, control.ListVideosAtRisk, &control.RiskRequest{After: after, Limit: min(limit, maxRiskListLimit)}, statusTimeout)
+}
+
 func (g *gateway) listNodes(writer http.ResponseWriter, request *http.Request) error {
 	members := make(chan []api.Node, 1)
 	go func() { members <- g.probeMembers(request.Context()) }()
+	nodes := g.observeNodes(request.Context())
+	return writeJSON(writer, http.StatusOK, api.NodeList{Nodes: append(<-members, nodes...)})
+}
+
+// observeNodes describes all but the metadata members from the leader's recent polls. Operators need
+// them most when there is no leader, so the gateway then probes the nodes itself.
+func (g *gateway) observeNodes(ctx context.Context) []api.Node {
 	registered, timeout := g.registry.Load().nodes, probeTimeout
 	if len(registered) > maxProbedNodes {
 		timeout = statusTimeout
 	}
-	list, err := callLeader(request.Context(), g, control.ListNodes, &control.Empty{}, timeout)
+	list, err := callLeader(ctx, g, control.ListNodes, &control.Empty{}, timeout)
 	if err != nil {
-		list = &api.NodeList{Nodes: g.describeNodes(request.Context(), registered)}
+		list = &api.NodeList{Nodes: g.describeNodes(ctx, registered)}
 	}
 	g.markDisconnectedNodes(list.Nodes)
-	list.Nodes = append(<-members, list.Nodes...)
-	return writeJSON(writer, http.StatusOK, list)
+	return list.Nodes
 }
 
 // markDisconnectedNodes makes "up" imply that this gateway can use a storage node. The leader
@@ -133,6 +150,7 @@ func (g *gateway) describeNodes(ctx context.Context, registered []cluster.Node) 
 		}
 	}
 	group.Wait()
+	control.SortNodes(nodes)
 	return nodes
 }
 

@@ -89,6 +89,9 @@ func (g *gateway) deleteVideo(writer http.ResponseWriter, request *http.Request,
 	if err := g.catalog.DeleteVideoIf(request.Context(), id, precondition); err != nil && !errors.Is(err, catalog.ErrNotFound) {
 		return err
 	}
+	if err := g.removeOrphanedPremiere(request.Context(), id); err != nil {
+		return err
+	}
 	writer.WriteHeader(http.StatusNoContent)
 	return nil
 }

@@ -77,7 +77,7 @@ func (f *fixture) requireMetadataOutageIsShown(t *testing.T, browser *testbrowse
 	f.cluster.Kill("controller-0")
 	f.cluster.Kill("controller-1")
 	browser.WaitUntil(healthLine + `.innerText.includes("no controller leads")`)
-	require.Contains(t, runStatus(), "critical: "+expected+"; no controller leads")
+	require.Contains(t, runStatus(), "critical: "+expected+"; 1 more storage node is needed for uploads; no controller leads")
 	browser.Do(chromedp.Click(`//a[.="metadata-1"]`))
 	browser.WaitUntil(`document.querySelector(".server h2")?.innerText === "metadata-1 down"`)
 }

@@ -2,7 +2,6 @@ package maintenance_test
 
 import (
 	"fmt"
-	"os/exec"
 	"slices"
 	"strings"
 	"testing"
@@ -98,21 +97,14 @@ func TestZoneInMaintenanceIsRepairedOnlyAfterItsEnd(t *testing.T) {
 	f := startFixture(t, 15, "--repair-delay=0s")
 	zones := f.assignZones(3)
 	f.uploadVideos(3)
-	runNodeCommand := func(arguments ...string) string {
-		command := exec.CommandContext(t.Context(), f.Config.Executable, append([]string{"node"}, arguments...)...)
-		command.Env = []string{"VODSTORE_GATEWAY=" + f.Gateways[0], "VODSTORE_TOKEN=" + f.Token}
-		output, err := command.CombinedOutput()
-		require.NoError(t, err, "%s", output)
-		return string(output)
-	}
-	require.Contains(t, runNodeCommand("maintenance", "start", "--zone", "zone-0", "--duration", "10m"), zones[0][0])
+	require.Contains(t, f.requireCommand("node", "maintenance", "start", "--zone", "zone-0", "--duration", "10m"), zones[0][0])
 	f.waitForStatus(func(t *assert.CollectT, status *api.Status) {
 		require.Len(t, zones[0], status.Storage.MaintenanceCount)
 	})
-	require.Equal(t, len(zones[0]), strings.Count(runNodeCommand("list"), "in maintenance until"))
+	require.Equal(t, len(zones[0]), strings.Count(f.requireCommand("node", "list"), "in maintenance until"))
 	f.killAll(zones[0])
 	f.requireNoRepairs(4)
 
-	runNodeCommand("maintenance", "end", "--zone", "zone-0")
+	f.requireCommand("node", "maintenance", "end", "--zone", "zone-0")
 	f.waitForStatus(func(t *assert.CollectT, status *api.Status) { require.Positive(t, status.Repairs.Completed) })
 }

@@ -55,6 +55,7 @@ func TestOpenAPIDescribesEveryField(t *testing.T) {
 	}
 	schemas := loadSpecification(t).Components.Schemas
 	for _, document := range []any{api.VideoList{}, api.NodeList{}, api.Status{}, api.Schedule{}, api.Verification{}, api.Conversion{}, api.PremiereList{}, api.Problem{},
+		api.SearchResult{}, api.RiskList{}, api.DrainAssessment{},
 		api.Link{}, api.VersionList{}, api.RetentionReport{}, api.Purge{}, api.PublicFiles{}, api.PublicPatterns{}} {
 		goType := reflect.TypeOf(document)
 		compare(goType.Name(), goType, schemas[goType.Name()].Value)
@@ -116,7 +117,7 @@ func (f *fixture) testOpenAPI(t *testing.T) {
 	call("getLink", http.StatusOK, "?lifetime_seconds=60", "")
 	call("downloadVideo", http.StatusPartialContent, "", "", "Range", "bytes=1-2")
 	call("announcePremiere", http.StatusOK, "", `{"starts_at": "`+time.Now().Add(24*time.Hour).Format(time.RFC3339)+`", "ramp_seconds": 600, "expected_viewers": 5}`)
-	for _, operationID := range []string{"getPremiere", "listPremieres", "getHealth"} {
+	for _, operationID := range []string{"getPremiere", "listPremieres", "getHealth", "listVideosAtRisk", "assessDrain"} {
 		call(operationID, http.StatusOK, "", "")
 	}
 	call("cancelPremiere", http.StatusNoContent, "", "")
@@ -143,6 +144,9 @@ func (f *fixture) testOpenAPI(t *testing.T) {
 	call("listTracks", http.StatusConflict, "", "")
 	call("putTrack", http.StatusBadRequest, "", "WEBVTT", "Content-Type", "application/octet-stream")
 	call("deleteTrack", http.StatusBadRequest, "", "")
+	call("searchVideos", http.StatusOK, "?text=api", "")
+	call("searchVideos", http.StatusBadRequest, "?text=+", "")
+	call("listVideosAtRisk", http.StatusBadRequest, "?after=pilot", "")
 	call("deriveID", http.StatusOK, "?name=a.mp4", "")
 
 	call("setInjection", http.StatusOK, "", `{"channels": 0}`)

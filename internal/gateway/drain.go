@@ -1,0 +1,109 @@
+package gateway
+
+import (
+	"cmp"
+	"net/http"
+	"slices"
+
+	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/model/cluster"
+	"github.com/sovira/vodstore/internal/model/optimizer"
+	"github.com/sovira/vodstore/internal/rpc/control"
+)
+
+var drainRisksBySeverity = []api.DrainRisk{api.DrainRiskNone, api.DrainRiskZones, api.DrainRiskUploads}
+
+// assessDrain takes each node's mode from registered, because observed may be seconds old.
+func assessDrain(name string, registered []cluster.Node, observed []api.Node) api.DrainAssessment {
+	isUsable := map[string]bool{}
+	for _, node := range observed {
+		if !node.Down && (node.State == api.NodeDraining || node.State == api.NodeDrained) {
+			node.State = api.NodeUp
+		}
+		isUsable[node.Name] = control.AcceptsCopies(node)
+	}
+	writable := slices.DeleteFunc(slices.Clone(registered), func(node cluster.Node) bool { return node.Mode != cluster.ModeActive || !isUsable[node.Name] })
+	remaining := slices.DeleteFunc(slices.Clone(writable), func(node cluster.Node) bool { return node.Name == name })
+	assessment := api.DrainAssessment{Risk: api.DrainRiskNone, RemainingNodes: len(remaining)}
+	if len(remaining) < video.TotalFragments {
+		assessment.Risk = api.DrainRiskUploads
+	} else if canSurviveZoneOutage(writable) && !canSurviveZoneOutage(remaining) {
+		assessment.Risk = api.DrainRiskZones
+	}
+	return assessment
+}
+
+// canSurviveZoneOutage reports whether nodes can hold a video with at most optimizer.MaxPerZone fragments in each zone.
+func canSurviveZoneOutage(nodes []cluster.Node) bool {
+	countByZone, fragmentCount := map[string]int{}, 0
+	for _, node := range nodes {
+		if countByZone[node.Zone]++; node.Zone == "" || countByZone[node.Zone] <= optimizer.MaxPerZone {
+			fragmentCount++
+		}
+	}
+	return fragmentCount >= video.TotalFragments
+}
+
+func (g *gateway) getDrainAssessment(writer http.ResponseWriter, request *http.Request) error {
+	name := request.PathValue("name")
+	registered, err := g.catalog.ListNodes(request.Context())
+	if err != nil {
+		return err
+	}
+	if !slices.ContainsFunc(registered, func(node cluster.Node) bool { return node.Name == name && node.Role == cluster.RoleStorage }) {
+		return api.NewProblem(http.StatusNotFound, "no storage node is named %.200q", name)
+	}
+	return writeJSON(writer, http.StatusOK, assessDrain(name, registered, g.observeNodes(request.Context())))
+}
+
+// drainNode refuses a drain whose risk exceeds the parameter accepted_risk. The check and the
+// change are one transaction, so concurrent drains cannot each count on the other's node.
+func (g *gateway) drainNode(writer http.ResponseWriter, request *http.Request) error {
+	accepted := cmp.Or(api.DrainRisk(request.URL.Query().Get("accepted_risk")), api.DrainRiskUploads)
+	if !slices.Contains(drainRisksBySeverity, accepted) {
+		return api.NewProblem(http.StatusBadRequest, "accepted_risk is %.40q, expected one of %v", accepted, drainRisksBySeverity)
+	}
+	ctx, name := request.Context(), request.PathValue("name")
+	if err := g.checkNotMetadataMember(name); err != nil {
+		return err
+	}
+	var observed []api.Node
+	if accepted != api.DrainRiskUploads {
+		observed = g.observeNodes(ctx)
+	}
+	updated, err := g.catalog.UpdateNodeInRegistry(ctx, name, func(target *cluster.Node, registered []cluster.Node) error {
+		if err := checkStorageRole(target); err != nil || target.Mode != cluster.ModeActive {
+			return err
+		}
+		target.Mode = cluster.ModeDraining
+		return checkDrainRisk(name, assessDrain(name, registered, observed), accepted)
+	})
+	if err != nil {
+		return err
+	}
+	g.deliverRegistration(ctx, updated)
+	writer.WriteHeader(http.StatusAccepted)
+	return nil
+}
+
+func checkDrainRisk(name string, assessment api.DrainAssessment, accepted api.DrainRisk) error {
+	switch {
+	case slices.Index(drainRisksBySeverity, assessment.Risk) <= slices.Index(drainRisksBySeverity, accepted):
+		return nil
+	case assessment.Risk == api.DrainRiskZones:
+		return api.NewProblem(http.StatusConflict, "without %s, videos would need more than %d fragments in one zone, and would not survive its outage", name, optimizer.MaxPerZone)
+	}
+	return api.NewProblem(http.StatusConflict, "without %s, %d storage nodes would accept copies, but uploads and the drain need %d", name, assessment.RemainingNodes, video.TotalFragments)
+}
+
+func (g *gateway) undrainNode(writer http.ResponseWriter, request *http.Request) error {
+	err := g.updateStorageNode(request, func(registered *cluster.Node) error {
+		registered.Mode = cluster.ModeActive
+		return nil
+	})
+	if err == nil {
+		writer.WriteHeader(http.StatusNoContent)
+	}
+	return err
+}

@@ -1,0 +1,39 @@
+package gateway
+
+import (
+	"net/http"
+	"time"
+
+	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/metadata/catalog"
+)
+
+// The bounds of one search request (journal/search.md).
+const (
+	defaultSearchLimit = 100
+	maxSearchLimit     = 1000
+	maxSearchedIDs     = 1_000_000
+	maxSearchDuration  = time.Second
+)
+
+func (g *gateway) searchVideos(writer http.ResponseWriter, request *http.Request) error {
+	query, err := video.ParseQuery(request.URL.Query().Get("text"))
+	if err != nil {
+		return api.NewProblem(http.StatusBadRequest, "%s", err)
+	}
+	limit, err := parsePositiveParameter(request, "limit", defaultSearchLimit)
+	if err != nil {
+		return err
+	}
+	limits := catalog.FilterLimits{MatchCount: min(limit, maxSearchLimit), ScannedCount: maxSearchedIDs, Duration: maxSearchDuration}
+	found, err := g.catalog.FilterVideos(request.Context(), request.URL.Query().Get("after"), query.Matches, limits)
+	if err != nil {
+		return err
+	}
+	result := api.SearchResult{Videos: make([]api.Video, len(found.Matches)), ScannedCount: found.ScannedCount, NextAfter: found.NextAfter}
+	for index, placement := range found.Matches {
+		result.Videos[index] = *g.describeVideo(placement)
+	}
+	return writeJSON(writer, http.StatusOK, result)
+}
