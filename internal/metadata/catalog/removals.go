@@ -27,9 +27,11 @@ const (
 // ErrRemovalsUnknown means that the removals since a revision can no longer be listed.
 var ErrRemovalsUnknown = errors.New("the log of removed versions is incomplete")
 
+func getRemovalSlot(version video.Version) byte { return version[0] % removalSlotCount }
+
 // recordRemoval returns the operations that tell gateways about the removal of record.
 func recordRemoval(record *video.Record) []clientv3.Op {
-	slotKey := fmt.Sprintf("%s%02x", removalPrefix, record.Version[0]%removalSlotCount)
+	slotKey := fmt.Sprintf("%s%02x", removalPrefix, getRemovalSlot(record.Version))
 	operations := []clientv3.Op{clientv3.OpPut(slotKey, encodeValue(record.Reference()))}
 	if record.ExpiresAt.IsZero() {
 		deletedAt := time.Unix(0, max(time.Now().UnixNano(), record.CreatedAt.UnixNano()))

@@ -14,6 +14,13 @@ import (
 	"github.com/sovira/vodstore/internal/format/video"
 )
 
+const (
+	// purgesPerWrite keeps a transaction within etcd's 128 operations.
+	purgesPerWrite       = 16
+	maxConcurrentPurges  = 8
+	maxConcurrentMarkers = 32
+)
+
 // ErrVersionCurrent means that a version cannot be purged, because it is the current one.
 var ErrVersionCurrent = errors.New("it is the current version")
 
@@ -61,7 +68,7 @@ func (c *Catalog) RollBack(ctx context.Context, reference video.Reference, preco
 		if err := precondition.Check(current.record); err != nil {
 			return nil, err
 		}
-		if current.record == nil { // A conditional delete has taken effect, and is purging the retained versions.
+		if current.record == nil { // A delete has taken effect, and is purging the retained versions.
 			return nil, fmt.Errorf("video %q: %w", reference.ID, ErrNotFound)
 		}
 		if restored, replaced, attemptedExpiry = &target.Placement, nil, target.ExpiresAt; attemptedExpiry.IsZero() {
@@ -92,19 +99,82 @@ func (c *Catalog) PurgeVersion(ctx context.Context, reference video.Reference) e
 	})
 }
 
-// PurgeVersions retires those of records that have not become current since they were read.
+// PurgeVersions retires those of one video's retained records that have not become current since
+// they were read. It removes all records, which ends their streams, before it writes their markers.
 func (c *Catalog) PurgeVersions(ctx context.Context, records ...video.Record) error {
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(maxConcurrentRetirements)
-	for _, listed := range records {
-		group.Go(func() error {
-			if err := c.retireIfUnchanged(ctx, &listed); !errors.Is(err, errRoleChanged) {
-				return err
-			}
+	batches := divideIntoPurgeBatches(records)
+	purges, purgeContext := errgroup.WithContext(ctx)
+	purges.SetLimit(maxConcurrentPurges)
+	for index, batch := range batches {
+		purges.Go(func() (err error) {
+			batches[index], err = c.purgeBatch(purgeContext, batch)
+			return err
+		})
+	}
+	err := purges.Wait()
+	var markers errgroup.Group
+	markers.SetLimit(maxConcurrentMarkers)
+	for _, purged := range slices.Concat(batches...) {
+		markers.Go(func() error {
+			c.writeMarker(ctx, purged, NewMarker(purged, true))
 			return nil
 		})
 	}
-	return group.Wait()
+	return errors.Join(err, markers.Wait())
+}
+
+// divideIntoPurgeBatches gives the records of a batch distinct removal slots, because a transaction
+// may write a key only once.
+func divideIntoPurgeBatches(records []video.Record) (batches [][]*video.Record) {
+	var countBySlot [removalSlotCount]int
+	rounds := map[int][]*video.Record{}
+	for index := range records {
+		count := &countBySlot[getRemovalSlot(records[index].Version)]
+		rounds[*count] = append(rounds[*count], &records[index])
+		*count++
+	}
+	for _, round := range rounds {
+		batches = slices.AppendSeq(batches, slices.Chunk(round, purgesPerWrite))
+	}
+	return batches
+}
+
+// purgeBatch returns the records that are certainly gone.
+func (c *Catalog) purgeBatch(ctx context.Context, batch []*video.Record) (purged []*video.Record, err error) {
+	shard := c.getShard(batch[0].ID)
+	var reads []clientv3.Op
+	for _, listed := range batch {
+		reads = append(reads, getVersionKeys(listed.Reference())...)
+	}
+	err = shard.update(ctx, func(ctx context.Context) (*change, error) {
+		results, err := shard.read(ctx, reads...)
+		if err != nil {
+			return nil, err
+		}
+		next, keyCount := &change{}, len(results)/len(batch)
+		purged = nil
+		for index, listed := range batch {
+			stored, err := selectVersion(listed.Reference(), results[index*keyCount:][:keyCount])
+			switch {
+			case errors.Is(err, ErrNotFound):
+				purged = append(purged, listed)
+			case err != nil:
+				return nil, err
+			case stored.ExpiresAt.Equal(listed.ExpiresAt):
+				removal := c.addPurgeNotice(stored.retire(c.Now()), EventVersionPurged, &stored.Record)
+				next.conditions, next.operations = append(next.conditions, removal.conditions...), append(next.operations, removal.operations...)
+				purged = append(purged, &stored.Record)
+			}
+		}
+		if len(next.operations) == 0 {
+			return nil, nil
+		}
+		return next, nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return purged, nil
 }
 
 var errRoleChanged = errors.New("the version was replaced, rolled back or removed")
@@ -119,22 +189,28 @@ func (c *Catalog) retireIfUnchanged(ctx context.Context, listed *video.Record) e
 	})
 }
 
-// DeleteVideoIf is DeleteVideo under a precondition. The current version goes first, because
-// nothing may be removed unless that transaction satisfies the precondition.
+// DeleteVideo is DeleteVideoIf without a precondition.
+func (c *Catalog) DeleteVideo(ctx context.Context, id string) error {
+	return c.DeleteVideoIf(ctx, id, video.Precondition{})
+}
+
+// DeleteVideoIf retires the current version, and then the retained ones. It returns ErrNotFound if
+// there is no current version, after it has finished an interrupted delete. It takes effect when it
+// retires a version that is current, so a retry after an unknown outcome cannot delete a later upload.
 func (c *Catalog) DeleteVideoIf(ctx context.Context, id string, precondition video.Precondition) error {
-	if precondition == (video.Precondition{}) {
-		return c.DeleteVideo(ctx, id)
-	}
 	for {
 		current, retained, err := c.ListVersions(ctx, id)
 		if err != nil {
 			return err
 		}
-		if err = precondition.Check(current); err == nil && current != nil {
-			err = c.retireIfUnchanged(ctx, current)
+		err = precondition.Check(current)
+		if current == nil {
+			return cmp.Or(c.PurgeVersions(ctx, retained...), err, fmt.Errorf("video %q: %w", id, ErrNotFound))
+		} else if err != nil {
+			return err
 		}
-		if err == nil {
-			return c.PurgeVersions(ctx, retained...)
+		if err := c.retireIfUnchanged(ctx, current); err == nil {
+			return c.PurgeVersions(context.WithoutCancel(ctx), retained...)
 		} else if !errors.Is(err, errRoleChanged) {
 			return err
 		}

@@ -11,8 +11,6 @@ import (
 	"github.com/sovira/vodstore/internal/format/video"
 )
 
-const maxConcurrentRetirements = 16
-
 // GetVideo returns the current version, or ErrNotFound.
 func (c *Catalog) GetVideo(ctx context.Context, id string) (*video.Placement, error) {
 	placement, _, err := c.readCurrentVersion(ctx, id)
@@ -43,28 +41,6 @@ func (c *Catalog) GetVersion(ctx context.Context, reference video.Reference) (*v
 		return nil, err
 	}
 	return &stored.Placement, nil
-}
-
-// DeleteVideo retires the current and the replaced versions. It returns ErrNotFound if there is no
-// current version. It takes effect when it retires a version that is current, so a retry after an
-// unknown outcome cannot delete a later upload.
-func (c *Catalog) DeleteVideo(ctx context.Context, id string) error {
-	for {
-		current, retained, err := c.ListVersions(ctx, id)
-		if err != nil {
-			return err
-		}
-		// The current version goes last, so that a delete that fails midway is seen to have failed.
-		if err := c.PurgeVersions(ctx, retained...); err != nil {
-			return err
-		}
-		if current == nil {
-			return fmt.Errorf("video %q: %w", id, ErrNotFound)
-		}
-		if err := c.retireIfUnchanged(ctx, current); !errors.Is(err, errRoleChanged) {
-			return err
-		}
-	}
 }
 
 // retireVersionIf returns the error of check, which sees the record that the transaction would remove,

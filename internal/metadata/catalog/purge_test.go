@@ -1,0 +1,37 @@
+package catalog_test
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/metadata/catalog/catalogtest"
+)
+
+func TestDeleteEndsPlaybackFirstAndPurgesInFewTransactions(t *testing.T) {
+	const versionCount = 300
+	client, ctx := catalogtest.Start(t, 1), t.Context()
+	var references []video.Reference
+	for range versionCount {
+		record := catalogtest.NewRecord("pilot", 1)
+		require.NoError(t, catalogtest.Commit(ctx, client, record))
+		references = append(references, record.Reference())
+	}
+	_, firstRevision, err := client.ListRemovals(ctx, 0, 0)
+	require.ErrorIs(t, err, catalog.ErrRemovalsUnknown)
+
+	interruption := errors.New("interrupted after the first write")
+	client.InterceptNextWrite(interruption, func(send func() bool) { require.True(t, send()) })
+	require.ErrorIs(t, client.DeleteVideo(ctx, "pilot"), interruption)
+	_, err = client.GetVideo(ctx, "pilot")
+	require.ErrorIs(t, err, catalog.ErrNotFound)
+
+	require.ErrorIs(t, client.DeleteVideo(ctx, "pilot"), catalog.ErrNotFound)
+	removed, lastRevision, err := client.ListRemovals(ctx, 0, firstRevision)
+	require.NoError(t, err)
+	require.ElementsMatch(t, references, removed)
+	require.Less(t, lastRevision-firstRevision, int64(versionCount/5), "transactions")
+}
