@@ -3,6 +3,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -58,7 +59,7 @@ func (c *catalogAmbiguousCommand) Run(ctx context.Context) error {
 				return err
 			}
 			if !c.JSON {
-				fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%d\t%s\n", version.ID, version.Version, version.ModifiedAt.Format(time.RFC3339),
+				fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%d\t%s\n", cmp.Or(version.ID, "(unreadable)"), version.Version, version.ModifiedAt.Format(time.RFC3339),
 					humanize.Bytes(uint64(size)), version.CountFragments(), currentCreatedAt)
 			} else if err := json.NewEncoder(os.Stdout).Encode(map[string]any{
 				"id": version.ID, "version": version.Version.String(), "written_at": version.ModifiedAt, "approximate_size": size,
@@ -88,7 +89,7 @@ func (s *ambiguousSelection) Validate() error {
 func (s *ambiguousSelection) selectVersions(list *recovery.AmbiguousList) (selected []*recovery.AmbiguousVersion, err error) {
 	isMatched := map[string]bool{}
 	for _, version := range list.Versions {
-		if s.All || slices.Contains(s.Names, version.ID) || slices.Contains(s.Names, version.Version.String()) {
+		if s.All || version.ID != "" && slices.Contains(s.Names, version.ID) || slices.Contains(s.Names, version.Version.String()) {
 			selected, isMatched[version.ID], isMatched[version.Version.String()] = append(selected, version), true, true
 		}
 	}

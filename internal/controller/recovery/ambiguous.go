@@ -19,7 +19,7 @@ import (
 
 // AmbiguousVersion has files but no trace in the catalog. It may have been acknowledged, aborted or deleted.
 type AmbiguousVersion struct {
-	video.Reference
+	video.Reference // with an empty ID if no header is readable
 	// ModifiedAt is the modification time of its oldest file.
 	ModifiedAt       time.Time
 	FragmentBytes    int64
@@ -58,7 +58,7 @@ func ListAmbiguousVersions(ctx context.Context, store *catalog.Catalog, client *
 	}
 	list, nodes, candidates := &AmbiguousList{}, newNodeSet(client, registered), map[video.Version]*AmbiguousVersion{}
 	failures := callAllNodes(ctx, nodes, control.GetInventory, request, func(id video.NodeID, inventory *control.Inventory) {
-		for _, key := range inventory.Keys {
+		for _, key := range slices.Concat(inventory.Keys, inventory.UnreadableKeys) {
 			if _, isRecorded := slices.BinarySearchFunc(recorded, key.Version, compareVersions); isRecorded {
 				continue
 			}
@@ -112,7 +112,7 @@ func selectAmbiguous(ctx context.Context, store *catalog.Catalog, nodes nodeSet,
 		return nil, err
 	}
 	isUnknown, err := store.SelectUnknownVersions(ctx, references)
-	return slices.DeleteFunc(candidates, func(candidate *AmbiguousVersion) bool { return candidate.ID == "" || !isUnknown[candidate.Version] }), err
+	return slices.DeleteFunc(candidates, func(candidate *AmbiguousVersion) bool { return !isUnknown[candidate.Version] }), err
 }
 
 func (v *AmbiguousVersion) readHeaders(ctx context.Context, nodes nodeSet) error {
