@@ -51,6 +51,16 @@ var mutants = []mutant{
 		testPackage: "./internal/controller/recovery", testName: "TestRebuildReproducesRandomHistories",
 	},
 	{
+		name: "no-grace-period", file: "internal/controller/gc/collector.go",
+		original: "shardIndex, c.config.Catalog.Now(),", replacement: "shardIndex, c.config.Catalog.Now().Add(time.Minute),",
+		testPackage: "./internal/controller/gc", testName: "TestFilesAreDeletedOnlyAfterTheGracePeriod",
+	},
+	{
+		name: "deletion-during-suspension", file: "internal/controller/gc/collector.go",
+		original: "err != nil || isSuspended {", replacement: "err != nil {",
+		testPackage: "./internal/controller/gc", testName: "TestNothingIsDeletedOrExpiredWhileDeletionIsSuspended",
+	},
+	{
 		name: "no-verification", file: "internal/fragment/fetch/read.go",
 		original: "checksum == expected.Checksum", replacement: "true",
 		testPackage: "./internal/fragment/fetch", testName: "TestInconsistentFragmentsAreNotReturned", clusterOutput: string(promiseBytes),
