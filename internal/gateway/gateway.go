@@ -17,6 +17,7 @@ import (
 	"github.com/sovira/vodstore/internal/fragment/fetch"
 	"github.com/sovira/vodstore/internal/fragment/markers"
 	"github.com/sovira/vodstore/internal/gateway/download"
+	"github.com/sovira/vodstore/internal/gateway/forwarding"
 	"github.com/sovira/vodstore/internal/gateway/ingest"
 	"github.com/sovira/vodstore/internal/gateway/playback"
 	"github.com/sovira/vodstore/internal/gateway/response"
@@ -80,6 +81,7 @@ type gateway struct {
 	versions  *versions.Table
 	metrics   *metrics
 	playback  *playback.Server
+	forwarder *forwarding.Forwarder
 	badCopies badCopyQueue
 
 	secrets        atomic.Pointer[secrets]
@@ -126,6 +128,8 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
+	process.Server.ConnContext = response.AddConnection
+	g.forwarder.Handle(process.Mux, process.Ready.Load, g.playback.ServeForwarded)
 	control.PollGateway.Handle(process.Mux, g.handlePoll)
 	control.NotifyGateway.Handle(process.Mux, g.handleNotification)
 
@@ -184,7 +188,7 @@ func newGateway(config Config, process *node.Node, store *catalog.Catalog) *gate
 	g.clock = process.NewClusterClock(g.listRegisteredNodes)
 	store.SetClock(g.clock.Now)
 	g.nodeWatcher = store.NewNodeWatcher(g.setNodes)
-	g.versions = versions.NewTable(store, g.reader, limits.versions)
+	g.versions = versions.NewTable(store, g.reader, limits.versions, registerer)
 	store.SetMarkerWriter(markers.Writer{Client: process.Client, GetAddress: g.getStorageAddress}.WriteToHomes)
 	g.downloads = download.NewPool(limits.downloads, config.SpoolDir, &g.spillQuota)
 	g.uploader = &ingest.Uploader{
@@ -195,10 +199,12 @@ func newGateway(config Config, process *node.Node, store *catalog.Catalog) *gate
 		ListServers:       g.listUploadServers,
 		RetainReplacedFor: config.StreamLifetime + clockSkewAllowance,
 	}
+	sender := response.NewSender(limits.sending, config.SpoolDir, &g.spillQuota, registerer)
+	g.forwarder = forwarding.New(forwarding.Config{Name: process.Name, Client: process.Client, Cache: cache, Sender: sender, Metrics: registerer})
 	g.playback = playback.NewServer(playback.Config{
 		PlaybackPathLifetime: config.PlaybackPathLifetime, StreamLifetime: config.StreamLifetime, Policy: config.Policy,
 		Catalog: store, Reader: g.reader, Versions: g.versions, Cache: cache, Downloads: g.downloads, Metrics: registerer,
-		Sender:         response.NewSender(limits.sending, config.SpoolDir, &g.spillQuota, registerer),
+		Sender: sender, Forwarder: g.forwarder,
 		GetSigningKeys: func() signing.Keys { return g.secrets.Load().signingKeys },
 	})
 	g.metrics = newMetrics(registerer)

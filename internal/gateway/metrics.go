@@ -8,8 +8,8 @@ import (
 )
 
 type metrics struct {
-	uploads, uploadedBytes, purgeFailures prometheus.Counter
-	problems                              *prometheus.CounterVec
+	uploads, uploadedBytes, purgeFailures, demandEntries prometheus.Counter
+	problems                                             *prometheus.CounterVec
 }
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
@@ -18,6 +18,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		uploads:       factory.NewCounter(prometheus.CounterOpts{Name: "uploads_total", Help: "Uploads acknowledged."}),
 		uploadedBytes: factory.NewCounter(prometheus.CounterOpts{Name: "uploaded_bytes_total", Help: "Source bytes of the acknowledged uploads."}),
 		purgeFailures: factory.NewCounter(prometheus.CounterOpts{Name: "purge_failures_total", Help: "Failed calls of the purge hook."}),
+		demandEntries: factory.NewCounter(prometheus.CounterOpts{Name: "demand_entries_total", Help: "Videos in the reports to the controller."}),
 		problems:      factory.NewCounterVec(prometheus.CounterOpts{Name: "errors_total", Help: "Error responses by HTTP status."}, []string{"status"}),
 	}
 }

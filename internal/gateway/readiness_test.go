@@ -13,6 +13,7 @@ import (
 	"github.com/sovira/vodstore/internal/fragment/selection"
 	"github.com/sovira/vodstore/internal/fragment/transport"
 	"github.com/sovira/vodstore/internal/fragment/transport/transporttest"
+	"github.com/sovira/vodstore/internal/gateway/forwarding"
 	"github.com/sovira/vodstore/internal/gateway/playback"
 	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/rpc/node"
@@ -28,6 +29,7 @@ func TestPlaybackAndReadinessWaitForConnections(t *testing.T) {
 		node:           &node.Node{Logger: slog.New(slog.DiscardHandler)},
 		reader:         fetch.NewReader(fetch.Config{Credentials: credentials, Lazy: true}),
 		playback:       &playback.Server{},
+		forwarder:      forwarding.New(forwarding.Config{}),
 		registryLoaded: make(chan struct{}),
 		nodesConnected: make(chan struct{}),
 	}

@@ -49,6 +49,7 @@ func (r *registry) getStorageName(id video.NodeID) string {
 
 func (g *gateway) setNodes(nodes []cluster.Node) {
 	g.reader.SetNodes(nodes)
+	g.forwarder.SetNodes(nodes)
 	if previous := g.registry.Swap(newRegistry(nodes)); previous == nil {
 		close(g.registryLoaded)
 	}

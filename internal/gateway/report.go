@@ -24,6 +24,7 @@ func (g *gateway) handlePoll(ctx context.Context, poll *control.GatewayPoll) (*c
 	}
 	var report control.GatewayReport
 	g.playback.FillReport(&report)
+	g.metrics.demandEntries.Add(float64(len(report.Demand.Videos)))
 	g.badCopies.mutex.Lock()
 	defer g.badCopies.mutex.Unlock()
 	report.BadCopies, g.badCopies.copies = g.badCopies.copies, nil

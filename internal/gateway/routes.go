@@ -56,7 +56,7 @@ func (g *gateway) newHandler(ctx context.Context) (http.Handler, error) {
 	apiMux.Handle(tus.BasePath, resumable)
 
 	mux := http.NewServeMux()
-	mux.Handle("GET /play-authorization", g.adapt(g.playback.Authorize))
+	mux.Handle("GET "+playback.AuthorizationPath, g.adapt(g.playback.Authorize))
 	mux.Handle("/", console.Handler())
 	g.node.HandleHealth(mux)
 

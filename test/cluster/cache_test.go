@@ -6,8 +6,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
-	"strconv"
 	"strings"
 	"testing"
 
@@ -19,18 +17,6 @@ import (
 	"github.com/sovira/vodstore/internal/testutil/testcluster"
 	"github.com/sovira/vodstore/internal/tools/localcluster"
 )
-
-// sumCounter adds up a counter of all gateways.
-func (h harness) sumCounter(t require.TestingT, name string) (sum int) {
-	for index := range h.Gateways {
-		match := regexp.MustCompile(`\nvodstore_gateway_` + name + ` (\d+)`).FindSubmatch(h.selectGateway(index).get(t, "/metrics").body)
-		require.NotNil(t, match, name)
-		value, err := strconv.Atoi(string(match[1]))
-		require.NoError(t, err)
-		sum += value
-	}
-	return sum
-}
 
 func TestAudioIsReadOnceWithAFullCache(t *testing.T) {
 	t.Parallel()

@@ -11,6 +11,8 @@ import (
 	"net/http"
 	"path"
 	"path/filepath"
+	"regexp"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -154,4 +156,20 @@ func (h harness) findFragmentFile(t *testing.T, record api.Video, fragment int) 
 	}))
 	require.NotEmpty(t, found)
 	return found
+}
+
+func (h harness) readCounter(t require.TestingT, name string) int {
+	match := regexp.MustCompile(`\nvodstore_gateway_` + name + ` (\S+)`).FindSubmatch(h.get(t, "/metrics").body)
+	require.NotNil(t, match, name)
+	value, err := strconv.ParseFloat(string(match[1]), 64)
+	require.NoError(t, err)
+	return int(value)
+}
+
+// sumCounter adds up a counter of all gateways.
+func (h harness) sumCounter(t require.TestingT, name string) (sum int) {
+	for index := range h.Gateways {
+		sum += h.selectGateway(index).readCounter(t, name)
+	}
+	return sum
 }

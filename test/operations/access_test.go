@@ -171,6 +171,10 @@ func (f *fixture) testFileLink(t *testing.T) {
 	uploadPackage(second)
 	require.Equal(t, second, f.callAPI(t, http.MethodGet, link.Path, "").body, "the link follows an overwrite")
 	require.Equal(t, second[300_000:], f.callAPI(t, http.MethodGet, link.Path, "", "Range", "bytes=300000-").body)
+	resumed := sendRequest(t, http.MethodGet, origin+link.Path, http.Header{"Range": {"bytes=2-"}}, nil)
+	for entityTag, expected := range map[string][]byte{response.header.Get("Etag"): second, resumed.header.Get("Etag"): second[2:]} {
+		require.True(t, bytes.Equal(expected, sendRequest(t, http.MethodGet, origin+link.Path, http.Header{"Range": {"bytes=2-"}, "If-Range": {entityTag}}, nil).body))
+	}
 	f.requireSuccess(t, "files", "hide", "postered", "--pattern=*")
 	require.Equal(t, http.StatusNotFound, f.callAPI(t, http.MethodGet, link.Path, "").status)
 	f.requireSuccess(t, "delete", "postered")

@@ -92,6 +92,10 @@ func (f *fixture) testProxyWithoutGateway(t *testing.T) {
 	assert.Equal(t, data[:segmentBytes], sendRequest(t, http.MethodGet, otherViewerURL, nil, nil).body)
 	f.cluster.Kill("gateway-0")
 	require.Equal(t, data[:segmentBytes], sendRequest(t, http.MethodGet, otherViewerURL+"?CMCD=su", nil, nil).body)
+	preflight := sendRequest(t, http.MethodOptions, otherViewerURL, http.Header{"Access-Control-Request-Headers": {"cmcd-request"}}, nil)
+	require.Equal(t, http.StatusNoContent, preflight.status)
+	require.Equal(t, "*", preflight.header.Get("Access-Control-Allow-Origin"))
+	require.Equal(t, "cmcd-request", preflight.header.Get("Access-Control-Allow-Headers"))
 
 	loaded, err := credentials.Load(f.cluster.CredentialsDirectory)
 	require.NoError(t, err)

@@ -2,9 +2,7 @@ package playback
 
 import (
 	"context"
-	"math/rand/v2"
 	"net/http"
-	"net/url"
 	"strings"
 	"time"
 
@@ -41,14 +39,14 @@ func (s *Server) getSignedVideo(ctx context.Context, claims signing.Claims) (*vi
 	return s.Catalog.GetVideoSince(ctx, claims.ID, createdAt)
 }
 
-// signStream returns a new stream's ID and its URI prefix, relative to the playback path.
-func (s *Server) signStream(record *video.Record, urlVersion video.Version, now time.Time) (streamID uint64, uriPrefix string) {
-	claims := signing.Claims{Reference: record.Reference(), StreamID: rand.Uint64(), ExpiresAt: now.Add(s.StreamLifetime)}
+// signStream returns a new stream's URI prefix, relative to the playback path.
+func (s *Server) signStream(streamID uint64, record *video.Record, urlVersion video.Version, now time.Time) (uriPrefix string) {
+	claims := signing.Claims{Reference: record.Reference(), StreamID: streamID, ExpiresAt: now.Add(s.StreamLifetime)}
 	uriPrefix = urlVersion.String() + "/"
 	if urlVersion != record.Version {
 		claims.Reference, uriPrefix = bindOrigin(record.ID, urlVersion, record.Version), uriPrefix+record.Version.String()+"."
 	}
-	return claims.StreamID, uriPrefix + s.GetSigningKeys().Sign(claims) + "/"
+	return uriPrefix + s.GetSigningKeys().Sign(claims) + "/"
 }
 
 // bindOrigin returns a reference whose signature covers both versions. No video ID contains a slash.
@@ -98,26 +96,4 @@ func splitPath(path string) (reference video.Reference, token, resourcePath stri
 	// The zero version, which is also the result of a parse error, belongs to playback tokens.
 	valid = hasPrefix && resourcePath != "" && reference.Version != video.Version{} && versionText == strings.ToLower(versionText)
 	return reference, token, resourcePath, valid
-}
-
-// Authorize lets a caching proxy check the path in X-Original-URI before it serves a
-// resource that it shares among viewers.
-func (s *Server) Authorize(writer http.ResponseWriter, request *http.Request) error {
-	original, err := url.ParseRequestURI(request.Header.Get("X-Original-Uri"))
-	// A proxy that resolves dot segments would serve another resource than the one signed for.
-	if err != nil || strings.Contains(original.Path+"/", "/../") {
-		return api.NewProblem(http.StatusForbidden, "X-Original-URI is not a playback path")
-	}
-	claims, resourcePath, err := s.verifyPath(original.Path, time.Now())
-	if err != nil {
-		return err
-	}
-	if resourcePath != "" && s.Versions.Takedowns.IsRemoved(request.Context(), claims.Reference) {
-		return api.NewProblem(http.StatusForbidden, "version %s of video %q has been deleted", claims.Version, claims.ID)
-	}
-	if err := s.files.authorize(request.Context(), claims.Reference, resourcePath); err != nil {
-		return err
-	}
-	writer.WriteHeader(http.StatusNoContent)
-	return nil
 }

@@ -5,7 +5,9 @@ import (
 	"time"
 
 	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/internal/format/hls"
 	"github.com/sovira/vodstore/internal/format/manifest"
+	"github.com/sovira/vodstore/internal/gateway/forwarding"
 )
 
 // ExposedHeaders are the response headers that players on other origins may read.
@@ -23,7 +25,11 @@ var (
 
 // Serve answers a request under PathPrefix, or returns the error that is to become the response.
 func (s *Server) Serve(writer http.ResponseWriter, request *http.Request) error {
-	stream, err := s.routePlayback(writer, request)
+	return s.serve(writer, request, false)
+}
+
+func (s *Server) serve(writer http.ResponseWriter, request *http.Request, isForwarded bool) error {
+	stream, err := s.routePlayback(writer, request, isForwarded)
 	if stream == nil {
 		return err
 	}
@@ -32,7 +38,7 @@ func (s *Server) Serve(writer http.ResponseWriter, request *http.Request) error 
 
 // routePlayback answers a start itself. For a request of a running stream it sets the headers, and
 // returns what to serve.
-func (s *Server) routePlayback(writer http.ResponseWriter, request *http.Request) (*streamRequest, error) {
+func (s *Server) routePlayback(writer http.ResponseWriter, request *http.Request, isForwarded bool) (*streamRequest, error) {
 	header := writer.Header()
 	header["Access-Control-Allow-Origin"], header["Access-Control-Expose-Headers"] = anyOrigin, exposedHeaders
 	if request.Method != http.MethodGet && request.Method != http.MethodHead {
@@ -50,6 +56,11 @@ func (s *Server) routePlayback(writer http.ResponseWriter, request *http.Request
 	if resourcePath == "" {
 		return nil, s.startStream(writer, request, claims, now)
 	}
+	if isForwarded || !s.isCachedForCrowd(claims.Reference, resourcePath) {
+		if isLocal, err := s.routeToOwner(writer, request, claims, isForwarded); !isLocal {
+			return nil, err
+		}
+	}
 	version, err := s.Versions.OpenReference(request.Context(), claims.Reference, now)
 	if err != nil {
 		return nil, err
@@ -57,6 +68,12 @@ func (s *Server) routePlayback(writer http.ResponseWriter, request *http.Request
 	resource, err := s.files.resolve(request.Context(), version, resourcePath)
 	if err != nil {
 		return nil, err
+	}
+	if isForwarded && resource.Kind == hls.KindOther {
+		// Hiding a file applies at once, also if the owner has just lost contact with metadata.
+		if unreferenced, isKnown := s.files.unreferenced.GetIfPresent(claims.Version); !isKnown || unreferenced[resourcePath] {
+			return nil, forwarding.ErrDeclined
+		}
 	}
 	header["Content-Type"], header["Etag"], header["Cache-Control"] = []string{resource.ContentType}, version.EntityTag, immutable
 	if version.Layout.Manifest.Package != nil {
@@ -68,6 +85,6 @@ func (s *Server) routePlayback(writer http.ResponseWriter, request *http.Request
 	}
 	return &streamRequest{
 		server: s, body: s.Sender.NewBody(), request: request, version: version, resource: resource,
-		streamID: claims.StreamID, startedAt: claims.ExpiresAt.Add(-s.StreamLifetime), arrivedAt: now,
+		streamID: claims.StreamID, startedAt: claims.ExpiresAt.Add(-s.StreamLifetime), arrivedAt: now, isForwarded: isForwarded,
 	}, nil
 }

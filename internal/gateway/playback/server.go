@@ -13,6 +13,7 @@ import (
 	"github.com/sovira/vodstore/internal/gateway/admission"
 	"github.com/sovira/vodstore/internal/gateway/deadline"
 	"github.com/sovira/vodstore/internal/gateway/download"
+	"github.com/sovira/vodstore/internal/gateway/forwarding"
 	"github.com/sovira/vodstore/internal/gateway/response"
 	"github.com/sovira/vodstore/internal/gateway/segmentcache"
 	"github.com/sovira/vodstore/internal/gateway/signing"
@@ -33,6 +34,7 @@ type Config struct {
 	Versions       *versions.Table
 	Cache          *segmentcache.Cache
 	Sender         *response.Sender
+	Forwarder      *forwarding.Forwarder
 	Downloads      *download.Pool
 	Metrics        prometheus.Registerer
 	GetSigningKeys func() signing.Keys

@@ -11,6 +11,7 @@ import (
 
 // startStream is the only request that admission may refuse.
 func (s *Server) startStream(writer http.ResponseWriter, request *http.Request, claims signing.Claims, now time.Time) error {
+	s.Versions.CatalogLookups.Inc()
 	placement, err := s.getSignedVideo(request.Context(), claims)
 	if err != nil {
 		return err
@@ -32,7 +33,8 @@ func (s *Server) startStream(writer http.ResponseWriter, request *http.Request, 
 	if err != nil {
 		return err
 	}
-	streamID, uriPrefix := s.signStream(&placement.Record, getURLVersion(version), now)
+	streamID := s.Forwarder.NewStreamID(request)
+	uriPrefix := s.signStream(streamID, &placement.Record, getURLVersion(version), now)
 	contentType, pieces, err := s.files.renderStart(request, version, uriPrefix)
 	if err != nil {
 		return err

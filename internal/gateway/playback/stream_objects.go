@@ -6,13 +6,15 @@ import (
 	"github.com/sovira/vodstore/internal/format/manifest"
 	"github.com/sovira/vodstore/internal/fragment/fetch"
 	"github.com/sovira/vodstore/internal/gateway/segmentcache"
+	"github.com/sovira/vodstore/internal/gateway/versions"
 	"github.com/sovira/vodstore/internal/model"
 	"github.com/sovira/vodstore/internal/platform/buffer"
 )
 
 // loadSlice appends one slice of the resource to the body.
 func (s *streamRequest) loadSlice(slice manifest.Slice) (err error) {
-	if s.selectObject(slice.Object); slice.Offset+slice.Length > int(s.object.Length) {
+	s.object, s.isPaired, s.work = getObjectKey(s.version, slice.Object), false, model.DiskWork{}
+	if slice.Offset+slice.Length > int(s.object.Length) {
 		return fmt.Errorf("slice %+v exceeds its object of %d bytes", slice, s.object.Length)
 	}
 	audio, hasAudio := s.findAudioPart()
@@ -32,10 +34,9 @@ func (s *streamRequest) loadSlice(slice manifest.Slice) (err error) {
 	return err
 }
 
-func (s *streamRequest) selectObject(index int) {
-	object := s.version.Layout.Manifest.Objects[index]
-	s.object = segmentcache.Key{Version: s.version.GetPlacement().Version, Index: uint32(index), Length: object.Size, Checksum: object.Checksum}
-	s.isPaired, s.work = false, model.DiskWork{}
+func getObjectKey(version *versions.Version, index int) segmentcache.Key {
+	object := version.Layout.Manifest.Objects[index]
+	return segmentcache.Key{Version: version.GetPlacement().Version, Index: uint32(index), Length: object.Size, Checksum: object.Checksum}
 }
 
 // appendEntry appends what the entry of key contains of slice, and takes over the reference.

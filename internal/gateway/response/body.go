@@ -65,6 +65,7 @@ func (b *Body) Send(writer http.ResponseWriter, request *http.Request) {
 	if header := request.Header; len(header["Range"])+len(header["If-None-Match"])+len(header["If-Match"]) > 0 {
 		_ = ServeRange(writer, request, int64(b.size), func(writer http.ResponseWriter, offset, length int64) error {
 			b.selectRange(int(offset), int(length))
+			writer.Header().Set("Content-Length", strconv.Itoa(b.size)) // ServeRange omits it for a compressed body.
 			b.Transmit(writer, request)
 			return nil
 		})

@@ -71,7 +71,8 @@ func (t *transmission) finish() {
 	}
 }
 
-func (s *Sender) exceedsSendingLimit() bool { return s.sendingBytes.Load() > s.limits.MemoryBytes }
+// ExceedsMemoryLimit reports whether responses that have to wait go to files.
+func (s *Sender) ExceedsMemoryLimit() bool { return s.sendingBytes.Load() > s.limits.MemoryBytes }
 
 // connectionKey is the context key of a request's *nonblock.Conn.
 type connectionKey struct{}
@@ -133,7 +134,7 @@ func (s *spillingSink) consume(pieces [][]byte) (err error) {
 
 // sendWhileFast returns what is unsent at slowAt or, if the memory is used up, without waiting.
 func (s *spillingSink) sendWhileFast(pieces [][]byte) (unsent [][]byte, err error) {
-	if unsent, err = s.connection.WriteVector(pieces, false); err != nil || len(unsent) == 0 || s.body.sender.exceedsSendingLimit() {
+	if unsent, err = s.connection.WriteVector(pieces, false); err != nil || len(unsent) == 0 || s.body.sender.ExceedsMemoryLimit() {
 		return unsent, err
 	}
 	s.body.endReservations()

@@ -37,7 +37,7 @@ func (b *Body) transmitOnStream(writer http.ResponseWriter, connection *nonblock
 	reader, unsentBytes := &spillingReader{unread: b.parts}, b.size
 	reader.body, reader.abort = b, func() { _ = http.NewResponseController(writer).SetWriteDeadline(time.Unix(1, 0)) }
 	defer reader.close()
-	if b.sender.exceedsSendingLimit() {
+	if b.sender.ExceedsMemoryLimit() {
 		reader.spill()
 	} else {
 		defer time.AfterFunc(slowResponseTime, reader.spill).Stop()

@@ -100,3 +100,10 @@ func (c *Cache) ThrottleReads() {
 		b.throttledAt, b.limitBytes = now, min(max(min(b.usedBytes, b.limitBytes)*3/4, minThrottledBytes), b.maxBytes)
 	}
 }
+
+// HasWaitingReads reports whether the bound on the objects in transit delays reads.
+func (c *Cache) HasWaitingReads() bool {
+	c.reading.mutex.Lock()
+	defer c.reading.mutex.Unlock()
+	return len(c.reading.waiters) > 0
+}

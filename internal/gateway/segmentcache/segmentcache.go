@@ -91,15 +91,27 @@ func (c *Cache) Get(ctx context.Context, key Key, deadline time.Time, read ReadF
 	return own.entry, Miss, own.err
 }
 
-func (c *Cache) run(ctx context.Context, key Key, own *flight, read ReadFunc) {
-	limit, weight := c.reading, min(int64(key.Length), c.reading.maxBytes)
-	err := limit.acquire(ctx, weight, own.deadline)
-	var object *buffer.Buffer
-	if err == nil {
-		if object, err = read(); err != nil {
-			limit.release(weight)
-		}
+// ReadUncached returns an entry of size bytes that is neither cached nor shared, but counts as in transit.
+func (c *Cache) ReadUncached(ctx context.Context, size int, read ReadFunc) (*Entry, error) {
+	return c.readEntry(ctx, Key{Length: uint32(size)}, time.Now(), read)
+}
+
+func (c *Cache) readEntry(ctx context.Context, key Key, deadline time.Time, read ReadFunc) (_ *Entry, err error) {
+	entry := &Entry{key: key, limit: c.reading, weight: min(int64(key.Length), c.reading.maxBytes)}
+	if err = c.reading.acquire(ctx, entry.weight, deadline); err != nil {
+		return nil, err
 	}
+	entry.isReserved.Store(true)
+	entry.references.Store(1)
+	if entry.buffer, err = read(); err != nil {
+		entry.Release()
+		return nil, err
+	}
+	return entry, nil
+}
+
+func (c *Cache) run(ctx context.Context, key Key, own *flight, read ReadFunc) {
+	entry, err := c.readEntry(ctx, key, own.deadline, read)
 	if err != nil && ctx.Err() != nil {
 		err = errAbandoned
 	}
@@ -108,10 +120,8 @@ func (c *Cache) run(ctx context.Context, key Key, own *flight, read ReadFunc) {
 	if c.flights[key] == own {
 		delete(c.flights, key)
 	}
-	if own.err = err; err == nil {
-		own.entry = &Entry{key: key, buffer: object, limit: limit, weight: weight}
-		own.entry.isReserved.Store(true)
-		own.entry.references.Store(1 + own.waiterCount)
+	if own.entry, own.err = entry, err; err == nil {
+		entry.references.Add(own.waiterCount)
 		c.insert(slot{entry: own.entry})
 	}
 	own.finished = true
@@ -151,3 +161,11 @@ func (c *Cache) CanHold(size int) bool { return max(int64(size), minEntryBytes) 
 
 // GetCapacity returns the cap on the cached bytes.
 func (c *Cache) GetCapacity() int64 { return c.maxBytes }
+
+// IsPopular reports whether key is cached and has had several requests. It does not count as one.
+func (c *Cache) IsPopular(key Key) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	found := c.findSlot(key)
+	return found != nil && found.requestCount >= popularRequestCount
+}

@@ -12,6 +12,8 @@ const (
 	sampleCount = 32
 	// An entry's request rate is measured over its last maxRequestCount/2 to maxRequestCount requests.
 	maxRequestCount = 32
+	// popularRequestCount exceeds one viewer's requests for an object's video and audio, with a retry.
+	popularRequestCount = 4
 )
 
 // slot holds what eviction compares. Times are relative to store.epoch.

@@ -9,7 +9,7 @@ import (
 )
 
 func TestFullTableKeepsRecentVersionsInsteadOfFrequentOnes(t *testing.T) {
-	table := NewTable(nil, nil, 80)
+	table := NewTable(nil, nil, 80, nil)
 	for index := range 200 {
 		key, version := video.Version{byte(index)}, &Version{memoryBytes: 1}
 		version.usedAt.Store(int64(index))

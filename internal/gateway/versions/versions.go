@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/maypok86/otter/v2"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/fragment/fetch"
@@ -69,14 +71,18 @@ type Table struct {
 	Takedowns *takedown.Monitor
 	maxBytes  int64
 
+	CatalogLookups, manifestReads prometheus.Counter
+
 	evictionMutex  sync.Mutex
 	estimatedBytes int64 // at least the memory of the open versions
 }
 
 // NewTable returns a Table whose versions take about maxBytes at most.
-func NewTable(store *catalog.Catalog, reader *fetch.Reader, maxBytes int64) *Table {
+func NewTable(store *catalog.Catalog, reader *fetch.Reader, maxBytes int64, metrics prometheus.Registerer) *Table {
 	table := &Table{catalog: store, reader: reader, maxBytes: maxBytes, versions: otter.Must(&otter.Options[video.Version, *Version]{})}
 	table.Takedowns = takedown.NewMonitor(store, table.listReferences, func(reference video.Reference) { table.versions.Invalidate(reference.Version) })
+	table.CatalogLookups = promauto.With(metrics).NewCounter(prometheus.CounterOpts{Name: "catalog_lookups_total", Help: "Catalog reads for starts and running streams."})
+	table.manifestReads = promauto.With(metrics).NewCounter(prometheus.CounterOpts{Name: "manifest_reads_total", Help: "Manifests read from storage nodes."})
 	return table
 }
 
@@ -85,9 +91,12 @@ func (t *Table) listReferences(yield func(video.Reference) bool) {
 }
 
 // IsOpen reports whether a version can be served without metadata.
-func (t *Table) IsOpen(key video.Version) bool {
-	_, found := t.versions.GetEntryQuietly(key)
-	return found
+func (t *Table) IsOpen(key video.Version) bool { return t.FindOpen(key) != nil }
+
+// FindOpen returns an open version, or nil. It does not count as a use.
+func (t *Table) FindOpen(key video.Version) *Version {
+	entry, _ := t.versions.GetEntryQuietly(key)
+	return entry.Value
 }
 
 // CloseAll makes every version load again at its next use.
@@ -106,7 +115,7 @@ func (t *Table) OpenPlacement(ctx context.Context, placement *video.Placement) (
 func (t *Table) OpenReference(ctx context.Context, reference video.Reference, now time.Time) (*Version, error) {
 	version, found := t.versions.GetIfPresent(reference.Version)
 	if !found {
-		return t.load(ctx, reference, func(ctx context.Context) (*video.Placement, error) { return t.catalog.GetVersion(ctx, reference) })
+		return t.load(ctx, reference, func(ctx context.Context) (*video.Placement, error) { return t.lookUpVersion(ctx, reference) })
 	}
 	if version.usedAt.Load() != now.Unix() {
 		version.usedAt.Store(now.Unix())
@@ -151,6 +160,7 @@ func (t *Table) readVersion(ctx context.Context, placement *video.Placement, pri
 	version.placement.Store(placement)
 	version.refreshAt.Store(time.Now().Add(refreshInterval).UnixNano())
 	priority.Source = version
+	t.manifestReads.Inc()
 	version.Layout, err = readWithRefresh(ctx, t, version, func(placement *video.Placement) (*fetch.Layout, error) {
 		return t.reader.ReadManifest(ctx, placement, priority)
 	})
@@ -161,9 +171,14 @@ func (t *Table) readVersion(ctx context.Context, placement *video.Placement, pri
 	return version, nil
 }
 
+func (t *Table) lookUpVersion(ctx context.Context, reference video.Reference) (*video.Placement, error) {
+	t.CatalogLookups.Inc()
+	return t.catalog.GetVersion(ctx, reference)
+}
+
 func (t *Table) refresh(ctx context.Context, version *Version) error {
 	reference := version.GetPlacement().Reference()
-	placement, err := t.catalog.GetVersion(ctx, reference)
+	placement, err := t.lookUpVersion(ctx, reference)
 	switch {
 	case err == nil:
 		version.updatePlacement(placement)

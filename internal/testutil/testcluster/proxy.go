@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"os/user"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"syscall"
 	"testing"
@@ -32,15 +33,21 @@ func (c *Cluster) installTokenCheck(t *testing.T, directory string) string {
 	return "load_module " + NginxScriptModule + ";"
 }
 
-// StartProxy runs nginx in front of the first gateway, with deploy/nginx/vodstore.conf. It changes
+// StartProxy runs nginx in front of the first gateway and otherGateways, with deploy/nginx/vodstore.conf. It changes
 // only addresses and paths.
-func (c *Cluster) StartProxy(t *testing.T) (origin string) {
+func (c *Cluster) StartProxy(t *testing.T, otherGateways ...string) (origin string) {
 	nginx := RequireProgram(t, "nginx")
 	directory, address := t.TempDir(), fmt.Sprint("127.0.0.1:", ReservePorts(t))
 	example, err := os.ReadFile(filepath.Join(GetModuleDirectory(), "deploy/nginx/vodstore.conf"))
 	require.NoError(t, err)
-	site := strings.NewReplacer("127.0.0.1:8080", strings.TrimPrefix(c.Gateways[0], "http://"), "listen 8000", "listen "+address,
-		"/var/cache/nginx-vodstore", "cache").Replace(string(example))
+	const exampleGateway = "127.0.0.1:8080"
+	site := regexp.MustCompile(".*"+exampleGateway+".*\n").ReplaceAllStringFunc(string(example), func(line string) (lines string) {
+		for _, gateway := range append([]string{c.Gateways[0]}, otherGateways...) {
+			lines += strings.Replace(line, exampleGateway, strings.TrimPrefix(gateway, "http://"), 1)
+		}
+		return lines
+	})
+	site = strings.NewReplacer("listen 8000", "listen "+address, "/var/cache/nginx-vodstore", "cache").Replace(site)
 	currentUser, err := user.Current()
 	require.NoError(t, err)
 	configuration := c.installTokenCheck(t, directory) + "daemon off; pid nginx.pid; user " + currentUser.Username + "; events {} http { access_log off;\n"

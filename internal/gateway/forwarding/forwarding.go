@@ -1,0 +1,68 @@
+// Package forwarding takes each request of a stream to the gateway that owns the stream, so that
+// only one gateway holds its manifest, deadline and windows (journal/stream-owners.md).
+//
+// Ownership only saves work. Any gateway can answer any request, and does so whenever the owner
+// fails, declines or is late. A forwarded request is never forwarded again.
+package forwarding
+
+import (
+	"net/http"
+	"sync/atomic"
+
+	"github.com/maypok86/otter/v2"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/sovira/vodstore/internal/gateway/response"
+	"github.com/sovira/vodstore/internal/gateway/segmentcache"
+)
+
+// Impairments is a set of conditions under which another gateway serves a request better. An owner
+// declines a request if it has one that the sender does not have.
+type Impairments uint8
+
+// The impairments. Gateways of different releases exchange these values.
+const (
+	// Congested means that reads or responses wait for the gateway's own memory, CPU or network.
+	Congested Impairments = 1 << iota
+	// TakedownsStale means that the gateway might not know of a recent delete.
+	TakedownsStale
+)
+
+// Config holds the dependencies of a Forwarder.
+type Config struct {
+	Name    string // of this gateway
+	Client  *http.Client
+	Cache   *segmentcache.Cache // bounds the memory of the responses being received
+	Sender  *response.Sender
+	Metrics prometheus.Registerer
+}
+
+// Forwarder is safe for concurrent use.
+type Forwarder struct {
+	Config
+	id    gatewayID
+	peers atomic.Pointer[map[gatewayID]*peer] // the other gateways; the map is immutable
+	// runs holds the streams whose latest requests all came from one other gateway, and adopted those
+	// that their owners have handed over to this one.
+	runs    *otter.Cache[uint64, run]
+	adopted *otter.Cache[uint64, struct{}]
+
+	forwardedRequests, forwardedBytes, fallbacks, heartbeats prometheus.Counter
+}
+
+// New returns a Forwarder that knows no other gateway.
+func New(config Config) *Forwarder {
+	newCounter := func(name, help string) prometheus.Counter {
+		return promauto.With(config.Metrics).NewCounter(prometheus.CounterOpts{Name: name, Help: help})
+	}
+	f := &Forwarder{
+		Config: config, id: newGatewayID(config.Name), runs: newStreamCache[run](), adopted: newStreamCache[struct{}](),
+		forwardedRequests: newCounter("forwarded_requests_total", "Requests sent to the gateway that owns their stream."),
+		forwardedBytes:    newCounter("forwarded_bytes_total", "Body bytes relayed from the owners of streams."),
+		fallbacks:         newCounter("forwarding_fallbacks_total", "Forwarded requests that this gateway then answered itself."),
+		heartbeats:        newCounter("forwarding_heartbeats_total", "Heartbeats sent to silent or failed gateways."),
+	}
+	f.peers.Store(new(map[gatewayID]*peer))
+	return f
+}

@@ -1,0 +1,91 @@
+package forwarding
+
+import (
+	"encoding/base64"
+	"encoding/binary"
+	"math/rand/v2"
+	"net/http"
+	"time"
+
+	"github.com/maypok86/otter/v2"
+	"github.com/zeebo/xxh3"
+)
+
+// BalancerKeyHeader lets a load balancer put two base64url characters of a start into the stream's
+// token, where they are the 13th and 14th. It can then hash all requests of the stream alike.
+const BalancerKeyHeader = "Vodstore-Balancer-Key"
+
+// A stream ID is, from its highest bit: the balancer key, the owner's gatewayID, and random bits.
+const (
+	gatewayIDBits = 20
+	randomBits    = 32
+)
+
+const (
+	// handoverRequestCount consecutive requests through one gateway show that a sticky balancer has
+	// moved the stream there. Random balancing over two gateways does that once in 2^16 requests.
+	handoverRequestCount = 16
+	streamIdleTimeout    = time.Minute
+	maxStreamCount       = 100_000
+)
+
+// gatewayID is a hash of a gateway's name, so it survives restarts. If two gateways share one,
+// both serve their streams, which costs only the saving.
+type gatewayID uint32
+
+func newGatewayID(name string) gatewayID {
+	return gatewayID(xxh3.HashString(name) % (1 << gatewayIDBits))
+}
+
+// NewStreamID returns the ID for a stream that this gateway starts, and therefore owns.
+func (f *Forwarder) NewStreamID(start *http.Request) uint64 {
+	balancerKey := rand.Uint64()
+	if decoded, err := base64.RawURLEncoding.DecodeString(start.Header.Get(BalancerKeyHeader) + "A"); err == nil && len(decoded) == 2 {
+		balancerKey = uint64(binary.BigEndian.Uint16(decoded) >> 4)
+	}
+	return (balancerKey<<gatewayIDBits|uint64(f.id))<<randomBits | uint64(rand.Uint32())
+}
+
+// findOwner returns nil for this gateway. While the gateway that started a stream is unavailable,
+// rendezvous hashing selects the same successor on all gateways that agree on which ones are up.
+func (f *Forwarder) findOwner(streamID uint64) (owner *peer) {
+	starterID, peers := gatewayID(streamID>>randomBits%(1<<gatewayIDBits)), *f.peers.Load()
+	if starterID == f.id {
+		return nil
+	}
+	if _, isAdopted := f.adopted.GetIfPresent(streamID); isAdopted {
+		return nil
+	}
+	if starter := peers[starterID]; starter != nil && starter.pollAvailability() {
+		return starter
+	}
+	key := binary.BigEndian.AppendUint64(nil, streamID)
+	highest := xxh3.HashSeed(key, uint64(f.id))
+	for id, candidate := range peers {
+		if score := xxh3.HashSeed(key, uint64(id)); score > highest && candidate.pollAvailability() {
+			owner, highest = candidate, score
+		}
+	}
+	return owner
+}
+
+// run counts a stream's consecutive requests from one gateway.
+type run struct {
+	senderName   string
+	requestCount int
+}
+
+func newStreamCache[Value any]() *otter.Cache[uint64, Value] {
+	return otter.Must(&otter.Options[uint64, Value]{MaximumSize: maxStreamCount, ExpiryCalculator: otter.ExpiryAccessing[uint64, Value](streamIdleTimeout)})
+}
+
+// recordSender reports whether the sender of a forwarded request should adopt its stream.
+func (f *Forwarder) recordSender(streamID uint64, senderName string) bool {
+	current, _ := f.runs.Compute(streamID, func(previous run, _ bool) (run, otter.ComputeOp) {
+		if previous.senderName != senderName {
+			previous.requestCount = 0
+		}
+		return run{senderName, previous.requestCount + 1}, otter.WriteOp
+	})
+	return current.requestCount >= handoverRequestCount
+}

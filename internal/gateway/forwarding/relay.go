@@ -1,0 +1,115 @@
+package forwarding
+
+import (
+	"context"
+	"io"
+	"maps"
+	"net/http"
+	"net/url"
+	"strconv"
+	"time"
+
+	"github.com/sovira/vodstore/internal/gateway/response"
+	"github.com/sovira/vodstore/internal/platform/buffer"
+	"github.com/sovira/vodstore/internal/platform/wait"
+)
+
+const (
+	// responseTimeout ends the wait for an owner that answers heartbeats, but may be cut off from the
+	// storage nodes. It exceeds the longest pacing delay, and precedes a player's timeout of 10 s.
+	responseTimeout = 7 * time.Second
+	// livenessInterval separates the checks of an owner after the first, while a request waits for it.
+	livenessInterval = 1500 * time.Millisecond
+	// The owner has a body in memory, so it must arrive within transferTimeout plus its time at minTransferRate.
+	transferTimeout = time.Second
+	minTransferRate = 5e6 // bytes per second
+)
+
+// viewerHeaders are those that a playback response depends on.
+var viewerHeaders = []string{
+	"Accept-Encoding", "Range", "If-Range", "If-Match", "If-None-Match", "X-Original-Uri",
+	"Cmcd-Request", "Cmcd-Object", "Cmcd-Status", "Cmcd-Session",
+}
+
+// Relay reports whether it has answered request with the response of the stream's owner. Otherwise
+// it has written nothing, and the caller answers. own is the impairments of this gateway.
+func (f *Forwarder) Relay(writer http.ResponseWriter, request *http.Request, streamID uint64, own Impairments) bool {
+	owner := f.findOwner(streamID)
+	if owner == nil {
+		f.runs.Invalidate(streamID)
+		return false
+	}
+	f.forwardedRequests.Inc()
+	body := f.Sender.NewBody()
+	defer body.Release()
+	status, header, err := f.fetchResponse(owner, request, own, &body)
+	if err != nil {
+		if request.Context().Err() != nil {
+			panic(http.ErrAbortHandler) // The viewer has left.
+		}
+		f.fallbacks.Inc()
+		go owner.checkLiveness()
+		return false
+	}
+	if header.Get(handoverHeader) != "" {
+		f.adopted.Set(streamID, struct{}{})
+	}
+	header.Del(handoverHeader)
+	header.Del("Connection")
+	maps.Copy(writer.Header(), header)
+	writer.WriteHeader(status)
+	f.forwardedBytes.Add(float64(body.GetSize()))
+	body.Transmit(writer, request)
+	return true
+}
+
+// fetchResponse receives a whole response. The owner's failure therefore never truncates the
+// viewer's response, and a slow viewer holds nothing on the owner.
+func (f *Forwarder) fetchResponse(owner *peer, request *http.Request, own Impairments, body *response.Body) (status int, _ http.Header, _ error) {
+	ctx, cancel := context.WithCancel(request.Context())
+	defer cancel()
+	timeout := time.AfterFunc(responseTimeout, cancel)
+	defer timeout.Stop()
+	defer time.AfterFunc(silenceThreshold, func() {
+		for owner.checkLiveness() && wait.Sleep(ctx, livenessInterval) {
+		}
+		cancel()
+	}).Stop()
+
+	received, err := f.Client.Transport.RoundTrip(f.newForwardedRequest(owner, request, own).WithContext(ctx))
+	if err != nil {
+		return 0, nil, err
+	}
+	defer received.Body.Close()
+	if received.StatusCode < http.StatusBadRequest || received.StatusCode == statusDeclined {
+		owner.recordAnswer()
+	}
+	if received.StatusCode >= http.StatusBadRequest || received.Body != http.NoBody && received.ContentLength < 0 {
+		return 0, nil, ErrDeclined
+	}
+	if received.Body == http.NoBody {
+		return received.StatusCode, received.Header, nil
+	}
+	size := int(received.ContentLength)
+	entry, err := f.Cache.ReadUncached(ctx, size, func() (*buffer.Buffer, error) {
+		timeout.Reset(transferTimeout + time.Duration(size)*time.Second/minTransferRate)
+		content := buffer.Get(size)
+		_, err := io.ReadFull(received.Body, content.Bytes())
+		return content, err
+	})
+	if err != nil {
+		return 0, nil, err
+	}
+	body.AppendSlice(entry, 0, size)
+	return received.StatusCode, received.Header, nil
+}
+
+func (f *Forwarder) newForwardedRequest(owner *peer, request *http.Request, own Impairments) *http.Request {
+	header := http.Header{uriHeader: {request.RequestURI}, senderHeader: {f.Name}, impairmentsHeader: {strconv.Itoa(int(own))}, "User-Agent": nil}
+	for _, name := range viewerHeaders {
+		if values, found := request.Header[name]; found {
+			header[name] = values
+		}
+	}
+	return &http.Request{Method: request.Method, URL: &url.URL{Scheme: "https", Host: owner.address, Path: forwardPath}, Header: header}
+}

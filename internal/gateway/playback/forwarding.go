@@ -1,0 +1,46 @@
+package playback
+
+import (
+	"net/http"
+
+	"github.com/sovira/vodstore/internal/format/hls"
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/gateway/forwarding"
+	"github.com/sovira/vodstore/internal/gateway/signing"
+)
+
+// AuthorizationPath is where a caching proxy calls Authorize.
+const AuthorizationPath = "/play-authorization"
+
+// ServeForwarded answers a request that another gateway has received, and never forwards it again.
+func (s *Server) ServeForwarded(writer http.ResponseWriter, request *http.Request) error {
+	if request.URL.Path == AuthorizationPath {
+		return s.authorize(writer, request, true)
+	}
+	return s.serve(writer, request, true)
+}
+
+// routeToOwner reports whether this gateway is to serve a request of a running stream. If not, it
+// has relayed the response of the stream's owner, or declines a forwarded request with an error.
+func (s *Server) routeToOwner(writer http.ResponseWriter, request *http.Request, claims signing.Claims, isForwarded bool) (isLocal bool, err error) {
+	var impairments forwarding.Impairments
+	if s.Cache.HasWaitingReads() || s.Sender.ExceedsMemoryLimit() {
+		impairments |= forwarding.Congested
+	}
+	if isForwarded {
+		err := s.Forwarder.Accept(writer, request, claims.StreamID, impairments)
+		return err == nil, err
+	}
+	return !s.Forwarder.Relay(writer, request, claims.StreamID, impairments), nil
+}
+
+// isCachedForCrowd reports whether a resource is popular in this gateway's cache. The owner of the
+// stream could then save nothing.
+func (s *Server) isCachedForCrowd(reference video.Reference, resourcePath string) bool {
+	version := s.Versions.FindOpen(reference.Version)
+	if version == nil {
+		return false
+	}
+	resource, _ := hls.Resolve(version.Layout.Manifest, resourcePath)
+	return len(resource.Slices) == 1 && s.Cache.IsPopular(getObjectKey(version, resource.Slices[0].Object))
+}
