@@ -36,8 +36,6 @@ type AdmissionPlan struct {
 	// RequestUtilization is the forecast utilization for each requested object per second.
 	// It keeps gateways from counting on a passing hit ratio while there is no controller.
 	RequestUtilization float64
-	// IsPacing tells gateways to slow the filling of long buffers.
-	IsPacing bool
 }
 
 // StartBudget is the load that new streams may add.

@@ -16,8 +16,6 @@ const (
 	// maxBacklog is in seconds. In seek order a read waits up to three times the backlog, and players
 	// abandon it after 10 s.
 	maxBacklog = 2.5
-	// pacingUtilization is the committed utilization from which long buffers are filled slowly.
-	pacingUtilization = 0.7
 )
 
 // planAdmission sets the load that new streams may add, such that the admitted streams fit both now
@@ -80,7 +78,6 @@ func (p *Planner) planAdmission(balance *optimizer.Balance) {
 		Budget:             model.StartBudget{Headroom: min(max(0, clusterHeadroom-reserve), burstHeadroom), Cost: p.totals.coldCost, OfferedLoad: p.totals.offeredLoad},
 		HotVideos:          p.planHotVideos(headrooms, pausedUsage*reserveFactor),
 		RequestUtilization: min(p.statistics.AdmissionUsage, 1) / p.totals.requestRate,
-		IsPacing:           p.policy.Pacing && (sum(balance.Loads) > pacingUtilization*p.fleet.totalCapacity || p.isCongested()),
 	}
 }
 

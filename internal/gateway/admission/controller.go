@@ -4,7 +4,6 @@ package admission
 import (
 	"math"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/sovira/vodstore/internal/format/video"
@@ -41,8 +40,6 @@ type Config struct {
 // Controller spends this gateway's share of the plan's budgets. It is safe for concurrent use.
 type Controller struct {
 	config Config
-	// pacingEnd is the time, in Unix nanoseconds, until which long buffers are filled slowly.
-	pacingEnd atomic.Int64
 
 	mutex    sync.Mutex
 	plan     indexedPlan
@@ -75,9 +72,6 @@ func (c *Controller) SetPlan(plan *model.Plan) {
 	c.offeredLoad += -math.Expm1(-elapsed/timeConstantSeconds) * (c.offeredSincePlan/elapsed - c.offeredLoad)
 	c.plan, c.offeredSincePlan = indexed, 0
 	c.planned.startInterval(now, c.config.Tracker.GetReportAge())
-	if c.pacingEnd.Store(0); c.config.Enabled && plan.Admission.IsPacing {
-		c.pacingEnd.Store(now.Add(planLifetime).UnixNano())
-	}
 	close(c.nextPlan)
 	c.nextPlan = make(chan struct{})
 }
@@ -108,19 +102,6 @@ func (c *Controller) AdmitHeld(hold *Hold) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return c.decide(hold.placement, hold.draw)
-}
-
-// GetMaxDelay returns how long a request for a segment of the given duration may be delayed if its
-// viewer has more buffer than it needs. Short buffers waste fewer reads when their viewers seek or
-// leave. An adaptive player must still measure three times its bitrate, to switch to the next rung.
-func (c *Controller) GetMaxDelay(duration time.Duration, isAdaptive bool, now time.Time) time.Duration {
-	if now.UnixNano() >= c.pacingEnd.Load() {
-		return 0
-	}
-	if isAdaptive {
-		duration /= 3
-	}
-	return min(duration, video.SegmentDuration)
 }
 
 func (c *Controller) decide(placement *video.Placement, draw float64) bool {

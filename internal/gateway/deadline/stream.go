@@ -14,9 +14,10 @@ const (
 	StartSlack = 500 * time.Millisecond
 	// excessSlack ranks a request behind those of all viewers.
 	excessSlack = time.Minute
-	// A buffer beyond sufficientSlack is elastic demand. It does not count in the storage queues,
-	// because players abandon a request after 10 s.
+	// sufficientSlack limits the deadline in the storage queues, because players abandon a request after 10 s.
 	sufficientSlack = 26 * time.Second
+	// maxPlayerBuffer is the longest buffer that may be filled at any rate: maxMaxBufferLength of hls.js.
+	maxPlayerBuffer = 10 * time.Minute
 	// positionTolerance covers the rounding of segment times.
 	positionTolerance = 100 * time.Millisecond
 	// A request that adds up to maxSkip to the buffer is a short seek, unless the stream skips all the
@@ -40,8 +41,6 @@ type Request struct {
 	Start, Duration time.Duration
 	Rendition       int
 	Report          cmcd.Data
-	// MaxDelay limits Timing.Delay.
-	MaxDelay time.Duration
 }
 
 // Timing is when a viewer needs a segment.
@@ -50,8 +49,6 @@ type Timing struct {
 	Deadline time.Time
 	// PlayedAt is when the viewer's buffer runs out.
 	PlayedAt time.Time
-	// Delay is the time to wait before serving the request, so that a sufficient buffer stops growing.
-	Delay time.Duration
 	// IsUrgent means that playback has not begun at this position, so lateness is no stall.
 	IsUrgent bool
 	// IsRepeated means that the stream has only one rendition, and has already requested this segment.
@@ -81,8 +78,6 @@ type Stream struct {
 	previousSlack time.Duration
 	// steadySlack is the slack of the last steady pace since a seek, or 0.
 	steadySlack time.Duration
-	// delayedUntil is the end of the last request's Timing.Delay, or zero if it had none.
-	delayedUntil time.Time
 	// refilledAt is when the token bucket of one viewer's rate will be full.
 	refilledAt time.Time
 }
@@ -102,18 +97,10 @@ func (s *Stream) Advance(request Request, now time.Time) Timing {
 		slack, s.first, s.end, s.steadySlack, s.previousSlack = StartSlack, request.Start, request.Start, 0, StartSlack
 		clear(s.cursors[1:])
 	}
-	surplus := max(slack-sufficientSlack, 0)
 	timing := Timing{Deadline: now.Add(min(slack, sufficientSlack)), PlayedAt: now.Add(slack), IsUrgent: isSeek, IsRepeated: isRepeated}
-	if request.Report.HasDeadline || !s.isPartial {
-		timing.Delay = min(surplus, request.MaxDelay)
-	}
-	// Delay already limits the filling of a long buffer, so it takes no tokens.
-	if isElastic := isInOrder && surplus > 0; !isElastic && !s.takeTokens(request.Duration, now) {
+	isFillingBuffer := isInOrder && sufficientSlack < slack && slack <= maxPlayerBuffer
+	if !isFillingBuffer && !s.takeTokens(request.Duration, now) {
 		timing = Timing{Deadline: now.Add(excessSlack), PlayedAt: now.Add(excessSlack), IsExcess: true}
-	}
-	if s.delayedUntil = (time.Time{}); timing.Delay > 0 {
-		// The pace is now the gateway's, and says nothing about the player's buffer.
-		s.delayedUntil, s.steadyCount, s.steadySlack = now.Add(timing.Delay), 0, 0
 	}
 	// A later position may follow segments that a CDN or another gateway has served.
 	if request.Start < request.Duration/2 {
@@ -153,7 +140,7 @@ func (s *Stream) inferSlack(request Request, isInOrder bool, now time.Time) (sla
 	switch {
 	case isInOrder:
 		s.skipScore = max(0, s.skipScore-1)
-		return max(slack, minSlack), isEarly || (hasOneTrack && now.Before(s.delayedUntil))
+		return max(slack, minSlack), isEarly
 	case (start+duration-s.end).Abs() < positionTolerance && now.Sub(s.requestedAt) > retryAge:
 		return max(slack, 0), false
 	case slack < -duration || (start > s.end && gain > maxSkip):

@@ -21,7 +21,7 @@ func convertSeconds(seconds float64) time.Duration {
 func getTime(at float64) time.Time { return time.Unix(1000, 0).Add(convertSeconds(at)) }
 
 func advanceStream(state *Stream, at, start float64, report cmcd.Data) Timing {
-	return state.Advance(Request{Start: convertSeconds(start), Duration: 4 * time.Second, Report: report, MaxDelay: 4 * time.Second}, getTime(at))
+	return state.Advance(Request{Start: convertSeconds(start), Duration: 4 * time.Second, Report: report}, getTime(at))
 }
 
 func computeSlack(state *Stream, at, start float64, report cmcd.Data) float64 {
@@ -101,26 +101,15 @@ func TestLongBufferIsNoExcess(t *testing.T) {
 	require.Equal(t, getTime(1.5), advanceStream(&state, 1, 2000, cmcd.Data{}).Deadline)
 }
 
-func TestPartialStreamIsNotDelayed(t *testing.T) {
+func TestDownloadThroughPlaybackIsExcess(t *testing.T) {
 	var state Stream
-	for index := range 20 {
-		require.Zero(t, advanceStream(&state, 0, float64(8*index), cmcd.Data{}).Delay)
+	grantedCount := 0
+	for index := range 1000 {
+		if !advanceStream(&state, 0, float64(4*index), cmcd.Data{}).IsExcess {
+			grantedCount++
+		}
 	}
-}
-
-func TestDelayedStream(t *testing.T) {
-	var state Stream
-	var at float64
-	for index := range 20 {
-		at += advanceStream(&state, at, float64(4*index), cmcd.Data{}).Delay.Seconds()
-	}
-	require.InDelta(t, 76-25.5, at, 1e-6, "the buffer stays at sufficientSlack")
-	seeking := state
-	require.True(t, advanceStream(&seeking, at-1, 80, cmcd.Data{}).IsUrgent, "a seek to the next segment")
-	for index := 20; index < 30; index++ {
-		request := Request{Start: time.Duration(index) * 4 * time.Second, Duration: 4 * time.Second}
-		require.False(t, state.Advance(request, getTime(at)).IsUrgent, "the end of the delays is no seek")
-	}
+	require.InDelta(t, (maxPlayerBuffer+maxBurst-sufficientSlack).Seconds()/4, grantedCount, 1)
 }
 
 func TestStartupIsNotTimedByLaterCacheMiss(t *testing.T) {

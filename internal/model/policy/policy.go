@@ -36,7 +36,6 @@ type Policy struct {
 	Hedging        bool
 	PauseDetection bool
 	Admission      bool
-	Pacing         bool // admission slows the filling of long buffers before it refuses starts
 }
 
 var policies = map[string]Policy{
@@ -47,7 +46,7 @@ var policies = map[string]Policy{
 	"model":        {Prices: true, Placement: true, Moves: true},
 	"full": {
 		Prices: true, Placement: true, Moves: true, ExtraCopies: true, Replicas: true,
-		Feedback: true, Deadlines: true, Windows: true, Hedging: true, PauseDetection: true, Admission: true, Pacing: true,
+		Feedback: true, Deadlines: true, Windows: true, Hedging: true, PauseDetection: true, Admission: true,
 	},
 }
 
@@ -64,7 +63,7 @@ func Parse(text string) (Policy, error) {
 		"prices": &policy.Prices, "placement": &policy.Placement, "moves": &policy.Moves,
 		"extra-copies": &policy.ExtraCopies, "feedback": &policy.Feedback, "deadlines": &policy.Deadlines,
 		"windows": &policy.Windows, "hedging": &policy.Hedging, "pause-detection": &policy.PauseDetection, "admission": &policy.Admission,
-		"pacing": &policy.Pacing, "replicas": &policy.Replicas,
+		"replicas": &policy.Replicas,
 	}
 	for _, term := range terms[1:] {
 		name, disabled := strings.CutPrefix(term, "no-")

@@ -83,22 +83,16 @@ func (g *gateway) serveRequest(r *request) {
 	r.gateway, r.arrivedAt = g, g.Now()
 	r.timing = r.stream.Advance(deadline.Request{
 		Start: r.getPosition(), Duration: video.SegmentDuration, Rendition: r.key.getRendition(), Report: r.report,
-		MaxDelay: g.admission.GetMaxDelay(video.SegmentDuration, false, r.arrivedAt),
 	}, r.arrivedAt)
 	r.tracked = g.tracker.BeginRequest(r.key.video.copies.Placement, r.arrivedAt, r.timing.PlayedAt)
-	g.AfterFunc(r.timing.Delay, func() {
-		if r.hasEnded {
-			return
-		}
-		if g.cache.lookUp(r.key) {
-			r.deliver(model.DiskWork{})
-			return
-		}
-		if r.read = g.reads[r.key]; r.read == nil || r.read.deadline.Sub(r.timing.Deadline) > joinTolerance {
-			r.read = g.startRead(r)
-		}
-		r.read.requests = append(r.read.requests, r)
-	})
+	if g.cache.lookUp(r.key) {
+		r.deliver(model.DiskWork{})
+		return
+	}
+	if r.read = g.reads[r.key]; r.read == nil || r.read.deadline.Sub(r.timing.Deadline) > joinTolerance {
+		r.read = g.startRead(r)
+	}
+	r.read.requests = append(r.read.requests, r)
 }
 
 func (r *request) getPosition() time.Duration {

@@ -67,16 +67,6 @@ func TestOverloadFillsPausedFleetWithoutStalls(t *testing.T) {
 	}
 }
 
-func TestPacingCarriesMoreThanPlayersWouldRequest(t *testing.T) {
-	t.Parallel()
-	overrides := []string{
-		"load: 1.1", "warmup: 100s", "duration: 2m", "fleet: [{servers: 48, fastest: 30ms, slowest: 60ms}]", "players: [{buffer: 96s}, {buffer: 96s, no_cmcd: true}]",
-		"behavior: {leave_probability: 0.5, leave_after: 25s, seek_interval: 5m}",
-	}
-	assert.Empty(t, runFile(t, "unequal", overrides...).Failures)
-	assert.Positive(t, runFile(t, "unequal", append(overrides, `cluster: {policy: "full,no-pacing"}`)...).Windows[0].Counts.Refusals)
-}
-
 func TestLargerLossRefusesOnlyWhatWouldStall(t *testing.T) {
 	t.Parallel()
 	runLoss := func(load, duration string) report.Window {

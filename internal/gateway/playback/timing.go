@@ -6,7 +6,6 @@ import (
 	"github.com/sovira/vodstore/internal/gateway/deadline"
 	"github.com/sovira/vodstore/internal/model"
 	"github.com/sovira/vodstore/internal/model/demand"
-	"github.com/sovira/vodstore/internal/platform/wait"
 )
 
 // loadTiming is the state of a request from beginLoad to endLoad.
@@ -17,7 +16,7 @@ type loadTiming struct {
 	releaseExcessSlot func()
 }
 
-// beginLoad sets the request's timing, and delays it if it is elastic or beyond one viewer's rate.
+// beginLoad sets the request's timing, and delays it if it is beyond one viewer's rate.
 // Unless it fails, the caller must call endLoad.
 func (s *streamRequest) beginLoad() (err error) {
 	if s.resource.Kind != hls.KindSegment {
@@ -28,14 +27,10 @@ func (s *streamRequest) beginLoad() (err error) {
 	server, ctx := s.server, s.request.Context()
 	s.timing = loadTiming{Timing: server.streams.Advance(s.streamID, deadline.Request{
 		Start: s.resource.Start, Duration: s.resource.Duration, Rendition: s.resource.Rendition, Report: cmcd.Read(s.request),
-		MaxDelay: server.admission.GetMaxDelay(s.resource.Duration, s.version.Layout.Manifest.Package != nil, s.arrivedAt),
 	}, s.arrivedAt)}
 	if s.timing.IsExcess {
 		s.timing.releaseExcessSlot, err = server.streams.AcquireExcessSlot(ctx, s.streamID)
 		return err
-	}
-	if s.timing.Delay > 0 && !wait.Sleep(ctx, s.timing.Delay) {
-		return ctx.Err()
 	}
 	s.timing.tracked = server.demand.BeginRequest(s.version.GetPlacement(), s.arrivedAt, s.timing.PlayedAt)
 	return nil
