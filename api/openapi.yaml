@@ -230,6 +230,33 @@ paths:
           content: {application/json: {schema: {type: object, required: [id], properties: {id: {type: string}}}}}
         default: {$ref: "#/components/responses/Problem"}
 
+  /v1/view-counts:
+    put:
+      operationId: loadViewCounts
+      summary: Load view counts from another system
+      description: The counts replace those of the listed videos, which need not exist yet. They decide what gets read replicas.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [period_seconds]
+              properties:
+                period_seconds: {type: number, minimum: 1, description: The time in which the views occurred.}
+                views:
+                  type: array
+                  maxItems: 100000
+                  items: {type: object, required: [id, views], properties: {id: {type: string}, views: {type: number, minimum: 0}}}
+                bitrate_shares:
+                  description: The relative watch time by bitrate, in bit/s. It is used until traffic shows the viewers' choice.
+                  type: array
+                  maxItems: 64
+                  items: {type: object, required: [bitrate, share], properties: {bitrate: {type: number}, share: {type: number}}}
+      responses:
+        "204": {description: The controller uses the counts. They are saved once replicas.converged in the status is true.}
+        default: {$ref: "#/components/responses/Problem"}
+
   /v1/premieres:
     get:
       operationId: listPremieres

@@ -7,7 +7,7 @@ const MaxViewCounts = 100_000
 type ViewCounts struct {
 	// PeriodSeconds is the time in which the views occurred.
 	PeriodSeconds float64      `json:"period_seconds"`
-	Views         []VideoViews `json:"views"`
+	Views         []VideoViews `json:"views,omitempty"`
 	// BitrateShares, unless empty, replaces the assumed choice of renditions until traffic shows it.
 	BitrateShares []BitrateShare `json:"bitrate_shares,omitempty"`
 }

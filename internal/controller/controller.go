@@ -106,6 +106,7 @@ func New(base *node.Node, store *catalog.Catalog, settings Settings) *Process {
 	handleOnLeader(p, control.GetSchedule, (*leader).serveSchedule)
 	handleOnLeader(p, control.VerifyVideo, (*leader).serveVerification)
 	handleOnLeader(p, control.RequestAudit, (*leader).serveAuditRequest)
+	handleOnLeader(p, control.LoadViewCounts, (*leader).serveViewCounts)
 	control.ProbeNodes.Handle(p.Mux, p.serveProbe)
 	return p
 }

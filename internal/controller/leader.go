@@ -15,6 +15,7 @@ import (
 	"github.com/sovira/vodstore/internal/controller/planner"
 	"github.com/sovira/vodstore/internal/controller/recovery"
 	"github.com/sovira/vodstore/internal/controller/repair"
+	"github.com/sovira/vodstore/internal/controller/replicas"
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/model/cluster"
@@ -36,6 +37,7 @@ type leader struct {
 	auditor   *audit.Auditor
 	collector *gc.Collector
 	rebuilder *recovery.Rebuilder
+	replicas  *replicas.Optimizer
 	peers     *peerSet
 	clocks    *clockMonitor
 	planning  *planningLoop
@@ -70,6 +72,11 @@ func newLeader(name string, settings Settings, leadership *catalog.Leadership, c
 		Catalog: leadership, Fleet: l.fleet, Mover: l.mover, Repairer: l.repairer, Collector: l.collector, Rebuilder: l.rebuilder, Logger: logger,
 		RecordScan: metrics.recordScan, MaxInterval: settings.AuditInterval,
 	})
+	l.replicas = replicas.New(replicas.Config{
+		Catalog: leadership, Fleet: l.fleet, Mover: l.mover, Logger: logger, IsEnabled: settings.Policy.Replicas, BudgetFraction: settings.Planner.ExtraCopyFraction,
+		GetCrowdBytes: func() int64 { return l.planning.planner.GetStatistics().ExtraBytes },
+		IsRepairing:   func() bool { return l.repairer.GetProgress().QueuedCount > 0 }, IsRecovering: l.collector.IsSuspended,
+	})
 	return l
 }
 
@@ -84,7 +91,7 @@ func (l *leader) run(ctx context.Context, onReady func()) error {
 	startComponents := sync.OnceFunc(func() {
 		l.fleet.WaitForFirstPolls(ctx)
 		onReady()
-		for _, run := range []func(context.Context){l.planning.run, l.clocks.run, l.verifier.RunExpiry, l.repairer.Run, l.auditor.Run, l.collector.Run, l.rebuilder.Run} {
+		for _, run := range []func(context.Context){l.planning.run, l.clocks.run, l.verifier.RunExpiry, l.repairer.Run, l.auditor.Run, l.collector.Run, l.rebuilder.Run, l.replicas.Run} {
 			group.Go(func() { run(ctx) })
 		}
 	})
@@ -99,6 +106,7 @@ func (l *leader) run(ctx context.Context, onReady func()) error {
 				group.Go(func() { l.peers.pollGateway(added, l.applyGatewayReport) })
 			}
 		}
+		l.replicas.SetNodes(nodes)
 		startComponents()
 	}).Run(ctx)
 	group.Wait()
@@ -107,6 +115,7 @@ func (l *leader) run(ctx context.Context, onReady func()) error {
 
 func (l *leader) applyGatewayReport(gatewayName string, report *control.GatewayReport) {
 	l.planning.addDemand(report.Demand)
+	l.replicas.AddViewing(report.Demand.Viewing)
 	l.playback.add(time.Now(), gatewayName, report.Playback)
 	for _, bad := range report.BadCopies {
 		l.repairer.ReportSuspect(bad.Reference, bad.Copy)
@@ -120,6 +129,10 @@ func (l *leader) serveVerification(ctx context.Context, request *control.VideoRe
 func (l *leader) serveAuditRequest(context.Context, *control.Empty) (*control.Empty, error) {
 	l.auditor.RequestAudit()
 	return &control.Empty{}, nil
+}
+
+func (l *leader) serveViewCounts(_ context.Context, counts *api.ViewCounts) (*control.Empty, error) {
+	return &control.Empty{}, l.replicas.LoadViewCounts(counts)
 }
 
 // placementObserver implements mover.Observer.

@@ -86,12 +86,16 @@ func (m *metrics) Collect(output chan<- prometheus.Metric) {
 			prometheus.Labels{"missing_fragments": strconv.Itoa(missingCount)})
 	}
 	send("unreadable_videos", "Video versions with fewer than 8 available fragments.", float64(status.Durability.UnreadableVideos), nil)
-	for kind, progress := range map[string]api.Progress{"repair": status.Repairs, "move": status.Moves} {
+	for kind, progress := range map[string]api.Progress{"repair": status.Repairs, "move": status.Moves, "replica": status.Replicas.Progress} {
 		labels := prometheus.Labels{"kind": kind}
 		send("pending_copies", "Copies that wait to be created.", float64(progress.Pending), labels)
 		send("running_copies", "Copies that are being created.", float64(progress.Running), labels)
 		send("remaining_seconds", "Estimated time until the pending copies are done.", progress.RemainingSeconds, labels)
 	}
+	send("replicas", "Read replicas.", float64(status.Replicas.Count), nil)
+	send("replica_bytes", "Bytes of the read replicas.", float64(status.Replicas.Bytes), nil)
+	send("replica_budget_bytes", "Bytes that read replicas may take.", float64(status.Replicas.BudgetBytes), nil)
+	send("replica_flash_bytes", "Bytes of the read replicas that are assigned to flash.", float64(status.Replicas.FlashBytes), nil)
 	send("retired_copies", "Retired copies that wait to be deleted.", float64(status.Garbage.PendingCopies), nil)
 	send("unknown_copies", "Files of versions that the catalog does not know.", float64(status.Garbage.UnknownCopies), nil)
 	send("deletion_suspended", "1 from a restore until the inventories are reconciled.", convertToGauge(status.Garbage.DeletionSuspended), nil)

@@ -38,6 +38,7 @@ func (l *leader) getStatus() *api.Status {
 		Storage:    api.StorageStatus{NodeCount: len(view.Registered), UpCount: view.UpCount},
 		Playback:   l.playback.summarize(now),
 		Durability: l.repairer.GetDurability(),
+		Replicas:   l.replicas.GetStatus(),
 		Garbage:    l.collector.GetStatus(),
 	}
 	status.Repairs, status.Moves = l.mover.GetProgress(l.repairer.CountPendingCopies())

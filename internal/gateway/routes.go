@@ -109,6 +109,7 @@ func (g *gateway) newAPIMux() *http.ServeMux {
 		"GET /v1/videos/{id}/schedule":    withVideoID(g.getSchedule),
 		"POST /v1/videos/{id}/verify":     withVideoID(g.verifyVideo),
 		"POST /v1/videos/{id}/convert":    withVideoID(g.convertVideo),
+		"PUT /v1/view-counts":             g.putViewCounts,
 		"GET /v1/health":                  g.getHealth,
 		"GET /v1/search":                  g.searchVideos,
 		"GET /v1/videos-at-risk":          g.listVideosAtRisk,

@@ -1,11 +1,17 @@
 package video
 
+import "math/rand/v2"
+
 const (
 	// MaxRunCount limits the runs in one record.
 	MaxRunCount = 48
-	// replicaHeaderBytes approximates the header of a replica's file.
-	replicaHeaderBytes = 128
+	// ReplicaHeaderBytes approximates the header of a replica's file.
+	ReplicaHeaderBytes = 128
 )
+
+// NewReplicaID returns a random nonzero CopyID of 32 bits, which keeps records small. It has to be
+// unique only among one version's replicas on one node, and a collision would lose only a replica.
+func NewReplicaID() CopyID { return CopyID(rand.Uint32() | 1) }
 
 // Run is the consecutive objects that hold the segments of one rendition, or of a whole single file.
 type Run struct {
@@ -32,7 +38,7 @@ func (p *Placement) EstimateCopyBytes(stored Copy) int64 {
 	case !stored.IsReplica():
 		return p.FragmentBytes * int64(stored.Range.Count) / int64(max(1, p.ObjectCount))
 	}
-	byteCount := int64(replicaHeaderBytes)
+	byteCount := int64(ReplicaHeaderBytes)
 	for covered := range stored.Objects.Ranges() {
 		for _, run := range p.Runs {
 			byteCount += int64(covered.CountShared(run.Segments)) * int64(run.SegmentBytes)

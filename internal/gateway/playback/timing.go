@@ -3,6 +3,7 @@ package playback
 import (
 	"github.com/sovira/vodstore/internal/format/cmcd"
 	"github.com/sovira/vodstore/internal/format/hls"
+	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/gateway/deadline"
 	"github.com/sovira/vodstore/internal/model"
 	"github.com/sovira/vodstore/internal/model/demand"
@@ -47,8 +48,12 @@ func (s *streamRequest) endLoad() {
 func (s *streamRequest) recordDelivery(objectIndex int, work model.DiskWork) {
 	// The renditions of a remuxed file share each object.
 	isRepeated := s.version.Layout.Manifest.Package == nil && (s.resource.Rendition > 0 || s.timing.IsRepeated)
+	var runs []video.Run
+	if m := s.version.Layout.Manifest; m.Package != nil {
+		runs = m.ListSegmentRuns()
+	}
 	s.server.demand.RecordDelivery(s.version.GetPlacement(), demand.Delivery{
-		ObjectIndex: objectIndex, Position: s.resource.Start, Work: work, PlayedAt: s.timing.PlayedAt,
+		ObjectIndex: objectIndex, Position: s.resource.Start, Duration: s.resource.Duration, Runs: runs, Work: work, PlayedAt: s.timing.PlayedAt,
 		IsAuxiliary: isRepeated || s.resource.Kind != hls.KindSegment, IsExcess: s.timing.IsExcess,
 	})
 }

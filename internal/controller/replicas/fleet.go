@@ -1,0 +1,87 @@
+package replicas
+
+import (
+	"github.com/sovira/vodstore/internal/controller/health"
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/model"
+)
+
+const (
+	// minSeekSeconds separates the positioning time of a disk, without its hiccups, from that of flash.
+	minSeekSeconds = 0.0007
+	// A node drops its replicas when its free space is under fullFraction of its stored bytes, and gets
+	// new ones only while spareFraction remains.
+	fullFraction, spareFraction = 0.02, 0.05
+	// Idle disks allow tasksPerIdleDisk concurrent tasks each. From busyUtilization up, disksPerBusyTask disks share one.
+	tasksPerIdleDisk, disksPerBusyTask, busyUtilization = 2, 32, 0.85
+	maxConcurrentTasks                                  = 512
+)
+
+// fleetSummary describes the storage nodes that are up.
+type fleetSummary struct {
+	nodeCount, diskCount int
+	flashBytes           int64
+	utilization          float64
+	// disk averages the nodes that ask for windows, and prefersWindows means that most nodes do.
+	disk           model.Disk
+	prefersWindows bool
+}
+
+func countDisks(server *health.Server) int { return max(len(server.Status.Queues), 1) }
+
+func summarizeFleet(view *health.View) (fleet fleetSummary) {
+	var slowDisks []model.Disk
+	for _, server := range view.Registered {
+		if !server.IsUp() {
+			continue
+		}
+		fleet.nodeCount, fleet.diskCount = fleet.nodeCount+1, fleet.diskCount+countDisks(server)
+		fleet.flashBytes += server.Status.FlashBytes
+		fleet.utilization += server.Status.Utilization / float64(view.UpCount)
+		if server.Status.PrefersWindows {
+			slowDisks = append(slowDisks, server.Status.Model)
+		}
+	}
+	fleet.disk, fleet.prefersWindows = model.AverageDisks(slowDisks), 2*len(slowDisks) > fleet.nodeCount
+	return fleet
+}
+
+func (f *fleetSummary) isSeeking() bool {
+	return f.prefersWindows && f.disk.Positioning.Shift+f.disk.Positioning.ExpMean >= minSeekSeconds
+}
+
+// getTaskLimit is never 0, because a fleet that is saturated for lack of replicas needs them most.
+func (f *fleetSummary) getTaskLimit(isRepairing bool) int {
+	idleFraction := max(0, 1-f.utilization/busyUtilization)
+	if isRepairing {
+		idleFraction = 0
+	}
+	return min(1+f.diskCount/disksPerBusyTask+int(tasksPerIdleDisk*idleFraction*idleFraction*float64(f.diskCount)), maxConcurrentTasks)
+}
+
+// isFull does not use Status.FreeBytes, which is also 0 while a node refuses copies for another reason.
+func isFull(server *health.Server) bool {
+	var freeBytes int64
+	for _, disk := range server.Status.Disks {
+		if disk.State.IsUnavailable() {
+			return false
+		}
+		freeBytes += disk.FreeBytes
+	}
+	return server.IsUp() && float64(freeBytes) < fullFraction*float64(server.Status.StoredBytes)
+}
+
+func acceptsReplica(server *health.Server, byteCount int64) bool {
+	return server.CanStore(byteCount + int64(spareFraction*float64(server.Status.StoredBytes)))
+}
+
+// isReadable reports whether the homes can supply a replica. If not, existing ones may hold the only instance of an object.
+func isReadable(placement *video.Placement, view *health.View) bool {
+	availableCount := 0
+	for _, home := range placement.Homes {
+		if view.GetCopyLevel(placement.Version, home) >= health.Unknown {
+			availableCount++
+		}
+	}
+	return availableCount >= video.DataFragments
+}

@@ -1,0 +1,83 @@
+package replicas
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/internal/controller/loop"
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/model"
+	"github.com/sovira/vodstore/internal/platform/wait"
+)
+
+const (
+	saveInterval  = 10 * time.Second
+	decayInterval = time.Hour
+	// saveBatchBytes are written in each loop.CheckInterval, so a full table takes a minute.
+	saveBatchBytes = 1 << 20
+)
+
+// AddViewing counts a gateway's report, which may be nil. Reports are dropped until the saved counts are restored.
+func (o *Optimizer) AddViewing(viewing *model.Viewing) {
+	if viewing == nil || !o.config.IsEnabled || !o.isRestored.Load() {
+		return
+	}
+	for _, id := range o.popularity.addViewing(time.Now(), viewing) {
+		o.queue.pushUrgent(video.Reference{ID: id})
+	}
+}
+
+// LoadViewCounts applies valid counts. They are saved in the background.
+func (o *Optimizer) LoadViewCounts(counts *api.ViewCounts) error {
+	if !o.isRestored.Load() {
+		return fmt.Errorf("%w: the controller is still reading the saved view counts", catalog.ErrUnavailable)
+	}
+	o.popularity.loadViewCounts(time.Now(), counts)
+	o.loadCount.Add(1)
+	return nil
+}
+
+// restorePopularity retries until it has succeeded or ctx has ended.
+func (o *Optimizer) restorePopularity(ctx context.Context) {
+	for {
+		err := o.config.Catalog.ScanPopularity(ctx, func(name string, part []byte) {
+			loop.LogFailure(ctx, o.config.Logger, "decoding view counts", o.popularity.restorePart(name, part))
+		})
+		loop.LogFailure(ctx, o.config.Logger, "reading view counts", err)
+		if o.isRestored.Store(err == nil); err == nil || !wait.Sleep(ctx, time.Second) {
+			return
+		}
+	}
+}
+
+// savePopularity decays and saves the counts until ctx ends. They decay in running time, so no wall clock can erase them.
+func (o *Optimizer) savePopularity(ctx context.Context) {
+	savedAt, decayedAt := time.Now(), time.Now()
+	var parts map[string][]byte // retained until they are saved
+	wait.Repeat(ctx, loop.CheckInterval, func() {
+		if elapsed := time.Since(decayedAt); elapsed >= decayInterval {
+			decayedAt = time.Now()
+			o.popularity.decayCounts(elapsed)
+		}
+		loadCount := o.loadCount.Load()
+		if loadCount == o.savedLoadCount.Load() && time.Since(savedAt) < saveInterval {
+			return
+		}
+		isComplete := false
+		if parts == nil {
+			parts, isComplete = o.popularity.takeUnsavedParts(saveBatchBytes)
+		}
+		if err := o.config.Catalog.SavePopularity(ctx, parts); err != nil {
+			loop.LogFailure(ctx, o.config.Logger, "saving view counts", err)
+			wait.Sleep(ctx, saveInterval)
+			return
+		}
+		if parts = nil; isComplete {
+			savedAt = time.Now()
+			o.savedLoadCount.Store(loadCount)
+		}
+	})
+}

@@ -1,0 +1,87 @@
+package replicas
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+
+	"github.com/sovira/vodstore/internal/controller/loop"
+	"github.com/sovira/vodstore/internal/format/video"
+)
+
+// The limits of the queue: about 100 MB while a pass collects its tasks.
+const maxPassTasks, maxUrgentTasks = 1 << 19, 1 << 14
+
+// task names a version whose replicas may need a change. A zero Version stands for the current one.
+type task struct {
+	reference video.Reference
+	priority  float64
+}
+
+// keepBestTasks returns the maxPassTasks of the highest priority, in ascending order.
+func keepBestTasks(tasks []task) []task {
+	slices.SortFunc(tasks, func(a, b task) int { return cmp.Compare(a.priority, b.priority) })
+	return slices.Delete(tasks, 0, max(0, len(tasks)-maxPassTasks))
+}
+
+// taskQueue hands out at most one task for each video at a time. It may drop tasks, which the next pass finds again.
+type taskQueue struct {
+	changed chan struct{}
+
+	mutex    sync.Mutex
+	urgent   []video.Reference
+	fromPass []task // the best last
+	running  map[string]bool
+}
+
+func newTaskQueue() *taskQueue {
+	return &taskQueue{changed: make(chan struct{}, 1), running: map[string]bool{}}
+}
+
+func (q *taskQueue) update(edit func()) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	edit()
+	loop.Signal(q.changed)
+}
+
+func (q *taskQueue) pushUrgent(reference video.Reference) {
+	q.update(func() {
+		if len(q.urgent) < maxUrgentTasks {
+			q.urgent = append(q.urgent, reference)
+		}
+	})
+}
+
+func (q *taskQueue) replacePassTasks(tasks []task) {
+	tasks = keepBestTasks(tasks)
+	q.update(func() { q.fromPass = tasks })
+}
+
+// startTask returns the next task unless limit are running. The caller must call finishTask.
+func (q *taskQueue) startTask(limit int) (reference video.Reference, found bool) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for len(q.running) < limit && len(q.urgent)+len(q.fromPass) > 0 {
+		if last := len(q.fromPass) - 1; len(q.urgent) > 0 {
+			reference, q.urgent = q.urgent[0], q.urgent[1:]
+		} else {
+			reference, q.fromPass = q.fromPass[last].reference, q.fromPass[:last]
+		}
+		if !q.running[reference.ID] {
+			q.running[reference.ID] = true
+			return reference, true
+		}
+	}
+	return video.Reference{}, false
+}
+
+func (q *taskQueue) finishTask(reference video.Reference) {
+	q.update(func() { delete(q.running, reference.ID) })
+}
+
+func (q *taskQueue) countTasks() (waitingCount, runningCount int) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return len(q.urgent) + len(q.fromPass), len(q.running)
+}

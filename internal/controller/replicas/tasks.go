@@ -1,0 +1,130 @@
+package replicas
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/sovira/vodstore/internal/controller/health"
+	"github.com/sovira/vodstore/internal/controller/loop"
+	"github.com/sovira/vodstore/internal/controller/mover"
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/platform/wait"
+)
+
+// watchUploads queues each upload soon after its commit, until ctx ends. The catalog keeps finished intents for minutes.
+func (o *Optimizer) watchUploads(ctx context.Context, shardIndex int) {
+	var pacer loop.Pacer
+	var seen map[video.Version]bool
+	wait.Repeat(ctx, time.Second, func() {
+		if o.getState().obstacle != "" || !pacer.HasWaited(loop.BackgroundFactor) {
+			return
+		}
+		pacer.Start(loop.Progress{})
+		committed := map[video.Version]bool{}
+		err := o.config.Catalog.ScanUploads(ctx, shardIndex, func(reference video.Reference, intent catalog.UploadIntent) error {
+			// The first pass finds the uploads of the first scan, and orders them by popularity.
+			if committed[reference.Version] = intent.State == catalog.UploadCommitted; committed[reference.Version] && seen != nil && !seen[reference.Version] {
+				o.queue.pushUrgent(reference)
+			}
+			return nil
+		})
+		if pacer.Finish(len(committed), 0); err == nil {
+			seen = committed
+		}
+	})
+}
+
+// runTasks starts queued tasks until ctx ends, and waits for them.
+func (o *Optimizer) runTasks(ctx context.Context) {
+	var group sync.WaitGroup
+	defer group.Wait()
+	for ctx.Err() == nil {
+		if current := o.getState(); current.ranking.model != nil {
+			if reference, found := o.queue.startTask(current.taskLimit); found {
+				group.Go(func() {
+					defer o.queue.finishTask(reference)
+					if err := o.runTask(ctx, reference); !errors.Is(err, catalog.ErrNotFound) {
+						loop.LogFailure(ctx, o.config.Logger, "changing the read replicas of "+reference.ID, err)
+					}
+				})
+				continue
+			}
+		}
+		select {
+		case <-ctx.Done():
+		case <-o.queue.changed:
+		case <-time.After(health.PollInterval):
+		}
+	}
+}
+
+func (o *Optimizer) loadPlacement(ctx context.Context, reference video.Reference) (*video.Placement, error) {
+	if reference.Version == (video.Version{}) {
+		return o.config.Catalog.GetVideo(ctx, reference.ID)
+	}
+	return o.config.Catalog.GetVersion(ctx, reference)
+}
+
+// runTask reloads the version and decides again, so a stale task costs only time.
+func (o *Optimizer) runTask(ctx context.Context, reference video.Reference) error {
+	current, view := o.getState(), o.config.Fleet.GetView()
+	placement, err := o.loadPlacement(ctx, reference)
+	if err != nil || !isReadable(placement, view) {
+		return err
+	}
+	if needsRuns(placement) && current.obstacle == "" {
+		if placement, err = o.config.Mover.StoreRuns(ctx, placement); err != nil {
+			return err
+		}
+	}
+	ranked := current.ranking
+	version := assessedVersion{placement, ranked.listRanges(nil, placement), o.popularity.estimateViews(&placement.Record, ranked.videoCount)}
+	if current.rankedLoadCount != o.loadCount.Load() {
+		return nil // The threshold belongs to other counts.
+	}
+	planned := ranked.planChanges(placement, version.ranges, version.views, func(stored video.Copy) bool { return isFull(view.Get(stored.Node)) })
+	for _, removed := range planned.removals {
+		if err := o.removeReplica(ctx, ranked, version, removed); err != nil {
+			return err
+		}
+	}
+	for _, next := range planned.additions {
+		if o.getState().obstacle != "" {
+			break
+		}
+		if err := o.addReplica(ctx, ranked, &version, next); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (o *Optimizer) removeReplica(ctx context.Context, ranked *ranking, version assessedVersion, removed video.Copy) error {
+	if err := o.config.Mover.RemoveExtra(ctx, version.Reference(), removed); err != nil {
+		return err
+	}
+	o.accounts.recordRemoval(removed.Node, ranked.convertUsage(estimateUsage(version.Placement, version.ranges, version.views, removed)))
+	return nil
+}
+
+// addReplica adds the new replica to version. It does nothing if the budget or the nodes have no room for it.
+func (o *Optimizer) addReplica(ctx context.Context, ranked *ranking, version *assessedVersion, next addition) error {
+	added := ranked.convertUsage(estimateUsage(version.Placement, version.ranges, version.views, next.target))
+	target := next.target
+	target.ID = video.NewReplicaID()
+	if target.Node = o.accounts.reserveNode(o.config.Fleet.GetView(), o.getState().fleet.disk, version.Placement, next, added, ranked.budgetBytes); target.Node == 0 {
+		return nil
+	}
+	err := o.config.Mover.CreateCopy(ctx, mover.Job{Purpose: mover.PurposeReplica, Placement: version.Placement, Target: target})
+	if o.accounts.endReservation(target.Node, added, err == nil); err != nil {
+		return err
+	}
+	version.Placement = &video.Placement{Record: version.Record, Runs: version.Runs, Extras: append([]video.Copy{target}, version.Extras...)}
+	if next.replaced.IsReplica() {
+		return o.removeReplica(ctx, ranked, *version, next.replaced)
+	}
+	return nil
+}

@@ -1,0 +1,112 @@
+package replicas
+
+import (
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+)
+
+const (
+	// The table holds at most 34 million counts in 256 MiB. The hash and pageCount are a stored format.
+	pageCount, maxPageEntries = 4096, 8192
+	entryBytes                = 8
+	// A page is saved once unsavedFraction of its views are new, which is what a failover loses.
+	unsavedFraction = 0.01
+)
+
+type countEntry struct {
+	fingerprint uint32
+	views       float32
+}
+
+// countPage holds the counts of the video IDs with one hash prefix, sorted by fingerprint.
+type countPage struct {
+	entries             []countEntry
+	views, unsavedViews float64
+}
+
+// viewCounts maps video IDs to decayed counts in bounded memory.
+type viewCounts struct {
+	pages [pageCount]countPage
+}
+
+func (c *viewCounts) findPage(videoID string) (page *countPage, fingerprint uint32) {
+	hash := xxh3.HashString(videoID)
+	return &c.pages[(hash>>32)%pageCount], uint32(hash)
+}
+
+func (p *countPage) findEntry(fingerprint uint32) (index int, found bool) {
+	return slices.BinarySearchFunc(p.entries, fingerprint, func(entry countEntry, target uint32) int { return cmp.Compare(entry.fingerprint, target) })
+}
+
+func (c *viewCounts) getViews(videoID string) float64 {
+	page, fingerprint := c.findPage(videoID)
+	if index, found := page.findEntry(fingerprint); found {
+		return float64(page.entries[index].views)
+	}
+	return 0
+}
+
+// updateViews replaces a video's count by the result of update, and returns both. In a full page a
+// new video takes over the lowest count (the Space-Saving algorithm), which bounds its error.
+func (c *viewCounts) updateViews(videoID string, update func(float64) float64) (before, after float64) {
+	page, fingerprint := c.findPage(videoID)
+	index, found := page.findEntry(fingerprint)
+	if !found {
+		added := countEntry{fingerprint: fingerprint}
+		if len(page.entries) >= maxPageEntries {
+			lowest := slices.MinFunc(page.entries, func(a, b countEntry) int { return cmp.Compare(a.views, b.views) })
+			if update(float64(lowest.views)) <= float64(lowest.views) {
+				return 0, 0
+			}
+			lowestIndex, _ := page.findEntry(lowest.fingerprint)
+			page.entries, added.views = slices.Delete(page.entries, lowestIndex, lowestIndex+1), lowest.views
+			index, _ = page.findEntry(fingerprint)
+		}
+		page.entries = slices.Insert(page.entries, index, added)
+	}
+	before = float64(page.entries[index].views)
+	after = update(before)
+	page.entries[index].views = float32(after)
+	page.views, page.unsavedViews = page.views+after-before, page.unsavedViews+math.Abs(after-before)
+	return before, after
+}
+
+func (c *viewCounts) scaleViews(factor float64) {
+	for pageIndex := range c.pages {
+		page := &c.pages[pageIndex]
+		page.views, page.unsavedViews = factor*page.views, page.unsavedViews+(1-factor)*page.views
+		for index := range page.entries {
+			page.entries[index].views *= float32(factor)
+		}
+	}
+}
+
+func (p *countPage) isSaveDue() bool { return p.unsavedViews > max(0, unsavedFraction*p.views) }
+
+func (p *countPage) encode() []byte {
+	encoded := make([]byte, 0, entryBytes*len(p.entries))
+	for _, entry := range p.entries {
+		encoded = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(encoded, entry.fingerprint), math.Float32bits(entry.views))
+	}
+	return encoded
+}
+
+func decodePage(encoded []byte) (page countPage, err error) {
+	if len(encoded)%entryBytes != 0 {
+		return page, fmt.Errorf("page of view counts has %d bytes, expected a multiple of %d", len(encoded), entryBytes)
+	}
+	page.entries = make([]countEntry, 0, len(encoded)/entryBytes)
+	for field := range slices.Chunk(encoded, entryBytes) {
+		entry, count := countEntry{binary.LittleEndian.Uint32(field), math.Float32frombits(binary.LittleEndian.Uint32(field[4:]))}, len(page.entries)
+		if !(entry.views >= 0 && entry.views <= math.MaxFloat32) || count > 0 && entry.fingerprint <= page.entries[count-1].fingerprint {
+			return countPage{}, fmt.Errorf("page of view counts has %+v at index %d, expected ascending fingerprints and finite counts", entry, count)
+		}
+		page.entries, page.views = append(page.entries, entry), page.views+float64(entry.views)
+	}
+	return page, nil
+}
