@@ -50,6 +50,7 @@ func (c *StatusCommand) Run(ctx context.Context, connection *client.Client) erro
 		}
 		addLine("Repairs", "%s", formatProgress(status.Repairs))
 		addLine("Moves", "%s", formatProgress(status.Moves))
+		addReplicaStatus(output, status.Replicas)
 		addLine("Garbage", "%d copies pending, %d deleted, %d unknown", status.Garbage.PendingCopies, status.Garbage.DeletedCopies, status.Garbage.UnknownCopies)
 		if status.Garbage.DeletionSuspended {
 			addLine("", "deletion is suspended until the inventories are reconciled")
@@ -58,6 +59,16 @@ func (c *StatusCommand) Run(ctx context.Context, connection *client.Client) erro
 			addLine("Warning", "%s", warning)
 		}
 	})
+}
+
+func addReplicaStatus(output table, replicas api.ReplicaStatus) {
+	output.addRow("Replicas", fmt.Sprintf("%d with %s of %s; %s", replicas.Count, formatBytes(replicas.Bytes), formatBytes(replicas.BudgetBytes), formatProgress(replicas.Progress)))
+	if replicas.FlashBytes > 0 {
+		output.addRow("", fmt.Sprintf("%s assigned to flash, %s still to be copied there", formatBytes(replicas.FlashBytes), formatBytes(replicas.FlashPendingBytes)))
+	}
+	if replicas.Detail != "" {
+		output.addRow("", "none are being created: "+replicas.Detail)
+	}
 }
 
 func formatHealth(health api.Health) string {

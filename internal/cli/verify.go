@@ -37,7 +37,11 @@ func (c *VerifyCommand) Run(ctx context.Context, connection *client.Client) erro
 		return c.printResult(verification, func(output table) {
 			output.addRow(fmt.Sprintf("%s: %d of %d fragments healthy", id, verification.HealthyFragments, video.TotalFragments))
 			for _, entry := range damaged {
-				output.addRow("", fmt.Sprint("fragment ", entry.Fragment), entry.Node, formatCopyKind(entry.Extra), entry.State, entry.Detail)
+				content := fmt.Sprint("fragment ", entry.Fragment)
+				if entry.Replica {
+					content = "read replica"
+				}
+				output.addRow("", content, entry.Node, formatCopyKind(entry.Extra), entry.State, entry.Detail)
 			}
 		})
 	})

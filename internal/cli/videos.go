@@ -87,6 +87,9 @@ func (c *InfoCommand) Run(ctx context.Context, connection *client.Client) error 
 		for _, warning := range record.Warnings {
 			output.addRow("Warning", warning)
 		}
+		if len(record.Replicas) > 0 {
+			output.addRow("Read replicas", formatBytes(record.ReplicaBytes)+" on "+strings.Join(record.Replicas, ", "))
+		}
 		if schedule != nil {
 			addSchedule(output, schedule)
 			return

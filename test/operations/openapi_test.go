@@ -120,6 +120,8 @@ func (f *fixture) testOpenAPI(t *testing.T) {
 	for _, operationID := range []string{"getPremiere", "listPremieres", "getHealth", "listVideosAtRisk", "assessDrain"} {
 		call(operationID, http.StatusOK, "", "")
 	}
+	call("loadViewCounts", http.StatusNoContent, "", `{"period_seconds": 86400, "views": [{"id": "a", "views": 3}], "bitrate_shares": [{"bitrate": 5e6, "share": 1}]}`)
+	call("loadViewCounts", http.StatusBadRequest, "", `{"period_seconds": 86400, "views": [{"id": "a/b", "views": 3}]}`)
 	call("cancelPremiere", http.StatusNoContent, "", "")
 	call("getPremiere", http.StatusNotFound, "", "")
 	parameters["token"] = strings.TrimSuffix(path.Base(record.PlaybackPath), ".m3u8")
