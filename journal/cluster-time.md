@@ -28,5 +28,5 @@ health was `ok`, and one 25 h ahead deleted all retained versions. A gateway tha
 
 ## Limits
 
-The expiry of signed paths, maintenance windows and premieres still use each node's own clock, as nginx and CDNs do. A wrong clock shifts
+Maintenance windows and premieres still use each node's own clock, and so does a proxy that checks tokens itself. A wrong clock shifts
 them, but deletes nothing. A gateway of v0.5.0 with a wrong clock is reported, but still writes wrong deadlines.

@@ -4,7 +4,6 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
-	"time"
 
 	"github.com/sovira/vodstore/api"
 )
@@ -21,7 +20,7 @@ func (s *Server) authorize(writer http.ResponseWriter, request *http.Request, is
 	if err != nil || strings.Contains(original.Path+"/", "/../") {
 		return api.NewProblem(http.StatusForbidden, "X-Original-URI is not a playback path")
 	}
-	claims, resourcePath, err := s.verifyPath(original.Path, time.Now())
+	claims, resourcePath, err := s.verifyPath(original.Path)
 	if err != nil {
 		return err
 	}

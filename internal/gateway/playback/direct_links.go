@@ -70,7 +70,7 @@ func IsDirectLink(path string) bool {
 
 func (s *Server) serveDirectLink(writer http.ResponseWriter, request *http.Request) error {
 	link, _ := parseDirectLink(request.URL.Path)
-	claims, err := s.GetSigningKeys().Verify(link.token, link.getSignedReference(), time.Now())
+	claims, err := s.GetSigningKeys().Verify(link.token, link.getSignedReference(), s.Catalog.Now())
 	if err != nil {
 		return api.NewProblem(http.StatusForbidden, "%s", err)
 	}

@@ -21,7 +21,7 @@ const (
 
 // SignPlaybackPath returns a path with the default lifetime.
 func (s *Server) SignPlaybackPath(record *video.Record) (path string, expiresAt time.Time) {
-	expiresAt = time.Now().Add(s.PlaybackPathLifetime)
+	expiresAt = s.Catalog.Now().Add(s.PlaybackPathLifetime)
 	return s.signPlaybackPathUntil(record, expiresAt), expiresAt
 }
 
@@ -40,8 +40,8 @@ func (s *Server) getSignedVideo(ctx context.Context, claims signing.Claims) (*vi
 }
 
 // signStream returns a new stream's URI prefix, relative to the playback path.
-func (s *Server) signStream(streamID uint64, record *video.Record, urlVersion video.Version, now time.Time) (uriPrefix string) {
-	claims := signing.Claims{Reference: record.Reference(), StreamID: streamID, ExpiresAt: now.Add(s.StreamLifetime)}
+func (s *Server) signStream(streamID uint64, record *video.Record, urlVersion video.Version) (uriPrefix string) {
+	claims := signing.Claims{Reference: record.Reference(), StreamID: streamID, ExpiresAt: s.Catalog.Now().Add(s.StreamLifetime)}
 	uriPrefix = urlVersion.String() + "/"
 	if urlVersion != record.Version {
 		claims.Reference, uriPrefix = bindOrigin(record.ID, urlVersion, record.Version), uriPrefix+record.Version.String()+"."
@@ -55,7 +55,7 @@ func bindOrigin(id string, origin, version video.Version) video.Reference {
 }
 
 // verifyToken returns claims whose version is that of the files.
-func (s *Server) verifyToken(token string, reference video.Reference, now time.Time) (signing.Claims, error) {
+func (s *Server) verifyToken(token string, reference video.Reference) (signing.Claims, error) {
 	signed := reference
 	if versionText, rest, isConverted := strings.Cut(token, "."); isConverted {
 		version, _ := video.ParseVersion(versionText)
@@ -64,16 +64,16 @@ func (s *Server) verifyToken(token string, reference video.Reference, now time.T
 		}
 		token, signed = rest, bindOrigin(reference.ID, reference.Version, version)
 	}
-	claims, err := s.GetSigningKeys().Verify(token, signed, now)
+	claims, err := s.GetSigningKeys().Verify(token, signed, s.Catalog.Now())
 	claims.ID = reference.ID
 	return claims, err
 }
 
 // verifyPath returns what path grants. resourcePath is empty for a playback path.
-func (s *Server) verifyPath(path string, now time.Time) (claims signing.Claims, resourcePath string, err error) {
+func (s *Server) verifyPath(path string) (claims signing.Claims, resourcePath string, err error) {
 	reference, token, resourcePath, valid := splitPath(path)
 	if err = signing.ErrInvalid; valid {
-		claims, err = s.verifyToken(token, reference, now)
+		claims, err = s.verifyToken(token, reference)
 	}
 	if err != nil {
 		return claims, "", api.NewProblem(http.StatusForbidden, "%s", err)

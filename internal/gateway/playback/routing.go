@@ -49,7 +49,7 @@ func (s *Server) routePlayback(writer http.ResponseWriter, request *http.Request
 		return nil, s.serveDirectLink(writer, request)
 	}
 	now := time.Now()
-	claims, resourcePath, err := s.verifyPath(request.URL.Path, now)
+	claims, resourcePath, err := s.verifyPath(request.URL.Path)
 	if err != nil {
 		return nil, err
 	}
@@ -85,6 +85,6 @@ func (s *Server) routePlayback(writer http.ResponseWriter, request *http.Request
 	}
 	return &streamRequest{
 		server: s, body: s.Sender.NewBody(), request: request, version: version, resource: resource,
-		streamID: claims.StreamID, startedAt: claims.ExpiresAt.Add(-s.StreamLifetime), arrivedAt: now, isForwarded: isForwarded,
+		streamID: claims.StreamID, startedAt: now.Add(claims.ExpiresAt.Sub(s.Catalog.Now()) - s.StreamLifetime), arrivedAt: now, isForwarded: isForwarded,
 	}, nil
 }

@@ -34,7 +34,7 @@ func (s *Server) startStream(writer http.ResponseWriter, request *http.Request, 
 		return err
 	}
 	streamID := s.Forwarder.NewStreamID(request)
-	uriPrefix := s.signStream(streamID, &placement.Record, getURLVersion(version), now)
+	uriPrefix := s.signStream(streamID, &placement.Record, getURLVersion(version))
 	contentType, pieces, err := s.files.renderStart(request, version, uriPrefix)
 	if err != nil {
 		return err
