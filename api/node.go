@@ -36,9 +36,14 @@ type Node struct {
 	// FragmentReads counts the reads that reached the disk layer since the process started.
 	FragmentReads uint64 `json:"fragment_reads"`
 	// DiskOperations and DiskReadBytes count what has held a disk since then, for any purpose.
-	DiskOperations uint64  `json:"disk_operations"`
-	DiskReadBytes  uint64  `json:"disk_read_bytes"`
-	ReadsPerSecond float64 `json:"reads_per_second"`
+	DiskOperations uint64 `json:"disk_operations"`
+	DiskReadBytes  uint64 `json:"disk_read_bytes"`
+	// ServedBytes counts the blocks and manifests sent since then. ServedFlashBytes of them came from flash, and
+	// ServedCacheBytes from the memory cache, which excludes read-ahead.
+	ServedBytes      uint64  `json:"served_bytes"`
+	ServedFlashBytes uint64  `json:"served_flash_bytes"`
+	ServedCacheBytes uint64  `json:"served_cache_bytes"`
+	ReadsPerSecond   float64 `json:"reads_per_second"`
 	// BackgroundRate counts the operations of uploads, moves, repairs and scrubs.
 	BackgroundRate float64      `json:"background_operations_per_second"`
 	Utilization    float64      `json:"utilization"` // busy fraction of the channels, 0 to 1

@@ -847,6 +847,9 @@ components:
         reads_per_second: {type: number}
         background_operations_per_second: {type: number}
         utilization: {type: number}
+        served_bytes: {type: integer, format: int64, description: Bytes of blocks and manifests sent since the process started.}
+        served_flash_bytes: {type: integer, format: int64, description: The part of served_bytes that came from flash.}
+        served_cache_bytes: {type: integer, format: int64, description: "The part of served_bytes that came from the memory cache, which excludes read-ahead."}
         queue_length: {type: integer}
         copy_count: {type: integer, format: int64}
         service_model: {$ref: "#/components/schemas/ServiceModel"}

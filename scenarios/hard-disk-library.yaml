@@ -1,7 +1,8 @@
 # The headline: a library of 40 million ladders, on 24 of its 1,800 hard disks. Each request reaches any
 # gateway, and about three quarters of the starts are cold.
 extends: hard-disk-ladder.yaml
-viewers_per_disk: 75
+viewers_per_disk: 110
+wait_for_replicas: true
 metadata_byte_scale: 0.001
 # For each viewer, 16 MB on the storage nodes and 7 MB on the gateways: the default cache of 100 machines
 # with 64 GB, over 350,000 viewers.
@@ -10,6 +11,7 @@ fleet:
   - {servers: 24, fastest: 10.2ms, seek: 5ms, shift_fraction: 0.75, bytes_per_second: 196MB, hiccup_probability: 0.01, hiccup: 400ms,
      open_operations: 1, flash_latency: 100us, flash_bytes_per_second: 500MB}
 catalog:
+  history: {views_per_video: 15, drift: 0.5, new_share: 0.03} # a mean of 1,000 starts a second, half of the peak
   groups:
     - videos: 3600
       zipf: 0.8

@@ -4,7 +4,6 @@ viewers_per_disk: 140
 byte_scale: 0.001
 preroll: 1s
 ramp: 2m
-initial_buffer: 30s # use 0s for policies without pacing
 warmup: 135s
 duration: 75s
 cluster: {memory_per_viewer: 16MB}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"github.com/sovira/vodstore/internal/tools/bench"
 	"github.com/sovira/vodstore/internal/tools/bench/scenario"
 	"github.com/sovira/vodstore/internal/tools/bench/workload"
 )
@@ -26,6 +27,8 @@ func (c *benchCheckCommand) Run() error {
 	fmt.Printf("Audience: load %.3f; %.0f ordinary viewers, %.1f starts/s\n", s.Load, generated.Population, generated.ArrivalRate)
 	gatewayBytes, storageBytes := s.ComputeMemoryCaps()
 	fmt.Printf("Memory:   --cache-bytes %d --storage-cache-bytes %d\n", gatewayBytes, storageBytes)
+	extraCopyFraction, flashBytes := bench.ConvertBudgets(s)
+	fmt.Printf("Budgets:  --extra-copy-fraction %.4f --flash-bytes %d\n", extraCopyFraction, flashBytes)
 	for _, premiere := range s.Premieres {
 		fmt.Printf("Premiere: %s, %.0f viewers\n", premiere.Name, s.CountViewers(premiere.Share))
 	}

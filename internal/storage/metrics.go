@@ -3,6 +3,7 @@ package storage
 import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	dto "github.com/prometheus/client_model/go"
 
 	"github.com/sovira/vodstore/internal/storage/diskqueue"
 )
@@ -22,6 +23,12 @@ func (m *metrics) countWrite(source string, committed bool) {
 		result = "committed"
 	}
 	m.writes.WithLabelValues(source, result).Inc()
+}
+
+func readCounter(counter prometheus.Counter) uint64 {
+	var metric dto.Metric
+	_ = counter.Write(&metric) // It cannot fail for a counter.
+	return uint64(metric.GetCounter().GetValue())
 }
 
 func (s *server) registerMetrics() {

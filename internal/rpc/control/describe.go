@@ -38,7 +38,7 @@ func DescribeNode(node cluster.Node, status *StorageStatus) api.Node {
 		described.State = api.NodeDown
 	}
 	if node.Injection.Channels > 0 {
-		described.Injection = (*api.Injection)(&node.Injection)
+		described.Injection = &node.Injection
 	}
 	if node.IsInMaintenance(time.Now()) {
 		described.MaintenanceUntil = time.Unix(node.MaintenanceEnd, 0).UTC()
@@ -50,6 +50,7 @@ func DescribeNode(node cluster.Node, status *StorageStatus) api.Node {
 	described.ReadsPerSecond, described.BackgroundRate = roundToFourDecimals(status.ForegroundRate+status.MemoryReadRate), roundToFourDecimals(status.BackgroundRate)
 	described.Utilization, described.QueueLength = roundToFourDecimals(status.Utilization), status.QueueLength
 	described.DiskOperations, described.DiskReadBytes = status.DiskOperations, status.DiskReadBytes
+	described.ServedBytes, described.ServedFlashBytes, described.ServedCacheBytes = status.ServedBytes, status.ServedFlashBytes, status.ServedCacheBytes
 	positioning := cmp.Or(status.Model.Positioning, status.Service) // v0.4.0 reports no Model.
 	described.ServiceModel = api.ServiceModel{
 		Channels:          positioning.Channels,

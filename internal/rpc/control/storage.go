@@ -52,6 +52,8 @@ type StorageStatus struct {
 	PrefersWindows bool
 	// DiskOperations and DiskReadBytes count what has held a disk since the process started.
 	DiskOperations, DiskReadBytes uint64
+	// ServedBytes, ServedFlashBytes and ServedCacheBytes are those of api.Node.
+	ServedBytes, ServedFlashBytes, ServedCacheBytes uint64
 	// BackgroundUtilization is the recent fraction of channel time spent on all but foreground operations.
 	BackgroundUtilization float64
 	// Utilization is the recent fraction of channel time spent on foreground operations.

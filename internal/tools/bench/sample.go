@@ -69,6 +69,9 @@ func (t *trial) sampleCluster(ctx context.Context) {
 				sums.ReadsPerSecond += float64(readCount)
 				sums.DiskOperationsPerSecond += float64(computeIncrease(previous.DiskOperations, node.DiskOperations))
 				sums.DiskBytesPerSecond += float64(computeIncrease(previous.DiskReadBytes, node.DiskReadBytes))
+				sums.ServedBytes += computeIncrease(previous.ServedBytes, node.ServedBytes)
+				sums.ServedFlashBytes += computeIncrease(previous.ServedFlashBytes, node.ServedFlashBytes)
+				sums.ServedCacheBytes += computeIncrease(previous.ServedCacheBytes, node.ServedCacheBytes)
 				sums.Utilization += node.Utilization * intervalSeconds
 				measured[node.Name] = sums
 			}

@@ -109,7 +109,15 @@ func (t *trial) listRecords(ctx context.Context) (map[string]api.Video, error) {
 	return records, nil
 }
 
+// setUp builds no replicas for one of several shards, because they depend on the whole catalog.
 func (t *trial) setUp(ctx context.Context, shard workload.Shard) error {
+	if err := t.uploadCatalog(ctx, shard); err != nil || shard.Count > 1 || !t.scenario.HasReplicas() {
+		return err
+	}
+	return t.buildReplicas(ctx)
+}
+
+func (t *trial) uploadCatalog(ctx context.Context, shard workload.Shard) error {
 	if shard.Index == 0 {
 		if err := t.injectForSetUp(ctx); err != nil {
 			return fmt.Errorf("inject service times: %w", err)

@@ -15,11 +15,13 @@ import (
 	"time"
 
 	"github.com/sovira/vodstore/client"
+	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/tools/bench/report"
 	"github.com/sovira/vodstore/internal/tools/bench/scenario"
 	"github.com/sovira/vodstore/internal/tools/bench/viewer"
 	"github.com/sovira/vodstore/internal/tools/bench/workload"
 	"github.com/sovira/vodstore/internal/tools/localcluster"
+	"github.com/sovira/vodstore/internal/tools/prediction"
 )
 
 // Target is a running cluster whose storage nodes allow injection.
@@ -85,12 +87,13 @@ func RunLocal(ctx context.Context, s *scenario.Scenario, options LocalOptions, l
 	storageBytes = *cmp.Or(options.StorageCacheBytes, &storageBytes)
 	config := localcluster.Config{
 		Executable: options.Executable, Directory: directory, BasePort: options.BasePort, AllowInjection: true,
-		StorageNodes: len(s.ListInjections()), Gateways: s.Cluster.Gateways, Policy: s.Cluster.Policy, ExtraFlags: s.Cluster.Flags,
-		CacheBytes: *cmp.Or(options.CacheBytes, &gatewayBytes), FlashBytes: s.ScaleBytes(s.Cluster.FlashBytes),
+		StorageNodes: len(s.ListInjections()), Gateways: s.Cluster.Gateways, Policy: s.Cluster.Policy,
+		CacheBytes: *cmp.Or(options.CacheBytes, &gatewayBytes),
 	}
 	if s.HasPhysicalDisks() || options.StorageCacheBytes != nil || storageBytes > 0 {
 		config.StorageCacheBytes = &storageBytes
 	}
+	applyBudgets(s, &config)
 	config.PortCount = max(localcluster.DefaultPortCount, 2*(config.StorageNodes+config.Gateways))
 	logger.Info("starting a local cluster", "storage_nodes", config.StorageNodes, "policy", config.Policy, "logs", filepath.Join(directory, "logs"))
 	local, err := localcluster.Start(ctx, config)
@@ -110,10 +113,46 @@ func RunLocal(ctx context.Context, s *scenario.Scenario, options LocalOptions, l
 	return t.run(ctx, workload.Shard{Count: 1}, time.Time{})
 }
 
+// applyBudgets sets the flash and the budget for extra copies.
+func applyBudgets(s *scenario.Scenario, config *localcluster.Config) {
+	var fraction float64
+	fraction, config.FlashBytes = ConvertBudgets(s)
+	config.ExtraFlags = map[cluster.Role][]string{cluster.RoleController: {fmt.Sprint("--extra-copy-fraction=", fraction)}}
+	for role, flags := range s.Cluster.Flags {
+		config.ExtraFlags[role] = append(config.ExtraFlags[role], flags...)
+	}
+}
+
+// ConvertBudgets returns the --extra-copy-fraction and --flash-bytes of a cluster for s. With a history, those of
+// the file apply to the library, whose popular videos a sample over-represents (journal/library-benchmark.md).
+func ConvertBudgets(s *scenario.Scenario) (extraCopyFraction float64, flashBytes int64) {
+	isSampled := slices.ContainsFunc(s.Catalog.Groups, func(group scenario.VideoGroup) bool { return group.Sample != nil })
+	if !isSampled || s.Catalog.History == nil || !s.HasReplicas() {
+		return s.Cluster.ExtraCopyFraction, s.ScaleBytes(s.Cluster.FlashBytes)
+	}
+	layout := prediction.RankReplicas(s, workload.New(s))
+	return layout.ExtraCopyFraction, layout.FlashBytes
+}
+
+// newRemoteTrial replaces the scenario's policy with that of the running cluster.
+func newRemoteTrial(ctx context.Context, s *scenario.Scenario, target Target, logger *slog.Logger) (*trial, error) {
+	actual := *s
+	t, err := newTrial(&actual, target, logger)
+	if err != nil {
+		return nil, err
+	}
+	status, err := t.client.GetStatus(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("read the cluster's policy: %w", err)
+	}
+	actual.Cluster.Policy = status.Policy
+	return t, nil
+}
+
 // SetUp injects the scenario's service times into a running cluster and uploads the shard's videos that
 // it lacks. It leaves the nodes with extra channels, which the next Run removes.
 func SetUp(ctx context.Context, s *scenario.Scenario, target Target, shard workload.Shard, logger *slog.Logger) error {
-	t, err := newTrial(s, target, logger)
+	t, err := newRemoteTrial(ctx, s, target, logger)
 	if err != nil {
 		return err
 	}
@@ -131,17 +170,10 @@ func Run(ctx context.Context, s *scenario.Scenario, target Target, shard workloa
 	}
 	// Each shard lists the catalog, so they begin on different gateways.
 	target.Gateways = rotateGateways(target.Gateways, shard.Index)
-	t, err := newTrial(s, target, logger)
+	t, err := newRemoteTrial(ctx, s, target, logger)
 	if err != nil {
 		return nil, err
 	}
-	status, err := t.client.GetStatus(ctx)
-	if err != nil {
-		return nil, fmt.Errorf("read the cluster's policy: %w", err)
-	}
-	actual := *s
-	actual.Cluster.Policy = status.Policy
-	t.scenario = &actual
 	if startAt.IsZero() {
 		if err := t.setUp(ctx, shard); err != nil {
 			return nil, err
@@ -194,7 +226,9 @@ func (t *trial) run(ctx context.Context, shard workload.Shard, startAt time.Time
 	}
 	result := recorder.Report()
 	if shard.Index == 0 {
-		result.Cluster = &t.observed
+		if result.Cluster = &t.observed; s.HasReplicas() {
+			t.recordProblem("audit the replicas", t.auditReplicas(ctx))
+		}
 	}
 	result.Evaluate()
 	return result, nil

@@ -8,6 +8,8 @@ type Cluster struct {
 	SetupSeconds      float64  `json:"setup_seconds"`
 	CacheBytes        int64    `json:"cache_bytes"`
 	StorageCacheBytes int64    `json:"storage_cache_bytes"`
+	// Replicas is nil unless the set-up has waited for read replicas.
+	Replicas *Replicas `json:"replicas,omitempty"`
 	// Samples has one row for each answered poll, warm-up included.
 	Samples []Sample `json:"samples"`
 	Servers []Server `json:"servers"`
@@ -45,6 +47,10 @@ type Server struct {
 	ReadsPerSecond          float64          `json:"reads_per_second"`
 	DiskOperationsPerSecond float64          `json:"disk_operations_per_second"`
 	DiskBytesPerSecond      float64          `json:"disk_read_bytes_per_second"`
+	// ServedBytes, ServedFlashBytes and ServedCacheBytes are the increases of the node's counters.
+	ServedBytes      uint64 `json:"served_bytes"`
+	ServedFlashBytes uint64 `json:"served_flash_bytes"`
+	ServedCacheBytes uint64 `json:"served_cache_bytes"`
 	// Utilization is the mean of the busy fractions that the node reported.
 	Utilization float64 `json:"utilization"`
 }

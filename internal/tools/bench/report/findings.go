@@ -16,11 +16,12 @@ var tailLatencies = []time.Duration{100 * time.Millisecond, 250 * time.Milliseco
 // Findings are derived from the cluster's samples by Evaluate.
 type Findings struct {
 	// ReadsPerSegment is 8 without hedges, copies, coalescing and cache hits.
-	ReadsPerSegment     float64 `json:"fragment_reads_per_segment"`
-	OperationsPerPlayed float64 `json:"disk_operations_per_played_segment"`
-	DiskMSPerPlayed     float64 `json:"disk_ms_per_played_segment"`
-	DiskBytesPerPlayed  float64 `json:"disk_bytes_per_played_segment"`
-	// CountsPerPlayed has the gateway counters of playedCounterNames, for each played segment.
+	ReadsPerSegment     float64   `json:"fragment_reads_per_segment"`
+	OperationsPerPlayed float64   `json:"disk_operations_per_played_segment"`
+	DiskMSPerPlayed     float64   `json:"disk_ms_per_played_segment"`
+	DiskBytesPerPlayed  float64   `json:"disk_bytes_per_played_segment"`
+	HitRatios           HitRatios `json:"hit_ratios"`
+	// CountsPerPlayed has the counts of playedCounters, for each played segment.
 	CountsPerPlayed       map[string]float64 `json:"counts_per_played_segment,omitempty"`
 	DiskBytesPerDelivered float64            `json:"disk_bytes_per_delivered_byte"`
 	StoredRatio           float64            `json:"stored_bytes_per_uploaded_byte"`

@@ -9,6 +9,7 @@ import (
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/model"
+	"github.com/sovira/vodstore/internal/model/policy"
 	"github.com/sovira/vodstore/internal/platform/bytesize"
 )
 
@@ -48,6 +49,20 @@ func (s *Scenario) ListInjections() []api.Injection {
 
 // HasPhysicalDisks reports whether the disks charge for operations and bytes, and not for fragments.
 func (s *Scenario) HasPhysicalDisks() bool { return s.Fleet[0].BytesPerSecond > 0 }
+
+// HasReplicas reports whether the run begins with read replicas.
+func (s *Scenario) HasReplicas() bool {
+	parsed, _ := policy.Parse(s.Cluster.Policy) // Validate reports the error.
+	return s.WaitForReplicas && parsed.Replicas && s.Cluster.ExtraCopyFraction > 0
+}
+
+// ComputeDisk returns the model of the group's mean physical disk, with scaled bytes and without seek order.
+func (s *Scenario) ComputeDisk(group ServerGroup) model.Disk {
+	return model.Disk{
+		Positioning:    model.Service{Channels: 1, Shift: (group.Fastest + group.Slowest).Seconds() / 2, HiccupProbability: group.HiccupProbability, Hiccup: group.Hiccup.Seconds()},
+		SecondsPerByte: 1 / float64(s.ScaleBytes(group.BytesPerSecond)),
+	}
+}
 
 // CountDisks returns the number of channels in the fleet.
 func (s *Scenario) CountDisks() (diskCount int) {

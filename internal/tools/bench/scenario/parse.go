@@ -16,8 +16,10 @@ import (
 
 const (
 	// PacedBuffer is the buffer of the default player.
-	PacedBuffer     = 30 * time.Second
-	maxExtendsDepth = 8
+	PacedBuffer = 30 * time.Second
+	// DefaultExtraCopyFraction is the default of the controller's --extra-copy-fraction.
+	DefaultExtraCopyFraction = 0.05
+	maxExtendsDepth          = 8
 )
 
 // Load reads and validates the scenario file at path, with the files that it extends. Each override
@@ -62,7 +64,7 @@ func readLayers(path string, depth int) (layers [][]byte, err error) {
 func Parse(layers ...[]byte) (*Scenario, error) {
 	parsed := &Scenario{
 		Seed: 1, ByteScale: 1, Preroll: 5 * time.Second, Warmup: PacedBuffer, Duration: 45 * time.Second,
-		Cluster: Cluster{Policy: "full", Gateways: 2}, Catalog: Catalog{SegmentBytes: 8192}, Players: []Player{{}},
+		Cluster: Cluster{Policy: "full", Gateways: 2, ExtraCopyFraction: DefaultExtraCopyFraction}, Catalog: Catalog{SegmentBytes: 8192}, Players: []Player{{}},
 	}
 	for _, text := range layers {
 		if err := parsed.decodeLayer(text); err != nil {

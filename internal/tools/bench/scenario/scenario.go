@@ -28,6 +28,8 @@ type Scenario struct {
 	Ramp time.Duration `yaml:"ramp"`
 	// InitialBuffer limits the buffers of the initial population until their first seek, unless it is 0.
 	InitialBuffer time.Duration `yaml:"initial_buffer"`
+	// WaitForReplicas makes the set-up load Catalog.History and wait until the read replicas are built.
+	WaitForReplicas bool `yaml:"wait_for_replicas"`
 
 	Cluster Cluster       `yaml:"cluster"`
 	Fleet   []ServerGroup `yaml:"fleet"`
@@ -69,6 +71,8 @@ type Cluster struct {
 	// MemoryPerViewer is divided among the storage nodes, except for GatewayMemoryShare of it.
 	MemoryPerViewer    bytesize.Size `yaml:"memory_per_viewer"`
 	GatewayMemoryShare float64       `yaml:"gateway_memory_share"`
+	// ExtraCopyFraction is the budget for replicas and extra copies, as a fraction of the stored bytes.
+	ExtraCopyFraction float64 `yaml:"extra_copy_fraction"`
 	// NoInjection means that Fleet describes the real disks of a running cluster.
 	NoInjection bool                      `yaml:"no_injection"`
 	Flags       map[cluster.Role][]string `yaml:"flags"`
@@ -117,6 +121,17 @@ type Catalog struct {
 	Ladder   *Ladder      `yaml:"ladder"`
 	Groups   []VideoGroup `yaml:"groups"`
 	Drift    Drift        `yaml:"drift"`
+	History  *History     `yaml:"history"`
+}
+
+// History is the view counts of the week before the run, which are drawn at random.
+type History struct {
+	// ViewsPerVideo is their mean over the library.
+	ViewsPerVideo float64 `yaml:"views_per_video"`
+	// Drift is the standard deviation of the logarithm of a video's popularity then over that in the run.
+	Drift float64 `yaml:"drift"`
+	// NewShare of the videos, whatever their popularity, have no views.
+	NewShare float64 `yaml:"new_share"`
 }
 
 // Bitrate has a relative share of the videos, or of a ladder's viewers.

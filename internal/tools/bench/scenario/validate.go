@@ -99,6 +99,8 @@ func (s *Scenario) Validate() error {
 	checkRange(&p, "cluster.gateways", s.Cluster.Gateways, 1, 100)
 	checkRange(&p, "cluster.cache_fraction", s.Cluster.CacheFraction, 0, 1)
 	checkRange(&p, "cluster.gateway_memory_share", s.Cluster.GatewayMemoryShare, 0, 1)
+	checkRange(&p, "cluster.extra_copy_fraction", s.Cluster.ExtraCopyFraction, 0, 10)
+	p.require(!s.WaitForReplicas || s.HasPhysicalDisks(), "wait_for_replicas needs a fleet with bytes_per_second")
 	if _, err := policy.Parse(s.Cluster.Policy); err != nil {
 		p = append(p, err)
 	}
@@ -137,6 +139,11 @@ func (s *Scenario) validateCatalog(p *problems) {
 	if s.Catalog.Drift != (Drift{}) {
 		checkRange(p, "catalog.drift.interval", s.Catalog.Drift.Interval, time.Second, maxDuration)
 		checkRange(p, "catalog.drift.ranks", s.Catalog.Drift.Ranks, 1, 10_000_000)
+	}
+	if history := s.Catalog.History; history != nil {
+		checkRange(p, "catalog.history.views_per_video", history.ViewsPerVideo, 1e-3, 1e9)
+		checkRange(p, "catalog.history.drift", history.Drift, 0, 5)
+		checkRange(p, "catalog.history.new_share", history.NewShare, 0, 1)
 	}
 	checkRange(p, "downloads", s.Downloads, 0, 1000)
 	if s.Uploads != (Uploads{}) {

@@ -25,6 +25,9 @@ type Video struct {
 	SegmentCount int
 	// Renditions has one entry, or a ladder's rungs in ascending order followed by its audio.
 	Renditions []Rendition
+	// StartShare is the video's share of the ordinary starts. It receives those of Weight videos of
+	// the fleet's part of the library, which is 1 unless it is in the tail of a scenario.Sample.
+	StartShare, Weight float64
 }
 
 // Rendition is a sequence of segments of equal size.
@@ -40,7 +43,7 @@ func NewVideo(s *scenario.Scenario, name string, length time.Duration) *Video {
 }
 
 func newVideoAtQuantile(s *scenario.Scenario, name string, length time.Duration, bitrateQuantile float64) *Video {
-	created := &Video{ID: GetIDPrefix(s) + name, SegmentCount: scenario.CountSegments(length)}
+	created := &Video{ID: GetIDPrefix(s) + name, SegmentCount: scenario.CountSegments(length), Weight: 1}
 	addRendition := func(segmentBytes int) {
 		seed := xxh3.HashString(created.ID) + uint64(len(created.Renditions))
 		created.Renditions = append(created.Renditions, Rendition{segmentBytes, int(s.ScaleBytes(initSegmentBytes)), seed})

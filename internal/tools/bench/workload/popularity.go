@@ -29,6 +29,13 @@ func (d distribution) findIndex(quantile float64) int {
 	return index
 }
 
+func (d distribution) getShare(index int) float64 {
+	if index == 0 {
+		return d[0] / d[len(d)-1]
+	}
+	return (d[index] - d[index-1]) / d[len(d)-1]
+}
+
 func (d distribution) drawIndex(random *rand.Rand) int { return d.findIndex(random.Float64()) }
 
 func newBitrateDistribution(s *scenario.Scenario) distribution {
@@ -93,11 +100,12 @@ func (w *Workload) drawVideo(random *rand.Rand, arrival time.Duration) *Video {
 }
 
 // rotateTail reassigns the sessions of tail, in the order of their starts, to its videos of the same
-// length and bitrate in turn. Each shard begins at another video.
-func rotateTail(tail []*Video, sessions []*Session, shard Shard) {
+// length and bitrate in turn. Their order is unrelated to their ranks, and each shard begins at another video.
+func rotateTail(tail []*Video, sessions []*Session, shard Shard, random *rand.Rand) {
 	getClass := func(member *Video) [2]int { return [2]int{member.SegmentCount, member.Renditions[0].SegmentBytes} }
 	classes, useCounts, isInTail := map[[2]int][]*Video{}, map[[2]int]int{}, map[*Video]bool{}
-	for _, member := range tail {
+	for _, index := range random.Perm(len(tail)) {
+		member := tail[index]
 		classes[getClass(member)], isInTail[member] = append(classes[getClass(member)], member), true
 	}
 	// getOrigin returns the time at which the viewer played, or would have played, the first segment.

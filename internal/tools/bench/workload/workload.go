@@ -69,6 +69,7 @@ func New(s *scenario.Scenario) *Workload {
 		videos := newGroupVideos(s, groupIndex)
 		w.Videos, w.groupVideos = append(w.Videos, videos...), append(w.groupVideos, videos)
 		w.popularity = append(w.popularity, newPopularity(group))
+		w.assignWeights(groupIndex)
 		for _, length := range group.ListLengths() {
 			w.longestSession = max(w.longestSession, length.Length, maxWatchTimeFactor*s.Behavior.WatchTime)
 		}
@@ -128,7 +129,7 @@ func (w *Workload) ListSessions(shard Shard, end time.Duration) []*Session {
 	}
 	for index, group := range s.Catalog.Groups {
 		if group.Sample != nil {
-			rotateTail(w.groupVideos[index][group.Sample.Head:], sessions, shard)
+			rotateTail(w.groupVideos[index][group.Sample.Head:], sessions, shard, rand.New(rand.NewPCG(s.Seed, uint64(index))))
 		}
 	}
 	slices.SortStableFunc(sessions, func(a, b *Session) int { return cmp.Compare(a.Arrival, b.Arrival) })

@@ -1,0 +1,101 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/internal/platform/wait"
+	"github.com/sovira/vodstore/internal/tools/bench/report"
+)
+
+const (
+	// replicaTimeout is how long the set-up waits while the replicas make no progress.
+	replicaTimeout     = 3 * time.Minute
+	replicaLogInterval = 15 * time.Second
+	// measuredShare of the nodes must have fitted a transfer rate before the replicas are ranked.
+	measuredShare = 0.75
+	// budgetTolerance allows for the error of converting the library's budget to that of its sample.
+	budgetTolerance = 1.05
+)
+
+// buildReplicas loads the history and waits until replicas and flash match it. The controller creates
+// replicas only after the nodes have measured seeks, so the service times apply until then. Without
+// them, building takes seconds and not the better part of an hour.
+func (t *trial) buildReplicas(ctx context.Context) error {
+	if t.scenario.Catalog.History != nil {
+		if err := t.client.LoadViewCounts(ctx, t.workload.DrawViewCounts()); err != nil {
+			return fmt.Errorf("load view counts: %w", err)
+		}
+	}
+	var previous api.ReplicaStatus
+	var loggedAt time.Time
+	isMeasured := false
+	for progressAt := time.Now(); time.Since(progressAt) < replicaTimeout; wait.Sleep(ctx, time.Second) {
+		if !isMeasured {
+			if err := t.measureDisks(ctx); err != nil {
+				return err
+			}
+		}
+		status, err := t.client.GetStatus(ctx)
+		if err != nil {
+			return err
+		}
+		current := status.Replicas
+		if isMeasured = current.Detail == ""; isMeasured && current.Converged {
+			return nil
+		}
+		if current.Bytes > previous.Bytes || current.FlashPendingBytes < previous.FlashPendingBytes {
+			progressAt = time.Now()
+		}
+		if previous = current; time.Since(loggedAt) > replicaLogInterval {
+			loggedAt = time.Now()
+			t.logger.Info("building replicas", "count", current.Count, "bytes", current.Bytes, "budget_bytes", current.BudgetBytes, "flash_pending_bytes", current.FlashPendingBytes)
+		}
+	}
+	return fmt.Errorf("the replicas have made no progress for %v (a release without them needs wait_for_replicas: false): %+v", replicaTimeout, previous)
+}
+
+// measureDisks injects the service times until most nodes have fitted them and the controller has their models.
+func (t *trial) measureDisks(ctx context.Context) error {
+	if err := t.injectServiceTimes(ctx, 1); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, replicaTimeout)
+	defer cancel()
+	for measuredCount := 0; float64(measuredCount) < measuredShare*float64(len(t.fleet)); wait.Sleep(ctx, planDelay) {
+		nodes, err := t.client.ListNodes(ctx)
+		if err != nil {
+			return fmt.Errorf("wait for the disks' models, of which %d of %d are fitted: %w", measuredCount, len(t.fleet), err)
+		}
+		measuredCount = 0
+		for _, node := range nodes {
+			// Until a node has applied the injection, it reports its real disk, which is much faster.
+			if rate := node.ServiceModel.BytesPerSecond; rate > 0 && (node.Injection == nil || rate < 2*node.Injection.BytesPerSecond) {
+				measuredCount++
+			}
+		}
+	}
+	return t.injectForSetUp(ctx)
+}
+
+// auditReplicas fails the trial if the library that the catalog stands for would exceed the scenario's budget.
+func (t *trial) auditReplicas(ctx context.Context) error {
+	records, err := t.listRecords(ctx)
+	if err != nil {
+		return err
+	}
+	var replicaBytes, storedBytes, libraryReplicaBytes, libraryBytes float64
+	for _, member := range t.workload.Videos {
+		replicas, stored := float64(records[member.ID].ReplicaBytes), float64(member.CountStoredBytes())
+		replicaBytes, storedBytes = replicaBytes+replicas, storedBytes+stored
+		libraryReplicaBytes, libraryBytes = libraryReplicaBytes+member.Weight*replicas, libraryBytes+member.Weight*stored
+	}
+	audited := &report.Replicas{Fraction: replicaBytes / storedBytes, LibraryFraction: libraryReplicaBytes / libraryBytes}
+	t.observe(func(observed *report.Cluster) { observed.Replicas = audited })
+	if budget := t.scenario.Cluster.ExtraCopyFraction; audited.LibraryFraction > budgetTolerance*budget {
+		return fmt.Errorf("they take %.4f of the library's stored bytes, expected at most extra_copy_fraction %v", audited.LibraryFraction, budget)
+	}
+	return nil
+}

@@ -1,0 +1,88 @@
+package prediction
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/sovira/vodstore/internal/format/erasure"
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/model"
+	"github.com/sovira/vodstore/internal/model/replica"
+	"github.com/sovira/vodstore/internal/tools/bench/scenario"
+	"github.com/sovira/vodstore/internal/tools/bench/workload"
+)
+
+// ReplicaLayout is what the controller's ranking gives a scenario's videos when the whole library
+// competes for the scenario's budgets.
+type ReplicaLayout struct {
+	// ExtraCopyFraction and FlashBytes, which is scaled and for each server, are the budgets that give
+	// the same result on a cluster that stores only the scenario's videos.
+	ExtraCopyFraction float64
+	FlashBytes        int64
+
+	ranges []rankedRange
+}
+
+// rankedRange is a range of a video. Its objects count the segments of one rendition after another.
+type rankedRange struct {
+	replica.Range
+	video                 *workload.Video
+	views                 float64
+	hasReplica, isOnFlash bool
+}
+
+// RankReplicas applies the controller's model to the scenario's history.
+func RankReplicas(s *scenario.Scenario, generated *workload.Workload) ReplicaLayout {
+	layout, serverCount := ReplicaLayout{ranges: listRanges(s, generated)}, float64(len(s.ListInjections()))
+	var sampleBytes, libraryBytes float64
+	for _, member := range generated.Videos {
+		sampleBytes += float64(member.CountStoredBytes())
+		libraryBytes += member.Weight * float64(member.CountStoredBytes())
+	}
+	replicas := selectBest(layout.ranges, s.Cluster.ExtraCopyFraction*libraryBytes, func(r rankedRange) float64 { return r.views * r.Gain })
+	for index := range replicas {
+		replicas[index].hasReplica = true
+		layout.ExtraCopyFraction += float64(replicas[index].Bytes) / sampleBytes
+	}
+	onFlash := selectBest(replicas, serverCount*float64(s.ScaleBytes(s.Cluster.FlashBytes)), func(r rankedRange) float64 { return r.views * r.FlashGain })
+	for index := range onFlash {
+		onFlash[index].isOnFlash = true
+		layout.FlashBytes += onFlash[index].Bytes
+	}
+	layout.FlashBytes /= int64(serverCount)
+	return layout
+}
+
+func listRanges(s *scenario.Scenario, generated *workload.Workload) (ranked []rankedRange) {
+	counts := generated.DrawViewCounts()
+	gains := replica.NewModel(s.ComputeDisk(s.Fleet[0]), &model.ViewingProfile{}, counts.BitrateShares)
+	for videoIndex, member := range generated.Videos {
+		var runs []video.Run
+		for index, rendition := range member.Renditions {
+			runs = append(runs, video.Run{
+				Segments:     video.ObjectRange{First: uint32(index * member.SegmentCount), Count: uint32(member.SegmentCount)},
+				SegmentBytes: uint32(rendition.SegmentBytes + erasure.BlockHeaderSize), IsAuxiliary: member.IsLadder() && index == len(member.Renditions)-1,
+			})
+		}
+		views := replica.PriorViews
+		if counts.Views != nil {
+			views += counts.Views[videoIndex].Views
+		}
+		for _, part := range gains.AppendRanges(nil, runs, time.Duration(member.SegmentCount)*video.SegmentDuration) {
+			ranked = append(ranked, rankedRange{Range: part, video: member, views: views})
+		}
+	}
+	return ranked
+}
+
+// selectBest sorts ranges by descending score, and returns those that fit in budgetBytes of the library.
+func selectBest(ranges []rankedRange, budgetBytes float64, getScore func(rankedRange) float64) []rankedRange {
+	slices.SortFunc(ranges, func(a, b rankedRange) int { return cmp.Compare(getScore(b), getScore(a)) })
+	for index, next := range ranges {
+		if budgetBytes -= next.video.Weight * float64(next.Bytes); budgetBytes < 0 {
+			return ranges[:index]
+		}
+	}
+	return ranges
+}

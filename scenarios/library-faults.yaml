@@ -1,0 +1,9 @@
+# hard-disk-library.yaml with a paused server, a slow disk, a lost gateway, and a rolling restart of all storage nodes.
+extends: hard-disk-library.yaml
+viewers_per_disk: 100
+duration: 330s
+faults:
+  - {at: 0s, duration: 45s, action: pause, target: hottest}
+  - {at: 60s, duration: 45s, action: slow, target: hottest, factor: 10}
+  - {at: 120s, duration: 45s, action: kill, target: gateway}
+  - {at: 180s, duration: 144s, action: restart, target: storage, count: 24}
