@@ -31,6 +31,7 @@ import (
 // The flags of BenchmarkCatalog.
 var (
 	scaleRecords     = flag.Int("records", 200_000, "number of records")
+	scaleReplicas    = flag.Bool("replicas", false, "give each record the 6 runs of a ladder, and 3 read replicas")
 	scalePhases      = flag.String("phases", "load,steady,scan,node-scan,list,compact,backup,restart,kill", "phases to run, in order; see BenchmarkCatalog")
 	scaleSteady      = flag.Duration("steady", 130*time.Second, "duration of the phase steady, and 4 times that of list")
 	scaleClients     = flag.Int("clients", 16, "number of catalog clients, each with its own connections, that share the load")
@@ -61,7 +62,23 @@ func newScaleRecord(index int) *video.Record {
 	for fragment := range record.Homes {
 		record.Homes[fragment].Node = getHomeNode(hash, fragment)
 	}
+	if *scaleReplicas {
+		addReplicas(record)
+	}
 	return record
+}
+
+func addReplicas(record *video.Record) {
+	placement := &video.Placement{}
+	var head []video.ObjectRange
+	for index := range uint32(6) {
+		placement.Runs = append(placement.Runs, video.Run{Segments: video.ObjectRange{First: 121 * index, Count: 120}, SegmentBytes: 2_500_000})
+		head = append(head, video.ObjectRange{First: 121 * index, Count: 8})
+	}
+	for index, ranges := range [][]video.ObjectRange{head, {{First: 129, Count: 16}}, {{First: 145, Count: 40}}} {
+		placement.Extras = append(placement.Extras, video.NewReplica(record.Homes[index].Node, video.NewReplicaID(), ranges...))
+	}
+	record.ReplicaSection = catalog.EncodeReplicaSection(placement)
 }
 
 func isOnLostServer(record *video.Record) bool {

@@ -17,11 +17,12 @@ const (
 	maxConcurrentTasks                                  = 512
 )
 
-// fleetSummary describes the storage nodes that are up.
+// fleetSummary describes the storage nodes. The counts and the means are of those that are up.
 type fleetSummary struct {
-	nodeCount, diskCount int
-	flashBytes           int64
-	utilization          float64
+	nodeCount, diskCount         int
+	fullNodeCount, lostNodeCount int
+	flashBytes                   int64
+	utilization                  float64
 	// disk averages the nodes that ask for windows, and prefersWindows means that most nodes do.
 	disk           model.Disk
 	prefersWindows bool
@@ -32,11 +33,15 @@ func countDisks(server *health.Server) int { return max(len(server.Status.Queues
 func summarizeFleet(view *health.View) (fleet fleetSummary) {
 	var slowDisks []model.Disk
 	for _, server := range view.Registered {
+		if fleet.flashBytes += server.Status.FlashBytes; isFull(server) {
+			fleet.fullNodeCount++
+		} else if server.Level == health.Lost || server.IsLeaving() {
+			fleet.lostNodeCount++
+		}
 		if !server.IsUp() {
 			continue
 		}
 		fleet.nodeCount, fleet.diskCount = fleet.nodeCount+1, fleet.diskCount+countDisks(server)
-		fleet.flashBytes += server.Status.FlashBytes
 		fleet.utilization += server.Status.Utilization / float64(view.UpCount)
 		if server.Status.PrefersWindows {
 			slowDisks = append(slowDisks, server.Status.Model)

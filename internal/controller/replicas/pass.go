@@ -2,6 +2,7 @@ package replicas
 
 import (
 	"context"
+	"encoding/binary"
 	"math"
 	"sync"
 
@@ -11,8 +12,12 @@ import (
 	"github.com/sovira/vodstore/internal/model/replica"
 )
 
-// rankedFraction of the budget is given out by a pass. The rest is for the uploads and the rising videos until the next one.
-const rankedFraction = 0.99
+const (
+	// rankedFraction of the budget is given out by a pass. The rest is for the uploads and the rising videos until the next one.
+	rankedFraction = 0.99
+	// After n times sampleStep versions, the first scan ranks only 1 in n+1 of those with under maxSampledViews: 1.5 of 40 million.
+	sampleStep, maxSampledViews = 1 << 18, 500
+)
 
 // assessedVersion is a placement with its estimates. ranges is valid only during a visit.
 type assessedVersion struct {
@@ -47,6 +52,12 @@ func (t *catalogTotals) addVersion(ranked *ranking, version assessedVersion) {
 	if t.storedBytes += video.TotalFragments * version.FragmentBytes; !needsRuns(version.Placement) {
 		t.rankedBytes += video.TotalFragments * version.FragmentBytes
 	}
+	weight := int64(1 + t.versionCount/sampleStep)
+	if version.views >= maxSampledViews {
+		weight = 1
+	} else if int64(binary.LittleEndian.Uint32(version.Version[4:]))%weight != 0 {
+		return
+	}
 	var headScores [maxCopyCount]float64
 	ranked.visitCandidates(version.Placement, version.ranges, version.views, func(next candidate) {
 		if next.IsHead {
@@ -54,6 +65,7 @@ func (t *catalogTotals) addVersion(ranked *ranking, version assessedVersion) {
 		} else {
 			next.Bytes += video.ReplicaHeaderBytes
 		}
+		next.Bytes *= weight
 		if t.scores.addBytes(next.score, next.Bytes); next.copyIndex > 0 {
 			return
 		}
@@ -62,7 +74,7 @@ func (t *catalogTotals) addVersion(ranked *ranking, version assessedVersion) {
 		}
 	})
 	for _, score := range headScores {
-		t.scores.addBytes(score, video.ReplicaHeaderBytes)
+		t.scores.addBytes(score, weight*video.ReplicaHeaderBytes)
 	}
 }
 

@@ -47,7 +47,7 @@ func (q *taskQueue) update(edit func()) {
 
 func (q *taskQueue) pushUrgent(reference video.Reference) {
 	q.update(func() {
-		if len(q.urgent) < maxUrgentTasks {
+		if len(q.urgent) < maxUrgentTasks && !q.running[reference.ID] {
 			q.urgent = append(q.urgent, reference)
 		}
 	})

@@ -19,7 +19,7 @@ func (o *Optimizer) watchUploads(ctx context.Context, shardIndex int) {
 	var pacer loop.Pacer
 	var seen map[video.Version]bool
 	wait.Repeat(ctx, time.Second, func() {
-		if o.getState().obstacle != "" || !pacer.HasWaited(loop.BackgroundFactor) {
+		if o.fleet.Load().obstacle != "" || !pacer.HasWaited(loop.BackgroundFactor) {
 			return
 		}
 		pacer.Start(loop.Progress{})
@@ -37,13 +37,20 @@ func (o *Optimizer) watchUploads(ctx context.Context, shardIndex int) {
 	})
 }
 
+// ReportChange queues a popular version whose placement has changed, so that a lost replica is made again before the next pass.
+func (o *Optimizer) ReportChange(placement *video.Placement) {
+	if o.fleet.Load().obstacle == "" && o.popularity.estimateViews(&placement.Record, o.lastPass.Load().ranking.videoCount) >= minRisingViews {
+		o.queue.pushUrgent(placement.Reference())
+	}
+}
+
 // runTasks starts queued tasks until ctx ends, and waits for them.
 func (o *Optimizer) runTasks(ctx context.Context) {
 	var group sync.WaitGroup
 	defer group.Wait()
 	for ctx.Err() == nil {
-		if current := o.getState(); current.ranking.model != nil {
-			if reference, found := o.queue.startTask(current.taskLimit); found {
+		if o.lastPass.Load().ranking.model != nil {
+			if reference, found := o.queue.startTask(o.fleet.Load().taskLimit); found {
 				group.Go(func() {
 					defer o.queue.finishTask(reference)
 					if err := o.runTask(ctx, reference); !errors.Is(err, catalog.ErrNotFound) {
@@ -70,19 +77,20 @@ func (o *Optimizer) loadPlacement(ctx context.Context, reference video.Reference
 
 // runTask reloads the version and decides again, so a stale task costs only time.
 func (o *Optimizer) runTask(ctx context.Context, reference video.Reference) error {
-	current, view := o.getState(), o.config.Fleet.GetView()
+	view := o.config.Fleet.GetView()
 	placement, err := o.loadPlacement(ctx, reference)
 	if err != nil || !isReadable(placement, view) {
 		return err
 	}
-	if needsRuns(placement) && current.obstacle == "" {
+	if needsRuns(placement) && o.fleet.Load().obstacle == "" {
 		if placement, err = o.config.Mover.StoreRuns(ctx, placement); err != nil {
 			return err
 		}
 	}
-	ranked := current.ranking
+	last := o.lastPass.Load()
+	ranked := last.ranking
 	version := assessedVersion{placement, ranked.listRanges(nil, placement), o.popularity.estimateViews(&placement.Record, ranked.videoCount)}
-	if current.rankedLoadCount != o.loadCount.Load() {
+	if last.conditions.loadCount != o.loadCount.Load() {
 		return nil // The threshold belongs to other counts.
 	}
 	planned := ranked.planChanges(placement, version.ranges, version.views, func(stored video.Copy) bool { return isFull(view.Get(stored.Node)) })
@@ -92,7 +100,7 @@ func (o *Optimizer) runTask(ctx context.Context, reference video.Reference) erro
 		}
 	}
 	for _, next := range planned.additions {
-		if o.getState().obstacle != "" {
+		if o.fleet.Load().obstacle != "" {
 			break
 		}
 		if err := o.addReplica(ctx, ranked, &version, next); err != nil {
@@ -115,7 +123,7 @@ func (o *Optimizer) addReplica(ctx context.Context, ranked *ranking, version *as
 	added := ranked.convertUsage(estimateUsage(version.Placement, version.ranges, version.views, next.target))
 	target := next.target
 	target.ID = video.NewReplicaID()
-	if target.Node = o.accounts.reserveNode(o.config.Fleet.GetView(), o.getState().fleet.disk, version.Placement, next, added, ranked.budgetBytes); target.Node == 0 {
+	if target.Node = o.accounts.reserveNode(o.config.Fleet.GetView(), o.fleet.Load().disk, version.Placement, next, added, ranked.budgetBytes); target.Node == 0 {
 		return nil
 	}
 	err := o.config.Mover.CreateCopy(ctx, mover.Job{Purpose: mover.PurposeReplica, Placement: version.Placement, Target: target})

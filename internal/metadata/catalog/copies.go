@@ -178,7 +178,7 @@ func (e *placementEditor) addCopy(edit Edit) error {
 
 func (e *placementEditor) buildChange(graceEnd time.Time) *change {
 	if e.needsGeneration || e.extrasChanged {
-		e.Generation, e.ReplicaSection = e.Generation+1, encodeReplicaSection(&e.Placement)
+		e.Generation, e.ReplicaSection = e.Generation+1, EncodeReplicaSection(&e.Placement)
 		e.operations = append(e.operations, putRecord(&e.Record))
 	}
 	if fragments := slices.DeleteFunc(slices.Clone(e.Extras), video.Copy.IsReplica); e.extrasChanged && len(fragments) > 0 {

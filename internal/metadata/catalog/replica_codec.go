@@ -19,8 +19,8 @@ import (
 //	for each replica: its node, its ID, and the length of its object set, which follows
 const replicaSectionFlag = 0x10
 
-// encodeReplicaSection returns about 6 bytes for each run, and 8 for each replica plus 2 for each of its ranges.
-func encodeReplicaSection(placement *video.Placement) string {
+// EncodeReplicaSection returns about 6 bytes for each run, and 8 for each replica plus 2 for each of its ranges.
+func EncodeReplicaSection(placement *video.Placement) string {
 	if placement.Runs == nil && !slices.ContainsFunc(placement.Extras, video.Copy.IsReplica) {
 		return ""
 	}

@@ -1,0 +1,94 @@
+package replicas
+
+import (
+	"math"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/sovira/vodstore/internal/controller/health"
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/model"
+	"github.com/sovira/vodstore/internal/model/cluster"
+	"github.com/sovira/vodstore/internal/rpc/control"
+)
+
+func newView(nodeCount int) *health.View {
+	view := &health.View{ByID: make([]health.Server, nodeCount+1), UpCount: nodeCount}
+	for id := 1; id <= nodeCount; id++ {
+		server := &view.ByID[id]
+		server.Node, server.Level = cluster.Node{ID: video.NodeID(id), Mode: cluster.ModeActive}, health.Up
+		server.Status = control.StorageStatus{Model: hardDisk, PrefersWindows: true, StoredBytes: 1e9, FreeBytes: 1e9, Disks: []control.DiskStatus{{FreeBytes: 1e9}}}
+		view.Registered = append(view.Registered, server)
+	}
+	return view
+}
+
+func setFreeBytes(server *health.Server, freeBytes int64) {
+	server.Status.FreeBytes, server.Status.Disks[0].FreeBytes = freeBytes, freeBytes
+}
+
+func placeReplicas(view *health.View, count int, added nodeUsage, budgetBytes int64) map[video.NodeID]nodeUsage {
+	a := accounts{random: rand.New(rand.NewPCG(1, 1))}
+	for range count {
+		if node := a.reserveNode(view, hardDisk, &video.Placement{}, addition{target: video.NewReplica(0, 0, video.ObjectRange{Count: 1})}, added, budgetBytes); node != 0 {
+			a.endReservation(node, added, true)
+		}
+	}
+	return a.used.nodes
+}
+
+func TestLoadFollowsSpeedAndAvoidsNodesThatAreFilling(t *testing.T) {
+	view := newView(5)
+	view.ByID[2].Status.Model = model.Disk{Positioning: model.Service{Shift: 0.024}, SecondsPerByte: 2 * hardDisk.SecondsPerByte}
+	view.ByID[3].Status.Queues = make([]model.DiskLoad, 2)
+	setFreeBytes(&view.ByID[4], 3e7)
+	setFreeBytes(&view.ByID[5], 1e7)
+	used := placeReplicas(view, 700, nodeUsage{count: 1, bytes: 1000, diskLoad: 1}, math.MaxInt64)
+	require.Equal(t, []int64{200, 100, 400, 0, 0}, []int64{used[1].count, used[2].count, used[3].count, used[4].count, used[5].count})
+	require.Equal(t, []bool{false, true}, []bool{isFull(&view.ByID[4]), isFull(&view.ByID[5])})
+}
+
+func TestFlashFillsEvenlyWithinTheBudget(t *testing.T) {
+	view := newView(3)
+	view.ByID[1].Status.FlashBytes, view.ByID[2].Status.FlashBytes = 1e6, 3e6
+	used := placeReplicas(view, 500, nodeUsage{count: 1, bytes: 1000, flashBytes: 1000}, 400_000)
+	require.Equal(t, []int64{100, 300, 0}, []int64{used[1].count, used[2].count, used[3].count})
+}
+
+func TestFlashKeepsAssignedReplicasAgainstSlightlyBetterOnes(t *testing.T) {
+	o := New(Config{})
+	assign := func(scores ...float64) (ids []video.CopyID) {
+		list := &flashList{capacityBytes: 20}
+		for id, score := range scores {
+			o.offerToFlash(list, 1, video.CopyKey{ID: video.CopyID(id)}, usage{bytes: 10, flashScore: score})
+		}
+		o.flash.setLists(map[video.NodeID]*flashList{1: list})
+		for _, key := range o.flash.getAssignment(1).keys {
+			ids = append(ids, key.ID)
+		}
+		return ids
+	}
+	require.Empty(t, assign(0, 0), "no evidence")
+	require.Equal(t, []video.CopyID{5, 0}, assign(4, 1, 2, 3, 1, 9))
+	require.Equal(t, []video.CopyID{5, 0}, assign(4, 5, 5, 5, 5, 9))
+	require.Equal(t, []video.CopyID{5, 2}, assign(4, 5, 8.5, 5, 5, 9))
+}
+
+func TestReplicasNeedSeeksAndUpgradedNodes(t *testing.T) {
+	view := newView(3)
+	for _, server := range view.Registered {
+		server.Status.Model.Positioning = model.Service{Shift: 0.0001, HiccupProbability: 0.01, Hiccup: 0.4}
+	}
+	flash, disks := summarizeFleet(view), summarizeFleet(newView(3))
+	require.Equal(t, []bool{false, true}, []bool{flash.isSeeking(), disks.isSeeking()})
+
+	o := New(Config{IsEnabled: true, BudgetFraction: 0.05, IsRecovering: func() bool { return false }})
+	require.Contains(t, o.findObstacle(&flash), "no seeks")
+	o.popularity.setDisk(disks.disk)
+	o.SetNodes([]cluster.Node{{FormatLevel: cluster.FormatLevel}, {Name: "old", Role: cluster.RoleGateway, FormatLevel: cluster.ConversionFormatLevel}})
+	require.Contains(t, o.findObstacle(&disks), `gateway "old"`)
+	o.SetNodes([]cluster.Node{{FormatLevel: cluster.FormatLevel}})
+	require.Empty(t, o.findObstacle(&disks))
+}
