@@ -152,4 +152,5 @@ func (o placementObserver) ForgetVersion(version video.Version) {
 
 func (o placementObserver) PublishChange(placement *video.Placement, isUrgent bool) {
 	o.leader.peers.publishChange(placement, isUrgent)
+	o.leader.replicas.ReportChange(placement)
 }
