@@ -690,6 +690,7 @@ components:
       required: [videos]
       properties:
         videos: {type: array, items: {$ref: "#/components/schemas/Video"}}
+        cluster_id: {type: string, description: The same on all gateways of a cluster.}
     Premiere:
       type: object
       required: [starts_at, ramp_seconds, expected_viewers]

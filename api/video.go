@@ -34,6 +34,8 @@ type Video struct {
 // VideoList is one page of videos in ID order.
 type VideoList struct {
 	Videos []Video `json:"videos"`
+	// ClusterID is the same on all gateways of a cluster.
+	ClusterID string `json:"cluster_id,omitempty"`
 }
 
 // Premiere announces that ExpectedViewers will start within RampSeconds after StartsAt.

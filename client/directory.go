@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"sort"
 	"strings"
 	"time"
@@ -31,22 +32,37 @@ type extent struct {
 	data         []byte
 }
 
-// OpenArchive lists the files under directory, except hidden ones. They must not change while the
-// archive is in use.
+// ArchiveFile is the local file at Path, and its slash-separated Name in an archive.
+type ArchiveFile struct{ Name, Path string }
+
+// OpenArchive is NewArchive for the files under directory, except hidden ones.
 func OpenArchive(directory string) (*Archive, error) {
-	archive := &Archive{}
+	var files []ArchiveFile
 	err := fs.WalkDir(os.DirFS(directory), ".", func(name string, entry fs.DirEntry, err error) error {
 		isHidden := err == nil && name != "." && strings.HasPrefix(entry.Name(), ".")
-		switch {
-		case isHidden && entry.IsDir():
+		if isHidden && entry.IsDir() {
 			return fs.SkipDir
-		case err != nil || isHidden || entry.IsDir():
-			return err
+		} else if err == nil && !isHidden && !entry.IsDir() {
+			files = append(files, ArchiveFile{name, filepath.Join(directory, name)})
 		}
-		return archive.addFile(name, filepath.Join(directory, name))
+		return err
 	})
 	if err != nil {
 		return nil, fmt.Errorf("list %s: %w", directory, err)
+	}
+	return NewArchive(files)
+}
+
+// NewArchive takes files in any order. They must not change while the archive is in use.
+func NewArchive(files []ArchiveFile) (*Archive, error) {
+	archive := &Archive{}
+	// This is the order of fs.WalkDir, on which the digests of stored packages depend.
+	for _, file := range slices.SortedFunc(slices.Values(files), func(x, y ArchiveFile) int {
+		return slices.Compare(strings.Split(x.Name, "/"), strings.Split(y.Name, "/"))
+	}) {
+		if err := archive.addFile(file.Name, file.Path); err != nil {
+			return nil, err
+		}
 	}
 	archive.addData(make([]byte, 2*tarBlockBytes))
 	return archive, nil

@@ -22,3 +22,29 @@ The bucket had a 160 MB MP4 and a single-file rendition (both multipart uploads)
 and a key with Cyrillic letters, `+`, `%` and `&`. After `SIGKILL`, the next run stored the two large titles in 1.9 s with a peak of 44 MB of
 memory, and the one after it skipped them. These are single runs on a shared machine. A title that was in transfer at the kill starts again,
 and its partial upload stays in the gateway's spool until it expires.
+
+# A bucket that was not laid out for vodstore
+
+## Problem
+
+Inputs of the kinds in public bug reports of S3 tools gave wrong results with exit status 0. Three episodes' playlists under one prefix became one video, keys were missing
+from the report, and gzip-encoded subtitles were served as text. A second run revived deleted videos. `--replace` compared clocks: it refused a changed multipart
+object, whose `LastModified` is its start, and let a new `show-1.mp4` overwrite the video of `show/1.mp4`.
+
+## Decisions
+
+| Question | Rejected | Chosen |
+| --- | --- | --- |
+| What is a title? | A directory with a playlist. Grouping playlists that share any file also fails, because episodes share intros, init segments and keys. | Follow the references from each playlist that no other references. Two entries are one title if a whole track has the same segments, or if their names match. `upload` uses the same code. |
+| An unreadable or invalid playlist | Continue without it. Its segments then look like videos. | An unreadable one fails its directory. Below an invalid one, no unreferenced file is a video. |
+| Where is a video's source recorded? | In its catalog record. That survives the loss of the work directory, but changes 40 million records, backups and recovery for one client, and tells nothing once the video is deleted. | Receipts by cluster, ID and source. A receipt without a video means a deletion. |
+| Sharing receipts | One database for each source and shard, which another shard count does not find. One file for each receipt would take 160 GB. | 64 bbolt files, each locked for one operation. The cluster's ID keeps a trial cluster's receipts from making the real import skip everything. |
+| `--replace` without a receipt | Compare times, or refuse. | Defer it to the end, when every other key with that ID has been seen. It costs a second download. |
+| Staging | Keys as local paths, which fails for `a` beside `a/b`, for `..` and for long names. | Numbered files, with the names only in the tar headers. |
+| Retries | The library's, which end within about 5 s and do not cover a response's body. | One policy for each page and object. |
+
+## Limits
+
+A directory with playlists goes to one shard as a whole, so that the other shards need not list its segments. `show/ep1.m3u8` and `show-ep1.mp4` can therefore be in different shards.
+With separate work directories and `--replace`, the later one then replaces the other's video, which is retained like any replaced version.
+A kill between an upload's commit and its receipt leaves no receipt; if that video is deleted before the next run, it returns.

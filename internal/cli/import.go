@@ -3,57 +3,52 @@ package cli
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"net/http"
 	"os"
 	"path"
-	"path/filepath"
-	"strings"
-	"sync/atomic"
 	"time"
 
-	"github.com/cenkalti/backoff/v5"
-	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/client"
+	"github.com/sovira/vodstore/internal/cli/discovery"
 	"github.com/sovira/vodstore/internal/cli/s3source"
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/platform/wait"
 )
 
-const (
-	// importRetryTimeout is how long an import waits for a cluster that is busy or unreachable.
-	importRetryTimeout     = 6 * time.Hour
-	importProgressInterval = 10 * time.Second
-	importResumableBytes   = 64 << 20
-)
+const importProgressInterval = 10 * time.Second
 
 // ImportCommand is `vodstore import`.
 type ImportCommand struct {
 	Source        string          `arg:"" help:"s3://BUCKET/PREFIX, where PREFIX is a directory."`
-	Prefix        string          `help:"Prefix of the IDs, which are derived from the keys."`
-	KeepExtension bool            `help:"Keep a key's extension in its ID."`
+	DryRun        bool            `help:"Print the report without storing anything. Of the objects, it reads only playlists and the start of those with an unknown extension."`
+	Prefix        string          `xor:"prefix" help:"Prefix of the IDs, which are derived from the keys."`
+	KeepExtension bool            `xor:"extension" help:"Keep a key's extension in its ID."`
+	Parts         bool            `xor:"parts" help:"Combine the renditions, audio files, subtitles and images of each directory in one title."`
+	Mapping       string          `xor:"prefix,extension,parts" type:"existingfile" placeholder:"FILE" help:"Import only what this CSV or TSV file lists in the columns key, id and optionally part."`
+	Exclude       []string        `sep:"none" placeholder:"PATTERN" help:"Keys or directories to ignore, relative to the source. Repeatable."`
 	Parallel      int             `default:"8" help:"Number of concurrent titles."`
 	ShardCount    uint64          `default:"1" help:"Number of processes that divide the import."`
 	ShardIndex    uint64          `help:"The part of this process, from 0."`
-	Replace       bool            `help:"Replace a video whose source was modified after it was stored."`
+	Replace       bool            `help:"Replace a video whose source has changed."`
+	Reimport      bool            `help:"Disregard earlier imports: store videos again that were deleted since, and with --replace those that were changed."`
 	Public        []string        `sep:"none" placeholder:"PATTERN" help:"Unreferenced files of packages that viewers may fetch. Repeatable."`
-	WorkDir       string          `type:"path" help:"Holds the titles in transfer and the state for resuming. Default: in the user's cache directory."`
+	WorkDir       string          `type:"path" help:"Holds the titles in transfer and the record of what was imported. Default: in the user's cache directory."`
 	S3            s3source.Config `embed:"" group:"S3"`
 	Connection    `embed:""`
 }
 
 // Help returns the examples of the command's help.
 func (c *ImportCommand) Help() string {
-	return `Prints the result, the S3 URL and the ID of each title, separated by tabs. Run it again to resume.
+	return `Prints the result, the S3 URL and the ID of each title and of each other key, separated by tabs. Run it again to resume.
 
 Examples:
 
+	vodstore import s3://media/library --dry-run
 	vodstore import s3://media/library > report.tsv
+	vodstore import s3://media --mapping titles.csv
 	vodstore import --endpoint http://minio:9000 --shard-count 4 --shard-index 0 s3://media`
 }
 
@@ -65,158 +60,135 @@ func (c *ImportCommand) Validate() error {
 	case c.ShardIndex >= c.ShardCount:
 		return fmt.Errorf("--shard-index is %d, expected less than --shard-count, %d", c.ShardIndex, c.ShardCount)
 	}
-	_, err := video.ParsePublicFiles(c.Public)
+	_, err := c.parseOptions()
 	return err
+}
+
+func (c *ImportCommand) parseOptions() (options discovery.Options, err error) {
+	options = discovery.Options{
+		Prefix: c.Prefix, RootName: path.Base(c.Source), KeepExtension: c.KeepExtension, CombinesParts: c.Parts,
+		ShardIndex: c.ShardIndex, ShardCount: c.ShardCount,
+	}
+	if options.Excluded, err = video.ParsePublicFiles(c.Exclude); err != nil {
+		return options, fmt.Errorf("--exclude has the syntax of --public: %w", err)
+	}
+	options.Public, err = video.ParsePublicFiles(c.Public)
+	return options, err
 }
 
 // importer is one run of an ImportCommand (journal/s3-import.md).
 type importer struct {
 	*ImportCommand
-	client  *client.Client
-	bucket  *s3source.Bucket
-	state   *importState
-	display *progress
-	totals  transferTotals
+	client    *client.Client
+	bucket    *s3source.Bucket
+	workspace *importWorkspace
+	display   *progress
+	report    importReport
+	claims    *idClaims
 }
 
 // Run imports the titles of this shard, and continues after one that fails.
 func (c *ImportCommand) Run(ctx context.Context, connection *client.Client) (err error) {
-	run := &importer{ImportCommand: c, client: connection}
+	run := &importer{ImportCommand: c, client: connection, claims: newIDClaims()}
 	if run.bucket, err = s3source.Open(c.Source, c.S3); err != nil {
 		return err
 	}
-	for _, err := range connection.ListVideos(ctx, client.ListOptions{Limit: 1}) {
-		if err != nil { // A wrong --gateway fails here, and not after importRetryTimeout.
-			return err
-		}
+	options, _ := c.parseOptions() // Validate has checked them.
+	if options.Mapping, err = run.loadMapping(); err != nil {
+		return fmt.Errorf("--mapping %s: %w", c.Mapping, err)
 	}
-	if run.state, err = openImportState(c.WorkDir, fmt.Sprintln(c.S3.Endpoint, run.bucket.FormatURL(""), c.ShardIndex, c.ShardCount)); err != nil {
+	clusterID, err := connection.GetClusterID(ctx) // A wrong --gateway fails here, and not after importRetryTimeout.
+	if err != nil {
 		return err
 	}
-	defer run.state.database.Close()
+	if run.workspace, err = openImportWorkspace(c.WorkDir, fmt.Sprintln(c.S3.Endpoint, run.bucket.FormatURL(""), c.ShardIndex, c.ShardCount), clusterID); err != nil {
+		return err
+	}
+	defer run.workspace.database.Close()
 	run.display = startProgress(ctx, !c.JSON)
 	defer run.display.stop()
-	if err := run.importTitles(ctx); err != nil {
-		return fmt.Errorf("stopped after %s: %w", run.totals.formatSummary(), err)
+	run.bucket.OnRetry = run.printRetry
+	run.report = importReport{display: run.display, isJSON: c.JSON, isDryRun: c.DryRun, counts: map[importStatus]int{}}
+	if err := run.importTitles(ctx, options); err != nil {
+		return fmt.Errorf("stopped after %s: %w", run.report.formatSummary(), err)
+	} else if run.report.titleCount == 0 && (c.ShardCount == 1 || !run.hasObjects(ctx)) {
+		return fmt.Errorf("the directory %s contains no videos", run.bucket.FormatURL(""))
 	}
-	return printSummary(run.display.stderr, run.totals.failureCount, run.totals.formatSummary())
+	return printSummary(run.display.stderr, run.report.counts[statusFailed], run.report.formatSummary())
 }
 
-func (i *importer) importTitles(parent context.Context) error {
-	group, ctx := errgroup.WithContext(parent)
-	group.SetLimit(i.Parallel)
+func (i *importer) loadMapping() (*discovery.Mapping, error) {
+	if i.Mapping == "" {
+		return nil, nil
+	}
+	file, err := os.Open(i.Mapping)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return discovery.ParseMapping(file, i.bucket.ConvertKey)
+}
+
+// hasObjects tells a shard without titles from a wrong prefix.
+func (i *importer) hasObjects(ctx context.Context) bool {
+	for _, err := range i.bucket.ListFiles(ctx, "", false) {
+		return err == nil
+	}
+	return false
+}
+
+func (i *importer) importTitles(ctx context.Context, options discovery.Options) error {
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
 	go func() {
 		for wait.Sleep(ctx, importProgressInterval) {
-			fmt.Fprintln(i.display.stderr, "so far:", i.totals.formatSummary())
+			fmt.Fprintln(i.display.stderr, "so far:", i.report.formatSummary())
 		}
 	}()
-	var isFound atomic.Bool
-	i.bucket.Walk(ctx, s3source.Visitor{
-		IsPlaylist: hasPlaylistExtension,
-		VisitTitle: func(title *s3source.Title) {
-			location := i.bucket.FormatURL(title.Name)
-			if !title.IsPackage() && !hasVideoExtension(title.Name) {
-				printIgnored(i.display, location)
-				return
-			}
-			isFound.Store(true)
-			name := cmp.Or(strings.TrimSuffix(title.Name, "/"), path.Base(location))
-			if id := video.DeriveID(i.Prefix, name, title.IsPackage() || i.KeepExtension); xxh3.HashString(id)%i.ShardCount == i.ShardIndex {
-				group.Go(func() error {
-					result, err := i.importTitle(ctx, id, title)
-					result.ID, result.Path = id, location
-					return i.totals.addResult(ctx, result, err, i.printImport)
-				})
-			}
-		},
-		VisitFailure: func(name string, err error) {
-			isFound.Store(true)
-			group.Go(func() error {
-				return i.totals.addResult(ctx, transferResult{Path: i.bucket.FormatURL(name)}, err, i.printImport)
-			})
-		},
-	})
-	if err := cmp.Or(group.Wait(), parent.Err()); err != nil || isFound.Load() {
+	stopOnError := func(err error) {
+		if err != nil {
+			stop(err)
+		}
+	}
+	var group errgroup.Group
+	group.SetLimit(i.Parallel)
+	startTitle := func(title *discovery.Title) {
+		group.Go(func() error {
+			stopOnError(i.processTitle(ctx, title))
+			return nil
+		})
+	}
+	options.IsKnown, options.VisitTitle = i.hasReceipt, startTitle
+	options.VisitIgnored = func(name, reason string) { stopOnError(i.report.addIgnored(i.bucket.FormatURL(name), reason)) }
+	discovery.Walk(ctx, i.bucket, options)
+	if err := cmp.Or(group.Wait(), context.Cause(ctx)); err != nil {
 		return err
 	}
-	return fmt.Errorf("the directory %s contains no videos", i.bucket.FormatURL(""))
+	for _, title := range i.claims.releaseDeferred() {
+		startTitle(title)
+	}
+	return cmp.Or(group.Wait(), context.Cause(ctx))
 }
 
-func (i *importer) importTitle(ctx context.Context, id string, title *s3source.Title) (result transferResult, err error) {
-	if err := i.bucket.ListFiles(ctx, title); err != nil {
-		return result, err
-	}
-	stored, err := retryWhileBusy(ctx, i.display, id, func() (*api.Video, error) { return i.client.GetVideo(ctx, id) })
-	if err != nil && !client.HasStatus(err, http.StatusNotFound) {
-		return result, err
-	}
-	location := i.bucket.FormatURL(title.Name)
-	formatReceipt := func(record *api.Video) string {
-		return fmt.Sprintf("%s %s %q", title.ComputeFingerprint(), record.SHA256, i.Public)
-	}
-	if stored != nil && i.state.hasReceipt(location, formatReceipt(stored)) {
-		return transferResult{Video: stored, Skipped: true}, nil
-	}
-	upload := &UploadCommand{Public: i.Public, ResumableBytes: importResumableBytes}
-	// The times and the precondition keep two keys with one ID from replacing each other.
-	if i.Replace && stored != nil && !title.ModifiedAt.Before(stored.CreatedAt.Add(time.Second)) {
-		upload.IfVersion = &stored.Version
-	}
-	result, err = i.transferTitle(ctx, id, title, upload)
+// processTitle imports and reports a title. It returns the errors that end the import.
+func (i *importer) processTitle(ctx context.Context, title *discovery.Title) error {
+	result, err := i.importTitle(ctx, title)
 	switch {
-	case errors.Is(err, errAlreadyExists):
-		err = fmt.Errorf("video %q already exists with other content and was kept: pass --replace if this source is newer, or --prefix or --keep-extension for another ID", id)
-	case err == nil:
-		if err := i.state.putReceipt(location, formatReceipt(result.Video)); err != nil {
-			fmt.Fprintf(i.display.stderr, "warning: %s: a later run will download it again: %v\n", id, err)
-		}
+	case errors.Is(err, errDeferred):
+		return nil
+	case err != nil && (ctx.Err() != nil || isBatchError(err)):
+		return err
+	case err != nil:
+		result = importResult{Status: statusFailed, transferResult: transferResult{Error: err.Error()}}
+		i.claims.addFailure(title)
 	}
-	return result, err
+	result.ID, result.Path, result.KeyCount = title.ID, i.bucket.FormatURL(title.Name), len(title.Members)
+	for _, name := range title.ListOtherNames() {
+		result.Included = append(result.Included, i.bucket.FormatURL(name))
+	}
+	return i.report.addTitle(result, title.GetSize())
 }
 
-// transferTitle stages a title on disk, so that it is verified before any of it is sent, and read from S3 only once.
-func (i *importer) transferTitle(ctx context.Context, id string, title *s3source.Title, upload *UploadCommand) (transferResult, error) {
-	directory, err := os.MkdirTemp(i.state.stagingDirectory, "")
-	if err != nil {
-		return transferResult{}, err
-	}
-	defer os.RemoveAll(directory) // After a kill, the next run removes it.
-	job := uploadJob{id: id, path: filepath.Join(directory, "title")}
-	var receivedBytes atomic.Int64
-	updateBar, removeBar := i.display.addBar(id+" (download)", title.Size)
-	err = i.bucket.Download(ctx, title, job.path, func(byteCount int64) { updateBar(receivedBytes.Add(byteCount)) })
-	if removeBar(); err != nil {
-		return transferResult{}, err
-	}
-	return retryWhileBusy(ctx, i.display, id, func() (transferResult, error) { return upload.upload(ctx, i.client, i.display, job) })
-}
-
-// retryWhileBusy outlasts a peak of viewers, during which gateways refuse uploads with 503.
-func retryWhileBusy[T any](ctx context.Context, display *progress, id string, call func() (T, error)) (T, error) {
-	return backoff.Retry(ctx, func() (T, error) {
-		result, err := call()
-		if err != nil && !client.HasStatus(err, http.StatusServiceUnavailable) && !errors.Is(err, client.ErrUnreachable) {
-			err = backoff.Permanent(err)
-		}
-		return result, err
-	}, backoff.WithMaxElapsedTime(importRetryTimeout), backoff.WithNotify(func(err error, _ time.Duration) {
-		fmt.Fprintln(display.stderr, EscapeControls("retrying "+id+": "+err.Error()))
-	}))
-}
-
-func (i *importer) printImport(result transferResult) error {
-	if i.JSON {
-		return json.NewEncoder(i.display.stdout).Encode(result)
-	}
-	status := "uploaded"
-	if result.Error != "" {
-		status = "failed"
-		printFailure(i.display, result)
-	} else if result.Skipped {
-		status = "skipped"
-	} else {
-		printWarnings(i.display, result)
-	}
-	_, err := fmt.Fprintf(i.display.stdout, "%s\t%s\t%s\n", status, strings.ReplaceAll(EscapeControls(result.Path), "\n", `\n`), result.ID)
-	return err
+func (i *importer) printRetry(err error) {
+	fmt.Fprintln(i.display.stderr, EscapeControls("retrying "+err.Error()))
 }

@@ -2,15 +2,12 @@ package cli
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net/http"
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/client"
 )
-
-var errAlreadyExists = errors.New("already exists")
 
 // mayReplace reports whether an upload may replace other content. By default that takes an explicit
 // ID and a file: different names can have one derived ID, and the end of standard input looks the
@@ -58,5 +55,5 @@ func (c *UploadCommand) explainRefusal(id string, err error) error {
 	if c.Path == "" {
 		alternative = "--prefix to derive another ID"
 	}
-	return fmt.Errorf("video %q %w and was kept: pass --replace to replace it, or %s", id, errAlreadyExists, alternative)
+	return fmt.Errorf("video %q already exists and was kept: pass --replace to replace it, or %s", id, alternative)
 }

@@ -1,7 +1,7 @@
 package cli
 
 import (
-	"errors"
+	"context"
 	"fmt"
 	"io"
 	"io/fs"
@@ -10,77 +10,76 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/sovira/vodstore/client"
+	"github.com/sovira/vodstore/internal/cli/discovery"
 	"github.com/sovira/vodstore/internal/format/video"
 )
 
-// videoExtensions includes formats that the server refuses, so that their files fail with advice
-// instead of being left out.
-var videoExtensions = strings.Fields(".mp4 .m4v .m4a .mov .mkv .mka .webm .ts .m2ts .mts .avi .flv .wmv .mpg .mpeg .mxf .ogv .3gp .3g2 .m2t .f4v .asf .vob .ismv")
-
-// uploadJob is one file or packaged HLS directory.
+// uploadJob is the file or directory at path or, if there are any, an archive of files.
 type uploadJob struct {
 	id, path string
+	files    []client.ArchiveFile
 	err      error // why it cannot be uploaded
 }
 
-func hasVideoExtension(name string) bool {
-	return slices.Contains(videoExtensions, strings.ToLower(path.Ext(name)))
+// newUploadJob takes a single file without a Name for an upload that is no archive.
+func newUploadJob(id, path string, files []client.ArchiveFile) uploadJob {
+	if len(files) == 1 && files[0].Name == "" {
+		return uploadJob{id: id, path: files[0].Path}
+	}
+	return uploadJob{id: id, path: path, files: files}
 }
 
 // isOtherVideoFile reports whether name is a video file other than the one that info describes.
 func isOtherVideoFile(name string, info fs.FileInfo) bool {
 	other, err := os.Stat(name)
-	return err == nil && hasVideoExtension(name) && path.Base(name) != info.Name() && !os.SameFile(other, info)
+	return err == nil && discovery.HasVideoExtension(name) && path.Base(name) != info.Name() && !os.SameFile(other, info)
 }
 
-// hasPlaylistExtension includes DASH manifests, so that such a directory is one title and not its segments.
-func hasPlaylistExtension(name string) bool {
-	return slices.Contains([]string{".m3u8", ".mpd"}, strings.ToLower(path.Ext(name))) && !strings.HasPrefix(path.Base(name), ".")
+// getBaseName also names a path such as ".".
+func getBaseName(path string) (string, error) {
+	absolutePath, err := filepath.Abs(path)
+	return filepath.Base(absolutePath), err
 }
 
-func containsPlaylist(directory string) bool {
-	entries, _ := os.ReadDir(directory) // The walk or the upload reports an unreadable directory.
-	return slices.ContainsFunc(entries, func(entry fs.DirEntry) bool { return hasPlaylistExtension(entry.Name()) })
-}
-
-func (c *UploadCommand) deriveID(name string, isDirectory bool) string {
-	return video.DeriveID(c.Prefix, name, isDirectory || c.KeepExtension)
-}
-
-// listJobs returns a job for each title under directory, and the names of the other files.
-func (c *UploadCommand) listJobs(directory string) (jobs []uploadJob, ignored []string, err error) {
-	err = fs.WalkDir(os.DirFS(directory), ".", func(name string, entry fs.DirEntry, walkErr error) error {
-		if name == "." {
-			return walkErr
+// listJobs returns a job for each title under directory, and passes the other files to visitIgnored.
+func (c *UploadCommand) listJobs(ctx context.Context, directory discovery.Directory, visitIgnored func(name, reason string)) (jobs []uploadJob, err error) {
+	options := discovery.Options{Prefix: c.Prefix, KeepExtension: c.KeepExtension, AcceptsAnyFile: c.SegmentBytes > 0, VisitIgnored: visitIgnored}
+	options.Public, _ = video.ParsePublicFiles(c.Public) // Validate has checked them.
+	if options.RootName, err = getBaseName(string(directory)); err != nil {
+		return nil, err
+	}
+	var mutex sync.Mutex
+	options.VisitTitle = func(title *discovery.Title) {
+		var files []client.ArchiveFile
+		for _, member := range title.Members {
+			files = append(files, client.ArchiveFile{Name: member.Path, Path: directory.GetPath(member.Name)})
 		}
-		job := uploadJob{path: filepath.Join(directory, name), err: walkErr}
-		target, err := os.Stat(job.path) // The upload reports an error.
-		isDirectory := err == nil && target.IsDir()
-		job.id = c.deriveID(name, isDirectory)
-		switch isCollection := isDirectory && !containsPlaylist(job.path); {
-		case walkErr != nil:
-			jobs = append(jobs, job)
-		case strings.HasPrefix(entry.Name(), "."):
-		case isCollection && entry.IsDir():
-			return nil
-		case isCollection:
-			job.err = errors.New("a symbolic link to a directory of videos is not followed: upload that directory by itself")
-			jobs = append(jobs, job)
-		case err == nil && !isDirectory && c.SegmentBytes == 0 && !hasVideoExtension(name):
-			ignored = append(ignored, name)
-		default:
-			jobs = append(jobs, job)
-		}
-		if entry.IsDir() {
-			return fs.SkipDir
-		}
-		return nil
-	})
+		job := newUploadJob(title.ID, directory.GetPath(title.Name), files)
+		job.err = title.Err
+		mutex.Lock()
+		defer mutex.Unlock()
+		jobs = append(jobs, job)
+	}
+	discovery.Walk(ctx, directory, options)
+	slices.SortFunc(jobs, func(x, y uploadJob) int { return strings.Compare(x.path, y.path) })
 	failCollisions(jobs)
-	return jobs, ignored, err
+	return jobs, ctx.Err()
+}
+
+// checkSinglePackage refuses a directory with the playlists of several titles, of which a gateway would serve only one.
+func (c *UploadCommand) checkSinglePackage(ctx context.Context, directory string) error {
+	jobs, err := c.listJobs(ctx, discovery.Directory(directory), func(string, string) {})
+	if err != nil || slices.ContainsFunc(jobs, func(job uploadJob) bool { return job.path == filepath.Clean(directory) }) {
+		return err
+	}
+	if jobs = slices.DeleteFunc(jobs, func(job uploadJob) bool { return job.files == nil || job.err != nil }); len(jobs) > 1 {
+		return fmt.Errorf("%s contains %d titles, such as %s and %s: omit the ID to upload each as a video, or pass --force to serve only the first", directory, len(jobs), jobs[0].path, jobs[1].path)
+	}
+	return nil
 }
 
 // failCollisions fails all jobs that share an ID, because nothing tells which one is meant.
@@ -107,17 +106,27 @@ type source struct {
 	close      func() error
 }
 
+func (j uploadJob) openSource() (*source, error) {
+	if j.files != nil {
+		return newArchiveSource(client.NewArchive(j.files))
+	}
+	return openSource(j.path)
+}
+
+func newArchiveSource(archive *client.Archive, err error) (*source, error) {
+	if err != nil {
+		return nil, err
+	}
+	return &source{archive, archive.Size(), archive.ModifiedAt, func() error { return nil }}, nil
+}
+
 func openSource(path string) (*source, error) {
 	info, err := os.Stat(path)
 	switch {
 	case err != nil:
 		return nil, err
 	case info.IsDir():
-		archive, err := client.OpenArchive(path)
-		if err != nil {
-			return nil, err
-		}
-		return &source{archive, archive.Size(), archive.ModifiedAt, func() error { return nil }}, nil
+		return newArchiveSource(client.OpenArchive(path))
 	case !info.Mode().IsRegular():
 		return nil, fmt.Errorf("%s is not a regular file; to upload a pipe, pass - and redirect standard input", path)
 	}

@@ -14,6 +14,7 @@ import (
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/client"
+	"github.com/sovira/vodstore/internal/cli/discovery"
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/platform/bytesize"
 )
@@ -77,27 +78,34 @@ func (c *UploadCommand) Run(ctx context.Context, connection *client.Client) erro
 	display := startProgress(ctx, !c.JSON)
 	defer display.stop()
 	job := uploadJob{id: c.IDOrPath, path: cmp.Or(c.Path, c.IDOrPath)}
-	if job.path != "-" {
-		info, err := os.Stat(job.path)
-		if err != nil {
-			return err
-		}
-		isCollection := info.IsDir() && !c.Parts && !containsPlaylist(job.path)
-		switch {
-		case c.Path != "" && !c.Force && isOtherVideoFile(job.id, info): // as from `vodstore upload *.mp4`
-			return fmt.Errorf("the ID %q is also a file: to upload several files pass their directory, or pass --force to store %s under this ID", job.id, job.path)
-		case isCollection && c.Path != "":
-			return fmt.Errorf("%s contains no .m3u8 or .mpd playlist; to upload each file in it as a video, omit the ID, or pass --parts to combine them in one title", job.path)
-		case isCollection:
-			return c.uploadDirectory(ctx, connection, display, job.path)
-		case c.Path == "":
-			absolutePath, err := filepath.Abs(job.path) // "." has no name of its own.
-			if err != nil {
-				return err
-			}
-			job.id = c.deriveID(filepath.Base(absolutePath), info.IsDir())
-		}
+	if job.path == "-" {
+		return c.uploadVideo(ctx, connection, display, job)
 	}
+	info, err := os.Stat(job.path)
+	if err != nil {
+		return err
+	}
+	switch isTree := info.IsDir() && !c.Parts; {
+	case c.Path != "" && !c.Force && isOtherVideoFile(job.id, info): // as from `vodstore upload *.mp4`
+		return fmt.Errorf("the ID %q is also a file: to upload several files pass their directory, or pass --force to store %s under this ID", job.id, job.path)
+	case isTree && c.Path == "":
+		return c.uploadDirectory(ctx, connection, display, discovery.Directory(job.path))
+	case isTree && !discovery.Directory(job.path).ContainsPlaylist():
+		return fmt.Errorf("%s contains no .m3u8 or .mpd playlist; to upload each file in it as a video, omit the ID, or pass --parts to combine them in one title", job.path)
+	case isTree && !c.Force:
+		err = c.checkSinglePackage(ctx, job.path)
+	case c.Path == "":
+		var name string
+		name, err = getBaseName(job.path)
+		job.id = video.DeriveID(c.Prefix, name, info.IsDir() || c.KeepExtension)
+	}
+	if err != nil {
+		return err
+	}
+	return c.uploadVideo(ctx, connection, display, job)
+}
+
+func (c *UploadCommand) uploadVideo(ctx context.Context, connection *client.Client, display *progress, job uploadJob) error {
 	result, err := c.upload(ctx, connection, display, job)
 	if err != nil {
 		return err
@@ -109,16 +117,15 @@ func (c *UploadCommand) Run(ctx context.Context, connection *client.Client) erro
 	return err
 }
 
-func (c *UploadCommand) uploadDirectory(ctx context.Context, connection *client.Client, display *progress, directory string) error {
-	jobs, ignored, err := c.listJobs(directory)
-	if err != nil {
+func (c *UploadCommand) uploadDirectory(ctx context.Context, connection *client.Client, display *progress, directory discovery.Directory) error {
+	jobs, err := c.listJobs(ctx, directory, func(name, reason string) { printReason(display, "ignored", name, reason) })
+	switch {
+	case err != nil:
 		return err
-	}
-	for _, name := range ignored {
-		printIgnored(display, name)
-	}
-	if len(jobs) == 0 {
+	case len(jobs) == 0:
 		return fmt.Errorf("%s contains no videos", directory)
+	case len(jobs) == 1 && jobs[0].path == directory.GetPath(""):
+		return c.uploadVideo(ctx, connection, display, jobs[0])
 	}
 	var totals transferTotals
 	printResult := func(result transferResult) error { return c.printUpload(display, result) }
@@ -144,7 +151,7 @@ func (c *UploadCommand) upload(ctx context.Context, connection *client.Client, d
 	input := &source{}
 	var identical *api.Video
 	if job.path != "-" {
-		if input, err = openSource(job.path); err != nil {
+		if input, err = job.openSource(); err != nil {
 			return result, err
 		}
 		defer input.close() //nolint:errcheck // The file is only read.
@@ -153,18 +160,21 @@ func (c *UploadCommand) upload(ctx context.Context, connection *client.Client, d
 			return result, err
 		}
 	}
+	result.Video, err = c.sendSource(ctx, connection, display, job, input, c.choosePrecondition(identical))
+	return result, c.explainRefusal(job.id, err)
+}
+
+func (c *UploadCommand) sendSource(ctx context.Context, connection *client.Client, display *progress, job uploadJob, input *source, precondition client.Precondition) (*api.Video, error) {
 	updateBar, removeBar := display.addBar(job.id, input.size)
 	defer removeBar()
-	options := client.UploadOptions{SegmentBytes: int(c.SegmentBytes), Precondition: c.choosePrecondition(identical), PublicPatterns: c.Public, OnProgress: updateBar}
+	options := client.UploadOptions{SegmentBytes: int(c.SegmentBytes), Precondition: precondition, PublicPatterns: c.Public, OnProgress: updateBar}
 	switch {
 	case job.path == "-":
-		result.Video, err = connection.UploadStream(ctx, job.id, os.Stdin, options)
+		return connection.UploadStream(ctx, job.id, os.Stdin, options)
 	case input.size < int64(c.ResumableBytes):
-		result.Video, err = connection.Upload(ctx, job.id, input, input.size, options)
-	default:
-		result.Video, err = uploadResumable(ctx, connection, display, job, input, options)
+		return connection.Upload(ctx, job.id, input, input.size, options)
 	}
-	return result, c.explainRefusal(job.id, err)
+	return uploadResumable(ctx, connection, display, job, input, options)
 }
 
 // uploadResumable keeps the upload's URL in the user's cache directory, under a key that changes
@@ -198,7 +208,7 @@ func (c *UploadCommand) printUpload(display *progress, result transferResult) (e
 	case c.JSON:
 		return json.NewEncoder(display.stdout).Encode(result)
 	case result.Error != "":
-		printFailure(display, result)
+		printReason(display, "failed", result.Path, result.Error)
 	case result.Skipped:
 		_, err = fmt.Fprintf(display.stdout, "skipped %s: already stored\n", result.ID)
 	default:
@@ -211,12 +221,8 @@ func (c *UploadCommand) printUpload(display *progress, result transferResult) (e
 	return err
 }
 
-func printIgnored(display *progress, name string) {
-	fmt.Fprintf(display.stderr, "ignored %s: not a video file name\n", EscapeControls(name))
-}
-
-func printFailure(display *progress, result transferResult) {
-	fmt.Fprintln(display.stderr, EscapeControls("failed "+result.Path+": "+result.Error))
+func printReason(display *progress, status, name, reason string) {
+	fmt.Fprintln(display.stderr, EscapeControls(status+" "+name+": "+reason))
 }
 
 func printWarnings(display *progress, result transferResult) {

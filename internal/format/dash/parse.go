@@ -41,13 +41,28 @@ type Representation struct {
 }
 
 type parser struct {
-	files          Files
+	hasFile func(path string) bool
+	// readRange is nil if only the paths are needed.
+	readRange      func(hls.Reference) ([]byte, error)
 	remainingCount int // of references
 }
 
 // Parse returns the representations of the MPD at mpdPath, which may have up to maxReferences segments.
-func Parse(mpdPath, text string, files Files, maxReferences int) (result []Representation, err error) {
-	if strings.Count(text, "Representation")+strings.Count(text, "AdaptationSet")+strings.Count(text, "Period") > maxLevelCount || strings.Count(text, "<") > maxReferences+maxLevelCount {
+func Parse(mpdPath, text string, files Files, maxReferences int) ([]Representation, error) {
+	return (&parser{files.HasFile, files.ReadRange, maxReferences}).parseMPD(mpdPath, text)
+}
+
+// ListReferences is Parse without reading other files, so a file with an index is one segment.
+func ListReferences(mpdPath, text string, hasFile func(path string) bool, maxReferences int) (tracks [][]hls.Reference, err error) {
+	representations, err := (&parser{hasFile: hasFile, remainingCount: maxReferences}).parseMPD(mpdPath, text)
+	for index := range representations {
+		tracks = append(tracks, representations[index].References)
+	}
+	return tracks, err
+}
+
+func (p *parser) parseMPD(mpdPath, text string) (result []Representation, err error) {
+	if strings.Count(text, "Representation")+strings.Count(text, "AdaptationSet")+strings.Count(text, "Period") > maxLevelCount || strings.Count(text, "<") > p.remainingCount+maxLevelCount {
 		return nil, hls.ErrTooManyReferences
 	}
 	var root document
@@ -60,7 +75,7 @@ func Parse(mpdPath, text string, files Files, maxReferences int) (result []Repre
 	} else if len(root.Locations) > 0 {
 		return nil, errors.New("it has a Location element, whose target cannot be checked")
 	}
-	p, startSeconds := parser{files, maxReferences}, 0.0
+	startSeconds := 0.0
 	for index := range root.Periods {
 		current := &root.Periods[index]
 		var seconds float64

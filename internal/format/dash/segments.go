@@ -53,6 +53,8 @@ func (p *parser) listReferences(mpdPath string, periodSeconds float64, levels ..
 		l.addListedSegments()
 	case l.basePath == mpdPath:
 		return nil, errors.New("it has no SegmentTemplate, SegmentList or BaseURL")
+	case l.IndexRange != "" && l.readRange == nil:
+		l.addReference(hls.KindSegment, "", "", periodSeconds)
 	case l.IndexRange != "":
 		l.addIndexedSegments()
 	default: // A player reads the whole file before it plays, as for subtitles.
@@ -104,7 +106,7 @@ func (l *segmentLister) addReference(kind hls.Kind, uri, byteRange string, secon
 	if l.err == nil && uri != "" {
 		reference.Path, l.err = hls.ResolveURI(l.basePath, uri)
 	}
-	if l.err == nil && !l.files.HasFile(reference.Path) {
+	if l.err == nil && !l.hasFile(reference.Path) {
 		l.err = fmt.Errorf("it lists %.200q, which is missing", reference.Path)
 	}
 	if l.err == nil && byteRange != "" {
@@ -189,7 +191,7 @@ func (l *segmentLister) addSegment(index, time uint64, seconds float64, isOption
 	number := uint64(*cmp.Or(l.StartNumber, new(uint32(1)))) + index
 	uri := l.expandTemplate(l.MediaTemplate, number, time)
 	if isOptional && index > 0 {
-		if target, _ := hls.ResolveURI(l.basePath, uri); !l.files.HasFile(target) || target == l.references[len(l.references)-1].Path {
+		if target, _ := hls.ResolveURI(l.basePath, uri); !l.hasFile(target) || target == l.references[len(l.references)-1].Path {
 			return false
 		}
 	}
@@ -208,7 +210,7 @@ func (l *segmentLister) addIndexedSegments() {
 	reference := l.references[len(l.references)-1]
 	reference.Length = min(reference.Length, maxIndexBytes)
 	var data []byte
-	if data, l.err = l.files.ReadRange(reference); l.err != nil {
+	if data, l.err = l.readRange(reference); l.err != nil {
 		return
 	}
 	subsegments, err := mp4.ParseSegmentIndex(data)

@@ -3,6 +3,8 @@ package media
 import (
 	"fmt"
 	"io"
+	"maps"
+	"regexp"
 	"strings"
 
 	"github.com/sovira/vodstore/internal/format/manifest"
@@ -14,13 +16,35 @@ import (
 	"github.com/sovira/vodstore/internal/format/media/track"
 )
 
+// HeaderBytes is the length of the start of a file that tells its format.
+const HeaderBytes = mpegts.HeaderBytes
+
+// otherContainers has the names of the video formats that Open refuses, by signature.
+var otherContainers = map[string]string{
+	"FLV\x01": "Flash Video", "\x00\x00\x01\xba": "an MPEG program stream", "\x30\x26\xb2\x75": "ASF or WMV", "\x06\x0e\x2b\x34": "MXF",
+}
+
+// nonVideoBoxPattern matches the first box of an image or a media segment, from its type on.
+var nonVideoBoxPattern = regexp.MustCompile(`^(ftyp(avi[fs]|hei.|m[is]f1|crx )|styp|moof)`)
+
+// HasVideoSignature reports whether header starts a video file, even one that Open refuses.
+func HasVideoSignature(header []byte) bool {
+	const signatureBytes, riffHeaderBytes = 4, 12
+	if len(header) < riffHeaderBytes {
+		return false
+	}
+	_, isTransportStream := mpegts.DetectFraming(header)
+	return isTransportStream || matroska.HasSignature(header) || mp4.HasSignature(header) && !nonVideoBoxPattern.Match(header[signatureBytes:]) ||
+		otherContainers[string(header[:signatureBytes])] != "" || string(header[riffHeaderBytes-signatureBytes:riffHeaderBytes]) == "AVI "
+}
+
 // Open detects the format of source by its content and parses it. A tar archive is a package or the parts of a title.
 // Work that reads all of source is left to Emit where the format allows it.
 func Open(source io.ReaderAt, size int64) (*Asset, error) {
 	if size <= 0 {
 		return nil, errEmpty
 	}
-	header := make([]byte, min(size, mpegts.HeaderBytes))
+	header := make([]byte, min(size, HeaderBytes))
 	if err := track.ReadFull(source, header, 0); err != nil {
 		return nil, err
 	}
@@ -55,10 +79,9 @@ func describeUnknownFormat(header string) error {
 	if strings.HasPrefix(header, "\x1f\x8b") || strings.HasPrefix(header, "PK\x03\x04") {
 		return fmt.Errorf("%w: the file is compressed with gzip or ZIP, expected %s; extract it first", ErrUnsupported, accepted)
 	}
-	for signature, name := range map[string]string{
-		"RIFF": "AVI, WAV or WebP", "FLV\x01": "Flash Video", "OggS": "Ogg", "\x00\x00\x01\xba": "an MPEG program stream", "\x30\x26\xb2\x75": "ASF or WMV",
-		"\x06\x0e\x2b\x34": "MXF", "ID3": "MP3", "\xff\xf1": "raw AAC (ADTS)", "fLaC": "FLAC", "GIF8": "GIF",
-	} {
+	names := map[string]string{"RIFF": "AVI, WAV or WebP", "OggS": "Ogg", "ID3": "MP3", "\xff\xf1": "raw AAC (ADTS)", "fLaC": "FLAC", "GIF8": "GIF"}
+	maps.Copy(names, otherContainers)
+	for signature, name := range names {
 		if strings.HasPrefix(header, signature) {
 			return track.NewUnsupportedError(track.TranscodeCommand, "the file is %s, expected %s", name, accepted)
 		}

@@ -28,12 +28,17 @@ var (
 	languageSuffixPattern = regexp.MustCompile(`(?:(?:^|[._-])([a-z]{2}(?:-[A-Za-z0-9]{2,4}|_[A-Z]{2})?|[a-z]{3})|\.([A-Z]{2,3}))(?i:\.(?:forced|sdh|cc|default))*$`)
 )
 
+// HasPartExtension reports whether name is that of a media or subtitle file that a title can contain.
+func HasPartExtension(name string) bool {
+	return (&hlspackage.File{Path: name}).HasExtension(partExtensions...)
+}
+
 // ValidatePartName returns an error unless a file of this name becomes a part of a title.
 func ValidatePartName(name string) error {
 	if len(name) > hlspackage.MaxPathBytes || strings.ContainsFunc(name, unicode.IsControl) {
 		return fmt.Errorf("the track name %.200q has a control character or more than %d bytes", name, hlspackage.MaxPathBytes)
 	}
-	if file := (hlspackage.File{Path: name}); !file.HasExtension(partExtensions...) || !fs.ValidPath(name) || path.Base(name)[0] == '.' {
+	if !HasPartExtension(name) || !fs.ValidPath(name) || path.Base(name)[0] == '.' {
 		return fmt.Errorf("the track name %.200q is not a file name that ends with one of %s", name, strings.Join(partExtensions, " "))
 	}
 	return nil

@@ -4,11 +4,7 @@
 package references
 
 import (
-	"encoding/json"
-	"path"
-	"regexp"
 	"slices"
-	"strings"
 
 	"github.com/sovira/vodstore/internal/format/hls"
 	"github.com/sovira/vodstore/internal/format/manifest"
@@ -21,15 +17,9 @@ const (
 	maxTotalDocumentBytes = 64 << 20
 )
 
-// The attributes of EXT-X-DATERANGE that HLS interstitials define.
-var assetAttributePattern = regexp.MustCompile(`[:,] *X-ASSET-(URI|LIST)="([^"]*)"`)
-
-// A parser calls visit with each URI in text, and with the parser of its target, or nil.
-type parser func(text string, visit func(uri string, parse parser))
-
 type document struct {
 	path  string
-	parse parser
+	parse hls.LinkParser
 }
 
 // FindUnreferenced returns the set of paths that the entry playlist does not reference, directly
@@ -51,7 +41,7 @@ func FindUnreferenced(m *manifest.Manifest, readFile func(hls.Resource) (string,
 	var queue []document
 	isQueued := map[string]bool{}
 	for _, file := range playlists {
-		queue, isQueued[file.Path] = append(queue, document{file.Path, parsePlaylist}), true
+		queue, isQueued[file.Path] = append(queue, document{file.Path, hls.VisitLinks}), true
 	}
 	remainingBytes := int64(maxTotalDocumentBytes)
 	for index := 0; index < len(queue) && len(unreferenced) > 0; index++ {
@@ -61,7 +51,7 @@ func FindUnreferenced(m *manifest.Manifest, readFile func(hls.Resource) (string,
 		if err != nil {
 			return nil, err
 		}
-		current.parse(text, func(uri string, parse parser) {
+		current.parse(text, func(uri string, parse hls.LinkParser) {
 			target, _ := hls.ResolveURI(current.path, uri) // It is empty for a URI outside the package.
 			if delete(unreferenced, target); parse == nil || isQueued[target] {
 				return
@@ -73,52 +63,4 @@ func FindUnreferenced(m *manifest.Manifest, readFile func(hls.Resource) (string,
 		})
 	}
 	return unreferenced, nil
-}
-
-func parsePlaylist(text string, visit func(string, parser)) {
-	if !strings.HasPrefix(strings.TrimPrefix(text, "\ufeff"), "#EXTM3U") {
-		return
-	}
-	for line := range strings.Lines(text) {
-		hls.RewriteURIs(line, func(uri string) string {
-			name, _, _ := strings.Cut(uri, "?")
-			switch {
-			case strings.Contains(line, `DATA-ID="com.apple.hls.chapters"`):
-				visit(uri, parseChapters)
-			case strings.HasPrefix(strings.ToLower(path.Ext(name)), ".m3u"):
-				visit(uri, parsePlaylist)
-			default:
-				visit(uri, nil)
-			}
-			return ""
-		})
-		if !strings.HasPrefix(line, "#EXT-X-DATERANGE:") {
-			continue
-		}
-		for _, match := range assetAttributePattern.FindAllStringSubmatch(line, -1) {
-			if match[1] == "LIST" {
-				visit(match[2], parseAssetList)
-			} else {
-				visit(match[2], parsePlaylist)
-			}
-		}
-	}
-}
-
-func parseAssetList(text string, visit func(string, parser)) {
-	var list struct{ Assets []struct{ URI string } }
-	_ = json.Unmarshal([]byte(text), &list) // An invalid document references nothing.
-	for _, asset := range list.Assets {
-		visit(asset.URI, parsePlaylist)
-	}
-}
-
-func parseChapters(text string, visit func(string, parser)) {
-	var chapters []struct{ Images []struct{ URL string } }
-	_ = json.Unmarshal([]byte(text), &chapters) // An invalid document references nothing.
-	for _, chapter := range chapters {
-		for _, image := range chapter.Images {
-			visit(image.URL, nil)
-		}
-	}
 }

@@ -23,7 +23,7 @@ const (
 	MaxPathBytes          = 200
 	maxTotalPathBytes     = 8 << 20
 	maxReferenceCount     = 300_000
-	maxPlaylistBytes      = 16 << 20
+	MaxPlaylistBytes      = 16 << 20
 	maxTotalPlaylistBytes = 64 << 20
 	maxMultivariantBytes  = 256 << 10
 )

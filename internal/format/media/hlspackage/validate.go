@@ -109,8 +109,8 @@ func (v *validator) findEntry() (entry *File, isMultivariant bool, err error) {
 }
 
 func (v *validator) readPlaylist(file *File) (string, error) {
-	if v.playlistBytes += file.Size; file.Size > maxPlaylistBytes || v.playlistBytes > maxTotalPlaylistBytes {
-		return "", newTooLargeError("playlist %q has %d bytes, expected at most %d, and %d in all playlists", file.Path, file.Size, maxPlaylistBytes, maxTotalPlaylistBytes)
+	if v.playlistBytes += file.Size; file.Size > MaxPlaylistBytes || v.playlistBytes > maxTotalPlaylistBytes {
+		return "", newTooLargeError("playlist %q has %d bytes, expected at most %d, and %d in all playlists", file.Path, file.Size, MaxPlaylistBytes, maxTotalPlaylistBytes)
 	}
 	data := make([]byte, file.Size)
 	err := track.ReadFull(v.source, data, file.Offset)

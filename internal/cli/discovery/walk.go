@@ -1,0 +1,202 @@
+package discovery
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"strings"
+
+	"github.com/zeebo/xxh3"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/sovira/vodstore/internal/format/media"
+	"github.com/sovira/vodstore/internal/format/video"
+)
+
+const (
+	maxConcurrentRequests = 16
+	// maxTreeFileCount bounds the memory of one listing.
+	maxTreeFileCount = 1_000_000
+)
+
+// Options select how files become titles. The functions are called concurrently.
+type Options struct {
+	// Prefix and KeepExtension are the arguments of video.DeriveID. RootName stands for the root's empty name.
+	Prefix, RootName string
+	KeepExtension    bool
+	// CombinesParts makes one title of each directory with video files.
+	CombinesParts bool
+	// AcceptsAnyFile treats every file as a video.
+	AcceptsAnyFile bool
+	// Mapping, unless nil, names the only titles.
+	Mapping *Mapping
+	// Public files stay in their package even if they are videos. Either may be nil.
+	Public, Excluded *video.PublicFiles
+	// The walks with ShardIndex 0 to ShardCount-1 together visit everything once. A ShardCount of 0 is 1.
+	ShardIndex, ShardCount uint64
+	// IsKnown, unless nil, reports whether an earlier walk found exactly this title, whose playlists are then not read.
+	IsKnown func(*Title) bool
+
+	// Each file is a member of a title, is passed to VisitIgnored, or is below a directory that either function gets.
+	VisitTitle   func(*Title)
+	VisitIgnored func(name, reason string)
+}
+
+type walker struct {
+	Options
+	source Source
+	group  errgroup.Group
+	// isLibrary means that the root has titles in subdirectories, so that its own files are not the parts of one title.
+	isLibrary bool
+}
+
+// Walk visits the titles of source, in memory that does not grow with their number. It ends early only with ctx.
+func Walk(ctx context.Context, source Source, options Options) {
+	w := &walker{Options: options, source: source}
+	w.group.SetLimit(maxConcurrentRequests)
+	if err := w.detectLibrary(ctx); err != nil {
+		w.VisitTitle(&Title{Err: err})
+		return
+	}
+	w.startDirectory(ctx, "")
+	_ = w.group.Wait() // VisitTitle has received the errors.
+	if w.Mapping != nil && ctx.Err() == nil {
+		w.reportIncompleteTitles()
+	}
+}
+
+func (w *walker) detectLibrary(ctx context.Context) error {
+	if !w.CombinesParts {
+		return nil
+	}
+	for file, err := range w.source.ListFiles(ctx, "", true) {
+		if w.isLibrary = getDirectory(file.Name) != "" && w.needsTree(file); w.isLibrary || err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// startTask runs task in the caller's goroutine if all others are busy, so nested tasks cannot deadlock.
+func (w *walker) startTask(task func()) {
+	if !w.group.TryGo(func() error { task(); return nil }) {
+		task()
+	}
+}
+
+func (w *walker) isInShard(key string) bool {
+	return xxh3.HashString(key)%max(w.ShardCount, 1) == w.ShardIndex
+}
+
+func (w *walker) deriveID(name string) string {
+	keepsExtension := w.KeepExtension || isDirectoryName(name) || !w.AcceptsAnyFile && !HasVideoExtension(name) && !IsPlaylist(name)
+	return video.DeriveID(w.Prefix, cmp.Or(strings.TrimSuffix(name, "/"), w.RootName), keepsExtension)
+}
+
+func (w *walker) startDirectory(ctx context.Context, directory string) {
+	w.startTask(func() {
+		if err := w.walkDirectory(ctx, directory); err != nil && ctx.Err() == nil {
+			w.VisitTitle(&Title{Name: directory, Err: err})
+		}
+	})
+}
+
+// walkDirectory visits no entry until it knows that the directory has no playlist, which may sort after its segments.
+func (w *walker) walkDirectory(ctx context.Context, directory string) error {
+	var pending []File
+	entryCount := 0
+	visitPending := func() {
+		for _, entry := range pending {
+			w.visitEntry(ctx, entry)
+		}
+		pending = nil
+	}
+	for entry, err := range w.source.ListFiles(ctx, directory, false) {
+		if err != nil {
+			return err
+		}
+		if entryCount++; entryCount <= maxTreeFileCount && w.needsTree(entry) {
+			return w.walkTree(ctx, directory)
+		}
+		if pending = append(pending, entry); entryCount > maxTreeFileCount {
+			visitPending()
+		}
+	}
+	visitPending()
+	return nil
+}
+
+// needsTree reports whether entry can form a title with other files of its directory and subdirectories.
+func (w *walker) needsTree(entry File) bool {
+	switch {
+	case w.explainExclusion(entry) != "":
+		return false
+	case w.Mapping != nil:
+		return w.Mapping.needsTree(entry)
+	}
+	return IsPlaylist(entry.Name) || w.isMainPart(entry.Name)
+}
+
+func (w *walker) isMainPart(name string) bool {
+	return w.CombinesParts && (!w.isLibrary || getDirectory(name) != "") &&
+		HasVideoExtension(name) && !hasExtension(name, audioExtensions...) && media.HasPartExtension(name)
+}
+
+// explainExclusion returns "" for an entry that can belong to a title.
+func (w *walker) explainExclusion(entry File) string {
+	switch {
+	case isDirectoryMarker(entry):
+		return "a directory marker"
+	case w.Excluded != nil && w.Excluded.Contains(strings.TrimSuffix(entry.Name, "/")):
+		return "it matches --exclude"
+	case isHidden(entry.Name) && (w.Mapping == nil || !w.Mapping.contains(entry.Name)):
+		return "a hidden name"
+	}
+	return ""
+}
+
+func (w *walker) visitEntry(ctx context.Context, entry File) {
+	reason := w.explainExclusion(entry)
+	if w.Mapping != nil && !w.Mapping.contains(entry.Name) {
+		reason = cmp.Or(reason, unmappedReason)
+	}
+	switch {
+	case ctx.Err() != nil:
+	case reason == "" && entry.IsDirectory:
+		w.startDirectory(ctx, entry.Name)
+	case reason == "" && w.Mapping != nil:
+		w.resolveMappedFile(entry)
+	case !w.isInShard(w.deriveID(entry.Name)):
+	case reason != "":
+		w.VisitIgnored(entry.Name, reason)
+	case IsPlaylist(entry.Name):
+		w.VisitTitle(&Title{Name: entry.Name, Err: errTreeTooLarge})
+	case needsProbe(entry):
+		w.startTask(func() { w.visitFile(ctx, entry) })
+	default:
+		w.visitFile(ctx, entry)
+	}
+}
+
+func (w *walker) visitFile(ctx context.Context, file File) {
+	if !w.visitIfVideo(ctx, file) {
+		w.VisitIgnored(file.Name, "not a video")
+	}
+}
+
+// visitIfVideo visits file as a title unless it is known to be no video.
+func (w *walker) visitIfVideo(ctx context.Context, file File) bool {
+	isVideo := w.AcceptsAnyFile || HasVideoExtension(file.Name)
+	var err error
+	if !isVideo && needsProbe(file) {
+		var header []byte
+		if header, err = w.source.ReadStart(ctx, file, media.HeaderBytes); err != nil {
+			err = fmt.Errorf("detect the format: %w", err)
+		}
+		isVideo = err != nil || media.HasVideoSignature(header)
+	}
+	if isVideo {
+		w.VisitTitle(&Title{ID: w.deriveID(file.Name), Name: file.Name, Members: []Member{{File: file}}, Err: err})
+	}
+	return isVideo
+}

@@ -1,0 +1,204 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/cenkalti/backoff/v5"
+
+	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/client"
+	"github.com/sovira/vodstore/internal/cli/discovery"
+	"github.com/sovira/vodstore/internal/cli/receipts"
+	"github.com/sovira/vodstore/internal/platform/digest"
+)
+
+const (
+	// importRetryTimeout is how long an import waits for a cluster that is busy or unreachable.
+	importRetryTimeout   = 6 * time.Hour
+	importResumableBytes = 64 << 20
+)
+
+// titleImport decides by content and receipts, never by clocks, what becomes of one title.
+type titleImport struct {
+	*importer
+	title *discovery.Title
+	// receipt describes this import, without the SHA256.
+	receipt receipts.Receipt
+	// stored is nil if the video does not exist, and previous if this source was never imported as it.
+	stored   *api.Video
+	previous *receipts.Receipt
+	// others are the video's receipts for other sources.
+	others []receipts.Receipt
+}
+
+func (i *importer) newReceipt(title *discovery.Title) receipts.Receipt {
+	return receipts.Receipt{SourceURL: i.bucket.FormatURL(title.Name), Fingerprint: title.ComputeFingerprint(), PublicPatterns: fmt.Sprintf("%q", i.Public)}
+}
+
+// hasReceipt disregards the receipts of v0.5.0, which took any directory with a playlist for one title.
+func (i *importer) hasReceipt(title *discovery.Title) bool {
+	list, _ := i.workspace.receipts.List(title.ID) // importTitle reports the error.
+	expected := i.newReceipt(title)
+	return !i.Reimport && slices.ContainsFunc(list, func(receipt receipts.Receipt) bool {
+		return receipt.SourceURL == expected.SourceURL && receipt.Fingerprint == expected.Fingerprint
+	})
+}
+
+func (i *importer) importTitle(ctx context.Context, title *discovery.Title) (result importResult, err error) {
+	if title.Err != nil {
+		return result, title.Err
+	}
+	defer i.claims.lockID(title.ID)()
+	t := &titleImport{importer: i, title: title, receipt: i.newReceipt(title)}
+	err = t.retryWhileBusy(ctx, func() (err error) {
+		t.stored, err = i.client.GetVideo(ctx, title.ID)
+		return err
+	})
+	if err != nil && !client.HasStatus(err, http.StatusNotFound) {
+		return result, err
+	}
+	if !i.Reimport {
+		if t.previous, t.others, err = i.workspace.findReceipts(title.ID, t.receipt.SourceURL); err != nil {
+			return result, err
+		}
+	}
+	switch {
+	case t.previous != nil && t.stored == nil:
+		return importResult{Status: statusOmitted, Reason: "its video was deleted after an earlier import; pass --reimport to store it again"}, nil
+	case t.previous != nil && t.previous.Fingerprint == t.receipt.Fingerprint:
+		return t.keepVideo(ctx, t.previous.SHA256)
+	case i.DryRun:
+		return t.predictResult()
+	}
+	return t.transferTitle(ctx)
+}
+
+// keepVideo ends the import of a source whose content is stored, or was stored before the video was changed.
+func (t *titleImport) keepVideo(ctx context.Context, sourceSHA256 string) (importResult, error) {
+	result := importResult{Status: statusSkipped, transferResult: transferResult{Video: t.stored, Skipped: true}}
+	if sourceSHA256 != t.stored.SHA256 {
+		result = importResult{Status: statusOmitted, Reason: "its video was changed after an earlier import; pass --reimport and --replace to store it again"}
+		t.receipt.PublicPatterns = t.previous.PublicPatterns
+	} else if t.Replace {
+		t.claims.addClaim(t.title.ID)
+	}
+	if t.DryRun {
+		return result, nil
+	}
+	if len(t.Public) > 0 && (t.previous == nil || t.previous.PublicPatterns != t.receipt.PublicPatterns) {
+		if err := t.retryWhileBusy(ctx, func() error {
+			return t.client.SetPublicFiles(ctx, t.title.ID, t.Public, client.Precondition{IfVersion: t.stored.Version})
+		}); err != nil {
+			return result, err
+		}
+	}
+	return result, t.putReceipt(sourceSHA256)
+}
+
+func (t *titleImport) putReceipt(sha256 string) error {
+	if t.receipt.SHA256 = sha256; t.previous != nil && t.previous.ClusterID != "" {
+		if t.receipt.ClusterID = t.previous.ClusterID; t.receipt == *t.previous {
+			return nil
+		}
+	}
+	return t.workspace.receipts.Put(t.title.ID, t.receipt)
+}
+
+// predictResult cannot tell whether a source without a matching receipt has the stored content.
+func (t *titleImport) predictResult() (importResult, error) {
+	switch {
+	case t.stored != nil:
+		return importResult{Status: statusCompare}, t.checkOwner()
+	case !t.claims.addClaim(t.title.ID):
+		return importResult{}, newCollisionError(t.title.ID, "another key of this import")
+	}
+	return importResult{Status: statusNew}, nil
+}
+
+func (t *titleImport) transferTitle(ctx context.Context) (result importResult, err error) {
+	directory, err := os.MkdirTemp(t.workspace.stagingDirectory, "")
+	if err != nil {
+		return result, err
+	}
+	defer os.RemoveAll(directory) // After a kill, the next run removes it.
+	job, err := t.stageTitle(ctx, t.title, directory)
+	if err != nil {
+		return result, err
+	}
+	input, err := job.openSource()
+	if err != nil {
+		return result, err
+	}
+	defer input.close() //nolint:errcheck // The file is only read.
+	precondition := client.Precondition{IfAbsent: true}
+	if t.stored != nil {
+		sum, err := digest.Compute(ctx, input, input.size)
+		if err != nil {
+			return result, err
+		} else if sha256 := fmt.Sprintf("%x", sum); sha256 == t.stored.SHA256 || t.previous != nil && sha256 == t.previous.SHA256 {
+			return t.keepVideo(ctx, sha256)
+		} else if err := t.checkReplacement(); err != nil {
+			return result, err
+		}
+		precondition = client.Precondition{IfVersion: t.stored.Version}
+	}
+	upload := &UploadCommand{Public: t.Public, ResumableBytes: importResumableBytes}
+	err = t.retryWhileBusy(ctx, func() (err error) {
+		if result.Video, err = upload.sendSource(ctx, t.client, t.display, job, input, precondition); client.HasStatus(err, http.StatusPreconditionFailed) {
+			// An earlier attempt may have been committed although it failed.
+			if result.Video, err = t.client.FindIdentical(ctx, job.id, input, input.size); result.Video == nil && err == nil {
+				err = fmt.Errorf("another client has written video %q meanwhile, and its change was kept", job.id)
+			}
+		}
+		return err
+	})
+	if err != nil {
+		return result, err
+	} else if t.Replace {
+		t.claims.addClaim(job.id)
+	}
+	result.Status = statusUploaded
+	return result, t.putReceipt(result.SHA256)
+}
+
+// checkOwner fails if the stored video came from another source, even if it was edited since.
+func (t *titleImport) checkOwner() error {
+	for _, other := range t.others {
+		if t.previous == nil || other.SHA256 == t.stored.SHA256 {
+			return newCollisionError(t.title.ID, other.SourceURL)
+		}
+	}
+	return nil
+}
+
+func (t *titleImport) checkReplacement() error {
+	switch err := t.checkOwner(); {
+	case err != nil:
+		return err
+	case !t.Replace:
+		return fmt.Errorf("video %q already exists with other content and was kept: pass --replace to replace it, or --prefix, --keep-extension or --mapping for another ID", t.title.ID)
+	case t.previous == nil:
+		return t.claims.requestExclusiveID(t.title)
+	}
+	return nil
+}
+
+// retryWhileBusy outlasts a peak of viewers, during which gateways refuse uploads with 503.
+func (t *titleImport) retryWhileBusy(ctx context.Context, call func() error) error {
+	_, err := backoff.Retry(ctx, func() (any, error) {
+		err := call()
+		if err != nil && !client.HasStatus(err, http.StatusServiceUnavailable) && !errors.Is(err, client.ErrUnreachable) {
+			err = backoff.Permanent(err)
+		}
+		return nil, err
+	}, backoff.WithMaxElapsedTime(importRetryTimeout), backoff.WithNotify(func(err error, _ time.Duration) {
+		t.printRetry(fmt.Errorf("%s: %w", t.title.ID, err))
+	}))
+	return err
+}

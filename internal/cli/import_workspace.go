@@ -1,0 +1,98 @@
+package cli
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/bbolt"
+	bolterrors "go.etcd.io/bbolt/errors"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/sovira/vodstore/client"
+	"github.com/sovira/vodstore/internal/cli/discovery"
+	"github.com/sovira/vodstore/internal/cli/receipts"
+)
+
+// downloadsPerTitle hides the latency of a package's many small objects.
+const downloadsPerTitle = 8
+
+// importWorkspace is what one import keeps in --work-dir.
+type importWorkspace struct {
+	receipts *receipts.Store
+	// database locks stagingDirectory. It also holds the receipts of v0.5.0.
+	database         *bbolt.DB
+	stagingDirectory string
+}
+
+// openImportWorkspace removes the downloads that a killed import with the same identity has left.
+func openImportWorkspace(workDirectory, identity, clusterID string) (*importWorkspace, error) {
+	if workDirectory == "" {
+		cacheDirectory, err := os.UserCacheDir()
+		if err != nil {
+			return nil, fmt.Errorf("%w: pass --work-dir", err)
+		}
+		workDirectory = filepath.Join(cacheDirectory, "vodstore")
+	}
+	directory := filepath.Join(workDirectory, fmt.Sprintf("import-%.8x", sha256.Sum256([]byte(identity))))
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return nil, err
+	}
+	database, err := bbolt.Open(filepath.Join(directory, "state.db"), 0o600, &bbolt.Options{Timeout: time.Second})
+	if errors.Is(err, bolterrors.ErrTimeout) {
+		return nil, fmt.Errorf("another import of this source and shard is using %s", directory)
+	} else if err != nil {
+		return nil, fmt.Errorf("open the state in %s: %w", directory, err)
+	}
+	w := &importWorkspace{receipts.Open(workDirectory, clusterID), database, filepath.Join(directory, "staging")}
+	return w, errors.Join(os.RemoveAll(w.stagingDirectory), os.Mkdir(w.stagingDirectory, 0o700))
+}
+
+// findReceipts returns the video's receipt for sourceURL, or nil, and those for other sources.
+func (w *importWorkspace) findReceipts(id, sourceURL string) (own *receipts.Receipt, others []receipts.Receipt, err error) {
+	if others, err = w.receipts.List(id); err != nil {
+		return nil, nil, err
+	}
+	if index := slices.IndexFunc(others, func(receipt receipts.Receipt) bool { return receipt.SourceURL == sourceURL }); index >= 0 {
+		own = new(others[index])
+		return own, slices.Delete(others, index, index+1), nil
+	}
+	err = w.database.View(func(transaction *bbolt.Tx) error {
+		if bucket := transaction.Bucket([]byte("receipts-1")); bucket != nil {
+			if fields := strings.SplitN(string(bucket.Get([]byte(sourceURL))), " ", 3); len(fields) == 3 {
+				own = &receipts.Receipt{SourceURL: sourceURL, Fingerprint: fields[0], SHA256: fields[1], PublicPatterns: fields[2]}
+			}
+		}
+		return nil
+	})
+	return own, others, err
+}
+
+// stageTitle downloads a title into directory, so that it is verified before any of it is sent, and a busy cluster
+// causes no second download. The files are numbered, because keys need not be valid or distinct as local names.
+func (i *importer) stageTitle(ctx context.Context, title *discovery.Title, directory string) (uploadJob, error) {
+	var receivedBytes atomic.Int64
+	updateBar, removeBar := i.display.addBar(title.ID+" (download)", title.GetSize())
+	defer removeBar()
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(downloadsPerTitle)
+	files := make([]client.ArchiveFile, len(title.Members))
+	for index, member := range title.Members {
+		files[index] = client.ArchiveFile{Name: member.Path, Path: filepath.Join(directory, strconv.Itoa(index))}
+		group.Go(func() error {
+			if ctx.Err() != nil {
+				return ctx.Err()
+			}
+			return i.bucket.DownloadFile(ctx, member.File, files[index].Path, func(byteCount int64) { updateBar(receivedBytes.Add(byteCount)) })
+		})
+	}
+	return newUploadJob(title.ID, directory, files), group.Wait()
+}
