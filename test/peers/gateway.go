@@ -21,7 +21,6 @@ import (
 )
 
 const (
-	gatewayCores     = 8
 	gatewayRamp      = 3 * video.SegmentDuration
 	gatewayWarmup    = gatewayRamp + video.SegmentDuration
 	gatewayMeasuring = 2 * video.SegmentDuration
@@ -33,11 +32,11 @@ var browserSettings = &http.HTTP2Config{MaxReadFrameSize: 16 << 10, MaxReceiveBu
 // measureGateway plays uncached streams through one gateway on cores of its own, with reads of 300 ms.
 func (h *harness) measureGateway(ctx context.Context) error {
 	cpus := strings.Split(h.serverCPUs, ",")
-	if len(cpus) <= gatewayCores {
-		return fmt.Errorf("--server-cores is %d, expected more than the gateway's %d", len(cpus), gatewayCores)
+	if len(cpus) <= h.GatewayCores {
+		return fmt.Errorf("--server-cores is %d, expected more than the gateway's %d", len(cpus), h.GatewayCores)
 	}
-	h.serverCPUs = strings.Join(cpus[gatewayCores:], ",")
-	running, err := h.startVodstore(ctx, 16, "VODSTORE_ALLOW_INJECTION=true")
+	h.serverCPUs = strings.Join(cpus[h.GatewayCores:], ",")
+	running, err := h.startVodstore(ctx, 16, "VODSTORE_ALLOW_INJECTION=true", "VODSTORE_CACHE_BYTES=0")
 	if err != nil {
 		return err
 	}
@@ -68,21 +67,30 @@ func (h *harness) measureGateway(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	prefix := []string{"VODSTORE_CACHE_BYTES=0", "taskset", "-c", strings.Join(cpus[:gatewayCores], ",")}
-	for _, viewers := range []audience{{name: "HTTP/1.1"}, {name: "HTTPS", tls: loaded.NewTLSConfig()}, {name: "HTTP/2", tls: loaded.NewTLSConfig(), http2: true}} {
-		if err := h.runWithNewGateway(ctx, running, viewers, prefix, func(origin string, pid int) error {
-			return h.playStreams(ctx, viewers, pid, func(viewer, position int) object {
+	gatewayCPUs, ownerPID := strings.Join(cpus[:h.GatewayCores], ","), running.listPIDs(cluster.RoleGateway)[0]
+	measureAudience := func(viewers audience, viewerCount int, otherPIDs ...int) error {
+		return h.runWithNewGateway(ctx, running, viewers, []string{"VODSTORE_CACHE_BYTES=0", "taskset", "-c", gatewayCPUs}, func(origin string, pid int) error {
+			return h.playStreams(ctx, viewers, viewerCount, append([]int{pid}, otherPIDs...), func(viewer, position int) object {
 				return object{origin + streams[viewer][position].Path, objects[viewer%videoCount*segmentsPerVideo+position].expected}
 			})
-		}); err != nil {
-			return err
-		}
+		})
 	}
-	return nil
+	// While the gateway that started the streams runs, every request is forwarded to it. The two share the cores.
+	if err := runCommand("", "taskset", "--all-tasks", "--cpu-list", "--pid", gatewayCPUs, fmt.Sprint(ownerPID)); err != nil {
+		return err
+	}
+	return errors.Join(
+		measureAudience(audience{name: "HTTP/1.1, half the viewers, forwarded"}, h.Viewers/2, ownerPID),
+		syscall.Kill(ownerPID, syscall.SIGKILL),
+		measureAudience(audience{name: "HTTP/1.1, half the viewers"}, h.Viewers/2),
+		measureAudience(audience{name: "HTTP/1.1"}, h.Viewers),
+		measureAudience(audience{name: "HTTPS", tls: loaded.NewTLSConfig()}, h.Viewers),
+		measureAudience(audience{name: "HTTP/2", tls: loaded.NewTLSConfig(), http2: true}, h.Viewers),
+	)
 }
 
-// playStreams gives each viewer its own connection.
-func (h *harness) playStreams(ctx context.Context, viewers audience, gatewayPID int, getSegment func(viewer, position int) object) error {
+// playStreams gives each viewer its own connection. It records the CPU time of all gatewayPIDs, and the memory of the first.
+func (h *harness) playStreams(ctx context.Context, viewers audience, viewerCount int, gatewayPIDs []int, getSegment func(viewer, position int) object) error {
 	ctx, cancel := context.WithTimeout(ctx, gatewayWarmup+gatewayMeasuring)
 	defer cancel()
 	var mutex sync.Mutex
@@ -92,10 +100,14 @@ func (h *harness) playStreams(ctx context.Context, viewers audience, gatewayPID 
 	for _, delay := range []time.Duration{gatewayWarmup, gatewayWarmup + gatewayMeasuring} {
 		time.AfterFunc(delay, func() {
 			seconds, _ := readServerCPU() // readMemory reports a failure of /proc.
-			cpuSeconds <- seconds[gatewayPID]
+			total := 0.0
+			for _, pid := range gatewayPIDs {
+				total += seconds[pid]
+			}
+			cpuSeconds <- total
 		})
 	}
-	err := runConcurrently(h.Viewers, h.Viewers, func(viewer int) error {
+	err := runConcurrently(viewerCount, viewerCount, func(viewer int) error {
 		transport := &http.Transport{TLSClientConfig: viewers.tls.Clone(), ForceAttemptHTTP2: viewers.http2, HTTP2: browserSettings}
 		defer transport.CloseIdleConnections()
 		time.Sleep(rand.N(gatewayRamp))
@@ -126,7 +138,7 @@ func (h *harness) playStreams(ctx context.Context, viewers audience, gatewayPID 
 	if err != nil || len(latencies) == 0 {
 		return fmt.Errorf("%s: %d responses: %w", viewers.name, len(latencies), err)
 	}
-	memory, err := readMemory(gatewayPID)
+	memory, err := readMemory(gatewayPIDs[0])
 	slices.Sort(latencies)
 	before, after := <-cpuSeconds, <-cpuSeconds
 	h.add("vodstore", viewers.name+": MB/s, median and p99 ms, errors, gateway cores, peak MB", "%.0f %d %d %d %.2f %.0f",

@@ -27,6 +27,7 @@ type options struct {
 	Duration     time.Duration `default:"4s" help:"Length of each closed-loop measurement."`
 	Pause        time.Duration `default:"30s" help:"Time for which one storage process is paused; 0 omits that measurement."`
 	Viewers      int           `default:"5000" help:"In the suite gateway, the viewers of 5 Mbit/s."`
+	GatewayCores int           `default:"8" help:"In the suite gateway, the part of --server-cores that only the gateway uses."`
 	AllAudiences bool          `help:"In the suite viewers, also measure HTTPS, HTTP/2 and viewers that never read, who need 8 GB of disk."`
 }
 

@@ -137,6 +137,9 @@ func (h *harness) measureOtherAudiences(ctx context.Context, running *vodstore, 
 	if err != nil {
 		return err
 	}
+	if err := syscall.Kill(running.listPIDs(cluster.RoleGateway)[0], syscall.SIGKILL); err != nil { // It owns the streams.
+		return err
+	}
 	for _, viewers := range []audience{
 		{name: "none reads", slowCount: viewerCount, readDelay: time.Hour},
 		{name: "HTTPS", slowCount: slowViewerCount, readDelay: time.Second, tls: loaded.NewTLSConfig()},

@@ -107,7 +107,7 @@ func TestOwnerAnswersThroughEveryGateway(t *testing.T) {
 	content := make([]byte, 3<<20) // It exceeds the limit on the bytes in transit.
 	rand.Read(content)
 	gateways[0].answerForwarded.Store(new(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		time.Sleep(silenceThreshold + 2*heartbeatTimeout) // Pacing is no failure.
+		time.Sleep(silenceThreshold + 2*heartbeatTimeout) // A slow read is no failure.
 		http.ServeContent(writer, request, "", time.Time{}, bytes.NewReader(content))
 	})))
 	require.Equal(t, "0", gateways[0].get(t, streamID))

@@ -16,7 +16,7 @@ import (
 
 const (
 	// responseTimeout ends the wait for an owner that answers heartbeats, but may be cut off from the
-	// storage nodes. It exceeds the longest pacing delay, and precedes a player's timeout of 10 s.
+	// storage nodes. It exceeds nearly all reads from saturated disks, and precedes a player's timeout of 10 s.
 	responseTimeout = 7 * time.Second
 	// livenessInterval separates the checks of an owner after the first, while a request waits for it.
 	livenessInterval = 1500 * time.Millisecond
@@ -84,24 +84,24 @@ func (f *Forwarder) fetchResponse(owner *peer, request *http.Request, own Impair
 	if received.StatusCode < http.StatusBadRequest || received.StatusCode == statusDeclined {
 		owner.recordAnswer()
 	}
-	if received.StatusCode >= http.StatusBadRequest || received.Body != http.NoBody && received.ContentLength < 0 {
+	status, size, source := received.StatusCode, int(received.ContentLength), io.Reader(received.Body)
+	switch {
+	case status < http.StatusBadRequest && source == http.NoBody:
+		return status, received.Header, nil
+	case status >= http.StatusBadRequest || size < 0:
 		return 0, nil, ErrDeclined
 	}
-	if received.Body == http.NoBody {
-		return received.StatusCode, received.Header, nil
-	}
-	size := int(received.ContentLength)
 	entry, err := f.Cache.ReadUncached(ctx, size, func() (*buffer.Buffer, error) {
 		timeout.Reset(transferTimeout + time.Duration(size)*time.Second/minTransferRate)
 		content := buffer.Get(size)
-		_, err := io.ReadFull(received.Body, content.Bytes())
+		_, err := io.ReadFull(source, content.Bytes())
 		return content, err
 	})
 	if err != nil {
 		return 0, nil, err
 	}
 	body.AppendSlice(entry, 0, size)
-	return received.StatusCode, received.Header, nil
+	return status, received.Header, nil
 }
 
 func (f *Forwarder) newForwardedRequest(owner *peer, request *http.Request, own Impairments) *http.Request {
