@@ -76,7 +76,7 @@ func addReplicas(record *video.Record) {
 		head = append(head, video.ObjectRange{First: 121 * index, Count: 8})
 	}
 	for index, ranges := range [][]video.ObjectRange{head, {{First: 129, Count: 16}}, {{First: 145, Count: 40}}} {
-		placement.Extras = append(placement.Extras, video.NewReplica(record.Homes[index].Node, video.NewReplicaID(), ranges...))
+		placement.Extras = append(placement.Extras, video.NewReplica(record.Homes[index].Node, video.CopyID(1<<31+index), ranges...))
 	}
 	record.ReplicaSection = catalog.EncodeReplicaSection(placement)
 }

@@ -69,10 +69,13 @@ func NewObjectSet(ranges ...ObjectRange) ObjectSet {
 	var encoded []byte
 	end := 0
 	for _, covered := range merged {
-		encoded = binary.AppendUvarint(binary.AppendUvarint(encoded, uint64(int(covered.First)-end)), uint64(covered.Count))
-		end = covered.End()
+		encoded, end = appendRange(encoded, end, covered), covered.End()
 	}
 	return ObjectSet{string(encoded)}
+}
+
+func appendRange(encoded []byte, previousEnd int, added ObjectRange) []byte {
+	return binary.AppendUvarint(binary.AppendUvarint(encoded, uint64(int(added.First)-previousEnd)), uint64(added.Count))
 }
 
 // Ranges yields the maximal ranges of the set in ascending order.
@@ -116,8 +119,14 @@ func (s ObjectSet) MarshalBinary() ([]byte, error) { return []byte(s.encoded), n
 
 // UnmarshalBinary accepts only what MarshalBinary returns.
 func (s *ObjectSet) UnmarshalBinary(data []byte) error {
-	parsed := ObjectSet{string(data)}
-	if NewObjectSet(slices.Collect(parsed.Ranges())...) != parsed {
+	parsed, canonical, end := ObjectSet{string(data)}, make([]byte, 0, 64), 0
+	for covered := range parsed.Ranges() {
+		if end > 0 && int(covered.First) == end {
+			break
+		}
+		canonical, end = appendRange(canonical, end, covered), covered.End()
+	}
+	if string(canonical) != parsed.encoded {
 		return fmt.Errorf("invalid object set %.40x: expected ascending, separate ranges", data)
 	}
 	*s = parsed
