@@ -2,7 +2,6 @@
 # gateway, and about three quarters of the starts are cold.
 extends: hard-disk-ladder.yaml
 viewers_per_disk: 110
-wait_for_replicas: true
 metadata_byte_scale: 0.001
 # For each viewer, 16 MB on the storage nodes and 7 MB on the gateways: the default cache of 100 machines
 # with 64 GB, over 350,000 viewers.

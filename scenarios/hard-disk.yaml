@@ -2,6 +2,7 @@
 version: 1
 viewers_per_disk: 140
 byte_scale: 0.001
+wait_for_replicas: true
 preroll: 1s
 ramp: 2m
 warmup: 135s

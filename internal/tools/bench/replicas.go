@@ -37,6 +37,9 @@ func (t *trial) buildReplicas(ctx context.Context) error {
 			if err := t.measureDisks(ctx); err != nil {
 				return err
 			}
+			if err := t.injectForSetUp(ctx); err != nil {
+				return err
+			}
 		}
 		status, err := t.client.GetStatus(ctx)
 		if err != nil {
@@ -59,7 +62,7 @@ func (t *trial) buildReplicas(ctx context.Context) error {
 
 // measureDisks injects the service times until most nodes have fitted them and the controller has their models.
 func (t *trial) measureDisks(ctx context.Context) error {
-	if err := t.injectServiceTimes(ctx, 1); err != nil {
+	if err := t.injectServiceTimes(ctx, 1); err != nil || t.scenario.Cluster.NoInjection {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, replicaTimeout)
@@ -77,7 +80,7 @@ func (t *trial) measureDisks(ctx context.Context) error {
 			}
 		}
 	}
-	return t.injectForSetUp(ctx)
+	return nil
 }
 
 // auditReplicas fails the trial if the library that the catalog stands for would exceed the scenario's budget.

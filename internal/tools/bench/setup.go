@@ -111,10 +111,16 @@ func (t *trial) listRecords(ctx context.Context) (map[string]api.Video, error) {
 
 // setUp builds no replicas for one of several shards, because they depend on the whole catalog.
 func (t *trial) setUp(ctx context.Context, shard workload.Shard) error {
-	if err := t.uploadCatalog(ctx, shard); err != nil || shard.Count > 1 || !t.scenario.HasReplicas() {
+	if err := t.uploadCatalog(ctx, shard); err != nil || shard.Count > 1 || !t.scenario.WaitForReplicas {
 		return err
 	}
-	return t.buildReplicas(ctx)
+	if t.scenario.HasReplicas() {
+		if err := t.buildReplicas(ctx); err != nil {
+			return err
+		}
+	}
+	// Nodes that have been running know their disks. Those that do not read short windows at first.
+	return t.measureDisks(ctx)
 }
 
 func (t *trial) uploadCatalog(ctx context.Context, shard workload.Shard) error {

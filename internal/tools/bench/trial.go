@@ -195,7 +195,7 @@ func (t *trial) run(ctx context.Context, shard workload.Shard, startAt time.Time
 		}
 		playbackPaths[video.ID] = records[video.ID].PlaybackPath
 	}
-	if shard.Index == 0 && !startAt.IsZero() {
+	if shard.Index == 0 && !startAt.IsZero() && !s.WaitForReplicas {
 		if err := t.injectForSetUp(ctx); err != nil {
 			return nil, err
 		}

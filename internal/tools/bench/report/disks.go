@@ -11,14 +11,14 @@ import (
 
 // playedCounters maps each count that the report gives for a played segment to the gateway counters that it sums.
 var playedCounters = map[string][]string{
-	"storage_calls":      {"fetch_primary_reads", "fetch_hedges", "fetch_replacement_reads", "fetch_block_reports", "fetch_cancellations", "fetch_heartbeats"},
-	"hedges":             {"fetch_hedges"},
-	"avoided_replicas":   {"fetch_avoided_replicas"},
-	"forwarded_requests": {"gateway_forwarded_requests"},
-	"catalog_lookups":    {"gateway_catalog_lookups"},
-	"manifest_reads":     {"gateway_manifest_reads"},
-	"starts":             {"gateway_starts"},
-	"demand_entries":     {"gateway_demand_entries"},
+	"storage_calls":    {"fetch_primary_reads", "fetch_hedges", "fetch_replacement_reads", "fetch_block_reports", "fetch_cancellations", "fetch_heartbeats"},
+	"hedges":           {"fetch_hedges"},
+	"avoided_replicas": {"fetch_avoided_replicas"},
+	"gateway_calls":    {"gateway_forwarded_requests", "gateway_forwarding_heartbeats"},
+	"catalog_lookups":  {"gateway_catalog_lookups"},
+	"manifest_reads":   {"gateway_manifest_reads"},
+	"starts":           {"gateway_starts"},
+	"demand_entries":   {"gateway_demand_entries"},
 }
 
 // Replicas describes the read replicas at the end of a trial.
