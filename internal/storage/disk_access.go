@@ -2,6 +2,7 @@ package storage
 
 import (
 	"context"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -50,8 +51,8 @@ func (c *copyScheduler) RunRead(expectedLength int, read func() (int, fragmentst
 	return c.queue.Run(c.ctx, c.priority.newOperation(c.file, expectedLength), func(access *diskqueue.Access) { *access = describeRead(read()) })
 }
 
-// runHeaderRead runs read, which reads a copy's header only. That is no operation while a service
-// time is injected for each fragment.
+// runHeaderRead runs read, which reads only a copy's header or file system metadata. That is no operation
+// while a service time is injected for each fragment.
 func (c *copyScheduler) runHeaderRead(read func()) error {
 	if !c.queue.AllowsMemory() {
 		read()
@@ -61,4 +62,10 @@ func (c *copyScheduler) runHeaderRead(read func()) error {
 		read()
 		return fragmentstore.MaxHeaderSize, fragmentstore.Usage{IsCached: true} // The time of an open is not fitted.
 	})
+}
+
+// scheduleMetadataRead implements fragmentstore.MetadataScheduler.
+func (s *server) scheduleMetadataRead(ctx context.Context, diskIndex int, isAwaited bool, read func()) error {
+	priority := jobPriority{class: diskqueue.Background, startedAt: time.Now(), isPreferred: isAwaited}
+	return (&copyScheduler{ctx, s.queue, diskqueue.File{Directory: diskIndex}, priority}).runHeaderRead(read)
 }

@@ -2,7 +2,6 @@ package storage
 
 import (
 	"context"
-	"math/rand/v2"
 	"time"
 
 	"github.com/sovira/vodstore/internal/platform/wait"
@@ -32,6 +31,8 @@ const (
 	minScrubBlockTime = 500 * time.Microsecond
 	// Delays accumulate up to minScrubSleep, which bounds the number of timers.
 	minScrubSleep = 50 * time.Millisecond
+	// scrubCursorInterval is the progress that a restart can lose.
+	scrubCursorInterval = time.Minute
 )
 
 // scrubPace is the speed of the scrub of one data directory.
@@ -81,25 +82,29 @@ func (p *scrubPass) RunRead(expectedLength int, read func() (int, fragmentstore.
 	})
 }
 
-// scrubDisk reconciles the index with one data directory and verifies each of its copies once. The
-// order is random, so frequent restarts leave no copy unchecked. The store records what fails.
+// scrubDisk reconciles the index with one data directory and verifies each of its copies once. It
+// begins where an interrupted pass stopped. The store records what fails.
 func (s *server) scrubDisk(ctx context.Context, diskIndex int) {
 	keys, _, err := s.store.ListDiskCopies(ctx, diskIndex)
 	if err != nil {
 		s.Logger.Warn("list copies for the scrub", "directory", s.config.DataDir[diskIndex], "error", err)
 		return
 	}
-	rand.Shuffle(len(keys), func(i, j int) { keys[i], keys[j] = keys[j], keys[i] })
+	keys = s.store.OrderForScrub(diskIndex, keys)
 	status := s.store.GetStatus()
 	pass := &scrubPass{server: s, pace: scrubPace{
 		storedBytes:       float64(status.StoredBytes) * float64(len(keys)) / float64(max(1, status.CopyCount)),
 		maxBytesPerSecond: float64(s.config.ScrubRate), directoryCount: len(s.config.DataDir),
 	}}
-	startedAt := time.Now()
+	startedAt, savedAt := time.Now(), time.Now()
 	for index, key := range keys {
 		sleepUntil(ctx, startedAt.Add(minScrubPassTime/time.Duration(len(keys))*time.Duration(index)))
 		if ctx.Err() != nil {
 			return
+		}
+		if time.Since(savedAt) > scrubCursorInterval {
+			savedAt = time.Now()
+			_ = s.store.SaveScrubCursor(diskIndex, key) // The probe reports a disk that cannot be written.
 		}
 		pass.copyScheduler = s.newCopyScheduler(ctx, key, jobPriority{class: diskqueue.Background, startedAt: time.Now()})
 		_, _ = s.store.Verify(key, pass)

@@ -167,7 +167,7 @@ func (s *server) start(ctx context.Context, fileSystem fragmentstore.FileSystem)
 	s.store, err = fragmentstore.Open(fragmentstore.Config{
 		FileSystem: fileSystem, Directories: s.config.DataDir, Logger: s.Logger,
 		Owner:        fragmentstore.Owner{ClusterID: s.Credentials.ClusterID, NodeName: s.Name},
-		ReserveBytes: int64(s.config.ReserveBytes), MaxOpenFiles: s.config.MaxOpenFiles,
+		ReserveBytes: int64(s.config.ReserveBytes), MaxOpenFiles: s.config.MaxOpenFiles, ScheduleMetadataRead: s.scheduleMetadataRead,
 	})
 	if err != nil {
 		return err

@@ -4,6 +4,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/sovira/vodstore/internal/platform/nonblock"
 )
 
 // The block layer splits a request after about 250 scattered pages, so a window that is read through
@@ -42,11 +44,11 @@ func releaseMapping(mapping []byte) {
 }
 
 func (f *osFile) ReadDirect(destinations [][]byte, offset int64) bool {
-	descriptor, err := unix.Open(f.Name(), unix.O_RDONLY|unix.O_DIRECT|unix.O_CLOEXEC, 0)
+	file, err := openFile(f.Name(), readFlags|unix.O_DIRECT)
 	if err != nil {
 		return false
 	}
-	defer unix.Close(descriptor)
+	defer file.Close()
 	mapping, err := acquireMapping()
 	if err != nil {
 		return false
@@ -59,7 +61,7 @@ func (f *osFile) ReadDirect(destinations [][]byte, offset int64) bool {
 			if len(available) == 0 {
 				start := offset - offset%directAlignment
 				length := min((end-start+directAlignment-1)/directAlignment*directAlignment, directBufferBytes)
-				count, err := unix.Pread(descriptor, aligned[:length], start)
+				count, err := unix.Pread(file.GetDescriptor(), aligned[:length], start)
 				if err != nil || int64(count) <= offset-start {
 					return false
 				}
@@ -77,6 +79,15 @@ func countBytes(slices [][]byte) (byteCount int64) {
 		byteCount += int64(len(slice))
 	}
 	return byteCount
+}
+
+// readCached is File.ReadCached. Before Linux 6.5 a miss starts a read into the page cache, so if a direct
+// read would follow, it is attempted only where the kernel can confirm a hit.
+func readCached(file File, destination []byte, offset int64, precedesDirectRead bool) bool {
+	if precedesDirectRead && !nonblock.IsCached(file.GetDescriptor(), offset, len(destination)) {
+		return false
+	}
+	return file.ReadCached(destination, offset)
 }
 
 // SetDirectReads selects whether large reads that miss the page cache bypass it.

@@ -59,6 +59,12 @@ type File interface {
 // OSFileSystem is the real FileSystem.
 type OSFileSystem struct{}
 
+// readFlags avoid the write of the access time, which costs a seek for each cold file.
+const readFlags = unix.O_RDONLY | unix.O_NOATIME
+
+// listingBatchSize names take about one block of a directory, so a listing can pause after few seeks.
+const listingBatchSize = 32
+
 type osFile struct {
 	*os.File
 	descriptor int
@@ -68,10 +74,12 @@ type osFile struct {
 func openFile(path string, flags int) (File, error) {
 	for {
 		descriptor, err := unix.Open(path, flags|unix.O_CLOEXEC, 0o600)
-		if err == nil {
+		switch {
+		case err == nil:
 			return &osFile{File: os.NewFile(uintptr(descriptor), path), descriptor: descriptor}, nil
-		}
-		if !errors.Is(err, unix.EINTR) {
+		case errors.Is(err, unix.EPERM) && flags&unix.O_NOATIME != 0:
+			flags &^= unix.O_NOATIME // Only the owner may use it, and a restored file must not count as damaged.
+		case !errors.Is(err, unix.EINTR):
 			return nil, &os.PathError{Op: "open", Path: path, Err: err}
 		}
 	}
@@ -117,7 +125,7 @@ func (OSFileSystem) Create(path string) (File, error) {
 
 // Open turns read-ahead off, as ReadCached requires. Each read names a whole block.
 func (OSFileSystem) Open(path string) (File, error) {
-	file, err := openFile(path, unix.O_RDONLY)
+	file, err := openFile(path, readFlags)
 	if err == nil {
 		_ = unix.Fadvise(file.(*osFile).descriptor, 0, 0, unix.FADV_RANDOM) // It fails only for a pipe.
 	}
@@ -143,7 +151,7 @@ func (OSFileSystem) ListDirectory(path string, visit func(name string)) error {
 	}
 	defer directory.Close()
 	for {
-		names, err := directory.Readdirnames(1024)
+		names, err := directory.Readdirnames(listingBatchSize)
 		for _, name := range names {
 			visit(name)
 		}

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/sovira/vodstore/internal/format/video"
 )
 
@@ -31,6 +33,8 @@ type diskSession struct {
 	cancel context.CancelCauseFunc
 	// directorySync is not shared with later sessions, because a stuck call may hold its mutex.
 	directorySync directorySync
+	// listingSlot is held by the one listing that may be in progress.
+	listingSlot *semaphore.Weighted
 }
 
 // outageError is the cause of a session's end.
@@ -43,7 +47,7 @@ func (e *outageError) Unwrap() error { return e.error }
 
 func newDiskSession() *diskSession {
 	ctx, cancel := context.WithCancelCause(context.Background())
-	return &diskSession{ctx: ctx, cancel: cancel}
+	return &diskSession{ctx: ctx, cancel: cancel, listingSlot: semaphore.NewWeighted(1)}
 }
 
 // getOutage returns nil while the disk is available.

@@ -90,13 +90,17 @@ func claimDirectory(fileSystem FileSystem, directory string, owner Owner, nodeID
 	return expected.NodeID, fileSystem.SyncDirectory(directory)
 }
 
-func readIdentity(fileSystem FileSystem, path string) (identity directoryIdentity, err error) {
+func readSmallFile(fileSystem FileSystem, path string) ([]byte, error) {
 	file, err := fileSystem.Open(path)
 	if err != nil {
-		return identity, err
+		return nil, err
 	}
 	defer file.Close()
-	content, err := io.ReadAll(io.NewSectionReader(file, 0, 4<<10))
+	return io.ReadAll(io.NewSectionReader(file, 0, 4<<10))
+}
+
+func readIdentity(fileSystem FileSystem, path string) (identity directoryIdentity, err error) {
+	content, err := readSmallFile(fileSystem, path)
 	if err != nil {
 		return identity, err
 	}

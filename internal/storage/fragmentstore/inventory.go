@@ -8,11 +8,19 @@ import (
 	"maps"
 	"path/filepath"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/sovira/vodstore/internal/format/video"
 )
+
+// listingTimeout is how long a caller waits for a listing, which takes minutes if the directory is large
+// and not cached, and its disk is busy.
+const listingTimeout = 20 * time.Second
+
+// errListingDeferred means that the disk's queue has not let a listing finish. It says nothing about the disk's health.
+var errListingDeferred = errors.New("the directory's listing is deferred")
 
 // ListCopies is ListDiskCopies for all disks.
 func (s *Store) ListCopies(ctx context.Context) (keys, unreadable []video.CopyKey, err error) {
@@ -34,15 +42,25 @@ func (s *Store) ListCopies(ctx context.Context) (keys, unreadable []video.CopyKe
 }
 
 // ListDiskCopies reads a disk's directory, reconciles the index with it, and returns its copies,
-// those with an unreadable header separately. For an unavailable disk it returns the indexed copies.
+// those with an unreadable header separately. For an unavailable disk it returns the indexed copies. It does
+// so after listingTimeout too; the listing then continues, and changes the InventoryID if it finds a loss.
 func (s *Store) ListDiskCopies(ctx context.Context, diskIndex int) (keys, unreadable []video.CopyKey, err error) {
 	disk := s.disks[diskIndex]
 	session := disk.session.Load()
+	ctx, cancel := context.WithTimeoutCause(ctx, listingTimeout, errListingDeferred)
+	defer cancel()
 	keys, err = runOnDisk(ctx, disk, func() ([]video.CopyKey, error) {
-		listed, err := s.reconcileDisk(disk)
+		if session.listingSlot.Acquire(ctx, 1) != nil {
+			return nil, context.Cause(ctx)
+		}
+		defer session.listingSlot.Release(1)
+		listed, err := s.reconcileDisk(session, disk)
+		if errors.Is(err, errListingDeferred) {
+			return nil, err
+		}
 		return listed, disk.markFailed(session, err)
 	})
-	if session.ctx.Err() != nil {
+	if session.ctx.Err() != nil || errors.Is(err, errListingDeferred) {
 		keys = s.listIndexedCopies(disk)
 	} else if err != nil {
 		return nil, nil, err
@@ -87,10 +105,10 @@ func (s *Store) listIndexedCopies(disk *disk) (keys []video.CopyKey) {
 
 // listDisk indexes the files in the disk's directory, and divides the disk's index entries into
 // those that the directory lists and the others. It removes the files whose deletion the disk missed.
-func (s *Store) listDisk(disk *disk) (keys, unlisted []video.CopyKey, err error) {
+func (s *Store) listDisk(disk *disk, listDirectory func(path string, visit func(name string)) error) (keys, unlisted []video.CopyKey, err error) {
 	var listed index
 	var deletedPaths []string
-	err = s.config.FileSystem.ListDirectory(disk.directory, func(name string) {
+	err = listDirectory(disk.directory, func(name string) {
 		if key, size, valid := parseFileName(name); valid && s.adoptFile(key, disk, size) {
 			listed.put(key, disk.index, size)
 		} else if valid && s.isDeleted(key) || s.isAbandonedFile(name) {
@@ -119,8 +137,17 @@ func (s *Store) isDeleted(key video.CopyKey) bool {
 	return s.tombstones.contains(key)
 }
 
-func (s *Store) reconcileDisk(disk *disk) ([]video.CopyKey, error) {
-	keys, unlisted, err := s.listDisk(disk)
+func (s *Store) reconcileDisk(session *diskSession, disk *disk) ([]video.CopyKey, error) {
+	keys, unlisted, err := s.listDisk(disk, func(path string, visit func(name string)) (err error) {
+		names := func(yield func(string) bool) {
+			isActive := true
+			err = s.config.FileSystem.ListDirectory(path, func(name string) { isActive = isActive && yield(name) })
+		}
+		if runInTimeSlices(session.ctx, disk, true, names, visit) != nil {
+			return errListingDeferred
+		}
+		return err
+	})
 	// An unlisted copy was either committed during the listing or removed by another program.
 	for _, key := range unlisted {
 		if handle, err := s.openHandle(key); err == nil {

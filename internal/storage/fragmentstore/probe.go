@@ -93,7 +93,7 @@ func (d *disk) reopen(session *diskSession) error {
 	if !wasIndexed {
 		_ = d.recordFailure(d.load())
 	}
-	_, unlisted, err := d.store.listDisk(d)
+	_, unlisted, err := d.store.listDisk(d, d.store.config.FileSystem.ListDirectory)
 	if err != nil {
 		return errors.Join(err, d.unlock())
 	}

@@ -55,7 +55,7 @@ func (s *Store) ReadCachedBlock(blocks Range) *buffer.Buffer {
 		return nil
 	}
 	block := buffer.Get(blocks.Length)
-	if !handle.file.ReadCached(block.Bytes(), fileOffset) {
+	if !readCached(handle.file, block.Bytes(), fileOffset, s.readsDirectly.Load()) {
 		block.Release()
 		return nil
 	}
@@ -140,13 +140,14 @@ func (s *Store) readFile(handle *handle, fileOffset int64, length int) (data *bu
 }
 
 func (s *Store) fillFromFile(handle *handle, fileOffset int64, destinations [][]byte) (isCached bool, err error) {
-	for len(destinations) > 0 && handle.file.ReadCached(destinations[0], fileOffset) {
+	isDirect := s.readsDirectly.Load() && countBytes(destinations) >= minDirectBytes
+	for len(destinations) > 0 && readCached(handle.file, destinations[0], fileOffset, isDirect) {
 		fileOffset, destinations = fileOffset+int64(len(destinations[0])), destinations[1:]
 	}
 	if len(destinations) == 0 {
 		return true, nil
 	}
-	if s.readsDirectly.Load() && countBytes(destinations) >= minDirectBytes && handle.file.ReadDirect(destinations, fileOffset) {
+	if isDirect && handle.file.ReadDirect(destinations, fileOffset) {
 		return false, nil
 	}
 	if err := handle.file.ReadVectorAt(destinations, fileOffset); err != nil {

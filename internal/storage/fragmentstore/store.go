@@ -44,6 +44,8 @@ type Config struct {
 	ReserveBytes int64
 	MaxOpenFiles int // cached for reads
 	Logger       *slog.Logger
+	// ScheduleMetadataRead paces listings and PreloadFiles. nil runs them without pauses.
+	ScheduleMetadataRead MetadataScheduler
 }
 
 // Store is safe for concurrent use.
@@ -70,6 +72,12 @@ type Store struct {
 func Open(config Config) (*Store, error) {
 	if count := len(config.Directories); count == 0 || count > math.MaxUint8 {
 		return nil, fmt.Errorf("%d data directories, expected 1 to %d", count, math.MaxUint8)
+	}
+	if config.ScheduleMetadataRead == nil {
+		config.ScheduleMetadataRead = func(_ context.Context, _ int, _ bool, read func()) error {
+			read()
+			return nil
+		}
 	}
 	store := &Store{
 		config:  config,
