@@ -64,9 +64,10 @@ func (p *planningLoop) takeInput(view *health.View) planner.Input {
 func describeToPlanner(status *control.StorageStatus) planner.ServerStatus {
 	return planner.ServerStatus{
 		Service: status.Service, Model: status.Model, DiskCount: len(status.Queues),
-		Utilization: status.Utilization, QueueLength: status.QueueLength,
+		Utilization: status.Utilization, BacklogSeconds: model.AverageBacklogs(status.Queues),
 		BackgroundRate: status.BackgroundRate, UploadRate: status.UploadRate,
-		StoredBytes: status.StoredBytes, FreeBytes: status.FreeBytes, CacheBytes: status.CacheBytes,
+		StoredBytes: status.StoredBytes, FreeBytes: status.FreeBytes,
+		CacheBytes: status.CacheBytes, FlashBytes: status.FlashBytes, WindowBytes: status.WindowBytes,
 	}
 }
 

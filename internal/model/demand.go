@@ -16,6 +16,17 @@ type Demand struct {
 	Viewers    ViewerProfile
 	Viewing    *Viewing `cbor:",omitempty"` // nil without traffic
 	CacheBytes int64    // the capacity of the gateway's segment cache
+	Streams    StreamCounts
+	// ReplicaReads is the part of the videos' delivered disk work that read replicas served.
+	ReplicaReads Traffic
+}
+
+// StreamCounts describes the streams that request segments regularly.
+type StreamCounts struct {
+	Active int
+	// NetDepartures counts those that stopped before their videos' ends, because their viewers have paused or
+	// left, minus those that began without a start, after a pause or on another gateway.
+	NetDepartures int
 }
 
 // ViewerProfile describes the viewers that caused the reads of all videos.
@@ -87,4 +98,6 @@ type DiskWork struct {
 	Bytes      int64
 	// WindowLength is the number of consecutive objects that the operations covered, from this one on.
 	WindowLength int
+	// IsReplica means that one operation read whole objects.
+	IsReplica bool
 }

@@ -87,3 +87,11 @@ type DiskLoad struct {
 	QueueLength    int
 	BacklogSeconds float64
 }
+
+// AverageBacklogs returns the mean of the disks' BacklogSeconds, or 0 without disks.
+func AverageBacklogs(disks []DiskLoad) (seconds float64) {
+	for _, disk := range disks {
+		seconds += disk.BacklogSeconds / float64(len(disks))
+	}
+	return seconds
+}

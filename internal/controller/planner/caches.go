@@ -4,31 +4,51 @@ import (
 	"math"
 
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/fragment/selection"
 	"github.com/sovira/vodstore/internal/model"
+	"github.com/sovira/vodstore/internal/model/cachemodel"
 )
 
-// cacheForecast describes the caches once seeks and time have dispersed all viewers over their
-// videos. An object stays cached for a residence time after each request (Che's approximation of
-// LRU), so one that is requested density times a second misses with the probability
-// exp(-residence*density).
+// cacheForecast describes the caches and windows once seeks and time have dispersed all viewers over their videos.
 type cacheForecast struct {
 	// The residence times, in seconds, in the gateways alone and in all caches.
 	gatewayResidence, residence float64
+	// operationGrowth, at least 1, is the factor by which the windows shrink.
+	operationGrowth float64
 }
 
-func (p *Planner) forecastCaches() cacheForecast {
+// forecastCaches divides the nodes' memory between windows and cache, so that no byte counts for both.
+// At their present length, the windows' memory is proportional to the misses. They take it from the
+// cache, which adds misses, and shrink once the cache has none left.
+func (p *Planner) forecastCaches(playing model.Traffic) cacheForecast {
 	// Each gateway caches the same popular objects, so together they act as one cache of the mean size.
 	var gatewayBytes float64
 	for _, report := range p.videos.lastReports {
 		gatewayBytes += float64(report.CacheBytes) / float64(len(p.videos.lastReports))
 	}
-	var classes densityClasses
+	var demand cachemodel.Demand
 	for _, state := range p.videos.states {
-		classes.addVideo(state)
+		if state.placement != nil {
+			demand.Add(float64(video.DataFragments*state.placement.FragmentBytes), computeDensity(state))
+		}
 	}
-	// Viewers also share the windows of those who are just behind them.
-	sharingSeconds := max(0, p.totals.windowSeconds-video.SegmentSeconds) / 4
-	return cacheForecast{classes.findResidence(gatewayBytes), classes.findResidence(gatewayBytes+p.fleet.cacheBytes/2) + sharingSeconds}
+	fleet, forecast := &p.fleet, cacheForecast{gatewayResidence: demand.FindResidence(gatewayBytes), operationGrowth: 1}
+	windowBytes := fleet.windowBytes
+	maxWindowBytes := max(windowBytes, selection.TargetFill*(windowBytes+fleet.cacheBytes-fleet.flashBytes), 1)
+	const iterationCount = 4
+	for range iterationCount {
+		// The nodes hold up to 12 fragments of a cached object, and not all of them on nodes with free memory.
+		nodeCacheBytes := max(0, fleet.cacheBytes+fleet.windowBytes-windowBytes) / 2
+		// Viewers also share the windows of those who are just behind them.
+		sharingSeconds := max(0, p.totals.windowSeconds/forecast.operationGrowth-video.SegmentSeconds) / 4
+		residence := demand.FindResidence(gatewayBytes + nodeCacheBytes)
+		forecast.residence = residence + sharingSeconds
+		missGrowth := demand.ComputeMissRatio(residence) * (float64(playing.Requests) + 1) / (float64(playing.Misses) + 1)
+		requiredBytes := fleet.windowBytes * max(1, missGrowth)
+		windowBytes = min(requiredBytes, maxWindowBytes)
+		forecast.operationGrowth = max(1, min(requiredBytes/maxWindowBytes, p.totals.windowSeconds/video.SegmentSeconds))
+	}
+	return forecast
 }
 
 func (c cacheForecast) computeMissRatio(state *videoState) float64 {
@@ -50,33 +70,4 @@ func computeDensity(state *videoState) float64 {
 		return 0
 	}
 	return max(0, float64(state.playing.Requests)) / float64(max(state.placement.ObjectCount, 1))
-}
-
-// densityClasses groups videos by the logarithm of their density, which makes findResidence
-// independent of their number.
-type densityClasses [160]struct{ bytes, weightedDensity float64 }
-
-func (d *densityClasses) addVideo(state *videoState) {
-	const classesPerOctave, minDensity = 4, 1e-7
-	if density := computeDensity(state); density > minDensity {
-		class, bytes := &d[min(int(classesPerOctave*math.Log2(density/minDensity)), len(d)-1)], float64(video.DataFragments*state.placement.FragmentBytes)
-		class.bytes += bytes
-		class.weightedDensity += bytes * density
-	}
-}
-
-// findResidence returns the residence time at which the objects fill cacheBytes.
-func (d *densityClasses) findResidence(cacheBytes float64) float64 {
-	if cacheBytes <= 0 {
-		return 0
-	}
-	return math.Exp(model.FindRoot(-10, 20, func(logResidence float64) float64 {
-		var occupied float64
-		for _, class := range d {
-			if class.bytes > 0 {
-				occupied -= class.bytes * math.Expm1(-math.Exp(logResidence)*class.weightedDensity/class.bytes)
-			}
-		}
-		return math.Log((occupied + 1) / cacheBytes)
-	}))
 }

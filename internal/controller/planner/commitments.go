@@ -13,8 +13,9 @@ const (
 	viewerRate = 1.0 / video.SegmentSeconds
 	// calibrationTimeConstantSeconds is the time constant, in seconds, of the comparison with the disks' busy time.
 	calibrationTimeConstantSeconds = 30
-	// gatewayLossDuration is the time in which a lost gateway's viewers play what it had read.
-	gatewayLossDuration = 90 * time.Second
+	// gatewayLossDuration is the time in which a lost gateway's viewers play what it had read: first their
+	// buffers, and then their windows, which end at an even rate during lostWindowSeconds.
+	gatewayLossDuration, lostWindowSeconds = 90 * time.Second, 60
 )
 
 // commitment is the load of a video's admitted streams.
@@ -25,14 +26,19 @@ type commitment struct {
 
 // totals are the commitments of all videos.
 type totals struct {
-	presentLoad, lastingLoad float64
-	requestRate              float64 // objects per second
+	presentLoad, steadyStateLoad float64
+	requestRate                  float64 // objects per second
+	viewerCount                  float64
 	// offeredLoad is the lasting load that the attempted starts of one second would add.
 	offeredLoad float64
 	// coldCost is the cost of a video without viewers.
 	coldCost float64
 	// windowSeconds is the mean duration of the media that one operation reads.
 	windowSeconds float64
+}
+
+func (t *totals) computeViewerLoad() float64 {
+	return max(t.presentLoad, t.steadyStateLoad) / max(t.viewerCount, 1)
 }
 
 // readUnit converts disk work to reads. A read is the mean operation on each of 8 servers.
@@ -78,14 +84,17 @@ func (p *Planner) updateCommitments() {
 		windowSeconds: video.SegmentSeconds * (video.DataFragments*float64(playing.Misses) + 1) / (float64(playing.Operations) + 1),
 	}
 	loadScale, requestScale := p.computePlayingScales(playing)
-	caches := p.forecastCaches()
+	caches := p.forecastCaches(playing)
+	dispersed := playing
+	dispersed.Operations *= float32(caches.operationGrowth)
+	missCostGrowth := (unit.countReads(dispersed) + 1e-9) / (unit.countReads(playing) + 1e-9)
 	for _, state := range p.videos.states {
 		load, requests := ratio*unit.countReads(state.playing), max(0, float64(state.playing.Requests))
 		// The viewers that a CDN serves start at a gateway, and then request nothing from it.
 		originShare := min(1, (requests+state.waitingRate+viewerRate)/(max(0, state.recentStarts-state.lastAdmitted)+viewerRate))
 		presentCost := (load + viewerRate*p.totals.coldCost) / (requests + viewerRate)
 		state.missCost = (load + viewerRate*meanMissCost) / (max(0, float64(state.playing.Misses)) + viewerRate)
-		lastingCost := state.missCost * caches.computeMissRatio(state)
+		lastingCost := missCostGrowth * state.missCost * caches.computeMissRatio(state)
 		if requests < 2.5*viewerRate {
 			lastingCost = min(lastingCost, presentCost) // So few viewers do not owe their hits to each other.
 		}
@@ -93,8 +102,9 @@ func (p *Planner) updateCommitments() {
 		state.present = commitment{load: loadScale*load + starting*presentCost, cost: originShare * presentCost}
 		state.lasting = commitment{load: (requestScale*requests + starting) * lastingCost, cost: originShare * max(presentCost, lastingCost)}
 		p.totals.requestRate += requestScale*requests + starting
+		p.totals.viewerCount += (requestScale*requests + starting) / state.estimateViewerRate()
 		p.totals.presentLoad += state.present.load
-		p.totals.lastingLoad += state.lasting.load
+		p.totals.steadyStateLoad += state.lasting.load
 		p.totals.offeredLoad += state.getOfferedRate() * state.lasting.cost
 	}
 }
@@ -108,8 +118,12 @@ func (p *Planner) computePlayingScales(playing model.Traffic) (loadScale, reques
 	if p.videos.age > 2*rateTimeConstantSeconds && !p.isCongested() {
 		scale = min(1, (noiseMargin*p.videos.requestRate+1)/(float64(playing.Requests)+1))
 	}
-	if p.now.Sub(p.videos.gatewayLostAt) < gatewayLossDuration {
-		return max(scale, (p.videos.readRate+1)/(p.fleet.unit.countReads(playing)+1)), max(scale, (p.videos.requestRate+1)/(float64(playing.Requests)+1))
+	if age := p.now.Sub(p.videos.gatewayLostAt); age < gatewayLossDuration {
+		// The delivered traffic includes the filling of buffers, so it may add only what the lost gateways had reported.
+		limit, unit := playing, p.fleet.unit
+		limit.Add(p.videos.lostPlaying, float32(min(1, (gatewayLossDuration-age).Seconds()/lostWindowSeconds)))
+		load, requests := min(p.videos.readRate, unit.countReads(limit)), min(p.videos.requestRate, float64(limit.Requests))
+		return max(scale, (load+1)/(unit.countReads(playing)+1)), max(scale, (requests+1)/(float64(playing.Requests)+1))
 	}
 	return scale, scale
 }

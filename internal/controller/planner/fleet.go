@@ -38,8 +38,8 @@ type fleet struct {
 	// typical is the service model of the median server.
 	typical model.Service
 	unit    readUnit
-	// cacheBytes is the video bytes that the servers' caches hold.
-	cacheBytes float64
+	// These are the sums of the fields of ServerStatus.
+	cacheBytes, flashBytes, windowBytes float64
 }
 
 func (f *fleet) update(servers []Server, elapsed float64) {
@@ -79,9 +79,11 @@ func (f *fleet) update(servers []Server, elapsed float64) {
 		if server.Up {
 			f.upCount++
 			f.diskCount += max(server.Status.DiskCount, 1)
-			f.backlogs[id] += computeGain(elapsed, backlogTimeConstantSeconds) * (float64(server.Status.QueueLength)/f.capacities[id] - f.backlogs[id])
+			f.backlogs[id] += computeGain(elapsed, backlogTimeConstantSeconds) * (server.Status.BacklogSeconds - f.backlogs[id])
 			f.lastingBacklogs[id] += computeGain(elapsed, lastingBacklogTimeConstantSeconds) * (f.backlogs[id] - f.lastingBacklogs[id])
 			f.cacheBytes += float64(server.Status.CacheBytes)
+			f.flashBytes += float64(server.Status.FlashBytes)
+			f.windowBytes += float64(server.Status.WindowBytes)
 		} else if f.backlogs[id] = 0; server.Node.Mode != cluster.ModeDrained {
 			f.downCount++
 		}

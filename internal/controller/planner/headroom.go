@@ -36,7 +36,7 @@ func (p *Planner) planAdmission(balance *optimizer.Balance) {
 		spares := make([]float64, len(headrooms))
 		for node, capacity := range balance.Capacities {
 			if capacity > 0 {
-				limits[node] = getLimit(node) * capacity
+				limits[node] = (1 - p.config.AdmissionReserve) * getLimit(node) * capacity
 				spares[node] = max(0, limits[node]-balance.Loads[node])
 				headrooms[node] = min(headrooms[node], spares[node])
 			}
@@ -49,8 +49,8 @@ func (p *Planner) planAdmission(balance *optimizer.Balance) {
 		// The excess is also allowed without a pause, until the queues show that it is real.
 		congestion := p.fleet.backlogs[node] / p.computeTolerableBacklog()
 		// Viewers who wait for every read request no more than they get, which hides an overload.
-		hidden := max(0, p.fleet.lastingBacklogs[node]/min(0.4*p.totals.windowSeconds, maxBacklog)-1) / 2
-		return max(0.1, sustainedLimit+excesses[node]*max(0, 1-congestion*congestion)-hidden)
+		backlogPenalty := max(0, p.fleet.lastingBacklogs[node]/min(0.4*p.totals.windowSeconds, maxBacklog)-1) / 2
+		return max(0.1, sustainedLimit+excesses[node]*max(0, 1-congestion*congestion)-backlogPenalty)
 	})
 	var pausedUsage float64
 	if p.policy.Admission {
@@ -70,7 +70,7 @@ func (p *Planner) planAdmission(balance *optimizer.Balance) {
 	if unplacedLoad > p.fleet.totalCapacity/video.DataFragments/2 {
 		return // The gateways' last plan is better informed.
 	}
-	reserve := unplacedLoad + p.computeGrowthReserve(p.totals.presentLoad, p.totals.lastingLoad)
+	reserve := unplacedLoad + p.pausedViewers.sumLoad() + p.computeGrowthReserve(p.totals.presentLoad, p.totals.steadyStateLoad)
 	reserveFactor := 1 + reserve/max(p.totals.presentLoad, viewerRate)
 	p.statistics.AdmissionUsage *= reserveFactor
 	p.plan.Admission = model.AdmissionPlan{
@@ -104,12 +104,12 @@ func (p *Planner) computeUnplacedLoad(balance *optimizer.Balance) float64 {
 }
 
 // computeGrowthReserve returns the load to keep free for hit ratios that will not last.
-func (p *Planner) computeGrowthReserve(presentLoad, lastingLoad float64) float64 {
-	if presentLoad += 1e-6; lastingLoad <= presentLoad {
+func (p *Planner) computeGrowthReserve(presentLoad, steadyStateLoad float64) float64 {
+	if presentLoad += 1e-6; steadyStateLoad <= presentLoad {
 		return 0
 	}
 	viewers := &p.videos.viewers
-	return presentLoad * (viewers.computeTolerableLoad(1)/viewers.computeTolerableLoad(lastingLoad/presentLoad) - 1)
+	return presentLoad * (viewers.computeTolerableLoad(1)/viewers.computeTolerableLoad(steadyStateLoad/presentLoad) - 1)
 }
 
 // computeTolerableBacklog returns the seconds of queued work at which a server is overloaded. That is

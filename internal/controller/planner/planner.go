@@ -18,6 +18,7 @@ type Planner struct {
 	config Config
 	policy policy.Policy
 
+	// mutex guards the following fields. Each exported method holds it throughout.
 	mutex                sync.Mutex
 	random               *rand.Rand
 	now                  time.Time
@@ -25,6 +26,7 @@ type Planner struct {
 	videos               videoTable
 	calibration          calibration
 	totals               totals
+	pausedViewers        pausedViewers
 	solver               optimizer.PriceSolver
 	flows                []optimizer.Flow // the committed load; reused between steps
 	plan                 *model.Plan
@@ -61,6 +63,7 @@ func (p *Planner) Step(input Input) Output {
 		p.calibration.update(&p.fleet, &p.videos, elapsed)
 	}
 	p.updateCommitments()
+	p.pausedViewers.update(p.videos.lastReports, input.Demand, p.now, elapsed, p.totals.computeViewerLoad())
 
 	p.flows = p.listFlows(p.flows[:0], 0)
 	balance := p.computeBalance(optimizer.ThinFlows(p.flows, maxBalancedFlows))

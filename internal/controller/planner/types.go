@@ -14,6 +14,9 @@ import (
 type Config struct {
 	TailWeight        float64 `default:"0.5" help:"Weight of the stall tail bound against the mean stall bound, from 0 to 1."`
 	ExtraCopyFraction float64 `default:"0.05" help:"Limit on extra copies of hot videos, as a fraction of the stored bytes."`
+	// AdmissionReserve keeps P4 through a lasting rise of each viewer's cost by 1/(1-AdmissionReserve). It is 0
+	// because it lowers the capacity by as much. Set it where audiences change their behavior (journal/overload.md).
+	AdmissionReserve float64 `default:"0" help:"Fraction of the capacity that admission keeps free, for viewers who begin to seek or switch renditions more often."`
 }
 
 // DefaultConfig equals the defaults of the flags.
@@ -26,6 +29,9 @@ func (c Config) Validate() error {
 	}
 	if !(c.ExtraCopyFraction >= 0 && c.ExtraCopyFraction <= 10) {
 		return fmt.Errorf("invalid --extra-copy-fraction %v: expected 0 to 10", c.ExtraCopyFraction)
+	}
+	if !(c.AdmissionReserve >= 0 && c.AdmissionReserve <= 0.9) {
+		return fmt.Errorf("invalid --admission-reserve %v: expected 0 to 0.9", c.AdmissionReserve)
 	}
 	return nil
 }
@@ -44,15 +50,15 @@ type ServerStatus struct {
 	Model model.Disk
 	// DiskCount is the number of queues. A copy is read through one of them.
 	DiskCount int
-	// Utilization is the recent fraction of channel time spent on foreground operations, of which
-	// QueueLength are waiting.
+	// Utilization is the recent fraction of channel time spent on foreground operations.
 	Utilization float64
-	QueueLength int
+	// BacklogSeconds is the waiting foreground work of the mean disk.
+	BacklogSeconds float64
 	// BackgroundRate is the other operations per second, and UploadRate those of them that are uploads.
 	BackgroundRate, UploadRate float64
 	StoredBytes, FreeBytes     int64
-	// CacheBytes is the memory and flash that serve reads without a disk.
-	CacheBytes int64
+	// CacheBytes is FlashBytes plus the memory that the windows in use, of WindowBytes, leave free.
+	CacheBytes, FlashBytes, WindowBytes int64
 }
 
 // Premiere is an announced peak with the current version of its video.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/model"
+	"github.com/sovira/vodstore/internal/model/demand"
 )
 
 // Time constants of the moving averages, in seconds.
@@ -59,6 +60,14 @@ type videoState struct {
 
 func (s *videoState) getOfferedRate() float64 { return max(s.offeredRate, s.lastOffered) }
 
+// estimateViewerRate returns the objects per second of one viewer.
+func (s *videoState) estimateViewerRate() float64 {
+	if s.placement == nil {
+		return viewerRate
+	}
+	return demand.EstimateViewerRate(s.placement)
+}
+
 // videoHistory is the state that keeps a video's placement from oscillating.
 type videoHistory struct {
 	movedAt [video.TotalFragments]time.Time
@@ -88,6 +97,8 @@ type videoTable struct {
 	lastReports   []receivedReport
 	viewers       viewerProfile
 	gatewayLostAt time.Time
+	// lostPlaying is the playing traffic in the last reports of the recently lost gateways.
+	lostPlaying model.Traffic
 	// readRate and requestRate are moving averages of the delivered traffic of all videos.
 	readRate, requestRate float64
 	// age is the time in seconds since the first report, for the averages' start-up correction.
@@ -143,6 +154,12 @@ func (t *videoTable) sumLatestReports(input Input) {
 		t.lastReports = append(t.lastReports, receivedReport{report, input.Now})
 	}
 	for input.Now.Sub(t.lastReports[0].receivedAt) > reportTimeout {
+		if input.Now.Sub(t.gatewayLostAt) > gatewayLossDuration {
+			t.lostPlaying = model.Traffic{}
+		}
+		for _, lost := range t.lastReports[0].Videos {
+			t.lostPlaying.Add(lost.Playing, 1)
+		}
 		t.lastReports, t.gatewayLostAt = t.lastReports[1:], input.Now
 	}
 	for _, state := range t.states {
@@ -185,22 +202,22 @@ func (t *videoTable) averageCounts(reports []model.Demand, elapsed float64, unit
 		}
 		weight := gain / seconds
 		for i := range report.Videos {
-			demand := &report.Videos[i]
-			state := t.add(demand.Reference)
+			reported := &report.Videos[i]
+			state := t.add(reported.Reference)
 			if state == nil {
 				continue
 			}
-			reads := unit.countReads(demand.Delivered)
+			reads := unit.countReads(reported.Delivered)
 			t.readRate += weight * reads
-			t.requestRate += weight * float64(demand.Delivered.Requests)
+			t.requestRate += weight * float64(reported.Delivered.Requests)
 			state.readRate += weight * reads
 			state.slowRate += slowGain / seconds * reads
-			state.admittedRate += weight * float64(demand.AdmittedRate)
-			state.offeredRate += weight * float64(demand.OfferedRate)
-			state.lastOffered += float64(demand.OfferedRate) / seconds
-			state.lastAdmitted += float64(demand.AdmittedRate)
-			state.recentStarts += float64(demand.AdmittedRate)
-			for _, position := range demand.Positions {
+			state.admittedRate += weight * float64(reported.AdmittedRate)
+			state.offeredRate += weight * float64(reported.OfferedRate)
+			state.lastOffered += float64(reported.OfferedRate) / seconds
+			state.lastAdmitted += float64(reported.AdmittedRate)
+			state.recentStarts += float64(reported.AdmittedRate)
+			for _, position := range reported.Positions {
 				if int(position.Index) < len(state.positions) {
 					state.positions[position.Index] += weight * float64(position.Reads)
 				}

@@ -73,7 +73,7 @@ func (o *operation) selectWindowCopies(count int) []selection.Candidate {
 		return nil
 	}
 	if o.sequence.End > 0 {
-		if known, found := o.layout.windows.take(o.sequence.ReaderID, o.objectIndex, o.startedAt); found {
+		if known, found := o.layout.windows.take(o.sequence.ReaderID, o.objectIndex, o.startedAt); found && !o.isWindowLost(known) {
 			o.window, o.copies = known, append(o.copies[:0], known.copies...)
 			if selected := o.listCandidates(selection.Healthy, o.startedAt); (len(selected) == count || isReplica(selected)) && o.objectIndex < known.end {
 				o.setWindow(known.first, known.end)
@@ -85,6 +85,15 @@ func (o *operation) selectWindowCopies(count int) []selection.Candidate {
 	o.setWindow(o.objectIndex, o.objectIndex+o.planWindow(selected))
 	o.recordDiskWork(selected)
 	return selected
+}
+
+// isWindowLost reports whether a node of the window may have restarted. It would reread all its
+// windows at once, so the reports must select the copies again.
+func (o *operation) isWindowLost(known knownWindow) bool {
+	return slices.ContainsFunc(known.copies, func(held video.Copy) bool {
+		peer := o.reader.getPeer(held.Node)
+		return peer != nil && peer.HasFailedSince(known.usedAt)
+	})
 }
 
 // selectByReports returns the copies for a new window: one read replica, or count fragments.
@@ -163,6 +172,7 @@ func (o *operation) recordDiskWork(selected []selection.Candidate) {
 		if !selected[index].Report.IsResident() {
 			o.work = model.DiskWork{
 				Operations: o.work.Operations + 1, Bytes: o.work.Bytes + o.getWindowBytes(selected), WindowLength: 1 + len(o.read.FollowingLengths),
+				IsReplica: isReplica(selected),
 			}
 		}
 	}

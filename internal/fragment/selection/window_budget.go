@@ -6,8 +6,8 @@ import (
 )
 
 const (
-	// targetFill is the part of the memory that windows in use should occupy.
-	targetFill = 0.92
+	// TargetFill is the part of the memory that windows in use should occupy.
+	TargetFill = 0.92
 	// A window is about half consumed on average, so windows may total about twice the memory.
 	minOvercommit, initialOvercommit, maxOvercommit = 1.0, 2.0, 3.5
 	// overcommitGain, per second, is low because windows keep their size for about a minute.
@@ -76,7 +76,7 @@ func (b *WindowBudget) Adjust(usedBytes, capacityBytes int64) {
 	b.leaveCount, b.requestCount = b.leaveCount*countDecay, b.requestCount*countDecay
 	// Below half, something other than SizeFactor limits the windows.
 	if fill := float64(usedBytes) / float64(max(capacityBytes, 1)); fill > 0.5 {
-		b.overcommit = max(minOvercommit, min(maxOvercommit, b.overcommit*(1+overcommitGain*(targetFill-fill))))
+		b.overcommit = max(minOvercommit, min(maxOvercommit, b.overcommit*(1+overcommitGain*(TargetFill-fill))))
 	}
 }
 

@@ -26,6 +26,7 @@ type Peer struct {
 	cancel  context.CancelFunc
 	// prefersWindows repeats state.PrefersWindows, because every read checks it on 12 peers.
 	prefersWindows atomic.Bool
+	failedAt       atomic.Pointer[time.Time]
 
 	mutex      sync.Mutex
 	state      selection.Server
@@ -63,6 +64,12 @@ func (p *Peer) GetState() selection.Server {
 
 // PrefersWindows reports whether the node has asked for windows in its last response.
 func (p *Peer) PrefersWindows() bool { return p.prefersWindows.Load() }
+
+// HasFailedSince reports whether a dial or a connection has failed after since.
+func (p *Peer) HasFailedSince(since time.Time) bool {
+	failedAt := p.failedAt.Load()
+	return failedAt != nil && failedAt.After(since)
+}
 
 // GetLastError returns the cause of the last failed dial or connection.
 func (p *Peer) GetLastError() error {
@@ -185,6 +192,7 @@ func (p *Peer) recordFailure(err error, now time.Time) {
 	}
 	p.reportDialEnd()
 	p.lastError, p.state.Disconnected = err, true
+	p.failedAt.Store(&now)
 	p.redialDelay = min(max(2*p.redialDelay, minRedialDelay), maxRedialDelay)
 	p.redialAt = now.Add(p.redialDelay/2 + rand.N(p.redialDelay))
 }

@@ -46,7 +46,7 @@ type Controller struct {
 	nextPlan chan struct{}
 	// planned holds the debits that the plan does not reflect, and reported those that the servers'
 	// reports do not.
-	planned, reported ledger
+	planned, reported unreportedLoad
 	// offeredLoad is a moving average of this gateway's part of the plan's OfferedLoad, and
 	// offeredSincePlan the sum that it does not include yet.
 	offeredLoad, offeredSincePlan float64
@@ -125,10 +125,10 @@ func (c *Controller) reserve(placement *video.Placement, draw float64) bool {
 		states[fragment].Utilization = max(states[fragment].Utilization, lastingUtilization)
 	}
 	clusterBudget := c.plan.getClusterBudget(placement)
-	fitsVideo := func(debits *ledger, budget model.StartBudget) bool {
+	fitsVideo := func(debits *unreportedLoad, budget model.StartBudget) bool {
 		return c.isWithinShare(budget, budget.Cost*debits.getRate(placement.Version), rate, draw)
 	}
-	fitsBoth := func(debits *ledger, cluster, own model.StartBudget) bool {
+	fitsBoth := func(debits *unreportedLoad, cluster, own model.StartBudget) bool {
 		return c.isWithinShare(cluster, debits.getLoad(), rate, draw) && fitsVideo(debits, own)
 	}
 	switch age := now.Sub(c.planned.start); {

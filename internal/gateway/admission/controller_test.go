@@ -117,7 +117,7 @@ func TestStallsRefuseStartsUntilTheyEnd(t *testing.T) {
 		other := &video.Placement{Record: f.placement.Record}
 		other.Version = video.NewVersion()
 		for range 10 {
-			f.config.Tracker.EndRequest(f.config.Tracker.BeginRequest(other, f.now.Add(-3*time.Second), f.now.Add(-time.Second)))
+			f.config.Tracker.EndRequest(f.config.Tracker.BeginRequest(other, demand.SegmentRequest{ArrivedAt: f.now.Add(-3 * time.Second), PlayedAt: f.now.Add(-time.Second)}))
 		}
 		return other
 	}

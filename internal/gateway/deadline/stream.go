@@ -55,6 +55,8 @@ type Timing struct {
 	IsRepeated bool
 	// IsExcess means that the request is beyond one viewer's rate, which admission has not granted.
 	IsExcess bool
+	// IsFirst marks the first request after this gateway has admitted the stream.
+	IsFirst bool
 	// StartedAt is the time of the stream's start, if this is certainly its first segment.
 	StartedAt time.Time
 }
@@ -82,6 +84,9 @@ type Stream struct {
 	refilledAt time.Time
 }
 
+// RecordStart notes that this gateway has admitted the stream.
+func (s *Stream) RecordStart(now time.Time) { s.startedAt = now }
+
 // Advance records a request and returns its timing.
 func (s *Stream) Advance(request Request, now time.Time) Timing {
 	s.renditions |= 1 << (request.Rendition & 63)
@@ -102,6 +107,7 @@ func (s *Stream) Advance(request Request, now time.Time) Timing {
 	if !isFillingBuffer && !s.takeTokens(request.Duration, now) {
 		timing = Timing{Deadline: now.Add(excessSlack), PlayedAt: now.Add(excessSlack), IsExcess: true}
 	}
+	timing.IsFirst = !s.startedAt.IsZero()
 	// A later position may follow segments that a CDN or another gateway has served.
 	if request.Start < request.Duration/2 {
 		timing.StartedAt = s.startedAt

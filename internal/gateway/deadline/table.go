@@ -75,7 +75,7 @@ func (t *Table) RecordStart(streamID uint64, now time.Time) {
 	started := t.getEntry(streamID)
 	started.mutex.Lock()
 	defer started.mutex.Unlock()
-	started.stream.startedAt = now
+	started.stream.RecordStart(now)
 }
 
 // Advance records a request of a stream and returns its timing.

@@ -33,7 +33,11 @@ func (s *streamRequest) beginLoad() (err error) {
 		s.timing.releaseExcessSlot, err = server.streams.AcquireExcessSlot(ctx, s.streamID)
 		return err
 	}
-	s.timing.tracked = server.demand.BeginRequest(s.version.GetPlacement(), s.arrivedAt, s.timing.PlayedAt)
+	placement := s.version.GetPlacement()
+	s.timing.tracked = server.demand.BeginRequest(placement, demand.SegmentRequest{
+		StreamID: s.streamID, IsFirst: s.timing.IsFirst, Remaining: placement.Duration - s.resource.Start - s.resource.Duration,
+		ArrivedAt: s.arrivedAt, PlayedAt: s.timing.PlayedAt,
+	})
 	return nil
 }
 

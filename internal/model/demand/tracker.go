@@ -37,11 +37,14 @@ type Tracker struct {
 	now func() time.Time
 	id  uint64
 
+	// mutex guards the following fields, and all videoCounts.
 	mutex         sync.Mutex
 	videos        map[video.Version]*videoCounts
 	intervalStart time.Time
 	viewers       model.ViewerProfile
 	viewing       *model.Viewing
+	replicaReads  model.Traffic
+	streams       streamSet
 	wheel         wheel
 	recent        lateness
 	// mostLate is the highest number of recent late requests of one video.
@@ -64,7 +67,7 @@ func (l *lateness) decay(factor float64) { l.requests, l.late = factor*l.request
 // NewTracker returns a Tracker that reads the time from now, normally time.Now.
 func NewTracker(now func() time.Time) *Tracker {
 	start := now()
-	return &Tracker{now: now, id: rand.Uint64(), videos: map[video.Version]*videoCounts{}, intervalStart: start, wheel: wheel{origin: start}}
+	return &Tracker{now: now, id: rand.Uint64(), videos: map[video.Version]*videoCounts{}, streams: streamSet{}, intervalStart: start, wheel: wheel{origin: start}}
 }
 
 // Delivery is one object that a viewer has received, from any source.
@@ -106,6 +109,9 @@ func (t *Tracker) RecordDelivery(placement *video.Placement, delivery Delivery) 
 		Misses:     float32(windowLength*min(work.Operations, video.DataFragments)) / video.DataFragments,
 		Operations: float32(work.Operations), Bytes: float32(work.Bytes),
 	}
+	if work.IsReplica {
+		reads.Misses = float32(windowLength)
+	}
 	segmentDuration := placement.Duration / time.Duration(max(placement.SegmentCount, 1))
 	t.update(placement, func(counts *videoCounts, now time.Time) {
 		if delivery.IsExcess {
@@ -125,7 +131,9 @@ func (t *Tracker) RecordDelivery(placement *video.Placement, delivery Delivery) 
 			t.viewers.AddRead(min(max(delivery.PlayedAt.Sub(now), 0), maxBuffer).Seconds(), (placement.Duration - delivery.Position).Seconds())
 		}
 		if work.Operations > 0 {
-			addTraffic(reads, windowLength)
+			if addTraffic(reads, windowLength); work.IsReplica {
+				t.replicaReads.Add(reads, 1)
+			}
 			for offset := range min(windowLength, maxPositions-len(counts.positions)) {
 				counts.positions = append(counts.positions, uint32(delivery.ObjectIndex+offset))
 			}
@@ -139,15 +147,27 @@ type Request struct {
 	arrivedAt, playedAt time.Time
 }
 
-// BeginRequest notes a request whose viewer's buffer runs out at playedAt.
-func (t *Tracker) BeginRequest(placement *video.Placement, arrivedAt, playedAt time.Time) (request Request) {
-	if playedAt.Sub(arrivedAt) < maxRequestDuration {
-		t.update(placement, func(counts *videoCounts, _ time.Time) {
-			request = Request{change{counts: counts, waitingRate: 1.0 / video.SegmentSeconds, factor: 1}, arrivedAt, playedAt}
-			t.wheel.insert(request.waiting, t.wheel.countSlotsUntil(playedAt))
+// SegmentRequest describes the arrival of a request.
+type SegmentRequest struct {
+	StreamID uint64
+	// IsFirst marks the first request after a start on this gateway.
+	IsFirst bool
+	// Remaining is the media time after the segment.
+	Remaining time.Duration
+	// PlayedAt is when the viewer's buffer runs out.
+	ArrivedAt, PlayedAt time.Time
+}
+
+// BeginRequest notes a request. The caller must pass the result to EndRequest.
+func (t *Tracker) BeginRequest(placement *video.Placement, arrived SegmentRequest) (request Request) {
+	t.update(placement, func(counts *videoCounts, _ time.Time) {
+		t.streams.recordRequest(arrived)
+		if arrived.PlayedAt.Sub(arrived.ArrivedAt) < maxRequestDuration {
+			request = Request{change{counts: counts, waitingRate: 1.0 / video.SegmentSeconds, factor: 1}, arrived.ArrivedAt, arrived.PlayedAt}
+			t.wheel.insert(request.waiting, t.wheel.countSlotsUntil(arrived.PlayedAt))
 			counts.pendingCount++
-		})
-	}
+		}
+	})
 	return request
 }
 
@@ -220,6 +240,7 @@ func (t *Tracker) update(placement *video.Placement, edit func(*videoCounts, tim
 	defer t.mutex.Unlock()
 	t.wheel.advance(now)
 	if now.Sub(t.intervalStart) > reportTimeout {
+		t.streams.takeCounts(now)
 		t.endInterval(now)
 	}
 	counts := t.videos[placement.Version]
@@ -246,6 +267,7 @@ func (t *Tracker) TakeReport() model.Demand {
 		return cmp.Compare(a.report.Reference.ID, b.report.Reference.ID)
 	})
 	result := model.Demand{Source: t.id, Viewers: t.viewers, Viewing: t.viewing, Interval: now.Sub(t.intervalStart), Videos: make([]model.VideoDemand, len(active))}
+	result.Streams, result.ReplicaReads = t.streams.takeCounts(now), t.replicaReads
 	for i, counts := range active {
 		result.Videos[i] = counts.report
 		if i < maxHotVideos {
@@ -258,7 +280,7 @@ func (t *Tracker) TakeReport() model.Demand {
 
 func (t *Tracker) endInterval(now time.Time) {
 	decay := math.Exp(-now.Sub(t.intervalStart).Seconds() / timeConstant.Seconds())
-	t.intervalStart, t.viewers, t.viewing = now, model.ViewerProfile{}, nil
+	t.intervalStart, t.viewers, t.viewing, t.replicaReads = now, model.ViewerProfile{}, nil, model.Traffic{}
 	t.recent.decay(decay)
 	t.mostLate *= decay
 	for version, counts := range t.videos {

@@ -97,8 +97,11 @@ func (q *Queue) GetDiskFeedback(file File, deadline time.Time) DiskFeedback {
 	}
 }
 
-// GetFeedback returns the backlog of the whole node. A hung disk beside working ones is left out,
-// because it refuses its reads at once.
+// countsBacklog is false for a hung disk beside working ones, because it refuses its reads at once.
+// It requires the mutex.
+func (q *Queue) countsBacklog(device *device) bool { return !device.hung || len(q.devices) == 1 }
+
+// GetFeedback returns the backlog of the whole node.
 func (q *Queue) GetFeedback() selection.Feedback {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
@@ -109,7 +112,7 @@ func (q *Queue) GetFeedback() selection.Feedback {
 	serviceTime /= time.Duration(len(q.devices))
 	now, length := q.getTime(), 0.0
 	for _, device := range q.devices {
-		if device.hung && len(q.devices) > 1 {
+		if !q.countsBacklog(device) {
 			continue
 		}
 		if wait := device.estimateWait(now, never); wait == 0 {

@@ -190,10 +190,11 @@ func (q *Queue) GetStatistics() Statistics {
 		if disk.Positioning.IsMeasured() {
 			measured = append(measured, disk)
 		}
-		statistics.Disks = append(statistics.Disks, model.DiskLoad{
-			Model: disk, Utilization: device.utilization,
-			QueueLength: len(device.waiting[Foreground]), BacklogSeconds: device.estimateWait(now, never).Seconds(),
-		})
+		load := model.DiskLoad{Model: disk, Utilization: device.utilization, QueueLength: len(device.waiting[Foreground])}
+		if q.countsBacklog(device) {
+			load.BacklogSeconds = device.estimateWait(now, never).Seconds()
+		}
+		statistics.Disks = append(statistics.Disks, load)
 	}
 	statistics.Model = model.AverageDisks(measured)
 	statistics.Model.Positioning.Channels = q.countChannels()

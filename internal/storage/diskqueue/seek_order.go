@@ -4,7 +4,7 @@ import "time"
 
 // journal/seek-order.md has the measurements behind these limits.
 const (
-	// Operations run in deadline order while one is due within minSweepSlack.
+	// An operation that is due within minSweepSlack is urgent.
 	minSweepSlack = 2 * time.Second
 	// A sweep includes the operations that are due within sweepHorizon after the earliest.
 	sweepHorizon = 5 * time.Second
@@ -19,7 +19,7 @@ func (d *device) selectInSeekOrder(now time.Duration) *Operation {
 	earliest := waiting[0]
 	slack := earliest.dueAt - now - minSweepSlack
 	if slack < 0 {
-		return earliest
+		return d.selectUrgent(now)
 	}
 	// New operations join a sweep while it runs, so it takes up to twice the backlog.
 	includesAll := slack > 2*d.estimateBacklog()
@@ -38,6 +38,17 @@ func (d *device) selectInSeekOrder(now time.Duration) *Operation {
 	if longestWait > 2*agedWait {
 		return nextAged
 	}
+	return next
+}
+
+// selectUrgent returns the operation that is due first, unless so many are urgent that deadline order
+// would miss deadlines too. It would then only lower the throughput, and prolong the overload.
+func (d *device) selectUrgent(now time.Duration) (next *Operation) {
+	waiting := d.waiting[Foreground]
+	if d.estimateWork(Foreground, now+minSweepSlack)/time.Duration(d.channels) <= minSweepSlack/2 {
+		return waiting[0]
+	}
+	waiting.visitUntil(0, waiting[0].dueAt+minSweepSlack, func(operation *Operation) { next = d.selectNearer(next, operation) })
 	return next
 }
 

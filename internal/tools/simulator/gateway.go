@@ -84,7 +84,11 @@ func (g *gateway) serveRequest(r *request) {
 	r.timing = r.stream.Advance(deadline.Request{
 		Start: r.getPosition(), Duration: video.SegmentDuration, Rendition: r.key.getRendition(), Report: r.report,
 	}, r.arrivedAt)
-	r.tracked = g.tracker.BeginRequest(r.key.video.copies.Placement, r.arrivedAt, r.timing.PlayedAt)
+	placement := r.key.video.copies.Placement
+	r.tracked = g.tracker.BeginRequest(placement, demand.SegmentRequest{
+		StreamID: uint64(r.knownWindow.readerID), IsFirst: r.timing.IsFirst, Remaining: placement.Duration - r.getPosition() - video.SegmentDuration,
+		ArrivedAt: r.arrivedAt, PlayedAt: r.timing.PlayedAt,
+	})
 	if g.cache.lookUp(r.key) {
 		r.deliver(model.DiskWork{})
 		return

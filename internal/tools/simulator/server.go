@@ -9,6 +9,7 @@ import (
 	"github.com/sovira/vodstore/internal/controller/planner"
 	"github.com/sovira/vodstore/internal/format/erasure"
 	"github.com/sovira/vodstore/internal/fragment/selection"
+	"github.com/sovira/vodstore/internal/model"
 	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/platform/buffer"
 	"github.com/sovira/vodstore/internal/storage/diskqueue"
@@ -74,12 +75,12 @@ func (s *server) estimate(now time.Time) selection.Estimate {
 func (s *server) measureStatus() planner.ServerStatus {
 	s.queue.Measure()
 	s.windows.Maintain()
-	statistics := s.queue.GetStatistics()
+	statistics, windows := s.queue.GetStatistics(), s.windows.GetStatistics()
 	return planner.ServerStatus{
 		Service: statistics.Model.ComputeService(), Model: statistics.Model, DiskCount: len(statistics.Disks),
-		Utilization: statistics.Utilization, QueueLength: s.queue.GetFeedback().QueueLength,
+		Utilization: statistics.Utilization, BacklogSeconds: model.AverageBacklogs(statistics.Disks),
 		BackgroundRate: statistics.BackgroundRate, StoredBytes: s.storedBytes, FreeBytes: math.MaxInt64,
-		CacheBytes: s.windows.GetStatistics().FreeBytes,
+		CacheBytes: windows.FreeBytes, WindowBytes: windows.ActiveBytes,
 	}
 }
 

@@ -19,13 +19,15 @@ const requestTimeout, retryDelay, retryAfter = 10 * time.Second, time.Second, 3 
 // viewer plays one session. It requests one segment at a time.
 type viewer struct {
 	*simulation
-	session      *workload.Session
-	record       *report.Viewer
-	windows      []knownWindow // by rendition
-	gatewayIndex int
-	streams      map[*gateway]*deadline.Stream
-	requests     []*request
-	rung         int
+	session            *workload.Session
+	record             *report.Viewer
+	windows            []knownWindow // by rendition
+	owner              *gateway
+	stream             deadline.Stream // the state that owner holds
+	requests           []*request
+	rung, requestCount int
+	// pauseCount is the number of the span's pauses that have begun.
+	pauseCount int
 	// spanIndex also invalidates the timers of earlier spans.
 	spanIndex, fetchedCount int
 	// playStart is when the span would have begun without stalls, and viewingStart when it did.
@@ -38,7 +40,7 @@ type viewer struct {
 func (s *simulation) addViewer(session *workload.Session) *viewer {
 	v := &viewer{
 		simulation: s, session: session, record: s.recorder.NewViewer(session.Premiere),
-		gatewayIndex: s.random.IntN(len(s.gateways)), streams: map[*gateway]*deadline.Stream{}, rung: session.Rung,
+		rung:    session.Rung,
 		windows: slices.Repeat([]knownWindow{{readerID: s.random.Uint32() | 1}}, len(session.Video.Renditions)),
 	}
 	if session.Resident {
@@ -49,23 +51,16 @@ func (s *simulation) addViewer(session *workload.Session) *viewer {
 	return v
 }
 
-// selectGateway returns the gateway of the next request, and its state of this stream.
-func (v *viewer) selectGateway() (*gateway, *deadline.Stream) {
-	if v.session.Player.AnyGateway {
-		v.gatewayIndex = v.random.IntN(len(v.gateways))
+// selectGateway returns the stream's owner, to which any other gateway would forward its requests.
+func (v *viewer) selectGateway() *gateway {
+	for v.owner == nil || v.owner.isDown {
+		v.owner, v.stream = v.gateways[v.random.IntN(len(v.gateways))], deadline.Stream{}
 	}
-	for v.gateways[v.gatewayIndex].isDown {
-		v.gatewayIndex = (v.gatewayIndex + 1) % len(v.gateways)
-	}
-	selected := v.gateways[v.gatewayIndex]
-	if v.streams[selected] == nil {
-		v.streams[selected] = &deadline.Stream{}
-	}
-	return selected, v.streams[selected]
+	return v.owner
 }
 
 func (v *viewer) start(retryCount int) {
-	selected, _ := v.selectGateway()
+	selected := v.selectGateway()
 	attemptTime := v.now
 	recordStartup := func(delay time.Duration) {
 		if retryCount == 0 {
@@ -74,6 +69,7 @@ func (v *viewer) start(retryCount int) {
 	}
 	selected.startStream(v.videos[v.session.Video.ID], func(admitted bool) {
 		if admitted {
+			v.stream.RecordStart(v.Now())
 			v.onFirstSegment = func() {
 				recordStartup(v.now - attemptTime)
 				v.record.RecordAdmittedStartup(attemptTime, v.now-attemptTime)
@@ -81,6 +77,7 @@ func (v *viewer) start(retryCount int) {
 			v.requestSegment()
 			return
 		}
+		v.owner = nil
 		recordStartup(report.Never)
 		v.record.RecordRefusal(v.now)
 		if retryCount < v.scenario.Behavior.Retries {
@@ -94,13 +91,11 @@ func (v *viewer) resume() {
 	span := v.getSpan()
 	v.fetchedCount = span.CountFetched(v.session.Video, min(v.getBuffer(), cmp.Or(v.scenario.InitialBuffer, v.getBuffer())), v.session.Elapsed)
 	v.playStart, v.viewingStart, v.isPlaying = v.now-v.session.Elapsed, v.now, true
-	for _, known := range v.gateways {
-		v.streams[known] = &deadline.Stream{}
-		v.streams[known].Advance(deadline.Request{
-			Start: time.Duration(span.FirstSegment+v.fetchedCount-1) * video.SegmentDuration, Duration: video.SegmentDuration,
-			Report: cmcd.Data{HasDeadline: true, Deadline: v.getBufferEnd() - video.SegmentDuration - v.now},
-		}, v.Now())
-	}
+	v.selectGateway()
+	v.stream.Advance(deadline.Request{
+		Start: time.Duration(span.FirstSegment+v.fetchedCount-1) * video.SegmentDuration, Duration: video.SegmentDuration,
+		Report: cmcd.Data{HasDeadline: true, Deadline: v.getBufferEnd() - video.SegmentDuration - v.now},
+	}, v.Now())
 	v.scheduleNextAction()
 }
 
@@ -126,23 +121,33 @@ func (v *viewer) scheduleInSpan(at time.Duration, action func()) {
 
 func (v *viewer) scheduleNextAction() {
 	span := v.getSpan()
-	if spanEnd := v.playStart + span.Watch; v.getBufferEnd() >= spanEnd {
+	requestAt := max(v.getBufferEnd()-v.getBuffer()+video.SegmentDuration, v.now+v.session.TransferTime)
+	hasNextSegment := span.FirstSegment+v.fetchedCount < v.session.Video.SegmentCount
+	if pauses := span.Pauses[v.pauseCount:]; len(pauses) > 0 {
+		if pauseAt := v.playStart + pauses[0].After; pauseAt <= min(requestAt, v.getBufferEnd()) || !hasNextSegment {
+			v.scheduleInSpan(max(pauseAt, v.now), func() { v.pausePlayback(pauses[0].Duration) })
+			return
+		}
+	} else if spanEnd := v.playStart + span.Watch; v.getBufferEnd() >= spanEnd {
 		v.scheduleInSpan(spanEnd, v.endSpan)
 	}
-	if span.FirstSegment+v.fetchedCount < v.session.Video.SegmentCount {
-		v.scheduleInSpan(max(v.getBufferEnd()-v.getBuffer()+video.SegmentDuration, v.now+v.session.TransferTime), v.requestSegment)
+	if hasNextSegment {
+		v.scheduleInSpan(requestAt, v.requestSegment)
 	}
+}
+
+func (v *viewer) pausePlayback(duration time.Duration) {
+	v.record.RecordViewing(v.viewingStart, v.now)
+	v.pauseCount, v.playStart, v.viewingStart = v.pauseCount+1, v.playStart+duration, v.now+duration
+	v.scheduleInSpan(v.viewingStart, v.scheduleNextAction)
 }
 
 // requestSegment requests the next segment's video, and its audio if that is separate.
 func (v *viewer) requestSegment() {
 	source, renditions := v.session.Video, []int{0}
 	if source.IsLadder() {
-		audio := len(source.Renditions) - 1
-		if interval := v.scenario.Catalog.Ladder.SwitchInterval; interval > 0 && v.random.Int64N(int64(interval)) < int64(video.SegmentDuration) {
-			v.rung = min(max(2*v.session.Rung-1-v.rung, 0), audio-1)
-		}
-		renditions = []int{v.rung, audio}
+		v.rung = v.session.SelectRung(v.scenario, v.random, v.rung, v.requestCount, v.now)
+		renditions, v.requestCount = []int{v.rung, len(source.Renditions) - 1}, v.requestCount+1
 	}
 	pendingCount, requestTime := len(renditions), v.now
 	v.requests = nil
@@ -162,8 +167,8 @@ func (v *viewer) requestObject(key objectKey, onResponse func()) {
 		return
 	}
 	v.sharedCache.insert(key) // A CDN collapses concurrent requests.
-	selected, stream := v.selectGateway()
-	sent := &request{key: key, knownWindow: &v.windows[key.getRendition()], stream: stream, onResponse: receive}
+	selected := v.selectGateway()
+	sent := &request{key: key, knownWindow: &v.windows[key.getRendition()], stream: &v.stream, onResponse: receive}
 	if v.requests = append(v.requests, sent); !v.session.Player.NoCMCD {
 		sent.report = cmcd.Data{HasDeadline: true, Deadline: max(0, v.getBufferEnd()-v.now), Startup: !v.isPlaying}
 	}
@@ -200,11 +205,11 @@ func (v *viewer) recordStall() {
 }
 
 func (v *viewer) stopPlayback() {
-	if v.isPlaying {
+	if v.isPlaying && v.viewingStart <= v.now {
 		v.recordStall()
 		v.record.RecordViewing(v.viewingStart, v.now)
 	}
-	v.isPlaying, v.wasFull, v.fetchedCount = false, false, 0
+	v.isPlaying, v.wasFull, v.fetchedCount, v.pauseCount = false, false, 0, 0
 }
 
 // endSpan seeks to the next span, or leaves.

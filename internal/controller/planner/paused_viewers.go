@@ -1,0 +1,82 @@
+package planner
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/sovira/vodstore/internal/model"
+)
+
+const (
+	// maxViewerPause is the time for which a paused viewer keeps its capacity.
+	maxViewerPause = 5 * time.Minute
+	// resumeDelay is the time until a viewer who has resumed is part of the playing traffic again.
+	resumeDelay = 40 * time.Second
+	// Departures are a burst above burstFactor times the usual rate, which is at least minDepartureRate for each stream.
+	burstFactor, minDepartureRate = 2, 1.0 / 300
+	departureTimeConstantSeconds  = 60
+)
+
+// pausedViewers estimates the viewers who will resume. A pause and an exit are both silence. At the usual
+// rate of departures, as many viewers resume as pause, so the load includes them. All of a burst count as paused.
+type pausedViewers struct {
+	// recentRate and usualRate are moving averages of the departures per second.
+	recentRate, usualRate float64
+	// usualCount is that of the active streams.
+	usualCount float64
+	// paused and resumed are ordered by expiresAt.
+	paused, resumed []viewerGroup
+}
+
+type viewerGroup struct {
+	load      float64
+	expiresAt time.Time
+}
+
+// update takes the latest report of each gateway, and those that are new. viewerLoad is the load of the mean viewer.
+func (v *pausedViewers) update(latest []receivedReport, received []model.Demand, now time.Time, elapsed, viewerLoad float64) {
+	var rate, activeCount float64
+	for i := range latest {
+		activeCount += float64(latest[i].Streams.Active)
+	}
+	for i := range received {
+		// The viewers of a gateway that was silent have gone to others.
+		if received[i].Interval <= reportTimeout {
+			rate += float64(received[i].Streams.NetDepartures) / elapsed
+		}
+	}
+	v.recentRate += computeGain(elapsed, rateTimeConstantSeconds) * (rate - v.recentRate)
+	expectedRate := max(0, v.usualRate) * activeCount / max(v.usualCount, 1)
+	// The average of Poisson events at the rate r has the variance r / (2 * time constant). Add four deviations.
+	baseRate := max(expectedRate, minDepartureRate*activeCount)
+	burstRate := burstFactor*baseRate + 4*math.Sqrt((baseRate+0.1)/(2*rateTimeConstantSeconds))
+	if v.recentRate > burstRate {
+		v.paused = append(v.paused, viewerGroup{(v.recentRate - expectedRate) * elapsed * viewerLoad, now.Add(maxViewerPause)})
+	} else if v.recentRate < 0 {
+		v.resumeViewers((expectedRate-v.recentRate)*elapsed*viewerLoad, now)
+	}
+	gain := computeGain(elapsed, departureTimeConstantSeconds)
+	v.usualRate += gain * (min(max(rate, -burstRate), burstRate) - v.usualRate)
+	v.usualCount += gain * (activeCount - v.usualCount)
+	hasExpired := func(group viewerGroup) bool { return now.After(group.expiresAt) }
+	v.paused, v.resumed = slices.DeleteFunc(v.paused, hasExpired), slices.DeleteFunc(v.resumed, hasExpired)
+}
+
+func (v *pausedViewers) resumeViewers(load float64, now time.Time) {
+	for load > 0 && len(v.paused) > 0 {
+		moved := min(load, v.paused[0].load)
+		v.resumed = append(v.resumed, viewerGroup{moved, now.Add(resumeDelay)})
+		load -= moved
+		if v.paused[0].load -= moved; v.paused[0].load == 0 {
+			v.paused = v.paused[1:]
+		}
+	}
+}
+
+func (v *pausedViewers) sumLoad() (load float64) {
+	for _, group := range slices.Concat(v.paused, v.resumed) {
+		load += group.load
+	}
+	return load
+}
