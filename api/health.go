@@ -19,6 +19,8 @@ type Health struct {
 	Conditions []Condition `json:"conditions,omitempty"`
 	// Leaderless means that no controller leads, so the conditions are a gateway's own observations.
 	Leaderless bool `json:"leaderless,omitempty"`
+	// CatalogUnavailable means that no majority of the metadata members serves.
+	CatalogUnavailable bool `json:"catalog_unavailable,omitempty"`
 }
 
 // Condition is one thing that is wrong. It names at most 20 of the affected nodes or videos.

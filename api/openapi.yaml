@@ -745,6 +745,7 @@ components:
       properties:
         level: {type: string, enum: [ok, warning, critical], description: "Critical means that some uploads or starts fail, or that a video may stop playing with the next failure."}
         leaderless: {type: boolean, description: "No controller leads, so the conditions are the gateway's own observations."}
+        catalog_unavailable: {type: boolean, description: No majority of the metadata members serves.}
         conditions:
           type: array
           items:

@@ -28,11 +28,12 @@ func (g *gateway) loadStatus(ctx context.Context, timeout time.Duration) (*api.S
 		status.Health.Conditions = []api.Condition{{Level: api.HealthWarning, Message: "the leading controller is too old to report health", Nodes: []string{status.Controller}}}
 	}
 	conditions := listMemberConditions(<-members)
-	if hasQuorum := len(conditions) == 0 || conditions[0].Level != api.HealthCritical; !hasQuorum && status.Durability.Stale {
+	hasQuorum := len(conditions) == 0 || conditions[0].Level != api.HealthCritical
+	if !hasQuorum && status.Durability.Stale {
 		conditions = append(conditions, api.Condition{Level: api.HealthWarning, Message: "the videos at risk cannot be counted"})
 	}
 	status.Health = control.NewHealth(append(conditions, status.Health.Conditions...))
-	status.Health.Leaderless = err != nil
+	status.Health.Leaderless, status.Health.CatalogUnavailable = err != nil, !hasQuorum
 	return status, err
 }
 

@@ -60,13 +60,24 @@ func TestConsole(t *testing.T) {
 	t.Run("VideoPageAndOverview", f.testVideoPageAndOverview)
 	t.Run("Drain", f.testDrain)
 	t.Run("LargeFleet", f.testLargeFleet)
+	t.Run("ReadReplicas", f.testReadReplicas)
+	t.Run("Search", f.testSearch)
+	t.Run("SearchOfALargeCatalog", f.testSearchOfALargeCatalog)
+	t.Run("FocusAfterDialogs", f.testFocusAfterDialogs)
+	t.Run("NarrowScreen", f.testNarrowScreen)
+	t.Run("NoticeOfUnselectableTracks", f.testNoticeOfUnselectableTracks)
+	t.Run("UndecodableTransportStream", f.testUndecodableTransportStream)
 }
 
-func TestPlaybackResumesAfterANetworkOutage(t *testing.T) {
+func TestInterruptedPlayback(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t)
 	t.Run("BuiltInPlayer", func(t *testing.T) { f.testNetworkOutage(t, nil) })
 	t.Run("HLSPlayer", func(t *testing.T) { f.testNetworkOutage(t, testbrowser.ReadHLSScript(t)) })
+	t.Run("NativePlayer", f.testTransportStreamOutage)
+	t.Run("DeleteInBuiltInPlayer", func(t *testing.T) { f.testDeleteDuringPlayback(t, twoLanguageArguments, nil) })
+	t.Run("DeleteInHLSPlayer", func(t *testing.T) { f.testDeleteDuringPlayback(t, twoLanguageArguments, testbrowser.ReadHLSScript(t)) })
+	t.Run("DeleteInNativePlayer", func(t *testing.T) { f.testDeleteDuringPlayback(t, transportStreamArguments, nil) })
 }
 
 func (f *fixture) testNetworkOutage(t *testing.T, hlsScript []byte) {
@@ -236,6 +247,16 @@ func (f *fixture) testVideoPageAndOverview(t *testing.T) {
 	_, err := f.client.GetPremiere(t.Context(), "demo")
 	require.True(t, client.HasStatus(err, http.StatusNotFound))
 	browser.WaitUntil(`/Viewers [1-9]/.test(document.querySelector(".chart")?.innerText) && document.querySelector(".chart path").getAttribute("d").includes("L")`)
+}
+
+func (f *fixture) testReadReplicas(t *testing.T) {
+	record := *f.demo
+	record.Replicas, record.ReplicaBytes = []string{"storage-3", "storage-7"}, 5e6
+	browser := f.openConsole(t, f.startProxy(t, func(writer http.ResponseWriter, request *http.Request) bool {
+		return request.URL.Path == "/v1/videos/demo" && json.NewEncoder(writer).Encode(record) == nil
+	}))
+	browser.Do(chromedp.Click(`//a[.="demo"]`))
+	browser.WaitUntil(`/Read replicas\s+5 MB on storage-3, storage-7/.test(document.body.innerText)`)
 }
 
 func (f *fixture) testDrain(t *testing.T) {

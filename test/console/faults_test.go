@@ -73,11 +73,15 @@ func (f *fixture) requireMetadataOutageIsShown(t *testing.T, browser *testbrowse
 	f.cluster.Kill("metadata-1")
 	browser.WaitForText("Critical: " + expected)
 	require.Contains(t, runStatus(), "critical: "+expected)
+	f.cluster.Kill(f.demo.Fragments[2][0])
+	browser.WaitForText("the videos at risk cannot be counted; 2 storage nodes are down")
+	requireLiveNodeCountAndUnknownDurability(t, browser, 11)
+	require.Regexp(t, "Durability +unknown", runStatus())
 
 	f.cluster.Kill("controller-0")
 	f.cluster.Kill("controller-1")
 	browser.WaitUntil(healthLine + `.innerText.includes("no controller leads")`)
-	require.Contains(t, runStatus(), "critical: "+expected+"; 1 more storage node is needed for uploads; no controller leads")
+	require.Contains(t, runStatus(), "critical: "+expected+"; 2 more storage nodes are needed for uploads; no controller leads")
 	browser.Do(chromedp.Click(`//a[.="metadata-1"]`))
 	browser.WaitUntil(`document.querySelector(".server h2")?.innerText === "metadata-1 down"`)
 }

@@ -1,7 +1,6 @@
 package maintenance_test
 
 import (
-	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -14,22 +13,6 @@ import (
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/model/cluster"
 )
-
-// assignZones restarts the storage nodes in the zones "zone-0" and so on, and returns each zone's nodes.
-func (f *fixture) assignZones(zoneCount int) [][]string {
-	zones, names := make([][]string, zoneCount), f.ListNames(cluster.RoleStorage)
-	// A controller that sees most nodes restart would wait 10 s before any repair.
-	for _, name := range f.ListNames(cluster.RoleController) {
-		f.Terminate(name)
-	}
-	for index, name := range names {
-		process := f.GetProcess(name)
-		process.Arguments = append(process.Arguments, "--zone", fmt.Sprint("zone-", index%zoneCount))
-		zones[index%zoneCount] = append(zones[index%zoneCount], name)
-	}
-	f.RestartAndWait(f.t, slices.Concat(names, f.ListNames(cluster.RoleGateway), f.ListNames(cluster.RoleController))...)
-	return zones
-}
 
 func (f *fixture) killAll(names []string) {
 	for _, name := range names {
@@ -51,7 +34,7 @@ func (f *fixture) requireNoRepairs(missingCount int) {
 func TestVideosSurviveASecondZoneOutageRightAfterTheFirst(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, 15)
-	zones := f.assignZones(3)
+	zones := f.AssignZones(t, 3)
 	f.uploadVideos(8)
 	f.killAll(zones[0])
 	f.waitForStatus(func(t *assert.CollectT, status *api.Status) {
@@ -86,7 +69,7 @@ func TestVideosSurviveASecondZoneOutageRightAfterTheFirst(t *testing.T) {
 func TestOutageOfOneOfFourZonesWaitsForTheRepairDelay(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, 16, "--repair-delay=30m")
-	zones := f.assignZones(4)
+	zones := f.AssignZones(t, 4)
 	f.uploadVideos(8)
 	f.killAll(zones[0])
 	f.requireNoRepairs(3)
@@ -95,7 +78,7 @@ func TestOutageOfOneOfFourZonesWaitsForTheRepairDelay(t *testing.T) {
 func TestZoneInMaintenanceIsRepairedOnlyAfterItsEnd(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, 15, "--repair-delay=0s")
-	zones := f.assignZones(3)
+	zones := f.AssignZones(t, 3)
 	f.uploadVideos(3)
 	require.Contains(t, f.requireCommand("node", "maintenance", "start", "--zone", "zone-0", "--duration", "10m"), zones[0][0])
 	f.waitForStatus(func(t *assert.CollectT, status *api.Status) {

@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -17,6 +18,7 @@ import (
 	"github.com/gofrs/flock"
 	"github.com/stretchr/testify/require"
 
+	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/tools/localcluster"
 )
 
@@ -89,6 +91,22 @@ func (c *Cluster) RestartAndWait(t testing.TB, names ...string) {
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	defer cancel()
 	require.NoError(t, c.WaitUntilReady(ctx))
+}
+
+// AssignZones restarts the storage nodes in the zones "zone-0" and so on, and returns each zone's nodes.
+func (c *Cluster) AssignZones(t testing.TB, zoneCount int) [][]string {
+	zones, names := make([][]string, zoneCount), c.ListNames(cluster.RoleStorage)
+	// A controller that sees most nodes restart would wait 10 s before any repair.
+	for _, name := range c.ListNames(cluster.RoleController) {
+		c.Terminate(name)
+	}
+	for index, name := range names {
+		process := c.GetProcess(name)
+		process.Arguments = append(process.Arguments, "--zone", fmt.Sprint("zone-", index%zoneCount))
+		zones[index%zoneCount] = append(zones[index%zoneCount], name)
+	}
+	c.RestartAndWait(t, slices.Concat(names, c.ListNames(cluster.RoleGateway), c.ListNames(cluster.RoleController))...)
+	return zones
 }
 
 // GetModuleDirectory returns the root of the source tree.

@@ -44,6 +44,17 @@ export async function getJson(path, signal) {
   return (await sendRequest(path, { signal: signal ? AbortSignal.any([signal, timeout]) : timeout })).json();
 }
 
+/** Is getJson, but resolves with undefined if the response has status.
+ * @template Document @param {string} path @param {number} status @param {AbortSignal} signal @returns {Promise<Document | undefined>} */
+export function getJsonUnless(path, status, signal) {
+  return getJson(path, signal).catch((error) => (hasStatus(error, status) ? undefined : Promise.reject(error)));
+}
+
+/** @param {string} method @param {string} path @param {unknown} body @param {Record<string, string>} headers */
+export function sendJson(method, path, body, headers = {}) {
+  return sendRequest(path, { method, headers: { "Content-Type": "application/json", ...headers }, body: JSON.stringify(body) });
+}
+
 /** @param {string} id */
 export function formatVideoPath(id) {
   return `/v1/videos/${encodeURIComponent(id)}`;

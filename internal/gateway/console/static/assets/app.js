@@ -1,22 +1,29 @@
 // The console's entry point: login, navigation and routing.
 import { getToken, hasStatus, sendRequest, setToken } from "./api.js";
-import { create, setChildren } from "./dom.js";
+import { create, setChildren, updateChildren } from "./dom.js";
 import { describeError } from "./errors.js";
 import { createFleetPage } from "./fleet.js";
+import { startFocusTracking } from "./focus.js";
 import { createHealthLine } from "./health.js";
 import { createLibraryPage } from "./library.js";
 import { createOverviewPage, startRecording } from "./overview.js";
 import { staleBanner } from "./polling.js";
+import { createRiskPage } from "./risk.js";
 import { createVideoPage } from "./video.js";
 
+const labelBySection = { videos: "Library", overview: "Overview", fleet: "Fleet", risk: "At risk" };
+const navigation = create("nav"), main = create("main");
 let pageController = new AbortController();
-/** What lasts from signing in to signing out. @type {{controller: AbortController, healthLine: HTMLElement} | undefined} */
+/** Lasts from signing in to signing out. @type {AbortController | undefined} */
 let session;
 
 function startSession() {
   const controller = new AbortController();
   startRecording(controller.signal);
-  return { controller, healthLine: createHealthLine(controller.signal) };
+  setChildren(document.body,
+    create("header", {}, createBrand(), navigation, create("button", { className: "quiet", onclick: () => setToken("") }, "Sign out")),
+    create("div", "banners", createHealthLine(controller.signal), staleBanner), main);
+  return controller;
 }
 
 function createBrand() {
@@ -49,7 +56,7 @@ function renderPage() {
   pageController.abort();
   pageController = new AbortController();
   if (!getToken()) {
-    session?.controller.abort();
+    session?.abort();
     session = undefined;
     return setChildren(document.body, createLogin());
   }
@@ -60,17 +67,18 @@ function renderPage() {
   let page;
   if (section === "overview") page = createOverviewPage(signal);
   else if (section === "fleet") page = createFleetPage(name, signal);
+  else if (section === "risk") page = createRiskPage(name, signal);
   else if (section === "videos" && name) page = createVideoPage(name, signal);
   else page = createLibraryPage(signal);
 
-  const links = [["videos", "Library"], ["overview", "Overview"], ["fleet", "Fleet"]].map(([target, label]) =>
-    create("a", { href: `#/${target}`, ariaCurrent: target === (section || "videos") ? "page" : null }, label));
-  setChildren(document.body,
-    create("header", {}, createBrand(), create("nav", {}, ...links), create("button", { className: "quiet", onclick: () => setToken("") }, "Sign out")),
-    create("div", "banners", session.healthLine, staleBanner),
-    create("main", {}, page));
+  updateChildren(navigation, ...Object.entries(labelBySection).map(([target, label]) =>
+    create("a", { href: `#/${target}`, ariaCurrent: target === (section || "videos") ? "page" : null }, label)));
+  setChildren(main, page);
+  scrollTo(0, 0);
+  document.title = `${page.querySelector("h1")?.textContent} · vodstore`;
 }
 
+startFocusTracking();
 addEventListener("hashchange", renderPage);
 addEventListener("tokenchange", renderPage);
 renderPage();

@@ -3,6 +3,9 @@ import { describeError } from "./errors.js";
 
 /** @typedef {Node | string | false | null | undefined} Child */
 
+// These attributes come from what the user is doing, so an update keeps them.
+const interactionAttributes = ["aria-disabled", "tabindex"];
+
 /**
  * @template {keyof HTMLElementTagNameMap} Tag
  * @param {Tag} tag
@@ -36,10 +39,25 @@ function updateNode(node, next) {
   if (node.nodeName !== next.nodeName) return node.replaceWith(next);
   if (node.nodeValue !== next.nodeValue) node.nodeValue = next.nodeValue;
   if (!(node instanceof Element && next instanceof Element)) return;
-  for (const name of node.getAttributeNames()) if (!next.hasAttribute(name)) node.removeAttribute(name);
+  for (const name of node.getAttributeNames()) if (!next.hasAttribute(name) && !interactionAttributes.includes(name)) node.removeAttribute(name);
   for (const { name, value } of next.attributes) if (node.getAttribute(name) !== value) node.setAttribute(name, value);
   if (node instanceof HTMLElement && next instanceof HTMLElement) node.onclick = next.onclick;
   updateChildren(node, ...next.childNodes);
+}
+
+/** @param {Child[]} children @param {string} separator */
+export function joinChildren(children, separator) {
+  return children.flatMap((child, index) => [index > 0 && separator, child]);
+}
+
+/** @param {string} name */
+export function createNodeLink(name) {
+  return create("a", { href: `#/fleet/${encodeURIComponent(name)}` }, name);
+}
+
+/** @param {string} id */
+export function createVideoLink(id) {
+  return create("a", { href: `#/videos/${id}` }, id);
 }
 
 /** @param {string} title @param {...Child} children */
@@ -47,7 +65,7 @@ export function createCard(title, ...children) {
   return create("section", "card", create("h2", {}, title), ...children);
 }
 
-/** @param {string} label @param {string} value @param {string} note @param {string} tone */
+/** @param {string} label @param {string} value @param {Child} note @param {string} tone */
 export function createStatistic(label, value, note, tone = "") {
   return create("div", `statistic ${tone}`, create("span", "muted", label), create("strong", {}, value), create("small", "muted", note));
 }
@@ -56,6 +74,13 @@ export function createStatistic(label, value, note, tone = "") {
 export function createTable(headings, rows) {
   const head = create("thead", {}, create("tr", {}, ...headings.map((heading) => create("th", {}, heading))));
   return create("div", "scroll", create("table", {}, head, create("tbody", {}, ...rows)));
+}
+
+/** Is createTable for rows whose last cell must stay in view: where they do not fit, they wrap.
+ * @param {string[]} headings @param {HTMLTableRowElement[]} rows */
+export function createWrappingTable(headings, rows) {
+  for (const cell of rows.flatMap((row) => [...row.cells].slice(1))) cell.dataset.heading = headings[cell.cellIndex];
+  return create("div", "wrapping", createTable(headings, rows));
 }
 
 /** @param {...Child} cells */
@@ -73,16 +98,22 @@ export function createBadge(state) {
   return create("span", `badge ${state}`, state);
 }
 
-/** Returns a button that is disabled while action runs and reports its error.
+/** Returns a button that ignores clicks while action runs and reports its error. A disabled button would lose the focus.
  * @param {string} label @param {() => Promise<unknown>} action @param {string} className */
 export function createButton(label, action, className = "") {
-  const button = create("button", { type: "button", className }, label);
-  button.onclick = async () => {
-    button.disabled = true;
+  const onclick = async (/** @type {Event} */ event) => {
+    const button = /** @type {HTMLButtonElement} */ (event.currentTarget);
+    if (button.ariaDisabled) return;
+    button.ariaDisabled = "true";
     await action().catch(showError);
-    button.disabled = false;
+    button.ariaDisabled = null;
   };
-  return button;
+  return create("button", { type: "button", className, onclick }, label);
+}
+
+/** Stands in for content that could not be loaded. @param {unknown} error @param {() => void} retry */
+export function createFailure(error, retry) {
+  return create("div", "empty bad failure", describeError(error), create("button", { onclick: retry }, "Try again"));
 }
 
 /** @param {string} text @param {string} tone */
@@ -98,11 +129,12 @@ export function showError(error) {
   if (!(error instanceof DOMException && error.name === "AbortError")) showNotice(describeError(error), "bad");
 }
 
-/** @param {string} question @param {string} actionLabel @param {Child} [warning] @returns {Promise<boolean>} */
-export async function askConfirmation(question, actionLabel, warning) {
-  const dialog = create("dialog", "card", create("p", {}, question), warning && create("p", "notice bad", warning), create("div", "actions",
+/** @param {string} question @param {string} actionLabel
+ * @param {{details?: Child, className?: string}} options className is that of the action's button @returns {Promise<boolean>} */
+export async function askConfirmation(question, actionLabel, { details, className = "danger" } = {}) {
+  const dialog = create("dialog", { className: "card", ariaLabel: question }, create("p", {}, question), details, create("div", "actions",
     create("button", { onclick: () => dialog.close() }, "Cancel"),
-    create("button", { className: "danger", onclick: () => dialog.close("confirmed") }, actionLabel)));
+    create("button", { className, onclick: () => dialog.close("confirmed") }, actionLabel)));
   document.body.append(dialog);
   dialog.showModal();
   // Leaving the page declines.

@@ -22,7 +22,7 @@ const messageByCause = [
 
 /** Reports whether the same request may succeed later. @param {unknown} error */
 export function isTemporary(error) {
-  return error instanceof ApiError ? error.status >= 500 : isNetworkError(error);
+  return error instanceof ApiError ? error.status >= 500 || error.status === 408 || error.status === 429 : isNetworkError(error);
 }
 
 /** fetch rejects with a TypeError when a connection fails. @param {unknown} error */

@@ -1,86 +1,24 @@
 // The fleet page: heat map, the selected server, and the nodes of the other roles.
-import { getJson, sendRequest } from "./api.js";
-import { createChart, fitAxis } from "./chart.js";
-import { askConfirmation, create, createBadge, createButton, createCard, createDefinitions, createRow, createTable, setChildren, showNotice, updateChildren } from "./dom.js";
-import { formatBytes, formatNumber, formatPercent, formatTime } from "./format.js";
-import { getShownState, HeatMap, metrics } from "./heatmap.js";
+import { getJson } from "./api.js";
+import { create, createBadge, createCard, createDefinitions, createRow, createTable, updateChildren } from "./dom.js";
+import { formatCount, formatOptional } from "./format.js";
+import { HeatMap, measureNode, metrics } from "./heatmap.js";
+import { getShownState } from "./node_states.js";
 import { startPolling } from "./polling.js";
+import { createServerActions } from "./server_actions.js";
+import { createServerDetails } from "./server_details.js";
 
-const fragmentCount = 12, maxPerZone = 4;
-
-/** @param {AbortSignal} [signal] */
-async function listNodes(signal) {
+/** @param {AbortSignal} signal */
+export async function listNodes(signal) {
   return /** @type {{nodes: Api.Node[]}} */ (await getJson("/v1/nodes", signal)).nodes;
 }
 
-/** Returns the model's P(service time <= milliseconds). @param {Api.ServiceModel} model @param {number} milliseconds */
-function computeDistribution(model, milliseconds) {
-  const computeBase = (/** @type {number} */ time) => (time > model.shift_ms ? 1 - Math.exp((model.shift_ms - time) / model.exp_mean_ms) : 0);
-  return (1 - model.hiccup_probability) * computeBase(milliseconds) + model.hiccup_probability * computeBase(milliseconds - model.hiccup_ms);
-}
-
-/** @param {Api.Node} node */
-function createModelChart({ service_model: model, service_quantiles: allQuantiles = [] }) {
-  // The hiccups beyond these quantiles would compress the rest of the chart.
-  const quantiles = allQuantiles.filter(({ probability }) => probability <= 0.985 - model.hiccup_probability);
-  if (!quantiles.some(({ ms }) => ms > 0)) return create("p", "empty", "No service times have been measured yet.");
-  const timeAxis = fitAxis(Math.max(...quantiles.map(({ ms }) => ms)), (ms) => `${formatNumber(ms)} ms`);
-  const times = Array.from({ length: 201 }, (_, index) => (timeAxis.max * index) / 200);
-  return createChart([
-    { label: "Fitted model", points: times.map((time) => [time, computeDistribution(model, time)]) },
-    { label: "Measured", points: quantiles.map(({ ms, probability }) => [ms, probability]), dots: true },
-  ], timeAxis, { min: 0, max: 1, ticks: [0, 0.25, 0.5, 0.75, 1], format: formatPercent });
-}
-
-/** @param {Api.Node} node */
-function createServerDetails(node) {
-  const model = node.service_model, slowest = node.service_quantiles?.at(-1);
-  /** @type {[string, string][]} */
-  const disks = (node.disks ?? []).map((disk, index) =>
-    [`Disk ${index}`, `${formatBytes(disk.used_bytes)} used, ${formatBytes(disk.free_bytes)} free${disk.writable ? "" : `; ${disk.state ?? "not writable"}`} (${disk.path})`]);
-  const outage = `No answer${node.down_since ? ` since ${formatTime(node.down_since)}` : ""}.`;
-  if (node.down && !node.disks) return [create("div", "notice bad", `${outage} The leading controller has no values of this server.`)];
-  const notes = [node.down ? `${outage} These are the last known values.` : node.detail, node.maintenance_until && `In maintenance until ${formatTime(node.maintenance_until)}.`];
-  return [
-    create("div", { className: `notice ${node.down ? "bad" : "warning"}`, hidden: !notes.some(Boolean) }, notes.filter(Boolean).join(" ")),
-    createDefinitions([
-      ["Address", `${node.address ?? ""}${node.zone ? `, zone ${node.zone}` : ""}`],
-      ["Load", node.down ? "–" : `${formatPercent(node.utilization)}, ${formatNumber(node.reads_per_second)} reads/s, ${node.queue_length} queued`],
-      ["Model", `${formatNumber(model.shift_ms)} ms + Exp(${formatNumber(model.exp_mean_ms)} ms), ${model.channels} channel${model.channels === 1 ? "" : "s"}`],
-      ["Hiccups", model.hiccup_probability > 0 ? `${formatPercent(model.hiccup_probability)} × ${formatNumber(model.hiccup_ms)} ms` : "none"],
-      ["Tail", slowest ? `p${formatNumber(100 * slowest.probability)} ${formatNumber(slowest.ms)} ms` : "–"],
-      ["Fragments", formatNumber(node.copy_count)],
-      ...disks,
-    ]),
-    create("h3", {}, "Service time distribution"),
-    createModelChart(node),
-  ];
-}
-
-/** Returns what a drain of the named server would break, or "". @param {string} name @param {Api.Node[]} nodes */
-function describeDrainRisk(name, nodes) {
-  const writable = nodes.filter((node) => node.state === "up" && node.disks?.some((disk) => disk.writable));
-  const remaining = writable.filter((node) => node.name !== name);
-  if (remaining.length < fragmentCount) {
-    return `Uploads will stop and the drain cannot finish: only ${remaining.length} other servers accept fragments, and each video needs ${fragmentCount}.`;
-  }
-  const countPlaceable = (/** @type {Api.Node[]} */ servers) =>
-    [...Map.groupBy(servers, (node) => node.zone || node).values()].reduce((sum, zone) => sum + Math.min(zone.length, maxPerZone), 0);
-  return countPlaceable(remaining) < Math.min(fragmentCount, countPlaceable(writable)) ? "Videos will no longer survive the outage of a zone: too few servers remain in this one." : "";
-}
-
-/** @param {Api.Node} node */
-function createDrainButton({ name, state }) {
-  const path = `/v1/nodes/${encodeURIComponent(name)}/drain`;
-  if (state === "draining" || state === "drained") {
-    return createButton("Undrain", () => sendRequest(path, { method: "DELETE" }).then(() => showNotice(`${name} accepts fragments again.`)));
-  }
-  return createButton("Drain", async () => {
-    const risk = describeDrainRisk(name, await listNodes());
-    if (!(await askConfirmation(`Move every fragment off ${name}? It keeps serving reads until they have moved.`, "Drain", risk))) return;
-    await sendRequest(path, { method: "POST" });
-    showNotice(`Draining ${name}.`);
-  }, "danger");
+/** @param {Api.Node | undefined} node @param {string} searchedName */
+function createSelection(node, searchedName) {
+  if (!node) return [create("h2", {}, "No match"), create("p", "empty", `No server's name contains “${searchedName}”.`)];
+  const title = create("h2", {}, node.name, ...[...new Set([getShownState(node), node.state])].flatMap((state) => [" ", createBadge(state)]));
+  if (node.role === "storage") return [title, createServerActions(node), ...createServerDetails(node)];
+  return [title, createDefinitions([["Role", node.role], ["Address", node.address]])];
 }
 
 /** @param {string} selectedName @param {AbortSignal} signal */
@@ -89,9 +27,11 @@ export function createFleetPage(selectedName, signal) {
   let nodes = [];
   const metricSelect = create("select", { ariaLabel: "Metric", onchange: render }, ...Object.keys(metrics).map((name) => create("option", {}, name)));
   const search = create("input", { type: "search", placeholder: "Find a server", ariaLabel: "Find a server", oninput: () => selectServer(search.value.trim()) });
-  const heatMap = new HeatMap(selectServer);
-  const summary = create("h2"), serverTitle = create("div", "title"), serverDetails = create("div", "stack"), highest = create("div"), otherNodes = create("div");
-  let serverTitleKey = "";
+  const heatMap = new HeatMap(revealServer);
+  const summary = create("h2", {}, "Loading…"), selection = create("section", "card server"), highest = create("div"), otherNodes = create("div");
+  const columns = create("div", "columns fleet",
+    create("div", "stack", create("section", "card map", summary, heatMap.element), createCard("Metadata members, controllers and gateways", otherNodes)),
+    create("div", "stack", selection, createCard("Highest values", highest)));
 
   /** @param {string} name */
   function selectServer(name) {
@@ -100,40 +40,34 @@ export function createFleetPage(selectedName, signal) {
     render();
   }
 
-  /** @param {Api.Node | undefined} node */
-  function renderSelection(node) {
-    const isServer = node?.role === "storage", titleKey = JSON.stringify([node?.name, node?.state, node?.down]);
-    if (serverTitleKey !== titleKey) {
-      serverTitleKey = titleKey;
-      const badges = node ? [...new Set([getShownState(node), node.state])].flatMap((state) => [" ", createBadge(state)]) : [];
-      setChildren(serverTitle, create("h2", {}, node?.name ?? "No match", ...badges), isServer && createDrainButton(node));
-    }
-    if (isServer) return updateChildren(serverDetails, ...createServerDetails(node));
-    updateChildren(serverDetails, node ? createDefinitions([["Role", node.role], ["Address", node.address]]) : create("p", "empty", `No server's name contains “${selectedName}”.`));
+  /** Also scrolls to the details unless they start in the upper half of the screen. @param {string} name */
+  function revealServer(name) {
+    selectServer(name);
+    const { top } = selection.getBoundingClientRect();
+    if (top < 0 || top > innerHeight / 2) selection.scrollIntoView();
   }
 
   function render() {
+    if (nodes.length === 0) return;
     const metric = metrics[metricSelect.value];
     const servers = nodes.filter((node) => node.role === "storage");
-    const ranked = servers.toSorted((a, b) => metric.getValue(b) - metric.getValue(a));
-    if (nodes.length === 0) return;
+    const ranked = servers.toSorted((a, b) => (measureNode(b, metric) ?? -1) - (measureNode(a, metric) ?? -1));
     const selected = nodes.find((node) => node.name === selectedName) ?? ranked.find((node) => node.name.includes(selectedName));
     selectedName = selected?.name ?? selectedName;
-    summary.textContent = `${formatNumber(servers.length)} storage nodes`;
+    summary.textContent = formatCount(servers.length, "storage node");
     heatMap.update(servers, metric, selectedName);
-    renderSelection(selected);
+    updateChildren(selection, ...createSelection(selected, selectedName));
     updateChildren(highest, createTable(["Server", metricSelect.value], ranked.slice(0, 5).map((node) =>
-      createRow(create("button", { className: "link", onclick: () => selectServer(node.name) }, node.name), metric.format(metric.getValue(node))))));
-    updateChildren(otherNodes, createTable(["Name", "Role", "Address", "State"], nodes.filter((node) => node.role !== "storage").map((node) =>
-      createRow(node.name, `${node.role}${node.leader ? " (leader)" : ""}`, node.address, createBadge(node.state)))));
+      createRow(create("button", { className: "link", onclick: () => revealServer(node.name) }, node.name), formatOptional(measureNode(node, metric), metric.format)))));
+    updateChildren(otherNodes, createTable(["Name", "State", "Role", "Address"], nodes.filter((node) => node.role !== "storage").map((node) =>
+      createRow(node.name, createBadge(node.state), `${node.role}${node.leader ? " (leader)" : ""}`, node.address))));
   }
 
-  startPolling(async () => {
+  startPolling(columns, async () => {
+    const isFollowingLink = nodes.length === 0 && selectedName !== "";
     nodes = await listNodes(signal);
-    render();
+    if (isFollowingLink) revealServer(selectedName);
+    else render();
   }, 2000, signal);
-  return create("div", "stack", create("div", "title", create("h1", {}, "Fleet"), create("div", "actions", search, metricSelect)),
-    create("div", "columns fleet",
-      create("div", "stack", create("section", "card", summary, heatMap.element), createCard("Metadata members, controllers and gateways", otherNodes)),
-      create("div", "stack", create("section", "card server", serverTitle, serverDetails), createCard("Highest values", highest))));
+  return create("div", "stack", create("div", "title", create("h1", {}, "Fleet"), create("div", "actions", search, metricSelect)), columns);
 }

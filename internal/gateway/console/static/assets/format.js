@@ -1,6 +1,19 @@
+/** Puts storage-2 before storage-10. */
+export const compareNames = new Intl.Collator("en", { numeric: true }).compare;
+
 /** @param {number} value */
 export function formatNumber(value) {
   return value.toLocaleString("en-US", Math.abs(value) >= 100 ? { maximumFractionDigits: 0 } : { maximumSignificantDigits: 3 });
+}
+
+/** @param {number} count @param {string} noun whose plural ends with s */
+export function formatCount(count, noun) {
+  return `${formatNumber(count)} ${noun}${count === 1 ? "" : "s"}`;
+}
+
+/** @param {number | undefined} value @param {(value: number) => string} format */
+export function formatOptional(value, format) {
+  return value === undefined ? "unknown" : format(value);
 }
 
 /** @param {number} bytes */

@@ -1,6 +1,7 @@
 // The fleet's heat map: one cell for each storage node, grouped by zone.
 import { create, setChildren, updateChildren } from "./dom.js";
-import { formatLatency, formatNumber, formatPercent } from "./format.js";
+import { compareNames, formatLatency, formatNumber, formatOptional, formatPercent } from "./format.js";
+import { describeDiskFaults, getShownState, hasStatistics } from "./node_states.js";
 
 /** @typedef {{getValue: (node: Api.Node) => number, format: (value: number) => string, max?: number}} Metric */
 
@@ -15,7 +16,7 @@ export const metrics = {
 
 // Lightness rises with the value, so the scale also reads without colour vision.
 const colours = ["#1d2f4f", "#22436b", "#215a82", "#1f7390", "#238d94", "#39a68e", "#6bbc7e", "#abcc69", "#e8d65e", "#fff3a8"];
-const compareNames = new Intl.Collator("en", { numeric: true }).compare;
+const labelByMark = { down: "down", "disk-fault": "with a disk fault", maintenance: "in maintenance", starting: "starting", draining: "draining", drained: "drained" };
 
 /** @param {Api.Node} node */
 function computeDiskUsage({ disks = [] }) {
@@ -23,9 +24,14 @@ function computeDiskUsage({ disks = [] }) {
   return usedBytes / (disks.reduce((sum, disk) => sum + disk.free_bytes, usedBytes) || 1);
 }
 
-/** A draining node that does not answer is down. @param {Api.Node} node */
-export function getShownState(node) {
-  return node.down && node.state === "draining" ? "down" : node.state;
+/** Returns undefined if the value is unknown. @param {Api.Node} node @param {Metric} metric */
+export function measureNode(node, metric) {
+  return !node.down && (hasStatistics(node) || metric === metrics.Utilization) ? metric.getValue(node) : undefined;
+}
+
+/** Returns the class names of a node's cell, which are keys of labelByMark except for "up". @param {Api.Node} node */
+function listMarks(node) {
+  return [getShownState(node), ...(describeDiskFaults(node) ? ["disk-fault"] : []), ...(node.maintenance_until ? ["maintenance"] : [])];
 }
 
 export class HeatMap {
@@ -51,7 +57,7 @@ export class HeatMap {
     const grids = new Map();
     for (const { name, zone = "" } of nodes.toSorted((a, b) => compareNames(a.zone ?? "", b.zone ?? "") || compareNames(a.name, b.name))) {
       const grid = grids.get(zone) ?? create("div", "cells");
-      const cell = create("button", { onclick: () => this.onSelect(name) }, create("span", {}, name), create("strong"));
+      const cell = create("button", { onclick: () => this.onSelect(name) }, create("span", {}, name), create("strong"), create("small"));
       grid.append(cell);
       grids.set(zone, grid);
       this.cells.set(name, cell);
@@ -66,25 +72,27 @@ export class HeatMap {
   /** @param {Api.Node[]} nodes @param {Metric} metric @param {string} selectedName */
   update(nodes, metric, selectedName) {
     this.updateLayout(nodes);
-    const maxValue = metric.max ?? (Math.max(0, ...nodes.map(metric.getValue)) || 1);
+    const maxValue = metric.max ?? (Math.max(0, ...nodes.map((node) => measureNode(node, metric) ?? 0)) || 1);
     for (const node of nodes) {
       const cell = /** @type {HTMLButtonElement} */ (this.cells.get(node.name));
-      const value = metric.getValue(node);
-      const level = Math.min(Math.floor((value / maxValue) * colours.length), colours.length - 1);
-      const state = getShownState(node), text = state === "up" ? metric.format(value) : state;
-      cell.className = `cell ${state} ${level >= 5 && state === "up" ? "light" : ""}`;
+      const value = measureNode(node, metric);
+      const level = Math.min(Math.floor(((value ?? 0) / maxValue) * colours.length), colours.length - 1);
+      const state = getShownState(node), text = state === "up" ? formatOptional(value, metric.format) : state;
+      const notes = [describeDiskFaults(node), node.maintenance_until && "maintenance"].filter(Boolean);
+      cell.className = `cell ${listMarks(node).join(" ")} ${level >= 5 && state === "up" ? "light" : ""}`;
       cell.style.setProperty("--level", colours[level]);
       cell.ariaPressed = String(node.name === selectedName);
-      cell.title = cell.ariaLabel = `${node.name}: ${text}`;
-      updateChildren(/** @type {Element} */ (cell.lastChild), text);
+      cell.title = cell.ariaLabel = `${node.name}: ${[text, ...notes].join(", ")}`;
+      updateChildren(cell.children[1], text);
+      updateChildren(cell.children[2], notes.join(", "));
     }
     const swatches = colours.map((colour) => {
       const swatch = create("i");
       swatch.style.background = colour;
       return swatch;
     });
+    const nodesByMark = Object.groupBy(nodes.flatMap(listMarks), (mark) => mark);
     setChildren(this.legend, create("span", {}, metric.format(0), create("span", "scale", ...swatches), metric.format(maxValue)),
-      ...["down", "starting", "draining", "drained"].map((state) =>
-        create("span", {}, create("i", `cell ${state}`), `${nodes.filter((node) => getShownState(node) === state).length} ${state}`)));
+      ...Object.entries(labelByMark).map(([mark, label]) => create("span", {}, create("i", `cell ${mark}`), `${nodesByMark[mark]?.length ?? 0} ${label}`)));
   }
 }

@@ -1,11 +1,11 @@
 // The library page: search, upload and delete.
-import { formatVideoPath, getJson, sendRequest } from "./api.js";
-import { askConfirmation, create, createButton, createRow, createTable, setChildren, showNotice } from "./dom.js";
-import { describeError } from "./errors.js";
-import { formatBytes, formatDuration, formatNumber, formatTime } from "./format.js";
+import { formatVideoPath, sendRequest } from "./api.js";
+import { askConfirmation, create, createButton, createFailure, createRow, createVideoLink, createWrappingTable, setChildren, showError, showNotice, sleep, updateChildren } from "./dom.js";
+import { formatBytes, formatCount, formatDuration, formatTime } from "./format.js";
+import { VideoSearch } from "./search.js";
 import { enqueueUploads, uploadList } from "./upload.js";
 
-const pageSize = 50;
+const typingDelayMs = 200;
 
 /** @param {string} id @returns {Promise<boolean>} whether the video was deleted */
 export async function confirmAndDelete(id) {
@@ -15,12 +15,38 @@ export async function confirmAndDelete(id) {
   return true;
 }
 
-/** @param {Api.Video} video */
-function createVideoRow(video) {
-  const row = createRow(create("a", { href: `#/videos/${video.id}` }, video.id), formatDuration(video.duration_seconds), formatBytes(video.size),
-    formatNumber(video.segment_count), formatTime(video.created_at),
-    createButton("Delete", async () => (await confirmAndDelete(video.id)) && row.remove(), "quiet"));
-  return row;
+/** @param {Api.Video} video @param {() => void} onDelete */
+function createVideoRow(video, onDelete) {
+  return createRow(createVideoLink(video.id), formatDuration(video.duration_seconds), formatBytes(video.size), formatTime(video.created_at),
+    createButton("Delete", async () => (await confirmAndDelete(video.id)) && onDelete(), "quiet"));
+}
+
+/** Says how far the search has got. @param {VideoSearch} search */
+function describeProgress({ text, videos, isScanning, scanAfter, scannedCount }) {
+  if (!text) return videos.size > 0 ? "" : "No videos yet.";
+  if (scanAfter === undefined) return `${videos.size > 0 ? `${formatCount(videos.size, "video")} found` : `No ID matches “${text}”`}. Searched the whole catalog of ${formatCount(scannedCount, "ID")}.`;
+  if (!isScanning || scanAfter === "") return `Listed IDs that start with “${text}”.`;
+  return `Listed all IDs that start with “${text}”, and searched within the first ${formatCount(scannedCount, "ID")}, up to ${scanAfter}.`;
+}
+
+/** Fills results with the first page. @param {HTMLElement} results @param {VideoSearch} search */
+function showResults(results, search) {
+  /** @param {boolean} isLoading */
+  const render = (isLoading) => {
+    if (search.signal.aborted) return;
+    const rows = [...search.videos.values()].map((video) => createVideoRow(video, () => search.videos.delete(video.id) && render(false)));
+    const progress = describeProgress(search), hasMore = search.listAfter !== undefined || search.isScanning;
+    updateChildren(results, create("div", { hidden: rows.length === 0 }, createWrappingTable(["ID", "Duration", "Size", "Uploaded", ""], rows)),
+      create("p", { className: rows.length > 0 ? "muted" : "empty", role: "status", hidden: !progress }, progress, isLoading && " Searching…"),
+      hasMore && createButton(search.isScanning ? "Search further" : "Show more", loadMore));
+  };
+  /** @type {Promise<void> | undefined} */
+  let loading;
+  const loadMore = () => (loading ??= search.loadMore(() => render(true)).finally(() => {
+    loading = undefined;
+    render(false);
+  }));
+  loadMore().catch((error) => search.signal.aborted || setChildren(results, createFailure(error, () => showResults(results, search))));
 }
 
 /** @param {AbortSignal} signal */
@@ -44,31 +70,18 @@ function createDropZone(signal) {
 
 /** @param {AbortSignal} signal */
 export function createLibraryPage(signal) {
-  const search = create("input", { type: "search", placeholder: "Name starts with", ariaLabel: "Search", spellcheck: false });
-  const results = create("section", "card library");
-  let searchController = new AbortController();
-
-  /** @param {HTMLTableRowElement[]} previousRows @param {string} after */
-  async function loadPage(previousRows, after) {
-    searchController.abort();
-    const { signal: searchSignal } = (searchController = new AbortController());
-    const prefix = search.value.trim();
-    try {
-      /** @type {{videos: Api.Video[]}} */
-      const { videos } = await getJson(`/v1/videos?${new URLSearchParams({ search: prefix, after, limit: String(pageSize + 1) })}`, searchSignal);
-      const rows = [...previousRows.filter((row) => row.isConnected), ...videos.slice(0, pageSize).map(createVideoRow)];
-      setChildren(results,
-        rows.length > 0 ? createTable(["ID", "Duration", "Size", "Segments", "Uploaded", ""], rows) :
-          create("p", "empty", prefix ? `No ID starts with “${prefix}”.` : "No videos yet."),
-        videos.length > pageSize && createButton("Show more", () => loadPage(rows, videos[pageSize - 1].id)));
-    } catch (error) {
-      if (!searchSignal.aborted) setChildren(results, create("p", "empty bad", describeError(error)));
-    }
-  }
-
-  const reload = () => loadPage([], "");
-  search.oninput = reload;
-  addEventListener("videouploaded", reload, { signal });
-  reload();
-  return create("div", "stack", create("div", "title", create("h1", {}, "Library"), search), createDropZone(signal), uploadList, results);
+  const input = create("input", { type: "search", placeholder: "Search IDs", ariaLabel: "Search", maxLength: 256, spellcheck: false });
+  const results = create("section", "card library", create("p", "empty", "Loading…"));
+  let controller = new AbortController();
+  /** @param {number} delayMs */
+  const reload = (delayMs) => {
+    controller.abort();
+    controller = new AbortController();
+    const searchSignal = AbortSignal.any([signal, controller.signal]);
+    sleep(delayMs, searchSignal).then(() => showResults(results, new VideoSearch(input.value.trim(), searchSignal)), showError);
+  };
+  input.oninput = () => reload(typingDelayMs);
+  addEventListener("videouploaded", () => reload(0), { signal });
+  reload(0);
+  return create("div", "stack", create("div", "title", create("h1", {}, "Library"), input), createDropZone(signal), uploadList, results);
 }

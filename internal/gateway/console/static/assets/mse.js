@@ -1,11 +1,10 @@
 // The built-in player for builds without hls.js: one fMP4 variant through Media Source Extensions.
-import { ApiError } from "./api.js";
 import { sleep, waitForEvent } from "./dom.js";
-import { isTemporary } from "./errors.js";
+import { checkResponse, retryRequest } from "./stream.js";
 
 /** @typedef {import("./playlist.js").Track} Track @typedef {import("./playlist.js").Segment} Segment */
 
-const forwardBufferSeconds = 30, maxRetryDelayMs = 2000, attemptTimeoutMs = 60000;
+const forwardBufferSeconds = 30;
 
 /** @param {Track} track */
 function formatMimeType(track) {
@@ -18,19 +17,13 @@ export function canPlayTracks(tracks) {
 }
 
 /** @param {Segment} segment @param {() => string} formatCmcd @param {AbortSignal} signal */
-async function fetchSegment(segment, formatCmcd, signal) {
-  for (let attempt = 1; ; attempt++) {
-    try {
-      const url = new URL(segment.url);
-      url.searchParams.set("CMCD", formatCmcd());
-      const response = await fetch(url, { headers: segment.range ? { Range: segment.range } : {}, signal: AbortSignal.any([signal, AbortSignal.timeout(attemptTimeoutMs)]) });
-      if (!response.ok) throw new ApiError(response.status, await response.text());
-      return await response.arrayBuffer();
-    } catch (error) {
-      if (signal.aborted || !isTemporary(error)) throw error;
-      await sleep(Math.min(250 * 2 ** attempt, maxRetryDelayMs));
-    }
-  }
+function fetchSegment(segment, formatCmcd, signal) {
+  return retryRequest(async (attemptSignal) => {
+    const url = new URL(segment.url);
+    url.searchParams.set("CMCD", formatCmcd());
+    const response = await fetch(url, { headers: segment.range ? { Range: segment.range } : {}, signal: attemptSignal });
+    return (await checkResponse(response)).arrayBuffer();
+  }, signal);
 }
 
 /** Keeps one track's buffer filled ahead of the playback position. */

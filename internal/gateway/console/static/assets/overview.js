@@ -1,36 +1,54 @@
 // The overview page: the cluster's status and its history since the console was opened.
-import { getJson } from "./api.js";
+import { getJsonUnless } from "./api.js";
 import { createChart, fitAxis } from "./chart.js";
 import { create, createCard, createStatistic, updateChildren } from "./dom.js";
-import { formatBytes, formatDuration, formatLatency, formatNumber, formatPercent } from "./format.js";
+import { listNodes } from "./fleet.js";
+import { formatBytes, formatCount, formatDuration, formatLatency, formatNumber, formatOptional, formatPercent } from "./format.js";
+import { health } from "./health.js";
 import { startPolling } from "./polling.js";
 import { createPremiereList } from "./premieres.js";
 
 const maxHistorySeconds = 900, maxGapSeconds = 5;
 
-/** @type {{time: number, status: Api.Status}[]} */
+/** Without a controller, a sample has only what the gateway knows of the storage nodes.
+ * @typedef {Partial<Api.Status> & {storage: Api.StorageStatus, recordedAt: number}} Sample */
+
+/** @type {Sample[]} */
 let samples = [];
+const figures = create("div", "stack");
+
+/** @param {Api.Node[]} nodes @returns {Api.StorageStatus} */
+function summarizeStorage(nodes) {
+  const servers = nodes.filter((node) => node.role === "storage"), running = servers.filter((node) => !node.down);
+  const disks = running.flatMap((node) => node.disks ?? []);
+  return {
+    node_count: servers.length, up_count: running.length,
+    draining_count: servers.filter((node) => node.state === "draining").length, maintenance_count: servers.filter((node) => node.maintenance_until).length,
+    free_bytes: disks.length > 0 ? disks.reduce((sum, disk) => sum + (disk.writable ? disk.free_bytes : 0), 0) : undefined,
+    mean_utilization: running.reduce((sum, node) => sum + node.utilization / running.length, 0), max_utilization: Math.max(0, ...running.map((node) => node.utilization)),
+  };
+}
 
 /** Records the status on every page. @param {AbortSignal} signal */
 export function startRecording(signal) {
-  startPolling(async () => {
-    /** @type {Api.Status} */
-    const status = await getJson("/v1/status", signal);
-    const time = Date.now() / 1000;
-    samples = [...samples.filter((sample) => sample.time > time - maxHistorySeconds), { time, status }];
-    dispatchEvent(new Event("statusrecorded"));
+  startPolling(figures, async () => {
+    /** @type {Api.Status | undefined} */
+    const status = health.leaderless ? undefined : await getJsonUnless("/v1/status", 503, signal);
+    const latest = { ...status, storage: status?.storage ?? summarizeStorage(await listNodes(signal)), recordedAt: Date.now() / 1000 };
+    samples = [...samples.filter((sample) => sample.recordedAt > latest.recordedAt - maxHistorySeconds), latest];
+    if (figures.isConnected) renderFigures();
   }, 1000, signal);
 }
 
 /** @param {string} title @param {(value: number) => string} format @param {number} minAxisValue
- * @param {Record<string, (status: Api.Status) => number>} selectors by series label */
+ * @param {Record<string, (sample: Sample) => number | undefined>} selectors by series label */
 function createHistoryCard(title, format, minAxisValue, selectors) {
   const latest = samples[samples.length - 1];
-  const spanSeconds = [60, 180, 360].find((span) => span >= latest.time - samples[0].time) ?? maxHistorySeconds;
+  const spanSeconds = [60, 180, 360].find((span) => span >= latest.recordedAt - samples[0].recordedAt) ?? maxHistorySeconds;
   const seriesList = Object.entries(selectors).map(([label, select]) => ({
-    label: `${label} ${format(select(latest.status))}`,
-    points: samples.map(({ time, status }, index) => /** @type {[number, number]} */ (
-      [time - latest.time, index > 0 && time - samples[index - 1].time > maxGapSeconds ? NaN : select(status)])),
+    label: `${label} ${formatOptional(select(latest), format)}`,
+    points: samples.map((sample, index) => /** @type {[number, number]} */ (
+      [sample.recordedAt - latest.recordedAt, index > 0 && sample.recordedAt - samples[index - 1].recordedAt > maxGapSeconds ? NaN : select(sample) ?? NaN])),
   }));
   const maxValue = Math.max(minAxisValue, ...seriesList.flatMap((series) => series.points.map(([, value]) => value || 0)));
   const formatAge = (/** @type {number} */ seconds) => (seconds ? `−${formatDuration(-seconds)}` : "now");
@@ -38,43 +56,68 @@ function createHistoryCard(title, format, minAxisValue, selectors) {
   return createCard(title, createChart(seriesList, timeAxis, fitAxis(maxValue, format)));
 }
 
-/** @param {string} label @param {Api.Progress} progress */
-function createProgressStatistic(label, progress) {
-  const openCount = progress.pending + progress.running;
-  const note = progress.remaining_seconds > 0 ? `${formatBytes(progress.bytes_per_second)}/s, ${formatDuration(progress.remaining_seconds)} left` : `${formatNumber(progress.completed)} completed`;
-  return createStatistic(label, openCount > 0 ? `${formatNumber(openCount)} open` : "idle", note);
+/** @param {string} label */
+function createUnknownStatistic(label, note = "no controller leads") {
+  return createStatistic(label, "Unknown", note, "muted");
 }
 
-/** @param {Api.Status} status */
-function createStatistics({ playback, storage, durability, repairs, moves }) {
-  const durabilityTone = durability.unreadable_videos > 0 ? "bad" : durability.degraded_videos > 0 ? "warning" : "good";
+/** @param {string} label @param {Api.Progress} [progress] */
+function createProgressStatistic(label, progress) {
+  if (!progress) return createUnknownStatistic(label);
+  if (health.catalog_unavailable) return createStatistic(label, "Blocked", "needs the catalog", "warning");
+  const openCount = progress.pending + progress.running;
+  const note = progress.remaining_seconds > 0 ? `${formatBytes(progress.bytes_per_second)}/s, ${formatDuration(progress.remaining_seconds)} left` : `${formatNumber(progress.completed)} completed`;
+  return createStatistic(label, openCount > 0 ? `${formatNumber(openCount)} open` : "Idle", note);
+}
+
+/** @param {Api.Durability} [durability] */
+function createDurabilityStatistic(durability) {
+  const label = "Degraded videos";
+  if (!durability) return createUnknownStatistic(label);
+  const { degraded_videos: degradedCount, unreadable_videos: unreadableCount } = durability, noRedundancyCount = durability.by_missing_fragments?.[4] ?? 0;
+  if (durability.stale) return createUnknownStatistic(label, `${formatNumber(degradedCount)} at the last count`);
+  const note = unreadableCount === 0 && noRedundancyCount > 0 ? `${formatNumber(noRedundancyCount)} without redundancy` : `${formatNumber(unreadableCount)} unreadable`;
+  if (degradedCount === 0) return createStatistic(label, "0", note, "good");
+  return createStatistic(label, formatNumber(degradedCount), create("a", { href: "#/risk" }, note), unreadableCount + noRedundancyCount > 0 ? "bad" : "warning");
+}
+
+/** @param {Api.StorageStatus} storage */
+function createNodeStatistic({ node_count: nodeCount, up_count: upCount, draining_count: drainingCount, maintenance_count: maintenanceCount }) {
+  const notes = Object.entries({ down: nodeCount - upCount, draining: drainingCount, "in maintenance": maintenanceCount })
+    .filter(([, count]) => count > 0).map(([state, count]) => `${formatNumber(count)} ${state}`);
+  return createStatistic("Storage nodes up", `${formatNumber(upCount)} / ${formatNumber(nodeCount)}`, notes.join(", ") || "none down", upCount < nodeCount ? "warning" : "good");
+}
+
+/** @param {Sample} sample */
+function createStatistics({ playback, storage, durability, repairs, moves, replicas }) {
+  const freeSpace = `${formatOptional(storage.free_bytes, formatBytes)} free`;
   return create("div", "statistics",
-    createStatistic("Viewers", formatNumber(playback.viewers), `${formatNumber(playback.segments_per_second)} segments/s`),
-    createStatistic("Storage nodes up", `${formatNumber(storage.up_count)} / ${formatNumber(storage.node_count)}`,
-      `${formatNumber(storage.node_count - storage.up_count)} down, ${formatNumber(storage.draining_count)} draining`, storage.up_count < storage.node_count ? "warning" : "good"),
-    createStatistic("Stored", formatBytes(storage.used_bytes), `${formatBytes(storage.free_bytes)} free`),
-    createStatistic("Degraded videos", formatNumber(durability.degraded_videos), `${formatNumber(durability.unreadable_videos)} unreadable`, durabilityTone),
+    playback ? createStatistic("Viewers", formatNumber(playback.viewers), `${formatNumber(playback.segments_per_second)} segments/s`) : createUnknownStatistic("Viewers"),
+    createNodeStatistic(storage), createDurabilityStatistic(durability),
+    storage.used_bytes === undefined ? createUnknownStatistic("Stored", freeSpace) : createStatistic("Stored", formatBytes(storage.used_bytes), freeSpace),
+    replicas ? createStatistic("Read replicas", formatBytes(replicas.bytes), `${formatCount(replicas.count, "file")}, ${formatBytes(replicas.budget_bytes)} budget`) : createUnknownStatistic("Read replicas"),
     createProgressStatistic("Repairs", repairs), createProgressStatistic("Moves", moves));
+}
+
+function renderFigures() {
+  const latest = samples.at(-1);
+  const title = create("div", "title", create("h1", {}, "Overview"),
+    latest && create("span", "muted", latest.controller ? `Led by ${latest.controller}, policy ${latest.policy}` : "No controller leads"));
+  if (!latest) return updateChildren(figures, title);
+  const warnings = (latest.warnings ?? []).map((warning) => create("div", "notice warning", warning));
+  const countOpen = (/** @type {Api.Progress | undefined} */ progress) => progress && progress.pending + progress.running;
+  updateChildren(figures, title, createStatistics(latest), create("div", { className: "warnings", hidden: warnings.length === 0 }, ...warnings),
+    create("div", "charts",
+      createHistoryCard("Viewers", formatNumber, 4, { Viewers: (s) => s.playback?.viewers }),
+      createHistoryCard("Startup delay", formatLatency, 0.02, { Median: (s) => s.playback?.startup_p50_seconds, p99: (s) => s.playback?.startup_p99_seconds }),
+      createHistoryCard("Stall ratio", formatPercent, 0.002, { Estimated: (s) => s.playback?.stall_ratio }),
+      createHistoryCard("Starts per second", formatNumber, 2, { Admitted: (s) => s.playback?.starts_per_second, Refused: (s) => s.playback?.refusals_per_second }),
+      createHistoryCard("Server utilization", formatPercent, 1, { Mean: (s) => s.storage.mean_utilization, Busiest: (s) => s.storage.max_utilization }),
+      createHistoryCard("Open fragment copies", formatNumber, 4, { Moves: (s) => countOpen(s.moves), Repairs: (s) => countOpen(s.repairs) })));
 }
 
 /** @param {AbortSignal} signal */
 export function createOverviewPage(signal) {
-  const page = create("div", "stack");
-  function render() {
-    const status = samples.at(-1)?.status;
-    const title = create("div", "title", create("h1", {}, "Overview"), status && create("span", "muted", `Led by ${status.controller}, policy ${status.policy}`));
-    if (!status) return updateChildren(page, title);
-    const warnings = (status.warnings ?? []).map((warning) => create("div", "notice warning", warning));
-    updateChildren(page, title, create("div", { className: "stack", hidden: warnings.length === 0 }, ...warnings), createStatistics(status),
-      create("div", "charts",
-        createHistoryCard("Viewers", formatNumber, 4, { Viewers: (s) => s.playback.viewers }),
-        createHistoryCard("Startup delay", formatLatency, 0.02, { Median: (s) => s.playback.startup_p50_seconds, p99: (s) => s.playback.startup_p99_seconds }),
-        createHistoryCard("Stall ratio", formatPercent, 0.002, { Estimated: (s) => s.playback.stall_ratio }),
-        createHistoryCard("Starts per second", formatNumber, 2, { Admitted: (s) => s.playback.starts_per_second, Refused: (s) => s.playback.refusals_per_second }),
-        createHistoryCard("Server utilization", formatPercent, 1, { Mean: (s) => s.storage.mean_utilization, Busiest: (s) => s.storage.max_utilization }),
-        createHistoryCard("Open fragment copies", formatNumber, 4, { Moves: (s) => s.moves.pending + s.moves.running, Repairs: (s) => s.repairs.pending + s.repairs.running })));
-  }
-  addEventListener("statusrecorded", render, { signal });
-  render();
-  return create("div", "stack", page, createPremiereList(signal));
+  renderFigures();
+  return create("div", "stack", figures, createPremiereList(signal));
 }

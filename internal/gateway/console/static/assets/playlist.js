@@ -1,5 +1,5 @@
 // The subset of HLS (RFC 8216) that the built-in player reads: the first playable variant and its audio.
-import { ApiError } from "./api.js";
+import { readPlaylist, retryRequest } from "./stream.js";
 
 /**
  * @typedef {{url: string, range: string, start: number, end: number}} Segment
@@ -16,6 +16,11 @@ function parseAttributes(line) {
 /** @param {string} line */
 function listCodecs(line) {
   return (parseAttributes(line).CODECS ?? "").split(",").map((codec) => codec.trim());
+}
+
+/** @param {string[]} lines */
+function listRenditions(lines) {
+  return lines.filter((line) => line.startsWith("#EXT-X-MEDIA:")).map(parseAttributes);
 }
 
 /** @param {string} codecs */
@@ -53,25 +58,30 @@ function parseMediaPlaylist(text, url) {
   return track;
 }
 
-/** @param {import("./player.js").Playlist} multivariant @param {AbortSignal} signal @returns {Promise<Track[]>} */
+/** Describes the tracks that loadTracks leaves out. @param {import("./stream.js").Playlist} multivariant */
+export function listAlternatives(multivariant) {
+  const renditions = listRenditions(splitLines(multivariant.text));
+  const audioCount = new Set(renditions.filter(({ TYPE }) => TYPE === "AUDIO").map(({ NAME }) => NAME)).size;
+  const hasSubtitles = renditions.some(({ TYPE }) => TYPE === "SUBTITLES" || TYPE === "CLOSED-CAPTIONS");
+  return [...(audioCount > 1 ? [`${audioCount} audio tracks`] : []), ...(hasSubtitles ? ["subtitles"] : [])];
+}
+
+/** @param {import("./stream.js").Playlist} multivariant @param {AbortSignal} signal @returns {Promise<Track[]>} */
 export function loadTracks(multivariant, signal) {
   const lines = splitLines(multivariant.text);
   const variantIndexes = lines.flatMap((line, index) => (line.startsWith("#EXT-X-STREAM-INF:") ? [index] : []));
   const variantIndex = variantIndexes.find((index) => isSupported(listCodecs(lines[index]).join(","))) ?? variantIndexes[0];
   const variant = parseAttributes(lines[variantIndex] ?? "");
   const variantUri = lines.slice(variantIndex).find((line) => !line.startsWith("#")) ?? "";
-  const renditions = lines.filter((line) => line.startsWith("#EXT-X-MEDIA:")).map(parseAttributes)
-    .filter((rendition) => rendition.TYPE === "AUDIO" && rendition["GROUP-ID"] === variant.AUDIO);
+  const renditions = listRenditions(lines).filter((rendition) => rendition.TYPE === "AUDIO" && rendition["GROUP-ID"] === variant.AUDIO);
   const audioUri = (renditions.find((rendition) => rendition.DEFAULT === "YES") ?? renditions[0])?.URI;
   const codecs = listCodecs(lines[variantIndex] ?? "");
   const audioCodec = codecs.find((codec) => audioCodecPattern.test(codec)), videoCodec = codecs.find((codec) => !audioCodecPattern.test(codec));
 
   /** @param {string} uri @param {Track["objectType"]} objectType @param {(string | undefined)[]} trackCodecs */
   const loadTrack = async (uri, objectType, trackCodecs) => {
-    const response = await fetch(new URL(uri, multivariant.url), { signal });
-    const text = await response.text();
-    if (!response.ok) throw new ApiError(response.status, text);
-    return { objectType, codecs: trackCodecs.filter(Boolean).join(","), ...parseMediaPlaylist(text, response.url) };
+    const { text, url } = await retryRequest((attemptSignal) => fetch(new URL(uri, multivariant.url), { signal: attemptSignal }).then(readPlaylist), signal);
+    return { objectType, codecs: trackCodecs.filter(Boolean).join(","), ...parseMediaPlaylist(text, url) };
   };
   if (audioCodec && !videoCodec) return Promise.all([loadTrack(audioUri ?? variantUri, "a", [audioCodec])]);
   return Promise.all(audioUri ? [loadTrack(variantUri, "v", [videoCodec]), loadTrack(audioUri, "a", [audioCodec])] : [loadTrack(variantUri, "av", [videoCodec, audioCodec])]);

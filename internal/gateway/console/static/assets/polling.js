@@ -1,12 +1,12 @@
-// Periodic updates, and the banner that marks the page when they are overdue.
+// Periodic updates, and the banner that appears when figures on the page are overdue.
 import { create } from "./dom.js";
 import { describeError } from "./errors.js";
 import { formatAge } from "./format.js";
 
-// Figures are stale this long after their update was due.
-const graceMs = 2500;
+// Figures are stale this long after their update was due. A gateway needs 3 s to give up on paused nodes.
+const graceMs = 3500;
 
-/** @typedef {{updatedAt: number, intervalMs: number, cause: string}} Poll */
+/** @typedef {{figures: HTMLElement, updatedAt: number, intervalMs: number, cause: string}} Poll */
 
 /** @type {Set<Poll>} */
 const polls = new Set();
@@ -14,26 +14,26 @@ const staleMessage = create("span", { role: "alert" }), staleAge = create("span"
 export const staleBanner = create("div", { className: "banner bad", hidden: true }, create("p", {}, staleMessage, staleAge));
 
 /** @param {Poll} poll */
-function isStale(poll) {
-  return Date.now() - poll.updatedAt > poll.intervalMs + graceMs;
+function isStale({ figures, updatedAt, intervalMs }) {
+  return figures.isConnected && !figures.hidden && Date.now() - updatedAt > intervalMs + graceMs;
 }
 
-function updateBanner() {
+function markStaleFigures() {
+  for (const poll of polls) poll.figures.toggleAttribute("data-stale", isStale(poll));
   const [oldest] = [...polls].filter(isStale).sort((a, b) => a.updatedAt - b.updatedAt);
   staleBanner.hidden = !oldest;
-  document.body.classList.toggle("stale", Boolean(oldest));
   if (!oldest) return;
   // Only the age changes each time, so a screen reader announces the alert once.
   const message = `Not up to date. ${oldest.cause || "The gateway does not answer."} `;
   if (staleMessage.textContent !== message) staleMessage.textContent = message;
-  staleAge.textContent = `The figures are ${formatAge((Date.now() - oldest.updatedAt) / 1000)} old.`;
+  staleAge.textContent = `The figures are ${formatAge((Date.now() - oldest.updatedAt) / 1000)} old where they are dimmed.`;
 }
-setInterval(updateBanner, 250);
+setInterval(markStaleFigures, 250);
 
 /** Calls update repeatedly until signal aborts.
- * @param {() => Promise<void>} update @param {number} intervalMs @param {AbortSignal} signal */
-export function startPolling(update, intervalMs, signal) {
-  const poll = { updatedAt: Date.now(), intervalMs, cause: "" };
+ * @param {HTMLElement} figures what update refreshes @param {() => Promise<void>} update @param {number} intervalMs @param {AbortSignal} signal */
+export function startPolling(figures, update, intervalMs, signal) {
+  const poll = { figures, updatedAt: Date.now(), intervalMs, cause: "" };
   const runUpdate = async () => {
     if (signal.aborted) return;
     polls.add(poll);

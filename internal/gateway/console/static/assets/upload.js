@@ -1,5 +1,5 @@
 // The list of uploads. They run one at a time, and continue while the user visits other pages.
-import { formatIfMatch, formatVideoPath, getJson, hasStatus } from "./api.js";
+import { formatIfMatch, formatVideoPath, getJson, getJsonUnless } from "./api.js";
 import { askConfirmation, create, setChildren, sleep, waitForEvent } from "./dom.js";
 import { describeError } from "./errors.js";
 import { formatBytes, formatTime } from "./format.js";
@@ -100,8 +100,8 @@ class UploadEntry {
   /** Returns the header that limits the upload to what the user has agreed to replace.
    * @param {string} id @returns {Promise<Record<string, string>>} */
   async choosePrecondition(id) {
-    /** @type {Api.Video | null} */
-    const existing = await getJson(formatVideoPath(id), this.controller.signal).catch((error) => (hasStatus(error, 404) ? null : Promise.reject(error)));
+    /** @type {Api.Video | undefined} */
+    const existing = await getJsonUnless(formatVideoPath(id), 404, this.controller.signal);
     if (!existing) return { "If-None-Match": "*" };
     if (!(await askConfirmation(`${id} exists. Replace it with ${this.file.name}?`, "Replace"))) throw new Error(`${id} was not replaced. You can choose another ID.`);
     return formatIfMatch(existing.version);

@@ -1,6 +1,6 @@
 // The video page's card of retained versions.
 import { formatIfMatch, formatVideoPath, getJson, sendRequest } from "./api.js";
-import { askConfirmation, create, createButton, createCard, createRow, createTable, showNotice } from "./dom.js";
+import { askConfirmation, create, createButton, createCard, createRow, createWrappingTable, showNotice } from "./dom.js";
 import { formatBytes, formatDuration, formatNumber, formatTime } from "./format.js";
 
 /** Returns null if the video has no retained version.
@@ -24,7 +24,7 @@ export async function loadVersionsCard(video, onChange, signal) {
         createAction("Roll back", `Make ${name} current?`, `Rolled back ${video.id}.`, `${path}/${version.version}/rollback`, { method: "POST", headers }),
         createAction("Purge", `Purge ${name}? Its running streams end.`, "Purged the version.", `${path}/${version.version}`, { method: "DELETE" })));
   });
-  return createCard("Retained versions", createTable(["Uploaded", "Duration", "Space", "Kept until", ""], rows),
+  return createCard("Retained versions", createWrappingTable(["Uploaded", "Duration", "Space", "Kept until", ""], rows),
     create("div", "title", create("span", "muted", `${formatNumber(list.retained_count)} retained, holding ${formatBytes(list.retained_bytes)}`),
       createAction("Purge all", `Purge all retained versions of ${video.id}? Their running streams end.`, "Purged the retained versions.", path, { method: "DELETE", headers })));
 }

@@ -1,27 +1,31 @@
 // The video page: player, record, read schedule and premiere form.
-import { formatVideoPath, getJson, sendRequest } from "./api.js";
-import { create, createBadge, createButton, createCard, createDefinitions, createRow, createStatistic, createTable, setChildren, showError, showNotice, updateChildren } from "./dom.js";
-import { describeError } from "./errors.js";
+import { formatVideoPath, getJsonUnless, sendRequest } from "./api.js";
+import { create, createButton, createCard, createDefinitions, createFailure, setChildren, showError, showNotice, updateChildren } from "./dom.js";
 import { loadFilesCard } from "./files.js";
-import { formatBytes, formatDuration, formatLatency, formatNumber, formatPercent, formatTime } from "./format.js";
+import { formatBytes, formatCount, formatDuration, formatTime } from "./format.js";
+import { health } from "./health.js";
 import { confirmAndDelete } from "./library.js";
 import { createPlayer } from "./player.js";
 import { startPolling } from "./polling.js";
 import { createPremiereCard } from "./premieres.js";
+import { createScheduleContent } from "./schedule.js";
 import { loadVersionsCard } from "./versions.js";
 
 /** @param {string} id @param {AbortSignal} signal */
 export function createVideoPage(id, signal) {
   const page = create("div", "stack");
+  const showMessage = (/** @type {HTMLElement} */ message) => setChildren(page, create("div", "title", create("h1", {}, id)), create("div", "card", message));
   let controller = new AbortController();
   const reload = () => {
     controller.abort();
     controller = new AbortController();
     const loadSignal = AbortSignal.any([signal, controller.signal]);
-    getJson(formatVideoPath(id), loadSignal).then(
-      (/** @type {Api.Video} */ video) => setChildren(page, ...createContent(video, reload, loadSignal)),
-      (error) => loadSignal.aborted || setChildren(page, create("p", "card empty bad", describeError(error))));
+    getJsonUnless(formatVideoPath(id), 404, loadSignal).then(
+      (/** @type {Api.Video | undefined} */ video) => (video ? setChildren(page, ...createContent(video, reload, loadSignal)) :
+        showMessage(create("p", "empty", "This video has been removed, or it never existed."))),
+      (error) => loadSignal.aborted || showMessage(createFailure(error, reload)));
   };
+  showMessage(create("p", "empty", "Loading…"));
   reload();
   return page;
 }
@@ -39,14 +43,14 @@ function createContent(video, reload, signal) {
     loadCard(video, reload, signal).then((card) => card && placeholder.replaceWith(card), showError);
   }
   return [create("div", "title", create("h1", {}, id), actions),
-    create("div", "columns", details, create("div", "stack", createScheduleCard(id, signal), createPremiereCard(id, signal)))];
+    create("div", "columns", details, create("div", "stack", createScheduleCard(id, reload, signal), createPremiereCard(id, signal)))];
 }
 
 /** @param {string} id */
 async function verifyVideo(id) {
   /** @type {Api.Verification} */
   const verification = await (await sendRequest(`${formatVideoPath(id)}/verify`, { method: "POST" })).json();
-  const faults = verification.copies.filter((copy) => copy.state !== "healthy").map((copy) => ` Fragment ${copy.fragment} on ${copy.node}: ${copy.state}.`);
+  const faults = verification.copies.filter((copy) => copy.state !== "healthy").map((copy) => ` ${copy.replica ? "Read replica" : `Fragment ${copy.fragment}`} on ${copy.node}: ${copy.state}.`);
   showNotice(`${verification.healthy_fragments} of 12 fragments are healthy.${faults.join("")}`, faults.length > 0 ? "bad" : "good");
 }
 
@@ -61,7 +65,7 @@ function createRecordCard(video) {
     return [label, create("div", "copyable", input, copy)];
   };
   return createCard("Record", createDefinitions([
-    ["Duration", `${formatDuration(video.duration_seconds)} in ${formatNumber(video.segment_count)} segments`],
+    ["Duration", `${formatDuration(video.duration_seconds)} in ${formatCount(video.segment_count, "segment")}`],
     ["Size", formatBytes(video.size)],
     ["Uploaded", formatTime(video.created_at)],
     ["Version", create("code", {}, video.version)],
@@ -72,24 +76,17 @@ function createRecordCard(video) {
   ]), ...(video.warnings ?? []).map((warning) => create("p", "warning", warning)));
 }
 
-/** @param {string} id @param {AbortSignal} signal */
-function createScheduleCard(id, signal) {
-  const content = create("div", "stack");
-  startPolling(async () => {
-    /** @type {Api.Schedule} */
-    const { bounds, copies, reads_per_second } = await getJson(`${formatVideoPath(id)}/schedule`, signal);
-    const rows = copies.map((copy) => createRow(`${copy.fragment}${copy.extra ? " (extra)" : ""}`,
-      create("a", { href: `#/fleet/${copy.node}` }, copy.node),
-      create("div", "meter", create("progress", { value: copy.probability }), copy.probability.toFixed(2)),
-      copy.up ? formatPercent(copy.utilization) : createBadge("down")));
-    const formatProbability = (/** @type {number} */ value) => (value < 1e-6 ? "< 10⁻⁶" : `≤ ${value < 1e-3 ? value.toExponential(1) : formatNumber(value)}`);
-    const formatTimeBound = (/** @type {number} */ seconds) => (seconds < 1e-3 ? "< 1 ms" : `≤ ${formatLatency(seconds)}`);
-    updateChildren(content, create("div", "statistics compact",
-      createStatistic("Demand", formatNumber(Number(reads_per_second.toFixed(2))), "segments/s"),
-      createStatistic("Startup", bounds ? formatTimeBound(bounds.p99_startup_seconds) : "–", "p99 bound"),
-      createStatistic("Stall time", bounds ? formatTimeBound(bounds.mean_stall_seconds) : "–", "mean bound"),
-      createStatistic("Any stall", bounds ? formatProbability(bounds.stall_tail_probability) : "–", "probability")),
-    create("div", "schedule", createTable(["Fragment", "Server", "Read probability", "Load"], rows)));
+/** Calls reload if the video has been deleted. @param {string} id @param {() => void} reload @param {AbortSignal} signal */
+function createScheduleCard(id, reload, signal) {
+  const content = create("div", "stack"), path = formatVideoPath(id);
+  startPolling(content, async () => {
+    if (health.catalog_unavailable) throw new Error("The catalog is unavailable.");
+    /** @type {Api.Video | undefined} */
+    const video = await getJsonUnless(path, 404, signal);
+    if (!video) return reload();
+    /** @type {Api.Schedule | undefined} */
+    const schedule = health.leaderless ? undefined : await getJsonUnless(`${path}/schedule`, 503, signal);
+    updateChildren(content, ...createScheduleContent(video, schedule));
   }, 2000, signal);
-  return createCard("Read schedule", content);
+  return createCard("Fragments and reads", content);
 }
