@@ -99,6 +99,7 @@ func (s *server) reportStatus(_ context.Context, poll *control.StoragePoll) (*co
 		ServedBytes: readCounter(s.metrics.readBytes), ServedFlashBytes: readCounter(s.metrics.flashReadBytes), ServedCacheBytes: uint64(s.windows.GetStatistics().CacheReadBytes),
 		FlashPendingBytes: s.sumPendingFlashBytes(), PrefersWindows: s.prefersWindows.Load(),
 	}
+	status.WindowBytes = s.windows.GetStatistics().ActiveBytes
 	_, status.FlashBytes = s.sumFlashBytes()
 	if s.checkAcceptsCopies(0) != nil {
 		status.FreeBytes = 0

@@ -108,8 +108,8 @@ func listActiveVideos(s *scenario.Scenario) []*activeVideo {
 	return videos
 }
 
-// settle runs the planner at a total rate of segment requests until the placement is stable.
-func (c *fluidCluster) settle(rate float64) {
+// runUntilConverged runs the planner at a total rate of segment requests until the placement is stable.
+func (c *fluidCluster) runUntilConverged(rate float64) {
 	report := model.Demand{Interval: reportInterval}
 	for _, active := range c.videos {
 		reads := rate * active.share * reportInterval.Seconds()

@@ -20,8 +20,8 @@ import (
 const (
 	// lateFraction is the fraction of starts that may be late or refused at capacity.
 	lateFraction = 0.01
-	// settledLoad is the load at which the placement is optimized for the capacity estimate.
-	settledLoad = 0.9
+	// convergenceLoad is the load at which the placement is optimized for the capacity estimate.
+	convergenceLoad = 0.9
 	// Without moves, capacity depends on which servers hold the most read videos. It is computed for
 	// up to maxPlacements random placements, of at most placedVideoBudget videos together.
 	maxPlacements, placedVideoBudget = 41, 20_000
@@ -88,7 +88,7 @@ func predictPlacement(s *scenario.Scenario, config planner.Config, selected poli
 	roofline := s.ComputeRoofline()
 	result := Prediction{Policy: selected.Name, Servers: len(fluid.input.Servers), RooflineViewers: roofline * video.SegmentSeconds, Load: s.Load}
 
-	fluid.settle(s.Load * roofline)
+	fluid.runUntilConverged(s.Load * roofline)
 	sources, segmentCount := fluid.listSources(selected)
 	sources = scaleSources(sources, s.Load*roofline)
 	for _, source := range sources {
@@ -96,16 +96,16 @@ func predictPlacement(s *scenario.Scenario, config planner.Config, selected poli
 	}
 	result.Bounds, result.ExtraBytes = model.ComputeBounds(sources, segmentCount), fluid.planner.GetStatistics().ExtraBytes
 
-	fluid.settle(settledLoad * roofline)
+	fluid.runUntilConverged(convergenceLoad * roofline)
 	result.Efficiency, result.Limit = fluid.findCapacity(selected, roofline)
 	result.CapacityViewers = result.Efficiency * result.RooflineViewers
 	return result, nil
 }
 
-// findCapacity returns the highest smooth load of a cluster that has settled at settledLoad.
+// findCapacity returns the highest smooth load of a cluster that has converged at convergenceLoad.
 func (c *fluidCluster) findCapacity(selected policy.Policy, roofline float64) (load float64, limit string) {
 	statistics := c.planner.GetStatistics()
-	load, limit = settledLoad/statistics.PeakUtilization, "the busiest servers' read rates"
+	load, limit = convergenceLoad/statistics.PeakUtilization, "the busiest servers' read rates"
 	switch {
 	case selected.Selection == policy.SelectRanked:
 		load *= rankedUtilization
@@ -119,7 +119,7 @@ func (c *fluidCluster) findCapacity(selected policy.Policy, roofline float64) (l
 	}
 	if selected.Admission {
 		viewers := roofline * video.SegmentSeconds
-		if admitted := findOfferedViewers(viewers*settledLoad/max(statistics.AdmissionUsage, statistics.PeakUtilization)) / viewers; admitted < load {
+		if admitted := findOfferedViewers(viewers*convergenceLoad/max(statistics.AdmissionUsage, statistics.PeakUtilization)) / viewers; admitted < load {
 			load, limit = admitted, "admission, with its reserve for a paused server"
 		}
 	}

@@ -295,6 +295,8 @@ type Limits struct {
 	AdmittedOnly  bool    `yaml:"admitted_only" json:"admitted_only,omitempty"`
 	NoRefusals    bool    `yaml:"no_refusals" json:"no_refusals,omitempty"`
 	MinEfficiency float64 `yaml:"min_efficiency" json:"min_efficiency,omitempty"`
+	// StallRatio replaces the limits on the stall ratio and on the stalled viewers, unless it is 0.
+	StallRatio float64 `yaml:"stall_ratio" json:"stall_ratio,omitempty"`
 	// MinSpareUse is the part of the capacity left by playback that pending copies must use.
 	MinSpareUse float64 `yaml:"min_spare_use" json:"min_spare_use,omitempty"`
 }

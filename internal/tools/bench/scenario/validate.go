@@ -233,6 +233,7 @@ func (s *Scenario) validateEvents(p *problems) {
 		checkRange(p, window.Name+".duration", window.Duration, time.Second, s.Duration-window.At)
 		checkRange(p, window.Name+".limits.delay", window.Limits.Delay, 0, time.Minute)
 		checkRange(p, window.Name+".limits.min_efficiency", window.Limits.MinEfficiency, 0, maxLoad)
+		checkRange(p, window.Name+".limits.stall_ratio", window.Limits.StallRatio, 0, 1)
 		checkRange(p, window.Name+".limits.min_spare_use", window.Limits.MinSpareUse, 0, 1)
 		p.require(window.Limits.MinSpareUse == 0 || !s.HasPhysicalDisks(), "%s.limits.min_spare_use is not measured on a fleet with bytes_per_second", window.Name)
 	}
