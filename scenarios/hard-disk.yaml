@@ -1,4 +1,4 @@
-# The headline: 48 hard disks, mixed bitrates and players, and memory for read-ahead only.
+# Single files on 48 hard disks, with mixed bitrates and players, and memory for read-ahead only.
 version: 1
 viewers_per_disk: 140
 byte_scale: 0.001

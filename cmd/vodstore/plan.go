@@ -27,6 +27,10 @@ func (c *planCommand) Run() error {
 	flags := scenarioFlags{Scenario: c.Scenario, Set: c.Set}
 	s, err := flags.loadScenario(func(s *scenario.Scenario) {
 		s.Cluster.Policy, s.Load = cmp.Or(c.Policy, s.Cluster.Policy), cmp.Or(c.Load, s.Load)
+		if c.Planner.ExtraCopyFraction != planner.DefaultConfig.ExtraCopyFraction {
+			s.Cluster.ExtraCopyFraction = c.Planner.ExtraCopyFraction
+		}
+		c.Planner.ExtraCopyFraction = s.Cluster.ExtraCopyFraction
 	})
 	if err != nil {
 		return err

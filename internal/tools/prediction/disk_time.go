@@ -1,117 +1,181 @@
 package prediction
 
 import (
-	"cmp"
 	"math"
+	"slices"
 	"time"
 
+	"github.com/sovira/vodstore/internal/format/erasure"
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/fragment/selection"
-	"github.com/sovira/vodstore/internal/model"
 	"github.com/sovira/vodstore/internal/tools/bench/scenario"
 	"github.com/sovira/vodstore/internal/tools/bench/workload"
 )
 
 // These describe a cluster near its capacity (journal/capacity-prediction.md).
 const (
-	// pacedBuffer is the mean buffer of a player that would fill a longer one. Pacing slows the
-	// player of a ladder less.
-	pacedBuffer, pacedLadderBuffer = 36 * time.Second, 60 * time.Second
 	// savedSeekFraction of the seek time is saved by seek order.
-	savedSeekFraction = 0.8
-	// usableFraction of the disk time is left by hedges, truncated windows and fluctuations of the load.
+	savedSeekFraction = 0.6
+	// usableFraction of the disk time is left by hedges, truncated windows, imbalance and admission's reserve.
 	usableFraction = 0.92
-	// startOperations read the manifest and the headers, and hedge the first segment.
-	startOperations  = 4
-	leaveProbability = 0.03
+	// manifestOperations read a cold video's header and manifest.
+	manifestOperations = 2
+	leaveProbability   = 0.04
+	// idleSeconds is how long a node holds the rest of an abandoned window.
+	idleSeconds = 6
+	// openSeconds is how long a start keeps its video's files open.
+	openSeconds = 200
+	// maxViewersPerDisk bounds the result for a catalog that fits in the caches.
+	maxViewersPerDisk = 20_000.0
 )
 
-const sampledSessionCount = 4000
-
-// run is consecutive objects of one rendition that a viewer fetches.
-type run struct {
-	blockBytes                   int
-	fetchedCount, remainingCount int
+// usage is what reads cost, in total or for one second of one viewer.
+type usage struct {
+	operationCount, openCount, diskBytes float64
+	// heldByteSeconds is the integral of the memory that windows occupy.
+	heldByteSeconds float64
+	// Of the delivered bytes, cachedBytes come from memory or flash, and replicaBytes from replicas on disks.
+	cachedBytes, replicaBytes float64
 }
 
-// audienceSample is what a sample of sessions fetches.
-type audienceSample struct {
-	runs                       []run
-	watchSeconds, fetchedBytes float64
-	sessionCount               int
+func (u *usage) addScaled(other usage, factor float64) {
+	u.operationCount += factor * other.operationCount
+	u.openCount += factor * other.openCount
+	u.diskBytes += factor * other.diskBytes
+	u.heldByteSeconds += factor * other.heldByteSeconds
+	u.cachedBytes += factor * other.cachedBytes
+	u.replicaBytes += factor * other.replicaBytes
 }
 
-func sampleAudience(s *scenario.Scenario) (sample audienceSample) {
-	reduced := *s
-	reduced.Premieres, reduced.LoadChanges, reduced.Warmup, reduced.Ramp = nil, nil, 0, 0
-	generated := workload.New(&reduced)
-	generated.Population, generated.ArrivalRate = 0, sampledSessionCount
-	for _, session := range generated.ListSessions(workload.Shard{Count: 1}, time.Second) {
-		source, buffer := session.Video, session.ComputeBuffer(s.ByteScale, session.Rung)
-		sample.sessionCount++
-		for _, span := range session.Spans {
-			sample.watchSeconds += span.Watch.Seconds()
-			remainingCount := source.SegmentCount - span.FirstSegment
-			if !source.IsLadder() {
-				sample.addRun(source.Renditions[0], span.CountFetched(source, min(buffer, pacedBuffer), span.Watch), remainingCount)
-				continue
-			}
-			count := span.CountFetched(source, min(buffer, pacedLadderBuffer), span.Watch)
-			sample.addRun(source.Renditions[len(source.Renditions)-1], count, remainingCount)
-			rungLength := cmp.Or(scenario.CountSegments(s.Catalog.Ladder.SwitchInterval), count)
-			for offset := 0; offset < count; offset += rungLength {
-				sample.addRun(source.Renditions[session.Rung], min(rungLength, count-offset), remainingCount-offset)
-			}
-		}
-		if source.IsLadder() { // A player begins on a lower rung.
-			sample.addRun(source.Renditions[max(session.Rung-1, 0)], 1, source.SegmentCount)
+// readModel cuts the runs of an audience into windows, by the gateways' rule.
+type readModel struct {
+	sample   *audienceSample
+	demand   *libraryDemand
+	replicas map[*workload.Video][]rankedRange
+	// offsets caches the block offsets of a run by its segment size.
+	offsets map[int][]int64
+}
+
+// openFiles is the files that one session has opened.
+type openFiles struct {
+	fragmentCount float64
+	replicas      []video.ObjectRange
+}
+
+// openFragments returns the expected number of closed files among those of one window.
+func (f *openFiles) openFragments() (openCount float64) {
+	openCount = video.DataFragments * (1 - f.fragmentCount/video.TotalFragments)
+	f.fragmentCount += openCount
+	return openCount
+}
+
+func (f *openFiles) openReplica(stored *rankedRange) (openCount float64) {
+	file := stored.Objects
+	if stored.IsHead {
+		file = video.ObjectRange{}
+	}
+	if slices.Contains(f.replicas, file) {
+		return 0
+	}
+	f.replicas = append(f.replicas, file)
+	return 1
+}
+
+func (m *readModel) getOffsets(segmentBytes, segmentCount int) []int64 {
+	offsets := m.offsets[segmentBytes]
+	for len(offsets) <= segmentCount {
+		offsets = append(offsets, int64(len(offsets)*(erasure.BlockHeaderSize+max(1, segmentBytes/video.DataFragments))))
+	}
+	m.offsets[segmentBytes] = offsets
+	return offsets[:segmentCount+1]
+}
+
+// findReplica returns the replica with a segment, or nil, and the number of segments that a window from there may have.
+func (m *readModel) findReplica(source *workload.Video, rendition, segment int) (found *rankedRange, remainingCount int) {
+	object, ranges := rendition*source.SegmentCount+segment, m.replicas[source]
+	index := slices.IndexFunc(ranges, func(stored rankedRange) bool { return stored.Objects.Contains(object) })
+	if index < 0 {
+		return nil, source.SegmentCount - segment
+	}
+	found, end := &ranges[index], ranges[index].Objects.End()
+	for _, next := range ranges[index+1:] {
+		if found.IsHead && next.IsHead && int(next.Objects.First) == end {
+			end = next.Objects.End()
 		}
 	}
-	return sample
+	return found, min(end-object, source.SegmentCount-segment)
 }
 
-func (a *audienceSample) addRun(rendition workload.Rendition, fetchedCount, remainingCount int) {
-	a.runs = append(a.runs, run{max(1, rendition.SegmentBytes/video.DataFragments), fetchedCount, remainingCount})
-	a.fetchedBytes += float64(fetchedCount * rendition.SegmentBytes)
-}
-
-// computeUsage returns the disk time per second and the window memory of one uncached viewer.
-func (a *audienceSample) computeUsage(disk selection.BlockReport) (diskSeconds, memoryBytes float64) {
-	operationCount, byteCount := float64(startOperations*a.sessionCount), 0.0
-	lengths := map[int]int{}
-	for _, fetched := range a.runs {
-		if lengths[fetched.blockBytes] == 0 {
-			offsets := make([]int64, 4096)
-			for index := range offsets {
-				offsets[index] = int64(index * fetched.blockBytes)
+// readRun returns the cost of a run that misses the memory caches.
+func (m *readModel) readRun(disk selection.BlockReport, source *workload.Video, requested run, isTentative bool, files *openFiles) (used usage) {
+	segmentBytes, times := source.Renditions[requested.rendition].SegmentBytes, requested.requestSeconds
+	for offset := 0; offset < len(times); {
+		stored, remainingCount := m.findReplica(source, requested.rendition, requested.firstSegment+offset)
+		length := selection.ComputeWindowLength(disk, selection.Run{Offsets: m.getOffsets(segmentBytes, remainingCount), IsReplica: stored != nil, IsTentative: isTentative && offset == 0})
+		deliveredBytes := float64(segmentBytes * min(length, len(times)-offset))
+		first := offset
+		switch offset += length; {
+		case stored == nil:
+			used.operationCount += video.DataFragments
+			used.openCount += files.openFragments()
+		case stored.isOnFlash:
+			used.cachedBytes += deliveredBytes
+			continue
+		default:
+			used.operationCount++
+			used.openCount += files.openReplica(stored)
+			used.replicaBytes += deliveredBytes
+		}
+		used.diskBytes += float64(length * segmentBytes)
+		for index := first; index < offset; index++ {
+			releasedAt := times[len(times)-1] + idleSeconds
+			if index < len(times) {
+				releasedAt = times[index]
 			}
-			lengths[fetched.blockBytes] = selection.ComputeWindowLength(disk, selection.Run{Offsets: offsets})
+			used.heldByteSeconds += float64(segmentBytes) * (releasedAt - times[first])
 		}
-		length, objectBytes := min(lengths[fetched.blockBytes], fetched.remainingCount), float64(video.DataFragments*fetched.blockBytes)
-		windowCount := (fetched.fetchedCount + length - 1) / length
-		operationCount += float64(video.DataFragments * windowCount)
-		byteCount += objectBytes * float64(min(windowCount*length, fetched.remainingCount))
-		// The objects that fill the buffer are requested at once.
-		memoryBytes += objectBytes * float64((length-1)*max(1, fetched.fetchedCount-scenario.CountSegments(scenario.PacedBuffer))) / 2
 	}
-	return (operationCount*disk.Positioning.Seconds() + byteCount*disk.SecondsPerByte) / a.watchSeconds, memoryBytes * video.SegmentSeconds / a.watchSeconds
+	return used
 }
 
-// countUncachedViewers returns the viewers that the fleet's disks carry with memoryBytes for windows.
-func (a *audienceSample) countUncachedViewers(s *scenario.Scenario, memoryBytes float64) (viewers, usedBytes float64) {
-	evaluate := func(logSizeFactor float64) float64 {
-		viewers, usedBytes = 0, 0
-		for _, group := range s.Fleet {
-			positioning := (group.Fastest+group.Slowest)/2 + time.Duration(group.HiccupProbability*float64(group.Hiccup)-savedSeekFraction*float64(group.Seek))
-			diskSeconds, viewerBytes := a.computeUsage(selection.BlockReport{
-				Positioning: positioning, SecondsPerByte: 1 / float64(s.ScaleBytes(group.BytesPerSecond)),
-				WindowLimits: selection.WindowLimits{SizeFactor: math.Exp(logSizeFactor), LeaveProbability: leaveProbability},
-			})
-			groupViewers := usableFraction * float64(group.Servers*group.Channels) / diskSeconds
-			viewers, usedBytes = viewers+groupViewers, usedBytes+groupViewers*viewerBytes
+// computeUsage returns the cost of one second of one viewer. residence is that of the memory caches.
+func (m *readModel) computeUsage(disk selection.BlockReport, residence float64) (total usage) {
+	for _, session := range m.sample.sessions {
+		source, weight := session.video, session.originShare/m.sample.watchSeconds
+		coldShare := math.Exp(-openSeconds * m.sample.ArrivalRate * source.StartShare / source.Weight)
+		files := openFiles{fragmentCount: 1}
+		// A start reaches the cluster even if a CDN has all its segments.
+		total.addScaled(usage{operationCount: manifestOperations, openCount: 1}, coldShare/m.sample.watchSeconds)
+		for index, requested := range session.runs {
+			used, missRatio := m.readRun(disk, source, requested, index == 0 && source.IsLadder(), &files), m.demand.getMissRatio(source, requested.rendition, residence)
+			used.openCount *= coldShare
+			total.addScaled(used, weight*missRatio)
+			total.cachedBytes += weight * (1 - missRatio) * float64(len(requested.requestSeconds)*source.Renditions[requested.rendition].SegmentBytes)
 		}
-		return usedBytes - memoryBytes
 	}
-	evaluate(model.FindRoot(0, 15, evaluate))
-	return viewers, usedBytes
+	return total
+}
+
+// countViewers returns the viewers that the fleet's disks carry, and what all of them use in a second.
+func (m *readModel) countViewers(s *scenario.Scenario, sizeFactor, residence float64) (viewers float64, total usage) {
+	for _, group := range s.Fleet {
+		disk := s.ComputeDisk(group)
+		openTime := float64(group.OpenOperations) * disk.ComputeTime(1, 0)
+		disk.Positioning.Shift -= savedSeekFraction * group.Seek.Seconds()
+		used := m.computeUsage(selection.BlockReport{
+			Positioning: time.Duration(disk.Positioning.Mean() * float64(time.Second)), SecondsPerByte: disk.SecondsPerByte,
+			WindowLimits: selection.WindowLimits{SizeFactor: sizeFactor, LeaveProbability: leaveProbability},
+		}, residence)
+		seconds := disk.ComputeTime(used.operationCount, used.diskBytes) + used.openCount*openTime
+		if group.LimitOperationsPerSecond > 0 {
+			seconds = max(seconds, (used.operationCount+used.openCount*float64(group.OpenOperations))/group.LimitOperationsPerSecond)
+		}
+		if group.LimitBytesPerSecond > 0 {
+			seconds = max(seconds, used.diskBytes/float64(s.ScaleBytes(group.LimitBytesPerSecond)))
+		}
+		groupViewers := usableFraction * float64(group.Servers*group.Channels) / max(seconds, 1/maxViewersPerDisk)
+		viewers += groupViewers
+		total.addScaled(used, groupViewers)
+	}
+	return viewers, total
 }

@@ -66,9 +66,16 @@ func TestSizingIsNearMeasuredCapacities(t *testing.T) {
 	assert.InEpsilon(t, 224, sizeFile(t, "hard-disk-flash", 0, "viewers_per_disk: 224").ViewersPerDisk, 0.15)
 }
 
-func TestSizingOfWholeCatalogFollowsCDNHitRatio(t *testing.T) {
-	direct, cached := sizeFile(t, "full-peak", 0), sizeFile(t, "full-peak", 0.5)
-	assert.InEpsilon(t, 10e12, direct.StoredBytes, 0.05)
-	assert.InEpsilon(t, direct.BitsPerSecond/2, cached.BitsPerSecond, 0.01)
-	assert.InEpsilon(t, direct.RequiredDisks/2, cached.RequiredDisks, 0.15)
+func TestCDNReducesDiskTimeButNotSpace(t *testing.T) {
+	direct, cached := sizeFile(t, "full-peak", 0), sizeFile(t, "full-peak", 0.9)
+	assert.InEpsilon(t, 1.05*10e12, direct.StoredBytes, 0.02)
+	assert.InEpsilon(t, direct.BitsPerSecond/10, cached.BitsPerSecond, 0.1)
+	assert.InEpsilon(t, direct.DisksForViewers/10, cached.DisksForViewers, 0.15)
+	assert.InEpsilon(t, 1.05*18e15/0.8/16e12, cached.RequiredDisks, 0.02)
+}
+
+func TestSizingCountsForwardedBytes(t *testing.T) {
+	sticky, random := sizeFile(t, "sizing", 0, "players: [{}]"), sizeFile(t, "sizing", 0, "players: [{any_gateway: true}]")
+	assert.Zero(t, sticky.ForwardedRatio)
+	assert.InEpsilon(t, 2*sticky.RequiredGateways, random.RequiredGateways, 0.03)
 }

@@ -45,6 +45,9 @@ func RankReplicas(s *scenario.Scenario, generated *workload.Workload) ReplicaLay
 		replicas[index].hasReplica = true
 		layout.ExtraCopyFraction += float64(replicas[index].Bytes) / sampleBytes
 	}
+	if s.Catalog.History == nil {
+		return layout // The controller assigns flash only by view counts.
+	}
 	onFlash := selectBest(replicas, serverCount*float64(s.ScaleBytes(s.Cluster.FlashBytes)), func(r rankedRange) float64 { return r.views * r.FlashGain })
 	for index := range onFlash {
 		onFlash[index].isOnFlash = true
@@ -85,4 +88,18 @@ func selectBest(ranges []rankedRange, budgetBytes float64, getScore func(rankedR
 		}
 	}
 	return ranges
+}
+
+// groupByVideo returns the ranges that have a replica, in object order.
+func (l ReplicaLayout) groupByVideo() map[*workload.Video][]rankedRange {
+	byVideo := map[*workload.Video][]rankedRange{}
+	for _, ranked := range l.ranges {
+		if ranked.hasReplica {
+			byVideo[ranked.video] = append(byVideo[ranked.video], ranked)
+		}
+	}
+	for _, ranges := range byVideo {
+		slices.SortFunc(ranges, func(a, b rankedRange) int { return cmp.Compare(a.Objects.First, b.Objects.First) })
+	}
+	return byVideo
 }

@@ -1,7 +1,6 @@
 package prediction
 
 import (
-	"cmp"
 	"fmt"
 	"io"
 	"math"
@@ -11,18 +10,19 @@ import (
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/model"
 	"github.com/sovira/vodstore/internal/tools/bench/scenario"
-	"github.com/sovira/vodstore/internal/tools/bench/workload"
 )
 
 const (
-	// recommendedLoad is the fraction of the capacity that leaves room for faults and maintenance.
-	recommendedLoad = 0.9
+	// recommendedLoad of the disks' time and recommendedFill of their space leave room for faults and maintenance.
+	recommendedLoad, recommendedFill = 0.9, 0.8
 	// gatewayBitsPerSecond is 70% of a link of 25 Gbit/s.
 	gatewayBitsPerSecond = 17.5e9
+	// The gateways' CPU seconds for a byte that they deliver over HTTPS, and those that forwarding adds (docs/benchmarks.md).
+	deliverySeconds, forwardingSeconds = 1.8e-9, 1.6e-9
 	// rebuildShare of the spare bandwidth is what a rebuild reaches between playback's operations.
 	rebuildShare = 0.3
-	// cacheEfficiency is the fraction of a cache that holds the truly most popular bytes.
-	cacheEfficiency = 0.5
+	// windowFill is the part of a node's memory that it lets windows in use occupy.
+	windowFill = 0.92
 )
 
 // Sizing is the capacity of a fleet of physical disks under the default policy, and the hardware that
@@ -32,12 +32,21 @@ type Sizing struct {
 	Disks   int     `json:"disks"`
 	Videos  float64 `json:"videos"`
 	Viewers float64 `json:"viewers"`
-	// CapacityViewers includes those that a CDN serves. HitRatio is that of the cluster's own caches.
-	CapacityViewers  float64 `json:"capacity_viewers"`
-	ViewersPerDisk   float64 `json:"viewers_per_disk"`
-	HitRatio         float64 `json:"hit_ratio"`
-	RequiredDisks    int     `json:"required_disks"`
+	// CapacityViewers includes those that a CDN serves.
+	CapacityViewers float64 `json:"capacity_viewers"`
+	ViewersPerDisk  float64 `json:"viewers_per_disk"`
+	// Of the bytes that the cluster delivers, HitRatio comes from memory or flash, and ReplicaRatio from replicas on disks.
+	HitRatio     float64 `json:"hit_ratio"`
+	ReplicaRatio float64 `json:"replica_ratio"`
+	// RequiredDisks is the largest of the disks for the viewers, for the bytes, and for the smallest cluster.
+	RequiredDisks   int     `json:"required_disks"`
+	DisksForViewers int     `json:"disks_for_viewers"`
+	DisksForBytes   int     `json:"disks_for_bytes"`
+	DiskBytes       float64 `json:"disk_bytes"`
+	// ForwardedRatio of the delivered bytes passes two gateways. GatewayCores is what each one uses.
 	RequiredGateways int     `json:"required_gateways"`
+	GatewayCores     float64 `json:"gateway_cores"`
+	ForwardedRatio   float64 `json:"forwarded_ratio"`
 	// These are for each server.
 	StoredBytes    float64 `json:"server_stored_bytes"`
 	WindowBytes    float64 `json:"server_window_bytes"`
@@ -50,80 +59,92 @@ type Sizing struct {
 // SizeCluster calculates the disk time of a sample of the audience. cdnHitRatio is the fraction of
 // the bytes, the most popular ones, that never reach the cluster.
 func SizeCluster(s *scenario.Scenario, cdnHitRatio float64) (Sizing, error) {
-	if !s.HasPhysicalDisks() || s.Cluster.Policy != "full" {
-		return Sizing{}, fmt.Errorf("policy is %q and bytes_per_second is %d: sizing needs the policy full and physical disks", s.Cluster.Policy, s.Fleet[0].BytesPerSecond)
+	hasReplicas := s.Cluster.Policy == "full"
+	if !s.HasPhysicalDisks() || !hasReplicas && s.Cluster.Policy != "full,no-replicas" {
+		return Sizing{}, fmt.Errorf("policy is %q and bytes_per_second is %d: sizing needs physical disks, and the policy full or full,no-replicas", s.Cluster.Policy, s.Fleet[0].BytesPerSecond)
 	}
 	if !(cdnHitRatio >= 0 && cdnHitRatio < 1) {
 		return Sizing{}, fmt.Errorf("--cdn-hit-ratio is %v, expected at least 0 and less than 1", cdnHitRatio)
 	}
-	servers, disks, sample := float64(len(s.ListInjections())), float64(s.CountDisks()), sampleAudience(s)
-	gatewayBytes, storageBytes := s.ComputeMemoryCaps()
-	uncachedViewers, windowBytes := sample.countUncachedViewers(s, servers*float64(storageBytes))
-	// All gateways cache the same objects, so one of them counts.
-	cacheBytes := float64(gatewayBytes) + servers*float64(storageBytes+s.ScaleBytes(s.Cluster.FlashBytes)) - windowBytes
-	catalog := describeCatalog(s)
-	missRatio := max(catalog.computeMissRatio(cdnHitRatio, cacheEfficiency*max(0, cacheBytes)/catalog.bytes), 0.01*(1-cdnHitRatio))
-
-	result := Sizing{
-		Servers: int(servers), Disks: int(disks), Videos: catalog.videoCount, Viewers: s.CountViewers(1),
-		CapacityViewers: uncachedViewers / missRatio, ViewersPerDisk: uncachedViewers / missRatio / disks, HitRatio: 1 - missRatio/(1-cdnHitRatio),
-		StoredBytes: catalog.bytes / s.ByteScale * video.TotalFragments / video.DataFragments / servers,
-		WindowBytes: min(windowBytes/servers, float64(storageBytes)) / s.ByteScale, MemoryBytes: float64(storageBytes) / s.ByteScale, FlashBytes: float64(s.Cluster.FlashBytes),
+	if s = reduceScenario(s); !hasReplicas {
+		s.Cluster.ExtraCopyFraction = 0
 	}
-	result.BitsPerSecond = 8 * result.Viewers * (1 - cdnHitRatio) * sample.fetchedBytes / sample.watchSeconds / s.ByteScale / servers
-	result.RequiredDisks = int(math.Ceil(result.Viewers / recommendedLoad / result.ViewersPerDisk))
-	result.RequiredGateways = 1 + int(math.Ceil(servers*result.BitsPerSecond/gatewayBitsPerSecond))
-	// Each rebuilt byte takes 8 reads and one write.
-	bandwidth := s.ComputeRoofline() * float64(s.ComputeMeanSegmentBytes()) / s.ByteScale
-	result.RebuildSeconds = (video.DataFragments + 1) * result.StoredBytes / bandwidth / max(model.BackgroundShare, rebuildShare*(1-result.Viewers/result.CapacityViewers))
+	sample := sampleAudience(s, cdnHitRatio)
+	result := Sizing{Servers: len(s.ListInjections()), Disks: s.CountDisks(), Viewers: s.CountViewers(1), FlashBytes: float64(s.Cluster.FlashBytes)}
+	result.computeCapacity(s, &readModel{sample: sample, demand: newLibraryDemand(sample, cdnHitRatio), offsets: map[int][]int64{}})
+	result.sizeDisks(s, sample)
+	result.sizeGateways(s, sample)
 	return result, nil
 }
 
-// catalogShare is the part of the represented catalog that the scenario's fleet would store.
-type catalogShare struct {
-	groups            []scenario.VideoGroup
-	videoCount, bytes float64
-}
-
-func describeCatalog(s *scenario.Scenario) catalogShare {
-	catalog, listedCount := catalogShare{groups: s.Catalog.Groups}, 0.0
-	for _, group := range s.Catalog.Groups {
-		sample := getSample(group)
-		catalog.videoCount, listedCount = catalog.videoCount+float64(sample.Of)/sample.Stride, listedCount+float64(group.Videos)
+func (r *Sizing) computeCapacity(s *scenario.Scenario, reads *readModel) {
+	gatewayBytes, storageBytes := s.ComputeMemoryCaps()
+	// All gateways cache the same objects, so one of them counts.
+	memoryBytes, cacheBytes := float64(r.Servers)*float64(storageBytes), float64(gatewayBytes)
+	if s.Cluster.ExtraCopyFraction > 0 {
+		reads.replicas = RankReplicas(s, reads.sample.Workload).groupByVideo()
 	}
-	catalog.bytes = catalog.videoCount * float64(s.CountCatalogBytes()) / listedCount
-	return catalog
+	if reads.replicas == nil || s.Catalog.History == nil { // The nodes fill their flash themselves.
+		cacheBytes += float64(r.Servers) * float64(s.ScaleBytes(s.Cluster.FlashBytes))
+	}
+	// Windows take the memory first, and the caches get the rest.
+	var used usage
+	sizeFactor := math.Exp(model.FindRoot(0, 15, func(logSizeFactor float64) float64 {
+		_, used = reads.countViewers(s, math.Exp(logSizeFactor), 0)
+		return math.Round(100 * math.Log((used.heldByteSeconds+1)/(windowFill*memoryBytes+1))) // 1% is close enough.
+	}))
+	windowBytes := min(used.heldByteSeconds/windowFill, memoryBytes)
+	r.CapacityViewers, used = reads.countViewers(s, sizeFactor, reads.demand.FindResidence(cacheBytes+memoryBytes-windowBytes))
+	deliveredBytes := max(1, r.CapacityViewers*reads.sample.originBytes/reads.sample.watchSeconds)
+	r.ViewersPerDisk, r.HitRatio, r.ReplicaRatio = r.CapacityViewers/float64(r.Disks), used.cachedBytes/deliveredBytes, used.replicaBytes/deliveredBytes
+	r.WindowBytes, r.MemoryBytes = windowBytes/float64(r.Servers)/s.ByteScale, float64(storageBytes)/s.ByteScale
 }
 
-func getSample(group scenario.VideoGroup) *scenario.Sample {
-	return cmp.Or(group.Sample, &scenario.Sample{Of: group.Videos, Stride: 1})
-}
-
-// computeMissRatio returns the fraction of all requests that reach disks, if the caches hold
-// cachedFraction of the videos: the most popular ones that the CDN lacks.
-func (c catalogShare) computeMissRatio(cdnHitRatio, cachedFraction float64) float64 {
-	computeHitRatio := func(fraction float64) float64 {
-		var hits, total float64
-		for _, group := range c.groups {
-			count := float64(getSample(group).Of)
-			hits += group.Weight * workload.SumZipfWeights(count*min(fraction, 1), group.Zipf) / workload.SumZipfWeights(count, group.Zipf)
-			total += group.Weight
+func (r *Sizing) sizeDisks(s *scenario.Scenario, sample *audienceSample) {
+	var sourceBytes float64
+	for _, member := range sample.Videos {
+		r.Videos += member.Weight
+		for _, rendition := range member.Renditions {
+			sourceBytes += member.Weight * float64(member.SegmentCount*rendition.SegmentBytes) / s.ByteScale
 		}
-		return hits / total
 	}
-	cdnFraction := model.FindRoot(0, 1, func(fraction float64) float64 { return computeHitRatio(fraction) - cdnHitRatio })
-	return 1 - max(cdnHitRatio, computeHitRatio(cdnFraction+cachedFraction))
+	for _, group := range s.Fleet {
+		r.DiskBytes += float64(group.Servers*group.Channels) * float64(group.DiskBytes) / float64(r.Disks)
+	}
+	fragmentBytes := sourceBytes * video.TotalFragments / video.DataFragments / float64(r.Servers)
+	r.Videos, r.StoredBytes = math.Round(r.Videos), fragmentBytes*(1+s.Cluster.ExtraCopyFraction)
+	r.DisksForViewers = int(math.Ceil(r.Viewers / recommendedLoad / r.ViewersPerDisk))
+	r.DisksForBytes = int(math.Ceil(float64(r.Servers) * r.StoredBytes / recommendedFill / r.DiskBytes))
+	r.RequiredDisks = max(r.DisksForViewers, r.DisksForBytes, video.TotalFragments+1)
+	// Each rebuilt byte takes 8 reads and one write.
+	bandwidth := s.ComputeRoofline() * float64(s.ComputeMeanSegmentBytes()) / s.ByteScale
+	r.RebuildSeconds = (video.DataFragments + 1) * fragmentBytes / bandwidth / max(model.BackgroundShare, rebuildShare*(1-r.Viewers/r.CapacityViewers))
+}
+
+func (r *Sizing) sizeGateways(s *scenario.Scenario, sample *audienceSample) {
+	bytesPerSecond := r.Viewers * sample.originBytes / sample.watchSeconds / s.ByteScale
+	r.BitsPerSecond = 8 * bytesPerSecond / float64(r.Servers)
+	// A request to a random gateway is forwarded unless that gateway owns the stream. Both then send its bytes.
+	servingCount := 0.0
+	for servingCount == 0 || 8*bytesPerSecond*(1+r.ForwardedRatio) > servingCount*gatewayBitsPerSecond {
+		servingCount++
+		r.ForwardedRatio = (1 - 1/servingCount) * sample.anyGatewayBytes / max(1, sample.originBytes)
+	}
+	r.RequiredGateways = 1 + int(servingCount)
+	r.GatewayCores = bytesPerSecond * (deliverySeconds + r.ForwardedRatio*forwardingSeconds) / servingCount
 }
 
 // WriteText prints the sizing for a terminal.
-func (s Sizing) WriteText(output io.Writer) error {
+func (r Sizing) WriteText(output io.Writer) error {
 	formatBytes := func(bytes float64) string { return humanize.Bytes(uint64(bytes)) }
-	_, err := fmt.Fprintf(output, `Fleet:       %d servers, %d disks, %.0f videos, %.0f viewers
-Capacity:    %.0f viewers, %.0f for each disk, with a hit ratio of %.0f%%
-Required:    %d such disks at %.0f%% load, and %d gateways of 25 Gbit/s
+	_, err := fmt.Fprintf(output, `Fleet:       %d servers, %d disks of %s, %.0f videos, %.0f viewers
+Capacity:    %.0f viewers, %.0f for each disk; caches serve %.0f%% of the bytes, and replicas on disks %.0f%%
+Disks:       %d required: %d for the viewers at %.0f%% load, and %d for the bytes at %.0f%% full
+Gateways:    %d of 25 Gbit/s required, each using %.1f cores; they forward %.0f%% of the bytes
 Each server: %s stored, %s of memory (%s for windows), %s of flash, %.2f Gbit/s
 Rebuild:     %.0f min for one server, under this load
-`, s.Servers, s.Disks, s.Videos, s.Viewers, s.CapacityViewers, s.ViewersPerDisk, 100*s.HitRatio, s.RequiredDisks, 100*recommendedLoad, s.RequiredGateways,
-		formatBytes(s.StoredBytes), formatBytes(s.MemoryBytes), formatBytes(s.WindowBytes), formatBytes(s.FlashBytes), s.BitsPerSecond/1e9, s.RebuildSeconds/60)
+`, r.Servers, r.Disks, formatBytes(r.DiskBytes), r.Videos, r.Viewers, r.CapacityViewers, r.ViewersPerDisk, 100*r.HitRatio, 100*r.ReplicaRatio,
+		r.RequiredDisks, r.DisksForViewers, 100*recommendedLoad, r.DisksForBytes, 100*recommendedFill, r.RequiredGateways, r.GatewayCores, 100*r.ForwardedRatio,
+		formatBytes(r.StoredBytes), formatBytes(r.MemoryBytes), formatBytes(r.WindowBytes), formatBytes(r.FlashBytes), r.BitsPerSecond/1e9, r.RebuildSeconds/60)
 	return err
 }

@@ -58,10 +58,14 @@ func (s *Scenario) HasReplicas() bool {
 
 // ComputeDisk returns the model of the group's mean physical disk, with scaled bytes and without seek order.
 func (s *Scenario) ComputeDisk(group ServerGroup) model.Disk {
-	return model.Disk{
-		Positioning:    model.Service{Channels: 1, Shift: (group.Fastest + group.Slowest).Seconds() / 2, HiccupProbability: group.HiccupProbability, Hiccup: group.Hiccup.Seconds()},
-		SecondsPerByte: 1 / float64(s.ScaleBytes(group.BytesPerSecond)),
+	disk := model.Disk{Positioning: model.Service{Channels: 1, Shift: (group.Fastest + group.Slowest).Seconds() / 2}, SecondsPerByte: 1 / float64(s.ScaleBytes(group.BytesPerSecond))}
+	if group.HiccupPeriod == 0 {
+		disk.Positioning.HiccupProbability, disk.Positioning.Hiccup = group.HiccupProbability, group.Hiccup.Seconds()
+	} else {
+		slowdown := 1 + group.HiccupProbability*group.Hiccup.Seconds()/group.HiccupPeriod.Seconds()
+		disk.Positioning.Shift, disk.SecondsPerByte = slowdown*disk.Positioning.Shift, slowdown*disk.SecondsPerByte
 	}
+	return disk
 }
 
 // CountDisks returns the number of channels in the fleet.

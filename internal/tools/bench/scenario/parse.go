@@ -19,6 +19,7 @@ const (
 	PacedBuffer = 30 * time.Second
 	// DefaultExtraCopyFraction is the default of the controller's --extra-copy-fraction.
 	DefaultExtraCopyFraction = 0.05
+	defaultDiskBytes         = 16e12
 	maxExtendsDepth          = 8
 )
 
@@ -109,6 +110,7 @@ func (s *Scenario) applyDefaults() {
 	for index := range s.Fleet {
 		group := &s.Fleet[index]
 		group.Channels, group.Slowest = cmp.Or(group.Channels, 1), cmp.Or(group.Slowest, group.Fastest)
+		group.DiskBytes = cmp.Or(group.DiskBytes, defaultDiskBytes)
 	}
 	for index := range s.Catalog.Groups {
 		group := &s.Catalog.Groups[index]

@@ -102,6 +102,8 @@ type ServerGroup struct {
 	// that depends on the order of operations.
 	BytesPerSecond bytesize.Size `yaml:"bytes_per_second"`
 	Seek           time.Duration `yaml:"seek"`
+	// DiskBytes is the size of each disk. Only `vodstore plan` uses it.
+	DiskBytes bytesize.Size `yaml:"disk_bytes"`
 	// OpenOperations is the number of random accesses that opening a file costs.
 	OpenOperations int `yaml:"open_operations"`
 	// LimitOperationsPerSecond and LimitBytesPerSecond limit each physical disk's sustained rates. An
