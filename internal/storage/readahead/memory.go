@@ -38,13 +38,15 @@ func (c claim) isHeld() bool { return c.useCount > 0 && (c.block.data != nil || 
 
 // window is one reader's claims on consecutive blocks.
 type window struct {
-	key        video.CopyKey
-	readerID   uint32
-	claims     []claim
-	claimCount int // of claims with a useCount above 0
-	useCount   int // of a new claim
-	blockBytes int // the mean
-	usedAt     time.Time
+	key      video.CopyKey
+	readerID uint32
+	claims   []claim
+	// firstOffset and lastOffset are those of the claims' blocks. They spare findWindow a search of each window.
+	firstOffset, lastOffset int64
+	claimCount              int // of claims with a useCount above 0
+	useCount                int // of a new claim
+	blockBytes              int // the mean
+	usedAt                  time.Time
 	// isPaced marks the window of a player. Only such windows enter the budget.
 	isPaced bool
 	// The window is in memory.active or memory.idle until it is removed.
@@ -89,6 +91,9 @@ type memory struct {
 // the most blocks after it. A request does not wait for an operation of another class.
 func (m *memory) findWindow(request *Request) (best *window, bestIndex int) {
 	for _, candidate := range m.windows[request.Key] {
+		if request.Offset < candidate.firstOffset || request.Offset > candidate.lastOffset {
+			continue
+		}
 		index, found := candidate.findClaim(request.Offset)
 		if !found || !candidate.claims[index].isHeld() {
 			continue
@@ -106,6 +111,7 @@ func (m *memory) findWindow(request *Request) (best *window, bestIndex int) {
 
 func (m *memory) addWindow(request *Request, blocks []*block, now time.Time) *window {
 	added := &window{key: request.Key, readerID: request.ReaderID, claims: make([]claim, len(blocks)), claimCount: len(blocks), usedAt: now}
+	added.firstOffset, added.lastOffset = blocks[0].offset, blocks[len(blocks)-1].offset
 	added.useCount = max(int(request.UseCount), 1)
 	added.isPaced = request.Class == diskqueue.Foreground && !request.IsRequestedAtOnce && len(blocks) > 1
 	for index, claimed := range blocks {
