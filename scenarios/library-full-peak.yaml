@@ -1,4 +1,6 @@
 # full-peak.yaml with library-flash.yaml's ladders, on one hard disk and flash in each server.
+# To shorten the set-up, it stores only 40 videos for each disk. Each starts every 50 s, so most files stay
+# open, which saves disk time that a real library would spend.
 extends: library-flash.yaml
 viewers: 350000
 duration: 5m
@@ -8,9 +10,9 @@ fleet:
      open_operations: 1, flash_latency: 100us, flash_bytes_per_second: 500MB}
 catalog:
   groups:
-    - videos: 150000
+    - videos: 72000
       zipf: 0.8
-      sample: {of: 40000000, stride: 1, head: 5000}
+      sample: {of: 40000000, stride: 1, head: 2400}
       lengths: [{length: 2m, weight: 35}, {length: 5m, weight: 30}, {length: 10m, weight: 22}, {length: 22m, weight: 10}, {length: 45m, weight: 3}]
 premieres:
   - {name: premiere, at: 0s, ramp: 270s, share: 0.142857, length: 20m, announced: true}

@@ -7,7 +7,7 @@ fleet:
      open_operations: 1, flash_latency: 100us, flash_bytes_per_second: 500MB}
 catalog:
   groups:
-    - videos: 18750
+    - videos: 9000
       zipf: 0.8
-      sample: {of: 40000000, stride: 8, head: 625}
+      sample: {of: 40000000, stride: 8, head: 300}
       lengths: [{length: 2m, weight: 35}, {length: 5m, weight: 30}, {length: 10m, weight: 22}, {length: 22m, weight: 10}, {length: 45m, weight: 3}]
