@@ -96,7 +96,7 @@ func (s *server) reportStatus(_ context.Context, poll *control.StoragePoll) (*co
 		MemoryReadRate: statistics.MemoryReadRate, Utilization: statistics.Utilization, BackgroundUtilization: statistics.BackgroundUtilization,
 		DiskOperations: statistics.CountOperations(), DiskReadBytes: statistics.ReadBytes, CacheBytes: s.getCacheCapacity(),
 		QueueLength: s.queue.GetFeedback().QueueLength, FragmentReads: s.fragmentReads.Load(),
-		ServedBytes: readCounter(s.metrics.readBytes), ServedFlashBytes: readCounter(s.metrics.flashReadBytes), ServedCacheBytes: uint64(s.windows.GetStatistics().CacheReadBytes),
+		ServedBytes: readCounter(s.metrics.readBytes), ServedFlashBytes: readCounter(s.metrics.flashReadBytes), ServedCacheBytes: s.windows.GetStatistics().CacheReadBytes,
 		FlashPendingBytes: s.sumPendingFlashBytes(), PrefersWindows: s.prefersWindows.Load(),
 	}
 	status.WindowBytes = s.windows.GetStatistics().ActiveBytes
