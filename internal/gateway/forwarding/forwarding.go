@@ -17,16 +17,17 @@ import (
 	"github.com/sovira/vodstore/internal/gateway/segmentcache"
 )
 
-// Impairments is a set of conditions under which another gateway serves a request better. An owner
-// declines a request if it has one that the sender does not have.
-type Impairments uint8
+// Condition tells how well a gateway can serve a stream that it does not own. An owner declines a
+// request if its condition is worse than the sender's.
+type Condition uint8
 
-// The impairments. Gateways of different releases exchange these values.
+// The conditions, from best to worst. Gateways of different releases exchange these values.
 const (
+	Healthy Condition = iota
 	// Congested means that reads or responses wait for the gateway's own memory, CPU or network.
-	Congested Impairments = 1 << iota
-	// TakedownsStale means that the gateway might not know of a recent delete.
-	TakedownsStale
+	Congested
+	// MetadataUnreachable means that the gateway cannot open a version, and might not know of a delete.
+	MetadataUnreachable
 )
 
 // Config holds the dependencies of a Forwarder.

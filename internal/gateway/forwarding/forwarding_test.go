@@ -28,7 +28,7 @@ import (
 type testGateway struct {
 	*Forwarder
 	public, internal *httptest.Server
-	impairments      atomic.Uint32
+	condition        atomic.Uint32
 	// intercept, if set, replaces the whole internal listener, and answerForwarded only the response.
 	intercept, answerForwarded atomic.Pointer[http.HandlerFunc]
 }
@@ -60,7 +60,7 @@ func startGateway(t *testing.T, name string) *testGateway {
 		Sender: response.NewSender(response.Limits{MemoryBytes: 1 << 30}, spool.Directory(t.TempDir()), &spool.Quota{}, nil),
 	})
 	g.Handle(mux, func() bool { return true }, func(writer http.ResponseWriter, request *http.Request) error {
-		if err := g.Accept(writer, request, parseStreamID(request), Impairments(g.impairments.Load())); err != nil {
+		if err := g.Accept(writer, request, parseStreamID(request), Condition(g.condition.Load())); err != nil {
 			return err
 		}
 		if answer := g.answerForwarded.Load(); answer != nil {
@@ -71,7 +71,7 @@ func startGateway(t *testing.T, name string) *testGateway {
 		return nil
 	})
 	g.public = newServer(t, func(writer http.ResponseWriter, request *http.Request) {
-		if !g.Relay(writer, request, parseStreamID(request), Impairments(g.impairments.Load())) {
+		if !g.Relay(writer, request, parseStreamID(request), Condition(g.condition.Load())) {
 			fmt.Fprint(writer, name)
 		}
 	})
@@ -154,14 +154,14 @@ func TestIncompleteResponseNeverReachesTheViewer(t *testing.T) {
 	}
 }
 
-func TestOwnerDeclinesOnlyForImpairmentsThatTheSenderLacks(t *testing.T) {
+func TestOwnerDeclinesOnlyIfTheSenderIsInBetterCondition(t *testing.T) {
 	gateways, streamID := startGateways(t, 2)
 	for _, test := range []struct {
-		owner, sender Impairments
+		owner, sender Condition
 		expected      string
-	}{{Congested, 0, "1"}, {Congested, Congested, "0"}, {TakedownsStale, Congested, "1"}, {TakedownsStale, TakedownsStale, "0"}, {0, Congested, "0"}} {
-		gateways[0].impairments.Store(uint32(test.owner))
-		gateways[1].impairments.Store(uint32(test.sender))
+	}{{Congested, MetadataUnreachable, "0"}, {Congested, Healthy, "1"}, {Congested, Congested, "0"}, {MetadataUnreachable, Congested, "1"}, {MetadataUnreachable, MetadataUnreachable, "0"}, {Healthy, Congested, "0"}} {
+		gateways[0].condition.Store(uint32(test.owner))
+		gateways[1].condition.Store(uint32(test.sender))
 		require.Equal(t, test.expected, gateways[1].get(t, streamID), "%+v", test)
 	}
 }
@@ -175,6 +175,8 @@ func TestStreamFollowsAStickyBalancer(t *testing.T) {
 		require.Equal(t, "0", gateways[interrupting].get(t, streamID))
 	}
 	require.Equal(t, "1", gateways[1].get(t, streamID))
+	gateways[1].condition.Store(uint32(MetadataUnreachable))
+	require.Equal(t, "0", gateways[1].get(t, streamID), "only the former owner may have the manifest")
 }
 
 func TestTokenContainsTheBalancerKey(t *testing.T) {

@@ -13,12 +13,12 @@ import (
 // A forwarded request is a GET or HEAD of forwardPath on the owner's mutual TLS listener. Its
 // response is the one for the viewer, or has statusDeclined.
 const (
-	forwardPath       = "/vodstore.v1.Gateway/Forward"
-	uriHeader         = "Vodstore-Uri" // the viewer's request URI
-	senderHeader      = "Vodstore-Sender"
-	impairmentsHeader = "Vodstore-Impairments" // the sender's
-	handoverHeader    = "Vodstore-Handover"    // in a response, asks the sender to adopt the stream
-	statusDeclined    = http.StatusMisdirectedRequest
+	forwardPath     = "/vodstore.v1.Gateway/Forward"
+	uriHeader       = "Vodstore-Uri" // the viewer's request URI
+	senderHeader    = "Vodstore-Sender"
+	conditionHeader = "Vodstore-Condition" // the sender's
+	handoverHeader  = "Vodstore-Handover"  // in a response, asks the sender to adopt the stream
+	statusDeclined  = http.StatusMisdirectedRequest
 )
 
 // ErrDeclined leaves a forwarded request to its sender.
@@ -45,9 +45,9 @@ func (f *Forwarder) Handle(mux *http.ServeMux, isReady func() bool, serve func(h
 }
 
 // Accept returns ErrDeclined if the sender of a forwarded request serves it better. own is the
-// impairments of this gateway.
-func (f *Forwarder) Accept(writer http.ResponseWriter, request *http.Request, streamID uint64, own Impairments) error {
-	if shared, _ := strconv.Atoi(request.Header.Get(impairmentsHeader)); own&^Impairments(shared) != 0 {
+// condition of this gateway.
+func (f *Forwarder) Accept(writer http.ResponseWriter, request *http.Request, streamID uint64, own Condition) error {
+	if sender, _ := strconv.Atoi(request.Header.Get(conditionHeader)); own > Condition(sender) {
 		return ErrDeclined
 	}
 	if f.recordSender(streamID, request.Header.Get(senderHeader)) {

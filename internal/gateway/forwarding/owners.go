@@ -53,9 +53,6 @@ func (f *Forwarder) findOwner(streamID uint64) (owner *peer) {
 	if starterID == f.id {
 		return nil
 	}
-	if _, isAdopted := f.adopted.GetIfPresent(streamID); isAdopted {
-		return nil
-	}
 	if starter := peers[starterID]; starter != nil && starter.pollAvailability() {
 		return starter
 	}

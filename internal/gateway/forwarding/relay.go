@@ -32,8 +32,11 @@ var viewerHeaders = []string{
 }
 
 // Relay reports whether it has answered request with the response of the stream's owner. Otherwise
-// it has written nothing, and the caller answers. own is the impairments of this gateway.
-func (f *Forwarder) Relay(writer http.ResponseWriter, request *http.Request, streamID uint64, own Impairments) bool {
+// it has written nothing, and the caller answers. own is the condition of this gateway.
+func (f *Forwarder) Relay(writer http.ResponseWriter, request *http.Request, streamID uint64, own Condition) bool {
+	if _, isAdopted := f.adopted.GetIfPresent(streamID); isAdopted && own != MetadataUnreachable {
+		return false
+	}
 	owner := f.findOwner(streamID)
 	if owner == nil {
 		f.runs.Invalidate(streamID)
@@ -65,7 +68,7 @@ func (f *Forwarder) Relay(writer http.ResponseWriter, request *http.Request, str
 
 // fetchResponse receives a whole response. The owner's failure therefore never truncates the
 // viewer's response, and a slow viewer holds nothing on the owner.
-func (f *Forwarder) fetchResponse(owner *peer, request *http.Request, own Impairments, body *response.Body) (status int, _ http.Header, _ error) {
+func (f *Forwarder) fetchResponse(owner *peer, request *http.Request, own Condition, body *response.Body) (status int, _ http.Header, _ error) {
 	ctx, cancel := context.WithCancel(request.Context())
 	defer cancel()
 	timeout := time.AfterFunc(responseTimeout, cancel)
@@ -104,8 +107,8 @@ func (f *Forwarder) fetchResponse(owner *peer, request *http.Request, own Impair
 	return status, received.Header, nil
 }
 
-func (f *Forwarder) newForwardedRequest(owner *peer, request *http.Request, own Impairments) *http.Request {
-	header := http.Header{uriHeader: {request.RequestURI}, senderHeader: {f.Name}, impairmentsHeader: {strconv.Itoa(int(own))}, "User-Agent": nil}
+func (f *Forwarder) newForwardedRequest(owner *peer, request *http.Request, own Condition) *http.Request {
+	header := http.Header{uriHeader: {request.RequestURI}, senderHeader: {f.Name}, conditionHeader: {strconv.Itoa(int(own))}, "User-Agent": nil}
 	for _, name := range viewerHeaders {
 		if values, found := request.Header[name]; found {
 			header[name] = values

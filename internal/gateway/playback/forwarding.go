@@ -7,6 +7,7 @@ import (
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/gateway/forwarding"
 	"github.com/sovira/vodstore/internal/gateway/signing"
+	"github.com/sovira/vodstore/internal/gateway/versions"
 )
 
 // AuthorizationPath is where a caching proxy calls Authorize.
@@ -23,15 +24,37 @@ func (s *Server) ServeForwarded(writer http.ResponseWriter, request *http.Reques
 // routeToOwner reports whether this gateway is to serve a request of a running stream. If not, it
 // has relayed the response of the stream's owner, or declines a forwarded request with an error.
 func (s *Server) routeToOwner(writer http.ResponseWriter, request *http.Request, claims signing.Claims, isForwarded bool) (isLocal bool, err error) {
-	var impairments forwarding.Impairments
-	if s.Cache.HasWaitingReads() || s.Sender.ExceedsMemoryLimit() {
-		impairments |= forwarding.Congested
+	condition := forwarding.Healthy
+	if !s.Versions.Takedowns.IsCurrent(claims.ID) {
+		condition = forwarding.MetadataUnreachable
+	} else if s.Cache.HasWaitingReads() || s.Sender.ExceedsMemoryLimit() {
+		condition = forwarding.Congested
 	}
 	if isForwarded {
-		err := s.Forwarder.Accept(writer, request, claims.StreamID, impairments)
+		err := s.Forwarder.Accept(writer, request, claims.StreamID, condition)
 		return err == nil, err
 	}
-	return !s.Forwarder.Relay(writer, request, claims.StreamID, impairments), nil
+	if condition == forwarding.MetadataUnreachable && s.Versions.IsOpen(claims.Version) {
+		return true, nil // The owner might have to open it.
+	}
+	return !s.Forwarder.Relay(writer, request, claims.StreamID, condition), nil
+}
+
+// isBetterLeftToSender reports whether the owner declines a forwarded request for a resource.
+func (s *Server) isBetterLeftToSender(version *versions.Version, resource *hls.Resource, resourcePath string) bool {
+	placement, suspectedCount := version.GetPlacement(), 0
+	if resource.Kind == hls.KindOther {
+		// Hiding a file applies at once, also if the owner has just lost contact with metadata.
+		if unreferenced, isKnown := s.files.unreferenced.GetIfPresent(placement.Version); !isKnown || unreferenced[resourcePath] {
+			return true
+		}
+	}
+	for _, home := range placement.Homes {
+		if s.Reader.GetServerState(home.Node).Suspected {
+			suspectedCount++
+		}
+	}
+	return suspectedCount > video.ParityFragments // The owner may be cut off from storage nodes that the sender reaches.
 }
 
 // isCachedForCrowd reports whether a resource is popular in this gateway's cache. The owner of the

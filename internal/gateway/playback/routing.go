@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/sovira/vodstore/api"
-	"github.com/sovira/vodstore/internal/format/hls"
 	"github.com/sovira/vodstore/internal/format/manifest"
 	"github.com/sovira/vodstore/internal/gateway/forwarding"
 )
@@ -69,11 +68,8 @@ func (s *Server) routePlayback(writer http.ResponseWriter, request *http.Request
 	if err != nil {
 		return nil, err
 	}
-	if isForwarded && resource.Kind == hls.KindOther {
-		// Hiding a file applies at once, also if the owner has just lost contact with metadata.
-		if unreferenced, isKnown := s.files.unreferenced.GetIfPresent(claims.Version); !isKnown || unreferenced[resourcePath] {
-			return nil, forwarding.ErrDeclined
-		}
+	if isForwarded && s.isBetterLeftToSender(version, &resource, resourcePath) {
+		return nil, forwarding.ErrDeclined
 	}
 	header["Content-Type"], header["Etag"], header["Cache-Control"] = []string{resource.ContentType}, version.EntityTag, immutable
 	if version.Layout.Manifest.Package != nil {

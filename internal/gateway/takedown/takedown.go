@@ -17,6 +17,8 @@ import (
 
 const (
 	pollInterval = time.Second
+	// maxPollAge is half of the time within which a takedown must apply.
+	maxPollAge = 5 * time.Second
 	// lookupTimeout bounds the delay of a proxy's cache hit while metadata is unavailable.
 	lookupTimeout = time.Second
 	// stateLifetime exceeds the time from a start's lookup until its version is open.
@@ -30,6 +32,7 @@ type Monitor struct {
 	openVersions iter.Seq[video.Reference]
 	closeVersion func(video.Reference)
 	isRemoved    *otter.Cache[video.Reference, bool]
+	polledAt     sync.Map // from a shard index to the start of its last successful poll
 }
 
 // NewMonitor returns a Monitor that calls closeVersion for each removed version. After a gap in
@@ -57,6 +60,7 @@ func (m *Monitor) Run(ctx context.Context) {
 
 // pollShard returns the revision up to which all removals have been applied.
 func (m *Monitor) pollShard(ctx context.Context, shardIndex int, afterRevision int64) int64 {
+	startedAt := time.Now()
 	removed, revision, err := m.catalog.ListRemovals(ctx, shardIndex, afterRevision)
 	if errors.Is(err, catalog.ErrRemovalsUnknown) {
 		removed, err = m.findRemovedVersions(ctx, shardIndex)
@@ -68,7 +72,14 @@ func (m *Monitor) pollShard(ctx context.Context, shardIndex int, afterRevision i
 		m.isRemoved.Set(reference, true)
 		m.closeVersion(reference)
 	}
+	m.polledAt.Store(shardIndex, startedAt)
 	return revision
+}
+
+// IsCurrent reports whether every removal of videoID that is older than maxPollAge has been applied.
+func (m *Monitor) IsCurrent(videoID string) bool {
+	polledAt, found := m.polledAt.Load(m.catalog.GetShardIndex(videoID))
+	return found && time.Since(polledAt.(time.Time)) < maxPollAge
 }
 
 func (m *Monitor) findRemovedVersions(ctx context.Context, shardIndex int) (removed []video.Reference, err error) {
