@@ -191,9 +191,28 @@ paths:
       summary: Add or replace a video, audio or subtitle file, creating the video if necessary
       parameters:
         - {name: replace, in: query, description: "If false, a track of this name with other content gives 409.", schema: {type: boolean, default: true}}
+        - {$ref: "#/components/parameters/TrackStream"}
+        - {$ref: "#/components/parameters/TrackLabel"}
+        - {$ref: "#/components/parameters/TrackLanguage"}
+        - {$ref: "#/components/parameters/TrackRole"}
+        - {$ref: "#/components/parameters/TrackDefault"}
+        - {$ref: "#/components/parameters/TrackForced"}
       requestBody:
         required: true
         content: {application/octet-stream: {schema: {type: string, format: binary}}}
+      responses:
+        "200": {description: The new version., content: {application/json: {schema: {$ref: "#/components/schemas/Video"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+    patch:
+      operationId: setTrackAttributes
+      summary: Set attributes of an audio or subtitle track of the file
+      parameters:
+        - {$ref: "#/components/parameters/TrackStream"}
+        - {$ref: "#/components/parameters/TrackLabel"}
+        - {$ref: "#/components/parameters/TrackLanguage"}
+        - {$ref: "#/components/parameters/TrackRole"}
+        - {$ref: "#/components/parameters/TrackDefault"}
+        - {$ref: "#/components/parameters/TrackForced"}
       responses:
         "200": {description: The new version., content: {application/json: {schema: {$ref: "#/components/schemas/Video"}}}}
         default: {$ref: "#/components/responses/Problem"}
@@ -566,6 +585,12 @@ components:
   parameters:
     VideoID: {name: id, in: path, required: true, schema: {type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._-]{0,127}$"}}
     Version: {name: version, in: path, required: true, schema: {type: string, pattern: "^[0-9a-f]{32}$"}}
+    TrackStream: {name: stream, in: query, description: "The track of a file that has several, such as audio:0 or subtitles:1.", schema: {type: string}}
+    TrackLabel: {name: label, in: query, description: The name in a player's menu., schema: {type: string, maxLength: 64}}
+    TrackLanguage: {name: language, in: query, description: An RFC 5646 tag., schema: {type: string}}
+    TrackRole: {name: role, in: query, schema: {type: string, enum: [none, caption, commentary, description, dub, easyreader, enhanced-audio-intelligibility]}}
+    TrackDefault: {name: default, in: query, description: Whether the track plays unless the viewer prefers another., schema: {type: boolean}}
+    TrackForced: {name: forced, in: query, description: Whether the subtitles are shown even if subtitles are off., schema: {type: boolean}}
     IfMatch: {name: If-Match, in: header, description: "Write only if the current version is one of these quoted versions or, for *, if the video exists.", schema: {type: string}}
     IfNoneMatch: {name: If-None-Match, in: header, description: "Write only if the current version is none of these quoted versions or, for *, if the video does not exist.", schema: {type: string}}
     NodeName: {name: name, in: path, required: true, schema: {type: string}}
@@ -670,6 +695,18 @@ components:
         video_id: {type: string}
         version: {type: string}
         tracks: {type: array, items: {type: object, properties: {name: {type: string}, size: {type: integer, format: int64}}}}
+        renditions:
+          type: array
+          description: The audio, subtitles and captions among which a viewer chooses.
+          items:
+            type: object
+            properties:
+              type: {type: string, enum: [audio, subtitles, closed-captions]}
+              label: {type: string}
+              language: {type: string}
+              default: {type: boolean}
+              forced: {type: boolean}
+              roles: {type: array, items: {type: string}}
     UnreferencedFiles:
       type: array
       items: {type: object, properties: {path: {type: string}, size: {type: integer, format: int64}, public: {type: boolean}}}

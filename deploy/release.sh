@@ -36,7 +36,7 @@ build_package() { # tree version architecture
   install -D -m 644 deploy/systemd/*.env -t "$root/etc/vodstore"
   install -D -m 644 <(GOOS='' go run ./cmd/vodstore completion bash) "$root/usr/share/bash-completion/completions/vodstore"
   install -D -m 644 "$1/LICENSE" "$root/usr/share/doc/vodstore/copyright"
-  cp -r "$1"/{README.md,CHANGELOG.md,THIRD_PARTY_LICENSES,docs,deploy} "$root/usr/share/doc/vodstore"
+  cp -r "$1"/{README.md,CHANGELOG.md,THIRD_PARTY_LICENSES,docs,deploy,scenarios} "$root/usr/share/doc/vodstore"
   install -D deploy/debian/postinst -t "$root/DEBIAN"
   (cd "$root" && printf '/%s\n' etc/vodstore/*) >"$root/DEBIAN/conffiles"
   sed "s/@VERSION@/$version/; s/@ARCHITECTURE@/$3/" deploy/debian/control >"$root/DEBIAN/control"
@@ -49,7 +49,7 @@ for architecture in ${ARCHITECTURES:-amd64 arm64}; do
   GOARCH=$architecture go build -buildvcs=true -trimpath -ldflags='-s -w' -o "$tree/vodstore" ./cmd/vodstore
   version=$(go version -m "$tree/vodstore" | awk '$1 == "mod" { print substr($3, 2) }')
   mkdir "$tree/deploy"
-  cp -r README.md CHANGELOG.md LICENSE docs "$tree"
+  cp -r README.md CHANGELOG.md LICENSE docs scenarios "$tree"
   cp -r deploy/{systemd,nginx,monitoring} "$tree/deploy"
   print_third_party_licenses >"$tree/THIRD_PARTY_LICENSES"
   build_archive "$tree" "vodstore_${version}_linux_$architecture"

@@ -5,6 +5,7 @@ import (
 	"context"
 	"path/filepath"
 	"strconv"
+	"strings"
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/client"
@@ -12,8 +13,9 @@ import (
 
 // TracksCommand is `vodstore tracks`.
 type TracksCommand struct {
-	List   tracksListCommand   `cmd:"" help:"List the files from which a video is made."`
+	List   tracksListCommand   `cmd:"" help:"List the files from which a video is made, and its audio and subtitle tracks."`
 	Add    tracksAddCommand    `cmd:"" help:"Add or replace a rendition, an audio file or subtitles."`
+	Set    tracksSetCommand    `cmd:"" help:"Set the label, language, role or selection of an audio or subtitle track."`
 	Remove tracksRemoveCommand `cmd:"" help:"Remove one of the files."`
 }
 
@@ -22,7 +24,8 @@ func (c *TracksCommand) Help() string {
 	return `Examples:
 
 	vodstore tracks add pilot 720p.mp4
-	vodstore tracks add pilot pilot.de.srt
+	vodstore tracks add pilot pilot.de.srt --label Deutsch
+	vodstore tracks set pilot main.mkv --stream subtitles:0 --forced
 	vodstore tracks remove pilot pilot.de.srt`
 }
 
@@ -57,14 +60,43 @@ func (c *tracksListCommand) Run(ctx context.Context, connection *client.Client) 
 		for _, file := range list.Tracks {
 			output.addRow(file.Name, strconv.FormatInt(file.Size, 10))
 		}
+		for index, r := range list.Renditions {
+			if index == 0 {
+				output.addRow()
+				output.addRow("TYPE", "LABEL", "LANGUAGE", "DEFAULT", "FORCED", "ROLES")
+			}
+			output.addRow(r.Type, r.Label, r.Language, r.Default, r.Forced, strings.Join(r.Roles, ","))
+		}
 	})
 }
 
+// attributeFlags converts to client.TrackAttributes.
+type attributeFlags struct {
+	Stream   string `help:"The track of a file that has several, such as audio:0 or subtitles:1."`
+	Label    string `help:"The name in a player's menu."`
+	Language string `help:"A language tag such as de or pt-BR."`
+	Role     string `help:"none, caption, commentary, description, dub, easyreader or enhanced-audio-intelligibility."`
+	Default  *bool  `negatable:"" help:"Play the track unless the viewer prefers another."`
+	Forced   *bool  `negatable:"" help:"Show the subtitles even if subtitles are off."`
+}
+
+type tracksSetCommand struct {
+	Target     trackTarget    `embed:""`
+	Name       string         `arg:"" help:"A file name that 'tracks list' prints."`
+	Attributes attributeFlags `embed:""`
+}
+
+func (c *tracksSetCommand) Run(ctx context.Context, connection *client.Client) error {
+	record, err := connection.SetTrackAttributes(ctx, c.Target.ID, c.Name, client.TrackAttributes(c.Attributes), client.Precondition{})
+	return c.Target.printEdit("changed "+c.Name, record, err)
+}
+
 type tracksAddCommand struct {
-	Target  trackTarget `embed:""`
-	Path    string      `arg:"" type:"existingfile" help:"An MP4, Matroska, SRT or WebVTT file. A name such as pilot.de.srt sets the language."`
-	Name    string      `help:"The file name in the video. Default: that of the path."`
-	Replace bool        `help:"Replace a track of the same name that has other content."`
+	Target     trackTarget    `embed:""`
+	Path       string         `arg:"" type:"existingfile" help:"An MP4, Matroska, SRT or WebVTT file. A name such as pilot.de.srt sets the language."`
+	Name       string         `help:"The file name in the video. Default: that of the path."`
+	Replace    bool           `help:"Replace a track of the same name that has other content."`
+	Attributes attributeFlags `embed:""`
 }
 
 func (c *tracksAddCommand) Run(ctx context.Context, connection *client.Client) error {
@@ -74,11 +106,8 @@ func (c *tracksAddCommand) Run(ctx context.Context, connection *client.Client) e
 	}
 	defer file.close() //nolint:errcheck // The file is only read.
 	name := cmp.Or(c.Name, filepath.Base(c.Path))
-	sendTrack, action := connection.AddTrack, "added "
-	if c.Replace {
-		sendTrack = connection.PutTrack
-	}
-	record, err := sendTrack(ctx, c.Target.ID, name, file, file.size, client.Precondition{})
+	record, err := connection.UploadTrack(ctx, c.Target.ID, name, file, file.size, client.TrackOptions{Attributes: client.TrackAttributes(c.Attributes), Replace: c.Replace})
+	action := "added "
 	if err == nil && record.ReplacedTrack != nil {
 		action = "replaced "
 	}

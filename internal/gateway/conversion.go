@@ -33,7 +33,7 @@ func (g *gateway) storeAgain(ctx context.Context, version *versions.Version) err
 	if err != nil {
 		return err
 	}
-	if err := checkFormatLevels(nodes); err != nil {
+	if err := checkFormatLevels(nodes, cluster.ConversionFormatLevel); err != nil {
 		return err
 	}
 	if !g.uploadSlots.TryAcquire(1) {
@@ -47,10 +47,10 @@ func (g *gateway) storeAgain(ctx context.Context, version *versions.Version) err
 	return err
 }
 
-// checkFormatLevels returns a problem unless all nodes read converted records and compact manifests.
-func checkFormatLevels(nodes []cluster.Node) error {
+// checkFormatLevels returns a problem unless all nodes read the formats of level.
+func checkFormatLevels(nodes []cluster.Node, level uint8) error {
 	for index := range nodes {
-		if registered := &nodes[index]; registered.FormatLevel < cluster.ConversionFormatLevel {
+		if registered := &nodes[index]; registered.FormatLevel < level {
 			return api.NewProblem(http.StatusConflict, "%s %q is registered by a release that cannot read converted videos; upgrade and restart it, or remove it", registered.Role, registered.Name)
 		}
 	}

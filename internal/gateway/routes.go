@@ -138,6 +138,7 @@ func (g *gateway) newAPIMux() *http.ServeMux {
 
 		"GET /v1/videos/{id}/tracks":           withVideoID(g.listTracks),
 		"PUT /v1/videos/{id}/tracks/{name}":    withPrecondition(g.editTrack),
+		"PATCH /v1/videos/{id}/tracks/{name}":  withPrecondition(g.editTrack),
 		"DELETE /v1/videos/{id}/tracks/{name}": withPrecondition(g.editTrack),
 	} {
 		mux.Handle(pattern, g.adapt(handler))

@@ -11,7 +11,6 @@ import (
 	"net/http"
 	"path"
 	"slices"
-	"strconv"
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/format/manifest"
@@ -25,17 +24,20 @@ import (
 // maxEditAttemptCount bounds how often an edit starts again because another write has committed first.
 const maxEditAttemptCount = 16
 
-// trackEdit stores a title again with one part added, replaced or removed (journal/titles.md).
+// trackEdit stores a title again with one part added, replaced or removed, or with other attributes of a track (journal/titles.md).
 type trackEdit struct {
-	id, name   string
-	mayReplace bool
-	// replaced is set by copyOtherParts if it omits a part whose content differs.
+	id, name                          string
+	hasContent, isRemoval, mayReplace bool
+	// attributes apply to a track of the part if setsAttributes.
+	attributes     media.TrackAttributes
+	setsAttributes bool
+	// replaced is set by copyOtherParts if it omits a part whose content differs, and settings from the current version.
 	replaced     *api.TrackFile
-	isRemoval    bool
+	settings     media.TitleSettings
 	precondition video.Precondition
 	// current is nil if the edit creates the video.
 	current *versions.Version
-	// content is nil if the edit removes the part.
+	// content is set once the body of an edit that hasContent has arrived.
 	content *io.SectionReader
 }
 
@@ -75,18 +77,21 @@ func (g *gateway) listTracks(writer http.ResponseWriter, request *http.Request, 
 	for _, part := range parts {
 		list.Tracks = append(list.Tracks, api.TrackFile{Name: part.Path, Size: int64(part.Size)})
 	}
+	if list.Renditions, err = describeRenditions(version.Layout.Manifest); err != nil {
+		return err
+	}
 	return writeJSON(writer, http.StatusOK, list)
 }
 
-// editTrack handles PUT and DELETE.
+// editTrack handles PUT, PATCH and DELETE.
 func (g *gateway) editTrack(writer http.ResponseWriter, request *http.Request, id string, precondition video.Precondition) error {
-	edit := &trackEdit{id: id, name: request.PathValue("name"), isRemoval: request.Method == http.MethodDelete, precondition: precondition}
+	edit := &trackEdit{id: id, name: request.PathValue("name"), hasContent: request.Method == http.MethodPut, isRemoval: request.Method == http.MethodDelete, precondition: precondition}
 	if err := media.ValidatePartName(edit.name); err != nil {
 		return api.NewProblem(http.StatusBadRequest, "%s", err)
 	}
-	var err error
-	if edit.mayReplace, err = strconv.ParseBool(cmp.Or(request.URL.Query().Get("replace"), "true")); err != nil {
-		return api.NewProblem(http.StatusBadRequest, "replace is %.40q, expected true or false", request.URL.Query().Get("replace"))
+	err := edit.parseQuery(request.URL.Query())
+	if err != nil {
+		return err
 	}
 	if err := g.loadEditedVersion(request.Context(), edit); err != nil {
 		return err
@@ -96,7 +101,7 @@ func (g *gateway) editTrack(writer http.ResponseWriter, request *http.Request, i
 	}
 	defer g.uploadSlots.Release(1)
 	var record *api.Video
-	if edit.isRemoval {
+	if !edit.hasContent {
 		record, err = g.applyTrackEdit(request.Context(), edit)
 	} else {
 		record, err = g.receiveBody(writer, request, func(source io.ReaderAt, size int64) (*api.Video, error) {
@@ -117,7 +122,7 @@ func (g *gateway) editTrack(writer http.ResponseWriter, request *http.Request, i
 // loadEditedVersion sets edit.current, and checks that the edit applies to it. An edit that has seen
 // the video does not create it again after a delete.
 func (g *gateway) loadEditedVersion(ctx context.Context, edit *trackEdit) (err error) {
-	mayCreate := !edit.isRemoval && edit.current == nil
+	mayCreate := edit.hasContent && edit.current == nil
 	if edit.current, err = g.openCurrentVersion(ctx, edit.id); errors.Is(err, catalog.ErrNotFound) && mayCreate {
 		return edit.precondition.Check(nil)
 	} else if err != nil {
@@ -126,7 +131,7 @@ func (g *gateway) loadEditedVersion(ctx context.Context, edit *trackEdit) (err e
 	switch parts, err := listParts(edit.current); {
 	case err != nil:
 		return err
-	case edit.isRemoval && !slices.ContainsFunc(parts, func(part manifest.Part) bool { return part.Path == edit.name }):
+	case !edit.hasContent && !slices.ContainsFunc(parts, func(part manifest.Part) bool { return part.Path == edit.name }):
 		return api.NewProblem(http.StatusNotFound, "video %q has no track %.200q", edit.id, edit.name)
 	case edit.isRemoval && len(parts) == 1:
 		return api.NewProblem(http.StatusConflict, "%q is the only track of video %q; delete the video instead", edit.name, edit.id)
@@ -178,12 +183,12 @@ func (g *gateway) storeTrackEdit(ctx context.Context, edit *trackEdit) (*api.Vid
 				return err
 			}
 		}
-		return archive.Close()
+		return cmp.Or(edit.addSettings(archive), archive.Close())
 	})
 }
 
 func (g *gateway) copyOtherParts(ctx context.Context, archive *tar.Writer, edit *trackEdit) error {
-	if edit.replaced = nil; edit.current == nil {
+	if edit.replaced, edit.settings = nil, (media.TitleSettings{}); edit.current == nil {
 		return nil
 	}
 	ctx, cancel := context.WithCancel(ctx)
@@ -192,8 +197,11 @@ func (g *gateway) copyOtherParts(ctx context.Context, archive *tar.Writer, edit 
 	source, input := io.Pipe()
 	defer source.Close()
 	go func() { input.CloseWithError(g.downloads.Copy(ctx, input, edit.current.NewDownloadSource(), 0, size)) }()
-	copyFile := func(name string, size int64, content io.Reader) error {
-		if name == edit.name {
+	copyFile := func(name string, size int64, content io.Reader) (err error) {
+		if name == media.SettingsPath {
+			edit.settings, err = media.ReadTitleSettings(content)
+			return err
+		} else if name == edit.name && (edit.hasContent || edit.isRemoval) {
 			return edit.checkReplacement(size, content)
 		}
 		return addArchiveFile(archive, name, size, content)
@@ -212,6 +220,18 @@ func (g *gateway) copyOtherParts(ctx context.Context, archive *tar.Writer, edit 
 			return err
 		}
 	}
+}
+
+func (e *trackEdit) addSettings(archive *tar.Writer) error {
+	if e.isRemoval {
+		e.settings.RemovePart(e.name)
+	} else if e.setsAttributes {
+		e.settings.SetAttributes(e.name, e.attributes)
+	}
+	if data := e.settings.Encode(); data != nil {
+		return addArchiveFile(archive, media.SettingsPath, int64(len(data)), bytes.NewReader(data))
+	}
+	return nil
 }
 
 // checkReplacement accepts equal content in any case, so that a client can repeat an edit whose response was lost.

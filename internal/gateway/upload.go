@@ -15,6 +15,7 @@ import (
 	"github.com/sovira/vodstore/internal/gateway/ingest"
 	"github.com/sovira/vodstore/internal/gateway/playback"
 	"github.com/sovira/vodstore/internal/gateway/spool"
+	"github.com/sovira/vodstore/internal/model/cluster"
 )
 
 const (
@@ -111,7 +112,11 @@ func (g *gateway) ingest(ctx context.Context, upload ingest.Request, source io.R
 	result, err := g.uploader.Upload(ctx, upload, source, size, func() (*media.Asset, error) {
 		asset, err := openAsset(source, size, upload.SegmentBytes)
 		if isConversion := upload.Origin != (video.Version{}); err == nil {
-			err = asset.SelectFormats(isConversion || checkFormatLevels(g.registry.Load().nodes) == nil)
+			nodes := g.registry.Load().nodes
+			err = asset.SelectFormats(media.Formats{
+				HasCompactManifests: isConversion || checkFormatLevels(nodes, cluster.ConversionFormatLevel) == nil,
+				HasRoles:            checkFormatLevels(nodes, cluster.TrackRoleFormatLevel) == nil,
+			})
 		}
 		return asset, err
 	})

@@ -27,28 +27,32 @@ type period struct {
 type adaptationSet struct {
 	ContentType string `xml:"contentType,attr,omitempty"`
 	Language    string `xml:"lang,attr,omitempty"`
+	// LabelAttribute is not in the standard, but packagers write it and players read it.
+	LabelAttribute string `xml:"label,attr,omitempty"`
 	level
 	Representations []level `xml:"Representation"`
 }
 
 // level has what a Representation may inherit from its AdaptationSet and Period, in the schema's order.
 type level struct {
-	ID         string       `xml:"id,attr,omitempty"`
-	Link       string       `xml:"href,attr,omitempty"`
-	MIMEType   string       `xml:"mimeType,attr,omitempty"`
-	Codecs     string       `xml:"codecs,attr,omitempty"`
-	Bandwidth  uint32       `xml:"bandwidth,attr,omitempty"`
-	Width      uint16       `xml:"width,attr,omitempty"`
-	Height     uint16       `xml:"height,attr,omitempty"`
-	Channels   *descriptor  `xml:"AudioChannelConfiguration"`
-	Protection *descriptor  `xml:"ContentProtection"`
-	Essential  []descriptor `xml:"EssentialProperty"`
-	Label      string       `xml:"Label,omitempty"`
-	Role       *descriptor  `xml:"Role"`
-	BaseURLs   []string     `xml:"BaseURL"`
-	Base       *addressing  `xml:"SegmentBase"`
-	List       *addressing  `xml:"SegmentList"`
-	Template   *addressing  `xml:"SegmentTemplate"`
+	ID            string       `xml:"id,attr,omitempty"`
+	Link          string       `xml:"href,attr,omitempty"`
+	MIMEType      string       `xml:"mimeType,attr,omitempty"`
+	Codecs        string       `xml:"codecs,attr,omitempty"`
+	Bandwidth     uint32       `xml:"bandwidth,attr,omitempty"`
+	Width         uint16       `xml:"width,attr,omitempty"`
+	Height        uint16       `xml:"height,attr,omitempty"`
+	Channels      []descriptor `xml:"AudioChannelConfiguration"`
+	Protection    *descriptor  `xml:"ContentProtection"`
+	Essential     []descriptor `xml:"EssentialProperty"`
+	Supplemental  []descriptor `xml:"SupplementalProperty"`
+	Label         string       `xml:"Label,omitempty"`
+	Accessibility []descriptor `xml:"Accessibility"`
+	Roles         []descriptor `xml:"Role"`
+	BaseURLs      []string     `xml:"BaseURL"`
+	Base          *addressing  `xml:"SegmentBase"`
+	List          *addressing  `xml:"SegmentList"`
+	Template      *addressing  `xml:"SegmentTemplate"`
 }
 
 type descriptor struct {
@@ -68,6 +72,7 @@ type addressing struct {
 	MediaTemplate  string          `xml:"media,attr,omitempty"`
 	IndexRange     string          `xml:"indexRange,attr,omitempty"`
 	Initialization *initialization `xml:"Initialization"`
+	Index          *initialization `xml:"RepresentationIndex"`
 	Timeline       []timelineEntry `xml:"SegmentTimeline>S"`
 	URLs           []segmentURL    `xml:"SegmentURL"`
 }

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"regexp"
-	"slices"
 	"strconv"
 	"strings"
 
@@ -22,18 +21,24 @@ const maxLevelCount = 100_000
 // Files gives Parse the files of a package.
 type Files interface {
 	HasFile(path string) bool
-	// ReadRange returns the bytes of a reference that has a Length.
-	ReadRange(reference hls.Reference) ([]byte, error)
+	// OpenRange returns the bytes of a reference to an existing file.
+	OpenRange(reference hls.Reference) *track.Reader
 }
 
 // Representation is one track of one period.
 type Representation struct {
 	// Rendition has the attributes only.
 	manifest.Rendition
-	// HasHLSForm is false for encrypted media, and for formats that HLS does not carry.
-	HasHLSForm bool
-	// IsAudioVisual is false for subtitles, thumbnails and trick mode.
-	IsAudioVisual bool
+	ID, MIMEType string
+	IsEncrypted  bool
+	// IsPreview marks thumbnails and trick mode.
+	IsPreview bool
+	// OtherRoles are the roles that manifest.Roles lacks, such as alternate and sign.
+	OtherRoles []string
+	// TimeOffsetSeconds is the media time at which the period starts.
+	TimeOffsetSeconds float64
+	// DriftSeconds is how far the MPD misstates the time of a segment, or 0 within the standard's tolerance.
+	DriftSeconds float64
 	// StartSeconds and EndSeconds are the interval of the period.
 	StartSeconds, EndSeconds float64
 	// References are the init segment, the index and the media segments, in playback order.
@@ -42,17 +47,18 @@ type Representation struct {
 
 type parser struct {
 	hasFile func(path string) bool
-	// readRange is nil if only the paths are needed.
-	readRange      func(hls.Reference) ([]byte, error)
+	// openRange is nil if only the paths are needed.
+	openRange      func(hls.Reference) *track.Reader
 	remainingCount int // of references
 }
 
 // Parse returns the representations of the MPD at mpdPath, which may have up to maxReferences segments.
 func Parse(mpdPath, text string, files Files, maxReferences int) ([]Representation, error) {
-	return (&parser{files.HasFile, files.ReadRange, maxReferences}).parseMPD(mpdPath, text)
+	return (&parser{files.HasFile, files.OpenRange, maxReferences}).parseMPD(mpdPath, text)
 }
 
-// ListReferences is Parse without reading other files, so a file with an index is one segment.
+// ListReferences is Parse without reading other files, so a file with an index is one segment,
+// and a template with a nominal duration ends at the first absent file.
 func ListReferences(mpdPath, text string, hasFile func(path string) bool, maxReferences int) (tracks [][]hls.Reference, err error) {
 	representations, err := (&parser{hasFile: hasFile, remainingCount: maxReferences}).parseMPD(mpdPath, text)
 	for index := range representations {
@@ -87,7 +93,7 @@ func (p *parser) parseMPD(mpdPath, text string) (result []Representation, err er
 				own := &set.Representations[position]
 				representation := describeRepresentation(set, own)
 				representation.StartSeconds, representation.EndSeconds = startSeconds, startSeconds+seconds
-				if representation.References, err = p.listReferences(mpdPath, seconds, &level{BaseURLs: root.BaseURLs}, &current.level, &set.level, own); err != nil {
+				if err := p.addReferences(&representation, mpdPath, seconds, &level{BaseURLs: root.BaseURLs}, &current.level, &set.level, own); err != nil {
 					return nil, fmt.Errorf("representation %.40q: %w", own.ID, err)
 				}
 				result = append(result, representation)
@@ -105,27 +111,6 @@ func (p *parser) parseMPD(mpdPath, text string) (result []Representation, err er
 }
 
 var errRemoteElement = errors.New("xlink:href is not supported, because its target cannot be checked")
-
-func isTrickMode(property descriptor) bool {
-	return property.Scheme == "http://dashif.org/guidelines/trickmode"
-}
-
-func describeRepresentation(set *adaptationSet, own *level) Representation {
-	mimeType := cmp.Or(own.MIMEType, set.MIMEType)
-	rendition := manifest.Rendition{
-		IsAudioOnly: strings.HasPrefix(mimeType, "audio/"), IsText: mimeType == "text/vtt", Codecs: fmt.Sprintf("%.100s", cmp.Or(own.Codecs, set.Codecs)),
-		Language: track.NormalizeLanguage(set.Language), Name: fmt.Sprintf("%.64s", cmp.Or(set.Label, set.Language, own.ID, "Track")),
-		PeakBitrate: int(own.Bandwidth), AverageBitrate: int(own.Bandwidth),
-		Width: int(cmp.Or(own.Width, set.Width)), Height: int(cmp.Or(own.Height, set.Height)),
-	}
-	if slices.ContainsFunc(set.Essential, isTrickMode) || slices.ContainsFunc(own.Essential, isTrickMode) {
-		return Representation{Rendition: rendition}
-	}
-	return Representation{
-		Rendition: rendition, IsAudioVisual: rendition.IsAudioOnly || strings.HasPrefix(mimeType, "video/"),
-		HasHLSForm: cmp.Or(own.Protection, set.Protection) == nil && (rendition.IsText || mimeType == "video/mp4" || mimeType == "audio/mp4"),
-	}
-}
 
 func (d *document) getPeriodInterval(index int, previousEnd float64) (start, seconds float64, err error) {
 	current, endText := &d.Periods[index], d.Duration

@@ -1,6 +1,7 @@
 package dash
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"strings"
@@ -10,15 +11,18 @@ import (
 
 	"github.com/sovira/vodstore/internal/format/hls"
 	"github.com/sovira/vodstore/internal/format/media/mp4"
+	"github.com/sovira/vodstore/internal/format/media/track"
 )
 
-// testFiles has every file without a 9 in its path. Each range is an index of two segments.
+// testFiles has every file without a 9 in its path. Each has an index of two segments at offset 100, and an index of that at 56.
 type testFiles struct{}
 
 func (testFiles) HasFile(path string) bool { return !strings.Contains(path, "9") }
 
-func (testFiles) ReadRange(hls.Reference) ([]byte, error) {
-	return mp4.BuildBox("sidx", mp4.EncodeWords(0, 1, 10, 0, 0, 2, 500, 40, 0, 300, 20, 0)), nil
+func (testFiles) OpenRange(hls.Reference) *track.Reader {
+	file := append(make([]byte, 100), mp4.BuildBox("sidx", mp4.EncodeWords(0, 1, 10, 0, 0, 2, 500, 40, 0, 300, 20, 0))...)
+	copy(file[56:], mp4.BuildBox("sidx", mp4.EncodeWords(0, 1, 10, 0, 0, 1, 1<<31|856, 60, 0)))
+	return track.NewReader(bytes.NewReader(file), int64(len(file)))
 }
 
 func formatMPD(set, representation string) string {
@@ -33,8 +37,10 @@ var mpdsByReferences = map[string]string{
 		`<BaseURL>b/</BaseURL><SegmentTemplate timescale="10" media="$Bandwidth$-$Time$"><SegmentTimeline><S t="10" d="20" r="-1"/><S t="50" d="10"/></SegmentTimeline></SegmentTemplate>`),
 	"d/f:0+10:0 d/f:10+5:4 g:0+0:2.1":                      formatMPD("", `<BaseURL>f</BaseURL><SegmentList duration="4"><Initialization range="0-9"/><SegmentURL mediaRange="10-14"/><SegmentURL media="../g"/></SegmentList>`),
 	"d/f:0+100:0 d/f:100+56:0 d/f:156+500:4 d/f:656+300:2": formatMPD("", `<BaseURL>f</BaseURL><SegmentBase indexRange="100-155"/>`),
-	"d/a/f:0+0:0":    formatMPD("<BaseURL>a/b/..</BaseURL>", "<BaseURL>f</BaseURL>"),
-	"d/en.vtt:0+0:0": formatMPD("", `<BaseURL>en.vtt</BaseURL>`),
+	"d/f:0+56:0 d/f:56+44:0 d/f:156+500:4 d/f:656+300:2":   formatMPD("", `<BaseURL>f</BaseURL><SegmentBase><RepresentationIndex range="56-99"/></SegmentBase>`),
+	"d/f:0+0:0 d/f.sidx:0+0:0":                             formatMPD("", `<BaseURL>f</BaseURL><SegmentBase><RepresentationIndex sourceURL="f.sidx"/></SegmentBase>`),
+	"d/a/f:0+0:0":                                          formatMPD("<BaseURL>a/b/..</BaseURL>", "<BaseURL>f</BaseURL>"),
+	"d/en.vtt:0+0:0":                                       formatMPD("", `<BaseURL>en.vtt</BaseURL>`),
 }
 
 func TestParseListsSegments(t *testing.T) {
@@ -83,7 +89,7 @@ func TestAddPrefix(t *testing.T) {
 func TestTrickModeIsNoHLSVariant(t *testing.T) {
 	representations, err := Parse("a.mpd", formatMPD(`<EssentialProperty schemeIdUri="http://dashif.org/guidelines/trickmode" value="0"/>`, "<BaseURL>f</BaseURL>"), testFiles{}, 100)
 	require.NoError(t, err)
-	require.False(t, representations[0].HasHLSForm || representations[0].IsAudioVisual)
+	require.True(t, representations[0].IsPreview)
 }
 
 func FuzzParse(f *testing.F) {

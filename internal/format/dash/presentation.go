@@ -12,6 +12,7 @@ import (
 	"github.com/sovira/vodstore/internal/format/hls"
 	"github.com/sovira/vodstore/internal/format/manifest"
 	"github.com/sovira/vodstore/internal/format/media/mp4"
+	"github.com/sovira/vodstore/internal/format/media/subtitle"
 	"github.com/sovira/vodstore/internal/format/media/track"
 )
 
@@ -34,6 +35,8 @@ type playlistTrack struct {
 	contentType, codecs string
 	init                hls.Reference
 	segments            []hls.Reference
+	// captions are the EXT-X-MEDIA tags of the closed captions in a variant.
+	captions []hls.Reference
 }
 
 // HasMPD reports whether m has an uploaded MPD, or playlists from which Render makes one. It stops at
@@ -68,12 +71,18 @@ func readTracks(m *manifest.Manifest, read ResourceReader) ([]*playlistTrack, er
 	if err != nil {
 		return nil, err
 	}
+	if hasMuxedAlternative(multivariant) {
+		return nil, fmt.Errorf("%w: of its audio tracks, one is in the video's segments and another is not", ErrNoMPD)
+	}
 	tracks := listTracks(multivariant)
 	for _, t := range tracks {
 		resource, _ := hls.Resolve(m, t.Path)
 		text, err := read(resource)
 		if err == nil {
 			err = t.readSegments(text)
+		}
+		if err == nil && t.init.Path != "" {
+			err = t.checkInitSegment(m)
 		}
 		if err != nil {
 			return nil, err
@@ -84,12 +93,53 @@ func readTracks(m *manifest.Manifest, read ResourceReader) ([]*playlistTrack, er
 	return tracks, nil
 }
 
+// hasMuxedAlternative reports whether an audio group has renditions both with and without a playlist of their own.
+func hasMuxedAlternative(multivariant *hls.Playlist) bool {
+	hasURI := map[string]bool{}
+	for _, rendition := range multivariant.Renditions {
+		if rendition.GetAttribute("TYPE") != "AUDIO" {
+			continue
+		}
+		group, isSeparate := rendition.GetAttribute("GROUP-ID"), rendition.GetAttribute("URI") != ""
+		if previous, found := hasURI[group]; found && previous != isSeparate {
+			return true
+		}
+		hasURI[group] = isSeparate
+	}
+	return false
+}
+
+// ListOmissions returns a warning for each track or characteristic of uploaded playlists that their generated MPD lacks.
+func ListOmissions(m *manifest.Manifest) (warnings []string) {
+	if m.Format != manifest.FormatPackage || m.Package.MPDPath != "" || !HasMPD(m) {
+		return nil
+	}
+	multivariant, _ := readPlaylist("", m.Package.Multivariant) // HasMPD has parsed it.
+	for _, rendition := range multivariant.Renditions {
+		name := rendition.GetAttribute("NAME")
+		if _, otherTags := rendition.GetRoles(); rendition.GetAttribute("TYPE") == "VIDEO" && rendition.GetAttribute("DEFAULT") != "YES" && rendition.GetAttribute("URI") != "" {
+			warnings = append(warnings, fmt.Sprintf("the alternative video %.64q is served only as HLS", name))
+		} else if otherTags != nil {
+			warnings = append(warnings, fmt.Sprintf("the generated MPD cannot express the characteristics %.200q of rendition %.64q", strings.Join(otherTags, ","), name))
+		}
+	}
+	return warnings[:min(len(warnings), track.MaxTrackCount)]
+}
+
 // listTracks returns each media playlist once, the first variant's first, with its share of the variant's codecs.
 func listTracks(multivariant *hls.Playlist) (tracks []*playlistTrack) {
-	isListed := map[string]bool{}
-	addTrack := func(reference hls.Reference, contentType string, codecs []string) {
-		if !isListed[reference.Path] {
-			tracks, isListed[reference.Path] = append(tracks, &playlistTrack{Reference: reference, contentType: contentType, codecs: strings.Join(codecs, ",")}), true
+	tracksByPath := map[string]*playlistTrack{}
+	addTrack := func(reference hls.Reference, contentType string, codecs []string) *playlistTrack {
+		if tracksByPath[reference.Path] == nil {
+			tracksByPath[reference.Path] = &playlistTrack{Reference: reference, contentType: contentType, codecs: strings.Join(codecs, ",")}
+			tracks = append(tracks, tracksByPath[reference.Path])
+		}
+		return tracksByPath[reference.Path]
+	}
+	captions := map[string][]hls.Reference{}
+	for _, rendition := range multivariant.Renditions {
+		if group := rendition.GetAttribute("GROUP-ID"); rendition.GetAttribute("TYPE") == "CLOSED-CAPTIONS" {
+			captions[group] = append(captions[group], rendition)
 		}
 	}
 	groups := map[[2]string][]hls.Reference{}
@@ -109,7 +159,7 @@ func listTracks(multivariant *hls.Playlist) (tracks []*playlistTrack) {
 			videoCodecs = append(videoCodecs, audioCodecs...)
 		}
 		if !isAudioOnly {
-			addTrack(variant, "video", videoCodecs)
+			addTrack(variant, "video", videoCodecs).captions = captions[variant.GetAttribute("CLOSED-CAPTIONS")]
 		}
 		for _, audio := range audioGroup {
 			addTrack(audio, "audio", audioCodecs[:min(len(audioCodecs), 1)])
@@ -159,6 +209,24 @@ func (t *playlistTrack) readSegments(text string) error {
 	return nil
 }
 
+// checkInitSegment examines only the bytes in the manifest, so that HasMPD and Render agree.
+func (t *playlistTrack) checkInitSegment(m *manifest.Manifest) error {
+	if start := resolveReference(m, t.init).Body; len(start) > 0 && !mp4.HasSignature(start) {
+		return fmt.Errorf("%w: the init segment of playlist %q is not MP4", ErrNoMPD, t.Path)
+	}
+	return nil
+}
+
+// probeTextStart returns the cue time at which media that starts at mediaMillis begins.
+func (t *playlistTrack) probeTextStart(m *manifest.Manifest, read ResourceReader, mediaMillis uint64) (uint64, error) {
+	resource := resolveReference(m, t.segments[0])
+	header, err := read(resource.SelectRange(0, min(resource.Size(), subtitle.HeaderBytes)))
+	if millis := float64(mediaMillis) - 1000*subtitle.FindTimestampOffset(header); millis > 1000*subtitle.ToleratedShiftSeconds {
+		return uint64(math.Round(millis)), err
+	}
+	return 0, err
+}
+
 // probeStart returns the media time at which t starts, which playlists do not state. It also sets missing codecs.
 func (t *playlistTrack) probeStart(m *manifest.Manifest, read ResourceReader) (millis uint64, err error) {
 	var data string
@@ -172,7 +240,9 @@ func (t *playlistTrack) probeStart(m *manifest.Manifest, read ResourceReader) (m
 	}
 	reader := track.NewReader(strings.NewReader(data), int64(len(data)))
 	movie, err := mp4.Demux(reader)
-	if err != nil {
+	if err != nil && t.codecs != "" { // Players tolerate more than the parser does.
+		return 0, nil
+	} else if err != nil {
 		return 0, fmt.Errorf("%w: the first segment of playlist %q is not valid fragmented MP4", ErrNoMPD, t.Path)
 	}
 	var codecs []string

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -37,7 +38,13 @@ func Render(m *manifest.Manifest, read ResourceReader) ([]byte, error) {
 			sets[key] = t.newAdaptationSet(len(sets))
 			only.AdaptationSets = append(only.AdaptationSets, sets[key])
 		}
-		representation, millis := t.newRepresentation(m, index, startMillis)
+		trackStartMillis := startMillis
+		if t.init.Path == "" && m.Format == manifest.FormatPackage {
+			if trackStartMillis, err = t.probeTextStart(m, read, startMillis); err != nil {
+				return nil, err
+			}
+		}
+		representation, millis := t.newRepresentation(m, index, trackStartMillis)
 		if sets[key].Representations = append(sets[key].Representations, representation); t.contentType != "text" {
 			longestMillis = max(longestMillis, millis)
 		}
@@ -51,18 +58,41 @@ func Render(m *manifest.Manifest, read ResourceReader) ([]byte, error) {
 
 func (t *playlistTrack) newAdaptationSet(id int) *adaptationSet {
 	set := &adaptationSet{ContentType: t.contentType, Language: t.GetAttribute("LANGUAGE"), level: level{ID: strconv.Itoa(id), MIMEType: t.contentType + "/mp4", Label: t.GetAttribute("NAME")}}
-	const roleScheme = "urn:mpeg:dash:role:2011"
+	roles, _ := t.GetRoles()
+	names := roles.ListNames()
 	if t.contentType == "text" {
-		if set.MIMEType, set.Role = "application/mp4", (&descriptor{roleScheme, "subtitle"}); t.init.Path == "" {
+		if set.MIMEType = "application/mp4"; t.init.Path == "" {
 			set.MIMEType = "text/vtt"
 		}
-	} else if t.GetAttribute("DEFAULT") == "YES" {
-		set.Role = &descriptor{roleScheme, "main"}
+		if !roles.HasAny(manifest.RoleCaption | manifest.RoleForced) {
+			names = append(names, "subtitle")
+		}
 	}
+	for _, name := range names {
+		set.Roles = append(set.Roles, descriptor{manifest.RoleScheme, name})
+	}
+	for _, name := range (roles & (manifest.RoleCaption | manifest.RoleDescription | manifest.RoleEnhancedSpeech)).ListNames() {
+		set.Accessibility = append(set.Accessibility, descriptor{manifest.RoleScheme, name})
+	}
+	set.Accessibility = slices.Concat(set.Accessibility, t.describeCaptions(cea608Scheme, "CC", "CC%s=%s"), t.describeCaptions(cea708Scheme, "SERVICE", "%s=lang:%s"))
 	if channels, _, _ := strings.Cut(t.GetAttribute("CHANNELS"), "/"); channels != "" {
-		set.Channels = &descriptor{"urn:mpeg:dash:23003:3:audio_channel_configuration:2011", channels}
+		set.Channels = []descriptor{{channelScheme, channels}}
 	}
 	return set
+}
+
+// describeCaptions lists the channels whose INSTREAM-ID has idPrefix. entryFormat takes the number and the language.
+func (t *playlistTrack) describeCaptions(scheme, idPrefix, entryFormat string) []descriptor {
+	var entries []string
+	for _, rendition := range t.captions {
+		if number, found := strings.CutPrefix(rendition.GetAttribute("INSTREAM-ID"), idPrefix); found {
+			entries = append(entries, fmt.Sprintf(entryFormat, number, cmp.Or(rendition.GetAttribute("LANGUAGE"), "und")))
+		}
+	}
+	if entries == nil {
+		return nil
+	}
+	return []descriptor{{scheme, strings.Join(entries, ";")}}
 }
 
 func (t *playlistTrack) newRepresentation(m *manifest.Manifest, id int, startMillis uint64) (representation level, durationMillis uint64) {
@@ -90,7 +120,7 @@ func (t *playlistTrack) newRepresentation(m *manifest.Manifest, id int, startMil
 		representation.Codecs = t.codecs
 	}
 	switch {
-	case t.init.Path == "" && len(t.segments) == 1:
+	case t.init.Path == "" && len(t.segments) == 1 && startMillis == 0:
 		representation.BaseURLs = []string{hls.EscapePath(t.segments[0].Path)}
 	case t.setTemplate(segments):
 		representation.Template = segments

@@ -11,11 +11,9 @@ import (
 	"strings"
 
 	"github.com/sovira/vodstore/internal/format/hls"
-	"github.com/sovira/vodstore/internal/format/media/mp4"
 )
 
 const (
-	maxIndexBytes    = 1 << 20
 	maxTemplateBytes = 1000
 	// roundingSeconds is how far a period may extend past its last segment.
 	roundingSeconds   = 0.5
@@ -30,15 +28,18 @@ type segmentLister struct {
 	basePath      string
 	periodSeconds float64
 	references    []hls.Reference
-	err           error
+	// absentURI is the first segment that a nominal duration implies and the package lacks.
+	absentURI    string
+	driftSeconds float64
+	err          error
 }
 
-// listReferences takes the levels from the MPD down to the Representation.
-func (p *parser) listReferences(mpdPath string, periodSeconds float64, levels ...*level) ([]hls.Reference, error) {
+// addReferences takes the levels from the MPD down to the Representation.
+func (p *parser) addReferences(r *Representation, mpdPath string, periodSeconds float64, levels ...*level) error {
 	l := segmentLister{parser: p, addressing: addressing{Timescale: 1}, own: levels[len(levels)-1], basePath: mpdPath, periodSeconds: periodSeconds}
 	for _, current := range levels {
 		if err := l.enterLevel(current); err != nil {
-			return nil, err
+			return err
 		}
 	}
 	if l.InitTemplate != "" {
@@ -50,17 +51,23 @@ func (p *parser) listReferences(mpdPath string, periodSeconds float64, levels ..
 	}
 	switch {
 	case l.MediaTemplate != "" || len(l.URLs) > 0:
-		l.addListedSegments()
+		if l.addListedSegments(); l.Timeline == nil {
+			l.checkNominalSegments()
+		}
 	case l.basePath == mpdPath:
-		return nil, errors.New("it has no SegmentTemplate, SegmentList or BaseURL")
-	case l.IndexRange != "" && l.readRange == nil:
+		return errors.New("it has no SegmentTemplate, SegmentList or BaseURL")
+	case l.IndexRange != "" && l.openRange == nil:
 		l.addReference(hls.KindSegment, "", "", periodSeconds)
 	case l.IndexRange != "":
 		l.addIndexedSegments()
 	default: // A player reads the whole file before it plays, as for subtitles.
 		l.addReference(hls.KindInit, "", "", 0)
 	}
-	return l.references, l.err
+	if l.Index != nil {
+		l.addReference(hls.KindInit, l.Index.URL, l.Index.Range, 0)
+	}
+	r.References, r.TimeOffsetSeconds, r.DriftSeconds = l.references, float64(l.TimeOffset)/float64(l.Timescale), l.driftSeconds
+	return l.err
 }
 
 func (l *segmentLister) enterLevel(current *level) (err error) {
@@ -92,6 +99,9 @@ func (a *addressing) inherit(child *addressing) {
 	a.StartNumber, a.EndNumber = cmp.Or(a.StartNumber, parent.StartNumber), cmp.Or(a.EndNumber, parent.EndNumber)
 	a.InitTemplate, a.MediaTemplate = cmp.Or(a.InitTemplate, parent.InitTemplate), cmp.Or(a.MediaTemplate, parent.MediaTemplate)
 	a.IndexRange, a.Initialization = cmp.Or(a.IndexRange, parent.IndexRange), cmp.Or(a.Initialization, parent.Initialization)
+	if a.Index != nil && a.Index.URL == "" {
+		a.IndexRange, a.Index = a.Index.Range, nil
+	}
 	if a.Timeline == nil {
 		a.Timeline = parent.Timeline
 	}
@@ -190,34 +200,17 @@ func (l *segmentLister) addSegment(index, time uint64, seconds float64, isOption
 	}
 	number := uint64(*cmp.Or(l.StartNumber, new(uint32(1)))) + index
 	uri := l.expandTemplate(l.MediaTemplate, number, time)
-	if isOptional && index > 0 {
-		if target, _ := hls.ResolveURI(l.basePath, uri); !l.hasFile(target) || target == l.references[len(l.references)-1].Path {
-			return false
-		}
-	}
 	if l.EndNumber != nil && number > uint64(*l.EndNumber) {
 		return false
 	}
+	if index > 0 && (isOptional || l.Timeline == nil) {
+		if target, _ := hls.ResolveURI(l.basePath, uri); !l.hasFile(target) || isOptional && target == l.references[len(l.references)-1].Path {
+			if !isOptional {
+				l.absentURI = uri
+			}
+			return false
+		}
+	}
 	l.addReference(hls.KindSegment, uri, "", seconds)
 	return true
-}
-
-// addIndexedSegments adds the index of a SegmentBase, and the segments that its sidx box lists.
-func (l *segmentLister) addIndexedSegments() {
-	if l.addReference(hls.KindInit, "", l.IndexRange, 0); l.err != nil {
-		return
-	}
-	reference := l.references[len(l.references)-1]
-	reference.Length = min(reference.Length, maxIndexBytes)
-	var data []byte
-	if data, l.err = l.readRange(reference); l.err != nil {
-		return
-	}
-	subsegments, err := mp4.ParseSegmentIndex(data)
-	if err != nil {
-		l.err = fmt.Errorf("the indexRange of %q: %w", reference.Path, err)
-	}
-	for _, subsegment := range subsegments {
-		l.addReference(hls.KindSegment, "", formatRange(reference.Offset+subsegment.Offset, subsegment.Length), subsegment.Seconds)
-	}
 }

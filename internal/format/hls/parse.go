@@ -24,6 +24,8 @@ type Playlist struct {
 	LacksCodecs bool
 	// References are in playlist order.
 	References []Reference
+	// Renditions has the EXT-X-MEDIA tags, also those without a URI, for their attributes only.
+	Renditions []Reference
 }
 
 // Reference is one URI of a playlist.
@@ -84,7 +86,7 @@ func ParsePlaylist(playlistPath, text string, maxReferences int) (*Playlist, err
 		if err := parser.parseLine(strings.TrimSpace(line)); err != nil {
 			return nil, fmt.Errorf("line %d: %w", lineNumber, err)
 		}
-		if len(parser.References) > maxReferences {
+		if max(len(parser.References), len(parser.Renditions)) > maxReferences {
 			return nil, fmt.Errorf("line %d: %w", lineNumber, ErrTooManyReferences)
 		}
 	}
@@ -128,6 +130,8 @@ func (p *playlistParser) parseLine(line string) error {
 	case tag == "#EXT-X-STREAM-INF":
 		_, hasCodecs := getAttribute(line, "CODECS")
 		p.IsMultivariant, p.LacksCodecs, p.pending = true, p.LacksCodecs || !hasCodecs, &Reference{Kind: KindPlaylist, IsVariant: true, tag: line}
+	case tag == "#EXT-X-MEDIA":
+		p.Renditions = append(p.Renditions, Reference{tag: line})
 	case tag == "#EXT-X-BYTERANGE":
 		p.byteRange = value
 	case tag == "#EXT-X-DISCONTINUITY":

@@ -54,12 +54,14 @@ func RenderLadder(m *manifest.Manifest, getURI func(renditionIndex int) string) 
 }
 
 func appendSubtitles(playlist []byte, m *manifest.Manifest, getURI func(int) string) []byte {
+	defaultIndex := slices.IndexFunc(m.Renditions, func(r manifest.Rendition) bool { return r.IsText && r.Roles.HasAny(manifest.RoleDefault) })
 	var names []string
+	var group []int
 	for index := range m.Renditions {
 		if r := &m.Renditions[index]; r.IsText {
-			names = append(names, chooseDistinctName(r.Name, names))
-			playlist = fmt.Appendf(playlist, "#EXT-X-MEDIA:TYPE=SUBTITLES,GROUP-ID=%q,NAME=\"%s\",LANGUAGE=\"%s\",URI=\"%s\"\n",
-				subtitleGroupID, names[len(names)-1], sanitizeAttribute(cmp.Or(r.Language, undeterminedLanguage)), getURI(index))
+			names, group = append(names, chooseDistinctName(r.Name, names)), append(group, index)
+			playlist = fmt.Appendf(playlist, "#EXT-X-MEDIA:TYPE=SUBTITLES,GROUP-ID=%q,NAME=\"%s\"%s,LANGUAGE=\"%s\",URI=\"%s\"\n", subtitleGroupID, names[len(names)-1],
+				formatSelection(m.Renditions, group, len(group)-1, index == defaultIndex), sanitizeAttribute(cmp.Or(r.Language, undeterminedLanguage)), getURI(index))
 		}
 	}
 	return playlist
@@ -73,13 +75,7 @@ func appendAudioGroups(playlist []byte, m *manifest.Manifest, groups [][]int, ge
 		var names []string
 		for position, index := range group {
 			names = append(names, chooseDistinctName(m.Renditions[index].Name, names))
-			selection := ""
-			if !slices.ContainsFunc(group[:position], func(other int) bool { return m.Renditions[other].Language == m.Renditions[index].Language }) {
-				selection = ",AUTOSELECT=YES"
-			}
-			if groupIndex == 0 && position == 0 {
-				selection += ",DEFAULT=YES"
-			}
+			selection := formatSelection(m.Renditions, group, position, groupIndex == 0 && position == 0)
 			playlist = appendAudioRendition(playlist, &m.Renditions[index], groupIndex, names[position], selection, getURI(index))
 		}
 	}

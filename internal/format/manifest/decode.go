@@ -16,8 +16,8 @@ import (
 func Decode(encoded []byte) (*Manifest, error) {
 	d := decoder{data: encoded}
 	version := d.readNumber("version", math.MaxInt)
-	if d.err == nil && version != plainVersion && version != compactVersion {
-		return nil, fmt.Errorf("decode manifest: format version %d, expected %d or %d", version, plainVersion, compactVersion)
+	if d.err == nil && (version < plainVersion || version > rolesVersion) {
+		return nil, fmt.Errorf("decode manifest: format version %d, expected %d to %d", version, plainVersion, rolesVersion)
 	}
 	m := &Manifest{Format: Format(d.readNumber("format", int(formatCount)-1))}
 	m.HasDependentSegments = d.readNumber("dependent segments flag", 1) == 1
@@ -33,6 +33,9 @@ func Decode(encoded []byte) (*Manifest, error) {
 		return Window{Object: d.readNumber("window object", len(m.Objects)-1), Length: d.readNumber("window length", math.MaxInt32)}
 	})
 	m.Warnings = readList(&d, "warning count", 1, d.readString)
+	if version == rolesVersion {
+		d.readRoles(m)
+	}
 	var parts []Part
 	if m.Format == FormatTitle {
 		parts = readList(&d, "title part count", 2, func() Part { return Part{d.readString(), d.readNumber("title part size", math.MaxInt)} })
@@ -40,7 +43,7 @@ func Decode(encoded []byte) (*Manifest, error) {
 	if m.Format == FormatPackage || m.Format == FormatTitle {
 		m.Package = d.readPackage(version == compactVersion)
 		m.Package.Parts = parts
-	} else if (version == compactVersion) != (m.countTextRenditions() > 0) {
+	} else if version != rolesVersion && (version == compactVersion) != (m.countTextRenditions() > 0) {
 		d.fail("format version %d with %d text renditions", version, m.countTextRenditions())
 	} else if len(m.Renditions) == 0 {
 		d.fail("rendition count is 0")
@@ -160,6 +163,15 @@ func (d *decoder) readRendition() Rendition {
 		return previous
 	})
 	return r
+}
+
+func (d *decoder) readRoles(m *Manifest) {
+	for i := range m.Renditions {
+		m.Renditions[i].Roles = Roles(d.readNumber("roles", math.MaxUint16))
+	}
+	if !m.HasRoles() || m.Format == FormatPackage || m.Format == FormatTitle {
+		d.fail("format version %d for a package or without roles", rolesVersion)
+	}
 }
 
 func (d *decoder) readPackage(isCompact bool) *Package {

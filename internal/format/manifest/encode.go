@@ -14,6 +14,7 @@ import (
 const (
 	plainVersion   = 1
 	compactVersion = 2
+	rolesVersion   = 3
 	// maxDecompressedBytes exceeds what the limits of a package allow.
 	maxDecompressedBytes = 64 << 20
 )
@@ -50,7 +51,12 @@ func Encode(m *Manifest) []byte {
 	}
 	e.putNumbers(len(m.Warnings))
 	e.putStrings(m.Warnings...)
-	if m.countTextRenditions() > 0 {
+	if m.HasRoles() {
+		e.data[0] = rolesVersion
+		for i := range m.Renditions {
+			e.putNumbers(int(m.Renditions[i].Roles))
+		}
+	} else if m.countTextRenditions() > 0 {
 		e.data[0] = compactVersion
 	}
 	if m.Format == FormatTitle {

@@ -62,6 +62,7 @@ type Rendition struct {
 	Codecs         string
 	Language       string // RFC 5646 tag, or empty
 	Name           string // of an audio or text rendition
+	Roles          Roles
 	Video          VideoAttributes
 	Width, Height  int
 	FrameRateMilli int // frames in 1,000 seconds

@@ -31,12 +31,15 @@ func listExamples() []*Manifest {
 			IsCompact: true, InlineObjects: map[int][]byte{0: []byte("init")}, DurationMillis: 6000, SegmentCount: 2,
 			Files: []File{{Path: "a", Kind: KindSegment, Parts: []FilePart{{Slice{2, 5, 20}, 4000, 2000}, {Slice{1, 0, 50}, 0, 4000}}}},
 		}},
+		{Format: FormatMatroska, Objects: objects[:1], Renditions: []Rendition{
+			{Segments: []Segment{{0, 0, 600, 4000}}}, {IsText: true, Roles: RoleForced | RoleEnhancedSpeech, Segments: []Segment{{0, 600, 100, 4000}}},
+		}},
 	}
 }
 
 func TestDecodeInvertsEncode(t *testing.T) {
-	durations := []time.Duration{16 * time.Second, 7 * time.Second, 6 * time.Second, 6 * time.Second}
-	segmentCounts := []int{4, 2, 2, 2}
+	durations := []time.Duration{16 * time.Second, 7 * time.Second, 6 * time.Second, 6 * time.Second, 4 * time.Second}
+	segmentCounts := []int{4, 2, 2, 2, 1}
 	for i, expected := range listExamples() {
 		actual, err := Decode(Encode(expected))
 		require.NoError(t, err)
@@ -50,6 +53,7 @@ func TestDecodeInvertsEncode(t *testing.T) {
 func TestStoredFormatIsStable(t *testing.T) {
 	require.Equal(t, "01010104f80a0100000000000000984300000000000000809f1f0300000000000000bb2d0400000000000000020461766331000000008005e802c0bb0100000000009003020100a01fa01f0100b817c413046f70757302656e0141010701000000020000009003ac020101a01fe807d8360103a846010177", hex.EncodeToString(Encode(listExamples()[1])))
 	require.Equal(t, "01040004f80a0100000000000000984300000000000000809f1f0300000000000000bb2d040000000000000000010380500008234558544d33550af02e02020007762f656d70747903000002096d656469612e6d70340201020100882700a01f0200b817a01fd00f", hex.EncodeToString(Encode(listExamples()[2])))
+	require.Equal(t, "03020001f80a0100000000000000020000000000000000000000000000010000d804a01f00000000020000000000000000000100d80464a01f0000008201", hex.EncodeToString(Encode(listExamples()[4])))
 	compact, _ := hex.DecodeString("02040003085343438f7523d2b75c020000000000000027030000000000000000000028b52ffd000001010000f02e020100016102000204c03e0505d00f01bf3e0000a01f010004696e6974")
 	decoded, err := Decode(compact)
 	require.NoError(t, err)
@@ -76,8 +80,8 @@ func TestDecodeRefusesDamage(t *testing.T) {
 		_, err := Decode(append(encoded, 0))
 		require.ErrorContains(t, err, "trailing")
 	}
-	_, err := Decode([]byte{3})
-	require.ErrorContains(t, err, "format version 3, expected 1 or 2")
+	_, err := Decode([]byte{4})
+	require.ErrorContains(t, err, "format version 4, expected 1 to 3")
 	m := listExamples()[1]
 	m.Renditions[1].Segments[0].Length++
 	_, err = Decode(Encode(m))

@@ -62,6 +62,8 @@ type layout struct {
 	// textTracks are not yet renditions, and newFeature names what v0.4.0 cannot serve. See SelectFormats.
 	textTracks []textTrack
 	newFeature string
+	// hasSettings marks a title with a file at SettingsPath.
+	hasSettings bool
 	// remuxer is set for a file that is served as fragmented MP4.
 	remuxer *remuxer
 	// deferredFraming is set for a transport stream whose other fields the first Emit sets.

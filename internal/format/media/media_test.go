@@ -33,7 +33,7 @@ func openBytes(source []byte) (*Asset, error) {
 func storeAsset(t testing.TB, asset *Asset) *storedVideo {
 	t.Helper()
 	stored := &storedVideo{}
-	require.NoError(t, asset.SelectFormats(true))
+	require.NoError(t, asset.SelectFormats(Formats{HasCompactManifests: true, HasRoles: true}))
 	m, err := asset.Emit(t.Context(), func(object []byte) error {
 		require.NotEmpty(t, object)
 		stored.objects = append(stored.objects, bytes.Clone(object))
@@ -64,6 +64,10 @@ func (s *storedVideo) getResource(t testing.TB, path string) []byte {
 	t.Helper()
 	resource, found := hls.Resolve(s.Manifest, path)
 	require.True(t, found, path)
+	return s.readResource(resource)
+}
+
+func (s *storedVideo) readResource(resource hls.Resource) []byte {
 	body := bytes.Clone(resource.Body)
 	for _, slice := range resource.Slices {
 		body = append(body, s.objects[slice.Object][slice.Offset:][:slice.Length]...)

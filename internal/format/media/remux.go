@@ -52,6 +52,7 @@ func layOutMovie(source io.ReaderAt, size int64, format manifest.Format, demux f
 	for i := range r.tracks {
 		rendition := r.addRendition(&r.tracks[i], &result.objectSizes)
 		if rendition.IsAudioOnly {
+			rendition.Roles = r.tracks[i].Roles &^ manifest.SelectionRoles // The order selects the default.
 			rendition.Name = chooseRenditionName(r.tracks[i].Track, result.template.Renditions)
 		}
 		result.template.Renditions = append(result.template.Renditions, rendition)

@@ -1,6 +1,7 @@
 package media
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/sovira/vodstore/internal/format/media/track"
@@ -36,15 +37,9 @@ func selectTracks(movie *track.Movie, source *track.Reader) ([]*track.Track, err
 		}
 		movie.WarnIfUnserved(t)
 	}
-	getRank := func(t *track.Track) int {
-		if t.Kind == track.Video {
-			return 0
-		} else if !t.IsDisabled {
-			return 1
-		}
-		return 2
-	}
-	slices.SortStableFunc(served, func(x, y *track.Track) int { return getRank(x) - getRank(y) })
+	slices.SortStableFunc(served, func(x, y *track.Track) int {
+		return cmp.Or(compareFlags(y.Kind == track.Video, x.Kind == track.Video), compareFlags(x.IsDisabled, y.IsDisabled), x.Roles.GetRank()-y.Roles.GetRank())
+	})
 	switch {
 	case unservedVideo != nil && (len(served) == 0 || (served[0].Kind != track.Video && !unservedVideo.IsStillImage)):
 		return nil, track.NewUnservedError(track.TranscodeCommand, unservedVideo)
@@ -55,6 +50,9 @@ func selectTracks(movie *track.Movie, source *track.Reader) ([]*track.Track, err
 	}
 	return served, nil
 }
+
+// compareFlags orders false before true.
+func compareFlags(x, y bool) int { return cmp.Compare(track.ConvertFlag(x), track.ConvertFlag(y)) }
 
 // checkSamples refuses samples outside the source, and tables that expand a small file.
 func checkSamples(tracks []*track.Track, size int64) error {

@@ -2,6 +2,7 @@ package media
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/sovira/vodstore/internal/format/manifest"
 	"github.com/sovira/vodstore/internal/format/media/subtitle"
@@ -27,6 +28,12 @@ func removeTextTracks(movie *track.Movie) (removed []*track.Track) {
 			others = append(others, t)
 		}
 	}
+	// Matroska's default flag is set unless a muxer clears it, so it selects nothing if several tracks all have it.
+	if len(removed) > 1 && !slices.ContainsFunc(removed, func(t *track.Track) bool { return !t.Roles.HasAny(manifest.RoleDefault) }) {
+		for _, t := range removed {
+			t.Roles &^= manifest.RoleDefault
+		}
+	}
 	movie.Tracks = others
 	return removed
 }
@@ -34,15 +41,15 @@ func removeTextTracks(movie *track.Movie) (removed []*track.Track) {
 func convertTextTracks(movie *track.Movie, tracks []*track.Track, source *track.Reader, originSeconds float64) (converted []textTrack) {
 	remainingBytes := maxTotalSubtitleBytes
 	for _, t := range tracks {
-		samples := source.Fork()
-		content := subtitle.ConvertTrack(t, samples, originSeconds, min(remainingBytes, subtitle.MaxBytes))
-		if content == nil || samples.Err() != nil {
+		converter := subtitle.Converter{OriginSeconds: originSeconds, RemainingBytes: min(remainingBytes, subtitle.MaxBytes)}
+		if !converter.AddSamples(t, source.Fork()) {
 			t.UnservedReason = "its text is damaged or too large"
 			movie.WarnIfUnserved(t)
 			continue
 		}
+		content := converter.FormatFile()
 		remainingBytes -= len(content)
-		converted = append(converted, textTrack{manifest.Rendition{IsText: true, Language: t.Language, Name: cmp.Or(t.Name, t.Language, "Subtitles")}, content})
+		converted = append(converted, textTrack{manifest.Rendition{IsText: true, Roles: t.Roles, Language: t.Language, Name: cmp.Or(t.Name, t.Language, "Subtitles")}, content})
 	}
 	return converted
 }

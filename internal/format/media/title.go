@@ -18,22 +18,28 @@ const maxTitleFileCount = 200_000
 // titleBuilder packages separate video, audio and subtitle files as one ladder (journal/titles.md).
 type titleBuilder struct {
 	hlspackage.Directory
-	tracks                     []*titleTrack
+	// tracks are the served ones of allTracks, which keeps the order of the parts.
+	tracks, allTracks          []*titleTrack
 	extentsByPart              map[*hlspackage.File]extentVisitor
 	hasDependentSegments       bool
 	sampleCount, subtitleBytes int
 }
 
 // layOutTitle takes the files of the archive, of which parts is a subset.
-func layOutTitle(source io.ReaderAt, files, parts []*hlspackage.File) (layout, error) {
+func layOutTitle(source io.ReaderAt, files, parts []*hlspackage.File) (result layout, err error) {
 	if len(parts) > maxPartCount {
 		return layout{}, fmt.Errorf("%w: the directory has %d media and subtitle files and no playlist, expected at most %d parts of one title", ErrTooLarge, len(parts), maxPartCount)
 	}
 	b := &titleBuilder{extentsByPart: map[*hlspackage.File]extentVisitor{}}
 	var listed []manifest.Part
+	var settings TitleSettings
 	for _, file := range files {
 		if manifest.GetTrackHash(file.Path) != "" {
 			return layout{}, fmt.Errorf("%w: the path %q is in the reserved directory %s", ErrInvalid, file.Path, manifest.TrackDirectory)
+		} else if file.Path == SettingsPath {
+			if settings, err = ReadTitleSettings(io.NewSectionReader(source, file.Offset, file.Size)); err != nil {
+				return layout{}, err
+			}
 		} else if !slices.Contains(parts, file) {
 			b.Files = append(b.Files, file)
 		} else if err := b.addPart(source, file); err != nil {
@@ -46,6 +52,9 @@ func layOutTitle(source io.ReaderAt, files, parts []*hlspackage.File) (layout, e
 		b.Warnings = append(b.Warnings, fmt.Sprintf("%d files, such as %q, are no tracks, so viewers can fetch them only if they are marked public", len(b.Files), b.Files[0].Path))
 	}
 	b.omitRepeatedAudio()
+	if err := b.applySettings(settings); err != nil {
+		return layout{}, err
+	}
 	b.orderTracks()
 	if err := b.checkTracks(); err != nil {
 		return layout{}, err
@@ -62,7 +71,8 @@ func layOutTitle(source io.ReaderAt, files, parts []*hlspackage.File) (layout, e
 	}
 	b.Multivariant = string(hls.RenderLadder(&presentation, func(index int) string { return playlistPaths[index] }))
 	b.NewFeature = "a title from parts"
-	result := layOutDirectory(source, &b.Directory)
+	result = layOutDirectory(source, &b.Directory)
+	result.hasSettings = len(settings.Tracks) > 0
 	result.template.Format, result.template.Package.Parts = manifest.FormatTitle, listed
 	result.visitExtents = func(visit func(extent) error) error { return b.visitExtents(files, result.template.Package, visit) }
 	return result, nil
@@ -74,7 +84,7 @@ func (b *titleBuilder) omitRepeatedAudio() {
 	var served []*titleTrack
 	for _, t := range b.tracks {
 		index := slices.IndexFunc(served, func(other *titleTrack) bool {
-			return t.isMuxedAudio && other.isMuxedAudio && other.Name == t.Name && other.Language == t.Language && other.Codecs == t.Codecs && other.ChannelCount == t.ChannelCount
+			return t.isMuxedAudio && other.isMuxedAudio && other.Name == t.Name && other.Language == t.Language && other.Codecs == t.Codecs && other.ChannelCount == t.ChannelCount && other.Roles == t.Roles
 		})
 		if index < 0 {
 			served = append(served, t)
@@ -82,9 +92,10 @@ func (b *titleBuilder) omitRepeatedAudio() {
 		} else if t.AverageBitrate > served[index].AverageBitrate*5/4 {
 			t, served[index] = served[index], t
 		}
+		t.servedCopy = served[index]
 		b.Warnings = append(b.Warnings, fmt.Sprintf("%q: audio track %q is stored but not served: another rendition has a track of the same name and codec", t.part.Path, t.Name))
 	}
-	b.tracks = served
+	b.tracks, b.allTracks = served, b.tracks
 }
 
 // orderTracks sorts by rank, and the videos by bitrate.
@@ -93,8 +104,10 @@ func (b *titleBuilder) orderTracks() {
 		if x.IsVideo() && y.IsVideo() {
 			return cmp.Compare(x.AverageBitrate, y.AverageBitrate)
 		}
-		// The audio of a video file is the original, so it becomes the default.
-		return cmp.Or(x.GetRank()-y.GetRank(), cmp.Compare(track.ConvertFlag(y.isMuxedAudio), track.ConvertFlag(x.isMuxedAudio)))
+		if x.IsAudioOnly && y.IsAudioOnly { // Unless roles tell otherwise, the audio of a video file is the original and the default.
+			return cmp.Or(compareFlags(x.isNotDefault, y.isNotDefault), x.Roles.GetRank()-y.Roles.GetRank(), compareFlags(y.isMuxedAudio, x.isMuxedAudio))
+		}
+		return x.GetRank() - y.GetRank()
 	})
 }
 

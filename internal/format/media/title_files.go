@@ -10,18 +10,11 @@ import (
 	"github.com/sovira/vodstore/internal/format/media/hlspackage"
 )
 
-// newWholeFile returns a generated file that a player reads whole before it plays.
-func newWholeFile(name string, content []byte) *hlspackage.File {
-	file := hlspackage.NewGeneratedFile(name, content)
-	file.Kind, file.Ranges = hls.KindInit, []hlspackage.Range{{Length: file.Size, Kind: hls.KindInit}}
-	return file
-}
-
 // listTrackFiles returns the init segment and the segments of a track, which are remuxed when they are read.
 func (r *remuxer) listTrackFiles(trackIndex int, rendition *manifest.Rendition) (files []*hlspackage.File) {
 	extension := ".mp3"
 	if rendition.Init.Length > 0 {
-		files, extension = append(files, newWholeFile("init.mp4", r.initSegments[rendition.Init.Offset:][:rendition.Init.Length])), ".m4s"
+		files, extension = append(files, hlspackage.NewWholeFile("init.mp4", r.initSegments[rendition.Init.Offset:][:rendition.Init.Length])), ".m4s"
 	}
 	var startMillis uint32
 	for index, segment := range rendition.Segments {

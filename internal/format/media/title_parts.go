@@ -24,8 +24,11 @@ const maxPartCount = 128
 var (
 	subtitleExtensions = []string{".srt", ".vtt"}
 	partExtensions     = append(strings.Fields(".mp4 .m4v .m4a .mov .mkv .mka .webm"), subtitleExtensions...)
-	// languageSuffixPattern matches the end of "en", "film.pt-BR", "audio_deu", "Film.EN" and "film.en.forced".
-	languageSuffixPattern = regexp.MustCompile(`(?:(?:^|[._-])([a-z]{2}(?:-[A-Za-z0-9]{2,4}|_[A-Z]{2})?|[a-z]{3})|\.([A-Z]{2,3}))(?i:\.(?:forced|sdh|cc|default))*$`)
+	// languageSuffixPattern matches the end of "en", "film.pt-BR", "audio_deu" and "Film.EN".
+	languageSuffixPattern = regexp.MustCompile(`(?:(?:^|[._-])([a-z]{2}(?:-[A-Za-z0-9]{2,4}|_[A-Z]{2})?|[a-z]{3})|\.([A-Z]{2,3}))$`)
+	rolesBySuffix         = map[string]manifest.Roles{
+		".default": manifest.RoleDefault, ".forced": manifest.RoleForced, ".sdh": manifest.RoleCaption, ".cc": manifest.RoleCaption, ".commentary": manifest.RoleCommentary,
+	}
 )
 
 // HasPartExtension reports whether name is that of a media or subtitle file that a title can contain.
@@ -60,6 +63,10 @@ type titleTrack struct {
 	part *hlspackage.File
 	// isMuxedAudio is true for the audio of a part that also has video.
 	isMuxedAudio bool
+	// isNotDefault is set by a setting, and orders audio last.
+	isNotDefault bool
+	// servedCopy is set for omitted audio.
+	servedCopy *titleTrack
 	// files are the init segment, if there is one, and then the segments.
 	files []*hlspackage.File
 }
@@ -95,8 +102,8 @@ func (b *titleBuilder) addPart(source io.ReaderAt, file *hlspackage.File) error 
 	for index, rendition := range movie.template.Renditions {
 		t := &titleTrack{Rendition: rendition, part: file, files: movie.remuxer.listTrackFiles(index, &rendition)}
 		if t.isMuxedAudio = rendition.IsAudioOnly && !movie.template.Renditions[0].IsAudioOnly; rendition.IsAudioOnly && len(movie.template.Renditions) == 1 {
-			name, language := parsePartName(file.Path)
-			t.Name, t.Language = cmp.Or(movie.remuxer.tracks[0].Name, name), cmp.Or(language, t.Language)
+			name, language, roles := parsePartName(file.Path)
+			t.Name, t.Language, t.Roles = cmp.Or(movie.remuxer.tracks[0].Name, name), cmp.Or(language, t.Language), t.Roles|roles
 		}
 		b.tracks = append(b.tracks, t)
 		if b.sampleCount += len(movie.remuxer.tracks[index].Samples); b.sampleCount > 2*track.MaxSampleCount {
@@ -118,8 +125,8 @@ func (b *titleBuilder) addSubtitleFile(source io.ReaderAt, file *hlspackage.File
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
-	name, language := parsePartName(file.Path)
-	return b.addTextTracks(file, textTrack{manifest.Rendition{IsText: true, Name: name, Language: language}, content})
+	name, language, roles := parsePartName(file.Path)
+	return b.addTextTracks(file, textTrack{manifest.Rendition{IsText: true, Name: name, Language: language, Roles: roles}, content})
 }
 
 func (b *titleBuilder) addTextTracks(part *hlspackage.File, tracks ...textTrack) error {
@@ -127,19 +134,23 @@ func (b *titleBuilder) addTextTracks(part *hlspackage.File, tracks ...textTrack)
 		if b.subtitleBytes += len(t.content); b.subtitleBytes > maxTotalSubtitleBytes {
 			return fmt.Errorf("%w: the subtitles have more than %d bytes in all", ErrTooLarge, maxTotalSubtitleBytes)
 		}
-		b.tracks = append(b.tracks, &titleTrack{Rendition: t.Rendition, part: part, files: []*hlspackage.File{newWholeFile("0.vtt", t.content)}})
+		b.tracks = append(b.tracks, &titleTrack{Rendition: t.Rendition, part: part, files: []*hlspackage.File{hlspackage.NewWholeFile("0.vtt", t.content)}})
 	}
 	return nil
 }
 
-// parsePartName returns the file name without its extension, and the language with which that ends, or "".
-func parsePartName(filePath string) (name, language string) {
+// parsePartName returns the file name without its extension, and the language and roles with which that ends, as in film.en.forced.srt.
+func parsePartName(filePath string) (name, language string, roles manifest.Roles) {
 	name = strings.TrimSuffix(path.Base(filePath), path.Ext(filePath))
-	if match := languageSuffixPattern.FindStringSubmatch(name); match != nil {
+	stem := name
+	for suffix := path.Ext(stem); rolesBySuffix[strings.ToLower(suffix)] != 0; suffix = path.Ext(stem) {
+		stem, roles = strings.TrimSuffix(stem, suffix), roles|rolesBySuffix[strings.ToLower(suffix)]
+	}
+	if match := languageSuffixPattern.FindStringSubmatch(stem); match != nil {
 		language = track.NormalizeLanguage(match[1] + match[2])
 	}
 	if len(language) == 3 { // Words such as "sub" and "aac" are codes of rare languages too.
 		language = ""
 	}
-	return name, language
+	return name, language, roles
 }

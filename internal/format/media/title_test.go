@@ -43,7 +43,7 @@ func TestPartNameSetsLanguage(t *testing.T) {
 		"en.srt": "en", "a/film.pt-BR.vtt": "pt-BR", "audio_deu.m4a": "de", "sub.srt": "", "720p.mp4": "",
 		"Film.EN.SRT": "en", "film.en.forced.srt": "en", "film.de.sdh.srt": "de", "film.pt_BR.srt": "pt-BR", "film.AAC.m4a": "",
 	} {
-		_, actual := parsePartName(name)
+		_, actual, _ := parsePartName(name)
 		require.Equal(t, expected, actual, name)
 	}
 }
@@ -66,7 +66,7 @@ func TestNewFormatsWaitForTheUpgrade(t *testing.T) {
 	} {
 		asset, err := openBytes(buildArchive(files))
 		require.NoError(t, err)
-		require.ErrorIs(t, asset.SelectFormats(false), ErrNeedsUpgrade)
-		require.NoError(t, asset.SelectFormats(true))
+		require.ErrorIs(t, asset.SelectFormats(Formats{}), ErrNeedsUpgrade)
+		require.NoError(t, asset.SelectFormats(Formats{HasCompactManifests: true}))
 	}
 }

@@ -17,7 +17,7 @@ import (
 // IssueLink signs a path. A lifetime of 0 is the default of its type.
 func (s *Server) IssueLink(ctx context.Context, placement *video.Placement, linkType api.LinkType, filePath string, lifetime time.Duration) (link api.Link, err error) {
 	// A token's expiry is in whole seconds, so it is rounded up.
-	link.ExpiresAt = time.Now().UTC().Add(cmp.Or(lifetime, s.PlaybackPathLifetime) + time.Second - 1).Truncate(time.Second)
+	link.ExpiresAt = s.Catalog.Now().UTC().Add(cmp.Or(lifetime, s.PlaybackPathLifetime) + time.Second - 1).Truncate(time.Second)
 	switch linkType {
 	case api.LinkHLS:
 		link.Path = s.signPlaybackPathUntil(&placement.Record, link.ExpiresAt)

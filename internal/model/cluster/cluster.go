@@ -33,6 +33,7 @@ const (
 const (
 	ConversionFormatLevel = 1 // converted records and compact manifests
 	ReplicaFormatLevel    = 2 // read replicas
+	TrackRoleFormatLevel  = 2 // manifest version 3 and the settings of titles
 	FormatLevel           = ReplicaFormatLevel
 )
 

@@ -25,6 +25,7 @@ const (
 	maxReferenceCount     = 300_000
 	MaxPlaylistBytes      = 16 << 20
 	maxTotalPlaylistBytes = 64 << 20
+	maxMediaPassCount     = 8
 	maxMultivariantBytes  = 256 << 10
 )
 

@@ -1,30 +1,46 @@
 package hlspackage
 
 import (
-	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"strings"
 
 	"github.com/sovira/vodstore/internal/format/dash"
 	"github.com/sovira/vodstore/internal/format/hls"
-	"github.com/sovira/vodstore/internal/format/manifest"
 	"github.com/sovira/vodstore/internal/format/media/track"
 )
 
 // HasFile implements dash.Files.
 func (v *validator) HasFile(path string) bool { return v.filesByPath[path] != nil }
 
-// ReadRange implements dash.Files.
-func (v *validator) ReadRange(reference hls.Reference) ([]byte, error) {
+// OpenRange implements dash.Files.
+func (v *validator) OpenRange(reference hls.Reference) *track.Reader {
 	file := v.filesByPath[reference.Path]
-	data := make([]byte, max(min(reference.Length, file.Size-reference.Offset), 0))
-	if v.playlistBytes += int64(len(data)); v.playlistBytes > maxTotalPlaylistBytes {
-		return nil, hls.ErrTooManyReferences
+	length := max(min(cmp.Or(reference.Length, file.Size), file.Size-reference.Offset), 0)
+	return track.NewReader(io.NewSectionReader(&v.media, file.Offset+reference.Offset, length), length)
+}
+
+// mediaReader bounds the work for an MPD that lists the same bytes many times. It retains a failure to read the source.
+type mediaReader struct {
+	source         io.ReaderAt
+	remainingBytes int64
+	err            error
+}
+
+func (r *mediaReader) ReadAt(buffer []byte, offset int64) (int, error) {
+	if r.remainingBytes -= int64(len(buffer)); r.remainingBytes < 0 {
+		r.err = newTooLargeError("the MPD lists the same media too many times")
 	}
-	v.sourceErr = track.ReadFull(v.source, data, file.Offset+reference.Offset)
-	return data, v.sourceErr
+	if r.err == nil {
+		r.err = track.ReadFull(r.source, buffer, offset)
+	}
+	if r.err != nil {
+		return 0, r.err
+	}
+	return len(buffer), nil
 }
 
 // findMPD returns the MPD nearest to the root, or nil. One that is deeper than the HLS entry is no entry.
@@ -45,12 +61,17 @@ func (v *validator) addMPD(file *File) error {
 		return err
 	}
 	representations, err := dash.Parse(file.Path, text, v, maxReferenceCount)
-	if v.sourceErr != nil {
-		return v.sourceErr
+	if v.media.err != nil {
+		return v.media.err
 	} else if err != nil {
 		return describeParseError(file, err)
 	}
-	slices.SortStableFunc(representations, func(x, y dash.Representation) int { return x.GetRank() - y.GetRank() })
+	slices.SortStableFunc(representations, func(x, y dash.Representation) int {
+		if x.IsAudioOnly && y.IsAudioOnly {
+			return cmp.Or(x.Roles.GetRank()-y.Roles.GetRank(), len(x.OtherRoles)-len(y.OtherRoles))
+		}
+		return x.GetRank() - y.GetRank()
+	})
 	var endSeconds float64
 	segmentCount := 0
 	for index := range representations {
@@ -77,6 +98,10 @@ func (v *validator) addMPD(file *File) error {
 			return err
 		}
 	}
+	if worst := slices.MaxFunc(representations, func(x, y dash.Representation) int { return cmp.Compare(x.DriftSeconds, y.DriftSeconds) }); worst.DriftSeconds > 0 {
+		v.Warnings = append(v.Warnings, fmt.Sprintf("%q misstates the segment times of representation %.40q by up to %.1f s, so DASH players may stall or end early; package it with a SegmentTimeline, or with a keyframe at every segment boundary",
+			file.Path, worst.ID, worst.DriftSeconds))
+	}
 	if v.Multivariant == "" {
 		v.DurationMillis, v.SegmentCount, v.NewFeature = int(1000*endSeconds+0.5), segmentCount, "a DASH package"
 		v.generatePlaylists(representations, endSeconds)
@@ -93,39 +118,4 @@ func (v *validator) addOptionalMPD(file *File) error {
 		return nil
 	}
 	return err
-}
-
-// generatePlaylists adds HLS playlists for the segments of an MPD, so that HLS players can play it too.
-func (v *validator) generatePlaylists(representations []dash.Representation, seconds float64) {
-	getPath := func(index int) string { return fmt.Sprintf("_hls%d.m3u8", index) }
-	var presentation manifest.Manifest
-	var playlists []*File
-	firstRendition := v.playlistCount - len(representations)
-	for index := range representations {
-		representation := &representations[index]
-		if !representation.HasHLSForm && !representation.IsAudioVisual {
-			continue
-		} else if !representation.HasHLSForm || representation.StartSeconds > 0 || v.HasFile(getPath(len(playlists))) || index == track.MaxTrackCount {
-			playlists = nil
-			break
-		}
-		references := representation.References
-		if representation.IsText && len(references) == 1 {
-			references = []hls.Reference{{Path: references[0].Path, Kind: hls.KindSegment, Seconds: seconds}}
-		}
-		playlist := NewGeneratedFile(getPath(len(playlists)), hls.RenderReferences(references))
-		playlist.Kind, playlist.Rendition = hls.KindPlaylist, firstRendition+index
-		playlists, presentation.Renditions = append(playlists, playlist), append(presentation.Renditions, representation.Rendition)
-	}
-	if len(playlists) == 0 || presentation.Renditions[0].IsText {
-		v.Warnings = append(v.Warnings, "only DASH players can play this package, because it is encrypted, has several periods or is not fragmented MP4")
-		return
-	}
-	presentation.HasDependentSegments = true // An MPD need not promise otherwise.
-	v.Files, v.Multivariant = append(v.Files, playlists...), string(hls.RenderLadder(&presentation, getPath))
-}
-
-// NewGeneratedFile returns a file that is served but is not in the archive.
-func NewGeneratedFile(path string, content []byte) *File {
-	return &File{Path: path, Size: int64(len(content)), Generated: bytes.NewReader(content), Kind: hls.KindOther, isReferenced: true}
 }

@@ -37,17 +37,24 @@ type validator struct {
 	playlistBytes                 int64
 	referenceCount, playlistCount int
 	hasInternalKey                bool
-	sourceErr                     error // of ReadRange
+	media                         mediaReader
+	// mediaStartSeconds is the first decode time of the first variant, if that is fragmented MP4.
+	mediaStartSeconds *float64
 }
 
 // Open validates the files of an archive.
 func Open(source io.ReaderAt, files []*File) (*Directory, error) {
 	v := &validator{Directory: Directory{Files: files}, source: source, filesByPath: make(map[string]*File, len(files))}
+	v.media = mediaReader{source: source, remainingBytes: maxTotalPlaylistBytes}
 	for _, file := range files {
 		v.filesByPath[file.Path] = file
+		v.media.remainingBytes += maxMediaPassCount * file.Size
 	}
 	entry, err := v.addEntries()
-	if err != nil {
+	if err == nil {
+		err = v.checkCompression()
+	}
+	if err = cmp.Or(v.media.err, err); err != nil {
 		return nil, err
 	}
 	if v.hasInternalKey {
@@ -211,6 +218,8 @@ func (v *validator) addMediaPlaylist(file *File) (segments []hls.SegmentSize, er
 	file.Rendition = v.playlistCount
 	if segments, err = v.addRendition(file, playlist.References, 0, playlist.IsIFramesOnly); err == nil && len(segments) == 0 {
 		err = newInvalidError("playlist %q has no segments", file.Path)
+	} else if err == nil {
+		v.checkSubtitleTimes(file, playlist.References)
 	}
 	if file.Rendition == 0 {
 		v.SegmentCount = len(segments)

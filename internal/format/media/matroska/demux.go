@@ -49,7 +49,7 @@ func Demux(reader *track.Reader) (*track.Movie, error) {
 			}
 			segment = current
 		case idTimestampScale:
-			p.tickSeconds = float64(p.readUint(current, 1e6, 1e9)) / 1e9
+			p.readTimestampScale(current)
 		case idTrackEntry:
 			p.readTrackEntry(current)
 		case idAttachments:
@@ -86,6 +86,10 @@ func Demux(reader *track.Reader) (*track.Movie, error) {
 		}
 	}
 	return &p.movie, p.movie.AdaptCommand(p.Err())
+}
+
+func (p *parser) readTimestampScale(e element) {
+	p.tickSeconds = float64(p.readUint(e, 1e6, 1e9)) / 1e9
 }
 
 // blockHeader describes a block whose frame sizes are in laceSizes. state is nil unless its track is served.

@@ -6,7 +6,9 @@ import (
 	"iter"
 	"math"
 	"math/bits"
+	"slices"
 
+	"github.com/sovira/vodstore/internal/format/media/mp4"
 	"github.com/sovira/vodstore/internal/format/media/track"
 )
 
@@ -29,7 +31,15 @@ const (
 	idBitDepth, idAlphaMode, idChapters           = 0x6264, 0x53c0, 0x1043a770
 	idBlockAdditionMapping, idBlockDuration       = 0x41e4, 0x9b
 	idBlockAddIDType, idBlockAddIDExtraData       = 0x41e7, 0x41ed
+	idFlagForced, idFlagCommentary                = 0x55aa, 0x55af
+	idFlagHearingImpaired, idFlagVisualImpaired   = 0x55ab, 0x55ac
+	idFlagTextDescriptions, idDuration            = 0x55ad, 0x4489
+	idCues, idCuePoint, idCueTime                 = 0x1c53bb6b, 0xbb, 0xb3
+	idCueTrackPositions, idCueClusterPosition     = 0xb7, 0xf1
+	idSeekHead, idTags                            = 0x114d9b74, 0x1254c367
 )
+
+var topLevelIDs = []uint64{idHeader, idSegment, idSeekHead, idInfo, idTracks, idChapters, idCluster, idCues, idAttachments, idTags}
 
 // maxElementCount bounds the parse time.
 const maxElementCount = 16 * track.MaxSampleCount
@@ -53,24 +63,52 @@ func (p *parser) readVarint(offset int64) (value uint64, length int) {
 	return p.PeekUint(offset, length) &^ (1 << (7 * length)), length
 }
 
+// readElement returns the element at offset.
+func (p *parser) readElement(offset int64) (e element, isUnknownSize bool) {
+	if p.elementCount++; p.elementCount > maxElementCount {
+		p.Fail(track.NewTooLargeError(track.RemuxCommand, "the file has more than %d elements", maxElementCount))
+	}
+	id, idLength := p.readVarint(offset)
+	size, sizeLength := p.readVarint(offset + int64(idLength))
+	offset += int64(idLength + sizeLength)
+	return element{id: id | 1<<(7*idLength), offset: offset, end: offset + int64(size)}, size == 1<<(7*sizeLength)-1
+}
+
+// findIndexEnd returns the end of an index or of tags whose size, or whose children's sizes, a live encoder left unknown.
+// If they are unfinished too, they end at limit, unless a cluster follows.
+func (p *parser) findIndexEnd(index element, limit int64) int64 {
+	const maxUnfinishedBytes = 4 << 20
+	children := parser{Reader: p.Fork(), elementCount: p.elementCount}
+	offset := index.offset
+	for offset < limit && children.Err() == nil {
+		child, isUnknownSize := children.readElement(offset)
+		if children.Err() == nil && slices.Contains(topLevelIDs, child.id) {
+			return offset
+		}
+		if offset = child.end; isUnknownSize {
+			offset = child.offset
+		}
+	}
+	if isComplete := offset == limit && children.Err() == nil; !isComplete &&
+		(limit-index.offset > maxUnfinishedBytes || bytes.Contains(p.Peek(index.offset, int(max(limit-index.offset, 0))), mp4.EncodeWords(idCluster))) {
+		p.Fail(track.NewInvalidError("the file is damaged: element %#x at offset %d has an unknown size and invalid content", index.id, index.offset))
+	}
+	return max(limit, index.offset)
+}
+
 // listChildren yields the elements in parent. A Segment, Info, Tracks or Cluster is followed by its own
-// children. So is any other child of a Segment whose size is unknown, as in a live recording.
+// children. So are chapters and attachments whose size is unknown, as in a live recording.
 func (p *parser) listChildren(parent element) iter.Seq[element] {
 	return func(yield func(element) bool) {
 		for offset := parent.offset; offset < parent.end && p.Err() == nil; {
-			if p.elementCount++; p.elementCount > maxElementCount {
-				p.Fail(track.NewTooLargeError(track.RemuxCommand, "the file has more than %d elements", maxElementCount))
-			}
-			id, idLength := p.readVarint(offset)
-			size, sizeLength := p.readVarint(offset + int64(idLength))
-			child := element{id: id | 1<<(7*idLength), offset: offset + int64(idLength+sizeLength)}
+			child, isUnknownSize := p.readElement(offset)
 			isFlattened := child.id == idSegment || child.id == idInfo || child.id == idTracks || child.id == idCluster
-			const topLevelIDBytes = 4
-			if isUnknownSize := size == 1<<(7*sizeLength)-1; isUnknownSize && idLength == topLevelIDBytes {
-				size, isFlattened = 0, true
-			}
-			// Demux checks a Segment last, because the remedy for a truncated one depends on its tracks.
-			if child.end = child.offset + int64(size); child.id != idSegment {
+			switch {
+			case isUnknownSize && (child.id == idCues || child.id == idSeekHead || child.id == idTags):
+				child.end = p.findIndexEnd(child, parent.end)
+			case isUnknownSize && slices.Contains(topLevelIDs, child.id):
+				child.end = child.offset
+			case child.id != idSegment: // Demux checks a Segment last, because the remedy for a truncated one depends on its tracks.
 				p.checkEnd(child, parent.end)
 			}
 			if p.Err() != nil || !yield(child) {

@@ -10,6 +10,7 @@ import (
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg4audio"
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/vp9"
 
+	"github.com/sovira/vodstore/internal/format/manifest"
 	"github.com/sovira/vodstore/internal/format/media/mp4"
 	"github.com/sovira/vodstore/internal/format/media/track"
 )
@@ -17,6 +18,13 @@ import (
 const videoTimescale = 90000
 
 var trackKinds = map[int64]track.Kind{1: track.Video, 2: track.Audio, 17: track.Subtitle}
+
+var rolesByFlag = map[track.Kind]map[uint64]manifest.Roles{
+	track.Audio: {idFlagCommentary: manifest.RoleCommentary, idFlagHearingImpaired: manifest.RoleEnhancedSpeech, idFlagVisualImpaired: manifest.RoleDescription},
+	track.Subtitle: {
+		idFlagCommentary: manifest.RoleCommentary, idFlagHearingImpaired: manifest.RoleCaption, idFlagTextDescriptions: manifest.RoleDescription, idFlagForced: manifest.RoleForced,
+	},
+}
 
 func (p *parser) readTrackEntry(entry element) {
 	getUint := func(fallback, maxValue int64, path ...uint64) int64 {
@@ -47,7 +55,14 @@ func (p *parser) readTrackEntry(entry element) {
 		}
 		t.Timescale = uint32(t.SampleRate)
 	case track.Subtitle:
-		t.Timescale = 1000
+		if t.Timescale = 1000; getUint(1, 1, idFlagDefault) == 1 {
+			t.Roles = manifest.RoleDefault
+		}
+	}
+	for id, role := range rolesByFlag[t.Kind] {
+		if getUint(0, 1, id) == 1 {
+			t.Roles |= role
+		}
 	}
 	if t.Kind != track.Data {
 		state.frameDuration = float64(getUint(0, 1e11, idDefaultDuration)) / 1e9 * float64(t.Timescale)

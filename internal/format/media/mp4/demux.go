@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/sovira/vodstore/internal/format/manifest"
 	"github.com/sovira/vodstore/internal/format/media/track"
 )
 
@@ -182,6 +183,13 @@ func (p *parser) readTrack(trak box) {
 	}
 	if name := p.findBox(trak, "udta", "name"); name.exists() {
 		t.Name = string(bytes.TrimRight(p.CopyConfig(name.offset, name.end), "\x00"))
+	}
+
+	for kind := range p.listChildren(p.trimTrailer(p.findBox(trak, "udta"))) {
+		if kind.boxType == "kind" {
+			_, name, _ := strings.Cut(string(p.CopyConfig(kind.offset, kind.end)), manifest.RoleScheme+"\x00")
+			t.Roles |= manifest.ParseRole(strings.TrimRight(name, "\x00"))
+		}
 	}
 
 	if chapters := p.findBox(p.trimTrailer(p.findBox(trak, "tref")), "chap"); chapters.exists() {

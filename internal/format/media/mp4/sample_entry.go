@@ -5,8 +5,12 @@ import (
 	"encoding/binary"
 	"math"
 
+	"github.com/sovira/vodstore/internal/format/manifest"
 	"github.com/sovira/vodstore/internal/format/media/track"
 )
+
+// The display flags of a tx3g sample entry.
+const displayFlagsOffset, allSamplesForced = 8, 1 << 31
 
 // readSampleDescription sets the codec fields of t from an stsd box.
 func (p *parser) readSampleDescription(t *track.Track, description box) {
@@ -31,6 +35,8 @@ func (p *parser) readSampleDescription(t *track.Track, description box) {
 	switch {
 	case t.Codec == "encv" || t.Codec == "enca" || t.Codec == "drms" || t.Codec == "drmi":
 		t.UnservedReason = track.EncryptedReason
+	case t.Codec == "tx3g" && first.end-first.offset >= displayFlagsOffset+4 && p.PeekUint(first.offset+displayFlagsOffset, 4)&allSamplesForced != 0:
+		t.Roles |= manifest.RoleForced
 	case track.ConfigBoxTypes[t.Codec] == "":
 	case t.Kind == track.Video:
 		p.readVideoEntry(t, first)

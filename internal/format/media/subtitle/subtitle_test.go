@@ -39,12 +39,44 @@ func TestSRTVariantsGiveTheSameCues(t *testing.T) {
 	require.ErrorContains(t, err, "byte order mark")
 }
 
+func TestCuesAreSortedAndCountFromTheStartOfTheVideo(t *testing.T) {
+	const first, second = "\n00:00:02.000 --> 00:00:03.000\na\n", "\n00:00:12.000 --> 00:00:13.000\nb\n"
+	const mapped = "WEBVTT\nX-TIMESTAMP-MAP=MPEGTS:900000,LOCAL:00:00:00.000\n"
+	for name, source := range map[string]string{
+		"unsorted SRT":          strings.ReplaceAll("1"+second+"\n2"+first, ".", ","),
+		"unsorted WebVTT":       header + second + first,
+		"timestamp map":         mapped + first + second,
+		"local origin":          "WEBVTT\nX-TIMESTAMP-MAP=LOCAL:01:00:00.000,MPEGTS:0\n" + strings.ReplaceAll(first+second, "00:00:", "01:00:"),
+		"concatenated segments": mapped + first + "\n" + mapped + first + second,
+		"commas":                header + strings.ReplaceAll(first+second, ".", ","),
+		"no blank lines":        strings.ReplaceAll(header+first+second, "\n\n", "\n"),
+	} {
+		actual, err := ConvertFile([]byte(source))
+		require.NoError(t, err, name)
+		require.Equal(t, header+first+second, string(actual), name)
+	}
+	_, err := ConvertFile([]byte(header + "\n00:02.000 -> 00:03.000\na\n"))
+	require.ErrorContains(t, err, "line 3")
+}
+
+func TestWebVTTKeepsStylesAndSettings(t *testing.T) {
+	const body = "\nSTYLE\n::cue(#one) { color: red }\n\none\n00:00:02.000 --> 00:00:03.000 line:0 align:start\n<v Ann>a <00:00:02.500>b\n"
+	for source, expected := range map[string]string{
+		"WEBVTT - title\n\nNOTE a comment\n" + body:                  "WEBVTT - title\n\nNOTE a comment\n" + body,
+		header + "X-TIMESTAMP-MAP=MPEGTS:1,LOCAL:00:00.000\n" + body: header + body,
+	} {
+		actual, err := ConvertFile([]byte(source))
+		require.NoError(t, err)
+		require.Equal(t, expected, string(actual))
+	}
+}
+
 func FuzzSampleBecomesOneCue(f *testing.F) {
 	f.Add([]byte(sampleSRT))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		_, _ = ConvertFile(data)
 		for _, codec := range []string{"tx3g", "S_TEXT/UTF8", "S_TEXT/ASS", "S_TEXT/WEBVTT", "D_WEBVTT/SUBTITLES"} {
-			cue := string(appendCue(nil, 0, 1, decodeSample(codec, data)))
+			cue := string(appendCue(nil, cue{endSeconds: 1, settings: string(data), payload: decodeSample(codec, data)}))
 			require.LessOrEqual(t, strings.Count(cue, "-->"), 1)
 			require.NotContains(t, cue, "\n\n")
 		}

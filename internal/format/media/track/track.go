@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/sovira/vodstore/internal/format/manifest"
 )
 
 // The limits that bound the memory and time of ingest.
@@ -29,7 +31,7 @@ const (
 )
 
 // textCodecs are the subtitle codecs that are served as WebVTT.
-var textCodecs = []string{"tx3g", "S_TEXT/UTF8", "S_TEXT/ASS", "S_TEXT/SSA", "S_TEXT/WEBVTT", "D_WEBVTT/SUBTITLES", "D_WEBVTT/CAPTIONS"}
+var textCodecs = []string{"tx3g", "wvtt", "S_TEXT/UTF8", "S_TEXT/ASS", "S_TEXT/SSA", "S_TEXT/WEBVTT", "D_WEBVTT/SUBTITLES", "D_WEBVTT/CAPTIONS"}
 
 // Origin tells where the bytes of a Sample come from.
 type Origin uint8
@@ -63,6 +65,12 @@ type Sample struct {
 	Origin            Origin
 }
 
+// Subsegment is a range of a file that its index lists.
+type Subsegment struct {
+	Offset, Length int64
+	Seconds        float64
+}
+
 // Track is one elementary stream.
 type Track struct {
 	Number int // the container's identifier
@@ -75,6 +83,7 @@ type Track struct {
 	// IsStillImage marks an unserved video track of one picture, such as cover art.
 	IsStillImage   bool
 	Language, Name string
+	Roles          manifest.Roles
 
 	// Config is the payload of the codec's configuration box (ConfigBoxTypes).
 	Config []byte
@@ -192,7 +201,7 @@ func (m *Movie) AddTrack(t *Track) error {
 	}
 	switch _, hasUnits := t.GetSyntax(); {
 	case t.Kind == Subtitle && !slices.Contains(textCodecs, t.Codec):
-		t.UnservedReason = "only tx3g subtitles, and SRT, ASS and WebVTT in Matroska, are served"
+		t.UnservedReason = "only tx3g, SRT, ASS and WebVTT subtitles are served"
 	case t.Kind == Data:
 		t.UnservedReason = "only video, audio and subtitle tracks are served"
 	case !t.IsServed() || t.Kind == Subtitle:
@@ -224,5 +233,13 @@ func (m *Movie) ReserveSamples(t *Track, count int) error {
 func (m *Movie) AllocateSamples() {
 	for _, t := range m.Tracks {
 		t.Samples = make([]Sample, 0, t.reservedCount)
+	}
+}
+
+// ClearSamples empties the sample lists and undoes ReserveSamples.
+func (m *Movie) ClearSamples() {
+	m.sampleCount = 0
+	for _, t := range m.Tracks {
+		t.Samples, t.reservedCount = t.Samples[:0], 0
 	}
 }

@@ -1,0 +1,140 @@
+package hlspackage
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"github.com/sovira/vodstore/internal/format/dash"
+	"github.com/sovira/vodstore/internal/format/hls"
+	"github.com/sovira/vodstore/internal/format/manifest"
+	"github.com/sovira/vodstore/internal/format/media/mp4"
+	"github.com/sovira/vodstore/internal/format/media/subtitle"
+	"github.com/sovira/vodstore/internal/format/media/track"
+)
+
+// NewGeneratedFile returns a file that is served but is not in the archive.
+func NewGeneratedFile(path string, content []byte) *File {
+	return &File{Path: path, Size: int64(len(content)), Generated: bytes.NewReader(content), Kind: hls.KindOther, isReferenced: true}
+}
+
+// NewWholeFile returns a generated file that a player reads whole before it plays.
+func NewWholeFile(path string, content []byte) *File {
+	file := NewGeneratedFile(path, content)
+	file.Kind, file.Ranges = hls.KindInit, []Range{{Length: file.Size, Kind: hls.KindInit}}
+	return file
+}
+
+// ladder is the HLS form of an MPD.
+type ladder struct {
+	renditions []manifest.Rendition
+	files      []*File
+	warnings   []string
+	// startSeconds is the media time at which the first rendition starts.
+	startSeconds float64
+}
+
+func formatPlaylistPath(index int) string { return fmt.Sprintf("_hls%d.m3u8", index) }
+
+// generatePlaylists adds HLS playlists for the segments of an MPD, so that HLS players can play it too.
+func (v *validator) generatePlaylists(representations []dash.Representation, seconds float64) {
+	var l ladder
+	firstRendition := v.playlistCount - len(representations)
+	hasMainVideo := slices.ContainsFunc(representations, func(r dash.Representation) bool { return r.IsVideo() && !r.IsPreview && !isAlternative(&r) })
+	for index := range representations {
+		r := &representations[index]
+		reason := explainOmission(r, hasMainVideo)
+		if reason == "" {
+			reason = v.addToLadder(&l, r, firstRendition+index, seconds)
+		}
+		if reason != "" {
+			l.warnings = append(l.warnings, fmt.Sprintf("representation %.40q (%q) is served only as DASH, because %s", r.ID, r.Name, reason))
+		} else if slices.ContainsFunc(r.OtherRoles, func(role string) bool { return role != "alternate" }) {
+			l.warnings = append(l.warnings, fmt.Sprintf("the HLS playlists cannot express the roles %.40q of representation %.40q", r.OtherRoles[:min(len(r.OtherRoles), 8)], r.ID))
+		}
+	}
+	// Without any video, or without any audio, an HLS player would not show the title.
+	if slices.ContainsFunc(representations, func(r dash.Representation) bool {
+		return !r.IsPreview && !r.IsText && (r.IsEncrypted || r.StartSeconds > 0 || !slices.ContainsFunc(l.renditions, func(kept manifest.Rendition) bool { return kept.GetRank() == r.GetRank() }))
+	}) || len(l.renditions) == 0 || l.renditions[0].IsText || slices.ContainsFunc(l.files, func(file *File) bool { return v.HasFile(file.Path) }) {
+		v.Warnings = append(v.Warnings, "only DASH players can play this package, because it is encrypted, has several periods or is not fragmented MP4")
+		return
+	}
+	presentation := manifest.Manifest{Renditions: l.renditions, HasDependentSegments: true} // An MPD need not promise otherwise.
+	v.Files, v.Multivariant = append(v.Files, l.files...), string(hls.RenderLadder(&presentation, formatPlaylistPath))
+	v.Warnings = append(v.Warnings, l.warnings[:min(len(l.warnings), track.MaxTrackCount)]...)
+}
+
+func isAlternative(r *dash.Representation) bool {
+	return !r.Roles.HasAny(manifest.RoleDefault) && (r.Roles != 0 || r.OtherRoles != nil)
+}
+
+func isSegment(reference hls.Reference) bool { return reference.Kind == hls.KindSegment }
+
+// explainOmission returns "" for a representation that HLS can carry.
+func explainOmission(r *dash.Representation, hasMainVideo bool) string {
+	switch {
+	case r.IsPreview:
+		return "it has thumbnails or trick mode frames"
+	case r.IsText && r.MIMEType != "text/vtt" && r.Codecs != "wvtt":
+		return "its subtitles are not WebVTT"
+	case r.IsText:
+	case r.MIMEType != "video/mp4" && r.MIMEType != "audio/mp4" || !slices.ContainsFunc(r.References, isSegment):
+		return "it is not fragmented MP4 with a list of segments"
+	case r.IsVideo() && hasMainVideo && isAlternative(r):
+		return "HLS players would switch between this video and the main one"
+	}
+	return ""
+}
+
+// addToLadder returns the reason if it omits r.
+func (v *validator) addToLadder(l *ladder, r *dash.Representation, rendition int, seconds float64) string {
+	if len(l.renditions) == track.MaxTrackCount {
+		return fmt.Sprintf("HLS gets at most %d renditions", track.MaxTrackCount)
+	}
+	var files []*File
+	references := r.References
+	if r.IsText {
+		content := v.mergeSubtitles(r)
+		if content == nil {
+			return "its subtitles are damaged or too large"
+		}
+		files = append(files, NewWholeFile(fmt.Sprintf("_hls%d.vtt", len(l.renditions)), subtitle.AddTimestampMap(content, l.startSeconds)))
+		references = []hls.Reference{{Path: files[0].Path, Kind: hls.KindSegment, Seconds: seconds}}
+	} else if len(l.renditions) == 0 {
+		l.startSeconds = r.TimeOffsetSeconds
+	}
+	playlist := NewGeneratedFile(formatPlaylistPath(len(l.renditions)), hls.RenderReferences(references))
+	playlist.Kind = hls.KindPlaylist
+	for _, file := range append(files, playlist) {
+		file.Rendition, l.files = rendition, append(l.files, file)
+	}
+	l.renditions = append(l.renditions, r.Rendition)
+	return ""
+}
+
+// mergeSubtitles returns one WebVTT file whose times count from the start of the period, or nil. HLS has no WebVTT in MP4.
+func (v *validator) mergeSubtitles(r *dash.Representation) (content []byte) {
+	converter := subtitle.Converter{OriginSeconds: r.TimeOffsetSeconds, RemainingBytes: int(min(subtitle.MaxBytes, maxTotalPlaylistBytes-v.playlistBytes))}
+	var segments *mp4.SegmentParser
+	for _, reference := range r.References {
+		source := v.OpenRange(reference)
+		if r.MIMEType == "text/vtt" {
+			if !converter.AddFile(source) {
+				return nil
+			}
+			continue
+		}
+		if segments == nil {
+			segments = mp4.NewSegmentParser(source)
+		}
+		if isSegment(reference) || len(r.References) == 1 {
+			if t := segments.ReadSegment(source); t == nil || t.Codec != "wvtt" || !converter.AddSamples(t, source) {
+				return nil
+			}
+		}
+	}
+	content = converter.FormatFile()
+	v.playlistBytes += int64(len(content))
+	return content
+}

@@ -1,0 +1,83 @@
+package subtitle
+
+import (
+	"encoding/binary"
+	"strings"
+
+	"github.com/sovira/vodstore/internal/format/media/mp4"
+	"github.com/sovira/vodstore/internal/format/media/track"
+)
+
+// timingLineBytes is the least that a cue adds to a WebVTT file.
+const timingLineBytes = 32
+
+var assReplacer = strings.NewReplacer(`\N`, "\n", `\n`, " ", `\h`, "\u00a0")
+
+// Converter makes one WebVTT file of the samples or segments of a text track.
+type Converter struct {
+	// OriginSeconds is the time of the track that becomes 0.
+	OriginSeconds float64
+	// RemainingBytes limits the samples.
+	RemainingBytes int
+
+	document
+}
+
+// AddSamples reports false if the samples of t are unreadable or exceed RemainingBytes.
+func (c *Converter) AddSamples(t *track.Track, source *track.Reader) bool {
+	time := t.StartTime
+	for _, sample := range t.Samples {
+		if c.RemainingBytes -= int(sample.Size); c.RemainingBytes < 0 {
+			break
+		}
+		start := t.ToSeconds(time+int64(sample.CompositionOffset)) - c.OriginSeconds
+		addCue := func(settings, payload string) {
+			c.cues = append(c.cues, cue{startSeconds: start, endSeconds: start + t.ToSeconds(int64(sample.Duration)), settings: settings, payload: payload})
+			c.RemainingBytes -= timingLineBytes + max(len(payload)-int(sample.Size), 0)
+		}
+		if data := source.Peek(sample.Offset, int(sample.Size)); t.Codec != "wvtt" {
+			addCue("", decodeSample(t.Codec, data))
+		} else {
+			for settings, payload := range mp4.ListCues(data) {
+				addCue(settings, newlineReplacer.Replace(payload))
+			}
+		}
+		time += int64(sample.Duration)
+	}
+	return c.RemainingBytes >= 0 && source.Err() == nil
+}
+
+// AddFile is AddSamples for a WebVTT file or segment. Like a DASH player, it ignores X-TIMESTAMP-MAP.
+func (c *Converter) AddFile(source *track.Reader) bool {
+	if source.Size() > int64(c.RemainingBytes) {
+		return false
+	}
+	c.RemainingBytes -= int(source.Size())
+	c.addText(decodeText(source.Peek(0, int(source.Size()))))
+	return source.Err() == nil
+}
+
+// FormatFile returns the WebVTT file.
+func (c *Converter) FormatFile() []byte { return formatCues(c.preamble.String(), c.cues) }
+
+// decodeSample returns the payload of a cue.
+func decodeSample(codec string, data []byte) string {
+	getLastField := func(separator string, count int) string {
+		fields := strings.SplitN(decodeText(data), separator, count)
+		return fields[len(fields)-1]
+	}
+	switch codec {
+	case "tx3g":
+		if len(data) < 2 {
+			return ""
+		}
+		data = data[2:min(len(data), 2+int(binary.BigEndian.Uint16(data)))]
+	case "S_TEXT/ASS", "S_TEXT/SSA":
+		return escapeText(assReplacer.Replace(getLastField(",", 9)))
+	case "S_TEXT/WEBVTT":
+		return decodeText(data)
+	case "D_WEBVTT/SUBTITLES", "D_WEBVTT/CAPTIONS":
+		return getLastField("\n", 3) // It follows the identifier and the settings.
+	}
+	return escapeText(decodeText(data))
+}
