@@ -15,9 +15,9 @@ import (
 )
 
 const (
-	// responseTimeout ends the wait for an owner that answers heartbeats, but may be cut off from the
-	// storage nodes. It exceeds nearly all reads from saturated disks, and precedes a player's timeout of 10 s.
-	responseTimeout = 7 * time.Second
+	// responseTimeout exceeds the 75 s within which an owner ends a request itself. Reading again
+	// what saturated disks are late with would only add to their load.
+	responseTimeout = 80 * time.Second
 	// livenessInterval separates the checks of an owner after the first, while a request waits for it.
 	livenessInterval = 1500 * time.Millisecond
 	// The owner has a body in memory, so it must arrive within transferTimeout plus its time at minTransferRate.

@@ -1,9 +1,11 @@
 package takedown
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -22,7 +24,13 @@ func TestMonitorClosesExactlyTheRemovedVersions(t *testing.T) {
 				open = append(open, record.Reference())
 			}
 			monitor := NewMonitor(store, slices.Values(open[1:]), func(reference video.Reference) { closed = append(closed, reference) })
+			cancelled, cancel := context.WithCancel(ctx)
+			cancel()
+			monitor.polledAt.Store(0, time.Now().Add(-maxPollAge))
+			monitor.pollShard(cancelled, 0, 0)
+			require.False(t, monitor.IsCurrent("clip-0"))
 			revision := monitor.pollShard(ctx, 0, 0)
+			require.True(t, monitor.IsCurrent("clip-0"))
 			require.False(t, monitor.IsRemoved(ctx, open[0]))
 
 			deleted := open[:100] // more than the log has keys
