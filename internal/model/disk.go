@@ -31,6 +31,15 @@ func (d Disk) ComputeTime(operationCount, byteCount float64) float64 {
 	return operationCount*d.Positioning.Mean() + byteCount*d.SecondsPerByte
 }
 
+// ScaleTimes returns the model of a disk whose operations take factor times as long.
+func (d Disk) ScaleTimes(factor float64) Disk {
+	d.Positioning.Shift *= factor
+	d.Positioning.ExpMean *= factor
+	d.Positioning.Hiccup *= factor
+	d.SecondsPerByte *= factor
+	return d
+}
+
 // ComputeService returns a time with the mean of a whole operation, and a moment generating function
 // that is nowhere lower. The stall bounds and the prices therefore apply to it (journal/physical-disks.md).
 // Its Shift is negative if the sizes are very unequal.

@@ -28,6 +28,7 @@ type device struct {
 	// operationLimiter and byteLimiter apply the rate limits of an injection.
 	operationLimiter, byteLimiter rateLimiter
 	concurrency                   *concurrencyDetector // nil if the channel count is configured
+	rateLimit                     rateLimitDetector
 	measurement
 }
 
@@ -65,6 +66,7 @@ func (d *device) dispatch(now time.Duration) *Operation {
 		class = d.selectClass()
 	}
 	if len(d.waiting[class]) == 0 {
+		d.rateLimit.endBacklog(d.fitted, now)
 		return nil
 	}
 	operation := d.waiting[class][0]
@@ -78,6 +80,9 @@ func (d *device) dispatch(now time.Duration) *Operation {
 	}
 	d.remove(operation)
 	d.running, d.position = append(d.running, operation), operation.position
+	if len(d.running) == d.channels {
+		d.rateLimit.beginBacklog(now)
+	}
 	return operation
 }
 

@@ -1,6 +1,7 @@
 package diskqueue
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -18,6 +19,10 @@ const (
 	transferFactor  = 4
 	maxTransferTime = 100 * time.Millisecond
 
+	// Until a disk's transfer rate is fitted, it is taken as unfittedRateFactor times the highest one seen.
+	// Operations then grow, each by a constant factor, until their times depend on their sizes.
+	unfittedRateFactor = 5
+
 	never = time.Duration(math.MaxInt64)
 )
 
@@ -27,7 +32,7 @@ type DiskFeedback struct {
 	// Backlog the same for one that follows all waiting foreground operations.
 	Wait, Backlog time.Duration
 	// An operation of b bytes takes Positioning + b*SecondsPerByte on average, with hiccups.
-	// SecondsPerByte is 0 until operations of different sizes have been measured.
+	// SecondsPerByte is 0 until an operation has been measured.
 	Positioning    time.Duration
 	SecondsPerByte float64
 }
@@ -93,7 +98,8 @@ func (q *Queue) GetDiskFeedback(file File, deadline time.Time) DiskFeedback {
 	now := q.getTime()
 	return DiskFeedback{
 		Wait: device.estimateWait(now, q.convertDeadline(deadline, now)), Backlog: device.estimateWait(now, never),
-		Positioning: device.positioning, SecondsPerByte: device.fitted.SecondsPerByte,
+		Positioning:    device.rateLimit.correctPositioning(device.positioning, device.estimateTime(1, int(device.foregroundSizes.mean))),
+		SecondsPerByte: cmp.Or(device.fitted.SecondsPerByte, device.secondsPerByteBound/unfittedRateFactor),
 	}
 }
 
@@ -149,12 +155,9 @@ func (q *Queue) GetSequentialBytes(file File) int {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	device, _ := q.locate(file)
-	if device.allSizes.mean == 0 {
-		return 0
-	}
-	positioning, secondsPerByte := device.estimateTime(1, 0), device.fitted.SecondsPerByte
+	positioning, secondsPerByte := device.estimateTime(1, 0), cmp.Or(device.fitted.SecondsPerByte, device.secondsPerByteBound)
 	if secondsPerByte == 0 {
-		secondsPerByte = positioning.Seconds() / device.allSizes.mean // an upper bound
+		return 0
 	}
 	transferTime := min(transferFactor*positioning, max(transferFactor/2*positioning, maxTransferTime))
 	return int(min(transferTime.Seconds()/secondsPerByte, math.MaxInt32))

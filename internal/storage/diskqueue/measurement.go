@@ -1,6 +1,7 @@
 package diskqueue
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -77,14 +78,21 @@ func (a *movingAverage) addValue(value float64) {
 // measurement is what a device knows about its own speed and load.
 type measurement struct {
 	estimator model.Estimator
-	fitted    model.Disk
+	// fitted is the model in use: that of estimator, or with isRateLimited the sustained one.
+	fitted        model.Disk
+	isRateLimited bool
+	lastEndedAt   time.Duration
 	// positioning is the fitted mean, or the mean time of all operations before the first fit.
 	positioning               time.Duration
 	allSizes, foregroundSizes movingAverage
+	// secondsPerByteBound is the lowest time per byte of any operation, or 0. The transfer is no slower.
+	secondsPerByteBound float64
 	// foregroundTime is that of completed operations. measuredTime is its value at the latest
 	// Measure, with the elapsed time of running operations.
 	foregroundTime, measuredTime time.Duration
-	utilization                  float64
+	// limitedTime is what the foreground operations since then would have taken at a rate limit.
+	limitedTime time.Duration
+	utilization float64
 }
 
 // recordOperation requires the mutex.
@@ -95,10 +103,15 @@ func (q *Queue) recordOperation(c *channel, endedAt time.Duration) {
 	if operation.Class == Foreground {
 		device.foregroundTime += endedAt - startedAt
 	}
+	idleTime := startedAt - device.lastEndedAt
+	device.lastEndedAt = endedAt
 	for _, sample := range c.samples {
 		q.totals.Operations[operation.Class]++
 		if !operation.Access.IsWrite {
 			q.totals.ReadBytes += uint64(sample.bytes)
+		}
+		if operation.Class == Foreground && device.isRateLimited {
+			device.limitedTime += device.estimateTime(1, sample.bytes)
 		}
 		if !sample.isFitted {
 			continue
@@ -107,9 +120,13 @@ func (q *Queue) recordOperation(c *channel, endedAt time.Duration) {
 			sample.bytes = 0 // The sizes of single blocks are not known.
 		}
 		device.estimator.Add(startedAt, sample.time, sample.bytes)
-		startedAt += sample.time
+		device.rateLimit.addSample(sample, operation.Class, idleTime)
+		startedAt, idleTime = startedAt+sample.time, 0
 		if device.concurrency != nil {
 			device.concurrency.addRead(c.runningCount, sample.time)
+		}
+		if ratio := sample.time.Seconds() / float64(sample.bytes); sample.bytes > 0 {
+			device.secondsPerByteBound = min(cmp.Or(device.secondsPerByteBound, ratio), ratio)
 		}
 		device.allSizes.addValue(float64(sample.bytes))
 		if operation.Class == Foreground {
@@ -167,12 +184,20 @@ func (d *device) measure(now time.Duration, interval smoother) {
 			busyTime += now - operation.startedAt
 		}
 	}
-	interval.updateRate(&d.utilization, (busyTime-d.measuredTime).Seconds()/float64(d.channels))
-	d.utilization, d.measuredTime = max(0, min(1, d.utilization)), busyTime
+	interval.updateRate(&d.utilization, max(busyTime-d.measuredTime, d.limitedTime).Seconds()/float64(d.channels))
+	d.utilization, d.measuredTime, d.limitedTime = max(0, min(1, d.utilization)), busyTime, 0
 	if d.concurrency != nil {
 		d.channels = d.concurrency.selectChannels()
 	}
-	if d.fitted = d.estimator.Fit(d.channels); d.fitted.Positioning.IsMeasured() {
+	d.fitted = d.estimator.Fit(d.channels)
+	d.rateLimit.measureOperationRate(now)
+	if d.isRateLimited = d.rateLimit.isLimited(d.fitted, now); d.isRateLimited {
+		if d.concurrency != nil {
+			d.channels = 1 // Further operations would wait for tokens, where no deadline applies.
+		}
+		d.fitted = d.rateLimit.sustained.ScaleTimes(float64(d.channels))
+	}
+	if d.fitted.Positioning.IsMeasured() {
 		d.positioning = convertToDuration(d.fitted.Positioning.Mean())
 	}
 }
