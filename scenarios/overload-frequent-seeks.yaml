@@ -5,3 +5,4 @@ behavior_changes:
   - {at: 150s, seek_interval: 1m}
 windows:
   - {name: changed, at: 150s, duration: 4m}
+limits: {stall_ratio: 0.01}

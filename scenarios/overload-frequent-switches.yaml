@@ -6,3 +6,4 @@ catalog:
   ladder: {audio_mbps: 0.128, switch_interval: 2m}
 behavior_changes:
   - {at: 150s, switch_interval: 20s}
+limits: {stall_ratio: 0.01}

@@ -18,5 +18,5 @@ load_changes:
   - {at: 0s, factor: 3460}
 faults:
   - {name: paused, at: 90s, action: pause, target: one-per-set}
-limits: {admitted_only: true}
+limits: {admitted_only: true, stall_ratio: 0.003}
 efficiency_window: paused

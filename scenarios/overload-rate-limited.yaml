@@ -11,5 +11,5 @@ load_changes:
   - {at: 0s, factor: 4}
 faults:
   - {name: paused, at: 3m, action: pause, target: one-per-set}
-limits: {admitted_only: true}
+limits: {admitted_only: true, stall_ratio: 0.01}
 efficiency_window: paused

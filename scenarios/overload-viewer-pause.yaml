@@ -2,3 +2,4 @@
 extends: overload-hard-disk.yaml
 behavior_changes:
   - {at: 5m, pause_share: 0.3, pause: 90s, spread: 10s}
+limits: {stall_ratio: 0.01}

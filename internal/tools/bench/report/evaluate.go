@@ -20,6 +20,12 @@ const (
 	// maxDeficitGrowth fails a load that buffers hide for the length of a short run. It is in
 	// seconds of buffer lost per second. See journal/benchmark-method.md.
 	maxDeficitGrowth = 0.02
+	// maxBufferLoss, in seconds, limits the same loss in a long run.
+	maxBufferLoss = 4
+	// The failed starts of the warm-up may number maxLostShare of the audience. Most would have left by its end.
+	maxLostShare = 0.05
+	// maxNeedlessShare of the starts may be refused while the disks are under idleUtilization.
+	maxNeedlessShare, idleUtilization = 0.01, 0.5
 )
 
 // Summary holds a window's figures. A delay of -1 means refused or not completed.
@@ -87,8 +93,13 @@ func (w *Window) evaluate(r *Report) {
 		failIf(startup > limit, "p99 startup %s > %v (%d of %d late)", formatDelay(startup), limit, counts.Startup.CountAbove(limit), summary.Starts)
 		failIf(seek > limit, "p99 seek %s > %v (%d of %d late)", formatDelay(seek), limit, counts.Seek.CountAbove(limit), summary.Seeks)
 	}
-	failIf(summary.StalledShare > maxStalledShare, "%d stalled and %d drained of %d viewers > 1%%", counts.StalledViewers, counts.DrainedViewers, counts.Viewers)
-	failIf(summary.StallRatio >= maxStallRatio, "stall ratio %.3f%% >= 0.1%%", 100*summary.StallRatio)
+	if w.Limits.StallRatio == 0 {
+		failIf(summary.StalledShare > maxStalledShare, "%d stalled and %d drained of %d viewers > 1%%", counts.StalledViewers, counts.DrainedViewers, counts.Viewers)
+	} else {
+		failIf(divide(counts.DrainedViewers, counts.Viewers) > maxStalledShare, "%d of %d viewers drained > 1%%", counts.DrainedViewers, counts.Viewers)
+	}
+	stallLimit := cmp.Or(w.Limits.StallRatio, maxStallRatio)
+	failIf(summary.StallRatio >= stallLimit, "stall ratio %.3f%% >= %.3g%%", 100*summary.StallRatio, 100*stallLimit)
 	failIf(w.Limits.NoRefusals && counts.Refusals > 0, "%d refusals, expected none", counts.Refusals)
 	failIf(summary.Efficiency < w.Limits.MinEfficiency, "efficiency %.3f < %v", summary.Efficiency, w.Limits.MinEfficiency)
 	// SpareUse counts operations, which on physical disks differ in size.
@@ -106,6 +117,24 @@ func (r *Report) computeDeficitGrowth() float64 {
 	return (divide(last.DeficitSeconds, float64(last.DeficitSamples)) - divide(first.DeficitSeconds, float64(first.DeficitSamples))) / (duration * 3 / 4)
 }
 
+// findNeedlessRefusals returns the refusals of the last quarter if no disk limited them, and otherwise 0.
+// Earlier ones may reserve for a load that is still rising.
+func (r *Report) findNeedlessRefusals() (refusals int64, utilization float64) {
+	run := &r.Windows[0]
+	start, sampleCount := run.EndSeconds*3/4, 0.0
+	for _, sample := range r.Cluster.Samples {
+		if sample.Seconds >= start {
+			sampleCount++
+			utilization += (sample.Utilization - utilization) / sampleCount
+		}
+	}
+	last, isIdle := r.sumTimeline(start, run.EndSeconds), sampleCount > 0 && max(utilization, r.Cluster.Findings.MaxUtilization) < idleUtilization
+	if !isIdle || run.Limits.IdleDisks || float64(last.Refusals) <= maxNeedlessShare*float64(last.Starts) {
+		return 0, utilization
+	}
+	return last.Refusals, utilization
+}
+
 // Evaluate computes the summaries and the outcome from the counts.
 func (r *Report) Evaluate() {
 	r.Failures = nil
@@ -120,8 +149,11 @@ func (r *Report) Evaluate() {
 		}
 	}
 	r.Efficiency = r.getQuotedSummary().Efficiency
-	if growth := r.computeDeficitGrowth(); growth > maxDeficitGrowth {
-		addFailure("%s: buffers shrink by %.3f s per second > %v, so the load is not sustainable", scenario.RunWindow, growth, maxDeficitGrowth)
+	if growth, limit := r.computeDeficitGrowth(), min(maxDeficitGrowth, maxBufferLoss/(r.Windows[0].EndSeconds*3/4)); growth > limit {
+		addFailure("%s: buffers shrink by %.3f s per second > %.2g, so the load is not sustainable", scenario.RunWindow, growth, limit)
+	}
+	if viewers := r.Windows[0].Summary.MeanViewers; float64(r.FailedWarmupStarts) > max(1, maxLostShare*viewers) {
+		addFailure("%d starts failed in the warm-up > 5%% of the %.0f viewers, so the load was lower than stated", r.FailedWarmupStarts, viewers)
 	}
 	if latency := &r.Windows[0].Counts.SegmentLatency; r.DiskCount > 0 && divide(latency.CountAbove(slowLatency), latency.Count()) > maxSlowShare {
 		addFailure("%s: %d of %d segments took over %v > 1%%", scenario.RunWindow, latency.CountAbove(slowLatency), latency.Count(), slowLatency)
@@ -135,6 +167,9 @@ func (r *Report) Evaluate() {
 	if r.Cluster != nil {
 		r.Failures = append(r.Failures, r.Cluster.Problems...)
 		r.evaluateCluster()
+		if refusals, utilization := r.findNeedlessRefusals(); refusals > 0 {
+			addFailure("%s: %d refusals in the last quarter, while the disks were %.0f%% busy", scenario.RunWindow, refusals, 100*utilization)
+		}
 	}
 	r.Passed = len(r.Failures) == 0
 }

@@ -131,7 +131,11 @@ func (s *Second) addDelay(delay time.Duration) {
 
 // RecordStartup records the delay from a viewer's scheduled arrival to the first segment.
 func (v *Viewer) RecordStartup(arrival, delay time.Duration) {
-	v.recordEvent(arrival, func(second *Second) { second.Starts++ }, func(counts *Counts) { counts.Startup.Add(delay) })
+	v.recordEvent(arrival, func(second *Second) {
+		if second.Starts++; arrival < 0 && delay == Never {
+			v.recorder.report.FailedWarmupStarts++
+		}
+	}, func(counts *Counts) { counts.Startup.Add(delay) })
 }
 
 // RecordAdmittedStartup records the delay from an admitted attempt to the first segment.

@@ -32,6 +32,8 @@ type Report struct {
 	WrongSegments int64 `json:"wrong_segments"`
 	// UnopenedResidents counts viewers of the initial population who were not admitted in time.
 	UnopenedResidents int64 `json:"unopened_residents"`
+	// FailedWarmupStarts counts the arrivals before the measurement that were refused or failed.
+	FailedWarmupStarts int64 `json:"failed_warmup_starts"`
 	// Errors counts failed requests by cause.
 	Errors map[string]int64 `json:"errors"`
 	// SchedulingLag is how late the load generator's own timers fired.
@@ -161,6 +163,7 @@ func (r *Report) Merge(other *Report) error {
 		r.Timeline[index].merge(other.Timeline[index])
 	}
 	r.WrongSegments += other.WrongSegments
+	r.FailedWarmupStarts += other.FailedWarmupStarts
 	r.UnopenedResidents += other.UnopenedResidents
 	for cause, count := range other.Errors {
 		r.countErrors(cause, count)

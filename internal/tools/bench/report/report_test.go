@@ -39,6 +39,10 @@ faults: [{name: fault, at: 30s, duration: 5s, action: kill, target: storage}]
 }
 
 func TestLimits(t *testing.T) {
+	setUtilization := func(v *Viewer, utilization float64) {
+		v.recorder.report.Cluster = &Cluster{Samples: []Sample{{Seconds: 35, Utilization: utilization}}}
+	}
+	setStallRatio := func(v *Viewer, limit float64) { v.recorder.report.Windows[0].Limits.StallRatio = limit }
 	for _, test := range []struct {
 		name        string
 		viewerCount int
@@ -50,7 +54,13 @@ func TestLimits(t *testing.T) {
 		{"over 1% late starts", 11, -1, func(v *Viewer) { v.RecordStartup(0, 2100*time.Millisecond) }, []string{"run: p99 startup"}},
 		{"late in a fault window", 2, -1, func(v *Viewer) { v.RecordStartup(31*time.Second, Never) }, []string{"fault: p99 startup never"}},
 		{"late in a premiere", 2, 0, func(v *Viewer) { v.RecordStartup(0, Never) }, []string{"premiere: p99 startup never"}},
-		{"late in the warm-up", 100, -1, func(v *Viewer) { v.RecordStartup(-1, Never) }, nil},
+		{"late in the warm-up", 100, -1, func(v *Viewer) { v.RecordStartup(-1, 9*time.Second) }, nil},
+		{"5% refused in the warm-up", 50, -1, func(v *Viewer) { v.RecordStartup(-1, Never) }, nil},
+		{"10% refused in the warm-up", 100, -1, func(v *Viewer) { v.RecordStartup(-1, Never) }, []string{"100 starts failed in the warm-up"}},
+		{"refusals beside busy disks", 3, -1, func(v *Viewer) { v.RecordRefusal(39 * time.Second); setUtilization(v, 0.6) }, nil},
+		{"refusals beside idle disks", 3, -1, func(v *Viewer) { v.RecordRefusal(39 * time.Second); setUtilization(v, 0.3) }, []string{"while the disks were 30% busy"}},
+		{"stalls within stall_ratio", 100, -1, func(v *Viewer) { v.RecordStall(0, 3*time.Second); setStallRatio(v, 0.01) }, nil},
+		{"stalls over stall_ratio", 100, -1, func(v *Viewer) { v.RecordStall(0, 5*time.Second); setStallRatio(v, 0.01) }, []string{"run: stall ratio 1.250% >= 1%"}},
 		{"late seek", 1, -1, func(v *Viewer) { v.RecordSeek(0, 3*time.Second) }, []string{"run: p99 seek"}},
 		{"repeated stalls of 1%", 10, -1, func(v *Viewer) { v.RecordStall(0, 1e6); v.RecordStall(1e9, 2e9) }, nil},
 		{"stalls of over 1%", 11, -1, func(v *Viewer) { v.RecordStall(0, 1e6) }, []string{"run: 11 stalled"}},

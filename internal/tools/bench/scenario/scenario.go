@@ -299,6 +299,8 @@ type Limits struct {
 	MinEfficiency float64 `yaml:"min_efficiency" json:"min_efficiency,omitempty"`
 	// StallRatio replaces the limits on the stall ratio and on the stalled viewers, unless it is 0.
 	StallRatio float64 `yaml:"stall_ratio" json:"stall_ratio,omitempty"`
+	// IdleDisks allows refusals while the disks are idle, where the gateways are the bottleneck.
+	IdleDisks bool `yaml:"idle_disks" json:"idle_disks,omitempty"`
 	// MinSpareUse is the part of the capacity left by playback that pending copies must use.
 	MinSpareUse float64 `yaml:"min_spare_use" json:"min_spare_use,omitempty"`
 }
