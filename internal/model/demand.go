@@ -17,8 +17,36 @@ type Demand struct {
 	Viewing    *Viewing `cbor:",omitempty"` // nil without traffic
 	CacheBytes int64    // the capacity of the gateway's segment cache
 	Streams    StreamCounts
-	// ReplicaReads is the part of the videos' delivered disk work that read replicas served.
-	ReplicaReads Traffic
+	Reads      ReadProfile
+}
+
+// ReadProfile describes the reads of all videos.
+type ReadProfile struct {
+	// WindowWeight is the sum of the square roots of the sizes of the blocks that disks read in windows.
+	WindowWeight float64
+	// DiskReplicas is the part of the disk work that read replicas caused.
+	DiskReplicas Traffic
+	// FlashReplicaObjects counts the objects that read replicas served from flash.
+	FlashReplicaObjects float64
+}
+
+// Add adds factor times other.
+func (p *ReadProfile) Add(other ReadProfile, factor float64) {
+	p.WindowWeight += factor * other.WindowWeight
+	p.DiskReplicas.Add(other.DiskReplicas, float32(factor))
+	p.FlashReplicaObjects += factor * other.FlashReplicaObjects
+}
+
+// AddWork counts one read.
+func (p *ReadProfile) AddWork(work DiskWork) {
+	if work.WindowLength > 1 {
+		p.WindowWeight += math.Sqrt(float64(work.Operations*work.WindowLength) * float64(work.Bytes))
+	}
+	if work.IsReplica && work.Operations == 0 {
+		p.FlashReplicaObjects += float64(work.WindowLength)
+	} else if work.IsReplica {
+		p.DiskReplicas.Add(work.CountTraffic(), 1)
+	}
 }
 
 // StreamCounts describes the streams that request segments regularly.
@@ -92,12 +120,21 @@ type ObjectReads struct {
 	Index, Reads uint32
 }
 
-// DiskWork is what the read of one object caused on disks. It is zero for a hit in memory or flash.
+// DiskWork is what the read of one object caused on disks. A hit in memory or flash has no operations.
 type DiskWork struct {
 	Operations int
 	Bytes      int64
 	// WindowLength is the number of consecutive objects that the operations covered, from this one on.
 	WindowLength int
-	// IsReplica means that one operation read whole objects.
+	// IsReplica means that a read replica served the objects, from one disk or from flash.
 	IsReplica bool
+}
+
+// CountTraffic returns the work as traffic without requests.
+func (w DiskWork) CountTraffic() Traffic {
+	missedShare := float32(min(w.Operations, video.DataFragments)) / video.DataFragments
+	if w.IsReplica {
+		missedShare = float32(min(w.Operations, 1))
+	}
+	return Traffic{Misses: missedShare * float32(max(w.WindowLength, 1)), Operations: float32(w.Operations), Bytes: float32(w.Bytes)}
 }

@@ -58,11 +58,12 @@ func (s *server) sumFlashBytes() (usedBytes, capacityBytes int64) {
 	return usedBytes, capacityBytes
 }
 
-// getCacheCapacity returns the bytes that flash can hold, and memory beside the windows.
-func (s *server) getCacheCapacity() int64 {
+// getCacheCapacity returns the fields of control.StorageStatus.
+func (s *server) getCacheCapacity() (cacheBytes, memoryBytes int64) {
 	if !s.queue.AllowsMemory() {
-		return 0
+		return 0, 0
 	}
 	_, flashBytes := s.sumFlashBytes()
-	return flashBytes + s.windows.GetStatistics().FreeBytes
+	windows := s.windows.GetStatistics()
+	return flashBytes + windows.FreeBytes, windows.HeldBytes + windows.FreeBytes
 }

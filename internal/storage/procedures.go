@@ -94,12 +94,12 @@ func (s *server) reportStatus(_ context.Context, poll *control.StoragePoll) (*co
 		Service: statistics.Model.ComputeService(), Model: statistics.Model, Queues: statistics.Disks, ServiceTimeQuantiles: s.queue.GetQuantiles(),
 		ForegroundRate: statistics.ForegroundRate, BackgroundRate: statistics.BackgroundRate, UploadRate: statistics.UploadRate,
 		MemoryReadRate: statistics.MemoryReadRate, Utilization: statistics.Utilization, BackgroundUtilization: statistics.BackgroundUtilization,
-		DiskOperations: statistics.CountOperations(), DiskReadBytes: statistics.ReadBytes, CacheBytes: s.getCacheCapacity(),
+		DiskOperations: statistics.CountOperations(), DiskReadBytes: statistics.ReadBytes,
 		QueueLength: s.queue.GetFeedback().QueueLength, FragmentReads: s.fragmentReads.Load(),
 		ServedBytes: readCounter(s.metrics.readBytes), ServedFlashBytes: readCounter(s.metrics.flashReadBytes), ServedCacheBytes: s.windows.GetStatistics().CacheReadBytes,
 		FlashPendingBytes: s.sumPendingFlashBytes(), PrefersWindows: s.prefersWindows.Load(),
 	}
-	status.WindowBytes = s.windows.GetStatistics().ActiveBytes
+	status.CacheBytes, status.MemoryBytes = s.getCacheCapacity()
 	_, status.FlashBytes = s.sumFlashBytes()
 	if s.checkAcceptsCopies(0) != nil {
 		status.FreeBytes = 0

@@ -15,6 +15,8 @@ type cacheForecast struct {
 	gatewayResidence, residence float64
 	// operationGrowth, at least 1, is the factor by which the windows shrink.
 	operationGrowth float64
+	// lostShare is the fraction of the nodes' caches that a pause removes.
+	lostShare float64
 }
 
 // forecastCaches divides the nodes' memory between windows and cache, so that no byte counts for both.
@@ -32,29 +34,30 @@ func (p *Planner) forecastCaches(playing model.Traffic) cacheForecast {
 			demand.Add(float64(video.DataFragments*state.placement.FragmentBytes), computeDensity(state))
 		}
 	}
-	fleet, forecast := &p.fleet, cacheForecast{gatewayResidence: demand.FindResidence(gatewayBytes), operationGrowth: 1}
-	windowBytes := fleet.windowBytes
-	maxWindowBytes := max(windowBytes, selection.TargetFill*(windowBytes+fleet.cacheBytes-fleet.flashBytes), 1)
+	forecast := cacheForecast{gatewayResidence: demand.FindResidence(gatewayBytes), operationGrowth: 1, lostShare: p.pausedShare}
+	cacheOnlyBytes, memoryBytes := p.fleet.sumCacheCapacities()
+	uncachedWindowBytes := float64(playing.Requests) * p.videos.reads.computeWindowBytes(p.totals.windowSeconds)
+	var windowBytes float64
 	const iterationCount = 4
 	for range iterationCount {
 		// The nodes hold up to 12 fragments of a cached object, and not all of them on nodes with free memory.
-		nodeCacheBytes := max(0, fleet.cacheBytes+fleet.windowBytes-windowBytes) / 2
+		residence := demand.FindResidence(gatewayBytes + (cacheOnlyBytes+memoryBytes-windowBytes)/2)
+		requiredBytes := uncachedWindowBytes * demand.ComputeMissRatio(residence)
+		if windowBytes = min(requiredBytes, selection.TargetFill*memoryBytes); windowBytes > 0 {
+			forecast.operationGrowth = max(1, min(requiredBytes/windowBytes, p.totals.windowSeconds/video.SegmentSeconds))
+		}
 		// Viewers also share the windows of those who are just behind them.
-		sharingSeconds := max(0, p.totals.windowSeconds/forecast.operationGrowth-video.SegmentSeconds) / 4
-		residence := demand.FindResidence(gatewayBytes + nodeCacheBytes)
-		forecast.residence = residence + sharingSeconds
-		missGrowth := demand.ComputeMissRatio(residence) * (float64(playing.Requests) + 1) / (float64(playing.Misses) + 1)
-		requiredBytes := fleet.windowBytes * max(1, missGrowth)
-		windowBytes = min(requiredBytes, maxWindowBytes)
-		forecast.operationGrowth = max(1, min(requiredBytes/maxWindowBytes, p.totals.windowSeconds/video.SegmentSeconds))
+		forecast.residence = residence + max(0, p.totals.windowSeconds/forecast.operationGrowth-video.SegmentSeconds)/4
 	}
 	return forecast
 }
 
 func (c cacheForecast) computeMissRatio(state *videoState) float64 {
 	density := computeDensity(state)
-	// A paused server takes its cache with it, which is one fragment of each object.
-	ratio := max(math.Exp(-c.residence*density), math.Exp(-c.gatewayResidence*density)/video.DataFragments)
+	// Paused servers take their share of the cache with them. Others cache an object again at its next
+	// request, and buffers absorb the misses of the first refillSeconds.
+	const refillSeconds = 10
+	ratio := max(math.Exp(-c.residence*density), c.lostShare*math.Exp(-min(c.residence, c.gatewayResidence+refillSeconds)*density))
 	if state.playing.Misses >= viewerRate/2 {
 		// No cache may have seen the whole video. Each viewer who seeks then reads new objects, until
 		// their ranges cover it.

@@ -81,7 +81,7 @@ func (p *Planner) updateCommitments() {
 	p.totals = totals{
 		requestRate:   viewerRate,
 		coldCost:      max(meanCost, meanMissCost),
-		windowSeconds: video.SegmentSeconds * (video.DataFragments*float64(playing.Misses) + 1) / (float64(playing.Operations) + 1),
+		windowSeconds: video.SegmentSeconds * (p.videos.reads.countCopiesPerMiss()*float64(playing.Misses) + 1) / (float64(playing.Operations) + 1),
 	}
 	loadScale, requestScale := p.computePlayingScales(playing)
 	caches := p.forecastCaches(playing)

@@ -38,8 +38,6 @@ type fleet struct {
 	// typical is the service model of the median server.
 	typical model.Service
 	unit    readUnit
-	// These are the sums of the fields of ServerStatus.
-	cacheBytes, flashBytes, windowBytes float64
 }
 
 func (f *fleet) update(servers []Server, elapsed float64) {
@@ -81,9 +79,6 @@ func (f *fleet) update(servers []Server, elapsed float64) {
 			f.diskCount += max(server.Status.DiskCount, 1)
 			f.backlogs[id] += computeGain(elapsed, backlogTimeConstantSeconds) * (server.Status.BacklogSeconds - f.backlogs[id])
 			f.lastingBacklogs[id] += computeGain(elapsed, lastingBacklogTimeConstantSeconds) * (f.backlogs[id] - f.lastingBacklogs[id])
-			f.cacheBytes += float64(server.Status.CacheBytes)
-			f.flashBytes += float64(server.Status.FlashBytes)
-			f.windowBytes += float64(server.Status.WindowBytes)
 		} else if f.backlogs[id] = 0; server.Node.Mode != cluster.ModeDrained {
 			f.downCount++
 		}
@@ -100,6 +95,23 @@ func (f *fleet) computeReadUnit() readUnit {
 		operationBytes += weight * disk.MeanBytes
 	}
 	return readUnit{perOperation: (1 - transferFraction) / video.DataFragments, perByte: transferFraction / max(operationBytes, 1) / video.DataFragments}
+}
+
+// sumCacheCapacities returns the bytes that hold only cache, and those that windows use too. A server
+// that does not report its memory is taken to have the mean.
+func (f *fleet) sumCacheCapacities() (cacheOnlyBytes, memoryBytes float64) {
+	reportCount := 0
+	for node := range f.nodes {
+		switch server := &f.nodes[node]; {
+		case !server.Up:
+		case server.Status.MemoryBytes == 0:
+			cacheOnlyBytes += float64(server.Status.CacheBytes)
+		default:
+			cacheOnlyBytes += float64(server.Status.FlashBytes)
+			memoryBytes, reportCount = memoryBytes+float64(server.Status.MemoryBytes), reportCount+1
+		}
+	}
+	return cacheOnlyBytes, memoryBytes * float64(f.upCount) / float64(max(reportCount, 1))
 }
 
 // containsPlacement reports whether all nodes of a placement are valid indexes.

@@ -55,7 +55,10 @@ func (p *Planner) planAdmission(balance *optimizer.Balance) {
 	var pausedUsage float64
 	if p.policy.Admission {
 		paused := balance.ExcludeServers(listPausedServers(balance), countBalancePasses(balance.Flows))
-		pausedUsage = applyLimits(paused, func(node int) float64 { return sustainedLimit + excesses[node] })
+		// Read replicas are spread by capacity, and the reads of those that pause fall back to fragments.
+		p.pausedShare = 1 - sum(paused.Capacities)/max(p.fleet.totalCapacity, 1e-9)
+		growth := 1 + p.pausedShare*p.videos.reads.computeFallbackGrowth(p.fleet.unit)
+		pausedUsage = applyLimits(paused, func(node int) float64 { return (sustainedLimit + excesses[node]) / growth })
 	}
 	p.statistics.AdmissionUsage = max(usage, pausedUsage)
 	var burstHeadroom float64

@@ -25,6 +25,7 @@ type pausedViewers struct {
 	recentRate, usualRate float64
 	// usualCount is that of the active streams.
 	usualCount float64
+	isInBurst  bool
 	// paused and resumed are ordered by expiresAt.
 	paused, resumed []viewerGroup
 }
@@ -51,8 +52,13 @@ func (v *pausedViewers) update(latest []receivedReport, received []model.Demand,
 	// The average of Poisson events at the rate r has the variance r / (2 * time constant). Add four deviations.
 	baseRate := max(expectedRate, minDepartureRate*activeCount)
 	burstRate := burstFactor*baseRate + 4*math.Sqrt((baseRate+0.1)/(2*rateTimeConstantSeconds))
-	if v.recentRate > burstRate {
-		v.paused = append(v.paused, viewerGroup{(v.recentRate - expectedRate) * elapsed * viewerLoad, now.Add(maxViewerPause)})
+	wasInBurst := v.isInBurst
+	if v.isInBurst = v.recentRate > burstRate; v.isInBurst {
+		count := (v.recentRate - expectedRate) * elapsed
+		if !wasInBurst {
+			count += (burstRate - expectedRate) * rateTimeConstantSeconds // These have raised the average to burstRate.
+		}
+		v.paused = append(v.paused, viewerGroup{count * viewerLoad, now.Add(maxViewerPause)})
 	} else if v.recentRate < 0 {
 		v.resumeViewers((expectedRate-v.recentRate)*elapsed*viewerLoad, now)
 	}

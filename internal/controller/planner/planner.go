@@ -27,6 +27,7 @@ type Planner struct {
 	calibration          calibration
 	totals               totals
 	pausedViewers        pausedViewers
+	pausedShare          float64 // of the capacity, in the pause that the last step reserved for
 	solver               optimizer.PriceSolver
 	flows                []optimizer.Flow // the committed load; reused between steps
 	plan                 *model.Plan

@@ -57,8 +57,9 @@ type ServerStatus struct {
 	// BackgroundRate is the other operations per second, and UploadRate those of them that are uploads.
 	BackgroundRate, UploadRate float64
 	StoredBytes, FreeBytes     int64
-	// CacheBytes is FlashBytes plus the memory that the windows in use, of WindowBytes, leave free.
-	CacheBytes, FlashBytes, WindowBytes int64
+	// MemoryBytes is for windows and cache together. A node of v0.5.0 reports only CacheBytes: its flash
+	// and the memory that windows leave free.
+	MemoryBytes, FlashBytes, CacheBytes int64
 }
 
 // Premiere is an announced peak with the current version of its video.

@@ -96,6 +96,7 @@ type videoTable struct {
 	// lastReports holds the latest report of each gateway.
 	lastReports   []receivedReport
 	viewers       viewerProfile
+	reads         readProfile
 	gatewayLostAt time.Time
 	// lostPlaying is the playing traffic in the last reports of the recently lost gateways.
 	lostPlaying model.Traffic
@@ -125,6 +126,7 @@ func (t *videoTable) update(input Input, elapsed float64, unit readUnit) {
 		t.averageCounts(input.Demand, elapsed, unit)
 		t.sumLatestReports(input)
 		t.viewers.addReports(input.Demand, elapsed)
+		t.reads.addReports(input.Demand, elapsed)
 	}
 	for _, state := range t.states {
 		state.premiere = nil

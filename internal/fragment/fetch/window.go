@@ -169,12 +169,14 @@ func (o *operation) getWindowBytes(selected []selection.Candidate) int64 {
 
 func (o *operation) recordDiskWork(selected []selection.Candidate) {
 	for index := range selected {
-		if !selected[index].Report.IsResident() {
-			o.work = model.DiskWork{
-				Operations: o.work.Operations + 1, Bytes: o.work.Bytes + o.getWindowBytes(selected), WindowLength: 1 + len(o.read.FollowingLengths),
-				IsReplica: isReplica(selected),
-			}
+		report := &selected[index].Report
+		if !report.IsResident() {
+			o.work.Operations, o.work.Bytes = o.work.Operations+1, o.work.Bytes+o.getWindowBytes(selected)
 		}
+		o.work.IsReplica = isReplica(selected) && (!report.IsResident() || report.Location == selection.OnFlash)
+	}
+	if o.work != (model.DiskWork{}) {
+		o.work.WindowLength = 1 + len(o.read.FollowingLengths)
 	}
 	if o.priority.Work != nil {
 		*o.priority.Work = o.work

@@ -41,6 +41,8 @@ type Config struct {
 type Controller struct {
 	config Config
 
+	// mutex guards the following fields, so that a start is checked and debited in one step. It is taken
+	// before the mutex of config.Tracker.
 	mutex    sync.Mutex
 	plan     indexedPlan
 	nextPlan chan struct{}
@@ -50,6 +52,7 @@ type Controller struct {
 	// offeredLoad is a moving average of this gateway's part of the plan's OfferedLoad, and
 	// offeredSincePlan the sum that it does not include yet.
 	offeredLoad, offeredSincePlan float64
+	gatewayLimit                  gatewayLimit
 }
 
 // NewController returns a Controller without a plan.
@@ -118,8 +121,12 @@ func (c *Controller) reserve(placement *video.Placement, draw float64) bool {
 	if now.Sub(c.reported.start) > reportLag {
 		c.reported.startInterval(now, reportLag)
 	}
+	rates := c.config.Tracker.GetRequestRates()
+	if rates.Committed+rate > c.gatewayLimit.computeMaxRate(now) {
+		return false
+	}
 	var states homeStates
-	lastingUtilization := c.plan.Admission.RequestUtilization * c.config.Tracker.GetPlayingRate() / c.getShare()
+	lastingUtilization := c.plan.Admission.RequestUtilization * rates.Playing / c.getShare()
 	for fragment, home := range placement.Homes {
 		states[fragment] = c.config.GetServerState(home.Node)
 		states[fragment].Utilization = max(states[fragment].Utilization, lastingUtilization)

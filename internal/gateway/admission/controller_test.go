@@ -158,3 +158,28 @@ func TestStalePlanCountsServersAndNotNodeIDs(t *testing.T) {
 	f.now = f.now.Add(planLifetime)
 	assert.InDelta(t, 500, f.countAdmitted(10_000), 50)
 }
+
+// playViewers delivers the segments of viewerCount viewers, while waitingCount tasks wait in the gateway.
+func (f *fixture) playViewers(viewerCount, waitingCount int, duration time.Duration) {
+	for range duration / SampleInterval {
+		f.now = f.now.Add(SampleInterval)
+		for range viewerCount * int(SampleInterval) / int(video.SegmentDuration) {
+			f.config.Tracker.RecordDelivery(f.placement, demand.Delivery{PlayedAt: f.now})
+		}
+		f.RecordBacklog(waitingCount)
+	}
+}
+
+func TestSaturatedGatewayRefusesBesideIdleDisks(t *testing.T) {
+	f := newFixture()
+	f.setStates(ServerState{})
+	f.playViewers(400, 0, 10*time.Second)
+	f.playViewers(400, 100, 2*time.Second)
+	assert.Equal(t, 1000, f.countAdmitted(1000), "a short backlog is no limit")
+	f.playViewers(400, 100, 10*time.Second)
+	assert.Zero(t, f.countAdmitted(10))
+	f.playViewers(200, 0, 10*time.Second)
+	assert.InDelta(t, throughputShare*400-200, f.countAdmitted(1000), 30, "the limit outlasts the backlog")
+	f.playViewers(400, 0, 2*relaxationTime)
+	assert.Equal(t, 1000, f.countAdmitted(1000))
+}

@@ -4,12 +4,14 @@ import (
 	"context"
 	"math/rand/v2"
 	"net/http"
+	runtimemetrics "runtime/metrics"
 	"strconv"
 	"time"
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/gateway/admission"
+	"github.com/sovira/vodstore/internal/platform/wait"
 )
 
 // admitStart returns a problem unless the stream fits, now or under the next plan.
@@ -30,7 +32,16 @@ func (s *Server) admitStart(ctx context.Context, header http.Header, placement *
 	s.metrics.refusals.Inc()
 	// A random delay keeps refused viewers from returning together.
 	header.Set("Retry-After", strconv.Itoa(2+rand.IntN(4)))
-	return api.NewProblem(http.StatusServiceUnavailable, "the storage nodes of video %q have no capacity for another stream", placement.ID)
+	return api.NewProblem(http.StatusServiceUnavailable, "this gateway or the storage nodes of video %q have no capacity for another stream", placement.ID)
+}
+
+// SampleBacklog shows admission the queues inside this process, until ctx ends.
+func (s *Server) SampleBacklog(ctx context.Context) {
+	runnable := []runtimemetrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
+	wait.Repeat(ctx, admission.SampleInterval, func() {
+		runtimemetrics.Read(runnable)
+		s.admission.RecordBacklog(int(runnable[0].Value.Uint64()) + s.Cache.CountWaitingReads())
+	})
 }
 
 func (s *Server) getServerState(id video.NodeID) admission.ServerState {

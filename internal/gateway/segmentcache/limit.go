@@ -101,9 +101,9 @@ func (c *Cache) ThrottleReads() {
 	}
 }
 
-// HasWaitingReads reports whether the bound on the objects in transit delays reads.
-func (c *Cache) HasWaitingReads() bool {
+// CountWaitingReads returns the number of reads that wait for memory.
+func (c *Cache) CountWaitingReads() int {
 	c.reading.mutex.Lock()
 	defer c.reading.mutex.Unlock()
-	return len(c.reading.waiters) > 0
+	return len(c.reading.waiters)
 }

@@ -43,10 +43,12 @@ type Tracker struct {
 	intervalStart time.Time
 	viewers       model.ViewerProfile
 	viewing       *model.Viewing
-	replicaReads  model.Traffic
+	reads         model.ReadProfile
 	streams       streamSet
 	wheel         wheel
 	recent        lateness
+	// recentSeconds is the time before intervalStart that recent covers, with the same decay.
+	recentSeconds float64
 	// mostLate is the highest number of recent late requests of one video.
 	mostLate float64
 }
@@ -104,14 +106,7 @@ func (t *Tracker) getViewing() *model.Viewing {
 // RecordDelivery counts an object. Its disk work is spread over the time for which its window plays.
 func (t *Tracker) RecordDelivery(placement *video.Placement, delivery Delivery) {
 	work, windowLength := delivery.Work, max(delivery.Work.WindowLength, 1)
-	request := model.Traffic{Requests: 1}
-	reads := model.Traffic{
-		Misses:     float32(windowLength*min(work.Operations, video.DataFragments)) / video.DataFragments,
-		Operations: float32(work.Operations), Bytes: float32(work.Bytes),
-	}
-	if work.IsReplica {
-		reads.Misses = float32(windowLength)
-	}
+	request, reads := model.Traffic{Requests: 1}, work.CountTraffic()
 	segmentDuration := placement.Duration / time.Duration(max(placement.SegmentCount, 1))
 	t.update(placement, func(counts *videoCounts, now time.Time) {
 		if delivery.IsExcess {
@@ -130,10 +125,9 @@ func (t *Tracker) RecordDelivery(placement *video.Placement, delivery Delivery) 
 			t.recent.requests++
 			t.viewers.AddRead(min(max(delivery.PlayedAt.Sub(now), 0), maxBuffer).Seconds(), (placement.Duration - delivery.Position).Seconds())
 		}
+		t.reads.AddWork(work)
 		if work.Operations > 0 {
-			if addTraffic(reads, windowLength); work.IsReplica {
-				t.replicaReads.Add(reads, 1)
-			}
+			addTraffic(reads, windowLength)
 			for offset := range min(windowLength, maxPositions-len(counts.positions)) {
 				counts.positions = append(counts.positions, uint32(delivery.ObjectIndex+offset))
 			}
@@ -210,7 +204,7 @@ func (t *Tracker) RecordStart(placement *video.Placement) {
 }
 
 // IsStalling reports whether the viewers of this video are stalling, or those of several others.
-// The latter also covers the limits that are not disks, such as the gateway's processors.
+// The latter also covers the limits that are not disks, such as the network.
 func (t *Tracker) IsStalling(placement *video.Placement) (isStalling bool) {
 	t.update(placement, func(counts *videoCounts, _ time.Time) {
 		others := lateness{requests: t.recent.requests, late: t.recent.late - t.mostLate}
@@ -219,11 +213,24 @@ func (t *Tracker) IsStalling(placement *video.Placement) (isStalling bool) {
 	return isStalling
 }
 
-// GetPlayingRate returns the objects per second that this gateway's viewers are playing.
-func (t *Tracker) GetPlayingRate() float64 {
+// RequestRates are objects per second, of all videos of one gateway.
+type RequestRates struct {
+	// Committed adds the viewers who are starting or waiting to Playing.
+	Playing, Committed float64
+	// Delivered is a recent average. It includes the filling of buffers.
+	Delivered float64
+}
+
+// GetRequestRates returns the present rates.
+func (t *Tracker) GetRequestRates() RequestRates {
+	now := t.now()
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return t.wheel.playingRate
+	t.advance(now)
+	return RequestRates{
+		Playing: t.wheel.playingRate, Committed: t.wheel.playingRate + t.wheel.unservedRate,
+		Delivered: t.recent.requests / max(t.recentSeconds+now.Sub(t.intervalStart).Seconds(), 1),
+	}
 }
 
 // GetReportAge returns the time since the last report.
@@ -238,11 +245,7 @@ func (t *Tracker) update(placement *video.Placement, edit func(*videoCounts, tim
 	now := t.now()
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.wheel.advance(now)
-	if now.Sub(t.intervalStart) > reportTimeout {
-		t.streams.takeCounts(now)
-		t.endInterval(now)
-	}
+	t.advance(now)
 	counts := t.videos[placement.Version]
 	if counts == nil {
 		if len(t.videos) == maxVideos {
@@ -252,6 +255,15 @@ func (t *Tracker) update(placement *video.Placement, edit func(*videoCounts, tim
 		t.videos[placement.Version] = counts
 	}
 	edit(counts, now)
+}
+
+// advance requires the mutex.
+func (t *Tracker) advance(now time.Time) {
+	t.wheel.advance(now)
+	if now.Sub(t.intervalStart) > reportTimeout {
+		t.streams.takeCounts(now)
+		t.endInterval(now)
+	}
 }
 
 // TakeReport returns the demand since the previous report. The caller sets CacheBytes.
@@ -267,7 +279,7 @@ func (t *Tracker) TakeReport() model.Demand {
 		return cmp.Compare(a.report.Reference.ID, b.report.Reference.ID)
 	})
 	result := model.Demand{Source: t.id, Viewers: t.viewers, Viewing: t.viewing, Interval: now.Sub(t.intervalStart), Videos: make([]model.VideoDemand, len(active))}
-	result.Streams, result.ReplicaReads = t.streams.takeCounts(now), t.replicaReads
+	result.Streams, result.Reads = t.streams.takeCounts(now), t.reads
 	for i, counts := range active {
 		result.Videos[i] = counts.report
 		if i < maxHotVideos {
@@ -280,7 +292,8 @@ func (t *Tracker) TakeReport() model.Demand {
 
 func (t *Tracker) endInterval(now time.Time) {
 	decay := math.Exp(-now.Sub(t.intervalStart).Seconds() / timeConstant.Seconds())
-	t.intervalStart, t.viewers, t.viewing, t.replicaReads = now, model.ViewerProfile{}, nil, model.Traffic{}
+	t.recentSeconds = decay * (t.recentSeconds + now.Sub(t.intervalStart).Seconds())
+	t.intervalStart, t.viewers, t.viewing, t.reads = now, model.ViewerProfile{}, nil, model.ReadProfile{}
 	t.recent.decay(decay)
 	t.mostLate *= decay
 	for version, counts := range t.videos {

@@ -87,3 +87,30 @@ func TestEstimateViewerRate(t *testing.T) {
 	placement.ObjectCount = 5 * 150
 	assert.InDelta(t, 0.5, EstimateViewerRate(placement), 1e-9)
 }
+
+func TestOnlyUnfinishedRegularStreamsDepart(t *testing.T) {
+	for name, test := range map[string]struct {
+		request                     SegmentRequest
+		requestCount                int
+		expectedActive, expectedNet int
+	}{
+		"pause":         {SegmentRequest{IsFirst: true, Remaining: time.Minute}, 10, 1, 1},
+		"end":           {SegmentRequest{IsFirst: true}, 10, 1, 0},
+		"resume":        {SegmentRequest{}, 10, 1, -1},
+		"miss of a CDN": {SegmentRequest{IsFirst: true, Remaining: time.Minute}, 1, 0, 0},
+	} {
+		tracker, now := createTracker()
+		placement, mostActive, netDepartures := createPlacement(), 0, 0
+		for second := range 70 {
+			if second%4 == 0 && second/4 < test.requestCount {
+				test.request.ArrivedAt, test.request.PlayedAt = *now, now.Add(time.Minute)
+				tracker.EndRequest(tracker.BeginRequest(placement, test.request))
+			}
+			*now = now.Add(time.Second)
+			counts := tracker.TakeReport().Streams
+			mostActive, netDepartures = max(mostActive, counts.Active), netDepartures+counts.NetDepartures
+		}
+		assert.Equal(t, []int{test.expectedActive, test.expectedNet}, []int{mostActive, netDepartures}, name)
+		assert.Empty(t, tracker.streams, name)
+	}
+}

@@ -19,6 +19,7 @@ type wheel struct {
 	nextSlot     int
 	pendingCount int
 	playingRate  float64 // requested objects per second, of all videos
+	unservedRate float64 // the same for the viewers who are starting or waiting
 }
 
 // change adds factor times its traffic and rates to a video.
@@ -30,6 +31,7 @@ type change struct {
 
 func (w *wheel) apply(c change) {
 	w.playingRate += float64(c.factor * c.traffic.Requests)
+	w.unservedRate += float64(c.factor * (c.startingRate + c.waitingRate))
 	c.counts.report.Playing.Add(c.traffic, c.factor)
 	c.counts.report.StartingRate += c.factor * c.startingRate
 	c.counts.report.WaitingRate += c.factor * c.waitingRate

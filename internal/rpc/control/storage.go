@@ -43,8 +43,8 @@ type StorageStatus struct {
 	UploadRate float64
 	// MemoryReadRate is the playback reads per second that needed no operation.
 	MemoryReadRate float64
-	// CacheBytes is the capacity of the flash, and of the memory beside the windows in use, which have WindowBytes.
-	CacheBytes, WindowBytes int64
+	// CacheBytes is the capacity of the flash, and of the part of MemoryBytes that windows leave free.
+	CacheBytes, MemoryBytes int64
 	// FlashBytes is the capacity of the usable flash, and FlashPendingBytes the part of the latest
 	// FlashAssignment that the node has yet to process.
 	FlashBytes, FlashPendingBytes int64

@@ -78,8 +78,6 @@ func (w *window) listBlocks(index, maxCount int) []*block {
 type memory struct {
 	capacityBytes, heldBytes int64
 	windows                  map[video.CopyKey][]*window
-	// activeBytes is heldBytes without the idle windows, as of the last expireWindows.
-	activeBytes int64
 	// The lists are ordered by usedAt. The reader of an idle window has probably left.
 	active, idle   list.List
 	budget         *selection.WindowBudget
@@ -242,13 +240,13 @@ func (m *memory) expireWindows(now time.Time) {
 	for m.idle.Len() > 0 && now.Sub(getOldestWindow(&m.idle).usedAt) > maxIdleTime {
 		m.removeWindow(getOldestWindow(&m.idle))
 	}
-	m.activeBytes = m.heldBytes
+	activeBytes := m.heldBytes
 	for element := m.idle.Front(); element != nil; element = element.Next() {
 		for _, idle := range element.Value.(*window).claims {
 			if idle.useCount > 0 && idle.block.data != nil {
-				m.activeBytes -= int64(idle.block.length / idle.block.claimCount)
+				activeBytes -= int64(idle.block.length / idle.block.claimCount)
 			}
 		}
 	}
-	m.budget.Adjust(m.activeBytes, m.capacityBytes)
+	m.budget.Adjust(activeBytes, m.capacityBytes)
 }

@@ -168,10 +168,9 @@ func (r *Reader) Maintain() {
 
 // Statistics describes the windows of a Reader.
 type Statistics struct {
-	// ActiveBytes is the part of HeldBytes whose readers have not left. The other memory, FreeBytes, is
-	// available to the cache, which has served CacheReadBytes.
-	HeldBytes, ActiveBytes, FreeBytes int64
-	CacheReadBytes                    uint64
+	// FreeBytes is available to the cache, which has served CacheReadBytes.
+	HeldBytes, FreeBytes int64
+	CacheReadBytes       uint64
 	// TruncatedCount counts the operations that read less than was requested, for lack of memory.
 	TruncatedCount uint64
 }
@@ -181,7 +180,7 @@ func (r *Reader) GetStatistics() Statistics {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	return Statistics{
-		HeldBytes: r.memory.heldBytes, ActiveBytes: r.memory.activeBytes, FreeBytes: max(0, r.memory.capacityBytes-r.memory.activeBytes),
+		HeldBytes: r.memory.heldBytes, FreeBytes: max(0, r.memory.capacityBytes-r.memory.heldBytes),
 		CacheReadBytes: r.cacheReadBytes.Load(), TruncatedCount: r.memory.truncatedCount,
 	}
 }

@@ -35,7 +35,7 @@ viewers: 2
 byte_scale: 0.0001
 warmup: 2s
 duration: 4m
-cluster: {policy: "full,no-prices", gateways: %v, cache_fraction: %v, memory_per_viewer: 1GB}
+cluster: {gateways: %v, cache_fraction: %v, memory_per_viewer: 1GB}
 fleet: [{servers: %v, %v, shift_fraction: 0.7, hiccup_probability: 0.01, hiccup: 400ms}]
 catalog: {bitrates: [{mbps: 3}, {mbps: 8}], groups: [{videos: %v, length: %v, zipf: %v}]}
 players: [{buffer: %v, no_cmcd: %v}, {buffer: %v, no_cmcd: %v, any_gateway: true}]

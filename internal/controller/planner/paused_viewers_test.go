@@ -1,0 +1,32 @@
+package planner
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/sovira/vodstore/internal/model"
+)
+
+func TestBurstOfDeparturesKeepsItsCapacity(t *testing.T) {
+	var viewers pausedViewers
+	now := time.Unix(1e9, 0)
+	runDepartures := func(perSecond int, duration time.Duration) (pausedCount float64) {
+		report := model.Demand{Interval: time.Second, Streams: model.StreamCounts{Active: 2000, NetDepartures: perSecond}}
+		for range duration / time.Second {
+			now = now.Add(time.Second)
+			viewers.update([]receivedReport{{Demand: report}}, []model.Demand{report}, now, 1, 1)
+		}
+		return viewers.sumLoad()
+	}
+	assert.Zero(t, runDepartures(8, 5*time.Minute))
+	runDepartures(8+60, 10*time.Second)
+	assert.InDelta(t, 600, runDepartures(8, 90*time.Second), 75)
+	assert.InDelta(t, 600, runDepartures(8-60, 10*time.Second), 75, "the traffic lacks those who have just resumed")
+	assert.Less(t, runDepartures(8, time.Minute), 50.0)
+
+	runDepartures(8+60, 10*time.Second)
+	assert.Zero(t, runDepartures(8, maxViewerPause+time.Minute), "these have left")
+	assert.Zero(t, runDepartures(40, 2*maxViewerPause), "a lasting rate becomes the usual one")
+}

@@ -1,0 +1,59 @@
+package planner
+
+import (
+	"math"
+
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/model"
+)
+
+const (
+	// windowOvercommit is a window's size over the memory that it holds on average. It exceeds 2 because
+	// a player that fills its buffer consumes a window sooner than it plays it (journal/overload.md).
+	windowOvercommit = 2.5
+	// fallbackFactor is the disk time of a read from 8 fragments over that from a read replica.
+	fallbackFactor = 1.8
+)
+
+// readProfile is a moving sum of the gateways' reports on how they read.
+type readProfile struct {
+	model.ReadProfile
+	delivered model.Traffic
+}
+
+func (r *readProfile) addReports(reports []model.Demand, elapsed float64) {
+	previous := *r
+	*r = readProfile{}
+	decay := math.Exp(-elapsed / slowTimeConstantSeconds)
+	r.Add(previous.ReadProfile, decay)
+	r.delivered.Add(previous.delivered, float32(decay))
+	for i := range reports {
+		r.Add(reports[i].Reads, 1)
+		for index := range reports[i].Videos {
+			r.delivered.Add(reports[i].Videos[index].Delivered, 1)
+		}
+	}
+}
+
+// computeWindowBytes returns the memory that one miss per second holds in unshared windows with a mean
+// duration of windowSeconds. Nodes give a window with blocks of b bytes s*sqrt(b) bytes, for one factor s.
+// With w the sum of sqrt(b) over a miss's blocks, it takes w/s operations, and holds s*w/windowOvercommit
+// bytes while it plays.
+func (r *readProfile) computeWindowBytes(windowSeconds float64) float64 {
+	weight := r.WindowWeight / (float64(r.delivered.Misses) + 1)
+	sizeFactor := weight * windowSeconds / video.SegmentSeconds / r.countCopiesPerMiss()
+	return video.SegmentSeconds * sizeFactor * weight / windowOvercommit
+}
+
+// countCopiesPerMiss returns the mean number of copies from which an object is read.
+func (r *readProfile) countCopiesPerMiss() float64 {
+	return video.DataFragments - (video.DataFragments-1)*min(1, float64(r.DiskReplicas.Misses/(r.delivered.Misses+1)))
+}
+
+// computeFallbackGrowth returns the load that losing all read replicas would add, as a fraction of the present one.
+func (r *readProfile) computeFallbackGrowth(unit readUnit) float64 {
+	replicaLoad, totalLoad := unit.countReads(r.DiskReplicas), unit.countReads(r.delivered)
+	addedLoad := (fallbackFactor - 1) * replicaLoad
+	missCost := (totalLoad + addedLoad) / (float64(r.delivered.Misses) + 1)
+	return (addedLoad + r.FlashReplicaObjects*missCost) / (totalLoad + 1)
+}
