@@ -18,8 +18,10 @@ import (
 
 const (
 	// assignedFlashFraction of a node's flash is for replicas. Its own cache keeps the rest, for sudden demand.
-	assignedFlashFraction = 0.95
-	assignmentTimeout     = 10 * time.Second
+	assignedFlashFraction = 0.98
+	// An assignment is repeated, so that the node resumes the copies for which it lacked a write budget.
+	assignmentLifetime = time.Hour
+	assignmentTimeout  = 10 * time.Second
 )
 
 type flashEntry struct {
@@ -77,8 +79,10 @@ func (a *flashAssignments) getAssignment(node video.NodeID) flashAssignment {
 	return a.byNode[node]
 }
 
-func (a *flashAssignments) setLists(lists map[video.NodeID]*flashList) {
+// setLists assigns the best entries of each list that reach minScore.
+func (a *flashAssignments) setLists(lists map[video.NodeID]*flashList, minScore float64) {
 	for node, list := range lists {
+		list.entries = slices.DeleteFunc(list.entries, func(entry flashEntry) bool { return entry.score < minScore })
 		list.truncate()
 		next := flashAssignment{keys: make([]video.CopyKey, len(list.entries)), bytes: list.bytes}
 		for index, entry := range list.entries {
@@ -125,7 +129,7 @@ func (o *Optimizer) deliverFlashAssignments(ctx context.Context) {
 		group.SetLimit(loop.ConcurrentCalls)
 		for _, server := range o.config.Fleet.GetView().Registered {
 			assignment := o.flash.getAssignment(server.ID)
-			if assignment.keys == nil || !server.IsUp() || assignment.deliveredSession == server.Session {
+			if assignment.keys == nil || !server.IsUp() || assignment.deliveredSession == server.Session && time.Since(assignment.deliveredAt) < assignmentLifetime {
 				continue
 			}
 			group.Go(func() error {

@@ -13,7 +13,7 @@ const (
 	// new ones only while spareFraction remains.
 	fullFraction, spareFraction = 0.02, 0.05
 	// Idle disks allow tasksPerIdleDisk concurrent tasks each. From busyUtilization up, disksPerBusyTask disks share one.
-	tasksPerIdleDisk, disksPerBusyTask, busyUtilization = 2, 32, 0.85
+	tasksPerIdleDisk, disksPerBusyTask, busyUtilization = 2, 128, 0.85
 	maxConcurrentTasks                                  = 512
 )
 
@@ -56,12 +56,12 @@ func (f *fleetSummary) isSeeking() bool {
 }
 
 // getTaskLimit is never 0, because a fleet that is saturated for lack of replicas needs them most.
-func (f *fleetSummary) getTaskLimit(isRepairing bool) int {
+func (f *fleetSummary) getTaskLimit(isRepairing bool) float64 {
 	idleFraction := max(0, 1-f.utilization/busyUtilization)
 	if isRepairing {
 		idleFraction = 0
 	}
-	return min(1+f.diskCount/disksPerBusyTask+int(tasksPerIdleDisk*idleFraction*idleFraction*float64(f.diskCount)), maxConcurrentTasks)
+	return min((1.0/disksPerBusyTask+tasksPerIdleDisk*idleFraction*idleFraction*idleFraction)*float64(max(f.diskCount, 1)), maxConcurrentTasks)
 }
 
 // isFull does not use Status.FreeBytes, which is also 0 while a node refuses copies for another reason.

@@ -46,7 +46,7 @@ type fleetState struct {
 	fleetSummary
 	// obstacle says why no replica may be created, or is empty.
 	obstacle  string
-	taskLimit int
+	taskLimit float64
 }
 
 // Optimizer is safe for concurrent use.

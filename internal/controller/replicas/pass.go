@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"math"
+	"slices"
 	"sync"
 
 	"github.com/sovira/vodstore/internal/controller/health"
@@ -60,7 +61,7 @@ func (t *catalogTotals) addVersion(ranked *ranking, version assessedVersion) {
 	}
 	var headScores [maxCopyCount]float64
 	ranked.visitCandidates(version.Placement, version.ranges, version.views, func(next candidate) {
-		if next.IsHead {
+		if next.IsLeading {
 			headScores[next.copyIndex] = max(headScores[next.copyIndex], next.score)
 		} else {
 			next.Bytes += video.ReplicaHeaderBytes
@@ -101,16 +102,18 @@ func (o *Optimizer) rankCatalog(ctx context.Context, previous ranking, fleet fle
 			return nil, err
 		}
 		videoCount, diskLoad := max(totals.versionCount, 1), totals.load/float64(max(fleet.diskCount, 1))
-		flashThreshold := totals.flashScores.findThreshold(int64(assignedFlashFraction * float64(fleet.flashBytes)))
+		// Versions without runs keep their share of both budgets.
+		rankedShare := float64(totals.rankedBytes) / float64(max(totals.storedBytes, 1))
+		flashThreshold := totals.flashScores.findThreshold(int64(rankedShare * assignedFlashFraction * float64(fleet.flashBytes)))
 		if scanCount < maxScanCount && !(isClose(float64(next.videoCount), float64(videoCount)) && isClose(next.diskLoad, diskLoad) && isClose(next.flashThreshold, flashThreshold)) {
 			next.videoCount, next.diskLoad, next.flashThreshold = videoCount, diskLoad, flashThreshold
 			continue
 		}
-		next.budgetBytes = 0
+		next.budgetBytes, next.flashThreshold = 0, flashThreshold
 		if o.config.IsEnabled {
 			next.budgetBytes = max(0, int64(o.config.BudgetFraction*float64(totals.storedBytes))-o.config.GetCrowdBytes())
 		}
-		next.threshold = totals.scores.findThreshold(int64(rankedFraction * float64(next.budgetBytes) * float64(totals.rankedBytes) / float64(max(totals.storedBytes, 1))))
+		next.threshold = totals.scores.findThreshold(int64(rankedFraction * float64(next.budgetBytes) * rankedShare))
 		return &next, nil
 	}
 }
@@ -131,11 +134,14 @@ func (o *Optimizer) compareCatalog(ctx context.Context, ranked *ranking, view *h
 			result.flashLists[server.ID] = &flashList{capacityBytes: int64(assignedFlashFraction * float64(server.Status.FlashBytes))}
 		}
 	}
+	isOnFullNode := func(stored video.Copy) bool { return isFull(view.Get(stored.Node)) }
 	return result, o.scanCatalog(ctx, ranked, func(version assessedVersion) {
-		planned := ranked.planChanges(version.Placement, version.ranges, version.views, func(stored video.Copy) bool { return isFull(view.Get(stored.Node)) })
+		planned := ranked.planChanges(version.Placement, version.ranges, version.views, isOnFullNode)
 		next := task{reference: version.Reference(), priority: version.views}
-		if planned.freesBytes(version.Placement) {
-			next.priority = math.Inf(1) // The others may need its bytes.
+		if slices.ContainsFunc(planned.removals, isOnFullNode) {
+			next.priority = math.Inf(1)
+		} else if planned.countAddedBytes(version.Placement) < 0 {
+			next.priority = -1 / (1 + version.views)
 		}
 		isNeeded := len(planned.removals) > 0 || canCreate && (len(planned.additions) > 0 || needsRuns(version.Placement))
 

@@ -64,7 +64,7 @@ func TestFlashKeepsAssignedReplicasAgainstSlightlyBetterOnes(t *testing.T) {
 		for id, score := range scores {
 			o.offerToFlash(list, 1, video.CopyKey{ID: video.CopyID(id)}, usage{bytes: 10, flashScore: score})
 		}
-		o.flash.setLists(map[video.NodeID]*flashList{1: list})
+		o.flash.setLists(map[video.NodeID]*flashList{1: list}, 0)
 		for _, key := range o.flash.getAssignment(1).keys {
 			ids = append(ids, key.ID)
 		}

@@ -22,6 +22,9 @@ const (
 	newVideoFactor = 0.3
 	// minRisingViews is the first count at which a video is assessed without waiting for a pass.
 	minRisingViews = 16
+	// The positions are ignored until they cover minObservedTime. Before that, too many of the counted starts
+	// have not reached their video's later parts.
+	minObservedTime = 3 * time.Hour
 	// The names of the saved parts include their format's version.
 	summaryName, pageNamePrefix = "1-summary", "1-page-"
 )
@@ -29,6 +32,7 @@ const (
 // summary is the saved state besides the counts.
 type summary struct {
 	Profile       model.ViewingProfile
+	ObservedTime  time.Duration // of Profile
 	BitrateShares []api.BitrateShare
 	History       viewHistory
 	// Disk is the typical disk when the fleet was last seen to seek, or nil if it never was.
@@ -80,7 +84,9 @@ func (p *popularity) decayCounts(elapsed time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	factor := math.Exp(-elapsed.Seconds() / viewLifetime.Seconds())
-	p.counts.scaleViews(factor)
+	if p.counts.scaleViews(factor); p.summary.Profile.Positions != (model.ViewingProfile{}).Positions {
+		p.summary.ObservedTime += elapsed
+	}
 	p.summary.Profile.Add(&p.summary.Profile, factor-1)
 	for index := range p.summary.History {
 		p.summary.History[index].Views *= factor
@@ -119,7 +125,11 @@ func (p *popularity) hasDisk() bool {
 func (p *popularity) buildModel() *replica.Model {
 	p.mutex.RLock()
 	defer p.mutex.RUnlock()
-	return replica.NewModel(*p.summary.Disk, &p.summary.Profile, p.summary.BitrateShares)
+	profile := &p.summary.Profile
+	if p.summary.ObservedTime < minObservedTime {
+		profile = &model.ViewingProfile{RunSeconds: profile.RunSeconds}
+	}
+	return replica.NewModel(*p.summary.Disk, profile, p.summary.BitrateShares)
 }
 
 // takeUnsavedParts returns about maxBytes of the parts that are due, which then count as saved.

@@ -3,6 +3,7 @@ package replicas
 import (
 	"cmp"
 	"slices"
+	"sort"
 	"sync"
 
 	"github.com/sovira/vodstore/internal/controller/loop"
@@ -15,13 +16,15 @@ const maxPassTasks, maxUrgentTasks = 1 << 19, 1 << 14
 // task names a version whose replicas may need a change. A zero Version stands for the current one.
 type task struct {
 	reference video.Reference
-	priority  float64
+	// priority is negative for a task that frees bytes. The tasks at both ends are the most useful.
+	priority float64
 }
 
-// keepBestTasks returns the maxPassTasks of the highest priority, in ascending order.
+// keepBestTasks returns at most maxPassTasks, up to half of which free bytes, in ascending order of priority.
 func keepBestTasks(tasks []task) []task {
 	slices.SortFunc(tasks, func(a, b task) int { return cmp.Compare(a.priority, b.priority) })
-	return slices.Delete(tasks, 0, max(0, len(tasks)-maxPassTasks))
+	freeingCount := min(sort.Search(len(tasks), func(index int) bool { return tasks[index].priority >= 0 }), maxPassTasks/2)
+	return slices.Delete(tasks, freeingCount, freeingCount+max(0, len(tasks)-maxPassTasks))
 }
 
 // taskQueue hands out at most one task for each video at a time. It may drop tasks, which the next pass finds again.
@@ -30,7 +33,7 @@ type taskQueue struct {
 
 	mutex    sync.Mutex
 	urgent   []video.Reference
-	fromPass []task // the best last
+	fromPass []task // in ascending order of priority
 	running  map[string]bool
 }
 
@@ -58,14 +61,18 @@ func (q *taskQueue) replacePassTasks(tasks []task) {
 	q.update(func() { q.fromPass = tasks })
 }
 
-// startTask returns the next task unless limit are running. The caller must call finishTask.
-func (q *taskQueue) startTask(limit int) (reference video.Reference, found bool) {
+// startTask returns the next task unless limit are running. The caller must call finishTask. Old
+// replicas are still useful, so tasks that free bytes go first only while the budget isSpent.
+func (q *taskQueue) startTask(limit int, isSpent bool) (reference video.Reference, found bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	for len(q.running) < limit && len(q.urgent)+len(q.fromPass) > 0 {
-		if last := len(q.fromPass) - 1; len(q.urgent) > 0 {
+		switch last := len(q.fromPass) - 1; {
+		case last >= 0 && isSpent && q.fromPass[0].priority < 0:
+			reference, q.fromPass = q.fromPass[0].reference, q.fromPass[1:]
+		case len(q.urgent) > 0:
 			reference, q.urgent = q.urgent[0], q.urgent[1:]
-		} else {
+		default:
 			reference, q.fromPass = q.fromPass[last].reference, q.fromPass[:last]
 		}
 		if !q.running[reference.ID] {

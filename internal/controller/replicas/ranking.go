@@ -16,8 +16,6 @@ const (
 	maxDiskShare, flashLoadFactor = 0.25, 8
 	minEvidenceViews              = 12
 	maxCopyCount                  = 8
-	// A head is rewritten to add ranges only if they raise its gain by minHeadGain.
-	minHeadGain = 0.15
 	// Each version's scores are raised by up to tieBreakerRange, so that a budget can divide equal videos.
 	tieBreakerRange = 0.1
 	// A scoreHistogram has binsPerLogUnit bins for each factor of e, around a score of 1.
@@ -84,17 +82,17 @@ func countReplicas(placement *video.Placement, objects video.ObjectRange) (count
 
 // visitCandidates visits the replicas that the version could use, existing or not.
 func (r *ranking) visitCandidates(placement *video.Placement, ranges []replica.Range, views float64, visit func(candidate)) {
-	var headLoad float64
+	var leadingLoads [video.MaxRunCount]float64
 	for _, part := range ranges {
-		if part.IsHead {
-			headLoad += views * part.FlashGain * float64(part.Bytes)
+		if part.IsLeading {
+			leadingLoads[part.RunIndex] += views * part.FlashGain * float64(part.Bytes)
 		}
 	}
 	weight := views * (1 + tieBreakerRange*float64(placement.Version[2])/256)
 	for _, part := range ranges {
 		load, heldCount := views*part.FlashGain*float64(part.Bytes), countReplicas(placement, part.Objects)
-		if part.IsHead {
-			load = headLoad
+		if part.IsLeading {
+			load = leadingLoads[part.RunIndex]
 		}
 		if views*part.FlashGain >= r.flashThreshold {
 			load /= flashLoadFactor
@@ -111,99 +109,6 @@ func (r *ranking) visitCandidates(placement *video.Placement, ranges []replica.R
 			visit(candidate{Range: part, copyIndex: copyIndex, score: bonus * weight * part.Gain / float64((copyIndex+1)*(copyIndex+1))})
 		}
 	}
-}
-
-// listFiles returns the object sets of the replicas that the version should have: first the heads,
-// whose number it returns too, and then one for each other candidate.
-func (r *ranking) listFiles(placement *video.Placement, ranges []replica.Range, views float64) (files []video.ObjectSet, headCount int) {
-	var heads [maxCopyCount][]video.ObjectRange
-	r.visitCandidates(placement, ranges, views, func(next candidate) {
-		switch {
-		case next.score < r.threshold:
-		case next.IsHead:
-			heads[next.copyIndex] = append(heads[next.copyIndex], next.Objects)
-		default:
-			files = append(files, video.NewObjectSet(next.Objects))
-		}
-	})
-	for ; headCount < len(heads) && len(heads[headCount]) > 0; headCount++ {
-		files = slices.Insert(files, headCount, video.NewObjectSet(heads[headCount]...))
-	}
-	return files, headCount
-}
-
-// addition is a replica without a node and an ID. It supersedes replaced, unless that is the zero Copy.
-type addition struct{ target, replaced video.Copy }
-
-func (a addition) countAddedBytes(placement *video.Placement) int64 {
-	if !a.replaced.IsReplica() {
-		return placement.EstimateCopyBytes(a.target)
-	}
-	return placement.EstimateCopyBytes(a.target) - placement.EstimateCopyBytes(a.replaced)
-}
-
-// changes is what one version needs.
-type changes struct {
-	additions []addition
-	removals  []video.Copy
-}
-
-// freesBytes reports whether the changes include a removal or a smaller head.
-func (c changes) freesBytes(placement *video.Placement) bool {
-	return len(c.removals) > 0 || slices.ContainsFunc(c.additions, func(next addition) bool { return next.countAddedBytes(placement) < 0 })
-}
-
-// planChanges compares the version's replicas with the ranking. Those that mustMove accepts are removed in any case.
-func (r *ranking) planChanges(placement *video.Placement, ranges []replica.Range, views float64, mustMove func(video.Copy) bool) (planned changes) {
-	files, headCount := r.listFiles(placement, ranges, views)
-	var unmatched []video.Copy
-	for _, extra := range placement.Extras {
-		switch index := slices.Index(files, extra.Objects); {
-		case !extra.IsReplica():
-		case mustMove(extra):
-			planned.removals = append(planned.removals, extra)
-		case index >= 0:
-			files[index] = video.ObjectSet{}
-		default:
-			unmatched = append(unmatched, extra)
-		}
-	}
-	isHead := func(stored video.Copy) bool {
-		return slices.ContainsFunc(ranges, func(part replica.Range) bool { return part.IsHead && containsRange(stored, part.Objects) })
-	}
-	for fileIndex, objects := range files {
-		if objects == (video.ObjectSet{}) {
-			continue
-		}
-		next := addition{target: video.NewReplica(0, 0, slices.Collect(objects.Ranges())...)}
-		if index := slices.IndexFunc(unmatched, isHead); fileIndex < headCount && index >= 0 {
-			next.replaced = unmatched[index]
-			if unmatched = slices.Delete(unmatched, index, index+1); isSufficient(next.replaced, next.target, ranges) {
-				continue
-			}
-		}
-		planned.additions = append(planned.additions, next)
-	}
-	planned.removals = append(planned.removals, unmatched...)
-	return planned
-}
-
-// isSufficient reports whether held is a part of target that has nearly all its gain.
-func isSufficient(held, target video.Copy, ranges []replica.Range) bool {
-	for covered := range held.Objects.Ranges() {
-		if !containsRange(target, covered) {
-			return false
-		}
-	}
-	sumGains := func(stored video.Copy) (gain float64) {
-		for _, part := range ranges {
-			if containsRange(stored, part.Objects) {
-				gain += part.Gain * float64(part.Bytes)
-			}
-		}
-		return gain
-	}
-	return sumGains(target) < (1+minHeadGain)*sumGains(held)
 }
 
 // usage is what one replica takes from its node.

@@ -81,15 +81,15 @@ func (l *library) runPass(budgetFraction float64) (written, used float64) {
 	return written, used
 }
 
-func TestWithoutHistoryEachVideoGetsAudioAndPrefixesInOneFile(t *testing.T) {
+func TestWithoutHistoryEachVideoGetsAudioAndPrefixes(t *testing.T) {
 	l := newLibrary(300)
 	_, used := l.runPass(0.05)
 	require.InDelta(t, 0.99, used, 0.01)
 	for _, version := range l.versions {
-		head := version.Extras[0]
-		require.True(t, containsRange(head, version.Runs[5].Segments))
+		require.LessOrEqual(t, len(version.Extras), 2)
+		require.Equal(t, 1, countReplicas(version.Placement, version.Runs[5].Segments))
 		for _, run := range version.Runs[:3] {
-			require.True(t, containsRange(head, video.ObjectRange{First: run.Segments.First, Count: 5}), "%+v of %s", run, version.Duration)
+			require.Equal(t, 1, countReplicas(version.Placement, video.ObjectRange{First: run.Segments.First, Count: 5}), "%+v of %s", run, version.Duration)
 		}
 	}
 }

@@ -8,8 +8,12 @@ import (
 	"github.com/sovira/vodstore/internal/platform/wait"
 )
 
-// minIdlePassInterval spaces the passes over a small catalog while nothing is known to have changed.
-const minIdlePassInterval = 5 * time.Second
+const (
+	// minIdlePassInterval spaces the passes over a small catalog while nothing is known to have changed.
+	minIdlePassInterval = 5 * time.Second
+	// Ordinary drift gives at most settledTaskFraction of the versions a task.
+	settledTaskFraction = 0.05
+)
 
 // passConditions are the inputs whose change calls for an early pass.
 type passConditions struct {
@@ -67,7 +71,12 @@ func (o *Optimizer) runPass(ctx context.Context, previous *ranking, conditions p
 		return err
 	}
 	if o.accounts.finishScan(compared.used); conditions.loadCount == o.loadCount.Load() {
-		o.flash.setLists(compared.flashLists)
+		// Flash writes are limited, so spare flash stays empty while better replicas may be on their way.
+		minScore := ranked.flashThreshold
+		if float64(len(compared.tasks)) <= settledTaskFraction*float64(ranked.videoCount) {
+			minScore /= hysteresis
+		}
+		o.flash.setLists(compared.flashLists, minScore)
 	}
 	o.lastPass.Store(&passResult{ranked, conditions, len(compared.tasks), time.Now()})
 	o.queue.replacePassTasks(compared.tasks)

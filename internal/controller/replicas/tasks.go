@@ -14,6 +14,9 @@ import (
 	"github.com/sovira/vodstore/internal/platform/wait"
 )
 
+// maxTaskDelay bounds the delay that keeps the mean number of tasks at a limit below 1.
+const maxTaskDelay = 5 * time.Second
+
 // watchUploads queues each upload soon after its commit, until ctx ends. The catalog keeps finished intents for minutes.
 func (o *Optimizer) watchUploads(ctx context.Context, shardIndex int) {
 	var pacer loop.Pacer
@@ -49,12 +52,17 @@ func (o *Optimizer) runTasks(ctx context.Context) {
 	var group sync.WaitGroup
 	defer group.Wait()
 	for ctx.Err() == nil {
-		if o.lastPass.Load().ranking.model != nil {
-			if reference, found := o.queue.startTask(o.fleet.Load().taskLimit); found {
+		if ranked, limit := o.lastPass.Load().ranking, o.fleet.Load().taskLimit; ranked.model != nil {
+			isSpent := float64(o.accounts.getCommitted().bytes) > rankedFraction*float64(ranked.budgetBytes)
+			if reference, found := o.queue.startTask(max(int(limit), 1), isSpent); found {
 				group.Go(func() {
 					defer o.queue.finishTask(reference)
+					startedAt := time.Now()
 					if err := o.runTask(ctx, reference); !errors.Is(err, catalog.ErrNotFound) {
 						loop.LogFailure(ctx, o.config.Logger, "changing the read replicas of "+reference.ID, err)
+					}
+					if limit < 1 {
+						wait.Sleep(ctx, min(time.Duration((1/limit-1)*float64(time.Since(startedAt))), maxTaskDelay))
 					}
 				})
 				continue

@@ -18,10 +18,10 @@ const PriorViews = 1.5
 
 const (
 	// The first fixedRangeCount ranges of a run are position classes. The others last rangeSeconds, so
-	// that a popular rendition spreads over disks, unless that would make more than maxRangeCount.
-	fixedRangeCount, maxRangeCount = 5, 16
-	rangeSeconds                   = 180
-	auxiliaryRangeFactor           = 8
+	// that a long rendition spreads over disks, unless that would make more than maxRangeCount.
+	fixedRangeCount, maxRangeCount = 6, 16
+	rangeSeconds                   = 720
+	auxiliaryRangeFactor           = 4
 	// A size class spans a factor of 2^(1/sizeClassesPerOctave).
 	sizeClassesPerOctave, sizeClassCount = 8, 8 * 32
 )
@@ -37,8 +37,9 @@ type Range struct {
 	// Gain is the disk seconds that a replica saves for each byte and each view of the video.
 	// FlashGain is the same for the disk time that remains, which flash would save.
 	Gain, FlashGain float64
-	// IsHead marks the small ranges that every view needs first. Those of one video share a file.
-	IsHead bool
+	RunIndex        int
+	// IsLeading marks the first 10 minutes of a run, or the first hour of an auxiliary one. Such ranges share files.
+	IsLeading bool
 }
 
 // byteTimes are the disk seconds for each requested byte.
@@ -88,7 +89,7 @@ func (m *Model) AppendRanges(ranges []Range, runs []video.Run, length time.Durat
 			ranges = append(ranges, Range{
 				Objects: video.ObjectRange{First: run.Segments.First + first, Count: end - first}, Bytes: int64(end-first) * int64(run.SegmentBytes),
 				Gain: requestCount * (times.fragments - times.replica), FlashGain: requestCount * times.replica,
-				IsHead: rangeIndex < model.PhaseCount-1 || run.IsAuxiliary && rangeIndex <= fixedRangeCount,
+				RunIndex: index, IsLeading: rangeIndex < fixedRangeCount || run.IsAuxiliary && rangeIndex == fixedRangeCount,
 			})
 			first = end
 		}

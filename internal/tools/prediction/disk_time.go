@@ -71,8 +71,8 @@ func (f *openFiles) openFragments() (openCount float64) {
 
 func (f *openFiles) openReplica(stored *rankedRange) (openCount float64) {
 	file := stored.Objects
-	if stored.IsHead {
-		file = video.ObjectRange{}
+	if stored.IsLeading {
+		file = video.ObjectRange{First: uint32(stored.RunIndex)}
 	}
 	if slices.Contains(f.replicas, file) {
 		return 0
@@ -99,7 +99,7 @@ func (m *readModel) findReplica(source *workload.Video, rendition, segment int) 
 	}
 	found, end := &ranges[index], ranges[index].Objects.End()
 	for _, next := range ranges[index+1:] {
-		if found.IsHead && next.IsHead && int(next.Objects.First) == end {
+		if found.IsLeading && next.IsLeading && int(next.Objects.First) == end {
 			end = next.Objects.End()
 		}
 	}

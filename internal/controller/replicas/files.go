@@ -1,0 +1,105 @@
+package replicas
+
+import (
+	"slices"
+
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/model/replica"
+)
+
+// A file is rewritten to add ranges only if they raise its gain by minAddedGain.
+const minAddedGain = 0.1
+
+// listFiles returns the object sets of the replicas that the version should have.
+func (r *ranking) listFiles(placement *video.Placement, ranges []replica.Range, views float64) (files []video.ObjectSet) {
+	var selected [maxCopyCount][]replica.Range
+	r.visitCandidates(placement, ranges, views, func(next candidate) {
+		if next.score >= r.threshold {
+			selected[next.copyIndex] = append(selected[next.copyIndex], next.Range)
+		}
+	})
+	for _, copyRanges := range selected {
+		files = append(files, replica.GroupIntoFiles(copyRanges, placement.Runs, placement.Duration)...)
+	}
+	return files
+}
+
+// addition is a replica without a node and an ID. It supersedes replaced, unless that is the zero Copy.
+type addition struct{ target, replaced video.Copy }
+
+func (a addition) countAddedBytes(placement *video.Placement) int64 {
+	if !a.replaced.IsReplica() {
+		return placement.EstimateCopyBytes(a.target)
+	}
+	return placement.EstimateCopyBytes(a.target) - placement.EstimateCopyBytes(a.replaced)
+}
+
+// changes is what one version needs.
+type changes struct {
+	additions []addition
+	removals  []video.Copy
+}
+
+func (c changes) countAddedBytes(placement *video.Placement) (byteCount int64) {
+	for _, next := range c.additions {
+		byteCount += next.countAddedBytes(placement)
+	}
+	for _, removed := range c.removals {
+		byteCount -= placement.EstimateCopyBytes(removed)
+	}
+	return byteCount
+}
+
+// planChanges compares the version's replicas with the ranking. Those that mustMove accepts are removed in any case.
+func (r *ranking) planChanges(placement *video.Placement, ranges []replica.Range, views float64, mustMove func(video.Copy) bool) (planned changes) {
+	files := r.listFiles(placement, ranges, views)
+	var unmatched []video.Copy
+	for _, extra := range placement.Extras {
+		switch index := slices.Index(files, extra.Objects); {
+		case !extra.IsReplica():
+		case mustMove(extra):
+			planned.removals = append(planned.removals, extra)
+		case index >= 0:
+			files[index] = video.ObjectSet{}
+		default:
+			unmatched = append(unmatched, extra)
+		}
+	}
+	for _, objects := range files {
+		if objects == (video.ObjectSet{}) {
+			continue
+		}
+		next := addition{target: video.NewReplica(0, 0, slices.Collect(objects.Ranges())...)}
+		var sharedGain float64
+		for _, held := range unmatched {
+			if gain := sumSharedGains(held, next.target, ranges); gain > sharedGain {
+				next.replaced, sharedGain = held, gain
+			}
+		}
+		unmatched = slices.DeleteFunc(unmatched, func(held video.Copy) bool { return held == next.replaced })
+		if !isSubset(next.replaced, next.target) || sumSharedGains(next.target, next.target, ranges) >= (1+minAddedGain)*sharedGain {
+			planned.additions = append(planned.additions, next)
+		}
+	}
+	slices.Reverse(planned.additions) // A run leaves the head only once it has its own file.
+	planned.removals = append(planned.removals, unmatched...)
+	return planned
+}
+
+func isSubset(part, whole video.Copy) bool {
+	for covered := range part.Objects.Ranges() {
+		if !containsRange(whole, covered) {
+			return false
+		}
+	}
+	return true
+}
+
+func sumSharedGains(first, second video.Copy, ranges []replica.Range) (gain float64) {
+	for _, part := range ranges {
+		if containsRange(first, part.Objects) && containsRange(second, part.Objects) {
+			gain += part.Gain * float64(part.Bytes)
+		}
+	}
+	return gain
+}
