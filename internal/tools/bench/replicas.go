@@ -7,7 +7,6 @@ import (
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/platform/wait"
-	"github.com/sovira/vodstore/internal/tools/bench/report"
 )
 
 const (
@@ -16,19 +15,24 @@ const (
 	replicaLogInterval = 15 * time.Second
 	// measuredShare of the nodes must have fitted a transfer rate before the replicas are ranked.
 	measuredShare = 0.75
-	// budgetTolerance allows for the error of converting the library's budget to that of its sample.
-	budgetTolerance = 1.05
 )
 
-// buildReplicas loads the history and waits until replicas and flash match it. The controller creates
-// replicas only after the nodes have measured seeks, so the service times apply until then. Without
-// them, building takes seconds and not the better part of an hour.
+// buildReplicas loads the history and waits until replicas and flash match it.
 func (t *trial) buildReplicas(ctx context.Context) error {
 	if t.scenario.Catalog.History != nil {
 		if err := t.client.LoadViewCounts(ctx, t.workload.DrawViewCounts()); err != nil {
 			return fmt.Errorf("load view counts: %w", err)
 		}
 	}
+	if err := t.waitForReplicas(ctx); err != nil || !hasConvertedBudgets(t.scenario) {
+		return err
+	}
+	return t.correctBudget(ctx)
+}
+
+// waitForReplicas returns when the controller has converged. It creates replicas only after the nodes have
+// measured seeks, so the service times apply until then. Building with them would take ten times as long.
+func (t *trial) waitForReplicas(ctx context.Context) error {
 	var previous api.ReplicaStatus
 	var loggedAt time.Time
 	isMeasured := false
@@ -49,7 +53,7 @@ func (t *trial) buildReplicas(ctx context.Context) error {
 		if isMeasured = current.Detail == ""; isMeasured && current.Converged {
 			return nil
 		}
-		if current.Bytes > previous.Bytes || current.FlashPendingBytes < previous.FlashPendingBytes {
+		if current.Bytes != previous.Bytes || current.FlashPendingBytes < previous.FlashPendingBytes {
 			progressAt = time.Now()
 		}
 		if previous = current; time.Since(loggedAt) > replicaLogInterval {
@@ -79,26 +83,6 @@ func (t *trial) measureDisks(ctx context.Context) error {
 				measuredCount++
 			}
 		}
-	}
-	return nil
-}
-
-// auditReplicas fails the trial if the library that the catalog stands for would exceed the scenario's budget.
-func (t *trial) auditReplicas(ctx context.Context) error {
-	records, err := t.listRecords(ctx)
-	if err != nil {
-		return err
-	}
-	var replicaBytes, storedBytes, libraryReplicaBytes, libraryBytes float64
-	for _, member := range t.workload.Videos {
-		replicas, stored := float64(records[member.ID].ReplicaBytes), float64(member.CountStoredBytes())
-		replicaBytes, storedBytes = replicaBytes+replicas, storedBytes+stored
-		libraryReplicaBytes, libraryBytes = libraryReplicaBytes+member.Weight*replicas, libraryBytes+member.Weight*stored
-	}
-	audited := &report.Replicas{Fraction: replicaBytes / storedBytes, LibraryFraction: libraryReplicaBytes / libraryBytes}
-	t.observe(func(observed *report.Cluster) { observed.Replicas = audited })
-	if budget := t.scenario.Cluster.ExtraCopyFraction; audited.LibraryFraction > budgetTolerance*budget {
-		return fmt.Errorf("they take %.4f of the library's stored bytes, expected at most extra_copy_fraction %v", audited.LibraryFraction, budget)
 	}
 	return nil
 }

@@ -89,6 +89,7 @@ func (t *trial) sampleCluster(ctx context.Context) {
 				Name: server.name, Injected: server.injection, Estimated: latest[server.name].ServiceModel,
 				ReadsPerSecond: sums.ReadsPerSecond / seconds, Utilization: sums.Utilization / seconds,
 				DiskOperationsPerSecond: sums.DiskOperationsPerSecond / seconds, DiskBytesPerSecond: sums.DiskBytesPerSecond / seconds,
+				ServedBytes: sums.ServedBytes, ServedFlashBytes: sums.ServedFlashBytes, ServedCacheBytes: sums.ServedCacheBytes,
 			})
 		}
 	})

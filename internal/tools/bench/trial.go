@@ -15,13 +15,11 @@ import (
 	"time"
 
 	"github.com/sovira/vodstore/client"
-	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/tools/bench/report"
 	"github.com/sovira/vodstore/internal/tools/bench/scenario"
 	"github.com/sovira/vodstore/internal/tools/bench/viewer"
 	"github.com/sovira/vodstore/internal/tools/bench/workload"
 	"github.com/sovira/vodstore/internal/tools/localcluster"
-	"github.com/sovira/vodstore/internal/tools/prediction"
 )
 
 // Target is a running cluster whose storage nodes allow injection.
@@ -111,27 +109,6 @@ func RunLocal(ctx context.Context, s *scenario.Scenario, options LocalOptions, l
 	}
 	t.observed.SetupSeconds = time.Since(setupStart).Seconds()
 	return t.run(ctx, workload.Shard{Count: 1}, time.Time{})
-}
-
-// applyBudgets sets the flash and the budget for extra copies.
-func applyBudgets(s *scenario.Scenario, config *localcluster.Config) {
-	var fraction float64
-	fraction, config.FlashBytes = ConvertBudgets(s)
-	config.ExtraFlags = map[cluster.Role][]string{cluster.RoleController: {fmt.Sprint("--extra-copy-fraction=", fraction)}}
-	for role, flags := range s.Cluster.Flags {
-		config.ExtraFlags[role] = append(config.ExtraFlags[role], flags...)
-	}
-}
-
-// ConvertBudgets returns the --extra-copy-fraction and --flash-bytes of a cluster for s. With a history, those of
-// the file apply to the library, whose popular videos a sample over-represents (journal/library-benchmark.md).
-func ConvertBudgets(s *scenario.Scenario) (extraCopyFraction float64, flashBytes int64) {
-	isSampled := slices.ContainsFunc(s.Catalog.Groups, func(group scenario.VideoGroup) bool { return group.Sample != nil })
-	if !isSampled || s.Catalog.History == nil || !s.HasReplicas() {
-		return s.Cluster.ExtraCopyFraction, s.ScaleBytes(s.Cluster.FlashBytes)
-	}
-	layout := prediction.RankReplicas(s, workload.New(s))
-	return layout.ExtraCopyFraction, layout.FlashBytes
 }
 
 // newRemoteTrial replaces the scenario's policy with that of the running cluster.

@@ -20,6 +20,8 @@ type ReplicaLayout struct {
 	// the same result on a cluster that stores only the scenario's videos.
 	ExtraCopyFraction float64
 	FlashBytes        int64
+	// MarginalRatio is the derivative of ExtraCopyFraction by the library's fraction.
+	MarginalRatio float64
 
 	ranges []rankedRange
 }
@@ -45,6 +47,12 @@ func RankReplicas(s *scenario.Scenario, generated *workload.Workload) ReplicaLay
 		replicas[index].hasReplica = true
 		layout.ExtraCopyFraction += float64(replicas[index].Bytes) / sampleBytes
 	}
+	var marginalSample, marginalLibrary float64
+	for _, marginal := range replicas[len(replicas)*9/10:] {
+		marginalSample += float64(marginal.Bytes) / sampleBytes
+		marginalLibrary += marginal.video.Weight * float64(marginal.Bytes) / libraryBytes
+	}
+	layout.MarginalRatio = marginalSample / cmp.Or(marginalLibrary, 1)
 	if s.Catalog.History == nil {
 		return layout // The controller assigns flash only by view counts.
 	}

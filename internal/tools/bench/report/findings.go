@@ -73,6 +73,13 @@ func (c *Cluster) summarizeError(getParameter func(model.Service) float64) Estim
 	return EstimatorError{Median: errors[len(errors)/2], Max: errors[len(errors)-1]}
 }
 
+// evaluateEstimator does not apply to physical disks, whose times depend on seek order and opens.
+func (c *Cluster) evaluateEstimator() {
+	c.Findings.MeanError = c.summarizeError(model.Service.Mean)
+	c.Findings.ShiftError = c.summarizeError(func(service model.Service) float64 { return service.Shift })
+	c.Findings.ExpMeanError = c.summarizeError(func(service model.Service) float64 { return service.ExpMean })
+}
+
 func (c *Cluster) sumRates() (capacity, reads float64) {
 	for _, server := range c.Servers {
 		capacity += scenario.ConvertToService(server.Injected).Rate()
@@ -99,9 +106,6 @@ func (r *Report) evaluateCluster() {
 	findings := Findings{
 		ReadsPerSegment: divide(readRate*run.EndSeconds, float64(run.Counts.SegmentLatency.Count())),
 		MeanUtilization: divide(readRate, capacity),
-		MeanError:       cluster.summarizeError(model.Service.Mean),
-		ShiftError:      cluster.summarizeError(func(service model.Service) float64 { return service.Shift }),
-		ExpMeanError:    cluster.summarizeError(func(service model.Service) float64 { return service.ExpMean }),
 	}
 	if len(cluster.Samples) > 0 {
 		last := cluster.Samples[len(cluster.Samples)-1]
@@ -111,6 +115,7 @@ func (r *Report) evaluateCluster() {
 		r.evaluateDisks()
 	} else {
 		r.evaluateTails(readRate)
+		cluster.evaluateEstimator()
 	}
 }
 

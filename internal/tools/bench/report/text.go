@@ -107,7 +107,9 @@ func (c *Cluster) writeText(output io.Writer, seconds float64) {
 	fmt.Fprintf(output, "Reads:      %.2f per segment; utilization mean %.2f, max %.2f\n", findings.ReadsPerSegment, findings.MeanUtilization, findings.MaxUtilization)
 	fmt.Fprintf(output, "Storage:    %.3f x the %s uploaded; %d moves, %d repairs; memory %s per gateway, %s per node; set-up %.0f s\n", findings.StoredRatio,
 		humanize.IBytes(uint64(c.UploadedBytes)), findings.Moves, findings.Repairs, humanize.IBytes(uint64(c.CacheBytes)), humanize.IBytes(uint64(c.StorageCacheBytes)), c.SetupSeconds)
-	fmt.Fprintf(output, "Estimator:  median/max error: mean %v, shift %v, exponential mean %v\n", findings.MeanError, findings.ShiftError, findings.ExpMeanError)
+	if findings.MeanError != (EstimatorError{}) {
+		fmt.Fprintf(output, "Estimator:  median/max error: mean %v, shift %v, exponential mean %v\n", findings.MeanError, findings.ShiftError, findings.ExpMeanError)
+	}
 	var tails, counters []string
 	for _, tail := range findings.Tails {
 		tails = append(tails, fmt.Sprintf(">%vs %.2g/%.2g", tail.Seconds, tail.Measured, tail.Bound))

@@ -1,0 +1,120 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/sovira/vodstore/internal/model/cluster"
+	"github.com/sovira/vodstore/internal/tools/bench/report"
+	"github.com/sovira/vodstore/internal/tools/bench/scenario"
+	"github.com/sovira/vodstore/internal/tools/bench/workload"
+	"github.com/sovira/vodstore/internal/tools/localcluster"
+	"github.com/sovira/vodstore/internal/tools/prediction"
+)
+
+const (
+	budgetFlag = "--extra-copy-fraction="
+	// The set-up ends when the replicas use from minBudgetUse to all of the library's budget, and aims at the middle.
+	minBudgetUse         = 0.94
+	maxBudgetCorrections = 4
+)
+
+// hasConvertedBudgets reports whether the ranking favours the popular videos, which a sample over-represents.
+func hasConvertedBudgets(s *scenario.Scenario) bool {
+	return s.HasReplicas() && s.Catalog.History != nil && slices.ContainsFunc(s.Catalog.Groups, func(group scenario.VideoGroup) bool { return group.Sample != nil })
+}
+
+// ConvertBudgets estimates the --extra-copy-fraction and --flash-bytes with which the scenario's videos get
+// what the file's budgets would give them in the whole library (journal/library-benchmark.md).
+func ConvertBudgets(s *scenario.Scenario) (extraCopyFraction float64, flashBytes int64) {
+	if !hasConvertedBudgets(s) {
+		return s.Cluster.ExtraCopyFraction, s.ScaleBytes(s.Cluster.FlashBytes)
+	}
+	layout := prediction.RankReplicas(s, workload.New(s))
+	return layout.ExtraCopyFraction, layout.FlashBytes
+}
+
+// applyBudgets sets the flash and the budget for extra copies.
+func applyBudgets(s *scenario.Scenario, config *localcluster.Config) {
+	var fraction float64
+	fraction, config.FlashBytes = ConvertBudgets(s)
+	config.ExtraFlags = map[cluster.Role][]string{cluster.RoleController: {fmt.Sprint(budgetFlag, fraction)}}
+	for role, flags := range s.Cluster.Flags {
+		config.ExtraFlags[role] = append(config.ExtraFlags[role], flags...)
+	}
+}
+
+// correctBudget removes the error of ConvertBudgets, which arises because the controller ranks with the disks and
+// the viewing that it has measured. A running cluster's operator has to apply the correction.
+func (t *trial) correctBudget(ctx context.Context) error {
+	layout, budget := prediction.RankReplicas(t.scenario, t.workload), t.scenario.Cluster.ExtraCopyFraction
+	for correctionCount := 0; ; correctionCount++ {
+		measured, err := t.measureReplicas(ctx)
+		if err != nil {
+			return err
+		}
+		canCorrect := t.local != nil && correctionCount < maxBudgetCorrections
+		if measured.LibraryFraction <= budget && (measured.LibraryFraction >= minBudgetUse*budget || !canCorrect) {
+			return nil
+		}
+		correction := layout.MarginalRatio * ((1+minBudgetUse)/2*budget - measured.LibraryFraction)
+		if !canCorrect {
+			return fmt.Errorf("the replicas take %.4f of the library's stored bytes, expected at most %v: restart the controllers with --extra-copy-fraction lower by %.4f, and repeat the set-up",
+				measured.LibraryFraction, budget, -correction)
+		}
+		layout.ExtraCopyFraction += correction
+		t.logger.Info("correcting the budget", "library_fraction", measured.LibraryFraction, "extra_copy_fraction", layout.ExtraCopyFraction)
+		if err := t.restartControllers(ctx, layout.ExtraCopyFraction); err != nil {
+			return err
+		}
+		if err := t.waitForReplicas(ctx); err != nil {
+			return err
+		}
+	}
+}
+
+func (t *trial) restartControllers(ctx context.Context, extraCopyFraction float64) error {
+	names := t.local.ListNames(cluster.RoleController)
+	for _, name := range names {
+		t.local.Terminate(name)
+	}
+	for _, name := range names {
+		arguments := t.local.GetProcess(name).Arguments
+		arguments[slices.IndexFunc(arguments, func(argument string) bool { return strings.HasPrefix(argument, budgetFlag) })] = fmt.Sprint(budgetFlag, extraCopyFraction)
+		if err := t.restartNode(name); err != nil {
+			return err
+		}
+	}
+	return t.local.WaitUntilReady(ctx)
+}
+
+func (t *trial) measureReplicas(ctx context.Context) (*report.Replicas, error) {
+	records, err := t.listRecords(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var replicaBytes, storedBytes, libraryReplicaBytes, libraryBytes float64
+	for _, member := range t.workload.Videos {
+		replicas, stored := float64(records[member.ID].ReplicaBytes), float64(member.CountStoredBytes())
+		replicaBytes, storedBytes = replicaBytes+replicas, storedBytes+stored
+		libraryReplicaBytes, libraryBytes = libraryReplicaBytes+member.Weight*replicas, libraryBytes+member.Weight*stored
+	}
+	return &report.Replicas{Fraction: replicaBytes / storedBytes, LibraryFraction: libraryReplicaBytes / libraryBytes}, nil
+}
+
+// auditReplicas fails the trial if the library that the catalog stands for would exceed the scenario's budget.
+func (t *trial) auditReplicas(ctx context.Context) error {
+	// The controller's budget is a fraction of the manifests' bytes too.
+	const tolerance = 1.03
+	measured, err := t.measureReplicas(ctx)
+	if err != nil {
+		return err
+	}
+	t.observe(func(observed *report.Cluster) { observed.Replicas = measured })
+	if budget := t.scenario.Cluster.ExtraCopyFraction; measured.LibraryFraction > tolerance*budget {
+		return fmt.Errorf("they take %.4f of the library's stored bytes, expected at most extra_copy_fraction %v", measured.LibraryFraction, budget)
+	}
+	return nil
+}
