@@ -103,3 +103,18 @@ The gain of the last row was not separated from the machine's changing load.
 With 16 two-hour films on 24 servers, the busiest survivor needed 1.45, and 131 of 349 viewers stalled (one run). A film's viewers
 are 90 s apart, so no copy pays for itself before the buffers are empty. Only a placement that keeps such videos off slow servers,
 or a reserve for four failures, would help.
+
+## Removed in v0.6.0
+
+On hard disks the planner made no relief copy at all. These are single runs of `b4c2fe7` with `full,no-replicas`, in which 4 of 24 servers die:
+
+| Catalog | Viewers for each disk | Relief copies | Busiest survivor | p99 start | Result |
+| --- | --- | --- | --- | --- | --- |
+| 200 films of 90 minutes | 102 | 0 | 0.96 | 0.46 s | Passed |
+| 1,000 videos of 10 minutes | 112 | 0 | 0.95 | 0.46 s | Passed |
+| The same, built without the mechanism | 112 | | 0.94 | 0.45 s | Passed |
+| 1,000 videos of 10 minutes | 139 | 0 | 0.98 | 0.89 s | Passed, with 6 refusals |
+
+On equal disks the survivors stay within 0.05 of their mean, so there is little to level. The mechanism was removed, with its 200 lines and its
+share of each step in an outage. What is lost is the gain in the second table, for servers 4 to 6 times apart that charge for each
+fragment. `b4c2fe7` still has the code.

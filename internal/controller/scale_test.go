@@ -205,7 +205,7 @@ func BenchmarkControlPlane(b *testing.B) {
 }
 
 // BenchmarkControlPlaneInOutage measures the 30 s after 18 nodes fail, while 30 of their videos
-// need relief copies. Every pull takes 5 s. Run it with -benchtime 1x.
+// are hot. Every pull takes 5 s. Run it with -benchtime 1x.
 func BenchmarkControlPlaneInOutage(b *testing.B) {
 	const downCount, hotCount, pullDuration = 18, 30, 5 * time.Second
 	c := startControlPlane(b)
@@ -233,14 +233,6 @@ func BenchmarkControlPlaneInOutage(b *testing.B) {
 	c.measureLeader()
 	c.reportPeakMemory()
 	status := c.waitForStatus(0, func(*api.Status) bool { return true })
-	reliefCount := 0
-	for _, hot := range hotVideos {
-		placement, err := c.catalog.GetVersion(b.Context(), hot.Reference)
-		require.NoError(b, err)
-		reliefCount += len(placement.Extras)
-	}
-	require.Positive(b, reliefCount, "relief copies")
 	require.Positive(b, status.Repairs.Pending, "pending repairs")
-	b.ReportMetric(float64(reliefCount), "reliefs")
 	b.ReportMetric(float64(status.Repairs.Completed), "repairs")
 }

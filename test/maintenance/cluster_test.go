@@ -182,7 +182,10 @@ func (f *fixture) waitUntilConverged(otherVersionCount int) {
 
 // corruptCopy inverts one byte in the middle of a home copy, and returns the file's path.
 func (f *fixture) corruptCopy(record *api.Video, fragment int) string {
-	path := f.listFiles(record.Fragments[fragment][0], record.Version)[0]
+	return f.corruptFile(f.listFiles(record.Fragments[fragment][0], record.Version)[0])
+}
+
+func (f *fixture) corruptFile(path string) string {
 	content, err := os.ReadFile(path)
 	require.NoError(f.t, err)
 	file, err := os.OpenFile(path, os.O_WRONLY, 0)

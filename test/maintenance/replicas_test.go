@@ -86,8 +86,7 @@ func TestReplicasFollowPopularityAndFaults(t *testing.T) {
 	require.Less(t, f.getVideo("video-3").ReplicaBytes, record.Size/2)
 
 	t.Log("a corrupt replica")
-	corrupted := f.listReplicaFiles(record.Version)[0]
-	require.NoError(t, os.Truncate(corrupted, 1000))
+	corrupted := f.corruptFile(f.listReplicaFiles(record.Version)[0])
 	record = f.waitForReplicas("video-7")
 	require.NoFileExists(t, corrupted)
 

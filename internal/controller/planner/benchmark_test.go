@@ -1,14 +1,12 @@
 package planner_test
 
 import (
-	"errors"
 	"runtime"
 	"slices"
 	"syscall"
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/require"
 
 	"github.com/sovira/vodstore/internal/controller/planner"
 	"github.com/sovira/vodstore/internal/format/video"
@@ -96,10 +94,9 @@ func BenchmarkStepWithCrowd(b *testing.B) {
 	s.measureSteps(b, runStep)
 }
 
-// BenchmarkStepInOutage is the worst case with 18 of 1,800 servers down: every step proposes the
-// most relief copies, while 120 are pending and repairs change 200 placements.
+// BenchmarkStepInOutage is the worst case with 18 of 1,800 servers down, while repairs change 200 placements in each step.
 func BenchmarkStepInOutage(b *testing.B) {
-	const downCount, hotCount, repairsPerStep, reliefStepCount = 18, 40, 200, 20
+	const downCount, hotCount, repairsPerStep = 18, 40, 200
 	s := newSimulation(simulationConfig{"full", scaleServerCount, scaleGatewayCount, scaleVideoCount, scaleSegmentCount, 0.001, 0.003})
 	var hotVideos []model.VideoDemand
 	for index, placement := range s.placements[1 : 1+hotCount] {
@@ -112,23 +109,11 @@ func BenchmarkStepInOutage(b *testing.B) {
 		}
 		hotVideos = append(hotVideos, model.VideoDemand{Reference: placement.Reference(), Delivered: model.CountUncached(450), Playing: model.CountUncached(450)})
 	}
-	var pending [][]planner.Proposal // by step
 	repairIndex := 1 + hotCount
 	runStep := func() time.Duration {
 		proposals, duration := s.runScaleStep(s.buildScaleReports(hotVideos...))
-		pending = append(pending, nil)
 		for _, proposal := range proposals {
-			if proposal.Kind == planner.AddExtra {
-				pending[len(pending)-1] = append(pending[len(pending)-1], proposal)
-			} else {
-				s.completeProposal(proposal)
-			}
-		}
-		if len(pending) > reliefStepCount {
-			for _, relief := range pending[0] {
-				s.planner.Complete(relief, errors.New("injected failure, which keeps the copy needed"))
-			}
-			pending = pending[1:]
+			s.completeProposal(proposal)
 		}
 		for repairCount := 0; repairCount < repairsPerStep && repairIndex < len(s.placements); repairIndex++ {
 			repairCount += s.repairOneHome(repairIndex)
@@ -144,13 +129,10 @@ func BenchmarkStepInOutage(b *testing.B) {
 	for index := range downCount {
 		s.input.Servers[index].Up = false
 	}
-	for range reliefStepCount + 5 {
+	for range warmupStepCount {
 		runStep()
 	}
 	s.measureSteps(b, runStep)
-	pendingCount := len(slices.Concat(pending...))
-	require.Greater(b, pendingCount, 100, "pending relief copies")
-	b.ReportMetric(float64(pendingCount), "pending-reliefs")
 }
 
 // repairOneHome replaces a video's first home that is down, and returns the number of new copies.

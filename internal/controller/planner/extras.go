@@ -92,7 +92,7 @@ func (p *Planner) proposeExtraCopies() []Proposal {
 		pendingCounts[proposal.Kind]++
 		proposals = append(proposals, proposal)
 	}
-	p.pending.add(false, proposals...)
+	p.pending.add(proposals...)
 	return proposals
 }
 
@@ -188,9 +188,6 @@ func (p *Planner) appendExtraCopies(copies []extraCopy, state *videoState) []ext
 	}
 	neededAt := make(map[video.CopyID]time.Time, len(held))
 	for i, extra := range held {
-		if p.isRelief(placement, extra) && state.present.load >= minimumReliefRate/hysteresis {
-			priorities[i] = max(priorities[i], hysteresis*state.present.load/float64(computeCopyBytes(placement, extra.Range)))
-		}
 		neededAt[extra.ID] = p.now
 		if previous, found := history.neededAt[extra.ID]; found && priorities[i] == 0 {
 			neededAt[extra.ID] = previous

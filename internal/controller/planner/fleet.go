@@ -7,7 +7,6 @@ import (
 
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/model"
-	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/model/optimizer"
 )
 
@@ -31,10 +30,10 @@ type fleet struct {
 	// utilizations is a moving average of the balanced utilization.
 	utilizations []float64
 	// backlogs and lastingBacklogs are averages of the seconds of waiting foreground work.
-	backlogs, lastingBacklogs     []float64
-	totalCapacity                 float64
-	upCount, downCount, diskCount int
-	storedBytes                   int64
+	backlogs, lastingBacklogs []float64
+	totalCapacity             float64
+	upCount, diskCount        int
+	storedBytes               int64
 	// typical is the service model of the median server.
 	typical model.Service
 	unit    readUnit
@@ -79,8 +78,8 @@ func (f *fleet) update(servers []Server, elapsed float64) {
 			f.diskCount += max(server.Status.DiskCount, 1)
 			f.backlogs[id] += computeGain(elapsed, backlogTimeConstantSeconds) * (server.Status.BacklogSeconds - f.backlogs[id])
 			f.lastingBacklogs[id] += computeGain(elapsed, lastingBacklogTimeConstantSeconds) * (f.backlogs[id] - f.lastingBacklogs[id])
-		} else if f.backlogs[id] = 0; server.Node.Mode != cluster.ModeDrained {
-			f.downCount++
+		} else {
+			f.backlogs[id] = 0
 		}
 	}
 	f.unit = f.computeReadUnit()

@@ -1,7 +1,6 @@
 package planner
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/sovira/vodstore/internal/format/video"
@@ -34,7 +33,7 @@ func (p *Planner) listFlows(flows []optimizer.Flow, readWeight float64) []optimi
 		case state.placement == nil || !p.fleet.containsPlacement(state.placement):
 			unplacedRate += rate
 		case rate > 0:
-			flows = appendFlows(flows, p.getExpectedPlacement(state.placement), state.positions, rate, index)
+			flows = appendFlows(flows, state.placement, state.positions, rate, index)
 			if state.positions == nil {
 				coldRate += rate
 			}
@@ -95,16 +94,6 @@ func appendFlows(flows []optimizer.Flow, placement *video.Placement, positions [
 		flows = append(flows, flow)
 	}
 	return flows
-}
-
-// addExtraToFlows adds a copy of all objects to those flows of one video that do not have it yet.
-func addExtraToFlows(flows []optimizer.Flow, owner int, extra video.Copy) {
-	first, _ := slices.BinarySearchFunc(flows, owner, func(flow optimizer.Flow, owner int) int { return cmp.Compare(flow.Owner, owner) })
-	for index := first; index < len(flows) && flows[index].Owner == owner; index++ {
-		if flow := &flows[index]; !slices.Contains(flow.Extras, extra) {
-			flow.Extras = append(flow.Extras, extra)
-		}
-	}
 }
 
 func sum(values []float64) (total float64) {

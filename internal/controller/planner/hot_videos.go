@@ -62,7 +62,7 @@ func (p *Planner) computeVideoBudget(state *videoState, headrooms []float64) mod
 		return model.StartBudget{}
 	}
 	var headroom, saturated float64
-	for _, flow := range appendFlows(nil, p.getExpectedPlacement(placement), state.positions, 1, 0) {
+	for _, flow := range appendFlows(nil, placement, state.positions, 1, 0) {
 		// The new load needs a reserve too, unless extra copies or a present pause provide it.
 		reservePause := len(flow.Extras) == 0 && p.fleet.countDownHomes(placement) == 0
 		supplies := flow.SumByFragment(headrooms)

@@ -74,7 +74,7 @@ func (p *Planner) proposeMoves(balance *optimizer.Balance) []Proposal {
 		slots--
 		proposals = append(proposals, Proposal{Kind: MoveHome, Placement: state.placement, Copy: target, Urgent: p.policy.Feedback})
 	}
-	p.pending.add(false, proposals...)
+	p.pending.add(proposals...)
 	return proposals
 }
 

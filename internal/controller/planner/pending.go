@@ -16,14 +16,9 @@ const (
 
 // pendingProposals tracks the proposals that have not completed, and the effects of those that have.
 type pendingProposals struct {
-	byVersion map[video.Version][]pendingProposal
+	byVersion map[video.Version][]Proposal
 	failedAt  map[video.NodeID]time.Time
 	removals  []removal
-}
-
-type pendingProposal struct {
-	Proposal
-	isRelief bool
 }
 
 type removal struct {
@@ -31,15 +26,15 @@ type removal struct {
 	bytes int64
 }
 
-func (p *pendingProposals) add(isRelief bool, proposals ...Proposal) {
+func (p *pendingProposals) add(proposals ...Proposal) {
 	for _, proposal := range proposals {
 		version := proposal.Placement.Version
-		p.byVersion[version] = append(p.byVersion[version], pendingProposal{proposal, isRelief})
+		p.byVersion[version] = append(p.byVersion[version], proposal)
 	}
 }
 
 // all iterates over the proposals of all versions, in no fixed order.
-func (p *pendingProposals) all(yield func(pendingProposal) bool) {
+func (p *pendingProposals) all(yield func(Proposal) bool) {
 	for _, proposals := range p.byVersion {
 		for _, proposal := range proposals {
 			if !yield(proposal) {
@@ -51,7 +46,7 @@ func (p *pendingProposals) all(yield func(pendingProposal) bool) {
 
 func (p *pendingProposals) complete(proposal Proposal, err error, now time.Time) {
 	version := proposal.Placement.Version
-	p.byVersion[version] = slices.DeleteFunc(p.byVersion[version], func(other pendingProposal) bool { return other.Copy.ID == proposal.Copy.ID })
+	p.byVersion[version] = slices.DeleteFunc(p.byVersion[version], func(other Proposal) bool { return other.Copy.ID == proposal.Copy.ID })
 	if len(p.byVersion[version]) == 0 {
 		delete(p.byVersion, version)
 	}

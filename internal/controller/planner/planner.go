@@ -45,7 +45,7 @@ func New(config Config, policy policy.Policy) *Planner {
 		videos:  videoTable{byVersion: map[video.Version]*videoState{}},
 		solver:  optimizer.PriceSolver{TailWeight: config.TailWeight},
 		plan:    &model.Plan{},
-		pending: pendingProposals{byVersion: map[video.Version][]pendingProposal{}, failedAt: map[video.NodeID]time.Time{}},
+		pending: pendingProposals{byVersion: map[video.Version][]Proposal{}, failedAt: map[video.NodeID]time.Time{}},
 	}
 }
 
@@ -68,15 +68,14 @@ func (p *Planner) Step(input Input) Output {
 
 	p.flows = p.listFlows(p.flows[:0], 0)
 	balance := p.computeBalance(optimizer.ThinFlows(p.flows, maxBalancedFlows))
-	output := Output{Proposals: p.proposeReliefs(balance)}
 	p.fleet.smoothUtilizations(balance, elapsed)
 	p.plan = &model.Plan{ID: uint64(p.now.UnixNano()), Servers: p.planServers(balance)}
 	p.statistics = p.computeStatistics(balance)
 	p.planAdmission(balance)
 
-	output.Plan, output.Missing = p.plan, p.videos.listMissing(p.now)
+	output := Output{Plan: p.plan, Missing: p.videos.listMissing(p.now)}
 	p.addCopyCredit(sum(balance.Loads), elapsed)
-	output.Proposals = append(output.Proposals, p.proposeExtraCopies()...)
+	output.Proposals = p.proposeExtraCopies()
 	// A crowd shifts the load from chunk to chunk, and moves would only chase it.
 	if p.policy.Moves && p.now.Sub(p.urgentCopyProposedAt) > retention {
 		output.Proposals = append(output.Proposals, p.proposeMoves(balance)...)

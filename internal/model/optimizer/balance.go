@@ -37,19 +37,6 @@ func (b *Balance) allocateReads() {
 	b.reads = make([]float64, b.offsets[len(b.Flows)])
 }
 
-// IncludeNewExtras continues the descent after extra copies were appended to some of Flows.
-func (b *Balance) IncludeNewExtras(maxPasses int) {
-	previous := *b
-	b.allocateReads()
-	var filler waterFiller
-	for i := range b.Flows {
-		if reads := b.GetReads(i); copy(reads, previous.GetReads(i)) < len(reads) {
-			filler.fill(&b.Flows[i], reads, b.Loads, b.Capacities)
-		}
-	}
-	b.descend(maxPasses)
-}
-
 // ExcludeServers returns the balance of the same flows without the given servers.
 func (b *Balance) ExcludeServers(excluded []video.NodeID, maxPasses int) *Balance {
 	reduced := &Balance{
