@@ -13,7 +13,7 @@ import (
 // Config holds the operator's settings.
 type Config struct {
 	TailWeight        float64 `default:"0.5" help:"Weight of the stall tail bound against the mean stall bound, from 0 to 1."`
-	ExtraCopyFraction float64 `default:"0.05" help:"Limit on extra copies of hot videos, as a fraction of the stored bytes."`
+	ExtraCopyFraction float64 `default:"0.05" help:"Limit on extra copies and read replicas, as a fraction of the stored bytes."`
 	// AdmissionReserve keeps P4 through a lasting rise of each viewer's cost by 1/(1-AdmissionReserve). It is 0
 	// because it lowers the capacity by as much. Set it where audiences change their behavior (journal/overload.md).
 	AdmissionReserve float64 `default:"0" help:"Fraction of the capacity that admission keeps free, for viewers who begin to seek or switch renditions more often."`
