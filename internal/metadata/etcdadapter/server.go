@@ -14,13 +14,16 @@ import (
 	"time"
 
 	bolt "go.etcd.io/bbolt"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/client/pkg/v3/types"
+	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/config"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3rpc"
 	"go.etcd.io/etcd/server/v3/features"
+	"go.etcd.io/etcd/server/v3/proxy/grpcproxy/adapter"
 	"golang.org/x/crypto/bcrypt"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/encoding"
@@ -48,6 +51,7 @@ type Config struct {
 	Addresses       catalog.ShardAddresses // to listen on
 	ElectionTimeout time.Duration
 	LogLevel        slog.Level
+	RefusesClients  func() bool
 }
 
 // Server is a running replica.
@@ -86,6 +90,7 @@ func StartServer(c Config) (*Server, error) {
 	s.indexing.Go(func() { nodes.run(ctx) })
 	s.peerServer = c.Node.NewHTTPServer(etcdhttp.NewPeerHandler(etcd.Logger(), etcd))
 	s.clientServer = v3rpc.Server(etcd, c.Node.Credentials.NewTLSConfig(), nil,
+		grpc.ChainUnaryInterceptor(c.refuseClientCall),
 		grpc.ChainStreamInterceptor(rangeStreamer{etcd, nodes}.intercept),
 		grpc.ForceServerCodecV2(encoding.GetCodecV2(proto.Name)), // unlike etcd's codec, it pools its buffers
 		grpc.WaitForHandlers(true),
@@ -100,6 +105,21 @@ func StartServer(c Config) (*Server, error) {
 		s.failures <- errors.New("etcd has stopped")
 	}()
 	return s, nil
+}
+
+// refuseClientCall also fails a call that was waiting for a leader. A scan starts with such a call.
+func (c *Config) refuseClientCall(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
+	if !c.RefusesClients() {
+		if response, err := handle(ctx, request); !c.RefusesClients() {
+			return response, err
+		}
+	}
+	return nil, rpctypes.ErrGRPCNoLeader
+}
+
+// NewLocalClient returns a client that bypasses the listener and RefusesClients.
+func (s *Server) NewLocalClient() clientv3.KV {
+	return clientv3.NewKVFromKVClient(adapter.KvServerToKvClient(v3rpc.NewKVServer(s.etcd)), nil)
 }
 
 // Failures receives an error when etcd or one of its listeners stops.

@@ -82,11 +82,7 @@ func Run(ctx context.Context, config Config) error {
 	control.GetMemberStatus.Handle(process.Mux, func(context.Context, *control.Empty) (*control.MemberStatus, error) {
 		return self.getStatus(), nil
 	})
-	control.ForceRecovery.Handle(process.Mux, func(context.Context, *control.Empty) (*control.Empty, error) {
-		process.Logger.Warn("forced recovery requested", "duration", forcedRecoveryDuration)
-		self.forcedUntil.Store(time.Now().Add(forcedRecoveryDuration).UnixNano())
-		return &control.Empty{}, nil
-	})
+	control.ForceRecovery.Handle(process.Mux, self.forceRecovery)
 	process.Mux.HandleFunc("GET "+snapshotPath+"{shard}", self.serveSnapshot)
 
 	group, ctx := errgroup.WithContext(ctx)

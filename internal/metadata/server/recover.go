@@ -37,20 +37,32 @@ func Recover(ctx context.Context, identity *credentials.Credentials) error {
 		if isServing {
 			return store.BeginIncarnation(ctx)
 		}
-		for index, status := range statuses {
-			if status.Err == nil {
-				callContext, cancel := context.WithTimeout(ctx, recoveryCallTimeout)
-				_, err = control.ForceRecovery.Call(callContext, client, identity.Members[index].Address, &control.Empty{})
-				cancel()
-			}
-			if err != nil {
-				return fmt.Errorf("force recovery of %s: %w", status.Name, err)
+		for _, isPreparation := range []bool{true, false} {
+			request := &control.ForceRecoveryRequest{IsPreparation: isPreparation, Incarnation: findNewestIncarnation(statuses)}
+			for index, status := range statuses {
+				if status.Err == nil {
+					callContext, cancel := context.WithTimeout(ctx, recoveryCallTimeout)
+					_, err = control.ForceRecovery.Call(callContext, client, identity.Members[index].Address, request)
+					cancel()
+				}
+				if err != nil {
+					return fmt.Errorf("force recovery of %s: %w", status.Name, err)
+				}
 			}
 		}
 		if !wait.Sleep(ctx, recoveryPollInterval) {
 			return ctx.Err()
 		}
 	}
+}
+
+func findNewestIncarnation(statuses []catalog.MemberStatus) (newest uint64) {
+	for _, status := range statuses {
+		for _, shard := range status.Shards {
+			newest = max(newest, shard.Incarnation)
+		}
+	}
+	return newest
 }
 
 // checkRecoverable returns an error unless a majority is reachable and has data for every shard.

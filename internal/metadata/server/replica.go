@@ -28,6 +28,8 @@ type replica struct {
 	server     atomic.Pointer[etcdadapter.Server] // nil unless etcd is running
 	// isCaughtUp is set once the running replica has applied the commits from before its start.
 	isCaughtUp atomic.Bool
+	// forcedRecovery is set from its request until this replica has seen the shard closed.
+	forcedRecovery atomic.Pointer[control.ForceRecoveryRequest]
 	// previousRevision is the revision at the shard's previous turn for compaction.
 	previousRevision int64
 
@@ -62,7 +64,7 @@ func (r *replica) getStatus() control.ShardStatus {
 	r.mutex.Unlock()
 	if server := r.server.Load(); server != nil {
 		state := server.GetState()
-		status.HasLeader, status.IsLeader = state.LeaderIndex >= 0 && r.isCaughtUp.Load(), state.IsLeader
+		status.HasLeader, status.IsLeader = state.LeaderIndex >= 0 && r.isCaughtUp.Load() && !r.refusesClients(), state.IsLeader
 		status.AppliedIndex, status.DatabaseBytes = state.AppliedIndex, state.DatabaseBytes
 		switch {
 		case status.IsLeader:

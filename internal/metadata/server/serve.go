@@ -20,6 +20,7 @@ func (r *replica) serve(ctx context.Context) error {
 	r.setState(true, "loading the database")
 	server, err := etcdadapter.StartServer(etcdadapter.Config{
 		Node: r.member.node, Files: r.files, ShardIndex: r.shardIndex, Addresses: addresses, ElectionTimeout: config.ElectionTimeout, LogLevel: config.LogLevel,
+		RefusesClients: r.refusesClients,
 	})
 	if err != nil {
 		return err
@@ -35,6 +36,7 @@ func (r *replica) serve(ctx context.Context) error {
 		case err := <-server.Failures():
 			return err
 		case <-checkTicker.C:
+			r.closeForcedShard(ctx, server)
 			if err := server.ClearQuotaAlarm(ctx); err != nil {
 				r.logger.Warn("clear quota alarm", "error", err)
 			}

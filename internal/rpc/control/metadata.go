@@ -7,7 +7,7 @@ const (
 	GetMemberStatus Procedure[Empty, MemberStatus] = "/vodstore.v1.Metadata/GetStatus"
 	// ForceRecovery lets the member's waiting shards start without the members that are unreachable
 	// or empty, for a limited time. Acknowledged writes may be lost.
-	ForceRecovery Procedure[Empty, Empty] = "/vodstore.v1.Metadata/ForceRecovery"
+	ForceRecovery Procedure[ForceRecoveryRequest, Empty] = "/vodstore.v1.Metadata/ForceRecovery"
 )
 
 // MemberStatus describes one metadata member.
@@ -54,4 +54,12 @@ func (p LogPosition) IsZero() bool { return p == LogPosition{} }
 // Compare orders the ends of two logs as a Raft election does; the greater is the newer.
 func (p LogPosition) Compare(other LogPosition) int {
 	return cmp.Or(cmp.Compare(p.Term, other.Term), cmp.Compare(p.Index, other.Index))
+}
+
+// ForceRecoveryRequest is sent to all reachable members with IsPreparation, and then without.
+type ForceRecoveryRequest struct {
+	// IsPreparation only makes the replicas without a leader refuse clients, until they have closed their shard.
+	IsPreparation bool
+	// Incarnation is the newest that a member knows. A later one belongs to this recovery.
+	Incarnation uint64
 }
