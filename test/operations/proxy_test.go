@@ -2,7 +2,9 @@ package operations_test
 
 import (
 	"context"
+	"net"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"strings"
 	"syscall"
@@ -96,6 +98,15 @@ func (f *fixture) testProxyWithoutGateway(t *testing.T) {
 	require.Equal(t, http.StatusNoContent, preflight.status)
 	require.Equal(t, "*", preflight.header.Get("Access-Control-Allow-Origin"))
 	require.Equal(t, "cmcd-request", preflight.header.Get("Access-Control-Allow-Headers"))
+
+	listener, err := net.Listen("tcp", strings.TrimPrefix(f.cluster.Gateways[0], "http://"))
+	require.NoError(t, err)
+	rebuilding := &httptest.Server{Listener: listener, Config: &http.Server{Handler: http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		writer.WriteHeader(http.StatusServiceUnavailable)
+	})}}
+	rebuilding.Start()
+	assert.Equal(t, http.StatusServiceUnavailable, sendRequest(t, http.MethodGet, otherViewerURL, nil, nil).status, "the gateway cannot rule out a takedown")
+	rebuilding.Close()
 
 	loaded, err := credentials.Load(f.cluster.CredentialsDirectory)
 	require.NoError(t, err)
