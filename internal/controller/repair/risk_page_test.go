@@ -35,3 +35,17 @@ func TestRiskPagesListEveryKeyOnceInOrder(t *testing.T) {
 		require.Equal(t, slices.SortedFunc(slices.Values(keys), control.RiskKey.Compare), listed, "limit=%d", limit)
 	}
 }
+
+func BenchmarkRiskPageOfAFullTable(b *testing.B) {
+	counts := newVersionCounts()
+	for index := range maxQueuedTasks {
+		counts.set(video.Reference{ID: fmt.Sprint("video-", index), Version: video.NewVersion()}, 1+index%video.ParityFragments)
+	}
+	for b.Loop() {
+		page := riskPage{limit: 100}
+		counts.visitAll(func(reference video.Reference, missingCount int) {
+			page.add(control.RiskKey{AvailableCount: video.TotalFragments - missingCount, Reference: reference})
+		})
+		require.Len(b, page.sortKeys(), page.limit)
+	}
+}

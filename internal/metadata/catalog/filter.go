@@ -13,7 +13,7 @@ import (
 
 const (
 	// A filter reads firstFilterPageSize IDs from each shard, which is enough for a frequent word, and
-	// then doubles the page up to maxFilterPageSize, which holds a member's index for about a millisecond.
+	// then doubles the page up to maxFilterPageSize. A larger page would delay the member's lookups.
 	firstFilterPageSize = 64
 	maxFilterPageSize   = 4096
 	concurrentLookups   = 16

@@ -28,8 +28,10 @@ type RiskKey struct {
 
 // Compare orders keys by AvailableCount, ID and version.
 func (k RiskKey) Compare(other RiskKey) int {
-	return cmp.Or(cmp.Compare(k.AvailableCount, other.AvailableCount), strings.Compare(k.Reference.ID, other.Reference.ID),
-		bytes.Compare(k.Reference.Version[:], other.Reference.Version[:]))
+	if k.AvailableCount != other.AvailableCount { // cmp.Or would read every ID, which is a cache miss.
+		return cmp.Compare(k.AvailableCount, other.AvailableCount)
+	}
+	return cmp.Or(strings.Compare(k.Reference.ID, other.Reference.ID), bytes.Compare(k.Reference.Version[:], other.Reference.Version[:]))
 }
 
 func (k RiskKey) String() string {
