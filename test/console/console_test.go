@@ -66,7 +66,8 @@ func TestConsole(t *testing.T) {
 	t.Run("FocusAfterDialogs", f.testFocusAfterDialogs)
 	t.Run("NarrowScreen", f.testNarrowScreen)
 	t.Run("NoticeOfUnselectableTracks", f.testNoticeOfUnselectableTracks)
-	t.Run("UndecodableTransportStream", f.testUndecodableTransportStream)
+	t.Run("UndecodableInNativePlayer", func(t *testing.T) { f.testUndecodableSegments(t, nil) })
+	t.Run("UndecodableInHLSPlayer", func(t *testing.T) { f.testUndecodableSegments(t, testbrowser.ReadHLSScript(t)) })
 }
 
 func TestInterruptedPlayback(t *testing.T) {

@@ -90,14 +90,14 @@ func (f *fixture) testNoticeOfUnselectableTracks(t *testing.T) {
 	browser.WaitForText("This video has 2 audio tracks and subtitles, which only a vodstore build with hls.js can select.")
 }
 
-func (f *fixture) testUndecodableTransportStream(t *testing.T) {
+func (f *fixture) testUndecodableSegments(t *testing.T, hlsScript []byte) {
 	record := f.uploadGeneratedClip(t, transportStreamArguments)
 	origin := f.startProxy(t, func(writer http.ResponseWriter, request *http.Request) bool {
 		if path.Ext(request.URL.Path) == ".ts" {
 			http.ServeContent(writer, request, "", time.Time{}, strings.NewReader(strings.Repeat("not media", 100)))
 			return true
 		}
-		return serveHLSScript(writer, request, nil)
+		return serveHLSScript(writer, request, hlsScript)
 	})
 	browser := testbrowser.NewProcess(t).OpenWindow(t)
 	browser.Do(chromedp.Navigate(origin + "/watch#" + record.PlaybackPath))

@@ -6,6 +6,8 @@ import { decodingFailure } from "./stream.js";
 
 /** @typedef {import("./stream.js").Playlist} Playlist */
 
+const maxUnparsableCount = 3;
+
 /** Returns the error of a response that no retry would change. @param {{code?: number}} [response] */
 function findRefusal({ code = 0 } = {}) {
   const error = new ApiError(code, "");
@@ -68,9 +70,12 @@ export function playWithHls(Hls, video, playlist, menus, signal) {
   });
   hls.attachMedia(video);
   hls.loadSource(playlist.url);
-  return new Promise((_, reject) => hls.on(Hls.Events.ERROR, (__, { fatal, response }) => {
-    // With endlessRetry, hls.js never reports a refusal as fatal.
+  let unparsableCount = 0;
+  return new Promise((_, reject) => hls.on(Hls.Events.ERROR, (__, { fatal, details, response }) => {
+    // With endlessRetry, hls.js reports neither a refusal nor a video of only unparsable segments as fatal.
     const refusal = findRefusal(response);
-    if (refusal || fatal) reject(refusal ?? new Error(decodingFailure));
+    const isUnparsable = details === Hls.ErrorDetails.FRAG_PARSING_ERROR && video.readyState === HTMLMediaElement.HAVE_NOTHING &&
+      ++unparsableCount >= Math.min(maxUnparsableCount, hls.latestLevelDetails?.fragments.length ?? 1);
+    if (refusal || fatal || isUnparsable) reject(refusal ?? new Error(decodingFailure));
   }));
 }
