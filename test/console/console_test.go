@@ -31,14 +31,15 @@ import (
 )
 
 type fixture struct {
-	cluster *testcluster.Cluster
-	client  *client.Client
-	demo    *api.Video
+	cluster  *testcluster.Cluster
+	client   *client.Client
+	demo     *api.Video
+	chromium *testbrowser.Process
 }
 
 func startFixture(t *testing.T) *fixture {
 	testcluster.RequireProgram(t, "chromium")
-	f := &fixture{cluster: testcluster.Start(t, localcluster.Config{StorageNodes: 13})}
+	f := &fixture{cluster: testcluster.Start(t, localcluster.Config{StorageNodes: 13}), chromium: testbrowser.NewProcess(t)}
 	var err error
 	f.client, err = client.New(client.Config{Gateways: f.cluster.Gateways, Token: f.cluster.Token})
 	require.NoError(t, err)
@@ -93,7 +94,7 @@ func (f *fixture) testNetworkOutage(t *testing.T, hlsScript []byte) {
 		}
 		return serveHLSScript(writer, request, hlsScript)
 	})
-	browser := testbrowser.NewProcess(t).OpenWindow(t)
+	browser := f.chromium.OpenWindow(t)
 	browser.Do(chromedp.Navigate(origin + "/watch#" + f.demo.PlaybackPath))
 	require.Eventually(t, func() bool { return failureCount.Load() > 0 }, time.Minute, 10*time.Millisecond)
 	time.Sleep(outageDuration)
@@ -124,14 +125,14 @@ func (f *fixture) startProxy(t *testing.T, intercept func(http.ResponseWriter, *
 }
 
 func (f *fixture) openConsole(t *testing.T, origin string) *testbrowser.Browser {
-	browser := testbrowser.NewProcess(t).OpenWindow(t)
+	browser := f.chromium.OpenWindow(t)
 	browser.Do(chromedp.Navigate(origin + "/#token=" + f.cluster.Token))
 	browser.WaitUntil(`location.hash === "#/" && document.querySelector(".library td")`)
 	return browser
 }
 
 func (f *fixture) testLibrary(t *testing.T) {
-	browser := testbrowser.NewProcess(t).OpenWindow(t)
+	browser := f.chromium.OpenWindow(t)
 	browser.Do(chromedp.Navigate(f.cluster.Gateways[0]), chromedp.SendKeys(chromedp.CSS("[name=token]"), "wrong\r"))
 	browser.WaitForText("The token is wrong")
 	testbrowser.Evaluate[string](browser, `document.querySelector("[name=token]").value = ""`)
@@ -183,7 +184,7 @@ func (f *fixture) testPlayer(t *testing.T, engine string, hlsScript []byte) {
 		}
 		return false
 	})
-	browser := testbrowser.NewProcess(t).OpenWindow(t)
+	browser := f.chromium.OpenWindow(t)
 	browser.Do(chromedp.Navigate(origin + "/watch#" + f.demo.PlaybackPath))
 	browser.WaitForText("The service is busy")
 	const video = `document.querySelector("video")`
@@ -218,7 +219,7 @@ func (f *fixture) testAudioMenu(t *testing.T) {
 		}
 		return serveHLSScript(writer, request, hlsScript)
 	})
-	browser := testbrowser.NewProcess(t).OpenWindow(t)
+	browser := f.chromium.OpenWindow(t)
 	browser.Do(chromedp.Navigate(origin + "/watch#" + record.PlaybackPath))
 	const video, menu = `document.querySelector("video")`, `document.querySelector("[name=Audio]")`
 	browser.WaitUntil(video + "?.currentTime > 0 && " + menu + `?.value === "Original"`)

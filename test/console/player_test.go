@@ -51,7 +51,7 @@ func (f *fixture) startInterruptedPlayer(t *testing.T, record *api.Video, hlsScr
 		}
 		return serveHLSScript(writer, request, hlsScript)
 	})
-	browser = testbrowser.NewProcess(t).OpenWindow(t)
+	browser = f.chromium.OpenWindow(t)
 	browser.Do(chromedp.Navigate(origin + "/watch#" + record.PlaybackPath))
 	browser.WaitUntil(videoElement + "?.currentTime > 0")
 	testbrowser.Evaluate[int](browser, videoElement+".currentTime = 10")
@@ -99,7 +99,7 @@ func (f *fixture) testUndecodableSegments(t *testing.T, hlsScript []byte) {
 		}
 		return serveHLSScript(writer, request, hlsScript)
 	})
-	browser := testbrowser.NewProcess(t).OpenWindow(t)
+	browser := f.chromium.OpenWindow(t)
 	browser.Do(chromedp.Navigate(origin + "/watch#" + record.PlaybackPath))
 	browser.WaitForText("This browser cannot play the video.")
 }
