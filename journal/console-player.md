@@ -34,3 +34,10 @@ The page requests the playback path itself, waits as `Retry-After` says plus up 
 - The content security policy blocked the `data:` URL with which hls.js creates a subtitle track.
 - The node list had 100 quantiles for each server: 5.2 kB a node, or 9 MB every 2 s at 1,800 servers. The fit is as clear with 12.
 - Six zones in rows of four pushed 24 of 1,800 cells off the test's screen. The rows are now equal.
+
+## Failures during playback
+
+- With unlimited retries, hls.js never reports a 404 as fatal, so a deleted video froze. The page now ends the stream at the first refusal, and tells a delete from an expiry by a `HEAD` of the playback path.
+- For the same reason, a video of unparsable segments loaded forever. Declining those retries was worse: 298 requests in 21 s instead of 32. Three such segments before the first frame now end it.
+- Chromium's own HLS reports a lost connection like bad media. The page waits until the next segments load, reloads at the same position, and blames the media after three failures there.
+- Firefox 153 played, resumed and reported a delete like Chromium, except that it has no HLS of its own.
