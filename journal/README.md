@@ -31,6 +31,8 @@ Start with [hard-disk-workload](hard-disk-workload.md), [windows](windows.md), [
 
 - [fragment-store](fragment-store.md): File layout, index and crash safety.
 - [maintenance-design](maintenance-design.md): Repair, drain and garbage collection that survive a failover.
+- [disk-refill](disk-refill.md): Refilling a replaced disk.
+- [operator-view](operator-view.md): Videos at risk, unknown figures and checked drains.
 - [repair-rate](repair-rate.md): Using the spare disk time.
 - [disk-health](disk-health.md): Hung and failed disks.
 - [zone-tolerance](zone-tolerance.md): Repairing during a zone outage without losing zone tolerance.
@@ -45,6 +47,7 @@ Start with [hard-disk-workload](hard-disk-workload.md), [windows](windows.md), [
 - [catalog-rebuild](catalog-rebuild.md): Rebuilding records from the storage nodes.
 - [node-index](node-index.md): Finding a lost node's videos without a scan.
 - [catalog-without-tricks](catalog-without-tricks.md): Removing two latency optimizations, and their cost.
+- [search](search.md): Searching 40 million IDs without an index.
 - [catalog-scans](catalog-scans.md): Scanning 40 million records. *Superseded for repairs by node-index.*
 - [catalog-tail-latency](catalog-tail-latency.md): Lookups at 40 million records. *Partly superseded by catalog-without-tricks.*
 - [catalog-read-stalls](catalog-read-stalls.md): Traces of slow lookups. *Superseded by catalog-without-tricks.*
