@@ -66,7 +66,7 @@ func TestTrafficOverridesTheOperatorsSharesAndThePrior(t *testing.T) {
 	require.Greater(t, getGain(listed, high+30), getGain(listed, low+30))
 
 	// Every viewer skips to the end, on the low rung.
-	for range 2000 {
+	for range 20_000 {
 		profile.AddStart(testLength)
 		for position := 256 * time.Second; position < testLength; position += video.SegmentDuration {
 			profile.AddSegment(testLength, model.ClassifyRun(newRuns(1), 1), position, video.SegmentDuration)

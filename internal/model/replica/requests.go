@@ -9,11 +9,10 @@ import (
 	"github.com/sovira/vodstore/internal/model"
 )
 
-// The priors count for as much as this many observed seconds of media in a class.
-const (
-	priorShareSeconds    = 1000
-	priorPositionSeconds = 20_000
-)
+// The priors count for as much as this many observed seconds of media in a class: those of 100 views or more.
+const priorPositionSeconds = 100_000
+
+var priorShareSeconds = [model.PhaseCount]float64{800, 800, 1600, 20_000}
 
 // The prior behaviour of viewers.
 const (
@@ -93,7 +92,7 @@ func (m *requestModel) estimateShares(class model.RunClass, listedShare float64)
 				prior += climbingShare / float64(reachedCount)
 			}
 		}
-		shares[phase] = (observed[phase] + priorShareSeconds*prior) / (group[phase] + priorShareSeconds)
+		shares[phase] = (observed[phase] + priorShareSeconds[phase]*prior) / (group[phase] + priorShareSeconds[phase])
 	}
 	return shares
 }
