@@ -18,7 +18,9 @@ const (
 	budgetFlag = "--extra-copy-fraction="
 	// The set-up ends when the replicas use from minBudgetUse to all of the library's budget, and aims at the middle.
 	minBudgetUse         = 0.94
-	maxBudgetCorrections = 4
+	maxBudgetCorrections = 6
+	// correctionGain is below 1 because the measured slopes were up to twice the estimated one.
+	correctionGain = 0.6
 )
 
 // hasConvertedBudgets reports whether the ranking favours the popular videos, which a sample over-represents.
@@ -59,7 +61,7 @@ func (t *trial) correctBudget(ctx context.Context) error {
 		if measured.LibraryFraction <= budget && (measured.LibraryFraction >= minBudgetUse*budget || !canCorrect) {
 			return nil
 		}
-		correction := layout.MarginalRatio * ((1+minBudgetUse)/2*budget - measured.LibraryFraction)
+		correction := correctionGain * layout.MarginalRatio * ((1+minBudgetUse)/2*budget - measured.LibraryFraction)
 		if !canCorrect {
 			return fmt.Errorf("the replicas take %.4f of the library's stored bytes, expected at most %v: restart the controllers with --extra-copy-fraction lower by %.4f, and repeat the set-up",
 				measured.LibraryFraction, budget, -correction)
