@@ -100,6 +100,7 @@ func (s *server) reportStatus(_ context.Context, poll *control.StoragePoll) (*co
 		FlashPendingBytes: s.sumPendingFlashBytes(), PrefersWindows: s.prefersWindows.Load(),
 	}
 	status.CacheBytes, status.MemoryBytes = s.getCacheCapacity()
+	status.UnusedRatio = s.windows.GetStatistics().UnusedRatio
 	_, status.FlashBytes = s.sumFlashBytes()
 	if s.checkAcceptsCopies(0) != nil {
 		status.FreeBytes = 0

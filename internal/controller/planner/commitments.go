@@ -87,7 +87,7 @@ func (p *Planner) updateCommitments() {
 	caches := p.forecastCaches(playing)
 	dispersed := playing
 	dispersed.Operations *= float32(caches.operationGrowth)
-	missCostGrowth := (unit.countReads(dispersed) + 1e-9) / (unit.countReads(playing) + 1e-9)
+	missCostGrowth := (1 + p.fleet.unusedRatio) * (unit.countReads(dispersed) + 1e-9) / (unit.countReads(playing) + 1e-9)
 	for _, state := range p.videos.states {
 		load, requests := ratio*unit.countReads(state.playing), max(0, float64(state.playing.Requests))
 		// The viewers that a CDN serves start at a gateway, and then request nothing from it.

@@ -37,6 +37,8 @@ type fleet struct {
 	// typical is the service model of the median server.
 	typical model.Service
 	unit    readUnit
+	// unusedRatio is the mean of the servers' UnusedRatio, weighted by capacity.
+	unusedRatio float64
 }
 
 func (f *fleet) update(servers []Server, elapsed float64) {
@@ -72,6 +74,7 @@ func (f *fleet) update(servers []Server, elapsed float64) {
 		f.nodes[id], f.servers[id] = server, optimizer.Server{Service: service, Up: server.Up}
 		f.capacities[id] = f.servers[id].GetCapacity()
 		f.totalCapacity += f.capacities[id]
+		f.unusedRatio += f.capacities[id] / max(f.totalCapacity, 1e-9) * (server.Status.UnusedRatio - f.unusedRatio)
 		f.storedBytes += server.Status.StoredBytes
 		if server.Up {
 			f.upCount++

@@ -60,6 +60,8 @@ type ServerStatus struct {
 	// MemoryBytes is for windows and cache together. A node of v0.5.0 reports only CacheBytes: its flash
 	// and the memory that windows leave free.
 	MemoryBytes, FlashBytes, CacheBytes int64
+	// UnusedRatio is the blocks that windows read in vain, for each requested one.
+	UnusedRatio float64
 }
 
 // Premiere is an announced peak with the current version of its video.

@@ -39,6 +39,8 @@ type WindowBudget struct {
 	overcommit               float64
 	requestGap               quantile
 	leaveCount, requestCount float64
+	// unusedCount is the number of blocks that the readers who left had not requested.
+	unusedCount float64
 }
 
 // NewWindowBudget returns a budget without windows.
@@ -54,17 +56,26 @@ func (b *WindowBudget) RemoveWindow(blockBytes int) {
 	b.totalWeight = max(0, b.totalWeight-math.Sqrt(float64(blockBytes)))
 }
 
-// RecordRequest notes a request that followed the previous one of its window after gap. hadLeft
-// reverses a RecordLeave.
-func (b *WindowBudget) RecordRequest(gap time.Duration, hadLeft bool) {
+// RecordRequest notes a request that followed the previous one of its window after gap.
+func (b *WindowBudget) RecordRequest(gap time.Duration) {
 	b.requestGap.add(gap)
-	if b.requestCount++; hadLeft {
-		b.leaveCount = max(0, b.leaveCount-1)
-	}
+	b.requestCount++
 }
 
-// RecordLeave notes a window that has had no request for GetIdleTimeout.
-func (b *WindowBudget) RecordLeave() { b.leaveCount++ }
+// RecordLeave notes a window that has had no request for GetIdleTimeout, and has unusedCount blocks left.
+func (b *WindowBudget) RecordLeave(unusedCount int) {
+	b.leaveCount, b.unusedCount = b.leaveCount+1, b.unusedCount+float64(unusedCount)
+}
+
+// RecordReturn reverses RecordLeave.
+func (b *WindowBudget) RecordReturn(unusedCount int) {
+	b.leaveCount, b.unusedCount = max(0, b.leaveCount-1), max(0, b.unusedCount-float64(unusedCount))
+}
+
+// GetUnusedRatio returns the blocks that windows read in vain, for each requested one.
+func (b *WindowBudget) GetUnusedRatio() float64 {
+	return b.unusedCount / (b.requestCount + priorRequestCount)
+}
 
 // GetIdleTimeout returns the time without a request after which a reader has probably left.
 func (b *WindowBudget) GetIdleTimeout() time.Duration {
@@ -73,7 +84,7 @@ func (b *WindowBudget) GetIdleTimeout() time.Duration {
 
 // Adjust must be called each second, with the bytes that the windows in use occupy.
 func (b *WindowBudget) Adjust(usedBytes, capacityBytes int64) {
-	b.leaveCount, b.requestCount = b.leaveCount*countDecay, b.requestCount*countDecay
+	b.leaveCount, b.unusedCount, b.requestCount = b.leaveCount*countDecay, b.unusedCount*countDecay, b.requestCount*countDecay
 	// Below half, something other than SizeFactor limits the windows.
 	if fill := float64(usedBytes) / float64(max(capacityBytes, 1)); fill > 0.5 {
 		b.overcommit = max(minOvercommit, min(maxOvercommit, b.overcommit*(1+overcommitGain*(TargetFill-fill))))

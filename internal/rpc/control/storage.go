@@ -45,6 +45,8 @@ type StorageStatus struct {
 	MemoryReadRate float64
 	// CacheBytes is the capacity of the flash, and of the part of MemoryBytes that windows leave free.
 	CacheBytes, MemoryBytes int64
+	// UnusedRatio is the blocks that windows have recently read in vain, for each requested one.
+	UnusedRatio float64
 	// FlashBytes is the capacity of the usable flash, and FlashPendingBytes the part of the latest
 	// FlashAssignment that the node has yet to process.
 	FlashBytes, FlashPendingBytes int64

@@ -155,7 +155,9 @@ func (m *memory) consumeBlock(used *window, consumed *block, now time.Time) {
 		return
 	}
 	if used.isPaced && used.claims[index].useCount >= used.useCount {
-		m.budget.RecordRequest(now.Sub(used.usedAt), used.list == &m.idle)
+		if m.budget.RecordRequest(now.Sub(used.usedAt)); used.list == &m.idle {
+			m.budget.RecordReturn(used.claimCount)
+		}
 		if index == 1 {
 			m.useClaim(used, 0)
 		}
@@ -233,7 +235,7 @@ func getOldestWindow(windows *list.List) *window { return windows.Front().Value.
 func (m *memory) expireWindows(now time.Time) {
 	for m.active.Len() > 0 && now.Sub(getOldestWindow(&m.active).usedAt) > m.budget.GetIdleTimeout() {
 		if getOldestWindow(&m.active).isPaced {
-			m.budget.RecordLeave()
+			m.budget.RecordLeave(getOldestWindow(&m.active).claimCount)
 		}
 		m.moveWindow(getOldestWindow(&m.active), &m.idle)
 	}

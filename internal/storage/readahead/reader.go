@@ -173,6 +173,8 @@ type Statistics struct {
 	CacheReadBytes       uint64
 	// TruncatedCount counts the operations that read less than was requested, for lack of memory.
 	TruncatedCount uint64
+	// UnusedRatio is the blocks that windows have recently read in vain, for each requested one.
+	UnusedRatio float64
 }
 
 // GetStatistics returns the current values.
@@ -181,6 +183,6 @@ func (r *Reader) GetStatistics() Statistics {
 	defer r.mutex.Unlock()
 	return Statistics{
 		HeldBytes: r.memory.heldBytes, FreeBytes: max(0, r.memory.capacityBytes-r.memory.heldBytes),
-		CacheReadBytes: r.cacheReadBytes.Load(), TruncatedCount: r.memory.truncatedCount,
+		CacheReadBytes: r.cacheReadBytes.Load(), TruncatedCount: r.memory.truncatedCount, UnusedRatio: r.memory.budget.GetUnusedRatio(),
 	}
 }

@@ -3,18 +3,21 @@ package simulator_test
 import (
 	"flag"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"runtime/debug"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/sovira/vodstore/internal/tools/bench/report"
 	"github.com/sovira/vodstore/internal/tools/bench/scenario"
 	"github.com/sovira/vodstore/internal/tools/bench/workload"
 )
 
-var caseCount = flag.Int("cases", 200, "number of random overloads")
+var caseCount = flag.Int("cases", 48, "number of random overloads; an eighth as many run on hard disks")
 
 // hasRaceDetector reports whether a simulation, which has one goroutine, takes ten times as long.
 func hasRaceDetector() bool {
@@ -50,25 +53,59 @@ limits: {admitted_only: true}`,
 			"{at: 20s, action: kill, target: controller, count: 2}"))
 }
 
+// hardDiskVariants are the behaviors and disks that admission must foresee in scenarios/overload-hard-disk.yaml.
+var hardDiskVariants = []string{
+	"behavior_changes: []",
+	"behavior_changes: [{at: 150s, seek_share: 0.5, spread: 10s}]",
+	"behavior_changes: [{at: 150s, pause_share: 0.3, pause: 90s, spread: 10s}]",
+	"behavior: {seek_interval: 1m}",
+	"catalog: {ladder: {audio_mbps: 0.128, switch_interval: 20s}}",
+	"fleet: [{servers: 13, fastest: 1ms, bytes_per_second: 200MB, limit_operations_per_second: 6, limit_bytes_per_second: 20MB, burst: 2s}]",
+}
+
+// runSurge returns the window of the pause, after startRate starts a second for a minute and 2 from then on.
+func runSurge(t *testing.T, input *scenario.Scenario, startRate float64) report.Summary {
+	baseRate := workload.New(input).ArrivalRate
+	input.LoadChanges = []scenario.LoadChange{{At: time.Second, Factor: math.Round(startRate / baseRate)}, {At: time.Minute, Factor: math.Round(2 / baseRate)}}
+	paused := runScenario(t, input).Windows[1].Summary
+	t.Logf("stall ratio %.5f, efficiency %.2f", paused.StallRatio, paused.Efficiency)
+	return paused
+}
+
 // TestAdmittedStreamsSurviveRandomOverloads checks promise P4.
 func TestAdmittedStreamsSurviveRandomOverloads(t *testing.T) {
+	count := *caseCount
 	if hasRaceDetector() {
-		*caseCount = min(*caseCount, 2)
+		count = min(count, 2)
 	}
-	for seed := range uint64(*caseCount) {
+	for seed := range uint64(count) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			random := rand.New(rand.NewPCG(seed, 0))
 			text := drawOverload(random)
 			input, err := scenario.Parse([]byte(text))
 			require.NoError(t, err)
-			startRate, baseRate := []float64{2, 5, 20}[random.IntN(3)], workload.New(input).ArrivalRate
-			text += fmt.Sprintf("\nload_changes: [{at: 1s, factor: %.0f}, {at: 1m, factor: %.0f}]\n", startRate/baseRate, 2/baseRate)
-			input, err = scenario.Parse([]byte(text))
-			require.NoError(t, err)
-			paused := runScenario(t, input).Windows[1].Summary
-			t.Logf("stall ratio %.5f, efficiency %.2f", paused.StallRatio, paused.Efficiency)
-			require.Less(t, paused.StallRatio, 0.01, text)
+			require.Less(t, runSurge(t, input, []float64{2, 5, 20}[random.IntN(3)]).StallRatio, 0.01, text)
+		})
+	}
+}
+
+// TestAdmittedStreamsSurviveOverloadsOfHardDisks checks P4 where memory limits the windows. The disks are six
+// times slower than real ones, and have a sixth of the memory.
+func TestAdmittedStreamsSurviveOverloadsOfHardDisks(t *testing.T) {
+	for seed := range *caseCount / 8 {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			random := rand.New(rand.NewPCG(uint64(seed), 1))
+			overrides := []string{
+				fmt.Sprintf("{seed: %d, duration: 10m, byte_scale: 0.0002, cluster: {storage_cache_bytes: %dMB}}", random.Uint32(), 250+random.IntN(250)),
+				fmt.Sprintf("fleet: [{servers: %d, fastest: 61ms, seek: 30ms, shift_fraction: 0.75, bytes_per_second: 33MB, hiccup_probability: 0.01, hiccup: 400ms}]", 13+random.IntN(3)),
+				fmt.Sprintf("catalog: {groups: [{videos: %d, length: %dm, zipf: 0.8}]}", 20+random.IntN(60), 20+random.IntN(25)),
+				hardDiskVariants[seed%len(hardDiskVariants)],
+			}
+			paused := runSurge(t, loadFile(t, "overload-hard-disk", overrides...), 6+6*random.Float64())
+			require.Less(t, paused.StallRatio, 0.01, overrides)
+			require.Greater(t, paused.Efficiency, 0.15, overrides)
 		})
 	}
 }

@@ -80,7 +80,7 @@ func (s *server) measureStatus() planner.ServerStatus {
 		Service: statistics.Model.ComputeService(), Model: statistics.Model, DiskCount: len(statistics.Disks),
 		Utilization: statistics.Utilization, BacklogSeconds: model.AverageBacklogs(statistics.Disks),
 		BackgroundRate: statistics.BackgroundRate, StoredBytes: s.storedBytes, FreeBytes: math.MaxInt64,
-		MemoryBytes: windows.HeldBytes + windows.FreeBytes,
+		MemoryBytes: windows.HeldBytes + windows.FreeBytes, UnusedRatio: windows.UnusedRatio,
 	}
 }
 

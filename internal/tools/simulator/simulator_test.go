@@ -22,13 +22,17 @@ func runScenario(t *testing.T, input *scenario.Scenario) *report.Report {
 // smallFleet carries 133 viewers, and 117 without its fastest server.
 const smallFleet = "fleet: [{servers: 16, fastest: 30ms, slowest: 95ms, shift_fraction: 0.4, hiccup_probability: 0.01, hiccup: 400ms}]"
 
-func runFile(t *testing.T, name string, overrides ...string) *report.Report {
+func loadFile(t *testing.T, name string, overrides ...string) *scenario.Scenario {
 	if hasRaceDetector() {
 		t.Skip("run this test without -race")
 	}
 	input, err := scenario.Load("../../../scenarios/"+name+".yaml", overrides...)
 	require.NoError(t, err)
-	result := runScenario(t, input)
+	return input
+}
+
+func runFile(t *testing.T, name string, overrides ...string) *report.Report {
+	result := runScenario(t, loadFile(t, name, overrides...))
 	for _, window := range result.Windows {
 		t.Logf("%s: %d refusals, stall ratio %.5f, efficiency %.3f", window.Name, window.Counts.Refusals, window.Summary.StallRatio, window.Summary.Efficiency)
 	}
