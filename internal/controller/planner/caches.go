@@ -52,8 +52,9 @@ func (p *Planner) forecastCaches(playing model.Traffic) cacheForecast {
 	return forecast
 }
 
-func (c cacheForecast) computeMissRatio(state *videoState) float64 {
-	density := computeDensity(state)
+// computeMissRatio returns that of the dispersedShare of a video's viewers who do not stay in a crowd.
+func (c cacheForecast) computeMissRatio(state *videoState, dispersedShare float64) float64 {
+	density := dispersedShare * computeDensity(state)
 	// Paused servers take their share of the cache with them. Others cache an object again at its next
 	// request, and buffers absorb the misses of the first refillSeconds.
 	const refillSeconds = 10

@@ -13,6 +13,9 @@ const (
 	viewerRate = 1.0 / video.SegmentSeconds
 	// calibrationTimeConstantSeconds is the time constant, in seconds, of the comparison with the disks' busy time.
 	calibrationTimeConstantSeconds = 30
+	// These are the objects that a player with 30 s of buffer fetches in vain for each played one, if it
+	// seeks every 4 minutes or every minute.
+	minDiscardedRatio, maxDiscardedRatio = 0.125, 0.5
 	// gatewayLossDuration is the time in which a lost gateway's viewers play what it had read: first their
 	// buffers, and then their windows, which end at an even rate during lostWindowSeconds.
 	gatewayLossDuration, lostWindowSeconds = 90 * time.Second, 60
@@ -85,16 +88,15 @@ func (p *Planner) updateCommitments() {
 	}
 	loadScale, requestScale := p.computePlayingScales(playing)
 	caches := p.forecastCaches(playing)
-	dispersed := playing
-	dispersed.Operations *= float32(caches.operationGrowth)
-	missCostGrowth := (1 + p.fleet.unusedRatio) * (unit.countReads(dispersed) + 1e-9) / (unit.countReads(playing) + 1e-9)
+	missCostGrowth := p.forecastMissCostGrowth(playing, caches.operationGrowth)
 	for _, state := range p.videos.states {
 		load, requests := ratio*unit.countReads(state.playing), max(0, float64(state.playing.Requests))
 		// The viewers that a CDN serves start at a gateway, and then request nothing from it.
 		originShare := min(1, (requests+state.waitingRate+viewerRate)/(max(0, state.recentStarts-state.lastAdmitted)+viewerRate))
 		presentCost := (load + viewerRate*p.totals.coldCost) / (requests + viewerRate)
 		state.missCost = (load + viewerRate*meanMissCost) / (max(0, float64(state.playing.Misses)) + viewerRate)
-		lastingCost := missCostGrowth * state.missCost * caches.computeMissRatio(state)
+		dispersedShare := state.forecastDispersedShare()
+		lastingCost := dispersedShare*missCostGrowth*state.missCost*caches.computeMissRatio(state, dispersedShare) + (1-dispersedShare)*presentCost
 		if requests < 2.5*viewerRate {
 			lastingCost = min(lastingCost, presentCost) // So few viewers do not owe their hits to each other.
 		}
@@ -107,6 +109,17 @@ func (p *Planner) updateCommitments() {
 		p.totals.steadyStateLoad += state.lasting.load
 		p.totals.offeredLoad += state.getOfferedRate() * state.lasting.cost
 	}
+}
+
+// forecastMissCostGrowth returns the steady-state load of a request that no cache serves, over the present
+// load of a miss. It is at least 1.
+func (p *Planner) forecastMissCostGrowth(playing model.Traffic, operationGrowth float64) float64 {
+	unit, dispersed := p.fleet.unit, playing
+	dispersed.Operations *= float32(operationGrowth)
+	shorterWindows := (unit.countReads(dispersed) + 1e-9) / (unit.countReads(playing) + 1e-9)
+	// A seek discards a buffer as it does a window. The traffic lacks that for the viewers whom a surge has just added.
+	surgeShare := max(0, 1-p.videos.slowRequestRate/(float64(playing.Requests)+viewerRate))
+	return shorterWindows * (1 + p.fleet.unusedRatio) * (1 + surgeShare*min(max(p.fleet.unusedRatio, minDiscardedRatio), maxDiscardedRatio))
 }
 
 // computePlayingScales corrects the two cases in which the playing traffic is wrong for as long as a

@@ -70,6 +70,17 @@ func TestAdmissionRecoversWhenViewersLeave(t *testing.T) {
 	assert.Zero(t, s.refusals)
 }
 
+func TestAdmissionKeepsOperatorsReserve(t *testing.T) {
+	measureLoad := func(reserve float64) float64 {
+		s, config := newSimulation(simulationConfig{fullPolicy, 24, 2, 40, 1800, 0.02, 0.02}), planner.DefaultConfig
+		config.AdmissionReserve = reserve
+		s.planner = planner.New(config, s.policy)
+		s.run(90, arrivals{load: 200})
+		return s.getLoad()
+	}
+	assert.InDelta(t, 0.6, measureLoad(0.4)/measureLoad(0), 0.04)
+}
+
 func TestAdmissionHoldsAfterElection(t *testing.T) {
 	s := newSimulation(simulationConfig{fullPolicy, 24, 2, 40, 150, 0.02, 0.02})
 	s.run(40, arrivals{load: 30})

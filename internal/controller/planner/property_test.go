@@ -33,7 +33,7 @@ func (e extremeInput) drawServer(id int) Server {
 	}
 	server.Status = ServerStatus{
 		Utilization: e.drawMagnitude(-2, 0), BacklogSeconds: e.drawMagnitude(-3, 3),
-		CacheBytes: int64(e.drawMagnitude(3, 12)), FlashBytes: int64(e.drawMagnitude(3, 12)), MemoryBytes: int64(e.drawMagnitude(3, 12)),
+		UnusedRatio: e.drawMagnitude(-3, 2), CacheBytes: int64(e.drawMagnitude(3, 12)), FlashBytes: int64(e.drawMagnitude(3, 12)), MemoryBytes: int64(e.drawMagnitude(3, 12)),
 		Model:     model.Disk{SecondsPerByte: e.drawMagnitude(-9, -5), MeanBytes: e.drawMagnitude(0, 7)},
 		FreeBytes: int64(e.drawMagnitude(6, 12)), StoredBytes: int64(e.drawMagnitude(6, 12)),
 		Service: model.Service{

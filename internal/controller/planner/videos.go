@@ -54,6 +54,7 @@ type videoState struct {
 	missCost float64
 	// positions is the miss rate of each object. It is nil unless the video is hot.
 	positions []float64
+	crowd     *crowdState // nil unless a gateway has reported one
 	premiere  *video.Premiere
 	history   *videoHistory // nil until the first proposal
 }
@@ -102,6 +103,8 @@ type videoTable struct {
 	lostPlaying model.Traffic
 	// readRate and requestRate are moving averages of the delivered traffic of all videos.
 	readRate, requestRate float64
+	// slowRequestRate is a slow moving average of their playing requests.
+	slowRequestRate float64
 	// age is the time in seconds since the first report, for the averages' start-up correction.
 	age float64
 }
@@ -125,6 +128,7 @@ func (t *videoTable) update(input Input, elapsed float64, unit readUnit) {
 		t.age += elapsed
 		t.averageCounts(input.Demand, elapsed, unit)
 		t.sumLatestReports(input)
+		t.updateCrowds(input.Demand, elapsed)
 		t.viewers.addReports(input.Demand, elapsed)
 		t.reads.addReports(input.Demand, elapsed)
 	}
@@ -182,7 +186,10 @@ func (t *videoTable) averageCounts(reports []model.Demand, elapsed float64, unit
 	gain, slowGain := computeGain(elapsed, rateTimeConstantSeconds)/computeGain(t.age, rateTimeConstantSeconds), computeGain(elapsed, slowTimeConstantSeconds)
 	t.readRate *= 1 - gain
 	t.requestRate *= 1 - gain
+	playingGain := slowGain / computeGain(t.age, slowTimeConstantSeconds)
+	t.slowRequestRate *= 1 - playingGain
 	for _, state := range t.states {
+		t.slowRequestRate += playingGain * float64(state.playing.Requests)
 		state.readRate *= 1 - gain
 		state.admittedRate *= 1 - gain
 		state.offeredRate *= 1 - gain

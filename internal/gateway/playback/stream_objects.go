@@ -28,9 +28,7 @@ func (s *streamRequest) loadSlice(slice manifest.Slice) (err error) {
 	default:
 		_, err = s.loadWholeObject(slice)
 	}
-	if err == nil {
-		s.recordDelivery(slice.Object, s.work)
-	}
+	s.recordDelivery(slice.Object, s.work, err)
 	return err
 }
 

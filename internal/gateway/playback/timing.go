@@ -49,7 +49,8 @@ func (s *streamRequest) endLoad() {
 }
 
 // recordDelivery counts an object of the response. work is zero unless this request read it from disks.
-func (s *streamRequest) recordDelivery(objectIndex int, work model.DiskWork) {
+// After an error only the work counts, because the player's next attempt finds its window.
+func (s *streamRequest) recordDelivery(objectIndex int, work model.DiskWork, err error) {
 	// The renditions of a remuxed file share each object.
 	isRepeated := s.version.Layout.Manifest.Package == nil && (s.resource.Rendition > 0 || s.timing.IsRepeated)
 	var runs []video.Run
@@ -58,6 +59,6 @@ func (s *streamRequest) recordDelivery(objectIndex int, work model.DiskWork) {
 	}
 	s.server.demand.RecordDelivery(s.version.GetPlacement(), demand.Delivery{
 		ObjectIndex: objectIndex, Position: s.resource.Start, Duration: s.resource.Duration, Runs: runs, Work: work, PlayedAt: s.timing.PlayedAt,
-		IsAuxiliary: isRepeated || s.resource.Kind != hls.KindSegment, IsExcess: s.timing.IsExcess,
+		IsAuxiliary: err != nil || isRepeated || s.resource.Kind != hls.KindSegment, IsExcess: s.timing.IsExcess,
 	})
 }

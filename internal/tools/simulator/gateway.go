@@ -103,10 +103,14 @@ func (r *request) getPosition() time.Duration {
 	return time.Duration(r.key.getSegment()) * video.SegmentDuration
 }
 
-func (r *request) deliver(work model.DiskWork) {
+func (r *request) recordDelivery(work model.DiskWork, hasFailed bool) {
 	r.gateway.tracker.RecordDelivery(r.key.video.copies.Placement, demand.Delivery{
-		ObjectIndex: r.key.index, Position: r.getPosition(), Work: work, PlayedAt: r.timing.PlayedAt, IsExcess: r.timing.IsExcess,
+		ObjectIndex: r.key.index, Position: r.getPosition(), Work: work, PlayedAt: r.timing.PlayedAt, IsExcess: r.timing.IsExcess, IsAuxiliary: hasFailed,
 	})
+}
+
+func (r *request) deliver(work model.DiskWork) {
+	r.recordDelivery(work, false)
 	r.read = nil
 	r.end()
 	r.onResponse()

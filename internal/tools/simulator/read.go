@@ -182,6 +182,7 @@ func (r *read) complete() {
 
 func (r *read) removeRequest(removed *request) {
 	if r.requests = slices.DeleteFunc(r.requests, func(other *request) bool { return other == removed }); len(r.requests) == 0 {
+		removed.recordDelivery(r.work, true)
 		r.end()
 	}
 }

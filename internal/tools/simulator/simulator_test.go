@@ -100,3 +100,17 @@ func TestBurstOfStartsIsLimitedToWhatDisksCanBegin(t *testing.T) {
 		"faults: [{name: paused, at: 10s, action: pause, target: hottest}]").Windows[0]
 	assert.Less(t, burst.Counts.AdmittedStartup.Quantile(0.99), 8*time.Second)
 }
+
+func TestCrowdThatStaysTogetherIsAdmittedThroughGatewayRestart(t *testing.T) {
+	t.Parallel()
+	assert.Empty(t, runFile(t, "crowd-gateway-restart", "duration: 90s").Failures)
+}
+
+func TestWindowsDoubleTheAdmittedViewers(t *testing.T) {
+	t.Parallel()
+	countViewers := func(policy string) float64 {
+		return runFile(t, "hard-disk-surge", "duration: 60s", "faults: [{name: paused, at: 50s, action: pause, target: hottest}]",
+			`cluster: {policy: "`+policy+`"}`).Windows[1].Summary.PlayingViewers
+	}
+	assert.Greater(t, countViewers("full"), 2*countViewers("full,no-windows"))
+}

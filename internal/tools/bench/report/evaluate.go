@@ -152,7 +152,7 @@ func (r *Report) Evaluate() {
 	if growth, limit := r.computeDeficitGrowth(), min(maxDeficitGrowth, maxBufferLoss/(r.Windows[0].EndSeconds*3/4)); growth > limit {
 		addFailure("%s: buffers shrink by %.3f s per second > %.2g, so the load is not sustainable", scenario.RunWindow, growth, limit)
 	}
-	if viewers := r.Windows[0].Summary.MeanViewers; float64(r.FailedWarmupStarts) > max(1, maxLostShare*viewers) {
+	if viewers := r.Windows[0].Summary.MeanViewers; !r.Windows[0].Limits.AdmittedOnly && float64(r.FailedWarmupStarts) > max(1, maxLostShare*viewers) {
 		addFailure("%d starts failed in the warm-up > 5%% of the %.0f viewers, so the load was lower than stated", r.FailedWarmupStarts, viewers)
 	}
 	if latency := &r.Windows[0].Counts.SegmentLatency; r.DiskCount > 0 && divide(latency.CountAbove(slowLatency), latency.Count()) > maxSlowShare {

@@ -1,0 +1,46 @@
+package planner
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/sovira/vodstore/internal/model"
+)
+
+// describeReads returns the profile of 1,000 reads of each kind.
+func describeReads(works ...model.DiskWork) (profile readProfile) {
+	report := model.Demand{Videos: make([]model.VideoDemand, 1)}
+	for range 1000 {
+		for _, work := range works {
+			report.Reads.AddWork(work)
+			report.Videos[0].Delivered.Add(work.CountTraffic(), 1)
+		}
+	}
+	profile.addReports([]model.Demand{report}, 1)
+	return profile
+}
+
+// These are windows of 10 objects of 1 MB.
+var (
+	fragmentWork = model.DiskWork{Operations: 8, Bytes: 10e6, WindowLength: 10}
+	replicaWork  = model.DiskWork{Operations: 1, Bytes: 10e6, WindowLength: 10, IsReplica: true}
+	flashWork    = model.DiskWork{WindowLength: 10, IsReplica: true}
+)
+
+func TestOneMissPerSecondHoldsFourViewersWindows(t *testing.T) {
+	for _, work := range []model.DiskWork{fragmentWork, replicaWork} {
+		profile := describeReads(work)
+		assert.InEpsilon(t, 4*10e6/windowOvercommit, profile.computeWindowBytes(40), 0.01)
+	}
+}
+
+func TestLostReplicasFallBackToFragments(t *testing.T) {
+	computeGrowth := func(works ...model.DiskWork) float64 {
+		profile := describeReads(works...)
+		return profile.computeFallbackGrowth(readUnit{perOperation: 1, perByte: 7.75 / 10e6})
+	}
+	assert.Zero(t, computeGrowth(fragmentWork))
+	assert.InDelta(t, fallbackFactor-1, computeGrowth(replicaWork), 0.01)
+	assert.InDelta(t, 2*fallbackFactor-1, computeGrowth(replicaWork, flashWork), 0.01)
+}
