@@ -11,8 +11,9 @@ import (
 
 // cacheForecast describes the caches and windows once seeks and time have dispersed all viewers over their videos.
 type cacheForecast struct {
-	// The residence times, in seconds, in the gateways alone and in all caches.
-	gatewayResidence, residence float64
+	// The residence times, in seconds, in the gateways alone, in the nodes alone, and in all caches.
+	gatewayResidence, nodeResidence, residence float64
+	gatewayCount                               float64
 	// operationGrowth, at least 1, is the factor by which the windows shrink.
 	operationGrowth float64
 	// lostShare is the fraction of the nodes' caches that a pause removes.
@@ -35,20 +36,23 @@ func (p *Planner) forecastCaches(playing model.Traffic) cacheForecast {
 		}
 	}
 	forecast := cacheForecast{gatewayResidence: demand.FindResidence(gatewayBytes), operationGrowth: 1, lostShare: p.pausedShare}
+	forecast.gatewayCount = float64(max(len(p.videos.lastReports), 1))
 	cacheOnlyBytes, memoryBytes := p.fleet.sumCacheCapacities()
 	uncachedWindowBytes := float64(playing.Requests) * p.videos.reads.computeWindowBytes(p.totals.windowSeconds)
-	var windowBytes float64
+	var windowBytes, nodeCacheBytes float64
 	const iterationCount = 4
 	for range iterationCount {
 		// The nodes hold up to 12 fragments of a cached object, and not all of them on nodes with free memory.
-		residence := demand.FindResidence(gatewayBytes + (cacheOnlyBytes+memoryBytes-windowBytes)/2)
-		requiredBytes := uncachedWindowBytes * demand.ComputeMissRatio(residence)
+		nodeCacheBytes = (cacheOnlyBytes + memoryBytes - windowBytes) / 2
+		forecast.residence = demand.FindResidence(gatewayBytes + nodeCacheBytes)
+		requiredBytes := uncachedWindowBytes * demand.ComputeMissRatio(forecast.residence)
 		if windowBytes = min(requiredBytes, selection.TargetFill*memoryBytes); windowBytes > 0 {
 			forecast.operationGrowth = max(1, min(requiredBytes/windowBytes, p.totals.windowSeconds/video.SegmentSeconds))
 		}
-		// Viewers also share the windows of those who are just behind them.
-		forecast.residence = residence + max(0, p.totals.windowSeconds/forecast.operationGrowth-video.SegmentSeconds)/4
 	}
+	// Viewers also share the windows of those who are just behind them.
+	sharingSeconds := max(0, p.totals.windowSeconds/forecast.operationGrowth-video.SegmentSeconds) / 4
+	forecast.residence, forecast.nodeResidence = forecast.residence+sharingSeconds, demand.FindResidence(nodeCacheBytes)+sharingSeconds
 	return forecast
 }
 
@@ -60,12 +64,18 @@ func (c cacheForecast) computeMissRatio(state *videoState, dispersedShare float6
 	const refillSeconds = 10
 	ratio := max(math.Exp(-c.residence*density), c.lostShare*math.Exp(-min(c.residence, c.gatewayResidence+refillSeconds)*density))
 	if state.playing.Misses >= viewerRate/2 {
-		// No cache may have seen the whole video. Each viewer who seeks then reads new objects, until
-		// their ranges cover it.
-		const seekIntervalSeconds = 600
-		ratio = max(ratio, min(1, 1/math.Sqrt(math.E*seekIntervalSeconds*density)))
+		// Each gateway's cache sees only its own requests.
+		gatewayRatio := computeColdMissRatio(density / c.gatewayCount)
+		ratio = max(ratio, computeColdMissRatio(density), gatewayRatio*math.Exp(-c.nodeResidence*density))
 	}
 	return ratio
+}
+
+// computeColdMissRatio returns the peak miss ratio of a cache that has not seen the whole video. After the time
+// t, the share s = t/seekIntervalSeconds of the viewers has seeked, and exp(-density*s*t/2) of the objects are still new.
+func computeColdMissRatio(density float64) float64 {
+	const seekIntervalSeconds = 600
+	return min(1, 1/math.Sqrt(math.E*seekIntervalSeconds*density))
 }
 
 // computeDensity returns the requests per second for each object of a video whose viewers have dispersed.

@@ -66,7 +66,7 @@ func (s *videoState) forecastDispersedShare() float64 {
 	slices.Sort(counts[:])
 	spannedCount := 1 + math.Ceil(model.CrowdPartCount*(2*s.crowd.meanAge+crowdBufferSeconds)/seconds)
 	emptiest := counts[:model.CrowdPartCount-int(min(spannedCount, model.CrowdPartCount/2))]
-	leftCount := viewerCount * (model.CrowdPartCount*sum(emptiest)/float64(len(emptiest)) + 1e-3) / (sum(counts[:]) + 1e-3)
+	leftCount := viewerCount * (model.CrowdPartCount*sum(emptiest)/float64(len(emptiest)) + 1e-6) / (sum(counts[:]) + 1e-6)
 	// The count is a Poisson variable, and the second term is two standard deviations.
 	leftShare := min(1, (leftCount+2*math.Sqrt(leftCount))/viewerCount)
 	return 1 - math.Pow(1-leftShare, max(minExtrapolation, seconds/s.crowd.meanAge))
