@@ -96,7 +96,7 @@ func (h *Hedger) RecordStart(priority ReadPriority, selected []Candidate) (immed
 		longestBacklog = max(longestBacklog, selected[index].Backlog)
 		h.utilization += (selected[index].Utilization - h.utilization) / 256
 	}
-	loadFactor := h.computeLoadFactor(idleUtilization, busyUtilization)
+	loadFactor := computeLoadFactor(h.utilization, idleUtilization, busyUtilization)
 	share := idleHedgeShare + loadFactor*(busyHedgeShare-idleHedgeShare)
 	h.tokens = min(maxHedgeTokens, h.tokens+share*float64(len(selected)))
 
@@ -111,7 +111,7 @@ func (h *Hedger) RecordStart(priority ReadPriority, selected []Candidate) (immed
 		// Spare capacity shortens other reads too. Their hedges cause hiccups that starts then meet,
 		// so for a viewer with a buffer this ends at a lower load.
 		if !priority.HasDeadline || priority.Slack > lowBufferSlack {
-			loadFactor = h.computeLoadFactor(earlyHedgeUtilization, 2*earlyHedgeUtilization)
+			loadFactor = computeLoadFactor(h.utilization, earlyHedgeUtilization, 2*earlyHedgeUtilization)
 		}
 		early := min(seconds, max(2*h.relaxedQuartile.seconds, 3*slowestService))
 		// A wait that the selection foresaw is no reason to hedge.
@@ -130,8 +130,8 @@ func (h *Hedger) RecordWindowStart(operationCount int) {
 }
 
 // computeLoadFactor is 0 up to the utilization low, and rises to 1 at high.
-func (h *Hedger) computeLoadFactor(low, high float64) float64 {
-	return max(0, min(1, (h.utilization-low)/(high-low)))
+func computeLoadFactor(utilization, low, high float64) float64 {
+	return max(0, min(1, (utilization-low)/(high-low)))
 }
 
 // RecordLatency notes the duration of a completed object read.

@@ -15,7 +15,7 @@ const (
 	// the weighted time (back-pressure routing) spends extra disk time only to relieve a long queue.
 	idleDiskWeight = 2.0
 	// An urgent read avoids a replica whose operation would not start within maxUrgentReplicaWait.
-	maxUrgentReplicaWait = 250 * time.Millisecond
+	maxUrgentReplicaWait = 500 * time.Millisecond
 )
 
 // EstimateObjectTime returns the disk seconds for each requested object of objectBytes, in total

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/sovira/vodstore/internal/format/erasure"
+	"github.com/sovira/vodstore/internal/format/video"
 )
 
 // The limits of a window: the consecutive blocks that one disk operation reads.
@@ -16,7 +17,7 @@ const (
 
 const (
 	// The transfer of a window takes at most this many positioning times.
-	maxTransferFactor, tentativeTransferFactor = 3, 0.5
+	maxTransferFactor, replicaTransferFactor, tentativeTransferFactor = 3, 6, 0.15
 	// unmeasuredBlocksPerPositioning applies until a disk has had operations of different sizes.
 	unmeasuredBlocksPerPositioning = 5.0
 	// maxJitter keeps viewers who have started together from ending their windows together.
@@ -25,6 +26,9 @@ const (
 	urgentBacklogWeight = 0.02
 	// unansweredBacklog, in seconds, ranks a server that has not reported behind those that have.
 	unansweredBacklog = 60.0
+	// The earliest hedge of an urgent window rises to saturatedHedgeDelay between busyUtilization and
+	// saturatedUtilization, where the disk time of earlier hedges would cost viewers.
+	saturatedHedgeDelay, saturatedUtilization = 300 * time.Millisecond, 0.9
 	// A window is hedged this long after twice its expected time, because seek order may delay it.
 	seekOrderDelay = 3 * time.Second
 )
@@ -180,9 +184,14 @@ func getTransferLimit(disk BlockReport, run Run, blockBytes float64) float64 {
 	blocksPerPositioning := unmeasuredBlocksPerPositioning
 	if disk.SecondsPerByte > 0 {
 		blocksPerPositioning = disk.Positioning.Seconds() / (blockBytes * disk.SecondsPerByte)
+	} else if run.IsReplica {
+		blocksPerPositioning /= video.DataFragments
 	}
-	if run.IsTentative {
+	switch {
+	case run.IsTentative:
 		return 2 + tentativeTransferFactor*blocksPerPositioning
+	case run.IsReplica:
+		return 1 + replicaTransferFactor*blocksPerPositioning
 	}
 	return 1 + maxTransferFactor*blocksPerPositioning
 }
@@ -205,7 +214,9 @@ func findCheapestLength(disk BlockReport, blockBytes, minSaving float64) (length
 // the hiccups in progress, so such a read is not hedged at once.
 func GetWindowHedgeDelay(selected []Candidate, windowBytes int64, priority ReadPriority) time.Duration {
 	var expected time.Duration
+	var utilization float64
 	for index := range selected {
+		utilization += selected[index].Utilization / float64(len(selected))
 		if report := &selected[index].Report; report.Location < OnFlash {
 			transferTime := time.Duration(float64(windowBytes) * report.SecondsPerByte * float64(time.Second))
 			expected = max(expected, report.Wait+report.Positioning+transferTime)
@@ -214,7 +225,8 @@ func GetWindowHedgeDelay(selected []Candidate, windowBytes int64, priority ReadP
 	delay := expected + 2*minHedgeDelay
 	switch {
 	case priority.IsUrgent():
-		return min(delay, UrgentSlack/4)
+		earliest := time.Duration(computeLoadFactor(utilization, busyUtilization, saturatedUtilization) * float64(saturatedHedgeDelay))
+		return min(max(delay, earliest), UrgentSlack/4)
 	case priority.HasDeadline:
 		return max(min(2*expected+seekOrderDelay, priority.Slack-UrgentSlack), min(delay, UrgentSlack/4))
 	}

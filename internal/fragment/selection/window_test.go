@@ -33,7 +33,7 @@ func TestWindowLengthFollowsItsInputsAtAnyScale(t *testing.T) {
 			"transfer time":      {14 * time.Millisecond, 100, 0, 1000, 27, false},
 			"no positioning":     {0, 100, 0.01, 1000, 1, false},
 			"no short remainder": {14 * time.Millisecond, 10, 0.01, 13, 13, false},
-			"tentative":          {14 * time.Millisecond, 100, 0.01, 1000, 6, true},
+			"tentative":          {14 * time.Millisecond, 100, 0.01, 1000, 3, true},
 		} {
 			disk := BlockReport{
 				Positioning: test.positioning, SecondsPerByte: 0.0016 / blockBytes,
