@@ -48,3 +48,15 @@ object, whose `LastModified` is its start, and let a new `show-1.mp4` overwrite 
 A directory with playlists goes to one shard as a whole, so that the other shards need not list its segments. `show/ep1.m3u8` and `show-ep1.mp4` can therefore be in different shards.
 With separate work directories and `--replace`, the later one then replaces the other's video, which is retained like any replaced version.
 A kill between an upload's commit and its receipt leaves no receipt; if that video is deleted before the next run, it returns.
+
+## Timing
+
+`vodstore import` read from MinIO into `vodstore up --storage-nodes 13`, all on one machine of 32 cores with a load of 15 to 35. The command lines of a4af35a and of this design alternated, three runs each.
+
+| Bucket | a4af35a | This design | Repeated run |
+| --- | --- | --- | --- |
+| 1,000 files of 289 kB | 8.9-9.9 s | 7.2-9.5 s | 0.7-0.9 s |
+| 200 packages of 5 playlists and 300 kB | 2.5-2.8 s | 2.2-2.7 s | 0.4 s |
+| 4 files of 146 MB | 1.5-1.9 s | 1.6-2.0 s | 0.1 s |
+
+Reading the playlists and locking the receipts cost less than the noise. Peak memory rose by up to 10 MB, to 63 MB. A dry run of 30,000 keys took 23 s, and 3.8 s with `--parallel 64`, in one run each.

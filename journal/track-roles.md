@@ -15,6 +15,16 @@ showed a cue at 12 s in HLS and at 2 s in DASH.
 | Matroska's default flag | Obey it always. It is set unless a muxer clears it, so many files would start with subtitles on. | Obey it unless several subtitle tracks all have it. |
 | Durations for an MPD without a timeline | Stretch the last segment. Playback reaches the end, but seeks miss. | Read each segment's `moof` boxes at ingest. This also tells a template with fewer, longer segments from a missing file. |
 | `X-TIMESTAMP-MAP` in a part | Rewrite `MPEGTS`. DASH players ignore the header or apply it differently. | Remove it. A file that needs no repair keeps its bytes, and so its cache key. |
-| The same in a package | Rewrite the file. Packages are served unchanged. | Warn if it does not match the media's start, and derive the generated MPD's offset from it. |
+| The same in a package | Rewrite the file. Packages are served unchanged. | Warn if it does not match the media's start, and give a generated MPD a copy whose times count from that start. |
 | WebVTT in MP4 | List it in the playlist. HLS does not define it. | Convert it to one WebVTT file. TTML gets a warning. |
 | On-demand WebM | Store the file in 16 MiB parts, which a seek would read whole. | Parse `Cues`, so that each object is a segment with a deadline. |
+
+## Found with real players
+
+Packages from Shaka Packager 3.4.2 and ffmpeg were played in hls.js, Shaka Player and dash.js.
+
+- Measured durations were not enough. With `-use_timeline 0`, ffmpeg's last audio segment can be one frame of 23 ms, which the edit list moves out of its interval. hls.js then stalls
+  0.2 s before the end. The playlist now omits a last audio segment under 0.1 s.
+- A wrong guess: dash.js seemed to load only the first WebVTT segment, and merging all segments did not help. The check played at four times the speed, at which dash.js can miss cues.
+  At normal speed it shows them all, so segments are merged only if their times need a shift.
+- dash.js cannot load the `SegmentList` without a duration that Shaka Packager writes for some subtitles. It fails alike on a static file server, and an uploaded MPD is served as it is.

@@ -145,6 +145,7 @@ func (f *fixture) testOpenAPI(t *testing.T) {
 	call("hideFiles", http.StatusOK, "", `{"patterns": ["*.jpg"]}`)
 	call("listTracks", http.StatusConflict, "", "")
 	call("putTrack", http.StatusBadRequest, "", "WEBVTT", "Content-Type", "application/octet-stream")
+	call("setTrackAttributes", http.StatusBadRequest, "", "")
 	call("deleteTrack", http.StatusBadRequest, "", "")
 	call("searchVideos", http.StatusOK, "?text=api", "")
 	call("searchVideos", http.StatusBadRequest, "?text=+", "")

@@ -56,6 +56,14 @@ func (e *environment) testLongGOP(t *testing.T) {
 	record := e.uploadPath(t, f, f.create(t))
 	require.InDelta(t, 10, record.DurationSeconds, 0.1)
 	e.playInAllPlayers(t, e.describeVideo(record, record.PlaybackPath))
+
+	// The template implies a fourth video segment, and the fifth audio segment has one frame.
+	f.name, f.commands = "short-tail", []string{"-f lavfi -i testsrc=d=20:r=30:s=64x36 -f lavfi -i sine=d=20 " + h264 + "-g 250 -c:a aac in.mp4"}
+	directory := f.create(t)
+	runFFmpeg(t, directory, "-i in.mp4 -g 250 -f dash -use_timeline 0 a.mpd")
+	require.NoError(t, os.Remove(filepath.Join(directory, "in.mp4")))
+	record = e.uploadPath(t, f, directory)
+	e.openPage(t).playWithSeeks(hlsJS, e.describeVideo(record, record.PlaybackPath))
 }
 
 func (e *environment) testOnDemandWebM(t *testing.T) {

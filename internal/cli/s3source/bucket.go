@@ -55,15 +55,14 @@ func Open(location string, config Config) (*Bucket, error) {
 // FormatURL returns the s3:// URL of a name that is relative to the prefix.
 func (b *Bucket) FormatURL(name string) string { return "s3://" + b.name + "/" + b.prefix + name }
 
-// ConvertKey returns the name relative to the prefix of an s3:// URL or of a whole key.
+// ConvertKey returns the name relative to the prefix of an s3:// URL, of a whole key, or of a key without the prefix.
 func (b *Bucket) ConvertKey(key string) (string, error) {
-	root := b.prefix
-	if strings.HasPrefix(key, "s3://") {
-		root = b.FormatURL("")
+	if !strings.HasPrefix(key, "s3://") {
+		return strings.TrimPrefix(key, b.prefix), nil
 	}
-	name, found := strings.CutPrefix(key, root)
+	name, found := strings.CutPrefix(key, b.FormatURL(""))
 	if !found {
-		return "", fmt.Errorf("the key is %.200q, expected one that starts with the source's %q", key, root)
+		return "", fmt.Errorf("the key is %.200q, expected one below the source %s", key, b.FormatURL(""))
 	}
 	return name, nil
 }

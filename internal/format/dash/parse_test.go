@@ -39,6 +39,7 @@ var mpdsByReferences = map[string]string{
 	"d/f:0+100:0 d/f:100+56:0 d/f:156+500:4 d/f:656+300:2": formatMPD("", `<BaseURL>f</BaseURL><SegmentBase indexRange="100-155"/>`),
 	"d/f:0+56:0 d/f:56+44:0 d/f:156+500:4 d/f:656+300:2":   formatMPD("", `<BaseURL>f</BaseURL><SegmentBase><RepresentationIndex range="56-99"/></SegmentBase>`),
 	"d/f:0+0:0 d/f.sidx:0+0:0":                             formatMPD("", `<BaseURL>f</BaseURL><SegmentBase><RepresentationIndex sourceURL="f.sidx"/></SegmentBase>`),
+	"d/t:0+10:0 d/t:0+0:6.1":                               formatMPD("", `<SegmentList><Initialization range="0-9"/><SegmentURL media="t"/></SegmentList>`),
 	"d/a/f:0+0:0":                                          formatMPD("<BaseURL>a/b/..</BaseURL>", "<BaseURL>f</BaseURL>"),
 	"d/en.vtt:0+0:0":                                       formatMPD("", `<BaseURL>en.vtt</BaseURL>`),
 }

@@ -12,7 +12,6 @@ import (
 	"github.com/sovira/vodstore/internal/format/hls"
 	"github.com/sovira/vodstore/internal/format/manifest"
 	"github.com/sovira/vodstore/internal/format/media/mp4"
-	"github.com/sovira/vodstore/internal/format/media/subtitle"
 	"github.com/sovira/vodstore/internal/format/media/track"
 )
 
@@ -215,16 +214,6 @@ func (t *playlistTrack) checkInitSegment(m *manifest.Manifest) error {
 		return fmt.Errorf("%w: the init segment of playlist %q is not MP4", ErrNoMPD, t.Path)
 	}
 	return nil
-}
-
-// probeTextStart returns the cue time at which media that starts at mediaMillis begins.
-func (t *playlistTrack) probeTextStart(m *manifest.Manifest, read ResourceReader, mediaMillis uint64) (uint64, error) {
-	resource := resolveReference(m, t.segments[0])
-	header, err := read(resource.SelectRange(0, min(resource.Size(), subtitle.HeaderBytes)))
-	if millis := float64(mediaMillis) - 1000*subtitle.FindTimestampOffset(header); millis > 1000*subtitle.ToleratedShiftSeconds {
-		return uint64(math.Round(millis)), err
-	}
-	return 0, err
 }
 
 // probeStart returns the media time at which t starts, which playlists do not state. It also sets missing codecs.

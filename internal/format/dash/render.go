@@ -38,13 +38,7 @@ func Render(m *manifest.Manifest, read ResourceReader) ([]byte, error) {
 			sets[key] = t.newAdaptationSet(len(sets))
 			only.AdaptationSets = append(only.AdaptationSets, sets[key])
 		}
-		trackStartMillis := startMillis
-		if t.init.Path == "" && m.Format == manifest.FormatPackage {
-			if trackStartMillis, err = t.probeTextStart(m, read, startMillis); err != nil {
-				return nil, err
-			}
-		}
-		representation, millis := t.newRepresentation(m, index, trackStartMillis)
+		representation, millis := t.newRepresentation(m, index, startMillis)
 		if sets[key].Representations = append(sets[key].Representations, representation); t.contentType != "text" {
 			longestMillis = max(longestMillis, millis)
 		}
@@ -95,6 +89,9 @@ func (t *playlistTrack) describeCaptions(scheme, idPrefix, entryFormat string) [
 	return []descriptor{{scheme, strings.Join(entries, ";")}}
 }
 
+// GetMergedSubtitlePath names the file that ingest may generate from the WebVTT segments of a playlist.
+func GetMergedSubtitlePath(playlistPath string) string { return playlistPath + "_dash.vtt" }
+
 func (t *playlistTrack) newRepresentation(m *manifest.Manifest, id int, startMillis uint64) (representation level, durationMillis uint64) {
 	segments := &addressing{Timescale: 1000, TimeOffset: startMillis}
 	sizes, seconds := make([]hls.SegmentSize, len(t.segments)), 0.0
@@ -119,8 +116,10 @@ func (t *playlistTrack) newRepresentation(m *manifest.Manifest, id int, startMil
 	if t.init.Path != "" {
 		representation.Codecs = t.codecs
 	}
-	switch {
-	case t.init.Path == "" && len(t.segments) == 1 && startMillis == 0:
+	switch mergedPath := GetMergedSubtitlePath(t.Path); {
+	case t.init.Path == "" && m.Package != nil && m.Package.FindFile(mergedPath) != nil:
+		representation.BaseURLs = []string{hls.EscapePath(mergedPath)}
+	case t.init.Path == "" && len(t.segments) == 1:
 		representation.BaseURLs = []string{hls.EscapePath(t.segments[0].Path)}
 	case t.setTemplate(segments):
 		representation.Template = segments

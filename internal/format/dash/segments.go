@@ -44,6 +44,8 @@ func (p *parser) addReferences(r *Representation, mpdPath string, periodSeconds 
 	}
 	if l.InitTemplate != "" {
 		l.addReference(hls.KindInit, l.expandTemplate(l.InitTemplate, 0, 0), "", 0)
+	} else if l.Initialization != nil && l.Initialization.URL == "" && l.basePath == mpdPath && len(l.URLs) > 0 { // as Shaka Packager writes for subtitles
+		l.addReference(hls.KindInit, l.URLs[0].URL, l.Initialization.Range, 0)
 	} else if l.Initialization != nil {
 		l.addReference(hls.KindInit, l.Initialization.URL, l.Initialization.Range, 0)
 	} else if indexOffset, _, _ := parseRange(l.IndexRange); indexOffset > 0 {

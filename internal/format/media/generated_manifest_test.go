@@ -100,10 +100,11 @@ func TestPackagedSubtitlesFollowTheirTimestampMap(t *testing.T) {
 		return buildArchive(files)
 	}
 	const mapped = "WEBVTT\nX-TIMESTAMP-MAP=MPEGTS:900000,LOCAL:00:00:00.000\n"
-	for subtitles, expectedOffsetCount := range map[string]int{mapped: 1, "WEBVTT\n": 2} {
+	for _, subtitles := range []string{mapped + "\n00:01.000 --> 00:03.000\na\n", "WEBVTT\n\n00:11.000 --> 00:13.000\na\n"} {
 		stored := storeBytes(t, buildPackage(10, subtitles))
 		require.Empty(t, stored.Warnings)
-		require.Equal(t, expectedOffsetCount, strings.Count(stored.renderMPD(t), `presentationTimeOffset="10000"`))
+		require.Contains(t, stored.renderMPD(t), "<BaseURL>s.m3u8_dash.vtt</BaseURL>")
+		require.Equal(t, "WEBVTT\n\n00:00:01.000 --> 00:00:03.000\na\n", string(stored.getResource(t, "s.m3u8_dash.vtt")))
 	}
 	require.Contains(t, storeBytes(t, buildPackage(0, mapped)).Warnings[0], `delay the cues of "s.m3u8" by 10.0 s`)
 	_, err := openBytes(buildPackage(0, "\x1f\x8b\x08\x00"))

@@ -165,7 +165,9 @@ func FuzzOpen(f *testing.F) {
 			return
 		}
 		stored := storeAsset(t, asset)
-		stored.requireSource(t, source)
+		if stored.requireSource(t, source); stored.Package != nil && stored.Package.Multivariant == "" {
+			return // Only DASH players can play it.
+		}
 		playlist, err := hls.ParsePlaylist("entry.m3u8", string(hls.RenderMultivariant(stored.Manifest, "")), manifest.MaxObjectCount)
 		require.NoError(t, err)
 		for _, reference := range playlist.References {

@@ -59,6 +59,7 @@ func layOutTitle(source io.ReaderAt, files, parts []*hlspackage.File) (result la
 	if err := b.checkTracks(); err != nil {
 		return layout{}, err
 	}
+	b.warnAboutEquivalentVideos()
 	presentation, playlistPaths := manifest.Manifest{HasDependentSegments: b.hasDependentSegments}, []string{}
 	for index, t := range b.tracks {
 		playlist, err := t.assignPaths(index, b.DurationMillis)
@@ -129,6 +130,16 @@ func (b *titleBuilder) checkTracks() error {
 		}
 	}
 	return nil
+}
+
+// warnAboutEquivalentVideos finds what are more likely episodes of equal length than renditions. It follows orderTracks.
+func (b *titleBuilder) warnAboutEquivalentVideos() {
+	for index, t := range b.tracks[1:] {
+		if lower := b.tracks[index]; t.IsVideo() && t.Codecs == lower.Codecs && t.Height == lower.Height && t.AverageBitrate < lower.AverageBitrate*5/4 {
+			b.Warnings = append(b.Warnings, fmt.Sprintf("%q and %q have the same resolution and codec and a similar bitrate; players switch between them, so store them as separate videos if their content differs", lower.part.Path, t.part.Path))
+			return
+		}
+	}
 }
 
 // assignPaths moves the files to a directory named by the hash of their content, and returns their playlist.

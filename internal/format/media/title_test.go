@@ -23,7 +23,9 @@ func TestTitleStoresEachSampleOnce(t *testing.T) {
 	require.Equal(t, measureExtents([]byte(movie))+1, measureExtents(source))
 
 	duplicated := buildArchive(map[string]string{"a.mp4": movie, "b.mp4": movie})
-	storeBytes(t, duplicated).requireSource(t, duplicated)
+	stored = storeBytes(t, duplicated)
+	stored.requireSource(t, duplicated)
+	require.Contains(t, stored.Warnings[len(stored.Warnings)-1], "store them as separate videos")
 }
 
 func TestTitleRefusals(t *testing.T) {

@@ -8,10 +8,13 @@ import (
 	"github.com/sovira/vodstore/internal/format/dash"
 	"github.com/sovira/vodstore/internal/format/hls"
 	"github.com/sovira/vodstore/internal/format/manifest"
-	"github.com/sovira/vodstore/internal/format/media/mp4"
 	"github.com/sovira/vodstore/internal/format/media/subtitle"
 	"github.com/sovira/vodstore/internal/format/media/track"
 )
+
+// minLastAudioSeconds exceeds the audio priming that an edit list removes. hls.js never reaches the end
+// of a playlist whose last segment is not longer than that.
+const minLastAudioSeconds = 0.1
 
 // NewGeneratedFile returns a file that is served but is not in the archive.
 func NewGeneratedFile(path string, content []byte) *File {
@@ -34,6 +37,18 @@ type ladder struct {
 	startSeconds float64
 }
 
+// isPlayable reports whether the MPD is one unencrypted period, and the ladder has video and audio if the MPD has.
+func (l *ladder) isPlayable(representations []dash.Representation) bool {
+	for index := range representations {
+		r := &representations[index]
+		hasSameType := slices.ContainsFunc(l.renditions, func(kept manifest.Rendition) bool { return kept.GetRank() == r.GetRank() })
+		if !r.IsPreview && !r.IsText && (r.IsEncrypted || r.StartSeconds > 0 || !hasSameType) {
+			return false
+		}
+	}
+	return len(l.renditions) > 0 && !l.renditions[0].IsText
+}
+
 func formatPlaylistPath(index int) string { return fmt.Sprintf("_hls%d.m3u8", index) }
 
 // generatePlaylists adds HLS playlists for the segments of an MPD, so that HLS players can play it too.
@@ -53,10 +68,7 @@ func (v *validator) generatePlaylists(representations []dash.Representation, sec
 			l.warnings = append(l.warnings, fmt.Sprintf("the HLS playlists cannot express the roles %.40q of representation %.40q", r.OtherRoles[:min(len(r.OtherRoles), 8)], r.ID))
 		}
 	}
-	// Without any video, or without any audio, an HLS player would not show the title.
-	if slices.ContainsFunc(representations, func(r dash.Representation) bool {
-		return !r.IsPreview && !r.IsText && (r.IsEncrypted || r.StartSeconds > 0 || !slices.ContainsFunc(l.renditions, func(kept manifest.Rendition) bool { return kept.GetRank() == r.GetRank() }))
-	}) || len(l.renditions) == 0 || l.renditions[0].IsText || slices.ContainsFunc(l.files, func(file *File) bool { return v.HasFile(file.Path) }) {
+	if !l.isPlayable(representations) || slices.ContainsFunc(l.files, func(file *File) bool { return v.HasFile(file.Path) }) {
 		v.Warnings = append(v.Warnings, "only DASH players can play this package, because it is encrypted, has several periods or is not fragmented MP4")
 		return
 	}
@@ -92,49 +104,22 @@ func (v *validator) addToLadder(l *ladder, r *dash.Representation, rendition int
 	if len(l.renditions) == track.MaxTrackCount {
 		return fmt.Sprintf("HLS gets at most %d renditions", track.MaxTrackCount)
 	}
-	var files []*File
 	references := r.References
 	if r.IsText {
-		content := v.mergeSubtitles(r)
+		content := v.mergeSubtitles(references, r.MIMEType != "text/vtt", r.TimeOffsetSeconds)
 		if content == nil {
 			return "its subtitles are damaged or too large"
 		}
-		files = append(files, NewWholeFile(fmt.Sprintf("_hls%d.vtt", len(l.renditions)), subtitle.AddTimestampMap(content, l.startSeconds)))
-		references = []hls.Reference{{Path: files[0].Path, Kind: hls.KindSegment, Seconds: seconds}}
+		file := v.newSubtitleFile(fmt.Sprintf("_hls%d.vtt", len(l.renditions)), subtitle.AddTimestampMap(content, l.startSeconds))
+		l.files, references = append(l.files, file), []hls.Reference{{Path: file.Path, Kind: hls.KindSegment, Seconds: seconds}}
 	} else if len(l.renditions) == 0 {
 		l.startSeconds = r.TimeOffsetSeconds
 	}
-	playlist := NewGeneratedFile(formatPlaylistPath(len(l.renditions)), hls.RenderReferences(references))
-	playlist.Kind = hls.KindPlaylist
-	for _, file := range append(files, playlist) {
-		file.Rendition, l.files = rendition, append(l.files, file)
+	if last := len(references) - 1; r.IsAudioOnly && last > 0 && isSegment(references[last-1]) && references[last].Seconds < minLastAudioSeconds {
+		references = references[:last]
 	}
+	playlist := NewGeneratedFile(formatPlaylistPath(len(l.renditions)), hls.RenderReferences(references))
+	playlist.Kind, playlist.Rendition, l.files = hls.KindPlaylist, rendition, append(l.files, playlist)
 	l.renditions = append(l.renditions, r.Rendition)
 	return ""
-}
-
-// mergeSubtitles returns one WebVTT file whose times count from the start of the period, or nil. HLS has no WebVTT in MP4.
-func (v *validator) mergeSubtitles(r *dash.Representation) (content []byte) {
-	converter := subtitle.Converter{OriginSeconds: r.TimeOffsetSeconds, RemainingBytes: int(min(subtitle.MaxBytes, maxTotalPlaylistBytes-v.playlistBytes))}
-	var segments *mp4.SegmentParser
-	for _, reference := range r.References {
-		source := v.OpenRange(reference)
-		if r.MIMEType == "text/vtt" {
-			if !converter.AddFile(source) {
-				return nil
-			}
-			continue
-		}
-		if segments == nil {
-			segments = mp4.NewSegmentParser(source)
-		}
-		if isSegment(reference) || len(r.References) == 1 {
-			if t := segments.ReadSegment(source); t == nil || t.Codec != "wvtt" || !converter.AddSamples(t, source) {
-				return nil
-			}
-		}
-	}
-	content = converter.FormatFile()
-	v.playlistBytes += int64(len(content))
-	return content
 }

@@ -40,6 +40,7 @@ type validator struct {
 	media                         mediaReader
 	// mediaStartSeconds is the first decode time of the first variant, if that is fragmented MP4.
 	mediaStartSeconds *float64
+	subtitlePlaylists []subtitlePlaylist
 }
 
 // Open validates the files of an archive.
@@ -52,6 +53,7 @@ func Open(source io.ReaderAt, files []*File) (*Directory, error) {
 	}
 	entry, err := v.addEntries()
 	if err == nil {
+		v.prepareSubtitles()
 		err = v.checkCompression()
 	}
 	if err = cmp.Or(v.media.err, err); err != nil {
@@ -219,7 +221,7 @@ func (v *validator) addMediaPlaylist(file *File) (segments []hls.SegmentSize, er
 	if segments, err = v.addRendition(file, playlist.References, 0, playlist.IsIFramesOnly); err == nil && len(segments) == 0 {
 		err = newInvalidError("playlist %q has no segments", file.Path)
 	} else if err == nil {
-		v.checkSubtitleTimes(file, playlist.References)
+		v.inspectPlaylist(file, playlist)
 	}
 	if file.Rendition == 0 {
 		v.SegmentCount = len(segments)

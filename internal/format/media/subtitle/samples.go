@@ -1,6 +1,7 @@
 package subtitle
 
 import (
+	"cmp"
 	"encoding/binary"
 	"strings"
 
@@ -21,6 +22,7 @@ type Converter struct {
 	RemainingBytes int
 
 	document
+	firstOffsetSeconds *float64
 }
 
 // AddSamples reports false if the samples of t are unreadable or exceed RemainingBytes.
@@ -47,13 +49,18 @@ func (c *Converter) AddSamples(t *track.Track, source *track.Reader) bool {
 	return c.RemainingBytes >= 0 && source.Err() == nil
 }
 
-// AddFile is AddSamples for a WebVTT file or segment. Like a DASH player, it ignores X-TIMESTAMP-MAP.
+// AddFile is AddSamples for a WebVTT file or segment. OriginSeconds is a time of the first, and the
+// X-TIMESTAMP-MAP of each other counts from that of the first.
 func (c *Converter) AddFile(source *track.Reader) bool {
 	if source.Size() > int64(c.RemainingBytes) {
 		return false
 	}
 	c.RemainingBytes -= int(source.Size())
-	c.addText(decodeText(source.Peek(0, int(source.Size()))))
+	text, cueCount := decodeText(source.Peek(0, int(source.Size()))), len(c.cues)
+	offsetSeconds := FindTimestampOffset(text)
+	c.firstOffsetSeconds = cmp.Or(c.firstOffsetSeconds, &offsetSeconds)
+	c.addText(text)
+	shiftOrigin(c.cues[cueCount:], c.OriginSeconds+*c.firstOffsetSeconds-offsetSeconds)
 	return source.Err() == nil
 }
 

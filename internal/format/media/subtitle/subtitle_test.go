@@ -73,6 +73,7 @@ func TestWebVTTKeepsStylesAndSettings(t *testing.T) {
 
 func FuzzSampleBecomesOneCue(f *testing.F) {
 	f.Add([]byte(sampleSRT))
+	f.Add([]byte(header + "X-TIMESTAMP-MAP=MPEGTS:1,LOCAL:00:01.000\n\n1\n00:02.000 --> 00:03.000 line:0\n<00:02.500>a\n"))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		_, _ = ConvertFile(data)
 		for _, codec := range []string{"tx3g", "S_TEXT/UTF8", "S_TEXT/ASS", "S_TEXT/WEBVTT", "D_WEBVTT/SUBTITLES"} {

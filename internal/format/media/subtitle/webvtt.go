@@ -11,13 +11,9 @@ import (
 )
 
 const (
-	// HeaderBytes is the length of the start of a file in which its X-TIMESTAMP-MAP is expected.
-	HeaderBytes = 1024
-	// ToleratedShiftSeconds exceeds the shift of cues by the decode delay of B-frames.
-	ToleratedShiftSeconds = 0.5
-	transportTimescale    = 90_000
-	header                = "WEBVTT\n"
-	timestampSyntax       = `((?:\d{1,3}:)?\d\d?:\d\d?(?:[,.]\d+)?)`
+	transportTimescale = 90_000
+	header             = "WEBVTT\n"
+	timestampSyntax    = `((?:\d{1,3}:)?\d\d?:\d\d?(?:[,.]\d+)?)`
 )
 
 var (
@@ -118,7 +114,10 @@ func normalizeWebVTT(text string) ([]byte, error) {
 		return []byte(text), nil
 	}
 	if timestampMap != nil {
-		d.shiftOrigin(parseTimestamp(timestampMap[2]))
+		// A LOCAL time that follows a cue is not the start.
+		if origin := parseTimestamp(timestampMap[2]); !slices.ContainsFunc(d.cues, func(c cue) bool { return c.endSeconds <= origin }) {
+			shiftOrigin(d.cues, origin)
+		}
 	}
 	return formatCues(d.preamble.String(), d.cues), nil
 }
@@ -153,13 +152,10 @@ func (d *document) addBlock(block string) {
 	}
 }
 
-// shiftOrigin makes the times count from originSeconds, unless a cue ends before it.
-func (d *document) shiftOrigin(originSeconds float64) {
-	if slices.ContainsFunc(d.cues, func(c cue) bool { return c.endSeconds <= originSeconds }) {
-		return
-	}
-	for index := range d.cues {
-		c := &d.cues[index]
+// shiftOrigin makes the times count from originSeconds.
+func shiftOrigin(cues []cue, originSeconds float64) {
+	for index := range cues {
+		c := &cues[index]
 		c.startSeconds, c.endSeconds = c.startSeconds-originSeconds, c.endSeconds-originSeconds
 		c.payload = timestampTagPattern.ReplaceAllStringFunc(c.payload, func(tag string) string {
 			return "<" + formatTimestamp(parseTimestamp(strings.Trim(tag, "<>"))-originSeconds) + ">"
