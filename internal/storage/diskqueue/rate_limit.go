@@ -8,7 +8,7 @@ import (
 
 const (
 	// A backlog measures the throughput if it lasts for minBacklogTime and minBacklogReads playback reads.
-	minBacklogTime, minBacklogReads = 2 * time.Second, 32
+	minBacklogTime, minBacklogReads = 2 * time.Second, 10
 	// At least minSlowShare of its operations must take half of their mean time. Otherwise hiccups have caused it.
 	minSlowShare = 0.1
 	// The next restedReadCount reads after idle time vote for a limit if they are minBurstSpeedup times faster.
