@@ -39,6 +39,8 @@ type ReadProfile struct {
 	DiskReplicas Traffic
 	// FlashReplicaObjects counts the objects that read replicas served from flash.
 	FlashReplicaObjects float64
+	// These count the objects after their videos' first eighth that were read from flash and from disks.
+	LaterFlashObjects, LaterMisses float64
 }
 
 // Add adds factor times other.
@@ -46,17 +48,22 @@ func (p *ReadProfile) Add(other ReadProfile, factor float64) {
 	p.WindowWeight += factor * other.WindowWeight
 	p.DiskReplicas.Add(other.DiskReplicas, float32(factor))
 	p.FlashReplicaObjects += factor * other.FlashReplicaObjects
+	p.LaterFlashObjects += factor * other.LaterFlashObjects
+	p.LaterMisses += factor * other.LaterMisses
 }
 
-// AddWork counts one read.
-func (p *ReadProfile) AddWork(work DiskWork) {
+// AddWork counts one read at position, a fraction of its video's duration.
+func (p *ReadProfile) AddWork(work DiskWork, position float64) {
 	if work.WindowLength > 1 {
 		p.WindowWeight += math.Sqrt(float64(work.Operations*work.WindowLength) * float64(work.Bytes))
 	}
-	if work.IsReplica && work.Operations == 0 {
-		p.FlashReplicaObjects += float64(work.WindowLength)
-	} else if work.IsReplica {
-		p.DiskReplicas.Add(work.CountTraffic(), 1)
+	traffic, flashObjects := work.CountTraffic(), work.FlashShare*float64(work.WindowLength)
+	if work.IsReplica {
+		p.DiskReplicas.Add(traffic, 1)
+		p.FlashReplicaObjects += flashObjects
+	}
+	if position > 1.0/8 {
+		p.LaterFlashObjects, p.LaterMisses = p.LaterFlashObjects+flashObjects, p.LaterMisses+float64(traffic.Misses)
 	}
 }
 
@@ -137,8 +144,10 @@ type DiskWork struct {
 	Bytes      int64
 	// WindowLength is the number of consecutive objects that the operations covered, from this one on.
 	WindowLength int
-	// IsReplica means that a read replica served the objects, from one disk or from flash.
+	// IsReplica means that a read replica served the objects.
 	IsReplica bool
+	// FlashShare is the fraction of the copies that were read from flash.
+	FlashShare float64
 }
 
 // CountTraffic returns the work as traffic without requests.

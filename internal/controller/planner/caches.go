@@ -13,7 +13,7 @@ import (
 type cacheForecast struct {
 	// The residence times, in seconds, in the gateways alone, in the nodes alone, and in all caches.
 	gatewayResidence, nodeResidence, residence float64
-	gatewayCount                               float64
+	gatewayCount, flashHitRatio                float64
 	// operationGrowth, at least 1, is the factor by which the windows shrink.
 	operationGrowth float64
 	// lostShare is the fraction of the nodes' caches that a pause removes.
@@ -36,7 +36,7 @@ func (p *Planner) forecastCaches(playing model.Traffic) cacheForecast {
 		}
 	}
 	forecast := cacheForecast{gatewayResidence: demand.FindResidence(gatewayBytes), operationGrowth: 1, lostShare: p.pausedShare}
-	forecast.gatewayCount = float64(max(len(p.videos.lastReports), 1))
+	forecast.gatewayCount, forecast.flashHitRatio = float64(max(len(p.videos.lastReports), 1)), p.videos.reads.computeFlashHitRatio()
 	cacheOnlyBytes, memoryBytes := p.fleet.sumCacheCapacities()
 	uncachedWindowBytes := float64(playing.Requests) * p.videos.reads.computeWindowBytes(p.totals.windowSeconds)
 	var windowBytes, nodeCacheBytes float64
@@ -64,9 +64,9 @@ func (c cacheForecast) computeMissRatio(state *videoState, dispersedShare float6
 	const refillSeconds = 10
 	ratio := max(math.Exp(-c.residence*density), c.lostShare*math.Exp(-min(c.residence, c.gatewayResidence+refillSeconds)*density))
 	if state.playing.Misses >= viewerRate/2 {
-		// Each gateway's cache sees only its own requests.
+		// Only flash is known to be warm. Each gateway's cache warms up by its own requests alone.
 		gatewayRatio := computeColdMissRatio(density / c.gatewayCount)
-		ratio = max(ratio, computeColdMissRatio(density), gatewayRatio*math.Exp(-c.nodeResidence*density))
+		ratio = max(ratio, (1-c.flashHitRatio)*max(computeColdMissRatio(density), gatewayRatio*math.Exp(-c.nodeResidence*density)))
 	}
 	return ratio
 }

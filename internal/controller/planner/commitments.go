@@ -117,9 +117,12 @@ func (p *Planner) forecastMissCostGrowth(playing model.Traffic, operationGrowth 
 	unit, dispersed := p.fleet.unit, playing
 	dispersed.Operations *= float32(operationGrowth)
 	shorterWindows := (unit.countReads(dispersed) + 1e-9) / (unit.countReads(playing) + 1e-9)
-	// A seek discards a buffer as it does a window. The traffic lacks that for the viewers whom a surge has just added.
-	surgeShare := max(0, 1-p.videos.slowRequestRate/(float64(playing.Requests)+viewerRate))
-	return shorterWindows * (1 + p.fleet.unusedRatio) * (1 + surgeShare*min(max(p.fleet.unusedRatio, minDiscardedRatio), maxDiscardedRatio))
+	computeNewShare := func(earlierRate float64) float64 { return max(0, 1-earlierRate/(float64(playing.Requests)+viewerRate)) }
+	// The present load includes what settled viewers read in vain. Those whom a surge has added will leave
+	// windows unused once they disperse, and discard buffers as soon as they seek.
+	unusedWindows := 1 + computeNewShare(p.videos.settledRequestRate)*p.fleet.unusedRatio
+	discardedBuffers := 1 + computeNewShare(p.videos.slowRequestRate)*min(max(p.fleet.unusedRatio, minDiscardedRatio), maxDiscardedRatio)
+	return shorterWindows * unusedWindows * discardedBuffers
 }
 
 // computePlayingScales corrects the two cases in which the playing traffic is wrong for as long as a

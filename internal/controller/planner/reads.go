@@ -50,6 +50,13 @@ func (r *readProfile) countCopiesPerMiss() float64 {
 	return video.DataFragments - (video.DataFragments-1)*min(1, float64(r.DiskReplicas.Misses/(r.delivered.Misses+1)))
 }
 
+// computeFlashHitRatio returns that of the reads that miss memory, once viewers have dispersed. The
+// beginnings of videos do not count, because flash prefers them.
+func (r *readProfile) computeFlashHitRatio() float64 {
+	const priorMisses = 500
+	return r.LaterFlashObjects / (r.LaterFlashObjects + r.LaterMisses + priorMisses)
+}
+
 // computeFallbackGrowth returns the load that losing all read replicas would add, as a fraction of the present one.
 func (r *readProfile) computeFallbackGrowth(unit readUnit) float64 {
 	replicaLoad, totalLoad := unit.countReads(r.DiskReplicas), unit.countReads(r.delivered)

@@ -11,9 +11,9 @@ import (
 // describeReads returns the profile of 1,000 reads of each kind.
 func describeReads(works ...model.DiskWork) (profile readProfile) {
 	report := model.Demand{Videos: make([]model.VideoDemand, 1)}
-	for range 1000 {
+	for index := range 1000 {
 		for _, work := range works {
-			report.Reads.AddWork(work)
+			report.Reads.AddWork(work, float64(index)/1000)
 			report.Videos[0].Delivered.Add(work.CountTraffic(), 1)
 		}
 	}
@@ -25,7 +25,7 @@ func describeReads(works ...model.DiskWork) (profile readProfile) {
 var (
 	fragmentWork = model.DiskWork{Operations: 8, Bytes: 10e6, WindowLength: 10}
 	replicaWork  = model.DiskWork{Operations: 1, Bytes: 10e6, WindowLength: 10, IsReplica: true}
-	flashWork    = model.DiskWork{WindowLength: 10, IsReplica: true}
+	flashWork    = model.DiskWork{WindowLength: 10, IsReplica: true, FlashShare: 1}
 )
 
 func TestOneMissPerSecondHoldsFourViewersWindows(t *testing.T) {
@@ -43,4 +43,12 @@ func TestLostReplicasFallBackToFragments(t *testing.T) {
 	assert.Zero(t, computeGrowth(fragmentWork))
 	assert.InDelta(t, fallbackFactor-1, computeGrowth(replicaWork), 0.01)
 	assert.InDelta(t, 2*fallbackFactor-1, computeGrowth(replicaWork, flashWork), 0.01)
+}
+
+func TestFlashHitsAtBeginningsDoNotLast(t *testing.T) {
+	profile := describeReads(replicaWork, flashWork)
+	for range 10_000 {
+		profile.AddWork(flashWork, 0.01)
+	}
+	assert.InDelta(t, 0.5, profile.computeFlashHitRatio(), 0.02)
 }

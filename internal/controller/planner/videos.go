@@ -16,6 +16,8 @@ const (
 	rateTimeConstantSeconds = 4
 	// slowTimeConstantSeconds separates lasting popularity from drift.
 	slowTimeConstantSeconds = 30
+	// settledTimeConstantSeconds is that with which the load of new viewers reaches its steady state.
+	settledTimeConstantSeconds = 150
 )
 
 const (
@@ -103,8 +105,8 @@ type videoTable struct {
 	lostPlaying model.Traffic
 	// readRate and requestRate are moving averages of the delivered traffic of all videos.
 	readRate, requestRate float64
-	// slowRequestRate is a slow moving average of their playing requests.
-	slowRequestRate float64
+	// slowRequestRate and settledRequestRate are slower moving averages of their playing requests.
+	slowRequestRate, settledRequestRate float64
 	// age is the time in seconds since the first report, for the averages' start-up correction.
 	age float64
 }
@@ -188,7 +190,10 @@ func (t *videoTable) averageCounts(reports []model.Demand, elapsed float64, unit
 	t.requestRate *= 1 - gain
 	playingGain := slowGain / computeGain(t.age, slowTimeConstantSeconds)
 	t.slowRequestRate *= 1 - playingGain
+	settledGain := computeGain(elapsed, settledTimeConstantSeconds)
+	t.settledRequestRate *= 1 - settledGain
 	for _, state := range t.states {
+		t.settledRequestRate += settledGain * float64(state.playing.Requests)
 		t.slowRequestRate += playingGain * float64(state.playing.Requests)
 		state.readRate *= 1 - gain
 		state.admittedRate *= 1 - gain

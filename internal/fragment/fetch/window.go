@@ -172,11 +172,12 @@ func (o *operation) recordDiskWork(selected []selection.Candidate) {
 		report := &selected[index].Report
 		if !report.IsResident() {
 			o.work.Operations, o.work.Bytes = o.work.Operations+1, o.work.Bytes+o.getWindowBytes(selected)
+		} else if report.Location == selection.OnFlash {
+			o.work.FlashShare += 1 / float64(len(selected))
 		}
-		o.work.IsReplica = isReplica(selected) && (!report.IsResident() || report.Location == selection.OnFlash)
 	}
 	if o.work != (model.DiskWork{}) {
-		o.work.WindowLength = 1 + len(o.read.FollowingLengths)
+		o.work.WindowLength, o.work.IsReplica = 1+len(o.read.FollowingLengths), isReplica(selected)
 	}
 	if o.priority.Work != nil {
 		*o.priority.Work = o.work

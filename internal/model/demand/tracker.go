@@ -110,6 +110,7 @@ func (t *Tracker) getViewing() *model.Viewing {
 func (t *Tracker) RecordDelivery(placement *video.Placement, delivery Delivery) {
 	work, windowLength := delivery.Work, max(delivery.Work.WindowLength, 1)
 	request, reads := model.Traffic{Requests: 1}, work.CountTraffic()
+	position := float64(min(max(delivery.Position, 0), placement.Duration)) / float64(max(placement.Duration, 1))
 	segmentDuration := placement.Duration / time.Duration(max(placement.SegmentCount, 1))
 	t.update(placement, func(counts *videoCounts, now time.Time) {
 		if delivery.IsExcess {
@@ -124,12 +125,12 @@ func (t *Tracker) RecordDelivery(placement *video.Placement, delivery Delivery) 
 		if !delivery.IsAuxiliary {
 			addTraffic(request, 1)
 			t.getViewing().Profile.AddSegment(placement.Duration, delivery.classifyRun(), delivery.Position, delivery.Duration)
-			counts.crowd.RequestCounts[min(model.CrowdPartCount*max(delivery.Position, 0)/max(placement.Duration, 1), model.CrowdPartCount-1)]++
+			counts.crowd.RequestCounts[min(int(model.CrowdPartCount*position), model.CrowdPartCount-1)]++
 			counts.recent.requests++
 			t.recent.requests++
 			t.viewers.AddRead(min(max(delivery.PlayedAt.Sub(now), 0), maxBuffer).Seconds(), (placement.Duration - delivery.Position).Seconds())
 		}
-		t.reads.AddWork(work)
+		t.reads.AddWork(work, position)
 		if work.Operations > 0 {
 			addTraffic(reads, windowLength)
 			for offset := range min(windowLength, maxPositions-len(counts.positions)) {
