@@ -27,16 +27,14 @@ func (c *ViewCountsCommand) Run(ctx context.Context, connection *client.Client) 
 	if err != nil {
 		return fmt.Errorf("read %s: %w", c.File.Name(), err)
 	}
-	counts, total := api.ViewCounts{PeriodSeconds: c.Period.Seconds(), Views: views}, 0.0
+	counts := api.ViewCounts{PeriodSeconds: c.Period.Seconds(), Views: views}
 	for megabits, share := range c.BitrateShares {
 		counts.BitrateShares = append(counts.BitrateShares, api.BitrateShare{Bitrate: 1e6 * megabits, Share: share})
 	}
 	if err := connection.LoadViewCounts(ctx, counts); err != nil {
 		return err
 	}
-	for _, listed := range views {
-		total += listed.Views
-	}
+	total := sumViews(views)
 	return c.printResult(map[string]float64{"videos": float64(len(views)), "views": total}, func(output table) {
 		output.addRow(fmt.Sprintf("Loaded %.0f views of %d videos. `vodstore status` shows the progress of their read replicas.", total, len(views)))
 	})

@@ -120,7 +120,7 @@ func parseViewCounts(input io.Reader, names viewColumnNames) ([]api.VideoViews, 
 	for rowIndex := 0; ; rowIndex++ {
 		row, err := reader.Read()
 		if errors.Is(err, io.EOF) {
-			return sumViewsByID(views), nil
+			return sumViewsByID(omitTotalRow(views)), nil
 		} else if err != nil {
 			return nil, err
 		} else if rowIndex < layout.skippedRowCount || isBlank(row) {
@@ -133,6 +133,21 @@ func parseViewCounts(input io.Reader, names viewColumnNames) ([]api.VideoViews, 
 		}
 		views = append(views, listed)
 	}
+}
+
+// omitTotalRow drops a last row that is named "total" and has the sum of the others.
+func omitTotalRow(views []api.VideoViews) []api.VideoViews {
+	if last := len(views) - 1; last > 0 && strings.EqualFold(views[last].ID, "total") && views[last].Views == sumViews(views[:last]) {
+		return views[:last]
+	}
+	return views
+}
+
+func sumViews(views []api.VideoViews) (total float64) {
+	for _, listed := range views {
+		total += listed.Views
+	}
+	return total
 }
 
 func sumViewsByID(views []api.VideoViews) []api.VideoViews {

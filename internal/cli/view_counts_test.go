@@ -23,6 +23,7 @@ func TestParseViewCounts(t *testing.T) {
 		"Report,2030\n\nViews;Title;Video ID\n1.234;One, two;a\n0,00;\"x;y\";b\n",
 		"day, id, views\n1, a, 1e3\n2, a, 234.0\n2, b, 0\n",
 		"id|views\na|1\u00a0234\nb|0|\n",
+		"a,1234\nb,0\nTotal,1234",
 		utf16,
 	} {
 		views, err := parseViewCounts(strings.NewReader(text), testColumnNames)
