@@ -28,7 +28,7 @@ const (
 
 // leaveProbabilities are the chances, in each phase, that a player does not request a run's next
 // segment because it switches, seeks or stops.
-var leaveProbabilities = [model.PhaseCount]float64{0.4, 0.12, 0.08, 0.08}
+var leaveProbabilities = [model.PhaseCount]float64{0.55, 0.3, 0.14, 0.08}
 
 // Range is a part of one run that is replicated as a whole or not at all.
 type Range struct {

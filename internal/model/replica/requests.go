@@ -80,8 +80,12 @@ func (m *requestModel) assignBitrateShares(runs []video.Run, length time.Duratio
 // estimateShares returns the fraction of the requests for its alternatives that a run gets in each phase.
 func (m *requestModel) estimateShares(class model.RunClass, listedShare float64) (shares [model.PhaseCount]float64) {
 	steady := 1 / float64(class.Count)
-	if len(m.bitrateShares) > 0 && !class.IsAuxiliary {
+	switch {
+	case class.IsAuxiliary:
+	case len(m.bitrateShares) > 0:
 		steady = unlistedShare*steady + (1-unlistedShare)*listedShare
+	default: // Few viewers stay on the lowest rungs: the weights are 1, 2, 3, 3, and so on.
+		steady = float64(min(class.Rank+1, 3)) / max(3*float64(class.Count-1), 1)
 	}
 	observed, group := m.profile.RunSeconds[class], m.groupSeconds[model.RunClass{IsAuxiliary: class.IsAuxiliary, Count: class.Count}]
 	for phase := range shares {
