@@ -994,3 +994,10 @@ components:
             deleted_copies: {type: integer, format: int64}
             unknown_copies: {type: integer}
             deletion_suspended: {type: boolean}
+        rebuild:
+          type: object
+          description: Present from a loss of the catalog until it answers again.
+          properties:
+            running: {type: boolean, description: False while the rebuild waits for storage nodes.}
+            applied_fraction: {type: number}
+            awaited_nodes: {type: array, items: {type: string}}

@@ -17,6 +17,8 @@ type Status struct {
 	Moves    Progress      `json:"moves"`
 	Replicas ReplicaStatus `json:"replicas"`
 	Garbage  GarbageStatus `json:"garbage"`
+	// Rebuild is set from a loss of the catalog until it answers again.
+	Rebuild *RebuildStatus `json:"rebuild,omitempty"`
 	// Warnings names the conditions that need an operator, such as a drain that cannot finish.
 	Warnings []string `json:"warnings,omitempty"`
 }
@@ -73,6 +75,15 @@ type GarbageStatus struct {
 	UnknownCopies int `json:"unknown_copies"`
 	// DeletionSuspended is true from a restore until the inventories are reconciled.
 	DeletionSuspended bool `json:"deletion_suspended"`
+}
+
+// RebuildStatus is the progress of recovering the catalog from the storage nodes.
+type RebuildStatus struct {
+	// Running is false while the rebuild waits for storage nodes.
+	Running         bool    `json:"running"`
+	AppliedFraction float64 `json:"applied_fraction"`
+	// AwaitedNodes cannot be read, and have not been declared lost.
+	AwaitedNodes []string `json:"awaited_nodes,omitempty"`
 }
 
 // Progress describes one kind of fragment copying. Completed and Failed count since the election.

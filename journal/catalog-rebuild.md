@@ -1,5 +1,7 @@
 # Rebuilding the catalog from the storage nodes
 
+[complete-knowledge](complete-knowledge.md) has since replaced the rules for late nodes, quorums and clocks.
+
 ## Problem
 
 On `7cb0049`, a restore lost every upload since its backup although all 12 files survived, and listed deleted videos again. A fragment file

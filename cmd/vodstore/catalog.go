@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"text/tabwriter"
 	"time"
 
@@ -22,15 +23,16 @@ import (
 )
 
 type catalogCommand struct {
-	Init      catalogInitCommand      `cmd:"" help:"Prepare one metadata member's data directory for the first start of a new cluster."`
-	Status    catalogStatusCommand    `cmd:"" help:"Show every member's replica of every shard."`
-	Backup    catalogBackupCommand    `cmd:"" help:"Write the catalog of a running cluster to a file."`
-	Restore   catalogRestoreCommand   `cmd:"" help:"Load a backup into an empty catalog, which may have another shard count."`
-	Recover   catalogRecoverCommand   `cmd:"" help:"Restart shards that wait for lost members, from the newest remaining disk."`
-	Rebuild   catalogRebuildCommand   `cmd:"" help:"Recover lost records from the storage nodes, without a backup."`
-	Ambiguous catalogAmbiguousCommand `cmd:"" help:"List the stored versions that have no record and no proof of a commit."`
-	Adopt     catalogAdoptCommand     `cmd:"" help:"Verify ambiguous versions and give them records. The newest version of an ID becomes current."`
-	Purge     catalogPurgeCommand     `cmd:"" help:"Delete the files of ambiguous versions."`
+	Init        catalogInitCommand        `cmd:"" help:"Prepare one metadata member's data directory for the first start of a new cluster."`
+	Status      catalogStatusCommand      `cmd:"" help:"Show every member's replica of every shard."`
+	Backup      catalogBackupCommand      `cmd:"" help:"Write the catalog of a running cluster to a file."`
+	Restore     catalogRestoreCommand     `cmd:"" help:"Load a backup into an empty catalog, which may have another shard count."`
+	Recover     catalogRecoverCommand     `cmd:"" help:"Restart shards that wait for lost members, from the newest remaining disk."`
+	Rebuild     catalogRebuildCommand     `cmd:"" help:"Recover lost records from the storage nodes, without a backup."`
+	DeclareLost catalogDeclareLostCommand `cmd:"" help:"Let a rebuild finish without storage nodes that will never return."`
+	Ambiguous   catalogAmbiguousCommand   `cmd:"" help:"List the stored versions that have no record and no proof of a commit."`
+	Adopt       catalogAdoptCommand       `cmd:"" help:"Verify ambiguous versions and give them records. The newest version of an ID becomes current."`
+	Purge       catalogPurgeCommand       `cmd:"" help:"Delete the files of ambiguous versions."`
 }
 
 type catalogFlags struct {
@@ -167,7 +169,26 @@ func (c *catalogRebuildCommand) Run(ctx context.Context) error {
 		if err := store.BeginIncarnation(ctx); err != nil {
 			return err
 		}
-		fmt.Println("The controller rebuilds the catalog as the storage nodes answer. Deletion is suspended until it has finished.")
+		fmt.Println("The controller rebuilds the catalog once the storage nodes answer. Until then no video can be started: see vodstore status.")
+		return nil
+	})
+}
+
+type catalogDeclareLostCommand struct {
+	catalogFlags   `embed:""`
+	Nodes          []string `arg:"" help:"The storage nodes that vodstore status lists as awaited."`
+	AcceptDataLoss bool     `help:"Confirm that writes which only these nodes recorded may be undone."`
+}
+
+func (c *catalogDeclareLostCommand) Run(ctx context.Context) error {
+	if !c.AcceptDataLoss {
+		return errors.New("uploads and deletions that only these nodes recorded will be undone: start the nodes if you can, or pass --accept-data-loss")
+	}
+	return c.useCatalog(func(store *catalog.Catalog, _ *credentials.Credentials) error {
+		if err := store.DeclareNodesLost(ctx, c.Nodes); err != nil {
+			return err
+		}
+		fmt.Printf("The rebuild no longer waits for %s.\n", strings.Join(c.Nodes, ", "))
 		return nil
 	})
 }

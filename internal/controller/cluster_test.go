@@ -113,6 +113,7 @@ func (c *fakeCluster) addNode(zone string) *fakeNode {
 		}
 		return &control.VerifyCopyResult{Missing: !exists}
 	})
+	handleFake(c, mux, node, control.WriteMarkers, func(*control.WriteMarkersRequest) *control.Empty { return &control.Empty{} })
 	control.PullCopy.Handle(mux, func(_ context.Context, request *control.PullRequest) (*control.Empty, error) {
 		return c.runSteps("pull", node, func() error { return c.pullCopy(node, request) })
 	})

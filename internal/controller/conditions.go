@@ -23,7 +23,9 @@ func (l *leader) assessHealth(status *api.Status, view *health.View, report *aud
 	conditions.AddNodes(l.clocks.listSkewedNodes(), "node has a wrong clock", "nodes have a wrong clock")
 	conditions.Add(durability.DegradedVideos-durability.UnreadableVideos-noRedundancyCount, "video lacks fragments", "videos lack fragments", warning)
 	conditions.Add(durability.ZoneExcessVideos, "video depends on one zone", "videos depend on one zone", warning)
-	if status.Garbage.DeletionSuspended {
+	if status.Rebuild != nil {
+		conditions = append(conditions, describeRebuild(status.Rebuild))
+	} else if status.Garbage.DeletionSuspended {
 		conditions = append(conditions, api.Condition{Level: api.HealthWarning, Message: "the restored catalog is being compared with the storage nodes"})
 	}
 	return control.NewHealth(conditions)

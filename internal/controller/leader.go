@@ -37,6 +37,7 @@ type leader struct {
 	auditor   *audit.Auditor
 	collector *gc.Collector
 	rebuilder *recovery.Rebuilder
+	publisher *recovery.Publisher
 	replicas  *replicas.Optimizer
 	peers     *peerSet
 	clocks    *clockMonitor
@@ -64,12 +65,13 @@ func newLeader(name string, settings Settings, leadership *catalog.Leadership, c
 	})
 	l.planning.repairer = l.repairer
 	l.collector = gc.New(gc.Config{
-		Catalog: leadership, Fleet: l.fleet, Client: client, Logger: logger, IsCopyActive: l.mover.IsActive, ForgetVersion: observer.ForgetVersion,
+		Catalog: leadership, Fleet: l.fleet, Logger: logger, IsCopyActive: l.mover.IsActive, ForgetVersion: observer.ForgetVersion,
 		DeletedCopies: metrics.deletedCopies, TombstoneRetention: settings.TombstoneRetention,
 	})
-	l.rebuilder = &recovery.Rebuilder{Catalog: leadership, Fleet: l.fleet, Client: client, Logger: logger, OnChange: func() { l.auditor.RequestAudit() }}
+	l.rebuilder = &recovery.Rebuilder{Catalog: leadership, Fleet: l.fleet, Client: client, Logger: logger}
+	l.publisher = &recovery.Publisher{Catalog: leadership.Catalog, Fleet: l.fleet, Logger: logger}
 	l.auditor = audit.New(audit.Config{
-		Catalog: leadership, Fleet: l.fleet, Mover: l.mover, Repairer: l.repairer, Collector: l.collector, Rebuilder: l.rebuilder, Logger: logger,
+		Catalog: leadership, Fleet: l.fleet, Mover: l.mover, Repairer: l.repairer, Collector: l.collector, Publisher: l.publisher, Logger: logger,
 		RecordScan: metrics.recordScan, MaxInterval: settings.AuditInterval,
 	})
 	l.replicas = replicas.New(replicas.Config{
@@ -88,12 +90,18 @@ func (l *leader) run(ctx context.Context, onReady func()) error {
 	var group sync.WaitGroup
 	group.Go(func() { l.clock.Run(ctx) })
 	group.Go(func() { resign(l.catalog.Maintain(ctx)) })
+	startLoops := func(loops ...func(context.Context)) {
+		for _, run := range loops {
+			group.Go(func() { run(ctx) })
+		}
+	}
 	startComponents := sync.OnceFunc(func() {
 		l.fleet.WaitForFirstPolls(ctx)
 		onReady()
-		for _, run := range []func(context.Context){l.planning.run, l.clocks.run, l.verifier.RunExpiry, l.repairer.Run, l.auditor.Run, l.collector.Run, l.rebuilder.Run, l.replicas.Run} {
-			group.Go(func() { run(ctx) })
-		}
+		startLoops(l.planning.run, l.clocks.run, l.verifier.RunExpiry, l.collector.Run)
+		// An incomplete catalog would make these act on outdated records.
+		onComplete := sync.OnceFunc(func() { startLoops(l.repairer.Run, l.auditor.Run, l.publisher.Run, l.replicas.Run) })
+		group.Go(func() { l.rebuilder.Run(ctx, onComplete) })
 	})
 	l.catalog.NewNodeWatcher(func(nodes []cluster.Node) {
 		for _, added := range l.fleet.SetNodes(ctx, nodes) {

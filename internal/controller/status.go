@@ -70,6 +70,7 @@ func (l *leader) getStatus() *api.Status {
 		}
 	}
 	status.Warnings = slices.Concat(status.Warnings, listWarnings(status, view), l.clocks.listWarnings(), diskWarnings[:min(len(diskWarnings), maxDiskWarnings)])
+	status.Rebuild = l.rebuilder.GetStatus()
 	status.Health = l.assessHealth(status, view, report)
 	return status
 }

@@ -24,9 +24,8 @@ func (f *controllerFence) initialize(fence cluster.Fence) {
 	f.newest, f.isInitialized = fence, true
 }
 
-// runIfCurrent calls apply unless fence may be a deposed controller's. isRestored means that a
-// backup was restored since the previous call. Calls of apply are never concurrent.
-func (f *controllerFence) runIfCurrent(fence cluster.Fence, apply func(isRestored bool)) error {
+// runIfCurrent calls apply unless fence may be a deposed controller's. Calls of apply are never concurrent.
+func (f *controllerFence) runIfCurrent(fence cluster.Fence, apply func()) error {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if !f.isInitialized {
@@ -35,7 +34,7 @@ func (f *controllerFence) runIfCurrent(fence cluster.Fence, apply func(isRestore
 	if fence.Precedes(f.newest) {
 		return connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("controller fence %+v precedes %+v", fence, f.newest))
 	}
-	apply(fence.Incarnation != f.newest.Incarnation)
+	apply()
 	f.newest = fence
 	return nil
 }

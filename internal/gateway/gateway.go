@@ -95,9 +95,11 @@ type gateway struct {
 
 	uploadSlots *semaphore.Weighted
 	trackEdits  videoLocks
-	rebuildGate rebuildGate
-	downloads   *download.Pool
-	spillQuota  spool.Quota // bounds what slow clients hold in the spool
+	markers     *markers.Writer
+
+	wasCatalogComplete atomic.Bool
+	downloads          *download.Pool
+	spillQuota         spool.Quota // bounds what slow clients hold in the spool
 }
 
 // Run serves until ctx ends.
@@ -151,7 +153,7 @@ func Run(ctx context.Context, config Config) error {
 		return nil
 	})
 	group.Go(func() error {
-		g.rebuildGate.waitUntilOpened(ctx)
+		g.waitForCompleteCatalog(ctx)
 		g.connectNodes(ctx)
 		return nil
 	})
@@ -190,7 +192,7 @@ func newGateway(config Config, process *node.Node, store *catalog.Catalog) *gate
 	store.SetClock(g.clock.Now)
 	g.nodeWatcher = store.NewNodeWatcher(g.setNodes)
 	g.versions = versions.NewTable(store, g.reader, limits.versions, registerer)
-	store.SetMarkerWriter(markers.Writer{Client: process.Client, GetAddress: g.getStorageAddress}.WriteToHomes)
+	g.markers = markers.Attach(store, process.Client)
 	g.downloads = download.NewPool(limits.downloads, config.SpoolDir, &g.spillQuota)
 	g.uploader = &ingest.Uploader{
 		Memory:            ingest.NewMemory(limits.uploads),

@@ -68,7 +68,7 @@ func (g *gateway) hideFiles(request *http.Request, id string, precondition video
 			}
 		}
 		if !isChanged {
-			return hidden, nil
+			return hidden, g.catalog.RewriteMarkers(request.Context(), id)
 		}
 	}
 	return nil, api.NewProblem(http.StatusServiceUnavailable, "concurrent writes keep publishing the files of video %q", id)

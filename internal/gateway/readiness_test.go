@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/sovira/vodstore/internal/fragment/fetch"
+	"github.com/sovira/vodstore/internal/fragment/markers"
 	"github.com/sovira/vodstore/internal/fragment/selection"
 	"github.com/sovira/vodstore/internal/fragment/transport"
 	"github.com/sovira/vodstore/internal/fragment/transport/transporttest"
@@ -30,6 +31,7 @@ func TestPlaybackAndReadinessWaitForConnections(t *testing.T) {
 		reader:         fetch.NewReader(fetch.Config{Credentials: credentials, Lazy: true}),
 		playback:       &playback.Server{},
 		forwarder:      forwarding.New(forwarding.Config{}),
+		markers:        &markers.Writer{},
 		registryLoaded: make(chan struct{}),
 		nodesConnected: make(chan struct{}),
 	}

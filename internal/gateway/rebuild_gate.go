@@ -2,65 +2,59 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/gateway/playback"
 	"github.com/sovira/vodstore/internal/gateway/tus"
+	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/platform/wait"
 )
 
 const (
-	rebuildPollInterval  = 250 * time.Millisecond
-	rebuildCheckInterval = 10 * time.Millisecond
+	rebuildPollInterval = 250 * time.Millisecond
+	// rebuildCheckTimeout is below the time after which a proxy takes the gateway for down.
+	rebuildCheckTimeout = time.Second
 )
 
-// rebuildGate keeps a catalog that lacks acknowledged writes from answering for videos.
-type rebuildGate struct {
-	isOpen, wasOpen atomic.Bool
-}
-
-func (g *rebuildGate) isBlocked(path string) bool {
-	switch {
-	case g.isOpen.Load():
-		return false
-	case path == "/play-authorization":
-		return !g.wasOpen.Load()
-	case strings.HasPrefix(path, playback.PathPrefix):
-		// Running streams continue on a gateway that was already serving.
-		isStart := strings.Count(path[len(playback.PathPrefix):], "/") == 1
-		return isStart || playback.IsDirectLink(path) || !g.wasOpen.Load()
+// checkCatalog also refuses a catalog without storage nodes. It may be an empty replacement, which
+// detects its loss only when the first of them registers.
+func (g *gateway) checkCatalog(ctx context.Context) error {
+	if err := g.waitForRegistry(ctx); err != nil {
+		return err
+	} else if len(g.registry.Load().storageNames) == 0 {
+		return api.NewProblem(http.StatusServiceUnavailable, "no storage node has registered yet")
 	}
-	return strings.HasPrefix(path, "/v1/videos") || strings.HasPrefix(path, tus.BasePath)
+	return g.catalog.CheckComplete(ctx)
 }
 
-// waitUntilOpened returns once the catalog has been complete, or when ctx ends.
-func (g *rebuildGate) waitUntilOpened(ctx context.Context) {
-	for !g.wasOpen.Load() {
-		if !wait.Sleep(ctx, rebuildCheckInterval) {
+// waitForCompleteCatalog returns once the catalog has been complete, or when ctx ends.
+func (g *gateway) waitForCompleteCatalog(ctx context.Context) {
+	for g.checkCatalog(ctx) != nil {
+		if !wait.Sleep(ctx, rebuildPollInterval) {
 			return
 		}
 	}
+	g.wasCatalogComplete.Store(true)
 }
 
-// addRebuildGate delays and then refuses the requests that need a catalog whose rebuild is incomplete.
-func (g *gateway) addRebuildGate(ctx context.Context, next http.Handler) http.Handler {
-	gate := &g.rebuildGate
-	go wait.Repeat(ctx, rebuildPollInterval, func() {
-		if state, err := g.catalog.GetRebuildState(ctx); err == nil {
-			gate.isOpen.Store(!state.IsIncomplete)
-			gate.wasOpen.CompareAndSwap(false, !state.IsIncomplete)
-		}
-	})
+// addRebuildGate refuses requests for videos until the gateway has seen a complete catalog, and resumable
+// uploads during any rebuild. A delete passes during a rebuild, and the catalog itself refuses the rest.
+func (g *gateway) addRebuildGate(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		for waited := time.Duration(0); gate.isBlocked(request.URL.Path); waited += rebuildCheckInterval {
-			if waited >= registryWaitTimeout || !wait.Sleep(request.Context(), rebuildCheckInterval) {
+		path := request.URL.Path
+		isEarly := !g.wasCatalogComplete.Load() && (path == "/play-authorization" || strings.HasPrefix(path, playback.PathPrefix) || strings.HasPrefix(path, "/v1/videos"))
+		if isEarly || strings.HasPrefix(path, tus.BasePath) {
+			ctx, cancel := context.WithTimeout(request.Context(), rebuildCheckTimeout)
+			err := g.checkCatalog(ctx)
+			cancel()
+			isRebuilding, isDelete := errors.Is(err, catalog.ErrRebuilding), request.Method == http.MethodDelete
+			if isRebuilding && !isDelete || isEarly && !isRebuilding && err != nil {
 				writer.Header().Set("Access-Control-Allow-Origin", "*")
-				g.writeError(writer, request, api.NewProblem(http.StatusServiceUnavailable,
-					"the catalog is being rebuilt from the storage nodes, or the gateway has not reached a majority of the metadata members: see vodstore status"))
+				g.writeError(writer, request, err)
 				return
 			}
 		}

@@ -21,17 +21,16 @@ const (
 
 // registry is an immutable snapshot of the registered nodes.
 type registry struct {
-	nodes            []cluster.Node
-	storageNames     map[video.NodeID]string
-	storageAddresses map[video.NodeID]string
-	leavingCount     int // storage nodes that are draining or drained
+	nodes        []cluster.Node
+	storageNames map[video.NodeID]string
+	leavingCount int // storage nodes that are draining or drained
 }
 
 func newRegistry(nodes []cluster.Node) *registry {
-	snapshot := &registry{nodes: nodes, storageNames: map[video.NodeID]string{}, storageAddresses: map[video.NodeID]string{}}
+	snapshot := &registry{nodes: nodes, storageNames: map[video.NodeID]string{}}
 	for _, registered := range nodes {
 		if registered.Role == cluster.RoleStorage {
-			snapshot.storageNames[registered.ID], snapshot.storageAddresses[registered.ID] = registered.Name, registered.Address
+			snapshot.storageNames[registered.ID] = registered.Name
 		}
 		if registered.IsLeaving() {
 			snapshot.leavingCount++
@@ -49,14 +48,11 @@ func (r *registry) getStorageName(id video.NodeID) string {
 
 func (g *gateway) setNodes(nodes []cluster.Node) {
 	g.reader.SetNodes(nodes)
+	g.markers.SetNodes(nodes)
 	g.forwarder.SetNodes(nodes)
 	if previous := g.registry.Swap(newRegistry(nodes)); previous == nil {
 		close(g.registryLoaded)
 	}
-}
-
-func (g *gateway) getStorageAddress(id video.NodeID) string {
-	return g.registry.Load().storageAddresses[id]
 }
 
 // waitForRegistry delays the requests that arrive just after the process has started.

@@ -32,13 +32,10 @@ func (g *gateway) handlePoll(ctx context.Context, poll *control.GatewayPoll) (*c
 }
 
 func (g *gateway) handleNotification(_ context.Context, poll *control.GatewayPoll) (*control.Empty, error) {
-	return &control.Empty{}, g.fence.runIfCurrent(poll.Fence, func(isRestored bool) { g.applyNotification(poll, isRestored) })
+	return &control.Empty{}, g.fence.runIfCurrent(poll.Fence, func() { g.applyNotification(poll) })
 }
 
-func (g *gateway) applyNotification(poll *control.GatewayPoll, isRestored bool) {
-	if isRestored {
-		g.versions.CloseAll() // A restore can lower generations.
-	}
+func (g *gateway) applyNotification(poll *control.GatewayPoll) {
 	if poll.Plan != nil {
 		g.plan.Store(poll.Plan)
 		g.reader.SetPlan(poll.Plan)

@@ -91,6 +91,9 @@ func (g *gateway) purgeVersion(writer http.ResponseWriter, request *http.Request
 	for index := 0; index < len(layouts) && err == nil; index++ {
 		err = g.catalog.PurgeVersion(request.Context(), layouts[index].Reference())
 	}
+	if err == nil {
+		err = g.catalog.RewriteMarkers(request.Context(), id)
+	}
 	if errors.Is(err, catalog.ErrVersionCurrent) {
 		return api.NewProblem(http.StatusConflict, "%s: roll back or delete the video instead", err)
 	} else if err != nil {
@@ -107,7 +110,7 @@ func (g *gateway) purgeVersions(writer http.ResponseWriter, request *http.Reques
 	if err := precondition.Check(current); err != nil {
 		return err
 	}
-	if err := g.catalog.PurgeVersions(request.Context(), retained...); err != nil {
+	if err := cmp.Or(g.catalog.PurgeVersions(request.Context(), retained...), g.catalog.RewriteMarkers(request.Context(), id)); err != nil {
 		return err
 	}
 	return writePurge(writer, id, retained...)

@@ -70,7 +70,7 @@ func (g *gateway) newHandler(ctx context.Context) (http.Handler, error) {
 	apiHandler := crossOrigin.Handler(g.authorizeAPI(apiMux))
 	otherHandler := crossOrigin.Handler(mux)
 	playbackHandler := g.adapt(g.servePlayback)
-	return addUploadSlash(g.addRebuildGate(ctx, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+	return addUploadSlash(g.addRebuildGate(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		// A ServeMux would redirect a path with dot segments, which these prefixes must refuse.
 		switch path := request.URL.Path; {
 		case strings.HasPrefix(path, playback.PathPrefix) && request.Method != http.MethodOptions:

@@ -42,7 +42,7 @@ func (s *server) pullCopy(ctx context.Context, request *control.PullRequest) (*c
 	if err != nil {
 		return nil, fmt.Errorf("pull copy %s of video %q: %w", request.Target.Key(request.Placement.Version), request.Placement.ID, err)
 	}
-	s.markPulledCopy(ctx, request)
+	s.markers.MarkPulledCopy(ctx, request)
 	return &control.Empty{}, nil
 }
 

@@ -55,12 +55,12 @@ func (s *server) isServedElsewhere(ctx context.Context, stored cluster.Node) boo
 }
 
 // keepRegistration registers the node again after a duplicate has exited that took its name while
-// the node was paused or cut off.
+// the node was paused or cut off, and after the catalog has lost its registration.
 func (s *server) keepRegistration(ctx context.Context) {
 	for interval := minRegistrationCheckInterval; wait.Sleep(ctx, interval); {
 		next := minRegistrationCheckInterval
 		if !s.wasPolled.Swap(false) {
-			if !s.isNameTaken(ctx) {
+			if !s.needsRegistration(ctx) {
 				next = min(2*interval, maxRegistrationCheckInterval)
 			} else if _, _, err := s.register(ctx); err != nil {
 				s.Logger.Error("another process has taken this node's name", "error", err)
@@ -70,14 +70,21 @@ func (s *server) keepRegistration(ctx context.Context) {
 	}
 }
 
-// isNameTaken reports whether the registry is known to have another address for this node. A node
-// that an operator has removed stays removed.
-func (s *server) isNameTaken(ctx context.Context) bool {
+// needsRegistration reports whether the registry is known to have another address for this node, or
+// to have lost the node. A node that an operator has removed stays removed.
+func (s *server) needsRegistration(ctx context.Context) bool {
 	client, err := catalog.Open(s.Credentials)
 	if err != nil {
 		return false
 	}
 	defer client.Close()
 	stored, err := client.GetNode(ctx, s.Name)
-	return err == nil && stored.Address != s.Address
+	s.mutex.Lock()
+	own, incarnation := s.registration, s.fence.Incarnation
+	s.mutex.Unlock()
+	if errors.Is(err, catalog.ErrNotFound) && !own.IsLeaving() {
+		fence, err := client.GetFence(ctx)
+		return err == nil && fence.Incarnation != incarnation
+	}
+	return err == nil && (stored.Address != s.Address || stored.ID < own.ID)
 }

@@ -24,7 +24,7 @@ import (
 	"github.com/sovira/vodstore/internal/rpc/node"
 	"github.com/sovira/vodstore/internal/storage/diskqueue"
 	"github.com/sovira/vodstore/internal/storage/fragmentstore"
-	"github.com/sovira/vodstore/internal/storage/markerlog"
+	"github.com/sovira/vodstore/internal/storage/markerstore"
 	"github.com/sovira/vodstore/internal/storage/readahead"
 )
 
@@ -80,8 +80,8 @@ type server struct {
 	peers        *fetch.Reader
 	metrics      metrics
 	// store may be used only once Ready is set.
-	store      *fragmentstore.Store
-	markerLogs []*markerlog.Log // by data directory
+	store   *fragmentstore.Store
+	markers *markerstore.Store
 
 	fragmentReads  atomic.Uint64
 	prefersWindows atomic.Bool
@@ -206,9 +206,9 @@ func (s *server) maintain(ctx context.Context) {
 		return
 	}
 	for diskIndex := range s.config.DataDir {
-		go s.maintainMarkerLog(ctx, diskIndex)
 		go s.maintainDisk(ctx, diskIndex)
 	}
+	go s.markers.Run(ctx)
 	go s.keepRegistration(ctx)
 	go s.maintainWindows(ctx)
 	go wait.Repeat(ctx, measureInterval, s.queue.Measure)

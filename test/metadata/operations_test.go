@@ -87,6 +87,7 @@ func TestForcedRecoveryFromOneDisk(t *testing.T) {
 	require.Error(t, err)
 	require.Contains(t, output, "waiting for unreachable members: metadata-1")
 	g.requireCatalogCommand("recover", "--accept-data-loss")
+	catalogtest.CompleteRebuild(t, g.client)
 	g.requireVideos(records)
 	g.requireNewIncarnation()
 	g.startAndWait(1)
@@ -110,6 +111,7 @@ func TestDiskFromBeforeForcedRecoveryIsIgnored(t *testing.T) {
 	g.start(0, 2)
 	g.requireUnavailable()
 	g.requireCatalogCommand("recover", "--accept-data-loss")
+	catalogtest.CompleteRebuild(t, g.client)
 	g.requireNewIncarnation()
 	records = append(records, g.commitVideos()...)
 	g.kill(0, 2)
@@ -135,6 +137,7 @@ func TestBackupAndRestoreIntoMoreShards(t *testing.T) {
 	g.initialize(g.listAll()...)
 	g.startAndWait(g.listAll()...)
 	require.Contains(t, g.requireCatalogCommand("restore", path), "Restored 2 videos")
+	catalogtest.CompleteRebuild(t, g.client)
 	g.requireVideos(records)
 	g.requireNewIncarnation()
 }

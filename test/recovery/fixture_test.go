@@ -32,12 +32,16 @@ type fixture struct {
 	expected map[string]*api.Video // the current versions
 }
 
-func startFixture(t *testing.T, storageNodeCount int) *fixture {
-	t.Parallel()
-	started := testcluster.Start(t, localcluster.Config{
+func startFixture(t *testing.T, storageNodeCount int, controllerFlags ...string) *fixture {
+	return startConfiguredFixture(t, localcluster.Config{
 		StorageNodes: storageNodeCount, ShardCount: 2,
-		ExtraFlags: map[cluster.Role][]string{cluster.RoleController: {"--move-grace=0s"}},
+		ExtraFlags: map[cluster.Role][]string{cluster.RoleController: append(controllerFlags, "--move-grace=0s")},
 	})
+}
+
+func startConfiguredFixture(t *testing.T, config localcluster.Config) *fixture {
+	t.Parallel()
+	started := testcluster.Start(t, config)
 	apiClient, err := started.NewClient()
 	require.NoError(t, err)
 	return &fixture{Cluster: started, t: t, client: apiClient, random: rand.NewChaCha8([32]byte{}), expected: map[string]*api.Video{}}
@@ -63,7 +67,10 @@ func (f *fixture) deleteVideo(id string) {
 
 // getStatusCode returns 0 without a response.
 func (f *fixture) getStatusCode(path string) int {
-	response, err := http.Get(f.Gateways[0] + path)
+	request, err := http.NewRequestWithContext(f.t.Context(), http.MethodGet, f.Gateways[0]+path, nil)
+	require.NoError(f.t, err)
+	request.Header.Set("Authorization", "Bearer "+f.Token)
+	response, err := http.DefaultClient.Do(request)
 	if err != nil {
 		return 0
 	}

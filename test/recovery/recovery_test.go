@@ -63,7 +63,7 @@ func TestGatewayAnswersForNoVideoBeforeTheRebuild(t *testing.T) {
 	f.ReplaceCatalog(t, backupPath)
 	require.NoError(t, f.Restart("gateway-0"))
 	f.waitUntil(func(t *assert.CollectT) { require.Equal(t, http.StatusOK, f.getStatusCode("/healthz")) })
-	for _, path := range []string{deleted.PlaybackPath, "/v1/videos/deleted", "/readyz"} {
+	for _, path := range []string{deleted.PlaybackPath, "/v1/videos/deleted", "/play-authorization", "/readyz"} {
 		require.Equal(t, http.StatusServiceUnavailable, f.getStatusCode(path), path)
 	}
 }

@@ -37,7 +37,7 @@ type Config struct {
 	Mover     *mover.Mover
 	Repairer  *repair.Repairer
 	Collector *gc.Collector
-	Rebuilder *recovery.Rebuilder
+	Publisher *recovery.Publisher
 	Logger    *slog.Logger
 	// RecordScan receives the size and the duration of each scan.
 	RecordScan func(recordCount int, duration time.Duration)
@@ -103,9 +103,6 @@ func (a *Auditor) Run(ctx context.Context) {
 		}
 		rebalancer := a.config.Repairer.PlanRebalancing(view)
 		if isFull := a.isFullScanDue(view, rebalancer != nil); isFull || a.isScanDue(conditions) {
-			if a.config.Rebuilder.IsInitialPassDue(ctx) {
-				return // A scan would copy the moved fragments that the pass is about to record.
-			}
 			a.conditions = conditions
 			// After a restore, any record may lack the present location of a fragment.
 			isFull = isFull || a.config.Collector.IsSuspended()
@@ -227,7 +224,7 @@ func (a *Auditor) applyScan(ctx context.Context, view *health.View, scan *catalo
 		}
 	}
 	a.report.Store(report)
-	if isReconciled && len(view.Registered) > 0 && a.config.Collector.IsSuspended() && !a.config.Rebuilder.IsPending(ctx) {
+	if isReconciled && len(view.Registered) > 0 && a.config.Collector.IsSuspended() {
 		return a.resumeDeletion(ctx)
 	}
 	return nil

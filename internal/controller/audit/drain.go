@@ -41,7 +41,7 @@ func (a *Auditor) abortOverdueUploads(ctx context.Context, references []video.Re
 // finishDrain marks the node drained if a scan that began after the node started to refuse writes
 // found no reference to it. A node that is down accepts no writes and serves no reads.
 func (a *Auditor) finishDrain(ctx context.Context, server *health.Server, drain *DrainProgress) error {
-	if drain.CopyCount+drain.IntentCount > 0 {
+	if drain.CopyCount+drain.IntentCount > 0 || a.config.Publisher.IsWitness(server.ID) {
 		return nil
 	}
 	// After a restore, an unreferenced file may be the only copy of a fragment.

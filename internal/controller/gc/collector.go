@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"net/http"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -40,7 +39,6 @@ const (
 type Config struct {
 	Catalog *catalog.Leadership
 	Fleet   *health.Fleet
-	Client  *http.Client
 	Logger  *slog.Logger
 	// IsCopyActive reports whether the mover is working on an intent. All others are aborted.
 	IsCopyActive func(catalog.CopyIntent) bool

@@ -77,7 +77,7 @@ func (f *fixture) startCollector(node cluster.Node) {
 	fleet := health.NewFleet(time.Hour, &pause.Clock{}, leadership.Fence, network.NewClient(), logger)
 	fleet.SetNodes(f.Context(), []cluster.Node{node})
 	f.collector = gc.New(gc.Config{
-		Catalog: leadership, Fleet: fleet, Client: network.NewClient(), Logger: logger, TombstoneRetention: 90 * time.Minute,
+		Catalog: leadership, Fleet: fleet, Logger: logger, TombstoneRetention: 90 * time.Minute,
 		IsCopyActive: func(catalog.CopyIntent) bool { return false }, ForgetVersion: func(video.Version) {},
 		DeletedCopies: prometheus.NewCounter(prometheus.CounterOpts{Name: "deleted"}),
 	})
@@ -155,6 +155,7 @@ func TestNothingIsDeletedOrExpiredWhileDeletionIsSuspended(t *testing.T) {
 		deleted, replaced = f.uploadAndDeleteVideo("deleted"), f.uploadVideo("replaced")
 		f.uploadVideo("replaced")
 		require.NoError(f, f.catalog.BeginIncarnation(f.Context()))
+		catalogtest.CompleteRebuild(f, f.catalog)
 	}, func(f *fixture) {
 		require.False(f, f.isDeletedAfter(retention+collectionTime, deleted))
 		replacedCount := 0

@@ -73,5 +73,11 @@ func (c *Collector) ExpireEntries(ctx context.Context, shardIndex int, now time.
 			return nil
 		})
 	}
-	return entryCount, errors.Join(uploadsErr, suspensionErr, replacedErr, tombstonesErr, updates.Wait())
+	var deletionsErr error
+	if includesTombstones && !isSuspended {
+		var deletionCount int
+		deletionCount, deletionsErr = c.config.Catalog.ExpireDeletions(ctx, shardIndex, now)
+		entryCount += deletionCount
+	}
+	return entryCount, errors.Join(uploadsErr, deletionsErr, suspensionErr, replacedErr, tombstonesErr, updates.Wait())
 }

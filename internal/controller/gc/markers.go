@@ -3,13 +3,18 @@ package gc
 import (
 	"context"
 	"slices"
+	"sync"
+	"time"
 
+	"github.com/sovira/vodstore/internal/controller/health"
 	"github.com/sovira/vodstore/internal/format/video"
-	"github.com/sovira/vodstore/internal/fragment/markers"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/rpc/control"
 )
 
-// writeDeletionMarkers covers expired versions, and deletions whose gateway did not reach the nodes.
+const markerTimeout = time.Second
+
+// writeDeletionMarkers cancels the markers of removed versions on their homes, and covers aborted uploads.
 func (c *Collector) writeDeletionMarkers(ctx context.Context, retirements []catalog.StoredRetirement, removed []video.Version) {
 	view, byNode := c.config.Fleet.GetView(), map[video.NodeID][]video.Marker{}
 	for _, retirement := range retirements {
@@ -23,6 +28,12 @@ func (c *Collector) writeDeletionMarkers(ctx context.Context, retirements []cata
 			}
 		}
 	}
-	writer := markers.Writer{Client: c.config.Client, GetAddress: func(id video.NodeID) string { return view.Get(id).Address }}
-	writer.WriteToNodes(ctx, byNode, len(byNode))
+	var group sync.WaitGroup
+	for id, markers := range byNode {
+		// The witnesses have these markers too, or receive them from the catalog.
+		group.Go(func() {
+			_, _ = health.Call(ctx, c.config.Fleet, id, markerTimeout, control.WriteMarkers, &control.WriteMarkersRequest{Markers: markers})
+		})
+	}
+	group.Wait()
 }

@@ -30,7 +30,6 @@ const (
 type Adopter struct {
 	catalog *catalog.Catalog
 	reader  *fetch.Reader
-	markers markers.Writer
 }
 
 // NewAdopter returns an Adopter that uses the registered storage nodes. The caller must close it.
@@ -40,10 +39,10 @@ func NewAdopter(ctx context.Context, store *catalog.Catalog, identity *credentia
 	if err := errors.Join(nodesErr, policyErr); err != nil {
 		return nil, err
 	}
-	nodes := newNodeSet(control.NewHTTPClient(identity.NewTLSConfig()), registered)
+	markers.Attach(store, control.NewHTTPClient(identity.NewTLSConfig())).SetNodes(registered)
 	reader := fetch.NewReader(fetch.Config{Credentials: identity, Policy: fullPolicy, Lazy: true})
 	reader.SetNodes(registered)
-	return &Adopter{store, reader, markers.Writer{Client: nodes.client, GetAddress: func(id video.NodeID) string { return nodes.byID[id].Address }}}, nil
+	return &Adopter{store, reader}, nil
 }
 
 // Close releases the connections.
@@ -73,9 +72,7 @@ func (a *Adopter) AdoptVersions(ctx context.Context, versions []*AmbiguousVersio
 		case !isUnknown[record.Version]:
 			results[index] = fmt.Errorf("version %s was adopted or purged concurrently", record.Version)
 		default:
-			if _, results[index] = a.catalog.RecoverVersion(ctx, *record, record.GetCommitOrder(), true); results[index] == nil {
-				a.markers.WriteToHomes(ctx, record, catalog.NewMarker(record, false))
-			}
+			results[index] = a.catalog.AdoptVersion(ctx, *record)
 		}
 	}
 	return results

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"maps"
 	"net/http"
 	"slices"
 	"time"
@@ -44,8 +43,7 @@ func ListAmbiguousVersions(ctx context.Context, store *catalog.Catalog, client *
 	if err != nil {
 		return nil, err
 	}
-	state, err := store.GetRebuildState(ctx)
-	if err != nil {
+	if err := store.CheckComplete(ctx); err != nil {
 		return nil, err
 	}
 	recorded, err := listRecordedVersions(ctx, store)
@@ -69,9 +67,6 @@ func ListAmbiguousVersions(ctx context.Context, store *catalog.Catalog, client *
 			candidates[key.Version].Copies = append(candidates[key.Version].Copies, video.Copy{Node: id, Fragment: key.Fragment, ID: key.ID})
 		}
 	})
-	if hasPendingNode(&state, slices.Collect(maps.Values(nodes.byID))) {
-		return nil, errors.New("the catalog is still being rebuilt from the storage nodes' markers: check that a controller runs, and try again")
-	}
 	for _, failure := range failures {
 		list.NodesErr = errors.Join(list.NodesErr, failure)
 	}

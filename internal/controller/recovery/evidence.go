@@ -1,89 +1,124 @@
-// Package recovery restores the records that a catalog has lost, from what the storage nodes hold.
-// Rebuilder applies what markers prove. The other versions are ambiguous, and left to the operator.
+// Package recovery restores the writes that a catalog has lost, from the markers on the storage nodes.
+// Publisher keeps enough markers there, and Rebuilder applies what they prove. Other versions are
+// ambiguous, and left to the operator. journal/complete-knowledge.md explains the design.
 package recovery
 
 import (
+	"bytes"
+	"cmp"
 	"slices"
 
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
 )
 
-// versionEvidence merges the markers of one version. The order of the markers does not matter.
-type versionEvidence struct {
-	reference   video.Reference
-	record      *video.Record // of the highest generation; nil if no marker has one
-	commitOrder uint64
-	isDeleted   bool
-	// deletionOrder is the commit order if the version was deleted while it was current.
-	deletionOrder uint64
-	patternChange *video.PatternChange // the latest
-	copies        []video.Copy         // that are stored
-	// generationByCopy holds the highest generation in which each copy is known to have been a home.
-	generationByCopy map[video.Copy]uint64
+// videoEvidence merges the markers of one video ID. Their order and repetition do not matter.
+type videoEvidence struct {
+	versions map[video.Version]*versionEvidence
+	// deletionOrder is that of the last deletion, and provenDeletionOrder that of the last one
+	// whose marker has DeletesEarlierVersions.
+	deletionOrder, provenDeletionOrder uint64
+	notices                            map[uint64]video.MarkerNotice
 }
 
-// evidenceSet holds the versions of each video ID.
-type evidenceSet map[string]map[video.Version]*versionEvidence
+// versionEvidence merges the markers of one version.
+type versionEvidence struct {
+	record        *video.Record // of the highest generation; nil if no marker has one
+	encodedRecord []byte
+	// commitOrder is the highest at which the version was current, or 0.
+	commitOrder   uint64
+	isDeleted     bool
+	patternChange *video.PatternChange // the latest
+	copies        []markedCopy         // that are stored
+}
+
+// markedCopy is a copy with the highest generation in which it is known to have been a home.
+type markedCopy struct {
+	video.Copy
+	generation uint64
+}
+
+// evidenceSet holds the evidence of each video ID.
+type evidenceSet map[string]*videoEvidence
 
 func (s evidenceSet) addMarker(node video.NodeID, marker *video.Marker, isStored bool) {
-	if s[marker.VideoID] == nil {
-		s[marker.VideoID] = map[video.Version]*versionEvidence{}
-	}
-	evidence := s[marker.VideoID][marker.Key.Version]
+	evidence := s[marker.VideoID]
 	if evidence == nil {
-		evidence = &versionEvidence{reference: video.Reference{ID: marker.VideoID, Version: marker.Key.Version}, generationByCopy: map[video.Copy]uint64{}}
-		s[marker.VideoID][marker.Key.Version] = evidence
+		evidence = &videoEvidence{versions: map[video.Version]*versionEvidence{}}
+		s[marker.VideoID] = evidence
 	}
-	evidence.commitOrder, evidence.isDeleted = max(evidence.commitOrder, marker.CommitOrder), evidence.isDeleted || marker.IsDeleted
 	if marker.IsDeleted {
 		evidence.deletionOrder = max(evidence.deletionOrder, marker.CommitOrder)
 	}
-	if next := marker.PatternChange; next != nil && (evidence.patternChange == nil || next.ChangedAt > evidence.patternChange.ChangedAt) {
-		evidence.patternChange = next
+	if marker.DeletesEarlierVersions {
+		evidence.provenDeletionOrder = max(evidence.provenDeletionOrder, marker.CommitOrder)
 	}
-	stored := video.Copy{Node: node, Fragment: marker.Key.Fragment, ID: marker.Key.ID}
-	if record, err := catalog.DecodeMarkerRecord(marker); err == nil {
-		evidence.addRecord(record, stored)
+	if notice := marker.Notice; notice != nil && !evidence.notices[notice.ID].IsDelivered {
+		setEntry(&evidence.notices, notice.ID, *notice)
 	}
-	if isStored && !slices.Contains(evidence.copies, stored) {
-		evidence.copies = append(evidence.copies, stored)
+	if version := marker.Key.Version; version != (video.Version{}) {
+		if evidence.versions[version] == nil {
+			evidence.versions[version] = &versionEvidence{copies: make([]markedCopy, 0, video.TotalFragments)}
+		}
+		evidence.versions[version].addMarker(node, marker, isStored)
 	}
 }
 
-// addRecord merges the record in the marker of stored.
-func (e *versionEvidence) addRecord(record *video.Record, stored video.Copy) {
-	if e.record == nil || record.Generation > e.record.Generation {
-		e.record = record
+func (e *versionEvidence) addMarker(node video.NodeID, marker *video.Marker, isStored bool) {
+	e.commitOrder, e.isDeleted = max(e.commitOrder, marker.CommitOrder), e.isDeleted || marker.IsDeleted
+	if next, last := marker.PatternChange, e.patternChange; next != nil &&
+		(last == nil || cmp.Or(cmp.Compare(next.Order, last.Order), len(next.Patterns)-len(last.Patterns)) > 0) {
+		e.patternChange = next
 	}
-	generation := record.Generation
-	if !slices.Contains(record.Homes[:], stored) {
-		generation++ // A pull's marker has the record that precedes its commit.
-	}
-	e.generationByCopy[stored] = max(e.generationByCopy[stored], generation)
-}
-
-func countFragments(copies []video.Copy) int {
-	fragments := map[uint8]bool{}
-	for _, stored := range copies {
-		fragments[stored.Fragment] = true
-	}
-	return len(fragments)
-}
-
-// chooseHomes assigns each fragment a distinct node. It prefers the recorded homes that are in
-// stored, then the rest of stored, then the other recorded homes. A fragment without any gets node
-// 0, which the controller repairs like a lost node.
-func chooseHomes(recorded, stored []video.Copy) (homes [video.TotalFragments]video.Copy) {
-	for index := range homes {
-		homes[index].Fragment = uint8(index)
-	}
-	confirmed := slices.DeleteFunc(slices.Clone(recorded), func(home video.Copy) bool { return !slices.Contains(stored, home) })
-	isUsed := map[video.NodeID]bool{0: true}
-	for _, candidate := range slices.Concat(confirmed, stored, recorded) {
-		if candidate.Fragment < video.TotalFragments && homes[candidate.Fragment].Node == 0 && !isUsed[candidate.Node] {
-			homes[candidate.Fragment], isUsed[candidate.Node] = candidate, true
+	stored := markedCopy{Copy: video.Copy{Node: node, Fragment: marker.Key.Fragment, ID: marker.Key.ID}}
+	if record := e.addRecord(marker); record != nil {
+		if stored.generation = record.Generation; !slices.Contains(record.Homes[:], stored.Copy) {
+			stored.generation++ // A pull's marker has the record that precedes its commit.
 		}
 	}
-	return homes
+	if !isStored || stored.Fragment >= video.TotalFragments {
+		return
+	}
+	if index := e.findCopy(stored.Copy); index >= 0 {
+		e.copies[index].generation = max(e.copies[index].generation, stored.generation)
+	} else {
+		e.copies = append(e.copies, stored)
+	}
+}
+
+// addRecord returns the marker's record, or nil. It decodes the 12 equal records of a commit once.
+func (e *versionEvidence) addRecord(marker *video.Marker) *video.Record {
+	if len(marker.Record) == 0 {
+		return nil
+	} else if bytes.Equal(marker.Record, e.encodedRecord) {
+		return e.record
+	}
+	record, err := catalog.DecodeMarkerRecord(marker)
+	if err != nil {
+		return nil
+	}
+	if e.record == nil || record.Generation > e.record.Generation {
+		e.record, e.encodedRecord = record, marker.Record
+	}
+	return record
+}
+
+func (e *versionEvidence) findCopy(target video.Copy) int {
+	return slices.IndexFunc(e.copies, func(stored markedCopy) bool { return stored.IsSameFile(target) })
+}
+
+func (e *versionEvidence) listCopies() []video.Copy {
+	copies := make([]video.Copy, len(e.copies))
+	for index := range e.copies {
+		copies[index] = e.copies[index].Copy
+	}
+	return copies
+}
+
+// setEntry allocates the map on its first use. Most videos never need it.
+func setEntry[Key comparable, Value any](entries *map[Key]Value, key Key, value Value) {
+	if *entries == nil {
+		*entries = map[Key]Value{}
+	}
+	(*entries)[key] = value
 }

@@ -2,139 +2,109 @@ package recovery
 
 import (
 	"cmp"
-	"context"
-	"errors"
+	"math/bits"
 	"slices"
-	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/sovira/vodstore/internal/format/video"
-	"github.com/sovira/vodstore/internal/metadata/catalog"
-	"github.com/sovira/vodstore/internal/model/cluster"
-	"github.com/sovira/vodstore/internal/rpc/control"
 )
 
-const (
-	// maxHomeAttempts allows for a concurrent repair of every fragment. The audit handles what remains.
-	maxHomeAttempts = video.TotalFragments + 1
-	// homeCheckTimeout keeps a hung disk from delaying the gateways' readiness by callTimeout.
-	homeCheckTimeout = 5 * time.Second
-)
+type homeSet = [video.TotalFragments]video.Copy
 
-// recoverHomes applies the lost moves and repairs of the versions that have a record.
-func (p *rebuildPass) recoverHomes(ctx context.Context, evidence evidenceSet) error {
-	byShard := map[int][]video.Reference{}
-	for id, versions := range evidence {
-		shardIndex := p.catalog.GetShardIndex(id)
-		for _, version := range versions {
-			if !version.isDeleted && len(version.copies) > 0 {
-				byShard[shardIndex] = append(byShard[shardIndex], version.reference)
+func countFragments(copies []video.Copy) int {
+	var fragments uint
+	for _, stored := range copies {
+		fragments |= 1 << stored.Fragment
+	}
+	return bits.OnesCount(fragments)
+}
+
+// chooseHomes gives as many fragments as possible one of available, on distinct nodes, and prefers
+// the earlier ones. The other fragments get one of fallbacks, or node 0, which is repaired like a lost node.
+func chooseHomes(fallbacks, available []video.Copy) (homes homeSet) {
+	for index := range homes {
+		homes[index].Fragment = uint8(index)
+	}
+	for _, candidate := range available {
+		if homes[candidate.Fragment].Node == 0 {
+			assignHome(&homes, candidate.Fragment, available, new([video.TotalFragments]bool))
+		}
+	}
+	for _, candidate := range fallbacks {
+		if homes[candidate.Fragment].Node == 0 && findFragmentOnNode(&homes, candidate.Node) < 0 {
+			homes[candidate.Fragment] = candidate
+		}
+	}
+	return homes
+}
+
+// assignHome searches an augmenting path of the matching between fragments and nodes (Kuhn's algorithm).
+func assignHome(homes *homeSet, fragment uint8, available []video.Copy, isVisited *[video.TotalFragments]bool) bool {
+	isVisited[fragment] = true
+	for _, displacesOther := range []bool{false, true} {
+		for _, candidate := range available {
+			if candidate.Fragment != fragment {
+				continue
+			}
+			other := findFragmentOnNode(homes, candidate.Node)
+			if other < 0 || displacesOther && !isVisited[other] && assignHome(homes, uint8(other), available, isVisited) {
+				homes[fragment] = candidate
+				return true
 			}
 		}
 	}
-	for shardIndex, references := range byShard {
-		for attempt := 0; attempt < maxHomeAttempts && len(references) > 0; attempt++ {
-			var err error
-			if references, err = p.recoverShardHomes(ctx, shardIndex, references, evidence); err != nil {
-				return err
+	return false
+}
+
+func findFragmentOnNode(homes *homeSet, node video.NodeID) int {
+	for index := range homes {
+		if homes[index].Node == node {
+			return index
+		}
+	}
+	return -1
+}
+
+// recoverHomes returns the homes after the moves and repairs that placement lacks, and the number of
+// them that may exist. It retires nothing: the audit retires a replaced home after it has verified the new one.
+func (p *videoPlanner) recoverHomes(placement *video.Placement, version *versionEvidence, isRecorded bool) (homes homeSet, possibleCount int) {
+	isNew := func(stored video.Copy) bool {
+		return placement.Homes[stored.Fragment] != stored && !slices.ContainsFunc(placement.Extras, stored.IsSameFile) &&
+			!slices.ContainsFunc(p.retiredCopies[placement.Version], stored.IsSameFile)
+	}
+	candidates := slices.DeleteFunc(slices.Clone(version.copies), func(stored markedCopy) bool { return !isNew(stored.Copy) })
+	// A later record in a marker also names the copies on nodes that are unread.
+	var recorded []markedCopy
+	if later := version.record; later != nil && later.Generation > placement.Generation {
+		for _, home := range later.Homes {
+			if isNew(home) {
+				recorded = append(recorded, markedCopy{home, later.Generation})
 			}
 		}
 	}
-	return nil
-}
-
-// recoverShardHomes returns those of references whose records changed concurrently.
-func (p *rebuildPass) recoverShardHomes(ctx context.Context, shardIndex int, references []video.Reference, evidence evidenceSet) (conflicts []video.Reference, err error) {
-	placements, excluded, err := p.readKnownCopies(ctx, shardIndex, references)
-	if err != nil {
-		return nil, err
+	if len(candidates)+len(recorded) == 0 && (isRecorded || len(version.copies) >= video.DataFragments) {
+		return placement.Homes, len(version.copies)
 	}
-	results := make([]error, len(placements))
-	var group errgroup.Group
-	group.SetLimit(concurrentCalls)
-	for index, placement := range placements {
-		if placement != nil {
-			group.Go(func() error {
-				results[index] = p.recoverVersionHomes(ctx, placement, evidence[placement.ID][placement.Version], excluded[placement.Version])
-				return nil
-			})
+	for _, home := range placement.Homes {
+		recorded = append(recorded, markedCopy{home, placement.Generation})
+	}
+	var fallbacks []video.Copy
+	for _, home := range recorded {
+		presence := copyPresent
+		if index := version.findCopy(home.Copy); index >= 0 {
+			home.generation = max(home.generation, version.copies[index].generation)
+		} else {
+			presence = p.checkPresence(placement.Version, home.Copy) // The node may have missed the marker.
+		}
+		switch presence {
+		case copyPresent: // It precedes an extra copy that was pulled in the same generation.
+			candidates = slices.Insert(candidates, 0, home)
+		case copyUnreachable:
+			fallbacks = append(fallbacks, home.Copy)
+		case copyAbsent:
 		}
 	}
-	_ = group.Wait() // The errors are in results.
-	for index, err := range results {
-		if errors.Is(err, catalog.ErrEditConflict) {
-			conflicts = append(conflicts, references[index])
-		} else if err != nil {
-			return nil, err
-		}
-	}
-	return conflicts, nil
-}
-
-// readKnownCopies returns the placements, and the copies that have an intent or a retirement and may
-// therefore be deleted. A copy passes through these in the order of the reads, so none is missed.
-func (p *rebuildPass) readKnownCopies(ctx context.Context, shardIndex int, references []video.Reference) ([]*video.Placement, map[video.Version][]video.Copy, error) {
-	excluded := map[video.Version][]video.Copy{}
-	intentsErr := p.catalog.ScanCopyIntents(ctx, shardIndex, func(intent catalog.CopyIntent) error {
-		excluded[intent.Reference.Version] = append(excluded[intent.Reference.Version], intent.Copy)
-		return nil
-	})
-	placements, recordsErr := p.catalog.GetVersions(ctx, shardIndex, references)
-	retirementsErr := p.catalog.ScanRetirements(ctx, shardIndex, func(retirement catalog.StoredRetirement) error {
-		excluded[retirement.Reference.Version] = append(excluded[retirement.Reference.Version], retirement.Copies...)
-		return nil
-	})
-	return placements, excluded, errors.Join(intentsErr, recordsErr, retirementsErr)
-}
-
-// recoverVersionHomes leaves each replaced home unreferenced, so the audit retires it only after
-// it has verified the new one.
-func (p *rebuildPass) recoverVersionHomes(ctx context.Context, placement *video.Placement, version *versionEvidence, excluded []video.Copy) error {
-	excluded = slices.Concat(excluded, placement.ListCopies())
-	candidates := slices.DeleteFunc(slices.Clone(version.copies), func(stored video.Copy) bool {
-		node, isUp := p.nodes.byID[stored.Node]
-		return !isUp || node.Mode != cluster.ModeActive || slices.ContainsFunc(excluded, stored.IsSameFile)
-	})
-	if len(candidates) == 0 {
-		return nil
-	}
-	available := slices.DeleteFunc(slices.Clone(placement.Homes[:]), func(home video.Copy) bool {
-		isAffected := slices.ContainsFunc(candidates, func(other video.Copy) bool { return other.Fragment == home.Fragment || other.Node == home.Node })
-		return isAffected && !p.isHomeAvailable(ctx, placement.Version, home)
-	})
-	homes := chooseLatestHomes(&placement.Record, slices.Concat(available, candidates), version.generationByCopy)
-	isChanged, err := p.catalog.RecoverHomes(ctx, &placement.Record, homes)
-	if isChanged {
-		p.recoveredCount.Add(1)
-	}
-	return err
-}
-
-func (p *rebuildPass) isHomeAvailable(ctx context.Context, version video.Version, home video.Copy) bool {
-	ctx, cancel := context.WithTimeout(ctx, homeCheckTimeout)
-	defer cancel()
-	result, err := callNode(ctx, p.nodes, home.Node, control.VerifyCopy, &control.VerifyRequest{Key: home.Key(version), PresenceOnly: true})
-	return err == nil && !result.Missing && result.Problem == ""
-}
-
-// chooseLatestHomes prefers the latest available copy of each fragment, since a recorded home that
-// still exists may have been replaced for being corrupt. If that would reference fewer available
-// copies, because two share a node, it prefers the recorded homes.
-func chooseLatestHomes(record *video.Record, available []video.Copy, generationByCopy map[video.Copy]uint64) [video.TotalFragments]video.Copy {
-	getGeneration := func(stored video.Copy) uint64 {
-		if slices.Contains(record.Homes[:], stored) {
-			return max(record.Generation, generationByCopy[stored])
-		}
-		return generationByCopy[stored]
-	}
-	available = slices.SortedStableFunc(slices.Values(available), func(a, b video.Copy) int { return cmp.Compare(getGeneration(b), getGeneration(a)) })
-	countAvailable := func(homes [video.TotalFragments]video.Copy) int {
-		return len(slices.DeleteFunc(homes[:], func(home video.Copy) bool { return home.Node == 0 || !slices.Contains(available, home) }))
-	}
-	latest, fallback := chooseHomes(nil, slices.Concat(available, record.Homes[:])), chooseHomes(record.Homes[:], available)
-	if countAvailable(latest) < countAvailable(fallback) {
-		return fallback
-	}
-	return latest
+	// The latest copy comes first, since a recorded home that still exists may have been replaced for being corrupt.
+	slices.SortStableFunc(candidates, func(a, b markedCopy) int { return cmp.Compare(b.generation, a.generation) })
+	available := (&versionEvidence{copies: candidates}).listCopies()
+	return chooseHomes(slices.Concat(fallbacks, placement.Homes[:]), available), countFragments(slices.Concat(available, fallbacks))
 }

@@ -51,29 +51,41 @@ func callNode[Request, Response any](ctx context.Context, nodes nodeSet, id vide
 	return response, nil
 }
 
-// callAllNodes passes the responses to visit, one at a time. It removes the nodes that fail from
-// the set, and returns their errors.
-func callAllNodes[Request, Response any](ctx context.Context, nodes nodeSet, procedure control.Procedure[Request, Response], request *Request,
-	visit func(video.NodeID, *Response),
-) map[video.NodeID]error {
+// forEachNode calls task concurrently for the entries of byNode, and returns its errors.
+func forEachNode[Value any](byNode map[video.NodeID]Value, task func(video.NodeID, Value) error) map[video.NodeID]error {
 	failures := map[video.NodeID]error{}
-	var mutex sync.Mutex
+	var mutex sync.Mutex // guards failures
 	var group errgroup.Group
 	group.SetLimit(concurrentCalls)
-	for id := range nodes.byID {
+	for id, value := range byNode {
 		group.Go(func() error {
-			response, err := callNode(ctx, nodes, id, procedure, request)
-			mutex.Lock()
-			defer mutex.Unlock()
-			if err != nil {
+			if err := task(id, value); err != nil {
+				mutex.Lock()
+				defer mutex.Unlock()
 				failures[id] = err
-			} else {
-				visit(id, response)
 			}
 			return nil
 		})
 	}
 	_ = group.Wait() // The errors are in failures.
+	return failures
+}
+
+// callAllNodes passes the responses to visit, one at a time. It removes the nodes that fail from
+// the set, and returns their errors.
+func callAllNodes[Request, Response any](ctx context.Context, nodes nodeSet, procedure control.Procedure[Request, Response], request *Request,
+	visit func(video.NodeID, *Response),
+) map[video.NodeID]error {
+	var mutex sync.Mutex
+	failures := forEachNode(nodes.byID, func(id video.NodeID, _ cluster.Node) error {
+		response, err := callNode(ctx, nodes, id, procedure, request)
+		if err == nil {
+			mutex.Lock()
+			defer mutex.Unlock()
+			visit(id, response)
+		}
+		return err
+	})
 	for id := range failures {
 		delete(nodes.byID, id)
 	}

@@ -1,161 +1,180 @@
 package recovery
 
 import (
-	"cmp"
 	"context"
-	"maps"
+	"errors"
+	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/sovira/vodstore/internal/controller/loop"
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/rpc/control"
 )
 
-// The video IDs are partitioned so that the controller's memory and each response stay bounded.
 const (
+	// markersPerPartition bounds the controller's memory, which holds the evidence of two partitions.
 	markersPerPartition = 1_000_000
-	markersPerResponse  = 10_000
+	// markersPerResponse bounds the response of a node of v0.5.0, which has no pages.
+	markersPerResponse = 50_000
+	// videosPerBatch fills one transaction with new records.
+	videosPerBatch  = 108
+	batchesPerShard = 4
+	// presenceTimeout keeps a hung disk from delaying the rebuild by callTimeout.
+	presenceTimeout = 5 * time.Second
 )
 
-// rebuildPass applies the markers of one set of nodes. It is idempotent, and safe beside clients' writes.
+// rebuildPass applies the markers of the surveyed nodes, one partition of the video IDs after another. It is idempotent.
 type rebuildPass struct {
-	catalog                      *catalog.Catalog
-	nodes                        nodeSet
-	failures                     map[video.NodeID]error
+	catalog     *catalog.Leadership
+	nodes       nodeSet
+	surveys     map[video.NodeID]*nodeSurvey
+	coverage    *coverage
+	updateState func(context.Context, func(*catalog.RebuildState)) error
+	// hasFailed has the nodes whose presence checks are not worth another timeout.
+	hasFailed sync.Map
+
+	writers                      []*catalog.VideoWriter // by shard
+	planner                      videoPlanner
 	recoveredCount, deletedCount atomic.Int64
 }
 
-func newRebuildPass(store *catalog.Catalog, nodes nodeSet) *rebuildPass {
-	return &rebuildPass{catalog: store, nodes: nodes, failures: map[video.NodeID]error{}}
+func countPartitions(surveys map[video.NodeID]*nodeSurvey) int {
+	totalCount, maxCount := 0, 0
+	for _, survey := range surveys {
+		totalCount, maxCount = totalCount+survey.markerCount, max(maxCount, survey.markerCount)
+	}
+	return 1 + max(totalCount/markersPerPartition, maxCount/markersPerResponse)
 }
 
-func (p *rebuildPass) run(ctx context.Context, since time.Time) error {
-	request := &control.ListMarkersRequest{Since: since}
-	totalCount, maxCount := 0, 0
-	maps.Copy(p.failures, callAllNodes(ctx, p.nodes, control.ListMarkers, request, func(_ video.NodeID, list *control.MarkerList) {
-		totalCount, maxCount = totalCount+list.TotalCount, max(maxCount, list.TotalCount)
-	}))
-	request.PartitionCount = 1 + max(totalCount/markersPerPartition, maxCount/markersPerResponse)
-	for ; request.Partition < request.PartitionCount; request.Partition++ {
-		evidence := evidenceSet{}
-		maps.Copy(p.failures, callAllNodes(ctx, p.nodes, control.ListMarkers, request, func(id video.NodeID, list *control.MarkerList) {
-			for index, marker := range slices.Concat(list.Stored, list.Absent) {
-				evidence.addMarker(id, &marker, index < len(list.Stored))
-			}
-		}))
-		if err := p.applyEvidence(ctx, evidence); err != nil {
+// run applies the partitions from firstPartition on, and records each in the rebuild's state. It reads
+// one partition while it applies the previous one.
+func (p *rebuildPass) run(ctx context.Context, firstPartition, partitionCount int) error {
+	if err := p.prepare(ctx); err != nil {
+		return err
+	}
+	var applying errgroup.Group
+	for partition := firstPartition; partition < partitionCount; partition++ {
+		evidence, readErr := p.readPartition(ctx, partition, partitionCount)
+		if err := errors.Join(readErr, applying.Wait()); err != nil {
 			return err
 		}
+		applying.Go(func() error {
+			if err := p.applyEvidence(ctx, evidence); err != nil {
+				return err
+			}
+			return p.updateState(ctx, func(state *catalog.RebuildState) { state.AppliedPartitionCount = partition + 1 })
+		})
+	}
+	return applying.Wait()
+}
+
+// prepare reads the retirements and tombstones once. Only clients' deletes add any during the pass.
+func (p *rebuildPass) prepare(ctx context.Context) error {
+	retired := map[video.Version][]video.Copy{}
+	p.planner = videoPlanner{
+		retiredCopies: retired, retainUntil: p.catalog.Now().Add(catalog.RecoveredRetention),
+		checkPresence: func(version video.Version, home video.Copy) copyPresence { return p.checkPresence(ctx, version, home) },
+	}
+	addCopies := func(version video.Version, copies []video.Copy) error {
+		retired[version] = append(retired[version], copies...)
+		return nil
+	}
+	for shardIndex := range p.catalog.ShardCount() {
+		writer, err := p.catalog.NewVideoWriter(ctx, shardIndex)
+		err = errors.Join(err,
+			p.catalog.ScanRetirements(ctx, shardIndex, func(retirement catalog.StoredRetirement) error {
+				return addCopies(retirement.Reference.Version, retirement.Copies)
+			}),
+			p.catalog.ScanTombstones(ctx, shardIndex, func(version video.Version, _ time.Time) error { return addCopies(version, nil) }))
+		if err != nil {
+			return err
+		}
+		p.writers = append(p.writers, writer)
 	}
 	return nil
+}
+
+// readPartition returns an error unless the nodes that have answered are sufficient. It drops the surveys of the others.
+func (p *rebuildPass) readPartition(ctx context.Context, partition, partitionCount int) (evidenceSet, error) {
+	evidence := evidenceSet{}
+	var mutex sync.Mutex // guards evidence
+	failures := forEachNode(p.surveys, func(id video.NodeID, survey *nodeSurvey) error {
+		request := control.ListMarkersRequest{Partition: partition, PartitionCount: partitionCount, SnapshotID: survey.snapshotID}
+		for {
+			list, err := callNode(ctx, p.nodes, id, control.ListMarkers, &request)
+			if err != nil {
+				return err
+			}
+			mutex.Lock()
+			for index := range list.Stored {
+				evidence.addMarker(id, &list.Stored[index], true)
+			}
+			for index := range list.Absent {
+				evidence.addMarker(id, &list.Absent[index], false)
+			}
+			mutex.Unlock()
+			if list.IsPartial && !survey.isPartial {
+				return fmt.Errorf("a disk of %s has become unavailable", p.nodes.byID[id].Name)
+			} else if request.Offset = list.NextOffset; request.Offset == 0 {
+				return nil
+			}
+		}
+	})
+	var cause error
+	for id, failure := range failures {
+		delete(p.surveys, id)
+		p.hasFailed.Store(id, true)
+		p.coverage.unread[id], cause = p.coverage.expected[id], failure
+	}
+	if !p.coverage.isSufficient() {
+		return nil, fmt.Errorf("the markers of %d storage nodes are unreadable: %w", len(p.coverage.unread), cause)
+	}
+	return evidence, nil
 }
 
 func (p *rebuildPass) applyEvidence(ctx context.Context, evidence evidenceSet) error {
-	var references []video.Reference
-	for _, versions := range evidence {
-		for _, version := range versions {
-			references = append(references, version.reference)
+	idsByShard := make([][]string, len(p.writers))
+	for id := range evidence {
+		shardIndex := p.catalog.GetShardIndex(id)
+		idsByShard[shardIndex] = append(idsByShard[shardIndex], id)
+	}
+	plan := func(state *catalog.VideoState) catalog.VideoRecovery {
+		recovery := p.planner.planVideo(state, evidence[state.ID])
+		p.recoveredCount.Add(int64(len(recovery.Records)))
+		p.deletedCount.Add(int64(len(recovery.Removed) + len(recovery.UnknownCopies)))
+		return recovery
+	}
+	return loop.ForEachShard(len(p.writers), func(shardIndex int) error {
+		group, ctx := errgroup.WithContext(ctx)
+		group.SetLimit(batchesPerShard)
+		for ids := range slices.Chunk(idsByShard[shardIndex], videosPerBatch) {
+			group.Go(func() error { return p.writers[shardIndex].RecoverVideos(ctx, ids, plan) })
 		}
-	}
-	isUnknown, err := p.catalog.SelectUnknownVersions(ctx, references)
-	if err != nil {
-		return err
-	}
-	group, groupContext := errgroup.WithContext(ctx)
-	group.SetLimit(concurrentCalls)
-	for _, versions := range evidence {
-		group.Go(func() error { return p.rebuildVideo(groupContext, slices.Collect(maps.Values(versions)), isUnknown) })
-	}
-	if err := group.Wait(); err != nil {
-		return err
-	}
-	return p.recoverHomes(ctx, evidence)
+		return group.Wait()
+	})
 }
 
-// rebuildVideo applies the evidence of one video ID.
-func (p *rebuildPass) rebuildVideo(ctx context.Context, versions []*versionEvidence, isUnknown map[video.Version]bool) error {
-	slices.SortFunc(versions, func(a, b *versionEvidence) int { return cmp.Compare(b.commitOrder, a.commitOrder) })
-	// The garbage collector's markers have no order, but the newest version was current when it was deleted.
-	if newest := versions[0]; newest.isDeleted {
-		newest.deletionOrder = newest.commitOrder
+func (p *rebuildPass) checkPresence(ctx context.Context, version video.Version, home video.Copy) copyPresence {
+	if _, isExpected := p.coverage.expected[home.Node]; !isExpected {
+		return copyAbsent
+	} else if _, hasFailed := p.hasFailed.Load(home.Node); hasFailed {
+		return copyUnreachable
 	}
-	for _, version := range versions {
-		if version.isDeleted {
-			if err := p.deleteVersion(ctx, version, isUnknown[version.reference.Version]); err != nil {
-				return err
-			}
-		}
+	ctx, cancel := context.WithTimeout(ctx, presenceTimeout)
+	defer cancel()
+	result, err := callNode(ctx, p.nodes, home.Node, control.VerifyCopy, &control.VerifyRequest{Key: home.Key(version), PresenceOnly: true})
+	switch {
+	case err != nil:
+		p.hasFailed.Store(home.Node, true)
+		return copyUnreachable
+	case result.Missing || result.Problem != "":
+		return copyAbsent
 	}
-	err := p.recoverRecords(ctx, versions, isUnknown)
-	for _, version := range versions {
-		if version.patternChange != nil && err == nil {
-			err = p.catalog.RecoverPublicPatterns(ctx, version.reference, version.patternChange)
-		}
-	}
-	return err
-}
-
-// recoverRecords makes versions[0], the newest, current, and retains the others.
-func (p *rebuildPass) recoverRecords(ctx context.Context, versions []*versionEvidence, isUnknown map[video.Version]bool) error {
-	for index, version := range versions {
-		isNewest, needsRecord := index == 0, isUnknown[version.reference.Version]
-		isRecoverable := !version.isDeleted && version.record != nil && (!needsRecord || p.confirmCopies(ctx, version))
-		if isNewest && (!isRecoverable || version.commitOrder == 0) {
-			return nil // The older versions are ambiguous: they may have missed a deletion or a rollback.
-		}
-		if !isRecoverable || !isNewest && !needsRecord {
-			continue
-		}
-		record, commitOrder := *version.record, uint64(0)
-		if record.Homes = chooseHomes(record.Homes[:], version.copies); isNewest {
-			commitOrder = version.commitOrder
-		}
-		isChanged, err := p.catalog.RecoverVersion(ctx, record, commitOrder, needsRecord)
-		if err != nil {
-			return err
-		} else if isChanged {
-			p.recoveredCount.Add(1)
-		}
-	}
-	return nil
-}
-
-func (p *rebuildPass) deleteVersion(ctx context.Context, version *versionEvidence, isUnknown bool) error {
-	if version.deletionOrder > 0 {
-		if err := p.catalog.RecoverDeletionTime(ctx, version.reference.ID, version.deletionOrder); err != nil {
-			return err
-		}
-	}
-	if isUnknown {
-		if len(version.copies) == 0 {
-			return nil
-		}
-		p.deletedCount.Add(1)
-		return p.catalog.RetireUnknownVersion(ctx, version.reference, version.copies)
-	}
-	isChanged, err := p.catalog.RecoverDeletion(ctx, version.reference)
-	if isChanged {
-		p.deletedCount.Add(1)
-	}
-	return err
-}
-
-// confirmCopies reports whether 8 fragments are on the nodes whose markers were listed. The version
-// is then readable, and one of those nodes would have the marker of its deletion.
-func (p *rebuildPass) confirmCopies(ctx context.Context, version *versionEvidence) bool {
-	for _, home := range version.record.Homes {
-		if slices.Contains(version.copies, home) {
-			continue
-		}
-		// The node may have missed the commit's marker.
-		result, err := callNode(ctx, p.nodes, home.Node, control.VerifyCopy, &control.VerifyRequest{Key: home.Key(version.reference.Version), PresenceOnly: true})
-		if err == nil && !result.Missing {
-			version.copies = append(version.copies, home)
-		}
-	}
-	return countFragments(version.copies) >= video.DataFragments
+	return copyPresent
 }

@@ -2,15 +2,17 @@ package recovery
 
 import (
 	"context"
-	"errors"
 	"log/slog"
+	"maps"
 	"net/http"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
-	"connectrpc.com/connect"
-
+	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/controller/health"
+	"github.com/sovira/vodstore/internal/controller/loop"
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/model/cluster"
@@ -19,121 +21,118 @@ import (
 
 const (
 	checkInterval = 500 * time.Millisecond
-	// registrationDelay is how long a catalog without a backup, and so without a list of its nodes, waits for a further one.
-	registrationDelay = 3 * time.Second
+	// lateNodeDelay is how long a rebuild that could start waits for a further node. Each node that it
+	// reads saves repairs, since only that node knows of the fragments that were moved to it.
+	lateNodeDelay = 5 * time.Second
 )
 
-// Rebuilder runs in the leading controller. After a loss of commits it applies the markers of all
-// nodes that are up, and does so again whenever a further node returns.
+// Rebuilder runs in the leading controller. After a loss of commits it waits until enough storage nodes
+// are readable, applies their markers once, and opens the catalog. Later nodes are left to the audit.
 type Rebuilder struct {
 	Catalog *catalog.Leadership
 	Client  *http.Client
 	Logger  *slog.Logger
 	Fleet   *health.Fleet
-	// OnChange is called after each pass that has changed the catalog.
-	OnChange func()
+
+	surveys        map[video.NodeID]*nodeSurvey
+	surveyedAt     time.Time // when surveys last reached a new size
+	maxSurveyCount int
+	status         atomic.Pointer[api.RebuildStatus]
 }
 
-// Run starts a pass whenever one is pending and the number of nodes is stable, until ctx ends.
-func (r *Rebuilder) Run(ctx context.Context) {
-	previousCount, changedAt := 0, time.Now()
+// Run calls onComplete whenever it finds the catalog complete, until ctx ends.
+func (r *Rebuilder) Run(ctx context.Context, onComplete func()) {
 	wait.Repeat(ctx, checkInterval, func() {
-		nodes := r.listUpNodes()
-		if len(nodes) != previousCount {
-			previousCount, changedAt = len(nodes), time.Now()
-		} else if err := r.advanceRebuild(ctx, nodes, time.Since(changedAt)); err != nil && ctx.Err() == nil {
-			r.Logger.Warn("catalog rebuild failed", "error", err)
+		state, err := r.Catalog.GetRebuildState(ctx)
+		if err == nil && state.IsIncomplete {
+			r.setStatus(&state)
+			err = r.advanceRebuild(ctx, &state)
+		}
+		if loop.LogFailure(ctx, r.Logger, "catalog rebuild", err); err == nil && !state.IsIncomplete {
+			r.surveys, r.maxSurveyCount = nil, 0
+			r.status.Store(nil)
+			onComplete()
 		}
 	})
 }
 
-// IsPending reports whether the markers of a node that is up may not have been applied.
-func (r *Rebuilder) IsPending(ctx context.Context) bool {
-	state, err := r.Catalog.GetRebuildState(ctx)
-	return err != nil || state.IsIncomplete || hasPendingNode(&state, r.listUpNodes())
+// GetStatus returns nil unless a rebuild is in progress.
+func (r *Rebuilder) GetStatus() *api.RebuildStatus { return r.status.Load() }
+
+func (r *Rebuilder) setStatus(state *catalog.RebuildState) {
+	r.status.Store(&api.RebuildStatus{
+		Running: state.IsRunning, AwaitedNodes: state.ListAwaitedNodes(), AppliedFraction: float64(state.AppliedPartitionCount) / float64(max(1, state.PartitionCount)),
+	})
 }
 
-// IsInitialPassDue reports whether the rebuild is incomplete and a pass over the nodes that are up is due or running.
-func (r *Rebuilder) IsInitialPassDue(ctx context.Context) bool {
-	state, err := r.Catalog.GetRebuildState(ctx)
-	return err == nil && state.IsIncomplete && hasPendingNode(&state, r.listUpNodes())
+func (r *Rebuilder) updateState(ctx context.Context, edit func(*catalog.RebuildState)) error {
+	return r.Catalog.UpdateRebuildState(ctx, func(state *catalog.RebuildState) {
+		edit(state)
+		r.setStatus(state)
+	})
 }
 
-func (r *Rebuilder) listUpNodes() (nodes []cluster.Node) {
-	for _, server := range r.Fleet.GetView().Registered {
-		if server.IsUp() {
-			nodes = append(nodes, server.Node)
-		}
+func listNodes(view *health.View) (nodes []cluster.Node) {
+	for _, server := range view.Registered {
+		nodes = append(nodes, server.Node)
 	}
 	return nodes
 }
 
-func hasPendingNode(state *catalog.RebuildState, nodes []cluster.Node) bool {
-	return slices.ContainsFunc(nodes, func(node cluster.Node) bool {
-		_, isApplied := slices.BinarySearch(state.AppliedNodes, node.ID)
-		return node.ID <= state.LastNodeID && !isApplied
+// updateSurveys returns the nodes that are up, each of which it has tried to survey.
+func (r *Rebuilder) updateSurveys(ctx context.Context, view *health.View) nodeSet {
+	nodes := newNodeSet(r.Client, slices.DeleteFunc(listNodes(view), func(node cluster.Node) bool { return !view.Get(node.ID).IsUp() }))
+	surveys := map[video.NodeID]*nodeSurvey{}
+	var mutex sync.Mutex // guards surveys
+	failures := forEachNode(nodes.byID, func(id video.NodeID, _ cluster.Node) (err error) {
+		survey := r.surveys[id]
+		if survey == nil || survey.session != view.Get(id).Session {
+			if survey, err = surveyNode(ctx, nodes, id); err != nil {
+				return err
+			}
+			survey.session = view.Get(id).Session
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		surveys[id] = survey
+		return nil
 	})
+	for _, failure := range failures {
+		loop.LogFailure(ctx, r.Logger, "listing markers", failure)
+	}
+	if r.surveys = surveys; len(surveys) > r.maxSurveyCount {
+		r.maxSurveyCount, r.surveyedAt = len(surveys), time.Now()
+	}
+	return nodes
 }
 
-func (r *Rebuilder) advanceRebuild(ctx context.Context, nodes []cluster.Node, stableFor time.Duration) error {
-	state, err := r.Catalog.GetRebuildState(ctx)
-	if err != nil {
-		return err
-	}
-	isComplete := func() bool {
-		return r.hasEnoughNodes(&state) && (!state.Since.IsZero() || stableFor >= registrationDelay)
-	}
-	var nodeErr error
-	switch {
-	case hasPendingNode(&state, nodes):
-		if nodeErr, err = r.runPass(ctx, &state, nodes); err != nil {
-			return err
-		}
-		// A node that is up but fails to list its markers stays pending, and counts like one that is down.
-		if nodeErr != nil && isComplete() {
-			state.IsIncomplete = false
-		}
-	case state.IsIncomplete && isComplete():
-		state.IsIncomplete = false
-	default:
+// advanceRebuild records which nodes are unread. If they are few enough, it runs the rest of the pass.
+func (r *Rebuilder) advanceRebuild(ctx context.Context, state *catalog.RebuildState) error {
+	view := r.Fleet.GetView()
+	nodes := r.updateSurveys(ctx, view)
+	covered := measureCoverage(state, listNodes(view), r.surveys)
+	isRunning := covered.isSufficient() && (covered.isExhaustive() || time.Since(r.surveyedAt) >= lateNodeDelay)
+	if !isRunning && !state.IsRunning && maps.Equal(covered.unread, state.UnreadNodes) {
 		return nil
 	}
-	return errors.Join(nodeErr, r.Catalog.SaveRebuildState(ctx, state))
-}
-
-// hasEnoughNodes reports whether every version has 8 homes among the applied nodes, unless its nodes are lost.
-func (r *Rebuilder) hasEnoughNodes(state *catalog.RebuildState) bool {
-	missingCount, expectedCount := 0, 0
-	for _, server := range r.Fleet.GetView().Registered {
-		if hasPendingNode(state, []cluster.Node{server.Node}) {
-			if missingCount++; server.Level != health.Lost {
-				expectedCount++
-			}
-		}
+	if state.AppliedPartitionCount == 0 {
+		state.PartitionCount = countPartitions(r.surveys)
 	}
-	return len(r.listUpNodes()) >= video.DataFragments && (missingCount <= video.ParityFragments || expectedCount == 0)
-}
-
-// runPass adds the nodes whose markers it has applied to state. nodeErr is the error of one of the others.
-func (r *Rebuilder) runPass(ctx context.Context, state *catalog.RebuildState, nodes []cluster.Node) (nodeErr, err error) {
-	pass := newRebuildPass(r.Catalog.Catalog, newNodeSet(r.Client, nodes))
-	err = pass.run(ctx, state.Since)
-	if recoveredCount, deletedCount := pass.recoveredCount.Load(), pass.deletedCount.Load(); recoveredCount+deletedCount > 0 {
-		r.Logger.Info("catalog rebuilt from markers", "node_count", len(nodes), "recovered_versions", recoveredCount, "deleted_versions", deletedCount)
-		r.OnChange()
+	err := r.updateState(ctx, func(stored *catalog.RebuildState) {
+		stored.UnreadNodes, stored.IsRunning, stored.PartitionCount = covered.unread, isRunning, state.PartitionCount
+	})
+	if err != nil || !isRunning {
+		return err
 	}
-	if err != nil {
-		return nil, err
+	pass, startedAt := &rebuildPass{catalog: r.Catalog, nodes: nodes, surveys: r.surveys, coverage: covered, updateState: r.updateState}, time.Now()
+	if err := pass.run(ctx, state.AppliedPartitionCount, state.PartitionCount); err != nil {
+		return err
 	}
-	for _, node := range nodes {
-		// A node of v0.4.0 has no markers.
-		if failure := pass.failures[node.ID]; failure == nil || connect.CodeOf(failure) == connect.CodeUnimplemented {
-			state.AppliedNodes = append(state.AppliedNodes, node.ID)
-		} else {
-			nodeErr = failure
-		}
+	if err := r.Catalog.CompleteRebuild(ctx, slices.Collect(maps.Keys(covered.expected)), covered.lastNodeID); err != nil {
+		return err
 	}
-	slices.Sort(state.AppliedNodes)
-	state.AppliedNodes = slices.Compact(state.AppliedNodes)
-	return nodeErr, nil
+	r.Logger.Info("catalog rebuilt from markers", "node_count", len(r.surveys), "unread_node_count", len(covered.unread), "seconds", time.Since(startedAt).Seconds(),
+		"recovered_versions", pass.recoveredCount.Load(), "deleted_versions", pass.deletedCount.Load())
+	state.IsIncomplete = false
+	return nil
 }

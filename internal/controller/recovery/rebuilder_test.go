@@ -1,68 +1,142 @@
 package recovery
 
 import (
-	"bytes"
-	"context"
-	"errors"
-	"fmt"
-	"log/slog"
-	"net/http"
-	"net/http/httptest"
-	"sync/atomic"
+	"io"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/sovira/vodstore/internal/controller/health"
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/metadata/catalog/catalogtest"
 	"github.com/sovira/vodstore/internal/model/cluster"
-	"github.com/sovira/vodstore/internal/platform/pause"
-	"github.com/sovira/vodstore/internal/rpc/control"
 )
 
-func TestRebuildToleratesFourNodesThatAreUpButListNoMarkers(t *testing.T) {
-	ctx, store := t.Context(), catalogtest.Open(t, catalogtest.StartCredentials(t, 1))
-	var backup bytes.Buffer
-	_, err := store.WriteBackup(ctx, "cluster", &backup)
-	require.NoError(t, err)
-	_, err = store.RestoreBackup(ctx, "cluster", &backup)
-	require.NoError(t, err)
-	leadership, err := store.Campaign(ctx, cluster.Node{Name: "controller-0"})
-	require.NoError(t, err)
-	rebuilder := &Rebuilder{
-		Catalog: leadership, Logger: slog.New(slog.DiscardHandler),
-		Fleet: health.NewFleet(time.Hour, &pause.Clock{MaxTickGap: health.MaxTickGap}, leadership.Fence, nil, nil),
-	}
+func TestCatalogRefusesClientsUntilAtMostFourNodesAreUnread(t *testing.T) {
+	for name, prepare := range map[string]func(*fixture) (backup []byte){
+		"backup":                 (*fixture).writeBackup,
+		"roster":                 func(f *fixture) []byte { f.publishMarkers(); return nil },
+		"records in v0.5.0 logs": func(f *fixture) []byte { f.uploadVideo("overlapping", 2, 0); return nil },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithFixture(t, func(f *fixture) {
+				ctx, first := f.Context(), f.uploadVideo("pilot", 2, 0)
+				f.uploadVideo("pilot", 14, 0)
+				backup := prepare(f)
+				_, _, err := f.catalog.RollBack(ctx, first.Reference(), video.Precondition{}, time.Hour)
+				require.NoError(f, err)
+				f.setDownNodes(2, 12)
+				f.replaceCatalog(backup)
+				require.Len(f, f.runRebuilder().AwaitedNodes, 11)
 
-	var failingCount atomic.Int32
-	var nodes []cluster.Node
-	for index := range int32(video.TotalFragments) {
-		mux := http.NewServeMux()
-		control.ListMarkers.Handle(mux, func(context.Context, *control.ListMarkersRequest) (*control.MarkerList, error) {
-			if index < failingCount.Load() {
-				return nil, errors.New("marker log has timed out")
-			}
-			return &control.MarkerList{}, nil
+				_, getErr := f.catalog.GetVideo(ctx, "pilot")
+				_, listErr := f.catalog.ListVideos(ctx, "", "", 10)
+				_, backupErr := f.catalog.WriteBackup(ctx, "cluster", io.Discard)
+				for index, err := range []error{
+					getErr, listErr, backupErr, catalogtest.Commit(ctx, f.catalog, catalogtest.NewRecord("pilot", 14)),
+					f.catalog.PurgeVersions(ctx, *first), f.electController().ResumeDeletion(ctx, 0),
+				} {
+					require.ErrorIs(f, err, catalog.ErrRebuilding, "operation %d", index)
+				}
+
+				f.setDownNodes(2, 5)
+				f.nodes[6].hasFailedDisk.Store(true)
+				require.Len(f, f.runRebuilder().AwaitedNodes, 5)
+				f.nodes[6].hasFailedDisk.Store(false)
+				require.Nil(f, f.runRebuilder())
+				require.Equal(f, first.Homes, f.requireCurrent(first).Homes)
+			})
 		})
-		server := httptest.NewTLSServer(mux)
-		t.Cleanup(server.Close)
-		rebuilder.Client = server.Client()
-		nodes = append(nodes, cluster.Node{Name: fmt.Sprint("storage-", index), Role: cluster.RoleStorage, ID: video.NodeID(index + 1), Address: server.Listener.Addr().String()})
 	}
-	for _, polled := range rebuilder.Fleet.SetNodes(ctx, nodes) {
-		rebuilder.Fleet.RecordPoll(polled, health.PollResult{})
-	}
+}
 
-	for _, count := range []int{video.ParityFragments + 1, video.ParityFragments, 0} {
-		failingCount.Store(int32(count))
-		err := rebuilder.advanceRebuild(ctx, nodes, registrationDelay)
-		require.Equal(t, count > 0, err != nil, "%d failing nodes: %v", count, err)
-		state, err := store.GetRebuildState(ctx)
-		require.NoError(t, err)
-		require.Equal(t, count > video.ParityFragments, state.IsIncomplete, "%d failing nodes", count)
-		require.Len(t, state.AppliedNodes, video.TotalFragments-count)
-		require.Equal(t, count > 0, rebuilder.IsPending(ctx), "deletion resumes only after every node's markers")
-	}
+func TestOnlyTheOperatorEndsTheWaitForLostNodes(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		f.publishMarkers()
+		record := f.uploadVideo("pilot", 10, 0)
+		require.ErrorContains(f, f.catalog.DeclareNodesLost(f.Context(), []string{"storage-1"}), "no rebuild")
+		f.setDownNodes(1, 9)
+		f.replaceCatalog(nil)
+		awaited := f.runRebuilder().AwaitedNodes
+		require.ErrorContains(f, f.catalog.DeclareNodesLost(f.Context(), []string{"storage-10"}), `does not wait for node "storage-10"`)
+		require.NoError(f, f.catalog.DeclareNodesLost(f.Context(), awaited[1:]))
+		require.Equal(f, awaited[:1], f.runRebuilder().AwaitedNodes, "this node may have the last copy of a marker")
+		require.NoError(f, f.catalog.DeclareNodesLost(f.Context(), awaited[:1]))
+		require.Nil(f, f.runRebuilder())
+		f.requireCurrent(record)
+	})
+}
+
+func TestDeleteDuringARebuildCoversVersionsThatAreFoundLater(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		f.publishMarkers()
+		record := f.uploadVideo("pilot", 1, time.Hour)
+		f.setDownNodes(1, 12)
+		f.replaceCatalog(nil)
+		require.ErrorIs(f, f.catalog.DeleteVideo(f.Context(), "pilot"), catalog.ErrNotFound)
+		f.setDownNodes(0, 0)
+		require.Nil(f, f.runRebuilder())
+		f.requireRevoked(record)
+
+		later := f.uploadVideo("pilot", 1, 0)
+		require.NoError(f, f.catalog.BeginIncarnation(f.Context()))
+		require.Nil(f, f.runRebuilder())
+		f.requireCurrent(later)
+		f.requireRevoked(record)
+	})
+}
+
+func TestLateNodeChangesNothing(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		record := f.uploadVideo("pilot", 1, 0)
+		f.setPatterns(record, "poster.jpg")
+		f.setDownNodes(1, 1)
+		f.recoverCatalog(f.writeBackup())
+		f.catalog.SetMarkerWriter(nil) // The node returns before the markers of this change are written.
+		f.setPatterns(record)
+		f.setDownNodes(0, 0)
+		require.Nil(f, f.runRebuilder())
+		require.Empty(f, f.getPatterns(record))
+
+		f.recoverCatalog(f.writeBackup())
+		require.Empty(f, f.getPatterns(record), "an older marker must not replace the catalog's patterns")
+	})
+}
+
+func TestTakedownsOutliveTheNodesThatRecordedThem(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		hidden, deleted, purged := f.uploadVideo("hidden", 1, 0), f.uploadVideo("deleted", 1, 0), f.uploadVideo("purged", 1, 0)
+		f.uploadVideo("purged", 1, 0)
+		f.setPatterns(hidden, "poster.jpg")
+		backup := f.writeBackup()
+		f.setDownNodes(13, nodeCount)
+		f.setPatterns(hidden)
+		f.deleteVideo(deleted.ID)
+		require.NoError(f, f.catalog.PurgeVersion(f.Context(), purged.Reference()))
+
+		f.setDownNodes(1, 12)
+		for _, node := range f.registered[:12] {
+			require.NoError(f, f.catalog.RemoveNode(f.Context(), node.Name, func(cluster.Node) error { return nil }))
+		}
+		f.publishMarkers()
+		f.recoverCatalog(backup)
+		require.Empty(f, f.getPatterns(hidden))
+		f.requireRevoked(deleted)
+		require.NotContains(f, f.listVersions(), purged.Reference())
+	})
+}
+
+func TestDeleteIsAcknowledgedOnlyWithFiveMarkers(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		record := f.uploadVideo("pilot", 1, 0)
+		backup := f.writeBackup()
+		f.setDownNodes(1, nodeCount-4)
+		require.ErrorIs(f, f.catalog.DeleteVideo(f.Context(), "pilot"), catalog.ErrUnavailable)
+		f.setDownNodes(1, nodeCount-5)
+		require.ErrorIs(f, f.catalog.DeleteVideo(f.Context(), "pilot"), catalog.ErrNotFound)
+		f.setDownNodes(nodeCount-3, nodeCount)
+		f.recoverCatalog(backup)
+		f.requireRevoked(record)
+	})
 }

@@ -56,6 +56,9 @@ type Record struct {
 	Homes [TotalFragments]Copy
 	// Origin is the version that this one was converted from, or zero. Version always identifies the files.
 	Origin Version
+	// FirstCreatedAt is the CreatedAt of the first version since the ID was last deleted. It is zero if
+	// that version was committed before all nodes had cluster.FirstCreationFormatLevel.
+	FirstCreatedAt time.Time
 	// ExpiresAt is zero for the current version. A replaced version is retained until then.
 	ExpiresAt time.Time
 	// ReplicaSection is the catalog's encoding of a Placement's runs and read replicas. It is here so

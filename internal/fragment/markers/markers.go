@@ -1,55 +1,135 @@
-// Package markers sends commit and deletion markers to the storage nodes that hold a version.
+// Package markers sends the markers of catalog writes to storage nodes (docs/recovery.md).
 package markers
 
 import (
 	"context"
+	"fmt"
 	"net/http"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/rpc/control"
 )
 
-const writeTimeout = time.Second
+const (
+	// MaxUnreadNodes is the number of nodes that a rebuild may lack. Every acknowledged write has its marker on more.
+	MaxUnreadNodes = video.ParityFragments
+	// preferredNodeCount leaves slack for lost disks. A write waits for it for one hedgeInterval.
+	preferredNodeCount = video.DataFragments
+	hedgeInterval      = time.Second
+	writeTimeout       = 5 * time.Second
+)
 
-// Writer never fails its caller: the catalog has already committed what a marker records, and a
-// version that lacks markers after the loss of the catalog is left to the operator.
+// Writer is safe for concurrent use.
 type Writer struct {
-	Client *http.Client
-	// GetAddress returns "" for a node that is not registered.
-	GetAddress func(video.NodeID) string
+	client *http.Client
+	nodes  atomic.Pointer[nodeTable]
 }
 
-// WriteToHomes sends marker to each home. It returns once 8 have stored it, so that any 8 homes include 4 of those.
-func (w Writer) WriteToHomes(ctx context.Context, record *video.Record, marker video.Marker) {
-	byNode := map[video.NodeID][]video.Marker{}
-	for _, home := range record.Homes {
-		marker.Key = home.Key(record.Version)
-		byNode[home.Node] = append(byNode[home.Node], marker)
-	}
-	w.WriteToNodes(ctx, byNode, video.DataFragments)
+type nodeTable struct {
+	ring      Ring
+	addresses map[video.NodeID]string
 }
 
-// WriteToNodes returns once requiredCount nodes have stored their markers, or every call has ended.
-func (w Writer) WriteToNodes(ctx context.Context, byNode map[video.NodeID][]video.Marker, requiredCount int) {
-	results := make(chan bool, len(byNode))
-	for id, markers := range byNode {
-		go func() { results <- w.writeToNode(context.WithoutCancel(ctx), id, markers) }()
-	}
-	for pendingCount := len(byNode); pendingCount > 0 && requiredCount > 0; pendingCount-- {
-		if <-results {
-			requiredCount--
+// Attach makes the writes of store send markers. The caller passes each change of the registry to SetNodes.
+func Attach(store *catalog.Catalog, client *http.Client) *Writer {
+	writer := &Writer{client: client}
+	writer.SetNodes(nil)
+	store.SetMarkerWriter(writer.Write)
+	return writer
+}
+
+// SetNodes replaces the registered nodes.
+func (w *Writer) SetNodes(nodes []cluster.Node) {
+	table := &nodeTable{ring: NewRing(nodes), addresses: map[video.NodeID]string{}}
+	for _, node := range nodes {
+		if node.Role == cluster.RoleStorage {
+			table.addresses[node.ID] = node.Address
 		}
 	}
+	w.nodes.Store(table)
 }
 
-func (w Writer) writeToNode(ctx context.Context, id video.NodeID, markers []video.Marker) (isStored bool) {
-	address := w.GetAddress(id)
-	if address == "" {
-		return false
+// Write implements catalog.MarkerWriter. The next nodes on the ring replace those that fail or are slow.
+func (w *Writer) Write(ctx context.Context, batch catalog.MarkerBatch) error {
+	write := &quorumWrite{MarkerBatch: batch, nodeTable: w.nodes.Load(), client: w.client, isCalled: map[video.NodeID]bool{}, results: make(chan bool), done: make(chan struct{})}
+	defer close(write.done)
+	ctx = context.WithoutCancel(ctx) // The catalog has committed, so the markers are due in any case.
+	for _, home := range batch.Homes {
+		write.callNode(ctx, home)
 	}
-	ctx, cancel := context.WithTimeout(ctx, writeTimeout)
-	defer cancel()
-	_, err := control.WriteMarkers.Call(ctx, w.Client, address, &control.WriteMarkersRequest{Markers: markers})
-	return err == nil
+	if !batch.OmitsWitnesses {
+		for _, witness := range write.ring.ListWitnesses(batch.VideoID) {
+			write.callNode(ctx, video.Copy{Node: witness, Fragment: video.NoFragment})
+		}
+	}
+	ticker := time.NewTicker(hedgeInterval)
+	defer ticker.Stop()
+	storedCount := 0
+	for requiredCount, elapsed := preferredNodeCount, time.Duration(0); storedCount < requiredCount && elapsed < writeTimeout; {
+		if write.callFurtherNodes(ctx, preferredNodeCount-storedCount-write.pendingCount); write.pendingCount == 0 {
+			break
+		}
+		select {
+		case isStored := <-write.results:
+			if write.pendingCount--; isStored {
+				storedCount++
+			}
+		case <-ticker.C:
+			requiredCount, elapsed = MaxUnreadNodes+1, elapsed+hedgeInterval
+			write.callFurtherNodes(ctx, witnessCount)
+		}
+	}
+	if storedCount <= MaxUnreadNodes {
+		return fmt.Errorf("%w (%d nodes for video %q, expected at least %d)", catalog.ErrTooFewMarkers, storedCount, batch.VideoID, MaxUnreadNodes+1)
+	}
+	return nil
+}
+
+// quorumWrite is the state of one call of Write.
+type quorumWrite struct {
+	catalog.MarkerBatch
+	*nodeTable
+	client       *http.Client
+	isCalled     map[video.NodeID]bool
+	pendingCount int
+	results      chan bool
+	done         chan struct{}
+}
+
+func (w *quorumWrite) callFurtherNodes(ctx context.Context, count int) {
+	targetCount := w.pendingCount + count
+	for node := range w.ring.iterateFrom(w.VideoID) {
+		if w.pendingCount >= targetCount {
+			return
+		}
+		w.callNode(ctx, video.Copy{Node: node, Fragment: video.NoFragment})
+	}
+}
+
+// callNode starts a call, unless the node of target is not registered or has been called.
+func (w *quorumWrite) callNode(ctx context.Context, target video.Copy) {
+	address, isRegistered := w.addresses[target.Node]
+	if !isRegistered || w.isCalled[target.Node] {
+		return
+	}
+	w.isCalled[target.Node] = true
+	w.pendingCount++
+	request := &control.WriteMarkersRequest{Markers: slices.Clone(w.Markers)}
+	for index := range request.Markers {
+		request.Markers[index].Key = target.Key(request.Markers[index].Key.Version)
+	}
+	go func() {
+		ctx, cancel := context.WithTimeout(ctx, writeTimeout)
+		defer cancel()
+		_, err := control.WriteMarkers.Call(ctx, w.client, address, request)
+		select {
+		case w.results <- err == nil:
+		case <-w.done:
+		}
+	}()
 }

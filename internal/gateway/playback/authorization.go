@@ -29,8 +29,13 @@ func (s *Server) authorize(writer http.ResponseWriter, request *http.Request, is
 			return err
 		}
 	}
-	if resourcePath != "" && s.Versions.Takedowns.IsRemoved(request.Context(), claims.Reference) {
-		return api.NewProblem(http.StatusForbidden, "version %s of video %q has been deleted", claims.Version, claims.ID)
+	if resourcePath != "" {
+		// During a rebuild, only the versions that are open are known not to have been deleted.
+		if isRemoved, err := s.Versions.Takedowns.IsRemoved(request.Context(), claims.Reference); err != nil && !s.Versions.IsOpen(claims.Version) {
+			return err
+		} else if isRemoved {
+			return api.NewProblem(http.StatusForbidden, "version %s of video %q has been deleted", claims.Version, claims.ID)
+		}
 	}
 	if err := s.files.authorize(request.Context(), claims.Reference, resourcePath); err != nil {
 		return err

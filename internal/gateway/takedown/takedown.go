@@ -5,7 +5,9 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/maypok86/otter/v2"
@@ -32,7 +34,8 @@ type Monitor struct {
 	openVersions iter.Seq[video.Reference]
 	closeVersion func(video.Reference)
 	isRemoved    *otter.Cache[video.Reference, bool]
-	polledAt     sync.Map // from a shard index to the start of its last successful poll
+	incarnation  atomic.Uint64 // of the catalog when it was last complete
+	polledAt     sync.Map      // from a shard index to the start of its last successful poll
 }
 
 // NewMonitor returns a Monitor that calls closeVersion for each removed version. After a gap in
@@ -48,14 +51,35 @@ func NewMonitor(store *catalog.Catalog, openVersions iter.Seq[video.Reference], 
 
 // Run polls every shard until ctx ends.
 func (m *Monitor) Run(ctx context.Context) {
+	defer m.isRemoved.StopAllGoroutines()
 	var group sync.WaitGroup
+	group.Go(func() { wait.Repeat(ctx, pollInterval, func() { m.pollIncarnation(ctx) }) })
 	for shardIndex := range m.catalog.ShardCount() {
 		group.Go(func() {
 			var revision int64
-			wait.Repeat(ctx, pollInterval, func() { revision = m.pollShard(ctx, shardIndex, revision) })
+			var incarnation uint64
+			wait.Repeat(ctx, pollInterval, func() {
+				if latest := m.incarnation.Load(); latest != incarnation {
+					incarnation, revision = latest, 0 // The revisions belong to another history.
+				}
+				revision = m.pollShard(ctx, shardIndex, revision)
+			})
 		})
 	}
 	group.Wait()
+}
+
+// pollIncarnation forgets everything after a rebuild, which logs no removals and can lower generations.
+func (m *Monitor) pollIncarnation(ctx context.Context) {
+	fence, err := m.catalog.GetFence(ctx)
+	if err != nil || fence.Incarnation == m.incarnation.Load() || m.catalog.CheckComplete(ctx) != nil {
+		return
+	}
+	m.isRemoved.InvalidateAll()
+	for _, reference := range slices.Collect(m.openVersions) {
+		m.closeVersion(reference)
+	}
+	m.incarnation.Store(fence.Incarnation)
 }
 
 // pollShard returns the revision up to which all removals have been applied.
@@ -64,6 +88,10 @@ func (m *Monitor) pollShard(ctx context.Context, shardIndex int, afterRevision i
 	removed, revision, err := m.catalog.ListRemovals(ctx, shardIndex, afterRevision)
 	if errors.Is(err, catalog.ErrRemovalsUnknown) {
 		removed, err = m.findRemovedVersions(ctx, shardIndex)
+	} else if errors.Is(err, catalog.ErrRebuilding) {
+		var isDeleted map[string]bool
+		isDeleted, err = m.catalog.ListTakedowns(ctx, shardIndex)
+		removed = slices.DeleteFunc(m.listKnownVersions(shardIndex), func(reference video.Reference) bool { return !isDeleted[reference.ID] })
 	}
 	if err != nil {
 		return afterRevision
@@ -82,8 +110,7 @@ func (m *Monitor) IsCurrent(videoID string) bool {
 	return found && time.Since(polledAt.(time.Time)) < maxPollAge
 }
 
-func (m *Monitor) findRemovedVersions(ctx context.Context, shardIndex int) (removed []video.Reference, err error) {
-	var references []video.Reference
+func (m *Monitor) listKnownVersions(shardIndex int) (references []video.Reference) {
 	for _, versions := range []iter.Seq[video.Reference]{m.openVersions, m.isRemoved.Keys()} {
 		for reference := range versions {
 			if m.catalog.GetShardIndex(reference.ID) == shardIndex {
@@ -91,6 +118,11 @@ func (m *Monitor) findRemovedVersions(ctx context.Context, shardIndex int) (remo
 			}
 		}
 	}
+	return references
+}
+
+func (m *Monitor) findRemovedVersions(ctx context.Context, shardIndex int) (removed []video.Reference, err error) {
+	references := m.listKnownVersions(shardIndex)
 	placements, err := m.catalog.GetVersions(ctx, shardIndex, references)
 	for index, placement := range placements {
 		if placement == nil {
@@ -108,10 +140,13 @@ func (m *Monitor) WasRecentlyRemoved(reference video.Reference) bool {
 }
 
 // IsRemoved is for a version that need not be open. It looks the version up once in stateLifetime,
-// and reports false if metadata does not answer.
-func (m *Monitor) IsRemoved(ctx context.Context, reference video.Reference) bool {
-	isRemoved, _ := m.isRemoved.Get(ctx, reference, otter.LoaderFunc[video.Reference, bool](m.lookUpRemoval))
-	return isRemoved
+// and reports false if metadata does not answer. Its only error is catalog.ErrRebuilding.
+func (m *Monitor) IsRemoved(ctx context.Context, reference video.Reference) (bool, error) {
+	isRemoved, err := m.isRemoved.Get(ctx, reference, otter.LoaderFunc[video.Reference, bool](m.lookUpRemoval))
+	if !errors.Is(err, catalog.ErrRebuilding) {
+		err = nil
+	}
+	return isRemoved, err
 }
 
 func (m *Monitor) lookUpRemoval(ctx context.Context, reference video.Reference) (bool, error) {

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/metadata/catalog/catalogtest"
 )
 
@@ -31,7 +32,7 @@ func TestMonitorClosesExactlyTheRemovedVersions(t *testing.T) {
 			require.False(t, monitor.IsCurrent("clip-0"))
 			revision := monitor.pollShard(ctx, 0, 0)
 			require.True(t, monitor.IsCurrent("clip-0"))
-			require.False(t, monitor.IsRemoved(ctx, open[0]))
+			require.False(t, checkRemoved(t, monitor, open[0]))
 
 			deleted := open[:100] // more than the log has keys
 			for _, reference := range deleted {
@@ -40,8 +41,34 @@ func TestMonitorClosesExactlyTheRemovedVersions(t *testing.T) {
 			revision = monitor.pollShard(ctx, 0, revision+revisionOffset)
 			monitor.pollShard(ctx, 0, revision)
 			require.ElementsMatch(t, deleted, closed)
-			require.True(t, monitor.IsRemoved(ctx, open[0]))
-			require.False(t, monitor.IsRemoved(ctx, open[100]))
+			require.True(t, checkRemoved(t, monitor, open[0]))
+			require.False(t, checkRemoved(t, monitor, open[100]))
 		})
 	}
+}
+
+func checkRemoved(t *testing.T, monitor *Monitor, reference video.Reference) bool {
+	isRemoved, err := monitor.IsRemoved(t.Context(), reference)
+	require.NoError(t, err)
+	return isRemoved
+}
+
+func TestOnlyTakedownsCloseVersionsDuringARebuild(t *testing.T) {
+	store, ctx := catalogtest.Start(t, 1), t.Context()
+	// The catalog has lost both versions.
+	open := []video.Reference{{ID: "lost", Version: video.NewVersion()}, {ID: "deleted", Version: video.NewVersion()}}
+	var closed []video.Reference
+	monitor := NewMonitor(store, slices.Values(open), func(reference video.Reference) { closed = append(closed, reference) })
+	require.NoError(t, store.BeginIncarnation(ctx))
+	require.ErrorIs(t, store.DeleteVideo(ctx, "deleted"), catalog.ErrNotFound)
+	monitor.pollIncarnation(ctx)
+	monitor.pollShard(ctx, 0, 0)
+	require.Equal(t, open[1:], closed)
+	_, err := monitor.IsRemoved(ctx, open[0])
+	require.ErrorIs(t, err, catalog.ErrRebuilding)
+	require.False(t, monitor.WasRecentlyRemoved(open[0]))
+
+	catalogtest.CompleteRebuild(t, store)
+	monitor.pollIncarnation(ctx)
+	require.Equal(t, open, closed[1:], "every placement must be read again")
 }

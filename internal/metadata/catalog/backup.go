@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -99,7 +100,7 @@ func isBackedUp(key string) bool {
 func (c *Catalog) WriteBackup(ctx context.Context, clusterID string, output io.Writer) (BackupSummary, error) {
 	summary := BackupSummary{CreatedAt: time.Now().UTC()}
 	header := backupHeader{FormatVersion: backupFormatVersion, ClusterID: clusterID, CreatedAt: summary.CreatedAt}
-	if err := c.checkRestoreComplete(ctx); err != nil {
+	if err := cmp.Or(c.checkRestoreComplete(ctx), c.CheckComplete(ctx)); err != nil {
 		return summary, err
 	}
 	compressor := s2.NewWriter(output)

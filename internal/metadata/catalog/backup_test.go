@@ -54,6 +54,7 @@ func TestRestoreIntoMoreShards(t *testing.T) {
 	restored, err := target.RestoreBackup(ctx, "cluster", &backup)
 	require.NoError(t, err)
 	require.Equal(t, written, restored)
+	catalogtest.CompleteRebuild(t, target)
 
 	for _, after := range []string{"", "clip-18999"} {
 		expected, err := source.ListVideos(ctx, after, "", catalog.MaxListLimit)

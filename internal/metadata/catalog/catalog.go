@@ -8,6 +8,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -30,6 +31,7 @@ type Catalog struct {
 	shards       []*shard
 	scanSlots    *semaphore.Weighted // for scanSnapshot
 	markerWriter MarkerWriter
+	formatLevel  atomic.Uint32 // of all registered nodes; 0 without a NodeWatcher
 	purgeDelay   time.Duration // 0 until EnablePurgeNotices
 }
 
@@ -54,6 +56,7 @@ func Connect(endpoints Endpoints) (*Catalog, error) {
 			catalog.Close()
 			return nil, fmt.Errorf("open catalog shard %d: %w", index, err)
 		}
+		shard.getRebuildState = catalog.GetRebuildState
 		catalog.shards = append(catalog.shards, shard)
 	}
 	return catalog, nil

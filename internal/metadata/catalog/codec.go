@@ -18,6 +18,8 @@ const (
 	copiesFormat = 3
 	// convertedRecordFormat is recordFormat followed by the 16 bytes of Record.Origin.
 	convertedRecordFormat = 4
+	// firstCreationFlag, in a record's format, adds a varint after the homes: CreatedAt minus FirstCreatedAt.
+	firstCreationFlag = 0x20
 )
 
 // The options are constant and valid, so EncMode returns no error.
@@ -40,6 +42,14 @@ func decodeValue(entry *mvccpb.KeyValue, value any) error {
 		return fmt.Errorf("decode catalog key %q: %w", entry.Key, err)
 	}
 	return nil
+}
+
+// decodeOptionalValue decodes the result of a read of one key, and returns its revision, or 0 if it is absent.
+func decodeOptionalValue(entries []*mvccpb.KeyValue, value any) (int64, error) {
+	if len(entries) == 0 {
+		return 0, nil
+	}
+	return entries[0].ModRevision, decodeValue(entries[0], value)
 }
 
 func checkFormat(entry *mvccpb.KeyValue, expected byte) error {
@@ -67,8 +77,12 @@ func encodeRecord(record *video.Record) string {
 		encoded = binary.AppendUvarint(encoded, uint64(home.Node))
 		encoded = binary.AppendUvarint(encoded, uint64(home.ID))
 	}
+	if !record.FirstCreatedAt.IsZero() {
+		encoded[0] |= firstCreationFlag
+		encoded = binary.AppendUvarint(encoded, encodeTime(record.CreatedAt)-encodeTime(record.FirstCreatedAt))
+	}
 	if record.IsConverted() {
-		encoded[0] = convertedRecordFormat
+		encoded[0] += convertedRecordFormat - recordFormat
 		encoded = append(encoded, record.Origin[:]...)
 	}
 	if record.ReplicaSection != "" {
@@ -81,7 +95,7 @@ func encodeRecord(record *video.Record) string {
 func decodeRecord(entry *mvccpb.KeyValue, record *video.Record) error {
 	var format byte
 	if len(entry.Value) > 0 {
-		format = entry.Value[0] &^ replicaSectionFlag
+		format = entry.Value[0] &^ (replicaSectionFlag | firstCreationFlag)
 	}
 	originBytes := 0
 	if format == convertedRecordFormat {
@@ -89,12 +103,16 @@ func decodeRecord(entry *mvccpb.KeyValue, record *video.Record) error {
 	} else if format != recordFormat {
 		return checkFormat(entry, recordFormat)
 	}
-	var fields [8 + 2*video.TotalFragments]uint64
-	offset, err := readVarints(entry, recordHeaderBytes, fields[:])
+	var fields [8 + 2*video.TotalFragments + 1]uint64
+	fieldCount, hasFirstCreation := len(fields)-1, entry.Value[0]&firstCreationFlag != 0
+	if hasFirstCreation {
+		fieldCount++
+	}
+	offset, err := readVarints(entry, recordHeaderBytes, fields[:fieldCount])
 	if err != nil {
 		return err
 	}
-	end, hasSection := offset+originBytes, entry.Value[0] != format
+	end, hasSection := offset+originBytes, entry.Value[0]&replicaSectionFlag != 0
 	if end > len(entry.Value) || hasSection != (end < len(entry.Value)) {
 		return fmt.Errorf("record %q of format %d has %d bytes, expected %d before any replicas", entry.Key, entry.Value[0], len(entry.Value), end)
 	}
@@ -112,6 +130,9 @@ func decodeRecord(entry *mvccpb.KeyValue, record *video.Record) error {
 		FragmentBytes:    int64(fields[6]),
 		Generation:       fields[7],
 		ReplicaSection:   string(entry.Value[end:]),
+	}
+	if hasFirstCreation {
+		record.FirstCreatedAt = decodeTime(fields[0] - fields[fieldCount-1])
 	}
 	copy(record.Origin[:], entry.Value[offset:end])
 	for index := range record.Homes {

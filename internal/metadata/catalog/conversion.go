@@ -4,8 +4,6 @@ import (
 	"context"
 	"fmt"
 
-	clientv3 "go.etcd.io/etcd/client/v3"
-
 	"github.com/sovira/vodstore/internal/format/video"
 )
 
@@ -17,12 +15,6 @@ func (s *shard) commitConversion(ctx context.Context, next *change, current curr
 	if converted.SHA256 != current.record.SHA256 {
 		return fmt.Errorf("%w: the conversion has SHA-256 %x, expected %x", video.ErrPreconditionFailed, converted.SHA256, current.record.SHA256)
 	}
-	// A restored shard may still lack the deletion of the origin.
-	if results, err := s.read(ctx, clientv3.OpGet(reconcileKey)); err != nil {
-		return err
-	} else if len(results[0]) > 0 {
-		return fmt.Errorf("%w: the catalog was restored, and is not yet reconciled with the storage nodes", video.ErrPreconditionFailed)
-	}
 	converted.OrderDirectlyAfter(current.record)
 	current.swap(next, converted, s.now().Add(options.RetainReplacedFor))
 	return s.copyPublicPatterns(ctx, next, current.record, converted, options)
@@ -33,8 +25,7 @@ func (s *shard) copyPublicPatterns(ctx context.Context, next *change, source, ta
 	key := formatVersionKey(publicPrefix, source.Reference())
 	options.PublicPatterns = nil
 	revision, err := s.readValue(ctx, key, &options.PublicPatterns)
-	if next.conditions = append(next.conditions, hasRevision(key, revision)); len(options.PublicPatterns) > 0 {
-		next.operations = append(next.operations, putPublicPatterns(target.Reference(), options.PublicPatterns))
-	}
+	next.conditions = append(next.conditions, hasRevision(key, revision))
+	next.operations = append(next.operations, putInitialPatterns(target, options.PublicPatterns)...)
 	return err
 }

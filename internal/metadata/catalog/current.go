@@ -5,37 +5,63 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/sovira/vodstore/internal/format/video"
 )
 
-// currentVersion is a video's current record at one revision. Both are zero if it does not exist.
+// currentVersion is a video's current record and last deletion at one revision. What does not exist is zero.
 type currentVersion struct {
-	record   *video.Record
-	revision int64
+	record           *video.Record
+	revision         int64
+	deletedAt        time.Time
+	deletionRevision int64
 }
 
 func (s *shard) readCurrent(ctx context.Context, id string) (currentVersion, error) {
-	response, err := s.Get(ctx, currentPrefix+id)
+	results, err := s.readComplete(ctx, clientv3.OpGet(currentPrefix+id), clientv3.OpGet(deletionPrefix+id))
 	if err != nil {
 		return currentVersion{}, err
 	}
-	return decodeCurrent(response.Kvs)
+	return decodeCurrent(results[0], results[1])
 }
 
-func decodeCurrent(entries []*mvccpb.KeyValue) (currentVersion, error) {
-	if len(entries) == 0 {
-		return currentVersion{}, nil
+func decodeCurrent(record, deletion []*mvccpb.KeyValue) (current currentVersion, err error) {
+	if current.deletionRevision, err = decodeOptionalValue(deletion, &current.deletedAt); err != nil || len(record) == 0 {
+		return current, err
 	}
-	current := currentVersion{record: &video.Record{}, revision: entries[0].ModRevision}
-	return current, decodeRecord(entries[0], current.record)
+	current.record, current.revision = &video.Record{}, record[0].ModRevision
+	return current, decodeRecord(record[0], current.record)
+}
+
+// orderCreation makes the CreatedAt of a new version follow the deletion and the current version,
+// whatever the gateway's clock says: playback paths carry it. It is idempotent.
+func (v currentVersion) orderCreation(created *video.Record, setsFirstCreation bool) {
+	predecessor := v.deletedAt
+	if v.record != nil && v.record.CreatedAt.After(predecessor) {
+		predecessor = v.record.CreatedAt
+	}
+	if !created.CreatedAt.After(predecessor) {
+		created.CreatedAt = predecessor.Add(time.Nanosecond)
+	}
+	if created.FirstCreatedAt = (time.Time{}); v.record != nil {
+		created.FirstCreatedAt = v.record.FirstCreatedAt
+	} else if setsFirstCreation {
+		created.FirstCreatedAt = created.CreatedAt
+	}
+}
+
+// isDeleted reports whether retained precedes the last deletion, which was interrupted before it purged it.
+func (v currentVersion) isDeleted(retained *video.Record) bool {
+	order := encodeTime(v.deletedAt)
+	return v.record == nil || retained.GetCommitOrder() <= order && order < v.record.GetCommitOrder()
 }
 
 // replace extends next to make successor the current version, and to retain v.record, whose
 // ExpiresAt it sets. Every upload and rollback passes through it.
-func (v currentVersion) replace(next *change, successor *video.Record, retainUntil time.Time) {
-	successor.OrderAfter(v.record, time.Now())
-	v.swap(next, successor, retainUntil)
+func (v currentVersion) replace(next *change, successor *video.Record, now time.Time, retainFor time.Duration) {
+	successor.OrderAfter(v.record, now)
+	v.swap(next, successor, now.Add(retainFor))
 }
 
 // swap is replace for a successor that already has its commit order.
@@ -44,6 +70,6 @@ func (v currentVersion) swap(next *change, successor *video.Record, retainUntil 
 		v.record.ExpiresAt = retainUntil
 		next.operations = append(next.operations, putRecord(v.record))
 	}
-	next.conditions = append(next.conditions, hasRevision(currentPrefix+successor.ID, v.revision))
+	next.conditions = append(next.conditions, hasRevision(currentPrefix+successor.ID, v.revision), hasRevision(deletionPrefix+successor.ID, v.deletionRevision))
 	next.operations = append(next.operations, putRecord(successor))
 }

@@ -131,5 +131,15 @@ func (c *Catalog) IsDeletionSuspended(ctx context.Context, shardIndex int) (bool
 
 // ResumeDeletion records that the shard has been reconciled with the nodes' inventories.
 func (l *Leadership) ResumeDeletion(ctx context.Context, shardIndex int) error {
-	return l.applyFenced(ctx, shardIndex, clientv3.OpDelete(reconcileKey))
+	shard := l.shards[shardIndex]
+	return l.updateFenced(ctx, shard, func(ctx context.Context) (*change, error) {
+		results, err := shard.readComplete(ctx, clientv3.OpGet(reconcileKey))
+		if err != nil || len(results[0]) == 0 {
+			return nil, err
+		}
+		return &change{
+			conditions: []clientv3.Cmp{hasRevision(reconcileKey, results[0][0].ModRevision)},
+			operations: []clientv3.Op{clientv3.OpDelete(reconcileKey), clientv3.OpDelete(takedownPrefix, clientv3.WithPrefix())},
+		}, nil
+	})
 }

@@ -19,7 +19,8 @@ const (
 	// fenceKey holds the cluster.Fence of the newest controller; absent means the zero Fence.
 	fenceKey = "c/fence"
 	// reconcileKey exists from a restore or forced recovery until the controller has reconciled the
-	// shard with the nodes' inventories. Nothing may be deleted while it exists.
+	// shard with the nodes' inventories. Nothing may be deleted while it exists. It holds the
+	// incarnation, or 0 until that has begun.
 	reconcileKey = "c/reconcile"
 	// restoreKey exists while a restore is incomplete. No node can register until it is gone.
 	restoreKey = "c/restore"

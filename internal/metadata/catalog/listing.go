@@ -84,6 +84,9 @@ func (s *shard) listVideos(ctx context.Context, keys keyRange, limit int) ([]*vi
 
 // readPage returns the first limit entries of the range, hedged like a lookup.
 func (s *shard) readPage(ctx context.Context, request *pb.RangeRequest, limit int) ([]*mvccpb.KeyValue, error) {
+	if _, err := s.readComplete(ctx); err != nil {
+		return nil, err
+	}
 	ctx = metadata.AppendToOutgoingContext(ctx, PageSizeHeader, strconv.Itoa(limit))
 	return readHedged(ctx, s.members, func(ctx context.Context, member pb.KVClient) (page []*mvccpb.KeyValue, err error) {
 		err = receiveRange(ctx, member, request, func(chunk []*mvccpb.KeyValue) bool {

@@ -2,40 +2,130 @@ package catalog
 
 import (
 	"context"
+	"fmt"
+	"maps"
+	"slices"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
 	"github.com/sovira/vodstore/internal/format/video"
 )
 
-// MarkerWriter stores a marker on the homes of record, within a timeout of its own.
-type MarkerWriter func(ctx context.Context, record *video.Record, marker video.Marker)
+// ErrTooFewMarkers means that a write has taken effect, but would not survive the loss of the catalog.
+var ErrTooFewMarkers = fmt.Errorf("%w: the write has taken effect, but too few storage nodes stored its marker: repeat the request", ErrUnavailable)
 
-// SetMarkerWriter makes each commit, rollback and deletion call write before it returns. It must precede them.
-func (c *Catalog) SetMarkerWriter(write MarkerWriter) { c.markerWriter = write }
-
-func (c *Catalog) writeMarker(ctx context.Context, record *video.Record, marker video.Marker) {
-	if c.markerWriter != nil {
-		c.markerWriter(ctx, record, marker)
-	}
+// MarkerBatch is the markers of one write. Each Key has only its Version.
+type MarkerBatch struct {
+	VideoID string
+	Markers []video.Marker
+	// Homes receive the markers, and so do the ID's witnesses unless OmitsWitnesses.
+	Homes          []video.Copy
+	OmitsWitnesses bool
 }
 
-// NewMarker returns the marker of a committed record. The caller sets its Key.
-func NewMarker(record *video.Record, isDeleted bool) video.Marker {
-	marker := video.Marker{VideoID: record.ID, IsDeleted: isDeleted}
+// MarkerWriter returns nil once a rebuild cannot miss the markers, and otherwise ErrTooFewMarkers. It has a timeout of its own.
+type MarkerWriter func(context.Context, MarkerBatch) error
+
+// SetMarkerWriter makes each client's write call write before it returns. It must precede them.
+func (c *Catalog) SetMarkerWriter(write MarkerWriter) { c.markerWriter = write }
+
+func (c *Catalog) writeMarkers(ctx context.Context, batch MarkerBatch) error {
+	if c.markerWriter == nil || len(batch.Markers) == 0 {
+		return nil
+	}
+	return c.markerWriter(ctx, batch)
+}
+
+// WriteRecordMarker writes the marker of a committed record.
+func (c *Catalog) WriteRecordMarker(ctx context.Context, record *video.Record) error {
+	return c.writeMarkers(ctx, MarkerBatch{VideoID: record.ID, Markers: []video.Marker{NewRecordMarker(record)}, Homes: record.Homes[:]})
+}
+
+// RewriteMarkers writes the markers of the deletions, purges and public files of id. A request that finds
+// nothing to change calls it, because it may repeat one whose markers failed.
+func (c *Catalog) RewriteMarkers(ctx context.Context, id string) error {
+	states, err := c.getShard(id).readVideoStates(ctx, []string{id})
+	if err != nil {
+		return err
+	}
+	return c.writeMarkers(ctx, MarkerBatch{VideoID: id, Markers: states[0].listWitnessMarkers()})
+}
+
+func newMarker(reference video.Reference) video.Marker {
+	return video.Marker{VideoID: reference.ID, Key: video.CopyKey{Version: reference.Version, Fragment: video.NoFragment}}
+}
+
+// NewRecordMarker returns the marker of a committed record.
+func NewRecordMarker(record *video.Record) video.Marker {
+	marker, withoutReplicas := newMarker(record.Reference()), *record
 	if record.ExpiresAt.IsZero() {
 		marker.CommitOrder = record.GetCommitOrder()
 	}
-	if !isDeleted {
-		withoutReplicas := *record
-		withoutReplicas.ReplicaSection = ""
-		marker.Record = []byte(encodeRecord(&withoutReplicas))
-	}
+	withoutReplicas.ReplicaSection = ""
+	marker.Record = []byte(encodeRecord(&withoutReplicas))
 	return marker
 }
 
-// DecodeMarkerRecord returns the record in a marker that is not a deletion.
+// newRemovalMarker takes a deletionOrder of 0 for a version that was not current.
+func newRemovalMarker(reference video.Reference, deletionOrder uint64, notice *video.MarkerNotice) video.Marker {
+	marker := newMarker(reference)
+	marker.IsDeleted, marker.CommitOrder, marker.DeletesEarlierVersions, marker.Notice = true, deletionOrder, deletionOrder > 0, notice
+	return marker
+}
+
+// DecodeMarkerRecord returns the record in a marker that has one.
 func DecodeMarkerRecord(marker *video.Marker) (*video.Record, error) {
 	record := &video.Record{}
 	return record, decodeRecord(&mvccpb.KeyValue{Key: []byte(currentPrefix + marker.VideoID), Value: marker.Record}, record)
+}
+
+func (s *VideoState) listWitnessMarkers() (markers []video.Marker) {
+	if order := s.DeletionOrder; order > 0 {
+		// The deletion may be one of v0.5.0, which could give a later upload a lower order.
+		if s.GetCurrent() != nil {
+			for _, version := range s.Versions {
+				order = min(order, version.GetCommitOrder()-1)
+			}
+		}
+		markers = append(markers, newRemovalMarker(video.Reference{ID: s.ID}, order, nil))
+		markers[0].DeletesEarlierVersions = false
+	}
+	for _, version := range s.RemovedVersions {
+		markers = append(markers, newRemovalMarker(video.Reference{ID: s.ID, Version: version}, 0, nil))
+	}
+	if current := s.GetCurrent(); current != nil {
+		markers = append(markers, NewRecordMarker(&current.Record))
+	}
+	for _, version := range s.Versions {
+		if version.Patterns != nil || version.PatternOrder > 0 {
+			markers = append(markers, newPatternMarkers(version.Reference(), version.Patterns, patternOrder{Order: max(1, version.PatternOrder)})...)
+		}
+	}
+	return markers
+}
+
+// ScanWitnessMarkers visits, in groups of one video, the markers of all that a shard stores and that
+// the markers beside the fragments do not imply: deletions, purges, rollbacks, public files and notices.
+func (c *Catalog) ScanWitnessMarkers(ctx context.Context, shardIndex int, isSelected func(id string) bool, visit func(id string, markers []video.Marker)) error {
+	shard := c.shards[shardIndex]
+	ids, err := shard.findVideoIDs(ctx, publicPrefix, replacedPrefix, deletionPrefix)
+	if err != nil {
+		return err
+	}
+	maps.DeleteFunc(ids, func(id string, _ bool) bool { return !isSelected(id) })
+	for batch := range slices.Chunk(slices.Collect(maps.Keys(ids)), statesPerRead) {
+		states, err := shard.readVideoStates(ctx, batch)
+		if err != nil {
+			return err
+		}
+		for _, state := range states {
+			visit(state.ID, state.listWitnessMarkers())
+		}
+	}
+	return scanValues(ctx, shard, purgeNoticePrefix, func(_ *mvccpb.KeyValue, notice PurgeNotice) error {
+		if isSelected(notice.Reference.ID) {
+			visit(notice.Reference.ID, notice.listMarkers(false))
+		}
+		return nil
+	})
 }

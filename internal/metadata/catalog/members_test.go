@@ -3,6 +3,7 @@ package catalog
 import (
 	"context"
 	"net"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -30,6 +31,10 @@ func (m delayedMember) Range(context.Context, *pb.RangeRequest) (*pb.RangeRespon
 type listingMember struct {
 	delayedMember
 	record *video.Record
+}
+
+func (listingMember) Txn(_ context.Context, request *pb.TxnRequest) (*pb.TxnResponse, error) {
+	return &pb.TxnResponse{Responses: slices.Repeat([]*pb.ResponseOp{{}}, len(request.Success))}, nil
 }
 
 func (m listingMember) RangeStream(_ *pb.RangeRequest, stream pb.KV_RangeStreamServer) error {

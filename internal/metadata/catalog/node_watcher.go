@@ -52,6 +52,7 @@ func (w *NodeWatcher) Refresh(ctx context.Context) int {
 	nodes, err := w.catalog.ListNodes(ctx)
 	if err == nil {
 		w.reportedToken = token
+		w.catalog.formatLevel.Store(uint32(cluster.GetLowestFormatLevel(nodes)))
 		w.report(nodes)
 	}
 	return len(nodes)

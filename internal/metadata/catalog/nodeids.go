@@ -35,10 +35,7 @@ func (c *Catalog) detectLostHistory(ctx context.Context, claimedID video.NodeID)
 	if err != nil || claimedID <= counter.base+counter.count {
 		return err
 	}
-	if err := c.requestFullRebuild(ctx, claimedID+nodeIDMargin); err != nil {
-		return err
-	}
-	return c.reserveNodeIDs(ctx, claimedID+nodeIDMargin)
+	return c.beginIncarnation(ctx, 0, claimedID)
 }
 
 // nodeCounter is the state of ID assignment. The newest ID is base + count.

@@ -2,76 +2,139 @@ package catalog
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
+	"github.com/zeebo/xxh3"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/sovira/vodstore/internal/format/video"
 )
 
-func putPublicPatterns(reference video.Reference, patterns []string) clientv3.Op {
-	return clientv3.OpPut(formatVersionKey(publicPrefix, reference), encodeValue(patterns))
+const (
+	// patternOrderSuffix follows the key of a version's patterns, and holds their patternOrder.
+	patternOrderSuffix = "/order"
+	// maxShortPatternBytes bounds the patterns in a marker that a storage node of v0.5.0 can list.
+	maxShortPatternBytes = 4 << 10
+)
+
+// patternOrder is the rest of the marker of a version's last change of patterns.
+type patternOrder struct {
+	Order  int64
+	Notice *video.MarkerNotice `cbor:",omitempty"`
+}
+
+// storedPatterns is the patterns of a version at one revision.
+type storedPatterns struct {
+	patterns []string
+	order    patternOrder
+	revision int64
+}
+
+func putPublicPatterns(reference video.Reference, patterns []string, order patternOrder) []clientv3.Op {
+	key := formatVersionKey(publicPrefix, reference)
+	return []clientv3.Op{clientv3.OpPut(key, encodeValue(patterns)), clientv3.OpPut(key+patternOrderSuffix, encodeValue(order))}
+}
+
+// putInitialPatterns returns the operations that store the patterns of a new version, if it has any.
+func putInitialPatterns(record *video.Record, patterns []string) []clientv3.Op {
+	if len(patterns) == 0 {
+		return nil
+	}
+	return putPublicPatterns(record.Reference(), patterns, patternOrder{Order: 1})
+}
+
+// ChecksumPatterns returns the value of video.PatternChange.Checksum.
+func ChecksumPatterns(patterns []string) uint64 {
+	return xxh3.HashString(strings.Join(patterns, "\x00"))
+}
+
+// newPatternMarkers adds a marker without the patterns if they are long, so that every node lists the change.
+func newPatternMarkers(reference video.Reference, patterns []string, order patternOrder) []video.Marker {
+	short := newMarker(reference)
+	short.PatternChange, short.Notice = &video.PatternChange{Order: order.Order, Checksum: ChecksumPatterns(patterns)}, order.Notice
+	full := short
+	full.PatternChange = &video.PatternChange{Order: order.Order, Checksum: short.PatternChange.Checksum, Patterns: patterns}
+	if len(strings.Join(patterns, "\x00")) > maxShortPatternBytes {
+		return []video.Marker{full, short}
+	}
+	return []video.Marker{full}
+}
+
+func (s *shard) readPatterns(ctx context.Context, reference video.Reference) (stored storedPatterns, err error) {
+	key := formatVersionKey(publicPrefix, reference)
+	results, err := s.readComplete(ctx, clientv3.OpGet(key), clientv3.OpGet(key+patternOrderSuffix))
+	if err != nil {
+		return stored, err
+	}
+	_, orderErr := decodeOptionalValue(results[1], &stored.order)
+	stored.revision, err = decodeOptionalValue(results[0], &stored.patterns)
+	return stored, errors.Join(err, orderErr)
 }
 
 // GetPublicPatterns returns the patterns of a version's video.PublicFiles.
-func (c *Catalog) GetPublicPatterns(ctx context.Context, reference video.Reference) (patterns []string, err error) {
-	_, err = c.getShard(reference.ID).readValue(ctx, formatVersionKey(publicPrefix, reference), &patterns)
-	return patterns, err
+func (c *Catalog) GetPublicPatterns(ctx context.Context, reference video.Reference) ([]string, error) {
+	stored, err := c.getShard(reference.ID).readPatterns(ctx, reference)
+	return stored.patterns, err
+}
+
+// replacePatterns updates stored, and returns the change that writes it if isRecordUnchanged.
+func (c *Catalog) replacePatterns(stored *storedPatterns, record *video.Record, patterns []string, isRecordUnchanged clientv3.Cmp) *change {
+	stored.order = patternOrder{Order: max(stored.order.Order+1, c.Now().UnixNano())}
+	if len(stored.patterns) > 0 { // Otherwise no cache can hold a file that is hidden now.
+		stored.order.Notice = c.newNotice(EventFilesChanged, record, stored.order.Order)
+	}
+	stored.patterns = patterns
+	return c.addPurgeNotice(&change{
+		conditions: []clientv3.Cmp{isRecordUnchanged, hasRevision(formatVersionKey(publicPrefix, record.Reference()), stored.revision)},
+		operations: putPublicPatterns(record.Reference(), patterns, stored.order),
+	}, record.ID, stored.order.Notice)
+}
+
+func (c *Catalog) writePatternMarkers(ctx context.Context, record *video.Record, stored *storedPatterns) error {
+	return c.writeMarkers(ctx, MarkerBatch{VideoID: record.ID, Markers: newPatternMarkers(record.Reference(), stored.patterns, stored.order), Homes: record.Homes[:]})
 }
 
 // SetPublicPatterns replaces the patterns of the current version.
 func (c *Catalog) SetPublicPatterns(ctx context.Context, id string, precondition video.Precondition, patterns []string) error {
 	shard := c.getShard(id)
 	var record *video.Record
+	var stored storedPatterns
 	err := shard.update(ctx, func(ctx context.Context) (*change, error) {
 		current, err := shard.readCurrent(ctx, id)
 		if err != nil {
 			return nil, err
 		}
-		if current.record == nil {
+		if record = current.record; record == nil {
 			return nil, fmt.Errorf("video %q: %w", id, ErrNotFound)
 		}
-		if err := precondition.Check(current.record); err != nil {
+		if err := precondition.Check(record); err != nil {
 			return nil, err
 		}
-		record = current.record
-		key := formatVersionKey(publicPrefix, current.record.Reference())
-		var stored []string
-		revision, err := shard.readValue(ctx, key, &stored)
-		if err != nil || slices.Equal(stored, patterns) {
+		if stored, err = shard.readPatterns(ctx, record.Reference()); err != nil || slices.Equal(stored.patterns, patterns) {
 			return nil, err
 		}
-		next := &change{
-			conditions: []clientv3.Cmp{hasRevision(currentPrefix+id, current.revision), hasRevision(key, revision)},
-			operations: []clientv3.Op{putPublicPatterns(current.record.Reference(), patterns)},
-		}
-		if len(stored) == 0 { // No cache can hold a file that is hidden now.
-			return next, nil
-		}
-		return c.addPurgeNotice(next, EventFilesChanged, record), nil
+		return c.replacePatterns(&stored, record, patterns, hasRevision(currentPrefix+id, current.revision)), nil
 	})
-	if err == nil {
-		c.writeMarker(ctx, record, video.Marker{VideoID: id, PatternChange: newPatternChange(patterns)})
+	if err != nil {
+		return err
 	}
-	return err
+	return c.writePatternMarkers(ctx, record, &stored)
 }
 
 // SwapPublicPatterns replaces the patterns of a current or retained version, if they equal expected.
 func (c *Catalog) SwapPublicPatterns(ctx context.Context, record *video.Record, expected, patterns []string) error {
-	key, isStored := formatVersionKey(publicPrefix, record.Reference()), false
-	err := c.updateVersionIfPresent(ctx, record.Reference(), func(ctx context.Context, version *storedVersion) (*change, error) {
-		var stored []string
-		revision, err := c.getShard(record.ID).readValue(ctx, key, &stored)
-		if isStored = slices.Equal(stored, patterns); err != nil || !slices.Equal(stored, expected) {
+	var stored storedPatterns
+	err := c.updateVersionIfPresent(ctx, record.Reference(), func(ctx context.Context, version *storedVersion) (_ *change, err error) {
+		if stored, err = c.getShard(record.ID).readPatterns(ctx, record.Reference()); err != nil || !slices.Equal(stored.patterns, expected) {
 			return nil, err
 		}
-		isStored = true
-		next := &change{conditions: []clientv3.Cmp{version.isUnchanged(), hasRevision(key, revision)}, operations: []clientv3.Op{putPublicPatterns(record.Reference(), patterns)}}
-		return c.addPurgeNotice(next, EventFilesChanged, record), nil
+		return c.replacePatterns(&stored, record, patterns, version.isUnchanged()), nil
 	})
-	if err == nil && isStored {
-		c.writeMarker(ctx, record, video.Marker{VideoID: record.ID, PatternChange: newPatternChange(patterns)})
+	if err != nil {
+		return err
 	}
-	return err
+	return c.writePatternMarkers(ctx, record, &stored)
 }

@@ -1,11 +1,13 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
 	"time"
 
+	"github.com/zeebo/xxh3"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/sovira/vodstore/internal/format/video"
@@ -27,6 +29,8 @@ type PurgeNotice struct {
 	Event        string
 	Reference    video.Reference // with the public version
 	AttemptCount int
+	// MarkerID is the ID of its video.MarkerNotice, or 0 in a notice of v0.5.0.
+	MarkerID uint64
 
 	key        string
 	shardIndex int
@@ -36,12 +40,38 @@ type PurgeNotice struct {
 // must be positive. Call it before any write.
 func (c *Catalog) EnablePurgeNotices(delay time.Duration) { c.purgeDelay = delay }
 
-func (c *Catalog) addPurgeNotice(next *change, event string, record *video.Record) *change {
-	if c.purgeDelay > 0 {
-		notice := PurgeNotice{Event: event, Reference: video.Reference{ID: record.ID, Version: record.GetPublicVersion()}}
-		next.operations = append(next.operations, notice.schedule(c.Now().Add(c.purgeDelay)))
+// NewMarkerNotice returns the notice of an event, which order distinguishes from others of its kind.
+func NewMarkerNotice(event string, record *video.Record, order int64) *video.MarkerNotice {
+	return &video.MarkerNotice{ID: xxh3.HashString(fmt.Sprint(event, record.Version, order)), Event: event, PublicVersion: record.GetPublicVersion()}
+}
+
+// newNotice returns nil unless notices are enabled.
+func (c *Catalog) newNotice(event string, record *video.Record, order int64) *video.MarkerNotice {
+	if c.purgeDelay == 0 {
+		return nil
+	}
+	return NewMarkerNotice(event, record, order)
+}
+
+func newPurgeNotice(id string, notice *video.MarkerNotice) *PurgeNotice {
+	return &PurgeNotice{Event: notice.Event, Reference: video.Reference{ID: id, Version: notice.PublicVersion}, MarkerID: notice.ID}
+}
+
+// addPurgeNotice extends next to store notice, unless that is nil.
+func (c *Catalog) addPurgeNotice(next *change, id string, notice *video.MarkerNotice) *change {
+	if notice != nil {
+		next.operations = append(next.operations, newPurgeNotice(id, notice).schedule(c.Now().Add(c.purgeDelay)))
 	}
 	return next
+}
+
+func (n *PurgeNotice) listMarkers(isDelivered bool) []video.Marker {
+	if n.MarkerID == 0 {
+		return nil
+	}
+	marker := newMarker(video.Reference{ID: n.Reference.ID})
+	marker.Notice = &video.MarkerNotice{ID: n.MarkerID, Event: n.Event, PublicVersion: n.Reference.Version, IsDelivered: isDelivered}
+	return []video.Marker{marker}
 }
 
 func formatPurgeNoticePrefix(dueAt time.Time) string {
@@ -79,5 +109,6 @@ func (c *Catalog) ClaimPurgeNotice(ctx context.Context, shardIndex int, now time
 
 // CompletePurgeNotice removes a claimed notice.
 func (c *Catalog) CompletePurgeNotice(ctx context.Context, notice *PurgeNotice) error {
-	return c.shards[notice.shardIndex].setValue(ctx, notice.key, "")
+	return cmp.Or(c.shards[notice.shardIndex].setValue(ctx, notice.key, ""),
+		c.writeMarkers(ctx, MarkerBatch{VideoID: notice.Reference.ID, Markers: notice.listMarkers(true)}))
 }

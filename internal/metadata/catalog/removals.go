@@ -20,8 +20,6 @@ const (
 	removalSlotCount = 64
 	// maxRemovalRounds bounds the reads of one ListRemovals.
 	maxRemovalRounds = 64
-	// deletionPrefix + <id> holds the time at which the ID was last deleted.
-	deletionPrefix = "deleted/"
 )
 
 // ErrRemovalsUnknown means that the removals since a revision can no longer be listed.
@@ -30,12 +28,11 @@ var ErrRemovalsUnknown = errors.New("the log of removed versions is incomplete")
 func getRemovalSlot(version video.Version) byte { return version[0] % removalSlotCount }
 
 // recordRemoval returns the operations that tell gateways about the removal of record.
-func recordRemoval(record *video.Record) []clientv3.Op {
+func recordRemoval(record *video.Record, now time.Time) []clientv3.Op {
 	slotKey := fmt.Sprintf("%s%02x", removalPrefix, getRemovalSlot(record.Version))
 	operations := []clientv3.Op{clientv3.OpPut(slotKey, encodeValue(record.Reference()))}
 	if record.ExpiresAt.IsZero() {
-		deletedAt := time.Unix(0, max(time.Now().UnixNano(), record.CreatedAt.UnixNano()))
-		operations = append(operations, clientv3.OpPut(deletionPrefix+record.ID, encodeValue(deletedAt)))
+		operations = append(operations, putDeletionOrder(record.ID, getDeletionOrder(record, now)))
 	}
 	return operations
 }
@@ -44,6 +41,9 @@ func recordRemoval(record *video.Record) []clientv3.Op {
 // revision for the next call. That revision is also valid with ErrRemovalsUnknown.
 func (c *Catalog) ListRemovals(ctx context.Context, shardIndex int, afterRevision int64) (removed []video.Reference, revision int64, err error) {
 	shard := c.shards[shardIndex]
+	if _, err := shard.readComplete(ctx); err != nil {
+		return nil, 0, err
+	}
 	response, err := shard.Get(ctx, removalPrefix, clientv3.WithPrefix(), clientv3.WithMinModRev(afterRevision+1))
 	if err != nil {
 		return nil, 0, err
@@ -72,21 +72,4 @@ func (c *Catalog) ListRemovals(ctx context.Context, shardIndex int, afterRevisio
 		entries = slices.Concat(results...)
 	}
 	return removed, revision, nil
-}
-
-// GetVideoSince is GetVideo for a caller who knows the video by a version that was created at
-// createdAt. It follows overwrites, but returns ErrNotFound if the ID has been deleted since.
-func (c *Catalog) GetVideoSince(ctx context.Context, id string, createdAt time.Time) (*video.Placement, error) {
-	placement, results, err := c.readCurrentVersion(ctx, id, clientv3.OpGet(deletionPrefix+id))
-	if err != nil || len(results[0]) == 0 || createdAt.Equal(placement.CreatedAt) {
-		return placement, err
-	}
-	var deletedAt time.Time
-	if err := decodeValue(results[0][0], &deletedAt); err != nil {
-		return nil, err
-	}
-	if !createdAt.After(deletedAt) {
-		return nil, fmt.Errorf("video %q: %w", id, ErrNotFound)
-	}
-	return placement, nil
 }

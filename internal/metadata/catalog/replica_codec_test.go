@@ -38,7 +38,7 @@ func TestRecordRetainsRunsAndReplicas(t *testing.T) {
 		decoded, err := decodeVersion(encodePlacement(placement), nil)
 		require.NoError(t, err)
 		require.Equal(t, placement, &decoded.Placement)
-		require.Zero(t, NewMarker(&placement.Record, false).Record[0]&replicaSectionFlag)
+		require.Zero(t, NewRecordMarker(&placement.Record).Record[0]&replicaSectionFlag)
 	}
 	require.EqualValues(t, recordFormat, encodePlacement(&video.Placement{Record: *newMovedRecord()}).Value[0], "v0.5.0 reads a record without replicas")
 }

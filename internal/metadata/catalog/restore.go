@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"fmt"
@@ -22,8 +23,6 @@ const (
 	// nodeIDMargin skips the IDs that may have been assigned in the lost part of the history.
 	nodeIDMargin   = 1000
 	writesPerShard = 4
-	// clockSkewAllowance extends the markers that a restore applies to before the time of its backup.
-	clockSkewAllowance = 24 * time.Hour
 )
 
 // RestoreBackup loads a backup into an empty catalog of any shard count and begins a new
@@ -55,7 +54,7 @@ func (c *Catalog) RestoreBackup(ctx context.Context, clusterID string, input io.
 	if err != nil {
 		return summary, err
 	}
-	if err := c.beginIncarnation(ctx, reader.Incarnation, reader.LastNodeID, reader.CreatedAt.Add(-clockSkewAllowance)); err != nil {
+	if err := c.beginIncarnation(ctx, reader.Incarnation, reader.LastNodeID); err != nil {
 		return summary, err
 	}
 	// Shard 0 is last, because its marker keeps nodes from registering.
@@ -87,7 +86,7 @@ func (c *Catalog) beginRestore(ctx context.Context, marker string) error {
 		})
 	}
 	for index := 0; index < len(c.shards) && err == nil; index++ {
-		err = c.shards[index].setValue(ctx, restoreKey, marker)
+		err = c.shards[index].setValue(ctx, restoreKey, marker, clientv3.OpPut(reconcileKey, encodeValue(uint64(0))))
 	}
 	return err
 }
@@ -107,19 +106,20 @@ func (c *Catalog) routeKey(key string, oldIndex int) int {
 }
 
 // BeginIncarnation must follow any event that may have lost commits, such as a forced recovery. It
-// deposes the controller, drops all intents without retiring their copies, and suspends deletion
-// until a controller has applied the nodes' markers and audited their inventories.
+// deposes the controller, drops all intents without retiring their copies, refuses clients until a
+// controller has applied the nodes' markers, and suspends deletion until it has audited their inventories.
 func (c *Catalog) BeginIncarnation(ctx context.Context) error {
-	return c.beginIncarnation(ctx, 0, 0, time.Time{})
+	return c.beginIncarnation(ctx, 0, 0)
 }
 
-func (c *Catalog) beginIncarnation(ctx context.Context, knownIncarnation uint64, knownNodeID video.NodeID, lostSince time.Time) error {
+func (c *Catalog) beginIncarnation(ctx context.Context, knownIncarnation uint64, knownNodeID video.NodeID) error {
 	incarnation, lastNodeID, err := c.readCounters(ctx)
-	if err != nil {
+	previous, stateErr := c.GetRebuildState(ctx)
+	if err := cmp.Or(err, stateErr); err != nil {
 		return err
 	}
 	lastNodeID = max(lastNodeID, knownNodeID) + nodeIDMargin
-	if err := c.shards[0].setValue(ctx, rebuildKey, encodeValue(RebuildState{Since: lostSince, LastNodeID: lastNodeID, IsIncomplete: true})); err != nil {
+	if err := c.shards[0].setValue(ctx, rebuildKey, encodeValue(RebuildState{LastNodeID: lastNodeID, IsIncomplete: true})); err != nil {
 		return err
 	}
 	// The clock also puts it after incarnations of which the catalog has lost every trace.
@@ -133,20 +133,24 @@ func (c *Catalog) beginIncarnation(ctx context.Context, knownIncarnation uint64,
 			}
 			// A controller may have copied the new incarnation here, so it proves nothing by itself.
 			var suspendedIn uint64
-			if _, err := shard.readValue(ctx, reconcileKey, &suspendedIn); err != nil || suspendedIn == fence.Incarnation {
+			suspensionRevision, err := shard.readValue(ctx, reconcileKey, &suspendedIn)
+			if err != nil || suspendedIn == fence.Incarnation {
 				return nil, err
 			}
 			if stored.Precedes(fence) {
 				stored = fence
 			}
-			return &change{conditions: []clientv3.Cmp{hasRevision(fenceKey, revision)}, operations: []clientv3.Op{
-					clientv3.OpPut(fenceKey, encodeValue(stored)),
-					clientv3.OpPut(reconcileKey, encodeValue(fence.Incarnation)),
-					clientv3.OpDelete(uploadPrefix, clientv3.WithPrefix()),
-					clientv3.OpDelete(copyIntentPrefix, clientv3.WithPrefix()),
-				}},
-
-				nil
+			next := &change{conditions: []clientv3.Cmp{hasRevision(fenceKey, revision)}, operations: []clientv3.Op{
+				clientv3.OpPut(fenceKey, encodeValue(stored)),
+				clientv3.OpPut(reconcileKey, encodeValue(fence.Incarnation)),
+				clientv3.OpDelete(uploadPrefix, clientv3.WithPrefix()),
+				clientv3.OpDelete(copyIntentPrefix, clientv3.WithPrefix()),
+			}}
+			// Uploads may have followed the takedowns of an earlier rebuild.
+			if suspensionRevision == 0 || suspendedIn != 0 && !previous.IsIncomplete {
+				next.operations = append(next.operations, clientv3.OpDelete(takedownPrefix, clientv3.WithPrefix()))
+			}
+			return next, nil
 		})
 	})
 	if err != nil {

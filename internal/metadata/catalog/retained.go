@@ -16,9 +16,8 @@ import (
 
 const (
 	// purgesPerWrite keeps a transaction within etcd's 128 operations.
-	purgesPerWrite       = 16
-	maxConcurrentPurges  = 8
-	maxConcurrentMarkers = 32
+	purgesPerWrite      = 16
+	maxConcurrentPurges = 8
 )
 
 // ErrVersionCurrent means that a version cannot be purged, because it is the current one.
@@ -27,7 +26,7 @@ var ErrVersionCurrent = errors.New("it is the current version")
 // ListVersions returns a video's current record, which may be nil, and its retained records, the
 // most recently replaced first.
 func (c *Catalog) ListVersions(ctx context.Context, id string) (current *video.Record, retained []video.Record, err error) {
-	results, err := c.getShard(id).read(ctx, clientv3.OpGet(currentPrefix+id), clientv3.OpGet(replacedPrefix+id+"/", clientv3.WithPrefix()))
+	results, err := c.getShard(id).readComplete(ctx, clientv3.OpGet(currentPrefix+id), clientv3.OpGet(replacedPrefix+id+"/", clientv3.WithPrefix()))
 	if err != nil {
 		return nil, nil, err
 	}
@@ -53,11 +52,11 @@ func (c *Catalog) RollBack(ctx context.Context, reference video.Reference, preco
 	var attemptedExpiry time.Time
 	var attempts []*change
 	err = shard.update(ctx, func(ctx context.Context) (*change, error) {
-		results, err := shard.read(ctx, getVersionKeys(reference)...)
+		results, err := shard.readComplete(ctx, append(getVersionKeys(reference), clientv3.OpGet(deletionPrefix+reference.ID))...)
 		if err != nil {
 			return nil, err
 		}
-		current, currentErr := decodeCurrent(results[0])
+		current, currentErr := decodeCurrent(results[0], results[len(results)-1])
 		target, targetErr := selectVersion(reference, results)
 		if err := cmp.Or(currentErr, targetErr); err != nil {
 			return nil, err
@@ -68,8 +67,8 @@ func (c *Catalog) RollBack(ctx context.Context, reference video.Reference, preco
 		if err := precondition.Check(current.record); err != nil {
 			return nil, err
 		}
-		if current.record == nil { // A delete has taken effect, and is purging the retained versions.
-			return nil, fmt.Errorf("video %q: %w", reference.ID, ErrNotFound)
+		if current.isDeleted(&target.Record) {
+			return nil, fmt.Errorf("version %s of video %q was deleted: %w", reference.Version, reference.ID, ErrNotFound)
 		}
 		if restored, replaced, attemptedExpiry = &target.Placement, nil, target.ExpiresAt; attemptedExpiry.IsZero() {
 			return nil, nil
@@ -79,12 +78,12 @@ func (c *Catalog) RollBack(ctx context.Context, reference video.Reference, preco
 		}
 		next := &change{conditions: []clientv3.Cmp{target.isUnchanged()}, operations: []clientv3.Op{clientv3.OpDelete(formatRecordKey(&target.Record))}}
 		restored.ExpiresAt, replaced = time.Time{}, current.record
-		current.replace(next, &restored.Record, c.Now().Add(retainReplacedFor))
+		current.replace(next, &restored.Record, c.Now(), retainReplacedFor)
 		attempts = append(attempts, next)
 		return next, nil
 	})
 	if err == nil {
-		c.writeMarker(ctx, &restored.Record, NewMarker(&restored.Record, false))
+		err = c.WriteRecordMarker(ctx, &restored.Record)
 	}
 	return restored, replaced, err
 }
@@ -112,15 +111,11 @@ func (c *Catalog) PurgeVersions(ctx context.Context, records ...video.Record) er
 		})
 	}
 	err := purges.Wait()
-	var markers errgroup.Group
-	markers.SetLimit(maxConcurrentMarkers)
+	var batch MarkerBatch
 	for _, purged := range slices.Concat(batches...) {
-		markers.Go(func() error {
-			c.writeMarker(ctx, purged, NewMarker(purged, true))
-			return nil
-		})
+		batch.VideoID, batch.Markers = purged.ID, append(batch.Markers, newRemovalMarker(purged.Reference(), 0, c.newNotice(EventVersionPurged, purged, 0)))
 	}
-	return errors.Join(err, markers.Wait())
+	return errors.Join(err, c.writeMarkers(ctx, batch))
 }
 
 // divideIntoPurgeBatches gives the records of a batch distinct removal slots, because a transaction
@@ -147,7 +142,7 @@ func (c *Catalog) purgeBatch(ctx context.Context, batch []*video.Record) (purged
 		reads = append(reads, getVersionKeys(listed.Reference())...)
 	}
 	err = shard.update(ctx, func(ctx context.Context) (*change, error) {
-		results, err := shard.read(ctx, reads...)
+		results, err := shard.readComplete(ctx, reads...)
 		if err != nil {
 			return nil, err
 		}
@@ -161,7 +156,7 @@ func (c *Catalog) purgeBatch(ctx context.Context, batch []*video.Record) (purged
 			case err != nil:
 				return nil, err
 			case stored.ExpiresAt.Equal(listed.ExpiresAt):
-				removal := c.addPurgeNotice(stored.retire(c.Now()), EventVersionPurged, &stored.Record)
+				removal := c.addPurgeNotice(stored.retire(c.Now()), stored.ID, c.newNotice(EventVersionPurged, &stored.Record, 0))
 				next.conditions, next.operations = append(next.conditions, removal.conditions...), append(next.operations, removal.operations...)
 				purged = append(purged, &stored.Record)
 			}
@@ -200,17 +195,22 @@ func (c *Catalog) DeleteVideo(ctx context.Context, id string) error {
 func (c *Catalog) DeleteVideoIf(ctx context.Context, id string, precondition video.Precondition) error {
 	for {
 		current, retained, err := c.ListVersions(ctx, id)
+		if errors.Is(err, ErrRebuilding) && precondition == (video.Precondition{}) {
+			if err = c.recordTakedown(ctx, id); err == nil {
+				return c.DeleteVideo(bypassRebuildGate(ctx), id)
+			}
+		}
 		if err != nil {
 			return err
 		}
 		err = precondition.Check(current)
 		if current == nil {
-			return cmp.Or(c.PurgeVersions(ctx, retained...), err, fmt.Errorf("video %q: %w", id, ErrNotFound))
+			return cmp.Or(c.PurgeVersions(ctx, retained...), c.RewriteMarkers(ctx, id), err, fmt.Errorf("video %q: %w", id, ErrNotFound))
 		} else if err != nil {
 			return err
 		}
-		if err := c.retireIfUnchanged(ctx, current); err == nil {
-			return c.PurgeVersions(context.WithoutCancel(ctx), retained...)
+		if err := c.retireIfUnchanged(ctx, current); err == nil || errors.Is(err, ErrTooFewMarkers) {
+			return cmp.Or(err, c.PurgeVersions(context.WithoutCancel(ctx), retained...))
 		} else if !errors.Is(err, errRoleChanged) {
 			return err
 		}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -31,6 +32,10 @@ type shard struct {
 	index   int
 	members *memberSet
 	now     func() time.Time // see Catalog.Now
+
+	getRebuildState func(context.Context) (RebuildState, error)
+	// rebuiltSuspension is the last suspension during which the catalog was found complete.
+	rebuiltSuspension atomic.Value
 }
 
 func newShard(index int, addresses []string, tlsConfig *tls.Config, options ...grpc.DialOption) (*shard, error) {
@@ -47,6 +52,8 @@ type change struct {
 	operations []clientv3.Op
 	// wasRejected is set by update when a condition has failed, so the change certainly had no effect.
 	wasRejected bool
+	// wasApplied is set by update when the change certainly had its effect.
+	wasApplied bool
 }
 
 // update applies the change that prepare derives from its own reads. After a failed condition or an
@@ -67,7 +74,7 @@ func (s *shard) update(ctx context.Context, prepare func(context.Context) (*chan
 			writeTimeout *= 2
 		}
 		cancelWrite()
-		if err == nil && response.Succeeded {
+		if next.wasApplied = err == nil && response.Succeeded; next.wasApplied {
 			return nil
 		}
 		next.wasRejected = err == nil

@@ -11,6 +11,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/model/cluster"
 )
 
 const (
@@ -57,8 +58,12 @@ type UploadIntent struct {
 func (c *Catalog) updateIntent(ctx context.Context, reference video.Reference, prepare func(context.Context, *UploadIntent) (*change, error)) error {
 	shard, key := c.getShard(reference.ID), formatVersionKey(uploadPrefix, reference)
 	err := shard.update(ctx, func(ctx context.Context) (*change, error) {
+		results, err := shard.readComplete(ctx, clientv3.OpGet(key))
+		if err != nil {
+			return nil, err
+		}
 		var intent UploadIntent
-		revision, err := shard.readValue(ctx, key, &intent)
+		revision, err := decodeOptionalValue(results[0], &intent)
 		if err != nil {
 			return nil, err
 		}
@@ -180,26 +185,28 @@ func (c *Catalog) CommitUploadWithOptions(ctx context.Context, record *video.Rec
 		if record.IsConverted() {
 			return next, c.getShard(record.ID).commitConversion(ctx, next, current, record, &options)
 		}
-		if current.replace(next, record, c.Now().Add(options.RetainReplacedFor)); current.record != nil {
+		current.orderCreation(record, c.formatLevel.Load() >= cluster.FirstCreationFormatLevel)
+		if current.replace(next, record, c.Now(), options.RetainReplacedFor); current.record != nil {
 			encodedReplaced = []byte(encodeRecord(current.record))
 			intent.Replaced = encodedReplaced
 			if options.KeepsPublicPatterns {
 				return next, c.getShard(record.ID).copyPublicPatterns(ctx, next, current.record, record, &options)
 			}
 		}
-		if len(options.PublicPatterns) > 0 {
-			next.operations = append(next.operations, putPublicPatterns(record.Reference(), options.PublicPatterns))
-		}
+		next.operations = append(next.operations, putInitialPatterns(record, options.PublicPatterns)...)
 		return next, nil
 	})
 	if err != nil {
 		return nil, err
 	}
-	marker := NewMarker(record, false)
+	// The files of a first version without public files are all that there is to know about it.
+	batch := MarkerBatch{VideoID: record.ID, Markers: []video.Marker{NewRecordMarker(record)}, Homes: record.Homes[:], OmitsWitnesses: encodedReplaced == nil}
 	if len(options.PublicPatterns) > 0 {
-		marker.PatternChange = newPatternChange(options.PublicPatterns)
+		batch.Markers, batch.OmitsWitnesses = append(batch.Markers, newPatternMarkers(record.Reference(), options.PublicPatterns, patternOrder{Order: 1})...), false
 	}
-	c.writeMarker(ctx, record, marker)
+	if err := c.writeMarkers(ctx, batch); err != nil {
+		return nil, err
+	}
 	if encodedReplaced == nil {
 		return nil, nil
 	}

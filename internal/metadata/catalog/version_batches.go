@@ -21,7 +21,7 @@ func (c *Catalog) GetVersions(ctx context.Context, shardIndex int, references []
 		for _, reference := range batch {
 			operations = append(operations, getVersionKeys(reference)...)
 		}
-		results, err := c.shards[shardIndex].read(ctx, operations...)
+		results, err := c.shards[shardIndex].readComplete(ctx, operations...)
 		if err != nil {
 			return nil, err
 		}

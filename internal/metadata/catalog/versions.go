@@ -55,13 +55,19 @@ func (v *storedVersion) isUnchanged() clientv3.Cmp {
 
 // retire returns the change that removes the version and retires all its copies.
 func (v *storedVersion) retire(now time.Time) *change {
-	return &change{conditions: []clientv3.Cmp{v.isUnchanged()}, operations: append(recordRemoval(&v.Record),
-		clientv3.OpDelete(formatRecordKey(&v.Record)),
-		clientv3.OpDelete(formatVersionKey(extrasPrefix, v.Reference())+"/", clientv3.WithPrefix()),
-		clientv3.OpDelete(formatVersionKey(publicPrefix, v.Reference())),
-		putRetirement(Retirement{Reference: v.Reference(), Copies: v.ListCopies(), NotBefore: now.Add(RetirementGrace)}),
-	)}
+	return &change{conditions: []clientv3.Cmp{v.isUnchanged()}, operations: append(recordRemoval(&v.Record, now), retirePlacement(&v.Placement, now)...)}
+}
 
+// retirePlacement returns the operations that remove the keys of a version and retire all its copies.
+func retirePlacement(placement *video.Placement, now time.Time) []clientv3.Op {
+	reference := placement.Reference()
+	return []clientv3.Op{
+		clientv3.OpDelete(formatRecordKey(&placement.Record)),
+		clientv3.OpDelete(formatVersionKey(extrasPrefix, reference)+"/", clientv3.WithPrefix()),
+		clientv3.OpDelete(formatVersionKey(publicPrefix, reference), clientv3.WithPrefix()),
+		putRetirement(Retirement{Reference: reference, Copies: placement.ListCopies(), NotBefore: now.Add(RetirementGrace)}),
+		putRemovedVersion(reference, now),
+	}
 }
 
 // decodeVersion decodes a record with those entries of extras that belong to its version.
@@ -110,7 +116,7 @@ func selectVersion(reference video.Reference, results [][]*mvccpb.KeyValue) (*st
 
 // readVersion returns the current or replaced version, or ErrNotFound.
 func (s *shard) readVersion(ctx context.Context, reference video.Reference) (*storedVersion, error) {
-	results, err := s.read(ctx, getVersionKeys(reference)...)
+	results, err := s.readComplete(ctx, getVersionKeys(reference)...)
 	if err != nil {
 		return nil, err
 	}

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,7 +21,7 @@ func (c *Catalog) GetVideo(ctx context.Context, id string) (*video.Placement, er
 // readCurrentVersion also returns the results of otherReads, from the same revision.
 func (c *Catalog) readCurrentVersion(ctx context.Context, id string, otherReads ...clientv3.Op) (*video.Placement, [][]*mvccpb.KeyValue, error) {
 	reads := []clientv3.Op{clientv3.OpGet(currentPrefix + id), clientv3.OpGet(extrasPrefix+id+"/", clientv3.WithPrefix())}
-	results, err := c.getShard(id).read(ctx, append(reads, otherReads...)...)
+	results, err := c.getShard(id).readComplete(ctx, append(reads, otherReads...)...)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -47,27 +48,32 @@ func (c *Catalog) GetVersion(ctx context.Context, reference video.Reference) (*v
 // or nil if another caller has removed it.
 func (c *Catalog) retireVersionIf(ctx context.Context, reference video.Reference, check func(*video.Record) error) error {
 	var retired *video.Record
+	var marker video.Marker
 	var attempts []*change
+	now := c.Now()
 	err := c.updateVersionIfPresent(ctx, reference, func(_ context.Context, stored *storedVersion) (*change, error) {
 		retired = &stored.Record
-		event := EventVersionPurged
+		event, deletionOrder := EventVersionPurged, uint64(0)
 		if retired.ExpiresAt.IsZero() {
-			event = EventVideoDeleted
+			event, deletionOrder = EventVideoDeleted, getDeletionOrder(retired, now)
 		}
-		next := c.addPurgeNotice(stored.retire(c.Now()), event, retired)
+		marker = newRemovalMarker(reference, deletionOrder, c.newNotice(event, retired, 0))
+		next := c.addPurgeNotice(stored.retire(now), reference.ID, marker.Notice)
 		attempts = append(attempts, next)
 		return next, check(retired)
 	})
 	if err != nil {
 		return err
 	}
-	if retired != nil {
-		c.writeMarker(ctx, retired, NewMarker(retired, true))
-	}
 	if !mayHaveSucceeded(attempts) {
-		return check(nil)
+		return cmp.Or(check(nil), c.RewriteMarkers(ctx, reference.ID))
 	}
-	return nil
+	if !attempts[len(attempts)-1].wasApplied {
+		// After an unknown outcome, another caller may have removed the version, with another order.
+		marker = newRemovalMarker(reference, 0, marker.Notice)
+		err = c.RewriteMarkers(ctx, reference.ID)
+	}
+	return cmp.Or(err, c.writeMarkers(ctx, MarkerBatch{VideoID: reference.ID, Markers: []video.Marker{marker}, Homes: retired.Homes[:]}))
 }
 
 // updateVersionIfPresent applies the change that prepare derives from a current or replaced version.

@@ -102,14 +102,3 @@ func TestOnlyOneOfConcurrentRollbacksReplaces(t *testing.T) {
 	rollbacks.Wait()
 	require.EqualValues(t, 1, replacementCount.Load())
 }
-
-func TestLateRecoveryDoesNotReviveADeletedVideo(t *testing.T) {
-	client, ctx := catalogtest.Start(t, 1), t.Context()
-	require.NoError(t, catalogtest.Commit(ctx, client, catalogtest.NewRecord("pilot", 1)))
-	lost, commitOrder := catalogtest.NewRecord("pilot", 1), uint64(time.Now().UnixNano())
-	require.NoError(t, client.DeleteVideo(ctx, "pilot"))
-	_, err := client.RecoverVersion(ctx, *lost, commitOrder, true)
-	require.NoError(t, err)
-	_, err = client.GetVideo(ctx, "pilot")
-	require.ErrorIs(t, err, catalog.ErrNotFound)
-}

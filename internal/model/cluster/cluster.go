@@ -31,10 +31,11 @@ const (
 
 // FormatLevel increases with each release that adds stored formats.
 const (
-	ConversionFormatLevel = 1 // converted records and compact manifests
-	ReplicaFormatLevel    = 2 // read replicas
-	TrackRoleFormatLevel  = 2 // manifest version 3 and the settings of titles
-	FormatLevel           = ReplicaFormatLevel
+	ConversionFormatLevel    = 1 // converted records and compact manifests
+	ReplicaFormatLevel       = 2 // read replicas
+	TrackRoleFormatLevel     = 2 // manifest version 3 and the settings of titles
+	FirstCreationFormatLevel = 2 // video.Record.FirstCreatedAt
+	FormatLevel              = ReplicaFormatLevel
 )
 
 // Node is the registration of a storage node, gateway or controller.
@@ -54,6 +55,15 @@ type Node struct {
 	MaintenanceEnd int64 `cbor:",omitempty"`
 	// Revision is the catalog revision of this value; the higher of two is the newer.
 	Revision int64
+}
+
+// GetLowestFormatLevel returns the level of the formats that all nodes read.
+func GetLowestFormatLevel(nodes []Node) uint8 {
+	level := uint8(FormatLevel)
+	for index := range nodes {
+		level = min(level, nodes[index].FormatLevel)
+	}
+	return level
 }
 
 // IsInMaintenance reports whether now precedes MaintenanceEnd.

@@ -4,12 +4,14 @@ import (
 	"time"
 
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/model/cluster"
 )
 
-// The storage procedures that make lost records recoverable. A node of v0.4.0 answers CodeUnimplemented.
+// The storage procedures that make lost records recoverable. A node of v0.5.0 answers WriteRoster with CodeUnimplemented.
 const (
 	WriteMarkers Procedure[WriteMarkersRequest, Empty]     = "/vodstore.v1.Storage/WriteMarkers"
 	ListMarkers  Procedure[ListMarkersRequest, MarkerList] = "/vodstore.v1.Storage/ListMarkers"
+	WriteRoster  Procedure[cluster.Roster, Empty]          = "/vodstore.v1.Storage/WriteRoster"
 	DescribeCopy Procedure[video.CopyKey, CopyDescription] = "/vodstore.v1.Storage/DescribeCopy"
 )
 
@@ -21,17 +23,23 @@ type WriteMarkersRequest struct {
 	Markers []video.Marker
 }
 
-// ListMarkersRequest selects the markers written at or after Since whose video ID hashes to
-// Partition. A PartitionCount of 0 asks for the count only.
+// ListMarkersRequest selects the markers whose video ID hashes to Partition, from Offset on. A
+// PartitionCount of 0 asks for the count and the roster only.
 type ListMarkersRequest struct {
-	Since                     time.Time
-	Partition, PartitionCount int
+	Partition, PartitionCount, Offset int
+	// Requests with one nonzero SnapshotID may be answered from one reading of the logs.
+	SnapshotID uint64
 }
 
 // MarkerList divides the selected markers by whether the node still stores their copy.
 type MarkerList struct {
 	Stored, Absent []video.Marker
 	TotalCount     int // in all partitions
+	// NextOffset is 0 at the end of the partition.
+	NextOffset int
+	// IsPartial means that the log of a disk could not be read.
+	IsPartial bool
+	Roster    cluster.Roster
 }
 
 // CopyDescription is the content of a copy's header. It is zero if the header is unreadable.

@@ -11,6 +11,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 
 	"github.com/fxamacker/cbor/v2"
@@ -23,10 +24,10 @@ import (
 )
 
 const (
-	fileName      = "markers.log"
-	formatVersion = 1
-	checksumBytes = 8
-	maxLineBytes  = 64 << 10
+	fileName        = "markers.log"
+	formatVersion   = 1
+	checksumBytes   = 8
+	readBufferBytes = 64 << 10
 )
 
 // Log is safe for concurrent use. It keeps no file open, so its disk can be replaced at any time.
@@ -43,20 +44,19 @@ func New(directory string) *Log {
 }
 
 // appendLine starts with the separator, so that a torn line does not damage the next one.
-func appendLine(lines []byte, marker *video.Marker) []byte {
-	encoded, _ := cbor.Marshal(marker) // Integers, strings and byte slices cannot fail.
+func appendLine(lines []byte, value any) []byte {
+	encoded, _ := cbor.Marshal(value) // Integers, strings and byte slices cannot fail.
 	payload := append([]byte{formatVersion}, encoded...)
 	return base64.StdEncoding.AppendEncode(append(lines, '\n'), binary.LittleEndian.AppendUint64(payload, xxh3.Hash(payload)))
 }
 
-func parseLine(line []byte) (marker video.Marker, isValid bool) {
+func parseLine(line []byte, value any) (isValid bool) {
 	decoded, err := base64.StdEncoding.AppendDecode(nil, line)
 	end := len(decoded) - checksumBytes
 	if err != nil || end < 1 || decoded[0] != formatVersion || binary.LittleEndian.Uint64(decoded[end:]) != xxh3.Hash(decoded[:end]) {
-		return marker, false
+		return false
 	}
-	err = cbor.Unmarshal(decoded[1:end], &marker)
-	return marker, err == nil
+	return cbor.Unmarshal(decoded[1:end], value) == nil
 }
 
 // Append writes markers, which survive the process at once and a power failure after Sync.
@@ -65,17 +65,15 @@ func (l *Log) Append(ctx context.Context, markers []video.Marker) error {
 	for index := range markers {
 		lines = appendLine(lines, &markers[index])
 	}
-	if err := l.writeLock.Acquire(ctx, 1); err != nil {
-		return err
-	}
-	defer l.writeLock.Release(1)
-	file, err := os.OpenFile(l.path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(lines)
-	l.isDirty.Store(true)
-	return errors.Join(err, file.Close())
+	return l.runLocked(ctx, func() error {
+		file, err := os.OpenFile(l.path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+		if err != nil {
+			return err
+		}
+		_, err = file.Write(lines)
+		l.isDirty.Store(true)
+		return errors.Join(err, file.Close())
+	})
 }
 
 // IsDirty reports whether markers were appended since the last Sync.
@@ -100,36 +98,83 @@ func (l *Log) Scan(visit func(*video.Marker)) error {
 		return err
 	}
 	defer file.Close()
-	for reader := bufio.NewReaderSize(file, maxLineBytes); ; {
-		line, err := reader.ReadSlice('\n')
-		if marker, isValid := parseLine(line); isValid {
-			visit(&marker)
+	return scanLines(file, visit)
+}
+
+func scanLines(input io.Reader, visit func(*video.Marker)) error {
+	for reader := bufio.NewReaderSize(input, readBufferBytes); ; {
+		line, err := reader.ReadBytes('\n')
+		if marker := new(video.Marker); parseLine(line, marker) {
+			visit(marker)
 		}
 		if errors.Is(err, io.EOF) {
 			return nil
-		} else if err != nil && !errors.Is(err, bufio.ErrBufferFull) {
+		} else if err != nil {
 			return err
 		}
 	}
 }
 
-// Compact atomically removes the markers for which isObsolete is true.
+// Compact atomically removes repeated markers, and those for which isObsolete is true. Appends wait
+// only while it copies the lines that were added meanwhile. Calls must not be concurrent.
 func (l *Log) Compact(ctx context.Context, isObsolete func(*video.Marker) bool) error {
+	source, err := os.Open(l.path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer source.Close()
+	var info fs.FileInfo
+	// No append is in progress under the lock, so the size is the end of a line.
+	if err := l.runLocked(ctx, func() (err error) { info, err = source.Stat(); return err }); err != nil {
+		return err
+	}
+	lines, err := selectLines(io.LimitReader(source, info.Size()), isObsolete)
+	if err != nil || int64(len(lines)) == info.Size() {
+		return err
+	}
+	target, err := renameio.NewPendingFile(l.path, renameio.WithTempDir(filepath.Dir(l.path)), renameio.WithPermissions(0o600))
+	if err != nil {
+		return err
+	}
+	defer func() { _ = target.Cleanup() }() // only a temporary file remains after a failure
+	_, err = target.Write(lines)
+	if err := errors.Join(err, target.Sync()); err != nil {
+		return err
+	}
+	return l.runLocked(ctx, func() error {
+		if _, err := io.Copy(target, source); err != nil {
+			return err
+		}
+		defer l.isDirty.Store(true) // The directory needs a sync.
+		return target.CloseAtomicallyReplace()
+	})
+}
+
+// selectLines returns the latest of each set of equal markers in input, unless it is obsolete.
+func selectLines(input io.Reader, isObsolete func(*video.Marker) bool) (lines []byte, err error) {
+	var distinct []*video.Marker
+	byContent := map[xxh3.Uint128]*video.Marker{}
+	err = scanLines(input, func(marker *video.Marker) {
+		content := *marker
+		content.WrittenAt = 0
+		if hash := xxh3.Hash128(appendLine(nil, &content)); byContent[hash] != nil {
+			byContent[hash].WrittenAt = max(byContent[hash].WrittenAt, marker.WrittenAt)
+		} else {
+			distinct, byContent[hash] = append(distinct, marker), marker
+		}
+	})
+	for _, marker := range slices.DeleteFunc(distinct, isObsolete) {
+		lines = appendLine(lines, marker)
+	}
+	return lines, err
+}
+
+func (l *Log) runLocked(ctx context.Context, task func() error) error {
 	if err := l.writeLock.Acquire(ctx, 1); err != nil {
 		return err
 	}
 	defer l.writeLock.Release(1)
-	var lines []byte
-	removedCount := 0
-	err := l.Scan(func(marker *video.Marker) {
-		if isObsolete(marker) {
-			removedCount++
-		} else {
-			lines = appendLine(lines, marker)
-		}
-	})
-	if err != nil || removedCount == 0 {
-		return err
-	}
-	return renameio.WriteFile(l.path, lines, 0o600, renameio.WithTempDir(filepath.Dir(l.path)))
+	return task()
 }

@@ -33,7 +33,7 @@ func TestCompactRemovesOnlyObsoleteMarkers(t *testing.T) {
 
 func FuzzMarkersAfterDamageAreRead(f *testing.F) {
 	f.Add(appendLine(nil, &testMarkers[0])[:30])
-	f.Add(bytes.Repeat([]byte{0}, 2*maxLineBytes))
+	f.Add(bytes.Repeat([]byte{0}, 2*readBufferBytes))
 	f.Fuzz(func(t *testing.T, damage []byte) {
 		log := New(t.TempDir())
 		require.NoError(t, os.WriteFile(log.path, damage, 0o600))

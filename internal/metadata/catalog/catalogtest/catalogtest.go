@@ -12,6 +12,7 @@ import (
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/metadata/catalog/etcdtest"
+	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/rpc/credentials"
 )
 
@@ -61,4 +62,12 @@ func Commit(ctx context.Context, client *catalog.Catalog, record *video.Record) 
 func CommitIntent(ctx context.Context, client *catalog.Catalog, record *video.Record, retainReplacedFor time.Duration) error {
 	_, err := client.CommitUploadWithOptions(ctx, record, catalog.CommitOptions{RetainReplacedFor: retainReplacedFor})
 	return err
+}
+
+// CompleteRebuild opens a restored catalog without applying markers. Deletion stays suspended.
+func CompleteRebuild(t testing.TB, client *catalog.Catalog) {
+	t.Helper()
+	leadership, err := client.Campaign(t.Context(), cluster.Node{Name: "controller"})
+	require.NoError(t, err)
+	require.NoError(t, leadership.CompleteRebuild(t.Context(), nil, 0))
 }

@@ -1,0 +1,163 @@
+package recovery
+
+import (
+	"time"
+
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/fragment/markers"
+	"github.com/sovira/vodstore/internal/metadata/catalog"
+)
+
+type copyPresence int
+
+const (
+	copyAbsent copyPresence = iota
+	copyPresent
+	copyUnreachable
+)
+
+// videoPlanner merges the state of a video in the catalog with its markers, which must include every
+// acknowledged write. Where they differ the higher order wins, so a plan never undoes a later write.
+type videoPlanner struct {
+	// retiredCopies has an entry for each version with a retirement or a tombstone.
+	retiredCopies map[video.Version][]video.Copy
+	checkPresence func(video.Version, video.Copy) copyPresence
+	retainUntil   time.Time
+}
+
+// mergedVersion is one version in the catalog, in markers, or in both.
+type mergedVersion struct {
+	*versionEvidence
+	version video.Version
+	stored  *catalog.VersionState // nil if it has no record
+	// order is the highest that is known, and currentOrder the highest at which it was current.
+	order, currentOrder uint64
+	isRemoved           bool
+	// isAmbiguous means that it has no record, and that its order precedes a deletion, which may be one of v0.5.0.
+	isAmbiguous bool
+}
+
+func (v *mergedVersion) getRecord() *video.Record {
+	if v.stored != nil {
+		return &v.stored.Record
+	}
+	return v.record
+}
+
+// mergeVersions also returns the version that was current last, or nil.
+func (p *videoPlanner) mergeVersions(state *catalog.VideoState, evidence *videoEvidence) (versions []*mergedVersion, newest *mergedVersion) {
+	storedVersions := map[video.Version]*catalog.VersionState{}
+	for _, stored := range state.Versions {
+		if storedVersions[stored.Version] = stored; evidence.versions[stored.Version] == nil {
+			versions = append(versions, &mergedVersion{versionEvidence: &versionEvidence{}, version: stored.Version, stored: stored})
+		}
+	}
+	for version, marked := range evidence.versions {
+		versions = append(versions, &mergedVersion{versionEvidence: marked, version: version, stored: storedVersions[version]})
+	}
+	isRemoved := map[video.Version]bool{}
+	for _, version := range state.RemovedVersions {
+		isRemoved[version] = true
+	}
+	for _, merged := range versions {
+		merged.order, merged.currentOrder = merged.commitOrder, merged.commitOrder
+		if record := merged.getRecord(); record != nil {
+			if merged.order = max(merged.order, record.GetCommitOrder()); record.ExpiresAt.IsZero() {
+				merged.currentOrder = merged.order
+			}
+		}
+		_, isRetired := p.retiredCopies[merged.version]
+		// A deletion that the catalog lacks follows every version that the catalog has.
+		precedesDeletion := merged.order <= evidence.provenDeletionOrder ||
+			merged.stored != nil && merged.order <= evidence.deletionOrder && evidence.deletionOrder > state.DeletionOrder
+		merged.isRemoved = merged.isDeleted || state.Takedown != nil || isRemoved[merged.version] || isRetired && merged.stored == nil || merged.order > 0 && precedesDeletion
+		merged.isAmbiguous = merged.stored == nil && merged.order <= max(evidence.deletionOrder, state.DeletionOrder)
+		if merged.currentOrder > 0 && (newest == nil || merged.currentOrder > newest.currentOrder) {
+			newest = merged
+		}
+	}
+	return versions, newest
+}
+
+func (p *videoPlanner) planVideo(state *catalog.VideoState, evidence *videoEvidence) catalog.VideoRecovery {
+	versions, newest := p.mergeVersions(state, evidence)
+	recovery := catalog.VideoRecovery{DeletionOrder: evidence.deletionOrder}
+	// Without a newest version the others keep their roles, and those without a record stay ambiguous.
+	hasNewest := newest != nil && !newest.isRemoved && p.planRecord(&recovery, newest, true)
+	if newest != nil && newest.isRemoved {
+		// A version that was removed without a successor was deleted.
+		recovery.DeletionOrder = max(recovery.DeletionOrder, newest.currentOrder)
+	}
+	for _, merged := range versions {
+		switch {
+		case merged.isRemoved:
+			p.planRemoval(&recovery, merged)
+			if record := merged.getRecord(); state.Takedown != nil && state.Takedown.NeedsNotices && merged == newest && record != nil {
+				if notice := catalog.NewMarkerNotice(catalog.EventVideoDeleted, record, 0); evidence.notices[notice.ID].ID == 0 {
+					recovery.Notices = append(recovery.Notices, *notice)
+				}
+			}
+		case merged == newest:
+		case hasNewest:
+			p.planRecord(&recovery, merged, false)
+		case merged.stored != nil:
+			p.planRecord(&recovery, merged, merged.stored.ExpiresAt.IsZero())
+		}
+	}
+	for _, notice := range evidence.notices {
+		if !notice.IsDelivered {
+			recovery.Notices = append(recovery.Notices, notice)
+		}
+	}
+	return recovery
+}
+
+func (p *videoPlanner) planRemoval(recovery *catalog.VideoRecovery, merged *mergedVersion) {
+	if merged.stored != nil {
+		// The audit deletes the copies that the record lacks, by the version's tombstone.
+		recovery.Removed = append(recovery.Removed, merged.stored)
+	} else if _, isRetired := p.retiredCopies[merged.version]; !isRetired && len(merged.copies) > 0 {
+		setEntry(&recovery.UnknownCopies, merged.version, merged.listCopies())
+	}
+}
+
+// planRecord adds the record and the patterns of a version that is not removed, if the catalog's
+// differ. It reports whether the version then has a record.
+func (p *videoPlanner) planRecord(recovery *catalog.VideoRecovery, merged *mergedVersion, isCurrent bool) bool {
+	stored := merged.stored
+	if merged.getRecord() == nil || merged.isAmbiguous {
+		return false
+	} else if stored == nil {
+		stored = &catalog.VersionState{Placement: video.Placement{Record: *merged.record}}
+	}
+	record := stored.Record
+	homes, possibleCount := p.recoverHomes(&stored.Placement, merged.versionEvidence, merged.stored != nil)
+	// So few files may be what is left of a version whose deletion is older than its markers' retention.
+	if merged.stored == nil && possibleCount <= markers.MaxUnreadNodes {
+		return false
+	}
+	hasNewRole := merged.stored == nil || record.PrecedesCommit(merged.order) || isCurrent != record.ExpiresAt.IsZero()
+	if hasNewRole {
+		if record.ExpiresAt = p.retainUntil; isCurrent {
+			record.ExpiresAt = time.Time{}
+		}
+	}
+	if hasNewRole || homes != record.Homes {
+		if record.Generation = max(record.Generation, merged.commitOrder); homes != record.Homes {
+			record.Homes = homes
+			for _, marked := range merged.copies {
+				record.Generation = max(record.Generation, marked.generation)
+			}
+			record.Generation++
+		}
+		recovery.Records = append(recovery.Records, &record)
+	}
+	if change := merged.patternChange; change != nil && change.Order > stored.PatternOrder {
+		// Patterns that a marker omits become empty, which hides the files, unless the catalog has them.
+		if change.Checksum == catalog.ChecksumPatterns(stored.Patterns) {
+			change = &video.PatternChange{Order: change.Order, Patterns: stored.Patterns}
+		}
+		setEntry(&recovery.Patterns, merged.version, change)
+	}
+	return true
+}

@@ -1,0 +1,194 @@
+package recovery
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/sovira/vodstore/internal/controller/health"
+	"github.com/sovira/vodstore/internal/controller/loop"
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/fragment/markers"
+	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/model/cluster"
+	"github.com/sovira/vodstore/internal/platform/wait"
+	"github.com/sovira/vodstore/internal/rpc/control"
+)
+
+const (
+	// renewalInterval keeps the markers of what the catalog still stores from expiring.
+	renewalInterval = catalog.DeletionRetention / 10
+	// maxBufferedBytes bounds the markers that wait to be sent, and so each request.
+	maxBufferedBytes = 32 << 20
+)
+
+// Publisher runs in the leading controller, and repairs what a rebuild needs on the storage nodes. It
+// gives each node the roster, and after a restart or a change of the ring, the markers that it witnesses.
+type Publisher struct {
+	Catalog *catalog.Catalog
+	Logger  *slog.Logger
+	Fleet   *health.Fleet
+
+	roster         cluster.Roster
+	rosterSessions map[video.NodeID]uint64 // in which each node received roster
+	published      map[video.NodeID]witnessState
+	renewedAt      time.Time
+	pacer          loop.Pacer
+	// witnesses has the nodes of the last ring whose markers were published.
+	witnesses atomic.Pointer[map[video.NodeID]uint64]
+}
+
+// witnessState changes whenever a node may lack markers that it should hold.
+type witnessState struct {
+	session, rangeStart uint64
+}
+
+// Run publishes until ctx ends.
+func (p *Publisher) Run(ctx context.Context) {
+	wait.Repeat(ctx, checkInterval, func() {
+		if !p.pacer.HasWaited(loop.UrgentFactor) {
+			return
+		}
+		if err := p.publish(ctx, p.Fleet.GetView()); !errors.Is(err, catalog.ErrRebuilding) {
+			loop.LogFailure(ctx, p.Logger, "publishing markers", err)
+		}
+	})
+}
+
+// IsWitness reports whether the node may hold markers that its successors on the ring have not received.
+func (p *Publisher) IsWitness(id video.NodeID) bool {
+	witnesses := p.witnesses.Load()
+	if witnesses == nil {
+		return true
+	}
+	_, isWitness := (*witnesses)[id]
+	return isWitness
+}
+
+func (p *Publisher) publish(ctx context.Context, view *health.View) error {
+	if p.published == nil || time.Since(p.renewedAt) > renewalInterval {
+		p.published, p.renewedAt = map[video.NodeID]witnessState{}, time.Now()
+	}
+	if err := p.updateRoster(ctx, view); err != nil {
+		return err
+	}
+	ring := markers.NewRing(listNodes(view))
+	rangeStarts, needsMarkers, needsRoster := ring.GetRangeStarts(), map[video.NodeID]witnessState{}, map[video.NodeID]uint64{}
+	for _, server := range view.Registered {
+		rangeStart, isWitness := rangeStarts[server.ID]
+		if expected := (witnessState{server.Session, rangeStart}); server.IsUp() && isWitness && p.published[server.ID] != expected {
+			needsMarkers[server.ID] = expected
+		}
+		if server.IsUp() && p.rosterSessions[server.ID] != server.Session {
+			needsRoster[server.ID] = server.Session
+		}
+	}
+	if len(needsMarkers)+len(needsRoster) > 0 {
+		if err := p.sendRosterAndMarkers(ctx, ring, needsRoster, needsMarkers); err != nil {
+			return err
+		}
+	}
+	if !view.IsMostlyDown() {
+		p.witnesses.Store(&rangeStarts)
+	}
+	return nil
+}
+
+// updateRoster lists the registered nodes, and those that the last rebuild neither read nor gave up.
+func (p *Publisher) updateRoster(ctx context.Context, view *health.View) error {
+	state, err := p.Catalog.GetRebuildState(ctx)
+	if err != nil {
+		return err
+	} else if state.IsIncomplete {
+		return catalog.ErrRebuilding
+	}
+	roster := cluster.Roster{Names: map[video.NodeID]string{}}
+	for id, name := range state.UnreadNodes {
+		if !slices.Contains(state.LostNodes, id) && !slices.ContainsFunc(view.Registered, func(server *health.Server) bool { return server.Name == name }) {
+			roster.Names[id] = name
+		}
+	}
+	for _, server := range view.Registered {
+		roster.Names[server.ID], roster.LastNodeID = server.Name, max(roster.LastNodeID, server.ID)
+	}
+	if p.rosterSessions == nil || !maps.Equal(roster.Names, p.roster.Names) {
+		p.roster, p.rosterSessions = roster, map[video.NodeID]uint64{}
+	}
+	return nil
+}
+
+// sendRosterAndMarkers leaves a node that fails for the next call. It tolerates as many as a rebuild does.
+func (p *Publisher) sendRosterAndMarkers(ctx context.Context, ring markers.Ring, needsRoster map[video.NodeID]uint64, needsMarkers map[video.NodeID]witnessState) error {
+	p.pacer.Start(loop.Progress{})
+	sender := &markerSender{fleet: p.Fleet, ring: ring, targets: needsMarkers}
+	defer func() { p.pacer.Finish(sender.keyCount, len(needsRoster)+len(needsMarkers)) }()
+	rosterFailures := forEachNode(needsRoster, func(id video.NodeID, _ uint64) error {
+		_, err := health.Call(ctx, p.Fleet, id, callTimeout, control.WriteRoster, &p.roster)
+		return err
+	})
+	for id, session := range needsRoster {
+		if err := rosterFailures[id]; err == nil || connect.CodeOf(err) == connect.CodeUnimplemented {
+			p.rosterSessions[id] = session
+		}
+	}
+	for shardIndex := 0; shardIndex < p.Catalog.ShardCount() && len(needsMarkers) > 0; shardIndex++ {
+		err := p.Catalog.ScanWitnessMarkers(ctx, shardIndex, sender.isSelected, func(id string, added []video.Marker) { sender.add(ctx, id, added) })
+		if err != nil {
+			return err
+		}
+	}
+	sender.flush(ctx)
+	if maps.Copy(p.published, sender.targets); len(sender.failures) > markers.MaxUnreadNodes {
+		return errors.Join(sender.failures...)
+	}
+	return nil
+}
+
+// markerSender sends markers to those of their witnesses that are in targets, from which it removes a node that fails.
+type markerSender struct {
+	fleet                   *health.Fleet
+	ring                    markers.Ring
+	targets                 map[video.NodeID]witnessState
+	buffered                map[video.NodeID][]video.Marker
+	bufferedBytes, keyCount int
+	failures                []error
+}
+
+func (s *markerSender) listTargets(videoID string) []video.NodeID {
+	return slices.DeleteFunc(s.ring.ListWitnesses(videoID), func(id video.NodeID) bool { return s.targets[id] == witnessState{} })
+}
+
+func (s *markerSender) isSelected(videoID string) bool {
+	s.keyCount++
+	return len(s.listTargets(videoID)) > 0
+}
+
+func (s *markerSender) add(ctx context.Context, videoID string, added []video.Marker) {
+	for _, marker := range added {
+		for _, id := range s.listTargets(videoID) {
+			setEntry(&s.buffered, id, append(s.buffered[id], marker))
+			s.bufferedBytes += marker.EstimateEncodedBytes()
+		}
+		if s.bufferedBytes >= maxBufferedBytes {
+			s.flush(ctx)
+		}
+	}
+}
+
+func (s *markerSender) flush(ctx context.Context) {
+	failures := forEachNode(s.buffered, func(id video.NodeID, buffered []video.Marker) error {
+		_, err := health.Call(ctx, s.fleet, id, callTimeout, control.WriteMarkers, &control.WriteMarkersRequest{Markers: buffered})
+		return err
+	})
+	for id, failure := range failures {
+		delete(s.targets, id)
+		s.failures = append(s.failures, failure)
+	}
+	s.buffered, s.bufferedBytes = nil, 0
+}

@@ -1,0 +1,112 @@
+package recovery
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/fragment/markers"
+	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/model/cluster"
+	"github.com/sovira/vodstore/internal/rpc/control"
+)
+
+// sampledMarkerCount is the number of each node's markers whose records are searched for further nodes.
+const sampledMarkerCount = 1000
+
+// nodeSurvey is what one session of a storage node knows about its markers and about the other nodes.
+type nodeSurvey struct {
+	session     uint64
+	snapshotID  uint64
+	markerCount int
+	isPartial   bool
+	roster      cluster.Roster
+	// isHome has the nodes in the records of a sample of its copies. v0.5.0 stored no roster.
+	isHome map[video.NodeID]bool
+}
+
+func surveyNode(ctx context.Context, nodes nodeSet, id video.NodeID) (*nodeSurvey, error) {
+	request := control.ListMarkersRequest{SnapshotID: rand.Uint64()}
+	summary, err := callNode(ctx, nodes, id, control.ListMarkers, &request)
+	if err != nil {
+		return nil, err
+	}
+	survey := &nodeSurvey{snapshotID: request.SnapshotID, markerCount: summary.TotalCount, isPartial: summary.IsPartial, roster: summary.Roster, isHome: map[video.NodeID]bool{}}
+	request.PartitionCount = 1 + summary.TotalCount/sampledMarkerCount
+	sample, err := callNode(ctx, nodes, id, control.ListMarkers, &request)
+	if err != nil {
+		return nil, err
+	}
+	for index := range sample.Stored {
+		if record, err := catalog.DecodeMarkerRecord(&sample.Stored[index]); err == nil {
+			for _, home := range record.Homes {
+				survey.isHome[home.Node] = true
+			}
+		}
+	}
+	return survey, nil
+}
+
+// coverage compares the nodes whose markers can be read with those that may hold markers.
+type coverage struct {
+	expected map[video.NodeID]string
+	unread   map[video.NodeID]string
+	// answeredCount counts the readable nodes from before the loss, and emptiedCount those whose disks are new.
+	answeredCount, emptiedCount int
+	lost                        []video.NodeID
+	// lastNodeID is the highest ID that a roster has listed, or 0 without any.
+	lastNodeID video.NodeID
+}
+
+// measureCoverage expects the nodes in any roster, and those in the registry or in records that are newer than all rosters.
+func measureCoverage(state *catalog.RebuildState, registered []cluster.Node, surveys map[video.NodeID]*nodeSurvey) *coverage {
+	roster, others := cluster.Roster{Names: map[video.NodeID]string{}}, map[video.NodeID]string{}
+	for _, survey := range surveys {
+		roster.Add(survey.roster)
+		for id := range survey.isHome {
+			others[id] = ""
+		}
+	}
+	for _, node := range registered {
+		others[node.ID] = node.Name
+	}
+	result := &coverage{expected: maps.Clone(roster.Names), unread: map[video.NodeID]string{}, lost: state.LostNodes, lastNodeID: roster.LastNodeID}
+	for id, name := range others {
+		if id > roster.LastNodeID || surveys[id] != nil {
+			result.expected[id] = cmp.Or(name, fmt.Sprint("node-", id))
+		}
+	}
+	for id, name := range result.expected {
+		survey := surveys[id]
+		if survey == nil || survey.isPartial {
+			result.unread[id] = name
+		} else if roster.Names[id] != "" && survey.roster.LastNodeID == 0 {
+			result.emptiedCount++
+		}
+		if survey != nil && id <= state.LastNodeID {
+			result.answeredCount++
+		}
+	}
+	return result
+}
+
+// isSufficient reports whether the readable nodes have a marker of every acknowledged write, or of
+// every one that can still be recovered.
+func (c *coverage) isSufficient() bool {
+	if c.answeredCount < video.DataFragments && len(c.lost) == 0 {
+		return false // These few may not know of the others.
+	}
+	for id := range c.unread {
+		if !slices.Contains(c.lost, id) {
+			return len(c.unread)+c.emptiedCount <= markers.MaxUnreadNodes
+		}
+	}
+	return true
+}
+
+// isExhaustive reports whether a roster proves that no further node exists.
+func (c *coverage) isExhaustive() bool { return len(c.unread) == 0 && c.lastNodeID > 0 }

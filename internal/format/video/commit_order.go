@@ -1,0 +1,29 @@
+package video
+
+import "time"
+
+// commitOrderStep exceeds twice the number of placement changes that one version goes through.
+const commitOrderStep = 1 << 20
+
+// GetCommitOrder returns a number that increases with each commit, rollback and deletion of one
+// video ID. It is a hybrid logical clock: at least the time in nanoseconds, and above its predecessor
+// whatever the time is. CreatedAt stands in for a record of v0.4.0, whose Generation started at 1.
+func (r *Record) GetCommitOrder() uint64 {
+	return max(r.Generation, uint64(max(0, r.CreatedAt.UnixNano())))
+}
+
+// OrderAfter raises Generation so that the record's commit order exceeds that of replaced, which may
+// be nil. It is idempotent.
+func (r *Record) OrderAfter(replaced *Record, now time.Time) {
+	if replaced != nil && r.GetCommitOrder() < replaced.GetCommitOrder()+commitOrderStep {
+		r.Generation = max(replaced.GetCommitOrder()+commitOrderStep, uint64(now.UnixNano()))
+	} else if r.Generation < r.GetCommitOrder() {
+		r.Generation = max(r.GetCommitOrder(), uint64(now.UnixNano()))
+	}
+}
+
+// PrecedesCommit reports whether order belongs to a later commit or rollback than the record's, and
+// not merely to a later placement.
+func (r *Record) PrecedesCommit(order uint64) bool {
+	return order >= r.GetCommitOrder()+commitOrderStep/2
+}

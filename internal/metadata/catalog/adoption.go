@@ -1,0 +1,99 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/sovira/vodstore/internal/format/video"
+)
+
+// RecoveredRetention is how long a version that a rebuild or an adoption leaves replaced can be rolled back to.
+const RecoveredRetention = 7 * 24 * time.Hour
+
+// SelectUnknownVersions returns those of references that have no upload intent, record, retirement
+// or tombstone. A version passes through these in the order of the reads, so none is missed.
+func (c *Catalog) SelectUnknownVersions(ctx context.Context, references []video.Reference) (map[video.Version]bool, error) {
+	isUnknown, byShard := map[video.Version]bool{}, map[int][]video.Reference{}
+	for _, reference := range references {
+		shardIndex := c.GetShardIndex(reference.ID)
+		isUnknown[reference.Version], byShard[shardIndex] = true, append(byShard[shardIndex], reference)
+	}
+	markKnown := func(version video.Version) error {
+		delete(isUnknown, version)
+		return nil
+	}
+	// After a change of the shard count, a tombstone may be in any shard.
+	for shardIndex := range c.shards {
+		uploadsErr := c.ScanUploads(ctx, shardIndex, func(reference video.Reference, _ UploadIntent) error { return markKnown(reference.Version) })
+		placements, recordsErr := c.GetVersions(ctx, shardIndex, byShard[shardIndex])
+		for _, placement := range placements {
+			if placement != nil {
+				delete(isUnknown, placement.Version)
+			}
+		}
+		err := errors.Join(uploadsErr, recordsErr,
+			c.ScanRetirements(ctx, shardIndex, func(retirement StoredRetirement) error { return markKnown(retirement.Reference.Version) }),
+			c.ScanTombstones(ctx, shardIndex, func(version video.Version, _ time.Time) error { return markKnown(version) }))
+		if err != nil {
+			return nil, err
+		}
+	}
+	return isUnknown, nil
+}
+
+// AdoptVersion records a version that SelectUnknownVersions has reported, and writes its marker. It
+// becomes current if it was created after the current version, and is otherwise retained.
+func (c *Catalog) AdoptVersion(ctx context.Context, adopted video.Record) error {
+	shard, record := c.getShard(adopted.ID), adopted
+	err := shard.update(ctx, func(ctx context.Context) (*change, error) {
+		current, err := shard.readCurrent(ctx, adopted.ID)
+		if err != nil {
+			return nil, err
+		}
+		if stored, err := shard.readVersion(ctx, adopted.Reference()); err == nil {
+			record = stored.Record
+			return nil, nil
+		} else if !errors.Is(err, ErrNotFound) {
+			return nil, err
+		}
+		record = adopted
+		next := &change{conditions: []clientv3.Cmp{hasRevision(formatVersionKey(replacedPrefix, record.Reference()), 0), hasRevision(currentPrefix+record.ID, current.revision)}}
+		retainUntil := c.Now().Add(RecoveredRetention)
+		if current.record != nil && record.GetCommitOrder() <= current.record.GetCommitOrder() {
+			record.ExpiresAt = retainUntil
+			next.operations = append(next.operations, putRecord(&record))
+			return next, nil
+		}
+		current.orderCreation(&record, false)
+		record.OrderAfter(current.record, record.CreatedAt)
+		current.swap(next, &record, retainUntil)
+		return next, nil
+	})
+	if err != nil {
+		return err
+	}
+	return c.WriteRecordMarker(ctx, &record)
+}
+
+// RetireUnknownVersion retires the copies of a version that SelectUnknownVersions has reported.
+func (c *Catalog) RetireUnknownVersion(ctx context.Context, reference video.Reference, copies []video.Copy) error {
+	shard := c.getShard(reference.ID)
+	retirement := putRetirement(Retirement{Reference: reference, Copies: copies, NotBefore: c.Now()})
+	return shard.update(ctx, func(ctx context.Context) (*change, error) {
+		current, err := shard.readCurrent(ctx, reference.ID)
+		if err != nil {
+			return nil, err
+		}
+		if _, err := shard.readVersion(ctx, reference); err == nil {
+			return nil, fmt.Errorf("version %s of video %q has a record, expected none", reference.Version, reference.ID)
+		} else if !errors.Is(err, ErrNotFound) {
+			return nil, err
+		}
+		conditions := []clientv3.Cmp{hasRevision(currentPrefix+reference.ID, current.revision), hasRevision(formatVersionKey(replacedPrefix, reference), 0)}
+		return &change{conditions: conditions, operations: []clientv3.Op{retirement}}, nil
+	})
+}

@@ -1,0 +1,79 @@
+package catalog
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/model/cluster"
+)
+
+const (
+	// deletionPrefix + <id> holds the commit order of the ID's last deletion, as a time, and
+	// deletionPrefix + <id>/<version> the time at which that version was removed.
+	deletionPrefix = "deleted/"
+	// DeletionRetention is how long the catalog and the storage nodes remember a deletion.
+	DeletionRetention = 90 * 24 * time.Hour
+)
+
+// getDeletionOrder returns the commit order of a deletion of current, which no version's CreatedAt exceeds.
+func getDeletionOrder(current *video.Record, now time.Time) uint64 {
+	return max(current.GetCommitOrder(), encodeTime(now))
+}
+
+func putDeletionOrder(id string, order uint64) clientv3.Op {
+	return clientv3.OpPut(deletionPrefix+id, encodeValue(decodeTime(order)))
+}
+
+func putRemovedVersion(reference video.Reference, now time.Time) clientv3.Op {
+	return clientv3.OpPut(formatVersionKey(deletionPrefix, reference), encodeValue(now))
+}
+
+// GetVideoSince is GetVideo for a caller who knows the video by a version that was created at
+// createdAt. It follows overwrites, but returns ErrNotFound if the ID has been deleted since.
+func (c *Catalog) GetVideoSince(ctx context.Context, id string, createdAt time.Time) (*video.Placement, error) {
+	placement, results, err := c.readCurrentVersion(ctx, id, clientv3.OpGet(deletionPrefix+id))
+	if err != nil || createdAt.Equal(placement.CreatedAt) {
+		return placement, err
+	}
+	var deletedAt time.Time
+	if _, err := decodeOptionalValue(results[0], &deletedAt); err != nil {
+		return nil, err
+	}
+	if !createdAt.After(deletedAt) || createdAt.Before(placement.FirstCreatedAt) {
+		return nil, fmt.Errorf("video %q: %w", id, ErrNotFound)
+	}
+	return placement, nil
+}
+
+// ExpireDeletions forgets the shard's deletions that are older than DeletionRetention, and returns the
+// number of keys that it scanned. Record.FirstCreatedAt keeps the paths of these videos revoked.
+func (l *Leadership) ExpireDeletions(ctx context.Context, shardIndex int, now time.Time) (keyCount int, err error) {
+	nodes, err := l.ListNodes(ctx)
+	if err != nil || cluster.GetLowestFormatLevel(nodes) < cluster.FirstCreationFormatLevel {
+		return 0, err
+	}
+	shard := l.shards[shardIndex]
+	err = scanValues(ctx, shard, deletionPrefix, func(entry *mvccpb.KeyValue, deletedAt time.Time) error {
+		if keyCount++; now.Sub(deletedAt) <= DeletionRetention {
+			return nil
+		}
+		key, id, isOfVersion := string(entry.Key), parseVideoID(entry.Key), bytes.Count(entry.Key, []byte("/")) > 1
+		attempt := &change{}
+		return l.updateFenced(ctx, shard, func(ctx context.Context) (*change, error) {
+			current, err := shard.readCurrent(ctx, id)
+			if isNeeded := !isOfVersion && current.record != nil && !current.record.FirstCreatedAt.After(deletedAt); err != nil || isNeeded || attempt.wasRejected {
+				return nil, err
+			}
+			conditions := []clientv3.Cmp{hasRevision(key, entry.ModRevision), hasRevision(currentPrefix+id, current.revision)}
+			attempt = &change{conditions: conditions, operations: []clientv3.Op{clientv3.OpDelete(key)}}
+			return attempt, nil
+		})
+	})
+	return keyCount, err
+}

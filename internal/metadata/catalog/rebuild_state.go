@@ -1,0 +1,132 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/sovira/vodstore/internal/format/video"
+)
+
+// rebuildKey, in shard 0, holds the RebuildState. It exists once the catalog may have lost commits.
+const rebuildKey = "c/rebuild"
+
+var errNoRebuild = errors.New("no rebuild of the catalog is in progress")
+
+// RebuildState is the progress of applying the storage nodes' markers to a catalog that has lost commits.
+type RebuildState struct {
+	// IsIncomplete means that the catalog refuses clients with ErrRebuilding.
+	IsIncomplete bool
+	// LastNodeID bounds the IDs of the nodes that existed before the loss.
+	LastNodeID video.NodeID
+	// UnreadNodes names the nodes whose markers could not be read in full.
+	UnreadNodes map[video.NodeID]string
+	// LostNodes are those for which the operator has ended the wait.
+	LostNodes []video.NodeID
+	// IsRunning means that enough nodes are readable to apply markers.
+	IsRunning bool
+	// The markers of the first AppliedPartitionCount of PartitionCount partitions have been applied.
+	PartitionCount, AppliedPartitionCount int
+	// AppliedNodes, which is sorted, keeps a controller of v0.5.0 from repeating a complete rebuild.
+	AppliedNodes []video.NodeID
+}
+
+// ListAwaitedNodes returns the sorted names of the unread nodes that have not been declared lost.
+func (s *RebuildState) ListAwaitedNodes() (names []string) {
+	for id, name := range s.UnreadNodes {
+		if !slices.Contains(s.LostNodes, id) {
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names)
+	return names
+}
+
+// GetRebuildState returns the zero value if the catalog has never lost commits.
+func (c *Catalog) GetRebuildState(ctx context.Context) (state RebuildState, err error) {
+	_, err = c.shards[0].readValue(ctx, rebuildKey, &state)
+	return state, err
+}
+
+// prepareRebuildEdit returns the argument of shard.update that applies edit to a rebuild in progress.
+func (c *Catalog) prepareRebuildEdit(edit func(*RebuildState) error) func(context.Context) (*change, error) {
+	return func(ctx context.Context) (*change, error) {
+		var state RebuildState
+		revision, err := c.shards[0].readValue(ctx, rebuildKey, &state)
+		if err != nil || !state.IsIncomplete {
+			return nil, err
+		}
+		err = edit(&state)
+		return &change{conditions: []clientv3.Cmp{hasRevision(rebuildKey, revision)}, operations: []clientv3.Op{clientv3.OpPut(rebuildKey, encodeValue(state))}}, err
+	}
+}
+
+// UpdateRebuildState applies the idempotent edit, unless the rebuild is complete.
+func (l *Leadership) UpdateRebuildState(ctx context.Context, edit func(*RebuildState)) error {
+	return l.updateFenced(ctx, l.shards[0], l.prepareRebuildEdit(func(state *RebuildState) error {
+		edit(state)
+		return nil
+	}))
+}
+
+// DeclareNodesLost ends the rebuild's wait for the named nodes. Writes whose markers only they hold are lost.
+func (c *Catalog) DeclareNodesLost(ctx context.Context, names []string) error {
+	result := errNoRebuild
+	err := c.shards[0].update(ctx, c.prepareRebuildEdit(func(state *RebuildState) error {
+		result = nil
+		unread := slices.Collect(maps.Values(state.UnreadNodes))
+		if index := slices.IndexFunc(names, func(name string) bool { return !slices.Contains(unread, name) }); index >= 0 {
+			return fmt.Errorf("the rebuild does not wait for node %q, but for [%s]", names[index], strings.Join(state.ListAwaitedNodes(), " "))
+		}
+		for id, name := range state.UnreadNodes {
+			if slices.Contains(names, name) && !slices.Contains(state.LostNodes, id) {
+				state.LostNodes = append(state.LostNodes, id)
+			}
+		}
+		return nil
+	}))
+	if err != nil {
+		return err
+	}
+	return result
+}
+
+// CompleteRebuild opens the catalog to clients. nodeIDs are all storage nodes that the rebuild knows
+// of. No ID up to theirs or lastID is assigned again.
+func (l *Leadership) CompleteRebuild(ctx context.Context, nodeIDs []video.NodeID, lastID video.NodeID) error {
+	// The new revision rejects every delayed transaction of a VideoWriter.
+	for shardIndex := range l.shards {
+		if _, err := l.renewSuspension(ctx, shardIndex); err != nil {
+			return err
+		}
+	}
+	lastID = slices.Max(append(slices.Clip(nodeIDs), lastID))
+	if err := l.reserveNodeIDs(ctx, lastID); err != nil {
+		return err
+	}
+	return l.UpdateRebuildState(ctx, func(state *RebuildState) {
+		state.IsIncomplete, state.LastNodeID, state.AppliedNodes = false, max(state.LastNodeID, lastID), slices.Sorted(slices.Values(nodeIDs))
+	})
+}
+
+// renewSuspension writes reconcileKey and returns its revision. It refuses a shard whose incarnation has not begun.
+func (l *Leadership) renewSuspension(ctx context.Context, shardIndex int) (revision int64, err error) {
+	shard := l.shards[shardIndex]
+	err = l.updateFenced(ctx, shard, func(ctx context.Context) (*change, error) {
+		incarnation := max(1, l.Fence.Incarnation)
+		revision, err := shard.readValue(ctx, reconcileKey, &incarnation)
+		if err == nil && incarnation == 0 {
+			err = fmt.Errorf("shard %d waits for an interrupted command: repeat vodstore catalog restore or recover", shardIndex)
+		}
+		return &change{conditions: []clientv3.Cmp{hasRevision(reconcileKey, revision)}, operations: []clientv3.Op{clientv3.OpPut(reconcileKey, encodeValue(incarnation))}}, err
+	})
+	if err == nil {
+		_, revision, err = shard.readRawValue(ctx, reconcileKey)
+	}
+	return revision, err
+}

@@ -1,0 +1,49 @@
+package catalog
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+)
+
+// takedownPrefix + <id> exists if a client deleted the ID during the present rebuild. Nothing is
+// committed meanwhile, so the deletion follows every version that the rebuild can find.
+const takedownPrefix = "takedown/"
+
+// recordTakedown makes the rebuild delete the versions of id. The caller deletes those that the catalog has.
+func (c *Catalog) recordTakedown(ctx context.Context, id string) error {
+	shard := c.getShard(id)
+	return shard.update(ctx, func(ctx context.Context) (*change, error) {
+		var deletedAt time.Time
+		deletionRevision, deletionErr := shard.readValue(ctx, deletionPrefix+id, &deletedAt)
+		_, suspensionRevision, err := shard.readRawValue(ctx, reconcileKey)
+		if err := cmp.Or(deletionErr, err); err != nil || suspensionRevision == 0 {
+			return nil, err
+		}
+		return &change{
+			conditions: []clientv3.Cmp{hasRevision(reconcileKey, suspensionRevision), hasRevision(deletionPrefix+id, deletionRevision)},
+			operations: []clientv3.Op{
+				clientv3.OpPut(takedownPrefix+id, encodeValue(Takedown{NeedsNotices: c.purgeDelay > 0})),
+				putDeletionOrder(id, max(encodeTime(deletedAt), encodeTime(c.Now()))),
+			},
+		}, nil
+	})
+}
+
+// Takedown is a client's delete during a rebuild.
+type Takedown struct {
+	// NeedsNotices means that the gateway has a purge hook.
+	NeedsNotices bool
+}
+
+// ListTakedowns returns the IDs of a shard that clients have deleted during the present rebuild.
+func (c *Catalog) ListTakedowns(ctx context.Context, shardIndex int) (map[string]bool, error) {
+	isDeleted := map[string]bool{}
+	return isDeleted, c.shards[shardIndex].scan(ctx, takedownPrefix, func(entry *mvccpb.KeyValue) error {
+		isDeleted[parseVideoID(entry.Key)] = true
+		return nil
+	})
+}

@@ -1,0 +1,155 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/sovira/vodstore/internal/format/video"
+)
+
+// maxRecoveryAttempts bounds the conflicts of one batch with clients' deletes.
+const maxRecoveryAttempts = 10
+
+var errRecoveryConflict = errors.New("a video or the state of the rebuild has changed concurrently")
+
+// VideoRecovery is what a VideoState lacks.
+type VideoRecovery struct {
+	// Removed are versions of the state, and UnknownCopies the files of deleted versions without a record.
+	Removed       []*VersionState
+	UnknownCopies map[video.Version][]video.Copy
+	// Records are new or changed, and become current unless they have an ExpiresAt.
+	Records       []*video.Record
+	Patterns      map[video.Version]*video.PatternChange
+	Notices       []video.MarkerNotice
+	DeletionOrder uint64
+}
+
+// VideoWriter writes the results of a rebuild to one shard. It is safe for concurrent use.
+type VideoWriter struct {
+	leadership         *Leadership
+	shard              *shard
+	suspensionRevision int64
+	// hasOtherKeys has the IDs that had more than a current record when the writer was created.
+	hasOtherKeys map[string]bool
+}
+
+// NewVideoWriter requires a rebuild in progress. It invalidates the shard's earlier writers.
+func (l *Leadership) NewVideoWriter(ctx context.Context, shardIndex int) (*VideoWriter, error) {
+	revision, err := l.renewSuspension(ctx, shardIndex)
+	if err != nil {
+		return nil, err
+	}
+	shard := l.shards[shardIndex]
+	hasOtherKeys, err := shard.findVideoIDs(ctx, replacedPrefix, extrasPrefix, publicPrefix, deletionPrefix)
+	return &VideoWriter{l, shard, revision, hasOtherKeys}, err
+}
+
+// RecoverVideos applies what plan derives from the state of each of ids. The only concurrent write is
+// a client's delete, which starts by writing the ID's deletion key, so that key guards each video.
+func (w *VideoWriter) RecoverVideos(ctx context.Context, ids []string, plan func(*VideoState) VideoRecovery) (err error) {
+	ctx = bypassRebuildGate(ctx)
+	err = errRecoveryConflict
+	for attempt := 0; attempt < maxRecoveryAttempts && errors.Is(err, errRecoveryConflict); attempt++ {
+		// Most videos need one read instead of seven. If one has been deleted since, its guard fails.
+		var plainIDs, otherIDs []string
+		for _, id := range ids {
+			if attempt > 0 || w.hasOtherKeys[id] {
+				otherIDs = append(otherIDs, id)
+			} else {
+				plainIDs = append(plainIDs, id)
+			}
+		}
+		plainStates, plainErr := w.shard.readCurrentStates(ctx, plainIDs)
+		otherStates, otherErr := w.shard.readVideoStates(ctx, otherIDs)
+		if err = errors.Join(plainErr, otherErr); err == nil {
+			err = w.applyPlans(ctx, append(plainStates, otherStates...), plan)
+		}
+	}
+	return err
+}
+
+func (w *VideoWriter) applyPlans(ctx context.Context, states []*VideoState, plan func(*VideoState) VideoRecovery) error {
+	var batch change
+	batchBytes := 0
+	for _, state := range states {
+		for _, step := range w.listSteps(state, plan(state)) {
+			stepBytes := 0
+			for index := range step {
+				stepBytes += len(step[index].ValueBytes())
+			}
+			if len(batch.operations)+len(step) > entriesPerBatch || batchBytes+stepBytes > bytesPerBatch {
+				if err := w.commitBatch(ctx, batch); err != nil {
+					return err
+				}
+				batch, batchBytes = change{}, 0
+			}
+			batch.conditions = append(batch.conditions, hasRevision(deletionPrefix+state.ID, state.deletionRevision))
+			batch.operations, batchBytes = append(batch.operations, step...), batchBytes+stepBytes
+		}
+	}
+	return w.commitBatch(ctx, batch)
+}
+
+func (w *VideoWriter) commitBatch(ctx context.Context, batch change) error {
+	if len(batch.operations) == 0 {
+		return nil
+	}
+	attempt := &change{}
+	return w.leadership.updateFenced(ctx, w.shard, func(context.Context) (*change, error) {
+		if attempt.wasRejected {
+			return nil, errRecoveryConflict
+		}
+		attempt = &change{conditions: append(slices.Clip(batch.conditions), hasRevision(reconcileKey, w.suspensionRevision)), operations: batch.operations}
+		return attempt, nil
+	})
+}
+
+// listSteps divides recovery into atomic steps. After any prefix of them, a new plan yields the rest.
+func (w *VideoWriter) listSteps(state *VideoState, recovery VideoRecovery) (steps [][]clientv3.Op) {
+	now, current := w.leadership.Now(), state.GetCurrent()
+	// One step has all operations on the old and the new current version.
+	var swap []clientv3.Op
+	for _, removed := range recovery.Removed {
+		if operations := retirePlacement(&removed.Placement, now); removed == current {
+			swap = operations
+		} else {
+			steps = append(steps, operations)
+		}
+	}
+	for _, record := range recovery.Records {
+		switch {
+		case record.ExpiresAt.IsZero():
+			swap = slices.DeleteFunc(swap, func(operation clientv3.Op) bool { return string(operation.KeyBytes()) == currentPrefix+state.ID })
+			if swap = append(swap, putRecord(record)); len(state.Versions) > 0 {
+				swap = append(swap, clientv3.OpDelete(formatVersionKey(replacedPrefix, record.Reference())))
+			}
+		case current != nil && record.Version == current.Version:
+			swap = append(swap, putRecord(record))
+		default:
+			steps = append(steps, []clientv3.Op{putRecord(record)})
+		}
+	}
+	if len(swap) > 0 {
+		steps = append(steps, swap)
+	}
+	for version, copies := range recovery.UnknownCopies {
+		reference := video.Reference{ID: state.ID, Version: version}
+		steps = append(steps, []clientv3.Op{putRetirement(Retirement{Reference: reference, Copies: copies, NotBefore: now}), putRemovedVersion(reference, now)})
+	}
+	for version, patterns := range recovery.Patterns {
+		steps = append(steps, putPublicPatterns(video.Reference{ID: state.ID, Version: version}, patterns.Patterns, patternOrder{Order: patterns.Order}))
+	}
+	for _, pending := range recovery.Notices {
+		// The key is due at once, and the same in every attempt.
+		key := fmt.Sprintf("%s%016x/%016x", purgeNoticePrefix, 0, pending.ID)
+		steps = append(steps, []clientv3.Op{clientv3.OpPut(key, encodeValue(newPurgeNotice(state.ID, &pending)))})
+	}
+	if recovery.DeletionOrder > state.DeletionOrder {
+		steps = append(steps, []clientv3.Op{putDeletionOrder(state.ID, recovery.DeletionOrder)})
+	}
+	return steps
+}

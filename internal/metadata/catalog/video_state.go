@@ -1,0 +1,142 @@
+package catalog
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/sovira/vodstore/internal/format/video"
+)
+
+const (
+	readsPerState = 7
+	// statesPerRead keeps a transaction within etcd's 128 operations.
+	statesPerRead = 127 / readsPerState
+)
+
+// VideoState is everything that the catalog stores under one video ID, at one revision.
+type VideoState struct {
+	ID string
+	// Versions starts with the current version, if there is one.
+	Versions []*VersionState
+	// DeletionOrder is the commit order of the last deletion, or 0.
+	DeletionOrder uint64
+	// RemovedVersions were deleted, purged or expired within DeletionRetention.
+	RemovedVersions []video.Version
+	Takedown        *Takedown
+
+	deletionRevision int64
+}
+
+// VersionState is a current or retained version.
+type VersionState struct {
+	video.Placement
+	Patterns []string
+	// PatternOrder is 0 if the patterns were never set, or only by v0.5.0.
+	PatternOrder int64
+}
+
+// GetCurrent returns the current version, or nil.
+func (s *VideoState) GetCurrent() *VersionState {
+	if len(s.Versions) == 0 || !s.Versions[0].ExpiresAt.IsZero() {
+		return nil
+	}
+	return s.Versions[0]
+}
+
+// readVideoStates returns one state for each of ids.
+func (s *shard) readVideoStates(ctx context.Context, ids []string) (states []*VideoState, err error) {
+	for batch := range slices.Chunk(ids, statesPerRead) {
+		var reads []clientv3.Op
+		for _, id := range batch {
+			reads = append(reads, clientv3.OpGet(currentPrefix+id), clientv3.OpGet(deletionPrefix+id), clientv3.OpGet(takedownPrefix+id))
+			for _, prefix := range []string{replacedPrefix, extrasPrefix, publicPrefix, deletionPrefix} {
+				reads = append(reads, clientv3.OpGet(prefix+id+"/", clientv3.WithPrefix()))
+			}
+		}
+		results, err := s.readComplete(ctx, reads...)
+		if err != nil {
+			return nil, err
+		}
+		for index, id := range batch {
+			state, err := decodeVideoState(id, [readsPerState][]*mvccpb.KeyValue(results[index*readsPerState:]))
+			if err != nil {
+				return nil, err
+			}
+			states = append(states, state)
+		}
+	}
+	return states, nil
+}
+
+// readCurrentStates is readVideoStates for IDs that have no key but their current record.
+func (s *shard) readCurrentStates(ctx context.Context, ids []string) (states []*VideoState, err error) {
+	for batch := range slices.Chunk(ids, entriesPerBatch) {
+		reads := make([]clientv3.Op, len(batch))
+		for index, id := range batch {
+			reads[index] = clientv3.OpGet(currentPrefix + id)
+		}
+		results, err := s.readComplete(ctx, reads...)
+		if err != nil {
+			return nil, err
+		}
+		for index, id := range batch {
+			state, err := decodeVideoState(id, [readsPerState][]*mvccpb.KeyValue{results[index]})
+			if err != nil {
+				return nil, err
+			}
+			states = append(states, state)
+		}
+	}
+	return states, nil
+}
+
+// findVideoIDs returns the IDs that have a key with one of prefixes.
+func (s *shard) findVideoIDs(ctx context.Context, prefixes ...string) (ids map[string]bool, err error) {
+	ids = map[string]bool{}
+	for index := 0; index < len(prefixes) && err == nil; index++ {
+		err = s.scan(ctx, prefixes[index], func(entry *mvccpb.KeyValue) error {
+			ids[parseVideoID(entry.Key)] = true
+			return nil
+		})
+	}
+	return ids, err
+}
+
+func decodeVideoState(id string, results [readsPerState][]*mvccpb.KeyValue) (*VideoState, error) {
+	current, deletion, takedown, replaced, extras, patterns, removed := results[0], results[1], results[2], results[3], results[4], results[5], results[6]
+	var deletedAt time.Time
+	deletionRevision, err := decodeOptionalValue(deletion, &deletedAt)
+	state := &VideoState{ID: id, DeletionOrder: encodeTime(deletedAt), deletionRevision: deletionRevision}
+	_, takedownErr := decodeOptionalValue(takedown, &state.Takedown)
+	byVersion := map[video.Version]*VersionState{}
+	for _, entry := range slices.Concat(current, replaced) {
+		stored, err := decodeVersion(entry, extras)
+		if err != nil {
+			return nil, err
+		}
+		byVersion[stored.Version] = &VersionState{Placement: stored.Placement}
+		state.Versions = append(state.Versions, byVersion[stored.Version])
+	}
+	for _, entry := range patterns {
+		reference, entryErr := parseVersionKey(entry.Key)
+		if version := byVersion[reference.Version]; version != nil && bytes.HasSuffix(entry.Key, []byte(patternOrderSuffix)) {
+			var order patternOrder
+			entryErr = decodeValue(entry, &order)
+			version.PatternOrder = order.Order
+		} else if version != nil {
+			entryErr = decodeValue(entry, &version.Patterns)
+		}
+		err = errors.Join(err, entryErr)
+	}
+	for _, entry := range removed {
+		reference, keyErr := parseVersionKey(entry.Key)
+		state.RemovedVersions, err = append(state.RemovedVersions, reference.Version), errors.Join(err, keyErr)
+	}
+	return state, errors.Join(err, takedownErr)
+}

@@ -1,0 +1,27 @@
+package markerlog
+
+import (
+	"os"
+	"path/filepath"
+
+	"github.com/google/renameio/v2"
+
+	"github.com/sovira/vodstore/internal/model/cluster"
+)
+
+const rosterFileName = "roster"
+
+// ReadRoster returns the roster beside the log, or the zero value if it is absent or damaged.
+func (l *Log) ReadRoster() cluster.Roster {
+	var roster cluster.Roster
+	if line, err := os.ReadFile(filepath.Join(filepath.Dir(l.path), rosterFileName)); err != nil || !parseLine(line, &roster) {
+		return cluster.Roster{}
+	}
+	return roster
+}
+
+// WriteRoster atomically replaces the roster.
+func (l *Log) WriteRoster(roster cluster.Roster) error {
+	directory := filepath.Dir(l.path)
+	return renameio.WriteFile(filepath.Join(directory, rosterFileName), appendLine(nil, roster), 0o600, renameio.WithTempDir(directory))
+}

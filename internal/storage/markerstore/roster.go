@@ -1,0 +1,41 @@
+package markerstore
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/model/cluster"
+	"github.com/sovira/vodstore/internal/rpc/control"
+)
+
+// WriteRoster stores roster on every writable disk.
+func (s *Store) WriteRoster(_ context.Context, roster *cluster.Roster) (_ *control.Empty, err error) {
+	states := s.config.GetDiskStates()
+	if !slices.ContainsFunc(states, acceptsMarkers) {
+		return nil, errNoWritableDisk
+	}
+	for diskIndex, state := range states {
+		if !acceptsMarkers(state) {
+			continue
+		}
+		stored := s.logs[diskIndex].ReadRoster()
+		if stored.LastNodeID < roster.LastNodeID || !maps.Equal(stored.Names, roster.Names) {
+			err = errors.Join(err, s.logs[diskIndex].WriteRoster(cluster.Roster{Names: roster.Names, LastNodeID: max(stored.LastNodeID, roster.LastNodeID)}))
+		}
+	}
+	return &control.Empty{}, err
+}
+
+// readRoster returns the union of the available disks' rosters.
+func (s *Store) readRoster() cluster.Roster {
+	union := cluster.Roster{Names: map[video.NodeID]string{}}
+	for diskIndex, state := range s.config.GetDiskStates() {
+		if !state.IsUnavailable() {
+			union.Add(s.logs[diskIndex].ReadRoster())
+		}
+	}
+	return union
+}
