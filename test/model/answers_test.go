@@ -1,0 +1,151 @@
+package model_test
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/metadata/catalog"
+)
+
+const takedownDelay = 10 * time.Second
+
+// checkAllAnswers compares every read of one gateway with the model.
+func (s *simulation) checkAllAnswers(gatewayIndex int) {
+	for _, id := range videoIDs {
+		if c := s.newClient(step{videoID: id, number: gatewayIndex}); len(c.model.versions) > 0 || id == videoIDs[0] {
+			c.checkListing()
+			c.checkVersions()
+			for index := range c.model.versions {
+				c.checkPlaybackPath(index)
+				c.checkStream(index)
+			}
+		}
+	}
+}
+
+// isAnswer accepts a refusal only during a recovery.
+func (c client) isAnswer(err error) bool {
+	if err == nil || errors.Is(err, catalog.ErrNotFound) {
+		return true
+	}
+	if !errors.Is(err, catalog.ErrUnavailable) || !c.availableAt.IsZero() {
+		c.reportViolation("failed request: %s, video %s: %v", c.Name, c.model.id, err)
+	}
+	return false
+}
+
+func (c client) checkAnswer(isRight func(*videoState) bool, format string, arguments ...any) {
+	if err := c.model.checkAnswer(isRight); err != nil {
+		c.reportViolation("wrong answer: %s, video %s: "+format+"; %v", slices.Concat([]any{c.Name, c.model.id}, arguments, []any{err})...)
+	}
+}
+
+func (c client) getIndex(placement *video.Placement) int {
+	if placement == nil {
+		return noVersion
+	}
+	return c.model.findVersion(placement.Version)
+}
+
+func (c client) checkListing() {
+	placements, err := c.catalog.ListVideos(c.ctx, "", c.model.id, 1)
+	if !c.isAnswer(err) {
+		return
+	}
+	if c.availableAt.IsZero() { // A listing needs every shard.
+		c.logEvent("the catalog answers")
+		c.availableAt = time.Now()
+	}
+	listed := c.getIndex(append(placements, nil)[0])
+	c.checkAnswer(func(state *videoState) bool { return state.getCurrent() == listed }, "the listing has v%d", listed)
+}
+
+// checkVersions returns the indexes of the versions that the catalog lists.
+func (c client) checkVersions() (current int, retained []int, isAnswered bool) {
+	currentRecord, records, err := c.catalog.ListVersions(c.ctx, c.model.id)
+	if current = noVersion; !c.isAnswer(err) {
+		return current, nil, false
+	}
+	for _, record := range records {
+		retained = append(retained, c.model.findVersion(record.Version))
+	}
+	if slices.Sort(retained); currentRecord != nil {
+		current, records = c.model.findVersion(currentRecord.Version), append(records, *currentRecord)
+	}
+	c.checkAnswer(func(state *videoState) bool {
+		for index, version := range state {
+			if !version.allowsPresence(index == current || slices.Contains(retained, index)) {
+				return false
+			}
+		}
+		return state.getCurrent() == current
+	}, "v%d is current and %v are retained", current, retained)
+	for _, record := range records {
+		c.checkPublicFiles(&record)
+		c.checkHomes(&record)
+	}
+	return current, retained, true
+}
+
+func (c client) checkPublicFiles(record *video.Record) {
+	if patterns, err := c.catalog.GetPublicPatterns(c.ctx, record.Reference()); c.isAnswer(err) {
+		index := c.model.findVersion(record.Version)
+		c.checkAnswer(func(state *videoState) bool {
+			return len(patterns) == 0 && !state[index].isRequired() || slices.Equal(patterns, formatPatterns(state[index].patternsID))
+		}, "v%d has %d public files, first %q", index, len(patterns), patterns[:min(1, len(patterns))])
+	}
+}
+
+// checkHomes allows one absent home for each wiped disk.
+func (c client) checkHomes(record *video.Record) {
+	var absent []video.Copy
+	c.fleet.update(func() {
+		absent = slices.DeleteFunc(slices.Clone(record.Homes[:]), func(home video.Copy) bool { return c.fleet.findHolder(record.Version, home) != nil })
+	})
+	if len(absent) > len(c.fleet.wipedNames) && c.model.isRequired(record.Version) {
+		c.reportViolation("absent home: v%d of video %s names %d copies that no disk has, such as %+v", c.model.findVersion(record.Version), record.ID, len(absent), absent[0])
+	}
+}
+
+// checkPlaybackPath starts a stream with the path that the upload of a version returned.
+func (c client) checkPlaybackPath(index int) {
+	uploaded := c.model.versions[index]
+	if !uploaded.isAcknowledged {
+		return
+	}
+	if placement, err := c.catalog.GetVideoSince(c.ctx, c.model.id, uploaded.CreatedAt); c.isAnswer(err) {
+		played := c.getIndex(placement)
+		c.checkAnswer(func(state *videoState) bool {
+			if state[index].isRevoked {
+				return played == noVersion
+			}
+			return played == state.getCurrent()
+		}, "the playback path of v%d plays v%d", index, played)
+	}
+}
+
+// checkStream asks what a gateway asks before it lets a running stream continue.
+func (c client) checkStream(index int) {
+	uploaded := c.model.versions[index]
+	if !uploaded.isAcknowledged {
+		return
+	}
+	isRemoved, err := c.takedowns.IsRemoved(c.ctx, uploaded.Reference())
+	// A gateway needs a poll to notice the end of a recovery.
+	if err != nil && time.Since(c.availableAt) < takedownDelay || !c.isAnswer(err) {
+		return
+	}
+	if isRemoved && !c.wasRefused[uploaded.Version] {
+		c.checkAnswer(func(state *videoState) bool { return !state[index].isRequired() }, "streams of v%d are refused", index)
+		c.wasRefused[uploaded.Version] = true
+	} else if !isRemoved {
+		// A gateway that missed a takedown just before the loss of the catalog is cut off from it until the recovery ends.
+		mayBeCutOff := !c.wasRefused[uploaded.Version] && (c.availableAt.IsZero() || time.Since(c.availableAt) <= takedownDelay)
+		c.checkAnswer(func(state *videoState) bool {
+			version := state[index]
+			return version.role != roleAbsent || time.Since(version.changedAt) <= takedownDelay || mayBeCutOff && version.changedAt.Before(c.lostAt)
+		}, "streams of v%d continue", index)
+	}
+}

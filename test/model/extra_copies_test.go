@@ -1,0 +1,45 @@
+package model_test
+
+import (
+	"errors"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/model/cluster"
+	"github.com/sovira/vodstore/internal/rpc/control"
+)
+
+// addExtraCopy gives the current version a read replica, or an extra copy of a fragment or of its
+// start. The simulation has no viewers, so it takes the mover's steps in a term of its own.
+func (c client) addExtraCopy(current step) {
+	placement, err := c.catalog.GetVideo(c.ctx, c.model.id)
+	nodes := drawNodes(c.fleet.listNodes(true), 1, current.number)
+	if err != nil || len(nodes) == 0 {
+		return
+	}
+	target := []video.Copy{
+		video.NewReplica(nodes[0].id, video.NewCopyID(), video.ObjectRange{Count: 10}),
+		video.NewReplica(nodes[0].id, video.NewCopyID(), video.ObjectRange{Count: uint32(placement.ObjectCount)}),
+		{Node: nodes[0].id, ID: video.NewCopyID(), Fragment: 3},
+		{Node: nodes[0].id, ID: video.NewCopyID(), Fragment: 3, Range: video.ObjectRange{Count: 10}},
+	}[current.number%4]
+
+	c.controller.stop()
+	defer c.startController()
+	ctx := c.t.Context()
+	term, err := c.catalog.Campaign(ctx, cluster.Node{Name: controllerName})
+	require.NoError(c.t, err)
+	applyEdit := func(kind catalog.EditKind) error {
+		_, results, err := term.EditPlacement(ctx, placement.Reference(), []catalog.Edit{{Kind: kind, Copy: target, Home: placement.GetHome(target)}}, 0)
+		return errors.Join(append(results, err)...)
+	}
+	if err = applyEdit(catalog.BeginCopy); err == nil {
+		_, err = control.PullCopy.Call(ctx, c.Client, nodes[0].Address, &control.PullRequest{Fence: term.Fence, Placement: *placement, Target: target})
+	}
+	if err == nil {
+		err = applyEdit(catalog.CommitExtra)
+	}
+	c.logEvent("extra copy %s on %s: %v", target.Key(placement.Version), nodes[0].Name, err)
+}

@@ -1,0 +1,187 @@
+package model_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/model/cluster"
+	"github.com/sovira/vodstore/internal/testutil/memoryetcd"
+)
+
+const (
+	clusterID    = "simulation"
+	drainTimeout = 30 * time.Second
+)
+
+var clockSkews = []time.Duration{5 * time.Second, -5 * time.Second, time.Minute, -time.Minute, 25 * time.Hour, -25 * time.Hour}
+
+// drawNodes returns at most count of nodes, which it reorders.
+func drawNodes(nodes []*storageNode, count, seed int) []*storageNode {
+	rand.New(rand.NewPCG(uint64(seed), 0)).Shuffle(len(nodes), func(a, b int) { nodes[a], nodes[b] = nodes[b], nodes[a] })
+	return nodes[:min(count, len(nodes))]
+}
+
+func listIDs(nodes []*storageNode) string {
+	var ids []video.NodeID
+	for _, node := range nodes {
+		ids = append(ids, node.id)
+	}
+	return fmt.Sprint("nodes ", slices.Sorted(slices.Values(ids)))
+}
+
+// listHolders returns the nodes with a file of a version that may be the video's current one.
+func (c client) listHolders() (holders []*storageNode) {
+	isCurrent := map[video.Version]bool{}
+	for state := range c.model.visible {
+		if index := state.getCurrent(); index != noVersion {
+			isCurrent[c.model.versions[index].Version] = true
+		}
+	}
+	c.fleet.update(func() {
+		for _, node := range c.fleet.nodes {
+			for key := range node.files {
+				if isCurrent[key.Version] {
+					holders = append(holders, node)
+					break
+				}
+			}
+		}
+	})
+	return holders
+}
+
+// wipeDisk destroys the fragments and the markers of one node, and of at most 4 in a schedule.
+func (s *simulation) wipeDisk(current step) {
+	if len(s.fleet.wipedNames) == video.ParityFragments {
+		return
+	}
+	wiped := s.fleet.nodes[current.number%len(s.fleet.nodes)]
+	s.logEvent("wiping %s", wiped.Name)
+	wiped.stop()
+	s.fleet.update(func() { wiped.disk, s.fleet.wipedNames = s.newDisk(), append(s.fleet.wipedNames, wiped.Name) })
+	s.startStorageNodes(wiped)
+}
+
+// replaceNodes adds new nodes and drains the given ones. It removes and destroys those whose drain finishes.
+func (s *simulation) replaceNodes(nodes []*storageNode) {
+	store, ctx := s.store.Connect(), s.t.Context()
+	setMode := func(node *storageNode, mode cluster.Mode) {
+		_, err := store.UpdateNode(ctx, node.Name, func(stored *cluster.Node) error {
+			stored.Mode = mode
+			return nil
+		})
+		s.logEvent("%s is %s: %v", node.Name, mode, err)
+	}
+	s.addStorageNodes(max(0, storageNodeCount+len(nodes)-len(s.fleet.nodes)))
+	for _, node := range nodes {
+		setMode(node, cluster.ModeDraining)
+	}
+	s.waitAndCheck(drainTimeout, func() bool {
+		nodes = slices.DeleteFunc(nodes, func(node *storageNode) bool {
+			if stored, _ := store.GetNode(ctx, node.Name); stored.Mode != cluster.ModeDrained {
+				return false
+			}
+			node.stop()
+			require.NoError(s.t, store.RemoveNode(ctx, node.Name, func(cluster.Node) error { return nil }))
+			s.fleet.update(func() {
+				s.fleet.nodes = slices.DeleteFunc(s.fleet.nodes, func(other *storageNode) bool { return other == node })
+				s.fleet.removedNames = append(s.fleet.removedNames, node.Name)
+			})
+			return true
+		})
+		return len(nodes) == 0
+	})
+	for _, node := range nodes {
+		setMode(node, cluster.ModeActive)
+	}
+}
+
+// skewClock makes one node's clock wrong, and corrects the one that was.
+func (s *simulation) skewClock(current step) {
+	names := []string{s.gateways[0].Name, s.gateways[1].Name, controllerName, s.fleet.nodes[0].Name}
+	wrong := &wrongClock{names[current.number%len(names)], clockSkews[current.number/len(names)%len(clockSkews)]}
+	s.logEvent("the clock of %s is off by %s", wrong.nodeName, wrong.skew)
+	s.wrongClock.Store(wrong)
+}
+
+// failNextWrite loses the response to a client's next commit. If isFatal, its request ends there, as in a crash.
+func (s *simulation) failNextWrite(isFatal bool) {
+	s.store.LosesNextResponse.Store(new(func(ctx context.Context) bool {
+		cancel, isOfClient := ctx.Value(clientKey{}).(context.CancelFunc)
+		if isOfClient && isFatal {
+			cancel()
+		}
+		return isOfClient
+	}))
+}
+
+func (s *simulation) writeBackup(step) {
+	var backup bytes.Buffer
+	if _, err := s.store.Connect().WriteBackup(s.t.Context(), clusterID, &backup); err == nil {
+		s.backups = append(s.backups, backup.Bytes())
+	} else if !errors.Is(err, catalog.ErrUnavailable) || !s.availableAt.IsZero() {
+		s.reportViolation("failed request: backup: %v", err)
+	}
+}
+
+// replaceCatalog makes history the whole catalog, and runs the operator's command.
+func (s *simulation) replaceCatalog(history memoryetcd.History, runCommand func(*catalog.Catalog) error) {
+	s.lostAt, s.availableAt, s.memberDisk = time.Now(), time.Time{}, nil
+	for _, model := range s.videos {
+		model.forgetAnswers()
+		for _, uploaded := range model.versions {
+			uploaded.mayBeAmbiguous = !uploaded.isAcknowledged
+		}
+	}
+	s.store.Reset(history)
+	require.NoError(s.t, runCommand(s.store.Connect()))
+}
+
+// restartWithEmptyCatalog follows "Restore" in docs/recovery.md. The storage nodes that were down start late.
+func (s *simulation) restartWithEmptyCatalog(shardCount int, runCommand func(*catalog.Catalog) error) {
+	running := s.fleet.listNodes(true)
+	s.logEvent("late: %s", listIDs(s.fleet.listNodes(false)))
+	s.stopAllProcesses()
+	time.Sleep(time.Second)
+	s.replaceCatalog(make(memoryetcd.History, shardCount), runCommand)
+	s.startStorageNodes(running...)
+	s.startController()
+	s.startGateways()
+}
+
+func (s *simulation) beginIncarnation(store *catalog.Catalog) error {
+	return store.BeginIncarnation(s.t.Context())
+}
+
+func (s *simulation) rebuildCatalog(current step) {
+	s.restartWithEmptyCatalog(2-current.number%2, s.beginIncarnation)
+}
+
+func (s *simulation) restoreBackup(current step) {
+	if len(s.backups) == 0 {
+		return
+	}
+	s.restartWithEmptyCatalog(2-current.number%2, func(store *catalog.Catalog) error {
+		_, err := store.RestoreBackup(s.t.Context(), clusterID, bytes.NewReader(s.backups[current.number/2%len(s.backups)]))
+		return err
+	})
+}
+
+// forceRecovery follows "Forced recovery" in docs/recovery.md. Gateways and storage nodes keep running.
+func (s *simulation) forceRecovery(step) {
+	if s.memberDisk == nil {
+		return
+	}
+	s.controller.stop()
+	s.replaceCatalog(s.memberDisk, s.beginIncarnation)
+	s.startController()
+}

@@ -1,0 +1,226 @@
+package model_test
+
+import (
+	"fmt"
+	"maps"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/sovira/vodstore/internal/format/video"
+)
+
+// This file is the reference model. It follows docs/guarantees.md, and knows nothing of markers.
+
+const (
+	retention = 20 * time.Second
+	// clockError is the accuracy of the cluster's time on a node whose own clock is wrong.
+	clockError      = 2 * time.Second
+	maxVersionCount = 16
+)
+
+type role uint8
+
+const (
+	roleAbsent role = iota
+	roleCurrent
+	roleRetained
+	// roleLeftOver is a retained version after a delete that failed midway. It may or may not be served.
+	roleLeftOver
+)
+
+type versionState struct {
+	role role
+	// changedAt is when the version got its role.
+	changedAt time.Time
+	// patternsID identifies the public files; see formatPatterns.
+	patternsID int
+	// isRevoked means that the ID was deleted after the upload, which ends its playback path.
+	isRevoked bool
+}
+
+// isRequired reports whether the version must be served. An expired one may or may not be.
+func (s versionState) isRequired() bool {
+	return s.role == roleCurrent || s.role == roleRetained && time.Since(s.changedAt) < retention-clockError
+}
+
+func (s versionState) allowsPresence(isPresent bool) bool {
+	if isPresent {
+		return s.role != roleAbsent
+	}
+	return !s.isRequired()
+}
+
+// videoState is one possible state of a video ID. Versions are indexed in the order of their uploads.
+type videoState [maxVersionCount]versionState
+
+const noVersion = -1
+
+func (s *videoState) getCurrent() int {
+	for index, version := range s {
+		if version.role == roleCurrent {
+			return index
+		}
+	}
+	return noVersion
+}
+
+func (s *videoState) setRole(index int, next role) {
+	if index != noVersion && s[index].role != next {
+		s[index].role, s[index].changedAt = next, time.Now()
+	}
+}
+
+func (s *videoState) makeCurrent(index int) {
+	s.setRole(s.getCurrent(), roleRetained)
+	s.setRole(index, roleCurrent)
+}
+
+func (s *videoState) deleteVersions(versionCount int) {
+	for index := range versionCount {
+		s.setRole(index, roleAbsent)
+		s[index].isRevoked = true
+	}
+}
+
+// interruptDelete has the effect of a delete that has retired only the current version.
+func (s *videoState) interruptDelete(versionCount int) {
+	before := *s
+	s.deleteVersions(versionCount)
+	for index, version := range before {
+		if version.role == roleRetained || version.role == roleLeftOver {
+			s[index].role = roleLeftOver
+		}
+	}
+}
+
+func (s videoState) String() string {
+	var parts []string
+	for index, version := range s {
+		switch {
+		case version.role == roleCurrent:
+			parts = append(parts, fmt.Sprintf("v%d current, patterns %d", index, version.patternsID))
+		case version.role == roleRetained:
+			parts = append(parts, fmt.Sprintf("v%d retained for %s, patterns %d", index, time.Since(version.changedAt), version.patternsID))
+		case version.isRevoked:
+			parts = append(parts, fmt.Sprintf("v%d deleted", index))
+		}
+	}
+	return "{" + strings.Join(parts, "; ") + "}"
+}
+
+type stateSet map[videoState]bool
+
+func (s stateSet) selectStates(matches func(*videoState) bool) stateSet {
+	selected := maps.Clone(s)
+	maps.DeleteFunc(selected, func(state videoState, _ bool) bool { return !matches(&state) })
+	return selected
+}
+
+func (s stateSet) applyEffect(effect func(*videoState)) stateSet {
+	next := stateSet{}
+	for state := range s {
+		effect(&state)
+		next[state] = true
+	}
+	return next
+}
+
+func joinStates(first, second stateSet) stateSet {
+	joined := maps.Clone(first)
+	maps.Copy(joined, second)
+	return joined
+}
+
+// videoModel holds the states that a video ID may have. A write that fails may take effect, and a
+// loss of the catalog may undo it even after it was seen. An acknowledged write is never undone.
+type videoModel struct {
+	id string
+
+	mutex sync.Mutex // for the storage nodes, which check each deletion while a client writes
+	// durable holds the states that the writes allow, and visible those that also fit the answers
+	// since the last loss of the catalog.
+	durable, visible stateSet
+	versions         []*uploadedVersion
+	// The purge hook must be called after the last acknowledged takedown.
+	takenDownAt, purgeHookCalledAt time.Time
+}
+
+type uploadedVersion struct {
+	*video.Record
+	isAcknowledged bool
+	// mayBeAmbiguous means that the catalog was lost after an upload that failed. Its files are left to the operator.
+	mayBeAmbiguous bool
+}
+
+func newVideoModel(id string) *videoModel {
+	return &videoModel{id: id, durable: stateSet{{}: true}, visible: stateSet{{}: true}}
+}
+
+func (m *videoModel) update(change func()) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	change()
+}
+
+func (m *videoModel) findVersion(version video.Version) int {
+	for index, uploaded := range m.versions {
+		if uploaded.Version == version {
+			return index
+		}
+	}
+	return noVersion
+}
+
+// checkAnswer keeps the states in which an answer is right. It fails if there is none.
+func (m *videoModel) checkAnswer(isRight func(*videoState) bool) (err error) {
+	m.update(func() {
+		if remaining := m.visible.selectStates(isRight); len(remaining) > 0 {
+			m.visible = remaining
+			return
+		}
+		for state := range m.visible {
+			err = fmt.Errorf("expected one of %d states, such as %s", len(m.visible), state)
+		}
+	})
+	return err
+}
+
+type outcome int
+
+const (
+	outcomeUnknown outcome = iota
+	outcomeApplied
+	outcomeRejected
+)
+
+// trackWrite allows effect while send runs, and afterwards as far as its outcome does. A write
+// that fails may also have one of partialEffects.
+func (m *videoModel) trackWrite(effect func(*videoState), partialEffects []func(*videoState), send func() outcome) {
+	var durable, visible [3]stateSet // by outcome
+	listOutcomes := func(before stateSet) [3]stateSet {
+		after := before.applyEffect(effect)
+		unknown := joinStates(before, after)
+		for _, partialEffect := range partialEffects {
+			unknown = joinStates(unknown, before.applyEffect(partialEffect))
+		}
+		return [3]stateSet{outcomeUnknown: unknown, outcomeApplied: after, outcomeRejected: before}
+	}
+	m.update(func() {
+		durable, visible = listOutcomes(m.durable), listOutcomes(m.visible)
+		m.visible = visible[outcomeUnknown]
+	})
+	result := send()
+	m.update(func() { m.durable, m.visible = durable[result], visible[result] })
+}
+
+func (m *videoModel) forgetAnswers() { m.update(func() { m.visible = m.durable }) }
+
+// isRequired reports whether version must be served in every possible state.
+func (m *videoModel) isRequired(version video.Version) (isRequired bool) {
+	m.update(func() {
+		index := m.findVersion(version)
+		isRequired = index != noVersion && len(m.visible.selectStates(func(state *videoState) bool { return !state[index].isRequired() })) == 0
+	})
+	return isRequired
+}

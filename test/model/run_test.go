@@ -1,0 +1,85 @@
+// Package model_test runs the production catalog, controller, markers and takedowns in simulated
+// time, and compares every answer and every deleted file with a reference model (docs/guarantees.md).
+package model_test
+
+import (
+	"flag"
+	"os"
+	"path/filepath"
+	"runtime/debug"
+	"slices"
+	"strconv"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+var (
+	scheduleCount = flag.Int("schedules", 4, "number of random schedules")
+	firstSeed     = flag.Int("seed", 0, "seed of the first random schedule")
+	shrinks       = flag.Bool("shrink", false, "remove steps from a failing schedule for as long as it fails")
+)
+
+func TestMain(m *testing.M) {
+	debug.SetGCPercent(600) // The heap is small, and its collection would take a third of the time.
+	m.Run()
+}
+
+// runSchedule returns the first violation, or "".
+func runSchedule(t *testing.T, steps schedule) (violation, log string) {
+	synctest.Test(t, func(t *testing.T) {
+		var trueTimeOffset time.Duration
+		if index := slices.IndexFunc(steps, func(current step) bool { return current.action == skewOperatorClock }); index >= 0 {
+			trueTimeOffset = -clockSkews[steps[index].number%len(clockSkews)]
+		}
+		s := startSimulation(t, trueTimeOffset)
+		time.Sleep(checkInterval)
+		for index := 0; index < len(steps) && s.getViolation() == ""; index++ {
+			s.logEvent("STEP %s", steps[index])
+			actions[steps[index].action](s.newClient(steps[index]), steps[index])
+			time.Sleep(10 * time.Millisecond)
+			s.checkAllAnswers(index)
+		}
+		s.stopAllProcesses()
+		time.Sleep(time.Minute) // Calls that outlive their process time out.
+		violation, log = s.getViolation(), s.log.String()
+	})
+	return violation, log
+}
+
+func checkSchedule(t *testing.T, steps schedule) {
+	t.Parallel()
+	violation, log := runSchedule(t, steps)
+	if violation == "" {
+		return
+	}
+	for index := len(steps) - 1; *shrinks && index >= 0; index-- {
+		shorter := slices.Delete(slices.Clone(steps), index, index+1)
+		if nextViolation, nextLog := runSchedule(t, shorter); nextViolation != "" {
+			steps, violation, log = shorter, nextViolation, nextLog
+		}
+	}
+	t.Errorf("%s\n\nschedule:\n%s\nlog:\n%s", violation, steps, log)
+}
+
+func TestRandomSchedules(t *testing.T) {
+	for index := range *scheduleCount {
+		seed := *firstSeed + index
+		t.Run(strconv.Itoa(seed), func(t *testing.T) { checkSchedule(t, generateSchedule(seed)) })
+	}
+}
+
+// TestSavedSchedules repeats the schedules that once failed.
+func TestSavedSchedules(t *testing.T) {
+	entries, err := os.ReadDir("testdata")
+	require.NoError(t, err)
+	for _, entry := range entries {
+		text, err := os.ReadFile(filepath.Join("testdata", entry.Name()))
+		require.NoError(t, err)
+		steps, err := parseSchedule(string(text))
+		require.NoError(t, err)
+		t.Run(entry.Name(), func(t *testing.T) { checkSchedule(t, steps) })
+	}
+}

@@ -1,0 +1,161 @@
+package model_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/sovira/vodstore/internal/format/video"
+)
+
+const maxStepNumber = 1000
+
+// step is one line of a schedule: an action, and optionally a video ID and a number. Unless an
+// action gives the number a meaning, it selects the gateway, the nodes, the version and the like.
+type step struct {
+	action, videoID string
+	number          int
+}
+
+type schedule []step
+
+// skewOperatorClock takes effect before the cluster starts, wherever it stands.
+const skewOperatorClock = "skew-operator-clock"
+
+// actions do nothing where they do not apply, so every subsequence of a schedule is valid.
+var actions = map[string]func(client, step){
+	"upload":             func(c client, current step) { c.uploadVersion(current, video.Precondition{}) },
+	"upload-if-absent":   func(c client, current step) { c.uploadVersion(current, video.Precondition{IfNoneMatch: "*"}) },
+	"abandon-upload":     func(c client, current step) { c.beginUpload(current) },
+	"roll-back":          client.rollBackVideo,
+	"purge":              client.purgeVersion,
+	"delete":             client.deleteVideo,
+	"publish":            client.publishFiles,
+	"convert":            client.convertVideo,
+	"hide-in-retained":   client.hideFilesOfRetainedVersion,
+	"add-extra-copy":     client.addExtraCopy,
+	"publish-repeatedly": client.publishFilesRepeatedly,
+
+	"stop-holders":    func(c client, _ step) { c.stopStorageNodes(c.listHolders()) },
+	"replace-holders": func(c client, _ step) { c.replaceNodes(c.listHolders()) },
+	"replace-fleet":   func(c client, _ step) { c.replaceNodes(slices.Clone(c.fleet.nodes)) },
+	"wipe-disk":       client.wipeDisk,
+	"skew-clock":      client.skewClock,
+	skewOperatorClock: func(client, step) {},
+	"stop-purge-hook": func(c client, _ step) { c.isHookDown.Store(true) },
+	"delay-responses": func(c client, _ step) { c.fleet.responseDelay.Store(int64(600 * time.Millisecond)) },
+	"restart-controller": func(c client, _ step) {
+		c.controller.stop()
+		c.startController()
+	},
+	"lose-response":   func(c client, _ step) { c.failNextWrite(false) },
+	"interrupt-write": func(c client, _ step) { c.failNextWrite(true) },
+
+	"back-up":        client.writeBackup,
+	"restore":        client.restoreBackup,
+	"rebuild":        client.rebuildCatalog,
+	"stop-member":    func(c client, _ step) { c.memberDisk = c.store.GetHistory() },
+	"force-recovery": client.forceRecovery,
+
+	// The number is a count of nodes.
+	"stop-nodes": func(c client, current step) {
+		c.stopStorageNodes(drawNodes(c.fleet.listNodes(true), current.number, current.number))
+	},
+	"start-nodes": func(c client, current step) {
+		c.startStorageNodes(drawNodes(c.fleet.listNodes(false), current.number, current.number)...)
+	},
+	// The number is in seconds.
+	"wait":     func(c client, current step) { c.waitAndCheck(current.getDuration(), func() bool { return false }) },
+	"converge": func(c client, current step) { c.checkConvergence(current.getDuration()) },
+}
+
+func (s step) getDuration() time.Duration { return time.Duration(s.number) * time.Second }
+
+func (s step) String() string { return fmt.Sprintf("%s %s %d", s.action, s.videoID, s.number) }
+
+func (s schedule) String() string {
+	var text strings.Builder
+	for _, current := range s {
+		fmt.Fprintln(&text, current)
+	}
+	return text.String()
+}
+
+func parseSchedule(text string) (steps schedule, err error) {
+	for line := range strings.Lines(text) {
+		line, _, _ = strings.Cut(line, "#")
+		fields := strings.Fields(line)
+		if len(fields) == 0 {
+			continue
+		} else if actions[fields[0]] == nil {
+			return nil, fmt.Errorf("unknown action %q", fields[0])
+		}
+		next := step{action: fields[0], videoID: videoIDs[0]}
+		for _, field := range fields[1:] {
+			if next.number, err = strconv.Atoi(field); err != nil {
+				next.videoID = field
+			}
+		}
+		steps = append(steps, next)
+	}
+	return steps, nil
+}
+
+// An action's share of a list is its probability.
+var (
+	writeActions = strings.Fields("upload upload upload upload upload-if-absent abandon-upload roll-back roll-back purge delete delete publish publish hide-in-retained convert add-extra-copy")
+	faultActions = strings.Fields("stop-holders stop-nodes start-nodes replace-holders replace-fleet wipe-disk skew-clock skew-clock " + skewOperatorClock +
+		" stop-purge-hook delay-responses restart-controller lose-response interrupt-write wait wait wait")
+)
+
+// generateSchedule draws rounds that each lose the catalog: writes and faults before and after a
+// backup, the loss with some nodes down, and more of them before and after those nodes return.
+func generateSchedule(seed int) (steps schedule) {
+	random := rand.New(rand.NewPCG(uint64(seed), 0))
+	addStep := func(choices ...string) {
+		// Most steps concern the first video, so that they interact.
+		next := step{choices[random.IntN(len(choices))], videoIDs[max(0, random.IntN(6)-3)], random.IntN(maxStepNumber)}
+		switch next.action {
+		case "":
+			return
+		case "wait":
+			next.number = []int{1, 3, 8, 16, 32}[random.IntN(5)]
+		case "stop-nodes":
+			next.number = []int{1, 4, 4, 5, 12, 25, 99}[random.IntN(7)]
+		case "start-nodes":
+			next.number = []int{1, 8, 99, 99}[random.IntN(4)]
+		}
+		steps = append(steps, next)
+	}
+	addTraffic := func(maxCount int) {
+		for range random.IntN(maxCount + 1) {
+			if random.IntN(3) == 0 {
+				addStep(faultActions...)
+			} else {
+				addStep(writeActions...)
+			}
+		}
+	}
+	addStep("upload")
+	addStep("upload")
+	for range 1 + random.IntN(2) {
+		loss := [][2]string{{"back-up", "restore"}, {"back-up", "restore"}, {"", "rebuild"}, {"stop-member", "force-recovery"}}[random.IntN(4)]
+		addTraffic(6)
+		addStep(loss[0])
+		addTraffic(8)
+		addStep("stop-holders", "stop-holders", "stop-nodes", "stop-nodes", "start-nodes")
+		addStep(loss[1])
+		addStep("wait", "wait", "wait", "")
+		addTraffic(3)
+		addStep("start-nodes")
+		addStep("wait", "wait", "publish-repeatedly", "")
+	}
+	steps = append(steps, step{"converge", videoIDs[0], 300})
+	for _, id := range videoIDs {
+		steps = append(steps, step{"delete", id, 0})
+	}
+	return append(steps, step{"converge", videoIDs[0], 100})
+}

@@ -1,0 +1,222 @@
+package model_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/metadata/catalog/catalogtest"
+)
+
+// formatPatterns returns the public files that patternsID stands for. An odd ID has 300.
+func formatPatterns(patternsID int) []string {
+	patterns := []string{fmt.Sprintf("poster-%d.jpg", patternsID)}
+	for index := range 299 * (patternsID % 2) {
+		patterns = append(patterns, fmt.Sprintf("thumbnails/%04d.jpg", index))
+	}
+	return patterns
+}
+
+// client sends the requests of one step.
+type client struct {
+	*simulation
+	*gateway
+	model *videoModel
+	ctx   context.Context // has its own cancel function under clientKey
+}
+
+type clientKey struct{}
+
+func (s *simulation) newClient(current step) client {
+	ctx, cancel := context.WithCancel(s.t.Context())
+	return client{s, s.gateways[current.number%len(s.gateways)], s.videos[current.videoID], context.WithValue(ctx, clientKey{}, cancel)}
+}
+
+// sendWrite returns true if the write was acknowledged. isRejected says in which states it may fail with 404 or 412.
+func (c client) sendWrite(description string, effect func(*videoState), isRejected func(*videoState) bool, send func() error, partialEffects ...func(*videoState)) bool {
+	ctx, cancel := context.WithTimeout(c.ctx, time.Second)
+	defer cancel()
+	if !c.clock.WaitUntilSynchronized(ctx) {
+		return false
+	}
+	var err error
+	c.model.trackWrite(effect, partialEffects, func() outcome {
+		switch err = send(); {
+		case err == nil:
+			return outcomeApplied
+		case errors.Is(err, catalog.ErrUnavailable), c.ctx.Err() != nil:
+			return outcomeUnknown
+		}
+		return outcomeRejected
+	})
+	c.logEvent("%s: %s of %s: %v", c.Name, description, c.model.id, err)
+	switch {
+	case err == nil, c.ctx.Err() != nil:
+	case errors.Is(err, catalog.ErrNotFound), errors.Is(err, video.ErrPreconditionFailed):
+		c.checkAnswer(isRejected, "the %s was rejected: %v", description, err)
+	case errors.Is(err, catalog.ErrUnavailable) && len(c.fleet.listNodes(false)) > video.ParityFragments:
+	default:
+		c.isAnswer(err)
+	}
+	return err == nil
+}
+
+func isNeverRejected(*videoState) bool { return false }
+
+// beginUpload writes a new version to 12 running nodes, and returns its index or noVersion.
+func (c client) beginUpload(current step) int {
+	homes := drawNodes(c.fleet.listNodes(true), video.TotalFragments, current.number)
+	if len(homes) < video.TotalFragments || len(c.model.versions) == maxVersionCount {
+		return noVersion
+	}
+	record := catalogtest.NewRecord(c.model.id, 1)
+	record.CreatedAt = c.ReadWallClock().UTC()
+	for index, home := range homes {
+		record.Homes[index].Node = home.id
+	}
+	if !c.isAnswer(c.catalog.BeginUpload(c.t.Context(), record.Reference(), record.Homes[:])) {
+		return noVersion
+	}
+	c.model.update(func() { c.model.versions = append(c.model.versions, &uploadedVersion{Record: record}) })
+	c.logEvent("v%d of %s is %s on %s", len(c.model.versions)-1, record.ID, record.Version, listIDs(homes))
+	c.fleet.update(func() {
+		for index, home := range homes {
+			home.files[record.Homes[index].Key(record.Version)] = record.Homes[index]
+		}
+	})
+	return len(c.model.versions) - 1
+}
+
+func (c client) uploadVersion(current step, precondition video.Precondition) {
+	index := c.beginUpload(current)
+	if index == noVersion {
+		return
+	}
+	uploaded, patternsID := c.model.versions[index], current.number/2
+	isRejected := func(state *videoState) bool { return precondition.IfNoneMatch != "" && state.getCurrent() != noVersion }
+	mayBeAccepted := len(c.model.visible.selectStates(isRejected)) < len(c.model.visible)
+	uploaded.isAcknowledged = c.sendWrite(fmt.Sprintf("upload of v%d", index), func(state *videoState) {
+		state.makeCurrent(index)
+		state[index].patternsID = patternsID
+	}, isRejected, func() error {
+		_, err := c.catalog.CommitUploadWithOptions(c.ctx, uploaded.Record, catalog.CommitOptions{
+			Precondition: precondition, RetainReplacedFor: retention, PublicPatterns: formatPatterns(patternsID),
+		})
+		return err
+	})
+	if uploaded.isAcknowledged && !mayBeAccepted {
+		c.reportViolation("wrong answer: an upload with If-None-Match replaced video %s", c.model.id)
+	}
+}
+
+// convertVideo stores the current version anew. The catalog may reject that at any time.
+func (c client) convertVideo(current step) {
+	origin, _, _ := c.checkVersions()
+	if origin == noVersion || c.model.versions[origin].IsConverted() {
+		return
+	}
+	index := c.beginUpload(current)
+	if index == noVersion {
+		return
+	}
+	converted := c.model.versions[index]
+	converted.Origin, converted.CreatedAt = c.model.versions[origin].Version, c.model.versions[origin].CreatedAt
+	converted.isAcknowledged = c.sendWrite(fmt.Sprintf("conversion of v%d to v%d", origin, index), func(state *videoState) {
+		state.makeCurrent(index)
+		state[index].patternsID = state[origin].patternsID
+	}, func(*videoState) bool { return true }, func() error {
+		return catalogtest.CommitIntent(c.ctx, c.catalog, converted.Record, retention)
+	})
+}
+
+// drawRetainedVersion returns noVersion unless the catalog lists one.
+func (c client) drawRetainedVersion(current step) int {
+	_, retained, _ := c.checkVersions()
+	if len(retained) == 0 {
+		return noVersion
+	}
+	return retained[current.number/2%len(retained)]
+}
+
+func (c client) rollBackVideo(current step) {
+	if index := c.drawRetainedVersion(current); index != noVersion {
+		c.sendWrite(fmt.Sprintf("rollback to v%d", index), func(state *videoState) { state.makeCurrent(index) },
+			func(state *videoState) bool { return !state[index].isRequired() },
+			func() error {
+				_, _, err := c.catalog.RollBack(c.ctx, c.model.versions[index].Reference(), video.Precondition{}, retention)
+				return err
+			})
+	}
+}
+
+// sendTakedown is sendWrite for a write that must be followed by a call of the purge hook.
+func (c client) sendTakedown(description string, index int, effect func(*videoState), send func() error, partialEffects ...func(*videoState)) {
+	sentAt, isServed := time.Now(), index != noVersion && c.model.isRequired(c.model.versions[index].Version)
+	if c.sendWrite(description, effect, isNeverRejected, send, partialEffects...) && isServed {
+		c.model.update(func() { c.model.takenDownAt = sentAt })
+	}
+}
+
+func (c client) purgeVersion(current step) {
+	if index := c.drawRetainedVersion(current); index != noVersion {
+		c.sendTakedown(fmt.Sprintf("purge of v%d", index), index, func(state *videoState) { state.setRole(index, roleAbsent) },
+			func() error { return c.catalog.PurgeVersion(c.ctx, c.model.versions[index].Reference()) })
+	}
+}
+
+// deleteVideo is also sent while the catalog is being recovered.
+func (c client) deleteVideo(step) {
+	index, _, _ := c.checkVersions()
+	versionCount := len(c.model.versions)
+	c.sendTakedown("delete", index, func(state *videoState) { state.deleteVersions(versionCount) }, func() error {
+		if err := c.catalog.DeleteVideo(c.ctx, c.model.id); !errors.Is(err, catalog.ErrNotFound) {
+			return err
+		}
+		return nil // The API answers 204.
+	}, func(state *videoState) { state.interruptDelete(versionCount) })
+}
+
+// drawPatternsID uses the time to differ from all earlier IDs.
+func (c client) drawPatternsID(current step) int {
+	return maxStepNumber + 2*int(time.Since(c.startedAt).Milliseconds()) + current.number/2%2
+}
+
+func (c client) hideFilesOfRetainedVersion(current step) {
+	index := c.drawRetainedVersion(current)
+	if index == noVersion || !c.model.isRequired(c.model.versions[index].Version) {
+		return
+	}
+	reference, patternsID := c.model.versions[index].Reference(), c.drawPatternsID(current)
+	placement, placementErr := c.catalog.GetVersion(c.ctx, reference)
+	patterns, patternsErr := c.catalog.GetPublicPatterns(c.ctx, reference)
+	require.NoError(c.t, errors.Join(placementErr, patternsErr))
+	c.sendTakedown(fmt.Sprintf("change of v%d to patterns %d", index, patternsID), index, func(state *videoState) { state[index].patternsID = patternsID },
+		func() error {
+			return c.catalog.SwapPublicPatterns(c.ctx, &placement.Record, patterns, formatPatterns(patternsID))
+		})
+}
+
+func (c client) publishFiles(current step) {
+	index, _, _ := c.checkVersions()
+	if index == noVersion {
+		return
+	}
+	patternsID := c.drawPatternsID(current)
+	c.sendTakedown(fmt.Sprintf("change to patterns %d", patternsID), index, func(state *videoState) { state[index].patternsID = patternsID },
+		func() error {
+			return c.catalog.SetPublicPatterns(c.ctx, c.model.id, video.Precondition{}, formatPatterns(patternsID))
+		})
+}
+
+// publishFilesRepeatedly overlaps what the controller does in the next seconds.
+func (c client) publishFilesRepeatedly(current step) {
+	for range 12 {
+		c.newClient(current).publishFiles(current)
+		time.Sleep(350 * time.Millisecond)
+	}
+}
