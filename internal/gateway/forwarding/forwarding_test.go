@@ -154,6 +154,20 @@ func TestIncompleteResponseNeverReachesTheViewer(t *testing.T) {
 	}
 }
 
+func TestSlowTransferCompletesAndIsThenAvoided(t *testing.T) {
+	gateways, streamID := startGateways(t, 2)
+	const chunkCount = 20
+	gateways[0].answerForwarded.Store(new(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		writer.Header().Set("Content-Length", strconv.Itoa(chunkCount*progressBytes))
+		for range chunkCount {
+			time.Sleep(idleTimeout / (chunkCount - 3))
+			_, _ = writer.Write(make([]byte, progressBytes))
+		}
+	})))
+	require.Equal(t, chunkCount*progressBytes, len(gateways[1].get(t, streamID)))
+	require.Equal(t, "1", gateways[1].get(t, streamID))
+}
+
 func TestOwnerDeclinesOnlyIfTheSenderIsInBetterCondition(t *testing.T) {
 	gateways, streamID := startGateways(t, 2)
 	for _, test := range []struct {

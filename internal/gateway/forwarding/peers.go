@@ -21,6 +21,8 @@ const (
 	heartbeatTimeout = 600 * time.Millisecond
 	// retryInterval separates the heartbeats to a gateway that is down.
 	retryInterval = time.Second
+	// bypassTime is how long a gateway serves a peer's streams itself after a slow transfer.
+	bypassTime = 10 * time.Second
 )
 
 // peer is another gateway. It is up until a heartbeat fails, and again from its next answer.
@@ -29,9 +31,9 @@ type peer struct {
 	address   string
 	heartbeat singleflight.Group
 
-	mutex               sync.Mutex // guards the following fields, and is never held during a call
-	isDown              bool
-	answeredAt, retryAt time.Time
+	mutex                       sync.Mutex // guards the following fields, and is never held during a call
+	isDown                      bool
+	answeredAt, retryAt, slowAt time.Time
 }
 
 // SetNodes replaces the known gateways. Calls must not overlap.
@@ -64,6 +66,18 @@ func (p *peer) recordAnswer() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.isDown, p.answeredAt = false, time.Now()
+}
+
+func (p *peer) recordSlowTransfer() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.slowAt = time.Now()
+}
+
+func (p *peer) isBypassed() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return time.Since(p.slowAt) < bypassTime
 }
 
 // checkLiveness reports whether the peer has answered anything within silenceThreshold, or does so

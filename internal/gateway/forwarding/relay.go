@@ -6,6 +6,7 @@ import (
 	"maps"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"time"
 
@@ -20,9 +21,13 @@ const (
 	responseTimeout = 80 * time.Second
 	// livenessInterval separates the checks of an owner after the first, while a request waits for it.
 	livenessInterval = 1500 * time.Millisecond
-	// The owner has a body in memory, so it must arrive within transferTimeout plus its time at minTransferRate.
-	transferTimeout = time.Second
-	minTransferRate = 5e6 // bytes per second
+	// idleTimeout ends a transfer that has not progressed by progressBytes.
+	idleTimeout   = 3 * time.Second
+	progressBytes = 64 << 10
+	// The owner has a body in memory, so a transfer that takes longer than slowTransferTime plus its
+	// time at slowTransferRate lacks bandwidth or CPU time. Relaying needs twice as much of both.
+	slowTransferTime = 500 * time.Millisecond
+	slowTransferRate = 10e6 // bytes per second
 )
 
 // viewerHeaders are those that a playback response depends on.
@@ -34,12 +39,12 @@ var viewerHeaders = []string{
 // Relay reports whether it has answered request with the response of the stream's owner. Otherwise
 // it has written nothing, and the caller answers. own is the condition of this gateway.
 func (f *Forwarder) Relay(writer http.ResponseWriter, request *http.Request, streamID uint64, own Condition) bool {
-	if _, isAdopted := f.adopted.GetIfPresent(streamID); isAdopted && own != MetadataUnreachable {
-		return false
-	}
 	owner := f.findOwner(streamID)
 	if owner == nil {
 		f.runs.Invalidate(streamID)
+		return false
+	}
+	if _, isAdopted := f.adopted.GetIfPresent(streamID); own != MetadataUnreachable && (isAdopted || owner.isBypassed()) {
 		return false
 	}
 	f.forwardedRequests.Inc()
@@ -95,16 +100,30 @@ func (f *Forwarder) fetchResponse(owner *peer, request *http.Request, own Condit
 		return 0, nil, ErrDeclined
 	}
 	entry, err := f.Cache.ReadUncached(ctx, size, func() (*buffer.Buffer, error) {
-		timeout.Reset(transferTimeout + time.Duration(size)*time.Second/minTransferRate)
-		content := buffer.Get(size)
-		_, err := io.ReadFull(source, content.Bytes())
-		return content, err
+		return receiveBody(owner, source, size, timeout)
 	})
 	if err != nil {
 		return 0, nil, err
 	}
 	body.AppendSlice(entry, 0, size)
 	return status, received.Header, nil
+}
+
+// receiveBody extends timeout for as long as the transfer progresses.
+func receiveBody(owner *peer, source io.Reader, size int, timeout *time.Timer) (content *buffer.Buffer, err error) {
+	slowAt := time.Now().Add(slowTransferTime + time.Duration(size)*time.Second/slowTransferRate)
+	content = buffer.Get(size)
+	for chunk := range slices.Chunk(content.Bytes(), progressBytes) {
+		timeout.Reset(idleTimeout)
+		if _, err = io.ReadFull(source, chunk); err != nil {
+			break
+		}
+		owner.recordAnswer()
+	}
+	if time.Now().After(slowAt) {
+		owner.recordSlowTransfer()
+	}
+	return content, err
 }
 
 func (f *Forwarder) newForwardedRequest(owner *peer, request *http.Request, own Condition) *http.Request {
