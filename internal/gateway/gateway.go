@@ -162,6 +162,10 @@ func Run(ctx context.Context, config Config) error {
 		return nil
 	})
 	group.Go(func() error {
+		g.playback.Sender.MonitorProcessors(ctx, g.playback.Cache.ThrottleReads)
+		return nil
+	})
+	group.Go(func() error {
 		g.reloadSecrets(ctx)
 		return nil
 	})

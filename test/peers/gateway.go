@@ -36,7 +36,7 @@ func (h *harness) measureGateway(ctx context.Context) error {
 		return fmt.Errorf("--server-cores is %d, expected more than the gateway's %d", len(cpus), h.GatewayCores)
 	}
 	h.serverCPUs = strings.Join(cpus[h.GatewayCores:], ",")
-	running, err := h.startVodstore(ctx, 16, "VODSTORE_ALLOW_INJECTION=true", "VODSTORE_CACHE_BYTES=0")
+	running, err := h.startVodstore(ctx, 16, "VODSTORE_ALLOW_INJECTION=true", "VODSTORE_POLICY=full,no-admission", "VODSTORE_CACHE_BYTES=0")
 	if err != nil {
 		return err
 	}

@@ -41,6 +41,9 @@ func (t *transmission) openSpillFile() {
 	if len(t.body.entries) == 0 || t.releaseQuota != nil || sender.sendingBytes.Load() <= sender.limits.SlowMemoryBytes {
 		return
 	}
+	if sender.isSaturated.Load() && !sender.ExceedsMemoryLimit() {
+		return
+	}
 	var err error
 	if t.file, err = sender.directory.CreateFile(); err != nil {
 		t.reserve(&sender.unspilledQuota) // A full spool disk must not fail playback.

@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"runtime"
 	"testing"
 	"time"
 
@@ -138,4 +139,31 @@ func TestLateSpillLeavesTheReusedBodyAlone(t *testing.T) {
 	response.AppendSlice(entry, 0, 4)
 	reader.spill()
 	require.Equal(t, [][]byte{[]byte("next")}, response.parts)
+}
+
+func TestSaturatedGatewaySpillsOnlyAtTheMemoryLimit(t *testing.T) {
+	sender := newTestSender(t)
+	sender.isSaturated.Store(true)
+	for sendingBytes, isSpillExpected := range map[int64]bool{testLimits.MemoryBytes: false, testLimits.MemoryBytes + 1: true} {
+		sender.sendingBytes.Store(sendingBytes)
+		slow := transmission{body: &Body{sender: sender, entries: make([]*segmentcache.Entry, 1)}}
+		slow.openSpillFile()
+		require.Equal(t, isSpillExpected, slow.file != nil)
+		slow.finish()
+	}
+}
+
+func TestMonitorReportsSaturation(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	for range 8 {
+		go func() {
+			for ctx.Err() == nil {
+			}
+		}()
+	}
+	sender := newTestSender(t)
+	sender.MonitorProcessors(ctx, cancel)
+	require.True(t, sender.isSaturated.Load())
 }
