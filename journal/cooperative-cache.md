@@ -69,3 +69,16 @@ with the longest expected wait.
 - A remuxed file's video and audio share one object. After the video request, the audio stays cached until it is served or for 2 minutes; after the
   audio request, the object stays for 30 s. With `--cache-bytes 0`, the storage nodes hold it instead.
 - A range of at most an eighth of a segment reads only the one or two data fragments that contain it, verified by their block checksums.
+
+## Removed in v0.6.0
+
+Storage nodes had since got a cache of their own. `hard-disk-cached.yaml` of a4af35a ran at 166 offered viewers for each disk, with its 171 GB either on 4 gateways or on the 48 nodes.
+The seeds were 8101 to 8103, and the two variants ran at the same time on two 8-core VMs. All six passed.
+
+| Memory on | Playing for each disk | Disk utilization | Operations for each played segment | p99 start, s | Gateway cores |
+| --- | --- | --- | --- | --- | --- |
+| Gateways | 164, 168, 167 | 0.99, 0.98, 0.99 | 0.75, 0.72, 0.75 | 0.53, 0.47, 0.46 | 2.7-2.8 |
+| Storage nodes | 164, 169, 167 | 0.88, 0.90, 0.91 | 0.58, 0.58, 0.59 | 0.29, 0.32, 0.27 | 1.8 |
+
+The first run on gateways had a scheduling lag p99 of 26 ms. Nodes do better because the memory also lengthens their windows. f8803d7 removed the directory, the forecasts and the gateways' windows.
+The cache that remains evicts by each entry's own request rate. The cost is that hard disks whose nodes have no memory now get no windows.
