@@ -71,6 +71,7 @@ func (c *Collector) Run(ctx context.Context) {
 	for shardIndex := range c.shards {
 		group.Go(func() { c.runCollection(ctx, shardIndex) })
 		group.Go(func() { c.runExpiry(ctx, shardIndex) })
+		group.Go(func() { wait.Repeat(ctx, collectInterval, func() { c.finishDeletes(ctx, shardIndex) }) })
 	}
 	group.Wait()
 }
@@ -112,6 +113,13 @@ func (c *Collector) runCollection(ctx context.Context, shardIndex int) {
 		}
 		loop.LogFailure(ctx, c.config.Logger, "garbage collection", err)
 		wait.Sleep(ctx, collectInterval)
+	}
+}
+
+// finishDeletes also runs while deletion is suspended, because it ends streams that a user has taken down.
+func (c *Collector) finishDeletes(ctx context.Context, shardIndex int) {
+	if err := c.config.Catalog.FinishDeletes(ctx, shardIndex); !errors.Is(err, catalog.ErrRebuilding) {
+		loop.LogFailure(ctx, c.config.Logger, "finishing deletes", err)
 	}
 }
 

@@ -35,6 +35,7 @@ const (
 // fixture is a running collector and one storage node, which is the first home of every version.
 type fixture struct {
 	*testing.T
+	store          *memoryetcd.Store
 	catalog        *catalog.Catalog
 	collector      *gc.Collector
 	failsDeletions atomic.Bool
@@ -44,7 +45,8 @@ type fixture struct {
 // runWithFixture calls prepare before the collector's election, and check after it, in simulated time.
 func runWithFixture(t *testing.T, prepare, check func(*fixture)) {
 	synctest.Test(t, func(t *testing.T) {
-		f := &fixture{T: t, catalog: memoryetcd.Start(t, 1).Connect()}
+		f := &fixture{T: t, store: memoryetcd.Start(t, 1)}
+		f.catalog = f.store.Connect()
 		// A deadline that is written or compared in the process's own time is a day off.
 		f.catalog.SetClock(func() time.Time { return time.Now().Add(-25 * time.Hour) })
 		node, _, err := f.catalog.RegisterNode(t.Context(), cluster.Node{Name: "storage-1", Role: cluster.RoleStorage, Address: "storage-1:1"})
@@ -189,5 +191,28 @@ func TestTombstoneIsKeptForItsRetention(t *testing.T) {
 		require.Equal(f, 1, f.countTombstones())
 		time.Sleep(35 * time.Minute)
 		require.Zero(f, f.countTombstones())
+	})
+}
+
+func TestInterruptedDeleteIsFinishedAndSparesLaterUploads(t *testing.T) {
+	runWithCollector(t, func(f *fixture) {
+		leftOver, _ := f.uploadVideo("pilot"), f.uploadVideo("pilot")
+		ctx, crashGateway := context.WithCancel(context.WithValue(f.Context(), f, true))
+		f.store.LosesNextResponse.Store(new(func(ctx context.Context) bool {
+			if ctx.Value(f) != nil {
+				crashGateway()
+			}
+			return ctx.Err() != nil
+		}))
+		require.ErrorIs(f, f.catalog.DeleteVideo(ctx, "pilot"), catalog.ErrUnavailable)
+		later, _ := f.uploadVideo("pilot"), f.uploadVideo("pilot")
+		_, _, err := f.catalog.RollBack(f.Context(), leftOver.Reference(), video.Precondition{}, retention)
+		require.ErrorContains(f, err, "was deleted")
+
+		time.Sleep(4 * time.Second)
+		_, retained, err := f.catalog.ListVersions(f.Context(), "pilot")
+		require.NoError(f, err)
+		require.Len(f, retained, 1)
+		require.Equal(f, later.Version, retained[0].Version)
 	})
 }

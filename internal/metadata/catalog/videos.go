@@ -59,6 +59,9 @@ func (c *Catalog) retireVersionIf(ctx context.Context, reference video.Reference
 		}
 		marker = newRemovalMarker(reference, deletionOrder, c.newNotice(event, retired, 0))
 		next := c.addPurgeNotice(stored.retire(now), reference.ID, marker.Notice)
+		if deletionOrder > 0 {
+			next.operations = append(next.operations, recordUnfinishedDelete(reference.ID, now))
+		}
 		attempts = append(attempts, next)
 		return next, check(retired)
 	})
