@@ -33,6 +33,7 @@ var (
 		{Channels: 4, ShiftMS: 4, ExpMeanMS: 2, BytesPerSecond: 250e6},
 	}
 	cachedBytesPattern = regexp.MustCompile(`(window|flash_read)_bytes\w* (\d+)`)
+	replicaReadPattern = regexp.MustCompile(`(replica_objects)_total (\d+)`)
 )
 
 // TestAllFeatures runs the default timers, hard disks, flash, zones and nginx at once. Each round takes a
@@ -52,10 +53,11 @@ func TestAllFeatures(t *testing.T) {
 		ctx, stopClients := context.WithCancel(t.Context())
 		defer stopClients()
 		var group sync.WaitGroup
-		var cachedBytes map[string]int
+		var cachedBytes, replicaReads map[string]int
 		group.Go(func() { clients.run(ctx) })
 		group.Go(func() { clients.runEditors(ctx) })
 		group.Go(func() { cachedBytes = faulty.sumCounters(ctx, cluster.RoleStorage, cachedBytesPattern) })
+		group.Go(func() { replicaReads = faulty.sumCounters(ctx, cluster.RoleGateway, replicaReadPattern) })
 		for round := 0; time.Duration(round)*maxRoundDuration < *duration && !t.Failed(); round++ {
 			faulty.runRound(round, filepath.Join(directory, "catalog.backup"))
 		}
@@ -63,6 +65,7 @@ func TestAllFeatures(t *testing.T) {
 		group.Wait()
 		assert.Positive(t, cachedBytes["flash_read"], "bytes read from flash")
 		assert.Positive(t, cachedBytes["window"], "bytes in the storage nodes' windows")
+		assert.Positive(t, replicaReads["replica_objects"], "objects read from replicas")
 
 		// The uploads that a restore interrupted are ambiguous. The history shows whether an acknowledged one was.
 		started.RequireCatalogCommand(t, "purge", "--all")
