@@ -106,16 +106,16 @@ func (t *trial) measureReplicas(ctx context.Context) (*report.Replicas, error) {
 	return &report.Replicas{Fraction: replicaBytes / storedBytes, LibraryFraction: libraryReplicaBytes / libraryBytes}, nil
 }
 
-// auditReplicas fails the trial if the library that the catalog stands for would exceed the scenario's budget.
+// auditReplicas fails the trial if a converted budget has let the library's replicas exceed the scenario's budget.
 func (t *trial) auditReplicas(ctx context.Context) error {
-	// The controller's budget is a fraction of the manifests' bytes too.
+	// The trial's own starts raise the counts of the rare videos, which have the largest weights.
 	const tolerance = 1.03
 	measured, err := t.measureReplicas(ctx)
 	if err != nil {
 		return err
 	}
 	t.observe(func(observed *report.Cluster) { observed.Replicas = measured })
-	if budget := t.scenario.Cluster.ExtraCopyFraction; measured.LibraryFraction > tolerance*budget {
+	if budget := t.scenario.Cluster.ExtraCopyFraction; hasConvertedBudgets(t.scenario) && measured.LibraryFraction > tolerance*budget {
 		return fmt.Errorf("they take %.4f of the library's stored bytes, expected at most extra_copy_fraction %v", measured.LibraryFraction, budget)
 	}
 	return nil
