@@ -1,17 +1,17 @@
 package faults_test
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
+	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"sync"
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/sovira/vodstore/api"
@@ -26,18 +26,14 @@ const (
 	maxRoundDuration        = 3 * time.Minute
 )
 
-var (
-	// hardDisks are slow enough for the nodes to read windows.
-	hardDisks = []api.Injection{
-		{Channels: 8, ShiftMS: 7, ExpMeanMS: 3, BytesPerSecond: 196e6, HiccupProbability: 0.01, HiccupMS: 400},
-		{Channels: 4, ShiftMS: 4, ExpMeanMS: 2, BytesPerSecond: 250e6},
-	}
-	cachedBytesPattern = regexp.MustCompile(`(window|flash_read)_bytes\w* (\d+)`)
-	replicaReadPattern = regexp.MustCompile(`(replica_objects)_total (\d+)`)
-)
+// hardDisks are slow enough for windows and read replicas.
+var hardDisks = []api.Injection{
+	{Channels: 8, ShiftMS: 7, ExpMeanMS: 3, BytesPerSecond: 196e6, HiccupProbability: 0.01, HiccupMS: 400},
+	{Channels: 4, ShiftMS: 4, ExpMeanMS: 2, BytesPerSecond: 250e6},
+}
 
-// TestAllFeatures runs the default timers, hard disks, flash, zones and nginx at once. Each round takes a
-// backup, applies the random faults, fails two zones in turn, and restores the backup. The clients never stop.
+// TestAllFeatures runs the default timers, hard disks, read replicas, flash, zones, nginx, edits and imports at once.
+// Each round takes a backup, applies the random faults, fails two zones in turn, and restores the backup. The clients never stop.
 func TestAllFeatures(t *testing.T) {
 	runWithPartitions(t, func(executable, directory string) {
 		started := testcluster.Start(t, localcluster.Config{
@@ -53,23 +49,24 @@ func TestAllFeatures(t *testing.T) {
 		ctx, stopClients := context.WithCancel(t.Context())
 		defer stopClients()
 		var group sync.WaitGroup
-		var cachedBytes, replicaReads map[string]int
 		group.Go(func() { clients.run(ctx) })
-		group.Go(func() { clients.runEditors(ctx) })
-		group.Go(func() { cachedBytes = faulty.sumCounters(ctx, cluster.RoleStorage, cachedBytesPattern) })
-		group.Go(func() { replicaReads = faulty.sumCounters(ctx, cluster.RoleGateway, replicaReadPattern) })
+		group.Go(func() { clients.runEditors(ctx, t) })
+		group.Go(func() { clients.runImporter(ctx, t, cmp.Or(os.Getenv(namespaceVariable), executable)) })
+		group.Go(func() {
+			faulty.requireCounters(ctx, "flash_read_bytes", "window_bytes", "replica", "replica_objects", "forwarded_requests", "forwarding_fallbacks")
+		})
 		for round := 0; time.Duration(round)*maxRoundDuration < *duration && !t.Failed(); round++ {
 			faulty.runRound(round, filepath.Join(directory, "catalog.backup"))
 		}
 		stopClients()
 		group.Wait()
-		assert.Positive(t, cachedBytes["flash_read"], "bytes read from flash")
-		assert.Positive(t, cachedBytes["window"], "bytes in the storage nodes' windows")
-		assert.Positive(t, replicaReads["replica_objects"], "objects read from replicas")
 
 		// The uploads that a restore interrupted are ambiguous. The history shows whether an acknowledged one was.
 		started.RequireCatalogCommand(t, "purge", "--all")
 		checkLocalRun(t, faulty, clients, directory)
+		if *duration >= maxRoundDuration { // Nodes evict deleted copies only once a minute.
+			faulty.checkFlashIsEmpty()
+		}
 	})
 }
 

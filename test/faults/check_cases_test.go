@@ -42,6 +42,8 @@ func TestChecker(t *testing.T) {
 	oldPathStart, refusedStart := operation{Kind: kindStart, Status: 200, Version: "v2", PathVersion: "v1"}, fail(kindStart, 404, "")
 	refusedStart.PathVersion = "v1"
 	interruptedChunk := operation{Kind: kindResumable, Error: "interrupted", IsInterrupted: true, SentOffset: 200}
+	addition, removal := operation{Kind: kindTrackAddition, Status: 200, Resource: "x"}, operation{Kind: kindTrackRemoval, Status: 200, Resource: "x"}
+	readTitle := func(parts ...string) operation { return operation{Kind: kindTitle, Status: 200, Parts: parts} }
 
 	for name, example := range map[string]struct {
 		history  []operation
@@ -71,6 +73,10 @@ func TestChecker(t *testing.T) {
 		"lost chunk":               {[]operation{resume(100, 100), interruptedChunk, resume(0, 99)}, promiseOffset},
 		"unsent bytes":             {[]operation{resume(100, 100), interruptedChunk, resume(0, 201)}, promiseOffset},
 		"lost resumable upload":    {[]operation{resume(100, 100), fail(kindResumable, 404, "faulty")}, promiseWritable},
+		"edited title":             {[]operation{addition, readTitle("x"), removal, readTitle()}, ""},
+		"lost track":               {[]operation{addition, readTitle()}, promiseLinearizable},
+		"undone track removal":     {[]operation{addition, removal, readTitle("x")}, promiseLinearizable},
+		"corrupt track":            {[]operation{readTitle("x" + corruptSuffix)}, promiseBytes},
 		"failed delete":            {[]operation{fail(kindDelete, 503, "")}, promiseWritable},
 	} {
 		for index := range example.history {
@@ -83,10 +89,6 @@ func TestChecker(t *testing.T) {
 			expected = append(expected, example.expected)
 		}
 		assert.Equal(t, expected, slices.Collect(maps.Keys(violations)), "%s: %v", name, violations)
-		if name == "path of a deleted video" {
-			assert.Empty(t, checkHistory(example.history, []fault{{Kind: "gateway upgrade", End: 1}}, false), "issued during an upgrade")
-			assert.NotEmpty(t, checkHistory(example.history, []fault{{Kind: "gateway upgrade", End: 0}}, false), "issued after an upgrade")
-		}
 	}
 }
 

@@ -56,6 +56,7 @@ func checkHistory(history []operation, faults []fault, isSaturated bool) map[pro
 	}
 	c.checkLinearizability()
 	c.checkOffsets()
+	c.checkTitles()
 	if ratio, watchTime := c.computeStallRatio(); ratio >= maxStallRatio {
 		c.violations[promiseSmooth] = []string{fmt.Sprintf("stall ratio %.4f in %s of playback, expected less than %v", ratio, watchTime, maxStallRatio)}
 	}
@@ -162,7 +163,7 @@ func (c *checker) checkAvailability(request *operation) {
 		return
 	case request.isSuccess() || request.IsInterrupted:
 		return
-	case isNotFound && slices.Contains([]operationKind{kindLookup, kindStart, kindDownload}, request.Kind),
+	case isNotFound && slices.Contains([]operationKind{kindLookup, kindStart, kindDownload, kindTrackRemoval}, request.Kind),
 		request.Condition != "" && request.Status == http.StatusPreconditionFailed, request.Kind == kindPurge && request.Status == http.StatusConflict:
 		return // The linearizability check decides.
 	case request.Kind == kindStart && request.Status == http.StatusServiceUnavailable && strings.Contains(request.Error, "no capacity for another stream"):
@@ -176,7 +177,7 @@ func (c *checker) checkAvailability(request *operation) {
 		return
 	}
 	broken := promiseReadable
-	if request.Kind == kindUpload || request.Kind == kindDelete || request.Kind == kindResumable {
+	if slices.Contains([]operationKind{kindUpload, kindDelete, kindResumable, kindTrackAddition, kindTrackRemoval}, request.Kind) {
 		broken = promiseWritable
 	}
 	var active []string

@@ -47,7 +47,8 @@ func fetchURL(t require.TestingT, url string) (status int, entityTag, body strin
 	return response.StatusCode, response.Header.Get("Etag"), string(content)
 }
 
-func TestUpgradeConvertsPackages(t *testing.T) {
+// TestPackageConversion needs v0.4.0 as -old-executable, because later releases store packages in the new layout.
+func TestPackageConversion(t *testing.T) {
 	if *oldExecutable == "" {
 		t.Skip("-old-executable is not set")
 	}

@@ -78,6 +78,18 @@ func corruptFile(random *rand.Rand, kind, path, otherPath string) bool {
 	return errors.Join(err, file.Truncate(int64(len(data)))) == nil
 }
 
+func listFlashFiles(process *localcluster.Process) []string {
+	paths, _ := filepath.Glob(filepath.Join(process.DataDirectory+flashSuffix, "*", "*")) // The pattern is valid.
+	return paths
+}
+
+func corruptFlash(random *rand.Rand, kind string, process *localcluster.Process) {
+	paths := listFlashFiles(process)
+	for _, path := range paths {
+		corruptFile(random, kind, path, chooseOne(random, paths))
+	}
+}
+
 func copyDirectory(source, destination string) error {
 	if err := os.RemoveAll(destination); err != nil {
 		return err

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"sync"
+	"testing"
 	"time"
 
 	"github.com/sovira/vodstore/internal/platform/wait"
@@ -17,9 +18,10 @@ const (
 	takedownTimeout = 10 * time.Second
 )
 
-// runEditors is apart from run because the gateways of TestUpgrade lack these requests.
-func (w *workload) runEditors(ctx context.Context) {
+// runEditors needs the default --stream-lifetime, since the checker does not model the expiry of retained versions.
+func (w *workload) runEditors(ctx context.Context, t *testing.T) {
 	var group sync.WaitGroup
+	group.Go(func() { w.runTrackEditors(ctx, t) })
 	for index := range editorCount {
 		group.Go(func() {
 			for random := newRandom("editor", index); ctx.Err() == nil; {
@@ -31,8 +33,8 @@ func (w *workload) runEditors(ctx context.Context) {
 	group.Wait()
 }
 
-// editVideo fills every cache with two versions, races writes against each other, deletes the video,
-// and requests the cached segments again after takedownTimeout.
+// editVideo fills every cache with two versions, and sometimes a read replica. It races writes against each other,
+// deletes the video, and requests the cached segments again after takedownTimeout.
 func (w *workload) editVideo(ctx context.Context, random *rand.Rand, id string) {
 	var streams []*stream
 	for range 2 {
@@ -43,10 +45,14 @@ func (w *workload) editVideo(ctx context.Context, random *rand.Rand, id string) 
 		}
 		streams = append(streams, started)
 	}
+	if random.IntN(3) == 0 {
+		w.makePopular(ctx, random, id)
+	}
 	readOnAllGateways := func() {
 		for _, started := range streams {
 			for _, gateway := range w.gateways {
 				w.readSegment(gateway, started, operation{})
+				w.readSegment(gateway, started, operation{Index: random.IntN(len(started.segmentPaths))})
 			}
 		}
 	}

@@ -164,10 +164,7 @@ func corruptFiles(n *injection) error {
 			damagedKeys = append(damagedKeys, key)
 		}
 	}
-	flashPaths, _ := filepath.Glob(filepath.Join(process.DataDirectory+flashSuffix, "*", "*")) // The pattern is valid.
-	for _, path := range flashPaths {
-		corruptFile(n.random, kind, path, chooseOne(n.random, flashPaths))
-	}
+	corruptFlash(n.random, kind, process)
 	return n.waitUntilRepaired(process, damagedKeys)
 }
 

@@ -86,7 +86,7 @@ func runWithPartitions(t *testing.T, run func(executable, directory string)) {
 // TestLocalCluster injects faults into a cluster of 26 processes on this machine.
 func TestLocalCluster(t *testing.T) {
 	runWithPartitions(t, func(executable, directory string) {
-		faulty := startInjector(t, executable, directory)
+		faulty := startInjector(t, executable, directory, listServiceTimes())
 		clients := newWorkload(t, faulty.cluster.Gateways, faulty.cluster.Token, faulty.authorities)
 		if *isLong {
 			*duration = longDuration
@@ -95,6 +95,7 @@ func TestLocalCluster(t *testing.T) {
 		defer stopFaults()
 		var group sync.WaitGroup
 		group.Go(func() { clients.run(faultContext) })
+		group.Go(func() { faulty.requireCounters(faultContext, "forwarded_requests") })
 		faulty.run(faultContext, 0)
 		group.Wait()
 		if faults := checkLocalRun(t, faulty, clients, directory); *isLong {
@@ -116,7 +117,7 @@ func checkLocalRun(t *testing.T, faulty *injector, clients *workload, directory 
 	return faults
 }
 
-func startInjector(t *testing.T, executable, directory string) *injector {
+func startInjector(t *testing.T, executable, directory string, serviceTimes []api.Injection) *injector {
 	started := testcluster.Start(t, localcluster.Config{
 		Executable: executable, Directory: filepath.Join(directory, "cluster"),
 		StorageNodes: storageNodeCount, Gateways: 3, ShardCount: shardCount, CacheBytes: 1 << 20, AllowInjection: true,
@@ -126,7 +127,7 @@ func startInjector(t *testing.T, executable, directory string) *injector {
 			cluster.RoleMetadata:   {"--compaction-interval", "20s"},
 		},
 	})
-	return newInjector(t, started, listServiceTimes())
+	return newInjector(t, started, serviceTimes)
 }
 
 func newInjector(t *testing.T, started *testcluster.Cluster, serviceTimes []api.Injection) *injector {
@@ -188,7 +189,7 @@ func TestExternalCluster(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), *duration)
 	defer cancel()
 	var editors sync.WaitGroup
-	editors.Go(func() { clients.runEditors(ctx) })
+	editors.Go(func() { clients.runEditors(ctx, t) })
 	clients.run(ctx)
 	editors.Wait()
 	clients.checkRedundancy(t)

@@ -97,3 +97,15 @@ func (i *injector) checkFiles() {
 		return nil
 	}))
 }
+
+// checkFlashIsEmpty requires that all videos have been deleted.
+func (i *injector) checkFlashIsEmpty() {
+	assert.NoError(i.t, waitUntil(*quietTimeout, func(context.Context) error {
+		for _, process := range i.cluster.Processes {
+			if paths := listFlashFiles(process); len(paths) > 0 {
+				return fmt.Errorf("%d files remain on flash, such as %s", len(paths), paths[0])
+			}
+		}
+		return nil
+	}))
+}

@@ -26,6 +26,10 @@ const (
 	kindSegment  operationKind = "segment"
 	kindRollback operationKind = "rollback"
 	kindPurge    operationKind = "purge"
+	// kindTitle is the download of a title that the other two edit.
+	kindTitle         operationKind = "title"
+	kindTrackAddition operationKind = "track-addition"
+	kindTrackRemoval  operationKind = "track-removal"
 	// kindResumable is one tus request. A kindUpload spans those that may have stored the video.
 	kindResumable operationKind = "resumable"
 )
@@ -69,10 +73,12 @@ type operation struct {
 	Length int `json:",omitempty"`
 	// Index is a segment's position in its playlist, or the number of segments in a playlist.
 	Index int `json:",omitempty"`
-	// Resource replaces Index for a media file. It is the path after the stream's prefix.
+	// Resource replaces Index for a media file. It is the path after the stream's prefix, or the name of an edited part.
 	Resource  string `json:",omitempty"`
 	BodyBytes int    `json:",omitempty"`
 	BodyHash  uint64 `json:",omitempty"`
+	// Parts are the names of the files in a downloaded title.
+	Parts []string `json:",omitempty"`
 }
 
 // recordDigest is the part of a video's record that the checks use.

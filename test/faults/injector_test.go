@@ -4,12 +4,9 @@ import (
 	"context"
 	"crypto/x509"
 	"fmt"
-	"io"
 	"math/rand/v2"
 	"net/http"
-	"regexp"
 	"slices"
-	"strconv"
 	"sync"
 	"testing"
 	"time"
@@ -80,13 +77,8 @@ func (i *injector) run(ctx context.Context, round int) {
 	startWorkers("gateway", cluster.RoleGateway, 1, 3*time.Second, processFaults)
 	startWorkers("controller", cluster.RoleController, 2, 10*time.Second, processFaults)
 	startWorkers("operator", cluster.RoleStorage, 1, 3*time.Second, operatorFaults)
+	startWorkers("replicas", "replicas", 1, 30*time.Second, []faultType{{"corrupt", corruptReplicas}})
 	group.Go(func() { i.watchFiles(ctx) })
-	group.Go(func() {
-		i.t.Logf("committed copies by purpose, at least: %v", i.sumCounters(ctx, cluster.RoleController, copiesPattern))
-	})
-	group.Go(func() {
-		i.t.Logf("responses to slow viewers, at least: %v", i.sumCounters(ctx, cluster.RoleGateway, spillsPattern))
-	})
 	group.Wait()
 }
 
@@ -195,35 +187,6 @@ func (n *injection) waitUntilRepaired(process *localcluster.Process, damagedKeys
 		}
 		return err
 	})
-}
-
-var (
-	copiesPattern = regexp.MustCompile(`copies_total\{purpose="(\w+)",result="committed"\} (\d+)`)
-	spillsPattern = regexp.MustCompile(`(spilled)_responses_total (\d+)`)
-)
-
-// sumCounters sums the increases of counters, which shows what the run exercised. pattern captures a
-// name and a value.
-func (i *injector) sumCounters(ctx context.Context, role cluster.Role, pattern *regexp.Regexp) map[string]int {
-	totals, previous := map[string]int{}, map[[2]string]int{}
-	scraper := http.Client{Transport: i.nodeClient.Transport, Timeout: time.Second}
-	for ; ctx.Err() == nil; wait.Sleep(ctx, time.Second) {
-		for _, name := range i.cluster.ListNames(role) {
-			response, err := scraper.Get("https://" + i.cluster.GetProcess(name).Address + "/metrics")
-			if err != nil {
-				continue
-			}
-			text, _ := io.ReadAll(response.Body) // A partial text only lowers the totals.
-			response.Body.Close()
-			for _, match := range pattern.FindAllStringSubmatch(string(text), -1) {
-				count, _ := strconv.Atoi(match[2])
-				key := [2]string{name, match[1]}
-				totals[match[1]] += max(0, count-previous[key])
-				previous[key] = count
-			}
-		}
-	}
-	return totals
 }
 
 // hold lets the fault last. One in four outlasts the repair delay.

@@ -82,16 +82,10 @@ func (c *checker) listReads() map[string][]access {
 }
 
 // isPathDeleted reports whether an acknowledged delete lies between the upload that issued the
-// playback path of start, and start. Gateways of v0.4.0 revoke no paths, so it is false for a path
-// that was issued before the end of an upgrade.
+// playback path of start, and start.
 func (c *checker) isPathDeleted(start *operation) bool {
 	upload := c.uploads[start.PathVersion]
-	if upload == nil || slices.ContainsFunc(c.faults, func(injected fault) bool {
-		return strings.HasSuffix(injected.Kind, " upgrade") && upload.Call < injected.End
-	}) {
-		return false
-	}
-	return slices.ContainsFunc(c.byID[start.ID], func(write *operation) bool {
+	return upload != nil && slices.ContainsFunc(c.byID[start.ID], func(write *operation) bool {
 		return write.Kind == kindDelete && write.isSuccess() && getLatestEffect(upload) < write.Call && write.Return < start.Call
 	})
 }

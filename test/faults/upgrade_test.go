@@ -24,11 +24,11 @@ import (
 )
 
 var (
-	oldExecutable = flag.String("old-executable", "", "vodstore binary of an earlier release, for TestUpgrade")
+	oldExecutable = flag.String("old-executable", "", "vodstore binary of an earlier release, for TestUpgrade, TestOldData and TestPackageConversion")
 	upgradeOrder  = []cluster.Role{cluster.RoleMetadata, cluster.RoleController, cluster.RoleStorage, cluster.RoleGateway}
 )
 
-// TestUpgrade replaces the executable of a cluster that an earlier release has filled, while the clients run.
+// TestUpgrade replaces the executable of a cluster that the previous release has filled, while the clients run.
 func TestUpgrade(t *testing.T) {
 	if *oldExecutable == "" {
 		t.Skip("-old-executable is not set")
@@ -36,6 +36,7 @@ func TestUpgrade(t *testing.T) {
 	executable := testcluster.BuildExecutable(t)
 	upgrade := func(n *injection, processes []*localcluster.Process) error {
 		return n.restart(processes, func() error {
+			assert.Empty(t, n.listReplicaFiles(), "read replicas before every node is upgraded")
 			for _, process := range processes {
 				process.Arguments[0] = executable
 			}
@@ -75,8 +76,7 @@ func TestUpgrade(t *testing.T) {
 func runUpgrade(t *testing.T, upgrade func(*injector)) {
 	directory := filepath.Join(cmp.Or(*outputDirectory, t.TempDir()), t.Name())
 	loadMediaFiles(t, directory)
-	delete(mediaFiles, recordingName) // Releases up to v0.3.0 refuse it.
-	faulty := startInjector(t, *oldExecutable, directory)
+	faulty := startInjector(t, *oldExecutable, directory, hardDisks)
 	clients := newWorkload(t, faulty.cluster.Gateways, faulty.cluster.Token, faulty.authorities)
 	records := map[string]*api.Video{}
 	for name, file := range mediaFiles {
@@ -87,8 +87,15 @@ func runUpgrade(t *testing.T, upgrade func(*injector)) {
 	ctx, cancel := context.WithCancel(t.Context())
 	var group sync.WaitGroup
 	group.Go(func() { clients.run(ctx) })
+	group.Go(func() { clients.runTrackEditors(ctx, t) })
+	group.Go(func() { faulty.requireCounters(ctx, "replica_objects", "forwarded_requests") })
 	time.Sleep(*duration)
 	upgrade(faulty)
+	assert.Eventually(t, func() bool {
+		return slices.ContainsFunc(faulty.cluster.ListNames(cluster.RoleGateway), func(name string) bool {
+			return faulty.readCounters(faulty.cluster.GetProcess(name))["replica_objects"] > 0
+		})
+	}, recoveryTimeout, time.Second, "no gateway has read a replica")
 	time.Sleep(*duration / 2)
 	cancel()
 	group.Wait()

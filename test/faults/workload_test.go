@@ -146,6 +146,7 @@ func (w *workload) run(ctx context.Context) {
 		// A lost announcement only means fewer extra copies.
 		_ = w.admin.AnnouncePremiere(ctx, w.getArchiveID(random.Int64N(popularCount)), premiere)
 	})
+	repeat(newRandom("view-counts", 0), viewCountInterval, func(random *rand.Rand) { w.loadViewCounts(ctx, random) })
 	for index := range *clientCount {
 		repeat(newRandom("client", index), *clientPause, func(random *rand.Rand) { w.act(ctx, random) })
 	}

@@ -1,0 +1,51 @@
+package faults_test
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"os/exec"
+	"testing"
+	"time"
+
+	"github.com/johannesboyne/gofakes3"
+	"github.com/johannesboyne/gofakes3/backend/s3mem"
+	"github.com/stretchr/testify/assert"
+
+	"github.com/sovira/vodstore/internal/platform/wait"
+)
+
+// runImporter adds a key to a bucket and imports the bucket again, until ctx ends. Each run is recorded
+// as an upload of only the new key, so the checker reports a deleted video that a later run stores again.
+func (w *workload) runImporter(ctx context.Context, t *testing.T, executable string) {
+	bucket := httptest.NewServer(gofakes3.New(s3mem.New(), gofakes3.WithAutoBucket(true)).Server())
+	defer bucket.Close()
+	arguments := []string{"import", "s3://media", "--endpoint", bucket.URL, "--work-dir", t.TempDir(), "--gateway", w.gateways[0] + "," + w.gateways[1], "--token", w.token}
+	var ids []string
+	for random := newRandom("importer", 0); wait.Sleep(ctx, drawDuration(random, 0, 10*time.Second)); {
+		upload := operation{Kind: kindUpload, ID: w.newID("imported"), Gateway: "import", Content: getMediaContent(demoName), Status: http.StatusCreated}
+		request, _ := http.NewRequest(http.MethodPut, bucket.URL+"/media/"+upload.ID+".mp4", bytes.NewReader(upload.Content.getBytes())) // The URL is valid.
+		response, err := bucket.Client().Do(request)
+		if !assert.NoError(t, err) {
+			return
+		}
+		response.Body.Close()
+
+		// The command retries, so no fault excuses its failure.
+		commandContext, cancel := context.WithTimeout(t.Context(), recoveryTimeout)
+		upload.Call = getTime()
+		output, err := exec.CommandContext(commandContext, executable, arguments...).CombinedOutput()
+		upload.Return = getTime()
+		cancel()
+		if !assert.NoError(t, err, "%s", output) || !assert.Contains(t, string(output), fmt.Sprintf("\t%s\n", upload.ID)) {
+			return
+		}
+		w.history.add(upload)
+		ids = append(ids, upload.ID)
+		w.download(chooseOne(random, w.gateways), upload.ID, 0, 0)
+		w.listVideos(chooseOne(random, w.gateways), w.prefix+"imported-")
+		w.deleteVideo(chooseOne(random, w.gateways), chooseOne(random, ids))
+	}
+}
