@@ -1,6 +1,7 @@
 package faults_test
 
 import (
+	"cmp"
 	"encoding/json"
 	"flag"
 	"os"
@@ -16,7 +17,7 @@ import (
 
 var (
 	runsMutants        = flag.Bool("mutants", false, "check that package tests detect deliberate bugs, in about 2 minutes")
-	runsClusterMutants = flag.Bool("cluster-mutants", false, "check that TestLocalCluster detects deliberate bugs, in about 20 minutes")
+	runsClusterMutants = flag.Bool("cluster-mutants", false, "check that the fault tests detect deliberate bugs, in about 20 minutes")
 )
 
 // mutant is a deliberate bug: one replacement in one source file.
@@ -24,16 +25,16 @@ type mutant struct {
 	name, file, original, replacement string
 	// testName in testPackage must fail.
 	testPackage, testName string
-	// clusterOutput, if set, is what TestLocalCluster must report with clusterArguments.
-	clusterOutput    string
-	clusterArguments []string
+	// clusterOutput, if set, is what clusterTestName, by default TestLocalCluster, must report with clusterArguments.
+	clusterTestName, clusterOutput string
+	clusterArguments               []string
 }
 
 var mutants = []mutant{
 	{
 		name: "delete-before-commit", file: "internal/controller/mover/mover.go",
 		original: "\tcommit := catalog.Edit{Kind: catalog.CommitHome,",
-		replacement: `	if home := job.Placement.Homes[job.Target.Fragment]; job.Purpose != PurposeExtra {
+		replacement: `	if home := job.Placement.GetHome(job.Target); job.Purpose != PurposeExtra && job.Purpose != PurposeReplica {
 		_, _ = health.Call(ctx, m.config.Fleet, home.Node, timeout, control.DeleteCopies,
 			&control.DeleteRequest{Fence: m.config.Catalog.Fence, Keys: []video.CopyKey{home.Key(job.Placement.Version)}})
 	}
@@ -66,15 +67,20 @@ var mutants = []mutant{
 		testPackage: "./internal/fragment/fetch", testName: "TestInconsistentFragmentsAreNotReturned", clusterOutput: string(promiseBytes),
 	},
 	{
+		name: "no-replica-verification", file: "internal/fragment/fetch/replica.go",
+		original: "erasure.ChecksumObject(attempt.Data[:expected.Size]) == expected.Checksum", replacement: "true",
+		testPackage: "./internal/storage", testName: "TestReadReplica", clusterTestName: "TestAllFeatures", clusterOutput: string(promiseBytes),
+	},
+	{
 		name: "stale-lookup", file: "internal/metadata/catalog/members.go",
 		original:    "isReadOnly(request.Failure) {",
 		replacement: "isReadOnly(request.Failure) { for _, read := range request.Success { read.GetRequestRange().Serializable = true }",
 		testPackage: "./test/metadata", testName: "TestIsolatedFollowerAnswersNoStaleRead", clusterOutput: string(promiseLinearizable),
 	},
 	{
-		name: "corrupt-spill-file", file: "internal/gateway/spill.go",
+		name: "corrupt-spill-file", file: "internal/gateway/response/spill.go",
 		original: "if _, err := s.file.Seek(", replacement: "_, _ = s.file.WriteAt(make([]byte, 16), 0); if _, err := s.file.Seek(",
-		testPackage: "./internal/gateway", testName: "TestSlowViewerHoldsNoMemoryAndReceivesEveryByte", clusterOutput: string(promiseBytes),
+		testPackage: "./internal/gateway/response", testName: "TestSlowViewerHoldsNoMemoryAndReceivesEveryByte", clusterOutput: string(promiseBytes),
 	},
 	{
 		name: "short-checkpoint", file: "internal/gateway/tus/upload.go",
@@ -131,8 +137,8 @@ func TestMutants(t *testing.T) {
 		}
 		if *runsClusterMutants && mutant.clusterOutput != "" {
 			t.Run("cluster-"+mutant.name, func(t *testing.T) {
-				output, err := mutant.runGo(t, append([]string{"test", "./test/faults", "-run", "^TestLocalCluster$", "-duration", "2m", "-clients", "40"}, mutant.clusterArguments...)...)
-				require.Error(t, err, "TestLocalCluster passed")
+				output, err := mutant.runGo(t, append([]string{"test", "./test/faults", "-run", "^" + cmp.Or(mutant.clusterTestName, "TestLocalCluster") + "$", "-duration", "2m", "-clients", "40"}, mutant.clusterArguments...)...)
+				require.Error(t, err, "the fault test passed")
 				require.True(t, strings.Contains(output, mutant.clusterOutput), "expected %q:\n%.4000s", mutant.clusterOutput, output)
 			})
 		}
