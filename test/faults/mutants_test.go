@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -48,7 +49,7 @@ var mutants = []mutant{
 	},
 	{
 		name: "no-commit-order", file: "internal/metadata/catalog/current.go",
-		original: "successor.OrderAfter(v.record, time.Now())", replacement: "",
+		original: "successor.OrderAfter(v.record, now)", replacement: "",
 		testPackage: "./internal/controller/recovery", testName: "TestRebuildReproducesRandomHistories",
 	},
 	{
@@ -127,7 +128,7 @@ func TestMutants(t *testing.T) {
 	if !*runsMutants && !*runsClusterMutants {
 		t.Skip("neither -mutants nor -cluster-mutants is set")
 	}
-	for _, mutant := range mutants {
+	for _, mutant := range slices.Concat(mutants, modelMutants) {
 		if *runsMutants && mutant.testName != "" {
 			t.Run(mutant.name, func(t *testing.T) {
 				t.Parallel()

@@ -6,6 +6,7 @@ import (
 	"flag"
 	"os"
 	"path/filepath"
+	"runtime"
 	"runtime/debug"
 	"slices"
 	"strconv"
@@ -14,6 +15,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 )
 
 var (
@@ -50,7 +52,6 @@ func runSchedule(t *testing.T, steps schedule) (violation, log string) {
 }
 
 func checkSchedule(t *testing.T, steps schedule) {
-	t.Parallel()
 	violation, log := runSchedule(t, steps)
 	if violation == "" {
 		return
@@ -65,10 +66,16 @@ func checkSchedule(t *testing.T, steps schedule) {
 }
 
 func TestRandomSchedules(t *testing.T) {
-	for index := range *scheduleCount {
-		seed := *firstSeed + index
-		t.Run(strconv.Itoa(seed), func(t *testing.T) { checkSchedule(t, generateSchedule(seed)) })
+	// Unlike t.Parallel, this lets -failfast skip the remaining seeds.
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for seed := *firstSeed; seed < *firstSeed+*scheduleCount; seed++ {
+		group.Go(func() error {
+			t.Run(strconv.Itoa(seed), func(t *testing.T) { checkSchedule(t, generateSchedule(seed)) })
+			return nil
+		})
 	}
+	_ = group.Wait() // The subtests report the failures.
 }
 
 // TestSavedSchedules repeats the schedules that once failed.
@@ -80,6 +87,9 @@ func TestSavedSchedules(t *testing.T) {
 		require.NoError(t, err)
 		steps, err := parseSchedule(string(text))
 		require.NoError(t, err)
-		t.Run(entry.Name(), func(t *testing.T) { checkSchedule(t, steps) })
+		t.Run(entry.Name(), func(t *testing.T) {
+			t.Parallel()
+			checkSchedule(t, steps)
+		})
 	}
 }

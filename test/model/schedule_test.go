@@ -47,6 +47,11 @@ var actions = map[string]func(client, step){
 	skewOperatorClock: func(client, step) {},
 	"stop-purge-hook": func(c client, _ step) { c.isHookDown.Store(true) },
 	"delay-responses": func(c client, _ step) { c.fleet.responseDelay.Store(int64(600 * time.Millisecond)) },
+	"swap-nodes": func(c client, _ step) {
+		running, stopped := c.fleet.listNodes(true), c.fleet.listNodes(false)
+		c.stopStorageNodes(running)
+		c.startStorageNodes(stopped...)
+	},
 	"restart-controller": func(c client, _ step) {
 		c.controller.stop()
 		c.startController()
@@ -124,7 +129,7 @@ func generateSchedule(seed int) (steps schedule) {
 		case "wait":
 			next.number = []int{1, 3, 8, 16, 32}[random.IntN(5)]
 		case "stop-nodes":
-			next.number = []int{1, 4, 4, 5, 12, 25, 99}[random.IntN(7)]
+			next.number = []int{1, 4, 4, 5, 12, 18, 21, 25, 99}[random.IntN(9)]
 		case "start-nodes":
 			next.number = []int{1, 8, 99, 99}[random.IntN(4)]
 		}
@@ -146,7 +151,7 @@ func generateSchedule(seed int) (steps schedule) {
 		addTraffic(6)
 		addStep(loss[0])
 		addTraffic(8)
-		addStep("stop-holders", "stop-holders", "stop-nodes", "stop-nodes", "start-nodes")
+		addStep("stop-holders", "stop-holders", "stop-nodes", "stop-nodes", "start-nodes", "swap-nodes")
 		addStep(loss[1])
 		addStep("wait", "wait", "wait", "")
 		addTraffic(3)

@@ -13,8 +13,11 @@ import (
 	"github.com/sovira/vodstore/internal/metadata/catalog/catalogtest"
 )
 
-// formatPatterns returns the public files that patternsID stands for. An odd ID has 300.
+// formatPatterns returns the public files that patternsID stands for. ID 0 has none, and an odd ID has 300.
 func formatPatterns(patternsID int) []string {
+	if patternsID == 0 {
+		return nil
+	}
 	patterns := []string{fmt.Sprintf("poster-%d.jpg", patternsID)}
 	for index := range 299 * (patternsID % 2) {
 		patterns = append(patterns, fmt.Sprintf("thumbnails/%04d.jpg", index))
@@ -97,7 +100,7 @@ func (c client) uploadVersion(current step, precondition video.Precondition) {
 	if index == noVersion {
 		return
 	}
-	uploaded, patternsID := c.model.versions[index], current.number/2
+	uploaded, patternsID := c.model.versions[index], current.number/2%4%3
 	isRejected := func(state *videoState) bool { return precondition.IfNoneMatch != "" && state.getCurrent() != noVersion }
 	mayBeAccepted := len(c.model.visible.selectStates(isRejected)) < len(c.model.visible)
 	uploaded.isAcknowledged = c.sendWrite(fmt.Sprintf("upload of v%d", index), func(state *videoState) {
@@ -186,6 +189,15 @@ func (c client) drawPatternsID(current step) int {
 	return maxStepNumber + 2*int(time.Since(c.startedAt).Milliseconds()) + current.number/2%2
 }
 
+// sendPatterns is a takedown only if the version has public files.
+func (c client) sendPatterns(index, patternsID int, send func() error) {
+	hiddenIndex := index
+	if len(c.model.visible.selectStates(func(state *videoState) bool { return state[index].patternsID == 0 })) > 0 {
+		hiddenIndex = noVersion
+	}
+	c.sendTakedown(fmt.Sprintf("change of v%d to patterns %d", index, patternsID), hiddenIndex, func(state *videoState) { state[index].patternsID = patternsID }, send)
+}
+
 func (c client) hideFilesOfRetainedVersion(current step) {
 	index := c.drawRetainedVersion(current)
 	if index == noVersion || !c.model.isRequired(c.model.versions[index].Version) {
@@ -195,10 +207,9 @@ func (c client) hideFilesOfRetainedVersion(current step) {
 	placement, placementErr := c.catalog.GetVersion(c.ctx, reference)
 	patterns, patternsErr := c.catalog.GetPublicPatterns(c.ctx, reference)
 	require.NoError(c.t, errors.Join(placementErr, patternsErr))
-	c.sendTakedown(fmt.Sprintf("change of v%d to patterns %d", index, patternsID), index, func(state *videoState) { state[index].patternsID = patternsID },
-		func() error {
-			return c.catalog.SwapPublicPatterns(c.ctx, &placement.Record, patterns, formatPatterns(patternsID))
-		})
+	c.sendPatterns(index, patternsID, func() error {
+		return c.catalog.SwapPublicPatterns(c.ctx, &placement.Record, patterns, formatPatterns(patternsID))
+	})
 }
 
 func (c client) publishFiles(current step) {
@@ -207,10 +218,9 @@ func (c client) publishFiles(current step) {
 		return
 	}
 	patternsID := c.drawPatternsID(current)
-	c.sendTakedown(fmt.Sprintf("change to patterns %d", patternsID), index, func(state *videoState) { state[index].patternsID = patternsID },
-		func() error {
-			return c.catalog.SetPublicPatterns(c.ctx, c.model.id, video.Precondition{}, formatPatterns(patternsID))
-		})
+	c.sendPatterns(index, patternsID, func() error {
+		return c.catalog.SetPublicPatterns(c.ctx, c.model.id, video.Precondition{}, formatPatterns(patternsID))
+	})
 }
 
 // publishFilesRepeatedly overlaps what the controller does in the next seconds.

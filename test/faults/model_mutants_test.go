@@ -1,0 +1,64 @@
+package faults_test
+
+import (
+	"flag"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+var runsRandomMutants = flag.Bool("random-mutants", false, "check that the model test's random schedules detect deliberate bugs, in about 30 CPU minutes")
+
+// modelMutants each bring back a fault of v0.5.0's recovery, or its counterpart in the present design.
+var modelMutants = []mutant{
+	newModelMutant("rebuild-without-late-nodes", "late-homes-of-a-rollback", "controller/recovery/survey.go",
+		"<= markers.MaxUnreadNodes", "<= 3*markers.MaxUnreadNodes"),
+	newModelMutant("registered-nodes-as-fleet", "rebuild-with-late-nodes", "controller/recovery/survey.go",
+		"survey := surveys[id]\n", "survey := surveys[id]\nif !slices.ContainsFunc(registered, func(node cluster.Node) bool { return node.ID == id }) { continue }\n"),
+	newModelMutant("earlier-patterns-win", "hiding-while-a-node-returns", "controller/recovery/evidence.go",
+		"cmp.Compare(next.Order, last.Order)", "cmp.Compare(last.Order, next.Order)"),
+	newModelMutant("markers-leave-with-drained-nodes", "takedowns-on-removed-nodes", "controller/recovery/publisher.go",
+		"sender.add(ctx, id, added)", ""),
+	newModelMutant("acknowledgement-without-markers", "delete-while-all-nodes-are-down", "fragment/markers/markers.go",
+		"storedCount <= MaxUnreadNodes", "false"),
+	newModelMutant("long-patterns-omitted", "many-public-files", "metadata/catalog/public_files.go",
+		"[]video.Marker{full, short}", "[]video.Marker{short}"),
+	newModelMutant("purge-events-lost", "pending-purge-event", "controller/recovery/plan.go",
+		"if !notice.IsDelivered {", "if false {"),
+	newModelMutant("purge-as-delete", "purge-before-a-backup", "controller/recovery/plan.go",
+		"p.planRemoval(&recovery, merged)", "p.planRemoval(&recovery, merged); recovery.DeletionOrder = max(recovery.DeletionOrder, merged.order)"),
+	newModelMutant("unrecovered-as-deleted", "forced-recovery-of-an-upload", "gateway/takedown/takedown.go",
+		"return !isDeleted[reference.ID]", "return isDeleted[\"\"]"),
+	newModelMutant("wall-clock-orders-paths", "path-from-a-fast-gateway", "metadata/catalog/deletions.go",
+		"max(current.GetCommitOrder(), encodeTime(now))", "encodeTime(now)"),
+	newModelMutant("wall-clock-orders-uploads", "upload-after-a-fast-gateway", "metadata/catalog/current.go",
+		"!created.CreatedAt.After(predecessor)", "false"),
+	newModelMutant("wall-clock-expires-versions", "fast-controller", "controller/controller.go",
+		"store.SetClock(p.clock.Now)", "store.SetClock(base.ReadWallClock)"),
+	newModelMutant("no-audit-after-suspension", "audit-after-a-suspension", "controller/audit/auditor.go",
+		"a.nextAuditAt = time.Now() // finds", "// finds"),
+}
+
+func newModelMutant(name, scheduleName, file, original, replacement string) mutant {
+	return mutant{
+		name: name, file: "internal/" + file, original: original, replacement: replacement,
+		testPackage: "./test/model", testName: "TestSavedSchedules/" + scheduleName + ".txt",
+	}
+}
+
+// TestRandomSchedulesFindMutants shows that the model test needs no schedule that was written for the bug.
+func TestRandomSchedulesFindMutants(t *testing.T) {
+	if !*runsRandomMutants {
+		t.Skip("-random-mutants is not set")
+	}
+	for _, mutant := range modelMutants {
+		t.Run(mutant.name, func(t *testing.T) {
+			output, _ := mutant.runGo(t, "test", "-vet=off", "-v", "-failfast", mutant.testPackage, "-run", "^TestRandomSchedules$", "-schedules", "500")
+			passedCount, failedCount := strings.Count(output, "--- PASS: TestRandomSchedules/"), strings.Count(output, "--- FAIL: TestRandomSchedules/")
+			require.NotZero(t, failedCount, "%d schedules passed:\n%.2000s", passedCount, output)
+			_, violation, _ := strings.Cut(output, "VIOLATION: ")
+			t.Logf("%d of %d schedules failed: %.120s", failedCount, passedCount+failedCount, violation)
+		})
+	}
+}
