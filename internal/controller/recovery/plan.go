@@ -33,8 +33,8 @@ type mergedVersion struct {
 	// order is the highest that is known, and currentOrder the highest at which it was current.
 	order, currentOrder uint64
 	isRemoved           bool
-	// isAmbiguous means that it has no record, and that its order precedes a deletion, which may be one of v0.5.0.
-	isAmbiguous bool
+	// mayBeDeleted means that its order precedes a deletion.
+	mayBeDeleted bool
 }
 
 func (v *mergedVersion) getRecord() *video.Record {
@@ -61,17 +61,19 @@ func (p *videoPlanner) mergeVersions(state *catalog.VideoState, evidence *videoE
 	}
 	for _, merged := range versions {
 		merged.order, merged.currentOrder = merged.commitOrder, merged.commitOrder
-		if record := merged.getRecord(); record != nil {
+		record := merged.getRecord()
+		if record != nil {
 			if merged.order = max(merged.order, record.GetCommitOrder()); record.ExpiresAt.IsZero() {
 				merged.currentOrder = merged.order
 			}
 		}
 		_, isRetired := p.retiredCopies[merged.version]
-		// A deletion that the catalog lacks follows every version that the catalog has.
-		precedesDeletion := merged.order <= evidence.provenDeletionOrder ||
-			merged.stored != nil && merged.order <= evidence.deletionOrder && evidence.deletionOrder > state.DeletionOrder
-		merged.isRemoved = merged.isDeleted || state.Takedown != nil || isRemoved[merged.version] || isRetired && merged.stored == nil || merged.order > 0 && precedesDeletion
-		merged.isAmbiguous = merged.stored == nil && merged.order <= max(evidence.deletionOrder, state.DeletionOrder)
+		// v0.5.0 could give an upload after a deletion a lower order, so the order needs one of three proofs.
+		merged.mayBeDeleted = merged.order > 0 && merged.order <= max(evidence.deletionOrder, state.DeletionOrder)
+		precedesDeletion := merged.mayBeDeleted && (merged.order <= evidence.provenDeletionOrder ||
+			record != nil && !record.FirstCreatedAt.IsZero() || // A later release has committed it.
+			merged.stored != nil && evidence.deletionOrder > state.DeletionOrder) // The catalog had it before the deletion.
+		merged.isRemoved = merged.isDeleted || precedesDeletion || state.Takedown != nil || isRemoved[merged.version] || isRetired && merged.stored == nil
 		if merged.currentOrder > 0 && (newest == nil || merged.currentOrder > newest.currentOrder) {
 			newest = merged
 		}
@@ -116,7 +118,7 @@ func (p *videoPlanner) planRemoval(recovery *catalog.VideoRecovery, merged *merg
 	if merged.stored != nil {
 		// The audit deletes the copies that the record lacks, by the version's tombstone.
 		recovery.Removed = append(recovery.Removed, merged.stored)
-	} else if _, isRetired := p.retiredCopies[merged.version]; !isRetired && len(merged.copies) > 0 {
+	} else if _, isRetired := p.retiredCopies[merged.version]; !isRetired {
 		setEntry(&recovery.UnknownCopies, merged.version, merged.listCopies())
 	}
 }
@@ -125,7 +127,7 @@ func (p *videoPlanner) planRemoval(recovery *catalog.VideoRecovery, merged *merg
 // differ. It reports whether the version then has a record.
 func (p *videoPlanner) planRecord(recovery *catalog.VideoRecovery, merged *mergedVersion, isCurrent bool) bool {
 	stored := merged.stored
-	if merged.getRecord() == nil || merged.isAmbiguous {
+	if merged.getRecord() == nil || stored == nil && merged.mayBeDeleted {
 		return false
 	} else if stored == nil {
 		stored = &catalog.VersionState{Placement: video.Placement{Record: *merged.record}}

@@ -68,7 +68,7 @@ func (c *Catalog) AdoptVersion(ctx context.Context, adopted video.Record) error 
 			next.operations = append(next.operations, putRecord(&record))
 			return next, nil
 		}
-		current.orderCreation(&record, false)
+		current.orderCreation(&record, c.Now(), false)
 		record.OrderAfter(current.record, record.CreatedAt)
 		current.swap(next, &record, retainUntil)
 		return next, nil

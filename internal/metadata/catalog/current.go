@@ -10,6 +10,9 @@ import (
 	"github.com/sovira/vodstore/internal/format/video"
 )
 
+// maxCreationLead is how far a gateway's clock may put a new version ahead of the cluster's time.
+const maxCreationLead = 10 * time.Second
+
 // currentVersion is a video's current record and last deletion at one revision. What does not exist is zero.
 type currentVersion struct {
 	record           *video.Record
@@ -36,7 +39,10 @@ func decodeCurrent(record, deletion []*mvccpb.KeyValue) (current currentVersion,
 
 // orderCreation makes the CreatedAt of a new version follow the deletion and the current version,
 // whatever the gateway's clock says: playback paths carry it. It is idempotent.
-func (v currentVersion) orderCreation(created *video.Record, setsFirstCreation bool) {
+func (v currentVersion) orderCreation(created *video.Record, now time.Time, setsFirstCreation bool) {
+	if created.CreatedAt.Sub(now) > maxCreationLead {
+		created.CreatedAt = now.UTC()
+	}
 	predecessor := v.deletedAt
 	if v.record != nil && v.record.CreatedAt.After(predecessor) {
 		predecessor = v.record.CreatedAt

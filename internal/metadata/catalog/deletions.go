@@ -21,11 +21,6 @@ const (
 	DeletionRetention = 90 * 24 * time.Hour
 )
 
-// getDeletionOrder returns the commit order of a deletion of current, which no version's CreatedAt exceeds.
-func getDeletionOrder(current *video.Record, now time.Time) uint64 {
-	return max(current.GetCommitOrder(), encodeTime(now))
-}
-
 func putDeletionOrder(id string, order uint64) clientv3.Op {
 	return clientv3.OpPut(deletionPrefix+id, encodeValue(decodeTime(order)))
 }

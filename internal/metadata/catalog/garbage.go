@@ -70,7 +70,7 @@ func (l *Leadership) CompleteRetirements(ctx context.Context, shardIndex int, re
 			operations = append(operations, clientv3.OpDelete(retirement.key))
 			if version := retirement.Reference.Version; placements[index] == nil && !slices.Contains(removed[first:], version) {
 				removed = append(removed, version)
-				operations = append(operations, clientv3.OpPut(tombstonePrefix+version.String(), encodeValue(l.Now())))
+				operations = append(operations, putTombstone(version, l.Now()))
 			}
 		}
 		if err := l.applyFenced(ctx, shardIndex, operations...); err != nil {
@@ -78,6 +78,10 @@ func (l *Leadership) CompleteRetirements(ctx context.Context, shardIndex int, re
 		}
 	}
 	return removed, nil
+}
+
+func putTombstone(version video.Version, now time.Time) clientv3.Op {
+	return clientv3.OpPut(tombstonePrefix+version.String(), encodeValue(now))
 }
 
 // applyFenced applies idempotent operations.

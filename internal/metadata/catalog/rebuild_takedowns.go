@@ -13,6 +13,10 @@ import (
 // committed meanwhile, so the deletion follows every version that the rebuild can find.
 const takedownPrefix = "takedown/"
 
+// takedownOrderMargin matters only if the catalog is lost again before the rebuild has applied a takedown.
+// The order in its marker must then exceed orders that were unknown, which maxCreationLead bounds.
+const takedownOrderMargin = 6 * maxCreationLead
+
 // recordTakedown makes the rebuild delete the versions of id. The caller deletes those that the catalog has.
 func (c *Catalog) recordTakedown(ctx context.Context, id string) error {
 	shard := c.getShard(id)
@@ -27,7 +31,7 @@ func (c *Catalog) recordTakedown(ctx context.Context, id string) error {
 			conditions: []clientv3.Cmp{hasRevision(reconcileKey, suspensionRevision), hasRevision(deletionPrefix+id, deletionRevision)},
 			operations: []clientv3.Op{
 				clientv3.OpPut(takedownPrefix+id, encodeValue(Takedown{NeedsNotices: c.purgeDelay > 0})),
-				putDeletionOrder(id, max(encodeTime(deletedAt), encodeTime(c.Now()))),
+				putDeletionOrder(id, max(encodeTime(deletedAt), encodeTime(c.Now().Add(takedownOrderMargin)))),
 			},
 		}, nil
 	})

@@ -138,7 +138,11 @@ func (w *VideoWriter) listSteps(state *VideoState, recovery VideoRecovery) (step
 	}
 	for version, copies := range recovery.UnknownCopies {
 		reference := video.Reference{ID: state.ID, Version: version}
-		steps = append(steps, []clientv3.Op{putRetirement(Retirement{Reference: reference, Copies: copies, NotBefore: now}), putRemovedVersion(reference, now)})
+		if len(copies) == 0 { // Unread nodes may have files, and read replicas have no markers.
+			steps = append(steps, []clientv3.Op{putTombstone(version, now), putRemovedVersion(reference, now)})
+		} else {
+			steps = append(steps, []clientv3.Op{putRetirement(Retirement{Reference: reference, Copies: copies, NotBefore: now}), putRemovedVersion(reference, now)})
+		}
 	}
 	for version, patterns := range recovery.Patterns {
 		steps = append(steps, putPublicPatterns(video.Reference{ID: state.ID, Version: version}, patterns.Patterns, patternOrder{Order: patterns.Order}))

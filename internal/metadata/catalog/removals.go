@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -27,14 +26,10 @@ var ErrRemovalsUnknown = errors.New("the log of removed versions is incomplete")
 
 func getRemovalSlot(version video.Version) byte { return version[0] % removalSlotCount }
 
-// recordRemoval returns the operations that tell gateways about the removal of record.
-func recordRemoval(record *video.Record, now time.Time) []clientv3.Op {
+// recordRemoval returns the operation that tells gateways about the removal of record.
+func recordRemoval(record *video.Record) clientv3.Op {
 	slotKey := fmt.Sprintf("%s%02x", removalPrefix, getRemovalSlot(record.Version))
-	operations := []clientv3.Op{clientv3.OpPut(slotKey, encodeValue(record.Reference()))}
-	if record.ExpiresAt.IsZero() {
-		operations = append(operations, putDeletionOrder(record.ID, getDeletionOrder(record, now)))
-	}
-	return operations
+	return clientv3.OpPut(slotKey, encodeValue(record.Reference()))
 }
 
 // ListRemovals returns the versions that were removed from a shard after afterRevision, and the

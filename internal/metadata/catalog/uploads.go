@@ -185,7 +185,7 @@ func (c *Catalog) CommitUploadWithOptions(ctx context.Context, record *video.Rec
 		if record.IsConverted() {
 			return next, c.getShard(record.ID).commitConversion(ctx, next, current, record, &options)
 		}
-		current.orderCreation(record, c.formatLevel.Load() >= cluster.FirstCreationFormatLevel)
+		current.orderCreation(record, c.Now(), c.formatLevel.Load() >= cluster.FirstCreationFormatLevel)
 		if current.replace(next, record, c.Now(), options.RetainReplacedFor); current.record != nil {
 			encodedReplaced = []byte(encodeRecord(current.record))
 			intent.Replaced = encodedReplaced

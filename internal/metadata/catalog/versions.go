@@ -55,7 +55,7 @@ func (v *storedVersion) isUnchanged() clientv3.Cmp {
 
 // retire returns the change that removes the version and retires all its copies.
 func (v *storedVersion) retire(now time.Time) *change {
-	return &change{conditions: []clientv3.Cmp{v.isUnchanged()}, operations: append(recordRemoval(&v.Record, now), retirePlacement(&v.Placement, now)...)}
+	return &change{conditions: []clientv3.Cmp{v.isUnchanged()}, operations: append(retirePlacement(&v.Placement, now), recordRemoval(&v.Record))}
 }
 
 // retirePlacement returns the operations that remove the keys of a version and retire all its copies.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -51,16 +52,21 @@ func (c *Catalog) retireVersionIf(ctx context.Context, reference video.Reference
 	var marker video.Marker
 	var attempts []*change
 	now := c.Now()
-	err := c.updateVersionIfPresent(ctx, reference, func(_ context.Context, stored *storedVersion) (*change, error) {
+	err := c.updateVersionIfPresent(ctx, reference, func(ctx context.Context, stored *storedVersion) (*change, error) {
 		retired = &stored.Record
 		event, deletionOrder := EventVersionPurged, uint64(0)
 		if retired.ExpiresAt.IsZero() {
-			event, deletionOrder = EventVideoDeleted, getDeletionOrder(retired, now)
+			var deletedAt time.Time
+			if _, err := c.getShard(reference.ID).readValue(ctx, deletionPrefix+reference.ID, &deletedAt); err != nil {
+				return nil, err
+			}
+			// No version's CreatedAt exceeds the commit order of the current one.
+			event, deletionOrder = EventVideoDeleted, max(retired.GetCommitOrder(), encodeTime(deletedAt), encodeTime(now))
 		}
 		marker = newRemovalMarker(reference, deletionOrder, c.newNotice(event, retired, 0))
 		next := c.addPurgeNotice(stored.retire(now), reference.ID, marker.Notice)
 		if deletionOrder > 0 {
-			next.operations = append(next.operations, recordUnfinishedDelete(reference.ID, now))
+			next.operations = append(next.operations, putDeletionOrder(reference.ID, deletionOrder), recordUnfinishedDelete(reference.ID, now))
 		}
 		attempts = append(attempts, next)
 		return next, check(retired)

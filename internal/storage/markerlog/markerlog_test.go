@@ -2,8 +2,10 @@ package markerlog
 
 import (
 	"bytes"
+	"context"
 	"os"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -53,4 +55,18 @@ func TestLogStaysDirtyAfterAFailedSync(t *testing.T) {
 	require.NoError(t, os.Rename(log.path+".saved", log.path))
 	require.NoError(t, log.Sync())
 	require.False(t, log.IsDirty())
+}
+
+func TestCompactionRemovesRepetitionsAndDoesNotBlockAppends(t *testing.T) {
+	log := New(t.TempDir())
+	require.NoError(t, log.Append(t.Context(), []video.Marker{{VideoID: "repeated", WrittenAt: 1}, {VideoID: "repeated", WrittenAt: 2}}))
+	require.NoError(t, log.Compact(t.Context(), func(*video.Marker) bool {
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		defer cancel()
+		require.NoError(t, log.Append(ctx, []video.Marker{{VideoID: "concurrent"}}))
+		return false
+	}))
+	var markers []video.Marker
+	require.NoError(t, log.Scan(func(marker *video.Marker) { markers = append(markers, *marker) }))
+	require.Equal(t, []video.Marker{{VideoID: "repeated", WrittenAt: 2}, {VideoID: "concurrent"}}, markers)
 }
