@@ -56,7 +56,7 @@ func (f *scenarioFlags) loadScenario(override func(*scenario.Scenario)) (*scenar
 		s.Fleet[index].Seek = time.Duration(*f.SeekMS * float64(time.Millisecond))
 	}
 	override(s)
-	return s, s.Validate()
+	return s, errors.Join(s.Validate(), s.ValidateVideoCount())
 }
 
 type localClusterFlags struct {

@@ -24,18 +24,16 @@ type planCommand struct {
 }
 
 func (c *planCommand) Run() error {
-	flags := scenarioFlags{Scenario: c.Scenario, Set: c.Set}
-	s, err := flags.loadScenario(func(s *scenario.Scenario) {
-		s.Cluster.Policy, s.Load = cmp.Or(c.Policy, s.Cluster.Policy), cmp.Or(c.Load, s.Load)
-		if c.Planner.ExtraCopyFraction != planner.DefaultConfig.ExtraCopyFraction {
-			s.Cluster.ExtraCopyFraction = c.Planner.ExtraCopyFraction
-		}
-		c.Planner.ExtraCopyFraction = s.Cluster.ExtraCopyFraction
-	})
+	s, err := scenario.Load(c.Scenario, c.Set...)
 	if err != nil {
 		return err
 	}
-	if err := c.Planner.Validate(); err != nil {
+	s.Cluster.Policy, s.Load = cmp.Or(c.Policy, s.Cluster.Policy), cmp.Or(c.Load, s.Load)
+	if c.Planner.ExtraCopyFraction != planner.DefaultConfig.ExtraCopyFraction { // The flag overrides the file.
+		s.Cluster.ExtraCopyFraction = c.Planner.ExtraCopyFraction
+	}
+	c.Planner.ExtraCopyFraction = s.Cluster.ExtraCopyFraction
+	if err := cmp.Or(c.Planner.Validate(), s.Validate()); err != nil {
 		return err
 	}
 	var result interface{ WriteText(io.Writer) error }

@@ -49,26 +49,32 @@ func applyBudgets(s *scenario.Scenario, config *localcluster.Config) {
 }
 
 // correctBudget removes the error of ConvertBudgets, which arises because the controller ranks with the disks and
-// the viewing that it has measured. A running cluster's operator has to apply the correction.
+// the viewing that it has measured. A running cluster's operator has to apply the correction. A budget that is
+// not converted is only lowered: it is a fraction of the manifests too, which are too large in a scaled test.
 func (t *trial) correctBudget(ctx context.Context) error {
-	layout, budget := prediction.RankReplicas(t.scenario, t.workload), t.scenario.Cluster.ExtraCopyFraction
+	budget := t.scenario.Cluster.ExtraCopyFraction
+	fraction, gain, minFraction := budget, 1.0, 0.0
+	if hasConvertedBudgets(t.scenario) {
+		layout := prediction.RankReplicas(t.scenario, t.workload)
+		fraction, gain, minFraction = layout.ExtraCopyFraction, correctionGain*layout.MarginalRatio, minBudgetUse*budget
+	}
 	for correctionCount := 0; ; correctionCount++ {
 		measured, err := t.measureReplicas(ctx)
 		if err != nil {
 			return err
 		}
 		canCorrect := t.local != nil && correctionCount < maxBudgetCorrections
-		if measured.LibraryFraction <= budget && (measured.LibraryFraction >= minBudgetUse*budget || !canCorrect) {
+		if measured.LibraryFraction <= budget && (measured.LibraryFraction >= minFraction || !canCorrect) {
 			return nil
 		}
-		correction := correctionGain * layout.MarginalRatio * ((1+minBudgetUse)/2*budget - measured.LibraryFraction)
+		correction := gain * ((1+minBudgetUse)/2*budget - measured.LibraryFraction)
 		if !canCorrect {
 			return fmt.Errorf("the replicas take %.4f of the library's stored bytes, expected at most %v: restart the controllers with --extra-copy-fraction lower by %.4f, and repeat the set-up",
 				measured.LibraryFraction, budget, -correction)
 		}
-		layout.ExtraCopyFraction += correction
-		t.logger.Info("correcting the budget", "library_fraction", measured.LibraryFraction, "extra_copy_fraction", layout.ExtraCopyFraction)
-		if err := t.restartControllers(ctx, layout.ExtraCopyFraction); err != nil {
+		fraction = max(fraction+correction, fraction/2)
+		t.logger.Info("correcting the budget", "library_fraction", measured.LibraryFraction, "extra_copy_fraction", fraction)
+		if err := t.restartControllers(ctx, fraction); err != nil {
 			return err
 		}
 		if err := t.waitForReplicas(ctx); err != nil {

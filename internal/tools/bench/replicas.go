@@ -24,7 +24,7 @@ func (t *trial) buildReplicas(ctx context.Context) error {
 			return fmt.Errorf("load view counts: %w", err)
 		}
 	}
-	if err := t.waitForReplicas(ctx); err != nil || !hasConvertedBudgets(t.scenario) {
+	if err := t.waitForReplicas(ctx); err != nil || t.local == nil && !hasConvertedBudgets(t.scenario) {
 		return err
 	}
 	return t.correctBudget(ctx)

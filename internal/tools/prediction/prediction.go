@@ -56,7 +56,7 @@ type Prediction struct {
 // Predict runs the planner on the fleet and the peak demand of s.
 func Predict(s *scenario.Scenario, config planner.Config) (Prediction, error) {
 	selected, err := policy.Parse(cmp.Or(s.Cluster.Policy, "full"))
-	if err != nil {
+	if err := cmp.Or(err, s.ValidateVideoCount()); err != nil {
 		return Prediction{}, err
 	}
 	count := 1

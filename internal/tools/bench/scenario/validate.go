@@ -114,6 +114,15 @@ func (s *Scenario) Validate() error {
 	return errors.Join(p...)
 }
 
+// ValidateVideoCount checks that the catalog is small enough to generate each of its videos.
+func (s *Scenario) ValidateVideoCount() error {
+	var p problems
+	for index, group := range s.Catalog.Groups {
+		checkRange(&p, fmt.Sprintf("catalog.groups[%d].videos", index), group.Videos, 1, 10_000_000)
+	}
+	return errors.Join(p...)
+}
+
 func (s *Scenario) validateCatalog(p *problems) {
 	if ladder := s.Catalog.Ladder; ladder != nil {
 		p.require(len(s.Catalog.Bitrates) >= 2, "catalog.ladder needs at least 2 catalog.bitrates")
@@ -123,7 +132,7 @@ func (s *Scenario) validateCatalog(p *problems) {
 	checkRange(p, "the number of catalog.groups", len(s.Catalog.Groups), 1, 100)
 	for index, group := range s.Catalog.Groups {
 		key := fmt.Sprintf("catalog.groups[%d].", index)
-		checkRange(p, key+"videos", group.Videos, 1, 10_000_000)
+		checkRange(p, key+"videos", group.Videos, 1, 1_000_000_000)
 		p.require(group.Length == 0 || len(group.Lengths) == 0, "both %slength and lengths are set, expected one of them", key)
 		for _, length := range group.ListLengths() {
 			p.checkLength(key+"length", length.Length)
