@@ -69,12 +69,13 @@ func (s *server) sumPendingFlashBytes() (pendingBytes int64) {
 // again with the next assignment.
 func (s *server) fillFlash(ctx context.Context, device *flashDevice) {
 	var filled *flashAssignment
+	var filledCache *rangecache.Flash // A directory that is opened again has no pins.
 	wait.Repeat(ctx, time.Second, func() {
 		assignment, cache := device.assignment.Load(), device.cache.Load()
-		if assignment == filled || cache == nil {
+		if assignment == nil || cache == nil || assignment == filled && cache == filledCache {
 			return
 		}
-		filled = assignment
+		filled, filledCache = assignment, cache
 		for _, uncached := range assignment.pinCopies(cache) {
 			if device.assignment.Load() != assignment || ctx.Err() != nil {
 				return
