@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/testutil/testcluster"
 	"github.com/sovira/vodstore/internal/tools/localcluster"
@@ -33,7 +34,7 @@ var hardDisks = []api.Injection{
 }
 
 // TestAllFeatures runs the default timers, hard disks, read replicas, flash, zones, nginx, edits and imports at once.
-// Each round takes a backup, applies the random faults, fails two zones in turn, and restores the backup. The clients never stop.
+// Each round takes a backup, applies the random faults, fails two zones in turn, and restores the catalog. The clients never stop.
 func TestAllFeatures(t *testing.T) {
 	runWithPartitions(t, func(executable, directory string) {
 		started := testcluster.Start(t, localcluster.Config{
@@ -56,7 +57,7 @@ func TestAllFeatures(t *testing.T) {
 			faulty.requireCounters(ctx, "flash_read_bytes", "window_bytes", "replica", "replica_objects", "forwarded_requests", "forwarding_fallbacks")
 		})
 		for round := 0; time.Duration(round)*maxRoundDuration < *duration && !t.Failed(); round++ {
-			faulty.runRound(round, filepath.Join(directory, "catalog.backup"))
+			faulty.runRound(round, directory)
 		}
 		stopClients()
 		group.Wait()
@@ -81,9 +82,12 @@ func assignZonesAndFlash(t *testing.T, started *testcluster.Cluster) {
 	started.RestartAndWait(t, names...)
 }
 
-func (i *injector) runRound(round int, backupPath string) {
+func (i *injector) runRound(round int, directory string) {
 	operator := &testcluster.Cluster{Cluster: i.cluster}
-	operator.RequireCatalogCommand(i.t, "backup", backupPath)
+	formatBackupPath := func(round int) string { return filepath.Join(directory, fmt.Sprint(round, ".backup")) }
+	operator.RequireCatalogCommand(i.t, "backup", formatBackupPath(round))
+	// The rounds alternate between the latest backup, none and the oldest.
+	backupPath := []string{formatBackupPath(round), "", formatBackupPath(0)}[round%3]
 	ctx, cancel := context.WithTimeout(i.t.Context(), min(*duration, maxRoundDuration))
 	defer cancel()
 	i.run(ctx, round)
@@ -106,16 +110,21 @@ func (n *injection) claimZone(index int) []*localcluster.Process {
 	return n.claimed
 }
 
-// restoreCatalog starts all roles at once, so the gateways must themselves wait for the rebuild.
+// restoreCatalog starts all roles at once, so the gateways must themselves wait for the rebuild. Only 8
+// storage nodes start with them, and the last 4 start after the rebuild.
 func (n *injection) restoreCatalog(operator *testcluster.Cluster, backupPath string) error {
 	var terminations sync.WaitGroup
-	for _, process := range n.claim(cluster.RoleGateway, math.MaxInt) {
+	gateways := n.claim(cluster.RoleGateway, math.MaxInt)
+	for _, process := range gateways {
 		// A kill could leave a commit without markers that a lookup has seen but no response has acknowledged.
 		terminations.Go(func() { n.cluster.Terminate(process.Name) })
 	}
 	terminations.Wait()
-	n.claim(cluster.RoleStorage, math.MaxInt)
+	lateNodes := n.claim(cluster.RoleStorage, math.MaxInt)[video.DataFragments:]
 	stopped := operator.ReplaceCatalog(n.t, backupPath)
+	if backupPath == "" {
+		operator.RequireCatalogCommand(n.t, "rebuild")
+	}
 	var references map[string]map[string]reference
 	require.NoError(n.t, waitUntil(recoveryTimeout, func(ctx context.Context) (err error) {
 		references, err = listReferences(ctx, n.catalog)
@@ -129,7 +138,12 @@ func (n *injection) restoreCatalog(operator *testcluster.Cluster, backupPath str
 				n.damagedFiles.Store(storedFile{name, key}, nil)
 			}
 		}
-		require.NoError(n.t, n.cluster.Restart(name))
+		if !slices.Contains(lateNodes, n.cluster.GetProcess(name)) {
+			require.NoError(n.t, n.cluster.Restart(name))
+		}
 	}
+	require.NoError(n.t, n.kill(lateNodes[video.ParityFragments:]))
+	require.NoError(n.t, waitUntilReady(n.nodeClient, gateways...))
+	require.NoError(n.t, n.kill(lateNodes[:video.ParityFragments]))
 	return waitUntilReady(n.nodeClient, n.cluster.Processes...)
 }
