@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os/exec"
+	"strings"
 	"testing"
 	"time"
 
@@ -33,13 +34,10 @@ func (w *workload) runImporter(ctx context.Context, t *testing.T, executable str
 		}
 		response.Body.Close()
 
-		// The command retries, so no fault excuses its failure.
-		commandContext, cancel := context.WithTimeout(t.Context(), recoveryTimeout)
 		upload.Call = getTime()
-		output, err := exec.CommandContext(commandContext, executable, arguments...).CombinedOutput()
+		report, err := w.runImport(t.Context(), executable, arguments)
 		upload.Return = getTime()
-		cancel()
-		if !assert.NoError(t, err, "%s", output) || !assert.Contains(t, string(output), fmt.Sprintf("\t%s\n", upload.ID)) {
+		if !assert.NoError(t, err) || !assert.Contains(t, report, fmt.Sprintf("\t%s\n", upload.ID)) {
 			return
 		}
 		w.history.add(upload)
@@ -47,5 +45,23 @@ func (w *workload) runImporter(ctx context.Context, t *testing.T, executable str
 		w.download(chooseOne(random, w.gateways), upload.ID, 0, 0)
 		w.listVideos(chooseOne(random, w.gateways), w.prefix+"imported-")
 		w.deleteVideo(chooseOne(random, w.gateways), chooseOne(random, ids))
+	}
+}
+
+// runImport returns the command's report. Only its first request, a listing that checks --gateway, is not
+// retried for hours. Such a failure is recorded, so it needs a fault of all gateways, and the command is repeated.
+func (w *workload) runImport(ctx context.Context, executable string, arguments []string) (string, error) {
+	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
+	defer cancel()
+	for {
+		var report, messages strings.Builder
+		command, startedAt := exec.CommandContext(ctx, executable, arguments...), getTime()
+		command.Stdout, command.Stderr = &report, &messages
+		if err := command.Run(); err == nil {
+			return report.String(), nil
+		} else if report.Len() > 0 || strings.Contains(messages.String(), "stopped after") || ctx.Err() != nil {
+			return "", fmt.Errorf("%w: %s", err, &messages)
+		}
+		w.history.add(operation{Kind: kindList, Gateway: "import", Call: startedAt, Return: getTime(), Error: messages.String()})
 	}
 }
