@@ -32,7 +32,7 @@ type totals struct {
 	presentLoad, steadyStateLoad float64
 	requestRate                  float64 // objects per second
 	viewerCount                  float64
-	// offeredLoad is the lasting load that the attempted starts of one second would add.
+	// offeredLoad is the steady-state load that the attempted starts of one second would add.
 	offeredLoad float64
 	// coldCost is the cost of a video without viewers.
 	coldCost float64
@@ -67,12 +67,13 @@ func (c *calibration) update(f *fleet, videos *videoTable, elapsed float64) {
 	c.reported += gain * (videos.readRate - c.reported)
 }
 
+// getRatio returns the measured load over the reported one. The prior keeps it near 1 on an idle fleet.
 func (c *calibration) getRatio(f *fleet) float64 {
 	prior := 0.05*f.totalCapacity/video.DataFragments + viewerRate
 	return (c.measured + prior) / (c.reported + prior)
 }
 
-// updateCommitments sets the present and the lasting demand of each video, and of all together.
+// updateCommitments sets the present and the steady-state demand of each video, and of all together.
 func (p *Planner) updateCommitments() {
 	var playing model.Traffic
 	for _, state := range p.videos.states {
@@ -96,18 +97,18 @@ func (p *Planner) updateCommitments() {
 		presentCost := (load + viewerRate*p.totals.coldCost) / (requests + viewerRate)
 		state.missCost = (load + viewerRate*meanMissCost) / (max(0, float64(state.playing.Misses)) + viewerRate)
 		dispersedShare := state.forecastDispersedShare()
-		lastingCost := dispersedShare*missCostGrowth*state.missCost*caches.computeMissRatio(state, dispersedShare) + (1-dispersedShare)*presentCost
+		steadyStateCost := dispersedShare*missCostGrowth*state.missCost*caches.computeMissRatio(state, dispersedShare) + (1-dispersedShare)*presentCost
 		if requests < 2.5*viewerRate {
-			lastingCost = min(lastingCost, presentCost) // So few viewers do not owe their hits to each other.
+			steadyStateCost = min(steadyStateCost, presentCost) // So few viewers do not owe their hits to each other.
 		}
 		starting := originShare*state.startingRate + state.waitingRate
 		state.present = commitment{load: loadScale*load + starting*presentCost, cost: originShare * presentCost}
-		state.lasting = commitment{load: (requestScale*requests + starting) * lastingCost, cost: originShare * max(presentCost, lastingCost)}
+		state.steadyState = commitment{load: (requestScale*requests + starting) * steadyStateCost, cost: originShare * max(presentCost, steadyStateCost)}
 		p.totals.requestRate += requestScale*requests + starting
 		p.totals.viewerCount += (requestScale*requests + starting) / state.estimateViewerRate()
 		p.totals.presentLoad += state.present.load
-		p.totals.steadyStateLoad += state.lasting.load
-		p.totals.offeredLoad += state.getOfferedRate() * state.lasting.cost
+		p.totals.steadyStateLoad += state.steadyState.load
+		p.totals.offeredLoad += state.getOfferedRate() * state.steadyState.cost
 	}
 }
 

@@ -19,7 +19,8 @@ const (
 )
 
 // planAdmission sets the load that new streams may add, such that the admitted streams fit both now
-// and after the worst pause of one server per video.
+// and after the worst pause of one server per video. Invariant: in both cases, no server's load plus its
+// headroom exceeds its limit, and the cluster's headroom also leaves room for the load that is still to come.
 func (p *Planner) planAdmission(balance *optimizer.Balance) {
 	// The load of few viewers is noisy, and each of its dips would admit another.
 	noise := 0.5 / math.Sqrt(max(p.totals.requestRate/viewerRate, 25))
@@ -48,7 +49,8 @@ func (p *Planner) planAdmission(balance *optimizer.Balance) {
 	usage := applyLimits(balance, func(node int) float64 {
 		// The excess is also allowed without a pause, until the queues show that it is real.
 		congestion := p.fleet.backlogs[node] / p.computeTolerableBacklog()
-		// Viewers who wait for every read request no more than they get, which hides an overload.
+		// Viewers who wait for every read request no more than they get, which hides an overload. Each
+		// multiple by which a lasting backlog exceeds a normal one takes half of the capacity off the limit.
 		backlogPenalty := max(0, p.fleet.lastingBacklogs[node]/min(0.4*p.totals.windowSeconds, maxBacklog)-1) / 2
 		return max(0.1, sustainedLimit+excesses[node]*max(0, 1-congestion*congestion)-backlogPenalty)
 	})
@@ -61,14 +63,7 @@ func (p *Planner) planAdmission(balance *optimizer.Balance) {
 		pausedUsage = applyLimits(paused, func(node int) float64 { return (sustainedLimit + excesses[node]) / growth })
 	}
 	p.statistics.AdmissionUsage = max(usage, pausedUsage)
-	var burstHeadroom float64
-	diskShare := min(1, p.calibration.getRatio(&p.fleet)) // The other reads hit the page cache.
-	for node, capacity := range balance.Capacities {
-		// Whatever the forecast, each start adds a read to the backlog at once.
-		burst := max(0, 1.5*maxBacklog-p.fleet.backlogs[node]) * capacity * viewerRate * p.totals.coldCost / diskShare
-		burstHeadroom += burst / video.DataFragments
-		p.plan.Servers[node].Headroom = min(headrooms[node], burst)
-	}
+	burstHeadroom := p.setServerHeadrooms(headrooms)
 	unplacedLoad := p.computeUnplacedLoad(balance)
 	if unplacedLoad > p.fleet.totalCapacity/video.DataFragments/2 {
 		return // The gateways' last plan is better informed.
@@ -82,6 +77,19 @@ func (p *Planner) planAdmission(balance *optimizer.Balance) {
 		HotVideos:          p.planHotVideos(headrooms, pausedUsage*reserveFactor),
 		RequestUtilization: min(p.statistics.AdmissionUsage, 1) / p.totals.requestRate,
 	}
+}
+
+// setServerHeadrooms limits headrooms to the starts whose first reads fit into each queue, and returns
+// that limit for the cluster.
+func (p *Planner) setServerHeadrooms(headrooms []float64) (burstHeadroom float64) {
+	diskShare := min(1, p.calibration.getRatio(&p.fleet)) // The other reads hit the page cache.
+	for node, capacity := range p.fleet.capacities {
+		// Whatever the forecast, each start adds a read to the backlog at once.
+		burst := max(0, 1.5*maxBacklog-p.fleet.backlogs[node]) * capacity * viewerRate * p.totals.coldCost / diskShare
+		burstHeadroom += burst / video.DataFragments
+		p.plan.Servers[node].Headroom = min(headrooms[node], burst)
+	}
+	return burstHeadroom
 }
 
 // measureBottleneck returns the load over the limit of the servers that are as utilized as the busiest one.

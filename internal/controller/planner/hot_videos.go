@@ -15,8 +15,8 @@ const (
 	hotViewerCount = 16
 	// saturatedFraction of a hot video's reads on servers without headroom stops its starts.
 	saturatedFraction = 0.1
-	// allowanceFraction of the capacity is for the videos that caches serve, also without headroom.
-	allowanceFraction = 0.015
+	// cachedHeadroomFraction of the capacity is for the videos that caches serve, also without headroom.
+	cachedHeadroomFraction = 0.015
 )
 
 // planHotVideos returns the budgets of the videos with the most demand. pausedUsage is the forecast load
@@ -33,27 +33,27 @@ func (p *Planner) planHotVideos(headrooms []float64, pausedUsage float64) []mode
 	}
 	slices.SortStableFunc(states, func(a, b *videoState) int { return cmp.Compare(getRank(b), getRank(a)) })
 	states = states[:min(len(states), 2*maxHotVideos)]
-	slices.SortStableFunc(states, func(a, b *videoState) int { return cmp.Compare(a.lasting.cost, b.lasting.cost) })
+	slices.SortStableFunc(states, func(a, b *videoState) int { return cmp.Compare(a.steadyState.cost, b.steadyState.cost) })
 
 	hotVideos := make([]model.HotVideo, len(states))
-	allowance := max(allowanceFraction*p.fleet.totalCapacity/video.DataFragments, 5*viewerRate*p.totals.coldCost)
+	cachedHeadroom := max(cachedHeadroomFraction*p.fleet.totalCapacity/video.DataFragments, 5*viewerRate*p.totals.coldCost)
 	maxCachedCost := p.totals.coldCost / 2 / math.Pow(max(1, p.statistics.AdmissionUsage), 2)
 	for index, state := range states {
-		hot := model.HotVideo{Version: state.reference.Version, Budget: p.computeVideoBudget(state, headrooms), ClusterCost: state.lasting.cost}
+		hot := model.HotVideo{Version: state.reference.Version, Budget: p.computeVideoBudget(state, headrooms), ClusterCost: state.steadyState.cost}
 		// Only a viewer can show whether a CDN serves the video.
-		isUnknown := pausedUsage < 1+allowanceFraction*getRank(state) && float64(state.playing.Requests) < 1.5*viewerRate &&
-			allowance > viewerRate*state.lasting.cost
-		if isCached := state.lasting.cost <= maxCachedCost; (isCached || isUnknown) && allowance > state.getPeakLoad() {
-			allowance = (allowance - state.getPeakLoad()) / 2
+		isUnknown := pausedUsage < 1+cachedHeadroomFraction*getRank(state) && float64(state.playing.Requests) < 1.5*viewerRate &&
+			cachedHeadroom > viewerRate*state.steadyState.cost
+		if isCached := state.steadyState.cost <= maxCachedCost; (isCached || isUnknown) && cachedHeadroom > state.getPeakLoad() {
+			cachedHeadroom = (cachedHeadroom - state.getPeakLoad()) / 2
 			// The sooner many starts show their cost, the fewer of them are refused.
-			hot.CachedHeadroom = allowance * min(max(1, state.getOfferedRate()/viewerRate), 4)
+			hot.CachedHeadroom = cachedHeadroom * min(max(1, state.getOfferedRate()/viewerRate), 4)
 		}
 		hotVideos[index] = hot
 	}
 	return hotVideos
 }
 
-func (s *videoState) getPeakLoad() float64 { return max(s.present.load, s.lasting.load) }
+func (s *videoState) getPeakLoad() float64 { return max(s.present.load, s.steadyState.load) }
 
 // computeVideoBudget returns the headroom of a video on its own copies, as a mean over its reads.
 func (p *Planner) computeVideoBudget(state *videoState, headrooms []float64) model.StartBudget {
@@ -82,7 +82,7 @@ func (p *Planner) computeVideoBudget(state *videoState, headrooms []float64) mod
 	cost := state.present.cost
 	if float64(video.TotalFragments*placement.FragmentBytes) > liveFraction*p.config.ExtraCopyFraction*float64(p.fleet.storedBytes) || !p.policy.ExtraCopies {
 		// Extra copies cannot cover the whole video, so its dispersed viewers will read from its homes.
-		headroom, cost = headroom-p.computeGrowthReserve(state.present.load, max(state.lasting.load, state.slowRate)), state.lasting.cost
+		headroom, cost = headroom-p.computeGrowthReserve(state.present.load, max(state.steadyState.load, state.slowRate)), state.steadyState.cost
 	}
 	if saturated > saturatedFraction {
 		headroom = 0

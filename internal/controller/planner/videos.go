@@ -50,8 +50,8 @@ type videoState struct {
 	// recentStarts is the objects per second of the viewers who have only just been admitted, and
 	// lastAdmitted that of the last step's.
 	recentStarts, lastAdmitted float64
-	// present and lasting are the demand now, and once the viewers have dispersed over the video.
-	present, lasting commitment
+	// present and steadyState are the demand now, and once the viewers have dispersed over the video.
+	present, steadyState commitment
 	// missCost is the reads for each object that disks read. Windows make it less than 1.
 	missCost float64
 	// positions is the miss rate of each object. It is nil unless the video is hot.

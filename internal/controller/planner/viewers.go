@@ -42,6 +42,7 @@ func (v *viewerProfile) getUsableBuffer() float64 {
 // computeTolerableLoad returns the highest present load, over the capacity, that the admitted viewers
 // survive if no stream starts. Their load falls as they reach their videos' ends, and each one's
 // rises by the factor growth as they disperse. While it exceeds the capacity, it drains their buffers.
+// Invariant: for every time t, result * (the integral of that relative load up to t) <= t + the usable buffer.
 func (v *viewerProfile) computeTolerableLoad(growth float64) float64 {
 	var loads [len(v.RemainingCounts)]float64
 	total, survivors := sum(v.RemainingCounts[:])+1, 1.0

@@ -6,8 +6,8 @@ import (
 	"github.com/sovira/vodstore/internal/format/video"
 )
 
-// unreportedLoad holds the starts that a measurement of the load does not reflect: those of the current
-// interval, and previousWeight of the previous one.
+// unreportedLoad holds the starts that a measurement of the load does not reflect: those of the
+// current interval, and previousWeight of the previous one.
 type unreportedLoad struct {
 	start             time.Time
 	current, previous debits

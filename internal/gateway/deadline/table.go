@@ -29,6 +29,7 @@ type Table struct {
 }
 
 type entry struct {
+	// mutex guards stream and excessViewers.
 	mutex        sync.Mutex
 	stream       Stream
 	excessSlots  *semaphore.Weighted

@@ -68,7 +68,7 @@ func NewServer(config Config) *Server {
 	return s
 }
 
-// SetPlan applies the controller's plan to admission and pacing.
+// SetPlan applies the controller's plan to admission.
 func (s *Server) SetPlan(plan *model.Plan) {
 	s.gatewayCount.Store(int64(plan.Admission.GatewayCount))
 	s.admission.SetPlan(plan)

@@ -12,7 +12,8 @@ const (
 	maxPendingChanges = 1 << 20
 )
 
-// wheel is a timing wheel of the changes to the videos' playing traffic.
+// wheel is a timing wheel of the changes to the videos' playing traffic. Invariant: each applied change
+// has its inverse in a slot or in a running Request, so a video without pending changes has no traffic.
 type wheel struct {
 	origin       time.Time
 	slots        [slotCount][]change

@@ -32,6 +32,7 @@ type Queue struct {
 	allowsMemory  atomic.Bool
 	bypassedReads atomic.Uint64
 
+	// mutex guards the following fields and all devices. No task runs while it is held.
 	mutex       sync.Mutex
 	directories []*device
 	devices     []*device // directories, or the emulated disks
