@@ -38,6 +38,7 @@ func (p *Planner) forecastCaches(playing model.Traffic) cacheForecast {
 	forecast := cacheForecast{gatewayResidence: demand.FindResidence(gatewayBytes), operationGrowth: 1, lostShare: p.pausedShare}
 	forecast.gatewayCount, forecast.flashHitRatio = float64(max(len(p.videos.lastReports), 1)), p.videos.reads.computeFlashHitRatio()
 	cacheOnlyBytes, memoryBytes := p.fleet.sumCacheCapacities()
+	cacheOnlyBytes *= 1 - forecast.getMeasuredFlashWeight()
 	uncachedWindowBytes := float64(playing.Requests) * p.videos.reads.computeWindowBytes(p.totals.windowSeconds)
 	var windowBytes, nodeCacheBytes float64
 	const iterationCount = 4
@@ -56,6 +57,13 @@ func (p *Planner) forecastCaches(playing model.Traffic) cacheForecast {
 	return forecast
 }
 
+// getMeasuredFlashWeight returns how far, from 0 to 1, flash counts by its measured hit ratio instead of
+// its size. Its content follows days of history, which the present viewers do not show.
+func (c cacheForecast) getMeasuredFlashWeight() float64 {
+	const significantHitRatio = 0.2
+	return min(1, c.flashHitRatio/significantHitRatio)
+}
+
 // computeMissRatio returns that of the dispersedShare of a video's viewers who do not stay in a crowd.
 func (c cacheForecast) computeMissRatio(state *videoState, dispersedShare float64) float64 {
 	density := dispersedShare * computeDensity(state)
@@ -64,11 +72,11 @@ func (c cacheForecast) computeMissRatio(state *videoState, dispersedShare float6
 	const refillSeconds = 10
 	ratio := max(math.Exp(-c.residence*density), c.lostShare*math.Exp(-min(c.residence, c.gatewayResidence+refillSeconds)*density))
 	if state.playing.Misses >= viewerRate/2 {
-		// Only flash is known to be warm. Each gateway's cache warms up by its own requests alone.
+		// Each gateway's cache warms up by its own requests alone.
 		gatewayRatio := computeColdMissRatio(density / c.gatewayCount)
-		ratio = max(ratio, (1-c.flashHitRatio)*max(computeColdMissRatio(density), gatewayRatio*math.Exp(-c.nodeResidence*density)))
+		ratio = max(ratio, computeColdMissRatio(density), gatewayRatio*math.Exp(-c.nodeResidence*density))
 	}
-	return ratio
+	return (1 - c.flashHitRatio) * ratio
 }
 
 // computeColdMissRatio returns the peak miss ratio of a cache that has not seen the whole video. After the time

@@ -90,14 +90,17 @@ func (p *Planner) updateCommitments() {
 	loadScale, requestScale := p.computePlayingScales(playing)
 	caches := p.forecastCaches(playing)
 	missCostGrowth := p.forecastMissCostGrowth(playing, caches.operationGrowth)
+	// Flash leaves only the most expensive objects of a popular video to the disks. Its hit ratio is the
+	// fleet's, so it applies to the fleet's mean cost.
+	meanWeight := caches.getMeasuredFlashWeight()
 	for _, state := range p.videos.states {
 		load, requests := ratio*unit.countReads(state.playing), max(0, float64(state.playing.Requests))
 		// The viewers that a CDN serves start at a gateway, and then request nothing from it.
 		originShare := min(1, (requests+state.waitingRate+viewerRate)/(max(0, state.recentStarts-state.lastAdmitted)+viewerRate))
 		presentCost := (load + viewerRate*p.totals.coldCost) / (requests + viewerRate)
 		state.missCost = (load + viewerRate*meanMissCost) / (max(0, float64(state.playing.Misses)) + viewerRate)
-		dispersedShare := state.forecastDispersedShare()
-		steadyStateCost := dispersedShare*missCostGrowth*state.missCost*caches.computeMissRatio(state, dispersedShare) + (1-dispersedShare)*presentCost
+		dispersedShare, missCost := state.forecastDispersedShare(), state.missCost+meanWeight*(meanMissCost-state.missCost)
+		steadyStateCost := dispersedShare*missCostGrowth*missCost*caches.computeMissRatio(state, dispersedShare) + (1-dispersedShare)*presentCost
 		if requests < 2.5*viewerRate {
 			steadyStateCost = min(steadyStateCost, presentCost) // So few viewers do not owe their hits to each other.
 		}
@@ -119,10 +122,12 @@ func (p *Planner) forecastMissCostGrowth(playing model.Traffic, operationGrowth 
 	dispersed.Operations *= float32(operationGrowth)
 	shorterWindows := (unit.countReads(dispersed) + 1e-9) / (unit.countReads(playing) + 1e-9)
 	computeNewShare := func(earlierRate float64) float64 { return max(0, 1-earlierRate/(float64(playing.Requests)+viewerRate)) }
+	// Where viewers soon leave, starts and exits cause most unused blocks, and those do not recur.
+	unusedRatio := p.fleet.unusedRatio * math.Exp(-2*settledTimeConstantSeconds*p.pausedViewers.getDepartureRate())
 	// The present load includes what settled viewers read in vain. Those whom a surge has added will leave
 	// windows unused once they disperse, and discard buffers as soon as they seek.
-	unusedWindows := 1 + computeNewShare(p.videos.settledRequestRate)*p.fleet.unusedRatio
-	discardedBuffers := 1 + computeNewShare(p.videos.slowRequestRate)*min(max(p.fleet.unusedRatio, minDiscardedRatio), maxDiscardedRatio)
+	unusedWindows := 1 + computeNewShare(p.videos.settledRequestRate)*unusedRatio
+	discardedBuffers := 1 + computeNewShare(p.videos.slowRequestRate)*min(max(unusedRatio, minDiscardedRatio), maxDiscardedRatio)
 	return shorterWindows * unusedWindows * discardedBuffers
 }
 

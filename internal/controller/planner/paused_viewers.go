@@ -48,7 +48,7 @@ func (v *pausedViewers) update(latest []receivedReport, received []model.Demand,
 		}
 	}
 	v.recentRate += computeGain(elapsed, rateTimeConstantSeconds) * (rate - v.recentRate)
-	expectedRate := max(0, v.usualRate) * activeCount / max(v.usualCount, 1)
+	expectedRate := v.getDepartureRate() * activeCount
 	// The average of Poisson events at the rate r has the variance r / (2 * time constant). Add four deviations.
 	baseRate := max(expectedRate, minDepartureRate*activeCount)
 	burstRate := burstFactor*baseRate + 4*math.Sqrt((baseRate+0.1)/(2*rateTimeConstantSeconds))
@@ -68,6 +68,9 @@ func (v *pausedViewers) update(latest []receivedReport, received []model.Demand,
 	hasExpired := func(group viewerGroup) bool { return now.After(group.expiresAt) }
 	v.paused, v.resumed = slices.DeleteFunc(v.paused, hasExpired), slices.DeleteFunc(v.resumed, hasExpired)
 }
+
+// getDepartureRate returns the usual departures per second, for each active stream.
+func (v *pausedViewers) getDepartureRate() float64 { return max(0, v.usualRate) / max(v.usualCount, 1) }
 
 func (v *pausedViewers) resumeViewers(load float64, now time.Time) {
 	for load > 0 && len(v.paused) > 0 {

@@ -9,7 +9,7 @@ const (
 	// SampleInterval separates the calls of Controller.RecordBacklog.
 	SampleInterval = 100 * time.Millisecond
 	// A backlog counts from minBacklogCount tasks and minBacklogSeconds of the delivered rate.
-	minBacklogCount, minBacklogSeconds = 16, 0.05
+	minBacklogCount, minBacklogSeconds = 16, 0.1
 	// The gateway is saturated if saturatedShare of about the last sampleWindow samples had a backlog.
 	saturatedShare, sampleWindow = 0.7, 30
 	// throughputShare of the saturated throughput may be committed. The rest refills buffers.
