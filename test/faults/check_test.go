@@ -141,9 +141,9 @@ func (c *checker) checkBytes(read *operation) {
 		}
 		return
 	}
-	// No record of the version was seen, so it must be an upload whose outcome is unknown.
+	// No record of the version was seen, so it must be an import, or an upload whose outcome is unknown.
 	index := slices.IndexFunc(c.byID[read.ID], func(write *operation) bool {
-		return write.Kind == kindUpload && !write.isSuccess() && !write.IsUnsent && matchesContent(read, write.Content)
+		return write.Kind == kindUpload && (!write.isSuccess() || write.Gateway == importGateway) && !write.IsUnsent && matchesContent(read, write.Content)
 	})
 	if index < 0 {
 		c.report(promiseBytes, read, "index %d: the %d received bytes match no upload", read.Index, read.BodyBytes)

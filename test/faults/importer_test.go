@@ -18,6 +18,9 @@ import (
 	"github.com/sovira/vodstore/internal/platform/wait"
 )
 
+// importGateway is the Gateway of an import, which chooses among several.
+const importGateway = "import"
+
 // runImporter adds a key to a bucket and imports the bucket again, until ctx ends. Each run is recorded
 // as an upload of only the new key, so the checker reports a deleted video that a later run stores again.
 func (w *workload) runImporter(ctx context.Context, t *testing.T, executable string) {
@@ -26,7 +29,7 @@ func (w *workload) runImporter(ctx context.Context, t *testing.T, executable str
 	arguments := []string{"import", "s3://media", "--endpoint", bucket.URL, "--work-dir", t.TempDir(), "--gateway", w.gateways[0] + "," + w.gateways[1], "--token", w.token}
 	var ids []string
 	for random := newRandom("importer", 0); wait.Sleep(ctx, drawDuration(random, 0, 10*time.Second)); {
-		upload := operation{Kind: kindUpload, ID: w.newID("imported"), Gateway: "import", Content: getMediaContent(demoName), Status: http.StatusCreated}
+		upload := operation{Kind: kindUpload, ID: w.newID("imported"), Gateway: importGateway, Content: getMediaContent(demoName), Status: http.StatusCreated}
 		request, _ := http.NewRequest(http.MethodPut, bucket.URL+"/media/"+upload.ID+".mp4", bytes.NewReader(upload.Content.getBytes())) // The URL is valid.
 		response, err := bucket.Client().Do(request)
 		if !assert.NoError(t, err) {
@@ -62,6 +65,6 @@ func (w *workload) runImport(ctx context.Context, executable string, arguments [
 		} else if report.Len() > 0 || strings.Contains(messages.String(), "stopped after") || ctx.Err() != nil {
 			return "", fmt.Errorf("%w: %s", err, &messages)
 		}
-		w.history.add(operation{Kind: kindList, Gateway: "import", Call: startedAt, Return: getTime(), Error: messages.String()})
+		w.history.add(operation{Kind: kindList, Gateway: importGateway, Call: startedAt, Return: getTime(), Error: messages.String()})
 	}
 }
