@@ -2,6 +2,7 @@ package faults_test
 
 import (
 	"flag"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -52,13 +53,18 @@ func TestRandomSchedulesFindMutants(t *testing.T) {
 	if !*runsRandomMutants {
 		t.Skip("-random-mutants is not set")
 	}
+	arguments := []string{"test", "-vet=off", "-v", "-failfast", "./test/model", "-run", "^TestRandomSchedules$", "-schedules", "500"}
+	unchanged := mutant{file: "test/model/run_test.go", original: "\npackage", replacement: "\npackage"}
+	output, err := unchanged.runGo(t, arguments...)
+	require.NoError(t, err, "a schedule fails without a mutant: %s", findViolation(output))
 	for _, mutant := range modelMutants {
 		t.Run(mutant.name, func(t *testing.T) {
-			output, _ := mutant.runGo(t, "test", "-vet=off", "-v", "-failfast", mutant.testPackage, "-run", "^TestRandomSchedules$", "-schedules", "500")
+			output, _ := mutant.runGo(t, arguments...)
 			passedCount, failedCount := strings.Count(output, "--- PASS: TestRandomSchedules/"), strings.Count(output, "--- FAIL: TestRandomSchedules/")
 			require.NotZero(t, failedCount, "%d schedules passed:\n%.2000s", passedCount, output)
-			_, violation, _ := strings.Cut(output, "VIOLATION: ")
-			t.Logf("%d of %d schedules failed: %.120s", failedCount, passedCount+failedCount, violation)
+			t.Logf("%d of %d schedules failed: %s", failedCount, passedCount+failedCount, findViolation(output))
 		})
 	}
 }
+
+var findViolation = regexp.MustCompile(`VIOLATION: .{0,120}`).FindString

@@ -98,15 +98,32 @@ func (c client) checkPublicFiles(record *video.Record) {
 	}
 }
 
-// checkHomes allows one absent home for each wiped disk.
+// checkHomes allows one absent home for each wiped disk, and the former home of a fragment that had
+// moved to a late node, since only that node knows of the move.
 func (c client) checkHomes(record *video.Record) {
 	var absent []video.Copy
 	c.fleet.update(func() {
-		absent = slices.DeleteFunc(slices.Clone(record.Homes[:]), func(home video.Copy) bool { return c.fleet.findHolder(record.Version, home) != nil })
+		absent = slices.DeleteFunc(slices.Clone(record.Homes[:]), func(home video.Copy) bool {
+			return c.fleet.findHolder(record.Version, home) != nil || c.isOnLateNode(record.Version, home.Fragment)
+		})
 	})
 	if len(absent) > len(c.fleet.wipedNames) && c.model.isRequired(record.Version) {
 		c.reportViolation("absent home: v%d of video %s names %d copies that no disk has, such as %+v", c.model.findVersion(record.Version), record.ID, len(absent), absent[0])
 	}
+}
+
+// isOnLateNode reports whether a node that has been down since the last loss of the catalog has a
+// fragment. It requires the fleet's mutex.
+func (s *simulation) isOnLateNode(version video.Version, fragment uint8) bool {
+	for _, node := range s.fleet.nodes {
+		isLate := !s.lostAt.IsZero() && (!node.isRunning() || node.startedAt.After(s.lostAt))
+		for key := range node.files {
+			if isLate && key.Version == version && key.Fragment == fragment {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // checkPlaybackPath starts a stream with the path that the upload of a version returned.

@@ -31,6 +31,7 @@ type fleet struct {
 type storageNode struct {
 	*process
 	disk
+	startedAt time.Time
 }
 
 type disk struct {
@@ -78,7 +79,7 @@ func (f *fleet) countFragments(version video.Version) int {
 
 func (s *simulation) addStorageNodes(count int) {
 	for range count {
-		added := &storageNode{s.newProcess(fmt.Sprint("storage-", len(s.fleet.nodes)+len(s.fleet.removedNames)+1), cluster.RoleStorage), s.newDisk()}
+		added := &storageNode{process: s.newProcess(fmt.Sprint("storage-", len(s.fleet.nodes)+len(s.fleet.removedNames)+1), cluster.RoleStorage), disk: s.newDisk()}
 		added.stop()
 		s.fleet.update(func() { s.fleet.nodes = append(s.fleet.nodes, added) })
 		s.startStorageNodes(added)
@@ -101,7 +102,7 @@ func (s *simulation) startStorageNodes(nodes ...*storageNode) {
 			s.reportViolation("%s cannot start: %v", p.Name, err)
 			return
 		}
-		s.fleet.update(func() { node.process, node.id = p, registration.ID })
+		s.fleet.update(func() { node.process, node.id, node.startedAt = p, registration.ID, time.Now() })
 		s.handleFileProcedures(node, s.startMarkerStore(node))
 		s.serveProcess(p, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 			p.Mux.ServeHTTP(writer, request)
