@@ -39,9 +39,9 @@ func (s *simulation) checkConvergence(timeout time.Duration) {
 			node.stop()
 		}
 	}
-	s.startStorageNodes(s.fleet.listNodes(false)...)
 	var err error
 	if !s.waitAndCheck(timeout, func() bool {
+		s.startStorageNodes(s.fleet.listNodes(false)...)
 		if err = errors.New("the catalog does not answer"); s.availableAt.IsZero() {
 			s.declareDestroyedNodesLost()
 		} else {

@@ -2,6 +2,7 @@ package model_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"net/http"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/model"
 	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/platform/wait"
@@ -97,8 +99,11 @@ func (s *simulation) startStorageNodes(nodes ...*storageNode) {
 	defer store.Close()
 	for _, node := range nodes {
 		p := s.newProcess(node.Name, cluster.RoleStorage)
-		registration, _, err := store.JoinCluster(p.ctx, cluster.Node{Name: p.Name, Role: p.Role, Address: p.Address, ID: node.id}, p.Logger)
-		if err != nil {
+		registration, _, err := store.RegisterNode(p.ctx, cluster.Node{Name: p.Name, Role: p.Role, Address: p.Address, ID: node.id})
+		if errors.Is(err, catalog.ErrUnavailable) && s.availableAt.IsZero() { // checkConvergence tries again.
+			p.stop()
+			continue
+		} else if err != nil {
 			s.reportViolation("%s cannot start: %v", p.Name, err)
 			return
 		}
