@@ -7,6 +7,8 @@ Start with [hard-disk-workload](hard-disk-workload.md), [windows](windows.md), [
 
 - [windows](windows.md): Reading several segments in one disk operation.
 - [physical-disks](physical-disks.md): Emulating disks, and counting disk time instead of reads.
+- [library-benchmark](library-benchmark.md): Standing in for 40 million ladders with 3,600.
+- [cold-opens](cold-opens.md): Preloading inodes, listing through the disk queue, and the scrub's cursor.
 - [seek-order](seek-order.md): Ordering reads by position within their deadlines.
 - [disk-queue](disk-queue.md): Exact injected rates, class shares and the page cache.
 - [flash-placement](flash-placement.md): What a storage node keeps on flash and in memory.
