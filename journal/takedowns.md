@@ -37,3 +37,12 @@ A path must follow overwrites and end with a delete.
 The comparison uses two gateways' clocks. A path for the current version is always valid, so skew matters only if an ID is
 deleted, uploaded within the skew and overwritten; the older path is then refused, which is the safe direction. The key
 is never removed, because path lifetimes are a gateway's setting. It is smaller than the record that it replaces.
+
+## Deleting a video with many retained versions
+
+v0.5.0 retired each retained version, with 12 marker calls, before the current one, so that a failed delete was seen to have failed. With 5,000 versions the video kept playing for 14 to 60 s.
+Now the current version goes first, then 16 retained ones in each transaction, and the markers last. In one run at `42609ad` (12 local nodes, 5,000 versions), starts got 404 after 45 ms,
+the last record was gone after 0.6 s, and the 204 came after 2.7 s.
+
+That order had a fault of its own: if the gateway died midway, the video looked deleted, so nobody repeated the request, and the retained versions played for a day. The first
+transaction now also writes `deleting/<id>`, and the controller finishes the delete. Finding such videos in the expiry scan would need no key, but a read for each replaced video in every pass.
