@@ -4,6 +4,8 @@ import (
 	"context"
 	"flag"
 	"fmt"
+	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -102,7 +104,8 @@ func (i *injector) checkFiles() {
 func (i *injector) checkFlashIsEmpty() {
 	assert.NoError(i.t, waitUntil(*quietTimeout, func(context.Context) error {
 		for _, process := range i.cluster.Processes {
-			if paths := listFlashFiles(process); len(paths) > 0 {
+			// The file named state holds no cached bytes.
+			if paths := slices.DeleteFunc(listFlashFiles(process), func(path string) bool { return filepath.Base(path) == "state" }); len(paths) > 0 {
 				return fmt.Errorf("%d files remain on flash, such as %s", len(paths), paths[0])
 			}
 		}
