@@ -1,6 +1,6 @@
 # A rolling restart of all storage nodes, at 85% of the capacity.
 extends: hard-disk.yaml
-viewers_per_disk: 115
+viewers_per_disk: 119
 duration: 3m
 faults:
   - {at: 10s, duration: 144s, action: restart, target: storage, count: 48}
