@@ -101,8 +101,9 @@ func (p *Planner) updateCommitments() {
 		state.missCost = (load + viewerRate*meanMissCost) / (max(0, float64(state.playing.Misses)) + viewerRate)
 		dispersedShare, missCost := state.forecastDispersedShare(), state.missCost+meanWeight*(meanMissCost-state.missCost)
 		steadyStateCost := dispersedShare*missCostGrowth*missCost*caches.computeMissRatio(state, dispersedShare) + (1-dispersedShare)*presentCost
-		if requests < 2.5*viewerRate {
-			steadyStateCost = min(steadyStateCost, presentCost) // So few viewers do not owe their hits to each other.
+		// So few viewers do not owe their hits to each other. Without a placement the density is unknown.
+		if requests < 2.5*viewerRate || state.placement == nil {
+			steadyStateCost = min(steadyStateCost, presentCost)
 		}
 		starting := originShare*state.startingRate + state.waitingRate
 		state.present = commitment{load: loadScale*load + starting*presentCost, cost: originShare * presentCost}

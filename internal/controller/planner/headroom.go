@@ -65,7 +65,7 @@ func (p *Planner) planAdmission(balance *optimizer.Balance) {
 	p.statistics.AdmissionUsage = max(usage, pausedUsage)
 	burstHeadroom := p.setServerHeadrooms(headrooms)
 	unplacedLoad := p.computeUnplacedLoad(balance)
-	if unplacedLoad > p.fleet.totalCapacity/video.DataFragments/2 {
+	if unplacedLoad > p.fleet.totalCapacity/video.DataFragments/2 || p.isLoadingInheritedPlacements() {
 		return // The gateways' last plan is better informed.
 	}
 	reserve := unplacedLoad + p.pausedViewers.sumLoad() + p.computeGrowthReserve(p.totals.presentLoad, p.totals.steadyStateLoad)
@@ -112,6 +112,22 @@ func (p *Planner) computeUnplacedLoad(balance *optimizer.Balance) float64 {
 		load -= balance.Flows[i].Rate
 	}
 	return max(0, load) * video.TotalFragments / (video.TotalFragments - 1)
+}
+
+// isLoadingInheritedPlacements reports whether a new leader lacks the placements for over a twentieth of the
+// load. The few videos that it knows would seem to carry all of it, and to allow many pauses at once.
+func (p *Planner) isLoadingInheritedPlacements() bool {
+	const maxLoadingSeconds, maxUnplacedShare = 60, 0.05
+	if p.videos.age > maxLoadingSeconds {
+		return false
+	}
+	var unplacedLoad float64
+	for _, state := range p.videos.states {
+		if state.placement == nil && state.recentStarts == 0 {
+			unplacedLoad += state.present.load
+		}
+	}
+	return unplacedLoad > maxUnplacedShare*p.totals.presentLoad
 }
 
 // computeGrowthReserve returns the load to keep free for hit ratios that will not last.

@@ -189,8 +189,11 @@ func (t *videoTable) averageCounts(reports []model.Demand, elapsed float64, unit
 	t.readRate *= 1 - gain
 	t.requestRate *= 1 - gain
 	playingGain := slowGain / computeGain(t.age, slowTimeConstantSeconds)
-	t.slowRequestRate *= 1 - playingGain
 	settledGain := computeGain(elapsed, settledTimeConstantSeconds)
+	if t.age <= reportTimeout.Seconds() {
+		playingGain, settledGain = 1, 1 // The viewers that a new leader finds are no surge.
+	}
+	t.slowRequestRate *= 1 - playingGain
 	t.settledRequestRate *= 1 - settledGain
 	for _, state := range t.states {
 		t.settledRequestRate += settledGain * float64(state.playing.Requests)
