@@ -125,14 +125,21 @@ func (c *catalogBackupCommand) Run(ctx context.Context) error {
 }
 
 type catalogRestoreCommand struct {
-	catalogFlags `embed:""`
-	File         *os.File `arg:"" help:"The backup to read, or - for standard input."`
+	catalogFlags    `embed:""`
+	File            *os.File `arg:"" help:"The backup to read, or - for standard input."`
+	AcceptOldBackup bool     `help:"Restore a backup that is older than 90 days, although deleted videos may be listed again."`
 }
 
 func (c *catalogRestoreCommand) Run(ctx context.Context) error {
 	return c.useCatalog(func(store *catalog.Catalog, identity *credentials.Credentials) error {
-		summary, err := store.RestoreBackup(ctx, identity.ClusterID, c.File)
-		if err == nil {
+		restoreBackup := store.RestoreBackup
+		if c.AcceptOldBackup {
+			restoreBackup = store.RestoreBackupOfAnyAge
+		}
+		summary, err := restoreBackup(ctx, identity.ClusterID, c.File)
+		if errors.Is(err, catalog.ErrBackupTooOld) {
+			return fmt.Errorf("%w: run vodstore catalog rebuild instead, or pass --accept-old-backup", err)
+		} else if err == nil {
 			fmt.Printf("Restored %d videos as of %s (shard count: %d). Start the other nodes: the controller then recovers later writes from the storage nodes.\n",
 				summary.VideoCount, summary.CreatedAt.Format(time.RFC3339), store.ShardCount())
 		}

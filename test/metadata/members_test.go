@@ -47,7 +47,10 @@ type memberGroup struct {
 
 // newMemberGroup initializes the members without starting them.
 func newMemberGroup(t testing.TB, memberCount, shardCount int) *memberGroup {
-	g := &memberGroup{t: t, executable: testcluster.BuildExecutable(t), directory: t.TempDir(), processes: make([]*exec.Cmd, memberCount)}
+	g := &memberGroup{t: t, executable: *scaleExecutable, directory: t.TempDir(), processes: make([]*exec.Cmd, memberCount)}
+	if g.executable == "" {
+		g.executable = testcluster.BuildExecutable(t)
+	}
 	members := make([]credentials.Member, memberCount)
 	port, portsPerMember := 0, 2*max(shardCount, 3)+1 // a test may raise the shard count to 3
 	for index := range members {

@@ -81,7 +81,7 @@ func (g *memberGroup) startMarkerStores() (stores []*markerstore.Store) {
 		listener.TLS, listener.Config.ErrorLog = g.identity.NewTLSConfig(), slog.NewLogLogger(slog.DiscardHandler, slog.LevelError)
 		listener.StartTLS()
 		g.t.Cleanup(listener.Close)
-		_, _, err := g.client.RegisterNode(g.t.Context(), cluster.Node{Name: fmt.Sprint("storage-", index), Role: cluster.RoleStorage, Address: listener.Listener.Addr().String()})
+		_, _, err := g.client.JoinCluster(g.t.Context(), cluster.Node{Name: fmt.Sprint("storage-", index), Role: cluster.RoleStorage, Address: listener.Listener.Addr().String()}, slog.Default())
 		require.NoError(g.t, err)
 		stores = append(stores, store)
 	}

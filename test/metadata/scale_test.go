@@ -1,6 +1,7 @@
 package metadata_test
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"flag"
@@ -37,7 +38,7 @@ var (
 	scaleClients     = flag.Int("clients", 16, "number of catalog clients, each with its own connections, that share the load")
 	scaleMembers     = flag.Int("members", 3, "number of metadata members to start on this machine")
 	scaleCredentials = flag.String("credentials", "", "credentials directory with the addresses of running members, to use in place of local ones")
-	scaleExecutable  = flag.String("executable", "vodstore", "with -credentials: the program that runs the catalog commands")
+	scaleExecutable  = flag.String("executable", "", "the vodstore program (default: built from the source tree, or with -credentials found in PATH)")
 	scaleBackup      = flag.String("backup", "", "path at which the phase backup keeps its file; by default a temporary one")
 )
 
@@ -123,7 +124,7 @@ func connectToMemberGroup(b *testing.B) *memberGroup {
 	identity, err := credentials.Load(*scaleCredentials)
 	require.NoError(b, err)
 	return &memberGroup{
-		t: b, executable: *scaleExecutable, directory: b.TempDir(), identity: identity, processes: make([]*exec.Cmd, len(identity.Members)),
+		t: b, executable: cmp.Or(*scaleExecutable, "vodstore"), directory: b.TempDir(), identity: identity, processes: make([]*exec.Cmd, len(identity.Members)),
 		client: catalogtest.Open(b, identity), httpClient: control.NewHTTPClient(identity.NewTLSConfig()),
 	}
 }

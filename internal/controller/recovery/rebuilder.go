@@ -34,10 +34,11 @@ type Rebuilder struct {
 	Logger  *slog.Logger
 	Fleet   *health.Fleet
 
-	surveys        map[video.NodeID]*nodeSurvey
-	surveyedAt     time.Time // when surveys last reached a new size
-	maxSurveyCount int
-	status         atomic.Pointer[api.RebuildStatus]
+	surveys map[video.NodeID]*nodeSurvey
+	// arrivalCount is the highest sum of registrations and surveys so far, which was reached at arrivedAt.
+	arrivalCount int
+	arrivedAt    time.Time
+	status       atomic.Pointer[api.RebuildStatus]
 }
 
 // Run calls onComplete whenever it finds the catalog complete, until ctx ends.
@@ -49,7 +50,7 @@ func (r *Rebuilder) Run(ctx context.Context, onComplete func()) {
 			err = r.advanceRebuild(ctx, &state)
 		}
 		if loop.LogFailure(ctx, r.Logger, "catalog rebuild", err); err == nil && !state.IsIncomplete {
-			r.surveys, r.maxSurveyCount = nil, 0
+			r.surveys, r.arrivalCount = nil, 0
 			r.status.Store(nil)
 			onComplete()
 		}
@@ -100,25 +101,31 @@ func (r *Rebuilder) updateSurveys(ctx context.Context, view *health.View) nodeSe
 	for _, failure := range failures {
 		loop.LogFailure(ctx, r.Logger, "listing markers", failure)
 	}
-	if r.surveys = surveys; len(surveys) > r.maxSurveyCount {
-		r.maxSurveyCount, r.surveyedAt = len(surveys), time.Now()
+	r.surveys = surveys
+	if count := len(view.Registered) + len(surveys); count > r.arrivalCount {
+		r.arrivalCount, r.arrivedAt = count, time.Now()
 	}
 	return nodes
 }
 
 // advanceRebuild records which nodes are unread. If they are few enough, it runs the rest of the pass.
 func (r *Rebuilder) advanceRebuild(ctx context.Context, state *catalog.RebuildState) error {
+	registered, err := r.Catalog.ListNodes(ctx)
 	view := r.Fleet.GetView()
+	// A node that registered before the operator's declaration must count, so the view has to include it.
+	if err != nil || slices.ContainsFunc(registered, func(node cluster.Node) bool { return node.ID != view.Get(node.ID).ID }) {
+		return err
+	}
 	nodes := r.updateSurveys(ctx, view)
 	covered := measureCoverage(state, listNodes(view), r.surveys)
-	isRunning := covered.isSufficient() && (covered.isExhaustive() || time.Since(r.surveyedAt) >= lateNodeDelay)
+	isRunning := covered.isSufficient() && (covered.isExhaustive() || time.Since(r.arrivedAt) >= lateNodeDelay)
 	if !isRunning && !state.IsRunning && maps.Equal(covered.unread, state.UnreadNodes) {
 		return nil
 	}
 	if state.AppliedPartitionCount == 0 {
 		state.PartitionCount = countPartitions(r.surveys)
 	}
-	err := r.updateState(ctx, func(stored *catalog.RebuildState) {
+	err = r.updateState(ctx, func(stored *catalog.RebuildState) {
 		stored.UnreadNodes, stored.IsRunning, stored.PartitionCount = covered.unread, isRunning, state.PartitionCount
 	})
 	if err != nil || !isRunning {

@@ -92,3 +92,15 @@ func TestRestoreIntoMoreShards(t *testing.T) {
 	_, err = registerStorage(ctx, target, laterNode.Name, laterNode.ID)
 	require.NoError(t, err)
 }
+
+func TestBackupOlderThanTheDeletionMarkersNeedsConsent(t *testing.T) {
+	client, ctx := catalogtest.Start(t, 1), t.Context()
+	var backup bytes.Buffer
+	_, err := client.WriteBackup(ctx, "cluster", &backup)
+	require.NoError(t, err)
+	client.SetClock(func() time.Time { return time.Now().Add(catalog.DeletionRetention + time.Hour) })
+	_, err = client.RestoreBackup(ctx, "cluster", bytes.NewReader(backup.Bytes()))
+	require.ErrorIs(t, err, catalog.ErrBackupTooOld)
+	_, err = client.RestoreBackupOfAnyAge(ctx, "cluster", &backup)
+	require.NoError(t, err)
+}

@@ -51,6 +51,9 @@ func (c *Catalog) RegisterNode(ctx context.Context, node cluster.Node) (cluster.
 		if stored.Name == "" || stored.Role == node.Role && stored.ID < node.ID && node.ID <= rebuild.LastNodeID {
 			*stored = cluster.Node{Name: node.Name, Role: node.Role}
 			if node.Role == cluster.RoleStorage {
+				if node.ID == 0 && rebuild.IsIncomplete {
+					return fmt.Errorf("assign a node ID, which a node that has not returned may have: %w", ErrRebuilding)
+				}
 				if allocatedID == 0 {
 					allocatedID, err = c.assignNodeID(ctx, node.ID)
 				}

@@ -55,6 +55,9 @@ func TestRegistrationKeepsSettingsAndRefusesConflicts(t *testing.T) {
 
 	_, err = registerStorage(ctx, client, "storage-unknown", 9)
 	require.NoError(t, err)
+	_, err = registerStorage(ctx, client, "storage-new", 0)
+	require.ErrorIs(t, err, catalog.ErrRebuilding)
+	catalogtest.CompleteRebuild(t, client)
 	next, err := registerStorage(ctx, client, "storage-new", 0)
 	require.NoError(t, err)
 	require.EqualValues(t, 1010, next.ID)

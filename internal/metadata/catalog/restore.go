@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"io"
 	"iter"
@@ -25,9 +26,21 @@ const (
 	writesPerShard = 4
 )
 
+// ErrBackupTooOld means that the markers of deletions since the backup may have expired.
+var ErrBackupTooOld = errors.New("the backup may list videos whose deletion the storage nodes have forgotten")
+
 // RestoreBackup loads a backup into an empty catalog of any shard count and begins a new
-// incarnation. After a failure it can be called again with the same backup.
+// incarnation. After a failure it can be called again with the same backup. It may return ErrBackupTooOld.
 func (c *Catalog) RestoreBackup(ctx context.Context, clusterID string, input io.Reader) (BackupSummary, error) {
+	return c.restoreBackup(ctx, clusterID, input, c.Now().Add(-DeletionRetention))
+}
+
+// RestoreBackupOfAnyAge is RestoreBackup for an operator who accepts that deleted videos may be listed again.
+func (c *Catalog) RestoreBackupOfAnyAge(ctx context.Context, clusterID string, input io.Reader) (BackupSummary, error) {
+	return c.restoreBackup(ctx, clusterID, input, time.Time{})
+}
+
+func (c *Catalog) restoreBackup(ctx context.Context, clusterID string, input io.Reader, oldest time.Time) (BackupSummary, error) {
 	reader, err := newBackupReader(input)
 	if err != nil {
 		return BackupSummary{}, err
@@ -35,6 +48,9 @@ func (c *Catalog) RestoreBackup(ctx context.Context, clusterID string, input io.
 	summary := BackupSummary{CreatedAt: reader.CreatedAt}
 	if reader.ClusterID != clusterID {
 		return summary, fmt.Errorf("backup is of cluster %q, expected %q", reader.ClusterID, clusterID)
+	}
+	if reader.CreatedAt.Before(oldest) {
+		return summary, fmt.Errorf("%w: it is from %s, expected %s or later", ErrBackupTooOld, reader.CreatedAt.Format(time.DateOnly), oldest.Format(time.DateOnly))
 	}
 	marker := encodeValue(reader.CreatedAt.Format(time.RFC3339Nano))
 	if err := c.beginRestore(ctx, marker); err != nil {
