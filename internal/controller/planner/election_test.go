@@ -21,3 +21,15 @@ func TestElectionDuringCrowdRefusesNoStart(t *testing.T) {
 	s.run(10, offered)
 	assert.Zero(t, s.refusals)
 }
+
+func TestNewLeaderPublishesBudgetsOnlyWithPlacements(t *testing.T) {
+	s := newSimulation(simulationConfig{fullPolicy, 100, 4, 300, 150, 0.02, 0.02})
+	s.populate(0.7)
+	s.run(20, arrivals{load: 0.7})
+	s.planner, s.pending, s.refusals, s.maxLoadedCount = planner.New(planner.DefaultConfig, s.policy), nil, 0, 8
+	s.run(15, arrivals{load: 0.7})
+	assert.Zero(t, s.plan.Admission.GatewayCount)
+	s.run(30, arrivals{load: 0.7})
+	assert.Equal(t, 4, s.plan.Admission.GatewayCount)
+	assert.Zero(t, s.refusals)
+}

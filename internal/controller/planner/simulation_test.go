@@ -1,6 +1,7 @@
 package planner_test
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -39,6 +40,8 @@ type simulation struct {
 	history    []planner.Proposal
 	refusals   int
 	buffer     time.Duration // the level at which viewers request a segment
+	// maxLoadedCount, unless 0, limits the placements that the planner gets in one step.
+	maxLoadedCount int
 }
 
 type simulatedGateway struct {
@@ -220,7 +223,7 @@ func (s *simulation) step() {
 	for _, gateway := range s.gateways {
 		gateway.admission.SetPlan(output.Plan)
 	}
-	for _, reference := range output.Missing {
+	for _, reference := range output.Missing[:min(len(output.Missing), cmp.Or(s.maxLoadedCount, math.MaxInt))] {
 		s.planner.SetPlacement(s.placements[s.findVideo(reference.ID)])
 	}
 	s.plan, s.pending, s.history = output.Plan, output.Proposals, append(s.history, output.Proposals...)
