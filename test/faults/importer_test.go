@@ -21,12 +21,15 @@ import (
 // importGateway is the Gateway of an import, which chooses among several.
 const importGateway = "import"
 
+// listImportGateways omits the gateway with HTTPS.
+func (w *workload) listImportGateways() []string { return w.gateways[:2] }
+
 // runImporter adds a key to a bucket and imports the bucket again, until ctx ends. Each run is recorded
 // as an upload of only the new key, so the checker reports a deleted video that a later run stores again.
 func (w *workload) runImporter(ctx context.Context, t *testing.T, executable string) {
 	bucket := httptest.NewServer(gofakes3.New(s3mem.New(), gofakes3.WithAutoBucket(true)).Server())
 	defer bucket.Close()
-	arguments := []string{"import", "s3://media", "--endpoint", bucket.URL, "--work-dir", t.TempDir(), "--gateway", w.gateways[0] + "," + w.gateways[1], "--token", w.token}
+	arguments := []string{"import", "s3://media", "--endpoint", bucket.URL, "--work-dir", t.TempDir(), "--gateway", strings.Join(w.listImportGateways(), ","), "--token", w.token}
 	var ids []string
 	for random := newRandom("importer", 0); wait.Sleep(ctx, drawDuration(random, 0, 10*time.Second)); {
 		upload := operation{Kind: kindUpload, ID: w.newID("imported"), Gateway: importGateway, Content: getMediaContent(demoName), Status: http.StatusCreated}
@@ -52,7 +55,7 @@ func (w *workload) runImporter(ctx context.Context, t *testing.T, executable str
 }
 
 // runImport returns the command's report. Only its first request, a listing that checks --gateway, is not
-// retried for hours. Such a failure is recorded, so it needs a fault of all gateways, and the command is repeated.
+// retried for hours. Such a failure is recorded, so it needs a fault of each of its gateways, and the command is repeated.
 func (w *workload) runImport(ctx context.Context, executable string, arguments []string) (string, error) {
 	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
 	defer cancel()
@@ -65,6 +68,8 @@ func (w *workload) runImport(ctx context.Context, executable string, arguments [
 		} else if report.Len() > 0 || strings.Contains(messages.String(), "stopped after") || ctx.Err() != nil {
 			return "", fmt.Errorf("%w: %s", err, &messages)
 		}
-		w.history.add(operation{Kind: kindList, Gateway: importGateway, Call: startedAt, Return: getTime(), Error: messages.String()})
+		for _, gateway := range w.listImportGateways() {
+			w.history.add(operation{Kind: kindList, Gateway: gateway, Call: startedAt, Return: getTime(), Error: messages.String()})
+		}
 	}
 }
