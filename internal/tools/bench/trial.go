@@ -172,8 +172,12 @@ func (t *trial) run(ctx context.Context, shard workload.Shard, startAt time.Time
 		}
 		playbackPaths[video.ID] = records[video.ID].PlaybackPath
 	}
-	if shard.Index == 0 && !startAt.IsZero() && !s.WaitForReplicas {
-		if err := t.injectForSetUp(ctx); err != nil {
+	if shard.Index == 0 && !startAt.IsZero() {
+		prepareFleet := t.injectForSetUp
+		if s.WaitForReplicas {
+			prepareFleet = t.assignFleet // The nodes keep the models that they fitted during the set-up.
+		}
+		if err := prepareFleet(ctx); err != nil {
 			return nil, err
 		}
 	}
