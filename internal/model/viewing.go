@@ -114,6 +114,7 @@ func (p *ViewingProfile) Add(other *ViewingProfile, factor float64) {
 
 // Viewing is what one gateway contributes to the ranking of read replicas.
 type Viewing struct {
-	Starts  map[string]uint32 // the admitted starts, by video ID
+	// Starts counts, by video ID, the streams that have requested a first segment. Those that a CDN serves wholly need no replica.
+	Starts  map[string]uint32
 	Profile ViewingProfile
 }

@@ -1,9 +1,13 @@
 package maintenance_test
 
 import (
+	"errors"
 	"fmt"
+	"io"
 	"net/http"
+	"net/url"
 	"os"
+	"regexp"
 	"slices"
 	"testing"
 
@@ -57,6 +61,24 @@ func (f *fixture) waitForReplicas(id string) (record *api.Video) {
 	return record
 }
 
+func (f *fixture) playFirstSegment(t require.TestingT, id string) {
+	location, err := url.Parse(f.Gateways[0])
+	require.NoError(t, err)
+	next := f.getVideo(id).PlaybackPath
+	for range 3 { // the multivariant playlist, a media playlist and a segment
+		location, err = location.Parse(next)
+		require.NoError(t, err)
+		request, err := http.NewRequestWithContext(f.t.Context(), http.MethodGet, location.String(), nil)
+		require.NoError(t, err)
+		response, err := http.DefaultClient.Do(request)
+		require.NoError(t, err)
+		body, err := io.ReadAll(response.Body)
+		require.NoError(t, errors.Join(err, response.Body.Close()))
+		require.Equal(t, http.StatusOK, response.StatusCode)
+		next = string(regexp.MustCompile(`(?m)^[^#\n].*`).Find(body))
+	}
+}
+
 func TestReplicasFollowPopularityAndFaults(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, 14, "--repair-delay=1s")
@@ -67,16 +89,8 @@ func TestReplicasFollowPopularityAndFaults(t *testing.T) {
 	})
 
 	t.Log("live starts")
-	path := f.getVideo("video-3").PlaybackPath
 	for range 10 {
-		f.waitUntil(func(t *assert.CollectT) {
-			request, err := http.NewRequestWithContext(f.t.Context(), http.MethodGet, f.Gateways[0]+path, nil)
-			require.NoError(t, err)
-			response, err := http.DefaultClient.Do(request)
-			require.NoError(t, err)
-			require.NoError(t, response.Body.Close())
-			require.Equal(t, http.StatusOK, response.StatusCode)
-		})
+		f.waitUntil(func(t *assert.CollectT) { f.playFirstSegment(t, "video-3") })
 	}
 	f.waitForReplicas("video-3")
 
@@ -87,8 +101,10 @@ func TestReplicasFollowPopularityAndFaults(t *testing.T) {
 
 	t.Log("a corrupt replica")
 	corrupted := f.corruptFile(f.listReplicaFiles(record.Version)[0])
+	_, err := f.client.VerifyVideo(t.Context(), "video-7")
+	require.NoError(t, err)
+	f.waitUntil(func(t *assert.CollectT) { require.NoFileExists(t, corrupted) })
 	record = f.waitForReplicas("video-7")
-	require.NoFileExists(t, corrupted)
 
 	t.Log("a drain")
 	drained := record.Replicas[0]

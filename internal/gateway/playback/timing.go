@@ -59,6 +59,6 @@ func (s *streamRequest) recordDelivery(objectIndex int, work model.DiskWork, err
 	}
 	s.server.demand.RecordDelivery(s.version.GetPlacement(), demand.Delivery{
 		ObjectIndex: objectIndex, Position: s.resource.Start, Duration: s.resource.Duration, Runs: runs, Work: work, PlayedAt: s.timing.PlayedAt,
-		IsAuxiliary: err != nil || isRepeated || s.resource.Kind != hls.KindSegment, IsExcess: s.timing.IsExcess,
+		IsAuxiliary: err != nil || isRepeated || s.resource.Kind != hls.KindSegment, IsExcess: s.timing.IsExcess, IsFirst: s.timing.IsFirst,
 	})
 }

@@ -89,6 +89,8 @@ type Delivery struct {
 	IsAuxiliary bool
 	// IsExcess marks a request that admission has not granted, and that commits no capacity.
 	IsExcess bool
+	// IsFirst marks a stream's first request that no CDN has served.
+	IsFirst bool
 }
 
 func (d *Delivery) classifyRun() (class model.RunClass) {
@@ -116,6 +118,10 @@ func (t *Tracker) RecordDelivery(placement *video.Placement, delivery Delivery) 
 		if delivery.IsExcess {
 			counts.report.Delivered.Add(reads, 1)
 			return
+		}
+		if delivery.IsFirst {
+			t.getViewing().Starts[placement.ID]++
+			t.viewing.Profile.AddStart(placement.Duration)
 		}
 		addTraffic := func(traffic model.Traffic, objectCount int) {
 			counts.report.Delivered.Add(traffic, 1)
@@ -202,8 +208,6 @@ func (t *Tracker) RecordStart(placement *video.Placement) {
 	rate := float32(EstimateViewerRate(placement))
 	t.update(placement, func(counts *videoCounts, now time.Time) {
 		counts.report.AdmittedRate += rate
-		t.getViewing().Starts[placement.ID]++
-		t.viewing.Profile.AddStart(placement.Duration)
 		t.wheel.schedule(change{counts: counts, startingRate: rate, factor: 1}, now, model.StartupSeconds*time.Second)
 	})
 }

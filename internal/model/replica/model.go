@@ -30,6 +30,9 @@ const (
 // segment because it switches, seeks or stops.
 var leaveProbabilities = [model.PhaseCount]float64{0.55, 0.3, 0.14, 0.08}
 
+// In the first switchingPhaseCount phases, players climb to their rendition. A single file has no such phases.
+const switchingPhaseCount = 2
+
 // Range is a part of one run that is replicated as a whole or not at all.
 type Range struct {
 	Objects video.ObjectRange
@@ -75,7 +78,11 @@ func (m *Model) AppendRanges(ranges []Range, runs []video.Run, length time.Durat
 	length, runs = max(length, time.Second), runs[:min(len(runs), video.MaxRunCount)]
 	listedShares := m.requests.assignBitrateShares(runs, length)
 	for index, run := range runs {
-		shares := m.requests.estimateShares(model.ClassifyRun(runs, index), listedShares[index])
+		class, minPhase := model.ClassifyRun(runs, index), 0
+		if class.Count == 1 && !class.IsAuxiliary {
+			minPhase = switchingPhaseCount
+		}
+		shares := m.requests.estimateShares(class, listedShares[index])
 		segmentSeconds := length.Seconds() / float64(run.Segments.Count)
 		sizeClass := int(sizeClassesPerOctave * math.Log2(max(1, float64(run.SegmentBytes)*video.SegmentSeconds/segmentSeconds)))
 		for rangeIndex, first := 0, uint32(0); first < run.Segments.Count; rangeIndex++ {
@@ -85,7 +92,7 @@ func (m *Model) AppendRanges(ranges []Range, runs []video.Run, length time.Durat
 			}
 			phase := min(rangeIndex, model.PhaseCount-1)
 			requestCount := shares[phase] * m.requests.estimateRetention(length, float64(first+end)/2*segmentSeconds)
-			times := m.times[min(sizeClass, sizeClassCount-1)][phase]
+			times := m.times[min(sizeClass, sizeClassCount-1)][max(phase, minPhase)]
 			ranges = append(ranges, Range{
 				Objects: video.ObjectRange{First: run.Segments.First + first, Count: end - first}, Bytes: int64(end-first) * int64(run.SegmentBytes),
 				Gain: requestCount * (times.fragments - times.replica), FlashGain: requestCount * times.replica,

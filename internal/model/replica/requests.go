@@ -91,7 +91,7 @@ func (m *requestModel) estimateShares(class model.RunClass, listedShare float64)
 	for phase := range shares {
 		prior := steady
 		// A climbing player is on the lowest third of the rungs in the first phase, and on the lowest two in the second.
-		if reachedCount := ((phase+1)*int(class.Count) + 2) / 3; phase < 2 && !class.IsAuxiliary {
+		if reachedCount := ((phase+1)*int(class.Count) + 2) / 3; phase < switchingPhaseCount && !class.IsAuxiliary {
 			if prior *= 1 - climbingShare; int(class.Rank) < reachedCount {
 				prior += climbingShare / float64(reachedCount)
 			}
