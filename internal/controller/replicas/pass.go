@@ -137,7 +137,7 @@ func (o *Optimizer) compareCatalog(ctx context.Context, ranked *ranking, view *h
 	isOnFullNode := func(stored video.Copy) bool { return isFull(view.Get(stored.Node)) }
 	return result, o.scanCatalog(ctx, ranked, func(version assessedVersion) {
 		planned := ranked.planChanges(version.Placement, version.ranges, version.views, isOnFullNode)
-		next := task{reference: version.Reference(), priority: version.views}
+		next := newTask(&version.Record, version.views)
 		if slices.ContainsFunc(planned.removals, isOnFullNode) {
 			next.priority = math.Inf(1)
 		} else if planned.countAddedBytes(version.Placement) < 0 {

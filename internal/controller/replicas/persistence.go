@@ -7,7 +7,6 @@ import (
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/controller/loop"
-	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/model"
 	"github.com/sovira/vodstore/internal/platform/wait"
@@ -26,7 +25,7 @@ func (o *Optimizer) AddViewing(viewing *model.Viewing) {
 		return
 	}
 	for _, id := range o.popularity.addViewing(time.Now(), viewing) {
-		o.queue.pushUrgent(video.Reference{ID: id})
+		o.queue.pushUrgent(id)
 	}
 }
 

@@ -13,11 +13,18 @@ import (
 // The limits of the queue: about 100 MB while a pass collects its tasks.
 const maxPassTasks, maxUrgentTasks = 1 << 19, 1 << 14
 
-// task names a version whose replicas may need a change. A zero Version stands for the current one.
+// task names a version whose replicas may need a change. The current version is always named by a zero Version.
 type task struct {
 	reference video.Reference
 	// priority is negative for a task that frees bytes. The tasks at both ends are the most useful.
 	priority float64
+}
+
+func newTask(record *video.Record, priority float64) task {
+	if record.ExpiresAt.IsZero() {
+		return task{video.Reference{ID: record.ID}, priority}
+	}
+	return task{record.Reference(), priority}
 }
 
 // keepBestTasks returns at most maxPassTasks, up to half of which free bytes, in ascending order of priority.
@@ -27,18 +34,18 @@ func keepBestTasks(tasks []task) []task {
 	return slices.Delete(tasks, freeingCount, freeingCount+max(0, len(tasks)-maxPassTasks))
 }
 
-// taskQueue hands out at most one task for each video at a time. It may drop tasks, which the next pass finds again.
+// taskQueue hands out at most one task for each version at a time. It may drop tasks, which the next pass finds again.
 type taskQueue struct {
 	changed chan struct{}
 
 	mutex    sync.Mutex
 	urgent   []video.Reference
 	fromPass []task // in ascending order of priority
-	running  map[string]bool
+	running  map[video.Reference]bool
 }
 
 func newTaskQueue() *taskQueue {
-	return &taskQueue{changed: make(chan struct{}, 1), running: map[string]bool{}}
+	return &taskQueue{changed: make(chan struct{}, 1), running: map[video.Reference]bool{}}
 }
 
 func (q *taskQueue) update(edit func()) {
@@ -48,9 +55,10 @@ func (q *taskQueue) update(edit func()) {
 	loop.Signal(q.changed)
 }
 
-func (q *taskQueue) pushUrgent(reference video.Reference) {
+func (q *taskQueue) pushUrgent(videoID string) {
+	reference := video.Reference{ID: videoID}
 	q.update(func() {
-		if len(q.urgent) < maxUrgentTasks && !q.running[reference.ID] {
+		if len(q.urgent) < maxUrgentTasks && !q.running[reference] {
 			q.urgent = append(q.urgent, reference)
 		}
 	})
@@ -75,8 +83,8 @@ func (q *taskQueue) startTask(limit int, isSpent bool) (reference video.Referenc
 		default:
 			reference, q.fromPass = q.fromPass[last].reference, q.fromPass[:last]
 		}
-		if !q.running[reference.ID] {
-			q.running[reference.ID] = true
+		if !q.running[reference] {
+			q.running[reference] = true
 			return reference, true
 		}
 	}
@@ -84,7 +92,7 @@ func (q *taskQueue) startTask(limit int, isSpent bool) (reference video.Referenc
 }
 
 func (q *taskQueue) finishTask(reference video.Reference) {
-	q.update(func() { delete(q.running, reference.ID) })
+	q.update(func() { delete(q.running, reference) })
 }
 
 func (q *taskQueue) countTasks() (waitingCount, runningCount int) {

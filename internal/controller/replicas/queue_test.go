@@ -2,6 +2,7 @@ package replicas
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -15,11 +16,22 @@ func TestQueueFreesBytesOnlyWhenTheyAreNeeded(t *testing.T) {
 		tasks = append(tasks, task{video.Reference{ID: id}, priority})
 	}
 	queue.replacePassTasks(tasks)
-	queue.pushUrgent(video.Reference{ID: "hot"})
+	queue.pushUrgent("hot")
 	var started []string
 	for _, isSpent := range []bool{false, true, false, false, false} {
 		reference, _ := queue.startTask(10, isSpent)
 		started = append(started, reference.ID)
 	}
 	require.Equal(t, []string{"hot", "unwatched", "warm", "cooling", ""}, started)
+}
+
+func TestReplacedVersionFreesItsBytesWhileItsSuccessorNeedsThem(t *testing.T) {
+	queue := newTaskQueue()
+	replaced := &video.Record{ID: "pilot", Version: video.NewVersion(), ExpiresAt: time.Unix(1, 0)}
+	queue.replacePassTasks([]task{newTask(replaced, -1), newTask(&video.Record{ID: "pilot", Version: video.NewVersion()}, 9)})
+	queue.pushUrgent("pilot")
+	for _, expected := range []video.Reference{{ID: "pilot"}, replaced.Reference(), {}} {
+		started, _ := queue.startTask(10, false)
+		require.Equal(t, expected, started)
+	}
 }

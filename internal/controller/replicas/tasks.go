@@ -30,7 +30,7 @@ func (o *Optimizer) watchUploads(ctx context.Context, shardIndex int) {
 		err := o.config.Catalog.ScanUploads(ctx, shardIndex, func(reference video.Reference, intent catalog.UploadIntent) error {
 			// The first pass finds the uploads of the first scan, and orders them by popularity.
 			if committed[reference.Version] = intent.State == catalog.UploadCommitted; committed[reference.Version] && seen != nil && !seen[reference.Version] {
-				o.queue.pushUrgent(reference)
+				o.queue.pushUrgent(reference.ID)
 			}
 			return nil
 		})
@@ -43,7 +43,7 @@ func (o *Optimizer) watchUploads(ctx context.Context, shardIndex int) {
 // ReportChange queues a popular version whose placement has changed, so that a lost replica is made again before the next pass.
 func (o *Optimizer) ReportChange(placement *video.Placement) {
 	if o.fleet.Load().obstacle == "" && o.popularity.estimateViews(&placement.Record, o.lastPass.Load().ranking.videoCount) >= minRisingViews {
-		o.queue.pushUrgent(placement.Reference())
+		o.queue.pushUrgent(placement.ID)
 	}
 }
 
