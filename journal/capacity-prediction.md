@@ -31,17 +31,36 @@ So for policies without moves the command now draws up to 41 placements, and pri
 
 ## Hard disks
 
-The planner's balance says little here: capacity follows from the disk time of a viewer. The simulator needs minutes, and cannot
-hold 40 million videos. So the command samples 4,000 sessions, cuts them into windows with the production rule at the allowance that
-fills the memory, and takes the hit ratio from the Zipf distribution. `full-peak.yaml` takes under a second.
+The planner's balance says little here: capacity follows from the disk time of a viewer. The simulator needs minutes, and cannot hold 40 million videos.
+So the command plays 10,000 sessions on a [weighted sample](library-benchmark.md) of 4,000 videos, which takes about a second for any size. It reuses the production models:
+the controller's ranking decides what has a replica or is on flash, the gateways' rule cuts the requests into windows, `model.Disk` prices them, and `cachemodel` gives the hits of the remaining memory.
 
-| Viewers per disk | Predicted | Highest real pass (busy fraction) |
-| --- | --- | --- |
-| `hard-disk.yaml` | 142 | 147 (0.98) |
-| `hard-disk-ladder.yaml` | 93 | 81 (0.90) |
-| `hard-disk-cached.yaml` | 173 | 159 |
-| `hard-disk-node-cached.yaml` | 174 | 150 (0.92) |
-| `hard-disk-flash.yaml` | 248 | 224 (0.93) |
+The first version had its own formulas for disk time and hits, approximated a ladder by runs of equal length, and ignored the size of the disks. It was up to 18% too high, and proposed 283 disks for 18 PB behind a CDN.
 
-The factor 0.92 was fitted to an earlier pass at 141; the other constants are estimates. The passes are lower bounds, not ends of a search, so the
-overestimates are at most 9 to 16%. The prediction assumes warm caches, which a trial of three minutes does not have.
+Viewers for each disk, at the memory of the measured load:
+
+| Scenario | Replicas | Predicted | Highest pass (disks busy) | Difference |
+| --- | --- | --- | --- | --- |
+| `hard-disk` | Yes | 141 | 147 (98%) | -4% |
+| `hard-disk-cached` | Yes | 155 | 170 (94%) | -9% |
+| `hard-disk-flash` | No | 223 | 224 (93%) | -0% |
+| `hard-disk-ladder` | No | 90 | 88 (98%) | +3% |
+| `hard-disk-ladder` | Yes | 109 | 106 (92%) | +3% |
+| `hard-disk-library` | No | 85 | 84 (99%) | +1% |
+| `hard-disk-library` | Yes | 125 | 121 (97%) | +3% |
+| `library-flash` | Yes | 184 | 176 (94%) | +5% |
+| `library-hiccups` | No | 83 | 81 (98%) | +3% |
+| `library-hiccups` | Yes | 116 | 110 (93%) | +6% |
+| `library-uniform` | No | 88 | 91 (97%) | -3% |
+| `library-uniform` | Yes | 132 | 128 (93%) | +3% |
+| `library-no-history` | Yes | 101 | 104 (96%) | -3% |
+| `library-climb` | No | 90 | 84 (96%) | +7% |
+| `library-climb` | Yes | 116 | 122 (98%) | -5% |
+
+Each pass is one run of seed 1 on an 8-core VM, at or shortly before `7c6776f`; that of `hard-disk-flash` is from v0.5.0. Only `hard-disk-library` without replicas was also tried at a failing load, so the others are lower bounds.
+The factor of 0.92 for usable disk time was fitted to the earlier version. The other constants were estimated after one library trial, and not adjusted afterwards.
+
+**What it misses.** For `library-clips` with replicas it predicts about 75, and the measured disk time allows 69. Nothing was measured behind a CDN or with several disks in a server. The rebuild time is a calculation.
+
+**What failed.** The nodes' caches admit by frequency, so they hit more often than the LRU of `cachemodel`: on `hard-disk-cached` they saved about a fifth of the disk time, against a predicted tenth. Counting each cache three times
+corrected that row, but put `hard-disk-flash` 36% too high. A buyer is better served by the underestimate.

@@ -27,3 +27,24 @@ Each video gets the view count of one real video, drawn from a Poisson distribut
 - **Injecting the service times when the viewers arrive.** Nodes without a fitted model read short windows, and 300 of 1,680 viewers saturated the disks. The set-up now waits for the fits.
 - **Fewer videos.** With 40 for each disk instead of 150, files stay open and manifests cached. `library-flash.yaml` then took 20.1 ms for each segment instead of 21.3. The full-size scenarios accept that bias of 6%, because building each replica takes about 50 ms of CPU time.
 
+## First results
+
+Each line is one run of seed 1 on an 8-core VM, at `7c6776f` or, for the load of 81, also `b4997c7`. The counts are for each played segment.
+
+```sh
+vodstore bench scenarios/hard-disk-library.yaml --policy full,no-replicas --viewers-per-disk 84
+```
+
+| Gateways | Replicas | Viewers for each disk | Disk ms | Storage and gateway calls | Lookups | Demand entries |
+| --- | --- | --- | --- | --- | --- | --- |
+| 2, sticky | No | 81.0 | 48.4 | 23.2 + 0 | 0.023 | 4.9 |
+| Any of 12 | No | 81.1 | 48.5 | 23.8 + 2.6 | 0.023 | 5.2 |
+| Any of 100 | No | 80.9 | 48.5 | 23.9 + 3.0 | 0.023 | 5.5 |
+| 2, sticky | No | 83.7; 88 fails | 47.2 | | | |
+| Any of 12 | No | **83.9**; 88 fails | 47.1 | | | |
+| Any of 100 | No | 83.9, with a scheduling lag of 27 ms | 47.1 | | | |
+| Any of 12 | 4.85% | **121.3**, the highest tried | 32.0 | | | |
+
+We had expected 70 to 80 without replicas. Seek order gains more as the queues grow: a segment took 51.8 ms at 70 viewers. Disk times therefore compare only at equal utilization.
+
+Replicas gain 45%. With the literal budget, `library-uniform.yaml` went from 90.7 to at least 128.1 viewers, and from 42.8 to 29.2 ms, so the gain does not come from the conversion.

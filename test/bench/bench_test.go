@@ -115,3 +115,24 @@ faults: [{at: 1s, duration: 6s, action: restart, target: storage, count: 2}]`)
 	require.Positive(t, result.Cluster.Findings.OperationsPerPlayed)
 	require.Positive(t, result.Cluster.Findings.DiskBytesPerDelivered)
 }
+
+func TestScheduledRunUsesTheReplicasOfAnEarlierSetUp(t *testing.T) {
+	t.Parallel()
+	s, err := scenario.Load("../../scenarios/hard-disk-library.yaml", `viewers_per_disk: 2
+ramp: 1s
+warmup: 2s
+duration: 4s
+fleet: [{servers: 12, fastest: 5ms, shift_fraction: 0.9, bytes_per_second: 200MB}]
+catalog: {groups: [{videos: 8, length: 2m}]}
+premieres: [{name: premiere, ramp: 2s, share: 0.2, length: 1m}]`)
+	require.NoError(t, err)
+	cluster := testcluster.Start(t, localcluster.Config{StorageNodes: 12, AllowInjection: true})
+	target, shard := bench.Target{Gateways: cluster.Gateways, Token: cluster.Token}, workload.Shard{Count: 1}
+	require.NoError(t, bench.SetUp(t.Context(), s, target, shard, logger))
+	result, err := bench.Run(t.Context(), s, target, shard, time.Now().Add(8*time.Second), logger)
+	require.NoError(t, err)
+	require.Empty(t, result.Cluster.Problems)
+	require.Positive(t, result.Cluster.Replicas.Fraction)
+	require.Positive(t, result.Cluster.PremiereMultiples["premiere"])
+	require.Zero(t, result.WrongSegments)
+}

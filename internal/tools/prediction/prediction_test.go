@@ -2,6 +2,7 @@ package prediction
 
 import (
 	"encoding/json"
+	"fmt"
 	"strings"
 	"testing"
 
@@ -62,7 +63,16 @@ func sizeFile(t *testing.T, name string, cdnHitRatio float64, overrides ...strin
 }
 
 func TestSizingIsNearMeasuredCapacities(t *testing.T) {
-	assert.InEpsilon(t, 141, sizeFile(t, "hard-disk", 0, "viewers_per_disk: 141").ViewersPerDisk, 0.1)
+	for _, measured := range []struct {
+		name, policy   string
+		viewersPerDisk float64
+	}{
+		{"hard-disk", "full", 147}, {"hard-disk-cached", "full", 170},
+		{"hard-disk-library", "full,no-replicas", 84}, {"hard-disk-library", "full", 121}, {"library-flash", "full", 176},
+	} {
+		override := fmt.Sprintf("{viewers_per_disk: %v, cluster: {policy: %q}}", measured.viewersPerDisk, measured.policy)
+		assert.InEpsilon(t, measured.viewersPerDisk, sizeFile(t, measured.name, 0, override).ViewersPerDisk, 0.1, "%+v", measured)
+	}
 	assert.InEpsilon(t, 224, sizeFile(t, "hard-disk-flash", 0, "viewers_per_disk: 224").ViewersPerDisk, 0.15)
 }
 
