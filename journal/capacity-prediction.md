@@ -57,10 +57,10 @@ Viewers for each disk, at the memory of the measured load:
 | `library-climb` | No | 90 | 84 (96%) | +7% |
 | `library-climb` | Yes | 116 | 122 (98%) | -5% |
 
-Each pass is one run of seed 1 on an 8-core VM, at or shortly before `7c6776f`; that of `hard-disk-flash` is from v0.5.0. Only `hard-disk-library` without replicas was also tried at a failing load, so the others are lower bounds.
+Each pass is one run of seed 1 on an 8-core VM, with `7c6776f` or a build close to it; that of `hard-disk-flash` is from v0.5.0. Only `hard-disk-library` without replicas was also tried at a failing load, so the others are lower bounds.
 The factor of 0.92 for usable disk time was fitted to the earlier version. The other constants were estimated after one library trial, and not adjusted afterwards.
 
-**What it misses.** For `library-clips` with replicas it predicts about 75, and the measured disk time allows 69. Nothing was measured behind a CDN or with several disks in a server. The rebuild time is a calculation.
+**What it misses.** For `library-clips` with replicas it predicts 73, and the measured disk time allows 69. Nothing was measured behind a CDN or with several disks in a server. The rebuild time is a calculation.
 
 **What failed.** The nodes' caches admit by frequency, so they hit more often than the LRU of `cachemodel`: on `hard-disk-cached` they saved about a fifth of the disk time, against a predicted tenth. Counting each cache three times
 corrected that row, but put `hard-disk-flash` 36% too high. A buyer is better served by the underestimate.
