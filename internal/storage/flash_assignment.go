@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/platform/buffer"
 	"github.com/sovira/vodstore/internal/platform/wait"
 	"github.com/sovira/vodstore/internal/rpc/control"
@@ -41,6 +42,18 @@ func (s *server) assignFlash(_ context.Context, request *control.FlashAssignment
 		device.assignment.Store(assignment)
 	}
 	return &control.Empty{}, nil
+}
+
+func (s *server) listAssignedCopies(context.Context, *control.Empty) (*control.KeySet, error) {
+	var keys []video.CopyKey
+	for _, device := range s.flashDevices {
+		if assignment := device.assignment.Load(); assignment != nil {
+			for _, assigned := range assignment.copies {
+				keys = append(keys, assigned.Key)
+			}
+		}
+	}
+	return new(control.NewKeySet(keys)), nil
 }
 
 // pinCopies exempts the copies that fit from eviction, and returns those that are not cached yet.

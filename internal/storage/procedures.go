@@ -24,6 +24,7 @@ func (s *server) handleProcedures() {
 	handleProcedure(s, control.PollStorage, s.reportStatus)
 	handleProcedure(s, control.PullCopy, s.pullCopy)
 	handleProcedure(s, control.AssignFlash, s.assignFlash)
+	handleProcedure(s, control.ListAssignedCopies, s.listAssignedCopies)
 	handleProcedure(s, control.ListRuns, s.listRuns)
 	handleProcedure(s, control.DeleteCopies, s.deleteCopies)
 	handleProcedure(s, control.GetInventory, s.getInventory)

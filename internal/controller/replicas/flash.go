@@ -59,7 +59,7 @@ func (l *flashList) truncate() {
 
 // flashAssignment is the content of one node's flash.
 type flashAssignment struct {
-	keys  []video.CopyKey // the best first
+	keys  []video.CopyKey // the best first; nil until this term has ranked them
 	set   control.KeySet
 	bytes int64
 	// The node received it at deliveredAt, in deliveredSession, or that is 0.
@@ -90,7 +90,7 @@ func (a *flashAssignments) setLists(lists map[video.NodeID]*flashList, minScore 
 		}
 		next.set = control.NewKeySet(next.keys)
 		a.mutex.Lock()
-		if previous, found := a.byNode[node]; !found || !slices.Equal(previous.set, next.set) {
+		if previous := a.byNode[node]; previous.keys == nil || !slices.Equal(previous.set, next.set) {
 			a.byNode[node] = next
 		}
 		a.mutex.Unlock()
@@ -120,6 +120,27 @@ func (a *flashAssignments) sumBytes(view *health.View) (assignedBytes, pendingBy
 		}
 	}
 	return assignedBytes, pendingBytes
+}
+
+// restoreFlashAssignments extends the hysteresis to the assignments of earlier terms, so that a failover rewrites no flash.
+func (o *Optimizer) restoreFlashAssignments(ctx context.Context) {
+	var group errgroup.Group
+	group.SetLimit(loop.ConcurrentCalls)
+	for _, server := range o.config.Fleet.GetView().Registered {
+		if !server.IsUp() || server.Status.FlashBytes == 0 || o.flash.getAssignment(server.ID).keys != nil {
+			continue
+		}
+		group.Go(func() error {
+			set, err := health.Call(ctx, o.config.Fleet, server.ID, assignmentTimeout, control.ListAssignedCopies, &control.Empty{})
+			if err == nil {
+				o.flash.mutex.Lock()
+				defer o.flash.mutex.Unlock()
+				o.flash.byNode[server.ID] = flashAssignment{set: *set}
+			}
+			return err
+		})
+	}
+	loop.LogFailure(ctx, o.config.Logger, "reading the assignments of flash", group.Wait())
 }
 
 // deliverFlashAssignments sends each new assignment, and repeats it after a node's restart, until ctx ends.

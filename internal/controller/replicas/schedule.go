@@ -65,6 +65,7 @@ func (o *Optimizer) runPass(ctx context.Context, previous *ranking, conditions p
 	if err != nil {
 		return err
 	}
+	o.restoreFlashAssignments(ctx)
 	o.accounts.startScan()
 	compared, err := o.compareCatalog(ctx, ranked, o.config.Fleet.GetView(), conditions.obstacle == "")
 	if err != nil {

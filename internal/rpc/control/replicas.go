@@ -22,3 +22,6 @@ type RunRequest struct {
 type RunList struct {
 	Runs []video.Run
 }
+
+// ListAssignedCopies tells a new leader what its predecessor has assigned to a storage node's flash.
+const ListAssignedCopies Procedure[Empty, KeySet] = "/vodstore.v1.Storage/ListAssignedCopies"
