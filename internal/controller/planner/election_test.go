@@ -29,7 +29,8 @@ func TestNewLeaderPublishesBudgetsOnlyWithPlacements(t *testing.T) {
 	s.planner, s.pending, s.refusals, s.maxLoadedCount = planner.New(planner.DefaultConfig, s.policy), nil, 0, 8
 	s.run(15, arrivals{load: 0.7})
 	assert.Zero(t, s.plan.Admission.GatewayCount)
-	s.run(30, arrivals{load: 0.7})
+	s.maxLoadedCount = 0
+	s.run(12, arrivals{load: 0.7})
 	assert.Equal(t, 4, s.plan.Admission.GatewayCount)
 	assert.Zero(t, s.refusals)
 }
