@@ -82,6 +82,9 @@ func (s *simulation) replaceNodes(nodes []*storageNode) {
 		s.logEvent("%s is %s: %v", node.Name, mode, err)
 	}
 	s.addStorageNodes(max(0, storageNodeCount+len(nodes)-len(s.fleet.nodes)))
+	if slices.ContainsFunc(s.fleet.nodes, func(node *storageNode) bool { return node.id == 0 }) {
+		return // A drain needs 12 other nodes, and new ones cannot register during a recovery.
+	}
 	for _, node := range nodes {
 		setMode(node, cluster.ModeDraining)
 	}
