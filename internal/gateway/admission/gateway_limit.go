@@ -14,8 +14,8 @@ const (
 	saturatedShare, sampleWindow = 0.7, 30
 	// throughputShare of the saturated throughput may be committed. The rest refills buffers.
 	throughputShare = 0.92
-	// The limit doubles in relaxationTime without saturation.
-	relaxationTime = 2 * time.Minute
+	// Afterwards the limit doubles in relaxationFactor times the saturation's duration, or at most maxRelaxationTime.
+	relaxationFactor, maxRelaxationTime = 6, 2 * time.Minute
 )
 
 // gatewayLimit finds the capacity of the gateway's own processors and memory: while work always waits
@@ -26,6 +26,8 @@ type gatewayLimit struct {
 	// throughput is the objects per second at saturatedAt, or the highest since then.
 	throughput  float64
 	saturatedAt time.Time
+	// saturatedFor sums the saturations that are less than maxRelaxationTime apart.
+	saturatedFor time.Duration
 }
 
 func (l *gatewayLimit) addSample(waitingCount int, deliveredRate float64, now time.Time) {
@@ -36,7 +38,10 @@ func (l *gatewayLimit) addSample(waitingCount int, deliveredRate float64, now ti
 	}
 	l.throughput = max(l.throughput, deliveredRate)
 	if hasBacklog && l.backlogShare > saturatedShare {
-		l.throughput, l.saturatedAt = deliveredRate, now
+		if now.Sub(l.saturatedAt) > maxRelaxationTime {
+			l.saturatedFor = 0
+		}
+		l.throughput, l.saturatedAt, l.saturatedFor = deliveredRate, now, l.saturatedFor+SampleInterval
 	}
 }
 
@@ -44,7 +49,7 @@ func (l *gatewayLimit) addSample(waitingCount int, deliveredRate float64, now ti
 // lasting limit is found again with a small excess, and then fast, so that a passing one is soon forgotten.
 // It is +Inf for a gateway that has never been saturated.
 func (l *gatewayLimit) computeMaxRate(now time.Time) float64 {
-	age := now.Sub(l.saturatedAt).Seconds() / relaxationTime.Seconds()
+	age := now.Sub(l.saturatedAt).Seconds() / min(relaxationFactor*l.saturatedFor, maxRelaxationTime).Seconds()
 	return max(throughputShare*l.throughput, 1) * math.Exp2(age*age)
 }
 
