@@ -56,6 +56,9 @@ func (u readUnit) countReads(traffic model.Traffic) float64 {
 type calibration struct{ recent, measured, reported float64 }
 
 func (c *calibration) update(f *fleet, videos *videoTable, elapsed float64) {
+	if videos.age == elapsed {
+		*c = calibration{}
+	}
 	var measured float64
 	for node, capacity := range f.capacities {
 		measured += capacity * f.nodes[node].Status.Utilization / video.DataFragments

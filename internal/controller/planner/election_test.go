@@ -34,3 +34,19 @@ func TestNewLeaderPublishesBudgetsOnlyWithPlacements(t *testing.T) {
 	assert.Equal(t, 4, s.plan.Admission.GatewayCount)
 	assert.Zero(t, s.refusals)
 }
+
+func TestGatewaysThatReportLateDoNotInflateNewLeadersLoad(t *testing.T) {
+	measureUsage := func(firstReportCount int) float64 {
+		s := newSimulation(simulationConfig{fullPolicy, 100, 8, 300, 150, 0.005, 0.005})
+		s.populate(0.8)
+		s.run(40, arrivals{load: 0.8})
+		s.planner, s.pending, s.input.Demand = planner.New(planner.DefaultConfig, s.policy), nil, s.input.Demand[:firstReportCount]
+		for _, reference := range s.planner.Step(s.input).Missing {
+			s.planner.SetPlacement(s.placements[s.findVideo(reference.ID)])
+		}
+		s.run(3, arrivals{load: 0.8})
+		t.Logf("%d reports in the first step: usage %.3f", firstReportCount, s.planner.GetStatistics().AdmissionUsage)
+		return s.planner.GetStatistics().AdmissionUsage
+	}
+	assert.InEpsilon(t, measureUsage(8), measureUsage(2), 0.02)
+}

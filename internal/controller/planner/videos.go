@@ -125,8 +125,11 @@ func (t *videoTable) add(reference video.Reference) *videoState {
 func computeGain(elapsed, memory float64) float64 { return -math.Expm1(-elapsed / memory) }
 
 func (t *videoTable) update(input Input, elapsed float64, unit readUnit) {
+	// Without reports the demand is unknown, not zero, and the averages stay as they are.
 	if len(input.Demand) > 0 {
-		// Without reports the demand is unknown, not zero, and the averages stay as they are.
+		if t.age <= reportTimeout.Seconds() && slices.ContainsFunc(input.Demand, t.isFromNewGateway) {
+			t.age = 0 // A new leader's averages so far lack this gateway, so they start again.
+		}
 		t.age += elapsed
 		t.averageCounts(input.Demand, elapsed, unit)
 		t.sumLatestReports(input)
@@ -153,6 +156,10 @@ func (t *videoTable) update(input Input, elapsed float64, unit readUnit) {
 		delete(t.byVersion, state.reference.Version)
 		return true
 	})
+}
+
+func (t *videoTable) isFromNewGateway(report model.Demand) bool {
+	return !slices.ContainsFunc(t.lastReports, func(other receivedReport) bool { return other.Source == report.Source })
 }
 
 // sumLatestReports uses each gateway's latest report, so that a late report is not a dip.
