@@ -41,6 +41,15 @@ The log's attraction was that it knows when it is complete, and the fifth row sh
 File links never expire, so forgetting a deletion would revive them for a later video with that ID. A horizon for each shard, or a table of hashed buckets, soon gives every new video a key of its own.
 Instead the record carries the creation time of its ID's first version, in 1 byte for a first upload. Older paths are refused, and the key is needed only while a backup may lack the deletion.
 
+## Speed
+
+A node reads its logs once for a pass and keeps them in memory. The controller reads one partition while it writes the previous one, and reads one key instead of seven for an ID that has only a current record.
+These changes were not timed separately. On `bf01f45`, 2 million videos took 97 and 101 s without a backup, or 20,000 a second, with every role on one 8-core VM; `a4af35a` was reported at 600 to 2,000.
+That extrapolates to 34 minutes for 40 million against a target of 30, and a run with separate machines is outstanding. On a shared machine with a load average of 100 on 32 cores the same rebuild took 205 s.
+Decoding a video's 12 markers takes 12 of the controller's 76 µs, so a more compact wire format would gain little.
+
+A restore with a fresh backup became slower, because it now reads every marker. A filter by log position instead of by time could restore its speed without a clock.
+
 ## Wrong guesses
 
 - Republished deletions first claimed to end all versions of a lower order. A deletion of `a4af35a` may have a higher order than a later upload, whose files a second rebuild would then have deleted. Only the original marker of a new deletion makes that claim.
