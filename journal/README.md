@@ -23,7 +23,8 @@ Start with [hard-disk-workload](hard-disk-workload.md), [windows](windows.md), [
 - [optimizer](optimizer.md): Prices, load balance and placement.
 - [read-scheduling](read-scheduling.md): Queue feedback, hedging and pause detection.
 - [deadline-inference](deadline-inference.md): Deadlines for players that report no buffer.
-- [admission](admission.md): Admitting by a forecast of disk time, and pacing.
+- [admission](admission.md): Admitting by a forecast of disk time, and pacing. *Partly superseded by overload.*
+- [overload](overload.md): Shrinking windows, crowds, flash, rate limits and saturated gateways in that forecast.
 - [simulator](simulator.md): Checking P4 on random overloads in virtual time.
 - [extra-copies](extra-copies.md): Striped copies for a crowd.
 - [outage-relief](outage-relief.md): Four dead servers on a small fleet.
