@@ -8,31 +8,40 @@ import (
 
 	"github.com/sovira/vodstore/internal/controller/health"
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/fragment/markers"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/rpc/control"
 )
 
 const markerTimeout = time.Second
 
-// writeDeletionMarkers cancels the markers of removed versions on their homes, and covers aborted uploads.
+// writeDeletionMarkers tells the homes and witnesses of removed versions, which covers expiry and aborted uploads.
 func (c *Collector) writeDeletionMarkers(ctx context.Context, retirements []catalog.StoredRetirement, removed []video.Version) {
+	if len(removed) == 0 {
+		return
+	}
 	view, byNode := c.config.Fleet.GetView(), map[video.NodeID][]video.Marker{}
+	ring := markers.NewRing(view.ListNodes())
 	for _, retirement := range retirements {
 		reference := retirement.Reference
 		if !slices.Contains(removed, reference.Version) {
 			continue
 		}
-		for _, retired := range retirement.Copies {
+		targets := slices.Clone(retirement.Copies)
+		for _, witness := range ring.ListWitnesses(reference.ID) {
+			targets = append(targets, video.Copy{Node: witness, Fragment: video.NoFragment})
+		}
+		for _, retired := range targets {
 			if view.Get(retired.Node).IsAvailable() {
 				byNode[retired.Node] = append(byNode[retired.Node], video.Marker{Key: retired.Key(reference.Version), VideoID: reference.ID, IsDeleted: true})
 			}
 		}
 	}
 	var group sync.WaitGroup
-	for id, markers := range byNode {
-		// The witnesses have these markers too, or receive them from the catalog.
+	for id, batch := range byNode {
+		// A witness that is down receives them from the catalog when it returns.
 		group.Go(func() {
-			_, _ = health.Call(ctx, c.config.Fleet, id, markerTimeout, control.WriteMarkers, &control.WriteMarkersRequest{Markers: markers})
+			_, _ = health.Call(ctx, c.config.Fleet, id, markerTimeout, control.WriteMarkers, &control.WriteMarkersRequest{Markers: batch})
 		})
 	}
 	group.Wait()

@@ -60,6 +60,14 @@ func (v *View) Get(id video.NodeID) *Server {
 	return &v.ByID[id]
 }
 
+// ListNodes returns the registrations.
+func (v *View) ListNodes() (nodes []cluster.Node) {
+	for _, server := range v.Registered {
+		nodes = append(nodes, server.Node)
+	}
+	return nodes
+}
+
 // GetName returns the node's name, or a description if it is not registered.
 func (v *View) GetName(id video.NodeID) string {
 	if name := v.Get(id).Name; name != "" {

@@ -59,6 +59,13 @@ func (p *videoPlanner) mergeVersions(state *catalog.VideoState, evidence *videoE
 	for _, version := range state.RemovedVersions {
 		isRemoved[version] = true
 	}
+	// A first version proves the deletion before it, whose gateway may have died before it wrote markers.
+	provenOrder := evidence.provenDeletionOrder
+	for _, merged := range versions {
+		if merged.stored == nil && merged.record != nil && !merged.record.FirstCreatedAt.IsZero() {
+			provenOrder = max(provenOrder, uint64(merged.record.FirstCreatedAt.UnixNano())-1)
+		}
+	}
 	for _, merged := range versions {
 		merged.order, merged.currentOrder = merged.commitOrder, merged.commitOrder
 		record := merged.getRecord()
@@ -69,8 +76,8 @@ func (p *videoPlanner) mergeVersions(state *catalog.VideoState, evidence *videoE
 		}
 		_, isRetired := p.retiredCopies[merged.version]
 		// v0.5.0 could give an upload after a deletion a lower order, so the order needs one of three proofs.
-		merged.mayBeDeleted = merged.order > 0 && merged.order <= max(evidence.deletionOrder, state.DeletionOrder)
-		precedesDeletion := merged.mayBeDeleted && (merged.order <= evidence.provenDeletionOrder ||
+		merged.mayBeDeleted = merged.order > 0 && merged.order <= max(provenOrder, evidence.deletionOrder, state.DeletionOrder)
+		precedesDeletion := merged.mayBeDeleted && (merged.order <= provenOrder ||
 			record != nil && !record.FirstCreatedAt.IsZero() || // A later release has committed it.
 			merged.stored != nil && evidence.deletionOrder > state.DeletionOrder) // The catalog had it before the deletion.
 		merged.isRemoved = merged.isDeleted || precedesDeletion || state.Takedown != nil || isRemoved[merged.version] || isRetired && merged.stored == nil

@@ -78,7 +78,7 @@ func (p *Publisher) publish(ctx context.Context, view *health.View) error {
 	if err := p.updateRoster(ctx, view); err != nil {
 		return err
 	}
-	ring := markers.NewRing(listNodes(view))
+	ring := markers.NewRing(view.ListNodes())
 	rangeStarts, needsMarkers, needsRoster := ring.GetRangeStarts(), map[video.NodeID]witnessState{}, map[video.NodeID]uint64{}
 	for _, server := range view.Registered {
 		rangeStart, isWitness := rangeStarts[server.ID]

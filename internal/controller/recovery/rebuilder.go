@@ -73,16 +73,9 @@ func (r *Rebuilder) updateState(ctx context.Context, edit func(*catalog.RebuildS
 	})
 }
 
-func listNodes(view *health.View) (nodes []cluster.Node) {
-	for _, server := range view.Registered {
-		nodes = append(nodes, server.Node)
-	}
-	return nodes
-}
-
 // updateSurveys returns the nodes that are up, each of which it has tried to survey.
 func (r *Rebuilder) updateSurveys(ctx context.Context, view *health.View) nodeSet {
-	nodes := newNodeSet(r.Client, slices.DeleteFunc(listNodes(view), func(node cluster.Node) bool { return !view.Get(node.ID).IsUp() }))
+	nodes := newNodeSet(r.Client, slices.DeleteFunc(view.ListNodes(), func(node cluster.Node) bool { return !view.Get(node.ID).IsUp() }))
 	surveys := map[video.NodeID]*nodeSurvey{}
 	var mutex sync.Mutex // guards surveys
 	failures := forEachNode(nodes.byID, func(id video.NodeID, _ cluster.Node) (err error) {
@@ -117,7 +110,7 @@ func (r *Rebuilder) advanceRebuild(ctx context.Context, state *catalog.RebuildSt
 		return err
 	}
 	nodes := r.updateSurveys(ctx, view)
-	covered := measureCoverage(state, listNodes(view), r.surveys)
+	covered := measureCoverage(state, view.ListNodes(), r.surveys)
 	isRunning := covered.isSufficient() && (covered.isExhaustive() || time.Since(r.arrivedAt) >= lateNodeDelay)
 	if !isRunning && !state.IsRunning && maps.Equal(covered.unread, state.UnreadNodes) {
 		return nil

@@ -36,6 +36,8 @@ type Monitor struct {
 	isRemoved    *otter.Cache[video.Reference, bool]
 	incarnation  atomic.Uint64 // of the catalog when it was last complete
 	polledAt     sync.Map      // from a shard index to the start of its last successful poll
+	// removals does not expire, so a takedown still applies when a later lookup would fail.
+	removals *otter.Cache[video.Reference, struct{}]
 }
 
 // NewMonitor returns a Monitor that calls closeVersion for each removed version. After a gap in
@@ -43,6 +45,7 @@ type Monitor struct {
 func NewMonitor(store *catalog.Catalog, openVersions iter.Seq[video.Reference], closeVersion func(video.Reference)) *Monitor {
 	return &Monitor{
 		catalog: store, openVersions: openVersions, closeVersion: closeVersion,
+		removals: otter.Must(&otter.Options[video.Reference, struct{}]{MaximumSize: maxStateCount}),
 		isRemoved: otter.Must(&otter.Options[video.Reference, bool]{
 			MaximumSize: maxStateCount, ExpiryCalculator: otter.ExpiryWriting[video.Reference, bool](stateLifetime),
 		}),
@@ -76,6 +79,7 @@ func (m *Monitor) pollIncarnation(ctx context.Context) {
 		return
 	}
 	m.isRemoved.InvalidateAll()
+	m.removals.InvalidateAll()
 	for _, reference := range slices.Collect(m.openVersions) {
 		m.closeVersion(reference)
 	}
@@ -98,6 +102,7 @@ func (m *Monitor) pollShard(ctx context.Context, shardIndex int, afterRevision i
 	}
 	for _, reference := range removed {
 		m.isRemoved.Set(reference, true)
+		m.removals.Set(reference, struct{}{})
 		m.closeVersion(reference)
 	}
 	m.polledAt.Store(shardIndex, startedAt)
@@ -150,10 +155,14 @@ func (m *Monitor) IsRemoved(ctx context.Context, reference video.Reference) (boo
 }
 
 func (m *Monitor) lookUpRemoval(ctx context.Context, reference video.Reference) (bool, error) {
+	if _, isRemoved := m.removals.GetIfPresent(reference); isRemoved {
+		return true, nil
+	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), lookupTimeout)
 	defer cancel()
 	_, err := m.catalog.GetVersion(ctx, reference)
 	if errors.Is(err, catalog.ErrNotFound) {
+		m.removals.Set(reference, struct{}{})
 		return true, nil
 	}
 	return false, err

@@ -72,3 +72,12 @@ func TestOnlyTakedownsCloseVersionsDuringARebuild(t *testing.T) {
 	monitor.pollIncarnation(ctx)
 	require.Equal(t, open, closed[1:], "every placement must be read again")
 }
+
+func TestAppliedTakedownNeedsNoFurtherLookup(t *testing.T) {
+	store, deleted := catalogtest.Start(t, 1), video.Reference{ID: "deleted", Version: video.NewVersion()}
+	monitor := NewMonitor(store, slices.Values([]video.Reference{deleted}), func(video.Reference) {})
+	monitor.pollShard(t.Context(), 0, 0)
+	monitor.isRemoved.InvalidateAll() // as after stateLifetime
+	store.Close()
+	require.True(t, checkRemoved(t, monitor, deleted))
+}
