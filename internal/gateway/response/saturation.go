@@ -12,9 +12,9 @@ const (
 	// A sample is late if a runnable goroutine has waited longer than maxSchedulingDelay.
 	maxSchedulingDelay = 20 * time.Millisecond
 	samplingInterval   = 50 * time.Millisecond
-	// Slow responses stay in memory for saturationHoldTime after two consecutive late samples.
+	// Slow responses stay in memory for saturationHoldTime after late samples have led the others by two.
 	saturationHoldTime = 2 * time.Second
-	// overloadSampleCount consecutive late samples outlast a burst of requests or a garbage collection.
+	// A lead of overloadSampleCount outlasts a burst of requests or a garbage collection.
 	overloadSampleCount = 6
 )
 
@@ -27,8 +27,10 @@ func (s *Sender) MonitorProcessors(ctx context.Context, onOverload func()) {
 	wait.Repeat(ctx, samplingInterval, func() {
 		yieldedAt := time.Now()
 		runtime.Gosched()
-		if lateCount++; time.Since(yieldedAt) <= maxSchedulingDelay {
-			lateCount = 0
+		if time.Since(yieldedAt) > maxSchedulingDelay {
+			lateCount = min(lateCount+1, overloadSampleCount)
+		} else {
+			lateCount = max(lateCount-1, 0)
 		}
 		if lateCount > 1 {
 			saturatedAt = time.Now()
