@@ -46,6 +46,9 @@ func (f *Forwarder) NewStreamID(start *http.Request) uint64 {
 	return (balancerKey<<gatewayIDBits|uint64(f.id))<<randomBits | uint64(rand.Uint32())
 }
 
+// IsOwner reports whether this gateway has started a stream, or is its successor.
+func (f *Forwarder) IsOwner(streamID uint64) bool { return f.findOwner(streamID) == nil }
+
 // findOwner returns nil for this gateway. While the gateway that started a stream is unavailable,
 // rendezvous hashing selects the same successor on all gateways that agree on which ones are up.
 func (f *Forwarder) findOwner(streamID uint64) (owner *peer) {
