@@ -13,6 +13,7 @@ Start with [hard-disk-workload](hard-disk-workload.md), [windows](windows.md), [
 - [disk-queue](disk-queue.md): Exact injected rates, class shares and the page cache.
 - [flash-placement](flash-placement.md): What a storage node keeps on flash and in memory.
 - [replica-reads](replica-reads.md): The replica file, and the choice between a replica and 8 fragments.
+- [replica-ranking](replica-ranking.md): Which ranges get a read replica.
 - [replica-metadata](replica-metadata.md): Read replicas and view counts in the catalog.
 - [cooperative-cache](cooperative-cache.md): One cache out of all gateways.
 - [audio-retention](audio-retention.md): Reading a segment once for its video and audio.

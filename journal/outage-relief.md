@@ -118,3 +118,5 @@ On hard disks the planner made no relief copy at all. These are single runs of `
 On equal disks the survivors stay within 0.05 of their mean, so there is little to level. The mechanism was removed, with its 200 lines and its
 share of each step in an outage. What is lost is the gain in the second table, for servers 4 to 6 times apart that charge for each
 fragment. `b4c2fe7` still has the code.
+
+Without it, `fault-kill-four.yaml` on 24 servers of 5-20 ms passed on two seeds, for 90 s each (`c2c1d0d`).

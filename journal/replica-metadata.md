@@ -18,7 +18,7 @@ memory first, which suits a few hundred hot videos. Replicas must not double the
 after a rebuild the audit finds the files unreferenced and retires them, and they are made again.
 
 The first version made a full scan cost 14 s of CPU for each million records instead of 6, because each object set was validated by building it again.
-It is now checked in place.
+Checked in place, it costs 11 s, measured on a busier machine.
 
 ## The runs are in the record too
 

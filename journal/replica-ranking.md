@@ -1,0 +1,69 @@
+# Which ranges get a read replica
+
+**Problem.** 5% more space holds about a thirteenth of a ladder library uncoded. The controller must choose that part for 40 million videos in bounded
+memory, with or without a history, and react within seconds on a cluster of 40 videos.
+
+All runs below are single trials with seed 1, on 24 emulated disks and 8 cores. They are loads that were tried, not searched limits. Two runs of
+nearly the same build differ by about 1% in disk time, so smaller differences mean nothing. Disk time is for each played segment.
+
+## One ranking
+
+The simulation had three rules: audio, prefixes, and popular renditions. Here one score covers them: views × requests in one view × disk time saved for each
+byte. Audio wins because it is small and every view needs it. Prefixes win because players leave them early, which makes windows on eight disks wasteful.
+
+A pass scans the catalog twice. The first scan fills a histogram of bytes by score, which gives the threshold. The second queues the versions that
+differ. `BenchmarkPass` takes 21 µs for a video, or 14 CPU minutes for 40 million, so the first scan samples the rarely viewed ones. No pass has run at that size.
+
+| Scenario | Without replicas | With | Space, as the benchmark counts it |
+| --- | --- | --- | --- |
+| `hard-disk-library`, a sampled week | 81.1 viewers, 48.5 ms (`b4997c7`) | 124.1, 31.3 ms (`c2c1d0d`) | 4.8% |
+| `library-flash` | the same | 186.1, 21.2 ms, but 344 starts failed in the warm-up (`94faa83`). At 194, 8% of the starts were refused (`c2c1d0d`). | 4.7% |
+| `library-no-history` | the same | 101.5, 38.7 ms (`9b50b93`) | 5.1% |
+| `library-climb` | 84.1, 45.4 ms | 117.5, 33.1 ms (`9b50b93`) | 5.5% |
+| `library-clips`, both about 80% busy | 39.2, 83.6 ms | 55.5, 55.5 ms (`9b50b93`) | 5.7% |
+
+The last two failed the benchmark's audit of the budget. The controller takes 5% of the fragment files, and at this byte scale those include unscaled manifests.
+
+## What each choice gained
+
+| Choice | Result |
+| --- | --- |
+| A higher chance of leaving a rung in the first 32 s | Climb: 34.9 to 34.3 ms. Library: 31.6 to 31.3. |
+| That, and a prior under which few viewers stay on the lowest rung | Climb: 34.9 to 33.1 ms, at a higher load. Clips: 57.8 to 55.5. No history: 38.4 to 38.7. |
+| Placement by speed and load, against random | **None** on equal disks: 31.3 and 31.4 ms. Gateways level the rest with fragments. Unequal disks were not measured. |
+| Several replicas of hot ranges, with flash | The same disk time. p99 start 0.39 s against 0.60, though the second machine was busier. |
+| One file for a rendition's first 10 minutes, instead of one for each range | 9.7 to 3.2 files for each sampled video. Its effect on disk time was not isolated. |
+| A popular video's audio in its own file, for flash | None: 21.1 and 21.2 ms with flash, 31.6 and 31.3 without. The model had promised up to 3%. Not kept. |
+
+By the model, flash for 1.5% of the bytes saves 42.5% of the disk time when it is filled by video, 47.2% by file and 49.5% by range.
+The trials read 38% of the bytes from flash, after the gateways' caches and with drifting counts.
+
+Building runs at about 15 MB/s of scaled bytes on 8 cores, and is limited by the processors: 3 minutes for the benchmark's 3,600 videos.
+
+## What went wrong
+
+- **Equal shares as the prior** spent the budget on the whole lowest rung, and left 8 s for the middle ones.
+- **Positions were learned from the first minutes of traffic.** A start is counted at once, but its later requests are not, so a young profile is skewed. Every warm-up
+  rebuilt replicas at up to 200 operations a second. Positions now count after 3 hours. Shares of renditions have no such bias.
+- **Removals ran first.** They are fast and copies are slow, so a change of ranking under load could leave the budget empty. Now bytes are freed only when they are needed.
+- **That caused a livelock.** An overwritten video's two versions shared a task key. The new version did not fit, and the old one's removal was dropped in every pass.
+- **Flash was assigned whatever existed so far**, which spent the day's writes before the best replicas arrived. A new leader did the same by forgetting the assignment.
+- **Starts were counted as views.** They reach a gateway even when a CDN serves every segment, so the budget went to videos that no disk reads.
+- One trial filled its file system, and all 26,000 replicas gave way at once, as designed.
+
+## A premiere's copies stay fragments
+
+`hard-disk-premiere` at 150 viewers for each of 48 disks, without a gateway cache. For the second row, a build gave the premiere a seventh of all views.
+
+| Premiere served by | Disk time | p99 start: all; the premiere's |
+| --- | --- | --- |
+| Extra copies of fragments, and any replicas from its live count | 24.8 ms | 0.38; 0.03 s |
+| Replicas alone | 24.6 ms | 0.38; 0.07 s |
+
+At 1,000 viewers they are equal, because the nodes' memory serves most of the crowd either way. That says little about 50,000 viewers, who would exceed the
+8 replicas of a range and their servers' networks. Replicas also cannot follow a crowd through a video or compete with playback, and fleets that do not
+seek have none. Giving them all that would rebuild the planner's mechanism, so both kinds remain.
+
+## Not done
+
+Replicas never move to a new or faster server; such a server only gets more of the new ones. A video's own curve of positions is not learned, only that of its length class.
