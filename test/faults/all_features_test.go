@@ -125,19 +125,9 @@ func (n *injection) restoreCatalog(operator *testcluster.Cluster, backupPath str
 	if backupPath == "" {
 		operator.RequireCatalogCommand(n.t, "rebuild")
 	}
-	var references map[string]map[string]reference
-	require.NoError(n.t, waitUntil(recoveryTimeout, func(ctx context.Context) (err error) {
-		references, err = listReferences(ctx, n.catalog)
-		return err
-	}))
+	filesBefore := map[string]map[string]string{}
 	for _, name := range stopped {
-		// The backup refers to files whose deletion watchFiles has already checked.
-		files := listCopyFiles(n.cluster.GetProcess(name))
-		for key := range references[name] {
-			if files[key] == "" {
-				n.damagedFiles.Store(storedFile{name, key}, nil)
-			}
-		}
+		filesBefore[name] = listCopyFiles(n.cluster.GetProcess(name))
 		if !slices.Contains(lateNodes, n.cluster.GetProcess(name)) {
 			require.NoError(n.t, n.cluster.Restart(name))
 		}
@@ -145,5 +135,21 @@ func (n *injection) restoreCatalog(operator *testcluster.Cluster, backupPath str
 	require.NoError(n.t, n.kill(lateNodes[video.ParityFragments:]))
 	require.NoError(n.t, waitUntilReady(n.nodeClient, gateways...))
 	require.NoError(n.t, n.kill(lateNodes[:video.ParityFragments]))
-	return waitUntilReady(n.nodeClient, n.cluster.Processes...)
+	require.NoError(n.t, waitUntilReady(n.nodeClient, n.cluster.Processes...))
+	return waitUntil(recoveryTimeout, func(ctx context.Context) error { return n.excuseEarlierDeletions(ctx, filesBefore) })
+}
+
+// excuseEarlierDeletions covers the files that were already gone before a restore, and whose deletion watchFiles
+// has checked. A restored record names one until the audit finds the late node to which it had moved.
+func (n *injection) excuseEarlierDeletions(ctx context.Context, filesBefore map[string]map[string]string) error {
+	references, err := listReferences(ctx, n.catalog)
+	for name, keys := range references {
+		files := listCopyFiles(n.cluster.GetProcess(name))
+		for key := range keys {
+			if filesBefore[name][key] == "" && files[key] == "" {
+				n.damagedFiles.Store(storedFile{name, key}, nil)
+			}
+		}
+	}
+	return err
 }
