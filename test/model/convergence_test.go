@@ -13,6 +13,7 @@ import (
 
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/rpc/control"
 )
 
@@ -45,6 +46,7 @@ func (s *simulation) checkConvergence(timeout time.Duration) {
 		if err = errors.New("the catalog does not answer"); s.availableAt.IsZero() {
 			s.declareDestroyedNodesLost()
 		} else {
+			s.removeRestoredRegistrations()
 			err = cmp.Or(s.compareFilesWithRecords(), s.checkPurgeHookCalls(), s.checkStatus())
 		}
 		return err == nil
@@ -63,6 +65,23 @@ func (s *simulation) declareDestroyedNodesLost() {
 	})
 	if len(names) > 0 {
 		s.logEvent("declaring %v lost: %v", names, store.DeclareNodesLost(s.t.Context(), names))
+	}
+}
+
+// removeRestoredRegistrations drains and removes again the nodes that a recovery has brought back into
+// the registry. The operator must do so if they are the majority, which looks like a partition.
+func (s *simulation) removeRestoredRegistrations() {
+	if len(s.fleet.removedNames) <= len(s.fleet.nodes) {
+		return
+	}
+	store, ctx := s.gateways[0].catalog, s.t.Context()
+	for _, name := range s.fleet.removedNames {
+		switch stored, _ := store.GetNode(ctx, name); stored.Mode {
+		case cluster.ModeActive:
+			s.setNodeMode(name, cluster.ModeDraining)
+		case cluster.ModeDrained:
+			require.NoError(s.t, store.RemoveNode(ctx, name, func(cluster.Node) error { return nil }))
+		}
 	}
 }
 

@@ -71,22 +71,23 @@ func (s *simulation) wipeDisk(current step) {
 	s.startStorageNodes(wiped)
 }
 
+func (s *simulation) setNodeMode(name string, mode cluster.Mode) {
+	_, err := s.gateways[0].catalog.UpdateNode(s.t.Context(), name, func(stored *cluster.Node) error {
+		stored.Mode = mode
+		return nil
+	})
+	s.logEvent("%s is %s: %v", name, mode, err)
+}
+
 // replaceNodes adds new nodes and drains the given ones. It removes and destroys those whose drain finishes.
 func (s *simulation) replaceNodes(nodes []*storageNode) {
 	store, ctx := s.store.Connect(), s.t.Context()
-	setMode := func(node *storageNode, mode cluster.Mode) {
-		_, err := store.UpdateNode(ctx, node.Name, func(stored *cluster.Node) error {
-			stored.Mode = mode
-			return nil
-		})
-		s.logEvent("%s is %s: %v", node.Name, mode, err)
-	}
 	s.addStorageNodes(max(0, storageNodeCount+len(nodes)-len(s.fleet.nodes)))
 	if slices.ContainsFunc(s.fleet.nodes, func(node *storageNode) bool { return node.id == 0 }) {
 		return // A drain needs 12 other nodes, and new ones cannot register during a recovery.
 	}
 	for _, node := range nodes {
-		setMode(node, cluster.ModeDraining)
+		s.setNodeMode(node.Name, cluster.ModeDraining)
 	}
 	s.waitAndCheck(drainTimeout, func() bool {
 		nodes = slices.DeleteFunc(nodes, func(node *storageNode) bool {
@@ -104,7 +105,7 @@ func (s *simulation) replaceNodes(nodes []*storageNode) {
 		return len(nodes) == 0
 	})
 	for _, node := range nodes {
-		setMode(node, cluster.ModeActive)
+		s.setNodeMode(node.Name, cluster.ModeActive)
 	}
 }
 
