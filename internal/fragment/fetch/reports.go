@@ -8,12 +8,8 @@ import (
 	"github.com/sovira/vodstore/internal/fragment/transport"
 )
 
-// A read waits at most maxReportWait for reports. Once it has enough of them, it waits for the
-// others as long again, and at least minReportWait.
-const (
-	minReportWait = 20 * time.Millisecond
-	maxReportWait = 300 * time.Millisecond
-)
+// Once a read has enough reports, it waits for the others as long again, and at least minReportWait.
+const minReportWait = 20 * time.Millisecond
 
 // collectReports asks each candidate's node what the read would cost there. That uses no disk.
 func (o *operation) collectReports(candidates []selection.Candidate, count int) {
@@ -29,7 +25,7 @@ func (o *operation) collectReports(candidates []selection.Candidate, count int) 
 	}
 	o.reader.metrics.reports.Add(float64(len(candidates)))
 	o.completed = o.completed[:0]
-	if o.waitForCalls(min(count, len(candidates)), maxReportWait) {
+	if o.waitForCalls(min(count, len(candidates)), o.readPriority.GetReportTimeout()) {
 		o.waitForCalls(len(candidates), max(minReportWait, time.Since(sentAt)))
 	}
 	for index, peer := range peers {

@@ -68,6 +68,13 @@ type WindowLimits struct {
 	LeaveProbability float64
 }
 
+// GetReportTimeout returns how long a read waits for the reports that it needs. Without them it
+// misses replicas and held windows, so a congested network would multiply the disk time.
+func (p ReadPriority) GetReportTimeout() time.Duration {
+	const minTimeout, maxTimeout, slackDivisor = 300 * time.Millisecond, 2 * time.Second, 8
+	return min(max(minTimeout, p.Slack/slackDivisor), maxTimeout)
+}
+
 // IsResident reports whether a read of the block causes no disk operation.
 func (r *BlockReport) IsResident() bool { return r.Location > OnDisk }
 
@@ -143,22 +150,28 @@ func PlanWindow(selected []Candidate, run Run) int {
 	return ComputeWindowLength(summary, run)
 }
 
-// summarizeReports returns the mean disk model and limits of the selected servers, and the fewest
-// blocks that one of the resident copies holds.
+// summarizeReports returns the mean disk model and limits of the selected servers that have reported, and
+// the fewest blocks that one of the resident copies holds.
 func summarizeReports(selected []Candidate) (summary BlockReport, residentCount int) {
 	summary.HeldBlocks = MaxWindowBlocks
-	lowestSizeFactor, count := math.Inf(1), float64(len(selected))
+	summary.SizeFactor = math.Inf(1)
+	reportCount := 0
 	for index := range selected {
 		report := &selected[index].Report
-		if report.IsResident() {
+		if report.Location == Unreported {
+			continue
+		}
+		if reportCount++; report.IsResident() {
 			summary.HeldBlocks, residentCount = min(summary.HeldBlocks, max(report.HeldBlocks, 1)), residentCount+1
 		}
-		summary.Positioning += report.Positioning / time.Duration(count)
-		summary.SecondsPerByte += report.SecondsPerByte / count
-		summary.LeaveProbability += report.LeaveProbability / count
-		lowestSizeFactor = min(lowestSizeFactor, report.SizeFactor)
+		summary.Positioning += (report.Positioning - summary.Positioning) / time.Duration(reportCount)
+		summary.SecondsPerByte += (report.SecondsPerByte - summary.SecondsPerByte) / float64(reportCount)
+		summary.LeaveProbability += (report.LeaveProbability - summary.LeaveProbability) / float64(reportCount)
+		summary.SizeFactor = min(summary.SizeFactor, report.SizeFactor)
 	}
-	summary.SizeFactor = lowestSizeFactor
+	if reportCount == 0 {
+		summary.SizeFactor = 0
+	}
 	return summary, residentCount
 }
 

@@ -85,3 +85,19 @@ func TestBudgetFillsTheMemoryWithoutExceedingIt(t *testing.T) {
 		}
 	}
 }
+
+func TestLateReportDoesNotShortenTheWindow(t *testing.T) {
+	run, selected := Run{Offsets: make([]int64, 1000)}, make([]Candidate, video.DataFragments)
+	for index := range run.Offsets {
+		run.Offsets[index] = int64(index) * 300_000
+	}
+	require.Equal(t, 1, PlanWindow(selected, run))
+	for index := range selected {
+		selected[index].Report = newDiskReport(OnDisk, 0)
+		selected[index].Report.SizeFactor = 1e6
+	}
+	expected := PlanWindow(selected, run)
+	require.Greater(t, expected, 10)
+	selected[3].Report = BlockReport{}
+	require.Equal(t, expected, PlanWindow(selected, run))
+}
