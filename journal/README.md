@@ -15,7 +15,7 @@ Start with [hard-disk-workload](hard-disk-workload.md), [windows](windows.md), [
 - [replica-reads](replica-reads.md): The replica file, and the choice between a replica and 8 fragments.
 - [replica-ranking](replica-ranking.md): Which ranges get a read replica.
 - [replica-metadata](replica-metadata.md): Read replicas and view counts in the catalog.
-- [cooperative-cache](cooperative-cache.md): One cache out of all gateways.
+- [cooperative-cache](cooperative-cache.md): One cache out of all gateways, and its removal.
 - [audio-retention](audio-retention.md): Reading a segment once for its video and audio.
 
 ## Scheduling and admission
@@ -97,6 +97,8 @@ Start with [hard-disk-workload](hard-disk-workload.md), [windows](windows.md), [
 - [scheduler-wakeups](scheduler-wakeups.md): The CPU of a read at a low rate.
 - [connection-storm](connection-storm.md): Restarting all gateways.
 - [gateway-memory](gateway-memory.md): A gateway with 10,000 viewers.
+- [stream-owners](stream-owners.md): One gateway for each stream, and what forwarding costs.
+- [gateway-saturation](gateway-saturation.md): Why HTTP/2 collapsed without CPU time.
 - [gateway-budget](gateway-budget.md): One memory budget, flow control for reads, and HTTP/2.
 - [download-memory](download-memory.md): Slow downloads that block nobody.
 
