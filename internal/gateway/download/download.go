@@ -28,8 +28,9 @@ const (
 type Source struct {
 	Manifest *manifest.Manifest
 	Read     ReadFunc
-	// ReadsAhead means that Read does its own read-ahead, and should not be called concurrently.
-	ReadsAhead bool
+	// ReadsAhead, unless nil, reports whether Read does its own read-ahead, and should not be called
+	// concurrently. That changes during a download whose reads are the first to show that the disks are slow.
+	ReadsAhead func() bool
 }
 
 // download is the state of one call of Copy.
@@ -110,13 +111,13 @@ func (d *download) getObject(index, offset int) (*object, error) {
 	}
 	startedAt, current := time.Now(), d.ahead[index]
 	delete(d.ahead, index)
-	isSequential := d.findRetained(index-1) >= 0
-	if isSequential && !d.source.ReadsAhead {
+	isSequential, readsAhead := d.findRetained(index-1) >= 0, d.source.ReadsAhead != nil && d.source.ReadsAhead()
+	if isSequential && !readsAhead {
 		d.readAhead(index, offset)
 	}
 	if current == nil {
 		current = newObject(index, int64(d.objects[index].Size))
-		if d.source.ReadsAhead {
+		if readsAhead {
 			current.runEnd = d.findEnd(index, offset, min(d.source.Manifest.GetRunEnd(index), index+maxRunObjects))
 		}
 		d.pool.load(d.ctx, current, d.source.Read)

@@ -9,7 +9,7 @@ import (
 
 // CopySlices is Copy for parts of objects, such as one file of a package.
 func (p *Pool) CopySlices(ctx context.Context, writer io.Writer, source Source, parts []manifest.Slice) error {
-	source.ReadsAhead = true // The objects that follow are unrelated, so nothing is loaded ahead.
+	source.ReadsAhead = func() bool { return true } // The objects that follow are unrelated, so nothing is loaded ahead.
 	d := &download{pool: p, ctx: ctx, objects: source.Manifest.Objects, source: source, ahead: map[int]*object{}}
 	defer d.close()
 	for _, part := range parts {

@@ -31,7 +31,7 @@ func (t *Table) OpenForDownload(ctx context.Context, placement *video.Placement)
 func (v *Version) NewDownloadSource() download.Source {
 	readerID := rand.Uint32() | 1
 	return download.Source{
-		Manifest: v.Layout.Manifest, ReadsAhead: v.table.reader.UsesWindows(v.GetPlacement()),
+		Manifest: v.Layout.Manifest, ReadsAhead: func() bool { return v.table.reader.UsesWindows(v.GetPlacement()) },
 		Read: func(ctx context.Context, index, end int) (*buffer.Buffer, error) {
 			return v.downloadObject(ctx, index, fetch.Sequence{ReaderID: readerID, End: end})
 		},
