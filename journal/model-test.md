@@ -33,6 +33,9 @@ The new recovery passed those 12 at once. Random schedules then found these faul
 | The pass used a node list that was 200 ms old when the operator declared nodes lost | It completed with 0 nodes, and revived a video |
 | Empty new nodes counted as read | 404 for every video |
 | A new node that joined a rebuild first took a late node's ID (suggested by the previous fault) | That node could never start |
+| A gateway died between a delete's commit and its marker, and the ID was uploaded again | The deleted version returned as a retained one |
+| An expiry was marked only on the homes that were up | The version returned with fewer than 8 fragments |
+| A backup in which most nodes had since been removed | Their drains could not finish, so deletion stayed suspended |
 
 Writing the forced recovery's step showed a fault that the simulation cannot reach: real shards answered from the stale disk before the new incarnation
 began. `TestNoShardAnswersAsCompleteDuringAForcedRecovery` failed 3 of 3 times before its fix.
@@ -46,3 +49,4 @@ began. `TestNoShardAnswersAsCompleteDuringAForcedRecovery` failed 3 of 3 times b
   - A copy may be retired in favour of a verified one whose disk is then wiped during the grace period.
   - Only the target of a move has its marker, so while that node is late the record names the former home.
   - A removed node's wrong clock is no longer reported.
+- The simulated operator was wrong twice: it drained the whole fleet before the new nodes had registered, and did not remove the nodes that an old backup brought back.
