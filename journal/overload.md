@@ -85,3 +85,9 @@ On two cores, `overload-gateway.yaml` went from a stall ratio of 13.2% to 0.07%,
 
 Removed in `43164e1`. Shaka Player counted the delay as transfer time, and a collapsing proxy, which a gateway cannot detect, passed it on to other viewers.
 Players now fetch 1.34 instead of 1.19 segments for each played one. `hard-disk.yaml` still passes 140 on three seeds without read replicas; its limit was not searched again.
+
+## Slow downloads
+
+A title with objects of 32 kB downloaded at 64 objects a second from idle disks. Small reads never showed the transfer rate, so windows stayed at 16 blocks.
+Assuming five times the best rate seen lets them grow until they do: a second download went from 193 to 819. The first one stayed at 64, because it had decided against
+windows before any read showed that the disks were slow. It now decides for each object, and reaches 596.

@@ -123,3 +123,23 @@ func TestSmallObjectsAreSentAsTheyArrive(t *testing.T) {
 		require.EqualValues(t, 1, small.readCount.Load())
 	})
 }
+
+func TestRunningDownloadChangesToWindows(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const objectCount = 100
+		small, writer := newSource(objectCount, 1000), &slowWriter{}
+		var windowReadCount atomic.Int64
+		require.NoError(t, NewPool(poolBytes, spool.Directory(t.TempDir()), &spool.Quota{}).Copy(t.Context(), writer, Source{
+			Manifest: &small.manifest, ReadsAhead: func() bool { return small.readCount.Load() >= 10 },
+			Read: func(ctx context.Context, index, end int) (*buffer.Buffer, error) {
+				if end == objectCount {
+					windowReadCount.Add(1)
+				}
+				return small.read(ctx, index, end)
+			},
+		}, 0, int64(len(small.content))))
+		assert.Equal(t, small.content, writer.received)
+		assert.EqualValues(t, objectCount, small.readCount.Load())
+		assert.Greater(t, windowReadCount.Load(), int64(objectCount/2))
+	})
+}
