@@ -50,26 +50,40 @@ func (l *Leadership) NewVideoWriter(ctx context.Context, shardIndex int) (*Video
 
 // RecoverVideos applies what plan derives from the state of each of ids. The only concurrent write is
 // a client's delete, which starts by writing the ID's deletion key, so that key guards each video.
-func (w *VideoWriter) RecoverVideos(ctx context.Context, ids []string, plan func(*VideoState) VideoRecovery) (err error) {
+func (w *VideoWriter) RecoverVideos(ctx context.Context, ids []string, plan func(*VideoState) VideoRecovery) error {
 	ctx = bypassRebuildGate(ctx)
-	err = errRecoveryConflict
-	for attempt := 0; attempt < maxRecoveryAttempts && errors.Is(err, errRecoveryConflict); attempt++ {
-		// Most videos need one read instead of seven. If one has been deleted since, its guard fails.
-		var plainIDs, otherIDs []string
-		for _, id := range ids {
-			if attempt > 0 || w.hasOtherKeys[id] {
-				otherIDs = append(otherIDs, id)
-			} else {
-				plainIDs = append(plainIDs, id)
-			}
-		}
-		plainStates, plainErr := w.shard.readCurrentStates(ctx, plainIDs)
-		otherStates, otherErr := w.shard.readVideoStates(ctx, otherIDs)
-		if err = errors.Join(plainErr, otherErr); err == nil {
-			err = w.applyPlans(ctx, append(plainStates, otherStates...), plan)
+	// Most videos need one read instead of seven. If one has been deleted since, its guard fails.
+	var plainIDs, otherIDs []string
+	for _, id := range ids {
+		if w.hasOtherKeys[id] {
+			otherIDs = append(otherIDs, id)
+		} else {
+			plainIDs = append(plainIDs, id)
 		}
 	}
-	return err
+	if err := w.attemptRecovery(ctx, plainIDs, otherIDs, plan); !errors.Is(err, errRecoveryConflict) {
+		return err
+	}
+	// Planning a batch can take seconds, so a steady stream of deletes would fail each repetition of it.
+	for _, id := range ids {
+		err := errRecoveryConflict
+		for attempt := 0; attempt < maxRecoveryAttempts && errors.Is(err, errRecoveryConflict); attempt++ {
+			err = w.attemptRecovery(ctx, nil, []string{id}, plan)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (w *VideoWriter) attemptRecovery(ctx context.Context, plainIDs, otherIDs []string, plan func(*VideoState) VideoRecovery) error {
+	plainStates, plainErr := w.shard.readCurrentStates(ctx, plainIDs)
+	otherStates, otherErr := w.shard.readVideoStates(ctx, otherIDs)
+	if err := errors.Join(plainErr, otherErr); err != nil {
+		return err
+	}
+	return w.applyPlans(ctx, append(plainStates, otherStates...), plan)
 }
 
 func (w *VideoWriter) applyPlans(ctx context.Context, states []*VideoState, plan func(*VideoState) VideoRecovery) error {
