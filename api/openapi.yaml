@@ -15,6 +15,7 @@ paths:
         - {name: after, in: query, description: Start after this ID., schema: {type: string}, allowEmptyValue: true}
         - {name: search, in: query, description: "The start of an ID or a file name, in any case. It excludes prefix.", schema: {type: string}}
         - {name: prefix, in: query, schema: {type: string}, allowEmptyValue: true}
+        - {name: with_cluster_id, in: query, description: Adds cluster_id to the page., schema: {type: boolean}}
         - {name: limit, in: query, schema: {type: integer, minimum: 1}}
       responses:
         "200":

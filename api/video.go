@@ -34,7 +34,7 @@ type Video struct {
 // VideoList is one page of videos in ID order.
 type VideoList struct {
 	Videos []Video `json:"videos"`
-	// ClusterID is the same on all gateways of a cluster.
+	// ClusterID is the same on all gateways of a cluster. It is set only with with_cluster_id=true.
 	ClusterID string `json:"cluster_id,omitempty"`
 }
 

@@ -112,7 +112,10 @@ func (g *gateway) listVideos(writer http.ResponseWriter, request *http.Request) 
 	if err != nil {
 		return err
 	}
-	list := api.VideoList{Videos: make([]api.Video, len(placements)), ClusterID: g.node.Credentials.ClusterID}
+	list := api.VideoList{Videos: make([]api.Video, len(placements))}
+	if query.Get("with_cluster_id") == "true" {
+		list.ClusterID = g.node.Credentials.ClusterID
+	}
 	for index, placement := range placements {
 		list.Videos[index] = *g.describeVideo(placement)
 	}

@@ -11,7 +11,7 @@ import (
 	"github.com/sovira/vodstore/internal/format/video"
 )
 
-// maxRecoveryAttempts bounds the conflicts of one batch with clients' deletes.
+// maxRecoveryAttempts bounds the conflicts of one video with clients' deletes.
 const maxRecoveryAttempts = 10
 
 var errRecoveryConflict = errors.New("a video or the state of the rebuild has changed concurrently")
