@@ -80,8 +80,12 @@ func (p *Publisher) publish(ctx context.Context, view *health.View) error {
 	}
 	ring := markers.NewRing(view.ListNodes())
 	rangeStarts, needsMarkers, needsRoster := ring.GetRangeStarts(), map[video.NodeID]witnessState{}, map[video.NodeID]uint64{}
+	upWitnessCount := 0
 	for _, server := range view.Registered {
 		rangeStart, isWitness := rangeStarts[server.ID]
+		if isWitness && server.IsUp() && server.FailureCount == 0 {
+			upWitnessCount++
+		}
 		if expected := (witnessState{server.Session, rangeStart}); server.IsUp() && isWitness && p.published[server.ID] != expected {
 			needsMarkers[server.ID] = expected
 		}
@@ -94,7 +98,8 @@ func (p *Publisher) publish(ctx context.Context, view *health.View) error {
 			return err
 		}
 	}
-	if !view.IsMostlyDown() {
+	// Draining nodes do not count, or the drains of a majority that is gone for good could never finish.
+	if 2*upWitnessCount >= max(1, len(rangeStarts)) {
 		p.witnesses.Store(&rangeStarts)
 	}
 	return nil
