@@ -40,6 +40,12 @@ The new recovery passed those 12 at once. Random schedules then found these faul
 Writing the forced recovery's step showed a fault that the simulation cannot reach: real shards answered from the stale disk before the new incarnation
 began. `TestNoShardAnswersAsCompleteDuringAForcedRecovery` failed 3 of 3 times before its fix.
 
+## Mutants
+
+Twelve mutants bring back v0.5.0's faults, or their nearest counterparts: the new design never applies a late node, so that fault became "the earlier change of public files wins".
+In CI each must fail a saved schedule. Random schedules, of which the unchanged code passed the first 500, found ten within 41 seeds. A write that is acknowledged without markers needed 440, and
+a path from a fast gateway 429, so CI's 200 would miss those two. A missing audit after the suspension only delays a deletion by a minute, and only its saved schedule detects that.
+
 ## Mistakes in the test
 
 - Every upload had public files, so its markers always went to witnesses too. The most common path, markers on the homes only, was not tested until two mutants survived.

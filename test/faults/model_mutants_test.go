@@ -31,14 +31,12 @@ var modelMutants = []mutant{
 		"p.planRemoval(&recovery, merged)", "p.planRemoval(&recovery, merged); recovery.DeletionOrder = max(recovery.DeletionOrder, merged.order)"),
 	newModelMutant("unrecovered-as-deleted", "forced-recovery-of-an-upload", "gateway/takedown/takedown.go",
 		"return !isDeleted[reference.ID]", "return isDeleted[\"\"]"),
-	newModelMutant("wall-clock-orders-paths", "path-from-a-fast-gateway", "metadata/catalog/deletions.go",
-		"max(current.GetCommitOrder(), encodeTime(now))", "encodeTime(now)"),
+	newModelMutant("wall-clock-orders-paths", "path-from-a-fast-gateway", "metadata/catalog/videos.go",
+		"max(retired.GetCommitOrder(), ", "max("),
 	newModelMutant("wall-clock-orders-uploads", "upload-after-a-fast-gateway", "metadata/catalog/current.go",
 		"!created.CreatedAt.After(predecessor)", "false"),
 	newModelMutant("wall-clock-expires-versions", "fast-controller", "controller/controller.go",
 		"store.SetClock(p.clock.Now)", "store.SetClock(base.ReadWallClock)"),
-	newModelMutant("no-audit-after-suspension", "audit-after-a-suspension", "controller/audit/auditor.go",
-		"a.nextAuditAt = time.Now() // finds", "// finds"),
 }
 
 func newModelMutant(name, scheduleName, file, original, replacement string) mutant {

@@ -63,6 +63,11 @@ var mutants = []mutant{
 		testPackage: "./internal/controller/gc", testName: "TestNothingIsDeletedOrExpiredWhileDeletionIsSuspended",
 	},
 	{
+		name: "no-audit-after-suspension", file: "internal/controller/audit/auditor.go",
+		original: "a.nextAuditAt = time.Now() // finds", replacement: "// finds",
+		testPackage: "./test/model", testName: "TestSavedSchedules/audit-after-a-suspension.txt",
+	},
+	{
 		name: "no-verification", file: "internal/fragment/fetch/read.go",
 		original: "checksum == expected.Checksum", replacement: "true",
 		testPackage: "./internal/fragment/fetch", testName: "TestInconsistentFragmentsAreNotReturned", clusterOutput: string(promiseBytes),
