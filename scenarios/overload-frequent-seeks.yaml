@@ -1,5 +1,5 @@
-# overload-hard-disk.yaml, whose viewers begin to seek five times as often. P4 holds for 4 minutes,
-# and throughout with --admission-reserve 0.35.
+# overload-hard-disk.yaml, whose viewers begin to seek five times as often. P4 holds, but their buffers drain
+# until enough of them have left.
 extends: overload-hard-disk.yaml
 behavior_changes:
   - {at: 150s, seek_interval: 1m}
