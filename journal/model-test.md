@@ -56,3 +56,9 @@ a path from a fast gateway 429, so CI's 200 would miss those two. A missing audi
   - Only the target of a move has its marker, so while that node is late the record names the former home.
   - A removed node's wrong clock is no longer reported.
 - The simulated operator was wrong twice: it drained the whole fleet before the new nodes had registered, and did not remove the nodes that an old backup brought back.
+- Its purge omitted a call that the API makes, and the model let a conversion copy public files that the origin had only before an interrupted change.
+
+## Open
+
+Seeds 2097 and 2808 fail. A version expires while some of its homes are down, these are drained and removed, and the catalog is lost within the 5 s before the expiry's markers are
+written. The version returns as a retained one with fewer than 8 fragments, until it is purged or expires again.

@@ -1,6 +1,7 @@
 package model_test
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -127,11 +128,14 @@ func (c client) convertVideo(current step) {
 	if index == noVersion {
 		return
 	}
-	converted := c.model.versions[index]
+	converted, patternsID := c.model.versions[index], 0
+	for state := range c.model.visible { // After checkVersions, all agree on the origin's public files.
+		patternsID = state[origin].patternsID
+	}
 	converted.Origin, converted.CreatedAt = c.model.versions[origin].Version, c.model.versions[origin].CreatedAt
 	converted.isAcknowledged = c.sendWrite(fmt.Sprintf("conversion of v%d to v%d", origin, index), func(state *videoState) {
 		state.makeCurrent(index)
-		state[index].patternsID = state[origin].patternsID
+		state[index].patternsID = patternsID
 	}, func(*videoState) bool { return true }, func() error {
 		return catalogtest.CommitIntent(c.ctx, c.catalog, converted.Record, retention)
 	})
@@ -168,7 +172,9 @@ func (c client) sendTakedown(description string, index int, effect func(*videoSt
 func (c client) purgeVersion(current step) {
 	if index := c.drawRetainedVersion(current); index != noVersion {
 		c.sendTakedown(fmt.Sprintf("purge of v%d", index), index, func(state *videoState) { state.setRole(index, roleAbsent) },
-			func() error { return c.catalog.PurgeVersion(c.ctx, c.model.versions[index].Reference()) })
+			func() error { // The API's handler makes the same two calls.
+				return cmp.Or(c.catalog.PurgeVersion(c.ctx, c.model.versions[index].Reference()), c.catalog.RewriteMarkers(c.ctx, c.model.id))
+			})
 	}
 }
 
