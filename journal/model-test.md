@@ -36,6 +36,7 @@ The new recovery passed those 12 at once. Random schedules then found these faul
 | A gateway died between a delete's commit and its marker, and the ID was uploaded again | The deleted version returned as a retained one |
 | An expiry was marked only on the homes that were up | The version returned with fewer than 8 fragments |
 | A backup in which most nodes had since been removed | Their drains could not finish, so deletion stayed suspended |
+| A gateway died between a rollback's commit and its marker, and the replaced version expired (a variation of a failing schedule) | The expiry was taken for a delete of the video |
 
 Writing the forced recovery's step showed a fault that the simulation cannot reach: real shards answered from the stale disk before the new incarnation
 began. `TestNoShardAnswersAsCompleteDuringAForcedRecovery` failed 3 of 3 times before its fix.

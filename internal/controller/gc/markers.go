@@ -2,6 +2,7 @@ package gc
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -28,7 +29,16 @@ func (c *Collector) writeDeletionMarkers(ctx context.Context, retirements []cata
 			continue
 		}
 		targets := slices.Clone(retirement.Copies)
+		// The write that replaced this version may have left no marker. Without one, a rebuild would
+		// take this removal for the deletion of the video.
+		successor, err := c.config.Catalog.GetVideo(ctx, reference.ID)
+		if err != nil && !errors.Is(err, catalog.ErrNotFound) {
+			break // The publisher sends both markers later.
+		}
 		for _, witness := range ring.ListWitnesses(reference.ID) {
+			if successor != nil {
+				byNode[witness] = append(byNode[witness], catalog.NewRecordMarker(&successor.Record))
+			}
 			targets = append(targets, video.Copy{Node: witness, Fragment: video.NoFragment})
 		}
 		for _, retired := range targets {
