@@ -28,10 +28,12 @@ func TestOnlyTheCopiesOfAnUnavailableDiskAreRepaired(t *testing.T) {
 			node.inventoryID++
 		})
 		c.waitUntilDegraded(term, map[int]int{1: 1})
-		require.Equal(t, []string{"disk /disk of storage-1 is hung"}, term.getStatus().Warnings)
-		require.Equal(t, api.Health{Level: api.HealthWarning, Conditions: []api.Condition{
-			{Level: api.HealthWarning, Message: "1 hung disk", Nodes: []string{"storage-1"}}, {Level: api.HealthWarning, Message: "1 video lacks fragments", VideosAtRisk: true},
-		}}, term.getStatus().Health)
+		c.waitUntil(func(t *assert.CollectT) { // a poll of a running node may have timed out
+			require.Equal(t, []string{"disk /disk of storage-1 is hung"}, term.getStatus().Warnings)
+			require.Equal(t, api.Health{Level: api.HealthWarning, Conditions: []api.Condition{
+				{Level: api.HealthWarning, Message: "1 hung disk", Nodes: []string{"storage-1"}}, {Level: api.HealthWarning, Message: "1 video lacks fragments", VideosAtRisk: true},
+			}}, term.getStatus().Health)
+		})
 		require.Zero(t, c.pullCount.Load(), "a hung disk has the repair delay")
 
 		c.update(func() { node.disk = lost })

@@ -133,7 +133,9 @@ func TestNothingIsRepairedWhileMostNodesLookDown(t *testing.T) {
 		require.Greater(t, term.clock.Now().GetRunningTimeSince(term.fleet.GetView().Get(12).LastAnswerAt), c.settings.RepairDelay+2*time.Second)
 	})
 	require.Zero(t, c.pullCount.Load())
-	require.Contains(t, term.getStatus().Warnings[0], "16 of 30 storage nodes")
+	c.waitUntil(func(t *assert.CollectT) { // a poll of a running node may have timed out
+		require.Contains(t, term.getStatus().Warnings[0], "16 of 30 storage nodes")
+	})
 
 	c.setDown(false, 16, 17)
 	c.waitUntilConverged(0)

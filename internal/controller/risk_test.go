@@ -19,19 +19,23 @@ func TestVideosWithoutRedundancyAreCriticalAndListed(t *testing.T) {
 	term, _ := c.startLeader()
 	c.setDown(true, 1, 2, 3)
 	c.waitUntilDegraded(term, map[int]int{3: 2})
-	require.Equal(t, "2 videos lack fragments", term.getStatus().Health.Conditions[2].Message)
+	c.waitUntil(func(t *assert.CollectT) { // a poll of a running node may have timed out
+		require.Equal(t, "2 videos lack fragments", term.getStatus().Health.Conditions[2].Message)
+	})
 
 	c.setDown(true, 4)
 	c.waitUntilDegraded(term, map[int]int{4: 2})
-	require.Equal(t, api.Condition{Level: api.HealthCritical, Message: "2 videos stop playing with one more failure", VideosAtRisk: true}, term.getStatus().Health.Conditions[0])
-	list, err := term.serveVideosAtRisk(t.Context(), &control.RiskRequest{Limit: 2})
-	require.NoError(t, err)
-	down := []string{"storage-1", "storage-2", "storage-3", "storage-4"}
-	require.ElementsMatch(t, []api.VideoAtRisk{
-		{ID: "pilot", Version: retained.Version.String(), AvailableFragments: 8, UnavailableNodes: down},
-		{ID: "pilot", Version: current.Version.String(), AvailableFragments: 8, UnavailableNodes: down, Current: true},
-	}, list.Videos)
-	require.Empty(t, list.NextAfter)
+	c.waitUntil(func(t *assert.CollectT) {
+		require.Equal(t, api.Condition{Level: api.HealthCritical, Message: "2 videos stop playing with one more failure", VideosAtRisk: true}, term.getStatus().Health.Conditions[0])
+		list, err := term.serveVideosAtRisk(c.t.Context(), &control.RiskRequest{Limit: 2})
+		require.NoError(t, err)
+		down := []string{"storage-1", "storage-2", "storage-3", "storage-4"}
+		require.ElementsMatch(t, []api.VideoAtRisk{
+			{ID: "pilot", Version: retained.Version.String(), AvailableFragments: 8, UnavailableNodes: down},
+			{ID: "pilot", Version: current.Version.String(), AvailableFragments: 8, UnavailableNodes: down, Current: true},
+		}, list.Videos)
+		require.Empty(t, list.NextAfter)
+	})
 }
 
 func TestVideoThatDependsOnAZoneIsListedOnce(t *testing.T) {
