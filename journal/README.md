@@ -109,6 +109,7 @@ Start with [hard-disk-workload](hard-disk-workload.md), [windows](windows.md), [
 - [checking-all-features](checking-all-features.md): The same check with every feature at once.
 - [benchmark-method](benchmark-method.md): Measuring a steady state in a minute.
 - [hard-disk-results](hard-disk-results.md): What the runs on emulated disks, capped disks and 1,800 servers found.
+- [library-results](library-results.md): Every trial behind the capacities of the library scenarios.
 - [library-on-machines](library-on-machines.md): Ladders with read replicas on capped disks and on 1,800 servers.
 - [hard-disk-workload](hard-disk-workload.md): A short trial that stands for 40 million videos on hard disks.
 - [scale](scale.md): Running 1,800 servers.

@@ -1,0 +1,72 @@
+# The trials behind the library's figures
+
+**Problem.** Read replicas were tuned on seed 1, mostly without admission. The [published figures](../docs/benchmarks.md) needed the final code, the default policy and fresh seeds.
+
+## Method
+
+Every trial ran `e68524d`, alone on an 8-core AMD EPYC VM. A search stepped the load up after a pass and down after a failure, for two or three trials. With replicas and without flash it never reached a failing load,
+so those capacities are lower bounds. Trials of one catalog and seed shared a `--cluster-dir`, so a later one also had the view counts of the earlier ones. Each trial with replicas and without history had a new cluster.
+
+## Findings
+
+- **Flash misses 194 viewers for each disk.** At 186 all three seeds met the limits during the measurement, but only after about 400 starts had failed in the warm-up, which fails the trial.
+- **Opening files costs about a tenth of the capacity with flash.** The scenarios keep that charge, because the [inode preload](cold-opens.md) was measured only on a loop device.
+- **Without history the gains are at or just under their targets:** 1.18 for 1.2, and 1.31 and 1.34 for 1.35. Each had one trial with replicas, whose disks were 90 to 96% busy.
+- **The playing viewers differ from the offered ones by up to 4%** in passing trials, which is as much as a step of the search. The figures quote the playing ones.
+- **`vodstore plan` was within 4% on Zipf 0.6**, to which it had not been fitted. Its largest difference is +11%, for clips with replicas, against a lower bound.
+
+## Library trials
+
+Lag is the generator's p99 scheduling lag; above 20 ms a trial is invalid. Viewers are for each disk. One more trial, of seed 8102 at 121, did not start because a port was in use.
+
+| Scenario | Replicas | Seed | Offered | Playing | Disks busy | p99 start | p99 seek | Stalled | Refused | Lag, ms | Result |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `hard-disk-library` | No | 8101 | 84 | 81.6 | 0.98 | 0.689 s | 0.407 s | 0 | 0 | 2 | Pass |
+| `hard-disk-library` | No | 8101 | 87 | 85.4 | 0.99 | never | 0.436 s | 0 | 20 | 1 | **Fail**: p99 startup never > 2s (20 of 858 late) |
+| `hard-disk-library` | No | 8102 | 84 | 85.0 | 0.99 | 0.696 s | 0.415 s | 2 | 0 | 2 | Pass |
+| `hard-disk-library` | No | 8102 | 87 | 85.2 | 0.99 | never | 0.419 s | 0 | 135 | 1 | **Fail**: p99 startup never > 2s (136 of 954 late) |
+| `hard-disk-library` | No | 8103 | 84 | 84.0 | 0.99 | 0.689 s | 0.440 s | 1 | 0 | 1 | Pass |
+| `hard-disk-library` | No | 8103 | 87 | 87.0 | 0.99 | never | 0.548 s | 0 | 52 | 5 | **Fail**: p99 startup never > 2s (52 of 916 late) |
+| `hard-disk-library` | Yes | 8101 | 121 | 120.0 | 0.96 | 0.599 s | 0.482 s | 0 | 0 | 1 | Pass |
+| `hard-disk-library` | Yes | 8101 | 125 | 123.2 | 0.97 | 0.643 s | 0.427 s | 0 | 0 | 1 | Pass |
+| `hard-disk-library` | Yes | 8102 | 117 | 116.3 | 0.92 | 0.565 s | 0.423 s | 0 | 0 | 2 | Pass |
+| `hard-disk-library` | Yes | 8103 | 121 | 119.5 | 0.93 | 0.496 s | 0.407 s | 0 | 0 | 2 | Pass |
+| `hard-disk-library` | Yes | 8103 | 125 | 127.2 | 0.98 | 0.588 s | 0.472 s | 0 | 0 | 2 | Pass |
+| `library-climb` | No | 8101 | 85 | 83.9 | 0.96 | 0.682 s | 0.423 s | 0 | 0 | 3 | Pass |
+| `library-climb` | No | 8101 | 89 | 86.9 | 0.96 | 0.689 s | 0.407 s | 0 | 0 | 4 | Pass |
+| `library-climb` | Yes | 8101 | 119 | 114.2 | 0.95 | 0.548 s | 0.432 s | 0 | 0 | 3 | Pass |
+| `library-clips` | No | 8101 | 45 | 45.7 | 0.94 | 0.675 s | 0.548 s | 0 | 0 | 2 | Pass |
+| `library-clips` | No | 8101 | 49 | 49.2 | 0.97 | 0.710 s | 0.816 s | 0 | 0 | 2 | Pass |
+| `library-clips` | No | 8101 | 53 | 52.9 | 0.99 | 0.717 s | 5.142 s | 13 | 0 | 2 | **Fail**: p99 seek 5.142s > 2s (8 of 324 late); 81 starts failed in the warm-up |
+| `library-clips` | Yes | 8101 | 66 | 65.8 | 0.90 | 0.624 s | 0.472 s | 0 | 0 | 1 | Pass |
+| `library-faults` | Yes | 8101 | 103 | 101.7 | 0.90 | 0.636 s | 0.463 s | 0 | 0 | 2 | Pass |
+| `library-flash` | Yes | 8101 | 178 | 176.2 | 0.97 | 0.501 s | 0.387 s | 0 | 0 | 2 | Pass |
+| `library-flash` | Yes | 8101 | 186 | 177.9 | 0.99 | 0.527 s | 0.419 s | 0 | 0 | 2 | **Fail**: 374 starts failed in the warm-up |
+| `library-flash` | Yes | 8102 | 178 | 176.3 | 0.99 | 0.511 s | 0.454 s | 0 | 0 | 3 | Pass |
+| `library-flash` | Yes | 8102 | 186 | 180.1 | 0.99 | 0.527 s | 0.449 s | 0 | 0 | 2 | **Fail**: 441 starts failed in the warm-up |
+| `library-flash` | Yes | 8103 | 178 | 176.6 | 0.97 | 0.532 s | 0.432 s | 0 | 0 | 4 | Pass |
+| `library-flash` | Yes | 8103 | 186 | 181.6 | 0.99 | 0.506 s | 0.449 s | 2 | 0 | 2 | **Fail**: 387 starts failed in the warm-up |
+| `library-flash`, `open_operations: 0` | Yes | 8101 | 194 | 196.5 | 0.99 | 0.440 s | 0.375 s | 0 | 0 | 2 | Pass |
+| `library-flash`, `open_operations: 0` | Yes | 8102 | 194 | 196.8 | 0.99 | 0.792 s | 0.372 s | 0 | 16 | 2 | Pass |
+| `library-flash`, `open_operations: 0` | Yes | 8103 | 194 | 189.9 | 0.99 | 0.486 s | 0.423 s | 1 | 0 | 2 | Pass |
+| `library-no-history` | Yes | 8101 | 102 | 98.4 | 0.96 | 0.532 s | 0.458 s | 0 | 0 | 3 | Pass |
+| `library-overload` | Yes | 8101 | 105 | 126.4 | 0.96 | never | 0.486 s | 2 | 4065 | 2 | Pass |
+| `library-zipf` | No | 8101 | 81 | 82.7 | 0.99 | 1.424 s | 0.391 s | 0 | 6 | 2 | Pass |
+| `library-zipf` | Yes | 8101 | 107 | 103.4 | 0.95 | 0.669 s | 0.440 s | 0 | 0 | 1 | Pass |
+| `library-zipf` | Yes | 8101 | 112 | 110.2 | 0.98 | 0.605 s | 0.486 s | 0 | 0 | 1 | Pass |
+| `library-zipf` | Yes | 8101 | 117 | 114.4 | 0.99 | 0.731 s | 0.463 s | 0 | 0 | 2 | Pass |
+
+## Against v0.5.0
+
+Each build ran its own scenario files with `GOMAXPROCS=4` on one 32-core AMD EPYC machine: the four hard-disk trials of a seed at the same time, then the three of `unequal`. Cells list seeds 8101 and 8102.
+All passed, with a lag of at most 3 ms. Single files lose 2% without pacing, and their p99 start rises from 0.24 to 0.42 s, probably because urgent reads on busy disks are [hedged later](replica-reads.md).
+
+| Scenario | Commit | Offered | Playing, or efficiency | Busy | p99 start, s | p99 seek, s | Stalled |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `hard-disk` | `a4af35a` | 149 | 148.1, 145.9 | 0.99, 0.98 | 0.25, 0.23 | 0.26, 0.46 | 0, 7 |
+| `hard-disk` | `e68524d` | 145 | 143.9, 143.9 | 0.98, 0.97 | 0.42, 0.42 | 0.35, 0.35 | 0, 0 |
+| `hard-disk-ladder` | `a4af35a` | 84 | 86.1, 84.5 | 0.97, 0.96 | 0.28, 0.28 | 1.05, 0.72 | 0, 0 |
+| `hard-disk-ladder` | `e68524d` | 106 | 107.0, 105.8 | 0.97, 0.94 | 0.37, 0.36 | 0.35, 0.35 | 0, 0 |
+| `unequal` | `a4af35a` | 0.96 | 0.970, 0.964 | 0.98, 0.96 | 0.28, 0.28 | 0.21, 0.24 | 0, 0 |
+| `unequal` | `e68524d` | 0.96 | 0.980, 0.973 | 0.97, 0.97 | 0.19, 0.29 | 0.22, 0.34 | 0, 0 |
+| `unequal` | `e68524d` | 0.90 | 0.931, 0.906 | 0.93, 0.91 | 0.22, 0.22 | 0.28, 0.19 | 0, 0 |
