@@ -105,6 +105,7 @@ Start with [hard-disk-workload](hard-disk-workload.md), [windows](windows.md), [
 ## Testing and measuring
 
 - [fault-checking](fault-checking.md): Checking the guarantees from recorded histories.
+- [checking-read-replicas](checking-read-replicas.md): The independent check of read replicas, forwarding and the new rebuild.
 - [model-test](model-test.md): A model-based test of recovery, and what it found.
 - [checking-all-features](checking-all-features.md): The same check with every feature at once.
 - [benchmark-method](benchmark-method.md): Measuring a steady state in a minute.
