@@ -70,3 +70,20 @@ All passed, with a lag of at most 3 ms. Single files lose 2% without pacing, and
 | `unequal` | `a4af35a` | 0.96 | 0.970, 0.964 | 0.98, 0.96 | 0.28, 0.28 | 0.21, 0.24 | 0, 0 |
 | `unequal` | `e68524d` | 0.96 | 0.980, 0.973 | 0.97, 0.97 | 0.19, 0.29 | 0.22, 0.34 | 0, 0 |
 | `unequal` | `e68524d` | 0.90 | 0.931, 0.906 | 0.93, 0.91 | 0.22, 0.22 | 0.28, 0.19 | 0, 0 |
+
+## Further trials
+
+All ran `e68524d` once.
+
+| Scenario | Seed | Offered | Playing | Result |
+| --- | --- | --- | --- | --- |
+| `hard-disk-library` | 8102 | 123; 126 | 121.0; 127.0 | Passed |
+| `hard-disk-library` | 8101 | 109 | 109.4 | Passed |
+| The same with 10 MB of node memory for each viewer | 8102 | 109 | 110.1 | Passed |
+| The library with one of 24 servers killed | 8101 | 111 | 112.2 | Passed |
+| `library-premiere` | 8103 | 109 | 111.5 | Passed |
+| `library-overload` without replicas | 8101 | 73 before the surge | 81.3 | Passed |
+| `hard-disk-ladder` for 30 minutes | 8101 | 100 | 100.6 | Passed |
+| `library-flash` with 100 GB | 8101; 8102; 8103 | 146; 152; 150 | 136.1; 135.5; 138.4 | Failed: 42, 212 and 273 refusals |
+| `library-flash` with free opens | 8103 | 201 | 194.0 | Failed: 259 refusals |
+| `library-flash` with free opens | 8101 | 194 | 154.2 | Failed: 888 refusals. Flash served 0.1% of the bytes, against 34% in the trial that passed. The cause was not established |
