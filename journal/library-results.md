@@ -84,6 +84,6 @@ All ran `e68524d` once.
 | `library-premiere` | 8103 | 109 | 111.5 | Passed |
 | `library-overload` without replicas | 8101 | 73 before the surge | 81.3 | Passed |
 | `hard-disk-ladder` for 30 minutes | 8101 | 100 | 100.6 | Passed |
-| `library-flash` with 100 GB | 8101; 8102; 8103 | 146; 152; 150 | 136.1; 135.5; 138.4 | Failed: 42, 212 and 273 refusals |
+| `library-flash` with 100 GB | 8101; 8102; 8103 | 146; 152; 150 | 136.1; 135.5; 138.4 | Invalid: flash served at most 0.1% of the bytes after `flash_bytes` changed on a reused cluster, for an unknown reason |
 | `library-flash` with free opens | 8103 | 201 | 194.0 | Failed: 259 refusals |
 | `library-flash` with free opens | 8101 | 194 | 154.2 | Failed: 888 refusals. Flash served 0.1% of the bytes, against 34% in the trial that passed. It reused the data directories of the 100 GB trial; the cause was not established |
