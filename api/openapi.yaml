@@ -984,9 +984,10 @@ components:
             bytes: {type: integer, format: int64}
             budget_bytes: {type: integer, format: int64}
             flash_bytes: {type: integer, format: int64, description: The bytes that are assigned to flash.}
-            flash_pending_bytes: {type: integer, format: int64}
+            flash_pending_bytes: {type: integer, format: int64, description: The part that is being copied there.}
+            flash_deferred_bytes: {type: integer, format: int64, description: The part that waits for the daily write limit or for another attempt.}
             progress: {$ref: "#/components/schemas/Progress"}
-            converged: {type: boolean, description: "The replicas and the flash match the ranking, and loaded view counts are saved."}
+            converged: {type: boolean, description: "The replicas and the flash match the ranking except for flash_deferred_bytes, and loaded view counts are saved."}
             detail: {type: string, description: Why no replicas are being created.}
         garbage:
           type: object

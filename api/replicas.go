@@ -29,12 +29,14 @@ type ReplicaStatus struct {
 	Count       int64 `json:"count"`
 	Bytes       int64 `json:"bytes"`
 	BudgetBytes int64 `json:"budget_bytes"`
-	// FlashBytes of the replicas are assigned to flash, of which FlashPendingBytes are not there yet.
-	FlashBytes        int64 `json:"flash_bytes"`
-	FlashPendingBytes int64 `json:"flash_pending_bytes"`
+	// FlashBytes of the replicas are assigned to flash. Of those, FlashPendingBytes are being copied there,
+	// and FlashDeferredBytes wait for the daily write limit or for another attempt.
+	FlashBytes         int64 `json:"flash_bytes"`
+	FlashPendingBytes  int64 `json:"flash_pending_bytes"`
+	FlashDeferredBytes int64 `json:"flash_deferred_bytes"`
 	// Progress counts replicas, except that Pending counts the videos that wait for a change.
 	Progress Progress `json:"progress"`
-	// Converged means that the replicas and the flash match the ranking, and that loaded view counts are saved.
+	// Converged means that the replicas and the flash match the ranking except for FlashDeferredBytes, and that loaded view counts are saved.
 	Converged bool `json:"converged"`
 	// Detail says why no replicas are being created, if that is so.
 	Detail string `json:"detail,omitempty"`

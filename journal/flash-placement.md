@@ -83,6 +83,23 @@ At equal utilization, flash carried 1.65 times the viewers. Its catalog was not 
 memory. The flash scenario concentrates the popularity of 600,000 videos in 120, to learn in minutes. Even so the flash was only half full
 after 6 minutes of a local run; 99.7% of it held data fragments.
 
+## A resized flash stayed empty
+
+After `flash_bytes` changed on a reused cluster, flash served at most 0.1% of the bytes in four trials. Three things combined:
+
+1. A smaller capacity has smaller granules, so nearly every file was dropped. The state file kept the day's writes, which were
+   6 times the new limit. With the old size again, the flash was empty and 98% of its limit was spent.
+2. A copy that lacked the budget was counted as done, so the controller reported convergence and the benchmark measured.
+3. Such a copy was tried again only with the next assignment, an hour later.
+
+| Option | Verdict |
+| --- | --- |
+| A new budget at each start | A node that keeps restarting has no limit. |
+| A new budget when the capacity differs | The default capacity is 90% of the free space, so it differs at each start. |
+| **At each start, the budget covers at least the free space and what was just dropped** | Chosen. A full flash gains nothing from a restart. |
+
+The node now also notices an emptied directory within a second, retries every minute, and reports what it could not copy.
+
 ## The rules in v0.5.0
 
 Nodes with slow disks keep the most played ranges on flash, and in the memory that windows leave free. Each node counts reads by

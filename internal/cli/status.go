@@ -66,6 +66,9 @@ func addReplicaStatus(output table, replicas api.ReplicaStatus) {
 	if replicas.FlashBytes > 0 {
 		output.addRow("", fmt.Sprintf("%s assigned to flash, %s still to be copied there", formatBytes(replicas.FlashBytes), formatBytes(replicas.FlashPendingBytes)))
 	}
+	if replicas.FlashDeferredBytes > 0 {
+		output.addRow("", formatBytes(replicas.FlashDeferredBytes)+" wait for the daily write limit of flash, or for another attempt")
+	}
 	if replicas.Detail != "" {
 		output.addRow("", "none are being created: "+replicas.Detail)
 	}

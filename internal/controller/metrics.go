@@ -96,6 +96,7 @@ func (m *metrics) Collect(output chan<- prometheus.Metric) {
 	send("replica_bytes", "Bytes of the read replicas.", float64(status.Replicas.Bytes), nil)
 	send("replica_budget_bytes", "Bytes that read replicas may take.", float64(status.Replicas.BudgetBytes), nil)
 	send("replica_flash_bytes", "Bytes of the read replicas that are assigned to flash.", float64(status.Replicas.FlashBytes), nil)
+	send("replica_flash_deferred_bytes", "Assigned bytes that are not on flash because of its write limit or an error.", float64(status.Replicas.FlashDeferredBytes), nil)
 	send("retired_copies", "Retired copies that wait to be deleted.", float64(status.Garbage.PendingCopies), nil)
 	send("unknown_copies", "Files of versions that the catalog does not know.", float64(status.Garbage.UnknownCopies), nil)
 	send("deletion_suspended", "1 from a restore until the inventories are reconciled.", convertToGauge(status.Garbage.DeletionSuspended), nil)

@@ -23,6 +23,7 @@ const (
 	maxFlashWait = 100 * time.Millisecond
 	// maxFlashWrites bounds the memory of the windows that await their write to one device.
 	maxFlashWrites     = 8
+	flashCheckInterval = time.Second
 	flashRetryInterval = time.Minute
 	flashSaveInterval  = time.Hour
 	// flashCloseTimeout keeps a hung device from preventing a shutdown.
@@ -142,11 +143,11 @@ func (f *flashRead) Complete() {
 }
 
 // maintainFlash keeps a device open until ctx ends. It opens the directory again after a failed write,
-// which also finds a replaced or emptied device.
+// and when it has been replaced or emptied.
 func (s *server) maintainFlash(ctx context.Context, device *flashDevice) {
 	go wait.Repeat(ctx, measureInterval, device.queue.Measure)
 	go s.fillFlash(ctx, device)
-	for {
+	for ctx.Err() == nil {
 		cache, err := rangecache.OpenFlash(device.directory, int64(s.config.FlashBytes))
 		if err == nil {
 			device.cache.Store(cache)
@@ -157,23 +158,25 @@ func (s *server) maintainFlash(ctx context.Context, device *flashDevice) {
 		if err != nil {
 			s.metrics.flashErrors.Inc()
 			s.Logger.Warn("flash directory is unusable", "directory", device.directory, "error", err)
-		}
-		if !wait.Sleep(ctx, flashRetryInterval) {
-			return
+			wait.Sleep(ctx, flashRetryInterval)
 		}
 	}
 }
 
+// saveUntilFailure returns nil if the directory has been emptied, which explains any failed write.
 func (d *flashDevice) saveUntilFailure(ctx context.Context, cache *rangecache.Flash) (err error) {
-	saves, removals := time.Tick(flashSaveInterval), time.Tick(flashRetryInterval)
+	saves, checks := time.Tick(flashSaveInterval), time.Tick(flashCheckInterval)
 	for err == nil && ctx.Err() == nil {
 		select {
 		case <-ctx.Done():
 		case err = <-d.writeErrors:
 		case <-saves:
 			err = cache.SaveState()
-		case <-removals:
+		case <-checks:
 			err = cache.RemoveEvictedFiles()
+		}
+		if cache.IsEmptied() {
+			return nil
 		}
 	}
 	return errors.Join(err, cache.SaveState())

@@ -17,9 +17,9 @@ import (
 
 // flashAssignment is the read replicas that the controller has assigned to one device, the most valuable first.
 type flashAssignment struct {
-	copies []rangecache.WholeCopy
-	// pendingBytes is the uncached size of the copies that fillFlash has not processed.
-	pendingBytes atomic.Int64
+	keys []video.CopyKey
+	// Each uncached copy counts in pendingBytes until fillFlash has tried it, and then in deferredBytes.
+	pendingBytes, deferredBytes atomic.Int64
 }
 
 func (s *server) assignFlash(_ context.Context, request *control.FlashAssignment) (*control.Empty, error) {
@@ -32,12 +32,12 @@ func (s *server) assignFlash(_ context.Context, request *control.FlashAssignment
 	for _, device := range s.flashDevices {
 		assignment := &flashAssignment{}
 		for _, key := range request.Keys {
-			if size, found := s.store.GetFileSize(key); found && s.selectFlashDevice(key) == device {
-				assignment.copies = append(assignment.copies, rangecache.WholeCopy{Key: key, Bytes: size})
+			if s.selectFlashDevice(key) == device {
+				assignment.keys = append(assignment.keys, key)
 			}
 		}
 		if cache := device.cache.Load(); cache != nil {
-			assignment.pinCopies(cache)
+			s.pinCopies(assignment, cache)
 		}
 		device.assignment.Store(assignment)
 	}
@@ -48,56 +48,67 @@ func (s *server) listAssignedCopies(context.Context, *control.Empty) (*control.K
 	var keys []video.CopyKey
 	for _, device := range s.flashDevices {
 		if assignment := device.assignment.Load(); assignment != nil {
-			for _, assigned := range assignment.copies {
-				keys = append(keys, assigned.Key)
-			}
+			keys = append(keys, assignment.keys...)
 		}
 	}
 	return new(control.NewKeySet(keys)), nil
 }
 
-// pinCopies exempts the copies that fit from eviction, and returns those that are not cached yet.
-func (a *flashAssignment) pinCopies(cache *rangecache.Flash) (uncached []rangecache.WholeCopy) {
+func isCached(cache *rangecache.Flash, stored rangecache.WholeCopy) bool {
+	// Bytes includes the file's header, which is not cached.
+	return int64(cache.CountCached(stored.Key, 0, int(stored.Bytes))) >= max(1, stored.Bytes-fragmentstore.MaxHeaderSize)
+}
+
+// pinCopies exempts the assigned copies that exist and fit from eviction, and returns those that are not cached yet.
+func (s *server) pinCopies(assignment *flashAssignment, cache *rangecache.Flash) (uncached []rangecache.WholeCopy) {
+	var copies []rangecache.WholeCopy
+	for _, key := range assignment.keys {
+		if size, found := s.store.GetFileSize(key); found {
+			copies = append(copies, rangecache.WholeCopy{Key: key, Bytes: size})
+		}
+	}
 	var pendingBytes int64
-	for _, pinned := range cache.PinCopies(a.copies) {
-		// Bytes includes the file's header, which is not cached.
-		if int64(cache.CountCached(pinned.Key, 0, int(pinned.Bytes))) < max(1, pinned.Bytes-fragmentstore.MaxHeaderSize) {
+	for _, pinned := range cache.PinCopies(copies) {
+		if !isCached(cache, pinned) {
 			uncached, pendingBytes = append(uncached, pinned), pendingBytes+pinned.Bytes
 		}
 	}
-	a.pendingBytes.Store(pendingBytes)
+	assignment.pendingBytes.Store(pendingBytes)
+	assignment.deferredBytes.Store(0)
 	return uncached
 }
 
-func (s *server) sumPendingFlashBytes() (pendingBytes int64) {
+func (s *server) sumUncachedFlashBytes() (pendingBytes, deferredBytes int64) {
 	for _, device := range s.flashDevices {
 		if assignment := device.assignment.Load(); assignment != nil {
-			pendingBytes += assignment.pendingBytes.Load()
+			pendingBytes, deferredBytes = pendingBytes+assignment.pendingBytes.Load(), deferredBytes+assignment.deferredBytes.Load()
 		}
 	}
-	return pendingBytes
+	return pendingBytes, deferredBytes
 }
 
-// fillFlash copies each new assignment to the device until ctx ends. A copy that fails is tried
-// again with the next assignment.
+// fillFlash copies the assignment to the device until ctx ends: at once when either is new, and again
+// after flashRetryInterval, for the copies that were deferred or have been damaged.
 func (s *server) fillFlash(ctx context.Context, device *flashDevice) {
 	var filled *flashAssignment
 	var filledCache *rangecache.Flash // A directory that is opened again has no pins.
-	wait.Repeat(ctx, time.Second, func() {
+	var filledAt time.Time
+	wait.Repeat(ctx, flashCheckInterval, func() {
 		assignment, cache := device.assignment.Load(), device.cache.Load()
-		if assignment == nil || cache == nil || assignment == filled && cache == filledCache {
+		if assignment == nil || cache == nil || assignment == filled && cache == filledCache && time.Since(filledAt) < flashRetryInterval {
 			return
 		}
-		filled, filledCache = assignment, cache
-		for _, uncached := range assignment.pinCopies(cache) {
-			if device.assignment.Load() != assignment || ctx.Err() != nil {
+		for _, uncached := range s.pinCopies(assignment, cache) {
+			if device.assignment.Load() != assignment || device.cache.Load() != cache || ctx.Err() != nil {
 				return
 			}
-			if err := s.copyToFlash(ctx, device, cache, uncached); err != nil {
+			if err := s.copyToFlash(ctx, device, cache, uncached); !isCached(cache, uncached) {
 				s.Logger.Debug("read replica not copied to flash", "key", uncached.Key.String(), "error", err)
+				assignment.deferredBytes.Add(uncached.Bytes)
 			}
 			assignment.pendingBytes.Add(-uncached.Bytes)
 		}
+		filled, filledCache, filledAt = assignment, cache, time.Now()
 	})
 }
 

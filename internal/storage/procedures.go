@@ -98,11 +98,12 @@ func (s *server) reportStatus(_ context.Context, poll *control.StoragePoll) (*co
 		DiskOperations: statistics.CountOperations(), DiskReadBytes: statistics.ReadBytes,
 		QueueLength: s.queue.GetFeedback().QueueLength, FragmentReads: s.fragmentReads.Load(),
 		ServedBytes: readCounter(s.metrics.readBytes), ServedFlashBytes: readCounter(s.metrics.flashReadBytes), ServedCacheBytes: s.windows.GetStatistics().CacheReadBytes,
-		FlashPendingBytes: s.sumPendingFlashBytes(), PrefersWindows: s.prefersWindows.Load(),
+		PrefersWindows: s.prefersWindows.Load(),
 	}
 	status.CacheBytes, status.MemoryBytes = s.getCacheCapacity()
 	status.UnusedRatio = s.windows.GetStatistics().UnusedRatio
 	_, status.FlashBytes = s.sumFlashBytes()
+	status.FlashPendingBytes, status.FlashDeferredBytes = s.sumUncachedFlashBytes()
 	if s.checkAcceptsCopies(0) != nil {
 		status.FreeBytes = 0
 	}

@@ -2,6 +2,8 @@ package storage
 
 import (
 	"context"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -16,6 +18,7 @@ import (
 	"github.com/sovira/vodstore/internal/rpc/control"
 	"github.com/sovira/vodstore/internal/storage/diskqueue"
 	"github.com/sovira/vodstore/internal/storage/fragmentstore/faultfs"
+	"github.com/sovira/vodstore/internal/storage/rangecache"
 )
 
 // addReplica replaces the film's extra copies by a read replica of two ranges on a new node.
@@ -65,6 +68,30 @@ func TestReadReplica(t *testing.T) {
 		require.Eventually(t, func() bool { return holder.getStatus(t).FlashPendingBytes == 0 }, testTimeout, pollInterval)
 		require.Less(t, playReplica(t, holder, replica), fragmentOperationCount/4)
 		require.Equal(t, calibrationOperationCount, holder.countOperations(diskqueue.Foreground))
+	})
+	t.Run("waits for the write limit of flash, and fills a replaced device", func(t *testing.T) {
+		holder, replica := c.addReplica(t, "replaced", 0)
+		device := holder.flashDevices[0]
+		require.Eventually(t, func() bool { return device.cache.Load() != nil }, testTimeout, pollInterval)
+		cache, other := device.cache.Load(), rangecache.WholeCopy{Bytes: 1}
+		for cache.PinCopies([]rangecache.WholeCopy{other}); cache.HasWriteBudget(1); {
+			cache.Offer(other.Key, 0, make([]byte, 1<<16))
+		}
+		key := replica.Key(c.film.Version)
+		size, _ := holder.store.GetFileSize(key)
+		_, err := call(t.Context(), holder, control.AssignFlash, control.FlashAssignment{Fence: holder.fence, Keys: []video.CopyKey{key}})
+		require.NoError(t, err)
+		waitForDeferredBytes := func(expected int64) {
+			require.Eventually(t, func() bool {
+				status := holder.getStatus(t)
+				return status.FlashPendingBytes == 0 && status.FlashDeferredBytes == expected
+			}, testTimeout, pollInterval)
+		}
+		waitForDeferredBytes(size)
+
+		require.NoError(t, os.Rename(device.directory, filepath.Join(t.TempDir(), "removed")))
+		waitForDeferredBytes(0)
+		require.True(t, isCached(device.cache.Load(), rangecache.WholeCopy{Key: key, Bytes: size}))
 	})
 	t.Run("is not served when corrupt", func(t *testing.T) {
 		holder, replica := c.addReplica(t, "corrupt", 1<<20)

@@ -19,9 +19,7 @@ import (
 const (
 	// assignedFlashFraction of a node's flash is for replicas. Its own cache keeps the rest, for sudden demand.
 	assignedFlashFraction = 0.98
-	// An assignment is repeated, so that the node resumes the copies for which it lacked a write budget.
-	assignmentLifetime = time.Hour
-	assignmentTimeout  = 10 * time.Second
+	assignmentTimeout     = 10 * time.Second
 )
 
 type flashEntry struct {
@@ -107,19 +105,19 @@ func (a *flashAssignments) markDelivered(server *health.Server, set control.KeyS
 }
 
 // sumBytes counts a whole assignment as pending until a poll that began after its delivery has been answered.
-func (a *flashAssignments) sumBytes(view *health.View) (assignedBytes, pendingBytes int64) {
+func (a *flashAssignments) sumBytes(view *health.View) (assignedBytes, pendingBytes, deferredBytes int64) {
 	for _, server := range view.Registered {
-		if !server.IsUp() {
+		if !server.IsUp() || server.Status.FlashBytes == 0 {
 			continue
 		}
 		assignment := a.getAssignment(server.ID)
 		if assignedBytes += assignment.bytes; assignment.deliveredSession == server.Session && server.LastAnswerAt.Sub(assignment.deliveredAt) > health.PollTimeout {
-			pendingBytes += server.Status.FlashPendingBytes
+			pendingBytes, deferredBytes = pendingBytes+server.Status.FlashPendingBytes, deferredBytes+server.Status.FlashDeferredBytes
 		} else {
 			pendingBytes += assignment.bytes
 		}
 	}
-	return assignedBytes, pendingBytes
+	return assignedBytes, pendingBytes, deferredBytes
 }
 
 // restoreFlashAssignments extends the hysteresis to the assignments of earlier terms, so that a failover rewrites no flash.
@@ -150,7 +148,7 @@ func (o *Optimizer) deliverFlashAssignments(ctx context.Context) {
 		group.SetLimit(loop.ConcurrentCalls)
 		for _, server := range o.config.Fleet.GetView().Registered {
 			assignment := o.flash.getAssignment(server.ID)
-			if assignment.keys == nil || !server.IsUp() || assignment.deliveredSession == server.Session && time.Since(assignment.deliveredAt) < assignmentLifetime {
+			if assignment.keys == nil || !server.IsUp() || assignment.deliveredSession == server.Session {
 				continue
 			}
 			group.Go(func() error {

@@ -92,7 +92,7 @@ func (o *Optimizer) GetStatus() api.ReplicaStatus {
 		Count: max(committed.count, 0), Bytes: max(committed.bytes, 0), BudgetBytes: last.ranking.budgetBytes,
 		Progress: o.config.Mover.GetReplicaProgress(waitingCount), Detail: conditions.obstacle,
 	}
-	status.FlashBytes, status.FlashPendingBytes = o.flash.sumBytes(o.config.Fleet.GetView())
+	status.FlashBytes, status.FlashPendingBytes, status.FlashDeferredBytes = o.flash.sumBytes(o.config.Fleet.GetView())
 	status.Converged = last.taskCount == 0 && waitingCount+runningCount == 0 && status.FlashPendingBytes == 0 &&
 		last.conditions == conditions && o.savedLoadCount.Load() == conditions.loadCount
 	return status

@@ -47,9 +47,9 @@ type StorageStatus struct {
 	CacheBytes, MemoryBytes int64
 	// UnusedRatio is the blocks that windows have recently read in vain, for each requested one.
 	UnusedRatio float64
-	// FlashBytes is the capacity of the usable flash, and FlashPendingBytes the part of the latest
-	// FlashAssignment that the node has yet to process.
-	FlashBytes, FlashPendingBytes int64
+	// FlashBytes is the capacity of the usable flash. Of the latest FlashAssignment, the node has yet to
+	// process FlashPendingBytes, and could not copy FlashDeferredBytes.
+	FlashBytes, FlashPendingBytes, FlashDeferredBytes int64
 	// PrefersWindows is set while the node's disks are slow to position, so that read replicas save disk time.
 	PrefersWindows bool
 	// DiskOperations and DiskReadBytes count what has held a disk since the process started.

@@ -1,6 +1,7 @@
 package rangecache
 
 import (
+	"errors"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -146,6 +147,40 @@ func TestFlashKeepsRangesCountsAndBudgetAcrossARestart(t *testing.T) {
 	second.RemoveCopies(func(key video.CopyKey) bool { return key == film.key })
 	require.NoError(t, second.RemoveEvictedFiles())
 	require.NoFileExists(t, paths[0])
+}
+
+func TestResizedOrEmptiedFlashIsFilledAgainAtOnce(t *testing.T) {
+	const copyBytes = 4 * minFileBytes
+	directory := t.TempDir()
+	// fillFlash pins copyCount copies from firstID up in a flash of their size, and returns how many it holds.
+	fillFlash := func(firstID, copyCount byte) (cachedCount byte) {
+		flash, err := OpenFlash(directory, int64(copyCount)*(copyBytes+minFileBytes/maxPiecesPerGranule))
+		require.NoError(t, err)
+		var copies []WholeCopy
+		for index := range copyCount {
+			copies = append(copies, WholeCopy{video.CopyKey{Version: video.Version{firstID + index}}, copyBytes})
+		}
+		for _, pinned := range flash.PinCopies(copies) {
+			for offset := int64(0); offset < copyBytes; offset += minFileBytes {
+				if write, _ := flash.Offer(pinned.Key, offset, make([]byte, minFileBytes)); write != nil {
+					require.NoError(t, write())
+				}
+			}
+			cachedCount += byte(flash.CountCached(pinned.Key, 0, copyBytes) / copyBytes)
+		}
+		require.NoError(t, errors.Join(flash.SaveState(), flash.Close()))
+		return cachedCount
+	}
+	for _, copyCount := range []byte{40, 6, 40, 30} {
+		require.Equal(t, copyCount, fillFlash(0, copyCount))
+	}
+	paths, err := filepath.Glob(filepath.Join(directory, formatDirectoryName, "*.*"))
+	require.NoError(t, err)
+	for _, path := range paths {
+		require.NoError(t, os.Remove(path))
+	}
+	require.EqualValues(t, 30, fillFlash(0, 30), "only the state file was left")
+	require.Zero(t, fillFlash(100, 30), "a restart does not renew the write budget")
 }
 
 func TestFlashEvictsDamagedFiles(t *testing.T) {

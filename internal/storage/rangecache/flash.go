@@ -73,18 +73,32 @@ func (f *Flash) loadFiles(capacityBytes int64) error {
 		return err
 	}
 	var files []flashFile
-	availableBytes := int64(space.Bavail * uint64(space.Bsize))
+	var foundBytes int64
 	for _, entry := range entries {
 		if file, valid := parseFileName(entry.Name()); valid {
-			files, availableBytes = append(files, file), availableBytes+file.getLength()
+			files, foundBytes = append(files, file), foundBytes+file.getLength()
 		}
 	}
+	availableBytes := int64(space.Bavail*uint64(space.Bsize)) + foundBytes
 	f.policy = newPolicy(cmp.Or(capacityBytes, availableBytes/10*9), flashGranuleCount, minFileBytes, func(file flashFile) { f.evicted = append(f.evicted, file) })
 	f.loadState()
 	for _, file := range files {
 		f.insertPiece(file)
 	}
-	return f.RemoveEvictedFiles()
+	var droppedBytes int64
+	for _, file := range f.evicted {
+		droppedBytes += file.getLength()
+	}
+	// Earlier writes never keep the cache from filling its free space, or from replacing what a smaller capacity has dropped.
+	keptBytes := foundBytes - droppedBytes
+	f.budget.limitSpentBytes(keptBytes - droppedBytes)
+	return errors.Join(f.RemoveEvictedFiles(), f.SaveState())
+}
+
+// IsEmptied reports whether the directory has been emptied or replaced since OpenFlash, which writes the state file.
+func (f *Flash) IsEmptied() bool {
+	_, err := os.Stat(filepath.Join(f.directory, stateFileName))
+	return errors.Is(err, os.ErrNotExist)
 }
 
 func (f *Flash) getPath(file flashFile) string {
@@ -174,7 +188,7 @@ func (f *Flash) SaveState() error {
 	return renameio.WriteFile(filepath.Join(f.directory, stateFileName), binary.LittleEndian.AppendUint64(state.Bytes(), xxh3.Hash(state.Bytes())), 0o600)
 }
 
-// loadState ignores a state that is missing, damaged or for another capacity.
+// loadState ignores a state that is missing or damaged, and the counts of another granule size.
 func (f *Flash) loadState() {
 	var header stateHeader
 	state, _ := os.ReadFile(filepath.Join(f.directory, stateFileName))

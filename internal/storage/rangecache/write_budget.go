@@ -30,6 +30,13 @@ func (b *writeBudget) getSpentBytes(now time.Time) (spentBytes int64) {
 	return spentBytes
 }
 
+// limitSpentBytes forgets the oldest writes until at most maxBytes remain.
+func (b *writeBudget) limitSpentBytes(maxBytes int64) {
+	for age, written := range b.WrittenBytes {
+		b.WrittenBytes[age], maxBytes = min(written, max(maxBytes, 0)), maxBytes-written
+	}
+}
+
 // HasWriteBudget reports whether byteCount more bytes may be written now.
 func (f *Flash) HasWriteBudget(byteCount int64) bool {
 	f.budgetMutex.Lock()

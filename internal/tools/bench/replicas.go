@@ -2,7 +2,10 @@ package bench
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/sovira/vodstore/api"
@@ -15,6 +18,8 @@ const (
 	replicaLogInterval = 15 * time.Second
 	// measuredShare of the nodes must have fitted a transfer rate before the replicas are ranked.
 	measuredShare = 0.75
+	// No trial starts while more than maxDeferredShare of the bytes that are assigned to flash are missing there.
+	maxDeferredShare = 0.01
 )
 
 // buildReplicas loads the history and waits until replicas and flash match it.
@@ -35,7 +40,7 @@ func (t *trial) buildReplicas(ctx context.Context) error {
 func (t *trial) waitForReplicas(ctx context.Context) error {
 	var previous api.ReplicaStatus
 	var loggedAt time.Time
-	isMeasured := false
+	isMeasured, isFlashEmptied := false, false
 	for progressAt := time.Now(); time.Since(progressAt) < replicaTimeout; wait.Sleep(ctx, time.Second) {
 		if !isMeasured {
 			if err := t.measureDisks(ctx); err != nil {
@@ -51,7 +56,15 @@ func (t *trial) waitForReplicas(ctx context.Context) error {
 		}
 		current := status.Replicas
 		if isMeasured = current.Detail == ""; isMeasured && current.Converged {
-			return nil
+			if float64(current.FlashDeferredBytes) <= maxDeferredShare*float64(current.FlashBytes) {
+				return nil
+			}
+			if !isFlashEmptied {
+				if err := t.emptyFlash(current); err != nil {
+					return err
+				}
+				isFlashEmptied = true
+			}
 		}
 		if current.Bytes != previous.Bytes || current.FlashPendingBytes < previous.FlashPendingBytes {
 			progressAt = time.Now()
@@ -62,6 +75,17 @@ func (t *trial) waitForReplicas(ctx context.Context) error {
 		}
 	}
 	return fmt.Errorf("the replicas have made no progress for %v (a release without them needs wait_for_replicas: false): %+v", replicaTimeout, previous)
+}
+
+// emptyFlash renews the daily write limit, which the changes of a set-up and of earlier trials spend within minutes.
+func (t *trial) emptyFlash(status api.ReplicaStatus) error {
+	if t.local == nil {
+		return fmt.Errorf("flash lacks %d of its %d assigned bytes: empty the flash directories to renew their write limit, and repeat the set-up", status.FlashDeferredBytes, status.FlashBytes)
+	}
+	t.logger.Info("emptying the flash to renew its write limit", "flash_bytes", status.FlashBytes, "flash_deferred_bytes", status.FlashDeferredBytes)
+	directory := filepath.Join(t.local.Directory, "flash")
+	removed := directory + ".removed" // The nodes create directory again at once.
+	return errors.Join(os.Rename(directory, removed), os.RemoveAll(removed))
 }
 
 // measureDisks injects the service times until most nodes have fitted them and the controller has their models.
