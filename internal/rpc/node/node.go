@@ -79,7 +79,7 @@ func New(role cluster.Role, config Config) (*Node, error) {
 		Role:          role,
 		Address:       cmp.Or(config.Advertise, getReachableAddress(listener)),
 		Credentials:   loaded,
-		Logger:        slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: config.LogLevel})).With("node", config.Name),
+		Logger:        slog.New(newLimitedHandler(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: config.LogLevel}))).With("node", config.Name),
 		Metrics:       prometheus.NewRegistry(),
 		Mux:           http.NewServeMux(),
 		Client:        control.NewHTTPClient(loaded.NewResumingTLSConfig()),
