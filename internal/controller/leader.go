@@ -57,7 +57,7 @@ func newLeader(name string, settings Settings, leadership *catalog.Leadership, c
 	})
 	l.planning = &planningLoop{
 		planner: planner.New(settings.Planner, settings.Policy), premieres: newPremiereLoader(leadership, logger),
-		fleet: l.fleet, peers: l.peers, mover: l.mover, missing: make(chan []video.Reference, 1), planSeconds: metrics.planSeconds,
+		fleet: l.fleet, peers: l.peers, mover: l.mover, placements: &placementLoader{loadBatch: l.mover.LoadPlacements}, planSeconds: metrics.planSeconds,
 	}
 	l.repairer = repair.New(repair.Config{
 		Catalog: leadership.Catalog, Fleet: l.fleet, Verifier: l.verifier, Mover: l.mover, Logger: logger,

@@ -29,17 +29,16 @@ const (
 type planningLoop struct {
 	planner     *planner.Planner
 	premieres   *premiereLoader
+	placements  *placementLoader
 	fleet       *health.Fleet
 	peers       *peerSet
 	mover       *mover.Mover
 	repairer    *repair.Repairer
 	planSeconds prometheus.Observer
 
-	// missing holds the newest list of placements to load.
-	missing chan []video.Reference
-	plan    atomic.Pointer[model.Plan]
-	mutex   sync.Mutex
-	demand  []model.Demand
+	plan   atomic.Pointer[model.Plan]
+	mutex  sync.Mutex
+	demand []model.Demand
 }
 
 func (p *planningLoop) addDemand(demand model.Demand) {
@@ -51,7 +50,7 @@ func (p *planningLoop) addDemand(demand model.Demand) {
 }
 
 func (p *planningLoop) takeInput(view *health.View) planner.Input {
-	input := planner.Input{Now: time.Now(), Servers: make([]planner.Server, len(view.Registered))}
+	input := planner.Input{Now: time.Now(), Servers: make([]planner.Server, len(view.Registered)), IsLoadingPlacements: p.placements.isLoading.Load()}
 	for index, server := range view.Registered {
 		input.Servers[index] = planner.Server{Node: server.Node, Up: server.IsUp(), Status: describeToPlanner(&server.Status)}
 	}
@@ -83,7 +82,6 @@ func (p *planningLoop) run(ctx context.Context) {
 	var group sync.WaitGroup
 	defer group.Wait()
 	group.Go(func() { p.premieres.run(ctx) })
-	group.Go(func() { p.loadMissingPlacements(ctx) })
 	wait.Repeat(ctx, health.PollInterval, func() {
 		p.peers.forEachGateway(func(gateway *peer) { loop.Signal(gateway.pollNow) })
 		wait.Sleep(ctx, reportWait)
@@ -97,25 +95,13 @@ func (p *planningLoop) run(ctx context.Context) {
 			p.plan.Store(output.Plan)
 			p.peers.publishPlan(output.Plan)
 		}
-		select {
-		case <-p.missing:
-		default:
+		if len(output.Missing) > 0 {
+			p.placements.startLoading(ctx, &group, output.Missing)
 		}
-		p.missing <- output.Missing
 		for _, proposal := range output.Proposals {
 			group.Go(func() { p.planner.Complete(proposal, p.applyProposal(ctx, proposal)) })
 		}
 	})
-}
-
-func (p *planningLoop) loadMissingPlacements(ctx context.Context) {
-	for ctx.Err() == nil {
-		select {
-		case <-ctx.Done():
-		case references := <-p.missing:
-			p.mover.LoadPlacements(ctx, references)
-		}
-	}
 }
 
 func (p *planningLoop) applyProposal(ctx context.Context, proposal planner.Proposal) error {

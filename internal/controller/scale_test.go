@@ -34,7 +34,7 @@ const (
 	scaleActiveCount  = 300_000
 )
 
-// fakeGateway reports one viewer for each of its videos, and its hotVideos. It records when plans arrive.
+// fakeGateway reports one viewer for each of its videos, and its hotVideos. It records when plans with admission budgets arrive.
 type fakeGateway struct {
 	id         uint64
 	videos     []video.Reference
@@ -48,7 +48,7 @@ type fakeGateway struct {
 func (g *fakeGateway) receive(_ context.Context, poll *control.GatewayPoll) (*control.Empty, error) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if poll.Plan != nil {
+	if poll.Plan != nil && poll.Plan.Admission.GatewayCount > 0 {
 		g.longestGap, g.lastPlanAt = max(g.longestGap, time.Since(g.lastPlanAt)), time.Now()
 	}
 	return &control.Empty{}, nil
@@ -200,7 +200,7 @@ func BenchmarkControlPlane(b *testing.B) {
 	takeLongestPlanGap(c.gateways)
 	require.NoError(b, syscall.Kill(c.leader.PID, syscall.SIGSTOP))
 	c.waitForStatus(1, areAllNodesUp)
-	time.Sleep(5 * time.Second)
+	time.Sleep(45 * time.Second)
 	b.ReportMetric(takeLongestPlanGap(c.gateways).Seconds(), "failover-plan-gap-s")
 }
 

@@ -73,7 +73,10 @@ func (p *Planner) Step(input Input) Output {
 	p.statistics = p.computeStatistics(balance)
 	p.planAdmission(balance)
 
-	output := Output{Plan: p.plan, Missing: p.videos.listMissing(p.now)}
+	output := Output{Plan: p.plan}
+	if !input.IsLoadingPlacements {
+		output.Missing = p.videos.listMissing(p.now)
+	}
 	p.addCopyCredit(sum(balance.Loads), elapsed)
 	output.Proposals = p.proposeExtraCopies()
 	// A crowd shifts the load from chunk to chunk, and moves would only chase it.

@@ -76,6 +76,8 @@ type Input struct {
 	Servers   []Server       // all registered storage nodes, in any order
 	Demand    []model.Demand // the reports received since the previous step
 	Premieres []Premiere     // all announced peaks; the planner ignores those that are over
+	// IsLoadingPlacements means that an earlier Output.Missing is still being answered. The step then lists none.
+	IsLoadingPlacements bool
 }
 
 // Output is the result of one step.

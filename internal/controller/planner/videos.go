@@ -26,8 +26,7 @@ const (
 	reportTimeout = 3500 * time.Millisecond
 	// minimumRate is the slow rate under which a video is inactive: about 100 s after one read.
 	minimumRate = 0.001
-	// maxMissing placements are requested in a step, each at most once in missingInterval.
-	maxMissing      = 16384
+	// A placement is requested at most once in missingInterval.
 	missingInterval = 10 * time.Second
 	// A premiere is prepared from premiereLead before its start until premiereLinger after its ramp.
 	premiereLead   = 30 * time.Minute
@@ -264,7 +263,7 @@ func (t *videoTable) listMissing(now time.Time) []video.Reference {
 		return state.readRate + state.present.load
 	}
 	slices.SortFunc(missing, func(a, b *videoState) int { return cmp.Compare(getPriority(b), getPriority(a)) })
-	references := make([]video.Reference, min(len(missing), maxMissing))
+	references := make([]video.Reference, len(missing))
 	for i := range references {
 		references[i], missing[i].requestedAt = missing[i].reference, now
 	}

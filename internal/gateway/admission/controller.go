@@ -49,6 +49,7 @@ type Controller struct {
 	// planned holds the debits that the plan does not reflect, and reported those that the servers'
 	// reports do not.
 	planned, reported unreportedLoad
+	ratesAtPlan       demand.RequestRates
 	// offeredLoad is a moving average of this gateway's part of the plan's OfferedLoad, and
 	// offeredSincePlan the sum that it does not include yet.
 	offeredLoad, offeredSincePlan float64
@@ -73,7 +74,7 @@ func (c *Controller) SetPlan(plan *model.Plan) {
 	const timeConstantSeconds = 4 // as in the planner
 	elapsed := max(now.Sub(c.planned.start).Seconds(), 1e-3)
 	c.offeredLoad += -math.Expm1(-elapsed/timeConstantSeconds) * (c.offeredSincePlan/elapsed - c.offeredLoad)
-	c.plan, c.offeredSincePlan = indexed, 0
+	c.plan, c.offeredSincePlan, c.ratesAtPlan = indexed, 0, c.config.Tracker.GetRequestRates()
 	c.planned.startInterval(now, c.config.Tracker.GetReportAge())
 	close(c.nextPlan)
 	c.nextPlan = make(chan struct{})
@@ -135,21 +136,31 @@ func (c *Controller) reserve(placement *video.Placement, draw float64) bool {
 	fitsVideo := func(debits *unreportedLoad, budget model.StartBudget) bool {
 		return c.isWithinShare(budget, budget.Cost*debits.getRate(placement.Version), rate, draw)
 	}
-	fitsBoth := func(debits *unreportedLoad, cluster, own model.StartBudget) bool {
-		return c.isWithinShare(cluster, debits.getLoad(), rate, draw) && fitsVideo(debits, own)
-	}
 	switch age := now.Sub(c.planned.start); {
 	case states.countSuspected() > video.ParityFragments:
 		// Suspicion is not overload: the reads will try every server.
-	case age < planLifetime && fitsBoth(&c.planned, clusterBudget, c.plan.getVideoBudget(placement, &states)):
+	case age < planLifetime && c.isWithinShare(clusterBudget, c.computeLoadSincePlan(rates, age), rate, draw) &&
+		fitsVideo(&c.planned, c.plan.getVideoBudget(placement, &states)):
 	case age < planLifetime && fitsVideo(&c.planned, c.plan.getCachedHeadroom(placement)):
-	case age >= staleAge && fitsBoth(&c.reported, c.plan.estimateClusterBudget(placement, &states), c.plan.estimateVideoBudget(placement, &states)):
+	case age >= staleAge && c.isWithinShare(c.plan.estimateClusterBudget(placement, &states), c.reported.getLoad(), rate, draw) &&
+		fitsVideo(&c.reported, c.plan.estimateVideoBudget(placement, &states)):
 	default:
 		return false
 	}
 	c.planned.add(placement.Version, rate, clusterBudget.Cost)
 	c.reported.add(placement.Version, rate, clusterBudget.Cost)
 	return true
+}
+
+// computeLoadSincePlan returns what this gateway has spent of the cluster's headroom. Once the next plan is
+// overdue, starts that only replace departed viewers are free: those that have raised neither the gateway's
+// requests nor its misses. Otherwise a steady audience would use up any headroom during a failover.
+func (c *Controller) computeLoadSincePlan(rates demand.RequestRates, planAge time.Duration) float64 {
+	if planAge.Seconds() <= planSeconds {
+		return c.planned.getLoad()
+	}
+	growth := max(0, rates.Committed-c.ratesAtPlan.Committed, rates.Missed-c.ratesAtPlan.Missed)
+	return min(c.planned.getLoad(), growth*c.plan.Admission.Budget.Cost)
 }
 
 // getShare returns this gateway's fraction of the starts.

@@ -186,3 +186,27 @@ func TestSaturatedGatewayRefusesBesideIdleDisks(t *testing.T) {
 	f.playViewers(400, 0, 2*maxRelaxationTime)
 	assert.Equal(t, 1000, f.countAdmitted(1000))
 }
+
+func TestOverduePlanAdmitsOnlyReplacementsBeyondItsHeadroom(t *testing.T) {
+	// The cluster's headroom is 10 viewers. 40 viewers play when the plan arrives, and all leave.
+	countLaterStarts := func(departingWork model.DiskWork) (admittedCount int) {
+		f, plan := newFixture(), createPlan(1, 100)
+		deliver := func(viewerCount int, work model.DiskWork) {
+			for range viewerCount {
+				f.config.Tracker.RecordDelivery(f.placement, demand.Delivery{Work: work, PlayedAt: f.now})
+			}
+		}
+		deliver(40, departingWork)
+		plan.Admission.Budget.Headroom = 10.0 / video.SegmentSeconds
+		f.SetPlan(plan)
+		f.setStates(ServerState{Rate: 100, Utilization: 1})
+		for range 5 {
+			f.now = f.now.Add(video.SegmentDuration)
+			deliver(admittedCount, model.DiskWork{Operations: video.DataFragments})
+			admittedCount += f.countAdmitted(12)
+		}
+		return admittedCount
+	}
+	assert.Equal(t, 50, countLaterStarts(model.DiskWork{Operations: video.DataFragments}))
+	assert.Equal(t, 10, countLaterStarts(model.DiskWork{}), "viewers whom a cache served free no disk time")
+}

@@ -226,6 +226,8 @@ func (t *Tracker) IsStalling(placement *video.Placement) (isStalling bool) {
 type RequestRates struct {
 	// Committed adds the viewers who are starting or waiting to Playing.
 	Playing, Committed float64
+	// Missed is Committed without the objects that caches serve.
+	Missed float64
 	// Delivered is a recent average. It includes the filling of buffers.
 	Delivered float64
 }
@@ -237,7 +239,7 @@ func (t *Tracker) GetRequestRates() RequestRates {
 	defer t.mutex.Unlock()
 	t.advance(now)
 	return RequestRates{
-		Playing: t.wheel.playingRate, Committed: t.wheel.playingRate + t.wheel.unservedRate,
+		Playing: t.wheel.playingRate, Committed: t.wheel.playingRate + t.wheel.unservedRate, Missed: t.wheel.missRate + t.wheel.unservedRate,
 		Delivered: t.recent.requests / max(t.recentSeconds+now.Sub(t.intervalStart).Seconds(), 1),
 	}
 }

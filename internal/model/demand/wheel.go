@@ -20,6 +20,7 @@ type wheel struct {
 	nextSlot     int
 	pendingCount int
 	playingRate  float64 // requested objects per second, of all videos
+	missRate     float64 // those of them that disks read
 	unservedRate float64 // the same for the viewers who are starting or waiting
 }
 
@@ -32,6 +33,7 @@ type change struct {
 
 func (w *wheel) apply(c change) {
 	w.playingRate += float64(c.factor * c.traffic.Requests)
+	w.missRate += float64(c.factor * c.traffic.Misses)
 	w.unservedRate += float64(c.factor * (c.startingRate + c.waitingRate))
 	c.counts.report.Playing.Add(c.traffic, c.factor)
 	c.counts.report.StartingRate += c.factor * c.startingRate

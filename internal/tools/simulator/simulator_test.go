@@ -114,3 +114,8 @@ func TestWindowsDoubleTheAdmittedViewers(t *testing.T) {
 	}
 	assert.Greater(t, countViewers("full"), 2*countViewers("full,no-windows"))
 }
+
+func TestSteadyAudienceIsAdmittedThroughControllerOutage(t *testing.T) {
+	t.Parallel()
+	assert.Empty(t, runFile(t, "hard-disk-controller-outage").Failures)
+}
