@@ -2,7 +2,6 @@
 version: 1
 load: 1
 preroll: 15s
-initial_buffer: 30s
 warmup: 60s
 duration: 3m
 fleet:

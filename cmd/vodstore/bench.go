@@ -132,8 +132,8 @@ type benchRunCommand struct {
 	ClusterDir     string         `type:"path" help:"Keep the local cluster in this directory. A later trial with the same catalog and seed reuses its set-up."`
 	Policy         string         `help:"Override the local cluster's policy."`
 	Seed           *uint64        `help:"Override the seed."`
-	Load           float64        `xor:"load" help:"Override the load, as a fraction of the roofline."`
-	ViewersPerDisk float64        `xor:"load" help:"Override the load, as playing viewers for each disk."`
+	Load           *float64       `xor:"load" help:"Override the load, as a fraction of the roofline."`
+	ViewersPerDisk *float64       `xor:"load" help:"Override the load, as playing viewers for each disk."`
 	Gateway        []string       `help:"Use the running cluster with these gateway URLs instead of starting one."`
 	Token          string         `help:"API token of the running cluster."`
 	Shard          workload.Shard `default:"0/1" help:"Generate this part of the load, as INDEX/COUNT. Needs 'bench setup' and --start-at."`
@@ -142,7 +142,10 @@ type benchRunCommand struct {
 
 func (c *benchRunCommand) Run(ctx context.Context) error {
 	s, err := c.loadScenario(func(s *scenario.Scenario) {
-		s.Cluster.Policy, s.Seed, s.Load = cmp.Or(c.Policy, s.Cluster.Policy), *cmp.Or(c.Seed, &s.Seed), cmp.Or(c.Load, s.ConvertToLoad(c.ViewersPerDisk), s.Load)
+		s.Cluster.Policy, s.Seed, s.Load = cmp.Or(c.Policy, s.Cluster.Policy), *cmp.Or(c.Seed, &s.Seed), *cmp.Or(c.Load, &s.Load)
+		if c.ViewersPerDisk != nil {
+			s.Load = s.ConvertToLoad(*c.ViewersPerDisk)
+		}
 	})
 	if err != nil {
 		return err

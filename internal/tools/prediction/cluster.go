@@ -60,7 +60,7 @@ func newFluidCluster(s *scenario.Scenario, config planner.Config, selected polic
 		candidates = append(candidates, optimizer.Candidate{Node: video.NodeID(node), Weight: server.UploadWeight})
 	}
 	c.videos = listActiveVideos(s)
-	c.random, c.bufferSeconds = rand.New(rand.NewPCG(s.Seed, placementSeed)), scenario.PacedBuffer.Seconds()
+	c.random, c.bufferSeconds = rand.New(rand.NewPCG(s.Seed, placementSeed)), scenario.DefaultBuffer.Seconds()
 	for _, player := range s.Players {
 		c.bufferSeconds = min(c.bufferSeconds, (player.Buffer - video.SegmentDuration).Seconds())
 	}

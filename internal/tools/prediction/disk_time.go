@@ -52,6 +52,8 @@ type readModel struct {
 	sample   *audienceSample
 	demand   *libraryDemand
 	replicas map[*workload.Video][]rankedRange
+	// admissionReserve is the fraction of the disk time that the controller keeps free.
+	admissionReserve float64
 	// offsets caches the block offsets of a run by its segment size.
 	offsets map[int][]int64
 }
@@ -84,7 +86,7 @@ func (f *openFiles) openReplica(stored *rankedRange) (openCount float64) {
 func (m *readModel) getOffsets(segmentBytes, segmentCount int) []int64 {
 	offsets := m.offsets[segmentBytes]
 	for len(offsets) <= segmentCount {
-		offsets = append(offsets, int64(len(offsets)*(erasure.BlockHeaderSize+max(1, segmentBytes/video.DataFragments))))
+		offsets = append(offsets, int64(len(offsets)*erasure.BlockSize(segmentBytes)))
 	}
 	m.offsets[segmentBytes] = offsets
 	return offsets[:segmentCount+1]
@@ -173,7 +175,7 @@ func (m *readModel) countViewers(s *scenario.Scenario, sizeFactor, residence flo
 		if group.LimitBytesPerSecond > 0 {
 			seconds = max(seconds, used.diskBytes/float64(s.ScaleBytes(group.LimitBytesPerSecond)))
 		}
-		groupViewers := usableFraction * float64(group.Servers*group.Channels) / max(seconds, 1/maxViewersPerDisk)
+		groupViewers := usableFraction * (1 - m.admissionReserve) * float64(group.Servers*group.Channels) / max(seconds, 1/maxViewersPerDisk)
 		viewers += groupViewers
 		total.addScaled(used, groupViewers)
 	}

@@ -57,7 +57,7 @@ func sizeFile(t *testing.T, name string, cdnHitRatio float64, overrides ...strin
 	t.Helper()
 	s, err := scenario.Load("../../../scenarios/"+name+".yaml", overrides...)
 	require.NoError(t, err)
-	result, err := SizeCluster(s, cdnHitRatio)
+	result, err := SizeCluster(s, cdnHitRatio, 0)
 	require.NoError(t, err)
 	return result
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/fragment/selection"
 	"github.com/sovira/vodstore/internal/model"
 	"github.com/sovira/vodstore/internal/tools/bench/scenario"
 )
@@ -21,8 +22,6 @@ const (
 	deliverySeconds, forwardingSeconds = 1.8e-9, 1.6e-9
 	// rebuildShare of the spare bandwidth is what a rebuild reaches between playback's operations.
 	rebuildShare = 0.3
-	// windowFill is the part of a node's memory that it lets windows in use occupy.
-	windowFill = 0.92
 )
 
 // Sizing is the capacity of a fleet of physical disks under the default policy, and the hardware that
@@ -58,7 +57,7 @@ type Sizing struct {
 
 // SizeCluster calculates the disk time of a sample of the audience. cdnHitRatio is the fraction of
 // the bytes, the most popular ones, that never reach the cluster.
-func SizeCluster(s *scenario.Scenario, cdnHitRatio float64) (Sizing, error) {
+func SizeCluster(s *scenario.Scenario, cdnHitRatio, admissionReserve float64) (Sizing, error) {
 	hasReplicas := s.Cluster.Policy == "full"
 	if !s.HasPhysicalDisks() || !hasReplicas && s.Cluster.Policy != "full,no-replicas" {
 		return Sizing{}, fmt.Errorf("policy is %q and bytes_per_second is %d: sizing needs physical disks, and the policy full or full,no-replicas", s.Cluster.Policy, s.Fleet[0].BytesPerSecond)
@@ -71,7 +70,7 @@ func SizeCluster(s *scenario.Scenario, cdnHitRatio float64) (Sizing, error) {
 	}
 	sample := sampleAudience(s, cdnHitRatio)
 	result := Sizing{Servers: len(s.ListInjections()), Disks: s.CountDisks(), Viewers: s.CountViewers(1), FlashBytes: float64(s.Cluster.FlashBytes)}
-	result.computeCapacity(s, &readModel{sample: sample, demand: newLibraryDemand(sample, cdnHitRatio), offsets: map[int][]int64{}})
+	result.computeCapacity(s, &readModel{sample: sample, demand: newLibraryDemand(sample, cdnHitRatio), admissionReserve: admissionReserve, offsets: map[int][]int64{}})
 	result.sizeDisks(s, sample)
 	result.sizeGateways(s, sample)
 	return result, nil
@@ -91,9 +90,9 @@ func (r *Sizing) computeCapacity(s *scenario.Scenario, reads *readModel) {
 	var used usage
 	sizeFactor := math.Exp(model.FindRoot(0, 15, func(logSizeFactor float64) float64 {
 		_, used = reads.countViewers(s, math.Exp(logSizeFactor), 0)
-		return math.Round(100 * math.Log((used.heldByteSeconds+1)/(windowFill*memoryBytes+1))) // 1% is close enough.
+		return math.Round(100 * math.Log((used.heldByteSeconds+1)/(selection.TargetFill*memoryBytes+1))) // 1% is close enough.
 	}))
-	windowBytes := min(used.heldByteSeconds/windowFill, memoryBytes)
+	windowBytes := min(used.heldByteSeconds/selection.TargetFill, memoryBytes)
 	r.CapacityViewers, used = reads.countViewers(s, sizeFactor, reads.demand.FindResidence(cacheBytes+memoryBytes-windowBytes))
 	deliveredBytes := max(1, r.CapacityViewers*reads.sample.originBytes/reads.sample.watchSeconds)
 	r.ViewersPerDisk, r.HitRatio, r.ReplicaRatio = r.CapacityViewers/float64(r.Disks), used.cachedBytes/deliveredBytes, used.replicaBytes/deliveredBytes

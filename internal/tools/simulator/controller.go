@@ -28,7 +28,7 @@ type controller struct {
 }
 
 func (s *simulation) electController() {
-	s.controller.planner = planner.New(planner.DefaultConfig, s.policy)
+	s.controller.planner = planner.New(s.scenario.GetPlannerConfig(), s.policy)
 	for _, source := range s.workload.Videos {
 		if stored := s.videos[source.ID]; stored != nil {
 			s.controller.planner.SetPlacement(stored.copies.Placement)

@@ -1,7 +1,6 @@
 package simulator
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -25,6 +24,7 @@ type viewer struct {
 	owner              *gateway
 	stream             deadline.Stream // the state that owner holds
 	requests           []*request
+	requestedAt        time.Duration
 	rung, requestCount int
 	// pauseCount is the number of the span's pauses that have begun.
 	pauseCount int
@@ -89,7 +89,7 @@ func (v *viewer) start(retryCount int) {
 // resume joins as a viewer of the initial population, with a full buffer that no disk has read.
 func (v *viewer) resume() {
 	span := v.getSpan()
-	v.fetchedCount = span.CountFetched(v.session.Video, min(v.getBuffer(), cmp.Or(v.scenario.InitialBuffer, v.getBuffer())), v.session.Elapsed)
+	v.fetchedCount = span.CountFetched(v.session.Video, v.getBuffer(), v.session.Elapsed)
 	v.playStart, v.viewingStart, v.isPlaying = v.now-v.session.Elapsed, v.now, true
 	v.selectGateway()
 	v.stream.Advance(deadline.Request{
@@ -149,12 +149,12 @@ func (v *viewer) requestSegment() {
 		v.rung = v.session.SelectRung(v.scenario, v.random, v.rung, v.requestCount, v.now)
 		renditions, v.requestCount = []int{v.rung, len(source.Renditions) - 1}, v.requestCount+1
 	}
-	pendingCount, requestTime := len(renditions), v.now
-	v.requests = nil
+	pendingCount := len(renditions)
+	v.requests, v.requestedAt = nil, v.now
 	for _, rendition := range renditions {
 		v.requestObject(objectKey{v.videos[source.ID], rendition*source.SegmentCount + v.getSpan().FirstSegment + v.fetchedCount}, func() {
 			if pendingCount--; pendingCount == 0 {
-				v.receiveSegment(v.now - requestTime)
+				v.receiveSegment(v.now - v.requestedAt)
 			}
 		})
 	}
@@ -183,7 +183,7 @@ func (v *viewer) requestObject(key objectKey, onResponse func()) {
 }
 
 func (v *viewer) receiveSegment(latency time.Duration) {
-	deficit, fullLevel := time.Duration(-1), min(v.getBuffer(), scenario.PacedBuffer)-video.SegmentDuration
+	deficit, fullLevel := time.Duration(-1), min(v.getBuffer(), scenario.DefaultBuffer)-video.SegmentDuration
 	if !v.isPlaying {
 		v.onFirstSegment()
 		v.playStart, v.viewingStart, v.isPlaying = v.now, v.now, true
@@ -199,7 +199,7 @@ func (v *viewer) receiveSegment(latency time.Duration) {
 
 func (v *viewer) recordStall() {
 	if bufferEnd := v.getBufferEnd(); bufferEnd < v.now {
-		v.record.RecordStall(bufferEnd, v.now)
+		v.record.RecordStall(bufferEnd, v.now, bufferEnd-v.requestedAt)
 		v.playStart += v.now - bufferEnd
 	}
 }

@@ -184,12 +184,13 @@ func (v *Viewer) RecordViewing(start, end time.Duration) {
 	}
 }
 
-// RecordStall records that playback was stopped from start to end.
-func (v *Viewer) RecordStall(start, end time.Duration) {
+// RecordStall records that playback was stopped from start to end, by a segment that was requested with buffered left to play.
+func (v *Viewer) RecordStall(start, end, buffered time.Duration) {
 	v.recorder.mutex.Lock()
 	defer v.recorder.mutex.Unlock()
 	v.addPeriod(start, end, &v.stalled, func(counts *Counts, seconds float64, viewerCount int64) {
 		counts.StallSeconds += seconds
+		counts.MaxStalledBufferSeconds = max(counts.MaxStalledBufferSeconds, buffered.Seconds())
 		counts.StalledViewers += viewerCount
 	})
 	for second := math.Floor(start.Seconds()); second < end.Seconds(); second++ {

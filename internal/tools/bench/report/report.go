@@ -36,6 +36,8 @@ type Report struct {
 	FailedWarmupStarts int64 `json:"failed_warmup_starts"`
 	// Errors counts failed requests by cause.
 	Errors map[string]int64 `json:"errors"`
+	// Ejections lists the periods in which gateways failed health checks.
+	Ejections []Ejection `json:"ejections,omitempty"`
 	// SchedulingLag is how late the load generator's own timers fired.
 	SchedulingLag Histogram `json:"scheduling_lag"`
 	// Cluster is measured by shard 0.
@@ -79,6 +81,8 @@ type Counts struct {
 	StalledViewers int64 `json:"stalled_viewers"`
 	// DrainedViewers had not stalled when the run ended, but were losing their buffer.
 	DrainedViewers int64 `json:"drained_viewers"`
+	// MaxStalledBufferSeconds is the longest buffer with which a viewer requested a segment that then stalled.
+	MaxStalledBufferSeconds float64 `json:"max_stalled_buffer_seconds"`
 	// ViewingSeconds includes StallSeconds.
 	ViewingSeconds float64 `json:"viewing_seconds"`
 	StallSeconds   float64 `json:"stall_seconds"`
@@ -93,6 +97,7 @@ func (c *Counts) merge(other Counts) {
 	c.Viewers += other.Viewers
 	c.StalledViewers += other.StalledViewers
 	c.DrainedViewers += other.DrainedViewers
+	c.MaxStalledBufferSeconds = max(c.MaxStalledBufferSeconds, other.MaxStalledBufferSeconds)
 	c.ViewingSeconds += other.ViewingSeconds
 	c.StallSeconds += other.StallSeconds
 }
@@ -168,6 +173,7 @@ func (r *Report) Merge(other *Report) error {
 	for cause, count := range other.Errors {
 		r.countErrors(cause, count)
 	}
+	r.Ejections = append(r.Ejections, other.Ejections...)
 	r.SchedulingLag.Merge(other.SchedulingLag)
 	r.Cluster = cmp.Or(r.Cluster, other.Cluster)
 	return nil

@@ -35,6 +35,9 @@ func (r *Report) FormatLine() string {
 	if r.DiskCount > 0 {
 		line += fmt.Sprintf(" viewers_per_disk=%.1f", r.getQuotedSummary().ViewersPerDisk)
 	}
+	if len(r.Ejections) > 0 {
+		line += fmt.Sprintf(" ejections=%d", len(r.Ejections))
+	}
 	if !r.Passed {
 		line += " [" + r.Failures[0] + "]"
 	}
@@ -68,6 +71,10 @@ func (r *Report) WriteText(output io.Writer, timelineRows int) {
 	for _, cause := range slices.Sorted(maps.Keys(r.Errors)) {
 		fmt.Fprintf(output, "Errors:     %d x %q\n", r.Errors[cause], cause)
 	}
+	if counts := &r.Windows[0].Counts; counts.StalledViewers > 0 {
+		fmt.Fprintf(output, "Stalls:     %.1f s in all; the late segments were requested with at most %.1f s buffered\n", counts.StallSeconds, counts.MaxStalledBufferSeconds)
+	}
+	r.writeEjections(output)
 	if r.Cluster != nil {
 		r.Cluster.writeText(output, r.Windows[0].EndSeconds)
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/internal/controller/planner"
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/model"
 	"github.com/sovira/vodstore/internal/model/policy"
@@ -215,4 +216,11 @@ func SelectOnePerSet[T comparable](candidates []T, sets [][]T) (selected []T) {
 		}
 	}
 	return selected
+}
+
+// GetPlannerConfig returns the planner's defaults with the scenario's budget for extra copies.
+func (s *Scenario) GetPlannerConfig() planner.Config {
+	config := planner.DefaultConfig
+	config.ExtraCopyFraction = s.Cluster.ExtraCopyFraction
+	return config
 }

@@ -12,15 +12,15 @@ import (
 	"time"
 
 	"go.yaml.in/yaml/v3"
+
+	"github.com/sovira/vodstore/internal/controller/planner"
 )
 
 const (
-	// PacedBuffer is the buffer of the default player.
-	PacedBuffer = 30 * time.Second
-	// DefaultExtraCopyFraction is the default of the controller's --extra-copy-fraction.
-	DefaultExtraCopyFraction = 0.05
-	defaultDiskBytes         = 16e12
-	maxExtendsDepth          = 8
+	// DefaultBuffer is the buffer of the default player.
+	DefaultBuffer    = 30 * time.Second
+	defaultDiskBytes = 16e12
+	maxExtendsDepth  = 8
 )
 
 // Load reads and validates the scenario file at path, with the files that it extends. Each override
@@ -64,8 +64,8 @@ func readLayers(path string, depth int) (layers [][]byte, err error) {
 // earlier ones. An unknown key is an error.
 func Parse(layers ...[]byte) (*Scenario, error) {
 	parsed := &Scenario{
-		Seed: 1, ByteScale: 1, Preroll: 5 * time.Second, Warmup: PacedBuffer, Duration: 45 * time.Second,
-		Cluster: Cluster{Policy: "full", Gateways: 2, ExtraCopyFraction: DefaultExtraCopyFraction}, Catalog: Catalog{SegmentBytes: 8192}, Players: []Player{{}},
+		Seed: 1, ByteScale: 1, Preroll: 5 * time.Second, Warmup: DefaultBuffer, Duration: 45 * time.Second,
+		Cluster: Cluster{Policy: "full", Gateways: 2, ExtraCopyFraction: planner.DefaultConfig.ExtraCopyFraction}, Catalog: Catalog{SegmentBytes: 8192}, Players: []Player{{}},
 	}
 	for _, text := range layers {
 		if err := parsed.decodeLayer(text); err != nil {
@@ -124,7 +124,7 @@ func (s *Scenario) applyDefaults() {
 	}
 	for index := range s.Players {
 		player := &s.Players[index]
-		player.Weight, player.Buffer = cmp.Or(player.Weight, 1), cmp.Or(player.Buffer, PacedBuffer)
+		player.Weight, player.Buffer = cmp.Or(player.Weight, 1), cmp.Or(player.Buffer, DefaultBuffer)
 	}
 	for index := range s.Faults {
 		fault := &s.Faults[index]

@@ -26,8 +26,6 @@ type Scenario struct {
 	Duration time.Duration `yaml:"duration"`
 	// Ramp is the first part of Warmup. If it is set, the initial population joins during it.
 	Ramp time.Duration `yaml:"ramp"`
-	// InitialBuffer limits the buffers of the initial population until their first seek, unless it is 0.
-	InitialBuffer time.Duration `yaml:"initial_buffer"`
 	// WaitForReplicas makes the set-up load Catalog.History and wait until the read replicas are built
 	// and the nodes have measured their disks.
 	WaitForReplicas bool `yaml:"wait_for_replicas"`

@@ -93,7 +93,6 @@ func (s *Scenario) Validate() error {
 	checkRange(&p, "preroll", s.Preroll, time.Second, maxDuration)
 	checkRange(&p, "warmup", s.Warmup, 0, maxDuration)
 	checkRange(&p, "ramp", s.Ramp, 0, s.Warmup)
-	checkRange(&p, "initial_buffer", cmp.Or(s.InitialBuffer, PacedBuffer), 2*video.SegmentDuration, maxDuration)
 	checkRange(&p, "duration", s.Duration, time.Second, maxDuration)
 	checkRange(&p, "load", s.Load, 0.001, maxLoad)
 	checkRange(&p, "cluster.gateways", s.Cluster.Gateways, 1, 100)

@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/maypok86/otter/v2"
@@ -46,6 +47,7 @@ type Audience struct {
 
 	httpClient  *http.Client
 	dial        func(ctx context.Context, network, address string) (net.Conn, error) // replaced by tests
+	isEjected   []atomic.Bool                                                        // indexed like Gateways
 	buffers     sync.Pool
 	sharedCache *otter.Cache[segmentKey, struct{}]
 }
@@ -59,6 +61,10 @@ func (a *Audience) Play(ctx context.Context, sessions []*workload.Session) {
 	ctx, cancel := context.WithDeadline(ctx, a.Clock.Origin.Add(a.Scenario.Duration+Grace))
 	defer cancel()
 	var group sync.WaitGroup
+	a.isEjected = make([]atomic.Bool, len(a.Gateways))
+	for index := range a.Gateways {
+		group.Go(func() { a.monitorGateway(ctx, index) })
+	}
 	for index, session := range sessions {
 		if !session.Resident && !a.sleepUntil(ctx, session.Arrival) {
 			break
@@ -69,7 +75,6 @@ func (a *Audience) Play(ctx context.Context, sessions []*workload.Session) {
 		group.Go(func() { current.watch(ctx) })
 	}
 	group.Wait()
-	<-ctx.Done()
 }
 
 // sleepUntil is Clock.SleepUntil that also records how late the timer fired.

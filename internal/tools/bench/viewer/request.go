@@ -36,7 +36,7 @@ func (v *viewer) recordError(ctx context.Context, err error) {
 }
 
 // get reads at most maxBytes+1 bytes of path into body, and returns the path after redirects.
-func (v *viewer) get(ctx context.Context, gateway, path string, header http.Header, maxBytes int, body *bytes.Buffer) (string, error) {
+func (a *Audience) get(ctx context.Context, gateway, path string, header http.Header, maxBytes int, body *bytes.Buffer) (string, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, gateway+path, nil)
@@ -44,7 +44,7 @@ func (v *viewer) get(ctx context.Context, gateway, path string, header http.Head
 		return "", err
 	}
 	maps.Copy(request.Header, header)
-	response, err := v.httpClient.Do(request)
+	response, err := a.httpClient.Do(request)
 	if err != nil {
 		return "", err
 	}
@@ -74,7 +74,8 @@ func (v *viewer) retry(ctx context.Context, isStart bool, attempt func(gateway s
 		v.selectRandomGateway()
 	}
 	for attemptCount := 1; ; attemptCount++ {
-		gatewayIndex := v.gatewayIndex.Load()
+		gatewayIndex := v.replaceEjected(v.gatewayIndex.Load())
+		v.gatewayIndex.Store(gatewayIndex)
 		err := attempt(v.Gateways[gatewayIndex])
 		if err == nil || ctx.Err() != nil {
 			return err

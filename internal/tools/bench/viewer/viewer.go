@@ -1,7 +1,6 @@
 package viewer
 
 import (
-	"cmp"
 	"context"
 	"math/rand/v2"
 	"sync/atomic"
@@ -31,12 +30,6 @@ type viewer struct {
 	gatewayIndex       atomic.Uint32
 	random             *rand.Rand // for the rung switches
 	rung, requestCount int
-	bufferLimit        time.Duration // 0 for none
-}
-
-func (v *viewer) computeBuffer() time.Duration {
-	buffer := v.session.ComputeBuffer(v.Scenario.ByteScale, v.rung)
-	return min(buffer, cmp.Or(v.bufferLimit, buffer))
 }
 
 func (v *viewer) watch(ctx context.Context) {
@@ -50,7 +43,7 @@ func (v *viewer) watch(ctx context.Context) {
 			seekTime := playStart + v.session.Spans[index-1].Watch
 			playStart, playing = v.fetchFirstSegment(ctx, span, seekTime)
 			v.record.RecordSeek(seekTime, computeDelay(seekTime, playStart, playing))
-			fetchedCount, v.bufferLimit = 1, 0
+			fetchedCount = 1
 		}
 		if !playing {
 			return
@@ -101,8 +94,7 @@ func (v *viewer) resume(ctx context.Context) (playStart time.Duration, fetchedCo
 		}
 		admitted, _ = v.openStream(ctx)
 	}
-	v.bufferLimit = v.Scenario.InitialBuffer
-	fetchedCount = span.CountFetched(session.Video, v.computeBuffer(), session.Elapsed)
+	fetchedCount = span.CountFetched(session.Video, v.session.ComputeBuffer(v.Scenario.ByteScale, v.rung), session.Elapsed)
 	// The gateway can only infer the buffer of a player without CMCD from what it has delivered.
 	halfPeriod := min(prefillPeriod, v.Scenario.Preroll) / 2
 	if session.Player.NoCMCD && v.Clock.SleepUntil(ctx, session.Arrival-halfPeriod-rand.N(halfPeriod)) {
@@ -128,7 +120,7 @@ func (v *viewer) fetchFirstSegment(ctx context.Context, span workload.Span, bega
 	}
 	if now > began+maxWait {
 		v.record.RecordViewing(began+maxWait, now)
-		v.record.RecordStall(began+maxWait, now)
+		v.record.RecordStall(began+maxWait, now, 0)
 	}
 	return now, playing
 }
@@ -140,8 +132,8 @@ func (v *viewer) playSpan(ctx context.Context, span workload.Span, playStart tim
 	wasFull, isDrained := false, false
 	for span.FirstSegment+fetchedCount < v.session.Video.SegmentCount {
 		bufferEnd, spanEnd := playStart+time.Duration(fetchedCount)*video.SegmentDuration, playStart+span.Watch
-		refillLevel := v.computeBuffer() - video.SegmentDuration
-		fullLevel := min(refillLevel, scenario.PacedBuffer-video.SegmentDuration)
+		refillLevel := v.session.ComputeBuffer(v.Scenario.ByteScale, v.rung) - video.SegmentDuration
+		fullLevel := min(refillLevel, scenario.DefaultBuffer-video.SegmentDuration)
 		wasFull = wasFull || bufferEnd-v.Clock.Now() >= fullLevel
 		dueTime := max(bufferEnd-refillLevel, v.Clock.Now()+v.session.TransferTime)
 		if len(span.Pauses) > 0 && playStart+span.Pauses[0].After <= min(dueTime, bufferEnd) {
@@ -169,7 +161,7 @@ func (v *viewer) playSpan(ctx context.Context, span workload.Span, playStart tim
 		cancel()
 		now := v.Clock.Now()
 		if now > bufferEnd && bufferEnd < spanEnd {
-			v.record.RecordStall(bufferEnd, now)
+			v.record.RecordStall(bufferEnd, now, bufferEnd-requestTime)
 			playStart += now - bufferEnd
 		}
 		if !fetched {

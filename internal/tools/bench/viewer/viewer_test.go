@@ -154,6 +154,7 @@ func TestOutageLongerThanTheBufferStalls(t *testing.T) {
 	counts = failSegments(10*time.Second, 42*time.Second).play(t, workload.Session{}).Windows[0].Counts
 	require.EqualValues(t, 1, counts.StalledViewers)
 	require.InDelta(t, 6.5, counts.StallSeconds, 0.5)
+	require.InDelta(t, 26, counts.MaxStalledBufferSeconds, 1e-6)
 }
 
 func TestOutageThatOutlastsTheRunIsCounted(t *testing.T) {
@@ -209,7 +210,7 @@ func TestLadderPlayerStartsOneRungLower(t *testing.T) {
 		intercept: func(_ http.ResponseWriter, request *http.Request, _ int, _ time.Duration) bool {
 			if strings.HasPrefix(request.URL.Path, "/2/") {
 				audioCount.Add(1)
-			} else {
+			} else if request.URL.Path != "/readyz" {
 				videoPaths = append(videoPaths, request.URL.Path)
 			}
 			return false
@@ -229,13 +230,30 @@ func TestSharedCacheServesRepeatedSegments(t *testing.T) {
 }
 
 func TestSlowlyDrainingLongBufferFailsTheRun(t *testing.T) {
-	gateway := &fakeGateway{override: "initial_buffer: 30s", intercept: func(_ http.ResponseWriter, request *http.Request, index int, _ time.Duration) bool {
+	gateway := &fakeGateway{intercept: func(_ http.ResponseWriter, request *http.Request, index int, _ time.Duration) bool {
 		if index >= 0 {
-			wait.Sleep(request.Context(), 4400*time.Millisecond)
+			wait.Sleep(request.Context(), 8*time.Second)
 		}
 		return false
 	}}
-	result := gateway.play(t, workload.Session{Resident: true, Player: &scenario.Player{BufferBytes: 24 * 8192}})
+	result := gateway.play(t, workload.Session{Resident: true, Player: &scenario.Player{BufferBytes: 12 * 8192}})
 	require.Zero(t, result.Windows[0].Counts.StalledViewers)
 	require.Contains(t, strings.Join(result.Failures, "\n"), "buffers shrink")
+}
+
+func TestGatewayIsEjectedWhileItFailsHealthChecks(t *testing.T) {
+	gateway := &fakeGateway{intercept: func(writer http.ResponseWriter, request *http.Request, _ int, now time.Duration) bool {
+		isUnready := request.URL.Path == "/readyz" && now > 40*time.Second && now < 50*time.Second
+		if isUnready {
+			writer.WriteHeader(http.StatusServiceUnavailable)
+		}
+		return isUnready
+	}}
+	result := gateway.play(t, workload.Session{Player: &scenario.Player{Buffer: 30 * time.Second, AnyGateway: true}})
+	require.Equal(t, []report.Ejection{{Gateway: "http://dead", StartSeconds: -1, EndSeconds: 60}, {Gateway: "http://live", StartSeconds: 45, EndSeconds: 53}}, result.Ejections)
+	for _, second := range result.Timeline[:45] {
+		require.Zero(t, second.Errors, "second %d", second.Time)
+	}
+	require.Zero(t, result.Windows[0].Counts.StalledViewers, "requests continue while all gateways are ejected")
+	require.Contains(t, result.FormatLine(), "ejections=2")
 }
