@@ -28,6 +28,8 @@ type fakeGateway struct {
 	intercept func(writer http.ResponseWriter, request *http.Request, index int, now time.Duration) (answered bool)
 	// override has additional keys of the scenario.
 	override string
+	// Health checks fail between unreadyAt and readyAt.
+	unreadyAt, readyAt time.Duration
 
 	clock       Clock
 	video       *workload.Video
@@ -57,6 +59,12 @@ func (g *fakeGateway) dial(_ context.Context, _, address string) (net.Conn, erro
 }
 
 func (g *fakeGateway) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	if request.URL.Path == "/readyz" {
+		if now := g.clock.Now(); now > g.unreadyAt && now < g.readyAt {
+			writer.WriteHeader(http.StatusServiceUnavailable)
+		}
+		return
+	}
 	index := -1
 	if _, err := fmt.Sscanf(request.URL.Path, "/0/%d.m4s", &index); err == nil {
 		g.mutex.Lock()
@@ -210,7 +218,7 @@ func TestLadderPlayerStartsOneRungLower(t *testing.T) {
 		intercept: func(_ http.ResponseWriter, request *http.Request, _ int, _ time.Duration) bool {
 			if strings.HasPrefix(request.URL.Path, "/2/") {
 				audioCount.Add(1)
-			} else if request.URL.Path != "/readyz" {
+			} else {
 				videoPaths = append(videoPaths, request.URL.Path)
 			}
 			return false
@@ -242,13 +250,7 @@ func TestSlowlyDrainingLongBufferFailsTheRun(t *testing.T) {
 }
 
 func TestGatewayIsEjectedWhileItFailsHealthChecks(t *testing.T) {
-	gateway := &fakeGateway{intercept: func(writer http.ResponseWriter, request *http.Request, _ int, now time.Duration) bool {
-		isUnready := request.URL.Path == "/readyz" && now > 40*time.Second && now < 50*time.Second
-		if isUnready {
-			writer.WriteHeader(http.StatusServiceUnavailable)
-		}
-		return isUnready
-	}}
+	gateway := &fakeGateway{unreadyAt: 40 * time.Second, readyAt: 50 * time.Second}
 	result := gateway.play(t, workload.Session{Player: &scenario.Player{Buffer: 30 * time.Second, AnyGateway: true}})
 	require.Equal(t, []report.Ejection{{Gateway: "http://dead", StartSeconds: -1, EndSeconds: 60}, {Gateway: "http://live", StartSeconds: 45, EndSeconds: 53}}, result.Ejections)
 	for _, second := range result.Timeline[:45] {
