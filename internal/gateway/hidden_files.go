@@ -42,9 +42,17 @@ func (g *gateway) hideWithdrawnFiles(request *http.Request, id string, precondit
 	return err
 }
 
-// hideFiles hides the selected files in every version that streams can reach, and returns those that
-// were public. It ends with a pass that changes nothing, because a concurrent conversion copies patterns.
-func (g *gateway) hideFiles(request *http.Request, id string, precondition video.Precondition, isSelected func(filePath string) bool) ([]api.UnreferencedFile, error) {
+// hideFiles hides the selected files in every version that streams can reach, and returns those that were public.
+func (g *gateway) hideFiles(request *http.Request, id string, precondition video.Precondition, isSelected func(filePath string) bool) (hidden []api.UnreferencedFile, err error) {
+	err = g.catalog.RunRepeatableWrite(request.Context(), id, func() (err error) {
+		hidden, err = g.hideInAllVersions(request, id, precondition, isSelected)
+		return err
+	})
+	return hidden, err
+}
+
+// hideInAllVersions ends with a pass that changes nothing, because a concurrent conversion copies patterns.
+func (g *gateway) hideInAllVersions(request *http.Request, id string, precondition video.Precondition, isSelected func(filePath string) bool) ([]api.UnreferencedFile, error) {
 	hidden, isListed := []api.UnreferencedFile{}, map[string]bool{}
 	for range maxHidingPassCount {
 		current, records, err := g.findVersions(request, id)
@@ -68,7 +76,7 @@ func (g *gateway) hideFiles(request *http.Request, id string, precondition video
 			}
 		}
 		if !isChanged {
-			return hidden, g.catalog.RewriteMarkers(request.Context(), id)
+			return hidden, nil
 		}
 	}
 	return nil, api.NewProblem(http.StatusServiceUnavailable, "concurrent writes keep publishing the files of video %q", id)

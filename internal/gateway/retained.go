@@ -84,16 +84,16 @@ func (g *gateway) rollBackVideo(writer http.ResponseWriter, request *http.Reques
 
 // purgeVersion is idempotent, like deleteVideo. Of a current version, it purges only an earlier layout.
 func (g *gateway) purgeVersion(writer http.ResponseWriter, request *http.Request, id string) error {
-	layouts, err := g.findLayouts(request, id)
-	if len(layouts) > 1 {
-		layouts = slices.DeleteFunc(layouts, func(record video.Record) bool { return record.ExpiresAt.IsZero() })
-	}
-	for index := 0; index < len(layouts) && err == nil; index++ {
-		err = g.catalog.PurgeVersion(request.Context(), layouts[index].Reference())
-	}
-	if err == nil {
-		err = g.catalog.RewriteMarkers(request.Context(), id)
-	}
+	var layouts []video.Record
+	err := g.catalog.RunRepeatableWrite(request.Context(), id, func() (err error) {
+		if layouts, err = g.findLayouts(request, id); len(layouts) > 1 {
+			layouts = slices.DeleteFunc(layouts, func(record video.Record) bool { return record.ExpiresAt.IsZero() })
+		}
+		for index := 0; index < len(layouts) && err == nil; index++ {
+			err = g.catalog.PurgeVersion(request.Context(), layouts[index].Reference())
+		}
+		return err
+	})
 	if errors.Is(err, catalog.ErrVersionCurrent) {
 		return api.NewProblem(http.StatusConflict, "%s: roll back or delete the video instead", err)
 	} else if err != nil {
@@ -103,14 +103,17 @@ func (g *gateway) purgeVersion(writer http.ResponseWriter, request *http.Request
 }
 
 func (g *gateway) purgeVersions(writer http.ResponseWriter, request *http.Request, id string, precondition video.Precondition) error {
-	current, retained, err := g.findVersions(request, id)
+	var retained []video.Record
+	err := g.catalog.RunRepeatableWrite(request.Context(), id, func() (err error) {
+		var current *video.Record
+		if current, retained, err = g.findVersions(request, id); err != nil {
+			return err
+		} else if err := precondition.Check(current); err != nil {
+			return err
+		}
+		return g.catalog.PurgeVersions(request.Context(), retained...)
+	})
 	if err != nil {
-		return err
-	}
-	if err := precondition.Check(current); err != nil {
-		return err
-	}
-	if err := cmp.Or(g.catalog.PurgeVersions(request.Context(), retained...), g.catalog.RewriteMarkers(request.Context(), id)); err != nil {
 		return err
 	}
 	return writePurge(writer, id, retained...)

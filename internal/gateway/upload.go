@@ -112,10 +112,10 @@ func (g *gateway) ingest(ctx context.Context, upload ingest.Request, source io.R
 	result, err := g.uploader.Upload(ctx, upload, source, size, func() (*media.Asset, error) {
 		asset, err := openAsset(source, size, upload.SegmentBytes)
 		if isConversion := upload.Origin != (video.Version{}); err == nil {
-			nodes := g.registry.Load().nodes
+			level := cluster.GetLowestFormatLevel(g.registry.Load().nodes)
 			err = asset.SelectFormats(media.Formats{
-				HasCompactManifests: isConversion || checkFormatLevels(nodes, cluster.ConversionFormatLevel) == nil,
-				HasRoles:            checkFormatLevels(nodes, cluster.TrackRoleFormatLevel) == nil,
+				HasCompactManifests: isConversion || level >= cluster.ConversionFormatLevel,
+				HasRoles:            level >= cluster.TrackRoleFormatLevel,
 			})
 		}
 		return asset, err

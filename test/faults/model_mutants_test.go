@@ -20,7 +20,7 @@ var modelMutants = []mutant{
 	newModelMutant("earlier-patterns-win", "hiding-while-a-node-returns", "controller/recovery/evidence.go",
 		"cmp.Compare(next.Order, last.Order)", "cmp.Compare(last.Order, next.Order)"),
 	newModelMutant("markers-leave-with-drained-nodes", "takedowns-on-removed-nodes", "controller/recovery/publisher.go",
-		"sender.add(ctx, id, added)", ""),
+		"sender.add(ctx, listTargets(id), added)", ""),
 	newModelMutant("acknowledgement-without-markers", "delete-while-all-nodes-are-down", "fragment/markers/markers.go",
 		"storedCount <= MaxUnreadNodes", "false"),
 	newModelMutant("long-patterns-omitted", "many-public-files", "metadata/catalog/public_files.go",

@@ -49,6 +49,8 @@ type simulation struct {
 	trueTimeOffset time.Duration
 	wrongClock     atomic.Pointer[wrongClock]
 	isHookDown     atomic.Bool
+	// duringPause runs between the commit and the markers of a client's next write.
+	duringPause func()
 
 	backups     [][]byte
 	memberDisk  memoryetcd.History // of a metadata member that has stopped

@@ -20,6 +20,7 @@ import (
 const (
 	clusterID    = "simulation"
 	drainTimeout = 30 * time.Second
+	maxPause     = 10 * time.Second
 )
 
 var clockSkews = []time.Duration{5 * time.Second, -5 * time.Second, time.Minute, -time.Minute, 25 * time.Hour, -25 * time.Hour}
@@ -126,6 +127,26 @@ func (s *simulation) failNextWrite(isFatal bool) {
 		}
 		return isOfClient
 	}))
+}
+
+// pauseNextWrite returns the action that holds back the markers of a client's next write until
+// loseCatalog has run and, if enough nodes are up, the rebuild has ended.
+func pauseNextWrite(loseCatalog func(client, step)) func(client, step) {
+	return func(c client, current step) {
+		c.duringPause = func() {
+			c.logEvent("the gateway is paused")
+			loseCatalog(c, current)
+			c.waitAndCheck(maxPause, func() bool { return !c.availableAt.IsZero() })
+		}
+	}
+}
+
+func (s *simulation) applyPause(ctx context.Context) {
+	if ctx.Value(clientKey{}) != nil && s.duringPause != nil {
+		run := s.duringPause
+		s.duringPause = nil
+		run()
+	}
 }
 
 func (s *simulation) writeBackup(step) {

@@ -40,6 +40,10 @@ func (s *simulation) startGateways() {
 		g.clock = g.NewClusterClock(func(context.Context) []cluster.Node { return *registered.Load() })
 		g.catalog.SetClock(g.clock.Now)
 		markerWriter := markers.Attach(g.catalog, g.Client)
+		g.catalog.SetMarkerWriter(func(ctx context.Context, batch catalog.MarkerBatch) error {
+			s.applyPause(ctx)
+			return markerWriter.Write(ctx, batch)
+		})
 		watcher := g.catalog.NewNodeWatcher(func(nodes []cluster.Node) {
 			registered.Store(&nodes)
 			markerWriter.SetNodes(nodes)

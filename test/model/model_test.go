@@ -76,6 +76,15 @@ func (s *videoState) makeCurrent(index int) {
 	s.setRole(index, roleCurrent)
 }
 
+// purgeVersion never leaves a video without a current version. If the version is current, by a rollback
+// that failed, then that rollback has not taken effect.
+func (s *videoState) purgeVersion(index, current int) {
+	if s[index].role == roleCurrent {
+		s.makeCurrent(current)
+	}
+	s.setRole(index, roleAbsent)
+}
+
 func (s *videoState) deleteVersions(versionCount int) {
 	for index := range versionCount {
 		s.setRole(index, roleAbsent)
@@ -141,6 +150,7 @@ type videoModel struct {
 	// durable holds the states that the writes allow, and visible those that also fit the answers
 	// since the last loss of the catalog.
 	durable, visible stateSet
+	lossCount        int
 	versions         []*uploadedVersion
 	// The purge hook must be called after the last acknowledged takedown.
 	takenDownAt, purgeHookCalledAt time.Time
@@ -208,13 +218,19 @@ func (m *videoModel) trackWrite(effect func(*videoState), partialEffects []func(
 	}
 	m.update(func() {
 		durable, visible = listOutcomes(m.durable), listOutcomes(m.visible)
-		m.visible = visible[outcomeUnknown]
+		m.durable, m.visible = durable[outcomeUnknown], visible[outcomeUnknown]
 	})
+	lossCount := m.lossCount
 	result := send()
+	if m.lossCount != lossCount {
+		visible = durable
+	}
 	m.update(func() { m.durable, m.visible = durable[result], visible[result] })
 }
 
-func (m *videoModel) forgetAnswers() { m.update(func() { m.visible = m.durable }) }
+func (m *videoModel) forgetAnswers() {
+	m.update(func() { m.visible, m.lossCount = m.durable, m.lossCount+1 })
+}
 
 // isRequired reports whether version must be served in every possible state.
 func (m *videoModel) isRequired(version video.Version) (isRequired bool) {

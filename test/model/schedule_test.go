@@ -65,6 +65,10 @@ var actions = map[string]func(client, step){
 	"stop-member":    func(c client, _ step) { c.memberDisk = c.store.GetHistory() },
 	"force-recovery": client.forceRecovery,
 
+	"restore-during-write":        pauseNextWrite(client.restoreBackup),
+	"rebuild-during-write":        pauseNextWrite(client.rebuildCatalog),
+	"force-recovery-during-write": pauseNextWrite(client.forceRecovery),
+
 	// The number is a count of nodes.
 	"stop-nodes": func(c client, current step) {
 		c.stopStorageNodes(drawNodes(c.fleet.listNodes(true), current.number, current.number))
@@ -152,7 +156,12 @@ func generateSchedule(seed int) (steps schedule) {
 		addStep(loss[0])
 		addTraffic(8)
 		addStep("stop-holders", "stop-holders", "stop-nodes", "stop-nodes", "start-nodes", "swap-nodes")
-		addStep(loss[1])
+		if random.IntN(4) == 0 {
+			addStep(loss[1] + "-during-write")
+			addStep(writeActions...)
+		} else {
+			addStep(loss[1])
+		}
 		addStep("wait", "wait", "wait", "")
 		addTraffic(3)
 		addStep("start-nodes")

@@ -1,7 +1,6 @@
 package model_test
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -49,6 +48,7 @@ func (c client) sendWrite(description string, effect func(*videoState), isReject
 		return false
 	}
 	var err error
+	sentAt := time.Now()
 	c.model.trackWrite(effect, partialEffects, func() outcome {
 		switch err = send(); {
 		case err == nil:
@@ -63,7 +63,7 @@ func (c client) sendWrite(description string, effect func(*videoState), isReject
 	case err == nil, c.ctx.Err() != nil:
 	case errors.Is(err, catalog.ErrNotFound), errors.Is(err, video.ErrPreconditionFailed):
 		c.checkAnswer(isRejected, "the %s was rejected: %v", description, err)
-	case errors.Is(err, catalog.ErrUnavailable) && len(c.fleet.listNodes(false)) > video.ParityFragments:
+	case errors.Is(err, catalog.ErrUnavailable) && (len(c.fleet.listNodes(false)) > video.ParityFragments || !c.lostAt.Before(sentAt)):
 	default:
 		c.isAnswer(err)
 	}
@@ -171,9 +171,10 @@ func (c client) sendTakedown(description string, index int, effect func(*videoSt
 
 func (c client) purgeVersion(current step) {
 	if index := c.drawRetainedVersion(current); index != noVersion {
-		c.sendTakedown(fmt.Sprintf("purge of v%d", index), index, func(state *videoState) { state.setRole(index, roleAbsent) },
-			func() error { // The API's handler makes the same two calls.
-				return cmp.Or(c.catalog.PurgeVersion(c.ctx, c.model.versions[index].Reference()), c.catalog.RewriteMarkers(c.ctx, c.model.id))
+		successor, _, _ := c.checkVersions()
+		c.sendTakedown(fmt.Sprintf("purge of v%d", index), index, func(state *videoState) { state.purgeVersion(index, successor) },
+			func() error {
+				return c.catalog.RunRepeatableWrite(c.ctx, c.model.id, func() error { return c.catalog.PurgeVersion(c.ctx, c.model.versions[index].Reference()) })
 			})
 	}
 }
@@ -214,7 +215,9 @@ func (c client) hideFilesOfRetainedVersion(current step) {
 	patterns, patternsErr := c.catalog.GetPublicPatterns(c.ctx, reference)
 	require.NoError(c.t, errors.Join(placementErr, patternsErr))
 	c.sendPatterns(index, patternsID, func() error {
-		return c.catalog.SwapPublicPatterns(c.ctx, &placement.Record, patterns, formatPatterns(patternsID))
+		return c.catalog.RunRepeatableWrite(c.ctx, c.model.id, func() error {
+			return c.catalog.SwapPublicPatterns(c.ctx, &placement.Record, patterns, formatPatterns(patternsID))
+		})
 	})
 }
 

@@ -189,7 +189,7 @@ func (a *Auditor) prepareScan(ctx context.Context, view *health.View, isFull boo
 	loop.LogFailure(ctx, a.config.Logger, "reading an inventory", err)
 	scan := &catalogScan{
 		catalog: a.config.Catalog.Catalog, isFull: isFull, comparison: comparison, repairs: a.config.Repairer.StartScan(view, rebalancer),
-		drains: map[video.NodeID]*DrainProgress{}, deletedCopies: map[video.NodeID][]video.CopyKey{},
+		drains: map[video.NodeID]*DrainProgress{}, retiredVersions: map[video.NodeID][]video.Reference{}, deletedCopies: map[video.NodeID][]video.CopyKey{},
 	}
 	for _, server := range view.Registered {
 		if server.Mode == cluster.ModeDraining {
@@ -220,7 +220,7 @@ func (a *Auditor) applyScan(ctx context.Context, view *health.View, scan *catalo
 		diskCount, lostDiskCount := view.CountUnavailableDisks(server)
 		isReconciled = isReconciled && (server.Level == health.Lost || server.IsUp() && state.isReconciled && diskCount == lostDiskCount)
 		if drain := scan.drains[server.ID]; drain != nil {
-			loop.LogFailure(ctx, a.config.Logger, "finishing a drain", a.finishDrain(ctx, server, drain))
+			loop.LogFailure(ctx, a.config.Logger, "finishing a drain", a.finishDrain(ctx, server, drain, scan.retiredVersions[server.ID]))
 		}
 	}
 	a.report.Store(report)

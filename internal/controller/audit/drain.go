@@ -8,6 +8,7 @@ import (
 
 	"github.com/sovira/vodstore/internal/controller/health"
 	"github.com/sovira/vodstore/internal/controller/loop"
+	"github.com/sovira/vodstore/internal/controller/recovery"
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/model/cluster"
@@ -40,13 +41,17 @@ func (a *Auditor) abortOverdueUploads(ctx context.Context, references []video.Re
 
 // finishDrain marks the node drained if a scan that began after the node started to refuse writes
 // found no reference to it. A node that is down accepts no writes and serves no reads.
-func (a *Auditor) finishDrain(ctx context.Context, server *health.Server, drain *DrainProgress) error {
+func (a *Auditor) finishDrain(ctx context.Context, server *health.Server, drain *DrainProgress, retired []video.Reference) error {
 	if drain.CopyCount+drain.IntentCount > 0 || a.config.Publisher.IsWitness(server.ID) {
 		return nil
 	}
 	// After a restore, an unreferenced file may be the only copy of a fragment.
 	if server.IsAvailable() && (server.ConfirmedRevision != server.Revision || drain.RetiredCount > 0 || !a.states[server.ID].isReconciled) {
 		return nil
+	}
+	// The operator may destroy the node before the collector has sent these markers.
+	if err := a.publishRemovals(ctx, retired); err != nil {
+		return err
 	}
 	_, err := a.config.Catalog.UpdateNode(ctx, server.Name, func(stored *cluster.Node) error {
 		if stored.Mode != cluster.ModeDrained && stored.Revision != server.Revision {
@@ -59,4 +64,13 @@ func (a *Auditor) finishDrain(ctx context.Context, server *health.Server, drain 
 		a.config.Logger.Info("storage node drained", "storage_node", server.Name)
 	}
 	return err
+}
+
+func (a *Auditor) publishRemovals(ctx context.Context, references []video.Reference) error {
+	for shardIndex, inShard := range a.config.Catalog.GroupByShard(references) {
+		if _, err := recovery.PublishRemovals(ctx, a.config.Catalog.Catalog, a.config.Fleet, shardIndex, inShard); err != nil {
+			return err
+		}
+	}
+	return nil
 }

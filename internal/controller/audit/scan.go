@@ -31,7 +31,8 @@ type catalogScan struct {
 
 	mutex              sync.Mutex // guards the following fields
 	drains             map[video.NodeID]*DrainProgress
-	overdueUploads     []video.Reference // write to a draining node and have missed a renewal
+	retiredVersions    map[video.NodeID][]video.Reference // of the retired copies on draining nodes
+	overdueUploads     []video.Reference                  // write to a draining node and have missed a renewal
 	versionsWithExtras []video.Reference
 	deletedCopies      map[video.NodeID][]video.CopyKey
 	// entryCount also counts the intents and retirements.
@@ -56,9 +57,12 @@ func (s *catalogScan) scanShard(ctx context.Context, shardIndex int) error {
 	if err != nil {
 		return err
 	}
-	scanRetirements := func(count func(*DrainProgress)) error {
+	scanRetirements := func(countsCopies bool) error {
 		return s.catalog.ScanRetirements(ctx, shardIndex, func(retirement catalog.StoredRetirement) error {
-			s.recordCopies(retirement.Reference.Version, retirement.Copies, count)
+			s.recordCopies(retirement.Reference.Version, retirement.Copies, func(*DrainProgress) {})
+			if countsCopies {
+				s.countRetiredCopies(&retirement.Retirement)
+			}
 			// The collector may have skipped a node that was down, and be about to remove the retirement.
 			if !isSuspended && retirement.NotBefore.Before(s.catalog.Now()) {
 				s.comparison.markGarbageEntries(retirement.Reference.Version, retirement.Copies)
@@ -68,14 +72,25 @@ func (s *catalogScan) scanShard(ctx context.Context, shardIndex int) error {
 	}
 	// A copy in its grace period is not unreferenced, so a comparison needs the retirements beforehand too.
 	if len(s.comparison.entries) > 0 {
-		if err := scanRetirements(func(*DrainProgress) {}); err != nil {
+		if err := scanRetirements(false); err != nil {
 			return err
 		}
 	}
 	if err := s.scanPlacements(ctx, shardIndex); err != nil {
 		return err
 	}
-	return scanRetirements(func(drain *DrainProgress) { drain.RetiredCount++ })
+	return scanRetirements(true)
+}
+
+func (s *catalogScan) countRetiredCopies(retirement *catalog.Retirement) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, retired := range retirement.Copies {
+		if drain := s.drains[retired.Node]; drain != nil {
+			drain.RetiredCount++
+			s.retiredVersions[retired.Node] = append(s.retiredVersions[retired.Node], retirement.Reference)
+		}
+	}
 }
 
 func (s *catalogScan) scanIntents(ctx context.Context, shardIndex int) error {

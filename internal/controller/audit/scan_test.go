@@ -37,8 +37,7 @@ func TestAuditIsIncompleteUntilGarbageIsDeleted(t *testing.T) {
 	leadership, err := store.Campaign(ctx, cluster.Node{Name: "controller-0"})
 	require.NoError(t, err)
 	require.NoError(t, store.ScanRetirements(ctx, 0, func(retirement catalog.StoredRetirement) error {
-		_, err := leadership.CompleteRetirements(ctx, 0, []catalog.StoredRetirement{retirement})
-		return err
+		return leadership.CompleteRetirements(ctx, 0, []catalog.StoredRetirement{retirement}, map[video.Version]bool{record.Version: true})
 	}))
 	// The file remains, as after a failed deletion. Each partial scan must request a full one.
 	for attempt := range 3 {

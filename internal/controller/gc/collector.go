@@ -17,6 +17,7 @@ import (
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/controller/health"
 	"github.com/sovira/vodstore/internal/controller/loop"
+	"github.com/sovira/vodstore/internal/controller/recovery"
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/platform/wait"
@@ -42,7 +43,7 @@ type Config struct {
 	Logger  *slog.Logger
 	// IsCopyActive reports whether the mover is working on an intent. All others are aborted.
 	IsCopyActive func(catalog.CopyIntent) bool
-	// ForgetVersion receives each version whose last files have been collected.
+	// ForgetVersion receives each removed version whose files have been collected.
 	ForgetVersion      func(video.Version)
 	DeletedCopies      prometheus.Counter
 	TombstoneRetention time.Duration
@@ -171,23 +172,26 @@ func (c *Collector) collectShard(ctx context.Context, shardIndex int) error {
 
 // deleteRetired deletes the copies, and completes the retirements that need no further attempt.
 func (c *Collector) deleteRetired(ctx context.Context, shardIndex int, retirements []catalog.StoredRetirement) error {
-	keys := map[video.NodeID][]video.CopyKey{}
-	for _, retirement := range retirements {
+	keys, references := map[video.NodeID][]video.CopyKey{}, make([]video.Reference, len(retirements))
+	for index, retirement := range retirements {
+		references[index] = retirement.Reference
 		for _, retired := range retirement.Copies {
 			keys[retired.Node] = append(keys[retired.Node], retired.Key(retirement.Reference.Version))
 		}
+	}
+	isRemoved, err := recovery.PublishRemovals(ctx, c.config.Catalog.Catalog, c.config.Fleet, shardIndex, references)
+	if err != nil {
+		return err
 	}
 	hasFailed := c.DeleteCopies(ctx, keys)
 	completed := slices.DeleteFunc(retirements, func(retirement catalog.StoredRetirement) bool {
 		return c.config.Catalog.Now().Sub(retirement.NotBefore) < deletionRetryLimit &&
 			slices.ContainsFunc(retirement.Copies, func(retired video.Copy) bool { return hasFailed[retired.Node] })
 	})
-	removed, err := c.config.Catalog.CompleteRetirements(ctx, shardIndex, completed)
-	for _, version := range removed {
+	for version := range isRemoved {
 		c.config.ForgetVersion(version)
 	}
-	c.writeDeletionMarkers(ctx, completed, removed)
-	return err
+	return c.config.Catalog.CompleteRetirements(ctx, shardIndex, completed, isRemoved)
 }
 
 // DeleteCopies deletes files that are proven garbage. It returns the nodes that failed although

@@ -3,6 +3,7 @@ package gc_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net/http"
 	"sync"
@@ -32,14 +33,17 @@ const (
 	collectionTime = 15 * time.Second
 )
 
-// fixture is a running collector and one storage node, which is the first home of every version.
+// fixture is a running collector and 12 storage nodes, which are the homes of every version.
 type fixture struct {
 	*testing.T
 	store          *memoryetcd.Store
+	network        memorynet.Network
 	catalog        *catalog.Catalog
 	collector      *gc.Collector
 	failsDeletions atomic.Bool
-	deleted        sync.Map // by version
+	// refusingNodeCount nodes store no markers.
+	refusingNodeCount atomic.Uint32
+	deleted           sync.Map // by version
 }
 
 // runWithFixture calls prepare before the collector's election, and check after it, in simulated time.
@@ -49,10 +53,12 @@ func runWithFixture(t *testing.T, prepare, check func(*fixture)) {
 		f.catalog = f.store.Connect()
 		// A deadline that is written or compared in the process's own time is a day off.
 		f.catalog.SetClock(func() time.Time { return time.Now().Add(-25 * time.Hour) })
-		node, _, err := f.catalog.RegisterNode(t.Context(), cluster.Node{Name: "storage-1", Role: cluster.RoleStorage, Address: "storage-1:1"})
-		require.NoError(t, err)
+		var nodes []cluster.Node
+		for index := range video.TotalFragments {
+			nodes = append(nodes, f.startStorageNode(fmt.Sprint("storage-", index)))
+		}
 		prepare(f)
-		f.startCollector(node)
+		f.startCollector(nodes)
 		check(f)
 	})
 }
@@ -61,9 +67,16 @@ func runWithCollector(t *testing.T, check func(*fixture)) {
 	runWithFixture(t, func(*fixture) {}, check)
 }
 
-func (f *fixture) startCollector(node cluster.Node) {
-	var network memorynet.Network
-	mux, logger := http.NewServeMux(), slog.New(slog.DiscardHandler)
+func (f *fixture) startStorageNode(name string) cluster.Node {
+	node, _, err := f.catalog.RegisterNode(f.Context(), cluster.Node{Name: name, Role: cluster.RoleStorage, Address: name + ":1"})
+	require.NoError(f, err)
+	mux := http.NewServeMux()
+	control.WriteMarkers.Handle(mux, func(context.Context, *control.WriteMarkersRequest) (*control.Empty, error) {
+		if uint32(node.ID) <= f.refusingNodeCount.Load() {
+			return nil, errors.New("injected failure")
+		}
+		return &control.Empty{}, nil
+	})
 	control.DeleteCopies.Handle(mux, func(_ context.Context, request *control.DeleteRequest) (*control.Empty, error) {
 		if f.failsDeletions.Load() {
 			return nil, errors.New("injected failure")
@@ -73,11 +86,16 @@ func (f *fixture) startCollector(node cluster.Node) {
 		}
 		return &control.Empty{}, nil
 	})
-	network.Serve(f.Context(), node.Address, mux, time.Now)
+	f.network.Serve(f.Context(), node.Address, mux, time.Now)
+	return node
+}
+
+func (f *fixture) startCollector(nodes []cluster.Node) {
+	logger := slog.New(slog.DiscardHandler)
 	leadership, err := f.catalog.Campaign(f.Context(), cluster.Node{Name: "controller"})
 	require.NoError(f, err)
-	fleet := health.NewFleet(time.Hour, &pause.Clock{}, leadership.Fence, network.NewClient(), logger)
-	fleet.SetNodes(f.Context(), []cluster.Node{node})
+	fleet := health.NewFleet(time.Hour, &pause.Clock{}, leadership.Fence, f.network.NewClient(), logger)
+	fleet.SetNodes(f.Context(), nodes)
 	f.collector = gc.New(gc.Config{
 		Catalog: leadership, Fleet: fleet, Logger: logger, TombstoneRetention: 90 * time.Minute,
 		IsCopyActive: func(catalog.CopyIntent) bool { return false }, ForgetVersion: func(video.Version) {},
@@ -181,6 +199,16 @@ func TestFailedDeletionIsRetried(t *testing.T) {
 		time.Sleep(2 * collectionTime)
 		f.failsDeletions.Store(false)
 		require.True(f, f.isDeletedAfter(2*time.Second, record))
+	})
+}
+
+func TestFilesAreKeptUntilARebuildCannotMissTheRemoval(t *testing.T) {
+	runWithCollector(t, func(f *fixture) {
+		f.refusingNodeCount.Store(video.DataFragments)
+		expired, _ := f.uploadVideo("pilot"), f.uploadVideo("pilot")
+		require.False(f, f.isDeletedAfter(2*retention+collectionTime, expired))
+		f.refusingNodeCount.Store(video.DataFragments - 1)
+		require.True(f, f.isDeletedAfter(2*time.Second, expired))
 	})
 }
 

@@ -26,10 +26,12 @@ type versionEvidence struct {
 	record        *video.Record // of the highest generation; nil if no marker has one
 	encodedRecord []byte
 	// commitOrder is the highest at which the version was current, or 0.
-	commitOrder   uint64
-	isDeleted     bool
-	patternChange *video.PatternChange // the latest
-	copies        []markedCopy         // that are stored
+	commitOrder uint64
+	// removalOrder is the highest of its removals, or 0. isRemovalFinal means that one had no order.
+	removalOrder   uint64
+	isRemovalFinal bool
+	patternChange  *video.PatternChange // the latest
+	copies         []markedCopy         // that are stored
 }
 
 // markedCopy is a copy with the highest generation in which it is known to have been a home.
@@ -65,7 +67,12 @@ func (s evidenceSet) addMarker(node video.NodeID, marker *video.Marker, isStored
 }
 
 func (e *versionEvidence) addMarker(node video.NodeID, marker *video.Marker, isStored bool) {
-	e.commitOrder, e.isDeleted = max(e.commitOrder, marker.CommitOrder), e.isDeleted || marker.IsDeleted
+	e.commitOrder = max(e.commitOrder, marker.CommitOrder)
+	if marker.RemovalOrder > 0 {
+		e.removalOrder = max(e.removalOrder, marker.RemovalOrder, marker.CommitOrder)
+	} else if marker.IsDeleted {
+		e.isRemovalFinal = true
+	}
 	if next, last := marker.PatternChange, e.patternChange; next != nil &&
 		(last == nil || cmp.Or(cmp.Compare(next.Order, last.Order), len(next.Patterns)-len(last.Patterns)) > 0) {
 		e.patternChange = next
@@ -84,6 +91,10 @@ func (e *versionEvidence) addMarker(node video.NodeID, marker *video.Marker, isS
 	} else {
 		e.copies = append(e.copies, stored)
 	}
+}
+
+func (e *versionEvidence) isDeleted() bool {
+	return e.isRemovalFinal || e.removalOrder > 0 && !video.IsLaterCommit(e.commitOrder, e.removalOrder)
 }
 
 // addRecord returns the marker's record, or nil. It decodes the 12 equal records of a commit once.

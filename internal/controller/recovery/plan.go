@@ -55,10 +55,6 @@ func (p *videoPlanner) mergeVersions(state *catalog.VideoState, evidence *videoE
 	for version, marked := range evidence.versions {
 		versions = append(versions, &mergedVersion{versionEvidence: marked, version: version, stored: storedVersions[version]})
 	}
-	isRemoved := map[video.Version]bool{}
-	for _, version := range state.RemovedVersions {
-		isRemoved[version] = true
-	}
 	// A first version proves the deletion before it, whose gateway may have died before it wrote markers.
 	provenOrder := evidence.provenDeletionOrder
 	for _, merged := range versions {
@@ -80,8 +76,10 @@ func (p *videoPlanner) mergeVersions(state *catalog.VideoState, evidence *videoE
 		precedesDeletion := merged.mayBeDeleted && (merged.order <= provenOrder ||
 			record != nil && !record.FirstCreatedAt.IsZero() || // A later release has committed it.
 			merged.stored != nil && evidence.deletionOrder > state.DeletionOrder) // The catalog had it before the deletion.
-		merged.isRemoved = merged.isDeleted || precedesDeletion || state.Takedown != nil || isRemoved[merged.version] || isRetired && merged.stored == nil
-		if merged.currentOrder > 0 && (newest == nil || merged.currentOrder > newest.currentOrder) {
+		merged.isRemoved = merged.isDeleted() || precedesDeletion || state.Takedown != nil || state.RemovalOrders[merged.version] > 0 || isRetired && merged.stored == nil
+		// The marker of a purge comes with its successor's. If that has a lower order, a rebuild has undone the last commit.
+		hasSuccessor := merged.isRemoved && merged.removalOrder > 0 && !merged.mayBeDeleted
+		if merged.currentOrder > 0 && !hasSuccessor && (newest == nil || merged.currentOrder > newest.currentOrder) {
 			newest = merged
 		}
 	}
@@ -122,6 +120,7 @@ func (p *videoPlanner) planVideo(state *catalog.VideoState, evidence *videoEvide
 }
 
 func (p *videoPlanner) planRemoval(recovery *catalog.VideoRecovery, merged *mergedVersion) {
+	recovery.HighestOrder = max(recovery.HighestOrder, merged.order)
 	if merged.stored != nil {
 		// The audit deletes the copies that the record lacks, by the version's tombstone.
 		recovery.Removed = append(recovery.Removed, merged.stored)
@@ -145,7 +144,7 @@ func (p *videoPlanner) planRecord(recovery *catalog.VideoRecovery, merged *merge
 	if merged.stored == nil && possibleCount <= markers.MaxUnreadNodes {
 		return false
 	}
-	hasNewRole := merged.stored == nil || record.PrecedesCommit(merged.order) || isCurrent != record.ExpiresAt.IsZero()
+	hasNewRole := merged.stored == nil || video.IsLaterCommit(merged.order, record.GetCommitOrder()) || isCurrent != record.ExpiresAt.IsZero()
 	if hasNewRole {
 		if record.ExpiresAt = p.retainUntil; isCurrent {
 			record.ExpiresAt = time.Time{}

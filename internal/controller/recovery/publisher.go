@@ -21,12 +21,8 @@ import (
 	"github.com/sovira/vodstore/internal/rpc/control"
 )
 
-const (
-	// renewalInterval keeps the markers of what the catalog still stores from expiring.
-	renewalInterval = catalog.DeletionRetention / 10
-	// maxBufferedBytes bounds the markers that wait to be sent, and so each request.
-	maxBufferedBytes = 32 << 20
-)
+// renewalInterval keeps the markers of what the catalog still stores from expiring.
+const renewalInterval = catalog.DeletionRetention / 10
 
 // Publisher runs in the leading controller, and repairs what a rebuild needs on the storage nodes. It
 // gives each node the roster, and after a restart or a change of the ring, the markers that it witnesses.
@@ -131,8 +127,8 @@ func (p *Publisher) updateRoster(ctx context.Context, view *health.View) error {
 // sendRosterAndMarkers leaves a node that fails for the next call. It tolerates as many as a rebuild does.
 func (p *Publisher) sendRosterAndMarkers(ctx context.Context, ring markers.Ring, needsRoster map[video.NodeID]uint64, needsMarkers map[video.NodeID]witnessState) error {
 	p.pacer.Start(loop.Progress{})
-	sender := &markerSender{fleet: p.Fleet, ring: ring, targets: needsMarkers}
-	defer func() { p.pacer.Finish(sender.keyCount, len(needsRoster)+len(needsMarkers)) }()
+	sender, keyCount := &markerSender{fleet: p.Fleet, timeout: callTimeout}, 0
+	defer func() { p.pacer.Finish(keyCount, len(needsRoster)+len(needsMarkers)) }()
 	rosterFailures := forEachNode(needsRoster, func(id video.NodeID, _ uint64) error {
 		_, err := health.Call(ctx, p.Fleet, id, callTimeout, control.WriteRoster, &p.roster)
 		return err
@@ -142,58 +138,27 @@ func (p *Publisher) sendRosterAndMarkers(ctx context.Context, ring markers.Ring,
 			p.rosterSessions[id] = session
 		}
 	}
-	for shardIndex := 0; shardIndex < p.Catalog.ShardCount() && len(needsMarkers) > 0; shardIndex++ {
-		err := p.Catalog.ScanWitnessMarkers(ctx, shardIndex, sender.isSelected, func(id string, added []video.Marker) { sender.add(ctx, id, added) })
+	listTargets := func(videoID string) []video.NodeID {
+		return slices.DeleteFunc(ring.ListWitnesses(videoID), func(id video.NodeID) bool { return needsMarkers[id] == witnessState{} })
+	}
+	isSelected := func(videoID string) bool {
+		keyCount++
+		return len(listTargets(videoID)) > 0
+	}
+	for shardIndex := 0; shardIndex < p.Catalog.ShardCount() && len(needsMarkers) > len(sender.failures); shardIndex++ {
+		err := p.Catalog.ScanWitnessMarkers(ctx, shardIndex, isSelected, func(id string, added []video.Marker) { sender.add(ctx, listTargets(id), added) })
 		if err != nil {
 			return err
 		}
 	}
 	sender.flush(ctx)
-	if maps.Copy(p.published, sender.targets); len(sender.failures) > markers.MaxUnreadNodes {
-		return errors.Join(sender.failures...)
+	for id, state := range needsMarkers {
+		if sender.failures[id] == nil {
+			p.published[id] = state
+		}
+	}
+	if len(sender.failures) > markers.MaxUnreadNodes {
+		return errors.Join(slices.Collect(maps.Values(sender.failures))...)
 	}
 	return nil
-}
-
-// markerSender sends markers to those of their witnesses that are in targets, from which it removes a node that fails.
-type markerSender struct {
-	fleet                   *health.Fleet
-	ring                    markers.Ring
-	targets                 map[video.NodeID]witnessState
-	buffered                map[video.NodeID][]video.Marker
-	bufferedBytes, keyCount int
-	failures                []error
-}
-
-func (s *markerSender) listTargets(videoID string) []video.NodeID {
-	return slices.DeleteFunc(s.ring.ListWitnesses(videoID), func(id video.NodeID) bool { return s.targets[id] == witnessState{} })
-}
-
-func (s *markerSender) isSelected(videoID string) bool {
-	s.keyCount++
-	return len(s.listTargets(videoID)) > 0
-}
-
-func (s *markerSender) add(ctx context.Context, videoID string, added []video.Marker) {
-	for _, marker := range added {
-		for _, id := range s.listTargets(videoID) {
-			setEntry(&s.buffered, id, append(s.buffered[id], marker))
-			s.bufferedBytes += marker.EstimateEncodedBytes()
-		}
-		if s.bufferedBytes >= maxBufferedBytes {
-			s.flush(ctx)
-		}
-	}
-}
-
-func (s *markerSender) flush(ctx context.Context) {
-	failures := forEachNode(s.buffered, func(id video.NodeID, buffered []video.Marker) error {
-		_, err := health.Call(ctx, s.fleet, id, callTimeout, control.WriteMarkers, &control.WriteMarkersRequest{Markers: buffered})
-		return err
-	})
-	for id, failure := range failures {
-		delete(s.targets, id)
-		s.failures = append(s.failures, failure)
-	}
-	s.buffered, s.bufferedBytes = nil, 0
 }

@@ -22,8 +22,6 @@ func (r *Record) OrderAfter(replaced *Record, now time.Time) {
 	}
 }
 
-// PrecedesCommit reports whether order belongs to a later commit or rollback than the record's, and
-// not merely to a later placement.
-func (r *Record) PrecedesCommit(order uint64) bool {
-	return order >= r.GetCommitOrder()+commitOrderStep/2
-}
+// IsLaterCommit reports whether order belongs to a commit or rollback after earlierOrder, and not merely
+// to a later placement.
+func IsLaterCommit(order, earlierOrder uint64) bool { return order >= earlierOrder+commitOrderStep/2 }

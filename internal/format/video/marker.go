@@ -20,6 +20,10 @@ type Marker struct {
 	// an upload after the deletion a lower order, so its markers do not prove that.
 	DeletesEarlierVersions bool          `cbor:"8,keyasint,omitempty"`
 	Notice                 *MarkerNotice `cbor:"9,keyasint,omitempty"`
+	// RemovalOrder, with IsDeleted, is at least the version's commit order and the time of its removal. A
+	// higher commit order shows that the removal was never acknowledged, and that a rebuild has undone it.
+	// Markers of v0.5.0 have none, and are final.
+	RemovalOrder uint64 `cbor:"10,keyasint,omitempty"`
 }
 
 // EstimateEncodedBytes returns about the marker's size in a message.

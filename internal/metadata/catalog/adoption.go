@@ -17,10 +17,9 @@ const RecoveredRetention = 7 * 24 * time.Hour
 // SelectUnknownVersions returns those of references that have no upload intent, record, retirement
 // or tombstone. A version passes through these in the order of the reads, so none is missed.
 func (c *Catalog) SelectUnknownVersions(ctx context.Context, references []video.Reference) (map[video.Version]bool, error) {
-	isUnknown, byShard := map[video.Version]bool{}, map[int][]video.Reference{}
+	isUnknown, byShard := map[video.Version]bool{}, c.GroupByShard(references)
 	for _, reference := range references {
-		shardIndex := c.GetShardIndex(reference.ID)
-		isUnknown[reference.Version], byShard[shardIndex] = true, append(byShard[shardIndex], reference)
+		isUnknown[reference.Version] = true
 	}
 	markKnown := func(version video.Version) error {
 		delete(isUnknown, version)
@@ -48,6 +47,10 @@ func (c *Catalog) SelectUnknownVersions(ctx context.Context, references []video.
 // AdoptVersion records a version that SelectUnknownVersions has reported, and writes its marker. It
 // becomes current if it was created after the current version, and is otherwise retained.
 func (c *Catalog) AdoptVersion(ctx context.Context, adopted video.Record) error {
+	return c.runConfirmed(ctx, adopted.ID, func() error { return c.adoptVersion(ctx, adopted) })
+}
+
+func (c *Catalog) adoptVersion(ctx context.Context, adopted video.Record) error {
 	shard, record := c.getShard(adopted.ID), adopted
 	err := shard.update(ctx, func(ctx context.Context) (*change, error) {
 		current, err := shard.readCurrent(ctx, adopted.ID)
@@ -76,7 +79,7 @@ func (c *Catalog) AdoptVersion(ctx context.Context, adopted video.Record) error 
 	if err != nil {
 		return err
 	}
-	return c.WriteRecordMarker(ctx, &record)
+	return c.writeVersionMarkers(ctx, &record)
 }
 
 // RetireUnknownVersion retires the copies of a version that SelectUnknownVersions has reported.

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/rpc/credentials"
 )
 
@@ -75,6 +76,16 @@ func (c *Catalog) ShardCount() int { return len(c.shards) }
 // GetShardIndex returns the shard that holds every key of the video. The hash is a stored format.
 func (c *Catalog) GetShardIndex(videoID string) int {
 	return int(xxh3.HashString(videoID) % uint64(len(c.shards)))
+}
+
+// GroupByShard returns references by the index of their shard.
+func (c *Catalog) GroupByShard(references []video.Reference) map[int][]video.Reference {
+	byShard := map[int][]video.Reference{}
+	for _, reference := range references {
+		shardIndex := c.GetShardIndex(reference.ID)
+		byShard[shardIndex] = append(byShard[shardIndex], reference)
+	}
+	return byShard
 }
 
 func (c *Catalog) getShard(videoID string) *shard { return c.shards[c.GetShardIndex(videoID)] }

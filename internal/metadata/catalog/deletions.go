@@ -15,7 +15,7 @@ import (
 
 const (
 	// deletionPrefix + <id> holds the commit order of the ID's last deletion, as a time, and
-	// deletionPrefix + <id>/<version> the time at which that version was removed.
+	// deletionPrefix + <id>/<version> the video.Marker.RemovalOrder of that version.
 	deletionPrefix = "deleted/"
 	// DeletionRetention is how long the catalog and the storage nodes remember a deletion.
 	DeletionRetention = 90 * 24 * time.Hour
@@ -25,8 +25,12 @@ func putDeletionOrder(id string, order uint64) clientv3.Op {
 	return clientv3.OpPut(deletionPrefix+id, encodeValue(decodeTime(order)))
 }
 
-func putRemovedVersion(reference video.Reference, now time.Time) clientv3.Op {
-	return clientv3.OpPut(formatVersionKey(deletionPrefix, reference), encodeValue(now))
+func putRemovedVersion(reference video.Reference, order uint64) clientv3.Op {
+	return clientv3.OpPut(formatVersionKey(deletionPrefix, reference), encodeValue(decodeTime(order)))
+}
+
+func getRemovalOrder(record *video.Record, now time.Time) uint64 {
+	return max(record.GetCommitOrder(), encodeTime(now))
 }
 
 // GetVideoSince is GetVideo for a caller who knows the video by a version that was created at

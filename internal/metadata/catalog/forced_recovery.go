@@ -23,7 +23,7 @@ func CloseShard(ctx context.Context, replica clientv3.KV, lastIncarnation uint64
 			return err
 		}
 		_, err = local.Txn(ctx).If(hasRevision(fenceKey, revision), hasRevision(reconcileKey, stateRevision)).
-			Then(clientv3.OpPut(reconcileKey, closed), clientv3.OpDelete(takedownPrefix, clientv3.WithPrefix())).Commit()
+			Then(clientv3.OpPut(reconcileKey, closed), beginHistory(), clientv3.OpDelete(takedownPrefix, clientv3.WithPrefix())).Commit()
 		if err != nil {
 			return err
 		}

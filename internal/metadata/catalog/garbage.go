@@ -50,34 +50,23 @@ func (s *shard) scanRetirements(ctx context.Context, keys keyRange, visit func(S
 	})
 }
 
-// CompleteRetirements removes retirements of one shard. It leaves a tombstone for each version
-// that has no record, and returns those versions. A retirement is written only when an upload has
-// ended, so such a version cannot get a record later.
-func (l *Leadership) CompleteRetirements(ctx context.Context, shardIndex int, retirements []StoredRetirement) ([]video.Version, error) {
-	var removed []video.Version
+// CompleteRetirements removes retirements of one shard, and leaves a tombstone for each of their versions in isRemoved.
+// A retirement is written only when an upload has ended, so a version that has no record cannot get one later.
+func (l *Leadership) CompleteRetirements(ctx context.Context, shardIndex int, retirements []StoredRetirement, isRemoved map[video.Version]bool) error {
+	hasTombstone := map[video.Version]bool{}
 	for batch := range slices.Chunk(retirements, retirementsPerWrite) {
-		references := make([]video.Reference, len(batch))
-		for index, retirement := range batch {
-			references[index] = retirement.Reference
-		}
-		placements, err := l.GetVersions(ctx, shardIndex, references)
-		if err != nil {
-			return removed, err
-		}
 		var operations []clientv3.Op
-		first := len(removed)
-		for index, retirement := range batch {
+		for _, retirement := range batch {
 			operations = append(operations, clientv3.OpDelete(retirement.key))
-			if version := retirement.Reference.Version; placements[index] == nil && !slices.Contains(removed[first:], version) {
-				removed = append(removed, version)
-				operations = append(operations, putTombstone(version, l.Now()))
+			if version := retirement.Reference.Version; isRemoved[version] && !hasTombstone[version] {
+				operations, hasTombstone[version] = append(operations, putTombstone(version, l.Now())), true
 			}
 		}
 		if err := l.applyFenced(ctx, shardIndex, operations...); err != nil {
-			return removed, err
+			return err
 		}
 	}
-	return removed, nil
+	return nil
 }
 
 func putTombstone(version video.Version, now time.Time) clientv3.Op {

@@ -36,14 +36,18 @@ func (c *Catalog) writeMarkers(ctx context.Context, batch MarkerBatch) error {
 	return c.markerWriter(ctx, batch)
 }
 
-// WriteRecordMarker writes the marker of a committed record.
-func (c *Catalog) WriteRecordMarker(ctx context.Context, record *video.Record) error {
-	return c.writeMarkers(ctx, MarkerBatch{VideoID: record.ID, Markers: []video.Marker{NewRecordMarker(record)}, Homes: record.Homes[:]})
+// writeVersionMarkers writes the markers of a committed record and of its public files.
+func (c *Catalog) writeVersionMarkers(ctx context.Context, record *video.Record) error {
+	stored, err := c.getShard(record.ID).readPatterns(ctx, record.Reference())
+	if err != nil {
+		return err
+	}
+	markers := append(repeatPatternMarkers(record.Reference(), stored.patterns, stored.order.Order), NewRecordMarker(record))
+	return c.writeMarkers(ctx, MarkerBatch{VideoID: record.ID, Markers: markers, Homes: record.Homes[:]})
 }
 
-// RewriteMarkers writes the markers of the deletions, purges and public files of id. A request that finds
-// nothing to change calls it, because it may repeat one whose markers failed.
-func (c *Catalog) RewriteMarkers(ctx context.Context, id string) error {
+// rewriteMarkers writes the markers of the deletions, purges and public files of id.
+func (c *Catalog) rewriteMarkers(ctx context.Context, id string) error {
 	states, err := c.getShard(id).readVideoStates(ctx, []string{id})
 	if err != nil {
 		return err
@@ -66,10 +70,16 @@ func NewRecordMarker(record *video.Record) video.Marker {
 	return marker
 }
 
-// newRemovalMarker takes a deletionOrder of 0 for a version that was not current.
-func newRemovalMarker(reference video.Reference, deletionOrder uint64, notice *video.MarkerNotice) video.Marker {
+func newRemovalMarker(reference video.Reference, removalOrder uint64) video.Marker {
 	marker := newMarker(reference)
-	marker.IsDeleted, marker.CommitOrder, marker.DeletesEarlierVersions, marker.Notice = true, deletionOrder, deletionOrder > 0, notice
+	marker.IsDeleted, marker.RemovalOrder = true, removalOrder
+	return marker
+}
+
+// newDeletionMarker repeats the last deletion of id. Only its original marker has DeletesEarlierVersions.
+func newDeletionMarker(id string, order uint64) video.Marker {
+	marker := newMarker(video.Reference{ID: id})
+	marker.IsDeleted, marker.CommitOrder = true, order
 	return marker
 }
 
@@ -87,19 +97,16 @@ func (s *VideoState) listWitnessMarkers() (markers []video.Marker) {
 				order = min(order, version.GetCommitOrder()-1)
 			}
 		}
-		markers = append(markers, newRemovalMarker(video.Reference{ID: s.ID}, order, nil))
-		markers[0].DeletesEarlierVersions = false
+		markers = append(markers, newDeletionMarker(s.ID, order))
 	}
-	for _, version := range s.RemovedVersions {
-		markers = append(markers, newRemovalMarker(video.Reference{ID: s.ID, Version: version}, 0, nil))
+	for version, order := range s.RemovalOrders {
+		markers = append(markers, newRemovalMarker(video.Reference{ID: s.ID, Version: version}, order))
 	}
 	if current := s.GetCurrent(); current != nil {
 		markers = append(markers, NewRecordMarker(&current.Record))
 	}
 	for _, version := range s.Versions {
-		if version.Patterns != nil || version.PatternOrder > 0 {
-			markers = append(markers, newPatternMarkers(version.Reference(), version.Patterns, patternOrder{Order: max(1, version.PatternOrder)})...)
-		}
+		markers = append(markers, repeatPatternMarkers(version.Reference(), version.Patterns, version.PatternOrder)...)
 	}
 	return markers
 }

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/zeebo/xxh3"
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/sovira/vodstore/internal/format/video"
@@ -63,12 +64,30 @@ func newPatternMarkers(reference video.Reference, patterns []string, order patte
 	return []video.Marker{full}
 }
 
-func (s *shard) readPatterns(ctx context.Context, reference video.Reference) (stored storedPatterns, err error) {
-	key := formatVersionKey(publicPrefix, reference)
-	results, err := s.readComplete(ctx, clientv3.OpGet(key), clientv3.OpGet(key+patternOrderSuffix))
-	if err != nil {
-		return stored, err
+// repeatPatternMarkers returns the markers of stored patterns without their notice, or none if they were never set.
+func repeatPatternMarkers(reference video.Reference, patterns []string, order int64) []video.Marker {
+	if patterns == nil && order == 0 {
+		return nil
 	}
+	return newPatternMarkers(reference, patterns, patternOrder{Order: max(1, order)})
+}
+
+func listPatternKeys(reference video.Reference) []string {
+	key := formatVersionKey(publicPrefix, reference)
+	return []string{key, key + patternOrderSuffix}
+}
+
+func (s *shard) readPatterns(ctx context.Context, reference video.Reference) (storedPatterns, error) {
+	keys := listPatternKeys(reference)
+	results, err := s.readComplete(ctx, clientv3.OpGet(keys[0]), clientv3.OpGet(keys[1]))
+	if err != nil {
+		return storedPatterns{}, err
+	}
+	return decodePatterns(results)
+}
+
+// decodePatterns decodes the values of listPatternKeys.
+func decodePatterns(results [][]*mvccpb.KeyValue) (stored storedPatterns, err error) {
 	_, orderErr := decodeOptionalValue(results[1], &stored.order)
 	stored.revision, err = decodeOptionalValue(results[0], &stored.patterns)
 	return stored, errors.Join(err, orderErr)
@@ -99,6 +118,10 @@ func (c *Catalog) writePatternMarkers(ctx context.Context, record *video.Record,
 
 // SetPublicPatterns replaces the patterns of the current version.
 func (c *Catalog) SetPublicPatterns(ctx context.Context, id string, precondition video.Precondition, patterns []string) error {
+	return c.runConfirmed(ctx, id, func() error { return c.setPublicPatterns(ctx, id, precondition, patterns) })
+}
+
+func (c *Catalog) setPublicPatterns(ctx context.Context, id string, precondition video.Precondition, patterns []string) error {
 	shard := c.getShard(id)
 	var record *video.Record
 	var stored storedPatterns
@@ -125,6 +148,7 @@ func (c *Catalog) SetPublicPatterns(ctx context.Context, id string, precondition
 }
 
 // SwapPublicPatterns replaces the patterns of a current or retained version, if they equal expected.
+// Call it within RunRepeatableWrite.
 func (c *Catalog) SwapPublicPatterns(ctx context.Context, record *video.Record, expected, patterns []string) error {
 	var stored storedPatterns
 	err := c.updateVersionIfPresent(ctx, record.Reference(), func(ctx context.Context, version *storedVersion) (_ *change, err error) {

@@ -29,26 +29,56 @@ func bypassRebuildGate(ctx context.Context) context.Context {
 // readComplete is read for the keys of videos. Its results are from a revision at which the catalog
 // was complete, or it returns ErrRebuilding.
 func (s *shard) readComplete(ctx context.Context, operations ...clientv3.Op) ([][]*mvccpb.KeyValue, error) {
+	results, _, err := s.readCompleteWithRevision(ctx, operations...)
+	return results, err
+}
+
+func (s *shard) readCompleteWithRevision(ctx context.Context, operations ...clientv3.Op) ([][]*mvccpb.KeyValue, int64, error) {
 	for {
-		results, err := s.read(ctx, append(slices.Clip(operations), clientv3.OpGet(reconcileKey))...)
+		results, revision, err := s.readWithRevision(ctx, append(slices.Clip(operations), clientv3.OpGet(reconcileKey))...)
 		if err != nil {
-			return nil, err
+			return nil, 0, err
 		}
 		var current suspension
 		if current.revision, err = decodeOptionalValue(results[len(operations)], &current.incarnation); err != nil {
-			return nil, err
+			return nil, 0, err
 		}
 		if current.revision == 0 || current == s.rebuiltSuspension.Load() || ctx.Value(rebuildBypassKey{}) != nil {
-			return results[:len(operations)], nil
+			return results[:len(operations)], revision, nil
 		}
 		if state, err := s.getRebuildState(ctx); err != nil {
-			return nil, err
+			return nil, 0, err
 		} else if state.IsIncomplete || current.incarnation == 0 {
-			return nil, ErrRebuilding
+			return nil, 0, ErrRebuilding
 		}
 		// results may precede the end of the rebuild, so they are read again.
 		s.rebuiltSuspension.Store(current)
 	}
+}
+
+// readForEach is readComplete for the keys of many items, each of which has the same number of keys. It
+// visits each item with its results, which are from one revision.
+func readForEach[Item any](ctx context.Context, s *shard, items []Item, listKeys func(Item) []string, visit func(Item, [][]*mvccpb.KeyValue) error) error {
+	if len(items) == 0 {
+		return nil
+	}
+	keyCount := len(listKeys(items[0]))
+	for batch := range slices.Chunk(items, entriesPerBatch/keyCount) {
+		reads := make([]clientv3.Op, 0, keyCount*len(batch))
+		for _, item := range batch {
+			for _, key := range listKeys(item) {
+				reads = append(reads, clientv3.OpGet(key))
+			}
+		}
+		results, err := s.readComplete(ctx, reads...)
+		for index := 0; index < len(batch) && err == nil; index++ {
+			err = visit(batch[index], results[index*keyCount:][:keyCount])
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // CheckComplete returns ErrRebuilding if any shard may lack acknowledged writes.

@@ -26,6 +26,8 @@ type VideoRecovery struct {
 	Patterns      map[video.Version]*video.PatternChange
 	Notices       []video.MarkerNotice
 	DeletionOrder uint64
+	// HighestOrder is at least the commit order of every removed version.
+	HighestOrder uint64
 }
 
 // VideoWriter writes the results of a rebuild to one shard. It is safe for concurrent use.
@@ -125,10 +127,11 @@ func (w *VideoWriter) commitBatch(ctx context.Context, batch change) error {
 // listSteps divides recovery into atomic steps. After any prefix of them, a new plan yields the rest.
 func (w *VideoWriter) listSteps(state *VideoState, recovery VideoRecovery) (steps [][]clientv3.Op) {
 	now, current := w.leadership.Now(), state.GetCurrent()
+	removalOrder := max(recovery.HighestOrder, encodeTime(now))
 	// One step has all operations on the old and the new current version.
 	var swap []clientv3.Op
 	for _, removed := range recovery.Removed {
-		if operations := retirePlacement(&removed.Placement, now); removed == current {
+		if operations := retirePlacement(&removed.Placement, removalOrder, now); removed == current {
 			swap = operations
 		} else {
 			steps = append(steps, operations)
@@ -153,9 +156,9 @@ func (w *VideoWriter) listSteps(state *VideoState, recovery VideoRecovery) (step
 	for version, copies := range recovery.UnknownCopies {
 		reference := video.Reference{ID: state.ID, Version: version}
 		if len(copies) == 0 { // Unread nodes may have files, and read replicas have no markers.
-			steps = append(steps, []clientv3.Op{putTombstone(version, now), putRemovedVersion(reference, now)})
+			steps = append(steps, []clientv3.Op{putTombstone(version, now), putRemovedVersion(reference, removalOrder)})
 		} else {
-			steps = append(steps, []clientv3.Op{putRetirement(Retirement{Reference: reference, Copies: copies, NotBefore: now}), putRemovedVersion(reference, now)})
+			steps = append(steps, []clientv3.Op{putRetirement(Retirement{Reference: reference, Copies: copies, NotBefore: now}), putRemovedVersion(reference, removalOrder)})
 		}
 	}
 	for version, patterns := range recovery.Patterns {

@@ -36,18 +36,15 @@ func recordRemoval(record *video.Record) clientv3.Op {
 // revision for the next call. That revision is also valid with ErrRemovalsUnknown.
 func (c *Catalog) ListRemovals(ctx context.Context, shardIndex int, afterRevision int64) (removed []video.Reference, revision int64, err error) {
 	shard := c.shards[shardIndex]
-	if _, err := shard.readComplete(ctx); err != nil {
-		return nil, 0, err
-	}
-	response, err := shard.Get(ctx, removalPrefix, clientv3.WithPrefix(), clientv3.WithMinModRev(afterRevision+1))
+	latest, revision, err := shard.readCompleteWithRevision(ctx, clientv3.OpGet(removalPrefix, clientv3.WithPrefix(), clientv3.WithMinModRev(afterRevision+1)))
 	if err != nil {
 		return nil, 0, err
 	}
 	// A restore restarts the revisions.
-	if revision = response.Header.Revision; afterRevision == 0 || revision < afterRevision {
+	if afterRevision == 0 || revision < afterRevision {
 		return nil, revision, ErrRemovalsUnknown
 	}
-	for entries, round := response.Kvs, 0; len(entries) > 0; round++ {
+	for entries, round := latest[0], 0; len(entries) > 0; round++ {
 		previousValues := make([]clientv3.Op, len(entries))
 		for index, entry := range entries {
 			var reference video.Reference

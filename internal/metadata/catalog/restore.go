@@ -159,6 +159,7 @@ func (c *Catalog) beginIncarnation(ctx context.Context, knownIncarnation uint64,
 			next := &change{conditions: []clientv3.Cmp{hasRevision(fenceKey, revision)}, operations: []clientv3.Op{
 				clientv3.OpPut(fenceKey, encodeValue(stored)),
 				clientv3.OpPut(reconcileKey, encodeValue(fence.Incarnation)),
+				beginHistory(),
 				clientv3.OpDelete(uploadPrefix, clientv3.WithPrefix()),
 				clientv3.OpDelete(copyIntentPrefix, clientv3.WithPrefix()),
 			}}

@@ -48,6 +48,14 @@ func (c *Catalog) ListVersions(ctx context.Context, id string) (current *video.R
 // RollBack makes a retained version the current one, and retains the version that this replaces.
 // It changes nothing, and replaced is nil, if the version is current already.
 func (c *Catalog) RollBack(ctx context.Context, reference video.Reference, precondition video.Precondition, retainReplacedFor time.Duration) (restored *video.Placement, replaced *video.Record, err error) {
+	err = c.runConfirmed(ctx, reference.ID, func() (err error) {
+		restored, replaced, err = c.rollBack(ctx, reference, precondition, retainReplacedFor)
+		return err
+	})
+	return restored, replaced, err
+}
+
+func (c *Catalog) rollBack(ctx context.Context, reference video.Reference, precondition video.Precondition, retainReplacedFor time.Duration) (restored *video.Placement, replaced *video.Record, err error) {
 	shard := c.getShard(reference.ID)
 	var attemptedExpiry time.Time
 	var attempts []*change
@@ -83,12 +91,13 @@ func (c *Catalog) RollBack(ctx context.Context, reference video.Reference, preco
 		return next, nil
 	})
 	if err == nil {
-		err = c.WriteRecordMarker(ctx, &restored.Record)
+		err = c.writeVersionMarkers(ctx, &restored.Record)
 	}
 	return restored, replaced, err
 }
 
 // PurgeVersion retires a retained version. It is idempotent, and may return ErrVersionCurrent.
+// A client's request calls it, like PurgeVersions, within RunRepeatableWrite.
 func (c *Catalog) PurgeVersion(ctx context.Context, reference video.Reference) error {
 	return c.retireVersionIf(ctx, reference, func(record *video.Record) error {
 		if record != nil && record.ExpiresAt.IsZero() {
@@ -101,6 +110,9 @@ func (c *Catalog) PurgeVersion(ctx context.Context, reference video.Reference) e
 // PurgeVersions retires those of one video's retained records that have not become current since
 // they were read. It removes all records, which ends their streams, before it writes their markers.
 func (c *Catalog) PurgeVersions(ctx context.Context, records ...video.Record) error {
+	if len(records) == 0 {
+		return nil
+	}
 	batches := divideIntoPurgeBatches(records)
 	purges, purgeContext := errgroup.WithContext(ctx)
 	purges.SetLimit(maxConcurrentPurges)
@@ -111,11 +123,11 @@ func (c *Catalog) PurgeVersions(ctx context.Context, records ...video.Record) er
 		})
 	}
 	err := purges.Wait()
-	var batch MarkerBatch
+	notices := map[video.Version]*video.MarkerNotice{}
 	for _, purged := range slices.Concat(batches...) {
-		batch.VideoID, batch.Markers = purged.ID, append(batch.Markers, newRemovalMarker(purged.Reference(), 0, c.newNotice(EventVersionPurged, purged, 0)))
+		notices[purged.Version] = c.newNotice(EventVersionPurged, purged, 0)
 	}
-	return errors.Join(err, c.writeMarkers(ctx, batch))
+	return errors.Join(err, c.writePurgeMarkers(ctx, records[0].ID, notices))
 }
 
 // divideIntoPurgeBatches gives the records of a batch distinct removal slots, because a transaction
@@ -193,11 +205,15 @@ func (c *Catalog) DeleteVideo(ctx context.Context, id string) error {
 // there is no current version, after it has finished an interrupted delete. It takes effect when it
 // retires a version that is current, so a retry after an unknown outcome cannot delete a later upload.
 func (c *Catalog) DeleteVideoIf(ctx context.Context, id string, precondition video.Precondition) error {
+	return c.runConfirmed(ctx, id, func() error { return c.deleteVideoIf(ctx, id, precondition) })
+}
+
+func (c *Catalog) deleteVideoIf(ctx context.Context, id string, precondition video.Precondition) error {
 	for {
 		current, retained, err := c.ListVersions(ctx, id)
 		if errors.Is(err, ErrRebuilding) && precondition == (video.Precondition{}) {
 			if err = c.recordTakedown(ctx, id); err == nil {
-				return c.DeleteVideo(bypassRebuildGate(ctx), id)
+				return c.deleteVideoIf(bypassRebuildGate(ctx), id, precondition)
 			}
 		}
 		if err != nil {
@@ -205,7 +221,7 @@ func (c *Catalog) DeleteVideoIf(ctx context.Context, id string, precondition vid
 		}
 		err = precondition.Check(current)
 		if current == nil {
-			return cmp.Or(c.PurgeVersions(ctx, retained...), c.RewriteMarkers(ctx, id), err, fmt.Errorf("video %q: %w", id, ErrNotFound))
+			return cmp.Or(c.PurgeVersions(ctx, retained...), c.rewriteMarkers(ctx, id), err, fmt.Errorf("video %q: %w", id, ErrNotFound))
 		} else if err != nil {
 			return err
 		}

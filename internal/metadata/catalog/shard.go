@@ -94,15 +94,21 @@ func (s *shard) update(ctx context.Context, prepare func(context.Context) (*chan
 
 // read executes operations in one transaction and returns the entries that each has read.
 func (s *shard) read(ctx context.Context, operations ...clientv3.Op) ([][]*mvccpb.KeyValue, error) {
+	results, _, err := s.readWithRevision(ctx, operations...)
+	return results, err
+}
+
+// readWithRevision also returns the shard's revision.
+func (s *shard) readWithRevision(ctx context.Context, operations ...clientv3.Op) ([][]*mvccpb.KeyValue, int64, error) {
 	response, err := s.Txn(ctx).Then(operations...).Commit()
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	results := make([][]*mvccpb.KeyValue, len(response.Responses))
 	for index, result := range response.Responses {
 		results[index] = result.GetResponseRange().GetKvs()
 	}
-	return results, nil
+	return results, response.Header.GetRevision(), nil
 }
 
 // readRawValue returns the key's value and revision, or "" and 0 if it is absent.

@@ -163,10 +163,22 @@ func (c *Catalog) CommitUploadWithOptions(ctx context.Context, record *video.Rec
 	if err := validateNewRecord(record); err != nil {
 		return nil, err
 	}
+	err = c.runConfirmed(ctx, record.ID, func() (err error) {
+		replaced, err = c.commitUpload(ctx, record, options)
+		return err
+	})
+	return replaced, err
+}
+
+func (c *Catalog) commitUpload(ctx context.Context, record *video.Record, options CommitOptions) (replaced *video.Record, err error) {
 	var encodedReplaced []byte
 	err = c.updateIntent(ctx, record.Reference(), func(ctx context.Context, intent *UploadIntent) (*change, error) {
 		if encodedReplaced = intent.Replaced; intent.State == UploadCommitted {
-			return nil, nil
+			var err error
+			if options.KeepsPublicPatterns || record.IsConverted() { // The markers need what an earlier call has copied.
+				options.PublicPatterns, err = c.GetPublicPatterns(ctx, record.Reference())
+			}
+			return nil, err
 		}
 		if err := intent.checkPending(); err != nil {
 			return nil, err

@@ -55,18 +55,18 @@ func (v *storedVersion) isUnchanged() clientv3.Cmp {
 
 // retire returns the change that removes the version and retires all its copies.
 func (v *storedVersion) retire(now time.Time) *change {
-	return &change{conditions: []clientv3.Cmp{v.isUnchanged()}, operations: append(retirePlacement(&v.Placement, now), recordRemoval(&v.Record))}
+	return &change{conditions: []clientv3.Cmp{v.isUnchanged()}, operations: append(retirePlacement(&v.Placement, getRemovalOrder(&v.Record, now), now), recordRemoval(&v.Record))}
 }
 
 // retirePlacement returns the operations that remove the keys of a version and retire all its copies.
-func retirePlacement(placement *video.Placement, now time.Time) []clientv3.Op {
+func retirePlacement(placement *video.Placement, removalOrder uint64, now time.Time) []clientv3.Op {
 	reference := placement.Reference()
 	return []clientv3.Op{
 		clientv3.OpDelete(formatRecordKey(&placement.Record)),
 		clientv3.OpDelete(formatVersionKey(extrasPrefix, reference)+"/", clientv3.WithPrefix()),
 		clientv3.OpDelete(formatVersionKey(publicPrefix, reference), clientv3.WithPrefix()),
 		putRetirement(Retirement{Reference: reference, Copies: placement.ListCopies(), NotBefore: now.Add(RetirementGrace)}),
-		putRemovedVersion(reference, now),
+		putRemovedVersion(reference, removalOrder),
 	}
 }
 

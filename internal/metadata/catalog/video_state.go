@@ -26,9 +26,9 @@ type VideoState struct {
 	Versions []*VersionState
 	// DeletionOrder is the commit order of the last deletion, or 0.
 	DeletionOrder uint64
-	// RemovedVersions were deleted, purged or expired within DeletionRetention.
-	RemovedVersions []video.Version
-	Takedown        *Takedown
+	// RemovalOrders has the versions that were deleted, purged or expired within DeletionRetention.
+	RemovalOrders map[video.Version]uint64
+	Takedown      *Takedown
 
 	deletionRevision int64
 }
@@ -76,24 +76,12 @@ func (s *shard) readVideoStates(ctx context.Context, ids []string) (states []*Vi
 
 // readCurrentStates is readVideoStates for IDs that have no key but their current record.
 func (s *shard) readCurrentStates(ctx context.Context, ids []string) (states []*VideoState, err error) {
-	for batch := range slices.Chunk(ids, entriesPerBatch) {
-		reads := make([]clientv3.Op, len(batch))
-		for index, id := range batch {
-			reads[index] = clientv3.OpGet(currentPrefix + id)
-		}
-		results, err := s.readComplete(ctx, reads...)
-		if err != nil {
-			return nil, err
-		}
-		for index, id := range batch {
-			state, err := decodeVideoState(id, [readsPerState][]*mvccpb.KeyValue{results[index]})
-			if err != nil {
-				return nil, err
-			}
-			states = append(states, state)
-		}
-	}
-	return states, nil
+	err = readForEach(ctx, s, ids, func(id string) []string { return []string{currentPrefix + id} }, func(id string, results [][]*mvccpb.KeyValue) error {
+		state, err := decodeVideoState(id, [readsPerState][]*mvccpb.KeyValue{results[0]})
+		states = append(states, state)
+		return err
+	})
+	return states, err
 }
 
 // findVideoIDs returns the IDs that have a key with one of prefixes.
@@ -134,9 +122,14 @@ func decodeVideoState(id string, results [readsPerState][]*mvccpb.KeyValue) (*Vi
 		}
 		err = errors.Join(err, entryErr)
 	}
+	if len(removed) > 0 {
+		state.RemovalOrders = make(map[video.Version]uint64, len(removed))
+	}
 	for _, entry := range removed {
+		var removedAt time.Time
 		reference, keyErr := parseVersionKey(entry.Key)
-		state.RemovedVersions, err = append(state.RemovedVersions, reference.Version), errors.Join(err, keyErr)
+		err = errors.Join(err, keyErr, decodeValue(entry, &removedAt))
+		state.RemovalOrders[reference.Version] = encodeTime(removedAt)
 	}
 	return state, errors.Join(err, takedownErr)
 }

@@ -63,7 +63,8 @@ func (c *Catalog) retireVersionIf(ctx context.Context, reference video.Reference
 			// No version's CreatedAt exceeds the commit order of the current one.
 			event, deletionOrder = EventVideoDeleted, max(retired.GetCommitOrder(), encodeTime(deletedAt), encodeTime(now))
 		}
-		marker = newRemovalMarker(reference, deletionOrder, c.newNotice(event, retired, 0))
+		marker = newRemovalMarker(reference, getRemovalOrder(retired, now))
+		marker.CommitOrder, marker.DeletesEarlierVersions, marker.Notice = deletionOrder, deletionOrder > 0, c.newNotice(event, retired, 0)
 		next := c.addPurgeNotice(stored.retire(now), reference.ID, marker.Notice)
 		if deletionOrder > 0 {
 			next.operations = append(next.operations, putDeletionOrder(reference.ID, deletionOrder), recordUnfinishedDelete(reference.ID, now))
@@ -75,14 +76,13 @@ func (c *Catalog) retireVersionIf(ctx context.Context, reference video.Reference
 		return err
 	}
 	if !mayHaveSucceeded(attempts) {
-		return cmp.Or(check(nil), c.RewriteMarkers(ctx, reference.ID))
+		return cmp.Or(check(nil), c.rewriteMarkers(ctx, reference.ID))
 	}
-	if !attempts[len(attempts)-1].wasApplied {
-		// After an unknown outcome, another caller may have removed the version, with another order.
-		marker = newRemovalMarker(reference, 0, marker.Notice)
-		err = c.RewriteMarkers(ctx, reference.ID)
+	// After an unknown outcome, another caller may have removed the version, with another order.
+	if !marker.DeletesEarlierVersions || !attempts[len(attempts)-1].wasApplied {
+		return c.writePurgeMarkers(ctx, reference.ID, map[video.Version]*video.MarkerNotice{reference.Version: marker.Notice})
 	}
-	return cmp.Or(err, c.writeMarkers(ctx, MarkerBatch{VideoID: reference.ID, Markers: []video.Marker{marker}, Homes: retired.Homes[:]}))
+	return c.writeMarkers(ctx, MarkerBatch{VideoID: reference.ID, Markers: []video.Marker{marker}, Homes: retired.Homes[:]})
 }
 
 // updateVersionIfPresent applies the change that prepare derives from a current or replaced version.

@@ -1,0 +1,45 @@
+package recovery
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/sovira/vodstore/internal/controller/health"
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/fragment/markers"
+	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/model/cluster"
+)
+
+// removalTimeout bounds the delay that a node with a hung disk adds to a collection or a drain.
+const removalTimeout = 3 * time.Second
+
+// PublishRemovals returns those of a shard's references that have no record, once a rebuild cannot miss their
+// removal. Until then their files must stay, because a rebuild would bring the versions back.
+func PublishRemovals(ctx context.Context, store *catalog.Catalog, fleet *health.Fleet, shardIndex int, references []video.Reference) (map[video.Version]bool, error) {
+	byID, err := store.ListRemovalMarkers(ctx, shardIndex, references)
+	if err != nil || len(byID) == 0 {
+		return nil, err
+	}
+	// The next nodes on the ring replace witnesses that are down, which the Publisher serves when they return.
+	view := fleet.GetView()
+	ring := markers.NewRing(slices.DeleteFunc(view.ListNodes(), func(node cluster.Node) bool { return !view.Get(node.ID).IsAvailable() }))
+	sender := &markerSender{fleet: fleet, timeout: removalTimeout}
+	for id, removal := range byID {
+		sender.add(ctx, ring.ListWitnesses(id), slices.Concat(removal.Successor, removal.Removed))
+	}
+	sender.flush(ctx)
+	isRemoved := map[video.Version]bool{}
+	for id, removal := range byID {
+		holders := slices.DeleteFunc(ring.ListWitnesses(id), func(node video.NodeID) bool { return sender.failures[node] != nil })
+		if len(holders) <= markers.MaxUnreadNodes {
+			return nil, fmt.Errorf("%d storage nodes stored the removal markers of video %q, expected at least %d", len(holders), id, markers.MaxUnreadNodes+1)
+		}
+		for _, marker := range removal.Removed {
+			isRemoved[marker.Key.Version] = true
+		}
+	}
+	return isRemoved, nil
+}
