@@ -43,9 +43,12 @@ func (i *importer) newReceipt(title *discovery.Title) receipts.Receipt {
 
 // hasReceipt disregards the receipts of v0.5.0, which took any directory with a playlist for one title.
 func (i *importer) hasReceipt(title *discovery.Title) bool {
+	if i.Reimport {
+		return false
+	}
 	list, _ := i.workspace.receipts.List(title.ID) // importTitle reports the error.
 	expected := i.newReceipt(title)
-	return !i.Reimport && slices.ContainsFunc(list, func(receipt receipts.Receipt) bool {
+	return slices.ContainsFunc(list, func(receipt receipts.Receipt) bool {
 		return receipt.SourceURL == expected.SourceURL && receipt.Fingerprint == expected.Fingerprint
 	})
 }

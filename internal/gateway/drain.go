@@ -36,13 +36,11 @@ func assessDrain(name string, registered []cluster.Node, observed []api.Node) ap
 
 // canSurviveZoneOutage reports whether nodes can hold a video with at most optimizer.MaxPerZone fragments in each zone.
 func canSurviveZoneOutage(nodes []cluster.Node) bool {
-	countByZone, fragmentCount := map[string]int{}, 0
+	sizes := optimizer.ZoneSizes{}
 	for _, node := range nodes {
-		if countByZone[node.Zone]++; node.Zone == "" || countByZone[node.Zone] <= optimizer.MaxPerZone {
-			fragmentCount++
-		}
+		sizes[node.Zone]++
 	}
-	return fragmentCount >= video.TotalFragments
+	return sizes.CountPlaceable(optimizer.MaxPerZone) >= video.TotalFragments
 }
 
 func (g *gateway) getDrainAssessment(writer http.ResponseWriter, request *http.Request) error {

@@ -98,10 +98,7 @@ func TestRestoreKeepsTheRepairedCopiesOfCorruptHomes(t *testing.T) {
 
 func TestNodesThatWereReplacedAfterTheBackupStart(t *testing.T) {
 	f := startFixture(t, 18)
-	names := []string{}
-	for _, holders := range f.uploadVideo("pilot").Fragments {
-		names = append(names, holders[0])
-	}
+	names := listHomes(f.uploadVideo("pilot"))
 	backupPath := f.writeBackup()
 	f.drainNodes(names[:6]...)
 	for _, name := range names[:6] {

@@ -34,21 +34,30 @@ func (m *Mover) LoadVersion(ctx context.Context, reference video.Reference) (*vi
 
 // LoadPlacements gives placements to the observer, reading all shards concurrently.
 func (m *Mover) LoadPlacements(ctx context.Context, references []video.Reference) {
+	err := m.VisitPlacements(ctx, references, func(index int, placement *video.Placement) {
+		if placement == nil {
+			m.config.Observer.ForgetVersion(references[index].Version)
+		} else {
+			m.config.Observer.SetPlacement(placement)
+		}
+	})
+	loop.LogFailure(ctx, m.config.Logger, "loading placements", err)
+}
+
+// VisitPlacements calls visit with the index and the placement of each reference, or nil for a version
+// without a record. Shards are visited concurrently, and those that fail are skipped.
+func (m *Mover) VisitPlacements(ctx context.Context, references []video.Reference, visit func(int, *video.Placement)) error {
 	store := m.config.Catalog
-	byShard := make([][]video.Reference, store.ShardCount())
-	for _, reference := range references {
+	byShard, referenceIndexes := make([][]video.Reference, store.ShardCount()), make([][]int, store.ShardCount())
+	for index, reference := range references {
 		shardIndex := store.GetShardIndex(reference.ID)
-		byShard[shardIndex] = append(byShard[shardIndex], reference)
+		byShard[shardIndex], referenceIndexes[shardIndex] = append(byShard[shardIndex], reference), append(referenceIndexes[shardIndex], index)
 	}
-	loop.LogFailure(ctx, m.config.Logger, "loading placements", loop.ForEachShard(len(byShard), func(shardIndex int) error {
+	return loop.ForEachShard(len(byShard), func(shardIndex int) error {
 		placements, err := store.GetVersions(ctx, shardIndex, byShard[shardIndex])
 		for index, placement := range placements {
-			if placement == nil {
-				m.config.Observer.ForgetVersion(byShard[shardIndex][index].Version)
-			} else {
-				m.config.Observer.SetPlacement(placement)
-			}
+			visit(referenceIndexes[shardIndex][index], placement)
 		}
 		return err
-	}))
+	})
 }

@@ -55,7 +55,7 @@ func getBounds(objects video.ObjectRange, objectCount int) (first, end int) {
 	if objects.IsWhole() {
 		return 0, objectCount
 	}
-	return min(int(objects.First), objectCount), min(int(objects.First+objects.Count), objectCount)
+	return min(int(objects.First), objectCount), min(objects.End(), objectCount)
 }
 
 // appendFlows divides rate among the ranges of a video that have different extra copies, in

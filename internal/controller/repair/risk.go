@@ -6,7 +6,6 @@ import (
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/controller/health"
-	"github.com/sovira/vodstore/internal/controller/loop"
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/rpc/control"
 )
@@ -81,19 +80,11 @@ func (r *Repairer) ListVideosAtRisk(ctx context.Context, request *control.RiskRe
 
 // readPlacements returns the placement of each key, or nil for a version without a record.
 func (r *Repairer) readPlacements(ctx context.Context, keys []control.RiskKey) ([]*video.Placement, error) {
-	store, placements := r.config.Catalog, make([]*video.Placement, len(keys))
-	references, keyIndexes := make([][]video.Reference, store.ShardCount()), make([][]int, store.ShardCount())
+	references, placements := make([]video.Reference, len(keys)), make([]*video.Placement, len(keys))
 	for index, key := range keys {
-		shardIndex := store.GetShardIndex(key.Reference.ID)
-		references[shardIndex], keyIndexes[shardIndex] = append(references[shardIndex], key.Reference), append(keyIndexes[shardIndex], index)
+		references[index] = key.Reference
 	}
-	return placements, loop.ForEachShard(store.ShardCount(), func(shardIndex int) error {
-		loaded, err := store.GetVersions(ctx, shardIndex, references[shardIndex])
-		for index, placement := range loaded {
-			placements[keyIndexes[shardIndex][index]] = placement
-		}
-		return err
-	})
+	return placements, r.config.Mover.VisitPlacements(ctx, references, func(index int, placement *video.Placement) { placements[index] = placement })
 }
 
 func (r *Repairer) describeRisk(placement *video.Placement, view *health.View) api.VideoAtRisk {

@@ -99,9 +99,6 @@ func (t *Table) FindOpen(key video.Version) *Version {
 	return entry.Value
 }
 
-// CloseAll makes every version load again at its next use.
-func (t *Table) CloseAll() { t.versions.InvalidateAll() }
-
 // OpenPlacement opens the version of a placement that was just read from the catalog.
 func (t *Table) OpenPlacement(ctx context.Context, placement *video.Placement) (*Version, error) {
 	version, err := t.load(ctx, placement.Reference(), func(context.Context) (*video.Placement, error) { return placement, nil })
@@ -190,7 +187,7 @@ func (t *Table) refresh(ctx context.Context, version *Version) error {
 
 // MarkStale makes the next use of a version reload its placement, if that is older than generation.
 func (t *Table) MarkStale(key video.Version, generation uint64) {
-	if entry, found := t.versions.GetEntryQuietly(key); found && entry.Value.GetPlacement().Generation < generation {
-		entry.Value.refreshAt.Store(0)
+	if version := t.FindOpen(key); version != nil && version.GetPlacement().Generation < generation {
+		version.refreshAt.Store(0)
 	}
 }

@@ -67,15 +67,12 @@ func encodeRecord(record *video.Record) string {
 	encoded = append(encoded, record.Version[:]...)
 	encoded = append(encoded, record.SHA256[:]...)
 	encoded = binary.LittleEndian.AppendUint64(encoded, record.ManifestChecksum)
-	for _, field := range []uint64{
+	encoded = appendVarints(encoded,
 		encodeTime(record.CreatedAt), encodeTime(record.ExpiresAt), uint64(record.Size), uint64(record.Duration),
 		uint64(record.SegmentCount), uint64(record.ObjectCount), uint64(record.FragmentBytes), record.Generation,
-	} {
-		encoded = binary.AppendUvarint(encoded, field)
-	}
+	)
 	for _, home := range record.Homes {
-		encoded = binary.AppendUvarint(encoded, uint64(home.Node))
-		encoded = binary.AppendUvarint(encoded, uint64(home.ID))
+		encoded = appendVarints(encoded, uint64(home.Node), uint64(home.ID))
 	}
 	if !record.FirstCreatedAt.IsZero() {
 		encoded[0] |= firstCreationFlag

@@ -5,7 +5,6 @@ import (
 	"context"
 	"time"
 
-	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 )
 
@@ -45,9 +44,5 @@ type Takedown struct {
 
 // ListTakedowns returns the IDs of a shard that clients have deleted during the present rebuild.
 func (c *Catalog) ListTakedowns(ctx context.Context, shardIndex int) (map[string]bool, error) {
-	isDeleted := map[string]bool{}
-	return isDeleted, c.shards[shardIndex].scan(ctx, takedownPrefix, func(entry *mvccpb.KeyValue) error {
-		isDeleted[parseVideoID(entry.Key)] = true
-		return nil
-	})
+	return c.shards[shardIndex].findVideoIDs(ctx, takedownPrefix)
 }

@@ -123,10 +123,10 @@ func (s *shard) readRawValue(ctx context.Context, key string) (value string, rev
 // readValue decodes the key's value into value and returns its revision, or 0 if it is absent.
 func (s *shard) readValue(ctx context.Context, key string, value any) (int64, error) {
 	response, err := s.Get(ctx, key)
-	if err != nil || len(response.Kvs) == 0 {
+	if err != nil {
 		return 0, err
 	}
-	return response.Kvs[0].ModRevision, decodeValue(response.Kvs[0], value)
+	return decodeOptionalValue(response.Kvs, value)
 }
 
 // setValue stores value, or deletes the key if value is empty. A change includes otherOperations.

@@ -20,7 +20,7 @@ type ZoneSizes map[string]int
 // GetLimit returns the most fragments of one video in one zone, when they are spread as evenly as
 // the zones' sizes allow. isUniform means that every zone is large enough to hold one fewer.
 func (sizes ZoneSizes) GetLimit() (limit int, isUniform bool) {
-	serverCount := sizes.countPlaceable(math.MaxInt)
+	serverCount := sizes.CountPlaceable(math.MaxInt)
 	for limit = 1; ; limit++ {
 		total, isUniform := 0, true
 		for zone, size := range sizes {
@@ -31,14 +31,14 @@ func (sizes ZoneSizes) GetLimit() (limit int, isUniform bool) {
 			total += capacity
 		}
 		// Zone tolerance outranks an even load.
-		if total >= video.TotalFragments*serverCount || limit >= MaxPerZone && sizes.countPlaceable(limit) >= min(video.TotalFragments, serverCount) {
+		if total >= video.TotalFragments*serverCount || limit >= MaxPerZone && sizes.CountPlaceable(limit) >= min(video.TotalFragments, serverCount) {
 			return limit, isUniform
 		}
 	}
 }
 
-// countPlaceable returns how many fragments of one video fit with at most limit in each zone.
-func (sizes ZoneSizes) countPlaceable(limit int) (count int) {
+// CountPlaceable returns how many fragments of one video fit with at most limit in each zone.
+func (sizes ZoneSizes) CountPlaceable(limit int) (count int) {
 	for zone, size := range sizes {
 		if zone != "" {
 			size = min(size, limit)

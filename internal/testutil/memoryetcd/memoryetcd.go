@@ -38,8 +38,7 @@ type History [][]*pb.TxnRequest
 
 // Store is a sharded metadata store. It is safe for concurrent use.
 type Store struct {
-	// IsDown fails every call. LosesNextResponse applies the next write that it accepts, and then fails it.
-	IsDown            atomic.Bool
+	// LosesNextResponse applies the next write that it accepts, and then fails it.
 	LosesNextResponse atomic.Pointer[func(context.Context) bool]
 
 	t      testing.TB
@@ -57,10 +56,7 @@ type shard struct {
 func Start(t testing.TB, shardCount int) *Store {
 	store := &Store{t: t}
 	store.Reset(make(History, shardCount))
-	t.Cleanup(func() {
-		store.IsDown.Store(true)
-		store.Reset(nil)
-	})
+	t.Cleanup(func() { store.Reset(nil) })
 	return store
 }
 
@@ -125,7 +121,7 @@ func (s *Store) serveTransaction(ctx context.Context, connection *grpc.ClientCon
 	shardIndex, _ := strconv.Atoi(path.Base(connection.Target())) // Connect has formatted it.
 	if ctx.Err() != nil {
 		return nil, status.FromContextError(ctx.Err()).Err()
-	} else if s.IsDown.Load() || shardIndex >= len(s.shards) {
+	} else if shardIndex >= len(s.shards) {
 		return nil, rpctypes.ErrGRPCNoLeader
 	}
 	response, err := s.shards[shardIndex].applyTransaction(request)

@@ -31,7 +31,8 @@ type sampledSession struct {
 // audienceSample is what a sample of the viewers requests.
 type audienceSample struct {
 	*workload.Workload
-	sessions []sampledSession
+	sessions     []sampledSession
+	originShares map[*workload.Video]float64
 	// originBytes is what the gateways deliver in watchSeconds, and anyGatewayBytes the part of it
 	// that players request from random gateways.
 	watchSeconds, originBytes, anyGatewayBytes float64
@@ -64,11 +65,12 @@ func computeOriginShares(videos []*workload.Video, cdnHitRatio float64) map[*wor
 
 func sampleAudience(s *scenario.Scenario, cdnHitRatio float64) *audienceSample {
 	sample := &audienceSample{Workload: workload.New(s)}
-	originShares, random := computeOriginShares(sample.Videos, cdnHitRatio), rand.New(rand.NewPCG(s.Seed, 0))
+	sample.originShares = computeOriginShares(sample.Videos, cdnHitRatio)
+	random := rand.New(rand.NewPCG(s.Seed, 0))
 	generator := *sample.Workload
 	generator.Population, generator.ArrivalRate = 0, sampledSessionCount
 	for _, session := range generator.ListSessions(workload.Shard{Count: 1}, time.Second) {
-		sampled := sampledSession{session.Video, listRuns(s, session, random), originShares[session.Video]}
+		sampled := sampledSession{session.Video, listRuns(s, session, random), sample.originShares[session.Video]}
 		sample.sessions = append(sample.sessions, sampled)
 		for _, span := range session.Spans {
 			sample.watchSeconds += span.Watch.Seconds()

@@ -17,7 +17,7 @@ type libraryDemand struct {
 	densities map[renditionClass]float64
 }
 
-func newLibraryDemand(sample *audienceSample, cdnHitRatio float64) *libraryDemand {
+func newLibraryDemand(sample *audienceSample) *libraryDemand {
 	demand, startCounts := &libraryDemand{densities: map[renditionClass]float64{}}, map[int]int{}
 	for _, session := range sample.sessions {
 		startCounts[session.video.SegmentCount]++
@@ -28,10 +28,9 @@ func newLibraryDemand(sample *audienceSample, cdnHitRatio float64) *libraryDeman
 			demand.densities[renditionClass{segmentCount, requested.rendition}] += sample.ArrivalRate * float64(len(requested.requestSeconds)) / float64(segmentCount*startCounts[segmentCount])
 		}
 	}
-	originShares := computeOriginShares(sample.Videos, cdnHitRatio)
 	for _, member := range sample.Videos {
 		for index, rendition := range member.Renditions {
-			demand.Add(originShares[member]*member.Weight*float64(member.SegmentCount*rendition.SegmentBytes), demand.getDensity(member, index))
+			demand.Add(sample.originShares[member]*member.Weight*float64(member.SegmentCount*rendition.SegmentBytes), demand.getDensity(member, index))
 		}
 	}
 	return demand

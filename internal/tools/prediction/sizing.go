@@ -70,7 +70,7 @@ func SizeCluster(s *scenario.Scenario, cdnHitRatio, admissionReserve float64) (S
 	}
 	sample := sampleAudience(s, cdnHitRatio)
 	result := Sizing{Servers: len(s.ListInjections()), Disks: s.CountDisks(), Viewers: s.CountViewers(1), FlashBytes: float64(s.Cluster.FlashBytes)}
-	result.computeCapacity(s, &readModel{sample: sample, demand: newLibraryDemand(sample, cdnHitRatio), admissionReserve: admissionReserve, offsets: map[int][]int64{}})
+	result.computeCapacity(s, &readModel{sample: sample, demand: newLibraryDemand(sample), admissionReserve: admissionReserve, offsets: map[int][]int64{}})
 	result.sizeDisks(s, sample)
 	result.sizeGateways(s, sample)
 	return result, nil

@@ -84,7 +84,7 @@ func (r *read) planWindow(selected []selection.Candidate) int {
 	end := (r.key.getRendition() + 1) * r.key.video.SegmentCount
 	for _, candidate := range selected {
 		if covered := candidate.Copy.Range; !covered.IsWhole() {
-			end = min(end, int(covered.First+covered.Count))
+			end = min(end, covered.End())
 		}
 	}
 	return selection.PlanWindow(selected, selection.Run{Offsets: r.key.video.offsets[r.key.index : end+1], Jitter: 2*r.random.Float64() - 1})

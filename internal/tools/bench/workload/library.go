@@ -42,7 +42,7 @@ func (w *Workload) assignWeights(groupIndex int) {
 // CountStoredBytes returns the size of the blocks of the video's segments in all fragments.
 func (v *Video) CountStoredBytes() (byteCount int64) {
 	for _, rendition := range v.Renditions {
-		byteCount += int64(erasure.BlockHeaderSize + (rendition.SegmentBytes+video.DataFragments-1)/video.DataFragments)
+		byteCount += int64(erasure.BlockSize(rendition.SegmentBytes))
 	}
 	return byteCount * video.TotalFragments * int64(v.SegmentCount)
 }
