@@ -27,6 +27,21 @@ ext4's read-ahead of 32 inode blocks covers more of them. The scenarios keep cha
 reads; each table block is read once in either order. In inode order more of them would be sequential, but even as random reads they take under a minute of
 background time. Opening also loads the extent tree, and gives seek order each file's address before its first read. It repeats every 2 hours, only on disks that seek.
 
+**Keep the files open.** The first version closed each file again, and left it to the kernel to retain the inode. Nothing told the node when it had not.
+The kernel cannot evict the inode or the directory entry of an open file, so nodes with seeking disks now keep their files open, as Haystack and RocksDB do. That
+adds about 0.7 kB to the 1.45 kB of an inode (calculated). The default limit is an eighth of the memory and half of the descriptors: 524,000 files on a server with 8 GB.
+A file that has been idle for a minute is checked at its next read, instead of every 10 s.
+
+A second ext4 image had 18,000 files. Cells are the device's reads for each of 200 random files, from one run on Linux 7.3.
+
+| After the preload | Closed again | Kept open |
+| --- | --- | --- |
+| 16 GB read once, or 4 GB read three times, in a control group of 300 MB | 0 | 0 |
+| The kernel's caches dropped | 2.33 | 0 |
+
+Wrong guess: that ordinary pressure from the page cache would evict the inodes. It did not here. So **on a real file system this is a guarantee, and usually no
+gain over the preload**. The emulated disks charge every open, and had therefore understated both versions by a tenth; they still charge the files beyond the limit.
+
 **Time slices for listings.** One queue operation for each directory block would make a cached listing take 3,000 turns, which is over 20 minutes at the background class's 3%.
 A turn therefore lasts 10 ms, however many entries that covers. An uncached listing on a saturated disk still outlasts the audit's timeout, so after 20 s the audit gets the index.
 The listing continues, and changes the inventory's ID if it finds a loss, which causes another audit. The listings of a start and of a returning disk bypass the queue, because that disk serves nothing yet.

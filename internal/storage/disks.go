@@ -13,7 +13,7 @@ const (
 	probeInterval = 2 * time.Second
 	// fileCacheLifetime bounds how long a file that another program has replaced is still served.
 	fileCacheLifetime = 10 * time.Second
-	// preloadInterval is how often the inodes that the kernel has evicted are read again.
+	// preloadInterval is how often idle files are checked, and the inodes of closed ones are read again.
 	preloadInterval = 2 * time.Hour
 )
 
@@ -34,18 +34,18 @@ func (s *server) maintainDisk(ctx context.Context, diskIndex int) {
 		tasks, stopTasks := context.WithCancel(ctx)
 		context.AfterFunc(available, stopTasks)
 		go wait.Repeat(tasks, fileCacheLifetime, func() { s.store.CloseStaleFiles(diskIndex) })
-		go s.keepFilesPreloaded(tasks, diskIndex)
+		go s.keepFilesOpen(tasks, diskIndex)
 		if s.config.ScrubRate > 0 {
 			go wait.Repeat(tasks, minScrubPassTime, func() { s.scrubDisk(tasks, diskIndex) })
 		}
 	})
 }
 
-// keepFilesPreloaded does nothing on disks that do not seek, where a cold open is cheap.
-func (s *server) keepFilesPreloaded(ctx context.Context, diskIndex int) {
+// keepFilesOpen does nothing on disks that do not seek, where a cold open is cheap.
+func (s *server) keepFilesOpen(ctx context.Context, diskIndex int) {
 	var preloadedAt time.Time
 	wait.Repeat(ctx, probeInterval, func() {
-		if s.prefersWindows.Load() && time.Since(preloadedAt) > preloadInterval && s.store.PreloadFiles(ctx, diskIndex) == nil {
+		if s.prefersWindows.Load() && time.Since(preloadedAt) > preloadInterval && s.store.KeepFilesOpen(ctx, diskIndex) == nil {
 			preloadedAt = time.Now()
 		}
 	})

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/sys/unix"
 
 	"github.com/sovira/vodstore/internal/fragment/fetch"
 	"github.com/sovira/vodstore/internal/fragment/transport"
@@ -31,6 +32,8 @@ import (
 const (
 	measureInterval = time.Second
 	maxDiskChannels = 1024
+	// An open file takes about 2 KiB with its inode, so by default they get an eighth of the memory.
+	memoryPerOpenFile = 16 << 10
 )
 
 // Config holds the flags of a storage node.
@@ -44,7 +47,7 @@ type Config struct {
 	DiskChannels   int           `help:"Concurrent operations on each disk (default: 1 for a disk that is measured to be serial, otherwise 8)."`
 	ReserveBytes   bytesize.Size `help:"Bytes to leave free on each disk (default: 2% of the disk, at most 4 GiB)."`
 	ScrubRate      bytesize.Size `default:"8MiB" help:"Bytes per second that the checksum scrub reads from each disk of an idle node. 0 turns it off."`
-	MaxOpenFiles   int           `default:"2048" help:"Number of fragment files to keep open for reads."`
+	MaxOpenFiles   int           `help:"Most fragment files to keep open for reads (default: half of the limit on open files, and at most one for each 16 KiB of memory)."`
 	// StorageCacheBytes is nil for the default. Read it with GetCacheBytes.
 	StorageCacheBytes *bytesize.Size `help:"Cap on cached and read-ahead video bytes; 0 turns both off (default: half of the memory)."`
 	FlashDir          []string       `type:"path" help:"Directory on flash that caches the most played ranges of the hard disks. Repeat it, once for each device."`
@@ -60,13 +63,24 @@ func (c *Config) GetCacheBytes() (int64, error) {
 	return memoryBytes / 2, err
 }
 
+func (c *Config) getMaxOpenFiles() (int, error) {
+	if c.MaxOpenFiles > 0 {
+		return c.MaxOpenFiles, nil
+	}
+	var limit unix.Rlimit
+	if err := unix.Getrlimit(unix.RLIMIT_NOFILE, &limit); err != nil {
+		return 0, fmt.Errorf("read the limit on open files: %w", err)
+	}
+	memoryBytes, err := machine.GetMemoryBytes()
+	return int(min(limit.Cur/2, uint64(memoryBytes)/memoryPerOpenFile)), err
+}
+
 func (c *Config) validate() error {
 	if c.DiskChannels < 0 || c.DiskChannels > maxDiskChannels {
 		return fmt.Errorf("--disk-channels is %d, expected 0 to %d", c.DiskChannels, maxDiskChannels)
 	}
-	if c.ReserveBytes < 0 || c.ScrubRate < 0 || c.MaxOpenFiles < 1 {
-		return fmt.Errorf("--reserve-bytes=%d and --scrub-rate=%d must not be negative, and --max-open-files=%d must be positive",
-			c.ReserveBytes, c.ScrubRate, c.MaxOpenFiles)
+	if c.ReserveBytes < 0 || c.ScrubRate < 0 || c.MaxOpenFiles < 0 {
+		return fmt.Errorf("--reserve-bytes=%d, --scrub-rate=%d and --max-open-files=%d must not be negative", c.ReserveBytes, c.ScrubRate, c.MaxOpenFiles)
 	}
 	return nil
 }
@@ -161,13 +175,17 @@ func (s *server) run(ctx context.Context, fileSystem fragmentstore.FileSystem) e
 	return err
 }
 
-func (s *server) start(ctx context.Context, fileSystem fragmentstore.FileSystem) (err error) {
+func (s *server) start(ctx context.Context, fileSystem fragmentstore.FileSystem) error {
+	maxOpenFiles, err := s.config.getMaxOpenFiles()
+	if err != nil {
+		return err
+	}
 	startedAt := time.Now()
 	// Opening comes first, so that a process with a locked or foreign directory never registers.
 	s.store, err = fragmentstore.Open(fragmentstore.Config{
 		FileSystem: fileSystem, Directories: s.config.DataDir, Logger: s.Logger,
 		Owner:        fragmentstore.Owner{ClusterID: s.Credentials.ClusterID, NodeName: s.Name},
-		ReserveBytes: int64(s.config.ReserveBytes), MaxOpenFiles: s.config.MaxOpenFiles, ScheduleMetadataRead: s.scheduleMetadataRead,
+		ReserveBytes: int64(s.config.ReserveBytes), MaxOpenFiles: maxOpenFiles, ScheduleMetadataRead: s.scheduleMetadataRead,
 	})
 	if err != nil {
 		return err

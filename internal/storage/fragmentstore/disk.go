@@ -45,11 +45,12 @@ type disk struct {
 	freeBytes  atomic.Int64          // above the reserve; negative when the reserve is in use
 	failure    atomic.Pointer[error] // why writes fail
 
-	calls        callTracker
-	session      atomic.Pointer[diskSession]
-	probeCount   atomic.Uint64
-	isIndexed    atomic.Bool
-	isMountPoint atomic.Bool
+	calls          callTracker
+	session        atomic.Pointer[diskSession]
+	probeCount     atomic.Uint64
+	isIndexed      atomic.Bool
+	isMountPoint   atomic.Bool
+	keepsIdleFiles atomic.Bool
 }
 
 // directorySync lets concurrent commits share one sync, which covers every change counted before it began.

@@ -1,6 +1,7 @@
 package fragmentstore
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -26,6 +27,9 @@ type handle struct {
 	sizeErr error
 }
 
+// handleTable holds one reference to each of its handles.
+type handleTable map[packedKey]*handle
+
 func (h *handle) GetDescriptor() int { return h.file.GetDescriptor() }
 
 func (h *handle) Retain() { h.references.Add(1) }
@@ -37,11 +41,13 @@ func (h *handle) Release() {
 	}
 }
 
-// getCachedHandle returns nil unless the copy is open. The caller must release the result.
-func (s *Store) getCachedHandle(key video.CopyKey) *handle {
+// getCachedHandle returns nil unless the copy is open and not idle. The caller must release the result.
+func (s *Store) getCachedHandle(key video.CopyKey) *handle { return s.retainHandle(s.handles, key) }
+
+func (s *Store) retainHandle(table handleTable, key video.CopyKey) *handle {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	cached := s.handles[packKey(key)]
+	cached := table[packKey(key)]
 	if cached != nil {
 		cached.references.Add(1)
 		cached.idleChecks.Store(0)
@@ -52,6 +58,10 @@ func (s *Store) getCachedHandle(key video.CopyKey) *handle {
 // acquireHandle opens and caches the copy if necessary. The caller must release the result.
 func (s *Store) acquireHandle(key video.CopyKey, needsHeader bool, usage *Usage) (*handle, error) {
 	cached := s.getCachedHandle(key)
+	if cached == nil {
+		s.activateHandle(key)
+		cached = s.getCachedHandle(key)
+	}
 	if usage.IsOpened = cached == nil; cached != nil {
 		if cached.hasHeader || !needsHeader {
 			return cached, nil
@@ -67,19 +77,32 @@ func (s *Store) acquireHandle(key video.CopyKey, needsHeader bool, usage *Usage)
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.index.isCurrent(key, opened.entry) && !s.tombstones.contains(key) {
+	if s.isIndexed(opened) {
 		s.evictHandle(packKey(key))
-		// Map iteration starts at a random entry, so this is random eviction.
-		for victim := range s.handles {
-			if len(s.handles) < s.config.MaxOpenFiles {
-				break
-			}
-			s.evictHandle(victim)
-		}
+		s.evictExcessHandles(s.idleHandles)
+		s.evictExcessHandles(s.handles)
 		opened.references.Add(1)
 		s.handles[packKey(key)] = opened
 	}
 	return opened, nil
+}
+
+// isIndexed reports whether opened is still the file of its key. It requires the mutex.
+func (s *Store) isIndexed(opened *handle) bool {
+	return s.index.isCurrent(opened.Key, opened.entry) && !s.tombstones.contains(opened.Key)
+}
+
+// countOpenFiles requires the mutex.
+func (s *Store) countOpenFiles() int { return len(s.handles) + len(s.idleHandles) }
+
+// evictExcessHandles evicts random handles of table until another file may be opened. It requires the mutex.
+func (s *Store) evictExcessHandles(table handleTable) {
+	for victim := range table { // Map iteration starts at a random entry.
+		if s.countOpenFiles() < s.config.MaxOpenFiles {
+			return
+		}
+		s.evictHandle(victim)
+	}
 }
 
 // openHandle is openCopy with the header.
@@ -133,8 +156,9 @@ func readHeader(file File, key video.CopyKey) (header, error) {
 
 // evictHandle requires the mutex.
 func (s *Store) evictHandle(key packedKey) {
-	if cached := s.handles[key]; cached != nil {
+	if cached := cmp.Or(s.handles[key], s.idleHandles[key]); cached != nil {
 		delete(s.handles, key)
+		delete(s.idleHandles, key)
 		cached.Release()
 	}
 }
@@ -149,15 +173,26 @@ func (s *Store) forgetFile(key video.CopyKey) {
 func (s *Store) closeDiskFiles(disk *disk) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for key, cached := range s.handles {
-		if int(cached.entry.diskIndex) == disk.index {
-			s.evictHandle(key)
+	var unused []File
+	for _, table := range []handleTable{s.handles, s.idleHandles} {
+		for key, cached := range table {
+			if int(cached.entry.diskIndex) != disk.index {
+				continue
+			}
+			if delete(table, key); cached.references.Add(-1) == 0 {
+				unused = append(unused, cached.file)
+			}
 		}
 	}
+	go func() { // Release would block a thread for each file of a hung disk.
+		for _, file := range unused {
+			_ = file.Close() // Nothing was written.
+		}
+	}()
 }
 
 // CloseStaleFiles closes a disk's cached files that another program has replaced, resized or removed,
-// and those that no read has used for maxIdleChecks calls. Call it periodically.
+// and deactivates those that no read has used for maxIdleChecks calls. Call it periodically.
 func (s *Store) CloseStaleFiles(diskIndex int) {
 	s.mutex.RLock()
 	handles := slices.DeleteFunc(slices.Collect(maps.Values(s.handles)), func(cached *handle) bool { return int(cached.entry.diskIndex) != diskIndex })
@@ -166,10 +201,12 @@ func (s *Store) CloseStaleFiles(diskIndex int) {
 	}
 	s.mutex.RUnlock()
 	for _, cached := range handles {
-		if cached.idleChecks.Add(1) > maxIdleChecks || !cached.file.IsCurrent(cached.entry.getSize()) {
+		if !cached.file.IsCurrent(cached.entry.getSize()) {
 			s.mutex.Lock()
 			s.evictHandle(packKey(cached.Key))
 			s.mutex.Unlock()
+		} else if cached.idleChecks.Add(1) > maxIdleChecks {
+			s.deactivateHandle(packKey(cached.Key))
 		}
 		cached.Release()
 	}

@@ -44,7 +44,7 @@ type Config struct {
 	ReserveBytes int64
 	MaxOpenFiles int // cached for reads
 	Logger       *slog.Logger
-	// ScheduleMetadataRead paces listings and PreloadFiles. nil runs them without pauses.
+	// ScheduleMetadataRead paces listings and KeepFilesOpen. nil runs them without pauses.
 	ScheduleMetadataRead MetadataScheduler
 }
 
@@ -57,9 +57,12 @@ type Store struct {
 	readsDirectly atomic.Bool
 	stopWatchdog  context.CancelFunc
 
-	mutex      sync.RWMutex
-	index      index
-	handles    map[packedKey]*handle
+	mutex sync.RWMutex
+	index index
+	// A key is in at most one table. CloseStaleFiles checks the files of handles periodically, and
+	// activateHandle checks one of idleHandles before its next use.
+	handles, idleHandles handleTable
+
 	damaged    map[video.CopyKey]string // to the video ID; empty if the header is unreadable
 	tombstones tombstones
 	writers    map[*Writer]struct{}
@@ -81,7 +84,7 @@ func Open(config Config) (*Store, error) {
 	}
 	store := &Store{
 		config:  config,
-		handles: map[packedKey]*handle{},
+		handles: handleTable{}, idleHandles: handleTable{},
 		damaged: map[video.CopyKey]string{},
 		writers: map[*Writer]struct{}{},
 		commits: map[video.CopyKey]chan struct{}{},
@@ -118,12 +121,8 @@ func Open(config Config) (*Store, error) {
 
 // Close releases the files and the locks.
 func (s *Store) Close() (err error) {
-	s.mutex.Lock()
-	for key := range s.handles {
-		s.evictHandle(key)
-	}
-	s.mutex.Unlock()
 	for _, disk := range s.disks {
+		s.closeDiskFiles(disk)
 		err = errors.Join(err, disk.unlock())
 	}
 	s.stopWatchdog()
@@ -223,7 +222,7 @@ func (s *Store) GetStatus() Status {
 	s.mutex.RLock()
 	status := Status{
 		InventoryID: s.inventoryID.Load(), CopyCount: s.index.count, DamagedCount: len(s.damaged),
-		OpenFileCount: len(s.handles), StoredBytes: s.index.storedBytes,
+		OpenFileCount: s.countOpenFiles(), StoredBytes: s.index.storedBytes,
 	}
 	usage := s.index.byDisk
 	s.mutex.RUnlock()

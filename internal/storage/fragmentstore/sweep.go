@@ -3,10 +3,7 @@ package fragmentstore
 import (
 	"context"
 	"iter"
-	"slices"
 	"time"
-
-	"github.com/sovira/vodstore/internal/format/video"
 )
 
 // timeSlice is how long a sweep over a disk's file system metadata holds the disk at a time.
@@ -34,15 +31,4 @@ func runInTimeSlices[T any](ctx context.Context, d *disk, isAwaited bool, steps 
 		}
 	}
 	return nil
-}
-
-// PreloadFiles opens each copy of a disk once. The kernel then has their directory entries, inodes
-// and extents cached, so that playback's opens need no seek, and the index has their addresses.
-func (s *Store) PreloadFiles(ctx context.Context, diskIndex int) error {
-	disk := s.disks[diskIndex]
-	return runInTimeSlices(ctx, disk, false, slices.Values(s.listIndexedCopies(disk)), func(key video.CopyKey) {
-		if opened, err := s.openCopy(key, false); err == nil { // It records any damage.
-			_ = opened.file.Close() // Nothing was written.
-		}
-	})
 }

@@ -43,40 +43,6 @@ func TestSlowListingAnswersFromTheIndexAndReportsALossLater(t *testing.T) {
 	})
 }
 
-func TestPreloadOpensEveryFileAndYieldsTheDiskAfterEachSeek(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		fileSystem, sliceCount := &seekingFileSystem{FileSystem: faultfs.New()}, 0
-		config := newConfig(fileSystem)
-		config.ScheduleMetadataRead = func(_ context.Context, _ int, _ bool, read func()) error {
-			sliceCount++
-			read()
-			return nil
-		}
-		store, err := fragmentstore.Open(config)
-		require.NoError(t, err)
-		defer store.Close()
-		for range 5 {
-			require.NoError(t, newWholeCopy().writeTo(store))
-		}
-		fileSystem.openedPaths = nil
-		require.NoError(t, store.PreloadFiles(t.Context(), 0))
-		require.ElementsMatch(t, listFiles(t, fileSystem, dataDirectory, ""), fileSystem.openedPaths)
-		require.GreaterOrEqual(t, sliceCount, 5)
-	})
-}
-
-// seekingFileSystem makes each open take the time of a seek.
-type seekingFileSystem struct {
-	fragmentstore.FileSystem
-	openedPaths []string
-}
-
-func (f *seekingFileSystem) Open(path string) (fragmentstore.File, error) {
-	time.Sleep(12 * time.Millisecond)
-	f.openedPaths = append(f.openedPaths, path)
-	return f.FileSystem.Open(path)
-}
-
 func TestReadsDoNotWriteTheAccessTime(t *testing.T) {
 	directory, written := t.TempDir(), newWholeCopy()
 	store := openStore(t, fragmentstore.OSFileSystem{}, directory)

@@ -37,9 +37,7 @@ func (s *Store) CheckPresence(key video.CopyKey) (videoID string, err error) {
 // copy's video ID if the header is readable. Errors other than ErrNotFound and ErrDamaged are
 // transient.
 func (s *Store) Verify(key video.CopyKey, scheduler Scheduler) (videoID string, err error) {
-	s.mutex.Lock()
-	s.evictHandle(packKey(key))
-	s.mutex.Unlock()
+	s.deactivateHandle(packKey(key))
 	handle, err := s.openHandle(key)
 	if err != nil {
 		return "", err

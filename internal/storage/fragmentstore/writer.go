@@ -304,6 +304,9 @@ func (w *Writer) publishFile() error {
 	if deleted {
 		return fmt.Errorf("%w: %s", ErrDeleted, key)
 	}
+	if err == nil && w.disk.keepsIdleFiles.Load() {
+		store.openIdleFile(key)
+	}
 	return err
 }
 
