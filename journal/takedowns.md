@@ -46,3 +46,26 @@ the last record was gone after 0.6 s, and the 204 came after 2.7 s.
 
 That order had a fault of its own: if the gateway died midway, the video looked deleted, so nobody repeated the request, and the retained versions played for a day. The first
 transaction now also writes `deleting/<id>`, and the controller finishes the delete. Finding such videos in the expiry scan would need no key, but a read for each replaced video in every pass.
+
+## Authorization needs positive evidence
+
+nginx served two deleted segments 11 s after the delete ([the run](checking-read-replicas.md)). `/play-authorization` allowed a request whenever its lookup failed, so that cache hits
+would not depend on metadata. Reading the code for that kind of fault found five:
+
+| Fault | Fix |
+| --- | --- |
+| A gateway that restarted after the delete and then lost metadata answered 204, also as the owner behind a healthy gateway | It allows only a version that it has open, and otherwise answers 503 or declines |
+| A gateway that knew of the delete and then lost metadata relayed segments from an owner that had missed it | It checks its own removals before it forwards |
+| A paused owner, a lookup and an open took 1 s each. After 1.5 s nginx took the gateway for down, and accepted the token alone | One deadline of 1.25 s, of which an owner gets half |
+| A hidden file named like a segment was allowed if the manifest was late, and an owner answered from old patterns | The first fix, and an owner leaves such files to the sender, as it does for their bytes |
+| A version that was still opening during a gap in the log missed its removal for 5 minutes. Every start of a gateway has two gaps | A version that was looked up before the gap ended is looked up again by the next poll |
+
+| Option | Outcome |
+| --- | --- |
+| Only decline forwarded requests | It leaves the restarted gateway's own answer wrong. |
+| Store the removals in the spool directory | It misses the deletes while the gateway was down. |
+| Allow streams that began after the gateway's log did | It orders by wall clocks, and needs every removal for a stream's lifetime. |
+| **Allow exactly what a segment request would serve** | Chosen. The separate lookup and its cache are gone. That lookup had also delayed every hit by 1 s during an outage, even of an open version. |
+
+The cost is a 503 for a hit if neither the gateway nor the owner has the version open and the open is late. nginx used to retry a 503 on the next gateway, which marks the first as failed for 10 s. On busy disks that would have
+removed all gateways from the hash and doubled their traffic, so it now sends such a request past its cache. `TestTakedownOutlastsAMetadataOutage` fails before the change.

@@ -5,12 +5,14 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/rpc/credentials"
 	"github.com/sovira/vodstore/internal/tools/localcluster"
 )
@@ -97,4 +99,45 @@ func TestRevocation(t *testing.T) {
 			h.get(t, "/v1/videos", "Authorization", "Bearer "+token).requireStatus(t, http.StatusUnauthorized)
 		}
 	})
+}
+
+// Of three gateways, the first misses a delete, the second applies it, and the third restarts after it.
+func TestTakedownOutlastsAMetadataOutage(t *testing.T) {
+	t.Parallel()
+	uninformed := startHarness(t, localcluster.Config{StorageNodes: 12, Gateways: 3})
+	informed, restarted := uninformed.selectGateway(1), uninformed.selectGateway(2)
+	authorize := func(t require.TestingT, gateway harness, path string) response {
+		return gateway.get(t, "/play-authorization", "X-Original-URI", path)
+	}
+	content := generateContent(1, segmentBytes)
+	deleted, keptPath := informed.upload(t, "deleted", content), uninformed.startStream(t, informed.upload(t, "kept", content))[0]
+	uninformedPath, restartedPath := uninformed.startStream(t, deleted)[0], restarted.startStream(t, deleted)[0]
+
+	require.NoError(t, informed.Signal("gateway-0", syscall.SIGSTOP))
+	informed.send(t, http.MethodDelete, "/v1/videos/deleted", nil).requireStatus(t, http.StatusNoContent)
+	// The log is ordered, so a gateway that has closed a later version has applied the first removal.
+	laterPath := informed.listURIs(t, informed.upload(t, "later", content).PlaybackPath)[0]
+	informed.send(t, http.MethodDelete, "/v1/videos/later", nil).requireStatus(t, http.StatusNoContent)
+	informed.Kill("gateway-2")
+	require.NoError(t, informed.Restart("gateway-2"))
+	require.EventuallyWithT(t, func(t *assert.CollectT) {
+		informed.get(t, laterPath).requireStatus(t, http.StatusNotFound)
+		restarted.get(t, "/readyz").requireStatus(t, http.StatusOK)
+	}, waitTimeout, pollInterval)
+	for _, name := range informed.ListNames(cluster.RoleMetadata) {
+		informed.Kill(name)
+	}
+	require.NoError(t, informed.Signal("gateway-0", syscall.SIGCONT))
+
+	require.EventuallyWithT(t, func(t *assert.CollectT) {
+		for _, gateway := range []harness{uninformed, informed, restarted} {
+			authorize(t, gateway, keptPath).requireStatus(t, http.StatusNoContent)
+			require.Equal(t, content, gateway.get(t, keptPath).body)
+		}
+	}, waitTimeout, pollInterval, "a running stream continues through every gateway")
+	assert.Equal(t, http.StatusServiceUnavailable, authorize(t, restarted, restartedPath).status)
+	for _, path := range []string{uninformedPath, restartedPath} {
+		assert.Equal(t, http.StatusForbidden, authorize(t, informed, path).status)
+		assert.Equal(t, http.StatusNotFound, informed.send(t, http.MethodHead, path, nil).status)
+	}
 }

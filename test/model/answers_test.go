@@ -149,7 +149,7 @@ func (c client) checkStream(index int) {
 	if !uploaded.isAcknowledged {
 		return
 	}
-	isRemoved, err := c.takedowns.IsRemoved(c.ctx, uploaded.Reference())
+	isRemoved, err := c.isVersionRemoved(uploaded.Reference())
 	// A gateway needs a poll to notice the end of a recovery.
 	if err != nil && time.Since(c.availableAt) < takedownDelay || !c.isAnswer(err) {
 		return

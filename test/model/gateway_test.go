@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -27,6 +26,8 @@ type gateway struct {
 	catalog   *catalog.Catalog
 	clock     *clustertime.Clock
 	takedowns *takedown.Monitor
+
+	openVersions openVersions
 	// wasRefused holds the versions that takedowns has rightly reported as removed.
 	wasRefused map[video.Version]bool
 }
@@ -49,7 +50,7 @@ func (s *simulation) startGateways() {
 			markerWriter.SetNodes(nodes)
 		})
 		require.NotZero(s.t, watcher.Refresh(g.ctx))
-		g.takedowns = takedown.NewMonitor(g.catalog, slices.Values([]video.Reference{}), func(video.Reference) {})
+		g.takedowns = takedown.NewMonitor(g.catalog, g.openVersions.listReferences, g.openVersions.closeVersion)
 		hook := takedown.NewPurgeHook(g.catalog, hookScheme+"://cdn", g.Logger, func() {})
 		g.startTasks(watcher.Run, g.clock.Run, g.takedowns.Run, func(ctx context.Context) { hook.Run(context.WithValue(ctx, purgeHookServer{}, s)) })
 		s.serveProcess(g.process, g.Mux)

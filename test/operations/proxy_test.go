@@ -101,11 +101,16 @@ func (f *fixture) testProxyWithoutGateway(t *testing.T) {
 
 	listener, err := net.Listen("tcp", strings.TrimPrefix(f.cluster.Gateways[0], "http://"))
 	require.NoError(t, err)
-	rebuilding := &httptest.Server{Listener: listener, Config: &http.Server{Handler: http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+	rebuilding := &httptest.Server{Listener: listener, Config: &http.Server{Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if strings.HasPrefix(request.URL.Path, "/play/") && request.Header.Get("Range") == "bytes=1-2" {
+			_, _ = writer.Write([]byte("from the gateway"))
+			return
+		}
 		writer.WriteHeader(http.StatusServiceUnavailable)
 	})}}
 	rebuilding.Start()
 	assert.Equal(t, http.StatusServiceUnavailable, sendRequest(t, http.MethodGet, otherViewerURL, nil, nil).status, "the gateway cannot rule out a takedown")
+	assert.Equal(t, "from the gateway", string(sendRequest(t, http.MethodGet, otherViewerURL, http.Header{"Range": {"bytes=1-2"}}, nil).body))
 	rebuilding.Close()
 
 	loaded, err := credentials.Load(f.cluster.CredentialsDirectory)

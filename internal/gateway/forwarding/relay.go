@@ -2,6 +2,7 @@ package forwarding
 
 import (
 	"context"
+	"errors"
 	"io"
 	"maps"
 	"net/http"
@@ -52,7 +53,7 @@ func (f *Forwarder) Relay(writer http.ResponseWriter, request *http.Request, str
 	defer body.Release()
 	status, header, err := f.fetchResponse(owner, request, own, &body)
 	if err != nil {
-		if request.Context().Err() != nil {
+		if errors.Is(request.Context().Err(), context.Canceled) {
 			panic(http.ErrAbortHandler) // The viewer has left.
 		}
 		f.fallbacks.Inc()

@@ -1,15 +1,26 @@
 package playback
 
 import (
+	"context"
+	"errors"
 	"net/http"
 	"net/url"
 	"strings"
+	"time"
 
 	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/gateway/forwarding"
+	"github.com/sovira/vodstore/internal/gateway/signing"
+	"github.com/sovira/vodstore/internal/metadata/catalog"
 )
 
-// Authorize lets a caching proxy check the path in X-Original-URI before it serves a
-// resource that it shares among viewers.
+// authorizationTimeout is below the 1.5 s after which the nginx example takes a gateway for down,
+// and may serve from its cache without an answer.
+const authorizationTimeout = 1250 * time.Millisecond
+
+// Authorize lets a caching proxy check the path in X-Original-URI before it serves a resource that it
+// shares among viewers. It allows only what this gateway or the stream's owner would serve itself.
 func (s *Server) Authorize(writer http.ResponseWriter, request *http.Request) error {
 	return s.authorize(writer, request, false)
 }
@@ -24,22 +35,56 @@ func (s *Server) authorize(writer http.ResponseWriter, request *http.Request, is
 	if err != nil {
 		return err
 	}
-	if resourcePath != "" && (isForwarded || !s.Versions.IsOpen(claims.Version)) {
-		if isLocal, err := s.routeToOwner(writer, request, claims, isForwarded); !isLocal {
+	if resourcePath == "" {
+		writer.WriteHeader(http.StatusNoContent)
+		return nil
+	}
+	if err = s.authorizeResource(writer, request, claims, resourcePath, isForwarded); errors.Is(err, catalog.ErrNotFound) {
+		return api.NewProblem(http.StatusForbidden, "version %s of video %q has been deleted", claims.Version, claims.ID)
+	}
+	return err
+}
+
+func (s *Server) authorizeResource(writer http.ResponseWriter, request *http.Request, claims signing.Claims, resourcePath string, isForwarded bool) (err error) {
+	timeout := authorizationTimeout
+	if isForwarded {
+		timeout /= 2 // The sender needs the other half if the owner declines.
+	}
+	ctx, cancel := context.WithTimeout(request.Context(), timeout)
+	defer cancel()
+	version := s.Versions.FindOpen(claims.Version)
+	if isForwarded || version == nil {
+		if isLocal, err := s.routeToOwner(writer, request.WithContext(ctx), claims, isForwarded); !isLocal {
 			return err
 		}
 	}
-	if resourcePath != "" {
-		// During a rebuild, only the versions that are open are known not to have been deleted.
-		if isRemoved, err := s.Versions.Takedowns.IsRemoved(request.Context(), claims.Reference); err != nil && !s.Versions.IsOpen(claims.Version) {
-			return err
-		} else if isRemoved {
-			return api.NewProblem(http.StatusForbidden, "version %s of video %q has been deleted", claims.Version, claims.ID)
+	check := func() error { return s.checkResource(ctx, claims.Reference, resourcePath, isForwarded) }
+	if version != nil && !s.files.mayBeHidden(version, resourcePath) {
+		err = check()
+	} else {
+		// Shared reads ignore ctx, so the next request finds the version open.
+		result := make(chan error, 1)
+		go func() { result <- check() }()
+		select {
+		case err = <-result:
+		case <-ctx.Done():
+			err = api.NewProblem(http.StatusServiceUnavailable, "a takedown of video %q could not be ruled out within %s", claims.ID, timeout)
 		}
 	}
-	if err := s.files.authorize(request.Context(), claims.Reference, resourcePath); err != nil {
+	if err == nil {
+		writer.WriteHeader(http.StatusNoContent)
+	}
+	return err
+}
+
+// checkResource fails for a removed version, and for a hidden file, which a proxy may have cached while it was public.
+func (s *Server) checkResource(ctx context.Context, reference video.Reference, resourcePath string, isForwarded bool) error {
+	version, err := s.Versions.OpenReference(ctx, reference, time.Now())
+	if err != nil || version.Layout.Manifest.Package == nil {
 		return err
 	}
-	writer.WriteHeader(http.StatusNoContent)
-	return nil
+	if _, err = s.files.resolve(ctx, version, resourcePath); err == nil && isForwarded && s.files.mayBeHidden(version, resourcePath) {
+		return forwarding.ErrDeclined
+	}
+	return err
 }

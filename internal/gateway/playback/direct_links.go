@@ -92,20 +92,20 @@ func (s *Server) serveDirectLink(writer http.ResponseWriter, request *http.Reque
 	header := writer.Header()
 	header["Content-Type"], header["Etag"], header["Cache-Control"] = []string{"video/mp4"}, version.EntityTag, []string{"private"}
 	return response.ServeRange(writer, request, placement.Size, func(writer http.ResponseWriter, offset, length int64) error {
-		isRemoved := func() bool { return s.Versions.Takedowns.WasRecentlyRemoved(claims.Reference) }
-		return s.Downloads.Copy(request.Context(), revocableWriter{response.TimeoutWriter{Response: writer}, isRemoved}, version.NewDownloadSource(), offset, length)
+		checkRemovals := func() error { return s.Versions.Takedowns.CheckRemovals(claims.Reference) }
+		return s.Downloads.Copy(request.Context(), revocableWriter{response.TimeoutWriter{Response: writer}, checkRemovals}, version.NewDownloadSource(), offset, length)
 	})
 }
 
 // revocableWriter lets a takedown end a response, which may last as long as the video.
 type revocableWriter struct {
-	destination io.Writer
-	isRemoved   func() bool
+	destination   io.Writer
+	checkRemovals func() error
 }
 
 func (w revocableWriter) Write(data []byte) (int, error) {
-	if w.isRemoved() {
-		return 0, api.NewProblem(http.StatusNotFound, "the video has been deleted")
+	if err := w.checkRemovals(); err != nil {
+		return 0, err
 	}
 	return w.destination.Write(data)
 }

@@ -3,8 +3,6 @@ package playback
 import (
 	"context"
 	"net/http"
-	"path"
-	"regexp"
 	"sync/atomic"
 	"time"
 
@@ -28,8 +26,6 @@ const (
 	// patternRetryInterval is how long the earlier patterns answer after a failed lookup.
 	patternRetryInterval = 3 * time.Second
 )
-
-var streamResourcePattern = regexp.MustCompile(`(\.(m3u8|m4s|ts|bin|cmf[av]|aac|vtt)|^init\.mp4)$`)
 
 // fileAccess decides which files of a package viewers may fetch (journal/unreferenced-files.md).
 type fileAccess struct {
@@ -70,35 +66,16 @@ func (a *fileAccess) resolve(ctx context.Context, version *versions.Version, res
 	return resource, err
 }
 
-// authorize keeps a proxy from serving a hidden file that it cached while the file was public. A
-// cached playlist or segment must not depend on metadata and disks, so it is allowed if they are late.
-func (a *fileAccess) authorize(ctx context.Context, reference video.Reference, resourcePath string) error {
-	if resourcePath == "" {
-		return nil
-	}
-	if !a.versions.IsOpen(reference.Version) && streamResourcePattern.MatchString(path.Base(resourcePath)) && !a.tryOpen(ctx, reference) {
-		return nil
-	}
-	version, err := a.versions.OpenReference(ctx, reference, time.Now())
-	if err == nil && version.Layout.Manifest.Package != nil {
-		_, err = a.resolve(ctx, version, resourcePath)
-	}
-	return err
-}
-
-// tryOpen reports whether the version has opened within patternLookupTimeout.
-func (a *fileAccess) tryOpen(ctx context.Context, reference video.Reference) bool {
-	result := make(chan error, 1)
-	go func() {
-		_, err := a.versions.OpenReference(ctx, reference, time.Now())
-		result <- err
-	}()
-	select {
-	case err := <-result:
-		return err == nil
-	case <-time.After(patternLookupTimeout):
+// mayBeHidden reports whether resolve needs the catalog or the disks for a path.
+func (a *fileAccess) mayBeHidden(version *versions.Version, resourcePath string) bool {
+	if version.Layout.Manifest.Package == nil {
 		return false
 	}
+	if unreferenced, isKnown := a.unreferenced.GetIfPresent(version.GetPlacement().Version); isKnown {
+		return unreferenced[resourcePath]
+	}
+	resource, found := hls.Resolve(version.Layout.Manifest, resourcePath)
+	return found && resource.Kind == hls.KindOther
 }
 
 func (a *fileAccess) isServed(ctx context.Context, version *versions.Version, filePath string) (bool, error) {

@@ -22,8 +22,14 @@ func (s *Server) ServeForwarded(writer http.ResponseWriter, request *http.Reques
 }
 
 // routeToOwner reports whether this gateway is to serve a request of a running stream. If not, it
-// has relayed the response of the stream's owner, or declines a forwarded request with an error.
+// has relayed the response of the stream's owner, or returns an error, which declines a forwarded request.
 func (s *Server) routeToOwner(writer http.ResponseWriter, request *http.Request, claims signing.Claims, isForwarded bool) (isLocal bool, err error) {
+	isOpen := s.Versions.IsOpen(claims.Version)
+	if !isOpen { // The owner may have missed a removal that has closed the version here.
+		if err := s.Versions.Takedowns.CheckRemovals(claims.Reference); err != nil {
+			return false, err
+		}
+	}
 	condition := forwarding.Healthy
 	if !s.Versions.Takedowns.IsCurrent(claims.ID) {
 		condition = forwarding.MetadataUnreachable
@@ -34,22 +40,19 @@ func (s *Server) routeToOwner(writer http.ResponseWriter, request *http.Request,
 		err := s.Forwarder.Accept(writer, request, claims.StreamID, condition)
 		return err == nil, err
 	}
-	if condition == forwarding.MetadataUnreachable && s.Versions.IsOpen(claims.Version) {
+	if condition == forwarding.MetadataUnreachable && isOpen {
 		return true, nil // The owner might have to open it.
 	}
 	return !s.Forwarder.Relay(writer, request, claims.StreamID, condition), nil
 }
 
 // isBetterLeftToSender reports whether the owner declines a forwarded request for a resource.
-func (s *Server) isBetterLeftToSender(version *versions.Version, resource *hls.Resource, resourcePath string) bool {
-	placement, suspectedCount := version.GetPlacement(), 0
-	if resource.Kind == hls.KindOther {
-		// Hiding a file applies at once, also if the owner has just lost contact with metadata.
-		if unreferenced, isKnown := s.files.unreferenced.GetIfPresent(placement.Version); !isKnown || unreferenced[resourcePath] {
-			return true
-		}
+func (s *Server) isBetterLeftToSender(version *versions.Version, resourcePath string) bool {
+	if s.files.mayBeHidden(version, resourcePath) {
+		return true // Hiding a file applies at once, also if the owner has just lost contact with metadata.
 	}
-	for _, home := range placement.Homes {
+	suspectedCount := 0
+	for _, home := range version.GetPlacement().Homes {
 		if s.Reader.GetServerState(home.Node).Suspected {
 			suspectedCount++
 		}

@@ -68,7 +68,7 @@ func (s *Server) routePlayback(writer http.ResponseWriter, request *http.Request
 	if err != nil {
 		return nil, err
 	}
-	if isForwarded && s.isBetterLeftToSender(version, &resource, resourcePath) {
+	if isForwarded && s.isBetterLeftToSender(version, resourcePath) {
 		return nil, forwarding.ErrDeclined
 	}
 	header["Content-Type"], header["Etag"], header["Cache-Control"] = []string{resource.ContentType}, version.EntityTag, immutable

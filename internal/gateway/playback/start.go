@@ -29,7 +29,7 @@ func (s *Server) startStream(writer http.ResponseWriter, request *http.Request, 
 	if err := s.admitStart(request.Context(), header, placement); err != nil {
 		return err
 	}
-	version, err := s.Versions.OpenPlacement(request.Context(), placement)
+	version, err := s.Versions.OpenPlacement(request.Context(), placement, now)
 	if err != nil {
 		return err
 	}

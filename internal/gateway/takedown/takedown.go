@@ -4,13 +4,14 @@ package takedown
 import (
 	"context"
 	"errors"
+	"fmt"
 	"iter"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/maypok86/otter/v2"
+	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
@@ -20,41 +21,39 @@ import (
 const (
 	pollInterval = time.Second
 	// maxPollAge is half of the time within which a takedown must apply.
-	maxPollAge = 5 * time.Second
-	// lookupTimeout bounds the delay of a proxy's cache hit while metadata is unavailable.
-	lookupTimeout = time.Second
-	// stateLifetime exceeds the time from a start's lookup until its version is open.
-	stateLifetime = 2 * time.Minute
-	maxStateCount = 100_000
+	maxPollAge      = 5 * time.Second
+	maxRemovalCount = 100_000
 )
 
-// Monitor follows the catalog's log of removed versions.
+// Monitor follows the catalog's log of removed versions. Only a version that is open is known to
+// exist: a gateway has no record of the removals from before its start, or in a gap of the log.
 type Monitor struct {
 	catalog      *catalog.Catalog
 	openVersions iter.Seq[video.Reference]
 	closeVersion func(video.Reference)
-	isRemoved    *otter.Cache[video.Reference, bool]
+	removals     *lru.Cache[video.Reference, struct{}]
 	incarnation  atomic.Uint64 // of the catalog when it was last complete
-	polledAt     sync.Map      // from a shard index to the start of its last successful poll
-	// removals does not expire, so a takedown still applies when a later lookup would fail.
-	removals *otter.Cache[video.Reference, struct{}]
+	shards       []shardState
+}
+
+type shardState struct {
+	polledAt atomic.Pointer[time.Time] // the start of the last successful poll
+	// gapAt is set after a gap in the log has ended, and before the open versions are listed. A version
+	// that was looked up earlier is therefore either in that list, or Track sees gapAt.
+	gapAt atomic.Pointer[time.Time]
+	// unconfirmed holds as keys the references that the next poll looks up.
+	unconfirmed sync.Map
 }
 
 // NewMonitor returns a Monitor that calls closeVersion for each removed version. After a gap in
 // the log it looks up all openVersions.
 func NewMonitor(store *catalog.Catalog, openVersions iter.Seq[video.Reference], closeVersion func(video.Reference)) *Monitor {
-	return &Monitor{
-		catalog: store, openVersions: openVersions, closeVersion: closeVersion,
-		removals: otter.Must(&otter.Options[video.Reference, struct{}]{MaximumSize: maxStateCount}),
-		isRemoved: otter.Must(&otter.Options[video.Reference, bool]{
-			MaximumSize: maxStateCount, ExpiryCalculator: otter.ExpiryWriting[video.Reference, bool](stateLifetime),
-		}),
-	}
+	removals, _ := lru.New[video.Reference, struct{}](maxRemovalCount) // The size is positive.
+	return &Monitor{catalog: store, openVersions: openVersions, closeVersion: closeVersion, removals: removals, shards: make([]shardState, store.ShardCount())}
 }
 
 // Run polls every shard until ctx ends.
 func (m *Monitor) Run(ctx context.Context) {
-	defer m.isRemoved.StopAllGoroutines()
 	var group sync.WaitGroup
 	group.Go(func() { wait.Repeat(ctx, pollInterval, func() { m.pollIncarnation(ctx) }) })
 	for shardIndex := range m.catalog.ShardCount() {
@@ -78,8 +77,7 @@ func (m *Monitor) pollIncarnation(ctx context.Context) {
 	if err != nil || fence.Incarnation == m.incarnation.Load() || m.catalog.CheckComplete(ctx) != nil {
 		return
 	}
-	m.isRemoved.InvalidateAll()
-	m.removals.InvalidateAll()
+	m.removals.Purge()
 	for _, reference := range slices.Collect(m.openVersions) {
 		m.closeVersion(reference)
 	}
@@ -88,82 +86,90 @@ func (m *Monitor) pollIncarnation(ctx context.Context) {
 
 // pollShard returns the revision up to which all removals have been applied.
 func (m *Monitor) pollShard(ctx context.Context, shardIndex int, afterRevision int64) int64 {
-	startedAt := time.Now()
+	shard, startedAt := &m.shards[shardIndex], time.Now()
 	removed, revision, err := m.catalog.ListRemovals(ctx, shardIndex, afterRevision)
 	if errors.Is(err, catalog.ErrRemovalsUnknown) {
-		removed, err = m.findRemovedVersions(ctx, shardIndex)
+		shard.gapAt.Store(new(time.Now()))
+		err = m.confirmVersions(ctx, shardIndex, m.listOpenVersions(shardIndex))
+	}
+	if err == nil {
+		err = m.confirmVersions(ctx, shardIndex, shard.listUnconfirmed())
 	} else if errors.Is(err, catalog.ErrRebuilding) {
 		var isDeleted map[string]bool
 		isDeleted, err = m.catalog.ListTakedowns(ctx, shardIndex)
-		removed = slices.DeleteFunc(m.listKnownVersions(shardIndex), func(reference video.Reference) bool { return !isDeleted[reference.ID] })
+		removed, revision = slices.DeleteFunc(m.listOpenVersions(shardIndex), func(reference video.Reference) bool { return !isDeleted[reference.ID] }), 0
 	}
 	if err != nil {
 		return afterRevision
 	}
 	for _, reference := range removed {
-		m.isRemoved.Set(reference, true)
-		m.removals.Set(reference, struct{}{})
-		m.closeVersion(reference)
+		m.applyRemoval(reference)
 	}
-	m.polledAt.Store(shardIndex, startedAt)
+	shard.polledAt.Store(&startedAt)
 	return revision
 }
 
-// IsCurrent reports whether every removal of videoID that is older than maxPollAge has been applied.
-func (m *Monitor) IsCurrent(videoID string) bool {
-	polledAt, found := m.polledAt.Load(m.catalog.GetShardIndex(videoID))
-	return found && time.Since(polledAt.(time.Time)) < maxPollAge
+// applyRemoval records before it closes, so a version that opens meanwhile is either closed, or Track sees the record.
+func (m *Monitor) applyRemoval(reference video.Reference) {
+	m.removals.Add(reference, struct{}{})
+	m.closeVersion(reference)
 }
 
-func (m *Monitor) listKnownVersions(shardIndex int) (references []video.Reference) {
-	for _, versions := range []iter.Seq[video.Reference]{m.openVersions, m.isRemoved.Keys()} {
-		for reference := range versions {
-			if m.catalog.GetShardIndex(reference.ID) == shardIndex {
-				references = append(references, reference)
-			}
+// confirmVersions looks references up, and applies the removal of those that no longer exist.
+func (m *Monitor) confirmVersions(ctx context.Context, shardIndex int, references []video.Reference) error {
+	placements, err := m.catalog.GetVersions(ctx, shardIndex, references)
+	if err != nil {
+		return err
+	}
+	for index, placement := range placements {
+		if placement == nil {
+			m.applyRemoval(references[index])
+		}
+		m.shards[shardIndex].unconfirmed.Delete(references[index])
+	}
+	return nil
+}
+
+func (m *Monitor) listOpenVersions(shardIndex int) (references []video.Reference) {
+	for reference := range m.openVersions {
+		if m.catalog.GetShardIndex(reference.ID) == shardIndex {
+			references = append(references, reference)
 		}
 	}
 	return references
 }
 
-func (m *Monitor) findRemovedVersions(ctx context.Context, shardIndex int) (removed []video.Reference, err error) {
-	references := m.listKnownVersions(shardIndex)
-	placements, err := m.catalog.GetVersions(ctx, shardIndex, references)
-	for index, placement := range placements {
-		if placement == nil {
-			removed = append(removed, references[index])
-		}
+func (s *shardState) listUnconfirmed() (references []video.Reference) {
+	for reference := range s.unconfirmed.Range {
+		references = append(references, reference.(video.Reference))
 	}
-	return removed, err
+	return references
 }
 
-// WasRecentlyRemoved needs no lookup. Call it after opening a version, whose removal may have been
-// applied while it was being opened.
-func (m *Monitor) WasRecentlyRemoved(reference video.Reference) bool {
-	isRemoved, _ := m.isRemoved.GetIfPresent(reference)
-	return isRemoved
+// IsCurrent reports whether every removal of videoID that is older than maxPollAge has been applied.
+func (m *Monitor) IsCurrent(videoID string) bool {
+	polledAt := m.shards[m.catalog.GetShardIndex(videoID)].polledAt.Load()
+	return polledAt != nil && time.Since(*polledAt) < maxPollAge
 }
 
-// IsRemoved is for a version that need not be open. It looks the version up once in stateLifetime,
-// and reports false if metadata does not answer. Its only error is catalog.ErrRebuilding.
-func (m *Monitor) IsRemoved(ctx context.Context, reference video.Reference) (bool, error) {
-	isRemoved, err := m.isRemoved.Get(ctx, reference, otter.LoaderFunc[video.Reference, bool](m.lookUpRemoval))
-	if !errors.Is(err, catalog.ErrRebuilding) {
-		err = nil
+// CheckRemovals returns catalog.ErrNotFound if this gateway has learned of the version's removal. It needs no lookup.
+func (m *Monitor) CheckRemovals(reference video.Reference) error {
+	if m.removals.Contains(reference) {
+		return fmt.Errorf("version %s of video %q: %w", reference.Version, reference.ID, catalog.ErrNotFound)
 	}
-	return isRemoved, err
+	return nil
 }
 
-func (m *Monitor) lookUpRemoval(ctx context.Context, reference video.Reference) (bool, error) {
-	if _, isRemoved := m.removals.GetIfPresent(reference); isRemoved {
-		return true, nil
+// Track must be called once a version is among openVersions, with a time before its lookup. It
+// applies the removals in between, and returns the result of CheckRemovals.
+func (m *Monitor) Track(reference video.Reference, lookupStartedAt time.Time) error {
+	shard := &m.shards[m.catalog.GetShardIndex(reference.ID)]
+	if gapAt := shard.gapAt.Load(); gapAt != nil && !lookupStartedAt.After(*gapAt) {
+		shard.unconfirmed.Store(reference, nil)
 	}
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), lookupTimeout)
-	defer cancel()
-	_, err := m.catalog.GetVersion(ctx, reference)
-	if errors.Is(err, catalog.ErrNotFound) {
-		m.removals.Set(reference, struct{}{})
-		return true, nil
+	err := m.CheckRemovals(reference)
+	if err != nil {
+		m.closeVersion(reference)
 	}
-	return false, err
+	return err
 }

@@ -2,6 +2,7 @@ package takedown
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -24,15 +25,15 @@ func TestMonitorClosesExactlyTheRemovedVersions(t *testing.T) {
 				require.NoError(t, catalogtest.Commit(ctx, store, record))
 				open = append(open, record.Reference())
 			}
-			monitor := NewMonitor(store, slices.Values(open[1:]), func(reference video.Reference) { closed = append(closed, reference) })
+			monitor := NewMonitor(store, slices.Values(open), func(reference video.Reference) { closed = append(closed, reference) })
 			cancelled, cancel := context.WithCancel(ctx)
 			cancel()
-			monitor.polledAt.Store(0, time.Now().Add(-maxPollAge))
+			monitor.shards[0].polledAt.Store(new(time.Now().Add(-maxPollAge)))
 			monitor.pollShard(cancelled, 0, 0)
 			require.False(t, monitor.IsCurrent("clip-0"))
 			revision := monitor.pollShard(ctx, 0, 0)
 			require.True(t, monitor.IsCurrent("clip-0"))
-			require.False(t, checkRemoved(t, monitor, open[0]))
+			require.NoError(t, monitor.CheckRemovals(open[0]))
 
 			deleted := open[:100] // more than the log has keys
 			for _, reference := range deleted {
@@ -41,16 +42,34 @@ func TestMonitorClosesExactlyTheRemovedVersions(t *testing.T) {
 			revision = monitor.pollShard(ctx, 0, revision+revisionOffset)
 			monitor.pollShard(ctx, 0, revision)
 			require.ElementsMatch(t, deleted, closed)
-			require.True(t, checkRemoved(t, monitor, open[0]))
-			require.False(t, checkRemoved(t, monitor, open[100]))
+			require.ErrorIs(t, monitor.CheckRemovals(open[0]), catalog.ErrNotFound)
+			require.NoError(t, monitor.CheckRemovals(open[100]))
 		})
 	}
 }
 
-func checkRemoved(t *testing.T, monitor *Monitor, reference video.Reference) bool {
-	isRemoved, err := monitor.IsRemoved(t.Context(), reference)
-	require.NoError(t, err)
-	return isRemoved
+func TestRemovalWhileAVersionOpensIsApplied(t *testing.T) {
+	store, ctx := catalogtest.Start(t, 1), t.Context()
+	for _, hasGap := range []bool{false, true} {
+		var closed []video.Reference
+		monitor := NewMonitor(store, slices.Values([]video.Reference{}), func(reference video.Reference) { closed = append(closed, reference) })
+		deleted, kept := catalogtest.NewRecord("deleted", 1), catalogtest.NewRecord("kept", 1)
+		require.NoError(t, errors.Join(catalogtest.Commit(ctx, store, deleted), catalogtest.Commit(ctx, store, kept)))
+		var revision int64
+		if !hasGap {
+			revision = monitor.pollShard(ctx, 0, 0)
+		}
+		lookupStartedAt := time.Now()
+		require.NoError(t, store.DeleteVideo(ctx, deleted.ID))
+		revision = monitor.pollShard(ctx, 0, revision)
+		closed = nil
+
+		require.Equal(t, hasGap, monitor.Track(deleted.Reference(), lookupStartedAt) == nil)
+		require.NoError(t, monitor.Track(kept.Reference(), lookupStartedAt))
+		monitor.pollShard(ctx, 0, revision)
+		require.Equal(t, []video.Reference{deleted.Reference()}, closed)
+		require.Empty(t, monitor.shards[0].listUnconfirmed())
+	}
 }
 
 func TestOnlyTakedownsCloseVersionsDuringARebuild(t *testing.T) {
@@ -64,9 +83,7 @@ func TestOnlyTakedownsCloseVersionsDuringARebuild(t *testing.T) {
 	monitor.pollIncarnation(ctx)
 	monitor.pollShard(ctx, 0, 0)
 	require.Equal(t, open[1:], closed)
-	_, err := monitor.IsRemoved(ctx, open[0])
-	require.ErrorIs(t, err, catalog.ErrRebuilding)
-	require.False(t, monitor.WasRecentlyRemoved(open[0]))
+	require.NoError(t, monitor.CheckRemovals(open[0]))
 
 	catalogtest.CompleteRebuild(t, store)
 	monitor.pollIncarnation(ctx)
@@ -77,7 +94,6 @@ func TestAppliedTakedownNeedsNoFurtherLookup(t *testing.T) {
 	store, deleted := catalogtest.Start(t, 1), video.Reference{ID: "deleted", Version: video.NewVersion()}
 	monitor := NewMonitor(store, slices.Values([]video.Reference{deleted}), func(video.Reference) {})
 	monitor.pollShard(t.Context(), 0, 0)
-	monitor.isRemoved.InvalidateAll() // as after stateLifetime
 	store.Close()
-	require.True(t, checkRemoved(t, monitor, deleted))
+	require.ErrorIs(t, monitor.CheckRemovals(deleted), catalog.ErrNotFound)
 }

@@ -99,9 +99,9 @@ func (t *Table) FindOpen(key video.Version) *Version {
 	return entry.Value
 }
 
-// OpenPlacement opens the version of a placement that was just read from the catalog.
-func (t *Table) OpenPlacement(ctx context.Context, placement *video.Placement) (*Version, error) {
-	version, err := t.load(ctx, placement.Reference(), func(context.Context) (*video.Placement, error) { return placement, nil })
+// OpenPlacement opens the version of a placement that was read from the catalog after lookupStartedAt.
+func (t *Table) OpenPlacement(ctx context.Context, placement *video.Placement, lookupStartedAt time.Time) (*Version, error) {
+	version, err := t.load(ctx, placement.Reference(), lookupStartedAt, func(context.Context) (*video.Placement, error) { return placement, nil })
 	if err == nil {
 		version.updatePlacement(placement)
 	}
@@ -112,7 +112,7 @@ func (t *Table) OpenPlacement(ctx context.Context, placement *video.Placement) (
 func (t *Table) OpenReference(ctx context.Context, reference video.Reference, now time.Time) (*Version, error) {
 	version, found := t.versions.GetIfPresent(reference.Version)
 	if !found {
-		return t.load(ctx, reference, func(ctx context.Context) (*video.Placement, error) { return t.lookUpVersion(ctx, reference) })
+		return t.load(ctx, reference, now, func(ctx context.Context) (*video.Placement, error) { return t.lookUpVersion(ctx, reference) })
 	}
 	if version.usedAt.Load() != now.Unix() {
 		version.usedAt.Store(now.Unix())
@@ -129,7 +129,7 @@ func (t *Table) OpenReference(ctx context.Context, reference video.Reference, no
 }
 
 // load shares one manifest read among concurrent callers, so it outlives each caller's ctx.
-func (t *Table) load(ctx context.Context, reference video.Reference, getPlacement func(context.Context) (*video.Placement, error)) (*Version, error) {
+func (t *Table) load(ctx context.Context, reference video.Reference, lookupStartedAt time.Time, getPlacement func(context.Context) (*video.Placement, error)) (*Version, error) {
 	version, err := t.versions.Get(ctx, reference.Version, otter.LoaderFunc[video.Version, *Version](func(ctx context.Context, _ video.Version) (*Version, error) {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), readTimeout)
 		defer cancel()
@@ -145,9 +145,8 @@ func (t *Table) load(ctx context.Context, reference video.Reference, getPlacemen
 		}
 		return version, err
 	}))
-	if t.Takedowns.WasRecentlyRemoved(reference) {
-		t.versions.Invalidate(reference.Version)
-		return nil, fmt.Errorf("version %s of video %q: %w", reference.Version, reference.ID, catalog.ErrNotFound)
+	if err := t.Takedowns.Track(reference, lookupStartedAt); err != nil {
+		return nil, err
 	}
 	return version, err
 }
