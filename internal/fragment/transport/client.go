@@ -133,12 +133,12 @@ func (c *Client) maintainPeers() {
 			return
 		case dueAt = <-ticker.C:
 		}
-		runtime.Gosched() // A timer's goroutine runs first; the sender and the receivers wait in the queue.
+		wakeupDelay := time.Since(dueAt) + nonblock.MeasureWakeupDelay()
 		peers = c.appendPeers(peers[:0])
 		now, dialCount := time.Now(), 0
 		resumed := clock.Tick() > 0
 		localDelay -= localDelay * interval / localDelayDecayTime
-		localDelay = max(localDelay, min(now.Sub(dueAt), selection.MaxLocalDelay))
+		localDelay = max(localDelay, min(wakeupDelay, selection.MaxLocalDelay))
 		for _, peer := range peers {
 			if peer.maintain(now, localDelay, dialCount < maxDialsPerInterval && !c.connecting.Load(), resumed) {
 				dialCount++

@@ -15,9 +15,10 @@ import (
 // fixture is one gateway and 12 idle servers of 100 reads per second, which carry 600 viewers.
 type fixture struct {
 	*Controller
-	now       time.Time
-	placement *video.Placement
-	states    [video.TotalFragments + 1]ServerState
+	now         time.Time
+	wakeupDelay time.Duration
+	placement   *video.Placement
+	states      [video.TotalFragments + 1]ServerState
 }
 
 func newFixture() *fixture {
@@ -166,7 +167,7 @@ func (f *fixture) playViewers(viewerCount, waitingCount int, duration time.Durat
 		for range viewerCount * int(SampleInterval) / int(video.SegmentDuration) {
 			f.config.Tracker.RecordDelivery(f.placement, demand.Delivery{PlayedAt: f.now})
 		}
-		f.RecordBacklog(waitingCount)
+		f.RecordBacklog(waitingCount, f.wakeupDelay)
 	}
 }
 
@@ -185,6 +186,14 @@ func TestSaturatedGatewayRefusesBesideIdleDisks(t *testing.T) {
 	assert.InDelta(t, throughputShare*400-200, f.countAdmitted(1000), 30, "the limit outlasts the backlog")
 	f.playViewers(400, 0, 2*maxRelaxationTime)
 	assert.Equal(t, 1000, f.countAdmitted(1000))
+}
+
+func TestWakeupDelayShowsSaturationWithoutRunnableGoroutines(t *testing.T) {
+	f := newFixture()
+	f.setStates(ServerState{})
+	f.wakeupDelay = 200 * time.Millisecond
+	f.playViewers(400, 0, 30*time.Second)
+	assert.Zero(t, f.countAdmitted(10))
 }
 
 func TestOverduePlanAdmitsOnlyReplacementsBeyondItsHeadroom(t *testing.T) {

@@ -8,7 +8,7 @@ import (
 const (
 	// SampleInterval separates the calls of Controller.RecordBacklog.
 	SampleInterval = 100 * time.Millisecond
-	// A backlog counts from minBacklogCount tasks and minBacklogSeconds of the delivered rate.
+	// A backlog counts from minBacklogCount tasks and minBacklogSeconds of the delivered rate, or from a wake-up delay as long.
 	minBacklogCount, minBacklogSeconds = 16, 0.1
 	// The gateway is saturated if saturatedShare of about the last sampleWindow samples had a backlog.
 	saturatedShare, sampleWindow = 0.7, 30
@@ -30,9 +30,9 @@ type gatewayLimit struct {
 	saturatedFor time.Duration
 }
 
-func (l *gatewayLimit) addSample(waitingCount int, deliveredRate float64, now time.Time) {
+func (l *gatewayLimit) addSample(waitingCount int, wakeupDelay time.Duration, deliveredRate float64, now time.Time) {
 	l.backlogShare -= l.backlogShare / sampleWindow
-	hasBacklog := float64(waitingCount) >= max(minBacklogCount, minBacklogSeconds*deliveredRate)
+	hasBacklog := float64(waitingCount) >= max(minBacklogCount, minBacklogSeconds*deliveredRate) || wakeupDelay.Seconds() >= minBacklogSeconds
 	if hasBacklog {
 		l.backlogShare += 1.0 / sampleWindow
 	}
@@ -53,9 +53,9 @@ func (l *gatewayLimit) computeMaxRate(now time.Time) float64 {
 	return max(throughputShare*l.throughput, 1) * math.Exp2(age*age)
 }
 
-// RecordBacklog notes how many tasks wait for the gateway's processors or memory.
-func (c *Controller) RecordBacklog(waitingCount int) {
+// RecordBacklog notes how many tasks wait for the gateway's processors or memory, and how long network events do.
+func (c *Controller) RecordBacklog(waitingCount int, wakeupDelay time.Duration) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.gatewayLimit.addSample(waitingCount, c.config.Tracker.GetRequestRates().Delivered, c.config.Now())
+	c.gatewayLimit.addSample(waitingCount, wakeupDelay, c.config.Tracker.GetRequestRates().Delivered, c.config.Now())
 }

@@ -19,6 +19,8 @@ const heartbeatProcedure control.Procedure[control.Empty, control.Empty] = "/vod
 const (
 	silenceThreshold = 400 * time.Millisecond
 	heartbeatTimeout = 600 * time.Millisecond
+	// wakeupsPerHeartbeat is twice the waits for the network of a dial, a handshake and a call.
+	wakeupsPerHeartbeat = 6
 	// retryInterval separates the heartbeats to a gateway that is down.
 	retryInterval = time.Second
 	// bypassTime is how long a gateway serves a peer's streams itself after a slow transfer.
@@ -80,10 +82,16 @@ func (p *peer) isBypassed() bool {
 	return time.Since(p.slowAt) < bypassTime
 }
 
+// getLocalDelay returns the part of a silence that this gateway's own lack of CPU time explains. Taking
+// it for the peer's would make the gateway serve all streams itself, which needs more of that time.
+func (p *peer) getLocalDelay() time.Duration {
+	return wakeupsPerHeartbeat * p.forwarder.Sender.GetWakeupDelay()
+}
+
 // checkLiveness reports whether the peer has answered anything within silenceThreshold, or does so
 // during a heartbeat.
 func (p *peer) checkLiveness() bool {
-	since := time.Now().Add(-silenceThreshold)
+	since := time.Now().Add(-silenceThreshold - p.getLocalDelay())
 	p.mutex.Lock()
 	isSilent := p.answeredAt.Before(since)
 	p.mutex.Unlock()
@@ -97,7 +105,7 @@ func (p *peer) checkLiveness() bool {
 }
 
 func (p *peer) sendHeartbeat() (any, error) {
-	ctx, cancel := context.WithTimeout(context.Background(), heartbeatTimeout)
+	ctx, cancel := context.WithTimeout(context.Background(), heartbeatTimeout+p.getLocalDelay())
 	defer cancel()
 	p.forwarder.heartbeats.Inc()
 	_, err := heartbeatProcedure.Call(ctx, p.forwarder.Client, p.address, &control.Empty{})

@@ -40,7 +40,7 @@ func (s *Server) SampleBacklog(ctx context.Context) {
 	runnable := []runtimemetrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
 	wait.Repeat(ctx, admission.SampleInterval, func() {
 		runtimemetrics.Read(runnable)
-		s.admission.RecordBacklog(int(runnable[0].Value.Uint64()) + s.Cache.CountWaitingReads())
+		s.admission.RecordBacklog(int(runnable[0].Value.Uint64())+s.Cache.CountWaitingReads(), s.Sender.GetWakeupDelay())
 	})
 }
 

@@ -33,7 +33,7 @@ func (s *Server) routeToOwner(writer http.ResponseWriter, request *http.Request,
 	condition := forwarding.Healthy
 	if !s.Versions.Takedowns.IsCurrent(claims.ID) {
 		condition = forwarding.MetadataUnreachable
-	} else if s.Cache.CountWaitingReads() > 0 || s.Sender.ExceedsMemoryLimit() {
+	} else if s.Cache.CountWaitingReads() > 0 || s.Sender.ExceedsMemoryLimit() || s.Sender.IsOverloaded() {
 		condition = forwarding.Congested
 	}
 	if isForwarded {

@@ -2,20 +2,22 @@ package response
 
 import (
 	"context"
-	"runtime"
 	"time"
 
+	"github.com/sovira/vodstore/internal/platform/nonblock"
 	"github.com/sovira/vodstore/internal/platform/wait"
 )
 
 const (
-	// A sample is late if a runnable goroutine has waited longer than maxSchedulingDelay.
+	// A sample is late if its wake-up delay exceeds maxSchedulingDelay.
 	maxSchedulingDelay = 20 * time.Millisecond
 	samplingInterval   = 50 * time.Millisecond
 	// Slow responses stay in memory for saturationHoldTime after late samples have led the others by two.
 	saturationHoldTime = 2 * time.Second
 	// A lead of overloadSampleCount outlasts a burst of requests or a garbage collection.
 	overloadSampleCount = 6
+	// From overloadDelay, the several wake-ups of each request make starts late.
+	overloadDelay = 100 * time.Millisecond
 )
 
 // MonitorProcessors calls onOverload while the process lacks CPU time, until ctx ends. Responses
@@ -25,9 +27,8 @@ func (s *Sender) MonitorProcessors(ctx context.Context, onOverload func()) {
 	var lateCount int
 	var saturatedAt time.Time
 	wait.Repeat(ctx, samplingInterval, func() {
-		yieldedAt := time.Now()
-		runtime.Gosched()
-		if time.Since(yieldedAt) > maxSchedulingDelay {
+		delay := nonblock.MeasureWakeupDelay()
+		if s.wakeupDelay.Store(int64(delay)); delay > maxSchedulingDelay {
 			lateCount = min(lateCount+1, overloadSampleCount)
 		} else {
 			lateCount = max(lateCount-1, 0)
@@ -40,4 +41,12 @@ func (s *Sender) MonitorProcessors(ctx context.Context, onOverload func()) {
 		}
 		s.isSaturated.Store(time.Since(saturatedAt) < saturationHoldTime)
 	})
+}
+
+// GetWakeupDelay returns the latest sample of MonitorProcessors.
+func (s *Sender) GetWakeupDelay() time.Duration { return time.Duration(s.wakeupDelay.Load()) }
+
+// IsOverloaded reports whether the process lacks so much CPU time that others should take work from it.
+func (s *Sender) IsOverloaded() bool {
+	return s.isSaturated.Load() && s.GetWakeupDelay() > overloadDelay
 }

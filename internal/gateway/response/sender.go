@@ -27,6 +27,7 @@ type Sender struct {
 
 	sendingBytes     atomic.Int64 // of the entries that any Body references
 	sendingStreams   atomic.Int64 // HTTP/2 responses
+	wakeupDelay      atomic.Int64 // a time.Duration
 	isSaturated      atomic.Bool
 	spilledResponses prometheus.Counter
 }

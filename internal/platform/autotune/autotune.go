@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/sovira/vodstore/internal/platform/nonblock"
 )
 
 const (
@@ -18,6 +20,9 @@ const (
 	maxUtilization    = 0.9
 	targetUtilization = 0.8
 	settlingIntervals = 10
+	// The count also goes to its maximum at a wake-up delay above maxWakeupDelay. Where interrupts or a
+	// hypervisor take a part of each core, even saturated processors stay below maxUtilization.
+	maxWakeupDelay = 20 * time.Millisecond
 )
 
 // Config holds the limits of a role.
@@ -49,7 +54,8 @@ func Run(ctx context.Context, config Config) {
 		now, cpu := time.Now(), getCPUTime()
 		usedCores := (cpu - previousCPU).Seconds() / max(now.Sub(previousAt), config.Interval).Seconds()
 		previousAt, previousCPU = now, cpu
-		if previous := processors.count; processors.update(usedCores) != previous {
+		isDelayed := usedCores > idleCores && nonblock.MeasureWakeupDelay() > maxWakeupDelay
+		if previous := processors.count; processors.update(usedCores, isDelayed) != previous {
 			runtime.GOMAXPROCS(processors.count)
 		}
 		heap.update(usedCores)
@@ -71,11 +77,11 @@ type processorController struct {
 }
 
 // update takes the CPU use of one interval and returns the processor count.
-func (c *processorController) update(usedCores float64) int {
+func (c *processorController) update(usedCores float64, isDelayed bool) int {
 	c.peakCores = max(c.peakCores, usedCores)
 	c.intervalCount++
 	switch {
-	case usedCores > maxUtilization*float64(c.count):
+	case isDelayed || usedCores > maxUtilization*float64(c.count):
 		c.count = c.maxCount
 	case c.intervalCount >= settlingIntervals:
 		c.count = min(c.count, max(1, int(math.Ceil(c.peakCores/targetUtilization))))

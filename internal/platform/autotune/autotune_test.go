@@ -12,7 +12,7 @@ func TestProcessorCountFollowsLoad(t *testing.T) {
 	controller := processorController{maxCount: 32, count: 32}
 	applyDemand := func(demandCores float64, intervalCount int) int {
 		for range intervalCount {
-			controller.update(min(demandCores, float64(controller.count)))
+			controller.update(min(demandCores, float64(controller.count)), false)
 		}
 		return controller.count
 	}
@@ -21,6 +21,7 @@ func TestProcessorCountFollowsLoad(t *testing.T) {
 	assert.Equal(t, 32, applyDemand(100, 1))
 	assert.Equal(t, 5, applyDemand(4, 2*shrinkIntervals))
 	assert.Equal(t, 5, applyDemand(4.4, 2*shrinkIntervals), "between the thresholds the count stays")
+	assert.Equal(t, 32, controller.update(4, true), "processors that get 80% of their cores are saturated")
 }
 
 func TestHeapSettings(t *testing.T) {

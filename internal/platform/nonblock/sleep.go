@@ -43,6 +43,15 @@ func Sleep(duration time.Duration) {
 	timers.Put(sleeper)
 }
 
+// MeasureWakeupDelay returns how long a goroutine whose socket has become ready waits for a processor. In a
+// saturated process most of that queue is in the kernel, because the runtime takes only 128 events from it at a
+// time. Timers, runtime.Gosched and the count of runnable goroutines miss that part (journal/gateway-collapse.md).
+func MeasureWakeupDelay() time.Duration {
+	startedAt := time.Now()
+	Sleep(time.Nanosecond)
+	return time.Since(startedAt)
+}
+
 // pollExpiry arms the timer on its first call.
 func (t *timer) pollExpiry(descriptor uintptr) (expired bool) {
 	if !t.armed {
