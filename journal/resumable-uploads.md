@@ -87,3 +87,19 @@ its cause: another client's `PUT` that filled the spool for a second destroyed a
 | Accept bytes only while the upload's whole remainder fits (chosen) | The last upload that was allowed to write can always finish, as in the banker's algorithm. It costs one `statfs` for each MiB. |
 
 An abandoned upload now holds its bytes until it expires or is terminated, also in a full spool.
+
+## Delayed chunks
+
+On HTTP/1.1 a client abandons a `PATCH` by closing its connection, and sends `HEAD` on another. A gateway that was paused or busy may handle them in either order. Both long fault runs had two such cases:
+the abandoned chunk advanced the offset after the `HEAD`, so the next chunk got 409, or it took tusd's lock from the next chunk, which got 400.
+
+| Option | Outcome |
+| --- | --- |
+| Refuse a chunk whose context has ended | This was the code. Go notices a closed connection only after it has read the body. |
+| Ask the socket with `POLLRDHUP` | Not built. The FIN waits behind the unsent body, and a proxy hides it. |
+| Order requests by the time of `accept` | Not built. Connections are reused. |
+| Discard every interrupted chunk | Not built. A client that sends the whole file in one request could never resume. |
+| **Bytes are final only once a response has reported them** | Chosen. Until then, a chunk with the same offset replaces them. A chunk also waits for another instead of interrupting it. |
+
+A replacement lowers the checkpoint first, or a power loss could leave zeros below it. The unreported offset is only in memory, because losing it costs one 409. A delayed chunk that is complete, and
+whose closed connection is not noticed before its response, still counts: it cannot be told from one whose client is waiting.

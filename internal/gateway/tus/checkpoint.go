@@ -3,7 +3,6 @@ package tus
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"os"
 	"path/filepath"
 	"sync"
@@ -49,11 +48,18 @@ func (w *checkpointWriter) write(size int64) error {
 	if w.err != nil || size == w.durableBytes {
 		return w.err
 	}
-	encoded, err := json.Marshal(checkpoint{FormatVersion: checkpointFormatVersion, DurableBytes: size})
-	if w.err = errors.Join(err, w.data.Sync()); w.err == nil {
-		w.durableBytes, w.err = size, replaceFile(w.data.Name()+checkpointSuffix, encoded)
+	if w.err = w.data.Sync(); w.err == nil {
+		w.durableBytes, w.err = size, writeCheckpoint(w.data.Name(), size)
 	}
 	return w.err
+}
+
+func writeCheckpoint(dataPath string, durableBytes int64) error {
+	encoded, err := json.Marshal(checkpoint{FormatVersion: checkpointFormatVersion, DurableBytes: durableBytes})
+	if err != nil {
+		return err
+	}
+	return replaceFile(dataPath+checkpointSuffix, encoded)
 }
 
 // writePeriodically writes checkpoints beside the transfer. write may be called again after stop.

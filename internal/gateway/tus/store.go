@@ -40,6 +40,7 @@ var uploadIDPattern = regexp.MustCompile(`^[0-9a-f]{32}$`)
 type store struct {
 	config Config
 	files  filestore.FileStore
+	chunks chunkOrder
 	// creationMutex makes the count check and the creation of an upload one step.
 	creationMutex sync.Mutex
 	// partialCount is an upper bound: only removeExpired finds the uploads that have ended. It
@@ -111,6 +112,12 @@ func (s *store) GetUpload(ctx context.Context, uploadID string) (tusd.Upload, er
 	size := min(info.Offset, s.readCheckpoint(uploadID), info.Size-1)
 	if s.isIngested(uploadID) {
 		size = info.Size // The file is sparse, and only reports the offset.
+	} else if offset, found := s.chunks.findReplacedChunk(uploadID, ctx.Value(exchangeKey{}).(exchange).request); found && offset < size {
+		// The checkpoint must not cover the bytes that are written again.
+		if err := writeCheckpoint(s.formatPath(uploadID), offset); err != nil {
+			return nil, s.convertDiskError(err)
+		}
+		size = offset
 	}
 	if size != info.Offset {
 		if err := os.Truncate(s.formatPath(uploadID), size); err != nil {
@@ -138,6 +145,7 @@ func (s *store) AsTerminatableUpload(stored tusd.Upload) tusd.TerminatableUpload
 }
 
 func (s *store) remove(uploadID string) error {
+	s.chunks.confirmChunk(uploadID)
 	path := s.formatPath(uploadID)
 	return errors.Join(os.RemoveAll(path+infoSuffix), os.RemoveAll(path+checkpointSuffix), os.RemoveAll(path+recordSuffix), os.RemoveAll(path))
 }

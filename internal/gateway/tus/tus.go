@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"net/http"
 	"os"
-	"strconv"
 	"strings"
 	"time"
 
@@ -52,6 +51,7 @@ func New(ctx context.Context, config Config) (http.Handler, error) {
 		return nil, err
 	}
 	uploads := &store{config: config, files: filestore.FileStore{Path: config.Directory, DirModePerm: 0o700, FileModePerm: 0o600}}
+	uploads.chunks.locks = memorylocker.New()
 	uploads.partialCount = uploads.removeExpired(ctx)
 	composer := tusd.NewStoreComposer()
 	composer.UseCore(uploads)
@@ -77,27 +77,25 @@ func New(ctx context.Context, config Config) (http.Handler, error) {
 			concatenationProblem.Write(writer)
 			return
 		}
-		if request.Method == http.MethodPatch && request.Context().Err() != nil {
-			abortedProblem.Write(writer) // Taking the upload's lock would interrupt the client's next request.
+		if request.Context().Err() != nil {
+			abortedProblem.Write(writer) // Taking the upload's lock could interrupt the client's next request.
 			return
 		}
-		adapter := &responseAdapter{ResponseWriter: writer, maxUploadBytes: config.MaxUploadBytes}
+		adapter := &responseAdapter{ResponseWriter: writer, store: uploads, request: request, uploadID: strings.Trim(request.URL.Path, "/")}
+		if isChunk(request) {
+			unlock, problem := uploads.chunks.lockUpload(request.Context(), adapter.uploadID)
+			if problem != nil {
+				writeProblem(writer, problem)
+				return
+			}
+			defer unlock()
+		}
 		protocol.ServeHTTP(adapter, request.WithContext(context.WithValue(request.Context(), exchangeKey{}, exchange{writer, request})))
-		switch adapter.errorStatus {
-		case http.StatusServiceUnavailable:
-			writer.Header().Set("Retry-After", "1")
-		case http.StatusPreconditionFailed: // The protocol requires the header, which tusd omits.
-			writer.Header().Set("Tus-Version", "1.0.0")
-		}
-		if adapter.errorStatus != 0 {
-			writer.Header().Del("Content-Length")
-			detail := cmp.Or(strings.TrimSpace(adapter.errorText.String()), http.StatusText(adapter.errorStatus))
-			api.NewProblem(adapter.errorStatus, "%s", detail).Write(writer)
-		}
+		adapter.writeError()
 	})), nil
 }
 
-var abortedProblem = api.NewProblem(http.StatusServiceUnavailable, "the request was aborted before its body was read")
+var abortedProblem = api.NewProblem(http.StatusServiceUnavailable, "the client has aborted the request")
 
 type exchangeKey struct{}
 
@@ -112,44 +110,6 @@ func (e exchange) clearDeadlines() {
 	controller := http.NewResponseController(e.writer)
 	// Both fail only for a writer without deadlines.
 	_, _ = controller.SetReadDeadline(time.Time{}), controller.SetWriteDeadline(time.Time{})
-}
-
-// responseAdapter holds back tusd's plain-text errors, makes Location relative so that it is valid
-// behind a proxy, and announces the limits that the data store enforces.
-type responseAdapter struct {
-	http.ResponseWriter
-	maxUploadBytes int64
-	errorStatus    int
-	errorText      strings.Builder
-}
-
-func (a *responseAdapter) Unwrap() http.ResponseWriter { return a.ResponseWriter }
-
-func (a *responseAdapter) WriteHeader(status int) {
-	if status >= http.StatusBadRequest {
-		a.errorStatus = status
-		return
-	}
-	header := a.Header()
-	_, uploadID, isCreated := strings.Cut(header.Get("Location"), BasePath)
-	if isCreated {
-		header.Set("Location", BasePath+uploadID)
-	}
-	if isCreated || (status == http.StatusNoContent && header.Get("Upload-Offset") != "") {
-		header.Set("Upload-Expires", time.Now().Add(partialExpiry).UTC().Format(http.TimeFormat))
-	}
-	if extensions := header.Get("Tus-Extension"); extensions != "" {
-		header.Set("Tus-Extension", extensions+",expiration")
-		header.Set("Tus-Max-Size", strconv.FormatInt(a.maxUploadBytes, 10))
-	}
-	a.ResponseWriter.WriteHeader(status)
-}
-
-func (a *responseAdapter) Write(data []byte) (int, error) {
-	if a.errorStatus != 0 {
-		return a.errorText.Write(data)
-	}
-	return a.ResponseWriter.Write(data)
 }
 
 func convertProblem(problem *api.Problem) error {

@@ -264,11 +264,11 @@ type roundTripFunc func(*http.Request) (*http.Response, error)
 
 func (f roundTripFunc) RoundTrip(request *http.Request) (*http.Response, error) { return f(request) }
 
-// On HTTP/1.1, an aborted chunk can reach the gateway after its client has read the offset again.
-func TestClientContinuesAfterADelayedChunk(t *testing.T) {
+// On HTTP/1.1, an aborted request can reach the gateway after its client has read the offset again.
+func TestClientContinuesAfterADelayedRequest(t *testing.T) {
 	data := make([]byte, 1<<20)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(data)
-	for _, expectedStatus := range []int{http.StatusConflict, http.StatusBadRequest} {
+	for _, expectedStatus := range []int{http.StatusConflict, http.StatusServiceUnavailable} {
 		f, patchCount := startFixture(t), 0
 		var delayed sync.WaitGroup
 		transport := roundTripFunc(func(request *http.Request) (*http.Response, error) {
@@ -280,10 +280,10 @@ func TestClientContinuesAfterADelayedChunk(t *testing.T) {
 				return f.server.Client().Transport.RoundTrip(request)
 			}
 			path := request.URL.Path
-			if expectedStatus == http.StatusConflict { // The delayed chunk precedes this one.
+			if expectedStatus == http.StatusConflict { // A complete chunk precedes this one.
 				require.Equal(t, http.StatusNoContent, f.patch(path, 0, string(data[:1000])).status)
 				request.Body, request.ContentLength = http.NoBody, 0
-			} else { // It interrupts this one, whose second half is never sent.
+			} else { // A HEAD interrupts this one, whose second half is never sent.
 				reader, writer := io.Pipe()
 				request.Body = reader
 				defer writer.Close()
@@ -293,7 +293,7 @@ func TestClientContinuesAfterADelayedChunk(t *testing.T) {
 						file, err := os.Stat(filepath.Join(f.directory, filepath.Base(path)))
 						return err == nil && file.Size() > 0
 					}, time.Minute, time.Millisecond)
-					assert.Equal(t, http.StatusConflict, f.patch(path, 0, string(data[:1000])).status)
+					assert.Equal(t, http.StatusOK, f.head(path).status)
 				})
 			}
 			response, err := f.server.Client().Transport.RoundTrip(request)

@@ -26,11 +26,6 @@ type upload struct {
 // once the video or the received bytes are durable.
 func (u *upload) WriteChunk(ctx context.Context, offset int64, body io.Reader) (int64, error) {
 	current := ctx.Value(exchangeKey{}).(exchange)
-	// The client of an aborted request may already have read the offset, which must then stay valid.
-	// ctx itself ends only 10 s after the request.
-	if current.request.Context().Err() != nil {
-		return 0, convertProblem(abortedProblem)
-	}
 	info, err := u.GetInfo(ctx)
 	if err != nil {
 		return 0, err
@@ -50,6 +45,7 @@ func (u *upload) WriteChunk(ctx context.Context, offset int64, body io.Reader) (
 	}
 	defer checkpoints.close()
 
+	u.store.chunks.recordChunk(info.ID, offset)
 	u.store.transferCount.Add(1)
 	defer u.store.transferCount.Add(-1)
 	body = &spaceCheckingReader{store: u.store, body: body, remainingBytes: info.Size - offset}
