@@ -28,3 +28,22 @@ node would otherwise fill the root file system between the unmount and the mount
 
 The tests hang a real process by exchanging its files for a named pipe. That blocks `open` but not `fsync`; stuck writes are
 covered only on the in-memory file system.
+
+## After an outage
+
+In a fault run, a flipped bit on a disk that had just hung was not found within 3 minutes. The hung read had entered the service model as a sample of 3 s, the estimator's cap. That is harmless among
+30,000 samples, but this node had a handful. The scrub waits 100 times the model's time after each read, so up to 300 s, and its own reads were the only ones that could have corrected the model.
+Window sizes, the estimate of the upload backlog, prices and admission read the same model. Repair does not slow down, because its share of the disk is relative.
+
+On a simulated disk with a positioning time of 10 ms and 2 reads a second, a hang of 12 s raised the mean to 509, 126 and 25 ms, after 0, 10 and 100 s of earlier reads (`TestOutageDoesNotChangeTheModel`).
+
+A second effect was found by reading. A backlog that spans a hang shows a low throughput, and the reads after it are fast, which is how a rate limit is recognized. Two hangs made a disk count as 30 times slower, which lasts for 10 minutes.
+
+| Option | Outcome |
+| --- | --- |
+| Cap the scrub's delay | It leaves the model wrong for everything else. |
+| Reset the estimator when the disk returns | It misses paused processes and hangs under 10 s, and forgets the transfer rate. |
+| Drop every long sample | A failing disk that stalls every few seconds would look healthy. |
+| **Drop a sample that is 1 s late, unless another outage ended in the minute before** | Chosen. The backlog around it is discarded too. |
+
+The scrub also leaves the model's hiccups out of its delay, so repeated hangs do not slow it either. With 1% of 400 ms, its share of a hard disk rises from 1% to at most 1.4%.

@@ -49,6 +49,8 @@ func (p scrubPace) computeDelay(statistics diskqueue.Statistics, byteCount float
 	} else if statistics.Model.SecondsPerByte == 0 {
 		share = calibrationShare
 	}
+	// A few long stalls can dominate the mean of a disk that little else reads, and a slow scrub would keep it so.
+	statistics.Model.Positioning.HiccupProbability = 0
 	channels := float64(statistics.Model.Positioning.Channels) / float64(p.directoryCount)
 	seconds = max(seconds, statistics.Model.ComputeTime(1, byteCount)/channels/share)
 

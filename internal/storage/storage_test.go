@@ -188,6 +188,7 @@ func TestScrubCoversTenTerabytesInThirtyDaysOfPeaks(t *testing.T) {
 
 func TestScrubDelay(t *testing.T) {
 	fastDisk, slowDisk := model.Disk{Positioning: model.Service{Channels: 8, Shift: 1e-5}}, model.Disk{Positioning: model.Service{Channels: 2, Shift: 0.02}}
+	stalledDisk := model.Disk{Positioning: model.Service{Channels: 2, Shift: 0.02, HiccupProbability: 0.2, Hiccup: 3}}
 	for _, test := range []struct {
 		statistics diskqueue.Statistics
 		blockBytes float64
@@ -198,6 +199,7 @@ func TestScrubDelay(t *testing.T) {
 		{diskqueue.Statistics{Model: fastDisk}, 100, 500 * time.Microsecond},
 		{diskqueue.Statistics{Model: slowDisk}, 100, 40 * time.Millisecond},
 		{diskqueue.Statistics{Model: slowDisk, ForegroundRate: 50}, 100, time.Second},
+		{diskqueue.Statistics{Model: stalledDisk, ForegroundRate: 50}, 100, time.Second},
 	} {
 		require.InEpsilon(t, test.expected, scrubPace{maxBytesPerSecond: 1 << 20, directoryCount: 1}.computeDelay(test.statistics, test.blockBytes), 1e-3)
 	}

@@ -29,6 +29,7 @@ type device struct {
 	operationLimiter, byteLimiter rateLimiter
 	concurrency                   *concurrencyDetector // nil if the channel count is configured
 	rateLimit                     rateLimitDetector
+	outages                       outageDetector
 	measurement
 }
 

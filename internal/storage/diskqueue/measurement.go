@@ -119,6 +119,10 @@ func (q *Queue) recordOperation(c *channel, endedAt time.Duration) {
 		if c.injection.isPerFragment() {
 			sample.bytes = 0 // The sizes of single blocks are not known.
 		}
+		if device.outages.addAccess(startedAt, sample.time, device.estimateTime(1, sample.bytes)) {
+			device.rateLimit.discardBacklog()
+			continue
+		}
 		device.estimator.Add(startedAt, sample.time, sample.bytes)
 		device.rateLimit.addSample(sample, operation.Class, idleTime)
 		startedAt, idleTime = startedAt+sample.time, 0

@@ -162,6 +162,7 @@ func (q *Queue) ResetDisk(directory int) {
 		for _, operation := range slices.Clone(device.running) {
 			if operation.File.Directory == directory {
 				device.release(operation)
+				device.rateLimit.discardBacklog()
 			}
 		}
 		q.startChannels(device, q.getTime())

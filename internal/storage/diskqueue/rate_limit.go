@@ -54,10 +54,12 @@ func (r *rateLimitDetector) beginBacklog(now time.Duration) {
 	}
 }
 
+func (r *rateLimitDetector) discardBacklog() { r.backlog, r.hasBacklog = backlogPeriod{}, false }
+
 // endBacklog takes from fitted only the division into positioning and transfer.
 func (r *rateLimitDetector) endBacklog(fitted model.Disk, now time.Duration) {
 	period := r.backlog
-	r.backlog, r.hasBacklog = backlogPeriod{}, false
+	r.discardBacklog()
 	if !period.showsThroughput(now) || !fitted.Positioning.IsMeasured() {
 		return
 	}
