@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -59,14 +60,15 @@ type fakeNode struct {
 	hasUnreadableHeaders bool
 	disk                 control.DiskStatus
 	unavailableKeys      []video.CopyKey // the files on disk
+	model                model.Disk      // zero unless the node has a hard disk
 }
 
 func (n *fakeNode) getStatus() *control.StorageStatus {
 	storedBytes := int64(len(n.isCorrupt)) * fakeCopyBytes
 	return &control.StorageStatus{
-		InventoryID: n.inventoryID, CopyCount: len(n.isCorrupt), StoredBytes: storedBytes, FreeBytes: 1<<44 - storedBytes,
+		InventoryID: n.inventoryID, CopyCount: len(n.isCorrupt), StoredBytes: storedBytes, FreeBytes: cmp.Or(n.disk.FreeBytes, 1<<44-storedBytes),
 		Service: model.Service{Channels: 8, Shift: 0.004, ExpMean: 0.01}, ServiceTimeQuantiles: make([]float32, 100), Damaged: n.damaged,
-		Disks: []control.DiskStatus{n.disk},
+		Disks: []control.DiskStatus{n.disk}, Model: n.model, PrefersWindows: n.model.SecondsPerByte > 0,
 	}
 }
 

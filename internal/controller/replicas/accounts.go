@@ -1,6 +1,7 @@
 package replicas
 
 import (
+	"maps"
 	"math/rand/v2"
 	"sync"
 
@@ -42,6 +43,12 @@ func (a *accounts) getCommitted() nodeUsage {
 	return a.used.total.add(a.pending.total, -1)
 }
 
+func (a *accounts) copyUsage() usageTable {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return usageTable{maps.Clone(a.used.nodes), a.used.total}
+}
+
 // reserveNode returns the node for next, which must be passed to endReservation, or 0 if there is no room.
 func (a *accounts) reserveNode(view *health.View, typicalDisk model.Disk, placement *video.Placement, next addition, added nodeUsage, budgetBytes int64) video.NodeID {
 	a.mutex.Lock()
@@ -51,10 +58,26 @@ func (a *accounts) reserveNode(view *health.View, typicalDisk model.Disk, placem
 	}
 	node := nodeChooser{view, typicalDisk, &a.used, &a.pending, a.random}.chooseNode(placement, next.target, added)
 	if node != 0 {
-		a.used.addUsage(node, added, 1)
-		a.pending.addUsage(node, added, 1)
+		a.addReservation(node, added)
 	}
 	return node
+}
+
+// reserveMove is reserveNode for the target of a move. It reports whether the move improves the balance.
+func (a *accounts) reserveMove(capacities capacityTable, next move, moved nodeUsage) bool {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	isUseful := capacities.improvesBalance(&a.used, next.stored.Node, next.target, moved)
+	if isUseful {
+		a.addReservation(next.target, moved)
+	}
+	return isUseful
+}
+
+// addReservation requires the mutex.
+func (a *accounts) addReservation(node video.NodeID, added nodeUsage) {
+	a.used.addUsage(node, added, 1)
+	a.pending.addUsage(node, added, 1)
 }
 
 func (a *accounts) endReservation(node video.NodeID, added nodeUsage, isCommitted bool) {

@@ -55,12 +55,16 @@ func (f *fleetSummary) isSeeking() bool {
 	return f.prefersWindows && f.disk.Positioning.Shift+f.disk.Positioning.ExpMean >= minSeekSeconds
 }
 
-// getTaskLimit is never 0, because a fleet that is saturated for lack of replicas needs them most.
-func (f *fleetSummary) getTaskLimit(isRepairing bool) float64 {
-	idleFraction := max(0, 1-f.utilization/busyUtilization)
+// getIdleFraction falls from 1 on idle disks to 0 at busyUtilization. Repairs take all idle time.
+func (f *fleetSummary) getIdleFraction(isRepairing bool) float64 {
 	if isRepairing {
-		idleFraction = 0
+		return 0
 	}
+	return max(0, 1-f.utilization/busyUtilization)
+}
+
+// getTaskLimit is never 0, because a fleet that is saturated for lack of replicas needs them most.
+func (f *fleetSummary) getTaskLimit(idleFraction float64) float64 {
 	return min((1.0/disksPerBusyTask+tasksPerIdleDisk*idleFraction*idleFraction*idleFraction)*float64(max(f.diskCount, 1)), maxConcurrentTasks)
 }
 

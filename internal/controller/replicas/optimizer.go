@@ -1,8 +1,9 @@
 // Package replicas decides which ranges of which videos get read replicas, on which nodes, and which of
 // them stay on flash. See docs/replicas.md.
 //
-// It is level-triggered. A pass scans the catalog twice: to find the score at which the budget is
-// spent, and to queue the versions that differ from that ranking. Only the view counts survive a failover.
+// It is level-triggered. A pass finds the score at which the budget is spent from a sample of the catalog.
+// It then scans the catalog, and queues the versions that differ from that ranking and the replicas that
+// should move. Only the view counts survive a failover.
 package replicas
 
 import (
@@ -45,17 +46,21 @@ type Config struct {
 type fleetState struct {
 	fleetSummary
 	// obstacle says why no replica may be created, or is empty.
-	obstacle  string
-	taskLimit float64
+	obstacle     string
+	idleFraction float64
+	capacities   capacityTable
 }
 
 // Optimizer is safe for concurrent use.
 type Optimizer struct {
-	config     Config
-	popularity popularity
-	queue      *taskQueue
-	accounts   accounts
-	flash      flashAssignments
+	config        Config
+	scanner       placementScanner
+	minSampleSize int
+	popularity    popularity
+	queue         *taskQueue
+	accounts      accounts
+	allowance     allowance
+	flash         flashAssignments
 
 	fleet        atomic.Pointer[fleetState]
 	lastPass     atomic.Pointer[passResult]
@@ -67,7 +72,7 @@ type Optimizer struct {
 
 // New returns an Optimizer that does nothing until Run.
 func New(config Config) *Optimizer {
-	o := &Optimizer{config: config, queue: newTaskQueue()}
+	o := &Optimizer{config: config, scanner: config.Catalog, minSampleSize: minSampleSize, queue: newTaskQueue()}
 	o.accounts.random = rand.New(rand.NewPCG(rand.Uint64(), 0))
 	o.flash.byNode = map[video.NodeID]flashAssignment{}
 	o.fleet.Store(&fleetState{obstacle: "the saved view counts are being read"})
@@ -90,7 +95,7 @@ func (o *Optimizer) GetStatus() api.ReplicaStatus {
 	waitingCount, runningCount := o.queue.countTasks()
 	status := api.ReplicaStatus{
 		Count: max(committed.count, 0), Bytes: max(committed.bytes, 0), BudgetBytes: last.ranking.budgetBytes,
-		Progress: o.config.Mover.GetReplicaProgress(waitingCount), Detail: conditions.obstacle,
+		Progress: o.config.Mover.GetReplicaProgress(waitingCount + o.queue.countMoves()), Detail: conditions.obstacle,
 	}
 	status.FlashBytes, status.FlashPendingBytes, status.FlashDeferredBytes = o.flash.sumBytes(o.config.Fleet.GetView())
 	status.Converged = last.taskCount == 0 && waitingCount+runningCount == 0 && status.FlashPendingBytes == 0 &&
@@ -104,7 +109,7 @@ func (o *Optimizer) Run(ctx context.Context) {
 	o.updateFleet()
 	var group sync.WaitGroup
 	group.Go(func() { wait.Repeat(ctx, loop.CheckInterval, o.updateFleet) })
-	for _, run := range []func(context.Context){o.runPasses, o.runTasks, o.savePopularity, o.deliverFlashAssignments} {
+	for _, run := range []func(context.Context){o.runPasses, o.runTasks, o.runMoves, o.savePopularity, o.deliverFlashAssignments} {
 		group.Go(func() { run(ctx) })
 	}
 	for shardIndex := range o.config.Catalog.ShardCount() {
@@ -114,12 +119,15 @@ func (o *Optimizer) Run(ctx context.Context) {
 }
 
 func (o *Optimizer) updateFleet() {
-	next := &fleetState{fleetSummary: summarizeFleet(o.config.Fleet.GetView())}
+	view := o.config.Fleet.GetView()
+	next := &fleetState{fleetSummary: summarizeFleet(view)}
+	next.capacities = o.fleet.Load().capacities.addSample(view, next.disk, float64(loop.CheckInterval)/float64(capacityTimeConstant))
 	if o.config.IsEnabled && next.isSeeking() {
 		o.popularity.setDisk(next.disk)
 	}
-	next.obstacle, next.taskLimit = o.findObstacle(&next.fleetSummary), next.getTaskLimit(o.config.IsRepairing())
+	next.obstacle, next.idleFraction = o.findObstacle(&next.fleetSummary), next.getIdleFraction(o.config.IsRepairing())
 	o.fleet.Store(next)
+	o.allowance.addTime(loop.CheckInterval)
 }
 
 func (o *Optimizer) findObstacle(fleet *fleetSummary) string {

@@ -25,7 +25,9 @@ func (o *Optimizer) AddViewing(viewing *model.Viewing) {
 		return
 	}
 	for _, id := range o.popularity.addViewing(time.Now(), viewing) {
-		o.queue.pushUrgent(id)
+		if o.allowance.exceeds(0) {
+			o.queue.pushUrgent(id)
+		}
 	}
 }
 

@@ -2,6 +2,7 @@ package replicas
 
 import (
 	"cmp"
+	"iter"
 	"math/rand/v2"
 	"slices"
 
@@ -60,15 +61,13 @@ type nodeChooser struct {
 // the flash capacities, and the load of the others over the disks' speeds.
 func (c nodeChooser) chooseNode(placement *video.Placement, target video.Copy, added nodeUsage) (best video.NodeID) {
 	var bestCosts [3]float64
-	servers, comparedCount := c.view.Registered, 0
-	for _, index := range c.random.Perm(len(servers)) {
-		server := servers[index]
-		isDuplicate := slices.ContainsFunc(placement.Extras, func(extra video.Copy) bool { return extra.Node == server.ID && extra.Objects == target.Objects })
-		if isDuplicate || !acceptsReplica(server, added.bytes+c.pending.nodes[server.ID].bytes) {
+	comparedCount := 0
+	for server := range drawServers(c.view.Registered, c.random) {
+		if !canReceive(server, placement, target.Objects, added.bytes+c.pending.nodes[server.ID].bytes) {
 			continue
 		}
 		used := c.used.nodes[server.ID].add(added, 1)
-		costs := [3]float64{float64(c.pending.nodes[server.ID].count / maxPullsPerNode), 0, used.diskLoad / c.estimateSpeed(server)}
+		costs := [3]float64{float64(c.pending.nodes[server.ID].count / maxPullsPerNode), 0, used.diskLoad / estimateSpeed(server, c.typicalDisk)}
 		if added.flashBytes > 0 {
 			costs[1] = float64(used.flashBytes) / float64(server.Status.FlashBytes)
 		}
@@ -82,11 +81,31 @@ func (c nodeChooser) chooseNode(placement *video.Placement, target video.Copy, a
 	return best
 }
 
+// drawServers yields the servers in random order. It is a Fisher-Yates shuffle that stores only the
+// swapped indexes, so its cost depends on the number drawn.
+func drawServers(servers []*health.Server, random *rand.Rand) iter.Seq[*health.Server] {
+	return func(yield func(*health.Server) bool) {
+		swapped := map[int]*health.Server{}
+		for last := len(servers) - 1; last >= 0; last-- {
+			index := random.IntN(last + 1)
+			if !yield(cmp.Or(swapped[index], servers[index])) {
+				return
+			}
+			swapped[index] = cmp.Or(swapped[last], servers[last])
+		}
+	}
+}
+
+// canReceive reports whether the node has room for byteCount bytes, and no replica of the same objects.
+func canReceive(server *health.Server, placement *video.Placement, objects video.ObjectSet, byteCount int64) bool {
+	return acceptsReplica(server, byteCount) && !slices.ContainsFunc(placement.Extras, func(extra video.Copy) bool { return extra.Node == server.ID && extra.Objects == objects })
+}
+
 // estimateSpeed returns the node's rate of typical windows, which transfer for three positioning times.
-func (c nodeChooser) estimateSpeed(server *health.Server) float64 {
+func estimateSpeed(server *health.Server, typicalDisk model.Disk) float64 {
 	const transferFraction = 0.75
 	getRatio := func(own, typical float64) float64 { return cmp.Or(own, typical, 1) / cmp.Or(typical, own, 1) }
 	own := server.Status.Model
-	return float64(countDisks(server)) / ((1-transferFraction)*getRatio(own.Positioning.Mean(), c.typicalDisk.Positioning.Mean()) +
-		transferFraction*getRatio(own.SecondsPerByte, c.typicalDisk.SecondsPerByte))
+	return float64(countDisks(server)) / ((1-transferFraction)*getRatio(own.Positioning.Mean(), typicalDisk.Positioning.Mean()) +
+		transferFraction*getRatio(own.SecondsPerByte, typicalDisk.SecondsPerByte))
 }

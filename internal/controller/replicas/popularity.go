@@ -66,18 +66,25 @@ func (p *popularity) addToHistory(now time.Time, views float64) {
 	p.summary.History, p.isSummaryUnsaved = p.summary.History.addViews(now, views), true
 }
 
+// loadViewCounts takes the mutex for each count, because the gateways' reports wait for it.
 func (p *popularity) loadViewCounts(now time.Time, counts *api.ViewCounts) {
 	p.mutex.Lock()
-	defer p.mutex.Unlock()
 	if len(counts.BitrateShares) > 0 {
 		p.summary.BitrateShares, p.isSummaryUnsaved = counts.BitrateShares, true
 	}
+	p.mutex.Unlock()
 	for _, listed := range counts.Views {
-		before, after := p.counts.updateViews(listed.ID, func(float64) float64 { return listed.Views * viewLifetime.Seconds() / counts.PeriodSeconds })
-		p.addToHistory(now, max(0, after-before))
-		page, _ := p.counts.findPage(listed.ID)
-		page.unsavedViews = math.Inf(1)
+		p.setViews(now, listed.ID, listed.Views*viewLifetime.Seconds()/counts.PeriodSeconds)
 	}
+}
+
+func (p *popularity) setViews(now time.Time, videoID string, views float64) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	before, after := p.counts.updateViews(videoID, func(float64) float64 { return views })
+	p.addToHistory(now, max(0, after-before))
+	page, _ := p.counts.findPage(videoID)
+	page.unsavedViews = math.Inf(1)
 }
 
 func (p *popularity) decayCounts(elapsed time.Duration) {

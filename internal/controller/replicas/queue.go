@@ -2,6 +2,7 @@ package replicas
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"sort"
 	"sync"
@@ -10,8 +11,8 @@ import (
 	"github.com/sovira/vodstore/internal/format/video"
 )
 
-// The limits of the queue: about 100 MB while a pass collects its tasks.
-const maxPassTasks, maxUrgentTasks = 1 << 19, 1 << 14
+// The limits of the queue: about 130 MB while a pass collects its tasks and moves.
+const maxPassTasks, maxPassMoves, maxUrgentTasks = 1 << 19, 1 << 18, 1 << 14
 
 // task names a version whose replicas may need a change. The current version is always named by a zero Version.
 type task struct {
@@ -20,11 +21,15 @@ type task struct {
 	priority float64
 }
 
-func newTask(record *video.Record, priority float64) task {
+func getTaskReference(record *video.Record) video.Reference {
 	if record.ExpiresAt.IsZero() {
-		return task{video.Reference{ID: record.ID}, priority}
+		return video.Reference{ID: record.ID}
 	}
-	return task{record.Reference(), priority}
+	return record.Reference()
+}
+
+func newTask(record *video.Record, priority float64) task {
+	return task{getTaskReference(record), priority}
 }
 
 // keepBestTasks returns at most maxPassTasks, up to half of which free bytes, in ascending order of priority.
@@ -34,13 +39,14 @@ func keepBestTasks(tasks []task) []task {
 	return slices.Delete(tasks, freeingCount, freeingCount+max(0, len(tasks)-maxPassTasks))
 }
 
-// taskQueue hands out at most one task for each version at a time. It may drop tasks, which the next pass finds again.
+// taskQueue hands out at most one task or move for each version at a time. It may drop tasks, which the next pass finds again.
 type taskQueue struct {
 	changed chan struct{}
 
 	mutex    sync.Mutex
 	urgent   []video.Reference
 	fromPass []task // in ascending order of priority
+	moves    []move
 	running  map[video.Reference]bool
 }
 
@@ -71,7 +77,8 @@ func (q *taskQueue) replacePassTasks(tasks []task) {
 
 // startTask returns the next task unless limit are running. The caller must call finishTask. Old
 // replicas are still useful, so tasks that free bytes go first only while the budget isSpent.
-func (q *taskQueue) startTask(limit int, isSpent bool) (reference video.Reference, found bool) {
+// While isThrottled, the other tasks of a pass wait, except those that relieve a full node.
+func (q *taskQueue) startTask(limit int, isSpent, isThrottled bool) (reference video.Reference, found bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	for len(q.running) < limit && len(q.urgent)+len(q.fromPass) > 0 {
@@ -80,6 +87,8 @@ func (q *taskQueue) startTask(limit int, isSpent bool) (reference video.Referenc
 			reference, q.fromPass = q.fromPass[0].reference, q.fromPass[1:]
 		case len(q.urgent) > 0:
 			reference, q.urgent = q.urgent[0], q.urgent[1:]
+		case isThrottled && !math.IsInf(q.fromPass[last].priority, 1):
+			return video.Reference{}, false
 		default:
 			reference, q.fromPass = q.fromPass[last].reference, q.fromPass[:last]
 		}
@@ -89,6 +98,29 @@ func (q *taskQueue) startTask(limit int, isSpent bool) (reference video.Referenc
 		}
 	}
 	return video.Reference{}, false
+}
+
+func (q *taskQueue) replaceMoves(moves []move) {
+	q.update(func() { q.moves = moves })
+}
+
+// startMove is startTask for moves.
+func (q *taskQueue) startMove() (next move, found bool) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for len(q.moves) > 0 {
+		if next, q.moves = q.moves[0], q.moves[1:]; !q.running[next.reference] {
+			q.running[next.reference] = true
+			return next, true
+		}
+	}
+	return move{}, false
+}
+
+func (q *taskQueue) countMoves() int {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return len(q.moves)
 }
 
 func (q *taskQueue) finishTask(reference video.Reference) {

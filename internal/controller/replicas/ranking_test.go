@@ -141,35 +141,3 @@ func TestReplicasLeaveFullNodesAndReplacedVersions(t *testing.T) {
 	version.ExpiresAt = time.Unix(1, 0)
 	require.Equal(t, changes{removals: replicas}, l.planChanges(version.Placement, version.ranges, new(popularity).estimateViews(&version.Record, 20), isNeverMoved))
 }
-
-func TestSampleOfALargeCatalogSpendsTheSameBudget(t *testing.T) {
-	l, random := newLibrary(20_000), rand.NewChaCha8([32]byte{})
-	l.setZipfViews()
-	l.diskLoad = math.Inf(1)
-	exact, sampled := l.sumTotals(), &catalogTotals{versionCount: 3 * sampleStep}
-	for _, version := range l.versions {
-		_, _ = random.Read(version.Version[4:])
-		sampled.addVersion(&l.ranking, version)
-	}
-	require.NotEqual(t, exact.load, sampled.load)
-	require.InEpsilon(t, exact.scores.findThreshold(exact.storedBytes/20), sampled.scores.findThreshold(sampled.storedBytes/20), 0.05)
-}
-
-// BenchmarkPass reports the controller's time for one video in both scans, without decoding.
-func BenchmarkPass(b *testing.B) {
-	l := newLibrary(6000)
-	l.setZipfViews()
-	l.runPass(0.05)
-	totals, fileCount := &catalogTotals{}, 0
-	for index := 0; b.Loop(); index++ {
-		version := l.versions[index%len(l.versions)]
-		version.ranges = l.listRanges(version.ranges, version.Placement)
-		totals.addVersion(&l.ranking, version)
-		l.planChanges(version.Placement, l.listRanges(version.ranges, version.Placement), version.views, isNeverMoved)
-		for _, extra := range version.Extras {
-			estimateUsage(version.Placement, version.ranges, version.views, extra)
-			fileCount++
-		}
-	}
-	b.ReportMetric(float64(fileCount)/float64(b.N), "files/video")
-}

@@ -29,57 +29,91 @@ func (o *Optimizer) getPassConditions() passConditions {
 
 // passResult is immutable.
 type passResult struct {
-	ranking    *ranking       // without a model until the first pass
-	conditions passConditions // at the start of the pass
-	taskCount  int
-	finishedAt time.Time
+	ranking *ranking // without a model until the first pass
+	// conditions and unbalancedNodeCount are of the start of the pass.
+	conditions           passConditions
+	unbalancedNodeCount  int
+	taskCount, moveCount int
+	finishedAt           time.Time
 }
 
-func (r *passResult) isNextPassDue(conditions passConditions, isQueueEmpty bool, pacer *loop.Pacer) bool {
+func (r *passResult) isTruncated() bool { return r.taskCount > maxPassTasks }
+
+func (o *Optimizer) isNextPassDue(last *passResult, conditions passConditions, isQueueEmpty bool, pacer *loop.Pacer) bool {
 	switch {
-	case conditions.loadCount != r.conditions.loadCount, r.taskCount >= maxPassTasks && isQueueEmpty:
+	case conditions.loadCount != last.conditions.loadCount, last.isTruncated() && isQueueEmpty:
 		return pacer.HasWaited(1)
-	case conditions != r.conditions:
-		return pacer.HasWaited(loop.UrgentFactor)
+	case !pacer.HasWaited(loop.UrgentFactor):
+		return false
+	case conditions != last.conditions, o.queue.countMoves() == 0 && (last.moveCount > 0 || o.startMovePlanner().countUnbalancedNodes() != last.unbalancedNodeCount):
+		return true
 	}
-	return pacer.HasWaited(loop.BackgroundFactor) && (time.Since(r.finishedAt) >= minIdlePassInterval || r.taskCount > 0 && isQueueEmpty)
+	return pacer.HasWaited(loop.BackgroundFactor) && (time.Since(last.finishedAt) >= minIdlePassInterval || last.taskCount > 0 && isQueueEmpty)
+}
+
+func (o *Optimizer) startMovePlanner() *movePlanner {
+	return newMovePlanner(o.config.Fleet.GetView(), o.fleet.Load().capacities, o.accounts.copyUsage())
+}
+
+func (o *Optimizer) newTaskFinder(ranked *ranking, conditions passConditions) taskFinder {
+	return taskFinder{ranking: ranked, view: o.config.Fleet.GetView(), canCreate: conditions.obstacle == ""}
 }
 
 func (o *Optimizer) runPasses(ctx context.Context) {
 	var pacer loop.Pacer
+	refillCount := 0
 	wait.Repeat(ctx, loop.CheckInterval, func() {
 		last, conditions := o.lastPass.Load(), o.getPassConditions()
-		if waitingCount, _ := o.queue.countTasks(); !o.popularity.hasDisk() { // There has never been a replica.
+		switch waitingCount, _ := o.queue.countTasks(); {
+		case !o.popularity.hasDisk(): // There has never been a replica.
 			o.lastPass.Store(&passResult{ranking: last.ranking, conditions: conditions})
-		} else if last.isNextPassDue(conditions, waitingCount == 0, &pacer) {
+		// A ranking without load has seen no runs, so it would create no replicas.
+		case last.isTruncated() && waitingCount == 0 && conditions == last.conditions && last.ranking.diskLoad > 0 && refillCount < o.scanner.ShardCount():
+			loop.LogFailure(ctx, o.config.Logger, "finding missing read replicas", o.refillQueue(ctx, refillCount, o.newTaskFinder(last.ranking, conditions)))
+			refillCount++
+		case o.isNextPassDue(last, conditions, waitingCount == 0, &pacer):
 			pacer.Start(loop.Progress{})
 			loop.LogFailure(ctx, o.config.Logger, "ranking read replicas", o.runPass(ctx, last.ranking, conditions))
 			pacer.Finish(2*o.lastPass.Load().ranking.videoCount, 0)
+			refillCount = 0
 		}
 	})
 }
 
-// runPass publishes a new ranking, and queues the tasks that it calls for.
+// refillQueue queues the tasks of one shard. It lets a backlog of many queue lengths cost few passes.
+func (o *Optimizer) refillQueue(ctx context.Context, shardIndex int, finder taskFinder) error {
+	err := o.scanShard(ctx, shardIndex, finder.ranking, finder.considerVersion)
+	o.queue.replacePassTasks(finder.tasks)
+	return err
+}
+
+// runPass publishes a new ranking, and queues the tasks and the moves that it calls for.
 func (o *Optimizer) runPass(ctx context.Context, previous *ranking, conditions passConditions) error {
 	ranked, err := o.rankCatalog(ctx, *previous, o.fleet.Load().fleetSummary)
 	if err != nil {
 		return err
 	}
 	o.restoreFlashAssignments(ctx)
+	planner := o.startMovePlanner()
 	o.accounts.startScan()
-	compared, err := o.compareCatalog(ctx, ranked, o.config.Fleet.GetView(), conditions.obstacle == "")
+	compared, err := o.compareCatalog(ctx, o.newTaskFinder(ranked, conditions), planner)
 	if err != nil {
 		return err
 	}
+	ranked.budgetBytes = o.getBudgetBytes(float64(compared.storedBytes)) // The limit is exact, unlike the sample.
 	if o.accounts.finishScan(compared.used); conditions.loadCount == o.loadCount.Load() {
 		// Flash writes are limited, so spare flash stays empty while better replicas may be on their way.
 		minScore := ranked.flashThreshold
-		if float64(len(compared.tasks)) <= settledTaskFraction*float64(ranked.videoCount) {
+		if float64(compared.foundCount) <= settledTaskFraction*float64(ranked.videoCount) {
 			minScore /= hysteresis
 		}
 		o.flash.setLists(compared.flashLists, minScore)
 	}
-	o.lastPass.Store(&passResult{ranked, conditions, len(compared.tasks), time.Now()})
+	if conditions.loadCount != o.lastPass.Load().conditions.loadCount { // Loaded counts may replace every replica at once.
+		o.allowance.grantCost(o.fleet.Load().convertToAllowance(compared.used.total))
+	}
+	o.lastPass.Store(&passResult{ranked, conditions, planner.countUnbalancedNodes(), compared.foundCount, len(planner.moves), time.Now()})
 	o.queue.replacePassTasks(compared.tasks)
+	o.queue.replaceMoves(planner.moves)
 	return nil
 }

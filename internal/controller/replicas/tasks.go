@@ -52,9 +52,11 @@ func (o *Optimizer) runTasks(ctx context.Context) {
 	var group sync.WaitGroup
 	defer group.Wait()
 	for ctx.Err() == nil {
-		if ranked, limit := o.lastPass.Load().ranking, o.fleet.Load().taskLimit; ranked.model != nil {
+		if ranked, fleet := o.lastPass.Load().ranking, o.fleet.Load(); ranked.model != nil {
+			limit := fleet.getTaskLimit(fleet.idleFraction)
 			isSpent := float64(o.accounts.getCommitted().bytes) > rankedFraction*float64(ranked.budgetBytes)
-			if reference, found := o.queue.startTask(max(int(limit), 1), isSpent); found {
+			isThrottled := o.isReplacing() && !o.allowance.exceeds(passReserve)
+			if reference, found := o.queue.startTask(max(int(limit), 1), isSpent, isThrottled); found {
 				group.Go(func() {
 					defer o.queue.finishTask(reference)
 					startedAt := time.Now()
@@ -90,20 +92,21 @@ func (o *Optimizer) runTask(ctx context.Context, reference video.Reference) erro
 	if err != nil || !isReadable(placement, view) {
 		return err
 	}
-	if needsRuns(placement) && o.fleet.Load().obstacle == "" {
+	isNew := needsRuns(placement)
+	if isNew && o.fleet.Load().obstacle == "" {
 		if placement, err = o.config.Mover.StoreRuns(ctx, placement); err != nil {
 			return err
 		}
 	}
 	last := o.lastPass.Load()
 	ranked := last.ranking
-	version := assessedVersion{placement, ranked.listRanges(nil, placement), o.popularity.estimateViews(&placement.Record, ranked.videoCount)}
+	version := o.assessVersion(ranked, placement, nil)
 	if last.conditions.loadCount != o.loadCount.Load() {
 		return nil // The threshold belongs to other counts.
 	}
 	planned := ranked.planChanges(placement, version.ranges, version.views, func(stored video.Copy) bool { return isFull(view.Get(stored.Node)) })
 	for _, removed := range planned.removals {
-		if err := o.removeReplica(ctx, ranked, version, removed); err != nil {
+		if err := o.removeReplica(ctx, &version, removed, version.estimateNodeUsage(ranked, removed)); err != nil {
 			return err
 		}
 	}
@@ -111,36 +114,45 @@ func (o *Optimizer) runTask(ctx context.Context, reference video.Reference) erro
 		if o.fleet.Load().obstacle != "" {
 			break
 		}
-		if err := o.addReplica(ctx, ranked, &version, next); err != nil {
+		if err := o.addReplica(ctx, ranked, &version, next, !isNew && o.isReplacing()); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (o *Optimizer) removeReplica(ctx context.Context, ranked *ranking, version assessedVersion, removed video.Copy) error {
+// removeReplica also removes it from version.
+func (o *Optimizer) removeReplica(ctx context.Context, version *assessedVersion, removed video.Copy, freed nodeUsage) error {
 	if err := o.config.Mover.RemoveExtra(ctx, version.Reference(), removed); err != nil {
 		return err
 	}
-	o.accounts.recordRemoval(removed.Node, ranked.convertUsage(estimateUsage(version.Placement, version.ranges, version.views, removed)))
+	*version = version.omitReplica(removed)
+	o.accounts.recordRemoval(removed.Node, freed)
 	return nil
 }
 
-// addReplica adds the new replica to version. It does nothing if the budget or the nodes have no room for it.
-func (o *Optimizer) addReplica(ctx context.Context, ranked *ranking, version *assessedVersion, next addition) error {
-	added := ranked.convertUsage(estimateUsage(version.Placement, version.ranges, version.views, next.target))
-	target := next.target
-	target.ID = video.NewReplicaID()
+// addReplica does nothing if the budget or the nodes have no room for the replica. isCharged applies to the allowance.
+func (o *Optimizer) addReplica(ctx context.Context, ranked *ranking, version *assessedVersion, next addition, isCharged bool) error {
+	// The new and the replaced replica are estimated apart, since they will not share the reads.
+	added, previous, target := version.omitReplica(next.replaced).estimateNodeUsage(ranked, next.target), *version, next.target
 	if target.Node = o.accounts.reserveNode(o.config.Fleet.GetView(), o.fleet.Load().disk, version.Placement, next, added, ranked.budgetBytes); target.Node == 0 {
 		return nil
 	}
-	err := o.config.Mover.CreateCopy(ctx, mover.Job{Purpose: mover.PurposeReplica, Placement: version.Placement, Target: target})
-	if o.accounts.endReservation(target.Node, added, err == nil); err != nil {
+	if isCharged {
+		o.allowance.chargeCost(o.fleet.Load().convertToAllowance(added))
+	}
+	if err := o.createReplica(ctx, version, target, added); err != nil || !next.replaced.IsReplica() {
 		return err
 	}
-	version.Placement = &video.Placement{Record: version.Record, Runs: version.Runs, Extras: append([]video.Copy{target}, version.Extras...)}
-	if next.replaced.IsReplica() {
-		return o.removeReplica(ctx, ranked, *version, next.replaced)
+	return o.removeReplica(ctx, version, next.replaced, previous.estimateNodeUsage(ranked, next.replaced))
+}
+
+// createReplica gives target an ID, ends its reservation, and adds it to version.
+func (o *Optimizer) createReplica(ctx context.Context, version *assessedVersion, target video.Copy, reserved nodeUsage) error {
+	target.ID = video.NewReplicaID()
+	err := o.config.Mover.CreateCopy(ctx, mover.Job{Purpose: mover.PurposeReplica, Placement: version.Placement, Target: target})
+	if o.accounts.endReservation(target.Node, reserved, err == nil); err == nil {
+		*version = version.replaceExtras(append([]video.Copy{target}, version.Extras...))
 	}
-	return nil
+	return err
 }

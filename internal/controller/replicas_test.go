@@ -1,0 +1,68 @@
+package controller
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/metadata/catalog/catalogtest"
+	"github.com/sovira/vodstore/internal/model"
+)
+
+// setSeekingDisk gives the node a disk that is fast enough for the test not to wait for the pacing of moves.
+func (n *fakeNode) setSeekingDisk() {
+	n.model, n.disk.FreeBytes = model.Disk{Positioning: model.Service{Channels: 1, Shift: 0.001}, SecondsPerByte: 1e-11}, 1<<44
+}
+
+func TestReplicasFollowTheFleet(t *testing.T) {
+	t.Parallel()
+	const videoCount, nodeCount = 48, 15
+	c := startFakeCluster(t, nodeCount, 1)
+	c.settings.Rebalance, c.settings.RepairDelay = false, 0
+	for _, node := range c.nodes {
+		node.setSeekingDisk()
+	}
+	// Each video has one small run, which gets one replica. Nodes 13 to 15 hold no homes.
+	section := catalog.EncodeReplicaSection(&video.Placement{Runs: []video.Run{{Segments: video.ObjectRange{First: 1, Count: 150}, SegmentBytes: 64_000, IsAuxiliary: true}}})
+	require.NoError(t, c.catalog.LoadRecords(t.Context(), func(yield func(*video.Record) bool) {
+		for index := range videoCount {
+			record := catalogtest.NewRecord(fmt.Sprint("video-", index), 1)
+			record.ReplicaSection = section
+			if c.writeFiles(record); !yield(record) {
+				return
+			}
+		}
+	}))
+	// waitForReplicas waits until every video has its replica, and node has from minCount to maxCount of them.
+	waitForReplicas := func(node video.NodeID, minCount, maxCount int) {
+		t.Helper()
+		c.waitUntil(func(t *assert.CollectT) {
+			heldCount := 0
+			assert.NoError(t, c.catalog.ScanPlacements(c.t.Context(), 0, func(placement *video.Placement) error {
+				if assert.Len(t, placement.Extras, 1) && placement.Extras[0].Node == node {
+					heldCount++
+				}
+				return nil
+			}))
+			assert.True(t, minCount <= heldCount && heldCount <= maxCount, "node %d holds %d replicas", node, heldCount)
+		})
+	}
+	c.startLeader()
+	waitForReplicas(13, 3, 4)
+
+	added := c.addNode("")
+	c.update(added.setSeekingDisk)
+	waitForReplicas(added.ID, 3, 3)
+
+	c.drain(13)
+	c.setDown(true, 14)
+	c.update(func() { c.getNode(15).disk.FreeBytes = 1 })
+	for _, node := range []video.NodeID{13, 14, 15} {
+		waitForReplicas(node, 0, 0)
+	}
+	c.waitUntilConverged(0)
+}
