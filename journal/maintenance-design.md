@@ -89,6 +89,10 @@ Starting below half of a node's share queued 52 moves in a benchmark with no new
 2 times with load, so the threshold is now a quarter. (The estimator also misjudged speeds during that benchmark's set-up,
 which may have contributed.)
 
+`TestNewNodeReceivesItsShare` once made 78 moves instead of 74 on two cores. The next scan waited for the queued tasks, but not
+for the running ones, so it planned the bytes of slow moves again. Stalling the last 19 moves for 7 s gave 76, 76 and 77. It now
+waits for running moves too. It does not wait for running repairs, which a large fleet always has.
+
 ## A drain that waited for nothing
 
 After random kills under uploads, a node that no record named stayed `draining` for over 30 s. One cause reproduces it: a

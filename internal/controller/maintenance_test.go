@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -291,13 +292,26 @@ func TestDrainAbortsTheUploadOfADeadGatewayBeforeItsTimeout(t *testing.T) {
 	})
 }
 
-func TestNewNodeReceivesItsShare(t *testing.T) {
+func TestNewNodeReceivesItsShare(t *testing.T) { testRebalancing(t, 0) }
+
+// The stall exceeds the delay between two rebalancing scans.
+func TestSlowMovesAreNotPlannedTwice(t *testing.T) { testRebalancing(t, 7*time.Second) }
+
+// testRebalancing adds a node. Once the queue is empty, the running moves wait for stallDuration.
+func testRebalancing(t *testing.T, stallDuration time.Duration) {
 	t.Parallel()
 	const videoCount = 80
 	c := startFakeCluster(t, 12, 1)
 	for index := range videoCount {
 		c.upload(fmt.Sprint("video-", index), 1)
 	}
+	stall := sync.OnceFunc(func() { time.Sleep(stallDuration) })
+	c.onStep.Store(new(func(step string, _ *fakeNode) error {
+		if step == "before pull" && c.pullCount.Load() >= 55 {
+			stall()
+		}
+		return nil
+	}))
 	c.startLeader()
 	added := c.addNode("")
 	c.waitUntil(func(t *assert.CollectT) {

@@ -68,7 +68,7 @@ type Rebalancer struct {
 // slow nodes little on purpose. It must not be called concurrently with itself or with Scan.Finish.
 func (r *Repairer) PlanRebalancing(view *health.View) *Rebalancer {
 	s := &r.rebalance
-	if r.queue.getLength() > 0 {
+	if r.queue.getLength() > 0 || r.runningMoveCount.Load() > 0 {
 		s.notBefore = time.Now().Add(r.config.MoveGrace + reportDelay)
 	}
 	if !r.config.Rebalance || time.Now().Before(s.notBefore) || view.IsMostlyDown() {

@@ -44,9 +44,10 @@ type Repairer struct {
 	missingFragments, zoneExcess *versionCounts
 	rebalance                    rebalanceState
 
-	completedCount  atomic.Int64 // tasks that changed a placement
-	displacedCount  atomic.Int64 // an upper bound of the displaced homes
-	isScanRequested atomic.Bool
+	completedCount   atomic.Int64 // tasks that changed a placement
+	displacedCount   atomic.Int64 // an upper bound of the displaced homes
+	runningMoveCount atomic.Int64 // the running tasks with a move for rebalancing
+	isScanRequested  atomic.Bool
 	// countedConditions is the result of getConditions under which missingFragments was last complete.
 	countedConditions atomic.Value
 	// unregisteredNodes is the set of video.NodeID that records name and the registry lacks.

@@ -43,6 +43,10 @@ func (r *Repairer) runTasks(ctx context.Context, running *sync.WaitGroup) {
 
 // runTask does whatever the version needs now. What fails is found again by a scan.
 func (r *Repairer) runTask(ctx context.Context, next *task, class *classState) error {
+	if next.rebalancing.node != 0 {
+		r.runningMoveCount.Add(1)
+		defer r.runningMoveCount.Add(-1)
+	}
 	placement, err := r.config.Mover.LoadVersion(ctx, next.reference)
 	if err != nil {
 		return err
