@@ -57,13 +57,3 @@ func (s *server) sumFlashBytes() (usedBytes, capacityBytes int64) {
 	}
 	return usedBytes, capacityBytes
 }
-
-// getCacheCapacity returns the fields of control.StorageStatus.
-func (s *server) getCacheCapacity() (cacheBytes, memoryBytes int64) {
-	if !s.queue.AllowsMemory() {
-		return 0, 0
-	}
-	_, flashBytes := s.sumFlashBytes()
-	windows := s.windows.GetStatistics()
-	return flashBytes + windows.FreeBytes, windows.HeldBytes + windows.FreeBytes
-}

@@ -72,7 +72,7 @@ func (s *server) collectState(output chan<- prometheus.Metric) {
 	flashBytes, _ := s.sumFlashBytes()
 	report(gauge, "flash_cache_bytes", "Size of the ranges on flash.", float64(flashBytes))
 	report(gauge, "memory_cache_bytes", "Size of the ranges cached in memory.", float64(s.windows.Cache.GetUsedBytes()))
-	report(counter, "memory_cache_read_bytes_total", "Bytes served from them.", float64(s.windows.GetStatistics().CacheReadBytes))
+	report(counter, "memory_cache_read_bytes_total", "Bytes served from them.", float64(windows.CacheReadBytes))
 	report(gauge, "channels", "Disk operations that can run at once.", float64(queue.Model.Positioning.Channels))
 	report(gauge, "service_time_seconds", "Measured mean time for which an operation occupies a channel.", queue.Model.ComputeService().Mean())
 	report(counter, "disk_read_bytes_total", "Bytes that disk operations have read, for any purpose.", float64(queue.ReadBytes))

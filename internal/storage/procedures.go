@@ -89,7 +89,7 @@ func (s *server) reportStatus(_ context.Context, poll *control.StoragePoll) (*co
 	}
 	s.mutex.Unlock()
 
-	store, statistics := s.store.GetStatus(), s.queue.GetStatistics()
+	store, statistics, windows := s.store.GetStatus(), s.queue.GetStatistics(), s.windows.GetStatistics()
 	status := &control.StorageStatus{
 		InventoryID: store.InventoryID, CopyCount: store.CopyCount, StoredBytes: store.StoredBytes, FreeBytes: store.FreeBytes,
 		Service: statistics.Model.ComputeService(), Model: statistics.Model, Queues: statistics.Disks, ServiceTimeQuantiles: s.queue.GetQuantiles(),
@@ -97,12 +97,13 @@ func (s *server) reportStatus(_ context.Context, poll *control.StoragePoll) (*co
 		MemoryReadRate: statistics.MemoryReadRate, Utilization: statistics.Utilization, BackgroundUtilization: statistics.BackgroundUtilization,
 		DiskOperations: statistics.CountOperations(), DiskReadBytes: statistics.ReadBytes,
 		QueueLength: s.queue.GetFeedback().QueueLength, FragmentReads: s.fragmentReads.Load(),
-		ServedBytes: readCounter(s.metrics.readBytes), ServedFlashBytes: readCounter(s.metrics.flashReadBytes), ServedCacheBytes: s.windows.GetStatistics().CacheReadBytes,
-		PrefersWindows: s.prefersWindows.Load(),
+		ServedBytes: readCounter(s.metrics.readBytes), ServedFlashBytes: readCounter(s.metrics.flashReadBytes), ServedCacheBytes: windows.CacheReadBytes,
+		PrefersWindows: s.prefersWindows.Load(), UnusedRatio: windows.UnusedRatio,
 	}
-	status.CacheBytes, status.MemoryBytes = s.getCacheCapacity()
-	status.UnusedRatio = s.windows.GetStatistics().UnusedRatio
 	_, status.FlashBytes = s.sumFlashBytes()
+	if s.queue.AllowsMemory() {
+		status.CacheBytes, status.MemoryBytes = status.FlashBytes+windows.FreeBytes, windows.HeldBytes+windows.FreeBytes
+	}
 	status.FlashPendingBytes, status.FlashDeferredBytes = s.sumUncachedFlashBytes()
 	if s.checkAcceptsCopies(0) != nil {
 		status.FreeBytes = 0

@@ -9,15 +9,22 @@ func RewriteURIs(playlist string, rewrite func(uri string) string) string {
 	result.Grow(2 * len(playlist))
 	for line := range strings.Lines(playlist) {
 		line = strings.TrimSpace(line)
-		if line != "" && line[0] != '#' {
-			line = rewrite(line)
-		} else if start, end, found := findAttribute(line, "URI"); found && !externalURIPattern.MatchString(line[start:end]) {
+		if start, end, found := findURI(line); found {
 			line = line[:start] + rewrite(line[start:end]) + line[end:]
 		}
 		result.WriteString(line)
 		result.WriteByte('\n')
 	}
 	return result.String()
+}
+
+// findURI returns the bounds of the URI in a trimmed line, unless it is that of a key server.
+func findURI(line string) (start, end int, found bool) {
+	if line != "" && line[0] != '#' {
+		return 0, len(line), true
+	}
+	start, end, found = findAttribute(line, "URI")
+	return start, end, found && !externalURIPattern.MatchString(line[start:end])
 }
 
 func getAttribute(line, name string) (value string, found bool) {

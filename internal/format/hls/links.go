@@ -19,7 +19,9 @@ func VisitLinks(text string, visit func(string, LinkParser)) {
 		return
 	}
 	for line := range strings.Lines(text) {
-		RewriteURIs(line, func(uri string) string {
+		line = strings.TrimSpace(line)
+		if start, end, found := findURI(line); found {
+			uri := line[start:end]
 			name, _, _ := strings.Cut(uri, "?")
 			switch {
 			case strings.Contains(line, `DATA-ID="com.apple.hls.chapters"`):
@@ -29,8 +31,7 @@ func VisitLinks(text string, visit func(string, LinkParser)) {
 			default:
 				visit(uri, nil)
 			}
-			return ""
-		})
+		}
 		if !strings.HasPrefix(line, "#EXT-X-DATERANGE:") {
 			continue
 		}

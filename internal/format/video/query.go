@@ -2,7 +2,6 @@ package video
 
 import (
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
 	"unicode"
@@ -19,10 +18,11 @@ const (
 	noMatch = maxQueryLength + 1
 )
 
-// hashSuffixPattern matches the last 9 characters of an ID from which DeriveID may have dropped letters.
-var hashSuffixPattern = regexp.MustCompile(`^-?[0-9a-f]{8}$`)
-
-func hasHashSuffix(id string) bool { return hashSuffixPattern.MatchString(id[max(0, len(id)-9):]) }
+// hasHashSuffix reports whether DeriveID may have dropped letters from id: its last part has 8 hexadecimal digits.
+func hasHashSuffix(id string) bool {
+	suffix := id[strings.LastIndexByte(id, '-')+1:]
+	return len(suffix) == 8 && strings.TrimLeft(suffix, "0123456789abcdef") == ""
+}
 
 // Query selects the IDs that contain all words of a text, in any order, ignoring case, accents and
 // punctuation. It also finds what DeriveID has made of a name: "Cafe Muller" matches "Caf-M-ller-1f0c39ab".

@@ -51,3 +51,15 @@ func FuzzQueryMatchesItsOwnName(f *testing.F) {
 		}
 	})
 }
+
+func BenchmarkQueryMismatch(b *testing.B) {
+	query, err := ParseQuery("pilot episode")
+	require.NoError(b, err)
+	for _, id := range []string{"Nature-Documentary-Part-12", "video-00012345", "Caf-M-ller-1f0c39ab"} {
+		b.Run(id, func(b *testing.B) {
+			for b.Loop() {
+				query.Matches(id)
+			}
+		})
+	}
+}
