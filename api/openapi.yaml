@@ -619,6 +619,7 @@ components:
         title: {type: string}
         status: {type: integer}
         detail: {type: string, description: The cause.}
+        deleted: {type: boolean, description: Set in the 404 for a video's record for at least 90 days after a delete of its ID.}
     Video:
       type: object
       required: [id, version, created_at, size, sha256, duration_seconds, segment_count, playback_path, fragments]

@@ -14,6 +14,8 @@ type Problem struct {
 	Title  string `json:"title"`
 	Status int    `json:"status"`
 	Detail string `json:"detail"`
+	// Deleted is set in the 404 for a video's record if the cluster remembers a delete of its ID.
+	Deleted bool `json:"deleted,omitempty"`
 }
 
 // NewProblem returns the problem with the given HTTP status code and formatted detail.

@@ -47,7 +47,19 @@ object, whose `LastModified` is its start, and let a new `show-1.mp4` overwrite 
 
 A directory with playlists goes to one shard as a whole, so that the other shards need not list its segments. `show/ep1.m3u8` and `show-ep1.mp4` can therefore be in different shards.
 With separate work directories and `--replace`, the later one then replaces the other's video, which is retained like any replaced version.
-A kill between an upload's commit and its receipt leaves no receipt; if that video is deleted before the next run, it returns.
+
+## Deleted videos without a receipt
+
+A deleted video returned if the import had been killed between its commit and its receipt, or if the work directory was lost. The second is the normal case for a scheduled import in a container.
+
+| Option | Outcome |
+| --- | --- |
+| Write an intent before the upload | It costs a second `fsync`, and an intent without a video still means either "never committed" or "deleted". |
+| Fail the title, because its history is unknown | Every later run would fail too, and the only remedy on offer would be `--reimport`. |
+| **Ask the cluster, which remembers deleted IDs for 90 days** | Chosen. The lookup's 404 says so, which needs no further request. The import then writes a receipt, which does not expire. |
+
+The cluster knows the ID, not the source. So a new key that reuses a deleted ID is omitted too, and so is a real import after a trial whose videos were deleted. That is the better error: it is reported with its remedy and
+loses nothing, while a takedown that is undone is public at once. The client's own retries of one upload do not look again, so a delete within seconds of a commit whose response was lost can still be undone, as with any `PUT`.
 
 ## Timing
 

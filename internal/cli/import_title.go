@@ -59,12 +59,12 @@ func (i *importer) importTitle(ctx context.Context, title *discovery.Title) (res
 	}
 	defer i.claims.lockID(title.ID)()
 	t := &titleImport{importer: i, title: title, receipt: i.newReceipt(title)}
-	err = t.retryWhileBusy(ctx, func() (err error) {
+	lookupErr := t.retryWhileBusy(ctx, func() (err error) {
 		t.stored, err = i.client.GetVideo(ctx, title.ID)
 		return err
 	})
-	if err != nil && !client.HasStatus(err, http.StatusNotFound) {
-		return result, err
+	if lookupErr != nil && !client.HasStatus(lookupErr, http.StatusNotFound) {
+		return result, lookupErr
 	}
 	if !i.Reimport {
 		if t.previous, t.others, err = i.workspace.findReceipts(title.ID, t.receipt.SourceURL); err != nil {
@@ -72,14 +72,28 @@ func (i *importer) importTitle(ctx context.Context, title *discovery.Title) (res
 		}
 	}
 	switch {
-	case t.previous != nil && t.stored == nil:
-		return importResult{Status: statusOmitted, Reason: "its video was deleted after an earlier import; pass --reimport to store it again"}, nil
+	case t.stored == nil && (t.previous != nil || t.isDeletion(lookupErr)):
+		return t.keepDeletion()
 	case t.previous != nil && t.previous.Fingerprint == t.receipt.Fingerprint:
 		return t.keepVideo(ctx, t.previous.SHA256)
 	case i.DryRun:
 		return t.predictResult()
 	}
 	return t.transferTitle(ctx)
+}
+
+// isDeletion reports whether a lookup has failed because of a delete that this import must not undo.
+func (i *importer) isDeletion(lookupErr error) bool {
+	problem, found := errors.AsType[*api.Problem](lookupErr)
+	return found && problem.Deleted && !i.Reimport
+}
+
+// keepDeletion ends the import of a source whose video was deleted. The receipt outlasts the cluster's record of that.
+func (t *titleImport) keepDeletion() (result importResult, err error) {
+	if t.previous == nil && !t.DryRun {
+		err = t.putReceipt("")
+	}
+	return importResult{Status: statusOmitted, Reason: "a video with its ID was deleted; pass --reimport to store it again"}, err
 }
 
 // keepVideo ends the import of a source whose content is stored, or was stored before the video was changed.
@@ -151,8 +165,14 @@ func (t *titleImport) transferTitle(ctx context.Context) (result importResult, e
 		}
 		precondition = client.Precondition{IfVersion: t.stored.Version}
 	}
-	upload := &UploadCommand{Public: t.Public, ResumableBytes: importResumableBytes}
+	upload, isRetry := &UploadCommand{Public: t.Public, ResumableBytes: importResumableBytes}, false
 	err = t.retryWhileBusy(ctx, func() (err error) {
+		if isRetry { // The failed attempt may have been committed, and its video deleted since.
+			if _, err := t.client.GetVideo(ctx, job.id); t.isDeletion(err) || err != nil && !client.HasStatus(err, http.StatusNotFound) {
+				return err
+			}
+		}
+		isRetry = true
 		if result.Video, err = upload.sendSource(ctx, t.client, t.display, job, input, precondition); client.HasStatus(err, http.StatusPreconditionFailed) {
 			// An earlier attempt may have been committed although it failed.
 			if result.Video, err = t.client.FindIdentical(ctx, job.id, input, input.size); result.Video == nil && err == nil {
@@ -161,9 +181,12 @@ func (t *titleImport) transferTitle(ctx context.Context) (result importResult, e
 		}
 		return err
 	})
-	if err != nil {
+	switch {
+	case t.isDeletion(err):
+		return t.keepDeletion()
+	case err != nil:
 		return result, err
-	} else if t.Replace {
+	case t.Replace:
 		t.claims.addClaim(job.id)
 	}
 	result.Status = statusUploaded

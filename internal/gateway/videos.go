@@ -73,6 +73,12 @@ func writeRecord(writer http.ResponseWriter, status int, record *api.Video) erro
 
 func (g *gateway) getVideo(writer http.ResponseWriter, request *http.Request, id string) error {
 	placement, err := g.catalog.GetVideo(request.Context(), id)
+	if errors.Is(err, catalog.ErrNotFound) {
+		problem := toProblem(err)
+		if problem.Deleted, err = g.catalog.WasDeleted(request.Context(), id); err == nil {
+			return problem
+		}
+	}
 	if err != nil {
 		return err
 	}

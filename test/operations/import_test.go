@@ -18,6 +18,7 @@ import (
 	"github.com/johannesboyne/gofakes3/backend/s3mem"
 	"github.com/stretchr/testify/require"
 
+	"github.com/sovira/vodstore/internal/cli/receipts"
 	"github.com/sovira/vodstore/internal/format/media"
 )
 
@@ -84,6 +85,7 @@ func (f *importFixture) requireClip(id string, seed byte) {
 func (f *fixture) testImport(t *testing.T) {
 	for name, test := range map[string]func(*testing.T){
 		"Resumption": f.testImportResumption, "LaterChanges": f.testImportKeepsLaterChanges, "Replacement": f.testImportReplacement, "Titles": f.testImportTitles,
+		"LostReceipts": f.testImportKeepsDeletesWithoutReceipts,
 	} {
 		t.Run(name, func(t *testing.T) { t.Parallel(); test(t) })
 	}
@@ -151,6 +153,27 @@ func (f *fixture) testImportKeepsLaterChanges(t *testing.T) {
 	bucket.requireClip("later-edited", 2)
 	bucket.runImport(0, "1 replaced", "--reimport", "--replace")
 	bucket.requireClip("later-edited", 1)
+}
+
+// A kill between an upload and its receipt leaves the same state as a lost work directory.
+func (f *fixture) testImportKeepsDeletesWithoutReceipts(t *testing.T) {
+	bucket := f.startBucket(t, "lost-", nil)
+	bucket.putObject("library/deleted.mp4", generateClip(0))
+	bucket.runImport(0, "1 uploaded")
+	for _, id := range []string{"lost-deleted", "lost-never-stored"} {
+		require.NoError(t, f.client.DeleteVideo(t.Context(), id))
+	}
+	bucket.putObject("library/never-stored.mp4", generateClip(1))
+	bucket.workDirectory = t.TempDir()
+	for _, flags := range [][]string{{"--dry-run"}, nil, {"--replace"}} {
+		require.Contains(t, bucket.runImport(0, "1 omitted", flags...).stdout, "omitted\ts3://media/library/deleted.mp4\tlost-deleted\n")
+	}
+	bucket.requireClip("lost-never-stored", 1)
+	written, err := receipts.Open(bucket.workDirectory, "").List("lost-deleted")
+	require.NoError(t, err)
+	require.Len(t, written, 1, "a receipt outlasts the cluster's record of the delete")
+	bucket.runImport(0, "1 uploaded", "--reimport")
+	bucket.requireClip("lost-deleted", 0)
 }
 
 func (f *fixture) testImportReplacement(t *testing.T) {

@@ -28,7 +28,7 @@ type Receipt struct {
 	// ClusterID is empty if the cluster did not tell it. Such a receipt applies to any cluster.
 	ClusterID string `json:"cluster_id"`
 	SourceURL string `json:"source_url"`
-	// Fingerprint is that of the source's listing, and SHA256 is that of the video.
+	// Fingerprint is that of the source's listing, and SHA256 is that of the video, or empty if that was already deleted.
 	Fingerprint string `json:"fingerprint"`
 	SHA256      string `json:"sha256"`
 	// PublicPatterns is the formatted list of the patterns that were published.

@@ -76,3 +76,9 @@ func (l *Leadership) ExpireDeletions(ctx context.Context, shardIndex int, now ti
 	})
 	return keyCount, err
 }
+
+// WasDeleted reports whether the catalog remembers a deletion of id.
+func (c *Catalog) WasDeleted(ctx context.Context, id string) (bool, error) {
+	results, err := c.getShard(id).readComplete(ctx, clientv3.OpGet(deletionPrefix+id))
+	return err == nil && len(results[0]) > 0, err
+}
