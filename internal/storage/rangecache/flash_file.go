@@ -38,6 +38,12 @@ func parseFileName(name string) (file flashFile, valid bool) {
 	return file, scanErr == nil && keyErr == nil && 0 <= file.start && file.start < file.end && formatFileName(file) == name
 }
 
+// DescribeFlashFile returns what the file of a flash directory with the given name holds.
+func DescribeFlashFile(name string) (key video.CopyKey, byteCount int64, valid bool) {
+	file, valid := parseFileName(name)
+	return file.key, file.getLength(), valid
+}
+
 // computePageChecksum binds a page to its copy and its logical offset.
 func computePageChecksum(key video.CopyKey, offset int64, page []byte) uint64 {
 	return xxh3.HashSeed(page, granuleKey{key, offset}.computeHash())

@@ -3,10 +3,14 @@ package bench
 import (
 	"context"
 	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 
 	"github.com/sovira/vodstore/internal/model/cluster"
+	"github.com/sovira/vodstore/internal/storage/rangecache"
 	"github.com/sovira/vodstore/internal/tools/bench/report"
 	"github.com/sovira/vodstore/internal/tools/bench/scenario"
 	"github.com/sovira/vodstore/internal/tools/bench/workload"
@@ -103,19 +107,44 @@ func (t *trial) measureReplicas(ctx context.Context) (*report.Replicas, error) {
 	if err != nil {
 		return nil, err
 	}
-	var replicaBytes, storedBytes, libraryReplicaBytes, libraryBytes float64
+	flashBytes, err := t.sumFlashBytes()
+	if err != nil {
+		return nil, err
+	}
+	var replicaBytes, storedBytes, libraryReplicaBytes, libraryFlashBytes, libraryBytes float64
 	for _, member := range t.workload.Videos {
 		replicas, stored := float64(records[member.ID].ReplicaBytes), float64(member.CountStoredBytes())
 		replicaBytes, storedBytes = replicaBytes+replicas, storedBytes+stored
 		libraryReplicaBytes, libraryBytes = libraryReplicaBytes+member.Weight*replicas, libraryBytes+member.Weight*stored
+		libraryFlashBytes += member.Weight * float64(flashBytes[records[member.ID].Version])
 	}
-	return &report.Replicas{Fraction: replicaBytes / storedBytes, LibraryFraction: libraryReplicaBytes / libraryBytes}, nil
+	return &report.Replicas{
+		Fraction: replicaBytes / storedBytes, LibraryFraction: libraryReplicaBytes / libraryBytes,
+		LibraryFlashBytes: libraryFlashBytes / t.scenario.ByteScale / float64(len(t.fleet)),
+	}, nil
+}
+
+// sumFlashBytes returns the bytes of each version in the flash directories of a local cluster.
+func (t *trial) sumFlashBytes() (map[string]int64, error) {
+	sums := map[string]int64{}
+	if t.local == nil {
+		return sums, nil
+	}
+	paths, err := fs.Glob(os.DirFS(t.local.Directory), "flash/*/*/*")
+	for _, path := range paths {
+		if key, byteCount, valid := rangecache.DescribeFlashFile(filepath.Base(path)); valid {
+			sums[key.Version.String()] += byteCount
+		}
+	}
+	return sums, err
 }
 
 // auditReplicas fails the trial if a converted budget has let the library's replicas exceed the scenario's budget.
 func (t *trial) auditReplicas(ctx context.Context) error {
 	// The trial's own starts raise the counts of the rare videos, which have the largest weights.
 	const tolerance = 1.03
+	// The set-up does not correct the flash. A tenth more of it has 2% more hits under Zipf 0.8.
+	const flashTolerance = 1.1
 	measured, err := t.measureReplicas(ctx)
 	if err != nil {
 		return err
@@ -123,6 +152,9 @@ func (t *trial) auditReplicas(ctx context.Context) error {
 	t.observe(func(observed *report.Cluster) { observed.Replicas = measured })
 	if budget := t.scenario.Cluster.ExtraCopyFraction; hasConvertedBudgets(t.scenario) && measured.LibraryFraction > tolerance*budget {
 		return fmt.Errorf("they take %.4f of the library's stored bytes, expected at most extra_copy_fraction %v", measured.LibraryFraction, budget)
+	}
+	if budget := float64(t.scenario.Cluster.FlashBytes); hasConvertedBudgets(t.scenario) && measured.LibraryFlashBytes > flashTolerance*budget {
+		return fmt.Errorf("they take %.0f bytes of flash on each of the library's servers, expected at most flash_bytes %.0f", measured.LibraryFlashBytes, budget)
 	}
 	return nil
 }

@@ -27,6 +27,8 @@ type Replicas struct {
 	// number of the library's videos that it stands for.
 	Fraction        float64 `json:"fraction"`
 	LibraryFraction float64 `json:"library_fraction"`
+	// LibraryFlashBytes is the unscaled content of a mean server's flash, with the same weights. It is 0 on a remote cluster.
+	LibraryFlashBytes float64 `json:"library_flash_bytes"`
 }
 
 // HitRatios says where playback's bytes came from.
@@ -95,5 +97,8 @@ func (r *Report) writeDisks(output io.Writer) {
 		100*hits.Gateway, 100*hits.Replica, 100*hits.Memory, 100*hits.Flash)
 	if replicas := r.Cluster.Replicas; replicas != nil {
 		fmt.Fprintf(output, "Replicas:   %.2f%% of the library's stored bytes, and %.2f%% of the sample's\n", 100*replicas.LibraryFraction, 100*replicas.Fraction)
+		if replicas.LibraryFlashBytes > 0 {
+			fmt.Fprintf(output, "Flash:      %.0f GB on each server of the library\n", replicas.LibraryFlashBytes/1e9)
+		}
 	}
 }
