@@ -1,10 +1,13 @@
 package playback
 
 import (
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/sovira/vodstore/internal/format/hls"
+	"github.com/sovira/vodstore/internal/format/manifest"
+	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/fragment/fetch"
 )
 
@@ -35,6 +38,11 @@ func (s *streamRequest) adaptToPackage(sequence *fetch.Sequence, index int) {
 		// and continues elsewhere. A compact manifest usually holds both, and then nothing is read.
 		sequence.End, sequence.UseCount = index+1, 2
 	}
-	sequence.IsTentative = isStarting && (!isSegment || s.timing.IsUrgent) &&
-		strings.Count(s.version.Layout.Manifest.Package.Multivariant, "#EXT-X-STREAM-INF") > 1
+	sequence.IsTentative = isStarting && (!isSegment || s.timing.IsUrgent) && isLadderRung(s.version.Layout.Manifest, index)
+}
+
+// isLadderRung reports whether the object at index belongs to one of several variants, and not to audio or subtitles.
+func isLadderRung(stored *manifest.Manifest, index int) bool {
+	return strings.Count(stored.Package.Multivariant, "#EXT-X-STREAM-INF") > 1 &&
+		!slices.ContainsFunc(stored.ListSegmentRuns(), func(run video.Run) bool { return run.IsAuxiliary && run.Segments.Contains(index) })
 }
