@@ -15,9 +15,12 @@ func (r *BlockReport) AddCache(location BlockLocation, blockBytes int, countCach
 	}
 }
 
-// YieldToCache lowers SizeFactor, because the last blocks of the cheapest window save less than
-// their memory does in a full cache (journal/flash-placement.md).
-func (r *BlockReport) YieldToCache(blockBytes int) {
-	const minSaving = 1.3
-	r.SizeFactor = min(r.SizeFactor, float64(findCheapestLength(*r, float64(blockBytes), minSaving))*math.Sqrt(float64(blockBytes)))
+// YieldToCache lowers SizeFactor, because the last blocks of the cheapest window save less than their memory does
+// in a full cache that serves hitRate times its size each second (journal/flash-placement.md).
+func (r *BlockReport) YieldToCache(blockBytes int, hitRate float64) {
+	// A last block is held for about 50 s. The cache's last bytes get about a third of its hit rate,
+	// and each hit saves 1.7 transfers. Above maxMemoryCost, the rate comes from a crowd that needs little memory.
+	const costSeconds, maxMemoryCost = 30, 0.3
+	length := findCheapestLength(*r, float64(blockBytes), 1+min(costSeconds*hitRate, maxMemoryCost))
+	r.SizeFactor = min(r.SizeFactor, float64(length)*math.Sqrt(float64(blockBytes)))
 }

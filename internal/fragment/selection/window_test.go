@@ -101,3 +101,16 @@ func TestLateReportDoesNotShortenTheWindow(t *testing.T) {
 	selected[3].Report = BlockReport{}
 	require.Equal(t, expected, PlanWindow(selected, run))
 }
+
+func TestWindowsYieldMemoryOnlyToACacheWithHits(t *testing.T) {
+	const blockBytes = 312_500
+	disk := BlockReport{Positioning: 14 * time.Millisecond, SecondsPerByte: 1 / 196e6, WindowLimits: WindowLimits{SizeFactor: 1e9, LeaveProbability: 0.04}}
+	computeLength := func(hitRate float64) int {
+		yielding := disk
+		yielding.YieldToCache(blockBytes, hitRate)
+		return ComputeWindowLength(yielding, newRun(1000, blockBytes))
+	}
+	require.Equal(t, ComputeWindowLength(disk, newRun(1000, blockBytes)), computeLength(0))
+	require.IsDecreasing(t, []int{computeLength(0), computeLength(0.003), computeLength(0.01)})
+	require.Equal(t, computeLength(0.01), computeLength(100), "a crowd must not displace the windows")
+}

@@ -5,7 +5,6 @@ package readahead
 import (
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/sovira/vodstore/internal/format/video"
@@ -15,6 +14,8 @@ import (
 	"github.com/sovira/vodstore/internal/storage/fragmentstore"
 	"github.com/sovira/vodstore/internal/storage/rangecache"
 )
+
+const cacheRateSeconds = 30
 
 // Config connects a Reader to a node's disks.
 type Config struct {
@@ -48,7 +49,8 @@ type Reader struct {
 	config         Config
 	mutex          sync.Mutex
 	memory         memory
-	cacheReadBytes atomic.Uint64
+	cacheReadBytes uint64
+	cacheReadRate  float64 // bytes per second, averaged over cacheRateSeconds
 }
 
 // New returns a Reader without windows.
@@ -82,8 +84,9 @@ func (r *Reader) submit(request *Request, mayLoad bool) bool {
 	}
 	switch {
 	case cached != nil:
+		r.cacheReadBytes += uint64(request.Length)
+		r.cacheReadRate += float64(request.Length) / cacheRateSeconds
 		r.mutex.Unlock()
-		r.cacheReadBytes.Add(uint64(request.Length))
 		request.Complete(cached, nil)
 		return true
 	case claimed == nil:
@@ -137,26 +140,27 @@ func (r *Reader) Cancel(request *Request, keepsWindow bool) bool {
 
 // Describe returns the report on a block, without regard to flash.
 func (r *Reader) Describe(request *Request) selection.BlockReport {
-	report, disk := r.describeWindows(request), r.config.Queue.GetDiskFeedback(request.File, request.Deadline)
+	report, cacheHitRate := r.describeWindows(request)
+	disk := r.config.Queue.GetDiskFeedback(request.File, request.Deadline)
 	report.Wait, report.Backlog, report.Positioning, report.SecondsPerByte = disk.Wait, disk.Backlog, disk.Positioning, disk.SecondsPerByte
 	if r.Cache.IsFull() {
-		report.YieldToCache(request.Length)
+		report.YieldToCache(request.Length, cacheHitRate)
 	}
 	report.AddCache(selection.InMemory, request.Length, func(length int) int { return r.Cache.CountCached(request.Key, request.Offset, length) })
 	return report
 }
 
-func (r *Reader) describeWindows(request *Request) selection.BlockReport {
+func (r *Reader) describeWindows(request *Request) (report selection.BlockReport, cacheHitRate float64) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	report := selection.BlockReport{Location: selection.OnDisk, WindowLimits: r.memory.budget.GetLimits(r.memory.capacityBytes, request.Length)}
+	report = selection.BlockReport{Location: selection.OnDisk, WindowLimits: r.memory.budget.GetLimits(r.memory.capacityBytes, request.Length)}
 	if held, index := r.memory.findWindow(request); held != nil {
 		report.Location, report.HeldBlocks = selection.InMemory, held.countBlocks(index)
 		if held.claims[index].block.load != nil {
 			report.Location = selection.BeingRead
 		}
 	}
-	return report
+	return report, r.cacheReadRate / float64(max(1, r.memory.capacityBytes-r.memory.heldBytes))
 }
 
 // Maintain must be called about once a second.
@@ -164,6 +168,7 @@ func (r *Reader) Maintain() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.memory.expireWindows(r.config.Now())
+	r.cacheReadRate *= 1 - 1.0/cacheRateSeconds
 }
 
 // Statistics describes the windows of a Reader.
@@ -183,6 +188,6 @@ func (r *Reader) GetStatistics() Statistics {
 	defer r.mutex.Unlock()
 	return Statistics{
 		HeldBytes: r.memory.heldBytes, FreeBytes: max(0, r.memory.capacityBytes-r.memory.heldBytes),
-		CacheReadBytes: r.cacheReadBytes.Load(), TruncatedCount: r.memory.truncatedCount, UnusedRatio: r.memory.budget.GetUnusedRatio(),
+		CacheReadBytes: r.cacheReadBytes, TruncatedCount: r.memory.truncatedCount, UnusedRatio: r.memory.budget.GetUnusedRatio(),
 	}
 }
