@@ -166,8 +166,8 @@ paths:
         content: {application/json: {schema: {$ref: "#/components/schemas/PublicPatterns"}}}
       responses:
         "200":
-          description: The files that were public in some version.
-          content: {application/json: {schema: {type: object, required: [hidden], properties: {hidden: {$ref: "#/components/schemas/UnreferencedFiles"}}}}}
+          description: The files that were public in some version. During a rebuild of the catalog they are hidden too, but the list is empty and unlisted is true.
+          content: {application/json: {schema: {type: object, required: [hidden], properties: {hidden: {$ref: "#/components/schemas/UnreferencedFiles"}, unlisted: {type: boolean}}}}}
         default: {$ref: "#/components/responses/Problem"}
 
   /v1/videos/{id}/tracks:

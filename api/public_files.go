@@ -30,6 +30,8 @@ type UnreferencedFile struct {
 // HiddenFiles lists the files that a request has hidden in at least one version.
 type HiddenFiles struct {
 	Hidden []UnreferencedFile `json:"hidden"`
+	// Unlisted means that the files are hidden but Hidden is empty, because the catalog is being rebuilt.
+	Unlisted bool `json:"unlisted,omitempty"`
 }
 
 var wildcardEscaper = strings.NewReplacer(`\`, `\\`, `*`, `\*`, `?`, `\?`, `[`, `\[`)

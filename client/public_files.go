@@ -20,8 +20,14 @@ func (c *Client) SetPublicFiles(ctx context.Context, id string, patterns []strin
 }
 
 // HideFiles hides the files that patterns select in every version of a video, and returns those that were public.
+// It returns none during a rebuild of the catalog, which HideFilesWithResult reports.
 func (c *Client) HideFiles(ctx context.Context, id string, patterns []string) ([]api.UnreferencedFile, error) {
-	var result api.HiddenFiles
-	err := c.callVideo(ctx, id, request{method: http.MethodPost, path: "/hidden-files", slowResponse: true}, api.PublicPatterns{Patterns: patterns}, &result)
+	result, err := c.HideFilesWithResult(ctx, id, patterns)
 	return result.Hidden, err
+}
+
+// HideFilesWithResult is HideFiles with the whole response.
+func (c *Client) HideFilesWithResult(ctx context.Context, id string, patterns []string) (result api.HiddenFiles, err error) {
+	err = c.callVideo(ctx, id, request{method: http.MethodPost, path: "/hidden-files", slowResponse: true}, api.PublicPatterns{Patterns: patterns}, &result)
+	return result, err
 }

@@ -42,15 +42,9 @@ type packageSelection struct {
 
 // printFiles prints the files that handle returns for each selected video, and continues after a
 // video that fails. description completes the summary.
-func (s *packageSelection) printFiles(ctx context.Context, connection *client.Client, description string, handle func(context.Context, *api.PublicFiles) ([]api.UnreferencedFile, error)) error {
+func (s *packageSelection) printFiles(ctx context.Context, connection *client.Client, description string, handle func(ctx context.Context, id string) (*api.PublicFiles, error)) error {
 	fileCount := 0
-	videoCount, failureCount, err := processVideos(ctx, connection, s, func(ctx context.Context, id string) (*api.PublicFiles, error) {
-		files, err := connection.GetPublicFiles(ctx, id)
-		if err == nil {
-			files.Unreferenced, err = handle(ctx, files)
-		}
-		return files, err
-	}, func(files *api.PublicFiles) error {
+	videoCount, failureCount, err := processVideos(ctx, connection, s, handle, func(files *api.PublicFiles) error {
 		fileCount += len(files.Unreferenced)
 		return s.printPackage(files)
 	})
@@ -77,8 +71,12 @@ type filesListCommand struct {
 }
 
 func (c *filesListCommand) Run(ctx context.Context, connection *client.Client) error {
-	return c.Selection.printFiles(ctx, connection, "listed", func(_ context.Context, files *api.PublicFiles) ([]api.UnreferencedFile, error) {
-		return slices.DeleteFunc(files.Unreferenced, func(file api.UnreferencedFile) bool { return file.Public != c.Public }), nil
+	return c.Selection.printFiles(ctx, connection, "listed", func(ctx context.Context, id string) (*api.PublicFiles, error) {
+		files, err := connection.GetPublicFiles(ctx, id)
+		if err == nil {
+			files.Unreferenced = slices.DeleteFunc(files.Unreferenced, func(file api.UnreferencedFile) bool { return file.Public != c.Public })
+		}
+		return files, err
 	})
 }
 
@@ -98,7 +96,12 @@ type filesPublishCommand struct {
 }
 
 func (c *filesPublishCommand) Run(ctx context.Context, connection *client.Client) error {
-	return c.Change.applyChange(ctx, connection, "published", func(ctx context.Context, files *api.PublicFiles, patterns []string) (changed []api.UnreferencedFile, err error) {
+	return c.Change.applyChange(ctx, connection, "published", func(ctx context.Context, id string, patterns []string) (*api.PublicFiles, error) {
+		files, err := connection.GetPublicFiles(ctx, id)
+		if err != nil {
+			return nil, err
+		}
+		var changed []api.UnreferencedFile
 		for batch := range slices.Chunk(patterns, patternBatchSize) {
 			selected, err := video.ParsePublicFiles(batch)
 			if err != nil {
@@ -111,11 +114,10 @@ func (c *filesPublishCommand) Run(ctx context.Context, connection *client.Client
 				}
 			}
 		}
-		if len(changed) == 0 {
-			return nil, nil
+		if files.Patterns, files.Unreferenced = api.BuildPublicPatterns(files.Unreferenced), changed; len(changed) == 0 {
+			return files, nil
 		}
-		files.Patterns = api.BuildPublicPatterns(files.Unreferenced)
-		return changed, connection.SetPublicFiles(ctx, files.VideoID, files.Patterns, client.Precondition{IfVersion: files.Version})
+		return files, connection.SetPublicFiles(ctx, id, files.Patterns, client.Precondition{IfVersion: files.Version})
 	})
 }
 
@@ -124,26 +126,31 @@ type filesHideCommand struct {
 }
 
 func (c *filesHideCommand) Run(ctx context.Context, connection *client.Client) error {
-	return c.Change.applyChange(ctx, connection, "hidden", func(ctx context.Context, files *api.PublicFiles, patterns []string) (changed []api.UnreferencedFile, err error) {
+	return c.Change.applyChange(ctx, connection, "hidden", func(ctx context.Context, id string, patterns []string) (*api.PublicFiles, error) {
+		var changed []api.UnreferencedFile
+		isUnlisted := false
 		for batch := range slices.Chunk(patterns, patternBatchSize) {
-			hidden, err := connection.HideFiles(ctx, files.VideoID, batch)
+			result, err := connection.HideFilesWithResult(ctx, id, batch)
 			if err != nil {
 				return nil, err
 			}
-			changed = append(changed, hidden...)
+			changed, isUnlisted = append(changed, result.Hidden...), isUnlisted || result.Unlisted
 		}
-		if len(changed) == 0 || !c.Change.Selection.JSON {
-			return changed, nil
+		if isUnlisted {
+			fmt.Fprintf(os.Stderr, "%s: the files are hidden, but cannot be listed or counted while the catalog is being rebuilt\n", id)
 		}
-		remaining, err := connection.GetPublicFiles(ctx, files.VideoID)
+		if len(changed) == 0 || isUnlisted || !c.Change.Selection.JSON {
+			return &api.PublicFiles{VideoID: id, Unreferenced: changed}, nil
+		}
+		files, err := connection.GetPublicFiles(ctx, id)
 		if err == nil {
-			files.Patterns = remaining.Patterns
+			files.Unreferenced = changed
 		}
-		return changed, err
+		return files, err
 	})
 }
 
-func (c *fileChange) applyChange(ctx context.Context, connection *client.Client, description string, change func(context.Context, *api.PublicFiles, []string) ([]api.UnreferencedFile, error)) error {
+func (c *fileChange) applyChange(ctx context.Context, connection *client.Client, description string, change func(ctx context.Context, id string, patterns []string) (*api.PublicFiles, error)) error {
 	getPatterns, err := c.parseSelection()
 	if err != nil {
 		return err
@@ -151,8 +158,8 @@ func (c *fileChange) applyChange(ctx context.Context, connection *client.Client,
 	if c.From != nil && len(c.Selection.IDs) == 0 {
 		return printSummary(os.Stderr, 0, "0 files "+description+": the list is empty")
 	}
-	return c.Selection.printFiles(ctx, connection, description, func(ctx context.Context, files *api.PublicFiles) ([]api.UnreferencedFile, error) {
-		return change(ctx, files, getPatterns(files.VideoID))
+	return c.Selection.printFiles(ctx, connection, description, func(ctx context.Context, id string) (*api.PublicFiles, error) {
+		return change(ctx, id, getPatterns(id))
 	})
 }
 

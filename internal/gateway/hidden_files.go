@@ -14,11 +14,16 @@ import (
 const maxHidingPassCount = 5
 
 func (g *gateway) postHiddenFiles(writer http.ResponseWriter, request *http.Request, id string, precondition video.Precondition) error {
-	_, selected, err := readPatterns(writer, request)
+	patterns, selected, err := readPatterns(writer, request)
 	if err != nil {
 		return err
 	}
 	hidden, err := g.hideFiles(request, id, precondition, selected.Contains)
+	if errors.Is(err, catalog.ErrRebuilding) && precondition == (video.Precondition{}) {
+		if err = g.catalog.HideDuringRebuild(request.Context(), id, patterns); err == nil {
+			return writeJSON(writer, http.StatusOK, api.HiddenFiles{Hidden: []api.UnreferencedFile{}, Unlisted: true})
+		}
+	}
 	if err != nil {
 		return err
 	}
@@ -35,7 +40,7 @@ func (g *gateway) hideWithdrawnFiles(request *http.Request, id string, precondit
 	if err != nil || len(patterns) == 0 {
 		return err
 	}
-	previous, err := video.ParsePublicFiles(patterns)
+	previous, err := video.ParseStoredPublicFiles(patterns)
 	if err == nil {
 		_, err = g.hideFiles(request, id, precondition, func(filePath string) bool { return previous.Contains(filePath) && !next.Contains(filePath) })
 	}

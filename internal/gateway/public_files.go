@@ -32,13 +32,16 @@ func (g *gateway) getPublicFiles(writer http.ResponseWriter, request *http.Reque
 	if list.Unreferenced, err = g.listUnreferenced(request.Context(), placement, patterns); err != nil {
 		return err
 	}
+	if video.HasExclusions(patterns) { // Clients get only patterns that they can send back.
+		list.Patterns = api.BuildPublicPatterns(list.Unreferenced)
+	}
 	return writeJSON(writer, http.StatusOK, list)
 }
 
 // listUnreferenced may be called for every stored video, so it reads behind playback and bypasses
 // the table of open versions.
 func (g *gateway) listUnreferenced(ctx context.Context, placement *video.Placement, patterns []string) ([]api.UnreferencedFile, error) {
-	public, err := video.ParsePublicFiles(patterns)
+	public, err := video.ParseStoredPublicFiles(patterns)
 	if err != nil {
 		return nil, err
 	}

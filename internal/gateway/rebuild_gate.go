@@ -42,7 +42,7 @@ func (g *gateway) waitForCompleteCatalog(ctx context.Context) {
 }
 
 // addRebuildGate refuses requests for videos until the gateway has seen a complete catalog, and resumable
-// uploads during any rebuild. A delete passes during a rebuild, and the catalog itself refuses the rest.
+// uploads during any rebuild. A takedown passes during a rebuild, and the catalog itself refuses the rest.
 func (g *gateway) addRebuildGate(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		path := request.URL.Path
@@ -51,8 +51,9 @@ func (g *gateway) addRebuildGate(next http.Handler) http.Handler {
 			ctx, cancel := context.WithTimeout(request.Context(), rebuildCheckTimeout)
 			err := g.checkCatalog(ctx)
 			cancel()
-			isRebuilding, isDelete := errors.Is(err, catalog.ErrRebuilding), request.Method == http.MethodDelete
-			if isRebuilding && !isDelete || isEarly && !isRebuilding && err != nil {
+			isRebuilding := errors.Is(err, catalog.ErrRebuilding)
+			isTakedown := request.Method == http.MethodDelete || request.Method == http.MethodPost && strings.HasSuffix(path, "/hidden-files")
+			if isRebuilding && !isTakedown || isEarly && !isRebuilding && err != nil {
 				writer.Header().Set("Access-Control-Allow-Origin", "*")
 				g.writeError(writer, request, err)
 				return

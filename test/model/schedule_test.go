@@ -27,17 +27,18 @@ const skewOperatorClock = "skew-operator-clock"
 
 // actions do nothing where they do not apply, so every subsequence of a schedule is valid.
 var actions = map[string]func(client, step){
-	"upload":             func(c client, current step) { c.uploadVersion(current, video.Precondition{}) },
-	"upload-if-absent":   func(c client, current step) { c.uploadVersion(current, video.Precondition{IfNoneMatch: "*"}) },
-	"abandon-upload":     func(c client, current step) { c.beginUpload(current) },
-	"roll-back":          client.rollBackVideo,
-	"purge":              client.purgeVersion,
-	"delete":             client.deleteVideo,
-	"publish":            client.publishFiles,
-	"convert":            client.convertVideo,
-	"hide-in-retained":   client.hideFilesOfRetainedVersion,
-	"add-extra-copy":     client.addExtraCopy,
-	"publish-repeatedly": client.publishFilesRepeatedly,
+	"upload":              func(c client, current step) { c.uploadVersion(current, video.Precondition{}) },
+	"upload-if-absent":    func(c client, current step) { c.uploadVersion(current, video.Precondition{IfNoneMatch: "*"}) },
+	"abandon-upload":      func(c client, current step) { c.beginUpload(current) },
+	"roll-back":           client.rollBackVideo,
+	"purge":               client.purgeVersion,
+	"delete":              client.deleteVideo,
+	"publish":             client.publishFiles,
+	"convert":             client.convertVideo,
+	"hide-in-retained":    client.hideFilesOfRetainedVersion,
+	"hide-during-rebuild": client.hideFilesDuringRebuild,
+	"add-extra-copy":      client.addExtraCopy,
+	"publish-repeatedly":  client.publishFilesRepeatedly,
 
 	"stop-holders":    func(c client, _ step) { c.stopStorageNodes(c.listHolders()) },
 	"replace-holders": func(c client, _ step) { c.replaceNodes(c.listHolders()) },
@@ -162,6 +163,7 @@ func generateSchedule(seed int) (steps schedule) {
 		} else {
 			addStep(loss[1])
 		}
+		addStep("hide-during-rebuild", "", "")
 		addStep("wait", "wait", "wait", "")
 		addTraffic(3)
 		addStep("start-nodes")

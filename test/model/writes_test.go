@@ -13,10 +13,15 @@ import (
 	"github.com/sovira/vodstore/internal/metadata/catalog/catalogtest"
 )
 
+var hiddenPatterns = []string{"poster-*.jpg"}
+
 // formatPatterns returns the public files that patternsID stands for. ID 0 has none, and an odd ID has 300.
+// A negative ID has those of its absolute value, without hiddenPatterns.
 func formatPatterns(patternsID int) []string {
 	if patternsID == 0 {
 		return nil
+	} else if patternsID < 0 {
+		return video.ExcludePatterns(formatPatterns(-patternsID), hiddenPatterns)
 	}
 	patterns := []string{fmt.Sprintf("poster-%d.jpg", patternsID)}
 	for index := range 299 * (patternsID % 2) {
@@ -219,6 +224,21 @@ func (c client) hideFilesOfRetainedVersion(current step) {
 			return c.catalog.SwapPublicPatterns(c.ctx, &placement.Record, patterns, formatPatterns(patternsID))
 		})
 	})
+}
+
+func (c client) hideFilesDuringRebuild(step) {
+	if _, _, isAnswered := c.checkVersions(); isAnswered {
+		return
+	}
+	index := len(c.model.versions) - 1
+	if index != noVersion && len(c.model.visible.selectStates(func(state *videoState) bool { return state[index].patternsID <= 0 || state[index].role != roleCurrent })) > 0 {
+		index = noVersion
+	}
+	c.sendTakedown("hiding of posters", index, func(state *videoState) {
+		for index := range state {
+			state[index].patternsID = min(state[index].patternsID, -state[index].patternsID)
+		}
+	}, func() error { return c.catalog.HideDuringRebuild(c.ctx, c.model.id, hiddenPatterns) })
 }
 
 func (c client) publishFiles(current step) {

@@ -19,6 +19,7 @@ type videoEvidence struct {
 	// whose marker has DeletesEarlierVersions.
 	deletionOrder, provenDeletionOrder uint64
 	notices                            map[uint64]video.MarkerNotice
+	hidings                            map[uint64]*video.Hiding
 }
 
 // versionEvidence merges the markers of one version.
@@ -57,6 +58,9 @@ func (s evidenceSet) addMarker(node video.NodeID, marker *video.Marker, isStored
 	}
 	if notice := marker.Notice; notice != nil && !evidence.notices[notice.ID].IsDelivered {
 		setEntry(&evidence.notices, notice.ID, *notice)
+	}
+	if hiding := marker.Hiding; hiding != nil && (hiding.IsApplied || evidence.hidings[hiding.ID] == nil) {
+		setEntry(&evidence.hidings, hiding.ID, hiding)
 	}
 	if version := marker.Key.Version; version != (video.Version{}) {
 		if evidence.versions[version] == nil {

@@ -116,6 +116,11 @@ func (p *videoPlanner) planVideo(state *catalog.VideoState, evidence *videoEvide
 			recovery.Notices = append(recovery.Notices, notice)
 		}
 	}
+	for _, hiding := range evidence.hidings {
+		if !hiding.IsApplied {
+			recovery.Hidings = append(recovery.Hidings, hiding)
+		}
+	}
 	return recovery
 }
 

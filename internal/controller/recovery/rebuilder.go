@@ -14,6 +14,7 @@ import (
 	"github.com/sovira/vodstore/internal/controller/health"
 	"github.com/sovira/vodstore/internal/controller/loop"
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/fragment/markers"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/platform/wait"
@@ -126,6 +127,9 @@ func (r *Rebuilder) advanceRebuild(ctx context.Context, state *catalog.RebuildSt
 	}
 	pass, startedAt := &rebuildPass{catalog: r.Catalog, nodes: nodes, surveys: r.surveys, coverage: covered, updateState: r.updateState}, time.Now()
 	if err := pass.run(ctx, state.AppliedPartitionCount, state.PartitionCount); err != nil {
+		return err
+	}
+	if err := r.Catalog.ApplyHidings(ctx, markers.NewWriter(r.Client, view.ListNodes()).Write); err != nil {
 		return err
 	}
 	if err := r.Catalog.CompleteRebuild(ctx, slices.Collect(maps.Keys(covered.expected)), covered.lastNodeID); err != nil {

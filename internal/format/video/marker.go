@@ -23,17 +23,22 @@ type Marker struct {
 	// RemovalOrder, with IsDeleted, is at least the version's commit order and the time of its removal. A
 	// higher commit order shows that the removal was never acknowledged, and that a rebuild has undone it.
 	// Markers of v0.5.0 have none, and are final.
-	RemovalOrder uint64 `cbor:"10,keyasint,omitempty"`
+	RemovalOrder uint64  `cbor:"10,keyasint,omitempty"`
+	Hiding       *Hiding `cbor:"11,keyasint,omitempty"`
 }
 
 // EstimateEncodedBytes returns about the marker's size in a message.
 func (m *Marker) EstimateEncodedBytes() int {
 	const fixedBytes = 150
 	byteCount := fixedBytes + len(m.VideoID) + len(m.Record)
+	var patterns []string
 	if m.PatternChange != nil {
-		for _, pattern := range m.PatternChange.Patterns {
-			byteCount += len(pattern) + 1
-		}
+		patterns = m.PatternChange.Patterns
+	} else if m.Hiding != nil {
+		patterns = m.Hiding.Patterns
+	}
+	for _, pattern := range patterns {
+		byteCount += len(pattern) + 1
 	}
 	return byteCount
 }
@@ -53,4 +58,14 @@ type MarkerNotice struct {
 	Event         string  `cbor:"2,keyasint,omitempty"`
 	PublicVersion Version `cbor:"3,keyasint"`
 	IsDelivered   bool    `cbor:"4,keyasint,omitempty"`
+}
+
+// Hiding is a client's request, during a rebuild of the catalog, to hide files in all versions of a video.
+type Hiding struct {
+	ID       uint64   `cbor:"1,keyasint"`
+	Patterns []string `cbor:"2,keyasint,omitempty"`
+	// NeedsNotices means that the gateway has a purge hook.
+	NeedsNotices bool `cbor:"3,keyasint,omitempty"`
+	// IsApplied means that each version has the marker of its changed patterns.
+	IsApplied bool `cbor:"4,keyasint,omitempty"`
 }

@@ -13,6 +13,8 @@ const (
 	maxPublicPatternBytes   = 512 << 10
 	maxWildcardPatternCount = 100
 	maxPatternLength        = 400
+	// exclusionSeparator, which is no valid pattern, precedes the stored patterns whose files are not public after all.
+	exclusionSeparator = "/"
 )
 
 var escapePattern = regexp.MustCompile(`\\(.)`)
@@ -22,6 +24,7 @@ var escapePattern = regexp.MustCompile(`\\(.)`)
 type PublicFiles struct {
 	literals  map[string]bool
 	wildcards []string
+	excluded  *PublicFiles // nil without exclusions
 }
 
 // ParsePublicFiles validates patterns.
@@ -45,11 +48,53 @@ func ParsePublicFiles(patterns []string) (*PublicFiles, error) {
 	return files, nil
 }
 
+// ParseStoredPublicFiles is ParsePublicFiles for the patterns of a version, which may be a result of ExcludePatterns.
+func ParseStoredPublicFiles(patterns []string) (*PublicFiles, error) {
+	included, excluded := splitExclusions(patterns)
+	files, err := ParsePublicFiles(included)
+	if err == nil && len(excluded) > 0 {
+		files.excluded, err = ParsePublicFiles(excluded)
+	}
+	return files, err
+}
+
+func splitExclusions(patterns []string) (included, excluded []string) {
+	if index := slices.Index(patterns, exclusionSeparator); index >= 0 {
+		return patterns[:index], patterns[index+1:]
+	}
+	return patterns, nil
+}
+
+// ExcludePatterns returns stored patterns that select the files of stored except those of hidden, without knowing
+// the files. It is idempotent. If all exclusions together exceed the limits of a list, no file stays public.
+func ExcludePatterns(stored, hidden []string) []string {
+	if len(stored) == 0 || len(hidden) == 0 {
+		return stored
+	}
+	included, excluded := splitExclusions(stored)
+	excluded = slices.Compact(slices.Sorted(slices.Values(slices.Concat(excluded, hidden))))
+	if _, err := ParsePublicFiles(excluded); err != nil {
+		return []string{}
+	}
+	return slices.Concat(included, []string{exclusionSeparator}, excluded)
+}
+
+// HasExclusions reports whether stored patterns are a result of ExcludePatterns, which ParsePublicFiles refuses.
+func HasExclusions(patterns []string) bool { return slices.Contains(patterns, exclusionSeparator) }
+
 // CountPatterns returns the number of patterns.
-func (f *PublicFiles) CountPatterns() int { return len(f.literals) + len(f.wildcards) }
+func (f *PublicFiles) CountPatterns() int {
+	if f == nil {
+		return 0
+	}
+	return len(f.literals) + len(f.wildcards) + f.excluded.CountPatterns()
+}
 
 // Contains reports whether a pattern selects filePath, which is relative to the root of the package.
 func (f *PublicFiles) Contains(filePath string) bool {
+	if f.excluded != nil && f.excluded.Contains(filePath) {
+		return false
+	}
 	for ; filePath != "." && filePath != "/"; filePath = path.Dir(filePath) {
 		if f.literals[filePath] || slices.ContainsFunc(f.wildcards, func(pattern string) bool {
 			isMatch, _ := path.Match(pattern, filePath) // ParsePublicFiles has checked the syntax.

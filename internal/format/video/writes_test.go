@@ -1,6 +1,7 @@
 package video
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -49,4 +50,21 @@ func FuzzIfMatchNeedsTheEntityTag(f *testing.F) {
 			require.True(t, condition == "*" || strings.Contains(condition, tag))
 		}
 	})
+}
+
+func TestExcludedPatternsAreNotPublic(t *testing.T) {
+	stored := ExcludePatterns(ExcludePatterns([]string{"thumbnails", "*.jpg"}, []string{"thumbnails/1.jpg"}), []string{"secret*"})
+	require.Equal(t, stored, ExcludePatterns(stored, []string{"secret*"}))
+	public, err := ParseStoredPublicFiles(stored)
+	require.NoError(t, err)
+	for filePath, expected := range map[string]bool{"thumbnails/0.jpg": true, "poster.jpg": true, "thumbnails/1.jpg": false, "secret.jpg": false, "notes.txt": false} {
+		require.Equal(t, expected, public.Contains(filePath), filePath)
+	}
+	_, err = ParsePublicFiles(stored)
+	require.Error(t, err, "neither a client nor an earlier release may take the exclusions for patterns")
+	require.Empty(t, ExcludePatterns(nil, []string{"poster.jpg"}))
+	for index := range maxWildcardPatternCount {
+		stored = ExcludePatterns(stored, []string{fmt.Sprint(index, "*")})
+	}
+	require.Empty(t, stored)
 }

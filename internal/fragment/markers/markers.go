@@ -35,10 +35,16 @@ type nodeTable struct {
 	addresses map[video.NodeID]string
 }
 
+// NewWriter returns a Writer for the registered nodes.
+func NewWriter(client *http.Client, nodes []cluster.Node) *Writer {
+	writer := &Writer{client: client}
+	writer.SetNodes(nodes)
+	return writer
+}
+
 // Attach makes the writes of store send markers. The caller passes each change of the registry to SetNodes.
 func Attach(store *catalog.Catalog, client *http.Client) *Writer {
-	writer := &Writer{client: client}
-	writer.SetNodes(nil)
+	writer := NewWriter(client, nil)
 	store.SetMarkerWriter(writer.Write)
 	return writer
 }

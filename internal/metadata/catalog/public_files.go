@@ -99,21 +99,22 @@ func (c *Catalog) GetPublicPatterns(ctx context.Context, reference video.Referen
 	return stored.patterns, err
 }
 
-// replacePatterns updates stored, and returns the change that writes it if isRecordUnchanged.
-func (c *Catalog) replacePatterns(stored *storedPatterns, record *video.Record, patterns []string, isRecordUnchanged clientv3.Cmp) *change {
+// replacePatterns updates stored, and returns the change that writes it. conditions must cover the record.
+func (c *Catalog) replacePatterns(stored *storedPatterns, record *video.Record, patterns []string, needsNotice bool, conditions ...clientv3.Cmp) *change {
 	stored.order = patternOrder{Order: max(stored.order.Order+1, c.Now().UnixNano())}
-	if len(stored.patterns) > 0 { // Otherwise no cache can hold a file that is hidden now.
-		stored.order.Notice = c.newNotice(EventFilesChanged, record, stored.order.Order)
+	if needsNotice && len(stored.patterns) > 0 { // Otherwise no cache can hold a file that is hidden now.
+		stored.order.Notice = NewMarkerNotice(EventFilesChanged, record, stored.order.Order)
 	}
 	stored.patterns = patterns
 	return c.addPurgeNotice(&change{
-		conditions: []clientv3.Cmp{isRecordUnchanged, hasRevision(formatVersionKey(publicPrefix, record.Reference()), stored.revision)},
+		conditions: append(conditions, hasRevision(formatVersionKey(publicPrefix, record.Reference()), stored.revision)),
 		operations: putPublicPatterns(record.Reference(), patterns, stored.order),
 	}, record.ID, stored.order.Notice)
 }
 
-func (c *Catalog) writePatternMarkers(ctx context.Context, record *video.Record, stored *storedPatterns) error {
-	return c.writeMarkers(ctx, MarkerBatch{VideoID: record.ID, Markers: newPatternMarkers(record.Reference(), stored.patterns, stored.order), Homes: record.Homes[:]})
+// newMarkerBatch includes the record, whose own marker may have failed. Without it, a rebuild would return to an earlier version and its files.
+func (s *storedPatterns) newMarkerBatch(record *video.Record) MarkerBatch {
+	return MarkerBatch{VideoID: record.ID, Markers: append(newPatternMarkers(record.Reference(), s.patterns, s.order), NewRecordMarker(record)), Homes: record.Homes[:]}
 }
 
 // SetPublicPatterns replaces the patterns of the current version.
@@ -139,12 +140,12 @@ func (c *Catalog) setPublicPatterns(ctx context.Context, id string, precondition
 		if stored, err = shard.readPatterns(ctx, record.Reference()); err != nil || slices.Equal(stored.patterns, patterns) {
 			return nil, err
 		}
-		return c.replacePatterns(&stored, record, patterns, hasRevision(currentPrefix+id, current.revision)), nil
+		return c.replacePatterns(&stored, record, patterns, c.needsNotices(), hasRevision(currentPrefix+id, current.revision)), nil
 	})
 	if err != nil {
 		return err
 	}
-	return c.writePatternMarkers(ctx, record, &stored)
+	return c.writeMarkers(ctx, stored.newMarkerBatch(record))
 }
 
 // SwapPublicPatterns replaces the patterns of a current or retained version, if they equal expected.
@@ -155,10 +156,10 @@ func (c *Catalog) SwapPublicPatterns(ctx context.Context, record *video.Record, 
 		if stored, err = c.getShard(record.ID).readPatterns(ctx, record.Reference()); err != nil || !slices.Equal(stored.patterns, expected) {
 			return nil, err
 		}
-		return c.replacePatterns(&stored, record, patterns, version.isUnchanged()), nil
+		return c.replacePatterns(&stored, record, patterns, c.needsNotices(), version.isUnchanged()), nil
 	})
 	if err != nil {
 		return err
 	}
-	return c.writePatternMarkers(ctx, record, &stored)
+	return c.writeMarkers(ctx, stored.newMarkerBatch(record))
 }

@@ -40,6 +40,8 @@ type PurgeNotice struct {
 // must be positive. Call it before any write.
 func (c *Catalog) EnablePurgeNotices(delay time.Duration) { c.purgeDelay = delay }
 
+func (c *Catalog) needsNotices() bool { return c.purgeDelay > 0 }
+
 // NewMarkerNotice returns the notice of an event, which order distinguishes from others of its kind.
 func NewMarkerNotice(event string, record *video.Record, order int64) *video.MarkerNotice {
 	return &video.MarkerNotice{ID: xxh3.HashString(fmt.Sprint(event, record.Version, order)), Event: event, PublicVersion: record.GetPublicVersion()}
@@ -47,7 +49,7 @@ func NewMarkerNotice(event string, record *video.Record, order int64) *video.Mar
 
 // newNotice returns nil unless notices are enabled.
 func (c *Catalog) newNotice(event string, record *video.Record, order int64) *video.MarkerNotice {
-	if c.purgeDelay == 0 {
+	if !c.needsNotices() {
 		return nil
 	}
 	return NewMarkerNotice(event, record, order)

@@ -10,7 +10,7 @@ import (
 )
 
 // ErrRebuilding is the result of every read and write of a video while the catalog may lack
-// acknowledged writes. Only an unconditional delete is exempt.
+// acknowledged writes. Only an unconditional delete and HideDuringRebuild are exempt.
 var ErrRebuilding = fmt.Errorf("%w: the catalog is being rebuilt from the storage nodes: see vodstore status", ErrUnavailable)
 
 // suspension identifies one value of reconcileKey. The zero value stands for its absence.

@@ -29,7 +29,7 @@ func (c *Catalog) recordTakedown(ctx context.Context, id string) error {
 		return &change{
 			conditions: []clientv3.Cmp{hasRevision(reconcileKey, suspensionRevision), hasRevision(deletionPrefix+id, deletionRevision)},
 			operations: []clientv3.Op{
-				clientv3.OpPut(takedownPrefix+id, encodeValue(Takedown{NeedsNotices: c.purgeDelay > 0})),
+				clientv3.OpPut(takedownPrefix+id, encodeValue(Takedown{NeedsNotices: c.needsNotices()})),
 				putDeletionOrder(id, max(encodeTime(deletedAt), encodeTime(c.Now().Add(takedownOrderMargin)))),
 			},
 		}, nil

@@ -25,6 +25,7 @@ type VideoRecovery struct {
 	Records       []*video.Record
 	Patterns      map[video.Version]*video.PatternChange
 	Notices       []video.MarkerNotice
+	Hidings       []*video.Hiding
 	DeletionOrder uint64
 	// HighestOrder is at least the commit order of every removed version.
 	HighestOrder uint64
@@ -168,6 +169,9 @@ func (w *VideoWriter) listSteps(state *VideoState, recovery VideoRecovery) (step
 		// The key is due at once, and the same in every attempt.
 		key := fmt.Sprintf("%s%016x/%016x", purgeNoticePrefix, 0, pending.ID)
 		steps = append(steps, []clientv3.Op{clientv3.OpPut(key, encodeValue(newPurgeNotice(state.ID, &pending)))})
+	}
+	for _, hiding := range recovery.Hidings {
+		steps = append(steps, []clientv3.Op{clientv3.OpPut(formatHidingKey(state.ID, hiding), encodeValue(hiding))})
 	}
 	if recovery.DeletionOrder > state.DeletionOrder {
 		steps = append(steps, []clientv3.Op{putDeletionOrder(state.ID, recovery.DeletionOrder)})

@@ -160,6 +160,7 @@ func (c *Catalog) beginIncarnation(ctx context.Context, knownIncarnation uint64,
 				clientv3.OpPut(fenceKey, encodeValue(stored)),
 				clientv3.OpPut(reconcileKey, encodeValue(fence.Incarnation)),
 				beginHistory(),
+				clientv3.OpDelete(hidingPrefix, clientv3.WithPrefix()),
 				clientv3.OpDelete(uploadPrefix, clientv3.WithPrefix()),
 				clientv3.OpDelete(copyIntentPrefix, clientv3.WithPrefix()),
 			}}

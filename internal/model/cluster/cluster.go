@@ -35,6 +35,7 @@ const (
 	ReplicaFormatLevel       = 2 // read replicas
 	TrackRoleFormatLevel     = 2 // manifest version 3 and the settings of titles
 	FirstCreationFormatLevel = 2 // video.Record.FirstCreatedAt
+	ExclusionFormatLevel     = 2 // video.ExcludePatterns
 	FormatLevel              = ReplicaFormatLevel
 )
 

@@ -1,0 +1,104 @@
+package catalog
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/model/cluster"
+)
+
+// hidingPrefix + <id>/<hiding ID> holds a video.Hiding until it is applied, which needs all versions
+// of the video. A new incarnation drops these keys, and its rebuild restores them from markers.
+const hidingPrefix = "hiding/"
+
+func formatHidingKey(id string, hiding *video.Hiding) string {
+	return fmt.Sprintf("%s%s/%016x", hidingPrefix, id, hiding.ID)
+}
+
+func newHidingBatch(id string, hiding *video.Hiding) MarkerBatch {
+	marker := newMarker(video.Reference{ID: id})
+	marker.Hiding = hiding
+	return MarkerBatch{VideoID: id, Markers: []video.Marker{marker}}
+}
+
+// HideDuringRebuild hides the files that the valid patterns select in all versions of id, also in those that
+// the rebuild has yet to find. It is for a caller who got ErrRebuilding, and also works if the rebuild has ended since.
+func (c *Catalog) HideDuringRebuild(ctx context.Context, id string, patterns []string) error {
+	if c.formatLevel.Load() < cluster.ExclusionFormatLevel {
+		return ErrRebuilding
+	}
+	hiding := &video.Hiding{ID: rand.Uint64(), Patterns: patterns, NeedsNotices: c.needsNotices()}
+	return c.runConfirmed(ctx, id, func() error {
+		if err := c.getShard(id).setValue(ctx, formatHidingKey(id, hiding), encodeValue(hiding)); err != nil {
+			return err
+		}
+		// The controller reads the keys after it has recorded the end of the pass, so one of the two applies this one.
+		state, err := c.GetRebuildState(ctx)
+		if err != nil {
+			return err
+		} else if state.IsIncomplete && state.AppliedPartitionCount < max(1, state.PartitionCount) {
+			return c.writeMarkers(ctx, newHidingBatch(id, hiding))
+		}
+		return c.applyHiding(ctx, id, hiding, c.writeMarkers)
+	})
+}
+
+// ApplyHidings must run between the last partition of a rebuild and CompleteRebuild.
+func (c *Catalog) ApplyHidings(ctx context.Context, writeMarkers MarkerWriter) error {
+	return c.forEachShard(ctx, func(ctx context.Context, shard *shard) error {
+		return scanValues(ctx, shard, hidingPrefix, func(entry *mvccpb.KeyValue, hiding video.Hiding) error {
+			return c.applyHiding(ctx, parseVideoID(entry.Key), &hiding, writeMarkers)
+		})
+	})
+}
+
+// applyHiding ends with a pass that finds no new version, because a concurrent conversion copies patterns.
+func (c *Catalog) applyHiding(ctx context.Context, id string, hiding *video.Hiding, writeMarkers MarkerWriter) error {
+	ctx = bypassRebuildGate(ctx)
+	isApplied := map[video.Version]bool{}
+	for appliedCount := -1; appliedCount < len(isApplied); {
+		appliedCount = len(isApplied)
+		current, records, err := c.ListVersions(ctx, id)
+		if current != nil {
+			records = append(records, *current)
+		}
+		for index := 0; index < len(records) && err == nil; index++ {
+			if record := &records[index]; !isApplied[record.Version] {
+				isApplied[record.Version], err = true, c.excludePatterns(ctx, record, hiding, writeMarkers)
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if err := writeMarkers(ctx, newHidingBatch(id, &video.Hiding{ID: hiding.ID, IsApplied: true})); err != nil {
+		return err
+	}
+	return c.getShard(id).setValue(ctx, formatHidingKey(id, hiding), "")
+}
+
+// excludePatterns changes nothing once the key of hiding is gone, so a deposed controller cannot undo a later publication.
+func (c *Catalog) excludePatterns(ctx context.Context, record *video.Record, hiding *video.Hiding, writeMarkers MarkerWriter) error {
+	shard, key := c.getShard(record.ID), formatHidingKey(record.ID, hiding)
+	var stored storedPatterns
+	err := c.updateVersionIfPresent(ctx, record.Reference(), func(ctx context.Context, version *storedVersion) (*change, error) {
+		_, revision, err := shard.readRawValue(ctx, key)
+		if err == nil {
+			stored, err = shard.readPatterns(ctx, record.Reference())
+		}
+		patterns := video.ExcludePatterns(stored.patterns, hiding.Patterns)
+		if err != nil || revision == 0 || slices.Equal(patterns, stored.patterns) {
+			return nil, err
+		}
+		return c.replacePatterns(&stored, record, patterns, hiding.NeedsNotices, version.isUnchanged(), hasRevision(key, revision)), nil
+	})
+	if err != nil || stored.revision == 0 {
+		return err
+	}
+	return writeMarkers(ctx, stored.newMarkerBatch(record))
+}
