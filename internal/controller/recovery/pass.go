@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -11,17 +12,12 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/sovira/vodstore/internal/controller/loop"
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/rpc/control"
 )
 
 const (
-	// markersPerPartition bounds the controller's memory, which holds the evidence of two partitions.
-	markersPerPartition = 1_000_000
-	// markersPerResponse bounds the response of a node of v0.5.0, which has no pages.
-	markersPerResponse = 50_000
 	// videosPerBatch fills one transaction with new records.
 	videosPerBatch  = 108
 	batchesPerShard = 4
@@ -44,14 +40,6 @@ type rebuildPass struct {
 	recoveredCount, deletedCount atomic.Int64
 }
 
-func countPartitions(surveys map[video.NodeID]*nodeSurvey) int {
-	totalCount, maxCount := 0, 0
-	for _, survey := range surveys {
-		totalCount, maxCount = totalCount+survey.markerCount, max(maxCount, survey.markerCount)
-	}
-	return 1 + max(totalCount/markersPerPartition, maxCount/markersPerResponse)
-}
-
 // run applies the partitions from firstPartition on, and records each in the rebuild's state. It reads
 // one partition while it applies the previous one.
 func (p *rebuildPass) run(ctx context.Context, firstPartition, partitionCount int) error {
@@ -60,12 +48,12 @@ func (p *rebuildPass) run(ctx context.Context, firstPartition, partitionCount in
 	}
 	var applying errgroup.Group
 	for partition := firstPartition; partition < partitionCount; partition++ {
-		evidence, readErr := p.readPartition(ctx, partition, partitionCount)
+		listed, readErr := p.readPartition(ctx, partition, partitionCount)
 		if err := errors.Join(readErr, applying.Wait()); err != nil {
 			return err
 		}
 		applying.Go(func() error {
-			if err := p.applyEvidence(ctx, evidence); err != nil {
+			if err := p.applyMarkers(ctx, listed); err != nil {
 				return err
 			}
 			return p.updateState(ctx, func(state *catalog.RebuildState) { state.AppliedPartitionCount = partition + 1 })
@@ -101,25 +89,22 @@ func (p *rebuildPass) prepare(ctx context.Context) error {
 }
 
 // readPartition returns an error unless the nodes that have answered are sufficient. It drops the surveys of the others.
-func (p *rebuildPass) readPartition(ctx context.Context, partition, partitionCount int) (evidenceSet, error) {
-	evidence := evidenceSet{}
-	var mutex sync.Mutex // guards evidence
+func (p *rebuildPass) readPartition(ctx context.Context, partition, partitionCount int) (partitionMarkers, error) {
+	listed := newPartitionMarkers(len(p.writers))
+	var mutex sync.Mutex // guards listed
 	failures := forEachNode(p.surveys, func(id video.NodeID, survey *nodeSurvey) error {
-		request := control.ListMarkersRequest{Partition: partition, PartitionCount: partitionCount, SnapshotID: survey.snapshotID}
+		request := control.ListMarkersRequest{Partition: partition, PartitionCount: partitionCount, SnapshotID: survey.snapshotID, AcceptsPacked: true}
 		for {
 			list, err := callNode(ctx, p.nodes, id, control.ListMarkers, &request)
 			if err != nil {
 				return err
 			}
 			mutex.Lock()
-			for index := range list.Stored {
-				evidence.addMarker(id, &list.Stored[index], true)
-			}
-			for index := range list.Absent {
-				evidence.addMarker(id, &list.Absent[index], false)
-			}
+			err = listed.addList(id, list)
 			mutex.Unlock()
-			if list.IsPartial && !survey.isPartial {
+			if err != nil {
+				return err
+			} else if list.IsPartial && !survey.isPartial {
 				return fmt.Errorf("a disk of %s has become unavailable", p.nodes.byID[id].Name)
 			} else if request.Offset = list.NextOffset; request.Offset == 0 {
 				return nil
@@ -135,14 +120,22 @@ func (p *rebuildPass) readPartition(ctx context.Context, partition, partitionCou
 	if !p.coverage.isSufficient() {
 		return nil, fmt.Errorf("the markers of %d storage nodes are unreadable: %w", len(p.coverage.unread), cause)
 	}
-	return evidence, nil
+	return listed, nil
 }
 
-func (p *rebuildPass) applyEvidence(ctx context.Context, evidence evidenceSet) error {
-	idsByShard := make([][]string, len(p.writers))
-	for id := range evidence {
-		shardIndex := p.catalog.GetShardIndex(id)
-		idsByShard[shardIndex] = append(idsByShard[shardIndex], id)
+func (p *rebuildPass) applyMarkers(ctx context.Context, listed partitionMarkers) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(batchesPerShard * len(p.writers))
+	for _, bucket := range listed {
+		group.Go(func() error { return p.applyBucket(ctx, bucket) })
+	}
+	return group.Wait()
+}
+
+func (p *rebuildPass) applyBucket(ctx context.Context, bucket markerBucket) error {
+	evidence, err := bucket.mergeMarkers()
+	if err != nil {
+		return err
 	}
 	plan := func(state *catalog.VideoState) catalog.VideoRecovery {
 		recovery := p.planner.planVideo(state, evidence[state.ID])
@@ -150,14 +143,13 @@ func (p *rebuildPass) applyEvidence(ctx context.Context, evidence evidenceSet) e
 		p.deletedCount.Add(int64(len(recovery.Removed) + len(recovery.UnknownCopies)))
 		return recovery
 	}
-	return loop.ForEachShard(len(p.writers), func(shardIndex int) error {
-		group, ctx := errgroup.WithContext(ctx)
-		group.SetLimit(batchesPerShard)
-		for ids := range slices.Chunk(idsByShard[shardIndex], videosPerBatch) {
-			group.Go(func() error { return p.writers[shardIndex].RecoverVideos(ctx, ids, plan) })
+	// Adjacent keys share the nodes of etcd's index.
+	for ids := range slices.Chunk(slices.Sorted(maps.Keys(evidence)), videosPerBatch) {
+		if err := p.writers[p.catalog.GetShardIndex(ids[0])].RecoverVideos(ctx, ids, plan); err != nil {
+			return err
 		}
-		return group.Wait()
-	})
+	}
+	return nil
 }
 
 func (p *rebuildPass) checkPresence(ctx context.Context, version video.Version, home video.Copy) copyPresence {

@@ -85,21 +85,21 @@ func TestRebuildResumesAfterItsLastPartition(t *testing.T) {
 		f.replaceCatalog(nil)
 		rebuilder := &Rebuilder{Catalog: f.electController(), Client: f.network.NewClient(), Logger: discardLogger, Fleet: f.pollFleet()}
 		rebuilder.updateSurveys(f.Context(), rebuilder.Fleet.GetView())
-		rebuilder.surveys[1].markerCount = 3 * markersPerResponse
+		rebuilder.surveys[1].markerCount = 3 * markersPerResponse // 4 partitions would each be in one of the 2 shards.
 		time.Sleep(lateNodeDelay)
 		failPartitions := func(first, last int) {
 			f.onListing = func(request *control.ListMarkersRequest) error {
-				if request.PartitionCount == 4 && first <= request.Partition && request.Partition <= last {
+				if request.PartitionCount == 5 && first <= request.Partition && request.Partition <= last {
 					return errors.New("injected failure")
 				}
 				return nil
 			}
 		}
-		failPartitions(2, 3)
+		failPartitions(2, 4)
 		state, err := f.catalog.GetRebuildState(f.Context())
 		require.NoError(f, err)
 		require.ErrorContains(f, rebuilder.advanceRebuild(f.Context(), &state), "injected failure")
-		require.InDelta(f, 0.5, f.runRebuilder().AppliedFraction, 0)
+		require.InDelta(f, 0.4, f.runRebuilder().AppliedFraction, 0)
 
 		failPartitions(0, 1)
 		require.Nil(f, f.runRebuilder())

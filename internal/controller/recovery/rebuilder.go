@@ -117,7 +117,7 @@ func (r *Rebuilder) advanceRebuild(ctx context.Context, state *catalog.RebuildSt
 		return nil
 	}
 	if state.AppliedPartitionCount == 0 {
-		state.PartitionCount = countPartitions(r.surveys)
+		state.PartitionCount = countPartitions(r.surveys, r.Catalog.ShardCount())
 	}
 	err = r.updateState(ctx, func(stored *catalog.RebuildState) {
 		stored.UnreadNodes, stored.IsRunning, stored.PartitionCount = covered.unread, isRunning, state.PartitionCount

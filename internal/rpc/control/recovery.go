@@ -29,17 +29,41 @@ type ListMarkersRequest struct {
 	Partition, PartitionCount, Offset int
 	// Requests with one nonzero SnapshotID may be answered from one reading of the logs.
 	SnapshotID uint64
+	// AcceptsPacked is unknown to v0.5.0.
+	AcceptsPacked bool
 }
 
 // MarkerList divides the selected markers by whether the node still stores their copy.
 type MarkerList struct {
 	Stored, Absent []video.Marker
-	TotalCount     int // in all partitions
+	// PackedStored and PackedAbsent are concatenations of video.PackedMarker. They replace the lists if the request AcceptsPacked.
+	PackedStored, PackedAbsent []byte
+	TotalCount                 int // in all partitions
 	// NextOffset is 0 at the end of the partition.
 	NextOffset int
 	// IsPartial means that the log of a disk could not be read.
 	IsPartial bool
 	Roster    cluster.Roster
+}
+
+// Pack moves the markers of a node of v0.5.0 to the packed fields.
+func (l *MarkerList) Pack() {
+	for index := range l.Stored {
+		l.PackedStored = l.Stored[index].AppendPacked(l.PackedStored)
+	}
+	for index := range l.Absent {
+		l.PackedAbsent = l.Absent[index].AppendPacked(l.PackedAbsent)
+	}
+	l.Stored, l.Absent = nil, nil
+}
+
+// Unpack is the inverse of Pack, for a controller of v0.5.0.
+func (l *MarkerList) Unpack() (err error) {
+	if l.Stored, err = video.UnpackMarkers(l.PackedStored); err == nil {
+		l.Absent, err = video.UnpackMarkers(l.PackedAbsent)
+	}
+	l.PackedStored, l.PackedAbsent = nil, nil
+	return err
 }
 
 // CopyDescription is the content of a copy's header. It is zero if the header is unreadable.

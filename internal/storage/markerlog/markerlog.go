@@ -9,6 +9,7 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -50,8 +51,9 @@ func appendLine(lines []byte, value any) []byte {
 	return base64.StdEncoding.AppendEncode(append(lines, '\n'), binary.LittleEndian.AppendUint64(payload, xxh3.Hash(payload)))
 }
 
-func parseLine(line []byte, value any) (isValid bool) {
-	decoded, err := base64.StdEncoding.AppendDecode(nil, line)
+// parseLine may overwrite scratch, which may be nil.
+func parseLine(line, scratch []byte, value any) (isValid bool) {
+	decoded, err := base64.StdEncoding.AppendDecode(scratch[:0], line)
 	end := len(decoded) - checksumBytes
 	if err != nil || end < 1 || decoded[0] != formatVersion || binary.LittleEndian.Uint64(decoded[end:]) != xxh3.Hash(decoded[:end]) {
 		return false
@@ -89,7 +91,7 @@ func (l *Log) Sync() error {
 	return err
 }
 
-// Scan visits the markers in the order of their writes. It skips damaged lines.
+// Scan visits the markers in the order of their writes. It skips damaged lines. The argument is reused.
 func (l *Log) Scan(visit func(*video.Marker)) error {
 	file, err := os.Open(l.path)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -102,17 +104,14 @@ func (l *Log) Scan(visit func(*video.Marker)) error {
 }
 
 func scanLines(input io.Reader, visit func(*video.Marker)) error {
-	for reader := bufio.NewReaderSize(input, readBufferBytes); ; {
-		line, err := reader.ReadBytes('\n')
-		if marker := new(video.Marker); parseLine(line, marker) {
+	lines, scratch, marker := bufio.NewScanner(input), make([]byte, readBufferBytes), new(video.Marker)
+	lines.Buffer(make([]byte, readBufferBytes), math.MaxInt)
+	for lines.Scan() {
+		if *marker = (video.Marker{}); parseLine(lines.Bytes(), scratch, marker) {
 			visit(marker)
 		}
-		if errors.Is(err, io.EOF) {
-			return nil
-		} else if err != nil {
-			return err
-		}
 	}
+	return lines.Err()
 }
 
 // Compact atomically removes repeated markers, and those for which isObsolete is true. Appends wait
@@ -162,7 +161,8 @@ func selectLines(input io.Reader, isObsolete func(*video.Marker) bool) (lines []
 		if hash := xxh3.Hash128(appendLine(nil, &content)); byContent[hash] != nil {
 			byContent[hash].WrittenAt = max(byContent[hash].WrittenAt, marker.WrittenAt)
 		} else {
-			distinct, byContent[hash] = append(distinct, marker), marker
+			content.WrittenAt = marker.WrittenAt
+			distinct, byContent[hash] = append(distinct, &content), &content
 		}
 	})
 	for _, marker := range slices.DeleteFunc(distinct, isObsolete) {

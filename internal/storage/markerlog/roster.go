@@ -14,7 +14,7 @@ const rosterFileName = "roster"
 // ReadRoster returns the roster beside the log, or the zero value if it is absent or damaged.
 func (l *Log) ReadRoster() cluster.Roster {
 	var roster cluster.Roster
-	if line, err := os.ReadFile(filepath.Join(filepath.Dir(l.path), rosterFileName)); err != nil || !parseLine(line, &roster) {
+	if line, err := os.ReadFile(filepath.Join(filepath.Dir(l.path), rosterFileName)); err != nil || !parseLine(line, nil, &roster) {
 		return cluster.Roster{}
 	}
 	return roster

@@ -4,8 +4,6 @@ import (
 	"context"
 	"time"
 
-	"github.com/zeebo/xxh3"
-
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/rpc/control"
 )
@@ -14,16 +12,19 @@ const (
 	snapshotIdleTimeout = time.Minute
 	// maxPageBytes keeps a response well within the limit of a control message.
 	maxPageBytes = 16 << 20
+	chunkBytes   = 64 << 10
 )
 
-// snapshot holds all markers of the node, about 300 bytes each, so that a pass reads each log once.
+// snapshot holds all markers of the node, about 230 bytes each, so that a pass reads each log once.
 type snapshot struct {
-	id        uint64
-	markers   []*video.Marker
-	isPartial bool
-	usedAt    time.Time
-	// byPartition divides markers for the latest partitionCount.
-	byPartition    map[int][]*video.Marker
+	id uint64
+	// chunks are concatenations of video.PackedMarker.
+	chunks      [][]byte
+	markerCount int
+	isPartial   bool
+	usedAt      time.Time
+	// byPartition divides the markers for the latest partitionCount.
+	byPartition    map[int][]video.PackedMarker
 	partitionCount int
 }
 
@@ -37,23 +38,29 @@ func (s *Store) ListMarkers(ctx context.Context, request *control.ListMarkersReq
 		s.snapshot = s.readSnapshot(request.SnapshotID)
 	}
 	s.snapshot.usedAt = time.Now()
-	list := &control.MarkerList{TotalCount: len(s.snapshot.markers), IsPartial: s.snapshot.isPartial}
+	list := &control.MarkerList{TotalCount: s.snapshot.markerCount, IsPartial: s.snapshot.isPartial}
 	if request.PartitionCount <= 0 {
 		list.Roster = s.readRoster()
 		return list, nil
 	}
-	markers, pageBytes := s.snapshot.getPartition(request.Partition, request.PartitionCount), 0
-	for index := max(0, request.Offset); index < len(markers); index++ {
-		if pageBytes >= maxPageBytes {
-			list.NextOffset = index
-			break
-		}
-		pageBytes += markers[index].EstimateEncodedBytes()
-		if _, isStored := s.config.LocateCopy(markers[index].Key); isStored {
-			list.Stored = append(list.Stored, *markers[index])
+	markers := s.snapshot.getPartition(request.Partition, request.PartitionCount)
+	start := min(max(0, request.Offset), len(markers))
+	end, pageBytes := start, 0
+	for ; end < len(markers) && pageBytes < maxPageBytes; end++ {
+		pageBytes += len(markers[end])
+	}
+	if list.PackedStored = make([]byte, 0, pageBytes); end < len(markers) {
+		list.NextOffset = end
+	}
+	for _, marker := range markers[start:end] {
+		if _, isStored := s.config.LocateCopy(marker.GetKey()); isStored {
+			list.PackedStored = append(list.PackedStored, marker...)
 		} else {
-			list.Absent = append(list.Absent, *markers[index])
+			list.PackedAbsent = append(list.PackedAbsent, marker...)
 		}
+	}
+	if !request.AcceptsPacked {
+		return list, list.Unpack()
 	}
 	return list, nil
 }
@@ -63,7 +70,7 @@ func (s *Store) readSnapshot(id uint64) *snapshot {
 	for diskIndex, state := range s.config.GetDiskStates() {
 		if state.IsUnavailable() {
 			result.isPartial = true
-		} else if err := s.logs[diskIndex].Scan(func(marker *video.Marker) { result.markers = append(result.markers, marker) }); err != nil {
+		} else if err := s.logs[diskIndex].Scan(result.addMarker); err != nil {
 			result.isPartial = true
 			s.config.Logger.Warn("marker log is unreadable", "directory", s.config.Directories[diskIndex], "error", err)
 		}
@@ -71,12 +78,23 @@ func (s *Store) readSnapshot(id uint64) *snapshot {
 	return result
 }
 
-func (s *snapshot) getPartition(partition, partitionCount int) []*video.Marker {
+func (s *snapshot) addMarker(marker *video.Marker) {
+	last := len(s.chunks) - 1
+	if last < 0 || len(s.chunks[last])+marker.EstimateEncodedBytes() > chunkBytes {
+		s.chunks, last = append(s.chunks, make([]byte, 0, chunkBytes)), last+1
+	}
+	s.chunks[last] = marker.AppendPacked(s.chunks[last])
+	s.markerCount++
+}
+
+func (s *snapshot) getPartition(partition, partitionCount int) []video.PackedMarker {
 	if s.partitionCount != partitionCount {
-		s.byPartition, s.partitionCount = map[int][]*video.Marker{}, partitionCount
-		for _, marker := range s.markers {
-			index := int(xxh3.HashString(marker.VideoID) % uint64(partitionCount))
-			s.byPartition[index] = append(s.byPartition[index], marker)
+		s.byPartition, s.partitionCount = map[int][]video.PackedMarker{}, partitionCount
+		for _, chunk := range s.chunks {
+			_ = video.SplitPackedMarkers(chunk, func(marker video.PackedMarker) { // addMarker has written valid lengths.
+				index := int(marker.HashVideoID() % uint64(partitionCount))
+				s.byPartition[index] = append(s.byPartition[index], marker)
+			})
 		}
 	}
 	return s.byPartition[partition]

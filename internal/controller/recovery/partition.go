@@ -1,0 +1,72 @@
+package recovery
+
+import (
+	"cmp"
+	"math/big"
+
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/rpc/control"
+)
+
+const (
+	// markersPerPartition bounds the controller's memory, which holds the markers of two partitions.
+	markersPerPartition = 1_000_000
+	// markersPerResponse bounds the response of a node of v0.5.0, which has no pages.
+	markersPerResponse = 50_000
+	// bucketsPerPartition gives a bucket about 1,300 videos, whose evidence fits in a CPU cache.
+	bucketsPerPartition = 64
+)
+
+// countPartitions returns a count that is coprime to shardCount. Both divide the same hash, so a common
+// factor would confine each partition to some of the shards.
+func countPartitions(surveys map[video.NodeID]*nodeSurvey, shardCount int) int {
+	totalCount, maxCount := 0, 0
+	for _, survey := range surveys {
+		totalCount, maxCount = totalCount+survey.markerCount, max(maxCount, survey.markerCount)
+	}
+	count := 1 + max(totalCount/markersPerPartition, maxCount/markersPerResponse)
+	for new(big.Int).GCD(nil, nil, big.NewInt(int64(count)), big.NewInt(int64(shardCount))).Int64() > 1 {
+		count++
+	}
+	return count
+}
+
+// listedMarker is a marker in the response of a node.
+type listedMarker struct {
+	packed   video.PackedMarker
+	node     video.NodeID
+	isStored bool
+}
+
+// markerBucket has all markers of some videos of one shard.
+type markerBucket []listedMarker
+
+// partitionMarkers has the same number of buckets for each shard. A bucket's index modulo the shard count is its shard.
+type partitionMarkers []markerBucket
+
+func newPartitionMarkers(shardCount int) partitionMarkers {
+	return make(partitionMarkers, shardCount*max(batchesPerShard, bucketsPerPartition/shardCount))
+}
+
+func (m partitionMarkers) addList(node video.NodeID, list *control.MarkerList) error {
+	addMarkers := func(packed []byte, isStored bool) error {
+		return video.SplitPackedMarkers(packed, func(marker video.PackedMarker) {
+			bucket := &m[marker.HashVideoID()%uint64(len(m))]
+			*bucket = append(*bucket, listedMarker{marker, node, isStored})
+		})
+	}
+	list.Pack()
+	return cmp.Or(addMarkers(list.PackedStored, true), addMarkers(list.PackedAbsent, false))
+}
+
+func (b markerBucket) mergeMarkers() (evidenceSet, error) {
+	evidence := make(evidenceSet, len(b)/video.TotalFragments)
+	var marker video.Marker
+	for _, listed := range b {
+		if err := listed.packed.Unpack(&marker); err != nil {
+			return nil, err
+		}
+		evidence.addMarker(listed.node, &marker, listed.isStored)
+	}
+	return evidence, nil
+}
