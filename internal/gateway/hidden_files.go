@@ -49,8 +49,8 @@ func (g *gateway) hideWithdrawnFiles(request *http.Request, id string, precondit
 
 // hideFiles hides the selected files in every version that streams can reach, and returns those that were public.
 func (g *gateway) hideFiles(request *http.Request, id string, precondition video.Precondition, isSelected func(filePath string) bool) (hidden []api.UnreferencedFile, err error) {
-	err = g.catalog.RunRepeatableWrite(request.Context(), id, func() (err error) {
-		hidden, err = g.hideInAllVersions(request, id, precondition, isSelected)
+	err = g.catalog.RunRepeatableWrite(request.Context(), id, func(ctx context.Context) (err error) {
+		hidden, err = g.hideInAllVersions(request.WithContext(ctx), id, precondition, isSelected)
 		return err
 	})
 	return hidden, err

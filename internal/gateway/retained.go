@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"net/http"
 	"slices"
@@ -85,12 +86,12 @@ func (g *gateway) rollBackVideo(writer http.ResponseWriter, request *http.Reques
 // purgeVersion is idempotent, like deleteVideo. Of a current version, it purges only an earlier layout.
 func (g *gateway) purgeVersion(writer http.ResponseWriter, request *http.Request, id string) error {
 	var layouts []video.Record
-	err := g.catalog.RunRepeatableWrite(request.Context(), id, func() (err error) {
+	err := g.catalog.RunRepeatableWrite(request.Context(), id, func(ctx context.Context) (err error) {
 		if layouts, err = g.findLayouts(request, id); len(layouts) > 1 {
 			layouts = slices.DeleteFunc(layouts, func(record video.Record) bool { return record.ExpiresAt.IsZero() })
 		}
 		for index := 0; index < len(layouts) && err == nil; index++ {
-			err = g.catalog.PurgeVersion(request.Context(), layouts[index].Reference())
+			err = g.catalog.PurgeVersion(ctx, layouts[index].Reference())
 		}
 		return err
 	})
@@ -104,14 +105,14 @@ func (g *gateway) purgeVersion(writer http.ResponseWriter, request *http.Request
 
 func (g *gateway) purgeVersions(writer http.ResponseWriter, request *http.Request, id string, precondition video.Precondition) error {
 	var retained []video.Record
-	err := g.catalog.RunRepeatableWrite(request.Context(), id, func() (err error) {
+	err := g.catalog.RunRepeatableWrite(request.Context(), id, func(ctx context.Context) (err error) {
 		var current *video.Record
 		if current, retained, err = g.findVersions(request, id); err != nil {
 			return err
 		} else if err := precondition.Check(current); err != nil {
 			return err
 		}
-		return g.catalog.PurgeVersions(request.Context(), retained...)
+		return g.catalog.PurgeVersions(ctx, retained...)
 	})
 	if err != nil {
 		return err

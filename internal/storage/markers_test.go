@@ -27,3 +27,17 @@ func TestDeletionMarkerIsStoredWhileTheFirstDiskHasFailed(t *testing.T) {
 	require.Len(t, list.Absent, 1)
 	require.Equal(t, marker.Key, list.Absent[0].Key)
 }
+
+func TestMarkersOfAnEarlierIncarnationAreRefused(t *testing.T) {
+	identity := catalogtest.StartCredentials(t, 1)
+	store := catalogtest.Open(t, identity)
+	require.NoError(t, store.BeginIncarnation(t.Context()))
+	catalogtest.CompleteRebuild(t, store)
+	fence, err := store.GetFence(t.Context())
+	require.NoError(t, err)
+	target := launchNode(t, newConfig(identity, "storage-0", t.TempDir()), fragmentstore.OSFileSystem{}).waitUntilReady(t)
+	_, err = call(t.Context(), target, control.WriteMarkers, control.WriteMarkersRequest{Incarnation: new(uint64)})
+	require.ErrorContains(t, err, "the markers are of incarnation 0")
+	_, err = call(t.Context(), target, control.WriteMarkers, control.WriteMarkersRequest{Incarnation: &fence.Incarnation})
+	require.NoError(t, err)
+}

@@ -9,7 +9,10 @@ import (
 	"github.com/sovira/vodstore/internal/metadata/catalog"
 )
 
-const takedownDelay = 10 * time.Second
+const (
+	takedownDelay        = 10 * time.Second
+	takedownPollInterval = time.Second
+)
 
 // checkAllAnswers compares every read of one gateway with the model.
 func (s *simulation) checkAllAnswers(gatewayIndex int) {
@@ -85,6 +88,7 @@ func (c client) checkVersions() (current int, retained []int, isAnswered bool) {
 	for _, record := range records {
 		c.checkPublicFiles(&record)
 		c.checkHomes(&record)
+		c.checkExtraCopies(&record)
 	}
 	return current, retained, true
 }
@@ -98,16 +102,16 @@ func (c client) checkPublicFiles(record *video.Record) {
 	}
 }
 
-// checkHomes allows one absent home for each wiped disk, and the former home of a fragment that had
+// checkHomes allows an absent home for a fragment that was on a wiped disk, and for one that had
 // moved to a late node, since only that node knows of the move.
 func (c client) checkHomes(record *video.Record) {
 	var absent []video.Copy
 	c.fleet.update(func() {
 		absent = slices.DeleteFunc(slices.Clone(record.Homes[:]), func(home video.Copy) bool {
-			return c.fleet.findHolder(record.Version, home) != nil || c.isOnLateNode(record.Version, home.Fragment)
+			return c.fleet.findHolder(record.Version, home) != nil || c.fleet.wasWiped[fragmentKey{record.Version, home.Fragment}] || c.isOnLateNode(record.Version, home.Fragment)
 		})
 	})
-	if len(absent) > len(c.fleet.wipedNames) && c.model.isRequired(record.Version) {
+	if len(absent) > 0 && c.model.isRequired(record.Version) {
 		c.reportViolation("absent home: v%d of video %s names %d copies that no disk has, such as %+v", c.model.findVersion(record.Version), record.ID, len(absent), absent[0])
 	}
 }
@@ -159,10 +163,18 @@ func (c client) checkStream(index int) {
 		c.wasRefused[uploaded.Version] = true
 	} else if !isRemoved {
 		// A gateway that missed a takedown just before the loss of the catalog is cut off from it until the recovery ends.
-		mayBeCutOff := !c.wasRefused[uploaded.Version] && (c.availableAt.IsZero() || time.Since(c.availableAt) <= takedownDelay)
+		mayBeCutOff := !c.wasRefused[uploaded.Version] && c.isRecoveryRecent()
+		isAllowed := func(state *videoState) bool {
+			return state[index].role != roleAbsent || time.Since(state[index].changedAt) <= takedownDelay
+		}
 		c.checkAnswer(func(state *videoState) bool {
-			version := state[index]
-			return version.role != roleAbsent || time.Since(version.changedAt) <= takedownDelay || mayBeCutOff && version.changedAt.Before(c.lostAt)
+			return isAllowed(state) || mayBeCutOff && state[index].changedAt.Before(c.lostAt)
 		}, "streams of v%d continue", index)
+		// This excludes no state, because the recovery may yet apply a takedown that failed long ago.
+		if len(c.model.visible.selectStates(func(state *videoState) bool {
+			return isAllowed(state) || c.cutOffAt.Sub(state[index].changedAt) <= takedownPollInterval
+		})) == 0 {
+			c.reportViolation("wrong answer: %s has missed the takedown of v%d of video %s, although it has polled since", c.Name, index, c.model.id)
+		}
 	}
 }

@@ -16,6 +16,8 @@ import (
 
 	"github.com/sovira/vodstore/internal/controller"
 	"github.com/sovira/vodstore/internal/controller/planner"
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/rpc/credentials"
 	"github.com/sovira/vodstore/internal/rpc/node"
@@ -38,6 +40,7 @@ type simulation struct {
 	startedAt time.Time
 	network   memorynet.Network
 	store     *memoryetcd.Store
+	observer  atomic.Pointer[catalog.Catalog] // the storage nodes' client, for their checks
 	videos    map[string]*videoModel
 
 	controller *process
@@ -55,6 +58,7 @@ type simulation struct {
 	backups     [][]byte
 	memberDisk  memoryetcd.History // of a metadata member that has stopped
 	lostAt      time.Time          // when the catalog was last lost
+	cutOffAt    time.Time          // the first of the losses between which a gateway may not have polled the catalog
 	availableAt time.Time          // since when the catalog answers; zero during a recovery
 
 	logMutex  sync.Mutex // guards log and violation
@@ -72,6 +76,8 @@ func startSimulation(t *testing.T, trueTimeOffset time.Duration) *simulation {
 		t: t, startedAt: time.Now(), availableAt: time.Now(), store: memoryetcd.Start(t, 2), videos: map[string]*videoModel{}, trueTimeOffset: trueTimeOffset,
 	}
 	s.wrongClock.Store(&wrongClock{})
+	s.observer.Store(s.store.Connect())
+	s.fleet.wasWiped, s.fleet.wasPulled = map[fragmentKey]bool{}, map[video.CopyKey]bool{}
 	for _, id := range videoIDs {
 		s.videos[id] = newVideoModel(id)
 	}

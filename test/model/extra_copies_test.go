@@ -43,3 +43,18 @@ func (c client) addExtraCopy(current step) {
 	}
 	c.logEvent("extra copy %s on %s: %v", target.Key(placement.Version), nodes[0].Name, err)
 }
+
+// checkExtraCopies reports a read replica or an extra copy that was not made from the record's version.
+func (c client) checkExtraCopies(record *video.Record) {
+	placement, err := c.catalog.GetVersion(c.ctx, record.Reference())
+	if !c.isAnswer(err) || placement == nil {
+		return
+	}
+	c.fleet.update(func() {
+		for _, extra := range placement.Extras {
+			if !c.fleet.wasPulled[extra.Key(record.Version)] {
+				c.reportViolation("stale copy: v%d of video %s names %+v", c.model.findVersion(record.Version), record.ID, extra)
+			}
+		}
+	})
+}

@@ -68,7 +68,12 @@ func (s *simulation) wipeDisk(current step) {
 	wiped := s.fleet.nodes[current.number%len(s.fleet.nodes)]
 	s.logEvent("wiping %s", wiped.Name)
 	wiped.stop()
-	s.fleet.update(func() { wiped.disk, s.fleet.wipedNames = s.newDisk(), append(s.fleet.wipedNames, wiped.Name) })
+	s.fleet.update(func() {
+		for key := range wiped.files {
+			s.fleet.wasWiped[fragmentKey{key.Version, key.Fragment}] = true
+		}
+		wiped.disk, s.fleet.wipedNames = s.newDisk(), append(s.fleet.wipedNames, wiped.Name)
+	})
 	s.startStorageNodes(wiped)
 }
 
@@ -141,6 +146,14 @@ func pauseNextWrite(loseCatalog func(client, step)) func(client, step) {
 	}
 }
 
+// stopNodesDuringNextWrite leaves the markers of a client's next write to as many nodes as a rebuild may lack.
+func (c client) stopNodesDuringNextWrite(current step) {
+	c.duringPause = func() {
+		running := c.fleet.listNodes(true)
+		c.stopStorageNodes(drawNodes(running, max(0, len(running)-video.ParityFragments), current.number))
+	}
+}
+
 func (s *simulation) applyPause(ctx context.Context) {
 	if ctx.Value(clientKey{}) != nil && s.duringPause != nil {
 		run := s.duringPause
@@ -160,6 +173,9 @@ func (s *simulation) writeBackup(step) {
 
 // replaceCatalog makes history the whole catalog, and runs the operator's command.
 func (s *simulation) replaceCatalog(history memoryetcd.History, runCommand func(*catalog.Catalog) error) {
+	if !s.isRecoveryRecent() {
+		s.cutOffAt = time.Now()
+	}
 	s.lostAt, s.availableAt, s.memberDisk = time.Now(), time.Time{}, nil
 	for _, model := range s.videos {
 		model.forgetAnswers()
@@ -168,7 +184,13 @@ func (s *simulation) replaceCatalog(history memoryetcd.History, runCommand func(
 		}
 	}
 	s.store.Reset(history)
-	require.NoError(s.t, runCommand(s.store.Connect()))
+	s.observer.Store(s.store.Connect())
+	require.NoError(s.t, runCommand(s.observer.Load()))
+}
+
+// isRecoveryRecent reports whether a gateway may not have noticed the end of the last recovery.
+func (s *simulation) isRecoveryRecent() bool {
+	return !s.lostAt.IsZero() && (s.availableAt.IsZero() || time.Since(s.availableAt) <= takedownDelay)
 }
 
 // restartWithEmptyCatalog follows "Restore" in docs/recovery.md. The storage nodes that were down start late.

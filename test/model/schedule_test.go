@@ -60,12 +60,14 @@ var actions = map[string]func(client, step){
 	"lose-response":   func(c client, _ step) { c.failNextWrite(false) },
 	"interrupt-write": func(c client, _ step) { c.failNextWrite(true) },
 
-	"back-up":        client.writeBackup,
-	"restore":        client.restoreBackup,
-	"rebuild":        client.rebuildCatalog,
-	"stop-member":    func(c client, _ step) { c.memberDisk = c.store.GetHistory() },
-	"force-recovery": client.forceRecovery,
+	"back-up":               client.writeBackup,
+	"restore":               client.restoreBackup,
+	"rebuild":               client.rebuildCatalog,
+	"rebuild-while-running": func(c client, _ step) { c.replaceCatalog(c.store.GetHistory(), c.beginIncarnation) },
+	"stop-member":           func(c client, _ step) { c.memberDisk = c.store.GetHistory() },
+	"force-recovery":        client.forceRecovery,
 
+	"stop-nodes-during-write":     client.stopNodesDuringNextWrite,
 	"restore-during-write":        pauseNextWrite(client.restoreBackup),
 	"rebuild-during-write":        pauseNextWrite(client.rebuildCatalog),
 	"force-recovery-during-write": pauseNextWrite(client.forceRecovery),
@@ -118,7 +120,7 @@ func parseSchedule(text string) (steps schedule, err error) {
 var (
 	writeActions = strings.Fields("upload upload upload upload upload-if-absent abandon-upload roll-back roll-back purge delete delete publish publish hide-in-retained convert add-extra-copy")
 	faultActions = strings.Fields("stop-holders stop-nodes start-nodes replace-holders replace-fleet wipe-disk skew-clock skew-clock " + skewOperatorClock +
-		" stop-purge-hook delay-responses restart-controller lose-response interrupt-write wait wait wait")
+		" stop-purge-hook delay-responses restart-controller rebuild-while-running lose-response interrupt-write wait wait wait")
 )
 
 // generateSchedule draws rounds that each lose the catalog: writes and faults before and after a
@@ -156,7 +158,13 @@ func generateSchedule(seed int) (steps schedule) {
 		addTraffic(6)
 		addStep(loss[0])
 		addTraffic(8)
-		addStep("stop-holders", "stop-holders", "stop-nodes", "stop-nodes", "start-nodes", "swap-nodes")
+		if random.IntN(6) == 0 {
+			addStep("stop-nodes-during-write")
+			addStep(writeActions...)
+			addStep("swap-nodes")
+		} else {
+			addStep("stop-holders", "stop-holders", "stop-nodes", "stop-nodes", "start-nodes", "swap-nodes")
+		}
 		if random.IntN(4) == 0 {
 			addStep(loss[1] + "-during-write")
 			addStep(writeActions...)

@@ -23,17 +23,26 @@ import (
 
 // fleet is the storage nodes. They run the production marker store, and keep only the names of their fragment files.
 type fleet struct {
-	mutex         sync.Mutex // guards the changes of nodes and of their disks
-	nodes         []*storageNode
-	removedNames  []string
-	wipedNames    []string
+	mutex        sync.Mutex // guards the changes of nodes and of their disks
+	nodes        []*storageNode
+	removedNames []string
+	wipedNames   []string
+	// wasWiped has the fragments of which a wiped disk had a file, and wasPulled the files that a node has pulled.
+	wasWiped      map[fragmentKey]bool
+	wasPulled     map[video.CopyKey]bool
 	responseDelay atomic.Int64
+}
+
+type fragmentKey struct {
+	version  video.Version
+	fragment uint8
 }
 
 type storageNode struct {
 	*process
 	disk
-	startedAt time.Time
+	startedAt   time.Time
+	incarnation atomic.Uint64
 }
 
 type disk struct {
@@ -99,7 +108,7 @@ func (s *simulation) startStorageNodes(nodes ...*storageNode) {
 	defer store.Close()
 	for _, node := range nodes {
 		p := s.newProcess(node.Name, cluster.RoleStorage)
-		registration, _, err := store.RegisterNode(p.ctx, cluster.Node{Name: p.Name, Role: p.Role, Address: p.Address, ID: node.id})
+		registration, fence, err := store.RegisterNode(p.ctx, cluster.Node{Name: p.Name, Role: p.Role, Address: p.Address, ID: node.id})
 		if errors.Is(err, catalog.ErrUnavailable) && s.availableAt.IsZero() { // checkConvergence tries again.
 			p.stop()
 			continue
@@ -108,6 +117,7 @@ func (s *simulation) startStorageNodes(nodes ...*storageNode) {
 			return
 		}
 		s.fleet.update(func() { node.process, node.id, node.startedAt = p, registration.ID, time.Now() })
+		node.incarnation.Store(fence.Incarnation)
 		s.handleFileProcedures(node, s.startMarkerStore(node))
 		s.serveProcess(p, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 			p.Mux.ServeHTTP(writer, request)
@@ -125,7 +135,12 @@ func (s *simulation) startMarkerStore(node *storageNode) *markerstore.Store {
 		GetDiskStates: func() []api.DiskState { return []api.DiskState{api.DiskHealthy} },
 		ScheduleSync:  func(context.Context, int, func()) {}, // No node loses power.
 	})
-	control.WriteMarkers.Handle(node.Mux, markers.WriteMarkers)
+	control.WriteMarkers.Handle(node.Mux, func(ctx context.Context, request *control.WriteMarkersRequest) (*control.Empty, error) {
+		if err := request.CheckIncarnation(node.incarnation.Load()); err != nil {
+			return nil, err
+		}
+		return markers.WriteMarkers(ctx, request)
+	})
 	control.ListMarkers.Handle(node.Mux, markers.ListMarkers)
 	control.WriteRoster.Handle(node.Mux, markers.WriteRoster)
 	node.startTasks(markers.Run)
@@ -135,6 +150,7 @@ func (s *simulation) startMarkerStore(node *storageNode) *markerstore.Store {
 func (s *simulation) handleFileProcedures(node *storageNode, markers *markerstore.Store) {
 	inventoryID := uint64(time.Now().UnixNano())
 	control.PollStorage.Handle(node.Mux, func(_ context.Context, poll *control.StoragePoll) (status *control.StorageStatus, err error) {
+		node.incarnation.Store(max(node.incarnation.Load(), poll.Fence.Incarnation))
 		s.fleet.update(func() {
 			status, err = &control.StorageStatus{
 				InventoryID: inventoryID, CopyCount: len(node.files), FreeBytes: 1 << 44,
@@ -191,12 +207,20 @@ func (f *fleet) pullCopy(node *storageNode, request *control.PullRequest) error 
 	} else if !isReadable[request.Target.Fragment] && len(isReadable) < video.DataFragments {
 		return fmt.Errorf("%d fragments are readable, expected %d", len(isReadable), video.DataFragments)
 	}
-	node.files[request.Target.Key(version)] = request.Target
+	node.files[request.Target.Key(version)], f.wasPulled[request.Target.Key(version)] = request.Target, true
 	return nil
 }
 
-// deleteFiles reports the deletion of a fragment's last copy while the model requires its version.
+// deleteFiles reports the deletion of a file that a record names, and of a fragment's last copy while the model requires its version.
 func (s *simulation) deleteFiles(node *storageNode, request *control.DeleteRequest) error {
+	for _, key := range request.Keys {
+		for _, id := range videoIDs {
+			placement, err := s.observer.Load().GetVersion(s.t.Context(), video.Reference{ID: id, Version: key.Version})
+			if err == nil && slices.ContainsFunc(placement.ListCopies(), video.Copy{Node: request.Node, Fragment: key.Fragment, ID: key.ID}.IsSameFile) {
+				s.reportViolation("deleted file: the record of video %s names %s on node %d", id, key, request.Node)
+			}
+		}
+	}
 	s.fleet.mutex.Lock()
 	defer s.fleet.mutex.Unlock()
 	if err := node.checkID(request.Node); err != nil {
@@ -204,8 +228,10 @@ func (s *simulation) deleteFiles(node *storageNode, request *control.DeleteReque
 	}
 	for _, key := range request.Keys {
 		// A copy may have been retired in favour of one whose disk was wiped during the grace period.
-		requiredCount := min(s.fleet.countFragments(key.Version), video.TotalFragments-len(s.fleet.wipedNames))
-		delete(node.files, key)
+		requiredCount := s.fleet.countFragments(key.Version)
+		if delete(node.files, key); s.fleet.wasWiped[fragmentKey{key.Version, key.Fragment}] {
+			continue
+		}
 		for _, model := range s.videos {
 			if model.isRequired(key.Version) && s.fleet.countFragments(key.Version) < requiredCount {
 				s.reportViolation("deleted file: %s had the last copy of %s, which video %s needs", node.Name, key, model.id)

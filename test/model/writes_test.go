@@ -179,7 +179,9 @@ func (c client) purgeVersion(current step) {
 		successor, _, _ := c.checkVersions()
 		c.sendTakedown(fmt.Sprintf("purge of v%d", index), index, func(state *videoState) { state.purgeVersion(index, successor) },
 			func() error {
-				return c.catalog.RunRepeatableWrite(c.ctx, c.model.id, func() error { return c.catalog.PurgeVersion(c.ctx, c.model.versions[index].Reference()) })
+				return c.catalog.RunRepeatableWrite(c.ctx, c.model.id, func(ctx context.Context) error {
+					return c.catalog.PurgeVersion(ctx, c.model.versions[index].Reference())
+				})
 			})
 	}
 }
@@ -220,8 +222,8 @@ func (c client) hideFilesOfRetainedVersion(current step) {
 	patterns, patternsErr := c.catalog.GetPublicPatterns(c.ctx, reference)
 	require.NoError(c.t, errors.Join(placementErr, patternsErr))
 	c.sendPatterns(index, patternsID, func() error {
-		return c.catalog.RunRepeatableWrite(c.ctx, c.model.id, func() error {
-			return c.catalog.SwapPublicPatterns(c.ctx, &placement.Record, patterns, formatPatterns(patternsID))
+		return c.catalog.RunRepeatableWrite(c.ctx, c.model.id, func(ctx context.Context) error {
+			return c.catalog.SwapPublicPatterns(ctx, &placement.Record, patterns, formatPatterns(patternsID))
 		})
 	})
 }

@@ -84,7 +84,14 @@ func (f *fixture) writeBackup() (path string) {
 	return path
 }
 
-func (f *fixture) restoreBackup(path string) { f.RestartAndWait(f.t, f.ReplaceCatalog(f.t, path)...) }
+// restoreBackup runs no command for an empty path, so the cluster must detect the loss itself.
+func (f *fixture) restoreBackup(path string) {
+	stopped := f.EraseCatalog(f.t)
+	if path != "" {
+		f.RequireCatalogCommand(f.t, "restore", path)
+	}
+	f.RestartAndWait(f.t, stopped...)
+}
 
 // listFiles returns the paths that match pattern in the directories of the nodes that match nodePattern.
 func (f *fixture) listFiles(nodePattern, pattern string) []string {

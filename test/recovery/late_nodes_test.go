@@ -4,7 +4,10 @@ import (
 	"archive/tar"
 	"bytes"
 	"fmt"
+	"io"
 	"net/http"
+	"os/exec"
+	"path"
 	"slices"
 	"strings"
 	"testing"
@@ -17,7 +20,9 @@ import (
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/client"
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/fragment/markers"
 	"github.com/sovira/vodstore/internal/storage/markerlog"
+	"github.com/sovira/vodstore/internal/testutil/testcluster"
 )
 
 const thumbnailCount = 300
@@ -54,13 +59,15 @@ func (f *fixture) hideThumbnail(id string) {
 	require.Len(f.t, hidden, 1)
 }
 
-func (f *fixture) requireOneHiddenThumbnail(id string) {
+// requireHiddenThumbnails checks that exactly the first count thumbnails are hidden, and returns the patterns.
+func (f *fixture) requireHiddenThumbnails(id string, count int) []string {
 	files, err := f.client.GetPublicFiles(f.t.Context(), id)
 	require.NoError(f.t, err)
 	require.Len(f.t, files.Unreferenced, thumbnailCount)
-	for _, file := range files.Unreferenced {
-		require.Equal(f.t, file.Path != "thumbnails/0000.jpg", file.Public, file.Path)
+	for index, file := range files.Unreferenced {
+		require.Equal(f.t, index >= count, file.Public, file.Path)
 	}
+	return files.Patterns
 }
 
 func (f *fixture) restartAllExcept(stopped, excluded []string) {
@@ -107,9 +114,7 @@ func TestRebuildWaitsForLateNodesUntilTheyAreDeclaredLost(t *testing.T) {
 	// Four homes and four other nodes never return, and there is no backup.
 	others := slices.DeleteFunc(f.ListNames("storage"), func(name string) bool { return slices.Contains(late, name) })
 	lost := slices.Concat(late[:video.ParityFragments], others[:video.ParityFragments])
-	stopped := f.ReplaceCatalog(t, "")
-	f.RequireCatalogCommand(t, "rebuild")
-	f.restartAllExcept(stopped, lost)
+	f.restartAllExcept(f.ReplaceCatalog(t, ""), lost)
 	f.waitUntilAwaited(lost)
 	require.Equal(t, http.StatusServiceUnavailable, f.getStatusCode("/v1/videos/pilot"))
 	output, err := f.RunCatalogCommand(t, "declare-lost", lost...)
@@ -141,6 +146,88 @@ func TestTakedownsSurviveTheRemovalOfTheirHomes(t *testing.T) {
 	f.restartAllExcept(f.ReplaceCatalog(t, backupPath), homes)
 	f.waitUntilGatewayIsReady()
 	require.Equal(t, http.StatusNotFound, f.getStatusCode(deleted.PlaybackPath))
-	f.requireOneHiddenThumbnail("package")
+	f.requireHiddenThumbnails("package", 1)
 	f.waitUntilRecovered(0)
+}
+
+func TestNodesThatStartOneByOneRevokeNoLinkAndPublishNoFile(t *testing.T) {
+	f, ctx := startFixture(t, 12), t.Context()
+	var links []string
+	for index := range 8 {
+		first := f.uploadVideo(fmt.Sprint("video-", index))
+		links = append(links, first.PlaybackPath, f.uploadVideo(first.ID).PlaybackPath)
+		_, err := f.client.PurgeVersion(ctx, first.ID, first.Version)
+		require.NoError(t, err)
+	}
+	f.uploadPackage("package")
+	backupPath, storageNames := f.writeBackup(), f.ListNames("storage")
+	f.hideThumbnail("package")
+	requireLinkStatus := func(expected int) {
+		for _, link := range links {
+			require.Equal(t, expected, f.getStatusCode(link), link)
+		}
+	}
+
+	f.restartAllExcept(f.ReplaceCatalog(t, backupPath), storageNames[1:])
+	f.waitUntilAwaited(storageNames[1:])
+	requireLinkStatus(http.StatusServiceUnavailable)
+	f.restartAllExcept(storageNames[2:], nil)
+	f.waitUntilGatewayIsReady()
+	requireLinkStatus(http.StatusOK)
+
+	// Files are hidden from before the last node returns until it has been audited.
+	hiddenCount := 1
+	hideNextThumbnail := func() {
+		hidden, err := f.client.HideFiles(ctx, "package", []string{fmt.Sprintf("thumbnails/%04d.jpg", hiddenCount)})
+		require.NoError(t, err)
+		require.Len(t, hidden, 1)
+		hiddenCount++
+	}
+	hideNextThumbnail()
+	require.NoError(t, f.Restart(storageNames[1]))
+	for isAudited := false; !isAudited && hiddenCount < thumbnailCount; time.Sleep(20 * time.Millisecond) {
+		hideNextThumbnail()
+		status, err := f.client.GetStatus(ctx)
+		isAudited = err == nil && !status.Garbage.DeletionSuspended
+	}
+	f.waitUntilRecovered(0)
+	f.requireHiddenThumbnails("package", hiddenCount)
+	requireLinkStatus(http.StatusOK)
+}
+
+func TestFileIsHiddenDuringARebuild(t *testing.T) {
+	f, ctx := startFixture(t, 12), t.Context()
+	playbackPath := f.uploadPackage("package").PlaybackPath
+	response, err := http.Get(f.Gateways[0] + playbackPath)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	playlist, err := io.ReadAll(response.Body)
+	require.NoError(t, err)
+	thumbnailsPath := path.Join(path.Dir(playbackPath), path.Dir(strings.Fields(string(playlist))[2])) + "/thumbnails/"
+	require.Equal(t, http.StatusOK, f.getStatusCode(thumbnailsPath+"0000.jpg"))
+	for _, name := range f.ListNames("controller") {
+		f.Kill(name)
+	}
+	f.RequireCatalogCommand(t, "rebuild")
+	output, err := exec.CommandContext(ctx, testcluster.BuildExecutable(t), "files", "hide", "package", "--pattern=thumbnails/0000.jpg", "--gateway="+f.Gateways[0], "--token="+f.Token).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	require.Contains(t, string(output), "the files are hidden")
+	require.Equal(t, http.StatusServiceUnavailable, f.getStatusCode(thumbnailsPath+"0000.jpg"))
+
+	// The catalog is lost before it has applied that, and a restarted gateway hides a file of a video that it cannot know.
+	late := f.ListNames("storage")[markers.MaxUnreadNodes+1:]
+	f.restartAllExcept(f.ReplaceCatalog(t, ""), late)
+	f.waitUntil(func(t *assert.CollectT) {
+		status, err := f.client.GetStatus(ctx)
+		require.NoError(t, err)
+		require.True(t, status.Rebuild != nil && len(status.Rebuild.AwaitedNodes) == len(late))
+	})
+	result, err := f.client.HideFilesWithResult(ctx, "package", []string{"*/0001.*"})
+	require.NoError(t, err)
+	require.True(t, result.Unlisted)
+	f.RestartAndWait(t, late...)
+	require.Equal(t, http.StatusForbidden, f.getStatusCode(thumbnailsPath+"0000.jpg"))
+	require.Equal(t, http.StatusOK, f.getStatusCode(thumbnailsPath+"0002.jpg"))
+	require.NoError(t, f.client.SetPublicFiles(ctx, "package", f.requireHiddenThumbnails("package", 2), client.Precondition{}))
+	f.requireHiddenThumbnails("package", 2)
 }

@@ -148,8 +148,6 @@ func TestVersionsWithoutMarkersAreLeftToTheOperator(t *testing.T) {
 	f.waitUntilRecovered(0)
 	f.waitUntil(func(t *assert.CollectT) { require.Empty(t, f.listCopies(purged)) })
 
-	stopped = f.ReplaceCatalog(t, "")
-	f.RequireCatalogCommand(t, "rebuild")
-	f.RestartAndWait(t, stopped...)
+	f.RestartAndWait(t, f.ReplaceCatalog(t, "")...)
 	f.waitUntilRecovered(video.TotalFragments) // The adopted versions have markers now, and the original has none.
 }

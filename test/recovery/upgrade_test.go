@@ -36,16 +36,12 @@ func TestRestoreOfAnEarlierRelease(t *testing.T) {
 			f.GetProcess(name).Arguments[0] = testcluster.BuildExecutable(t)
 		}
 		for _, path := range []string{"", backupPath} {
-			stopped := f.ReplaceCatalog(t, path)
-			if path == "" {
-				f.RequireCatalogCommand(t, "rebuild")
-			}
-			f.RestartAndWait(t, stopped...)
+			f.RestartAndWait(t, f.ReplaceCatalog(t, path)...)
 			require.Equal(t, http.StatusOK, f.getStatusCode(reused.PlaybackPath), role)
 			require.Equal(t, http.StatusNotFound, f.getStatusCode(revokedPath), role)
 			f.waitUntilRecovered(0)
 		}
 	}
 	f.hideThumbnail("package")
-	f.requireOneHiddenThumbnail("package")
+	f.requireHiddenThumbnails("package", 1)
 }

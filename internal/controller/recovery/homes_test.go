@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -57,15 +58,38 @@ func TestRebuildRecoversLostMovesAndRetiresNothing(t *testing.T) {
 
 func TestRebuildReferencesNoCopyThatMayBeDeleted(t *testing.T) {
 	runWithFixture(t, func(f *fixture) {
-		record := f.uploadVideo("pilot", 1, 0)
+		ctx, record := f.Context(), f.uploadVideo("pilot", 1, 0)
 		expected := record.Homes
 		record.Generation += 10
-		edit := catalog.Edit{Kind: catalog.RetireUnreferenced, Home: expected[0], Copy: f.moveFragment(record, 0, 13, true)}
-		_, results, err := f.electController().EditPlacement(f.Context(), record.Reference(), []catalog.Edit{edit}, time.Hour)
-		require.NoError(f, err)
-		require.NoError(f, results[0])
+		applyEdit := func(kind catalog.EditKind, target video.Copy) error {
+			_, results, err := f.electController().EditPlacement(ctx, record.Reference(), []catalog.Edit{{Kind: kind, Home: expected[target.Fragment], Copy: target}}, time.Hour)
+			return errors.Join(append(results, err)...)
+		}
+		retired := f.moveFragment(record, 0, 13, true)
+		require.NoError(f, applyEdit(catalog.RetireUnreferenced, retired))
 		f.recoverCatalog(f.writeBackup())
 		require.Equal(f, expected, f.requireCurrent(record).Homes)
+
+		intended, unreferenced := f.moveFragment(record, 1, 14, true), f.moveFragment(record, 2, 15, true)
+		require.NoError(f, applyEdit(catalog.BeginCopy, intended))
+		require.NoError(f, f.catalog.BeginIncarnation(ctx))
+		require.ErrorIs(f, applyEdit(catalog.RetireUnreferenced, unreferenced), catalog.ErrRebuilding)
+		require.Nil(f, f.runRebuilder())
+		require.ErrorIs(f, applyEdit(catalog.RetireUnreferenced, unreferenced), catalog.ErrEditConflict)
+		require.NoError(f, f.electController().AbortCopy(ctx, catalog.CopyIntent{Reference: record.Reference(), Copy: intended}))
+		expected[1], expected[2] = intended, unreferenced
+
+		shardIndex := f.catalog.GetShardIndex(record.ID)
+		require.NoError(f, f.electController().ResumeDeletion(ctx, shardIndex))
+		f.moveFragment(record, 3, 16, true)
+		require.Nil(f, f.runRebuilder())
+		require.Equal(f, expected, f.requireCurrent(record).Homes, "no pass may run once deletion has resumed")
+		var retiredCopies []video.Copy
+		require.NoError(f, f.catalog.ScanRetirements(ctx, shardIndex, func(retirement catalog.StoredRetirement) error {
+			retiredCopies = append(retiredCopies, retirement.Copies...)
+			return nil
+		}))
+		require.Equal(f, []video.Copy{retired}, retiredCopies)
 	})
 }
 

@@ -153,7 +153,7 @@ func (p *rebuildPass) applyBucket(ctx context.Context, bucket markerBucket) erro
 }
 
 func (p *rebuildPass) checkPresence(ctx context.Context, version video.Version, home video.Copy) copyPresence {
-	if _, isExpected := p.coverage.expected[home.Node]; !isExpected {
+	if _, isExpected := p.coverage.expected[home.Node]; !isExpected || p.coverage.isRemoved[home.Node] {
 		return copyAbsent
 	} else if _, hasFailed := p.hasFailed.Load(home.Node); hasFailed {
 		return copyUnreachable

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"context"
 	"io"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/fragment/markers"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/metadata/catalog/catalogtest"
 	"github.com/sovira/vodstore/internal/model/cluster"
@@ -138,5 +140,60 @@ func TestDeleteIsAcknowledgedOnlyWithFiveMarkers(t *testing.T) {
 		f.setDownNodes(nodeCount-3, nodeCount)
 		f.recoverCatalog(backup)
 		f.requireRevoked(record)
+	})
+}
+
+// The fixture's nodes, like those of v0.5.0, accept the markers of any incarnation.
+func TestWriteThatARebuildHasMissedIsNotAcknowledged(t *testing.T) {
+	for name, write := range map[string]func(f *fixture, retained *video.Record) error{
+		"upload": func(f *fixture, _ *video.Record) error {
+			return catalogtest.Commit(f.Context(), f.catalog, catalogtest.NewRecord("pilot", 1))
+		},
+		"delete":          func(f *fixture, _ *video.Record) error { return f.catalog.DeleteVideo(f.Context(), "other") },
+		"repeated delete": func(f *fixture, _ *video.Record) error { return f.catalog.DeleteVideo(f.Context(), "deleted") },
+		"rollback": func(f *fixture, retained *video.Record) error {
+			_, _, err := f.catalog.RollBack(f.Context(), retained.Reference(), video.Precondition{}, time.Hour)
+			return err
+		},
+		"purge": func(f *fixture, retained *video.Record) error {
+			return f.catalog.RunRepeatableWrite(f.Context(), "pilot", func(ctx context.Context) error { return f.catalog.PurgeVersion(ctx, retained.Reference()) })
+		},
+		"public files": func(f *fixture, _ *video.Record) error {
+			return f.catalog.SetPublicPatterns(f.Context(), "pilot", video.Precondition{}, []string{"poster.jpg"})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithFixture(t, func(f *fixture) {
+				retained := f.uploadVideo("pilot", 1, 0)
+				for _, id := range []string{"pilot", "other", "deleted"} {
+					f.uploadVideo(id, 1, 0)
+				}
+				f.deleteVideo("deleted")
+				writer := markers.NewWriter(f.network.NewClient(), f.registered)
+				f.catalog.SetMarkerWriter(func(ctx context.Context, batch catalog.MarkerBatch) error {
+					require.NoError(f, f.catalog.BeginIncarnation(f.Context()))
+					require.Nil(f, f.runRebuilder())
+					return writer.Write(ctx, batch)
+				})
+				require.ErrorContains(f, write(f, retained), "the catalog was recovered during the write")
+			})
+		})
+	}
+}
+
+func TestRepeatedCommitMarksThePatternsThatItHasKept(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		f.setPatterns(f.uploadVideo("pilot", 1, 0), "poster.jpg")
+		record := f.storeFiles(catalogtest.NewRecord("pilot", 1))
+		require.NoError(f, f.catalog.BeginUpload(f.Context(), record.Reference(), record.Homes[:]))
+		options := catalog.CommitOptions{KeepsPublicPatterns: true}
+		f.setDownNodes(1, nodeCount)
+		_, err := f.catalog.CommitUploadWithOptions(f.Context(), record, options)
+		require.ErrorIs(f, err, catalog.ErrTooFewMarkers)
+		f.setDownNodes(0, 0)
+		_, err = f.catalog.CommitUploadWithOptions(f.Context(), record, options)
+		require.NoError(f, err)
+		f.recoverCatalog(nil)
+		require.Equal(f, []string{"poster.jpg"}, f.getPatterns(record))
 	})
 }

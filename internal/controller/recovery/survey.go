@@ -58,6 +58,8 @@ type coverage struct {
 	// answeredCount counts the readable nodes from before the loss, and emptiedCount those whose disks are new.
 	answeredCount, emptiedCount int
 	lost                        []video.NodeID
+	// isRemoved has the lost nodes that a roster no longer lists. Only an outdated one made the rebuild wait for them.
+	isRemoved map[video.NodeID]bool
 	// lastNodeID is the highest ID that a roster has listed, or 0 without any.
 	lastNodeID video.NodeID
 }
@@ -89,6 +91,13 @@ func measureCoverage(state *catalog.RebuildState, registered []cluster.Node, sur
 		}
 		if survey != nil && id <= state.LastNodeID {
 			result.answeredCount++
+		}
+	}
+	for _, id := range state.LostNodes {
+		for _, survey := range surveys {
+			if surveys[id] == nil && id <= survey.roster.LastNodeID && survey.roster.Names[id] == "" {
+				setEntry(&result.isRemoved, id, true)
+			}
 		}
 	}
 	return result

@@ -125,7 +125,7 @@ func (w *quorumWrite) callNode(ctx context.Context, target video.Copy) {
 	}
 	w.isCalled[target.Node] = true
 	w.pendingCount++
-	request := &control.WriteMarkersRequest{Markers: slices.Clone(w.Markers)}
+	request := &control.WriteMarkersRequest{Markers: slices.Clone(w.Markers), Incarnation: w.Incarnation}
 	for index := range request.Markers {
 		request.Markers[index].Key = target.Key(request.Markers[index].Key.Version)
 	}

@@ -2,6 +2,7 @@ package playback
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"sync/atomic"
 	"time"
@@ -102,13 +103,16 @@ func (a *fileAccess) loadPublicFiles(ctx context.Context, reference video.Refere
 		defer cancel()
 	}
 	patterns, err := a.catalog.GetPublicPatterns(ctx, reference)
-	if err != nil && hasLast {
+	if errors.Is(err, catalog.ErrRebuilding) { // Files can be hidden meanwhile.
+		a.lastPublic.Invalidate(reference.Version)
+		return nil, err
+	} else if err != nil && hasLast {
 		a.retryAt.Store(time.Now().Add(patternRetryInterval).UnixNano())
 		return last, nil
 	} else if err != nil {
 		return nil, err
 	}
-	public, err := video.ParsePublicFiles(patterns)
+	public, err := video.ParseStoredPublicFiles(patterns)
 	if err == nil {
 		a.lastPublic.Set(reference.Version, public)
 	}

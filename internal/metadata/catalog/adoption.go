@@ -47,7 +47,7 @@ func (c *Catalog) SelectUnknownVersions(ctx context.Context, references []video.
 // AdoptVersion records a version that SelectUnknownVersions has reported, and writes its marker. It
 // becomes current if it was created after the current version, and is otherwise retained.
 func (c *Catalog) AdoptVersion(ctx context.Context, adopted video.Record) error {
-	return c.runConfirmed(ctx, adopted.ID, func() error { return c.adoptVersion(ctx, adopted) })
+	return c.runConfirmed(ctx, adopted.ID, func(ctx context.Context) error { return c.adoptVersion(ctx, adopted) })
 }
 
 func (c *Catalog) adoptVersion(ctx context.Context, adopted video.Record) error {

@@ -1,12 +1,15 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/sovira/vodstore/internal/model/cluster"
 )
 
 // historyKey gets a new random value whenever a shard may have lost commits, before a rebuild reads
@@ -17,31 +20,71 @@ var errHistoryChanged = fmt.Errorf("%w: the catalog was recovered during the wri
 
 func beginHistory() clientv3.Op { return clientv3.OpPut(historyKey, rand.Text()) }
 
-// runConfirmed runs write, which commits to the shard of id and then writes markers, and returns its
-// result only if no rebuild has begun meanwhile. Every later rebuild reads those markers.
-func (c *Catalog) runConfirmed(ctx context.Context, id string, write func() error) error {
+// history identifies a part of a shard's life in which it lost no commit.
+type history struct {
+	id          string // the value of historyKey, or "" before the first loss
+	incarnation uint64
+}
+
+type historyContextKey struct{}
+
+// getHistory returns nil outside of runConfirmed.
+func getHistory(ctx context.Context) *history {
+	current, _ := ctx.Value(historyContextKey{}).(*history)
+	return current
+}
+
+func (s *shard) readHistory(ctx context.Context) (*history, error) {
+	results, err := s.read(ctx, clientv3.OpGet(historyKey), clientv3.OpGet(fenceKey))
+	if err != nil {
+		return nil, err
+	}
+	var fence cluster.Fence
+	_, err = decodeOptionalValue(results[1], &fence)
+	current := &history{incarnation: fence.Incarnation}
+	if len(results[0]) > 0 {
+		current.id = string(results[0][0].Value)
+	}
+	return current, err
+}
+
+func (h *history) isUnchanged() clientv3.Cmp {
+	if h.id == "" {
+		return hasRevision(historyKey, 0)
+	}
+	return clientv3.Compare(clientv3.Value(historyKey), "=", h.id)
+}
+
+func (s *shard) checkHistory(ctx context.Context, expected *history) error {
+	id, _, err := s.readRawValue(ctx, historyKey)
+	if err == nil && id != expected.id {
+		return errHistoryChanged
+	}
+	return err
+}
+
+// runConfirmed runs write, which commits to the shard of id and then writes markers, and returns its result
+// only if no rebuild has begun meanwhile. Every later rebuild reads those markers. Once one has begun,
+// the shard rejects the remaining transactions of write, and the storage nodes reject its markers.
+func (c *Catalog) runConfirmed(ctx context.Context, id string, write func(context.Context) error) error {
 	shard := c.getShard(id)
-	before, _, err := shard.readRawValue(ctx, historyKey)
+	before, err := shard.readHistory(ctx)
 	if err != nil {
 		return err
 	}
-	result := write()
-	if result != nil && !errors.Is(result, ErrNotFound) { // The delete of an absent video is acknowledged too.
-		return result
+	err = write(context.WithValue(ctx, historyContextKey{}, before))
+	// The delete of an absent video is acknowledged too, and ErrTooFewMarkers claims an effect.
+	if err == nil || errors.Is(err, ErrNotFound) || errors.Is(err, ErrTooFewMarkers) {
+		return cmp.Or(shard.checkHistory(ctx, before), err)
 	}
-	if after, _, err := shard.readRawValue(ctx, historyKey); err != nil {
-		return err
-	} else if after != before {
-		return errHistoryChanged
-	}
-	return result
+	return err
 }
 
 // RunRepeatableWrite runs write, and then makes the deletions, purges and public files of id survive the loss
 // of the catalog. It is for a request that may find nothing to change, because it repeats one whose markers failed.
-func (c *Catalog) RunRepeatableWrite(ctx context.Context, id string, write func() error) error {
-	return c.runConfirmed(ctx, id, func() error {
-		if err := write(); err != nil {
+func (c *Catalog) RunRepeatableWrite(ctx context.Context, id string, write func(context.Context) error) error {
+	return c.runConfirmed(ctx, id, func(ctx context.Context) error {
+		if err := write(ctx); err != nil {
 			return err
 		}
 		return c.rewriteMarkers(ctx, id)

@@ -21,6 +21,8 @@ type MarkerBatch struct {
 	// Homes receive the markers, and so do the ID's witnesses unless OmitsWitnesses.
 	Homes          []video.Copy
 	OmitsWitnesses bool
+	// Incarnation is that in which a client's write began, or nil.
+	Incarnation *uint64
 }
 
 // MarkerWriter returns nil once a rebuild cannot miss the markers, and otherwise ErrTooFewMarkers. It has a timeout of its own.
@@ -32,6 +34,9 @@ func (c *Catalog) SetMarkerWriter(write MarkerWriter) { c.markerWriter = write }
 func (c *Catalog) writeMarkers(ctx context.Context, batch MarkerBatch) error {
 	if c.markerWriter == nil || len(batch.Markers) == 0 {
 		return nil
+	}
+	if current := getHistory(ctx); current != nil {
+		batch.Incarnation = &current.incarnation
 	}
 	return c.markerWriter(ctx, batch)
 }

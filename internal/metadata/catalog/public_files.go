@@ -119,7 +119,7 @@ func (s *storedPatterns) newMarkerBatch(record *video.Record) MarkerBatch {
 
 // SetPublicPatterns replaces the patterns of the current version.
 func (c *Catalog) SetPublicPatterns(ctx context.Context, id string, precondition video.Precondition, patterns []string) error {
-	return c.runConfirmed(ctx, id, func() error { return c.setPublicPatterns(ctx, id, precondition, patterns) })
+	return c.runConfirmed(ctx, id, func(ctx context.Context) error { return c.setPublicPatterns(ctx, id, precondition, patterns) })
 }
 
 func (c *Catalog) setPublicPatterns(ctx context.Context, id string, precondition video.Precondition, patterns []string) error {

@@ -33,7 +33,7 @@ func (c *Catalog) HideDuringRebuild(ctx context.Context, id string, patterns []s
 		return ErrRebuilding
 	}
 	hiding := &video.Hiding{ID: rand.Uint64(), Patterns: patterns, NeedsNotices: c.needsNotices()}
-	return c.runConfirmed(ctx, id, func() error {
+	return c.runConfirmed(ctx, id, func(ctx context.Context) error {
 		if err := c.getShard(id).setValue(ctx, formatHidingKey(id, hiding), encodeValue(hiding)); err != nil {
 			return err
 		}

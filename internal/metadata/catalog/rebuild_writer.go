@@ -38,6 +38,8 @@ type VideoWriter struct {
 	suspensionRevision int64
 	// hasOtherKeys has the IDs that had more than a current record when the writer was created.
 	hasOtherKeys map[string]bool
+	// wasEmpty means that the shard had no current record then.
+	wasEmpty bool
 }
 
 // NewVideoWriter requires a rebuild in progress. It invalidates the shard's earlier writers.
@@ -48,11 +50,15 @@ func (l *Leadership) NewVideoWriter(ctx context.Context, shardIndex int) (*Video
 	}
 	shard := l.shards[shardIndex]
 	hasOtherKeys, err := shard.findVideoIDs(ctx, replacedPrefix, extrasPrefix, publicPrefix, deletionPrefix)
-	return &VideoWriter{l, shard, revision, hasOtherKeys}, err
+	if err != nil {
+		return nil, err
+	}
+	records, err := shard.Get(ctx, currentPrefix, clientv3.WithPrefix(), clientv3.WithLimit(1))
+	return &VideoWriter{l, shard, revision, hasOtherKeys, err == nil && len(records.Kvs) == 0}, err
 }
 
-// RecoverVideos applies what plan derives from the state of each of ids. The only concurrent write is
-// a client's delete, which starts by writing the ID's deletion key, so that key guards each video.
+// RecoverVideos applies what plan derives from the state of each of ids, which no earlier call has had. The only
+// concurrent write is a client's delete, which starts by writing the ID's deletion key, so that key guards each video.
 func (w *VideoWriter) RecoverVideos(ctx context.Context, ids []string, plan func(*VideoState) VideoRecovery) error {
 	ctx = bypassRebuildGate(ctx)
 	// Most videos need one read instead of seven. If one has been deleted since, its guard fails.
@@ -81,12 +87,22 @@ func (w *VideoWriter) RecoverVideos(ctx context.Context, ids []string, plan func
 }
 
 func (w *VideoWriter) attemptRecovery(ctx context.Context, plainIDs, otherIDs []string, plan func(*VideoState) VideoRecovery) error {
-	plainStates, plainErr := w.shard.readCurrentStates(ctx, plainIDs)
+	plainStates, plainErr := w.readPlainStates(ctx, plainIDs)
 	otherStates, otherErr := w.shard.readVideoStates(ctx, otherIDs)
 	if err := errors.Join(plainErr, otherErr); err != nil {
 		return err
 	}
 	return w.applyPlans(ctx, append(plainStates, otherStates...), plan)
+}
+
+func (w *VideoWriter) readPlainStates(ctx context.Context, ids []string) (states []*VideoState, err error) {
+	if !w.wasEmpty {
+		return w.shard.readCurrentStates(ctx, ids)
+	}
+	for _, id := range ids {
+		states = append(states, &VideoState{ID: id})
+	}
+	return states, nil
 }
 
 func (w *VideoWriter) applyPlans(ctx context.Context, states []*VideoState, plan func(*VideoState) VideoRecovery) error {

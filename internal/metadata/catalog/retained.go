@@ -48,7 +48,7 @@ func (c *Catalog) ListVersions(ctx context.Context, id string) (current *video.R
 // RollBack makes a retained version the current one, and retains the version that this replaces.
 // It changes nothing, and replaced is nil, if the version is current already.
 func (c *Catalog) RollBack(ctx context.Context, reference video.Reference, precondition video.Precondition, retainReplacedFor time.Duration) (restored *video.Placement, replaced *video.Record, err error) {
-	err = c.runConfirmed(ctx, reference.ID, func() (err error) {
+	err = c.runConfirmed(ctx, reference.ID, func(ctx context.Context) (err error) {
 		restored, replaced, err = c.rollBack(ctx, reference, precondition, retainReplacedFor)
 		return err
 	})
@@ -205,7 +205,7 @@ func (c *Catalog) DeleteVideo(ctx context.Context, id string) error {
 // there is no current version, after it has finished an interrupted delete. It takes effect when it
 // retires a version that is current, so a retry after an unknown outcome cannot delete a later upload.
 func (c *Catalog) DeleteVideoIf(ctx context.Context, id string, precondition video.Precondition) error {
-	return c.runConfirmed(ctx, id, func() error { return c.deleteVideoIf(ctx, id, precondition) })
+	return c.runConfirmed(ctx, id, func(ctx context.Context) error { return c.deleteVideoIf(ctx, id, precondition) })
 }
 
 func (c *Catalog) deleteVideoIf(ctx context.Context, id string, precondition video.Precondition) error {
@@ -221,7 +221,7 @@ func (c *Catalog) deleteVideoIf(ctx context.Context, id string, precondition vid
 		}
 		err = precondition.Check(current)
 		if current == nil {
-			return cmp.Or(c.PurgeVersions(ctx, retained...), c.rewriteMarkers(ctx, id), err, fmt.Errorf("video %q: %w", id, ErrNotFound))
+			return cmp.Or(c.PurgeVersions(ctx, retained...), c.recordDeletionOfAbsentVideo(ctx, id), c.rewriteMarkers(ctx, id), err, fmt.Errorf("video %q: %w", id, ErrNotFound))
 		} else if err != nil {
 			return err
 		}

@@ -62,11 +62,14 @@ type change struct {
 func (s *shard) update(ctx context.Context, prepare func(context.Context) (*change, error)) error {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	writeTimeout, isOverQuota := firstWriteTimeout, false
+	writeTimeout, isOverQuota, expected := firstWriteTimeout, false, getHistory(ctx)
 	for delay := time.Millisecond; ; delay = min(2*delay, maxConflictDelay) {
 		next, err := prepare(ctx)
 		if err != nil || next == nil {
 			return err
+		}
+		if expected != nil {
+			next.conditions = append(next.conditions, expected.isUnchanged())
 		}
 		writeContext, cancelWrite := context.WithTimeout(ctx, writeTimeout)
 		response, err := s.Txn(writeContext).If(next.conditions...).Then(next.operations...).Commit()
@@ -77,7 +80,11 @@ func (s *shard) update(ctx context.Context, prepare func(context.Context) (*chan
 		if next.wasApplied = err == nil && response.Succeeded; next.wasApplied {
 			return nil
 		}
-		next.wasRejected = err == nil
+		if next.wasRejected = err == nil; next.wasRejected && expected != nil {
+			if err := s.checkHistory(ctx, expected); err != nil {
+				return err
+			}
+		}
 		// etcd applies the write that exceeds its quota and still returns an error.
 		if errors.Is(err, rpctypes.ErrNoSpace) && !isOverQuota {
 			isOverQuota = true

@@ -163,7 +163,7 @@ func (c *Catalog) CommitUploadWithOptions(ctx context.Context, record *video.Rec
 	if err := validateNewRecord(record); err != nil {
 		return nil, err
 	}
-	err = c.runConfirmed(ctx, record.ID, func() (err error) {
+	err = c.runConfirmed(ctx, record.ID, func(ctx context.Context) (err error) {
 		replaced, err = c.commitUpload(ctx, record, options)
 		return err
 	})

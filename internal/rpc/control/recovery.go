@@ -1,6 +1,7 @@
 package control
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/sovira/vodstore/internal/format/video"
@@ -21,6 +22,16 @@ const RequestAudit Procedure[Empty, Empty] = "/vodstore.v1.Controller/RequestAud
 // WriteMarkersRequest appends markers to the node's logs.
 type WriteMarkersRequest struct {
 	Markers []video.Marker
+	// Incarnation is that in which a client's write began. It is nil for other markers, and from v0.5.0.
+	Incarnation *uint64
+}
+
+// CheckIncarnation refuses the markers of a write that a rebuild may have missed. A later rebuild would apply it after newer writes.
+func (r *WriteMarkersRequest) CheckIncarnation(current uint64) error {
+	if r.Incarnation != nil && *r.Incarnation < current {
+		return fmt.Errorf("the markers are of incarnation %d, expected at least %d", *r.Incarnation, current)
+	}
+	return nil
 }
 
 // ListMarkersRequest selects the markers whose video ID hashes to Partition, from Offset on. A

@@ -28,9 +28,20 @@ func (c *Cluster) RequireCatalogCommand(t testing.TB, subcommand string, argumen
 	return output
 }
 
-// ReplaceCatalog kills every process, starts the metadata members on empty directories, and restores
-// backupPath unless that is empty. It returns the names of the processes that are still stopped.
+// ReplaceCatalog is EraseCatalog followed by the restore of backupPath, or by a rebuild if that is empty.
 func (c *Cluster) ReplaceCatalog(t testing.TB, backupPath string) (stopped []string) {
+	t.Helper()
+	if stopped = c.EraseCatalog(t); backupPath == "" {
+		c.RequireCatalogCommand(t, "rebuild")
+	} else {
+		c.RequireCatalogCommand(t, "restore", backupPath)
+	}
+	return stopped
+}
+
+// EraseCatalog kills every process, and starts the metadata members on empty directories. It returns
+// the names of the processes that are still stopped.
+func (c *Cluster) EraseCatalog(t testing.TB) (stopped []string) {
 	t.Helper()
 	for _, process := range c.Processes {
 		if c.Kill(process.Name); process.Role != cluster.RoleMetadata {
@@ -47,8 +58,5 @@ func (c *Cluster) ReplaceCatalog(t testing.TB, backupPath string) (stopped []str
 		output, err := c.RunCatalogCommand(t, "status")
 		require.NoError(collector, err, output)
 	}, time.Minute, 200*time.Millisecond)
-	if backupPath != "" {
-		c.RequireCatalogCommand(t, "restore", backupPath)
-	}
 	return stopped
 }
