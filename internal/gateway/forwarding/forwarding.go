@@ -42,8 +42,9 @@ type Config struct {
 // Forwarder is safe for concurrent use.
 type Forwarder struct {
 	Config
-	id    gatewayID
-	peers atomic.Pointer[map[gatewayID]*peer] // the other gateways; the map is immutable
+	id        gatewayID
+	transport *http.Transport
+	peers     atomic.Pointer[map[gatewayID]*peer] // the other gateways; the map is immutable
 	// runs holds the streams whose latest requests all came from one other gateway, and adopted those
 	// that their owners have handed over to this one.
 	runs    *otter.Cache[uint64, run]
@@ -59,6 +60,7 @@ func New(config Config) *Forwarder {
 	}
 	f := &Forwarder{
 		Config: config, id: newGatewayID(config.Name), runs: newStreamCache[run](), adopted: newStreamCache[struct{}](),
+		transport:         newTransport(config.Client.Transport.(*http.Transport)),
 		forwardedRequests: newCounter("forwarded_requests_total", "Requests sent to the gateway that owns their stream."),
 		forwardedBytes:    newCounter("forwarded_bytes_total", "Body bytes relayed from the owners of streams."),
 		fallbacks:         newCounter("forwarding_fallbacks_total", "Forwarded requests that this gateway then answered itself."),

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strconv"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -168,6 +169,21 @@ func TestSlowTransferCompletesAndIsThenAvoided(t *testing.T) {
 	require.Equal(t, "1", gateways[1].get(t, streamID))
 }
 
+func TestRequestsShareConnectionsWhileHandshakesAreSlow(t *testing.T) {
+	gateways, streamID := startGateways(t, 2)
+	sender, handshakes := gateways[1], gateways[1].findOwner(streamID).handshakes
+	require.True(t, handshakes.TryAcquire(maxHandshakesPerPeer))
+	require.Equal(t, "1", sender.get(t, streamID), "without a connection the sender answers")
+	handshakes.Release(maxHandshakesPerPeer)
+	require.Equal(t, "0", sender.get(t, streamID))
+	require.True(t, handshakes.TryAcquire(maxHandshakesPerPeer), "a finished handshake releases its slot")
+	var requests sync.WaitGroup
+	for range 4 {
+		requests.Go(func() { assert.Equal(t, "0", sender.get(t, streamID)) })
+	}
+	requests.Wait()
+}
+
 func TestOwnerDeclinesOnlyIfTheSenderIsInBetterCondition(t *testing.T) {
 	gateways, streamID := startGateways(t, 2)
 	for _, test := range []struct {
@@ -194,7 +210,7 @@ func TestStreamFollowsAStickyBalancer(t *testing.T) {
 }
 
 func TestTokenContainsTheBalancerKey(t *testing.T) {
-	forwarder := New(Config{Name: "gateway"})
+	forwarder := New(Config{Name: "gateway", Client: &http.Client{Transport: &http.Transport{}}})
 	for _, key := range []string{"AA", "3f", "_-", "", "too long", "\xff!"} {
 		streamID := forwarder.NewStreamID(&http.Request{Header: http.Header{BalancerKeyHeader: {key}}})
 		require.EqualValues(t, forwarder.id, streamID>>randomBits%(1<<gatewayIDBits))

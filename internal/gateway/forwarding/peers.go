@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
 	"github.com/sovira/vodstore/internal/model/cluster"
@@ -29,9 +30,10 @@ const (
 
 // peer is another gateway. It is up until a heartbeat fails, and again from its next answer.
 type peer struct {
-	forwarder *Forwarder
-	address   string
-	heartbeat singleflight.Group
+	forwarder  *Forwarder
+	address    string
+	heartbeat  singleflight.Group
+	handshakes *semaphore.Weighted
 
 	mutex                       sync.Mutex // guards the following fields, and is never held during a call
 	isDown                      bool
@@ -47,7 +49,7 @@ func (f *Forwarder) SetNodes(nodes []cluster.Node) {
 			continue
 		}
 		if peers[id] = previous[id]; peers[id] == nil || peers[id].address != node.Address {
-			peers[id] = &peer{forwarder: f, address: node.Address}
+			peers[id] = &peer{forwarder: f, address: node.Address, handshakes: semaphore.NewWeighted(maxHandshakesPerPeer)}
 		}
 	}
 	f.peers.Store(&peers)

@@ -85,7 +85,7 @@ func (f *Forwarder) fetchResponse(owner *peer, request *http.Request, own Condit
 		cancel()
 	}).Stop()
 
-	received, err := f.Client.Transport.RoundTrip(f.newForwardedRequest(owner, request, own).WithContext(ctx))
+	received, err := owner.roundTrip(ctx, f.newForwardedRequest(owner, request, own))
 	if err != nil {
 		return 0, nil, err
 	}
