@@ -22,10 +22,11 @@ const (
 	assignmentTimeout     = 10 * time.Second
 )
 
+// flashEntry is compact, because a pass holds millions.
 type flashEntry struct {
-	key   video.CopyKey
-	bytes int64
-	score float64
+	version      video.Version
+	id           video.CopyID
+	bytes, score float32
 }
 
 // flashList collects the best replicas of one node that fit in capacityBytes.
@@ -35,7 +36,7 @@ type flashList struct {
 }
 
 func (l *flashList) addEntry(entry flashEntry) {
-	if l.entries, l.bytes = append(l.entries, entry), l.bytes+entry.bytes; l.bytes > 2*l.capacityBytes {
+	if l.entries, l.bytes = append(l.entries, entry), l.bytes+int64(entry.bytes); l.bytes > l.capacityBytes+l.capacityBytes/8 {
 		l.truncate()
 	}
 }
@@ -43,14 +44,14 @@ func (l *flashList) addEntry(entry flashEntry) {
 // truncate sorts the entries, the best first, and drops those that do not fit.
 func (l *flashList) truncate() {
 	slices.SortFunc(l.entries, func(a, b flashEntry) int {
-		return cmp.Or(cmp.Compare(b.score, a.score), cmp.Compare(a.key.ID, b.key.ID))
+		return cmp.Or(cmp.Compare(b.score, a.score), cmp.Compare(a.id, b.id))
 	})
 	l.bytes = 0
 	l.entries = slices.DeleteFunc(l.entries, func(entry flashEntry) bool {
-		if l.bytes+entry.bytes > l.capacityBytes {
+		if l.bytes+int64(entry.bytes) > l.capacityBytes {
 			return true
 		}
-		l.bytes += entry.bytes
+		l.bytes += int64(entry.bytes)
 		return false
 	})
 }
@@ -80,11 +81,11 @@ func (a *flashAssignments) getAssignment(node video.NodeID) flashAssignment {
 // setLists assigns the best entries of each list that reach minScore.
 func (a *flashAssignments) setLists(lists map[video.NodeID]*flashList, minScore float64) {
 	for node, list := range lists {
-		list.entries = slices.DeleteFunc(list.entries, func(entry flashEntry) bool { return entry.score < minScore })
+		list.entries = slices.DeleteFunc(list.entries, func(entry flashEntry) bool { return float64(entry.score) < minScore })
 		list.truncate()
 		next := flashAssignment{keys: make([]video.CopyKey, len(list.entries)), bytes: list.bytes}
 		for index, entry := range list.entries {
-			next.keys[index] = entry.key
+			next.keys[index] = video.CopyKey{Version: entry.version, Fragment: video.ReplicaFragment, ID: entry.id}
 		}
 		next.set = control.NewKeySet(next.keys)
 		a.mutex.Lock()

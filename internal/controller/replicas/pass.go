@@ -133,5 +133,5 @@ func (o *Optimizer) offerToFlash(list *flashList, node video.NodeID, key video.C
 	if o.flash.getAssignment(node).set.Contains(key) {
 		estimate.flashScore *= hysteresis
 	}
-	list.addEntry(flashEntry{key, estimate.bytes, estimate.flashScore})
+	list.addEntry(flashEntry{key.Version, key.ID, float32(estimate.bytes), float32(estimate.flashScore)})
 }

@@ -62,7 +62,7 @@ func TestFlashKeepsAssignedReplicasAgainstSlightlyBetterOnes(t *testing.T) {
 	assign := func(scores ...float64) (ids []video.CopyID) {
 		list := &flashList{capacityBytes: 20}
 		for id, score := range scores {
-			o.offerToFlash(list, 1, video.CopyKey{ID: video.CopyID(id)}, usage{bytes: 10, flashScore: score})
+			o.offerToFlash(list, 1, video.CopyKey{Fragment: video.ReplicaFragment, ID: video.CopyID(id)}, usage{bytes: 10, flashScore: score})
 		}
 		o.flash.setLists(map[video.NodeID]*flashList{1: list}, 0)
 		for _, key := range o.flash.getAssignment(1).keys {

@@ -61,7 +61,7 @@ func (o *Optimizer) newTaskFinder(ranked *ranking, conditions passConditions) ta
 
 func (o *Optimizer) runPasses(ctx context.Context) {
 	var pacer loop.Pacer
-	refillCount := 0
+	refillCount, hasFailed := 0, false
 	wait.Repeat(ctx, loop.CheckInterval, func() {
 		last, conditions := o.lastPass.Load(), o.getPassConditions()
 		switch waitingCount, _ := o.queue.countTasks(); {
@@ -71,11 +71,12 @@ func (o *Optimizer) runPasses(ctx context.Context) {
 		case last.isTruncated() && waitingCount == 0 && conditions == last.conditions && last.ranking.diskLoad > 0 && refillCount < o.scanner.ShardCount():
 			loop.LogFailure(ctx, o.config.Logger, "finding missing read replicas", o.refillQueue(ctx, refillCount, o.newTaskFinder(last.ranking, conditions)))
 			refillCount++
-		case o.isNextPassDue(last, conditions, waitingCount == 0, &pacer):
+		case o.isNextPassDue(last, conditions, waitingCount == 0, &pacer), hasFailed && pacer.HasWaited(loop.UrgentFactor):
 			pacer.Start(loop.Progress{})
-			loop.LogFailure(ctx, o.config.Logger, "ranking read replicas", o.runPass(ctx, last.ranking, conditions))
+			err := o.runPass(ctx, last.ranking, conditions)
+			loop.LogFailure(ctx, o.config.Logger, "ranking read replicas", err)
 			pacer.Finish(2*o.lastPass.Load().ranking.videoCount, 0)
-			refillCount = 0
+			refillCount, hasFailed = 0, err != nil
 		}
 	})
 }

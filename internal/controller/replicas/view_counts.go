@@ -43,6 +43,17 @@ func (p *countPage) findEntry(fingerprint uint32) (index int, found bool) {
 	return slices.BinarySearchFunc(p.entries, fingerprint, func(entry countEntry, target uint32) int { return cmp.Compare(entry.fingerprint, target) })
 }
 
+// findLowestEntry is about 10 times as fast as slices.MinFunc.
+func (p *countPage) findLowestEntry() (lowestIndex int, lowestViews float32) {
+	lowestViews = math.MaxFloat32
+	for index, entry := range p.entries {
+		if entry.views < lowestViews {
+			lowestIndex, lowestViews = index, entry.views
+		}
+	}
+	return lowestIndex, lowestViews
+}
+
 func (c *viewCounts) getViews(videoID string) float64 {
 	page, fingerprint := c.findPage(videoID)
 	if index, found := page.findEntry(fingerprint); found {
@@ -59,12 +70,11 @@ func (c *viewCounts) updateViews(videoID string, update func(float64) float64) (
 	if !found {
 		added := countEntry{fingerprint: fingerprint}
 		if len(page.entries) >= maxPageEntries {
-			lowest := slices.MinFunc(page.entries, func(a, b countEntry) int { return cmp.Compare(a.views, b.views) })
-			if update(float64(lowest.views)) <= float64(lowest.views) {
+			lowestIndex, lowestViews := page.findLowestEntry()
+			if update(float64(lowestViews)) <= float64(lowestViews) {
 				return 0, 0
 			}
-			lowestIndex, _ := page.findEntry(lowest.fingerprint)
-			page.entries, added.views = slices.Delete(page.entries, lowestIndex, lowestIndex+1), lowest.views
+			page.entries, added.views = slices.Delete(page.entries, lowestIndex, lowestIndex+1), lowestViews
 			index, _ = page.findEntry(fingerprint)
 		}
 		page.entries = slices.Insert(page.entries, index, added)
