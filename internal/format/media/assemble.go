@@ -78,12 +78,17 @@ func (c *objectCache) readSlice(destination []byte, objectIndex, offset int) err
 	return err
 }
 
+// findSteps returns the steps that overlap the nonempty window range [offset, end).
+func (r *recipe) findSteps(offset, end int64) []step {
+	first := sort.Search(len(r.steps), func(i int) bool { return r.steps[i].end > offset })
+	last := sort.Search(len(r.steps), func(i int) bool { return r.steps[i].end >= end })
+	return r.steps[first : last+1]
+}
+
 // assembleBlock fills block with the bytes of the recipe's window from offset.
 func (r *recipe) assembleBlock(block []byte, offset int64, readSlice SliceReader) error {
 	end := offset + int64(len(block))
-	first := sort.Search(len(r.steps), func(i int) bool { return r.steps[i].end > offset })
-	last := sort.Search(len(r.steps), func(i int) bool { return r.steps[i].end >= end })
-	steps := slices.Clone(r.steps[first : last+1])
+	steps := slices.Clone(r.findSteps(offset, end))
 	slices.SortFunc(steps, func(x, y step) int { return cmp.Compare(x.Object, y.Object) })
 	for _, current := range steps {
 		start := current.end - int64(current.Length)

@@ -19,7 +19,9 @@ const (
 	minRetainedObjects = 2
 	maxRetainedObjects = 5
 	maxRetainedBytes   = 32 << 20
-	// Read-ahead deepens while reads take more than 1/waitDivisor of the time that the client takes.
+	// A title stores each track in objects of its own. A part interleaves up to 17 tracks, and needs a recipe.
+	maxRetainedTitleObjects = 20
+	// Read-ahead deepens while reads take more than 1/waitDivisor of the download's time.
 	waitDivisor   = 8
 	maxRunObjects = 128
 )
@@ -40,28 +42,39 @@ type download struct {
 	objects []manifest.Object
 	source  Source
 
-	retained    []*object // least recently used first
+	retained []*object // least recently used first
+	// upcoming lists the objects that the response needs next, in order. It includes all keys of ahead.
+	upcoming    []int
 	ahead       map[int]*object
 	depth       int
-	loadedAt    time.Time
+	startedAt   time.Time
+	waitTime    time.Duration
 	unreadBytes int64
 }
 
 // Copy writes length bytes of source, from offset.
 func (p *Pool) Copy(ctx context.Context, writer io.Writer, source Source, offset, length int64) error {
 	ctx, cancel := context.WithCancel(ctx)
-	d := &download{pool: p, ctx: ctx, objects: source.Manifest.Objects, source: source, ahead: map[int]*object{}, unreadBytes: length}
+	d := &download{pool: p, ctx: ctx, objects: source.Manifest.Objects, source: source, ahead: map[int]*object{}, startedAt: time.Now(), unreadBytes: length}
 	defer d.close()
 	defer cancel()
 	// On saturated disks, a chunk of many objects would take so long that the client gives up.
 	reader := media.NewSourceReader(source.Manifest, d.readSlice)
 	chunk := buffer.Get(int(min(max(reader.Size()/int64(len(d.objects)), minChunkBytes), maxChunkBytes)))
-	// Wrapping writer hides its ReadFrom method, which would ignore the chunk.
-	_, err := io.CopyBuffer(struct{ io.Writer }{writer}, io.NewSectionReader(reader, offset, length), chunk.Bytes())
-	if err == nil { // After a failed write, net/http may still be reading the chunk.
-		chunk.Release()
+	for end := min(offset+length, reader.Size()); offset < end; {
+		objects, listedEnd, err := reader.ListObjects(offset, end)
+		if err != nil {
+			return err
+		}
+		d.upcoming = slices.DeleteFunc(objects, func(index int) bool { return d.findRetained(index) >= 0 })
+		// Wrapping writer hides its ReadFrom method, which would ignore the chunk.
+		if _, err := io.CopyBuffer(struct{ io.Writer }{writer}, io.NewSectionReader(reader, offset, listedEnd-offset), chunk.Bytes()); err != nil {
+			return err // After a failed write, net/http may still be reading the chunk.
+		}
+		offset = listedEnd
 	}
-	return err
+	chunk.Release()
+	return nil
 }
 
 func (d *download) close() {
@@ -103,17 +116,15 @@ func (d *download) getObject(index, offset int) (*object, error) {
 		d.retained = append(slices.Delete(d.retained, position, position+1), current)
 		return current, nil
 	}
-	if position := slices.IndexFunc(d.retained, func(o *object) bool { return o.isInTransit }); position >= 0 {
-		d.dropRetained(position)
-	}
-	for len(d.retained) >= min(max(maxRetainedBytes/int(d.objects[index].Size+1), minRetainedObjects), maxRetainedObjects) {
-		d.dropRetained(0)
-	}
+	d.evictFor(index)
 	startedAt, current := time.Now(), d.ahead[index]
 	delete(d.ahead, index)
-	isSequential, readsAhead := d.findRetained(index-1) >= 0, d.source.ReadsAhead != nil && d.source.ReadsAhead()
-	if isSequential && !readsAhead {
-		d.readAhead(index, offset)
+	position, readsAhead := slices.Index(d.upcoming, index), d.source.ReadsAhead != nil && d.source.ReadsAhead()
+	if position >= 0 {
+		d.upcoming = slices.Delete(d.upcoming, position, position+1)
+	}
+	if !readsAhead {
+		d.readAhead()
 	}
 	if current == nil {
 		current = newObject(index, int64(d.objects[index].Size))
@@ -123,11 +134,33 @@ func (d *download) getObject(index, offset int) (*object, error) {
 		d.pool.load(d.ctx, current, d.source.Read)
 	}
 	<-current.loaded
-	if isSequential && time.Since(startedAt) > startedAt.Sub(d.loadedAt)/waitDivisor {
-		d.depth = min(d.depth+1, maxReadAheadReads)
+	if position >= 0 {
+		d.waitTime += time.Since(startedAt)
 	}
-	d.retained, d.loadedAt = append(d.retained, current), time.Now()
+	d.retained = append(d.retained, current)
 	return current, current.err
+}
+
+// evictFor drops retained objects until the object at index fits.
+func (d *download) evictFor(index int) {
+	if position := slices.IndexFunc(d.retained, func(o *object) bool { return o.isInTransit }); position >= 0 {
+		d.dropRetained(position)
+	}
+	maxCount := maxRetainedObjects
+	if d.source.Manifest.Format == manifest.FormatTitle {
+		maxCount = maxRetainedTitleObjects
+		if position := d.findRetained(index - 1); position >= 0 { // The track's previous segment is finished.
+			d.dropRetained(position)
+		}
+	}
+	totalBytes := int64(d.objects[index].Size)
+	for _, retained := range d.retained {
+		totalBytes += retained.size
+	}
+	for len(d.retained) >= maxCount || (len(d.retained) >= minRetainedObjects && totalBytes > maxRetainedBytes) {
+		totalBytes -= d.retained[0].size
+		d.dropRetained(0)
+	}
 }
 
 // findEnd returns the index after the last object that the response needs, up to limit.
@@ -138,15 +171,12 @@ func (d *download) findEnd(index, offset, limit int) int {
 	return index
 }
 
-// readAhead loads the objects after index, as far as the response needs them.
-func (d *download) readAhead(index, offset int) {
-	for next, unused := range d.ahead {
-		if next < index || next > index+d.depth {
-			delete(d.ahead, next)
-			go unused.release()
-		}
+// readAhead starts to load the first d.depth upcoming objects.
+func (d *download) readAhead() {
+	if d.waitTime > time.Since(d.startedAt)/waitDivisor {
+		d.depth = min(d.depth+1, maxReadAheadReads)
 	}
-	for next, end := index+1, d.findEnd(index, offset, min(index+1+d.depth, len(d.objects))); next < end; next++ {
+	for _, next := range d.upcoming[:min(d.depth, len(d.upcoming))] {
 		if d.ahead[next] != nil {
 			continue
 		}
