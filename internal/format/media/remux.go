@@ -13,6 +13,7 @@ import (
 	"github.com/sovira/vodstore/internal/format/manifest"
 	"github.com/sovira/vodstore/internal/format/media/mp4"
 	"github.com/sovira/vodstore/internal/format/media/track"
+	"github.com/sovira/vodstore/internal/platform/buffer"
 )
 
 // remuxer lays a movie out as fragmented MP4. Object 0 holds the init segments; object 1+i holds
@@ -23,7 +24,11 @@ type remuxer struct {
 	initSegments []byte
 }
 
-const firstIntervalObject = 1
+const (
+	firstIntervalObject = 1
+	// A system call costs more than copying maxSpanGapBytes, so one read of up to maxSpanBytes includes such gaps between samples.
+	maxSpanGapBytes, maxSpanBytes = 8 << 10, 64 << 10
+)
 
 // layOutMovie plans the reversible remux.
 func layOutMovie(source io.ReaderAt, size int64, format manifest.Format, demux func(*track.Reader) (*track.Movie, error)) (layout, error) {
@@ -189,10 +194,20 @@ func (r *remuxer) fillSegment(t *trackRuns, runIndex int, segment []byte) error 
 	if t.Units != nil {
 		source = t.Units
 	}
+	scratch := buffer.Get(maxSpanBytes)
+	defer scratch.Release()
 	for len(samples) > 0 {
 		count, length := measureContiguous(samples)
 		if samples[0].Origin == track.Silent {
 			copy(segment[position:], t.SilentFrame)
+		} else if spanCount, spanBytes := measureSpan(samples, maxSpanGapBytes, maxSpanBytes); spanCount > count {
+			if err := track.ReadFull(source, scratch.Bytes()[:spanBytes], samples[0].Offset); err != nil {
+				return err
+			}
+			count, length = spanCount, 0
+			for _, sample := range samples[:count] {
+				length += copy(segment[position+length:], scratch.Bytes()[sample.Offset-samples[0].Offset:][:sample.Size])
+			}
 		} else if err := track.ReadFull(source, segment[position:][:length], samples[0].Offset); err != nil {
 			return err
 		}
@@ -201,15 +216,23 @@ func (r *remuxer) fillSegment(t *trackRuns, runIndex int, segment []byte) error 
 	return nil
 }
 
-// measureContiguous returns the count and the total size of the leading samples that are adjacent in
-// the source. A padding sample is adjacent to none.
-func measureContiguous(samples []track.Sample) (count, length int) {
-	if samples[0].Origin != track.Original {
-		return 1, int(samples[0].Size)
-	}
-	for count < len(samples) && samples[count].Origin == track.Original && samples[count].Offset == samples[0].Offset+int64(length) {
-		length += int(samples[count].Size)
-		count++
+// measureSpan returns the count of the leading samples that ascend in the source with gaps of at most
+// maxGapBytes, and the length of their source range, which only a single sample extends beyond maxBytes.
+// A padding sample is a span of its own.
+func measureSpan(samples []track.Sample, maxGapBytes int64, maxBytes int) (count, length int) {
+	count, length = 1, int(samples[0].Size)
+	for ; count < len(samples) && samples[0].Origin == track.Original && samples[count].Origin == track.Original; count++ {
+		gapBytes := samples[count].Offset - samples[0].Offset - int64(length)
+		extended := length + int(gapBytes) + int(samples[count].Size)
+		if gapBytes < 0 || gapBytes > maxGapBytes || extended > maxBytes {
+			break
+		}
+		length = extended
 	}
 	return count, length
+}
+
+// measureContiguous is measureSpan for samples that are adjacent in the source.
+func measureContiguous(samples []track.Sample) (count, length int) {
+	return measureSpan(samples, 0, math.MaxInt)
 }
