@@ -7,13 +7,19 @@ import (
 	"io"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/sovira/vodstore/internal/format/hls"
 	"github.com/sovira/vodstore/internal/format/manifest"
 	"github.com/sovira/vodstore/internal/format/media/hlspackage"
 	"github.com/sovira/vodstore/internal/format/media/track"
 )
 
-const maxTitleFileCount = 200_000
+const (
+	maxTitleFileCount = 200_000
+	// hashConcurrency suffices for a ladder whose top rendition has a third of the bytes. Each hash holds one segment.
+	hashConcurrency = 3
+)
 
 // titleBuilder packages separate video, audio and subtitle files as one ladder (journal/titles.md).
 type titleBuilder struct {
@@ -60,6 +66,9 @@ func layOutTitle(source io.ReaderAt, files, parts []*hlspackage.File) (result la
 		return layout{}, err
 	}
 	b.warnAboutEquivalentVideos()
+	if err := b.hashTracks(); err != nil {
+		return layout{}, err
+	}
 	presentation, playlistPaths := manifest.Manifest{HasDependentSegments: b.hasDependentSegments}, []string{}
 	for index, t := range b.tracks {
 		playlist, err := t.assignPaths(index, b.DurationMillis)
@@ -142,6 +151,19 @@ func (b *titleBuilder) warnAboutEquivalentVideos() {
 	}
 }
 
+// hashTracks follows orderTracks, and starts the largest video before the others.
+func (b *titleBuilder) hashTracks() error {
+	var group errgroup.Group
+	group.SetLimit(hashConcurrency)
+	for _, t := range slices.Backward(b.tracks) {
+		group.Go(func() (err error) {
+			t.hash, err = hashFiles(t.files...)
+			return err
+		})
+	}
+	return group.Wait()
+}
+
 // assignPaths moves the files to a directory named by the hash of their content, and returns their playlist.
 // Such a path means the same bytes in every version, so an edit of another track keeps its cache key.
 func (t *titleTrack) assignPaths(rendition, titleMillis int) (*hlspackage.File, error) {
@@ -158,11 +180,10 @@ func (t *titleTrack) assignPaths(rendition, titleMillis int) (*hlspackage.File, 
 		return nil, err
 	}
 	playlist.Kind, playlist.Path = hls.KindPlaylist, playlistHash[:16]+".m3u8"
-	trackHash, err := hashFiles(t.files...)
 	for _, file := range append([]*hlspackage.File{playlist}, t.files...) {
-		file.Path, file.Rendition = manifest.TrackDirectory+trackHash+"/"+file.Path, rendition
+		file.Path, file.Rendition = manifest.TrackDirectory+t.hash+"/"+file.Path, rendition
 	}
-	return playlist, err
+	return playlist, nil
 }
 
 func hashFiles(files ...*hlspackage.File) (string, error) {

@@ -69,6 +69,8 @@ type titleTrack struct {
 	servedCopy *titleTrack
 	// files are the init segment, if there is one, and then the segments.
 	files []*hlspackage.File
+	// hash identifies the content of files.
+	hash string
 }
 
 // addPart adds the tracks of one file.
