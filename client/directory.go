@@ -1,35 +1,23 @@
 package client
 
 import (
-	"archive/tar"
-	"bytes"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
-	"sort"
 	"strings"
 	"time"
-)
 
-const tarBlockBytes = 512
+	"github.com/sovira/vodstore/internal/platform/tarview"
+)
 
 // Archive presents a packaged HLS directory as the tar file that an upload expects, without
 // writing one. Equal file names and contents give equal bytes.
 type Archive struct {
 	// ModifiedAt is the latest modification time of the files.
 	ModifiedAt time.Time
-	extents    []extent
-	size       int64
-}
-
-// extent is a part of the archive: the file at path or, without a path, data.
-type extent struct {
-	offset, size int64
-	path         string
-	data         []byte
+	view       tarview.Archive
 }
 
 // ArchiveFile is the local file at Path, and its slash-separated Name in an archive.
@@ -64,7 +52,6 @@ func NewArchive(files []ArchiveFile) (*Archive, error) {
 			return nil, err
 		}
 	}
-	archive.addData(make([]byte, 2*tarBlockBytes))
 	return archive, nil
 }
 
@@ -76,57 +63,31 @@ func (a *Archive) addFile(name, path string) error {
 	if !info.Mode().IsRegular() {
 		return fmt.Errorf("%s is not a regular file", path)
 	}
-	var header bytes.Buffer
-	if err := tar.NewWriter(&header).WriteHeader(&tar.Header{Name: name, Size: info.Size(), Mode: 0o644, Format: tar.FormatPAX}); err != nil {
-		return err
-	}
-	a.addData(header.Bytes())
-	a.extents, a.size = append(a.extents, extent{offset: a.size, size: info.Size(), path: path}), a.size+info.Size()
-	a.addData(make([]byte, -info.Size()&(tarBlockBytes-1)))
 	if info.ModTime().After(a.ModifiedAt) {
 		a.ModifiedAt = info.ModTime()
 	}
-	return nil
-}
-
-func (a *Archive) addData(data []byte) {
-	a.extents, a.size = append(a.extents, extent{offset: a.size, size: int64(len(data)), data: data}), a.size+int64(len(data))
+	return a.view.AddFile(name, filePath(path), info.Size())
 }
 
 // Size returns the size of the tar file.
-func (a *Archive) Size() int64 { return a.size }
+func (a *Archive) Size() int64 { return a.view.Size() }
 
 // ReadAt implements io.ReaderAt.
 func (a *Archive) ReadAt(buffer []byte, offset int64) (int, error) {
-	count := 0
-	first := sort.Search(len(a.extents), func(index int) bool { return a.extents[index].offset+a.extents[index].size > offset })
-	for _, part := range a.extents[first:] {
-		if count == len(buffer) {
-			break
-		}
-		start := offset + int64(count) - part.offset
-		target := buffer[count:][:min(int64(len(buffer)-count), part.size-start)]
-		if part.path == "" {
-			copy(target, part.data[start:])
-		} else if err := readFileAt(part.path, target, start); err != nil {
-			return count, err
-		}
-		count += len(target)
-	}
-	if count < len(buffer) {
-		return count, io.EOF
-	}
-	return count, nil
+	return a.view.ReadAt(buffer, offset)
 }
 
-func readFileAt(path string, buffer []byte, offset int64) error {
-	file, err := os.Open(path)
+// filePath opens its file for each read, because a package may have more files than a process can keep open.
+type filePath string
+
+func (path filePath) ReadAt(buffer []byte, offset int64) (int, error) {
+	file, err := os.Open(string(path))
 	if err != nil {
-		return err
+		return 0, err
 	}
 	defer file.Close()
-	if _, err := file.ReadAt(buffer, offset); err != nil {
-		return fmt.Errorf("read %d bytes at offset %d of %s: %w", len(buffer), offset, path, err)
+	if count, err := file.ReadAt(buffer, offset); err != nil {
+		return count, fmt.Errorf("read %d bytes at offset %d of %s: %w", len(buffer), offset, path, err)
 	}
-	return nil
+	return len(buffer), nil
 }

@@ -2,11 +2,11 @@ package gateway
 
 import (
 	"context"
-	"io"
 	"net/http"
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/gateway/ingest"
+	"github.com/sovira/vodstore/internal/gateway/spool"
 	"github.com/sovira/vodstore/internal/gateway/versions"
 	"github.com/sovira/vodstore/internal/model/cluster"
 )
@@ -41,8 +41,8 @@ func (g *gateway) storeAgain(ctx context.Context, version *versions.Version) err
 	}
 	defer g.uploadSlots.Release(1)
 	origin := version.GetPlacement()
-	_, err = g.ingestGenerated(ctx, ingest.Request{ID: origin.ID, Origin: origin.Version}, origin.Size, func(destination io.Writer) error {
-		return g.downloads.Copy(ctx, destination, version.NewDownloadSource(), 0, origin.Size)
+	_, err = g.spoolVersion(ctx, version, func(source *spool.Transfer) (*api.Video, error) {
+		return g.ingest(ctx, ingest.Request{ID: origin.ID, Origin: origin.Version}, source, origin.Size)
 	})
 	return err
 }

@@ -1,15 +1,11 @@
 package gateway
 
 import (
-	"archive/tar"
-	"bytes"
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"errors"
 	"io"
 	"net/http"
-	"path"
 	"slices"
 
 	"github.com/sovira/vodstore/api"
@@ -17,6 +13,7 @@ import (
 	"github.com/sovira/vodstore/internal/format/media"
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/gateway/ingest"
+	"github.com/sovira/vodstore/internal/gateway/spool"
 	"github.com/sovira/vodstore/internal/gateway/versions"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
 )
@@ -31,9 +28,8 @@ type trackEdit struct {
 	// attributes apply to a track of the part if setsAttributes.
 	attributes     media.TrackAttributes
 	setsAttributes bool
-	// replaced is set by copyOtherParts if it omits a part whose content differs, and settings from the current version.
+	// replaced is set by buildArchive if it omits a part whose content differs.
 	replaced     *api.TrackFile
-	settings     media.TitleSettings
 	precondition video.Precondition
 	// current is nil if the edit creates the video.
 	current *versions.Version
@@ -128,15 +124,18 @@ func (g *gateway) loadEditedVersion(ctx context.Context, edit *trackEdit) (err e
 	} else if err != nil {
 		return err
 	}
-	switch parts, err := listParts(edit.current); {
+	parts, err := listParts(edit.current)
+	switch index := slices.IndexFunc(parts, func(part manifest.Part) bool { return part.Path == edit.name }); {
 	case err != nil:
 		return err
-	case !edit.hasContent && !slices.ContainsFunc(parts, func(part manifest.Part) bool { return part.Path == edit.name }):
+	case !edit.hasContent && index < 0:
 		return api.NewProblem(http.StatusNotFound, "video %q has no track %.200q", edit.id, edit.name)
 	case edit.isRemoval && len(parts) == 1:
 		return api.NewProblem(http.StatusConflict, "%q is the only track of video %q; delete the video instead", edit.name, edit.id)
+	case edit.content != nil && !edit.mayReplace && index >= 0 && int64(parts[index].Size) != edit.content.Size():
+		err = edit.newReplacementProblem()
 	}
-	return edit.precondition.Check(&edit.current.GetPlacement().Record)
+	return cmp.Or(edit.precondition.Check(&edit.current.GetPlacement().Record), err)
 }
 
 // applyTrackEdit runs this gateway's edits of a video one at a time, because only one of them could commit.
@@ -173,91 +172,15 @@ func (g *gateway) storeTrackEdit(ctx context.Context, edit *trackEdit) (*api.Vid
 			return nil, g.newTooLargeProblem()
 		}
 	}
-	return g.ingestGenerated(ctx, upload, size, func(destination io.Writer) error {
-		archive := tar.NewWriter(destination)
-		if err := g.copyOtherParts(ctx, archive, edit); err != nil {
-			return err
-		}
-		if edit.content != nil {
-			if err := addArchiveFile(archive, edit.name, edit.content.Size(), io.NewSectionReader(edit.content.Outer())); err != nil {
-				return err
-			}
-		}
-		return cmp.Or(edit.addSettings(archive), archive.Close())
-	})
-}
-
-func (g *gateway) copyOtherParts(ctx context.Context, archive *tar.Writer, edit *trackEdit) error {
-	if edit.replaced, edit.settings = nil, (media.TitleSettings{}); edit.current == nil {
-		return nil
-	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	size := edit.current.GetPlacement().Size
-	source, input := io.Pipe()
-	defer source.Close()
-	go func() { input.CloseWithError(g.downloads.Copy(ctx, input, edit.current.NewDownloadSource(), 0, size)) }()
-	copyFile := func(name string, size int64, content io.Reader) (err error) {
-		if name == media.SettingsPath {
-			edit.settings, err = media.ReadTitleSettings(content)
-			return err
-		} else if name == edit.name && (edit.hasContent || edit.isRemoval) {
-			return edit.checkReplacement(size, content)
-		}
-		return addArchiveFile(archive, name, size, content)
-	}
-	if parts, _ := listParts(edit.current); edit.current.Layout.Manifest.Format != manifest.FormatTitle {
-		return copyFile(parts[0].Path, size, source)
-	}
-	for files := tar.NewReader(source); ; {
-		header, err := files.Next()
-		if err == io.EOF { //nolint:errorlint // An error of a storage node may wrap io.EOF, and must not end the archive.
-			return nil
-		} else if err == nil && header.Typeflag == tar.TypeReg {
-			err = copyFile(path.Clean(header.Name), header.Size, files)
-		}
+	store := func(stored *spool.Transfer) (*api.Video, error) {
+		archive, err := edit.buildArchive(stored)
 		if err != nil {
-			return err
+			return nil, err
 		}
+		return g.ingest(ctx, upload, archive, archive.Size())
 	}
-}
-
-func (e *trackEdit) addSettings(archive *tar.Writer) error {
-	if e.isRemoval {
-		e.settings.RemovePart(e.name)
-	} else if e.setsAttributes {
-		e.settings.SetAttributes(e.name, e.attributes)
+	if edit.current == nil {
+		return store(nil)
 	}
-	if data := e.settings.Encode(); data != nil {
-		return addArchiveFile(archive, media.SettingsPath, int64(len(data)), bytes.NewReader(data))
-	}
-	return nil
-}
-
-// checkReplacement accepts equal content in any case, so that a client can repeat an edit whose response was lost.
-func (e *trackEdit) checkReplacement(size int64, stored io.Reader) error {
-	if e.isRemoval {
-		return nil
-	}
-	if size == e.content.Size() {
-		storedDigest, newDigest := sha256.New(), sha256.New()
-		_, storedErr := io.Copy(storedDigest, stored)
-		_, newErr := io.Copy(newDigest, io.NewSectionReader(e.content.Outer()))
-		if err := cmp.Or(storedErr, newErr); err != nil || bytes.Equal(storedDigest.Sum(nil), newDigest.Sum(nil)) {
-			return err
-		}
-	}
-	if !e.mayReplace {
-		return api.NewProblem(http.StatusConflict, "video %q already has a track %q with other content, which was kept: choose another name (--name), or replace it (--replace)", e.id, e.name)
-	}
-	e.replaced = &api.TrackFile{Name: e.name, Size: size}
-	return nil
-}
-
-func addArchiveFile(archive *tar.Writer, name string, size int64, content io.Reader) error {
-	if err := archive.WriteHeader(&tar.Header{Name: name, Size: size, Mode: 0o644, Format: tar.FormatPAX}); err != nil {
-		return err
-	}
-	_, err := io.CopyBuffer(archive, content, make([]byte, spoolChunkBytes))
-	return err
+	return g.spoolVersion(ctx, edit.current, store)
 }

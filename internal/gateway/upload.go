@@ -131,28 +131,6 @@ func (g *gateway) ingest(ctx context.Context, upload ingest.Request, source io.R
 	return description, nil
 }
 
-// ingestGenerated spools what write produces, which is about expectedBytes, and stores it.
-func (g *gateway) ingestGenerated(ctx context.Context, upload ingest.Request, expectedBytes int64, write func(io.Writer) error) (*api.Video, error) {
-	if err := g.config.SpoolDir.CheckSpace(expectedBytes); err != nil {
-		return nil, g.describeSpoolError(err)
-	}
-	file, err := g.config.SpoolDir.CreateFile()
-	if err != nil {
-		return nil, g.describeSpoolError(err)
-	}
-	defer file.Close()
-	if err := write(file); spool.IsFull(err) {
-		return nil, g.describeSpoolError(err)
-	} else if err != nil {
-		return nil, err
-	}
-	size, err := file.Seek(0, io.SeekCurrent)
-	if err != nil {
-		return nil, err
-	}
-	return g.ingest(ctx, upload, file, size)
-}
-
 func openAsset(source io.ReaderAt, size int64, segmentBytes int) (*media.Asset, error) {
 	if segmentBytes > 0 {
 		return media.OpenSynthetic(source, size, int64(segmentBytes))

@@ -29,6 +29,7 @@ func TestWrites(t *testing.T) {
 	t.Run("UploadCommandKeepsOtherContent", f.testUploadCommandKeepsOtherContent)
 	t.Run("RollbackAndPurge", f.testRollbackAndPurge)
 	t.Run("ConcurrentTrackEdits", f.testConcurrentTrackEdits)
+	t.Run("TrackEditOfSeveralRanges", f.testTrackEditOfSeveralRanges)
 	t.Run("UnreferencedFiles", f.testUnreferencedFiles) // It stops the metadata nodes.
 }
 

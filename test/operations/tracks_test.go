@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/sovira/vodstore/internal/format/media"
+	"github.com/sovira/vodstore/internal/format/media/mp4"
 )
 
 func (f *fixture) testConcurrentTrackEdits(t *testing.T) {
@@ -62,6 +63,20 @@ func (f *fixture) testConcurrentTrackEdits(t *testing.T) {
 }
 
 // putTrack reads body only after the gateway has asked for it, and returns the status.
+// The gateway spools a source of over 32 MiB in several ranges.
+func (f *fixture) testTrackEditOfSeveralRanges(t *testing.T) {
+	movie := append(media.GenerateDemo(), mp4.BuildBox("free", bytes.Repeat([]byte("1234567"), 5<<20))...)
+	require.Zero(t, f.runCommand(t, movie, "upload", "ranges", "-").exitCode)
+	require.Equal(t, http.StatusOK, f.callAPI(t, http.MethodPut, "/v1/videos/ranges/tracks/en.vtt", "WEBVTT").status)
+	archive := tar.NewReader(bytes.NewReader(f.callAPI(t, http.MethodGet, "/v1/videos/ranges/source", "").body))
+	_, err := archive.Next()
+	require.NoError(t, err)
+	stored, err := io.ReadAll(archive)
+	require.NoError(t, err)
+	require.True(t, bytes.Equal(movie, stored), "the first part differs from the uploaded file")
+	f.requireSuccess(t, "delete", "ranges")
+}
+
 func (f *fixture) putTrack(t *testing.T, gateway, name string, body io.Reader) int {
 	request, _ := http.NewRequestWithContext(t.Context(), http.MethodPut, gateway+"/v1/videos/edited/tracks/"+name, body)
 	request.Header = http.Header{"Authorization": {"Bearer " + f.cluster.Token}, "Expect": {"100-continue"}}

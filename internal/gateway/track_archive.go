@@ -1,0 +1,109 @@
+package gateway
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"io"
+	"net/http"
+
+	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/internal/format/manifest"
+	"github.com/sovira/vodstore/internal/format/media"
+	"github.com/sovira/vodstore/internal/format/media/hlspackage"
+	"github.com/sovira/vodstore/internal/gateway/spool"
+	"github.com/sovira/vodstore/internal/gateway/versions"
+	"github.com/sovira/vodstore/internal/platform/tarview"
+)
+
+func listSourceFiles(version *versions.Version, source io.ReaderAt) ([]*hlspackage.File, error) {
+	size := version.GetPlacement().Size
+	if version.Layout.Manifest.Format == manifest.FormatTitle {
+		return hlspackage.ListFiles(source, size)
+	}
+	parts, err := listParts(version)
+	if err != nil {
+		return nil, err
+	}
+	return []*hlspackage.File{{Path: parts[0].Path, Size: size}}, nil
+}
+
+// editedArchive is the source of the new version.
+type editedArchive struct {
+	tarview.Archive
+	// transfers are the spool files from which it reads.
+	transfers []*spool.Transfer
+}
+
+// CheckIntegrity is called by the uploader before the commit.
+func (a *editedArchive) CheckIntegrity() (err error) {
+	for _, transfer := range a.transfers {
+		err = cmp.Or(err, transfer.CheckIntegrity())
+	}
+	return err
+}
+
+// buildArchive applies the edit to stored, which is the source of e.current, or nil with it.
+func (e *trackEdit) buildArchive(stored *spool.Transfer) (archive *editedArchive, err error) {
+	archive, e.replaced = &editedArchive{}, nil
+	var files []*hlspackage.File
+	if stored != nil {
+		archive.transfers = append(archive.transfers, stored)
+		if files, err = listSourceFiles(e.current, stored); err != nil {
+			return nil, err
+		}
+	}
+	var settings media.TitleSettings
+	for _, file := range files {
+		switch content := io.NewSectionReader(stored, file.Offset, file.Size); {
+		case file.Path == media.SettingsPath:
+			settings, err = media.ReadTitleSettings(content)
+		case file.Path == e.name && e.hasContent:
+			err = e.checkReplacement(content)
+		case file.Path != e.name || !e.isRemoval:
+			err = archive.AddFile(file.Path, content, file.Size)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	if e.hasContent {
+		body, _, size := e.content.Outer()
+		if transfer, isSpooled := body.(*spool.Transfer); isSpooled {
+			archive.transfers = append(archive.transfers, transfer)
+		}
+		if err := archive.AddFile(e.name, body, size); err != nil {
+			return nil, err
+		}
+	}
+	if e.isRemoval {
+		settings.RemovePart(e.name)
+	} else if e.setsAttributes {
+		settings.SetAttributes(e.name, e.attributes)
+	}
+	if data := settings.Encode(); data != nil {
+		err = archive.AddFile(media.SettingsPath, bytes.NewReader(data), int64(len(data)))
+	}
+	return archive, err
+}
+
+// checkReplacement accepts equal content in any case, so that a client can repeat an edit whose response was lost.
+func (e *trackEdit) checkReplacement(stored *io.SectionReader) error {
+	if stored.Size() == e.content.Size() {
+		storedDigest, newDigest := sha256.New(), sha256.New()
+		_, storedErr := io.Copy(storedDigest, stored)
+		_, newErr := io.Copy(newDigest, io.NewSectionReader(e.content.Outer()))
+		if err := cmp.Or(storedErr, newErr); err != nil || bytes.Equal(storedDigest.Sum(nil), newDigest.Sum(nil)) {
+			return err
+		}
+	}
+	if !e.mayReplace {
+		return e.newReplacementProblem()
+	}
+	e.replaced = &api.TrackFile{Name: e.name, Size: stored.Size()}
+	return nil
+}
+
+func (e *trackEdit) newReplacementProblem() error {
+	return api.NewProblem(http.StatusConflict, "video %q already has a track %q with other content, which was kept: choose another name (--name), or replace it (--replace)", e.id, e.name)
+}
