@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/sovira/vodstore/api"
@@ -132,20 +134,31 @@ type DeleteCommand struct {
 	Connection `embed:""`
 }
 
-// Run deletes each video, continuing after one that cannot be deleted.
-func (c *DeleteCommand) Run(ctx context.Context, connection *client.Client) (failures error) {
-	for _, id := range c.IDs {
-		// The lookup reports a mistyped ID, for which a deletion succeeds.
-		_, err := connection.GetVideo(ctx, id)
-		if err == nil {
-			err = connection.DeleteVideo(ctx, id)
+// Run deletes each video, continuing after one that cannot be deleted. It prints them in the given order.
+func (c *DeleteCommand) Run(ctx context.Context, connection *client.Client) error {
+	const concurrency = 16
+	var failures []error
+	for ids := range slices.Chunk(c.IDs, concurrency) {
+		results := make([]error, len(ids))
+		var group sync.WaitGroup
+		for index, id := range ids {
+			group.Go(func() {
+				// The lookup reports a mistyped ID, for which a deletion succeeds.
+				if _, results[index] = connection.GetVideo(ctx, id); results[index] == nil {
+					results[index] = connection.DeleteVideo(ctx, id)
+				}
+			})
 		}
-		if err == nil {
-			err = c.printAction("id", id, "deleted")
+		group.Wait()
+		for index, id := range ids {
+			if results[index] == nil {
+				results[index] = c.printAction("id", id, "deleted")
+			}
 		}
-		if failures = errors.Join(failures, err); errors.Is(err, client.ErrUnreachable) {
+		failures = append(failures, results...)
+		if ctx.Err() != nil || errors.Is(errors.Join(results...), client.ErrUnreachable) {
 			break
 		}
 	}
-	return failures
+	return errors.Join(failures...)
 }
