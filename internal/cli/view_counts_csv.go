@@ -84,6 +84,9 @@ func findLayout(start []byte, names viewColumnNames) (viewTableLayout, error) {
 
 func parseViews(cell string) (float64, error) {
 	text := strings.TrimSpace(cell)
+	if views, err := strconv.ParseUint(text, 10, 64); err == nil { // The usual case needs no pattern.
+		return float64(views), nil
+	}
 	if match := groupedNumberPattern.FindStringSubmatch(text); match != nil {
 		text = punctuationPattern.ReplaceAllString(match[1], "")
 	} else if !plainNumberPattern.MatchString(text) {

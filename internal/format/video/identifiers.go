@@ -6,7 +6,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	mathrand "math/rand/v2"
-	"regexp"
+	"strings"
 	"time"
 )
 
@@ -23,11 +23,16 @@ const (
 	SegmentDuration = SegmentSeconds * time.Second
 )
 
-var idPattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,127}$`)
+func isAlphanumeric(character rune) bool {
+	return 'a' <= character && character <= 'z' || 'A' <= character && character <= 'Z' || '0' <= character && character <= '9'
+}
 
 // ValidateID returns an error unless id is a valid video ID.
 func ValidateID(id string) error {
-	if !idPattern.MatchString(id) {
+	isInvalid := func(character rune) bool {
+		return !isAlphanumeric(character) && !strings.ContainsRune("._-", character)
+	}
+	if id == "" || len(id) > maxIDLength || !isAlphanumeric(rune(id[0])) || strings.ContainsFunc(id, isInvalid) {
 		return fmt.Errorf("invalid video ID %.140q: expected 1 to 128 characters of A-Z a-z 0-9 . _ - starting with a letter or digit", id)
 	}
 	return nil
