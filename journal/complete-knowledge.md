@@ -46,7 +46,7 @@ Instead the record carries the creation time of its ID's first version, in 1 byt
 A node reads its logs once for a pass and keeps them in memory. The controller reads one partition while it writes the previous one, and reads one key instead of seven for an ID that has only a current record.
 These changes were not timed separately. On `bf01f45`, 2 million videos took 97 and 101 s without a backup, or 20,000 a second, with every role on one 8-core VM; `a4af35a` was reported at 600 to 2,000.
 That extrapolates to 34 minutes for 40 million against a target of 30, and a run with separate machines is outstanding. On a shared machine with a load average of 100 on 32 cores the same rebuild took 205 s.
-Decoding a video's 12 markers takes 12 of the controller's 76 µs, so a more compact wire format would gain little.
+Decoding a video's 12 markers takes 12 of the controller's 76 µs, so a more compact wire format seemed to gain little.
 
 A restore with a fresh backup became slower, because it now reads every marker. A filter by log position instead of by time could restore its speed without a clock.
 
@@ -63,5 +63,5 @@ A restore with a fresh backup became slower, because it now reads every marker. 
 ## What remains
 
 - A video whose 12 homes all joined in the second before the loss, and are all late, is in no roster.
-- A gateway that is paused between its commit and its markers for a whole rebuild acknowledges a write that the pass has missed.
+- A gateway that is paused between its commit and its markers for a whole rebuild acknowledged a write that the pass had missed, until [late-markers](late-markers.md).
 - Markers are synced every 5 s, as before.

@@ -59,7 +59,19 @@ a path from a fast gateway 429, so CI's 200 would miss those two. A missing audi
 - The simulated operator was wrong twice: it drained the whole fleet before the new nodes had registered, and did not remove the nodes that an old backup brought back.
 - Its purge omitted a call that the API makes, and the model let a conversion copy public files that the origin had only before an interrupted change.
 
-## Open
+## A second reading of the narrowed checks
 
-Seeds 2097 and 2808 fail. A version expires while some of its homes are down, these are drained and removed, and the catalog is lost within the 5 s before the expiry's markers are
-written. The version returns as a retained one with fewer than 8 fragments, until it is purged or expires again.
+| Check | Judgement |
+| --- | --- |
+| Missed takedown | Too loose: it excused any takedown before the loss. It now excuses those of the last poll interval. |
+| Wiped disk | Too loose: after one wipe, any version could lose a fragment, or name an absent home, for the rest of the schedule. Now only a fragment that the wiped disk held can. |
+| Former home while the move's target is late | Warranted. No other node knows of the move, and the final comparison is exact. |
+| A removed node's clock | Warranted. |
+
+The product passed both stricter checks. `TestRebuildReferencesNoCopyThatMayBeDeleted` had lost its cases for an open intent, a concurrent retirement and resumed deletion along with the
+function that they called. The hazards remain, so it has all three again.
+
+Read replicas were compared with the records only at the end, after repair had hidden any mistake. The test now also reports the deletion of any file that a record names, and a record that names a
+copy of another version.
+
+[late-markers](late-markers.md) has what it found with paused gateways, and the schedules that still fail.
