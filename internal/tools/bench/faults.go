@@ -122,8 +122,7 @@ func (t *trial) impairNode(ctx context.Context, fault scenario.Fault, name strin
 	case scenario.ActionPause:
 		return t.local.Signal(name, syscall.SIGSTOP)
 	case scenario.ActionKill:
-		t.local.Kill(name)
-		return nil
+		return t.local.Signal(name, syscall.SIGKILL) // Waiting for each exit would spread a simultaneous loss over seconds.
 	case scenario.ActionRestart:
 		t.local.Terminate(name)
 		return t.restartNode(name)
