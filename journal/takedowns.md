@@ -69,3 +69,10 @@ would not depend on metadata. Reading the code for that kind of fault found five
 
 The cost is a 503 for a hit if neither the gateway nor the owner has the version open and the open is late. nginx used to retry a 503 on the next gateway, which marks the first as failed for 10 s. On busy disks that would have
 removed all gateways from the hash and doubled their traffic, so it now sends such a request past its cache. `TestTakedownOutlastsAMetadataOutage` fails before the change.
+
+The independent check of that change found two more of the kind:
+
+- **A hidden file returned whenever metadata took over 1 s,** because a gateway then used the last patterns that it had read, however old. They are no longer kept. No stream needs an unreferenced file, and a limit on
+  their age would have served the file for that long after hiding it.
+- **nginx accepted the token alone after two silent gateways,** although a third would have refused it. Trying all gateways of the main upstream would never end quickly, since its backups are never marked as failed. Falling back
+  only after refused connections would lose the usual outage, in which packets are dropped. A second upstream without backups now has to be exhausted first.

@@ -2,9 +2,12 @@ package cluster_test
 
 import (
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -14,6 +17,7 @@ import (
 
 	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/rpc/credentials"
+	"github.com/sovira/vodstore/internal/testutil/testcluster"
 	"github.com/sovira/vodstore/internal/tools/localcluster"
 )
 
@@ -37,6 +41,31 @@ func TestRevocation(t *testing.T) {
 				h.selectGateway(index).get(t, "/play-authorization", "X-Original-URI", segments[0]).requireStatus(t, http.StatusForbidden)
 			}
 		}, takedownTimeout, pollInterval)
+	})
+
+	t.Run("nginx asks every gateway before it relies on the token alone", func(t *testing.T) {
+		var silentCount atomic.Int32 // of the next authorizations
+		var origins []string
+		for range 3 {
+			server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+				switch {
+				case request.URL.Path != "/play-authorization":
+					writer.Header().Set("Cache-Control", "max-age=600")
+				case !strings.HasSuffix(request.Header.Get("X-Original-Uri"), "?deleted"):
+				case silentCount.Add(-1) >= 0:
+					<-request.Context().Done()
+				default:
+					writer.WriteHeader(http.StatusForbidden)
+				}
+			}))
+			defer server.Close()
+			origins = append(origins, server.URL)
+		}
+		mocks := testcluster.Cluster{Cluster: &localcluster.Cluster{Gateways: origins, CredentialsDirectory: h.CredentialsDirectory}}
+		proxy, segmentPath := harness{gateway: mocks.StartProxy(t, origins[1:]...)}, h.startStream(t, h.upload(t, "proxied", generateContent(1, 100)))[0]
+		proxy.get(t, segmentPath).requireStatus(t, http.StatusOK)
+		silentCount.Store(2)
+		proxy.get(t, segmentPath+"?deleted").requireStatus(t, http.StatusForbidden)
 	})
 
 	t.Run("a playback path follows overwrites and ends with a delete", func(t *testing.T) {

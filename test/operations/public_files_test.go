@@ -119,5 +119,10 @@ func (f *fixture) testUnreferencedFiles(t *testing.T) {
 
 	f.cluster.Terminate("metadata-0")
 	f.cluster.Terminate("metadata-1")
-	requirePublic(plain, "poster1.jpg")
+	require.Equal(t, http.StatusServiceUnavailable, f.callAPI(t, http.MethodGet, "/play-authorization", "", "X-Original-URI", plain+"poster1.jpg").status, "the file may have been hidden since")
+	for name := range files {
+		if _, isUnreferenced := unreferencedFiles[name]; !isUnreferenced {
+			require.Equal(t, http.StatusOK, f.callAPI(t, http.MethodGet, plain+hls.EscapePath(name), "").status, "a stream needs no metadata for %s", name)
+		}
+	}
 }

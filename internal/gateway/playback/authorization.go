@@ -10,7 +10,6 @@ import (
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/format/video"
-	"github.com/sovira/vodstore/internal/gateway/forwarding"
 	"github.com/sovira/vodstore/internal/gateway/signing"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
 )
@@ -58,7 +57,7 @@ func (s *Server) authorizeResource(writer http.ResponseWriter, request *http.Req
 			return err
 		}
 	}
-	check := func() error { return s.checkResource(ctx, claims.Reference, resourcePath, isForwarded) }
+	check := func() error { return s.checkResource(ctx, claims.Reference, resourcePath) }
 	if version != nil && !s.files.mayBeHidden(version, resourcePath) {
 		err = check()
 	} else {
@@ -78,13 +77,11 @@ func (s *Server) authorizeResource(writer http.ResponseWriter, request *http.Req
 }
 
 // checkResource fails for a removed version, and for a hidden file, which a proxy may have cached while it was public.
-func (s *Server) checkResource(ctx context.Context, reference video.Reference, resourcePath string, isForwarded bool) error {
+func (s *Server) checkResource(ctx context.Context, reference video.Reference, resourcePath string) error {
 	version, err := s.Versions.OpenReference(ctx, reference, time.Now())
 	if err != nil || version.Layout.Manifest.Package == nil {
 		return err
 	}
-	if _, err = s.files.resolve(ctx, version, resourcePath); err == nil && isForwarded && s.files.mayBeHidden(version, resourcePath) {
-		return forwarding.ErrDeclined
-	}
+	_, err = s.files.resolve(ctx, version, resourcePath)
 	return err
 }

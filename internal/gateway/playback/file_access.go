@@ -2,10 +2,7 @@ package playback
 
 import (
 	"context"
-	"errors"
 	"net/http"
-	"sync/atomic"
-	"time"
 
 	"github.com/maypok86/otter/v2"
 
@@ -22,10 +19,6 @@ const (
 	maxFileAccessBytes = 16 << 20 // for each of the two caches
 	// setEntryBytes approximates the memory of one path in a set.
 	setEntryBytes = 96
-	// patternLookupTimeout bounds the wait for metadata when earlier patterns can answer instead.
-	patternLookupTimeout = time.Second
-	// patternRetryInterval is how long the earlier patterns answer after a failed lookup.
-	patternRetryInterval = 3 * time.Second
 )
 
 // fileAccess decides which files of a package viewers may fetch (journal/unreferenced-files.md).
@@ -34,9 +27,6 @@ type fileAccess struct {
 	versions     *versions.Table
 	mpds         *otter.Cache[video.Version, dash.SplitMPD]
 	unreferenced *otter.Cache[video.Version, map[string]bool]
-	// lastPublic answers only while metadata does not.
-	lastPublic *otter.Cache[video.Version, *video.PublicFiles]
-	retryAt    atomic.Int64 // Unix nanoseconds
 }
 
 func newFileAccess(store *catalog.Catalog, table *versions.Table) *fileAccess {
@@ -45,12 +35,6 @@ func newFileAccess(store *catalog.Catalog, table *versions.Table) *fileAccess {
 		unreferenced: otter.Must(&otter.Options[video.Version, map[string]bool]{
 			MaximumWeight: maxFileAccessBytes,
 			Weigher:       func(_ video.Version, paths map[string]bool) uint32 { return uint32(setEntryBytes * (2 + len(paths))) },
-		}),
-		lastPublic: otter.Must(&otter.Options[video.Version, *video.PublicFiles]{
-			MaximumWeight: maxFileAccessBytes,
-			Weigher: func(_ video.Version, public *video.PublicFiles) uint32 {
-				return uint32(setEntryBytes * (2 + public.CountPatterns()))
-			},
 		}),
 	}
 }
@@ -93,28 +77,9 @@ func (a *fileAccess) isServed(ctx context.Context, version *versions.Version, fi
 
 // loadPublicFiles reads the catalog every time, so that a change applies on every gateway at once.
 func (a *fileAccess) loadPublicFiles(ctx context.Context, reference video.Reference) (*video.PublicFiles, error) {
-	last, hasLast := a.lastPublic.GetIfPresent(reference.Version)
-	if hasLast {
-		if time.Now().UnixNano() < a.retryAt.Load() {
-			return last, nil
-		}
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), patternLookupTimeout)
-		defer cancel()
-	}
 	patterns, err := a.catalog.GetPublicPatterns(ctx, reference)
-	if errors.Is(err, catalog.ErrRebuilding) { // Files can be hidden meanwhile.
-		a.lastPublic.Invalidate(reference.Version)
-		return nil, err
-	} else if err != nil && hasLast {
-		a.retryAt.Store(time.Now().Add(patternRetryInterval).UnixNano())
-		return last, nil
-	} else if err != nil {
+	if err != nil {
 		return nil, err
 	}
-	public, err := video.ParseStoredPublicFiles(patterns)
-	if err == nil {
-		a.lastPublic.Set(reference.Version, public)
-	}
-	return public, err
+	return video.ParseStoredPublicFiles(patterns)
 }

@@ -1,7 +1,9 @@
 package playback
 
 import (
+	"context"
 	"net/http"
+	"time"
 
 	"github.com/sovira/vodstore/internal/format/hls"
 	"github.com/sovira/vodstore/internal/format/video"
@@ -12,6 +14,9 @@ import (
 
 // AuthorizationPath is where a caching proxy calls Authorize.
 const AuthorizationPath = "/play-authorization"
+
+// forwardedLookupTimeout bounds the delay by an owner that has lost metadata, and has not noticed yet.
+const forwardedLookupTimeout = time.Second
 
 // ServeForwarded answers a request that another gateway has received, and never forwards it again.
 func (s *Server) ServeForwarded(writer http.ResponseWriter, request *http.Request) error {
@@ -46,10 +51,11 @@ func (s *Server) routeToOwner(writer http.ResponseWriter, request *http.Request,
 	return !s.Forwarder.Relay(writer, request, claims.StreamID, condition), nil
 }
 
-// isBetterLeftToSender reports whether the owner declines a forwarded request for a resource.
-func (s *Server) isBetterLeftToSender(version *versions.Version, resourcePath string) bool {
-	if s.files.mayBeHidden(version, resourcePath) {
-		return true // Hiding a file applies at once, also if the owner has just lost contact with metadata.
+// openForwarded declines a request that its sender may serve sooner.
+func (s *Server) openForwarded(ctx context.Context, reference video.Reference, now time.Time) (*versions.Version, error) {
+	version, err := s.Versions.OpenWithLookupTimeout(ctx, reference, now, forwardedLookupTimeout)
+	if err != nil {
+		return nil, err
 	}
 	suspectedCount := 0
 	for _, home := range version.GetPlacement().Homes {
@@ -57,7 +63,10 @@ func (s *Server) isBetterLeftToSender(version *versions.Version, resourcePath st
 			suspectedCount++
 		}
 	}
-	return suspectedCount > video.ParityFragments // The owner may be cut off from storage nodes that the sender reaches.
+	if suspectedCount > video.ParityFragments {
+		return nil, forwarding.ErrDeclined // The owner may be cut off from storage nodes that the sender reaches.
+	}
+	return version, nil
 }
 
 // isCachedForCrowd reports whether a resource is popular in this gateway's cache. The owner of the

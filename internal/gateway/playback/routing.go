@@ -6,7 +6,6 @@ import (
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/format/manifest"
-	"github.com/sovira/vodstore/internal/gateway/forwarding"
 )
 
 // ExposedHeaders are the response headers that players on other origins may read.
@@ -60,16 +59,17 @@ func (s *Server) routePlayback(writer http.ResponseWriter, request *http.Request
 			return nil, err
 		}
 	}
-	version, err := s.Versions.OpenReference(request.Context(), claims.Reference, now)
+	openVersion := s.Versions.OpenReference
+	if isForwarded {
+		openVersion = s.openForwarded
+	}
+	version, err := openVersion(request.Context(), claims.Reference, now)
 	if err != nil {
 		return nil, err
 	}
 	resource, err := s.files.resolve(request.Context(), version, resourcePath)
 	if err != nil {
 		return nil, err
-	}
-	if isForwarded && s.isBetterLeftToSender(version, resourcePath) {
-		return nil, forwarding.ErrDeclined
 	}
 	header["Content-Type"], header["Etag"], header["Cache-Control"] = []string{resource.ContentType}, version.EntityTag, immutable
 	if version.Layout.Manifest.Package != nil {

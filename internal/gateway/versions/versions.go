@@ -128,6 +128,20 @@ func (t *Table) OpenReference(ctx context.Context, reference video.Reference, no
 	return version, nil
 }
 
+// OpenWithLookupTimeout is OpenReference with a limit on the wait for metadata, but not for the disks.
+func (t *Table) OpenWithLookupTimeout(ctx context.Context, reference video.Reference, now time.Time, timeout time.Duration) (*Version, error) {
+	if t.IsOpen(reference.Version) {
+		return t.OpenReference(ctx, reference, now)
+	}
+	lookupContext, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	placement, err := t.lookUpVersion(lookupContext, reference)
+	if err != nil {
+		return nil, err
+	}
+	return t.OpenPlacement(ctx, placement, now)
+}
+
 // load shares one manifest read among concurrent callers, so it outlives each caller's ctx.
 func (t *Table) load(ctx context.Context, reference video.Reference, lookupStartedAt time.Time, getPlacement func(context.Context) (*video.Placement, error)) (*Version, error) {
 	version, err := t.versions.Get(ctx, reference.Version, otter.LoaderFunc[video.Version, *Version](func(ctx context.Context, _ video.Version) (*Version, error) {
