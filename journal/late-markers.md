@@ -37,6 +37,12 @@ Discarding the markers of a node that a rebuild did not read would end the whole
 
 Reading the code for the same kind found three writes whose markers relied on an earlier write's: a repeated commit that keeps the public files, a rollback, and a change of public files. Each now sends both record and patterns.
 
+## Nodes that no roster lists
+
+One of 1,500 schedules lost an acknowledged write in another way. Twelve nodes joined while all others were down, and stored its markers. At the restore only the others were up, and knew of no further node.
+Documenting that as a limit was the first plan. But the fix is small: the catalog stores the highest ID that 5 earlier nodes have in their roster, and only nodes up to it count toward a quorum.
+The price is that a fleet with fewer than 5 of its earlier nodes up accepts no write, however many new ones it has. Until the controller has written the first roster of an incarnation, every node counts.
+
 ## Removals
 
 Sending the markers at the expiry would only have shortened the window. Instead the two steps that destroy files, the collector's deletion and the end of a drain, first store them on 5 nodes.

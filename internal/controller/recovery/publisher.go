@@ -89,16 +89,40 @@ func (p *Publisher) publish(ctx context.Context, view *health.View) error {
 			needsRoster[server.ID] = server.Session
 		}
 	}
+	var sendErr error
 	if len(needsMarkers)+len(needsRoster) > 0 {
-		if err := p.sendRosterAndMarkers(ctx, ring, needsRoster, needsMarkers); err != nil {
-			return err
-		}
+		sendErr = p.sendRosterAndMarkers(ctx, ring, needsRoster, needsMarkers)
+	}
+	if err := errors.Join(sendErr, p.raiseRosterLimit(ctx)); err != nil {
+		return err
 	}
 	// Draining nodes do not count, or the drains of a majority that is gone for good could never finish.
 	if 2*upWitnessCount >= max(1, len(rangeStarts)) {
 		p.witnesses.Store(&rangeStarts)
 	}
 	return nil
+}
+
+// raiseRosterLimit includes the new nodes once a rebuild that reads only the earlier ones would learn of them.
+func (p *Publisher) raiseRosterLimit(ctx context.Context) error {
+	limit, next := p.Catalog.GetRosterLimit(), catalog.RosterLimit(p.roster.LastNodeID)
+	if next <= limit || len(p.roster.Names) < video.TotalFragments {
+		return nil
+	}
+	includedCount, informedCount := 0, 0
+	for id := range p.roster.Names {
+		if !limit.Includes(id) {
+			continue
+		}
+		includedCount++
+		if _, hasRoster := p.rosterSessions[id]; hasRoster {
+			informedCount++
+		}
+	}
+	if informedCount < min(includedCount, markers.MaxUnreadNodes+1) {
+		return nil
+	}
+	return p.Catalog.SetRosterLimit(ctx, next)
 }
 
 // updateRoster lists the registered nodes, and those that the last rebuild neither read nor gave up.

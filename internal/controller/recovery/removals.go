@@ -31,9 +31,9 @@ func PublishRemovals(ctx context.Context, store *catalog.Catalog, fleet *health.
 		sender.add(ctx, ring.ListWitnesses(id), slices.Concat(removal.Successor, removal.Removed))
 	}
 	sender.flush(ctx)
-	isRemoved := map[video.Version]bool{}
+	isRemoved, limit := map[video.Version]bool{}, store.GetRosterLimit()
 	for id, removal := range byID {
-		holders := slices.DeleteFunc(ring.ListWitnesses(id), func(node video.NodeID) bool { return sender.failures[node] != nil })
+		holders := slices.DeleteFunc(ring.ListWitnesses(id), func(node video.NodeID) bool { return sender.failures[node] != nil || !limit.Includes(node) })
 		if len(holders) <= markers.MaxUnreadNodes {
 			return nil, fmt.Errorf("%d storage nodes stored the removal markers of video %q, expected at least %d", len(holders), id, markers.MaxUnreadNodes+1)
 		}

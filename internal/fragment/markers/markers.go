@@ -134,7 +134,7 @@ func (w *quorumWrite) callNode(ctx context.Context, target video.Copy) {
 		defer cancel()
 		_, err := control.WriteMarkers.Call(ctx, w.client, address, request)
 		select {
-		case w.results <- err == nil:
+		case w.results <- err == nil && w.RosterLimit.Includes(target.Node):
 		case <-w.done:
 		}
 	}()

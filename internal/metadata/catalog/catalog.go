@@ -33,6 +33,7 @@ type Catalog struct {
 	scanSlots    *semaphore.Weighted // for scanSnapshot
 	markerWriter MarkerWriter
 	formatLevel  atomic.Uint32 // of all registered nodes; 0 without a NodeWatcher
+	rosterLimit  atomic.Uint32
 	purgeDelay   time.Duration // 0 until EnablePurgeNotices
 }
 

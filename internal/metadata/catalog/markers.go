@@ -23,6 +23,7 @@ type MarkerBatch struct {
 	OmitsWitnesses bool
 	// Incarnation is that in which a client's write began, or nil.
 	Incarnation *uint64
+	RosterLimit RosterLimit
 }
 
 // MarkerWriter returns nil once a rebuild cannot miss the markers, and otherwise ErrTooFewMarkers. It has a timeout of its own.
@@ -38,6 +39,7 @@ func (c *Catalog) writeMarkers(ctx context.Context, batch MarkerBatch) error {
 	if current := getHistory(ctx); current != nil {
 		batch.Incarnation = &current.incarnation
 	}
+	batch.RosterLimit = c.GetRosterLimit()
 	return c.markerWriter(ctx, batch)
 }
 

@@ -49,6 +49,11 @@ func (w *NodeWatcher) Refresh(ctx context.Context) int {
 	if err != nil || token == w.reportedToken {
 		return 0
 	}
+	var limit RosterLimit
+	if _, err := w.catalog.shards[0].readValue(ctx, rosterLimitKey, &limit); err != nil {
+		return 0
+	}
+	w.catalog.rosterLimit.Store(uint32(limit))
 	nodes, err := w.catalog.ListNodes(ctx)
 	if err == nil {
 		w.reportedToken = token
