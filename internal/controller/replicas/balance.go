@@ -11,6 +11,8 @@ import (
 const (
 	// Replicas move to a node with under 1/imbalanceFactor of its share, and from one with over imbalanceFactor times its share.
 	imbalanceFactor = 1.25
+	// A replica moves only with minRelativeDensity times its node's mean load for each byte, so that few bytes are copied.
+	minRelativeDensity = 0.99
 	// capacityTimeConstant is that of capacity.smoothed.
 	capacityTimeConstant = 10 * time.Minute
 )
@@ -148,12 +150,11 @@ func (p *movePlanner) countUnbalancedNodes() (count int) {
 	return count
 }
 
-// considerReplica plans a move from a node above its share to one below, of which one was out of balance. It
-// leaves the replicas with less load for each byte than their node's mean, so that few bytes are copied.
+// considerReplica plans a move from a node above its share to one below, of which one was out of balance.
 func (p *movePlanner) considerReplica(placement *video.Placement, stored video.Copy, moved nodeUsage) {
 	kind, source := moved.getResource(), p.used.nodes[stored.Node]
 	found, amount := &p.imbalances[kind], moved.getAmount(kind)
-	isDense := kind == flashSpace || amount*float64(source.bytes-source.flashBytes) >= source.diskLoad*float64(moved.bytes)
+	isDense := kind == flashSpace || amount*float64(source.bytes-source.flashBytes) >= minRelativeDensity*source.diskLoad*float64(moved.bytes)
 	if !isDense || len(p.moves) == maxPassMoves || !p.view.Get(stored.Node).IsUp() || source.getAmount(kind) <= found.meanLevel*p.capacities[stored.Node][kind].getUpperBound() {
 		return
 	}

@@ -89,6 +89,20 @@ func TestNewNodesGetTheirShareOfReadsFromFewBytes(t *testing.T) {
 	}
 }
 
+func TestRoundingDoesNotStopTheMovesOfEqualReplicas(t *testing.T) {
+	const replicaCount, nodeCount = 48, 16
+	var used usageTable
+	view := newView(nodeCount)
+	for index := range video.NodeID(replicaCount) {
+		used.addUsage(1+index%(nodeCount-1), nodeUsage{count: 1, bytes: 1000, diskLoad: 1 + 1e-15}, 1)
+	}
+	planner := newMovePlanner(view, capacityTable{}.addSample(view, hardDisk, 0), used)
+	for index := range video.NodeID(replicaCount) {
+		planner.considerReplica(&video.Placement{}, video.Copy{Node: 1 + index%(nodeCount-1)}, nodeUsage{count: 1, bytes: 1000, diskLoad: 1})
+	}
+	require.Len(t, planner.moves, replicaCount/nodeCount)
+}
+
 func TestNewFlashIsFilled(t *testing.T) {
 	l := newPlacedLibrary(oldNodeCount+2, 1e9)
 	l.view.ByID[oldNodeCount+2].Status.FlashBytes = 0
