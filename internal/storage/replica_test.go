@@ -12,6 +12,7 @@ import (
 
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/fragment/fetch"
+	"github.com/sovira/vodstore/internal/fragment/transport/transporttest"
 	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/model/policy"
 	"github.com/sovira/vodstore/internal/platform/bytesize"
@@ -105,6 +106,26 @@ func TestReadReplica(t *testing.T) {
 		holder, replica := c.addReplica(t, "stopped", 1<<20)
 		require.NoError(t, holder.stop())
 		require.Equal(t, fragmentOperationCount, playReplica(t, holder, replica))
+	})
+	t.Run("is awaited through a restart only by reads with slack", func(t *testing.T) {
+		holder, _ := c.addReplica(t, "restarted", 1<<20)
+		gateway, registration := c.connect(t), holder.getRegistration()
+		proxy := transporttest.StartProxy(t, registration.Address)
+		registration.Address = proxy.Address
+		gateway.AddNodes([]cluster.Node{registration})
+		require.Eventually(t, func() bool { return !gateway.GetServerState(registration.ID).ReportedAt.IsZero() }, testTimeout, pollInterval)
+		countHomeOperations := func(objectIndex int, slack time.Duration) int {
+			countBefore := c.countOperations()
+			object, err := gateway.ReadObject(t.Context(), &c.film.Placement, c.film.layout, objectIndex, fetch.Priority{Deadline: time.Now().Add(slack)})
+			require.NoError(t, err)
+			object.Release()
+			return c.countOperations() - countBefore
+		}
+		proxy.Kill()
+		require.Eventually(t, func() bool { return gateway.GetServerState(registration.ID).Disconnected }, testTimeout, pollInterval)
+		require.Positive(t, countHomeOperations(40, time.Second))
+		time.AfterFunc(100*time.Millisecond, proxy.Resume)
+		require.Zero(t, countHomeOperations(41, 26*time.Second))
 	})
 	t.Run("is hedged when its disk stalls", func(t *testing.T) {
 		holder, _ := c.addReplica(t, "stalled", 1<<20)

@@ -34,6 +34,7 @@ func (l *Layout) locateInReplica(read *transport.Read, replica video.Copy, objec
 // fragments can be better, so that their holders need not report.
 func (o *operation) findReplica() (replica *selection.Candidate, isFinal bool) {
 	o.copies = o.appendReplicas(o.copies[:0])
+	o.waitForRestart()
 	o.selector.Random.Shuffle(len(o.copies), func(i, j int) { o.copies[i], o.copies[j] = o.copies[j], o.copies[i] })
 	candidates := o.listCandidates(selection.Healthy, o.startedAt)
 	replicaCount := min(len(candidates), selection.SampleSize)

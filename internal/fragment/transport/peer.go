@@ -38,6 +38,8 @@ type Peer struct {
 	unsent     []byte            // request frames
 	scheduled  bool              // in client.unsentPeers
 	lastError  error
+	// disconnectedAt is the end of the last established connection.
+	disconnectedAt time.Time
 
 	dialEnded   chan<- struct{} // set while ConnectPeers waits for the dial
 	redialAt    time.Time
@@ -69,6 +71,13 @@ func (p *Peer) PrefersWindows() bool { return p.prefersWindows.Load() }
 func (p *Peer) HasFailedSince(since time.Time) bool {
 	failedAt := p.failedAt.Load()
 	return failedAt != nil && failedAt.After(since)
+}
+
+// HasDisconnectedSince reports whether the peer has no connection, but had one at some time after since.
+func (p *Peer) HasDisconnectedSince(since time.Time) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.connection == nil && p.disconnectedAt.After(since)
 }
 
 // GetLastError returns the cause of the last failed dial or connection.

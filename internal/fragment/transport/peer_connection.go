@@ -76,6 +76,9 @@ func (p *Peer) runConnection() {
 func (p *Peer) endConnection(cause error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	if p.connection != nil && p.state.GetSilence(time.Now()) < selection.FailureTimeout {
+		p.disconnectedAt = time.Now()
+	}
 	p.connection, p.running, p.unsent = nil, false, nil
 	p.recordFailure(cause, time.Now())
 }
