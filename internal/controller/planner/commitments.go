@@ -16,6 +16,9 @@ const (
 	// These are the objects that a player with 30 s of buffer fetches in vain for each played one, if it
 	// seeks every 4 minutes or every minute.
 	minDiscardedRatio, maxDiscardedRatio = 0.125, 0.5
+	// unusedRatioMargin allows for the lag of the nodes' ratio in a surge: they count a window's unused blocks
+	// only after its reader has been silent, and average over minutes (journal/overload.md).
+	unusedRatioMargin = 1.4
 	// gatewayLossDuration is the time in which a lost gateway's viewers play what it had read: first their
 	// buffers, and then their windows, which end at an even rate during lostWindowSeconds.
 	gatewayLossDuration, lostWindowSeconds = 90 * time.Second, 60
@@ -130,7 +133,7 @@ func (p *Planner) forecastMissCostGrowth(playing model.Traffic, operationGrowth 
 	unusedRatio := p.fleet.unusedRatio * math.Exp(-2*settledTimeConstantSeconds*p.pausedViewers.getDepartureRate())
 	// The present load includes what settled viewers read in vain. Those whom a surge has added will leave
 	// windows unused once they disperse, and discard buffers as soon as they seek.
-	unusedWindows := 1 + computeNewShare(p.videos.settledRequestRate)*unusedRatio
+	unusedWindows := 1 + computeNewShare(p.videos.settledRequestRate)*unusedRatioMargin*unusedRatio
 	discardedBuffers := 1 + computeNewShare(p.videos.slowRequestRate)*min(max(unusedRatio, minDiscardedRatio), maxDiscardedRatio)
 	return shorterWindows * unusedWindows * discardedBuffers
 }
