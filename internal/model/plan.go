@@ -36,6 +36,8 @@ type AdmissionPlan struct {
 	// RequestUtilization is the forecast utilization for each requested object per second.
 	// It keeps gateways from counting on a passing hit ratio while there is no controller.
 	RequestUtilization float64
+	// LastingHeadroom is Budget.Headroom without the limit on the starts whose first reads fit into the queues at once.
+	LastingHeadroom float64
 }
 
 // StartBudget is the load that new streams may add.

@@ -71,11 +71,13 @@ func (p *Planner) planAdmission(balance *optimizer.Balance) {
 	reserve := unplacedLoad + p.pausedViewers.sumLoad() + p.computeGrowthReserve(p.totals.presentLoad, p.totals.steadyStateLoad)
 	reserveFactor := 1 + reserve/max(p.totals.presentLoad, viewerRate)
 	p.statistics.AdmissionUsage *= reserveFactor
+	lastingHeadroom := max(0, clusterHeadroom-reserve)
 	p.plan.Admission = model.AdmissionPlan{
 		GatewayCount:       len(p.videos.lastReports),
-		Budget:             model.StartBudget{Headroom: min(max(0, clusterHeadroom-reserve), burstHeadroom), Cost: p.totals.coldCost, OfferedLoad: p.totals.offeredLoad},
+		Budget:             model.StartBudget{Headroom: min(lastingHeadroom, burstHeadroom), Cost: p.totals.coldCost, OfferedLoad: p.totals.offeredLoad},
 		HotVideos:          p.planHotVideos(headrooms, pausedUsage*reserveFactor),
 		RequestUtilization: min(p.statistics.AdmissionUsage, 1) / p.totals.requestRate,
+		LastingHeadroom:    lastingHeadroom,
 	}
 }
 

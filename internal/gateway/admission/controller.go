@@ -22,6 +22,8 @@ const (
 	reportLag = 2 * time.Second
 	// planSeconds is the time in which a plan's headroom may be used up.
 	planSeconds = 1.25
+	// burstRenewalSeconds is the time in which the disks are taken to clear the first reads of a full headroom.
+	burstRenewalSeconds = 10
 	// maxDebitedVideos bounds the per-video accounting of one interval.
 	maxDebitedVideos = 1 << 14
 )
@@ -139,8 +141,7 @@ func (c *Controller) reserve(placement *video.Placement, draw float64) bool {
 	switch age := now.Sub(c.planned.start); {
 	case states.countSuspected() > video.ParityFragments:
 		// Suspicion is not overload: the reads will try every server.
-	case age < planLifetime && c.isWithinShare(clusterBudget, c.computeLoadSincePlan(rates, age), rate, draw) &&
-		fitsVideo(&c.planned, c.plan.getVideoBudget(placement, &states)):
+	case age < planLifetime && c.fitsCluster(clusterBudget, rates, age, rate, draw) && fitsVideo(&c.planned, c.plan.getVideoBudget(placement, &states)):
 	case age < planLifetime && fitsVideo(&c.planned, c.plan.getCachedHeadroom(placement)):
 	case age >= staleAge && c.isWithinShare(c.plan.estimateClusterBudget(placement, &states), c.reported.getLoad(), rate, draw) &&
 		fitsVideo(&c.reported, c.plan.estimateVideoBudget(placement, &states)):
@@ -152,15 +153,18 @@ func (c *Controller) reserve(placement *video.Placement, draw float64) bool {
 	return true
 }
 
-// computeLoadSincePlan returns what this gateway has spent of the cluster's headroom. Once the next plan is
-// overdue, starts that only replace departed viewers are free: those that have raised neither the gateway's
-// requests nor its misses. Otherwise a steady audience would use up any headroom during a failover.
-func (c *Controller) computeLoadSincePlan(rates demand.RequestRates, planAge time.Duration) float64 {
-	if planAge.Seconds() <= planSeconds {
-		return c.planned.getLoad()
+// fitsCluster is isWithinShare for the plan's cluster budget. Once the next plan is overdue, as in a failover:
+//   - Starts that only replace departed viewers are free: those that have raised neither the gateway's
+//     requests nor its misses. Otherwise a steady audience would use up any headroom.
+//   - The room for first reads in the queues returns, up to the lasting headroom.
+func (c *Controller) fitsCluster(budget model.StartBudget, rates demand.RequestRates, planAge time.Duration, rate, draw float64) bool {
+	debit := c.planned.getLoad()
+	if overdueSeconds := planAge.Seconds() - planSeconds; overdueSeconds > 0 {
+		growth := max(0, rates.Committed-c.ratesAtPlan.Committed, rates.Missed-c.ratesAtPlan.Missed)
+		debit = min(debit, growth*c.plan.Admission.Budget.Cost)
+		budget.Headroom = max(budget.Headroom, min(budget.Headroom*(1+overdueSeconds/burstRenewalSeconds), c.plan.Admission.LastingHeadroom))
 	}
-	growth := max(0, rates.Committed-c.ratesAtPlan.Committed, rates.Missed-c.ratesAtPlan.Missed)
-	return min(c.planned.getLoad(), growth*c.plan.Admission.Budget.Cost)
+	return c.isWithinShare(budget, debit, rate, draw)
 }
 
 // getShare returns this gateway's fraction of the starts.
