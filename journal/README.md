@@ -115,6 +115,7 @@ Start with [hard-disk-workload](hard-disk-workload.md), [windows](windows.md), [
 - [library-on-machines](library-on-machines.md): Ladders with read replicas on capped disks and on 1,800 servers.
 - [hard-disk-workload](hard-disk-workload.md): A short trial that stands for 40 million videos on hard disks.
 - [scale](scale.md): Running 1,800 servers.
+- [feature-timings](feature-timings.md): Every feature through every interface, and slow downloads and edits of titles.
 - [component-timings](component-timings.md): Timings of procedures, clients and components.
 - [figures-v0.4.0](figures-v0.4.0.md): The measurements of v0.4.0. *Superseded by the [current figures](../docs/benchmarks.md).*
 - [baseline](baseline.md): The measurements of v0.1.0. *Superseded likewise.*
