@@ -1,9 +1,6 @@
 package cli
 
 import (
-	"bufio"
-	"bytes"
-	"encoding/csv"
 	"errors"
 	"fmt"
 	"io"
@@ -12,15 +9,10 @@ import (
 	"strconv"
 	"strings"
 
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
-
 	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/internal/cli/csvfile"
 	"github.com/sovira/vodstore/internal/format/video"
 )
-
-// headerSearchBytes allows for a title above the header.
-const headerSearchBytes = 16 << 10
 
 var (
 	// Views are whole numbers, so a separator before three digits groups thousands.
@@ -32,17 +24,7 @@ var (
 // viewColumnNames are the accepted headers, the preferred one first.
 type viewColumnNames struct{ id, views []string }
 
-// viewTableLayout describes a CSV file of view counts, whose data follow skippedRowCount rows.
-type viewTableLayout struct {
-	delimiter                                         rune
-	skippedRowCount, idIndex, viewsIndex, columnCount int
-}
-
-func newCSVReader(input io.Reader, delimiter rune) *csv.Reader {
-	reader := csv.NewReader(input)
-	reader.Comma, reader.FieldsPerRecord, reader.TrimLeadingSpace = delimiter, -1, delimiter != '\t'
-	return reader
-}
+type viewTableLayout struct{ idIndex, viewsIndex, columnCount int }
 
 func isBlank(cells []string) bool { return strings.TrimSpace(strings.Join(cells, "")) == "" }
 
@@ -58,28 +40,22 @@ func findColumn(header, names []string) int {
 	return -1
 }
 
-// findLayout looks for a header in the start of the file. Without one, the file must have two columns.
-func findLayout(start []byte, names viewColumnNames) (viewTableLayout, error) {
-	var headerless viewTableLayout
-	for _, delimiter := range ",|;\t" {
-		reader := newCSVReader(bytes.NewReader(start), delimiter)
-		for rowCount := 1; ; rowCount++ {
-			row, err := reader.Read()
-			if err != nil {
-				break
-			}
-			if idIndex, viewsIndex := findColumn(row, names.id), findColumn(row, names.views); idIndex >= 0 && viewsIndex >= 0 {
-				return viewTableLayout{delimiter, rowCount, idIndex, viewsIndex, len(row)}, nil
-			}
-			if _, err := parseViews(row[len(row)-1]); err == nil && rowCount == 1 && len(row) == 2 {
-				headerless = viewTableLayout{delimiter: delimiter, viewsIndex: 1, columnCount: 2}
-			}
-		}
+func (n viewColumnNames) parseHeader(row []string) viewTableLayout {
+	return viewTableLayout{findColumn(row, n.id), findColumn(row, n.views), len(row)}
+}
+
+func (n viewColumnNames) isHeader(row []string, _ int) bool {
+	layout := n.parseHeader(row)
+	return layout.idIndex >= 0 && layout.viewsIndex >= 0
+}
+
+// beginsWithoutHeader reports whether the file's first row is an ID and a number.
+func beginsWithoutHeader(row []string, rowIndex int) bool {
+	if rowIndex > 0 || len(row) != 2 {
+		return false
 	}
-	if headerless.delimiter == 0 {
-		return headerless, fmt.Errorf("no header names one of %q and one of %q, and the first row is not a video ID and a number: name the columns with --id-column and --views-column", names.id, names.views)
-	}
-	return headerless, nil
+	_, err := parseViews(row[1])
+	return err == nil
 }
 
 func parseViews(cell string) (float64, error) {
@@ -109,24 +85,20 @@ func (l viewTableLayout) parseRow(row []string) (listed api.VideoViews, err erro
 
 // parseViewCounts returns the views by video ID, in ID order. It adds up the rows of one video.
 func parseViewCounts(input io.Reader, names viewColumnNames) ([]api.VideoViews, error) {
-	text := bufio.NewReaderSize(transform.NewReader(input, unicode.BOMOverride(transform.Nop)), headerSearchBytes)
-	start, err := text.Peek(headerSearchBytes)
-	if err != nil && !errors.Is(err, io.EOF) {
-		return nil, err
-	}
-	layout, err := findLayout(start, names)
+	reader, err := csvfile.Open(input, names.isHeader, beginsWithoutHeader)
 	if err != nil {
 		return nil, err
 	}
+	row, err := reader.Read()
+	layout := viewTableLayout{viewsIndex: 1, columnCount: 2}
+	if names.isHeader(row, 0) {
+		layout, row = names.parseHeader(row), nil
+	} else if !beginsWithoutHeader(row, 0) {
+		return nil, fmt.Errorf("no header names one of %q and one of %q, and the first row is not a video ID and a number: name the columns with --id-column and --views-column", names.id, names.views)
+	}
 	var views []api.VideoViews
-	reader := newCSVReader(text, layout.delimiter)
-	for rowIndex := 0; ; rowIndex++ {
-		row, err := reader.Read()
-		if errors.Is(err, io.EOF) {
-			return sumViewsByID(omitTotalRow(views)), nil
-		} else if err != nil {
-			return nil, err
-		} else if rowIndex < layout.skippedRowCount || isBlank(row) {
+	for ; err == nil; row, err = reader.Read() {
+		if isBlank(row) {
 			continue
 		}
 		listed, err := layout.parseRow(row)
@@ -136,6 +108,10 @@ func parseViewCounts(input io.Reader, names viewColumnNames) ([]api.VideoViews, 
 		}
 		views = append(views, listed)
 	}
+	if !errors.Is(err, io.EOF) {
+		return nil, err
+	}
+	return sumViewsByID(omitTotalRow(views)), nil
 }
 
 // omitTotalRow drops a last row that is named "total" and has the sum of the others.

@@ -19,6 +19,7 @@ func TestParseViewCounts(t *testing.T) {
 	for _, text := range []string{
 		"a,1234\nb,0",
 		"a;1,234\nb;0",
+		"id,views\ra,1234\rb,0\r",
 		"\ufeffid,views\r\nb,0\r\n,\r\n\r\na,\"1,234\"\r\n",
 		"Report,2030\n\nViews;Title;Video ID\n1.234;One, two;a\n0,00;\"x;y\";b\n",
 		"day, id, views\n1, a, 1e3\n2, a, 234.0\n2, b, 0\n",

@@ -240,7 +240,7 @@ func TestMappingSelectsAndCombinesKeys(t *testing.T) {
 		"sd/8.mp4,incomplete\nabsent.srt,incomplete\nx/7.mp4,conflict\nsd/7.mp4,conflict\n,,\n"
 	utf16Text, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(strings.ReplaceAll(text, ",", "\t"))
 	require.NoError(t, err)
-	for _, variant := range []string{text, utf16Text, "\ufeff" + strings.NewReplacer("\n", "\r\n", ",", ";", "key,", `"Key";`).Replace(text)} {
+	for _, variant := range []string{text, utf16Text, strings.ReplaceAll(text, "\n", "\r"), "\ufeff" + strings.NewReplacer("\n", "\r\n", ",", ";", "key,", `"Key";`).Replace(text)} {
 		mapping, err := parseMappingText(variant)
 		require.NoError(t, err)
 		require.ElementsMatch(t, []string{

@@ -1,10 +1,7 @@
 package discovery
 
 import (
-	"bufio"
-	"bytes"
 	"cmp"
-	"encoding/csv"
 	"errors"
 	"fmt"
 	"io"
@@ -13,9 +10,7 @@ import (
 	"sync"
 	"unicode/utf8"
 
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
-
+	"github.com/sovira/vodstore/internal/cli/csvfile"
 	"github.com/sovira/vodstore/internal/format/video"
 )
 
@@ -43,11 +38,19 @@ type mappingRow struct {
 
 // ParseMapping reads CSV or TSV with a header row. convertKey returns a key's name in the source.
 func ParseMapping(input io.Reader, convertKey func(key string) (string, error)) (*Mapping, error) {
-	records := newRecordReader(input)
-	columns, err := readHeader(records)
+	records, err := csvfile.Open(input, isMappingHeader)
 	if err != nil {
 		return nil, err
 	}
+	header, err := records.Read()
+	if err != nil && !errors.Is(err, io.EOF) {
+		return nil, err
+	}
+	columns, err := parseHeader(header)
+	if err != nil {
+		return nil, err
+	}
+	records.TrimLeadingSpace = false // A key may begin with a space.
 	m := &Mapping{rowsByName: map[string][]*mappingRow{}, directories: map[string]bool{}, rowsByID: map[string][]*mappingRow{}}
 	for {
 		record, err := records.Read()
@@ -65,24 +68,12 @@ func ParseMapping(input io.Reader, convertKey func(key string) (string, error)) 
 	}
 }
 
-// newRecordReader takes the separator from the header. Spreadsheets write commas, semicolons or tabs.
-func newRecordReader(input io.Reader) *csv.Reader {
-	const maxHeaderBytes = 64
-	text := bufio.NewReader(transform.NewReader(input, unicode.BOMOverride(transform.Nop)))
-	start, _ := text.Peek(maxHeaderBytes) // Reading the header reports an error.
-	records := csv.NewReader(text)
-	if index := bytes.IndexAny(start, ",;\t"); index >= 0 {
-		records.Comma = rune(start[index])
-	}
-	records.FieldsPerRecord, records.LazyQuotes = -1, records.Comma == '\t'
-	return records
+func isMappingHeader(row []string, rowIndex int) bool {
+	_, err := parseHeader(row)
+	return rowIndex == 0 && err == nil
 }
 
-func readHeader(records *csv.Reader) (columns []string, err error) {
-	header, err := records.Read()
-	if err != nil && !errors.Is(err, io.EOF) {
-		return nil, err
-	}
+func parseHeader(header []string) (columns []string, err error) {
 	for _, field := range trimEmptyFields(header) {
 		if column := strings.ToLower(strings.TrimSpace(field)); slices.Contains(mappingColumns, column) && !slices.Contains(columns, column) {
 			columns = append(columns, column)

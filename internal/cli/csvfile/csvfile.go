@@ -1,0 +1,80 @@
+// Package csvfile reads tables in the encodings, line endings and delimiters that spreadsheets write.
+package csvfile
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/csv"
+	"errors"
+	"io"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+)
+
+const (
+	// searchBytes allows for a title above the table.
+	searchBytes = 16 << 10
+	// delimiters ends with the comma, which also occurs within numbers.
+	delimiters = "\t;|,"
+)
+
+// RowMatcher reports whether a row begins the table. rowIndex counts from the start of the file.
+type RowMatcher func(row []string, rowIndex int) bool
+
+// Open returns a reader whose next row is accepted by the earliest possible matcher, which determines the
+// delimiter. If none accepts a row, it reads the whole input with commas.
+func Open(input io.Reader, matchers ...RowMatcher) (*csv.Reader, error) {
+	decoded := transform.NewReader(input, unicode.BOMOverride(transform.Nop))
+	text := bufio.NewReaderSize(transform.NewReader(decoded, lineEndingConverter{}), searchBytes)
+	start, err := text.Peek(searchBytes)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return nil, err
+	}
+	delimiter, rowIndex := findTable(start, matchers)
+	reader := newReader(text, delimiter)
+	for range rowIndex {
+		_, _ = reader.Read() // findTable has read these rows.
+	}
+	return reader, nil
+}
+
+func findTable(start []byte, matchers []RowMatcher) (delimiter rune, rowIndex int) {
+	for _, matches := range matchers {
+		for _, delimiter := range delimiters {
+			reader := newReader(bytes.NewReader(start), delimiter)
+			for rowIndex := 0; ; rowIndex++ {
+				if row, err := reader.Read(); err != nil {
+					break
+				} else if matches(row, rowIndex) {
+					return delimiter, rowIndex
+				}
+			}
+		}
+	}
+	return ',', 0
+}
+
+func newReader(input io.Reader, delimiter rune) *csv.Reader {
+	reader, hasTabs := csv.NewReader(input), delimiter == '\t'
+	reader.Comma, reader.FieldsPerRecord, reader.LazyQuotes, reader.TrimLeadingSpace = delimiter, -1, hasTabs, !hasTabs
+	return reader
+}
+
+// lineEndingConverter replaces each CR that no LF follows by an LF. Excel's "CSV (Macintosh)" has such lines.
+type lineEndingConverter struct{ transform.NopResetter }
+
+func (lineEndingConverter) Transform(destination, source []byte, atEOF bool) (writtenCount, readCount int, err error) {
+	count := copy(destination, source)
+	if count < len(source) {
+		err = transform.ErrShortDst
+	} else if !atEOF && bytes.HasSuffix(source, []byte{'\r'}) {
+		count, err = count-1, transform.ErrShortSrc
+	}
+	for index, character := range source[:count] {
+		if character == '\r' && !bytes.HasPrefix(source[index+1:], []byte{'\n'}) {
+			destination[index] = '\n'
+		}
+	}
+	return count, count, err
+}
