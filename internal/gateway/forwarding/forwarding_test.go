@@ -72,7 +72,7 @@ func startGateway(t *testing.T, name string) *testGateway {
 		return nil
 	})
 	g.public = newServer(t, func(writer http.ResponseWriter, request *http.Request) {
-		if !g.Relay(writer, request, parseStreamID(request), Condition(g.condition.Load())) {
+		if route, isRemote := g.RouteRequest(parseStreamID(request)); !isRemote || !g.Relay(writer, request, route, Condition(g.condition.Load())) {
 			fmt.Fprint(writer, name)
 		}
 	})

@@ -46,8 +46,20 @@ func (f *Forwarder) NewStreamID(start *http.Request) uint64 {
 	return (balancerKey<<gatewayIDBits|uint64(f.id))<<randomBits | uint64(rand.Uint32())
 }
 
-// IsOwner reports whether this gateway has started a stream, or is its successor.
-func (f *Forwarder) IsOwner(streamID uint64) bool { return f.findOwner(streamID) == nil }
+// Route leads to the other gateway that owns a stream.
+type Route struct {
+	owner    *peer
+	streamID uint64
+}
+
+// RouteRequest is for a request from a viewer. isRemote is false if this gateway has started the stream, or is its successor.
+func (f *Forwarder) RouteRequest(streamID uint64) (_ Route, isRemote bool) {
+	owner := f.findOwner(streamID)
+	if owner == nil {
+		f.runs.Invalidate(streamID)
+	}
+	return Route{owner, streamID}, owner != nil
+}
 
 // findOwner returns nil for this gateway. While the gateway that started a stream is unavailable,
 // rendezvous hashing selects the same successor on all gateways that agree on which ones are up.

@@ -39,12 +39,8 @@ var viewerHeaders = []string{
 
 // Relay reports whether it has answered request with the response of the stream's owner. Otherwise
 // it has written nothing, and the caller answers. own is the condition of this gateway.
-func (f *Forwarder) Relay(writer http.ResponseWriter, request *http.Request, streamID uint64, own Condition) bool {
-	owner := f.findOwner(streamID)
-	if owner == nil {
-		f.runs.Invalidate(streamID)
-		return false
-	}
+func (f *Forwarder) Relay(writer http.ResponseWriter, request *http.Request, route Route, own Condition) bool {
+	owner, streamID := route.owner, route.streamID
 	if _, isAdopted := f.adopted.GetIfPresent(streamID); own != MetadataUnreachable && (isAdopted || owner.isBypassed()) {
 		return false
 	}

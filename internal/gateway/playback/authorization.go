@@ -53,7 +53,7 @@ func (s *Server) authorizeResource(writer http.ResponseWriter, request *http.Req
 	defer cancel()
 	version := s.Versions.FindOpen(claims.Version)
 	if isForwarded || version == nil {
-		if isLocal, err := s.routeToOwner(writer, request.WithContext(ctx), claims, isForwarded); !isLocal {
+		if isLocal, err := s.routeToOwner(writer, request.WithContext(ctx), claims, resourcePath, isForwarded); !isLocal {
 			return err
 		}
 	}

@@ -28,27 +28,38 @@ func (s *Server) ServeForwarded(writer http.ResponseWriter, request *http.Reques
 
 // routeToOwner reports whether this gateway is to serve a request of a running stream. If not, it
 // has relayed the response of the stream's owner, or returns an error, which declines a forwarded request.
-func (s *Server) routeToOwner(writer http.ResponseWriter, request *http.Request, claims signing.Claims, isForwarded bool) (isLocal bool, err error) {
-	isOpen := s.Versions.IsOpen(claims.Version)
-	if !isOpen { // The owner may have missed a removal that has closed the version here.
+func (s *Server) routeToOwner(writer http.ResponseWriter, request *http.Request, claims signing.Claims, resourcePath string, isForwarded bool) (isLocal bool, err error) {
+	if isForwarded {
+		err := s.Forwarder.Accept(writer, request, claims.StreamID, s.getCondition(claims.ID))
+		return err == nil, err
+	}
+	route, isRemote := s.Forwarder.RouteRequest(claims.StreamID)
+	if !isRemote {
+		return true, nil
+	}
+	version := s.Versions.FindOpen(claims.Version)
+	if version == nil { // The owner may have missed a removal that has closed the version here.
 		if err := s.Versions.Takedowns.CheckRemovals(claims.Reference); err != nil {
 			return false, err
 		}
+	} else if s.isCachedForCrowd(version, resourcePath) {
+		return true, nil
 	}
-	condition := forwarding.Healthy
-	if !s.Versions.Takedowns.IsCurrent(claims.ID) {
-		condition = forwarding.MetadataUnreachable
-	} else if s.Cache.CountWaitingReads() > 0 || s.Sender.ExceedsMemoryLimit() || s.Sender.IsOverloaded() {
-		condition = forwarding.Congested
-	}
-	if isForwarded {
-		err := s.Forwarder.Accept(writer, request, claims.StreamID, condition)
-		return err == nil, err
-	}
-	if condition == forwarding.MetadataUnreachable && isOpen {
+	condition := s.getCondition(claims.ID)
+	if condition == forwarding.MetadataUnreachable && version != nil {
 		return true, nil // The owner might have to open it.
 	}
-	return !s.Forwarder.Relay(writer, request, claims.StreamID, condition), nil
+	return !s.Forwarder.Relay(writer, request, route, condition), nil
+}
+
+func (s *Server) getCondition(videoID string) forwarding.Condition {
+	switch {
+	case !s.Versions.Takedowns.IsCurrent(videoID):
+		return forwarding.MetadataUnreachable
+	case s.Cache.CountWaitingReads() > 0 || s.Sender.ExceedsMemoryLimit() || s.Sender.IsOverloaded():
+		return forwarding.Congested
+	}
+	return forwarding.Healthy
 }
 
 // openForwarded declines a request that its sender may serve sooner.
@@ -71,11 +82,7 @@ func (s *Server) openForwarded(ctx context.Context, reference video.Reference, n
 
 // isCachedForCrowd reports whether a resource is popular in this gateway's cache. The owner of the
 // stream could then save nothing.
-func (s *Server) isCachedForCrowd(reference video.Reference, resourcePath string) bool {
-	version := s.Versions.FindOpen(reference.Version)
-	if version == nil {
-		return false
-	}
+func (s *Server) isCachedForCrowd(version *versions.Version, resourcePath string) bool {
 	resource, _ := hls.Resolve(version.Layout.Manifest, resourcePath)
 	return len(resource.Slices) == 1 && s.Cache.IsPopular(getObjectKey(version, resource.Slices[0].Object))
 }

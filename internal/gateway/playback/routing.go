@@ -54,10 +54,8 @@ func (s *Server) routePlayback(writer http.ResponseWriter, request *http.Request
 	if resourcePath == "" {
 		return nil, s.startStream(writer, request, claims, now)
 	}
-	if isForwarded || s.Forwarder.IsOwner(claims.StreamID) || !s.isCachedForCrowd(claims.Reference, resourcePath) {
-		if isLocal, err := s.routeToOwner(writer, request, claims, isForwarded); !isLocal {
-			return nil, err
-		}
+	if isLocal, err := s.routeToOwner(writer, request, claims, resourcePath, isForwarded); !isLocal {
+		return nil, err
 	}
 	openVersion := s.Versions.OpenReference
 	if isForwarded {

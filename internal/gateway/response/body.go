@@ -81,7 +81,7 @@ func (b *Body) Transmit(writer http.ResponseWriter, request *http.Request) {
 	var err error
 	deadline := ExtendWriteDeadline(writer, b.size)
 	if connection := request.Context().Value(connectionKey{}).(*nonblock.Conn); request.ProtoMajor == 1 {
-		err = b.transmitOnConnection(writer, connection, request.TLS != nil, deadline)
+		err = b.transmitOnConnection(writer, connection, request.TLS, deadline)
 	} else {
 		err = b.transmitOnStream(writer, connection)
 	}

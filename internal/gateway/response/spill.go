@@ -2,6 +2,7 @@ package response
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"io"
 	"net"
@@ -17,6 +18,8 @@ const (
 	// coalescedHeaderBytes is the size of the write buffer of net/http.
 	coalescedHeaderBytes = 4 << 10
 	coalescedRecordBytes = 32 << 10
+	// coalescedPeerBytes is for other gateways, which read too fast to hold it for long (journal/stream-owners.md).
+	coalescedPeerBytes = 128 << 10
 )
 
 // endReservations moves the body from the limit on reads to that on responses.
@@ -94,12 +97,14 @@ type spillingSink struct {
 
 // transmitOnConnection writes the whole HTTP/1 response from memory, and releases the body. It
 // waits for a slow viewer only after that.
-func (b *Body) transmitOnConnection(writer io.Writer, connection *nonblock.Conn, isEncrypted bool, deadline time.Time) error {
+func (b *Body) transmitOnConnection(writer io.Writer, connection *nonblock.Conn, encryption *tls.ConnectionState, deadline time.Time) error {
 	sink := &spillingSink{connection: connection, slowAt: time.Now().Add(slowResponseTime), deadline: deadline}
 	sink.body, sink.abort = b, func() { go connection.Close() }
 	defer sink.finish()
 	capacity := coalescedHeaderBytes
-	if isEncrypted {
+	if encryption != nil && len(encryption.PeerCertificates) > 0 {
+		capacity = coalescedPeerBytes
+	} else if encryption != nil {
 		capacity = coalescedRecordBytes
 	}
 	err := connection.Coalesce(capacity, sink.consume, func() error {

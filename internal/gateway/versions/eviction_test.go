@@ -6,10 +6,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/metadata/catalog/catalogtest"
 )
 
 func TestFullTableKeepsRecentVersionsInsteadOfFrequentOnes(t *testing.T) {
-	table := NewTable(nil, nil, 80, nil)
+	table := NewTable(catalogtest.Start(t, 1), nil, 80, nil)
 	for index := range 200 {
 		key, version := video.Version{byte(index)}, &Version{memoryBytes: 1}
 		version.usedAt.Store(int64(index))

@@ -182,6 +182,9 @@ func (t *Table) readVersion(ctx context.Context, placement *video.Placement, pri
 }
 
 func (t *Table) lookUpVersion(ctx context.Context, reference video.Reference) (*video.Placement, error) {
+	if err := t.Takedowns.CheckRemovals(reference); err != nil {
+		return nil, err
+	}
 	t.CatalogLookups.Inc()
 	return t.catalog.GetVersion(ctx, reference)
 }
