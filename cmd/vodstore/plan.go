@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 
+	"github.com/sovira/vodstore/internal/controller/planner"
 	"github.com/sovira/vodstore/internal/tools/bench/scenario"
 	"github.com/sovira/vodstore/internal/tools/prediction"
 )
@@ -25,16 +26,22 @@ type planCommand struct {
 	AdmissionReserve  *float64 `help:"The controller's --admission-reserve, if it is not the default."`
 }
 
-func (c *planCommand) Run() error {
+// loadInputs reads the file and applies the flags.
+func (c *planCommand) loadInputs() (*scenario.Scenario, planner.Config, error) {
 	s, err := scenario.Load(c.Scenario, c.Set...)
 	if err != nil {
-		return err
+		return nil, planner.Config{}, err
 	}
 	s.Cluster.Policy, s.Load = cmp.Or(c.Policy, s.Cluster.Policy), *cmp.Or(c.Load, &s.Load)
 	s.Cluster.ExtraCopyFraction = *cmp.Or(c.ExtraCopyFraction, &s.Cluster.ExtraCopyFraction)
 	config := s.GetPlannerConfig()
 	config.TailWeight, config.AdmissionReserve = *cmp.Or(c.TailWeight, &config.TailWeight), *cmp.Or(c.AdmissionReserve, &config.AdmissionReserve)
-	if err := cmp.Or(config.Validate(), s.Validate()); err != nil {
+	return s, config, cmp.Or(config.Validate(), s.Validate())
+}
+
+func (c *planCommand) Run() error {
+	s, config, err := c.loadInputs()
+	if err != nil {
 		return err
 	}
 	var result interface{ WriteText(io.Writer) error }

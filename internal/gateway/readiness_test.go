@@ -30,7 +30,7 @@ func TestPlaybackAndReadinessWaitForConnections(t *testing.T) {
 		node:           &node.Node{Logger: slog.New(slog.DiscardHandler)},
 		reader:         fetch.NewReader(fetch.Config{Credentials: credentials, Lazy: true}),
 		playback:       &playback.Server{},
-		forwarder:      forwarding.New(forwarding.Config{}),
+		forwarder:      forwarding.New(forwarding.Config{Client: &http.Client{Transport: &http.Transport{}}}),
 		markers:        &markers.Writer{},
 		registryLoaded: make(chan struct{}),
 		nodesConnected: make(chan struct{}),
