@@ -127,7 +127,7 @@ func (t *trial) measureReplicas(ctx context.Context) (*report.Replicas, error) {
 // sumFlashBytes returns the bytes of each version in the flash directories of a local cluster.
 func (t *trial) sumFlashBytes() (map[string]int64, error) {
 	sums := map[string]int64{}
-	if t.local == nil {
+	if t.local == nil || t.scenario.Cluster.FlashBytes == 0 { // An earlier trial may have left some.
 		return sums, nil
 	}
 	paths, err := fs.Glob(os.DirFS(t.local.Directory), "flash/*/*/*")
