@@ -68,6 +68,18 @@ The unconditional factor also shortened windows where no cache wanted the memory
 node lowers its allowance instead. `hard-disk.yaml` has 0.911 at 125 viewers with or without that, so the cache gains **1.23** times
 in disk time, short of the target of 1.25. The factor of 1.5 left the simulated week's memory rows unchanged.
 
+**The factor follows the cache's hits.** Beside flash, the memory served 0.4% of the bytes, yet it was full, so windows still gave way to it.
+A trace of `library-flash.yaml` showed replica windows of 3.3 segments where 6.5 are cheapest. The factor is now 1 + 30 s × the cache's hit rate
+for each byte, up to the old 1.3. One trial each, on the same set-up at 199 viewers for each disk:
+
+| Factor | Operations; disk ms for each segment | Mean seek | Bytes from flash | Disks busy | p99 segment |
+| --- | --- | --- | --- | --- | --- |
+| 1.3 | 0.69; 19.8 | 2.2 ms | 39.2% | 0.99 | 2.8 s |
+| **By hits** | 0.54; 19.7 | 3.0 ms | 38.3% | 0.98 | 1.5 s |
+
+The disk time is equal although the queues are half as long and flash served less, which is worth about 3% at equal queues (calculated). The longer windows
+waste more in a surge of viewers who switch renditions often: one simulated overload stalled 1.8% until admission reserved more for that (`07da47d`).
+
 ## On a running cluster
 
 48 emulated disks at 6cf9d28, one seed each:

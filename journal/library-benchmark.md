@@ -23,7 +23,8 @@ Each video gets the view count of one real video, drawn from a Poisson distribut
 - **A calculated budget.** Ranking the library with the controller's model gave 24.4% for the sample. An audit that weights the actual replicas found 5.6 to 7.1% of the library. The marginal replicas belong to videos with large weights, so an
   error of 3% in the sample's bytes is one of 8% in the library's, and the controller ranks with the disks and the viewing that it has measured. The set-up now measures and corrects the budget. A full Newton step overshot to 3.6%, so it takes 60% of one.
   The excess had flattered the disk time by only 1 to 3%.
-- **Flash has no such audit**, because gateways do not know what is on it. It served 39.7% of the bytes; the most popular 1.5% of whole videos have 42% of the starts.
+- **Flash had no such audit**, because gateways do not know what is on it. The benchmark now weights the files in a local cluster's flash directories. For a nominal 650 GB, a fresh set-up had 591, and reused ones 665 and 703.
+- **Repeating a seed on a reused cluster.** The first trial's views predict the second's, and flash then served 39% of the bytes instead of 37%. Published figures need a set-up that has had no viewers.
 - **Injecting the service times when the viewers arrive.** Nodes without a fitted model read short windows, and 300 of 1,680 viewers saturated the disks. The set-up now waits for the fits.
 - **Fewer videos.** With 40 for each disk instead of 150, files stay open and manifests cached. `library-flash.yaml` then took 20.1 ms for each segment instead of 21.3. The full-size scenarios accept that bias of 6%, because building each replica takes about 50 ms of CPU time.
 

@@ -73,6 +73,23 @@ A node's own cache needs several reads of a range before it writes it, and a mar
 controller has a week of counts, so it assigns whole replicas and the node pins them. Pinned granules are outside the eviction
 sample: with 95% pinned, a sample of 32 would otherwise find no other victim in a fifth of the draws.
 
+## Where the time goes with flash
+
+A trace of every disk operation in `library-flash.yaml`, at 199 viewers for each disk, with files kept open. The figures are shares of the disk time.
+
+| Operations | Share | Of which transfer |
+| --- | --- | --- |
+| Video from fragments | 74% | 48% |
+| Video from replicas | 19% | 16% |
+| Audio | 2.6% | 1.1% |
+| Manifests and their headers | 2.2% | 0 |
+| Hedges | 1.1% | 0 |
+| Scrub and new replicas | 1.1% | 0.8% |
+
+Two thirds are transfer, and the windows have their cheapest lengths, so only more flash or more replicas would gain much. By the model, the assigned flash
+saved within 1% of what one fleet-wide ranking of the same files would. The trace also showed that a start's audio had the short first window of a rung that the
+player is about to leave. A whole one saves an operation for each start, or about 0.5% (calculated).
+
 ## Not built
 
 - **Replicas on flash only**, which would free a fifth of the disk budget (about 3% of capacity, calculated). A lost flash device
