@@ -83,10 +83,7 @@ func (i *importer) importTitle(ctx context.Context, title *discovery.Title) (res
 }
 
 // isDeletion reports whether a lookup has failed because of a delete that this import must not undo.
-func (i *importer) isDeletion(lookupErr error) bool {
-	problem, found := errors.AsType[*api.Problem](lookupErr)
-	return found && problem.Deleted && !i.Reimport
-}
+func (i *importer) isDeletion(lookupErr error) bool { return wasDeleted(lookupErr) && !i.Reimport }
 
 // keepDeletion ends the import of a source whose video was deleted. The receipt outlasts the cluster's record of that.
 func (t *titleImport) keepDeletion() (result importResult, err error) {

@@ -1,9 +1,11 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"slices"
 	"strings"
@@ -142,12 +144,7 @@ func (c *DeleteCommand) Run(ctx context.Context, connection *client.Client) erro
 		results := make([]error, len(ids))
 		var group sync.WaitGroup
 		for index, id := range ids {
-			group.Go(func() {
-				// The lookup reports a mistyped ID, for which a deletion succeeds.
-				if _, results[index] = connection.GetVideo(ctx, id); results[index] == nil {
-					results[index] = connection.DeleteVideo(ctx, id)
-				}
-			})
+			group.Go(func() { results[index] = deleteVideo(ctx, connection, id) })
 		}
 		group.Wait()
 		for index, id := range ids {
@@ -161,4 +158,25 @@ func (c *DeleteCommand) Run(ctx context.Context, connection *client.Client) erro
 		}
 	}
 	return errors.Join(failures...)
+}
+
+// deleteVideo looks id up only to report a mistyped one, for which a DELETE succeeds. A DELETE also
+// works while lookups fail during a rebuild, and it finishes an earlier one that failed midway.
+func deleteVideo(ctx context.Context, connection *client.Client, id string) error {
+	const lookupTimeout = 3 * time.Second
+	lookupContext, cancel := context.WithTimeout(ctx, lookupTimeout)
+	defer cancel()
+	switch _, err := connection.GetVideo(lookupContext, id); {
+	case wasDeleted(err):
+		return cmp.Or(connection.DeleteVideo(ctx, id), err)
+	case client.HasStatus(err, http.StatusNotFound):
+		return err
+	}
+	return connection.DeleteVideo(ctx, id)
+}
+
+// wasDeleted reports whether a lookup has failed because of a delete.
+func wasDeleted(lookupErr error) bool {
+	problem, found := errors.AsType[*api.Problem](lookupErr)
+	return found && problem.Deleted
 }
