@@ -29,3 +29,31 @@ In the run with 1,555 MB/s the gateway used only 3.2 cores, and the machine's vi
 
 **CPU for each byte** in six alternating runs of `test/peers vodstore` was 2.10 to 2.70 s/GB for a4af35a (median 2.33), and 2.19 to 2.63 afterwards (2.42). A cache hit of 16 KiB rose from
 0.069-0.094 ms to 0.079-0.127, with all other changes of v0.6.0 included.
+
+## Comparing builds on a shared machine
+
+The medians of that cache hit differed by 35%, and nothing in the code explained it. `perf` gave both builds the same profile: sending 40%, routing 12 and 13%, loading 13 and 11%.
+Alternating runs of one build spread from 64 to 107 µs, so they could not resolve such a difference. Both variants therefore ran **at the same time** on the same 2 cores, at the same fixed request rate,
+while the machine's load average was 100 to 200. That inflates the absolute costs, but two identical variants agreed within 1% in the median of 10 pairs. Closed loops are unfair here:
+they favoured the new build by 17 to 26%.
+
+| 86f61eb against a4af35a | Pairs | Ratio of CPU time: median (range) |
+| --- | --- | --- |
+| 16 KiB cache hits, the gateway | 10 | 1.07 (1.01-1.11) |
+| 16 KiB uncached, all processes | 8 | 0.88 (0.78-1.04) |
+| 2.5 MB uncached, all processes | 8 | 1.02 (0.97-1.13) |
+
+So most of the 35% did not reproduce, though 2 cores cannot show contention on 12. Routing had taken 2.4% of a hit and one global mutex, and 86f61eb skips nearly all of it for a gateway's own streams. The remaining 7% has no single cause in the profile.
+
+| Change | Forwarded, both gateways | HTTPS | HTTP/2 |
+| --- | --- | --- | --- |
+| Writes of 128 KiB instead of 32 (**kept** between gateways) | 0.96 in 10 pairs, 0.91 in 4 | 1.00 | |
+| Writes of 256 KiB | 1.01 | 0.98 | |
+| Writes of 128 KiB, and a read buffer of that size below TLS | 0.99 in 10 pairs | | |
+| Writes and reads of 256 KiB | 0.92 | | |
+| No copy before a write, which rules out spilling | | | 0.95 |
+| Chunks of 64 KiB instead of 256 | | | 0.97 |
+| A cork of 256 KiB and 5 ms | | | 0.99 |
+
+Cells are medians of 4 pairs unless stated, which resolve about 5%. Of a forwarded cache hit, AES-GCM is 25%, system calls 44% and copies in user space 9%. `crypto/tls` accepts no other implementation of the cipher.
+A large gain thus needs a record layer or an HTTP/2 server of our own, or kernel TLS, which this kernel lacks. None was built.

@@ -26,6 +26,9 @@ At 81 viewers for each disk, a played segment took 48.5 ms of disk time on any o
 The table's run with 100 gateways shared 8 cores, and its generator's scheduling lag p99 was 25 ms, so its counts are valid and its latencies are not. Starts and seeks account for
 2,066 of its 2,215 urgent reads. If all the others were of the 37,000 requests without CMCD, 0.4% of those were wrongly urgent.
 
+Storage nodes used to keep each manifest for 30 s, in up to a sixth of their memory, because every gateway read it. That was removed without a trial. It could now save only a read by a second start of one
+video within 30 s. By calculation, that is at most 14% of the manifest reads, for 40 million videos with Zipf 0.8 and 2,000 starts a second.
+
 ## Failures
 
 The receiving gateway buffers the whole response before it sends a byte, and answers by itself after any failure or error status. One rule thus covers a dead owner, an older release, a signing key that

@@ -25,6 +25,8 @@ against 0.9 ms for a key file. While metadata is down, the last patterns that th
 not open a version for a name that looks like a playlist or segment, so a hidden `draft/0.ts` that a proxy cached
 earlier is refused only by gateways that have the version open. Purge the proxy to be sure.
 
+Both exceptions for an outage were [removed in v0.6.0](takedowns.md#authorization-needs-positive-evidence).
+
 **Listing** reads one manifest for each video, since a record does not tell its format. The first version opened each
 video as a stream does, which would have used playback's disk class and filled the table of open versions.
 

@@ -18,7 +18,7 @@ const (
 	// coalescedHeaderBytes is the size of the write buffer of net/http.
 	coalescedHeaderBytes = 4 << 10
 	coalescedRecordBytes = 32 << 10
-	// coalescedPeerBytes is for other gateways, which read too fast to hold it for long (journal/stream-owners.md).
+	// coalescedPeerBytes is for other gateways, which read too fast to hold it for long (journal/gateway-saturation.md).
 	coalescedPeerBytes = 128 << 10
 )
 
