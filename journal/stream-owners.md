@@ -41,6 +41,7 @@ cooperative cache sent 9,900 a second. Six things were wrong or missing at first
   After a slow one, the sender serves that owner's streams itself for 10 s, which halves their traffic. Only a unit test has checked this.
 - **An owner without metadata** would have served a deleted video through healthy gateways. It declines once its takedown poll is 5 s old, unless the sender has no metadata either.
   Until it has noticed, its lookups would wait for 10 s, so for a forwarded request it declines after 1 s.
+  With one threshold for both, an outage of all metadata had a gap of up to 1 s, in which the owner declined and the sender could not serve. The owner's is now 7 s.
 - **Sticky viewers that fail over stay where they are,** so after a rolling restart every stream would have been forwarded, on gateways sized for no hop. The owner hands a stream over after 16 consecutive requests from one sender.
 - **A proxy's authorization** opens the version just as a segment does, so it is forwarded too.
 - **A file that holds a whole rendition** cannot be buffered. The owner declines a range of several segments.

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/tools/localcluster"
 )
 
@@ -123,4 +124,30 @@ func TestStreamOwners(t *testing.T) {
 		h.Kill("gateway-0")
 		playThrough(t, second, 1, 2)
 	})
+}
+
+// The gateways notice the outage at different times.
+func TestNoForwardedRequestFailsWhenMetadataIsLost(t *testing.T) {
+	t.Parallel()
+	h := startHarness(t, localcluster.Config{StorageNodes: 12, Gateways: 2})
+	h.Kill("gateway-1")
+	h.RestartAndWait(t, "gateway-1") // This shifts its polls.
+	var paths [2]string
+	for index := range paths {
+		paths[index] = h.selectGateway(index).startStream(t, h.upload(t, fmt.Sprint("clip-", index), generateContent(1, 100)))[0]
+	}
+	readThroughOtherGateways := func() {
+		for index, segmentPath := range paths {
+			h.selectGateway(1-index).get(t, "/play-authorization", "X-Original-URI", segmentPath).requireStatus(t, http.StatusNoContent)
+			h.selectGateway(1-index).get(t, segmentPath).requireStatus(t, http.StatusOK)
+			h.selectGateway(index).get(t, segmentPath).requireStatus(t, http.StatusOK) // This prevents a handover.
+		}
+	}
+	readThroughOtherGateways()
+	for _, name := range h.ListNames(cluster.RoleMetadata) {
+		h.Kill(name)
+	}
+	for killedAt := time.Now(); time.Since(killedAt) < 8*time.Second; time.Sleep(10 * time.Millisecond) {
+		readThroughOtherGateways()
+	}
 }

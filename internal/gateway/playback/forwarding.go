@@ -15,8 +15,14 @@ import (
 // AuthorizationPath is where a caching proxy calls Authorize.
 const AuthorizationPath = "/play-authorization"
 
-// forwardedLookupTimeout bounds the delay by an owner that has lost metadata, and has not noticed yet.
-const forwardedLookupTimeout = time.Second
+const (
+	// A gateway has lost metadata once its last poll of the removals has this age, which is below the 10 s of a
+	// takedown. The ages differ by more than the polls' interval, so in an outage for all, no owner declines
+	// a request whose sender has not noticed yet that it could not open the version itself.
+	maxSenderPollAge, maxOwnerPollAge = 5 * time.Second, 7 * time.Second
+	// forwardedLookupTimeout bounds the delay by an owner until then.
+	forwardedLookupTimeout = time.Second
+)
 
 // ServeForwarded answers a request that another gateway has received, and never forwards it again.
 func (s *Server) ServeForwarded(writer http.ResponseWriter, request *http.Request) error {
@@ -30,7 +36,7 @@ func (s *Server) ServeForwarded(writer http.ResponseWriter, request *http.Reques
 // has relayed the response of the stream's owner, or returns an error, which declines a forwarded request.
 func (s *Server) routeToOwner(writer http.ResponseWriter, request *http.Request, claims signing.Claims, resourcePath string, isForwarded bool) (isLocal bool, err error) {
 	if isForwarded {
-		err := s.Forwarder.Accept(writer, request, claims.StreamID, s.getCondition(claims.ID))
+		err := s.Forwarder.Accept(writer, request, claims.StreamID, s.getCondition(claims.ID, maxOwnerPollAge))
 		return err == nil, err
 	}
 	route, isRemote := s.Forwarder.RouteRequest(claims.StreamID)
@@ -45,16 +51,16 @@ func (s *Server) routeToOwner(writer http.ResponseWriter, request *http.Request,
 	} else if s.isCachedForCrowd(version, resourcePath) {
 		return true, nil
 	}
-	condition := s.getCondition(claims.ID)
+	condition := s.getCondition(claims.ID, maxSenderPollAge)
 	if condition == forwarding.MetadataUnreachable && version != nil {
 		return true, nil // The owner might have to open it.
 	}
 	return !s.Forwarder.Relay(writer, request, route, condition), nil
 }
 
-func (s *Server) getCondition(videoID string) forwarding.Condition {
+func (s *Server) getCondition(videoID string, maxPollAge time.Duration) forwarding.Condition {
 	switch {
-	case !s.Versions.Takedowns.IsCurrent(videoID):
+	case !s.Versions.Takedowns.IsCurrent(videoID, maxPollAge):
 		return forwarding.MetadataUnreachable
 	case s.Cache.CountWaitingReads() > 0 || s.Sender.ExceedsMemoryLimit() || s.Sender.IsOverloaded():
 		return forwarding.Congested

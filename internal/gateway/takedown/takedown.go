@@ -19,9 +19,7 @@ import (
 )
 
 const (
-	pollInterval = time.Second
-	// maxPollAge is half of the time within which a takedown must apply.
-	maxPollAge      = 5 * time.Second
+	pollInterval    = time.Second
 	maxRemovalCount = 100_000
 )
 
@@ -146,10 +144,10 @@ func (s *shardState) listUnconfirmed() (references []video.Reference) {
 	return references
 }
 
-// IsCurrent reports whether every removal of videoID that is older than maxPollAge has been applied.
-func (m *Monitor) IsCurrent(videoID string) bool {
+// IsCurrent reports whether every removal of videoID that is older than maxAge has been applied.
+func (m *Monitor) IsCurrent(videoID string, maxAge time.Duration) bool {
 	polledAt := m.shards[m.catalog.GetShardIndex(videoID)].polledAt.Load()
-	return polledAt != nil && time.Since(*polledAt) < maxPollAge
+	return polledAt != nil && time.Since(*polledAt) < maxAge
 }
 
 // CheckRemovals returns catalog.ErrNotFound if this gateway has learned of the version's removal. It needs no lookup.

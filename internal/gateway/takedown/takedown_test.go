@@ -28,11 +28,11 @@ func TestMonitorClosesExactlyTheRemovedVersions(t *testing.T) {
 			monitor := NewMonitor(store, slices.Values(open), func(reference video.Reference) { closed = append(closed, reference) })
 			cancelled, cancel := context.WithCancel(ctx)
 			cancel()
-			monitor.shards[0].polledAt.Store(new(time.Now().Add(-maxPollAge)))
+			monitor.shards[0].polledAt.Store(new(time.Now().Add(-time.Minute)))
 			monitor.pollShard(cancelled, 0, 0)
-			require.False(t, monitor.IsCurrent("clip-0"))
+			require.False(t, monitor.IsCurrent("clip-0", time.Minute))
 			revision := monitor.pollShard(ctx, 0, 0)
-			require.True(t, monitor.IsCurrent("clip-0"))
+			require.True(t, monitor.IsCurrent("clip-0", time.Minute))
 			require.NoError(t, monitor.CheckRemovals(open[0]))
 
 			deleted := open[:100] // more than the log has keys
