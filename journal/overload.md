@@ -21,6 +21,8 @@ Three further errors showed only afterwards:
 - **Unused blocks.** With a rendition switch every 20 s, windows read 1.5 blocks for each requested one, and the forecast allowed at most 1.
   About 1,400 viewers were admitted where 1,150 fit, and the backlog grew to 11 s. Nodes now report that ratio. Applied to all viewers, it put steady
   states 10 to 27% above their own measured load. It now applies only to those whom a surge has added, and less where viewers soon leave.
+  Once windows no longer shrank for a cache without hits, two such cases stalled for 1.8 and 2.2% (sim). They had been at the edge before, with 5 s queued. The ratio now counts 1.4 times, the only
+  value tried, and four cases stall for at most 0.01%.
 - **Discarded buffers.** A surge is admitted before its first seeks, and pacing had hidden their cost. Three of 400 random cases stalled for 2 to 9% (sim).
   A prior of 12.5% for the viewers of the last 30 s fixed two.
 - **Private gateway caches** warm up as many times slower as there are gateways. Forecasting that fixed the third case: 11% became 0.04%.

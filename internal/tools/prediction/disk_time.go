@@ -23,15 +23,15 @@ const (
 	leaveProbability   = 0.04
 	// idleSeconds is how long a node holds the rest of an abandoned window.
 	idleSeconds = 6
-	// openSeconds is how long a start keeps its video's files open.
-	openSeconds = 200
+	// manifestSeconds is how long a start keeps its video's manifest in memory.
+	manifestSeconds = 200
 	// maxViewersPerDisk bounds the result for a catalog that fits in the caches.
 	maxViewersPerDisk = 20_000.0
 )
 
 // usage is what reads cost, in total or for one second of one viewer.
 type usage struct {
-	operationCount, openCount, diskBytes float64
+	operationCount, diskBytes float64
 	// heldByteSeconds is the integral of the memory that windows occupy.
 	heldByteSeconds float64
 	// Of the delivered bytes, cachedBytes come from memory or flash, and replicaBytes from replicas on disks.
@@ -40,7 +40,6 @@ type usage struct {
 
 func (u *usage) addScaled(other usage, factor float64) {
 	u.operationCount += factor * other.operationCount
-	u.openCount += factor * other.openCount
 	u.diskBytes += factor * other.diskBytes
 	u.heldByteSeconds += factor * other.heldByteSeconds
 	u.cachedBytes += factor * other.cachedBytes
@@ -56,31 +55,6 @@ type readModel struct {
 	admissionReserve float64
 	// offsets caches the block offsets of a run by its segment size.
 	offsets map[int][]int64
-}
-
-// openFiles is the files that one session has opened.
-type openFiles struct {
-	fragmentCount float64
-	replicas      []video.ObjectRange
-}
-
-// openFragments returns the expected number of closed files among those of one window.
-func (f *openFiles) openFragments() (openCount float64) {
-	openCount = video.DataFragments * (1 - f.fragmentCount/video.TotalFragments)
-	f.fragmentCount += openCount
-	return openCount
-}
-
-func (f *openFiles) openReplica(stored *rankedRange) (openCount float64) {
-	file := stored.Objects
-	if stored.IsLeading {
-		file = video.ObjectRange{First: uint32(stored.RunIndex)}
-	}
-	if slices.Contains(f.replicas, file) {
-		return 0
-	}
-	f.replicas = append(f.replicas, file)
-	return 1
 }
 
 func (m *readModel) getOffsets(segmentBytes, segmentCount int) []int64 {
@@ -109,7 +83,7 @@ func (m *readModel) findReplica(source *workload.Video, rendition, segment int) 
 }
 
 // readRun returns the cost of a run that misses the memory caches.
-func (m *readModel) readRun(disk selection.BlockReport, source *workload.Video, requested run, isTentative bool, files *openFiles) (used usage) {
+func (m *readModel) readRun(disk selection.BlockReport, source *workload.Video, requested run, isTentative bool) (used usage) {
 	segmentBytes, times := source.Renditions[requested.rendition].SegmentBytes, requested.requestSeconds
 	for offset := 0; offset < len(times); {
 		stored, remainingCount := m.findReplica(source, requested.rendition, requested.firstSegment+offset)
@@ -119,13 +93,11 @@ func (m *readModel) readRun(disk selection.BlockReport, source *workload.Video, 
 		switch offset += length; {
 		case stored == nil:
 			used.operationCount += video.DataFragments
-			used.openCount += files.openFragments()
 		case stored.isOnFlash:
 			used.cachedBytes += deliveredBytes
 			continue
 		default:
 			used.operationCount++
-			used.openCount += files.openReplica(stored)
 			used.replicaBytes += deliveredBytes
 		}
 		used.diskBytes += float64(length * segmentBytes)
@@ -144,13 +116,11 @@ func (m *readModel) readRun(disk selection.BlockReport, source *workload.Video, 
 func (m *readModel) computeUsage(disk selection.BlockReport, residence float64) (total usage) {
 	for _, session := range m.sample.sessions {
 		source, weight := session.video, session.originShare/m.sample.watchSeconds
-		coldShare := math.Exp(-openSeconds * m.sample.ArrivalRate * source.StartShare / source.Weight)
-		files := openFiles{fragmentCount: 1}
+		coldShare := math.Exp(-manifestSeconds * m.sample.ArrivalRate * source.StartShare / source.Weight)
 		// A start reaches the cluster even if a CDN has all its segments.
-		total.addScaled(usage{operationCount: manifestOperations, openCount: 1}, coldShare/m.sample.watchSeconds)
+		total.addScaled(usage{operationCount: manifestOperations}, coldShare/m.sample.watchSeconds)
 		for index, requested := range session.runs {
-			used, missRatio := m.readRun(disk, source, requested, index == 0 && source.IsLadder(), &files), m.demand.getMissRatio(source, requested.rendition, residence)
-			used.openCount *= coldShare
+			used, missRatio := m.readRun(disk, source, requested, index == 0 && source.IsLadder()), m.demand.getMissRatio(source, requested.rendition, residence)
 			total.addScaled(used, weight*missRatio)
 			total.cachedBytes += weight * (1 - missRatio) * float64(len(requested.requestSeconds)*source.Renditions[requested.rendition].SegmentBytes)
 		}
@@ -162,15 +132,14 @@ func (m *readModel) computeUsage(disk selection.BlockReport, residence float64) 
 func (m *readModel) countViewers(s *scenario.Scenario, sizeFactor, residence float64) (viewers float64, total usage) {
 	for _, group := range s.Fleet {
 		disk := s.ComputeDisk(group)
-		openTime := float64(group.OpenOperations) * disk.ComputeTime(1, 0)
 		disk.Positioning.Shift -= savedSeekFraction * group.Seek.Seconds()
 		used := m.computeUsage(selection.BlockReport{
 			Positioning: time.Duration(disk.Positioning.Mean() * float64(time.Second)), SecondsPerByte: disk.SecondsPerByte,
 			WindowLimits: selection.WindowLimits{SizeFactor: sizeFactor, LeaveProbability: leaveProbability},
 		}, residence)
-		seconds := disk.ComputeTime(used.operationCount, used.diskBytes) + used.openCount*openTime
+		seconds := disk.ComputeTime(used.operationCount, used.diskBytes)
 		if group.LimitOperationsPerSecond > 0 {
-			seconds = max(seconds, (used.operationCount+used.openCount*float64(group.OpenOperations))/group.LimitOperationsPerSecond)
+			seconds = max(seconds, used.operationCount/group.LimitOperationsPerSecond)
 		}
 		if group.LimitBytesPerSecond > 0 {
 			seconds = max(seconds, used.diskBytes/float64(s.ScaleBytes(group.LimitBytesPerSecond)))

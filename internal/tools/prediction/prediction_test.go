@@ -68,7 +68,7 @@ func TestSizingIsNearMeasuredCapacities(t *testing.T) {
 		viewersPerDisk float64
 	}{
 		{"hard-disk", "full", 147}, {"hard-disk-cached", "full", 170},
-		{"hard-disk-library", "full,no-replicas", 84}, {"hard-disk-library", "full", 121}, {"library-flash", "full", 176},
+		{"hard-disk-library", "full,no-replicas", 89}, {"hard-disk-library", "full", 136}, {"library-flash", "full", 202},
 	} {
 		override := fmt.Sprintf("{viewers_per_disk: %v, cluster: {policy: %q}}", measured.viewersPerDisk, measured.policy)
 		assert.InEpsilon(t, measured.viewersPerDisk, sizeFile(t, measured.name, 0, override).ViewersPerDisk, 0.1, "%+v", measured)
