@@ -221,7 +221,10 @@ func (c *Catalog) deleteVideoIf(ctx context.Context, id string, precondition vid
 		}
 		err = precondition.Check(current)
 		if current == nil {
-			return cmp.Or(c.PurgeVersions(ctx, retained...), c.recordDeletionOfAbsentVideo(ctx, id), c.rewriteMarkers(ctx, id), err, fmt.Errorf("video %q: %w", id, ErrNotFound))
+			if err == nil {
+				err = c.recordDeletionOfAbsentVideo(ctx, id)
+			}
+			return cmp.Or(c.PurgeVersions(ctx, retained...), c.rewriteMarkers(ctx, id), err, fmt.Errorf("video %q: %w", id, ErrNotFound))
 		} else if err != nil {
 			return err
 		}
