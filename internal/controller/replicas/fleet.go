@@ -23,6 +23,8 @@ type fleetSummary struct {
 	fullNodeCount, lostNodeCount int
 	flashBytes                   int64
 	utilization                  float64
+	// hasRoom means that some node accepts replicas.
+	hasRoom bool
 	// disk averages the nodes that ask for windows, and prefersWindows means that most nodes do.
 	disk           model.Disk
 	prefersWindows bool
@@ -42,6 +44,7 @@ func summarizeFleet(view *health.View) (fleet fleetSummary) {
 			continue
 		}
 		fleet.nodeCount, fleet.diskCount = fleet.nodeCount+1, fleet.diskCount+countDisks(server)
+		fleet.hasRoom = fleet.hasRoom || acceptsReplica(server, 0)
 		fleet.utilization += server.Status.Utilization / float64(view.UpCount)
 		if server.Status.PrefersWindows {
 			slowDisks = append(slowDisks, server.Status.Model)

@@ -138,6 +138,8 @@ func (o *Optimizer) findObstacle(fleet *fleetSummary) string {
 		return fmt.Sprintf("%s %q is registered by a release that cannot read them; upgrade and restart it, or remove it", outdated.Role, outdated.Name)
 	case !fleet.prefersWindows || !o.popularity.hasDisk():
 		return "the storage nodes have measured no seeks"
+	case !fleet.hasRoom:
+		return fmt.Sprintf("no storage node has free space of %g%% of its stored bytes", 100*spareFraction)
 	case o.config.IsRecovering():
 		return "the catalog is being recovered"
 	}

@@ -76,7 +76,7 @@ func TestFlashKeepsAssignedReplicasAgainstSlightlyBetterOnes(t *testing.T) {
 	require.Equal(t, []video.CopyID{5, 2}, assign(4, 5, 8.5, 5, 5, 9))
 }
 
-func TestReplicasNeedSeeksAndUpgradedNodes(t *testing.T) {
+func TestReplicasNeedSeeksUpgradedNodesAndFreeSpace(t *testing.T) {
 	view := newView(3)
 	for _, server := range view.Registered {
 		server.Status.Model.Positioning = model.Service{Shift: 0.0001, HiccupProbability: 0.01, Hiccup: 0.4}
@@ -91,4 +91,8 @@ func TestReplicasNeedSeeksAndUpgradedNodes(t *testing.T) {
 	require.Contains(t, o.findObstacle(&disks), `gateway "old"`)
 	o.SetNodes([]cluster.Node{{FormatLevel: cluster.FormatLevel}})
 	require.Empty(t, o.findObstacle(&disks))
+
+	view = newView(1)
+	setFreeBytes(view.Registered[0], 4e7)
+	require.Contains(t, o.findObstacle(new(summarizeFleet(view))), "free space of 5%")
 }

@@ -66,3 +66,13 @@ func TestReplacementsGetAtMostOnePercentOfADay(t *testing.T) {
 	limit.grantCost(10)
 	require.Greater(t, spendForADay(), 0.03)
 }
+
+func TestRefillReadsOneShardAndStartsWithItsMostViewedVideo(t *testing.T) {
+	c := newSyntheticCatalog(400, 4, 12)
+	ranked := c.rankVideos(t, c.lastPass.Load().ranking)
+	c.readCount.Store(0)
+	require.NoError(t, c.refillQueue(t.Context(), 0, taskFinder{ranking: ranked, view: c.view, canCreate: true}))
+	waitingCount, _ := c.queue.countTasks()
+	first, _ := c.queue.startTask(1, false, false)
+	require.Equal(t, []any{int64(100), 100, formatVideoID(0)}, []any{c.readCount.Load(), waitingCount, first.ID})
+}

@@ -49,6 +49,9 @@ func newSyntheticCatalog(videoCount, shardCount, nodeCount int) *syntheticCatalo
 		view:      newView(nodeCount), videoCount: videoCount, shardCount: shardCount, ladders: newLibrary(6).versions, knownRunCount: videoCount,
 	}
 	c.scanner = c
+	for _, ladder := range c.ladders {
+		ladder.Homes, ladder.CreatedAt = catalogtest.NewRecord("", 1).Homes, time.Unix(1, 0)
+	}
 	c.popularity.setDisk(hardDisk)
 	counts := api.ViewCounts{PeriodSeconds: viewLifetime.Seconds()}
 	for index := range videoCount {
@@ -162,11 +165,11 @@ func BenchmarkSyntheticPass(b *testing.B) {
 // BenchmarkStoredPass measures a pass together with a metadata member in the same process. Run it with -benchtime 1x.
 func BenchmarkStoredPass(b *testing.B) {
 	c := newFullSizeCatalog(b)
-	store, homes := catalogtest.Start(b, c.shardCount), catalogtest.NewRecord("", 1).Homes
+	store := catalogtest.Start(b, c.shardCount)
 	require.NoError(b, store.LoadRecords(b.Context(), func(yield func(*video.Record) bool) {
 		for index := range c.videoCount {
 			placement := c.generatePlacement(index)
-			placement.Homes, placement.CreatedAt, placement.ReplicaSection = homes, time.Unix(1, 0), catalog.EncodeReplicaSection(placement)
+			placement.ReplicaSection = catalog.EncodeReplicaSection(placement)
 			if !yield(&placement.Record) {
 				return
 			}
