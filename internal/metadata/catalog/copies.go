@@ -143,7 +143,6 @@ func (e *placementEditor) apply(edit Edit) error {
 		if isReferenced || intentRevision != 0 || home != edit.Home {
 			return fmt.Errorf("%w: copy %+v is in use, or its home is %+v instead of %+v", ErrEditConflict, target, home, edit.Home)
 		}
-		// The new generation fails a concurrent RecoverHomes, which could otherwise reference target.
 		e.retired, e.needsGeneration = append(e.retired, target), true
 	case SetRuns:
 		if e.Runs == nil {
