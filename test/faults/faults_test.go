@@ -110,6 +110,7 @@ func checkLocalRun(t *testing.T, faulty *injector, clients *workload, directory 
 	faulty.checkFiles()
 	clients.checkRedundancy(t)
 	clients.checkCollection(t)
+	faulty.checkDescriptorsAreClosed()
 	history, faults := clients.history.list(), faulty.faults.list()
 	writeLines(t, filepath.Join(directory, historyFile), history)
 	writeLines(t, filepath.Join(directory, faultsFile), faults)

@@ -4,8 +4,10 @@ import (
 	"context"
 	"flag"
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -93,6 +95,26 @@ func (i *injector) checkFiles() {
 			for key, kind := range references[name] {
 				if kind >= referenceExtra && files[key] == "" {
 					return fmt.Errorf("%s lacks the copy %s", name, key)
+				}
+			}
+		}
+		return nil
+	}))
+}
+
+// checkDescriptorsAreClosed requires that all videos have been deleted. A removed file keeps its space while it is open.
+func (i *injector) checkDescriptorsAreClosed() {
+	assert.NoError(i.t, waitUntil(*quietTimeout, func(context.Context) error {
+		for _, name := range i.cluster.ListNames(cluster.RoleStorage) {
+			directory := fmt.Sprintf("/proc/%d/fd", i.cluster.GetProcess(name).PID)
+			entries, err := os.ReadDir(directory)
+			if err != nil {
+				return err
+			}
+			for _, entry := range entries {
+				// Readlink fails for a descriptor that has just been closed.
+				if path, _ := os.Readlink(filepath.Join(directory, entry.Name())); strings.Contains(path, "/copies/") {
+					return fmt.Errorf("%s keeps %s open", name, path)
 				}
 			}
 		}

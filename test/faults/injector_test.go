@@ -78,6 +78,7 @@ func (i *injector) run(ctx context.Context, round int) {
 	startWorkers("controller", cluster.RoleController, 2, 10*time.Second, processFaults)
 	startWorkers("operator", cluster.RoleStorage, 1, 3*time.Second, operatorFaults)
 	startWorkers("replicas", "replicas", 1, 30*time.Second, []faultType{{"corrupt", corruptReplicas}})
+	startWorkers("files", "files", 1, 10*time.Second, []faultType{{"exchange-inodes", exchangeInodes}, {"empty-flash", emptyFlash}})
 	group.Go(func() { i.watchFiles(ctx) })
 	group.Wait()
 }
