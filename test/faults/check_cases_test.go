@@ -103,13 +103,15 @@ func TestCheckerOfVersions(t *testing.T) {
 	}
 	deletion, purge := operation{Kind: kindDelete, Status: 204}, operation{Kind: kindPurge, Status: 200, Version: "a"}
 	rollback, playlist := write(kindRollback, "a", "", "b"), operation{Kind: kindPlaylist, Status: 200, Version: "a", Index: 1}
+	unanswered, replaceUnseen := operation{Kind: kindUpload, Error: "failed", Gateway: "faulty", Content: write(kindUpload, "c", "", "").Content}, write(kindUpload, "d", "", "unseen")
 
 	// Each history follows the uploads of a and b. Its requests are 6 s apart.
 	for expected, histories := range map[promise][][]operation{
-		"": {{rollback, refuse("b"), write(kindUpload, "c", "a", "a"), purge, playlist}},
+		"": {{rollback, refuse("b"), write(kindUpload, "c", "a", "a"), purge, playlist}, {unanswered, replaceUnseen}},
 		promiseLinearizable: {
 			{write(kindUpload, "c", "a", "b")}, {write(kindUpload, "c", conditionAbsent, "b")}, {write(kindUpload, "c", "", "")},
 			{refuse("b")}, {purge, rollback}, {deletion, write(kindRollback, "a", "", "")}, {rollback, write(kindLookup, "b", "", "")},
+			{replaceUnseen}, {deletion, replaceUnseen}, {unanswered, write(kindLookup, "c", "", ""), replaceUnseen},
 		},
 		promiseReadable: {{{Kind: kindRollback, Status: 404, Error: "failed", Version: "a"}}},
 		promiseTakedown: {{deletion, playlist, playlist}, {purge, playlist, playlist}},
@@ -120,7 +122,7 @@ func TestCheckerOfVersions(t *testing.T) {
 				calledAt := int64(index) * int64(6*time.Second)
 				history[index].ID, history[index].Call, history[index].Return = editedPurpose, calledAt, calledAt+1
 			}
-			violations := checkHistory(history, nil, false)
+			violations := checkHistory(history, []fault{{End: int64(time.Minute), Excuses: []string{"faulty"}}}, false)
 			assert.Equal(t, "["+string(expected)+"]", fmt.Sprint(slices.Collect(maps.Keys(violations))), "%+v: %v", history[2:], violations)
 		}
 	}

@@ -1,6 +1,8 @@
 package faults_test
 
 import (
+	"cmp"
+	"maps"
 	"net/http"
 	"slices"
 
@@ -15,8 +17,17 @@ type versionState struct{ current, stored uploadSet }
 
 // versionAccess is a request with its versions resolved. source is nil for a read of target.
 type versionAccess struct {
-	source                      *operation
-	target, condition, replaced uploadSet
+	source            *operation
+	target, condition uploadSet
+	// replaced has the candidates for the version that the response names as replaced.
+	replaced uploadSet
+}
+
+func (a versionAccess) reportsReplacement(replaced uploadSet) bool {
+	if a.source.ReplacedVersion == "" {
+		return replaced == 0
+	}
+	return a.replaced&replaced != 0
 }
 
 // applyWrite returns the specified status of a write and the state after it. 0 stands for success.
@@ -42,7 +53,7 @@ func (s versionState) listSuccessors(request versionAccess) []any {
 		var status int
 		switch status, next = s.applyWrite(request); {
 		case write.isSuccess():
-			isLegal = status == 0 && (len(write.Records) == 0 || request.replaced == s.current&^next.current)
+			isLegal = status == 0 && (len(write.Records) == 0 || request.reportsReplacement(s.current&^next.current))
 		case write.Status/100 == 4:
 			isLegal = status == write.Status
 		default: // The outcome is unknown, and a delete may have left retained versions.
@@ -66,8 +77,15 @@ func (c *checker) listVersionOperations(writes []*operation, reads []access) (op
 	for _, read := range reads {
 		operations = append(operations, porcupine.Operation{Input: versionAccess{target: getBit(read.value)}, Output: read.source, Call: read.source.Call, Return: read.source.Return})
 	}
+	// A version that no record describes can only be that of an upload without a response.
+	var unidentified uploadSet
 	for _, write := range writes {
-		input := versionAccess{write, getBit(c.uploads[write.Version]), getBit(c.uploads[write.Condition]), getBit(c.uploads[write.ReplacedVersion])}
+		if write.Kind == kindUpload && !write.isSuccess() && !slices.Contains(slices.Collect(maps.Values(c.uploads)), write) {
+			unidentified |= getBit(write)
+		}
+	}
+	for _, write := range writes {
+		input := versionAccess{write, getBit(c.uploads[write.Version]), getBit(c.uploads[write.Condition]), cmp.Or(getBit(c.uploads[write.ReplacedVersion]), unidentified)}
 		if write.Kind == kindUpload {
 			input.target = getBit(write)
 		}
