@@ -14,6 +14,8 @@ Start with [hard-disk-workload](hard-disk-workload.md), [windows](windows.md), [
 - [flash-placement](flash-placement.md): What a storage node keeps on flash and in memory.
 - [replica-reads](replica-reads.md): The replica file, and the choice between a replica and 8 fragments.
 - [replica-ranking](replica-ranking.md): Which ranges get a read replica.
+- [replica-moves](replica-moves.md): Moving read replicas, and the limit on replacing them.
+- [replica-scale](replica-scale.md): A pass and the view counts at 40 million videos.
 - [replica-metadata](replica-metadata.md): Read replicas and view counts in the catalog.
 - [cooperative-cache](cooperative-cache.md): One cache out of all gateways, and its removal.
 - [audio-retention](audio-retention.md): Reading a segment once for its video and audio.

@@ -11,8 +11,8 @@ nearly the same build differ by about 1% in disk time, so smaller differences me
 The simulation had three rules: audio, prefixes, and popular renditions. Here one score covers them: views × requests in one view × disk time saved for each
 byte. Audio wins because it is small and every view needs it. Prefixes win because players leave them early, which makes windows on eight disks wasteful.
 
-A pass scans the catalog twice. The first scan fills a histogram of bytes by score, which gives the threshold. The second queues the versions that
-differ. `BenchmarkPass` takes 21 µs for a video, or 14 CPU minutes for 40 million, so the first scan samples the rarely viewed ones. No pass has run at that size.
+A pass first fills a histogram of bytes by score from a sample, which gives the threshold. It then scans the catalog, and queues the versions that
+differ. [replica-scale.md](replica-scale.md) measures it at 40 million videos.
 
 | Scenario | Without replicas | With | Space, as the benchmark counts it |
 | --- | --- | --- | --- |
@@ -64,6 +64,20 @@ At 1,000 viewers they are equal, because the nodes' memory serves most of the cr
 8 replicas of a range and their servers' networks. Replicas also cannot follow a crowd through a video or compete with playback, and fleets that do not
 seek have none. Giving them all that would rebuild the planner's mechanism, so both kinds remain.
 
+A second comparison used `--policy full,no-extra-copies`, which leaves only the replicas that rising counts cause. One of the crowd's servers pauses in each
+trial. `hard-disk-crowd` ran for 150 s with 1,000 videos and no gateway cache: 3,200 unannounced viewers on 16 disks. Each trial ran once, near `408174b`, on shared
+cores. Those marked * had a scheduling lag of 21 to 53 ms, so their start times cannot be compared.
+
+| Scenario | With copies of fragments | Replicas alone |
+| --- | --- | --- |
+| `hard-disk-crowd` | 8.5 ms of disk time, no refusal or stall* | 8.5 ms, none* |
+| The same with a third of the nodes' memory | 12.1 ms, none* | 12.0 ms, none |
+| `premiere`: 5.3 times the rate of its 12 servers, which do not seek | Efficiency 0.88, no refusal | 0.50; **390 of its 705 starts refused**, no stall |
+
+On hard disks replicas are as good, at the sizes that were tried. Where every read costs a server's time, there are no replicas, and the crowd needs dozens of
+servers and copies that follow its position. That is nearly all of the planner's code for copies, whichever kind it places. It would also have to keep making fragments during
+an upgrade, because `a4af35a` cannot read replicas. One kind would therefore need more code, and a planner that places replicas was not built.
+
 ## Not done
 
-Replicas never move to a new or faster server; such a server only gets more of the new ones. A video's own curve of positions is not learned, only that of its length class.
+A video's own curve of positions is not learned, only that of its length class.
