@@ -28,6 +28,8 @@ Start with [hard-disk-workload](hard-disk-workload.md), [windows](windows.md), [
 - [deadline-inference](deadline-inference.md): Deadlines for players that report no buffer.
 - [admission](admission.md): Admitting by a forecast of disk time, and pacing. *Partly superseded by overload.*
 - [overload](overload.md): Shrinking windows, crowds, flash, rate limits and saturated gateways in that forecast.
+- [controller-failover](controller-failover.md): Admitting a steady audience without a plan.
+- [rolling-restart](rolling-restart.md): What restarts of storage nodes and gateways cost on hard disks.
 - [simulator](simulator.md): Checking P4 on random overloads in virtual time.
 - [extra-copies](extra-copies.md): Striped copies for a crowd.
 - [outage-relief](outage-relief.md): Four dead servers on a small fleet.
@@ -102,6 +104,7 @@ Start with [hard-disk-workload](hard-disk-workload.md), [windows](windows.md), [
 - [gateway-memory](gateway-memory.md): A gateway with 10,000 viewers.
 - [stream-owners](stream-owners.md): One gateway for each stream, and what forwarding costs.
 - [gateway-saturation](gateway-saturation.md): Why HTTP/2 collapsed without CPU time.
+- [gateway-collapse](gateway-collapse.md): Handshakes that kept a gateway overloaded, and the queue that the runtime hides.
 - [gateway-budget](gateway-budget.md): One memory budget, flow control for reads, and HTTP/2.
 - [download-memory](download-memory.md): Slow downloads that block nobody.
 

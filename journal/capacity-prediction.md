@@ -60,7 +60,10 @@ Viewers for each disk, at the memory of the measured load:
 Each pass is one run of seed 1 on an 8-core VM, with `7c6776f` or a build close to it; that of `hard-disk-flash` is from v0.5.0. Only `hard-disk-library` without replicas was also tried at a failing load, so the others are lower bounds.
 The factor of 0.92 for usable disk time was fitted to the earlier version. The other constants were estimated after one library trial, and not adjusted afterwards.
 
-**What it misses.** For `library-clips` with replicas it predicts 73, and the measured disk time allows 69. Nothing was measured behind a CDN or with several disks in a server. The rebuild time is a calculation.
+Nodes later [kept their files open](cold-opens.md), so the cost of opens was removed, without fitting anything again. `hard-disk-library` is then predicted at 133 and 92, with and without replicas, against passes at 136 and 89,
+and `library-flash` at 201 against 202.
+
+**What it misses.** With the cost of opens, it predicted 73 for `library-clips` with replicas, and the measured disk time allowed 69. Nothing was measured behind a CDN or with several disks in a server. The rebuild time is a calculation.
 
 **What failed.** The nodes' caches admit by frequency, so they hit more often than the LRU of `cachemodel`: on `hard-disk-cached` they saved about a fifth of the disk time, against a predicted tenth. Counting each cache three times
 corrected that row, but put `hard-disk-flash` 36% too high. A buyer is better served by the underestimate.
