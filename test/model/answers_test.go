@@ -60,6 +60,9 @@ func (c client) checkListing() {
 	if c.availableAt.IsZero() { // A listing needs every shard.
 		c.logEvent("the catalog answers")
 		c.availableAt = time.Now()
+		for _, model := range c.videos { // Gateways have answered from what they knew before the loss.
+			model.forgetAnswers()
+		}
 	}
 	listed := c.getIndex(append(placements, nil)[0])
 	c.checkAnswer(func(state *videoState) bool { return state.getCurrent() == listed }, "the listing has v%d", listed)

@@ -229,6 +229,9 @@ func (s *simulation) forceRecovery(step) {
 		return
 	}
 	s.controller.stop()
-	s.replaceCatalog(s.memberDisk, s.beginIncarnation)
+	s.replaceCatalog(s.memberDisk, func(store *catalog.Catalog) error {
+		s.store.CloseShards()
+		return s.beginIncarnation(store)
+	})
 	s.startController()
 }

@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"math"
 	"path"
 	"path/filepath"
 	"slices"
@@ -18,6 +19,7 @@ import (
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.etcd.io/etcd/server/v3/etcdserver/txn"
 	"go.etcd.io/etcd/server/v3/lease"
@@ -25,6 +27,7 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"go.uber.org/zap"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
@@ -62,7 +65,7 @@ func Start(t testing.TB, shardCount int) *Store {
 
 // Connect returns a client that is closed at the end of the test.
 func (s *Store) Connect() *catalog.Catalog {
-	endpoints := catalog.Endpoints{DialOptions: []grpc.DialOption{grpc.WithUnaryInterceptor(s.serveCall), grpc.WithStreamInterceptor(s.openStream)}}
+	endpoints := catalog.Endpoints{DialOptions: s.getDialOptions()}
 	for shardIndex := range s.GetHistory() {
 		endpoints.Shards = append(endpoints.Shards, []string{strconv.Itoa(shardIndex)})
 	}
@@ -70,6 +73,20 @@ func (s *Store) Connect() *catalog.Catalog {
 	require.NoError(s.t, err)
 	s.t.Cleanup(client.Close)
 	return client
+}
+
+func (s *Store) getDialOptions() []grpc.DialOption {
+	return []grpc.DialOption{grpc.WithUnaryInterceptor(s.serveCall), grpc.WithStreamInterceptor(s.openStream), grpc.WithTransportCredentials(insecure.NewCredentials())}
+}
+
+// CloseShards is the metadata members' part of a forced recovery.
+func (s *Store) CloseShards() {
+	for shardIndex := range s.GetHistory() {
+		connection, err := grpc.NewClient(fmt.Sprint("passthrough:///", shardIndex), s.getDialOptions()...)
+		require.NoError(s.t, err)
+		require.NoError(s.t, catalog.CloseShard(s.t.Context(), clientv3.NewKVFromKVClient(pb.NewKVClient(connection), nil), math.MaxUint64))
+		require.NoError(s.t, connection.Close())
+	}
 }
 
 // GetHistory returns what a member that stopped now would have on its disk.
