@@ -56,6 +56,7 @@ Start with [hard-disk-workload](hard-disk-workload.md), [windows](windows.md), [
 - [catalog-rebuild](catalog-rebuild.md): Rebuilding records from the storage nodes.
 - [complete-knowledge](complete-knowledge.md): Repaired markers instead of a point-in-time log, and why a rebuild acts only once.
 - [late-markers](late-markers.md): Writes that a rebuild has missed, and hiding files while it runs.
+- [rebuild-speed](rebuild-speed.md): Packed markers and parallel merging for a faster rebuild.
 - [node-index](node-index.md): Finding a lost node's videos without a scan.
 - [catalog-without-tricks](catalog-without-tricks.md): Removing two latency optimizations, and their cost.
 - [search](search.md): Searching 40 million IDs without an index.
