@@ -37,7 +37,7 @@ hits, and a trial of short first windows on the restarted node was void.
 ## Result
 
 With the wait, and with [open files](cold-opens.md) and longer windows from the same day, the whole scenario passes at 113 without a refusal or stall, and the mean disk has at most 1.3 s queued.
-Those changes also raised the capacity to about 136. At 122, which is 90% of that, the restart **still refuses 38 of 2,426 starts**, from its 17th node on, and stalls nobody.
+Those changes also raised the capacity to about 136. The scenario passes at 120 playing viewers too (118 offered), or 88% of that. At 122, which is 90%, the restart **still refuses 38 of 2,426 starts**, from its 17th node on, and stalls nobody.
 That is to be expected, since the unavoidable cost alone exceeds the spare tenth. In the same trial, losing one of the 24 servers for 90 s refused and stalled nobody.
 
 ## All gateways at once
