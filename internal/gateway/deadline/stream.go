@@ -73,8 +73,8 @@ type Stream struct {
 	renditions    uint64 // a bit for each rendition that was requested
 	hasOtherTrack bool
 	skipScore     int8
-	// isPartial means that some requests go elsewhere, so a short seek may be unnoticed.
-	isPartial bool
+	// The last request continued a track, and so did the one before it.
+	isInOrder, wasInOrder bool
 	// steadyCount is the number of consecutive requests whose inferred slack equalled previousSlack.
 	steadyCount   int8
 	previousSlack time.Duration
@@ -113,7 +113,7 @@ func (s *Stream) Advance(request Request, now time.Time) Timing {
 		timing.StartedAt = s.startedAt
 	}
 	s.origin, s.end, s.startedAt = now.Add(slack-request.Start), max(s.end, request.Start+request.Duration), time.Time{}
-	s.requestedAt = now
+	s.requestedAt, s.isInOrder, s.wasInOrder = now, isInOrder, s.isInOrder
 	return timing
 }
 
@@ -168,7 +168,7 @@ func (s *Stream) inferSlack(request Request, isInOrder bool, now time.Time) (sla
 		slack, s.previousSlack, s.steadySlack = 2*duration, 2*duration, 0
 	}
 	isSeek = inferred > slack || (s.skipScore < 2 && !keepsPace)
-	s.skipScore, s.isPartial = min(s.skipScore+2, maxSkipScore), s.isPartial || (!isSeek && start > s.end)
+	s.skipScore = min(s.skipScore+2, maxSkipScore)
 	return max(slack, minSlack), isSeek
 }
 

@@ -9,8 +9,6 @@ import (
 
 	"github.com/maypok86/otter/v2"
 	"golang.org/x/sync/semaphore"
-
-	"github.com/sovira/vodstore/internal/format/video"
 )
 
 const (
@@ -29,11 +27,12 @@ type Table struct {
 }
 
 type entry struct {
-	// mutex guards stream and excessViewers.
-	mutex        sync.Mutex
-	stream       Stream
-	excessSlots  *semaphore.Weighted
-	blockedCount atomic.Int32 // requests that wait for a slot
+	// mutex guards stream, isAdmittedHere and excessViewers.
+	mutex          sync.Mutex
+	stream         Stream
+	isAdmittedHere bool
+	excessSlots    *semaphore.Weighted
+	blockedCount   atomic.Int32 // requests that wait for a slot
 	// excessViewers is the media seconds per second of the excess requests, as of the last request.
 	excessViewers float64
 }
@@ -46,17 +45,14 @@ func NewTable() *Table {
 	})}
 }
 
-// CountViewers estimates this gateway's part of the viewers. A stream that is balanced over
-// gatewayCount gateways counts once in all, and a shared stream once for each of its clients.
-func (t *Table) CountViewers(gatewayCount int, now time.Time) int {
-	gateways := float64(max(gatewayCount, 1))
-	visitedGateways := gateways * (1 - math.Pow(1-1/gateways, idleTimeout.Seconds()/video.SegmentSeconds))
+// CountViewers estimates this gateway's part of the viewers. A shared stream counts once for each of its
+// clients. A stream that began elsewhere counts only while its consecutive requests arrive here, so
+// that one whose owner is late does not count on every gateway.
+func (t *Table) CountViewers(now time.Time) int {
 	var count float64
 	for current := range t.entries.Values() {
 		current.mutex.Lock()
-		if count += current.getExcessViewers(now) + float64(current.blockedCount.Load()); current.stream.isPartial {
-			count += 1 / visitedGateways
-		} else {
+		if count += current.getExcessViewers(now) + float64(current.blockedCount.Load()); current.isAdmittedHere || current.stream.isInOrder && current.stream.wasInOrder {
 			count++
 		}
 		current.mutex.Unlock()
@@ -76,6 +72,7 @@ func (t *Table) RecordStart(streamID uint64, now time.Time) {
 	started := t.getEntry(streamID)
 	started.mutex.Lock()
 	defer started.mutex.Unlock()
+	started.isAdmittedHere = true
 	started.stream.RecordStart(now)
 }
 

@@ -35,7 +35,7 @@ func (s *Server) FillReport(report *control.GatewayReport) {
 }
 
 func (s *Server) countViewers() int {
-	return s.streams.CountViewers(int(s.gatewayCount.Load()), time.Now())
+	return s.streams.CountViewers(time.Now())
 }
 
 // takeIncrease returns what counter gained since the previous poll. The caller holds the mutex.

@@ -4,7 +4,6 @@ package playback
 import (
 	"math/rand/v2"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -50,8 +49,7 @@ type Server struct {
 	metrics   *metrics
 	report    reportBuilder
 
-	gatewayCount atomic.Int64
-	pinMutex     sync.Mutex // orders a video request and an audio request that have shared a read
+	pinMutex sync.Mutex // orders a video request and an audio request that have shared a read
 }
 
 // NewServer returns a Server without a plan.
@@ -70,6 +68,5 @@ func NewServer(config Config) *Server {
 
 // SetPlan applies the controller's plan to admission.
 func (s *Server) SetPlan(plan *model.Plan) {
-	s.gatewayCount.Store(int64(plan.Admission.GatewayCount))
 	s.admission.SetPlan(plan)
 }
