@@ -607,7 +607,7 @@ components:
     Problem:
       description: >-
         400 invalid parameter, 401 missing or wrong token, 403 invalid or expired path or injection not allowed,
-        404 not found, 409 wrong state, 412 precondition failed, 413 too large, 415 unsupported format,
+        404 not found, 408 stalled upload, 409 wrong state, 412 precondition failed, 413 too large, 415 unsupported format,
         416 range beyond the end, 422 invalid or empty file, 503 try again after Retry-After.
       content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
 

@@ -88,6 +88,14 @@ func TestPermanentErrorIsNotRetried(t *testing.T) {
 	require.EqualValues(t, 1, requestCount.Load())
 }
 
+func TestUploadIsRepeatedAfterARequestTimeout(t *testing.T) {
+	timeOut := func(writer http.ResponseWriter, _ *http.Request) { writer.WriteHeader(http.StatusRequestTimeout) }
+	data := generateBytes(100)
+	record, err := startClient(t, client.Config{}, timeOut, storeUpload).Upload(t.Context(), "clip", bytes.NewReader(data), int64(len(data)), client.UploadOptions{})
+	require.NoError(t, err)
+	require.Equal(t, describeBytes(data), record)
+}
+
 func TestUpload(t *testing.T) {
 	data := generateBytes(3 << 20)
 	record, err := startClient(t, client.Config{}, failAfterBody, storeUpload).Upload(t.Context(), "clip", bytes.NewReader(data), int64(len(data)), client.UploadOptions{})

@@ -100,7 +100,7 @@ func readProblem(response *http.Response) error {
 	}
 	problem.Status = response.StatusCode
 	switch response.StatusCode {
-	case http.StatusBadGateway, http.StatusServiceUnavailable, http.StatusGatewayTimeout:
+	case http.StatusRequestTimeout, http.StatusBadGateway, http.StatusServiceUnavailable, http.StatusGatewayTimeout:
 		seconds, _ := strconv.ParseUint(response.Header.Get("Retry-After"), 10, 16) // 0 if absent.
 		return &transientError{error: problem, retryAfter: time.Duration(seconds) * time.Second}
 	}

@@ -7,6 +7,7 @@ import (
 	"io"
 	"io/fs"
 	"net/http"
+	"os"
 	"time"
 
 	"github.com/sovira/vodstore/api"
@@ -51,10 +52,16 @@ func (g *gateway) putVideo(writer http.ResponseWriter, request *http.Request, id
 type storeFunc func(source io.ReaderAt, size int64) (*api.Video, error)
 
 func (g *gateway) receiveBody(writer http.ResponseWriter, request *http.Request, store storeFunc) (*api.Video, error) {
+	receive := g.receiveToFile
 	if request.ContentLength >= 0 && request.ContentLength <= spoolChunkBytes {
-		return g.receiveToMemory(writer, request, store)
+		receive = g.receiveToMemory
 	}
-	return g.receiveToFile(writer, request, store)
+	record, err := receive(writer, request, store)
+	if problem, found := errors.AsType[*api.Problem](err); found && problem.Status == http.StatusRequestTimeout {
+		// Without a deadline, net/http would wait for the rest of a short body before it responds.
+		_ = http.NewResponseController(writer).SetReadDeadline(time.Now())
+	}
+	return record, err
 }
 
 func (g *gateway) receiveToMemory(writer http.ResponseWriter, request *http.Request, store storeFunc) (*api.Video, error) {
@@ -92,6 +99,9 @@ func (g *gateway) describeSpoolError(err error) error {
 	if _, found := errors.AsType[*fs.PathError](err); found || spool.IsFull(err) {
 		g.node.Logger.Warn("cannot spool an upload", "error", err)
 		return api.NewProblem(http.StatusServiceUnavailable, "cannot spool the upload: %s", err)
+	}
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		return api.NewProblem(http.StatusRequestTimeout, "no part of the request body has arrived for %s", bodyIdleTimeout)
 	}
 	return api.NewProblem(http.StatusBadRequest, "the request body is incomplete: %s", err)
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/tls"
 	"encoding/base64"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -14,6 +15,7 @@ import (
 	"strconv"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -130,5 +132,40 @@ func TestTruncatedBodyIsNeverStored(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+// shortDeadlineWriter makes each read deadline 1,000 times shorter.
+type shortDeadlineWriter struct{ http.ResponseWriter }
+
+func (w shortDeadlineWriter) SetReadDeadline(deadline time.Time) error {
+	if !deadline.IsZero() {
+		deadline = time.Now().Add(time.Until(deadline) / 1000)
+	}
+	return http.NewResponseController(w.ResponseWriter).SetReadDeadline(deadline)
+}
+
+func TestStalledBodyGetsRequestTimeout(t *testing.T) {
+	g := &gateway{config: Config{SpoolDir: spool.Directory(t.TempDir()), MaxUploadBytes: 1 << 30}}
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		_, err := g.receiveBody(shortDeadlineWriter{writer}, request, func(source io.ReaderAt, size int64) (*api.Video, error) {
+			_, err := digest.Compute(t.Context(), source, size)
+			return nil, err
+		})
+		if problem, found := errors.AsType[*api.Problem](err); found {
+			problem.Write(writer)
+		}
+	}))
+	defer server.Close()
+	for _, size := range []int{1000, 2 * spoolChunkBytes} {
+		connection, err := net.Dial("tcp", server.Listener.Addr().String())
+		require.NoError(t, err)
+		defer connection.Close()
+		require.NoError(t, connection.SetDeadline(time.Now().Add(30*time.Second)))
+		_, err = fmt.Fprintf(connection, "PUT / HTTP/1.1\r\nHost: gateway\r\nContent-Length: %d\r\n\r\nab", size)
+		require.NoError(t, err)
+		response, err := io.ReadAll(connection)
+		require.NoError(t, err)
+		require.Contains(t, string(response), "HTTP/1.1 408")
 	}
 }
