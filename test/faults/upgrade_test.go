@@ -8,6 +8,7 @@ import (
 	"maps"
 	"math"
 	"net/http"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -34,9 +35,13 @@ func TestUpgrade(t *testing.T) {
 		t.Skip("-old-executable is not set")
 	}
 	executable := testcluster.BuildExecutable(t)
+	// The command view-counts was added together with read replicas.
+	lacksReplicas := exec.CommandContext(t.Context(), *oldExecutable, "view-counts", "--help").Run() != nil
 	upgrade := func(n *injection, processes []*localcluster.Process) error {
 		return n.restart(processes, func() error {
-			assert.Empty(t, n.listReplicaFiles(), "read replicas before every node is upgraded")
+			if lacksReplicas {
+				assert.Empty(t, n.listReplicaFiles(), "read replicas before every node is upgraded")
+			}
 			for _, process := range processes {
 				process.Arguments[0] = executable
 			}
