@@ -83,3 +83,61 @@ answering, and the generators, which have no health checks, kept sending to it. 
 product is not excluded. TCP round trips were 33 ms at the median before any fault. The refusals after the controller's kill are a second miss.
 
 Next time: retrieve the logs before anything else, finish the set-up, and let the generators eject a gateway as a load balancer does.
+
+## 225 servers with all five faults
+
+The earlier trials of this size lacked the power loss and failed the replicas' audit, so `78c9312` got a fresh set-up. It had 40 storage machines of 2 cores
+in 20 zones, 12 gateways and 4 generators of 7 cores, and 3 machines of 6 for the metadata and the controllers. A machine is thus 2.5% of the disks,
+against 1.7% at full size. It was partitioned a second before its power loss, so that its peers received no resets.
+
+### Set-up
+
+- Uploads took 90 s, and replicas 5.5 minutes with saturated storage machines. Two of three upload shards had to be repeated: the read of a request body
+  timed out while TCP was retransmitting heavily. The gateway answers that with HTTP 400, which the client does not retry.
+- `--extra-copy-fraction 0.228` gave replicas of 4.39% of the library. Wrong guess: that 0.224 would give 4.1%. It gave 3.60%, and the trial ran with that.
+- Flash spent its daily write limit during the set-up, with 7% of its assigned bytes missing. After it was emptied, the set-up succeeded. The replicas then
+  changed again, so the trial ran with 8% missing.
+
+### First trial: passed
+
+| Window | Fault | Viewers | p99 start | p99 seek |
+| --- | --- | --- | --- | --- |
+| Paused server | 30 s | 38,700 | 0.46 s | 0.35 s |
+| Power loss | 6 servers, for 40 s | 39,700 | 0.49 s | 0.38 s |
+| Killed gateway | 30 s; ejected after 4 s | 40,800 | 0.44 s | 0.35 s |
+| Killed controller | The leader | 41,800 | 0.47 s | 0.37 s |
+| Restarted zone | 12 servers, started again after 2 s | 43,000 | 0.54 s | 0.41 s |
+| Peak | | 43,600 | 0.48 s | 0.33 s |
+
+None of the 69,700 starts was refused, nobody stalled, and all 4.1 million segments were correct. The replicas ended at 3.60%, and served 77% of the objects
+that the gateways fetched. Flash served 26% of the bytes. The disks were 82% busy, and 95% just after the power loss and the zone's restart.
+After that restart, 216 requests reached the players' timeout of 10 s, which their buffers covered. The generators' scheduling lag had a p99 of 2 ms.
+
+`playback.viewers` in the status was too high: 41,000 with 37,700 playing, 67,000 with 43,300, and 76,000 just after the failover. That was not investigated.
+
+### Second trial: failed
+
+It began 44 s after the first one ended, with restarted gateways but the same controllers. Its power loss lasted 115 s, so that repairs began.
+It ran 100 s longer, in which a gateway restarted every 8 s.
+
+| Seconds of the measurement | Viewers | Disks busy | Result |
+| --- | --- | --- | --- |
+| Warm-up | up to 27,400 | 41-73% | 17,905 starts failed |
+| 0 to 138: pause, power loss, killed gateway | 21,000-25,400 | 37-58% | **18,969 refusals** |
+| 138 to 300: repairs, killed controller, restarted zone | up to 35,000 | about 65% | No refusal |
+| 300 to 400: rolling restart of the gateways | 36,600 | about 72% | No refusal; p99 start 0.54 s |
+
+Nobody stalled, all 4.0 million segments were correct, and the replicas grew from 3.89 to 4.85%.
+
+The refusals ended 318 s after the first audience had left. The controller counts a burst of departures as paused viewers, and keeps their capacity for 5 minutes,
+so that is the probable cause. No further trial confirmed it. Wrong guess: that restarting the gateways would discard that audience.
+A real audience that leaves together, as at the end of a premiere, could keep the next one out in the same way.
+Between trials, restart the controllers too, or wait 6 minutes. A rolling restart at 194 viewers for each disk remains unmeasured on these machines.
+
+### The gateway that stopped answering
+
+It was not reproduced. Each gateway's `/readyz` was polled every second, and its slowest answer in both trials took 0.17 s.
+An untested hypothesis is the limit of 20,000 open files on these VMs, where the shipped unit sets 1,048,576. A gateway used up to 2,900 here.
+
+A trial of `c93cd3e` with 18 servers on 3 machines lost a third of its disks for 40 s, at 150 viewers for each. Its gateways kept answering too.
+It refused starts until 30 s after the machine's return, and 103 of 2,852 viewers stalled, for a stall ratio of 0.07% in that window.
