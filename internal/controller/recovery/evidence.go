@@ -18,8 +18,10 @@ type videoEvidence struct {
 	// deletionOrder is that of the last deletion, and provenDeletionOrder that of the last one
 	// whose marker has DeletesEarlierVersions.
 	deletionOrder, provenDeletionOrder uint64
-	notices                            map[uint64]video.MarkerNotice
-	hidings                            map[uint64]*video.Hiding
+	// takedownOrder is that of the last deletion whose marker has NeedsNotices.
+	takedownOrder uint64
+	notices       map[uint64]video.MarkerNotice
+	hidings       map[uint64]*video.Hiding
 }
 
 // versionEvidence merges the markers of one version.
@@ -55,6 +57,9 @@ func (s evidenceSet) addMarker(node video.NodeID, marker *video.Marker, isStored
 	}
 	if marker.DeletesEarlierVersions {
 		evidence.provenDeletionOrder = max(evidence.provenDeletionOrder, marker.CommitOrder)
+	}
+	if marker.NeedsNotices {
+		evidence.takedownOrder = max(evidence.takedownOrder, marker.CommitOrder)
 	}
 	if notice := marker.Notice; notice != nil && !evidence.notices[notice.ID].IsDelivered {
 		setEntry(&evidence.notices, notice.ID, *notice)

@@ -99,7 +99,8 @@ func (p *videoPlanner) planVideo(state *catalog.VideoState, evidence *videoEvide
 		switch {
 		case merged.isRemoved:
 			p.planRemoval(&recovery, merged)
-			if record := merged.getRecord(); state.Takedown != nil && state.Takedown.NeedsNotices && merged == newest && record != nil {
+			needsNotice := state.Takedown != nil && state.Takedown.NeedsNotices || merged.order <= evidence.takedownOrder
+			if record := merged.getRecord(); needsNotice && merged == newest && record != nil {
 				if notice := catalog.NewMarkerNotice(catalog.EventVideoDeleted, record, 0); evidence.notices[notice.ID].ID == 0 {
 					recovery.Notices = append(recovery.Notices, *notice)
 				}

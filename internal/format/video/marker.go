@@ -25,6 +25,8 @@ type Marker struct {
 	// Markers of v0.5.0 have none, and are final.
 	RemovalOrder uint64  `cbor:"10,keyasint,omitempty"`
 	Hiding       *Hiding `cbor:"11,keyasint,omitempty"`
+	// NeedsNotices, with IsDeleted, means that a gateway with a purge hook deleted the ID during a rebuild.
+	NeedsNotices bool `cbor:"12,keyasint,omitempty"`
 }
 
 // EstimateEncodedBytes returns about the marker's size in a message.

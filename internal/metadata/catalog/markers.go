@@ -104,7 +104,9 @@ func (s *VideoState) listWitnessMarkers() (markers []video.Marker) {
 				order = min(order, version.GetCommitOrder()-1)
 			}
 		}
-		markers = append(markers, newDeletionMarker(s.ID, order))
+		deletion := newDeletionMarker(s.ID, order)
+		deletion.NeedsNotices = s.Takedown != nil && s.Takedown.NeedsNotices
+		markers = append(markers, deletion)
 	}
 	for version, order := range s.RemovalOrders {
 		markers = append(markers, newRemovalMarker(video.Reference{ID: s.ID, Version: version}, order))
