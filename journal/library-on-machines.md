@@ -131,7 +131,7 @@ Nobody stalled, all 4.0 million segments were correct, and the replicas grew fro
 
 The refusals ended 318 s after the first audience had left. The controller counts a burst of departures as paused viewers, and keeps their capacity for 5 minutes,
 so that is the probable cause. No further trial confirmed it. Wrong guess: that restarting the gateways would discard that audience.
-A real audience that leaves together, as at the end of a premiere, could keep the next one out in the same way.
+A real audience that leaves together could keep the next one out in the same way. Viewers who reach the end of their video do not count as paused.
 Between trials, restart the controllers too, or wait 6 minutes. A rolling restart at 194 viewers for each disk remains unmeasured on these machines.
 
 ### The gateway that stopped answering
