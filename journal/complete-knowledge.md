@@ -55,7 +55,7 @@ A restore with a fresh backup became slower, because it now reads every marker. 
 - Republished deletions first claimed to end all versions of a lower order. A deletion of `a4af35a` may have a higher order than a later upload, whose files a second rebuild would then have deleted. Only the original marker of a new deletion makes that claim.
 - Closing the catalog seemed enough. An empty catalog that nobody has told of its loss is open until the first storage node registers, and a gateway became ready in that window. It now waits for a storage node.
 - The model test found a delete during a rebuild undone by a second loss, because its marker could not know the orders of unread versions. A marker that deletes everything could outlive its rebuild and delete a later upload.
-  So creation times are now capped at 10 s ahead of the cluster's time, and that marker's order is a minute ahead of it. Only this double fault depends on clocks: on most of them, not on one.
+  So creation times are now capped at 10 s ahead of the cluster's time, and that marker's order is 14 s ahead of it (at first a minute; see [late-markers.md](late-markers.md)). Only this double fault depends on clocks: on most of them, not on one.
 - It also found that a deleted version without a file on any read node got no tombstone, so its files on late nodes stayed for ever.
 - Without a backup, new node IDs started at 1,001, which a late node of a large fleet may have, and enough blank nodes could complete a rebuild. No ID is assigned until the rosters have been read.
 - Choosing the latest copy of each fragment greedily, with one fallback, can leave a fragment without a node although 12 distinct ones exist. It is a bipartite matching.

@@ -69,13 +69,14 @@ A gateway used to serve the last patterns that it had read while the catalog was
 ## What remains
 
 Seeds 0 to 7,999 of the model test were run on `9a11d75` or later. Fifteen failed. Three were mistakes of the test: its forced recovery did not close the shards as members do, and it excluded states by answers
-that a gateway gave during a recovery. Seed 6508 skipped the purge hook after a delete between two losses; its marker now carries `NeedsNotices`. These eleven are open. The controller's interleaving varies, so they may not fail in every run.
+that a gateway gave during a recovery. Seed 6508 skipped the purge hook after a delete between two losses; its marker now carries `NeedsNotices`. These nine are open. The controller's interleaving varies, so they may not fail in every run.
 
 | Seeds | What happens |
 | --- | --- |
-| 636, 3376, 3514, 4180, 4714, 6793, 7823 | A write got 503 with its markers on 4 nodes, a rebuild did not read exactly those, and a later rebuild applied it. The model allows no such late effect. A delete that failed *during* a rebuild then also removes the uploads of the following minute (636, 4180). |
+| 3376, 3514, 4714, 6793, 7823 | A write got 503 with its markers on 4 nodes, a rebuild did not read exactly those, and a later rebuild applied it. The model allows no such late effect. |
 | 6918, 7415, 7805 | The same for an upload whose homes were drained between the rebuilds. It is listed with fewer than 8 fragments. |
 | 5460 | An upload whose gateway died before its markers is recovered from the marker of a repair, without its public files. |
 
-Seeds 636 and 4180 need three losses of the catalog, and a whole rebuild within a minute of the delete. Two fixes were considered and not built. A rebuild with unread nodes could last at least that minute,
-which would delay most real restores. Or commits could get an order beyond it, which would put `created_at` in the future. Recording the incarnation in every marker would avoid both.
+In seeds 636 and 4180 a delete that had failed *during* a rebuild also removed an acknowledged upload, because its order was a minute ahead. That needed three losses of the catalog.
+Giving later commits an order beyond it was rejected, since the next takedown must exceed theirs in turn. Instead the margin fell to 14 s, and a rebuild with unread nodes waits 18 s for them instead of 5,
+so every later upload has a higher order. Both reduced schedules are saved.

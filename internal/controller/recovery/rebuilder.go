@@ -24,7 +24,8 @@ const (
 	checkInterval = 500 * time.Millisecond
 	// lateNodeDelay is how long a rebuild that could start waits for a further node. Each node that it
 	// reads saves repairs, since only that node knows of the fragments that were moved to it.
-	lateNodeDelay = 5 * time.Second
+	// An unread node may also have an unacknowledged takedown, which must precede all later uploads.
+	lateNodeDelay = catalog.MaxTakedownLead
 )
 
 // Rebuilder runs in the leading controller. After a loss of commits it waits until enough storage nodes

@@ -12,9 +12,15 @@ import (
 // committed meanwhile, so the deletion follows every version that the rebuild can find.
 const takedownPrefix = "takedown/"
 
-// takedownOrderMargin matters only if the catalog is lost again before the rebuild has applied a takedown.
-// The order in its marker must then exceed orders that were unknown, which maxCreationLead bounds.
-const takedownOrderMargin = 6 * maxCreationLead
+const (
+	// maxClusterTimeError bounds the difference between two nodes' values of the cluster's time.
+	maxClusterTimeError = 4 * time.Second
+	// takedownOrderMargin matters only if the catalog is lost again before the rebuild has applied a takedown.
+	// The order in its marker must then exceed orders that were unknown, which maxCreationLead bounds.
+	takedownOrderMargin = maxCreationLead + maxClusterTimeError
+	// MaxTakedownLead is the time after a takedown from which every new commit has a higher order.
+	MaxTakedownLead = takedownOrderMargin + maxClusterTimeError
+)
 
 // recordTakedown makes the rebuild delete the versions of id. The caller deletes those that the catalog has.
 func (c *Catalog) recordTakedown(ctx context.Context, id string) error {
