@@ -1,6 +1,6 @@
 # full-peak.yaml with library-flash.yaml's ladders, on one hard disk and flash in each server.
-# To shorten the set-up, it stores only 40 videos for each disk. Each starts every 50 s, so most files stay
-# open, which saves disk time that a real library would spend.
+# To shorten the set-up, it stores only 40 videos for each disk. Each starts every 50 s, so many manifests stay
+# cached, which saves disk time that a real library would spend.
 extends: library-flash.yaml
 viewers: 350000
 duration: 5m
