@@ -103,12 +103,12 @@ Means of the highest passes, in playing viewers for each disk. Only Zipf 0.6 wit
 | `library-flash` | 176.4 | 202.7 | 92.9, without flash | 2.18 | 2.43 | 194 viewers, met; 2.2, missed |
 | `library-no-history` | 98.4 | 108.7 | 92.9, from the first row | 1.17 | 1.30 | 1.2, missed; 1.15, met |
 | `library-climb` | 114.2 | 137.4 | 102.1 | 1.346 | 1.58 | 1.35, missed; 1.2, met |
-| `library-clips` | 65.8 | 80.1 | 63.5 | 1.26 | 1.63 | 1.35, missed; 1.2, met |
+| `library-clips` | 65.8 | 94.3 | 63.5 | 1.49 | 1.92 | 1.35, met |
 | `library-zipf` | 114.4 | 122.9 | 91.6 | 1.34 | 1.49 | |
 
 - **Most of the rise is that files stay open**, so the emulated charge for opens no longer applies. With free opens, `e68524d` had already carried 190 to 197 with flash.
   On a real file system, open files are [usually no gain](cold-opens.md) over the earlier preload, so the ratios over the first series overstate what replicas bring. The two builds were not alternated.
-- **The gains that miss are within 3% of their targets**, or about one step of the search, except for clips. Their only trial with replicas left the disks 20% idle, and `vodstore plan` predicts 100.
+- **The gains that miss are within 3% of their targets**, or about one step of the search.
 - **The baseline has two passing seeds.** Seed 8103 failed at the same offered load, with 96.8 playing, and was not tried at a lower one.
 - **`vodstore plan` at `3b1c659` is within 9% of every other highest pass**, and within 5% of those on seeds 8101 to 8103.
 
@@ -144,6 +144,7 @@ These ran with replicas on 8 cores of a busy 32-core machine.
 | `library-hiccups` | 1 | 122 | 123.2 | 0.96 | 6 | Pass: p99 start 0.696 s |
 | `hard-disk-library` with a budget of 15% | 1 | 155 | 116.8 | 0.90 | 166 | **Fail**, and invalid because other tests used its cores: 1,289 refusals, 864 stalled viewers |
 | `library-clips` | 9101 | | | | | No result: terminated during its uploads |
+| `library-clips`, repeated | 9101 | 96 | 94.3 | 0.92 | 4 | Pass |
 | `library-no-history` | 9101 | | | | | Cancelled before it began |
 
 ### Trials of `c93cd3e`
