@@ -113,6 +113,7 @@ Start with [hard-disk-workload](hard-disk-workload.md), [windows](windows.md), [
 
 - [fault-checking](fault-checking.md): Checking the guarantees from recorded histories.
 - [checking-read-replicas](checking-read-replicas.md): The independent check of read replicas, forwarding and the new rebuild.
+- [checking-takedowns-and-open-files](checking-takedowns-and-open-files.md): The check of their fixes, of open files, and at the admission limit.
 - [model-test](model-test.md): A model-based test of recovery, and what it found.
 - [checking-all-features](checking-all-features.md): The same check with every feature at once.
 - [benchmark-method](benchmark-method.md): Measuring a steady state in a minute.
