@@ -32,10 +32,10 @@ func (s *server) handleProcedures() {
 	handleProcedure(s, control.ListUnavailableCopies, s.listUnavailableCopies)
 }
 
-// handleProcedure refuses calls until the node is ready, and gives errors their codes.
+// handleProcedure refuses calls for another node and all calls until the node is ready, and gives errors their codes.
 func handleProcedure[Request, Response any](s *server, procedure control.Procedure[Request, Response], handler func(context.Context, *Request) (*Response, error)) {
 	procedure.Handle(s.Mux, func(ctx context.Context, request *Request) (response *Response, err error) {
-		if err = errNotReady; s.Ready.Load() {
+		if err = s.checkNodeID(control.GetExpectedNodeID(ctx)); err == nil {
 			response, err = handler(ctx, request)
 		}
 		if err != nil {

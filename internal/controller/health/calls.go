@@ -58,7 +58,7 @@ func (f *Fleet) listUnavailableCopies(ctx context.Context, previous *Server, sta
 			continue
 		}
 		if _, isKnown := known[diskIndex]; !isKnown {
-			if listed, err := control.ListUnavailableCopies.Call(ctx, f.client, previous.Address, &control.Empty{}); err == nil {
+			if listed, err := control.ListUnavailableCopies.CallNode(ctx, f.client, previous.ID, previous.Address, &control.Empty{}); err == nil {
 				known = listed.ByDisk
 			}
 		}
@@ -81,7 +81,7 @@ func Call[Request, Response any](ctx context.Context, f *Fleet, id video.NodeID,
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	defer context.AfterFunc(server.calls, cancel)()
-	response, err := procedure.Call(ctx, f.client, server.Address, request)
+	response, err := procedure.CallNode(ctx, f.client, id, server.Address, request)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", server.Name, errors.Join(context.Cause(server.calls), err))
 	}

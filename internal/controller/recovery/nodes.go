@@ -44,7 +44,7 @@ func callNode[Request, Response any](ctx context.Context, nodes nodeSet, id vide
 	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	response, err := procedure.Call(ctx, nodes.client, node.Address, request)
+	response, err := procedure.CallNode(ctx, nodes.client, id, node.Address, request)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", node.Name, err)
 	}

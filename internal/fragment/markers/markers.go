@@ -132,7 +132,7 @@ func (w *quorumWrite) callNode(ctx context.Context, target video.Copy) {
 	go func() {
 		ctx, cancel := context.WithTimeout(ctx, writeTimeout)
 		defer cancel()
-		_, err := control.WriteMarkers.Call(ctx, w.client, address, request)
+		_, err := control.WriteMarkers.CallNode(ctx, w.client, target.Node, address, request)
 		select {
 		case w.results <- err == nil && w.RosterLimit.Includes(target.Node):
 		case <-w.done:

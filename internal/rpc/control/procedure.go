@@ -8,15 +8,21 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"strconv"
 	"time"
 
 	"connectrpc.com/connect"
 	"github.com/fxamacker/cbor/v2"
 
+	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/platform/nonblock"
 )
 
-const maxMessageBytes = 64 << 20
+const (
+	maxMessageBytes = 64 << 20
+	// nodeIDHeader names the storage node for which a call is meant. v0.6.0 neither sends nor checks it.
+	nodeIDHeader = "Vodstore-Node-Id"
+)
 
 var (
 	encoding = must(cbor.EncOptions{Time: cbor.TimeRFC3339Nano}.EncMode())
@@ -48,11 +54,30 @@ func (p Procedure[Request, Response]) Handle(mux *http.ServeMux, handler func(co
 		connect.WithCodec(codec{}), connect.WithReadMaxBytes(maxMessageBytes), connect.WithCompression("gzip", nil, nil)))
 }
 
-// Call invokes the procedure on the node at address (host:port). ctx must have a deadline.
+// Call invokes the procedure on whichever process is at address (host:port). ctx must have a deadline.
 func (p Procedure[Request, Response]) Call(ctx context.Context, client *http.Client, address string, request *Request) (*Response, error) {
+	return p.CallNode(ctx, client, 0, address, request)
+}
+
+// GetExpectedNodeID returns the id that the caller of a handler has passed to CallNode, or 0.
+func GetExpectedNodeID(ctx context.Context) video.NodeID {
+	call, exists := connect.CallInfoForHandlerContext(ctx)
+	if !exists {
+		return 0
+	}
+	id, _ := strconv.ParseUint(call.RequestHeader().Get(nodeIDHeader), 10, 32) // 0 without the header
+	return video.NodeID(id)
+}
+
+// CallNode is Call for the storage node id. Another node that has taken over address refuses it.
+func (p Procedure[Request, Response]) CallNode(ctx context.Context, client *http.Client, id video.NodeID, address string, request *Request) (*Response, error) {
+	message := connect.NewRequest(request)
+	if id != 0 {
+		message.Header().Set(nodeIDHeader, strconv.Itoa(int(id)))
+	}
 	response, err := connect.NewClient[Request, Response](client, "https://"+address+string(p),
 		connect.WithCodec(codec{}), connect.WithReadMaxBytes(maxMessageBytes), connect.WithAcceptCompression("gzip", nil, nil),
-	).CallUnary(ctx, connect.NewRequest(request))
+	).CallUnary(ctx, message)
 	if err != nil {
 		return nil, err
 	}
