@@ -1,6 +1,7 @@
 package manifest
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"math"
@@ -12,9 +13,17 @@ import (
 )
 
 // Decode is the inverse of Encode. It checks that every reference is within its object, and the
-// result shares no memory with encoded.
-func Decode(encoded []byte) (*Manifest, error) {
-	d := decoder{data: encoded}
+// result shares no memory with encoded. It repairs the defects that v0.6.0 and earlier have stored.
+func Decode(encoded []byte) (*Manifest, error) { return decode(encoded, true) }
+
+// Validate returns an error unless encoded decodes without a repair.
+func Validate(encoded []byte) error {
+	_, err := decode(encoded, false)
+	return err
+}
+
+func decode(encoded []byte, repairsDefects bool) (*Manifest, error) {
+	d := decoder{data: encoded, repairsDefects: repairsDefects}
 	version := d.readNumber("version", math.MaxInt)
 	if d.err == nil && (version < plainVersion || version > rolesVersion) {
 		return nil, fmt.Errorf("decode manifest: format version %d, expected %d to %d", version, plainVersion, rolesVersion)
@@ -63,6 +72,8 @@ type decoder struct {
 	objects      []Object
 	previousPart FilePart
 	err          error
+	// repairsDefects accepts a repeated file of a title, and a duration that was converted from NaN.
+	repairsDefects bool
 }
 
 func (d *decoder) fail(format string, arguments ...any) {
@@ -184,13 +195,17 @@ func (d *decoder) readPackage(isCompact bool) *Package {
 		}
 	}
 	p := &Package{IsCompact: isCompact, Multivariant: d.readString()}
-	p.DurationMillis = d.readNumber("package duration", math.MaxUint32)
+	if rest, isUndefined := bytes.CutPrefix(d.data, binary.AppendUvarint(nil, 1<<63)); isUndefined && d.repairsDefects {
+		d.data = rest
+	} else {
+		p.DurationMillis = d.readNumber("package duration", math.MaxUint32)
+	}
 	p.SegmentCount = d.readNumber("package segment count", math.MaxInt32)
 	previousPath := ""
 	p.Files = readList(d, "file count", 5, func() File {
 		shared := d.readNumber("shared path prefix", min(len(previousPath), maxSharedPrefix))
 		file := File{Path: previousPath[:shared] + d.readString()}
-		if file.Path <= previousPath {
+		if file.Path == "" || file.Path < previousPath || file.Path == previousPath && !d.repairsDefects {
 			d.fail("file path %.80q is out of order", file.Path)
 		}
 		previousPath = file.Path
@@ -202,6 +217,7 @@ func (d *decoder) readPackage(isCompact bool) *Package {
 		file.Parts = readList(d, "part count", 5, readPart)
 		return file
 	})
+	p.Files = removeRepeatedFiles(p.Files)
 	if isCompact {
 		p.InlineObjects = map[int][]byte{}
 		for range d.readNumber("inline object count", len(d.objects)) {
@@ -212,6 +228,19 @@ func (d *decoder) readPackage(isCompact bool) *Package {
 		}
 	}
 	return p
+}
+
+// removeRepeatedFiles keeps the lowest rendition's file of each path. Its repetitions have the same content.
+func removeRepeatedFiles(files []File) []File {
+	unique := files[:0]
+	for _, file := range files {
+		if last := len(unique) - 1; last < 0 || unique[last].Path != file.Path {
+			unique = append(unique, file)
+		} else if file.Rendition < unique[last].Rendition {
+			unique[last] = file
+		}
+	}
+	return unique
 }
 
 func (d *decoder) readPlainPart() FilePart {

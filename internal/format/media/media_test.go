@@ -40,6 +40,7 @@ func storeAsset(t testing.TB, asset *Asset) *storedVideo {
 		return nil
 	})
 	require.NoError(t, err)
+	require.NoError(t, manifest.Validate(manifest.Encode(m)))
 	stored.Manifest, err = manifest.Decode(manifest.Encode(m))
 	require.NoError(t, err)
 	return stored

@@ -75,7 +75,11 @@ func layOutTitle(source io.ReaderAt, files, parts []*hlspackage.File) (result la
 		if err != nil {
 			return layout{}, err
 		} else if !slices.Contains(playlistPaths, playlist.Path) {
-			b.Files = append(append(b.Files, playlist), t.files...)
+			b.Files = append(b.Files, playlist)
+		}
+		// Tracks with equal files can differ in their playlists.
+		if !slices.ContainsFunc(b.tracks[:index], func(other *titleTrack) bool { return other.hash == t.hash }) {
+			b.Files = append(b.Files, t.files...)
 		}
 		presentation.Renditions, playlistPaths = append(presentation.Renditions, t.Rendition), append(playlistPaths, playlist.Path)
 	}

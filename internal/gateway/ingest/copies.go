@@ -198,6 +198,9 @@ func (u *upload) sendObjects(ctx context.Context) error {
 		return errors.New("the spooled source changed between two passes")
 	}
 	u.manifest, u.encodedManifest = emitted, manifest.Encode(emitted)
+	if err := manifest.Validate(u.encodedManifest); err != nil {
+		return fmt.Errorf("%w: the source has values that cannot be stored: %w", media.ErrInvalid, err)
+	}
 	var group sync.WaitGroup
 	for fragment := range u.targets {
 		if target := &u.targets[fragment]; target.isWritable() {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"strings"
 
@@ -89,7 +90,7 @@ func (v *validator) addMPD(file *File) error {
 			segmentCount = count
 		}
 	}
-	if segmentCount == 0 || endSeconds > track.MaxDuration.Seconds() {
+	if segmentCount == 0 || math.IsNaN(endSeconds) || endSeconds > track.MaxDuration.Seconds() {
 		return newInvalidError("%q lists %d segments that end at %.0f s, expected segments within %.0f s", file.Path, segmentCount, endSeconds, track.MaxDuration.Seconds())
 	}
 	file.Kind, file.isReferenced, v.MPDPath = hls.KindPlaylist, true, file.Path
