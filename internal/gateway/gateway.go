@@ -3,6 +3,7 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/url"
 	"os"
@@ -50,7 +51,7 @@ type Config struct {
 	MaxUploadBytes       bytesize.Size   `default:"256GiB" help:"Largest accepted upload."`
 	PlaybackPathLifetime time.Duration   `default:"24h" help:"How long a playback_path can start streams."`
 	StreamLifetime       time.Duration   `default:"24h" help:"How long a stream lasts, and therefore how long a replaced version is kept. Use one value on all gateways."`
-	PurgeURL             *url.URL        `name:"purge-url" placeholder:"URL" help:"Receives a POST for each takedown until it answers 2xx, so that a CDN can be purged. Use one value on all gateways."`
+	PurgeURL             string          `name:"purge-url" placeholder:"URL" help:"Receives a POST for each takedown until it answers 2xx, so that a CDN can be purged. Use one value on all gateways."`
 	Policy               policy.Policy   `default:"full" help:"Read and placement policy; values other than full are for benchmarks."`
 	// PlaintextReads saves the CPU of encrypting fragments. It is off because it exposes video
 	// bytes on the cluster network; enable it on a trusted network (journal/fragment-transport.md).
@@ -59,14 +60,18 @@ type Config struct {
 
 // Validate is called by the flag parser.
 func (c *Config) Validate() error {
-	if c.PlaybackPathLifetime < time.Second || c.StreamLifetime < time.Second {
-		return fmt.Errorf("--playback-path-lifetime is %s and --stream-lifetime is %s, expected at least 1s", c.PlaybackPathLifetime, c.StreamLifetime)
+	if min(c.PlaybackPathLifetime, c.StreamLifetime) < time.Second || max(c.PlaybackPathLifetime, c.StreamLifetime) > maxLifetime {
+		return fmt.Errorf("--playback-path-lifetime is %s and --stream-lifetime is %s, expected at least 1s and at most %s", c.PlaybackPathLifetime, c.StreamLifetime, maxLifetime)
 	}
-	if c.PurgeURL != nil && (c.PurgeURL.Host == "" || (c.PurgeURL.Scheme != "http" && c.PurgeURL.Scheme != "https")) {
-		return fmt.Errorf("--purge-url is %q, expected an http:// or https:// URL", c.PurgeURL.Redacted())
+	// The password cannot be located in an invalid URL, so the error omits the value.
+	if parsed, err := url.Parse(c.PurgeURL); c.PurgeURL != "" && (err != nil || parsed.Host == "" || parsed.Scheme != "http" && parsed.Scheme != "https") {
+		return errors.New("--purge-url is invalid, expected an http:// or https:// URL in which special characters of a password are percent-encoded")
 	}
 	return nil
 }
+
+// maxLifetime keeps an expiry before the year 2262, the last that a record can store.
+const maxLifetime = 1_500_000 * time.Hour
 
 // clockSkewAllowance keeps a replaced version for streams that a gateway with a fast clock signed.
 const clockSkewAllowance = time.Minute
@@ -136,8 +141,8 @@ func Run(ctx context.Context, config Config) error {
 	control.NotifyGateway.Handle(process.Mux, g.handleNotification)
 
 	group, ctx := errgroup.WithContext(ctx)
-	if config.PurgeURL != nil {
-		hook := takedown.NewPurgeHook(store, config.PurgeURL.String(), process.Logger, g.metrics.purgeFailures.Inc)
+	if config.PurgeURL != "" {
+		hook := takedown.NewPurgeHook(store, config.PurgeURL, process.Logger, g.metrics.purgeFailures.Inc)
 		group.Go(func() error {
 			hook.Run(ctx)
 			return nil

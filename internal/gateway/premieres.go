@@ -14,6 +14,8 @@ import (
 const (
 	maxRamp    = 7 * 24 * time.Hour
 	maxViewers = 1_000_000_000
+	// maxPremiereYear is the last that RFC 3339, and therefore the catalog, can represent.
+	maxPremiereYear = 9999
 	// maxPremiereAge is the time after its ramp for which a premiere is accepted, for clock skew and retries.
 	maxPremiereAge = time.Minute
 )
@@ -27,6 +29,8 @@ func (g *gateway) putPremiere(writer http.ResponseWriter, request *http.Request,
 	switch {
 	case premiere.StartsAt.IsZero():
 		return api.NewProblem(http.StatusBadRequest, "starts_at is missing, expected an RFC 3339 time")
+	case premiere.StartsAt.UTC().Year() > maxPremiereYear:
+		return api.NewProblem(http.StatusBadRequest, "starts_at is in the year %d in UTC, expected at most %d", premiere.StartsAt.UTC().Year(), maxPremiereYear)
 	case premiere.RampSeconds < 0 || premiere.RampSeconds > maxRamp.Seconds():
 		return api.NewProblem(http.StatusBadRequest, "ramp_seconds is %g, expected 0 to %.0f", premiere.RampSeconds, maxRamp.Seconds())
 	case premiere.ExpectedViewers < 1 || premiere.ExpectedViewers > maxViewers:
