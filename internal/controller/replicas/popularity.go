@@ -13,6 +13,7 @@ import (
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/model"
 	"github.com/sovira/vodstore/internal/model/replica"
+	"github.com/sovira/vodstore/internal/platform/storedcbor"
 )
 
 const (
@@ -163,7 +164,7 @@ func (p *popularity) restorePart(name string, part []byte) (err error) {
 	defer p.mutex.Unlock()
 	var pageIndex uint
 	if name == summaryName {
-		err = cbor.Unmarshal(part, &p.summary)
+		err = storedcbor.Unmarshal(part, &p.summary)
 	} else if _, nameErr := fmt.Sscanf(name, pageNamePrefix+"%d", &pageIndex); nameErr == nil && pageIndex < pageCount {
 		p.counts.pages[pageIndex], err = decodePage(part)
 	}

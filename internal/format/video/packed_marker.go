@@ -7,6 +7,8 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 	"github.com/zeebo/xxh3"
+
+	"github.com/sovira/vodstore/internal/platform/storedcbor"
 )
 
 // PackedMarker is a Marker in the form in which a rebuild holds and transfers it. Nearly
@@ -100,5 +102,5 @@ func (p PackedMarker) Unpack(marker *Marker) error {
 	if recordEnd == len(p) {
 		return nil
 	}
-	return cbor.Unmarshal(p[recordEnd:], marker)
+	return storedcbor.Unmarshal(p[recordEnd:], marker)
 }

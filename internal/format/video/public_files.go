@@ -11,6 +11,7 @@ import (
 
 const (
 	maxPublicPatternBytes   = 512 << 10
+	maxPublicPatternCount   = 128 << 10 // the longest list that v0.6.0 decodes
 	maxWildcardPatternCount = 100
 	maxPatternLength        = 400
 	// exclusionSeparator, which is no valid pattern, precedes the stored patterns whose files are not public after all.
@@ -29,31 +30,45 @@ type PublicFiles struct {
 
 // ParsePublicFiles validates patterns.
 func ParsePublicFiles(patterns []string) (*PublicFiles, error) {
-	files, totalBytes := &PublicFiles{literals: map[string]bool{}}, 0
+	files, err := parsePatterns(patterns)
+	if err != nil {
+		return nil, err
+	}
+	totalBytes := len(patterns)
+	for _, pattern := range patterns {
+		totalBytes += len(pattern)
+	}
+	if len(patterns) > maxPublicPatternCount || totalBytes > maxPublicPatternBytes || len(files.wildcards) > maxWildcardPatternCount {
+		return nil, fmt.Errorf("the %d public file patterns have %d bytes and %d have wildcards, expected at most %d, %d and %d: name directories instead of files",
+			len(patterns), totalBytes, len(files.wildcards), maxPublicPatternCount, maxPublicPatternBytes, maxWildcardPatternCount)
+	}
+	return files, nil
+}
+
+// parsePatterns does not limit the size of the list.
+func parsePatterns(patterns []string) (*PublicFiles, error) {
+	files := &PublicFiles{literals: map[string]bool{}}
 	for _, pattern := range patterns {
 		trimmed := strings.TrimSuffix(pattern, "/")
 		if _, err := path.Match(trimmed, ""); err != nil || !fs.ValidPath(trimmed) || trimmed == "." || len(pattern) > maxPatternLength {
 			return nil, fmt.Errorf("invalid public file pattern %.200q: expected a relative path of at most %d bytes, such as poster.jpg, thumbnails or *.vtt", pattern, maxPatternLength)
 		}
-		if totalBytes += len(pattern) + 1; strings.ContainsAny(escapePattern.ReplaceAllString(trimmed, ""), "*?[") {
+		if strings.ContainsAny(escapePattern.ReplaceAllString(trimmed, ""), "*?[") {
 			files.wildcards = append(files.wildcards, trimmed)
 		} else {
 			files.literals[escapePattern.ReplaceAllString(trimmed, "$1")] = true
 		}
 	}
-	if totalBytes > maxPublicPatternBytes || len(files.wildcards) > maxWildcardPatternCount {
-		return nil, fmt.Errorf("the public file patterns have %d bytes and %d have wildcards, expected at most %d and %d: name directories instead of files",
-			totalBytes, len(files.wildcards), maxPublicPatternBytes, maxWildcardPatternCount)
-	}
 	return files, nil
 }
 
 // ParseStoredPublicFiles is ParsePublicFiles for the patterns of a version, which may be a result of ExcludePatterns.
+// v0.6.0 has stored lists that exceed the limits.
 func ParseStoredPublicFiles(patterns []string) (*PublicFiles, error) {
 	included, excluded := splitExclusions(patterns)
-	files, err := ParsePublicFiles(included)
+	files, err := parsePatterns(included)
 	if err == nil && len(excluded) > 0 {
-		files.excluded, err = ParsePublicFiles(excluded)
+		files.excluded, err = parsePatterns(excluded)
 	}
 	return files, err
 }

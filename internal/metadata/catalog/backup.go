@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -59,13 +60,22 @@ type entryBatch struct {
 
 // add appends entry and reports whether the batch is full.
 func (b *entryBatch) add(entry backupEntry) bool {
+	// Several shards may have a version's tombstone, and etcd refuses a transaction that writes a key twice.
+	if strings.HasPrefix(entry.Key, tombstonePrefix) && slices.ContainsFunc(b.entries, func(other backupEntry) bool { return other.Key == entry.Key }) {
+		return false
+	}
 	b.entries, b.bytes = append(b.entries, entry), b.bytes+len(entry.Key)+len(entry.Value)
 	return len(b.entries) == entriesPerBatch || b.bytes >= bytesPerBatch
 }
 
+// take leaves the last of several entries for the next batch if they exceed bytesPerBatch.
 func (b *entryBatch) take() []backupEntry {
-	entries := b.entries
+	entries, byteCount := b.entries, b.bytes
 	*b = entryBatch{}
+	if last := len(entries) - 1; last > 0 && byteCount > bytesPerBatch {
+		b.add(entries[last])
+		return entries[:last]
+	}
 	return entries
 }
 

@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/platform/storedcbor"
 )
 
 // Every value starts with one of these format bytes.
@@ -38,7 +39,7 @@ func decodeValue(entry *mvccpb.KeyValue, value any) error {
 	if err := checkFormat(entry, cborFormat); err != nil {
 		return err
 	}
-	if err := cbor.Unmarshal(entry.Value[1:], value); err != nil {
+	if err := storedcbor.Unmarshal(entry.Value[1:], value); err != nil {
 		return fmt.Errorf("decode catalog key %q: %w", entry.Key, err)
 	}
 	return nil

@@ -99,7 +99,7 @@ func (s *shard) update(ctx context.Context, prepare func(context.Context) (*chan
 	}
 }
 
-// read executes operations in one transaction and returns the entries that each has read.
+// read executes operations at one revision and returns the entries that each has read.
 func (s *shard) read(ctx context.Context, operations ...clientv3.Op) ([][]*mvccpb.KeyValue, error) {
 	results, _, err := s.readWithRevision(ctx, operations...)
 	return results, err
@@ -107,15 +107,7 @@ func (s *shard) read(ctx context.Context, operations ...clientv3.Op) ([][]*mvccp
 
 // readWithRevision also returns the shard's revision.
 func (s *shard) readWithRevision(ctx context.Context, operations ...clientv3.Op) ([][]*mvccpb.KeyValue, int64, error) {
-	response, err := s.Txn(ctx).Then(operations...).Commit()
-	if err != nil {
-		return nil, 0, err
-	}
-	results := make([][]*mvccpb.KeyValue, len(response.Responses))
-	for index, result := range response.Responses {
-		results[index] = result.GetResponseRange().GetKvs()
-	}
-	return results, response.Header.GetRevision(), nil
+	return s.readPages(ctx, operations, 0, keysPerPage)
 }
 
 // readRawValue returns the key's value and revision, or "" and 0 if it is absent.

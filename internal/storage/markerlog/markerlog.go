@@ -22,6 +22,7 @@ import (
 
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/platform/fsync"
+	"github.com/sovira/vodstore/internal/platform/storedcbor"
 )
 
 const (
@@ -58,7 +59,7 @@ func parseLine(line, scratch []byte, value any) (isValid bool) {
 	if err != nil || end < 1 || decoded[0] != formatVersion || binary.LittleEndian.Uint64(decoded[end:]) != xxh3.Hash(decoded[:end]) {
 		return false
 	}
-	return cbor.Unmarshal(decoded[1:end], value) == nil
+	return storedcbor.Unmarshal(decoded[1:end], value) == nil
 }
 
 // Append writes markers, which survive the process at once and a power failure after Sync.
