@@ -36,7 +36,8 @@ const (
 	TrackRoleFormatLevel     = 2 // manifest version 3 and the settings of titles
 	FirstCreationFormatLevel = 2 // video.Record.FirstCreatedAt
 	ExclusionFormatLevel     = 2 // video.ExcludePatterns
-	FormatLevel              = ReplicaFormatLevel
+	ReceiptFormatLevel       = 3 // every gateway stores the receipts of writes
+	FormatLevel              = 3
 )
 
 // Node is the registration of a storage node, gateway or controller.
