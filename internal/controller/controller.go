@@ -132,11 +132,12 @@ func handleOnLeader[Request, Response any](p *Process, procedure control.Procedu
 
 // RunTerms registers the controller, and campaigns and leads until ctx ends.
 func (p *Process) RunTerms(ctx context.Context) error {
-	self, _, err := p.catalog.JoinCluster(ctx, cluster.Node{Name: p.Name, Role: p.Role, Address: p.Address}, p.Logger)
+	self, fence, err := p.catalog.JoinCluster(ctx, cluster.Node{Name: p.Name, Role: p.Role, Address: p.Address}, p.Logger)
 	if err != nil {
 		return err
 	}
 	p.Ready.Store(true)
+	go p.catalog.KeepRegistration(ctx, self, fence, p.Logger)
 	go p.clock.Run(ctx)
 	if !p.clock.WaitUntilSynchronized(ctx) {
 		return ctx.Err()

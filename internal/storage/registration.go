@@ -64,6 +64,8 @@ func (s *server) keepRegistration(ctx context.Context) {
 				next = min(2*interval, maxRegistrationCheckInterval)
 			} else if _, _, err := s.register(ctx); err != nil {
 				s.Logger.Error("another process has taken this node's name", "error", err)
+			} else {
+				s.Ready.Store(ctx.Err() == nil)
 			}
 		}
 		interval = next
@@ -71,7 +73,8 @@ func (s *server) keepRegistration(ctx context.Context) {
 }
 
 // needsRegistration reports whether the registry is known to have another address for this node, or
-// to have lost the node. A node that an operator has removed stays removed.
+// to have lost the node. A node that an operator has removed stays removed. One whose ID a rebuild has
+// reassigned stops serving.
 func (s *server) needsRegistration(ctx context.Context) bool {
 	client, err := catalog.Open(s.Credentials)
 	if err != nil {
@@ -82,7 +85,10 @@ func (s *server) needsRegistration(ctx context.Context) bool {
 	s.mutex.Lock()
 	own, incarnation := s.registration, s.fence.Incarnation
 	s.mutex.Unlock()
-	if errors.Is(err, catalog.ErrNotFound) && !own.IsLeaving() {
+	if errors.Is(err, catalog.ErrNotFound) && errors.Is(client.CheckNodeID(ctx, own), catalog.ErrNodeIDInUse) {
+		s.Ready.Store(false)
+		return true
+	} else if errors.Is(err, catalog.ErrNotFound) && !own.IsLeaving() {
 		fence, err := client.GetFence(ctx)
 		return err == nil && fence.Incarnation != incarnation
 	}

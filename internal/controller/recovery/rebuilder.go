@@ -105,6 +105,9 @@ func (r *Rebuilder) updateSurveys(ctx context.Context, view *health.View) nodeSe
 
 // advanceRebuild records which nodes are unread. If they are few enough, it runs the rest of the pass.
 func (r *Rebuilder) advanceRebuild(ctx context.Context, state *catalog.RebuildState) error {
+	if err := r.Catalog.ResumeIncarnation(ctx, state); err != nil {
+		return err
+	}
 	registered, err := r.Catalog.ListNodes(ctx)
 	view := r.Fleet.GetView()
 	// A node that registered before the operator's declaration must count, so the view has to include it.
@@ -112,6 +115,9 @@ func (r *Rebuilder) advanceRebuild(ctx context.Context, state *catalog.RebuildSt
 		return err
 	}
 	nodes := r.updateSurveys(ctx, view)
+	if hasConflict, err := r.reassignNodeIDs(ctx, view.ListNodes()); err != nil || hasConflict {
+		return err
+	}
 	covered := measureCoverage(state, view.ListNodes(), r.surveys)
 	isRunning := covered.isSufficient() && (covered.isExhaustive() || time.Since(r.arrivedAt) >= lateNodeDelay)
 	if !isRunning && !state.IsRunning && maps.Equal(covered.unread, state.UnreadNodes) {

@@ -14,6 +14,7 @@ import (
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
+	"google.golang.org/grpc"
 
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/rpc/credentials"
@@ -31,6 +32,7 @@ var (
 type Catalog struct {
 	shards       []*shard
 	scanSlots    *semaphore.Weighted // for scanSnapshot
+	isExternal   bool
 	markerWriter MarkerWriter
 	formatLevel  atomic.Uint32 // of all registered nodes; 0 without a NodeWatcher
 	rosterLimit  atomic.Uint32
@@ -51,9 +53,10 @@ func Connect(endpoints Endpoints) (*Catalog, error) {
 	if len(endpoints.Shards) == 0 {
 		return nil, errors.New("open catalog: 0 shards are configured, expected at least 1")
 	}
-	catalog := &Catalog{scanSlots: semaphore.NewWeighted(maxConcurrentScans)}
+	catalog := &Catalog{scanSlots: semaphore.NewWeighted(maxConcurrentScans), isExternal: endpoints.IsExternal}
+	options := append([]grpc.DialOption{withShardCountHeader(len(endpoints.Shards))}, endpoints.DialOptions...)
 	for index, addresses := range endpoints.Shards {
-		shard, err := newShard(index, addresses, endpoints.TLS, endpoints.DialOptions...)
+		shard, err := newShard(index, addresses, endpoints.TLS, options...)
 		if err != nil {
 			catalog.Close()
 			return nil, fmt.Errorf("open catalog shard %d: %w", index, err)

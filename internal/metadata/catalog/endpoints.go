@@ -25,6 +25,8 @@ const ExternalEtcdFile = "external-etcd.json"
 type Endpoints struct {
 	Shards [][]string  // the host:port of every member of every shard
 	TLS    *tls.Config // nil in tests only
+	// IsExternal means that the operator runs the store, and may have restored it from a snapshot.
+	IsExternal bool
 	// DialOptions let a test replace the transport.
 	DialOptions []grpc.DialOption
 }
@@ -93,5 +95,5 @@ func parseExternalEndpoints(cluster *credentials.Credentials, text []byte) (Endp
 	if err != nil {
 		return Endpoints{}, fmt.Errorf("load the certificates named in %s: %w", path, err)
 	}
-	return Endpoints{Shards: external.Shards, TLS: tlsConfig}, nil
+	return Endpoints{Shards: external.Shards, TLS: tlsConfig, IsExternal: true}, nil
 }

@@ -9,16 +9,20 @@ import (
 	"github.com/cenkalti/backoff/v5"
 
 	"github.com/sovira/vodstore/internal/model/cluster"
+	"github.com/sovira/vodstore/internal/platform/wait"
 )
 
-const registrationTimeout = 5 * time.Second
+const (
+	registrationTimeout     = 5 * time.Second
+	incarnationPollInterval = 2 * time.Second
+)
 
-// JoinCluster repeats RegisterNode until it succeeds, reports a conflict or ctx ends.
+// JoinCluster repeats RegisterNode until it succeeds, reports a permanent conflict or ctx ends.
 func (c *Catalog) JoinCluster(ctx context.Context, node cluster.Node, logger *slog.Logger) (registered cluster.Node, fence cluster.Fence, err error) {
 	registered, err = backoff.Retry(ctx, func() (registered cluster.Node, err error) {
 		ctx, cancel := context.WithTimeout(ctx, registrationTimeout)
 		defer cancel()
-		if registered, fence, err = c.RegisterNode(ctx, node); errors.Is(err, ErrNodeConflict) {
+		if registered, fence, err = c.RegisterNode(ctx, node); errors.Is(err, ErrNodeConflict) && !errors.Is(err, ErrNodeIDInUse) {
 			err = backoff.Permanent(err)
 		}
 		return registered, err
@@ -28,4 +32,20 @@ func (c *Catalog) JoinCluster(ctx context.Context, node cluster.Node, logger *sl
 		backoff.WithNotify(func(err error, _ time.Duration) { logger.Warn("waiting for the catalog", "error", err) }),
 	)
 	return registered, fence, err
+}
+
+// KeepRegistration registers a gateway or controller again in each incarnation other than that of fence, which
+// JoinCluster has returned, until ctx ends. A recovery may have lost the registration, or restored an older one.
+func (c *Catalog) KeepRegistration(ctx context.Context, node cluster.Node, fence cluster.Fence, logger *slog.Logger) {
+	for wait.Sleep(ctx, incarnationPollInterval) {
+		// Incarnation 0 may be an empty catalog, in which a registration would make the restore fail.
+		current, err := c.GetFence(ctx)
+		if err != nil || current.Incarnation == 0 || current.Incarnation == fence.Incarnation {
+			continue
+		}
+		if _, _, err := c.JoinCluster(ctx, node, logger); errors.Is(err, ErrNodeConflict) {
+			logger.Error("cannot register after a recovery of the catalog", "error", err)
+		}
+		fence = current
+	}
 }

@@ -3,7 +3,6 @@ package catalog
 import (
 	"context"
 	"crypto/rand"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -11,12 +10,8 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/model/cluster"
 )
-
-// ErrNodeConflict means that a registration contradicts the registry; retrying cannot help.
-var ErrNodeConflict = errors.New("registration conflicts with the node registry")
 
 // GetFence returns the incarnation and the epoch of the newest controller.
 func (c *Catalog) GetFence(ctx context.Context) (cluster.Fence, error) {
@@ -32,47 +27,6 @@ const FenceKey = fenceKey
 func DecodeFence(entry *mvccpb.KeyValue) (fence cluster.Fence, err error) {
 	err = decodeValue(entry, &fence)
 	return fence, err
-}
-
-// RegisterNode creates or updates the registration of node.Name and returns it with the current
-// fence. The registry keeps its own ID, Mode and Injection. node.ID is the ID in the storage node's
-// data directories, or 0 if they are empty. It returns ErrNodeConflict for a wrong role or ID.
-func (c *Catalog) RegisterNode(ctx context.Context, node cluster.Node) (cluster.Node, cluster.Fence, error) {
-	if err := c.checkRestoreComplete(ctx); err != nil {
-		return cluster.Node{}, cluster.Fence{}, err
-	}
-	rebuild, err := c.GetRebuildState(ctx)
-	if err != nil {
-		return cluster.Node{}, cluster.Fence{}, err
-	}
-	var allocatedID video.NodeID
-	registered, err := c.updateNode(ctx, node.Name, func(ctx context.Context, stored *cluster.Node) (err error) {
-		// IDs only increase, so a higher one was assigned to this name after the restored backup.
-		if stored.Name == "" || stored.Role == node.Role && stored.ID < node.ID && node.ID <= rebuild.LastNodeID {
-			*stored = cluster.Node{Name: node.Name, Role: node.Role}
-			if node.Role == cluster.RoleStorage {
-				if node.ID == 0 && rebuild.IsIncomplete {
-					return fmt.Errorf("assign a node ID, which a node that has not returned may have: %w", ErrRebuilding)
-				}
-				if allocatedID == 0 {
-					allocatedID, err = c.assignNodeID(ctx, node.ID)
-				}
-				stored.ID, stored.Mode = allocatedID, cluster.ModeActive
-			}
-		}
-		if err == nil && (stored.Role != node.Role || (node.ID != 0 && node.ID != stored.ID)) {
-			return fmt.Errorf("%w: node %q has role %s and ID %d, but is registered with role %s and ID %d",
-				ErrNodeConflict, node.Name, node.Role, node.ID, stored.Role, stored.ID)
-		}
-		stored.FormatLevel = cluster.FormatLevel
-		stored.Address, stored.Zone, stored.AllowInjection = node.Address, node.Zone, node.AllowInjection
-		return err
-	})
-	if err != nil {
-		return cluster.Node{}, cluster.Fence{}, err
-	}
-	fence, err := c.GetFence(ctx)
-	return registered, fence, err
 }
 
 // GetNode returns the registration of name, or ErrNotFound.
@@ -123,11 +77,14 @@ func (c *Catalog) UpdateNodeInRegistry(ctx context.Context, name string, edit fu
 
 // RemoveNode deletes the registration of name, if there is one and check accepts it.
 func (c *Catalog) RemoveNode(ctx context.Context, name string, check func(cluster.Node) error) error {
-	_, err := c.updateNode(ctx, name, func(_ context.Context, stored *cluster.Node) error {
+	_, err := c.updateNode(ctx, name, func(ctx context.Context, stored *cluster.Node) error {
 		if stored.Name == "" {
 			return nil
 		}
 		err := check(*stored)
+		if err == nil && stored.Role == cluster.RoleStorage {
+			err = c.CheckComplete(ctx) // A rebuild may recover records that refer to the node.
+		}
 		*stored = cluster.Node{}
 		return err
 	})
@@ -154,14 +111,14 @@ func (c *Catalog) updateNode(ctx context.Context, name string, edit func(context
 }
 
 // prepareNodeChange gives node a Revision above previousRevision and stores it. The zero Node is deleted.
-func prepareNodeChange(name string, node *cluster.Node, previousRevision int64, condition clientv3.Cmp) *change {
+func prepareNodeChange(name string, node *cluster.Node, previousRevision int64, conditions ...clientv3.Cmp) *change {
 	store := clientv3.OpDelete(nodePrefix + name)
 	if node.Name != "" {
 		// Unlike etcd's revision, this one keeps increasing across a restore.
 		node.Revision = max(previousRevision+1, time.Now().UnixMicro())
 		store = clientv3.OpPut(nodePrefix+name, encodeValue(*node))
 	}
-	return &change{conditions: []clientv3.Cmp{condition}, operations: []clientv3.Op{store, clientv3.OpPut(registryKey, rand.Text())}}
+	return &change{conditions: conditions, operations: []clientv3.Op{store, clientv3.OpPut(registryKey, rand.Text())}}
 }
 
 // ListNodes returns all registrations in name order.

@@ -37,15 +37,24 @@ func (c *Catalog) HideDuringRebuild(ctx context.Context, id string, patterns []s
 		if err := c.getShard(id).setValue(ctx, formatHidingKey(id, hiding), encodeValue(hiding)); err != nil {
 			return err
 		}
-		// The controller reads the keys after it has recorded the end of the pass, so one of the two applies this one.
-		state, err := c.GetRebuildState(ctx)
+		isPending, err := c.isPassPending(ctx, c.getShard(id))
 		if err != nil {
 			return err
-		} else if state.IsIncomplete && state.AppliedPartitionCount < max(1, state.PartitionCount) {
+		} else if isPending { // The controller reads the keys after it has recorded the end of the pass.
 			return c.writeMarkers(ctx, newHidingBatch(id, hiding))
 		}
 		return c.applyHiding(ctx, id, hiding, c.writeMarkers)
 	})
+}
+
+// isPassPending reports whether a rebuild has yet to apply markers to the shard.
+func (c *Catalog) isPassPending(ctx context.Context, shard *shard) (bool, error) {
+	var suspendedIn uint64
+	if revision, err := shard.readValue(ctx, reconcileKey, &suspendedIn); err != nil || revision != 0 && suspendedIn == 0 {
+		return true, err
+	}
+	state, err := c.GetRebuildState(ctx)
+	return state.IsIncomplete && state.AppliedPartitionCount < max(1, state.PartitionCount), err
 }
 
 // ApplyHidings must run between the last partition of a rebuild and CompleteRebuild.

@@ -22,6 +22,9 @@ var errNoRebuild = errors.New("no rebuild of the catalog is in progress")
 type RebuildState struct {
 	// IsIncomplete means that the catalog refuses clients with ErrRebuilding.
 	IsIncomplete bool
+	// Incarnation is that of the rebuild, and FirstIncarnation the one since which the catalog has been
+	// incomplete. They differ after a repeated command. v0.6.0 drops both.
+	Incarnation, FirstIncarnation uint64
 	// LastNodeID bounds the IDs of the nodes that existed before the loss.
 	LastNodeID video.NodeID
 	// UnreadNodes names the nodes whose markers could not be read in full.
@@ -121,7 +124,7 @@ func (l *Leadership) renewSuspension(ctx context.Context, shardIndex int) (revis
 		incarnation := max(1, l.Fence.Incarnation)
 		revision, err := shard.readValue(ctx, reconcileKey, &incarnation)
 		if err == nil && incarnation == 0 {
-			err = fmt.Errorf("shard %d waits for an interrupted command: repeat vodstore catalog restore or recover", shardIndex)
+			err = shard.newInterruptedCommandError()
 		}
 		return &change{conditions: []clientv3.Cmp{hasRevision(reconcileKey, revision)}, operations: []clientv3.Op{clientv3.OpPut(reconcileKey, encodeValue(incarnation))}}, err
 	})

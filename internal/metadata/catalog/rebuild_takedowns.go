@@ -28,9 +28,17 @@ func (c *Catalog) recordTakedown(ctx context.Context, id string) error {
 	return shard.update(ctx, func(ctx context.Context) (*change, error) {
 		var deletedAt time.Time
 		deletionRevision, deletionErr := shard.readValue(ctx, deletionPrefix+id, &deletedAt)
-		_, suspensionRevision, err := shard.readRawValue(ctx, reconcileKey)
-		if err := cmp.Or(deletionErr, err); err != nil || suspensionRevision == 0 {
+		var suspendedIn uint64
+		suspensionRevision, err := shard.readValue(ctx, reconcileKey, &suspendedIn)
+		if err := cmp.Or(deletionErr, err); err != nil {
 			return nil, err
+		}
+		if isClosed := suspensionRevision != 0 && suspendedIn == 0; !isClosed {
+			if state, err := c.GetRebuildState(ctx); err != nil || !state.IsIncomplete {
+				return nil, err
+			} else if suspensionRevision == 0 || suspendedIn < state.FirstIncarnation {
+				return nil, ErrRebuilding // The shard has yet to enter the incarnation, which drops its takedowns.
+			}
 		}
 		return &change{
 			conditions: []clientv3.Cmp{hasRevision(reconcileKey, suspensionRevision), hasRevision(deletionPrefix+id, deletionRevision)},

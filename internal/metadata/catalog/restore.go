@@ -1,9 +1,7 @@
 package catalog
 
 import (
-	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -17,14 +15,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/sovira/vodstore/internal/format/video"
-	"github.com/sovira/vodstore/internal/model/cluster"
 )
 
-const (
-	// nodeIDMargin skips the IDs that may have been assigned in the lost part of the history.
-	nodeIDMargin   = 1000
-	writesPerShard = 4
-)
+const writesPerShard = 4
+
+var errRestoreIncomplete = fmt.Errorf("%w: the restore of a backup is incomplete: repeat vodstore catalog restore, or initialize empty data directories for the metadata members", ErrUnavailable)
 
 // ErrBackupTooOld means that the markers of deletions since the backup may have expired.
 var ErrBackupTooOld = errors.New("the backup may list videos whose deletion the storage nodes have forgotten")
@@ -70,7 +65,7 @@ func (c *Catalog) restoreBackup(ctx context.Context, clusterID string, input io.
 	if err != nil {
 		return summary, err
 	}
-	if err := c.beginIncarnation(ctx, reader.Incarnation, reader.LastNodeID); err != nil {
+	if err := c.beginIncarnation(ctx, incarnationRequest{knownIncarnation: reader.Incarnation, knownNodeID: reader.LastNodeID}); err != nil {
 		return summary, err
 	}
 	// Shard 0 is last, because its marker keeps nodes from registering.
@@ -83,7 +78,7 @@ func (c *Catalog) restoreBackup(ctx context.Context, clusterID string, input io.
 func (c *Catalog) checkRestoreComplete(ctx context.Context) error {
 	revision, err := c.shards[0].readValue(ctx, restoreKey, new(string))
 	if err == nil && revision != 0 {
-		return fmt.Errorf("%w: the restore of a backup is incomplete", ErrUnavailable)
+		return errRestoreIncomplete
 	}
 	return err
 }
@@ -96,15 +91,33 @@ func (c *Catalog) beginRestore(ctx context.Context, marker string) error {
 	}
 	if storedMarker != marker {
 		err = c.forEachShard(ctx, func(ctx context.Context, shard *shard) error {
-			return shard.scanRange(ctx, keyRange{start: firstKey, end: lastKey}, func(entry *mvccpb.KeyValue) error {
-				return fmt.Errorf("shard %d has key %q, expected an empty catalog: stop all other nodes and initialize empty data directories", shard.index, entry.Key)
-			})
+			return shard.scanRange(ctx, keyRange{start: firstKey, end: lastKey}, shard.newNotEmptyError)
 		})
 	}
 	for index := 0; index < len(c.shards) && err == nil; index++ {
-		err = c.shards[index].setValue(ctx, restoreKey, marker, clientv3.OpPut(reconcileKey, encodeValue(uint64(0))))
+		err = c.shards[index].markRestore(ctx, marker)
 	}
 	return err
+}
+
+// markRestore closes the shard, unless a node has registered since beginRestore found it empty.
+func (s *shard) markRestore(ctx context.Context, marker string) error {
+	return s.update(ctx, func(ctx context.Context) (*change, error) {
+		stored, err := s.readKeys(ctx, restoreKey, registryKey)
+		if err != nil || string(stored[restoreKey].GetValue()) == marker {
+			return nil, err
+		} else if stored[registryKey] != nil {
+			return nil, s.newNotEmptyError(stored[registryKey])
+		}
+		return &change{
+			conditions: stored.areUnchanged(restoreKey, registryKey),
+			operations: []clientv3.Op{clientv3.OpPut(restoreKey, marker), clientv3.OpPut(reconcileKey, encodeValue(uint64(0)))},
+		}, nil
+	})
+}
+
+func (s *shard) newNotEmptyError(entry *mvccpb.KeyValue) error {
+	return fmt.Errorf("shard %d has key %q, expected an empty catalog: stop all other nodes and initialize empty data directories", s.index, entry.Key)
 }
 
 // routeKey returns the shard for a backed-up key that was in shard oldIndex.
@@ -119,66 +132,6 @@ func (c *Catalog) routeKey(key string, oldIndex int) int {
 	default:
 		return c.GetShardIndex(parseVideoID([]byte(key)))
 	}
-}
-
-// BeginIncarnation must follow any event that may have lost commits, such as a forced recovery. It
-// deposes the controller, drops all intents without retiring their copies, refuses clients until a
-// controller has applied the nodes' markers, and suspends deletion until it has audited their inventories.
-func (c *Catalog) BeginIncarnation(ctx context.Context) error {
-	return c.beginIncarnation(ctx, 0, 0)
-}
-
-func (c *Catalog) beginIncarnation(ctx context.Context, knownIncarnation uint64, knownNodeID video.NodeID) error {
-	incarnation, lastNodeID, err := c.readCounters(ctx)
-	previous, stateErr := c.GetRebuildState(ctx)
-	if err := cmp.Or(err, stateErr); err != nil {
-		return err
-	}
-	lastNodeID = max(lastNodeID, knownNodeID) + nodeIDMargin
-	if err := c.shards[0].setValue(ctx, rebuildKey, encodeValue(RebuildState{LastNodeID: lastNodeID, IsIncomplete: true})); err != nil {
-		return err
-	}
-	// The clock also puts it after incarnations of which the catalog has lost every trace.
-	fence := cluster.Fence{Incarnation: max(incarnation+1, knownIncarnation+1, uint64(time.Now().Unix()))}
-	err = c.forEachShard(ctx, func(ctx context.Context, shard *shard) error {
-		return shard.update(ctx, func(ctx context.Context) (*change, error) {
-			var stored cluster.Fence
-			revision, err := shard.readValue(ctx, fenceKey, &stored)
-			if err != nil {
-				return nil, err
-			}
-			// A controller may have copied the new incarnation here, so it proves nothing by itself.
-			var suspendedIn uint64
-			suspensionRevision, err := shard.readValue(ctx, reconcileKey, &suspendedIn)
-			if err != nil || suspendedIn == fence.Incarnation {
-				return nil, err
-			}
-			if stored.Precedes(fence) {
-				stored = fence
-			}
-			next := &change{conditions: []clientv3.Cmp{hasRevision(fenceKey, revision)}, operations: []clientv3.Op{
-				clientv3.OpPut(fenceKey, encodeValue(stored)),
-				clientv3.OpPut(reconcileKey, encodeValue(fence.Incarnation)),
-				beginHistory(),
-				clientv3.OpDelete(rosterLimitKey),
-				clientv3.OpDelete(hidingPrefix, clientv3.WithPrefix()),
-				clientv3.OpDelete(uploadPrefix, clientv3.WithPrefix()),
-				clientv3.OpDelete(copyIntentPrefix, clientv3.WithPrefix()),
-			}}
-			// Uploads may have followed the takedowns of an earlier rebuild.
-			if suspensionRevision == 0 || suspendedIn != 0 && !previous.IsIncomplete {
-				next.operations = append(next.operations, clientv3.OpDelete(takedownPrefix, clientv3.WithPrefix()))
-			}
-			return next, nil
-		})
-	})
-	if err != nil {
-		return err
-	}
-	if err := c.reserveNodeIDs(ctx, lastNodeID); err != nil {
-		return err
-	}
-	return c.shards[0].setValue(ctx, registryKey, rand.Text())
 }
 
 // LoadRecords writes records in bulk, without intents, as a restore does. It is for benchmarks.

@@ -1,0 +1,86 @@
+package recovery
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/model/cluster"
+	"github.com/sovira/vodstore/internal/testutil/memoryetcd"
+)
+
+// startEmptyCatalog is replaceCatalog before the operator's command.
+func (f *fixture) startEmptyCatalog() *memoryetcd.Store {
+	synctest.Wait()
+	store := memoryetcd.Start(f.T, 2)
+	f.catalog = store.Connect()
+	return store
+}
+
+func TestHidingBeforeTheIncarnationOfAForcedRecoveryIsApplied(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		record := f.uploadVideo("pilot", 1, 0)
+		f.setPatterns(record, "poster.jpg")
+		store := f.startEmptyCatalog()
+		for _, node := range f.registered { // The surviving member has only the registrations.
+			node.ID = 0
+			_, _, err := f.catalog.RegisterNode(f.Context(), node)
+			require.NoError(f, err)
+		}
+		f.attachGateway()
+		store.CloseShards()
+		require.NoError(f, f.catalog.HideDuringRebuild(f.Context(), "pilot", []string{"poster.jpg"}))
+		require.NoError(f, f.catalog.BeginIncarnation(f.Context()))
+		require.Nil(f, f.runRebuilder())
+		require.NotEqual(f, []string{"poster.jpg"}, f.getPatterns(record))
+	})
+}
+
+func TestControllerFinishesAnInterruptedRebuildCommand(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		store, ids := f.startEmptyCatalog(), []string{"a", "b", "c", "d", "e", "f"}
+		require.NoError(f, f.catalog.BeginIncarnation(f.Context()))
+		f.registerNodes()
+		for _, id := range ids {
+			require.ErrorIs(f, f.catalog.DeleteVideo(f.Context(), id), catalog.ErrNotFound)
+		}
+		require.Nil(f, f.runRebuilder())
+		for _, id := range ids {
+			defer f.requireCurrent(f.uploadVideo(id, 1, 0))
+		}
+		ctx, cancel := context.WithCancel(f.Context())
+		store.LosesNextResponse.Store(new(func(context.Context) bool {
+			cancel()
+			return true
+		}))
+		require.Error(f, f.catalog.BeginIncarnation(ctx))
+		require.Nil(f, f.runRebuilder())
+	})
+}
+
+func TestIntactNodeRegainsItsIDFromAnEmptyNode(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		f.publishMarkers()
+		record := f.uploadVideo("pilot", 1, 0)
+		f.startEmptyCatalog()
+		var emptyNodes []cluster.Node
+		for index := range 3 {
+			node, _, err := f.catalog.RegisterNode(f.Context(), cluster.Node{Name: fmt.Sprint("empty-", index), Role: cluster.RoleStorage})
+			require.NoError(f, err)
+			emptyNodes = append(emptyNodes, node)
+		}
+		f.setDownNodes(1, 3)
+		require.NotNil(f, f.runRebuilder())
+		for _, node := range emptyNodes {
+			_, _, err := f.catalog.RegisterNode(f.Context(), node)
+			require.ErrorContains(f, err, "restart it on empty data directories")
+		}
+		f.setDownNodes(0, 0)
+		require.Nil(f, f.runRebuilder())
+		require.Equal(f, record.Homes, f.requireCurrent(record).Homes)
+	})
+}

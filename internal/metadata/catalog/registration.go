@@ -1,0 +1,111 @@
+package catalog
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/sovira/vodstore/internal/model/cluster"
+)
+
+// ErrNodeConflict means that a registration contradicts the registry. Retrying helps only with ErrNodeIDInUse.
+var ErrNodeConflict = errors.New("registration conflicts with the node registry")
+
+var errHistoryLost = errors.New("a storage node has an ID that this catalog has not assigned")
+
+// RegisterNode creates or updates the registration of node.Name and returns it with the current
+// fence. The registry keeps its own ID, Mode and Injection. node.ID is the ID in the storage node's
+// data directories, or 0 if they are empty. It returns ErrNodeConflict for a wrong role or ID.
+// It begins a rebuild if a complete catalog has never assigned node.ID, as after a start without a backup.
+func (c *Catalog) RegisterNode(ctx context.Context, node cluster.Node) (cluster.Node, cluster.Fence, error) {
+	registered, err := c.storeRegistration(ctx, node)
+	if errors.Is(err, errHistoryLost) {
+		if err = c.beginIncarnation(ctx, incarnationRequest{knownNodeID: node.ID, isAutomatic: true}); err == nil {
+			registered, err = c.storeRegistration(ctx, node)
+		}
+	}
+	if err != nil {
+		return cluster.Node{}, cluster.Fence{}, err
+	}
+	fence, err := c.GetFence(ctx)
+	return registered, fence, err
+}
+
+func (c *Catalog) storeRegistration(ctx context.Context, node cluster.Node) (registered cluster.Node, err error) {
+	key := nodePrefix + node.Name
+	err = c.shards[0].update(ctx, func(ctx context.Context) (*change, error) {
+		var stored cluster.Node
+		state, err := c.readControlState(ctx, key)
+		if err := cmp.Or(err, state.decodeValue(key, &stored)); err != nil {
+			return nil, err
+		} else if state.keySnapshot[restoreKey] != nil {
+			return nil, errRestoreIncomplete
+		}
+		registered = stored
+		claim := &change{}
+		// IDs only increase, so a higher one was assigned to this name in the lost part of the history.
+		hasLostHistory := state.isClosed || state.keySnapshot[rebuildKey] != nil
+		if stored.Name == "" || stored.Role == node.Role && stored.ID < node.ID && hasLostHistory {
+			if registered = (cluster.Node{Name: node.Name, Role: node.Role}); node.Role == cluster.RoleStorage {
+				registered.ID, registered.Mode = node.ID, cluster.ModeActive
+				if claim, err = c.prepareNodeIDClaim(ctx, &registered, &state); err != nil {
+					return nil, err
+				}
+			}
+		} else if stored.Role != node.Role || node.ID != 0 && node.ID != stored.ID {
+			return nil, fmt.Errorf("%w: node %q has role %s and ID %d, but is registered with role %s and ID %d: use another --name, or the data directories with that ID, or empty ones",
+				ErrNodeConflict, node.Name, node.Role, node.ID, stored.Role, stored.ID)
+		}
+		registered.FormatLevel = cluster.FormatLevel
+		registered.Address, registered.Zone, registered.AllowInjection = node.Address, node.Zone, node.AllowInjection
+		if registered == stored {
+			return nil, nil
+		}
+		next := prepareNodeChange(node.Name, &registered, stored.Revision, append(claim.conditions, state.areUnchanged(key, restoreKey, historyKey)...)...)
+		next.operations = append(next.operations, claim.operations...)
+		return next, nil
+	})
+	return registered, err
+}
+
+// prepareNodeIDClaim returns the part of a new registration that makes node.ID unique. It replaces an ID of 0 by a
+// new one. Any other is that of a node that was removed from the registry, or that joined in the lost history.
+func (c *Catalog) prepareNodeIDClaim(ctx context.Context, node *cluster.Node, state *controlState) (claim *change, err error) {
+	claim = &change{}
+	switch {
+	case node.ID == 0 && state.isIncomplete():
+		err = fmt.Errorf("assign a node ID, which a node that has not returned may have: %w", ErrRebuilding)
+	case node.ID == 0:
+		node.ID, err = c.allocateNodeID(ctx)
+	case node.ID <= state.counter.getLastID():
+		err = c.checkRegisteredIDs(ctx, *node)
+	case !state.isIncomplete():
+		err = errHistoryLost
+	default:
+		state.rebuild.LastNodeID = node.ID + nodeIDMargin
+		claim.conditions, claim.operations = state.areUnchanged(nodeIDBaseKey, rebuildKey), []clientv3.Op{state.counter.reserveIDs(state.rebuild.LastNodeID)}
+		if state.rebuild.IsIncomplete {
+			claim.operations = append(claim.operations, clientv3.OpPut(rebuildKey, encodeValue(state.rebuild)))
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	condition, err := c.checkNodeIDKey(ctx, *node)
+	claim.conditions = append(claim.conditions, condition)
+	claim.operations = append(claim.operations, clientv3.OpPut(formatNodeIDKey(node.ID), encodeValue(node.Name)))
+	return claim, err
+}
+
+func (c *Catalog) checkRegisteredIDs(ctx context.Context, node cluster.Node) error {
+	nodes, err := c.ListNodes(ctx)
+	for _, other := range nodes {
+		if other.ID == node.ID {
+			err = cmp.Or(err, checkNodeIDOwner(node, other.Name))
+		}
+	}
+	return err
+}
