@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -172,14 +173,7 @@ func (c *Collector) collectShard(ctx context.Context, shardIndex int) error {
 
 // deleteRetired deletes the copies, and completes the retirements that need no further attempt.
 func (c *Collector) deleteRetired(ctx context.Context, shardIndex int, retirements []catalog.StoredRetirement) error {
-	keys, references := map[video.NodeID][]video.CopyKey{}, make([]video.Reference, len(retirements))
-	for index, retirement := range retirements {
-		references[index] = retirement.Reference
-		for _, retired := range retirement.Copies {
-			keys[retired.Node] = append(keys[retired.Node], retired.Key(retirement.Reference.Version))
-		}
-	}
-	isRemoved, err := recovery.PublishRemovals(ctx, c.config.Catalog.Catalog, c.config.Fleet, shardIndex, references)
+	keys, isRemoved, err := c.prepareDeletion(ctx, retirements)
 	if err != nil {
 		return err
 	}
@@ -192,6 +186,49 @@ func (c *Collector) deleteRetired(ctx context.Context, shardIndex int, retiremen
 		c.config.ForgetVersion(version)
 	}
 	return c.config.Catalog.CompleteRetirements(ctx, shardIndex, completed, isRemoved)
+}
+
+// prepareDeletion returns the retired copies that no record names, and the versions that have no record. It
+// looks in the shard of each video ID, which need not be the one in which another process stored the retirement.
+func (c *Collector) prepareDeletion(ctx context.Context, retirements []catalog.StoredRetirement) (map[video.NodeID][]video.CopyKey, map[video.Version]bool, error) {
+	references := make([]video.Reference, len(retirements))
+	for index, retirement := range retirements {
+		references[index] = retirement.Reference
+	}
+	isRemoved, referenced := map[video.Version]bool{}, map[video.Version][]video.Copy{}
+	for shardIndex, inShard := range c.config.Catalog.GroupByShard(references) {
+		removed, err := recovery.PublishRemovals(ctx, c.config.Catalog.Catalog, c.config.Fleet, shardIndex, inShard)
+		if err != nil {
+			return nil, nil, err
+		}
+		maps.Copy(isRemoved, removed)
+		hasRecord := map[video.Reference]bool{}
+		for _, reference := range inShard {
+			if !removed[reference.Version] {
+				hasRecord[reference] = true
+			}
+		}
+		placements, err := c.config.Catalog.GetVersions(ctx, shardIndex, slices.Collect(maps.Keys(hasRecord)))
+		if err != nil {
+			return nil, nil, err
+		}
+		for _, placement := range placements {
+			if placement != nil {
+				referenced[placement.Version] = placement.ListCopies()
+			}
+		}
+	}
+	keys := map[video.NodeID][]video.CopyKey{}
+	for _, retirement := range retirements {
+		for _, retired := range retirement.Copies {
+			if key := retired.Key(retirement.Reference.Version); slices.ContainsFunc(referenced[key.Version], retired.IsSameFile) {
+				c.config.Logger.Warn("keeping a retired copy that its record names", "video_id", retirement.Reference.ID, "copy", key.String())
+			} else {
+				keys[retired.Node] = append(keys[retired.Node], key)
+			}
+		}
+	}
+	return keys, isRemoved, nil
 }
 
 // DeleteCopies deletes files that are proven garbage. It returns the nodes that failed although
