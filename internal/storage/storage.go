@@ -97,6 +97,8 @@ type server struct {
 	store   *fragmentstore.Store
 	markers *markerstore.Store
 
+	recordedDirectories directoryRecord // used only by recordDirectories
+
 	fragmentReads  atomic.Uint64
 	prefersWindows atomic.Bool
 	wasPolled      atomic.Bool // by a controller, since keepRegistration last checked
@@ -180,10 +182,14 @@ func (s *server) start(ctx context.Context, fileSystem fragmentstore.FileSystem)
 	if err != nil {
 		return err
 	}
+	knownDirectories, err := s.loadDirectories(ctx)
+	if err != nil {
+		return err
+	}
 	startedAt := time.Now()
 	// Opening comes first, so that a process with a locked or foreign directory never registers.
 	s.store, err = fragmentstore.Open(fragmentstore.Config{
-		FileSystem: fileSystem, Directories: s.config.DataDir, Logger: s.Logger,
+		FileSystem: fileSystem, Directories: s.config.DataDir, KnownDirectories: knownDirectories, Logger: s.Logger,
 		Owner:        fragmentstore.Owner{ClusterID: s.Credentials.ClusterID, NodeName: s.Name},
 		ReserveBytes: int64(s.config.ReserveBytes), MaxOpenFiles: maxOpenFiles, ScheduleMetadataRead: s.scheduleMetadataRead,
 	})
@@ -200,6 +206,9 @@ func (s *server) start(ctx context.Context, fileSystem fragmentstore.FileSystem)
 	s.fence = fence
 	s.applyRegistration(registration)
 	s.mutex.Unlock()
+	if err := s.recordDirectories(ctx); err != nil {
+		return err
+	}
 	s.Ready.Store(true)
 	s.Logger.Info("storage node is ready", "node_id", registration.ID, "address", s.Address,
 		"copy_count", s.store.GetStatus().CopyCount, "index_seconds", indexTime.Seconds())
@@ -228,6 +237,7 @@ func (s *server) maintain(ctx context.Context) {
 	}
 	go s.markers.Run(ctx)
 	go s.keepRegistration(ctx)
+	go wait.Repeat(ctx, directoryRecordInterval, func() { _ = s.recordDirectories(ctx) }) // The next call repeats what fails.
 	go s.maintainWindows(ctx)
 	go wait.Repeat(ctx, measureInterval, s.queue.Measure)
 	context.AfterFunc(ctx, func() { s.Ready.Store(false) })

@@ -14,6 +14,7 @@ import (
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/model/cluster"
 )
 
 const (
@@ -49,8 +50,10 @@ type disk struct {
 	session        atomic.Pointer[diskSession]
 	probeCount     atomic.Uint64
 	isIndexed      atomic.Bool
-	isMountPoint   atomic.Bool
 	keepsIdleFiles atomic.Bool
+	// known is the directory that was last claimed at root. isExchanged means that the index is that of an earlier one.
+	known       atomic.Pointer[cluster.DataDirectory]
+	isExchanged atomic.Bool
 }
 
 // directorySync lets concurrent commits share one sync, which covers every change counted before it began.
@@ -70,7 +73,13 @@ func (d *disk) getPath(key video.CopyKey, size int64) string {
 
 // claim creates, locks and identifies the data directory. It may be repeated.
 func (d *disk) claim() error {
-	fileSystem := d.store.config.FileSystem
+	fileSystem, known := d.store.config.FileSystem, *d.known.Load()
+	mountPoint, err := d.checkMounted(known)
+	if err != nil {
+		return err
+	}
+	// A failed disk is unmounted for its replacement, so its mount point is kept although a later step fails.
+	d.setKnown(cluster.DataDirectory{ID: known.ID, MountPoint: mountPoint})
 	if d.lock.Load() == nil {
 		if err := makeDurableDirectory(fileSystem, d.root); err != nil {
 			return err
@@ -81,17 +90,22 @@ func (d *disk) claim() error {
 		}
 		d.lock.Store(&lock)
 	}
-	nodeID, err := claimDirectory(fileSystem, d.root, d.store.config.Owner, d.store.GetNodeID())
+	// A directory that was copied to a new disk must differ from its original, which may remain below the mount point.
+	needsNewID := len(mountPoint) > len(known.MountPoint)
+	identity, err := claimDirectory(fileSystem, d.root, d.store.config.Owner, d.store.GetNodeID(), needsNewID)
 	if err != nil {
 		return err
 	}
-	d.store.nodeID.CompareAndSwap(0, uint32(nodeID))
-	if err := makeDurableDirectory(fileSystem, d.directory); err != nil {
-		return err
+	d.store.nodeID.CompareAndSwap(0, uint32(identity.NodeID))
+	d.setKnown(cluster.DataDirectory{ID: identity.DirectoryID, MountPoint: mountPoint})
+	return makeDurableDirectory(fileSystem, d.directory)
+}
+
+func (d *disk) setKnown(directory cluster.DataDirectory) {
+	if directory != *d.known.Load() && d.isIndexed.Load() {
+		d.isExchanged.Store(true)
 	}
-	isMountPoint, err := fileSystem.IsMountPoint(d.root)
-	d.isMountPoint.Store(isMountPoint)
-	return err
+	d.known.Store(&directory)
 }
 
 func (d *disk) unlock() error {

@@ -3,6 +3,7 @@ package fragmentstore
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -34,14 +35,16 @@ type directoryIdentity struct {
 type identityFile struct {
 	directoryIdentity
 	Checksum string `json:"checksum"`
+	// DirectoryID is random. v0.6.0 ignores it, so Checksum does not cover it.
+	DirectoryID string `json:"directory_id,omitempty"`
 }
 
 func (i directoryIdentity) computeChecksum() string {
 	return fmt.Sprintf("%016x", xxh3.Hash(fmt.Appendf(nil, "%d %s %s %d", i.FormatVersion, i.ClusterID, i.NodeName, i.NodeID)))
 }
 
-func (i directoryIdentity) encode() []byte {
-	encoded, _ := json.Marshal(identityFile{i, i.computeChecksum()}) // Strings and integers cannot fail.
+func (f identityFile) encode() []byte {
+	encoded, _ := json.Marshal(f) // Strings and integers cannot fail.
 	return encoded
 }
 
@@ -66,28 +69,36 @@ func makeDurableDirectory(fileSystem FileSystem, path string) error {
 }
 
 // claimDirectory checks the identity file of a data directory, and writes it if it is absent,
-// damaged or lacks the node ID. A nodeID of 0 matches any. It returns the directory's node ID.
+// damaged or lacks an ID. A nodeID of 0 matches any. It returns the file's content.
 // Claiming a directory by mistake serves no wrong data, because copies identify themselves.
-func claimDirectory(fileSystem FileSystem, directory string, owner Owner, nodeID video.NodeID) (video.NodeID, error) {
+func claimDirectory(fileSystem FileSystem, directory string, owner Owner, nodeID video.NodeID, needsNewID bool) (identityFile, error) {
 	path := filepath.Join(directory, identityFileName)
 	actual, err := readIdentity(fileSystem, path)
-	expected := directoryIdentity{FormatVersion: formatVersion, Owner: owner, NodeID: cmp.Or(nodeID, actual.NodeID)}
+	identity := directoryIdentity{FormatVersion: formatVersion, Owner: owner, NodeID: cmp.Or(nodeID, actual.NodeID)}
+	expected := identityFile{identity, identity.computeChecksum(), actual.DirectoryID}
 	switch {
 	case errors.Is(err, fs.ErrNotExist), errors.Is(err, erasure.ErrCorrupt):
 	case err != nil:
-		return 0, err
-	case actual == expected:
-		return actual.NodeID, nil
-	case actual != directoryIdentity{FormatVersion: formatVersion, Owner: owner}:
-		return 0, fmt.Errorf("%w: %s has %s, expected %s", ErrForeignDirectory, path, actual.encode(), expected.encode())
+		return actual, err
+	case actual.directoryIdentity != identity && actual.directoryIdentity != directoryIdentity{FormatVersion: formatVersion, Owner: owner}:
+		return actual, fmt.Errorf("%w: %s has %s, expected %s", ErrForeignDirectory, path, actual.encode(), expected.encode())
 	}
-	if err := writeSyncedFile(fileSystem, path+temporarySuffix, expected.encode()); err != nil {
-		return 0, err
+	if needsNewID || expected.DirectoryID == "" {
+		expected.DirectoryID = rand.Text()
 	}
-	if err := fileSystem.Rename(path+temporarySuffix, path); err != nil {
-		return 0, err
+	if actual == expected {
+		return actual, nil
 	}
-	return expected.NodeID, fileSystem.SyncDirectory(directory)
+	if err = writeSyncedFile(fileSystem, path+temporarySuffix, expected.encode()); err == nil {
+		err = fileSystem.Rename(path+temporarySuffix, path)
+	}
+	switch {
+	case err == nil:
+		return expected, fileSystem.SyncDirectory(directory)
+	case actual.directoryIdentity == identity:
+		return actual, nil // A full or read-only disk serves its copies without a new directory ID.
+	}
+	return actual, err
 }
 
 func readSmallFile(fileSystem FileSystem, path string) ([]byte, error) {
@@ -99,7 +110,7 @@ func readSmallFile(fileSystem FileSystem, path string) ([]byte, error) {
 	return io.ReadAll(io.NewSectionReader(file, 0, 4<<10))
 }
 
-func readIdentity(fileSystem FileSystem, path string) (identity directoryIdentity, err error) {
+func readIdentity(fileSystem FileSystem, path string) (identity identityFile, err error) {
 	content, err := readSmallFile(fileSystem, path)
 	if err != nil {
 		return identity, err
@@ -109,7 +120,7 @@ func readIdentity(fileSystem FileSystem, path string) (identity directoryIdentit
 	if json.Unmarshal(content, &parsed) != nil || (parsed.FormatVersion <= formatVersion && parsed.Checksum != parsed.computeChecksum()) {
 		return identity, erasure.ErrCorrupt
 	}
-	return parsed.directoryIdentity, nil
+	return parsed, nil
 }
 
 // GetNodeID returns the node ID in the data directories, or 0 if they are new.

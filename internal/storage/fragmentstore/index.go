@@ -139,6 +139,11 @@ func (t *tombstones) add(key video.CopyKey) {
 	t.recent[packKey(key)] = struct{}{}
 }
 
+func (t *tombstones) remove(key video.CopyKey) {
+	delete(t.recent, packKey(key))
+	delete(t.older, packKey(key))
+}
+
 func (t *tombstones) contains(key video.CopyKey) bool {
 	_, isRecent := t.recent[packKey(key)]
 	_, isOlder := t.older[packKey(key)]

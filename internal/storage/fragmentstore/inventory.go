@@ -115,6 +115,9 @@ func (s *Store) listDisk(disk *disk, listDirectory func(path string, visit func(
 			deletedPaths = append(deletedPaths, filepath.Join(disk.directory, name))
 		}
 	})
+	if err == nil && len(deletedPaths) > 0 {
+		err = disk.checkOwner()
+	}
 	if err != nil {
 		return nil, nil, err
 	}

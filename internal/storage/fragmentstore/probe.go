@@ -59,12 +59,14 @@ func (d *disk) probe(session *diskSession) {
 func (d *disk) checkOwner() error {
 	identity, err := readIdentity(d.store.config.FileSystem, filepath.Join(d.root, identityFileName))
 	if errors.Is(err, erasure.ErrCorrupt) {
-		return nil // The next claim rewrites the file.
+		return d.checkNotExchanged(d.known.Load().ID) // The next claim rewrites the file.
+	} else if err != nil {
+		return err
 	}
-	if expected := d.store.config.Owner; err == nil && identity.Owner != expected {
+	if expected := d.store.config.Owner; identity.Owner != expected {
 		return fmt.Errorf("%w: %s belongs to %+v, expected %+v", ErrForeignDirectory, d.root, identity.Owner, expected)
 	}
-	return err
+	return d.checkNotExchanged(identity.DirectoryID)
 }
 
 func (d *disk) writeTestFile() error {
@@ -123,15 +125,10 @@ func (d *disk) repeatStuckReads() {
 	}
 }
 
-// reclaim is claim for a running node. It initializes an empty data directory, but creates none and
-// refuses a bare mount point, either of which would put copies on the root file system.
+// reclaim is claim for a running node. It initializes an empty data directory, but creates none.
 func (d *disk) reclaim() error {
-	isMountPoint, err := d.store.config.FileSystem.IsMountPoint(d.root)
-	if err != nil {
+	if _, err := d.store.config.FileSystem.IsMountPoint(d.root); err != nil {
 		return err
-	}
-	if d.isMountPoint.Load() && !isMountPoint {
-		return fmt.Errorf("no file system is mounted at %s", d.root)
 	}
 	if !errors.Is(d.checkOwner(), fs.ErrNotExist) && d.isIndexed.Load() {
 		if err := d.measureSpace(); err != nil {
@@ -142,5 +139,5 @@ func (d *disk) reclaim() error {
 	if err := d.claim(); err != nil {
 		return err
 	}
-	return d.measureSpace()
+	return errors.Join(d.cancelDeletions(), d.measureSpace())
 }

@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/platform/wait"
 )
 
@@ -40,6 +41,8 @@ type Config struct {
 	FileSystem  FileSystem
 	Directories []string // one for each disk
 	Owner       Owner
+	// KnownDirectories is the last result of ListDirectories before this start, if there is one.
+	KnownDirectories map[string]cluster.DataDirectory
 	// ReserveBytes stay free on each disk. 0 selects 2% of the disk, and at most 4 GiB.
 	ReserveBytes int64
 	MaxOpenFiles int // cached for reads
@@ -94,6 +97,7 @@ func Open(config Config) (*Store, error) {
 	for index, root := range config.Directories {
 		disk := &disk{store: store, index: index, root: filepath.Clean(root), directory: filepath.Join(root, copiesDirectoryName)}
 		disk.session.Store(newDiskSession())
+		disk.known.Store(new(config.KnownDirectories[disk.root]))
 		store.disks = append(store.disks, disk)
 	}
 	ctx, stopWatchdog := context.WithCancel(context.Background())

@@ -1,0 +1,9 @@
+package cluster
+
+// DataDirectory identifies what a storage node last used at the path of one --data-dir.
+type DataDirectory struct {
+	// ID is the random directory_id in its storage.json, or empty if that is unknown.
+	ID string
+	// MountPoint is the path or its nearest ancestor at which a file system was mounted; empty for the root file system.
+	MountPoint string
+}

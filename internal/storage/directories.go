@@ -1,0 +1,64 @@
+package storage
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"time"
+
+	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/model/cluster"
+	"github.com/sovira/vodstore/internal/platform/wait"
+)
+
+// An unmounted disk cannot tell a starting node that it is missing, so the catalog keeps the identities
+// and mount points of each node's data directories.
+
+const directoryRecordInterval = 5 * time.Second
+
+// directoryRecord is what the node has stored in one incarnation of the catalog.
+type directoryRecord struct {
+	incarnation uint64
+	byPath      map[string]cluster.DataDirectory
+}
+
+// retryOnCatalog repeats operation until it succeeds or ctx ends.
+func (s *server) retryOnCatalog(ctx context.Context, operation func(*catalog.Catalog) error) error {
+	client, err := catalog.Open(s.Credentials)
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	for err = operation(client); err != nil && wait.Sleep(ctx, time.Second); err = operation(client) {
+		s.Logger.Warn("waiting for the catalog", "error", err)
+	}
+	return err
+}
+
+func (s *server) loadDirectories(ctx context.Context) (byPath map[string]cluster.DataDirectory, err error) {
+	err = s.retryOnCatalog(ctx, func(client *catalog.Catalog) (err error) {
+		byPath, err = client.GetDataDirectories(ctx, s.Name)
+		return err
+	})
+	return byPath, err
+}
+
+// recordDirectories stores the directories if they have changed, or the catalog has been restored.
+func (s *server) recordDirectories(ctx context.Context) error {
+	s.mutex.Lock()
+	incarnation := s.fence.Incarnation
+	s.mutex.Unlock()
+	if incarnation == s.recordedDirectories.incarnation && maps.Equal(s.store.ListDirectories(), s.recordedDirectories.byPath) {
+		return nil
+	}
+	return s.retryOnCatalog(ctx, func(client *catalog.Catalog) error {
+		byPath := s.store.ListDirectories()
+		err := client.SetDataDirectories(ctx, s.Name, s.store.GetNodeID(), byPath)
+		if err == nil {
+			s.recordedDirectories = directoryRecord{incarnation, byPath}
+		} else if errors.Is(err, catalog.ErrNotFound) {
+			return nil // A later call succeeds if the node registers again.
+		}
+		return err
+	})
+}

@@ -1,0 +1,56 @@
+package storage
+
+import (
+	"context"
+	"io/fs"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/internal/metadata/catalog/catalogtest"
+	"github.com/sovira/vodstore/internal/model/cluster"
+	"github.com/sovira/vodstore/internal/storage/fragmentstore/faultfs"
+)
+
+// mountedFileSystem has a disk at /mnt.
+type mountedFileSystem struct{ *faultfs.FileSystem }
+
+func (mountedFileSystem) IsMountPoint(path string) (bool, error) { return path == "/mnt", nil }
+
+func TestRestartedNodeRefusesABareMountPoint(t *testing.T) {
+	t.Parallel()
+	loaded, disk := catalogtest.StartCredentials(t, 1), faultfs.New()
+	config := newConfig(loaded, "storage-0", "/mnt/data")
+	require.NoError(t, launchNode(t, config, mountedFileSystem{disk}).waitUntilReady(t).stop())
+
+	twoDisks, bare := config, faultfs.New()
+	twoDisks.DataDir = []string{"/mnt/data", "/second"}
+	for range 2 {
+		restarted := launchNode(t, twoDisks, bare).waitUntilReady(t)
+		require.Equal(t, api.DiskFailed, restarted.getStatus(t).Disks[0].State)
+		require.NoError(t, restarted.stop())
+	}
+	require.ErrorIs(t, bare.ListDirectory("/mnt/data", func(string) {}), fs.ErrNotExist)
+	refusing, err := newServer(config)
+	require.NoError(t, err)
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	defer cancel()
+	require.ErrorContains(t, refusing.run(ctx, bare), "no file system is mounted at /mnt")
+
+	// The same directory is accepted wherever it has been moved, and so is a blank disk.
+	require.NoError(t, launchNode(t, config, disk).waitUntilReady(t).stop())
+	require.NoError(t, launchNode(t, config, mountedFileSystem{faultfs.New()}).waitUntilReady(t).stop())
+	// A new node does not inherit the mount points of a removed one.
+	require.NoError(t, catalogtest.Open(t, loaded).RemoveNode(t.Context(), config.Name, func(cluster.Node) error { return nil }))
+	launchNode(t, config, bare).waitUntilReady(t)
+}
+
+func TestOriginalOfADirectoryCopiedToADiskIsRefused(t *testing.T) {
+	t.Parallel()
+	config, original := newConfig(catalogtest.StartCredentials(t, 1), "storage-0", "/mnt"), faultfs.New()
+	config.DataDir = append(config.DataDir, "/second")
+	require.NoError(t, launchNode(t, config, original).waitUntilReady(t).stop())
+	require.NoError(t, launchNode(t, config, mountedFileSystem{original.Crash(faultfs.LoseNothing)}).waitUntilReady(t).stop())
+	require.Equal(t, api.DiskFailed, launchNode(t, config, original).waitUntilReady(t).getStatus(t).Disks[0].State)
+}

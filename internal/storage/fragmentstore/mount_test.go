@@ -1,0 +1,68 @@
+package fragmentstore_test
+
+import (
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/internal/storage/fragmentstore"
+	"github.com/sovira/vodstore/internal/storage/fragmentstore/faultfs"
+)
+
+// switchedFileSystem is whichever file system is mounted at the data directory now.
+type switchedFileSystem struct {
+	*faultfs.FileSystem
+	mountPoint string
+}
+
+func (f *switchedFileSystem) IsMountPoint(path string) (bool, error) {
+	_, err := f.FileSystem.IsMountPoint(path)
+	return path == f.mountPoint, err
+}
+
+func TestDiskThatFailedAtTheStartLeavesNoBareMountPoint(t *testing.T) {
+	fileSystem := &switchedFileSystem{faultfs.New(), "/a"}
+	require.NoError(t, fileSystem.MakeDirectory("/a"))
+	fileSystem.SetHook(func(call, path string) error {
+		if call == "LockDirectory" && path == "/a" {
+			return syscall.EIO
+		}
+		return nil
+	})
+	store := openStore(t, fileSystem, "/a", "/b")
+	fileSystem.SetHook(nil)
+	fileSystem.mountPoint = ""
+	store.ProbeDisk(0)
+	requireDiskStates(t, store, api.DiskFailed, api.DiskHealthy)
+}
+
+func TestDirectoryBelowAnUnmountedDiskIsRefused(t *testing.T) {
+	hidden := faultfs.New()
+	openStore(t, hidden)
+	fileSystem := &switchedFileSystem{faultfs.New(), "/var"}
+	store := openStore(t, fileSystem)
+	fileSystem.FileSystem, fileSystem.mountPoint = hidden, ""
+	for range 2 {
+		store.ProbeDisk(0)
+		requireDiskStates(t, store, api.DiskFailed)
+	}
+}
+
+func TestDeletionsDoNotApplyToADiskThatIsMountedLater(t *testing.T) {
+	original, stored := faultfs.New(), newWholeCopy()
+	require.NoError(t, stored.writeTo(openStore(t, original)))
+	fileSystem := &switchedFileSystem{FileSystem: faultfs.New()}
+	store := openStore(t, fileSystem)
+	require.NoError(t, stored.deleteFrom(store))
+	require.ErrorIs(t, stored.compareWith(store), fragmentstore.ErrNotFound)
+
+	fileSystem.FileSystem = original
+	_, _, err := store.ListCopies(t.Context())
+	require.NoError(t, err)
+	store.ProbeDisk(0)
+	store.ProbeDisk(0)
+	requireDiskStates(t, store, api.DiskHealthy)
+	require.NoError(t, stored.compareWith(store))
+}
