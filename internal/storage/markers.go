@@ -14,6 +14,9 @@ import (
 	"github.com/sovira/vodstore/internal/storage/markerstore"
 )
 
+// markerSyncAdvance exceeds the time for which any upload's operation can be overdue.
+const markerSyncAdvance = 24 * time.Hour
+
 func (s *server) handleMarkerProcedures() {
 	s.markers = markerstore.New(markerstore.Config{
 		Directories: s.config.DataDir, GetDiskStates: s.listDiskStates, ScheduleSync: s.scheduleMarkerSync, Now: time.Now, Logger: s.Logger,
@@ -42,9 +45,10 @@ func (s *server) listDiskStates() (states []api.DiskState) {
 	return states
 }
 
-func (s *server) scheduleMarkerSync(ctx context.Context, diskIndex int, sync func()) {
-	// After a refusal by the queue, the log is still dirty.
-	_ = s.queue.Run(ctx, diskqueue.Operation{Class: diskqueue.Background, File: diskqueue.File{Directory: diskIndex}}, func(access *diskqueue.Access) {
+// scheduleMarkerSync precedes the data of uploads, because a committed write waits for it.
+func (s *server) scheduleMarkerSync(ctx context.Context, diskIndex int, sync func()) error {
+	operation := diskqueue.Operation{Class: diskqueue.Upload, File: diskqueue.File{Directory: diskIndex}, Deadline: time.Now().Add(-markerSyncAdvance)}
+	return s.queue.Run(ctx, operation, func(access *diskqueue.Access) {
 		access.IsWrite = true
 		sync()
 	})

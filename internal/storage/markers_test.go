@@ -41,3 +41,17 @@ func TestMarkersOfAnEarlierIncarnationAreRefused(t *testing.T) {
 	_, err = call(t.Context(), target, control.WriteMarkers, control.WriteMarkersRequest{Incarnation: &fence.Incarnation})
 	require.NoError(t, err)
 }
+
+func TestMarkersAreAcknowledgedOnlyAfterASyncInTheUploadClass(t *testing.T) {
+	config := newConfig(catalogtest.StartCredentials(t, 1), "storage-0", t.TempDir())
+	target := launchNode(t, config, fragmentstore.OSFileSystem{}).waitUntilReady(t)
+	release, result := occupyDisk(t, target, 1), make(chan error, 1)
+	go func() {
+		_, err := call(t.Context(), target, control.WriteMarkers, control.WriteMarkersRequest{Markers: []video.Marker{{VideoID: "pilot", IsDeleted: true}}})
+		result <- err
+	}()
+	waitForUploadOperations(t, target, 1)
+	require.Empty(t, result)
+	release()
+	require.NoError(t, <-result)
+}

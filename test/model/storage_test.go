@@ -133,7 +133,7 @@ func (s *simulation) startMarkerStore(node *storageNode) *markerstore.Store {
 		Directories: []string{node.directory}, Now: node.ReadWallClock, Logger: node.Logger,
 		LocateCopy:    func(key video.CopyKey) (int, bool) { return 0, s.fleet.hasFile(node, key) },
 		GetDiskStates: func() []api.DiskState { return []api.DiskState{api.DiskHealthy} },
-		ScheduleSync:  func(context.Context, int, func()) {}, // No node loses power.
+		ScheduleSync:  func(context.Context, int, func()) error { return nil }, // No node loses power.
 	})
 	control.WriteMarkers.Handle(node.Mux, func(ctx context.Context, request *control.WriteMarkersRequest) (*control.Empty, error) {
 		if err := request.CheckIncarnation(node.incarnation.Load()); err != nil {

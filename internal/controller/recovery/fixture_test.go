@@ -36,6 +36,7 @@ var discardLogger = slog.New(slog.DiscardHandler)
 // storageNode has the production marker store, and a set of keys for its files.
 type storageNode struct {
 	*markerstore.Store
+	directory             string
 	files                 sync.Map
 	isDown, hasFailedDisk atomic.Bool
 }
@@ -70,13 +71,14 @@ func (f *fixture) attachGateway() {
 func (f *fixture) addNode(name string) {
 	registration, _, err := f.catalog.RegisterNode(f.Context(), cluster.Node{Name: name, Role: cluster.RoleStorage, Address: name + ":1"})
 	require.NoError(f, err)
-	node, mux := &storageNode{}, http.NewServeMux()
+	node, mux := &storageNode{directory: f.TempDir()}, http.NewServeMux()
 	locateCopy := func(key video.CopyKey) (int, bool) {
 		_, isStored := node.files.Load(key)
 		return 0, isStored
 	}
 	node.Store = markerstore.New(markerstore.Config{
-		Directories: []string{f.TempDir()}, LocateCopy: locateCopy, Now: time.Now, Logger: discardLogger,
+		Directories: []string{node.directory}, LocateCopy: locateCopy, Now: time.Now, Logger: discardLogger,
+		ScheduleSync: func(context.Context, int, func()) error { return nil },
 		GetDiskStates: func() []api.DiskState {
 			if node.hasFailedDisk.Load() {
 				return []api.DiskState{api.DiskFailed}

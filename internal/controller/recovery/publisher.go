@@ -154,11 +154,10 @@ func (p *Publisher) sendRosterAndMarkers(ctx context.Context, ring markers.Ring,
 	sender, keyCount := &markerSender{fleet: p.Fleet, timeout: callTimeout}, 0
 	defer func() { p.pacer.Finish(keyCount, len(needsRoster)+len(needsMarkers)) }()
 	rosterFailures := forEachNode(needsRoster, func(id video.NodeID, _ uint64) error {
-		_, err := health.Call(ctx, p.Fleet, id, callTimeout, control.WriteRoster, &p.roster)
-		return err
+		return p.sendRoster(ctx, id, needsMarkers[id] != witnessState{})
 	})
 	for id, session := range needsRoster {
-		if err := rosterFailures[id]; err == nil || connect.CodeOf(err) == connect.CodeUnimplemented {
+		if rosterFailures[id] == nil {
 			p.rosterSessions[id] = session
 		}
 	}
@@ -176,8 +175,14 @@ func (p *Publisher) sendRosterAndMarkers(ctx context.Context, ring markers.Ring,
 		}
 	}
 	sender.flush(ctx)
+	failures := forEachNode(needsMarkers, func(id video.NodeID, _ witnessState) error {
+		if err := sender.failures[id]; err != nil {
+			return err
+		}
+		return p.sendRoster(ctx, id, false)
+	})
 	for id, state := range needsMarkers {
-		if sender.failures[id] == nil {
+		if failures[id] == nil {
 			p.published[id] = state
 		}
 	}
@@ -185,4 +190,14 @@ func (p *Publisher) sendRosterAndMarkers(ctx context.Context, ring markers.Ring,
 		return errors.Join(slices.Collect(maps.Values(sender.failures))...)
 	}
 	return nil
+}
+
+func (p *Publisher) sendRoster(ctx context.Context, id video.NodeID, awaitsMarkers bool) error {
+	roster := p.roster
+	roster.AwaitsMarkers = awaitsMarkers
+	_, err := health.Call(ctx, p.Fleet, id, callTimeout, control.WriteRoster, &roster)
+	if connect.CodeOf(err) == connect.CodeUnimplemented {
+		return nil
+	}
+	return err
 }

@@ -24,6 +24,7 @@ type nodeSurvey struct {
 	snapshotID  uint64
 	markerCount int
 	isPartial   bool
+	isDamaged   bool
 	roster      cluster.Roster
 	// isHome has the nodes in the records of a sample of its copies. v0.5.0 stored no roster.
 	isHome map[video.NodeID]bool
@@ -35,7 +36,10 @@ func surveyNode(ctx context.Context, nodes nodeSet, id video.NodeID) (*nodeSurve
 	if err != nil {
 		return nil, err
 	}
-	survey := &nodeSurvey{snapshotID: request.SnapshotID, markerCount: summary.TotalCount, isPartial: summary.IsPartial, roster: summary.Roster, isHome: map[video.NodeID]bool{}}
+	survey := &nodeSurvey{
+		snapshotID: request.SnapshotID, markerCount: summary.TotalCount, isPartial: summary.IsPartial, isDamaged: summary.IsDamaged,
+		roster: summary.Roster, isHome: map[video.NodeID]bool{},
+	}
 	request.PartitionCount = 1 + summary.TotalCount/sampledMarkerCount
 	sample, err := callNode(ctx, nodes, id, control.ListMarkers, &request)
 	if err != nil {
@@ -55,7 +59,7 @@ func surveyNode(ctx context.Context, nodes nodeSet, id video.NodeID) (*nodeSurve
 type coverage struct {
 	expected map[video.NodeID]string
 	unread   map[video.NodeID]string
-	// answeredCount counts the readable nodes from before the loss, and emptiedCount those whose disks are new.
+	// answeredCount counts the readable nodes from before the loss, and emptiedCount those with a new disk or a damaged log.
 	answeredCount, emptiedCount int
 	lost                        []video.NodeID
 	// isRemoved has the lost nodes that a roster no longer lists. Only an outdated one made the rebuild wait for them.
@@ -86,7 +90,7 @@ func measureCoverage(state *catalog.RebuildState, registered []cluster.Node, sur
 		survey := surveys[id]
 		if survey == nil || survey.isPartial {
 			result.unread[id] = name
-		} else if roster.Names[id] != "" && survey.roster.LastNodeID == 0 {
+		} else if survey.isDamaged || roster.Names[id] != "" && survey.roster.IsOfNewDisk() {
 			result.emptiedCount++
 		}
 		if survey != nil && id <= state.LastNodeID {

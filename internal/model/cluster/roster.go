@@ -11,10 +11,17 @@ type Roster struct {
 	Names map[video.NodeID]string
 	// LastNodeID is the highest ID that the roster has ever listed. A lower one that is not in Names was removed.
 	LastNodeID video.NodeID
+	// AwaitsMarkers means that a new disk has not yet received the markers that its node witnesses.
+	// In a request it means that those follow.
+	AwaitsMarkers bool `cbor:",omitempty"`
 }
+
+// IsOfNewDisk reports whether a disk with this roster, which may be the zero value, may lack the markers of its predecessor.
+func (r *Roster) IsOfNewDisk() bool { return r.LastNodeID == 0 || r.AwaitsMarkers }
 
 // Add makes r, whose Names must not be nil, the union with other. An outdated roster therefore never hides a node.
 func (r *Roster) Add(other Roster) {
 	maps.Copy(r.Names, other.Names)
 	r.LastNodeID = max(r.LastNodeID, other.LastNodeID)
+	r.AwaitsMarkers = r.AwaitsMarkers || other.IsOfNewDisk()
 }

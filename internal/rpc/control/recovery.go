@@ -54,6 +54,8 @@ type MarkerList struct {
 	NextOffset int
 	// IsPartial means that the log of a disk could not be read.
 	IsPartial bool
+	// IsDamaged means that a log has lost markers. Like Roster, it answers a PartitionCount of 0.
+	IsDamaged bool
 	Roster    cluster.Roster
 }
 

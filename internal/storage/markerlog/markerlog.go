@@ -2,98 +2,106 @@
 package markerlog
 
 import (
-	"bufio"
+	"cmp"
 	"context"
-	"encoding/base64"
-	"encoding/binary"
 	"errors"
 	"io"
 	"io/fs"
-	"math"
 	"os"
 	"path/filepath"
 	"slices"
 	"sync/atomic"
+	"time"
 
-	"github.com/fxamacker/cbor/v2"
 	"github.com/google/renameio/v2"
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/platform/fsync"
-	"github.com/sovira/vodstore/internal/platform/storedcbor"
 )
 
-const (
-	fileName        = "markers.log"
-	formatVersion   = 1
-	checksumBytes   = 8
-	readBufferBytes = 64 << 10
-)
+const fileName = "markers.log"
 
 // Log is safe for concurrent use. It keeps no file open, so its disk can be replaced at any time.
 type Log struct {
 	path string
-	// writeLock is a semaphore, so that callers stop waiting for a hung disk.
-	writeLock *semaphore.Weighted
-	isDirty   atomic.Bool
+	// The locks are semaphores, so that callers stop waiting for a hung disk. syncLock guards each SyncGroup.
+	writeLock, syncLock *semaphore.Weighted
+	unsynced            atomic.Pointer[SyncGroup]
 }
 
 // New returns the log of a data directory.
 func New(directory string) *Log {
-	return &Log{path: filepath.Join(directory, fileName), writeLock: semaphore.NewWeighted(1)}
-}
-
-// appendLine starts with the separator, so that a torn line does not damage the next one.
-func appendLine(lines []byte, value any) []byte {
-	encoded, _ := cbor.Marshal(value) // Integers, strings and byte slices cannot fail.
-	payload := append([]byte{formatVersion}, encoded...)
-	return base64.StdEncoding.AppendEncode(append(lines, '\n'), binary.LittleEndian.AppendUint64(payload, xxh3.Hash(payload)))
-}
-
-// parseLine may overwrite scratch, which may be nil.
-func parseLine(line, scratch []byte, value any) (isValid bool) {
-	decoded, err := base64.StdEncoding.AppendDecode(scratch[:0], line)
-	end := len(decoded) - checksumBytes
-	if err != nil || end < 1 || decoded[0] != formatVersion || binary.LittleEndian.Uint64(decoded[end:]) != xxh3.Hash(decoded[:end]) {
-		return false
-	}
-	return storedcbor.Unmarshal(decoded[1:end], value) == nil
+	log := &Log{path: filepath.Join(directory, fileName), writeLock: semaphore.NewWeighted(1), syncLock: semaphore.NewWeighted(1)}
+	log.unsynced.Store(&SyncGroup{})
+	return log
 }
 
 // Append writes markers, which survive the process at once and a power failure after Sync.
-func (l *Log) Append(ctx context.Context, markers []video.Marker) error {
+func (l *Log) Append(ctx context.Context, markers []video.Marker) (group *SyncGroup, err error) {
 	var lines []byte
 	for index := range markers {
 		lines = appendLine(lines, &markers[index])
 	}
-	return l.runLocked(ctx, func() error {
+	err = l.runLocked(ctx, func() error {
 		file, err := os.OpenFile(l.path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 		if err != nil {
 			return err
 		}
 		_, err = file.Write(lines)
-		l.isDirty.Store(true)
+		group = l.unsynced.Load()
 		return errors.Join(err, file.Close())
 	})
+	return group, err
 }
 
-// IsDirty reports whether markers were appended since the last Sync.
-func (l *Log) IsDirty() bool { return l.isDirty.Load() }
+// SyncGroup is the appends that share one fsync, and so its result: Linux reports a failed writeback only once.
+type SyncGroup struct {
+	isDone bool
+	err    error
+}
 
-// Sync makes the appended markers durable. After an error the log stays dirty, unless its file is gone.
-func (l *Log) Sync() error {
-	l.isDirty.Store(false)
-	err := fsync.SyncPaths(l.path, filepath.Dir(l.path))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		l.isDirty.Store(true)
+// Sync makes the appends of group durable. Unless another call has done so, it passes the fsync to
+// schedule, which must either run it or return an error.
+func (l *Log) Sync(ctx context.Context, group *SyncGroup, schedule func(sync func()) error) error {
+	if err := l.syncLock.Acquire(ctx, 1); err != nil {
+		return err
 	}
-	return err
+	defer l.syncLock.Release(1)
+	if group.isDone {
+		return group.err
+	}
+	err := schedule(func() {
+		l.unsynced.Store(&SyncGroup{})
+		group.isDone, group.err = true, fsync.SyncPaths(l.path, filepath.Dir(l.path))
+	})
+	return cmp.Or(err, group.err)
 }
 
-// Scan visits the markers in the order of their writes. It skips damaged lines. The argument is reused.
-func (l *Log) Scan(visit func(*video.Marker)) error {
+// Scan visits the markers in the order of their writes, and reports whether damage has destroyed any. The argument is reused.
+func (l *Log) Scan(ctx context.Context, visit func(*video.Marker)) (isDamaged bool, err error) {
+	hasDamageMarker := false
+	err = l.readFile(ctx, func(file *os.File, size int64) (err error) {
+		isDamaged, err = scanLines(io.LimitReader(file, size), func(marker *video.Marker) {
+			if isDamageMarker(marker) {
+				hasDamageMarker = true
+			} else {
+				visit(marker)
+			}
+		})
+		return err
+	})
+	return isDamaged || hasDamageMarker, err
+}
+
+// isDamageMarker recognizes the marker with which Compact replaces damaged lines.
+func isDamageMarker(marker *video.Marker) bool {
+	return marker.VideoID == "" && marker.Key == video.CopyKey{}
+}
+
+// readFile calls read, unless the file does not exist. size is the end of an append, and includes all that began earlier.
+func (l *Log) readFile(ctx context.Context, read func(file *os.File, size int64) error) error {
 	file, err := os.Open(l.path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
@@ -101,39 +109,30 @@ func (l *Log) Scan(visit func(*video.Marker)) error {
 		return err
 	}
 	defer file.Close()
-	return scanLines(file, visit)
-}
-
-func scanLines(input io.Reader, visit func(*video.Marker)) error {
-	lines, scratch, marker := bufio.NewScanner(input), make([]byte, readBufferBytes), new(video.Marker)
-	lines.Buffer(make([]byte, readBufferBytes), math.MaxInt)
-	for lines.Scan() {
-		if *marker = (video.Marker{}); parseLine(lines.Bytes(), scratch, marker) {
-			visit(marker)
-		}
-	}
-	return lines.Err()
-}
-
-// Compact atomically removes repeated markers, and those for which isObsolete is true. Appends wait
-// only while it copies the lines that were added meanwhile. Calls must not be concurrent.
-func (l *Log) Compact(ctx context.Context, isObsolete func(*video.Marker) bool) error {
-	source, err := os.Open(l.path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	defer source.Close()
 	var info fs.FileInfo
-	// No append is in progress under the lock, so the size is the end of a line.
-	if err := l.runLocked(ctx, func() (err error) { info, err = source.Stat(); return err }); err != nil {
+	if err := l.runLocked(ctx, func() (err error) { info, err = file.Stat(); return err }); err != nil {
 		return err
 	}
-	lines, err := selectLines(io.LimitReader(source, info.Size()), isObsolete)
-	if err != nil || int64(len(lines)) == info.Size() {
-		return err
-	}
+	return read(file, info.Size())
+}
+
+// Compact atomically removes repeated markers, and those for which isObsolete is true. It replaces damaged lines by one
+// marker that has only the time now. Appends wait only while it copies the lines that were added meanwhile. Calls must not be concurrent.
+func (l *Log) Compact(ctx context.Context, now time.Time, isObsolete func(*video.Marker) bool) error {
+	return l.readFile(ctx, func(source *os.File, size int64) error {
+		lines, isDamaged, err := selectLines(io.LimitReader(source, size), isObsolete)
+		if isDamaged {
+			lines = appendLine(lines, &video.Marker{WrittenAt: now.Unix()})
+		}
+		if err != nil || int64(len(lines)) == size {
+			return err
+		}
+		return l.replaceFile(ctx, lines, source)
+	})
+}
+
+// replaceFile makes lines and the unread rest of source the content of the log.
+func (l *Log) replaceFile(ctx context.Context, lines []byte, source *os.File) error {
 	target, err := renameio.NewPendingFile(l.path, renameio.WithTempDir(filepath.Dir(l.path)), renameio.WithPermissions(0o600))
 	if err != nil {
 		return err
@@ -147,16 +146,16 @@ func (l *Log) Compact(ctx context.Context, isObsolete func(*video.Marker) bool) 
 		if _, err := io.Copy(target, source); err != nil {
 			return err
 		}
-		defer l.isDirty.Store(true) // The directory needs a sync.
+		// Until the next Sync, a power failure may bring back the previous file, which has every synced marker.
 		return target.CloseAtomicallyReplace()
 	})
 }
 
 // selectLines returns the latest of each set of equal markers in input, unless it is obsolete.
-func selectLines(input io.Reader, isObsolete func(*video.Marker) bool) (lines []byte, err error) {
+func selectLines(input io.Reader, isObsolete func(*video.Marker) bool) (lines []byte, isDamaged bool, err error) {
 	var distinct []*video.Marker
 	byContent := map[xxh3.Uint128]*video.Marker{}
-	err = scanLines(input, func(marker *video.Marker) {
+	isDamaged, err = scanLines(input, func(marker *video.Marker) {
 		content := *marker
 		content.WrittenAt = 0
 		if hash := xxh3.Hash128(appendLine(nil, &content)); byContent[hash] != nil {
@@ -169,7 +168,7 @@ func selectLines(input io.Reader, isObsolete func(*video.Marker) bool) (lines []
 	for _, marker := range slices.DeleteFunc(distinct, isObsolete) {
 		lines = appendLine(lines, marker)
 	}
-	return lines, err
+	return lines, isDamaged, err
 }
 
 func (l *Log) runLocked(ctx context.Context, task func() error) error {

@@ -13,8 +13,27 @@ import (
 )
 
 func listMarkers(t *testing.T, log *Log) (markers []video.Marker) {
-	require.NoError(t, log.Scan(func(marker *video.Marker) { markers = append(markers, *marker) }))
+	markers, _ = scanLog(t, log)
 	return markers
+}
+
+func scanLog(t *testing.T, log *Log) (markers []video.Marker, isDamaged bool) {
+	isDamaged, err := log.Scan(t.Context(), func(marker *video.Marker) { markers = append(markers, *marker) })
+	require.NoError(t, err)
+	return markers, isDamaged
+}
+
+func appendMarkers(t *testing.T, log *Log, markers []video.Marker) *SyncGroup {
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	group, err := log.Append(ctx, markers)
+	require.NoError(t, err)
+	return group
+}
+
+func runSync(sync func()) error {
+	sync()
+	return nil
 }
 
 var testMarkers = []video.Marker{
@@ -25,11 +44,10 @@ var testMarkers = []video.Marker{
 func TestCompactRemovesOnlyObsoleteMarkers(t *testing.T) {
 	log := New(t.TempDir())
 	require.Empty(t, listMarkers(t, log))
-	require.NoError(t, log.Append(t.Context(), testMarkers))
-	require.NoError(t, log.Sync())
-	require.NoError(t, log.Compact(t.Context(), func(marker *video.Marker) bool { return marker.IsDeleted }))
+	appendMarkers(t, log, testMarkers)
+	require.NoError(t, log.Compact(t.Context(), time.Now(), func(marker *video.Marker) bool { return marker.IsDeleted }))
 	require.Equal(t, testMarkers[:1], listMarkers(t, log))
-	require.NoError(t, log.Append(t.Context(), testMarkers[1:]))
+	appendMarkers(t, log, testMarkers[1:])
 	require.Equal(t, testMarkers, listMarkers(t, log))
 }
 
@@ -40,33 +58,29 @@ func FuzzMarkersAfterDamageAreRead(f *testing.F) {
 		log := New(t.TempDir())
 		require.NoError(t, os.WriteFile(log.path, damage, 0o600))
 		expected := append(listMarkers(t, log), testMarkers...)
-		require.NoError(t, log.Append(t.Context(), testMarkers))
+		appendMarkers(t, log, testMarkers)
 		require.Equal(t, expected, listMarkers(t, log))
 	})
 }
 
-func TestLogStaysDirtyAfterAFailedSync(t *testing.T) {
+func TestAppendsShareOneSyncAndItsError(t *testing.T) {
 	log := New(t.TempDir())
-	require.NoError(t, log.Append(t.Context(), testMarkers))
+	first, second := appendMarkers(t, log, testMarkers), appendMarkers(t, log, testMarkers)
+	require.ErrorIs(t, log.Sync(t.Context(), first, func(func()) error { return os.ErrClosed }), os.ErrClosed)
 	require.NoError(t, os.Rename(log.path, log.path+".saved"))
 	require.NoError(t, os.Symlink(log.path, log.path)) // It fails to open with ELOOP.
-	require.Error(t, log.Sync())
-	require.True(t, log.IsDirty())
+	require.Error(t, log.Sync(t.Context(), first, runSync))
 	require.NoError(t, os.Rename(log.path+".saved", log.path))
-	require.NoError(t, log.Sync())
-	require.False(t, log.IsDirty())
+	require.Error(t, log.Sync(t.Context(), second, runSync), "a second fsync does not report the lost writeback")
+	require.NoError(t, log.Sync(t.Context(), appendMarkers(t, log, testMarkers), runSync))
 }
 
 func TestCompactionRemovesRepetitionsAndDoesNotBlockAppends(t *testing.T) {
 	log := New(t.TempDir())
-	require.NoError(t, log.Append(t.Context(), []video.Marker{{VideoID: "repeated", WrittenAt: 1}, {VideoID: "repeated", WrittenAt: 2}}))
-	require.NoError(t, log.Compact(t.Context(), func(*video.Marker) bool {
-		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
-		defer cancel()
-		require.NoError(t, log.Append(ctx, []video.Marker{{VideoID: "concurrent"}}))
+	appendMarkers(t, log, []video.Marker{{VideoID: "repeated", WrittenAt: 1}, {VideoID: "repeated", WrittenAt: 2}})
+	require.NoError(t, log.Compact(t.Context(), time.Now(), func(*video.Marker) bool {
+		appendMarkers(t, log, []video.Marker{{VideoID: "concurrent"}})
 		return false
 	}))
-	var markers []video.Marker
-	require.NoError(t, log.Scan(func(marker *video.Marker) { markers = append(markers, *marker) }))
-	require.Equal(t, []video.Marker{{VideoID: "repeated", WrittenAt: 2}, {VideoID: "concurrent"}}, markers)
+	require.Equal(t, []video.Marker{{VideoID: "repeated", WrittenAt: 2}, {VideoID: "concurrent"}}, listMarkers(t, log))
 }

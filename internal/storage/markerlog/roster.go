@@ -7,6 +7,7 @@ import (
 	"github.com/google/renameio/v2"
 
 	"github.com/sovira/vodstore/internal/model/cluster"
+	"github.com/sovira/vodstore/internal/platform/fsync"
 )
 
 const rosterFileName = "roster"
@@ -20,8 +21,11 @@ func (l *Log) ReadRoster() cluster.Roster {
 	return roster
 }
 
-// WriteRoster atomically replaces the roster.
+// WriteRoster atomically and durably replaces the roster.
 func (l *Log) WriteRoster(roster cluster.Roster) error {
 	directory := filepath.Dir(l.path)
-	return renameio.WriteFile(filepath.Join(directory, rosterFileName), appendLine(nil, roster), 0o600, renameio.WithTempDir(directory))
+	if err := renameio.WriteFile(filepath.Join(directory, rosterFileName), appendLine(nil, roster), 0o600, renameio.WithTempDir(directory)); err != nil {
+		return err
+	}
+	return fsync.SyncPaths(directory)
 }

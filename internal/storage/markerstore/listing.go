@@ -22,6 +22,7 @@ type snapshot struct {
 	chunks      [][]byte
 	markerCount int
 	isPartial   bool
+	isDamaged   bool
 	usedAt      time.Time
 	// byPartition divides the markers for the latest partitionCount.
 	byPartition    map[int][]video.PackedMarker
@@ -35,12 +36,12 @@ func (s *Store) ListMarkers(ctx context.Context, request *control.ListMarkersReq
 	}
 	defer s.snapshotLock.Release(1)
 	if s.snapshot == nil || s.snapshot.id != request.SnapshotID || request.SnapshotID == 0 {
-		s.snapshot = s.readSnapshot(request.SnapshotID)
+		s.snapshot = s.readSnapshot(ctx, request.SnapshotID)
 	}
 	s.snapshot.usedAt = time.Now()
 	list := &control.MarkerList{TotalCount: s.snapshot.markerCount, IsPartial: s.snapshot.isPartial}
 	if request.PartitionCount <= 0 {
-		list.Roster = s.readRoster()
+		list.Roster, list.IsDamaged = s.readRoster(), s.snapshot.isDamaged
 		return list, nil
 	}
 	markers := s.snapshot.getPartition(request.Partition, request.PartitionCount)
@@ -65,14 +66,17 @@ func (s *Store) ListMarkers(ctx context.Context, request *control.ListMarkersReq
 	return list, nil
 }
 
-func (s *Store) readSnapshot(id uint64) *snapshot {
+func (s *Store) readSnapshot(ctx context.Context, id uint64) *snapshot {
 	result := &snapshot{id: id}
 	for diskIndex, state := range s.config.GetDiskStates() {
 		if state.IsUnavailable() {
 			result.isPartial = true
-		} else if err := s.logs[diskIndex].Scan(result.addMarker); err != nil {
+		} else if isDamaged, err := s.logs[diskIndex].Scan(ctx, result.addMarker); err != nil {
 			result.isPartial = true
 			s.config.Logger.Warn("marker log is unreadable", "directory", s.config.Directories[diskIndex], "error", err)
+		} else if isDamaged {
+			result.isDamaged = true
+			s.config.Logger.Warn("marker log has lost markers to damage", "directory", s.config.Directories[diskIndex])
 		}
 	}
 	return result

@@ -1,6 +1,7 @@
 package markerstore
 
 import (
+	"context"
 	"fmt"
 	"log/slog"
 	"os"
@@ -18,6 +19,7 @@ func TestPagesOfOneSnapshotListEveryMarkerOnce(t *testing.T) {
 	directory := t.TempDir()
 	store := New(Config{
 		Directories: []string{directory}, Now: time.Now, Logger: slog.Default(),
+		ScheduleSync:  func(context.Context, int, func()) error { return nil },
 		LocateCopy:    func(video.CopyKey) (int, bool) { return 0, true },
 		GetDiskStates: func() []api.DiskState { return []api.DiskState{api.DiskHealthy} },
 	})

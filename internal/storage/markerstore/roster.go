@@ -3,7 +3,7 @@ package markerstore
 import (
 	"context"
 	"errors"
-	"maps"
+	"reflect"
 	"slices"
 
 	"github.com/sovira/vodstore/internal/format/video"
@@ -22,8 +22,11 @@ func (s *Store) WriteRoster(_ context.Context, roster *cluster.Roster) (_ *contr
 			continue
 		}
 		stored := s.logs[diskIndex].ReadRoster()
-		if stored.LastNodeID < roster.LastNodeID || !maps.Equal(stored.Names, roster.Names) {
-			err = errors.Join(err, s.logs[diskIndex].WriteRoster(cluster.Roster{Names: roster.Names, LastNodeID: max(stored.LastNodeID, roster.LastNodeID)}))
+		next := cluster.Roster{
+			Names: roster.Names, LastNodeID: max(stored.LastNodeID, roster.LastNodeID), AwaitsMarkers: roster.AwaitsMarkers && stored.IsOfNewDisk(),
+		}
+		if !reflect.DeepEqual(stored, next) {
+			err = errors.Join(err, s.logs[diskIndex].WriteRoster(next))
 		}
 	}
 	return &control.Empty{}, err

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/sovira/vodstore/api"
@@ -18,11 +19,7 @@ import (
 	"github.com/sovira/vodstore/internal/storage/markerlog"
 )
 
-const (
-	// syncInterval lets the markers of many uploads share one disk operation (journal/catalog-rebuild.md).
-	syncInterval       = 5 * time.Second
-	compactionInterval = 24 * time.Hour
-)
+const compactionInterval = 24 * time.Hour
 
 var errNoWritableDisk = errors.New("no disk is writable")
 
@@ -31,8 +28,8 @@ type Config struct {
 	Directories   []string
 	LocateCopy    func(video.CopyKey) (diskIndex int, isStored bool)
 	GetDiskStates func() []api.DiskState
-	// ScheduleSync calls sync as a background operation of the disk, unless the disk is too busy.
-	ScheduleSync func(ctx context.Context, diskIndex int, sync func())
+	// ScheduleSync runs sync as an operation of the disk, or returns an error.
+	ScheduleSync func(ctx context.Context, diskIndex int, sync func()) error
 	Now          func() time.Time
 	Logger       *slog.Logger
 }
@@ -60,8 +57,8 @@ func acceptsMarkers(state api.DiskState) bool {
 }
 
 // WriteMarkers appends each marker to the log on its copy's disk. If there is no such copy or that
-// disk is not writable, it uses the first writable disk.
-func (s *Store) WriteMarkers(ctx context.Context, request *control.WriteMarkersRequest) (_ *control.Empty, err error) {
+// disk is not writable, it uses the first writable disk. It returns once the markers are durable.
+func (s *Store) WriteMarkers(ctx context.Context, request *control.WriteMarkersRequest) (*control.Empty, error) {
 	byDisk, states := map[int][]video.Marker{}, s.config.GetDiskStates()
 	writableIndex := slices.IndexFunc(states, acceptsMarkers)
 	if writableIndex < 0 {
@@ -75,10 +72,19 @@ func (s *Store) WriteMarkers(ctx context.Context, request *control.WriteMarkersR
 		marker.WrittenAt = s.config.Now().Unix()
 		byDisk[diskIndex] = append(byDisk[diskIndex], marker)
 	}
+	var appends errgroup.Group
 	for diskIndex, markers := range byDisk {
-		err = errors.Join(err, s.logs[diskIndex].Append(ctx, markers))
+		appends.Go(func() error { return s.appendDurably(ctx, diskIndex, markers) })
 	}
-	return &control.Empty{}, err
+	return &control.Empty{}, appends.Wait()
+}
+
+func (s *Store) appendDurably(ctx context.Context, diskIndex int, markers []video.Marker) error {
+	group, err := s.logs[diskIndex].Append(ctx, markers)
+	if err != nil {
+		return err
+	}
+	return s.logs[diskIndex].Sync(ctx, group, func(sync func()) error { return s.config.ScheduleSync(ctx, diskIndex, sync) })
 }
 
 // MarkPulledCopy makes a version's record follow its moves and repairs.
@@ -93,22 +99,14 @@ func (s *Store) MarkPulledCopy(ctx context.Context, request *control.PullRequest
 	}
 }
 
-// Run syncs and compacts the logs until ctx ends. It does not wait for a hung disk.
+// Run compacts the logs until ctx ends. It does not wait for a hung disk.
 func (s *Store) Run(ctx context.Context) {
 	for diskIndex, log := range s.logs {
-		logFailure := func(err error) {
-			if err != nil && ctx.Err() == nil {
-				s.config.Logger.Warn("marker log maintenance failed", "directory", s.config.Directories[diskIndex], "error", err)
-			}
-		}
-		go wait.Repeat(ctx, syncInterval, func() {
-			if log.IsDirty() {
-				s.config.ScheduleSync(ctx, diskIndex, func() { logFailure(log.Sync()) })
-			}
-		})
 		go func() {
 			for wait.Sleep(ctx, compactionInterval) {
-				logFailure(log.Compact(ctx, s.isExpired))
+				if err := log.Compact(ctx, s.config.Now(), s.isExpired); err != nil && ctx.Err() == nil {
+					s.config.Logger.Warn("marker log maintenance failed", "directory", s.config.Directories[diskIndex], "error", err)
+				}
 			}
 		}()
 	}
