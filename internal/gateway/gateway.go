@@ -225,9 +225,10 @@ func newGateway(config Config, process *node.Node, store *catalog.Catalog) *gate
 
 // register makes the gateway known to the controller, retrying while metadata is unavailable.
 func (g *gateway) register(ctx context.Context) error {
-	_, fence, err := g.catalog.JoinCluster(ctx, cluster.Node{Name: g.node.Name, Role: cluster.RoleGateway, Address: g.node.Address}, g.node.Logger)
+	self, fence, err := g.catalog.JoinCluster(ctx, cluster.Node{Name: g.node.Name, Role: cluster.RoleGateway, Address: g.node.Address}, g.node.Logger)
 	if err == nil {
 		g.fence.initialize(fence)
+		g.catalog.KeepRegistration(ctx, self, fence, g.node.Logger)
 	} else if ctx.Err() != nil {
 		return nil
 	}
