@@ -16,6 +16,8 @@ type Problem struct {
 	Detail string `json:"detail"`
 	// Deleted is set in the 404 for a video's record if the cluster remembers a delete of its ID.
 	Deleted bool `json:"deleted,omitempty"`
+	// OutcomeUnknown is set in the 409 for a repeated write if an earlier attempt may have taken effect.
+	OutcomeUnknown bool `json:"outcome_unknown,omitempty"`
 }
 
 // NewProblem returns the problem with the given HTTP status code and formatted detail.

@@ -93,7 +93,7 @@ func (p *premiereLoader) scanPremieres(ctx context.Context, now time.Time) error
 		entryCount++
 		delete(deleted, premiere.VideoID)
 		if p.track(premiere, now); getPremiereAge(premiere, now) > premiereRetention {
-			return p.catalog.DeletePremiere(ctx, premiere.VideoID)
+			return p.catalog.DeletePremiereIfUnchanged(ctx, premiere)
 		}
 		return nil
 	})

@@ -20,6 +20,7 @@ func (g *gateway) convertVideo(writer http.ResponseWriter, request *http.Request
 	stored := version.Layout.Manifest.Package
 	result := api.Conversion{VideoID: id, Converted: stored != nil && !stored.IsCompact}
 	if result.Converted {
+		setStoredBody(request.Context(), result)
 		if err := g.storeAgain(request.Context(), version); err != nil {
 			return err
 		}

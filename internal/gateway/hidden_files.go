@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"net/http"
 
@@ -10,103 +11,89 @@ import (
 	"github.com/sovira/vodstore/internal/metadata/catalog"
 )
 
-// maxHidingPassCount bounds the passes over a video's versions while other writes publish the same files.
-const maxHidingPassCount = 5
+// maxStoredHiddenBytes bounds the list of hidden files in a receipt.
+const maxStoredHiddenBytes = 64 << 10
 
 func (g *gateway) postHiddenFiles(writer http.ResponseWriter, request *http.Request, id string, precondition video.Precondition) error {
 	patterns, selected, err := readPatterns(writer, request)
 	if err != nil {
 		return err
 	}
-	hidden, err := g.hideFiles(request, id, precondition, selected.Contains)
+	ctx, hider := request.Context(), g.newFileHider()
+	result, unlisted := api.HiddenFiles{}, api.HiddenFiles{Hidden: []api.UnreferencedFile{}, Unlisted: true}
+	err = g.catalog.EditPublicPatterns(ctx, id, precondition, func(ctx context.Context, versions []catalog.VersionPatterns) (err error) {
+		result.Hidden, err = hider.hideFiles(ctx, versions, selected.Contains)
+		if encoded, _ := json.Marshal(result); len(encoded) <= maxStoredHiddenBytes {
+			setStoredBody(ctx, result)
+		} else {
+			setStoredBody(ctx, unlisted)
+		}
+		return err
+	})
 	if errors.Is(err, catalog.ErrRebuilding) && precondition == (video.Precondition{}) {
-		if err = g.catalog.HideDuringRebuild(request.Context(), id, patterns); err == nil {
-			return writeJSON(writer, http.StatusOK, api.HiddenFiles{Hidden: []api.UnreferencedFile{}, Unlisted: true})
+		if result, err = unlisted, g.catalog.HideDuringRebuild(ctx, id, patterns); err == nil {
+			setStoredBody(ctx, result)
+			err = g.catalog.RecordResponse(ctx, id)
 		}
 	}
 	if err != nil {
 		return err
 	}
-	return writeJSON(writer, http.StatusOK, api.HiddenFiles{Hidden: hidden})
+	return writeJSON(writer, http.StatusOK, result)
 }
 
-// hideWithdrawnFiles hides, in every version, what the current version's patterns select and next does not.
-func (g *gateway) hideWithdrawnFiles(request *http.Request, id string, precondition video.Precondition, next *video.PublicFiles) error {
-	current, retained, err := g.catalog.ListVersions(request.Context(), id)
-	if err != nil || current == nil || len(retained) == 0 {
-		return err
-	}
-	patterns, err := g.catalog.GetPublicPatterns(request.Context(), current.Reference())
-	if err != nil || len(patterns) == 0 {
-		return err
-	}
-	previous, err := video.ParseStoredPublicFiles(patterns)
-	if err == nil {
-		_, err = g.hideFiles(request, id, precondition, func(filePath string) bool { return previous.Contains(filePath) && !next.Contains(filePath) })
-	}
-	return err
+// fileHider reads the files of each version once, however often an edit starts again.
+type fileHider struct {
+	*gateway
+	filesByVersion map[video.Version][]api.UnreferencedFile
 }
 
-// hideFiles hides the selected files in every version that streams can reach, and returns those that were public.
-func (g *gateway) hideFiles(request *http.Request, id string, precondition video.Precondition, isSelected func(filePath string) bool) (hidden []api.UnreferencedFile, err error) {
-	err = g.catalog.RunRepeatableWrite(request.Context(), id, func(ctx context.Context) (err error) {
-		hidden, err = g.hideInAllVersions(request.WithContext(ctx), id, precondition, isSelected)
-		return err
-	})
-	return hidden, err
+func (g *gateway) newFileHider() *fileHider {
+	return &fileHider{gateway: g, filesByVersion: map[video.Version][]api.UnreferencedFile{}}
 }
 
-// hideInAllVersions ends with a pass that changes nothing, because a concurrent conversion copies patterns.
-func (g *gateway) hideInAllVersions(request *http.Request, id string, precondition video.Precondition, isSelected func(filePath string) bool) ([]api.UnreferencedFile, error) {
+// hideFiles replaces the patterns of versions so that they omit the selected files, and returns those that were public.
+func (h *fileHider) hideFiles(ctx context.Context, versions []catalog.VersionPatterns, isSelected func(filePath string) bool) ([]api.UnreferencedFile, error) {
 	hidden, isListed := []api.UnreferencedFile{}, map[string]bool{}
-	for range maxHidingPassCount {
-		current, records, err := g.findVersions(request, id)
+	for index := range versions {
+		files, err := h.listFiles(ctx, &versions[index])
 		if err != nil {
 			return nil, err
-		} else if err := precondition.Check(current); err != nil {
-			return nil, err
-		} else if current != nil {
-			records = append(records, *current) // It is last, so that a retry of hideWithdrawnFiles selects the same files.
 		}
 		isChanged := false
-		for index := range records {
-			files, err := g.hideInVersion(request.Context(), &records[index], isSelected)
-			if err != nil {
-				return nil, err
-			}
-			for _, file := range files {
-				if isChanged = true; !isListed[file.Path] {
-					hidden, isListed[file.Path] = append(hidden, file), true
+		for fileIndex := range files {
+			if file := &files[fileIndex]; file.Public && isSelected(file.Path) {
+				if file.Public, isChanged = false, true; !isListed[file.Path] {
+					hidden, isListed[file.Path] = append(hidden, *file), true
 				}
 			}
 		}
-		if !isChanged {
-			return hidden, nil
+		if isChanged {
+			versions[index].Patterns = api.BuildPublicPatterns(files)
 		}
 	}
-	return nil, api.NewProblem(http.StatusServiceUnavailable, "concurrent writes keep publishing the files of video %q", id)
+	return hidden, nil
 }
 
-func (g *gateway) hideInVersion(ctx context.Context, record *video.Record, isSelected func(filePath string) bool) (hidden []api.UnreferencedFile, err error) {
-	patterns, err := g.catalog.GetPublicPatterns(ctx, record.Reference())
-	if err != nil || len(patterns) == 0 {
+// listFiles returns no files for a version that has no patterns or has been removed.
+func (h *fileHider) listFiles(ctx context.Context, version *catalog.VersionPatterns) ([]api.UnreferencedFile, error) {
+	public, err := video.ParseStoredPublicFiles(version.Patterns)
+	if err != nil || len(version.Patterns) == 0 {
 		return nil, err
 	}
-	placement, err := g.catalog.GetVersion(ctx, record.Reference())
-	if errors.Is(err, catalog.ErrNotFound) {
-		return nil, nil
-	} else if err != nil {
-		return nil, err
-	}
-	files, err := g.listUnreferenced(ctx, placement, patterns)
-	for index := range files {
-		if file := &files[index]; file.Public && isSelected(file.Path) {
-			file.Public = false
-			hidden = append(hidden, *file)
+	files, found := h.filesByVersion[version.Record.Version]
+	if !found {
+		placement, err := h.catalog.GetVersion(ctx, version.Record.Reference())
+		if err == nil {
+			files, err = h.listUnreferenced(ctx, placement, nil)
 		}
+		if err != nil && !errors.Is(err, catalog.ErrNotFound) {
+			return nil, err
+		}
+		h.filesByVersion[version.Record.Version] = files
 	}
-	if err != nil || len(hidden) == 0 {
-		return nil, err
+	for index := range files {
+		files[index].Public = public.Contains(files[index].Path)
 	}
-	return hidden, g.catalog.SwapPublicPatterns(ctx, record, patterns, api.BuildPublicPatterns(files))
+	return files, nil
 }

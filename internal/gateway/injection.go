@@ -19,6 +19,7 @@ func (g *gateway) putInjection(writer http.ResponseWriter, request *http.Request
 	if err := readJSON(writer, request, &injection); err != nil {
 		return err
 	}
+	setStoredBody(request.Context(), injection)
 	err := g.updateStorageNode(request, func(registered *cluster.Node) error {
 		if !registered.AllowInjection {
 			return api.NewProblem(http.StatusForbidden, "storage node %q was started without --allow-injection", registered.Name)

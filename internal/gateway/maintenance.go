@@ -2,11 +2,13 @@ package gateway
 
 import (
 	"net/http"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/model/cluster"
 )
 
@@ -27,11 +29,11 @@ func (g *gateway) startMaintenance(writer http.ResponseWriter, request *http.Req
 		return api.NewProblem(http.StatusBadRequest, "duration_seconds is %g, expected 1 to %g", body.DurationSeconds, maxMaintenanceDuration.Seconds())
 	}
 	until := time.Now().Add(time.Duration(body.DurationSeconds * float64(time.Second))).Round(time.Second)
-	names, err := g.setMaintenanceEnd(request, until.Unix())
+	started, err := g.setMaintenanceEnd(request, until.Unix())
 	if err != nil {
 		return err
 	}
-	return writeJSON(writer, http.StatusOK, api.Maintenance{Nodes: names, Until: until.UTC()})
+	return writeJSON(writer, http.StatusOK, started)
 }
 
 func (g *gateway) endMaintenance(writer http.ResponseWriter, request *http.Request) error {
@@ -42,25 +44,35 @@ func (g *gateway) endMaintenance(writer http.ResponseWriter, request *http.Reque
 	return err
 }
 
-// setMaintenanceEnd updates the node or the zone that the path names, and returns the node names.
-// After an error, some nodes of a zone may be updated; the request can be repeated.
-func (g *gateway) setMaintenanceEnd(request *http.Request, unixSeconds int64) ([]string, error) {
+// setMaintenanceEnd updates the node or the zone that the path names. After an error, some nodes of a zone
+// may be updated. Each has its own receipt, so another attempt updates the rest and returns the earliest end.
+func (g *gateway) setMaintenanceEnd(request *http.Request, unixSeconds int64) (*api.Maintenance, error) {
 	names, err := g.listSelectedNodes(request)
 	if err != nil {
 		return nil, err
 	}
+	ends := slices.Repeat([]time.Time{time.Unix(unixSeconds, 0).UTC()}, len(names))
 	group, ctx := errgroup.WithContext(request.Context())
 	group.SetLimit(concurrentNodeUpdates)
-	for _, name := range names {
+	for index, name := range names {
 		group.Go(func() error {
-			_, err := g.editStorageRegistration(ctx, name, func(registered *cluster.Node) error {
-				registered.MaintenanceEnd = unixSeconds
-				return nil
+			ctx := catalog.WithAttempt(ctx, catalog.GetAttempt(ctx).DeriveAttempt(name))
+			setStoredResponse(ctx, storedResponse{MaintenanceEnd: ends[index]})
+			earlier, err := g.runOnce(ctx, catalog.SettingsID, func() error {
+				_, err := g.editStorageRegistration(ctx, name, func(registered *cluster.Node) error {
+					registered.MaintenanceEnd = unixSeconds
+					return nil
+				})
+				return err
 			})
+			if earlier != nil {
+				ends[index] = earlier.MaintenanceEnd
+			}
 			return err
 		})
 	}
-	return names, group.Wait()
+	err = group.Wait()
+	return &api.Maintenance{Nodes: names, Until: slices.MinFunc(ends, time.Time.Compare)}, err
 }
 
 func (g *gateway) listSelectedNodes(request *http.Request) (names []string, err error) {

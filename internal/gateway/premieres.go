@@ -1,14 +1,11 @@
 package gateway
 
 import (
-	"context"
-	"errors"
 	"net/http"
 	"time"
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/format/video"
-	"github.com/sovira/vodstore/internal/metadata/catalog"
 )
 
 const (
@@ -39,22 +36,22 @@ func (g *gateway) putPremiere(writer http.ResponseWriter, request *http.Request,
 		return api.NewProblem(http.StatusBadRequest, "starts_at plus ramp_seconds is %s, expected a time after the present, %s",
 			premiere.StartsAt.Add(ramp).UTC().Format(time.RFC3339), time.Now().UTC().Format(time.RFC3339))
 	}
-	if _, err := g.catalog.GetVideo(request.Context(), id); err != nil {
-		return err
-	}
-	err := g.catalog.PutPremiere(request.Context(), video.Premiere{
-		VideoID:         id,
-		StartsAt:        premiere.StartsAt,
-		Ramp:            ramp,
-		ExpectedViewers: premiere.ExpectedViewers,
-	})
-	if err == nil {
-		err = g.removeOrphanedPremiere(request.Context(), id) // A concurrent delete may have missed it.
-	}
+	placement, err := g.catalog.GetVideo(request.Context(), id)
 	if err != nil {
 		return err
 	}
 	premiere.VideoID = id
+	setStoredBody(request.Context(), premiere)
+	err = g.catalog.PutPremiere(request.Context(), video.Premiere{
+		VideoID:         id,
+		StartsAt:        premiere.StartsAt,
+		Ramp:            ramp,
+		ExpectedViewers: premiere.ExpectedViewers,
+		VideoCreatedAt:  placement.CreatedAt,
+	})
+	if err != nil {
+		return err
+	}
 	return writeJSON(writer, http.StatusOK, premiere)
 }
 
@@ -64,20 +61,6 @@ func (g *gateway) deletePremiere(writer http.ResponseWriter, request *http.Reque
 	}
 	writer.WriteHeader(http.StatusNoContent)
 	return nil
-}
-
-// removeOrphanedPremiere cancels the premiere of id if there is no such video. The two may be in
-// different shards, so both a video's delete and an announcement call it after their own write.
-func (g *gateway) removeOrphanedPremiere(ctx context.Context, id string) error {
-	if _, err := g.catalog.GetPremiere(ctx, id); errors.Is(err, catalog.ErrNotFound) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	if _, err := g.catalog.GetVideo(ctx, id); !errors.Is(err, catalog.ErrNotFound) {
-		return err
-	}
-	return g.catalog.DeletePremiere(ctx, id)
 }
 
 func describePremiere(premiere video.Premiere) api.Premiere {

@@ -45,6 +45,9 @@ func (g *gateway) writeError(writer http.ResponseWriter, request *http.Request, 
 	if problem.Status == http.StatusServiceUnavailable && header.Get("Retry-After") == "" {
 		header.Set("Retry-After", "1")
 	}
+	if isUnrouted := request.Pattern == ""; isUnrouted && problem.Status == http.StatusServiceUnavailable && request.Header.Get(api.IdempotencyKeyHeader) != "" {
+		header.Set(api.IdempotencyOutcomeHeader, api.OutcomeNotApplied)
+	}
 	for _, name := range []string{"Content-Length", "Content-Range", "Etag"} {
 		header.Del(name)
 	}
@@ -56,6 +59,8 @@ var statusByError = []struct {
 	target error
 	status int
 }{
+	{catalog.ErrRepeated, http.StatusConflict},
+	{catalog.ErrOutcomeUnknown, http.StatusConflict},
 	{media.ErrUnsupported, http.StatusUnsupportedMediaType},
 	{media.ErrNeedsUpgrade, http.StatusConflict},
 	{dash.ErrNoMPD, http.StatusNotFound},
@@ -76,7 +81,9 @@ func toProblem(err error) *api.Problem {
 	}
 	for _, entry := range statusByError {
 		if errors.Is(err, entry.target) {
-			return api.NewProblem(entry.status, "%s", err)
+			problem := api.NewProblem(entry.status, "%s", err)
+			problem.OutcomeUnknown = errors.Is(err, catalog.ErrOutcomeUnknown)
+			return problem
 		}
 	}
 	return api.NewProblem(http.StatusInternalServerError, "%s", err)

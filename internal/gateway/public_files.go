@@ -10,6 +10,7 @@ import (
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/fragment/fetch"
 	"github.com/sovira/vodstore/internal/gateway/references"
+	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/platform/buffer"
 )
 
@@ -88,10 +89,19 @@ func (g *gateway) putPublicFiles(writer http.ResponseWriter, request *http.Reque
 	if err != nil {
 		return err
 	}
-	if err := g.hideWithdrawnFiles(request, id, precondition, public); err != nil {
+	hider := g.newFileHider()
+	err = g.catalog.EditPublicPatterns(request.Context(), id, precondition, func(ctx context.Context, versions []catalog.VersionPatterns) error {
+		previousPatterns := versions[0].Patterns
+		if versions[0].Patterns = patterns; len(previousPatterns) == 0 || len(versions) == 1 {
+			return nil
+		}
+		previous, err := video.ParseStoredPublicFiles(previousPatterns)
+		if err == nil { // What the current version withdraws is hidden in the retained ones.
+			_, err = hider.hideFiles(ctx, versions[1:], func(filePath string) bool { return previous.Contains(filePath) && !public.Contains(filePath) })
+		}
 		return err
-	}
-	if err := g.catalog.SetPublicPatterns(request.Context(), id, precondition, patterns); err != nil {
+	})
+	if err != nil {
 		return err
 	}
 	writer.WriteHeader(http.StatusNoContent)

@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"net/http"
 	"slices"
@@ -52,11 +51,19 @@ func (g *gateway) listVersions(writer http.ResponseWriter, request *http.Request
 	return writeJSON(writer, http.StatusOK, list)
 }
 
-// findLayouts returns the records of the path's version, a conversion before its origin.
-func (g *gateway) findLayouts(request *http.Request, id string) ([]video.Record, error) {
+func parsePathVersion(request *http.Request) (video.Version, error) {
 	version, err := video.ParseVersion(request.PathValue("version"))
 	if err != nil {
-		return nil, api.NewProblem(http.StatusBadRequest, "%s", err)
+		return version, api.NewProblem(http.StatusBadRequest, "%s", err)
+	}
+	return version, nil
+}
+
+// findLayouts returns the records of the path's version, a conversion before its origin.
+func (g *gateway) findLayouts(request *http.Request, id string) ([]video.Record, error) {
+	version, err := parsePathVersion(request)
+	if err != nil {
+		return nil, err
 	}
 	current, records, err := g.catalog.ListVersions(request.Context(), id)
 	if current != nil {
@@ -85,45 +92,29 @@ func (g *gateway) rollBackVideo(writer http.ResponseWriter, request *http.Reques
 
 // purgeVersion is idempotent, like deleteVideo. Of a current version, it purges only an earlier layout.
 func (g *gateway) purgeVersion(writer http.ResponseWriter, request *http.Request, id string) error {
-	var layouts []video.Record
-	err := g.catalog.RunRepeatableWrite(request.Context(), id, func(ctx context.Context) (err error) {
-		if layouts, err = g.findLayouts(request, id); len(layouts) > 1 {
-			layouts = slices.DeleteFunc(layouts, func(record video.Record) bool { return record.ExpiresAt.IsZero() })
-		}
-		for index := 0; index < len(layouts) && err == nil; index++ {
-			err = g.catalog.PurgeVersion(ctx, layouts[index].Reference())
-		}
+	version, err := parsePathVersion(request)
+	if err != nil {
 		return err
-	})
+	}
+	purge, err := g.catalog.PurgeRetainedVersions(request.Context(), id, &version, video.Precondition{})
 	if errors.Is(err, catalog.ErrVersionCurrent) {
 		return api.NewProblem(http.StatusConflict, "%s: roll back or delete the video instead", err)
 	} else if err != nil {
 		return err
 	}
-	return writePurge(writer, id, layouts...)
+	return writePurge(writer, id, purge)
 }
 
 func (g *gateway) purgeVersions(writer http.ResponseWriter, request *http.Request, id string, precondition video.Precondition) error {
-	var retained []video.Record
-	err := g.catalog.RunRepeatableWrite(request.Context(), id, func(ctx context.Context) (err error) {
-		var current *video.Record
-		if current, retained, err = g.findVersions(request, id); err != nil {
-			return err
-		} else if err := precondition.Check(current); err != nil {
-			return err
-		}
-		return g.catalog.PurgeVersions(ctx, retained...)
-	})
+	purge, err := g.catalog.PurgeRetainedVersions(request.Context(), id, nil, precondition)
 	if err != nil {
 		return err
 	}
-	return writePurge(writer, id, retained...)
+	return writePurge(writer, id, purge)
 }
 
-func writePurge(writer http.ResponseWriter, id string, purged ...video.Record) error {
-	var freed api.RetainedSpace
-	addRetained(&freed, purged...)
-	return writeJSON(writer, http.StatusOK, api.Purge{VideoID: id, PurgedCount: freed.RetainedCount, FreedBytes: freed.RetainedBytes})
+func writePurge(writer http.ResponseWriter, id string, purge *catalog.Purge) error {
+	return writeJSON(writer, http.StatusOK, api.Purge{VideoID: id, PurgedCount: purge.Count, FreedBytes: video.TotalFragments * purge.FragmentBytes})
 }
 
 // getRetention scans the retained records only: those of the videos replaced within a stream's lifetime.

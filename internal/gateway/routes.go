@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"path"
 	"path/filepath"
 	"strings"
 
@@ -45,15 +46,15 @@ func (g *gateway) newHandler(ctx context.Context) (http.Handler, error) {
 		Directory:      filepath.Join(string(g.config.SpoolDir), "resumable"),
 		Logger:         g.node.Logger,
 		MaxUploadBytes: int64(g.config.MaxUploadBytes),
-		Ingest:         g.ingest,
+		Ingest:         g.ingestResumable,
 
-		CheckPrecondition: g.checkPrecondition,
+		CheckPrecondition: g.checkResumablePrecondition,
 	})
 	if err != nil {
 		return nil, err
 	}
 	apiMux := g.newAPIMux()
-	apiMux.Handle(tus.BasePath, resumable)
+	apiMux.Handle(tus.BasePath, g.addResumableAttempt(resumable))
 
 	mux := http.NewServeMux()
 	mux.Handle("GET "+playback.AuthorizationPath, g.adapt(g.playback.Authorize))
@@ -97,49 +98,49 @@ func (g *gateway) newAPIMux() *http.ServeMux {
 	mux := http.NewServeMux()
 	for pattern, handler := range map[string]handlerFunc{
 		"GET /v1/videos":                  g.listVideos,
-		"PUT /v1/videos/{id}":             withPrecondition(g.putVideo),
+		"PUT /v1/videos/{id}":             g.writeVideoOnce(http.StatusCreated, withPrecondition(g.putVideo)),
 		"GET /v1/videos/{id}":             withVideoID(g.getVideo),
-		"DELETE /v1/videos/{id}":          withPrecondition(g.deleteVideo),
+		"DELETE /v1/videos/{id}":          g.writeVideoOnce(http.StatusNoContent, withPrecondition(g.deleteVideo)),
 		"GET /v1/videos/{id}/link":        withVideoID(g.getLink),
 		"GET /v1/videos/{id}/source":      withVideoID(g.getSource),
 		"GET /v1/premieres":               g.listPremieres,
 		"GET /v1/videos/{id}/premiere":    withVideoID(g.getPremiere),
-		"PUT /v1/videos/{id}/premiere":    withVideoID(g.putPremiere),
-		"DELETE /v1/videos/{id}/premiere": withVideoID(g.deletePremiere),
+		"PUT /v1/videos/{id}/premiere":    g.writeSettingOnce(http.StatusOK, withVideoID(g.putPremiere)),
+		"DELETE /v1/videos/{id}/premiere": g.writeSettingOnce(http.StatusNoContent, withVideoID(g.deletePremiere)),
 		"GET /v1/videos/{id}/schedule":    withVideoID(g.getSchedule),
 		"POST /v1/videos/{id}/verify":     withVideoID(g.verifyVideo),
-		"POST /v1/videos/{id}/convert":    withVideoID(g.convertVideo),
+		"POST /v1/videos/{id}/convert":    g.writeVideoOnce(http.StatusOK, withVideoID(g.convertVideo)),
 		"PUT /v1/view-counts":             g.putViewCounts,
 		"GET /v1/health":                  g.getHealth,
 		"GET /v1/search":                  g.searchVideos,
 		"GET /v1/videos-at-risk":          g.listVideosAtRisk,
 		"GET /v1/status":                  g.getStatus,
 		"GET /v1/nodes":                   g.listNodes,
-		"DELETE /v1/nodes/{name}":         g.removeNode,
+		"DELETE /v1/nodes/{name}":         g.writeSettingOnce(http.StatusNoContent, g.removeNode),
 		"GET /v1/nodes/{name}/drain":      g.getDrainAssessment,
-		"POST /v1/nodes/{name}/drain":     g.drainNode,
-		"DELETE /v1/nodes/{name}/drain":   g.undrainNode,
-		"PUT /v1/nodes/{name}/injection":  g.putInjection,
+		"POST /v1/nodes/{name}/drain":     g.writeSettingOnce(http.StatusAccepted, g.drainNode),
+		"DELETE /v1/nodes/{name}/drain":   g.writeSettingOnce(http.StatusNoContent, g.undrainNode),
+		"PUT /v1/nodes/{name}/injection":  g.writeSettingOnce(http.StatusOK, g.putInjection),
 
-		"PUT /v1/nodes/{name}/maintenance":    g.startMaintenance,
-		"DELETE /v1/nodes/{name}/maintenance": g.endMaintenance,
-		"PUT /v1/zones/{zone}/maintenance":    g.startMaintenance,
-		"DELETE /v1/zones/{zone}/maintenance": g.endMaintenance,
+		"PUT /v1/nodes/{name}/maintenance":    g.writeSettingOnce(http.StatusOK, g.startMaintenance),
+		"DELETE /v1/nodes/{name}/maintenance": g.writeSettingOnce(http.StatusNoContent, g.endMaintenance),
+		"PUT /v1/zones/{zone}/maintenance":    g.writeSettingOnce(http.StatusOK, g.startMaintenance),
+		"DELETE /v1/zones/{zone}/maintenance": g.writeSettingOnce(http.StatusNoContent, g.endMaintenance),
 
 		"GET /v1/derived-id":                               getDerivedID,
 		"GET /v1/retained-versions":                        g.getRetention,
 		"GET /v1/videos/{id}/versions":                     withVideoID(g.listVersions),
-		"DELETE /v1/videos/{id}/versions":                  withPrecondition(g.purgeVersions),
-		"DELETE /v1/videos/{id}/versions/{version}":        withVideoID(g.purgeVersion),
-		"POST /v1/videos/{id}/versions/{version}/rollback": withPrecondition(g.rollBackVideo),
+		"DELETE /v1/videos/{id}/versions":                  g.writeVideoOnce(http.StatusOK, withPrecondition(g.purgeVersions)),
+		"DELETE /v1/videos/{id}/versions/{version}":        g.writeVideoOnce(http.StatusOK, withVideoID(g.purgeVersion)),
+		"POST /v1/videos/{id}/versions/{version}/rollback": g.writeVideoOnce(http.StatusOK, withPrecondition(g.rollBackVideo)),
 		"GET /v1/videos/{id}/public-files":                 withVideoID(g.getPublicFiles),
-		"POST /v1/videos/{id}/hidden-files":                withPrecondition(g.postHiddenFiles),
-		"PUT /v1/videos/{id}/public-files":                 withPrecondition(g.putPublicFiles),
+		"POST /v1/videos/{id}/hidden-files":                g.writeVideoOnce(http.StatusOK, withPrecondition(g.postHiddenFiles)),
+		"PUT /v1/videos/{id}/public-files":                 g.writeVideoOnce(http.StatusNoContent, withPrecondition(g.putPublicFiles)),
 
 		"GET /v1/videos/{id}/tracks":           withVideoID(g.listTracks),
-		"PUT /v1/videos/{id}/tracks/{name}":    withPrecondition(g.editTrack),
-		"PATCH /v1/videos/{id}/tracks/{name}":  withPrecondition(g.editTrack),
-		"DELETE /v1/videos/{id}/tracks/{name}": withPrecondition(g.editTrack),
+		"PUT /v1/videos/{id}/tracks/{name}":    g.writeVideoOnce(http.StatusOK, withPrecondition(g.editTrack)),
+		"PATCH /v1/videos/{id}/tracks/{name}":  g.writeVideoOnce(http.StatusOK, withPrecondition(g.editTrack)),
+		"DELETE /v1/videos/{id}/tracks/{name}": g.writeVideoOnce(http.StatusOK, withPrecondition(g.editTrack)),
 	} {
 		mux.Handle(pattern, g.adapt(handler))
 	}
@@ -152,6 +153,11 @@ func describeRoutingErrors(mux *http.ServeMux) http.Handler {
 		handler, pattern := mux.Handler(request)
 		if err := validatePathID(request, pattern); err != nil {
 			api.NewProblem(http.StatusBadRequest, "%s", err).Write(writer)
+			return
+		}
+		// The mux would redirect the request to another operation, such as the delete of a track's video.
+		if escaped := request.URL.EscapedPath(); path.Clean(escaped) != strings.TrimSuffix(escaped, "/") {
+			api.NewProblem(http.StatusBadRequest, "the path %.200q has an empty segment or a dot segment", request.URL.Path).Write(writer)
 			return
 		}
 		if _, err := url.ParseQuery(request.URL.RawQuery); err != nil { // URL.Query would drop the parameter.

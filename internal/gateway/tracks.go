@@ -103,7 +103,7 @@ func (g *gateway) editTrack(writer http.ResponseWriter, request *http.Request, i
 		record, err = g.receiveBody(writer, request, func(source io.ReaderAt, size int64) (*api.Video, error) {
 			edit.content = io.NewSectionReader(source, 0, size)
 			// This waits for the end of the body, so that a slow client delays no other edit.
-			if _, err := io.Copy(io.Discard, io.NewSectionReader(edit.content, max(size-1, 0), 1)); err != nil {
+			if err := waitForLastByte(source, size); err != nil {
 				return nil, err
 			}
 			return g.applyTrackEdit(request.Context(), edit)
@@ -177,6 +177,7 @@ func (g *gateway) storeTrackEdit(ctx context.Context, edit *trackEdit) (*api.Vid
 		if err != nil {
 			return nil, err
 		}
+		setStoredResponse(ctx, storedResponse{ReplacedTrack: edit.replaced})
 		return g.ingest(ctx, upload, archive, archive.Size())
 	}
 	if edit.current == nil {

@@ -90,12 +90,9 @@ func (g *gateway) getVideo(writer http.ResponseWriter, request *http.Request, id
 	return writeRecord(writer, http.StatusOK, record)
 }
 
-// deleteVideo is idempotent, so a client may repeat it after a timeout.
+// deleteVideo also succeeds for an absent video.
 func (g *gateway) deleteVideo(writer http.ResponseWriter, request *http.Request, id string, precondition video.Precondition) error {
 	if err := g.catalog.DeleteVideoIf(request.Context(), id, precondition); err != nil && !errors.Is(err, catalog.ErrNotFound) {
-		return err
-	}
-	if err := g.removeOrphanedPremiere(request.Context(), id); err != nil {
 		return err
 	}
 	writer.WriteHeader(http.StatusNoContent)

@@ -101,6 +101,8 @@ type Premiere struct {
 	StartsAt        time.Time
 	Ramp            time.Duration
 	ExpectedViewers int
+	// VideoCreatedAt is the CreatedAt of the version for which it was announced, or zero if v0.6.0 stored it.
+	VideoCreatedAt time.Time
 }
 
 // IsSameFile compares two copies of one version without their ranges, which inventories lack.

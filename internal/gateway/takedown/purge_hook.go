@@ -18,8 +18,7 @@ import (
 )
 
 const (
-	// purgeDelay is the time within which gateways apply a takedown. After an earlier purge, a cache could fill again.
-	purgeDelay        = 10 * time.Second
+	purgeDelay        = catalog.PurgeDelay
 	purgePollInterval = 2 * time.Second
 	purgeTimeout      = 10 * time.Second
 	maxRetryDelay     = 5 * time.Minute

@@ -33,25 +33,6 @@ func getRemovalOrder(record *video.Record, now time.Time) uint64 {
 	return max(record.GetCommitOrder(), encodeTime(now))
 }
 
-// recordDeletionOfAbsentVideo acts only on a catalog that has been rebuilt. A node that the rebuild did not
-// read may have the marker of a version of id, which a later rebuild must not bring back.
-func (c *Catalog) recordDeletionOfAbsentVideo(ctx context.Context, id string) error {
-	if getHistory(ctx).incarnation == 0 {
-		return nil
-	}
-	shard, now := c.getShard(id), c.Now()
-	return shard.update(ctx, func(ctx context.Context) (*change, error) {
-		current, err := shard.readCurrent(ctx, id)
-		if err != nil || current.record != nil || !current.deletedAt.Before(now) {
-			return nil, err
-		}
-		return &change{
-			conditions: []clientv3.Cmp{hasRevision(currentPrefix+id, 0), hasRevision(deletionPrefix+id, current.deletionRevision)},
-			operations: []clientv3.Op{putDeletionOrder(id, encodeTime(now))},
-		}, nil
-	})
-}
-
 // GetVideoSince is GetVideo for a caller who knows the video by a version that was created at
 // createdAt. It follows overwrites, but returns ErrNotFound if the ID has been deleted since.
 func (c *Catalog) GetVideoSince(ctx context.Context, id string, createdAt time.Time) (*video.Placement, error) {

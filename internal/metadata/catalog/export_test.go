@@ -65,7 +65,33 @@ func (c *Catalog) GetLeaderName(ctx context.Context) (string, error) {
 	return leader.Node.Name, err
 }
 
-// RetireVersion removes a current or replaced version.
+// RetireVersion is the commit of a delete, without the purge of the retained versions.
 func (c *Catalog) RetireVersion(ctx context.Context, reference video.Reference) error {
-	return c.retireVersionIf(ctx, reference, func(*video.Record) error { return nil })
+	return c.getShard(reference.ID).update(ctx, (&videoDelete{Catalog: c, id: reference.ID}).prepareCommit)
+}
+
+// SetFormatLevel replaces a NodeWatcher.
+func (c *Catalog) SetFormatLevel(level uint32) { c.formatLevel.Store(level) }
+
+// CallAfterReads calls callback once, after the next readCount read transactions.
+func (c *Catalog) CallAfterReads(readCount int, callback func()) {
+	for _, shard := range c.shards {
+		shard.KV = clientv3.NewKVFromKVClient(readCountingClient{shard.members, &readCount, callback}, nil)
+	}
+}
+
+type readCountingClient struct {
+	*memberSet
+	remainingCount *int
+	callback       func()
+}
+
+func (c readCountingClient) Txn(ctx context.Context, request *pb.TxnRequest, _ ...grpc.CallOption) (*pb.TxnResponse, error) {
+	response, err := c.memberSet.Txn(ctx, request)
+	if isReadOnly(request.Success) {
+		if *c.remainingCount--; *c.remainingCount == 0 {
+			c.callback()
+		}
+	}
+	return response, err
 }

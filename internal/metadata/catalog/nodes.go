@@ -53,7 +53,7 @@ func (c *Catalog) UpdateNode(ctx context.Context, name string, edit func(*cluste
 // UpdateNodeInRegistry is UpdateNode for an edit that depends on all registrations. Its result is
 // stored only if none of them has changed meanwhile.
 func (c *Catalog) UpdateNodeInRegistry(ctx context.Context, name string, edit func(node *cluster.Node, registered []cluster.Node) error) (node cluster.Node, err error) {
-	err = c.shards[0].update(ctx, func(ctx context.Context) (*change, error) {
+	err = c.updateOnce(ctx, SettingsID, &Receipt{IsComplete: true}, func(ctx context.Context) (*change, error) {
 		_, revision, err := c.shards[0].readRawValue(ctx, registryKey)
 		if err != nil {
 			return nil, err
@@ -95,7 +95,7 @@ func (c *Catalog) RemoveNode(ctx context.Context, name string, check func(cluste
 func (c *Catalog) updateNode(ctx context.Context, name string, edit func(context.Context, *cluster.Node) error) (cluster.Node, error) {
 	var node cluster.Node
 	key := nodePrefix + name
-	err := c.shards[0].update(ctx, func(ctx context.Context) (*change, error) {
+	err := c.updateOnce(ctx, SettingsID, &Receipt{IsComplete: true}, func(ctx context.Context) (*change, error) {
 		var stored cluster.Node
 		revision, err := c.shards[0].readValue(ctx, key, &stored)
 		if err != nil {

@@ -23,12 +23,60 @@ const (
 
 // PutPremiere creates or replaces the announced peak of premiere.VideoID.
 func (c *Catalog) PutPremiere(ctx context.Context, premiere video.Premiere) error {
-	return c.shards[0].setValue(ctx, premierePrefix+premiere.VideoID, encodeValue(premiere), putPremiereChange(premiere))
+	if err := c.updatePremiere(ctx, premiere.VideoID, func(video.Premiere) video.Premiere { return premiere }); err != nil || premiere.VideoCreatedAt.IsZero() {
+		return err
+	}
+	return c.removeOrphanedPremiere(ctx, premiere.VideoID)
+}
+
+// removeOrphanedPremiere cancels the premiere of id if the video has been deleted since its announcement. The
+// two may be in different shards, so both a delete and an announcement call it after their own commit.
+func (c *Catalog) removeOrphanedPremiere(ctx context.Context, id string) error {
+	premiere, err := c.GetPremiere(ctx, id)
+	if errors.Is(err, ErrNotFound) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if _, err := c.GetVideoSince(ctx, id, premiere.VideoCreatedAt); !errors.Is(err, ErrNotFound) {
+		return err
+	}
+	// The history in ctx is that of the video's shard.
+	return c.DeletePremiereIfUnchanged(context.WithValue(ctx, historyContextKey{}, nil), premiere)
 }
 
 // DeletePremiere removes the announced peak of the video, if there is one.
 func (c *Catalog) DeletePremiere(ctx context.Context, videoID string) error {
-	return c.shards[0].setValue(ctx, premierePrefix+videoID, "", putPremiereChange(video.Premiere{VideoID: videoID}))
+	return c.updatePremiere(ctx, videoID, func(video.Premiere) video.Premiere { return video.Premiere{} })
+}
+
+// DeletePremiereIfUnchanged removes a premiere that was read from the catalog, unless another has replaced it.
+// It is idempotent, so it is not the write of an Attempt in ctx.
+func (c *Catalog) DeletePremiereIfUnchanged(ctx context.Context, expected video.Premiere) error {
+	return c.updatePremiere(WithAttempt(ctx, nil), expected.VideoID, func(stored video.Premiere) video.Premiere {
+		if encodeValue(stored) == encodeValue(expected) {
+			return video.Premiere{}
+		}
+		return stored
+	})
+}
+
+// updatePremiere stores the result of edit. The zero Premiere stands for an absent one.
+func (c *Catalog) updatePremiere(ctx context.Context, videoID string, edit func(stored video.Premiere) video.Premiere) error {
+	key := premierePrefix + videoID
+	return c.updateOnce(ctx, SettingsID, &Receipt{IsComplete: true}, func(ctx context.Context) (*change, error) {
+		var stored video.Premiere
+		revision, err := c.shards[0].readValue(ctx, key, &stored)
+		premiere := edit(stored)
+		if err != nil || encodeValue(premiere) == encodeValue(stored) {
+			return nil, err
+		}
+		store := clientv3.OpPut(key, encodeValue(premiere))
+		if premiere.VideoID == "" {
+			store, premiere.VideoID = clientv3.OpDelete(key), videoID
+		}
+		return &change{conditions: []clientv3.Cmp{hasRevision(key, revision)}, operations: []clientv3.Op{store, putPremiereChange(premiere)}}, nil
+	})
 }
 
 func putPremiereChange(premiere video.Premiere) clientv3.Op {

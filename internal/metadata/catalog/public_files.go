@@ -3,7 +3,6 @@ package catalog
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"strings"
 
@@ -117,35 +116,12 @@ func (s *storedPatterns) newMarkerBatch(record *video.Record) MarkerBatch {
 	return MarkerBatch{VideoID: record.ID, Markers: append(newPatternMarkers(record.Reference(), s.patterns, s.order), NewRecordMarker(record)), Homes: record.Homes[:]}
 }
 
-// SetPublicPatterns replaces the patterns of the current version.
+// SetPublicPatterns is EditPublicPatterns for the current version alone.
 func (c *Catalog) SetPublicPatterns(ctx context.Context, id string, precondition video.Precondition, patterns []string) error {
-	return c.runConfirmed(ctx, id, func(ctx context.Context) error { return c.setPublicPatterns(ctx, id, precondition, patterns) })
-}
-
-func (c *Catalog) setPublicPatterns(ctx context.Context, id string, precondition video.Precondition, patterns []string) error {
-	shard := c.getShard(id)
-	var record *video.Record
-	var stored storedPatterns
-	err := shard.update(ctx, func(ctx context.Context) (*change, error) {
-		current, err := shard.readCurrent(ctx, id)
-		if err != nil {
-			return nil, err
-		}
-		if record = current.record; record == nil {
-			return nil, fmt.Errorf("video %q: %w", id, ErrNotFound)
-		}
-		if err := precondition.Check(record); err != nil {
-			return nil, err
-		}
-		if stored, err = shard.readPatterns(ctx, record.Reference()); err != nil || slices.Equal(stored.patterns, patterns) {
-			return nil, err
-		}
-		return c.replacePatterns(&stored, record, patterns, c.needsNotices(), hasRevision(currentPrefix+id, current.revision)), nil
+	return c.EditPublicPatterns(ctx, id, precondition, func(_ context.Context, versions []VersionPatterns) error {
+		versions[0].Patterns = patterns
+		return nil
 	})
-	if err != nil {
-		return err
-	}
-	return c.writeMarkers(ctx, stored.newMarkerBatch(record))
 }
 
 // SwapPublicPatterns replaces the patterns of a current or retained version, if they equal expected.

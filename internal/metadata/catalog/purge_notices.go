@@ -16,6 +16,9 @@ import (
 // purgeNoticePrefix + <due time>/<random> holds a PurgeNotice until it has been delivered.
 const purgeNoticePrefix = "purge/"
 
+// PurgeDelay is the time within which gateways apply a takedown. After an earlier purge, a cache could fill again.
+const PurgeDelay = 10 * time.Second
+
 // The values of PurgeNotice.Event.
 const (
 	EventVideoDeleted  = "video_deleted"
@@ -47,12 +50,12 @@ func NewMarkerNotice(event string, record *video.Record, order int64) *video.Mar
 	return &video.MarkerNotice{ID: xxh3.HashString(fmt.Sprint(event, record.Version, order)), Event: event, PublicVersion: record.GetPublicVersion()}
 }
 
-// newNotice returns nil unless notices are enabled.
-func (c *Catalog) newNotice(event string, record *video.Record, order int64) *video.MarkerNotice {
-	if !c.needsNotices() {
+// newNotice returns the notice of the removal of record, or nil unless isNeeded.
+func newNotice(isNeeded bool, event string, record *video.Record) *video.MarkerNotice {
+	if !isNeeded {
 		return nil
 	}
-	return NewMarkerNotice(event, record, order)
+	return NewMarkerNotice(event, record, 0)
 }
 
 func newPurgeNotice(id string, notice *video.MarkerNotice) *PurgeNotice {
@@ -62,7 +65,7 @@ func newPurgeNotice(id string, notice *video.MarkerNotice) *PurgeNotice {
 // addPurgeNotice extends next to store notice, unless that is nil.
 func (c *Catalog) addPurgeNotice(next *change, id string, notice *video.MarkerNotice) *change {
 	if notice != nil {
-		next.operations = append(next.operations, newPurgeNotice(id, notice).schedule(c.Now().Add(c.purgeDelay)))
+		next.operations = append(next.operations, newPurgeNotice(id, notice).schedule(c.Now().Add(cmp.Or(c.purgeDelay, PurgeDelay))))
 	}
 	return next
 }

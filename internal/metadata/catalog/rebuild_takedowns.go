@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"cmp"
 	"context"
 	"time"
 
@@ -22,32 +21,23 @@ const (
 	MaxTakedownLead = takedownOrderMargin + maxClusterTimeError
 )
 
-// recordTakedown makes the rebuild delete the versions of id. The caller deletes those that the catalog has.
-func (c *Catalog) recordTakedown(ctx context.Context, id string) error {
-	shard := c.getShard(id)
-	return shard.update(ctx, func(ctx context.Context) (*change, error) {
-		var deletedAt time.Time
-		deletionRevision, deletionErr := shard.readValue(ctx, deletionPrefix+id, &deletedAt)
-		var suspendedIn uint64
-		suspensionRevision, err := shard.readValue(ctx, reconcileKey, &suspendedIn)
-		if err := cmp.Or(deletionErr, err); err != nil {
-			return nil, err
+// addTakedown extends the commit of a delete so that the rebuild deletes the versions of id that it has yet to find.
+func (c *Catalog) addTakedown(ctx context.Context, next *change, id string) error {
+	var suspendedIn uint64
+	suspensionRevision, err := c.getShard(id).readValue(ctx, reconcileKey, &suspendedIn)
+	if err != nil {
+		return err
+	}
+	if isClosed := suspensionRevision != 0 && suspendedIn == 0; !isClosed {
+		if state, err := c.GetRebuildState(ctx); err != nil || !state.IsIncomplete {
+			return err
+		} else if suspensionRevision == 0 || suspendedIn < state.FirstIncarnation {
+			return ErrRebuilding // The shard has yet to enter the incarnation, which drops its takedowns.
 		}
-		if isClosed := suspensionRevision != 0 && suspendedIn == 0; !isClosed {
-			if state, err := c.GetRebuildState(ctx); err != nil || !state.IsIncomplete {
-				return nil, err
-			} else if suspensionRevision == 0 || suspendedIn < state.FirstIncarnation {
-				return nil, ErrRebuilding // The shard has yet to enter the incarnation, which drops its takedowns.
-			}
-		}
-		return &change{
-			conditions: []clientv3.Cmp{hasRevision(reconcileKey, suspensionRevision), hasRevision(deletionPrefix+id, deletionRevision)},
-			operations: []clientv3.Op{
-				clientv3.OpPut(takedownPrefix+id, encodeValue(Takedown{NeedsNotices: c.needsNotices()})),
-				putDeletionOrder(id, max(encodeTime(deletedAt), encodeTime(c.Now().Add(takedownOrderMargin)))),
-			},
-		}, nil
-	})
+	}
+	next.conditions = append(next.conditions, hasRevision(reconcileKey, suspensionRevision))
+	next.operations = append(next.operations, clientv3.OpPut(takedownPrefix+id, encodeValue(Takedown{NeedsNotices: c.needsNotices()})))
+	return nil
 }
 
 // Takedown is a client's delete during a rebuild.

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -52,13 +51,12 @@ type change struct {
 	operations []clientv3.Op
 	// wasRejected is set by update when a condition has failed, so the change certainly had no effect.
 	wasRejected bool
-	// wasApplied is set by update when the change certainly had its effect.
-	wasApplied bool
 }
 
 // update applies the change that prepare derives from its own reads. After a failed condition or an
 // unknown outcome it calls prepare again, so prepare must recognize its own earlier success, and
 // then return a nil change. The conditions must also reject a delayed duplicate of the change.
+// A write whose result or repetition is observable uses Catalog.updateOnce.
 func (s *shard) update(ctx context.Context, prepare func(context.Context) (*change, error)) error {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
@@ -77,7 +75,7 @@ func (s *shard) update(ctx context.Context, prepare func(context.Context) (*chan
 			writeTimeout *= 2
 		}
 		cancelWrite()
-		if next.wasApplied = err == nil && response.Succeeded; next.wasApplied {
+		if err == nil && response.Succeeded {
 			return nil
 		}
 		if next.wasRejected = err == nil; next.wasRejected && expected != nil {
@@ -146,9 +144,4 @@ func (s *shard) setValue(ctx context.Context, key, value string, otherOperations
 // hasRevision is the condition that key was last written at revision, or is absent for 0.
 func hasRevision(key string, revision int64) clientv3.Cmp {
 	return clientv3.Compare(clientv3.ModRevision(key), "=", revision)
-}
-
-// mayHaveSucceeded reports whether one of the changes that update has sent may have had an effect.
-func mayHaveSucceeded(attempts []*change) bool {
-	return slices.ContainsFunc(attempts, func(attempt *change) bool { return !attempt.wasRejected })
 }

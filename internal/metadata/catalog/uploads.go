@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/sovira/vodstore/internal/format/video"
@@ -21,7 +20,7 @@ const (
 	uploadTimeout = 45 * time.Second
 	// OverdueUploadMargin is the time until the deadline of an upload that has missed a renewal.
 	OverdueUploadMargin = uploadTimeout - UploadRenewInterval - 2*time.Second
-	// intentRetention is how long a finished intent is kept to resolve an unknown outcome.
+	// intentRetention is how long a finished intent or a Receipt is kept to resolve an unknown outcome.
 	intentRetention = 10 * time.Minute
 )
 
@@ -53,30 +52,38 @@ type UploadIntent struct {
 	Replaced []byte `cbor:",omitempty"`
 }
 
-// updateIntent applies the change that prepare returns, on the condition that the intent is
-// unchanged, and stores the intent as prepare left it. An absent intent has State 0.
+// updateIntent applies the change of prepareIntent.
 func (c *Catalog) updateIntent(ctx context.Context, reference video.Reference, prepare func(context.Context, *UploadIntent) (*change, error)) error {
+	return wrapUploadError(reference, c.getShard(reference.ID).update(ctx, func(ctx context.Context) (*change, error) {
+		return c.prepareIntent(ctx, reference, prepare)
+	}))
+}
+
+// prepareIntent returns the change that prepare returns, on the condition that the intent is
+// unchanged. It also stores the intent as prepare left it. An absent intent has State 0.
+func (c *Catalog) prepareIntent(ctx context.Context, reference video.Reference, prepare func(context.Context, *UploadIntent) (*change, error)) (*change, error) {
 	shard, key := c.getShard(reference.ID), formatVersionKey(uploadPrefix, reference)
-	err := shard.update(ctx, func(ctx context.Context) (*change, error) {
-		results, err := shard.readComplete(ctx, clientv3.OpGet(key))
-		if err != nil {
-			return nil, err
-		}
-		var intent UploadIntent
-		revision, err := decodeOptionalValue(results[0], &intent)
-		if err != nil {
-			return nil, err
-		}
-		next, err := prepare(ctx, &intent)
-		if err != nil || next == nil {
-			return nil, err
-		}
-		store := clientv3.OpPut(key, encodeValue(intent))
-		if intent.State == 0 {
-			store = clientv3.OpDelete(key)
-		}
-		return &change{conditions: append(next.conditions, hasRevision(key, revision)), operations: append(next.operations, store)}, nil
-	})
+	results, err := shard.readComplete(ctx, clientv3.OpGet(key))
+	if err != nil {
+		return nil, err
+	}
+	var intent UploadIntent
+	revision, err := decodeOptionalValue(results[0], &intent)
+	if err != nil {
+		return nil, err
+	}
+	next, err := prepare(ctx, &intent)
+	if err != nil || next == nil {
+		return nil, err
+	}
+	store := clientv3.OpPut(key, encodeValue(intent))
+	if intent.State == 0 {
+		store = clientv3.OpDelete(key)
+	}
+	return &change{conditions: append(next.conditions, hasRevision(key, revision)), operations: append(next.operations, store)}, nil
+}
+
+func wrapUploadError(reference video.Reference, err error) error {
 	if err != nil {
 		return fmt.Errorf("upload %s of video %q: %w", reference.Version, reference.ID, err)
 	}
@@ -171,9 +178,10 @@ func (c *Catalog) CommitUploadWithOptions(ctx context.Context, record *video.Rec
 }
 
 func (c *Catalog) commitUpload(ctx context.Context, record *video.Record, options CommitOptions) (replaced *video.Record, err error) {
-	var encodedReplaced []byte
-	err = c.updateIntent(ctx, record.Reference(), func(ctx context.Context, intent *UploadIntent) (*change, error) {
-		if encodedReplaced = intent.Replaced; intent.State == UploadCommitted {
+	shard, receipt := c.getShard(record.ID), &Receipt{}
+	var current currentVersion
+	finishIntent := func(ctx context.Context, intent *UploadIntent) (*change, error) {
+		if receipt.Replaced = intent.Replaced; intent.State == UploadCommitted {
 			var err error
 			if options.KeepsPublicPatterns || record.IsConverted() { // The markers need what an earlier call has copied.
 				options.PublicPatterns, err = c.GetPublicPatterns(ctx, record.Reference())
@@ -186,44 +194,49 @@ func (c *Catalog) commitUpload(ctx context.Context, record *video.Record, option
 		if unregistered := subtractCopies(record.Homes[:], intent.Copies); len(unregistered) > 0 {
 			return nil, fmt.Errorf("home copies %+v are not in the intent", unregistered)
 		}
-		current, err := c.getShard(record.ID).readCurrent(ctx, record.ID)
-		if err != nil {
-			return nil, err
-		}
 		if err := options.Precondition.Check(current.record); err != nil {
 			return nil, err
 		}
 		next := intent.finish(record.Reference(), UploadCommitted, record.Homes[:], c.Now())
 		if record.IsConverted() {
-			return next, c.getShard(record.ID).commitConversion(ctx, next, current, record, &options)
+			return next, shard.commitConversion(ctx, next, current, record, &options)
 		}
 		current.orderCreation(record, c.Now(), c.formatLevel.Load() >= cluster.FirstCreationFormatLevel)
 		if current.replace(next, record, c.Now(), options.RetainReplacedFor); current.record != nil {
-			encodedReplaced = []byte(encodeRecord(current.record))
-			intent.Replaced = encodedReplaced
+			intent.Replaced = encodeWithoutReplicas(current.record)
+			receipt.Replaced = intent.Replaced
 			if options.KeepsPublicPatterns {
-				return next, c.getShard(record.ID).copyPublicPatterns(ctx, next, current.record, record, &options)
+				return next, shard.copyPublicPatterns(ctx, next, current.record, record, &options)
 			}
 		}
 		next.operations = append(next.operations, putInitialPatterns(record, options.PublicPatterns)...)
 		return next, nil
-	})
+	}
+	prepareCommit := func(ctx context.Context) (next *change, err error) {
+		// The intent is read last: if it is pending, current is not the result of this commit.
+		if current, err = shard.readCurrent(ctx, record.ID); err == nil {
+			next, err = c.prepareIntent(ctx, record.Reference(), finishIntent)
+		}
+		receipt.Current = encodeWithoutReplicas(record)
+		return next, err
+	}
+	if GetAttempt(ctx) == nil { // The intent is the receipt of a request with one attempt.
+		err = shard.update(ctx, prepareCommit)
+	} else {
+		err = c.updateOnce(ctx, record.ID, receipt, prepareCommit)
+	}
 	if err != nil {
-		return nil, err
+		return nil, wrapUploadError(record.Reference(), err)
 	}
 	// The files of a first version without public files are all that there is to know about it.
-	batch := MarkerBatch{VideoID: record.ID, Markers: []video.Marker{NewRecordMarker(record)}, Homes: record.Homes[:], OmitsWitnesses: encodedReplaced == nil}
+	batch := MarkerBatch{VideoID: record.ID, Markers: []video.Marker{NewRecordMarker(record)}, Homes: record.Homes[:], OmitsWitnesses: receipt.Replaced == nil}
 	if len(options.PublicPatterns) > 0 {
 		batch.Markers, batch.OmitsWitnesses = append(batch.Markers, newPatternMarkers(record.Reference(), options.PublicPatterns, patternOrder{Order: 1})...), false
 	}
 	if err := c.writeMarkers(ctx, batch); err != nil {
 		return nil, err
 	}
-	if encodedReplaced == nil {
-		return nil, nil
-	}
-	replaced = &video.Record{}
-	return replaced, decodeRecord(&mvccpb.KeyValue{Key: []byte(currentPrefix + record.ID), Value: encodedReplaced}, replaced)
+	return decodeOptionalRecord(record.ID, receipt.Replaced)
 }
 
 func validateNewRecord(record *video.Record) error {

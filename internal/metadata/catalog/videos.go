@@ -1,11 +1,9 @@
 package catalog
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -43,46 +41,6 @@ func (c *Catalog) GetVersion(ctx context.Context, reference video.Reference) (*v
 		return nil, err
 	}
 	return &stored.Placement, nil
-}
-
-// retireVersionIf returns the error of check, which sees the record that the transaction would remove,
-// or nil if another caller has removed it.
-func (c *Catalog) retireVersionIf(ctx context.Context, reference video.Reference, check func(*video.Record) error) error {
-	var retired *video.Record
-	var marker video.Marker
-	var attempts []*change
-	now := c.Now()
-	err := c.updateVersionIfPresent(ctx, reference, func(ctx context.Context, stored *storedVersion) (*change, error) {
-		retired = &stored.Record
-		event, deletionOrder := EventVersionPurged, uint64(0)
-		if retired.ExpiresAt.IsZero() {
-			var deletedAt time.Time
-			if _, err := c.getShard(reference.ID).readValue(ctx, deletionPrefix+reference.ID, &deletedAt); err != nil {
-				return nil, err
-			}
-			// No version's CreatedAt exceeds the commit order of the current one.
-			event, deletionOrder = EventVideoDeleted, max(retired.GetCommitOrder(), encodeTime(deletedAt), encodeTime(now))
-		}
-		marker = newRemovalMarker(reference, getRemovalOrder(retired, now))
-		marker.CommitOrder, marker.DeletesEarlierVersions, marker.Notice = deletionOrder, deletionOrder > 0, c.newNotice(event, retired, 0)
-		next := c.addPurgeNotice(stored.retire(now), reference.ID, marker.Notice)
-		if deletionOrder > 0 {
-			next.operations = append(next.operations, putDeletionOrder(reference.ID, deletionOrder), recordUnfinishedDelete(reference.ID, now))
-		}
-		attempts = append(attempts, next)
-		return next, check(retired)
-	})
-	if err != nil {
-		return err
-	}
-	if !mayHaveSucceeded(attempts) {
-		return cmp.Or(check(nil), c.rewriteMarkers(ctx, reference.ID))
-	}
-	// After an unknown outcome, another caller may have removed the version, with another order.
-	if !marker.DeletesEarlierVersions || !attempts[len(attempts)-1].wasApplied {
-		return c.writePurgeMarkers(ctx, reference.ID, map[video.Version]*video.MarkerNotice{reference.Version: marker.Notice})
-	}
-	return c.writeMarkers(ctx, MarkerBatch{VideoID: reference.ID, Markers: []video.Marker{marker}, Homes: retired.Homes[:]})
 }
 
 // updateVersionIfPresent applies the change that prepare derives from a current or replaced version.

@@ -1,0 +1,105 @@
+package catalog
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/model/cluster"
+)
+
+// ErrOutcomeUnknown means that an attempt was refused because an earlier one may have taken effect without a Receipt.
+var ErrOutcomeUnknown = errors.New("an earlier attempt of the request may have taken effect, and the cluster has no record of its result: check the state before you send a new request")
+
+// Attempt is one transmission of a request that its client may repeat. It performs one write.
+type Attempt struct {
+	// requestID is the same in all attempts of a request, and id differs.
+	requestID video.Version
+	id        uint64
+	// firstSentAt is the cluster's time before which no earlier attempt can have taken effect, or zero.
+	firstSentAt      time.Time
+	response         []byte
+	mayHaveCommitted *atomic.Bool
+}
+
+// NewAttempt returns an attempt of the request that key identifies. firstSentAt is zero unless an earlier
+// attempt is known.
+func NewAttempt(key string, firstSentAt time.Time) *Attempt {
+	return (&Attempt{firstSentAt: firstSentAt, mayHaveCommitted: &atomic.Bool{}}).DeriveAttempt(key)
+}
+
+// DeriveAttempt returns the attempt of one of several writes of a request.
+func (a *Attempt) DeriveAttempt(name string) *Attempt {
+	if a == nil {
+		return nil
+	}
+	digest := sha256.Sum256([]byte(a.requestID.String() + name))
+	return &Attempt{requestID: video.Version(digest[:]), id: rand.Uint64(), firstSentAt: a.firstSentAt, mayHaveCommitted: a.mayHaveCommitted}
+}
+
+// SetResponse sets Receipt.Response. Call it before the commit.
+func (a *Attempt) SetResponse(response []byte) {
+	if a != nil {
+		a.response = response
+	}
+}
+
+// MayHaveCommitted reports whether the attempt has sent a commit.
+func (a *Attempt) MayHaveCommitted() bool { return a.mayHaveCommitted.Load() }
+
+type attemptContextKey struct{}
+
+// WithAttempt returns the context for the write of attempt, which may be nil.
+func WithAttempt(ctx context.Context, attempt *Attempt) context.Context {
+	return context.WithValue(ctx, attemptContextKey{}, attempt)
+}
+
+// GetAttempt returns the attempt in ctx, or nil.
+func GetAttempt(ctx context.Context) *Attempt {
+	attempt, _ := ctx.Value(attemptContextKey{}).(*Attempt)
+	return attempt
+}
+
+// checkEarlierAttempts returns nil if every earlier attempt that took effect has a receipt. A receipt expires,
+// a recovery drops it, and v0.6.0 stores none. Then only a video that is unchanged since proves that none did.
+func (c *Catalog) checkEarlierAttempts(ctx context.Context, id string, attempt *Attempt) error {
+	if attempt.firstSentAt.IsZero() {
+		return nil
+	}
+	since := attempt.firstSentAt.Add(-maxClusterTimeError)
+	shard, _ := c.locateReceipt(id, attempt)
+	current, err := shard.readHistory(ctx)
+	if err != nil {
+		return err
+	}
+	// An incarnation is at least the Unix time at which it began. The commit follows within callTimeout.
+	if c.Now().Sub(since) < intentRetention-callTimeout && int64(current.incarnation) < since.Unix() && c.formatLevel.Load() >= cluster.ReceiptFormatLevel {
+		return nil
+	}
+	if id != SettingsID {
+		states, err := shard.readVideoStates(bypassRebuildGate(ctx), []string{id})
+		if err != nil || states[0].getLastWriteOrder() < encodeTime(since) {
+			return err
+		}
+	}
+	if stored, err := c.readReceipt(ctx, id, attempt); err != nil || stored != nil {
+		return err
+	}
+	return ErrOutcomeUnknown
+}
+
+// getLastWriteOrder returns at least the cluster's time of the video's last write, in nanoseconds.
+func (s *VideoState) getLastWriteOrder() uint64 {
+	order := s.DeletionOrder
+	for _, version := range s.Versions {
+		order = max(order, version.GetCommitOrder(), uint64(version.PatternOrder))
+	}
+	for _, removalOrder := range s.RemovalOrders {
+		order = max(order, removalOrder)
+	}
+	return order
+}

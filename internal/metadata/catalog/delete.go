@@ -1,0 +1,98 @@
+package catalog
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/sovira/vodstore/internal/format/video"
+)
+
+// DeleteVideo is DeleteVideoIf without a precondition.
+func (c *Catalog) DeleteVideo(ctx context.Context, id string) error {
+	return c.DeleteVideoIf(ctx, id, video.Precondition{})
+}
+
+// DeleteVideoIf retires the current version, and then removes the retained ones and the premiere. It returns
+// ErrNotFound if there is no current version, after it has finished an interrupted delete.
+func (c *Catalog) DeleteVideoIf(ctx context.Context, id string, precondition video.Precondition) error {
+	return c.runConfirmed(ctx, id, (&videoDelete{Catalog: c, id: id, precondition: precondition}).runDelete)
+}
+
+type videoDelete struct {
+	*Catalog
+	id           string
+	precondition video.Precondition
+
+	// prepareCommit sets the other fields. retired is nil if the video has no current version.
+	isDuringRebuild bool
+	retired         *video.Record
+	marker          video.Marker
+}
+
+func (d *videoDelete) runDelete(ctx context.Context) error {
+	err := d.updateOnce(ctx, d.id, &Receipt{IsDelete: true}, d.prepareCommit)
+	if d.isDuringRebuild {
+		ctx = bypassRebuildGate(ctx)
+	}
+	if d.retired == nil && (err == nil || errors.Is(err, video.ErrPreconditionFailed)) {
+		return cmp.Or(d.completeDelete(ctx, d.id), d.rewriteMarkers(ctx, d.id), err, fmt.Errorf("video %q: %w", d.id, ErrNotFound))
+	} else if err != nil {
+		return err
+	}
+	err = d.writeMarkers(ctx, MarkerBatch{VideoID: d.id, Markers: []video.Marker{d.marker}, Homes: d.retired.Homes[:]})
+	return cmp.Or(err, d.completeDelete(context.WithoutCancel(ctx), d.id))
+}
+
+// completeDelete removes the retained versions and the premiere of a deleted video. It is idempotent.
+func (c *Catalog) completeDelete(ctx context.Context, id string) error {
+	return cmp.Or(c.purgeDeletedVersions(ctx, id, c.needsNotices()), c.removeOrphanedPremiere(ctx, id))
+}
+
+func (d *videoDelete) prepareCommit(ctx context.Context) (*change, error) {
+	shard, now := d.getShard(d.id), d.Now()
+	reads := []clientv3.Op{clientv3.OpGet(currentPrefix + d.id), clientv3.OpGet(deletionPrefix + d.id), clientv3.OpGet(extrasPrefix+d.id+"/", clientv3.WithPrefix())}
+	results, err := shard.readComplete(ctx, reads...)
+	if d.isDuringRebuild = errors.Is(err, ErrRebuilding) && d.precondition == (video.Precondition{}); d.isDuringRebuild {
+		results, err = shard.readComplete(bypassRebuildGate(ctx), reads...)
+	}
+	if err != nil {
+		return nil, err
+	}
+	current, err := decodeCurrent(results[0], results[1])
+	if err != nil {
+		return nil, err
+	}
+	d.retired = current.record
+	if err := d.precondition.Check(d.retired); err != nil {
+		return nil, err
+	}
+
+	next := &change{conditions: []clientv3.Cmp{hasRevision(currentPrefix+d.id, current.revision), hasRevision(deletionPrefix+d.id, current.deletionRevision)}}
+	order := max(encodeTime(current.deletedAt), encodeTime(now))
+	if d.isDuringRebuild {
+		order = max(order, encodeTime(now.Add(takedownOrderMargin)))
+		if err := d.addTakedown(ctx, next, d.id); err != nil {
+			return nil, err
+		}
+	} else if d.retired == nil && getHistory(ctx).incarnation == 0 {
+		// After a rebuild, a node that it did not read may have a version of the ID, so the deletion is recorded.
+		return nil, nil
+	}
+	if retired := d.retired; retired != nil {
+		stored, err := decodeVersion(results[0][0], results[2])
+		if err != nil {
+			return nil, err
+		}
+		order = max(retired.GetCommitOrder(), order) // No version's CreatedAt exceeds the commit order of the current one.
+		d.marker = newRemovalMarker(retired.Reference(), getRemovalOrder(retired, now))
+		d.marker.CommitOrder, d.marker.DeletesEarlierVersions, d.marker.Notice = order, true, newNotice(d.needsNotices(), EventVideoDeleted, retired)
+		next.operations = append(append(next.operations, stored.retire(now).operations...), recordUnfinishedDelete(d.id, now, d.needsNotices()))
+		d.addPurgeNotice(next, d.id, d.marker.Notice)
+	}
+	next.operations = append(next.operations, putDeletionOrder(d.id, order))
+	return next, nil
+}

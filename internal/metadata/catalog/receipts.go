@@ -1,0 +1,181 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/sovira/vodstore/internal/format/video"
+)
+
+// SettingsID takes the place of the video ID for the writes of nodes and premieres, which are in shard 0.
+const SettingsID = ""
+
+// ErrRepeated means that another attempt of the request has stored its Receipt, which ResumeWrite returns.
+var ErrRepeated = errors.New("another attempt of the request has been completed")
+
+// Receipt is the result of a write, stored in the transaction with which the write takes effect.
+type Receipt struct {
+	// Response is the value of Attempt.SetResponse.
+	Response []byte `cbor:",omitempty"`
+	// Current and Replaced are the encoded records of an upload or a rollback.
+	Current, Replaced []byte `cbor:",omitempty"`
+	Purge             *Purge `cbor:",omitempty"`
+	IsDelete          bool   `cbor:",omitempty"`
+	// IsComplete means that no markers and no other transactions have to follow.
+	IsComplete bool `cbor:",omitempty"`
+}
+
+// storedReceipt decodes as a finished UploadIntent, so every release expires it and omits it from backups.
+type storedReceipt struct {
+	State     UploadState
+	Deadline  time.Time
+	AttemptID uint64
+	Receipt   Receipt
+}
+
+func (r *Receipt) setRecords(current, replaced *video.Record) {
+	if r.Current, r.Replaced = encodeWithoutReplicas(current), nil; replaced != nil {
+		r.Replaced = encodeWithoutReplicas(replaced)
+	}
+}
+
+func encodeWithoutReplicas(record *video.Record) []byte { return NewRecordMarker(record).Record }
+
+// DecodeRecords returns the version that the write made current and the one that it replaced. Either may be nil.
+func (r *Receipt) DecodeRecords(id string) (current, replaced *video.Record, err error) {
+	current, currentErr := decodeOptionalRecord(id, r.Current)
+	replaced, err = decodeOptionalRecord(id, r.Replaced)
+	return current, replaced, errors.Join(currentErr, err)
+}
+
+func decodeOptionalRecord(id string, encoded []byte) (*video.Record, error) {
+	if encoded == nil {
+		return nil, nil
+	}
+	record := &video.Record{}
+	return record, decodeRecord(&mvccpb.KeyValue{Key: []byte(currentPrefix + id), Value: encoded}, record)
+}
+
+// locateReceipt returns the shard and the key of the receipt of a write of id.
+func (c *Catalog) locateReceipt(id string, attempt *Attempt) (*shard, string) {
+	// ExpireUpload derives the shard from the ID in the key.
+	if id == SettingsID {
+		for number := 0; id == SettingsID || c.GetShardIndex(id) != 0; number++ {
+			id = "~" + strconv.Itoa(number)
+		}
+	}
+	return c.getShard(id), formatVersionKey(uploadPrefix, video.Reference{ID: id, Version: attempt.requestID})
+}
+
+// readReceipt returns nil if there is none.
+func (c *Catalog) readReceipt(ctx context.Context, id string, attempt *Attempt) (stored *storedReceipt, err error) {
+	shard, key := c.locateReceipt(id, attempt)
+	_, err = shard.readValue(ctx, key, &stored)
+	return stored, err
+}
+
+// updateOnce is shard.update with an exact outcome: it returns nil only if the last change that prepare
+// returned was applied, and calls prepare again only if that change was not. The change also stores
+// receipt, as prepare left it. Of all attempts of one request, at most one succeeds, even with a nil
+// change. The others return ErrRepeated, ErrOutcomeUnknown or the error of prepare.
+func (c *Catalog) updateOnce(ctx context.Context, id string, receipt *Receipt, prepare func(context.Context) (*change, error)) error {
+	attempt := GetAttempt(ctx)
+	isRepeatable := attempt != nil
+	if !isRepeatable {
+		attempt = NewAttempt(video.NewVersion().String(), time.Time{})
+	}
+	shard, key := c.locateReceipt(id, attempt)
+	var next, sent *change
+	return shard.update(ctx, func(ctx context.Context) (_ *change, err error) {
+		if sent != nil {
+			if stored, err := c.readReceipt(ctx, id, attempt); err != nil || stored != nil && stored.AttemptID == attempt.id {
+				return nil, err
+			} else if stored != nil {
+				return nil, ErrRepeated
+			}
+		}
+		// After an unknown outcome, the same change is sent until it is applied or rejected.
+		if sent == nil || sent.wasRejected {
+			if next, err = prepare(ctx); err != nil || next == nil && !isRepeatable {
+				return nil, err
+			} else if next == nil {
+				next = &change{}
+			}
+			if err := c.checkEarlierAttempts(ctx, id, attempt); err != nil {
+				return nil, err
+			}
+			receipt.Response = attempt.response
+			stored := storedReceipt{State: UploadAborted, Deadline: c.Now().Add(intentRetention), AttemptID: attempt.id, Receipt: *receipt}
+			next.conditions, next.operations = append(next.conditions, hasRevision(key, 0)), append(next.operations, clientv3.OpPut(key, encodeValue(stored)))
+		}
+		attempt.mayHaveCommitted.Store(true)
+		sent = &change{conditions: slices.Clip(next.conditions), operations: next.operations}
+		return sent, nil
+	})
+}
+
+// RecordResponse stores the receipt of the Attempt in ctx for a write that was refused or is complete,
+// so that no other attempt can take effect later.
+func (c *Catalog) RecordResponse(ctx context.Context, id string) error {
+	return c.updateOnce(ctx, id, &Receipt{IsComplete: true}, func(context.Context) (*change, error) { return nil, nil })
+}
+
+// ResumeWrite returns the receipt of the request whose Attempt is in ctx, or nil. It first repeats all
+// that follows the commit, because the attempt that committed may have failed there.
+func (c *Catalog) ResumeWrite(ctx context.Context, id string) (*Receipt, error) {
+	stored, err := c.readReceipt(ctx, id, GetAttempt(ctx))
+	if err != nil || stored == nil {
+		return nil, err
+	} else if stored.Receipt.IsComplete {
+		return &stored.Receipt, nil
+	}
+	return &stored.Receipt, c.runConfirmed(ctx, id, func(ctx context.Context) error {
+		if confirmed, err := c.readReceipt(ctx, id, GetAttempt(ctx)); err != nil {
+			return err
+		} else if confirmed == nil || confirmed.AttemptID != stored.AttemptID {
+			return errHistoryChanged
+		}
+		return c.completeWrite(ctx, id, &stored.Receipt)
+	})
+}
+
+func (c *Catalog) completeWrite(ctx context.Context, id string, receipt *Receipt) (err error) {
+	switch {
+	case receipt.IsDelete:
+		ctx = bypassRebuildGate(ctx)
+		err = c.completeDelete(ctx, id)
+	case receipt.Purge != nil:
+		err = c.resumePurge(ctx, id, receipt.Purge)
+	case receipt.Current != nil:
+		return c.rewriteVersionMarkers(ctx, id, receipt)
+	}
+	if err != nil {
+		return err
+	}
+	return c.rewriteMarkers(ctx, id)
+}
+
+// rewriteVersionMarkers writes the markers of the version that a write made current, or those of its removal.
+func (c *Catalog) rewriteVersionMarkers(ctx context.Context, id string, receipt *Receipt) error {
+	committed, _, err := receipt.DecodeRecords(id)
+	if err != nil {
+		return fmt.Errorf("receipt of video %q: %w", id, err)
+	}
+	stored, err := c.GetVersion(ctx, committed.Reference())
+	if err == nil {
+		if err = c.writeVersionMarkers(ctx, &stored.Record); stored.ExpiresAt.IsZero() {
+			return err
+		}
+	}
+	if err != nil && !errors.Is(err, ErrNotFound) {
+		return err
+	}
+	return c.rewriteMarkers(ctx, id)
+}
