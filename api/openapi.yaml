@@ -619,6 +619,7 @@ components:
         title: {type: string}
         status: {type: integer}
         detail: {type: string, description: The cause.}
+        outcome_unknown: { type: boolean, description: "In the 409 for a repeated write: an earlier attempt may have taken effect, and its receipt is gone." }
         deleted: {type: boolean, description: Set in the 404 for a video's record for at least 90 days after a delete of its ID.}
     Video:
       type: object
