@@ -9,6 +9,7 @@ import (
 	"path"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"github.com/rs/cors"
 
@@ -28,7 +29,9 @@ func (g *gateway) servePublic(ctx context.Context, listener net.Listener) error 
 	if err != nil {
 		return err
 	}
-	server := g.node.NewHTTPServer(handler)
+	server := g.node.NewHTTPServer(response.AddDeadlines(handler))
+	// The deadline of a stream has no effect while its connection is blocked.
+	server.HTTP2 = &http.HTTP2Config{WriteByteTimeout: time.Minute}
 	server.ConnContext = response.AddConnection
 	return node.RunHTTPServer(ctx, server, func() error {
 		if g.config.TLSCertificate == "" {

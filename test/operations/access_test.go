@@ -38,6 +38,9 @@ func TestAccess(t *testing.T) {
 	require.NoError(t, f.client.DeleteVideo(t.Context(), deleted.ID))
 	t.Run("ProxyWithoutGateway", f.testProxyWithoutGateway) // It kills the gateway before the purge is due.
 	t.Run("ProxyRanges", f.testProxyRanges)
+	t.Run("AmbiguousPaths", f.testAmbiguousPaths)
+	t.Run("ProxyForwarding", f.testProxyForwarding)
+	t.Run("ProxyProbesBeforeLinks", f.testProxyProbesBeforeLinks)
 	t.Run("ScopedTokens", f.testScopedTokens)
 	t.Run("LinkLifetime", f.testLinkLifetime)
 	t.Run("MP4Link", f.testMP4Link)

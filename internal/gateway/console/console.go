@@ -54,5 +54,6 @@ func serveFile(writer http.ResponseWriter, request *http.Request) {
 	header.Set("X-Content-Type-Options", "nosniff")
 	header.Set("Cache-Control", "no-cache")
 	header.Set("ETag", fmt.Sprintf(`W/"%.12x"`, sha256.Sum256(content)))
+	request.Header.Del("Range") // A multipart response holds a goroutine and a compressor for as long as its client likes.
 	http.ServeContent(writer, request, name, time.Time{}, bytes.NewReader(content))
 }

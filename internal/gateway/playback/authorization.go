@@ -5,7 +5,6 @@ import (
 	"errors"
 	"net/http"
 	"net/url"
-	"strings"
 	"time"
 
 	"github.com/sovira/vodstore/api"
@@ -26,8 +25,7 @@ func (s *Server) Authorize(writer http.ResponseWriter, request *http.Request) er
 
 func (s *Server) authorize(writer http.ResponseWriter, request *http.Request, isForwarded bool) error {
 	original, err := url.ParseRequestURI(request.Header.Get("X-Original-Uri"))
-	// A proxy that resolves dot segments would serve another resource than the one signed for.
-	if err != nil || strings.Contains(original.Path+"/", "/../") {
+	if err != nil || checkUnambiguous(original) != nil {
 		return api.NewProblem(http.StatusForbidden, "X-Original-URI is not a playback path")
 	}
 	claims, resourcePath, err := s.verifyPath(original.Path)
@@ -35,11 +33,22 @@ func (s *Server) authorize(writer http.ResponseWriter, request *http.Request, is
 		return err
 	}
 	if resourcePath == "" {
-		writer.WriteHeader(http.StatusNoContent)
-		return nil
+		return s.authorizeStart(writer, request, claims)
 	}
 	if err = s.authorizeResource(writer, request, claims, resourcePath, isForwarded); errors.Is(err, catalog.ErrNotFound) {
 		return api.NewProblem(http.StatusForbidden, "version %s of video %q has been deleted", claims.Version, claims.ID)
+	}
+	return err
+}
+
+func (s *Server) authorizeStart(writer http.ResponseWriter, request *http.Request, claims signing.Claims) error {
+	ctx, cancel := context.WithTimeout(request.Context(), authorizationTimeout)
+	defer cancel()
+	_, err := s.getSignedVideo(ctx, claims)
+	if errors.Is(err, catalog.ErrNotFound) {
+		return api.NewProblem(http.StatusForbidden, "video %q has been deleted", claims.ID)
+	} else if err == nil {
+		writer.WriteHeader(http.StatusNoContent)
 	}
 	return err
 }

@@ -3,6 +3,7 @@ package playback
 import (
 	"context"
 	"net/http"
+	"net/url"
 	"strings"
 	"time"
 
@@ -79,6 +80,19 @@ func (s *Server) verifyPath(path string) (claims signing.Claims, resourcePath st
 		return claims, "", api.NewProblem(http.StatusForbidden, "%s", err)
 	}
 	return claims, resourcePath, nil
+}
+
+// checkUnambiguous refuses a path that a cache could divide into token and resource differently than the gateway,
+// depending on whether it decodes the path and resolves dot segments.
+func checkUnambiguous(target *url.URL) error {
+	const prefixSegmentCount = 5 // "", "play", the ID, the version or link type, and the token
+	// RawPath is set if it has an escaped slash. EscapedPath would ignore it beside a byte that lacks its escape.
+	segments := strings.SplitN(target.RawPath, "/", prefixSegmentCount+1)
+	prefix := strings.Join(segments[:min(len(segments), prefixSegmentCount)], "/")
+	if strings.Contains(strings.ToUpper(prefix), "%2F") || strings.Contains(target.Path+"/", "/../") {
+		return api.NewProblem(http.StatusForbidden, "the path has a dot segment, or an escaped slash before its resource")
+	}
+	return nil
 }
 
 func splitPath(path string) (reference video.Reference, token, resourcePath string, valid bool) {

@@ -43,6 +43,9 @@ func (s *Server) routePlayback(writer http.ResponseWriter, request *http.Request
 		header.Set("Allow", "GET, HEAD, OPTIONS")
 		return nil, api.NewProblem(http.StatusMethodNotAllowed, "playback does not support the method %s", request.Method)
 	}
+	if err := checkUnambiguous(request.URL); err != nil {
+		return nil, err
+	}
 	if IsDirectLink(request.URL.Path) {
 		return nil, s.serveDirectLink(writer, request)
 	}

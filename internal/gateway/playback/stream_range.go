@@ -23,16 +23,17 @@ func (s *streamRequest) loadSmallRange(slice manifest.Slice) error {
 		s.appendEntry(entry, whole, slice, segmentcache.Hit)
 		return nil
 	}
-	fragmentBytes := erasure.BlockSize(int(whole.Length)) - erasure.BlockHeaderSize
+	fragmentBytes, budgetDeadline := erasure.BlockSize(int(whole.Length))-erasure.BlockHeaderSize, s.timing.Deadline
 	for fragment := slice.Offset / fragmentBytes; fragment*fragmentBytes < slice.Offset+slice.Length; fragment++ {
 		key := whole
 		key.Offset, key.IsPart = uint32(fragment*fragmentBytes), true
 		key.Length = min(uint32(fragmentBytes), whole.Length-key.Offset)
-		entry, outcome, err := cache.Get(s.request.Context(), key, s.timing.Deadline, func() (*buffer.Buffer, error) { return s.readFragment(key, uint8(fragment)) })
+		entry, outcome, err := cache.Get(s.request.Context(), key, budgetDeadline, func() (*buffer.Buffer, error) { return s.readFragment(key, uint8(fragment)) })
 		if err != nil {
 			return err
 		}
 		s.appendEntry(entry, key, slice, outcome)
+		budgetDeadline = segmentcache.ImmediateDeadline
 	}
 	return nil
 }

@@ -35,14 +35,19 @@ func (b *Body) transmitOnStream(writer http.ResponseWriter, connection *nonblock
 		defer connection.Uncork()
 	}
 	reader, unsentBytes := &spillingReader{unread: b.parts}, b.size
-	reader.body, reader.abort = b, func() { _ = http.NewResponseController(writer).SetWriteDeadline(time.Unix(1, 0)) }
+	reader.body, reader.abort = b, func() {
+		_ = http.NewResponseController(writer).SetWriteDeadline(time.Unix(1, 0))
+		go reader.close() // The deadline ends no write while the connection is blocked. The caller holds the quota's lock.
+	}
 	defer reader.close()
 	if b.sender.ExceedsMemoryLimit() {
 		reader.spill()
 	} else {
 		defer time.AfterFunc(slowResponseTime, reader.spill).Stop()
 	}
+	reader.mutex.Lock()
 	b.endReservations()
+	reader.mutex.Unlock()
 	streamCount := &b.sender.sendingStreams
 	streamCount.Add(1)
 	defer streamCount.Add(-1)
@@ -99,7 +104,9 @@ func (r *spillingReader) spill() {
 func (r *spillingReader) close() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.body.Release()
-	r.body = nil
-	r.finish()
+	if r.body != nil {
+		r.body.Release()
+		r.body, r.unread = nil, nil
+		r.finish()
+	}
 }

@@ -19,6 +19,10 @@ const (
 	recoveryDivisor   = 32
 )
 
+// ImmediateDeadline is for a request that already holds an entry, and would deadlock with others if it waited
+// for the budget. Its read may exceed the budget, and shares no read that waits.
+var ImmediateDeadline = time.Unix(0, 0)
+
 // budget bounds the objects in transit, and starts waiting reads in deadline order.
 type budget struct {
 	mutex                sync.Mutex
@@ -50,6 +54,10 @@ func (b *budget) tryTake(weight int64, deadline time.Time) bool {
 }
 
 func (b *budget) acquire(ctx context.Context, weight int64, deadline time.Time) error {
+	if deadline.Equal(ImmediateDeadline) {
+		b.overcommitBytes(weight)
+		return nil
+	}
 	b.mutex.Lock()
 	position, _ := slices.BinarySearchFunc(b.waiters, deadline, func(w *waiter, deadline time.Time) int { return deadline.Compare(w.deadline) })
 	if position == len(b.waiters) && b.tryTake(weight, deadline) {

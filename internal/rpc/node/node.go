@@ -120,6 +120,9 @@ func (n *Node) NewHTTPServer(handler http.Handler) *http.Server {
 	}
 }
 
+// maxConcurrentScrapes bounds the memory of /metrics responses, which need no token.
+const maxConcurrentScrapes = 64
+
 // HandleHealth registers /healthz, /readyz and /metrics.
 func (n *Node) HandleHealth(mux *http.ServeMux) {
 	mux.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprintln(writer, "ok") })
@@ -130,7 +133,7 @@ func (n *Node) HandleHealth(mux *http.ServeMux) {
 		}
 		fmt.Fprintln(writer, "ok")
 	})
-	mux.Handle("GET /metrics", promhttp.HandlerFor(n.Metrics, promhttp.HandlerOpts{}))
+	mux.Handle("GET /metrics", promhttp.HandlerFor(n.Metrics, promhttp.HandlerOpts{MaxRequestsInFlight: maxConcurrentScrapes}))
 }
 
 // Serve runs the listeners until ctx ends, then shuts them down gracefully.

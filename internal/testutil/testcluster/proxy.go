@@ -36,13 +36,18 @@ func (c *Cluster) installTokenCheck(t *testing.T, directory string) string {
 // StartProxy runs nginx in front of the first gateway and otherGateways, with deploy/nginx/vodstore.conf. It changes
 // only addresses and paths.
 func (c *Cluster) StartProxy(t *testing.T, otherGateways ...string) (origin string) {
+	return c.StartProxyFor(t, append([]string{c.Gateways[0]}, otherGateways...)...)
+}
+
+// StartProxyFor is StartProxy with only the given gateways.
+func (c *Cluster) StartProxyFor(t *testing.T, gateways ...string) (origin string) {
 	nginx := RequireProgram(t, "nginx")
 	directory, address := t.TempDir(), fmt.Sprint("127.0.0.1:", ReservePorts(t))
 	example, err := os.ReadFile(filepath.Join(GetModuleDirectory(), "deploy/nginx/vodstore.conf"))
 	require.NoError(t, err)
 	const exampleGateway = "127.0.0.1:8080"
 	site := regexp.MustCompile(".*"+exampleGateway+".*\n").ReplaceAllStringFunc(string(example), func(line string) (lines string) {
-		for _, gateway := range append([]string{c.Gateways[0]}, otherGateways...) {
+		for _, gateway := range gateways {
 			lines += strings.Replace(line, exampleGateway, strings.TrimPrefix(gateway, "http://"), 1)
 		}
 		return lines
