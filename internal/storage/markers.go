@@ -20,22 +20,19 @@ const markerSyncAdvance = 24 * time.Hour
 func (s *server) handleMarkerProcedures() {
 	s.markers = markerstore.New(markerstore.Config{
 		Directories: s.config.DataDir, GetDiskStates: s.listDiskStates, ScheduleSync: s.scheduleMarkerSync, Now: time.Now, Logger: s.Logger,
-		LocateCopy: func(key video.CopyKey) (int, bool) { return s.store.Locate(key) },
+		GetIncarnation: s.getIncarnation,
+		LocateCopy:     func(key video.CopyKey) (int, bool) { return s.store.Locate(key) },
 	})
-	handleProcedure(s, control.WriteMarkers, s.writeMarkers)
+	handleProcedure(s, control.WriteMarkers, s.markers.WriteMarkers)
 	handleProcedure(s, control.ListMarkers, s.markers.ListMarkers)
 	handleProcedure(s, control.WriteRoster, s.markers.WriteRoster)
 	handleProcedure(s, control.DescribeCopy, s.describeCopy)
 }
 
-func (s *server) writeMarkers(ctx context.Context, request *control.WriteMarkersRequest) (*control.Empty, error) {
+func (s *server) getIncarnation() uint64 {
 	s.mutex.Lock()
-	incarnation := s.fence.Incarnation
-	s.mutex.Unlock()
-	if err := request.CheckIncarnation(incarnation); err != nil {
-		return nil, err
-	}
-	return s.markers.WriteMarkers(ctx, request)
+	defer s.mutex.Unlock()
+	return s.fence.Incarnation
 }
 
 func (s *server) listDiskStates() (states []api.DiskState) {

@@ -36,7 +36,10 @@ func (c client) addExtraCopy(current step) {
 		return errors.Join(append(results, err)...)
 	}
 	if err = applyEdit(catalog.BeginCopy); err == nil {
-		_, err = control.PullCopy.Call(ctx, c.Client, nodes[0].Address, &control.PullRequest{Fence: term.Fence, Placement: *placement, Target: target})
+		request := &control.PullRequest{Fence: term.Fence, Placement: *placement, Target: target}
+		if request.PatternMarkers, err = c.catalog.ListPatternMarkers(ctx, placement.Reference()); err == nil {
+			_, err = control.PullCopy.Call(ctx, c.Client, nodes[0].Address, request)
+		}
 	}
 	if err == nil {
 		err = applyEdit(catalog.CommitExtra)

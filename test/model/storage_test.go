@@ -130,17 +130,12 @@ func (s *simulation) startStorageNodes(nodes ...*storageNode) {
 
 func (s *simulation) startMarkerStore(node *storageNode) *markerstore.Store {
 	markers := markerstore.New(markerstore.Config{
-		Directories: []string{node.directory}, Now: node.ReadWallClock, Logger: node.Logger,
+		Directories: []string{node.directory}, Now: node.ReadWallClock, Logger: node.Logger, GetIncarnation: node.incarnation.Load,
 		LocateCopy:    func(key video.CopyKey) (int, bool) { return 0, s.fleet.hasFile(node, key) },
 		GetDiskStates: func() []api.DiskState { return []api.DiskState{api.DiskHealthy} },
 		ScheduleSync:  func(context.Context, int, func()) error { return nil }, // No node loses power.
 	})
-	control.WriteMarkers.Handle(node.Mux, func(ctx context.Context, request *control.WriteMarkersRequest) (*control.Empty, error) {
-		if err := request.CheckIncarnation(node.incarnation.Load()); err != nil {
-			return nil, err
-		}
-		return markers.WriteMarkers(ctx, request)
-	})
+	control.WriteMarkers.Handle(node.Mux, markers.WriteMarkers)
 	control.ListMarkers.Handle(node.Mux, markers.ListMarkers)
 	control.WriteRoster.Handle(node.Mux, markers.WriteRoster)
 	node.startTasks(markers.Run)

@@ -149,8 +149,14 @@ func (m *Mover) runSteps(ctx context.Context, job Job) error {
 	if err != nil {
 		return fmt.Errorf("register intent: %w", err)
 	}
+	request := m.buildPullRequest(placement, job)
+	if job.Target.Range.IsWhole() {
+		if request.PatternMarkers, err = m.config.Catalog.ListPatternMarkers(ctx, reference); err != nil {
+			return fmt.Errorf("read public files: %w", err)
+		}
+	}
 	timeout := health.GetTransferTimeout(cmp.Or(int(job.Target.Range.Count), placement.ObjectCount))
-	if _, err := health.Call(ctx, m.config.Fleet, job.Target.Node, timeout, control.PullCopy, m.buildPullRequest(placement, job)); err != nil {
+	if _, err := health.Call(ctx, m.config.Fleet, job.Target.Node, timeout, control.PullCopy, request); err != nil {
 		return fmt.Errorf("pull: %w", err)
 	}
 	commit := catalog.Edit{Kind: catalog.CommitHome, Copy: job.Target, Home: job.Placement.GetHome(job.Target)}

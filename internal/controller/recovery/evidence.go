@@ -41,6 +41,8 @@ type versionEvidence struct {
 type markedCopy struct {
 	video.Copy
 	generation uint64
+	// hasRecordMarker means that a marker beside the copy has a record, and is not discarded.
+	hasRecordMarker bool
 }
 
 // evidenceSet holds the evidence of each video ID.
@@ -51,6 +53,15 @@ func (s evidenceSet) addMarker(node video.NodeID, marker *video.Marker, isStored
 	if evidence == nil {
 		evidence = &videoEvidence{versions: map[video.Version]*versionEvidence{}}
 		s[marker.VideoID] = evidence
+	}
+	if version := marker.Key.Version; version != (video.Version{}) {
+		if evidence.versions[version] == nil {
+			evidence.versions[version] = &versionEvidence{copies: make([]markedCopy, 0, video.TotalFragments)}
+		}
+		evidence.versions[version].addMarker(node, marker, isStored)
+	}
+	if marker.IsDiscarded {
+		return
 	}
 	if marker.IsDeleted {
 		evidence.deletionOrder = max(evidence.deletionOrder, marker.CommitOrder)
@@ -67,15 +78,14 @@ func (s evidenceSet) addMarker(node video.NodeID, marker *video.Marker, isStored
 	if hiding := marker.Hiding; hiding != nil && (hiding.IsApplied || evidence.hidings[hiding.ID] == nil) {
 		setEntry(&evidence.hidings, hiding.ID, hiding)
 	}
-	if version := marker.Key.Version; version != (video.Version{}) {
-		if evidence.versions[version] == nil {
-			evidence.versions[version] = &versionEvidence{copies: make([]markedCopy, 0, video.TotalFragments)}
-		}
-		evidence.versions[version].addMarker(node, marker, isStored)
-	}
 }
 
 func (e *versionEvidence) addMarker(node video.NodeID, marker *video.Marker, isStored bool) {
+	if marker.IsDiscarded {
+		record, _ := catalog.DecodeMarkerRecord(marker)
+		e.addCopy(node, marker, record, isStored)
+		return
+	}
 	e.commitOrder = max(e.commitOrder, marker.CommitOrder)
 	if marker.RemovalOrder > 0 {
 		e.removalOrder = max(e.removalOrder, marker.RemovalOrder, marker.CommitOrder)
@@ -86,8 +96,13 @@ func (e *versionEvidence) addMarker(node video.NodeID, marker *video.Marker, isS
 		(last == nil || cmp.Or(cmp.Compare(next.Order, last.Order), len(next.Patterns)-len(last.Patterns)) > 0) {
 		e.patternChange = next
 	}
-	stored := markedCopy{Copy: video.Copy{Node: node, Fragment: marker.Key.Fragment, ID: marker.Key.ID}}
-	if record := e.addRecord(marker); record != nil {
+	e.addCopy(node, marker, e.addRecord(marker), isStored)
+}
+
+// addCopy takes the decoded record of marker, or nil.
+func (e *versionEvidence) addCopy(node video.NodeID, marker *video.Marker, record *video.Record, isStored bool) {
+	stored := markedCopy{Copy: video.Copy{Node: node, Fragment: marker.Key.Fragment, ID: marker.Key.ID}, hasRecordMarker: record != nil && !marker.IsDiscarded}
+	if record != nil {
 		if stored.generation = record.Generation; !slices.Contains(record.Homes[:], stored.Copy) {
 			stored.generation++ // A pull's marker has the record that precedes its commit.
 		}
@@ -97,6 +112,7 @@ func (e *versionEvidence) addMarker(node video.NodeID, marker *video.Marker, isS
 	}
 	if index := e.findCopy(stored.Copy); index >= 0 {
 		e.copies[index].generation = max(e.copies[index].generation, stored.generation)
+		e.copies[index].hasRecordMarker = e.copies[index].hasRecordMarker || stored.hasRecordMarker
 	} else {
 		e.copies = append(e.copies, stored)
 	}

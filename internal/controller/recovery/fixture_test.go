@@ -78,7 +78,8 @@ func (f *fixture) addNode(name string) {
 	}
 	node.Store = markerstore.New(markerstore.Config{
 		Directories: []string{node.directory}, LocateCopy: locateCopy, Now: time.Now, Logger: discardLogger,
-		ScheduleSync: func(context.Context, int, func()) error { return nil },
+		GetIncarnation: func() uint64 { return 0 },
+		ScheduleSync:   func(context.Context, int, func()) error { return nil },
 		GetDiskStates: func() []api.DiskState {
 			if node.hasFailedDisk.Load() {
 				return []api.DiskState{api.DiskFailed}
@@ -134,7 +135,9 @@ func (f *fixture) uploadVideo(id string, firstNode video.NodeID, skew time.Durat
 func (f *fixture) pollFleet() *health.Fleet {
 	nodes, err := f.catalog.ListNodes(f.Context())
 	require.NoError(f, err)
-	fleet := health.NewFleet(time.Second, &pause.Clock{}, cluster.Fence{}, f.network.NewClient(), discardLogger)
+	fence, err := f.catalog.GetFence(f.Context())
+	require.NoError(f, err)
+	fleet := health.NewFleet(time.Second, &pause.Clock{}, fence, f.network.NewClient(), discardLogger)
 	for index, polled := range fleet.SetNodes(f.Context(), nodes) {
 		if !f.nodes[nodes[index].ID].isDown.Load() {
 			fleet.RecordPoll(polled, health.PollResult{})

@@ -77,7 +77,7 @@ func (p *videoPlanner) recoverHomes(placement *video.Placement, version *version
 	if later := version.record; later != nil && later.Generation > placement.Generation {
 		for _, home := range later.Homes {
 			if isNew(home) {
-				recorded = append(recorded, markedCopy{home, later.Generation})
+				recorded = append(recorded, markedCopy{Copy: home, generation: later.Generation})
 			}
 		}
 	}
@@ -85,7 +85,7 @@ func (p *videoPlanner) recoverHomes(placement *video.Placement, version *version
 		return placement.Homes, len(version.copies)
 	}
 	for _, home := range placement.Homes {
-		recorded = append(recorded, markedCopy{home, placement.Generation})
+		recorded = append(recorded, markedCopy{Copy: home, generation: placement.Generation})
 	}
 	var fallbacks []video.Copy
 	for _, home := range recorded {

@@ -31,6 +31,7 @@ type rebuildPass struct {
 	nodes       nodeSet
 	surveys     map[video.NodeID]*nodeSurvey
 	coverage    *coverage
+	sender      *markerSender
 	updateState func(context.Context, func(*catalog.RebuildState)) error
 	// hasFailed has the nodes whose presence checks are not worth another timeout.
 	hasFailed sync.Map
@@ -52,11 +53,19 @@ func (p *rebuildPass) run(ctx context.Context, firstPartition, partitionCount in
 		if err := errors.Join(readErr, applying.Wait()); err != nil {
 			return err
 		}
+		writeBack := newMarkerWriteBack(p.sender, p.surveys)
+		discarded := p.coverage.listDiscardedLogs(p.catalog.Fence.Incarnation, partition, partitionCount)
 		applying.Go(func() error {
-			if err := p.applyMarkers(ctx, listed); err != nil {
+			if err := p.applyMarkers(ctx, listed, writeBack); err != nil {
 				return err
 			}
-			return p.updateState(ctx, func(state *catalog.RebuildState) { state.AppliedPartitionCount = partition + 1 })
+			// Unless a log is discarded, no marker loses a holder, so a fleet that cannot write may still serve.
+			if err := writeBack.finish(ctx); err != nil && len(discarded) > 0 {
+				return err
+			}
+			return p.updateState(ctx, func(state *catalog.RebuildState) {
+				state.AppliedPartitionCount, state.DiscardedLogs = partition+1, state.DiscardedLogs.Merge(discarded)
+			})
 		})
 	}
 	return applying.Wait()
@@ -93,7 +102,10 @@ func (p *rebuildPass) readPartition(ctx context.Context, partition, partitionCou
 	listed := newPartitionMarkers(len(p.writers))
 	var mutex sync.Mutex // guards listed
 	failures := forEachNode(p.surveys, func(id video.NodeID, survey *nodeSurvey) error {
-		request := control.ListMarkersRequest{Partition: partition, PartitionCount: partitionCount, SnapshotID: survey.snapshotID, AcceptsPacked: true}
+		request := control.ListMarkersRequest{
+			Partition: partition, PartitionCount: partitionCount, SnapshotID: survey.snapshotID, AcceptsPacked: true,
+			DiscardedLogs: p.coverage.discardedLogs.SelectNode(id),
+		}
 		for {
 			list, err := callNode(ctx, p.nodes, id, control.ListMarkers, &request)
 			if err != nil {
@@ -123,16 +135,16 @@ func (p *rebuildPass) readPartition(ctx context.Context, partition, partitionCou
 	return listed, nil
 }
 
-func (p *rebuildPass) applyMarkers(ctx context.Context, listed partitionMarkers) error {
+func (p *rebuildPass) applyMarkers(ctx context.Context, listed partitionMarkers, writeBack *markerWriteBack) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(batchesPerShard * len(p.writers))
 	for _, bucket := range listed {
-		group.Go(func() error { return p.applyBucket(ctx, bucket) })
+		group.Go(func() error { return p.applyBucket(ctx, bucket, writeBack) })
 	}
 	return group.Wait()
 }
 
-func (p *rebuildPass) applyBucket(ctx context.Context, bucket markerBucket) error {
+func (p *rebuildPass) applyBucket(ctx context.Context, bucket markerBucket, writeBack *markerWriteBack) error {
 	evidence, err := bucket.mergeMarkers()
 	if err != nil {
 		return err
@@ -149,7 +161,7 @@ func (p *rebuildPass) applyBucket(ctx context.Context, bucket markerBucket) erro
 			return err
 		}
 	}
-	return nil
+	return writeBack.addBucket(ctx, bucket, evidence)
 }
 
 func (p *rebuildPass) checkPresence(ctx context.Context, version video.Version, home video.Copy) copyPresence {

@@ -9,8 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"connectrpc.com/connect"
-
 	"github.com/sovira/vodstore/internal/controller/health"
 	"github.com/sovira/vodstore/internal/controller/loop"
 	"github.com/sovira/vodstore/internal/format/video"
@@ -18,7 +16,6 @@ import (
 	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/platform/wait"
-	"github.com/sovira/vodstore/internal/rpc/control"
 )
 
 // renewalInterval keeps the markers of what the catalog still stores from expiring.
@@ -133,7 +130,7 @@ func (p *Publisher) updateRoster(ctx context.Context, view *health.View) error {
 	} else if state.IsIncomplete {
 		return catalog.ErrRebuilding
 	}
-	roster := cluster.Roster{Names: map[video.NodeID]string{}}
+	roster := cluster.Roster{Names: map[video.NodeID]string{}, DiscardedLogs: state.DiscardedLogs}
 	for id, name := range state.UnreadNodes {
 		if !slices.Contains(state.LostNodes, id) && !slices.ContainsFunc(view.Registered, func(server *health.Server) bool { return server.Name == name }) {
 			roster.Names[id] = name
@@ -154,7 +151,7 @@ func (p *Publisher) sendRosterAndMarkers(ctx context.Context, ring markers.Ring,
 	sender, keyCount := &markerSender{fleet: p.Fleet, timeout: callTimeout}, 0
 	defer func() { p.pacer.Finish(keyCount, len(needsRoster)+len(needsMarkers)) }()
 	rosterFailures := forEachNode(needsRoster, func(id video.NodeID, _ uint64) error {
-		return p.sendRoster(ctx, id, needsMarkers[id] != witnessState{})
+		return sendRoster(ctx, p.Fleet, id, p.roster, needsMarkers[id] != witnessState{})
 	})
 	for id, session := range needsRoster {
 		if rosterFailures[id] == nil {
@@ -179,7 +176,7 @@ func (p *Publisher) sendRosterAndMarkers(ctx context.Context, ring markers.Ring,
 		if err := sender.failures[id]; err != nil {
 			return err
 		}
-		return p.sendRoster(ctx, id, false)
+		return sendRoster(ctx, p.Fleet, id, p.roster, false)
 	})
 	for id, state := range needsMarkers {
 		if failures[id] == nil {
@@ -190,14 +187,4 @@ func (p *Publisher) sendRosterAndMarkers(ctx context.Context, ring markers.Ring,
 		return errors.Join(slices.Collect(maps.Values(sender.failures))...)
 	}
 	return nil
-}
-
-func (p *Publisher) sendRoster(ctx context.Context, id video.NodeID, awaitsMarkers bool) error {
-	roster := p.roster
-	roster.AwaitsMarkers = awaitsMarkers
-	_, err := health.Call(ctx, p.Fleet, id, callTimeout, control.WriteRoster, &roster)
-	if connect.CodeOf(err) == connect.CodeUnimplemented {
-		return nil
-	}
-	return err
 }

@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"maps"
 	"net/http"
@@ -118,6 +119,9 @@ func (r *Rebuilder) advanceRebuild(ctx context.Context, state *catalog.RebuildSt
 	if hasConflict, err := r.reassignNodeIDs(ctx, view.ListNodes()); err != nil || hasConflict {
 		return err
 	}
+	if last := findLastIncarnation(r.surveys); last > r.Catalog.Fence.Incarnation {
+		return r.beginIncarnationAfter(ctx, last)
+	}
 	covered := measureCoverage(state, view.ListNodes(), r.surveys)
 	isRunning := covered.isSufficient() && (covered.isExhaustive() || time.Since(r.arrivedAt) >= lateNodeDelay)
 	if !isRunning && !state.IsRunning && maps.Equal(covered.unread, state.UnreadNodes) {
@@ -128,15 +132,20 @@ func (r *Rebuilder) advanceRebuild(ctx context.Context, state *catalog.RebuildSt
 	}
 	err = r.updateState(ctx, func(stored *catalog.RebuildState) {
 		stored.UnreadNodes, stored.IsRunning, stored.PartitionCount = covered.unread, isRunning, state.PartitionCount
+		stored.DiscardedLogs = stored.DiscardedLogs.Merge(covered.discardedLogs)
 	})
 	if err != nil || !isRunning {
 		return err
 	}
-	pass, startedAt := &rebuildPass{catalog: r.Catalog, nodes: nodes, surveys: r.surveys, coverage: covered, updateState: r.updateState}, time.Now()
+	sender := &markerSender{fleet: r.Fleet, timeout: callTimeout}
+	pass, startedAt := &rebuildPass{catalog: r.Catalog, sender: sender, nodes: nodes, surveys: r.surveys, coverage: covered, updateState: r.updateState}, time.Now()
 	if err := pass.run(ctx, state.AppliedPartitionCount, state.PartitionCount); err != nil {
 		return err
 	}
-	if err := r.Catalog.ApplyHidings(ctx, markers.NewWriter(r.Client, view.ListNodes()).Write); err != nil {
+	if err := r.applyHidings(ctx, view); err != nil {
+		return err
+	}
+	if err := r.publishRoster(ctx, covered); err != nil {
 		return err
 	}
 	if err := r.Catalog.CompleteRebuild(ctx, slices.Collect(maps.Keys(covered.expected)), covered.lastNodeID); err != nil {
@@ -145,5 +154,42 @@ func (r *Rebuilder) advanceRebuild(ctx context.Context, state *catalog.RebuildSt
 	r.Logger.Info("catalog rebuilt from markers", "node_count", len(r.surveys), "unread_node_count", len(covered.unread), "seconds", time.Since(startedAt).Seconds(),
 		"recovered_versions", pass.recoveredCount.Load(), "deleted_versions", pass.deletedCount.Load())
 	state.IsIncomplete = false
+	return nil
+}
+
+// beginIncarnationAfter makes incarnations increase although the clock of the operator's command was behind.
+// Otherwise the markers of later writes would pass for discarded ones.
+func (r *Rebuilder) beginIncarnationAfter(ctx context.Context, last uint64) error {
+	if fence, err := r.Catalog.GetFence(ctx); err != nil || fence.Incarnation >= last {
+		return err
+	}
+	r.Logger.Warn("storage nodes know a later incarnation: restarting the rebuild", "incarnation", last)
+	return r.Catalog.BeginIncarnationAfter(ctx, last)
+}
+
+func (r *Rebuilder) applyHidings(ctx context.Context, view *health.View) error {
+	writer := markers.NewWriter(r.Client, view.ListNodes())
+	return r.Catalog.ApplyHidings(ctx, func(ctx context.Context, batch catalog.MarkerBatch) error {
+		batch.Incarnation = &r.Catalog.Fence.Incarnation
+		return writer.Write(ctx, batch)
+	})
+}
+
+// publishRoster tells every later rebuild which logs to ignore, before a client can see the outcome of this one.
+func (r *Rebuilder) publishRoster(ctx context.Context, covered *coverage) error {
+	state, err := r.Catalog.GetRebuildState(ctx)
+	if err != nil || len(state.DiscardedLogs) == 0 {
+		return err
+	}
+	roster := cluster.Roster{Names: map[video.NodeID]string{}, LastNodeID: covered.lastNodeID, DiscardedLogs: state.DiscardedLogs}
+	for id, name := range covered.expected {
+		if !covered.isRemoved[id] {
+			roster.Names[id], roster.LastNodeID = name, max(roster.LastNodeID, id)
+		}
+	}
+	failures := forEachNode(r.surveys, func(id video.NodeID, _ *nodeSurvey) error { return sendRoster(ctx, r.Fleet, id, roster, true) })
+	if err := checkQuorum(slices.Collect(maps.Keys(r.surveys)), failures); err != nil && len(r.surveys) > markers.MaxUnreadNodes {
+		return fmt.Errorf("write the roster: %w", err)
+	}
 	return nil
 }

@@ -33,9 +33,9 @@ func PublishRemovals(ctx context.Context, store *catalog.Catalog, fleet *health.
 	sender.flush(ctx)
 	isRemoved, limit := map[video.Version]bool{}, store.GetRosterLimit()
 	for id, removal := range byID {
-		holders := slices.DeleteFunc(ring.ListWitnesses(id), func(node video.NodeID) bool { return sender.failures[node] != nil || !limit.Includes(node) })
-		if len(holders) <= markers.MaxUnreadNodes {
-			return nil, fmt.Errorf("%d storage nodes stored the removal markers of video %q, expected at least %d", len(holders), id, markers.MaxUnreadNodes+1)
+		counted := slices.DeleteFunc(ring.ListWitnesses(id), func(node video.NodeID) bool { return !limit.Includes(node) })
+		if err := checkQuorum(counted, sender.failures); err != nil {
+			return nil, fmt.Errorf("removal markers of video %q: %w", id, err)
 		}
 		for _, marker := range removal.Removed {
 			isRemoved[marker.Key.Version] = true

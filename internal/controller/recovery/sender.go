@@ -1,11 +1,18 @@
 package recovery
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"time"
+
+	"connectrpc.com/connect"
 
 	"github.com/sovira/vodstore/internal/controller/health"
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/fragment/markers"
+	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/rpc/control"
 )
 
@@ -37,11 +44,36 @@ func (s *markerSender) add(ctx context.Context, targets []video.NodeID, added []
 
 func (s *markerSender) flush(ctx context.Context) {
 	failures := forEachNode(s.buffered, func(id video.NodeID, buffered []video.Marker) error {
-		_, err := health.Call(ctx, s.fleet, id, s.timeout, control.WriteMarkers, &control.WriteMarkersRequest{Markers: buffered})
+		_, err := health.Call(ctx, s.fleet, id, s.timeout, control.WriteMarkers, &control.WriteMarkersRequest{Markers: buffered, Incarnation: new(s.fleet.GetFence().Incarnation)})
 		return err
 	})
 	for id, failure := range failures {
 		setEntry(&s.failures, id, failure)
 	}
 	s.buffered, s.bufferedBytes = nil, 0
+}
+
+// checkQuorum returns an error unless so many of targets have succeeded that every rebuild reads one.
+func checkQuorum(targets []video.NodeID, failures map[video.NodeID]error) error {
+	storedCount := 0
+	var cause error
+	for _, id := range targets {
+		if cause = cmp.Or(cause, failures[id]); failures[id] == nil {
+			storedCount++
+		}
+	}
+	if storedCount > markers.MaxUnreadNodes {
+		return nil
+	}
+	return errors.Join(fmt.Errorf("stored on %d storage nodes, expected at least %d", storedCount, markers.MaxUnreadNodes+1), cause)
+}
+
+// sendRoster succeeds for a node of v0.5.0, which stores none.
+func sendRoster(ctx context.Context, fleet *health.Fleet, id video.NodeID, roster cluster.Roster, awaitsMarkers bool) error {
+	roster.AwaitsMarkers = awaitsMarkers
+	_, err := health.Call(ctx, fleet, id, callTimeout, control.WriteRoster, &roster)
+	if connect.CodeOf(err) == connect.CodeUnimplemented {
+		return nil
+	}
+	return err
 }

@@ -20,12 +20,13 @@ const sampledMarkerCount = 1000
 
 // nodeSurvey is what one session of a storage node knows about its markers and about the other nodes.
 type nodeSurvey struct {
-	session     uint64
-	snapshotID  uint64
-	markerCount int
-	isPartial   bool
-	isDamaged   bool
-	roster      cluster.Roster
+	session         uint64
+	snapshotID      uint64
+	markerCount     int
+	isPartial       bool
+	isDamaged       bool
+	roster          cluster.Roster
+	lastIncarnation uint64
 	// isHome has the nodes in the records of a sample of its copies. v0.5.0 stored no roster.
 	isHome map[video.NodeID]bool
 }
@@ -38,7 +39,7 @@ func surveyNode(ctx context.Context, nodes nodeSet, id video.NodeID) (*nodeSurve
 	}
 	survey := &nodeSurvey{
 		snapshotID: request.SnapshotID, markerCount: summary.TotalCount, isPartial: summary.IsPartial, isDamaged: summary.IsDamaged,
-		roster: summary.Roster, isHome: map[video.NodeID]bool{},
+		roster: summary.Roster, lastIncarnation: summary.LastIncarnation, isHome: map[video.NodeID]bool{},
 	}
 	request.PartitionCount = 1 + summary.TotalCount/sampledMarkerCount
 	sample, err := callNode(ctx, nodes, id, control.ListMarkers, &request)
@@ -55,6 +56,16 @@ func surveyNode(ctx context.Context, nodes nodeSet, id video.NodeID) (*nodeSurve
 	return survey, nil
 }
 
+func findLastIncarnation(surveys map[video.NodeID]*nodeSurvey) (last uint64) {
+	for _, survey := range surveys {
+		last = max(last, survey.lastIncarnation)
+		for _, log := range survey.roster.DiscardedLogs {
+			last = max(last, log.Incarnation)
+		}
+	}
+	return last
+}
+
 // coverage compares the nodes whose markers can be read with those that may hold markers.
 type coverage struct {
 	expected map[video.NodeID]string
@@ -66,6 +77,8 @@ type coverage struct {
 	isRemoved map[video.NodeID]bool
 	// lastNodeID is the highest ID that a roster has listed, or 0 without any.
 	lastNodeID video.NodeID
+	// discardedLogs are those of earlier rebuilds.
+	discardedLogs cluster.DiscardedLogs
 }
 
 // measureCoverage expects the nodes in any roster, and those in the registry or in records that are newer than all rosters.
@@ -80,7 +93,10 @@ func measureCoverage(state *catalog.RebuildState, registered []cluster.Node, sur
 	for _, node := range registered {
 		others[node.ID] = node.Name
 	}
-	result := &coverage{expected: maps.Clone(roster.Names), unread: map[video.NodeID]string{}, lost: state.LostNodes, lastNodeID: roster.LastNodeID}
+	result := &coverage{
+		expected: maps.Clone(roster.Names), unread: map[video.NodeID]string{}, lost: state.LostNodes, lastNodeID: roster.LastNodeID,
+		discardedLogs: state.DiscardedLogs.Merge(roster.DiscardedLogs),
+	}
 	for id, name := range others {
 		if id > roster.LastNodeID || surveys[id] != nil {
 			result.expected[id] = cmp.Or(name, fmt.Sprint("node-", id))
@@ -123,3 +139,17 @@ func (c *coverage) isSufficient() bool {
 
 // isExhaustive reports whether a roster proves that no further node exists.
 func (c *coverage) isExhaustive() bool { return len(c.unread) == 0 && c.lastNodeID > 0 }
+
+// listDiscardedLogs returns what later rebuilds must ignore of one partition. That is nothing if the unread nodes may
+// have the only markers of an acknowledged write, as they may after the operator has declared them lost.
+func (c *coverage) listDiscardedLogs(incarnation uint64, partition, partitionCount int) (logs cluster.DiscardedLogs) {
+	if c.answeredCount < video.DataFragments || len(c.unread)+c.emptiedCount > markers.MaxUnreadNodes {
+		return nil
+	}
+	for id := range c.unread {
+		logs = append(logs, cluster.DiscardedLog{
+			FirstNode: id, LastNode: id, Incarnation: incarnation, FirstPartition: partition, LastPartition: partition, PartitionCount: partitionCount,
+		})
+	}
+	return logs
+}

@@ -40,7 +40,8 @@ func (m *Marker) AppendPacked(packed []byte) []byte {
 		packed = binary.LittleEndian.AppendUint64(packed, field)
 	}
 	packed = append(append(packed, m.VideoID...), m.Record...)
-	if m.IsDeleted || m.DeletesEarlierVersions || m.NeedsNotices || m.RemovalOrder > 0 || m.PatternChange != nil || m.Notice != nil || m.Hiding != nil {
+	if m.IsDeleted || m.IsDiscarded || m.Incarnation != nil || m.DeletesEarlierVersions || m.NeedsNotices || m.RemovalOrder > 0 ||
+		m.PatternChange != nil || m.Notice != nil || m.Hiding != nil {
 		withoutRecord := *m
 		withoutRecord.Record = nil
 		encoded, _ := cbor.Marshal(&withoutRecord) // Integers and strings cannot fail.

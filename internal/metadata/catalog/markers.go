@@ -43,14 +43,19 @@ func (c *Catalog) writeMarkers(ctx context.Context, batch MarkerBatch) error {
 	return c.markerWriter(ctx, batch)
 }
 
+// ListPatternMarkers returns the markers of a version's public files, or none if they were never set.
+func (c *Catalog) ListPatternMarkers(ctx context.Context, reference video.Reference) ([]video.Marker, error) {
+	stored, err := c.getShard(reference.ID).readPatterns(ctx, reference)
+	return repeatPatternMarkers(reference, stored.patterns, stored.order.Order), err
+}
+
 // writeVersionMarkers writes the markers of a committed record and of its public files.
 func (c *Catalog) writeVersionMarkers(ctx context.Context, record *video.Record) error {
-	stored, err := c.getShard(record.ID).readPatterns(ctx, record.Reference())
+	markers, err := c.ListPatternMarkers(ctx, record.Reference())
 	if err != nil {
 		return err
 	}
-	markers := append(repeatPatternMarkers(record.Reference(), stored.patterns, stored.order.Order), NewRecordMarker(record))
-	return c.writeMarkers(ctx, MarkerBatch{VideoID: record.ID, Markers: markers, Homes: record.Homes[:]})
+	return c.writeMarkers(ctx, MarkerBatch{VideoID: record.ID, Markers: append(markers, NewRecordMarker(record)), Homes: record.Homes[:]})
 }
 
 // rewriteMarkers writes the markers of the deletions, purges and public files of id.
@@ -93,7 +98,10 @@ func newDeletionMarker(id string, order uint64) video.Marker {
 // DecodeMarkerRecord returns the record in a marker that has one.
 func DecodeMarkerRecord(marker *video.Marker) (*video.Record, error) {
 	record := &video.Record{}
-	return record, decodeRecord(&mvccpb.KeyValue{Key: []byte(currentPrefix + marker.VideoID), Value: marker.Record}, record)
+	if err := decodeRecord(&mvccpb.KeyValue{Key: []byte(currentPrefix + marker.VideoID), Value: marker.Record}, record); err != nil {
+		return nil, err
+	}
+	return record, nil
 }
 
 func (s *VideoState) listWitnessMarkers() (markers []video.Marker) {

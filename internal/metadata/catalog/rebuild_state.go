@@ -11,6 +11,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/model/cluster"
 )
 
 // rebuildKey, in shard 0, holds the RebuildState. It exists once the catalog may have lost commits.
@@ -37,6 +38,8 @@ type RebuildState struct {
 	PartitionCount, AppliedPartitionCount int
 	// AppliedNodes, which is sorted, keeps a controller of v0.5.0 from repeating a complete rebuild.
 	AppliedNodes []video.NodeID
+	// DiscardedLogs are those of earlier rebuilds and of the applied partitions. Every roster has them once the rebuild is complete.
+	DiscardedLogs cluster.DiscardedLogs `cbor:",omitempty"`
 }
 
 // ListAwaitedNodes returns the sorted names of the unread nodes that have not been declared lost.

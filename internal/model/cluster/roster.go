@@ -14,6 +14,8 @@ type Roster struct {
 	// AwaitsMarkers means that a new disk has not yet received the markers that its node witnesses.
 	// In a request it means that those follow.
 	AwaitsMarkers bool `cbor:",omitempty"`
+	// DiscardedLogs only grows.
+	DiscardedLogs DiscardedLogs `cbor:",omitempty"`
 }
 
 // IsOfNewDisk reports whether a disk with this roster, which may be the zero value, may lack the markers of its predecessor.
@@ -24,4 +26,5 @@ func (r *Roster) Add(other Roster) {
 	maps.Copy(r.Names, other.Names)
 	r.LastNodeID = max(r.LastNodeID, other.LastNodeID)
 	r.AwaitsMarkers = r.AwaitsMarkers || other.IsOfNewDisk()
+	r.DiscardedLogs = r.DiscardedLogs.Merge(other.DiscardedLogs)
 }

@@ -1,7 +1,6 @@
 package control
 
 import (
-	"fmt"
 	"time"
 
 	"github.com/sovira/vodstore/internal/format/video"
@@ -22,16 +21,8 @@ const RequestAudit Procedure[Empty, Empty] = "/vodstore.v1.Controller/RequestAud
 // WriteMarkersRequest appends markers to the node's logs.
 type WriteMarkersRequest struct {
 	Markers []video.Marker
-	// Incarnation is that in which a client's write began. It is nil for other markers, and from v0.5.0.
+	// Incarnation is that in which the write began, or in which the markers were read from the catalog. Earlier releases may omit it.
 	Incarnation *uint64
-}
-
-// CheckIncarnation refuses the markers of a write that a rebuild may have missed. A later rebuild would apply it after newer writes.
-func (r *WriteMarkersRequest) CheckIncarnation(current uint64) error {
-	if r.Incarnation != nil && *r.Incarnation < current {
-		return fmt.Errorf("the markers are of incarnation %d, expected at least %d", *r.Incarnation, current)
-	}
-	return nil
 }
 
 // ListMarkersRequest selects the markers whose video ID hashes to Partition, from Offset on. A
@@ -42,6 +33,8 @@ type ListMarkersRequest struct {
 	SnapshotID uint64
 	// AcceptsPacked is unknown to v0.5.0.
 	AcceptsPacked bool
+	// DiscardedLogs are those of this node. Their markers are listed only beside a stored copy, with IsDiscarded.
+	DiscardedLogs cluster.DiscardedLogs
 }
 
 // MarkerList divides the selected markers by whether the node still stores their copy.
@@ -54,9 +47,11 @@ type MarkerList struct {
 	NextOffset int
 	// IsPartial means that the log of a disk could not be read.
 	IsPartial bool
-	// IsDamaged means that a log has lost markers. Like Roster, it answers a PartitionCount of 0.
+	// IsDamaged means that a log has lost markers. Like the following fields, it answers a PartitionCount of 0.
 	IsDamaged bool
-	Roster    cluster.Roster
+	// LastIncarnation is the highest of any marker.
+	LastIncarnation uint64
+	Roster          cluster.Roster
 }
 
 // Pack moves the markers of a node of v0.5.0 to the packed fields.

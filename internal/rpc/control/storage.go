@@ -101,6 +101,8 @@ type PullRequest struct {
 	Urgent bool
 	// Endangered copies get the spare capacity before other copies do.
 	Endangered bool
+	// PatternMarkers are stored with the marker of the record, which may be the only one that a rebuild finds.
+	PatternMarkers []video.Marker
 }
 
 // FlashAssignment replaces the read replicas that a node keeps wholly on flash. The node copies them

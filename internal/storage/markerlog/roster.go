@@ -1,8 +1,10 @@
 package markerlog
 
 import (
+	"context"
 	"os"
 	"path/filepath"
+	"reflect"
 
 	"github.com/google/renameio/v2"
 
@@ -21,11 +23,18 @@ func (l *Log) ReadRoster() cluster.Roster {
 	return roster
 }
 
-// WriteRoster atomically and durably replaces the roster.
-func (l *Log) WriteRoster(roster cluster.Roster) error {
+// UpdateRoster atomically and durably replaces the roster by the result of update.
+func (l *Log) UpdateRoster(ctx context.Context, update func(stored cluster.Roster) cluster.Roster) error {
 	directory := filepath.Dir(l.path)
-	if err := renameio.WriteFile(filepath.Join(directory, rosterFileName), appendLine(nil, roster), 0o600, renameio.WithTempDir(directory)); err != nil {
-		return err
-	}
-	return fsync.SyncPaths(directory)
+	return l.runLocked(ctx, func() error {
+		stored := l.ReadRoster()
+		next := update(stored)
+		if reflect.DeepEqual(stored, next) {
+			return nil
+		}
+		if err := renameio.WriteFile(filepath.Join(directory, rosterFileName), appendLine(nil, next), 0o600, renameio.WithTempDir(directory)); err != nil {
+			return err
+		}
+		return fsync.SyncPaths(directory)
+	})
 }

@@ -2,9 +2,11 @@ package markerstore
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/rpc/control"
 )
 
@@ -17,13 +19,15 @@ const (
 
 // snapshot holds all markers of the node, about 230 bytes each, so that a pass reads each log once.
 type snapshot struct {
-	id uint64
+	id            uint64
+	discardedLogs cluster.DiscardedLogs
 	// chunks are concatenations of video.PackedMarker.
-	chunks      [][]byte
-	markerCount int
-	isPartial   bool
-	isDamaged   bool
-	usedAt      time.Time
+	chunks          [][]byte
+	markerCount     int
+	isPartial       bool
+	isDamaged       bool
+	lastIncarnation uint64
+	usedAt          time.Time
 	// byPartition divides the markers for the latest partitionCount.
 	byPartition    map[int][]video.PackedMarker
 	partitionCount int
@@ -35,13 +39,13 @@ func (s *Store) ListMarkers(ctx context.Context, request *control.ListMarkersReq
 		return nil, err
 	}
 	defer s.snapshotLock.Release(1)
-	if s.snapshot == nil || s.snapshot.id != request.SnapshotID || request.SnapshotID == 0 {
-		s.snapshot = s.readSnapshot(ctx, request.SnapshotID)
+	if s.snapshot == nil || s.snapshot.id != request.SnapshotID || request.SnapshotID == 0 || !slices.Equal(s.snapshot.discardedLogs, request.DiscardedLogs) {
+		s.snapshot = s.readSnapshot(ctx, request)
 	}
 	s.snapshot.usedAt = time.Now()
 	list := &control.MarkerList{TotalCount: s.snapshot.markerCount, IsPartial: s.snapshot.isPartial}
 	if request.PartitionCount <= 0 {
-		list.Roster, list.IsDamaged = s.readRoster(), s.snapshot.isDamaged
+		list.Roster, list.IsDamaged, list.LastIncarnation = s.readRoster(), s.snapshot.isDamaged, s.snapshot.lastIncarnation
 		return list, nil
 	}
 	markers := s.snapshot.getPartition(request.Partition, request.PartitionCount)
@@ -54,7 +58,7 @@ func (s *Store) ListMarkers(ctx context.Context, request *control.ListMarkersReq
 		list.NextOffset = end
 	}
 	for _, marker := range markers[start:end] {
-		if _, isStored := s.config.LocateCopy(marker.GetKey()); isStored {
+		if s.isStored(marker.GetKey()) {
 			list.PackedStored = append(list.PackedStored, marker...)
 		} else {
 			list.PackedAbsent = append(list.PackedAbsent, marker...)
@@ -66,12 +70,21 @@ func (s *Store) ListMarkers(ctx context.Context, request *control.ListMarkersReq
 	return list, nil
 }
 
-func (s *Store) readSnapshot(ctx context.Context, id uint64) *snapshot {
-	result := &snapshot{id: id}
+func (s *Store) readSnapshot(ctx context.Context, request *control.ListMarkersRequest) *snapshot {
+	result := &snapshot{id: request.SnapshotID, discardedLogs: request.DiscardedLogs}
+	addMarker := func(marker *video.Marker) {
+		if marker.Incarnation != nil {
+			result.lastIncarnation = max(result.lastIncarnation, *marker.Incarnation)
+		}
+		if marker.IsDiscarded = request.DiscardedLogs.Contains(marker); !marker.IsDiscarded || s.isStored(marker.Key) {
+			marker.Incarnation = nil
+			result.addMarker(marker)
+		}
+	}
 	for diskIndex, state := range s.config.GetDiskStates() {
 		if state.IsUnavailable() {
 			result.isPartial = true
-		} else if isDamaged, err := s.logs[diskIndex].Scan(ctx, result.addMarker); err != nil {
+		} else if isDamaged, err := s.logs[diskIndex].Scan(ctx, addMarker); err != nil {
 			result.isPartial = true
 			s.config.Logger.Warn("marker log is unreadable", "directory", s.config.Directories[diskIndex], "error", err)
 		} else if isDamaged {

@@ -19,9 +19,10 @@ func TestPagesOfOneSnapshotListEveryMarkerOnce(t *testing.T) {
 	directory := t.TempDir()
 	store := New(Config{
 		Directories: []string{directory}, Now: time.Now, Logger: slog.Default(),
-		ScheduleSync:  func(context.Context, int, func()) error { return nil },
-		LocateCopy:    func(video.CopyKey) (int, bool) { return 0, true },
-		GetDiskStates: func() []api.DiskState { return []api.DiskState{api.DiskHealthy} },
+		GetIncarnation: func() uint64 { return 0 },
+		ScheduleSync:   func(context.Context, int, func()) error { return nil },
+		LocateCopy:     func(video.CopyKey) (int, bool) { return 0, true },
+		GetDiskStates:  func() []api.DiskState { return []api.DiskState{api.DiskHealthy} },
 	})
 	var expected, listed []string
 	for index := range 40 {

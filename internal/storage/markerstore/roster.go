@@ -3,7 +3,6 @@ package markerstore
 import (
 	"context"
 	"errors"
-	"reflect"
 	"slices"
 
 	"github.com/sovira/vodstore/internal/format/video"
@@ -12,7 +11,7 @@ import (
 )
 
 // WriteRoster stores roster on every writable disk.
-func (s *Store) WriteRoster(_ context.Context, roster *cluster.Roster) (_ *control.Empty, err error) {
+func (s *Store) WriteRoster(ctx context.Context, roster *cluster.Roster) (_ *control.Empty, err error) {
 	states := s.config.GetDiskStates()
 	if !slices.ContainsFunc(states, acceptsMarkers) {
 		return nil, errNoWritableDisk
@@ -21,13 +20,12 @@ func (s *Store) WriteRoster(_ context.Context, roster *cluster.Roster) (_ *contr
 		if !acceptsMarkers(state) {
 			continue
 		}
-		stored := s.logs[diskIndex].ReadRoster()
-		next := cluster.Roster{
-			Names: roster.Names, LastNodeID: max(stored.LastNodeID, roster.LastNodeID), AwaitsMarkers: roster.AwaitsMarkers && stored.IsOfNewDisk(),
-		}
-		if !reflect.DeepEqual(stored, next) {
-			err = errors.Join(err, s.logs[diskIndex].WriteRoster(next))
-		}
+		err = errors.Join(err, s.logs[diskIndex].UpdateRoster(ctx, func(stored cluster.Roster) cluster.Roster {
+			return cluster.Roster{
+				Names: roster.Names, LastNodeID: max(stored.LastNodeID, roster.LastNodeID), AwaitsMarkers: roster.AwaitsMarkers && stored.IsOfNewDisk(),
+				DiscardedLogs: stored.DiscardedLogs.Merge(roster.DiscardedLogs),
+			}
+		}))
 	}
 	return &control.Empty{}, err
 }

@@ -2,8 +2,10 @@
 package markerstore
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"slices"
 	"time"
@@ -28,6 +30,8 @@ type Config struct {
 	Directories   []string
 	LocateCopy    func(video.CopyKey) (diskIndex int, isStored bool)
 	GetDiskStates func() []api.DiskState
+	// GetIncarnation returns the catalog's incarnation, as far as the node knows it.
+	GetIncarnation func() uint64
 	// ScheduleSync runs sync as an operation of the disk, or returns an error.
 	ScheduleSync func(ctx context.Context, diskIndex int, sync func()) error
 	Now          func() time.Time
@@ -59,6 +63,12 @@ func acceptsMarkers(state api.DiskState) bool {
 // WriteMarkers appends each marker to the log on its copy's disk. If there is no such copy or that
 // disk is not writable, it uses the first writable disk. It returns once the markers are durable.
 func (s *Store) WriteMarkers(ctx context.Context, request *control.WriteMarkersRequest) (*control.Empty, error) {
+	// A rebuild may have missed a write of an earlier incarnation. A later rebuild would apply it after newer writes.
+	current := s.config.GetIncarnation()
+	incarnation := cmp.Or(request.Incarnation, &current)
+	if *incarnation < current {
+		return nil, fmt.Errorf("the markers are of incarnation %d, expected at least %d", *incarnation, current)
+	}
 	byDisk, states := map[int][]video.Marker{}, s.config.GetDiskStates()
 	writableIndex := slices.IndexFunc(states, acceptsMarkers)
 	if writableIndex < 0 {
@@ -69,7 +79,7 @@ func (s *Store) WriteMarkers(ctx context.Context, request *control.WriteMarkersR
 		if !isStored || !acceptsMarkers(states[diskIndex]) {
 			diskIndex = writableIndex
 		}
-		marker.WrittenAt = s.config.Now().Unix()
+		marker.WrittenAt, marker.Incarnation = s.config.Now().Unix(), incarnation
 		byDisk[diskIndex] = append(byDisk[diskIndex], marker)
 	}
 	var appends errgroup.Group
@@ -92,10 +102,13 @@ func (s *Store) MarkPulledCopy(ctx context.Context, request *control.PullRequest
 	if !request.Target.Range.IsWhole() {
 		return
 	}
-	marker := catalog.NewRecordMarker(&request.Placement.Record)
-	marker.Key = request.Target.Key(request.Placement.Version)
-	if _, err := s.WriteMarkers(ctx, &control.WriteMarkersRequest{Markers: []video.Marker{marker}}); err != nil {
-		s.config.Logger.Warn("marker not written", "key", marker.Key.String(), "error", err)
+	key := request.Target.Key(request.Placement.Version)
+	markers := append(slices.Clone(request.PatternMarkers), catalog.NewRecordMarker(&request.Placement.Record))
+	for index := range markers {
+		markers[index].Key = key
+	}
+	if _, err := s.WriteMarkers(ctx, &control.WriteMarkersRequest{Markers: markers, Incarnation: &request.Fence.Incarnation}); err != nil {
+		s.config.Logger.Warn("marker not written", "key", key.String(), "error", err)
 	}
 }
 
@@ -113,7 +126,11 @@ func (s *Store) Run(ctx context.Context) {
 	wait.Repeat(ctx, snapshotIdleTimeout, func() { s.releaseIdleSnapshot(ctx) })
 }
 
+func (s *Store) isStored(key video.CopyKey) bool {
+	_, isStored := s.config.LocateCopy(key)
+	return isStored
+}
+
 func (s *Store) isExpired(marker *video.Marker) bool {
-	_, isStored := s.config.LocateCopy(marker.Key)
-	return !isStored && s.config.Now().Sub(time.Unix(marker.WrittenAt, 0)) > catalog.DeletionRetention
+	return !s.isStored(marker.Key) && s.config.Now().Sub(time.Unix(marker.WrittenAt, 0)) > catalog.DeletionRetention
 }

@@ -19,9 +19,10 @@ import (
 func newStoreWithTwoDisks(t *testing.T) *Store {
 	return New(Config{
 		Directories: []string{t.TempDir(), t.TempDir()}, Now: time.Now, Logger: slog.Default(),
-		LocateCopy:    func(video.CopyKey) (int, bool) { return 0, false },
-		GetDiskStates: func() []api.DiskState { return []api.DiskState{api.DiskHealthy, api.DiskHealthy} },
-		ScheduleSync:  func(context.Context, int, func()) error { return nil },
+		LocateCopy:     func(video.CopyKey) (int, bool) { return 0, false },
+		GetDiskStates:  func() []api.DiskState { return []api.DiskState{api.DiskHealthy, api.DiskHealthy} },
+		GetIncarnation: func() uint64 { return 0 },
+		ScheduleSync:   func(context.Context, int, func()) error { return nil },
 	})
 }
 
