@@ -8,7 +8,6 @@ import (
 	"errors"
 	"io"
 	"math"
-	"strings"
 
 	"github.com/fxamacker/cbor/v2"
 	"github.com/zeebo/xxh3"
@@ -23,11 +22,11 @@ const (
 	readBufferBytes = 64 << 10
 )
 
-// appendLine puts a separator on both sides, so that a torn append damages neither the previous line nor the next.
+// appendLine puts a line feed before the value and a carriage return after it, so that a torn append damages neither the previous line nor the next.
 func appendLine(lines []byte, value any) []byte {
 	encoded, _ := cbor.Marshal(value) // Integers, strings and byte slices cannot fail.
 	payload := append([]byte{formatVersion}, encoded...)
-	return append(base64.StdEncoding.AppendEncode(append(lines, '\n'), binary.LittleEndian.AppendUint64(payload, xxh3.Hash(payload))), '\n')
+	return append(base64.StdEncoding.AppendEncode(append(lines, '\n'), binary.LittleEndian.AppendUint64(payload, xxh3.Hash(payload))), '\r')
 }
 
 // parseLine may overwrite scratch, which may be nil.
@@ -53,23 +52,28 @@ func isTruncated(line []byte) bool {
 // scanLines reports as damage every invalid line but that of a torn append, which was never acknowledged.
 // That leaves the beginning of a line, or zero bytes, or both.
 func scanLines(input io.Reader, visit func(*video.Marker)) (isDamaged bool, err error) {
-	// With the added separator, an empty line follows every complete one, except in a log of v0.6.0.
-	lines, scratch, marker := bufio.NewScanner(io.MultiReader(input, strings.NewReader("\n"))), make([]byte, readBufferBytes), new(video.Marker)
+	lines, scratch, marker := bufio.NewScanner(input), make([]byte, readBufferBytes), new(video.Marker)
 	lines.Buffer(make([]byte, readBufferBytes), math.MaxInt)
-	for followsInvalidLine := false; lines.Scan(); {
-		if len(lines.Bytes()) == 0 {
-			isDamaged = isDamaged || followsInvalidLine
-			continue
+	lines.Split(splitAtLineFeed)
+	for lines.Scan() {
+		line, rest, isComplete := bytes.Cut(lines.Bytes(), []byte{'\r'})
+		if !isComplete { // v0.6.0 wrote nothing between a line and the zero bytes of a later torn append.
+			line, rest, _ = bytes.Cut(line, []byte{0})
 		}
-		// v0.6.0 wrote no separator between a line and the zero bytes of a later torn append.
-		line, afterZero, hasZero := bytes.Cut(lines.Bytes(), []byte{0})
-		*marker = video.Marker{}
-		isValid := parseLine(line, scratch, marker)
-		if isValid {
+		if *marker = (video.Marker{}); parseLine(line, scratch, marker) {
 			visit(marker)
+		} else if isComplete || !isTruncated(line) {
+			isDamaged = true
 		}
-		isDamaged = isDamaged || !isValid && !isTruncated(line) || len(bytes.TrimLeft(afterZero, "\x00")) > 0
-		followsInvalidLine = !isValid || hasZero
+		isDamaged = isDamaged || len(bytes.TrimLeft(rest, "\x00")) > 0
 	}
 	return isDamaged, lines.Err()
+}
+
+// splitAtLineFeed is bufio.ScanLines without its removal of carriage returns.
+func splitAtLineFeed(data []byte, atEOF bool) (advance int, line []byte, err error) {
+	if advance, line, err = bufio.ScanLines(data, atEOF); advance > 0 {
+		line = bytes.TrimSuffix(data[:advance], []byte{'\n'})
+	}
+	return advance, line, err
 }

@@ -20,7 +20,7 @@ func scanContent(t *testing.T, parts ...[]byte) (markers []video.Marker, isDamag
 
 func TestTornAppendDamagesNoOtherMarker(t *testing.T) {
 	first, second := appendLine(nil, &testMarkers[0]), appendLine(nil, &testMarkers[1])
-	for name, previous := range map[string][]byte{"present format": first, "v0.6.0": bytes.TrimSuffix(first, []byte("\n"))} {
+	for name, previous := range map[string][]byte{"present format": first, "v0.6.0": bytes.TrimSuffix(first, []byte("\r"))} {
 		for length := range len(second) - 1 {
 			for _, zeroCount := range []int{0, 1, 232} {
 				for nextCount := range 2 {
