@@ -162,14 +162,12 @@ type catalogPurgeCommand struct {
 }
 
 func (c *catalogPurgeCommand) Run(ctx context.Context) error {
-	return c.changeVersions(ctx, func(store *catalog.Catalog, _ *credentials.Credentials, list *recovery.AmbiguousList) error {
+	return c.changeVersions(ctx, func(store *catalog.Catalog, identity *credentials.Credentials, list *recovery.AmbiguousList) error {
 		if list.NodesErr != nil {
 			return errors.New("a storage node that does not answer may have the markers of these versions: start it or remove it first")
 		}
-		for _, version := range list.Versions {
-			if err := store.RetireUnknownVersion(ctx, version.Reference, version.Copies); err != nil {
-				return err
-			}
+		if err := recovery.PurgeAmbiguousVersions(ctx, store, control.NewHTTPClient(identity.NewTLSConfig()), list.Versions); err != nil {
+			return err
 		}
 		fmt.Printf("Purged %d versions.\n", len(list.Versions))
 		return nil

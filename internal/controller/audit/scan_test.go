@@ -29,7 +29,7 @@ func TestAuditIsIncompleteUntilGarbageIsDeleted(t *testing.T) {
 		return scan.deletedCopies[1]
 	}
 
-	require.NoError(t, store.RetireUnknownVersion(ctx, record.Reference(), record.Homes[:]))
+	require.NoError(t, store.RetireUnknownVersion(ctx, record.Reference(), record.Homes[:], 0))
 	state.restart(1)
 	runScan()
 	require.Equal(t, 1, state.countBuckets(), "the collector may have skipped the node while it was down")

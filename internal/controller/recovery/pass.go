@@ -97,11 +97,10 @@ func (p *rebuildPass) prepare(ctx context.Context) error {
 	return nil
 }
 
-// readPartition returns an error unless the nodes that have answered are sufficient. It drops the surveys of the others.
-func (p *rebuildPass) readPartition(ctx context.Context, partition, partitionCount int) (partitionMarkers, error) {
-	listed := newPartitionMarkers(len(p.writers))
+// listPartition adds the markers of the surveyed nodes to listed, and returns the nodes' errors.
+func (p *rebuildPass) listPartition(ctx context.Context, listed partitionMarkers, partition, partitionCount int) map[video.NodeID]error {
 	var mutex sync.Mutex // guards listed
-	failures := forEachNode(p.surveys, func(id video.NodeID, survey *nodeSurvey) error {
+	return forEachNode(p.surveys, func(id video.NodeID, survey *nodeSurvey) error {
 		request := control.ListMarkersRequest{
 			Partition: partition, PartitionCount: partitionCount, SnapshotID: survey.snapshotID, AcceptsPacked: true,
 			DiscardedLogs: p.coverage.discardedLogs.SelectNode(id),
@@ -123,8 +122,13 @@ func (p *rebuildPass) readPartition(ctx context.Context, partition, partitionCou
 			}
 		}
 	})
+}
+
+// readPartition returns an error unless the nodes that have answered are sufficient. It drops the surveys of the others.
+func (p *rebuildPass) readPartition(ctx context.Context, partition, partitionCount int) (partitionMarkers, error) {
+	listed := newPartitionMarkers(len(p.writers))
 	var cause error
-	for id, failure := range failures {
+	for id, failure := range p.listPartition(ctx, listed, partition, partitionCount) {
 		delete(p.surveys, id)
 		p.hasFailed.Store(id, true)
 		p.coverage.unread[id], cause = p.coverage.expected[id], failure

@@ -62,6 +62,11 @@ func (p *videoPlanner) mergeVersions(state *catalog.VideoState, evidence *videoE
 			provenOrder = max(provenOrder, uint64(merged.record.FirstCreatedAt.UnixNano())-1)
 		}
 	}
+	// The catalog's deletion precedes its current version, whatever their orders are.
+	recordedOrder := state.DeletionOrder
+	if current := state.GetCurrent(); current != nil && current.GetCommitOrder() <= recordedOrder {
+		recordedOrder = 0
+	}
 	for _, merged := range versions {
 		merged.order, merged.currentOrder = merged.commitOrder, merged.commitOrder
 		record := merged.getRecord()
@@ -72,13 +77,16 @@ func (p *videoPlanner) mergeVersions(state *catalog.VideoState, evidence *videoE
 		}
 		_, isRetired := p.retiredCopies[merged.version]
 		// v0.5.0 could give an upload after a deletion a lower order, so the order needs one of three proofs.
-		merged.mayBeDeleted = merged.order > 0 && merged.order <= max(provenOrder, evidence.deletionOrder, state.DeletionOrder)
+		merged.mayBeDeleted = merged.order > 0 &&
+			(merged.order <= max(provenOrder, evidence.deletionOrder, recordedOrder) || merged.stored == nil && merged.order <= state.DeletionOrder)
 		precedesDeletion := merged.mayBeDeleted && (merged.order <= provenOrder ||
 			record != nil && !record.FirstCreatedAt.IsZero() || // A later release has committed it.
 			merged.stored != nil && evidence.deletionOrder > state.DeletionOrder) // The catalog had it before the deletion.
 		merged.isRemoved = merged.isDeleted() || precedesDeletion || state.Takedown != nil || state.RemovalOrders[merged.version] > 0 || isRetired && merged.stored == nil
 		// The marker of a purge comes with its successor's. If that has a lower order, a rebuild has undone the last commit.
-		hasSuccessor := merged.isRemoved && merged.removalOrder > 0 && !merged.mayBeDeleted
+		// The catalog's removals have successors too. v0.6.0 purged an ambiguous version by a retirement alone.
+		isPurged := merged.removalOrder > 0 || state.RemovalOrders[merged.version] > 0 || isRetired && merged.stored == nil && state.GetCurrent() != nil
+		hasSuccessor := merged.isRemoved && isPurged && !merged.mayBeDeleted
 		if merged.currentOrder > 0 && !hasSuccessor && (newest == nil || merged.currentOrder > newest.currentOrder) {
 			newest = merged
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -47,7 +48,18 @@ func (c *Catalog) SelectUnknownVersions(ctx context.Context, references []video.
 // AdoptVersion records a version that SelectUnknownVersions has reported, and writes its marker. It
 // becomes current if it was created after the current version, and is otherwise retained.
 func (c *Catalog) AdoptVersion(ctx context.Context, adopted video.Record) error {
-	return c.runConfirmed(ctx, adopted.ID, func(ctx context.Context) error { return c.adoptVersion(ctx, adopted) })
+	// The operator may remove a drained home at any time, and a drain may end during the adoption.
+	if err := c.restartDrainsOfHomes(ctx, &adopted); err != nil {
+		return err
+	}
+	err := c.runConfirmed(ctx, adopted.ID, func(ctx context.Context) error { return c.adoptVersion(ctx, adopted) })
+	return errors.Join(err, c.restartDrainsOfHomes(ctx, &adopted))
+}
+
+func (c *Catalog) restartDrainsOfHomes(ctx context.Context, record *video.Record) error {
+	return c.restartDrains(ctx, func(id video.NodeID) bool {
+		return slices.ContainsFunc(record.Homes[:], func(home video.Copy) bool { return home.Node == id })
+	})
 }
 
 func (c *Catalog) adoptVersion(ctx context.Context, adopted video.Record) error {
@@ -63,10 +75,20 @@ func (c *Catalog) adoptVersion(ctx context.Context, adopted video.Record) error 
 		} else if !errors.Is(err, ErrNotFound) {
 			return nil, err
 		}
+		removalKey := formatVersionKey(deletionPrefix, adopted.Reference())
+		if _, revision, err := shard.readRawValue(ctx, removalKey); err != nil {
+			return nil, err
+		} else if revision != 0 {
+			return nil, fmt.Errorf("version %s of video %q has been purged", adopted.Version, adopted.ID)
+		}
 		record = adopted
-		next := &change{conditions: []clientv3.Cmp{hasRevision(formatVersionKey(replacedPrefix, record.Reference()), 0), hasRevision(currentPrefix+record.ID, current.revision)}}
+		next := &change{conditions: []clientv3.Cmp{
+			hasRevision(formatVersionKey(replacedPrefix, record.Reference()), 0), hasRevision(currentPrefix+record.ID, current.revision), hasRevision(removalKey, 0),
+		}}
 		retainUntil := c.Now().Add(RecoveredRetention)
 		if current.record != nil && record.GetCommitOrder() <= current.record.GetCommitOrder() {
+			// A rebuild would take a version of a lower order for a deleted one.
+			record.Generation = max(record.Generation, encodeTime(current.record.FirstCreatedAt), encodeTime(current.deletedAt)+1)
 			record.ExpiresAt = retainUntil
 			next.operations = append(next.operations, putRecord(&record))
 			return next, nil
@@ -83,9 +105,13 @@ func (c *Catalog) adoptVersion(ctx context.Context, adopted video.Record) error 
 }
 
 // RetireUnknownVersion retires the copies of a version that SelectUnknownVersions has reported.
-func (c *Catalog) RetireUnknownVersion(ctx context.Context, reference video.Reference, copies []video.Copy) error {
+// commitOrder is the highest in the version's markers, or 0.
+func (c *Catalog) RetireUnknownVersion(ctx context.Context, reference video.Reference, copies []video.Copy, commitOrder uint64) error {
 	shard := c.getShard(reference.ID)
-	retirement := putRetirement(Retirement{Reference: reference, Copies: copies, NotBefore: c.Now()})
+	operations := []clientv3.Op{putRetirement(Retirement{Reference: reference, Copies: copies, NotBefore: c.Now()})}
+	if reference.ID != "" {
+		operations = append(operations, putRemovedVersion(reference, max(commitOrder, encodeTime(c.Now()))))
+	}
 	return shard.update(ctx, func(ctx context.Context) (*change, error) {
 		current, err := shard.readCurrent(ctx, reference.ID)
 		if err != nil {
@@ -97,6 +123,15 @@ func (c *Catalog) RetireUnknownVersion(ctx context.Context, reference video.Refe
 			return nil, err
 		}
 		conditions := []clientv3.Cmp{hasRevision(currentPrefix+reference.ID, current.revision), hasRevision(formatVersionKey(replacedPrefix, reference), 0)}
-		return &change{conditions: conditions, operations: []clientv3.Op{retirement}}, nil
+		return &change{conditions: conditions, operations: operations}, nil
 	})
+}
+
+// GetVideoState returns all that the catalog stores under id.
+func (c *Catalog) GetVideoState(ctx context.Context, id string) (*VideoState, error) {
+	states, err := c.getShard(id).readVideoStates(ctx, []string{id})
+	if err != nil {
+		return nil, err
+	}
+	return states[0], nil
 }

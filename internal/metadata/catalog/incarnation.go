@@ -130,7 +130,7 @@ func (c *Catalog) propagateIncarnation(ctx context.Context, state *RebuildState,
 	if err != nil {
 		return err
 	}
-	return c.restartDrains(ctx)
+	return c.restartDrains(ctx, func(video.NodeID) bool { return true })
 }
 
 func (s *shard) newInterruptedCommandError() error {
@@ -160,11 +160,11 @@ func (c *Catalog) listIncarnationOperations(stored keySnapshot, fence cluster.Fe
 	return operations
 }
 
-// restartDrains turns drained nodes into draining ones, because the rebuild may recover records that refer to them.
-func (c *Catalog) restartDrains(ctx context.Context) error {
+// restartDrains turns the selected drained nodes into draining ones, because recovered records may refer to them.
+func (c *Catalog) restartDrains(ctx context.Context, isSelected func(video.NodeID) bool) error {
 	nodes, err := c.ListNodes(ctx)
 	for _, node := range nodes {
-		if node.Mode != cluster.ModeDrained {
+		if node.Mode != cluster.ModeDrained || !isSelected(node.ID) {
 			continue
 		}
 		_, err := c.UpdateNode(ctx, node.Name, func(stored *cluster.Node) error {

@@ -1,0 +1,108 @@
+package recovery
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/metadata/catalog/catalogtest"
+	"github.com/sovira/vodstore/internal/model/cluster"
+)
+
+func (f *fixture) purgeAmbiguousVersion(record *video.Record) error {
+	return PurgeAmbiguousVersions(f.Context(), f.catalog, f.network.NewClient(), []*AmbiguousVersion{{Reference: record.Reference(), Copies: record.Homes[:]}})
+}
+
+func TestPurgeOfALaterAmbiguousVersionKeepsTheCurrentOne(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		first := f.uploadVideo("pilot", 1, 0)
+		backup := f.writeBackup()
+		second := f.uploadVideo("pilot", 9, 0)
+		for _, home := range second.Homes[video.ParityFragments:] {
+			f.nodes[home.Node].files.Delete(home.Key(second.Version))
+		}
+		f.recoverCatalog(backup)
+		require.NoError(f, f.purgeAmbiguousVersion(second))
+		for range 2 {
+			require.NoError(f, f.catalog.BeginIncarnation(f.Context()))
+			require.Nil(f, f.runRebuilder())
+			f.requireCurrent(first)
+		}
+	})
+}
+
+func TestCurrentVersionSurvivesWhatAPurgeOfAnEarlierReleaseHasLeft(t *testing.T) {
+	first, second := catalogtest.NewRecord("pilot", 1), catalogtest.NewRecord("pilot", 1)
+	first.FirstCreatedAt, second.CreatedAt = first.CreatedAt, first.CreatedAt.Add(time.Hour)
+	planner := videoPlanner{
+		retiredCopies: map[video.Version][]video.Copy{second.Version: nil},
+		checkPresence: func(video.Version, video.Copy) copyPresence { return copyPresent },
+	}
+	evidence := evidenceSet{}
+	evidence.addMarker(1, new(catalog.NewRecordMarker(second)), false)
+	for _, deletionOrder := range []uint64{0, second.GetCommitOrder()} {
+		state := &catalog.VideoState{ID: "pilot", DeletionOrder: deletionOrder, Versions: []*catalog.VersionState{{Placement: video.Placement{Record: *first}}}}
+		recovery := planner.planVideo(state, evidence["pilot"])
+		require.Empty(t, recovery.Removed)
+		require.LessOrEqual(t, recovery.DeletionOrder, deletionOrder)
+	}
+}
+
+func TestVersionWithMarkersOnReturnedNodesIsNotPurged(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		f.publishMarkers()
+		record := f.uploadVideo("pilot", 1, 0)
+		f.setDownNodes(1, 12)
+		f.replaceCatalog(nil)
+		require.NoError(f, f.catalog.DeclareNodesLost(f.Context(), f.runRebuilder().AwaitedNodes))
+		require.Nil(f, f.runRebuilder())
+		f.setDownNodes(0, 0)
+		f.registerNodes()
+		require.ErrorContains(f, f.purgeAmbiguousVersion(record), "run vodstore catalog rebuild")
+		require.NoError(f, f.catalog.BeginIncarnation(f.Context()))
+		require.Nil(f, f.runRebuilder())
+		f.requireCurrent(record)
+	})
+}
+
+func TestAdoptedVersionStaysRetainedAfterARebuild(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		adopted := f.storeFiles(catalogtest.NewRecord("pilot", 1))
+		adopted.CreatedAt = adopted.CreatedAt.Add(-time.Hour)
+		current := f.uploadVideo("pilot", 1, 0)
+		require.NoError(f, f.catalog.AdoptVersion(f.Context(), *adopted))
+		f.recoverCatalog(nil)
+		f.requireCurrent(current)
+		require.Contains(f, f.listVersions(), adopted.Reference())
+	})
+}
+
+func TestPurgedVersionIsNotAdopted(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		record := f.storeFiles(catalogtest.NewRecord("pilot", 1))
+		require.NoError(f, f.purgeAmbiguousVersion(record))
+		require.ErrorContains(f, f.catalog.AdoptVersion(f.Context(), *record), "has been purged")
+	})
+}
+
+func TestAdoptionRestartsTheDrainsOfItsHomes(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		expectedModes := map[string]cluster.Mode{"storage-1": cluster.ModeDraining, "storage-13": cluster.ModeDrained}
+		for name := range expectedModes {
+			_, err := f.catalog.UpdateNode(f.Context(), name, func(stored *cluster.Node) error {
+				stored.Mode = cluster.ModeDrained
+				return nil
+			})
+			require.NoError(f, err)
+		}
+		require.NoError(f, f.catalog.AdoptVersion(f.Context(), *catalogtest.NewRecord("pilot", 1)))
+		for name, expected := range expectedModes {
+			stored, err := f.catalog.GetNode(f.Context(), name)
+			require.NoError(f, err)
+			require.Equal(f, expected, stored.Mode)
+		}
+	})
+}

@@ -1,0 +1,107 @@
+package recovery
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/model/cluster"
+)
+
+// PurgeAmbiguousVersions retires the files of versions. It retires none if a rebuild would record one
+// of them, as it does with the markers of nodes that were declared lost and have returned.
+func PurgeAmbiguousVersions(ctx context.Context, store *catalog.Catalog, client *http.Client, versions []*AmbiguousVersion) error {
+	pass, err := surveyRegisteredNodes(ctx, store, client)
+	if err != nil {
+		return err
+	}
+	evidence, err := pass.readEvidence(ctx, versions)
+	if err != nil {
+		return err
+	}
+	planner := videoPlanner{
+		retainUntil: time.Now().Add(catalog.RecoveredRetention),
+		checkPresence: func(version video.Version, home video.Copy) copyPresence {
+			return pass.checkPresence(ctx, version, home)
+		},
+	}
+	commitOrders := map[video.Version]uint64{}
+	for _, version := range versions {
+		marked := evidence[version.ID]
+		if marked == nil || marked.versions[version.Version] == nil {
+			continue
+		}
+		state, err := store.GetVideoState(ctx, version.ID)
+		if err != nil {
+			return err
+		}
+		if slices.ContainsFunc(planner.planVideo(state, marked).Records, func(record *video.Record) bool { return record.Version == version.Version }) {
+			return fmt.Errorf("markers prove the upload of version %s of video %q, so nothing was purged: run vodstore catalog rebuild to recover it", version.Version, version.ID)
+		}
+		commitOrders[version.Version] = marked.versions[version.Version].commitOrder
+	}
+	for _, version := range versions {
+		if err := store.RetireUnknownVersion(ctx, version.Reference, version.Copies, commitOrders[version.Version]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// surveyRegisteredNodes returns a pass that can only read.
+func surveyRegisteredNodes(ctx context.Context, store *catalog.Catalog, client *http.Client) (*rebuildPass, error) {
+	registered, err := store.ListNodes(ctx)
+	if err != nil {
+		return nil, err
+	}
+	pass := &rebuildPass{nodes: newNodeSet(client, registered), surveys: map[video.NodeID]*nodeSurvey{}}
+	var mutex sync.Mutex // guards pass.surveys
+	failures := forEachNode(pass.nodes.byID, func(id video.NodeID, _ cluster.Node) error {
+		survey, err := surveyNode(ctx, pass.nodes, id)
+		mutex.Lock()
+		defer mutex.Unlock()
+		pass.surveys[id] = survey
+		return err
+	})
+	if err := joinFailures(failures); err != nil {
+		return nil, err
+	}
+	pass.coverage = measureCoverage(&catalog.RebuildState{}, slices.Collect(maps.Values(pass.nodes.byID)), pass.surveys)
+	return pass, nil
+}
+
+// readEvidence lists only the partitions of the IDs of versions.
+func (p *rebuildPass) readEvidence(ctx context.Context, versions []*AmbiguousVersion) (evidenceSet, error) {
+	partitionCount, partitions, isSelected := countPartitions(p.surveys, 1), map[int]bool{}, map[uint64]bool{}
+	for _, version := range versions {
+		hash := xxh3.HashString(version.ID)
+		isSelected[hash], partitions[int(hash%uint64(partitionCount))] = true, true
+	}
+	var selected markerBucket
+	for partition := range partitions {
+		listed := make(partitionMarkers, 1)
+		if err := joinFailures(p.listPartition(ctx, listed, partition, partitionCount)); err != nil {
+			return nil, err
+		}
+		for _, marker := range listed[0] {
+			if isSelected[marker.packed.HashVideoID()] {
+				marker.packed = slices.Clone(marker.packed) // releases the node's response
+				selected = append(selected, marker)
+			}
+		}
+	}
+	return selected.mergeMarkers()
+}
+
+func joinFailures(failures map[video.NodeID]error) error {
+	return errors.Join(slices.Collect(maps.Values(failures))...)
+}
