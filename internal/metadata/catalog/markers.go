@@ -11,6 +11,9 @@ import (
 	"github.com/sovira/vodstore/internal/format/video"
 )
 
+// maxMarkerBatchBytes bounds one call of a MarkerWriter, but for its last marker.
+const maxMarkerBatchBytes = 4 << 20
+
 // ErrTooFewMarkers means that a write has taken effect, but would not survive the loss of the catalog.
 var ErrTooFewMarkers = fmt.Errorf("%w: the write has taken effect, but too few storage nodes stored its marker: repeat the request", ErrUnavailable)
 
@@ -33,14 +36,24 @@ type MarkerWriter func(context.Context, MarkerBatch) error
 func (c *Catalog) SetMarkerWriter(write MarkerWriter) { c.markerWriter = write }
 
 func (c *Catalog) writeMarkers(ctx context.Context, batch MarkerBatch) error {
-	if c.markerWriter == nil || len(batch.Markers) == 0 {
+	if c.markerWriter == nil {
 		return nil
 	}
 	if current := getHistory(ctx); current != nil {
 		batch.Incarnation = &current.incarnation
 	}
 	batch.RosterLimit = c.GetRosterLimit()
-	return c.markerWriter(ctx, batch)
+	for rest := batch.Markers; len(rest) > 0; {
+		count := 0
+		for byteCount := 0; count < len(rest) && byteCount < maxMarkerBatchBytes; count++ {
+			byteCount += rest[count].EstimateEncodedBytes()
+		}
+		batch.Markers, rest = rest[:count], rest[count:]
+		if err := c.markerWriter(ctx, batch); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // ListPatternMarkers returns the markers of a version's public files, or none if they were never set.
@@ -56,15 +69,6 @@ func (c *Catalog) writeVersionMarkers(ctx context.Context, record *video.Record)
 		return err
 	}
 	return c.writeMarkers(ctx, MarkerBatch{VideoID: record.ID, Markers: append(markers, NewRecordMarker(record)), Homes: record.Homes[:]})
-}
-
-// rewriteMarkers writes the markers of the deletions, purges and public files of id.
-func (c *Catalog) rewriteMarkers(ctx context.Context, id string) error {
-	states, err := c.getShard(id).readVideoStates(ctx, []string{id})
-	if err != nil {
-		return err
-	}
-	return c.writeMarkers(ctx, MarkerBatch{VideoID: id, Markers: states[0].listWitnessMarkers()})
 }
 
 func newMarker(reference video.Reference) video.Marker {
@@ -116,14 +120,17 @@ func (s *VideoState) listWitnessMarkers() (markers []video.Marker) {
 		deletion.NeedsNotices = s.Takedown != nil && s.Takedown.NeedsNotices
 		markers = append(markers, deletion)
 	}
-	for version, order := range s.RemovalOrders {
-		markers = append(markers, newRemovalMarker(video.Reference{ID: s.ID, Version: version}, order))
+	// Only a prefix may be stored. A record needs its patterns, and a removal the current record.
+	for _, version := range s.Versions {
+		markers = append(markers, repeatPatternMarkers(version.Reference(), version.Patterns, version.PatternOrder)...)
 	}
 	if current := s.GetCurrent(); current != nil {
 		markers = append(markers, NewRecordMarker(&current.Record))
 	}
-	for _, version := range s.Versions {
-		markers = append(markers, repeatPatternMarkers(version.Reference(), version.Patterns, version.PatternOrder)...)
+	for version, order := range s.RemovalOrders {
+		if version != removalCheckpoint {
+			markers = append(markers, newRemovalMarker(video.Reference{ID: s.ID, Version: version}, order))
+		}
 	}
 	return markers
 }

@@ -31,6 +31,7 @@ type VideoState struct {
 	Takedown      *Takedown
 
 	deletionRevision int64
+	removalRevisions map[video.Version]int64
 }
 
 // VersionState is a current or retained version.
@@ -123,13 +124,13 @@ func decodeVideoState(id string, results [readsPerState][]*mvccpb.KeyValue) (*Vi
 		err = errors.Join(err, entryErr)
 	}
 	if len(removed) > 0 {
-		state.RemovalOrders = make(map[video.Version]uint64, len(removed))
+		state.RemovalOrders, state.removalRevisions = make(map[video.Version]uint64, len(removed)), make(map[video.Version]int64, len(removed))
 	}
 	for _, entry := range removed {
 		var removedAt time.Time
 		reference, keyErr := parseVersionKey(entry.Key)
 		err = errors.Join(err, keyErr, decodeValue(entry, &removedAt))
-		state.RemovalOrders[reference.Version] = encodeTime(removedAt)
+		state.RemovalOrders[reference.Version], state.removalRevisions[reference.Version] = encodeTime(removedAt), entry.ModRevision
 	}
 	return state, errors.Join(err, takedownErr)
 }

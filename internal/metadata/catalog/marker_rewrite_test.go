@@ -1,0 +1,70 @@
+package catalog_test
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/metadata/catalog/catalogtest"
+	"github.com/sovira/vodstore/internal/testutil/memoryetcd"
+)
+
+func TestPurgeRepeatsOnlyTheRemovalsWhoseMarkersMayBeMissing(t *testing.T) {
+	const purgeCount = 200
+	store, isMarked, removalCount := memoryetcd.Start(t, 1).Connect(), map[video.Version]bool{}, 0
+	var writeErr error
+	store.SetMarkerWriter(func(_ context.Context, batch catalog.MarkerBatch) error {
+		for _, marker := range batch.Markers {
+			if marker.IsDeleted && writeErr == nil {
+				isMarked[marker.Key.Version] = true
+				removalCount++
+			}
+		}
+		return writeErr
+	})
+	previous := catalogtest.NewRecord("pilot", 1)
+	require.NoError(t, catalogtest.Commit(t.Context(), store, previous))
+	for index := range purgeCount {
+		next := catalogtest.NewRecord("pilot", 1)
+		require.NoError(t, catalogtest.Commit(t.Context(), store, next))
+		if index%50 < 20 {
+			writeErr = catalog.ErrTooFewMarkers
+		}
+		err := store.RunRepeatableWrite(t.Context(), "pilot", func(ctx context.Context) error { return store.PurgeVersion(ctx, previous.Reference()) })
+		if require.ErrorIs(t, err, writeErr); err == nil {
+			require.Len(t, isMarked, index+1)
+		}
+		previous, writeErr = next, nil
+	}
+	require.Less(t, removalCount, 20*purgeCount)
+}
+
+func TestMarkersOfOneVideoAreSentInBoundedMessages(t *testing.T) {
+	const versionCount = 30
+	store, patternCount := memoryetcd.Start(t, 1).Connect(), 0
+	var patterns []string
+	for index := range 2000 {
+		patterns = append(patterns, fmt.Sprint(strings.Repeat("a", 200), index))
+	}
+	for range versionCount {
+		require.NoError(t, catalogtest.Commit(t.Context(), store, catalogtest.NewRecord("pilot", 1)))
+		require.NoError(t, store.SetPublicPatterns(t.Context(), "pilot", video.Precondition{}, patterns))
+	}
+	store.SetMarkerWriter(func(_ context.Context, batch catalog.MarkerBatch) error {
+		byteCount := 0
+		for _, marker := range batch.Markers {
+			if byteCount += marker.EstimateEncodedBytes(); marker.PatternChange != nil {
+				patternCount += len(marker.PatternChange.Patterns)
+			}
+		}
+		require.Less(t, byteCount, 8<<20)
+		return nil
+	})
+	require.NoError(t, store.RunRepeatableWrite(t.Context(), "pilot", func(context.Context) error { return nil }))
+	require.Equal(t, versionCount*len(patterns), patternCount)
+}
