@@ -115,7 +115,7 @@ func (c *fakeCluster) addNode(zone string) *fakeNode {
 		}
 		return &control.VerifyCopyResult{Missing: !exists}
 	})
-	handleFake(c, mux, node, control.WriteMarkers, func(*control.WriteMarkersRequest) *control.Empty { return &control.Empty{} })
+	handleFake(c, mux, node, control.WriteMarkers, func(*control.WriteMarkersRequest) *control.WriteMarkersResult { return &control.WriteMarkersResult{} })
 	control.PullCopy.Handle(mux, func(_ context.Context, request *control.PullRequest) (*control.Empty, error) {
 		return c.runSteps("pull", node, func() error { return c.pullCopy(node, request) })
 	})

@@ -127,7 +127,9 @@ func (n *injection) restoreCatalog(operator *testcluster.Cluster, backupPath str
 	}
 	filesBefore := map[string]map[string]string{}
 	for _, name := range stopped {
-		filesBefore[name] = listCopyFiles(n.cluster.GetProcess(name))
+		if slices.Contains(lateNodes[:video.ParityFragments], n.cluster.GetProcess(name)) {
+			filesBefore[name] = listCopyFiles(n.cluster.GetProcess(name))
+		}
 		if !slices.Contains(lateNodes, n.cluster.GetProcess(name)) {
 			require.NoError(n.t, n.cluster.Restart(name))
 		}
@@ -139,13 +141,13 @@ func (n *injection) restoreCatalog(operator *testcluster.Cluster, backupPath str
 	return waitUntil(recoveryTimeout, func(ctx context.Context) error { return n.excuseEarlierDeletions(ctx, filesBefore) })
 }
 
-// excuseEarlierDeletions covers the files that were already gone before a restore, and whose deletion watchFiles
-// has checked. A restored record names one until the audit finds the late node to which it had moved.
+// excuseEarlierDeletions covers the files that were gone before a restore from the nodes that its rebuild did not read.
+// watchFiles has checked their deletion. No other node knows of a move between two such nodes.
 func (n *injection) excuseEarlierDeletions(ctx context.Context, filesBefore map[string]map[string]string) error {
 	references, err := listReferences(ctx, n.catalog)
-	for name, keys := range references {
+	for name := range filesBefore {
 		files := listCopyFiles(n.cluster.GetProcess(name))
-		for key := range keys {
+		for key := range references[name] {
 			if filesBefore[name][key] == "" && files[key] == "" {
 				n.damagedFiles.Store(storedFile{name, key}, nil)
 			}

@@ -114,7 +114,7 @@ func listReferences(ctx context.Context, store *catalog.Catalog) (map[string]map
 		return nil, err
 	}
 	byID, byName := map[video.NodeID]map[string]reference{}, map[string]map[string]reference{}
-	for _, node := range nodes {
+	for _, node := range append(nodes, cluster.Node{}) { // A rebuilt record has node 0 for a file that is gone.
 		byName[node.Name] = map[string]reference{}
 		byID[node.ID] = byName[node.Name]
 	}

@@ -85,6 +85,11 @@ func (i *injector) checkFiles() {
 		if err != nil {
 			return err
 		}
+		for key, kind := range references[""] {
+			if kind >= referenceExtra {
+				return fmt.Errorf("the copy %s has no node", key)
+			}
+		}
 		for _, name := range i.cluster.ListNames(cluster.RoleStorage) {
 			files := listCopyFiles(i.cluster.GetProcess(name))
 			for key, path := range files {

@@ -106,12 +106,13 @@ func (c client) checkPublicFiles(record *video.Record) {
 }
 
 // checkHomes allows an absent home for a fragment that was on a wiped disk, and for one that had
-// moved to a late node, since only that node knows of the move.
+// moved to a late node, since only that node knows of the move. The record must then name no node that the rebuild has read.
 func (c client) checkHomes(record *video.Record) {
 	var absent []video.Copy
 	c.fleet.update(func() {
 		absent = slices.DeleteFunc(slices.Clone(record.Homes[:]), func(home video.Copy) bool {
-			return c.fleet.findHolder(record.Version, home) != nil || c.fleet.wasWiped[fragmentKey{record.Version, home.Fragment}] || c.isOnLateNode(record.Version, home.Fragment)
+			return c.fleet.findHolder(record.Version, home) != nil || c.fleet.wasWiped[fragmentKey{record.Version, home.Fragment}] ||
+				c.isOnLateNode(record.Version, home.Fragment) && !slices.ContainsFunc(c.fleet.nodes, func(node *storageNode) bool { return node.id == home.Node && !c.isLate(node) })
 		})
 	})
 	if len(absent) > 0 && c.model.isRequired(record.Version) {
@@ -119,13 +120,16 @@ func (c client) checkHomes(record *video.Record) {
 	}
 }
 
-// isOnLateNode reports whether a node that has been down since the last loss of the catalog has a
-// fragment. It requires the fleet's mutex.
+// isLate reports whether a node has been down since the last loss of the catalog.
+func (s *simulation) isLate(node *storageNode) bool {
+	return !s.lostAt.IsZero() && (!node.isRunning() || node.startedAt.After(s.lostAt))
+}
+
+// isOnLateNode reports whether a late node has a fragment. It requires the fleet's mutex.
 func (s *simulation) isOnLateNode(version video.Version, fragment uint8) bool {
 	for _, node := range s.fleet.nodes {
-		isLate := !s.lostAt.IsZero() && (!node.isRunning() || node.startedAt.After(s.lostAt))
 		for key := range node.files {
-			if isLate && key.Version == version && key.Fragment == fragment {
+			if s.isLate(node) && key.Version == version && key.Fragment == fragment {
 				return true
 			}
 		}

@@ -71,11 +71,11 @@ func (f *fixture) startStorageNode(name string) cluster.Node {
 	node, _, err := f.catalog.RegisterNode(f.Context(), cluster.Node{Name: name, Role: cluster.RoleStorage, Address: name + ":1"})
 	require.NoError(f, err)
 	mux := http.NewServeMux()
-	control.WriteMarkers.Handle(mux, func(context.Context, *control.WriteMarkersRequest) (*control.Empty, error) {
+	control.WriteMarkers.Handle(mux, func(context.Context, *control.WriteMarkersRequest) (*control.WriteMarkersResult, error) {
 		if uint32(node.ID) <= f.refusingNodeCount.Load() {
 			return nil, errors.New("injected failure")
 		}
-		return &control.Empty{}, nil
+		return &control.WriteMarkersResult{}, nil
 	})
 	control.DeleteCopies.Handle(mux, func(_ context.Context, request *control.DeleteRequest) (*control.Empty, error) {
 		if f.failsDeletions.Load() {

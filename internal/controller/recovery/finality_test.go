@@ -96,17 +96,27 @@ func TestIncarnationsIncreaseWhateverTheOperatorsClockSays(t *testing.T) {
 		require.NoError(f, f.catalog.BeginIncarnationAfter(f.Context(), uint64(time.Now().Add(25*time.Hour).Unix())))
 		require.Nil(f, f.runRebuilder())
 		f.setDownNodes(0, 0)
-		recoverInTwoTerms := func() {
-			f.replaceCatalog(nil)
-			f.runRebuilder()
-			require.Nil(f, f.runRebuilder())
-		}
-		recoverInTwoTerms()
+		f.recoverCatalog(nil)
 		record := f.uploadVideo("pilot", 1, 0)
 		f.setDownNodes(6, nodeCount)
 		f.deleteVideo("pilot")
 		f.setDownNodes(5, 5)
-		recoverInTwoTerms()
+		f.recoverCatalog(nil)
 		f.requireRevoked(record)
+	})
+}
+
+func TestUnreadTakedownDeletesNoLaterUploadWhateverItsOrderIs(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		f.publishMarkers()
+		f.setDownNodes(5, nodeCount)
+		f.replaceCatalog(nil)
+		f.catalog.SetClock(func() time.Time { return time.Now().Add(time.Hour) })
+		require.ErrorIs(f, f.catalog.DeleteVideo(f.Context(), "pilot"), catalog.ErrTooFewMarkers)
+		f.recoverWithoutNodes(1, 4)
+		record := f.uploadVideo("pilot", 1, 0)
+		require.NoError(f, f.catalog.BeginIncarnation(f.Context()))
+		require.Nil(f, f.runRebuilder())
+		f.requireCurrent(record)
 	})
 }

@@ -193,6 +193,9 @@ func (f *fixture) runRebuilder() *api.RebuildStatus {
 	ctx, cancel := context.WithTimeout(f.Context(), time.Minute)
 	defer cancel()
 	rebuilder.Run(ctx, cancel)
+	if fence, err := f.catalog.GetFence(f.Context()); err == nil && fence.Incarnation > rebuilder.Catalog.Fence.Incarnation {
+		return f.runRebuilder() // The term has ended itself.
+	}
 	require.Equal(f, rebuilder.GetStatus() != nil, errors.Is(f.catalog.CheckComplete(f.Context()), catalog.ErrRebuilding))
 	return rebuilder.GetStatus()
 }

@@ -100,11 +100,27 @@ func (p *videoPlanner) recoverHomes(placement *video.Placement, version *version
 			candidates = slices.Insert(candidates, 0, home)
 		case copyUnreachable:
 			fallbacks = append(fallbacks, home.Copy)
-		case copyAbsent:
+		case copyAbsent, copyMissing:
 		}
 	}
 	// The latest copy comes first, since a recorded home that still exists may have been replaced for being corrupt.
 	slices.SortStableFunc(candidates, func(a, b markedCopy) int { return cmp.Compare(b.generation, a.generation) })
 	available := (&versionEvidence{copies: candidates}).listCopies()
 	return chooseHomes(slices.Concat(fallbacks, placement.Homes[:]), available), countFragments(slices.Concat(available, fallbacks))
+}
+
+// clearMissingHomes replaces by node 0 the homes whose files are gone, such as those that have moved to an unread
+// node. It keeps them if too few others remain, because then only the return of their disks can make the version readable.
+func (p *videoPlanner) clearMissingHomes(merged *mergedVersion, homes homeSet) homeSet {
+	cleared, missingCount := homes, 0
+	for index, home := range homes {
+		if home.Node == 0 || merged.findCopy(home) < 0 && p.checkPresence(merged.version, home) == copyMissing {
+			cleared[index] = video.Copy{Fragment: home.Fragment}
+			missingCount++
+		}
+	}
+	if missingCount > video.ParityFragments {
+		return homes
+	}
+	return cleared
 }

@@ -65,7 +65,7 @@ func TestRebuildReferencesNoCopyThatMayBeDeleted(t *testing.T) {
 			_, results, err := f.electController().EditPlacement(ctx, record.Reference(), []catalog.Edit{{Kind: kind, Home: expected[target.Fragment], Copy: target}}, time.Hour)
 			return errors.Join(append(results, err)...)
 		}
-		retired := f.moveFragment(record, 0, 13, true)
+		retired := f.moveFragment(record, 0, 13, false)
 		require.NoError(f, applyEdit(catalog.RetireUnreferenced, retired))
 		f.recoverCatalog(f.writeBackup())
 		require.Equal(f, expected, f.requireCurrent(record).Homes)

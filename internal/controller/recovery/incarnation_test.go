@@ -42,6 +42,7 @@ func TestHidingBeforeTheIncarnationOfAForcedRecoveryIsApplied(t *testing.T) {
 
 func TestControllerFinishesAnInterruptedRebuildCommand(t *testing.T) {
 	runWithFixture(t, func(f *fixture) {
+		f.publishMarkers()
 		store, ids := f.startEmptyCatalog(), []string{"a", "b", "c", "d", "e", "f"}
 		require.NoError(f, f.catalog.BeginIncarnation(f.Context()))
 		f.registerNodes()

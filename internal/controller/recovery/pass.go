@@ -35,6 +35,8 @@ type rebuildPass struct {
 	updateState func(context.Context, func(*catalog.RebuildState)) error
 	// hasFailed has the nodes whose presence checks are not worth another timeout.
 	hasFailed sync.Map
+	// isFullyRead has the nodes that had all their disks at the start of the pass.
+	isFullyRead map[video.NodeID]bool
 
 	writers                      []*catalog.VideoWriter // by shard
 	planner                      videoPlanner
@@ -73,6 +75,7 @@ func (p *rebuildPass) run(ctx context.Context, firstPartition, partitionCount in
 
 // prepare reads the retirements and tombstones once. Only clients' deletes add any during the pass.
 func (p *rebuildPass) prepare(ctx context.Context) error {
+	p.isFullyRead = selectFullyReadNodes(p.surveys)
 	retired := map[video.Version][]video.Copy{}
 	p.planner = videoPlanner{
 		retiredCopies: retired, retainUntil: p.catalog.Now().Add(catalog.RecoveredRetention),
@@ -181,6 +184,8 @@ func (p *rebuildPass) checkPresence(ctx context.Context, version video.Version, 
 	case err != nil:
 		p.hasFailed.Store(home.Node, true)
 		return copyUnreachable
+	case result.Missing && p.isFullyRead[home.Node]:
+		return copyMissing
 	case result.Missing || result.Problem != "":
 		return copyAbsent
 	}

@@ -11,7 +11,8 @@ import (
 type copyPresence int
 
 const (
-	copyAbsent copyPresence = iota
+	copyAbsent  copyPresence = iota // damaged, or on a node that was removed
+	copyMissing                     // according to a node with all its disks
 	copyPresent
 	copyUnreachable
 )
@@ -158,6 +159,7 @@ func (p *videoPlanner) planRecord(recovery *catalog.VideoRecovery, merged *merge
 	if merged.stored == nil && possibleCount <= markers.MaxUnreadNodes {
 		return false
 	}
+	homes = p.clearMissingHomes(merged, homes)
 	hasNewRole := merged.stored == nil || video.IsLaterCommit(merged.order, record.GetCommitOrder()) || isCurrent != record.ExpiresAt.IsZero()
 	if hasNewRole {
 		if record.ExpiresAt = p.retainUntil; isCurrent {

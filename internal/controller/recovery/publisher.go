@@ -130,7 +130,7 @@ func (p *Publisher) updateRoster(ctx context.Context, view *health.View) error {
 	} else if state.IsIncomplete {
 		return catalog.ErrRebuilding
 	}
-	roster := cluster.Roster{Names: map[video.NodeID]string{}, DiscardedLogs: state.DiscardedLogs}
+	roster := cluster.Roster{Names: map[video.NodeID]string{}, Limit: video.NodeID(p.Catalog.GetRosterLimit()), DiscardedLogs: state.DiscardedLogs}
 	for id, name := range state.UnreadNodes {
 		if !slices.Contains(state.LostNodes, id) && !slices.ContainsFunc(view.Registered, func(server *health.Server) bool { return server.Name == name }) {
 			roster.Names[id] = name
@@ -139,7 +139,7 @@ func (p *Publisher) updateRoster(ctx context.Context, view *health.View) error {
 	for _, server := range view.Registered {
 		roster.Names[server.ID], roster.LastNodeID = server.Name, max(roster.LastNodeID, server.ID)
 	}
-	if p.rosterSessions == nil || !maps.Equal(roster.Names, p.roster.Names) {
+	if p.rosterSessions == nil || roster.Limit != p.roster.Limit || !maps.Equal(roster.Names, p.roster.Names) {
 		p.roster, p.rosterSessions = roster, map[video.NodeID]uint64{}
 	}
 	return nil

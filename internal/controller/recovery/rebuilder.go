@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"math"
 	"net/http"
 	"slices"
 	"sync"
@@ -142,10 +143,10 @@ func (r *Rebuilder) advanceRebuild(ctx context.Context, state *catalog.RebuildSt
 	if err := pass.run(ctx, state.AppliedPartitionCount, state.PartitionCount); err != nil {
 		return err
 	}
-	if err := r.applyHidings(ctx, view); err != nil {
+	if err := r.publishRoster(ctx, covered); err != nil {
 		return err
 	}
-	if err := r.publishRoster(ctx, covered); err != nil {
+	if err := r.applyHidings(ctx, view); err != nil {
 		return err
 	}
 	if err := r.Catalog.CompleteRebuild(ctx, slices.Collect(maps.Keys(covered.expected)), covered.lastNodeID); err != nil {
@@ -170,26 +171,32 @@ func (r *Rebuilder) beginIncarnationAfter(ctx context.Context, last uint64) erro
 func (r *Rebuilder) applyHidings(ctx context.Context, view *health.View) error {
 	writer := markers.NewWriter(r.Client, view.ListNodes())
 	return r.Catalog.ApplyHidings(ctx, func(ctx context.Context, batch catalog.MarkerBatch) error {
-		batch.Incarnation = &r.Catalog.Fence.Incarnation
+		batch.Incarnation, batch.RosterLimit = &r.Catalog.Fence.Incarnation, math.MaxUint32 // The roster lists every node that is up.
 		return writer.Write(ctx, batch)
 	})
 }
 
-// publishRoster tells every later rebuild which logs to ignore, before a client can see the outcome of this one.
+// publishRoster tells every later rebuild which nodes to wait for and which logs to ignore,
+// before a client can see the outcome of this one.
 func (r *Rebuilder) publishRoster(ctx context.Context, covered *coverage) error {
 	state, err := r.Catalog.GetRebuildState(ctx)
-	if err != nil || len(state.DiscardedLogs) == 0 {
+	if err != nil {
 		return err
 	}
-	roster := cluster.Roster{Names: map[video.NodeID]string{}, LastNodeID: covered.lastNodeID, DiscardedLogs: state.DiscardedLogs}
+	roster := cluster.Roster{Names: map[video.NodeID]string{}, LastNodeID: covered.lastNodeID, Limit: covered.rosterLimit, DiscardedLogs: state.DiscardedLogs}
 	for id, name := range covered.expected {
 		if !covered.isRemoved[id] {
 			roster.Names[id], roster.LastNodeID = name, max(roster.LastNodeID, id)
 		}
 	}
-	failures := forEachNode(r.surveys, func(id video.NodeID, _ *nodeSurvey) error { return sendRoster(ctx, r.Fleet, id, roster, true) })
-	if err := checkQuorum(slices.Collect(maps.Keys(r.surveys)), failures); err != nil && len(r.surveys) > markers.MaxUnreadNodes {
+	failures := forEachNode(r.surveys, func(id video.NodeID, _ *nodeSurvey) error {
+		return sendRoster(ctx, r.Fleet, id, roster, id <= covered.lastNodeID) // A node that no roster has listed has lost none.
+	})
+	switch err := checkQuorum(slices.Collect(maps.Keys(r.surveys)), failures); {
+	case err != nil && len(failures) > 0 && len(state.DiscardedLogs) > 0:
 		return fmt.Errorf("write the roster: %w", err)
+	case err != nil || len(roster.Names) < video.TotalFragments:
+		return nil
 	}
-	return nil
+	return r.Catalog.SetRosterLimit(ctx, catalog.RosterLimit(roster.LastNodeID))
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 
@@ -56,6 +57,16 @@ func surveyNode(ctx context.Context, nodes nodeSet, id video.NodeID) (*nodeSurve
 	return survey, nil
 }
 
+func selectFullyReadNodes(surveys map[video.NodeID]*nodeSurvey) map[video.NodeID]bool {
+	isRead := map[video.NodeID]bool{}
+	for id, survey := range surveys {
+		if !survey.isPartial {
+			isRead[id] = true
+		}
+	}
+	return isRead
+}
+
 func findLastIncarnation(surveys map[video.NodeID]*nodeSurvey) (last uint64) {
 	for _, survey := range surveys {
 		last = max(last, survey.lastIncarnation)
@@ -77,6 +88,8 @@ type coverage struct {
 	isRemoved map[video.NodeID]bool
 	// lastNodeID is the highest ID that a roster has listed, or 0 without any.
 	lastNodeID video.NodeID
+	// rosterLimit is the highest Limit of any roster.
+	rosterLimit video.NodeID
 	// discardedLogs are those of earlier rebuilds.
 	discardedLogs cluster.DiscardedLogs
 }
@@ -95,7 +108,7 @@ func measureCoverage(state *catalog.RebuildState, registered []cluster.Node, sur
 	}
 	result := &coverage{
 		expected: maps.Clone(roster.Names), unread: map[video.NodeID]string{}, lost: state.LostNodes, lastNodeID: roster.LastNodeID,
-		discardedLogs: state.DiscardedLogs.Merge(roster.DiscardedLogs),
+		rosterLimit: roster.Limit, discardedLogs: state.DiscardedLogs.Merge(roster.DiscardedLogs),
 	}
 	for id, name := range others {
 		if id > roster.LastNodeID || surveys[id] != nil {
@@ -146,10 +159,25 @@ func (c *coverage) listDiscardedLogs(incarnation uint64, partition, partitionCou
 	if c.answeredCount < video.DataFragments || len(c.unread)+c.emptiedCount > markers.MaxUnreadNodes {
 		return nil
 	}
-	for id := range c.unread {
+	addNodes := func(first, last video.NodeID) {
 		logs = append(logs, cluster.DiscardedLog{
-			FirstNode: id, LastNode: id, Incarnation: incarnation, FirstPartition: partition, LastPartition: partition, PartitionCount: partitionCount,
+			FirstNode: first, LastNode: last, Incarnation: incarnation, FirstPartition: partition, LastPartition: partition, PartitionCount: partitionCount,
 		})
 	}
+	for id := range c.unread {
+		addNodes(id, id)
+	}
+	if c.rosterLimit == 0 {
+		return logs
+	}
+	// Nodes may exist that no roster lists. Under a limit they have counted toward no quorum.
+	first := c.lastNodeID + 1
+	for _, id := range slices.Sorted(maps.Keys(c.expected)) {
+		if id > first {
+			addNodes(first, id-1)
+		}
+		first = max(first, id+1)
+	}
+	addNodes(first, math.MaxUint32)
 	return logs
 }

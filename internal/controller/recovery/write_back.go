@@ -32,10 +32,10 @@ type distinctMarker struct {
 }
 
 func newMarkerWriteBack(sender *markerSender, surveys map[video.NodeID]*nodeSurvey) *markerWriteBack {
-	isRead := map[video.NodeID]bool{}
+	isRead := selectFullyReadNodes(surveys)
 	var writable []cluster.Node
-	for id, survey := range surveys {
-		if isRead[id] = !survey.isPartial; isRead[id] && sender.failures[id] == nil {
+	for id := range isRead {
+		if sender.failures[id] == nil {
 			writable = append(writable, cluster.Node{ID: id, Role: cluster.RoleStorage})
 		}
 	}

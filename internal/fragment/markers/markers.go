@@ -62,7 +62,7 @@ func (w *Writer) SetNodes(nodes []cluster.Node) {
 
 // Write implements catalog.MarkerWriter. The next nodes on the ring replace those that fail or are slow.
 func (w *Writer) Write(ctx context.Context, batch catalog.MarkerBatch) error {
-	write := &quorumWrite{MarkerBatch: batch, nodeTable: w.nodes.Load(), client: w.client, isCalled: map[video.NodeID]bool{}, results: make(chan bool), done: make(chan struct{})}
+	write := &quorumWrite{MarkerBatch: batch, nodeTable: w.nodes.Load(), client: w.client, isCalled: map[video.NodeID]bool{}, results: make(chan nodeResult), done: make(chan struct{})}
 	defer close(write.done)
 	ctx = context.WithoutCancel(ctx) // The catalog has committed, so the markers are due in any case.
 	for _, home := range batch.Homes {
@@ -81,9 +81,10 @@ func (w *Writer) Write(ctx context.Context, batch catalog.MarkerBatch) error {
 			break
 		}
 		select {
-		case isStored := <-write.results:
-			if write.pendingCount--; isStored {
-				storedCount++
+		case result := <-write.results:
+			if write.pendingCount--; result.err == nil {
+				write.stored = append(write.stored, result)
+				storedCount = write.countHolders()
 			}
 		case <-ticker.C:
 			requiredCount, elapsed = MaxUnreadNodes+1, elapsed+hedgeInterval
@@ -103,8 +104,38 @@ type quorumWrite struct {
 	client       *http.Client
 	isCalled     map[video.NodeID]bool
 	pendingCount int
-	results      chan bool
+	results      chan nodeResult
 	done         chan struct{}
+	stored       []nodeResult
+}
+
+type nodeResult struct {
+	node     video.NodeID
+	response *control.WriteMarkersResult
+	err      error
+}
+
+// needsRosterLimit reports whether the catalog has lost its RosterLimit, so that the nodes' rosters must supply it.
+func (w *quorumWrite) needsRosterLimit() bool {
+	return w.RosterLimit == 0 && w.Incarnation != nil && *w.Incarnation > 0
+}
+
+// countHolders counts the nodes with the markers for which a rebuild would wait.
+func (w *quorumWrite) countHolders() (count int) {
+	limit, needsLimit := w.RosterLimit, w.needsRosterLimit()
+	for _, result := range w.stored {
+		if reported := result.response.RosterLimit; reported != nil {
+			limit = max(limit, catalog.RosterLimit(*reported))
+		} else {
+			needsLimit = false // A node of v0.6.0 reports none.
+		}
+	}
+	for _, result := range w.stored {
+		if limit.Includes(result.node) && (limit > 0 || !needsLimit) {
+			count++
+		}
+	}
+	return count
 }
 
 func (w *quorumWrite) callFurtherNodes(ctx context.Context, count int) {
@@ -125,16 +156,16 @@ func (w *quorumWrite) callNode(ctx context.Context, target video.Copy) {
 	}
 	w.isCalled[target.Node] = true
 	w.pendingCount++
-	request := &control.WriteMarkersRequest{Markers: slices.Clone(w.Markers), Incarnation: w.Incarnation}
+	request := &control.WriteMarkersRequest{Markers: slices.Clone(w.Markers), Incarnation: w.Incarnation, NeedsRosterLimit: w.needsRosterLimit()}
 	for index := range request.Markers {
 		request.Markers[index].Key = target.Key(request.Markers[index].Key.Version)
 	}
 	go func() {
 		ctx, cancel := context.WithTimeout(ctx, writeTimeout)
 		defer cancel()
-		_, err := control.WriteMarkers.CallNode(ctx, w.client, target.Node, address, request)
+		response, err := control.WriteMarkers.CallNode(ctx, w.client, target.Node, address, request)
 		select {
-		case w.results <- err == nil && w.RosterLimit.Includes(target.Node):
+		case w.results <- nodeResult{target.Node, response, err}:
 		case <-w.done:
 		}
 	}()

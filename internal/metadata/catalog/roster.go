@@ -9,7 +9,7 @@ import (
 	"github.com/sovira/vodstore/internal/format/video"
 )
 
-// rosterLimitKey, in shard 0, holds the RosterLimit. A new incarnation starts without one.
+// rosterLimitKey, in shard 0, holds the RosterLimit. A new incarnation has none until its rebuild is complete.
 const rosterLimitKey = "c/roster-limit"
 
 // RosterLimit is the highest ID of the storage nodes for which a rebuild is certain to wait, because enough

@@ -11,6 +11,8 @@ type Roster struct {
 	Names map[video.NodeID]string
 	// LastNodeID is the highest ID that the roster has ever listed. A lower one that is not in Names was removed.
 	LastNodeID video.NodeID
+	// Limit is the highest catalog.RosterLimit so far, or 0. It stands in for that while the catalog is rebuilt.
+	Limit video.NodeID `cbor:",omitempty"`
 	// AwaitsMarkers means that a new disk has not yet received the markers that its node witnesses.
 	// In a request it means that those follow.
 	AwaitsMarkers bool `cbor:",omitempty"`
@@ -24,7 +26,7 @@ func (r *Roster) IsOfNewDisk() bool { return r.LastNodeID == 0 || r.AwaitsMarker
 // Add makes r, whose Names must not be nil, the union with other. An outdated roster therefore never hides a node.
 func (r *Roster) Add(other Roster) {
 	maps.Copy(r.Names, other.Names)
-	r.LastNodeID = max(r.LastNodeID, other.LastNodeID)
+	r.LastNodeID, r.Limit = max(r.LastNodeID, other.LastNodeID), max(r.Limit, other.Limit)
 	r.AwaitsMarkers = r.AwaitsMarkers || other.IsOfNewDisk()
 	r.DiscardedLogs = r.DiscardedLogs.Merge(other.DiscardedLogs)
 }

@@ -9,10 +9,10 @@ import (
 
 // The storage procedures that make lost records recoverable. A node of v0.5.0 answers WriteRoster with CodeUnimplemented.
 const (
-	WriteMarkers Procedure[WriteMarkersRequest, Empty]     = "/vodstore.v1.Storage/WriteMarkers"
-	ListMarkers  Procedure[ListMarkersRequest, MarkerList] = "/vodstore.v1.Storage/ListMarkers"
-	WriteRoster  Procedure[cluster.Roster, Empty]          = "/vodstore.v1.Storage/WriteRoster"
-	DescribeCopy Procedure[video.CopyKey, CopyDescription] = "/vodstore.v1.Storage/DescribeCopy"
+	WriteMarkers Procedure[WriteMarkersRequest, WriteMarkersResult] = "/vodstore.v1.Storage/WriteMarkers"
+	ListMarkers  Procedure[ListMarkersRequest, MarkerList]          = "/vodstore.v1.Storage/ListMarkers"
+	WriteRoster  Procedure[cluster.Roster, Empty]                   = "/vodstore.v1.Storage/WriteRoster"
+	DescribeCopy Procedure[video.CopyKey, CopyDescription]          = "/vodstore.v1.Storage/DescribeCopy"
 )
 
 // RequestAudit makes the leading controller audit all storage nodes at once.
@@ -22,7 +22,14 @@ const RequestAudit Procedure[Empty, Empty] = "/vodstore.v1.Controller/RequestAud
 type WriteMarkersRequest struct {
 	Markers []video.Marker
 	// Incarnation is that in which the write began, or in which the markers were read from the catalog. Earlier releases may omit it.
-	Incarnation *uint64
+	Incarnation      *uint64
+	NeedsRosterLimit bool
+}
+
+// WriteMarkersResult is empty unless the request NeedsRosterLimit, and from v0.6.0.
+type WriteMarkersResult struct {
+	// RosterLimit is the Limit of the node's roster, or else its LastNodeID.
+	RosterLimit *video.NodeID `cbor:",omitempty"`
 }
 
 // ListMarkersRequest selects the markers whose video ID hashes to Partition, from Offset on. A

@@ -2,6 +2,7 @@ package markerstore
 
 import (
 	"context"
+	"math"
 	"slices"
 	"time"
 
@@ -22,12 +23,12 @@ type snapshot struct {
 	id            uint64
 	discardedLogs cluster.DiscardedLogs
 	// chunks are concatenations of video.PackedMarker.
-	chunks          [][]byte
-	markerCount     int
-	isPartial       bool
-	isDamaged       bool
-	lastIncarnation uint64
-	usedAt          time.Time
+	chunks                            [][]byte
+	markerCount                       int
+	isPartial                         bool
+	isDamaged                         bool
+	firstIncarnation, lastIncarnation uint64
+	usedAt                            time.Time
 	// byPartition divides the markers for the latest partitionCount.
 	byPartition    map[int][]video.PackedMarker
 	partitionCount int
@@ -39,7 +40,7 @@ func (s *Store) ListMarkers(ctx context.Context, request *control.ListMarkersReq
 		return nil, err
 	}
 	defer s.snapshotLock.Release(1)
-	if s.snapshot == nil || s.snapshot.id != request.SnapshotID || request.SnapshotID == 0 || !slices.Equal(s.snapshot.discardedLogs, request.DiscardedLogs) {
+	if s.snapshot == nil || s.snapshot.id != request.SnapshotID || request.SnapshotID == 0 || !s.snapshot.hasDiscarded(request.DiscardedLogs) {
 		s.snapshot = s.readSnapshot(ctx, request)
 	}
 	s.snapshot.usedAt = time.Now()
@@ -71,10 +72,10 @@ func (s *Store) ListMarkers(ctx context.Context, request *control.ListMarkersReq
 }
 
 func (s *Store) readSnapshot(ctx context.Context, request *control.ListMarkersRequest) *snapshot {
-	result := &snapshot{id: request.SnapshotID, discardedLogs: request.DiscardedLogs}
+	result := &snapshot{id: request.SnapshotID, discardedLogs: request.DiscardedLogs, firstIncarnation: math.MaxUint64}
 	addMarker := func(marker *video.Marker) {
 		if marker.Incarnation != nil {
-			result.lastIncarnation = max(result.lastIncarnation, *marker.Incarnation)
+			result.firstIncarnation, result.lastIncarnation = min(result.firstIncarnation, *marker.Incarnation), max(result.lastIncarnation, *marker.Incarnation)
 		}
 		if marker.IsDiscarded = request.DiscardedLogs.Contains(marker); !marker.IsDiscarded || s.isStored(marker.Key) {
 			marker.Incarnation = nil
@@ -93,6 +94,12 @@ func (s *Store) readSnapshot(ctx context.Context, request *control.ListMarkersRe
 		}
 	}
 	return result
+}
+
+// hasDiscarded reports whether a reading with logs would yield the same markers.
+func (s *snapshot) hasDiscarded(logs cluster.DiscardedLogs) bool {
+	return slices.Equal(s.discardedLogs, logs) ||
+		!slices.ContainsFunc(slices.Concat(s.discardedLogs, logs), func(log cluster.DiscardedLog) bool { return log.Incarnation > s.firstIncarnation })
 }
 
 func (s *snapshot) addMarker(marker *video.Marker) {

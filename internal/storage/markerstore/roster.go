@@ -23,7 +23,7 @@ func (s *Store) WriteRoster(ctx context.Context, roster *cluster.Roster) (_ *con
 		err = errors.Join(err, s.logs[diskIndex].UpdateRoster(ctx, func(stored cluster.Roster) cluster.Roster {
 			return cluster.Roster{
 				Names: roster.Names, LastNodeID: max(stored.LastNodeID, roster.LastNodeID), AwaitsMarkers: roster.AwaitsMarkers && stored.IsOfNewDisk(),
-				DiscardedLogs: stored.DiscardedLogs.Merge(roster.DiscardedLogs),
+				Limit: max(stored.Limit, roster.Limit), DiscardedLogs: stored.DiscardedLogs.Merge(roster.DiscardedLogs),
 			}
 		}))
 	}

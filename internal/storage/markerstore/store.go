@@ -62,7 +62,7 @@ func acceptsMarkers(state api.DiskState) bool {
 
 // WriteMarkers appends each marker to the log on its copy's disk. If there is no such copy or that
 // disk is not writable, it uses the first writable disk. It returns once the markers are durable.
-func (s *Store) WriteMarkers(ctx context.Context, request *control.WriteMarkersRequest) (*control.Empty, error) {
+func (s *Store) WriteMarkers(ctx context.Context, request *control.WriteMarkersRequest) (*control.WriteMarkersResult, error) {
 	// A rebuild may have missed a write of an earlier incarnation. A later rebuild would apply it after newer writes.
 	current := s.config.GetIncarnation()
 	incarnation := cmp.Or(request.Incarnation, &current)
@@ -86,7 +86,12 @@ func (s *Store) WriteMarkers(ctx context.Context, request *control.WriteMarkersR
 	for diskIndex, markers := range byDisk {
 		appends.Go(func() error { return s.appendDurably(ctx, diskIndex, markers) })
 	}
-	return &control.Empty{}, appends.Wait()
+	result := &control.WriteMarkersResult{}
+	if request.NeedsRosterLimit {
+		roster := s.readRoster()
+		result.RosterLimit = new(cmp.Or(roster.Limit, roster.LastNodeID))
+	}
+	return result, appends.Wait()
 }
 
 func (s *Store) appendDurably(ctx context.Context, diskIndex int, markers []video.Marker) error {
