@@ -10,13 +10,10 @@ import (
 
 	"github.com/zeebo/xxh3"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/api/v3/version"
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/pkg/v3/pbutil"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
-	"go.etcd.io/etcd/server/v3/storage/backend"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
-	"go.etcd.io/etcd/server/v3/storage/schema"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
 	"go.etcd.io/raft/v3/raftpb"
@@ -96,7 +93,8 @@ func (f *Files) ReadPosition() (control.LogPosition, error) {
 
 // Install replaces the replica by one that holds database, a snapshot from another member, or an
 // empty catalog if database is nil. After a crash the replica is the old one, the new one or absent.
-func (f *Files) Install(database io.Reader) error {
+// A snapshot that is damaged or has not applied minIndex gives a *DamageError, and changes nothing.
+func (f *Files) Install(database io.Reader, minIndex uint64) error {
 	staging, replaced := f.Directory+".new", f.Directory+".old"
 	if err := errors.Join(os.RemoveAll(staging), os.RemoveAll(replaced), os.MkdirAll(datadir.ToSnapDir(staging), 0o700)); err != nil {
 		return err
@@ -107,7 +105,7 @@ func (f *Files) Install(database io.Reader) error {
 			return err
 		}
 	}
-	position, err := f.prepareDatabase(staging)
+	_, position, err := f.prepareDatabase(datadir.ToBackendFileName(staging), minIndex)
 	if err != nil {
 		return err
 	}
@@ -136,40 +134,6 @@ func writeFile(path string, content io.Reader) error {
 		err = errors.Join(err, file.Sync())
 	}
 	return errors.Join(err, file.Close())
-}
-
-// UpdateAddresses stores the members' current addresses in the database of a stopped replica.
-func (f *Files) UpdateAddresses() error {
-	_, err := f.prepareDatabase(f.Directory)
-	return err
-}
-
-// prepareDatabase creates the database in directory if it is absent, stores the members' current
-// addresses in it, and returns the position of the last entry that it has applied.
-func (f *Files) prepareDatabase(directory string) (control.LogPosition, error) {
-	logger := zap.NewNop()
-	database := backend.NewDefaultBackend(logger, datadir.ToBackendFileName(directory))
-	members := schema.NewMembershipBackend(logger, database)
-	members.MustCreateBackendBuckets()
-	for _, member := range f.members {
-		members.MustSaveMemberToBackend(member)
-	}
-	transaction := database.BatchTx()
-	transaction.LockOutsideApply()
-	schema.UnsafeCreateMetaBucket(transaction)
-	var position control.LogPosition
-	position.Index, position.Term = schema.UnsafeReadConsistentIndex(transaction)
-	if position.IsZero() {
-		position = initialPosition
-		schema.UnsafeUpdateConsistentIndexForce(transaction, position.Index, position.Term)
-		schema.MustUnsafeSaveConfStateToBackend(logger, transaction, f.getConfState())
-		schema.UnsafeSetStorageVersion(transaction, &version.V3_7)
-	}
-	transaction.Unlock()
-	if position == initialPosition {
-		members.MustSaveClusterVersionToBackend(&version.V3_7)
-	}
-	return position, database.Close()
 }
 
 // writeLog creates a log that starts with a snapshot at position.

@@ -7,7 +7,6 @@ import (
 	"maps"
 	"slices"
 
-	bolt "go.etcd.io/bbolt"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 
@@ -62,10 +61,10 @@ func newNodeIndex() *nodeIndex {
 }
 
 // addRevisions indexes what the database has gained since the previous call.
-func (i *nodeIndex) addRevisions(ctx context.Context, revisions *bolt.Cursor, compacted mvcc.Revision) error {
+func (i *nodeIndex) addRevisions(ctx context.Context, database databaseSnapshot) error {
 	var entry mvccpb.KeyValue
-	for key, value := seekRevision(revisions, mvcc.Revision{Main: i.nextMain}); key != nil; key, value = revisions.Next() {
-		stored := storedRevision{revision: mvcc.BytesToRev(key)}
+	for revision, value := range database.iterateFrom(mvcc.Revision{Main: i.nextMain}) {
+		stored := storedRevision{revision: revision}
 		if stored.revision.Main >= i.nextMain && ctx.Err() != nil {
 			return ctx.Err()
 		}
@@ -74,14 +73,14 @@ func (i *nodeIndex) addRevisions(ctx context.Context, revisions *bolt.Cursor, co
 		}
 		if catalog.IsRecordKey(stored.key) {
 			entry.Key, entry.Value = stored.key, stored.value
-			if err := i.addRecord(stored, &entry, compacted); err != nil {
+			if err := i.addRecord(stored, &entry, database.compacted); err != nil {
 				return err
 			}
 		}
 		i.nextMain = stored.revision.Main + 1
 	}
-	maps.DeleteFunc(i.newest, func(_ string, revision mvcc.Revision) bool { return revision.Main <= compacted.Main })
-	return nil
+	maps.DeleteFunc(i.newest, func(_ string, revision mvcc.Revision) bool { return revision.Main <= database.compacted.Main })
+	return database.damage.getError()
 }
 
 func (i *nodeIndex) addRecord(stored storedRevision, entry *mvccpb.KeyValue, compacted mvcc.Revision) error {

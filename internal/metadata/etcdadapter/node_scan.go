@@ -6,7 +6,6 @@ import (
 	"sync"
 	"time"
 
-	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"go.uber.org/zap"
 	"golang.org/x/sync/semaphore"
@@ -27,7 +26,7 @@ var indexBuilds = semaphore.NewWeighted(2)
 
 // nodeScanner keeps one replica's nodeIndex, and answers scans from it.
 type nodeScanner struct {
-	server *etcdserver.EtcdServer
+	server *Server
 	mutex  sync.Mutex
 	index  *nodeIndex // nil until it is built, and after an error
 }
@@ -36,11 +35,11 @@ type nodeScanner struct {
 func (s *nodeScanner) run(ctx context.Context) {
 	for err := s.rebuildIndex(ctx); wait.Sleep(ctx, indexCheckInterval); {
 		if err != nil {
-			s.server.Logger().Error("scans of one node's records read the whole shard", zap.Error(err))
+			s.server.etcd.Logger().Error("scans of one node's records read the whole shard", zap.Error(err))
 			return
 		}
 		s.mutex.Lock()
-		if s.index != nil && s.server.KV().Rev()-s.index.nextMain > maxIndexLag {
+		if s.index != nil && s.server.etcd.KV().Rev()-s.index.nextMain > maxIndexLag {
 			s.updateIndex().Close()
 		}
 		isStale := s.index == nil || s.index.staleCount > max(s.index.recordCount/2, maxIndexLag)
@@ -56,9 +55,9 @@ func (s *nodeScanner) rebuildIndex(ctx context.Context) error {
 		return err
 	}
 	defer indexBuilds.Release(1)
-	database, index := openSnapshot(s.server), newNodeIndex()
+	database, index := s.server.openRevisions(), newNodeIndex()
 	defer database.Close()
-	if err := index.addRevisions(ctx, database.revisions, database.compacted); err != nil {
+	if err := index.addRevisions(ctx, database); err != nil {
 		return err
 	}
 	s.mutex.Lock()
@@ -69,8 +68,8 @@ func (s *nodeScanner) rebuildIndex(ctx context.Context) error {
 
 // updateIndex returns the snapshot that the index now describes. It requires the mutex.
 func (s *nodeScanner) updateIndex() databaseSnapshot {
-	database := openSnapshot(s.server)
-	if s.index != nil && s.index.addRevisions(context.Background(), database.revisions, database.compacted) != nil {
+	database := s.server.openRevisions()
+	if s.index != nil && s.index.addRevisions(context.Background(), database) != nil {
 		s.index = nil // The rebuild reports the error.
 	}
 	return database
@@ -91,8 +90,11 @@ func (s *nodeScanner) sendRecords(stream grpc.ServerStream, nodes []video.NodeID
 	return true, sendRevisions(stream, func(yield func(mvcc.Revision, []byte) bool) {
 		for _, revision := range mergeLists(lists) {
 			// A compaction has removed the revisions that are not found.
-			if key, value := seekRevision(database.revisions, revision); key != nil && mvcc.BytesToRev(key) == revision && !yield(revision, value) {
-				return
+			for found, value := range database.iterateFrom(revision) {
+				if found == revision && !yield(revision, value) {
+					return
+				}
+				break
 			}
 		}
 	}, func(stored storedRevision) bool { return stored.isCurrent(newest) })

@@ -7,42 +7,64 @@ import (
 	"iter"
 
 	bolt "go.etcd.io/bbolt"
-	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"go.etcd.io/etcd/server/v3/storage/schema"
 	"google.golang.org/protobuf/encoding/protowire"
 )
 
 // databaseSnapshot is a replica's writes at one moment, in revision order.
+// Its readers yield only verified entries, and end early at damage.
 type databaseSnapshot struct {
 	io.Closer
 	revisions *bolt.Cursor
 	// Up to compacted each key occurs once, so only later revisions can supersede one.
 	compacted mvcc.Revision
+	// before and after enclose the moment of the snapshot.
+	before, after checksumView
+	damage        *damageReport
 }
 
-func openSnapshot(server *etcdserver.EtcdServer) databaseSnapshot {
-	snapshot := server.Backend().Snapshot()
+func (s *Server) openRevisions() databaseSnapshot { return s.database.Load().openRevisions() }
+
+func (b *checkedBackend) openRevisions() databaseSnapshot {
+	b.snapshotMutex.RLock()
+	defer b.snapshotMutex.RUnlock()
+	before := b.table.getView()
+	snapshot := b.Snapshot()
+	database := databaseSnapshot{Closer: snapshot, compacted: mvcc.Revision{Main: before.content.FinishedCompaction}, before: before, after: b.table.getView(), damage: b.damage}
 	// etcd's snapshot embeds a bbolt transaction. Its own readers copy each range into new slices.
 	transaction := snapshot.(interface{ Bucket([]byte) *bolt.Bucket })
-	database := databaseSnapshot{Closer: snapshot, revisions: transaction.Bucket(schema.Key.Name()).Cursor()}
-	if encoded := transaction.Bucket(schema.Meta.Name()).Get(schema.FinishedCompactKeyName); encoded != nil {
-		database.compacted = mvcc.BytesToRev(encoded)
-	}
+	b.damage.guardRead(func() { database.revisions = transaction.Bucket(schema.Key.Name()).Cursor() })
 	return database
 }
 
-// seekRevision moves to the first write at or after revision.
-func seekRevision(revisions *bolt.Cursor, revision mvcc.Revision) (key, value []byte) {
-	return revisions.Seek(mvcc.RevToBytes(revision, mvcc.NewRevBytes()))
-}
-
-// iterateFrom yields the encoded writes from the revision firstMain on.
-func (d databaseSnapshot) iterateFrom(firstMain int64) iter.Seq2[mvcc.Revision, []byte] {
+// iterateFrom yields the encoded writes from the revision first on.
+func (d databaseSnapshot) iterateFrom(first mvcc.Revision) iter.Seq2[mvcc.Revision, []byte] {
 	return func(yield func(mvcc.Revision, []byte) bool) {
-		key, value := seekRevision(d.revisions, mvcc.Revision{Main: firstMain})
-		for key != nil && yield(mvcc.BytesToRev(key), value) {
-			key, value = d.revisions.Next()
+		move := func() (key, value []byte) { return d.revisions.Seek(mvcc.RevToBytes(first, mvcc.NewRevBytes())) }
+		moveToNext, expected := d.revisions.Next, d.after.entries
+		for index, _ := expected.findRevision(first); ; index, move = index+1, moveToNext {
+			var key, value []byte
+			var hash uint64
+			d.damage.guardRead(func() {
+				key, value = move()
+				hash = hashEntry(key, value)
+			})
+			for index < len(expected) && expected[index].hash != hash && !expected[index].isPresent() {
+				index++
+			}
+			switch {
+			case key == nil && index >= len(d.before.entries):
+				return
+			case index == len(expected):
+				d.damage.setCause(errors.New("an unknown entry follows the last revision"))
+				return
+			case expected[index].hash != hash || expected[index].isDeletedAfter(d.before.compactionCount):
+				d.damage.setCause(newEntryError(expected[index].main))
+				return
+			case !yield(parseRevision(key), value):
+				return
+			}
 		}
 	}
 }

@@ -7,7 +7,6 @@ import (
 	"strconv"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/txn"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"google.golang.org/grpc"
@@ -30,7 +29,7 @@ const (
 // rangeStreamer answers the RangeStream calls that have one of package catalog's headers, at a
 // fraction of etcd's cost. See journal/catalog-scans.md.
 type rangeStreamer struct {
-	server *etcdserver.EtcdServer
+	server *Server
 	nodes  *nodeScanner
 }
 
@@ -45,7 +44,7 @@ func (r rangeStreamer) intercept(service any, stream grpc.ServerStream, info *gr
 	if err := stream.RecvMsg(request); err != nil {
 		return err
 	}
-	if err := r.server.LinearizableReadNotify(ctx); err != nil {
+	if err := r.server.etcd.LinearizableReadNotify(ctx); err != nil {
 		return err
 	}
 	if isSent, err := r.sendNodeRecords(stream); isSent || err != nil {
@@ -60,7 +59,7 @@ func (r rangeStreamer) intercept(service any, stream grpc.ServerStream, info *gr
 	}
 	request.Limit = int64(limit)
 	const withTotalCount = false
-	response, _, err := txn.Range(ctx, r.server.Logger(), r.server.KV(), request, withTotalCount)
+	response, _, err := txn.Range(ctx, r.server.etcd.Logger(), r.server.etcd.KV(), request, withTotalCount)
 	if err != nil {
 		return err
 	}
@@ -87,16 +86,16 @@ func (r rangeStreamer) sendNodeRecords(stream grpc.ServerStream) (isSent bool, e
 // forwards the stored encoding of each key's newest revision. It allocates nothing for a record,
 // because each garbage collection marks the whole key index.
 func (r rangeStreamer) sendUnordered(stream grpc.ServerStream, request *pb.RangeRequest) error {
-	database, newest := openSnapshot(r.server), map[string]mvcc.Revision{}
+	database, newest := r.server.openRevisions(), map[string]mvcc.Revision{}
 	defer database.Close()
-	err := sendRevisions(stream, database.iterateFrom(database.compacted.Main+1), func(stored storedRevision) bool {
+	err := sendRevisions(stream, database.iterateFrom(mvcc.Revision{Main: database.compacted.Main + 1}), func(stored storedRevision) bool {
 		stored.recordIfRewritten(newest)
 		return false
 	})
 	if err != nil {
 		return err
 	}
-	return sendRevisions(stream, database.iterateFrom(1), func(stored storedRevision) bool {
+	return sendRevisions(stream, database.iterateFrom(mvcc.Revision{}), func(stored storedRevision) bool {
 		return stored.isCurrent(newest) && bytes.Compare(stored.key, request.Key) >= 0 && bytes.Compare(stored.key, request.RangeEnd) < 0
 	})
 }

@@ -3,6 +3,7 @@
 package etcdadapter
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -11,6 +12,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	bolt "go.etcd.io/bbolt"
@@ -26,9 +28,11 @@ import (
 	"go.etcd.io/etcd/server/v3/proxy/grpcproxy/adapter"
 	"golang.org/x/crypto/bcrypt"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/encoding"
 	"google.golang.org/grpc/encoding/proto"
 	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/status"
 
 	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/rpc/credentials"
@@ -56,22 +60,31 @@ type Config struct {
 
 // Server is a running replica.
 type Server struct {
-	etcd         *etcdserver.EtcdServer
-	files        *Files
-	peerServer   *http.Server
-	clientServer *grpc.Server
-	failures     chan error
-	indexing     sync.WaitGroup
-	stopIndexing context.CancelFunc
+	etcd           *etcdserver.EtcdServer
+	files          *Files
+	database       atomic.Pointer[checkedBackend]
+	damage         damageReport
+	refusesClients func() bool
+	peerServer     *http.Server
+	clientServer   *grpc.Server
+	failures       chan error
+	indexing       sync.WaitGroup
+	stopIndexing   context.CancelFunc
 }
 
 // StartServer runs etcd on the replica's files. It opens only two listeners, both with mutual TLS;
-// etcd's HTTP gateway is not part of the binary.
+// etcd's HTTP gateway is not part of the binary. A damaged database gives a *DamageError.
 func StartServer(c Config) (*Server, error) {
+	table, err := c.Files.prepareStart()
+	if err != nil {
+		return nil, err
+	}
 	etcd, err := etcdserver.NewServer(c.newServerConfig())
 	if err != nil {
 		return nil, err
 	}
+	s := &Server{etcd: etcd, files: c.Files, refusesClients: c.RefusesClients, failures: make(chan error, 3)}
+	s.installChecks(table)
 	etcd.Start()
 	peerListener, err := listenForPeers(c.Addresses.Peer)
 	if err != nil {
@@ -83,15 +96,14 @@ func StartServer(c Config) (*Server, error) {
 		etcd.HardStop()
 		return nil, errors.Join(err, peerListener.Close())
 	}
-	s := &Server{etcd: etcd, files: c.Files, failures: make(chan error, 3)}
-	nodes := &nodeScanner{server: etcd}
+	nodes := &nodeScanner{server: s}
 	ctx, stopIndexing := context.WithCancel(context.Background())
 	s.stopIndexing = stopIndexing
 	s.indexing.Go(func() { nodes.run(ctx) })
-	s.peerServer = c.Node.NewHTTPServer(etcdhttp.NewPeerHandler(etcd.Logger(), etcd))
+	s.peerServer = c.Node.NewHTTPServer(s.verifyRaftSnapshots(etcdhttp.NewPeerHandler(etcd.Logger(), etcd)))
 	s.clientServer = v3rpc.Server(etcd, c.Node.Credentials.NewTLSConfig(), nil,
-		grpc.ChainUnaryInterceptor(c.refuseClientCall),
-		grpc.ChainStreamInterceptor(rangeStreamer{etcd, nodes}.intercept),
+		grpc.ChainUnaryInterceptor(c.checkShardCount, s.refuseClientCall),
+		grpc.ChainStreamInterceptor(s.refuseClientStream, rangeStreamer{s, nodes}.intercept),
 		grpc.ForceServerCodecV2(encoding.GetCodecV2(proto.Name)), // unlike etcd's codec, it pools its buffers
 		grpc.WaitForHandlers(true),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: 5 * time.Second}),
@@ -107,14 +119,48 @@ func StartServer(c Config) (*Server, error) {
 	return s, nil
 }
 
-// refuseClientCall also fails a call that was waiting for a leader. A scan starts with such a call.
-func (c *Config) refuseClientCall(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
-	if !c.RefusesClients() {
-		if response, err := handle(ctx, request); !c.RefusesClients() {
-			return response, err
-		}
+func (c *Config) checkShardCount(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
+	if err := catalog.CheckShardCountHeader(ctx, c.Node.Credentials.ShardCount); err != nil {
+		return nil, err
 	}
-	return nil, rpctypes.ErrGRPCNoLeader
+	return handle(ctx, request)
+}
+
+// getRefusal returns the error that sends a client to another member, or nil.
+func (s *Server) getRefusal() error {
+	if err := s.GetDamage(); err != nil {
+		return status.Error(codes.Unavailable, err.Error())
+	}
+	if s.refusesClients() {
+		return rpctypes.ErrGRPCNoLeader
+	}
+	return nil
+}
+
+// refuseClientCall also fails a call that was waiting for a leader, or that has found damage.
+func (s *Server) refuseClientCall(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
+	if err := s.getRefusal(); err != nil {
+		return nil, err
+	}
+	response, err := handle(ctx, request)
+	return response, cmp.Or(s.getRefusal(), err)
+}
+
+func (s *Server) refuseClientStream(service any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
+	err := handle(service, refusingStream{stream, s})
+	return cmp.Or(s.getRefusal(), err)
+}
+
+type refusingStream struct {
+	grpc.ServerStream
+	server *Server
+}
+
+func (s refusingStream) SendMsg(message any) error {
+	if err := s.server.getRefusal(); err != nil {
+		return err
+	}
+	return s.ServerStream.SendMsg(message)
 }
 
 // NewLocalClient returns a client that bypasses the listener and RefusesClients.

@@ -1,6 +1,7 @@
 package etcdadapter
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"slices"
@@ -57,7 +58,7 @@ func (s *Server) RequestLeadership(ctx context.Context) error {
 // ReadLocalKey returns the replica's possibly stale entry of key, or nil.
 func (s *Server) ReadLocalKey(key string) (*mvccpb.KeyValue, error) {
 	result, err := s.etcd.KV().Range(context.Background(), []byte(key), nil, mvcc.RangeOptions{})
-	if err != nil || len(result.KVs) == 0 {
+	if err = cmp.Or(s.GetDamage(), err); err != nil || len(result.KVs) == 0 {
 		return nil, err
 	}
 	return result.KVs[0], nil

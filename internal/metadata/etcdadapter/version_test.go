@@ -19,6 +19,9 @@ go.etcd.io/bbolt v1.5.0
 //   - The last entry of the log is the position that an election compares (Files.ReadPosition).
 //   - Backend().Snapshot() commits the applied entries first, and embeds a bbolt transaction.
 //   - The key bucket maps each revision to an encoded mvccpb.KeyValue (rangeStreamer).
+//   - The store reads and writes that bucket only through its backend, and NewServer changes neither
+//     the bucket nor the members unless a compaction is unfinished (checkedBackend).
+//   - The fields that getPrivateField names, bbolt's page layout (pages.go), and the body of a Raft snapshot.
 //   - Process accepts a local proposal, and MoveLeader works on a follower.
 func TestEtcdVersionHasBeenChecked(t *testing.T) {
 	output, err := exec.CommandContext(t.Context(), "go", "list", "-m", "go.etcd.io/etcd/server/v3", "go.etcd.io/raft/v3", "go.etcd.io/bbolt").Output()

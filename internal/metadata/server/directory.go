@@ -49,7 +49,7 @@ func Initialize(identity *credentials.Credentials, name, dataDirectory string) e
 	for shardIndex := range identity.ShardCount {
 		files, err := etcdadapter.NewFiles(identity, memberIndex, shardIndex, dataDirectory)
 		if err == nil && !fileutil.Exist(files.Directory) {
-			err = files.Install(nil)
+			err = files.Install(nil, 0)
 		}
 		if err != nil {
 			return fmt.Errorf("initialize shard %d in %s: %w", shardIndex, dataDirectory, err)

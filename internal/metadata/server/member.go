@@ -82,6 +82,7 @@ func Run(ctx context.Context, config Config) error {
 	control.GetMemberStatus.Handle(process.Mux, func(context.Context, *control.Empty) (*control.MemberStatus, error) {
 		return self.getStatus(), nil
 	})
+	control.GetShardChecksum.Handle(process.Mux, self.getShardChecksum)
 	control.ForceRecovery.Handle(process.Mux, self.forceRecovery)
 	process.Mux.HandleFunc("GET "+snapshotPath+"{shard}", self.serveSnapshot)
 

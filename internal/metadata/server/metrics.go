@@ -11,19 +11,23 @@ import (
 // registerMetrics exports the replica's state. etcd's own metrics are global to the process, so
 // they would mix the shards.
 func (r *replica) registerMetrics() {
-	register := func(name, help string, read func(etcdadapter.Statistics) int64) {
+	registerGauge := func(name, help string, read func() int64) {
 		r.member.node.Metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 			Name: "vodstore_metadata_" + name, Help: help, ConstLabels: prometheus.Labels{"shard": strconv.Itoa(r.shardIndex)},
-		}, func() float64 {
+		}, func() float64 { return float64(read()) }))
+	}
+	registerGauge("damaged", "1 while the database is damaged, and for 10 minutes after its replacement.", func() int64 { return convertBool(r.getStatus().Damage != "") })
+	register := func(name, help string, read func(etcdadapter.Statistics) int64) {
+		registerGauge(name, help, func() int64 {
 			if server := r.server.Load(); server != nil {
-				return float64(read(server.GetStatistics()))
+				return read(server.GetStatistics())
 			}
 			return 0
-		}))
+		})
 	}
 	type statistics = etcdadapter.Statistics
-	register("has_leader", "1 if the replica is running and has a leader.", func(s statistics) int64 { return convertBool(s.LeaderIndex >= 0) })
-	register("is_leader", "1 if the replica is the leader.", func(s statistics) int64 { return convertBool(s.IsLeader) })
+	register("has_leader", "1 if the replica has a leader and completes reads.", func(statistics) int64 { return convertBool(r.getStatus().HasLeader) })
+	register("is_leader", "1 if the replica is the leader.", func(statistics) int64 { return convertBool(r.getStatus().IsLeader) })
 	register("term", "Raft term; it increases with each election.", func(s statistics) int64 { return int64(s.Term) })
 	register("applied_index", "Index of the last applied Raft entry.", func(s statistics) int64 { return int64(s.AppliedIndex) })
 	register("revision", "Current revision.", func(s statistics) int64 { return s.Revision })

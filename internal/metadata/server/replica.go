@@ -2,9 +2,8 @@ package server
 
 import (
 	"context"
-	"fmt"
+	"errors"
 	"log/slog"
-	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -17,7 +16,12 @@ import (
 	"github.com/sovira/vodstore/internal/rpc/control"
 )
 
-const catchUpRetryDelay = 10 * time.Millisecond
+const (
+	catchUpRetryDelay = 10 * time.Millisecond
+	// A replica serves while it has completed a linearizable read within minProgressTimeout, or within
+	// 4 election timeouts if that is longer. etcd's own state does not change while its disk hangs.
+	progressInterval, minProgressTimeout = 500 * time.Millisecond, 5 * time.Second
+)
 
 // replica is this member's part of one shard.
 type replica struct {
@@ -26,15 +30,18 @@ type replica struct {
 	files      *etcdadapter.Files
 	logger     *slog.Logger
 	server     atomic.Pointer[etcdadapter.Server] // nil unless etcd is running
-	// isCaughtUp is set once the running replica has applied the commits from before its start.
-	isCaughtUp atomic.Bool
+	// caughtUpAt is when the running replica had last applied all earlier commits, or nil.
+	caughtUpAt atomic.Pointer[time.Time]
 	// forcedRecovery is set from its request until this replica has seen the shard closed.
 	forcedRecovery atomic.Pointer[control.ForceRecoveryRequest]
 	// previousRevision is the revision at the shard's previous turn for compaction.
 	previousRevision int64
 
 	mutex  sync.Mutex
-	status control.ShardStatus // only Started, Detail, Position and Incarnation are kept here
+	status control.ShardStatus // only Started, Detail, Position, Incarnation and Damage are kept here
+	// isDamaged is set until the files have been replaced, at replacedAt.
+	isDamaged  bool
+	replacedAt time.Time
 }
 
 func openReplica(self *member, shardIndex int) (*replica, error) {
@@ -55,22 +62,31 @@ func (r *replica) loadPosition() {
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.status.Position = position
+	if !r.isDamaged {
+		r.status.Position = position
+	}
 }
 
 func (r *replica) getStatus() control.ShardStatus {
 	r.mutex.Lock()
 	status := r.status
+	if !r.isDamaged && time.Since(r.replacedAt) > damageReportDuration {
+		status.Damage = ""
+	}
 	r.mutex.Unlock()
 	if server := r.server.Load(); server != nil {
-		state := server.GetState()
-		status.HasLeader, status.IsLeader = state.LeaderIndex >= 0 && r.isCaughtUp.Load() && !r.refusesClients(), state.IsLeader
+		state, caughtUpAt := server.GetState(), r.caughtUpAt.Load()
+		isStalled := caughtUpAt != nil && time.Since(*caughtUpAt) > max(minProgressTimeout, 4*r.member.config.ElectionTimeout)
+		status.HasLeader = state.LeaderIndex >= 0 && caughtUpAt != nil && !isStalled && !r.refusesClients()
+		status.IsLeader = state.IsLeader && !isStalled
 		status.AppliedIndex, status.DatabaseBytes = state.AppliedIndex, state.DatabaseBytes
 		switch {
 		case status.IsLeader:
 			status.Detail = "leader"
 		case status.HasLeader:
 			status.Detail = "follower"
+		case state.LeaderIndex >= 0 && isStalled:
+			status.Detail = "stalled: no read completes; check the disk"
 		case state.LeaderIndex >= 0:
 			status.Detail = "catching up"
 		default:
@@ -89,22 +105,30 @@ func (r *replica) setState(isStarted bool, detail string) {
 	r.status.Started, r.status.Detail = isStarted, detail
 }
 
-// run serves until ctx ends, once the replica's files are safe to use.
+// run serves until ctx ends, whenever the replica's files are safe to use.
 func (r *replica) run(ctx context.Context) error {
-	if err := r.prepareFiles(ctx); err != nil || ctx.Err() != nil {
-		return err
+	for {
+		if err := r.prepareFiles(ctx); err != nil || ctx.Err() != nil {
+			return err
+		}
+		err := r.serve(ctx)
+		damage, isDamaged := errors.AsType[*etcdadapter.DamageError](err)
+		if !isDamaged {
+			return err
+		}
+		r.recordDamage(damage)
 	}
-	return r.serve(ctx)
 }
 
-// waitUntilCaughtUp repeats a linearizable read, which waits for every earlier commit.
-func (r *replica) waitUntilCaughtUp(ctx context.Context, server *etcdadapter.Server) {
-	for server.WaitForCommits(ctx) != nil {
-		if !wait.Sleep(ctx, catchUpRetryDelay) {
-			return
+// trackProgress repeats a linearizable read, which waits for every earlier commit, until ctx ends.
+func (r *replica) trackProgress(ctx context.Context, server *etcdadapter.Server) {
+	defer r.caughtUpAt.Store(nil)
+	for delay := time.Duration(0); wait.Sleep(ctx, delay); {
+		if delay = catchUpRetryDelay; server.WaitForCommits(ctx) == nil {
+			r.caughtUpAt.Store(new(time.Now()))
+			delay = progressInterval
 		}
 	}
-	r.isCaughtUp.Store(true)
 }
 
 // prepareFiles follows decideStart until the files are safe to use or ctx ends.
@@ -113,23 +137,23 @@ func (r *replica) prepareFiles(ctx context.Context) error {
 	failures := backoff.ExponentialBackOff{InitialInterval: 50 * time.Millisecond, Multiplier: 2, MaxInterval: 5 * time.Second}
 	for {
 		isForced := time.Now().UnixNano() < r.member.forcedUntil.Load()
-		decision := decideStart(r.member.index, r.collectReports(ctx), isForced)
+		reports := r.collectReports(ctx)
+		decision := decideStart(r.member.index, reports, isForced)
 		// The other members must count this one as started from here on, also during a copy.
 		r.setState(decision.action != actionWait, decision.detail)
 		var delay time.Duration
 		switch decision.action {
 		case actionUseDisk:
-			return r.files.UpdateAddresses()
+			return nil
 		case actionStartEmpty:
-			return r.files.Install(nil)
+			return r.installFiles(nil, 0)
 		case actionCopy:
-			source := r.member.node.Credentials.Members[decision.sources[rand.N(len(decision.sources))]]
-			err := r.copyFrom(ctx, source)
+			err := r.copyShard(ctx, reports, decision.sources)
 			r.loadPosition()
 			if err == nil {
 				return nil
 			}
-			r.setState(false, fmt.Sprintf("copy from %s failed: %v", source.Name, err))
+			r.setState(false, err.Error())
 			delay = failures.NextBackOff()
 		case actionWait:
 			delay = waits.NextBackOff()

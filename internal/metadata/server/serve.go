@@ -2,15 +2,17 @@ package server
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/metadata/etcdadapter"
+	"github.com/sovira/vodstore/internal/platform/wait"
 )
 
 const checkInterval = 200 * time.Millisecond
 
-// serve runs and maintains etcd until ctx ends.
+// serve runs and maintains etcd until ctx ends, or returns an *etcdadapter.DamageError.
 func (r *replica) serve(ctx context.Context) error {
 	config := &r.member.config
 	addresses, err := catalog.GetShardAddresses(config.Listen, r.shardIndex)
@@ -28,7 +30,14 @@ func (r *replica) serve(ctx context.Context) error {
 	defer server.Stop()
 	r.server.Store(server)
 	defer r.server.Store(nil)
-	go r.waitUntilCaughtUp(ctx, server)
+	ctx, cancel := context.WithCancel(ctx)
+	var monitors sync.WaitGroup
+	defer monitors.Wait()
+	defer cancel()
+	monitors.Go(func() { r.trackProgress(ctx, server) })
+	monitors.Go(func() { scrubDatabase(ctx, server) })
+	monitors.Go(func() { wait.Repeat(ctx, comparisonInterval, func() { r.compareWithMajority(ctx, server) }) })
+	r.previousRevision = 0
 	r.logger.Info("serving", "revision", server.GetStatistics().Revision)
 	checkTicker, compactionTimer := time.NewTicker(checkInterval), time.NewTimer(r.getCompactionDelay(time.Now()))
 	for {
@@ -36,6 +45,9 @@ func (r *replica) serve(ctx context.Context) error {
 		case err := <-server.Failures():
 			return err
 		case <-checkTicker.C:
+			if err := server.GetDamage(); err != nil {
+				return err
+			}
 			r.closeForcedShard(ctx, server)
 			if err := server.ClearQuotaAlarm(ctx); err != nil {
 				r.logger.Warn("clear quota alarm", "error", err)

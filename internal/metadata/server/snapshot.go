@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net/http"
 	"strconv"
 	"strings"
@@ -47,12 +48,25 @@ func (m *member) serveSnapshot(writer http.ResponseWriter, request *http.Request
 	}
 }
 
-// copyFrom replaces the replica by a snapshot that source takes after a probe.
-func (r *replica) copyFrom(ctx context.Context, source credentials.Member) error {
+// copyShard replaces the replica by a copy from a member that others agree with. sources have a leader.
+func (r *replica) copyShard(ctx context.Context, reports []report, sources []int) error {
 	if err := r.member.copySlots.Acquire(ctx, 1); err != nil {
 		return err
 	}
 	defer r.member.copySlots.Release(1)
+	sources, err := r.selectSources(ctx, reports, sources[rand.N(len(sources))])
+	if err != nil {
+		return err
+	}
+	source := sources[rand.N(len(sources))]
+	if err := r.copyFrom(ctx, r.member.node.Credentials.Members[source], reports[source].AppliedIndex); err != nil {
+		return fmt.Errorf("copy from %s failed: %w", reports[source].name, err)
+	}
+	return nil
+}
+
+// copyFrom replaces the replica by a snapshot that source takes after a probe.
+func (r *replica) copyFrom(ctx context.Context, source credentials.Member, minIndex uint64) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	stallTimer := time.AfterFunc(transferStallTimeout, cancel)
@@ -71,7 +85,7 @@ func (r *replica) copyFrom(ctx context.Context, source credentials.Member) error
 		return fmt.Errorf("status %d: %s", response.StatusCode, strings.TrimSpace(string(text)))
 	}
 	stallTimer.Stop()
-	return r.files.Install(timedReader{response.Body, stallTimer})
+	return r.installFiles(timedReader{response.Body, stallTimer}, minIndex)
 }
 
 // deadlineWriter fails a write that takes longer than transferStallTimeout.

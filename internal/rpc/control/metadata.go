@@ -8,6 +8,8 @@ const (
 	// ForceRecovery lets the member's waiting shards start without the members that are unreachable
 	// or empty, for a limited time. Acknowledged writes may be lost.
 	ForceRecovery Procedure[ForceRecoveryRequest, Empty] = "/vodstore.v1.Metadata/ForceRecovery"
+	// GetShardChecksum lets the members compare their replicas.
+	GetShardChecksum Procedure[ShardChecksumRequest, ShardChecksum] = "/vodstore.v1.Metadata/GetShardChecksum"
 )
 
 // MemberStatus describes one metadata member.
@@ -40,6 +42,20 @@ type ShardStatus struct {
 	IsLeader      bool   `json:"is_leader"`
 	AppliedIndex  uint64 `json:"applied_index"`
 	DatabaseBytes int64  `json:"database_bytes"`
+	// Damage is why the replica was stopped, until some minutes after it has been replaced.
+	Damage string `json:"damage,omitempty"`
+}
+
+// ShardChecksumRequest selects the entries of a shard up to Revision, or all for 0.
+type ShardChecksumRequest struct {
+	ShardIndex int
+	Revision   int64
+}
+
+// ShardChecksum is equal on all intact replicas with the same CompactedRevision.
+type ShardChecksum struct {
+	Revision, CompactedRevision int64
+	Sum                         uint64
 }
 
 // LogPosition identifies an entry of a Raft log.

@@ -1,0 +1,150 @@
+package etcdadapter
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"runtime/debug"
+	"sync"
+	"sync/atomic"
+
+	"go.etcd.io/etcd/server/v3/storage/backend"
+	"go.etcd.io/etcd/server/v3/storage/schema"
+)
+
+// checkedBackend lies between etcd's key-value store and its database, which has no checksums. It
+// verifies each entry that is read, for a client or for a transaction's condition, so that a damaged
+// disk stops a replica and does not change its answers. See journal/bugs/diverged_member_loses_uploads.md.
+type checkedBackend struct {
+	backend.Backend
+	files     *Files
+	table     *checksumTable
+	damage    *damageReport
+	etcdHooks backend.Hooks // nil unless a server uses the database
+	// snapshotMutex keeps the table's deleted entries while a snapshot that may hold them is opened.
+	snapshotMutex sync.RWMutex
+}
+
+// damageReport holds the first damage that a replica has found.
+type damageReport struct{ cause atomic.Pointer[error] }
+
+func (r *damageReport) setCause(cause error) { r.cause.CompareAndSwap(nil, &cause) }
+
+// getError returns nil or a *DamageError.
+func (r *damageReport) getError() error {
+	if cause := r.cause.Load(); cause != nil {
+		return &DamageError{*cause}
+	}
+	return nil
+}
+
+// guardRead calls read, in which bbolt panics if a page is invalid or unreadable.
+func (r *damageReport) guardRead(read func()) {
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	defer func() {
+		if cause := recover(); cause != nil {
+			r.setCause(fmt.Errorf("read a page: %v", cause))
+		}
+	}()
+	read()
+}
+
+// newCheckedBackend makes each later commit of database store the checksum of table.
+func newCheckedBackend(database backend.Backend, files *Files, table *checksumTable, damage *damageReport) *checkedBackend {
+	checked := &checkedBackend{Backend: database, files: files, table: table, damage: damage}
+	database.BatchTx().LockOutsideApply()
+	defer database.BatchTx().Unlock()
+	hooks := getPrivateField[backend.Hooks](database, "hooks")
+	checked.etcdHooks, *hooks = *hooks, checked
+	return checked
+}
+
+func (b *checkedBackend) OnPreCommitUnsafe(transaction backend.UnsafeReadWriter) {
+	if b.etcdHooks != nil {
+		b.etcdHooks.OnPreCommitUnsafe(transaction)
+	}
+	checksum := storedChecksum{contentChecksum: b.table.getView().content}
+	checksum.Applied.Index, checksum.Applied.Term = schema.UnsafeReadConsistentIndex(transaction)
+	if cause := b.damage.cause.Load(); cause != nil {
+		checksum.Damage = (*cause).Error()
+	}
+	member := b.files.members[0]
+	value, _ := json.Marshal(memberEntry{*member, &checksum}) // Strings and integers cannot fail.
+	transaction.UnsafePut(schema.Members, schema.BackendMemberKey(member.ID), value)
+}
+
+func (b *checkedBackend) ReadTx() backend.ReadTx { return checkedReadTx{b.Backend.ReadTx(), b} }
+
+func (b *checkedBackend) ConcurrentReadTx() backend.ReadTx {
+	return checkedReadTx{b.Backend.ConcurrentReadTx(), b}
+}
+
+func (b *checkedBackend) BatchTx() backend.BatchTx { return checkedBatchTx{b.Backend.BatchTx(), b} }
+
+// readRange has no way to return an error, and etcd ends the process if a single key is absent. So
+// damage gives an empty entry, and the Server withholds every response from then on.
+func (b *checkedBackend) readRange(reader backend.UnsafeReader, bucket backend.Bucket, key, endKey []byte, limit int64) (keys, values [][]byte) {
+	if bucket.ID() != schema.Key.ID() {
+		return reader.UnsafeRange(bucket, key, endKey, limit)
+	}
+	isIntact := false
+	b.damage.guardRead(func() {
+		keys, values = reader.UnsafeRange(bucket, key, endKey, limit)
+		expected := b.table.getView().entries
+		for index := range keys {
+			// The mapped page may be read from the disk again after the check.
+			if values[index] = bytes.Clone(values[index]); !expected.containsEntry(keys[index], values[index]) {
+				key = bytes.Clone(keys[index])
+				return
+			}
+		}
+		isIntact = endKey != nil || len(keys) == 1
+	})
+	if isIntact {
+		return keys, values
+	}
+	b.damage.setCause(newEntryError(parseRevision(key).Main))
+	if endKey != nil {
+		return nil, nil
+	}
+	return [][]byte{key}, [][]byte{nil}
+}
+
+func newEntryError(revision int64) error {
+	return fmt.Errorf("an entry of revision %d is absent or differs from its checksum", revision)
+}
+
+type checkedReadTx struct {
+	backend.ReadTx
+	database *checkedBackend
+}
+
+func (t checkedReadTx) UnsafeRange(bucket backend.Bucket, key, endKey []byte, limit int64) (keys, values [][]byte) {
+	return t.database.readRange(t.ReadTx, bucket, key, endKey, limit)
+}
+
+type checkedBatchTx struct {
+	backend.BatchTx
+	database *checkedBackend
+}
+
+func (t checkedBatchTx) UnsafeRange(bucket backend.Bucket, key, endKey []byte, limit int64) (keys, values [][]byte) {
+	return t.database.readRange(t.BatchTx, bucket, key, endKey, limit)
+}
+
+func (t checkedBatchTx) UnsafePut(bucket backend.Bucket, key, value []byte) {
+	t.database.table.recordPut(bucket.Name(), key, value)
+	t.database.damage.guardRead(func() { t.BatchTx.UnsafePut(bucket, key, value) })
+}
+
+func (t checkedBatchTx) UnsafeSeqPut(bucket backend.Bucket, key, value []byte) {
+	t.database.table.recordPut(bucket.Name(), key, value)
+	t.database.damage.guardRead(func() { t.BatchTx.UnsafeSeqPut(bucket, key, value) })
+}
+
+func (t checkedBatchTx) UnsafeDelete(bucket backend.Bucket, key []byte) {
+	if bucket.ID() == schema.Key.ID() {
+		t.database.table.recordDelete(key)
+	}
+	t.BatchTx.UnsafeDelete(bucket, key)
+}

@@ -1,0 +1,166 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/metadata/etcdadapter"
+	"github.com/sovira/vodstore/internal/rpc/control"
+)
+
+// A replica's own checksums do not show damage from before they were computed, or in its memory. So
+// the members also compare their replicas: periodically, and before one is copied.
+const (
+	comparisonInterval = 2 * time.Second
+	checksumTimeout    = time.Second
+	etcdHashTimeout    = 30 * time.Second
+)
+
+func (m *member) getShardChecksum(ctx context.Context, request *control.ShardChecksumRequest) (*control.ShardChecksum, error) {
+	if request.ShardIndex >= 0 && request.ShardIndex < len(m.replicas) {
+		if server := m.replicas[request.ShardIndex].server.Load(); server != nil {
+			return server.GetChecksum(ctx, request.Revision)
+		}
+	}
+	return nil, fmt.Errorf("no replica of shard %d is running", request.ShardIndex)
+}
+
+// checksumReader returns a member's checksum of the shard up to revision, or up to its last for 0.
+type checksumReader func(ctx context.Context, memberIndex int, revision int64) (*control.ShardChecksum, error)
+
+func (r *replica) requestChecksum(ctx context.Context, memberIndex int, revision int64) (*control.ShardChecksum, error) {
+	ctx, cancel := context.WithTimeout(ctx, checksumTimeout)
+	defer cancel()
+	node := r.member.node
+	return control.GetShardChecksum.Call(ctx, node.Client, node.Credentials.Members[memberIndex].Address, &control.ShardChecksumRequest{ShardIndex: r.shardIndex, Revision: revision})
+}
+
+func (r *replica) requestEtcdHash(ctx context.Context, memberIndex int, revision int64) (*control.ShardChecksum, error) {
+	ctx, cancel := context.WithTimeout(ctx, etcdHashTimeout)
+	defer cancel()
+	identity := r.member.node.Credentials
+	addresses, err := catalog.GetShardAddresses(identity.Members[memberIndex].Address, r.shardIndex)
+	if err != nil {
+		return nil, err
+	}
+	return etcdadapter.RequestEtcdHash(ctx, addresses.Client, identity.NewTLSConfig(), revision)
+}
+
+// checksumVotes holds the indexes of the members that have each checksum.
+type checksumVotes map[control.ShardChecksum][]int
+
+// collectVotes asks the members concurrently. The error is that of the members without a vote.
+func collectVotes(ctx context.Context, memberIndexes []int, revision int64, read checksumReader) (votes checksumVotes, failures error) {
+	votes = checksumVotes{}
+	var mutex sync.Mutex
+	var group sync.WaitGroup
+	for _, index := range memberIndexes {
+		group.Go(func() {
+			checksum, err := read(ctx, index, revision)
+			mutex.Lock()
+			defer mutex.Unlock()
+			if failures = errors.Join(failures, err); err == nil {
+				votes[*checksum] = append(votes[*checksum], index)
+			}
+		})
+	}
+	group.Wait()
+	return votes, failures
+}
+
+// findPlurality returns the checksum with more votes than any other, and its members. A tie gives none.
+func (v checksumVotes) findPlurality() (checksum control.ShardChecksum, memberIndexes []int) {
+	maxCount := 0
+	for candidate, voters := range v {
+		if len(voters) > maxCount {
+			checksum, memberIndexes, maxCount = candidate, voters, len(voters)
+		} else if len(voters) == maxCount {
+			memberIndexes = nil
+		}
+	}
+	return checksum, memberIndexes
+}
+
+// compareWithMajority reports damage if a majority of the members agrees on another checksum.
+func (r *replica) compareWithMajority(ctx context.Context, server *etcdadapter.Server) {
+	own, err := server.GetChecksum(ctx, 0)
+	if err != nil {
+		return // There is no leader, or a compaction runs.
+	}
+	var others []int
+	memberCount := len(r.member.node.Credentials.Members)
+	for index := range memberCount {
+		if index != r.member.index {
+			others = append(others, index)
+		}
+	}
+	votes, _ := collectVotes(ctx, others, own.Revision, r.requestChecksum) // A member that fails has no vote.
+	expected, voters := votes.findPlurality()
+	if len(voters) > memberCount/2 && expected.CompactedRevision == own.CompactedRevision && expected != *own {
+		server.ReportDamage(fmt.Errorf("its checksum is %+v, and that of %s is %+v", *own, r.member.joinNames(voters), expected))
+	}
+}
+
+// selectSources returns the members that may be copied: at least 2 that agree, unless only one is
+// reachable. reference is a member that has a leader.
+func (r *replica) selectSources(ctx context.Context, reports []report, reference int) ([]int, error) {
+	var started []int
+	for index, other := range reports {
+		if index != r.member.index && other.Started {
+			started = append(started, index)
+		}
+	}
+	if len(started) == 1 {
+		return started, nil
+	}
+	var votes checksumVotes
+	var err error
+	for _, read := range []checksumReader{r.requestChecksum, r.requestEtcdHash} {
+		var last *control.ShardChecksum
+		if last, err = read(ctx, reference, 0); err == nil {
+			votes, err = collectVotes(ctx, started, last.Revision, read)
+		}
+		if _, voters := votes.findPlurality(); len(voters) > 1 {
+			return voters, nil
+		}
+	}
+	if len(votes) < 2 {
+		return nil, fmt.Errorf("compare the databases of %s: %w", r.member.joinNames(started), err)
+	}
+	if voters := r.breakTie(ctx, slices.Concat(slices.Collect(maps.Values(votes))...)); len(voters) > 0 {
+		return voters, nil
+	}
+	return nil, fmt.Errorf("the databases of %s differ, and this member's does not show which is intact: "+
+		"stop the damaged member and run `vodstore catalog recover`, or restore a backup", r.member.joinNames(started))
+}
+
+// breakTie returns those of the members that agree with this stopped replica, if the others do not.
+func (r *replica) breakTie(ctx context.Context, memberIndexes []int) []int {
+	if r.getStatus().Position.IsZero() {
+		return nil
+	}
+	own, err := r.files.ComputeEtcdHash()
+	if err != nil {
+		r.logger.Warn("hash the database", "error", err)
+		return nil
+	}
+	if votes, err := collectVotes(ctx, memberIndexes, own.Revision, r.requestEtcdHash); err == nil && len(votes) > 1 {
+		return votes[*own]
+	}
+	return nil
+}
+
+func (m *member) joinNames(memberIndexes []int) string {
+	var names []string
+	for _, index := range slices.Sorted(slices.Values(memberIndexes)) {
+		names = append(names, m.node.Credentials.Members[index].Name)
+	}
+	return strings.Join(names, ", ")
+}
