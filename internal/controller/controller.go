@@ -116,7 +116,7 @@ func handleOnLeader[Request, Response any](p *Process, procedure control.Procedu
 ) {
 	procedure.Handle(p.Mux, func(ctx context.Context, request *Request) (*Response, error) {
 		term := p.term.Load()
-		if term == nil {
+		if term == nil || !term.canAnswer(ctx) {
 			return nil, connect.NewError(connect.CodeUnavailable, fmt.Errorf("controller %q is not the leader", p.Name))
 		}
 		response, err := serve(term, ctx, request)

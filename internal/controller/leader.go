@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/sovira/vodstore/api"
@@ -29,6 +30,8 @@ type leader struct {
 	settings Settings
 	catalog  *catalog.Leadership
 	clock    *pause.Clock
+	// isDeposed is set by confirmTerm.
+	isDeposed atomic.Bool
 
 	fleet     *health.Fleet
 	verifier  *health.Verifier
@@ -90,6 +93,7 @@ func (l *leader) run(ctx context.Context, onReady func()) error {
 	var group sync.WaitGroup
 	group.Go(func() { l.clock.Run(ctx) })
 	group.Go(func() { resign(l.catalog.Maintain(ctx)) })
+	group.Go(func() { resign(l.awaitSuccessor(ctx)) })
 	startLoops := func(loops ...func(context.Context)) {
 		for _, run := range loops {
 			group.Go(func() { run(ctx) })

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"cmp"
+	"context"
 	"net/http"
 	"slices"
 
@@ -23,12 +24,19 @@ func assessDrain(name string, registered []cluster.Node, observed []api.Node) ap
 		}
 		isUsable[node.Name] = control.AcceptsCopies(node)
 	}
-	writable := slices.DeleteFunc(slices.Clone(registered), func(node cluster.Node) bool { return node.Mode != cluster.ModeActive || !isUsable[node.Name] })
-	remaining := slices.DeleteFunc(slices.Clone(writable), func(node cluster.Node) bool { return node.Name == name })
+	active := slices.DeleteFunc(slices.Clone(registered), func(node cluster.Node) bool { return node.Mode != cluster.ModeActive })
+	writable := slices.DeleteFunc(slices.Clone(active), func(node cluster.Node) bool { return !isUsable[node.Name] })
+	omitTarget := func(nodes []cluster.Node) []cluster.Node {
+		return slices.DeleteFunc(slices.Clone(nodes), func(node cluster.Node) bool { return node.Name == name })
+	}
+	endsZoneTolerance := func(nodes []cluster.Node) bool {
+		return canSurviveZoneOutage(nodes) && !canSurviveZoneOutage(omitTarget(nodes))
+	}
+	remaining := omitTarget(writable)
 	assessment := api.DrainAssessment{Risk: api.DrainRiskNone, RemainingNodes: len(remaining)}
 	if len(remaining) < video.TotalFragments {
 		assessment.Risk = api.DrainRiskUploads
-	} else if canSurviveZoneOutage(writable) && !canSurviveZoneOutage(remaining) {
+	} else if endsZoneTolerance(writable) || endsZoneTolerance(active) {
 		assessment.Risk = api.DrainRiskZones
 	}
 	return assessment
@@ -41,6 +49,35 @@ func canSurviveZoneOutage(nodes []cluster.Node) bool {
 		sizes[node.Zone]++
 	}
 	return sizes.CountPlaceable(optimizer.MaxPerZone) >= video.TotalFragments
+}
+
+// confirmDrainedNodes corrects the nodes that only an outdated registry shows as drained, since an
+// operator destroys a drained node. Without the catalog it uses the gateway's own registry.
+func (g *gateway) confirmDrainedNodes(ctx context.Context, observed []api.Node) {
+	if !slices.ContainsFunc(observed, func(node api.Node) bool { return node.State == api.NodeDrained }) {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	registered, err := g.catalog.ListNodes(ctx)
+	if err != nil {
+		registered = g.registry.Load().nodes
+	}
+	modes := map[string]cluster.Mode{}
+	for _, node := range registered {
+		modes[node.Name] = node.Mode
+	}
+	for index := range observed {
+		switch node := &observed[index]; {
+		case node.State != api.NodeDrained:
+		case modes[node.Name] == cluster.ModeDraining:
+			node.State = api.NodeDraining
+		case modes[node.Name] == cluster.ModeActive && node.Down:
+			node.State = api.NodeDown
+		case modes[node.Name] == cluster.ModeActive:
+			node.State = api.NodeUp
+		}
+	}
 }
 
 func (g *gateway) getDrainAssessment(writer http.ResponseWriter, request *http.Request) error {

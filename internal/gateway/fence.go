@@ -38,3 +38,9 @@ func (f *controllerFence) runIfCurrent(fence cluster.Fence, apply func()) error 
 	f.newest = fence
 	return nil
 }
+
+func (f *controllerFence) getNewest() cluster.Fence {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.newest
+}

@@ -38,7 +38,7 @@ func callLeader[Request, Response any](ctx context.Context, g *gateway, procedur
 	results := make(chan result, len(controllers))
 	for _, controller := range controllers {
 		go func() {
-			response, err := procedure.Call(ctx, g.node.Client, controller.Address, request)
+			response, err := procedure.CallLeader(ctx, g.node.Client, g.fence.getNewest(), controller.Address, request)
 			results <- result{response, err}
 		}()
 	}
@@ -89,6 +89,7 @@ func (g *gateway) listNodes(writer http.ResponseWriter, request *http.Request) e
 	members := make(chan []api.Node, 1)
 	go func() { members <- g.probeMembers(request.Context()) }()
 	nodes := g.observeNodes(request.Context())
+	g.confirmDrainedNodes(request.Context(), nodes)
 	return writeJSON(writer, http.StatusOK, api.NodeList{Nodes: append(<-members, nodes...)})
 }
 

@@ -18,8 +18,6 @@ import (
 // maxReportedDamage bounds a status. Each poll reports another random selection.
 const maxReportedDamage = 256
 
-var errStaleFence = errors.New("stale controller")
-
 func (s *server) handleProcedures() {
 	handleProcedure(s, control.PollStorage, s.reportStatus)
 	handleProcedure(s, control.PullCopy, s.pullCopy)
@@ -47,7 +45,7 @@ func handleProcedure[Request, Response any](s *server, procedure control.Procedu
 
 func selectErrorCode(err error) connect.Code {
 	switch {
-	case errors.Is(err, errStaleFence), errors.Is(err, errWrongNode), errors.Is(err, errNotActive),
+	case errors.Is(err, control.ErrStaleFence), errors.Is(err, errWrongNode), errors.Is(err, errNotActive),
 		errors.Is(err, fragmentstore.ErrDeleted), errors.Is(err, fragmentstore.ErrConflict):
 		return connect.CodeFailedPrecondition
 	case errors.Is(err, errTooMany), errors.Is(err, fragmentstore.ErrNoSpace), errors.Is(err, diskqueue.ErrBusy):
@@ -64,7 +62,7 @@ func (s *server) advanceFence(fence cluster.Fence) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if fence.Precedes(s.fence) {
-		return fmt.Errorf("%w: fence %+v precedes %+v", errStaleFence, fence, s.fence)
+		return fmt.Errorf("%w: fence %+v precedes %+v", control.ErrStaleFence, fence, s.fence)
 	}
 	if fence.Incarnation != s.fence.Incarnation {
 		s.registration.Revision = 0 // A restored catalog may have lower revisions.

@@ -1,6 +1,22 @@
 package control
 
-import "github.com/sovira/vodstore/api"
+import (
+	"errors"
+	"strings"
+
+	"connectrpc.com/connect"
+
+	"github.com/sovira/vodstore/api"
+)
+
+// ErrStaleFence begins the message with which a storage node refuses a deposed controller.
+var ErrStaleFence = errors.New("stale controller")
+
+// IsStaleFence reports whether a storage node has answered a call with ErrStaleFence.
+func IsStaleFence(err error) bool {
+	refusal, isRefusal := errors.AsType[*connect.Error](err)
+	return isRefusal && refusal.Code() == connect.CodeFailedPrecondition && strings.HasPrefix(refusal.Message(), ErrStaleFence.Error())
+}
 
 // The procedures that gateways call on the leading controller. A standby answers
 // connect.CodeUnavailable, and an unknown video gives connect.CodeNotFound.

@@ -5,6 +5,7 @@ package control
 import (
 	"context"
 	"crypto/tls"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -15,6 +16,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/platform/nonblock"
 )
 
@@ -22,6 +24,8 @@ const (
 	maxMessageBytes = 64 << 20
 	// nodeIDHeader names the storage node for which a call is meant. v0.6.0 neither sends nor checks it.
 	nodeIDHeader = "Vodstore-Node-Id"
+	// fenceHeader has the newest incarnation and epoch that the caller of a controller knows. v0.6.0 ignores it too.
+	fenceHeader = "Vodstore-Fence"
 )
 
 var (
@@ -56,25 +60,43 @@ func (p Procedure[Request, Response]) Handle(mux *http.ServeMux, handler func(co
 
 // Call invokes the procedure on whichever process is at address (host:port). ctx must have a deadline.
 func (p Procedure[Request, Response]) Call(ctx context.Context, client *http.Client, address string, request *Request) (*Response, error) {
-	return p.CallNode(ctx, client, 0, address, request)
+	return p.send(ctx, client, address, connect.NewRequest(request))
+}
+
+func getRequestHeader(ctx context.Context, name string) string {
+	if call, exists := connect.CallInfoForHandlerContext(ctx); exists {
+		return call.RequestHeader().Get(name)
+	}
+	return ""
 }
 
 // GetExpectedNodeID returns the id that the caller of a handler has passed to CallNode, or 0.
 func GetExpectedNodeID(ctx context.Context) video.NodeID {
-	call, exists := connect.CallInfoForHandlerContext(ctx)
-	if !exists {
-		return 0
-	}
-	id, _ := strconv.ParseUint(call.RequestHeader().Get(nodeIDHeader), 10, 32) // 0 without the header
+	id, _ := strconv.ParseUint(getRequestHeader(ctx, nodeIDHeader), 10, 32) // 0 without the header
 	return video.NodeID(id)
 }
 
 // CallNode is Call for the storage node id. Another node that has taken over address refuses it.
 func (p Procedure[Request, Response]) CallNode(ctx context.Context, client *http.Client, id video.NodeID, address string, request *Request) (*Response, error) {
 	message := connect.NewRequest(request)
-	if id != 0 {
-		message.Header().Set(nodeIDHeader, strconv.Itoa(int(id)))
-	}
+	message.Header().Set(nodeIDHeader, strconv.Itoa(int(id)))
+	return p.send(ctx, client, address, message)
+}
+
+// GetCallerFence returns the fence that the caller of a handler has passed to CallLeader, or the zero value.
+func GetCallerFence(ctx context.Context) (fence cluster.Fence) {
+	_, _ = fmt.Sscan(getRequestHeader(ctx, fenceHeader), &fence.Incarnation, &fence.Epoch) // It fails without the header.
+	return fence
+}
+
+// CallLeader is Call for a controller. One that was deposed by the leader of fence refuses it.
+func (p Procedure[Request, Response]) CallLeader(ctx context.Context, client *http.Client, fence cluster.Fence, address string, request *Request) (*Response, error) {
+	message := connect.NewRequest(request)
+	message.Header().Set(fenceHeader, fmt.Sprint(fence.Incarnation, fence.Epoch))
+	return p.send(ctx, client, address, message)
+}
+
+func (p Procedure[Request, Response]) send(ctx context.Context, client *http.Client, address string, message *connect.Request[Request]) (*Response, error) {
 	response, err := connect.NewClient[Request, Response](client, "https://"+address+string(p),
 		connect.WithCodec(codec{}), connect.WithReadMaxBytes(maxMessageBytes), connect.WithAcceptCompression("gzip", nil, nil),
 	).CallUnary(ctx, message)
