@@ -96,8 +96,25 @@ func (r *Repairer) assignTargets(version *versionState, planned []plannedReplace
 			Target: video.Copy{Node: id, Fragment: next.fragment, ID: video.NewCopyID()}, PreferredDisk: next.diskPath,
 		})
 	}
+	version.pairTargetsByZone(jobs)
 	r.markDisplacedHomes(version, jobs)
 	return jobs
+}
+
+// pairTargetsByZone exchanges the jobs' nodes so that no zone both gains and loses homes. Each job commits
+// by itself, and in any order a zone then has no more homes than it has at the start or at the end.
+func (v *versionState) pairTargetsByZone(jobs []mover.Job) {
+	getSourceZone := func(job mover.Job) string { return v.view.Get(v.Homes[job.Target.Fragment].Node).Zone }
+	getTargetZone := func(job mover.Job) string { return v.view.Get(job.Target.Node).Zone }
+	changesZone := func(job mover.Job) bool { return getSourceZone(job) != getTargetZone(job) }
+	for index := range jobs {
+		entering := slices.IndexFunc(jobs, func(other mover.Job) bool {
+			return changesZone(other) && getTargetZone(other) == getSourceZone(jobs[index])
+		})
+		if entering >= 0 && changesZone(jobs[index]) {
+			jobs[index].Target.Node, jobs[entering].Target.Node = jobs[entering].Target.Node, jobs[index].Target.Node
+		}
+	}
 }
 
 // markDisplacedHomes makes each job that breaks the zone rule keep the home that it replaces.
