@@ -126,12 +126,12 @@ func newComparison(view *health.View, states map[video.NodeID]*auditState, keyBu
 	}
 	remainingBudget := keyBudget
 	for id, keyCount := range keyCounts { // The random order gives every node a turn at the budget.
-		current, request := &nodeAudit{state: states[id]}, &control.InventoryRequest{}
+		current, buckets := &nodeAudit{state: states[id]}, control.BucketSet{}
 		if remainingBudget >= 0 && (totalCount <= keyBudget || current.state.isNarrowed) {
-			remainingBudget, current.listsKeys, request.Buckets = remainingBudget-keyCount, true, current.state.buckets
+			remainingBudget, current.listsKeys, buckets = remainingBudget-keyCount, true, current.state.buckets
 		}
 		group.Go(func() error {
-			inventory, err := getInventory(id, request)
+			inventory, err := control.ReadInventory(buckets, func(request *control.InventoryRequest) (*control.Inventory, error) { return getInventory(id, request) })
 			if err != nil {
 				return err
 			}

@@ -71,6 +71,8 @@ type UnavailableCopies struct {
 // InventoryRequest asks for the digests of all buckets and for the keys in Buckets.
 type InventoryRequest struct {
 	Buckets BucketSet
+	// MaxKeyCount, if positive, limits the answer to the buckets that fit, and at least one. v0.6.0 ignores it.
+	MaxKeyCount int
 }
 
 // Inventory describes the copies in a node's directories.
@@ -80,22 +82,64 @@ type Inventory struct {
 	Keys        []video.CopyKey
 	// UnreadableKeys are the files whose header is unreadable, which Keys omits.
 	UnreadableKeys []video.CopyKey
+	// OmittedBuckets are the requested buckets that exceeded MaxKeyCount.
+	OmittedBuckets BucketSet
 }
 
 // GetInventory is the storage procedure that audits use.
 const GetInventory Procedure[InventoryRequest, Inventory] = "/vodstore.v1.Storage/GetInventory"
 
+// maxKeysPerInventory keys take at most 28 MB of maxMessageBytes.
+const maxKeysPerInventory = 1_000_000
+
+// ReadInventory returns the keys in buckets, from as many calls of GetInventory as their number requires.
+func ReadInventory(buckets BucketSet, getInventory func(*InventoryRequest) (*Inventory, error)) (*Inventory, error) {
+	inventory, err := getInventory(&InventoryRequest{buckets, maxKeysPerInventory})
+	for err == nil && inventory.OmittedBuckets != (BucketSet{}) {
+		page, err := getInventory(&InventoryRequest{inventory.OmittedBuckets, maxKeysPerInventory})
+		if err != nil {
+			return nil, err
+		}
+		inventory.Keys, inventory.UnreadableKeys = append(inventory.Keys, page.Keys...), append(inventory.UnreadableKeys, page.UnreadableKeys...)
+		inventory.OmittedBuckets = page.OmittedBuckets
+	}
+	return inventory, err
+}
+
+// splitBuckets divides the requested buckets by MaxKeyCount.
+func (r *InventoryRequest) splitBuckets(keyLists ...[]video.CopyKey) (listed, omitted BucketSet) {
+	var keyCounts [InventoryBucketCount]int
+	for _, keys := range keyLists {
+		for _, key := range keys {
+			keyCounts[GetInventoryBucket(key.Version)]++
+		}
+	}
+	listedCount := 0
+	for bucket, keyCount := range keyCounts {
+		switch {
+		case !r.Buckets.Contains(bucket):
+		case r.MaxKeyCount > 0 && listedCount > 0 && listedCount+keyCount > r.MaxKeyCount:
+			omitted.Add(bucket)
+		default:
+			listed.Add(bucket)
+			listedCount += keyCount
+		}
+	}
+	return listed, omitted
+}
+
 // BuildInventory answers the request for a node that holds keys and unreadableKeys.
 func (r *InventoryRequest) BuildInventory(inventoryID uint64, keys, unreadableKeys []video.CopyKey) *Inventory {
-	inventory := &Inventory{InventoryID: inventoryID}
+	listed, omitted := r.splitBuckets(keys, unreadableKeys)
+	inventory := &Inventory{InventoryID: inventoryID, OmittedBuckets: omitted}
 	for _, key := range keys {
 		inventory.Digests.Add(key)
-		if r.Buckets.Contains(GetInventoryBucket(key.Version)) {
+		if listed.Contains(GetInventoryBucket(key.Version)) {
 			inventory.Keys = append(inventory.Keys, key)
 		}
 	}
 	for _, key := range unreadableKeys {
-		if r.Buckets.Contains(GetInventoryBucket(key.Version)) {
+		if listed.Contains(GetInventoryBucket(key.Version)) {
 			inventory.UnreadableKeys = append(inventory.UnreadableKeys, key)
 		}
 		// No record has this fragment index, so the bucket differs whether the file is referenced or not.
