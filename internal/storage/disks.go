@@ -2,8 +2,10 @@ package storage
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
+	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/platform/wait"
 	"github.com/sovira/vodstore/internal/rpc/control"
 	"github.com/sovira/vodstore/internal/storage/fragmentstore"
@@ -21,6 +23,7 @@ const (
 // outage, because their previous goroutines may be stuck on a disk that has been replaced.
 func (s *server) maintainDisk(ctx context.Context, diskIndex int) {
 	var previous context.Context
+	var scrubbedKey atomic.Pointer[video.CopyKey]
 	wait.Repeat(ctx, probeInterval, func() {
 		s.store.ProbeDisk(diskIndex)
 		available := s.store.GetDiskContext(diskIndex)
@@ -36,7 +39,7 @@ func (s *server) maintainDisk(ctx context.Context, diskIndex int) {
 		go wait.Repeat(tasks, fileCacheLifetime, func() { s.store.CloseStaleFiles(diskIndex) })
 		go s.keepFilesOpen(tasks, diskIndex)
 		if s.config.ScrubRate > 0 {
-			go wait.Repeat(tasks, minScrubPassTime, func() { s.scrubDisk(tasks, diskIndex) })
+			go wait.Repeat(tasks, minScrubPassTime, func() { s.scrubDisk(tasks, diskIndex, &scrubbedKey) })
 		}
 	})
 }

@@ -2,8 +2,11 @@ package storage
 
 import (
 	"context"
+	"slices"
+	"sync/atomic"
 	"time"
 
+	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/platform/wait"
 	"github.com/sovira/vodstore/internal/storage/diskqueue"
 	"github.com/sovira/vodstore/internal/storage/fragmentstore"
@@ -85,14 +88,19 @@ func (p *scrubPass) RunRead(expectedLength int, read func() (int, fragmentstore.
 }
 
 // scrubDisk reconciles the index with one data directory and verifies each of its copies once. It
-// begins where an interrupted pass stopped. The store records what fails.
-func (s *server) scrubDisk(ctx context.Context, diskIndex int) {
+// begins where an interrupted pass stopped. The store records what fails. current is the copy that a pass
+// is verifying; the next pass leaves it for last, since it may have made the disk hang.
+func (s *server) scrubDisk(ctx context.Context, diskIndex int, current *atomic.Pointer[video.CopyKey]) {
 	keys, _, err := s.store.ListDiskCopies(ctx, diskIndex)
 	if err != nil {
 		s.Logger.Warn("list copies for the scrub", "directory", s.config.DataDir[diskIndex], "error", err)
 		return
 	}
 	keys = s.store.OrderForScrub(diskIndex, keys)
+	if interrupted := current.Swap(nil); interrupted != nil {
+		first := slices.Index(keys, *interrupted) + 1
+		keys = slices.Concat(keys[first:], keys[:first])
+	}
 	status := s.store.GetStatus()
 	pass := &scrubPass{server: s, pace: scrubPace{
 		storedBytes:       float64(status.StoredBytes) * float64(len(keys)) / float64(max(1, status.CopyCount)),
@@ -109,7 +117,11 @@ func (s *server) scrubDisk(ctx context.Context, diskIndex int) {
 			_ = s.store.SaveScrubCursor(diskIndex, key) // The probe reports a disk that cannot be written.
 		}
 		pass.copyScheduler = s.newCopyScheduler(ctx, key, jobPriority{class: diskqueue.Background, startedAt: time.Now()})
-		_, _ = s.store.Verify(key, pass)
+		current.Store(&key)
+		if _, _ = s.store.Verify(key, pass); ctx.Err() != nil {
+			return
+		}
+		current.Store(nil)
 	}
 	s.metrics.scrubCompletedAt.SetToCurrentTime()
 }

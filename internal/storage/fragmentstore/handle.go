@@ -167,6 +167,7 @@ func (s *Store) evictHandle(key packedKey) {
 func (s *Store) forgetFile(key video.CopyKey) {
 	s.evictHandle(packKey(key))
 	delete(s.damaged, key)
+	delete(s.slowFailures, key)
 }
 
 // closeDiskFiles closes the cached files of one disk, which would keep it from being unmounted.

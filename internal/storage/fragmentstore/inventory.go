@@ -194,6 +194,9 @@ func (s *Store) recordDamage(key video.CopyKey, observed entry, videoID string, 
 		return cause
 	}
 	if outage := s.disks[observed.diskIndex].getOutage(); outage != nil {
+		if errors.Is(outage, ErrDiskHung) {
+			s.addSlowFailure(key, slowFailure{observed, videoID, cause})
+		}
 		return outage // The copy may be intact when the disk returns.
 	}
 	missing := errors.Is(cause, fs.ErrNotExist)

@@ -47,6 +47,7 @@ func (d *disk) probe(session *diskSession) {
 	if d.markFailed(session, errors.Join(d.checkOwner(), d.measureSpace())) != nil {
 		return
 	}
+	d.store.recordSlowFailures()
 	if d.probeCount.Add(1)%probesPerTestWrite != 0 && d.failure.Load() == nil {
 		return
 	}

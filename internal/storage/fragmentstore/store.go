@@ -66,9 +66,10 @@ type Store struct {
 	// activateHandle checks one of idleHandles before its next use.
 	handles, idleHandles handleTable
 
-	damaged    map[video.CopyKey]string // to the video ID; empty if the header is unreadable
-	tombstones tombstones
-	writers    map[*Writer]struct{}
+	damaged      map[video.CopyKey]string // to the video ID; empty if the header is unreadable
+	slowFailures map[video.CopyKey]slowFailure
+	tombstones   tombstones
+	writers      map[*Writer]struct{}
 	// commits holds the keys that are between rename and publication; each channel closes afterwards.
 	commits map[video.CopyKey]chan struct{}
 }
@@ -88,9 +89,10 @@ func Open(config Config) (*Store, error) {
 	store := &Store{
 		config:  config,
 		handles: handleTable{}, idleHandles: handleTable{},
-		damaged: map[video.CopyKey]string{},
-		writers: map[*Writer]struct{}{},
-		commits: map[video.CopyKey]chan struct{}{},
+		damaged:      map[video.CopyKey]string{},
+		slowFailures: map[video.CopyKey]slowFailure{},
+		writers:      map[*Writer]struct{}{},
+		commits:      map[video.CopyKey]chan struct{}{},
 	}
 	store.inventoryID.Store(rand.Uint64())
 	store.config.FileSystem = monitoredFileSystem{config.FileSystem, store}

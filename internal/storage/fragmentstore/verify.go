@@ -7,6 +7,7 @@ import (
 	"github.com/sovira/vodstore/internal/format/erasure"
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/platform/buffer"
+	"github.com/sovira/vodstore/internal/platform/nonblock"
 )
 
 // Scheduler sizes and runs the reads of a verification.
@@ -33,11 +34,14 @@ func (s *Store) CheckPresence(key video.CopyKey) (videoID string, err error) {
 	return handle.VideoID, handle.sizeErr
 }
 
-// Verify checks every checksum of a copy, and updates ListDamaged with the result. It returns the
+// Verify checks every checksum of a copy on the disk itself, and updates ListDamaged with the result. It returns the
 // copy's video ID if the header is readable. Errors other than ErrNotFound and ErrDamaged are
 // transient.
 func (s *Store) Verify(key video.CopyKey, scheduler Scheduler) (videoID string, err error) {
 	s.deactivateHandle(packKey(key))
+	if videoID, err := s.checkSlowFailure(key); err != nil {
+		return videoID, err
+	}
 	handle, err := s.openHandle(key)
 	if err != nil {
 		return "", err
@@ -104,19 +108,44 @@ func (v *verifier) computeChunkLength(preferredLength int64) int {
 func (v *verifier) readChunk(preferredLength int64) (chunk *buffer.Buffer, isCached bool, err error) {
 	for {
 		length := v.computeChunkLength(preferredLength)
-		if chunk, isCached, err = v.store.readFile(v.handle, v.offset, length); err != nil {
+		if chunk, isCached, err = v.readFromDisk(length); err != nil {
 			return nil, false, err
 		}
 		if err = v.parseUnitSize(chunk.Bytes()); err == nil && v.unitSize <= int64(length) {
-			if !isCached {
-				v.handle.file.Evict(v.offset, int64(length)) // It would displace what viewers read.
-			}
 			return chunk, isCached, nil
 		}
 		if chunk.Release(); err != nil {
 			return nil, false, err
 		}
 	}
+}
+
+// readFromDisk bypasses the page cache, which may hold bytes that the disk has lost. With the first chunk it
+// checks the header. isCached keeps data that viewers get from memory out of the disk's service model.
+func (v *verifier) readFromDisk(length int) (chunk *buffer.Buffer, isCached bool, err error) {
+	var header []byte
+	if v.blockCount == 0 {
+		header = make([]byte, v.offset)
+	}
+	chunk = buffer.Get(length)
+	file, destinations, offset := v.handle.file, [][]byte{header, chunk.Bytes()}, v.offset-int64(len(header))
+	if header == nil {
+		destinations = destinations[1:]
+	}
+	isCached = nonblock.IsCached(file.GetDescriptor(), v.offset, length)
+	if !file.ReadDirect(destinations, offset) {
+		file.Evict(0, 0) // A range would leave the pages that it covers in part.
+		err = file.ReadVectorAt(destinations, offset)
+		file.Evict(offset, countBytes(destinations)) // It would displace what viewers read.
+	}
+	if err == nil && header != nil {
+		_, err = parseHeader(header)
+	}
+	if err != nil {
+		chunk.Release()
+		return nil, false, v.store.recordHandleDamage(v.handle, fmt.Errorf("read %d bytes at offset %d: %w", len(header)+length, offset, err))
+	}
+	return chunk, isCached, nil
 }
 
 // parseUnitSize sets unitSize from data, which starts at offset.
