@@ -120,3 +120,21 @@ func TestUnreadTakedownDeletesNoLaterUploadWhateverItsOrderIs(t *testing.T) {
 		f.requireCurrent(record)
 	})
 }
+
+func TestHidingInAnIncarnationFromAWrongClockIsNotDiscarded(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		record := f.uploadVideo("pilot", 1, 0)
+		f.setPatterns(record, "poster.jpg")
+		f.setDownNodes(1, 4)
+		require.NoError(f, f.catalog.BeginIncarnationAfter(f.Context(), uint64(time.Now().Add(25*time.Hour).Unix())))
+		require.Nil(f, f.runRebuilder())
+		f.setDownNodes(0, 0)
+		f.publishMarkers()
+		f.setDownNodes(6, nodeCount)
+		f.replaceCatalog(nil)
+		require.NoError(f, f.catalog.HideDuringRebuild(f.Context(), "pilot", []string{"poster.jpg"}))
+		f.setDownNodes(5, 5)
+		require.Nil(f, f.runRebuilder())
+		require.NotEqual(f, []string{"poster.jpg"}, f.getPatterns(record))
+	})
+}

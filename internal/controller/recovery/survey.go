@@ -69,10 +69,7 @@ func selectFullyReadNodes(surveys map[video.NodeID]*nodeSurvey) map[video.NodeID
 
 func findLastIncarnation(surveys map[video.NodeID]*nodeSurvey) (last uint64) {
 	for _, survey := range surveys {
-		last = max(last, survey.lastIncarnation)
-		for _, log := range survey.roster.DiscardedLogs {
-			last = max(last, log.Incarnation)
-		}
+		last = max(last, survey.lastIncarnation, survey.roster.DiscardedLogs.GetLastIncarnation())
 	}
 	return last
 }

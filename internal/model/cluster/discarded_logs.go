@@ -53,3 +53,11 @@ func (d DiscardedLogs) Contains(marker *video.Marker) bool {
 		return *marker.Incarnation < log.Incarnation && log.FirstPartition <= partition && partition <= log.LastPartition
 	})
 }
+
+// GetLastIncarnation returns the highest Incarnation, or 0.
+func (d DiscardedLogs) GetLastIncarnation() (last uint64) {
+	for _, log := range d {
+		last = max(last, log.Incarnation)
+	}
+	return last
+}

@@ -69,6 +69,13 @@ func (s *Store) WriteMarkers(ctx context.Context, request *control.WriteMarkersR
 	if *incarnation < current {
 		return nil, fmt.Errorf("the markers are of incarnation %d, expected at least %d", *incarnation, current)
 	}
+	result := &control.WriteMarkersResult{}
+	if request.NeedsRosterLimit {
+		roster := s.readRoster()
+		result.RosterLimit = new(cmp.Or(roster.Limit, roster.LastNodeID))
+		// Until the rebuild has read the rosters, its incarnation may be from a clock that is behind.
+		incarnation = new(max(*incarnation, roster.DiscardedLogs.GetLastIncarnation()))
+	}
 	byDisk, states := map[int][]video.Marker{}, s.config.GetDiskStates()
 	writableIndex := slices.IndexFunc(states, acceptsMarkers)
 	if writableIndex < 0 {
@@ -85,11 +92,6 @@ func (s *Store) WriteMarkers(ctx context.Context, request *control.WriteMarkersR
 	var appends errgroup.Group
 	for diskIndex, markers := range byDisk {
 		appends.Go(func() error { return s.appendDurably(ctx, diskIndex, markers) })
-	}
-	result := &control.WriteMarkersResult{}
-	if request.NeedsRosterLimit {
-		roster := s.readRoster()
-		result.RosterLimit = new(cmp.Or(roster.Limit, roster.LastNodeID))
 	}
 	return result, appends.Wait()
 }
