@@ -228,7 +228,7 @@ func (g *gateway) register(ctx context.Context) error {
 	self, fence, err := g.catalog.JoinCluster(ctx, cluster.Node{Name: g.node.Name, Role: cluster.RoleGateway, Address: g.node.Address}, g.node.Logger)
 	if err == nil {
 		g.fence.initialize(fence)
-		g.catalog.KeepRegistration(ctx, self, fence, g.node.Logger)
+		go g.catalog.KeepRegistration(ctx, self, fence, g.node.Logger)
 	} else if ctx.Err() != nil {
 		return nil
 	}

@@ -20,15 +20,18 @@ const (
 	rebuildCheckTimeout = time.Second
 )
 
-// checkCatalog also refuses a catalog without storage nodes. It may be an empty replacement, which
-// detects its loss only when the first of them registers.
+// checkCatalog also refuses a catalog without storage nodes. With too few of them the gateway is
+// ready for the operator's requests, and the catalog itself refuses those for videos.
 func (g *gateway) checkCatalog(ctx context.Context) error {
 	if err := g.waitForRegistry(ctx); err != nil {
 		return err
 	} else if len(g.registry.Load().storageNames) == 0 {
 		return api.NewProblem(http.StatusServiceUnavailable, "no storage node has registered yet")
 	}
-	return g.catalog.CheckComplete(ctx)
+	if err := g.catalog.CheckComplete(ctx); !errors.Is(err, catalog.ErrTooFewNodes) {
+		return err
+	}
+	return nil
 }
 
 // waitForCompleteCatalog returns once the catalog has been complete, or when ctx ends.

@@ -30,13 +30,14 @@ var (
 
 // Catalog is safe for concurrent use.
 type Catalog struct {
-	shards       []*shard
-	scanSlots    *semaphore.Weighted // for scanSnapshot
-	isExternal   bool
-	markerWriter MarkerWriter
-	formatLevel  atomic.Uint32 // of all registered nodes; 0 without a NodeWatcher
-	rosterLimit  atomic.Uint32
-	purgeDelay   time.Duration // 0 until EnablePurgeNotices
+	shards         []*shard
+	scanSlots      *semaphore.Weighted // for scanSnapshot
+	isExternal     bool
+	confirmsShards bool // see confirmShard
+	markerWriter   MarkerWriter
+	formatLevel    atomic.Uint32 // of all registered nodes; 0 without a NodeWatcher
+	rosterLimit    atomic.Uint32
+	purgeDelay     time.Duration // 0 until EnablePurgeNotices
 }
 
 // Open returns a client of the cluster's metadata store. It connects to a member on first use.
@@ -45,10 +46,14 @@ func Open(cluster *credentials.Credentials) (*Catalog, error) {
 	if err != nil {
 		return nil, err
 	}
-	return Connect(endpoints)
+	catalog, err := Connect(endpoints)
+	if err == nil {
+		catalog.confirmsShards = true
+	}
+	return catalog, err
 }
 
-// Connect is Open for explicit endpoints.
+// Connect is Open for explicit endpoints, followed by AssumeNewCluster.
 func Connect(endpoints Endpoints) (*Catalog, error) {
 	if len(endpoints.Shards) == 0 {
 		return nil, errors.New("open catalog: 0 shards are configured, expected at least 1")
@@ -61,7 +66,7 @@ func Connect(endpoints Endpoints) (*Catalog, error) {
 			catalog.Close()
 			return nil, fmt.Errorf("open catalog shard %d: %w", index, err)
 		}
-		shard.getRebuildState = catalog.GetRebuildState
+		shard.catalog = catalog
 		catalog.shards = append(catalog.shards, shard)
 	}
 	return catalog, nil

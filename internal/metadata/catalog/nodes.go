@@ -3,6 +3,7 @@ package catalog
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -83,7 +84,10 @@ func (c *Catalog) RemoveNode(ctx context.Context, name string, check func(cluste
 		}
 		err := check(*stored)
 		if err == nil && stored.Role == cluster.RoleStorage {
-			err = c.CheckComplete(ctx) // A rebuild may recover records that refer to the node.
+			// A rebuild may recover records that refer to the node.
+			if err = c.CheckComplete(ctx); errors.Is(err, ErrTooFewNodes) {
+				err = nil
+			}
 		}
 		*stored = cluster.Node{}
 		return err

@@ -7,11 +7,16 @@ import (
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/sovira/vodstore/internal/format/video"
 )
 
 // ErrRebuilding is the result of every read and write of a video while the catalog may lack
 // acknowledged writes. Only an unconditional delete and HideDuringRebuild are exempt.
 var ErrRebuilding = fmt.Errorf("%w: the catalog is being rebuilt from the storage nodes: see vodstore status", ErrUnavailable)
+
+// ErrTooFewNodes means that an empty catalog may replace a lost one, which only a storage node with data can reveal.
+var ErrTooFewNodes = fmt.Errorf("%w: the catalog is empty: start the storage nodes, or after a loss of the catalog, run vodstore catalog restore or rebuild", ErrUnavailable)
 
 // suspension identifies one value of reconcileKey. The zero value stands for its absence.
 type suspension struct {
@@ -27,15 +32,15 @@ func bypassRebuildGate(ctx context.Context) context.Context {
 }
 
 // readComplete is read for the keys of videos. Its results are from a revision at which the catalog
-// was complete, or it returns ErrRebuilding.
+// was complete, or it returns ErrRebuilding or ErrTooFewNodes.
 func (s *shard) readComplete(ctx context.Context, operations ...clientv3.Op) ([][]*mvccpb.KeyValue, error) {
 	results, _, err := s.readCompleteWithRevision(ctx, operations...)
 	return results, err
 }
 
 func (s *shard) readCompleteWithRevision(ctx context.Context, operations ...clientv3.Op) ([][]*mvccpb.KeyValue, int64, error) {
-	for {
-		results, revision, err := s.readWithRevision(ctx, append(slices.Clip(operations), clientv3.OpGet(reconcileKey))...)
+	for isConfirmed := false; ; {
+		results, revision, err := s.readWithRevision(ctx, append(slices.Clip(operations), clientv3.OpGet(reconcileKey), clientv3.OpGet(shardCountKey))...)
 		if err != nil {
 			return nil, 0, err
 		}
@@ -43,10 +48,23 @@ func (s *shard) readCompleteWithRevision(ctx context.Context, operations ...clie
 		if current.revision, err = decodeOptionalValue(results[len(operations)], &current.incarnation); err != nil {
 			return nil, 0, err
 		}
+		if shardCount := results[len(operations)+1]; len(shardCount) > 0 {
+			if err := s.catalog.checkStoredShardCount(shardCount[0]); err != nil {
+				return nil, 0, err
+			} else if !s.hadShardCount.Load() {
+				s.hadShardCount.Store(true)
+			}
+		} else if current.revision == 0 && !isConfirmed && s.catalog.confirmsShards {
+			if err := s.catalog.confirmShard(ctx, s); err != nil {
+				return nil, 0, err
+			}
+			isConfirmed = true
+			continue
+		}
 		if current.revision == 0 || current == s.rebuiltSuspension.Load() || ctx.Value(rebuildBypassKey{}) != nil {
 			return results[:len(operations)], revision, nil
 		}
-		if state, err := s.getRebuildState(ctx); err != nil {
+		if state, err := s.catalog.GetRebuildState(ctx); err != nil {
 			return nil, 0, err
 		} else if state.IsIncomplete || current.incarnation == 0 {
 			return nil, 0, ErrRebuilding
@@ -54,6 +72,38 @@ func (s *shard) readCompleteWithRevision(ctx context.Context, operations ...clie
 		// results may precede the end of the rebuild, so they are read again.
 		s.rebuiltSuspension.Store(current)
 	}
+}
+
+// AssumeNewCluster makes a catalog without storage nodes answer as a complete one. It is for tests, and must precede any read.
+func (c *Catalog) AssumeNewCluster() { c.confirmsShards = false }
+
+// confirmShard returns nil if a shard without shardCountKey and reconcileKey is complete, and then writes shardCountKey.
+func (c *Catalog) confirmShard(ctx context.Context, shard *shard) error {
+	state, err := c.readControlState(ctx)
+	if err != nil {
+		return err
+	}
+	switch nodeCount := int(state.counter.getLastID()); {
+	case state.isIncomplete():
+		return ErrRebuilding
+	case nodeCount <= video.ParityFragments: // So many may have lost their disks together with the catalog.
+		if records, err := shard.Get(ctx, currentPrefix, clientv3.WithPrefix(), clientv3.WithLimit(1)); err != nil {
+			return err
+		} else if len(records.Kvs) == 0 {
+			return fmt.Errorf("%w (%d storage nodes have registered, expected at least %d)", ErrTooFewNodes, nodeCount, video.ParityFragments+1)
+		}
+	case state.fence.Incarnation == 0 && shard.hadShardCount.Load():
+		// A concurrent call may have written the key since the caller's read.
+		if _, revision, err := shard.readRawValue(ctx, shardCountKey); err != nil || revision != 0 {
+			return err
+		}
+		return fmt.Errorf("%w (it was replaced while this process ran: restart the process if the cluster is new)", ErrTooFewNodes)
+	}
+	ctx, cancel := context.WithTimeout(ctx, firstWriteTimeout)
+	defer cancel()
+	// After a failure, as in a full shard, the next read repeats the check.
+	_, _ = shard.Txn(ctx).If(hasRevision(shardCountKey, 0)).Then(clientv3.OpPut(shardCountKey, encodeValue(len(c.shards)))).Commit()
+	return nil
 }
 
 // readForEach is readComplete for the keys of many items, each of which has the same number of keys. It

@@ -32,7 +32,8 @@ type shard struct {
 	members *memberSet
 	now     func() time.Time // see Catalog.Now
 
-	getRebuildState func(context.Context) (RebuildState, error)
+	catalog       *Catalog
+	hadShardCount atomic.Bool // a read has found shardCountKey
 	// rebuiltSuspension is the last suspension during which the catalog was found complete.
 	rebuiltSuspension atomic.Value
 }

@@ -34,6 +34,7 @@ func Open(t testing.TB, cluster *credentials.Credentials) *catalog.Catalog {
 	t.Helper()
 	client, err := catalog.Open(cluster)
 	require.NoError(t, err)
+	client.AssumeNewCluster()
 	t.Cleanup(client.Close)
 	return client
 }
