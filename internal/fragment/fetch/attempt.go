@@ -31,6 +31,8 @@ type attempt struct {
 	startedAt time.Time
 	// keepsWindow lets the node finish its window after a cancellation.
 	keepsWindow bool
+	// isStuck means that the read no longer counts on it, although its node answers heartbeats.
+	isStuck bool
 }
 
 func (o *operation) getFragmentSize() int { return o.read.Length - erasure.BlockHeaderSize }

@@ -3,6 +3,7 @@ package fetch
 import (
 	"time"
 
+	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/fragment/selection"
 	"github.com/sovira/vodstore/internal/fragment/transport"
 )
@@ -14,6 +15,45 @@ const (
 	copyReplacementTimeout     = 15 * time.Second
 )
 
+// Hedges have a budget, so they cannot serve all viewers of a hung disk. A foreground request is replaced
+// after stuckTimeout if a copy with at most maxSpareBacklog can stand in. Requests to busier nodes would add
+// to an overload, so they wait until the read has missed its deadline by maxOverdueTime.
+const (
+	stuckTimeout    = 2 * time.Second
+	maxSpareBacklog = stuckTimeout / 4
+	maxOverdueTime  = 4 * time.Second
+)
+
+// markStuckAttempts selects the requests of a foreground read that are replaced outside the hedge budget.
+func (o *operation) markStuckAttempts(priority selection.ReadPriority, now time.Time) {
+	if o.read.Background || now.Sub(o.startedAt) < stuckTimeout {
+		return
+	}
+	isOverdue, spareCount := priority.Slack <= -maxOverdueTime, o.countSpareFragments(now)
+	for _, attempt := range o.attempts {
+		requiredCount := 1
+		if o.healthyOnly || attempt.copy.IsReplica() {
+			requiredCount = video.DataFragments // Only decoding replaces it.
+		}
+		isLate := attempt.state == pending && !attempt.isStuck && now.Sub(attempt.startedAt) >= stuckTimeout
+		if isLate && (isOverdue || spareCount >= requiredCount) {
+			attempt.isStuck, spareCount = true, spareCount-requiredCount
+		}
+	}
+}
+
+// countSpareFragments returns how many missing fragments have an unrequested copy with at most maxSpareBacklog.
+func (o *operation) countSpareFragments(now time.Time) int {
+	var spare selection.FragmentSet
+	o.copies = o.copyIndex.AppendAll(o.copies[:0], o.objectIndex, selection.AllFragments&^o.getProgress().received)
+	for _, candidate := range o.listCandidates(selection.Healthy, now) {
+		if candidate.Backlog <= maxSpareBacklog.Seconds() {
+			spare.Add(candidate.Copy.Fragment)
+		}
+	}
+	return spare.Count()
+}
+
 // checkPending runs only while a read is late. It probes the servers that the read waits for,
 // hedges if that is due, and sets the timer again.
 func (o *operation) checkPending(count int) {
@@ -22,6 +62,7 @@ func (o *operation) checkPending(count int) {
 	readPriority := o.readPriority.Advance(now.Sub(o.startedAt))
 	urgent := !o.read.Background && (!readPriority.HasDeadline || readPriority.IsUrgent())
 	o.forgetTransientFailures(now.Add(-retryInterval))
+	o.markStuckAttempts(readPriority, now)
 	for _, attempt := range o.attempts {
 		if attempt.state != pending {
 			continue
@@ -37,6 +78,9 @@ func (o *operation) checkPending(count int) {
 			if attempt.health == selection.Suspected {
 				attempt.health = selection.Healthy
 			}
+		}
+		if attempt.isStuck {
+			attempt.health = max(attempt.health, o.reader.applyPolicy(selection.Suspected))
 		}
 		if age := now.Sub(attempt.startedAt); o.read.Download && age > downloadReplacementTimeout || o.read.Background && age > copyReplacementTimeout {
 			attempt.health = max(attempt.health, selection.Suspected)
