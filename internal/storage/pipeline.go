@@ -51,6 +51,7 @@ type pipeline struct {
 	file              diskqueue.File
 	fragmentsPerBlock int
 	writes            sync.WaitGroup
+	diskContext       context.Context // ends with an outage of the copy's disk
 
 	mutex        sync.Mutex
 	batch        batch
@@ -88,6 +89,7 @@ func (s *server) openPipeline(ctx context.Context, identity fragmentstore.Identi
 		server: s, writer: writer, priority: priority, window: semaphore.NewWeighted(windowBytes), file: file, isFirstBatch: true,
 		minWeight: windowBytes / int64(min(max(2*s.queue.Channels(file), minWindowBlocks), maxWindowBlocks)), fragmentsPerBlock: countFragmentsPerBlock(identity.Key),
 	}
+	p.diskContext = s.store.GetDiskContext(writer.DiskIndex())
 	p.ctx, p.cancel = context.WithCancelCause(writer.Context())
 	p.idleTimer = time.AfterFunc(batchIdleTimeout, func() {
 		p.mutex.Lock()
@@ -95,6 +97,17 @@ func (s *server) openPipeline(ctx context.Context, identity fragmentstore.Identi
 		p.submitBatch()
 	})
 	return p, nil
+}
+
+// releaseAtOutage returns a function that calls release, unless an outage of the copy's disk has done so.
+// A call on that disk may never return, and must not keep what the other disks need.
+func (p *pipeline) releaseAtOutage(release func()) func() {
+	stop := context.AfterFunc(p.diskContext, release)
+	return func() {
+		if stop() {
+			release()
+		}
+	}
 }
 
 // checkAcceptsCopies returns an error unless the node is ready, active and has nodeID.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/cenkalti/backoff/v5"
@@ -35,9 +36,10 @@ func (s *server) pullCopy(ctx context.Context, request *control.PullRequest) (*c
 	if !s.pullSlots.TryAcquire(1) {
 		return nil, fmt.Errorf("%w: %s is pulling %d copies", errTooMany, s.Name, maxPulls)
 	}
-	defer s.pullSlots.Release(1)
+	releaseSlot := sync.OnceFunc(func() { s.pullSlots.Release(1) })
 	s.peers.AddNodes(request.Sources)
-	err := s.transferCopy(ctx, request)
+	err := s.transferCopy(ctx, request, releaseSlot)
+	releaseSlot()
 	s.metrics.countWrite("pull", err == nil)
 	if err != nil {
 		return nil, fmt.Errorf("pull copy %s of video %q: %w", request.Target.Key(request.Placement.Version), request.Placement.ID, err)
@@ -46,7 +48,8 @@ func (s *server) pullCopy(ctx context.Context, request *control.PullRequest) (*c
 	return &control.Empty{}, nil
 }
 
-func (s *server) transferCopy(ctx context.Context, request *control.PullRequest) error {
+// transferCopy calls releaseSlot if the target disk becomes unavailable.
+func (s *server) transferCopy(ctx context.Context, request *control.PullRequest, releaseSlot func()) error {
 	placement := &request.Placement
 	job := jobPriority{class: diskqueue.Background, startedAt: time.Now(), isPreferred: request.Endangered}
 	if request.Urgent {
@@ -66,6 +69,7 @@ func (s *server) transferCopy(ctx context.Context, request *control.PullRequest)
 	if err != nil {
 		return err
 	}
+	defer context.AfterFunc(pipeline.diskContext, releaseSlot)()
 	defer pipeline.Close()
 	usesWindows := func() bool { return s.peers.UsesWindows(placement) }
 	err = pipeline.appendFetchedBlocks(source.offsets, usesWindows, func(index int) (*buffer.Buffer, error) {

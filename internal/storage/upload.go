@@ -44,6 +44,7 @@ type upload struct {
 	blockCount   int
 	committed    bool
 	backlogCheck *time.Timer
+	releaseSlot  func()
 }
 
 func (s *server) openUpload(ctx context.Context, header transport.CopyHeader) (_ transport.CopySink, err error) {
@@ -76,7 +77,7 @@ func (s *server) openUpload(ctx context.Context, header transport.CopyHeader) (_
 			pipeline.cancel(err)
 		}
 	})
-	return &upload{pipeline: pipeline, startedAt: startedAt, backlogCheck: backlogCheck}, nil
+	return &upload{pipeline: pipeline, startedAt: startedAt, backlogCheck: backlogCheck, releaseSlot: pipeline.releaseAtOutage(func() { s.uploadSlots.Release(1) })}, nil
 }
 
 // checkBacklog returns an error if the writes that precede an upload need more than maxBacklog.
@@ -92,10 +93,10 @@ func (u *upload) ReceiveBlock(source io.Reader, length int) error {
 	if u.server.uploadMemory.Acquire(u.ctx, weight) != nil {
 		return context.Cause(u.ctx)
 	}
-	block := buffer.Get(length)
+	block, releaseMemory := buffer.Get(length), u.releaseAtOutage(func() { u.server.uploadMemory.Release(weight) })
 	release := func() {
 		block.Release()
-		u.server.uploadMemory.Release(weight)
+		releaseMemory()
 	}
 	if _, err := io.ReadFull(source, block.Bytes()); err != nil {
 		release()
@@ -121,6 +122,6 @@ func (u *upload) Commit(manifest []byte) error {
 func (u *upload) Close() {
 	u.backlogCheck.Stop()
 	u.pipeline.Close()
-	u.server.uploadSlots.Release(1)
+	u.releaseSlot()
 	u.server.metrics.countWrite("upload", u.committed)
 }

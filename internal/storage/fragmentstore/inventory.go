@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"maps"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -64,6 +65,10 @@ func (s *Store) ListDiskCopies(ctx context.Context, diskIndex int) (keys, unread
 		keys = s.listIndexedCopies(disk)
 	} else if err != nil {
 		return nil, nil, err
+	}
+	if disk.failure.Load() != nil {
+		// The disk may be unable to remove them, and an audit would retire them again without end.
+		keys = slices.DeleteFunc(keys, s.isDeleted)
 	}
 	s.mutex.RLock()
 	videoIDs := maps.Clone(s.damaged)

@@ -84,12 +84,24 @@ func (w *Writer) createFile(expectedBytes int64, preferredDisk string) (err erro
 			return err
 		}
 		path := filepath.Join(w.disk.directory, w.temporaryName)
-		if w.file, err = w.store.config.FileSystem.Create(path); w.disk.recordFailure(err) == nil {
+		if w.file, err = w.disk.createFile(path); w.disk.recordFailure(err) == nil {
 			w.temporaryPath = path
 			return nil
 		}
 	}
 	return err
+}
+
+// createFile gives up when an outage begins, and no sooner, so that callers bound the threads that are stuck.
+func (d *disk) createFile(path string) (File, error) {
+	session := d.session.Load()
+	return runOnDisk(context.Background(), d, func() (File, error) {
+		file, err := d.store.config.FileSystem.Create(path)
+		if err == nil && session.ctx.Err() != nil {
+			return nil, errors.Join(context.Cause(session.ctx), file.Close())
+		}
+		return file, err
+	})
 }
 
 // isAbandonedFile reports whether name is a temporary file without a Writer, which a failing disk
