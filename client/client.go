@@ -66,6 +66,7 @@ func New(config Config) (*Client, error) {
 			DisableCompression:    true,
 		}}
 	}
+	config.HTTPClient = restrictRedirects(config.HTTPClient)
 	return &Client{config: config}, nil
 }
 

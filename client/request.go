@@ -11,6 +11,7 @@ import (
 	"io"
 	"maps"
 	"net/http"
+	"path"
 	"strconv"
 	"strings"
 	"time"
@@ -35,6 +36,8 @@ type request struct {
 	idleTimeout  time.Duration // 0 selects Config.IdleTimeout
 	// slowResponse allows processingTimeout between the end of the request and the response.
 	slowResponse bool
+	// hasNoEffect omits the idempotency key.
+	hasNoEffect bool
 }
 
 // ErrUnreachable means that a request got no response.
@@ -42,8 +45,8 @@ var ErrUnreachable = errors.New("no response from the gateway")
 
 var errIdle = errors.New("the gateway made no progress within the idle timeout")
 
-// send returns a 2xx response, whose body the caller closes, or an error.
-func (c *Client) send(ctx context.Context, gateway string, call request) (*http.Response, error) {
+// exchange returns a response of any status, whose body the caller closes, or an error.
+func (c *Client) exchange(ctx context.Context, gateway string, call request) (*http.Response, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	idleTimeout := cmp.Or(call.idleTimeout, c.config.IdleTimeout)
 	responseTimeout := idleTimeout
@@ -58,6 +61,9 @@ func (c *Client) send(ctx context.Context, gateway string, call request) (*http.
 		body = &requestBody{source: call.body, timer: requestTimer, idleTimeout: idleTimeout, responseTimeout: responseTimeout}
 	}
 	outgoing, err := http.NewRequestWithContext(ctx, call.method, gateway+call.path, body)
+	if err == nil {
+		err = validateAPIPath(outgoing.URL.Path)
+	}
 	if err != nil {
 		cancel(nil)
 		return nil, err
@@ -85,17 +91,32 @@ func (c *Client) send(ctx context.Context, gateway string, call request) (*http.
 	}
 	responseTimer := time.AfterFunc(idleTimeout, func() { cancel(errIdle) })
 	response.Body = &responseBody{source: response.Body, timer: responseTimer, idleTimeout: idleTimeout, cancel: cancel}
-	if response.StatusCode/100 != 2 {
+	return response, nil
+}
+
+// checkStatus replaces a response other than 2xx by its error.
+func checkStatus(response *http.Response, err error) (*http.Response, error) {
+	if err == nil && response.StatusCode/100 != 2 {
 		defer response.Body.Close()
 		return nil, readProblem(response)
 	}
-	return response, nil
+	return response, err
+}
+
+// validateAPIPath refuses a name, such as that of a track, with which a normalized path would be another operation.
+func validateAPIPath(decodedPath string) error {
+	if strings.HasPrefix(decodedPath, "/v1/") && path.Clean(decodedPath) != strings.TrimSuffix(decodedPath, "/") {
+		return api.NewProblem(http.StatusBadRequest, "invalid name: the path %.200q has an empty segment or a dot segment", decodedPath)
+	}
+	return nil
 }
 
 func readProblem(response *http.Response) error {
 	text, _ := io.ReadAll(io.LimitReader(response.Body, maxProblemBytes)) // The status suffices without a body.
 	problem := &api.Problem{}
-	if json.Unmarshal(text, problem) != nil || problem.Detail == "" {
+	if location := response.Header.Get("Location"); response.StatusCode/100 == 3 && location != "" {
+		problem = api.NewProblem(response.StatusCode, "the request was not performed, but redirected to %.200q: use the gateway's final URL", location)
+	} else if json.Unmarshal(text, problem) != nil || problem.Detail == "" {
 		problem = api.NewProblem(response.StatusCode, "%s %.200q", http.StatusText(response.StatusCode), bytes.TrimSpace(text))
 	}
 	problem.Status = response.StatusCode
@@ -119,6 +140,7 @@ func (c *Client) callJSON(ctx context.Context, call request, input, output any) 
 		maps.Copy(header, call.header)
 		call.header = header
 	}
+	ctx = WithIdempotencyKey(ctx)
 	return c.retry(ctx, c.config.RetryTimeout, func(gateway string) error {
 		call.body, call.size = bytes.NewReader(encoded), int64(len(encoded))
 		return c.sendAndDecode(ctx, gateway, call, output)

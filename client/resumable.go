@@ -15,6 +15,8 @@ import (
 	"github.com/sovira/vodstore/internal/format/video"
 )
 
+const uploadsPath = "/v1/uploads/"
+
 // ResumableOptions are the optional parameters of UploadResumable.
 type ResumableOptions struct {
 	UploadOptions
@@ -34,9 +36,8 @@ type resumableUpload struct {
 	options ResumableOptions
 	paths   map[string]string // by gateway
 	// maxOffset is the highest offset that a gateway has confirmed.
-	maxOffset    int64
-	hasSent      bool
-	attemptCount int
+	maxOffset int64
+	hasSent   bool
 }
 
 // UploadResumable is Upload with the tus protocol: after an interruption it sends only the rest.
@@ -51,6 +52,7 @@ func (c *Client) UploadResumable(ctx context.Context, id string, source io.Reade
 			c.gatewayIndex.Store(int32(index))
 		}
 	}
+	ctx = WithIdempotencyKey(ctx)
 	record, err := sendAndCompare(ctx, source, size, func(ctx context.Context, record *api.Video) error {
 		return c.retryWhileAdvancing(ctx, &upload.maxOffset, func(gateway string) error {
 			// A second try on the same gateway keeps what it has received across a broken connection.
@@ -61,7 +63,7 @@ func (c *Client) UploadResumable(ctx context.Context, id string, source io.Reade
 			return err
 		})
 	})
-	if upload.attemptCount > 1 && HasStatus(err, http.StatusPreconditionFailed) {
+	if mayHaveCommittedWithoutReceipt(ctx, options.Precondition, err) {
 		return c.findEarlierCommit(ctx, id, source, size, options.Precondition, err)
 	}
 	return record, err
@@ -69,7 +71,6 @@ func (c *Client) UploadResumable(ctx context.Context, id string, source io.Reade
 
 // resume sends what gateway lacks and fetches the record.
 func (u *resumableUpload) resume(ctx context.Context, gateway string, record *api.Video) error {
-	u.attemptCount++
 	offset, err := u.findOrCreate(ctx, gateway)
 	if err != nil {
 		return err
@@ -111,7 +112,7 @@ func (u *resumableUpload) findOrCreate(ctx context.Context, gateway string) (int
 			return 0, err
 		}
 	}
-	header, err := u.sendTus(ctx, gateway, request{method: http.MethodPost, path: "/v1/uploads/",
+	header, err := u.sendTus(ctx, gateway, request{method: http.MethodPost, path: uploadsPath,
 		header: http.Header{"Upload-Length": {strconv.FormatInt(u.size, 10)}, "Upload-Metadata": {strings.Join(u.encodeMetadata(), ",")}}})
 	if err != nil {
 		return 0, err

@@ -65,6 +65,7 @@ func (c *Client) UploadTrack(ctx context.Context, id, name string, source io.Rea
 	if call.path, err = formatVideoPath(id, "/tracks/"+url.PathEscape(name)+"?"+query.Encode()); err != nil {
 		return nil, err
 	}
+	ctx = WithIdempotencyKey(ctx)
 	err = c.retry(ctx, c.config.RetryTimeout, func(gateway string) error {
 		call.body = io.NewSectionReader(source, 0, size)
 		return c.sendAndDecode(ctx, gateway, call, &record)

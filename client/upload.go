@@ -37,17 +37,22 @@ type UploadOptions struct {
 // Upload stores source as the video id, replacing an earlier version, and returns once it is
 // durable. A failed attempt is repeated from the start; see also UploadResumable.
 func (c *Client) Upload(ctx context.Context, id string, source io.ReaderAt, size int64, options UploadOptions) (*api.Video, error) {
-	attemptCount := 0
+	ctx = WithIdempotencyKey(ctx)
 	record, err := sendAndCompare(ctx, source, size, func(ctx context.Context, record *api.Video) error {
 		return c.retry(ctx, c.config.RetryTimeout, func(gateway string) error {
-			attemptCount++
 			return c.putVideo(ctx, gateway, id, io.NewSectionReader(source, 0, size), size, options, record)
 		})
 	})
-	if attemptCount > 1 && HasStatus(err, http.StatusPreconditionFailed) {
+	if mayHaveCommittedWithoutReceipt(ctx, options.Precondition, err) {
 		return c.findEarlierCommit(ctx, id, source, size, options.Precondition, err)
 	}
 	return record, err
+}
+
+// mayHaveCommittedWithoutReceipt reports whether a conditional upload may have been refused because of its own earlier attempt.
+func mayHaveCommittedWithoutReceipt(ctx context.Context, precondition Precondition, err error) bool {
+	state := getWriteState(ctx)
+	return precondition != Precondition{} && (IsOutcomeUnknown(err) || HasStatus(err, http.StatusPreconditionFailed) && state.isKeyIgnored && !state.firstSentAt.IsZero())
 }
 
 // findEarlierCommit returns the record of an attempt whose response was lost, which has made its
@@ -57,7 +62,9 @@ func (c *Client) findEarlierCommit(ctx context.Context, id string, source io.Rea
 	if record == nil {
 		return nil, cmp.Or(err, refusal)
 	}
-	if precondition.IfVersion == "" {
+	if err := c.ConfirmVideo(ctx, record); err != nil {
+		return nil, err
+	} else if precondition.IfVersion == "" {
 		return record, nil
 	}
 	list, err := c.ListVersions(ctx, id)
@@ -126,7 +133,7 @@ func (c *Client) putVideo(ctx context.Context, gateway, id string, source io.Rea
 }
 
 // FindIdentical returns the record of id if it has the content of source, and otherwise nil. It reads
-// source only when the sizes are equal.
+// source only when the sizes are equal. Call ConfirmVideo before you omit an upload because of it.
 func (c *Client) FindIdentical(ctx context.Context, id string, source io.ReaderAt, size int64) (*api.Video, error) {
 	record, err := c.GetVideo(ctx, id)
 	if HasStatus(err, http.StatusNotFound) || (err == nil && record.Size != size) {

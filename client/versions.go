@@ -54,6 +54,14 @@ func (c *Client) RollBack(ctx context.Context, id, version string, precondition 
 	return record, err
 }
 
+// ConfirmVideo makes a record that a lookup returned as durable as an acknowledged upload. Its upload may have
+// failed after the commit, and would then not survive the loss of the catalog. The status is 412 or 404 if it is no longer current.
+func (c *Client) ConfirmVideo(ctx context.Context, record *api.Video) error {
+	// A rollback to the current version only writes its markers.
+	header := Precondition{IfVersion: record.Version}.formatHeader()
+	return c.callVideo(ctx, record.ID, request{method: http.MethodPost, path: "/versions/" + record.Version + "/rollback", header: header, hasNoEffect: true}, nil, nil)
+}
+
 // PurgeVersion removes one retained version, which ends its streams.
 func (c *Client) PurgeVersion(ctx context.Context, id, version string) (purge *api.Purge, err error) {
 	if _, err := video.ParseVersion(version); err != nil {

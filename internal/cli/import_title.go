@@ -105,6 +105,12 @@ func (t *titleImport) keepVideo(ctx context.Context, sourceSHA256 string) (impor
 	if t.DryRun {
 		return result, nil
 	}
+	// Without a receipt for this content, its upload may never have been acknowledged.
+	if result.Skipped && (t.previous == nil || t.previous.SHA256 != sourceSHA256) {
+		if err := t.retryWhileBusy(ctx, func() error { return t.client.ConfirmVideo(ctx, t.stored) }); err != nil {
+			return result, err
+		}
+	}
 	if len(t.Public) > 0 && (t.previous == nil || t.previous.PublicPatterns != t.receipt.PublicPatterns) {
 		if err := t.retryWhileBusy(ctx, func() error {
 			return t.client.SetPublicFiles(ctx, t.title.ID, t.Public, client.Precondition{IfVersion: t.stored.Version})
@@ -163,6 +169,7 @@ func (t *titleImport) transferTitle(ctx context.Context) (result importResult, e
 		precondition = client.Precondition{IfVersion: t.stored.Version}
 	}
 	upload, isRetry := &UploadCommand{Public: t.Public, ResumableBytes: importResumableBytes}, false
+	uploadContext := client.WithIdempotencyKey(ctx)
 	err = t.retryWhileBusy(ctx, func() (err error) {
 		if isRetry { // The failed attempt may have been committed, and its video deleted since.
 			if _, err := t.client.GetVideo(ctx, job.id); t.isDeletion(err) || err != nil && !client.HasStatus(err, http.StatusNotFound) {
@@ -170,10 +177,12 @@ func (t *titleImport) transferTitle(ctx context.Context) (result importResult, e
 			}
 		}
 		isRetry = true
-		if result.Video, err = upload.sendSource(ctx, t.client, t.display, job, input, precondition); client.HasStatus(err, http.StatusPreconditionFailed) {
-			// An earlier attempt may have been committed although it failed.
+		if result.Video, err = upload.sendSource(uploadContext, t.client, t.display, job, input, precondition); client.HasStatus(err, http.StatusPreconditionFailed) {
+			// Another import may have stored the same content.
 			if result.Video, err = t.client.FindIdentical(ctx, job.id, input, input.size); result.Video == nil && err == nil {
 				err = fmt.Errorf("another client has written video %q meanwhile, and its change was kept", job.id)
+			} else if err == nil {
+				err = t.client.ConfirmVideo(ctx, result.Video)
 			}
 		}
 		return err

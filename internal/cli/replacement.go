@@ -41,7 +41,10 @@ func (c *UploadCommand) findIdentical(ctx context.Context, connection *client.Cl
 		return nil, false, nil
 	}
 	identical, err = connection.FindIdentical(ctx, id, input, input.size)
-	if isSkipped = canSkip && identical != nil; isSkipped && len(c.Public) > 0 {
+	if isSkipped = canSkip && identical != nil; isSkipped {
+		err = connection.ConfirmVideo(ctx, identical)
+	}
+	if isSkipped && err == nil && len(c.Public) > 0 {
 		err = connection.SetPublicFiles(ctx, id, c.Public, client.Precondition{IfVersion: identical.Version})
 	}
 	return identical, isSkipped, err

@@ -163,16 +163,31 @@ func (c *DeleteCommand) Run(ctx context.Context, connection *client.Client) erro
 // deleteVideo looks id up only to report a mistyped one, for which a DELETE succeeds. A DELETE also
 // works while lookups fail during a rebuild, and it finishes an earlier one that failed midway.
 func deleteVideo(ctx context.Context, connection *client.Client, id string) error {
-	const lookupTimeout = 3 * time.Second
-	lookupContext, cancel := context.WithTimeout(ctx, lookupTimeout)
-	defer cancel()
-	switch _, err := connection.GetVideo(lookupContext, id); {
-	case wasDeleted(err):
-		return cmp.Or(connection.DeleteVideo(ctx, id), err)
-	case client.HasStatus(err, http.StatusNotFound):
+	lookupErr := lookUpWithTimeout(ctx, connection, id)
+	if _, isResponse := errors.AsType[*api.Problem](lookupErr); lookupErr != nil && !isResponse {
+		_, lookupErr = connection.GetVideo(ctx, id)
+	}
+	switch {
+	case wasDeleted(lookupErr):
+		return cmp.Or(connection.DeleteVideo(ctx, id), lookupErr)
+	case client.HasStatus(lookupErr, http.StatusNotFound), errors.Is(lookupErr, client.ErrUnreachable):
+		return lookupErr
+	}
+	if err := connection.DeleteVideo(ctx, id); err != nil || lookupErr == nil {
 		return err
 	}
-	return connection.DeleteVideo(ctx, id)
+	if err := lookUpWithTimeout(ctx, connection, id); client.HasStatus(err, http.StatusNotFound) && !wasDeleted(err) {
+		return err
+	}
+	return nil
+}
+
+func lookUpWithTimeout(ctx context.Context, connection *client.Client, id string) error {
+	const lookupTimeout = 3 * time.Second
+	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
+	defer cancel()
+	_, err := connection.GetVideo(ctx, id)
+	return err
 }
 
 // wasDeleted reports whether a lookup has failed because of a delete.

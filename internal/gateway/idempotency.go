@@ -47,14 +47,15 @@ type earlierResult struct {
 	storedResponse
 }
 
-// parseAttempt returns nil for a request without an idempotency key.
-func (g *gateway) parseAttempt(header http.Header) (*catalog.Attempt, error) {
+// parseAttempt returns nil for a request without an idempotency key. The response repeats the key, unlike one of v0.6.0.
+func (g *gateway) parseAttempt(writer http.ResponseWriter, header http.Header) (*catalog.Attempt, error) {
 	key, age := header.Get(api.IdempotencyKeyHeader), header.Get(api.IdempotencyAgeHeader)
 	if len(header[api.IdempotencyKeyHeader]) == 0 && age == "" {
 		return nil, nil
 	} else if key == "" || len(key) > maxIdempotencyKeyBytes {
 		return nil, api.NewProblem(http.StatusBadRequest, "%s has %d bytes, expected 1 to %d", api.IdempotencyKeyHeader, len(key), maxIdempotencyKeyBytes)
-	} else if age == "" {
+	}
+	if writer.Header().Set(api.IdempotencyKeyHeader, key); age == "" {
 		return catalog.NewAttempt(key, time.Time{}), nil
 	}
 	seconds, err := strconv.ParseUint(age, 10, 30)
@@ -124,7 +125,7 @@ func (g *gateway) writeSettingOnce(status int, handler handlerFunc) handlerFunc 
 
 func (g *gateway) serveOnce(writer http.ResponseWriter, request *http.Request, id string, status int, handler handlerFunc) error {
 	header := request.Header
-	attempt, err := g.parseAttempt(header)
+	attempt, err := g.parseAttempt(writer, header)
 	if err != nil {
 		return err
 	} else if attempt == nil {
@@ -189,7 +190,7 @@ func (g *gateway) describeEarlierVideo(ctx context.Context, id string, earlier *
 // addResumableAttempt gives the requests of tus their attempt. Without an idempotency key, the upload's URL is one.
 func (g *gateway) addResumableAttempt(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		attempt, err := g.parseAttempt(request.Header)
+		attempt, err := g.parseAttempt(writer, request.Header)
 		if err != nil {
 			g.writeError(writer, request, err)
 			return

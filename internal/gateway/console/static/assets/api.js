@@ -7,8 +7,11 @@ export class ApiError extends Error {
   constructor(status, body) {
     super(`HTTP ${status}`);
     this.status = status;
+    this.isOutcomeUnknown = false;
     try {
-      this.message = JSON.parse(body).detail ?? this.message;
+      const problem = JSON.parse(body);
+      this.message = problem.detail ?? this.message;
+      this.isOutcomeUnknown = problem.outcome_unknown === true;
     } catch {
       // The status is the message.
     }
@@ -30,9 +33,16 @@ export function setToken(token) {
   dispatchEvent(new Event("tokenchange"));
 }
 
-/** @param {string} path @param {RequestInit} options @param {string} token */
+/** Returns the header that all attempts of one write share. crypto.randomUUID would need HTTPS. */
+export function createIdempotencyHeader() {
+  return { "Idempotency-Key": crypto.getRandomValues(new Uint32Array(4)).join("-") };
+}
+
+/** A write gets an idempotency key, because the browser repeats a request whose connection closes.
+ * @param {string} path @param {RequestInit} options @param {string} token */
 export async function sendRequest(path, options = {}, token = getToken()) {
-  const response = await fetch(path, { ...options, headers: { ...options.headers, Authorization: `Bearer ${token}` } });
+  const keyHeader = ["GET", "HEAD"].includes(options.method ?? "GET") ? {} : createIdempotencyHeader();
+  const response = await fetch(path, { ...options, headers: { ...keyHeader, ...options.headers, Authorization: `Bearer ${token}` } });
   if (response.status === 401 && token && token === getToken()) setToken("");
   if (!response.ok) throw new ApiError(response.status, await response.text());
   return response;

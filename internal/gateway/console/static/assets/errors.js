@@ -34,6 +34,7 @@ function isNetworkError(error) {
 export function describeError(error) {
   if (isNetworkError(error)) return "The gateway does not answer.";
   if (!(error instanceof ApiError)) return error instanceof Error ? error.message : String(error);
+  if (error.isOutcomeUnknown) return "An interrupted attempt may have succeeded. Check the video before you try again.";
   if (error.status === 422 || (error.status === 415 && error.message.includes("ffmpeg"))) return `This file cannot be played: ${error.message}`;
   return messageByStatus[error.status] ?? messageByCause.find(([pattern]) => pattern.test(error.message))?.[1] ?? "The service is unavailable. Try again later.";
 }

@@ -1,5 +1,5 @@
 // The client of resumable uploads (tus 1.0).
-import { ApiError, getJson, getToken, hasStatus, sendRequest } from "./api.js";
+import { ApiError, createIdempotencyHeader, getJson, getToken, hasStatus, sendRequest } from "./api.js";
 import { sleep } from "./dom.js";
 import { isTemporary } from "./errors.js";
 
@@ -14,15 +14,29 @@ const tusHeader = { "Tus-Resumable": "1.0.0" };
  * @property {(sentBytes: number) => void} onProgress
  * @property {(error: unknown, nextAttempt: number) => void} onRetry */
 
+/** Identifies the attempts of one upload, so that it is committed at most once, also by different gateways. */
+class UploadAttempts {
+  keyHeader = createIdempotencyHeader();
+  /** The time at which the last byte was first sent. @type {number | undefined} */
+  firstSentAt;
+
+  /** @returns {Record<string, string>} */
+  formatHeaders() {
+    if (this.firstSentAt === undefined) return this.keyHeader;
+    return { ...this.keyHeader, "Idempotency-Age": String(Math.max(0, Math.ceil((Date.now() - this.firstSentAt) / 1000))) };
+  }
+}
+
 /** @param {Transfer} transfer @returns {Promise<Api.Video>} */
 export async function sendFile(transfer) {
   const { file, id, precondition, signal } = transfer;
   const resumeKey = `vodstore.upload.${JSON.stringify([id, file.name, file.size, file.lastModified, precondition])}`;
   signal.addEventListener("abort", () => discardUpload(resumeKey));
+  const attempts = new UploadAttempts();
   for (let attempt = 1; ; attempt++) {
     try {
-      const { path, offset } = await findOrCreateUpload(transfer, resumeKey, attempt > 1);
-      if (offset < file.size) await sendRemainder(transfer, path, offset);
+      const { path, offset } = await findOrCreateUpload(transfer, attempts, resumeKey, attempt > 1);
+      if (offset < file.size) await sendRemainder(transfer, attempts, path, offset);
       /** @type {Api.Video} */
       const video = await getJson(path);
       localStorage.removeItem(resumeKey);
@@ -42,8 +56,8 @@ function discardUpload(resumeKey) {
   if (path) sendRequest(path, { method: "DELETE", headers: tusHeader }).catch(() => {}); // Otherwise it expires.
 }
 
-/** @param {Transfer} transfer @param {string} resumeKey @param {boolean} isRetry */
-async function findOrCreateUpload({ file, id, precondition, signal }, resumeKey, isRetry) {
+/** @param {Transfer} transfer @param {UploadAttempts} attempts @param {string} resumeKey @param {boolean} isRetry */
+async function findOrCreateUpload({ file, id, precondition, signal }, attempts, resumeKey, isRetry) {
   const previousPath = localStorage.getItem(resumeKey);
   try {
     if (previousPath) {
@@ -55,21 +69,22 @@ async function findOrCreateUpload({ file, id, precondition, signal }, resumeKey,
   } catch (error) {
     if (!hasStatus(error, 404)) throw error;
   }
-  const headers = { ...tusHeader, ...precondition, "Upload-Length": String(file.size), "Upload-Metadata": `id ${btoa(id)}` };
+  const headers = { ...tusHeader, ...attempts.formatHeaders(), ...precondition, "Upload-Length": String(file.size), "Upload-Metadata": `id ${btoa(id)}` };
   const path = (await sendRequest("/v1/uploads/", { method: "POST", headers, signal })).headers.get("Location") ?? "";
   localStorage.setItem(resumeKey, path);
   return { path, offset: 0 };
 }
 
 /** Uses XMLHttpRequest because fetch reports no upload progress. It fails as fetch would.
- * @param {Transfer} transfer @param {string} path @param {number} offset @returns {Promise<void>} */
-function sendRemainder({ file, signal, onProgress }, path, offset) {
+ * @param {Transfer} transfer @param {UploadAttempts} attempts @param {string} path @param {number} offset @returns {Promise<void>} */
+function sendRemainder({ file, signal, onProgress }, attempts, path, offset) {
   return new Promise((resolve, reject) => {
     const request = new XMLHttpRequest();
     request.open("PATCH", path);
-    const headers = { ...tusHeader, Authorization: `Bearer ${getToken()}`, "Content-Type": "application/offset+octet-stream", "Upload-Offset": String(offset) };
+    const headers = { ...tusHeader, ...attempts.formatHeaders(), Authorization: `Bearer ${getToken()}`, "Content-Type": "application/offset+octet-stream", "Upload-Offset": String(offset) };
     for (const [name, value] of Object.entries(headers)) request.setRequestHeader(name, value);
     request.upload.onprogress = (event) => onProgress(offset + event.loaded);
+    request.upload.onload = () => (attempts.firstSentAt ??= Date.now());
     request.onload = () => (request.status === 204 ? resolve() : reject(new ApiError(request.status, request.responseText)));
     request.onerror = () => reject(new TypeError("The connection failed."));
     request.onabort = () => reject(signal.reason);

@@ -1,0 +1,124 @@
+package client
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"io"
+	"maps"
+	"net"
+	"net/http"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/sovira/vodstore/api"
+)
+
+// guardHeader makes a gateway of v0.6.0, which ignores idempotency keys, refuse a PUT or a DELETE under /v1/videos/.
+const guardHeader = "If-Unmodified-Since"
+
+// writeState is shared by the attempts of one write, which run one at a time.
+type writeState struct {
+	key string
+	// firstSentAt is zero until an attempt may have taken effect.
+	firstSentAt     time.Time
+	hasLostResponse bool
+	// isKeyIgnored means that the last response came from a gateway of v0.6.0.
+	isKeyIgnored bool
+}
+
+type writeStateKey struct{}
+
+// WithIdempotencyKey returns a context in which a write that the caller repeats after an error takes
+// effect at most once. Use it for one write, from one goroutine. The retries within one call need no such context.
+func WithIdempotencyKey(ctx context.Context) context.Context {
+	if getWriteState(ctx) != nil {
+		return ctx
+	}
+	return context.WithValue(ctx, writeStateKey{}, &writeState{key: rand.Text()})
+}
+
+func getWriteState(ctx context.Context) *writeState {
+	state, _ := ctx.Value(writeStateKey{}).(*writeState)
+	return state
+}
+
+// IsOutcomeUnknown reports whether a write was not repeated because its earlier attempt may have taken
+// effect, and the cluster cannot tell.
+func IsOutcomeUnknown(err error) bool {
+	problem, found := errors.AsType[*api.Problem](err)
+	return found && problem.OutcomeUnknown
+}
+
+// send returns a 2xx response, whose body the caller closes, or an error.
+func (c *Client) send(ctx context.Context, gateway string, call request) (*http.Response, error) {
+	state := getWriteState(ctx)
+	if state == nil || call.method == http.MethodGet || call.method == http.MethodHead || call.hasNoEffect {
+		return checkStatus(c.exchange(ctx, gateway, call))
+	}
+	call.header = state.addHeaders(call)
+	body := &timedBody{source: call.body, remainingBytes: call.size}
+	if call.body == nil || call.size == 0 {
+		body.recordEnd()
+	} else {
+		call.body = body
+	}
+	received, err := c.exchange(ctx, gateway, call)
+	response, err := checkStatus(received, err)
+	isNotApplied := isDialError(err) || call.path == uploadsPath
+	if received != nil {
+		state.isKeyIgnored = received.Header.Get(api.IdempotencyKeyHeader) == ""
+		isNotApplied = isNotApplied || received.Header.Get(api.IdempotencyOutcomeHeader) == api.OutcomeNotApplied
+	}
+	if sentAt := body.endedAt.Load(); sentAt != nil && !isNotApplied {
+		if state.firstSentAt.IsZero() {
+			state.firstSentAt = *sentAt
+		}
+		// After its 503, v0.6.0 needs the repetition to make the write durable.
+		state.hasLostResponse = state.hasLostResponse || !HasStatus(err, http.StatusServiceUnavailable)
+	}
+	if HasStatus(err, http.StatusBadRequest) && strings.Contains(err.Error(), guardHeader) {
+		problem := api.NewProblem(http.StatusConflict, "an earlier attempt of the request may have taken effect, and the release of gateway %s cannot tell: check the state before you send a new request", gateway)
+		problem.OutcomeUnknown = true
+		return nil, &transientError{error: problem}
+	}
+	return response, err
+}
+
+func (s *writeState) addHeaders(call request) http.Header {
+	// Under its canonical name, the key would let net/http repeat the request without the other headers.
+	header := http.Header{strings.ToLower(api.IdempotencyKeyHeader): {s.key}}
+	maps.Copy(header, call.header)
+	if !s.firstSentAt.IsZero() {
+		age := max(time.Since(s.firstSentAt), time.Since(s.firstSentAt.Round(0))) // The monotonic clock stops while the system sleeps.
+		header.Set(api.IdempotencyAgeHeader, strconv.Itoa(int(age.Seconds())+1))
+	}
+	if s.hasLostResponse && strings.HasPrefix(call.path, "/v1/videos/") {
+		header.Set(guardHeader, s.key)
+	}
+	return header
+}
+
+func isDialError(err error) bool {
+	failure, found := errors.AsType[*net.OpError](err)
+	return found && failure.Op == "dial"
+}
+
+// timedBody records when the transport has read the last byte. A write cannot take effect before that.
+type timedBody struct {
+	source         io.Reader
+	remainingBytes int64 // negative if unknown
+	endedAt        atomic.Pointer[time.Time]
+}
+
+func (b *timedBody) recordEnd() { b.endedAt.CompareAndSwap(nil, new(time.Now())) }
+
+func (b *timedBody) Read(buffer []byte) (int, error) {
+	count, err := b.source.Read(buffer)
+	if b.remainingBytes -= int64(count); b.remainingBytes == 0 || errors.Is(err, io.EOF) {
+		b.recordEnd()
+	}
+	return count, err
+}

@@ -1,0 +1,90 @@
+package client_test
+
+import (
+	"bytes"
+	"encoding/json"
+	"net/http"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/client"
+)
+
+func TestRedirectChangesNeitherMethodNorPathOfAWrite(t *testing.T) {
+	for _, test := range []struct {
+		status     int
+		location   string
+		isFollowed bool
+	}{{301, "/v1/videos/clip", false}, {303, "/v1/videos/clip", false}, {307, "/v1/videos/other", false}, {308, "/v1/videos/clip", true}} {
+		var requestCount atomic.Int32
+		err := startClient(t, client.Config{HTTPClient: &http.Client{}}, func(writer http.ResponseWriter, request *http.Request) {
+			if requestCount.Add(1) == 1 {
+				http.Redirect(writer, request, test.location, test.status)
+			}
+		}).DeleteVideo(t.Context(), "clip")
+		require.Equal(t, test.isFollowed, requestCount.Load() == 2, test)
+		require.Equal(t, test.isFollowed, err == nil, test)
+	}
+}
+
+func TestNameWithADotSegmentIsNotSent(t *testing.T) {
+	connection := startClient(t, client.Config{}, func(_ http.ResponseWriter, request *http.Request) { t.Errorf("received %s", request.URL) })
+	for _, name := range []string{"..", ".", "a/../.."} {
+		_, err := connection.DeleteTrack(t.Context(), "clip", name, client.Precondition{})
+		require.ErrorContains(t, err, "dot segment")
+	}
+}
+
+func TestAgeCountsOnlyAttemptsThatMayHaveTakenEffect(t *testing.T) {
+	headers := make(chan http.Header, 3)
+	newHandler := func(status int, outcome string) http.HandlerFunc {
+		return func(writer http.ResponseWriter, request *http.Request) {
+			headers <- request.Header
+			writer.Header().Set(api.IdempotencyOutcomeHeader, outcome)
+			writer.WriteHeader(status)
+		}
+	}
+	connection := startClient(t, client.Config{}, newHandler(503, api.OutcomeNotApplied), newHandler(503, ""), newHandler(204, ""))
+	require.NoError(t, connection.DeleteVideo(t.Context(), "clip"))
+	first, second, third := <-headers, <-headers, <-headers
+	require.NotEmpty(t, first.Get(api.IdempotencyKeyHeader))
+	require.Equal(t, first.Get(api.IdempotencyKeyHeader), third.Get(api.IdempotencyKeyHeader))
+	require.Empty(t, second.Get(api.IdempotencyAgeHeader))
+	require.NotEmpty(t, third.Get(api.IdempotencyAgeHeader))
+}
+
+func TestGatewayWithoutReceiptsDoesNotRepeatADelete(t *testing.T) {
+	var deleteCount atomic.Int32
+	connection := startClient(t, client.Config{RetryTimeout: time.Second}, func(writer http.ResponseWriter, request *http.Request) {
+		if request.Header.Get("If-Unmodified-Since") != "" {
+			api.NewProblem(http.StatusBadRequest, "DELETE does not support the header If-Unmodified-Since: use If-Match with the version").Write(writer)
+		} else if request.Method == http.MethodDelete && deleteCount.Add(1) == 1 {
+			panic(http.ErrAbortHandler)
+		}
+	})
+	require.NoError(t, connection.DrainNode(t.Context(), "storage-0")) // net/http repeats only on a reused connection.
+	require.True(t, client.IsOutcomeUnknown(connection.DeleteVideo(t.Context(), "clip")))
+	require.EqualValues(t, 1, deleteCount.Load())
+}
+
+func TestEarlierCommitOnAGatewayWithoutReceiptsIsConfirmed(t *testing.T) {
+	data := generateBytes(100)
+	var isConfirmed atomic.Bool
+	_, err := startClient(t, client.Config{}, failAfterBody, func(writer http.ResponseWriter, request *http.Request) {
+		switch request.Method {
+		case http.MethodPut:
+			writer.WriteHeader(http.StatusPreconditionFailed)
+		case http.MethodPost:
+			isConfirmed.Store(request.URL.Path == "/v1/videos/clip/versions/v1/rollback" && request.Header.Get("If-Match") == `"v1"`)
+		default:
+			assert.NoError(t, json.NewEncoder(writer).Encode(describeBytes(data)))
+		}
+	}).Upload(t.Context(), "clip", bytes.NewReader(data), int64(len(data)), client.UploadOptions{Precondition: client.Precondition{IfAbsent: true}})
+	require.NoError(t, err)
+	require.True(t, isConfirmed.Load())
+}
