@@ -3,6 +3,8 @@ package tus
 import (
 	"context"
 	"encoding/json"
+	"errors"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"sync"
@@ -85,12 +87,14 @@ func replaceFile(path string, content []byte) error {
 	return fsync.SyncPaths(directory)
 }
 
-// readCheckpoint returns 0 for a missing or unreadable checkpoint.
-func (s *store) readCheckpoint(uploadID string) (durableBytes int64) {
+// readCheckpoint returns 0 for a missing or invalid checkpoint.
+func (s *store) readCheckpoint(uploadID string) (durableBytes int64, err error) {
 	var stored checkpoint
 	encoded, err := os.ReadFile(s.formatPath(uploadID) + checkpointSuffix)
-	if err != nil || json.Unmarshal(encoded, &stored) != nil || stored.FormatVersion != checkpointFormatVersion {
-		return 0
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return 0, err
+	} else if json.Unmarshal(encoded, &stored) != nil || stored.FormatVersion != checkpointFormatVersion {
+		return 0, nil
 	}
-	return stored.DurableBytes
+	return stored.DurableBytes, nil
 }

@@ -47,6 +47,9 @@ type store struct {
 	// reads every upload of the last hour, so a creation calls it only at the limit.
 	partialCount  int
 	transferCount atomic.Int64 // request bodies that are being received
+	// receiving has the IDs of their uploads. An entry is added only under removalMutex.
+	receiving    sync.Map
+	removalMutex sync.Mutex
 }
 
 func (s *store) formatPath(uploadID string) string {
@@ -109,7 +112,11 @@ func (s *store) GetUpload(ctx context.Context, uploadID string) (tusd.Upload, er
 	if err != nil {
 		return nil, err
 	}
-	size := min(info.Offset, s.readCheckpoint(uploadID), info.Size-1)
+	durableBytes, err := s.readCheckpoint(uploadID)
+	if err != nil && info.Offset > 0 {
+		return nil, s.convertDiskError(err)
+	}
+	size := min(info.Offset, durableBytes, info.Size-1)
 	if s.isIngested(uploadID) {
 		size = info.Size // The file is sparse, and only reports the offset.
 	} else if offset, found := s.chunks.findReplacedChunk(uploadID, ctx.Value(exchangeKey{}).(exchange).request); found && offset < size {
@@ -150,6 +157,27 @@ func (s *store) remove(uploadID string) error {
 	return errors.Join(os.RemoveAll(path+infoSuffix), os.RemoveAll(path+checkpointSuffix), os.RemoveAll(path+recordSuffix), os.RemoveAll(path))
 }
 
+// preventRemoval protects an upload from removeIfIdle until release.
+func (s *store) preventRemoval(uploadID string) (release func()) {
+	s.removalMutex.Lock()
+	defer s.removalMutex.Unlock()
+	s.receiving.Store(uploadID, true)
+	return func() { s.receiving.Delete(uploadID) }
+}
+
+// removeIfIdle removes an upload unless it is receiving a chunk, or has received one since its data file was listed.
+func (s *store) removeIfIdle(listed os.FileInfo) error {
+	s.removalMutex.Lock()
+	defer s.removalMutex.Unlock()
+	if _, isReceiving := s.receiving.Load(listed.Name()); isReceiving {
+		return nil
+	}
+	if current, err := os.Stat(s.formatPath(listed.Name())); err == nil && current.Size() != listed.Size() {
+		return nil
+	}
+	return s.remove(listed.Name())
+}
+
 // removeOldestEmpty keeps uploads that have received no byte from taking over half of the limit.
 func (s *store) removeOldestEmpty() {
 	entries, _ := os.ReadDir(s.config.Directory) // removeExpired reports the failures of the directory.
@@ -161,7 +189,7 @@ func (s *store) removeOldestEmpty() {
 	}
 	slices.SortFunc(empty, func(a, b os.FileInfo) int { return a.ModTime().Compare(b.ModTime()) })
 	for _, data := range empty[:max(0, len(empty)-maxPartialUploads/2)] {
-		_ = s.remove(data.Name())
+		_ = s.removeIfIdle(data)
 	}
 }
 
@@ -176,7 +204,7 @@ func (s *store) removeExpired(ctx context.Context) (partialCount int) {
 		}
 		age, isIngested := time.Since(data.ModTime()), s.isIngested(uploadID)
 		if age > partialExpiry || (isIngested && age > recordExpiry) {
-			err = errors.Join(err, s.remove(uploadID))
+			err = errors.Join(err, s.removeIfIdle(data))
 		} else if _, _, loadErr := s.load(ctx, uploadID); loadErr == nil && !isIngested {
 			partialCount++
 		}

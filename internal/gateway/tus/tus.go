@@ -4,6 +4,7 @@ package tus
 import (
 	"cmp"
 	"context"
+	"errors"
 	"io"
 	"log/slog"
 	"net/http"
@@ -90,7 +91,10 @@ func New(ctx context.Context, config Config) (http.Handler, error) {
 			}
 			defer unlock()
 		}
-		protocol.ServeHTTP(adapter, request.WithContext(context.WithValue(request.Context(), exchangeKey{}, exchange{writer, request})))
+		body := &countedBody{ReadCloser: request.Body}
+		inner := request.WithContext(context.WithValue(request.Context(), exchangeKey{}, exchange{writer, request, body}))
+		inner.Body = body
+		protocol.ServeHTTP(adapter, inner)
 		adapter.writeError()
 	})), nil
 }
@@ -103,6 +107,24 @@ type exchangeKey struct{}
 type exchange struct {
 	writer  http.ResponseWriter
 	request *http.Request
+	body    *countedBody
+}
+
+// countedBody shows how a request body has ended, because tusd reports each of its errors to the data store as io.EOF.
+type countedBody struct {
+	io.ReadCloser
+	byteCount int64
+	hasEnded  bool
+}
+
+func (b *countedBody) Read(destination []byte) (int, error) {
+	count, err := b.ReadCloser.Read(destination)
+	b.byteCount, b.hasEnded = b.byteCount+int64(count), errors.Is(err, io.EOF)
+	return count, err
+}
+
+func (b *countedBody) hasEndedAfter(byteCount int64) bool {
+	return b.hasEnded && b.byteCount == byteCount
 }
 
 // clearDeadlines lifts tusd's network timeouts, which an ingest may outlast.

@@ -201,6 +201,7 @@ func TestFailingSpoolDiskIsUnavailableAndKeepsNoBytes(t *testing.T) {
 	refusal := f.patch(path, 0, "hello")
 	require.Equal(t, http.StatusServiceUnavailable, refusal.status)
 	require.Contains(t, refusal.detail, "cannot spool")
+	require.NoError(t, os.Remove(checkpointPath))
 	require.Equal(t, "0", f.head(path).header.Get("Upload-Offset"))
 }
 

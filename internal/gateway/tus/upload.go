@@ -33,6 +33,7 @@ func (u *upload) WriteChunk(ctx context.Context, offset int64, body io.Reader) (
 	if problem := checkRepeatedConditions(current.request.Header, info.MetaData); problem != nil {
 		return 0, convertProblem(problem)
 	}
+	defer u.store.preventRemoval(info.ID)()
 	data, err := os.OpenFile(u.store.formatPath(info.ID), os.O_RDWR, 0)
 	if err != nil {
 		return 0, u.store.convertDiskError(err)
@@ -56,7 +57,8 @@ func (u *upload) WriteChunk(ctx context.Context, offset int64, body io.Reader) (
 		expectedSize = info.Size
 	}
 	transfer.Consume(expectedSize, func(size int64) {
-		if size == info.Size {
+		// Without a Content-Length, only the end of the body shows that it has no further bytes.
+		if size == info.Size && (expectedSize >= 0 || current.body.hasEndedAfter(size-offset)) {
 			u.ingestErr = u.store.ingest(ctx, info, transfer)
 			isIngested = u.ingestErr == nil
 		}
@@ -64,6 +66,10 @@ func (u *upload) WriteChunk(ctx context.Context, offset int64, body io.Reader) (
 	size, err := transfer.Wait()
 	if stopCheckpoints(); isIngested {
 		return size - offset, nil
+	}
+	if size == info.Size && expectedSize < 0 && !current.body.hasEndedAfter(size-offset) {
+		// tusd reports the body's error. A client that resumed after these bytes would store a truncated file.
+		return 0, u.store.convertDiskError(writeCheckpoint(data.Name(), offset))
 	}
 	if err = errors.Join(err, checkpoints.write(size)); err != nil {
 		// tusd calls FinishUpload for a full count even after an error.
