@@ -218,7 +218,7 @@ func (a *Auditor) applyScan(ctx context.Context, view *health.View, scan *catalo
 			a.isOutstanding, a.hasUnknownFiles = a.isOutstanding || !state.needsFullScan, a.hasUnknownFiles || state.needsFullScan
 		}
 		diskCount, lostDiskCount := view.CountUnavailableDisks(server)
-		isReconciled = isReconciled && (server.Level == health.Lost || server.IsUp() && state.isReconciled && diskCount == lostDiskCount)
+		isReconciled = isReconciled && (server.IsOverdue || server.IsUp() && state.isReconciled && diskCount == lostDiskCount)
 		if drain := scan.drains[server.ID]; drain != nil {
 			loop.LogFailure(ctx, a.config.Logger, "finishing a drain", a.finishDrain(ctx, server, drain, scan.retiredVersions[server.ID]))
 		}

@@ -121,8 +121,8 @@ func (f *Fleet) GetView() *View {
 	}
 	view.IsSettling = !f.changedAt.IsZero() && now.GetRunningTimeSince(f.changedAt) < settleDelay
 	for _, server := range view.Registered {
-		isOverdue := server.Level == Down && now.GetRunningTimeSince(server.LastAnswerAt) >= f.repairDelay
-		if isOverdue && !view.IsMostlyDown() && !view.IsSettling && !server.IsInMaintenance(now.Time) {
+		server.IsOverdue = server.Level == Down && now.GetRunningTimeSince(server.LastAnswerAt) >= f.repairDelay && !view.IsMostlyDown() && !view.IsSettling
+		if server.IsOverdue && !server.IsInMaintenance(now.Time) {
 			server.Level = Lost
 		}
 	}

@@ -20,6 +20,8 @@ type Server struct {
 	Session uint64
 	// ConfirmedRevision is the newest Node.Revision that the node has received.
 	ConfirmedRevision int64
+	// IsOverdue means that the node has been down for the repair delay. It is then Lost, unless it is in maintenance.
+	IsOverdue bool
 	// unavailableCopies holds the copies of each hung or failed disk, by its index in Status.Disks.
 	unavailableCopies map[int]control.KeySet
 	// calls ends when the node is found down or loses a disk, which cancels the calls in progress.

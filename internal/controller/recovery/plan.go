@@ -127,9 +127,7 @@ func (p *videoPlanner) planVideo(state *catalog.VideoState, evidence *videoEvide
 		}
 	}
 	for _, hiding := range evidence.hidings {
-		if !hiding.IsApplied {
-			recovery.Hidings = append(recovery.Hidings, hiding)
-		}
+		recovery.Hidings = append(recovery.Hidings, hiding)
 	}
 	return recovery
 }

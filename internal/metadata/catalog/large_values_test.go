@@ -18,6 +18,7 @@ func startEmptyCatalog(t *testing.T, shardCount int) *Catalog {
 	client, err := Open(etcdtest.Start(t, shardCount))
 	require.NoError(t, err)
 	t.Cleanup(client.Close)
+	client.AssumeNewCluster()
 	return client
 }
 

@@ -136,7 +136,7 @@ func (s *VideoState) listWitnessMarkers() (markers []video.Marker) {
 }
 
 // ScanWitnessMarkers visits, in groups of one video, the markers of all that a shard stores and that
-// the markers beside the fragments do not imply: deletions, purges, rollbacks, public files and notices.
+// the markers beside the fragments do not imply: deletions, purges, rollbacks, public files, hidings and notices.
 func (c *Catalog) ScanWitnessMarkers(ctx context.Context, shardIndex int, isSelected func(id string) bool, visit func(id string, markers []video.Marker)) error {
 	shard := c.shards[shardIndex]
 	ids, err := shard.findVideoIDs(ctx, publicPrefix, replacedPrefix, deletionPrefix)
@@ -152,6 +152,15 @@ func (c *Catalog) ScanWitnessMarkers(ctx context.Context, shardIndex int, isSele
 		for _, state := range states {
 			visit(state.ID, state.listWitnessMarkers())
 		}
+	}
+	err = scanValues(ctx, shard, hidingPrefix, func(entry *mvccpb.KeyValue, hiding video.Hiding) error {
+		if id := parseVideoID(entry.Key); hiding.IsApplied && isSelected(id) {
+			visit(id, newHidingBatch(id, &hiding).Markers)
+		}
+		return nil
+	})
+	if err != nil {
+		return err
 	}
 	return scanValues(ctx, shard, purgeNoticePrefix, func(_ *mvccpb.KeyValue, notice PurgeNotice) error {
 		if isSelected(notice.Reference.ID) {

@@ -109,7 +109,11 @@ func (c *Catalog) updateNode(ctx context.Context, name string, edit func(context
 		if err := edit(ctx, &node); err != nil || node == stored {
 			return nil, err
 		}
-		return prepareNodeChange(name, &node, stored.Revision, hasRevision(key, revision)), nil
+		next := prepareNodeChange(name, &node, stored.Revision, hasRevision(key, revision))
+		if node.Name == "" && stored.ID != 0 {
+			next.operations = append(next.operations, clientv3.OpPut(removedNodePrefix+name, encodeValue(stored.ID)))
+		}
+		return next, nil
 	})
 	return node, err
 }

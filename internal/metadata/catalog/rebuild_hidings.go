@@ -12,8 +12,9 @@ import (
 	"github.com/sovira/vodstore/internal/model/cluster"
 )
 
-// hidingPrefix + <id>/<hiding ID> holds a video.Hiding until it is applied, which needs all versions
-// of the video. A new incarnation drops these keys, and its rebuild restores them from markers.
+// hidingPrefix + <id>/<hiding ID> holds a video.Hiding. It is pending until the catalog has all versions of the video.
+// The applied one stays, because any node may still have the pending marker. A new incarnation drops these keys,
+// and its rebuild restores them from markers.
 const hidingPrefix = "hiding/"
 
 func formatHidingKey(id string, hiding *video.Hiding) string {
@@ -61,6 +62,9 @@ func (c *Catalog) isPassPending(ctx context.Context, shard *shard) (bool, error)
 func (c *Catalog) ApplyHidings(ctx context.Context, writeMarkers MarkerWriter) error {
 	return c.forEachShard(ctx, func(ctx context.Context, shard *shard) error {
 		return scanValues(ctx, shard, hidingPrefix, func(entry *mvccpb.KeyValue, hiding video.Hiding) error {
+			if hiding.IsApplied {
+				return nil
+			}
 			return c.applyHiding(ctx, parseVideoID(entry.Key), &hiding, writeMarkers)
 		})
 	})
@@ -85,23 +89,25 @@ func (c *Catalog) applyHiding(ctx context.Context, id string, hiding *video.Hidi
 			return err
 		}
 	}
-	if err := writeMarkers(ctx, newHidingBatch(id, &video.Hiding{ID: hiding.ID, IsApplied: true})); err != nil {
+	applied := &video.Hiding{ID: hiding.ID, IsApplied: true}
+	if err := writeMarkers(ctx, newHidingBatch(id, applied)); err != nil {
 		return err
 	}
-	return c.getShard(id).setValue(ctx, formatHidingKey(id, hiding), "")
+	return c.getShard(id).setValue(ctx, formatHidingKey(id, hiding), encodeValue(applied))
 }
 
-// excludePatterns changes nothing once the key of hiding is gone, so a deposed controller cannot undo a later publication.
+// excludePatterns changes nothing unless hiding is pending, so a deposed controller cannot undo a later publication.
 func (c *Catalog) excludePatterns(ctx context.Context, record *video.Record, hiding *video.Hiding, writeMarkers MarkerWriter) error {
 	shard, key := c.getShard(record.ID), formatHidingKey(record.ID, hiding)
 	var stored storedPatterns
 	err := c.updateVersionIfPresent(ctx, record.Reference(), func(ctx context.Context, version *storedVersion) (*change, error) {
-		_, revision, err := shard.readRawValue(ctx, key)
+		var current video.Hiding
+		revision, err := shard.readValue(ctx, key, &current)
 		if err == nil {
 			stored, err = shard.readPatterns(ctx, record.Reference())
 		}
 		patterns := video.ExcludePatterns(stored.patterns, hiding.Patterns)
-		if err != nil || revision == 0 || slices.Equal(patterns, stored.patterns) {
+		if err != nil || revision == 0 || current.IsApplied || slices.Equal(patterns, stored.patterns) {
 			return nil, err
 		}
 		return c.replacePatterns(&stored, record, patterns, hiding.NeedsNotices, version.isUnchanged(), hasRevision(key, revision)), nil

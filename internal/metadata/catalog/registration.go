@@ -8,8 +8,12 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/model/cluster"
 )
+
+// removedNodePrefix + <name>, in shard 0, holds the ID of the last storage node of that name that was removed.
+const removedNodePrefix = "removed-node/"
 
 // ErrNodeConflict means that a registration contradicts the registry. Retrying helps only with ErrNodeIDInUse.
 var ErrNodeConflict = errors.New("registration conflicts with the node registry")
@@ -35,11 +39,12 @@ func (c *Catalog) RegisterNode(ctx context.Context, node cluster.Node) (cluster.
 }
 
 func (c *Catalog) storeRegistration(ctx context.Context, node cluster.Node) (registered cluster.Node, err error) {
-	key := nodePrefix + node.Name
+	key, removedKey := nodePrefix+node.Name, removedNodePrefix+node.Name
 	err = c.shards[0].update(ctx, func(ctx context.Context) (*change, error) {
 		var stored cluster.Node
-		state, err := c.readControlState(ctx, key)
-		if err := cmp.Or(err, state.decodeValue(key, &stored)); err != nil {
+		var removedID video.NodeID
+		state, err := c.readControlState(ctx, key, removedKey)
+		if err := cmp.Or(err, state.decodeValue(key, &stored), state.decodeValue(removedKey, &removedID)); err != nil {
 			return nil, err
 		} else if state.keySnapshot[restoreKey] != nil {
 			return nil, errRestoreIncomplete
@@ -51,6 +56,9 @@ func (c *Catalog) storeRegistration(ctx context.Context, node cluster.Node) (reg
 		if stored.Name == "" || stored.Role == node.Role && stored.ID < node.ID && hasLostHistory {
 			if registered = (cluster.Node{Name: node.Name, Role: node.Role}); node.Role == cluster.RoleStorage {
 				registered.ID, registered.Mode = node.ID, cluster.ModeActive
+				if node.ID != 0 && node.ID <= removedID {
+					registered.Mode = cluster.ModeDraining // The operator may erase it at any time.
+				}
 				if claim, err = c.prepareNodeIDClaim(ctx, &registered, &state); err != nil {
 					return nil, err
 				}
