@@ -50,6 +50,7 @@ func (l *Log) Append(ctx context.Context, markers []video.Marker) (group *SyncGr
 			return err
 		}
 		_, err = file.Write(lines)
+		reserveSpace(file)
 		group = l.unsynced.Load()
 		return errors.Join(err, file.Close())
 	})
@@ -139,6 +140,7 @@ func (l *Log) replaceFile(ctx context.Context, lines []byte, source *os.File) er
 	}
 	defer func() { _ = target.Cleanup() }() // only a temporary file remains after a failure
 	_, err = target.Write(lines)
+	reserveSpace(target.File)
 	if err := errors.Join(err, target.Sync()); err != nil {
 		return err
 	}

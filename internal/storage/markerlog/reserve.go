@@ -1,0 +1,18 @@
+package markerlog
+
+import (
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+const reserveBytes = 1 << 20
+
+// reserveSpace keeps at least half of reserveBytes allocated beyond the end of file. Files are deleted only
+// after their removal markers are stored, so a disk that another program has filled could otherwise never be emptied.
+func reserveSpace(file *os.File) {
+	var status unix.Stat_t
+	if unix.Fstat(int(file.Fd()), &status) == nil && status.Blocks*512 < status.Size+reserveBytes/2 {
+		_ = unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_KEEP_SIZE, status.Size, reserveBytes) // Appends work without it.
+	}
+}
