@@ -102,6 +102,7 @@ func (a *Auditor) Run(ctx context.Context) {
 			conditions[server.ID] = nodeCondition{server.Level, server.Mode, server.Session, server.ConfirmedRevision == server.Revision}
 		}
 		rebalancer := a.config.Repairer.PlanRebalancing(view)
+		loop.LogFailure(ctx, a.config.Logger, "storing the targets of rebalancing", a.config.Repairer.SyncRebalancing(ctx, a.config.Catalog))
 		if isFull := a.isFullScanDue(view, rebalancer != nil); isFull || a.isScanDue(conditions) {
 			a.conditions = conditions
 			// After a restore, any record may lack the present location of a fragment.

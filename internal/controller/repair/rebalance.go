@@ -1,6 +1,8 @@
 package repair
 
 import (
+	"context"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -9,6 +11,8 @@ import (
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/controller/health"
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/rpc/control"
 )
 
 const (
@@ -52,6 +56,8 @@ type receiver struct {
 type rebalanceState struct {
 	isReceiving map[location]bool
 	notBefore   time.Time
+	// stored is isReceiving as the catalog has it, or nil before that has been read.
+	stored map[location]bool
 }
 
 // Rebalancer proposes moves during one scan. A nil Rebalancer proposes none.
@@ -100,7 +106,13 @@ func (r *Repairer) PlanRebalancing(view *health.View) *Rebalancer {
 			next.surplus[server.ID] = max(0, held-spaceShare) * storedBytes
 		}
 	}
+	previous := s.isReceiving
 	s.isReceiving = map[location]bool{}
+	for target := range previous {
+		if r.isInterrupted(target, view.Get(target.node)) {
+			s.isReceiving[target] = true
+		}
+	}
 	for _, target := range next.receivers {
 		s.isReceiving[target.location] = true
 		next.probability += samplingMargin * target.lackingBytes / storedBytes * video.TotalFragments
@@ -109,6 +121,49 @@ func (r *Repairer) PlanRebalancing(view *health.View) *Rebalancer {
 		return nil
 	}
 	return next
+}
+
+// isInterrupted reports whether target cannot receive copies now, and may do so again.
+func (r *Repairer) isInterrupted(target location, server *health.Server) bool {
+	if server.Name == "" || server.IsLeaving() {
+		return false
+	}
+	isDiskUnavailable := slices.ContainsFunc(server.Status.Disks, func(disk control.DiskStatus) bool {
+		return disk.Path == target.diskPath && disk.State.IsUnavailable()
+	})
+	// A node that has just returned has no upload weight until the next plan.
+	return isDiskUnavailable || !server.CanStore(0) || r.config.GetUploadWeight(server.ID) == 0
+}
+
+// SyncRebalancing takes over the receivers of the previous leader, and stores the present ones for the next.
+// It must not be called concurrently with PlanRebalancing.
+func (r *Repairer) SyncRebalancing(ctx context.Context, leadership *catalog.Leadership) error {
+	s := &r.rebalance
+	if s.stored == nil {
+		targets, err := leadership.GetRebalanceTargets(ctx)
+		if err != nil {
+			return err
+		}
+		merged := map[location]bool{}
+		for _, target := range targets {
+			merged[location{target.Node, target.DiskPath}] = true
+		}
+		s.stored = maps.Clone(merged)
+		maps.Copy(merged, s.isReceiving)
+		s.isReceiving = merged
+	}
+	if maps.Equal(s.stored, s.isReceiving) {
+		return nil
+	}
+	var targets []catalog.RebalanceTarget
+	for target := range s.isReceiving {
+		targets = append(targets, catalog.RebalanceTarget{Node: target.node, DiskPath: target.diskPath})
+	}
+	err := leadership.SetRebalanceTargets(ctx, targets)
+	if err == nil {
+		s.stored = maps.Clone(s.isReceiving)
+	}
+	return err
 }
 
 // listReceivingDisks returns the disks that hold too little of their node's bytes, such as a
