@@ -97,7 +97,7 @@ func (c *fakeCluster) addNode(zone string) *fakeNode {
 	handleFake(c, mux, node, control.PollStorage, func(*control.StoragePoll) *control.StorageStatus {
 		return node.getStatus()
 	})
-	handleFake(c, mux, node, control.ListUnavailableCopies, func(*control.Empty) *control.UnavailableCopies {
+	handleFake(c, mux, node, control.ListUnavailableCopies, func(*control.UnavailableCopiesRequest) *control.UnavailableCopies {
 		return &control.UnavailableCopies{ByDisk: map[int]control.KeySet{0: control.NewKeySet(node.unavailableKeys)}}
 	})
 	handleFake(c, mux, node, control.GetInventory, func(request *control.InventoryRequest) *control.Inventory {

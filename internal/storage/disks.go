@@ -54,9 +54,13 @@ func (s *server) keepFilesOpen(ctx context.Context, diskIndex int) {
 	})
 }
 
-func (s *server) listUnavailableCopies(context.Context, *control.Empty) (*control.UnavailableCopies, error) {
+func (s *server) listUnavailableCopies(_ context.Context, request *control.UnavailableCopiesRequest) (*control.UnavailableCopies, error) {
+	var diskIndexes []int
+	if request.DiskIndex != nil {
+		diskIndexes = []int{*request.DiskIndex}
+	}
 	copies := &control.UnavailableCopies{ByDisk: map[int]control.KeySet{}}
-	for diskIndex, keys := range s.store.ListUnavailableCopies() {
+	for diskIndex, keys := range s.store.ListUnavailableCopies(diskIndexes...) {
 		copies.ByDisk[diskIndex] = control.NewKeySet(keys)
 	}
 	return copies, nil

@@ -135,6 +135,10 @@ func (s *server) deleteCopies(ctx context.Context, request *control.DeleteReques
 func (s *server) getInventory(ctx context.Context, request *control.InventoryRequest) (*control.Inventory, error) {
 	// The ID is read first, so that a loss during the listing calls for another audit.
 	inventoryID := s.store.GetStatus().InventoryID
+	if request.IsContinuation {
+		keys, unreadable := s.store.ListKnownCopies()
+		return request.BuildInventory(inventoryID, keys, unreadable), nil
+	}
 	keys, unreadable, err := s.store.ListCopies(ctx)
 	return request.BuildInventory(inventoryID, keys, unreadable), err
 }

@@ -57,12 +57,14 @@ func (f *Fleet) listUnavailableCopies(ctx context.Context, previous *Server, sta
 		if !disk.State.IsUnavailable() {
 			continue
 		}
-		if _, isKnown := known[diskIndex]; !isKnown {
-			if listed, err := control.ListUnavailableCopies.CallNode(ctx, f.client, previous.ID, previous.Address, &control.Empty{}); err == nil {
-				known = listed.ByDisk
+		keys, isKnown := known[diskIndex]
+		if !isKnown {
+			request := &control.UnavailableCopiesRequest{DiskIndex: &diskIndex}
+			if listed, err := control.ListUnavailableCopies.CallNode(ctx, f.client, previous.ID, previous.Address, request); err == nil {
+				keys, isKnown = listed.ByDisk[diskIndex]
 			}
 		}
-		if keys, isKnown := known[diskIndex]; isKnown {
+		if isKnown {
 			byDisk[diskIndex] = keys
 		}
 	}

@@ -50,12 +50,8 @@ func ListAmbiguousVersions(ctx context.Context, store *catalog.Catalog, client *
 	if err != nil {
 		return nil, err
 	}
-	request := &control.InventoryRequest{}
-	for bucket := range control.InventoryBucketCount {
-		request.Buckets.Add(bucket)
-	}
 	list, nodes, candidates := &AmbiguousList{}, newNodeSet(client, registered), map[video.Version]*AmbiguousVersion{}
-	failures := callAllNodes(ctx, nodes, control.GetInventory, request, func(id video.NodeID, inventory *control.Inventory) {
+	failures := readInventories(ctx, nodes, func(id video.NodeID, inventory *control.Inventory) {
 		for _, key := range slices.Concat(inventory.Keys, inventory.UnreadableKeys) {
 			if _, isRecorded := slices.BinarySearchFunc(recorded, key.Version, compareVersions); isRecorded {
 				continue

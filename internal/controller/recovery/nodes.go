@@ -71,18 +71,22 @@ func forEachNode[Value any](byNode map[video.NodeID]Value, task func(video.NodeI
 	return failures
 }
 
-// callAllNodes passes the responses to visit, one at a time. It removes the nodes that fail from
+// readInventories passes the whole inventories to visit, one at a time. It removes the nodes that fail from
 // the set, and returns their errors.
-func callAllNodes[Request, Response any](ctx context.Context, nodes nodeSet, procedure control.Procedure[Request, Response], request *Request,
-	visit func(video.NodeID, *Response),
-) map[video.NodeID]error {
+func readInventories(ctx context.Context, nodes nodeSet, visit func(video.NodeID, *control.Inventory)) map[video.NodeID]error {
+	var buckets control.BucketSet
+	for bucket := range control.InventoryBucketCount {
+		buckets.Add(bucket)
+	}
 	var mutex sync.Mutex
 	failures := forEachNode(nodes.byID, func(id video.NodeID, _ cluster.Node) error {
-		response, err := callNode(ctx, nodes, id, procedure, request)
+		inventory, err := control.ReadInventory(buckets, func(request *control.InventoryRequest) (*control.Inventory, error) {
+			return callNode(ctx, nodes, id, control.GetInventory, request)
+		})
 		if err == nil {
 			mutex.Lock()
 			defer mutex.Unlock()
-			visit(id, response)
+			visit(id, inventory)
 		}
 		return err
 	})

@@ -61,7 +61,12 @@ func (s KeySet) Contains(key video.CopyKey) bool {
 }
 
 // ListUnavailableCopies is answered from a storage node's memory.
-const ListUnavailableCopies Procedure[Empty, UnavailableCopies] = "/vodstore.v1.Storage/ListUnavailableCopies"
+const ListUnavailableCopies Procedure[UnavailableCopiesRequest, UnavailableCopies] = "/vodstore.v1.Storage/ListUnavailableCopies"
+
+// UnavailableCopiesRequest selects one disk, which bounds the message. v0.6.0 asks for, and answers with, all disks.
+type UnavailableCopiesRequest struct {
+	DiskIndex *int
+}
 
 // UnavailableCopies holds the copies of each hung or failed disk, by its index in StorageStatus.Disks.
 type UnavailableCopies struct {
@@ -73,6 +78,8 @@ type InventoryRequest struct {
 	Buckets BucketSet
 	// MaxKeyCount, if positive, limits the answer to the buckets that fit, and at least one. v0.6.0 ignores it.
 	MaxKeyCount int
+	// IsContinuation lets the node answer from its index, since it has just read its directories.
+	IsContinuation bool
 }
 
 // Inventory describes the copies in a node's directories.
@@ -94,9 +101,9 @@ const maxKeysPerInventory = 1_000_000
 
 // ReadInventory returns the keys in buckets, from as many calls of GetInventory as their number requires.
 func ReadInventory(buckets BucketSet, getInventory func(*InventoryRequest) (*Inventory, error)) (*Inventory, error) {
-	inventory, err := getInventory(&InventoryRequest{buckets, maxKeysPerInventory})
+	inventory, err := getInventory(&InventoryRequest{Buckets: buckets, MaxKeyCount: maxKeysPerInventory})
 	for err == nil && inventory.OmittedBuckets != (BucketSet{}) {
-		page, err := getInventory(&InventoryRequest{inventory.OmittedBuckets, maxKeysPerInventory})
+		page, err := getInventory(&InventoryRequest{Buckets: inventory.OmittedBuckets, MaxKeyCount: maxKeysPerInventory, IsContinuation: true})
 		if err != nil {
 			return nil, err
 		}

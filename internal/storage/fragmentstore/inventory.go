@@ -66,6 +66,21 @@ func (s *Store) ListDiskCopies(ctx context.Context, diskIndex int) (keys, unread
 	} else if err != nil {
 		return nil, nil, err
 	}
+	keys, unreadable = s.classifyCopies(disk, keys)
+	return keys, unreadable, nil
+}
+
+// ListKnownCopies is ListCopies from the index. It performs no I/O.
+func (s *Store) ListKnownCopies() (keys, unreadable []video.CopyKey) {
+	for _, disk := range s.disks {
+		diskKeys, diskUnreadable := s.classifyCopies(disk, s.listIndexedCopies(disk))
+		keys, unreadable = append(keys, diskKeys...), append(unreadable, diskUnreadable...)
+	}
+	return keys, unreadable
+}
+
+// classifyCopies divides the keys of disk by whether their headers are readable. It overwrites keys.
+func (s *Store) classifyCopies(disk *disk, keys []video.CopyKey) (readable, unreadable []video.CopyKey) {
 	if disk.failure.Load() != nil {
 		// The disk may be unable to remove them, and an audit would retire them again without end.
 		keys = slices.DeleteFunc(keys, s.isDeleted)
@@ -73,7 +88,7 @@ func (s *Store) ListDiskCopies(ctx context.Context, diskIndex int) (keys, unread
 	s.mutex.RLock()
 	videoIDs := maps.Clone(s.damaged)
 	s.mutex.RUnlock()
-	readable := keys[:0]
+	readable = keys[:0]
 	for _, key := range keys {
 		if videoID, damaged := videoIDs[key]; damaged && videoID == "" {
 			unreadable = append(unreadable, key)
@@ -81,14 +96,14 @@ func (s *Store) ListDiskCopies(ctx context.Context, diskIndex int) (keys, unread
 			readable = append(readable, key)
 		}
 	}
-	return readable, unreadable, nil
+	return readable, unreadable
 }
 
-// ListUnavailableCopies returns the indexed copies of each unavailable disk. It performs no I/O.
-func (s *Store) ListUnavailableCopies() (keysByDisk map[int][]video.CopyKey) {
+// ListUnavailableCopies returns the indexed copies of each unavailable disk, or of those among diskIndexes. It performs no I/O.
+func (s *Store) ListUnavailableCopies(diskIndexes ...int) (keysByDisk map[int][]video.CopyKey) {
 	keysByDisk = map[int][]video.CopyKey{}
 	for _, disk := range s.disks {
-		if disk.getOutage() != nil {
+		if disk.getOutage() != nil && (len(diskIndexes) == 0 || slices.Contains(diskIndexes, disk.index)) {
 			keysByDisk[disk.index] = s.listIndexedCopies(disk)
 		}
 	}
