@@ -64,6 +64,8 @@ func New(config Config) (*Client, error) {
 			IdleConnTimeout:       time.Minute,
 			ExpectContinueTimeout: time.Second,
 			DisableCompression:    true,
+			// The idle timeout cancels only a stream, so a dead connection must be closed before the retry.
+			HTTP2: &http.HTTP2Config{SendPingTimeout: config.IdleTimeout / 4, PingTimeout: config.IdleTimeout / 2},
 		}}
 	}
 	config.HTTPClient = restrictRedirects(config.HTTPClient)
@@ -83,6 +85,8 @@ func HasStatus(err error, status int) bool {
 type transientError struct {
 	error
 	retryAfter time.Duration
+	// isPersistent means that only another gateway can succeed.
+	isPersistent bool
 }
 
 func (e *transientError) Unwrap() error { return e.error }
@@ -101,6 +105,7 @@ func (c *Client) retry(ctx context.Context, timeout time.Duration, attempt func(
 	for {
 		var err error
 		var retryAfter time.Duration
+		persistentCount := 0
 		firstIndex, gatewayCount := int(c.gatewayIndex.Load()), len(c.config.Gateways)
 		for offset := range gatewayCount {
 			index := (firstIndex + offset) % gatewayCount
@@ -108,6 +113,11 @@ func (c *Client) retry(ctx context.Context, timeout time.Duration, attempt func(
 			var transient *transientError
 			if !errors.As(err, &transient) || ctx.Err() != nil {
 				return err
+			}
+			if transient.isPersistent {
+				if persistentCount++; persistentCount == gatewayCount {
+					return transient.error
+				}
 			}
 			retryAfter = max(retryAfter, transient.retryAfter)
 			c.gatewayIndex.CompareAndSwap(int32(index), int32((index+1)%gatewayCount))

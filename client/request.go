@@ -84,10 +84,7 @@ func (c *Client) exchange(ctx context.Context, gateway string, call request) (*h
 			return nil, err
 		}
 		err = fmt.Errorf("%w: %w", ErrUnreachable, err)
-		if errors.As(err, new(*tls.CertificateVerificationError)) {
-			return nil, err
-		}
-		return nil, &transientError{error: err}
+		return nil, &transientError{error: err, isPersistent: errors.As(err, new(*tls.CertificateVerificationError))}
 	}
 	responseTimer := time.AfterFunc(idleTimeout, func() { cancel(errIdle) })
 	response.Body = &responseBody{source: response.Body, timer: responseTimer, idleTimeout: idleTimeout, cancel: cancel}
