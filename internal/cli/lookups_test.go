@@ -8,6 +8,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -55,4 +56,16 @@ func TestUploadIsNotSkippedUnlessTheStoredVideoIsConfirmed(t *testing.T) {
 		assert.NoError(t, json.NewEncoder(writer).Encode(api.Video{ID: "pilot", Version: "v1", Size: int64(len(content)), SHA256: fmt.Sprintf("%x", sha256.Sum256(content))}))
 	}))
 	require.ErrorContains(t, err, "too few markers")
+}
+
+func TestRollbackSkipsTheEarlierLayoutOfTheCurrentVersion(t *testing.T) {
+	current, previous := strings.Repeat("c", 32), strings.Repeat("a", 32)
+	require.NoError(t, (&RollbackCommand{ID: "pilot"}).Run(t.Context(), connectWithoutRetries(t, func(writer http.ResponseWriter, request *http.Request) {
+		if request.Method == http.MethodPost {
+			assert.Contains(t, request.URL.Path, previous)
+		}
+		list := api.VersionList{Versions: []api.Version{{Version: current, Current: true}, {Version: current}, {Version: previous}}}
+		list.RetainedCount = 2
+		assert.NoError(t, json.NewEncoder(writer).Encode(list))
+	})))
 }

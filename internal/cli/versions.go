@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/sovira/vodstore/api"
@@ -76,16 +77,18 @@ func (c *RollbackCommand) Run(ctx context.Context, connection *client.Client) er
 	version, precondition := c.Version, client.Precondition{}
 	if version == "" {
 		list, err := connection.ListVersions(ctx, c.ID)
-		switch {
-		case err != nil:
+		if err != nil {
 			return err
-		case list.RetainedCount == 0:
-			return fmt.Errorf("video %q has no retained version", c.ID)
-		case list.Versions[0].Current:
-			version, precondition.IfVersion = list.Versions[1].Version, list.Versions[0].Version
-		default:
-			version, precondition.IfAbsent = list.Versions[0].Version, true
 		}
+		if precondition.IfAbsent = len(list.Versions) == 0 || !list.Versions[0].Current; !precondition.IfAbsent {
+			precondition.IfVersion = list.Versions[0].Version
+		}
+		// A conversion retains the earlier layout of the current version.
+		index := slices.IndexFunc(list.Versions, func(listed api.Version) bool { return listed.Version != precondition.IfVersion })
+		if index < 0 {
+			return fmt.Errorf("video %q has no retained version", c.ID)
+		}
+		version = list.Versions[index].Version
 	}
 	record, err := connection.RollBack(ctx, c.ID, version, precondition)
 	if err != nil {
