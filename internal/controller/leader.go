@@ -52,6 +52,7 @@ func newLeader(name string, settings Settings, leadership *catalog.Leadership, c
 	l := &leader{name: name, settings: settings, catalog: leadership, clock: &pause.Clock{MaxTickGap: health.MaxTickGap}}
 	observer := placementObserver{l, metrics}
 	l.fleet = health.NewFleet(settings.RepairDelay, l.clock, leadership.Fence, client, logger)
+	l.fleet.GetClusterTime = leadership.Now
 	l.verifier = health.NewVerifier(l.fleet)
 	l.peers = &peerSet{clock: l.clock, fence: leadership.Fence, client: client}
 	l.clocks = &clockMonitor{catalog: leadership.Catalog, client: client}

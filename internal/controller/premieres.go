@@ -57,7 +57,7 @@ func newPremiereLoader(leadership *catalog.Leadership, logger *slog.Logger) *pre
 }
 
 func (p *premiereLoader) run(ctx context.Context) {
-	wait.Repeat(ctx, health.PollInterval, func() { loop.LogFailure(ctx, p.logger, "loading premieres", p.refresh(ctx, time.Now())) })
+	wait.Repeat(ctx, health.PollInterval, func() { loop.LogFailure(ctx, p.logger, "loading premieres", p.refresh(ctx, p.catalog.Now())) })
 }
 
 func (p *premiereLoader) refresh(ctx context.Context, now time.Time) error {
@@ -111,6 +111,7 @@ func (p *premiereLoader) scanPremieres(ctx context.Context, now time.Time) error
 // resolveVersions looks up the current versions of the premieres that have waited longest.
 func (p *premiereLoader) resolveVersions(ctx context.Context, now time.Time) error {
 	var resolved []planner.Premiere
+	clockLead := time.Since(p.catalog.Now().Round(0)).Truncate(2 * time.Second) // The planner uses the wall clock.
 	for index, tracked := range slices.SortedFunc(maps.Values(p.near), func(a, b *trackedPremiere) int {
 		return cmp.Or(a.resolvedAt.Compare(b.resolvedAt), a.StartsAt.Compare(b.StartsAt))
 	}) {
@@ -124,7 +125,9 @@ func (p *premiereLoader) resolveVersions(ctx context.Context, now time.Time) err
 			tracked.Version, tracked.resolvedAt = placement.Version, now
 		}
 		if tracked.Version != (video.Version{}) {
-			resolved = append(resolved, tracked.Premiere)
+			premiere := tracked.Premiere
+			premiere.StartsAt = premiere.StartsAt.Add(clockLead)
+			resolved = append(resolved, premiere)
 		}
 	}
 	p.resolved.Store(&resolved)

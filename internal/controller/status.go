@@ -59,7 +59,7 @@ func (l *leader) getStatus() *api.Status {
 				}
 			}
 		}
-		if server.IsInMaintenance(now) {
+		if server.IsInMaintenance(view.GetClusterTime()) {
 			status.Storage.MaintenanceCount++
 		}
 		if server.Mode == cluster.ModeDraining {

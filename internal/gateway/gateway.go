@@ -144,7 +144,7 @@ func Run(ctx context.Context, config Config) error {
 	if config.PurgeURL != "" {
 		hook := takedown.NewPurgeHook(store, config.PurgeURL, process.Logger, g.metrics.purgeFailures.Inc)
 		group.Go(func() error {
-			hook.Run(ctx)
+			g.runPurgeHook(ctx, hook)
 			return nil
 		})
 	}
@@ -175,6 +175,13 @@ func Run(ctx context.Context, config Config) error {
 		return nil
 	})
 	return group.Wait()
+}
+
+// runPurgeHook waits for the cluster's time, by which notices are due.
+func (g *gateway) runPurgeHook(ctx context.Context, hook *takedown.PurgeHook) {
+	if g.clock.WaitUntilSynchronized(ctx) {
+		hook.Run(ctx)
+	}
 }
 
 func newGateway(config Config, process *node.Node, store *catalog.Catalog) *gateway {

@@ -28,7 +28,7 @@ func (g *gateway) startMaintenance(writer http.ResponseWriter, request *http.Req
 	if body.DurationSeconds < 1 || body.DurationSeconds > maxMaintenanceDuration.Seconds() {
 		return api.NewProblem(http.StatusBadRequest, "duration_seconds is %g, expected 1 to %g", body.DurationSeconds, maxMaintenanceDuration.Seconds())
 	}
-	until := time.Now().Add(time.Duration(body.DurationSeconds * float64(time.Second))).Round(time.Second)
+	until := g.catalog.Now().Add(time.Duration(body.DurationSeconds * float64(time.Second))).Round(time.Second)
 	started, err := g.setMaintenanceEnd(request, until.Unix())
 	if err != nil {
 		return err

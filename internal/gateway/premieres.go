@@ -32,9 +32,9 @@ func (g *gateway) putPremiere(writer http.ResponseWriter, request *http.Request,
 		return api.NewProblem(http.StatusBadRequest, "ramp_seconds is %g, expected 0 to %.0f", premiere.RampSeconds, maxRamp.Seconds())
 	case premiere.ExpectedViewers < 1 || premiere.ExpectedViewers > maxViewers:
 		return api.NewProblem(http.StatusBadRequest, "expected_viewers is %d, expected 1 to %d", premiere.ExpectedViewers, maxViewers)
-	case time.Since(premiere.StartsAt.Add(ramp)) > maxPremiereAge:
+	case g.catalog.Now().Sub(premiere.StartsAt.Add(ramp)) > maxPremiereAge:
 		return api.NewProblem(http.StatusBadRequest, "starts_at plus ramp_seconds is %s, expected a time after the present, %s",
-			premiere.StartsAt.Add(ramp).UTC().Format(time.RFC3339), time.Now().UTC().Format(time.RFC3339))
+			premiere.StartsAt.Add(ramp).UTC().Format(time.RFC3339), g.catalog.Now().UTC().Format(time.RFC3339))
 	}
 	placement, err := g.catalog.GetVideo(request.Context(), id)
 	if err != nil {
@@ -80,7 +80,7 @@ func (g *gateway) listPremieres(writer http.ResponseWriter, request *http.Reques
 	if err != nil {
 		return err
 	}
-	premieres, err := g.catalog.ListPremieres(request.Context(), request.URL.Query().Get("after"), limit, time.Now().Add(-maxPremiereAge))
+	premieres, err := g.catalog.ListPremieres(request.Context(), request.URL.Query().Get("after"), limit, g.catalog.Now().Add(-maxPremiereAge))
 	if err != nil {
 		return err
 	}

@@ -40,6 +40,9 @@ type PolledServer struct {
 
 // Fleet tracks the registered storage nodes.
 type Fleet struct {
+	// GetClusterTime, if set before the first view, replaces the wall clock for the end of a maintenance.
+	GetClusterTime func() time.Time
+
 	repairDelay time.Duration // of running time, like settleDelay
 	clock       *pause.Clock
 	fence       cluster.Fence
@@ -99,6 +102,9 @@ func (f *Fleet) GetView() *View {
 		lastID = max(lastID, id)
 	}
 	view := &View{ByID: make([]Server, lastID+1), CreatedAt: now.Time, repairDelay: f.repairDelay, returningZones: map[string]bool{}}
+	if f.GetClusterTime != nil {
+		view.clusterTime = f.GetClusterTime()
+	}
 	for id := range view.ByID {
 		polled := f.servers[video.NodeID(id)]
 		if polled == nil {
@@ -122,7 +128,7 @@ func (f *Fleet) GetView() *View {
 	view.IsSettling = !f.changedAt.IsZero() && now.GetRunningTimeSince(f.changedAt) < settleDelay
 	for _, server := range view.Registered {
 		server.IsOverdue = server.Level == Down && now.GetRunningTimeSince(server.LastAnswerAt) >= f.repairDelay && !view.IsMostlyDown() && !view.IsSettling
-		if server.IsOverdue && !server.IsInMaintenance(now.Time) {
+		if server.IsOverdue && !server.IsInMaintenance(view.GetClusterTime()) {
 			server.Level = Lost
 		}
 	}

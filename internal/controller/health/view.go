@@ -1,6 +1,7 @@
 package health
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -51,6 +52,7 @@ type View struct {
 	Topology       Topology
 	CreatedAt      time.Time
 	repairDelay    time.Duration
+	clusterTime    time.Time
 	returningZones map[string]bool
 }
 
@@ -108,7 +110,7 @@ func (v *View) CountUnavailableDisks(server *Server) (count, lostCount int) {
 // getDiskLevel requires a disk that is unavailable.
 func (v *View) getDiskLevel(server *Server, diskIndex int) Level {
 	disk := &server.Status.Disks[diskIndex]
-	if (disk.State == api.DiskFailed || disk.UnavailableFor >= v.repairDelay) && !server.IsInMaintenance(v.CreatedAt) {
+	if (disk.State == api.DiskFailed || disk.UnavailableFor >= v.repairDelay) && !server.IsInMaintenance(v.GetClusterTime()) {
 		return Lost
 	}
 	return Down
@@ -123,3 +125,6 @@ func (v *View) CountWritable() (count int) {
 	}
 	return count
 }
+
+// GetClusterTime returns CreatedAt in the cluster's time.
+func (v *View) GetClusterTime() time.Time { return cmp.Or(v.clusterTime, v.CreatedAt) }

@@ -25,7 +25,7 @@ func getConditions(view *health.View) map[video.NodeID]nodeCondition {
 	conditions := map[video.NodeID]nodeCondition{}
 	for _, server := range view.Registered {
 		if diskCount, lostCount := view.CountUnavailableDisks(server); diskCount > 0 || !server.IsAvailable() {
-			conditions[server.ID] = nodeCondition{server.Level, server.IsLeaving(), server.IsInMaintenance(view.CreatedAt), view.IsSettling, diskCount, lostCount}
+			conditions[server.ID] = nodeCondition{server.Level, server.IsLeaving(), server.IsInMaintenance(view.GetClusterTime()), view.IsSettling, diskCount, lostCount}
 		}
 	}
 	return conditions
