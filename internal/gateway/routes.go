@@ -19,6 +19,7 @@ import (
 	"github.com/sovira/vodstore/internal/gateway/playback"
 	"github.com/sovira/vodstore/internal/gateway/response"
 	"github.com/sovira/vodstore/internal/gateway/tus"
+	"github.com/sovira/vodstore/internal/gateway/versions"
 	"github.com/sovira/vodstore/internal/rpc/node"
 )
 
@@ -104,8 +105,8 @@ func (g *gateway) newAPIMux() *http.ServeMux {
 		"PUT /v1/videos/{id}":             g.writeVideoOnce(http.StatusCreated, withPrecondition(g.putVideo)),
 		"GET /v1/videos/{id}":             withVideoID(g.getVideo),
 		"DELETE /v1/videos/{id}":          g.writeVideoOnce(http.StatusNoContent, withPrecondition(g.deleteVideo)),
-		"GET /v1/videos/{id}/link":        withVideoID(g.getLink),
-		"GET /v1/videos/{id}/source":      withVideoID(g.getSource),
+		"GET /v1/videos/{id}/link":        repeatAfterRemoval(withVideoID(g.getLink)),
+		"GET /v1/videos/{id}/source":      repeatAfterRemoval(withVideoID(g.getSource)),
 		"GET /v1/premieres":               g.listPremieres,
 		"GET /v1/videos/{id}/premiere":    withVideoID(g.getPremiere),
 		"PUT /v1/videos/{id}/premiere":    g.writeSettingOnce(http.StatusOK, withVideoID(g.putPremiere)),
@@ -148,6 +149,13 @@ func (g *gateway) newAPIMux() *http.ServeMux {
 		mux.Handle(pattern, g.adapt(handler))
 	}
 	return mux
+}
+
+// repeatAfterRemoval is for a handler that reads a video's current version.
+func repeatAfterRemoval(handler handlerFunc) handlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) error {
+		return versions.RepeatAfterRemoval(func() error { return handler(writer, request) })
+	}
 }
 
 // describeRoutingErrors replaces the mux's plain text 404 and 405 responses by problems.

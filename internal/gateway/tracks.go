@@ -52,12 +52,15 @@ func listParts(version *versions.Version) ([]manifest.Part, error) {
 	}
 }
 
-func (g *gateway) openCurrentVersion(ctx context.Context, id string) (*versions.Version, error) {
-	placement, err := g.catalog.GetVideo(ctx, id)
-	if err != nil {
-		return nil, err
-	}
-	return g.versions.OpenForDownload(ctx, placement)
+func (g *gateway) openCurrentVersion(ctx context.Context, id string) (version *versions.Version, err error) {
+	err = versions.RepeatAfterRemoval(func() error {
+		placement, err := g.catalog.GetVideo(ctx, id)
+		if err == nil {
+			version, err = g.versions.OpenForDownload(ctx, placement)
+		}
+		return err
+	})
+	return version, err
 }
 
 func (g *gateway) listTracks(writer http.ResponseWriter, request *http.Request, id string) error {
@@ -152,7 +155,7 @@ func (g *gateway) applyTrackEdit(ctx context.Context, edit *trackEdit) (*api.Vid
 		if record, err := g.storeTrackEdit(ctx, edit); err == nil {
 			record.ReplacedTrack = edit.replaced
 			return record, nil
-		} else if toProblem(err).Status != http.StatusPreconditionFailed {
+		} else if toProblem(err).Status != http.StatusPreconditionFailed && !errors.Is(err, catalog.ErrVersionNotFound) {
 			return nil, err
 		}
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/gateway/response"
 	"github.com/sovira/vodstore/internal/gateway/signing"
+	"github.com/sovira/vodstore/internal/gateway/versions"
 )
 
 // A direct link serves one file without starting a stream. It is not admitted, so it reads in the
@@ -76,7 +77,7 @@ func (s *Server) serveDirectLink(writer http.ResponseWriter, request *http.Reque
 	}
 	writer.Header()["X-Content-Type-Options"] = noSniff
 	if claims.ID = link.id; link.linkType == api.LinkFile {
-		return s.servePublicFile(writer, request, claims, link.name)
+		return versions.RepeatAfterRemoval(func() error { return s.servePublicFile(writer, request, claims, link.name) })
 	}
 	if claims.Version, err = video.ParseVersion(strings.TrimSuffix(link.name, mp4Suffix)); err != nil {
 		return err

@@ -6,6 +6,7 @@ import (
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/format/manifest"
+	"github.com/sovira/vodstore/internal/gateway/versions"
 )
 
 // ExposedHeaders are the response headers that players on other origins may read.
@@ -55,7 +56,7 @@ func (s *Server) routePlayback(writer http.ResponseWriter, request *http.Request
 		return nil, err
 	}
 	if resourcePath == "" {
-		return nil, s.startStream(writer, request, claims, now)
+		return nil, versions.RepeatAfterRemoval(func() error { return s.startStream(writer, request, claims, now) })
 	}
 	if isLocal, err := s.routeToOwner(writer, request, claims, resourcePath, isForwarded); !isLocal {
 		return nil, err

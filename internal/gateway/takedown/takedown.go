@@ -153,7 +153,7 @@ func (m *Monitor) IsCurrent(videoID string, maxAge time.Duration) bool {
 // CheckRemovals returns catalog.ErrNotFound if this gateway has learned of the version's removal. It needs no lookup.
 func (m *Monitor) CheckRemovals(reference video.Reference) error {
 	if m.removals.Contains(reference) {
-		return fmt.Errorf("version %s of video %q: %w", reference.Version, reference.ID, catalog.ErrNotFound)
+		return fmt.Errorf("version %s of video %q: %w", reference.Version, reference.ID, catalog.ErrVersionNotFound)
 	}
 	return nil
 }

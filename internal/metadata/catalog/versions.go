@@ -17,6 +17,9 @@ import (
 // for the reads and writes in flight.
 const RetirementGrace = 5 * time.Second
 
+// ErrVersionNotFound is ErrNotFound for one version of a video that may exist.
+var ErrVersionNotFound = fmt.Errorf("%w", ErrNotFound)
+
 // Retirement is the evidence that copies are no longer referenced and never will be again. It is
 // written in the transaction that removes the last reference.
 type Retirement struct {
@@ -111,7 +114,7 @@ func selectVersion(reference video.Reference, results [][]*mvccpb.KeyValue) (*st
 			return stored, err
 		}
 	}
-	return nil, fmt.Errorf("version %s of video %q: %w", reference.Version, reference.ID, ErrNotFound)
+	return nil, fmt.Errorf("version %s of video %q: %w", reference.Version, reference.ID, ErrVersionNotFound)
 }
 
 // readVersion returns the current or replaced version, or ErrNotFound.
