@@ -112,9 +112,9 @@ func (s *store) GetUpload(ctx context.Context, uploadID string) (tusd.Upload, er
 	if err != nil {
 		return nil, err
 	}
-	durableBytes, err := s.readCheckpoint(uploadID)
-	if err != nil && info.Offset > 0 {
-		return nil, s.convertDiskError(err)
+	durableBytes, checkpointErr := s.readCheckpoint(uploadID)
+	if checkpointErr != nil && info.Offset > 0 {
+		return nil, s.convertDiskError(checkpointErr)
 	}
 	size := min(info.Offset, durableBytes, info.Size-1)
 	if s.isIngested(uploadID) {
