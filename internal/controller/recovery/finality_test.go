@@ -75,6 +75,14 @@ func TestDiscardingEveryLogInTurnLosesNoAcknowledgedWrite(t *testing.T) {
 			require.Equal(f, []string{"poster.jpg"}, f.getPatterns(kept))
 			f.requireRevoked(deleted)
 		}
+	})
+}
+
+func TestRebuildReplacesTheDiscardedMarkersOfHomes(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		kept := f.uploadVideo("kept", 1, 0)
+		f.recoverWithoutNodes(1, 4)
+		f.recoverWithoutNodes(0, 0)
 		state, err := f.catalog.GetRebuildState(f.Context())
 		require.NoError(f, err)
 		for _, home := range kept.Homes {
@@ -97,6 +105,7 @@ func TestIncarnationsIncreaseWhateverTheOperatorsClockSays(t *testing.T) {
 		require.Nil(f, f.runRebuilder())
 		f.setDownNodes(0, 0)
 		f.recoverCatalog(nil)
+		f.attachGateway()
 		record := f.uploadVideo("pilot", 1, 0)
 		f.setDownNodes(6, nodeCount)
 		f.deleteVideo("pilot")

@@ -1,0 +1,15 @@
+# rebuilt_record_names_absent_copy
+
+**Found by** a model-run check of the journal and the history.
+
+**Symptom.** After a rebuild, a record named a file that had been deleted, until the audit repaired it.
+
+**Cause.** A fragment had moved to an unread node, which had the move's only marker. The rebuild kept the earlier home without asking it.
+
+**Fix.** The rebuild asks each home that lists no marker of a stored copy, and records no home for a file that is gone. With more than 4 such homes it keeps them all, since only their disks' return can make the version readable.
+
+**Test.** `TestRebuiltRecordNamesNoCopyThatHasMovedToAnUnreadNode`. The model test and `TestAllFeatures` no longer excuse an absent copy on a node that the rebuild has read.
+
+**Cost.** One call for each such home.
+
+If a move's source and target are both unread, no other node knows of it. The record then names the source, which counts as unavailable until it returns and is audited. Both checkers still allow that. Ending it would take a quorum of markers for every move.
