@@ -69,7 +69,7 @@ A gateway used to serve the last patterns that it had read while the catalog was
 ## What remains
 
 Seeds 0 to 7,999 of the model test were run on `9a11d75` or later. Fifteen failed. Three were mistakes of the test: its forced recovery did not close the shards as members do, and it excluded states by answers
-that a gateway gave during a recovery. Seed 6508 skipped the purge hook after a delete between two losses; its marker now carries `NeedsNotices`. These nine are open. The controller's interleaving varies, so they may not fail in every run.
+that a gateway gave during a recovery. Seed 6508 skipped the purge hook after a delete between two losses; its marker now carries `NeedsNotices`. These nine stayed open until [final-rebuilds.md](final-rebuilds.md). The controller's interleaving varies, so they may not fail in every run.
 
 | Seeds | What happens |
 | --- | --- |
