@@ -18,6 +18,8 @@ type Problem struct {
 	Deleted bool `json:"deleted,omitempty"`
 	// OutcomeUnknown is set in the 409 for a repeated write if an earlier attempt may have taken effect.
 	OutcomeUnknown bool `json:"outcome_unknown,omitempty"`
+	// DigestMismatch is set in the 422 for an upload whose bytes do not have the declared digest.
+	DigestMismatch bool `json:"digest_mismatch,omitempty"`
 }
 
 // NewProblem returns the problem with the given HTTP status code and formatted detail.

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -17,6 +18,7 @@ import (
 	"github.com/sovira/vodstore/internal/gateway/playback"
 	"github.com/sovira/vodstore/internal/gateway/spool"
 	"github.com/sovira/vodstore/internal/model/cluster"
+	"github.com/sovira/vodstore/internal/platform/digest"
 )
 
 const (
@@ -39,7 +41,8 @@ func (g *gateway) putVideo(writer http.ResponseWriter, request *http.Request, id
 	}
 	defer g.uploadSlots.Release(1)
 
-	record, err := g.receiveBody(writer, request, func(source io.ReaderAt, size int64) (*api.Video, error) {
+	record, err := g.receiveUnverifiedBody(writer, request, func(source io.ReaderAt, size int64, expected ingest.ExpectedDigest) (*api.Video, error) {
+		upload.Digest = expected
 		return g.ingest(request.Context(), upload, source, size)
 	})
 	if err != nil {
@@ -51,12 +54,46 @@ func (g *gateway) putVideo(writer http.ResponseWriter, request *http.Request, id
 
 type storeFunc func(source io.ReaderAt, size int64) (*api.Video, error)
 
+// receiveBody calls store unless the body differs from its declared digest.
 func (g *gateway) receiveBody(writer http.ResponseWriter, request *http.Request, store storeFunc) (*api.Video, error) {
+	return g.receiveUnverifiedBody(writer, request, func(source io.ReaderAt, size int64, expected ingest.ExpectedDigest) (*api.Video, error) {
+		if expected != nil {
+			actual, err := digest.Compute(request.Context(), source, size)
+			if err := cmp.Or(err, expected.Check(actual)); err != nil {
+				return nil, err
+			}
+		}
+		return store(source, size)
+	})
+}
+
+// parseBodyDigest includes the trailer of a body without a length, so it must not run while such a body is being read.
+func parseBodyDigest(request *http.Request) (ingest.ExpectedDigest, *api.Problem) {
+	var values []string
+	for _, name := range []string{api.DigestHeader, "Content-Digest"} {
+		if values = append(values, request.Header[name]...); request.ContentLength < 0 {
+			values = append(values, request.Trailer[name]...)
+		}
+	}
+	return ingest.ParseDigest(values...)
+}
+
+// receiveUnverifiedBody leaves the check of the digest to store, which may start before the body has ended.
+func (g *gateway) receiveUnverifiedBody(writer http.ResponseWriter, request *http.Request, store func(io.ReaderAt, int64, ingest.ExpectedDigest) (*api.Video, error)) (*api.Video, error) {
+	if _, problem := parseBodyDigest(request); problem != nil {
+		return nil, problem
+	}
 	receive := g.receiveToFile
 	if request.ContentLength >= 0 && request.ContentLength <= spoolChunkBytes {
 		receive = g.receiveToMemory
 	}
-	record, err := receive(writer, request, store)
+	record, err := receive(writer, request, func(source io.ReaderAt, size int64) (*api.Video, error) {
+		expected, problem := parseBodyDigest(request)
+		if problem != nil {
+			return nil, problem
+		}
+		return store(source, size, expected)
+	})
 	if problem, found := errors.AsType[*api.Problem](err); found && problem.Status == http.StatusRequestTimeout {
 		// Without a deadline, net/http would wait for the rest of a short body before it responds.
 		_ = http.NewResponseController(writer).SetReadDeadline(time.Now())

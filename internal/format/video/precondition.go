@@ -21,6 +21,8 @@ var (
 // A video's entity tag is its quoted version. The zero value is always satisfied.
 type Precondition struct {
 	IfMatch, IfNoneMatch string
+	// IfNotDeleted refuses to create a video whose delete the catalog remembers. Only the commit of an upload checks it.
+	IfNotDeleted bool
 }
 
 // FormatEntityTag returns the value of the version's ETag header.

@@ -95,6 +95,9 @@ func (u *Uploader) attemptUpload(ctx context.Context, request Request, source io
 			err = fmt.Errorf("%w: %w", ErrUnavailable, err)
 		}
 	}
+	if err == nil {
+		err = request.Digest.Check(upload.record.SHA256)
+	}
 	var replaced *video.Record
 	if err == nil {
 		replaced, err = upload.commit(ctx, request)

@@ -16,6 +16,7 @@ type Request struct {
 	// SegmentBytes is 0 for a real video.
 	SegmentBytes int
 	Precondition video.Precondition
+	Digest       ExpectedDigest
 	// PublicPatterns are the patterns of video.PublicFiles.
 	PublicPatterns []string
 	// KeepsPublicPatterns takes them from the version that the upload replaces.
@@ -39,7 +40,11 @@ func ParsePrecondition(header http.Header) (video.Precondition, *api.Problem) {
 	if err := cmp.Or(matchErr, noneMatchErr); err != nil {
 		return video.Precondition{}, api.NewProblem(http.StatusBadRequest, "%s", err)
 	}
-	return video.Precondition{IfMatch: ifMatch, IfNoneMatch: ifNoneMatch}, nil
+	ifNotDeleted := header.Get(api.IfNotDeletedHeader)
+	if ifNotDeleted != "" && ifNotDeleted != "true" {
+		return video.Precondition{}, api.NewProblem(http.StatusBadRequest, "%s is %.40q, expected true", api.IfNotDeletedHeader, ifNotDeleted)
+	}
+	return video.Precondition{IfMatch: ifMatch, IfNoneMatch: ifNoneMatch, IfNotDeleted: ifNotDeleted != ""}, nil
 }
 
 func parseCondition(header http.Header, name string) (string, error) {

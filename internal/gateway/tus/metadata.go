@@ -13,12 +13,16 @@ import (
 )
 
 // conditionKeys maps each conditional header to the metadata key that keeps it until the commit.
-var conditionKeys = map[string]string{"If-Match": "if_match", "If-None-Match": "if_none_match"}
+var conditionKeys = map[string]string{"If-Match": "if_match", "If-None-Match": "if_none_match", api.IfNotDeletedHeader: "if_not_deleted"}
+
+// digestKey is the metadata key of api.DigestHeader.
+const digestKey = "repr_digest"
 
 // tusd would ignore the header, and each part would be stored as the whole video.
 var concatenationProblem = api.NewProblem(http.StatusBadRequest, "Upload-Concat is not supported: send the file as one upload (parallelUploads: 1 in tus-js-client)")
 
-func parseMetadata(metadata tusd.MetaData) (request ingest.Request, problem *api.Problem) {
+// parseMetadata also takes the digest from header, because a client may know it only when it sends the last chunk.
+func parseMetadata(metadata tusd.MetaData, header http.Header) (request ingest.Request, problem *api.Problem) {
 	request.ID = metadata["id"]
 	err := video.ValidateID(request.ID)
 	if err != nil {
@@ -34,6 +38,9 @@ func parseMetadata(metadata tusd.MetaData) (request ingest.Request, problem *api
 		if _, err := video.ParsePublicFiles(request.PublicPatterns); err != nil {
 			return request, api.NewProblem(http.StatusBadRequest, "Upload-Metadata key public: %v", err)
 		}
+	}
+	if request.Digest, problem = ingest.ParseDigest(append([]string{metadata[digestKey]}, header[api.DigestHeader]...)...); problem != nil {
+		return request, problem
 	}
 	conditions := http.Header{}
 	for name, key := range conditionKeys {
@@ -52,7 +59,10 @@ func (s *store) prepareMetadata(creation *http.Request, metadata tusd.MetaData) 
 			metadata[key] = strings.Join(values, ", ")
 		}
 	}
-	request, problem := parseMetadata(metadata)
+	request, problem := parseMetadata(metadata, creation.Header)
+	if request.Digest != nil {
+		metadata[digestKey] = api.FormatDigest(request.Digest)
+	}
 	if problem != nil || request.Precondition == (video.Precondition{}) {
 		return problem
 	}

@@ -2,6 +2,7 @@ package tus
 
 import (
 	"cmp"
+	"encoding/json"
 	"net/http"
 	"strconv"
 	"strings"
@@ -65,14 +66,24 @@ func (a *responseAdapter) Write(data []byte) (int, error) {
 
 // writeError sends the error that was held back, if there is one.
 func (a *responseAdapter) writeError() {
-	status, detail := a.errorStatus, strings.TrimSpace(a.errorText.String())
-	if strings.HasPrefix(detail, tusd.ErrUploadInterrupted.ErrorCode) {
-		status = http.StatusServiceUnavailable // The cause may be a delayed HEAD, and clients give up after tusd's 400.
+	if a.errorStatus == 0 {
+		return
 	}
-	if status != 0 {
-		a.Header().Del("Content-Length")
-		writeProblem(a.ResponseWriter, api.NewProblem(status, "%s", cmp.Or(detail, http.StatusText(status))))
+	text, problem := strings.TrimSpace(a.errorText.String()), &api.Problem{}
+	if json.Unmarshal([]byte(text), problem) != nil {
+		code, _, _ := strings.Cut(text, ":")
+		status := cmp.Or(retryableStatusByCode[code], a.errorStatus)
+		problem = api.NewProblem(status, "%s", cmp.Or(text, http.StatusText(status)))
 	}
+	a.Header().Del("Content-Length")
+	writeProblem(a.ResponseWriter, problem)
+}
+
+// retryableStatusByCode replaces tusd's statuses 400 and 500, after which clients give up.
+var retryableStatusByCode = map[string]int{
+	tusd.ErrUploadInterrupted.ErrorCode: http.StatusServiceUnavailable, // The cause may be a delayed HEAD.
+	tusd.ErrLockTimeout.ErrorCode:       http.StatusServiceUnavailable,
+	tusd.ErrReadTimeout.ErrorCode:       http.StatusRequestTimeout,
 }
 
 func writeProblem(writer http.ResponseWriter, problem *api.Problem) {

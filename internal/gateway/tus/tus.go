@@ -4,6 +4,7 @@ package tus
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"io"
 	"log/slog"
@@ -134,8 +135,10 @@ func (e exchange) clearDeadlines() {
 	_, _ = controller.SetReadDeadline(time.Time{}), controller.SetWriteDeadline(time.Time{})
 }
 
+// convertProblem passes a problem through tusd as JSON, which responseAdapter decodes.
 func convertProblem(problem *api.Problem) error {
-	return tusd.Error{ErrorCode: "ERR_VODSTORE", Message: problem.Detail, HTTPResponse: tusd.HTTPResponse{StatusCode: problem.Status, Body: problem.Detail}}
+	encoded, _ := json.Marshal(problem) // It has no value that JSON cannot represent.
+	return tusd.Error{ErrorCode: "ERR_VODSTORE", Message: problem.Detail, HTTPResponse: tusd.HTTPResponse{StatusCode: problem.Status, Body: string(encoded)}}
 }
 
 // convertDiskError makes a full or failing spool disk a reason to retry, possibly on another gateway.

@@ -100,7 +100,7 @@ func (u *upload) FinishUpload(ctx context.Context) error {
 }
 
 func (s *store) ingest(ctx context.Context, info tusd.FileInfo, source io.ReaderAt) error {
-	request, problem := parseMetadata(info.MetaData)
+	request, problem := parseMetadata(info.MetaData, ctx.Value(exchangeKey{}).(exchange).request.Header)
 	if problem != nil {
 		return problem
 	}

@@ -196,6 +196,8 @@ func (c *Catalog) commitUpload(ctx context.Context, record *video.Record, option
 		}
 		if err := options.Precondition.Check(current.record); err != nil {
 			return nil, err
+		} else if options.Precondition.IfNotDeleted && current.record == nil && current.deletionRevision != 0 {
+			return nil, fmt.Errorf("%w: video %q was deleted", video.ErrPreconditionFailed, record.ID)
 		}
 		next := intent.finish(record.Reference(), UploadCommitted, record.Homes[:], c.Now())
 		if record.IsConverted() {

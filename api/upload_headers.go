@@ -1,0 +1,15 @@
+package api
+
+import "encoding/base64"
+
+const (
+	// DigestHeader (RFC 9530) has the digest of a whole upload, which the gateway checks before the commit.
+	DigestHeader = "Repr-Digest"
+	// IfNotDeletedHeader with the value true refuses an upload that would create a deleted video again.
+	IfNotDeletedHeader = "If-Not-Deleted"
+)
+
+// FormatDigest returns the value of DigestHeader for a SHA-256 sum.
+func FormatDigest(sum []byte) string {
+	return "sha-256=:" + base64.StdEncoding.EncodeToString(sum) + ":"
+}

@@ -1,0 +1,77 @@
+package cluster_test
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/base64"
+	"net/http"
+	"strconv"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/internal/format/media"
+)
+
+func formatDigest(content []byte) string {
+	sum := sha256.Sum256(content)
+	return api.FormatDigest(sum[:])
+}
+
+// sendResumable returns the response to the only PATCH of a synthetic video.
+func (h harness) sendResumable(t *testing.T, id string, content []byte, creationHeaders, patchHeaders []string) response {
+	metadata := "segment_bytes MTAwMDA=,id " + base64.StdEncoding.EncodeToString([]byte(id))
+	creationHeaders = append(creationHeaders, "Tus-Resumable", "1.0.0", "Upload-Length", strconv.Itoa(len(content)), "Upload-Metadata", metadata)
+	location := h.send(t, http.MethodPost, "/v1/uploads/", nil, creationHeaders...).requireStatus(t, http.StatusCreated).header.Get("Location")
+	return h.send(t, http.MethodPatch, location, content, append(patchHeaders, "Tus-Resumable", "1.0.0", "Upload-Offset", "0", "Content-Type", "application/offset+octet-stream")...)
+}
+
+func TestUploadIsCheckedBeforeItsCommit(t *testing.T) {
+	t.Parallel()
+	h := startHarness(t, twelveServers)
+	put := func(suffix, header string) func(*testing.T, string, []byte, string) response {
+		return func(t *testing.T, id string, content []byte, digest string) response {
+			return h.send(t, http.MethodPut, "/v1/videos/"+id+suffix, content, header, digest)
+		}
+	}
+	for id, test := range map[string]struct {
+		content []byte
+		send    func(t *testing.T, id string, content []byte, digest string) response
+	}{
+		"small":     {generateContent(1, 1000), put("?segment_bytes=10000", "Content-Digest")},
+		"large":     {generateContent(2, 10<<20), put("?segment_bytes=2500000", api.DigestHeader)},
+		"subtitles": {[]byte("WEBVTT\n"), put("/tracks/de.vtt", api.DigestHeader)},
+		"rendition": {append(bytes.Clone(media.GenerateDemo()), "\x00\x00\x00\x08free"...), put("/tracks/main.mp4", api.DigestHeader)},
+		"creation": {generateContent(3, 1000), func(t *testing.T, id string, content []byte, digest string) response {
+			return h.sendResumable(t, id, content, []string{api.DigestHeader, digest}, nil)
+		}},
+		"patch": {generateContent(4, 1000), func(t *testing.T, id string, content []byte, digest string) response {
+			return h.sendResumable(t, id, content, nil, []string{api.DigestHeader, digest})
+		}},
+	} {
+		t.Run(id, func(t *testing.T) {
+			previous := h.send(t, http.MethodPut, "/v1/videos/"+id, media.GenerateDemo()).requireStatus(t, http.StatusCreated)
+			refusal := test.send(t, id, test.content, formatDigest(test.content[1:])).requireStatus(t, http.StatusUnprocessableEntity)
+			require.True(t, decodeBody[api.Problem](t, refusal).DigestMismatch)
+			require.Equal(t, previous.header.Get("Etag"), h.get(t, "/v1/videos/"+id).header.Get("Etag"))
+			require.Equal(t, 2, test.send(t, id, test.content, "sha-512=:AAAA:, "+formatDigest(test.content)).status/100)
+		})
+	}
+	t.Run("invalid digest", func(t *testing.T) {
+		for _, digest := range []string{"5741ab", "sha-256=:AAAA:", "sha-256", formatDigest(nil) + "," + formatDigest([]byte{1})} {
+			put("?segment_bytes=10000", api.DigestHeader)(t, "invalid", []byte{1}, digest).requireProblem(t, http.StatusBadRequest, "digest")
+		}
+	})
+	t.Run("deleted ID", func(t *testing.T) {
+		content, send := generateContent(5, 1000), put("?segment_bytes=10000", api.IfNotDeletedHeader)
+		send(t, "deleted", content, "yes").requireProblem(t, http.StatusBadRequest, api.IfNotDeletedHeader)
+		send(t, "deleted", content, "true").requireStatus(t, http.StatusCreated)
+		h.send(t, http.MethodDelete, "/v1/videos/deleted", nil).requireStatus(t, http.StatusNoContent)
+		send(t, "deleted", content, "true").requireProblem(t, http.StatusPreconditionFailed, "was deleted")
+		h.sendResumable(t, "deleted", content, []string{api.IfNotDeletedHeader, "true"}, nil).requireProblem(t, http.StatusPreconditionFailed, "was deleted")
+		h.get(t, "/v1/videos/deleted").requireStatus(t, http.StatusNotFound)
+		h.upload(t, "deleted", content)
+		send(t, "deleted", content, "true").requireStatus(t, http.StatusCreated)
+	})
+}
