@@ -32,6 +32,8 @@ paths:
       parameters:
         - {$ref: "#/components/parameters/IfMatch"}
         - {$ref: "#/components/parameters/IfNoneMatch"}
+        - {$ref: "#/components/parameters/IfNotDeleted"}
+        - {$ref: "#/components/parameters/ReprDigest"}
         - {name: public, in: query, description: Patterns of the unreferenced files of a package that viewers may fetch., schema: {type: array, items: {type: string}}}
         - {name: segment_bytes, in: query, description: Store opaque bytes as a synthetic video with segments of this size., schema: {type: integer, minimum: 1}}
       requestBody:
@@ -191,6 +193,7 @@ paths:
       operationId: putTrack
       summary: Add or replace a video, audio or subtitle file, creating the video if necessary
       parameters:
+        - {$ref: "#/components/parameters/ReprDigest"}
         - {name: replace, in: query, description: "If false, a track of this name with other content gives 409.", schema: {type: boolean, default: true}}
         - {$ref: "#/components/parameters/TrackStream"}
         - {$ref: "#/components/parameters/TrackLabel"}
@@ -358,6 +361,8 @@ paths:
       parameters:
         - {$ref: "#/components/parameters/TusResumable"}
         - {name: Upload-Length, in: header, required: true, schema: {type: integer, format: int64}}
+        - {$ref: "#/components/parameters/IfNotDeleted"}
+        - {$ref: "#/components/parameters/ReprDigest"}
         - {name: Upload-Metadata, in: header, required: true, description: "The key id, and optionally segment_bytes and public (one pattern per line).", schema: {type: string}}
         - {$ref: "#/components/parameters/IfMatch"}
         - {$ref: "#/components/parameters/IfNoneMatch"}
@@ -382,6 +387,7 @@ paths:
       summary: Append bytes; the request with the last byte stores the video
       parameters:
         - {$ref: "#/components/parameters/TusResumable"}
+        - {$ref: "#/components/parameters/ReprDigest"}
         - {name: Upload-Offset, in: header, required: true, schema: {type: integer, format: int64}}
       requestBody:
         required: true
@@ -594,6 +600,8 @@ components:
     TrackForced: {name: forced, in: query, description: Whether the subtitles are shown even if subtitles are off., schema: {type: boolean}}
     IfMatch: {name: If-Match, in: header, description: "Write only if the current version is one of these quoted versions or, for *, if the video exists.", schema: {type: string}}
     IfNoneMatch: {name: If-None-Match, in: header, description: "Write only if the current version is none of these quoted versions or, for *, if the video does not exist.", schema: {type: string}}
+    IfNotDeleted: {name: If-Not-Deleted, in: header, description: Do not create a video whose ID was deleted in the last 90 days., schema: {type: string, enum: ["true"]}}
+    ReprDigest: {name: Repr-Digest, in: header, description: "sha-256=:BASE64: of the whole file. Other bytes get 422 and are not stored.", schema: {type: string}}
     NodeName: {name: name, in: path, required: true, schema: {type: string}}
     TusResumable: {name: Tus-Resumable, in: header, required: true, schema: {type: string, enum: [1.0.0]}}
 
@@ -620,6 +628,7 @@ components:
         status: {type: integer}
         detail: {type: string, description: The cause.}
         outcome_unknown: { type: boolean, description: "In the 409 for a repeated write: an earlier attempt may have taken effect, and its receipt is gone." }
+        digest_mismatch: {type: boolean, description: Set in the 422 for an upload whose bytes do not have the declared digest.}
         deleted: {type: boolean, description: Set in the 404 for a video's record for at least 90 days after a delete of its ID.}
     Video:
       type: object
