@@ -189,3 +189,12 @@ func TestDeleteRemovesOnlyThePremiereOfItsVideo(t *testing.T) {
 		require.Equal(t, isAnnouncedAgain, err == nil, "error: %v", err)
 	}
 }
+
+func TestEffectBeforeTheReceiptCountsAsACommit(t *testing.T) {
+	client, ctx := catalogtest.Start(t, 1), newAttemptContext(t, time.Time{})
+	client.SetFormatLevel(cluster.FormatLevel)
+	require.NoError(t, client.BeginUpload(ctx, catalogtest.NewRecord("pilot", 1).Reference(), nil))
+	require.False(t, catalog.GetAttempt(ctx).MayHaveCommitted())
+	require.NoError(t, client.HideDuringRebuild(ctx, "pilot", []string{"poster.jpg"}))
+	require.True(t, catalog.GetAttempt(ctx).MayHaveCommitted())
+}

@@ -69,6 +69,9 @@ func (s *shard) update(ctx context.Context, prepare func(context.Context) (*chan
 		}
 		if expected != nil {
 			next.conditions = append(next.conditions, expected.isUnchanged())
+			if attempt := GetAttempt(ctx); attempt != nil { // A hide may have effects before its receipt.
+				attempt.mayHaveCommitted.Store(true)
+			}
 		}
 		writeContext, cancelWrite := context.WithTimeout(ctx, writeTimeout)
 		response, err := s.Txn(writeContext).If(next.conditions...).Then(next.operations...).Commit()

@@ -1,0 +1,13 @@
+# rollback_retry_displaces_later_upload
+
+**Found by** a model-run check of leads.
+
+**Symptom.** The retry of `rollback ID VERSION` replaced a later upload.
+
+**Cause.** The client repeated the request, and the gateway took it for a new write.
+
+**Fix.** Idempotency keys and receipts: see [delete_retry_destroys_later_upload](delete_retry_destroys_later_upload.md).
+
+**Test.** `TestRetriedWritesTakeEffectOnce/Rollback` in `test/operations`.
+
+**Cost.** That of the receipts.
