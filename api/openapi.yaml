@@ -30,6 +30,8 @@ paths:
       summary: Store a video, replacing an earlier version atomically
       description: Like every PUT and DELETE, it is refused with 400 if it has Content-Range, Upload-Concat or Upload-Offset.
       parameters:
+        - {$ref: "#/components/parameters/IdempotencyKey"}
+        - {$ref: "#/components/parameters/IdempotencyAge"}
         - {$ref: "#/components/parameters/IfMatch"}
         - {$ref: "#/components/parameters/IfNoneMatch"}
         - {$ref: "#/components/parameters/IfNotDeleted"}
@@ -52,7 +54,7 @@ paths:
     delete:
       operationId: deleteVideo
       summary: Delete a video
-      parameters: [{$ref: "#/components/parameters/IfMatch"}, {$ref: "#/components/parameters/IfNoneMatch"}]
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/IdempotencyAge"}, {$ref: "#/components/parameters/IfMatch"}, {$ref: "#/components/parameters/IfNoneMatch"}]
       responses:
         "204": {description: The video does not exist any more.}
         default: {$ref: "#/components/responses/Problem"}
@@ -97,7 +99,7 @@ paths:
     delete:
       operationId: purgeVersions
       summary: Purge all retained versions of a video, which ends their streams
-      parameters: [{$ref: "#/components/parameters/IfMatch"}, {$ref: "#/components/parameters/IfNoneMatch"}]
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/IdempotencyAge"}, {$ref: "#/components/parameters/IfMatch"}, {$ref: "#/components/parameters/IfNoneMatch"}]
       responses:
         "200":
           description: What was purged.
@@ -109,6 +111,7 @@ paths:
     delete:
       operationId: purgeVersion
       summary: Purge one retained version; the current one gets 409
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/IdempotencyAge"}]
       responses:
         "200":
           description: What was purged, which is nothing for an unknown version.
@@ -120,7 +123,7 @@ paths:
     post:
       operationId: rollBackVideo
       summary: Make a retained version current, and retain the one that it replaces
-      parameters: [{$ref: "#/components/parameters/IfMatch"}, {$ref: "#/components/parameters/IfNoneMatch"}]
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/IdempotencyAge"}, {$ref: "#/components/parameters/IfMatch"}, {$ref: "#/components/parameters/IfNoneMatch"}]
       responses:
         "200": {$ref: "#/components/responses/Video"}
         default: {$ref: "#/components/responses/Problem"}
@@ -149,7 +152,7 @@ paths:
     put:
       operationId: setPublicFiles
       summary: Replace the patterns of the current version's public files
-      parameters: [{$ref: "#/components/parameters/IfMatch"}, {$ref: "#/components/parameters/IfNoneMatch"}]
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/IdempotencyAge"}, {$ref: "#/components/parameters/IfMatch"}, {$ref: "#/components/parameters/IfNoneMatch"}]
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/PublicPatterns"}}}
@@ -162,7 +165,7 @@ paths:
     post:
       operationId: hideFiles
       summary: Hide files in the current and all retained versions
-      parameters: [{$ref: "#/components/parameters/IfMatch"}, {$ref: "#/components/parameters/IfNoneMatch"}]
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/IdempotencyAge"}, {$ref: "#/components/parameters/IfMatch"}, {$ref: "#/components/parameters/IfNoneMatch"}]
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/PublicPatterns"}}}
@@ -193,6 +196,8 @@ paths:
       operationId: putTrack
       summary: Add or replace a video, audio or subtitle file, creating the video if necessary
       parameters:
+        - {$ref: "#/components/parameters/IdempotencyKey"}
+        - {$ref: "#/components/parameters/IdempotencyAge"}
         - {$ref: "#/components/parameters/ReprDigest"}
         - {name: replace, in: query, description: "If false, a track of this name with other content gives 409.", schema: {type: boolean, default: true}}
         - {$ref: "#/components/parameters/TrackStream"}
@@ -211,6 +216,8 @@ paths:
       operationId: setTrackAttributes
       summary: Set attributes of an audio or subtitle track of the file
       parameters:
+        - {$ref: "#/components/parameters/IdempotencyKey"}
+        - {$ref: "#/components/parameters/IdempotencyAge"}
         - {$ref: "#/components/parameters/TrackStream"}
         - {$ref: "#/components/parameters/TrackLabel"}
         - {$ref: "#/components/parameters/TrackLanguage"}
@@ -223,6 +230,7 @@ paths:
     delete:
       operationId: deleteTrack
       summary: Remove a file from a title
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/IdempotencyAge"}]
       responses:
         "200": {description: The new version., content: {application/json: {schema: {$ref: "#/components/schemas/Video"}}}}
         default: {$ref: "#/components/responses/Problem"}
@@ -307,6 +315,7 @@ paths:
       operationId: announcePremiere
       summary: Announce a peak of demand
       description: A premiere whose ramp ended over a minute ago gets 400.
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/IdempotencyAge"}]
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/Premiere"}}}
@@ -316,6 +325,7 @@ paths:
     delete:
       operationId: cancelPremiere
       summary: Cancel the announcement
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/IdempotencyAge"}]
       responses:
         "204": {description: The video has no announcement any more.}
         default: {$ref: "#/components/responses/Problem"}
@@ -348,6 +358,7 @@ paths:
       operationId: convertVideo
       summary: Store an interleaved package by rendition, keeping its version and URLs
       description: 409 until every node is upgraded; 412 if the video is replaced or deleted meanwhile.
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/IdempotencyAge"}]
       responses:
         "200":
           description: The video has the current layout.
@@ -359,6 +370,8 @@ paths:
       operationId: createUpload
       summary: Create a resumable upload (tus 1.0) on this gateway
       parameters:
+        - {$ref: "#/components/parameters/IdempotencyKey"}
+        - {$ref: "#/components/parameters/IdempotencyAge"}
         - {$ref: "#/components/parameters/TusResumable"}
         - {name: Upload-Length, in: header, required: true, schema: {type: integer, format: int64}}
         - {$ref: "#/components/parameters/IfNotDeleted"}
@@ -386,6 +399,8 @@ paths:
       operationId: appendUpload
       summary: Append bytes; the request with the last byte stores the video
       parameters:
+        - {$ref: "#/components/parameters/IdempotencyKey"}
+        - {$ref: "#/components/parameters/IdempotencyAge"}
         - {$ref: "#/components/parameters/TusResumable"}
         - {$ref: "#/components/parameters/ReprDigest"}
         - {name: Upload-Offset, in: header, required: true, schema: {type: integer, format: int64}}
@@ -458,6 +473,7 @@ paths:
       operationId: removeNode
       summary: Remove a drained storage node, or a stopped gateway or controller
       description: A node in another state gets 409, and a metadata member 400.
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/IdempotencyAge"}]
       responses:
         "204": {description: The node is removed.}
         default: {$ref: "#/components/responses/Problem"}
@@ -476,6 +492,8 @@ paths:
       operationId: drainNode
       summary: Move everything off a storage node
       parameters:
+        - {$ref: "#/components/parameters/IdempotencyKey"}
+        - {$ref: "#/components/parameters/IdempotencyAge"}
         - {name: accepted_risk, in: query, description: A more severe risk gets 409. By default any risk is accepted., schema: {$ref: "#/components/schemas/DrainRisk"}}
       responses:
         "202": {description: The node's state becomes drained when it is empty.}
@@ -483,6 +501,7 @@ paths:
     delete:
       operationId: undrainNode
       summary: Let a storage node accept copies again
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/IdempotencyAge"}]
       responses:
         "2XX": {description: The node is active.}
         default: {$ref: "#/components/responses/Problem"}
@@ -492,6 +511,7 @@ paths:
     put:
       operationId: startNodeMaintenance
       summary: Keep the fragments of a storage node from being rebuilt while it is down
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/IdempotencyAge"}]
       requestBody:
         content: {application/json: {schema: {$ref: "#/components/schemas/MaintenanceRequest"}}}
       responses:
@@ -502,6 +522,7 @@ paths:
     delete:
       operationId: endNodeMaintenance
       summary: End the maintenance of a storage node
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/IdempotencyAge"}]
       responses:
         "2XX": {description: The repair delay applies again.}
         default: {$ref: "#/components/responses/Problem"}
@@ -511,6 +532,7 @@ paths:
     put:
       operationId: startZoneMaintenance
       summary: Keep the fragments of a zone from being rebuilt while it is down
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/IdempotencyAge"}]
       requestBody:
         content: {application/json: {schema: {$ref: "#/components/schemas/MaintenanceRequest"}}}
       responses:
@@ -521,6 +543,7 @@ paths:
     delete:
       operationId: endZoneMaintenance
       summary: End the maintenance of a zone
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/IdempotencyAge"}]
       responses:
         "2XX": {description: The repair delay applies again.}
         default: {$ref: "#/components/responses/Problem"}
@@ -531,6 +554,7 @@ paths:
       operationId: setInjection
       summary: Set an artificial service time on a node started with --allow-injection
       description: Channels 0 turns it off.
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/IdempotencyAge"}]
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/Injection"}}}
@@ -598,6 +622,8 @@ components:
     TrackRole: {name: role, in: query, schema: {type: string, enum: [none, caption, commentary, description, dub, easyreader, enhanced-audio-intelligibility]}}
     TrackDefault: {name: default, in: query, description: Whether the track plays unless the viewer prefers another., schema: {type: boolean}}
     TrackForced: {name: forced, in: query, description: Whether the subtitles are shown even if subtitles are off., schema: {type: boolean}}
+    IdempotencyKey: {name: Idempotency-Key, in: header, description: "The same random value in every attempt of one write, which then takes effect at most once.", schema: {type: string, minLength: 1, maxLength: 255}}
+    IdempotencyAge: {name: Idempotency-Age, in: header, description: Seconds since the first attempt that may have taken effect., schema: {type: integer, minimum: 0}}
     IfMatch: {name: If-Match, in: header, description: "Write only if the current version is one of these quoted versions or, for *, if the video exists.", schema: {type: string}}
     IfNoneMatch: {name: If-None-Match, in: header, description: "Write only if the current version is none of these quoted versions or, for *, if the video does not exist.", schema: {type: string}}
     IfNotDeleted: {name: If-Not-Deleted, in: header, description: Do not create a video whose ID was deleted in the last 90 days., schema: {type: string, enum: ["true"]}}
