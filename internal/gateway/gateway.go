@@ -96,6 +96,7 @@ type gateway struct {
 	nodesConnected chan struct{} // closed when the first dials to the storage nodes have ended
 
 	nodeWatcher *catalog.NodeWatcher
+	planTime    atomic.Pointer[time.Time] // of the arrival of plan
 	fence       controllerFence
 
 	uploadSlots *semaphore.Weighted

@@ -88,23 +88,27 @@ func (g *gateway) listUploadServers() []ingest.Server {
 	return g.weighUploadServers()
 }
 
+// maxPlanAge is the age from which a plan no longer shows that a node is still down.
+const maxPlanAge = 3 * time.Second
+
 // weighUploadServers weighs the active storage nodes by the plan. Without one they are equal.
 func (g *gateway) weighUploadServers() []ingest.Server {
 	plan := g.plan.Load()
+	isPlanStale := plan != nil && time.Since(*g.planTime.Load()) > maxPlanAge
 	var servers []ingest.Server
 	for _, registered := range g.registry.Load().nodes {
 		if registered.Role != cluster.RoleStorage || registered.Mode != cluster.ModeActive {
 			continue
 		}
-		weight := 1.0
-		if g.reader.GetServerState(registered.ID).Suspected || (plan != nil && int(registered.ID) >= len(plan.Servers)) {
+		weight, isSuspected := 1.0, g.reader.GetServerState(registered.ID).Suspected
+		if isSuspected || (plan != nil && int(registered.ID) >= len(plan.Servers)) {
 			weight = 0
 		} else if plan != nil {
 			weight = plan.Servers[registered.ID].UploadWeight
 		}
 		servers = append(servers, ingest.Server{
 			Candidate: optimizer.Candidate{Node: registered.ID, Zone: registered.Zone, Weight: weight},
-			Address:   registered.Address,
+			Address:   registered.Address, MayHaveReturned: weight == 0 && isPlanStale && !isSuspected,
 		})
 	}
 	return servers

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"sync"
+	"time"
 
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/rpc/control"
@@ -37,6 +38,7 @@ func (g *gateway) handleNotification(_ context.Context, poll *control.GatewayPol
 
 func (g *gateway) applyNotification(poll *control.GatewayPoll) {
 	if poll.Plan != nil {
+		g.planTime.Store(new(time.Now()))
 		g.plan.Store(poll.Plan)
 		g.reader.SetPlan(poll.Plan)
 		g.playback.SetPlan(poll.Plan)

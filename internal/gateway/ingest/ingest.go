@@ -43,6 +43,8 @@ const (
 type Server struct {
 	optimizer.Candidate
 	Address string
+	// MayHaveReturned means that only an outdated plan has set Weight to 0.
+	MayHaveReturned bool
 }
 
 // Uploader stores videos.

@@ -29,6 +29,8 @@ const (
 	maxBacklogRefusals = 24
 	// probeTimeout equals the time that maxServerFailures writes wait for a silent server.
 	probeTimeout = 6 * time.Second
+	// zoneProbeTimeout is shorter, because an upload can do without the zone.
+	zoneProbeTimeout = time.Second
 )
 
 // getMaxWait returns 0, which accepts any backlog, once the search for a shorter one is over.
@@ -42,7 +44,7 @@ func (u *upload) getMaxWait(node video.NodeID) time.Duration {
 // chooseServers prefers servers that are believed healthy and have not failed in this upload.
 func (u *upload) chooseServers(ctx context.Context, count int) ([]Server, error) {
 	var assigned, candidates, overloaded []optimizer.Candidate
-	var suspectedServers []Server
+	var suspectedServers, returnedServers []Server
 	for _, target := range u.targets {
 		if target.isAssigned() {
 			assigned = append(assigned, target.Candidate)
@@ -63,18 +65,31 @@ func (u *upload) chooseServers(ctx context.Context, count int) ([]Server, error)
 			candidates = append(candidates, server.Candidate)
 		default:
 			suspectedServers = append(suspectedServers, server)
+			if server.MayHaveReturned && u.failureCounts[server.Node] == 0 {
+				returnedServers = append(returnedServers, server)
+			}
 		}
 	}
 	chosen, err := optimizer.ChooseServers(candidates, assigned, count, nil)
-	if err != nil {
-		rand.Shuffle(len(suspectedServers), func(a, b int) { suspectedServers[a], suspectedServers[b] = suspectedServers[b], suspectedServers[a] })
-		for ready := range u.probeServers(ctx, suspectedServers[:min(len(suspectedServers), maxFailures)]) {
+	addReadyServers := func(probed []Server, timeout time.Duration, isSufficient func() bool) {
+		rand.Shuffle(len(probed), func(a, b int) { probed[a], probed[b] = probed[b], probed[a] })
+		for ready := range u.probeServers(ctx, probed[:min(len(probed), maxFailures)], timeout) {
 			ready.Weight = 1e-12
 			candidates = append(candidates, ready.Candidate)
-			if chosen, err = optimizer.ChooseServers(candidates, assigned, count, nil); err == nil {
+			if chosen, err = optimizer.ChooseServers(candidates, assigned, count, nil); isSufficient() {
 				break
 			}
 		}
+	}
+	keepsZoneRule := func() bool { return err == nil && fitsZoneLimit(slices.Concat(assigned, chosen)) }
+	if len(returnedServers) > 0 && !keepsZoneRule() {
+		addReadyServers(returnedServers, zoneProbeTimeout, keepsZoneRule)
+	}
+	if err != nil {
+		isCandidate := func(server Server) bool {
+			return slices.ContainsFunc(candidates, func(candidate optimizer.Candidate) bool { return candidate.Node == server.Node })
+		}
+		addReadyServers(slices.DeleteFunc(suspectedServers, isCandidate), probeTimeout, func() bool { return err == nil })
 	}
 	if err != nil {
 		// A backlog is the cause only if the overloaded servers would have sufficed.
@@ -91,11 +106,20 @@ func (u *upload) chooseServers(ctx context.Context, count int) ([]Server, error)
 	return result, nil
 }
 
+// fitsZoneLimit reports whether no zone has more than optimizer.MaxPerZone of servers.
+func fitsZoneLimit(servers []optimizer.Candidate) bool {
+	sizes := optimizer.ZoneSizes{}
+	for _, server := range servers {
+		sizes[server.Zone]++
+	}
+	return sizes.CountPlaceable(optimizer.MaxPerZone) == len(servers)
+}
+
 // probeServers yields the servers that are ready. It asks all at once, because trying paused
 // servers in turn would cost one timeout each.
-func (u *upload) probeServers(ctx context.Context, servers []Server) iter.Seq[Server] {
+func (u *upload) probeServers(ctx context.Context, servers []Server, timeout time.Duration) iter.Seq[Server] {
 	return func(yield func(Server) bool) {
-		ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+		ctx, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
 		results := make(chan *Server, len(servers))
 		for _, server := range servers {
