@@ -28,7 +28,25 @@ func (l *leader) assessHealth(status *api.Status, view *health.View, report *aud
 	} else if status.Garbage.DeletionSuspended {
 		conditions = append(conditions, api.Condition{Level: api.HealthWarning, Message: "the restored catalog is being compared with the storage nodes"})
 	}
+	if l.catalog.IsDisconnected() {
+		conditions = append(conditions, l.describeDisconnection(view))
+	}
 	return control.NewHealth(conditions)
+}
+
+// describeDisconnection is critical with as many impaired nodes as a video can lose, since their videos cannot be counted.
+func (l *leader) describeDisconnection(view *health.View) api.Condition {
+	condition := api.Condition{Level: api.HealthWarning, Message: "the leading controller cannot write to the catalog, so nothing is repaired", Nodes: []string{l.name}}
+	impairedCount := 0
+	for _, server := range view.Registered {
+		if diskCount, _ := view.CountUnavailableDisks(server); server.Mode != cluster.ModeDrained && (diskCount > 0 || !server.IsAvailable()) {
+			impairedCount++
+		}
+	}
+	if impairedCount >= video.ParityFragments {
+		condition.Level = api.HealthCritical
+	}
+	return condition
 }
 
 func listBlockedDrains(view *health.View, report *audit.Report) (names []string) {

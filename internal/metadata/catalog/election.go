@@ -41,6 +41,8 @@ type Leadership struct {
 	Fence     cluster.Fence
 	value     leaderValue
 	installed []atomic.Bool // by shard: the fence was written
+	// heartbeatFailureCount is the number of consecutive heartbeats that have failed.
+	heartbeatFailureCount atomic.Int32
 }
 
 // Campaign returns once node leads. It returns an error only when ctx ends.
@@ -121,6 +123,11 @@ func (l *Leadership) Maintain(ctx context.Context) error {
 				err = l.updateFenced(ctx, shard, func(context.Context) (*change, error) {
 					return &change{operations: []clientv3.Op{clientv3.OpPut(leaderKey, encodeValue(l.value))}}, nil
 				})
+				if err == nil {
+					l.heartbeatFailureCount.Store(0)
+				} else {
+					l.heartbeatFailureCount.Add(1)
+				}
 			} else {
 				err = l.installFence(ctx, shard)
 			}
@@ -133,6 +140,9 @@ func (l *Leadership) Maintain(ctx context.Context) error {
 		}
 	})
 }
+
+// IsDisconnected reports whether the last two heartbeats of Maintain have failed.
+func (l *Leadership) IsDisconnected() bool { return l.heartbeatFailureCount.Load() >= 2 }
 
 // Resign lets a standby take over at once. Call it after Maintain has returned.
 func (l *Leadership) Resign(ctx context.Context) error {
