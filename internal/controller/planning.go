@@ -2,6 +2,7 @@ package controller
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -23,6 +24,8 @@ const (
 	// reportWait is how long a step waits for the gateways. Later reports count in the next step.
 	reportWait        = 100 * time.Millisecond
 	maxPendingReports = 10_000
+	// stuckBacklogSeconds tells a disk whose reads hang from one whose writes do.
+	stuckBacklogSeconds = 5
 )
 
 // planningLoop feeds the planner, publishes its plans and applies its proposals.
@@ -52,12 +55,18 @@ func (p *planningLoop) addDemand(demand model.Demand) {
 func (p *planningLoop) takeInput(view *health.View) planner.Input {
 	input := planner.Input{Now: time.Now(), Servers: make([]planner.Server, len(view.Registered)), IsLoadingPlacements: p.placements.isLoading.Load()}
 	for index, server := range view.Registered {
-		input.Servers[index] = planner.Server{Node: server.Node, Up: server.IsUp(), Status: describeToPlanner(&server.Status)}
+		input.Servers[index] = planner.Server{Node: server.Node, Up: server.IsUp() && !areReadsStuck(&server.Status), Status: describeToPlanner(&server.Status)}
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	input.Demand, input.Premieres, p.demand = p.demand, *p.premieres.resolved.Load(), nil
 	return input
+}
+
+// areReadsStuck reports a node that answers and serves nothing. It is the pause that admission reserves for.
+func areReadsStuck(status *control.StorageStatus) bool {
+	return model.AverageBacklogs(status.Queues) > stuckBacklogSeconds &&
+		!slices.ContainsFunc(status.Disks, func(disk control.DiskStatus) bool { return !disk.State.IsUnavailable() })
 }
 
 func describeToPlanner(status *control.StorageStatus) planner.ServerStatus {
@@ -91,7 +100,7 @@ func (p *planningLoop) run(ctx context.Context) {
 		p.planSeconds.Observe(time.Since(input.Now).Seconds())
 		// A plan in which most nodes are down would make the gateways refuse every start. Without
 		// one they rely on their own observations.
-		if 2*view.UpCount >= len(view.Registered) {
+		if 2*view.UpCount >= view.ExpectedCount {
 			p.plan.Store(output.Plan)
 			p.peers.publishPlan(output.Plan)
 		}

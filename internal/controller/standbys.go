@@ -30,7 +30,7 @@ func (s *peerSet) pollStandby(standby *peer, fleet *health.Fleet, resign context
 	wait.Repeat(standby.ctx, health.PollInterval, func() {
 		var request control.ProbeRequest
 		if view := fleet.GetView(); view.IsMostlyDown() {
-			down := slices.DeleteFunc(slices.Clone(view.Registered), func(server *health.Server) bool { return server.FailureCount == 0 })
+			down := slices.DeleteFunc(slices.Clone(view.Registered), func(server *health.Server) bool { return !server.IsFailing() })
 			for _, index := range rand.Perm(len(down))[:min(len(down), probeCount)] {
 				request.Addresses = append(request.Addresses, down[index].Address)
 			}

@@ -78,7 +78,7 @@ func (l *leader) getStatus() *api.Status {
 func listWarnings(status *api.Status, view *health.View) (warnings []string) {
 	if view.IsMostlyDown() {
 		warnings = append(warnings, fmt.Sprintf("%d of %d storage nodes do not answer the controller: only videos with %d or more missing fragments are repaired",
-			view.FailingCount, len(view.Registered), repair.EndangeredMissingCount))
+			view.FailingCount, view.ExpectedCount, repair.EndangeredMissingCount))
 	}
 	if writableCount := view.CountWritable(); writableCount < video.TotalFragments {
 		warnings = append(warnings, fmt.Sprintf("%d storage nodes accept copies: uploads and complete repairs need %d", writableCount, video.TotalFragments))

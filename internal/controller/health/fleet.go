@@ -118,7 +118,10 @@ func (f *Fleet) GetView() *View {
 		if now.Sub(polled.upSince) < settleDelay {
 			view.returningZones[polled.state.Zone] = true
 		}
-		if polled.state.FailureCount > 0 {
+		if polled.state.Mode != cluster.ModeDrained || polled.state.IsUp() && polled.state.FailureCount == 0 {
+			view.ExpectedCount++
+		}
+		if polled.state.IsFailing() {
 			view.FailingCount++
 		}
 	}

@@ -35,6 +35,9 @@ func (s *Server) IsUp() bool { return s.Level == Up }
 // IsAvailable reports whether the node is not known to be down.
 func (s *Server) IsAvailable() bool { return s.Level >= Unknown }
 
+// IsFailing reports whether the last poll failed, and the node is not drained.
+func (s *Server) IsFailing() bool { return s.FailureCount > 0 && s.Mode != cluster.ModeDrained }
+
 // CanStore reports whether the node accepts a new copy of byteCount bytes.
 func (s *Server) CanStore(byteCount int64) bool {
 	return s.IsUp() && s.Mode == cluster.ModeActive && s.Status.FreeBytes > byteCount
@@ -45,7 +48,9 @@ type View struct {
 	ByID       []Server
 	Registered []*Server
 	UpCount    int
-	// FailingCount is the number of nodes whose last poll failed. It rises before any is found down.
+	// ExpectedCount omits the drained nodes that do not answer, which an operator may have switched off.
+	ExpectedCount int
+	// FailingCount is the number of expected nodes whose last poll failed. It rises before any is found down.
 	FailingCount int
 	// IsSettling means that most nodes have just left or returned, and the others may follow.
 	IsSettling     bool
@@ -81,7 +86,7 @@ func (v *View) GetName(id video.NodeID) string {
 }
 
 // IsMostlyDown reports that the controller is more likely cut off than the nodes are dead.
-func (v *View) IsMostlyDown() bool { return 2*v.FailingCount > len(v.Registered) }
+func (v *View) IsMostlyDown() bool { return 2*v.FailingCount > v.ExpectedCount }
 
 // IsZoneReturning reports that a node of zone has just come up, so the others may follow.
 func (v *View) IsZoneReturning(zone string) bool { return v.returningZones[zone] }

@@ -42,8 +42,8 @@ func (p *Planner) planAdmission(balance *optimizer.Balance) {
 				headrooms[node] = min(headrooms[node], spares[node])
 			}
 		}
-		// Without flows no pause has been tried.
-		clusterHeadroom = min(clusterHeadroom, optimizer.ComputeMaxRate(spares, len(balance.Flows) == 0))
+		// Without flows no pause has been tried. No reserve covers one among the last 8 servers.
+		clusterHeadroom = min(clusterHeadroom, optimizer.ComputeMaxRate(spares, len(balance.Flows) == 0 && p.fleet.upCount > video.DataFragments))
 		return measureBottleneck(balance, limits)
 	}
 	usage := applyLimits(balance, func(node int) float64 {

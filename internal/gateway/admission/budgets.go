@@ -103,12 +103,17 @@ func (p *indexedPlan) estimateClusterBudget(placement *video.Placement, states *
 // needs a reserve for a pause too, unless that pause has happened.
 func (p *indexedPlan) combineHeadrooms(placement *video.Placement, states *homeStates, getHeadroom func(fragment int) float64) model.StartBudget {
 	var supplies optimizer.PerFragment
+	hasPaused := states.countSuspected() > 0
 	for fragment, state := range states {
 		if !state.Suspected {
 			supplies[fragment] = getHeadroom(fragment)
 		}
+		// A server with a hung disk answers heartbeats, and is down only in the plan.
+		if node := placement.Homes[fragment].Node; int(node) < len(p.Servers) && !p.Servers[node].Up && supplies[fragment] == 0 {
+			hasPaused = true
+		}
 	}
-	return model.StartBudget{Headroom: optimizer.ComputeMaxRate(supplies[:], states.countSuspected() == 0), Cost: p.getClusterBudget(placement).Cost}
+	return model.StartBudget{Headroom: optimizer.ComputeMaxRate(supplies[:], !hasPaused), Cost: p.getClusterBudget(placement).Cost}
 }
 
 // estimateHeadroom returns the load that a server can add by its own report.
