@@ -2,14 +2,17 @@ package playback
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/gateway/signing"
+	"github.com/sovira/vodstore/internal/metadata/catalog"
 )
 
 // A playback path is /play/<id>/<token>.m3u8. The resources of the stream that it starts are
@@ -33,11 +36,20 @@ func (s *Server) signPlaybackPathUntil(record *video.Record, expiresAt time.Time
 
 // getSignedVideo returns the current version of the video for which a playback path was issued.
 func (s *Server) getSignedVideo(ctx context.Context, claims signing.Claims) (*video.Placement, error) {
-	createdAt := time.Unix(0, int64(claims.StreamID))
-	if claims.StreamID == 0 { // A v0.4.0 gateway issued the path, no later than this.
-		createdAt = claims.ExpiresAt.Add(time.Second - s.PlaybackPathLifetime)
+	if claims.StreamID != 0 {
+		return s.Catalog.GetVideoSince(ctx, claims.ID, time.Unix(0, int64(claims.StreamID)))
 	}
-	return s.Catalog.GetVideoSince(ctx, claims.ID, createdAt)
+	issuedAt := claims.ExpiresAt.Add(time.Second - s.PlaybackPathLifetime) // A v0.4.0 gateway issued the path, no later than this.
+	placement, err := s.Catalog.GetVideoSince(ctx, claims.ID, issuedAt)
+	if err != nil || !placement.CreatedAt.After(issuedAt) {
+		return placement, err
+	}
+	// v0.4.0 recorded no deletions, so only a retained version shows that the later one is an overwrite.
+	_, retained, err := s.Catalog.ListVersions(ctx, claims.ID)
+	if err == nil && !slices.ContainsFunc(retained, func(record video.Record) bool { return !record.CreatedAt.After(issuedAt) }) {
+		err = fmt.Errorf("video %q: %w", claims.ID, catalog.ErrNotFound)
+	}
+	return placement, err
 }
 
 // signStream returns a new stream's URI prefix, relative to the playback path.
