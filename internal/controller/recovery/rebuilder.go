@@ -71,10 +71,15 @@ func (r *Rebuilder) setStatus(state *catalog.RebuildState) {
 }
 
 func (r *Rebuilder) updateState(ctx context.Context, edit func(*catalog.RebuildState)) error {
-	return r.Catalog.UpdateRebuildState(ctx, func(state *catalog.RebuildState) {
+	var updated *catalog.RebuildState
+	err := r.Catalog.UpdateRebuildState(ctx, func(state *catalog.RebuildState) {
 		edit(state)
-		r.setStatus(state)
+		updated = state
 	})
+	if err == nil && updated != nil {
+		r.setStatus(updated)
+	}
+	return err
 }
 
 // updateSurveys returns the nodes that are up, each of which it has tried to survey.

@@ -1,0 +1,20 @@
+package recovery
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/sovira/vodstore/internal/metadata/catalog"
+)
+
+func TestDeposedControllerReportsNoProgressOfTheNextRebuild(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		f.replaceCatalog(nil)
+		rebuilder := &Rebuilder{Catalog: f.electController()}
+		require.NoError(f, rebuilder.updateState(f.Context(), func(state *catalog.RebuildState) { state.PartitionCount = 5 }))
+		require.NoError(f, f.catalog.BeginIncarnation(f.Context()))
+		require.ErrorIs(f, rebuilder.updateState(f.Context(), func(state *catalog.RebuildState) { state.AppliedPartitionCount = 3 }), catalog.ErrDeposed)
+		require.Zero(f, rebuilder.GetStatus().AppliedFraction)
+	})
+}
