@@ -1,0 +1,83 @@
+package recovery_test
+
+import (
+	"net/http"
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/metadata/catalog/catalogtest"
+	"github.com/sovira/vodstore/internal/model/cluster"
+	"github.com/sovira/vodstore/internal/rpc/credentials"
+)
+
+func (f *fixture) openCatalog() *catalog.Catalog {
+	identity, err := credentials.Load(f.CredentialsDirectory)
+	require.NoError(f.t, err)
+	return catalogtest.Open(f.t, identity)
+}
+
+func (f *fixture) eraseDirectory(name string) {
+	f.Kill(name)
+	require.NoError(f.t, os.RemoveAll(f.GetProcess(name).DataDirectory))
+}
+
+// Nodes without data register first, so the empty catalog looks like that of a new cluster.
+func TestEmptyNodesStartBeforeTheRebuildBesideARunningGateway(t *testing.T) {
+	const emptyCount = video.ParityFragments + 1
+	f := startFixture(t, video.TotalFragments+emptyCount)
+	store, ctx := f.openCatalog(), t.Context()
+	var intactNames, emptyNames []string
+	for _, name := range f.ListNames(cluster.RoleStorage) {
+		node, err := store.GetNode(ctx, name)
+		if require.NoError(t, err); node.ID <= video.TotalFragments {
+			intactNames = append(intactNames, name)
+		} else {
+			emptyNames = append(emptyNames, name)
+		}
+	}
+	f.drainNodes(emptyNames...)
+	f.uploadVideo("pilot")
+	stoppedNames := append(f.ListNames(cluster.RoleController), intactNames...)
+	for _, name := range stoppedNames {
+		f.Kill(name)
+	}
+	for _, name := range append(f.ListNames(cluster.RoleMetadata), emptyNames...) {
+		f.eraseDirectory(name)
+	}
+	for _, name := range f.ListNames(cluster.RoleMetadata) {
+		f.RequireCatalogCommand(t, "init", "--name", name, "--data-dir", f.GetProcess(name).DataDirectory)
+		require.NoError(t, f.Restart(name))
+	}
+	for _, name := range emptyNames {
+		require.NoError(t, f.Restart(name))
+		f.waitUntil(func(collector *assert.CollectT) {
+			_, err := store.GetNode(ctx, name)
+			require.NoError(collector, err)
+		})
+	}
+	require.Equal(t, http.StatusServiceUnavailable, f.getStatusCode("/v1/videos/pilot"))
+
+	for _, name := range stoppedNames {
+		require.NoError(t, f.Restart(name))
+	}
+	for _, name := range emptyNames {
+		f.waitUntil(func(collector *assert.CollectT) {
+			output, err := os.ReadFile(f.GetLogPath(name))
+			require.NoError(collector, err)
+			require.Contains(collector, string(output), "restart it on empty data directories")
+		})
+		f.eraseDirectory(name)
+		require.NoError(t, f.Restart(name))
+	}
+	f.waitUntil(func(collector *assert.CollectT) {
+		output, err := f.RunCatalogCommand(t, "declare-lost", append([]string{"--accept-data-loss"}, emptyNames...)...)
+		require.NoError(collector, err, output)
+	})
+	f.RestartAndWait(t)
+	f.waitUntilRecovered(0)
+}
