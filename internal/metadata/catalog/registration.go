@@ -64,7 +64,7 @@ func (c *Catalog) storeRegistration(ctx context.Context, node cluster.Node) (reg
 				}
 			}
 		} else if stored.Role != node.Role || node.ID != 0 && node.ID != stored.ID {
-			return nil, fmt.Errorf("%w: node %q has role %s and ID %d, but is registered with role %s and ID %d: use another --name, or the data directories with that ID, or empty ones",
+			return nil, fmt.Errorf("%w: node %q has role %s and ID %d, but is registered with role %s and ID %d: check --name and --data-dir; after a loss of the catalog, start the node again once the rebuild runs",
 				ErrNodeConflict, node.Name, node.Role, node.ID, stored.Role, stored.ID)
 		}
 		registered.FormatLevel = cluster.FormatLevel
