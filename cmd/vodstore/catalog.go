@@ -73,15 +73,19 @@ type catalogStatusCommand struct {
 }
 
 func (c *catalogStatusCommand) Run(ctx context.Context) error {
-	identity, err := credentials.Load(c.Credentials)
-	if err != nil {
-		return err
-	}
+	return c.useCatalog(func(store *catalog.Catalog, identity *credentials.Credentials) error {
+		statuses, _ := store.ProbeMembers(ctx, control.NewHTTPClient(identity.NewTLSConfig()), identity)
+		return c.printStatuses(statuses)
+	})
+}
+
+// printStatuses returns an error unless all members serve.
+func (c *catalogStatusCommand) printStatuses(statuses []catalog.MemberStatus) (err error) {
 	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
 	if !c.JSON {
 		fmt.Fprintln(table, "MEMBER\tSHARD\tAPPLIED\tDATABASE\tSTATE")
 	}
-	for _, status := range catalog.GetMemberStatuses(ctx, control.NewHTTPClient(identity.NewTLSConfig()), identity.Identity) {
+	for _, status := range statuses {
 		switch {
 		case status.Err != nil:
 			err = errors.Join(err, fmt.Errorf("%s is unreachable: %w", status.Name, status.Err))
@@ -94,7 +98,7 @@ func (c *catalogStatusCommand) Run(ctx context.Context) error {
 			continue
 		}
 		for index, shard := range status.Shards {
-			fmt.Fprintf(table, "%s\t%d\t%d\t%s\t%s\n", status.Name, index, shard.AppliedIndex, humanize.Bytes(uint64(shard.DatabaseBytes)), shard.Detail)
+			fmt.Fprintf(table, "%s\t%d\t%d\t%s\t%s\n", status.Name, status.FirstShardIndex+index, shard.AppliedIndex, humanize.Bytes(uint64(shard.DatabaseBytes)), shard.Detail)
 		}
 	}
 	return errors.Join(table.Flush(), err)

@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"fmt"
 	"net/http"
 	"slices"
 	"time"
@@ -19,16 +18,16 @@ const healthTimeout = 2 * time.Second
 // loadStatus returns the leader's status with the conditions of the metadata members. After an
 // error, the status has only its Health.
 func (g *gateway) loadStatus(ctx context.Context, timeout time.Duration) (*api.Status, error) {
-	members := make(chan []api.Node, 1)
-	go func() { members <- g.probeMembers(ctx) }()
+	members := make(chan memberReport, 1)
+	go func() { members <- g.loadMemberReport(ctx) }()
 	status, err := callLeader(ctx, g, control.GetStatus, &control.Empty{}, timeout)
 	if err != nil {
 		status = &api.Status{Health: api.Health{Conditions: listLeaderlessConditions(g.describeNodes(ctx, g.registry.Load().nodes))}}
 	} else if status.Health.Level == "" { // The leader runs v0.4.
 		status.Health.Conditions = []api.Condition{{Level: api.HealthWarning, Message: "the leading controller is too old to report health", Nodes: []string{status.Controller}}}
 	}
-	conditions := listMemberConditions(<-members)
-	hasQuorum := len(conditions) == 0 || conditions[0].Level != api.HealthCritical
+	report := <-members
+	conditions, hasQuorum := report.listConditions(), report.isAvailable
 	if !hasQuorum && status.Durability.Stale {
 		conditions = append(conditions, api.Condition{Level: api.HealthWarning, Message: "the videos at risk cannot be counted"})
 	}
@@ -53,27 +52,6 @@ func listLeaderlessConditions(nodes []api.Node) []api.Condition {
 	conditions := control.ConditionList{leaderless}
 	conditions.AddNodeStates(nodes)
 	return conditions
-}
-
-func listMemberConditions(members []api.Node) []api.Condition {
-	condition := api.Condition{Level: api.HealthWarning}
-	byState := map[api.NodeState][]string{}
-	for _, member := range members {
-		byState[member.State] = append(byState[member.State], member.Name)
-	}
-	// A member that answers but does not serve usually waits for those that are down.
-	state := api.NodeDown
-	if len(byState[state]) == 0 {
-		state = api.NodeStarting
-	}
-	if condition.Nodes = byState[state]; len(condition.Nodes) == 0 {
-		return nil
-	}
-	condition.Message = fmt.Sprintf("%d of %d metadata members %s", len(condition.Nodes), len(members), state)
-	if 2*len(byState[api.NodeUp]) <= len(members) {
-		condition.Level, condition.Message = api.HealthCritical, "starts and uploads fail with "+condition.Message
-	}
-	return []api.Condition{condition}
 }
 
 func (g *gateway) getStatus(writer http.ResponseWriter, request *http.Request) error {

@@ -11,7 +11,6 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/sovira/vodstore/api"
-	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/rpc/control"
 )
@@ -87,7 +86,7 @@ func (g *gateway) listVideosAtRisk(writer http.ResponseWriter, request *http.Req
 
 func (g *gateway) listNodes(writer http.ResponseWriter, request *http.Request) error {
 	members := make(chan []api.Node, 1)
-	go func() { members <- g.probeMembers(request.Context()) }()
+	go func() { members <- g.loadMemberReport(request.Context()).listNodes() }()
 	nodes := g.observeNodes(request.Context())
 	g.confirmDrainedNodes(request.Context(), nodes)
 	return writeJSON(writer, http.StatusOK, api.NodeList{Nodes: append(<-members, nodes...)})
@@ -120,23 +119,6 @@ func (g *gateway) markDisconnectedNodes(nodes []api.Node) {
 			node.State, node.Down, node.Detail = api.NodeDown, true, "no connection from "+g.node.Name
 		}
 	}
-}
-
-func (g *gateway) probeMembers(ctx context.Context) []api.Node {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
-	defer cancel()
-	identity := g.node.Credentials.Identity
-	nodes := make([]api.Node, len(identity.Members))
-	for index, status := range catalog.GetMemberStatuses(ctx, g.node.Client, identity) {
-		member := identity.Members[index]
-		nodes[index] = api.Node{Name: member.Name, Role: string(cluster.RoleMetadata), Address: member.Address, State: api.NodeStarting}
-		if status.Err != nil {
-			nodes[index].State, nodes[index].Down = api.NodeDown, true
-		} else if status.IsServing() {
-			nodes[index].State, nodes[index].Leader = api.NodeUp, status.Shards[0].IsLeader
-		}
-	}
-	return nodes
 }
 
 // describeNodes probes the nodes, except the storage nodes of a large cluster.

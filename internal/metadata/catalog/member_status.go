@@ -16,7 +16,10 @@ const statusTimeout = time.Second
 // MemberStatus is the answer of one member, or the reason that there is none.
 type MemberStatus struct {
 	control.MemberStatus
-	Err error
+	Address string
+	// FirstShardIndex is the index of Shards[0]. An endpoint of an external etcd has only one shard.
+	FirstShardIndex int
+	Err             error
 }
 
 // GetMemberStatuses asks all members concurrently and returns their statuses in the order of identity.
@@ -31,7 +34,7 @@ func GetMemberStatuses(ctx context.Context, client *http.Client, identity creden
 			if err == nil && (status.Name != member.Name || len(status.Shards) != identity.ShardCount) {
 				err = fmt.Errorf("%s is member %q with %d shards, expected %q with %d", member.Address, status.Name, len(status.Shards), member.Name, identity.ShardCount)
 			}
-			if statuses[index].Name, statuses[index].Err = member.Name, err; err == nil {
+			if statuses[index].Name, statuses[index].Address, statuses[index].Err = member.Name, member.Address, err; err == nil {
 				statuses[index].MemberStatus = *status
 			}
 		})

@@ -165,7 +165,8 @@ func mayFormCycle(page []byte, offset int, image []byte) bool {
 	return false
 }
 
-// bbolt ends the process at a cycle of pages, and at a commit on an invalid page, so the test avoids both.
+// The test avoids what ends the process: a cycle of pages, and an invalid root page during a commit or
+// the first read after it.
 func TestOpenDatabaseGivesRightContentOrReportsDamage(t *testing.T) {
 	for name, damagePage := range damageKinds {
 		t.Run(name, func(t *testing.T) {
@@ -187,6 +188,7 @@ func TestOpenDatabaseGivesRightContentOrReportsDamage(t *testing.T) {
 			}
 			for range *damageCount {
 				snapshot, image := database.openRevisions(), make([]byte, database.Size())
+				assert.Equal(t, expectedEntries, readEntries(t, store))
 				_, err := file.ReadAt(image, 0)
 				require.NoError(t, err)
 				offset := (2 + random.IntN(len(image)/pageBytes-2)) * pageBytes

@@ -18,14 +18,14 @@ const acknowledgementTimeout = 2 * time.Second
 // etcd's read timeout for those streams has no effect, so without TCP_USER_TIMEOUT a stream stays
 // silent after a partition until TCP's next retransmission (journal/catalog-tail-latency.md).
 func listenForPeers(address string) (net.Listener, error) {
-	setUserTimeout := func(options *transport.ListenerOptions) {
-		options.ListenConfig.Control = func(_, _ string, socket syscall.RawConn) error {
-			var optionErr error
-			err := socket.Control(func(descriptor uintptr) { // accepted connections inherit the option
-				optionErr = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(acknowledgementTimeout.Milliseconds()))
-			})
-			return cmp.Or(err, optionErr)
-		}
-	}
-	return transport.NewListenerWithOpts(address, "http", transport.WithTimeout(rafthttp.ConnReadTimeout, rafthttp.ConnWriteTimeout), setUserTimeout)
+	return transport.NewListenerWithOpts(address, "http", transport.WithTimeout(rafthttp.ConnReadTimeout, rafthttp.ConnWriteTimeout),
+		func(options *transport.ListenerOptions) { options.ListenConfig.Control = setUserTimeout }) // Accepted connections inherit it.
+}
+
+func setUserTimeout(_, _ string, socket syscall.RawConn) error {
+	var optionErr error
+	err := socket.Control(func(descriptor uintptr) {
+		optionErr = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(acknowledgementTimeout.Milliseconds()))
+	})
+	return cmp.Or(err, optionErr)
 }

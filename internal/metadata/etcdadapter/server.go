@@ -85,6 +85,7 @@ func StartServer(c Config) (*Server, error) {
 	}
 	s := &Server{etcd: etcd, files: c.Files, refusesClients: c.RefusesClients, failures: make(chan error, 3)}
 	s.installChecks(table)
+	s.installPeerDialer()
 	etcd.Start()
 	peerListener, err := listenForPeers(c.Addresses.Peer)
 	if err != nil {

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"time"
 
@@ -14,6 +15,7 @@ const (
 	// A scrub is followed by a delay of scrubDelayFactor times its duration, within these limits.
 	minScrubDelay, maxScrubDelay = 2 * time.Second, 10 * time.Minute
 	scrubDelayFactor             = 200
+	damagedStopTimeout           = 30 * time.Second
 	// damageReportDuration keeps a replaced replica in the health report: its disk is still suspect.
 	damageReportDuration = 10 * time.Minute
 )
@@ -24,6 +26,22 @@ func scrubDatabase(ctx context.Context, server *etcdadapter.Server) {
 		startedAt := time.Now()
 		server.Scrub(ctx)
 		delay = min(max(minScrubDelay, scrubDelayFactor*time.Since(startedAt)), maxScrubDelay)
+	}
+}
+
+// enforceStop ends the process if a damaged replica does not stop: an invalid page can leave etcd in
+// an endless loop, or with a locked mutex.
+func enforceStop(server *etcdadapter.Server, isStopped <-chan struct{}) {
+	for {
+		damage := server.GetDamage()
+		select {
+		case <-isStopped:
+			return
+		case <-time.After(damagedStopTimeout):
+		}
+		if damage != nil {
+			panic(fmt.Sprintf("a replica has not stopped within %s: %v", damagedStopTimeout, damage))
+		}
 	}
 }
 

@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -59,7 +58,7 @@ func Initialize(identity *credentials.Credentials, name, dataDirectory string) e
 }
 
 // openDataDirectory locks a directory that is empty or belongs to this member, and claims it.
-func openDataDirectory(identity *credentials.Credentials, name, directory string) (io.Closer, error) {
+func openDataDirectory(identity *credentials.Credentials, name, directory string) (*fileutil.LockedFile, error) {
 	expected := directoryOwner{FormatVersion: ownerFormatVersion, ClusterID: identity.ClusterID, Name: name, ShardCount: identity.ShardCount}
 	for _, member := range identity.Members {
 		expected.MemberNames = append(expected.MemberNames, member.Name)

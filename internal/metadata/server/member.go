@@ -9,6 +9,7 @@ package server
 import (
 	"context"
 	"fmt"
+	"os"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -55,6 +56,7 @@ type member struct {
 	copySlots *semaphore.Weighted
 	// forcedUntil is the end of a forced recovery, in Unix nanoseconds.
 	forcedUntil atomic.Int64
+	diskProbe   diskProbe
 }
 
 // Run serves until ctx ends.
@@ -62,6 +64,10 @@ func Run(ctx context.Context, config Config) error {
 	if config.ElectionTimeout < minElectionTimeout || config.CompactionInterval < minCompactionInterval {
 		return fmt.Errorf("--election-timeout is %s and --compaction-interval is %s, expected at least %s and %s",
 			config.ElectionTimeout, config.CompactionInterval, minElectionTimeout, minCompactionInterval)
+	}
+	// etcd's peer clients would use HTTPS_PROXY. net/http reads these variables once, at the first request.
+	if err := os.Setenv("NO_PROXY", "*"); err != nil {
+		return err
 	}
 	process, err := node.New(cluster.RoleMetadata, config.Config)
 	if err != nil {
@@ -88,6 +94,7 @@ func Run(ctx context.Context, config Config) error {
 
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return process.Serve(ctx) })
+	go self.diskProbe.run(ctx, lock.File)
 	for _, replica := range self.replicas {
 		replica.registerMetrics()
 		group.Go(func() error {
@@ -126,7 +133,7 @@ func (m *member) openReplicas() error {
 }
 
 func (m *member) getStatus() *control.MemberStatus {
-	status := &control.MemberStatus{Name: m.config.Name}
+	status := &control.MemberStatus{Name: m.config.Name, IsDiskHung: m.diskProbe.isHung()}
 	for _, replica := range m.replicas {
 		status.Shards = append(status.Shards, replica.getStatus())
 	}

@@ -27,6 +27,9 @@ func (r *replica) serve(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	isStopped := make(chan struct{})
+	defer close(isStopped)
+	go enforceStop(server, isStopped)
 	defer server.Stop()
 	r.server.Store(server)
 	defer r.server.Store(nil)

@@ -16,6 +16,8 @@ const (
 type MemberStatus struct {
 	Name   string        `json:"name"`
 	Shards []ShardStatus `json:"shards"`
+	// IsDiskHung means that a write to the data directory has not returned for seconds.
+	IsDiskHung bool `json:"disk_hung,omitempty"`
 }
 
 // IsServing reports whether every shard of the member follows a leader or is one.

@@ -1,0 +1,71 @@
+package gateway
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/model/cluster"
+	"github.com/sovira/vodstore/internal/rpc/control"
+)
+
+// memberReport is the state of the metadata members.
+type memberReport struct {
+	statuses    []catalog.MemberStatus
+	isAvailable bool
+}
+
+func (g *gateway) loadMemberReport(ctx context.Context) (report memberReport) {
+	report.statuses, report.isAvailable = g.catalog.ProbeMembers(ctx, g.node.Client, g.node.Credentials)
+	return report
+}
+
+func (r memberReport) listNodes() (nodes []api.Node) {
+	for _, status := range r.statuses {
+		node := api.Node{Name: status.Name, Role: string(cluster.RoleMetadata), Address: status.Address, State: api.NodeStarting, Detail: describeDamage(status)}
+		switch {
+		case status.Err != nil:
+			node.State, node.Down = api.NodeDown, true
+		case status.IsServing():
+			node.State, node.Leader = api.NodeUp, status.Shards[0].IsLeader
+		case status.IsDiskHung:
+			node.State, node.Down, node.Detail = api.NodeDown, true, "its disk hangs"
+		}
+		nodes = append(nodes, node)
+	}
+	return nodes
+}
+
+func describeDamage(status catalog.MemberStatus) string {
+	for index, shard := range status.Shards {
+		if shard.Damage != "" {
+			return fmt.Sprintf("found damage in the database of shard %d: %s", index, shard.Damage)
+		}
+	}
+	return ""
+}
+
+func (r memberReport) listConditions() (conditions control.ConditionList) {
+	var damaged []string
+	byState := map[api.NodeState][]string{}
+	for index, member := range r.listNodes() {
+		if byState[member.State] = append(byState[member.State], member.Name); describeDamage(r.statuses[index]) != "" {
+			damaged = append(damaged, member.Name)
+		}
+	}
+	// A member that answers but does not serve usually waits for those that are down.
+	state := api.NodeDown
+	if len(byState[state]) == 0 {
+		state = api.NodeStarting
+	}
+	if names := byState[state]; len(names) > 0 {
+		condition := api.Condition{Level: api.HealthWarning, Nodes: names, Message: fmt.Sprintf("%d of %d metadata members %s", len(names), len(r.statuses), state)}
+		if !r.isAvailable {
+			condition.Level, condition.Message = api.HealthCritical, "starts and uploads fail with "+condition.Message
+		}
+		conditions = append(conditions, condition)
+	}
+	conditions.AddNodes(damaged, "metadata member has found damage on its disk", "metadata members have found damage on their disks")
+	return conditions
+}

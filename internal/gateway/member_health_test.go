@@ -1,0 +1,30 @@
+package gateway
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/rpc/control"
+)
+
+func newMemberStatus(name string, isDiskHung bool, shard control.ShardStatus) catalog.MemberStatus {
+	return catalog.MemberStatus{MemberStatus: control.MemberStatus{Name: name, IsDiskHung: isDiskHung, Shards: []control.ShardStatus{shard}}}
+}
+
+func TestHealthNamesReplacedMember(t *testing.T) {
+	report := memberReport{isAvailable: true, statuses: []catalog.MemberStatus{
+		newMemberStatus("a", false, control.ShardStatus{HasLeader: true}), newMemberStatus("b", false, control.ShardStatus{HasLeader: true, Damage: "page 7"}),
+	}}
+	expected := api.Condition{Level: api.HealthWarning, Message: "1 metadata member has found damage on its disk", Nodes: []string{"b"}}
+	require.Equal(t, control.ConditionList{expected}, report.listConditions())
+}
+
+func TestHealthNamesOnlyMembersWithHungDisks(t *testing.T) {
+	var stalled control.ShardStatus
+	report := memberReport{statuses: []catalog.MemberStatus{newMemberStatus("a", true, stalled), newMemberStatus("b", false, stalled), newMemberStatus("c", true, stalled)}}
+	expected := api.Condition{Level: api.HealthCritical, Message: "starts and uploads fail with 2 of 3 metadata members down", Nodes: []string{"a", "c"}}
+	require.Equal(t, control.ConditionList{expected}, report.listConditions())
+}
