@@ -91,7 +91,8 @@ type transientError struct {
 
 func (e *transientError) Unwrap() error { return e.error }
 
-func isTransient(err error) bool {
+// IsTransient reports whether a call that has exhausted its retries may succeed later.
+func IsTransient(err error) bool {
 	var transient *transientError
 	return errors.As(err, &transient)
 }
@@ -143,7 +144,7 @@ func (c *Client) retryWhileAdvancing(ctx context.Context, offset *int64, attempt
 	for {
 		startOffset := *offset
 		err := c.retry(ctx, c.config.RetryTimeout, attempt)
-		if !isTransient(err) || *offset == startOffset || ctx.Err() != nil {
+		if !IsTransient(err) || *offset == startOffset || ctx.Err() != nil {
 			return err
 		}
 	}

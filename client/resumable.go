@@ -57,7 +57,7 @@ func (c *Client) UploadResumable(ctx context.Context, id string, source io.Reade
 		return c.retryWhileAdvancing(ctx, &upload.maxOffset, func(gateway string) error {
 			// A second try on the same gateway keeps what it has received across a broken connection.
 			err := upload.resume(ctx, gateway, record)
-			if isTransient(err) && !HasStatus(err, http.StatusServiceUnavailable) {
+			if IsTransient(err) && !HasStatus(err, http.StatusServiceUnavailable) {
 				err = upload.resume(ctx, gateway, record)
 			}
 			return err
@@ -133,7 +133,7 @@ func (u *resumableUpload) encodeMetadata() (pairs []string) {
 	conditions := u.options.Precondition.formatHeader()
 	metadata := map[string]string{
 		"id": u.id, "public": strings.Join(u.options.PublicPatterns, "\n"),
-		"if_match": conditions.Get("If-Match"), "if_none_match": conditions.Get("If-None-Match"),
+		"if_match": conditions.Get("If-Match"), "if_none_match": conditions.Get("If-None-Match"), "if_not_deleted": conditions.Get(api.IfNotDeletedHeader),
 	}
 	if u.options.SegmentBytes != 0 {
 		metadata["segment_bytes"] = strconv.Itoa(u.options.SegmentBytes)

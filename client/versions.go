@@ -15,6 +15,9 @@ type Precondition struct {
 	IfAbsent bool
 	// IfVersion requires that this is the video's current version.
 	IfVersion string
+	// IfNotDeleted requires that Upload, UploadStream or UploadResumable does not create a video whose ID
+	// was deleted in the last 90 days. A gateway of v0.6.0 ignores it.
+	IfNotDeleted bool
 }
 
 func (p Precondition) formatHeader() http.Header {
@@ -24,6 +27,9 @@ func (p Precondition) formatHeader() http.Header {
 	}
 	if p.IfVersion != "" {
 		header.Set("If-Match", `"`+p.IfVersion+`"`)
+	}
+	if p.IfNotDeleted {
+		header.Set(api.IfNotDeletedHeader, "true")
 	}
 	return header
 }

@@ -164,10 +164,32 @@ func (i *importer) importTitles(ctx context.Context, options discovery.Options) 
 	if err := cmp.Or(group.Wait(), context.Cause(ctx)); err != nil {
 		return err
 	}
-	for _, title := range i.claims.releaseDeferred() {
+	deferred := i.claims.releaseDeferred()
+	if len(deferred) > 0 && i.ShardCount > 1 && options.Mapping == nil {
+		if i.claimIDsOfAllShards(ctx, options, deferred); ctx.Err() != nil {
+			return context.Cause(ctx)
+		}
+	}
+	for _, title := range deferred {
 		startTitle(title)
 	}
 	return cmp.Or(group.Wait(), context.Cause(ctx))
+}
+
+// claimIDsOfAllShards finds the other keys with the ID of a deferred title. A directory with playlists
+// belongs to one shard as a whole, so show/ep1.m3u8 and show-ep1.mp4 can be in different ones.
+func (i *importer) claimIDsOfAllShards(ctx context.Context, options discovery.Options, deferred []*discovery.Title) {
+	nameByID := map[string]string{}
+	for _, title := range deferred {
+		nameByID[title.ID] = title.Name
+	}
+	options.ShardIndex, options.ShardCount, options.VisitIgnored = 0, 1, func(string, string) {}
+	options.VisitTitle = func(title *discovery.Title) {
+		if name, isDeferred := nameByID[title.ID]; title.ID == "" || isDeferred && name != title.Name {
+			i.claims.addFailure(title)
+		}
+	}
+	discovery.Walk(ctx, i.bucket, options)
 }
 
 // processTitle imports and reports a title. It returns the errors that end the import.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"reflect"
 	"slices"
 	"time"
 
@@ -22,6 +23,7 @@ const (
 	// importRetryTimeout is how long an import waits for a cluster that is busy or unreachable.
 	importRetryTimeout   = 6 * time.Hour
 	importResumableBytes = 64 << 20
+	changedVideoReason   = "its video was changed after an earlier import; pass --reimport and --replace to store it again"
 )
 
 // titleImport decides by content and receipts, never by clocks, what becomes of one title.
@@ -38,10 +40,17 @@ type titleImport struct {
 }
 
 func (i *importer) newReceipt(title *discovery.Title) receipts.Receipt {
-	return receipts.Receipt{SourceURL: i.bucket.FormatURL(title.Name), Fingerprint: title.ComputeFingerprint(), PublicPatterns: fmt.Sprintf("%q", i.Public)}
+	receipt := receipts.Receipt{
+		SourceURL: i.bucket.FormatURL(title.Name), Endpoint: i.S3.Endpoint.Scheme + "://" + i.S3.Endpoint.Host,
+		Fingerprint: title.ComputeFingerprint(), PublicPatterns: fmt.Sprintf("%q", i.Public),
+	}
+	for _, name := range title.EntryNames {
+		receipt.EntryURLs = append(receipt.EntryURLs, i.bucket.FormatURL(name))
+	}
+	return receipt
 }
 
-// hasReceipt disregards the receipts of v0.5.0, which took any directory with a playlist for one title.
+// hasReceipt disregards the receipts of v0.6.0 and earlier, which lack the playlists' names and may cover several titles.
 func (i *importer) hasReceipt(title *discovery.Title) bool {
 	if i.Reimport {
 		return false
@@ -49,7 +58,7 @@ func (i *importer) hasReceipt(title *discovery.Title) bool {
 	list, _ := i.workspace.receipts.List(title.ID) // importTitle reports the error.
 	expected := i.newReceipt(title)
 	return slices.ContainsFunc(list, func(receipt receipts.Receipt) bool {
-		return receipt.SourceURL == expected.SourceURL && receipt.Fingerprint == expected.Fingerprint
+		return receipt.Endpoint != "" && receipt.HasSameListing(expected)
 	})
 }
 
@@ -59,27 +68,64 @@ func (i *importer) importTitle(ctx context.Context, title *discovery.Title) (res
 	}
 	defer i.claims.lockID(title.ID)()
 	t := &titleImport{importer: i, title: title, receipt: i.newReceipt(title)}
-	lookupErr := t.retryWhileBusy(ctx, func() (err error) {
-		t.stored, err = i.client.GetVideo(ctx, title.ID)
-		return err
-	})
-	if lookupErr != nil && !client.HasStatus(lookupErr, http.StatusNotFound) {
+	var lookupErr error
+	if t.stored, lookupErr = t.getVideo(ctx, title.ID); lookupErr != nil && !client.HasStatus(lookupErr, http.StatusNotFound) {
 		return result, lookupErr
 	}
 	if !i.Reimport {
-		if t.previous, t.others, err = i.workspace.findReceipts(title.ID, t.receipt.SourceURL); err != nil {
+		if t.previous, t.others, err = i.workspace.findReceipts(title.ID, t.receipt); err != nil {
 			return result, err
+		} else if t.previous != nil && t.receipt.EntryURLs == nil {
+			t.receipt.EntryURLs = t.previous.EntryURLs
 		}
 	}
 	switch {
-	case t.stored == nil && (t.previous != nil || t.isDeletion(lookupErr)):
+	case t.stored == nil && (t.previous != nil || slices.ContainsFunc(t.others, t.receipt.HasSameKey) || t.isDeletion(lookupErr)):
 		return t.keepDeletion()
 	case t.previous != nil && t.previous.Fingerprint == t.receipt.Fingerprint:
 		return t.keepVideo(ctx, t.previous.SHA256)
-	case i.DryRun:
+	case t.stored == nil && !i.Reimport:
+		if reason, err := t.checkAliases(ctx); reason != "" || err != nil {
+			return importResult{Status: statusOmitted, Reason: reason}, err
+		}
+	}
+	if i.DryRun {
 		return t.predictResult()
 	}
 	return t.transferTitle(ctx)
+}
+
+func (t *titleImport) getVideo(ctx context.Context, id string) (record *api.Video, err error) {
+	err = t.retryWhileBusy(ctx, func() (err error) {
+		record, err = t.client.GetVideo(ctx, id)
+		return err
+	})
+	return record, err
+}
+
+// checkAliases returns why a new title is omitted, if it may have been imported under another ID and then deleted or changed.
+func (t *titleImport) checkAliases(ctx context.Context) (reason string, _ error) {
+	for name, id := range t.title.AliasIDs {
+		list, err := t.workspace.receipts.List(id)
+		if err != nil {
+			return "", err
+		}
+		alias := t.receipt
+		alias.SourceURL = t.bucket.FormatURL(name)
+		wasImported := slices.ContainsFunc(list, alias.HasSameKey)
+		if !wasImported && slices.ContainsFunc(list, func(other receipts.Receipt) bool { return other.SHA256 != "" }) {
+			continue // The video came from another key.
+		}
+		switch stored, err := t.getVideo(ctx, id); {
+		case err != nil && !client.HasStatus(err, http.StatusNotFound):
+			return "", err
+		case err != nil && (wasImported || wasDeleted(err)):
+			return fmt.Sprintf("video %q, which is its ID when its directory has other playlists, was deleted; pass --reimport or --mapping to store it", id), nil
+		case wasImported && !slices.ContainsFunc(list, func(other receipts.Receipt) bool { return other.SHA256 == stored.SHA256 }):
+			return fmt.Sprintf("it was imported as video %q, which was changed since; pass --reimport or --mapping to store it", id), nil
+		}
+	}
+	return "", nil
 }
 
 // isDeletion reports whether a lookup has failed because of a delete that this import must not undo.
@@ -97,7 +143,7 @@ func (t *titleImport) keepDeletion() (result importResult, err error) {
 func (t *titleImport) keepVideo(ctx context.Context, sourceSHA256 string) (importResult, error) {
 	result := importResult{Status: statusSkipped, transferResult: transferResult{Video: t.stored, Skipped: true}}
 	if sourceSHA256 != t.stored.SHA256 {
-		result = importResult{Status: statusOmitted, Reason: "its video was changed after an earlier import; pass --reimport and --replace to store it again"}
+		result = importResult{Status: statusOmitted, Reason: changedVideoReason}
 		t.receipt.PublicPatterns = t.previous.PublicPatterns
 	} else if t.Replace {
 		t.claims.addClaim(t.title.ID)
@@ -123,7 +169,7 @@ func (t *titleImport) keepVideo(ctx context.Context, sourceSHA256 string) (impor
 
 func (t *titleImport) putReceipt(sha256 string) error {
 	if t.receipt.SHA256 = sha256; t.previous != nil && t.previous.ClusterID != "" {
-		if t.receipt.ClusterID = t.previous.ClusterID; t.receipt == *t.previous {
+		if t.receipt.ClusterID = t.previous.ClusterID; reflect.DeepEqual(t.receipt, *t.previous) {
 			return nil
 		}
 	}
@@ -156,28 +202,33 @@ func (t *titleImport) transferTitle(ctx context.Context) (result importResult, e
 		return result, err
 	}
 	defer input.close() //nolint:errcheck // The file is only read.
-	precondition := client.Precondition{IfAbsent: true}
+	precondition := client.Precondition{IfAbsent: true, IfNotDeleted: !t.Reimport}
 	if t.stored != nil {
 		sum, err := digest.Compute(ctx, input, input.size)
 		if err != nil {
 			return result, err
 		} else if sha256 := fmt.Sprintf("%x", sum); sha256 == t.stored.SHA256 || t.previous != nil && sha256 == t.previous.SHA256 {
 			return t.keepVideo(ctx, sha256)
+		} else if err := t.checkOwner(); err != nil {
+			return result, err
+		} else if t.previous != nil && t.previous.SHA256 != t.stored.SHA256 {
+			return importResult{Status: statusOmitted, Reason: changedVideoReason}, nil
 		} else if err := t.checkReplacement(); err != nil {
 			return result, err
 		}
 		precondition = client.Precondition{IfVersion: t.stored.Version}
 	}
-	upload, isRetry := &UploadCommand{Public: t.Public, ResumableBytes: importResumableBytes}, false
+	upload := &UploadCommand{Public: t.Public, ResumableBytes: importResumableBytes}
 	uploadContext := client.WithIdempotencyKey(ctx)
 	err = t.retryWhileBusy(ctx, func() (err error) {
-		if isRetry { // The failed attempt may have been committed, and its video deleted since.
-			if _, err := t.client.GetVideo(ctx, job.id); t.isDeletion(err) || err != nil && !client.HasStatus(err, http.StatusNotFound) {
+		// Another run or a failed attempt may have stored the video, and a gateway of v0.6.0 ignores IfNotDeleted.
+		if _, err := t.client.GetVideo(ctx, job.id); t.isDeletion(err) || err != nil && !client.HasStatus(err, http.StatusNotFound) {
+			return err
+		}
+		if result.Video, err = upload.sendSource(uploadContext, t.client, t.display, job, input, precondition); client.HasStatus(err, http.StatusPreconditionFailed) {
+			if _, err := t.client.GetVideo(ctx, job.id); t.isDeletion(err) {
 				return err
 			}
-		}
-		isRetry = true
-		if result.Video, err = upload.sendSource(uploadContext, t.client, t.display, job, input, precondition); client.HasStatus(err, http.StatusPreconditionFailed) {
 			// Another import may have stored the same content.
 			if result.Video, err = t.client.FindIdentical(ctx, job.id, input, input.size); result.Video == nil && err == nil {
 				err = fmt.Errorf("another client has written video %q meanwhile, and its change was kept", job.id)
@@ -203,16 +254,14 @@ func (t *titleImport) transferTitle(ctx context.Context) (result importResult, e
 func (t *titleImport) checkOwner() error {
 	for _, other := range t.others {
 		if t.previous == nil || other.SHA256 == t.stored.SHA256 {
-			return newCollisionError(t.title.ID, other.SourceURL)
+			return newCollisionError(t.title.ID, other.DescribeSource())
 		}
 	}
 	return nil
 }
 
 func (t *titleImport) checkReplacement() error {
-	switch err := t.checkOwner(); {
-	case err != nil:
-		return err
+	switch {
 	case !t.Replace:
 		return fmt.Errorf("video %q already exists with other content and was kept: pass --replace to replace it, or --prefix, --keep-extension or --mapping for another ID", t.title.ID)
 	case t.previous == nil:
@@ -221,11 +270,11 @@ func (t *titleImport) checkReplacement() error {
 	return nil
 }
 
-// retryWhileBusy outlasts a peak of viewers, during which gateways refuse uploads with 503.
+// retryWhileBusy outlasts a peak of viewers, during which gateways refuse uploads with 503, and an outage.
 func (t *titleImport) retryWhileBusy(ctx context.Context, call func() error) error {
 	_, err := backoff.Retry(ctx, func() (any, error) {
 		err := call()
-		if err != nil && !client.HasStatus(err, http.StatusServiceUnavailable) && !errors.Is(err, client.ErrUnreachable) {
+		if err != nil && !client.IsTransient(err) && !errors.Is(err, client.ErrUnreachable) {
 			err = backoff.Permanent(err)
 		}
 		return nil, err

@@ -56,19 +56,23 @@ func openImportWorkspace(workDirectory, identity, clusterID string) (*importWork
 	return w, errors.Join(os.RemoveAll(w.stagingDirectory), os.Mkdir(w.stagingDirectory, 0o700))
 }
 
-// findReceipts returns the video's receipt for sourceURL, or nil, and those for other sources.
-func (w *importWorkspace) findReceipts(id, sourceURL string) (own *receipts.Receipt, others []receipts.Receipt, err error) {
+// findReceipts returns the video's receipt for the source of current, or nil, and those for other sources.
+func (w *importWorkspace) findReceipts(id string, current receipts.Receipt) (own *receipts.Receipt, others []receipts.Receipt, err error) {
 	if others, err = w.receipts.List(id); err != nil {
 		return nil, nil, err
 	}
-	if index := slices.IndexFunc(others, func(receipt receipts.Receipt) bool { return receipt.SourceURL == sourceURL }); index >= 0 {
+	index := slices.IndexFunc(others, current.HasSameListing)
+	if index < 0 {
+		index = slices.IndexFunc(others, current.HasSameSource)
+	}
+	if index >= 0 {
 		own = new(others[index])
-		return own, slices.Delete(others, index, index+1), nil
+		return own, slices.DeleteFunc(others, own.HasSameListing), nil
 	}
 	err = w.database.View(func(transaction *bbolt.Tx) error {
 		if bucket := transaction.Bucket([]byte("receipts-1")); bucket != nil {
-			if fields := strings.SplitN(string(bucket.Get([]byte(sourceURL))), " ", 3); len(fields) == 3 {
-				own = &receipts.Receipt{SourceURL: sourceURL, Fingerprint: fields[0], SHA256: fields[1], PublicPatterns: fields[2]}
+			if fields := strings.SplitN(string(bucket.Get([]byte(current.SourceURL))), " ", 3); len(fields) == 3 {
+				own = &receipts.Receipt{SourceURL: current.SourceURL, Fingerprint: fields[0], SHA256: fields[1], PublicPatterns: fields[2]}
 			}
 		}
 		return nil

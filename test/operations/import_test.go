@@ -85,7 +85,9 @@ func (f *importFixture) requireClip(id string, seed byte) {
 func (f *fixture) testImport(t *testing.T) {
 	for name, test := range map[string]func(*testing.T){
 		"Resumption": f.testImportResumption, "LaterChanges": f.testImportKeepsLaterChanges, "Replacement": f.testImportReplacement, "Titles": f.testImportTitles,
-		"LostReceipts": f.testImportKeepsDeletesWithoutReceipts,
+		"LostReceipts": f.testImportKeepsDeletesWithoutReceipts, "OtherPlaylist": f.testImportKeepsOtherPlaylistsVideo, "OtherEndpoint": f.testImportKeepsOtherEndpointsVideo,
+		"OtherShard": f.testImportKeepsOtherShardsVideo, "ChangedSource": f.testImportKeepsChangeOfChangedSource,
+		"ChangedID": f.testImportKeepsDeleteWhenIDChanges, "DeleteDuringTransfer": f.testImportKeepsDeleteDuringTransfer,
 	} {
 		t.Run(name, func(t *testing.T) { t.Parallel(); test(t) })
 	}

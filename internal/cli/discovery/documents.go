@@ -22,8 +22,14 @@ type document struct {
 	links map[string]hls.LinkParser
 	// mediaPlaylists are the paths of a multivariant playlist's renditions.
 	mediaPlaylists []string
+	// variants are the mediaPlaylists of EXT-X-STREAM-INF tags.
+	variants []string
 	// trackKeys identify the segment lists of a media playlist or an MPD, except for subtitles.
 	trackKeys []string
+	// mainTrackKeys omits an MPD's tracks that other titles may share: audio beside video, and shorter periods such as an intro.
+	mainTrackKeys []string
+	// segmentPaths are the files that hold one segment of several, or an initialization section.
+	segmentPaths []string
 	// isAuxiliary marks a playlist of subtitles, images or I-frames, which is no title by itself.
 	isAuxiliary bool
 	err         error
@@ -109,32 +115,65 @@ func (d *document) parsePlaylist(text string, t *tree) error {
 		} else if reference.Kind == hls.KindPlaylist {
 			d.mediaPlaylists, d.links[reference.Path] = append(d.mediaPlaylists, reference.Path), hls.VisitLinks
 		}
+		if reference.IsVariant {
+			d.variants = append(d.variants, reference.Path)
+		}
 	}
-	d.addTrack(playlist.References)
+	d.addTrack(playlist.References, true, t)
 	d.isAuxiliary = playlist.IsIFramesOnly || len(playlist.References) > 0 && !playlist.IsMultivariant && d.trackKeys == nil
 	return nil
 }
 
 func (d *document) parseMPD(text string, t *tree) error {
 	tracks, err := dash.ListReferences(d.path, text, t.hasFile, maxTreeFileCount)
-	for _, references := range tracks {
-		d.addTrack(references)
-		for _, reference := range references {
+	isVideo := func(track *dash.Representation) bool { return !track.IsAudioOnly && !track.IsText && !track.IsPreview }
+	hasVideo, longestSeconds := false, 0.0
+	for index := range tracks {
+		track := &tracks[index]
+		hasVideo, longestSeconds = hasVideo || isVideo(track), max(longestSeconds, track.EndSeconds-track.StartSeconds)
+	}
+	for index := range tracks {
+		track := &tracks[index]
+		d.addTrack(track.References, isVideo(track) == hasVideo && track.EndSeconds-track.StartSeconds >= longestSeconds, t)
+		for _, reference := range track.References {
 			d.links[reference.Path] = nil
 		}
 	}
 	return err
 }
 
-func (d *document) addTrack(references []hls.Reference) {
-	var paths []string
+func (d *document) addTrack(references []hls.Reference, isMain bool, t *tree) {
+	var paths, wholePaths []string
+	var ranges [][2]int64
+	var rangeBytes, fileBytes int64
 	for _, reference := range references {
-		if reference.Kind == hls.KindSegment && !hasExtension(reference.Path, ".vtt", ".webvtt", ".jpg", ".jpeg", ".png") {
-			paths = append(paths, reference.Path)
+		switch {
+		case reference.Kind == hls.KindInit && reference.Length == 0:
+			d.segmentPaths = append(d.segmentPaths, reference.Path)
+		case reference.Kind != hls.KindSegment || hasExtension(reference.Path, ".vtt", ".webvtt", ".jpg", ".jpeg", ".png"):
+		case reference.Length == 0:
+			paths, wholePaths = append(paths, reference.Path), append(wholePaths, reference.Path)
+		default:
+			if len(paths) == 0 || paths[len(paths)-1] != reference.Path {
+				fileBytes += t.files[reference.Path].Size
+			}
+			paths, ranges = append(paths, reference.Path), append(ranges, [2]int64{reference.Offset, reference.Length})
+			rangeBytes += reference.Length
 		}
 	}
-	if paths != nil {
-		d.trackKeys = append(d.trackKeys, fmt.Sprint("\x00", xxh3.Hash128(fmt.Appendf(nil, "%q", slices.Compact(paths)))))
+	if len(wholePaths) > 1 {
+		d.segmentPaths = append(d.segmentPaths, wholePaths...)
+	}
+	if paths == nil {
+		return
+	}
+	// Ranges tell clips of one recording apart. Those that omit only headers and indexes equal a reference to the file.
+	if isWhole := 10*rangeBytes >= 9*fileBytes; isWhole {
+		ranges = nil
+	}
+	key := fmt.Sprint("\x00", xxh3.Hash128(fmt.Appendf(nil, "%q %d", slices.Compact(paths), ranges)))
+	if d.trackKeys = append(d.trackKeys, key); isMain {
+		d.mainTrackKeys = append(d.mainTrackKeys, key)
 	}
 }
 

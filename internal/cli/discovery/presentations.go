@@ -10,6 +10,8 @@ import (
 // presentation is the entry playlists and MPDs of one title, or a directory of parts.
 type presentation struct {
 	entries []*document
+	// entryNames are the results of nameEntries, and the entries' paths without the extension.
+	entryNames []string
 	// name is the presentation's directory if it is the only one there or isGeneric, and otherwise its first entry.
 	name string
 	// isGeneric means that an entry has a name such as master.m3u8, or that of its directory.
@@ -21,15 +23,24 @@ type presentation struct {
 }
 
 // findPresentations groups the playlists that no other document references. Two of them describe one title if they
-// list the same segments for a track, or have the same name apart from the extension and generic words.
+// list the same segments for a track that is the main one of an entry, or have the same name apart from the extension and generic words.
 func findPresentations(t *tree, documents documentSet, rootName string) []*presentation {
 	entries := listEntries(t, documents)
 	names := nameEntries(entries, cmp.Or(t.directory, rootName+"/"))
-	sets := disjointSets{}
+	sets, isMainTrack := disjointSets{}, map[string]bool{}
+	for _, entry := range entries {
+		for _, filePath := range append([]string{entry.path}, entry.variants...) {
+			for _, key := range documents[filePath].mainTrackKeys {
+				isMainTrack[key] = true
+			}
+		}
+	}
 	for _, entry := range entries {
 		for _, filePath := range append([]string{entry.path}, entry.mediaPlaylists...) {
 			for _, key := range documents[filePath].trackKeys {
-				sets.joinSets(names[entry], key)
+				if isMainTrack[key] {
+					sets.joinSets(names[entry], key)
+				}
 			}
 		}
 	}
@@ -43,6 +54,7 @@ func findPresentations(t *tree, documents documentSet, rootName string) []*prese
 		}
 		p := bySet[set]
 		documents.addReachablePaths(p.paths, entry.path)
+		p.entryNames = append(p.entryNames, trimExtension(entry.path), names[entry])
 		if p.entries = append(p.entries, entry); isDirectoryName(names[entry]) && (!p.isGeneric || len(names[entry]) < len(p.name)) {
 			p.name, p.isGeneric = names[entry], true
 		}

@@ -41,6 +41,11 @@ type Title struct {
 	// Name is that of the title's directory, playlist or file.
 	Name    string
 	Members []Member
+	// EntryNames identify a package by its playlists: two packages with one Name are the same if they share one.
+	// It is empty for other titles, and for one that Options.IsKnown has accepted.
+	EntryNames []string
+	// AliasIDs maps the other Names that a package can have, depending on the playlists beside it, to their IDs.
+	AliasIDs map[string]string
 	// Err is the reason why the title cannot be uploaded. ID is empty if a directory could not be listed.
 	Err error
 }

@@ -74,7 +74,7 @@ func (w *walker) walkTree(ctx context.Context, directory string) error {
 	} else if documents, err := readDocuments(ctx, w.source, t); err != nil {
 		return err
 	} else {
-		w.divideTree(ctx, t, findPresentations(t, documents, w.RootName))
+		w.divideTree(ctx, t, documents)
 	}
 	for file, reason := range t.rejected {
 		w.VisitIgnored(file.Name, reason)
@@ -92,14 +92,19 @@ type division struct {
 	owners map[string]*presentation
 	// namesakes has the presentations by their entries' paths without the extension.
 	namesakes map[string]*presentation
-	// segmentPatterns are the referenced paths with each number replaced by 0.
+	// segmentPatterns are the documents' segmentPaths with each number replaced by 0.
 	segmentPatterns map[string]bool
 	// packageDirectories hold files of a presentation with a generic name, and invalidDirectories an invalid playlist.
 	packageDirectories, invalidDirectories map[string]bool
 }
 
-func newDivision(presentations []*presentation) *division {
+func newDivision(presentations []*presentation, documents documentSet) *division {
 	d := &division{map[string][]*presentation{}, map[string]*presentation{}, map[string]*presentation{}, map[string]bool{}, map[string]bool{}, map[string]bool{}}
+	for _, document := range documents {
+		for _, filePath := range document.segmentPaths {
+			d.segmentPatterns[digitsPattern.ReplaceAllString(filePath, "0")] = true
+		}
+	}
 	for _, p := range presentations {
 		if isDirectoryName(p.name) {
 			d.owners[p.name] = p
@@ -111,7 +116,7 @@ func newDivision(presentations []*presentation) *division {
 		}
 		for filePath := range p.paths {
 			d.referrers[filePath] = append(d.referrers[filePath], p)
-			if d.segmentPatterns[digitsPattern.ReplaceAllString(filePath, "0")] = true; p.isGeneric {
+			if p.isGeneric {
 				d.packageDirectories[getDirectory(filePath)] = true
 			}
 		}
@@ -148,8 +153,9 @@ func (w *walker) belongsToPackage(d *division, filePath string) bool {
 }
 
 // divideTree visits a title for each presentation, each directory of parts and each other video.
-func (w *walker) divideTree(ctx context.Context, t *tree, presentations []*presentation) {
-	d := newDivision(presentations)
+func (w *walker) divideTree(ctx context.Context, t *tree, documents documentSet) {
+	presentations := findPresentations(t, documents, w.RootName)
+	d := newDivision(presentations, documents)
 	members := slices.DeleteFunc(slices.Clone(t.members), func(member Member) bool {
 		if d.referrers[member.Path] != nil || w.belongsToPackage(d, member.Path) {
 			return false
@@ -179,7 +185,22 @@ func (w *walker) divideTree(ctx context.Context, t *tree, presentations []*prese
 			title.Name = entry.Name
 		}
 		title.Members, title.Err = trimCommonDirectory(p.members, p.name), cmp.Or(p.err, t.checkPaths(maps.Keys(p.paths)))
+		w.identifyPackage(title, t, p)
 		w.VisitTitle(title)
+	}
+}
+
+func (w *walker) identifyPackage(title *Title, t *tree, p *presentation) {
+	for _, name := range slices.Compact(p.entryNames) {
+		title.EntryNames = append(title.EntryNames, t.directory+name)
+	}
+	title.AliasIDs = map[string]string{}
+	for _, entry := range p.entries {
+		for _, name := range []string{t.files[entry.path].Name, t.directory + getDirectory(entry.path)} {
+			if name != title.Name {
+				title.AliasIDs[name] = w.deriveID(name)
+			}
+		}
 	}
 }
 

@@ -28,11 +28,42 @@ type Receipt struct {
 	// ClusterID is empty if the cluster did not tell it. Such a receipt applies to any cluster.
 	ClusterID string `json:"cluster_id"`
 	SourceURL string `json:"source_url"`
+	// Endpoint is the S3 server, and EntryURLs are those of discovery.Title.EntryNames. v0.6.0 wrote neither.
+	Endpoint  string   `json:"endpoint,omitempty"`
+	EntryURLs []string `json:"entry_urls,omitempty"`
 	// Fingerprint is that of the source's listing, and SHA256 is that of the video, or empty if that was already deleted.
 	Fingerprint string `json:"fingerprint"`
 	SHA256      string `json:"sha256"`
 	// PublicPatterns is the formatted list of the patterns that were published.
 	PublicPatterns string `json:"public_patterns"`
+}
+
+// HasSameKey reports whether two receipts name the same title, perhaps on different servers.
+func (r Receipt) HasSameKey(other Receipt) bool {
+	return r.SourceURL == other.SourceURL && (len(r.EntryURLs) == 0 || len(other.EntryURLs) == 0 ||
+		slices.ContainsFunc(r.EntryURLs, func(url string) bool { return slices.Contains(other.EntryURLs, url) }))
+}
+
+// HasSameSource is HasSameKey for one server.
+func (r Receipt) HasSameSource(other Receipt) bool {
+	return r.HasSameKey(other) && (r.Endpoint == other.Endpoint || r.Endpoint == "" || other.Endpoint == "")
+}
+
+// HasSameListing recognizes a source under another name of its server.
+func (r Receipt) HasSameListing(other Receipt) bool {
+	return r.SourceURL == other.SourceURL && r.Fingerprint == other.Fingerprint
+}
+
+// DescribeSource names the source in a message.
+func (r Receipt) DescribeSource() string {
+	url := r.SourceURL
+	if len(r.EntryURLs) > 0 {
+		url = r.EntryURLs[0] + ".*"
+	}
+	if r.Endpoint == "" {
+		return url
+	}
+	return url + " at " + r.Endpoint
 }
 
 // Store maps video IDs to receipts. Processes share it: an operation locks one partition's file while it runs.
@@ -78,7 +109,7 @@ func (s *Store) Put(id string, receipt Receipt) error {
 			if err != nil {
 				return err
 			}
-			list = slices.DeleteFunc(list, func(other Receipt) bool { return other.SourceURL == receipt.SourceURL && !s.isOtherCluster(other) })
+			list = slices.DeleteFunc(list, func(other Receipt) bool { return receipt.HasSameSource(other) && !s.isOtherCluster(other) })
 			encoded, _ := json.Marshal(append(list, receipt)) // It has only strings.
 			return bucket.Put([]byte(id), encoded)
 		})

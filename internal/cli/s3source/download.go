@@ -20,7 +20,7 @@ import (
 	"github.com/sovira/vodstore/internal/cli/discovery"
 )
 
-var md5Pattern = regexp.MustCompile(`^[0-9a-f]{32}$`)
+var md5Pattern = regexp.MustCompile(`^[0-9a-fA-F]{32}$`)
 
 // DownloadFile stores the decoded content of file at localPath. It repeats a failed transfer from its
 // start, so that the checksums cover all of it.
@@ -72,9 +72,14 @@ func (b *Bucket) copyObject(ctx context.Context, file discovery.File, length int
 		}
 	}()
 	digest := md5.New() //nolint:gosec // See the import.
+	expected := findUntypedChecksum(file.EntityTag, header)
+	checksum := expected.Type.Hasher() // nil without a checksum
 	decodeErr, err := copyDecoded(destination, io.TeeReader(body, writerFunc(func(data []byte) {
 		timer.Reset(idleTimeout)
 		digest.Write(data)
+		if checksum != nil {
+			checksum.Write(data)
+		}
 		byteCount += int64(len(data))
 		addProgress(int64(len(data)))
 	})), header, file.Size)
@@ -85,12 +90,30 @@ func (b *Bucket) copyObject(ctx context.Context, file discovery.File, length int
 		return err
 	case byteCount != file.Size:
 		return fmt.Errorf("%w: it has %d bytes, expected %d", errCorrupt, byteCount, file.Size)
-	case isMD5(file.EntityTag, header) && actual != file.EntityTag:
+	case isMD5(file.EntityTag, header) && !strings.EqualFold(actual, file.EntityTag):
 		return fmt.Errorf("%w: it has the MD5 digest %s, expected %s", errCorrupt, actual, file.EntityTag)
+	case checksum != nil && !bytes.Equal(checksum.Sum(nil), expected.Raw()):
+		return fmt.Errorf("%w: it has the %s checksum %x, expected %x", errCorrupt, expected.Type, checksum.Sum(nil), expected.Raw())
 	case decodeErr != nil:
 		return backoff.Permanent(fmt.Errorf("decode the Content-Encoding %q: %w", header.Get("Content-Encoding"), decodeErr))
 	}
 	return nil
+}
+
+// findUntypedChecksum returns a checksum of the whole object that the library ignores, because the
+// response does not state its type. That of a multipart upload may be composite, except for CRC-64.
+func findUntypedChecksum(entityTag string, header http.Header) minio.Checksum {
+	if header.Get("X-Amz-Checksum-Type") != "" {
+		return minio.Checksum{}
+	}
+	for _, algorithm := range []minio.ChecksumType{minio.ChecksumCRC64NVME, minio.ChecksumCRC32C, minio.ChecksumCRC32, minio.ChecksumSHA256, minio.ChecksumSHA1} {
+		value := header.Get(algorithm.Key())
+		isComposite := strings.Contains(value, "-") || strings.Contains(entityTag, "-") && algorithm != minio.ChecksumCRC64NVME
+		if checksum := minio.NewChecksumString(algorithm, value); checksum.IsSet() && !isComposite {
+			return checksum
+		}
+	}
+	return minio.Checksum{}
 }
 
 // isMD5 is false for multipart uploads, and for encryption with KMS or with a customer's key.

@@ -59,7 +59,10 @@ func (b *Bucket) listPage(ctx context.Context, directory, delimiter, token strin
 	}()
 	select {
 	case err := <-done:
-		if err == nil && page.IsTruncated && page.NextContinuationToken == token {
+		// The library decodes any XML document, such as a proxy's error page, as an empty listing.
+		if err == nil && page.Name == "" && len(page.Contents)+len(page.CommonPrefixes) == 0 {
+			err = errors.New("the response is no listing: it has neither keys nor the bucket's name")
+		} else if err == nil && page.IsTruncated && page.NextContinuationToken == token {
 			err = errors.New("the server has repeated its continuation token")
 		}
 		return page, err

@@ -59,12 +59,8 @@ func Parse(mpdPath, text string, files Files, maxReferences int) ([]Representati
 
 // ListReferences is Parse without reading other files, so a file with an index is one segment,
 // and a template with a nominal duration ends at the first absent file.
-func ListReferences(mpdPath, text string, hasFile func(path string) bool, maxReferences int) (tracks [][]hls.Reference, err error) {
-	representations, err := (&parser{hasFile: hasFile, remainingCount: maxReferences}).parseMPD(mpdPath, text)
-	for index := range representations {
-		tracks = append(tracks, representations[index].References)
-	}
-	return tracks, err
+func ListReferences(mpdPath, text string, hasFile func(path string) bool, maxReferences int) ([]Representation, error) {
+	return (&parser{hasFile: hasFile, remainingCount: maxReferences}).parseMPD(mpdPath, text)
 }
 
 func (p *parser) parseMPD(mpdPath, text string) (result []Representation, err error) {
