@@ -25,8 +25,6 @@ type writeState struct {
 	// firstSentAt is zero until an attempt may have taken effect.
 	firstSentAt     time.Time
 	hasLostResponse bool
-	// isKeyIgnored means that the last response came from a gateway of v0.6.0.
-	isKeyIgnored bool
 }
 
 type writeStateKey struct{}
@@ -69,7 +67,11 @@ func (c *Client) send(ctx context.Context, gateway string, call request) (*http.
 	response, err := checkStatus(received, err)
 	isNotApplied := isDialError(err) || call.path == uploadsPath
 	if received != nil {
-		state.isKeyIgnored = received.Header.Get(api.IdempotencyKeyHeader) == ""
+		// A gateway that ignores the key may refuse a write because of its own earlier effect. A 404 of tus is about the upload's URL.
+		isRefused := received.StatusCode == http.StatusPreconditionFailed || received.StatusCode == http.StatusNotFound && !strings.HasPrefix(call.path, uploadsPath)
+		if isRefused && !state.firstSentAt.IsZero() && received.Header.Get(api.IdempotencyKeyHeader) == "" {
+			return nil, newUnknownOutcomeProblem(gateway)
+		}
 		isNotApplied = isNotApplied || received.Header.Get(api.IdempotencyOutcomeHeader) == api.OutcomeNotApplied
 	}
 	if sentAt := body.endedAt.Load(); sentAt != nil && !isNotApplied {
@@ -80,11 +82,15 @@ func (c *Client) send(ctx context.Context, gateway string, call request) (*http.
 		state.hasLostResponse = state.hasLostResponse || !HasStatus(err, http.StatusServiceUnavailable)
 	}
 	if HasStatus(err, http.StatusBadRequest) && strings.Contains(err.Error(), guardHeader) {
-		problem := api.NewProblem(http.StatusConflict, "an earlier attempt of the request may have taken effect, and the release of gateway %s cannot tell: check the state before you send a new request", gateway)
-		problem.OutcomeUnknown = true
-		return nil, &transientError{error: problem}
+		return nil, &transientError{error: newUnknownOutcomeProblem(gateway)}
 	}
 	return response, err
+}
+
+func newUnknownOutcomeProblem(gateway string) error {
+	problem := api.NewProblem(http.StatusConflict, "an earlier attempt of the request may have taken effect, and the release of gateway %s cannot tell: check the state before you send a new request", gateway)
+	problem.OutcomeUnknown = true
+	return problem
 }
 
 func (s *writeState) addHeaders(call request) http.Header {

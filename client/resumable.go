@@ -63,7 +63,7 @@ func (c *Client) UploadResumable(ctx context.Context, id string, source io.Reade
 			return err
 		})
 	})
-	if mayHaveCommittedWithoutReceipt(ctx, options.Precondition, err) {
+	if mayHaveCommittedWithoutReceipt(options.Precondition, err) {
 		return c.findEarlierCommit(ctx, id, source, size, options.Precondition, err)
 	}
 	return record, err

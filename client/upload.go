@@ -43,16 +43,15 @@ func (c *Client) Upload(ctx context.Context, id string, source io.ReaderAt, size
 			return c.putVideo(ctx, gateway, id, io.NewSectionReader(source, 0, size), size, options, record)
 		})
 	})
-	if mayHaveCommittedWithoutReceipt(ctx, options.Precondition, err) {
+	if mayHaveCommittedWithoutReceipt(options.Precondition, err) {
 		return c.findEarlierCommit(ctx, id, source, size, options.Precondition, err)
 	}
 	return record, err
 }
 
 // mayHaveCommittedWithoutReceipt reports whether a conditional upload may have been refused because of its own earlier attempt.
-func mayHaveCommittedWithoutReceipt(ctx context.Context, precondition Precondition, err error) bool {
-	state := getWriteState(ctx)
-	return precondition != Precondition{} && (IsOutcomeUnknown(err) || HasStatus(err, http.StatusPreconditionFailed) && state.isKeyIgnored && !state.firstSentAt.IsZero())
+func mayHaveCommittedWithoutReceipt(precondition Precondition, err error) bool {
+	return precondition != Precondition{} && IsOutcomeUnknown(err)
 }
 
 // findEarlierCommit returns the record of an attempt whose response was lost, which has made its

@@ -88,3 +88,9 @@ func TestEarlierCommitOnAGatewayWithoutReceiptsIsConfirmed(t *testing.T) {
 	require.NoError(t, err)
 	require.True(t, isConfirmed.Load())
 }
+
+func TestRefusalOfARetryWithoutReceiptsIsAnUnknownOutcome(t *testing.T) {
+	refuse := func(writer http.ResponseWriter, _ *http.Request) { writer.WriteHeader(http.StatusPreconditionFailed) }
+	require.True(t, client.IsOutcomeUnknown(startClient(t, client.Config{}, failAfterBody, refuse).DeleteVideo(t.Context(), "clip")))
+	require.True(t, client.HasStatus(startClient(t, client.Config{}, refuse).DeleteVideo(t.Context(), "clip"), http.StatusPreconditionFailed))
+}

@@ -69,3 +69,12 @@ func TestRollbackSkipsTheEarlierLayoutOfTheCurrentVersion(t *testing.T) {
 		assert.NoError(t, json.NewEncoder(writer).Encode(list))
 	})))
 }
+
+func TestRollbackToANamedVersionIsConditional(t *testing.T) {
+	require.NoError(t, (&RollbackCommand{ID: "pilot", Version: strings.Repeat("a", 32)}).Run(t.Context(), connectWithoutRetries(t, func(writer http.ResponseWriter, request *http.Request) {
+		if request.Method == http.MethodPost {
+			assert.Equal(t, `"current"`, request.Header.Get("If-Match"))
+		}
+		assert.NoError(t, json.NewEncoder(writer).Encode(api.VersionList{Versions: []api.Version{{Version: "current", Current: true}}}))
+	})))
+}

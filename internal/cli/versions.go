@@ -75,14 +75,15 @@ type RollbackCommand struct {
 // Run makes a retained version current.
 func (c *RollbackCommand) Run(ctx context.Context, connection *client.Client) error {
 	version, precondition := c.Version, client.Precondition{}
+	// Without the precondition, a retry on a gateway of v0.6.0 could replace a later upload.
+	list, err := connection.ListVersions(ctx, c.ID)
+	if err != nil {
+		return err
+	}
+	if precondition.IfAbsent = len(list.Versions) == 0 || !list.Versions[0].Current; !precondition.IfAbsent {
+		precondition.IfVersion = list.Versions[0].Version
+	}
 	if version == "" {
-		list, err := connection.ListVersions(ctx, c.ID)
-		if err != nil {
-			return err
-		}
-		if precondition.IfAbsent = len(list.Versions) == 0 || !list.Versions[0].Current; !precondition.IfAbsent {
-			precondition.IfVersion = list.Versions[0].Version
-		}
 		// A conversion retains the earlier layout of the current version.
 		index := slices.IndexFunc(list.Versions, func(listed api.Version) bool { return listed.Version != precondition.IfVersion })
 		if index < 0 {
