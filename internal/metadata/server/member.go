@@ -133,7 +133,7 @@ func (m *member) openReplicas() error {
 }
 
 func (m *member) getStatus() *control.MemberStatus {
-	status := &control.MemberStatus{Name: m.config.Name, IsDiskHung: m.diskProbe.isHung()}
+	status := &control.MemberStatus{Name: m.config.Name, MemberAddresses: listMemberAddresses(m.node.Credentials.Members), IsDiskHung: m.diskProbe.isHung()}
 	for _, replica := range m.replicas {
 		status.Shards = append(status.Shards, replica.getStatus())
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/sovira/vodstore/internal/metadata/catalog"
@@ -15,6 +16,8 @@ import (
 const (
 	recoveryPollInterval = 200 * time.Millisecond
 	recoveryCallTimeout  = time.Second
+	// addressCheckDelay lets a recovery succeed whose members reach each other under different addresses.
+	addressCheckDelay = 15 * time.Second
 )
 
 // Recover restarts the shards that wait for members that are lost or empty, from the newest log
@@ -28,7 +31,7 @@ func Recover(ctx context.Context, identity *credentials.Credentials) error {
 	defer store.Close()
 	client := control.NewHTTPClient(identity.NewTLSConfig())
 	defer client.CloseIdleConnections()
-	for {
+	for startedAt := time.Now(); ; {
 		statuses := catalog.GetMemberStatuses(ctx, client, identity.Identity)
 		isServing, err := checkRecoverable(statuses, identity.ShardCount)
 		if err != nil {
@@ -36,6 +39,9 @@ func Recover(ctx context.Context, identity *credentials.Credentials) error {
 		}
 		if isServing {
 			return store.BeginIncarnation(ctx)
+		}
+		if err := checkMemberAddresses(statuses, listMemberAddresses(identity.Members)); err != nil && time.Since(startedAt) > addressCheckDelay {
+			return err
 		}
 		for _, isPreparation := range []bool{true, false} {
 			request := &control.ForceRecoveryRequest{IsPreparation: isPreparation, Incarnation: findNewestIncarnation(statuses)}
@@ -54,6 +60,22 @@ func Recover(ctx context.Context, identity *credentials.Credentials) error {
 			return ctx.Err()
 		}
 	}
+}
+
+func listMemberAddresses(members []credentials.Member) (addresses []string) {
+	for _, member := range members {
+		addresses = append(addresses, member.Address)
+	}
+	return addresses
+}
+
+func checkMemberAddresses(statuses []catalog.MemberStatus, expected []string) (err error) {
+	for _, status := range statuses {
+		if actual := status.MemberAddresses; len(actual) > 0 && !slices.Equal(actual, expected) {
+			err = errors.Join(err, fmt.Errorf("%s uses the member addresses %v, expected %v: restart %[1]s with this identity.json, and repeat the command", status.Name, actual, expected))
+		}
+	}
+	return err
 }
 
 func findNewestIncarnation(statuses []catalog.MemberStatus) (newest uint64) {

@@ -16,6 +16,8 @@ const (
 type MemberStatus struct {
 	Name   string        `json:"name"`
 	Shards []ShardStatus `json:"shards"`
+	// MemberAddresses are those in the identity.json with which the process was started.
+	MemberAddresses []string `json:"member_addresses,omitempty"`
 	// IsDiskHung means that a write to the data directory has not returned for seconds.
 	IsDiskHung bool `json:"disk_hung,omitempty"`
 }
