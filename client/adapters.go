@@ -4,8 +4,10 @@ import (
 	"context"
 	"crypto/sha256"
 	"io"
+	"net/http"
 	"sync/atomic"
 
+	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/platform/digest"
 )
 
@@ -33,6 +35,8 @@ type singleUseReader struct {
 	used   atomic.Bool
 	// sum receives the SHA-256 of source before Read returns its end.
 	sum chan []byte
+	// trailer gets the digest at the same time.
+	trailer http.Header
 }
 
 func (r *singleUseReader) Read(buffer []byte) (int, error) {
@@ -40,6 +44,7 @@ func (r *singleUseReader) Read(buffer []byte) (int, error) {
 		go func() {
 			state := sha256.New()
 			_, err := digest.Copy(r.ctx, r.input, state, r.source)
+			r.trailer.Set(api.DigestHeader, api.FormatDigest(state.Sum(nil)))
 			r.sum <- state.Sum(nil)
 			r.input.CloseWithError(err)
 		}()

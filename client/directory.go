@@ -1,6 +1,7 @@
 package client
 
 import (
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -9,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/sovira/vodstore/internal/platform/filestate"
 	"github.com/sovira/vodstore/internal/platform/tarview"
 )
 
@@ -18,6 +20,7 @@ type Archive struct {
 	// ModifiedAt is the latest modification time of the files.
 	ModifiedAt time.Time
 	view       tarview.Archive
+	infoByPath map[string]fs.FileInfo
 }
 
 // ArchiveFile is the local file at Path, and its slash-separated Name in an archive.
@@ -43,7 +46,7 @@ func OpenArchive(directory string) (*Archive, error) {
 
 // NewArchive takes files in any order. They must not change while the archive is in use.
 func NewArchive(files []ArchiveFile) (*Archive, error) {
-	archive := &Archive{}
+	archive := &Archive{infoByPath: map[string]fs.FileInfo{}}
 	// This is the order of fs.WalkDir, on which the digests of stored packages depend.
 	for _, file := range slices.SortedFunc(slices.Values(files), func(x, y ArchiveFile) int {
 		return slices.Compare(strings.Split(x.Name, "/"), strings.Split(y.Name, "/"))
@@ -66,7 +69,23 @@ func (a *Archive) addFile(name, path string) error {
 	if info.ModTime().After(a.ModifiedAt) {
 		a.ModifiedAt = info.ModTime()
 	}
+	a.infoByPath[path] = info
 	return a.view.AddFile(name, filePath(path), info.Size())
+}
+
+// CheckUnchanged fails if a file has been written since the archive was opened.
+func (a *Archive) CheckUnchanged() error {
+	for path, original := range a.infoByPath {
+		current, err := os.Stat(path)
+		if errors.Is(err, fs.ErrNotExist) {
+			continue // A read reports that, and the bytes that were read before remain valid.
+		} else if err != nil {
+			return err
+		} else if err := filestate.CheckUnchanged(path, original, current); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // Size returns the size of the tar file.

@@ -22,6 +22,8 @@ const guardHeader = "If-Unmodified-Since"
 // writeState is shared by the attempts of one write, which run one at a time.
 type writeState struct {
 	key string
+	// uploadPaths are the write's tus uploads, by gateway.
+	uploadPaths map[string]string
 	// firstSentAt is zero until an attempt may have taken effect.
 	firstSentAt     time.Time
 	hasLostResponse bool
@@ -35,7 +37,7 @@ func WithIdempotencyKey(ctx context.Context) context.Context {
 	if getWriteState(ctx) != nil {
 		return ctx
 	}
-	return context.WithValue(ctx, writeStateKey{}, &writeState{key: rand.Text()})
+	return context.WithValue(ctx, writeStateKey{}, &writeState{key: rand.Text(), uploadPaths: map[string]string{}})
 }
 
 func getWriteState(ctx context.Context) *writeState {

@@ -31,6 +31,7 @@ const (
 type request struct {
 	method, path string
 	header       http.Header
+	trailer      http.Header // its values are set before the end of body
 	body         io.Reader
 	size         int64         // of body; -1 if unknown
 	idleTimeout  time.Duration // 0 selects Config.IdleTimeout
@@ -58,7 +59,7 @@ func (c *Client) exchange(ctx context.Context, gateway string, call request) (*h
 	var body io.Reader
 	if call.body != nil && call.size != 0 {
 		requestTimer.Reset(idleTimeout)
-		body = &requestBody{source: call.body, timer: requestTimer, idleTimeout: idleTimeout, responseTimeout: responseTimeout}
+		body = &requestBody{source: call.body, remainingBytes: call.size, timer: requestTimer, idleTimeout: idleTimeout, responseTimeout: responseTimeout}
 	}
 	outgoing, err := http.NewRequestWithContext(ctx, call.method, gateway+call.path, body)
 	if err == nil {
@@ -69,12 +70,15 @@ func (c *Client) exchange(ctx context.Context, gateway string, call request) (*h
 		return nil, err
 	}
 	maps.Copy(outgoing.Header, call.header)
-	outgoing.ContentLength = call.size
+	outgoing.ContentLength, outgoing.Trailer = call.size, call.trailer
 	if call.size < 0 || call.size > expectContinueBytes {
 		outgoing.Header.Set("Expect", "100-continue")
 	}
 	if strings.HasPrefix(call.path, "/v1/") {
 		outgoing.Header.Set("Authorization", "Bearer "+c.config.Token)
+	}
+	if call.slowResponse {
+		defer c.watchGateway(ctx, gateway, func() { cancel(errIdle) })()
 	}
 	response, err := c.config.HTTPClient.Do(outgoing)
 	if err != nil {
@@ -82,6 +86,9 @@ func (c *Client) exchange(ctx context.Context, gateway string, call request) (*h
 		cancel(nil)
 		if isCancelled || errors.As(err, new(sourceError)) {
 			return nil, err
+		}
+		if errors.Is(err, io.EOF) { // A caller would take it for the end of a stream.
+			err = fmt.Errorf("%s %s: %w", call.method, gateway, io.ErrUnexpectedEOF)
 		}
 		err = fmt.Errorf("%w: %w", ErrUnreachable, err)
 		return nil, &transientError{error: err, isPersistent: errors.As(err, new(*tls.CertificateVerificationError))}
@@ -116,7 +123,9 @@ func readProblem(response *http.Response) error {
 	} else if json.Unmarshal(text, problem) != nil || problem.Detail == "" {
 		problem = api.NewProblem(response.StatusCode, "%s %.200q", http.StatusText(response.StatusCode), bytes.TrimSpace(text))
 	}
-	problem.Status = response.StatusCode
+	if problem.Status = response.StatusCode; problem.DigestMismatch {
+		return fmt.Errorf("%w: %w", ErrChecksumMismatch, problem)
+	}
 	switch response.StatusCode {
 	case http.StatusRequestTimeout, http.StatusBadGateway, http.StatusServiceUnavailable, http.StatusGatewayTimeout:
 		seconds, _ := strconv.ParseUint(response.Header.Get("Retry-After"), 10, 16) // 0 if absent.
@@ -168,6 +177,7 @@ func (e sourceError) Unwrap() error { return e.error }
 // requestBody runs timer while the transport sends, not while source is being read.
 type requestBody struct {
 	source                       io.Reader
+	remainingBytes               int64 // negative if unknown
 	timer                        *time.Timer
 	idleTimeout, responseTimeout time.Duration
 }
@@ -175,9 +185,11 @@ type requestBody struct {
 func (b *requestBody) Read(buffer []byte) (int, error) {
 	b.timer.Stop()
 	count, err := b.source.Read(buffer)
-	switch {
+	switch b.remainingBytes -= int64(count); {
 	case err == nil:
 		b.timer.Reset(b.idleTimeout)
+	case errors.Is(err, io.EOF) && b.remainingBytes > 0:
+		err = sourceError{fmt.Errorf("the source ends %d bytes before its size: %w", b.remainingBytes, err)}
 	case errors.Is(err, io.EOF):
 		b.timer.Reset(b.responseTimeout)
 	default:

@@ -10,18 +10,23 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
+	"time"
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/format/video"
 )
 
-const uploadsPath = "/v1/uploads/"
+const (
+	uploadsPath        = "/v1/uploads/"
+	terminationTimeout = 3 * time.Second
+)
 
 // ResumableOptions are the optional parameters of UploadResumable.
 type ResumableOptions struct {
 	UploadOptions
 	// UploadURL continues an interrupted upload of the same bytes. It is ignored if that upload is
-	// unknown, expired or finished, or has other options.
+	// unknown, expired or finished, or has other options or another SHA-256.
 	UploadURL string
 	// OnCreate receives the URL with which a later call can continue this upload.
 	OnCreate func(uploadURL string)
@@ -33,6 +38,7 @@ type resumableUpload struct {
 	id      string
 	source  io.ReaderAt
 	size    int64
+	digest  string
 	options ResumableOptions
 	paths   map[string]string // by gateway
 	// maxOffset is the highest offset that a gateway has confirmed.
@@ -45,20 +51,24 @@ func (c *Client) UploadResumable(ctx context.Context, id string, source io.Reade
 	if err := video.ValidateID(id); err != nil {
 		return nil, err
 	}
-	upload := &resumableUpload{client: c, id: id, source: source, size: size, options: options, paths: map[string]string{}}
+	ctx = WithIdempotencyKey(ctx)
+	upload := &resumableUpload{client: c, id: id, source: source, size: size, options: options, paths: getWriteState(ctx).uploadPaths}
 	if previous, err := url.Parse(options.UploadURL); err == nil {
 		if index := slices.Index(c.config.Gateways, previous.Scheme+"://"+previous.Host); index >= 0 {
 			upload.paths[c.config.Gateways[index]] = previous.Path
 			c.gatewayIndex.Store(int32(index))
 		}
 	}
-	ctx = WithIdempotencyKey(ctx)
-	record, err := sendAndCompare(ctx, source, size, func(ctx context.Context, record *api.Video) error {
+	record, err := sendAndCompare(ctx, source, size, func(declaredDigest string, record *api.Video) error {
+		upload.digest = declaredDigest
 		return c.retryWhileAdvancing(ctx, &upload.maxOffset, func(gateway string) error {
 			// A second try on the same gateway keeps what it has received across a broken connection.
 			err := upload.resume(ctx, gateway, record)
 			if IsTransient(err) && !HasStatus(err, http.StatusServiceUnavailable) {
 				err = upload.resume(ctx, gateway, record)
+			}
+			if err == nil {
+				upload.terminateOthers(ctx, gateway)
 			}
 			return err
 		})
@@ -88,6 +98,21 @@ func (u *resumableUpload) resume(ctx context.Context, gateway string, record *ap
 		}
 	}
 	return u.client.sendAndDecode(ctx, gateway, request{method: http.MethodGet, path: u.paths[gateway]}, record)
+}
+
+// terminateOthers frees the spools of the gateways that have not stored the video. After a failure, their uploads expire.
+func (u *resumableUpload) terminateOthers(ctx context.Context, storingGateway string) {
+	ctx, cancel := context.WithTimeout(ctx, terminationTimeout)
+	defer cancel()
+	var group sync.WaitGroup
+	for gateway, path := range u.paths {
+		if gateway != storingGateway {
+			group.Go(func() {
+				_, _ = u.sendTus(ctx, gateway, request{method: http.MethodDelete, path: path, header: http.Header{}, hasNoEffect: true})
+			})
+		}
+	}
+	group.Wait()
 }
 
 // isConcurrentChunk reports whether another request has advanced the offset or interrupted this one.
@@ -132,7 +157,7 @@ func (u *resumableUpload) findOrCreate(ctx context.Context, gateway string) (int
 func (u *resumableUpload) encodeMetadata() (pairs []string) {
 	conditions := u.options.Precondition.formatHeader()
 	metadata := map[string]string{
-		"id": u.id, "public": strings.Join(u.options.PublicPatterns, "\n"),
+		"id": u.id, "repr_digest": u.digest, "public": strings.Join(u.options.PublicPatterns, "\n"),
 		"if_match": conditions.Get("If-Match"), "if_none_match": conditions.Get("If-None-Match"), "if_not_deleted": conditions.Get(api.IfNotDeletedHeader),
 	}
 	if u.options.SegmentBytes != 0 {

@@ -9,6 +9,7 @@ import (
 	"strconv"
 
 	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/internal/platform/digest"
 )
 
 // ListTracks returns the files from which a video is made.
@@ -65,6 +66,11 @@ func (c *Client) UploadTrack(ctx context.Context, id, name string, source io.Rea
 	if call.path, err = formatVideoPath(id, "/tracks/"+url.PathEscape(name)+"?"+query.Encode()); err != nil {
 		return nil, err
 	}
+	sum, err := digest.Compute(ctx, source, size)
+	if err != nil {
+		return nil, err
+	}
+	call.header.Set(api.DigestHeader, api.FormatDigest(sum[:]))
 	ctx = WithIdempotencyKey(ctx)
 	err = c.retry(ctx, c.config.RetryTimeout, func(gateway string) error {
 		call.body = io.NewSectionReader(source, 0, size)

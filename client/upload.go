@@ -3,23 +3,21 @@ package client
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"net/url"
 	"strconv"
 	"strings"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/platform/digest"
 )
 
-// ErrChecksumMismatch means that transferred bytes differ from those that the record describes.
+// ErrChecksumMismatch means that transferred bytes differ from the original. Such an upload is not stored.
 var ErrChecksumMismatch = errors.New("SHA-256 mismatch")
 
 // UploadOptions are the optional parameters of an upload.
@@ -38,9 +36,9 @@ type UploadOptions struct {
 // durable. A failed attempt is repeated from the start; see also UploadResumable.
 func (c *Client) Upload(ctx context.Context, id string, source io.ReaderAt, size int64, options UploadOptions) (*api.Video, error) {
 	ctx = WithIdempotencyKey(ctx)
-	record, err := sendAndCompare(ctx, source, size, func(ctx context.Context, record *api.Video) error {
+	record, err := sendAndCompare(ctx, source, size, func(declaredDigest string, record *api.Video) error {
 		return c.retry(ctx, c.config.RetryTimeout, func(gateway string) error {
-			return c.putVideo(ctx, gateway, id, io.NewSectionReader(source, 0, size), size, options, record)
+			return c.putVideo(ctx, gateway, id, request{header: http.Header{api.DigestHeader: {declaredDigest}}, body: io.NewSectionReader(source, 0, size), size: size}, options, record)
 		})
 	})
 	if mayHaveCommittedWithoutReceipt(options.Precondition, err) {
@@ -74,17 +72,15 @@ func (c *Client) findEarlierCommit(ctx context.Context, id string, source io.Rea
 	return record, nil
 }
 
-// sendAndCompare hashes source while send uploads it and fills in the record.
-func sendAndCompare(ctx context.Context, source io.ReaderAt, size int64, send func(context.Context, *api.Video) error) (*api.Video, error) {
+// sendAndCompare hashes source, and calls send to upload it and fill in the record. It compares the
+// record too, because a gateway of v0.6.0 ignores the declared digest.
+func sendAndCompare(ctx context.Context, source io.ReaderAt, size int64, send func(declaredDigest string, record *api.Video) error) (*api.Video, error) {
+	sum, err := digest.Compute(ctx, source, size)
+	if err != nil {
+		return nil, err
+	}
 	var record api.Video
-	var sum [sha256.Size]byte
-	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() (err error) {
-		sum, err = digest.Compute(ctx, source, size)
-		return err
-	})
-	group.Go(func() error { return send(ctx, &record) })
-	if err := group.Wait(); err != nil {
+	if err := send(api.FormatDigest(sum[:]), &record); err != nil {
 		return nil, err
 	}
 	return &record, compareDigest(&record, sum[:])
@@ -93,13 +89,13 @@ func sendAndCompare(ctx context.Context, source io.ReaderAt, size int64, send fu
 // UploadStream is Upload for a source of unknown size that can be read once, so only attempts
 // that fail before the first byte are repeated.
 func (c *Client) UploadStream(ctx context.Context, id string, source io.Reader, options UploadOptions) (*api.Video, error) {
-	tracked := &singleUseReader{ctx: ctx, source: source, sum: make(chan []byte, 1)}
+	tracked := &singleUseReader{ctx: ctx, source: source, sum: make(chan []byte, 1), trailer: http.Header{api.DigestHeader: nil}}
 	tracked.output, tracked.input = io.Pipe()
 	defer tracked.output.Close()
 	defer context.AfterFunc(ctx, func() { tracked.input.CloseWithError(context.Cause(ctx)) })()
 	var record api.Video
 	err := c.retry(ctx, c.config.RetryTimeout, func(gateway string) error {
-		err := c.putVideo(ctx, gateway, id, tracked, -1, options, &record)
+		err := c.putVideo(ctx, gateway, id, request{header: http.Header{}, trailer: tracked.trailer, body: tracked, size: -1}, options, &record)
 		var transient *transientError
 		if tracked.used.Load() && errors.As(err, &transient) {
 			return transient.error
@@ -117,7 +113,7 @@ func (c *Client) UploadStream(ctx context.Context, id string, source io.Reader, 
 	}
 }
 
-func (c *Client) putVideo(ctx context.Context, gateway, id string, source io.Reader, size int64, options UploadOptions, record *api.Video) error {
+func (c *Client) putVideo(ctx context.Context, gateway, id string, call request, options UploadOptions, record *api.Video) error {
 	path, err := formatVideoPath(id, "")
 	if err != nil {
 		return err
@@ -126,9 +122,10 @@ func (c *Client) putVideo(ctx context.Context, gateway, id string, source io.Rea
 	if options.SegmentBytes != 0 {
 		query.Set("segment_bytes", strconv.Itoa(options.SegmentBytes))
 	}
-	path = strings.TrimSuffix(path+"?"+query.Encode(), "?")
-	body := io.TeeReader(source, &progressWriter{onProgress: options.OnProgress})
-	return c.sendAndDecode(ctx, gateway, request{method: http.MethodPut, path: path, header: options.Precondition.formatHeader(), body: body, size: size, slowResponse: true}, record)
+	call.method, call.path, call.slowResponse = http.MethodPut, strings.TrimSuffix(path+"?"+query.Encode(), "?"), true
+	call.body = io.TeeReader(call.body, &progressWriter{onProgress: options.OnProgress})
+	maps.Copy(call.header, options.Precondition.formatHeader())
+	return c.sendAndDecode(ctx, gateway, call, record)
 }
 
 // FindIdentical returns the record of id if it has the content of source, and otherwise nil. It reads

@@ -13,9 +13,11 @@ import (
 	"sync"
 	"time"
 
+	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/client"
 	"github.com/sovira/vodstore/internal/cli/discovery"
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/platform/filestate"
 )
 
 // uploadJob is the file or directory at path or, if there are any, an archive of files.
@@ -100,10 +102,36 @@ func failCollisions(jobs []uploadJob) {
 
 // source is an opened uploadJob.
 type source struct {
-	io.ReaderAt
-	size       int64
-	modifiedAt time.Time
-	close      func() error
+	content               io.ReaderAt
+	size                  int64
+	modifiedAt            time.Time
+	close, checkUnchanged func() error
+}
+
+// ReadAt withholds the last bytes of a source that has changed, so that no gateway commits it.
+func (s *source) ReadAt(buffer []byte, offset int64) (int, error) {
+	count, err := s.content.ReadAt(buffer, offset)
+	if err != nil || offset+int64(count) >= s.size {
+		if err := s.checkUnchanged(); err != nil {
+			return 0, err
+		}
+	}
+	return count, err
+}
+
+// undoIfChanged follows the commit of record. If the source has changed since its last byte was sent,
+// record may be truncated, so it makes the replaced version current again and fails.
+func (s *source) undoIfChanged(ctx context.Context, connection *client.Client, record *api.Video) error {
+	change := s.checkUnchanged()
+	if change == nil {
+		return nil
+	} else if record.Replaced == nil {
+		return fmt.Errorf("%w, with --replace, because the new video %q may be incomplete", change, record.ID)
+	}
+	if _, err := connection.RollBack(ctx, record.ID, record.Replaced.Version, client.Precondition{IfVersion: record.Version}); err != nil {
+		return fmt.Errorf("%w; video %q may be incomplete, and its rollback to version %s has failed: %w", change, record.ID, record.Replaced.Version, err)
+	}
+	return fmt.Errorf("%w; video %q was rolled back to version %s", change, record.ID, record.Replaced.Version)
 }
 
 func (j uploadJob) openSource() (*source, error) {
@@ -117,7 +145,7 @@ func newArchiveSource(archive *client.Archive, err error) (*source, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &source{archive, archive.Size(), archive.ModifiedAt, func() error { return nil }}, nil
+	return &source{archive, archive.Size(), archive.ModifiedAt, func() error { return nil }, archive.CheckUnchanged}, nil
 }
 
 func openSource(path string) (*source, error) {
@@ -131,5 +159,11 @@ func openSource(path string) (*source, error) {
 		return nil, fmt.Errorf("%s is not a regular file; to upload a pipe, pass - and redirect standard input", path)
 	}
 	file, err := os.Open(path)
-	return &source{file, info.Size(), info.ModTime(), file.Close}, err
+	return &source{file, info.Size(), info.ModTime(), file.Close, func() error {
+		current, err := file.Stat()
+		if err != nil {
+			return err
+		}
+		return filestate.CheckUnchanged(path, info, current)
+	}}, err
 }

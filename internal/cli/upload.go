@@ -161,6 +161,9 @@ func (c *UploadCommand) upload(ctx context.Context, connection *client.Client, d
 		}
 	}
 	result.Video, err = c.sendSource(ctx, connection, display, job, input, c.choosePrecondition(identical))
+	if err == nil && job.path != "-" {
+		return result, input.undoIfChanged(ctx, connection, result.Video)
+	}
 	return result, c.explainRefusal(job.id, err)
 }
 

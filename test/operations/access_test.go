@@ -47,6 +47,7 @@ func TestAccess(t *testing.T) {
 	t.Run("FileLink", f.testFileLink)
 	t.Run("Playlists", f.testPlaylists)
 	t.Run("Import", f.testImport)
+	t.Run("GrowingFile", f.testGrowingFileKeepsTheVideo)
 	t.Run("BatchFailures", f.testBatchFailures)
 	require.Eventually(t, func() bool {
 		_, found := purgeEvents.Load(api.PurgeEvent{Event: "video_deleted", VideoID: deleted.ID, Version: deleted.Version, PathPrefix: "/play/deleted/"})

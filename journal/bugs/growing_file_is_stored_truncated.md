@@ -1,0 +1,13 @@
+# growing_file_is_stored_truncated
+
+**Found by** a model-run check of earlier leads.
+
+**Symptom.** `upload` of a file that was still being recorded stored its start, and succeeded.
+
+**Cause.** The size was read once.
+
+**Fix.** Before it sends the last bytes, the command compares the size and modification time of each file, and fails without a commit. It compares again after the response, and then rolls back to the replaced version, unless another write has followed.
+
+**Test.** `TestAccess/GrowingFile`.
+
+**Cost.** A file that is only touched fails too. A change after the last byte leaves a new video in place, with an error. A writer that is idle for the whole command cannot be detected.

@@ -1,0 +1,48 @@
+package operations_test
+
+import (
+	"bytes"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+func (f *fixture) testGrowingFileKeepsTheVideo(t *testing.T) {
+	for id, test := range map[string]struct {
+		arguments []string
+		// The file grows once the body of a request with this method has been sent.
+		method               string
+		expectedVersionCount int
+	}{
+		"growing-file":    {[]string{"upload", "--resumable-bytes=1", "0.mp4"}, http.MethodPost, 1},
+		"growing-package": {[]string{"upload", "--resumable-bytes=1", "."}, http.MethodPost, 1},
+		"grown-file":      {[]string{"upload", "--force", "0.mp4"}, http.MethodPut, 2},
+		"grown-track":     {[]string{"tracks", "add", "0.mp4"}, http.MethodPut, 2},
+	} {
+		t.Run(id, func(t *testing.T) {
+			require.Zero(t, f.runCommand(t, generateClip(0), "upload", id, "-").exitCode)
+			directory := writeFiles(t, map[string][]byte{"0.mp4": generateClip(1), "0.ts": {1}, "index.m3u8": []byte(formatMediaPlaylist("", "0.ts"))})
+			flags := f.startInterceptingProxy(t, func(request *http.Request) {
+				if request.Method != test.method {
+					return
+				} else if request.Body != nil {
+					body, _ := io.ReadAll(request.Body)
+					request.Body = io.NopCloser(bytes.NewReader(body))
+				}
+				assert.NoError(t, os.Truncate(filepath.Join(directory, "0.mp4"), 10<<20))
+			})
+			result := f.runCommand(t, nil, append([]string{test.arguments[0], test.arguments[1], id, filepath.Join(directory, test.arguments[2])}, flags...)...)
+			require.Equal(t, 1, result.exitCode)
+			require.Contains(t, result.stderr, "0.mp4 has changed")
+			require.True(t, bytes.Equal(generateClip(0), []byte(f.requireSuccess(t, "download", id, "-"))))
+			list, err := f.client.ListVersions(t.Context(), id)
+			require.NoError(t, err)
+			require.Len(t, list.Versions, test.expectedVersionCount)
+		})
+	}
+}
