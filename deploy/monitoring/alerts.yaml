@@ -14,11 +14,11 @@ groups:
         annotations:
           summary: "{{ $value }} videos lack 3 or 4 fragments."
       - alert: VodstoreRepairStalled
-        expr: sum(vodstore_controller_degraded_videos) > 0 unless sum(increase(vodstore_controller_copies_total[15m])) > 0
+        expr: sum(vodstore_controller_degraded_videos) > 0 unless sum(increase(vodstore_controller_copies_total{purpose="repair",result="committed"}[15m])) > 0
         for: 15m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $value }} videos are degraded and no copy is being made. Repair needs a server that holds none of a video's fragments."
+          summary: "{{ $value }} videos are degraded and no repair succeeds. Repair needs a server that holds none of a video's fragments and reaches the others."
       - alert: VodstoreViewersStalling
         expr: sum(rate(vodstore_gateway_late_seconds_total[5m])) / sum(rate(vodstore_gateway_media_seconds_total[5m])) > 0.001
         for: 5m
@@ -48,13 +48,18 @@ groups:
         for: 2m
         labels: {severity: critical}
         annotations:
-          summary: "No controller leads. Playback continues, but nothing is repaired."
+          summary: "No controller leads and reaches the catalog. Playback continues, but nothing is repaired."
       - alert: VodstoreCatalogShardWithoutLeader
         expr: max by (shard) (vodstore_metadata_is_leader) == 0 or absent(vodstore_metadata_is_leader)
         for: 1m
         labels: {severity: critical}
         annotations:
           summary: "Catalog shard {{ $labels.shard }} has no leader. Starts and uploads of its videos fail."
+      - alert: VodstoreCatalogDatabaseDamaged
+        expr: vodstore_metadata_damaged == 1
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has found damage in shard {{ $labels.shard }}. Check its disk and memory."
       - alert: VodstoreCatalogAlmostFull
         expr: vodstore_metadata_database_bytes / vodstore_metadata_quota_bytes > 0.8
         for: 15m

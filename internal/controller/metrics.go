@@ -67,7 +67,7 @@ func (m *metrics) Collect(output chan<- prometheus.Metric) {
 		output <- prometheus.MustNewConstMetric(prometheus.NewDesc(metricPrefix+name, help, nil, labels), prometheus.GaugeValue, value)
 	}
 	l := m.getLeader()
-	send("leader", "1 on the leading controller.", convertToGauge(l != nil), nil)
+	send("leader", "1 on the leading controller, while it can write to the catalog.", convertToGauge(l != nil && !l.catalog.IsDisconnected()), nil)
 	if l == nil {
 		return
 	}

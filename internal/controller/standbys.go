@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -21,31 +20,50 @@ const (
 )
 
 // errIsolated ends the term of a leader that reaches fewer storage nodes than a standby does.
-var errIsolated = errors.New("most storage nodes answer a standby controller but not this one")
+var errIsolated = errors.New("many storage nodes answer a standby controller but not this one")
 
-// pollStandby checks a standby's liveness. While most storage nodes look down it asks the standby
-// to try some of them, and resigns if the standby reaches most of those.
+// pollStandby checks a standby's liveness, and resigns if it reaches clearly more storage nodes.
 func (s *peerSet) pollStandby(standby *peer, fleet *health.Fleet, resign context.CancelCauseFunc) {
 	isolatedCount := 0
 	wait.Repeat(standby.ctx, health.PollInterval, func() {
-		var request control.ProbeRequest
-		if view := fleet.GetView(); view.IsMostlyDown() {
-			down := slices.DeleteFunc(slices.Clone(view.Registered), func(server *health.Server) bool { return !server.IsFailing() })
-			for _, index := range rand.Perm(len(down))[:min(len(down), probeCount)] {
-				request.Addresses = append(request.Addresses, down[index].Address)
-			}
-		}
-		ctx, cancel := context.WithTimeout(standby.ctx, health.PollTimeout)
-		defer cancel()
-		result, err := control.ProbeNodes.Call(ctx, s.client, s.getRegistration(standby).Address, &request)
-		s.recordPoll(standby, err)
-		if isolatedCount++; err != nil || 2*result.ReachableCount <= len(request.Addresses) {
+		if isolatedCount++; !s.isStandbyBetterConnected(standby, fleet.GetView()) {
 			isolatedCount = 0
 		}
 		if isolatedCount >= isolatedPollCount {
 			resign(errIsolated)
 		}
 	})
+}
+
+// isStandbyBetterConnected polls standby. It reports whether the leader misses at least a quarter of the
+// storage nodes, and standby under half as many. A sample of probeCount would often overlook a smaller
+// fraction, and two controllers could then resign in turn.
+func (s *peerSet) isStandbyBetterConnected(standby *peer, view *health.View) bool {
+	var failing, answering []*health.Server
+	for _, server := range view.Registered {
+		if server.FailureCount == 0 {
+			answering = append(answering, server)
+		} else if 4*view.FailingCount >= len(view.Registered) {
+			failing = append(failing, server)
+		}
+	}
+	unreachableCount, limit := s.estimateUnreachable(standby, failing), float64(len(failing))/2
+	return unreachableCount < limit && (view.IsMostlyDown() || unreachableCount+s.estimateUnreachable(standby, answering) < limit)
+}
+
+// estimateUnreachable returns how many of servers standby does not reach, from a random sample.
+func (s *peerSet) estimateUnreachable(standby *peer, servers []*health.Server) float64 {
+	var request control.ProbeRequest
+	for _, index := range rand.Perm(len(servers))[:min(len(servers), probeCount)] {
+		request.Addresses = append(request.Addresses, servers[index].Address)
+	}
+	ctx, cancel := context.WithTimeout(standby.ctx, health.PollTimeout)
+	defer cancel()
+	result, err := control.ProbeNodes.Call(ctx, s.client, s.getRegistration(standby).Address, &request)
+	if s.recordPoll(standby, err); err != nil || len(servers) == 0 {
+		return float64(len(servers))
+	}
+	return float64(len(servers)*(len(request.Addresses)-result.ReachableCount)) / float64(len(request.Addresses))
 }
 
 func (p *Process) serveProbe(ctx context.Context, request *control.ProbeRequest) (*control.ProbeResult, error) {

@@ -30,6 +30,8 @@ func (g *gateway) loadStatus(ctx context.Context, timeout time.Duration) (*api.S
 	conditions, hasQuorum := report.listConditions(), report.isAvailable
 	if !hasQuorum && status.Durability.Stale {
 		conditions = append(conditions, api.Condition{Level: api.HealthWarning, Message: "the videos at risk cannot be counted"})
+	} else if status.Durability.Stale && status.Rebuild == nil {
+		status.Health.Conditions = append(status.Health.Conditions, api.Condition{Level: api.HealthWarning, Message: "the videos at risk are not counted yet"})
 	}
 	status.Health = control.NewHealth(append(conditions, status.Health.Conditions...))
 	status.Health.Leaderless, status.Health.CatalogUnavailable = err != nil, !hasQuorum

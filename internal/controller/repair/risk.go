@@ -3,6 +3,7 @@ package repair
 import (
 	"context"
 	"maps"
+	"slices"
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/controller/health"
@@ -16,7 +17,7 @@ const maxListedVideos = 100
 // GetDurability summarizes the versions that lack fragments or zone tolerance.
 func (r *Repairer) GetDurability() api.DurabilityStatus {
 	// Staleness is read first, so that a scan that ends meanwhile cannot vouch for older counts.
-	status := api.DurabilityStatus{Stale: r.areCountsStale(r.config.Fleet.GetView())}
+	status := api.DurabilityStatus{Stale: r.areCountsUnknown(r.config.Fleet.GetView())}
 	status.ByMissingFragments = r.missingFragments.getHistogram()
 	for missingCount, count := range status.ByMissingFragments {
 		if status.DegradedVideos += count; missingCount > video.ParityFragments {
@@ -32,6 +33,11 @@ func (r *Repairer) GetDurability() api.DurabilityStatus {
 	return status
 }
 
+// areCountsUnknown includes a node that has not answered in this term: a scan counts it as available.
+func (r *Repairer) areCountsUnknown(view *health.View) bool {
+	return r.areCountsStale(view) || slices.ContainsFunc(view.Registered, func(server *health.Server) bool { return server.Level == health.Unknown })
+}
+
 // areCountsStale reports whether a node or a disk has left or returned since the last complete count.
 func (r *Repairer) areCountsStale(view *health.View) bool {
 	counted, _ := r.countedConditions.Load().(map[video.NodeID]nodeCondition)
@@ -45,7 +51,7 @@ func (r *Repairer) areCountsStale(view *health.View) bool {
 func (r *Repairer) ListVideosAtRisk(ctx context.Context, request *control.RiskRequest) (*api.RiskList, error) {
 	view := r.config.Fleet.GetView()
 	list := &api.RiskList{
-		Videos: []api.VideoAtRisk{}, Stale: r.areCountsStale(view),
+		Videos: []api.VideoAtRisk{}, Stale: r.areCountsUnknown(view),
 		UnlistedCount: max(r.missingFragments.countOverflow(), r.zoneExcess.countOverflow()),
 	}
 	page := riskPage{after: request.After, limit: request.Limit + 1}

@@ -1,0 +1,37 @@
+package operations_test
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// For 40 minutes only repairs fail and replicas succeed. Then repairs succeed too.
+const stalledRepairRuleTest = `
+rule_files: [%q]
+tests:
+  - input_series:
+      - {series: 'vodstore_controller_degraded_videos{missing_fragments="1"}', values: 8x60}
+      - {series: 'vodstore_controller_copies_total{purpose="repair",result="failed"}', values: 0+5x60}
+      - {series: 'vodstore_controller_copies_total{purpose="replica",result="committed"}', values: 0+5x60}
+      - {series: 'vodstore_controller_copies_total{purpose="repair",result="committed"}', values: 0+0x40 1+1x20}
+    interval: 1m
+    promql_expr_test:
+      - {expr: &firing 'count(ALERTS{alertname="VodstoreRepairStalled",alertstate="firing"})', eval_time: 35m, exp_samples: [{value: 1}]}
+      - {expr: *firing, eval_time: 50m, exp_samples: []}
+`
+
+func TestRepairStalledAlertCountsOnlyCommittedRepairs(t *testing.T) {
+	promtool, err := exec.LookPath("promtool")
+	if err != nil {
+		t.Skip("promtool is not installed")
+	}
+	path := filepath.Join(t.TempDir(), "test.yaml")
+	require.NoError(t, os.WriteFile(path, fmt.Appendf(nil, stalledRepairRuleTest, getSourcePath("deploy/monitoring/alerts.yaml")), 0o600))
+	output, err := exec.CommandContext(t.Context(), promtool, "test", "rules", path).CombinedOutput()
+	require.NoError(t, err, string(output))
+}
