@@ -12,6 +12,7 @@ import (
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/model/cluster"
+	"github.com/sovira/vodstore/internal/platform/wait"
 	"github.com/sovira/vodstore/internal/rpc/control"
 )
 
@@ -37,6 +38,13 @@ func callLeader[Request, Response any](ctx context.Context, g *gateway, procedur
 	results := make(chan result, len(controllers))
 	for _, controller := range controllers {
 		go func() {
+			ctx, cancel := context.WithCancel(ctx)
+			defer cancel()
+			go func() { // A verification may take an hour, so only a probe shows that its controller is paused.
+				for wait.Sleep(ctx, statusTimeout) && g.isControllerReady(ctx, controller) {
+				}
+				cancel()
+			}()
 			response, err := procedure.CallLeader(ctx, g.node.Client, g.fence.getNewest(), controller.Address, request)
 			results <- result{response, err}
 		}()
@@ -53,6 +61,12 @@ func callLeader[Request, Response any](ctx context.Context, g *gateway, procedur
 		failures = append(failures, answer.err)
 	}
 	return nil, api.NewProblem(http.StatusServiceUnavailable, "none of %d controllers answered as the leader: %v", len(controllers), failures)
+}
+
+func (g *gateway) isControllerReady(ctx context.Context, controller cluster.Node) bool {
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	return control.IsReady(ctx, g.node.Client, controller.Address)
 }
 
 // relayFromLeader answers request with the leader's response.
