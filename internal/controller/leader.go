@@ -30,6 +30,7 @@ type leader struct {
 	settings Settings
 	catalog  *catalog.Leadership
 	clock    *pause.Clock
+	logger   *slog.Logger
 	// isDeposed is set by confirmTerm.
 	isDeposed atomic.Bool
 
@@ -49,7 +50,7 @@ type leader struct {
 }
 
 func newLeader(name string, settings Settings, leadership *catalog.Leadership, client *http.Client, logger *slog.Logger, metrics *metrics) *leader {
-	l := &leader{name: name, settings: settings, catalog: leadership, clock: &pause.Clock{MaxTickGap: health.MaxTickGap}}
+	l := &leader{name: name, settings: settings, catalog: leadership, logger: logger, clock: &pause.Clock{MaxTickGap: health.MaxTickGap}}
 	observer := placementObserver{l, metrics}
 	l.fleet = health.NewFleet(settings.RepairDelay, l.clock, leadership.Fence, client, logger)
 	l.fleet.GetClusterTime = leadership.Now
@@ -103,7 +104,7 @@ func (l *leader) run(ctx context.Context, onReady func()) error {
 	startComponents := sync.OnceFunc(func() {
 		l.fleet.WaitForFirstPolls(ctx)
 		onReady()
-		startLoops(l.planning.run, l.clocks.run, l.verifier.RunExpiry, l.collector.Run)
+		startLoops(l.keepAddress, l.planning.run, l.clocks.run, l.verifier.RunExpiry, l.collector.Run)
 		// An incomplete catalog would make these act on outdated records.
 		onComplete := sync.OnceFunc(func() { startLoops(l.repairer.Run, l.auditor.Run, l.publisher.Run, l.replicas.Run) })
 		group.Go(func() { l.rebuilder.Run(ctx, onComplete) })

@@ -55,8 +55,8 @@ func (c *Catalog) Campaign(ctx context.Context, node cluster.Node) (*Leadership,
 		if unchangedCount++; err != nil || revision != lastRevision {
 			unchangedCount, lastRevision = 0, revision
 		}
-		// Names are unique, so a leader with this name is an earlier run of this controller.
-		if err == nil && (revision == 0 || leader.Node.Name == node.Name || unchangedCount >= takeoverPollCount) {
+		isEarlierRun := leader.Node.Name == node.Name && leader.Node.Address == node.Address
+		if err == nil && (revision == 0 || isEarlierRun || unchangedCount >= takeoverPollCount) {
 			if leadership.takeOver(ctx, revision) == nil {
 				return leadership, nil
 			}
@@ -143,6 +143,9 @@ func (l *Leadership) Maintain(ctx context.Context) error {
 
 // IsDisconnected reports whether the last two heartbeats of Maintain have failed.
 func (l *Leadership) IsDisconnected() bool { return l.heartbeatFailureCount.Load() >= 2 }
+
+// GetLeaderAddress returns the address of the node that was passed to Campaign.
+func (l *Leadership) GetLeaderAddress() string { return l.value.Node.Address }
 
 // Resign lets a standby take over at once. Call it after Maintain has returned.
 func (l *Leadership) Resign(ctx context.Context) error {
