@@ -1,22 +1,17 @@
 package client
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"net/url"
-	"regexp"
 	"slices"
+	"strconv"
 	"time"
 
-	"github.com/bluenviron/gohlslib/v2/pkg/playlist"
-)
-
-var (
-	mapTagPattern     = regexp.MustCompile(`(?m)^#EXT-X-MAP:.*`)
-	encryptionPattern = regexp.MustCompile(`(?m)^#EXT-X-KEY:.*METHOD=(AES|SAMPLE)`)
+	"github.com/sovira/vodstore/internal/format/hls"
 )
 
 // Presentation is the tracks of one admitted stream: the variant with the highest bandwidth among
@@ -59,18 +54,21 @@ func LoadPresentation(ctx context.Context, playbackPath string, fetch FetchPlayl
 	if err != nil {
 		return nil, err
 	}
-	var multivariant playlist.Multivariant
-	if err := multivariant.Unmarshal(body); err != nil {
+	multivariant, err := parseWithOriginalURIs(body)
+	if err != nil {
 		return nil, fmt.Errorf("parse the multivariant playlist: %w", err)
 	}
-	variant := selectVariant(&multivariant)
-	uris := []string{variant.URI}
-	if audioURI := selectAudio(&multivariant, variant); audioURI != "" && audioURI != variant.URI {
+	variant, err := selectVariant(multivariant)
+	if err != nil {
+		return nil, err
+	}
+	uris := []string{variant.Path}
+	if audioURI := selectAudio(multivariant, variant); audioURI != "" && audioURI != variant.Path {
 		uris = append(uris, audioURI)
 	}
 	presentation := &Presentation{Tracks: make([]Track, len(uris))}
 	for index, uri := range uris {
-		presentation.Tracks[index] = Track{IsAudio: index > 0, Bandwidth: variant.Bandwidth}
+		presentation.Tracks[index] = Track{IsAudio: index > 0, Bandwidth: getBandwidth(variant)}
 		path, err := resolveURI(finalPath, uri)
 		if err != nil {
 			return nil, err
@@ -86,64 +84,92 @@ func LoadPresentation(ctx context.Context, playbackPath string, fetch FetchPlayl
 	return presentation, nil
 }
 
-func selectVariant(multivariant *playlist.Multivariant) *playlist.MultivariantVariant {
-	variants := slices.DeleteFunc(slices.Clone(multivariant.Variants), func(variant *playlist.MultivariantVariant) bool {
-		return variant.Audio != "" && !slices.ContainsFunc(multivariant.Renditions, func(rendition *playlist.MultivariantRendition) bool {
-			return rendition.Default && rendition.GroupID == variant.Audio
-		})
-	})
-	if len(variants) == 0 {
-		variants = multivariant.Variants
+// parseWithOriginalURIs uses the gateway's parser, but leaves each URI, with its query, in Reference.Path.
+func parseWithOriginalURIs(body []byte) (*hls.Playlist, error) {
+	uriByPlaceholder := map[string]string{}
+	playlist, err := hls.ParsePlaylist("", hls.RewriteURIs(string(body), func(uri string) string {
+		placeholder := strconv.Itoa(len(uriByPlaceholder))
+		uriByPlaceholder[placeholder] = uri
+		return placeholder
+	}), math.MaxInt)
+	if err != nil {
+		return nil, err
 	}
-	return slices.MaxFunc(variants, func(a, b *playlist.MultivariantVariant) int { return cmp.Compare(a.Bandwidth, b.Bandwidth) })
+	for index, reference := range playlist.References {
+		playlist.References[index].Path = uriByPlaceholder[reference.Path]
+	}
+	return playlist, nil
 }
 
-func selectAudio(multivariant *playlist.Multivariant, variant *playlist.MultivariantVariant) (uri string) {
-	for _, rendition := range multivariant.Renditions {
-		inGroup := rendition.Type == playlist.MultivariantRenditionTypeAudio && rendition.GroupID == variant.Audio
-		if inGroup && rendition.URI != nil && (uri == "" || rendition.Default) {
-			uri = *rendition.URI
+func getBandwidth(variant hls.Reference) int {
+	bandwidth, _ := strconv.Atoi(variant.GetAttribute("BANDWIDTH")) // 0 if it is absent.
+	return bandwidth
+}
+
+// findAudio returns the default rendition of the variant's audio group, or else its first one, or nil.
+func findAudio(renditions []hls.Reference, variant hls.Reference) (audio *hls.Reference, isDefault bool) {
+	for index := range renditions {
+		switch rendition := &renditions[index]; {
+		case rendition.GetAttribute("TYPE") != "AUDIO" || rendition.GetAttribute("GROUP-ID") != variant.GetAttribute("AUDIO"):
+		case rendition.GetAttribute("DEFAULT") == "YES":
+			return rendition, true
+		case audio == nil:
+			audio = rendition
 		}
 	}
-	return uri
+	return audio, false
+}
+
+func selectVariant(multivariant *hls.Playlist) (hls.Reference, error) {
+	variants := slices.DeleteFunc(slices.Clone(multivariant.References), func(reference hls.Reference) bool { return !reference.IsVariant })
+	if len(variants) == 0 {
+		return hls.Reference{}, errors.New("the multivariant playlist has no variant")
+	}
+	preferred := slices.DeleteFunc(slices.Clone(variants), func(variant hls.Reference) bool {
+		_, hasDefault := findAudio(multivariant.Renditions, variant)
+		return variant.GetAttribute("AUDIO") != "" && !hasDefault
+	})
+	if len(preferred) > 0 {
+		variants = preferred
+	}
+	return slices.MaxFunc(variants, func(a, b hls.Reference) int { return cmp.Compare(getBandwidth(a), getBandwidth(b)) }), nil
+}
+
+// selectAudio returns "" if the variant contains its audio.
+func selectAudio(multivariant *hls.Playlist, variant hls.Reference) (uri string) {
+	selected, _ := findAudio(multivariant.Renditions, variant)
+	separate, _ := findAudio(multivariant.References, variant)
+	if selected == nil || separate == nil || selected.GetAttribute("URI") == "" {
+		return ""
+	}
+	return separate.Path
 }
 
 func (t *Track) parsePlaylist(body []byte, path string) error {
-	var media playlist.Media
-	if err := media.Unmarshal(body); err != nil {
+	media, err := parseWithOriginalURIs(body)
+	if err != nil {
 		return err
+	} else if media.IsEncrypted || media.IsMultivariant {
+		return fmt.Errorf("%w: it is encrypted or lists other playlists", errors.ErrUnsupported)
 	}
-	// A Track has no field for these, and its segments would be undecodable without them.
-	sections := mapTagPattern.FindAll(body, -1)
-	if len(slices.CompactFunc(sections, bytes.Equal)) > 1 || encryptionPattern.Match(body) {
-		return fmt.Errorf("%w: it is encrypted or has several initialization sections", errors.ErrUnsupported)
-	}
-	var rangeEnd uint64 // A byte range without an offset follows the previous one.
-	locate := func(uri string, start, length *uint64) (segment Segment, err error) {
-		if length != nil {
-			first := *cmp.Or(start, &rangeEnd)
-			rangeEnd = first + *length
-			segment.Range = fmt.Sprintf("bytes=%d-%d", first, rangeEnd-1)
-		}
-		segment.Path, err = resolveURI(path, uri)
-		return segment, err
-	}
-	if media.Map != nil {
-		initSegment, err := locate(media.Map.URI, media.Map.ByteRangeStart, media.Map.ByteRangeLength)
-		if err != nil {
-			return err
-		}
-		t.Init = &initSegment
-	}
-	t.Segments = make([]Segment, len(media.Segments))
 	var position time.Duration
-	for index, entry := range media.Segments {
-		segment, err := locate(entry.URI, entry.ByteRangeStart, entry.ByteRangeLength)
-		if err != nil {
+	for _, reference := range media.References {
+		var segment Segment
+		if segment.Path, err = resolveURI(path, reference.Path); err != nil {
 			return err
+		} else if reference.Length > 0 {
+			segment.Range = fmt.Sprintf("bytes=%d-%d", reference.Offset, reference.Offset+reference.Length-1)
 		}
-		segment.Start, segment.Duration = position, entry.Duration
-		t.Segments[index], position = segment, position+entry.Duration
+		switch {
+		case reference.Kind == hls.KindSegment:
+			segment.Start, segment.Duration = position, time.Duration(math.Round(reference.Seconds*float64(time.Second)))
+			t.Segments, position = append(t.Segments, segment), position+segment.Duration
+		case reference.Kind != hls.KindInit:
+		case t.Init != nil && *t.Init != segment:
+			return fmt.Errorf("%w: it has several initialization sections", errors.ErrUnsupported)
+		default:
+			t.Init = &segment
+		}
 	}
 	return nil
 }

@@ -72,9 +72,9 @@ func downloadFile(ctx context.Context, connection *client.Client, record *api.Vi
 		return err
 	}
 	defer partial.Close()
-	lock := flock.New(partialPath)
-	if locked, err := lock.TryLock(); !locked {
-		return cmp.Or(err, fmt.Errorf("another download is writing %s", partialPath))
+	lock, err := lockPartialFile(partial)
+	if err != nil {
+		return err
 	}
 	defer lock.Close()
 	options.Prefix = partial
@@ -93,6 +93,23 @@ func downloadFile(ctx context.Context, connection *client.Client, record *api.Vi
 		return err
 	}
 	return syncDirectory(filepath.Dir(path))
+}
+
+// lockPartialFile fails if another download holds the lock, or has renamed or removed the file since it was opened.
+func lockPartialFile(partial *os.File) (*flock.Flock, error) {
+	opened, err := partial.Stat()
+	if err != nil {
+		return nil, err
+	}
+	lock := flock.New(partial.Name(), flock.SetFlag(os.O_RDWR))
+	isLocked, err := lock.TryLock()
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return nil, err
+	}
+	if current, err := os.Stat(partial.Name()); !isLocked || err != nil || !os.SameFile(opened, current) {
+		return nil, errors.Join(fmt.Errorf("another download is writing %s, or has just ended", partial.Name()), lock.Close())
+	}
+	return lock, nil
 }
 
 // writebackFile sends what it writes to the disk at once, which keeps the final fsync short.

@@ -56,7 +56,11 @@ func findTable(start []byte, matchers []RowMatcher) (delimiter rune, rowIndex in
 }
 
 func newReader(input io.Reader, delimiter rune) *csv.Reader {
-	reader, hasTabs := csv.NewReader(input), delimiter == '\t'
+	hasTabs := delimiter == '\t'
+	if hasTabs {
+		input = &quoteEscaper{input: bufio.NewReaderSize(input, maxQuotedCellBytes)}
+	}
+	reader := csv.NewReader(input)
 	reader.Comma, reader.FieldsPerRecord, reader.LazyQuotes, reader.TrimLeadingSpace = delimiter, -1, hasTabs, !hasTabs
 	return reader
 }
