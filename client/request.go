@@ -126,6 +126,9 @@ func readProblem(response *http.Response) error {
 	if problem.Status = response.StatusCode; problem.DigestMismatch {
 		return fmt.Errorf("%w: %w", ErrChecksumMismatch, problem)
 	}
+	if response.Header.Get(api.UploadStoringHeader) != "" {
+		return errStoring
+	}
 	switch response.StatusCode {
 	case http.StatusRequestTimeout, http.StatusBadGateway, http.StatusServiceUnavailable, http.StatusGatewayTimeout:
 		seconds, _ := strconv.ParseUint(response.Header.Get("Retry-After"), 10, 16) // 0 if absent.

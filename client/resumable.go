@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"encoding/base64"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -21,6 +22,8 @@ const (
 	uploadsPath        = "/v1/uploads/"
 	terminationTimeout = 3 * time.Second
 )
+
+var errStoring = errors.New("the gateway is storing the upload")
 
 // ResumableOptions are the optional parameters of UploadResumable.
 type ResumableOptions struct {
@@ -121,10 +124,21 @@ func isConcurrentChunk(err error) bool {
 	return HasStatus(err, http.StatusConflict) || HasStatus(err, http.StatusBadRequest) && strings.Contains(err.Error(), "ERR_UPLOAD_INTERRUPTED")
 }
 
+// waitForOffset repeats HEAD while the gateway stores the upload, which keeps it doing so. The gateway delays each response.
+func (u *resumableUpload) waitForOffset(ctx context.Context, gateway, path string) (http.Header, error) {
+	for {
+		header, err := u.sendTus(ctx, gateway, request{method: http.MethodHead, path: path, header: http.Header{}})
+		if !errors.Is(err, errStoring) {
+			return header, err
+		}
+		u.hasSent = true
+	}
+}
+
 // findOrCreate returns the offset at which the upload continues on gateway.
 func (u *resumableUpload) findOrCreate(ctx context.Context, gateway string) (int64, error) {
 	if path := u.paths[gateway]; path != "" {
-		header, err := u.sendTus(ctx, gateway, request{method: http.MethodHead, path: path, header: http.Header{}})
+		header, err := u.waitForOffset(ctx, gateway, path)
 		if err == nil {
 			offset, err := strconv.ParseInt(header.Get("Upload-Offset"), 10, 64)
 			// The video of an upload that an earlier call finished may have been replaced since.

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"time"
 
 	"github.com/sovira/vodstore/internal/model/cluster"
 )
@@ -19,4 +20,10 @@ func (g *gateway) waitForClock(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, registryWaitTimeout)
 	defer cancel()
 	return g.clock.WaitUntilSynchronized(ctx)
+}
+
+// readClock checks the synchronization first, so that it never vouches for a reading of the wall clock.
+func (g *gateway) readClock() (now time.Time, isSynchronized bool) {
+	isSynchronized = g.clock.IsSynchronized()
+	return g.clock.Now(), isSynchronized
 }

@@ -51,6 +51,7 @@ func (g *gateway) newHandler(ctx context.Context) (http.Handler, error) {
 		Logger:         g.node.Logger,
 		MaxUploadBytes: int64(g.config.MaxUploadBytes),
 		Ingest:         g.ingestResumable,
+		ReadClock:      g.readClock,
 
 		CheckPrecondition: g.checkResumablePrecondition,
 	})

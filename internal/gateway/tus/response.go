@@ -6,7 +6,6 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
-	"time"
 
 	tusd "github.com/tus/tusd/v2/pkg/handler"
 
@@ -16,7 +15,7 @@ import (
 // responseAdapter holds back tusd's plain-text errors, makes Location relative so that it is valid
 // behind a proxy, and announces the limits that the data store enforces.
 type responseAdapter struct {
-	http.ResponseWriter
+	*interruptibleWriter
 	store       *store
 	request     *http.Request
 	uploadID    string
@@ -24,11 +23,9 @@ type responseAdapter struct {
 	errorText   strings.Builder
 }
 
-func (a *responseAdapter) Unwrap() http.ResponseWriter { return a.ResponseWriter }
-
 // WriteHeader runs under the upload's lock.
 func (a *responseAdapter) WriteHeader(status int) {
-	if status >= http.StatusBadRequest {
+	if a.startResponse(); status >= http.StatusBadRequest {
 		a.errorStatus = status
 		return
 	}
@@ -48,7 +45,8 @@ func (a *responseAdapter) WriteHeader(status int) {
 		a.store.chunks.confirmChunk(a.uploadID)
 	}
 	if isCreated || (status == http.StatusNoContent && hasOffset) {
-		header.Set("Upload-Expires", time.Now().Add(partialExpiry).UTC().Format(http.TimeFormat))
+		now, _ := a.store.config.ReadClock()
+		header.Set("Upload-Expires", now.Add(partialExpiry).UTC().Format(http.TimeFormat))
 	}
 	if extensions := header.Get("Tus-Extension"); extensions != "" {
 		header.Set("Tus-Extension", extensions+",expiration")
@@ -72,6 +70,11 @@ func (a *responseAdapter) writeError() {
 	text, problem := strings.TrimSpace(a.errorText.String()), &api.Problem{}
 	if json.Unmarshal([]byte(text), problem) != nil {
 		code, _, _ := strings.Cut(text, ":")
+		if code == tusd.ErrReadTimeout.ErrorCode && a.startResponse() {
+			code, text = tusd.ErrUploadInterrupted.ErrorCode, tusd.ErrUploadInterrupted.Error()
+		} else if a.request.Method == http.MethodHead && a.errorStatus == http.StatusInternalServerError {
+			code = tusd.ErrLockTimeout.ErrorCode // The response to HEAD has no text.
+		}
 		status := cmp.Or(retryableStatusByCode[code], a.errorStatus)
 		problem = api.NewProblem(status, "%s", cmp.Or(text, http.StatusText(status)))
 	}

@@ -38,9 +38,10 @@ var uploadIDPattern = regexp.MustCompile(`^[0-9a-f]{32}$`)
 
 // store is a tusd data store that reports an upload as complete only once it has been ingested.
 type store struct {
-	config Config
-	files  filestore.FileStore
-	chunks chunkOrder
+	config  Config
+	files   filestore.FileStore
+	chunks  chunkOrder
+	ingests runningIngests
 	// creationMutex makes the count check and the creation of an upload one step.
 	creationMutex sync.Mutex
 	// partialCount is an upper bound: only removeExpired finds the uploads that have ended. It
@@ -79,6 +80,7 @@ func (s *store) NewUpload(ctx context.Context, info tusd.FileInfo) (tusd.Upload,
 		info, err = created.GetInfo(ctx)
 	}
 	if err == nil {
+		s.renewExpiry(info.ID)
 		err = fsync.SyncPaths(s.formatPath(info.ID)+infoSuffix, s.config.Directory)
 	}
 	return &upload{Upload: created, store: s}, s.convertDiskError(err)
@@ -130,6 +132,7 @@ func (s *store) GetUpload(ctx context.Context, uploadID string) (tusd.Upload, er
 		if err := os.Truncate(s.formatPath(uploadID), size); err != nil {
 			return nil, err
 		}
+		s.renewExpiry(uploadID)
 		stored, _, err = s.load(ctx, uploadID)
 	}
 	return &upload{Upload: stored, store: s}, err
@@ -172,7 +175,7 @@ func (s *store) removeIfIdle(listed os.FileInfo) error {
 	if _, isReceiving := s.receiving.Load(listed.Name()); isReceiving {
 		return nil
 	}
-	if current, err := os.Stat(s.formatPath(listed.Name())); err == nil && current.Size() != listed.Size() {
+	if current, err := os.Stat(s.formatPath(listed.Name())); err == nil && (current.Size() != listed.Size() || !current.ModTime().Equal(listed.ModTime())) {
 		return nil
 	}
 	return s.remove(listed.Name())
@@ -193,6 +196,14 @@ func (s *store) removeOldestEmpty() {
 	}
 }
 
+// renewExpiry sets the modification time of an upload's data file to the cluster's time.
+func (s *store) renewExpiry(uploadID string) {
+	now, _ := s.config.ReadClock()
+	if err := os.Chtimes(s.formatPath(uploadID), now, now); err != nil {
+		s.config.Logger.Warn("cannot renew the expiry of an upload", "error", err)
+	}
+}
+
 // removeExpired returns the number of the remaining partial uploads.
 func (s *store) removeExpired(ctx context.Context) (partialCount int) {
 	entries, err := os.ReadDir(s.config.Directory)
@@ -202,8 +213,10 @@ func (s *store) removeExpired(ctx context.Context) (partialCount int) {
 		if !uploadIDPattern.MatchString(uploadID) || statErr != nil {
 			continue
 		}
-		age, isIngested := time.Since(data.ModTime()), s.isIngested(uploadID)
-		if age > partialExpiry || (isIngested && age > recordExpiry) {
+		// After a crash during a chunk, the file's time is that of the wall clock.
+		now, isSynchronized := s.config.ReadClock()
+		age, isIngested := min(now.Sub(data.ModTime()), time.Since(data.ModTime())), s.isIngested(uploadID)
+		if isSynchronized && (age > partialExpiry || isIngested && age > recordExpiry) {
 			err = errors.Join(err, s.removeIfIdle(data))
 		} else if _, _, loadErr := s.load(ctx, uploadID); loadErr == nil && !isIngested {
 			partialCount++

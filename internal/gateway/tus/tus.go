@@ -37,6 +37,8 @@ type Config struct {
 	MaxUploadBytes int64
 	Logger         *slog.Logger
 	Ingest         Ingest
+	// ReadClock returns the cluster's time, by which uploads expire. The default is the wall clock.
+	ReadClock func() (now time.Time, isSynchronized bool)
 	// CheckSpace fails unless size more bytes fit in Directory. The default asks the file system.
 	CheckSpace func(size int64) error
 	// CheckPrecondition refuses the creation of a conditional upload that Ingest would refuse now.
@@ -46,6 +48,9 @@ type Config struct {
 // New returns the handler of BasePath. It removes expired uploads until ctx ends.
 func New(ctx context.Context, config Config) (http.Handler, error) {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
+	if config.ReadClock == nil {
+		config.ReadClock = func() (time.Time, bool) { return time.Now(), true }
+	}
 	if config.CheckSpace == nil {
 		config.CheckSpace = spool.Directory(config.Directory).CheckSpace
 	}
@@ -58,7 +63,7 @@ func New(ctx context.Context, config Config) (http.Handler, error) {
 	composer := tusd.NewStoreComposer()
 	composer.UseCore(uploads)
 	composer.UseTerminater(uploads)
-	memorylocker.New().UseIn(composer)
+	composer.UseLocker(interruptingLocker{memorylocker.New()})
 	protocol, err := tusd.NewHandler(tusd.Config{
 		StoreComposer:   composer,
 		BasePath:        BasePath,
@@ -83,7 +88,14 @@ func New(ctx context.Context, config Config) (http.Handler, error) {
 			abortedProblem.Write(writer) // Taking the upload's lock could interrupt the client's next request.
 			return
 		}
-		adapter := &responseAdapter{ResponseWriter: writer, store: uploads, request: request, uploadID: strings.Trim(request.URL.Path, "/")}
+		requestContext, cancel := context.WithCancel(request.Context())
+		defer cancel()
+		adapter := &responseAdapter{interruptibleWriter: &interruptibleWriter{ResponseWriter: writer, cancelRequest: cancel}, store: uploads, request: request, uploadID: strings.Trim(request.URL.Path, "/")}
+		if request.Method == http.MethodHead && uploads.ingests.pollIngest(adapter.uploadID) {
+			writer.Header().Set(api.UploadStoringHeader, "true")
+			writeProblem(writer, api.NewProblem(http.StatusServiceUnavailable, "the upload is being stored"))
+			return
+		}
 		if isChunk(request) {
 			unlock, problem := uploads.chunks.lockUpload(request.Context(), adapter.uploadID)
 			if problem != nil {
@@ -93,7 +105,7 @@ func New(ctx context.Context, config Config) (http.Handler, error) {
 			defer unlock()
 		}
 		body := &countedBody{ReadCloser: request.Body}
-		inner := request.WithContext(context.WithValue(request.Context(), exchangeKey{}, exchange{writer, request, body}))
+		inner := request.WithContext(context.WithValue(requestContext, exchangeKey{}, exchange{adapter.interruptibleWriter, request, body}))
 		inner.Body = body
 		protocol.ServeHTTP(adapter, inner)
 		adapter.writeError()
@@ -106,7 +118,7 @@ type exchangeKey struct{}
 
 // exchange is what the data store needs to know of a request.
 type exchange struct {
-	writer  http.ResponseWriter
+	writer  *interruptibleWriter
 	request *http.Request
 	body    *countedBody
 }

@@ -34,6 +34,7 @@ func (u *upload) WriteChunk(ctx context.Context, offset int64, body io.Reader) (
 		return 0, convertProblem(problem)
 	}
 	defer u.store.preventRemoval(info.ID)()
+	defer u.store.renewExpiry(info.ID)
 	data, err := os.OpenFile(u.store.formatPath(info.ID), os.O_RDWR, 0)
 	if err != nil {
 		return 0, u.store.convertDiskError(err)
@@ -59,6 +60,8 @@ func (u *upload) WriteChunk(ctx context.Context, offset int64, body io.Reader) (
 	transfer.Consume(expectedSize, func(size int64) {
 		// Without a Content-Length, only the end of the body shows that it has no further bytes.
 		if size == info.Size && (expectedSize >= 0 || current.body.hasEndedAfter(size-offset)) {
+			ctx, endIngest := u.store.ingests.startIngest(ctx, info.ID, func() bool { return transfer.GetSize() == info.Size })
+			defer endIngest()
 			u.ingestErr = u.store.ingest(ctx, info, transfer)
 			isIngested = u.ingestErr == nil
 		}

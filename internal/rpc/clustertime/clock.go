@@ -57,6 +57,9 @@ func (c *Clock) Now() time.Time {
 	return c.config.ReadWallClock()
 }
 
+// IsSynchronized reports whether Now returns the cluster's time.
+func (c *Clock) IsSynchronized() bool { return c.anchor.Load() != nil }
+
 // WaitUntilSynchronized returns false if ctx ends first.
 func (c *Clock) WaitUntilSynchronized(ctx context.Context) bool {
 	select {
