@@ -141,6 +141,9 @@ func (c *catalogRestoreCommand) Run(ctx context.Context) error {
 			restoreBackup = store.RestoreBackupOfAnyAge
 		}
 		summary, err := restoreBackup(ctx, identity.ClusterID, c.File)
+		if err == nil {
+			err = server.WaitForIncarnation(ctx, identity)
+		}
 		if errors.Is(err, catalog.ErrBackupTooOld) {
 			return fmt.Errorf("%w: run vodstore catalog rebuild instead, or pass --accept-old-backup", err)
 		} else if err == nil {
@@ -167,6 +170,9 @@ func (c *catalogRecoverCommand) Run(ctx context.Context) error {
 	if err := server.Recover(ctx, identity); err != nil {
 		return err
 	}
+	if err := server.WaitForIncarnation(ctx, identity); err != nil {
+		return err
+	}
 	fmt.Println("Every shard serves. Start the other nodes: the controller then recovers later writes from the storage nodes.")
 	return nil
 }
@@ -176,8 +182,11 @@ type catalogRebuildCommand struct {
 }
 
 func (c *catalogRebuildCommand) Run(ctx context.Context) error {
-	return c.useCatalog(func(store *catalog.Catalog, _ *credentials.Credentials) error {
+	return c.useCatalog(func(store *catalog.Catalog, identity *credentials.Credentials) error {
 		if err := store.BeginIncarnation(ctx); err != nil {
+			return err
+		}
+		if err := server.WaitForIncarnation(ctx, identity); err != nil {
 			return err
 		}
 		fmt.Println("The controller rebuilds the catalog once the storage nodes answer. Until then no video can be started: see vodstore status.")

@@ -186,7 +186,7 @@ func (f *damageFixture) findStartOrder() []int {
 	for index := range positions {
 		files, err := etcdadapter.NewFiles(f.identity, index, 0, f.getDataDirectory(index))
 		require.NoError(f.t, err)
-		positions[index], err = files.ReadPosition()
+		positions[index], _, err = files.ReadPosition()
 		require.NoError(f.t, err)
 	}
 	return slices.SortedStableFunc(slices.Values(f.listAll()), func(a, b int) int { return positions[b].Compare(positions[a]) })

@@ -31,6 +31,9 @@ const syncIntervalBytes = 4 << 20
 // initialPosition is the end of the log of an empty replica.
 var initialPosition = control.LogPosition{Term: 1, Index: 1}
 
+// IsInitial reports whether position is that of a replica that has never received an entry.
+func IsInitial(position control.LogPosition) bool { return position == initialPosition }
+
 func init() {
 	// etcd preallocates two segments for each replica, 64 MB each by default.
 	wal.SegmentSizeBytes = 8 << 20
@@ -64,31 +67,33 @@ func NewFiles(identity *credentials.Credentials, memberIndex, shardIndex int, da
 	return files, nil
 }
 
-// ReadPosition returns the end of the log, or the zero position if there is no replica.
-func (f *Files) ReadPosition() (control.LogPosition, error) {
+// ReadPosition returns the end of the log, or the zero position if there is no replica. hasCommits
+// means that a majority has held more than an empty replica does.
+func (f *Files) ReadPosition() (position control.LogPosition, hasCommits bool, err error) {
 	logDirectory := datadir.ToWALDir(f.Directory)
 	if _, err := os.Stat(datadir.ToBackendFileName(f.Directory)); errors.Is(err, fs.ErrNotExist) {
-		return control.LogPosition{}, nil
+		return control.LogPosition{}, false, nil
 	}
 	snapshots, err := wal.ValidSnapshotEntries(zap.NewNop(), logDirectory)
 	if err != nil || len(snapshots) == 0 {
-		return control.LogPosition{}, err
+		return control.LogPosition{}, false, err
 	}
 	snapshot := snapshots[len(snapshots)-1]
 	log, err := wal.OpenForRead(zap.NewNop(), logDirectory, snapshot)
 	if err != nil {
-		return control.LogPosition{}, err
+		return control.LogPosition{}, false, err
 	}
 	defer log.Close()
-	_, _, entries, err := log.ReadAll()
+	_, state, entries, err := log.ReadAll()
 	if err != nil {
-		return control.LogPosition{}, err
+		return control.LogPosition{}, false, err
 	}
+	hasCommits = state.GetCommit() > initialPosition.Index
 	if len(entries) == 0 {
-		return control.LogPosition{Term: snapshot.GetTerm(), Index: snapshot.GetIndex()}, nil
+		return control.LogPosition{Term: snapshot.GetTerm(), Index: snapshot.GetIndex()}, hasCommits, nil
 	}
 	last := entries[len(entries)-1]
-	return control.LogPosition{Term: last.GetTerm(), Index: last.GetIndex()}, nil
+	return control.LogPosition{Term: last.GetTerm(), Index: last.GetIndex()}, hasCommits, nil
 }
 
 // Install replaces the replica by one that holds database, a snapshot from another member, or an

@@ -15,14 +15,14 @@ func newPeerDialer(timeout time.Duration) *net.Dialer {
 }
 
 // installPeerDialer reconnects the peers of a server that has not started through newPeerDialer.
-func (s *Server) installPeerDialer() {
+func (s *Server) installPeerDialer(config *Config) {
 	transport := *getPrivateField[rafthttp.Transporter](s.etcd, "r", "transport")
 	transport.RemoveAllPeers()
 	for _, name := range []string{"streamRt", "pipelineRt"} {
 		field := getPrivateField[http.RoundTripper](transport, name)
 		replacement := (*field).(*http.Transport).Clone()
 		replacement.DialContext = newPeerDialer(s.etcd.Cfg.PeerDialTimeout()).DialContext
-		*field = replacement
+		*field, s.peerTransports = peerTransport{replacement, config}, append(s.peerTransports, replacement)
 	}
 	for _, member := range s.files.members {
 		if member != s.files.self {

@@ -56,6 +56,7 @@ type Config struct {
 	ElectionTimeout time.Duration
 	LogLevel        slog.Level
 	RefusesClients  func() bool
+	Peers           PeerVerifier
 }
 
 // Server is a running replica.
@@ -66,6 +67,7 @@ type Server struct {
 	damage         damageReport
 	refusesClients func() bool
 	peerServer     *http.Server
+	peerTransports []*http.Transport
 	clientServer   *grpc.Server
 	failures       chan error
 	indexing       sync.WaitGroup
@@ -85,7 +87,7 @@ func StartServer(c Config) (*Server, error) {
 	}
 	s := &Server{etcd: etcd, files: c.Files, refusesClients: c.RefusesClients, failures: make(chan error, 3)}
 	s.installChecks(table)
-	s.installPeerDialer()
+	s.installPeerDialer(&c)
 	etcd.Start()
 	peerListener, err := listenForPeers(c.Addresses.Peer)
 	if err != nil {
@@ -101,7 +103,7 @@ func StartServer(c Config) (*Server, error) {
 	ctx, stopIndexing := context.WithCancel(context.Background())
 	s.stopIndexing = stopIndexing
 	s.indexing.Go(func() { nodes.run(ctx) })
-	s.peerServer = c.Node.NewHTTPServer(s.verifyRaftSnapshots(etcdhttp.NewPeerHandler(etcd.Logger(), etcd)))
+	s.peerServer = c.Node.NewHTTPServer(c.verifySenders(s.verifyRaftSnapshots(etcdhttp.NewPeerHandler(etcd.Logger(), etcd))))
 	s.clientServer = v3rpc.Server(etcd, c.Node.Credentials.NewTLSConfig(), nil,
 		grpc.ChainUnaryInterceptor(c.checkShardCount, s.refuseClientCall),
 		grpc.ChainStreamInterceptor(s.refuseClientStream, rangeStreamer{s, nodes}.intercept),
@@ -181,6 +183,9 @@ func (s *Server) Stop() {
 	defer timer.Stop()
 	s.etcd.Stop()
 	s.peerServer.Close()
+	for _, peerTransport := range s.peerTransports {
+		peerTransport.CloseIdleConnections()
+	}
 }
 
 func (c *Config) newServerConfig() config.ServerConfig {

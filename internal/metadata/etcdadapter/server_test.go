@@ -49,7 +49,7 @@ func TestDialedPeerConnectionsEndDuringPartition(t *testing.T) {
 	defer peer.Close()
 	transport := *getPrivateField[rafthttp.Transporter](startTestServer(t).etcd, "r", "transport")
 	for _, name := range []string{"streamRt", "pipelineRt"} {
-		connection, err := (*getPrivateField[http.RoundTripper](transport, name)).(*http.Transport).DialContext(t.Context(), "tcp", peer.Addr().String())
+		connection, err := (*getPrivateField[http.RoundTripper](transport, name)).(peerTransport).DialContext(t.Context(), "tcp", peer.Addr().String())
 		require.NoError(t, err)
 		defer connection.Close()
 		socket, err := connection.(syscall.Conn).SyscallConn()

@@ -1,47 +1,64 @@
 package server
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/google/renameio/v2"
+	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 
 	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/metadata/etcdadapter"
+	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/platform/fsync"
+	"github.com/sovira/vodstore/internal/platform/wait"
+	"github.com/sovira/vodstore/internal/rpc/control"
+	"github.com/sovira/vodstore/internal/rpc/credentials"
 )
 
 // A replica's incarnation is kept in a file beside its directory, because the start-up procedure
 // needs it before etcd has loaded the database.
 const incarnationSuffix = ".incarnation"
 
+const incarnationTimeout = time.Minute
+
 func readIncarnation(path string) (uint64, error) {
 	text, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return 0, nil
 	}
-	incarnation, parseErr := strconv.ParseUint(strings.TrimSpace(string(text)), 10, 64)
-	if err = errors.Join(err, parseErr); err != nil {
-		return 0, fmt.Errorf("read %s: %w", path, err)
+	if err != nil {
+		return 0, err
+	}
+	incarnation, err := strconv.ParseUint(strings.TrimSpace(string(text)), 10, 64)
+	if err != nil {
+		return 0, &etcdadapter.DamageError{Cause: fmt.Errorf("read %s: %w", path, err)}
 	}
 	return incarnation, nil
 }
 
-// saveIncarnation stores the incarnation that the running replica has applied, if it is new.
+// saveIncarnation stores the incarnation that the running replica has applied, if it is new. It also
+// corrects a greater one, from a damaged file or a replaced disk, once the replica has caught up.
 func (r *replica) saveIncarnation(server *etcdadapter.Server) error {
+	isCaughtUp, stored := r.caughtUpAt.Load() != nil, r.getStatus().Incarnation
+	var fence cluster.Fence
 	entry, err := server.ReadLocalKey(catalog.FenceKey)
-	if err != nil || entry == nil {
+	if entry != nil {
+		fence, err = catalog.DecodeFence(entry)
+	}
+	isWrong := isCaughtUp && (r.isIncarnationInvalid || fence.Incarnation < stored)
+	if err != nil || (fence.Incarnation <= stored && !isWrong) {
 		return err
 	}
-	fence, err := catalog.DecodeFence(entry)
-	if err != nil || fence.Incarnation <= r.getStatus().Incarnation {
-		return err
-	}
+	r.isIncarnationInvalid = false
 	path := r.files.Directory + incarnationSuffix
 	if err := renameio.WriteFile(path, fmt.Appendln(nil, fence.Incarnation), 0o600); err != nil {
 		return err
@@ -50,4 +67,33 @@ func (r *replica) saveIncarnation(server *etcdadapter.Server) error {
 	r.status.Incarnation = fence.Incarnation
 	r.mutex.Unlock()
 	return fsync.SyncPaths(filepath.Dir(path))
+}
+
+// WaitForIncarnation returns once a majority of each shard's replicas has stored the catalog's incarnation.
+// If all members stopped with only a minority having done so, the other disks would count as empty.
+func WaitForIncarnation(ctx context.Context, identity *credentials.Credentials) error {
+	if fileutil.Exist(identity.Path(catalog.ExternalEtcdFile)) {
+		return nil
+	}
+	store, err := catalog.Open(identity)
+	if err != nil {
+		return err
+	}
+	defer store.Close()
+	client := control.NewHTTPClient(identity.NewTLSConfig())
+	defer client.CloseIdleConnections()
+	ctx, cancel := context.WithTimeout(ctx, incarnationTimeout)
+	defer cancel()
+	fence, err := store.GetFence(ctx)
+	for shardIndex := 0; err == nil && shardIndex < identity.ShardCount; {
+		holders := slices.DeleteFunc(catalog.GetMemberStatuses(ctx, client, identity.Identity), func(status catalog.MemberStatus) bool {
+			return status.Err != nil || status.Shards[shardIndex].Incarnation < fence.Incarnation
+		})
+		if len(holders) > len(identity.Members)/2 {
+			shardIndex++
+		} else if !wait.Sleep(ctx, checkInterval/4) {
+			err = fmt.Errorf("incarnation %d has begun, but %d members have stored it for shard %d, expected a majority: %w", fence.Incarnation, len(holders), shardIndex, ctx.Err())
+		}
+	}
+	return err
 }

@@ -8,6 +8,7 @@ package server
 
 import (
 	"context"
+	"crypto/rand"
 	"fmt"
 	"os"
 	"slices"
@@ -52,6 +53,7 @@ type member struct {
 	node     *node.Node
 	index    int // in node.Credentials.Members
 	replicas []*replica
+	peers    *peerProcesses
 	// copySlots limits the shards that this member copies at one time.
 	copySlots *semaphore.Weighted
 	// forcedUntil is the end of a forced recovery, in Unix nanoseconds.
@@ -77,6 +79,7 @@ func Run(ctx context.Context, config Config) error {
 	if self.index, err = findMember(process.Credentials, config.Name); err != nil {
 		return err
 	}
+	self.peers = &peerProcesses{node: process, processID: rand.Text(), confirmed: make([]atomic.Pointer[peerProcess], len(process.Credentials.Members))}
 	lock, err := openDataDirectory(process.Credentials, config.Name, config.DataDir)
 	if err != nil {
 		return err
@@ -133,7 +136,7 @@ func (m *member) openReplicas() error {
 }
 
 func (m *member) getStatus() *control.MemberStatus {
-	status := &control.MemberStatus{Name: m.config.Name, MemberAddresses: listMemberAddresses(m.node.Credentials.Members), IsDiskHung: m.diskProbe.isHung()}
+	status := &control.MemberStatus{Name: m.config.Name, ProcessID: m.peers.processID, MemberAddresses: listMemberAddresses(m.node.Credentials.Members), IsDiskHung: m.diskProbe.isHung()}
 	for _, replica := range m.replicas {
 		status.Shards = append(status.Shards, replica.getStatus())
 	}

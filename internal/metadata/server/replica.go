@@ -36,9 +36,11 @@ type replica struct {
 	forcedRecovery atomic.Pointer[control.ForceRecoveryRequest]
 	// previousRevision is the revision at the shard's previous turn for compaction.
 	previousRevision int64
+	// isIncarnationInvalid is set until the incarnation file has been rewritten.
+	isIncarnationInvalid bool
 
 	mutex  sync.Mutex
-	status control.ShardStatus // only Started, Detail, Position, Incarnation and Damage are kept here
+	status control.ShardStatus // only Started, Detail, Position, HasCommits, Incarnation and Damage are kept here
 	// isDamaged is set until the files have been replaced, at replacedAt.
 	isDamaged  bool
 	replacedAt time.Time
@@ -52,17 +54,21 @@ func openReplica(self *member, shardIndex int) (*replica, error) {
 	opened := &replica{member: self, shardIndex: shardIndex, files: files, logger: self.node.Logger.With("shard", shardIndex)}
 	opened.loadPosition()
 	opened.status.Incarnation, err = readIncarnation(files.Directory + incarnationSuffix)
+	if damage, isDamaged := errors.AsType[*etcdadapter.DamageError](err); isDamaged {
+		opened.recordDamage(damage)
+		opened.isIncarnationInvalid, err = true, nil
+	}
 	return opened, err
 }
 
 func (r *replica) loadPosition() {
-	position, err := r.files.ReadPosition()
+	position, hasCommits, err := r.files.ReadPosition()
 	if err != nil {
 		r.logger.Error("the log is unreadable; the replica counts as empty", "directory", r.files.Directory, "error", err)
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if !r.isDamaged {
+	if r.status.HasCommits = hasCommits; !r.isDamaged {
 		r.status.Position = position
 	}
 }
@@ -80,6 +86,10 @@ func (r *replica) getStatus() control.ShardStatus {
 		status.HasLeader = state.LeaderIndex >= 0 && caughtUpAt != nil && !isStalled && !r.refusesClients()
 		status.IsLeader = state.IsLeader && !isStalled
 		status.AppliedIndex, status.DatabaseBytes = state.AppliedIndex, state.DatabaseBytes
+		status.HasCommits = status.HasCommits || caughtUpAt != nil
+		if caughtUpAt != nil && status.Position.IsZero() { // It has started empty.
+			status.Position = control.LogPosition{Term: state.Term, Index: state.AppliedIndex}
+		}
 		switch {
 		case status.IsLeader:
 			status.Detail = "leader"

@@ -22,7 +22,7 @@ func (r *replica) serve(ctx context.Context) error {
 	r.setState(true, "loading the database")
 	server, err := etcdadapter.StartServer(etcdadapter.Config{
 		Node: r.member.node, Files: r.files, ShardIndex: r.shardIndex, Addresses: addresses, ElectionTimeout: config.ElectionTimeout, LogLevel: config.LogLevel,
-		RefusesClients: r.refusesClients,
+		RefusesClients: r.refusesClients, Peers: r.member.peers,
 	})
 	if err != nil {
 		return err

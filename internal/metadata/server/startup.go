@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/sovira/vodstore/internal/metadata/etcdadapter"
 	"github.com/sovira/vodstore/internal/rpc/control"
 )
 
@@ -42,6 +43,7 @@ type startDecision struct {
 // members and lets empty ones complete a majority, which may lose commits.
 func decideStart(self int, reports []report, isForced bool) startDecision {
 	reports = discardOldIncarnations(reports)
+	discardInitializedDisks(reports)
 	var sources []int
 	var unreachable []string
 	startedCount, isDataStarted, first := 0, false, -1
@@ -92,4 +94,15 @@ func discardOldIncarnations(reports []report) []report {
 		}
 	}
 	return reports
+}
+
+// discardInitializedDisks makes a disk that `catalog init` has prepared count as empty in a shard that
+// has been in use. It may replace one that held commits.
+func discardInitializedDisks(reports []report) {
+	isUsed := slices.ContainsFunc(reports, func(member report) bool { return member.HasCommits })
+	for index, member := range reports {
+		if isUsed && !member.Started && etcdadapter.IsInitial(member.Position) {
+			reports[index].Position = control.LogPosition{}
+		}
+	}
 }

@@ -18,6 +18,8 @@ type MemberStatus struct {
 	Shards []ShardStatus `json:"shards"`
 	// MemberAddresses are those in the identity.json with which the process was started.
 	MemberAddresses []string `json:"member_addresses,omitempty"`
+	// ProcessID is random, and differs after a restart.
+	ProcessID string `json:"process_id,omitempty"`
 	// IsDiskHung means that a write to the data directory has not returned for seconds.
 	IsDiskHung bool `json:"disk_hung,omitempty"`
 }
@@ -40,6 +42,8 @@ type ShardStatus struct {
 	Detail string `json:"detail"`
 	// Position is the end of the log on disk when the replica started; zero for an empty disk.
 	Position LogPosition `json:"start_position"`
+	// HasCommits means that the shard has been in use, so a newly initialized replica stands for a lost one.
+	HasCommits bool `json:"has_commits,omitempty"`
 	// Incarnation is the newest that the replica has applied. See cluster.Fence.
 	Incarnation   uint64 `json:"incarnation"`
 	HasLeader     bool   `json:"has_leader"`
