@@ -3,7 +3,6 @@ package catalog
 import (
 	"context"
 	"net/http"
-	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -18,7 +17,7 @@ import (
 // ProbeMembers returns the statuses of the metadata members, or of the endpoints of an external etcd,
 // and whether every shard answers.
 func (c *Catalog) ProbeMembers(ctx context.Context, client *http.Client, cluster *credentials.Credentials) (statuses []MemberStatus, isAvailable bool) {
-	if _, err := os.Stat(cluster.Path(ExternalEtcdFile)); err == nil {
+	if c.isExternal {
 		// The endpoints need not be all members, and one linearizable read proves a majority.
 		statuses = c.probeEndpoints(ctx)
 		return statuses, c.countServingReplicas(statuses) > 0
