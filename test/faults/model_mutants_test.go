@@ -31,7 +31,7 @@ var modelMutants = []mutant{
 		"p.planRemoval(&recovery, merged)", "p.planRemoval(&recovery, merged); recovery.DeletionOrder = max(recovery.DeletionOrder, merged.order)"),
 	newModelMutant("unrecovered-as-deleted", "forced-recovery-of-an-upload", "gateway/takedown/takedown.go",
 		"return !isDeleted[reference.ID]", "return isDeleted[\"\"]"),
-	newModelMutant("wall-clock-orders-paths", "path-from-a-fast-gateway", "metadata/catalog/videos.go",
+	newModelMutant("wall-clock-orders-paths", "path-from-a-fast-gateway", "metadata/catalog/delete.go",
 		"max(retired.GetCommitOrder(), ", "max("),
 	newModelMutant("wall-clock-orders-uploads", "upload-after-a-fast-gateway", "metadata/catalog/current.go",
 		"!created.CreatedAt.After(predecessor)", "false"),

@@ -9,37 +9,59 @@ import (
 	"github.com/sovira/vodstore/internal/format/video"
 )
 
-// removalsPerCheckpoint bounds the removal markers that a write repeats, and so the checkpoints that it costs.
-const removalsPerCheckpoint = 16
+// bytesPerCheckpoint bounds the markers that a write repeats, and so the checkpoints that it costs.
+const bytesPerCheckpoint = 3 << 10
 
-// removalCheckpoint is no version. The removals of an ID that have a lower revision than the checkpoint's have
-// their markers on a quorum. It is stored as a removal, so that it expires with them, also under v0.6.0.
+// removalCheckpoint is no version. The removals and patterns of an ID that have a lower revision than the checkpoint's
+// have their markers on a quorum. It is stored as a removal, so that it expires like one, also under v0.6.0.
 var removalCheckpoint video.Version
 
-// rewriteMarkers writes the markers of the deletion and the public files of id, and of its removals since the last checkpoint.
+// rewriteMarkers writes the markers of the deletion and the current version of id, and of its other changes since the last checkpoint.
 func (c *Catalog) rewriteMarkers(ctx context.Context, id string) error {
-	shard, checkpoint := c.getShard(id), video.Reference{ID: id, Version: removalCheckpoint}
 	state, err := c.GetVideoState(ctx, id)
 	if err != nil {
 		return err
 	}
-	revisions, lastRevision := state.removalRevisions, int64(0)
-	maps.DeleteFunc(state.RemovalOrders, func(version video.Version, _ uint64) bool {
-		lastRevision = max(lastRevision, revisions[version])
-		return revisions[version] < revisions[removalCheckpoint]
-	})
-	if err := c.writeMarkers(ctx, MarkerBatch{VideoID: id, Markers: state.listWitnessMarkers()}); err != nil {
+	lastRevision := state.dropCheckpointedChanges()
+	markers, byteCount := state.listWitnessMarkers(), 0
+	if err := c.writeMarkers(ctx, MarkerBatch{VideoID: id, Markers: markers}); err != nil {
 		return err
 	}
-	if c.markerWriter != nil && len(state.RemovalOrders) > removalsPerCheckpoint {
-		conditions := []clientv3.Cmp{clientv3.Compare(clientv3.ModRevision(deletionPrefix+id+"/"), "<", lastRevision+1).WithPrefix()}
-		if current := getHistory(ctx); current != nil {
-			conditions = append(conditions, current.isUnchanged())
-		}
-		ctx, cancel := context.WithTimeout(ctx, firstWriteTimeout)
-		defer cancel()
-		// If it fails, the next write repeats these markers.
-		_, _ = shard.Txn(ctx).If(conditions...).Then(putRemovedVersion(checkpoint, encodeTime(c.Now()))).Commit()
+	for index := range markers {
+		byteCount += markers[index].EstimateEncodedBytes()
+	}
+	if c.markerWriter != nil && byteCount > bytesPerCheckpoint {
+		c.attemptCheckpoint(ctx, id, lastRevision)
 	}
 	return nil
+}
+
+// dropCheckpointedChanges returns the highest revision of the state's removals and patterns.
+func (s *VideoState) dropCheckpointedChanges() (lastRevision int64) {
+	isCheckpointed := func(revision int64) bool {
+		lastRevision = max(lastRevision, revision)
+		return revision < s.removalRevisions[removalCheckpoint]
+	}
+	maps.DeleteFunc(s.RemovalOrders, func(version video.Version, _ uint64) bool { return isCheckpointed(s.removalRevisions[version]) })
+	for _, version := range s.Versions {
+		if isCheckpointed(version.patternRevision) && version != s.GetCurrent() {
+			version.Patterns, version.PatternOrder = nil, 0
+		}
+	}
+	return lastRevision
+}
+
+// attemptCheckpoint has no effect if id has a removal or patterns after lastRevision. If it fails, the next write repeats more markers.
+func (c *Catalog) attemptCheckpoint(ctx context.Context, id string, lastRevision int64) {
+	var conditions []clientv3.Cmp
+	for _, prefix := range []string{deletionPrefix, publicPrefix} {
+		conditions = append(conditions, clientv3.Compare(clientv3.ModRevision(prefix+id+"/"), "<", lastRevision+1).WithPrefix())
+	}
+	if current := getHistory(ctx); current != nil {
+		conditions = append(conditions, current.isUnchanged())
+	}
+	ctx, cancel := context.WithTimeout(ctx, firstWriteTimeout)
+	defer cancel()
+	checkpoint := putRemovedVersion(video.Reference{ID: id, Version: removalCheckpoint}, encodeTime(c.Now()))
+	_, _ = c.getShard(id).Txn(ctx).If(conditions...).Then(checkpoint).Commit()
 }

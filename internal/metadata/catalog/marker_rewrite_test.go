@@ -65,6 +65,9 @@ func TestMarkersOfOneVideoAreSentInBoundedMessages(t *testing.T) {
 		require.Less(t, byteCount, 8<<20)
 		return nil
 	})
-	require.NoError(t, store.RunRepeatableWrite(t.Context(), "pilot", func(context.Context) error { return nil }))
-	require.Equal(t, versionCount*len(patterns), patternCount)
+	// The second write repeats only the current version.
+	for _, expectedCount := range []int{versionCount, versionCount + 1} {
+		require.NoError(t, store.RunRepeatableWrite(t.Context(), "pilot", func(context.Context) error { return nil }))
+		require.Equal(t, expectedCount*len(patterns), patternCount)
+	}
 }

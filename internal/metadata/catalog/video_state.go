@@ -40,6 +40,8 @@ type VersionState struct {
 	Patterns []string
 	// PatternOrder is 0 if the patterns were never set, or only by v0.5.0.
 	PatternOrder int64
+
+	patternRevision int64
 }
 
 // GetCurrent returns the current version, or nil.
@@ -120,6 +122,7 @@ func decodeVideoState(id string, results [readsPerState][]*mvccpb.KeyValue) (*Vi
 			version.PatternOrder = order.Order
 		} else if version != nil {
 			entryErr = decodeValue(entry, &version.Patterns)
+			version.patternRevision = entry.ModRevision
 		}
 		err = errors.Join(err, entryErr)
 	}
