@@ -168,6 +168,10 @@ func Run(ctx context.Context, config Config) error {
 		return nil
 	})
 	group.Go(func() error {
+		g.versions.Takedowns.PollMarkers(ctx, process.Client, g.listRegisteredNodes)
+		return nil
+	})
+	group.Go(func() error {
 		g.playback.Sender.MonitorProcessors(ctx, g.playback.Cache.ThrottleReads)
 		return nil
 	})

@@ -2,11 +2,14 @@ package gateway
 
 import (
 	"net/http"
+	"time"
 
 	"github.com/sovira/vodstore/internal/gateway/response"
+	"github.com/sovira/vodstore/internal/gateway/takedown"
 )
 
-func (g *gateway) getSource(writer http.ResponseWriter, request *http.Request, id string) error {
+func (g *gateway) getSource(writer http.ResponseWriter, request *http.Request, id string) (err error) {
+	startedAt := time.Now()
 	placement, err := g.catalog.GetVideo(request.Context(), id)
 	if err != nil {
 		return err
@@ -19,7 +22,10 @@ func (g *gateway) getSource(writer http.ResponseWriter, request *http.Request, i
 	header.Set("Content-Type", "application/octet-stream")
 	header.Set("X-Content-Type-Options", "nosniff")
 	header.Set("Etag", version.EntityTag[0])
-	return response.ServeRange(writer, request, placement.Size, func(writer http.ResponseWriter, offset, length int64) error {
+	lease := takedown.NewLease(&placement.Record, startedAt)
+	guard := response.NewGuard(writer, request, startedAt, func() error { return g.versions.Takedowns.RenewLease(request.Context(), &lease) })
+	defer guard.Finish(&err)
+	return response.ServeRange(guard, request, placement.Size, func(writer http.ResponseWriter, offset, length int64) error {
 		return g.downloads.Copy(request.Context(), response.TimeoutWriter{Response: writer}, version.NewDownloadSource(), offset, length)
 	})
 }

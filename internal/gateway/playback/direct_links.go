@@ -3,8 +3,8 @@ package playback
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"fmt"
-	"io"
 	"net/http"
 	"strings"
 	"time"
@@ -14,6 +14,7 @@ import (
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/gateway/response"
 	"github.com/sovira/vodstore/internal/gateway/signing"
+	"github.com/sovira/vodstore/internal/gateway/takedown"
 	"github.com/sovira/vodstore/internal/gateway/versions"
 )
 
@@ -69,9 +70,14 @@ func IsDirectLink(path string) bool {
 	return found
 }
 
-func (s *Server) serveDirectLink(writer http.ResponseWriter, request *http.Request) error {
+func (s *Server) verifyDirectLink(link *directLink) (signing.Claims, error) {
+	return s.GetSigningKeys().Verify(link.token, link.getSignedReference(), s.Catalog.Now())
+}
+
+func (s *Server) serveDirectLink(writer http.ResponseWriter, request *http.Request) (err error) {
+	startedAt := time.Now()
 	link, _ := parseDirectLink(request.URL.Path)
-	claims, err := s.GetSigningKeys().Verify(link.token, link.getSignedReference(), s.Catalog.Now())
+	claims, err := s.verifyDirectLink(&link)
 	if err != nil {
 		return api.NewProblem(http.StatusForbidden, "%s", err)
 	}
@@ -92,27 +98,16 @@ func (s *Server) serveDirectLink(writer http.ResponseWriter, request *http.Reque
 	}
 	header := writer.Header()
 	header["Content-Type"], header["Etag"], header["Cache-Control"] = []string{"video/mp4"}, version.EntityTag, []string{"private"}
-	return response.ServeRange(writer, request, placement.Size, func(writer http.ResponseWriter, offset, length int64) error {
-		checkRemovals := func() error { return s.Versions.Takedowns.CheckRemovals(claims.Reference) }
-		return s.Downloads.Copy(request.Context(), revocableWriter{response.TimeoutWriter{Response: writer}, checkRemovals}, version.NewDownloadSource(), offset, length)
+	access := &grant{server: s, request: request, lease: takedown.NewLease(&placement.Record, startedAt)}
+	guard := access.newGuard(writer)
+	defer guard.Finish(&err)
+	return response.ServeRange(guard, request, placement.Size, func(writer http.ResponseWriter, offset, length int64) error {
+		return s.Downloads.Copy(request.Context(), response.TimeoutWriter{Response: writer}, version.NewDownloadSource(), offset, length)
 	})
 }
 
-// revocableWriter lets a takedown end a response, which may last as long as the video.
-type revocableWriter struct {
-	destination   io.Writer
-	checkRemovals func() error
-}
-
-func (w revocableWriter) Write(data []byte) (int, error) {
-	if err := w.checkRemovals(); err != nil {
-		return 0, err
-	}
-	return w.destination.Write(data)
-}
-
-func (s *Server) servePublicFile(writer http.ResponseWriter, request *http.Request, claims signing.Claims, filePath string) error {
-	ctx, header := request.Context(), writer.Header()
+func (s *Server) servePublicFile(writer http.ResponseWriter, request *http.Request, claims signing.Claims, filePath string) (err error) {
+	ctx, header, startedAt := request.Context(), writer.Header(), time.Now()
 	placement, err := s.getSignedVideo(ctx, claims)
 	if err != nil {
 		return err
@@ -131,7 +126,11 @@ func (s *Server) servePublicFile(writer http.ResponseWriter, request *http.Reque
 		return err
 	}
 	header.Set("Content-Type", resource.ContentType)
-	return response.ServeRange(writer, request, resource.Size(), func(writer http.ResponseWriter, offset, length int64) error {
+	access := &grant{server: s, request: request, lease: takedown.NewLease(&placement.Record, startedAt)}
+	access.requirePublicFile(func(ctx context.Context) error { return s.checkFileIsPublic(ctx, placement, filePath) })
+	guard := access.newGuard(writer)
+	defer guard.Finish(&err)
+	return response.ServeRange(guard, request, resource.Size(), func(writer http.ResponseWriter, offset, length int64) error {
 		selected, destination := resource.SelectRange(offset, length), response.TimeoutWriter{Response: writer}
 		if _, err := bytes.NewReader(selected.Body).WriteTo(destination); err != nil {
 			return err

@@ -9,6 +9,7 @@ import (
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/gateway/forwarding"
 	"github.com/sovira/vodstore/internal/gateway/signing"
+	"github.com/sovira/vodstore/internal/gateway/takedown"
 	"github.com/sovira/vodstore/internal/gateway/versions"
 )
 
@@ -45,7 +46,7 @@ func (s *Server) routeToOwner(writer http.ResponseWriter, request *http.Request,
 	}
 	version := s.Versions.FindOpen(claims.Version)
 	if version == nil { // The owner may have missed a removal that has closed the version here.
-		if err := s.Versions.Takedowns.CheckRemovals(claims.Reference); err != nil {
+		if err := s.Versions.Takedowns.CheckMarkers(claims.Reference, takedown.UnknownCommitOrder); err != nil {
 			return false, err
 		}
 	} else if s.isCachedForCrowd(version, resourcePath) {

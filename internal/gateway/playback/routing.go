@@ -1,11 +1,16 @@
 package playback
 
 import (
+	"context"
 	"net/http"
 	"time"
 
 	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/internal/format/hls"
 	"github.com/sovira/vodstore/internal/format/manifest"
+	"github.com/sovira/vodstore/internal/gateway/forwarding"
+	"github.com/sovira/vodstore/internal/gateway/response"
+	"github.com/sovira/vodstore/internal/gateway/takedown"
 	"github.com/sovira/vodstore/internal/gateway/versions"
 )
 
@@ -27,17 +32,21 @@ func (s *Server) Serve(writer http.ResponseWriter, request *http.Request) error 
 	return s.serve(writer, request, false)
 }
 
-func (s *Server) serve(writer http.ResponseWriter, request *http.Request, isForwarded bool) error {
-	stream, err := s.routePlayback(writer, request, isForwarded)
+func (s *Server) serve(writer http.ResponseWriter, request *http.Request, isForwarded bool) (err error) {
+	access := &grant{server: s, request: request, lease: takedown.Lease{CommitOrder: takedown.UnknownCommitOrder, TrackedAt: time.Now()}}
+	guard := access.newGuard(writer)
+	defer guard.Finish(&err)
+	stream, err := s.routePlayback(guard, access, isForwarded)
 	if stream == nil {
 		return err
 	}
-	return stream.serve(writer)
+	return stream.serve(guard)
 }
 
-// routePlayback answers a start itself. For a request of a running stream it sets the headers, and
-// returns what to serve.
-func (s *Server) routePlayback(writer http.ResponseWriter, request *http.Request, isForwarded bool) (*streamRequest, error) {
+// routePlayback answers a start itself. For a request of a running stream it sets the headers, completes
+// access, and returns what to serve.
+func (s *Server) routePlayback(guard *response.Guard, access *grant, isForwarded bool) (*streamRequest, error) {
+	writer, request, now := guard.Unwrap(), access.request, access.lease.TrackedAt
 	header := writer.Header()
 	header["Access-Control-Allow-Origin"], header["Access-Control-Expose-Headers"] = anyOrigin, exposedHeaders
 	if request.Method != http.MethodGet && request.Method != http.MethodHead {
@@ -50,7 +59,6 @@ func (s *Server) routePlayback(writer http.ResponseWriter, request *http.Request
 	if IsDirectLink(request.URL.Path) {
 		return nil, s.serveDirectLink(writer, request)
 	}
-	now := time.Now()
 	claims, resourcePath, err := s.verifyPath(request.URL.Path)
 	if err != nil {
 		return nil, err
@@ -58,7 +66,8 @@ func (s *Server) routePlayback(writer http.ResponseWriter, request *http.Request
 	if resourcePath == "" {
 		return nil, versions.RepeatAfterRemoval(func() error { return s.startStream(writer, request, claims, now) })
 	}
-	if isLocal, err := s.routeToOwner(writer, request, claims, resourcePath, isForwarded); !isLocal {
+	access.lease.Reference = claims.Reference
+	if isLocal, err := s.routeToOwner(guard, request, claims, resourcePath, isForwarded); !isLocal {
 		return nil, err
 	}
 	openVersion := s.Versions.OpenReference
@@ -69,7 +78,7 @@ func (s *Server) routePlayback(writer http.ResponseWriter, request *http.Request
 	if err != nil {
 		return nil, err
 	}
-	resource, err := s.files.resolve(request.Context(), version, resourcePath)
+	resource, err := s.resolveResource(access, version, resourcePath, isForwarded)
 	if err != nil {
 		return nil, err
 	}
@@ -85,4 +94,26 @@ func (s *Server) routePlayback(writer http.ResponseWriter, request *http.Request
 		server: s, body: s.Sender.NewBody(), request: request, version: version, resource: resource,
 		streamID: claims.StreamID, startedAt: now.Add(claims.ExpiresAt.Sub(s.Catalog.Now()) - s.StreamLifetime), arrivedAt: now, isForwarded: isForwarded,
 	}, nil
+}
+
+// resolveResource adds to access what the resource depends on.
+func (s *Server) resolveResource(access *grant, version *versions.Version, resourcePath string, isForwarded bool) (hls.Resource, error) {
+	ctx := access.request.Context()
+	if isForwarded && s.files.mayBeHidden(version, resourcePath) {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, forwardedLookupTimeout)
+		defer cancel()
+	}
+	access.lease.CommitOrder = version.GetPlacement().GetCommitOrder()
+	resource, err := s.files.resolve(ctx, version, resourcePath)
+	if err == nil && resource.Kind == hls.KindOther && s.files.mayBeHidden(version, resourcePath) {
+		if isForwarded {
+			return resource, forwarding.ErrDeclined // The sender must end its response if the file is hidden.
+		}
+		access.requirePublicFile(func(ctx context.Context) error {
+			_, err := s.files.resolve(ctx, version, resourcePath)
+			return err
+		})
+	}
+	return resource, err
 }

@@ -32,10 +32,15 @@ type Monitor struct {
 	removals     *lru.Cache[video.Reference, struct{}]
 	incarnation  atomic.Uint64 // of the catalog when it was last complete
 	shards       []shardState
+
+	incarnationPolledAt atomic.Pointer[time.Time] // the start of the last poll that confirmed incarnation
+	marked              markedRemovals
 }
 
 type shardState struct {
 	polledAt atomic.Pointer[time.Time] // the start of the last successful poll
+	// completeAt is the same for a complete catalog. One that is being rebuilt lacks the removals from before its loss.
+	completeAt atomic.Pointer[time.Time]
 	// gapAt is set after a gap in the log has ended, and before the open versions are listed. A version
 	// that was looked up earlier is therefore either in that list, or Track sees gapAt.
 	gapAt atomic.Pointer[time.Time]
@@ -47,7 +52,14 @@ type shardState struct {
 // the log it looks up all openVersions.
 func NewMonitor(store *catalog.Catalog, openVersions iter.Seq[video.Reference], closeVersion func(video.Reference)) *Monitor {
 	removals, _ := lru.New[video.Reference, struct{}](maxRemovalCount) // The size is positive.
-	return &Monitor{catalog: store, openVersions: openVersions, closeVersion: closeVersion, removals: removals, shards: make([]shardState, store.ShardCount())}
+	monitor := &Monitor{catalog: store, openVersions: openVersions, closeVersion: closeVersion, removals: removals, shards: make([]shardState, store.ShardCount())}
+	createdAt := time.Now() // Every version is looked up later.
+	monitor.incarnationPolledAt.Store(&createdAt)
+	monitor.marked.polledAt.Store(&time.Time{})
+	for index := range monitor.shards {
+		monitor.shards[index].completeAt.Store(&createdAt)
+	}
+	return monitor
 }
 
 // Run polls every shard until ctx ends.
@@ -71,21 +83,29 @@ func (m *Monitor) Run(ctx context.Context) {
 
 // pollIncarnation forgets everything after a rebuild, which logs no removals and can lower generations.
 func (m *Monitor) pollIncarnation(ctx context.Context) {
+	startedAt := time.Now()
 	fence, err := m.catalog.GetFence(ctx)
-	if err != nil || fence.Incarnation == m.incarnation.Load() || m.catalog.CheckComplete(ctx) != nil {
+	if err != nil {
 		return
 	}
-	m.removals.Purge()
-	for _, reference := range slices.Collect(m.openVersions) {
-		m.closeVersion(reference)
+	if fence.Incarnation != m.incarnation.Load() {
+		if m.catalog.CheckComplete(ctx) != nil {
+			return
+		}
+		m.removals.Purge()
+		for _, reference := range slices.Collect(m.openVersions) {
+			m.closeVersion(reference)
+		}
+		m.incarnation.Store(fence.Incarnation)
 	}
-	m.incarnation.Store(fence.Incarnation)
+	m.incarnationPolledAt.Store(&startedAt)
 }
 
 // pollShard returns the revision up to which all removals have been applied.
 func (m *Monitor) pollShard(ctx context.Context, shardIndex int, afterRevision int64) int64 {
 	shard, startedAt := &m.shards[shardIndex], time.Now()
 	removed, revision, err := m.catalog.ListRemovals(ctx, shardIndex, afterRevision)
+	isRebuilding := false
 	if errors.Is(err, catalog.ErrRemovalsUnknown) {
 		shard.gapAt.Store(new(time.Now()))
 		err = m.confirmVersions(ctx, shardIndex, m.listOpenVersions(shardIndex))
@@ -93,6 +113,7 @@ func (m *Monitor) pollShard(ctx context.Context, shardIndex int, afterRevision i
 	if err == nil {
 		err = m.confirmVersions(ctx, shardIndex, shard.listUnconfirmed())
 	} else if errors.Is(err, catalog.ErrRebuilding) {
+		isRebuilding = true
 		var isDeleted map[string]bool
 		isDeleted, err = m.catalog.ListTakedowns(ctx, shardIndex)
 		removed, revision = slices.DeleteFunc(m.listOpenVersions(shardIndex), func(reference video.Reference) bool { return !isDeleted[reference.ID] }), 0
@@ -103,7 +124,9 @@ func (m *Monitor) pollShard(ctx context.Context, shardIndex int, afterRevision i
 	for _, reference := range removed {
 		m.applyRemoval(reference)
 	}
-	shard.polledAt.Store(&startedAt)
+	if shard.polledAt.Store(&startedAt); !isRebuilding {
+		shard.completeAt.Store(&startedAt)
+	}
 	return revision
 }
 

@@ -108,7 +108,7 @@ func (t *Table) OpenPlacement(ctx context.Context, placement *video.Placement, l
 	return version, err
 }
 
-// OpenReference opens the version of a running stream.
+// OpenReference opens the version of a running stream, unless it may have been taken down.
 func (t *Table) OpenReference(ctx context.Context, reference video.Reference, now time.Time) (*Version, error) {
 	version, found := t.versions.GetIfPresent(reference.Version)
 	if !found {
@@ -125,7 +125,7 @@ func (t *Table) OpenReference(ctx context.Context, reference video.Reference, no
 			}
 		}()
 	}
-	return version, nil
+	return version, t.Takedowns.CheckEvidence(ctx, reference, version.GetPlacement().GetCommitOrder())
 }
 
 // OpenWithLookupTimeout is OpenReference with a limit on the wait for metadata, but not for the disks.

@@ -12,6 +12,7 @@ import (
 
 // WriteRoster stores roster on every writable disk.
 func (s *Store) WriteRoster(ctx context.Context, roster *cluster.Roster) (_ *control.Empty, err error) {
+	s.removals.setRosterNames(roster.Names)
 	states := s.config.GetDiskStates()
 	if !slices.ContainsFunc(states, acceptsMarkers) {
 		return nil, errNoWritableDisk

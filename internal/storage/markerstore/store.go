@@ -44,11 +44,12 @@ type Store struct {
 	logs         []*markerlog.Log
 	snapshotLock *semaphore.Weighted // guards snapshot
 	snapshot     *snapshot
+	removals     recentRemovals
 }
 
 // New returns a Store that has not accessed its directories yet.
 func New(config Config) *Store {
-	store := &Store{config: config, snapshotLock: semaphore.NewWeighted(1)}
+	store := &Store{config: config, snapshotLock: semaphore.NewWeighted(1), removals: recentRemovals{completeSince: time.Now()}}
 	for _, directory := range config.Directories {
 		store.logs = append(store.logs, markerlog.New(directory))
 	}
@@ -89,6 +90,7 @@ func (s *Store) WriteMarkers(ctx context.Context, request *control.WriteMarkersR
 		marker.WrittenAt, marker.Incarnation = s.config.Now().Unix(), incarnation
 		byDisk[diskIndex] = append(byDisk[diskIndex], marker)
 	}
+	s.removals.addMarkers(request.Markers)
 	var appends errgroup.Group
 	for diskIndex, markers := range byDisk {
 		appends.Go(func() error { return s.appendDurably(ctx, diskIndex, markers) })

@@ -1,0 +1,33 @@
+package control
+
+import (
+	"time"
+
+	"github.com/sovira/vodstore/internal/format/video"
+)
+
+// ListRemovals tells a gateway without metadata of takedowns. A node of v0.6.0 answers with CodeUnimplemented.
+const ListRemovals Procedure[ListRemovalsRequest, RemovalList] = "/vodstore.v1.Storage/ListRemovals"
+
+// ListRemovalsRequest selects the markers with IsDeleted that the node has received within MaxAge.
+type ListRemovalsRequest struct {
+	MaxAge time.Duration
+	// LastNodeID is the highest that the caller knows.
+	LastNodeID video.NodeID
+}
+
+// RemovalList answers ListRemovals.
+type RemovalList struct {
+	Removals []Removal
+	// CompleteAge is the age up to which the node remembers every removal that it has received.
+	CompleteAge time.Duration
+	// NewNodeCount counts the nodes of the roster above the request's LastNodeID.
+	NewNodeCount int
+}
+
+// Removal is the part of a marker that ends streams: those of its version, unless that is zero, and
+// those of the ID's versions whose commit order is at most DeletionOrder.
+type Removal struct {
+	Reference     video.Reference
+	DeletionOrder uint64
+}

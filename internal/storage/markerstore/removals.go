@@ -1,0 +1,65 @@
+package markerstore
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/rpc/control"
+)
+
+const maxRecentRemovalCount = 20_000
+
+// recentRemovals is in memory, so that a hung disk does not delay its listing. Its times are monotonic.
+type recentRemovals struct {
+	mutex         sync.Mutex
+	entries       []receivedRemoval // oldest first
+	completeSince time.Time
+	rosterNames   map[video.NodeID]string
+}
+
+type receivedRemoval struct {
+	control.Removal
+	receivedAt time.Time
+}
+
+func (r *recentRemovals) addMarkers(markers []video.Marker) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for index := range markers {
+		if marker := &markers[index]; marker.IsDeleted {
+			removal := control.Removal{Reference: video.Reference{ID: marker.VideoID, Version: marker.Key.Version}, DeletionOrder: marker.CommitOrder}
+			r.entries = append(r.entries, receivedRemoval{removal, time.Now()})
+		}
+	}
+	if excessCount := len(r.entries) - maxRecentRemovalCount; excessCount > 0 {
+		r.completeSince, r.entries = r.entries[excessCount].receivedAt, r.entries[excessCount:]
+	}
+}
+
+func (r *recentRemovals) setRosterNames(names map[video.NodeID]string) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.rosterNames = names
+}
+
+// ListRemovals implements control.ListRemovals.
+func (s *Store) ListRemovals(_ context.Context, request *control.ListRemovalsRequest) (*control.RemovalList, error) {
+	s.removals.mutex.Lock()
+	defer s.removals.mutex.Unlock()
+	list := &control.RemovalList{CompleteAge: time.Since(s.removals.completeSince)}
+	for _, entry := range slices.Backward(s.removals.entries) {
+		if time.Since(entry.receivedAt) > request.MaxAge {
+			break
+		}
+		list.Removals = append(list.Removals, entry.Removal)
+	}
+	for id := range s.removals.rosterNames {
+		if id > request.LastNodeID {
+			list.NewNodeCount++
+		}
+	}
+	return list, nil
+}

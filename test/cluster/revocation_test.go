@@ -1,0 +1,115 @@
+package cluster_test
+
+import (
+	"archive/tar"
+	"bytes"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path"
+	"path/filepath"
+	"syscall"
+	"testing"
+	"testing/fstest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/internal/model/cluster"
+	"github.com/sovira/vodstore/internal/rpc/credentials"
+	"github.com/sovira/vodstore/internal/tools/localcluster"
+)
+
+const (
+	revocationTimeout = 10 * time.Second
+	// unbufferedBytes exceeds the socket buffers of a client that does not read.
+	unbufferedBytes = 16 << 20
+)
+
+// uploadLargeFiles returns the paths of a package's only segment and of its public file.
+func (h harness) uploadLargeFiles(t *testing.T, id string) (segmentPath, streamFilePath, linkPath string) {
+	var archive bytes.Buffer
+	writer, content := tar.NewWriter(&archive), generateContent(1, unbufferedBytes)
+	require.NoError(t, writer.AddFS(fstest.MapFS{
+		"master.m3u8": {Data: []byte("#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1\nindex.m3u8\n")},
+		"index.m3u8":  {Data: []byte("#EXTM3U\n#EXT-X-TARGETDURATION:4\n#EXTINF:4,\n0.ts\n#EXT-X-ENDLIST\n")},
+		"0.ts":        {Data: content},
+		"extra.bin":   {Data: content},
+	}))
+	require.NoError(t, writer.Close())
+	record := decodeBody[api.Video](t, h.send(t, http.MethodPut, "/v1/videos/"+id+"?public=extra.bin", archive.Bytes()).requireStatus(t, http.StatusCreated))
+	link := decodeBody[api.Link](t, h.get(t, "/v1/videos/"+id+"/link?type=file&file=extra.bin").requireStatus(t, http.StatusOK))
+	segmentPath = h.startStream(t, record)[0]
+	return segmentPath, path.Dir(segmentPath) + "/extra.bin", link.Path
+}
+
+// openResponses reads only the headers.
+func (h harness) openResponses(t *testing.T, targets ...string) (responses []*http.Response) {
+	for _, target := range targets {
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, h.gateway+target, nil)
+		require.NoError(t, err)
+		request.Header.Set("Authorization", "Bearer "+h.Token)
+		received, err := (&http.Transport{DisableKeepAlives: true}).RoundTrip(request) //nolint:bodyclose // The context closes it.
+		require.NoError(t, err)
+		require.Equal(t, http.StatusOK, received.StatusCode, target)
+		responses = append(responses, received)
+	}
+	return responses
+}
+
+func assertReadResult(t *testing.T, responses []*http.Response, expected error) {
+	for _, received := range responses {
+		_, err := io.Copy(io.Discard, received.Body)
+		assert.ErrorIs(t, err, expected, received.Request.URL.String())
+	}
+}
+
+func TestRevocationEndsOpenResponses(t *testing.T) {
+	t.Parallel()
+	h := startHarness(t, localcluster.Config{StorageNodes: 12, Gateways: 2})
+	deletedSegment, _, deletedLink := h.uploadLargeFiles(t, "deleted")
+	keptSegment, hiddenFile, hiddenLink := h.uploadLargeFiles(t, "hidden")
+	_, keptFile, keptLink := h.uploadLargeFiles(t, "kept")
+	relay := h.selectGateway(1)
+	revoked := append(h.openResponses(t, deletedSegment, deletedLink, "/v1/videos/deleted/source", hiddenFile, hiddenLink), relay.openResponses(t, deletedSegment, hiddenFile)...)
+	kept := append(h.openResponses(t, keptSegment, keptFile, keptLink, "/v1/videos/kept/source"), relay.openResponses(t, keptSegment)...)
+	h.send(t, http.MethodDelete, "/v1/videos/deleted", nil).requireStatus(t, http.StatusNoContent)
+	h.send(t, http.MethodPost, "/v1/videos/hidden/hidden-files", []byte(`{"patterns": ["extra.bin"]}`)).requireStatus(t, http.StatusOK)
+	time.Sleep(revocationTimeout)
+	assertReadResult(t, revoked, io.ErrUnexpectedEOF)
+	assertReadResult(t, kept, nil)
+
+	revoked = h.openResponses(t, keptSegment, keptLink)
+	require.NoError(t, os.WriteFile(filepath.Join(h.CredentialsDirectory, credentials.SigningKeysFile), []byte("new-key-0123456789\n"), 0o600))
+	time.Sleep(revocationTimeout)
+	assertReadResult(t, revoked, io.ErrUnexpectedEOF)
+}
+
+func TestGatewayWithoutMetadataServesOnlyOnEvidence(t *testing.T) {
+	t.Parallel()
+	h := startHarness(t, localcluster.Config{StorageNodes: 12, Gateways: 2})
+	content := generateContent(1, segmentBytes)
+	deletedPath, keptPath := h.startStream(t, h.upload(t, "deleted", content))[0], h.startStream(t, h.upload(t, "kept", content))[0]
+	h.readSegments(t, []string{deletedPath, keptPath})
+	require.NoError(t, h.Signal("gateway-0", syscall.SIGSTOP))
+	h.selectGateway(1).send(t, http.MethodDelete, "/v1/videos/deleted", nil).requireStatus(t, http.StatusNoContent)
+	for _, name := range append(h.ListNames(cluster.RoleMetadata), "gateway-1") {
+		h.Kill(name)
+	}
+	for index := range 4 {
+		h.Kill(fmt.Sprint("storage-", index))
+	}
+	require.NoError(t, h.Signal("gateway-0", syscall.SIGCONT))
+	time.Sleep(revocationTimeout)
+	require.Equal(t, content, h.get(t, keptPath).body)
+	require.GreaterOrEqual(t, h.get(t, deletedPath).status, http.StatusBadRequest)
+	require.GreaterOrEqual(t, h.get(t, "/play-authorization", "X-Original-URI", deletedPath).status, http.StatusBadRequest)
+
+	h.Kill("storage-4")
+	require.EventuallyWithT(t, func(t *assert.CollectT) {
+		h.get(t, keptPath).requireProblem(t, http.StatusServiceUnavailable, "rule out a takedown")
+	}, waitTimeout, pollInterval)
+}
