@@ -97,17 +97,16 @@ func (c *checker) listVersionOperations(writes []*operation, reads []access) (op
 	return operations
 }
 
-// checkTakedown requires that a gateway which has been unimpaired for takedownTimeout serves no
-// version that was deleted or purged before that time.
+// checkTakedown requires that no gateway, whatever its faults, serves a version that was deleted or
+// purged more than takedownTimeout before the request.
 func (c *checker) checkTakedown(read *operation) {
 	upload := c.uploads[read.Version]
 	if read.Kind != kindSegment && read.Kind != kindPlaylist || read.Status/100 != 2 || upload == nil {
 		return
 	}
-	interval := operation{Gateway: read.Gateway, Call: read.Call - int64(takedownTimeout), Return: read.Return}
 	if slices.ContainsFunc(c.byID[read.ID], func(write *operation) bool {
-		return write.removesVersion(read.Version) && write.isSuccess() && getLatestEffect(upload) < write.Call && write.Return < interval.Call
-	}) && !c.isExcused(&interval) {
+		return write.removesVersion(read.Version) && write.isSuccess() && getLatestEffect(upload) < write.Call && write.Return < read.Call-int64(takedownTimeout)
+	}) {
 		c.report(promiseTakedown, read, "status %d more than %s after its removal", read.Status, takedownTimeout)
 	}
 }

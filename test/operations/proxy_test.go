@@ -85,14 +85,17 @@ func (f *fixture) testProxyWithoutGateway(t *testing.T) {
 	if _, err := os.Stat(testcluster.NginxScriptModule); err != nil && os.Getenv("CI") != "true" {
 		t.Skip("libnginx-mod-http-js is not installed")
 	}
-	origin := f.cluster.StartProxy(t)
+	origin, defaultOrigin := f.cluster.StartProxyWithTokenCheck(t), f.cluster.StartProxy(t)
 	record, data := f.uploadSynthetic(t, "edge")
+	defaultURL := defaultOrigin + listSegments(t, defaultOrigin, record.PlaybackPath)[0].Path
+	require.Equal(t, data[:segmentBytes], sendRequest(t, http.MethodGet, defaultURL, nil, nil).body)
 	cachedURL, otherViewerURL := origin+listSegments(t, origin, record.PlaybackPath)[0].Path, origin+listSegments(t, origin, record.PlaybackPath)[0].Path
 	require.Equal(t, data[:segmentBytes], sendRequest(t, http.MethodGet, cachedURL, nil, nil).body)
 	defer f.cluster.RestartAndWait(t, "gateway-0")
 	require.NoError(t, f.cluster.Signal("gateway-0", syscall.SIGSTOP))
 	assert.Equal(t, data[:segmentBytes], sendRequest(t, http.MethodGet, otherViewerURL, nil, nil).body)
 	f.cluster.Kill("gateway-0")
+	require.Equal(t, http.StatusBadGateway, sendRequest(t, http.MethodGet, defaultURL, nil, nil).status, "no gateway can rule out a takedown")
 	require.Equal(t, data[:segmentBytes], sendRequest(t, http.MethodGet, otherViewerURL+"?CMCD=su", nil, nil).body)
 	preflight := sendRequest(t, http.MethodOptions, otherViewerURL, http.Header{"Access-Control-Request-Headers": {"cmcd-request"}}, nil)
 	require.Equal(t, http.StatusNoContent, preflight.status)

@@ -17,14 +17,11 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// NginxScriptModule is where Debian installs njs. Without it, StartProxy omits the edge's check of tokens.
+// NginxScriptModule is where Debian installs njs.
 const NginxScriptModule = "/usr/lib/nginx/modules/ngx_http_js_module.so"
 
 // installTokenCheck returns the directive that loads the module.
 func (c *Cluster) installTokenCheck(t *testing.T, directory string) string {
-	if _, err := os.Stat(NginxScriptModule); err != nil {
-		return ""
-	}
 	require.NoError(t, os.CopyFS(directory, os.DirFS(filepath.Join(GetModuleDirectory(), "deploy/nginx"))))
 	path := filepath.Join(directory, "vodstore/token.conf")
 	text, err := os.ReadFile(path)
@@ -41,6 +38,15 @@ func (c *Cluster) StartProxy(t *testing.T, otherGateways ...string) (origin stri
 
 // StartProxyFor is StartProxy with only the given gateways.
 func (c *Cluster) StartProxyFor(t *testing.T, gateways ...string) (origin string) {
+	return c.startNginx(t, gateways, false)
+}
+
+// StartProxyWithTokenCheck is StartProxy with the optional check of tokens at the edge. It needs NginxScriptModule.
+func (c *Cluster) StartProxyWithTokenCheck(t *testing.T) (origin string) {
+	return c.startNginx(t, c.Gateways[:1], true)
+}
+
+func (c *Cluster) startNginx(t *testing.T, gateways []string, checksTokens bool) (origin string) {
 	nginx := RequireProgram(t, "nginx")
 	directory, address := t.TempDir(), fmt.Sprint("127.0.0.1:", ReservePorts(t))
 	example, err := os.ReadFile(filepath.Join(GetModuleDirectory(), "deploy/nginx/vodstore.conf"))
@@ -55,7 +61,10 @@ func (c *Cluster) StartProxyFor(t *testing.T, gateways ...string) (origin string
 	site = strings.NewReplacer("listen 8000", "listen "+address, "/var/cache/nginx-vodstore", "cache").Replace(site)
 	currentUser, err := user.Current()
 	require.NoError(t, err)
-	configuration := c.installTokenCheck(t, directory) + "daemon off; pid nginx.pid; user " + currentUser.Username + "; events {} http { access_log off;\n"
+	configuration := "daemon off; pid nginx.pid; user " + currentUser.Username + "; events {} http { access_log off;\n"
+	if checksTokens {
+		configuration, site = c.installTokenCheck(t, directory)+configuration, strings.Replace(site, "# include ", "include ", 1)
+	}
 	for _, module := range []string{"client_body", "proxy", "fastcgi", "uwsgi", "scgi"} {
 		configuration += module + "_temp_path " + module + ";\n"
 	}
