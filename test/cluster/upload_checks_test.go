@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/base64"
+	"io"
 	"net/http"
 	"strconv"
 	"testing"
@@ -27,6 +28,19 @@ func (h harness) sendResumable(t *testing.T, id string, content []byte, creation
 	return h.send(t, http.MethodPatch, location, content, append(patchHeaders, "Tus-Resumable", "1.0.0", "Upload-Offset", "0", "Content-Type", "application/offset+octet-stream")...)
 }
 
+func (h harness) putWithTrailer(t *testing.T, id string, content []byte, digest string) response {
+	request, err := http.NewRequest(http.MethodPut, h.gateway+"/v1/videos/"+id+"?segment_bytes=10000", io.MultiReader(bytes.NewReader(content)))
+	require.NoError(t, err)
+	request.Header = http.Header{"Authorization": {"Bearer " + h.Token}, api.IdempotencyKeyHeader: {digest}}
+	request.Trailer = http.Header{api.DigestHeader: {digest}}
+	received, err := httpClient.Do(request)
+	require.NoError(t, err)
+	defer received.Body.Close()
+	body, err := io.ReadAll(received.Body)
+	require.NoError(t, err)
+	return response{status: received.StatusCode, header: received.Header, body: body}
+}
+
 func TestUploadIsCheckedBeforeItsCommit(t *testing.T) {
 	t.Parallel()
 	h := startHarness(t, twelveServers)
@@ -43,6 +57,7 @@ func TestUploadIsCheckedBeforeItsCommit(t *testing.T) {
 		"large":     {generateContent(2, 10<<20), put("?segment_bytes=2500000", api.DigestHeader)},
 		"subtitles": {[]byte("WEBVTT\n"), put("/tracks/de.vtt", api.DigestHeader)},
 		"rendition": {append(bytes.Clone(media.GenerateDemo()), "\x00\x00\x00\x08free"...), put("/tracks/main.mp4", api.DigestHeader)},
+		"trailer":   {generateContent(6, 1000), h.putWithTrailer},
 		"creation": {generateContent(3, 1000), func(t *testing.T, id string, content []byte, digest string) response {
 			return h.sendResumable(t, id, content, []string{api.DigestHeader, digest}, nil)
 		}},
