@@ -32,7 +32,12 @@ func (g *gateway) handlePoll(ctx context.Context, poll *control.GatewayPoll) (*c
 	return &report, nil
 }
 
-func (g *gateway) handleNotification(_ context.Context, poll *control.GatewayPoll) (*control.Empty, error) {
+func (g *gateway) handleNotification(ctx context.Context, poll *control.GatewayPoll) (*control.Empty, error) {
+	if poll.Fence.Incarnation > g.fence.getNewest().Incarnation {
+		if err := g.catalog.ConfirmIncarnation(ctx, poll.Fence.Incarnation); err != nil {
+			return nil, err
+		}
+	}
 	return &control.Empty{}, g.fence.runIfCurrent(poll.Fence, func() { g.applyNotification(poll) })
 }
 

@@ -57,8 +57,14 @@ func selectErrorCode(err error) connect.Code {
 	}
 }
 
-// advanceFence refuses a controller that precedes the latest known one.
+// advanceFence refuses a controller that precedes the latest known one, or that uses another catalog.
 func (s *server) advanceFence(fence cluster.Fence) error {
+	if fence.Incarnation > s.getIncarnation() {
+		if err := s.confirmIncarnation(fence.Incarnation); err != nil {
+			s.Logger.Warn("cannot confirm a controller's incarnation", "error", err)
+			return err
+		}
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if fence.Precedes(s.fence) {

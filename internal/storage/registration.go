@@ -14,6 +14,7 @@ import (
 
 const (
 	duplicateProbeTimeout = 2 * time.Second
+	confirmationTimeout   = 5 * time.Second
 	// A node that no controller polls checks its registration. While that is intact the interval
 	// doubles, since without a controller all nodes check.
 	minRegistrationCheckInterval = 3 * time.Second
@@ -41,6 +42,18 @@ func (s *server) register(ctx context.Context) (registration cluster.Node, fence
 		Name: s.Name, Role: cluster.RoleStorage, Address: s.Address,
 		ID: s.store.GetNodeID(), Zone: s.config.Zone, AllowInjection: s.config.AllowInjection,
 	}, s.Logger)
+}
+
+// confirmIncarnation outlasts the controller's call, so that a slow catalog only delays the next one's success.
+func (s *server) confirmIncarnation(incarnation uint64) error {
+	client, err := catalog.Open(s.Credentials)
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	ctx, cancel := context.WithTimeout(context.Background(), confirmationTimeout)
+	defer cancel()
+	return client.ConfirmIncarnation(ctx, incarnation)
 }
 
 // isServedElsewhere reports whether another process answers as the registered node.

@@ -128,6 +128,7 @@ func TestUploadRefusals(t *testing.T) {
 
 func TestStaleControllerIsFenced(t *testing.T) {
 	target, clip := startNodes(t, catalogtest.StartCredentials(t, 1), 1)[0], newVideo(t, 1, 800)
+	require.NoError(t, catalogtest.Open(t, target.Credentials).BeginIncarnation(t.Context()))
 	require.NoError(t, clip.uploadFragment(t.Context(), target, 0))
 	stale, current := cluster.Fence{Incarnation: 1, Epoch: 1 << 40}, cluster.Fence{Incarnation: 2, Epoch: 1}
 	restored := target.getRegistration()

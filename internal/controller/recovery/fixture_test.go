@@ -61,6 +61,7 @@ func runWithFixture(t *testing.T, check func(*fixture)) {
 		}
 		f.attachGateway()
 		check(f)
+		synctest.Wait() // for the markers beyond a quorum, before their directories are removed
 	})
 }
 

@@ -101,6 +101,16 @@ func (c *Catalog) beginIncarnation(ctx context.Context, request incarnationReque
 	return c.propagateIncarnation(ctx, &state, true)
 }
 
+// ConfirmIncarnation returns an error unless this catalog has reached a controller's incarnation. A backup
+// that was restored elsewhere has the addresses of all nodes, and a later incarnation than their own catalog.
+func (c *Catalog) ConfirmIncarnation(ctx context.Context, incarnation uint64) error {
+	fence, err := c.GetFence(ctx)
+	if err == nil && fence.Incarnation < incarnation {
+		return fmt.Errorf("the controller uses another catalog: it has incarnation %d, expected at most %d", incarnation, fence.Incarnation)
+	}
+	return err
+}
+
 // ResumeIncarnation must succeed before the rebuild of state lists any marker.
 func (c *Catalog) ResumeIncarnation(ctx context.Context, state *RebuildState) error {
 	return c.propagateIncarnation(ctx, state, false)

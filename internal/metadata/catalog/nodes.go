@@ -5,12 +5,14 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/model/cluster"
 )
 
@@ -111,11 +113,24 @@ func (c *Catalog) updateNode(ctx context.Context, name string, edit func(context
 		}
 		next := prepareNodeChange(name, &node, stored.Revision, hasRevision(key, revision))
 		if node.Name == "" && stored.ID != 0 {
-			next.operations = append(next.operations, clientv3.OpPut(removedNodePrefix+name, encodeValue(stored.ID)))
+			err = c.addStorageNodeRemoval(ctx, next, stored)
 		}
-		return next, nil
+		return next, err
 	})
 	return node, err
+}
+
+// addStorageNodeRemoval also drops node from the last rebuild's unread nodes, which stay in the roster.
+func (c *Catalog) addStorageNodeRemoval(ctx context.Context, next *change, node cluster.Node) error {
+	next.operations = append(next.operations, clientv3.OpPut(removedNodePrefix+node.Name, encodeValue(node.ID)))
+	state, err := c.readControlState(ctx)
+	next.conditions = append(next.conditions, state.areUnchanged(rebuildKey)...)
+	unreadCount := len(state.rebuild.UnreadNodes)
+	maps.DeleteFunc(state.rebuild.UnreadNodes, func(id video.NodeID, name string) bool { return id == node.ID || name == node.Name })
+	if len(state.rebuild.UnreadNodes) < unreadCount {
+		next.operations = append(next.operations, clientv3.OpPut(rebuildKey, encodeValue(state.rebuild)))
+	}
+	return err
 }
 
 // prepareNodeChange gives node a Revision above previousRevision and stores it. The zero Node is deleted.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/testutil/memoryetcd"
@@ -32,4 +33,20 @@ func TestRemovedNodeReturnsAsDrainingUnlessItsDirectoriesAreEmpty(t *testing.T) 
 	replaced, err := registerStorage(ctx, client, "replaced", 0)
 	require.NoError(t, err)
 	require.Equal(t, cluster.ModeActive, replaced.Mode)
+}
+
+func TestRemovedNodeIsNoLongerUnread(t *testing.T) {
+	client, ctx := memoryetcd.Start(t, 1).Connect(), t.Context()
+	_, err := registerStorage(ctx, client, "removed", 0)
+	require.NoError(t, err)
+	require.NoError(t, client.BeginIncarnation(ctx))
+	leadership := electRebuildController(t, client)
+	require.NoError(t, leadership.UpdateRebuildState(ctx, func(state *catalog.RebuildState) {
+		state.UnreadNodes = map[video.NodeID]string{1: "removed", 2: "absent"}
+	}))
+	require.NoError(t, leadership.CompleteRebuild(ctx, nil, 0))
+	require.NoError(t, client.RemoveNode(ctx, "removed", func(cluster.Node) error { return nil }))
+	state, err := client.GetRebuildState(ctx)
+	require.NoError(t, err)
+	require.Equal(t, []string{"absent"}, state.ListAwaitedNodes())
 }
