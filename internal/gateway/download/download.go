@@ -96,7 +96,7 @@ func (d *download) readSlice(destination []byte, objectIndex, offset int) error 
 			d.unreadBytes -= int64(len(destination))
 			return err
 		}
-		d.dropRetained(len(d.retained) - 1) // The quota has evicted its file.
+		d.dropRetained(len(d.retained) - 1) // It was evicted.
 	}
 }
 

@@ -1,15 +1,19 @@
 // Package download reads the sources of videos in bounded memory. A slow client delays no other
-// download, and causes no repeated read (journal/download-memory.md).
+// download, and causes no repeated read while the spool works (journal/download-memory.md).
 package download
 
 import (
 	"context"
 	"os"
+	"sync"
+	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
 	"github.com/sovira/vodstore/internal/gateway/spool"
 	"github.com/sovira/vodstore/internal/platform/buffer"
+	"github.com/sovira/vodstore/internal/platform/wait"
 )
 
 const (
@@ -18,6 +22,8 @@ const (
 	// maxReadAheadReads bounds the read-ahead that waits in the storage nodes' queues, ahead of
 	// the next download's first read.
 	maxReadAheadReads = 32
+	// transitEvictionInterval bounds how long an object that the spool has refused keeps other downloads waiting.
+	transitEvictionInterval = 500 * time.Millisecond
 )
 
 // ReadFunc returns one verified object. Unless end is 0, the objects before it are likely to follow.
@@ -29,6 +35,7 @@ type Pool struct {
 	// transitMemory is held only while an object is read and written to the spool.
 	retainedMemory, transitMemory *semaphore.Weighted
 	transitBytes                  int64
+	transitWaiterCount            atomic.Int64
 	readAheadSlots                *semaphore.Weighted
 	directory                     spool.Directory
 	quota                         *spool.Quota
@@ -54,6 +61,9 @@ type object struct {
 	unreserve func()
 	// isInTransit is set if the spool has failed. The download must release it before it waits for memory.
 	isInTransit bool
+	// mutex orders the eviction of an object in transit and its use.
+	mutex      sync.Mutex
+	isReleased bool
 }
 
 func newObject(index int, size int64) *object {
@@ -61,6 +71,11 @@ func newObject(index int, size int64) *object {
 }
 
 func (o *object) readAt(destination []byte, offset int) error {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	if o.isReleased {
+		return os.ErrClosed
+	}
 	if o.file == nil {
 		copy(destination, o.memory.Bytes()[offset:])
 		return nil
@@ -69,8 +84,15 @@ func (o *object) readAt(destination []byte, offset int) error {
 	return err
 }
 
+// release is idempotent.
 func (o *object) release() {
 	<-o.loaded
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	if o.isReleased {
+		return
+	}
+	o.isReleased = true
 	if o.memory.Release(); o.file != nil {
 		o.file.Close()
 	}
@@ -109,14 +131,35 @@ func (p *Pool) load(ctx context.Context, o *object, read ReadFunc) {
 		return
 	}
 	weight := min(o.size, p.transitBytes)
-	if o.err = p.transitMemory.Acquire(ctx, weight); o.err != nil {
+	p.transitWaiterCount.Add(1)
+	o.err = p.transitMemory.Acquire(ctx, weight)
+	if p.transitWaiterCount.Add(-1); o.err != nil {
 		return
 	}
 	o.unreserve = func() { p.transitMemory.Release(weight) }
 	if o.memory, o.err = read(ctx, o.index, o.runEnd); o.err == nil {
 		p.spill(o)
-		o.isInTransit = o.file == nil
+		if o.isInTransit = o.file == nil; o.isInTransit {
+			p.evictOnDemand(ctx, o)
+		}
 	}
+}
+
+// evictOnDemand releases o once another download waits for its memory. Its own download then reads it again.
+func (p *Pool) evictOnDemand(ctx context.Context, o *object) {
+	ctx, cancel := context.WithCancel(ctx)
+	unreserve := o.unreserve
+	o.unreserve = func() {
+		cancel()
+		unreserve()
+	}
+	go func() {
+		for wait.Sleep(ctx, transitEvictionInterval) {
+			if p.transitWaiterCount.Load() > 0 {
+				o.release()
+			}
+		}
+	}()
 }
 
 // spill moves o to a file. If the spool fails, o stays in memory and keeps its reservation.
