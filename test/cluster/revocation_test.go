@@ -25,8 +25,8 @@ import (
 
 const (
 	revocationTimeout = 10 * time.Second
-	// unbufferedBytes exceeds the socket buffers of a client that does not read.
-	unbufferedBytes = 16 << 20
+	// unbufferedBytes exceeds the socket buffers of a client that does not read, and the size of one object.
+	unbufferedBytes = 18 << 20
 )
 
 // uploadLargeFiles returns the paths of a package's only segment and of its public file.

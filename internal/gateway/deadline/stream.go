@@ -34,6 +34,8 @@ const (
 	// One viewer's rate is maxSpeed times real time over all tracks, with a burst of maxBurst of media.
 	maxSpeed = 8
 	maxBurst = 4 * time.Minute
+	// maxFillBurst is maxPlayerBuffer of video, audio and subtitles. A reported buffer alone proves nothing.
+	maxFillBurst = 3 * maxPlayerBuffer
 )
 
 // Request is a request for the media time [Start, Start+Duration) of one rendition.
@@ -80,8 +82,8 @@ type Stream struct {
 	previousSlack time.Duration
 	// steadySlack is the slack of the last steady pace since a seek, or 0.
 	steadySlack time.Duration
-	// refilledAt is when the token bucket of one viewer's rate will be full.
-	refilledAt time.Time
+	// Filling a buffer and fetching other files have buckets of their own, so that neither delays a seek.
+	segmentTokens, fillTokens, fileTokens tokenBucket
 }
 
 // RecordStart notes that this gateway has admitted the stream.
@@ -103,9 +105,9 @@ func (s *Stream) Advance(request Request, now time.Time) Timing {
 		clear(s.cursors[1:])
 	}
 	timing := Timing{Deadline: now.Add(min(slack, sufficientSlack)), PlayedAt: now.Add(slack), IsUrgent: isSeek, IsRepeated: isRepeated}
-	isFillingBuffer := isInOrder && sufficientSlack < slack && slack <= maxPlayerBuffer
-	if !isFillingBuffer && !s.takeTokens(request.Duration, now) {
-		timing = Timing{Deadline: now.Add(excessSlack), PlayedAt: now.Add(excessSlack), IsExcess: true}
+	isFillingBuffer := isInOrder && sufficientSlack < slack && slack <= maxPlayerBuffer && s.fillTokens.takeTokens(request.Duration, maxFillBurst, now)
+	if !isFillingBuffer && !s.segmentTokens.takeTokens(request.Duration, maxBurst, now) {
+		timing = newExcessTiming(now)
 	}
 	timing.IsFirst = !s.startedAt.IsZero()
 	// A later position may follow segments that a CDN or another gateway has served.
@@ -115,6 +117,23 @@ func (s *Stream) Advance(request Request, now time.Time) Timing {
 	s.origin, s.end, s.startedAt = now.Add(slack-request.Start), max(s.end, request.Start+request.Duration), time.Time{}
 	s.requestedAt, s.isInOrder, s.wasInOrder = now, isInOrder, s.isInOrder
 	return timing
+}
+
+func newExcessTiming(now time.Time) Timing {
+	return Timing{Deadline: now.Add(excessSlack), PlayedAt: now.Add(excessSlack), IsExcess: true}
+}
+
+// NewStartTiming returns the timing of a resource that has no media time.
+func NewStartTiming(now time.Time) Timing {
+	return Timing{Deadline: now.Add(StartSlack), PlayedAt: now.Add(StartSlack)}
+}
+
+// RecordFileRead returns the timing of one object of a package's other files, which costs as much as a segment.
+func (s *Stream) RecordFileRead(now time.Time) Timing {
+	if s.fileTokens.takeTokens(video.SegmentDuration, maxBurst, now) {
+		return NewStartTiming(now)
+	}
+	return newExcessTiming(now)
 }
 
 // moveCursor reports whether the request continues one of the stream's tracks.
@@ -189,12 +208,15 @@ func (s *Stream) recordSlack(slack time.Duration) (limited time.Duration, isEarl
 	return slack, isEarly
 }
 
-// takeTokens reports whether a segment is within one viewer's rate, and debits it if so.
-func (s *Stream) takeTokens(duration time.Duration, now time.Time) bool {
-	debt := max(s.refilledAt.Sub(now), 0) + min(duration, video.SegmentDuration)/maxSpeed
-	if debt > maxBurst/maxSpeed {
+// tokenBucket meters media time at maxSpeed.
+type tokenBucket struct{ refilledAt time.Time }
+
+// takeTokens reports whether a segment is within the rate, and debits it if so.
+func (b *tokenBucket) takeTokens(duration, burst time.Duration, now time.Time) bool {
+	debt := max(b.refilledAt.Sub(now), 0) + min(duration, video.SegmentDuration)/maxSpeed
+	if debt > burst/maxSpeed {
 		return false
 	}
-	s.refilledAt = now.Add(debt)
+	b.refilledAt = now.Add(debt)
 	return true
 }

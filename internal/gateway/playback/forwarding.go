@@ -6,11 +6,13 @@ import (
 	"time"
 
 	"github.com/sovira/vodstore/internal/format/hls"
+	"github.com/sovira/vodstore/internal/format/manifest"
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/gateway/forwarding"
 	"github.com/sovira/vodstore/internal/gateway/signing"
 	"github.com/sovira/vodstore/internal/gateway/takedown"
 	"github.com/sovira/vodstore/internal/gateway/versions"
+	"github.com/sovira/vodstore/internal/platform/wait"
 )
 
 // AuthorizationPath is where a caching proxy calls Authorize.
@@ -23,6 +25,7 @@ const (
 	maxSenderPollAge, maxOwnerPollAge = 5 * time.Second, 7 * time.Second
 	// forwardedLookupTimeout bounds the delay by an owner until then.
 	forwardedLookupTimeout = time.Second
+	homesCheckInterval     = 500 * time.Millisecond
 )
 
 // ServeForwarded answers a request that another gateway has received, and never forwards it again.
@@ -75,16 +78,45 @@ func (s *Server) openForwarded(ctx context.Context, reference video.Reference, n
 	if err != nil {
 		return nil, err
 	}
+	if s.isCutOffFromHomes(version) {
+		return nil, forwarding.ErrDeclined
+	}
+	return version, nil
+}
+
+// isCutOffFromHomes reports whether the owner may be cut off from storage nodes that the sender reaches.
+func (s *Server) isCutOffFromHomes(version *versions.Version) bool {
 	suspectedCount := 0
 	for _, home := range version.GetPlacement().Homes {
 		if s.Reader.GetServerState(home.Node).Suspected {
 			suspectedCount++
 		}
 	}
-	if suspectedCount > video.ParityFragments {
-		return nil, forwarding.ErrDeclined // The owner may be cut off from storage nodes that the sender reaches.
+	return suspectedCount > video.ParityFragments
+}
+
+// cancelWhenCutOff declines a forwarded request whose own reads are the first to find the homes unreachable.
+func (s *streamRequest) cancelWhenCutOff() (stop func()) {
+	ctx, cancel := context.WithCancel(s.request.Context())
+	s.request = s.request.WithContext(ctx)
+	timer := time.AfterFunc(homesCheckInterval, func() {
+		for !s.server.isCutOffFromHomes(s.version) && wait.Sleep(ctx, homesCheckInterval) {
+		}
+		cancel()
+	})
+	return func() {
+		timer.Stop()
+		cancel()
 	}
-	return version, nil
+}
+
+// isRelayable reports whether the sender can hold a range of resource. A large segment has several slices.
+func isRelayable(resource *hls.Resource, offset, length int64) bool {
+	if findSliceEnd(resource, offset) >= offset+length {
+		return true
+	}
+	first, last := resource.SelectRange(offset, 1), resource.SelectRange(offset+length-1, 1)
+	return last.Kind == hls.KindSegment && first.Start == last.Start && length <= manifest.MaxObjectBytes
 }
 
 // isCachedForCrowd reports whether a resource is popular in this gateway's cache. The owner of the

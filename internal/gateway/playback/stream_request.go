@@ -15,16 +15,17 @@ import (
 // streamRequest is one request of a running stream. Its state is here and not in stack frames: a
 // request that waits with under 3.2 KiB of frames has a stack of 8 KiB, not 16 (journal/gateway-memory.md).
 type streamRequest struct {
-	server      *Server
-	body        response.Body
-	request     *http.Request
-	version     *versions.Version
-	streamID    uint64
-	startedAt   time.Time // of the stream
-	arrivedAt   time.Time
-	isForwarded bool
-	resource    hls.Resource
-	timing      loadTiming
+	server       *Server
+	body         response.Body
+	request      *http.Request
+	version      *versions.Version
+	streamID     uint64
+	startedAt    time.Time // of the stream
+	arrivedAt    time.Time
+	isForwarded  bool
+	hasSentSlice bool
+	resource     hls.Resource
+	timing       loadTiming
 	// The following fields describe the slice being loaded.
 	object   segmentcache.Key
 	isPaired bool // The object also holds another rendition, which the player requests too.
@@ -33,6 +34,9 @@ type streamRequest struct {
 
 func (s *streamRequest) serve(writer http.ResponseWriter) error {
 	defer s.body.Release()
+	if s.isForwarded {
+		defer s.cancelWhenCutOff()()
+	}
 	isCompressed := s.resource.Kind == hls.KindPlaylist && len(s.resource.Slices) <= 1 && response.NegotiateGzip(writer.Header(), s.request, s.resource.Size())
 	if !isCompressed && (len(s.resource.Slices) > 1 || s.request.Method == http.MethodHead || len(s.request.Header["If-None-Match"])+len(s.request.Header["Range"]) > 0) {
 		// These may need only a part of the resource, or none.
@@ -53,17 +57,17 @@ func (s *streamRequest) serve(writer http.ResponseWriter) error {
 func (s *streamRequest) serveBySlice(writer http.ResponseWriter) error {
 	whole := s.resource
 	return response.ServeRange(writer, s.request, whole.Size(), func(writer http.ResponseWriter, offset, length int64) error {
-		if s.isForwarded && findSliceEnd(&whole, offset) < offset+length {
+		if s.isForwarded && !isRelayable(&whole, offset, length) {
 			return forwarding.ErrDeclined // The sender would have to hold all slices.
 		}
 		for end := offset + length; offset < end; {
 			sliceEnd := min(findSliceEnd(&whole, offset), end)
-			s.resource, s.arrivedAt = whole.SelectRange(offset, sliceEnd-offset), time.Now()
+			s.resource = whole.SelectRange(offset, sliceEnd-offset)
 			if err := s.load(); err != nil {
 				return err
 			}
 			s.body.Transmit(writer, s.request)
-			offset = sliceEnd
+			offset, s.arrivedAt, s.hasSentSlice = sliceEnd, time.Now(), true
 		}
 		return nil
 	})

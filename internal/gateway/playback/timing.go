@@ -1,6 +1,11 @@
 package playback
 
 import (
+	"context"
+	"net/http"
+	"time"
+
+	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/format/cmcd"
 	"github.com/sovira/vodstore/internal/format/hls"
 	"github.com/sovira/vodstore/internal/format/video"
@@ -8,6 +13,9 @@ import (
 	"github.com/sovira/vodstore/internal/model"
 	"github.com/sovira/vodstore/internal/model/demand"
 )
+
+// excessSlotTimeout is well below the 8 s without a response after which the nginx example takes a gateway for failed.
+const excessSlotTimeout = 5 * time.Second
 
 // loadTiming is the state of a request from beginLoad to endLoad.
 type loadTiming struct {
@@ -19,25 +27,41 @@ type loadTiming struct {
 
 // beginLoad sets the request's timing, and delays it if it is beyond one viewer's rate.
 // Unless it fails, the caller must call endLoad.
-func (s *streamRequest) beginLoad() (err error) {
-	if s.resource.Kind != hls.KindSegment {
-		dueAt := s.arrivedAt.Add(deadline.StartSlack)
-		s.timing = loadTiming{Timing: deadline.Timing{Deadline: dueAt, PlayedAt: dueAt}}
-		return nil
+func (s *streamRequest) beginLoad() error {
+	server := s.server
+	switch s.resource.Kind {
+	case hls.KindSegment:
+		s.timing = loadTiming{Timing: server.streams.Advance(s.streamID, deadline.Request{
+			Start: s.resource.Start, Duration: s.resource.Duration, Rendition: s.resource.Rendition, Report: cmcd.Read(s.request),
+		}, s.arrivedAt)}
+	case hls.KindOther:
+		s.timing = loadTiming{Timing: server.streams.RecordFileRead(s.streamID, s.arrivedAt)}
+	default:
+		s.timing = loadTiming{Timing: deadline.NewStartTiming(s.arrivedAt)}
 	}
-	server, ctx := s.server, s.request.Context()
-	s.timing = loadTiming{Timing: server.streams.Advance(s.streamID, deadline.Request{
-		Start: s.resource.Start, Duration: s.resource.Duration, Rendition: s.resource.Rendition, Report: cmcd.Read(s.request),
-	}, s.arrivedAt)}
 	if s.timing.IsExcess {
-		s.timing.releaseExcessSlot, err = server.streams.AcquireExcessSlot(ctx, s.streamID)
-		return err
+		return s.acquireExcessSlot()
+	} else if s.resource.Kind != hls.KindSegment {
+		return nil
 	}
 	placement := s.version.GetPlacement()
 	s.timing.tracked = server.demand.BeginRequest(placement, demand.SegmentRequest{
 		StreamID: s.streamID, IsFirst: s.timing.IsFirst, Remaining: placement.Duration - s.resource.Start - s.resource.Duration,
 		ArrivedAt: s.arrivedAt, PlayedAt: s.timing.PlayedAt,
 	})
+	return nil
+}
+
+func (s *streamRequest) acquireExcessSlot() (err error) {
+	ctx := s.request.Context()
+	if !s.hasSentSlice {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithDeadline(ctx, s.arrivedAt.Add(excessSlotTimeout))
+		defer cancel()
+	}
+	if s.timing.releaseExcessSlot, err = s.server.streams.AcquireExcessSlot(ctx, s.streamID); err != nil {
+		return api.NewProblem(http.StatusServiceUnavailable, "the stream exceeds one viewer's rate; start a stream for each viewer")
+	}
 	return nil
 }
 
