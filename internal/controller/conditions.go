@@ -21,6 +21,7 @@ func (l *leader) assessHealth(status *api.Status, view *health.View, report *aud
 	conditions.AddNodeStates(l.describeNodes(view, report))
 	conditions.AddNodes(listBlockedDrains(view, report), "drain cannot finish", "drains cannot finish")
 	conditions.AddNodes(l.clocks.listSkewedNodes(), "node has a wrong clock", "nodes have a wrong clock")
+	conditions.AddNodes(l.peers.listGatewaysWithSecretsError(), "gateway cannot reload its secrets", "gateways cannot reload their secrets")
 	conditions.Add(durability.DegradedVideos-durability.UnreadableVideos-noRedundancyCount, "video lacks fragments", "videos lack fragments", warning)
 	conditions.Add(durability.ZoneExcessVideos, "video depends on one zone", "videos depend on one zone", warning)
 	if status.Rebuild != nil {

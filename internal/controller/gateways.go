@@ -2,6 +2,7 @@ package controller
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/sovira/vodstore/internal/controller/health"
@@ -28,6 +29,16 @@ func (s *peerSet) forEachGateway(visit func(*peer)) {
 			visit(entry)
 		}
 	}
+}
+
+func (s *peerSet) listGatewaysWithSecretsError() (names []string) {
+	s.forEachGateway(func(gateway *peer) {
+		if gateway.hasSecretsError.Load() {
+			names = append(names, gateway.Name)
+		}
+	})
+	slices.Sort(names)
+	return names
 }
 
 func (s *peerSet) publishPlan(plan *model.Plan) {
@@ -60,6 +71,7 @@ func (s *peerSet) pollGateway(entry *peer, applyReport func(gatewayName string, 
 			report, err := callGateway(s, entry, control.PollGateway)
 			s.recordPoll(entry, err)
 			if err == nil {
+				entry.hasSecretsError.Store(report.HasSecretsError)
 				applyReport(registration.Name, report)
 			}
 		case <-entry.notify:

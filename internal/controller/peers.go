@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"sync"
+	"sync/atomic"
 
 	"github.com/fxamacker/cbor/v2"
 
@@ -24,6 +25,8 @@ type peer struct {
 	// plan and changes have not been delivered yet.
 	plan    *cbor.RawMessage
 	changes map[video.Version]uint64
+
+	hasSecretsError atomic.Bool // in the last report
 }
 
 // peerSet tracks the registered gateways and controllers.

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"cmp"
 	"fmt"
 	"log/slog"
 	"net/http"
@@ -9,7 +8,7 @@ import (
 	"strings"
 	"time"
 
-	tusd "github.com/tus/tusd/v2/pkg/handler"
+	"github.com/sovira/vodstore/internal/gateway/tus"
 )
 
 // auditedWriter logs one line for a write, before the client can learn its outcome.
@@ -17,8 +16,19 @@ type auditedWriter struct {
 	http.ResponseWriter
 	logger    *slog.Logger
 	tokenName string
+	videoID   string
 	request   *http.Request
 	isLogged  bool
+}
+
+// findVideoID needs no routing, which a refused request does not reach.
+func (g *gateway) findVideoID(request *http.Request) (id string) {
+	if rest, found := strings.CutPrefix(request.URL.Path, "/v1/videos/"); found {
+		id, _, _ = strings.Cut(rest, "/")
+	} else if strings.HasPrefix(request.URL.Path, tus.BasePath) {
+		id = tus.FindVideoID(g.getResumableDirectory(), request)
+	}
+	return id
 }
 
 func (w *auditedWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
@@ -39,7 +49,7 @@ func (w *auditedWriter) logOnce(status int) {
 	record.Add("status", status)
 	for field := range slices.Chunk([]string{
 		"token", w.tokenName, "method", request.Method, "method_override", request.Header.Get("X-Http-Method-Override"), "path", request.URL.Path,
-		"video", cmp.Or(request.PathValue("id"), tusd.ParseMetadataHeader(request.Header.Get("Upload-Metadata"))["id"]),
+		"video", w.videoID,
 		"version", strings.Trim(w.Header().Get("Etag"), `"`), "location", w.Header().Get("Location"),
 		"remote_address", request.RemoteAddr, "forwarded_for", request.Header.Get("X-Forwarded-For"),
 	}, 2) {

@@ -58,7 +58,7 @@ func (g *gateway) findPrincipal(request *http.Request) (caller principal, found 
 
 // authorizeAPI serves the routes of mux that the request's token allows, and audits each write.
 func (g *gateway) authorizeAPI(mux *http.ServeMux) http.Handler {
-	next := describeRoutingErrors(mux)
+	next := g.addRebuildGate(describeRoutingErrors(mux))
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		writer.Header().Set("Cache-Control", "no-store")
 		caller, found := g.findPrincipal(request)
@@ -69,7 +69,7 @@ func (g *gateway) authorizeAPI(mux *http.ServeMux) http.Handler {
 		}
 		isWrite := request.Method != http.MethodGet && request.Method != http.MethodHead && request.Method != http.MethodOptions
 		if isWrite {
-			audited := &auditedWriter{ResponseWriter: writer, logger: g.node.Logger, tokenName: caller.name, request: request}
+			audited := &auditedWriter{ResponseWriter: writer, logger: g.node.Logger, tokenName: caller.name, videoID: g.findVideoID(request), request: request}
 			defer audited.logOnce(0) // The handler aborted without a response.
 			writer = audited
 		}

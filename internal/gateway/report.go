@@ -24,6 +24,7 @@ func (g *gateway) handlePoll(ctx context.Context, poll *control.GatewayPoll) (*c
 		return nil, err
 	}
 	var report control.GatewayReport
+	report.HasSecretsError = g.secrets.Load().hasReloadError
 	g.playback.FillReport(&report)
 	g.metrics.demandEntries.Add(float64(len(report.Demand.Videos)))
 	g.badCopies.mutex.Lock()

@@ -45,9 +45,13 @@ func (g *gateway) servePublic(ctx context.Context, listener net.Listener) error 
 	})
 }
 
+func (g *gateway) getResumableDirectory() string {
+	return filepath.Join(string(g.config.SpoolDir), "resumable")
+}
+
 func (g *gateway) newHandler(ctx context.Context) (http.Handler, error) {
 	resumable, err := tus.New(ctx, tus.Config{
-		Directory:      filepath.Join(string(g.config.SpoolDir), "resumable"),
+		Directory:      g.getResumableDirectory(),
 		Logger:         g.node.Logger,
 		MaxUploadBytes: int64(g.config.MaxUploadBytes),
 		Ingest:         g.ingestResumable,
@@ -62,7 +66,7 @@ func (g *gateway) newHandler(ctx context.Context) (http.Handler, error) {
 	apiMux.Handle(tus.BasePath, g.addResumableAttempt(resumable))
 
 	mux := http.NewServeMux()
-	mux.Handle("GET "+playback.AuthorizationPath, g.adapt(g.playback.Authorize))
+	mux.Handle("GET "+playback.AuthorizationPath, g.addRebuildGate(g.adapt(g.playback.Authorize)))
 	mux.Handle("/", console.Handler())
 	g.node.HandleHealth(mux)
 
@@ -75,8 +79,8 @@ func (g *gateway) newHandler(ctx context.Context) (http.Handler, error) {
 	})
 	apiHandler := crossOrigin.Handler(g.authorizeAPI(apiMux))
 	otherHandler := crossOrigin.Handler(mux)
-	playbackHandler := g.adapt(g.servePlayback)
-	return addUploadSlash(g.addRebuildGate(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+	playbackHandler := g.addRebuildGate(g.adapt(g.servePlayback))
+	return addUploadSlash(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		// A ServeMux would redirect a path with dot segments, which these prefixes must refuse.
 		switch path := request.URL.Path; {
 		case strings.HasPrefix(path, playback.PathPrefix) && request.Method != http.MethodOptions:
@@ -86,7 +90,7 @@ func (g *gateway) newHandler(ctx context.Context) (http.Handler, error) {
 		default:
 			otherHandler.ServeHTTP(writer, request)
 		}
-	}))), nil
+	})), nil
 }
 
 // addUploadSlash serves tus.BasePath without its final slash, because tus clients do not follow a redirect.

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"crypto/rand"
 	"crypto/tls"
 	"errors"
 	"time"
@@ -13,11 +14,15 @@ import (
 
 const secretsReloadInterval = 2 * time.Second
 
+// temporarySigningKeys replaces a file without a valid key, because every record has a signed path.
+var temporarySigningKeys = signing.Keys{rand.Text()}
+
 // secrets is everything that an operator can rotate without a restart.
 type secrets struct {
 	fullTokens, scopedTokens map[string]principal // by digest
 	signingKeys              signing.Keys
 	certificate              tls.Certificate
+	hasReloadError           bool
 }
 
 // readSecrets updates each kind of secret by itself, and skips invalid lines, so that no mistake
@@ -41,6 +46,8 @@ func (g *gateway) readSecrets(loaded secrets) (*secrets, error) {
 	keys, keysErr := g.node.Credentials.ReadSecrets(credentials.SigningKeysFile)
 	if len(keys) > 0 {
 		loaded.signingKeys = keys
+	} else if errors.Is(keysErr, credentials.ErrInvalidSecrets) {
+		loaded.signingKeys = temporarySigningKeys
 	}
 	var certificateErr error
 	if g.config.TLSCertificate != "" {
@@ -49,7 +56,9 @@ func (g *gateway) readSecrets(loaded secrets) (*secrets, error) {
 			loaded.certificate = certificate
 		}
 	}
-	return &loaded, errors.Join(tokensErr, scopedErr, keysErr, certificateErr)
+	err := errors.Join(tokensErr, scopedErr, keysErr, certificateErr)
+	loaded.hasReloadError = err != nil
+	return &loaded, err
 }
 
 func (g *gateway) loadSecrets() error {

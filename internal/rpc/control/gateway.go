@@ -40,6 +40,8 @@ type GatewayReport struct {
 	Demand    model.Demand
 	BadCopies []BadCopy
 	Playback  PlaybackCounters
+	// HasSecretsError means that a file of secrets is unreadable or invalid, so that a retired secret may be valid.
+	HasSecretsError bool
 }
 
 // BadCopy is a copy that was missing or failed its checksum during a read.

@@ -14,8 +14,6 @@ import (
 	"os"
 	"path/filepath"
 	"time"
-
-	"github.com/google/renameio/v2"
 )
 
 const (
@@ -61,7 +59,7 @@ func (i Identity) Save(directory string) error {
 	if err != nil {
 		return err
 	}
-	return renameio.WriteFile(filepath.Join(directory, IdentityFile), append(text, '\n'), 0o600)
+	return writeFile(filepath.Join(directory, IdentityFile), append(text, '\n'))
 }
 
 // RenewCertificate signs a new node certificate for the existing node key. Only one file changes,
@@ -120,5 +118,5 @@ func writeCertificate(path string, template, parent *x509.Certificate, publicKey
 }
 
 func writePEM(path, blockType string, content []byte) error {
-	return renameio.WriteFile(path, pem.EncodeToMemory(&pem.Block{Type: blockType, Bytes: content}), 0o600)
+	return writeFile(path, pem.EncodeToMemory(&pem.Block{Type: blockType, Bytes: content}))
 }

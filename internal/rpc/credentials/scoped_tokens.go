@@ -94,6 +94,11 @@ func (c *Credentials) AddScopedToken(name string, scopes []string) (string, erro
 	if _, err := parseScopedToken(line); err != nil {
 		return "", fmt.Errorf("cannot add token %q: %w", name, err)
 	}
+	lock, err := c.lockDirectory()
+	if err != nil {
+		return "", err
+	}
+	defer lock.Close()
 	lines, err := c.readScopedTokenLines()
 	if err != nil || slices.ContainsFunc(lines, matchTokenName(name)) {
 		return "", cmp.Or(err, fmt.Errorf("token %q already exists in %s", name, c.Path(ScopedTokensFile)))
@@ -103,6 +108,11 @@ func (c *Credentials) AddScopedToken(name string, scopes []string) (string, erro
 
 // RevokeScopedToken removes the token called name.
 func (c *Credentials) RevokeScopedToken(name string) error {
+	lock, err := c.lockDirectory()
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
 	lines, err := c.readScopedTokenLines()
 	if err != nil || !slices.ContainsFunc(lines, matchTokenName(name)) {
 		return cmp.Or(err, fmt.Errorf("%s has no token %q", c.Path(ScopedTokensFile), name))

@@ -9,8 +9,6 @@ import (
 	"slices"
 	"strings"
 	"unicode"
-
-	"github.com/google/renameio/v2"
 )
 
 const minSecretLength = 16
@@ -70,7 +68,7 @@ func (c *Credentials) ReadSecrets(name string) ([]string, error) {
 }
 
 func writeSecrets(path string, lines []string) error {
-	return renameio.WriteFile(path, []byte(strings.Join(lines, "\n")+"\n"), 0o600)
+	return writeFile(path, []byte(strings.Join(lines, "\n")+"\n"))
 }
 
 // RotationStep is one step of replacing a secret. Each must reach every gateway before the next.
@@ -86,6 +84,11 @@ const (
 // RotateSecrets applies step to TokensFile or SigningKeysFile and returns the file's new secrets.
 // It keeps the file's comments.
 func (c *Credentials) RotateSecrets(name string, step RotationStep) ([]string, error) {
+	lock, err := c.lockDirectory()
+	if err != nil {
+		return nil, err
+	}
+	defer lock.Close()
 	file, err := c.readSecretsFile(name)
 	lines, indexes := file.lines, file.lineIndexes
 	switch {

@@ -64,8 +64,17 @@ func (k *nodeKeys) deriveTicketKey() error {
 	return err
 }
 
-func (c *Credentials) getCertificate() (*tls.Certificate, error) {
+// getKeys returns the last valid keys while those on disk are unreadable or do not match.
+func (c *Credentials) getKeys() (*nodeKeys, error) {
 	keys, err := c.loadKeys()
+	if previous := c.keys.Load(); err != nil && previous != nil {
+		return previous, nil //nolint:nilerr // GetCertificateExpiry reports it.
+	}
+	return keys, err
+}
+
+func (c *Credentials) getCertificate() (*tls.Certificate, error) {
+	keys, err := c.getKeys()
 	if err != nil {
 		return nil, err
 	}
@@ -73,7 +82,7 @@ func (c *Credentials) getCertificate() (*tls.Certificate, error) {
 }
 
 func (c *Credentials) encryptTicket(state tls.ConnectionState, session *tls.SessionState) ([]byte, error) {
-	keys, err := c.loadKeys()
+	keys, err := c.getKeys()
 	if err != nil {
 		return nil, err
 	}
@@ -81,7 +90,7 @@ func (c *Credentials) encryptTicket(state tls.ConnectionState, session *tls.Sess
 }
 
 func (c *Credentials) decryptTicket(ticket []byte, state tls.ConnectionState) (*tls.SessionState, error) {
-	keys, err := c.loadKeys()
+	keys, err := c.getKeys()
 	if err != nil {
 		return nil, err
 	}
@@ -91,11 +100,11 @@ func (c *Credentials) decryptTicket(ticket []byte, state tls.ConnectionState) (*
 // GetCertificateExpiry returns when the node certificate on disk expires, or the zero time if it is
 // unreadable.
 func (c *Credentials) GetCertificateExpiry() time.Time {
-	certificate, err := c.getCertificate()
+	keys, err := c.loadKeys()
 	if err != nil {
 		return time.Time{}
 	}
-	return certificate.Leaf.NotAfter
+	return keys.certificate.Leaf.NotAfter
 }
 
 // NewTLSConfig returns a mutual TLS configuration for clients and servers. Each handshake uses the

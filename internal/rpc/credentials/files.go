@@ -1,0 +1,54 @@
+package credentials
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"syscall"
+
+	"github.com/gofrs/flock"
+	"github.com/google/renameio/v2"
+)
+
+// writeFile replaces path atomically, so that the processes which could read it still can.
+func writeFile(path string, content []byte) error {
+	file, err := renameio.NewPendingFile(path, renameio.WithPermissions(0o600), renameio.WithExistingPermissions())
+	if err != nil {
+		return err
+	}
+	defer func() { _ = file.Cleanup() }() // Only a temporary file remains after a failure.
+	if err := keepOwner(file.File, path); err != nil {
+		return fmt.Errorf("keep the owner of %s: %w", path, err)
+	}
+	if _, err := file.Write(content); err != nil {
+		return err
+	}
+	return file.CloseAtomicallyReplace()
+}
+
+// keepOwner gives file the owner of path or, if that does not exist, of its directory.
+func keepOwner(file *os.File, path string) error {
+	const unchanged, groupReadable = -1, 0o040
+	userID, groupID := unchanged, unchanged
+	info, err := os.Stat(path)
+	if err != nil {
+		if info, err = os.Stat(filepath.Dir(path)); err != nil {
+			return err
+		}
+	} else if info.Mode()&groupReadable != 0 {
+		groupID = int(info.Sys().(*syscall.Stat_t).Gid)
+	}
+	if owner := info.Sys().(*syscall.Stat_t); os.Geteuid() == 0 && owner.Uid != 0 {
+		userID, groupID = int(owner.Uid), int(owner.Gid)
+	}
+	return file.Chown(userID, groupID)
+}
+
+// lockDirectory serializes the commands that read, edit and replace a file. The caller closes the lock.
+func (c *Credentials) lockDirectory() (*flock.Flock, error) {
+	lock := flock.New(c.Directory, flock.SetFlag(os.O_RDONLY))
+	if err := lock.Lock(); err != nil {
+		return nil, fmt.Errorf("lock %s: %w", c.Directory, err)
+	}
+	return lock, nil
+}

@@ -1,0 +1,64 @@
+package credentials
+
+import (
+	"fmt"
+	"os"
+	"sync"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+func TestEditsByRootKeepTheOwner(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("changing a file's owner needs root")
+	}
+	const userID = 5001
+	created, err := Create(t.TempDir(), 1, nil)
+	require.NoError(t, err)
+	for _, name := range []string{".", TokensFile, CertificateFile, IdentityFile} {
+		require.NoError(t, os.Chown(created.Path(name), userID, userID))
+	}
+	_, err = created.RotateSecrets(TokensFile, StepAdd)
+	require.NoError(t, err)
+	_, err = created.AddScopedToken("website", []string{"links"})
+	require.NoError(t, err)
+	require.NoError(t, RenewCertificate(created.Directory))
+	require.NoError(t, created.Save(created.Directory))
+	for _, name := range []string{TokensFile, ScopedTokensFile, CertificateFile, IdentityFile} {
+		info, err := os.Stat(created.Path(name))
+		require.NoError(t, err)
+		assert.EqualValues(t, userID, info.Sys().(*syscall.Stat_t).Uid, name)
+	}
+}
+
+func TestConcurrentEditsLoseNoRevocation(t *testing.T) {
+	const tokenCount = 16
+	created, err := Create(t.TempDir(), 1, nil)
+	require.NoError(t, err)
+	var group sync.WaitGroup
+	for index := range tokenCount {
+		group.Go(func() {
+			_, err := created.AddScopedToken(fmt.Sprint(index), []string{"delete"})
+			assert.NoError(t, err)
+			assert.NoError(t, created.RevokeScopedToken(fmt.Sprint(index)))
+		})
+	}
+	group.Wait()
+	tokens, err := created.ReadScopedTokens()
+	require.NoError(t, err)
+	require.Empty(t, tokens)
+}
+
+func TestUnreadableCertificateKeepsThePreviousOne(t *testing.T) {
+	created, err := Create(t.TempDir(), 1, nil)
+	require.NoError(t, err)
+	require.NoError(t, os.Truncate(created.Path(CertificateFile), 10))
+	_, err = connectLocally(created.NewTLSConfig(), created.NewTLSConfig())
+	require.NoError(t, err)
+	require.Zero(t, created.GetCertificateExpiry(), "the alert must fire")
+	_, err = Load(created.Directory)
+	require.ErrorContains(t, err, "load node certificate")
+}
