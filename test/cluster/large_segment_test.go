@@ -14,8 +14,8 @@ import (
 func TestSegmentOfSeveralObjectsIsRelayedWithoutMetadata(t *testing.T) {
 	t.Parallel()
 	h := startHarness(t, localcluster.Config{StorageNodes: 12, Gateways: 2})
-	content := generateContent(1, unbufferedBytes)
-	segmentPath, _, _ := h.uploadLargeFiles(t, "film")
+	content := generateContent(1, 18<<20)
+	segmentPath, _, _ := h.uploadLargeFiles(t, "film", len(content))
 	for _, name := range h.ListNames(cluster.RoleMetadata) {
 		h.Kill(name)
 	}

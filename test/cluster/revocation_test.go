@@ -25,14 +25,14 @@ import (
 
 const (
 	revocationTimeout = 10 * time.Second
-	// unbufferedBytes exceeds the socket buffers of a client that does not read, and the size of one object.
-	unbufferedBytes = 18 << 20
+	// unbufferedBytes exceeds the socket buffers of a client that does not read. As one object, it outlasts its fragments.
+	unbufferedBytes = 15 << 20
 )
 
 // uploadLargeFiles returns the paths of a package's only segment and of its public file.
-func (h harness) uploadLargeFiles(t *testing.T, id string) (segmentPath, streamFilePath, linkPath string) {
+func (h harness) uploadLargeFiles(t *testing.T, id string, size int) (segmentPath, streamFilePath, linkPath string) {
 	var archive bytes.Buffer
-	writer, content := tar.NewWriter(&archive), generateContent(1, unbufferedBytes)
+	writer, content := tar.NewWriter(&archive), generateContent(1, size)
 	require.NoError(t, writer.AddFS(fstest.MapFS{
 		"master.m3u8": {Data: []byte("#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1\nindex.m3u8\n")},
 		"index.m3u8":  {Data: []byte("#EXTM3U\n#EXT-X-TARGETDURATION:4\n#EXTINF:4,\n0.ts\n#EXT-X-ENDLIST\n")},
@@ -46,33 +46,39 @@ func (h harness) uploadLargeFiles(t *testing.T, id string) (segmentPath, streamF
 	return segmentPath, path.Dir(segmentPath) + "/extra.bin", link.Path
 }
 
+type openResponse struct {
+	url  string
+	body io.Reader
+}
+
 // openResponses reads only the headers.
-func (h harness) openResponses(t *testing.T, targets ...string) (responses []*http.Response) {
+func (h harness) openResponses(t *testing.T, targets ...string) (responses []openResponse) {
 	for _, target := range targets {
 		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, h.gateway+target, nil)
 		require.NoError(t, err)
 		request.Header.Set("Authorization", "Bearer "+h.Token)
-		received, err := (&http.Transport{DisableKeepAlives: true}).RoundTrip(request) //nolint:bodyclose // The context closes it.
+		received, err := (&http.Transport{DisableKeepAlives: true}).RoundTrip(request)
 		require.NoError(t, err)
+		t.Cleanup(func() { received.Body.Close() })
 		require.Equal(t, http.StatusOK, received.StatusCode, target)
-		responses = append(responses, received)
+		responses = append(responses, openResponse{h.gateway + target, received.Body})
 	}
 	return responses
 }
 
-func assertReadResult(t *testing.T, responses []*http.Response, expected error) {
+func assertReadResult(t *testing.T, responses []openResponse, expected error) {
 	for _, received := range responses {
-		_, err := io.Copy(io.Discard, received.Body)
-		assert.ErrorIs(t, err, expected, received.Request.URL.String())
+		_, err := io.Copy(io.Discard, received.body)
+		assert.ErrorIs(t, err, expected, received.url)
 	}
 }
 
 func TestRevocationEndsOpenResponses(t *testing.T) {
 	t.Parallel()
 	h := startHarness(t, localcluster.Config{StorageNodes: 12, Gateways: 2})
-	deletedSegment, _, deletedLink := h.uploadLargeFiles(t, "deleted")
-	keptSegment, hiddenFile, hiddenLink := h.uploadLargeFiles(t, "hidden")
-	_, keptFile, keptLink := h.uploadLargeFiles(t, "kept")
+	deletedSegment, _, deletedLink := h.uploadLargeFiles(t, "deleted", unbufferedBytes)
+	keptSegment, hiddenFile, hiddenLink := h.uploadLargeFiles(t, "hidden", unbufferedBytes)
+	_, keptFile, keptLink := h.uploadLargeFiles(t, "kept", unbufferedBytes)
 	relay := h.selectGateway(1)
 	revoked := append(h.openResponses(t, deletedSegment, deletedLink, "/v1/videos/deleted/source", hiddenFile, hiddenLink), relay.openResponses(t, deletedSegment, hiddenFile)...)
 	kept := append(h.openResponses(t, keptSegment, keptFile, keptLink, "/v1/videos/kept/source"), relay.openResponses(t, keptSegment)...)
