@@ -1,0 +1,51 @@
+// Package repro_test runs the black-box scripts in the directories below it. Each is named after a bug, takes
+// the executable as its argument, and exits with 0, with 1 if the bug shows, or with 2 after a failed setup.
+package repro_test
+
+import (
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/sovira/vodstore/internal/testutil/testcluster"
+)
+
+var runsScripts = flag.Bool("scripts", false, "run the scripts, which need root and Python 3, and take up to 7 minutes each")
+
+const firstPort, portsPerScript = 2000, 200
+
+// TestScripts expects a failure of each script that the README lists as a known issue.
+func TestScripts(t *testing.T) {
+	if !*runsScripts {
+		t.Skip("needs -scripts")
+	}
+	readme, err := os.ReadFile(filepath.Join(testcluster.GetModuleDirectory(), "README.md"))
+	require.NoError(t, err)
+	paths, err := filepath.Glob("*/*.py")
+	require.NoError(t, err)
+	executable := testcluster.BuildExecutable(t)
+	for index, path := range paths {
+		info, err := os.Stat(path)
+		require.NoError(t, err)
+		if info.Mode()&0o100 == 0 {
+			continue // a library
+		}
+		name := strings.TrimSuffix(info.Name(), ".py")
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			command := exec.CommandContext(t.Context(), path, executable)
+			command.Env = append(os.Environ(), fmt.Sprint("BASE_PORT=", firstPort+index*portsPerScript), "SOURCE_DIR="+testcluster.GetModuleDirectory(), "PYTHONDONTWRITEBYTECODE=1")
+			output, err := command.CombinedOutput()
+			if command.ProcessState.ExitCode() == 1 && strings.Contains(string(readme), "`"+name+"`") {
+				t.Skipf("known issue %s:\n%s", name, output)
+			}
+			require.NoError(t, err, "%s", output)
+		})
+	}
+}
