@@ -12,12 +12,26 @@ type PublicPatterns struct {
 	Patterns []string `json:"patterns"`
 }
 
+// InitialRevision is the PublicFiles.Revision of a version whose files nobody has published or hidden since its upload.
+const InitialRevision = "0"
+
+// PublicFilesUpdate is the body of PUT /v1/videos/{id}/public-files.
+type PublicFilesUpdate struct {
+	Patterns []string `json:"patterns"`
+	// Additive publishes the files of Patterns, and changes no other file.
+	Additive bool `json:"additive,omitempty"`
+	// IfRevision, unless empty, refuses the update if PublicFiles.Revision differs. Send it with If-Match.
+	IfRevision string `json:"if_revision,omitempty"`
+}
+
 // PublicFiles lists the unreferenced files of a video's current version, and which of them are public.
 type PublicFiles struct {
 	VideoID      string             `json:"video_id"`
 	Version      string             `json:"version"`
 	Patterns     []string           `json:"patterns"`
 	Unreferenced []UnreferencedFile `json:"unreferenced"`
+	// Revision changes with the patterns of Version. v0.6.0 omits it.
+	Revision string `json:"revision,omitempty"`
 }
 
 // UnreferencedFile is a file of a package that no playlist references.
@@ -30,7 +44,7 @@ type UnreferencedFile struct {
 // HiddenFiles lists the files that a request has hidden in at least one version.
 type HiddenFiles struct {
 	Hidden []UnreferencedFile `json:"hidden"`
-	// Unlisted means that the files are hidden but Hidden is empty, because the catalog is being rebuilt.
+	// Unlisted means that the files are hidden but Hidden is incomplete, because the catalog is being rebuilt or a version is unreadable.
 	Unlisted bool `json:"unlisted,omitempty"`
 }
 
@@ -45,7 +59,7 @@ func BuildPublicPatterns(files []UnreferencedFile) []string {
 			hasHiddenFile[directory] = true
 		}
 	}
-	if len(hasHiddenFile) == 0 {
+	if len(hasHiddenFile) == 0 && len(files) > 0 {
 		return []string{"*"}
 	}
 	patterns := []string{}

@@ -15,12 +15,17 @@ func (c *Client) GetPublicFiles(ctx context.Context, id string) (files *api.Publ
 
 // SetPublicFiles replaces the patterns (api.PublicPatterns) of a video's current version.
 func (c *Client) SetPublicFiles(ctx context.Context, id string, patterns []string, precondition Precondition) error {
-	body := api.PublicPatterns{Patterns: append([]string{}, patterns...)}
-	return c.callVideo(ctx, id, request{method: http.MethodPut, path: "/public-files", header: precondition.formatHeader()}, body, nil)
+	return c.UpdatePublicFiles(ctx, id, api.PublicFilesUpdate{Patterns: patterns}, precondition)
+}
+
+// UpdatePublicFiles is SetPublicFiles with the options that preserve a concurrent hide. A gateway of v0.6.0 refuses them with 400.
+func (c *Client) UpdatePublicFiles(ctx context.Context, id string, update api.PublicFilesUpdate, precondition Precondition) error {
+	update.Patterns = append([]string{}, update.Patterns...)
+	return c.callVideo(ctx, id, request{method: http.MethodPut, path: "/public-files", header: precondition.formatHeader(), slowResponse: true}, update, nil)
 }
 
 // HideFiles hides the files that patterns select in every version of a video, and returns those that were public.
-// It returns none during a rebuild of the catalog, which HideFilesWithResult reports.
+// The list is incomplete during a rebuild of the catalog or if a version is unreadable, which HideFilesWithResult reports.
 func (c *Client) HideFiles(ctx context.Context, id string, patterns []string) ([]api.UnreferencedFile, error) {
 	result, err := c.HideFilesWithResult(ctx, id, patterns)
 	return result.Hidden, err

@@ -9,7 +9,6 @@ import (
 	"maps"
 	"os"
 	"slices"
-	"strings"
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/client"
@@ -60,7 +59,7 @@ func (s *packageSelection) printPackage(files *api.PublicFiles) error {
 	}
 	output := bufio.NewWriter(os.Stdout)
 	for _, file := range files.Unreferenced {
-		fmt.Fprintf(output, "%s\t%s\t%d\n", files.VideoID, EscapeControls(file.Path), file.Size)
+		fmt.Fprintf(output, "%s\t%s\t%d\n", files.VideoID, formatPathCell(file.Path), file.Size)
 	}
 	return output.Flush()
 }
@@ -101,24 +100,63 @@ func (c *filesPublishCommand) Run(ctx context.Context, connection *client.Client
 		if err != nil {
 			return nil, err
 		}
+		selection, err := selectFiles(files.Unreferenced, patterns)
+		if err != nil {
+			return nil, err
+		}
 		var changed []api.UnreferencedFile
-		for batch := range slices.Chunk(patterns, patternBatchSize) {
-			selected, err := video.ParsePublicFiles(batch)
-			if err != nil {
-				return nil, err
+		for index := range files.Unreferenced {
+			if file := &files.Unreferenced[index]; !file.Public && selection[index].Public {
+				file.Public = true
+				changed = append(changed, *file)
 			}
-			for index := range files.Unreferenced {
-				if file := &files.Unreferenced[index]; !file.Public && selected.Contains(file.Path) {
-					file.Public = true
-					changed = append(changed, *file)
+		}
+		if len(changed) > 0 {
+			for batch := range slices.Chunk(api.BuildPublicPatterns(selection), patternBatchSize) {
+				if err := connection.UpdatePublicFiles(ctx, id, api.PublicFilesUpdate{Patterns: batch, Additive: true}, client.Precondition{IfVersion: files.Version}); err != nil {
+					return nil, err
 				}
 			}
 		}
-		if files.Patterns, files.Unreferenced = api.BuildPublicPatterns(files.Unreferenced), changed; len(changed) == 0 {
-			return files, nil
-		}
-		return files, connection.SetPublicFiles(ctx, id, files.Patterns, client.Precondition{IfVersion: files.Version})
+		files.Patterns, files.Unreferenced, files.Revision = api.BuildPublicPatterns(files.Unreferenced), changed, ""
+		return files, nil
 	})
+}
+
+// selectFiles returns a copy of files in which exactly those that patterns select are public.
+func selectFiles(files []api.UnreferencedFile, patterns []string) ([]api.UnreferencedFile, error) {
+	selection := make([]api.UnreferencedFile, len(files))
+	for batch := range slices.Chunk(patterns, patternBatchSize) {
+		selected, err := video.ParsePublicFiles(batch)
+		if err != nil {
+			return nil, err
+		}
+		for index, file := range files {
+			file.Public = selection[index].Public || selected.Contains(file.Path)
+			selection[index] = file
+		}
+	}
+	return selection, nil
+}
+
+// publishAfterSkip adds the patterns of a skipped upload to stored, unless that could undo a hide.
+func publishAfterSkip(ctx context.Context, connection *client.Client, stored *api.Video, patterns []string) error {
+	selected, err := video.ParsePublicFiles(patterns)
+	if err != nil {
+		return err
+	}
+	files, err := connection.GetPublicFiles(ctx, stored.ID)
+	if err != nil {
+		return err
+	}
+	index := slices.IndexFunc(files.Unreferenced, func(file api.UnreferencedFile) bool { return !file.Public && selected.Contains(file.Path) })
+	if index < 0 {
+		return nil
+	} else if files.Revision != api.InitialRevision {
+		fmt.Fprintf(os.Stderr, "%s: --public was not applied, because %q may have been hidden after the upload; use 'vodstore files publish'\n", stored.ID, files.Unreferenced[index].Path)
+		return nil
+	}
+	return connection.UpdatePublicFiles(ctx, stored.ID, api.PublicFilesUpdate{Patterns: patterns, Additive: true, IfRevision: files.Revision}, client.Precondition{IfVersion: stored.Version})
 }
 
 type filesHideCommand struct {
@@ -137,7 +175,7 @@ func (c *filesHideCommand) Run(ctx context.Context, connection *client.Client) e
 			changed, isUnlisted = append(changed, result.Hidden...), isUnlisted || result.Unlisted
 		}
 		if isUnlisted {
-			fmt.Fprintf(os.Stderr, "%s: the files are hidden, but cannot be listed or counted while the catalog is being rebuilt\n", id)
+			fmt.Fprintf(os.Stderr, "%s: the files are hidden, but not all can be listed or counted, because a version is unreadable or the catalog is being rebuilt\n", id)
 		}
 		if len(changed) == 0 || isUnlisted || !c.Change.Selection.JSON {
 			return &api.PublicFiles{VideoID: id, Unreferenced: changed}, nil
@@ -176,17 +214,10 @@ func (c *fileChange) parseSelection() (getPatterns func(id string) []string, err
 	if hasVideos || c.All {
 		return nil, errors.New("--from names its videos, so it cannot be combined with video IDs, --prefix or --all")
 	}
-	patternsByID := map[string][]string{}
-	lines := bufio.NewScanner(c.From)
-	for lineNumber := 1; lines.Scan(); lineNumber++ {
-		fields := strings.Split(lines.Text(), "\t")
-		if lines.Text() == "" {
-			continue
-		} else if len(fields) < 2 || video.ValidateID(fields[0]) != nil {
-			return nil, fmt.Errorf("line %d of %s is %.200q, expected a video ID, a tab and a path", lineNumber, c.From.Name(), lines.Text())
-		}
-		patternsByID[fields[0]] = append(patternsByID[fields[0]], api.EscapePattern(fields[1]))
+	patternsByID, err := readFileList(c.From)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", c.From.Name(), err)
 	}
 	c.Selection.IDs = slices.Sorted(maps.Keys(patternsByID))
-	return func(id string) []string { return patternsByID[id] }, lines.Err()
+	return func(id string) []string { return patternsByID[id] }, nil
 }

@@ -158,9 +158,7 @@ func (t *titleImport) keepVideo(ctx context.Context, sourceSHA256 string) (impor
 		}
 	}
 	if len(t.Public) > 0 && (t.previous == nil || t.previous.PublicPatterns != t.receipt.PublicPatterns) {
-		if err := t.retryWhileBusy(ctx, func() error {
-			return t.client.SetPublicFiles(ctx, t.title.ID, t.Public, client.Precondition{IfVersion: t.stored.Version})
-		}); err != nil {
+		if err := t.retryWhileBusy(ctx, func() error { return publishAfterSkip(ctx, t.client, t.stored, t.Public) }); err != nil {
 			return result, err
 		}
 	}

@@ -45,7 +45,7 @@ func (c *UploadCommand) findIdentical(ctx context.Context, connection *client.Cl
 		err = connection.ConfirmVideo(ctx, identical)
 	}
 	if isSkipped && err == nil && len(c.Public) > 0 {
-		err = connection.SetPublicFiles(ctx, id, c.Public, client.Precondition{IfVersion: identical.Version})
+		err = publishAfterSkip(ctx, connection, identical, c.Public)
 	}
 	return identical, isSkipped, err
 }

@@ -42,8 +42,16 @@ func (g *gateway) storeAgain(ctx context.Context, version *versions.Version) err
 	}
 	defer g.uploadSlots.Release(1)
 	origin := version.GetPlacement()
+	files, err := g.readPackageFiles(ctx, origin)
+	if err != nil {
+		return err
+	}
+	upload := ingest.Request{ID: origin.ID, Origin: origin.Version, UnreferencedPaths: map[string]bool{}}
+	for _, file := range files.unreferenced {
+		upload.UnreferencedPaths[file.Path] = true
+	}
 	_, err = g.spoolVersion(ctx, version, func(source *spool.Transfer) (*api.Video, error) {
-		return g.ingest(ctx, ingest.Request{ID: origin.ID, Origin: origin.Version}, source, origin.Size)
+		return g.ingest(ctx, upload, source, origin.Size)
 	})
 	return err
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"net/http"
+	"slices"
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/format/video"
@@ -15,14 +16,19 @@ import (
 const maxStoredHiddenBytes = 64 << 10
 
 func (g *gateway) postHiddenFiles(writer http.ResponseWriter, request *http.Request, id string, precondition video.Precondition) error {
-	patterns, selected, err := readPatterns(writer, request)
+	var body api.PublicPatterns
+	selected, err := readPatterns(writer, request, &body, &body.Patterns)
 	if err != nil {
 		return err
 	}
-	ctx, hider := request.Context(), g.newFileHider()
+	ctx, patterns := request.Context(), body.Patterns
+	lister, err := g.newFileLister(ctx, optionalListingTimeout)
+	if err != nil {
+		return err
+	}
 	result, unlisted := api.HiddenFiles{}, api.HiddenFiles{Hidden: []api.UnreferencedFile{}, Unlisted: true}
 	err = g.catalog.EditPublicPatterns(ctx, id, precondition, func(ctx context.Context, versions []catalog.VersionPatterns) (err error) {
-		result.Hidden, err = hider.hideFiles(ctx, versions, selected.Contains)
+		result, err = hideInVersions(ctx, lister, versions, patterns, selected)
 		if encoded, _ := json.Marshal(result); len(encoded) <= maxStoredHiddenBytes {
 			setStoredBody(ctx, result)
 		} else {
@@ -42,58 +48,39 @@ func (g *gateway) postHiddenFiles(writer http.ResponseWriter, request *http.Requ
 	return writeJSON(writer, http.StatusOK, result)
 }
 
-// fileHider reads the files of each version once, however often an edit starts again.
-type fileHider struct {
-	*gateway
-	filesByVersion map[video.Version][]api.UnreferencedFile
-}
-
-func (g *gateway) newFileHider() *fileHider {
-	return &fileHider{gateway: g, filesByVersion: map[video.Version][]api.UnreferencedFile{}}
-}
-
-// hideFiles replaces the patterns of versions so that they omit the selected files, and returns those that were public.
-func (h *fileHider) hideFiles(ctx context.Context, versions []catalog.VersionPatterns, isSelected func(filePath string) bool) ([]api.UnreferencedFile, error) {
-	hidden, isListed := []api.UnreferencedFile{}, map[string]bool{}
+// hideInVersions replaces the patterns of versions so that they omit the files of patterns, which selected has parsed.
+func hideInVersions(ctx context.Context, lister *fileLister, versions []catalog.VersionPatterns, patterns []string, selected *video.PublicFiles) (api.HiddenFiles, error) {
+	result, isListed := api.HiddenFiles{Hidden: []api.UnreferencedFile{}}, map[string]bool{}
 	for index := range versions {
-		files, err := h.listFiles(ctx, &versions[index])
-		if err != nil {
-			return nil, err
+		version := &versions[index]
+		hasPatterns := len(version.Patterns) > 0
+		if index > 0 && !hasPatterns {
+			continue
 		}
-		isChanged := false
-		for fileIndex := range files {
-			if file := &files[fileIndex]; file.Public && isSelected(file.Path) {
-				if file.Public, isChanged = false, true; !isListed[file.Path] {
-					hidden, isListed[file.Path] = append(hidden, *file), true
-				}
+		files, err := lister.listFiles(ctx, version)
+		if err != nil {
+			if hasPatterns && !lister.canExclude {
+				return result, err
+			}
+			version.Patterns, version.IsExplicit = video.ExcludePatterns(version.Patterns, patterns), true
+			result.Unlisted = result.Unlisted || hasPatterns
+			continue
+		}
+		version.IsExplicit = slices.ContainsFunc(files.unreferenced, func(file api.UnreferencedFile) bool { return selected.Contains(file.Path) })
+		previous := files.listPublic()
+		if files.hideFiles(selected.Contains) == 0 {
+			continue
+		}
+		version.Patterns, _ = files.buildStoredPatterns(lister.canExclude) // Inexact patterns hide more files, which the result lists.
+		remaining, err := video.ParseStoredPublicFiles(version.Patterns)
+		if err != nil {
+			return result, err
+		}
+		for _, file := range previous {
+			if file.Public = false; !isListed[file.Path] && (selected.Contains(file.Path) || !remaining.Contains(file.Path)) {
+				result.Hidden, isListed[file.Path] = append(result.Hidden, file), true
 			}
 		}
-		if isChanged {
-			versions[index].Patterns = api.BuildPublicPatterns(files)
-		}
 	}
-	return hidden, nil
-}
-
-// listFiles returns no files for a version that has no patterns or has been removed.
-func (h *fileHider) listFiles(ctx context.Context, version *catalog.VersionPatterns) ([]api.UnreferencedFile, error) {
-	public, err := video.ParseStoredPublicFiles(version.Patterns)
-	if err != nil || len(version.Patterns) == 0 {
-		return nil, err
-	}
-	files, found := h.filesByVersion[version.Record.Version]
-	if !found {
-		placement, err := h.catalog.GetVersion(ctx, version.Record.Reference())
-		if err == nil {
-			files, err = h.listUnreferenced(ctx, placement, nil)
-		}
-		if err != nil && !errors.Is(err, catalog.ErrNotFound) {
-			return nil, err
-		}
-		h.filesByVersion[version.Record.Version] = files
-	}
-	for index := range files {
-		files[index].Public = public.Contains(files[index].Path)
-	}
-	return files, nil
+	return result, nil
 }

@@ -2,108 +2,133 @@ package gateway
 
 import (
 	"context"
+	"fmt"
 	"net/http"
-	"time"
+	"strconv"
 
 	"github.com/sovira/vodstore/api"
-	"github.com/sovira/vodstore/internal/format/hls"
 	"github.com/sovira/vodstore/internal/format/video"
-	"github.com/sovira/vodstore/internal/fragment/fetch"
-	"github.com/sovira/vodstore/internal/gateway/references"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
-	"github.com/sovira/vodstore/internal/platform/buffer"
 )
 
-const (
-	// maxPatternsBodyBytes holds the JSON of the longest valid list of patterns.
-	maxPatternsBodyBytes = 4 << 20
-	fileListingTimeout   = time.Minute
-)
+// maxPatternsBodyBytes holds the JSON of the longest valid list of patterns.
+const maxPatternsBodyBytes = 4 << 20
 
 func (g *gateway) getPublicFiles(writer http.ResponseWriter, request *http.Request, id string) error {
 	placement, err := g.catalog.GetVideo(request.Context(), id)
 	if err != nil {
 		return err
 	}
-	patterns, err := g.catalog.GetPublicPatterns(request.Context(), placement.Reference())
+	stored, err := g.catalog.GetVersionPatterns(request.Context(), &placement.Record)
 	if err != nil {
 		return err
 	}
-	list := api.PublicFiles{VideoID: id, Version: placement.GetPublicVersion().String(), Patterns: append([]string{}, patterns...)}
-	if list.Unreferenced, err = g.listUnreferenced(request.Context(), placement, patterns); err != nil {
+	files, err := g.readPackageFiles(request.Context(), placement)
+	if err == nil {
+		err = files.applyPatterns(stored.Patterns)
+	}
+	if err != nil {
 		return err
 	}
-	if video.HasExclusions(patterns) { // Clients get only patterns that they can send back.
-		list.Patterns = api.BuildPublicPatterns(list.Unreferenced)
+	list := api.PublicFiles{
+		VideoID: id, Version: placement.GetPublicVersion().String(), Revision: formatPatternRevision(stored),
+		Patterns: append([]string{}, stored.Patterns...), Unreferenced: files.unreferenced,
+	}
+	if video.HasExclusions(stored.Patterns) { // The API has no syntax for exclusions.
+		list.Patterns = files.buildPatterns()
 	}
 	return writeJSON(writer, http.StatusOK, list)
 }
 
-// listUnreferenced may be called for every stored video, so it reads behind playback and bypasses
-// the table of open versions.
-func (g *gateway) listUnreferenced(ctx context.Context, placement *video.Placement, patterns []string) ([]api.UnreferencedFile, error) {
-	public, err := video.ParseStoredPublicFiles(patterns)
-	if err != nil {
-		return nil, err
-	}
-	ctx, cancel := context.WithTimeout(ctx, fileListingTimeout)
-	defer cancel()
-	priority := fetch.Priority{Background: true, Download: true}
-	layout, err := g.reader.ReadManifest(ctx, placement, priority)
-	if err != nil {
-		return nil, err
-	}
-	unreferenced, err := references.FindUnreferenced(layout.Manifest, references.NewResourceReader(func(index int) (*buffer.Buffer, error) {
-		return g.reader.ReadObject(ctx, placement, layout, index, priority)
-	}))
-	files := make([]api.UnreferencedFile, 0, len(unreferenced))
-	if len(unreferenced) == 0 {
-		return files, err
-	}
-	for _, file := range layout.Manifest.Package.Files {
-		if unreferenced[file.Path] {
-			resource, _ := hls.Resolve(layout.Manifest, file.Path)
-			files = append(files, api.UnreferencedFile{Path: file.Path, Size: resource.Size(), Public: public.Contains(file.Path)})
-		}
-	}
-	return files, nil
+func formatPatternRevision(version *catalog.VersionPatterns) string {
+	return strconv.FormatInt(version.GetRevision(), 10)
 }
 
-func readPatterns(writer http.ResponseWriter, request *http.Request) ([]string, *video.PublicFiles, error) {
-	var body api.PublicPatterns
-	if err := readLimitedJSON(writer, request, maxPatternsBodyBytes, &body); err != nil {
-		return nil, nil, err
+// readPatterns decodes the request into body, of which patterns is a field.
+func readPatterns(writer http.ResponseWriter, request *http.Request, body any, patterns *[]string) (*video.PublicFiles, error) {
+	if err := readLimitedJSON(writer, request, maxPatternsBodyBytes, body); err != nil {
+		return nil, err
 	}
-	if body.Patterns == nil {
-		return nil, nil, api.NewProblem(http.StatusBadRequest, "patterns is missing, expected a list, which may be empty")
+	if *patterns == nil {
+		return nil, api.NewProblem(http.StatusBadRequest, "patterns is missing, expected a list, which may be empty")
 	}
-	selected, err := video.ParsePublicFiles(body.Patterns)
+	selected, err := video.ParsePublicFiles(*patterns)
 	if err != nil {
-		return nil, nil, api.NewProblem(http.StatusBadRequest, "%s", err)
+		return nil, api.NewProblem(http.StatusBadRequest, "%s", err)
 	}
-	return body.Patterns, selected, nil
+	return selected, nil
 }
 
 func (g *gateway) putPublicFiles(writer http.ResponseWriter, request *http.Request, id string, precondition video.Precondition) error {
-	patterns, public, err := readPatterns(writer, request)
+	var update api.PublicFilesUpdate
+	selected, err := readPatterns(writer, request, &update, &update.Patterns)
 	if err != nil {
 		return err
 	}
-	hider := g.newFileHider()
+	timeout := optionalListingTimeout
+	if update.Additive {
+		timeout = fileListingTimeout
+	}
+	lister, err := g.newFileLister(request.Context(), timeout)
+	if err != nil {
+		return err
+	}
 	err = g.catalog.EditPublicPatterns(request.Context(), id, precondition, func(ctx context.Context, versions []catalog.VersionPatterns) error {
-		previousPatterns := versions[0].Patterns
-		if versions[0].Patterns = patterns; len(previousPatterns) == 0 || len(versions) == 1 {
-			return nil
+		if revision := formatPatternRevision(&versions[0]); update.IfRevision != "" && update.IfRevision != revision {
+			return fmt.Errorf("%w: if_revision is %.40q, but the public files of video %q have revision %q", video.ErrPreconditionFailed, update.IfRevision, id, revision)
+		} else if update.Additive {
+			return addPublicFiles(ctx, lister, &versions[0], selected)
 		}
-		previous, err := video.ParseStoredPublicFiles(previousPatterns)
-		if err == nil { // What the current version withdraws is hidden in the retained ones.
-			_, err = hider.hideFiles(ctx, versions[1:], func(filePath string) bool { return previous.Contains(filePath) && !public.Contains(filePath) })
-		}
+		err := withdrawFromRetained(ctx, lister, versions, selected)
+		versions[0].Patterns, versions[0].IsExplicit = update.Patterns, true
 		return err
 	})
 	if err != nil {
 		return err
 	}
 	writer.WriteHeader(http.StatusNoContent)
+	return nil
+}
+
+func addPublicFiles(ctx context.Context, lister *fileLister, version *catalog.VersionPatterns, selected *video.PublicFiles) error {
+	files, err := lister.listFiles(ctx, version)
+	if err != nil || files.publishFiles(selected) == 0 {
+		return err
+	}
+	var isExact bool
+	if version.Patterns, isExact = files.buildStoredPatterns(lister.canExclude); !isExact {
+		return api.NewProblem(http.StatusBadRequest, "the paths of the public files of video %q would exceed the limits of a list: publish whole directories", version.Record.ID)
+	}
+	return nil
+}
+
+// withdrawFromRetained hides in the retained versions what public, the next list of the current version, omits.
+// A file that the current version neither has nor selected stays public, unless public is empty.
+func withdrawFromRetained(ctx context.Context, lister *fileLister, versions []catalog.VersionPatterns, public *video.PublicFiles) error {
+	previous, err := video.ParseStoredPublicFiles(versions[0].Patterns)
+	if err != nil || len(versions) == 1 {
+		return err
+	}
+	current, err := lister.listFiles(ctx, &versions[0])
+	coversAllPaths, isCurrent := err != nil || public.CountPatterns() == 0, map[string]bool{}
+	if !coversAllPaths {
+		for _, file := range current.unreferenced {
+			isCurrent[file.Path] = true
+		}
+	}
+	isWithdrawn := func(filePath string) bool {
+		return (coversAllPaths || isCurrent[filePath] || previous.Contains(filePath)) && !public.Contains(filePath)
+	}
+	for index := 1; index < len(versions); index++ {
+		version := &versions[index]
+		if len(version.Patterns) == 0 {
+			continue
+		}
+		if files, err := lister.listFiles(ctx, version); err != nil {
+			version.Patterns = video.RestrictPatterns(version.Patterns, public)
+		} else if files.hideFiles(isWithdrawn) > 0 {
+			version.Patterns, _ = files.buildStoredPatterns(lister.canExclude) // Inexact patterns hide more files.
+		}
+	}
 	return nil
 }

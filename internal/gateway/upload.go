@@ -157,7 +157,7 @@ func (g *gateway) ingest(ctx context.Context, upload ingest.Request, source io.R
 		return nil, err
 	}
 	result, err := g.uploader.Upload(ctx, upload, source, size, func() (*media.Asset, error) {
-		asset, err := openAsset(source, size, upload.SegmentBytes)
+		asset, err := openAsset(source, size, upload)
 		if isConversion := upload.Origin != (video.Version{}); err == nil {
 			level := cluster.GetLowestFormatLevel(g.registry.Load().nodes)
 			err = asset.SelectFormats(media.Formats{
@@ -178,9 +178,11 @@ func (g *gateway) ingest(ctx context.Context, upload ingest.Request, source io.R
 	return description, nil
 }
 
-func openAsset(source io.ReaderAt, size int64, segmentBytes int) (*media.Asset, error) {
-	if segmentBytes > 0 {
-		return media.OpenSynthetic(source, size, int64(segmentBytes))
+func openAsset(source io.ReaderAt, size int64, upload ingest.Request) (*media.Asset, error) {
+	if upload.SegmentBytes > 0 {
+		return media.OpenSynthetic(source, size, int64(upload.SegmentBytes))
+	} else if len(upload.UnreferencedPaths) > 0 {
+		return media.ReopenPackage(source, size, upload.UnreferencedPaths)
 	}
 	return media.Open(source, size)
 }

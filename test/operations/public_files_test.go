@@ -106,7 +106,9 @@ func (f *fixture) testUnreferencedFiles(t *testing.T) {
 	f.requireSuccess(t, "files", "hide", "--prefix=package-", "--pattern=[^s]*")
 	requirePublic(marked, "stills/1.jpg", "stills/raw/2.jpg")
 	require.Contains(t, f.requireSuccess(t, "upload", "package-plain", directory, "--public=poster1.jpg"), "skipped")
-	requirePublic(plain, "poster1.jpg")
+	requirePublic(plain, "stills/1.jpg", "stills/raw/2.jpg") // A skipped upload does not undo the hide.
+	f.requireSuccess(t, "files", "publish", "package-plain", "--pattern=poster1.jpg")
+	requirePublic(plain, "poster1.jpg", "stills/1.jpg", "stills/raw/2.jpg")
 	require.Equal(t, http.StatusBadRequest, f.callAPI(t, http.MethodPut, "/v1/videos/package-plain/public-files", `{"patterns": ["../x"]}`).status)
 
 	files["notes.txt"] = []byte("replaced")

@@ -46,6 +46,24 @@ func layOutArchive(source io.ReaderAt, size int64) (layout, error) {
 	return layOutDirectory(source, directory), nil
 }
 
+// ReopenPackage is Open for a package that an earlier release has stored. No file of unreferencedPaths
+// becomes its entry playlist or MPD, which would serve the files that it references.
+func ReopenPackage(source io.ReaderAt, size int64, unreferencedPaths map[string]bool) (*Asset, error) {
+	files, err := hlspackage.ListFiles(source, size)
+	if err != nil {
+		return nil, err
+	}
+	for _, file := range files {
+		file.IsExcludedAsEntry = unreferencedPaths[file.Path]
+	}
+	directory, err := hlspackage.Open(source, files)
+	if err != nil {
+		return nil, err
+	}
+	result := layOutDirectory(source, directory)
+	return &Asset{Warnings: result.template.Warnings, source: source, size: size, layout: result}, nil
+}
+
 // layOutDirectory stores one rendition after another, so that one disk operation reads a playlist, its
 // init segment and the first segments. The other files follow. The tar headers are the residual.
 func layOutDirectory(source io.ReaderAt, directory *hlspackage.Directory) layout {

@@ -53,7 +53,7 @@ func parsePatterns(patterns []string) (*PublicFiles, error) {
 		if _, err := path.Match(trimmed, ""); err != nil || !fs.ValidPath(trimmed) || trimmed == "." || len(pattern) > maxPatternLength {
 			return nil, fmt.Errorf("invalid public file pattern %.200q: expected a relative path of at most %d bytes, such as poster.jpg, thumbnails or *.vtt", pattern, maxPatternLength)
 		}
-		if strings.ContainsAny(escapePattern.ReplaceAllString(trimmed, ""), "*?[") {
+		if hasWildcard(trimmed) {
 			files.wildcards = append(files.wildcards, trimmed)
 		} else {
 			files.literals[escapePattern.ReplaceAllString(trimmed, "$1")] = true
@@ -92,6 +92,44 @@ func ExcludePatterns(stored, hidden []string) []string {
 		return []string{}
 	}
 	return slices.Concat(included, []string{exclusionSeparator}, excluded)
+}
+
+// RestrictPatterns returns stored patterns that select only files of both stored and allowed, without knowing the files.
+// It drops each pattern that allowed, which must have no exclusions, does not certainly cover.
+func RestrictPatterns(stored []string, allowed *PublicFiles) []string {
+	included, excluded := splitExclusions(stored)
+	covered := slices.DeleteFunc(slices.Clone(included), func(pattern string) bool {
+		pattern = strings.TrimSuffix(pattern, "/")
+		if slices.Contains(allowed.wildcards, pattern) || slices.Contains(allowed.wildcards, "*") {
+			return false
+		}
+		for hasWildcard(pattern) {
+			pattern = path.Dir(pattern)
+		}
+		return !allowed.Contains(escapePattern.ReplaceAllString(pattern, "$1"))
+	})
+	return ExcludePatterns(covered, excluded)
+}
+
+func hasWildcard(pattern string) bool {
+	return strings.ContainsAny(escapePattern.ReplaceAllString(pattern, ""), "*?[")
+}
+
+// TruncatePatterns returns the shortest of the literal patterns that fit the limits of a list.
+func TruncatePatterns(patterns []string) []string {
+	sorted := slices.SortedStableFunc(slices.Values(patterns), func(x, y string) int { return len(x) - len(y) })
+	totalBytes := 0
+	for index, pattern := range sorted {
+		if totalBytes += len(pattern) + 1; totalBytes > maxPublicPatternBytes || index == maxPublicPatternCount || len(pattern) > maxPatternLength {
+			return sorted[:index]
+		}
+	}
+	return patterns
+}
+
+// HasLiteral reports whether filePath is selected by its own name, rather than only by a directory or a wildcard.
+func (f *PublicFiles) HasLiteral(filePath string) bool {
+	return f.literals[filePath] && f.Contains(filePath)
 }
 
 // HasExclusions reports whether stored patterns are a result of ExcludePatterns, which ParsePublicFiles refuses.

@@ -23,6 +23,8 @@ type Request struct {
 	KeepsPublicPatterns bool
 	// Origin is the current version, if the upload is its conversion.
 	Origin video.Version
+	// UnreferencedPaths are the files that Origin does not serve unless they are public.
+	UnreferencedPaths map[string]bool
 }
 
 // Result is a committed upload.

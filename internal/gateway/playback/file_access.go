@@ -65,9 +65,7 @@ func (a *fileAccess) mayBeHidden(version *versions.Version, resourcePath string)
 
 func (a *fileAccess) isServed(ctx context.Context, version *versions.Version, filePath string) (bool, error) {
 	reference := version.GetPlacement().Reference()
-	unreferenced, err := a.unreferenced.Get(ctx, reference.Version, otter.LoaderFunc[video.Version, map[string]bool](func(ctx context.Context, _ video.Version) (map[string]bool, error) {
-		return references.FindUnreferenced(version.Layout.Manifest, a.newSharedReader(ctx, version))
-	}))
+	unreferenced, err := a.loadUnreferenced(ctx, version)
 	if err != nil || !unreferenced[filePath] {
 		return err == nil, err
 	}
@@ -82,4 +80,10 @@ func (a *fileAccess) loadPublicFiles(ctx context.Context, reference video.Refere
 		return nil, err
 	}
 	return video.ParseStoredPublicFiles(patterns)
+}
+
+func (a *fileAccess) loadUnreferenced(ctx context.Context, version *versions.Version) (map[string]bool, error) {
+	return a.unreferenced.Get(ctx, version.GetPlacement().Version, otter.LoaderFunc[video.Version, map[string]bool](func(ctx context.Context, _ video.Version) (map[string]bool, error) {
+		return references.FindUnreferenced(version.Layout.Manifest, a.newSharedReader(ctx, version))
+	}))
 }

@@ -69,6 +69,22 @@ func (s *Server) openPackageFile(ctx context.Context, placement *video.Placement
 	resource, found := hls.Resolve(version.Layout.Manifest, filePath)
 	if !found || resource.Kind != hls.KindOther {
 		err = api.NewProblem(http.StatusNotFound, "video %q has no file %.200q besides its playlists and segments", placement.ID, filePath)
+	} else {
+		err = s.checkReferencedFile(ctx, version, filePath)
 	}
 	return version, resource, err
+}
+
+// checkReferencedFile refuses a file that a playlist references, which may be a key, unless a pattern is its exact path.
+func (s *Server) checkReferencedFile(ctx context.Context, version *versions.Version, filePath string) error {
+	unreferenced, err := s.files.loadUnreferenced(ctx, version)
+	if err != nil || unreferenced[filePath] {
+		return err
+	}
+	reference := version.GetPlacement().Reference()
+	public, err := s.files.loadPublicFiles(ctx, reference)
+	if err == nil && !public.HasLiteral(filePath) {
+		err = api.NewProblem(http.StatusNotFound, "video %q has no public file %.200q: a playlist references it, so only its exact path publishes it", reference.ID, filePath)
+	}
+	return err
 }

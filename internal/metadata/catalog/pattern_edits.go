@@ -27,8 +27,25 @@ var errEditConflict = fmt.Errorf("%w: concurrent writes keep changing the video 
 type VersionPatterns struct {
 	Record   *video.Record
 	Patterns []string
+	// IsExplicit ends revision 0 even if Patterns are unchanged, so that a repeated upload publishes nothing.
+	IsExplicit bool
 
 	stored storedPatterns
+}
+
+// GetRevision returns a number that changes with the stored patterns, and is 0 while they are those of the upload.
+func (v *VersionPatterns) GetRevision() int64 {
+	revision := v.stored.getRevision()
+	if revision == 0 && v.Record.Origin != (video.Version{}) {
+		return -1 // A conversion copies patterns that may have been edited.
+	}
+	return revision
+}
+
+// GetVersionPatterns is GetPublicPatterns with their revision.
+func (c *Catalog) GetVersionPatterns(ctx context.Context, record *video.Record) (*VersionPatterns, error) {
+	stored, err := c.getShard(record.ID).readPatterns(ctx, record.Reference())
+	return &VersionPatterns{Record: record, Patterns: stored.patterns, stored: stored}, err
 }
 
 // EditPublicPatterns calls edit with the versions of id, the current one first, and stores the Patterns that
@@ -93,7 +110,7 @@ func (e *patternEditor) runPass(ctx context.Context) error {
 	var included []*VersionPatterns
 	for index := range versions {
 		version := &versions[index]
-		if slices.Equal(version.Patterns, version.stored.patterns) {
+		if slices.Equal(version.Patterns, version.stored.patterns) && (!version.IsExplicit || version.GetRevision() != 0) {
 			continue
 		}
 		if byteCount += len(encodeValue(version.Patterns)); index == 0 || len(included) < maxVersionsPerEdit && byteCount <= maxBytesPerEdit {

@@ -33,6 +33,13 @@ type storedPatterns struct {
 	revision int64
 }
 
+func (s *storedPatterns) getRevision() int64 {
+	if s.revision == 0 {
+		return 0
+	}
+	return s.order.Order - 1 // The order of an upload is 1. v0.5.0 stored none, so its patterns may have been edited.
+}
+
 func putPublicPatterns(reference video.Reference, patterns []string, order patternOrder) []clientv3.Op {
 	key := formatVersionKey(publicPrefix, reference)
 	return []clientv3.Op{clientv3.OpPut(key, encodeValue(patterns)), clientv3.OpPut(key+patternOrderSuffix, encodeValue(order))}

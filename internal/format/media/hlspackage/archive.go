@@ -45,6 +45,8 @@ type File struct {
 	// Ranges are the segments and init segments in the file, in any order.
 	Ranges       []Range
 	isReferenced bool
+	// IsExcludedAsEntry keeps Open from choosing the file as the entry playlist or the MPD.
+	IsExcludedAsEntry bool
 }
 
 // Range is a part of a File that a playlist lists.

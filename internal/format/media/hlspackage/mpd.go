@@ -47,7 +47,7 @@ func (r *mediaReader) ReadAt(buffer []byte, offset int64) (int, error) {
 // findMPD returns the MPD nearest to the root, or nil. One that is deeper than the HLS entry is no entry.
 func (v *validator) findMPD(hlsEntry *File) *File {
 	candidates := slices.DeleteFunc(slices.Clone(v.Files), func(file *File) bool {
-		return !file.HasExtension(".mpd") || hlsEntry != nil && file.GetDepth() > hlsEntry.GetDepth()
+		return !file.HasExtension(".mpd") || file.IsExcludedAsEntry || hlsEntry != nil && file.GetDepth() > hlsEntry.GetDepth()
 	})
 	if len(candidates) == 0 {
 		return nil

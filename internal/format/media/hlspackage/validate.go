@@ -91,7 +91,7 @@ func (v *validator) addEntries() (*File, error) {
 func (v *validator) findEntry() (entry *File, isMultivariant bool, err error) {
 	var multivariant, media []*File
 	for _, file := range v.Files {
-		if !file.HasExtension(".m3u8", ".m3u") {
+		if !file.HasExtension(".m3u8", ".m3u") || file.IsExcludedAsEntry {
 			continue
 		}
 		text, err := v.readPlaylist(file)

@@ -1,0 +1,30 @@
+package media
+
+import (
+	"archive/tar"
+	"bytes"
+	"testing"
+	"testing/fstest"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestReopenedPackageIgnoresUnreferencedEntries(t *testing.T) {
+	var archive bytes.Buffer
+	writer := tar.NewWriter(&archive)
+	require.NoError(t, writer.AddFS(fstest.MapFS{
+		"index.m3u8": {Data: []byte("#EXTM3U\n#EXT-X-TARGETDURATION:4\n#EXTINF:4,\n0.ts\n#EXT-X-ENDLIST\n")},
+		"0.ts":       {Data: []byte("preview")},
+		"film.mpd": {Data: []byte(`<MPD xmlns="urn:mpeg:dash:schema:mpd:2011" type="static" mediaPresentationDuration="PT4S"><Period><AdaptationSet mimeType="video/mp2t">
+<Representation id="0" bandwidth="1"><SegmentList duration="4"><SegmentURL media="film.ts"/></SegmentList></Representation></AdaptationSet></Period></MPD>`)},
+		"film.ts": {Data: []byte("film")},
+	}))
+	require.NoError(t, writer.Close())
+	source := bytes.NewReader(archive.Bytes())
+	asset, err := Open(source, source.Size())
+	require.NoError(t, err)
+	require.Equal(t, "film.mpd", asset.template.Package.MPDPath)
+	asset, err = ReopenPackage(source, source.Size(), map[string]bool{"film.mpd": true, "film.ts": true})
+	require.NoError(t, err)
+	require.Empty(t, asset.template.Package.MPDPath)
+}

@@ -1,0 +1,164 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/internal/format/hls"
+	"github.com/sovira/vodstore/internal/format/manifest"
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/fragment/fetch"
+	"github.com/sovira/vodstore/internal/gateway/references"
+	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/model/cluster"
+	"github.com/sovira/vodstore/internal/platform/buffer"
+)
+
+const (
+	fileListingTimeout = time.Minute
+	// optionalListingTimeout bounds how long a hide waits for the manifests of all versions.
+	optionalListingTimeout = 10 * time.Second
+)
+
+// packageFiles is the files of a version besides its playlists and segments, sorted by path.
+type packageFiles struct {
+	unreferenced []api.UnreferencedFile
+	// referenced files, such as keys, are served to every stream. Public means that they have a file link too.
+	referenced []api.UnreferencedFile
+}
+
+// readPackageFiles may be called for every stored video, so it reads behind playback and bypasses
+// the table of open versions.
+func (g *gateway) readPackageFiles(ctx context.Context, placement *video.Placement) (*packageFiles, error) {
+	ctx, cancel := context.WithTimeout(ctx, fileListingTimeout)
+	defer cancel()
+	priority := fetch.Priority{Background: true, Download: true}
+	layout, err := g.reader.ReadManifest(ctx, placement, priority)
+	if err != nil {
+		return nil, err
+	}
+	unreferenced, err := references.FindUnreferenced(layout.Manifest, references.NewResourceReader(func(index int) (*buffer.Buffer, error) {
+		return g.reader.ReadObject(ctx, placement, layout, index, priority)
+	}))
+	files := &packageFiles{unreferenced: make([]api.UnreferencedFile, 0, len(unreferenced))}
+	if err != nil || layout.Manifest.Package == nil {
+		return files, err
+	}
+	for _, file := range layout.Manifest.Package.Files {
+		if file.Kind != manifest.KindOther {
+			continue
+		}
+		resource, _ := hls.Resolve(layout.Manifest, file.Path)
+		if listed := (api.UnreferencedFile{Path: file.Path, Size: resource.Size()}); unreferenced[file.Path] {
+			files.unreferenced = append(files.unreferenced, listed)
+		} else {
+			files.referenced = append(files.referenced, listed)
+		}
+	}
+	return files, nil
+}
+
+// applyPatterns sets Public of each file from stored patterns.
+func (f *packageFiles) applyPatterns(patterns []string) error {
+	public, err := video.ParseStoredPublicFiles(patterns)
+	if err == nil {
+		f.hideFiles(func(string) bool { return true })
+		f.publishFiles(public)
+	}
+	return err
+}
+
+func (f *packageFiles) publishFiles(selected *video.PublicFiles) (changedCount int) {
+	return setPublic(f.unreferenced, selected.Contains, true) + setPublic(f.referenced, selected.HasLiteral, true)
+}
+
+func (f *packageFiles) hideFiles(isSelected func(filePath string) bool) (changedCount int) {
+	return setPublic(f.unreferenced, isSelected, false) + setPublic(f.referenced, isSelected, false)
+}
+
+func setPublic(files []api.UnreferencedFile, isSelected func(filePath string) bool, isPublic bool) (changedCount int) {
+	for index := range files {
+		if file := &files[index]; file.Public != isPublic && isSelected(file.Path) {
+			file.Public = isPublic
+			changedCount++
+		}
+	}
+	return changedCount
+}
+
+func (f *packageFiles) listPublic() []api.UnreferencedFile {
+	return slices.DeleteFunc(slices.Concat(f.unreferenced, f.referenced), func(file api.UnreferencedFile) bool { return !file.Public })
+}
+
+// buildPatterns selects exactly the public files, without exclusions and regardless of the limits of a list.
+func (f *packageFiles) buildPatterns() []string {
+	return append(api.BuildPublicPatterns(f.unreferenced), f.buildReferencedPatterns()...)
+}
+
+func (f *packageFiles) buildReferencedPatterns() (patterns []string) {
+	for _, file := range f.referenced {
+		if file.Public {
+			patterns = append(patterns, api.EscapePattern(file.Path))
+		}
+	}
+	return patterns
+}
+
+// buildStoredPatterns names the public files or, if they are too many, the hidden ones. If those are too many as well,
+// it selects only some public files, and isExact is false.
+func (f *packageFiles) buildStoredPatterns(canExclude bool) (patterns []string, isExact bool) {
+	exact := f.buildPatterns()
+	if patterns = video.TruncatePatterns(exact); len(patterns) == len(exact) || !canExclude {
+		return patterns, len(patterns) == len(exact)
+	}
+	inverted := slices.Clone(f.unreferenced)
+	for index := range inverted {
+		inverted[index].Public = !inverted[index].Public
+	}
+	if excluding := video.ExcludePatterns(video.TruncatePatterns(append(f.buildReferencedPatterns(), "*")), api.BuildPublicPatterns(inverted)); len(excluding) > 0 {
+		return excluding, true
+	}
+	return patterns, false
+}
+
+// fileLister reads the files of each version once, however often an edit of patterns starts again.
+type fileLister struct {
+	*gateway
+	// canExclude means that all nodes read video.ExcludePatterns.
+	canExclude     bool
+	deadline       time.Time
+	filesByVersion map[video.Version]*packageFiles
+}
+
+func (g *gateway) newFileLister(ctx context.Context, timeout time.Duration) (*fileLister, error) {
+	if err := g.waitForRegistry(ctx); err != nil {
+		return nil, err
+	}
+	return &fileLister{
+		gateway: g, deadline: time.Now().Add(timeout), filesByVersion: map[video.Version]*packageFiles{},
+		canExclude: cluster.GetLowestFormatLevel(g.registry.Load().nodes) >= cluster.ExclusionFormatLevel,
+	}, nil
+}
+
+// listFiles returns no files for a version that has been removed.
+func (l *fileLister) listFiles(ctx context.Context, version *catalog.VersionPatterns) (*packageFiles, error) {
+	files, found := l.filesByVersion[version.Record.Version]
+	if !found {
+		ctx, cancel := context.WithDeadline(ctx, l.deadline)
+		defer cancel()
+		placement, err := l.catalog.GetVersion(ctx, version.Record.Reference())
+		if errors.Is(err, catalog.ErrNotFound) {
+			return &packageFiles{}, nil
+		} else if err == nil {
+			files, err = l.readPackageFiles(ctx, placement)
+		}
+		if err != nil {
+			return nil, err
+		}
+		l.filesByVersion[version.Record.Version] = files
+	}
+	return files, files.applyPatterns(version.Patterns)
+}
