@@ -14,7 +14,7 @@ import (
 
 // formatPathCell quotes a path that readFileList would otherwise misread.
 func formatPathCell(filePath string) string {
-	if filePath = EscapeControls(filePath); strings.HasPrefix(filePath, `"`) || strings.Contains(filePath, "\n") {
+	if filePath = EscapeControls(filePath); strings.HasPrefix(filePath, `"`) {
 		return `"` + strings.ReplaceAll(filePath, `"`, `""`) + `"`
 	}
 	return filePath

@@ -93,9 +93,13 @@ func (f *packageFiles) listPublic() []api.UnreferencedFile {
 	return slices.DeleteFunc(slices.Concat(f.unreferenced, f.referenced), func(file api.UnreferencedFile) bool { return !file.Public })
 }
 
-// buildPatterns selects exactly the public files, without exclusions and regardless of the limits of a list.
+// buildPatterns selects exactly the public files, without exclusions. The result may exceed the limits of a list.
 func (f *packageFiles) buildPatterns() []string {
-	return append(api.BuildPublicPatterns(f.unreferenced), f.buildReferencedPatterns()...)
+	patterns := append(api.BuildPublicPatterns(f.unreferenced), f.buildReferencedPatterns()...)
+	if _, err := video.ParsePublicFiles(patterns); err == nil {
+		return patterns
+	}
+	return append(buildPrefixPatterns(f.unreferenced), f.buildReferencedPatterns()...)
 }
 
 func (f *packageFiles) buildReferencedPatterns() (patterns []string) {

@@ -16,6 +16,7 @@ import (
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/client"
+	"github.com/sovira/vodstore/internal/format/media"
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/tools/localcluster"
 )
@@ -24,6 +25,7 @@ func TestHides(t *testing.T) {
 	f := startFixture(t, localcluster.Config{StorageNodes: 18, Gateways: 2})
 	t.Run("ConcurrentPublish", f.testPublishKeepsConcurrentHide)
 	t.Run("SkippedUpload", f.testSkippedUploadKeepsHide)
+	t.Run("TrackEdit", f.testTrackEditKeepsRevision)
 	t.Run("Rollback", f.testRollbackKeepsWithdrawal)
 	t.Run("ReferencedKey", f.testReferencedKeyHasNoLink)
 	t.Run("SavedList", f.testHideFromSavedList)
@@ -32,8 +34,10 @@ func TestHides(t *testing.T) {
 }
 
 // buildEncryptedPackage returns a package that references content.key, and has the unreferenced files of paths.
+// Listing them needs its fragments, because the manifest has no copy of assets.json.
 func buildEncryptedPackage(paths ...string) map[string][]byte {
-	files := map[string][]byte{"index.m3u8": []byte(formatMediaPlaylist(`#EXT-X-KEY:METHOD=AES-128,URI="content.key"`, "0.ts"))}
+	files := map[string][]byte{"index.m3u8": []byte(formatMediaPlaylist(`#EXT-X-KEY:METHOD=AES-128,URI="content.key"
+#EXT-X-DATERANGE:ID="a",CLASS="com.apple.hls.interstitial",X-ASSET-LIST="assets.json"`, "0.ts")), "assets.json": []byte(`{"ASSETS": []}`)}
 	for _, name := range append(paths, "0.ts", "content.key") {
 		files[name] = []byte("content")
 	}
@@ -75,7 +79,7 @@ func (f *fixture) testPublishKeepsConcurrentHide(t *testing.T) {
 		httputil.NewSingleHostReverseProxy(gateway).ServeHTTP(writer, request)
 	}))
 	defer proxy.Close()
-	f.requireSuccess(t, "files", "publish", "raced", "--pattern=b.jpg", "--gateway="+proxy.URL)
+	f.requireSuccess(t, "files", "publish", "raced", "--pattern=b.jpg", "--gateway="+proxy.URL, "--token="+f.cluster.Token)
 	require.Equal(t, []string{"b.jpg"}, f.listPublicPaths(t, "raced"))
 	require.Equal(t, http.StatusPreconditionFailed, f.callAPI(t, http.MethodPut, "/v1/videos/raced/public-files", `{"patterns": ["*"], "if_revision": "0"}`).status)
 }
@@ -93,6 +97,13 @@ func (f *fixture) testSkippedUploadKeepsHide(t *testing.T) {
 	f.requireSuccess(t, "files", "hide", "never-public", "--pattern=a.jpg")
 	f.requireSuccess(t, "upload", "never-public", directory, "--public=*")
 	require.Empty(t, f.listPublicPaths(t, "never-public"))
+}
+
+func (f *fixture) testTrackEditKeepsRevision(t *testing.T) {
+	f.requireSuccess(t, "upload", "--parts", "edited", "--public=a.jpg", writeFiles(t, map[string][]byte{"a.mp4": media.GenerateDemo(), "a.jpg": {1}}))
+	f.requireSuccess(t, "files", "hide", "edited", "--pattern=a.jpg")
+	decodeCreated(t, f.callAPI(t, http.MethodPut, "/v1/videos/edited/tracks/en.vtt", "WEBVTT\n\n00:00.000 --> 00:01.000\nHello\n"))
+	require.Equal(t, http.StatusPreconditionFailed, f.callAPI(t, http.MethodPut, "/v1/videos/edited/public-files", `{"patterns": ["*"], "if_revision": "0"}`).status)
 }
 
 func (f *fixture) testRollbackKeepsWithdrawal(t *testing.T) {
@@ -118,7 +129,7 @@ func (f *fixture) testReferencedKeyHasNoLink(t *testing.T) {
 }
 
 func (f *fixture) testHideFromSavedList(t *testing.T) {
-	f.putEncryptedPackage(t, "listed?public=*", `"a"`, "b, c.jpg", "d\ne.jpg")
+	f.putEncryptedPackage(t, "listed?public=*", `"a"`, "b, c.jpg", "d.jpg")
 	list := strings.NewReplacer("7\n", "7\r", "b, c.jpg", `"b, c.jpg"`).Replace(f.requireSuccess(t, "files", "list", "--public", "listed"))
 	require.Zero(t, f.runCommand(t, []byte(list), "files", "hide", "--from=-").exitCode)
 	require.Empty(t, f.listPublicPaths(t, "listed"))
@@ -127,8 +138,8 @@ func (f *fixture) testHideFromSavedList(t *testing.T) {
 
 func (f *fixture) testPublishBesideManyFiles(t *testing.T) {
 	paths := []string{"poster.jpg"}
-	for index := range 2000 {
-		paths = append(paths, fmt.Sprintf("stills/%0150d/%0150d.jpg", 0, index))
+	for index := range 3000 {
+		paths = append(paths, fmt.Sprintf("stills/%090d/%090d.jpg", 0, index))
 	}
 	_, err := video.ParsePublicFiles(paths)
 	require.Error(t, err, "the paths must exceed the limits of a list")

@@ -10,9 +10,10 @@ import (
 )
 
 const (
-	maxPublicPatternBytes   = 512 << 10
-	maxPublicPatternCount   = 128 << 10 // the longest list that v0.6.0 decodes
-	maxWildcardPatternCount = 100
+	maxPublicPatternBytes = 512 << 10
+	maxPublicPatternCount = 128 << 10 // the longest list that v0.6.0 decodes
+	// MaxWildcardPatternCount is the number of patterns of a list that may have wildcards.
+	MaxWildcardPatternCount = 100
 	maxPatternLength        = 400
 	// exclusionSeparator, which is no valid pattern, precedes the stored patterns whose files are not public after all.
 	exclusionSeparator = "/"
@@ -38,9 +39,9 @@ func ParsePublicFiles(patterns []string) (*PublicFiles, error) {
 	for _, pattern := range patterns {
 		totalBytes += len(pattern)
 	}
-	if len(patterns) > maxPublicPatternCount || totalBytes > maxPublicPatternBytes || len(files.wildcards) > maxWildcardPatternCount {
+	if len(patterns) > maxPublicPatternCount || totalBytes > maxPublicPatternBytes || len(files.wildcards) > MaxWildcardPatternCount {
 		return nil, fmt.Errorf("the %d public file patterns have %d bytes and %d have wildcards, expected at most %d, %d and %d: name directories instead of files",
-			len(patterns), totalBytes, len(files.wildcards), maxPublicPatternCount, maxPublicPatternBytes, maxWildcardPatternCount)
+			len(patterns), totalBytes, len(files.wildcards), maxPublicPatternCount, maxPublicPatternBytes, MaxWildcardPatternCount)
 	}
 	return files, nil
 }
@@ -115,7 +116,7 @@ func hasWildcard(pattern string) bool {
 	return strings.ContainsAny(escapePattern.ReplaceAllString(pattern, ""), "*?[")
 }
 
-// TruncatePatterns returns the shortest of the literal patterns that fit the limits of a list.
+// TruncatePatterns returns the shortest patterns that fit the size limits of a list.
 func TruncatePatterns(patterns []string) []string {
 	sorted := slices.SortedStableFunc(slices.Values(patterns), func(x, y string) int { return len(x) - len(y) })
 	totalBytes := 0

@@ -33,7 +33,7 @@ func TestPublicFiles(t *testing.T) {
 		require.NoError(t, err)
 		assert.Equal(t, expected, slices.DeleteFunc(slices.Clone(paths), func(path string) bool { return !public.Contains(path) }), pattern)
 	}
-	for _, patterns := range [][]string{{""}, {"."}, {"/a"}, {"../a"}, {"a["}, {`a\`}, slices.Repeat([]string{"*"}, maxWildcardPatternCount+1), slices.Repeat([]string{"a"}, maxPublicPatternBytes)} {
+	for _, patterns := range [][]string{{""}, {"."}, {"/a"}, {"../a"}, {"a["}, {`a\`}, slices.Repeat([]string{"*"}, MaxWildcardPatternCount+1), slices.Repeat([]string{"a"}, maxPublicPatternBytes)} {
 		_, err := ParsePublicFiles(patterns)
 		assert.Error(t, err, patterns[0])
 	}
@@ -63,7 +63,7 @@ func TestExcludedPatternsAreNotPublic(t *testing.T) {
 	_, err = ParsePublicFiles(stored)
 	require.Error(t, err, "neither a client nor an earlier release may take the exclusions for patterns")
 	require.Empty(t, ExcludePatterns(nil, []string{"poster.jpg"}))
-	for index := range maxWildcardPatternCount {
+	for index := range MaxWildcardPatternCount {
 		stored = ExcludePatterns(stored, []string{fmt.Sprint(index, "*")})
 	}
 	require.Empty(t, stored)
