@@ -21,7 +21,7 @@ declare namespace Api {
     versions: Version[]; retained_count: number; retained_bytes: number;
   }
   interface PublicFiles {
-    version: string; patterns: string[]; unreferenced: { path: string; size: number; public: boolean }[];
+    version: string; revision?: string; patterns: string[]; unreferenced: { path: string; size: number; public: boolean }[];
   }
   interface ScheduledCopy {
     fragment: number; node: string; extra: boolean; up: boolean; probability: number; utilization: number;

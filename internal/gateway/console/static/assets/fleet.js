@@ -13,9 +13,9 @@ export async function listNodes(signal) {
   return /** @type {{nodes: Api.Node[]}} */ (await getJson("/v1/nodes", signal)).nodes;
 }
 
-/** @param {Api.Node | undefined} node @param {string} searchedName */
-function createSelection(node, searchedName) {
-  if (!node) return [create("h2", {}, "No match"), create("p", "empty", `No server's name contains “${searchedName}”.`)];
+/** @param {Api.Node | undefined} node @param {string} searchedName @param {boolean} isSearching */
+function createSelection(node, searchedName, isSearching) {
+  if (!node) return [create("h2", {}, "No match"), create("p", "empty", `No server's name ${isSearching ? "contains" : "is"} “${searchedName}”.`)];
   const title = create("h2", {}, node.name, ...[...new Set([getShownState(node), node.state])].flatMap((state) => [" ", createBadge(state)]));
   if (node.role === "storage") return [title, createServerActions(node), ...createServerDetails(node)];
   return [title, createDefinitions([["Role", node.role], ["Address", node.address]])];
@@ -25,8 +25,10 @@ function createSelection(node, searchedName) {
 export function createFleetPage(selectedName, signal) {
   /** @type {Api.Node[]} */
   let nodes = [];
+  // Only a search may select a server by a part of its name.
+  let isSearching = selectedName === "";
   const metricSelect = create("select", { ariaLabel: "Metric", onchange: render }, ...Object.keys(metrics).map((name) => create("option", {}, name)));
-  const search = create("input", { type: "search", placeholder: "Find a server", ariaLabel: "Find a server", oninput: () => selectServer(search.value.trim()) });
+  const search = create("input", { type: "search", placeholder: "Find a server", ariaLabel: "Find a server", oninput: () => selectServer(search.value.trim(), true) });
   const heatMap = new HeatMap(revealServer);
   const summary = create("h2", {}, "Loading…"), selection = create("section", "card server"), highest = create("div"), otherNodes = create("div");
   const columns = create("div", "columns fleet",
@@ -34,7 +36,8 @@ export function createFleetPage(selectedName, signal) {
     create("div", "stack", selection, createCard("Highest values", highest)));
 
   /** @param {string} name */
-  function selectServer(name) {
+  function selectServer(name, isSearch = false) {
+    isSearching = isSearch;
     selectedName = name;
     history.replaceState(null, "", `#/fleet/${encodeURIComponent(name)}`);
     render();
@@ -52,11 +55,12 @@ export function createFleetPage(selectedName, signal) {
     const metric = metrics[metricSelect.value];
     const servers = nodes.filter((node) => node.role === "storage");
     const ranked = servers.toSorted((a, b) => (measureNode(b, metric) ?? -1) - (measureNode(a, metric) ?? -1));
-    const selected = nodes.find((node) => node.name === selectedName) ?? ranked.find((node) => node.name.includes(selectedName));
+    const selected = nodes.find((node) => node.name === selectedName) ?? ranked.find((node) => isSearching && node.name.includes(selectedName));
+    isSearching &&= !selected;
     selectedName = selected?.name ?? selectedName;
     summary.textContent = formatCount(servers.length, "storage node");
     heatMap.update(servers, metric, selectedName);
-    updateChildren(selection, ...createSelection(selected, selectedName));
+    updateChildren(selection, ...createSelection(selected, selectedName, isSearching));
     updateChildren(highest, createTable(["Server", metricSelect.value], ranked.slice(0, 5).map((node) =>
       createRow(create("button", { className: "link", onclick: () => revealServer(node.name) }, node.name), formatOptional(measureNode(node, metric), metric.format)))));
     updateChildren(otherNodes, createTable(["Name", "State", "Role", "Address"], nodes.filter((node) => node.role !== "storage").map((node) =>

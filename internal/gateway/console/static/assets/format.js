@@ -50,3 +50,8 @@ export function formatTime(time) {
 export function formatAge(seconds) {
   return seconds < 120 ? `${Math.floor(seconds)} s` : seconds < 7200 ? `${Math.floor(seconds / 60)} min` : `${Math.floor(seconds / 3600)} h`;
 }
+
+/** @param {Api.Video | Api.Version} record */
+export function describeVersion({ version, created_at: createdAt }) {
+  return `version ${version.slice(0, 8)} of ${formatTime(createdAt)}`;
+}

@@ -1,16 +1,17 @@
 // The library page: search, upload and delete.
-import { formatVideoPath, sendRequest } from "./api.js";
+import { formatIfMatch, formatVideoPath, sendRequest } from "./api.js";
 import { askConfirmation, create, createButton, createFailure, createRow, createVideoLink, createWrappingTable, setChildren, showError, showNotice, sleep, updateChildren } from "./dom.js";
-import { formatBytes, formatCount, formatDuration, formatTime } from "./format.js";
+import { describeVersion, formatBytes, formatCount, formatDuration, formatTime } from "./format.js";
 import { VideoSearch } from "./search.js";
 import { enqueueUploads, uploadList } from "./upload.js";
 
 const typingDelayMs = 200;
 
-/** @param {string} id @returns {Promise<boolean>} whether the video was deleted */
-export async function confirmAndDelete(id) {
-  if (!(await askConfirmation(`Delete ${id}? Its running streams end, and it cannot be restored.`, "Delete"))) return false;
-  await sendRequest(formatVideoPath(id), { method: "DELETE" });
+/** @param {Api.Video} video @returns {Promise<boolean>} whether the video was deleted */
+export async function confirmAndDelete(video) {
+  const { id, version } = video;
+  if (!(await askConfirmation(`Delete ${id}, with ${describeVersion(video)} and all retained versions? Its running streams end, and it cannot be restored.`, "Delete"))) return false;
+  await sendRequest(formatVideoPath(id), { method: "DELETE", headers: formatIfMatch(version) });
   showNotice(`Deleted ${id}.`);
   return true;
 }
@@ -18,7 +19,7 @@ export async function confirmAndDelete(id) {
 /** @param {Api.Video} video @param {() => void} onDelete */
 function createVideoRow(video, onDelete) {
   return createRow(createVideoLink(video.id), formatDuration(video.duration_seconds), formatBytes(video.size), formatTime(video.created_at),
-    createButton("Delete", async () => (await confirmAndDelete(video.id)) && onDelete(), "quiet"));
+    createButton("Delete", async () => (await confirmAndDelete(video)) && onDelete(), "quiet"));
 }
 
 /** Says how far the search has got. @param {VideoSearch} search */

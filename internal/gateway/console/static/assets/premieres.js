@@ -13,7 +13,14 @@ const headings = ["Start", "Ramp", "Viewers", ""];
 function createPremiereCells({ video_id: id, starts_at, ramp_seconds, expected_viewers }, reload) {
   return [formatTime(starts_at), `${formatNumber(ramp_seconds / 60)} min`, formatNumber(expected_viewers),
     createButton("Cancel", async () => {
-      await sendRequest(`${formatVideoPath(id)}/premiere`, { method: "DELETE" });
+      const path = `${formatVideoPath(id)}/premiere`;
+      /** @type {Api.Premiere} */
+      const current = await getJson(path);
+      if (current.starts_at !== starts_at || current.ramp_seconds !== ramp_seconds || current.expected_viewers !== expected_viewers) {
+        await reload();
+        throw new Error(`Someone else has changed the premiere of ${id}, so it was not cancelled.`);
+      }
+      await sendRequest(path, { method: "DELETE" });
       showNotice(`Cancelled the premiere of ${id}.`);
       await reload();
     }, "quiet")];

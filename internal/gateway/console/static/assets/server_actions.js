@@ -18,12 +18,13 @@ function describeDrainRisk({ risk, remaining_nodes: remainingCount }) {
 
 /** Asks again if the gateway finds a greater risk than the confirmed one. @param {string} name */
 async function confirmAndDrain(name) {
-  const path = `${formatNodePath(name)}/drain`;
+  const path = `${formatNodePath(name)}/drain`, selection = location.hash;
   for (let preface = ""; ; preface = "The fleet has changed meanwhile. ") {
     /** @type {Api.DrainAssessment} */
     const assessment = await getJson(path);
+    if (location.hash !== selection) return;
     const warning = describeDrainRisk(assessment);
-    const question = `${preface}Move every fragment off ${name}? It keeps serving reads until they have moved.`;
+    const question = `${preface}Move every fragment off ${name}? While it is up, it serves reads until they have moved.`;
     if (!(await askConfirmation(question, "Drain", { details: warning && create("p", "notice bad", warning) }))) return;
     try {
       await sendRequest(`${path}?accepted_risk=${assessment.risk}`, { method: "POST" });
@@ -37,7 +38,7 @@ async function confirmAndDrain(name) {
 /** @param {string} name */
 async function undrainNode(name) {
   await sendRequest(`${formatNodePath(name)}/drain`, { method: "DELETE" });
-  showNotice(`${name} accepts fragments again.`);
+  showNotice(`${name} accepts fragments again whenever it is up.`);
 }
 
 /** Returns a menu whose value is the path of the node or of its zone. @param {Api.Node} node */
@@ -53,6 +54,12 @@ async function confirmAndStartMaintenance(node) {
   const details = create("div", "fields", create("label", {}, "Servers", scope), create("label", {}, "Ends after", duration));
   const question = "Start maintenance? While a server in maintenance is down, its fragments are not rebuilt.";
   if (!(await askConfirmation(question, "Start", { details, className: "primary" }))) return;
+  /** @type {{nodes: Api.Node[]}} */
+  const fleet = await getJson("/v1/nodes");
+  const shortened = fleet.nodes.filter(({ name, zone, maintenance_until: end }) =>
+    (scope.selectedIndex === 0 ? name === node.name : zone === node.zone) && Date.parse(end ?? "") > Date.now() + 1000 * Number(duration.value));
+  const names = shortened.map(({ name, maintenance_until: end }) => `${name} (until ${formatTime(end ?? "")})`).join(", ");
+  if (names && !(await askConfirmation(`Shorten the maintenance of ${names} to ${duration.selectedOptions[0].text}?`, "Shorten"))) return;
   /** @type {{nodes: string[], until: string}} */
   const { nodes, until } = await (await sendJson("PUT", `${scope.value}/maintenance`, { duration_seconds: Number(duration.value) })).json();
   showNotice(`${formatCount(nodes.length, "server")} in maintenance until ${formatTime(until)}.`);

@@ -1,10 +1,13 @@
 // The client of resumable uploads (tus 1.0).
 import { ApiError, createIdempotencyHeader, getJson, getToken, hasStatus, sendRequest } from "./api.js";
 import { sleep } from "./dom.js";
-import { isTemporary } from "./errors.js";
+import { describeError, isTemporary } from "./errors.js";
+import { computeFingerprint } from "./fingerprint.js";
 
 export const maxAttempts = 10;
 const tusHeader = { "Tus-Resumable": "1.0.0" };
+/** The signal of the latest transfer of each upload, which alone may discard it. @type {Map<string, AbortSignal>} */
+const signalByResumeKey = new Map();
 
 /** @typedef {object} Transfer
  * @property {File} file
@@ -19,6 +22,8 @@ class UploadAttempts {
   keyHeader = createIdempotencyHeader();
   /** The time at which the last byte was first sent. @type {number | undefined} */
   firstSentAt;
+  /** The upload to which an attempt has sent bytes. */
+  path = "";
 
   /** @returns {Record<string, string>} */
   formatHeaders() {
@@ -30,19 +35,23 @@ class UploadAttempts {
 /** @param {Transfer} transfer @returns {Promise<Api.Video>} */
 export async function sendFile(transfer) {
   const { file, id, precondition, signal } = transfer;
-  const resumeKey = `vodstore.upload.${JSON.stringify([id, file.name, file.size, file.lastModified, precondition])}`;
-  signal.addEventListener("abort", () => discardUpload(resumeKey));
+  const resumeKey = `vodstore.upload.${JSON.stringify([id, file.size, await computeFingerprint(file, signal), precondition])}`;
+  signalByResumeKey.set(resumeKey, signal);
+  signal.addEventListener("abort", () => signalByResumeKey.get(resumeKey) === signal && discardUpload(resumeKey));
   const attempts = new UploadAttempts();
   for (let attempt = 1; ; attempt++) {
     try {
-      const { path, offset } = await findOrCreateUpload(transfer, attempts, resumeKey, attempt > 1);
+      const { path, offset } = await findOrCreateUpload(transfer, attempts, resumeKey);
       if (offset < file.size) await sendRemainder(transfer, attempts, path, offset);
       /** @type {Api.Video} */
       const video = await getJson(path);
       localStorage.removeItem(resumeKey);
       return video;
     } catch (error) {
-      if (attempt === maxAttempts || !isTemporary(error)) throw error;
+      if (attempt === maxAttempts || !isTemporary(error)) {
+        const mayBeStored = attempts.firstSentAt !== undefined && (isTemporary(error) || hasStatus(error, 401) || hasStatus(error, 403));
+        throw mayBeStored ? new Error(`${describeError(error)} The whole file was sent and may have been stored. Check the video before you try again.`) : error;
+      }
       transfer.onRetry(error, attempt + 1);
       await sleep(1000 * attempt, signal);
     }
@@ -56,15 +65,15 @@ function discardUpload(resumeKey) {
   if (path) sendRequest(path, { method: "DELETE", headers: tusHeader }).catch(() => {}); // Otherwise it expires.
 }
 
-/** @param {Transfer} transfer @param {UploadAttempts} attempts @param {string} resumeKey @param {boolean} isRetry */
-async function findOrCreateUpload({ file, id, precondition, signal }, attempts, resumeKey, isRetry) {
+/** @param {Transfer} transfer @param {UploadAttempts} attempts @param {string} resumeKey */
+async function findOrCreateUpload({ file, id, precondition, signal }, attempts, resumeKey) {
   const previousPath = localStorage.getItem(resumeKey);
   try {
     if (previousPath) {
       const response = await sendRequest(previousPath, { method: "HEAD", headers: tusHeader, signal });
       const offset = Number(response.headers.get("Upload-Offset"));
       // The video of an upload that finished in an earlier visit may have been replaced since.
-      if (offset < file.size || isRetry) return { path: previousPath, offset };
+      if (offset < file.size || previousPath === attempts.path) return { path: previousPath, offset };
     }
   } catch (error) {
     if (!hasStatus(error, 404)) throw error;
@@ -78,6 +87,7 @@ async function findOrCreateUpload({ file, id, precondition, signal }, attempts, 
 /** Uses XMLHttpRequest because fetch reports no upload progress. It fails as fetch would.
  * @param {Transfer} transfer @param {UploadAttempts} attempts @param {string} path @param {number} offset @returns {Promise<void>} */
 function sendRemainder({ file, signal, onProgress }, attempts, path, offset) {
+  attempts.path = path;
   return new Promise((resolve, reject) => {
     const request = new XMLHttpRequest();
     request.open("PATCH", path);

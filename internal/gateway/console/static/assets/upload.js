@@ -1,8 +1,9 @@
 // The list of uploads. They run one at a time, and continue while the user visits other pages.
 import { formatIfMatch, formatVideoPath, getJson, getJsonUnless } from "./api.js";
-import { askConfirmation, create, setChildren, sleep, waitForEvent } from "./dom.js";
+import { askConfirmation, create, setChildren, showNotice, sleep, waitForEvent } from "./dom.js";
 import { describeError } from "./errors.js";
-import { formatBytes, formatTime } from "./format.js";
+import { describeLostPublicFiles } from "./files.js";
+import { describeVersion, formatBytes, formatTime } from "./format.js";
 import { maxAttempts, sendFile } from "./tus.js";
 
 // An upload starts by itself after this time, unless the user has begun to edit its ID.
@@ -40,6 +41,12 @@ class UploadEntry {
   remove() {
     this.controller.abort();
     this.element.remove();
+  }
+
+  /** Is remove after the last byte, when the gateway may store the file in any case. @param {string} id */
+  removeUnconfirmed(id) {
+    this.remove();
+    showNotice(`All of ${this.file.name} had been sent. Check whether it was stored as ${id}.`, "bad");
   }
 
   /** Returns when the file is stored, and rejects when it is cancelled. After a failure the user can try again. */
@@ -91,7 +98,8 @@ class UploadEntry {
       onProgress: (sentBytes) => {
         this.bar.value = sentBytes;
         this.message.textContent = sentBytes < file.size ? `${formatBytes(sentBytes)} of ${formatBytes(file.size)}` : "Storing fragments";
-        this.button.hidden = sentBytes === file.size; // The gateway may store a complete file in any case.
+        this.button.hidden = sentBytes === file.size;
+        if (this.button.hidden) this.button.onclick = () => this.removeUnconfirmed(id);
       },
       onRetry: (error, attempt) => this.showForm(false, create("span", "warning", `${describeError(error)} Retrying: attempt ${attempt} of ${maxAttempts}.`)),
     });
@@ -103,14 +111,16 @@ class UploadEntry {
     /** @type {Api.Video | undefined} */
     const existing = await getJsonUnless(formatVideoPath(id), 404, this.controller.signal);
     if (!existing) return { "If-None-Match": "*" };
-    if (!(await askConfirmation(`${id} exists. Replace it with ${this.file.name}?`, "Replace"))) throw new Error(`${id} was not replaced. You can choose another ID.`);
+    const warning = await describeLostPublicFiles(id, this.controller.signal), details = warning && create("p", "notice warning", warning);
+    this.controller.signal.throwIfAborted();
+    if (!(await askConfirmation(`${id} exists. Replace ${describeVersion(existing)} with ${this.file.name}?`, "Replace", { details }))) throw new Error(`${id} was not replaced. You can choose another ID.`);
     return formatIfMatch(existing.version);
   }
 
   /** @param {Api.Video} video */
   showResult(video) {
     this.bar.hidden = true;
-    Object.assign(this.button, { hidden: false, textContent: "Dismiss" });
+    Object.assign(this.button, { hidden: false, textContent: "Dismiss", onclick: () => this.remove() });
     setChildren(this.message, "Stored as ", create("a", { href: `#/videos/${video.id}` }, video.id),
       video.replaced && create("p", "warning", `It replaced the version of ${formatTime(video.replaced.created_at)}, to which the video's page can roll back.`),
       ...(video.warnings ?? []).map((warning) => create("p", "warning", warning)));

@@ -1,7 +1,18 @@
 // The video page's card of retained versions.
-import { formatIfMatch, formatVideoPath, getJson, sendRequest } from "./api.js";
+import { formatIfMatch, formatVideoPath, getJson, hasStatus, sendRequest } from "./api.js";
 import { askConfirmation, create, createButton, createCard, createRow, createWrappingTable, showNotice } from "./dom.js";
-import { formatBytes, formatDuration, formatNumber, formatTime } from "./format.js";
+import { describeVersion, formatBytes, formatDuration, formatNumber, formatTime } from "./format.js";
+
+/** Names each version, because a purge of all would include those that the page does not show.
+ * @param {string} path @param {Api.Version[]} versions */
+async function purgeVersions(path, versions) {
+  for (const version of versions) {
+    await sendRequest(`${path}/${version.version}`, { method: "DELETE" }).catch((error) => {
+      if (hasStatus(error, 409)) throw new Error(`The purge stopped at ${describeVersion(version)}, which has become current.`);
+      if (!hasStatus(error, 404)) throw error;
+    });
+  }
+}
 
 /** Returns null if the video has no retained version.
  * @param {Api.Video} video @param {() => void} onChange @param {AbortSignal} signal */
@@ -10,21 +21,25 @@ export async function loadVersionsCard(video, onChange, signal) {
   /** @type {Api.VersionList} */
   const list = await getJson(`${path}?limit=50`, signal);
   if (list.retained_count === 0) return null;
-  /** @param {string} label @param {string} question @param {string} notice @param {string} target @param {RequestInit} options */
-  const createAction = (label, question, notice, target, options) => createButton(label, async () => {
+  /** @param {string} label @param {string} question @param {string} notice @param {() => Promise<unknown>} send */
+  const createAction = (label, question, notice, send) => createButton(label, async () => {
     if (!(await askConfirmation(question, label))) return;
-    await sendRequest(target, options).finally(onChange);
+    await send().finally(onChange);
     showNotice(notice);
   }, "quiet");
   const headers = formatIfMatch(video.version);
-  const rows = list.versions.filter((version) => !version.current).map((version) => {
-    const name = `the version of ${formatTime(version.created_at)}`;
+  const retained = list.versions.filter((version) => !version.current);
+  // A converted version is listed once for each of its layouts.
+  const distinct = [...new Map(retained.map((version) => [version.version, version])).values()];
+  const rows = retained.map((version) => {
+    const name = describeVersion(version);
     return createRow(formatTime(version.created_at), formatDuration(version.duration_seconds), formatBytes(version.stored_bytes), formatTime(version.expires_at ?? ""),
       create("div", "actions",
-        createAction("Roll back", `Make ${name} current?`, `Rolled back ${video.id}.`, `${path}/${version.version}/rollback`, { method: "POST", headers }),
-        createAction("Purge", `Purge ${name}? Its running streams end.`, "Purged the version.", `${path}/${version.version}`, { method: "DELETE" })));
+        createAction("Roll back", `Make ${name} current?`, `Rolled back ${video.id}.`, () => sendRequest(`${path}/${version.version}/rollback`, { method: "POST", headers })),
+        createAction("Purge", `Purge ${name}? Its running streams end.`, "Purged the version.", () => purgeVersions(path, [version]))));
   });
   return createCard("Retained versions", createWrappingTable(["Uploaded", "Duration", "Space", "Kept until", ""], rows),
     create("div", "title", create("span", "muted", `${formatNumber(list.retained_count)} retained, holding ${formatBytes(list.retained_bytes)}`),
-      createAction("Purge all", `Purge all retained versions of ${video.id}? Their running streams end.`, "Purged the retained versions.", path, { method: "DELETE", headers })));
+      createAction(retained.length < list.retained_count ? "Purge listed" : "Purge all", `Purge the listed versions of ${video.id}? Their running streams end.`,
+        "Purged the retained versions that were listed.", () => purgeVersions(path, distinct))));
 }

@@ -36,14 +36,17 @@ function createContent(video, reload, signal) {
   const actions = create("div", "actions",
     create("a", { className: "button", href: `/watch#${video.playback_path}`, target: "_blank" }, "Public player page"),
     createButton("Verify", () => verifyVideo(id)),
-    createButton("Delete", async () => (await confirmAndDelete(id)) && location.assign("#/videos"), "danger"));
+    createButton("Delete", async () => (await confirmAndDelete(video)) && location.assign("#/videos"), "danger"));
   const details = create("div", "stack", createPlayer(video.playback_path, signal), createRecordCard(video));
   for (const loadCard of [loadVersionsCard, loadFilesCard]) {
     const placeholder = details.appendChild(new Comment());
     loadCard(video, reload, signal).then((card) => card && placeholder.replaceWith(card), showError);
   }
-  return [create("div", "title", create("h1", {}, id), actions),
-    create("div", "columns", details, create("div", "stack", createScheduleCard(id, reload, signal), createPremiereCard(id, signal)))];
+  // The page does not follow by itself, so that its buttons never act on a version that the user has not seen.
+  const outdated = create("div", { className: "notice warning", role: "status", hidden: true }, "This version is no longer current. ", create("button", { onclick: reload }, "Show the current version"));
+  const onPoll = (/** @type {Api.Video | undefined} */ current) => (current ? (outdated.hidden = current.version === video.version) : reload());
+  return [create("div", "title", create("h1", {}, id), actions), outdated,
+    create("div", "columns", details, create("div", "stack", createScheduleCard(id, onPoll, signal), createPremiereCard(id, signal)))];
 }
 
 /** @param {string} id */
@@ -76,14 +79,15 @@ function createRecordCard(video) {
   ]), ...(video.warnings ?? []).map((warning) => create("p", "warning", warning)));
 }
 
-/** Calls reload if the video has been deleted. @param {string} id @param {() => void} reload @param {AbortSignal} signal */
-function createScheduleCard(id, reload, signal) {
+/** @param {string} id @param {(current: Api.Video | undefined) => void} onPoll @param {AbortSignal} signal */
+function createScheduleCard(id, onPoll, signal) {
   const content = create("div", "stack"), path = formatVideoPath(id);
   startPolling(content, async () => {
     if (health.catalog_unavailable) throw new Error("The catalog is unavailable.");
     /** @type {Api.Video | undefined} */
     const video = await getJsonUnless(path, 404, signal);
-    if (!video) return reload();
+    onPoll(video);
+    if (!video) return;
     /** @type {Api.Schedule | undefined} */
     const schedule = health.leaderless ? undefined : await getJsonUnless(`${path}/schedule`, 503, signal);
     updateChildren(content, ...createScheduleContent(video, schedule));
