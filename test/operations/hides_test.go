@@ -102,7 +102,7 @@ func (f *fixture) testSkippedUploadKeepsHide(t *testing.T) {
 func (f *fixture) testTrackEditKeepsRevision(t *testing.T) {
 	f.requireSuccess(t, "upload", "--parts", "edited", "--public=a.jpg", writeFiles(t, map[string][]byte{"a.mp4": media.GenerateDemo(), "a.jpg": {1}}))
 	f.requireSuccess(t, "files", "hide", "edited", "--pattern=a.jpg")
-	decodeCreated(t, f.callAPI(t, http.MethodPut, "/v1/videos/edited/tracks/en.vtt", "WEBVTT\n\n00:00.000 --> 00:01.000\nHello\n"))
+	require.Equal(t, http.StatusOK, f.callAPI(t, http.MethodPut, "/v1/videos/edited/tracks/en.vtt", "WEBVTT\n\n00:00.000 --> 00:01.000\nHello\n").status)
 	require.Equal(t, http.StatusPreconditionFailed, f.callAPI(t, http.MethodPut, "/v1/videos/edited/public-files", `{"patterns": ["*"], "if_revision": "0"}`).status)
 }
 

@@ -1,0 +1,13 @@
+# console_misreports_upload
+
+**Found by** a model-run check of the console.
+
+**Symptom** A card said "Stored as" for a deleted video, or reported a failure or nothing for a stored one.
+
+**Cause** Any retry adopted a finished upload of an earlier visit, and errors after the last byte counted as failures.
+
+**Fix** A transfer adopts only an upload that it has sent to. A failure or cancellation after the last byte says that the file may be stored.
+
+**Test** `TestOutdatedActions/UnknownOutcome` in `test/console`. The notice after a cancellation has no test.
+
+**Cost** None.
