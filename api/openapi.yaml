@@ -155,7 +155,7 @@ paths:
       parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/IdempotencyAge"}, {$ref: "#/components/parameters/IfMatch"}, {$ref: "#/components/parameters/IfNoneMatch"}]
       requestBody:
         required: true
-        content: {application/json: {schema: {$ref: "#/components/schemas/PublicPatterns"}}}
+        content: {application/json: {schema: {$ref: "#/components/schemas/PublicFilesUpdate"}}}
       responses:
         "204": {description: The patterns apply on every gateway.}
         default: {$ref: "#/components/responses/Problem"}
@@ -171,7 +171,7 @@ paths:
         content: {application/json: {schema: {$ref: "#/components/schemas/PublicPatterns"}}}
       responses:
         "200":
-          description: The files that were public in some version. During a rebuild of the catalog they are hidden too, but the list is empty and unlisted is true.
+          description: The files that were public in some version. During a rebuild of the catalog they are hidden too, but the list is empty and unlisted is true. It is also true if the list omits the files of an unreadable version.
           content: {application/json: {schema: {type: object, required: [hidden], properties: {hidden: {$ref: "#/components/schemas/UnreferencedFiles"}, unlisted: {type: boolean}}}}}
         default: {$ref: "#/components/responses/Problem"}
 
@@ -719,9 +719,17 @@ components:
       required: [patterns]
       properties:
         patterns: {type: array, items: {type: string}, description: "Paths of files or directories from the root of the package, with the wildcards *, ? and [...]."}
+    PublicFilesUpdate:
+      allOf:
+        - {$ref: "#/components/schemas/PublicPatterns"}
+        - type: object
+          properties:
+            additive: {type: boolean, description: Publish the selected files and change no others.}
+            if_revision: {type: string, description: Answer 412 unless this is the revision of the listing. Send it with If-Match.}
     PublicFiles:
       type: object
       properties:
+        revision: {type: string, description: Changes with the patterns of the version. It is 0 while they are those of the upload.}
         video_id: {type: string}
         version: {type: string}
         patterns: {type: array, items: {type: string}}
