@@ -34,7 +34,7 @@ func RenderLadder(m *manifest.Manifest, getURI func(renditionIndex int) string) 
 	if !m.HasDependentSegments {
 		playlist = append(playlist, "#EXT-X-INDEPENDENT-SEGMENTS\n"...)
 	}
-	for _, channel := range m.Renditions[0].Video.CaptionChannels {
+	for _, channel := range listCaptionChannels(m) {
 		playlist = fmt.Appendf(playlist, "#EXT-X-MEDIA:TYPE=CLOSED-CAPTIONS,GROUP-ID=%q,NAME=%[2]q,LANGUAGE=%q,INSTREAM-ID=%[2]q\n", captionGroupID, channel, undeterminedLanguage)
 	}
 	var groups [][]int
@@ -51,6 +51,18 @@ func RenderLadder(m *manifest.Manifest, getURI func(renditionIndex int) string) 
 		}
 	}
 	return playlist
+}
+
+// listCaptionChannels returns the channels that any rendition has.
+func listCaptionChannels(m *manifest.Manifest) (channels []string) {
+	for index := range m.Renditions {
+		for _, channel := range m.Renditions[index].Video.CaptionChannels {
+			if !slices.Contains(channels, channel) {
+				channels = append(channels, channel)
+			}
+		}
+	}
+	return channels
 }
 
 func appendSubtitles(playlist []byte, m *manifest.Manifest, getURI func(int) string) []byte {
@@ -154,7 +166,7 @@ func appendVariant(playlist []byte, m *manifest.Manifest, mainIndex, groupIndex 
 	if main.Video.Range != "" {
 		playlist = append(append(playlist, ",VIDEO-RANGE="...), main.Video.Range...)
 	}
-	if len(m.Renditions[0].Video.CaptionChannels) > 0 {
+	if len(listCaptionChannels(m)) > 0 {
 		playlist = fmt.Appendf(playlist, ",CLOSED-CAPTIONS=%q", captionGroupID)
 	}
 	if main.Width > 0 && main.Height > 0 {

@@ -30,20 +30,54 @@ const (
 	maxSpanGapBytes, maxSpanBytes = 8 << 10, 64 << 10
 )
 
-// layOutMovie plans the reversible remux.
+// parsedMovie is a file whose tracks are selected, and still on the source's timeline.
+type parsedMovie struct {
+	source                   io.ReaderAt
+	reader                   *track.Reader
+	movie                    *track.Movie
+	served, textTracks       []*track.Track
+	startSeconds, endSeconds float64
+	// sampleCount includes the samples that are not served.
+	sampleCount int
+}
+
+func parseMovie(source io.ReaderAt, size int64, demux func(*track.Reader) (*track.Movie, error)) (p *parsedMovie, err error) {
+	p = &parsedMovie{source: source, reader: track.NewReader(source, size), endSeconds: math.Inf(-1)}
+	if p.movie, err = demux(p.reader); err != nil {
+		return nil, err
+	}
+	p.sampleCount = countSamples(p.movie.Tracks)
+	p.textTracks = removeTextTracks(p.movie)
+	if p.served, err = selectTracks(p.movie, p.reader); err != nil {
+		return nil, err
+	}
+	skipLeadIn(p.movie, p.served)
+	p.startSeconds, err = normalizeTimes(p.served)
+	for _, t := range p.served {
+		p.endSeconds = max(p.endSeconds, t.ToSeconds(t.StartTime+t.SumDurations()))
+	}
+	return p, err
+}
+
+func countSamples(tracks []*track.Track) (count int) {
+	for _, t := range tracks {
+		count += len(t.Samples)
+	}
+	return count
+}
+
 func layOutMovie(source io.ReaderAt, size int64, format manifest.Format, demux func(*track.Reader) (*track.Movie, error)) (layout, error) {
-	reader := track.NewReader(source, size)
-	movie, err := demux(reader)
+	parsed, err := parseMovie(source, size, demux)
 	if err != nil {
 		return layout{}, err
 	}
-	textTracks := removeTextTracks(movie)
-	served, err := selectTracks(movie, reader)
-	if err != nil {
-		return layout{}, err
-	}
-	skipLeadIn(movie, served)
-	originSeconds, err := normalizeTimes(served, format == manifest.FormatTitle)
+	return parsed.planRemux(format, parsed.startSeconds)
+}
+
+// planRemux plans the reversible remux. The source time originSeconds, which is at most startSeconds, becomes 0.
+func (p *parsedMovie) planRemux(format manifest.Format, originSeconds float64) (layout, error) {
+	source, reader, movie, served, textTracks := p.source, p.reader, p.movie, p.served, p.textTracks
+	err := shiftTimes(served, originSeconds)
 	if err != nil {
 		return layout{}, err
 	}

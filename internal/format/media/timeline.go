@@ -28,9 +28,8 @@ func skipLeadIn(movie *track.Movie, tracks []*track.Track) {
 	}
 }
 
-// normalizeTimes makes composition offsets non-negative and starts the earliest track at 0. The
-// presentation times of all tracks keep their differences. It returns the source time that becomes 0.
-func normalizeTimes(tracks []*track.Track, isPart bool) (origin float64, err error) {
+// normalizeTimes makes composition offsets non-negative, and changes no presentation time. It returns the earliest decode time.
+func normalizeTimes(tracks []*track.Track) (origin float64, err error) {
 	origin = math.Inf(1)
 	for _, t := range tracks {
 		var lowest int32
@@ -54,18 +53,19 @@ func normalizeTimes(tracks []*track.Track, isPart bool) (origin float64, err err
 		shortenDecodeLead(t)
 		origin = min(origin, t.ToSeconds(t.StartTime))
 	}
-	// The parts of a title differ in decode lead and audio priming, so they need a common origin to stay synchronized.
-	if isPart && origin < maxDecodeLeadSeconds {
-		origin = min(origin, -maxDecodeLeadSeconds)
-	}
+	return origin, nil
+}
+
+// shiftTimes makes the source time origin, in seconds, the time 0 of tracks.
+func shiftTimes(tracks []*track.Track, origin float64) error {
 	for _, t := range tracks {
 		start := t.ToSeconds(t.StartTime) - origin
 		if end := start + t.ToSeconds(t.SumDurations()); end > track.MaxDuration.Seconds() {
-			return 0, track.NewTooLargeError(track.SplitCommand, "%s ends at %.0f s, expected at most %.0f s", t, end, track.MaxDuration.Seconds())
+			return track.NewTooLargeError(track.SplitCommand, "%s ends at %.0f s, expected at most %.0f s", t, end, track.MaxDuration.Seconds())
 		}
 		t.StartTime = int64(math.Round(start * float64(t.Timescale)))
 	}
-	return origin, nil
+	return nil
 }
 
 // shortenDecodeLead postpones frames that would be decoded long before they or any later frame are

@@ -27,6 +27,7 @@ type titleBuilder struct {
 	// tracks are the served ones of allTracks, which keeps the order of the parts.
 	tracks, allTracks          []*titleTrack
 	extentsByPart              map[*hlspackage.File]extentVisitor
+	moviesByPart               map[*hlspackage.File]*parsedMovie
 	hasDependentSegments       bool
 	sampleCount, subtitleBytes int
 }
@@ -36,7 +37,12 @@ func layOutTitle(source io.ReaderAt, files, parts []*hlspackage.File) (result la
 	if len(parts) > maxPartCount {
 		return layout{}, fmt.Errorf("%w: the directory has %d media and subtitle files and no playlist, expected at most %d parts of one title", ErrTooLarge, len(parts), maxPartCount)
 	}
-	b := &titleBuilder{extentsByPart: map[*hlspackage.File]extentVisitor{}}
+	b := &titleBuilder{extentsByPart: map[*hlspackage.File]extentVisitor{}, moviesByPart: map[*hlspackage.File]*parsedMovie{}}
+	for _, file := range parts {
+		if err := b.parsePart(source, file); err != nil {
+			return layout{}, fmt.Errorf("part %q: %w", file.Path, err)
+		}
+	}
 	var listed []manifest.Part
 	var settings TitleSettings
 	for _, file := range files {
@@ -57,7 +63,9 @@ func layOutTitle(source io.ReaderAt, files, parts []*hlspackage.File) (result la
 	if len(b.Files) > 0 {
 		b.Warnings = append(b.Warnings, fmt.Sprintf("%d files, such as %q, are no tracks, so viewers can fetch them only if they are marked public", len(b.Files), b.Files[0].Path))
 	}
-	b.omitRepeatedAudio()
+	if err := b.omitRepeatedAudio(settings); err != nil {
+		return layout{}, err
+	}
 	if err := b.applySettings(settings); err != nil {
 		return layout{}, err
 	}
@@ -92,26 +100,6 @@ func layOutTitle(source io.ReaderAt, files, parts []*hlspackage.File) (result la
 	return result, nil
 }
 
-// omitRepeatedAudio serves one copy of the audio that several renditions of a ladder contain. A later part's
-// copy has other cache keys, so it replaces an earlier one only if its bitrate is a quarter higher.
-func (b *titleBuilder) omitRepeatedAudio() {
-	var served []*titleTrack
-	for _, t := range b.tracks {
-		index := slices.IndexFunc(served, func(other *titleTrack) bool {
-			return t.isMuxedAudio && other.isMuxedAudio && other.Name == t.Name && other.Language == t.Language && other.Codecs == t.Codecs && other.ChannelCount == t.ChannelCount && other.Roles == t.Roles
-		})
-		if index < 0 {
-			served = append(served, t)
-			continue
-		} else if t.AverageBitrate > served[index].AverageBitrate*5/4 {
-			t, served[index] = served[index], t
-		}
-		t.servedCopy = served[index]
-		b.Warnings = append(b.Warnings, fmt.Sprintf("%q: audio track %q is stored but not served: another rendition has a track of the same name and codec", t.part.Path, t.Name))
-	}
-	b.tracks, b.allTracks = served, b.tracks
-}
-
 // orderTracks sorts by rank, and the videos by bitrate.
 func (b *titleBuilder) orderTracks() {
 	slices.SortStableFunc(b.tracks, func(x, y *titleTrack) int {
@@ -119,7 +107,7 @@ func (b *titleBuilder) orderTracks() {
 			return cmp.Compare(x.AverageBitrate, y.AverageBitrate)
 		}
 		if x.IsAudioOnly && y.IsAudioOnly { // Unless roles tell otherwise, the audio of a video file is the original and the default.
-			return cmp.Or(compareFlags(x.isNotDefault, y.isNotDefault), x.Roles.GetRank()-y.Roles.GetRank(), compareFlags(y.isMuxedAudio, x.isMuxedAudio))
+			return cmp.Or(compareFlags(x.isNotDefault, y.isNotDefault), min(x.Roles.GetRank(), x.maxRank)-min(y.Roles.GetRank(), y.maxRank), compareFlags(y.isMuxedAudio, x.isMuxedAudio))
 		}
 		return x.GetRank() - y.GetRank()
 	})
@@ -145,10 +133,14 @@ func (b *titleBuilder) checkTracks() error {
 	return nil
 }
 
+func areEquivalentVideos(x, y *manifest.Rendition) bool {
+	return x.Codecs == y.Codecs && x.Height == y.Height && max(x.AverageBitrate, y.AverageBitrate) < min(x.AverageBitrate, y.AverageBitrate)*5/4
+}
+
 // warnAboutEquivalentVideos finds what are more likely episodes of equal length than renditions. It follows orderTracks.
 func (b *titleBuilder) warnAboutEquivalentVideos() {
 	for index, t := range b.tracks[1:] {
-		if lower := b.tracks[index]; t.IsVideo() && t.Codecs == lower.Codecs && t.Height == lower.Height && t.AverageBitrate < lower.AverageBitrate*5/4 {
+		if lower := b.tracks[index]; t.IsVideo() && areEquivalentVideos(&t.Rendition, &lower.Rendition) {
 			b.Warnings = append(b.Warnings, fmt.Sprintf("%q and %q have the same resolution and codec and a similar bitrate; players switch between them, so store them as separate videos if their content differs", lower.part.Path, t.part.Path))
 			return
 		}
@@ -160,12 +152,16 @@ func (b *titleBuilder) hashTracks() error {
 	var group errgroup.Group
 	group.SetLimit(hashConcurrency)
 	for _, t := range slices.Backward(b.tracks) {
-		group.Go(func() (err error) {
-			t.hash, err = hashFiles(t.files...)
-			return err
-		})
+		group.Go(t.computeHash)
 	}
 	return group.Wait()
+}
+
+func (t *titleTrack) computeHash() (err error) {
+	if t.hash == "" {
+		t.hash, err = hashFiles(t.files...)
+	}
+	return err
 }
 
 // assignPaths moves the files to a directory named by the hash of their content, and returns their playlist.

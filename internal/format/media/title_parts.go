@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"math"
 	"path"
 	"regexp"
 	"slices"
@@ -63,6 +64,12 @@ type titleTrack struct {
 	part *hlspackage.File
 	// isMuxedAudio is true for the audio of a part that also has video.
 	isMuxedAudio bool
+	// partVideo is that video.
+	partVideo *manifest.Rendition
+	// maxRank keeps audio ahead of the later audio of its part, whatever their roles.
+	maxRank int
+	// assigned has the label, language and role that the settings give to this track or to its omitted copies.
+	assigned [3]string
 	// isNotDefault is set by a setting, and orders audio last.
 	isNotDefault bool
 	// servedCopy is set for omitted audio.
@@ -73,13 +80,12 @@ type titleTrack struct {
 	hash string
 }
 
-// addPart adds the tracks of one file.
-func (b *titleBuilder) addPart(source io.ReaderAt, file *hlspackage.File) error {
-	section := io.NewSectionReader(source, file.Offset, file.Size)
+// parsePart reads the tracks of a media file. It precedes every addPart, which needs the times of all parts.
+func (b *titleBuilder) parsePart(source io.ReaderAt, file *hlspackage.File) error {
 	if file.HasExtension(subtitleExtensions...) {
-		return b.addSubtitleFile(section, file)
+		return nil
 	}
-	header := make([]byte, min(file.Size, 8))
+	section, header := io.NewSectionReader(source, file.Offset, file.Size), make([]byte, min(file.Size, 8))
 	if err := track.ReadFull(section, header, 0); err != nil {
 		return err
 	}
@@ -89,7 +95,56 @@ func (b *titleBuilder) addPart(source io.ReaderAt, file *hlspackage.File) error 
 	} else if !mp4.HasSignature(header) {
 		return track.NewUnsupportedError(track.RemuxCommand, "the file is not MP4, MOV, Matroska or WebM")
 	}
-	movie, err := layOutMovie(section, file.Size, manifest.FormatTitle, demux)
+	parsed, err := parseMovie(section, file.Size, demux)
+	if err != nil {
+		return err
+	}
+	// Parts that start at 0 differ in decode lead and audio priming, so they need a common origin to stay synchronized.
+	if parsed.startSeconds < maxDecodeLeadSeconds {
+		parsed.startSeconds = min(parsed.startSeconds, -maxDecodeLeadSeconds)
+	}
+	b.moviesByPart[file] = parsed
+	return b.reserveSamples(parsed.sampleCount)
+}
+
+func (b *titleBuilder) reserveSamples(count int) error {
+	if b.sampleCount += count; b.sampleCount > 2*track.MaxSampleCount {
+		return fmt.Errorf("%w: the parts have more than %d samples", ErrTooLarge, 2*track.MaxSampleCount)
+	}
+	return nil
+}
+
+// findOrigin returns the earliest start among the parts that end when part does, and so share its timeline.
+// It ignores a difference within maxDecodeLeadSeconds, so that an ordinary edit leaves the bytes of other parts unchanged.
+func (b *titleBuilder) findOrigin(part *parsedMovie) (seconds float64) {
+	seconds = part.startSeconds
+	for _, other := range b.moviesByPart {
+		hasSameTimeline := part.startSeconds < 0 || math.Abs(other.endSeconds-part.endSeconds) <= toleratedEarlyEndSeconds
+		if hasSameTimeline && other.startSeconds < part.startSeconds-maxDecodeLeadSeconds {
+			seconds = min(seconds, other.startSeconds)
+		}
+	}
+	return seconds
+}
+
+// delayCues moves the cues of a subtitle file by the lead-in that the media parts play before their time 0.
+func (b *titleBuilder) delayCues(content []byte) []byte {
+	originSeconds := b.findOrigin(&parsedMovie{startSeconds: -maxDecodeLeadSeconds})
+	if originSeconds == -maxDecodeLeadSeconds {
+		return content
+	}
+	return subtitle.ShiftFile(content, originSeconds)
+}
+
+// addPart adds the tracks of one file.
+func (b *titleBuilder) addPart(source io.ReaderAt, file *hlspackage.File) error {
+	parsed := b.moviesByPart[file]
+	if parsed == nil {
+		return b.addSubtitleFile(io.NewSectionReader(source, file.Offset, file.Size), file)
+	}
+	unpaddedCount := countSamples(parsed.served)
+	movie, err := parsed.planRemux(manifest.FormatTitle, b.findOrigin(parsed))
+	err = cmp.Or(err, b.reserveSamples(max(countSamples(parsed.served)-unpaddedCount, 0)))
 	if err == nil && movie.inspectSamples != nil {
 		err = movie.inspectSamples(&movie.template)
 	}
@@ -107,10 +162,11 @@ func (b *titleBuilder) addPart(source io.ReaderAt, file *hlspackage.File) error 
 			name, language, roles := parsePartName(file.Path)
 			t.Name, t.Language, t.Roles = cmp.Or(movie.remuxer.tracks[0].Name, name), cmp.Or(language, t.Language), t.Roles|roles
 		}
-		b.tracks = append(b.tracks, t)
-		if b.sampleCount += len(movie.remuxer.tracks[index].Samples); b.sampleCount > 2*track.MaxSampleCount {
-			return fmt.Errorf("%w: the parts have more than %d samples", ErrTooLarge, 2*track.MaxSampleCount)
+		t.partVideo, t.maxRank = &movie.template.Renditions[0], math.MaxInt
+		for _, later := range movie.template.Renditions[index+1:] {
+			t.maxRank = min(t.maxRank, later.Roles.GetRank())
 		}
+		b.tracks = append(b.tracks, t)
 	}
 	return b.addTextTracks(file, movie.textTracks...)
 }
@@ -128,7 +184,7 @@ func (b *titleBuilder) addSubtitleFile(source io.ReaderAt, file *hlspackage.File
 		return fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
 	name, language, roles := parsePartName(file.Path)
-	return b.addTextTracks(file, textTrack{manifest.Rendition{IsText: true, Name: name, Language: language, Roles: roles}, content})
+	return b.addTextTracks(file, textTrack{manifest.Rendition{IsText: true, Name: name, Language: language, Roles: roles}, b.delayCues(content)})
 }
 
 func (b *titleBuilder) addTextTracks(part *hlspackage.File, tracks ...textTrack) error {

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"strings"
 	"unicode"
@@ -75,18 +76,25 @@ func (s *TitleSettings) RemovePart(part string) {
 	s.Tracks = slices.DeleteFunc(s.Tracks, func(setting trackSetting) bool { return setting.Part == part })
 }
 
-// SetAttributes merges attributes into the track's entry. A new default goes last, where it overrides the earlier ones.
+// SetAttributes appends attributes, so that they override every entry for the track, however that addresses it.
+// It removes the values that they replace.
 func (s *TitleSettings) SetAttributes(part string, attributes TrackAttributes) {
-	index := slices.IndexFunc(s.Tracks, func(setting trackSetting) bool { return setting.Part == part && setting.Stream == attributes.Stream })
-	if index < 0 {
-		s.Tracks = append(s.Tracks, trackSetting{part, attributes})
-		return
+	for index := range s.Tracks {
+		if earlier := &s.Tracks[index]; earlier.Part == part && earlier.Stream == attributes.Stream {
+			clearIfReplaced(&earlier.Label, attributes.Label)
+			clearIfReplaced(&earlier.Language, attributes.Language)
+			clearIfReplaced(&earlier.Role, attributes.Role)
+			clearIfReplaced(&earlier.Default, attributes.Default)
+			clearIfReplaced(&earlier.Forced, attributes.Forced)
+		}
 	}
-	merged := s.Tracks[index]
-	merged.Label, merged.Language, merged.Role = cmp.Or(attributes.Label, merged.Label), cmp.Or(attributes.Language, merged.Language), cmp.Or(attributes.Role, merged.Role)
-	merged.Default, merged.Forced = cmp.Or(attributes.Default, merged.Default), cmp.Or(attributes.Forced, merged.Forced)
-	if s.Tracks[index] = merged; attributes.Default != nil {
-		s.Tracks = append(slices.Delete(s.Tracks, index, index+1), merged)
+	empty := trackSetting{part, TrackAttributes{Stream: attributes.Stream}}
+	s.Tracks = append(slices.DeleteFunc(s.Tracks, func(setting trackSetting) bool { return setting == empty }), trackSetting{part, attributes})
+}
+
+func clearIfReplaced[T any](field **T, replacement *T) {
+	if replacement != nil {
+		*field = nil
 	}
 }
 
@@ -170,6 +178,6 @@ func (b *titleBuilder) applyAttributes(t *titleTrack, attributes TrackAttributes
 		t.Language = track.NormalizeLanguage(*attributes.Language)
 	}
 	if attributes.Role != nil {
-		t.Roles = t.Roles&manifest.SelectionRoles | manifest.ParseRole(*attributes.Role)
+		t.Roles, t.maxRank = t.Roles&manifest.SelectionRoles|manifest.ParseRole(*attributes.Role), math.MaxInt
 	}
 }

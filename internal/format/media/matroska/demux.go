@@ -81,6 +81,7 @@ func Demux(reader *track.Reader) (*track.Movie, error) {
 		}
 	}
 	for _, t := range p.movie.Tracks {
+		t.HasDisplaySize = true // It defaults to the coded size.
 		if len(t.Samples) > 0 && t.Kind != track.Subtitle && p.Err() == nil {
 			p.finishTiming(p.tracks[uint64(t.Number)])
 		}
@@ -137,6 +138,12 @@ func (p *parser) appendCue(container element, block blockHeader) {
 	if container.id == idBlockGroup {
 		if duration := p.findElement(container, idBlockDuration); duration.id != 0 {
 			millis = 1000 * float64(p.readUint(duration, 0, math.MaxInt64)) * p.tickSeconds
+		}
+		if addition := p.findElement(p.findElement(p.findElement(container, idBlockAdditions), idBlockMore), idBlockAdditional); addition.id != 0 && state.Codec == "S_TEXT/WEBVTT" {
+			if state.CueAdditions == nil {
+				state.CueAdditions = map[int]track.Subsegment{}
+			}
+			state.CueAdditions[len(state.Samples)] = track.Subsegment{Offset: addition.offset, Length: addition.end - addition.offset}
 		}
 	}
 	startMillis := int64(math.Round(min(1000*float64(p.clusterTime+block.relativeTime)*p.tickSeconds, maxMillis)))

@@ -36,6 +36,8 @@ const (
 	idFlagTextDescriptions, idDuration            = 0x55ad, 0x4489
 	idCues, idCuePoint, idCueTime                 = 0x1c53bb6b, 0xbb, 0xb3
 	idCueTrackPositions, idCueClusterPosition     = 0xb7, 0xf1
+	idBlockAdditions, idBlockMore                 = 0x75a1, 0xa6
+	idBlockAdditional                             = 0xa5
 	idSeekHead, idTags                            = 0x114d9b74, 0x1254c367
 )
 

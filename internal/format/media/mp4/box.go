@@ -78,6 +78,9 @@ func (p *parser) listChildren(parent box) iter.Seq[box] {
 		for offset := parent.offset; parent.end-offset >= 8 && p.Err() == nil; {
 			child := p.readHeader(offset, parent.end)
 			if child.boxType == "\x00\x00\x00\x00" {
+				if parent.boxType == "moof" || parent.boxType == "traf" {
+					p.Fail(newDamagedHeaderError(child))
+				}
 				return
 			}
 			if child.end > parent.end || child.end < child.offset {

@@ -22,6 +22,8 @@ type parser struct {
 	tracks         map[uint32]*trackState
 	boxCount       int
 	chapterTrackID uint32
+	// joinOffset is the start of the second moov box of concatenated recordings, or 0.
+	joinOffset int64
 }
 
 // trackState is what the parser needs besides the track itself.
@@ -32,6 +34,7 @@ type trackState struct {
 	defaults              sampleDefaults
 	// endTime is the decode time after the last sample, on the media timeline.
 	endTime int64
+	jumps   []timeJump
 }
 
 // Demux lists the tracks and samples of a progressive or fragmented file.
@@ -56,6 +59,7 @@ func Demux(reader *track.Reader) (*track.Movie, error) {
 			p.readFragment(current)
 		}
 	}
+	p.alignJumps()
 	for _, t := range p.movie.Tracks {
 		if state := p.tracks[uint32(t.Number)]; len(t.Samples) > 0 && state.editList.exists() {
 			p.applyEditList(state)
@@ -67,6 +71,7 @@ func Demux(reader *track.Reader) (*track.Movie, error) {
 // countSamples is the first pass. It reads the tracks and returns the end of the last top-level box.
 func (p *parser) countSamples() (moov box, offset int64) {
 	hasFragments := false
+	var laterMovie box
 	for offset < p.Size() && p.Err() == nil {
 		// Cameras append data that is not a box to progressive files.
 		allowsTrailer := moov.exists() && !hasFragments
@@ -80,11 +85,21 @@ func (p *parser) countSamples() (moov box, offset int64) {
 			}
 			break
 		}
-		if current.boxType == "moov" && !moov.exists() {
-			moov = current
+		if hasFragments {
+			p.checkFragmentHeader(current)
+		}
+		switch {
+		case current.boxType == "moov" && !moov.exists():
+			extends := p.findBox(current, "mvex")
+			moov, hasFragments = current, extends.exists()
 			p.readMovie(moov)
-		} else if current.boxType == "moof" && moov.exists() {
-			hasFragments = true
+		case current.boxType == "moov":
+			laterMovie = current
+		case current.boxType == "moof" && moov.exists():
+			if laterMovie.exists() {
+				p.checkJoinedMovie(laterMovie)
+			}
+			hasFragments, laterMovie = true, box{}
 			p.countFragment(current)
 		}
 		offset = current.end
@@ -201,6 +216,8 @@ func (p *parser) readTrack(trak box) {
 
 	sampleTable := p.findBox(trak, "mdia", "minf", "stbl")
 	p.readSampleDescription(t, p.findBox(sampleTable, "stsd"))
+	displaySize := p.PeekUint(header.offset-8, 8)
+	t.HasDisplaySize = int(displaySize>>48)*t.Height != int(displaySize>>16&0xffff)*t.Width
 	if references := p.findBox(trak, "mdia", "minf", "dinf", "dref"); references.exists() {
 		references.advance(8)
 		for reference := range p.listChildren(references) {

@@ -1,6 +1,7 @@
 package mp4
 
 import (
+	"bytes"
 	"math"
 	"math/bits"
 
@@ -37,6 +38,26 @@ func (b *box) readOptional(flags, flag, fallback uint32) uint32 {
 		return fallback
 	}
 	return b.readUint32()
+}
+
+func newDamagedHeaderError(damaged box) error {
+	return track.NewInvalidError("the file is damaged: the box at offset %d has type %q and size %d, expected a part of a fragment", damaged.start, damaged.boxType, damaged.reader.PeekUint(damaged.start, 4))
+}
+
+// checkFragmentHeader refuses a top-level box whose damaged header would hide fragments. A file may end with zeros.
+func (p *parser) checkFragmentHeader(current box) {
+	const chunkBytes = 4096
+	switch {
+	case current.boxType == "mdat" || current.boxType == "free" || current.boxType == "skip":
+	case p.PeekUint(current.start, 4) == 0 || p.PeekUint(current.start+4, 4) == 0:
+		for offset := current.start; offset < p.Size() && p.Err() == nil; offset += chunkBytes {
+			if len(bytes.TrimLeft(p.Peek(offset, int(min(p.Size()-offset, chunkBytes))), "\x00")) > 0 {
+				p.Fail(newDamagedHeaderError(current))
+			}
+		}
+	case current.boxType != "moof" && current.end-current.offset >= 8 && string(p.Peek(current.offset+4, 4)) == "mfhd":
+		p.Fail(newDamagedHeaderError(current))
+	}
 }
 
 func (p *parser) countFragment(moof box) {
@@ -76,6 +97,9 @@ func (p *parser) readFragment(moof box) {
 		}
 		if flags&hasBaseDataOffset != 0 {
 			dataOffset = int64(min(header.readUint(8), 1<<62))
+			if p.joinOffset > 0 && moof.start > p.joinOffset && dataOffset < moof.start {
+				p.Fail(newJoinError(p.joinOffset, "data offsets that count from its own start"))
+			}
 		} else if flags&defaultBaseIsMoof != 0 {
 			dataOffset = moof.start
 		}
@@ -99,7 +123,7 @@ func (p *parser) readFragment(moof box) {
 }
 
 // setDecodeTime absorbs a gap or a small overlap into the previous sample's duration. After any
-// other jump the track continues without a gap.
+// other jump the track continues without a gap, until alignJumps.
 func (s *trackState) setDecodeTime(time int64) {
 	if len(s.Samples) == 0 {
 		s.StartTime = time
@@ -107,6 +131,8 @@ func (s *trackState) setDecodeTime(time int64) {
 		previous := &s.Samples[len(s.Samples)-1]
 		if duration := int64(previous.Duration) + time - s.endTime; duration > 0 && duration <= math.MaxInt32 {
 			previous.Duration = uint32(duration)
+		} else if time != s.endTime {
+			s.jumps = append(s.jumps, timeJump{len(s.Samples), s.ToSeconds(s.endTime - time)})
 		}
 	}
 	s.endTime = time

@@ -16,9 +16,7 @@ func Demux(source io.ReaderAt, size int64, framing Framing) (*track.Movie, error
 	}
 	s.Tracks = nil // The others have their warnings.
 	for _, served := range s.streams {
-		served.collector = &sampleCollector{stream: served, scanner: s}
-		served.Units = &track.UnitStream{Source: track.NewReader(source, size), VisitPayload: served.collector.visitPayload}
-		served.Timescale, s.Tracks = timescale, append(s.Tracks, served.Track)
+		s.addCollector(served)
 	}
 	if s.video != nil {
 		s.video.Units.PrefixBytes = track.LengthPrefixBytes
@@ -27,10 +25,12 @@ func Demux(source io.ReaderAt, size int64, framing Framing) (*track.Movie, error
 	if err := s.reader.visitPackets(framing.firstOffset, size, func(p *packet) (isDone bool, err error) { return false, s.readPacket(p) }); err != nil {
 		return nil, err
 	}
-	for _, served := range s.streams {
-		if err := served.collector.finishPicture(); err != nil {
+	if s.video != nil {
+		if err := s.video.collector.finishVideo(); err != nil {
 			return nil, err
 		}
+	}
+	for _, served := range s.streams {
 		served.StartTime = subtractTimes(served.StartTime, s.leading.firstTime)
 	}
 	if s.hasStaleConfig {
@@ -42,6 +42,12 @@ func Demux(source io.ReaderAt, size int64, framing Framing) (*track.Movie, error
 	return &s.Movie, s.finish()
 }
 
+func (s *scanner) addCollector(served *stream) {
+	served.collector = &sampleCollector{stream: served, scanner: s}
+	served.Units = &track.UnitStream{Source: track.NewReader(s.reader.source, s.size), VisitPayload: served.collector.visitPayload}
+	served.Timescale, s.Tracks = timescale, append(s.Tracks, served.Track)
+}
+
 // sampleCollector builds the samples of one stream. Its payload is the concatenation of its PES packets' payloads.
 type sampleCollector struct {
 	stream       *stream
@@ -49,10 +55,9 @@ type sampleCollector struct {
 	checkpoints  []checkpoint
 	payloadBytes int64
 	lastTime     int64
-	// picture is the payload of the current video PES packet, which has pictureTime and becomes sample.
-	picture     []byte
-	pictureTime int64
-	sample      track.Sample
+	// untimedCount is the number of samples after the one at lastTime.
+	untimedCount int
+	pictures     pictureSplitter
 }
 
 // checkpoint locates a transport packet in the payload and in the source.
@@ -61,35 +66,18 @@ type checkpoint struct{ payloadOffset, sourceOffset int64 }
 const checkpointIntervalBytes = 256 << 10
 
 // addPacket is called for each packet of the stream from its first timestamp on.
-func (c *sampleCollector) addPacket(sourceOffset int64, timestamps, payload []byte, picture pictureType) error {
+func (c *sampleCollector) addPacket(sourceOffset int64, timestamps, payload []byte) error {
 	if count := len(c.checkpoints); count == 0 || sourceOffset-c.checkpoints[count-1].sourceOffset >= checkpointIntervalBytes {
 		c.checkpoints = append(c.checkpoints, checkpoint{c.payloadBytes, sourceOffset})
 	}
-	if c.stream.Kind == track.Video {
-		if len(timestamps) > 0 {
-			if err := c.finishPicture(); err != nil {
-				return err
-			}
-			delay := subtractTimes(readTimestamp(timestamps), readTimestamp(timestamps[len(timestamps)-timestampBytes:]))
-			c.pictureTime, c.sample = c.stream.time, track.Sample{CompositionOffset: int32(min(max(delay, 0), math.MaxInt32))}
-		}
-		if c.picture = append(c.picture, payload...); len(c.picture) > track.MaxSegmentBytes {
-			return track.NewTooLargeError(track.TranscodeCommand, "the frame of %s at offset %d has over %d bytes", c.stream.Track, sourceOffset, track.MaxSegmentBytes)
-		}
-		c.sample.IsSync = c.sample.IsSync || (picture >= pictureOpenKeyframe && c.stream.firstSPS != nil)
-	}
 	c.payloadBytes += int64(len(payload))
-	return nil
-}
-
-func (c *sampleCollector) finishPicture() error {
-	units, picture := c.stream.Units, c.picture
-	c.sample.Offset, c.picture = units.Size, picture[:0]
-	if err := units.AppendByteStream(picture, c.payloadBytes-int64(len(picture))); err != nil || units.Size == c.sample.Offset {
-		return err
+	if c.stream.Kind != track.Video {
+		return nil
 	}
-	c.sample.Size = uint32(units.Size - c.sample.Offset)
-	return c.appendSample(c.sample, c.pictureTime)
+	if len(c.pictures.pending) > track.MaxSegmentBytes {
+		return track.NewTooLargeError(track.TranscodeCommand, "the frame of %s at offset %d has over %d bytes", c.stream.Track, sourceOffset, track.MaxSegmentBytes)
+	}
+	return c.readVideo(timestamps, payload)
 }
 
 func (c *sampleCollector) addAudioFrame(frame track.AudioFrame, payloadOffset, time int64) error {
@@ -103,14 +91,17 @@ func (c *sampleCollector) addAudioFrame(frame track.AudioFrame, payloadOffset, t
 	return c.stream.Units.AppendUnit(payloadOffset+int64(frame.HeaderBytes), frame.Size-frame.HeaderBytes)
 }
 
-// appendSample ends the previous sample at decodeTime.
+// appendSample divides the time up to decodeTime evenly among the samples from the last timestamp on.
 func (c *sampleCollector) appendSample(sample track.Sample, decodeTime int64) error {
 	t := c.stream.Track
 	if len(t.Samples) == 0 {
 		t.StartTime, c.lastTime = decodeTime, decodeTime
 	} else {
-		duration := min(max(decodeTime-c.lastTime, 1), math.MaxUint32)
-		t.Samples[len(t.Samples)-1].Duration, c.lastTime = uint32(duration), c.lastTime+duration
+		for count := c.untimedCount + 1; count > 0; count-- {
+			duration := min(max((decodeTime-c.lastTime)/int64(count), 1), math.MaxUint32)
+			t.Samples[len(t.Samples)-count].Duration, c.lastTime = uint32(duration), c.lastTime+duration
+		}
+		c.untimedCount = 0
 	}
 	t.Samples = append(t.Samples, sample)
 	return c.scanner.ReserveSamples(t, 1)

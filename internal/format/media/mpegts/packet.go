@@ -1,6 +1,7 @@
 package mpegts
 
 import (
+	"bytes"
 	"encoding/binary"
 	"io"
 
@@ -96,21 +97,30 @@ func readPID(data []byte) int { return int(binary.BigEndian.Uint16(data) & 0x1ff
 
 func (p *packet) hasAdaptationField() bool { return p.data[3]&0x20 != 0 }
 
-const timestampBytes = 5
+const timestampBytes, fixedPESBytes = 5, 9
 
 // splitPESHeader returns the PTS and any DTS of a PES packet that starts in p, and the bytes after
 // its header. Without a PTS, timestamps is empty.
 func (p *packet) splitPESHeader() (timestamps, payload []byte) {
-	const fixedBytes, hasPresentationTime, hasDecodeTime = 9, 0x80, 0x40
+	const hasPresentationTime, hasDecodeTime = 0x80, 0x40
 	header := p.payload
-	if !p.startsUnit || len(header) < fixedBytes+timestampBytes || string(header[:3]) != "\x00\x00\x01" || header[7]&hasPresentationTime == 0 {
+	if !p.startsUnit || len(header) < fixedPESBytes || !bytes.HasPrefix(header, track.StartCode) {
 		return nil, header
 	}
-	timestamps = header[fixedBytes:][:timestampBytes]
-	if header[7]&hasDecodeTime != 0 && len(header) >= fixedBytes+2*timestampBytes {
-		timestamps = header[fixedBytes:][:2*timestampBytes]
+	payload = header[min(fixedPESBytes+int(header[8]), len(header)):]
+	if len(header) < fixedPESBytes+timestampBytes || header[7]&hasPresentationTime == 0 {
+		return nil, payload
 	}
-	return timestamps, header[min(fixedBytes+int(header[8]), len(header)):]
+	timestamps = header[fixedPESBytes:][:timestampBytes]
+	if header[7]&hasDecodeTime != 0 && len(header) >= fixedPESBytes+2*timestampBytes {
+		timestamps = header[fixedPESBytes:][:2*timestampBytes]
+	}
+	return timestamps, payload
+}
+
+// hasPartialPESHeader reports whether a PES header starts in p and continues in the next packet.
+func (p *packet) hasPartialPESHeader() bool {
+	return p.startsUnit && (len(p.payload) < fixedPESBytes || bytes.HasPrefix(p.payload, track.StartCode) && fixedPESBytes+int(p.payload[8]) > len(p.payload))
 }
 
 func readTimestamp(field []byte) int64 {
@@ -131,7 +141,7 @@ func (p *packet) shiftTimes(ticks int64) (editedBytes int) {
 		field[0] = field[0]&0xf1 | byte(time>>29)&14
 		binary.BigEndian.PutUint32(field[1:], uint32(time>>15)<<17|uint32(time&0x7fff)<<1|0x10001)
 		// A damaged header may declare a length that excludes its timestamps.
-		editedBytes = PacketBytes - min(len(payload), len(p.payload)-9-len(timestamps))
+		editedBytes = PacketBytes - min(len(payload), len(p.payload)-fixedPESBytes-len(timestamps))
 	}
 	return editedBytes
 }

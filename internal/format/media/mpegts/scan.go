@@ -2,6 +2,7 @@
 package mpegts
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -41,6 +42,8 @@ type stream struct {
 	// streamType differs from the declared one for a private stream.
 	streamType byte
 	hasEnded   bool
+	// isAdded marks audio that the first PMT does not list.
+	isAdded bool
 	// firstTime and time are the served, unwrapped decode times of the first and of the current PES packet.
 	firstTime, time, lastStep int64
 	packetCount               int
@@ -85,7 +88,7 @@ type scanner struct {
 }
 
 // ErrIrregular means that the stream must be remuxed with Demux: its audio has gaps or does not cover
-// the same time as its video, or a keyframe lacks the parameter sets.
+// the same time as its video, or a keyframe lacks the parameter sets or does not start its PES packet.
 var ErrIrregular = errors.New("the transport stream cannot be served as it is")
 
 // The differences between the streams that players tolerate in a transport stream.
@@ -163,7 +166,9 @@ func (s *scanner) readPacket(p *packet) error {
 	if p.data[3]>>6 != 0 {
 		return fmt.Errorf("%w: %s is scrambled and must be decrypted first", track.ErrUnsupported, current.Track)
 	}
-	// A PES packet without a timestamp continues the previous access unit.
+	if current.collector != nil && p.hasPartialPESHeader() {
+		return track.NewUnsupportedError(track.RemuxCommand, "the PES header of %s at offset %d exceeds its transport packet", current.Track, p.offset)
+	}
 	timestamps, payload := p.splitPESHeader()
 	if len(timestamps) > 0 {
 		if err := s.advanceTime(current, readTimestamp(timestamps[len(timestamps)-timestampBytes:]), p.offset); err != nil {
@@ -176,7 +181,7 @@ func (s *scanner) readPacket(p *packet) error {
 		return nil
 	}
 	picture := pictureUnknown
-	if !current.isClassified {
+	if isSplitByCollector := current == s.video && current.collector != nil; !current.isClassified && !isSplitByCollector {
 		picture = current.classify(payload)
 	}
 	if current == s.leading && picture >= pictureOpenKeyframe {
@@ -184,7 +189,7 @@ func (s *scanner) readPacket(p *packet) error {
 		s.handleKeyframe()
 	}
 	if current.collector != nil {
-		if err := current.collector.addPacket(p.offset, timestamps, payload, picture); err != nil {
+		if err := current.collector.addPacket(p.offset, timestamps, payload); err != nil {
 			return err
 		}
 	}
@@ -206,10 +211,19 @@ func (s *scanner) handleKeyframe() {
 	if !s.hasKeyframe && len(s.boundaries) == 1 {
 		s.skipLeadIn()
 	} else if s.hasKeyframe && start.offset > last.offset && track.ShouldCutAtKeyframe(s.leading.getElapsedSeconds()-last.seconds, start.servedBytes-last.servedBytes) {
-		s.isIrregular = s.isIrregular || s.lacksAudio(last.offset, toleratedSkewSeconds)
+		s.isIrregular = s.isIrregular || s.lacksAudio(last.offset, toleratedSkewSeconds) || s.startsWithinPicture()
 		s.addBoundary(start)
 	}
 	s.hasKeyframe = true
+}
+
+// startsWithinPicture reports whether the current video PES packet begins with the end of the previous picture.
+func (s *scanner) startsWithinPicture() bool {
+	if s.video == nil {
+		return false
+	}
+	remainder, _, _ := bytes.Cut(s.video.head, track.StartCode)
+	return len(bytes.Trim(remainder, "\x00")) > 0
 }
 
 // lacksAudio reports whether the audio of a video has no packet from offset on, or is over toleratedSeconds away from the video.

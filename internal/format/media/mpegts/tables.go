@@ -146,7 +146,23 @@ func (s *scanner) probePrivateStreams(entries []streamEntry) (map[int]byte, erro
 	})
 }
 
-// checkTables finds a second program, and a later PAT or PMT that ends a served stream.
+// selectAddedAudio serves the first audio stream of a later PMT. Players would ignore it, so it needs a remux.
+func (s *scanner) selectAddedAudio(programMap section) {
+	for _, entry := range programMap.listStreams() {
+		description := streamTypes[entry.streamType]
+		if description.kind != track.Audio || !description.isServed || computeChecksum(programMap) != 0 {
+			continue
+		}
+		s.audio = &stream{Track: &track.Track{Number: entry.pid, Kind: track.Audio, Codec: description.name}, streamType: entry.streamType, declared: entry, isAdded: true}
+		s.audio.frames.parse, s.streams, s.isIrregular = audioParsers[entry.streamType], append(s.streams, s.audio), true
+		if s.leading.collector != nil {
+			s.addCollector(s.audio)
+		}
+		return
+	}
+}
+
+// checkTables finds a second program, and a later PAT or PMT that adds audio or ends a served stream.
 func (s *scanner) checkTables(p *packet) error {
 	var hasEnded func(*stream) bool
 	var table section
@@ -155,7 +171,9 @@ func (s *scanner) checkTables(p *packet) error {
 		table = s.associationSections.readPacket(p, associationTableID)
 		hasEnded = func(*stream) bool { return !slices.Contains(table.listProgramPIDs(), s.tablePID) }
 	case p.pid == s.tablePID:
-		table = s.programMapSections.readPacket(p, programMapTableID)
+		if table = s.programMapSections.readPacket(p, programMapTableID); table != nil && s.audio == nil {
+			s.selectAddedAudio(table)
+		}
 		hasEnded = func(served *stream) bool { return !slices.Contains(table.listStreams(), served.declared) }
 	case p.startsUnit && slices.Contains(s.programPIDs, p.pid):
 		return track.NewUnsupportedError(track.RemuxCommand, "the transport stream has %d programs, expected 1", len(s.programPIDs))

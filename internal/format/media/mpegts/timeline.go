@@ -43,7 +43,13 @@ func (s *scanner) advanceTime(current *stream, sourceTime, offset int64) error {
 	if len(s.shifts) > 0 {
 		time += s.shifts[len(s.shifts)-1].ticks
 	}
-	if current.packetCount == 0 {
+	// Added audio may be the first stream that shows a discontinuity.
+	skew := subtractTimes(time, s.leading.time)
+	startsAfterJump := current.isAdded && current.packetCount == 0 && s.leading.packetCount > 0 && max(skew, -skew) > toleratedSkewSeconds*timescale
+	if startsAfterJump {
+		current.firstTime, current.time = s.leading.time, s.leading.time
+	}
+	if current.packetCount == 0 && !startsAfterJump {
 		current.firstTime, current.time = time, time
 	} else if s.isDiscontinuity(current, time) {
 		if len(s.shifts) == maxDiscontinuityCount {

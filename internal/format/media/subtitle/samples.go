@@ -12,6 +12,8 @@ import (
 // timingLineBytes is the least that a cue adds to a WebVTT file.
 const timingLineBytes = 32
 
+const maxSettingsBytes = 1024
+
 var assReplacer = strings.NewReplacer(`\N`, "\n", `\n`, " ", `\h`, "\u00a0")
 
 // Converter makes one WebVTT file of the samples or segments of a text track.
@@ -28,21 +30,32 @@ type Converter struct {
 // AddSamples reports false if the samples of t are unreadable or exceed RemainingBytes.
 func (c *Converter) AddSamples(t *track.Track, source *track.Reader) bool {
 	time := t.StartTime
-	for _, sample := range t.Samples {
+	for index, sample := range t.Samples {
 		if c.RemainingBytes -= int(sample.Size); c.RemainingBytes < 0 {
 			break
 		}
 		start := t.ToSeconds(time+int64(sample.CompositionOffset)) - c.OriginSeconds
 		addCue := func(settings, payload string) {
 			c.cues = append(c.cues, cue{startSeconds: start, endSeconds: start + t.ToSeconds(int64(sample.Duration)), settings: settings, payload: payload})
-			c.RemainingBytes -= timingLineBytes + max(len(payload)-int(sample.Size), 0)
+			c.RemainingBytes -= timingLineBytes + max(len(settings)+len(payload)-int(sample.Size), 0)
 		}
-		if data := source.Peek(sample.Offset, int(sample.Size)); t.Codec != "wvtt" {
-			addCue("", decodeSample(t.Codec, data))
-		} else {
+		switch data := source.Peek(sample.Offset, int(sample.Size)); t.Codec {
+		case "S_TEXT/WEBVTT":
+			payload, addition := decodeText(data), t.CueAdditions[index]
+			settings, _, _ := strings.Cut(decodeText(source.Peek(addition.Offset, int(min(addition.Length, maxSettingsBytes)))), "\n")
+			addCue(settings, payload)
+		case "D_WEBVTT/SUBTITLES", "D_WEBVTT/CAPTIONS":
+			if fields := strings.SplitN(decodeText(data), "\n", 3); len(fields) == 3 { // identifier, settings, payload
+				addCue(fields[1], fields[2])
+			} else {
+				addCue("", fields[len(fields)-1])
+			}
+		case "wvtt":
 			for settings, payload := range mp4.ListCues(data) {
 				addCue(settings, newlineReplacer.Replace(payload))
 			}
+		default:
+			addCue("", decodeSample(t.Codec, data))
 		}
 		time += int64(sample.Duration)
 	}
@@ -69,10 +82,6 @@ func (c *Converter) FormatFile() []byte { return formatCues(c.preamble.String(),
 
 // decodeSample returns the payload of a cue.
 func decodeSample(codec string, data []byte) string {
-	getLastField := func(separator string, count int) string {
-		fields := strings.SplitN(decodeText(data), separator, count)
-		return fields[len(fields)-1]
-	}
 	switch codec {
 	case "tx3g":
 		if len(data) < 2 {
@@ -80,11 +89,8 @@ func decodeSample(codec string, data []byte) string {
 		}
 		data = data[2:min(len(data), 2+int(binary.BigEndian.Uint16(data)))]
 	case "S_TEXT/ASS", "S_TEXT/SSA":
-		return escapeText(assReplacer.Replace(getLastField(",", 9)))
-	case "S_TEXT/WEBVTT":
-		return decodeText(data)
-	case "D_WEBVTT/SUBTITLES", "D_WEBVTT/CAPTIONS":
-		return getLastField("\n", 3) // It follows the identifier and the settings.
+		fields := strings.SplitN(decodeText(data), ",", 9)
+		return escapeText(assReplacer.Replace(fields[len(fields)-1]))
 	}
 	return escapeText(decodeText(data))
 }

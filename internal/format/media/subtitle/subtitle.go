@@ -23,15 +23,17 @@ var (
 	// timingLikePattern matches a line that was meant as a timing line.
 	timingLikePattern = regexp.MustCompile(`^[\s-]*\d+:\d[\d:,.\s]*-+ ?>[\s-]*\d+:`)
 	// stylePattern matches ASS drawings and overrides, and the tags that have no equivalent without a style sheet.
-	stylePattern      = regexp.MustCompile(`(?i)\{[^{}]*\\p[1-9][^{}]*\}[^{]*|\{\\[^{}]*\}|</?font[^<>]*>`)
-	escapedTagPattern = regexp.MustCompile(`(?i)&lt;/?[biu]&gt;`)
-	textEscaper       = strings.NewReplacer("&", "&amp;", "<", "&lt;", ">", "&gt;")
-	newlineReplacer   = strings.NewReplacer("\r\r\n", "\n", "\r\n", "\n", "\r", "\n", "\x00", "", "\x1a", "", "\ufeff", "")
+	stylePattern           = regexp.MustCompile(`(?i)\{[^{}]*\\p[1-9][^{}]*\}[^{]*|\{\\[^{}]*\}|</?font[^<>]*>`)
+	formatCharacterPattern = regexp.MustCompile(`\p{Cf}`)
+	counterPattern         = regexp.MustCompile(`^\s*\d+\s*$`)
+	escapedTagPattern      = regexp.MustCompile(`(?i)&lt;/?[biu]&gt;`)
+	textEscaper            = strings.NewReplacer("&", "&amp;", "<", "&lt;", ">", "&gt;")
+	newlineReplacer        = strings.NewReplacer("\r\r\n", "\n", "\r\n", "\n", "\r", "\n", "\x00", "", "\x1a", "", "\ufeff", "")
 )
 
 // ConvertFile returns an SRT or WebVTT file as WebVTT.
 func ConvertFile(data []byte) ([]byte, error) {
-	text := decodeText(data)
+	text := removeTimingMarks(decodeText(data))
 	if !utf8.ValidString(text) || isUnmarkedUTF16(data) {
 		return nil, errors.New("the subtitles are neither UTF-8 nor UTF-16 with a byte order mark; convert them from their encoding, for example with: iconv -f CP1252 -t UTF-8")
 	} else if strings.HasPrefix(text, "WEBVTT") {
@@ -53,6 +55,23 @@ func ConvertFile(data []byte) ([]byte, error) {
 		cues[index] = cue{startSeconds: parseTimestamp(text[match[2]:match[3]]), endSeconds: parseTimestamp(text[match[4]:match[5]]), payload: escapeText(text[match[1]:end])}
 	}
 	return formatCues("", cues), nil
+}
+
+// removeTimingMarks removes invisible characters, such as directional marks, from timing lines and their counters.
+func removeTimingMarks(text string) string {
+	var result strings.Builder
+	var previous string
+	for line := range strings.Lines(text) {
+		if visible := formatCharacterPattern.ReplaceAllString(line, ""); timingLikePattern.MatchString(visible) {
+			line = visible
+			if counter := formatCharacterPattern.ReplaceAllString(previous, ""); counterPattern.MatchString(counter) {
+				previous = counter
+			}
+		}
+		result.WriteString(previous)
+		previous = line
+	}
+	return result.String() + previous
 }
 
 // isUnmarkedUTF16 relies on the first character being ASCII. Such a file can pass as UTF-8 with wrong letters.

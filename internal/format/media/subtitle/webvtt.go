@@ -21,6 +21,7 @@ var (
 	strictTimingPattern = regexp.MustCompile(`^(\d+:)?\d\d:\d\d\.\d{3}[ \t]+-->[ \t]+(\d+:)?\d\d:\d\d\.\d{3}(\s|$)`)
 	timestampTagPattern = regexp.MustCompile(`<` + timestampSyntax + `>`)
 	timestampMapPattern = regexp.MustCompile(`(?m)^X-TIMESTAMP-MAP=(?:\s*MPEGTS:(\d+),?|\s*LOCAL:` + timestampSyntax + `,?)*`)
+	numberPattern       = regexp.MustCompile(`\d+`)
 	blankLinesPattern   = regexp.MustCompile(`\n\n+`)
 )
 
@@ -138,18 +139,34 @@ func (d *document) addBlock(block string) {
 	if index == 1 && !strings.HasPrefix(block, "WEBVTT") {
 		identifier = strings.TrimSpace(lines[0])
 	} else if index > 0 {
-		d.isMalformed = true
+		if d.isMalformed = true; counterPattern.MatchString(lines[index-1]) {
+			identifier = strings.TrimSpace(lines[index-1])
+		}
 	}
-	for ; index >= 0; identifier = "" {
+	for index >= 0 {
+		var nextIdentifier string
 		timing := cueTimingPattern.FindStringSubmatch(lines[index])
 		lines = lines[index+1:]
 		payload := lines
 		if index = slices.IndexFunc(lines, cueTimingPattern.MatchString); index >= 0 {
 			payload = lines[:index]
 		}
+		// Without a blank line, only its resemblance to this cue's identifier tells the next one from text.
+		if index > 0 && identifier != "" && numberPattern.ReplaceAllString(strings.TrimSpace(lines[index-1]), "0") == numberPattern.ReplaceAllString(identifier, "0") {
+			payload, nextIdentifier = lines[:index-1], strings.TrimSpace(lines[index-1])
+		}
 		d.isMalformed = d.isMalformed || index >= 0 || !strictTimingPattern.MatchString(timing[0])
 		d.cues = append(d.cues, cue{parseTimestamp(timing[1]), parseTimestamp(timing[2]), identifier, timing[3], strings.Join(payload, "\n")})
+		identifier = nextIdentifier
 	}
+}
+
+// ShiftFile makes the times of a WebVTT file from ConvertFile count from originSeconds.
+func ShiftFile(file []byte, originSeconds float64) []byte {
+	var d document
+	d.addText(string(file))
+	shiftOrigin(d.cues, originSeconds)
+	return formatCues(d.preamble.String(), d.cues)
 }
 
 // shiftOrigin makes the times count from originSeconds.

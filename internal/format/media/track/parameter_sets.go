@@ -99,6 +99,20 @@ type Sequence struct {
 	Profile                                                []byte
 	Width, Height                                          int
 	transfer, chromaFormat, extraLumaBits, extraChromaBits byte
+	// aspectRatio is the width and the height of a pixel.
+	aspectRatio [2]uint16
+}
+
+// aspectRatios is indexed by aspect_ratio_idc (table E-1 of H.264 and HEVC).
+var aspectRatios = [][2]uint16{
+	{}, {1, 1}, {12, 11}, {10, 11}, {16, 11}, {40, 33}, {24, 11}, {20, 11}, {32, 11}, {80, 33}, {18, 11}, {15, 11}, {64, 33}, {160, 99}, {4, 3}, {3, 2}, {2, 1},
+}
+
+func decodeAspectRatio(index uint8, width, height uint16) [2]uint16 {
+	if int(index) < len(aspectRatios) {
+		return aspectRatios[index]
+	}
+	return [2]uint16{width, height}
 }
 
 // ParseSPS parses the NAL unit of a sequence parameter set.
@@ -110,12 +124,14 @@ func (s Syntax) ParseSPS(nalUnit []byte) (sequence Sequence) {
 			chromaFormat: byte(avc.ChromaFormatIdc), extraLumaBits: byte(avc.BitDepthLumaMinus8), extraChromaBits: byte(avc.BitDepthChromaMinus8)}
 		if avc.VUI != nil {
 			sequence.transfer = avc.VUI.TransferCharacteristics
+			sequence.aspectRatio = decodeAspectRatio(avc.VUI.AspectRatioIdc, avc.VUI.SarWidth, avc.VUI.SarHeight)
 		}
 	} else if s == HEVC && hevc.Unmarshal(nalUnit) == nil {
 		sequence = Sequence{Width: hevc.Width(), Height: hevc.Height(),
 			chromaFormat: byte(hevc.ChromaFormatIdc), extraLumaBits: byte(hevc.BitDepthLumaMinus8), extraChromaBits: byte(hevc.BitDepthChromaMinus8)}
 		if hevc.VUI != nil {
 			sequence.transfer = hevc.VUI.TransferCharacteristics
+			sequence.aspectRatio = decodeAspectRatio(hevc.VUI.AspectRatioIdc, hevc.VUI.SarWidth, hevc.VUI.SarHeight)
 		}
 	}
 	if raw := h264.EmulationPreventionRemove(nalUnit); s == H264 && len(raw) >= 4 {
@@ -159,11 +175,21 @@ func (t *Track) configureFromKeyframe(source *Reader, syntax Syntax) {
 		if needsConfig {
 			t.Config = syntax.buildConfig(sets, t.getPrefixBytes(syntax))
 		}
-		if sequence := syntax.ParseSPS(sets[RoleSPS][0]); t.Width == 0 || t.Height == 0 {
+		sequence := syntax.ParseSPS(sets[RoleSPS][0])
+		if t.Width == 0 || t.Height == 0 {
 			t.SetSize(sequence)
 		}
+		t.addAspectRatio(sequence)
 	}
 	source.Fail(reader.Err())
+}
+
+// addAspectRatio declares non-square pixels in a pasp box, because browsers ignore the SPS.
+func (t *Track) addAspectRatio(sequence Sequence) {
+	width, height := sequence.aspectRatio[0], sequence.aspectRatio[1]
+	if min(width, height) > 0 && width != height && !t.HasDisplaySize && t.FindExtraBox("pasp") == nil {
+		t.ExtraBoxes = append(t.ExtraBoxes, Box{Type: "pasp", Payload: binary.BigEndian.AppendUint64(nil, uint64(width)<<32|uint64(height))})
+	}
 }
 
 // SetSize takes the coded size from sequence, if it is valid.

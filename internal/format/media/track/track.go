@@ -91,6 +91,8 @@ type Track struct {
 	ExtraBoxes []Box
 	// Width and Height are the coded size.
 	Width, Height int
+	// HasDisplaySize means that the container overrides the aspect ratio of the SPS.
+	HasDisplaySize bool
 	// Geometry is the matrix, width and height of a tkhd box, or nil for the identity.
 	Geometry                             []byte
 	SampleRate, ChannelCount, SampleBits int
@@ -105,7 +107,9 @@ type Track struct {
 	// Units holds the samples if the source does not hold them in the form that is served.
 	Units       *UnitStream
 	SilentFrame []byte
-	Signals     VideoSignals
+	// CueAdditions locates the settings of Matroska's WebVTT cues, by sample index.
+	CueAdditions map[int]Subsegment
+	Signals      VideoSignals
 
 	reservedCount int
 	aac           *aacConfig // nil for other codecs
