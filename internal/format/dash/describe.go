@@ -29,7 +29,11 @@ var (
 	captionNumberPattern = regexp.MustCompile(`^\s*(?:CC)?([1-9]\d?)=`)
 )
 
-func describeRepresentation(set *adaptationSet, own *level) Representation {
+// maxOtherRoleCount bounds Representation.OtherRoles, which each representation of a set inherits.
+const maxOtherRoleCount = 8
+
+// describeRepresentation takes the result of the set's descriptors as inherited.
+func describeRepresentation(set *adaptationSet, inherited *Representation, own *level) Representation {
 	r := Representation{ID: own.ID, MIMEType: cmp.Or(own.MIMEType, set.MIMEType), IsEncrypted: cmp.Or(own.Protection, set.Protection) != nil}
 	r.Rendition = manifest.Rendition{
 		IsAudioOnly: strings.HasPrefix(r.MIMEType, "audio/"), Codecs: fmt.Sprintf("%.100s", cmp.Or(own.Codecs, set.Codecs)),
@@ -38,20 +42,24 @@ func describeRepresentation(set *adaptationSet, own *level) Representation {
 		Width: int(cmp.Or(own.Width, set.Width)), Height: int(cmp.Or(own.Height, set.Height)),
 	}
 	r.IsText = set.ContentType == "text" || strings.HasPrefix(r.MIMEType, "text/") || r.MIMEType == "application/ttml+xml" || textCodecPattern.MatchString(r.Codecs)
-	r.IsPreview = strings.HasPrefix(r.MIMEType, "image/")
-	for _, current := range []*level{&set.level, own} {
-		for _, property := range slices.Concat(current.Channels, current.Essential, current.Supplemental, current.Accessibility, current.Roles) {
-			r.applyDescriptor(property)
-		}
-	}
+	r.IsPreview = inherited.IsPreview || strings.HasPrefix(r.MIMEType, "image/")
+	r.Roles, r.OtherRoles, r.ChannelCount = inherited.Roles, slices.Clip(inherited.OtherRoles), inherited.ChannelCount
+	r.Video.Range, r.Video.CaptionChannels = inherited.Video.Range, slices.Clip(inherited.Video.CaptionChannels)
+	r.applyDescriptors(own)
 	return r
+}
+
+func (r *Representation) applyDescriptors(current *level) {
+	for _, property := range slices.Concat(current.Channels, current.Essential, current.Supplemental, current.Accessibility, current.Roles) {
+		r.applyDescriptor(property)
+	}
 }
 
 func (r *Representation) applyDescriptor(property descriptor) {
 	switch property.Scheme {
 	case manifest.RoleScheme:
 		name := strings.ReplaceAll(property.Value, "_", "-") // Some packagers write forced_subtitle.
-		if r.Roles |= manifest.ParseRole(name); manifest.ParseRole(name) == 0 && name != "subtitle" {
+		if r.Roles |= manifest.ParseRole(name); manifest.ParseRole(name) == 0 && name != "subtitle" && len(r.OtherRoles) < maxOtherRoleCount {
 			r.OtherRoles = append(r.OtherRoles, name)
 		}
 	case purposeScheme:

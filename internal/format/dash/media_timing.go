@@ -10,6 +10,9 @@ import (
 	"github.com/sovira/vodstore/internal/format/media/track"
 )
 
+// maxMeasuredSampleCount bounds the time of measureSegments for one MPD. It allows 38 renditions of 12 h at 60 fps.
+const maxMeasuredSampleCount = 100_000_000
+
 // addIndexedSegments adds the index of a SegmentBase, and the segments that its sidx boxes or Cues element list.
 func (l *segmentLister) addIndexedSegments() {
 	if l.addReference(hls.KindInit, "", l.IndexRange, 0); l.err != nil {
@@ -44,7 +47,10 @@ func (l *segmentLister) measureSegments() bool {
 			continue
 		}
 		t := segments.ReadSegment(l.openRange(reference))
-		if t == nil {
+		if l.sampleCount += segments.CountDeclaredSamples(); l.sampleCount > maxMeasuredSampleCount {
+			l.err = fmt.Errorf("the segments declare more than %d samples", maxMeasuredSampleCount)
+		}
+		if t == nil || l.err != nil {
 			return false
 		}
 		seconds := t.ToSeconds(t.SumDurations())

@@ -50,11 +50,13 @@ type parser struct {
 	// openRange is nil if only the paths are needed.
 	openRange      func(hls.Reference) *track.Reader
 	remainingCount int // of references
+	// sampleCount is the number of samples that the measured segments declare.
+	sampleCount int
 }
 
 // Parse returns the representations of the MPD at mpdPath, which may have up to maxReferences segments.
 func Parse(mpdPath, text string, files Files, maxReferences int) ([]Representation, error) {
-	return (&parser{files.HasFile, files.OpenRange, maxReferences}).parseMPD(mpdPath, text)
+	return (&parser{hasFile: files.HasFile, openRange: files.OpenRange, remainingCount: maxReferences}).parseMPD(mpdPath, text)
 }
 
 // ListReferences is Parse without reading other files, so a file with an index is one segment,
@@ -85,9 +87,11 @@ func (p *parser) parseMPD(mpdPath, text string) (result []Representation, err er
 			return nil, err
 		}
 		for _, set := range current.AdaptationSets {
+			var inherited Representation
+			inherited.applyDescriptors(&set.level)
 			for position := range set.Representations {
 				own := &set.Representations[position]
-				representation := describeRepresentation(set, own)
+				representation := describeRepresentation(set, &inherited, own)
 				representation.StartSeconds, representation.EndSeconds = startSeconds, startSeconds+seconds
 				if err := p.addReferences(&representation, mpdPath, seconds, &level{BaseURLs: root.BaseURLs}, &current.level, &set.level, own); err != nil {
 					return nil, fmt.Errorf("representation %.40q: %w", own.ID, err)

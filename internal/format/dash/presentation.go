@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"math"
 	"regexp"
 	"slices"
 	"strings"
@@ -25,6 +24,9 @@ var (
 	textCodecPattern  = regexp.MustCompile(`^(wvtt|stpp)`)
 )
 
+// noMPDWarningPrefix is stored in manifests, so it must not change.
+const noMPDWarningPrefix = "only HLS players can play this package: "
+
 // ResourceReader returns the content of a resource.
 type ResourceReader func(hls.Resource) (string, error)
 
@@ -36,15 +38,19 @@ type playlistTrack struct {
 	segments            []hls.Reference
 	// captions are the EXT-X-MEDIA tags of the closed captions in a variant.
 	captions []hls.Reference
+	// hasAmbiguousCodec marks audio whose variant lists several audio codecs.
+	hasAmbiguousCodec bool
 }
 
 // HasMPD reports whether m has an uploaded MPD, or playlists from which Render makes one. It stops at
-// the first playlist that would need a disk read.
+// the first playlist that would need a disk read, and relies on ListOmissions for the rest.
 func HasMPD(m *manifest.Manifest) bool {
 	if m.Package == nil {
 		return !slices.ContainsFunc(m.Renditions, func(r manifest.Rendition) bool { return r.Init.Length == 0 && !r.IsText })
 	} else if m.Package.MPDPath != "" {
 		return true
+	} else if slices.ContainsFunc(m.Warnings, func(warning string) bool { return strings.HasPrefix(warning, noMPDWarningPrefix) }) {
+		return false
 	}
 	readCount := 0
 	_, err := readTracks(m, func(resource hls.Resource) (string, error) {
@@ -70,10 +76,11 @@ func readTracks(m *manifest.Manifest, read ResourceReader) ([]*playlistTrack, er
 	if err != nil {
 		return nil, err
 	}
-	if hasMuxedAlternative(multivariant) {
+	tracks, _ := omitAudioVariants(listTracks(multivariant))
+	hasSeparateAudio := slices.ContainsFunc(tracks, func(t *playlistTrack) bool { return t.contentType == "audio" })
+	if hasMuxedAlternative(multivariant) || hasSeparateAudio && slices.ContainsFunc(tracks, (*playlistTrack).isMuxed) {
 		return nil, fmt.Errorf("%w: of its audio tracks, one is in the video's segments and another is not", ErrNoMPD)
 	}
-	tracks := listTracks(multivariant)
 	for _, t := range tracks {
 		resource, _ := hls.Resolve(m, t.Path)
 		text, err := read(resource)
@@ -90,6 +97,24 @@ func readTracks(m *manifest.Manifest, read ResourceReader) ([]*playlistTrack, er
 		}
 	}
 	return tracks, nil
+}
+
+func (t *playlistTrack) isMuxed() bool {
+	video, audio, _ := splitCodecs(t.codecs)
+	return len(video) > 0 && len(audio) > 0
+}
+
+// omitAudioVariants removes the audio-only variants beside muxed ones, which DASH players would play at the same time.
+func omitAudioVariants(tracks []*playlistTrack) (kept, omitted []*playlistTrack) {
+	hasMuxedVariant := slices.ContainsFunc(tracks, (*playlistTrack).isMuxed)
+	for _, t := range tracks {
+		if hasMuxedVariant && t.IsVariant && t.contentType == "audio" {
+			omitted = append(omitted, t)
+		} else {
+			kept = append(kept, t)
+		}
+	}
+	return kept, omitted
 }
 
 // hasMuxedAlternative reports whether an audio group has renditions both with and without a playlist of their own.
@@ -109,11 +134,21 @@ func hasMuxedAlternative(multivariant *hls.Playlist) bool {
 }
 
 // ListOmissions returns a warning for each track or characteristic of uploaded playlists that their generated MPD lacks.
-func ListOmissions(m *manifest.Manifest) (warnings []string) {
+// If Render can make no MPD although HasMPD expects one, it returns the warning that corrects HasMPD.
+func ListOmissions(m *manifest.Manifest, read ResourceReader) (warnings []string, err error) {
 	if m.Format != manifest.FormatPackage || m.Package.MPDPath != "" || !HasMPD(m) {
-		return nil
+		return nil, nil
+	}
+	if _, err := Render(m, read); errors.Is(err, ErrNoMPD) {
+		return []string{noMPDWarningPrefix + err.Error()}, nil
+	} else if err != nil {
+		return nil, err
 	}
 	multivariant, _ := readPlaylist("", m.Package.Multivariant) // HasMPD has parsed it.
+	_, omitted := omitAudioVariants(listTracks(multivariant))
+	for _, t := range omitted {
+		warnings = append(warnings, fmt.Sprintf("the audio-only variant %q is served only as HLS", t.Path))
+	}
 	for _, rendition := range multivariant.Renditions {
 		name := rendition.GetAttribute("NAME")
 		if _, otherTags := rendition.GetRoles(); rendition.GetAttribute("TYPE") == "VIDEO" && rendition.GetAttribute("DEFAULT") != "YES" && rendition.GetAttribute("URI") != "" {
@@ -122,18 +157,24 @@ func ListOmissions(m *manifest.Manifest) (warnings []string) {
 			warnings = append(warnings, fmt.Sprintf("the generated MPD cannot express the characteristics %.200q of rendition %.64q", strings.Join(otherTags, ","), name))
 		}
 	}
-	return warnings[:min(len(warnings), track.MaxTrackCount)]
+	return warnings[:min(len(warnings), track.MaxTrackCount)], nil
 }
 
-// listTracks returns each media playlist once, the first variant's first, with its share of the variant's codecs.
+// listTracks returns each media playlist once for each name and language, the first variant's first, with its share of the variant's codecs.
 func listTracks(multivariant *hls.Playlist) (tracks []*playlistTrack) {
-	tracksByPath := map[string]*playlistTrack{}
+	type trackKey struct{ path, name, language string }
+	tracksByKey := map[trackKey]*playlistTrack{}
 	addTrack := func(reference hls.Reference, contentType string, codecs []string) *playlistTrack {
-		if tracksByPath[reference.Path] == nil {
-			tracksByPath[reference.Path] = &playlistTrack{Reference: reference, contentType: contentType, codecs: strings.Join(codecs, ",")}
-			tracks = append(tracks, tracksByPath[reference.Path])
+		variantKey := trackKey{path: reference.Path}
+		key := variantKey
+		if first := tracksByKey[variantKey]; !reference.IsVariant && (first == nil || !first.IsVariant) {
+			key.name, key.language = reference.GetAttribute("NAME"), reference.GetAttribute("LANGUAGE")
 		}
-		return tracksByPath[reference.Path]
+		if tracksByKey[key] == nil {
+			tracksByKey[key] = &playlistTrack{Reference: reference, contentType: contentType, codecs: strings.Join(codecs, ",")}
+			tracks, tracksByKey[variantKey] = append(tracks, tracksByKey[key]), tracksByKey[key]
+		}
+		return tracksByKey[key]
 	}
 	captions := map[string][]hls.Reference{}
 	for _, rendition := range multivariant.Renditions {
@@ -161,7 +202,7 @@ func listTracks(multivariant *hls.Playlist) (tracks []*playlistTrack) {
 			addTrack(variant, "video", videoCodecs).captions = captions[variant.GetAttribute("CLOSED-CAPTIONS")]
 		}
 		for _, audio := range audioGroup {
-			addTrack(audio, "audio", audioCodecs[:min(len(audioCodecs), 1)])
+			addTrack(audio, "audio", audioCodecs[:min(len(audioCodecs), 1)]).hasAmbiguousCodec = len(audioCodecs) > 1
 		}
 		addTrack(variant, "audio", audioCodecs)
 		for _, text := range groups[[2]string{"SUBTITLES", variant.GetAttribute("SUBTITLES")}] {
@@ -214,38 +255,6 @@ func (t *playlistTrack) checkInitSegment(m *manifest.Manifest) error {
 		return fmt.Errorf("%w: the init segment of playlist %q is not MP4", ErrNoMPD, t.Path)
 	}
 	return nil
-}
-
-// probeStart returns the media time at which t starts, which playlists do not state. It also sets missing codecs.
-func (t *playlistTrack) probeStart(m *manifest.Manifest, read ResourceReader) (millis uint64, err error) {
-	var data string
-	for _, reference := range []hls.Reference{t.init, t.segments[0]} {
-		resource := resolveReference(m, reference)
-		content, err := read(resource.SelectRange(0, min(resource.Size(), track.MaxSegmentBytes)))
-		if err != nil {
-			return 0, err
-		}
-		data += content
-	}
-	reader := track.NewReader(strings.NewReader(data), int64(len(data)))
-	movie, err := mp4.Demux(reader)
-	if err != nil && t.codecs != "" { // Players tolerate more than the parser does.
-		return 0, nil
-	} else if err != nil {
-		return 0, fmt.Errorf("%w: the first segment of playlist %q is not valid fragmented MP4", ErrNoMPD, t.Path)
-	}
-	var codecs []string
-	for _, probed := range slices.Backward(movie.Tracks) {
-		if len(probed.Samples) > 0 {
-			probed.ConfigureFromSamples(reader)
-			codecs, millis = slices.Insert(codecs, 0, probed.CodecString), uint64(math.Round(1000*max(probed.ToSeconds(probed.StartTime), 0)))
-		}
-	}
-	t.codecs = cmp.Or(t.codecs, strings.Join(codecs, ","))
-	if video, _, _ := splitCodecs(t.codecs); len(video) == 0 {
-		t.contentType = "audio"
-	}
-	return millis, nil
 }
 
 func resolveReference(m *manifest.Manifest, reference hls.Reference) hls.Resource {

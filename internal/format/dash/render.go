@@ -30,7 +30,12 @@ func Render(m *manifest.Manifest, read ResourceReader) ([]byte, error) {
 	}
 	only, sets := period{level: level{ID: "0"}, Start: "PT0S"}, map[string]*adaptationSet{}
 	for index, t := range tracks {
-		key := t.Path
+		if t.hasAmbiguousCodec && t.contentType == "audio" {
+			if err := t.probeAudioCodec(m, read); err != nil {
+				return nil, err
+			}
+		}
+		key := strconv.Itoa(index)
 		if t.IsVariant { // A player switches only among variants of one codec.
 			key, _, _ = strings.Cut(t.codecs, ".")
 		}

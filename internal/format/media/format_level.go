@@ -3,8 +3,10 @@ package media
 import (
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/sovira/vodstore/internal/format/dash"
+	"github.com/sovira/vodstore/internal/format/hls"
 )
 
 // ErrNeedsUpgrade is returned by SelectFormats for a source that a node of an earlier release would serve wrongly.
@@ -40,7 +42,26 @@ func (a *Asset) SelectFormats(readable Formats) error {
 		}
 		m.Warnings = append(m.Warnings, "the tracks are served without their roles, such as forced or commentary, because not every node was upgraded; upload the file again with --force")
 	}
-	m.Warnings = append(m.Warnings, dash.ListOmissions(m)...)
+	omissions, err := dash.ListOmissions(m, a.readResource)
+	m.Warnings = append(m.Warnings, omissions...)
 	a.Warnings = m.Warnings
-	return nil
+	return err
+}
+
+// readResource implements dash.ResourceReader before Emit.
+func (a *Asset) readResource(resource hls.Resource) (string, error) {
+	var text strings.Builder
+	text.Grow(int(resource.Size()))
+	text.Write(resource.Body)
+	for _, slice := range resource.Slices {
+		if err := a.reserveMemory(int(a.objectSizes[slice.Object])); err != nil {
+			return "", err
+		}
+		object := make([]byte, a.objectSizes[slice.Object])
+		if err := a.fillObject(slice.Object, object); err != nil {
+			return "", err
+		}
+		text.Write(object[slice.Offset:][:slice.Length])
+	}
+	return text.String(), nil
 }

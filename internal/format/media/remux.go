@@ -37,8 +37,6 @@ type parsedMovie struct {
 	movie                    *track.Movie
 	served, textTracks       []*track.Track
 	startSeconds, endSeconds float64
-	// sampleCount includes the samples that are not served.
-	sampleCount int
 }
 
 func parseMovie(source io.ReaderAt, size int64, demux func(*track.Reader) (*track.Movie, error)) (p *parsedMovie, err error) {
@@ -46,7 +44,6 @@ func parseMovie(source io.ReaderAt, size int64, demux func(*track.Reader) (*trac
 	if p.movie, err = demux(p.reader); err != nil {
 		return nil, err
 	}
-	p.sampleCount = countSamples(p.movie.Tracks)
 	p.textTracks = removeTextTracks(p.movie)
 	if p.served, err = selectTracks(p.movie, p.reader); err != nil {
 		return nil, err

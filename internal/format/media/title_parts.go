@@ -104,7 +104,7 @@ func (b *titleBuilder) parsePart(source io.ReaderAt, file *hlspackage.File) erro
 		parsed.startSeconds = min(parsed.startSeconds, -maxDecodeLeadSeconds)
 	}
 	b.moviesByPart[file] = parsed
-	return b.reserveSamples(parsed.sampleCount)
+	return b.reserveSamples(parsed.movie.CountReservedSamples())
 }
 
 func (b *titleBuilder) reserveSamples(count int) error {

@@ -49,6 +49,23 @@ func (l *ladder) isPlayable(representations []dash.Representation) bool {
 	return len(l.renditions) > 0 && !l.renditions[0].IsText
 }
 
+// needsPeriodTiming reports whether the MPD trims its media or shifts its tracks against each other, which HLS cannot express.
+func needsPeriodTiming(representations []dash.Representation) bool {
+	// Packagers round the period's duration, some to whole seconds.
+	const toleratedSkewSeconds, toleratedExcessSeconds = 0.125, 1
+	var offsets, excesses []float64
+	for index := range representations {
+		if r := &representations[index]; !r.IsText && explainOmission(r, false) == "" {
+			excessSeconds := r.StartSeconds - r.EndSeconds
+			for _, reference := range r.References {
+				excessSeconds += reference.Seconds
+			}
+			offsets, excesses = append(offsets, r.TimeOffsetSeconds), append(excesses, excessSeconds)
+		}
+	}
+	return len(offsets) > 0 && (slices.Max(offsets)-slices.Min(offsets) > toleratedSkewSeconds || slices.Min(excesses) > toleratedExcessSeconds)
+}
+
 func formatPlaylistPath(index int) string { return fmt.Sprintf("_hls%d.m3u8", index) }
 
 // generatePlaylists adds HLS playlists for the segments of an MPD, so that HLS players can play it too.
@@ -65,11 +82,15 @@ func (v *validator) generatePlaylists(representations []dash.Representation, sec
 		if reason != "" {
 			l.warnings = append(l.warnings, fmt.Sprintf("representation %.40q (%q) is served only as DASH, because %s", r.ID, r.Name, reason))
 		} else if slices.ContainsFunc(r.OtherRoles, func(role string) bool { return role != "alternate" }) {
-			l.warnings = append(l.warnings, fmt.Sprintf("the HLS playlists cannot express the roles %.40q of representation %.40q", r.OtherRoles[:min(len(r.OtherRoles), 8)], r.ID))
+			l.warnings = append(l.warnings, fmt.Sprintf("the HLS playlists cannot express the roles %.40q of representation %.40q", r.OtherRoles, r.ID))
 		}
 	}
 	if !l.isPlayable(representations) || slices.ContainsFunc(l.files, func(file *File) bool { return v.HasFile(file.Path) }) {
 		v.Warnings = append(v.Warnings, "only DASH players can play this package, because it is encrypted, has several periods or is not fragmented MP4")
+		return
+	}
+	if needsPeriodTiming(representations) {
+		v.Warnings = append(v.Warnings, "only DASH players can play this package, because its presentationTimeOffset or duration trims or shifts the media, which HLS cannot express")
 		return
 	}
 	presentation := manifest.Manifest{Renditions: l.renditions, HasDependentSegments: true} // An MPD need not promise otherwise.

@@ -131,3 +131,8 @@ func (p *parser) trimTrailer(parent box) box {
 	parent.end = end
 	return parent
 }
+
+// MeasureCompleteBoxes returns the length of the top-level boxes that source contains whole.
+func MeasureCompleteBoxes(source *track.Reader) int64 {
+	return (&parser{Reader: source}).trimTrailer(box{end: source.Size()}).end
+}

@@ -39,6 +39,11 @@ func (s *SegmentParser) ReadSegment(segment *track.Reader) *track.Track {
 	return s.movie.Tracks[0]
 }
 
+// CountDeclaredSamples returns the number of samples that the last ReadSegment may have read, even if it failed.
+func (s *SegmentParser) CountDeclaredSamples() int {
+	return min(s.movie.CountReservedSamples(), track.MaxSampleCount)
+}
+
 // ListCues yields the settings and the payload of each cue in a wvtt sample (ISO 14496-30).
 func ListCues(sample []byte) iter.Seq2[string, string] {
 	return func(yield func(settings, payload string) bool) {

@@ -31,7 +31,7 @@ type Converter struct {
 func (c *Converter) AddSamples(t *track.Track, source *track.Reader) bool {
 	time := t.StartTime
 	for index, sample := range t.Samples {
-		if c.RemainingBytes -= int(sample.Size); c.RemainingBytes < 0 {
+		if c.RemainingBytes -= max(int(sample.Size), 1); c.RemainingBytes < 0 {
 			break
 		}
 		start := t.ToSeconds(time+int64(sample.CompositionOffset)) - c.OriginSeconds

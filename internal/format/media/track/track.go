@@ -233,6 +233,9 @@ func (m *Movie) ReserveSamples(t *Track, count int) error {
 	return nil
 }
 
+// CountReservedSamples returns the total of ReserveSamples.
+func (m *Movie) CountReservedSamples() int { return m.sampleCount }
+
 // AllocateSamples gives each track's empty sample list the capacity that was reserved.
 func (m *Movie) AllocateSamples() {
 	for _, t := range m.Tracks {
