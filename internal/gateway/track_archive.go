@@ -21,11 +21,7 @@ func listSourceFiles(version *versions.Version, source io.ReaderAt) ([]*hlspacka
 	if version.Layout.Manifest.Format == manifest.FormatTitle {
 		return hlspackage.ListFiles(source, size)
 	}
-	parts, err := listParts(version)
-	if err != nil {
-		return nil, err
-	}
-	return []*hlspackage.File{{Path: parts[0].Path, Size: size}}, nil
+	return []*hlspackage.File{{Path: singlePartNames[version.Layout.Manifest.Format], Size: size}}, nil
 }
 
 // editedArchive is the source of the new version.
@@ -54,12 +50,16 @@ func (e *trackEdit) buildArchive(stored *spool.Transfer) (archive *editedArchive
 		}
 	}
 	var settings media.TitleSettings
+	lacksContent := e.hasContent
 	for _, file := range files {
 		switch content := io.NewSectionReader(stored, file.Offset, file.Size); {
 		case file.Path == media.SettingsPath:
 			settings, err = media.ReadTitleSettings(content)
 		case file.Path == e.name && e.hasContent:
-			err = e.checkReplacement(content)
+			// The order of the parts selects the default audio and the served copy of repeated audio.
+			if err = e.checkReplacement(content); err == nil {
+				lacksContent, err = false, e.addContent(archive)
+			}
 		case file.Path != e.name || !e.isRemoval:
 			err = archive.AddFile(file.Path, content, file.Size)
 		}
@@ -67,12 +67,8 @@ func (e *trackEdit) buildArchive(stored *spool.Transfer) (archive *editedArchive
 			return nil, err
 		}
 	}
-	if e.hasContent {
-		body, _, size := e.content.Outer()
-		if transfer, isSpooled := body.(*spool.Transfer); isSpooled {
-			archive.transfers = append(archive.transfers, transfer)
-		}
-		if err := archive.AddFile(e.name, body, size); err != nil {
+	if lacksContent {
+		if err := e.addContent(archive); err != nil {
 			return nil, err
 		}
 	}
@@ -85,6 +81,14 @@ func (e *trackEdit) buildArchive(stored *spool.Transfer) (archive *editedArchive
 		err = archive.AddFile(media.SettingsPath, bytes.NewReader(data), int64(len(data)))
 	}
 	return archive, err
+}
+
+func (e *trackEdit) addContent(archive *editedArchive) error {
+	body, _, size := e.content.Outer()
+	if transfer, isSpooled := body.(*spool.Transfer); isSpooled {
+		archive.transfers = append(archive.transfers, transfer)
+	}
+	return archive.AddFile(e.name, body, size)
 }
 
 // checkReplacement accepts equal content in any case, so that a client can repeat an edit whose response was lost.

@@ -37,19 +37,24 @@ type trackEdit struct {
 	content *io.SectionReader
 }
 
+var singlePartNames = map[manifest.Format]string{manifest.FormatMP4: "main.mp4", manifest.FormatMatroska: "main.mkv"}
+
 // listParts treats a video from one file as a title of one part.
-func listParts(version *versions.Version) ([]manifest.Part, error) {
-	placement := version.GetPlacement()
-	switch m := version.Layout.Manifest; m.Format {
-	case manifest.FormatTitle:
+func (g *gateway) listParts(ctx context.Context, version *versions.Version) (parts []manifest.Part, err error) {
+	placement, m := version.GetPlacement(), version.Layout.Manifest
+	if m.Format == manifest.FormatTitle {
 		return m.Package.Parts, nil
-	case manifest.FormatMP4:
-		return []manifest.Part{{Path: "main.mp4", Size: int(placement.Size)}}, nil
-	case manifest.FormatMatroska:
-		return []manifest.Part{{Path: "main.mkv", Size: int(placement.Size)}}, nil
-	default:
+	}
+	name, isPart := singlePartNames[m.Format]
+	if m.Format == manifest.FormatMP4 {
+		if isPart, err = g.playback.HasMP4Source(ctx, version); err != nil {
+			return nil, err
+		}
+	}
+	if !isPart {
 		return nil, api.NewProblem(http.StatusConflict, "video %q has no separate tracks, because it was not uploaded as MP4 or Matroska files", placement.ID)
 	}
+	return []manifest.Part{{Path: name, Size: int(placement.Size)}}, nil
 }
 
 func (g *gateway) openCurrentVersion(ctx context.Context, id string) (version *versions.Version, err error) {
@@ -68,7 +73,7 @@ func (g *gateway) listTracks(writer http.ResponseWriter, request *http.Request, 
 	if err != nil {
 		return err
 	}
-	parts, err := listParts(version)
+	parts, err := g.listParts(request.Context(), version)
 	if err != nil {
 		return err
 	}
@@ -127,7 +132,7 @@ func (g *gateway) loadEditedVersion(ctx context.Context, edit *trackEdit) (err e
 	} else if err != nil {
 		return err
 	}
-	parts, err := listParts(edit.current)
+	parts, err := g.listParts(ctx, edit.current)
 	switch index := slices.IndexFunc(parts, func(part manifest.Part) bool { return part.Path == edit.name }); {
 	case err != nil:
 		return err

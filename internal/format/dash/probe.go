@@ -42,7 +42,7 @@ func newTextReader(data string) *track.Reader {
 }
 
 // probeStart returns the media time at which t starts, which playlists do not state. It also sets missing codecs.
-// It reads the whole first segment only for those, or if a track starts beyond headerProbeBytes.
+// It reads the whole first segment only if its first headerProbeBytes do not tell both.
 func (t *playlistTrack) probeStart(m *manifest.Manifest, read ResourceReader) (millis uint64, err error) {
 	var codecs []string
 	isValid := false
@@ -53,7 +53,7 @@ func (t *playlistTrack) probeStart(m *manifest.Manifest, read ResourceReader) (m
 		}
 		if isValid = movie != nil; isValid {
 			var isComplete bool
-			if millis, codecs, isComplete = describeMovie(movie, reader); isComplete && t.codecs != "" {
+			if millis, codecs, isComplete = describeMovie(movie, reader); isComplete && (t.codecs != "" || !slices.Contains(codecs, "")) {
 				break
 			}
 		}

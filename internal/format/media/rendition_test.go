@@ -33,8 +33,9 @@ func TestSlowVideoIsShownSoonAfterItsFirstDecodeTime(t *testing.T) {
 	for _, offset := range []int32{2000, 4000, 1000, 1000} {
 		slides.Samples = append(slides.Samples, track.Sample{Duration: 1000, CompositionOffset: offset})
 	}
-	_, timeErr := normalizeTimes([]*track.Track{slides}, false)
+	origin, timeErr := normalizeTimes([]*track.Track{slides})
 	require.NoError(t, timeErr)
+	require.NoError(t, shiftTimes([]*track.Track{slides}, origin))
 	var presentationTimes []int64
 	decodeTime := slides.StartTime
 	for _, sample := range slides.Samples {

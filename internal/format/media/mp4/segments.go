@@ -29,7 +29,9 @@ func (s *SegmentParser) ReadSegment(segment *track.Reader) *track.Track {
 	}
 	for current := range s.listChildren(box{end: segment.Size()}) {
 		if current.boxType == "moof" {
-			s.countFragment(current)
+			if s.countFragment(current); int64(s.movie.CountReservedSamples()) > segment.Size() {
+				return nil
+			}
 			s.readFragment(current)
 		}
 	}
