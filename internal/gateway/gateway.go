@@ -227,7 +227,7 @@ func newGateway(config Config, process *node.Node, store *catalog.Catalog) *gate
 	g.forwarder = forwarding.New(forwarding.Config{Name: process.Name, Client: process.Client, Cache: cache, Sender: sender, Metrics: registerer})
 	g.playback = playback.NewServer(playback.Config{
 		PlaybackPathLifetime: config.PlaybackPathLifetime, StreamLifetime: config.StreamLifetime, Policy: config.Policy,
-		Catalog: store, Reader: g.reader, Versions: g.versions, Cache: cache, Downloads: g.downloads, Metrics: registerer,
+		Catalog: store, Reader: g.reader, Versions: g.versions, Cache: cache, Downloads: g.downloads, Metrics: registerer, MPDMemoryBytes: limits.mpds,
 		Sender: sender, Forwarder: g.forwarder,
 		GetSigningKeys: func() signing.Keys { return g.secrets.Load().signingKeys },
 	})

@@ -26,6 +26,8 @@ type memoryLimits struct {
 	uploads, downloads int64
 	// versions bounds the manifests and placements in use.
 	versions int64
+	// mpds bounds the segments that are read to generate MPDs.
+	mpds int64
 }
 
 func divideMemory(config *Config) memoryLimits {
@@ -34,7 +36,7 @@ func divideMemory(config *Config) memoryLimits {
 	return memoryLimits{
 		reading: working * 3 / 8, sending: response.Limits{MemoryBytes: working / 8, SlowMemoryBytes: working / 64},
 		uploads: min(working/6, maxUploadMemoryBytes), downloads: min(working/12, maxDownloadMemoryBytes),
-		versions: max(working*3/32, minVersionMemoryBytes),
+		versions: max(working*3/32, minVersionMemoryBytes), mpds: working / 32,
 	}
 }
 

@@ -53,7 +53,7 @@ func AddManifestFields(record *api.Video, m *manifest.Manifest) {
 }
 
 // renderStart returns the pieces of a stream's first document. A package without playlists starts with its MPD in any case.
-func (a *fileAccess) renderStart(request *http.Request, version *versions.Version, uriPrefix string) (contentType string, pieces [][]byte, err error) {
+func (s *Server) renderStart(request *http.Request, version *versions.Version, uriPrefix string) (contentType string, pieces [][]byte, err error) {
 	m := version.Layout.Manifest
 	if !isDASHStart(request) && (m.Package == nil || m.Package.Multivariant != "") {
 		return hls.PlaylistContentType, [][]byte{hls.RenderMultivariant(m, uriPrefix)}, nil
@@ -62,8 +62,8 @@ func (a *fileAccess) renderStart(request *http.Request, version *versions.Versio
 	if m.Package != nil {
 		uploadedPath = m.Package.MPDPath
 	}
-	mpd, err := a.mpds.Get(request.Context(), version.GetPlacement().Version, otter.LoaderFunc[video.Version, dash.SplitMPD](func(ctx context.Context, _ video.Version) (dash.SplitMPD, error) {
-		text, err := loadMPD(m, uploadedPath, a.newSharedReader(ctx, version))
+	mpd, err := s.files.mpds.Get(request.Context(), version.GetPlacement().Version, otter.LoaderFunc[video.Version, dash.SplitMPD](func(ctx context.Context, _ video.Version) (dash.SplitMPD, error) {
+		text, err := loadMPD(m, uploadedPath, s.mpdMemory.LimitReader(context.WithoutCancel(ctx), m.Objects, s.files.newSharedReader(ctx, version)))
 		if err != nil {
 			return nil, err
 		}

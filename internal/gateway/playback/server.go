@@ -13,6 +13,7 @@ import (
 	"github.com/sovira/vodstore/internal/gateway/deadline"
 	"github.com/sovira/vodstore/internal/gateway/download"
 	"github.com/sovira/vodstore/internal/gateway/forwarding"
+	"github.com/sovira/vodstore/internal/gateway/references"
 	"github.com/sovira/vodstore/internal/gateway/response"
 	"github.com/sovira/vodstore/internal/gateway/segmentcache"
 	"github.com/sovira/vodstore/internal/gateway/signing"
@@ -27,6 +28,8 @@ import (
 type Config struct {
 	PlaybackPathLifetime, StreamLifetime time.Duration
 	Policy                               policy.Policy
+	// MPDMemoryBytes bounds the segments that are read to generate MPDs.
+	MPDMemoryBytes int64
 
 	Catalog        *catalog.Catalog
 	Reader         *fetch.Reader
@@ -43,6 +46,7 @@ type Config struct {
 type Server struct {
 	Config
 	files     *fileAccess
+	mpdMemory *references.Memory
 	streams   *deadline.Table
 	demand    *demand.Tracker
 	admission *admission.Controller
@@ -62,6 +66,7 @@ func NewServer(config Config) *Server {
 		Now:            time.Now,
 		DrawUniform:    rand.Float64,
 	})
+	s.mpdMemory = references.NewMemory(config.MPDMemoryBytes)
 	s.metrics = newMetrics(s)
 	return s
 }

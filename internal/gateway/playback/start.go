@@ -35,7 +35,7 @@ func (s *Server) startStream(writer http.ResponseWriter, request *http.Request, 
 	}
 	streamID := s.Forwarder.NewStreamID(request)
 	uriPrefix := s.signStream(streamID, &placement.Record, getURLVersion(version))
-	contentType, pieces, err := s.files.renderStart(request, version, uriPrefix)
+	contentType, pieces, err := s.renderStart(request, version, uriPrefix)
 	if err != nil {
 		return err
 	}
