@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -15,6 +16,7 @@ import (
 	"github.com/sovira/vodstore/internal/gateway/ingest"
 	"github.com/sovira/vodstore/internal/gateway/tus"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/platform/digest"
 )
 
 const maxIdempotencyKeyBytes = 255
@@ -136,12 +138,23 @@ func (g *gateway) serveOnce(writer http.ResponseWriter, request *http.Request, i
 	}
 	attempt = attempt.DeriveAttempt(fmt.Sprintf("%s %s %q %q", request.Method, request.URL.RequestURI(), header["If-Match"], header["If-None-Match"]))
 	ctx := catalog.WithAttempt(request.Context(), attempt)
-	earlier, err := g.runOnce(ctx, id, func() error { return handler(writer, request.WithContext(ctx)) })
+	request = request.WithContext(ctx)
+	isUpload, hasCalledHandler := status == http.StatusCreated, false
+	if !isUpload { // The record of an upload has the digest of its body.
+		request.Body = newDigestingBody(request, attempt)
+	}
+	earlier, err := g.runOnce(ctx, id, func() error {
+		hasCalledHandler = true
+		return handler(writer, request)
+	})
 	if err != nil && toProblem(err).Status == http.StatusServiceUnavailable && !attempt.MayHaveCommitted() {
 		writer.Header().Set(api.IdempotencyOutcomeHeader, api.OutcomeNotApplied)
 	}
 	if err != nil || earlier == nil {
 		return err
+	}
+	if isUpload && !hasCalledHandler {
+		request.Body = newDigestingBody(request, attempt)
 	}
 	// A proxy may fail a request whose body is not read.
 	_, err = io.Copy(io.Discard, idleTimeoutReader{writer, http.MaxBytesReader(writer, request.Body, max(int64(g.config.MaxUploadBytes), maxPatternsBodyBytes))})
@@ -149,6 +162,9 @@ func (g *gateway) serveOnce(writer http.ResponseWriter, request *http.Request, i
 		return g.describeSpoolError(err)
 	}
 	clearReadDeadline(writer)
+	if err := earlier.checkSameBody(id, isUpload, attempt.GetBodyDigest()); err != nil {
+		return err
+	}
 	return g.writeEarlierResult(ctx, writer, id, status, earlier)
 }
 
@@ -224,7 +240,8 @@ func (g *gateway) ingestResumable(ctx context.Context, upload ingest.Request, so
 		return err
 	})
 	if earlier != nil {
-		if err = waitForLastByte(source, size); err == nil {
+		actual, readErr := digest.Compute(ctx, source, size)
+		if err = cmp.Or(readErr, earlier.checkSameBody(upload.ID, true, &actual)); err == nil {
 			record, err = g.describeEarlierVideo(ctx, upload.ID, earlier)
 		}
 	}

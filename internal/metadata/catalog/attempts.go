@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -23,6 +24,7 @@ type Attempt struct {
 	// firstSentAt is the cluster's time before which no earlier attempt can have taken effect, or zero.
 	firstSentAt      time.Time
 	response         []byte
+	bodyDigest       atomic.Pointer[[sha256.Size]byte]
 	mayHaveCommitted *atomic.Bool
 }
 
@@ -48,6 +50,12 @@ func (a *Attempt) SetResponse(response []byte) {
 	}
 }
 
+// SetBodyDigest sets Receipt.BodyDigest. Call it before the commit.
+func (a *Attempt) SetBodyDigest(digest [sha256.Size]byte) { a.bodyDigest.Store(&digest) }
+
+// GetBodyDigest returns nil before SetBodyDigest.
+func (a *Attempt) GetBodyDigest() *[sha256.Size]byte { return a.bodyDigest.Load() }
+
 // MayHaveCommitted reports whether the attempt has sent a commit.
 func (a *Attempt) MayHaveCommitted() bool { return a.mayHaveCommitted.Load() }
 
@@ -65,24 +73,30 @@ func GetAttempt(ctx context.Context) *Attempt {
 }
 
 // checkEarlierAttempts returns nil if every earlier attempt that took effect has a receipt. A receipt expires,
-// a recovery drops it, and v0.6.0 stores none. Then only a video that is unchanged since proves that none did.
+// a recovery drops it, and v0.6.0 stores none. Then only a video that is unchanged since, in a complete catalog, proves that none did.
 func (c *Catalog) checkEarlierAttempts(ctx context.Context, id string, attempt *Attempt) error {
-	if attempt.firstSentAt.IsZero() {
+	if attempt == nil || attempt.firstSentAt.IsZero() {
 		return nil
 	}
 	since := attempt.firstSentAt.Add(-maxClusterTimeError)
 	shard, _ := c.locateReceipt(id, attempt)
-	current, err := shard.readHistory(ctx)
-	if err != nil {
+	var fence cluster.Fence
+	control, err := shard.readKeys(ctx, fenceKey, reconcileKey)
+	if err := cmp.Or(err, control.decodeValue(fenceKey, &fence)); err != nil {
 		return err
 	}
 	// An incarnation is at least the Unix time at which it began. The commit follows within callTimeout.
-	if c.Now().Sub(since) < intentRetention-callTimeout && int64(current.incarnation) < since.Unix() && c.formatLevel.Load() >= cluster.ReceiptFormatLevel {
+	isSameIncarnation := !isShardClosed(control) && int64(fence.Incarnation) < since.Unix()
+	if age := c.Now().Sub(since); isSameIncarnation && age < intentRetention-callTimeout && c.haveAllGatewaysStoredReceipts(age) {
 		return nil
 	}
 	if id != SettingsID {
-		states, err := shard.readVideoStates(bypassRebuildGate(ctx), []string{id})
-		if err != nil || states[0].getLastWriteOrder() < encodeTime(since) {
+		states, err := shard.readVideoStates(ctx, []string{id})
+		if errors.Is(err, ErrRebuilding) {
+			if isSameIncarnation { // Only takedowns have been committed since, and they commute.
+				return nil
+			}
+		} else if err != nil || states[0].getLastWriteOrder() < encodeTime(since) {
 			return err
 		}
 	}
@@ -90,6 +104,22 @@ func (c *Catalog) checkEarlierAttempts(ctx context.Context, id string, attempt *
 		return err
 	}
 	return ErrOutcomeUnknown
+}
+
+// haveAllGatewaysStoredReceipts is false if this process has seen a node of v0.6.0 within the last period.
+func (c *Catalog) haveAllGatewaysStoredReceipts(period time.Duration) bool {
+	if c.formatLevel.Load() < cluster.ReceiptFormatLevel {
+		return false
+	}
+	seenAt := c.earlierReleaseSeenAt.Load()
+	return seenAt == nil || time.Since(*seenAt) > period
+}
+
+// recordPreviousFormatLevel takes a level that some node has had until now.
+func (c *Catalog) recordPreviousFormatLevel(level uint32) {
+	if level < cluster.ReceiptFormatLevel {
+		c.earlierReleaseSeenAt.Store(new(time.Now()))
+	}
 }
 
 // getLastWriteOrder returns at least the cluster's time of the video's last write, in nanoseconds.

@@ -38,6 +38,8 @@ type Catalog struct {
 	formatLevel    atomic.Uint32 // of all registered nodes; 0 without a NodeWatcher
 	rosterLimit    atomic.Uint32
 	purgeDelay     time.Duration // 0 until EnablePurgeNotices
+	// earlierReleaseSeenAt is the last local time at which a node may have lacked cluster.ReceiptFormatLevel, or nil.
+	earlierReleaseSeenAt atomic.Pointer[time.Time]
 }
 
 // Open returns a client of the cluster's metadata store. It connects to a member on first use.

@@ -14,7 +14,8 @@ const (
 	registryPollInterval = 200 * time.Millisecond
 	// reloadDelayPerNode follows each reload of the registry. It bounds a watcher's load on shard 0
 	// to 500 registrations a second, however many nodes change (journal/scale.md).
-	reloadDelayPerNode = 2 * time.Millisecond
+	reloadDelayPerNode  = 2 * time.Millisecond
+	unreadRegistryToken = "none"
 )
 
 // NodeWatcher reports all registrations, at first and after each change. Reports are never
@@ -28,7 +29,7 @@ type NodeWatcher struct {
 
 // NewNodeWatcher returns a watcher that has not read the registry yet.
 func (c *Catalog) NewNodeWatcher(report func(all []cluster.Node)) *NodeWatcher {
-	return &NodeWatcher{catalog: c, report: report, lock: semaphore.NewWeighted(1), reportedToken: "none"}
+	return &NodeWatcher{catalog: c, report: report, lock: semaphore.NewWeighted(1), reportedToken: unreadRegistryToken}
 }
 
 // Run polls one key with hedged reads until ctx ends; an etcd watch would stay silent on a paused member.
@@ -56,6 +57,9 @@ func (w *NodeWatcher) Refresh(ctx context.Context) int {
 	w.catalog.rosterLimit.Store(uint32(limit))
 	nodes, err := w.catalog.ListNodes(ctx)
 	if err == nil {
+		if w.reportedToken != unreadRegistryToken {
+			w.catalog.recordPreviousFormatLevel(w.catalog.formatLevel.Load())
+		}
 		w.reportedToken = token
 		w.catalog.formatLevel.Store(uint32(cluster.GetLowestFormatLevel(nodes)))
 		w.report(nodes)

@@ -35,6 +35,9 @@ func (c *Catalog) HideDuringRebuild(ctx context.Context, id string, patterns []s
 	}
 	hiding := &video.Hiding{ID: rand.Uint64(), Patterns: patterns, NeedsNotices: c.needsNotices()}
 	return c.runConfirmed(ctx, id, func(ctx context.Context) error {
+		if err := c.checkEarlierAttempts(ctx, id, GetAttempt(ctx)); err != nil {
+			return err
+		}
 		if err := c.getShard(id).setValue(ctx, formatHidingKey(id, hiding), encodeValue(hiding)); err != nil {
 			return err
 		}

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
@@ -24,6 +25,8 @@ var ErrRepeated = errors.New("another attempt of the request has been completed"
 type Receipt struct {
 	// Response is the value of Attempt.SetResponse.
 	Response []byte `cbor:",omitempty"`
+	// BodyDigest is the value of Attempt.SetBodyDigest, or nil.
+	BodyDigest *[sha256.Size]byte `cbor:",omitempty"`
 	// Current and Replaced are the encoded records of an upload or a rollback.
 	Current, Replaced []byte `cbor:",omitempty"`
 	Purge             *Purge `cbor:",omitempty"`
@@ -111,7 +114,7 @@ func (c *Catalog) updateOnce(ctx context.Context, id string, receipt *Receipt, p
 			if err := c.checkEarlierAttempts(ctx, id, attempt); err != nil {
 				return nil, err
 			}
-			receipt.Response = attempt.response
+			receipt.Response, receipt.BodyDigest = attempt.response, attempt.GetBodyDigest()
 			stored := storedReceipt{State: UploadAborted, Deadline: c.Now().Add(intentRetention), AttemptID: attempt.id, Receipt: *receipt}
 			next.conditions, next.operations = append(next.conditions, hasRevision(key, 0)), append(next.operations, clientv3.OpPut(key, encodeValue(stored)))
 		}

@@ -1,0 +1,54 @@
+package catalog_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/metadata/catalog/catalogtest"
+	"github.com/sovira/vodstore/internal/model/cluster"
+)
+
+func TestRebuildRefusesRetriesOfEarlierTakedowns(t *testing.T) {
+	client, sentAt, patterns := catalogtest.Start(t, 1), time.Now(), []string{"poster.jpg"}
+	client.SetFormatLevel(cluster.FormatLevel)
+	require.NoError(t, client.BeginIncarnation(t.Context()))
+	require.ErrorIs(t, client.DeleteVideo(newAttemptContext(t, sentAt), "pilot"), catalog.ErrOutcomeUnknown)
+	require.ErrorIs(t, client.HideDuringRebuild(newAttemptContext(t, sentAt), "pilot", patterns), catalog.ErrOutcomeUnknown)
+	takedowns, err := client.ListTakedowns(t.Context(), 0)
+	require.NoError(t, err)
+	require.Empty(t, takedowns)
+
+	// No upload can have followed an attempt during the rebuild, so its retry needs no receipt.
+	client.SetClock(func() time.Time { return time.Now().Add(2 * time.Hour) })
+	require.NoError(t, client.HideDuringRebuild(newAttemptContext(t, sentAt.Add(time.Hour)), "pilot", patterns))
+	require.ErrorIs(t, client.DeleteVideo(newAttemptContext(t, sentAt.Add(time.Hour)), "pilot"), catalog.ErrNotFound)
+}
+
+func TestRetryFromBeforeTheLastUpgradeNeedsAnUnchangedVideo(t *testing.T) {
+	credentials, ctx := catalogtest.StartCredentials(t, 1), t.Context()
+	running, upgraded := catalogtest.Open(t, credentials), catalogtest.Open(t, credentials)
+	gateway := cluster.Node{Name: "gateway-0", Role: cluster.RoleGateway}
+	_, _, err := running.RegisterNode(ctx, gateway)
+	require.NoError(t, err)
+	_, err = running.UpdateNode(ctx, gateway.Name, func(stored *cluster.Node) error {
+		stored.FormatLevel = cluster.ReceiptFormatLevel - 1
+		return nil
+	})
+	require.NoError(t, err)
+	watcher := running.NewNodeWatcher(func([]cluster.Node) {})
+	watcher.Refresh(ctx)
+
+	sentAt, later := time.Now(), commitNewVersion(t, running, "pilot")
+	_, _, err = upgraded.RegisterNode(ctx, gateway)
+	require.NoError(t, err)
+	watcher.Refresh(ctx)
+	upgraded.NewNodeWatcher(func([]cluster.Node) {}).Refresh(ctx)
+	for _, client := range []*catalog.Catalog{running, upgraded} {
+		require.ErrorIs(t, client.DeleteVideo(newAttemptContext(t, sentAt), "pilot"), catalog.ErrOutcomeUnknown)
+	}
+	requireCurrent(t, running, later)
+	require.NoError(t, running.DeleteVideo(newAttemptContext(t, time.Now().Add(time.Hour)), "pilot"))
+}
