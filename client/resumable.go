@@ -121,7 +121,7 @@ func (u *resumableUpload) terminateOthers(ctx context.Context, storingGateway st
 // isConcurrentChunk reports whether another request has advanced the offset or interrupted this one.
 // On HTTP/1.1, a chunk that the client has aborted can still do either. Only v0.5.0 answers the latter with 400.
 func isConcurrentChunk(err error) bool {
-	return HasStatus(err, http.StatusConflict) || HasStatus(err, http.StatusBadRequest) && strings.Contains(err.Error(), "ERR_UPLOAD_INTERRUPTED")
+	return HasStatus(err, http.StatusConflict) && !IsOutcomeUnknown(err) || HasStatus(err, http.StatusBadRequest) && strings.Contains(err.Error(), "ERR_UPLOAD_INTERRUPTED")
 }
 
 // waitForOffset repeats HEAD while the gateway stores the upload, which keeps it doing so. The gateway delays each response.
