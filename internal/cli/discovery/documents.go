@@ -22,7 +22,7 @@ type document struct {
 	links map[string]hls.LinkParser
 	// mediaPlaylists are the paths of a multivariant playlist's renditions.
 	mediaPlaylists []string
-	// variants are the mediaPlaylists of EXT-X-STREAM-INF tags.
+	// variants are the result of listMainVariants.
 	variants []string
 	// trackKeys identify the segment lists of a media playlist or an MPD, except for subtitles.
 	trackKeys []string
@@ -115,13 +115,27 @@ func (d *document) parsePlaylist(text string, t *tree) error {
 		} else if reference.Kind == hls.KindPlaylist {
 			d.mediaPlaylists, d.links[reference.Path] = append(d.mediaPlaylists, reference.Path), hls.VisitLinks
 		}
-		if reference.IsVariant {
-			d.variants = append(d.variants, reference.Path)
-		}
 	}
+	d.variants = listMainVariants(playlist)
 	d.addTrack(playlist.References, true, t)
 	d.isAuxiliary = playlist.IsIFramesOnly || len(playlist.References) > 0 && !playlist.IsMultivariant && d.trackKeys == nil
 	return nil
+}
+
+// listMainVariants returns the playlists of EXT-X-STREAM-INF tags. It omits those that are also audio renditions, unless all are.
+func listMainVariants(playlist *hls.Playlist) (variants []string) {
+	isAudio := map[string]bool{}
+	for _, reference := range playlist.References {
+		if reference.IsVariant {
+			variants = append(variants, reference.Path)
+		} else if reference.Kind == hls.KindPlaylist && reference.GetAttribute("TYPE") == "AUDIO" {
+			isAudio[reference.Path] = true
+		}
+	}
+	if videoVariants := slices.DeleteFunc(slices.Clone(variants), func(filePath string) bool { return isAudio[filePath] }); len(videoVariants) > 0 {
+		return videoVariants
+	}
+	return variants
 }
 
 func (d *document) parseMPD(text string, t *tree) error {

@@ -25,20 +25,24 @@ type presentation struct {
 // findPresentations groups the playlists that no other document references. Two of them describe one title if they
 // list the same segments for a track that is the main one of an entry, or have the same name apart from the extension and generic words.
 func findPresentations(t *tree, documents documentSet, rootName string) []*presentation {
-	entries := listEntries(t, documents)
-	names := nameEntries(entries, cmp.Or(t.directory, rootName+"/"))
-	sets, isMainTrack := disjointSets{}, map[string]bool{}
-	for _, entry := range entries {
+	isMainTrack := map[string]bool{}
+	for _, entry := range listEntries(t, documents) {
 		for _, filePath := range append([]string{entry.path}, entry.variants...) {
 			for _, key := range documents[filePath].mainTrackKeys {
 				isMainTrack[key] = true
 			}
 		}
 	}
+	return groupEntries(t, documents, rootName, func(trackKey string) bool { return isMainTrack[trackKey] })
+}
+
+func groupEntries(t *tree, documents documentSet, rootName string, joinsEntries func(trackKey string) bool) []*presentation {
+	entries := listEntries(t, documents)
+	names, sets := nameEntries(entries, cmp.Or(t.directory, rootName+"/")), disjointSets{}
 	for _, entry := range entries {
 		for _, filePath := range append([]string{entry.path}, entry.mediaPlaylists...) {
 			for _, key := range documents[filePath].trackKeys {
-				if isMainTrack[key] {
+				if joinsEntries(key) {
 					sets.joinSets(names[entry], key)
 				}
 			}

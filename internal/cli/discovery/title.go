@@ -44,7 +44,7 @@ type Title struct {
 	// EntryNames identify a package by its playlists: two packages with one Name are the same if they share one.
 	// It is empty for other titles, and for one that Options.IsKnown has accepted.
 	EntryNames []string
-	// AliasIDs maps the other Names that a package can have, depending on the playlists beside it, to their IDs.
+	// AliasIDs maps the other Names that a title can have, depending on the playlists beside it and on the release, to their IDs.
 	AliasIDs map[string]string
 	// Err is the reason why the title cannot be uploaded. ID is empty if a directory could not be listed.
 	Err error

@@ -98,11 +98,15 @@ type division struct {
 	packageDirectories, invalidDirectories map[string]bool
 }
 
+func formatSegmentPattern(filePath string) string {
+	return digitsPattern.ReplaceAllString(filePath, "0")
+}
+
 func newDivision(presentations []*presentation, documents documentSet) *division {
 	d := &division{map[string][]*presentation{}, map[string]*presentation{}, map[string]*presentation{}, map[string]bool{}, map[string]bool{}, map[string]bool{}}
 	for _, document := range documents {
 		for _, filePath := range document.segmentPaths {
-			d.segmentPatterns[digitsPattern.ReplaceAllString(filePath, "0")] = true
+			d.segmentPatterns[formatSegmentPattern(filePath)] = true
 		}
 	}
 	for _, p := range presentations {
@@ -148,14 +152,14 @@ func findNearest[T any](byDirectory map[string]T, filePath string) (value T) {
 func (w *walker) belongsToPackage(d *division, filePath string) bool {
 	owner := findNearest(d.owners, filePath)
 	return d.findNamesake(filePath) != nil || d.packageDirectories[getDirectory(filePath)] || findNearest(d.invalidDirectories, filePath) ||
-		d.segmentPatterns[digitsPattern.ReplaceAllString(filePath, "0")] ||
+		d.segmentPatterns[formatSegmentPattern(filePath)] ||
 		owner != nil && w.Public != nil && w.Public.Contains(strings.TrimPrefix(filePath, owner.name))
 }
 
 // divideTree visits a title for each presentation, each directory of parts and each other video.
 func (w *walker) divideTree(ctx context.Context, t *tree, documents documentSet) {
 	presentations := findPresentations(t, documents, w.RootName)
-	d := newDivision(presentations, documents)
+	d, merged := newDivision(presentations, documents), findMergedTitles(t, documents, w.RootName)
 	members := slices.DeleteFunc(slices.Clone(t.members), func(member Member) bool {
 		if d.referrers[member.Path] != nil || w.belongsToPackage(d, member.Path) {
 			return false
@@ -166,7 +170,7 @@ func (w *walker) divideTree(ctx context.Context, t *tree, documents documentSet)
 			presentations = append(presentations, d.owners[directory])
 		}
 		isPart := w.isMainPart(member.Name) && d.owners[directory].entries == nil || w.CombinesParts && hasExtension(member.Path, audioExtensions...)
-		return !isPart && w.visitIfVideo(ctx, member.File)
+		return !isPart && w.visitIfVideo(ctx, member.File, w.newAliasIDs(t, merged.findOwner(member.Path)))
 	})
 	for _, member := range members {
 		if referrers := d.referrers[member.Path]; referrers != nil {
@@ -175,14 +179,14 @@ func (w *walker) divideTree(ctx context.Context, t *tree, documents documentSet)
 			}
 		} else if p := cmp.Or(d.findNamesake(member.Path), findNearest(d.owners, member.Path)); p != nil {
 			p.members = append(p.members, member)
-		} else if w.belongsToPackage(d, member.Path) || !hasExtension(member.Path, audioExtensions...) || !w.visitIfVideo(ctx, member.File) {
+		} else if w.belongsToPackage(d, member.Path) || !hasExtension(member.Path, audioExtensions...) || !w.visitIfVideo(ctx, member.File, w.newAliasIDs(t, findNearest(merged.owners, member.Path))) {
 			w.VisitIgnored(member.Name, "no valid playlist references it")
 		}
 	}
 	for _, p := range presentations {
-		title := w.newTitle(t.directory + p.name)
-		if entry, found := t.files[p.name]; found {
-			title.Name = entry.Name
+		title := w.newPackageTitle(t, p)
+		if len(p.entries) > 0 {
+			title.AliasIDs = w.newAliasIDs(t, merged.byEntry[p.entries[0]])
 		}
 		title.Members, title.Err = trimCommonDirectory(p.members, p.name), cmp.Or(p.err, t.checkPaths(maps.Keys(p.paths)))
 		w.identifyPackage(title, t, p)
@@ -190,18 +194,33 @@ func (w *walker) divideTree(ctx context.Context, t *tree, documents documentSet)
 	}
 }
 
+func (w *walker) newPackageTitle(t *tree, p *presentation) *Title {
+	title := w.newTitle(t.directory + p.name)
+	if entry, found := t.files[p.name]; found {
+		title.Name = entry.Name
+	}
+	return title
+}
+
+// newAliasIDs returns Title.AliasIDs for a part of merged, which may be nil.
+func (w *walker) newAliasIDs(t *tree, merged *presentation) map[string]string {
+	if merged == nil {
+		return nil
+	}
+	title := w.newPackageTitle(t, merged)
+	return map[string]string{title.Name: title.ID}
+}
+
 func (w *walker) identifyPackage(title *Title, t *tree, p *presentation) {
 	for _, name := range slices.Compact(p.entryNames) {
 		title.EntryNames = append(title.EntryNames, t.directory+name)
 	}
-	title.AliasIDs = map[string]string{}
 	for _, entry := range p.entries {
 		for _, name := range []string{t.files[entry.path].Name, t.directory + getDirectory(entry.path)} {
-			if name != title.Name {
-				title.AliasIDs[name] = w.deriveID(name)
-			}
+			title.AliasIDs[name] = w.deriveID(name)
 		}
 	}
+	delete(title.AliasIDs, title.Name)
 }
 
 // trimCommonDirectory makes the members' paths relative to the nearest directory of name that contains them all.

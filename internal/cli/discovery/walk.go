@@ -179,13 +179,13 @@ func (w *walker) visitEntry(ctx context.Context, entry File) {
 }
 
 func (w *walker) visitFile(ctx context.Context, file File) {
-	if !w.visitIfVideo(ctx, file) {
+	if !w.visitIfVideo(ctx, file, nil) {
 		w.VisitIgnored(file.Name, "not a video")
 	}
 }
 
 // visitIfVideo visits file as a title unless it is known to be no video.
-func (w *walker) visitIfVideo(ctx context.Context, file File) bool {
+func (w *walker) visitIfVideo(ctx context.Context, file File, aliasIDs map[string]string) bool {
 	isVideo := w.AcceptsAnyFile || HasVideoExtension(file.Name)
 	var err error
 	if !isVideo && needsProbe(file) {
@@ -196,7 +196,7 @@ func (w *walker) visitIfVideo(ctx context.Context, file File) bool {
 		isVideo = err != nil || media.HasVideoSignature(header)
 	}
 	if isVideo {
-		w.VisitTitle(&Title{ID: w.deriveID(file.Name), Name: file.Name, Members: []Member{{File: file}}, Err: err})
+		w.VisitTitle(&Title{ID: w.deriveID(file.Name), Name: file.Name, Members: []Member{{File: file}}, AliasIDs: aliasIDs, Err: err})
 	}
 	return isVideo
 }
