@@ -32,6 +32,7 @@ type Writer struct {
 
 type nodeTable struct {
 	ring      Ring
+	draining  []video.NodeID
 	addresses map[video.NodeID]string
 }
 
@@ -55,6 +56,9 @@ func (w *Writer) SetNodes(nodes []cluster.Node) {
 	for _, node := range nodes {
 		if node.Role == cluster.RoleStorage {
 			table.addresses[node.ID] = node.Address
+			if node.Mode == cluster.ModeDraining {
+				table.draining = append(table.draining, node.ID)
+			}
 		}
 	}
 	w.nodes.Store(table)
@@ -145,6 +149,12 @@ func (w *quorumWrite) callFurtherNodes(ctx context.Context, count int) {
 			return
 		}
 		w.callNode(ctx, video.Copy{Node: node, Fragment: video.NoFragment})
+	}
+	// If enough nodes have the markers but are too new for RosterLimit, a rebuild reads the draining ones instead.
+	for _, node := range w.draining {
+		if w.pendingCount < targetCount && len(w.stored) > MaxUnreadNodes && w.countHolders() <= MaxUnreadNodes {
+			w.callNode(ctx, video.Copy{Node: node, Fragment: video.NoFragment})
+		}
 	}
 }
 

@@ -1,0 +1,15 @@
+# uploads_refused_on_added_nodes
+
+**Found by** a model-run check of operations.
+
+**Symptom.** Without a controller, 12 nodes were added and the 12 earlier ones set to drain. Uploads then got 503, and took effect.
+
+**Cause.** A new node's markers count only once the controller has put it in the roster, and draining nodes got no markers.
+
+**Fix.** If at least 5 nodes have stored a write's markers but too few of them count, the draining nodes get them too.
+
+**Test.** `TestDrainingNodesStoreMarkersUntilTheRosterHasTheNewNodes`.
+
+**Cost.** One more round of calls for such a write.
+
+Still open: while fewer than 5 of the earlier nodes answer, nodes that are added do not count, and writes get 503. A rebuild that read only the earlier nodes would not learn of them, and would lose the writes.
