@@ -8,6 +8,14 @@ import (
 
 const reserveBytes = 1 << 20
 
+// ReserveSpace gives an existing log the reserve that Append maintains, and that a log of v0.6.0 lacks.
+func (l *Log) ReserveSpace() {
+	if file, err := os.OpenFile(l.path, os.O_WRONLY, 0); err == nil {
+		defer file.Close()
+		reserveSpace(file)
+	}
+}
+
 // reserveSpace keeps at least half of reserveBytes allocated beyond the end of file. Files are deleted only
 // after their removal markers are stored, so a disk that another program has filled could otherwise never be emptied.
 func reserveSpace(file *os.File) {

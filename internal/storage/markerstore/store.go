@@ -125,6 +125,7 @@ func (s *Store) MarkPulledCopy(ctx context.Context, request *control.PullRequest
 func (s *Store) Run(ctx context.Context) {
 	for diskIndex, log := range s.logs {
 		go func() {
+			log.ReserveSpace()
 			for wait.Sleep(ctx, compactionInterval) {
 				if err := log.Compact(ctx, s.config.Now(), s.isExpired); err != nil && ctx.Err() == nil {
 					s.config.Logger.Warn("marker log maintenance failed", "directory", s.config.Directories[diskIndex], "error", err)
