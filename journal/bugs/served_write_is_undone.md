@@ -15,3 +15,6 @@ Open.
 **Cost.** None.
 
 Markers before the commit would let a rebuild apply a write that got 412. A second transaction that makes a write visible after its markers would work, but changes every read and write of a video, and was not built.
+
+One such write is decided twice: the first upload of an ID that a rebuild finds in the catalog, but on no node that it reads. It keeps the video and discards the markers, so the next loss of the catalog without a backup
+leaves the version ambiguous. Ending that would take a scan for the records that have no marker in every rebuild with an unread node.

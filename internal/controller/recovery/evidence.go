@@ -35,6 +35,8 @@ type versionEvidence struct {
 	isRemovalFinal bool
 	patternChange  *video.PatternChange // the latest
 	copies         []markedCopy         // that are stored
+	// unmarkedHomes have their files but no marker. The videoPlanner sets them.
+	unmarkedHomes []markedCopy
 }
 
 // markedCopy is a copy with the highest generation in which it is known to have been a home.

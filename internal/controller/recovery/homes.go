@@ -111,12 +111,19 @@ func (p *videoPlanner) recoverHomes(placement *video.Placement, version *version
 
 // clearMissingHomes replaces by node 0 the homes whose files are gone, such as those that have moved to an unread
 // node. It keeps them if too few others remain, because then only the return of their disks can make the version readable.
+// It also sets merged.unmarkedHomes.
 func (p *videoPlanner) clearMissingHomes(merged *mergedVersion, homes homeSet) homeSet {
 	cleared, missingCount := homes, 0
+	merged.unmarkedHomes = nil
 	for index, home := range homes {
-		if home.Node == 0 || merged.findCopy(home) < 0 && p.checkPresence(merged.version, home) == copyMissing {
+		if merged.findCopy(home) >= 0 {
+			continue
+		}
+		if presence := p.checkPresence(merged.version, home); home.Node == 0 || presence == copyMissing {
 			cleared[index] = video.Copy{Fragment: home.Fragment}
 			missingCount++
+		} else if presence == copyPresent {
+			merged.unmarkedHomes = append(merged.unmarkedHomes, markedCopy{Copy: home})
 		}
 	}
 	if missingCount > video.ParityFragments {

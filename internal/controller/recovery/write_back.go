@@ -43,7 +43,7 @@ func newMarkerWriteBack(sender *markerSender, surveys map[video.NodeID]*nodeSurv
 }
 
 // addBucket sends the scarce markers to the video's witnesses and to the version's copies. It also
-// replaces the discarded markers of copies, since only those beside a copy never expire.
+// replaces the discarded or missing markers of copies, since only those beside a copy never expire.
 func (w *markerWriteBack) addBucket(ctx context.Context, bucket markerBucket, evidence evidenceSet) error {
 	distinct, err := w.listDistinctMarkers(bucket, evidence)
 	w.mutex.Lock()
@@ -58,7 +58,7 @@ func (w *markerWriteBack) addBucket(ctx context.Context, bucket markerBucket, ev
 		if version == nil || version.isDeleted() {
 			continue
 		}
-		for _, stored := range version.copies {
+		for _, stored := range append(slices.Clip(version.copies), version.unmarkedHomes...) {
 			if isScarce || !stored.hasRecordMarker {
 				marker.Key = stored.Key(marker.Key.Version)
 				w.sender.add(ctx, []video.NodeID{stored.Node}, []video.Marker{marker.Marker})
