@@ -13,9 +13,11 @@ type Roster struct {
 	LastNodeID video.NodeID
 	// Limit is the highest catalog.RosterLimit so far, or 0. It stands in for that while the catalog is rebuilt.
 	Limit video.NodeID `cbor:",omitempty"`
-	// AwaitsMarkers means that a new disk has not yet received the markers that its node witnesses.
+	// AwaitsMarkers means that a node with a new or removed disk has not yet received the markers that it witnesses.
 	// In a request it means that those follow.
 	AwaitsMarkers bool `cbor:",omitempty"`
+	// DiskCount, which only a disk's roster has, is the number of data directories of its node.
+	DiskCount int `cbor:",omitempty"`
 	// DiscardedLogs only grows.
 	DiscardedLogs DiscardedLogs `cbor:",omitempty"`
 }

@@ -23,12 +23,17 @@ func (s *Store) WriteRoster(ctx context.Context, roster *cluster.Roster) (_ *con
 		}
 		err = errors.Join(err, s.logs[diskIndex].UpdateRoster(ctx, func(stored cluster.Roster) cluster.Roster {
 			return cluster.Roster{
-				Names: roster.Names, LastNodeID: max(stored.LastNodeID, roster.LastNodeID), AwaitsMarkers: roster.AwaitsMarkers && stored.IsOfNewDisk(),
-				Limit: max(stored.Limit, roster.Limit), DiscardedLogs: stored.DiscardedLogs.Merge(roster.DiscardedLogs),
+				Names: roster.Names, LastNodeID: max(stored.LastNodeID, roster.LastNodeID), AwaitsMarkers: roster.AwaitsMarkers && s.mayLackMarkers(&stored),
+				Limit: max(stored.Limit, roster.Limit), DiscardedLogs: stored.DiscardedLogs.Merge(roster.DiscardedLogs), DiskCount: len(s.logs),
 			}
 		}))
 	}
 	return &control.Empty{}, err
+}
+
+// mayLackMarkers reports whether the disk with stored is new, or the node has lost a data directory since it wrote that.
+func (s *Store) mayLackMarkers(stored *cluster.Roster) bool {
+	return stored.IsOfNewDisk() || stored.DiskCount > len(s.logs)
 }
 
 // readRoster returns the union of the available disks' rosters.
@@ -36,7 +41,9 @@ func (s *Store) readRoster() cluster.Roster {
 	union := cluster.Roster{Names: map[video.NodeID]string{}}
 	for diskIndex, state := range s.config.GetDiskStates() {
 		if !state.IsUnavailable() {
-			union.Add(s.logs[diskIndex].ReadRoster())
+			stored := s.logs[diskIndex].ReadRoster()
+			stored.AwaitsMarkers = s.mayLackMarkers(&stored)
+			union.Add(stored)
 		}
 	}
 	return union

@@ -1,0 +1,28 @@
+package markerstore
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/model/cluster"
+)
+
+func TestNodeAwaitsTheMarkersOfARemovedDisk(t *testing.T) {
+	store := newStoreWithTwoDisks(t)
+	writeRoster := func(awaitsMarkers bool) {
+		_, err := store.WriteRoster(t.Context(), &cluster.Roster{Names: map[video.NodeID]string{1: "storage-1"}, LastNodeID: 1, AwaitsMarkers: awaitsMarkers})
+		require.NoError(t, err)
+	}
+	writeRoster(false)
+	config := store.config
+	config.Directories, config.GetDiskStates = config.Directories[1:], func() []api.DiskState { return []api.DiskState{api.DiskHealthy} }
+	store = New(config)
+	require.True(t, store.readRoster().AwaitsMarkers)
+	writeRoster(true)
+	require.True(t, store.readRoster().AwaitsMarkers)
+	writeRoster(false)
+	require.False(t, store.readRoster().AwaitsMarkers)
+}
