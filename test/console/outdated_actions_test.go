@@ -21,6 +21,7 @@ func TestOutdatedActions(t *testing.T) {
 	f := startFixture(t)
 	t.Run("OldCard", f.testOldCardKeepsResumedUpload)
 	t.Run("UnknownOutcome", f.testUploadWithUnknownOutcome)
+	t.Run("LongIngest", f.testLongIngestOutlastsAttempts)
 	t.Run("Maintenance", f.testMaintenanceIsNotShortened)
 	t.Run("RemovedServer", f.testRemovedServerIsNotSubstituted)
 	t.Run("Premiere", f.testCancelKeepsOtherPremiere)
@@ -63,6 +64,26 @@ func (f *fixture) testUploadWithUnknownOutcome(t *testing.T) {
 	browser.WaitForText("Stored as unconfirmed")
 	_, err := f.client.GetVideo(t.Context(), "unconfirmed")
 	require.NoError(t, err)
+}
+
+func (f *fixture) testLongIngestOutlastsAttempts(t *testing.T) {
+	const maxAttemptCount = 10
+	var headCount atomic.Int32
+	browser := f.openConsole(t, f.startProxy(t, func(writer http.ResponseWriter, request *http.Request) bool {
+		switch {
+		case request.Method == http.MethodPatch:
+			f.forwardWithoutResponse(request)
+			writer.WriteHeader(http.StatusGatewayTimeout)
+		case request.Method == http.MethodHead && headCount.Add(1) <= maxAttemptCount:
+			writer.Header().Set("Upload-Storing", "true")
+			writer.WriteHeader(http.StatusServiceUnavailable)
+		default:
+			return false
+		}
+		return true
+	}))
+	addDemoFile(t, browser, "slow.mp4")
+	browser.WaitForText("Stored as slow")
 }
 
 func (f *fixture) testMaintenanceIsNotShortened(t *testing.T) {

@@ -3,10 +3,11 @@
 const tokenKey = "vodstore.token";
 
 export class ApiError extends Error {
-  /** @param {number} status @param {string} body an RFC 9457 document, or anything from a proxy */
-  constructor(status, body) {
+  /** @param {number} status @param {string} body an RFC 9457 document, or anything from a proxy @param {Headers} headers */
+  constructor(status, body, headers = new Headers()) {
     super(`HTTP ${status}`);
     this.status = status;
+    this.headers = headers;
     this.isOutcomeUnknown = false;
     try {
       const problem = JSON.parse(body);
@@ -44,7 +45,7 @@ export async function sendRequest(path, options = {}, token = getToken()) {
   const keyHeader = ["GET", "HEAD"].includes(options.method ?? "GET") ? {} : createIdempotencyHeader();
   const response = await fetch(path, { ...options, headers: { ...keyHeader, ...options.headers, Authorization: `Bearer ${token}` } });
   if (response.status === 401 && token && token === getToken()) setToken("");
-  if (!response.ok) throw new ApiError(response.status, await response.text());
+  if (!response.ok) throw new ApiError(response.status, await response.text(), response.headers);
   return response;
 }
 

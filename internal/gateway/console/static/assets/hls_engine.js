@@ -32,6 +32,8 @@ export async function loadHls() {
 /** @param {NonNullable<Window["Hls"]>} Hls @param {HTMLVideoElement} video @param {Playlist} playlist @param {HTMLElement} menus
  * @param {AbortSignal} signal @returns {Promise<void>} rejects on a fatal error */
 export function playWithHls(Hls, video, playlist, menus, signal) {
+  // hls.js stops retrying while the browser is offline, although a local gateway is reachable then.
+  Object.defineProperty(navigator, "onLine", { value: true });
   // A second request for the multivariant playlist would start a second stream.
   class AdmittedLoader extends Hls.DefaultConfig.loader {
     /** @type {import("hls.js").Loader<import("hls.js").LoaderContext>["load"]} */

@@ -58,6 +58,18 @@ export async function sendFile(transfer) {
   }
 }
 
+/** Waits for as long as the gateway is storing the upload, which it does only while it is polled.
+ * @param {string} path @param {AbortSignal} signal */
+async function requestOffset(path, signal) {
+  for (; ; await sleep(500, signal)) {
+    try {
+      return await sendRequest(path, { method: "HEAD", headers: tusHeader, signal });
+    } catch (error) {
+      if (!(error instanceof ApiError && error.headers.has("Upload-Storing"))) throw error;
+    }
+  }
+}
+
 /** @param {string} resumeKey */
 function discardUpload(resumeKey) {
   const path = localStorage.getItem(resumeKey);
@@ -70,7 +82,7 @@ async function findOrCreateUpload({ file, id, precondition, signal }, attempts, 
   const previousPath = localStorage.getItem(resumeKey);
   try {
     if (previousPath) {
-      const response = await sendRequest(previousPath, { method: "HEAD", headers: tusHeader, signal });
+      const response = await requestOffset(previousPath, signal);
       const offset = Number(response.headers.get("Upload-Offset"));
       // The video of an upload that finished in an earlier visit may have been replaced since.
       if (offset < file.size || previousPath === attempts.path) return { path: previousPath, offset };
