@@ -10,4 +10,4 @@
 
 **Test** `TestOutdatedActions/Maintenance` in `test/console`.
 
-**Cost** None.
+**Cost** One more request. The list of nodes follows a write asynchronously, so a maintenance that began just before the click can be missed. The first version of the test failed for that reason.

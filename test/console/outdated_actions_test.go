@@ -91,6 +91,7 @@ func (f *fixture) testMaintenanceIsNotShortened(t *testing.T) {
 	browser.Do(chromedp.Click(`//a[.="Fleet"]`), chromedp.Click(`//button[span="storage-1"]`), chromedp.Click(`//button[.="Start maintenance"]`))
 	_, err := f.client.StartNodeMaintenance(t.Context(), "storage-1", 48*time.Hour)
 	require.NoError(t, err)
+	browser.WaitForText("Extend") // The list of nodes follows a write asynchronously.
 	browser.Do(chromedp.Click(`//dialog//button[.="Start"]`))
 	browser.WaitUntil(`/Shorten|1 server in maintenance until/.test(document.body.innerText)`)
 	assert.Contains(t, testbrowser.Evaluate[string](browser, `document.body.innerText`), "Shorten the maintenance of storage-1")
