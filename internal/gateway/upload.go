@@ -156,7 +156,7 @@ func (g *gateway) ingest(ctx context.Context, upload ingest.Request, source io.R
 	if err := g.waitForRegistry(ctx); err != nil {
 		return nil, err
 	}
-	result, err := g.uploader.Upload(ctx, upload, source, size, func() (*media.Asset, error) {
+	result, err := g.uploader.Upload(ctx, upload, source, size, func(source io.ReaderAt) (*media.Asset, error) {
 		asset, err := openAsset(source, size, upload)
 		if isConversion := upload.Origin != (video.Version{}); err == nil {
 			level := cluster.GetLowestFormatLevel(g.registry.Load().nodes)

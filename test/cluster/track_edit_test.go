@@ -1,6 +1,7 @@
 package cluster_test
 
 import (
+	"bytes"
 	"net/http"
 	"strings"
 	"testing"
@@ -33,6 +34,10 @@ func TestSourceFormatAndPartOrder(t *testing.T) {
 			h.send(t, http.MethodPut, "/v1/videos/title/tracks/"+name, []byte("WEBVTT\n")).requireStatus(t, http.StatusOK)
 		}
 		require.Regexp(t, "main.mp4.*de.vtt.*en.vtt", string(h.send(t, http.MethodGet, "/v1/videos/title/tracks", nil).body))
+	})
+	t.Run("MovieWithoutFileTypeBoxHasALink", func(t *testing.T) {
+		h.send(t, http.MethodPut, "/v1/videos/movie", bytes.Replace(media.GenerateDemo(), []byte("ftyp"), []byte("free"), 1)).requireStatus(t, http.StatusCreated)
+		h.send(t, http.MethodGet, "/v1/videos/movie/link?type=mp4", nil).requireStatus(t, http.StatusOK)
 	})
 	t.Run("RemuxedTransportStreamHasNoParts", func(t *testing.T) {
 		h.send(t, http.MethodPut, "/v1/videos/stream", buildIrregularTransportStream()).requireStatus(t, http.StatusCreated)

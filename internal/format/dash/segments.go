@@ -77,7 +77,7 @@ func (l *segmentLister) enterLevel(current *level) (err error) {
 		return errors.New("alternative BaseURL elements are not supported")
 	}
 	if base := strings.TrimSpace(strings.Join(current.BaseURLs, "")); base != "" {
-		if l.basePath, err = hls.ResolveURI(l.basePath, base); err != nil {
+		if l.basePath, err = l.resolveURI(base); err != nil {
 			return err
 		} else if _, name := path.Split(base); name == "" || name == "." || name == ".." {
 			l.basePath += "/"
@@ -109,6 +109,15 @@ func (a *addressing) inherit(child *addressing) {
 	}
 }
 
+// resolveURI is stricter for an upload than for a stored MPD.
+func (l *segmentLister) resolveURI(uri string) (string, error) {
+	resolved, err := hls.ResolveURI(l.basePath, uri)
+	if err == nil && l.openRange != nil {
+		err = hls.CheckPathSegments(uri)
+	}
+	return resolved, err
+}
+
 // addReference takes an empty uri for the BaseURL, and an empty byteRange for the whole file.
 func (l *segmentLister) addReference(kind hls.Kind, uri, byteRange string, seconds float64) {
 	reference := hls.Reference{Path: l.basePath, Kind: kind, Seconds: seconds}
@@ -116,7 +125,7 @@ func (l *segmentLister) addReference(kind hls.Kind, uri, byteRange string, secon
 		l.err = hls.ErrTooManyReferences
 	}
 	if l.err == nil && uri != "" {
-		reference.Path, l.err = hls.ResolveURI(l.basePath, uri)
+		reference.Path, l.err = l.resolveURI(uri)
 	}
 	if l.err == nil && !l.hasFile(reference.Path) {
 		l.err = fmt.Errorf("it lists %.200q, which is missing", reference.Path)

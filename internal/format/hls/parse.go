@@ -1,6 +1,7 @@
 package hls
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net/url"
@@ -22,6 +23,8 @@ type Playlist struct {
 	HasEndList                     bool
 	// LacksCodecs is true if some variant has no CODECS attribute.
 	LacksCodecs bool
+	// EmptySegmentError is the first result of CheckPathSegments. Only an upload is refused for it.
+	EmptySegmentError error
 	// References are in playlist order.
 	References []Reference
 	// Renditions has the EXT-X-MEDIA tags, also those without a URI, for their attributes only.
@@ -64,6 +67,14 @@ func ResolveURI(playlistPath, uri string) (string, error) {
 		return "", fmt.Errorf("URI %.200q leaves the directory", uri)
 	}
 	return resolved, nil
+}
+
+// CheckPathSegments refuses an empty path segment, which ResolveURI removes but players keep.
+func CheckPathSegments(uri string) error {
+	if uriPath, _, _ := strings.Cut(uri, "?"); strings.Contains(uriPath, "//") {
+		return fmt.Errorf("URI %.200q has an empty path segment, expected single slashes", uri)
+	}
+	return nil
 }
 
 // EscapePath returns the URI of a package path.
@@ -173,6 +184,7 @@ func (p *playlistParser) addReference(reference Reference, uri, byteRange string
 	if reference.Path, err = ResolveURI(p.path, uri); err != nil {
 		return err
 	}
+	p.EmptySegmentError = cmp.Or(p.EmptySegmentError, CheckPathSegments(uri))
 	if byteRange != "" {
 		lengthText, offsetText, hasOffset := strings.Cut(byteRange, "@")
 		length, err := strconv.ParseUint(lengthText, 10, 48)

@@ -50,7 +50,8 @@ func padTracks(movie *track.Movie, tracks []*track.Track, source *track.Reader) 
 
 // reserve reports whether the budget allows count samples like filler.
 func (p *padder) reserve(filler track.Sample, count int64) bool {
-	if filler.Size == 0 || count > p.remainingSamples || count*int64(filler.Size) > p.remainingBytes {
+	const copyCount = 3 // the padding, and the sample list before and after it grows
+	if filler.Size == 0 || count > p.remainingSamples || count*int64(filler.Size) > p.remainingBytes || !p.source.ReserveSampleMemory(copyCount*count) {
 		return false
 	}
 	p.remainingSamples, p.remainingBytes = p.remainingSamples-count, p.remainingBytes-count*int64(filler.Size)

@@ -78,7 +78,9 @@ func (p *parsedMovie) planRemux(format manifest.Format, originSeconds float64) (
 	if err != nil {
 		return layout{}, err
 	}
-	padTracks(movie, served, reader)
+	if padTracks(movie, served, reader); reader.Err() != nil {
+		return layout{}, reader.Err()
+	}
 	r := &remuxer{source: source}
 	if r.tracks, err = cutIntervals(served); err != nil {
 		return layout{}, err

@@ -125,7 +125,7 @@ func TestRefusalOfAWaitingCopyInterruptsTheOthers(t *testing.T) {
 			uploader := newUploader(test.nodeCount, server.Listener.Addr().String())
 			uploader.Catalog, uploader.Client = store, server.Client()
 			source := bytes.NewReader(make([]byte, test.size))
-			_, err := uploader.Upload(ctx, Request{ID: "clip"}, source, test.size, func() (*media.Asset, error) { return media.OpenSynthetic(source, test.size, 2<<20) })
+			_, err := uploader.Upload(ctx, Request{ID: "clip"}, source, test.size, func(source io.ReaderAt) (*media.Asset, error) { return media.OpenSynthetic(source, test.size, 2<<20) })
 			if test.isAvailable {
 				require.NoError(t, err)
 			} else {

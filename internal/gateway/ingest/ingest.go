@@ -65,14 +65,14 @@ type integrityChecker interface{ CheckIntegrity() error }
 
 // Upload stores source as the current version of request.ID. parse returns the asset of source; it runs
 // beside the hashing, because it may wait for the end of a source that is still arriving.
-func (u *Uploader) Upload(ctx context.Context, request Request, source io.ReaderAt, size int64, parse func() (*media.Asset, error)) (*Result, error) {
+func (u *Uploader) Upload(ctx context.Context, request Request, source io.ReaderAt, size int64, parse func(source io.ReaderAt) (*media.Asset, error)) (*Result, error) {
 	reserved := &reservation{Memory: u.Memory, sourceBytes: size, objectBytes: int64(cmp.Or(request.SegmentBytes, typicalObjectBytes))}
 	for {
 		if err := reserved.acquire(ctx, source); err != nil {
 			return nil, err
 		}
 		result, err := u.attemptUpload(ctx, request, source, size, func() (*media.Asset, error) {
-			asset, err := parse()
+			asset, err := parse(&meteredSource{ReaderAt: source, reserved: reserved})
 			if err == nil {
 				asset.ReserveMemory = reserved.grow
 			}

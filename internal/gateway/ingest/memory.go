@@ -47,10 +47,12 @@ type reservation struct {
 	sourceBytes, objectBytes int64
 	pool                     *semaphore.Weighted
 	heldBytes                int64
+	// sampleListBytes is the most that any attempt has needed for its sample lists.
+	sampleListBytes int64
 }
 
 func (r *reservation) getRequiredBytes() int64 {
-	return memoryFactor*min(r.objectBytes, r.sourceBytes) + min(overheadBytes, r.sourceBytes)
+	return memoryFactor*min(r.objectBytes, r.sourceBytes) + max(min(overheadBytes, r.sourceBytes), r.sampleListBytes)
 }
 
 // acquire waits for the end of source, unless there is spare memory for storing it as it arrives.
@@ -76,19 +78,46 @@ func (r *reservation) grow(objectBytes int) error {
 		return nil
 	}
 	r.objectBytes = int64(objectBytes)
+	if !r.tryExtend() {
+		r.objectBytes += r.objectBytes / 4 // This bounds the attempts of a source whose objects keep growing.
+		return errNeedsMemory
+	}
+	return nil
+}
+
+// meteredSource charges the sample lists of one attempt to a reservation.
+type meteredSource struct {
+	io.ReaderAt
+	reserved  *reservation
+	usedBytes int64
+}
+
+// ReserveMemory implements track.MemoryReserver. Like grow, it does not wait.
+func (s *meteredSource) ReserveMemory(byteCount int64) error {
+	if s.usedBytes += byteCount; s.usedBytes <= s.reserved.sampleListBytes {
+		return nil
+	}
+	if s.reserved.sampleListBytes = s.usedBytes; !s.reserved.tryExtend() {
+		s.reserved.sampleListBytes *= 2 // This bounds the attempts.
+		return errNeedsMemory
+	}
+	return nil
+}
+
+// tryExtend reports whether r holds the required bytes.
+func (r *reservation) tryExtend() bool {
 	requiredBytes := r.getRequiredBytes()
 	if r.pool == r.large {
 		requiredBytes = min(requiredBytes, r.poolBytes)
 	}
 	if requiredBytes == r.heldBytes {
-		return nil
+		return true
 	}
 	if (r.pool == r.ordinary && requiredBytes > r.poolBytes/largeDivisor) || !r.pool.TryAcquire(requiredBytes-r.heldBytes) {
-		r.objectBytes += r.objectBytes / 4 // This bounds the attempts of a source whose objects keep growing.
-		return errNeedsMemory
+		return false
 	}
 	r.heldBytes = requiredBytes
-	return nil
+	return true
 }
 
 func (r *reservation) release() { r.pool.Release(r.heldBytes) }

@@ -1,7 +1,6 @@
 package playback
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"net/http"
@@ -9,7 +8,6 @@ import (
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/format/hls"
-	"github.com/sovira/vodstore/internal/format/manifest"
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/gateway/versions"
 )
@@ -39,15 +37,13 @@ func (s *Server) IssueLink(ctx context.Context, placement *video.Placement, link
 	return link, err
 }
 
-// checkMP4Source reads the first box, because FormatMP4 also describes a remuxed transport stream.
 func (s *Server) checkMP4Source(ctx context.Context, placement *video.Placement) error {
-	const boxHeaderBytes = 8
-	var header bytes.Buffer
 	version, err := s.Versions.OpenForDownload(ctx, placement)
-	if err == nil && version.Layout.Manifest.Format == manifest.FormatMP4 {
-		err = s.Downloads.Copy(ctx, &header, version.NewDownloadSource(), 0, boxHeaderBytes)
+	if err != nil {
+		return err
 	}
-	if err == nil && !bytes.HasSuffix(header.Bytes(), []byte("ftyp")) {
+	isMP4, err := s.HasMP4Source(ctx, version)
+	if err == nil && !isMP4 {
 		err = api.NewProblem(http.StatusConflict, "video %q was not uploaded as an MP4 or MOV file, so it has no MP4 link", placement.ID)
 	}
 	return err

@@ -73,7 +73,7 @@ func (v *validator) addEntries() (*File, error) {
 	entry, isMultivariant, err := v.findEntry()
 	mpd := v.findMPD(entry)
 	switch {
-	case mpd != nil && (errors.Is(err, track.ErrUnsupported) || errors.Is(err, track.ErrInvalid)):
+	case mpd != nil && (errors.Is(err, track.ErrUnsupported) || errors.Is(err, track.ErrInvalid) || err == nil && v.isAuxiliaryPlaylist(entry, mpd)):
 		return mpd, v.addMPD(mpd)
 	case err != nil:
 	case isMultivariant:
@@ -216,6 +216,9 @@ func (v *validator) addMediaPlaylist(file *File) (segments []hls.SegmentSize, er
 	}
 	if playlist.IsMultivariant || !playlist.HasEndList {
 		return nil, newInvalidError("%q is not a complete media playlist that ends with EXT-X-ENDLIST", file.Path)
+	}
+	if playlist.EmptySegmentError != nil {
+		return nil, describeParseError(file, playlist.EmptySegmentError)
 	}
 	file.Rendition = v.playlistCount
 	if segments, err = v.addRendition(file, playlist.References, 0, playlist.IsIFramesOnly); err == nil && len(segments) == 0 {

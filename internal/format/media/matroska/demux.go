@@ -62,7 +62,7 @@ func Demux(reader *track.Reader) (*track.Movie, error) {
 			}
 		}
 	}
-	if p.checkEnd(segment, p.Size()); p.Err() != nil {
+	if p.checkEnd(segment, p.Size()); !p.ReserveSampleMemory(int64(p.movie.CountReservedSamples())) {
 		return nil, p.movie.AdaptCommand(p.Err())
 	}
 	p.movie.AllocateSamples()

@@ -45,7 +45,7 @@ func Demux(reader *track.Reader) (*track.Movie, error) {
 		p.Fail(track.NewInvalidError("the file has no moov box, so it is truncated or its recording did not finish"))
 		return nil, track.ReplaceAdvice(p.Err(), "upload the complete file, because ffmpeg cannot recover one without its moov box")
 	}
-	if p.Err() != nil {
+	if !p.ReserveSampleMemory(int64(p.movie.CountReservedSamples())) {
 		return nil, p.movie.AdaptCommand(p.Err())
 	}
 	p.movie.AllocateSamples()

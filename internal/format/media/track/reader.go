@@ -91,3 +91,23 @@ func ReadFull(source io.ReaderAt, buffer []byte, offset int64) error {
 	}
 	return nil
 }
+
+// MemoryReserver is a source that bounds the memory of its sample lists.
+type MemoryReserver interface {
+	// ReserveMemory precedes the allocation of byteCount more bytes.
+	ReserveMemory(byteCount int64) error
+}
+
+// ReserveSampleMemory precedes the allocation of count samples. It fails r if the source, or the archive
+// that contains it, is a MemoryReserver that refuses. It reports whether r has no error.
+func (r *Reader) ReserveSampleMemory(count int64) bool {
+	const sampleBytes = 24
+	source := r.source
+	if section, isSection := source.(*io.SectionReader); isSection {
+		source, _, _ = section.Outer()
+	}
+	if reserver, found := source.(MemoryReserver); found && r.err == nil {
+		r.Fail(reserver.ReserveMemory(count * sampleBytes))
+	}
+	return r.err == nil
+}

@@ -1,0 +1,59 @@
+package hlspackage
+
+import (
+	"math"
+	"slices"
+
+	"github.com/sovira/vodstore/internal/format/dash"
+	"github.com/sovira/vodstore/internal/format/hls"
+)
+
+// toleratedDurationSeconds is how much the HLS and DASH forms of one presentation may differ.
+const toleratedDurationSeconds = 3
+
+// isAuxiliaryPlaylist reports whether entry plays something else than mpd does: only subtitles
+// or images or, from a deeper directory, media of another duration.
+func (v *validator) isAuxiliaryPlaylist(entry, mpd *File) bool {
+	defer func(byteCount int64) { v.playlistBytes = byteCount }(v.playlistBytes)
+	segments := v.listFirstSegments(entry)
+	if len(segments) == 0 {
+		return false
+	}
+	if first := (&File{Path: segments[0].Path}); first.HasExtension(".vtt", ".webvtt", ".srt", ".jpg", ".jpeg", ".png", ".webp") {
+		return true
+	} else if entry.GetDepth() <= mpd.GetDepth() {
+		return false
+	}
+	text, err := v.readPlaylist(mpd)
+	if err != nil {
+		return false
+	}
+	representations, err := dash.ListReferences(mpd.Path, text, v.HasFile, maxReferenceCount)
+	if err != nil {
+		return false
+	}
+	differenceSeconds := representations[len(representations)-1].EndSeconds
+	for _, segment := range segments {
+		differenceSeconds -= segment.Seconds
+	}
+	return math.Abs(differenceSeconds) > toleratedDurationSeconds
+}
+
+// listFirstSegments returns the segments of a media playlist or of a first variant.
+func (v *validator) listFirstSegments(entry *File) []hls.Reference {
+	references := v.listReferences(entry)
+	if index := slices.IndexFunc(references, func(reference hls.Reference) bool { return reference.IsVariant && v.HasFile(reference.Path) }); index >= 0 {
+		references = v.listReferences(v.filesByPath[references[index].Path])
+	}
+	return slices.DeleteFunc(references, func(reference hls.Reference) bool { return !isSegment(reference) })
+}
+
+// listReferences marks no file. It returns nil after an error, which parsePlaylist reports.
+func (v *validator) listReferences(file *File) []hls.Reference {
+	if text, err := v.readPlaylist(file); err == nil {
+		if playlist, err := hls.ParsePlaylist(file.Path, text, maxReferenceCount); err == nil {
+			return playlist.References
+		}
+	}
+	return nil
+}

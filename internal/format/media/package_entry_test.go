@@ -1,0 +1,27 @@
+package media
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestAuxiliaryPlaylistIsNoEntry(t *testing.T) {
+	for segment, expected := range map[string]string{"2,\n0.ts": "_hls0.m3u8", "20,\n0.vtt": "_hls0.m3u8", "20,\n0.ts": "nested/index.m3u8"} {
+		files := listSegmentFiles(0, 5, 5, 5, 5)
+		files["a.mpd"] = formatPeriod(formatSet("a", `mimeType="audio/mp4"`, "", nominalTemplate))
+		files["nested/0.ts"], files["nested/0.vtt"], files["nested/index.m3u8"] = "x", "WEBVTT\n", "#EXTM3U\n#EXTINF:"+segment+"\n#EXT-X-ENDLIST\n"
+		require.Contains(t, storeBytes(t, buildArchive(files)).Package.Multivariant, expected, segment)
+	}
+}
+
+func TestEmptyPathSegmentIsRefused(t *testing.T) {
+	for name, text := range map[string]string{
+		"a.m3u8": "#EXTM3U\n#EXTINF:4,\na//0.ts\n#EXT-X-ENDLIST\n",
+		"a.mpd":  formatPeriod(formatSet("a", "", "", `<SegmentList duration="20"><SegmentURL media="a//0.ts"/></SegmentList>`)),
+	} {
+		_, err := openBytes(buildArchive(map[string]string{name: text, "a/0.ts": "x"}))
+		require.ErrorIs(t, err, ErrInvalid, name)
+		require.ErrorContains(t, err, "empty path segment")
+	}
+}
