@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Limits.** An added audio part without a role still ranks before a default that is a dub.
+**Limits.** An added audio part without a role ranks before a file whose tracks all have roles.
