@@ -622,7 +622,7 @@ components:
     TrackRole: {name: role, in: query, schema: {type: string, enum: [none, caption, commentary, description, dub, easyreader, enhanced-audio-intelligibility]}}
     TrackDefault: {name: default, in: query, description: Whether the track plays unless the viewer prefers another., schema: {type: boolean}}
     TrackForced: {name: forced, in: query, description: Whether the subtitles are shown even if subtitles are off., schema: {type: boolean}}
-    IdempotencyKey: {name: Idempotency-Key, in: header, description: "The same random value in every attempt of one write, which then takes effect at most once.", schema: {type: string, minLength: 1, maxLength: 255}}
+    IdempotencyKey: {name: Idempotency-Key, in: header, description: "The same random value in every attempt of one write, which then takes effect at most once. Another body with the same key gets 422.", schema: {type: string, minLength: 1, maxLength: 255}}
     IdempotencyAge: {name: Idempotency-Age, in: header, description: Seconds since the first attempt that may have taken effect., schema: {type: integer, minimum: 0}}
     IfMatch: {name: If-Match, in: header, description: "Write only if the current version is one of these quoted versions or, for *, if the video exists.", schema: {type: string}}
     IfNoneMatch: {name: If-None-Match, in: header, description: "Write only if the current version is none of these quoted versions or, for *, if the video does not exist.", schema: {type: string}}

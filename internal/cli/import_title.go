@@ -111,6 +111,9 @@ func (t *titleImport) checkAliases(ctx context.Context) (reason string, _ error)
 			return "", err
 		}
 		alias := t.receipt
+		if alias.EntryURLs == nil { // A file matches only a receipt of v0.6.0, which has no entries.
+			alias.EntryURLs = []string{alias.SourceURL}
+		}
 		alias.SourceURL = t.bucket.FormatURL(name)
 		wasImported := slices.ContainsFunc(list, alias.HasSameKey)
 		if !wasImported && slices.ContainsFunc(list, func(other receipts.Receipt) bool { return other.SHA256 != "" }) {
@@ -120,7 +123,7 @@ func (t *titleImport) checkAliases(ctx context.Context) (reason string, _ error)
 		case err != nil && !client.HasStatus(err, http.StatusNotFound):
 			return "", err
 		case err != nil && (wasImported || wasDeleted(err)):
-			return fmt.Sprintf("video %q, which is its ID when its directory has other playlists, was deleted; pass --reimport or --mapping to store it", id), nil
+			return fmt.Sprintf("video %q, in which an earlier import may have stored it, was deleted; pass --reimport or --mapping to store it", id), nil
 		case wasImported && !slices.ContainsFunc(list, func(other receipts.Receipt) bool { return other.SHA256 == stored.SHA256 }):
 			return fmt.Sprintf("it was imported as video %q, which was changed since; pass --reimport or --mapping to store it", id), nil
 		}

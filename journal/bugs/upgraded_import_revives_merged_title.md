@@ -8,6 +8,6 @@
 
 **Fix.** Discovery also computes the division of v0.6.0, and the merged title is an alias of each of its parts. The same check found that episodes were still merged if they list their shared audio as a variant too. Such a variant now joins no entries.
 
-**Test.** `TestTitleHasTheAliasUnderWhichAnEarlierReleaseMergedIt`, `TestSharedAudioOnlyVariantJoinsNoTitles`.
+**Test.** `TestTitleHasTheAliasUnderWhichAnEarlierReleaseMergedIt`, `TestSharedAudioOnlyVariantJoinsNoTitles`, `TestImportOmitsAVideoOnlyIfADeletedPackageMayHaveContainedIt`.
 
 **Cost.** One more lookup for each such part. A shared audio-only variant that is no audio rendition still joins its entries.
