@@ -17,10 +17,13 @@ import (
 // disk stops a replica and does not change its answers. See journal/bugs/diverged_member_loses_uploads.md.
 type checkedBackend struct {
 	backend.Backend
-	files     *Files
-	table     *checksumTable
-	damage    *damageReport
-	etcdHooks backend.Hooks // nil unless a server uses the database
+	files  *Files
+	table  *checksumTable
+	damage *damageReport
+	// applyDamage was found while a Raft entry was applied, whose result may then be wrong under a valid checksum.
+	// Only this damage is stored: the next verification finds other damage again, unless it was transient.
+	applyDamage damageReport
+	etcdHooks   backend.Hooks // nil unless a server uses the database
 	// snapshotMutex keeps the table's deleted entries while a snapshot that may hold them is opened.
 	snapshotMutex sync.RWMutex
 }
@@ -39,11 +42,11 @@ func (r *damageReport) getError() error {
 }
 
 // guardRead calls read, in which bbolt panics if a page is invalid or unreadable.
-func (r *damageReport) guardRead(read func()) {
+func guardRead(reportDamage func(error), read func()) {
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	defer func() {
 		if cause := recover(); cause != nil {
-			r.setCause(fmt.Errorf("read a page: %v", cause))
+			reportDamage(fmt.Errorf("read a page: %v", cause))
 		}
 	}()
 	read()
@@ -65,7 +68,7 @@ func (b *checkedBackend) OnPreCommitUnsafe(transaction backend.UnsafeReadWriter)
 	}
 	checksum := storedChecksum{contentChecksum: b.table.getView().content}
 	checksum.Applied.Index, checksum.Applied.Term = schema.UnsafeReadConsistentIndex(transaction)
-	if cause := b.damage.cause.Load(); cause != nil {
+	if cause := b.applyDamage.cause.Load(); cause != nil {
 		checksum.Damage = (*cause).Error()
 	}
 	member := b.files.members[0]
@@ -73,22 +76,30 @@ func (b *checkedBackend) OnPreCommitUnsafe(transaction backend.UnsafeReadWriter)
 	transaction.UnsafePut(schema.Members, schema.BackendMemberKey(member.ID), value)
 }
 
-func (b *checkedBackend) ReadTx() backend.ReadTx { return checkedReadTx{b.Backend.ReadTx(), b} }
+func (b *checkedBackend) reportApplyDamage(cause error) {
+	b.applyDamage.setCause(cause)
+	b.damage.setCause(cause)
+}
+
+// ReadTx evaluates the conditions of writes.
+func (b *checkedBackend) ReadTx() backend.ReadTx {
+	return checkedReadTx{b.Backend.ReadTx(), b, b.reportApplyDamage}
+}
 
 func (b *checkedBackend) ConcurrentReadTx() backend.ReadTx {
-	return checkedReadTx{b.Backend.ConcurrentReadTx(), b}
+	return checkedReadTx{b.Backend.ConcurrentReadTx(), b, b.damage.setCause}
 }
 
 func (b *checkedBackend) BatchTx() backend.BatchTx { return checkedBatchTx{b.Backend.BatchTx(), b} }
 
 // readRange has no way to return an error, and etcd ends the process if a single key is absent. So
 // damage gives an empty entry, and the Server withholds every response from then on.
-func (b *checkedBackend) readRange(reader backend.UnsafeReader, bucket backend.Bucket, key, endKey []byte, limit int64) (keys, values [][]byte) {
+func (b *checkedBackend) readRange(reader backend.UnsafeReader, reportDamage func(error), bucket backend.Bucket, key, endKey []byte, limit int64) (keys, values [][]byte) {
 	if bucket.ID() != schema.Key.ID() {
 		return reader.UnsafeRange(bucket, key, endKey, limit)
 	}
 	isIntact := false
-	b.damage.guardRead(func() {
+	guardRead(reportDamage, func() {
 		keys, values = reader.UnsafeRange(bucket, key, endKey, limit)
 		expected := b.table.getView().entries
 		for index := range keys {
@@ -103,7 +114,7 @@ func (b *checkedBackend) readRange(reader backend.UnsafeReader, bucket backend.B
 	if isIntact {
 		return keys, values
 	}
-	b.damage.setCause(newEntryError(parseRevision(key).Main))
+	reportDamage(newEntryError(parseRevision(key).Main))
 	if endKey != nil {
 		return nil, nil
 	}
@@ -116,11 +127,12 @@ func newEntryError(revision int64) error {
 
 type checkedReadTx struct {
 	backend.ReadTx
-	database *checkedBackend
+	database     *checkedBackend
+	reportDamage func(error)
 }
 
 func (t checkedReadTx) UnsafeRange(bucket backend.Bucket, key, endKey []byte, limit int64) (keys, values [][]byte) {
-	return t.database.readRange(t.ReadTx, bucket, key, endKey, limit)
+	return t.database.readRange(t.ReadTx, t.reportDamage, bucket, key, endKey, limit)
 }
 
 type checkedBatchTx struct {
@@ -129,17 +141,17 @@ type checkedBatchTx struct {
 }
 
 func (t checkedBatchTx) UnsafeRange(bucket backend.Bucket, key, endKey []byte, limit int64) (keys, values [][]byte) {
-	return t.database.readRange(t.BatchTx, bucket, key, endKey, limit)
+	return t.database.readRange(t.BatchTx, t.database.reportApplyDamage, bucket, key, endKey, limit)
 }
 
 func (t checkedBatchTx) UnsafePut(bucket backend.Bucket, key, value []byte) {
 	t.database.table.recordPut(bucket.Name(), key, value)
-	t.database.damage.guardRead(func() { t.BatchTx.UnsafePut(bucket, key, value) })
+	guardRead(t.database.reportApplyDamage, func() { t.BatchTx.UnsafePut(bucket, key, value) })
 }
 
 func (t checkedBatchTx) UnsafeSeqPut(bucket backend.Bucket, key, value []byte) {
 	t.database.table.recordPut(bucket.Name(), key, value)
-	t.database.damage.guardRead(func() { t.BatchTx.UnsafeSeqPut(bucket, key, value) })
+	guardRead(t.database.reportApplyDamage, func() { t.BatchTx.UnsafeSeqPut(bucket, key, value) })
 }
 
 func (t checkedBatchTx) UnsafeDelete(bucket backend.Bucket, key []byte) {

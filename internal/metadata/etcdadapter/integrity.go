@@ -54,12 +54,11 @@ func (s *Server) Scrub(ctx context.Context) {
 	database.table.discardDeleted()
 }
 
-// GetDamage returns a *DamageError once the replica has found damage. From then on it answers no
-// client, and no member accepts its database.
+// GetDamage returns a *DamageError once the replica has found damage. From then on it answers no client.
 func (s *Server) GetDamage() error { return s.damage.getError() }
 
 // ReportDamage is for damage that only a comparison with the other members shows.
-func (s *Server) ReportDamage(cause error) { s.damage.setCause(cause) }
+func (s *Server) ReportDamage(cause error) { s.database.Load().reportApplyDamage(cause) }
 
 // GetChecksum returns the checksum of the entries up to revision, or of all for 0 or a revision that
 // the replica has not reached with all earlier commits. It does not read the database.

@@ -34,7 +34,7 @@ func (b *checkedBackend) openRevisions() databaseSnapshot {
 	database := databaseSnapshot{Closer: snapshot, compacted: mvcc.Revision{Main: before.content.FinishedCompaction}, before: before, after: b.table.getView(), damage: b.damage}
 	// etcd's snapshot embeds a bbolt transaction. Its own readers copy each range into new slices.
 	transaction := snapshot.(interface{ Bucket([]byte) *bolt.Bucket })
-	b.damage.guardRead(func() { database.revisions = transaction.Bucket(schema.Key.Name()).Cursor() })
+	guardRead(b.damage.setCause, func() { database.revisions = transaction.Bucket(schema.Key.Name()).Cursor() })
 	return database
 }
 
@@ -46,7 +46,7 @@ func (d databaseSnapshot) iterateFrom(first mvcc.Revision) iter.Seq2[mvcc.Revisi
 		for index, _ := expected.findRevision(first); ; index, move = index+1, moveToNext {
 			var key, value []byte
 			var hash uint64
-			d.damage.guardRead(func() {
+			guardRead(d.damage.setCause, func() {
 				key, value = move()
 				hash = hashEntry(key, value)
 			})

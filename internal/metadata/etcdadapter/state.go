@@ -64,6 +64,9 @@ func (s *Server) ReadLocalKey(key string) (*mvccpb.KeyValue, error) {
 	return result.KVs[0], nil
 }
 
+// SyncDatabase makes the applied entries durable in the database.
+func (s *Server) SyncDatabase() { s.etcd.KV().Commit() }
+
 // CommitProbe returns once a majority has committed, and this replica has applied, a write that changes nothing.
 func (s *Server) CommitProbe(ctx context.Context) error {
 	_, err := s.etcd.DeleteRange(ctx, &pb.DeleteRangeRequest{Key: []byte(probeKey)})

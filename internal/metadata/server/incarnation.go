@@ -45,19 +45,19 @@ func readIncarnation(path string) (uint64, error) {
 	return incarnation, nil
 }
 
-// saveIncarnation stores the incarnation that the running replica has applied, if it is new. It also
-// corrects a greater one, from a damaged file or a replaced disk, once the replica has caught up.
+// saveIncarnation stores the incarnation that the running replica has applied. The database holds it before
+// the file does, so a greater one in the file is wrong. It must go without waiting for a leader: it makes the
+// other members count as empty.
 func (r *replica) saveIncarnation(server *etcdadapter.Server) error {
-	isCaughtUp, stored := r.caughtUpAt.Load() != nil, r.getStatus().Incarnation
 	var fence cluster.Fence
 	entry, err := server.ReadLocalKey(catalog.FenceKey)
 	if entry != nil {
 		fence, err = catalog.DecodeFence(entry)
 	}
-	isWrong := isCaughtUp && (r.isIncarnationInvalid || fence.Incarnation < stored)
-	if err != nil || (fence.Incarnation <= stored && !isWrong) {
+	if err != nil || (fence.Incarnation == r.getStatus().Incarnation && !r.isIncarnationInvalid) {
 		return err
 	}
+	server.SyncDatabase()
 	r.isIncarnationInvalid = false
 	path := r.files.Directory + incarnationSuffix
 	if err := renameio.WriteFile(path, fmt.Appendln(nil, fence.Incarnation), 0o600); err != nil {

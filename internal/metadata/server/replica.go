@@ -55,7 +55,9 @@ func openReplica(self *member, shardIndex int) (*replica, error) {
 	opened.loadPosition()
 	opened.status.Incarnation, err = readIncarnation(files.Directory + incarnationSuffix)
 	if damage, isDamaged := errors.AsType[*etcdadapter.DamageError](err); isDamaged {
-		opened.recordDamage(damage)
+		// With incarnation 0, the replica counts as empty only if another member has a greater one.
+		opened.logger.Error("the incarnation is unknown until the database is loaded", "error", damage.Cause)
+		opened.status.Damage, opened.replacedAt = damage.Cause.Error(), time.Now()
 		opened.isIncarnationInvalid, err = true, nil
 	}
 	return opened, err

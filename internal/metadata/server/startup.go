@@ -75,8 +75,8 @@ func decideStart(self int, reports []report, isForced bool) startDecision {
 	case isForced && isDataStarted:
 		return startDecision{action: actionStartEmpty, detail: "starting empty for a forced recovery"}
 	case reports[self].Damage != "":
-		return startDecision{detail: "the database is damaged, and no majority of the members is intact: run `vodstore catalog recover` " +
-			"to continue from an intact member, or without one restore a backup on empty directories"}
+		return startDecision{detail: "the database is damaged, and no majority of the members is intact: restart this machine, in case the " +
+			"fault was transient; then run `vodstore catalog recover` to continue from an intact member, or without one restore a backup on empty directories"}
 	default:
 		return startDecision{detail: "a majority of the members has no data: run `vodstore catalog init` for a new cluster, " +
 			"or `vodstore catalog recover` to continue from the remaining disks"}
