@@ -176,17 +176,22 @@ func (s *catalogScan) scanTombstones(ctx context.Context, shardIndex int) error 
 	if err != nil || isSuspended {
 		return err
 	}
-	return s.catalog.ScanTombstones(ctx, shardIndex, func(version video.Version, _ time.Time) error {
+	var versions []video.Version
+	err = s.catalog.ScanTombstones(ctx, shardIndex, func(version video.Version, _ time.Time) error {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		s.entryCount++
 		entries := s.comparison.findEntries(version)
 		for index := range entries {
 			if entry := &entries[index]; entry.isUnknown() {
-				entry.isGarbage = true
+				entry.isGarbage, versions = true, append(versions, version)
 				s.deletedCopies[entry.node] = append(s.deletedCopies[entry.node], entry.getCopy().Key(version))
 			}
 		}
 		return nil
 	})
+	if err != nil {
+		return err
+	}
+	return s.catalog.ConfirmTombstones(ctx, shardIndex, slices.Compact(versions)) // A failed scan deletes nothing.
 }

@@ -1,4 +1,5 @@
-// Package gc deletes files on positive evidence: a retirement or a tombstone, never an absent record.
+// Package gc deletes files on positive evidence: a retirement or a tombstone that a majority of the
+// metadata members confirms, never an absent record.
 package gc
 
 import (
@@ -173,6 +174,9 @@ func (c *Collector) collectShard(ctx context.Context, shardIndex int) error {
 
 // deleteRetired deletes the copies, and completes the retirements that need no further attempt.
 func (c *Collector) deleteRetired(ctx context.Context, shardIndex int, retirements []catalog.StoredRetirement) error {
+	if err := c.config.Catalog.ConfirmRetirements(ctx, shardIndex, retirements); err != nil {
+		return err
+	}
 	keys, isRemoved, err := c.prepareDeletion(ctx, retirements)
 	if err != nil {
 		return err

@@ -59,7 +59,12 @@ func (c *Collector) ExpireEntries(ctx context.Context, shardIndex int, now time.
 	replacedErr := c.config.Catalog.ScanReplaced(ctx, shardIndex, func(record *video.Record) error {
 		entryCount++
 		if expired := *record; expired.ExpiresAt.Before(now) && !isSuspended {
-			updates.Go(func() error { return c.config.Catalog.PurgeVersions(ctx, expired) })
+			updates.Go(func() error {
+				if err := c.config.Catalog.ConfirmExpiry(ctx, shardIndex, &expired); err != nil {
+					return err
+				}
+				return c.config.Catalog.PurgeVersions(ctx, expired)
+			})
 		}
 		return nil
 	})

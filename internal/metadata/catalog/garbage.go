@@ -20,10 +20,10 @@ const (
 	retirementsPerWrite = 60
 )
 
-// StoredRetirement is a Retirement with its key.
+// StoredRetirement is a Retirement with its key and encoded value.
 type StoredRetirement struct {
 	Retirement
-	key string
+	key, value string
 }
 
 // ScanRetirements visits the retirements of a shard in order of NotBefore.
@@ -42,7 +42,7 @@ func formatRetirementPrefix(notBefore time.Time) string {
 
 func (s *shard) scanRetirements(ctx context.Context, keys keyRange, visit func(StoredRetirement) error) error {
 	return s.scanRange(ctx, keys, func(entry *mvccpb.KeyValue) error {
-		retirement := StoredRetirement{key: string(entry.Key)}
+		retirement := StoredRetirement{key: string(entry.Key), value: string(entry.Value)}
 		if err := decodeValue(entry, &retirement.Retirement); err != nil {
 			return err
 		}
