@@ -4,9 +4,13 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
+	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/sovira/vodstore/internal/metadata/server"
 	"github.com/sovira/vodstore/internal/model/cluster"
@@ -33,6 +37,17 @@ func (c *Cluster) planProcesses(config Config) error {
 	loaded, err := c.prepareCredentials(config.ShardCount, &ports)
 	if err != nil {
 		return err
+	}
+	storageIndexes, err := c.findStorageIndexes()
+	if err != nil {
+		return err
+	}
+	if len(storageIndexes) == 0 { // The cluster is new, or its first start was interrupted.
+		for _, member := range loaded.Members {
+			if err := server.Initialize(loaded, member.Name, c.getDataDirectory(member.Name)); err != nil {
+				return err
+			}
+		}
 	}
 	tokens, err := loaded.ReadSecrets(credentials.TokensFile)
 	if err != nil {
@@ -74,7 +89,10 @@ func (c *Cluster) planProcesses(config Config) error {
 		addProcess(cluster.RoleGateway, index, ports.allocateAddress(1), flags...)
 	}
 	// The storage nodes of an earlier run hold fragments, so they start even beyond StorageNodes.
-	for index := 0; index < config.StorageNodes || pathExists(c.getDataDirectory(getProcessName(cluster.RoleStorage, index))); index++ {
+	for index := range config.StorageNodes {
+		storageIndexes[index] = true
+	}
+	for _, index := range slices.Sorted(maps.Keys(storageIndexes)) {
 		var flags []string
 		if config.AllowInjection {
 			flags = append(flags, "--allow-injection")
@@ -91,8 +109,7 @@ func (c *Cluster) planProcesses(config Config) error {
 	return ports.err
 }
 
-// prepareCredentials assigns this run's addresses to the metadata members, and initializes the
-// members if the directory is new.
+// prepareCredentials assigns this run's addresses to the metadata members.
 func (c *Cluster) prepareCredentials(shardCount int, ports *portAllocator) (*credentials.Credentials, error) {
 	loaded, err := credentials.Load(c.CredentialsDirectory)
 	if err == nil {
@@ -108,19 +125,36 @@ func (c *Cluster) prepareCredentials(shardCount int, ports *portAllocator) (*cre
 		return nil, ports.err
 	}
 	if err == nil {
+		if !slices.EqualFunc(loaded.Members, members, hasSameNameAndHost) {
+			return nil, fmt.Errorf("%s belongs to a cluster with the metadata members %v, which `vodstore up` did not create; choose another --dir", c.CredentialsDirectory, loaded.Members)
+		}
 		loaded.Members = members
 		return loaded, loaded.Save(c.CredentialsDirectory)
 	}
-	created, err := credentials.Create(c.CredentialsDirectory, shardCount, members)
-	if err != nil {
+	return credentials.Create(c.CredentialsDirectory, shardCount, members)
+}
+
+// hasSameNameAndHost ignores the ports, which each run allocates again.
+func hasSameNameAndHost(a, b credentials.Member) bool {
+	hostA, _, _ := net.SplitHostPort(a.Address) // An invalid address has an empty host.
+	hostB, _, _ := net.SplitHostPort(b.Address)
+	return a.Name == b.Name && hostA == hostB
+}
+
+// findStorageIndexes returns the set of the storage nodes that have a data directory.
+func (c *Cluster) findStorageIndexes() (map[int]bool, error) {
+	entries, err := os.ReadDir(c.getDataDirectory(""))
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return nil, err
 	}
-	for _, member := range members {
-		if err := server.Initialize(created, member.Name, c.getDataDirectory(member.Name)); err != nil {
-			return nil, err
+	indexes := map[int]bool{}
+	for _, entry := range entries {
+		_, suffix, _ := strings.Cut(entry.Name(), "-")
+		if index, err := strconv.Atoi(suffix); err == nil && entry.Name() == getProcessName(cluster.RoleStorage, index) {
+			indexes[index] = true
 		}
 	}
-	return created, nil
+	return indexes, nil
 }
 
 func getProcessName(role cluster.Role, index int) string { return fmt.Sprintf("%s-%d", role, index) }
