@@ -112,10 +112,15 @@ func (v *View) CountUnavailableDisks(server *Server) (count, lostCount int) {
 	return len(server.unavailableCopies), lostCount
 }
 
+// IsDownForMaintenance reports that the copies of server are not rebuilt.
+func (v *View) IsDownForMaintenance(server *Server) bool {
+	return !server.IsUp() && server.IsInMaintenance(v.GetClusterTime())
+}
+
 // getDiskLevel requires a disk that is unavailable.
 func (v *View) getDiskLevel(server *Server, diskIndex int) Level {
 	disk := &server.Status.Disks[diskIndex]
-	if (disk.State == api.DiskFailed || disk.UnavailableFor >= v.repairDelay) && !server.IsInMaintenance(v.GetClusterTime()) {
+	if (disk.State == api.DiskFailed || disk.UnavailableFor >= v.repairDelay) && !v.IsDownForMaintenance(server) {
 		return Lost
 	}
 	return Down

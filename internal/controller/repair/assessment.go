@@ -94,7 +94,7 @@ func (v *versionState) assessHomes(homes *homeSet, needs *assessment) {
 			next.purpose = mover.PurposeDrain
 		case v.isReadable(home):
 			continue
-		case v.getLevel(home) == health.Down && !server.IsLeaving() && (!isUrgent || server.IsInMaintenance(v.view.GetClusterTime())):
+		case v.getLevel(home) == health.Down && !server.IsLeaving() && (!isUrgent || v.view.IsDownForMaintenance(server)):
 			continue
 		}
 		isWholeSource := func(other video.Copy) bool {
