@@ -43,7 +43,7 @@ func (s *peerSet) isStandbyBetterConnected(standby *peer, view *health.View) boo
 	for _, server := range view.Registered {
 		if server.FailureCount == 0 {
 			answering = append(answering, server)
-		} else if 4*view.FailingCount >= len(view.Registered) {
+		} else if server.IsFailing() && 4*view.FailingCount >= view.ExpectedCount {
 			failing = append(failing, server)
 		}
 	}
