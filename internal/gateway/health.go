@@ -25,6 +25,8 @@ func (g *gateway) loadStatus(ctx context.Context, timeout time.Duration) (*api.S
 		status = &api.Status{Health: api.Health{Conditions: listLeaderlessConditions(g.describeNodes(ctx, g.registry.Load().nodes))}}
 	} else if status.Health.Level == "" { // The leader runs v0.4.
 		status.Health.Conditions = []api.Condition{{Level: api.HealthWarning, Message: "the leading controller is too old to report health", Nodes: []string{status.Controller}}}
+	} else {
+		status.Health.Conditions = append(status.Health.Conditions, g.listConnectionConditions(ctx, timeout)...)
 	}
 	report := <-members
 	conditions, hasQuorum := report.listConditions(), report.isAvailable
@@ -36,6 +38,37 @@ func (g *gateway) loadStatus(ctx context.Context, timeout time.Duration) (*api.S
 	status.Health = control.NewHealth(append(conditions, status.Health.Conditions...))
 	status.Health.Leaderless, status.Health.CatalogUnavailable = err != nil, !hasQuorum
 	return status, err
+}
+
+// listConnectionConditions names the storage nodes that answer the leader and not this gateway. The leader counts
+// their fragments as available, so as many of them as a video can lose are critical.
+func (g *gateway) listConnectionConditions(ctx context.Context, timeout time.Duration) (conditions control.ConditionList) {
+	disconnected := slices.DeleteFunc(slices.Clone(g.registry.Load().nodes), func(node cluster.Node) bool {
+		return node.Role != cluster.RoleStorage || !g.reader.GetServerState(node.ID).Disconnected
+	})
+	if len(disconnected) == 0 {
+		return nil
+	}
+	list, err := callLeader(ctx, g, control.ListNodes, &control.Empty{}, timeout)
+	if err != nil {
+		list = &api.NodeList{}
+	}
+	isIgnored := map[string]bool{}
+	for _, node := range list.Nodes {
+		isIgnored[node.Name] = node.Down || node.State == api.NodeDrained
+	}
+	var condition api.Condition
+	// A node that has just returned answers a probe before it is connected again.
+	for _, node := range g.describeNodes(ctx, slices.DeleteFunc(disconnected, func(node cluster.Node) bool { return isIgnored[node.Name] })) {
+		if node.Down {
+			condition.Nodes = append(condition.Nodes, node.Name)
+		}
+	}
+	if len(condition.Nodes) >= video.ParityFragments {
+		condition.Level = api.HealthCritical
+	}
+	conditions.Add(len(condition.Nodes), "storage node has no connection from "+g.node.Name, "storage nodes have no connection from "+g.node.Name, condition)
+	return conditions
 }
 
 // listLeaderlessConditions describes nodes that the gateway has probed. Only a leader knows which
