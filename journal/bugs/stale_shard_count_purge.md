@@ -6,7 +6,7 @@
 
 **Cause.** The ports of the lower shards stay the same, and nothing compared a client's count with the catalog's.
 
-**Fix.** Every call names the client's count in a header, and a member refuses another one. An external etcd ignores headers, so each shard also stores its count in `c/shard-count`, which every read of a video, registration and new incarnation compares. The key alone would let the first client define the count of an existing cluster, even a stale one.
+**Fix.** Every call names the client's count in a header, and a member refuses another one. An external etcd ignores headers, so each shard also stores its count in `c/shard-count`, which every read of a video, registration and new incarnation compares there. The key alone would let the first client define the count of an existing cluster, even a stale one.
 
 **Test.** `TestMembersRefuseAClientWithAnotherShardCount`, `TestExternalStoreRefusesAnotherShardCount`.
 

@@ -125,8 +125,9 @@ func (c *Catalog) WriteBackup(ctx context.Context, clusterID string, output io.W
 		flush := func() error {
 			mutex.Lock()
 			defer mutex.Unlock()
-			summary.count(batch.entries)
-			return encoder.Encode(backupBatch{ShardIndex: shard.index, Entries: batch.take()})
+			entries := batch.take()
+			summary.count(entries)
+			return encoder.Encode(backupBatch{ShardIndex: shard.index, Entries: entries})
 		}
 		err := c.scanSnapshot(ctx, shard, keyRange{firstKey, lastKey}, func(entry *mvccpb.KeyValue) error {
 			if key := string(entry.Key); isBackedUp(key) && batch.add(backupEntry{Key: key, Value: entry.Value}) {

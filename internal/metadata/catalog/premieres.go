@@ -32,7 +32,7 @@ func (c *Catalog) PutPremiere(ctx context.Context, premiere video.Premiere) erro
 // removeOrphanedPremiere cancels the premiere of id if the video has been deleted since its announcement. The
 // two may be in different shards, so both a delete and an announcement call it after their own commit.
 func (c *Catalog) removeOrphanedPremiere(ctx context.Context, id string) error {
-	premiere, err := c.GetPremiere(ctx, id)
+	premiere, err := c.readPremiere(ctx, id)
 	if errors.Is(err, ErrNotFound) {
 		return nil
 	} else if err != nil {
@@ -45,8 +45,19 @@ func (c *Catalog) removeOrphanedPremiere(ctx context.Context, id string) error {
 	return c.DeletePremiereIfUnchanged(context.WithValue(ctx, historyContextKey{}, nil), premiere)
 }
 
+// checkPremieresLoaded fails while a restore may still add premieres. A rebuild adds none.
+func (c *Catalog) checkPremieresLoaded(ctx context.Context) error {
+	if _, err := c.shards[0].readComplete(bypassRebuildGate(ctx)); err != nil {
+		return err
+	}
+	return c.checkRestoreComplete(ctx)
+}
+
 // DeletePremiere removes the announced peak of the video, if there is one.
 func (c *Catalog) DeletePremiere(ctx context.Context, videoID string) error {
+	if err := c.checkPremieresLoaded(ctx); err != nil {
+		return err
+	}
 	return c.updatePremiere(ctx, videoID, func(video.Premiere) video.Premiere { return video.Premiere{} })
 }
 
@@ -84,7 +95,14 @@ func putPremiereChange(premiere video.Premiere) clientv3.Op {
 }
 
 // GetPremiere returns the announced peak of the video, or ErrNotFound.
-func (c *Catalog) GetPremiere(ctx context.Context, videoID string) (premiere video.Premiere, err error) {
+func (c *Catalog) GetPremiere(ctx context.Context, videoID string) (video.Premiere, error) {
+	if err := c.checkPremieresLoaded(ctx); err != nil {
+		return video.Premiere{}, err
+	}
+	return c.readPremiere(ctx, videoID)
+}
+
+func (c *Catalog) readPremiere(ctx context.Context, videoID string) (premiere video.Premiere, err error) {
 	revision, err := c.shards[0].readValue(ctx, premierePrefix+videoID, &premiere)
 	if err == nil && revision == 0 {
 		err = fmt.Errorf("premiere of video %q: %w", videoID, ErrNotFound)
@@ -95,6 +113,9 @@ func (c *Catalog) GetPremiere(ctx context.Context, videoID string) (premiere vid
 // ListPremieres returns, in ID order, up to limit peaks whose video ID is greater than after and whose
 // ramp ends after endsAfter.
 func (c *Catalog) ListPremieres(ctx context.Context, after string, limit int, endsAfter time.Time) (premieres []video.Premiere, err error) {
+	if err := c.checkPremieresLoaded(ctx); err != nil {
+		return nil, err
+	}
 	errPageFull, keys := errors.New("page is full"), getPrefixRange(premierePrefix)
 	keys.start += after + "\x00"
 	err = c.shards[0].scanRange(ctx, keys, func(entry *mvccpb.KeyValue) error {

@@ -91,7 +91,13 @@ func (c *Catalog) beginRestore(ctx context.Context, marker string) error {
 	}
 	if storedMarker != marker {
 		err = c.forEachShard(ctx, func(ctx context.Context, shard *shard) error {
-			return shard.scanRange(ctx, keyRange{start: firstKey, end: lastKey}, shard.newNotEmptyError)
+			return shard.scanRange(ctx, keyRange{start: firstKey, end: lastKey}, func(entry *mvccpb.KeyValue) error {
+				// A gateway that kept running stores receipts there, which the new incarnation drops.
+				if strings.HasPrefix(string(entry.Key), uploadPrefix) {
+					return nil
+				}
+				return shard.newNotEmptyError(entry)
+			})
 		})
 	}
 	for index := 0; index < len(c.shards) && err == nil; index++ {

@@ -37,9 +37,10 @@ func CheckShardCountHeader(ctx context.Context, shardCount int) error {
 	return nil
 }
 
-// checkStoredShardCount accepts a nil entry of shardCountKey.
+// checkStoredShardCount accepts a nil entry of shardCountKey. Beside metadata members it ignores the value,
+// which a stale client may have written while they ran a release that checks no header.
 func (c *Catalog) checkStoredShardCount(entry *mvccpb.KeyValue) error {
-	if entry == nil {
+	if entry == nil || !c.isExternal {
 		return nil
 	}
 	var storedCount int

@@ -1,0 +1,52 @@
+package catalog
+
+import (
+	"bytes"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestReceiptInAnEmptyCatalogDoesNotPreventARestore(t *testing.T) {
+	source, target, ctx := startEmptyCatalog(t, 1), startEmptyCatalog(t, 1), t.Context()
+	var backup bytes.Buffer
+	_, err := source.WriteBackup(ctx, "cluster", &backup)
+	require.NoError(t, err)
+	require.NoError(t, target.RecordResponse(WithAttempt(ctx, NewAttempt("key", time.Time{})), SettingsID))
+	_, err = target.RestoreBackup(ctx, "cluster", &backup)
+	require.NoError(t, err)
+}
+
+func TestPremieresAreUnavailableUntilTheBackupIsLoaded(t *testing.T) {
+	for _, isRestoring := range []bool{false, true} {
+		client, ctx := startEmptyCatalog(t, 1), t.Context()
+		if client.confirmsShards = true; isRestoring {
+			require.NoError(t, client.beginRestore(ctx, encodeValue("marker")))
+		}
+		_, lookupErr := client.GetPremiere(ctx, "pilot")
+		_, listingErr := client.ListPremieres(ctx, "", 1, time.Time{})
+		for _, err := range []error{lookupErr, listingErr, client.DeletePremiere(ctx, "pilot")} {
+			require.ErrorIs(t, err, ErrUnavailable)
+		}
+	}
+}
+
+func TestShardCountOfAStaleClientDoesNotOverrideTheMembers(t *testing.T) {
+	client := startEmptyCatalog(t, 2)
+	client.isExternal = false
+	require.NoError(t, client.shards[0].setValue(t.Context(), shardCountKey, encodeValue(1)))
+	require.NoError(t, client.CheckComplete(t.Context()))
+	require.NoError(t, client.BeginIncarnation(t.Context()))
+}
+
+func TestBackupCountsEachKeyOnce(t *testing.T) {
+	client := startEmptyCatalog(t, 1)
+	for _, key := range []string{publicPrefix + "a/1", publicPrefix + "a/2"} {
+		require.NoError(t, client.shards[0].setValue(t.Context(), key, strings.Repeat("a", 400<<10)))
+	}
+	summary, err := client.WriteBackup(t.Context(), "cluster", &bytes.Buffer{})
+	require.NoError(t, err)
+	require.EqualValues(t, 2, summary.KeyCount)
+}
