@@ -11,7 +11,9 @@ import (
 	"strings"
 	"syscall"
 
+	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/model/cluster"
+	"github.com/sovira/vodstore/internal/rpc/credentials"
 )
 
 // maxStartingProcesses bounds the processes that are running and not yet ready. Each retries its
@@ -51,17 +53,26 @@ func (c *Cluster) checkPortConflicts() error {
 	return nil
 }
 
-// startProcesses returns once every process is ready or has exited.
+// startProcesses returns once every process is ready, has exited or may be waiting for a rebuild.
 func (c *Cluster) startProcesses(ctx context.Context) error {
 	nodeClient, err := c.newNodeClient()
 	if err != nil {
 		return err
 	}
 	defer nodeClient.CloseIdleConnections()
+	identity, err := credentials.Load(c.CredentialsDirectory)
+	if err != nil {
+		return err
+	}
+	store, err := catalog.Open(identity)
+	if err != nil {
+		return err
+	}
+	defer store.Close()
 	for _, roles := range startStages {
 		processes := slices.DeleteFunc(slices.Clone(c.Processes), func(process *Process) bool { return !slices.Contains(roles, process.Role) })
 		for batch := range slices.Chunk(processes, maxStartingProcesses) {
-			if err := c.startBatch(ctx, nodeClient, batch); err != nil {
+			if err := c.startBatch(ctx, nodeClient, store, batch); err != nil {
 				return err
 			}
 		}
@@ -69,11 +80,25 @@ func (c *Cluster) startProcesses(ctx context.Context) error {
 	return nil
 }
 
-func (c *Cluster) startBatch(ctx context.Context, nodeClient *http.Client, batch []*Process) error {
+func (c *Cluster) startBatch(ctx context.Context, nodeClient *http.Client, store *catalog.Catalog, batch []*Process) error {
 	for _, process := range batch {
 		if err := errors.Join(os.MkdirAll(process.DataDirectory, 0o700), c.Restart(process.Name)); err != nil {
 			return err
 		}
 	}
-	return c.waitForCheck(ctx, []cluster.Role{cluster.RoleMetadata}, func() error { return c.checkProcesses(ctx, nodeClient, batch) })
+	return c.waitForCheck(ctx, []cluster.Role{cluster.RoleMetadata}, func() error {
+		err := c.checkProcesses(ctx, nodeClient, batch)
+		// A new storage node waits for the rebuild, which needs the processes of later batches.
+		if err != nil && batch[0].Role == cluster.RoleStorage && isRebuilding(ctx, store) {
+			return nil
+		}
+		return err
+	})
+}
+
+func isRebuilding(ctx context.Context, store *catalog.Catalog) bool {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	state, err := store.GetRebuildState(ctx)
+	return err == nil && state.IsIncomplete
 }
