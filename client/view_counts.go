@@ -13,7 +13,7 @@ func (c *Client) LoadViewCounts(ctx context.Context, counts api.ViewCounts) erro
 	for remaining := counts.Views; ; {
 		batchSize := min(len(remaining), api.MaxViewCounts)
 		counts.Views, remaining = remaining[:batchSize], remaining[batchSize:]
-		if err := c.callJSON(ctx, request{method: http.MethodPut, path: "/v1/view-counts"}, counts, nil); err != nil || len(remaining) == 0 {
+		if err := c.callJSON(ctx, request{method: http.MethodPut, path: "/v1/view-counts", slowResponse: true}, counts, nil); err != nil || len(remaining) == 0 {
 			return err
 		}
 	}

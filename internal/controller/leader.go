@@ -145,8 +145,8 @@ func (l *leader) serveAuditRequest(context.Context, *control.Empty) (*control.Em
 	return &control.Empty{}, nil
 }
 
-func (l *leader) serveViewCounts(_ context.Context, counts *api.ViewCounts) (*control.Empty, error) {
-	return &control.Empty{}, l.replicas.LoadViewCounts(counts)
+func (l *leader) serveViewCounts(ctx context.Context, counts *api.ViewCounts) (*control.Empty, error) {
+	return &control.Empty{}, l.replicas.LoadViewCounts(ctx, counts)
 }
 
 // placementObserver implements mover.Observer.

@@ -3,6 +3,7 @@ package gateway
 import (
 	"fmt"
 	"net/http"
+	"time"
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/format/video"
@@ -14,6 +15,8 @@ const (
 	maxBitrateShares       = 64
 	// maxListedValue keeps the controller's sums finite.
 	maxListedValue = 1e15
+	// viewCountsTimeout exceeds the minute in which the controller saves a full table.
+	viewCountsTimeout = 3 * time.Minute
 )
 
 func (g *gateway) putViewCounts(writer http.ResponseWriter, request *http.Request) error {
@@ -24,7 +27,7 @@ func (g *gateway) putViewCounts(writer http.ResponseWriter, request *http.Reques
 	if err := validateViewCounts(&counts); err != nil {
 		return api.NewProblem(http.StatusBadRequest, "%s", err)
 	}
-	if _, err := callLeader(request.Context(), g, control.LoadViewCounts, &counts, statusTimeout); err != nil {
+	if _, err := callLeader(request.Context(), g, control.LoadViewCounts, &counts, viewCountsTimeout); err != nil {
 		return err
 	}
 	writer.WriteHeader(http.StatusNoContent)

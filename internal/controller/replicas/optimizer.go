@@ -68,6 +68,7 @@ type Optimizer struct {
 	isRestored   atomic.Bool
 	// loadCount counts the calls of LoadViewCounts, of which savedLoadCount are saved.
 	loadCount, savedLoadCount atomic.Int64
+	saveFailureCount          atomic.Int64
 }
 
 // New returns an Optimizer that does nothing until Run.

@@ -13,8 +13,9 @@ import (
 )
 
 const (
-	saveInterval  = 10 * time.Second
-	decayInterval = time.Hour
+	saveInterval     = 10 * time.Second
+	decayInterval    = time.Hour
+	savePollInterval = 20 * time.Millisecond
 	// saveBatchBytes are written in each loop.CheckInterval, so a full table takes a minute.
 	saveBatchBytes = 1 << 20
 )
@@ -31,13 +32,18 @@ func (o *Optimizer) AddViewing(viewing *model.Viewing) {
 	}
 }
 
-// LoadViewCounts applies valid counts. They are saved in the background.
-func (o *Optimizer) LoadViewCounts(counts *api.ViewCounts) error {
+// LoadViewCounts applies valid counts, and returns nil once they are saved.
+func (o *Optimizer) LoadViewCounts(ctx context.Context, counts *api.ViewCounts) error {
 	if !o.isRestored.Load() {
 		return fmt.Errorf("%w: the controller is still reading the saved view counts", catalog.ErrUnavailable)
 	}
 	o.popularity.loadViewCounts(time.Now(), counts)
-	o.loadCount.Add(1)
+	failureCount := o.saveFailureCount.Load()
+	for loadCount := o.loadCount.Add(1); o.savedLoadCount.Load() < loadCount; {
+		if !o.isRestored.Load() || o.saveFailureCount.Load() > failureCount || !wait.Sleep(ctx, savePollInterval) {
+			return fmt.Errorf("%w: the controller has not saved the view counts", catalog.ErrUnavailable)
+		}
+	}
 	return nil
 }
 
@@ -56,6 +62,7 @@ func (o *Optimizer) restorePopularity(ctx context.Context) {
 
 // savePopularity decays and saves the counts until ctx ends. They decay in running time, so no wall clock can erase them.
 func (o *Optimizer) savePopularity(ctx context.Context) {
+	defer o.isRestored.Store(false) // ends the waits of LoadViewCounts
 	savedAt, decayedAt := time.Now(), time.Now()
 	var parts map[string][]byte // retained until they are saved
 	wait.Repeat(ctx, loop.CheckInterval, func() {
@@ -73,6 +80,7 @@ func (o *Optimizer) savePopularity(ctx context.Context) {
 		}
 		if err := o.config.Catalog.SavePopularity(ctx, parts); err != nil {
 			loop.LogFailure(ctx, o.config.Logger, "saving view counts", err)
+			o.saveFailureCount.Add(1)
 			wait.Sleep(ctx, saveInterval)
 			return
 		}
