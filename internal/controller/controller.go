@@ -85,6 +85,10 @@ func Run(ctx context.Context, config Config) error {
 	group, groupContext := errgroup.WithContext(ctx)
 	group.Go(func() error { return base.Serve(groupContext) })
 	group.Go(func() error { return controller.RunTerms(groupContext) })
+	group.Go(func() error {
+		controller.keepFormatLevels(groupContext)
+		return nil
+	})
 	if err := group.Wait(); ctx.Err() == nil {
 		return err
 	}

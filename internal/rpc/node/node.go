@@ -96,6 +96,9 @@ func New(role cluster.Role, config Config) (*Node, error) {
 	node.Server.Protocols = new(http.Protocols)
 	node.Server.Protocols.SetHTTP1(true)
 	node.HandleHealth(node.Mux)
+	control.GetFormatLevel.Handle(node.Mux, func(context.Context, *control.Empty) (*control.NodeFormatLevel, error) {
+		return &control.NodeFormatLevel{Name: node.Name, FormatLevel: cluster.FormatLevel}, nil
+	})
 	node.Mux.HandleFunc("/debug/pprof/", pprof.Index)
 	node.Mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
 	return node, nil
