@@ -167,7 +167,10 @@ func readHedged[Response any](ctx context.Context, m *memberSet, read func(conte
 			if !isTransient(answer.err) {
 				return none, answer.err
 			}
-			lastErr = answer.err
+			// The last retry may meet the deadline, which says nothing about the cause.
+			if lastErr == nil || status.Code(answer.err) != codes.DeadlineExceeded {
+				lastErr = answer.err
+			}
 			go func() {
 				if m.waitUntilRetry(ctx, answer.member) {
 					runAttempt(answer.member)
