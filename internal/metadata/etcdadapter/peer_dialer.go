@@ -22,6 +22,7 @@ func (s *Server) installPeerDialer(config *Config) {
 		field := getPrivateField[http.RoundTripper](transport, name)
 		replacement := (*field).(*http.Transport).Clone()
 		replacement.DialContext = newPeerDialer(s.etcd.Cfg.PeerDialTimeout()).DialContext
+		replacement.TLSClientConfig.Time = config.Node.Credentials.GetVerificationTime
 		*field, s.peerTransports = peerTransport{replacement, config}, append(s.peerTransports, replacement)
 	}
 	for _, member := range s.files.members {

@@ -19,7 +19,6 @@ import (
 const (
 	authorityLifetime   = 20 * 365 * 24 * time.Hour
 	certificateLifetime = 2 * 365 * 24 * time.Hour
-	clockSkewAllowance  = 24 * time.Hour
 )
 
 // Create writes the credentials of a new cluster. It refuses to replace existing ones.
@@ -91,7 +90,7 @@ func RenewCertificate(directory string) error {
 func newTemplate(commonName string, lifetime time.Duration) *x509.Certificate {
 	return &x509.Certificate{
 		Subject:               pkix.Name{CommonName: commonName},
-		NotBefore:             time.Now().Add(-clockSkewAllowance),
+		NotBefore:             time.Unix(0, 0), // The clock of the issuer or of a node may be wrong.
 		NotAfter:              time.Now().Add(lifetime),
 		BasicConstraintsValid: true,
 	}

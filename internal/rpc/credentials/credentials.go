@@ -5,10 +5,12 @@ package credentials
 import (
 	"crypto/x509"
 	"encoding/json"
+	"encoding/pem"
 	"fmt"
 	"os"
 	"path/filepath"
 	"sync/atomic"
+	"time"
 )
 
 // The files of a credentials directory. Nodes need all but AuthorityKeyFile; only gateways need
@@ -49,6 +51,7 @@ type Credentials struct {
 	Directory string
 	authority *x509.CertPool
 	keys      atomic.Pointer[nodeKeys]
+	notBefore time.Time // the latest of the certificates that Load has read
 }
 
 // Load reads the credentials in directory.
@@ -71,8 +74,17 @@ func Load(directory string) (*Credentials, error) {
 	if !loaded.authority.AppendCertsFromPEM(authority) {
 		return nil, fmt.Errorf("%s contains no certificate", loaded.Path(AuthorityFile))
 	}
-	_, err = loaded.loadKeys()
-	return loaded, err
+	keys, err := loaded.loadKeys()
+	if err != nil {
+		return loaded, err
+	}
+	loaded.notBefore = keys.certificate.Leaf.NotBefore
+	for block, rest := pem.Decode(authority); block != nil; block, rest = pem.Decode(rest) {
+		if certificate, err := x509.ParseCertificate(block.Bytes); err == nil && certificate.NotBefore.After(loaded.notBefore) {
+			loaded.notBefore = certificate.NotBefore
+		}
+	}
+	return loaded, nil
 }
 
 // Path returns the path of one file of the directory.

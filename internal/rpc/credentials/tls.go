@@ -107,6 +107,14 @@ func (c *Credentials) GetCertificateExpiry() time.Time {
 	return keys.certificate.Leaf.NotAfter
 }
 
+// GetVerificationTime implements tls.Config.Time. A clock before the NotBefore of this node's own certificates is wrong.
+func (c *Credentials) GetVerificationTime() time.Time {
+	if now := time.Now(); now.After(c.notBefore) {
+		return now
+	}
+	return c.notBefore
+}
+
 // NewTLSConfig returns a mutual TLS configuration for clients and servers. Each handshake uses the
 // node certificate that is on disk, so a renewal needs no restart. A client resumes its last
 // session with any node, which omits the signatures but not the ephemeral key exchange.
@@ -114,6 +122,7 @@ func (c *Credentials) NewTLSConfig() *tls.Config {
 	return &tls.Config{
 		MinVersion:                  tls.VersionTLS13,
 		ServerName:                  ServerName,
+		Time:                        c.GetVerificationTime,
 		RootCAs:                     c.authority,
 		ClientCAs:                   c.authority,
 		ClientAuth:                  tls.RequireAndVerifyClientCert,
