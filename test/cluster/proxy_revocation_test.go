@@ -1,0 +1,30 @@
+package cluster_test
+
+import (
+	"io"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/sovira/vodstore/internal/tools/localcluster"
+)
+
+func TestDeleteEndsAnUncachedResponseOfTheProxy(t *testing.T) {
+	t.Parallel()
+	h := startHarness(t, localcluster.Config{StorageNodes: 12})
+	origin := h.StartProxy(t)
+	segmentPath, _, _ := h.uploadLargeFiles(t, "deleted", 3*unbufferedBytes) // The proxy adds two socket buffers.
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, origin+segmentPath, nil)
+	require.NoError(t, err)
+	request.Header.Set("Range", "bytes=1-")
+	received, err := httpClient.Do(request)
+	require.NoError(t, err)
+	defer received.Body.Close()
+	require.Equal(t, http.StatusPartialContent, received.StatusCode)
+	h.get(t, segmentPath).requireStatus(t, http.StatusOK) // A proxy that reads ahead has finished by now.
+	h.send(t, http.MethodDelete, "/v1/videos/deleted", nil).requireStatus(t, http.StatusNoContent)
+	time.Sleep(revocationTimeout)
+	assertReadResult(t, []openResponse{{segmentPath, received.Body}}, io.ErrUnexpectedEOF)
+}
