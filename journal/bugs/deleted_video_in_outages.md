@@ -17,5 +17,5 @@ nginx fails closed, and its check of tokens is optional. A cached authorization 
 
 **Test.** `TestGatewayWithoutMetadataServesOnlyOnEvidence` in `test/cluster`, `takedown/marker_poller_test.go`, and `testProxyWithoutGateway` in `test/operations`. `test/faults` no longer excuses any gateway.
 
-**Cost.** Streams stop if metadata is unavailable and more than 4 storage nodes of the whole cluster are unreachable, which is likelier in a large cluster. During an outage each gateway calls each storage node every second.
+**Cost.** Streams stop if metadata is unavailable and more than 4 storage nodes are unreachable. Counting those of the whole cluster [was a regression](dead_nodes_stop_streams_without_metadata.md). During an outage each gateway calls each storage node every second.
 nginx serves no segments without a gateway. A node that is undrained after the cut is read if it answers, but is not awaited.

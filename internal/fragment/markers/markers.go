@@ -88,7 +88,7 @@ func (w *Writer) Write(ctx context.Context, batch catalog.MarkerBatch) error {
 		case result := <-write.results:
 			if write.pendingCount--; result.err == nil {
 				write.stored = append(write.stored, result)
-				storedCount = write.countHolders()
+				storedCount = write.limitToWriteRange(write.countHolders())
 			}
 		case <-ticker.C:
 			requiredCount, elapsed = MaxUnreadNodes+1, elapsed+hedgeInterval

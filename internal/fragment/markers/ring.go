@@ -27,16 +27,25 @@ type ringPoint struct {
 func NewRing(nodes []cluster.Node) (ring Ring) {
 	for _, node := range nodes {
 		if node.Role == cluster.RoleStorage && !node.IsLeaving() {
-			ring = append(ring, ringPoint{xxh3.Hash(binary.AppendUvarint(nil, uint64(node.ID))), node.ID})
+			ring = append(ring, ringPoint{GetPosition(node.ID), node.ID})
 		}
 	}
 	slices.SortFunc(ring, func(a, b ringPoint) int { return cmp.Compare(a.position, b.position) })
 	return ring
 }
 
+// GetPosition returns a node's position on every ring.
+func GetPosition(node video.NodeID) uint64 { return xxh3.Hash(binary.AppendUvarint(nil, uint64(node))) }
+
+// findIndex returns the number of points before position.
+func (r Ring) findIndex(position uint64) int {
+	index, _ := slices.BinarySearchFunc(r, position, func(point ringPoint, target uint64) int { return cmp.Compare(point.position, target) })
+	return index
+}
+
 // iterateFrom yields every node, starting with the witnesses of videoID.
 func (r Ring) iterateFrom(videoID string) iter.Seq[video.NodeID] {
-	first, _ := slices.BinarySearchFunc(r, xxh3.HashString(videoID), func(point ringPoint, hash uint64) int { return cmp.Compare(point.position, hash) })
+	first := r.findIndex(xxh3.HashString(videoID))
 	return func(yield func(video.NodeID) bool) {
 		for offset := range r {
 			if !yield(r[(first+offset)%len(r)].node) {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/fragment/markers"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/platform/wait"
@@ -49,7 +50,7 @@ func (m *Monitor) getOldestCatalogPoll() time.Time {
 }
 
 func (m *Monitor) hasEvidence(videoID string) bool {
-	return time.Since(selectLatest(*m.shards[m.catalog.GetShardIndex(videoID)].completeAt.Load(), *m.marked.polledAt.Load())) < MaxEvidenceAge
+	return time.Since(selectLatest(*m.shards[m.catalog.GetShardIndex(videoID)].completeAt.Load(), m.marked.getPollTime(markers.GetPartition(videoID)))) < MaxEvidenceAge
 }
 
 // CheckMarkers is CheckRemovals, but also returns catalog.ErrUnavailable if a storage node has reported the version's removal.

@@ -2,6 +2,7 @@ package takedown
 
 import (
 	"context"
+	"math"
 	"net/http"
 	"sync"
 	"sync/atomic"
@@ -25,8 +26,15 @@ const (
 type markedRemovals struct {
 	references     sync.Map // as keys
 	deletionOrders sync.Map // the highest of each video ID
-	// polledAt is the start of the last poll that had a quorum.
-	polledAt atomic.Pointer[time.Time]
+	// polledAt is the start of the last poll that had a quorum, for each partition of the video IDs.
+	polledAt [markers.PartitionCount]atomic.Pointer[time.Time]
+}
+
+func (r *markedRemovals) getPollTime(partition int) time.Time {
+	if polledAt := r.polledAt[partition].Load(); polledAt != nil {
+		return *polledAt
+	}
+	return time.Time{}
 }
 
 func (r *markedRemovals) addRemoval(removal control.Removal) {
@@ -47,7 +55,7 @@ func (r *markedRemovals) containsVersion(reference video.Reference, commitOrder 
 }
 
 // markerPoller reads removals from the storage nodes. An acknowledged removal has its marker on more than
-// markers.MaxUnreadNodes nodes, which can be any, so a poll's quorum is all nodes but that many.
+// markers.MaxUnreadNodes nodes of its partition's read range, so a quorum is all nodes of that range but that many.
 type markerPoller struct {
 	client   *http.Client
 	removals *markedRemovals
@@ -79,7 +87,9 @@ func (p *markerPoller) updateNodes(registered []cluster.Node, catalogPolledAt ti
 
 // clearRemovals leaves the decision to the catalog, whose rebuild may have undone an unacknowledged removal.
 func (p *markerPoller) clearRemovals() {
-	p.removals.polledAt.Store(&time.Time{})
+	for partition := range markers.PartitionCount {
+		p.removals.polledAt[partition].Store(nil)
+	}
 	p.removals.references.Clear()
 	p.removals.deletionOrders.Clear()
 	for _, node := range p.nodes {
@@ -87,44 +97,72 @@ func (p *markerPoller) clearRemovals() {
 	}
 }
 
+// partitionQuorum is the state of one partition in one poll.
+type partitionQuorum struct {
+	readRange     markers.Range
+	requiredSince time.Time // A node is read only if it remembers the removals since then.
+	unreadCount   int
+}
+
+func (p *markerPoller) createQuorums(catalogPolledAt time.Time) []partitionQuorum {
+	var nodes []cluster.Node
+	var positions []uint64
+	for id, node := range p.nodes {
+		if node.Mode != cluster.ModeDrained {
+			nodes, positions = append(nodes, node.Node), append(positions, markers.GetPosition(id))
+		}
+	}
+	ring, quorums := markers.NewRing(nodes), make([]partitionQuorum, markers.PartitionCount)
+	for partition := range quorums {
+		quorum := &quorums[partition]
+		quorum.readRange, quorum.requiredSince = ring.GetReadRange(partition), selectLatest(catalogPolledAt, p.removals.getPollTime(partition).Add(-maxMarkerWriteTime))
+		for _, position := range positions {
+			if quorum.readRange.Contains(position) {
+				quorum.unreadCount++
+			}
+		}
+	}
+	return quorums
+}
+
 // pollNodes records the removals that were committed after catalogPolledAt.
 func (p *markerPoller) pollNodes(ctx context.Context, catalogPolledAt time.Time) {
 	ctx, cancel := context.WithTimeout(ctx, markerPollTimeout)
 	defer cancel()
-	startedAt := time.Now()
-	requiredSince := selectLatest(catalogPolledAt, p.removals.polledAt.Load().Add(-maxMarkerWriteTime))
+	startedAt, quorums := time.Now(), p.createQuorums(catalogPolledAt)
 	var (
-		mutex                     sync.Mutex
-		calls                     sync.WaitGroup
-		lastNodeID                video.NodeID
-		unreadCount, newNodeCount int
+		mutex        sync.Mutex
+		calls        sync.WaitGroup
+		lastNodeID   video.NodeID
+		newNodeCount int
 	)
-	for id, node := range p.nodes {
-		if lastNodeID = max(lastNodeID, id); node.Mode != cluster.ModeDrained {
-			unreadCount++
-		}
+	for id := range p.nodes {
+		lastNodeID = max(lastNodeID, id)
 	}
 	for _, node := range p.nodes {
 		calls.Go(func() {
 			request := &control.ListRemovalsRequest{MaxAge: startedAt.Sub(selectLatest(catalogPolledAt, node.readAt)) + markerPollTimeout, LastNodeID: lastNodeID}
 			list, err := control.ListRemovals.CallNode(ctx, p.client, node.ID, node.Address, request)
-			isRead := err == nil && list.CompleteAge >= time.Since(requiredSince)
 			if connect.CodeOf(err) == connect.CodeUnimplemented {
-				list, isRead = &control.RemovalList{}, true // Streams must survive an outage of metadata during an upgrade too.
+				list = &control.RemovalList{CompleteAge: math.MaxInt64} // Streams must survive an outage of metadata during an upgrade too.
 			} else if err != nil {
 				return
 			}
+			answeredAt, position := time.Now(), markers.GetPosition(node.ID)
 			mutex.Lock()
 			defer mutex.Unlock()
 			for _, removal := range list.Removals {
 				p.removals.addRemoval(removal)
 			}
 			node.readAt, newNodeCount = startedAt, max(newNodeCount, list.NewNodeCount)
-			if isRead && node.Mode != cluster.ModeDrained {
-				unreadCount--
-			}
-			if unreadCount+newNodeCount <= markers.MaxUnreadNodes {
-				p.removals.polledAt.Store(&startedAt)
+			for partition := range quorums {
+				quorum := &quorums[partition]
+				if !quorum.readRange.Contains(position) || node.Mode == cluster.ModeDrained || list.CompleteAge < answeredAt.Sub(quorum.requiredSince) {
+					continue
+				}
+				if quorum.unreadCount--; quorum.unreadCount+newNodeCount <= markers.MaxUnreadNodes {
+					p.removals.polledAt[partition].Store(&startedAt)
+				}
 			}
 		})
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/fragment/markers"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/metadata/catalog/catalogtest"
 	"github.com/sovira/vodstore/internal/model/cluster"
@@ -70,7 +71,9 @@ func TestMarkerQuorumIntersectsEveryWrite(t *testing.T) {
 			poller.clearRemovals()
 			poller.updateNodes(nil, catalogPolledAt) // A lost catalog lists no nodes.
 			poller.pollNodes(t.Context(), catalogPolledAt)
-			require.Equal(t, example.hasQuorum, !poller.removals.polledAt.Load().IsZero())
+			for partition := range markers.PartitionCount {
+				require.Equal(t, example.hasQuorum, !poller.removals.getPollTime(partition).IsZero())
+			}
 		})
 	}
 }

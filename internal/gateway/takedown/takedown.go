@@ -55,7 +55,6 @@ func NewMonitor(store *catalog.Catalog, openVersions iter.Seq[video.Reference], 
 	monitor := &Monitor{catalog: store, openVersions: openVersions, closeVersion: closeVersion, removals: removals, shards: make([]shardState, store.ShardCount())}
 	createdAt := time.Now() // Every version is looked up later.
 	monitor.incarnationPolledAt.Store(&createdAt)
-	monitor.marked.polledAt.Store(&time.Time{})
 	for index := range monitor.shards {
 		monitor.shards[index].completeAt.Store(&createdAt)
 	}
