@@ -19,7 +19,7 @@ A rebuild that is interrupted between 2 and 3 has lost nothing, whether or not i
 | A discard names partitions | Nodes fail and return during a pass, so more than 4 may be unread in some partition. |
 | IDs above every roster are discarded too | New nodes that no roster lists count toward no quorum, but store the markers of the failed write. |
 | Nothing is discarded if more than 4 nodes are unread or emptied | After `declare-lost` those logs may hold acknowledged writes. |
-| A discarded marker still locates its copy, and the next rebuild replaces it | Only the markers beside a copy never expire. |
+| A discarded marker still locates its copy, and the next rebuild replaces it, like one that a home has missed | Only the markers beside a copy never expire. |
 | Markers of v0.6.0 are never discarded | They have no incarnation. So no format level is needed, and a node that was down during the upgrade loses nothing. A write that failed under v0.6.0 can still return. |
 | A rebuild restarts if a node knows a higher incarnation | The incarnation comes from the operator's clock. If that is behind, new markers would pass for discarded ones. |
 
