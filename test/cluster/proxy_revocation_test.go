@@ -11,20 +11,21 @@ import (
 	"github.com/sovira/vodstore/internal/tools/localcluster"
 )
 
-func TestDeleteEndsAnUncachedResponseOfTheProxy(t *testing.T) {
+func TestDeleteEndsLargeResponsesOfTheProxy(t *testing.T) {
 	t.Parallel()
 	h := startHarness(t, localcluster.Config{StorageNodes: 12})
-	origin := h.StartProxy(t)
-	segmentPath, _, _ := h.uploadLargeFiles(t, "deleted", 3*unbufferedBytes) // The proxy adds two socket buffers.
-	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, origin+segmentPath, nil)
+	proxy := harness{Cluster: h.Cluster, gateway: h.StartProxy(t)}
+	segmentPath, _, linkPath := h.uploadLargeFiles(t, "deleted", 3*unbufferedBytes) // The proxy adds two socket buffers.
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, proxy.gateway+segmentPath, nil)
 	require.NoError(t, err)
 	request.Header.Set("Range", "bytes=1-")
 	received, err := httpClient.Do(request)
 	require.NoError(t, err)
 	defer received.Body.Close()
 	require.Equal(t, http.StatusPartialContent, received.StatusCode)
+	responses := append(proxy.openResponses(t, segmentPath, linkPath), openResponse{"an open range", received.Body})
 	h.get(t, segmentPath).requireStatus(t, http.StatusOK) // A proxy that reads ahead has finished by now.
 	h.send(t, http.MethodDelete, "/v1/videos/deleted", nil).requireStatus(t, http.StatusNoContent)
 	time.Sleep(revocationTimeout)
-	assertReadResult(t, []openResponse{{segmentPath, received.Body}}, io.ErrUnexpectedEOF)
+	assertReadResult(t, responses, io.ErrUnexpectedEOF)
 }
