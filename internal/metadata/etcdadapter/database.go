@@ -48,7 +48,11 @@ func (f *Files) openDatabase(path string) (database *checkedBackend, applied con
 			return nil, applied, err
 		}
 	}
-	return newCheckedBackend(backend.NewDefaultBackend(zap.NewNop(), path), f, table, &damageReport{}), applied, nil
+	unchecked := backend.NewDefaultBackend(zap.NewNop(), path)
+	// Each commit of a checkedBackend uses these buckets, and a timer may start one at any moment.
+	schema.NewMembershipBackend(zap.NewNop(), unchecked).MustCreateBackendBuckets()
+	schema.CreateMetaBucket(unchecked.BatchTx())
+	return newCheckedBackend(unchecked, f, table, &damageReport{}), applied, nil
 }
 
 // prepareDatabase is openDatabase for one that etcd loads next. It rewrites what the checksum does not
@@ -63,14 +67,12 @@ func (f *Files) prepareDatabase(path string, minIndex uint64) (*checksumTable, c
 		return nil, applied, errors.Join(&DamageError{fmt.Errorf("its applied index is %d, expected at least %d", applied.Index, minIndex)}, database.Close())
 	}
 	members := schema.NewMembershipBackend(zap.NewNop(), database)
-	members.MustCreateBackendBuckets()
 	for _, member := range f.members {
 		members.MustSaveMemberToBackend(member)
 	}
 	members.MustSaveClusterVersionToBackend(&version.V3_7)
 	transaction := database.BatchTx()
 	transaction.LockOutsideApply()
-	schema.UnsafeCreateMetaBucket(transaction)
 	if applied.IsZero() {
 		applied = initialPosition
 		schema.UnsafeUpdateConsistentIndexForce(transaction, applied.Index, applied.Term)
