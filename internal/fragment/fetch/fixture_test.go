@@ -22,6 +22,7 @@ import (
 	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/model/policy"
 	"github.com/sovira/vodstore/internal/platform/buffer"
+	"github.com/sovira/vodstore/internal/rpc/credentials"
 )
 
 const testTimeout = 20 * time.Second
@@ -69,13 +70,14 @@ func (n *memoryNode) GetFeedback() selection.Feedback {
 
 // fixture is one video whose fragment i has its home on nodes[i]. Later nodes are for extra copies.
 type fixture struct {
-	reader    *fetch.Reader
-	metrics   *prometheus.Registry
-	nodes     []*memoryNode
-	placement *video.Placement
-	layout    *fetch.Layout
-	objects   [][]byte
-	files     [video.TotalFragments][]byte
+	reader      *fetch.Reader
+	credentials *credentials.Credentials
+	metrics     *prometheus.Registry
+	nodes       []*memoryNode
+	placement   *video.Placement
+	layout      *fetch.Layout
+	objects     [][]byte
+	files       [video.TotalFragments][]byte
 	// badNodes and missingNodes are the sets of reported video.NodeID.
 	badNodes, missingNodes sync.Map
 }
@@ -103,6 +105,7 @@ func newFixture(t testing.TB, config fetch.Config, objectSizes ...int) *fixture 
 	f.placement.ManifestChecksum = erasure.ChecksumManifest(f.placement.Version, f.layout.Encoded)
 
 	config.Credentials, config.Metrics = transporttest.CreateCredentials(t), f.metrics
+	f.credentials = config.Credentials
 	config.OnBadCopy = func(_ video.Reference, stored video.Copy) { f.badNodes.Store(stored.Node, nil) }
 	config.OnMissingCopy = func(_ video.Reference, stored video.Copy) { f.missingNodes.Store(stored.Node, nil) }
 	var registered []cluster.Node

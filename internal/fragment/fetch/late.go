@@ -79,6 +79,9 @@ func (o *operation) checkPending(count int) {
 				attempt.health = selection.Healthy
 			}
 		}
+		if attempt.health == selection.Suspected && o.continuesWindow && o.shouldWaitForHolder(state, now) {
+			attempt.health = selection.Healthy
+		}
 		if attempt.isStuck {
 			attempt.health = max(attempt.health, o.reader.applyPolicy(selection.Suspected))
 		}

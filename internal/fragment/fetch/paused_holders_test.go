@@ -1,0 +1,75 @@
+package fetch_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/fragment/fetch"
+	"github.com/sovira/vodstore/internal/fragment/selection"
+	"github.com/sovira/vodstore/internal/fragment/transport"
+	"github.com/sovira/vodstore/internal/fragment/transport/transporttest"
+	"github.com/sovira/vodstore/internal/model/cluster"
+)
+
+// busyDiskNode is a memoryNode that reports a saturated hard disk.
+type busyDiskNode struct{ *memoryNode }
+
+func (n busyDiskNode) Submit(request *transport.Request) {
+	if request.Report {
+		request.RespondReport(selection.BlockReport{Location: selection.OnDisk, Positioning: 10 * time.Millisecond, WindowLimits: selection.WindowLimits{SizeFactor: 1e6}})
+	} else {
+		n.memoryNode.Submit(request)
+	}
+}
+
+func (busyDiskNode) GetFeedback() selection.Feedback {
+	return selection.Feedback{Channels: 1, ServiceTime: 10 * time.Millisecond, QueueLength: 5000, Utilization: 1, PrefersWindows: true}
+}
+
+// newWindowFixture returns a fixture whose first object has been read, and the index of a node that holds the window.
+func newWindowFixture(t *testing.T) (f *fixture, holderIndex int) {
+	f = newFixture(t, fetch.Config{Policy: parsePolicy(t, "full")}, 1000, 1000, 1000, 1000)
+	for index, node := range f.nodes {
+		node.proxy = transporttest.StartProxy(t, transporttest.StartServer(t, f.credentials, busyDiskNode{node}))
+		f.reader.AddNodes([]cluster.Node{{Role: cluster.RoleStorage, ID: video.NodeID(index + 1), Address: node.proxy.Address}})
+	}
+	f.waitUntilHealthy(t)
+	require.NoError(t, f.readInSequence(t, 0))
+	for f.nodes[holderIndex].readCount.Load() == 0 {
+		holderIndex++
+	}
+	return f, holderIndex
+}
+
+func (f *fixture) readInSequence(t *testing.T, objectIndex int) error {
+	priority := fetch.Priority{Deadline: time.Now().Add(20 * time.Second), Sequence: fetch.Sequence{ReaderID: 1, End: len(f.objects)}}
+	object, err := f.reader.ReadObject(t.Context(), f.placement, f.layout, objectIndex, priority)
+	object.Release()
+	return err
+}
+
+func TestWindowIsNotRereadDuringAShortPause(t *testing.T) {
+	t.Parallel()
+	f, holderIndex := newWindowFixture(t)
+	replacementCount, pausedAt, result := f.getCounter(t, "replacement_reads"), time.Now(), make(chan error, 1)
+	f.nodes[holderIndex].proxy.PauseAfter(0)
+	go func() { result <- f.readInSequence(t, 1) }()
+	require.Eventually(t, func() bool { return f.reader.GetServerState(video.NodeID(holderIndex + 1)).Suspected }, testTimeout, time.Millisecond)
+	f.nodes[holderIndex].proxy.Resume()
+	require.NoError(t, <-result)
+	if elapsed := time.Since(pausedAt); elapsed > 4*time.Second {
+		t.Skipf("the pause lasted %v, which is not short", elapsed)
+	}
+	require.Equal(t, replacementCount, f.getCounter(t, "replacement_reads"))
+}
+
+func TestWindowIsRereadDuringALongPause(t *testing.T) {
+	t.Parallel()
+	f, holderIndex := newWindowFixture(t)
+	f.nodes[holderIndex].proxy.PauseAfter(0)
+	require.NoError(t, f.readInSequence(t, 1))
+	require.NoError(t, f.readInSequence(t, 2))
+}
