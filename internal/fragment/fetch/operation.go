@@ -155,7 +155,7 @@ func (o *operation) getProgress() (p progress) {
 // receiveFragments returns once count distinct fragments are received and no attempt is pending.
 func (o *operation) receiveFragments(ctx context.Context, count int) error {
 	if len(o.attempts) == 0 {
-		o.requestPrimaries(count)
+		o.requestPrimaries(ctx, count)
 	}
 	for {
 		current := o.getProgress()
@@ -251,9 +251,9 @@ func (o *operation) startAttempts(selected []selection.Candidate, readsWindow bo
 	counter.Add(float64(len(selected)))
 }
 
-func (o *operation) requestPrimaries(count int) {
+func (o *operation) requestPrimaries(ctx context.Context, count int) {
 	reader, now := o.reader, o.startedAt
-	selected := o.selectWindowCopies(count)
+	selected := o.selectWindowCopies(ctx, count)
 	usesWindows := selected != nil
 	if usesWindows {
 		now = time.Now()

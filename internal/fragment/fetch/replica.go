@@ -1,6 +1,7 @@
 package fetch
 
 import (
+	"context"
 	"slices"
 
 	"github.com/sovira/vodstore/internal/format/erasure"
@@ -32,9 +33,9 @@ func (l *Layout) locateInReplica(read *transport.Read, replica video.Copy, objec
 
 // findReplica returns the best healthy read replica of the object, or nil. isFinal means that no
 // fragments can be better, so that their holders need not report.
-func (o *operation) findReplica() (replica *selection.Candidate, isFinal bool) {
+func (o *operation) findReplica(ctx context.Context) (replica *selection.Candidate, isFinal bool) {
 	o.copies = o.appendReplicas(o.copies[:0])
-	o.waitForRestart()
+	o.waitForRestart(ctx)
 	o.selector.Random.Shuffle(len(o.copies), func(i, j int) { o.copies[i], o.copies[j] = o.copies[j], o.copies[i] })
 	candidates := o.listCandidates(selection.Healthy, o.startedAt)
 	replicaCount := min(len(candidates), selection.SampleSize)

@@ -1,6 +1,7 @@
 package fetch
 
 import (
+	"context"
 	"slices"
 	"time"
 
@@ -16,12 +17,16 @@ const (
 
 // waitForRestart delays a read with much slack while all read replicas in o.copies may be restarting. Fragments would
 // cost 8 operations instead of one, just when the disks reread the node's lost windows (journal/rolling-restart.md).
-func (o *operation) waitForRestart() {
+func (o *operation) waitForRestart(ctx context.Context) {
 	isSettled := func(replica video.Copy) bool {
 		peer := o.reader.getPeer(replica.Node)
 		return peer == nil || !peer.HasDisconnectedSince(time.Now().Add(-restartTimeout))
 	}
 	for len(o.copies) > 0 && o.readPriority.Slack-time.Since(o.startedAt) > minRestartSlack && !slices.ContainsFunc(o.copies, isSettled) {
-		time.Sleep(pollInterval)
+		select {
+		case <-time.After(pollInterval):
+		case <-ctx.Done():
+			return
+		}
 	}
 }

@@ -1,6 +1,7 @@
 package fetch
 
 import (
+	"context"
 	"slices"
 	"sync"
 	"time"
@@ -68,7 +69,7 @@ func (k *knownWindows) add(known knownWindow) {
 
 // selectWindowCopies selects the primary copies of a read from nodes with slow disks, and sets
 // o.window. It returns nil for other nodes.
-func (o *operation) selectWindowCopies(count int) []selection.Candidate {
+func (o *operation) selectWindowCopies(ctx context.Context, count int) []selection.Candidate {
 	if !o.reader.UsesWindows(o.placement) {
 		return nil
 	}
@@ -82,7 +83,7 @@ func (o *operation) selectWindowCopies(count int) []selection.Candidate {
 			}
 		}
 	}
-	selected := o.selectByReports(count)
+	selected := o.selectByReports(ctx, count)
 	o.setWindow(o.objectIndex, o.objectIndex+o.planWindow(selected))
 	o.recordDiskWork(selected)
 	return selected
@@ -98,8 +99,8 @@ func (o *operation) isWindowLost(known knownWindow) bool {
 }
 
 // selectByReports returns the copies for a new window: one read replica, or count fragments.
-func (o *operation) selectByReports(count int) []selection.Candidate {
-	replica, isFinal := o.findReplica()
+func (o *operation) selectByReports(ctx context.Context, count int) []selection.Candidate {
+	replica, isFinal := o.findReplica(ctx)
 	if !isFinal {
 		o.copies = o.copyIndex.AppendSample(o.copies[:0], o.objectIndex, o.fragments, o.selector.Random)
 		candidates := o.listCandidates(selection.Healthy, o.startedAt)
