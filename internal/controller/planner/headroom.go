@@ -68,15 +68,17 @@ func (p *Planner) planAdmission(balance *optimizer.Balance) {
 	if unplacedLoad > p.fleet.totalCapacity/video.DataFragments/2 || p.isLoadingInheritedPlacements() {
 		return // The gateways' last plan is better informed.
 	}
-	reserve := unplacedLoad + p.pausedViewers.sumLoad() + p.computeGrowthReserve(p.totals.presentLoad, p.totals.steadyStateLoad)
-	reserveFactor := 1 + reserve/max(p.totals.presentLoad, viewerRate)
+	// The reserve for paused viewers does not grow with the requests, so it is no part of their cost.
+	playingReserve := unplacedLoad + p.computeGrowthReserve(p.totals.presentLoad, p.totals.steadyStateLoad)
+	reserve, presentLoad := playingReserve+p.pausedViewers.sumLoad(), max(p.totals.presentLoad, viewerRate)
+	playingUsage, reserveFactor := p.statistics.AdmissionUsage*(1+playingReserve/presentLoad), 1+reserve/presentLoad
 	p.statistics.AdmissionUsage *= reserveFactor
 	lastingHeadroom := max(0, clusterHeadroom-reserve)
 	p.plan.Admission = model.AdmissionPlan{
 		GatewayCount:       len(p.videos.lastReports),
 		Budget:             model.StartBudget{Headroom: min(lastingHeadroom, burstHeadroom), Cost: p.totals.coldCost, OfferedLoad: p.totals.offeredLoad},
 		HotVideos:          p.planHotVideos(headrooms, pausedUsage*reserveFactor),
-		RequestUtilization: min(p.statistics.AdmissionUsage, 1) / p.totals.requestRate,
+		RequestUtilization: min(playingUsage, 1) / p.totals.requestRate,
 		LastingHeadroom:    lastingHeadroom,
 	}
 }

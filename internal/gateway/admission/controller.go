@@ -24,6 +24,9 @@ const (
 	planSeconds = 1.25
 	// burstRenewalSeconds is the time in which the disks are taken to clear the first reads of a full headroom.
 	burstRenewalSeconds = 10
+	// The plan's RequestUtilization holds up to maxExtrapolationFactor times the requests at its arrival. It is
+	// that of the busiest servers, so with few viewers it ignores the rest of the fleet.
+	maxExtrapolationFactor = 8
 	// maxDebitedVideos bounds the per-video accounting of one interval.
 	maxDebitedVideos = 1 << 14
 )
@@ -129,7 +132,7 @@ func (c *Controller) reserve(placement *video.Placement, draw float64) bool {
 		return false
 	}
 	var states homeStates
-	lastingUtilization := c.plan.Admission.RequestUtilization * rates.Playing / c.getShare()
+	lastingUtilization := c.plan.Admission.RequestUtilization * min(rates.Playing, maxExtrapolationFactor*c.ratesAtPlan.Committed) / c.getShare()
 	for fragment, home := range placement.Homes {
 		states[fragment] = c.config.GetServerState(home.Node)
 		states[fragment].Utilization = max(states[fragment].Utilization, lastingUtilization)
