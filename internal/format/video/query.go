@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 	"unicode"
 	"unicode/utf8"
 
@@ -14,14 +15,27 @@ const (
 	maxQueryLength = 256
 	// In a hashed ID, one in lettersPerGuess ASCII letters of a word may be among the dropped ones.
 	lettersPerGuess = 3
+	// More vowels may be, if half of the text's ASCII letters are in the ID, and at least minMatchedLetters.
+	minMatchedLetters = 2
 	// noMatch is a number of guesses that exceeds every word's limit.
 	noMatch = maxQueryLength + 1
 )
 
 // hasHashSuffix reports whether DeriveID may have dropped letters from id: its last part has 8 hexadecimal digits.
 func hasHashSuffix(id string) bool {
-	suffix := id[strings.LastIndexByte(id, '-')+1:]
+	suffix := getIDSuffix(id)
 	return len(suffix) == 8 && strings.TrimLeft(suffix, "0123456789abcdef") == ""
+}
+
+func getIDSuffix(id string) string { return id[strings.LastIndexByte(id, '-')+1:] }
+
+// isDate reports whether suffix is a date from 1900 to 2099, as one in 59,000 hashes is.
+func isDate(suffix string) bool {
+	if !strings.HasPrefix(suffix, "19") && !strings.HasPrefix(suffix, "20") {
+		return false
+	}
+	_, err := time.Parse("20060102", suffix)
+	return err == nil
 }
 
 // Query selects the IDs that contain all words of a text, in any order, ignoring case, accents and
@@ -87,12 +101,27 @@ func (q *Query) Matches(id string) bool {
 		}
 	}
 	folded := strings.Map(foldIDCharacter, id)
+	asciiCount, guessCount, exceedsWordLimit := 0, 0, false
 	for _, word := range q.words {
-		if !strings.Contains(folded, word.text) && (!hasHashSuffix(id) || word.countGuesses(id) > word.asciiCount/lettersPerGuess) {
+		if asciiCount += word.asciiCount; strings.Contains(folded, word.text) {
+			continue
+		}
+		if !hasHashSuffix(id) || isDate(getIDSuffix(id)) {
 			return false
 		}
+		count, limit := word.countGuesses(id, word.skipLetters), word.asciiCount/lettersPerGuess
+		if !strings.ContainsAny(getIDSuffix(id), "abcdef") {
+			limit = 0 // It is probably a number: only 2% of the hashes have no letter.
+		}
+		// Most accents are on vowels, and a short word such as "été" may have more of them than its limit.
+		if count > limit {
+			if count, exceedsWordLimit = word.countGuesses(id, word.skipVowel), true; count >= noMatch {
+				return false
+			}
+		}
+		guessCount += count
 	}
-	return len(q.words) > 0
+	return len(q.words) > 0 && (!exceedsWordLimit || asciiCount-guessCount >= max(guessCount, minMatchedLetters))
 }
 
 // foldIDCharacter returns character in lower case, or -1 for punctuation.
@@ -103,17 +132,31 @@ func foldIDCharacter(character rune) rune {
 	return unicode.ToLower(character)
 }
 
+// skipLetters updates costs for a hyphen that stands for any number of letters.
+func (w *queryWord) skipLetters(costs []int) {
+	for index, letter := range w.letters {
+		costs[index+1] = min(costs[index+1], costs[index]+letter.guessCount)
+	}
+}
+
+// skipVowel updates costs for a hyphen that stands for at most one vowel.
+func (w *queryWord) skipVowel(costs []int) {
+	for index, letter := range slices.Backward(w.letters) {
+		if strings.ContainsRune("aeiouy", letter.base) {
+			costs[index+1] = min(costs[index+1], costs[index]+letter.guessCount)
+		}
+	}
+}
+
 // countGuesses returns the least cost at which id contains the word, if each hyphen and the start
-// of id may stand for dropped letters.
-func (w *queryWord) countGuesses(id string) int {
+// of id may stand for the dropped letters that applyHyphen allows.
+func (w *queryWord) countGuesses(id string, applyHyphen func(costs []int)) int {
 	// costs[n] is the least cost of matching the first n letters so that they end at the present character.
 	costs, least := slices.Repeat([]int{noMatch}, len(w.letters)+1), noMatch
 	costs[0] = 0
 	for _, character := range "-" + id {
 		if character == '-' {
-			for index, letter := range w.letters {
-				costs[index+1] = min(costs[index+1], costs[index]+letter.guessCount)
-			}
+			applyHyphen(costs)
 		} else if folded := foldIDCharacter(character); folded >= 0 {
 			for index, letter := range slices.Backward(w.letters) {
 				if costs[index+1] = costs[index]; letter.base != folded {
