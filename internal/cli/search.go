@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"strings"
+	"unicode"
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/client"
@@ -43,6 +44,10 @@ func (c *SearchCommand) Run(ctx context.Context, connection *client.Client) erro
 	}
 	if total.NextAfter != "" {
 		defer fmt.Fprintf(os.Stderr, "stopped after %d IDs: pass --after %s, or --limit 0\n", total.ScannedCount, EscapeControls(total.NextAfter))
+	}
+	isDroppedLetter := func(character rune) bool { return character > unicode.MaxASCII && unicode.IsLetter(character) }
+	if len(total.Videos) == 0 && strings.ContainsFunc(strings.Join(c.Words, ""), isDroppedLetter) {
+		defer fmt.Fprintln(os.Stderr, "IDs have only ASCII letters: for a name in another script, search for the whole file name")
 	}
 	return c.printResult(total, func(output table) { addVideoRows(output, total.Videos) })
 }

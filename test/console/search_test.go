@@ -36,6 +36,9 @@ func (f *fixture) testSearch(t *testing.T) {
 		browser.WaitForText("1 video found. Searched the whole catalog")
 		require.Equal(t, []string{id}, testbrowser.Evaluate[[]string](browser, listedIDs))
 	}
+	enterSearch(browser, "Москва")
+	browser.WaitForText("No ID matches")
+	require.Contains(t, testbrowser.Evaluate[string](browser, "document.body.innerText"), "search for the whole file name")
 }
 
 func (f *fixture) testSearchOfALargeCatalog(t *testing.T) {

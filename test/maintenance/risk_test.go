@@ -58,6 +58,7 @@ func TestCommandsFindVideosAndListThoseAtRisk(t *testing.T) {
 	f.uploadVideos(3)
 	require.Regexp(t, `^ID .*\nvideo-1 .*\n$`, f.requireCommand("search", "1", "DEO"))
 	require.Contains(t, f.requireCommand("search", "deo", "--limit=2"), "stopped after 2 IDs: pass --after video-1")
+	require.Contains(t, f.requireCommand("search", "Москва"), "search for the whole file name")
 
 	f.Kill("storage-3")
 	f.waitForStatus(func(t *assert.CollectT, status *api.Status) {
