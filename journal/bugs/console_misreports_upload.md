@@ -6,8 +6,8 @@
 
 **Cause** Any retry adopted a finished upload of an earlier visit, and errors after the last byte counted as failures.
 
-**Fix** A transfer adopts only an upload that it has sent to. A failure or cancellation after the last byte says that the file may be stored.
+**Fix** A transfer adopts only an upload that it has sent to. A failure or cancellation after the last byte says that the file may be stored, unless the gateway has refused its format.
 
-**Test** `TestOutdatedActions/UnknownOutcome` in `test/console`. The notice after a cancellation has no test.
+**Test** `TestOutdatedActions/UnknownOutcome` and `TestStatements/RefusedFile` in `test/console`.
 
 **Cost** None.

@@ -23,7 +23,7 @@ export function createHealthLine(signal) {
   startPolling(line, async () => {
     const { level, conditions = [] } = (health = /** @type {Api.Health} */ (await getJson("/v1/health", signal)));
     line.className = `banner health ${toneByLevel[level]}`;
-    updateChildren(text, create("strong", {}, `${labelByLevel[level]}: `), conditions.length === 0 && "all nodes and disks work", ...joinChildren(conditions.map(createCondition), "; "));
+    updateChildren(text, create("strong", {}, `${labelByLevel[level]}: `), conditions.length === 0 && "all nodes and disks in service work", ...joinChildren(conditions.map(createCondition), "; "));
   }, 1500, signal);
   return line;
 }

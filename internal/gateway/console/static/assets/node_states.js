@@ -1,9 +1,9 @@
 // What the console derives from a node's description.
 import { formatCount } from "./format.js";
 
-/** A draining node that does not answer is down. @param {Api.Node} node */
+/** A draining or drained node that does not answer is down. @param {Api.Node} node */
 export function getShownState(node) {
-  return node.down && node.state === "draining" ? "down" : node.state;
+  return node.down ? "down" : node.state;
 }
 
 /** A large cluster without a controller has none, nor has a node that never answered the leader. @param {Api.Node} node */

@@ -10,19 +10,22 @@ import { createPremiereList } from "./premieres.js";
 
 const maxHistorySeconds = 900, maxGapSeconds = 5;
 
+/** A node is unknown until it has answered a new leader or has been found down.
+ * @typedef {Api.StorageStatus & {unknown_count?: number}} StorageSummary */
+
 /** Without a controller, a sample has only what the gateway knows of the storage nodes.
- * @typedef {Partial<Api.Status> & {storage: Api.StorageStatus, recordedAt: number}} Sample */
+ * @typedef {Partial<Api.Status> & {storage: StorageSummary, recordedAt: number}} Sample */
 
 /** @type {Sample[]} */
 let samples = [];
 const figures = create("div", "stack");
 
-/** @param {Api.Node[]} nodes @returns {Api.StorageStatus} */
+/** @param {Api.Node[]} nodes @returns {StorageSummary} */
 function summarizeStorage(nodes) {
-  const servers = nodes.filter((node) => node.role === "storage"), running = servers.filter((node) => !node.down);
+  const servers = nodes.filter((node) => node.role === "storage"), running = servers.filter((node) => !node.down && node.state !== "starting");
   const disks = running.flatMap((node) => node.disks ?? []);
   return {
-    node_count: servers.length, up_count: running.length,
+    node_count: servers.length, up_count: running.length, unknown_count: servers.filter((node) => node.state === "starting").length,
     draining_count: servers.filter((node) => node.state === "draining").length, maintenance_count: servers.filter((node) => node.maintenance_until).length,
     free_bytes: disks.length > 0 ? disks.reduce((sum, disk) => sum + (disk.writable ? disk.free_bytes : 0), 0) : undefined,
     mean_utilization: running.reduce((sum, node) => sum + node.utilization / running.length, 0), max_utilization: Math.max(0, ...running.map((node) => node.utilization)),
@@ -81,9 +84,9 @@ function createDurabilityStatistic(durability) {
   return createStatistic(label, formatNumber(degradedCount), create("a", { href: "#/risk" }, note), unreadableCount + noRedundancyCount > 0 ? "bad" : "warning");
 }
 
-/** @param {Api.StorageStatus} storage */
-function createNodeStatistic({ node_count: nodeCount, up_count: upCount, draining_count: drainingCount, maintenance_count: maintenanceCount }) {
-  const notes = Object.entries({ down: nodeCount - upCount, draining: drainingCount, "in maintenance": maintenanceCount })
+/** @param {StorageSummary} storage */
+function createNodeStatistic({ node_count: nodeCount, up_count: upCount, unknown_count: unknownCount = 0, draining_count: drainingCount, maintenance_count: maintenanceCount }) {
+  const notes = Object.entries({ down: nodeCount - upCount - unknownCount, unknown: unknownCount, draining: drainingCount, "in maintenance": maintenanceCount })
     .filter(([, count]) => count > 0).map(([state, count]) => `${formatNumber(count)} ${state}`);
   return createStatistic("Storage nodes up", `${formatNumber(upCount)} / ${formatNumber(nodeCount)}`, notes.join(", ") || "none down", upCount < nodeCount ? "warning" : "good");
 }

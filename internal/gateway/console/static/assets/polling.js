@@ -23,8 +23,10 @@ function markStaleFigures() {
   const [oldest] = [...polls].filter(isStale).sort((a, b) => a.updatedAt - b.updatedAt);
   staleBanner.hidden = !oldest;
   if (!oldest) return;
+  // A gateway that answers other polls is waiting for another node.
+  const isAnswering = [...polls].some((poll) => poll.figures.isConnected && !poll.figures.hidden && !isStale(poll));
   // Only the age changes each time, so a screen reader announces the alert once.
-  const message = `Not up to date. ${oldest.cause || "The gateway does not answer."} `;
+  const message = `Not up to date. ${oldest.cause || (isAnswering ? "A response is overdue." : "The gateway does not answer.")} `;
   if (staleMessage.textContent !== message) staleMessage.textContent = message;
   staleAge.textContent = `The figures are ${formatAge((Date.now() - oldest.updatedAt) / 1000)} old where they are dimmed.`;
 }

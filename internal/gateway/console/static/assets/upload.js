@@ -1,5 +1,5 @@
 // The list of uploads. They run one at a time, and continue while the user visits other pages.
-import { formatIfMatch, formatVideoPath, getJson, getJsonUnless } from "./api.js";
+import { formatIfMatch, formatVideoPath, getJson, getJsonUnless, hasStatus } from "./api.js";
 import { askConfirmation, create, setChildren, showNotice, sleep, waitForEvent } from "./dom.js";
 import { describeError } from "./errors.js";
 import { describeLostPublicFiles } from "./files.js";
@@ -59,6 +59,7 @@ class UploadEntry {
         return this.showResult(await enqueueTask(() => this.transferFile(this.idInput.value)));
       } catch (error) {
         signal.throwIfAborted();
+        if (hasStatus(error, 415) || hasStatus(error, 422)) this.button.onclick = () => this.remove(); // No attempt can have stored such a file.
         this.showForm(true, create("span", "bad", describeError(error)));
       }
     }
