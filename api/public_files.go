@@ -32,6 +32,8 @@ type PublicFiles struct {
 	Unreferenced []UnreferencedFile `json:"unreferenced"`
 	// Revision changes with the patterns of Version. v0.6.0 omits it.
 	Revision string `json:"revision,omitempty"`
+	// MayBeInherited means that a track edit may have copied the patterns, so files may have been hidden even at InitialRevision.
+	MayBeInherited bool `json:"may_be_inherited,omitempty"`
 }
 
 // UnreferencedFile is a file of a package that no playlist references.

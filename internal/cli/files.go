@@ -139,6 +139,11 @@ func selectFiles(files []api.UnreferencedFile, patterns []string) ([]api.Unrefer
 	return selection, nil
 }
 
+// mayHaveHides reports whether a file that is not public may have been hidden, rather than never selected.
+func mayHaveHides(files *api.PublicFiles) bool {
+	return files.Revision != api.InitialRevision || files.MayBeInherited
+}
+
 // publishAfterSkip adds the patterns of a skipped upload to stored, unless that could undo a hide.
 func publishAfterSkip(ctx context.Context, connection *client.Client, stored *api.Video, patterns []string) error {
 	selected, err := video.ParsePublicFiles(patterns)
@@ -152,7 +157,7 @@ func publishAfterSkip(ctx context.Context, connection *client.Client, stored *ap
 	index := slices.IndexFunc(files.Unreferenced, func(file api.UnreferencedFile) bool { return !file.Public && selected.Contains(file.Path) })
 	if index < 0 {
 		return nil
-	} else if files.Revision != api.InitialRevision {
+	} else if mayHaveHides(files) {
 		fmt.Fprintf(os.Stderr, "%s: --public was not applied, because %q may have been hidden after the upload; use 'vodstore files publish'\n", stored.ID, files.Unreferenced[index].Path)
 		return nil
 	}

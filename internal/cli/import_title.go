@@ -126,6 +126,10 @@ func (t *titleImport) checkAliases(ctx context.Context) (reason string, _ error)
 			return fmt.Sprintf("video %q, in which an earlier import may have stored it, was deleted; pass --reimport or --mapping to store it", id), nil
 		case wasImported && !slices.ContainsFunc(list, func(other receipts.Receipt) bool { return other.SHA256 == stored.SHA256 }):
 			return fmt.Sprintf("it was imported as video %q, which was changed since; pass --reimport or --mapping to store it", id), nil
+		case err == nil && len(t.title.Members) > 1:
+			if reason, err := t.checkHiddenFiles(ctx, id); reason != "" || err != nil {
+				return reason, err
+			}
 		}
 	}
 	return "", nil
@@ -216,6 +220,8 @@ func (t *titleImport) transferTitle(ctx context.Context) (result importResult, e
 			return importResult{Status: statusOmitted, Reason: changedVideoReason}, nil
 		} else if err := t.checkReplacement(); err != nil {
 			return result, err
+		} else if reason, err := t.checkHiddenFiles(ctx, job.id); reason != "" || err != nil {
+			return importResult{Status: statusOmitted, Reason: reason}, err
 		}
 		precondition = client.Precondition{IfVersion: t.stored.Version}
 	}

@@ -55,6 +55,7 @@ func hideInVersions(ctx context.Context, lister *fileLister, versions []catalog.
 		version := &versions[index]
 		hasPatterns := len(version.Patterns) > 0
 		if index > 0 && !hasPatterns {
+			version.IsExplicit = true
 			continue
 		}
 		files, err := lister.listFiles(ctx, version)

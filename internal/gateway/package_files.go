@@ -28,6 +28,7 @@ type packageFiles struct {
 	unreferenced []api.UnreferencedFile
 	// referenced files, such as keys, are served to every stream. Public means that they have a file link too.
 	referenced []api.UnreferencedFile
+	isTitle    bool
 }
 
 // readPackageFiles may be called for every stored video, so it reads behind playback and bypasses
@@ -43,7 +44,7 @@ func (g *gateway) readPackageFiles(ctx context.Context, placement *video.Placeme
 	unreferenced, err := references.FindUnreferenced(layout.Manifest, references.NewResourceReader(func(index int) (*buffer.Buffer, error) {
 		return g.reader.ReadObject(ctx, placement, layout, index, priority)
 	}))
-	files := &packageFiles{unreferenced: make([]api.UnreferencedFile, 0, len(unreferenced))}
+	files := &packageFiles{unreferenced: make([]api.UnreferencedFile, 0, len(unreferenced)), isTitle: layout.Manifest.Format == manifest.FormatTitle}
 	if err != nil || layout.Manifest.Package == nil {
 		return files, err
 	}

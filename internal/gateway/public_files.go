@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"slices"
 	"strconv"
 
 	"github.com/sovira/vodstore/api"
@@ -33,6 +34,8 @@ func (g *gateway) getPublicFiles(writer http.ResponseWriter, request *http.Reque
 	list := api.PublicFiles{
 		VideoID: id, Version: placement.GetPublicVersion().String(), Revision: formatPatternRevision(stored),
 		Patterns: append([]string{}, stored.Patterns...), Unreferenced: files.unreferenced,
+		// Neither v0.6.0 nor a marker distinguishes a track edit from the upload of a title over another version.
+		MayBeInherited: files.isTitle && !placement.CreatedAt.Equal(placement.FirstCreatedAt),
 	}
 	if video.HasExclusions(stored.Patterns) { // The API has no syntax for exclusions.
 		list.Patterns = files.buildPatterns()
@@ -112,21 +115,23 @@ func withdrawFromRetained(ctx context.Context, lister *fileLister, versions []ca
 	current, err := lister.listFiles(ctx, &versions[0])
 	coversAllPaths, isCurrent := err != nil || public.CountPatterns() == 0, map[string]bool{}
 	if !coversAllPaths {
-		for _, file := range current.unreferenced {
+		for _, file := range slices.Concat(current.unreferenced, current.referenced) {
 			isCurrent[file.Path] = true
 		}
 	}
-	isWithdrawn := func(filePath string) bool {
-		return (coversAllPaths || isCurrent[filePath] || previous.Contains(filePath)) && !public.Contains(filePath)
+	withdrawFiles := func(files []api.UnreferencedFile, isListed func(filePath string) bool) (changedCount int) {
+		return setPublic(files, func(filePath string) bool {
+			return (coversAllPaths || isCurrent[filePath] || previous.Contains(filePath)) && !isListed(filePath)
+		}, false)
 	}
 	for index := 1; index < len(versions); index++ {
 		version := &versions[index]
-		if len(version.Patterns) == 0 {
+		if version.IsExplicit = true; len(version.Patterns) == 0 {
 			continue
 		}
 		if files, err := lister.listFiles(ctx, version); err != nil {
 			version.Patterns = video.RestrictPatterns(version.Patterns, public)
-		} else if files.hideFiles(isWithdrawn) > 0 {
+		} else if withdrawFiles(files.unreferenced, public.Contains)+withdrawFiles(files.referenced, public.HasLiteral) > 0 {
 			version.Patterns, _ = files.buildStoredPatterns(lister.canExclude) // Inexact patterns hide more files.
 		}
 	}

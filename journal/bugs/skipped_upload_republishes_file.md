@@ -10,4 +10,4 @@
 
 **Test** `TestHides/SkippedUpload` in `test/operations`. `TestWrites/UnreferencedFiles` had expected the bug, and now expects the hide to last.
 
-**Cost** After any edit, publishing takes `files publish`. A rebuild may reset the revision of a version that a track edit created.
+**Cost** After any edit, publishing takes `files publish`. See also [track_edit_resets_pattern_revision](track_edit_resets_pattern_revision.md).

@@ -8,6 +8,6 @@
 
 **Fix** All versions are edited in one transaction ([hiding_applies_despite_412](hiding_applies_despite_412.md)). Retained versions also lose each file of the current version that the list omits, and an empty list hides all of their files.
 
-**Test** `TestHides/Rollback` in `test/operations`. It covers the second part; the race has only its script.
+**Test** `TestHides/Rollback` in `test/operations`. `TestEditOfPatternsCoversAConcurrentUploadAndTheVersionThatItReplaces` covers the race.
 
 **Cost** A `PUT` on a video with retained versions reads the current manifest, for at most 10 s.

@@ -30,6 +30,12 @@ func TestHides(t *testing.T) {
 	t.Run("ReferencedKey", f.testReferencedKeyHasNoLink)
 	t.Run("SavedList", f.testHideFromSavedList)
 	t.Run("ManyFiles", f.testPublishBesideManyFiles)
+	t.Run("CopiedPatterns", f.testSkippedUploadKeepsCopiedPatterns)
+	t.Run("SkipAfterRollback", f.testSkippedUploadKeepsHideAfterRollback)
+	t.Run("KeyAfterRollback", f.testRollbackKeepsWithdrawalOfKey)
+	t.Run("ChangedSource", f.testImportOfChangedSourceKeepsHide)
+	t.Run("SecondID", f.testImportUnderSecondIDKeepsHide)
+	t.Run("LongListing", f.testLongListingCanBeSaved)
 	t.Run("UnreadableVersion", f.testHideInUnreadableVersion) // It restarts storage nodes.
 }
 

@@ -98,6 +98,22 @@ func (e *patternEditor) readVersionPatterns(ctx context.Context) (versions []Ver
 	return versions, []clientv3.Cmp{hasRevision(currentPrefix+e.id, current.revision), hasRevision(patternsKey, versions[0].stored.revision)}, nil
 }
 
+func (v *VersionPatterns) isChanged() bool { return !slices.Equal(v.Patterns, v.stored.patterns) }
+
+// listEditedVersions ends with the retained versions that only need a new revision.
+func listEditedVersions(versions []VersionPatterns) (edited []*VersionPatterns) {
+	var unchanged []*VersionPatterns
+	for index := range versions {
+		version := &versions[index]
+		if needsRevision := version.IsExplicit && version.GetRevision() == 0; version.isChanged() || needsRevision && index == 0 {
+			edited = append(edited, version)
+		} else if needsRevision {
+			unchanged = append(unchanged, version)
+		}
+	}
+	return append(edited, unchanged...)
+}
+
 func (e *patternEditor) runPass(ctx context.Context) error {
 	versions, conditions, err := e.readVersionPatterns(ctx)
 	if err == nil {
@@ -108,15 +124,13 @@ func (e *patternEditor) runPass(ctx context.Context) error {
 	}
 	next, byteCount := &change{conditions: conditions}, 0
 	var included []*VersionPatterns
-	for index := range versions {
-		version := &versions[index]
-		if slices.Equal(version.Patterns, version.stored.patterns) && (!version.IsExplicit || version.GetRevision() != 0) {
-			continue
-		}
-		if byteCount += len(encodeValue(version.Patterns)); index == 0 || len(included) < maxVersionsPerEdit && byteCount <= maxBytesPerEdit {
+	for _, version := range listEditedVersions(versions) {
+		if byteCount += len(encodeValue(version.Patterns)); version == &versions[0] || len(included) < maxVersionsPerEdit && byteCount <= maxBytesPerEdit {
 			replacement := e.replacePatterns(&version.stored, version.Record, version.Patterns, e.needsNotices())
 			next.conditions, next.operations = append(next.conditions, replacement.conditions...), append(next.operations, replacement.operations...)
 			included = append(included, version)
+			continue
+		} else if !version.isChanged() { // A revision alone must not delay a hide by further transactions.
 			continue
 		}
 		e.isPartlyApplied = true

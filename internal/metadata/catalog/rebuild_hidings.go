@@ -110,7 +110,7 @@ func (c *Catalog) excludePatterns(ctx context.Context, record *video.Record, hid
 			stored, err = shard.readPatterns(ctx, record.Reference())
 		}
 		patterns := video.ExcludePatterns(stored.patterns, hiding.Patterns)
-		if err != nil || revision == 0 || current.IsApplied || slices.Equal(patterns, stored.patterns) {
+		if err != nil || revision == 0 || current.IsApplied || slices.Equal(patterns, stored.patterns) && stored.getRevision() != 0 {
 			return nil, err
 		}
 		return c.replacePatterns(&stored, record, patterns, hiding.NeedsNotices, version.isUnchanged(), hasRevision(key, revision)), nil

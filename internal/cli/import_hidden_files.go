@@ -1,0 +1,44 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/internal/format/video"
+)
+
+// checkHiddenFiles returns why the title is omitted, if storing it would publish a file that may have been hidden in video id.
+func (t *titleImport) checkHiddenFiles(ctx context.Context, id string) (reason string, _ error) {
+	selected, err := video.ParsePublicFiles(t.Public)
+	if err != nil || len(t.Public) == 0 {
+		return "", err
+	}
+	var files *api.PublicFiles
+	err = t.retryWhileBusy(ctx, func() (err error) {
+		files, err = t.client.GetPublicFiles(ctx, id)
+		return err
+	})
+	if err != nil || !mayHaveHides(files) {
+		return "", err
+	}
+	// The video may have another root directory than the title, so any suffix of a key may be its path.
+	isPublished := map[string]bool{}
+	for _, member := range t.title.Members {
+		if member.Path == "" || !selected.Contains(member.Path) {
+			continue
+		}
+		isPublished[member.Path] = true
+		for suffix := member.Name; suffix != ""; _, suffix, _ = strings.Cut(suffix, "/") {
+			isPublished[suffix] = true
+		}
+	}
+	mayBeArchive := t.title.Members[0].Path == ""
+	for _, file := range files.Unreferenced {
+		if !file.Public && (isPublished[file.Path] || mayBeArchive && selected.Contains(file.Path)) {
+			return fmt.Sprintf("--public selects %q, which may have been hidden in video %q; change --public, --exclude the file, or pass --reimport to publish it", file.Path, id), nil
+		}
+	}
+	return "", nil
+}
