@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"crypto/sha256"
+	"errors"
 	"io"
 	"net/http"
 
@@ -29,6 +30,8 @@ type editedArchive struct {
 	tarview.Archive
 	// transfers are the spool files from which it reads.
 	transfers []*spool.Transfer
+	// addedPart is the part that the edited version lacks, or "".
+	addedPart string
 }
 
 // CheckIntegrity is called by the uploader before the commit.
@@ -68,6 +71,8 @@ func (e *trackEdit) buildArchive(stored *spool.Transfer) (archive *editedArchive
 		}
 	}
 	if lacksContent {
+		archive.addedPart = e.name
+		settings.AddPart(e.name)
 		if err := e.addContent(archive); err != nil {
 			return nil, err
 		}
@@ -77,10 +82,28 @@ func (e *trackEdit) buildArchive(stored *spool.Transfer) (archive *editedArchive
 	} else if e.setsAttributes {
 		settings.SetAttributes(e.name, e.attributes)
 	}
+	if e.defaultPart != "" {
+		settings.SetAttributes(e.defaultPart, e.defaultAttributes)
+	}
 	if data := settings.Encode(); data != nil {
 		err = archive.AddFile(media.SettingsPath, bytes.NewReader(data), int64(len(data)))
 	}
 	return archive, err
+}
+
+var errDefaultDisplaced = errors.New("the edit changes the default audio")
+
+// openArchive opens source, the content of archive. After errDefaultDisplaced, buildArchive keeps the default audio.
+func (e *trackEdit) openArchive(source io.ReaderAt, archive *editedArchive) (*media.Asset, error) {
+	asset, err := media.Open(source, archive.Size())
+	mayChangeDefault := archive.addedPart == "" && (e.attributes.Default != nil || e.attributes.Role != nil)
+	if err != nil || e.current == nil || e.defaultPart != "" || mayChangeDefault {
+		return asset, err
+	}
+	if e.defaultPart, e.defaultAttributes = asset.FindDisplacedDefault(e.current.Layout.Manifest, archive.addedPart); e.defaultPart != "" {
+		return nil, errDefaultDisplaced
+	}
+	return asset, nil
 }
 
 func (e *trackEdit) addContent(archive *editedArchive) error {

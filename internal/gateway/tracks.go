@@ -35,6 +35,9 @@ type trackEdit struct {
 	current *versions.Version
 	// content is set once the body of an edit that hasContent has arrived.
 	content *io.SectionReader
+	// defaultPart is set by openArchive if the default audio of current needs defaultAttributes to remain so.
+	defaultPart       string
+	defaultAttributes media.TrackAttributes
 }
 
 var singlePartNames = map[manifest.Format]string{manifest.FormatMP4: "main.mp4", manifest.FormatMatroska: "main.mkv"}
@@ -181,12 +184,22 @@ func (g *gateway) storeTrackEdit(ctx context.Context, edit *trackEdit) (*api.Vid
 		}
 	}
 	store := func(stored *spool.Transfer) (*api.Video, error) {
-		archive, err := edit.buildArchive(stored)
-		if err != nil {
-			return nil, err
+		edit.defaultPart = ""
+		for { // openArchive returns errDefaultDisplaced at most once.
+			archive, err := edit.buildArchive(stored)
+			if err != nil {
+				return nil, err
+			}
+			setStoredResponse(ctx, storedResponse{ReplacedTrack: edit.replaced})
+			var openErr error
+			record, err := g.ingestAsset(ctx, upload, archive, archive.Size(), func(source io.ReaderAt) (asset *media.Asset, _ error) {
+				asset, openErr = edit.openArchive(source, archive)
+				return asset, openErr
+			})
+			if !errors.Is(openErr, errDefaultDisplaced) {
+				return record, err
+			}
 		}
-		setStoredResponse(ctx, storedResponse{ReplacedTrack: edit.replaced})
-		return g.ingest(ctx, upload, archive, archive.Size())
 	}
 	if edit.current == nil {
 		return store(nil)

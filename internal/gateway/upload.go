@@ -153,11 +153,15 @@ func (g *gateway) newTooLargeProblem() error {
 
 // ingest stores a spooled source. Its errors are problems.
 func (g *gateway) ingest(ctx context.Context, upload ingest.Request, source io.ReaderAt, size int64) (*api.Video, error) {
+	return g.ingestAsset(ctx, upload, source, size, func(source io.ReaderAt) (*media.Asset, error) { return openAsset(source, size, upload) })
+}
+
+func (g *gateway) ingestAsset(ctx context.Context, upload ingest.Request, source io.ReaderAt, size int64, open func(io.ReaderAt) (*media.Asset, error)) (*api.Video, error) {
 	if err := g.waitForRegistry(ctx); err != nil {
 		return nil, err
 	}
 	result, err := g.uploader.Upload(ctx, upload, source, size, func(source io.ReaderAt) (*media.Asset, error) {
-		asset, err := openAsset(source, size, upload)
+		asset, err := open(source)
 		if isConversion := upload.Origin != (video.Version{}); err == nil {
 			level := cluster.GetLowestFormatLevel(g.registry.Load().nodes)
 			err = asset.SelectFormats(media.Formats{

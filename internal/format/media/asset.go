@@ -64,6 +64,8 @@ type layout struct {
 	newFeature string
 	// hasSettings marks a title with a file at SettingsPath.
 	hasSettings bool
+	// audioIdentities are set for a title.
+	audioIdentities []audioIdentity
 	// remuxer is set for a file that is served as fragmented MP4.
 	remuxer *remuxer
 	// deferredFraming is set for a transport stream whose other fields the first Emit sets.

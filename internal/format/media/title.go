@@ -94,7 +94,7 @@ func layOutTitle(source io.ReaderAt, files, parts []*hlspackage.File) (result la
 	b.Multivariant = string(hls.RenderLadder(&presentation, func(index int) string { return playlistPaths[index] }))
 	b.NewFeature = "a title from parts"
 	result = layOutDirectory(source, &b.Directory)
-	result.hasSettings = len(settings.Tracks) > 0
+	result.hasSettings, result.audioIdentities = len(settings.Tracks) > 0, b.listAudioIdentities()
 	result.template.Format, result.template.Package.Parts = manifest.FormatTitle, listed
 	result.visitExtents = func(visit func(extent) error) error { return b.visitExtents(files, result.template.Package, visit) }
 	return result, nil

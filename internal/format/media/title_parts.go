@@ -114,28 +114,6 @@ func (b *titleBuilder) reserveSamples(count int) error {
 	return nil
 }
 
-// findOrigin returns the earliest start among the parts that end when part does, and so share its timeline.
-// It ignores a difference within maxDecodeLeadSeconds, so that an ordinary edit leaves the bytes of other parts unchanged.
-func (b *titleBuilder) findOrigin(part *parsedMovie) (seconds float64) {
-	seconds = part.startSeconds
-	for _, other := range b.moviesByPart {
-		hasSameTimeline := part.startSeconds < 0 || math.Abs(other.endSeconds-part.endSeconds) <= toleratedEarlyEndSeconds
-		if hasSameTimeline && other.startSeconds < part.startSeconds-maxDecodeLeadSeconds {
-			seconds = min(seconds, other.startSeconds)
-		}
-	}
-	return seconds
-}
-
-// delayCues moves the cues of a subtitle file by the lead-in that the media parts play before their time 0.
-func (b *titleBuilder) delayCues(content []byte) []byte {
-	originSeconds := b.findOrigin(&parsedMovie{startSeconds: -maxDecodeLeadSeconds})
-	if originSeconds == -maxDecodeLeadSeconds {
-		return content
-	}
-	return subtitle.ShiftFile(content, originSeconds)
-}
-
 // addPart adds the tracks of one file.
 func (b *titleBuilder) addPart(source io.ReaderAt, file *hlspackage.File) error {
 	parsed := b.moviesByPart[file]

@@ -1,0 +1,64 @@
+package media
+
+import (
+	"math"
+
+	"github.com/sovira/vodstore/internal/format/media/subtitle"
+	"github.com/sovira/vodstore/internal/format/media/track"
+)
+
+// startsBefore ignores a difference within maxDecodeLeadSeconds, so that an ordinary edit leaves the bytes of other parts unchanged.
+func (p *parsedMovie) startsBefore(seconds float64) bool {
+	return p.startSeconds < seconds-maxDecodeLeadSeconds
+}
+
+// isShiftedFrom reports whether p has the interval of other at later timestamps, as a transcoded file
+// and its source may. Their durations then agree better than their ends.
+func (p *parsedMovie) isShiftedFrom(other *parsedMovie) bool {
+	endDifference := p.endSeconds - other.endSeconds
+	durationDifference := math.Abs(endDifference - (p.startSeconds - other.startSeconds))
+	switch hasVideo := p.served[0].Kind == track.Video; {
+	case !other.startsBefore(p.startSeconds) || durationDifference >= math.Abs(endDifference):
+		return false
+	case hasVideo && other.served[0].Kind == track.Video:
+		return true
+	case p.startSeconds > 0: // The delay of only video or only audio synchronizes it.
+		return hasVideo && len(p.served) > 1
+	}
+	return durationDifference <= 2*toleratedDelaySeconds // p includes the lead-in that other has before its time 0.
+}
+
+// findTimelineStart returns the start of the last shifted part that starts no later than part, or -Inf.
+func (b *titleBuilder) findTimelineStart(part *parsedMovie) float64 {
+	seconds := math.Inf(-1)
+	for _, shifted := range b.moviesByPart {
+		for _, other := range b.moviesByPart {
+			// Any timeline may have a part that starts at 0, so such a start is no evidence about other parts.
+			if (shifted == part || shifted.startSeconds > 0 && !part.startsBefore(shifted.startSeconds)) && shifted.isShiftedFrom(other) {
+				seconds = max(seconds, shifted.startSeconds)
+			}
+		}
+	}
+	return seconds
+}
+
+// findOrigin returns the earliest start among the parts that share the timeline of part.
+func (b *titleBuilder) findOrigin(part *parsedMovie) float64 {
+	seconds, timelineStart := part.startSeconds, b.findTimelineStart(part)
+	for _, other := range b.moviesByPart {
+		hasSameTimeline := !other.startsBefore(timelineStart) && (part.startSeconds < 0 || math.Abs(other.endSeconds-part.endSeconds) <= toleratedEarlyEndSeconds)
+		if hasSameTimeline && other.startsBefore(part.startSeconds) {
+			seconds = min(seconds, other.startSeconds)
+		}
+	}
+	return seconds
+}
+
+// delayCues moves the cues of a subtitle file by the lead-in that the media parts play before their time 0.
+func (b *titleBuilder) delayCues(content []byte) []byte {
+	originSeconds := b.findOrigin(&parsedMovie{startSeconds: -maxDecodeLeadSeconds})
+	if originSeconds == -maxDecodeLeadSeconds {
+		return content
+	}
+	return subtitle.ShiftFile(content, originSeconds)
+}
