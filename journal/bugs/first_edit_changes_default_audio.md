@@ -11,5 +11,3 @@
 **Test.** `TestPartKeepsItsDefaultAudio`.
 
 **Cost.** None.
-
-**Limits.** An added audio part without a role ranks before a file whose tracks all have roles.
