@@ -220,6 +220,8 @@ func (t *titleImport) transferTitle(ctx context.Context) (result importResult, e
 			return importResult{Status: statusOmitted, Reason: changedVideoReason}, nil
 		} else if err := t.checkReplacement(); err != nil {
 			return result, err
+		} else if err := t.checkOldReceipt(ctx); err != nil {
+			return result, err
 		} else if reason, err := t.checkHiddenFiles(ctx, job.id); reason != "" || err != nil {
 			return importResult{Status: statusOmitted, Reason: reason}, err
 		}
