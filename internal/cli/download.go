@@ -59,13 +59,13 @@ func (c *DownloadCommand) download(ctx context.Context, connection *client.Clien
 		}
 		return errors.Join(connection.Download(ctx, record, device, options), device.Close())
 	case err == nil && !c.Force:
-		return fmt.Errorf("%s exists; pass --force to replace it", path)
+		return newOutputExistsError(path)
 	}
-	return downloadFile(ctx, connection, record, path, options)
+	return c.downloadFile(ctx, connection, record, path, options)
 }
 
 // downloadFile continues a partial file of the same version, and renames it once it is verified.
-func downloadFile(ctx context.Context, connection *client.Client, record *api.Video, path string, options client.DownloadOptions) error {
+func (c *DownloadCommand) downloadFile(ctx context.Context, connection *client.Client, record *api.Video, path string, options client.DownloadOptions) error {
 	partialPath := fmt.Sprintf("%s.%.8s.part", path, record.SHA256)
 	partial, err := os.OpenFile(partialPath, os.O_RDWR|os.O_CREATE, 0o666)
 	if err != nil {
@@ -89,10 +89,26 @@ func downloadFile(ctx context.Context, connection *client.Client, record *api.Vi
 		// Another run would verify cached pages that never reached the disk.
 		return errors.Join(err, os.Remove(partialPath))
 	}
-	if err := os.Rename(partialPath, path); err != nil {
+	if err := c.renameOutput(partialPath, path); err != nil {
 		return err
 	}
 	return syncDirectory(filepath.Dir(path))
+}
+
+func newOutputExistsError(path string) error {
+	return fmt.Errorf("%s exists; pass --force to replace it", path)
+}
+
+// renameOutput needs Force to replace a file, which may have been created during the download.
+func (c *DownloadCommand) renameOutput(partialPath, path string) error {
+	if !c.Force {
+		if os.Link(partialPath, path) == nil {
+			return os.Remove(partialPath)
+		} else if _, err := os.Stat(path); err == nil { // Otherwise the file system may lack hard links.
+			return newOutputExistsError(path)
+		}
+	}
+	return os.Rename(partialPath, path)
 }
 
 // lockPartialFile fails if another download holds the lock, or has renamed or removed the file since it was opened.
