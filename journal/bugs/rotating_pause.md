@@ -1,5 +1,8 @@
 # Viewers stalled when the one paused server changed
 
+Open for pauses of over 5 s. With `PAUSE_SECONDS=15 FAULT_SECONDS=400`, one run with the fix below stalled for 16.4% of the time, against the finder's 8.7% without it.
+The machine was heavily loaded in the former, but the wait may also have made this case worse.
+
 **Found by** a model-run check of playback.
 
 **Symptom** On 13 slow disks at the admission limit, with another server paused every 4 s, admitted viewers stalled for 8 to 13% of the time.
