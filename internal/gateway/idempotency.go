@@ -81,7 +81,7 @@ func (g *gateway) runOnce(ctx context.Context, id string, write func() error) (*
 		return nil, nil
 	}
 	refusal := toProblem(writeErr)
-	if refusal.Status != http.StatusNotFound && refusal.Status != http.StatusConflict && refusal.Status != http.StatusPreconditionFailed {
+	if !isRecordedRefusal(refusal) {
 		return nil, writeErr
 	}
 	setStoredResponse(ctx, storedResponse{Refusal: refusal})
@@ -92,6 +92,23 @@ func (g *gateway) runOnce(ctx context.Context, id string, write func() error) (*
 		return earlier, err
 	}
 	return nil, catalog.ErrOutcomeUnknown
+}
+
+func isRecordedRefusal(refusal *api.Problem) bool {
+	return refusal.Status == http.StatusNotFound || refusal.Status == http.StatusConflict || refusal.Status == http.StatusPreconditionFailed
+}
+
+// setSourceDigest lets serveOnce compare a body that the handler has consumed with that of an overlapping request.
+func setSourceDigest(ctx context.Context, source io.ReaderAt, size int64) error {
+	attempt := catalog.GetAttempt(ctx)
+	if attempt == nil {
+		return nil
+	}
+	sum, err := digest.Compute(ctx, source, size)
+	if err == nil {
+		attempt.SetBodyDigest(sum)
+	}
+	return err
 }
 
 // resumeWrite returns nil if the request has no receipt.
@@ -139,21 +156,18 @@ func (g *gateway) serveOnce(writer http.ResponseWriter, request *http.Request, i
 	attempt = attempt.DeriveAttempt(fmt.Sprintf("%s %s %q %q", request.Method, request.URL.RequestURI(), header["If-Match"], header["If-None-Match"]))
 	ctx := catalog.WithAttempt(request.Context(), attempt)
 	request = request.WithContext(ctx)
-	isUpload, hasCalledHandler := status == http.StatusCreated, false
+	isUpload := status == http.StatusCreated
 	if !isUpload { // The record of an upload has the digest of its body.
 		request.Body = newDigestingBody(request, attempt)
 	}
-	earlier, err := g.runOnce(ctx, id, func() error {
-		hasCalledHandler = true
-		return handler(writer, request)
-	})
+	earlier, err := g.runOnce(ctx, id, func() error { return handler(writer, request) })
 	if err != nil && toProblem(err).Status == http.StatusServiceUnavailable && !attempt.MayHaveCommitted() {
 		writer.Header().Set(api.IdempotencyOutcomeHeader, api.OutcomeNotApplied)
 	}
 	if err != nil || earlier == nil {
 		return err
 	}
-	if isUpload && !hasCalledHandler {
+	if isUpload && attempt.GetBodyDigest() == nil { // The handler has not read the body.
 		request.Body = newDigestingBody(request, attempt)
 	}
 	// A proxy may fail a request whose body is not read.

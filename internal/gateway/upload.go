@@ -43,7 +43,11 @@ func (g *gateway) putVideo(writer http.ResponseWriter, request *http.Request, id
 
 	record, err := g.receiveUnverifiedBody(writer, request, func(source io.ReaderAt, size int64, expected ingest.ExpectedDigest) (*api.Video, error) {
 		upload.Digest = expected
-		return g.ingest(request.Context(), upload, source, size)
+		record, err := g.ingest(request.Context(), upload, source, size)
+		if err != nil && isRecordedRefusal(toProblem(err)) {
+			err = cmp.Or(setSourceDigest(request.Context(), source, size), err)
+		}
+		return record, err
 	})
 	if err != nil {
 		return err

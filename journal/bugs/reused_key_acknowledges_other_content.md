@@ -6,8 +6,8 @@
 
 **Cause.** A receipt was identified by the key, the method, the URL and the conditions, and nothing compared the bodies.
 
-**Fix.** A repetition whose SHA-256 differs from that in the receipt gets 422. For an upload it is the record's, so a first attempt is not hashed twice.
+**Fix.** A repetition whose SHA-256 differs from that in the receipt gets 422. For an upload it is the record's, so a first attempt is not hashed twice. A `PUT` that loses to an overlapping one, which the first fix missed, is hashed from the spool.
 
-**Test.** `TestReusedIdempotencyKeyRefusesAnotherBody`.
+**Test.** `TestReusedIdempotencyKeyRefusesAnotherBody`, `TestOverlappingUploadsWithOneKeyCompareTheirBodies`.
 
-**Cost.** One more SHA-256 pass over a track, and over a repeated upload. Two `PUT`s of a video with one key are not compared if they overlap in time.
+**Cost.** One more SHA-256 pass over a track, and over a repeated upload.
