@@ -3,11 +3,29 @@ package cli
 import (
 	"context"
 	"fmt"
+	"net/http"
 	"strings"
 
 	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/client"
 	"github.com/sovira/vodstore/internal/format/video"
 )
+
+// publishSkippedTitle is publishAfterSkip, which also keeps the hides under the title's other IDs.
+func (t *titleImport) publishSkippedTitle(ctx context.Context) error {
+	for _, id := range t.title.AliasIDs {
+		if t.Reimport || len(t.title.Members) == 1 {
+			break
+		}
+		if reason, err := t.checkHiddenFiles(ctx, id); err != nil && !client.HasStatus(err, http.StatusNotFound) {
+			return err
+		} else if reason != "" {
+			fmt.Fprintf(t.display.stderr, "%s: nothing was published: %s\n", t.title.ID, reason)
+			return nil
+		}
+	}
+	return t.retryWhileBusy(ctx, func() error { return publishAfterSkip(ctx, t.client, t.stored, t.Public) })
+}
 
 // checkHiddenFiles returns why the title is omitted, if storing it would publish a file that may have been hidden in video id.
 func (t *titleImport) checkHiddenFiles(ctx context.Context, id string) (reason string, _ error) {

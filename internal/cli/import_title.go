@@ -51,6 +51,7 @@ func (i *importer) newReceipt(title *discovery.Title) receipts.Receipt {
 }
 
 // hasReceipt disregards the receipts of v0.6.0 and earlier, which lack the playlists' names and may cover several titles.
+// New patterns need the aliases, which also come from the playlists.
 func (i *importer) hasReceipt(title *discovery.Title) bool {
 	if i.Reimport {
 		return false
@@ -58,7 +59,7 @@ func (i *importer) hasReceipt(title *discovery.Title) bool {
 	list, _ := i.workspace.receipts.List(title.ID) // importTitle reports the error.
 	expected := i.newReceipt(title)
 	return slices.ContainsFunc(list, func(receipt receipts.Receipt) bool {
-		return receipt.Endpoint != "" && receipt.HasSameListing(expected)
+		return receipt.Endpoint != "" && receipt.HasSameListing(expected) && (len(i.Public) == 0 || receipt.PublicPatterns == expected.PublicPatterns)
 	})
 }
 
@@ -165,7 +166,7 @@ func (t *titleImport) keepVideo(ctx context.Context, sourceSHA256 string) (impor
 		}
 	}
 	if len(t.Public) > 0 && (t.previous == nil || t.previous.PublicPatterns != t.receipt.PublicPatterns) {
-		if err := t.retryWhileBusy(ctx, func() error { return publishAfterSkip(ctx, t.client, t.stored, t.Public) }); err != nil {
+		if err := t.publishSkippedTitle(ctx); err != nil {
 			return result, err
 		}
 	}
