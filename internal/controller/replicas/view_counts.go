@@ -7,12 +7,12 @@ import (
 	"math"
 	"slices"
 
-	"github.com/zeebo/xxh3"
+	"github.com/sovira/vodstore/internal/format/video"
 )
 
 const (
-	// The table holds at most 34 million counts in 256 MiB. The hash and pageCount are a stored format.
-	pageCount, maxPageEntries = 4096, 8192
+	// The table holds at most 34 million counts in 256 MiB.
+	pageCount, maxPageEntries = video.ViewCountPageCount, 8192
 	entryBytes                = 8
 	// A page is saved once unsavedFraction of its views are new, which is what a failover loses.
 	unsavedFraction = 0.01
@@ -35,8 +35,8 @@ type viewCounts struct {
 }
 
 func (c *viewCounts) findPage(videoID string) (page *countPage, fingerprint uint32) {
-	hash := xxh3.HashString(videoID)
-	return &c.pages[(hash>>32)%pageCount], uint32(hash)
+	pageIndex, fingerprint := video.LocateViewCount(videoID)
+	return &c.pages[pageIndex], fingerprint
 }
 
 func (p *countPage) findEntry(fingerprint uint32) (index int, found bool) {
