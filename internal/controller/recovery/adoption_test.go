@@ -106,3 +106,18 @@ func TestAdoptionRestartsTheDrainsOfItsHomes(t *testing.T) {
 		}
 	})
 }
+
+func TestAdoptionAfterARollbackStaysRetainedAfterARebuild(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		first, second := f.storeFiles(catalogtest.NewRecord("pilot", 1)), f.storeFiles(catalogtest.NewRecord("pilot", 1))
+		first.CreatedAt, second.CreatedAt = first.CreatedAt.Add(-2*time.Hour), second.CreatedAt.Add(-time.Hour)
+		f.uploadVideo("pilot", 1, 0)
+		require.NoError(f, f.catalog.AdoptVersion(f.Context(), *second))
+		restored, _, err := f.catalog.RollBack(f.Context(), second.Reference(), video.Precondition{}, time.Hour)
+		require.NoError(f, err)
+		require.NoError(f, f.catalog.AdoptVersion(f.Context(), *first))
+		f.recoverCatalog(nil)
+		f.requireCurrent(&restored.Record)
+		require.Contains(f, f.listVersions(), first.Reference())
+	})
+}

@@ -22,6 +22,11 @@ func (r *Record) OrderAfter(replaced *Record, now time.Time) {
 	}
 }
 
+// GetMaxPredecessorOrder returns the highest commit order that a version replaced by r can have had.
+func (r *Record) GetMaxPredecessorOrder() uint64 {
+	return max(r.GetCommitOrder(), commitOrderStep) - commitOrderStep
+}
+
 // IsLaterCommit reports whether order belongs to a commit or rollback after earlierOrder, and not merely
 // to a later placement.
 func IsLaterCommit(order, earlierOrder uint64) bool { return order >= earlierOrder+commitOrderStep/2 }

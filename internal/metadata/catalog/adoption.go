@@ -87,8 +87,9 @@ func (c *Catalog) adoptVersion(ctx context.Context, adopted video.Record) error 
 		}}
 		retainUntil := c.Now().Add(RecoveredRetention)
 		if current.record != nil && record.GetCommitOrder() <= current.record.GetCommitOrder() {
-			// A rebuild would take a version of a lower order for a deleted one.
-			record.Generation = max(record.Generation, encodeTime(current.record.FirstCreatedAt), encodeTime(current.deletedAt)+1)
+			// A rebuild would take a version of a lower order for a deleted one. The current
+			// version lacks FirstCreatedAt after a rollback to an adopted one.
+			record.Generation = max(record.Generation, current.record.GetMaxPredecessorOrder(), encodeTime(current.record.FirstCreatedAt), encodeTime(current.deletedAt)+1)
 			record.ExpiresAt = retainUntil
 			next.operations = append(next.operations, putRecord(&record))
 			return next, nil
