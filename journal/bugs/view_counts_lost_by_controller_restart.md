@@ -10,4 +10,4 @@
 
 **Test.** `TestViewCountsAreSavedBeforeTheyAreAcknowledged`.
 
-**Cost.** By the rate of saving, a request of 100,000 counts takes about 2 s for each million that are stored, so 1 million load in about 10 s and 10 million in about 17 minutes. A gateway of v0.6.0 answers 503 after 5 s.
+**Cost.** By the rate of saving, a request of 100,000 counts takes about 2 s for each million that are stored, unless the client [orders them](view_count_load_fills_catalog.md). A gateway of v0.6.0 answers 503 after 5 s.
