@@ -8,6 +8,7 @@ import (
 
 	"github.com/sovira/vodstore/internal/metadata/catalog/catalogtest"
 	"github.com/sovira/vodstore/internal/rpc/control"
+	"github.com/sovira/vodstore/internal/storage/fragmentstore"
 )
 
 func assertChecksNodeID[Request, Response any](t *testing.T, target *testNode, procedure control.Procedure[Request, Response]) {
@@ -20,7 +21,7 @@ func assertChecksNodeID[Request, Response any](t *testing.T, target *testNode, p
 
 func TestNodeRefusesCallsForAnotherNode(t *testing.T) {
 	t.Parallel()
-	target := startNodes(t, catalogtest.StartCredentials(t, 1), 1)[0]
+	target := launchNode(t, newConfig(catalogtest.StartCredentials(t, 1), "storage-0", t.TempDir()), fragmentstore.OSFileSystem{}).waitUntilReady(t)
 	assertChecksNodeID(t, target, control.VerifyCopy)
 	assertChecksNodeID(t, target, control.GetInventory)
 	assertChecksNodeID(t, target, control.ListUnavailableCopies)

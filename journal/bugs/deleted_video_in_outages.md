@@ -8,8 +8,8 @@
 
 **Fix.** A gateway serves an open version only on evidence under 8 s old: a poll of a complete catalog, or of the storage nodes' recent removal markers (`control.ListRemovals`).
 A delete is acknowledged once any 5 nodes have its marker, so a poll needs all nodes but 4, as a rebuild does. Nodes that joined after the cut count as unread, by the rosters of the others.
-A node lists its removals from memory and says how far back that reaches, so no disk and no wall clock is involved. A reported removal gives 503 and is forgotten when the catalog is back,
-because a rebuild may undo a delete that was never acknowledged. A node of v0.6.0 counts as read, so that streams survive an outage during an upgrade.
+A node lists its removals from memory and says how far back that reaches, so no disk and no wall clock is involved. A reported removal gives 404 and is forgotten when the catalog is back,
+because a rebuild may undo a delete that was never acknowledged. It first gave 503, which the history checker reported for a gateway whose partition had ended. A node of v0.6.0 counts as read, so that streams survive an outage during an upgrade.
 
 A quorum of 8 of the 12 homes or witnesses was rejected: deletes would fail while 8 of those are down, and moves and new nodes change both sets without the reader's knowledge.
 

@@ -13,3 +13,5 @@ takes a connection without a response for a failed gateway. `takedown.Lease` mak
 **Test.** `TestRevocationEndsOpenResponses` in `test/cluster`, and `response/guard_test.go`.
 
 **Cost.** One timer for each response. Bytes that a socket or nginx has already buffered still arrive.
+
+A source download is ended only once it is 8 s old (`TestDeleteEndsOnlyLongDownloads`). Ending it at once failed short downloads that overlapped a delete, which the history checker reported.

@@ -70,10 +70,14 @@ func (g *memberGroup) startMarkerStores() (stores []*markerstore.Store) {
 	for index := range *rebuildNodes {
 		store, mux := markerstore.New(markerstore.Config{
 			Directories: []string{g.t.TempDir()}, Now: time.Now, Logger: slog.Default(),
-			LocateCopy:    func(video.CopyKey) (int, bool) { return 0, true },
-			GetDiskStates: func() []api.DiskState { return []api.DiskState{api.DiskHealthy} },
+			GetIncarnation: func() uint64 { return 0 },
+			ScheduleSync:   func(_ context.Context, _ int, sync func()) error { sync(); return nil },
+			LocateCopy:     func(video.CopyKey) (int, bool) { return 0, true },
+			GetDiskStates:  func() []api.DiskState { return []api.DiskState{api.DiskHealthy} },
 		}), http.NewServeMux()
 		control.ListMarkers.Handle(mux, store.ListMarkers)
+		control.WriteMarkers.Handle(mux, store.WriteMarkers)
+		control.WriteRoster.Handle(mux, store.WriteRoster)
 		control.PollStorage.Handle(mux, func(context.Context, *control.StoragePoll) (*control.StorageStatus, error) {
 			return &control.StorageStatus{}, nil
 		})

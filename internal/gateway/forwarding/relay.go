@@ -33,7 +33,7 @@ const (
 
 // viewerHeaders are those that a playback response depends on.
 var viewerHeaders = []string{
-	"Accept-Encoding", "Range", "If-Range", "If-Match", "If-None-Match", "X-Original-Uri",
+	"Accept-Encoding", "Range", "If-Range", "If-Match", "If-None-Match", "X-Original-Uri", "Prefer",
 	"Cmcd-Request", "Cmcd-Object", "Cmcd-Status", "Cmcd-Session",
 }
 

@@ -14,8 +14,11 @@ import (
 	"github.com/sovira/vodstore/internal/model/demand"
 )
 
-// excessSlotTimeout is well below the 8 s without a response after which the nginx example takes a gateway for failed.
-const excessSlotTimeout = 5 * time.Second
+// The nginx example takes a gateway for failed after 8 s without a response, so its Prefer header asks for excessSlotTimeout.
+const (
+	excessSlotTimeout    = 5 * time.Second
+	excessSlotPreference = "wait=5"
+)
 
 // loadTiming is the state of a request from beginLoad to endLoad.
 type loadTiming struct {
@@ -54,7 +57,7 @@ func (s *streamRequest) beginLoad() error {
 
 func (s *streamRequest) acquireExcessSlot() (err error) {
 	ctx := s.request.Context()
-	if !s.hasSentSlice {
+	if !s.hasSentSlice && s.request.Header.Get("Prefer") == excessSlotPreference {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithDeadline(ctx, s.arrivedAt.Add(excessSlotTimeout))
 		defer cancel()

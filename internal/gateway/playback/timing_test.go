@@ -1,9 +1,11 @@
 package playback
 
 import (
+	"context"
 	"net/http"
 	"net/http/httptest"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -17,7 +19,22 @@ func TestExcessFileRequestsAreRefusedBeforeAProxyTimesOut(t *testing.T) {
 	var err error
 	for index := 0; index < 1000 && err == nil; index++ { // No request ends.
 		stream := &streamRequest{server: server, request: httptest.NewRequest(http.MethodGet, "/", nil), resource: hls.Resource{Kind: hls.KindOther}, arrivedAt: arrivedAt}
+		stream.request.Header.Set("Prefer", "wait=5")
 		err = stream.beginLoad()
 	}
 	require.ErrorContains(t, err, "exceeds one viewer's rate")
+}
+
+func TestExcessRequestWithoutAProxyWaitsForItsSlot(t *testing.T) {
+	server := &Server{streams: deadline.NewTable()} // Its cache has a goroutine that never ends.
+	synctest.Test(t, func(t *testing.T) {
+		startedAt := time.Now()
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		for err := error(nil); err == nil; { // No request ends.
+			stream := &streamRequest{server: server, request: httptest.NewRequestWithContext(ctx, http.MethodGet, "/", nil), resource: hls.Resource{Kind: hls.KindOther}, arrivedAt: startedAt}
+			err = stream.beginLoad()
+		}
+		require.Equal(t, time.Minute, time.Since(startedAt))
+	})
 }

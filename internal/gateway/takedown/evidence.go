@@ -53,11 +53,11 @@ func (m *Monitor) hasEvidence(videoID string) bool {
 	return time.Since(selectLatest(*m.shards[m.catalog.GetShardIndex(videoID)].completeAt.Load(), m.marked.getPollTime(markers.GetPartition(videoID)))) < MaxEvidenceAge
 }
 
-// CheckMarkers is CheckRemovals, but also returns catalog.ErrUnavailable if a storage node has reported the version's removal.
+// CheckMarkers is CheckRemovals, but also returns catalog.ErrNotFound if a storage node has reported the version's removal.
 func (m *Monitor) CheckMarkers(reference video.Reference, commitOrder uint64) error {
 	err := m.CheckRemovals(reference)
 	if err == nil && m.marked.containsVersion(reference, commitOrder) {
-		return fmt.Errorf("%w, and a storage node reports the removal of version %s of video %q", catalog.ErrUnavailable, reference.Version, reference.ID)
+		return fmt.Errorf("%w: a storage node reports the removal of version %s of video %q", catalog.ErrNotFound, reference.Version, reference.ID)
 	}
 	return err
 }

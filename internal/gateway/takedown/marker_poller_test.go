@@ -98,4 +98,5 @@ func TestIncompleteCatalogIsNoEvidence(t *testing.T) {
 	require.NoError(t, monitor.CheckEvidence(ctx, kept, 8))
 	require.ErrorContains(t, monitor.CheckEvidence(ctx, kept, 7), "reports the removal")
 	require.ErrorContains(t, monitor.CheckEvidence(ctx, purged, 8), "reports the removal")
+	require.ErrorIs(t, monitor.CheckEvidence(ctx, purged, 8), catalog.ErrNotFound)
 }
