@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -18,22 +19,26 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/sovira/vodstore/internal/format/video"
-	"github.com/sovira/vodstore/internal/platform/fsync"
 )
 
 const fileName = "markers.log"
 
 // Log is safe for concurrent use. It keeps no file open, so its disk can be replaced at any time.
 type Log struct {
-	path string
+	path, sizePath string
 	// The locks are semaphores, so that callers stop waiting for a hung disk. syncLock guards each SyncGroup.
 	writeLock, syncLock *semaphore.Weighted
 	unsynced            atomic.Pointer[SyncGroup]
+	// writtenSize is the size of the file after the last append or compaction.
+	writtenSize atomic.Int64
 }
 
 // New returns the log of a data directory.
 func New(directory string) *Log {
-	log := &Log{path: filepath.Join(directory, fileName), writeLock: semaphore.NewWeighted(1), syncLock: semaphore.NewWeighted(1)}
+	log := &Log{
+		path: filepath.Join(directory, fileName), sizePath: filepath.Join(directory, sizeFileName),
+		writeLock: semaphore.NewWeighted(1), syncLock: semaphore.NewWeighted(1),
+	}
 	log.unsynced.Store(&SyncGroup{})
 	return log
 }
@@ -41,20 +46,36 @@ func New(directory string) *Log {
 // Append writes markers, which survive the process at once and a power failure after Sync.
 func (l *Log) Append(ctx context.Context, markers []video.Marker) (group *SyncGroup, err error) {
 	var lines []byte
+	var writtenAt int64
 	for index := range markers {
-		lines = appendLine(lines, &markers[index])
+		lines, writtenAt = appendLine(lines, &markers[index]), max(writtenAt, markers[index].WrittenAt)
 	}
 	err = l.runLocked(ctx, func() error {
 		file, err := os.OpenFile(l.path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 		if err != nil {
 			return err
 		}
-		_, err = file.Write(lines)
+		err = l.writeLines(file, lines, writtenAt)
 		reserveSpace(file)
 		group = l.unsynced.Load()
 		return errors.Join(err, file.Close())
 	})
 	return group, err
+}
+
+// writeLines first appends a damage marker with writtenAt if file was truncated, because its size will no longer show that.
+func (l *Log) writeLines(file *os.File, lines []byte, writtenAt int64) error {
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	if info.Size() < l.readSyncedSize() {
+		lines = append(appendLine(nil, &video.Marker{WrittenAt: writtenAt}), lines...)
+	}
+	if _, err = file.Write(lines); err == nil {
+		l.writtenSize.Store(info.Size() + int64(len(lines)))
+	}
+	return err
 }
 
 // SyncGroup is the appends that share one fsync, and so its result: Linux reports a failed writeback only once.
@@ -75,7 +96,7 @@ func (l *Log) Sync(ctx context.Context, group *SyncGroup, schedule func(sync fun
 	}
 	err := schedule(func() {
 		l.unsynced.Store(&SyncGroup{})
-		group.isDone, group.err = true, fsync.SyncPaths(l.path, filepath.Dir(l.path))
+		group.isDone, group.err = true, l.syncFile()
 	})
 	return cmp.Or(err, group.err)
 }
@@ -83,7 +104,7 @@ func (l *Log) Sync(ctx context.Context, group *SyncGroup, schedule func(sync fun
 // Scan visits the markers in the order of their writes, and reports whether damage has destroyed any. The argument is reused.
 func (l *Log) Scan(ctx context.Context, visit func(*video.Marker)) (isDamaged bool, err error) {
 	hasDamageMarker := false
-	err = l.readFile(ctx, func(file *os.File, size int64) (err error) {
+	err = l.readFile(ctx, func(file io.Reader, size int64, hasLostLines bool) (err error) {
 		isDamaged, err = scanLines(io.LimitReader(file, size), func(marker *video.Marker) {
 			if isDamageMarker(marker) {
 				hasDamageMarker = true
@@ -91,38 +112,49 @@ func (l *Log) Scan(ctx context.Context, visit func(*video.Marker)) (isDamaged bo
 				visit(marker)
 			}
 		})
+		isDamaged = isDamaged || hasLostLines
 		return err
 	})
 	return isDamaged || hasDamageMarker, err
 }
 
-// isDamageMarker recognizes the marker with which Compact replaces damaged lines.
+// isDamageMarker recognizes the marker that replaces damaged or lost lines.
 func isDamageMarker(marker *video.Marker) bool {
 	return marker.VideoID == "" && marker.Key == video.CopyKey{}
 }
 
-// readFile calls read, unless the file does not exist. size is the end of an append, and includes all that began earlier.
-func (l *Log) readFile(ctx context.Context, read func(file *os.File, size int64) error) error {
-	file, err := os.Open(l.path)
+// readFile treats an absent file as empty. size is the end of an append, and includes all that began earlier.
+func (l *Log) readFile(ctx context.Context, read func(file io.Reader, size int64, hasLostLines bool) error) error {
+	var file *os.File
+	var info fs.FileInfo
+	var syncedSize int64
+	err := l.runLocked(ctx, func() (err error) {
+		syncedSize = l.readSyncedSize()
+		if file, err = os.Open(l.path); err == nil {
+			info, err = file.Stat()
+		}
+		return err
+	})
+	if file != nil {
+		defer file.Close()
+	}
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil
+		return read(strings.NewReader(""), 0, syncedSize > 0)
 	} else if err != nil {
 		return err
 	}
-	defer file.Close()
-	var info fs.FileInfo
-	if err := l.runLocked(ctx, func() (err error) { info, err = file.Stat(); return err }); err != nil {
-		return err
-	}
-	return read(file, info.Size())
+	return read(file, info.Size(), info.Size() < syncedSize)
 }
 
 // Compact atomically removes repeated markers, and those for which isObsolete is true. It replaces damaged lines by one
 // marker that has only the time now. Appends wait only while it copies the lines that were added meanwhile. Calls must not be concurrent.
 func (l *Log) Compact(ctx context.Context, now time.Time, isObsolete func(*video.Marker) bool) error {
-	return l.readFile(ctx, func(source *os.File, size int64) error {
+	return l.readFile(ctx, func(source io.Reader, size int64, hasLostLines bool) error {
+		if size == 0 {
+			return nil // If the file is absent, source would not yield concurrent appends.
+		}
 		lines, isDamaged, err := selectLines(io.LimitReader(source, size), isObsolete)
-		if isDamaged {
+		if isDamaged || hasLostLines {
 			lines = appendLine(lines, &video.Marker{WrittenAt: now.Unix()})
 		}
 		if err != nil || int64(len(lines)) == size {
@@ -133,7 +165,7 @@ func (l *Log) Compact(ctx context.Context, now time.Time, isObsolete func(*video
 }
 
 // replaceFile makes lines and the unread rest of source the content of the log.
-func (l *Log) replaceFile(ctx context.Context, lines []byte, source *os.File) error {
+func (l *Log) replaceFile(ctx context.Context, lines []byte, source io.Reader) error {
 	target, err := renameio.NewPendingFile(l.path, renameio.WithTempDir(filepath.Dir(l.path)), renameio.WithPermissions(0o600))
 	if err != nil {
 		return err
@@ -144,12 +176,23 @@ func (l *Log) replaceFile(ctx context.Context, lines []byte, source *os.File) er
 	if err := errors.Join(err, target.Sync()); err != nil {
 		return err
 	}
+	if err := l.syncLock.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer l.syncLock.Release(1)
 	return l.runLocked(ctx, func() error {
-		if _, err := io.Copy(target, source); err != nil {
+		copiedBytes, err := io.Copy(target, source)
+		if err != nil {
 			return err
 		}
-		// Until the next Sync, a power failure may bring back the previous file, which has every synced marker.
-		return target.CloseAtomicallyReplace()
+		if err := l.removeSyncedSize(); err != nil {
+			return err
+		}
+		if err := target.CloseAtomicallyReplace(); err != nil {
+			return err
+		}
+		l.writtenSize.Store(int64(len(lines)) + copiedBytes)
+		return l.syncFile()
 	})
 }
 

@@ -1,6 +1,7 @@
 package markerstore
 
 import (
+	"context"
 	"os"
 	"path/filepath"
 	"testing"
@@ -14,6 +15,10 @@ import (
 
 func TestTruncatedLogIsReportedAsDamaged(t *testing.T) {
 	store := newStoreWithTwoDisks(t)
+	store.config.ScheduleSync = func(_ context.Context, _ int, sync func()) error {
+		sync()
+		return nil
+	}
 	_, err := store.WriteRoster(t.Context(), &cluster.Roster{Names: map[video.NodeID]string{1: "storage-1"}, LastNodeID: 1})
 	require.NoError(t, err)
 	_, err = store.WriteMarkers(t.Context(), &control.WriteMarkersRequest{Markers: []video.Marker{{VideoID: "pilot", IsDeleted: true}}})
@@ -23,7 +28,5 @@ func TestTruncatedLogIsReportedAsDamaged(t *testing.T) {
 	}
 	list, err := New(store.config).ListMarkers(t.Context(), &control.ListMarkersRequest{})
 	require.NoError(t, err)
-	if !list.IsDamaged && !list.Roster.IsOfNewDisk() {
-		t.Skip("known issue truncated_marker_log_is_undetected: a node that has lost a synced marker reports a complete log")
-	}
+	require.True(t, list.IsDamaged)
 }
