@@ -37,6 +37,8 @@ type versionEvidence struct {
 	copies         []markedCopy         // that are stored
 	// unmarkedHomes have their files but no marker. The videoPlanner sets them.
 	unmarkedHomes []markedCopy
+	// reorderedRecord, which the videoPlanner sets too, is a retained record whose raised order no marker has yet.
+	reorderedRecord *video.Record
 }
 
 // markedCopy is a copy with the highest generation in which it is known to have been a home.

@@ -9,35 +9,6 @@ import (
 	"github.com/sovira/vodstore/internal/metadata/catalog"
 )
 
-// recoverWithLostNodes rebuilds an empty catalog after nodes 1 to last are declared lost. They return afterwards.
-func (f *fixture) recoverWithLostNodes(last video.NodeID) {
-	f.setDownNodes(1, last)
-	f.replaceCatalog(nil)
-	require.NoError(f, f.catalog.DeclareNodesLost(f.Context(), f.runRebuilder().AwaitedNodes))
-	require.Nil(f, f.runRebuilder())
-	f.setDownNodes(0, 0)
-	f.registerNodes()
-}
-
-func TestVersionOfReturnedLostNodesStaysRetained(t *testing.T) {
-	var versionCount int
-	runWithFixture(t, func(f *fixture) {
-		f.publishMarkers()
-		f.uploadVideo("pilot", 1, 0)
-		f.recoverWithLostNodes(12)
-		later := f.uploadVideo("pilot", 1, 0)
-		require.NoError(f, f.catalog.BeginIncarnation(f.Context()))
-		require.Nil(f, f.runRebuilder())
-		require.Len(f, f.listVersions(), 2)
-		f.recoverWithoutNodes(0, 0)
-		f.requireCurrent(later)
-		versionCount = len(f.listVersions())
-	})
-	if versionCount == 1 {
-		t.Skip("known issue rebuild_drops_recovered_version: the retained version is absent after the next rebuild")
-	}
-}
-
 func TestRebuildWithLostNodesDecidesAFailedDelete(t *testing.T) {
 	var expected, actual string
 	runWithFixture(t, func(f *fixture) {

@@ -99,12 +99,13 @@ func (p *videoPlanner) planVideo(state *catalog.VideoState, evidence *videoEvide
 	versions, newest := p.mergeVersions(state, evidence)
 	recovery := catalog.VideoRecovery{DeletionOrder: evidence.deletionOrder}
 	// Without a newest version the others keep their roles, and those without a record stay ambiguous.
-	hasNewest := newest != nil && !newest.isRemoved && p.planRecord(&recovery, newest, true)
+	hasNewest := newest != nil && !newest.isRemoved && p.planRecord(&recovery, newest, true, time.Time{})
 	if newest != nil && newest.isRemoved {
 		// A version that was removed without a successor was deleted.
 		recovery.DeletionOrder = max(recovery.DeletionOrder, newest.currentOrder)
 	}
 	for _, merged := range versions {
+		merged.reorderedRecord = nil // A rejected transaction repeats the plan.
 		switch {
 		case merged.isRemoved:
 			p.planRemoval(&recovery, merged)
@@ -116,9 +117,9 @@ func (p *videoPlanner) planVideo(state *catalog.VideoState, evidence *videoEvide
 			}
 		case merged == newest:
 		case hasNewest:
-			p.planRecord(&recovery, merged, false)
+			p.planRecord(&recovery, merged, false, newest.getRecord().FirstCreatedAt)
 		case merged.stored != nil:
-			p.planRecord(&recovery, merged, merged.stored.ExpiresAt.IsZero())
+			p.planRecord(&recovery, merged, merged.stored.ExpiresAt.IsZero(), time.Time{})
 		}
 	}
 	for _, notice := range evidence.notices {
@@ -143,8 +144,8 @@ func (p *videoPlanner) planRemoval(recovery *catalog.VideoRecovery, merged *merg
 }
 
 // planRecord adds the record and the patterns of a version that is not removed, if the catalog's
-// differ. It reports whether the version then has a record.
-func (p *videoPlanner) planRecord(recovery *catalog.VideoRecovery, merged *mergedVersion, isCurrent bool) bool {
+// differ. It reports whether the version then has a record. firstCreatedAt is that of its successor, or zero.
+func (p *videoPlanner) planRecord(recovery *catalog.VideoRecovery, merged *mergedVersion, isCurrent bool, firstCreatedAt time.Time) bool {
 	stored := merged.stored
 	if merged.getRecord() == nil || stored == nil && merged.mayBeDeleted {
 		return false
@@ -164,7 +165,11 @@ func (p *videoPlanner) planRecord(recovery *catalog.VideoRecovery, merged *merge
 			record.ExpiresAt = time.Time{}
 		}
 	}
-	if hasNewRole || homes != record.Homes {
+	// A rebuild without the catalog takes a version that precedes firstCreatedAt for a deleted one.
+	if firstOrder := uint64(firstCreatedAt.UnixNano()); !firstCreatedAt.IsZero() && merged.record != nil && merged.record.GetCommitOrder() < firstOrder {
+		record.Generation, merged.reorderedRecord = max(record.Generation, firstOrder), &record
+	}
+	if hasNewRole || homes != record.Homes || record.Generation != stored.Generation {
 		if record.Generation = max(record.Generation, merged.commitOrder); homes != record.Homes {
 			record.Homes = homes
 			for _, marked := range merged.copies {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/fragment/markers"
+	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/model/cluster"
 )
 
@@ -65,7 +66,27 @@ func (w *markerWriteBack) addBucket(ctx context.Context, bucket markerBucket, ev
 			}
 		}
 	}
+	for _, marked := range evidence {
+		for _, version := range marked.versions {
+			if version.reorderedRecord != nil {
+				w.addRecord(ctx, version.reorderedRecord)
+			}
+		}
+	}
 	return err
+}
+
+// addRecord sends the marker of record to its witnesses and homes. The caller holds mutex.
+func (w *markerWriteBack) addRecord(ctx context.Context, record *video.Record) {
+	marker := catalog.NewRecordMarker(record)
+	w.videoIDs = append(w.videoIDs, record.ID)
+	w.sender.add(ctx, w.ring.ListWitnesses(record.ID), []video.Marker{marker})
+	for _, home := range record.Homes {
+		if w.isRead[home.Node] {
+			marker.Key = home.Key(record.Version)
+			w.sender.add(ctx, []video.NodeID{home.Node}, []video.Marker{marker})
+		}
+	}
 }
 
 // listDistinctMarkers omits the markers that have no effect on evidence.
