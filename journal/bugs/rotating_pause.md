@@ -1,7 +1,7 @@
 # Viewers stalled when the one paused server changed
 
 Open for pauses of over 5 s. With `PAUSE_SECONDS=15 FAULT_SECONDS=400`, one run with the fix below stalled for 16.4% of the time, against the finder's 8.7% without it.
-The machine was heavily loaded in the former, but the wait may also have made this case worse.
+The wait probably makes this case worse: in the first 180 s, that run stalled for 5.7% of the time, and one of v0.6.0 for 0.01%. Both ran on a heavily loaded machine.
 
 **Found by** a model-run check of playback.
 
