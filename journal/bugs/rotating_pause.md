@@ -1,6 +1,6 @@
 # Viewers stalled when the one paused server changed
 
-Open for pauses of over 5 s. With `PAUSE_SECONDS=15 FAULT_SECONDS=400`, one run with the fix below stalled for 16.4% of the time, against the finder's 8.7% without it.
+Open. The attempt below (`7244f1c`) passed the script and was reverted, with its tests. With `PAUSE_SECONDS=15 FAULT_SECONDS=400`, one run with the fix below stalled for 16.4% of the time, against the finder's 8.7% without it.
 The wait probably makes this case worse: in the first 180 s, that run stalled for 5.7% of the time, and one of v0.6.0 for 0.01%. Both ran on a heavily loaded machine.
 
 **Found by** a model-run check of playback.
@@ -11,7 +11,7 @@ The wait probably makes this case worse: in the first 180 s, that run stalled fo
 Admission reserves one absent server, but not these rereads. The paused node also kept the block that it had not served, and so counted a reader that finished
 the window as one that had left. A higher `LeaveProbability` shortens all new windows.
 
-**Fix** A read that is due in over 12 s waits for a holder whose disks were at least 70% busy, until that has been silent for 5 s. A holder that has closed its connection is replaced at once,
+**Attempt** A read that is due in over 12 s waits for a holder whose disks were at least 70% busy, until that has been silent for 5 s. A holder that has closed its connection is replaced at once,
 and any other after 2 s if a spare node is nearly idle. A window whose last block was served counts neither as a departure nor in the memory budget.
 
 **Test** `TestWindowIsNotRereadDuringAShortPause`, `TestWindowIsRereadDuringALongPause`, `TestReaderThatSkipsABlockHasNotLeft`.

@@ -6,7 +6,7 @@
 
 **Cause.** Other files had the deadline of a start and no rate limit. A reported buffer lifted the limit without a bound.
 
-**Fix.** Both have a token bucket of their own, so neither delays a seek. Excess requests also waited for their slot without a limit, and after 8 s nginx would take the gateway for failed. They now get 503 after 5 s if they have nginx's `Prefer: wait=5`. At first all did, and 138 of the 400 ranges of `range_read_deadlock` failed.
+**Fix.** Both have a token bucket of their own, so neither delays a seek. Excess requests also waited for their slot without a limit, and after 8 s nginx would take the gateway for failed. They now get 503 after 5 s if they have nginx's `Prefer: wait=5`. Other clients are only delayed, as promised.
 
 **Test.** `TestReportedBufferDoesNotLiftTheRateLimit` in `deadline`, and `TestExcessFileRequestsAreRefusedBeforeAProxyTimesOut` in `playback`.
 

@@ -11,3 +11,6 @@
 **Test.** `TestBlockOnAHungDiskIsRebuilt`.
 
 **Cost.** Such a range takes 2 to 3 s.
+
+**What failed.** At first every overdue range was decoded instead. On busy disks that made 8 reads of each, and 138 of the 400 ranges of `range_read_deadlock` timed out. The timeout of excess requests was a wrong guess at the cause.
+Decoding now needs 8 copies whose backlog is a quarter of the time waited (`TestOverdueBlockIsNotDecodedFromBusyNodes`).

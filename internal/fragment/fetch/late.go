@@ -16,12 +16,13 @@ const (
 )
 
 // Hedges have a budget, so they cannot serve all viewers of a hung disk. A foreground request is replaced
-// after stuckTimeout if a copy with at most maxSpareBacklog can stand in. Requests to busier nodes would add
-// to an overload, so they wait until the read has missed its deadline by maxOverdueTime.
+// after stuckTimeout if a spare copy can stand in, whose backlog is 1/spareBacklogDivisor of the time waited.
+// Requests to busier nodes would add to an overload, so they wait until the read has missed its deadline by
+// maxOverdueTime, and even then replace a request only one for one.
 const (
-	stuckTimeout    = 2 * time.Second
-	maxSpareBacklog = stuckTimeout / 4
-	maxOverdueTime  = 4 * time.Second
+	stuckTimeout        = 2 * time.Second
+	spareBacklogDivisor = 4
+	maxOverdueTime      = 4 * time.Second
 )
 
 // markStuckAttempts selects the requests of a foreground read that are replaced outside the hedge budget.
@@ -36,18 +37,18 @@ func (o *operation) markStuckAttempts(priority selection.ReadPriority, now time.
 			requiredCount = video.DataFragments // Only decoding replaces it.
 		}
 		isLate := attempt.state == pending && !attempt.isStuck && now.Sub(attempt.startedAt) >= stuckTimeout
-		if isLate && (isOverdue || spareCount >= requiredCount) {
+		if isLate && (isOverdue && requiredCount == 1 || spareCount >= requiredCount) {
 			attempt.isStuck, spareCount = true, spareCount-requiredCount
 		}
 	}
 }
 
-// countSpareFragments returns how many missing fragments have an unrequested copy with at most maxSpareBacklog.
+// countSpareFragments returns how many missing fragments have an unrequested spare copy.
 func (o *operation) countSpareFragments(now time.Time) int {
 	var spare selection.FragmentSet
 	o.copies = o.copyIndex.AppendAll(o.copies[:0], o.objectIndex, selection.AllFragments&^o.getProgress().received)
 	for _, candidate := range o.listCandidates(selection.Healthy, now) {
-		if candidate.Backlog <= maxSpareBacklog.Seconds() {
+		if candidate.Backlog <= now.Sub(o.startedAt).Seconds()/spareBacklogDivisor {
 			spare.Add(candidate.Copy.Fragment)
 		}
 	}
@@ -78,9 +79,6 @@ func (o *operation) checkPending(count int) {
 			if attempt.health == selection.Suspected {
 				attempt.health = selection.Healthy
 			}
-		}
-		if attempt.health == selection.Suspected && o.continuesWindow && o.shouldWaitForHolder(state, now) {
-			attempt.health = selection.Healthy
 		}
 		if attempt.isStuck {
 			attempt.health = max(attempt.health, o.reader.applyPolicy(selection.Suspected))

@@ -59,8 +59,6 @@ type parameters struct {
 	readPriority selection.ReadPriority
 	fragments    selection.FragmentSet // those that may be requested
 	healthyOnly  bool                  // fail instead of trying suspected nodes
-	// continuesWindow means that the primary copies hold the object in a window.
-	continuesWindow bool
 
 	output *buffer.Buffer // the object; nil when reading a manifest or a block
 	// occupied is the positions in output that an attempt has had as its destination.

@@ -75,10 +75,9 @@ func (o *operation) selectWindowCopies(ctx context.Context, count int) []selecti
 	}
 	if o.sequence.End > 0 {
 		if known, found := o.layout.windows.take(o.sequence.ReaderID, o.objectIndex, o.startedAt); found && !o.isWindowLost(known) {
-			o.window = known
-			if selected := o.listWindowHolders(); (len(selected) == count || isReplica(selected)) && o.objectIndex < known.end {
+			o.window, o.copies = known, append(o.copies[:0], known.copies...)
+			if selected := o.listCandidates(selection.Healthy, o.startedAt); (len(selected) == count || isReplica(selected)) && o.objectIndex < known.end {
 				o.setWindow(known.first, known.end)
-				o.continuesWindow = true
 				return selected
 			}
 		}

@@ -1,6 +1,7 @@
 package fetch_test
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -51,25 +52,12 @@ func (f *fixture) readInSequence(t *testing.T, objectIndex int) error {
 	return err
 }
 
-func TestWindowIsNotRereadDuringAShortPause(t *testing.T) {
+func TestOverdueBlockIsNotDecodedFromBusyNodes(t *testing.T) {
 	t.Parallel()
 	f, holderIndex := newWindowFixture(t)
-	replacementCount, pausedAt, result := f.getCounter(t, "replacement_reads"), time.Now(), make(chan error, 1)
-	f.nodes[holderIndex].proxy.PauseAfter(0)
-	go func() { result <- f.readInSequence(t, 1) }()
-	require.Eventually(t, func() bool { return f.reader.GetServerState(video.NodeID(holderIndex + 1)).Suspected }, testTimeout, time.Millisecond)
-	f.nodes[holderIndex].proxy.Resume()
-	require.NoError(t, <-result)
-	if elapsed := time.Since(pausedAt); elapsed > 4*time.Second {
-		t.Skipf("the pause lasted %v, which is not short", elapsed)
-	}
-	require.Equal(t, replacementCount, f.getCounter(t, "replacement_reads"))
-}
-
-func TestWindowIsRereadDuringALongPause(t *testing.T) {
-	t.Parallel()
-	f, holderIndex := newWindowFixture(t)
-	f.nodes[holderIndex].proxy.PauseAfter(0)
-	require.NoError(t, f.readInSequence(t, 1))
-	require.NoError(t, f.readInSequence(t, 2))
+	f.nodes[holderIndex].hiccup.Store(true)
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+	defer cancel()
+	_, err := f.reader.ReadBlock(ctx, f.placement, f.layout, 1, uint8(holderIndex), fetch.Priority{Deadline: time.Now().Add(-time.Minute)})
+	require.ErrorIs(t, err, context.DeadlineExceeded)
 }
