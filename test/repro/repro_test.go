@@ -16,7 +16,7 @@ import (
 	"github.com/sovira/vodstore/internal/testutil/testcluster"
 )
 
-var runsScripts = flag.Bool("scripts", false, "run the scripts, which need root and Python 3, and take up to 9 minutes each")
+var runsScripts = flag.Bool("scripts", false, "run the scripts, which need root and Python 3, and take up to 7 minutes each")
 
 const firstPort, portsPerScript = 2000, 200
 
