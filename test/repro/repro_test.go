@@ -39,6 +39,11 @@ func TestScripts(t *testing.T) {
 		name := strings.TrimSuffix(info.Name(), ".py")
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
+			source, err := os.ReadFile(path)
+			require.NoError(t, err)
+			if strings.Contains(string(source), "OLD_BINARY") && os.Getenv("OLD_BINARY") == "" {
+				t.Skip("needs OLD_BINARY, the absolute path of the executable of v0.6.0")
+			}
 			command := exec.CommandContext(t.Context(), path, executable)
 			command.Env = append(os.Environ(), fmt.Sprint("BASE_PORT=", firstPort+index*portsPerScript), "SOURCE_DIR="+testcluster.GetModuleDirectory(), "PYTHONDONTWRITEBYTECODE=1")
 			output, err := command.CombinedOutput()
