@@ -19,3 +19,11 @@ The table has the medians of three alternating runs of sequential requests, with
 | Delete | 19, 23, 18 | 17, 27, 21 |
 | Upload of 64 KiB, 10 ms injected for each disk operation | 45, 111, 63 | 91, 59, 90 |
 | Delete, likewise | 14, 21, 23 | 34, 25, 38 |
+
+All fixes up to `2c5fb80` together were measured likewise on an otherwise idle machine, with 200 requests of each kind in each run:
+
+| Milliseconds | `692b924` | `2c5fb80` |
+| --- | --- | --- |
+| Upload of 64 KiB | 20.5, 18.0, 20.0 | 22.8, 26.3, 18.9 |
+| Lookup | 1.7, 1.5, 1.4 | 2.5, 2.1, 1.6 |
+| Delete | 10.1, 11.9, 8.0 | 11.0, 14.1, 11.5 |
