@@ -35,12 +35,20 @@ func (o *operation) markStuckAttempts(priority selection.ReadPriority, now time.
 		requiredCount := 1
 		if o.healthyOnly || attempt.copy.IsReplica() {
 			requiredCount = video.DataFragments // Only decoding replaces it.
+			if attempt.state == pending && isUsualDelay(attempt.peer.GetState(), now.Sub(attempt.startedAt)) {
+				continue
+			}
 		}
 		isLate := attempt.state == pending && !attempt.isStuck && now.Sub(attempt.startedAt) >= stuckTimeout
 		if isLate && (isOverdue && requiredCount == 1 || spareCount >= requiredCount) {
 			attempt.isStuck, spareCount = true, spareCount-requiredCount
 		}
 	}
+}
+
+// isUsualDelay reports whether the server's other reads are about as slow, so that it is busy and not hung.
+func isUsualDelay(server selection.Server, delay time.Duration) bool {
+	return server.ResponseTime > delay/spareBacklogDivisor
 }
 
 // countSpareFragments returns how many missing fragments have an unrequested spare copy.
