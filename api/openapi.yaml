@@ -1020,7 +1020,7 @@ components:
             zone_excess_videos: {type: integer, description: Versions with more than 4 fragments in one zone.}
             by_missing_fragments: {type: object, additionalProperties: {type: integer}}
             unaudited_nodes: {type: integer}
-            stale: {type: boolean, description: A node or disk has left or returned since the versions were counted.}
+            stale: {type: boolean, description: "A node or disk has left or returned since the versions were counted, or the leader has not audited a running node yet."}
         repairs: {$ref: "#/components/schemas/Progress"}
         moves: {$ref: "#/components/schemas/Progress"}
         replicas:

@@ -63,7 +63,7 @@ type DurabilityStatus struct {
 	// UnauditedNodes counts the running storage nodes whose files are being compared with the catalog.
 	UnauditedNodes int `json:"unaudited_nodes"`
 	// Stale means that a node or a disk has left or returned since the versions were counted, or that
-	// a new leader does not know yet whether a node is up. It lasts until a scan of the catalog succeeds.
+	// the leader does not know yet whether a node is up, or which files it has. It lasts until a scan of the catalog succeeds.
 	Stale bool `json:"stale,omitempty"`
 }
 

@@ -72,6 +72,12 @@ func (m *metrics) Collect(output chan<- prometheus.Metric) {
 		return
 	}
 	status, statistics := l.getStatus(), l.planning.planner.GetStatistics()
+	// A stale count of 0 is unknown. A higher one stays, so that its alert does.
+	sendVideoCount := func(name, help string, count int, labels prometheus.Labels) {
+		if count > 0 || !status.Durability.Stale {
+			send(name, help, float64(count), labels)
+		}
+	}
 	send("epoch", "Epoch of the current term.", float64(l.catalog.Fence.Epoch), nil)
 	for state, count := range map[string]int{"up": status.Storage.UpCount, "down": status.Storage.NodeCount - status.Storage.UpCount} {
 		send("storage_nodes", "Registered storage nodes.", float64(count), prometheus.Labels{"state": state})
@@ -79,13 +85,13 @@ func (m *metrics) Collect(output chan<- prometheus.Metric) {
 	send("draining_nodes", "Storage nodes that are being drained.", float64(status.Storage.DrainingCount), nil)
 	send("maintenance_nodes", "Storage nodes in maintenance.", float64(status.Storage.MaintenanceCount), nil)
 	send("unavailable_disks", "Hung and failed disks of the storage nodes that are up.", float64(status.Storage.UnavailableDisks), nil)
-	send("zone_excess_videos", "Video versions with more than 4 fragments in one zone.", float64(status.Durability.ZoneExcessVideos), nil)
+	sendVideoCount("zone_excess_videos", "Video versions with more than 4 fragments in one zone.", status.Durability.ZoneExcessVideos, nil)
 	send("unaudited_nodes", "Storage nodes whose files are being compared with the catalog.", float64(status.Durability.UnauditedNodes), nil)
 	for missingCount := 1; missingCount <= video.TotalFragments; missingCount++ {
-		send("degraded_videos", "Video versions that lack fragments.", float64(status.Durability.ByMissingFragments[missingCount]),
+		sendVideoCount("degraded_videos", "Video versions that lack fragments.", status.Durability.ByMissingFragments[missingCount],
 			prometheus.Labels{"missing_fragments": strconv.Itoa(missingCount)})
 	}
-	send("unreadable_videos", "Video versions with fewer than 8 available fragments.", float64(status.Durability.UnreadableVideos), nil)
+	sendVideoCount("unreadable_videos", "Video versions with fewer than 8 available fragments.", status.Durability.UnreadableVideos, nil)
 	for kind, progress := range map[string]api.Progress{"repair": status.Repairs, "move": status.Moves, "replica": status.Replicas.Progress} {
 		labels := prometheus.Labels{"kind": kind}
 		send("pending_copies", "Copies that wait to be created.", float64(progress.Pending), labels)

@@ -1,9 +1,12 @@
 package controller
 
 import (
+	"context"
 	"fmt"
+	"sync"
 	"testing"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -63,4 +66,57 @@ func TestCountsAreStaleUntilANewLeaderHasScanned(t *testing.T) {
 	c.upload("pilot", 1)
 	c.setDown(true, 1)
 	require.True(t, c.newIdleLeader().getStatus().Durability.Stale)
+}
+
+// A node that has lost its files answers every poll. Only its audit finds the loss.
+func TestCountsAreStaleUntilEachSessionOfANodeIsAudited(t *testing.T) {
+	t.Parallel()
+	c := startFakeCluster(t, 12, 1)
+	c.upload("pilot", 1)
+	for id := video.NodeID(1); id <= 5; id++ {
+		clear(c.getNode(id).isCorrupt)
+	}
+	term := c.electLeader()
+	nodes, err := c.catalog.ListNodes(t.Context())
+	require.NoError(t, err)
+	for _, polled := range term.fleet.SetNodes(t.Context(), nodes) {
+		c.runUntilCleanup(func(context.Context) { term.fleet.RunPolls(polled, term.repairer.ReportDamaged) })
+	}
+	c.runUntilCleanup(term.repairer.Run)
+	checkUnknown := func() {
+		require.True(t, term.getStatus().Durability.Stale)
+		list, err := term.serveVideosAtRisk(t.Context(), &control.RiskRequest{Limit: 1})
+		require.NoError(t, err)
+		require.True(t, list.Stale)
+	}
+	registry := prometheus.NewRegistry()
+	newMetrics(registry, func() *leader { return term })
+	listMetrics := func() (names []string) {
+		families, err := registry.Gather()
+		require.NoError(t, err)
+		for _, family := range families {
+			names = append(names, family.GetName())
+		}
+		return names
+	}
+	c.waitUntil(func(t *assert.CollectT) { require.False(t, term.repairer.GetDurability().Stale) })
+	checkUnknown()
+	require.NotContains(t, listMetrics(), metricPrefix+"unreadable_videos")
+
+	ctx, stopAudits := context.WithCancel(t.Context())
+	var audits sync.WaitGroup
+	audits.Go(func() { term.auditor.Run(ctx) })
+	c.waitUntil(func(t *assert.CollectT) {
+		durability := term.getStatus().Durability
+		require.False(t, durability.Stale)
+		require.Equal(t, 1, durability.UnreadableVideos)
+	})
+	require.Contains(t, listMetrics(), metricPrefix+"unreadable_videos")
+	stopAudits()
+	audits.Wait()
+
+	session := term.fleet.GetView().Get(6).Session
+	c.setDown(false, 6) // restarts it
+	c.waitUntil(func(t *assert.CollectT) { require.NotEqual(t, session, term.fleet.GetView().Get(6).Session) })
+	checkUnknown()
 }

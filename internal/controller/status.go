@@ -28,7 +28,12 @@ func (l *leader) serveStatus(context.Context, *control.Empty) (*api.Status, erro
 }
 
 func (l *leader) serveVideosAtRisk(ctx context.Context, request *control.RiskRequest) (*api.RiskList, error) {
-	return l.repairer.ListVideosAtRisk(ctx, request)
+	hasUncountedNodes := l.auditor.GetReport().HasUncountedNodes(l.fleet.GetView())
+	list, err := l.repairer.ListVideosAtRisk(ctx, request)
+	if err == nil && hasUncountedNodes {
+		list.Stale = true
+	}
+	return list, err
 }
 
 func (l *leader) getStatus() *api.Status {
@@ -43,6 +48,7 @@ func (l *leader) getStatus() *api.Status {
 	}
 	status.Repairs, status.Moves = l.mover.GetProgress(l.repairer.CountPendingCopies())
 	status.Durability.UnauditedNodes, status.Garbage.UnknownCopies = report.UnauditedNodeCount, report.UnknownCopyCount
+	status.Durability.Stale = status.Durability.Stale || report.HasUncountedNodes(view)
 	var diskWarnings []string
 	for _, server := range view.Registered {
 		status.Storage.UsedBytes += server.Status.StoredBytes

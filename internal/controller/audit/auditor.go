@@ -8,6 +8,7 @@ import (
 	"context"
 	"log/slog"
 	"maps"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -49,6 +50,15 @@ type Config struct {
 type Report struct {
 	Drains                               map[video.NodeID]*DrainProgress
 	UnauditedNodeCount, UnknownCopyCount int
+	countedSessions                      map[video.NodeID]uint64
+}
+
+// HasUncountedNodes reports whether a running node may lack files that no scan has counted as missing.
+func (r *Report) HasUncountedNodes(view *health.View) bool {
+	return slices.ContainsFunc(view.Registered, func(server *health.Server) bool {
+		session, isCounted := r.countedSessions[server.ID]
+		return server.IsUp() && (!isCounted || session < server.Session)
+	})
 }
 
 // nodeCondition is the part of a node's state whose change calls for a scan.
@@ -209,11 +219,14 @@ func (a *Auditor) applyScan(ctx context.Context, view *health.View, scan *catalo
 	a.config.Collector.DeleteCopies(ctx, scan.deletedCopies)
 	a.abortOverdueUploads(ctx, scan.overdueUploads)
 
-	report, isReconciled := &Report{Drains: scan.drains}, true
+	report, isReconciled := &Report{Drains: scan.drains, countedSessions: map[video.NodeID]uint64{}}, true
 	a.isOutstanding, a.hasUnknownFiles = len(scan.drains) > 0, false
 	for _, server := range view.Registered {
 		state := a.states[server.ID]
 		report.UnknownCopyCount += state.unknown.count
+		if state.isCounted {
+			report.countedSessions[server.ID] = state.session
+		}
 		if server.IsAvailable() && state.countBuckets() > 0 {
 			report.UnauditedNodeCount++
 			a.isOutstanding, a.hasUnknownFiles = a.isOutstanding || !state.needsFullScan, a.hasUnknownFiles || state.needsFullScan

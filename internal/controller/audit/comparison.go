@@ -30,6 +30,8 @@ type auditState struct {
 	buckets control.BucketSet
 	// isNarrowed means that buckets results from a comparison.
 	isNarrowed bool
+	// isCounted means that a scan has found every file that the node lacked at the start of the session.
+	isCounted bool
 	// isReconciled means that no file of the node waits to be adopted or retired.
 	isReconciled bool
 	unknown      fileSetDigest // of the files of versions that the catalog does not know
@@ -52,6 +54,7 @@ func (s *auditState) countBuckets() (count int) {
 }
 
 func (s *auditState) restart(session uint64) {
+	s.isCounted = s.isCounted && s.session == session
 	s.session, s.isNarrowed, s.isReconciled = session, false, false
 	for index := range s.buckets {
 		s.buckets[index] = 0xff
@@ -278,6 +281,7 @@ func (c *comparison) finish(isFull bool) {
 			}
 		}
 		state.buckets, state.isNarrowed = node.differing, true
+		state.isCounted = state.isCounted || node.listsKeys || state.countBuckets() == 0
 		if state.needsFullScan = !isFull && node.unknown.count > 0 && node.unknown != state.unknown; state.needsFullScan {
 			state.isReconciled = false
 		} else if node.listsKeys {
