@@ -2,7 +2,7 @@ openapi: 3.0.3
 info:
   title: vodstore
   version: "1"
-  description: Any gateway serves the whole API. An acknowledged write is visible on every gateway at once.
+  description: Any gateway serves the whole API. An acknowledged write is visible to every later /v1/ request and every start. Running streams learn of a delete or a purge within 10 s.
 security:
   - token: []
 
@@ -39,7 +39,7 @@ paths:
         - {name: public, in: query, description: Patterns of the unreferenced files of a package that viewers may fetch., schema: {type: array, items: {type: string}}}
         - {name: segment_bytes, in: query, description: Store opaque bytes as a synthetic video with segments of this size., schema: {type: integer, minimum: 1}}
       requestBody:
-        description: An MP4, MOV, Matroska, WebM, MPEG-TS or M2TS file, or a tar of a packaged HLS directory.
+        description: An MP4, MOV, Matroska, WebM, MPEG-TS or M2TS file, or a tar of a packaged HLS or DASH directory or of the parts of a title.
         required: true
         content: {"*/*": {schema: {type: string, format: binary}}}
       responses:
@@ -566,6 +566,7 @@ paths:
     get:
       operationId: startStream
       summary: Start a stream; this is the record's playback_path
+      description: The record's dash_path has .mpd in place of .m3u8, and returns an MPD.
       security: []
       parameters:
         - {$ref: "#/components/parameters/VideoID"}
@@ -583,7 +584,9 @@ paths:
       security: []
       parameters: [{name: X-Original-URI, in: header, required: true, schema: {type: string}}]
       responses:
-        "2XX": {description: The URI's token is valid.}
+        "204": {description: "The URI's token is valid, and no takedown applies."}
+        "403": {description: "The token is invalid, the file is hidden, or the version is deleted."}
+        "503": {description: "A takedown cannot be ruled out. Serve no hit, and pass the request to a gateway."}
         default: {$ref: "#/components/responses/Problem"}
 
   /healthz:
@@ -640,7 +643,7 @@ components:
       content: {"*/*": {}}
     Problem:
       description: >-
-        400 invalid parameter, 401 missing or wrong token, 403 invalid or expired path or injection not allowed,
+        400 invalid parameter, 401 missing or wrong token, 403 missing scope, invalid or expired path, hidden file or injection not allowed,
         404 not found, 408 stalled upload, 409 wrong state, 412 precondition failed, 413 too large, 415 unsupported format,
         416 range beyond the end, 422 invalid or empty file, 503 try again after Retry-After.
       content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}

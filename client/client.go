@@ -25,7 +25,7 @@ type Config struct {
 	Gateways []string
 	// Token authorizes /v1/ requests. Playback needs none.
 	Token string
-	// RetryTimeout limits the retries after a network error or a 502, 503 or 504 response,
+	// RetryTimeout limits the retries after a network error or a 408, 502, 503 or 504 response,
 	// counted from the first failure. The default is 10 s; a negative value tries each gateway once.
 	RetryTimeout time.Duration
 	// IdleTimeout fails a request that makes no progress. The default is 30 s.
