@@ -101,7 +101,7 @@ func (c *ImportCommand) Run(ctx context.Context, connection *client.Client) (err
 	if err != nil {
 		return err
 	}
-	if run.workspace, err = openImportWorkspace(c.WorkDir, fmt.Sprintln(c.S3.Endpoint, run.bucket.FormatURL(""), c.ShardIndex, c.ShardCount), clusterID); err != nil {
+	if run.workspace, err = openImportWorkspace(c.WorkDir, run.formatWorkspaceName(c.ShardIndex), clusterID); err != nil {
 		return err
 	}
 	defer run.workspace.database.Close()

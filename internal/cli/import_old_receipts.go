@@ -14,9 +14,16 @@ import (
 	"github.com/sovira/vodstore/internal/cli/discovery"
 )
 
-// checkOldReceipt refuses to replace the video of another playlist. A receipt of v0.6.0 or earlier names only their common directory.
+// checkOldReceipt refuses to replace the video of another endpoint or playlist. A receipt of v0.6.0 or earlier names neither.
 func (t *titleImport) checkOldReceipt(ctx context.Context) error {
-	if t.previous == nil || t.previous.Endpoint != "" || len(t.receipt.EntryURLs) == 0 || !strings.HasSuffix(t.receipt.SourceURL, "/") {
+	if t.previous == nil || t.previous.Endpoint != "" {
+		return nil
+	}
+	if isShared, err := t.hasOtherWorkspaces(); err != nil {
+		return err
+	} else if isShared {
+		return fmt.Errorf("video %q was kept, because it may come from another endpoint that has used --work-dir: pass --reimport and --replace to replace it", t.title.ID)
+	} else if len(t.receipt.EntryURLs) == 0 || !strings.HasSuffix(t.receipt.SourceURL, "/") {
 		return nil
 	}
 	var hasEntry bool

@@ -275,7 +275,10 @@ func (t *titleImport) checkReplacement() error {
 	case !t.Replace:
 		return fmt.Errorf("video %q already exists with other content and was kept: pass --replace to replace it, or --prefix, --keep-extension or --mapping for another ID", t.title.ID)
 	case t.previous == nil:
-		return t.claims.requestExclusiveID(t.title)
+		if err := t.claims.requestExclusiveID(t.title); err != nil || t.Reimport {
+			return err
+		}
+		return fmt.Errorf("video %q was kept, because --work-dir has no record of its source: pass the --work-dir of its import, or --reimport and --replace to replace it", t.title.ID)
 	}
 	return nil
 }

@@ -31,10 +31,28 @@ type importWorkspace struct {
 	// database locks stagingDirectory. It also holds the receipts of v0.5.0.
 	database         *bbolt.DB
 	stagingDirectory string
+	workDirectory    string
 }
 
-// openImportWorkspace removes the downloads that a killed import with the same identity has left.
-func openImportWorkspace(workDirectory, identity, clusterID string) (*importWorkspace, error) {
+// formatWorkspaceName returns the name of a shard's directory in --work-dir. v0.6.0 used the same.
+func (i *importer) formatWorkspaceName(shardIndex uint64) string {
+	return fmt.Sprintf("import-%.8x", sha256.Sum256(fmt.Appendln(nil, i.S3.Endpoint, i.bucket.FormatURL(""), shardIndex, i.ShardCount)))
+}
+
+// hasOtherWorkspaces reports whether --work-dir was ever used with another endpoint, source or --shard-count.
+func (i *importer) hasOtherWorkspaces() (bool, error) {
+	entries, err := os.ReadDir(i.workspace.workDirectory)
+	for shardIndex := range i.ShardCount {
+		name := i.formatWorkspaceName(shardIndex)
+		entries = slices.DeleteFunc(entries, func(entry os.DirEntry) bool {
+			return entry.Name() == name || !entry.IsDir() || !strings.HasPrefix(entry.Name(), "import-")
+		})
+	}
+	return len(entries) > 0, err
+}
+
+// openImportWorkspace removes the downloads that a killed import with the same name has left.
+func openImportWorkspace(workDirectory, name, clusterID string) (*importWorkspace, error) {
 	if workDirectory == "" {
 		cacheDirectory, err := os.UserCacheDir()
 		if err != nil {
@@ -42,7 +60,7 @@ func openImportWorkspace(workDirectory, identity, clusterID string) (*importWork
 		}
 		workDirectory = filepath.Join(cacheDirectory, "vodstore")
 	}
-	directory := filepath.Join(workDirectory, fmt.Sprintf("import-%.8x", sha256.Sum256([]byte(identity))))
+	directory := filepath.Join(workDirectory, name)
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return nil, err
 	}
@@ -52,7 +70,7 @@ func openImportWorkspace(workDirectory, identity, clusterID string) (*importWork
 	} else if err != nil {
 		return nil, fmt.Errorf("open the state in %s: %w", directory, err)
 	}
-	w := &importWorkspace{receipts.Open(workDirectory, clusterID), database, filepath.Join(directory, "staging")}
+	w := &importWorkspace{receipts.Open(workDirectory, clusterID), database, filepath.Join(directory, "staging"), workDirectory}
 	return w, errors.Join(os.RemoveAll(w.stagingDirectory), os.Mkdir(w.stagingDirectory, 0o700))
 }
 

@@ -10,4 +10,4 @@
 
 **Test.** `TestAccess/Import/OtherPlaylist`, `TestOldReceiptAllowsOnlyTheStoredPlaylistToReplaceAVideo`.
 
-**Cost.** The first run after the upgrade reads all playlists again, to complete the receipts of v0.6.0. Until it has run, a replacement downloads the stored video up to its playlist, which needs the scope `download`, and a renamed entry needs `--reimport`. Without the work directory, the earlier playlist is unknown.
+**Cost.** The first run after the upgrade reads all playlists again, to complete the receipts of v0.6.0. Until it has run, a replacement downloads the stored video up to its playlist, which needs the scope `download`, and a renamed entry needs `--reimport`.

@@ -88,6 +88,7 @@ func (f *fixture) testImport(t *testing.T) {
 		"LostReceipts": f.testImportKeepsDeletesWithoutReceipts, "OtherPlaylist": f.testImportKeepsOtherPlaylistsVideo, "OtherEndpoint": f.testImportKeepsOtherEndpointsVideo,
 		"OtherShard": f.testImportKeepsOtherShardsVideo, "ChangedSource": f.testImportKeepsChangeOfChangedSource,
 		"ChangedID": f.testImportKeepsDeleteWhenIDChanges, "DeleteDuringTransfer": f.testImportKeepsDeleteDuringTransfer,
+		"UnknownSource": f.testImportKeepsVideoWithoutReceipt, "OldReceiptOfOtherEndpoint": f.testOldReceiptKeepsOtherEndpointsVideo,
 	} {
 		t.Run(name, func(t *testing.T) { t.Parallel(); test(t) })
 	}
@@ -202,7 +203,8 @@ func (f *fixture) testImportReplacement(t *testing.T) {
 	isLocked.Store(true)
 	bucket.runImport(1, "0 uploaded, 0 already stored, 3 failed", "--replace")
 	isLocked.Store(false)
-	bucket.runImport(1, "1 uploaded, 1 already stored, 1 failed; 1 replaced", "--replace")
+	bucket.runImport(1, "0 uploaded, 1 already stored, 2 failed", "--replace")
+	bucket.runImport(1, "1 uploaded, 1 already stored, 1 failed; 1 replaced", "--replace", "--reimport")
 	bucket.runImport(1, "0 uploaded, 2 already stored, 1 failed", "--replace", "--reimport")
 	bucket.requireClip("replace-film", 4)
 	bucket.requireClip("replace-show-1", 0)
