@@ -58,7 +58,8 @@ func (c *DownloadCommand) download(ctx context.Context, connection *client.Clien
 			return err
 		}
 		return errors.Join(connection.Download(ctx, record, device, options), device.Close())
-	case err == nil && !c.Force:
+	}
+	if _, err := os.Lstat(path); err == nil && !c.Force {
 		return newOutputExistsError(path)
 	}
 	return c.downloadFile(ctx, connection, record, path, options)
@@ -104,7 +105,7 @@ func (c *DownloadCommand) renameOutput(partialPath, path string) error {
 	if !c.Force {
 		if os.Link(partialPath, path) == nil {
 			return os.Remove(partialPath)
-		} else if _, err := os.Stat(path); err == nil { // Otherwise the file system may lack hard links.
+		} else if _, err := os.Lstat(path); err == nil { // Otherwise the file system may lack hard links.
 			return newOutputExistsError(path)
 		}
 	}
