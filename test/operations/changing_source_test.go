@@ -10,6 +10,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/sovira/vodstore/client"
 )
 
 func (f *fixture) testGrowingFileKeepsTheVideo(t *testing.T) {
@@ -22,10 +24,14 @@ func (f *fixture) testGrowingFileKeepsTheVideo(t *testing.T) {
 		"growing-file":    {[]string{"upload", "--resumable-bytes=1", "0.mp4"}, http.MethodPost, 1},
 		"growing-package": {[]string{"upload", "--resumable-bytes=1", "."}, http.MethodPost, 1},
 		"grown-file":      {[]string{"upload", "--force", "0.mp4"}, http.MethodPut, 2},
+		"grown-new-file":  {[]string{"upload", "--force", "0.mp4"}, http.MethodPut, 0},
+		"grown-new-tus":   {[]string{"upload", "--resumable-bytes=1", "0.mp4"}, http.MethodPatch, 0},
 		"grown-track":     {[]string{"tracks", "add", "0.mp4"}, http.MethodPut, 2},
 	} {
 		t.Run(id, func(t *testing.T) {
-			require.Zero(t, f.runCommand(t, generateClip(0), "upload", id, "-").exitCode)
+			if test.expectedVersionCount > 0 {
+				require.Zero(t, f.runCommand(t, generateClip(0), "upload", id, "-").exitCode)
+			}
 			directory := writeFiles(t, map[string][]byte{"0.mp4": generateClip(1), "0.ts": {1}, "index.m3u8": []byte(formatMediaPlaylist("", "0.ts"))})
 			flags := f.startInterceptingProxy(t, func(request *http.Request) {
 				if request.Method != test.method {
@@ -39,6 +45,11 @@ func (f *fixture) testGrowingFileKeepsTheVideo(t *testing.T) {
 			result := f.runCommand(t, nil, append([]string{test.arguments[0], test.arguments[1], id, filepath.Join(directory, test.arguments[2])}, flags...)...)
 			require.Equal(t, 1, result.exitCode)
 			require.Contains(t, result.stderr, "0.mp4 has changed")
+			if test.expectedVersionCount == 0 {
+				_, err := f.client.GetVideo(t.Context(), id)
+				require.True(t, client.HasStatus(err, http.StatusNotFound), "err=%v, expected status 404", err)
+				return
+			}
 			require.True(t, bytes.Equal(generateClip(0), []byte(f.requireSuccess(t, "download", id, "-"))))
 			list, err := f.client.ListVersions(t.Context(), id)
 			require.NoError(t, err)
