@@ -39,14 +39,14 @@ object, whose `LastModified` is its start, and let a new `show-1.mp4` overwrite 
 | An unreadable or invalid playlist | Continue without it. Its segments then look like videos. | An unreadable one fails its directory. Below an invalid one, no unreferenced file is a video. |
 | Where is a video's source recorded? | In its catalog record. That survives the loss of the work directory, but changes 40 million records, backups and recovery for one client, and tells nothing once the video is deleted. | Receipts by cluster, ID and source. A receipt without a video means a deletion. |
 | Sharing receipts | One database for each source and shard, which another shard count does not find. One file for each receipt would take 160 GB. | 64 bbolt files, each locked for one operation. The cluster's ID keeps a trial cluster's receipts from making the real import skip everything. |
-| `--replace` without a receipt | Compare times, or refuse. | Defer it to the end, when every other key with that ID has been seen. It costs a second download. |
+| `--replace` without a receipt | Compare times, or refuse. | Refuse without `--reimport`. With it, defer it to the end, when every other key with that ID has been seen. It costs a second download. |
 | Staging | Keys as local paths, which fails for `a` beside `a/b`, for `..` and for long names. | Numbered files, with the names only in the tar headers. |
 | Retries | The library's, which end within about 5 s and do not cover a response's body. | One policy for each page and object. |
 
 ## Limits
 
 A directory with playlists goes to one shard as a whole, so that the other shards need not list its segments. `show/ep1.m3u8` and `show-ep1.mp4` can therefore be in different shards.
-With separate work directories and `--replace`, the later one then replaces the other's video, which is retained like any replaced version.
+With separate work directories, `--reimport` and `--replace`, the later one then replaces the other's video, which is retained like any replaced version.
 
 ## Deleted videos without a receipt
 

@@ -12,4 +12,4 @@
 
 **Cost.** A node opens and indexes its disks only once the catalog answers. One key for each node, which is not backed up; running nodes write it again after a restore.
 
-A first start, and an empty bind mount, cannot be told from a new disk. There the node still writes, but deletes nothing from the disk that appears.
+For a first start and for bind mounts, see [first_start_accepts_bare_mount_point](first_start_accepts_bare_mount_point.md).

@@ -6,4 +6,6 @@ type DataDirectory struct {
 	ID string
 	// MountPoint is the path or its nearest ancestor at which a file system was mounted; empty for the root file system.
 	MountPoint string
+	// BindRoot is the directory of that file system which a bind mount shows at MountPoint; empty for its root.
+	BindRoot string
 }

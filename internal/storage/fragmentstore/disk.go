@@ -74,12 +74,12 @@ func (d *disk) getPath(key video.CopyKey, size int64) string {
 // claim creates, locks and identifies the data directory. It may be repeated.
 func (d *disk) claim() error {
 	fileSystem, known := d.store.config.FileSystem, *d.known.Load()
-	mountPoint, err := d.checkMounted(known)
+	actual, err := d.checkMounted(known)
 	if err != nil {
 		return err
 	}
 	// A failed disk is unmounted for its replacement, so its mount point is kept although a later step fails.
-	d.setKnown(cluster.DataDirectory{ID: known.ID, MountPoint: mountPoint})
+	d.setKnown(actual)
 	if d.lock.Load() == nil {
 		if err := makeDurableDirectory(fileSystem, d.root); err != nil {
 			return err
@@ -91,13 +91,14 @@ func (d *disk) claim() error {
 		d.lock.Store(&lock)
 	}
 	// A directory that was copied to a new disk must differ from its original, which may remain below the mount point.
-	needsNewID := len(mountPoint) > len(known.MountPoint)
+	needsNewID := isOnParentFileSystem(known, actual)
 	identity, err := claimDirectory(fileSystem, d.root, d.store.config.Owner, d.store.GetNodeID(), needsNewID)
 	if err != nil {
 		return err
 	}
 	d.store.nodeID.CompareAndSwap(0, uint32(identity.NodeID))
-	d.setKnown(cluster.DataDirectory{ID: identity.DirectoryID, MountPoint: mountPoint})
+	actual.ID = identity.DirectoryID
+	d.setKnown(actual)
 	return makeDurableDirectory(fileSystem, d.directory)
 }
 

@@ -137,6 +137,11 @@ func (m monitoredFileSystem) IsMountPoint(path string) (bool, error) {
 	return m.FileSystem.IsMountPoint(path)
 }
 
+func (m monitoredFileSystem) DescribeMount(path string) (Mount, error) {
+	defer m.beginCall(path, hungReadTimeout)()
+	return m.FileSystem.DescribeMount(path)
+}
+
 func (m monitoredFileSystem) LockDirectory(path string) (io.Closer, error) {
 	defer m.beginCall(path, hungReadTimeout)()
 	return m.FileSystem.LockDirectory(path)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"strings"
 
 	"github.com/sovira/vodstore/internal/model/cluster"
 )
@@ -32,26 +33,60 @@ func (d *disk) findMountPoint() (string, error) {
 	return "", nil
 }
 
-// checkMounted returns the present mount point. It fails if the disk that held the data directory is not
+// checkMounted returns known with the present mount. It fails if the disk that held the data directory is not
 // mounted, unless the directory itself has been moved from that disk.
-func (d *disk) checkMounted(known cluster.DataDirectory) (string, error) {
-	mountPoint, err := d.findMountPoint()
-	if err != nil || len(mountPoint) >= len(known.MountPoint) {
-		return mountPoint, err
+func (d *disk) checkMounted(known cluster.DataDirectory) (actual cluster.DataDirectory, err error) {
+	actual.ID = known.ID
+	if actual.MountPoint, err = d.findMountPoint(); err != nil {
+		return actual, err
+	} else if actual.MountPoint != "" {
+		mount, err := d.store.config.FileSystem.DescribeMount(actual.MountPoint)
+		if err != nil {
+			return actual, err
+		}
+		actual.BindRoot = mount.BindRoot
 	}
 	identity, err := readIdentity(d.store.config.FileSystem, filepath.Join(d.root, identityFileName))
-	if err != nil || known.ID == "" || identity.DirectoryID != known.ID {
-		return "", fmt.Errorf("no file system is mounted at %s, which held the data directory %s: mount the disk or its replacement, or use another path as --data-dir",
-			known.MountPoint, d.root)
+	if isOnParentFileSystem(actual, known) && (err != nil || known.ID == "" || identity.DirectoryID != known.ID) {
+		location := known.MountPoint
+		if actual.MountPoint == location {
+			location = fmt.Sprintf("the source %s of the bind mount %s", actual.BindRoot, location)
+		}
+		return actual, fmt.Errorf("no file system is mounted at %s, which held the data directory %s: mount the disk or its replacement, or use another path as --data-dir",
+			location, d.root)
+	} else if errors.Is(err, fs.ErrNotExist) {
+		return actual, d.checkConfiguredMounts(actual.MountPoint)
 	}
-	return mountPoint, nil
+	return actual, nil
+}
+
+// isOnParentFileSystem reports whether directory is what its path shows once the disk of mounted is unmounted.
+// A bind mount then shows the bare mount point, so the path of that precedes its BindRoot.
+func isOnParentFileSystem(directory, mounted cluster.DataDirectory) bool {
+	if directory.MountPoint != mounted.MountPoint {
+		return len(directory.MountPoint) < len(mounted.MountPoint)
+	}
+	return directory.BindRoot != mounted.BindRoot && strings.HasSuffix(directory.BindRoot, mounted.BindRoot)
+}
+
+// checkConfiguredMounts fails if a configured mount between mountPoint and the data directory is missing.
+func (d *disk) checkConfiguredMounts(mountPoint string) error {
+	for path := d.root; path != mountPoint && path != filepath.Dir(path); path = filepath.Dir(path) {
+		if mount, err := d.store.config.FileSystem.DescribeMount(path); mount.MissingSource != "" {
+			return fmt.Errorf("no file system is mounted at %s, although %s configures one for the new data directory %s: mount the disk, or remove that entry",
+				path, mount.MissingSource, d.root)
+		} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
 }
 
 // checkNotExchanged returns an error unless the directory at the disk's path is the one that was indexed.
 func (d *disk) checkNotExchanged(directoryID string) error {
 	mountPoint, err := d.findMountPoint()
-	if actual := (cluster.DataDirectory{ID: directoryID, MountPoint: mountPoint}); err == nil && (actual != *d.known.Load() || d.isExchanged.Load()) {
-		return fmt.Errorf("another directory has appeared at %s, with directory_id %q and mount point %q", d.root, actual.ID, actual.MountPoint)
+	if known := d.known.Load(); err == nil && (directoryID != known.ID || mountPoint != known.MountPoint || d.isExchanged.Load()) {
+		return fmt.Errorf("another directory has appeared at %s, with directory_id %q and mount point %q", d.root, directoryID, mountPoint)
 	}
 	return err
 }

@@ -17,6 +17,20 @@ type switchedFileSystem struct {
 	mountPoint string
 }
 
+// describedFileSystem has a mount table with one entry.
+type describedFileSystem struct {
+	switchedFileSystem
+	path  string
+	mount fragmentstore.Mount
+}
+
+func (f *describedFileSystem) DescribeMount(path string) (mount fragmentstore.Mount, _ error) {
+	if path == f.path {
+		mount = f.mount
+	}
+	return mount, nil
+}
+
 func (f *switchedFileSystem) IsMountPoint(path string) (bool, error) {
 	_, err := f.FileSystem.IsMountPoint(path)
 	return path == f.mountPoint, err
@@ -65,4 +79,45 @@ func TestDeletionsDoNotApplyToADiskThatIsMountedLater(t *testing.T) {
 	store.ProbeDisk(0)
 	requireDiskStates(t, store, api.DiskHealthy)
 	require.NoError(t, stored.compareWith(store))
+}
+
+func TestFirstStartRefusesAConfiguredMountThatIsMissing(t *testing.T) {
+	for _, directory := range []string{"/a", "/a/data"} {
+		fileSystem := &describedFileSystem{switchedFileSystem{FileSystem: faultfs.New()}, "/a", fragmentstore.Mount{MissingSource: "/etc/fstab"}}
+		require.NoError(t, fileSystem.MakeDirectory("/a"))
+		store := openStore(t, fileSystem, directory, "/b")
+		store.ProbeDisk(0)
+		requireDiskStates(t, store, api.DiskFailed, api.DiskHealthy)
+		require.NoError(t, fileSystem.ListDirectory("/a", func(name string) { t.Errorf("%s was created below the bare mount point", name) }))
+
+		fileSystem.mountPoint, fileSystem.mount = "/a", fragmentstore.Mount{}
+		require.NoError(t, fileSystem.MakeDirectory("/a/data"))
+		store.ProbeDisk(0)
+		requireDiskStates(t, store, api.DiskHealthy, api.DiskHealthy)
+	}
+}
+
+func TestMissingMountKeepsADirectoryInUse(t *testing.T) {
+	original, stored := faultfs.New(), newWholeCopy()
+	require.NoError(t, stored.writeTo(openStore(t, original, "/a")))
+	fileSystem := &describedFileSystem{switchedFileSystem{FileSystem: original}, "/a", fragmentstore.Mount{MissingSource: "/etc/fstab"}}
+	require.NoError(t, stored.compareWith(openStore(t, fileSystem, "/a")))
+}
+
+func TestBindMountOfABareMountPointIsRefused(t *testing.T) {
+	for _, bindRoot := range []string{"", "/data"} {
+		fileSystem := &describedFileSystem{switchedFileSystem{faultfs.New(), "/a"}, "/a", fragmentstore.Mount{BindRoot: bindRoot}}
+		require.NoError(t, fileSystem.MakeDirectory("/a"))
+		store := openStore(t, fileSystem, "/a")
+		bindEmptyDirectory := func(bindRoot string) {
+			fileSystem.FileSystem, fileSystem.mount.BindRoot = faultfs.New(), bindRoot
+			require.NoError(t, fileSystem.MakeDirectory("/a"))
+			store.ProbeDisk(0)
+			store.ProbeDisk(0)
+		}
+		bindEmptyDirectory("/mnt/disk" + bindRoot)
+		requireDiskStates(t, store, api.DiskFailed)
+		bindEmptyDirectory(bindRoot)
+		requireDiskStates(t, store, api.DiskHealthy)
+	}
 }

@@ -225,6 +225,11 @@ func (f *FileSystem) IsMountPoint(path string) (bool, error) {
 	return false, f.performOn("IsMountPoint", path, path, func(*inode) error { return nil })
 }
 
+// DescribeMount finds no mounts.
+func (f *FileSystem) DescribeMount(string) (fragmentstore.Mount, error) {
+	return fragmentstore.Mount{}, nil
+}
+
 // LockDirectory excludes nothing.
 func (f *FileSystem) LockDirectory(path string) (io.Closer, error) {
 	return io.NopCloser(nil), f.performOn("LockDirectory", path, path, func(*inode) error { return nil })

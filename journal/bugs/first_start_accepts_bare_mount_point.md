@@ -1,0 +1,15 @@
+# first_start_accepts_bare_mount_point
+
+**Found by** a model-run check of earlier fixes, by reading. It was then reproduced with real mounts.
+
+**Symptom.** At its first start, or behind a bind mount, a storage node took a missing disk for a new one, and wrote to the parent file system.
+
+**Cause.** The only evidence was the mount point of an earlier start. A first start has none, and a bind mount is a mount point with or without its disk.
+
+**Fix.** No data directory is initialized while a mount that `/etc/fstab` or a unit in `/etc/systemd/system` configures for it is missing. The catalog also keeps which directory of its file system a bind mount shows. If `/data` has become `/mnt/disk/data`, that is the parent file system, where only the same directory is accepted.
+
+**Test.** `TestFirstStartRefusesAConfiguredMountThatIsMissing`, `TestBindMountOfABareMountPointIsRefused`, `TestMissingMountKeepsADirectoryInUse`, `TestReadMount`.
+
+**Cost.** A stale entry in `/etc/fstab` must be removed before a new directory is used below it. A replacement disk that is bound from a deeper directory than the old one needs another `--data-dir`.
+
+**What failed.** A first start still has no evidence in a container, or if a script mounts the disk. Refusing the root file system, or two directories on one file system, would break the default configuration and `vodstore up`. The node writes there, and deletes nothing from the disk that appears.
