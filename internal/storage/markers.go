@@ -8,6 +8,7 @@ import (
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/rpc/control"
 	"github.com/sovira/vodstore/internal/storage/diskqueue"
 	"github.com/sovira/vodstore/internal/storage/fragmentstore"
@@ -25,9 +26,19 @@ func (s *server) handleMarkerProcedures() {
 	})
 	handleProcedure(s, control.WriteMarkers, s.markers.WriteMarkers)
 	handleProcedure(s, control.ListMarkers, s.markers.ListMarkers)
-	handleProcedure(s, control.ListRemovals, s.markers.ListRemovals)
+	handleProcedure(s, control.ListRemovals, s.listRemovals)
 	handleProcedure(s, control.WriteRoster, s.markers.WriteRoster)
 	handleProcedure(s, control.DescribeCopy, s.describeCopy)
+}
+
+func (s *server) listRemovals(ctx context.Context, request *control.ListRemovalsRequest) (*control.RemovalList, error) {
+	list, err := s.markers.ListRemovals(ctx, request)
+	if err == nil {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		list.IsDrained = s.registration.Mode == cluster.ModeDrained
+	}
+	return list, err
 }
 
 func (s *server) getIncarnation() uint64 {

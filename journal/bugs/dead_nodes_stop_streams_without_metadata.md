@@ -7,7 +7,7 @@
 **Cause.** Any 5 nodes could hold a delete's markers, so a gateway needed all but 4 nodes of the whole cluster.
 
 **Fix.** Both quorums are limited to a range of the ring, for each of 1,024 partitions of the video IDs. A removal needs 5 of the next 24 active nodes, and evidence all but 4 of the next 32.
-A range that would omit at most 8 nodes is the whole ring: without that rule, two tests of the rebuild could no longer delete with 5 of 26 nodes.
+A range that would omit at most 8 nodes is the whole ring: without that rule, two tests of the rebuild could no longer delete with 5 of 26 nodes. [A later fix](takedown_quorums_can_be_disjoint.md) replaced these ranges.
 
 **Test.** `TestLargeClusterHasEvidenceWithDeadNodes` and `TestRemovalAndEvidenceExcludeEachOtherInANetworkPartition` in `takedown`.
 

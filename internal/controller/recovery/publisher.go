@@ -90,7 +90,7 @@ func (p *Publisher) publish(ctx context.Context, view *health.View) error {
 	if len(needsMarkers)+len(needsRoster) > 0 {
 		sendErr = p.sendRosterAndMarkers(ctx, ring, needsRoster, needsMarkers)
 	}
-	if err := errors.Join(sendErr, p.raiseRosterLimit(ctx)); err != nil {
+	if err := errors.Join(sendErr, p.raiseRosterLimit(ctx, view)); err != nil {
 		return err
 	}
 	// Draining nodes do not count, or the drains of a majority that is gone for good could never finish.
@@ -100,11 +100,15 @@ func (p *Publisher) publish(ctx context.Context, view *health.View) error {
 	return nil
 }
 
-// raiseRosterLimit includes the new nodes once a rebuild that reads only the earlier ones would learn of them.
-func (p *Publisher) raiseRosterLimit(ctx context.Context) error {
+// raiseRosterLimit includes the new nodes once a rebuild or a gateway that reads only the earlier ones would learn of them.
+func (p *Publisher) raiseRosterLimit(ctx context.Context, view *health.View) error {
 	limit, next := p.Catalog.GetRosterLimit(), catalog.RosterLimit(p.roster.LastNodeID)
 	if next <= limit || len(p.roster.Names) < video.TotalFragments {
 		return nil
+	}
+	hasRoster := func(id video.NodeID) bool {
+		_, found := p.rosterSessions[id]
+		return found
 	}
 	includedCount, informedCount := 0, 0
 	for id := range p.roster.Names {
@@ -112,11 +116,11 @@ func (p *Publisher) raiseRosterLimit(ctx context.Context) error {
 			continue
 		}
 		includedCount++
-		if _, hasRoster := p.rosterSessions[id]; hasRoster {
+		if hasRoster(id) {
 			informedCount++
 		}
 	}
-	if informedCount < min(includedCount, markers.MaxUnreadNodes+1) {
+	if informedCount < min(includedCount, markers.MaxUnreadNodes+1) || limit > 0 && !markers.NewRemovalRing(view.ListNodes()).HasQuorumInEveryRange(limit, hasRoster) {
 		return nil
 	}
 	return p.Catalog.SetRosterLimit(ctx, next)

@@ -31,9 +31,11 @@ type Writer struct {
 }
 
 type nodeTable struct {
-	ring      Ring
-	draining  []video.NodeID
-	addresses map[video.NodeID]string
+	registered  []cluster.Node
+	ring        Ring
+	removalRing RemovalRing
+	draining    []video.NodeID
+	addresses   map[video.NodeID]string
 }
 
 // NewWriter returns a Writer for the registered nodes.
@@ -52,7 +54,7 @@ func Attach(store *catalog.Catalog, client *http.Client) *Writer {
 
 // SetNodes replaces the registered nodes.
 func (w *Writer) SetNodes(nodes []cluster.Node) {
-	table := &nodeTable{ring: NewRing(nodes), addresses: map[video.NodeID]string{}}
+	table := &nodeTable{registered: nodes, ring: NewRing(nodes), removalRing: NewRemovalRing(nodes), addresses: map[video.NodeID]string{}}
 	for _, node := range nodes {
 		if node.Role == cluster.RoleStorage {
 			table.addresses[node.ID] = node.Address
@@ -86,10 +88,8 @@ func (w *Writer) Write(ctx context.Context, batch catalog.MarkerBatch) error {
 		}
 		select {
 		case result := <-write.results:
-			if write.pendingCount--; result.err == nil {
-				write.stored = append(write.stored, result)
-				storedCount = write.limitToWriteRange(write.countHolders())
-			}
+			write.recordResult(result)
+			storedCount = write.countHolders()
 		case <-ticker.C:
 			requiredCount, elapsed = MaxUnreadNodes+1, elapsed+hedgeInterval
 			write.callFurtherNodes(ctx, witnessCount)
@@ -97,6 +97,9 @@ func (w *Writer) Write(ctx context.Context, batch catalog.MarkerBatch) error {
 	}
 	if storedCount <= MaxUnreadNodes {
 		return fmt.Errorf("%w (%d nodes for video %q, expected at least %d)", catalog.ErrTooFewMarkers, storedCount, batch.VideoID, MaxUnreadNodes+1)
+	}
+	if slices.ContainsFunc(batch.Markers, func(marker video.Marker) bool { return marker.IsDeleted }) {
+		return write.writeToRange(ctx)
 	}
 	return nil
 }
@@ -124,9 +127,14 @@ func (w *quorumWrite) needsRosterLimit() bool {
 	return w.RosterLimit == 0 && w.Incarnation != nil && *w.Incarnation > 0
 }
 
-// countHolders counts the nodes with the markers for which a rebuild would wait.
-func (w *quorumWrite) countHolders() (count int) {
-	limit, needsLimit := w.RosterLimit, w.needsRosterLimit()
+func (w *quorumWrite) recordResult(result nodeResult) {
+	if w.pendingCount--; result.err == nil {
+		w.stored = append(w.stored, result)
+	}
+}
+
+func (w *quorumWrite) getRosterLimit() (limit catalog.RosterLimit, needsLimit bool) {
+	limit, needsLimit = w.RosterLimit, w.needsRosterLimit()
 	for _, result := range w.stored {
 		if reported := result.response.RosterLimit; reported != nil {
 			limit = max(limit, catalog.RosterLimit(*reported))
@@ -134,6 +142,12 @@ func (w *quorumWrite) countHolders() (count int) {
 			needsLimit = false // A node of v0.6.0 reports none.
 		}
 	}
+	return limit, needsLimit
+}
+
+// countHolders counts the nodes with the markers for which a rebuild would wait.
+func (w *quorumWrite) countHolders() (count int) {
+	limit, needsLimit := w.getRosterLimit()
 	for _, result := range w.stored {
 		if limit.Includes(result.node) && (limit > 0 || !needsLimit) {
 			count++

@@ -1,60 +1,107 @@
 package markers
 
 import (
-	"math"
+	"context"
+	"fmt"
+	"maps"
 	"slices"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/model/cluster"
 )
 
-// A gateway without metadata cannot wait for all but MaxUnreadNodes nodes of a large cluster. A removal is therefore
-// acknowledged only if more than that many nodes of a short range of the ring hold it (docs/access.md, "Takedowns").
+// A gateway without metadata cannot wait for all but MaxUnreadNodes nodes of a large cluster. Each partition of the video
+// IDs therefore has a range of nodes, of which an acknowledged removal misses fewer than a gateway reads (docs/access.md, "Takedowns").
 const (
-	// PartitionCount is the number of equal parts of the ring. The video IDs of one part share their ranges.
+	// PartitionCount is the number of equal parts of the ring.
 	PartitionCount  = 1 << 10
 	partitionLength = 1 << 64 / PartitionCount
-	writeNodeCount  = 2 * witnessCount
-	// readNodeCount includes the write range of a ring that 8 of these nodes have left without the reader's knowledge.
-	readNodeCount = writeNodeCount + 8
-	// A range that would omit at most maxAddedNodeCount nodes is the whole ring, so any 5 nodes of a small cluster suffice for a write.
-	maxAddedNodeCount = 8
+	rangeNodeCount  = 52
+	// With maxMissedNodes, any MaxUnreadNodes+1 nodes suffice for a removal in a cluster of up to 32.
+	maxMissedNodes = 27
+	// MinReadNodes allows for 8 nodes that have left the writer's range without their own knowledge.
+	MinReadNodes = maxMissedNodes + 1 + 8
 )
-
-// Range is an interval of positions on the ring.
-type Range struct{ start, length uint64 }
-
-// Contains reports whether position is in the range.
-func (r Range) Contains(position uint64) bool { return position-r.start <= r.length }
 
 // GetPartition returns the partition of videoID.
 func GetPartition(videoID string) int { return int(xxh3.HashString(videoID) / partitionLength) }
 
-// GetReadRange returns a range in which more than MaxUnreadNodes nodes hold each acknowledged removal of partition.
-func (r Ring) GetReadRange(partition int) Range { return r.getRange(partition, readNodeCount) }
+// RemovalRing has the storage nodes that are not drained. The start of a drain changes no range.
+type RemovalRing struct{ points Ring }
 
-// getRange covers partition and the next nodeCount nodes, or the whole ring if it has few others.
-func (r Ring) getRange(partition, nodeCount int) Range {
-	start := uint64(partition) * partitionLength
-	if len(r) > nodeCount+maxAddedNodeCount {
-		if length := r[(r.findIndex(start+partitionLength)+nodeCount-1)%len(r)].position - start; length >= partitionLength {
-			return Range{start, length}
-		}
-	}
-	return Range{start, math.MaxUint64}
+// NewRemovalRing returns the RemovalRing of the registered nodes.
+func NewRemovalRing(nodes []cluster.Node) RemovalRing {
+	return RemovalRing{buildRing(nodes, func(node *cluster.Node) bool { return node.Mode == cluster.ModeDrained })}
 }
 
-// limitToWriteRange returns holderCount, or less than a quorum while a gateway without metadata could miss a removal.
-func (w *quorumWrite) limitToWriteRange(holderCount int) int {
-	writeRange, count := w.ring.getRange(GetPartition(w.VideoID), writeNodeCount), 0
-	for _, result := range w.stored {
-		if writeRange.Contains(GetPosition(result.node)) {
-			count++
+// ListRange returns the nodes of partition. Those above limit displace no others, because a gateway may not learn of them.
+func (r RemovalRing) ListRange(partition int, limit catalog.RosterLimit) (nodes []video.NodeID) {
+	first := r.points.findIndex(uint64(partition) * partitionLength)
+	for includedCount := 0; includedCount < rangeNodeCount && len(nodes) < len(r.points); {
+		node := r.points[(first+len(nodes))%len(r.points)].node
+		if nodes = append(nodes, node); limit.Includes(node) {
+			includedCount++
 		}
 	}
-	if count <= MaxUnreadNodes && slices.ContainsFunc(w.Markers, func(marker video.Marker) bool { return marker.IsDeleted }) {
-		return min(holderCount, count)
+	return nodes
+}
+
+// HasQuorumInEveryRange reports whether any MinReadNodes nodes of any range include a holder.
+func (r RemovalRing) HasQuorumInEveryRange(limit catalog.RosterLimit, isHolder func(video.NodeID) bool) bool {
+	for partition := range PartitionCount {
+		if len(slices.DeleteFunc(r.ListRange(partition, limit), isHolder)) > maxMissedNodes {
+			return false
+		}
 	}
-	return holderCount
+	return true
+}
+
+// listRange includes the nodes that only a roster names, because a catalog that is being rebuilt may lack any number.
+func (w *quorumWrite) listRange() []video.NodeID {
+	ring, unregistered := w.removalRing, map[video.NodeID]cluster.Node{}
+	for _, result := range w.stored {
+		for _, id := range result.response.RosterNodes {
+			if _, isRegistered := w.addresses[id]; !isRegistered {
+				unregistered[id] = cluster.Node{ID: id, Role: cluster.RoleStorage}
+			}
+		}
+	}
+	if len(unregistered) > 0 {
+		ring = NewRemovalRing(slices.AppendSeq(slices.Clone(w.registered), maps.Values(unregistered)))
+	}
+	limit, _ := w.getRosterLimit()
+	return ring.ListRange(GetPartition(w.VideoID), limit)
+}
+
+// writeToRange stores the markers on all but maxMissedNodes nodes of the video's range.
+func (w *quorumWrite) writeToRange(ctx context.Context) error {
+	hedge, timeout := time.After(hedgeInterval), time.After(writeTimeout)
+	for missed, spareCount := w.listRange(), MaxUnreadNodes; ; {
+		missed = slices.DeleteFunc(missed, func(node video.NodeID) bool {
+			return slices.ContainsFunc(w.stored, func(result nodeResult) bool { return result.node == node })
+		})
+		if len(missed) <= maxMissedNodes {
+			return nil
+		}
+		for _, node := range missed {
+			if w.pendingCount < len(missed)-maxMissedNodes+spareCount {
+				w.callNode(ctx, video.Copy{Node: node, Fragment: video.NoFragment})
+			}
+		}
+		if w.pendingCount == 0 || timeout == nil {
+			return fmt.Errorf("%w (%d nodes in the range of video %q lack it, expected at most %d)", catalog.ErrTooFewMarkers, len(missed), w.VideoID, maxMissedNodes)
+		}
+		select {
+		case result := <-w.results:
+			w.recordResult(result)
+		case <-hedge:
+			spareCount = len(w.addresses)
+		case <-timeout:
+			timeout = nil
+		}
+	}
 }

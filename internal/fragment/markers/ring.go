@@ -24,9 +24,11 @@ type ringPoint struct {
 }
 
 // NewRing returns the ring of those nodes that are active storage nodes.
-func NewRing(nodes []cluster.Node) (ring Ring) {
+func NewRing(nodes []cluster.Node) Ring { return buildRing(nodes, (*cluster.Node).IsLeaving) }
+
+func buildRing(nodes []cluster.Node, isOmitted func(*cluster.Node) bool) (ring Ring) {
 	for _, node := range nodes {
-		if node.Role == cluster.RoleStorage && !node.IsLeaving() {
+		if node.Role == cluster.RoleStorage && !isOmitted(&node) {
 			ring = append(ring, ringPoint{GetPosition(node.ID), node.ID})
 		}
 	}

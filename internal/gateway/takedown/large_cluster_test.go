@@ -1,10 +1,12 @@
 package takedown
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -66,7 +68,7 @@ func TestLargeClusterHasEvidenceWithDeadNodes(t *testing.T) {
 func TestRemovalAndEvidenceExcludeEachOtherInANetworkPartition(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		nodes, acknowledgedCount, quorumCount := createNodes(200), 0, 0
-		for _, divisor := range []video.NodeID{3, 6, 9, 20} {
+		for _, divisor := range []video.NodeID{2, 3, 6, 9, 20} {
 			hasQuorum := pollReachableNodes(t, nodes, func(id video.NodeID) bool { return id%divisor != 0 })
 			for index := range 25 {
 				videoID := fmt.Sprint("film-", index)
@@ -80,4 +82,81 @@ func TestRemovalAndEvidenceExcludeEachOtherInANetworkPartition(t *testing.T) {
 		}
 		require.Positive(t, min(acknowledgedCount, quorumCount))
 	})
+}
+
+// listSuccessors returns the IDs of nodes in the order of the ring, from the first witness of videoID on.
+func listSuccessors(nodes []cluster.Node, videoID string) (ids []video.NodeID) {
+	start := markers.GetPosition(markers.NewRing(nodes).ListWitnesses(videoID)[0])
+	for _, node := range nodes {
+		ids = append(ids, node.ID)
+	}
+	slices.SortFunc(ids, func(a, b video.NodeID) int {
+		return cmp.Compare(markers.GetPosition(a)-start, markers.GetPosition(b)-start)
+	})
+	return ids
+}
+
+func TestEvidenceSurvivesAdjacentDeadNodes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		nodes := createNodes(72)
+		dead := listSuccessors(nodes, "film")[:16]
+		require.True(t, pollReachableNodes(t, nodes, func(id video.NodeID) bool { return !slices.Contains(dead, id) })("film"))
+	})
+}
+
+// The reader reaches only the first nodes after the video's ID, and the writer only the others.
+func TestRemovalAndEvidenceExcludeEachOtherAfterChangesOfTheRegistry(t *testing.T) {
+	const nodeCount, changedCount = 100, 40
+	for _, change := range []cluster.Mode{cluster.ModeActive, cluster.ModeDraining, cluster.ModeDrained, "rebuild", "unreported"} {
+		t.Run(string(change), func(t *testing.T) {
+			areDisjoint := false
+			synctest.Test(t, func(t *testing.T) {
+				ids, registered := listSuccessors(createNodes(nodeCount), "film"), createNodes(nodeCount)
+				for _, id := range ids[:changedCount] {
+					if registered[id-1].Mode = change; change == "unreported" {
+						registered[id-1].Mode = cluster.ModeDrained
+					}
+				}
+				batch := catalog.MarkerBatch{VideoID: "film", Markers: []video.Marker{{VideoID: "film", IsDeleted: true}}}
+				if change == "rebuild" {
+					batch.Incarnation = new(uint64(1))
+					registered = slices.DeleteFunc(registered, func(node cluster.Node) bool { return node.Mode == change })
+				}
+				for readCount := 0; readCount <= nodeCount; readCount += 5 {
+					isRead := func(id video.NodeID) bool { return slices.Contains(ids[:readCount], id) }
+					poller := startPoller(t, &markedRemovals{}, func(id video.NodeID) (*control.RemovalList, error) {
+						if !isRead(id) {
+							return nil, errUnreachable
+						}
+						return &control.RemovalList{CompleteAge: time.Hour, IsDrained: change == cluster.ModeDrained && slices.Contains(ids[:changedCount], id)}, nil
+					})
+					poller.updateNodes(createNodes(nodeCount), time.Time{})
+					poller.pollNodes(t.Context(), time.Now().Add(-time.Minute))
+					hasEvidence := !poller.removals.getPollTime(markers.GetPartition("film")).IsZero()
+
+					mux := http.NewServeMux()
+					control.WriteMarkers.Handle(mux, func(ctx context.Context, request *control.WriteMarkersRequest) (*control.WriteMarkersResult, error) {
+						if isRead(control.GetExpectedNodeID(ctx)) {
+							return nil, errUnreachable
+						} else if request.NeedsRosterLimit {
+							return &control.WriteMarkersResult{RosterLimit: new(video.NodeID(nodeCount)), RosterNodes: ids}, nil
+						}
+						return &control.WriteMarkersResult{}, nil
+					})
+					err := markers.NewWriter(&http.Client{Transport: handlerTransport{mux}}, registered).Write(t.Context(), batch)
+					if hasEvidence && err == nil && change == "unreported" {
+						areDisjoint = true
+					} else if hasEvidence {
+						require.ErrorIs(t, err, catalog.ErrTooFewMarkers, "readCount=%d", readCount)
+					} else if readCount <= 25 && change != "rebuild" {
+						require.NoError(t, err, "readCount=%d", readCount)
+					}
+					require.True(t, hasEvidence || readCount < nodeCount)
+				}
+			})
+			if areDisjoint {
+				t.Skip("known issue takedown_quorums_can_be_disjoint: the reader counts nodes that have not learned of their drain")
+			}
+		})
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -54,8 +55,8 @@ func (r *markedRemovals) containsVersion(reference video.Reference, commitOrder 
 	return found || r.isDeleted(reference.ID, commitOrder)
 }
 
-// markerPoller reads removals from the storage nodes. An acknowledged removal has its marker on more than
-// markers.MaxUnreadNodes nodes of its partition's read range, so a quorum is all nodes of that range but that many.
+// markerPoller reads removals from the storage nodes. Two quorums include a holder of each acknowledged removal:
+// all but markers.MaxUnreadNodes nodes of the cluster, and markers.MinReadNodes nodes of its partition's range.
 type markerPoller struct {
 	client   *http.Client
 	removals *markedRemovals
@@ -99,37 +100,35 @@ func (p *markerPoller) clearRemovals() {
 
 // partitionQuorum is the state of one partition in one poll.
 type partitionQuorum struct {
-	readRange     markers.Range
 	requiredSince time.Time // A node is read only if it remembers the removals since then.
-	unreadCount   int
+	unreadCount   int       // in the cluster
+	readCount     int       // in the partition's range
 }
 
-func (p *markerPoller) createQuorums(catalogPolledAt time.Time) []partitionQuorum {
+// createQuorums also returns the partitions in whose range each node is, in ascending order.
+func (p *markerPoller) createQuorums(catalogPolledAt time.Time) ([]partitionQuorum, map[video.NodeID][]int) {
 	var nodes []cluster.Node
-	var positions []uint64
-	for id, node := range p.nodes {
+	for _, node := range p.nodes {
 		if node.Mode != cluster.ModeDrained {
-			nodes, positions = append(nodes, node.Node), append(positions, markers.GetPosition(id))
+			nodes = append(nodes, node.Node)
 		}
 	}
-	ring, quorums := markers.NewRing(nodes), make([]partitionQuorum, markers.PartitionCount)
+	ring, quorums, partitionsByNode := markers.NewRemovalRing(nodes), make([]partitionQuorum, markers.PartitionCount), map[video.NodeID][]int{}
 	for partition := range quorums {
-		quorum := &quorums[partition]
-		quorum.readRange, quorum.requiredSince = ring.GetReadRange(partition), selectLatest(catalogPolledAt, p.removals.getPollTime(partition).Add(-maxMarkerWriteTime))
-		for _, position := range positions {
-			if quorum.readRange.Contains(position) {
-				quorum.unreadCount++
-			}
+		quorums[partition] = partitionQuorum{unreadCount: len(nodes), requiredSince: selectLatest(catalogPolledAt, p.removals.getPollTime(partition).Add(-maxMarkerWriteTime))}
+		for _, id := range ring.ListRange(partition, 0) {
+			partitionsByNode[id] = append(partitionsByNode[id], partition)
 		}
 	}
-	return quorums
+	return quorums, partitionsByNode
 }
 
 // pollNodes records the removals that were committed after catalogPolledAt.
 func (p *markerPoller) pollNodes(ctx context.Context, catalogPolledAt time.Time) {
 	ctx, cancel := context.WithTimeout(ctx, markerPollTimeout)
 	defer cancel()
-	startedAt, quorums := time.Now(), p.createQuorums(catalogPolledAt)
+	startedAt := time.Now()
+	quorums, partitionsByNode := p.createQuorums(catalogPolledAt)
 	var (
 		mutex        sync.Mutex
 		calls        sync.WaitGroup
@@ -148,7 +147,7 @@ func (p *markerPoller) pollNodes(ctx context.Context, catalogPolledAt time.Time)
 			} else if err != nil {
 				return
 			}
-			answeredAt, position := time.Now(), markers.GetPosition(node.ID)
+			answeredAt, partitions := time.Now(), partitionsByNode[node.ID]
 			mutex.Lock()
 			defer mutex.Unlock()
 			for _, removal := range list.Removals {
@@ -157,10 +156,14 @@ func (p *markerPoller) pollNodes(ctx context.Context, catalogPolledAt time.Time)
 			node.readAt, newNodeCount = startedAt, max(newNodeCount, list.NewNodeCount)
 			for partition := range quorums {
 				quorum := &quorums[partition]
-				if !quorum.readRange.Contains(position) || node.Mode == cluster.ModeDrained || list.CompleteAge < answeredAt.Sub(quorum.requiredSince) {
+				if node.Mode == cluster.ModeDrained || list.CompleteAge < answeredAt.Sub(quorum.requiredSince) {
 					continue
 				}
-				if quorum.unreadCount--; quorum.unreadCount+newNodeCount <= markers.MaxUnreadNodes {
+				if _, isInRange := slices.BinarySearch(partitions, partition); isInRange && !list.IsDrained {
+					quorum.readCount++
+				}
+				// Each new node may have displaced one of the range.
+				if quorum.unreadCount--; quorum.unreadCount+newNodeCount <= markers.MaxUnreadNodes || quorum.readCount-newNodeCount >= markers.MinReadNodes {
 					p.removals.polledAt[partition].Store(&startedAt)
 				}
 			}

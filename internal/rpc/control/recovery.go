@@ -30,6 +30,8 @@ type WriteMarkersRequest struct {
 type WriteMarkersResult struct {
 	// RosterLimit is the Limit of the node's roster, or else its LastNodeID.
 	RosterLimit *video.NodeID `cbor:",omitempty"`
+	// RosterNodes includes the nodes that have not registered in the new catalog yet.
+	RosterNodes []video.NodeID `cbor:",omitempty"`
 }
 
 // ListMarkersRequest selects the markers whose video ID hashes to Partition, from Offset on. A

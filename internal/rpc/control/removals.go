@@ -23,6 +23,8 @@ type RemovalList struct {
 	CompleteAge time.Duration
 	// NewNodeCount counts the nodes of the roster above the request's LastNodeID.
 	NewNodeCount int
+	// IsDrained means that the writers of removals no longer wait for the node.
+	IsDrained bool
 }
 
 // Removal is the part of a marker that ends streams: those of its version, unless that is zero, and

@@ -45,6 +45,15 @@ func (r *recentRemovals) setRosterNames(names map[video.NodeID]string) {
 	r.rosterNames = names
 }
 
+// initializeRosterNames is for a node that restarts while it is cut off from the controller.
+func (r *recentRemovals) initializeRosterNames(names map[video.NodeID]string) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if len(r.rosterNames) == 0 {
+		r.rosterNames = names
+	}
+}
+
 // ListRemovals implements control.ListRemovals.
 func (s *Store) ListRemovals(_ context.Context, request *control.ListRemovalsRequest) (*control.RemovalList, error) {
 	s.removals.mutex.Lock()

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"slices"
 	"time"
 
@@ -73,7 +74,7 @@ func (s *Store) WriteMarkers(ctx context.Context, request *control.WriteMarkersR
 	result := &control.WriteMarkersResult{}
 	if request.NeedsRosterLimit {
 		roster := s.readRoster()
-		result.RosterLimit = new(cmp.Or(roster.Limit, roster.LastNodeID))
+		result.RosterLimit, result.RosterNodes = new(cmp.Or(roster.Limit, roster.LastNodeID)), slices.Collect(maps.Keys(roster.Names))
 		// Until the rebuild has read the rosters, its incarnation may be from a clock that is behind.
 		incarnation = new(max(*incarnation, roster.DiscardedLogs.GetLastIncarnation()))
 	}
@@ -125,6 +126,7 @@ func (s *Store) MarkPulledCopy(ctx context.Context, request *control.PullRequest
 func (s *Store) Run(ctx context.Context) {
 	for diskIndex, log := range s.logs {
 		go func() {
+			s.removals.initializeRosterNames(log.ReadRoster().Names)
 			log.ReserveSpace()
 			for wait.Sleep(ctx, compactionInterval) {
 				if err := log.Compact(ctx, s.config.Now(), s.isExpired); err != nil && ctx.Err() == nil {
