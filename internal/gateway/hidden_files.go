@@ -37,10 +37,8 @@ func (g *gateway) postHiddenFiles(writer http.ResponseWriter, request *http.Requ
 		return err
 	})
 	if errors.Is(err, catalog.ErrRebuilding) && precondition == (video.Precondition{}) {
-		if result, err = unlisted, g.catalog.HideDuringRebuild(ctx, id, patterns); err == nil {
-			setStoredBody(ctx, result)
-			err = g.catalog.RecordResponse(ctx, id)
-		}
+		setStoredBody(ctx, unlisted)
+		result, err = unlisted, g.catalog.HideDuringRebuild(ctx, id, patterns)
 	}
 	if err != nil {
 		return err

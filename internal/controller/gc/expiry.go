@@ -68,7 +68,7 @@ func (c *Collector) ExpireEntries(ctx context.Context, shardIndex int, now time.
 		}
 		return nil
 	})
-	var tombstonesErr error
+	var tombstonesErr, requestsErr error
 	if includesTombstones {
 		tombstonesErr = c.config.Catalog.ScanTombstones(ctx, shardIndex, func(version video.Version, collectedAt time.Time) error {
 			entryCount++
@@ -77,6 +77,9 @@ func (c *Collector) ExpireEntries(ctx context.Context, shardIndex int, now time.
 			}
 			return nil
 		})
+		var requestCount int
+		requestCount, requestsErr = c.config.Catalog.ExpireUsedRequests(ctx, shardIndex, now)
+		entryCount += requestCount
 	}
 	var deletionsErr error
 	if includesTombstones && !isSuspended {
@@ -84,5 +87,5 @@ func (c *Collector) ExpireEntries(ctx context.Context, shardIndex int, now time.
 		deletionCount, deletionsErr = c.config.Catalog.ExpireDeletions(ctx, shardIndex, now)
 		entryCount += deletionCount
 	}
-	return entryCount, errors.Join(uploadsErr, deletionsErr, suspensionErr, replacedErr, tombstonesErr, updates.Wait())
+	return entryCount, errors.Join(uploadsErr, deletionsErr, suspensionErr, replacedErr, tombstonesErr, requestsErr, updates.Wait())
 }

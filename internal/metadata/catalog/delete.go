@@ -39,17 +39,17 @@ func (d *videoDelete) runDelete(ctx context.Context) error {
 		ctx = bypassRebuildGate(ctx)
 	}
 	if d.retired == nil && (err == nil || errors.Is(err, video.ErrPreconditionFailed)) {
-		return cmp.Or(d.completeDelete(ctx, d.id), d.rewriteMarkers(ctx, d.id), err, fmt.Errorf("video %q: %w", d.id, ErrNotFound))
+		return cmp.Or(d.completeDelete(ctx, d.id, d.needsNotices()), d.rewriteMarkers(ctx, d.id), err, fmt.Errorf("video %q: %w", d.id, ErrNotFound))
 	} else if err != nil {
 		return err
 	}
 	err = d.writeMarkers(ctx, MarkerBatch{VideoID: d.id, Markers: []video.Marker{d.marker}, Homes: d.retired.Homes[:]})
-	return cmp.Or(err, d.completeDelete(context.WithoutCancel(ctx), d.id))
+	return cmp.Or(err, d.completeDelete(context.WithoutCancel(ctx), d.id, d.needsNotices()))
 }
 
 // completeDelete removes the retained versions and the premiere of a deleted video. It is idempotent.
-func (c *Catalog) completeDelete(ctx context.Context, id string) error {
-	return cmp.Or(c.purgeDeletedVersions(ctx, id, c.needsNotices()), c.removeOrphanedPremiere(ctx, id))
+func (c *Catalog) completeDelete(ctx context.Context, id string, needsNotices bool) error {
+	return cmp.Or(c.purgeDeletedVersions(ctx, id, needsNotices), c.removeOrphanedPremiere(ctx, id))
 }
 
 func (d *videoDelete) prepareCommit(ctx context.Context) (*change, error) {

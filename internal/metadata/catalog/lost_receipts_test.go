@@ -23,7 +23,8 @@ func TestRebuildRefusesRetriesOfEarlierTakedowns(t *testing.T) {
 
 	// No upload can have followed an attempt during the rebuild, so its retry needs no receipt.
 	client.SetClock(func() time.Time { return time.Now().Add(2 * time.Hour) })
-	require.NoError(t, client.HideDuringRebuild(newAttemptContext(t, sentAt.Add(time.Hour)), "pilot", patterns))
+	hideContext := catalog.WithAttempt(t.Context(), catalog.NewAttempt("hide", sentAt.Add(time.Hour)))
+	require.NoError(t, client.HideDuringRebuild(hideContext, "pilot", patterns))
 	require.ErrorIs(t, client.DeleteVideo(newAttemptContext(t, sentAt.Add(time.Hour)), "pilot"), catalog.ErrNotFound)
 }
 

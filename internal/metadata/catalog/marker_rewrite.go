@@ -55,7 +55,7 @@ func (s *VideoState) dropCheckpointedChanges() (lastRevision int64) {
 func (c *Catalog) attemptCheckpoint(ctx context.Context, id string, lastRevision int64) {
 	var conditions []clientv3.Cmp
 	for _, prefix := range []string{deletionPrefix, publicPrefix} {
-		conditions = append(conditions, clientv3.Compare(clientv3.ModRevision(prefix+id+"/"), "<", lastRevision+1).WithPrefix())
+		conditions = append(conditions, hasNoWriteAfter(prefix+id+"/", lastRevision))
 	}
 	if current := getHistory(ctx); current != nil {
 		conditions = append(conditions, current.isUnchanged())

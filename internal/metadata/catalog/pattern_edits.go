@@ -9,14 +9,19 @@ import (
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/sovira/vodstore/internal/format/video"
 )
 
 const (
-	// These limits keep the transaction of an edit within etcd's 128 operations and 1.5 MiB.
-	maxVersionsPerEdit = 40
+	// These limits keep the transaction of an edit within etcd's 1.5 MiB and 128 operations. Of nested
+	// transactions, etcd adds up only the longest list of each level.
+	versionsPerGroup   = 50
+	maxVersionsPerEdit = versionsPerGroup * versionsPerGroup
 	maxBytesPerEdit    = 1 << 20
+	// maxConcurrentMarkerWrites bounds the versions of one edit whose markers are in flight.
+	maxConcurrentMarkerWrites = 8
 	// An edit starts again after a conflict until it has made minEditPassCount passes and callTimeout has passed.
 	minEditPassCount = 5
 )
@@ -71,19 +76,22 @@ type patternEditor struct {
 	precondition    video.Precondition
 	edit            func(context.Context, []VersionPatterns) error
 	isPartlyApplied bool
+	// Each transaction requires that the current record has currentRevision, and that no patterns follow patternRevision.
+	currentRevision, patternRevision int64
 }
 
-// readVersionPatterns also returns the conditions that the current version and its patterns are unchanged.
-// They cover the retained versions too, whose files become public only while they are current.
-func (e *patternEditor) readVersionPatterns(ctx context.Context) (versions []VersionPatterns, conditions []clientv3.Cmp, err error) {
+func (e *patternEditor) readVersionPatterns(ctx context.Context) (versions []VersionPatterns, err error) {
 	shard := e.getShard(e.id)
+	if _, e.patternRevision, err = shard.readCompleteWithRevision(ctx); err != nil {
+		return nil, err
+	}
 	current, retained, err := shard.readVersions(ctx, e.id)
-	if err != nil {
-		return nil, nil, err
+	if e.currentRevision = current.revision; err != nil {
+		return nil, err
 	} else if current.record == nil {
-		return nil, nil, fmt.Errorf("video %q: %w", e.id, ErrNotFound)
+		return nil, fmt.Errorf("video %q: %w", e.id, ErrNotFound)
 	} else if err := e.precondition.Check(current.record); err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	err = readForEach(ctx, shard, slices.Insert(retained, 0, *current.record), func(record video.Record) []string { return listPatternKeys(record.Reference()) },
 		func(record video.Record, results [][]*mvccpb.KeyValue) error {
@@ -91,67 +99,86 @@ func (e *patternEditor) readVersionPatterns(ctx context.Context) (versions []Ver
 			versions = append(versions, VersionPatterns{Record: &record, Patterns: slices.Clone(stored.patterns), stored: stored})
 			return err
 		})
-	if err != nil {
-		return nil, nil, err
-	}
-	patternsKey := formatVersionKey(publicPrefix, current.record.Reference())
-	return versions, []clientv3.Cmp{hasRevision(currentPrefix+e.id, current.revision), hasRevision(patternsKey, versions[0].stored.revision)}, nil
+	return versions, err
 }
 
-func (v *VersionPatterns) isChanged() bool { return !slices.Equal(v.Patterns, v.stored.patterns) }
+// editBatch is the part of an edit that fits one transaction.
+type editBatch struct {
+	// operations has one for each version.
+	operations []clientv3.Op
+	byteCount  int
+	markers    []MarkerBatch
+}
 
-// listEditedVersions ends with the retained versions that only need a new revision.
-func listEditedVersions(versions []VersionPatterns) (edited []*VersionPatterns) {
-	var unchanged []*VersionPatterns
-	for index := range versions {
-		version := &versions[index]
-		if needsRevision := version.IsExplicit && version.GetRevision() == 0; version.isChanged() || needsRevision && index == 0 {
-			edited = append(edited, version)
-		} else if needsRevision {
-			unchanged = append(unchanged, version)
+// divideIntoBatches returns at least one batch. The first has the current version.
+func (e *patternEditor) divideIntoBatches(versions []VersionPatterns) []editBatch {
+	batches := []editBatch{{}}
+	for index, version := range versions {
+		isChanged := !slices.Equal(version.Patterns, version.stored.patterns)
+		if !isChanged && (!version.IsExplicit || version.GetRevision() != 0) {
+			continue
+		}
+		operations, recordKey := e.replacePatterns(&version.stored, version.Record, version.Patterns, e.needsNotices()).operations, formatRecordKey(version.Record)
+		byteCount := len(recordKey)
+		for _, operation := range operations {
+			byteCount += len(operation.KeyBytes()) + len(operation.ValueBytes())
+		}
+		if last := batches[len(batches)-1]; len(last.operations) == maxVersionsPerEdit || last.byteCount > 0 && last.byteCount+byteCount > maxBytesPerEdit {
+			batches = append(batches, editBatch{})
+		}
+		batch, isPresent := &batches[len(batches)-1], clientv3.Compare(clientv3.ModRevision(recordKey), ">", 0)
+		batch.operations, batch.byteCount = append(batch.operations, clientv3.OpTxn([]clientv3.Cmp{isPresent}, operations, nil)), batch.byteCount+byteCount
+		if isChanged || index == 0 { // RunRepeatableWrite writes the markers of the other versions together.
+			batch.markers = append(batch.markers, version.stored.newMarkerBatch(version.Record))
 		}
 	}
-	return append(edited, unchanged...)
+	return batches
 }
 
 func (e *patternEditor) runPass(ctx context.Context) error {
-	versions, conditions, err := e.readVersionPatterns(ctx)
+	versions, err := e.readVersionPatterns(ctx)
 	if err == nil {
 		err = e.edit(ctx, versions)
 	}
 	if err != nil {
 		return err
 	}
-	next, byteCount := &change{conditions: conditions}, 0
-	var included []*VersionPatterns
-	for _, version := range listEditedVersions(versions) {
-		if byteCount += len(encodeValue(version.Patterns)); version == &versions[0] || len(included) < maxVersionsPerEdit && byteCount <= maxBytesPerEdit {
-			replacement := e.replacePatterns(&version.stored, version.Record, version.Patterns, e.needsNotices())
-			next.conditions, next.operations = append(next.conditions, replacement.conditions...), append(next.operations, replacement.operations...)
-			included = append(included, version)
-			continue
-		} else if !version.isChanged() { // A revision alone must not delay a hide by further transactions.
-			continue
+	for index, batch := range slices.Backward(e.divideIntoBatches(versions)) {
+		if err := e.commitBatch(ctx, batch.operations, index == 0); err != nil {
+			return err
 		}
-		e.isPartlyApplied = true
-		if err := e.SwapPublicPatterns(ctx, version.Record, version.stored.patterns, version.Patterns); err != nil {
+		writes, writeContext := errgroup.WithContext(ctx)
+		writes.SetLimit(maxConcurrentMarkerWrites)
+		for _, markers := range batch.markers {
+			writes.Go(func() error { return e.writeMarkers(writeContext, markers) })
+		}
+		if err := writes.Wait(); err != nil {
 			return err
-		} else if stored, err := e.getShard(e.id).readPatterns(ctx, version.Record.Reference()); err != nil {
-			return err
-		} else if !slices.Equal(stored.patterns, version.Patterns) {
-			return errEditConflict
 		}
 	}
-	isRejected := false
-	err = e.updateOnce(ctx, e.id, &Receipt{}, func(context.Context) (*change, error) {
-		if isRejected {
+	return nil
+}
+
+// commitBatch stores the receipt if isLast is set.
+func (e *patternEditor) commitBatch(ctx context.Context, operations []clientv3.Op, isLast bool) error {
+	next := &change{conditions: []clientv3.Cmp{hasRevision(currentPrefix+e.id, e.currentRevision), hasNoWriteAfter(publicPrefix+e.id+"/", e.patternRevision)}}
+	for group := range slices.Chunk(operations, versionsPerGroup) {
+		next.operations = append(next.operations, clientv3.OpTxn(nil, group, nil))
+	}
+	wasSent := false
+	prepareOnce := func(context.Context) (*change, error) {
+		if wasSent {
 			return nil, errEditConflict
 		}
-		isRejected = true
+		wasSent = true
 		return next, nil
-	})
-	for index := 0; index < len(included) && err == nil; index++ {
-		err = e.writeMarkers(ctx, included[index].stored.newMarkerBatch(included[index].Record))
 	}
+	if isLast {
+		return e.updateOnce(ctx, e.id, &Receipt{}, prepareOnce)
+	}
+	e.isPartlyApplied = true
+	e.addPartialEffect(next, e.id, GetAttempt(ctx))
+	err := e.getShard(e.id).update(ctx, prepareOnce)
+	e.patternRevision = next.revision
 	return err
 }

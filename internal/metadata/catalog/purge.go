@@ -2,10 +2,13 @@ package catalog
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
 
@@ -13,6 +16,8 @@ import (
 )
 
 const (
+	// unfinishedPurgePrefix + <id>/<random> holds an unfinishedPurge.
+	unfinishedPurgePrefix = "purging/"
 	// purgesPerWrite keeps a transaction within etcd's 128 operations.
 	purgesPerWrite      = 16
 	maxConcurrentPurges = 8
@@ -34,6 +39,33 @@ type Purge struct {
 
 func (p *Purge) isExcluded(record video.Record) bool {
 	return p.PublicVersion != nil && record.GetPublicVersion() != *p.PublicVersion
+}
+
+// includesRecord reports whether record was retained at the commit of the purge, and is not excluded.
+func (p *Purge) includesRecord(record video.Record) bool {
+	return !p.isExcluded(record) && record.GetCommitOrder() < p.CurrentOrder
+}
+
+// unfinishedPurge is a purge of several batches. No rollback may restore its records.
+type unfinishedPurge struct {
+	Purge        Purge
+	CommittedAt  time.Time
+	NeedsNotices bool
+}
+
+// checkNotPurged takes the unfinished purges of the ID of record, and returns the condition that there is no later one.
+func checkNotPurged(record *video.Record, entries []*mvccpb.KeyValue) (condition clientv3.Cmp, err error) {
+	var lastRevision int64
+	for _, entry := range entries {
+		var unfinished unfinishedPurge
+		if err := decodeValue(entry, &unfinished); err != nil {
+			return condition, err
+		} else if unfinished.Purge.includesRecord(*record) {
+			return condition, fmt.Errorf("version %s of video %q was purged: %w", record.Version, record.ID, ErrVersionNotFound)
+		}
+		lastRevision = max(lastRevision, entry.ModRevision)
+	}
+	return hasNoWriteAfter(unfinishedPurgePrefix+record.ID+"/", lastRevision), nil
 }
 
 func (p *Purge) setSums(records []*video.Record) {
@@ -97,6 +129,10 @@ func (c *Catalog) purgeOnce(ctx context.Context, id string, purge *Purge, select
 			next.conditions, batches = append(next.conditions, hasRevision(currentPrefix+id, current.revision)), batches[1:]
 		}
 		purge.setSums(append(slices.Concat(batches...), purged...))
+		if len(batches) > 0 {
+			unfinished := unfinishedPurge{Purge: *purge, CommittedAt: c.Now(), NeedsNotices: c.needsNotices()}
+			next.operations = append(next.operations, clientv3.OpPut(unfinishedPurgePrefix+id+"/"+rand.Text(), encodeValue(unfinished)))
+		}
 		return next, nil
 	})
 	if err != nil {
@@ -108,14 +144,14 @@ func (c *Catalog) purgeOnce(ctx context.Context, id string, purge *Purge, select
 }
 
 // resumePurge retires the records that an interrupted purge has left.
-func (c *Catalog) resumePurge(ctx context.Context, id string, purge *Purge) error {
+func (c *Catalog) resumePurge(ctx context.Context, id string, purge *Purge, needsNotices bool) error {
 	current, retained, err := c.getShard(id).readVersions(ctx, id)
 	if err != nil {
 		return err
 	}
-	return c.PurgeVersions(ctx, slices.DeleteFunc(retained, func(record video.Record) bool {
-		return purge.isExcluded(record) || record.GetCommitOrder() >= purge.CurrentOrder && !current.isDeleted(&record)
-	})...)
+	remaining := slices.DeleteFunc(retained, func(record video.Record) bool { return !purge.includesRecord(record) && !current.isDeleted(&record) })
+	_, err = c.purgeBatches(ctx, id, nil, divideIntoPurgeBatches(remaining), needsNotices)
+	return err
 }
 
 // PurgeVersions retires those of one video's retained records that have not become current since they were read.

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/model/cluster"
@@ -35,20 +36,29 @@ func (c *Catalog) HideDuringRebuild(ctx context.Context, id string, patterns []s
 	}
 	hiding := &video.Hiding{ID: rand.Uint64(), Patterns: patterns, NeedsNotices: c.needsNotices()}
 	return c.runConfirmed(ctx, id, func(ctx context.Context) error {
-		if err := c.checkEarlierAttempts(ctx, id, GetAttempt(ctx)); err != nil {
-			return err
-		}
-		if err := c.getShard(id).setValue(ctx, formatHidingKey(id, hiding), encodeValue(hiding)); err != nil {
-			return err
-		}
-		isPending, err := c.isPassPending(ctx, c.getShard(id))
+		err := c.updateOnce(ctx, id, &Receipt{HidingID: &hiding.ID}, func(context.Context) (*change, error) {
+			return &change{operations: []clientv3.Op{clientv3.OpPut(formatHidingKey(id, hiding), encodeValue(hiding))}}, nil
+		})
 		if err != nil {
 			return err
-		} else if isPending { // The controller reads the keys after it has recorded the end of the pass.
-			return c.writeMarkers(ctx, newHidingBatch(id, hiding))
 		}
-		return c.applyHiding(ctx, id, hiding, c.writeMarkers)
+		return c.completeHiding(ctx, id, hiding.ID)
 	})
+}
+
+// completeHiding does all that follows the commit of HideDuringRebuild. It is idempotent.
+func (c *Catalog) completeHiding(ctx context.Context, id string, hidingID uint64) error {
+	shard, hiding := c.getShard(id), &video.Hiding{ID: hidingID}
+	if revision, err := shard.readValue(ctx, formatHidingKey(id, hiding), hiding); err != nil || revision == 0 || hiding.IsApplied {
+		return err
+	}
+	isPending, err := c.isPassPending(ctx, shard)
+	if err != nil {
+		return err
+	} else if isPending { // The controller reads the keys after it has recorded the end of the pass.
+		return c.writeMarkers(ctx, newHidingBatch(id, hiding))
+	}
+	return c.applyHiding(ctx, id, hiding, c.writeMarkers)
 }
 
 // isPassPending reports whether a rebuild has yet to apply markers to the shard.

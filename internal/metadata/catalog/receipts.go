@@ -31,6 +31,8 @@ type Receipt struct {
 	Current, Replaced []byte `cbor:",omitempty"`
 	Purge             *Purge `cbor:",omitempty"`
 	IsDelete          bool   `cbor:",omitempty"`
+	// HidingID identifies the video.Hiding of a hide during a rebuild.
+	HidingID *uint64 `cbor:",omitempty"`
 	// IsComplete means that no markers and no other transactions have to follow.
 	IsComplete bool `cbor:",omitempty"`
 }
@@ -96,23 +98,28 @@ func (c *Catalog) updateOnce(ctx context.Context, id string, receipt *Receipt, p
 	}
 	shard, key := c.locateReceipt(id, attempt)
 	var next, sent *change
+	var isRefusal bool
 	return shard.update(ctx, func(ctx context.Context) (_ *change, err error) {
 		if sent != nil {
 			if stored, err := c.readReceipt(ctx, id, attempt); err != nil || stored != nil && stored.AttemptID == attempt.id {
 				return nil, err
 			} else if stored != nil {
 				return nil, ErrRepeated
+			} else if err := c.checkUnusedRequest(ctx, id, attempt, isRefusal); err != nil {
+				return nil, err
 			}
 		}
 		// After an unknown outcome, the same change is sent until it is applied or rejected.
 		if sent == nil || sent.wasRejected {
 			if next, err = prepare(ctx); err != nil || next == nil && !isRepeatable {
 				return nil, err
-			} else if next == nil {
+			} else if isRefusal = next == nil; isRefusal {
 				next = &change{}
 			}
 			if err := c.checkEarlierAttempts(ctx, id, attempt); err != nil {
 				return nil, err
+			} else if isRepeatable {
+				c.addUsedRequest(next, id, attempt, isRefusal)
 			}
 			receipt.Response, receipt.BodyDigest = attempt.response, attempt.GetBodyDigest()
 			stored := storedReceipt{State: UploadAborted, Deadline: c.Now().Add(intentRetention), AttemptID: attempt.id, Receipt: *receipt}
@@ -136,6 +143,8 @@ func (c *Catalog) ResumeWrite(ctx context.Context, id string) (*Receipt, error) 
 	stored, err := c.readReceipt(ctx, id, GetAttempt(ctx))
 	if err != nil || stored == nil {
 		return nil, err
+	} else if err := c.recordRetry(ctx, id, GetAttempt(ctx)); err != nil {
+		return nil, err
 	} else if stored.Receipt.IsComplete {
 		return &stored.Receipt, nil
 	}
@@ -153,9 +162,11 @@ func (c *Catalog) completeWrite(ctx context.Context, id string, receipt *Receipt
 	switch {
 	case receipt.IsDelete:
 		ctx = bypassRebuildGate(ctx)
-		err = c.completeDelete(ctx, id)
+		err = c.completeDelete(ctx, id, c.needsNotices())
 	case receipt.Purge != nil:
-		err = c.resumePurge(ctx, id, receipt.Purge)
+		err = c.resumePurge(ctx, id, receipt.Purge, c.needsNotices())
+	case receipt.HidingID != nil:
+		return c.completeHiding(ctx, id, *receipt.HidingID)
 	case receipt.Current != nil:
 		return c.rewriteVersionMarkers(ctx, id, receipt)
 	}

@@ -93,7 +93,7 @@ func (c *Catalog) beginRestore(ctx context.Context, marker string) error {
 		err = c.forEachShard(ctx, func(ctx context.Context, shard *shard) error {
 			return shard.scanRange(ctx, keyRange{start: firstKey, end: lastKey}, func(entry *mvccpb.KeyValue) error {
 				// A gateway that kept running stores receipts there, which the new incarnation drops.
-				if strings.HasPrefix(string(entry.Key), uploadPrefix) {
+				if key := string(entry.Key); strings.HasPrefix(key, uploadPrefix) || strings.HasPrefix(key, usedRequestPrefix) {
 					return nil
 				}
 				return shard.newNotEmptyError(entry)

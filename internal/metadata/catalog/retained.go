@@ -50,7 +50,8 @@ func (c *Catalog) rollBack(ctx context.Context, reference video.Reference, preco
 	shard := c.getShard(reference.ID)
 	receipt := &Receipt{}
 	err = c.updateOnce(ctx, reference.ID, receipt, func(ctx context.Context) (*change, error) {
-		results, err := shard.readComplete(ctx, append(getVersionKeys(reference), clientv3.OpGet(deletionPrefix+reference.ID))...)
+		readPurges := clientv3.OpGet(unfinishedPurgePrefix+reference.ID+"/", clientv3.WithPrefix())
+		results, err := shard.readComplete(ctx, append(getVersionKeys(reference), readPurges, clientv3.OpGet(deletionPrefix+reference.ID))...)
 		if err != nil {
 			return nil, err
 		}
@@ -72,7 +73,11 @@ func (c *Catalog) rollBack(ctx context.Context, reference video.Reference, preco
 		if target.ExpiresAt.Before(c.Now()) {
 			return nil, fmt.Errorf("version %s of video %q has expired: %w", reference.Version, reference.ID, ErrNotFound)
 		}
-		next := &change{conditions: []clientv3.Cmp{target.isUnchanged()}, operations: []clientv3.Op{clientv3.OpDelete(formatRecordKey(&target.Record))}}
+		isNotPurged, err := checkNotPurged(&target.Record, results[len(results)-2])
+		if err != nil {
+			return nil, err
+		}
+		next := &change{conditions: []clientv3.Cmp{target.isUnchanged(), isNotPurged}, operations: []clientv3.Op{clientv3.OpDelete(formatRecordKey(&target.Record))}}
 		restored.ExpiresAt, replaced = time.Time{}, current.record
 		current.replace(next, &restored.Record, c.Now(), retainReplacedFor)
 		receipt.setRecords(&restored.Record, replaced)

@@ -52,6 +52,8 @@ type change struct {
 	operations []clientv3.Op
 	// wasRejected is set by update when a condition has failed, so the change certainly had no effect.
 	wasRejected bool
+	// revision is set by update to that of the applied change.
+	revision int64
 }
 
 // update applies the change that prepare derives from its own reads. After a failed condition or an
@@ -80,6 +82,7 @@ func (s *shard) update(ctx context.Context, prepare func(context.Context) (*chan
 		}
 		cancelWrite()
 		if err == nil && response.Succeeded {
+			next.revision = response.Header.GetRevision()
 			return nil
 		}
 		if next.wasRejected = err == nil; next.wasRejected && expected != nil {
@@ -143,6 +146,11 @@ func (s *shard) setValue(ctx context.Context, key, value string, otherOperations
 		}
 		return &change{conditions: []clientv3.Cmp{hasRevision(key, revision)}, operations: append([]clientv3.Op{operation}, otherOperations...)}, nil
 	})
+}
+
+// hasNoWriteAfter is the condition that no key with prefix was put after revision. It does not detect deletions.
+func hasNoWriteAfter(prefix string, revision int64) clientv3.Cmp {
+	return clientv3.Compare(clientv3.ModRevision(prefix), "<", revision+1).WithPrefix()
 }
 
 // hasRevision is the condition that key was last written at revision, or is absent for 0.

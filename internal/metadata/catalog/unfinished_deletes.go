@@ -2,47 +2,63 @@ package catalog
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"strings"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/sovira/vodstore/internal/format/video"
 )
 
 const (
-	// unfinishedDeletePrefix + <id> holds the time of a delete that may not have purged all retained versions.
+	// unfinishedDeletePrefix + <id> holds the time of a delete that may not have removed the retained versions and the premiere.
 	unfinishedDeletePrefix = "deleting/"
 	// needsNoticesSuffix follows that key if the gateway has a purge hook. No video ID matches it.
 	needsNoticesSuffix = "/+notices"
 	// unfinishedDeleteDelay keeps the controller's purges from conflicting with those of a working gateway.
-	unfinishedDeleteDelay = 2 * time.Second
+	unfinishedDeleteDelay    = 2 * time.Second
+	maxConcurrentCompletions = 32
 )
 
-// recordUnfinishedDelete returns the operation that writes the key if id has a retained version.
 func recordUnfinishedDelete(id string, now time.Time, needsNotices bool) clientv3.Op {
 	key := unfinishedDeletePrefix + id
 	if needsNotices {
 		key += needsNoticesSuffix
 	}
-	hasNone := hasRevision(replacedPrefix+id+"/", 0).WithPrefix()
-	return clientv3.OpTxn([]clientv3.Cmp{hasNone}, nil, []clientv3.Op{clientv3.OpPut(key, encodeValue(now))})
+	return clientv3.OpPut(key, encodeValue(now))
 }
 
-// FinishDeletes purges the retained versions that the shard's interrupted deletes have left.
+// FinishDeletes completes the shard's interrupted deletes and purges.
 func (l *Leadership) FinishDeletes(ctx context.Context, shardIndex int) error {
-	return scanValues(ctx, l.shards[shardIndex], unfinishedDeletePrefix, func(entry *mvccpb.KeyValue, deletedAt time.Time) error {
-		if l.Now().Sub(deletedAt) < unfinishedDeleteDelay {
-			return nil
+	var completions errgroup.Group
+	completions.SetLimit(maxConcurrentCompletions)
+	startCompletion := func(entry *mvccpb.KeyValue, committedAt time.Time, completeWrite func(id string) error) {
+		if l.Now().Sub(committedAt) < unfinishedDeleteDelay {
+			return
 		}
-		key := string(entry.Key)
-		if err := l.purgeDeletedVersions(ctx, parseVideoID(entry.Key), strings.HasSuffix(key, needsNoticesSuffix)); err != nil {
-			return err
-		}
-		return l.applyFenced(ctx, shardIndex, clientv3.OpTxn([]clientv3.Cmp{hasRevision(key, entry.ModRevision)}, []clientv3.Op{clientv3.OpDelete(key)}, nil))
+		completions.Go(func() error {
+			if err := completeWrite(parseVideoID(entry.Key)); err != nil {
+				return err
+			}
+			key := string(entry.Key)
+			return l.applyFenced(ctx, shardIndex, clientv3.OpTxn([]clientv3.Cmp{hasRevision(key, entry.ModRevision)}, []clientv3.Op{clientv3.OpDelete(key)}, nil))
+		})
+	}
+	deletesErr := scanValues(ctx, l.shards[shardIndex], unfinishedDeletePrefix, func(entry *mvccpb.KeyValue, deletedAt time.Time) error {
+		startCompletion(entry, deletedAt, func(id string) error {
+			return l.completeDelete(ctx, id, strings.HasSuffix(string(entry.Key), needsNoticesSuffix))
+		})
+		return nil
 	})
+	purgesErr := scanValues(ctx, l.shards[shardIndex], unfinishedPurgePrefix, func(entry *mvccpb.KeyValue, unfinished unfinishedPurge) error {
+		startCompletion(entry, unfinished.CommittedAt, func(id string) error { return l.resumePurge(ctx, id, &unfinished.Purge, unfinished.NeedsNotices) })
+		return nil
+	})
+	return errors.Join(deletesErr, purgesErr, completions.Wait())
 }
 
 // purgeDeletedVersions keeps the versions that were uploaded after the delete.
