@@ -8,6 +8,8 @@ import (
 
 	"github.com/alecthomas/kong"
 	"github.com/stretchr/testify/require"
+
+	"github.com/sovira/vodstore/internal/format/video"
 )
 
 func parseGatewayFlags(t *testing.T, arguments ...string) error {
@@ -30,5 +32,5 @@ func TestInvalidPurgeURLIsNotPrinted(t *testing.T) {
 
 func TestPremiereAfterTheYear9999IsRefused(t *testing.T) {
 	request := httptest.NewRequest(http.MethodPut, "/", strings.NewReader(`{"starts_at": "9999-12-31T23:59:59-05:00", "expected_viewers": 1}`))
-	require.ErrorContains(t, new(gateway).putPremiere(httptest.NewRecorder(), request, "film"), "year 10000")
+	require.ErrorContains(t, new(gateway).putPremiere(httptest.NewRecorder(), request, "film", video.Precondition{}), "year 10000")
 }

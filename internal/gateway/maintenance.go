@@ -3,6 +3,7 @@ package gateway
 import (
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -44,23 +45,44 @@ func (g *gateway) endMaintenance(writer http.ResponseWriter, request *http.Reque
 	return err
 }
 
+// parseAcceptedEnds returns whether the request may shorten a maintenance that ends at a given time.
+func parseAcceptedEnds(request *http.Request) (mayShorten func(unixSeconds int64) bool, _ error) {
+	values, isConditional := request.URL.Query()["accepted_ends"]
+	isAccepted := map[int64]bool{}
+	for value := range strings.FieldsFuncSeq(strings.Join(values, ","), func(character rune) bool { return character == ',' }) {
+		end, err := time.Parse(time.RFC3339, value)
+		if err != nil {
+			return nil, api.NewProblem(http.StatusBadRequest, "accepted_ends contains %.40q, expected an RFC 3339 time", value)
+		}
+		isAccepted[end.Unix()] = true
+	}
+	return func(unixSeconds int64) bool { return !isConditional || isAccepted[unixSeconds] }, nil
+}
+
 // setMaintenanceEnd updates the node or the zone that the path names. After an error, some nodes of a zone
 // may be updated. Each has its own receipt, so another attempt updates the rest and returns the earliest end.
 func (g *gateway) setMaintenanceEnd(request *http.Request, unixSeconds int64) (*api.Maintenance, error) {
+	mayShorten, err := parseAcceptedEnds(request)
+	if err != nil {
+		return nil, err
+	}
 	names, err := g.listSelectedNodes(request)
 	if err != nil {
 		return nil, err
 	}
-	ends := slices.Repeat([]time.Time{time.Unix(unixSeconds, 0).UTC()}, len(names))
+	ends := make([]time.Time, len(names))
 	group, ctx := errgroup.WithContext(request.Context())
 	group.SetLimit(concurrentNodeUpdates)
 	for index, name := range names {
 		group.Go(func() error {
 			ctx := catalog.WithAttempt(ctx, catalog.GetAttempt(ctx).DeriveAttempt(name))
-			setStoredResponse(ctx, storedResponse{MaintenanceEnd: ends[index]})
 			earlier, err := g.runOnce(ctx, catalog.SettingsID, func() error {
 				_, err := g.editStorageRegistration(ctx, name, func(registered *cluster.Node) error {
-					registered.MaintenanceEnd = unixSeconds
+					if registered.MaintenanceEnd < unixSeconds || mayShorten(registered.MaintenanceEnd) {
+						registered.MaintenanceEnd = unixSeconds
+					}
+					ends[index] = time.Unix(registered.MaintenanceEnd, 0).UTC()
+					setStoredResponse(ctx, storedResponse{MaintenanceEnd: ends[index]})
 					return nil
 				})
 				return err

@@ -17,7 +17,7 @@ const (
 	maxPremiereAge = time.Minute
 )
 
-func (g *gateway) putPremiere(writer http.ResponseWriter, request *http.Request, id string) error {
+func (g *gateway) putPremiere(writer http.ResponseWriter, request *http.Request, id string, precondition video.Precondition) error {
 	var premiere api.Premiere
 	if err := readJSON(writer, request, &premiere); err != nil {
 		return err
@@ -42,21 +42,21 @@ func (g *gateway) putPremiere(writer http.ResponseWriter, request *http.Request,
 	}
 	premiere.VideoID = id
 	setStoredBody(request.Context(), premiere)
-	err = g.catalog.PutPremiere(request.Context(), video.Premiere{
+	err = g.catalog.PutPremiereIf(request.Context(), video.Premiere{
 		VideoID:         id,
 		StartsAt:        premiere.StartsAt,
 		Ramp:            ramp,
 		ExpectedViewers: premiere.ExpectedViewers,
 		VideoCreatedAt:  placement.CreatedAt,
-	})
+	}, precondition)
 	if err != nil {
 		return err
 	}
 	return writeJSON(writer, http.StatusOK, premiere)
 }
 
-func (g *gateway) deletePremiere(writer http.ResponseWriter, request *http.Request, id string) error {
-	if err := g.catalog.DeletePremiere(request.Context(), id); err != nil {
+func (g *gateway) deletePremiere(writer http.ResponseWriter, request *http.Request, id string, precondition video.Precondition) error {
+	if err := g.catalog.DeletePremiereIf(request.Context(), id, precondition); err != nil {
 		return err
 	}
 	writer.WriteHeader(http.StatusNoContent)
@@ -72,6 +72,7 @@ func (g *gateway) getPremiere(writer http.ResponseWriter, request *http.Request,
 	if err != nil {
 		return err
 	}
+	writer.Header().Set("ETag", premiere.FormatEntityTag())
 	return writeJSON(writer, http.StatusOK, describePremiere(premiere))
 }
 

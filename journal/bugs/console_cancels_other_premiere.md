@@ -2,12 +2,14 @@
 
 **Found by** a model-run check of the console.
 
-**Symptom** Cancel removed a premiere that had been announced since the last refresh.
+**Symptom** Cancel removed a premiere that had been announced since the last refresh, and Announce replaced it.
 
-**Cause** The request was unconditional.
+**Cause** The requests were unconditional.
 
-**Fix** The console reads the premiere again and refuses if it differs.
+**Fix** A premiere has an `ETag`. Its `PUT` and `DELETE` check `If-Match` and `If-None-Match` in their transaction, and the console limits both to the displayed premiere.
 
-**Test** `TestOutdatedActions/Premiere` in `test/console`.
+**Test** `TestOutdatedActions/Premiere` and `ConcurrentPremiere` in `test/console`.
 
-**Cost** One more request. The API has no precondition for premieres, so a change between the two requests is still missed.
+**Cost** One more request. During a rolling upgrade, a gateway of v0.6.0 refuses the conditions with 400.
+
+**What failed** The first fix only read the premiere again, and missed a change between the two requests.

@@ -6,8 +6,10 @@
 
 **Cause** The request sets the end, and the dialog's default is 1 hour.
 
-**Fix** The console reads the current ends, and asks before it shortens any.
+**Fix** The console asks before it shortens a maintenance, and sends the confirmed ends as `accepted_ends`. In its transaction, each node keeps any other end that is later than the requested one.
 
-**Test** `TestOutdatedActions/Maintenance` in `test/console`.
+**Test** `TestOutdatedActions/Maintenance` and `ConcurrentMaintenance` in `test/console`.
 
-**Cost** One more request. The list of nodes follows a write asynchronously, so a maintenance that began just before the click can be missed. The first version of the test failed for that reason.
+**Cost** One more request. A gateway of v0.6.0 ignores the parameter.
+
+**What failed** The first fix only read the list of nodes, which follows a write asynchronously. Refusing the request instead could leave a zone partly in maintenance.

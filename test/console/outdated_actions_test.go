@@ -25,6 +25,11 @@ func TestOutdatedActions(t *testing.T) {
 	t.Run("Maintenance", f.testMaintenanceIsNotShortened)
 	t.Run("RemovedServer", f.testRemovedServerIsNotSubstituted)
 	t.Run("Premiere", f.testCancelKeepsOtherPremiere)
+	t.Run("ConcurrentMaintenance", f.testConcurrentMaintenanceIsNotShortened)
+	t.Run("ConcurrentPremiere", f.testConcurrentPremiereIsKept)
+	t.Run("CorruptedUpload", f.testCorruptedUploadIsNotStored)
+	t.Run("Redirect", f.testRedirectIsNoSuccess)
+	t.Run("Digest", f.testDigestAtBlockBoundaries)
 }
 
 func (f *fixture) testOldCardKeepsResumedUpload(t *testing.T) {

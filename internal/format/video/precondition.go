@@ -39,17 +39,24 @@ func ValidateCondition(name, value string) error {
 // Check returns nil or ErrPreconditionFailed. current is nil if the video does not exist.
 func (p Precondition) Check(current *Record) error {
 	if current == nil {
+		return p.CheckTag("the video", "")
+	}
+	return p.CheckTag(fmt.Sprintf("video %q", current.ID), current.GetPublicVersion().FormatEntityTag())
+}
+
+// CheckTag is Check for any resource. Its entity tag is empty if it does not exist.
+func (p Precondition) CheckTag(resourceName, tag string) error {
+	if tag == "" {
 		if p.IfMatch != "" {
-			return fmt.Errorf("%w: If-Match is %.80s, but the video does not exist", ErrPreconditionFailed, p.IfMatch)
+			return fmt.Errorf("%w: If-Match is %.80s, but %s does not exist", ErrPreconditionFailed, p.IfMatch, resourceName)
 		}
 		return nil
 	}
-	tag := current.GetPublicVersion().FormatEntityTag()
 	if p.IfMatch != "" && !matchesTag(p.IfMatch, tag) {
-		return fmt.Errorf("%w: If-Match is %.80s, but video %q has version %s", ErrPreconditionFailed, p.IfMatch, current.ID, tag)
+		return fmt.Errorf("%w: If-Match is %.80s, but %s has version %s", ErrPreconditionFailed, p.IfMatch, resourceName, tag)
 	}
 	if matchesTag(p.IfNoneMatch, tag) || matchesTag(p.IfNoneMatch, "W/"+tag) {
-		return fmt.Errorf("%w: If-None-Match is %.80s, but video %q exists with version %s", ErrPreconditionFailed, p.IfNoneMatch, current.ID, tag)
+		return fmt.Errorf("%w: If-None-Match is %.80s, but %s exists with version %s", ErrPreconditionFailed, p.IfNoneMatch, resourceName, tag)
 	}
 	return nil
 }

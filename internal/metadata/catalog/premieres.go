@@ -23,7 +23,17 @@ const (
 
 // PutPremiere creates or replaces the announced peak of premiere.VideoID.
 func (c *Catalog) PutPremiere(ctx context.Context, premiere video.Premiere) error {
-	if err := c.updatePremiere(ctx, premiere.VideoID, func(video.Premiere) video.Premiere { return premiere }); err != nil || premiere.VideoCreatedAt.IsZero() {
+	return c.PutPremiereIf(ctx, premiere, video.Precondition{})
+}
+
+// PutPremiereIf is PutPremiere under a precondition on the stored premiere.
+func (c *Catalog) PutPremiereIf(ctx context.Context, premiere video.Premiere, precondition video.Precondition) error {
+	if precondition != (video.Precondition{}) {
+		if err := c.checkPremieresLoaded(ctx); err != nil {
+			return err
+		}
+	}
+	if err := c.updatePremiere(ctx, premiere.VideoID, precondition, func(video.Premiere) video.Premiere { return premiere }); err != nil || premiere.VideoCreatedAt.IsZero() {
 		return err
 	}
 	return c.removeOrphanedPremiere(ctx, premiere.VideoID)
@@ -55,16 +65,21 @@ func (c *Catalog) checkPremieresLoaded(ctx context.Context) error {
 
 // DeletePremiere removes the announced peak of the video, if there is one.
 func (c *Catalog) DeletePremiere(ctx context.Context, videoID string) error {
+	return c.DeletePremiereIf(ctx, videoID, video.Precondition{})
+}
+
+// DeletePremiereIf is DeletePremiere under a precondition on the stored premiere.
+func (c *Catalog) DeletePremiereIf(ctx context.Context, videoID string, precondition video.Precondition) error {
 	if err := c.checkPremieresLoaded(ctx); err != nil {
 		return err
 	}
-	return c.updatePremiere(ctx, videoID, func(video.Premiere) video.Premiere { return video.Premiere{} })
+	return c.updatePremiere(ctx, videoID, precondition, func(video.Premiere) video.Premiere { return video.Premiere{} })
 }
 
 // DeletePremiereIfUnchanged removes a premiere that was read from the catalog, unless another has replaced it.
 // It is idempotent, so it is not the write of an Attempt in ctx.
 func (c *Catalog) DeletePremiereIfUnchanged(ctx context.Context, expected video.Premiere) error {
-	return c.updatePremiere(WithAttempt(ctx, nil), expected.VideoID, func(stored video.Premiere) video.Premiere {
+	return c.updatePremiere(WithAttempt(ctx, nil), expected.VideoID, video.Precondition{}, func(stored video.Premiere) video.Premiere {
 		if encodeValue(stored) == encodeValue(expected) {
 			return video.Premiere{}
 		}
@@ -73,11 +88,14 @@ func (c *Catalog) DeletePremiereIfUnchanged(ctx context.Context, expected video.
 }
 
 // updatePremiere stores the result of edit. The zero Premiere stands for an absent one.
-func (c *Catalog) updatePremiere(ctx context.Context, videoID string, edit func(stored video.Premiere) video.Premiere) error {
+func (c *Catalog) updatePremiere(ctx context.Context, videoID string, precondition video.Precondition, edit func(stored video.Premiere) video.Premiere) error {
 	key := premierePrefix + videoID
 	return c.updateOnce(ctx, SettingsID, &Receipt{IsComplete: true}, func(ctx context.Context) (*change, error) {
 		var stored video.Premiere
 		revision, err := c.shards[0].readValue(ctx, key, &stored)
+		if err == nil {
+			err = precondition.CheckTag("the premiere", stored.FormatEntityTag())
+		}
 		premiere := edit(stored)
 		if err != nil || encodeValue(premiere) == encodeValue(stored) {
 			return nil, err

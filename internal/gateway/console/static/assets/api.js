@@ -1,6 +1,8 @@
 // Calls of the HTTP API. The token lives in sessionStorage, so it ends with the tab.
 
 const tokenKey = "vodstore.token";
+/** Stands for every redirect, because browsers hide the actual status. */
+export const redirectStatus = 302;
 
 export class ApiError extends Error {
   /** @param {number} status @param {string} body an RFC 9457 document, or anything from a proxy @param {Headers} headers */
@@ -9,10 +11,12 @@ export class ApiError extends Error {
     this.status = status;
     this.headers = headers;
     this.isOutcomeUnknown = false;
+    this.isDigestMismatch = false;
     try {
       const problem = JSON.parse(body);
       this.message = problem.detail ?? this.message;
       this.isOutcomeUnknown = problem.outcome_unknown === true;
+      this.isDigestMismatch = problem.digest_mismatch === true;
     } catch {
       // The status is the message.
     }
@@ -43,7 +47,8 @@ export function createIdempotencyHeader() {
  * @param {string} path @param {RequestInit} options @param {string} token */
 export async function sendRequest(path, options = {}, token = getToken()) {
   const keyHeader = ["GET", "HEAD"].includes(options.method ?? "GET") ? {} : createIdempotencyHeader();
-  const response = await fetch(path, { ...options, headers: { ...keyHeader, ...options.headers, Authorization: `Bearer ${token}` } });
+  const response = await fetch(path, { ...options, redirect: "manual", headers: { ...keyHeader, ...options.headers, Authorization: `Bearer ${token}` } });
+  if (response.type === "opaqueredirect") throw new ApiError(redirectStatus, ""); // A login page would answer with 200.
   if (response.status === 401 && token && token === getToken()) setToken("");
   if (!response.ok) throw new ApiError(response.status, await response.text(), response.headers);
   return response;

@@ -1,8 +1,9 @@
 // Messages for users. The API's details name fields, addresses and versions, so only those about a file are shown.
-import { ApiError } from "./api.js";
+import { ApiError, redirectStatus } from "./api.js";
 
 /** @type {Record<number, string>} */
 const messageByStatus = {
+  [redirectStatus]: "A proxy has redirected the request, perhaps to a login page. Reload the page.",
   400: "The gateway refused these values.",
   401: "The token is wrong.",
   403: "This token does not allow that.",
@@ -35,6 +36,7 @@ export function describeError(error) {
   if (isNetworkError(error)) return "The gateway does not answer.";
   if (!(error instanceof ApiError)) return error instanceof Error ? error.message : String(error);
   if (error.isOutcomeUnknown) return "An interrupted attempt may have succeeded. Check the video before you try again.";
+  if (error.isDigestMismatch) return "The file was damaged in transit, so it was not stored. Try again.";
   if (error.status === 422 || (error.status === 415 && error.message.includes("ffmpeg"))) return `This file cannot be played: ${error.message}`;
   return messageByStatus[error.status] ?? messageByCause.find(([pattern]) => pattern.test(error.message))?.[1] ?? "The service is unavailable. Try again later.";
 }

@@ -1,5 +1,5 @@
 // Announced premieres: the video page's form, and the overview's list.
-import { formatVideoPath, getJson, getJsonUnless, sendJson, sendRequest } from "./api.js";
+import { formatVideoPath, getJson, getJsonUnless, hasStatus, sendJson, sendRequest } from "./api.js";
 import { create, createWrappingTable, createButton, createCard, createRow, createVideoLink, showError, showNotice, updateChildren } from "./dom.js";
 import { formatCount, formatNumber, formatTime } from "./format.js";
 import { health } from "./health.js";
@@ -9,18 +9,29 @@ const maxListedCount = 100, refreshIntervalMs = 5000;
 const unknownText = "Unknown while the catalog is unavailable.";
 const headings = ["Start", "Ramp", "Viewers", ""];
 
+/** Calls write with the header that limits it to the displayed premiere.
+ * @param {string} id @param {Api.Premiere | undefined} displayed @param {() => Promise<unknown>} reload
+ * @param {(path: string, headers: Record<string, string>) => Promise<unknown>} write */
+async function writeIfUnchanged(id, displayed, reload, write) {
+  const path = `${formatVideoPath(id)}/premiere`;
+  try {
+    if (!displayed) return await write(path, { "If-None-Match": "*" });
+    const response = await sendRequest(path, { cache: "no-store", signal: AbortSignal.timeout(15000) });
+    const tag = response.headers.get("ETag")?.replace(/^W\//, ""); // A proxy that compresses makes it weak, and v0.6.0 has none.
+    if (JSON.stringify(await response.json()) === JSON.stringify(displayed)) return await write(path, tag ? { "If-Match": tag } : {});
+  } catch (error) {
+    if (!hasStatus(error, 412)) throw error;
+  }
+  await reload();
+  throw new Error(`Someone else has changed the premiere of ${id}, and that change was kept.`);
+}
+
 /** @param {Api.Premiere} premiere @param {() => Promise<unknown>} reload */
-function createPremiereCells({ video_id: id, starts_at, ramp_seconds, expected_viewers }, reload) {
+function createPremiereCells(premiere, reload) {
+  const { video_id: id, starts_at, ramp_seconds, expected_viewers } = premiere;
   return [formatTime(starts_at), `${formatNumber(ramp_seconds / 60)} min`, formatNumber(expected_viewers),
     createButton("Cancel", async () => {
-      const path = `${formatVideoPath(id)}/premiere`;
-      /** @type {Api.Premiere} */
-      const current = await getJson(path);
-      if (current.starts_at !== starts_at || current.ramp_seconds !== ramp_seconds || current.expected_viewers !== expected_viewers) {
-        await reload();
-        throw new Error(`Someone else has changed the premiere of ${id}, so it was not cancelled.`);
-      }
-      await sendRequest(path, { method: "DELETE" });
+      await writeIfUnchanged(id, premiere, reload, (path, headers) => sendRequest(path, { method: "DELETE", headers }));
       showNotice(`Cancelled the premiere of ${id}.`);
       await reload();
     }, "quiet")];
@@ -46,11 +57,12 @@ export function createPremiereList(signal) {
 /** @param {string} id @param {AbortSignal} signal */
 export function createPremiereCard(id, signal) {
   const path = `${formatVideoPath(id)}/premiere`, announced = create("div", "announced");
+  /** @type {Api.Premiere | undefined} */
+  let displayed;
   async function reload() {
     if (health.catalog_unavailable) return updateChildren(announced, create("span", "muted", unknownText));
-    /** @type {Api.Premiere | undefined} */
-    const premiere = await getJsonUnless(path, 404, signal);
-    updateChildren(announced, premiere ? createWrappingTable(headings, [createRow(...createPremiereCells(premiere, reload))]) : create("span", "muted", "None is announced."));
+    displayed = await getJsonUnless(path, 404, signal);
+    updateChildren(announced, displayed ? createWrappingTable(headings, [createRow(...createPremiereCells(displayed, reload))]) : create("span", "muted", "None is announced."));
   }
   const inOneHour = new Date(Date.now() + 3600e3 - new Date().getTimezoneOffset() * 60e3);
   const start = create("input", { type: "datetime-local", required: true, value: inOneHour.toISOString().slice(0, 16) });
@@ -62,7 +74,7 @@ export function createPremiereCard(id, signal) {
     event.preventDefault();
     const premiere = { starts_at: new Date(start.value).toISOString(), ramp_seconds: 60 * ramp.valueAsNumber, expected_viewers: viewers.valueAsNumber };
     if (Date.parse(premiere.starts_at) + 1000 * premiere.ramp_seconds < Date.now()) return showNotice("That premiere would be over. Choose a later start.", "bad");
-    sendJson("PUT", path, premiere).then(reload).then(() => {
+    writeIfUnchanged(id, displayed, reload, (_, headers) => sendJson("PUT", path, premiere, headers)).then(reload).then(() => {
       announced.scrollIntoView({ block: "nearest" });
       showNotice(`Announced ${formatCount(premiere.expected_viewers, "viewer")} from ${formatTime(premiere.starts_at)}.`);
     }, showError);

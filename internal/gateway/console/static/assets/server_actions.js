@@ -60,8 +60,9 @@ async function confirmAndStartMaintenance(node) {
     (scope.selectedIndex === 0 ? name === node.name : zone === node.zone) && Date.parse(end ?? "") > Date.now() + 1000 * Number(duration.value));
   const names = shortened.map(({ name, maintenance_until: end }) => `${name} (until ${formatTime(end ?? "")})`).join(", ");
   if (names && !(await askConfirmation(`Shorten the maintenance of ${names} to ${duration.selectedOptions[0].text}?`, "Shorten"))) return;
+  const query = new URLSearchParams({ accepted_ends: [...new Set(shortened.map(({ maintenance_until: end }) => end))].join(",") });
   /** @type {{nodes: string[], until: string}} */
-  const { nodes, until } = await (await sendJson("PUT", `${scope.value}/maintenance`, { duration_seconds: Number(duration.value) })).json();
+  const { nodes, until } = await (await sendJson("PUT", `${scope.value}/maintenance?${query}`, { duration_seconds: Number(duration.value) })).json();
   showNotice(`${formatCount(nodes.length, "server")} in maintenance until ${formatTime(until)}.`);
 }
 

@@ -1,8 +1,8 @@
 // The client of resumable uploads (tus 1.0).
-import { ApiError, createIdempotencyHeader, getJson, getToken, hasStatus, sendRequest } from "./api.js";
+import { ApiError, createIdempotencyHeader, getJson, getToken, hasStatus, redirectStatus, sendRequest } from "./api.js";
+import { computeDigest, formatDigestField } from "./digest.js";
 import { sleep } from "./dom.js";
 import { describeError, isTemporary } from "./errors.js";
-import { computeFingerprint } from "./fingerprint.js";
 
 export const maxAttempts = 10;
 const tusHeader = { "Tus-Resumable": "1.0.0" };
@@ -35,21 +35,24 @@ class UploadAttempts {
 /** @param {Transfer} transfer @returns {Promise<Api.Video>} */
 export async function sendFile(transfer) {
   const { file, id, precondition, signal } = transfer;
-  const resumeKey = `vodstore.upload.${JSON.stringify([id, file.size, await computeFingerprint(file, signal), precondition])}`;
+  const digest = await computeDigest(file, signal);
+  const resumeKey = `vodstore.upload.${JSON.stringify([id, file.size, digest, precondition])}`;
   signalByResumeKey.set(resumeKey, signal);
   signal.addEventListener("abort", () => signalByResumeKey.get(resumeKey) === signal && discardUpload(resumeKey));
   const attempts = new UploadAttempts();
   for (let attempt = 1; ; attempt++) {
     try {
-      const { path, offset } = await findOrCreateUpload(transfer, attempts, resumeKey);
+      const { path, offset } = await findOrCreateUpload(transfer, attempts, resumeKey, digest);
       if (offset < file.size) await sendRemainder(transfer, attempts, path, offset);
       /** @type {Api.Video} */
       const video = await getJson(path);
       localStorage.removeItem(resumeKey);
+      // A gateway of v0.6.0 ignores the declared digest.
+      if (video.sha256 !== digest) throw new Error(`The file was damaged in transit, and ${id} is stored with that damage. Upload it again.`);
       return video;
     } catch (error) {
       if (attempt === maxAttempts || !isTemporary(error)) {
-        const mayBeStored = attempts.firstSentAt !== undefined && (isTemporary(error) || hasStatus(error, 401) || hasStatus(error, 403));
+        const mayBeStored = attempts.firstSentAt !== undefined && (isTemporary(error) || [redirectStatus, 401, 403].some((status) => hasStatus(error, status)));
         throw mayBeStored ? new Error(`${describeError(error)} The whole file was sent and may have been stored. Check the video before you try again.`) : error;
       }
       transfer.onRetry(error, attempt + 1);
@@ -77,8 +80,8 @@ function discardUpload(resumeKey) {
   if (path) sendRequest(path, { method: "DELETE", headers: tusHeader }).catch(() => {}); // Otherwise it expires.
 }
 
-/** @param {Transfer} transfer @param {UploadAttempts} attempts @param {string} resumeKey */
-async function findOrCreateUpload({ file, id, precondition, signal }, attempts, resumeKey) {
+/** @param {Transfer} transfer @param {UploadAttempts} attempts @param {string} resumeKey @param {string} digest */
+async function findOrCreateUpload({ file, id, precondition, signal }, attempts, resumeKey, digest) {
   const previousPath = localStorage.getItem(resumeKey);
   try {
     if (previousPath) {
@@ -90,7 +93,7 @@ async function findOrCreateUpload({ file, id, precondition, signal }, attempts, 
   } catch (error) {
     if (!hasStatus(error, 404)) throw error;
   }
-  const headers = { ...tusHeader, ...attempts.formatHeaders(), ...precondition, "Upload-Length": String(file.size), "Upload-Metadata": `id ${btoa(id)}` };
+  const headers = { ...tusHeader, ...attempts.formatHeaders(), ...precondition, "Upload-Length": String(file.size), "Upload-Metadata": `id ${btoa(id)},repr_digest ${btoa(formatDigestField(digest))}` };
   const path = (await sendRequest("/v1/uploads/", { method: "POST", headers, signal })).headers.get("Location") ?? "";
   localStorage.setItem(resumeKey, path);
   return { path, offset: 0 };
@@ -107,7 +110,10 @@ function sendRemainder({ file, signal, onProgress }, attempts, path, offset) {
     for (const [name, value] of Object.entries(headers)) request.setRequestHeader(name, value);
     request.upload.onprogress = (event) => onProgress(offset + event.loaded);
     request.upload.onload = () => (attempts.firstSentAt ??= Date.now());
-    request.onload = () => (request.status === 204 ? resolve() : reject(new ApiError(request.status, request.responseText)));
+    request.onload = () => {
+      const status = new URL(request.responseURL).pathname === new URL(path, location.origin).pathname ? request.status : redirectStatus;
+      return status === 204 ? resolve() : reject(new ApiError(status, request.responseText));
+    };
     request.onerror = () => reject(new TypeError("The connection failed."));
     request.onabort = () => reject(signal.reason);
     signal.addEventListener("abort", () => request.abort());
