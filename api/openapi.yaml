@@ -309,13 +309,14 @@ paths:
       responses:
         "200":
           description: The announcement, which is kept for 7 days after its ramp.
+          headers: {ETag: {schema: {type: string}}}
           content: {application/json: {schema: {$ref: "#/components/schemas/Premiere"}}}
         default: {$ref: "#/components/responses/Problem"}
     put:
       operationId: announcePremiere
       summary: Announce a peak of demand
       description: A premiere whose ramp ended over a minute ago gets 400.
-      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/IdempotencyAge"}]
+      parameters: [{$ref: "#/components/parameters/PremiereIfMatch"}, {$ref: "#/components/parameters/PremiereIfNoneMatch"}, {$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/IdempotencyAge"}]
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/Premiere"}}}
@@ -325,7 +326,7 @@ paths:
     delete:
       operationId: cancelPremiere
       summary: Cancel the announcement
-      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/IdempotencyAge"}]
+      parameters: [{$ref: "#/components/parameters/PremiereIfMatch"}, {$ref: "#/components/parameters/PremiereIfNoneMatch"}, {$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/IdempotencyAge"}]
       responses:
         "204": {description: The video has no announcement any more.}
         default: {$ref: "#/components/responses/Problem"}
@@ -511,7 +512,7 @@ paths:
     put:
       operationId: startNodeMaintenance
       summary: Keep the fragments of a storage node from being rebuilt while it is down
-      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/IdempotencyAge"}]
+      parameters: [{$ref: "#/components/parameters/AcceptedEnds"}, {$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/IdempotencyAge"}]
       requestBody:
         content: {application/json: {schema: {$ref: "#/components/schemas/MaintenanceRequest"}}}
       responses:
@@ -532,7 +533,7 @@ paths:
     put:
       operationId: startZoneMaintenance
       summary: Keep the fragments of a zone from being rebuilt while it is down
-      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/IdempotencyAge"}]
+      parameters: [{$ref: "#/components/parameters/AcceptedEnds"}, {$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/IdempotencyAge"}]
       requestBody:
         content: {application/json: {schema: {$ref: "#/components/schemas/MaintenanceRequest"}}}
       responses:
@@ -629,6 +630,9 @@ components:
     IdempotencyAge: {name: Idempotency-Age, in: header, description: Seconds since the first attempt that may have taken effect., schema: {type: integer, minimum: 0}}
     IfMatch: {name: If-Match, in: header, description: "Write only if the current version is one of these quoted versions or, for *, if the video exists.", schema: {type: string}}
     IfNoneMatch: {name: If-None-Match, in: header, description: "Write only if the current version is none of these quoted versions or, for *, if the video does not exist.", schema: {type: string}}
+    PremiereIfMatch: {name: If-Match, in: header, description: "Write only if the announcement has one of these ETags or, for *, exists.", schema: {type: string}}
+    PremiereIfNoneMatch: {name: If-None-Match, in: header, description: "Write only if the announcement has none of these ETags or, for *, does not exist.", schema: {type: string}}
+    AcceptedEnds: {name: accepted_ends, in: query, allowEmptyValue: true, description: "Comma-separated RFC 3339 times. If present, a node's maintenance is shortened only if it ends at one of them. The response has the earliest resulting end.", schema: {type: string}}
     IfNotDeleted: {name: If-Not-Deleted, in: header, description: Do not create a video whose ID was deleted in the last 90 days., schema: {type: string, enum: ["true"]}}
     ReprDigest: {name: Repr-Digest, in: header, description: "sha-256=:BASE64: of the whole file. Other bytes get 422 and are not stored.", schema: {type: string}}
     NodeName: {name: name, in: path, required: true, schema: {type: string}}
