@@ -86,11 +86,11 @@ func (c *Catalog) confirmShard(ctx context.Context, shard *shard) error {
 	switch nodeCount := int(state.counter.getLastID()); {
 	case state.isIncomplete():
 		return ErrRebuilding
-	case nodeCount <= video.ParityFragments: // So many may have lost their disks together with the catalog.
+	case nodeCount < video.TotalFragments: // They may have lost their disks together with the catalog, and a new cluster needs more for a video.
 		if records, err := shard.Get(ctx, currentPrefix, clientv3.WithPrefix(), clientv3.WithLimit(1)); err != nil {
 			return err
 		} else if len(records.Kvs) == 0 {
-			return fmt.Errorf("%w (%d storage nodes have registered, expected at least %d)", ErrTooFewNodes, nodeCount, video.ParityFragments+1)
+			return fmt.Errorf("%w (%d storage nodes have registered, expected at least %d)", ErrTooFewNodes, nodeCount, video.TotalFragments)
 		}
 	case state.fence.Incarnation == 0 && shard.hadShardCount.Load():
 		// A concurrent call may have written the key since the caller's read.

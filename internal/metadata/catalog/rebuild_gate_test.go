@@ -17,7 +17,7 @@ func TestEmptyCatalogAnswersOnlyOnceItHasStorageNodes(t *testing.T) {
 	require.NoError(t, err)
 	defer client.Close()
 	ctx := t.Context()
-	for index := range video.ParityFragments + 1 {
+	for index := range video.TotalFragments {
 		_, lookupErr := client.GetVideo(ctx, "pilot")
 		_, listingErr := client.ListVideos(ctx, "", "", 1)
 		_, backupErr := client.WriteBackup(ctx, "cluster", io.Discard)
