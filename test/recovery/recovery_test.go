@@ -149,5 +149,5 @@ func TestVersionsWithoutMarkersAreLeftToTheOperator(t *testing.T) {
 	f.waitUntil(func(t *assert.CollectT) { require.Empty(t, f.listCopies(purged)) })
 
 	f.RestartAndWait(t, f.ReplaceCatalog(t, "")...)
-	f.waitUntilRecovered(video.TotalFragments) // The adopted versions have markers now, and the original has none.
+	f.waitUntilRecovered(0) // The adopted versions have markers now, and the first rebuild has written those of the original.
 }

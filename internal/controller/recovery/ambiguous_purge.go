@@ -92,10 +92,10 @@ func (p *rebuildPass) readEvidence(ctx context.Context, versions []*AmbiguousVer
 		if err := joinFailures(p.listPartition(ctx, listed, partition, partitionCount)); err != nil {
 			return nil, err
 		}
-		for _, marker := range listed[0] {
+		for _, marker := range listed[0].markers {
 			if isSelected[marker.packed.HashVideoID()] {
 				marker.packed = slices.Clone(marker.packed) // releases the node's response
-				selected = append(selected, marker)
+				selected.markers = append(selected.markers, marker)
 			}
 		}
 	}

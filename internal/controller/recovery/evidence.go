@@ -22,6 +22,9 @@ type videoEvidence struct {
 	takedownOrder uint64
 	notices       map[uint64]video.MarkerNotice
 	hidings       map[uint64]*video.Hiding
+	hasMarkers    bool
+	// unmarkedVersions, which the videoPlanner sets, stay in the catalog although no marker has their record.
+	unmarkedVersions []*catalog.VersionState
 }
 
 // versionEvidence merges the markers of one version.
@@ -52,12 +55,19 @@ type markedCopy struct {
 // evidenceSet holds the evidence of each video ID.
 type evidenceSet map[string]*videoEvidence
 
-func (s evidenceSet) addMarker(node video.NodeID, marker *video.Marker, isStored bool) {
-	evidence := s[marker.VideoID]
+// addVideo returns the evidence of id, which it creates if necessary.
+func (s evidenceSet) addVideo(id string) *videoEvidence {
+	evidence := s[id]
 	if evidence == nil {
 		evidence = &videoEvidence{versions: map[video.Version]*versionEvidence{}}
-		s[marker.VideoID] = evidence
+		s[id] = evidence
 	}
+	return evidence
+}
+
+func (s evidenceSet) addMarker(node video.NodeID, marker *video.Marker, isStored bool) {
+	evidence := s.addVideo(marker.VideoID)
+	evidence.hasMarkers = true
 	if version := marker.Key.Version; version != (video.Version{}) {
 		if evidence.versions[version] == nil {
 			evidence.versions[version] = &versionEvidence{copies: make([]markedCopy, 0, video.TotalFragments)}

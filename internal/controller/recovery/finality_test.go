@@ -147,3 +147,30 @@ func TestHidingInAnIncarnationFromAWrongClockIsNotDiscarded(t *testing.T) {
 		require.NotEqual(f, []string{"poster.jpg"}, f.getPatterns(record))
 	})
 }
+
+func TestUploadThatOnlyTheCatalogKnowsSurvivesTheNextRebuild(t *testing.T) {
+	for _, firstMarkedNode := range []video.NodeID{1, 20} { // 4 homes, and 4 other nodes
+		t.Run(fmt.Sprint(firstMarkedNode), func(t *testing.T) {
+			runWithFixture(t, func(f *fixture) {
+				f.publishMarkers()
+				f.setDownNodes(1, nodeCount)
+				for offset := range video.NodeID(4) {
+					f.nodes[firstMarkedNode+offset].isDown.Store(false)
+				}
+				current, retained := f.storeFiles(catalogtest.NewRecord("film", 1)), f.storeFiles(catalogtest.NewRecord("pilot", 1))
+				for _, record := range []*video.Record{current, retained} {
+					require.NoError(f, f.catalog.BeginUpload(f.Context(), record.Reference(), record.Homes[:]))
+					_, err := f.catalog.CommitUploadWithOptions(f.Context(), record, catalog.CommitOptions{PublicPatterns: []string{"poster.jpg"}})
+					require.ErrorIs(f, err, catalog.ErrTooFewMarkers)
+				}
+				f.setDownNodes(firstMarkedNode, firstMarkedNode+3)
+				f.uploadVideo("pilot", 5, 0)
+				f.recoverCatalog(f.writeBackup())
+				f.recoverWithoutNodes(0, 0)
+				require.Equal(f, current.Homes, f.requireCurrent(current).Homes)
+				require.Equal(f, []string{"poster.jpg"}, f.getPatterns(current))
+				require.Contains(f, f.listVersions(), retained.Reference())
+			})
+		})
+	}
+}

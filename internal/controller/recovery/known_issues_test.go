@@ -1,12 +1,15 @@
 package recovery
 
 import (
+	"errors"
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/metadata/catalog/catalogtest"
 )
 
 func TestRebuildWithLostNodesDecidesAFailedDelete(t *testing.T) {
@@ -43,4 +46,38 @@ func TestRebuiltRecordNamesNoSourceOfAMoveBetweenUnreadNodes(t *testing.T) {
 	if recovered == source {
 		t.Skipf("known issue rebuilt_record_names_absent_copy: the record names the deleted copy on node %d", source.Node)
 	}
+}
+
+func TestServedWriteSurvivesTheLossOfTheCatalog(t *testing.T) {
+	var recovered string
+	runWithFixture(t, func(f *fixture) {
+		f.uploadVideo("pilot", 1, 0)
+		f.setDownNodes(1, nodeCount)
+		require.ErrorIs(f, f.catalog.DeleteVideo(f.Context(), "pilot"), catalog.ErrTooFewMarkers)
+		require.Equal(f, "absent", f.describeVideo("pilot"))
+		f.recoverWithoutNodes(0, 0)
+		recovered = f.describeVideo("pilot")
+	})
+	if recovered != "absent" {
+		t.Skip("known issue served_write_is_undone: the rebuild undoes a delete that a lookup has seen")
+	}
+}
+
+func TestAddedNodesAcceptAnUploadWhileTheEarlierNodesAreDown(t *testing.T) {
+	var err error
+	runWithFixture(t, func(f *fixture) {
+		f.publishMarkers()
+		f.setDownNodes(5, nodeCount)
+		for index := range video.TotalFragments {
+			f.addNode(fmt.Sprint("added-", index))
+		}
+		f.attachGateway()
+		f.publishMarkers()
+		f.attachGateway()
+		err = catalogtest.Commit(f.Context(), f.catalog, f.storeFiles(catalogtest.NewRecord("pilot", nodeCount+1)))
+	})
+	if errors.Is(err, catalog.ErrTooFewMarkers) {
+		t.Skipf("known issue uploads_refused_on_added_nodes: %v", err)
+	}
+	require.NoError(t, err)
 }

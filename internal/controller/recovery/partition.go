@@ -3,6 +3,9 @@ package recovery
 import (
 	"cmp"
 	"math/big"
+	"strings"
+
+	"github.com/zeebo/xxh3"
 
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/rpc/control"
@@ -39,7 +42,11 @@ type listedMarker struct {
 }
 
 // markerBucket has all markers of some videos of one shard.
-type markerBucket []listedMarker
+type markerBucket struct {
+	markers []listedMarker
+	// storedIDs are those of its videos that the catalog had at the start of the pass. They may have no marker.
+	storedIDs []string
+}
 
 // partitionMarkers has the same number of buckets for each shard. A bucket's index modulo the shard count is its shard.
 type partitionMarkers []markerBucket
@@ -52,17 +59,28 @@ func (m partitionMarkers) addList(node video.NodeID, list *control.MarkerList) e
 	addMarkers := func(packed []byte, isStored bool) error {
 		return video.SplitPackedMarkers(packed, func(marker video.PackedMarker) {
 			bucket := &m[marker.HashVideoID()%uint64(len(m))]
-			*bucket = append(*bucket, listedMarker{marker, node, isStored})
+			bucket.markers = append(bucket.markers, listedMarker{marker, node, isStored})
 		})
 	}
 	list.Pack()
 	return cmp.Or(addMarkers(list.PackedStored, true), addMarkers(list.PackedAbsent, false))
 }
 
+// addStoredIDs takes IDs that are separated by spaces.
+func (m partitionMarkers) addStoredIDs(ids string) {
+	for id := range strings.FieldsSeq(ids) {
+		bucket := &m[xxh3.HashString(id)%uint64(len(m))]
+		bucket.storedIDs = append(bucket.storedIDs, id)
+	}
+}
+
 func (b markerBucket) mergeMarkers() (evidenceSet, error) {
-	evidence := make(evidenceSet, len(b)/video.TotalFragments)
+	evidence := make(evidenceSet, len(b.markers)/video.TotalFragments)
+	for _, id := range b.storedIDs {
+		evidence.addVideo(id)
+	}
 	var marker video.Marker
-	for _, listed := range b {
+	for _, listed := range b.markers {
 		if err := listed.packed.Unpack(&marker); err != nil {
 			return nil, err
 		}

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/sovira/vodstore/internal/format/video"
@@ -49,12 +50,17 @@ func (p *rebuildPass) run(ctx context.Context, firstPartition, partitionCount in
 	if err := p.prepare(ctx); err != nil {
 		return err
 	}
+	storedIDs, err := p.readStoredIDs(ctx, partitionCount)
+	if err != nil {
+		return err
+	}
 	var applying errgroup.Group
 	for partition := firstPartition; partition < partitionCount; partition++ {
 		listed, readErr := p.readPartition(ctx, partition, partitionCount)
 		if err := errors.Join(readErr, applying.Wait()); err != nil {
 			return err
 		}
+		listed.addStoredIDs(string(storedIDs[partition]))
 		writeBack := newMarkerWriteBack(p.sender, p.surveys)
 		discarded := p.coverage.listDiscardedLogs(p.catalog.Fence.Incarnation, partition, partitionCount)
 		applying.Go(func() error {
@@ -98,6 +104,21 @@ func (p *rebuildPass) prepare(ctx context.Context) error {
 		p.writers = append(p.writers, writer)
 	}
 	return nil
+}
+
+// readStoredIDs returns the catalog's video IDs by partition. Each is followed by a space, which takes less memory than a string.
+func (p *rebuildPass) readStoredIDs(ctx context.Context, partitionCount int) ([][]byte, error) {
+	byPartition := make([][]byte, partitionCount)
+	for _, writer := range p.writers {
+		err := writer.ScanCurrentIDs(ctx, func(id string) {
+			ids := &byPartition[xxh3.HashString(id)%uint64(partitionCount)]
+			*ids = append(append(*ids, id...), ' ')
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	return byPartition, nil
 }
 
 // listPartition adds the markers of the surveyed nodes to listed, and returns the nodes' errors.

@@ -97,7 +97,16 @@ func (p *videoPlanner) mergeVersions(state *catalog.VideoState, evidence *videoE
 
 func (p *videoPlanner) planVideo(state *catalog.VideoState, evidence *videoEvidence) catalog.VideoRecovery {
 	versions, newest := p.mergeVersions(state, evidence)
+	evidence.unmarkedVersions = nil // A rejected transaction repeats the plan.
+	for _, merged := range versions {
+		if merged.stored != nil && merged.record == nil && !merged.isRemoved {
+			evidence.unmarkedVersions = append(evidence.unmarkedVersions, merged.stored)
+		}
+	}
 	recovery := catalog.VideoRecovery{DeletionOrder: evidence.deletionOrder}
+	if !evidence.hasMarkers {
+		return recovery
+	}
 	// Without a newest version the others keep their roles, and those without a record stay ambiguous.
 	hasNewest := newest != nil && !newest.isRemoved && p.planRecord(&recovery, newest, true, time.Time{})
 	if newest != nil && newest.isRemoved {
@@ -105,7 +114,7 @@ func (p *videoPlanner) planVideo(state *catalog.VideoState, evidence *videoEvide
 		recovery.DeletionOrder = max(recovery.DeletionOrder, newest.currentOrder)
 	}
 	for _, merged := range versions {
-		merged.reorderedRecord = nil // A rejected transaction repeats the plan.
+		merged.reorderedRecord = nil
 		switch {
 		case merged.isRemoved:
 			p.planRemoval(&recovery, merged)

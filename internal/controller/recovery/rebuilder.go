@@ -129,6 +129,9 @@ func (r *Rebuilder) advanceRebuild(ctx context.Context, state *catalog.RebuildSt
 		return r.beginIncarnationAfter(ctx, last)
 	}
 	covered := measureCoverage(state, view.ListNodes(), r.surveys)
+	if covered.rebuiltIncarnation == r.Catalog.Fence.Incarnation && state.HasPendingPartitions() {
+		return r.restartRestoredRebuild(ctx)
+	}
 	isRunning := covered.isSufficient() && (covered.isExhaustive() || time.Since(r.arrivedAt) >= lateNodeDelay)
 	if !isRunning && !state.IsRunning && maps.Equal(covered.unread, state.UnreadNodes) {
 		return nil
@@ -173,6 +176,18 @@ func (r *Rebuilder) beginIncarnationAfter(ctx context.Context, last uint64) erro
 	return r.Catalog.BeginIncarnationAfter(ctx, last)
 }
 
+// restartRestoredRebuild is for a catalog that was restored from a snapshot of a rebuild which has ended since.
+// Uploads may have followed the snapshot's takedowns, and writes its applied partitions.
+func (r *Rebuilder) restartRestoredRebuild(ctx context.Context) error {
+	// A successor of this controller may have ended the pass during the surveys.
+	state, err := r.Catalog.GetRebuildState(ctx)
+	if err != nil || !state.HasPendingPartitions() || state.Incarnation > r.Catalog.Fence.Incarnation {
+		return err
+	}
+	r.Logger.Warn("storage nodes know the end of this rebuild: restarting it", "incarnation", r.Catalog.Fence.Incarnation)
+	return r.Catalog.BeginIncarnation(ctx)
+}
+
 func (r *Rebuilder) applyHidings(ctx context.Context, view *health.View) error {
 	writer := markers.NewWriter(r.Client, view.ListNodes())
 	return r.Catalog.ApplyHidings(ctx, func(ctx context.Context, batch catalog.MarkerBatch) error {
@@ -188,7 +203,10 @@ func (r *Rebuilder) publishRoster(ctx context.Context, covered *coverage) error 
 	if err != nil {
 		return err
 	}
-	roster := cluster.Roster{Names: map[video.NodeID]string{}, LastNodeID: covered.lastNodeID, Limit: covered.rosterLimit, DiscardedLogs: state.DiscardedLogs}
+	roster := cluster.Roster{
+		Names: map[video.NodeID]string{}, LastNodeID: covered.lastNodeID, Limit: covered.rosterLimit,
+		DiscardedLogs: state.DiscardedLogs, RebuiltIncarnation: r.Catalog.Fence.Incarnation,
+	}
 	for id, name := range covered.expected {
 		if !covered.isRemoved[id] {
 			roster.Names[id], roster.LastNodeID = name, max(roster.LastNodeID, id)

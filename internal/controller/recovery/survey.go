@@ -69,7 +69,7 @@ func selectFullyReadNodes(surveys map[video.NodeID]*nodeSurvey) map[video.NodeID
 
 func findLastIncarnation(surveys map[video.NodeID]*nodeSurvey) (last uint64) {
 	for _, survey := range surveys {
-		last = max(last, survey.lastIncarnation, survey.roster.DiscardedLogs.GetLastIncarnation())
+		last = max(last, survey.lastIncarnation, survey.roster.RebuiltIncarnation, survey.roster.DiscardedLogs.GetLastIncarnation())
 	}
 	return last
 }
@@ -89,6 +89,8 @@ type coverage struct {
 	rosterLimit video.NodeID
 	// discardedLogs are those of earlier rebuilds.
 	discardedLogs cluster.DiscardedLogs
+	// rebuiltIncarnation is the highest RebuiltIncarnation of any roster.
+	rebuiltIncarnation uint64
 }
 
 // measureCoverage expects the nodes in any roster, and those in the registry or in records that are newer than all rosters.
@@ -105,7 +107,7 @@ func measureCoverage(state *catalog.RebuildState, registered []cluster.Node, sur
 	}
 	result := &coverage{
 		expected: maps.Clone(roster.Names), unread: map[video.NodeID]string{}, lost: state.LostNodes, lastNodeID: roster.LastNodeID,
-		rosterLimit: roster.Limit, discardedLogs: state.DiscardedLogs.Merge(roster.DiscardedLogs),
+		rosterLimit: roster.Limit, discardedLogs: state.DiscardedLogs.Merge(roster.DiscardedLogs), rebuiltIncarnation: roster.RebuiltIncarnation,
 	}
 	for id, name := range others {
 		if id > roster.LastNodeID || surveys[id] != nil {

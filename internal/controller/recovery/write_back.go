@@ -67,24 +67,28 @@ func (w *markerWriteBack) addBucket(ctx context.Context, bucket markerBucket, ev
 		}
 	}
 	for _, marked := range evidence {
+		for _, stored := range marked.unmarkedVersions {
+			w.addRecord(ctx, &stored.Record, stored.ListMarkers()...)
+		}
 		for _, version := range marked.versions {
 			if version.reorderedRecord != nil {
-				w.addRecord(ctx, version.reorderedRecord)
+				w.addRecord(ctx, version.reorderedRecord, catalog.NewRecordMarker(version.reorderedRecord))
 			}
 		}
 	}
 	return err
 }
 
-// addRecord sends the marker of record to its witnesses and homes. The caller holds mutex.
-func (w *markerWriteBack) addRecord(ctx context.Context, record *video.Record) {
-	marker := catalog.NewRecordMarker(record)
+// addRecord sends the markers of record to its witnesses and homes. The caller holds mutex.
+func (w *markerWriteBack) addRecord(ctx context.Context, record *video.Record, added ...video.Marker) {
 	w.videoIDs = append(w.videoIDs, record.ID)
-	w.sender.add(ctx, w.ring.ListWitnesses(record.ID), []video.Marker{marker})
+	w.sender.add(ctx, w.ring.ListWitnesses(record.ID), added)
 	for _, home := range record.Homes {
 		if w.isRead[home.Node] {
-			marker.Key = home.Key(record.Version)
-			w.sender.add(ctx, []video.NodeID{home.Node}, []video.Marker{marker})
+			for index := range added {
+				added[index].Key = home.Key(record.Version)
+			}
+			w.sender.add(ctx, []video.NodeID{home.Node}, added)
 		}
 	}
 }
@@ -94,7 +98,7 @@ func (w *markerWriteBack) listDistinctMarkers(bucket markerBucket, evidence evid
 	byContent := make(map[xxh3.Uint128]*distinctMarker, len(evidence))
 	var marker, content video.Marker
 	var encoded []byte
-	for _, listed := range bucket {
+	for _, listed := range bucket.markers {
 		if err := listed.packed.Unpack(&marker); err != nil {
 			return nil, err
 		} else if marker.IsDiscarded || evidence[marker.VideoID].supersedes(&marker) {

@@ -53,6 +53,11 @@ func (s *RebuildState) ListAwaitedNodes() (names []string) {
 	return names
 }
 
+// HasPendingPartitions reports whether a rebuild has yet to apply markers.
+func (s *RebuildState) HasPendingPartitions() bool {
+	return s.IsIncomplete && s.AppliedPartitionCount < max(1, s.PartitionCount)
+}
+
 // GetRebuildState returns the zero value if the catalog has never lost commits.
 func (c *Catalog) GetRebuildState(ctx context.Context) (state RebuildState, err error) {
 	_, err = c.shards[0].readValue(ctx, rebuildKey, &state)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/sovira/vodstore/internal/format/video"
@@ -55,6 +56,19 @@ func (l *Leadership) NewVideoWriter(ctx context.Context, shardIndex int) (*Video
 	}
 	records, err := shard.Get(ctx, currentPrefix, clientv3.WithPrefix(), clientv3.WithLimit(1))
 	return &VideoWriter{l, shard, revision, hasOtherKeys, err == nil && len(records.Kvs) == 0}, err
+}
+
+// ScanCurrentIDs visits the IDs of the shard that have a current version, in any order.
+func (w *VideoWriter) ScanCurrentIDs(ctx context.Context, visit func(id string)) error {
+	return w.leadership.scanSnapshot(ctx, w.shard, getPrefixRange(currentPrefix), func(entry *mvccpb.KeyValue) error {
+		visit(parseVideoID(entry.Key))
+		return nil
+	})
+}
+
+// ListMarkers returns the markers of the version's public files and, last, of its record.
+func (v *VersionState) ListMarkers() []video.Marker {
+	return append(repeatPatternMarkers(v.Reference(), v.Patterns, v.PatternOrder), NewRecordMarker(&v.Record))
 }
 
 // RecoverVideos applies what plan derives from the state of each of ids, which no earlier call has had. The only

@@ -20,6 +20,8 @@ type Roster struct {
 	DiskCount int `cbor:",omitempty"`
 	// DiscardedLogs only grows.
 	DiscardedLogs DiscardedLogs `cbor:",omitempty"`
+	// RebuiltIncarnation is the highest incarnation whose rebuild has applied all partitions, or 0. No upload is from a later one.
+	RebuiltIncarnation uint64 `cbor:",omitempty"`
 }
 
 // IsOfNewDisk reports whether a disk with this roster, which may be the zero value, may lack the markers of its predecessor.
@@ -31,4 +33,5 @@ func (r *Roster) Add(other Roster) {
 	r.LastNodeID, r.Limit = max(r.LastNodeID, other.LastNodeID), max(r.Limit, other.Limit)
 	r.AwaitsMarkers = r.AwaitsMarkers || other.IsOfNewDisk()
 	r.DiscardedLogs = r.DiscardedLogs.Merge(other.DiscardedLogs)
+	r.RebuiltIncarnation = max(r.RebuiltIncarnation, other.RebuiltIncarnation)
 }

@@ -25,6 +25,7 @@ func (s *Store) WriteRoster(ctx context.Context, roster *cluster.Roster) (_ *con
 			return cluster.Roster{
 				Names: roster.Names, LastNodeID: max(stored.LastNodeID, roster.LastNodeID), AwaitsMarkers: roster.AwaitsMarkers && s.mayLackMarkers(&stored),
 				Limit: max(stored.Limit, roster.Limit), DiscardedLogs: stored.DiscardedLogs.Merge(roster.DiscardedLogs), DiskCount: len(s.logs),
+				RebuiltIncarnation: max(stored.RebuiltIncarnation, roster.RebuiltIncarnation),
 			}
 		}))
 	}
@@ -32,8 +33,9 @@ func (s *Store) WriteRoster(ctx context.Context, roster *cluster.Roster) (_ *con
 }
 
 // mayLackMarkers reports whether the disk with stored is new, or the node has lost a data directory since it wrote that.
+// A roster of v0.6.0 has no DiskCount, and so cannot exclude that.
 func (s *Store) mayLackMarkers(stored *cluster.Roster) bool {
-	return stored.IsOfNewDisk() || stored.DiskCount > len(s.logs)
+	return stored.IsOfNewDisk() || stored.DiskCount == 0 || stored.DiskCount > len(s.logs)
 }
 
 // readRoster returns the union of the available disks' rosters.

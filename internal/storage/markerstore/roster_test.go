@@ -26,3 +26,14 @@ func TestNodeAwaitsTheMarkersOfARemovedDisk(t *testing.T) {
 	writeRoster(false)
 	require.False(t, store.readRoster().AwaitsMarkers)
 }
+
+func TestRosterWithoutDiskCountDoesNotProveACompleteLog(t *testing.T) {
+	store, roster := newStoreWithTwoDisks(t), cluster.Roster{Names: map[video.NodeID]string{1: "storage-1"}, LastNodeID: 1}
+	for _, log := range store.logs {
+		require.NoError(t, log.UpdateRoster(t.Context(), func(cluster.Roster) cluster.Roster { return roster }))
+	}
+	require.True(t, store.readRoster().AwaitsMarkers)
+	_, err := store.WriteRoster(t.Context(), &roster)
+	require.NoError(t, err)
+	require.False(t, store.readRoster().AwaitsMarkers)
+}
