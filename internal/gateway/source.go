@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/gateway/response"
 	"github.com/sovira/vodstore/internal/gateway/takedown"
 )
@@ -24,6 +25,9 @@ func (g *gateway) getSource(writer http.ResponseWriter, request *http.Request, i
 	header.Set("Etag", version.EntityTag[0])
 	lease := takedown.NewLease(&placement.Record, startedAt)
 	guard := response.NewGuard(writer, request, startedAt, func() error {
+		if caller, found := g.findPrincipal(request); !found || !caller.isAllowed(request.Pattern) {
+			return api.NewProblem(http.StatusForbidden, "the API token has been revoked")
+		}
 		return deferRevocation(startedAt, g.versions.Takedowns.RenewLease(request.Context(), &lease))
 	})
 	defer guard.Finish(&err)

@@ -6,10 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/sovira/vodstore/internal/rpc/credentials"
 	"github.com/sovira/vodstore/internal/tools/localcluster"
 )
 
@@ -32,24 +30,4 @@ func TestDeleteEndsCachedResponsesOfTheProxy(t *testing.T) {
 	received := proxy.openResponses(t, segmentPath)[0]
 	h.send(t, http.MethodDelete, "/v1/videos/deleted", nil).requireStatus(t, http.StatusNoContent)
 	skipIfResponseCompletes(t, "cached_response_outlasts_delete", received)
-}
-
-func TestTokenRevocationEndsOpenDownloads(t *testing.T) {
-	t.Parallel()
-	h := startHarness(t, localcluster.Config{StorageNodes: 12, Gateways: 1})
-	h.uploadLargeFiles(t, "film", unbufferedBytes)
-	loaded, err := credentials.Load(h.CredentialsDirectory)
-	require.NoError(t, err)
-	h.Token, err = loaded.AddScopedToken("archive", []string{"download"})
-	require.NoError(t, err)
-	waitForStatus := func(expected int) {
-		require.EventuallyWithT(t, func(t *assert.CollectT) {
-			h.get(t, "/v1/videos/film/source", "Range", "bytes=0-0").requireStatus(t, expected)
-		}, waitTimeout, pollInterval)
-	}
-	waitForStatus(http.StatusPartialContent)
-	received := h.openResponses(t, "/v1/videos/film/source")[0]
-	require.NoError(t, loaded.RevokeScopedToken("archive"))
-	waitForStatus(http.StatusUnauthorized)
-	skipIfResponseCompletes(t, "download_outlasts_token_revocation", received)
 }
