@@ -1,6 +1,6 @@
 # old_path_plays_later_video
 
-Open in part.
+Open in part: where v0.4.0 itself deleted the video.
 
 **Found by** a model-run reading of the project's history.
 
@@ -8,8 +8,12 @@ Open in part.
 
 **Cause.** That release put no creation time into paths, and recorded no deletions.
 
-**Fix.** Such a path follows a later version only while a version from before the path is retained, which shows an overwrite. Two cases remain, both around an upgrade from v0.4.0 itself: a newer gateway's path whose video a gateway of v0.4.0 deletes, and a delete and upload within a second of the path's issue, which its expiry cannot resolve. A restore also lists the videos that v0.4.0 deleted after the backup, because nothing records those deletes.
+**Fix.** Such a path follows a later version only while a version from before the path is retained, which shows an overwrite. Its expiry dates it only to a second.
+A version of that second counts as later, unless v0.4.0 committed it.
 
-**Test.** `TestPathWithoutCreationTimeFollowsOnlyOverwrites`. It was not run against v0.4.0.
+**Test.** `TestPathWithoutCreationTimeFollowsOnlyOverwrites` and `TestPathWithoutCreationTimeRefusesAnUploadOfTheSameSecond`. `TestPathRefusesAnUploadAfterAnUnrecordedDelete` is an expected failure.
 
-**Cost.** A path of v0.4.0 gets 404 after an overwrite once the replaced version is purged or has expired.
+**Cost.** A path of v0.4.0 gets 404 after an overwrite once the replaced version is purged or has expired. One from the second of its upload also does after a rollback.
+
+**What failed.** Three cases leave no trace to decide by. If v0.4.0 deletes and uploads within the second of a path, the paths of both videos are the same bytes, and refusing them would end the path in every upload's response.
+If it deletes the video of a newer gateway's path, the catalog equals that after an overwrite. A restore lists the videos that it deleted after the backup.

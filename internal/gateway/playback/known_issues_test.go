@@ -14,18 +14,17 @@ import (
 	"github.com/sovira/vodstore/internal/testutil/memoryetcd"
 )
 
-func TestPathWithoutCreationTimeRefusesAnUploadOfTheSameSecond(t *testing.T) {
+func TestPathRefusesAnUploadAfterAnUnrecordedDelete(t *testing.T) {
 	var err error
 	synctest.Test(t, func(t *testing.T) {
 		store := memoryetcd.Start(t, 1).Connect()
-		server := &Server{Config: Config{Catalog: store, PlaybackPathLifetime: time.Hour}}
-		claims := signing.Claims{Reference: video.Reference{ID: "deleted"}, ExpiresAt: time.Now().Add(time.Hour)}
-		time.Sleep(500 * time.Millisecond) // A delete by v0.4.0 leaves no key.
+		claims := signing.Claims{Reference: video.Reference{ID: "deleted"}, StreamID: uint64(time.Now().UnixNano())}
+		time.Sleep(time.Minute) // A delete by v0.4.0 leaves no key.
 		require.NoError(t, catalogtest.Commit(t.Context(), store, catalogtest.NewRecord("deleted", 1)))
-		_, err = server.getSignedVideo(t.Context(), claims)
+		_, err = (&Server{Config: Config{Catalog: store}}).getSignedVideo(t.Context(), claims)
 	})
 	if err == nil {
-		t.Skip("known issue old_path_plays_later_video: the path resolves to a video that was created after its issue")
+		t.Skip("known issue old_path_plays_later_video: a delete by v0.4.0 and an upload look like an overwrite")
 	}
 	require.ErrorIs(t, err, catalog.ErrNotFound)
 }

@@ -41,12 +41,18 @@ func (s *Server) getSignedVideo(ctx context.Context, claims signing.Claims) (*vi
 	}
 	issuedAt := claims.ExpiresAt.Add(time.Second - s.PlaybackPathLifetime) // A v0.4.0 gateway issued the path, no later than this.
 	placement, err := s.Catalog.GetVideoSince(ctx, claims.ID, issuedAt)
-	if err != nil || !placement.CreatedAt.After(issuedAt) {
+	precedesPath := func(record video.Record) bool {
+		if record.Generation == record.GetCommitOrder() && record.Origin == (video.Version{}) { // A later release committed it.
+			return !record.CreatedAt.After(issuedAt.Add(-time.Second))
+		}
+		return !record.CreatedAt.After(issuedAt) // The response to an upload has a path of the same second.
+	}
+	if err != nil || precedesPath(placement.Record) {
 		return placement, err
 	}
 	// v0.4.0 recorded no deletions, so only a retained version shows that the later one is an overwrite.
 	_, retained, err := s.Catalog.ListVersions(ctx, claims.ID)
-	if err == nil && !slices.ContainsFunc(retained, func(record video.Record) bool { return !record.CreatedAt.After(issuedAt) }) {
+	if err == nil && !slices.ContainsFunc(retained, precedesPath) {
 		err = fmt.Errorf("video %q: %w", claims.ID, catalog.ErrNotFound)
 	}
 	return placement, err

@@ -34,3 +34,15 @@ func TestPathWithoutCreationTimeFollowsOnlyOverwrites(t *testing.T) {
 		}
 	})
 }
+
+func TestPathWithoutCreationTimeRefusesAnUploadOfTheSameSecond(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := memoryetcd.Start(t, 1).Connect()
+		server := &Server{Config: Config{Catalog: store, PlaybackPathLifetime: time.Hour}}
+		claims := signing.Claims{Reference: video.Reference{ID: "deleted"}, ExpiresAt: time.Now().Add(time.Hour)}
+		time.Sleep(500 * time.Millisecond) // A delete by v0.4.0 leaves no key.
+		require.NoError(t, catalogtest.Commit(t.Context(), store, catalogtest.NewRecord("deleted", 1)))
+		_, err := server.getSignedVideo(t.Context(), claims)
+		require.ErrorIs(t, err, catalog.ErrNotFound)
+	})
+}
