@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"os"
 	"sync/atomic"
 	"time"
 
@@ -16,8 +17,14 @@ const (
 	maxDiscardedBytes = 64 << 10
 )
 
-// AddDeadlines bounds the two waits for a client that handlers do not bound themselves: for a response
-// without a write deadline, and for an unread request body, which net/http discards within the first write.
+// A request body fails unless each minProgressBytes arrive within progressTimeout of waiting, which is about 1 kbit/s.
+const (
+	minProgressBytes = 16 << 10
+	progressTimeout  = 2 * time.Minute
+)
+
+// AddDeadlines bounds the waits for a client that handlers do not bound themselves: for a response without a write deadline,
+// for a request body that is slow but never idle, and for an unread request body, which net/http discards within the first write.
 func AddDeadlines(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		bounded := &deadlineWriter{ResponseWriter: writer}
@@ -51,10 +58,20 @@ func discardBody(writer http.ResponseWriter, body io.Reader) bool {
 type trackedBody struct {
 	io.ReadCloser
 	isComplete atomic.Bool
+	// These count from the last minProgressBytes.
+	byteCount int
+	waitTime  time.Duration
 }
 
 func (b *trackedBody) Read(destination []byte) (int, error) {
+	if b.waitTime > progressTimeout && !b.isComplete.Load() {
+		return 0, os.ErrDeadlineExceeded
+	}
+	startedAt := time.Now()
 	count, err := b.ReadCloser.Read(destination)
+	if b.byteCount, b.waitTime = b.byteCount+count, b.waitTime+time.Since(startedAt); b.byteCount >= minProgressBytes {
+		b.byteCount, b.waitTime = 0, 0
+	}
 	if errors.Is(err, io.EOF) {
 		b.isComplete.Store(true)
 	}

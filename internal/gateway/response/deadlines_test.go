@@ -9,6 +9,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -92,4 +93,32 @@ func TestAbortReleasesAStreamWhoseConnectionIsBlocked(t *testing.T) {
 		sender.unspilledQuota.Reserve(1, func() {})()
 		return sender.sendingBytes.Load() == 0
 	}, 30*time.Second, time.Millisecond)
+}
+
+// pacedReader returns byteCount bytes after each interval.
+type pacedReader struct {
+	byteCount int
+	interval  time.Duration
+}
+
+func (r pacedReader) Read(destination []byte) (int, error) {
+	time.Sleep(r.interval)
+	return min(r.byteCount, len(destination)), nil
+}
+
+func TestRequestBodyHasAMinimumRate(t *testing.T) {
+	for body, expected := range map[pacedReader]error{
+		{1, 59 * time.Second}: os.ErrDeadlineExceeded, {100, time.Second}: os.ErrDeadlineExceeded, {200, time.Second}: nil, {8 << 10, 59 * time.Second}: nil,
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var err error
+			AddDeadlines(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+				for index := 0; index < 10 && err == nil; index++ {
+					_, err = io.CopyN(io.Discard, request.Body, 8<<10)
+					time.Sleep(time.Hour) // The handler's own delays do not count.
+				}
+			})).ServeHTTP(httptest.NewRecorder(), httptest.NewRequest(http.MethodPut, "/", body))
+			require.ErrorIs(t, err, expected, body)
+		})
+	}
 }
