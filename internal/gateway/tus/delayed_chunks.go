@@ -1,12 +1,15 @@
 package tus
 
 import (
+	"bytes"
 	"context"
+	"io"
 	"net/http"
 	"strconv"
 	"sync"
 	"time"
 
+	tusd "github.com/tus/tusd/v2/pkg/handler"
 	"github.com/tus/tusd/v2/pkg/memorylocker"
 
 	"github.com/sovira/vodstore/api"
@@ -22,6 +25,9 @@ type chunkOrder struct {
 	// unreportedOffsets maps an upload's ID to the offset of its last chunk, until a response reports
 	// an offset. No client relies on the bytes after it. An entry changes only under tusd's lock.
 	unreportedOffsets sync.Map
+	// resumedOffsets maps an upload's ID to the offset that its first HEAD reported. An abandoned
+	// chunk whose disconnect went unnoticed may have stored any bytes after it.
+	resumedOffsets sync.Map
 }
 
 func isChunk(request *http.Request) bool {
@@ -51,4 +57,31 @@ func (o *chunkOrder) findReplacedChunk(uploadID string, request *http.Request) (
 	unreported, _ := o.unreportedOffsets.Load(uploadID)
 	offset, found = unreported.(int64)
 	return offset, found && isChunk(request) && request.Header.Get("Upload-Offset") == strconv.FormatInt(offset, 10)
+}
+
+// countRepeatedBytes returns how many of the upload's storedBytes request may send again.
+func (o *chunkOrder) countRepeatedBytes(uploadID string, request *http.Request, storedBytes int64) int64 {
+	resumedOffset, found := o.resumedOffsets.Load(uploadID)
+	offset, err := strconv.ParseInt(request.Header.Get("Upload-Offset"), 10, 64)
+	if !found || err != nil || !isChunk(request) || offset < resumedOffset.(int64) {
+		return 0
+	}
+	return max(0, storedBytes-offset)
+}
+
+// skipRepeatedBytes reads from body the bytes that stored has, or a prefix of them, and returns their number.
+func (s *store) skipRepeatedBytes(body io.Reader, stored *io.SectionReader) (byteCount int64, _ error) {
+	const bufferBytes = 32 << 10
+	received, expected := make([]byte, min(bufferBytes, stored.Size())), make([]byte, min(bufferBytes, stored.Size()))
+	for body = io.LimitReader(body, stored.Size()); ; {
+		count, _ := io.ReadFull(body, received) // tusd reports the body's error.
+		if count == 0 {
+			return byteCount, nil
+		} else if _, err := io.ReadFull(stored, expected[:count]); err != nil {
+			return 0, s.convertDiskError(err)
+		} else if !bytes.Equal(received[:count], expected[:count]) {
+			return 0, tusd.ErrMismatchOffset
+		}
+		byteCount += int64(count)
+	}
 }

@@ -102,3 +102,24 @@ func TestDelayedChunkDoesNotInterruptItsSuccessor(t *testing.T) {
 	require.Equal(t, http.StatusConflict, <-delayedStatus)
 	f.requireIngested(path, "helloworld")
 }
+
+func TestDelayedChunkWithAnUnnoticedDisconnectLeavesAReportedOffsetValid(t *testing.T) {
+	for _, chunks := range [][]string{{"hello", "world"}, {"he", "l", "lowo", "rld"}, {"helloworld"}} {
+		for _, hasLength := range []bool{true, false} {
+			f, offset := startFixture(t), 0
+			path := f.create("clip", 10).header.Get("Location")
+			require.Equal(t, "0", f.head(path).header.Get("Upload-Offset"))
+			f.serveChunk(t.Context(), path, 0, strings.NewReader("hello")) // The client abandoned it before the HEAD.
+			require.Equal(t, http.StatusConflict, f.patch(path, 0, "hellxworld").status)
+			for _, chunk := range chunks {
+				if hasLength {
+					require.Equal(t, strconv.Itoa(offset+len(chunk)), f.patch(path, offset, chunk).header.Get("Upload-Offset"), chunks)
+				} else {
+					require.Equal(t, http.StatusNoContent, f.serveChunk(t.Context(), path, offset, iotest.OneByteReader(strings.NewReader(chunk))), chunks)
+				}
+				offset += len(chunk)
+			}
+			f.requireIngested(path, "helloworld")
+		}
+	}
+}

@@ -118,15 +118,19 @@ func (s *store) GetUpload(ctx context.Context, uploadID string) (tusd.Upload, er
 	if checkpointErr != nil && info.Offset > 0 {
 		return nil, s.convertDiskError(checkpointErr)
 	}
-	size := min(info.Offset, durableBytes, info.Size-1)
+	size, repeatedBytes, request := min(info.Offset, durableBytes, info.Size-1), int64(0), ctx.Value(exchangeKey{}).(exchange).request
 	if s.isIngested(uploadID) {
 		size = info.Size // The file is sparse, and only reports the offset.
-	} else if offset, found := s.chunks.findReplacedChunk(uploadID, ctx.Value(exchangeKey{}).(exchange).request); found && offset < size {
+	} else if offset, found := s.chunks.findReplacedChunk(uploadID, request); found && offset < size {
 		// The checkpoint must not cover the bytes that are written again.
 		if err := writeCheckpoint(s.formatPath(uploadID), offset); err != nil {
 			return nil, s.convertDiskError(err)
 		}
 		size = offset
+	} else if request.Method == http.MethodHead {
+		s.chunks.resumedOffsets.LoadOrStore(uploadID, size)
+	} else {
+		repeatedBytes = s.chunks.countRepeatedBytes(uploadID, request, size)
 	}
 	if size != info.Offset {
 		if err := os.Truncate(s.formatPath(uploadID), size); err != nil {
@@ -135,7 +139,7 @@ func (s *store) GetUpload(ctx context.Context, uploadID string) (tusd.Upload, er
 		s.renewExpiry(uploadID)
 		stored, _, err = s.load(ctx, uploadID)
 	}
-	return &upload{Upload: stored, store: s}, err
+	return &upload{Upload: stored, store: s, repeatedBytes: repeatedBytes}, err
 }
 
 func (s *store) load(ctx context.Context, uploadID string) (tusd.Upload, tusd.FileInfo, error) {
@@ -156,6 +160,7 @@ func (s *store) AsTerminatableUpload(stored tusd.Upload) tusd.TerminatableUpload
 
 func (s *store) remove(uploadID string) error {
 	s.chunks.confirmChunk(uploadID)
+	s.chunks.resumedOffsets.Delete(uploadID)
 	path := s.formatPath(uploadID)
 	return errors.Join(os.RemoveAll(path+infoSuffix), os.RemoveAll(path+checkpointSuffix), os.RemoveAll(path+recordSuffix), os.RemoveAll(path))
 }

@@ -20,6 +20,15 @@ type upload struct {
 	store *store
 	// ingestErr is the outcome that FinishUpload reports.
 	ingestErr error
+	// repeatedBytes are stored after the offset of the request's chunk.
+	repeatedBytes int64
+}
+
+// GetInfo makes tusd accept the offset of a chunk that repeats stored bytes.
+func (u *upload) GetInfo(ctx context.Context) (tusd.FileInfo, error) {
+	info, err := u.Upload.GetInfo(ctx)
+	info.Offset -= u.repeatedBytes
+	return info, err
 }
 
 // WriteChunk receives a request body. If that completes the upload, it also ingests it. It returns
@@ -47,11 +56,15 @@ func (u *upload) WriteChunk(ctx context.Context, offset int64, body io.Reader) (
 	}
 	defer checkpoints.close()
 
-	u.store.chunks.recordChunk(info.ID, offset)
+	if count, err := u.store.skipRepeatedBytes(body, io.NewSectionReader(data, offset, u.repeatedBytes)); count < u.repeatedBytes {
+		return count, err
+	}
+	storedBytes := offset + u.repeatedBytes
+	u.store.chunks.recordChunk(info.ID, storedBytes)
 	u.store.transferCount.Add(1)
 	defer u.store.transferCount.Add(-1)
-	body = &spaceCheckingReader{store: u.store, body: body, remainingBytes: info.Size - offset}
-	transfer := spool.Start(data, offset, body, current.clearDeadlines)
+	body = &spaceCheckingReader{store: u.store, body: body, remainingBytes: info.Size - storedBytes}
+	transfer := spool.Start(data, storedBytes, body, current.clearDeadlines)
 	stopCheckpoints := checkpoints.writePeriodically(transfer.GetSize)
 	expectedSize, isIngested := int64(-1), false
 	if offset+current.request.ContentLength == info.Size {
@@ -72,7 +85,7 @@ func (u *upload) WriteChunk(ctx context.Context, offset int64, body io.Reader) (
 	}
 	if size == info.Size && expectedSize < 0 && !current.body.hasEndedAfter(size-offset) {
 		// tusd reports the body's error. A client that resumed after these bytes would store a truncated file.
-		return 0, u.store.convertDiskError(writeCheckpoint(data.Name(), offset))
+		return 0, u.store.convertDiskError(writeCheckpoint(data.Name(), storedBytes))
 	}
 	if err = errors.Join(err, checkpoints.write(size)); err != nil {
 		// tusd calls FinishUpload for a full count even after an error.
