@@ -156,7 +156,12 @@ func (g *gateway) applyTrackEdit(ctx context.Context, edit *trackEdit) (*api.Vid
 		return nil, err
 	}
 	defer unlock()
+	ticket := g.catalog.NewEditTicket(edit.id)
+	defer ticket.Release()
 	for range maxEditAttemptCount {
+		if err := ticket.WaitForPredecessors(ctx); err != nil {
+			return nil, err
+		}
 		if err := g.loadEditedVersion(ctx, edit); err != nil {
 			return nil, err
 		}
@@ -166,6 +171,7 @@ func (g *gateway) applyTrackEdit(ctx context.Context, edit *trackEdit) (*api.Vid
 		} else if toProblem(err).Status != http.StatusPreconditionFailed && !errors.Is(err, catalog.ErrVersionNotFound) {
 			return nil, err
 		}
+		ticket.Enqueue()
 	}
 	return nil, api.NewProblem(http.StatusServiceUnavailable, "other writes changed video %q during each of %d attempts of the edit; try again", edit.id, maxEditAttemptCount)
 }

@@ -2,13 +2,18 @@ package cluster_test
 
 import (
 	"bytes"
+	"context"
 	"net/http"
 	"strings"
+	"sync"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/sovira/vodstore/internal/format/media"
+	"github.com/sovira/vodstore/internal/format/media/mp4"
+	"github.com/sovira/vodstore/internal/tools/localcluster"
 )
 
 // buildIrregularTransportStream has two keyframes, of which the second lacks the parameter sets.
@@ -27,13 +32,29 @@ func buildIrregularTransportStream() (stream []byte) {
 
 func TestSourceFormatAndPartOrder(t *testing.T) {
 	t.Parallel()
-	h := startHarness(t, twelveServers)
+	h := startHarness(t, localcluster.Config{StorageNodes: 12, Gateways: 2})
 	t.Run("RepeatedPartKeepsItsPosition", func(t *testing.T) {
 		h.send(t, http.MethodPut, "/v1/videos/title", media.GenerateDemo()).requireStatus(t, http.StatusCreated)
 		for _, name := range []string{"de.vtt", "en.vtt", "de.vtt"} {
 			h.send(t, http.MethodPut, "/v1/videos/title/tracks/"+name, []byte("WEBVTT\n")).requireStatus(t, http.StatusOK)
 		}
 		require.Regexp(t, "main.mp4.*de.vtt.*en.vtt", string(h.send(t, http.MethodGet, "/v1/videos/title/tracks", nil).body))
+	})
+	t.Run("LargeEditOutlastsContinuousSmallOnes", func(t *testing.T) {
+		h.send(t, http.MethodPut, "/v1/videos/contended", media.GenerateDemo()).requireStatus(t, http.StatusCreated)
+		ctx, stopEdits := context.WithCancel(t.Context())
+		var edits sync.WaitGroup
+		defer edits.Wait()
+		defer stopEdits()
+		for range 2 {
+			edits.Go(func() {
+				for ctx.Err() == nil {
+					assert.Equal(t, http.StatusOK, h.selectGateway(1).send(t, http.MethodPut, "/v1/videos/contended/tracks/de.vtt", []byte("WEBVTT\n")).status)
+				}
+			})
+		}
+		large := append(bytes.Clone(media.GenerateDemo()), mp4.BuildBox("free", make([]byte, 20<<20))...)
+		h.send(t, http.MethodPut, "/v1/videos/contended/tracks/large.mp4", large).requireStatus(t, http.StatusOK)
 	})
 	t.Run("MovieWithoutFileTypeBoxHasALink", func(t *testing.T) {
 		h.send(t, http.MethodPut, "/v1/videos/movie", bytes.Replace(media.GenerateDemo(), []byte("ftyp"), []byte("free"), 1)).requireStatus(t, http.StatusCreated)
