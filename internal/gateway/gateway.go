@@ -154,6 +154,7 @@ func Run(ctx context.Context, config Config) error {
 	group.Go(func() error { return g.register(ctx) })
 	go g.clock.Run(ctx)
 	go g.playback.SampleBacklog(ctx)
+	go g.playback.SampleDescriptors(ctx)
 	group.Go(func() error {
 		g.nodeWatcher.Run(ctx)
 		return nil

@@ -16,6 +16,11 @@ import (
 
 // admitStart returns a problem unless the stream fits, now or under the next plan.
 func (s *Server) admitStart(ctx context.Context, header http.Header, placement *video.Placement) error {
+	if s.lacksDescriptors.Load() {
+		header.Set("Connection", "close")
+		s.recordRefusal(header)
+		return api.NewProblem(http.StatusServiceUnavailable, "this gateway has no capacity for another stream: it uses over %.0f%% of its limit on open files", 100*maxDescriptorShare)
+	}
 	hold := s.admission.Admit(placement)
 	if hold == nil {
 		return nil
@@ -29,10 +34,14 @@ func (s *Server) admitStart(ctx context.Context, header http.Header, placement *
 	if s.admission.AdmitHeld(hold) {
 		return nil
 	}
+	s.recordRefusal(header)
+	return api.NewProblem(http.StatusServiceUnavailable, "this gateway or the storage nodes of video %q have no capacity for another stream", placement.ID)
+}
+
+func (s *Server) recordRefusal(header http.Header) {
 	s.metrics.refusals.Inc()
 	// A random delay keeps refused viewers from returning together.
 	header.Set("Retry-After", strconv.Itoa(2+rand.IntN(4)))
-	return api.NewProblem(http.StatusServiceUnavailable, "this gateway or the storage nodes of video %q have no capacity for another stream", placement.ID)
 }
 
 // SampleBacklog shows admission the queues inside this process, until ctx ends.

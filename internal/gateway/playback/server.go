@@ -4,6 +4,7 @@ package playback
 import (
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -52,6 +53,8 @@ type Server struct {
 	admission *admission.Controller
 	metrics   *metrics
 	report    reportBuilder
+
+	lacksDescriptors atomic.Bool
 
 	pinMutex sync.Mutex // orders a video request and an audio request that have shared a read
 }
