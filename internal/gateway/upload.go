@@ -142,7 +142,7 @@ func (g *gateway) describeSpoolError(err error) error {
 		return api.NewProblem(http.StatusServiceUnavailable, "cannot spool the upload: %s", err)
 	}
 	if errors.Is(err, os.ErrDeadlineExceeded) {
-		return api.NewProblem(http.StatusRequestTimeout, "no part of the request body has arrived for %s", bodyIdleTimeout)
+		return api.NewProblem(http.StatusRequestTimeout, "no part of the request body has arrived for %s, or it arrives at under 1.1 kbit/s", bodyIdleTimeout)
 	}
 	return api.NewProblem(http.StatusBadRequest, "the request body is incomplete: %s", err)
 }

@@ -49,7 +49,7 @@ func (f *Forwarder) Relay(writer http.ResponseWriter, request *http.Request, rou
 	defer body.Release()
 	status, header, err := f.fetchResponse(owner, request, own, &body)
 	if err != nil {
-		if errors.Is(request.Context().Err(), context.Canceled) {
+		if errors.Is(context.Cause(request.Context()), context.Canceled) {
 			panic(http.ErrAbortHandler) // The viewer has left.
 		}
 		f.fallbacks.Inc()

@@ -36,6 +36,9 @@ func (s *Server) serve(writer http.ResponseWriter, request *http.Request, isForw
 	access := &grant{server: s, request: request, lease: takedown.Lease{CommitOrder: takedown.UnknownCommitOrder, TrackedAt: time.Now()}}
 	guard := access.newGuard(writer)
 	defer guard.Finish(&err)
+	if !isForwarded && request.Header.Get("Prefer") == excessSlotPreference && !IsDirectLink(request.URL.Path) {
+		access.request = guard.LimitWait(slowReadTimeout, errSlowRead)
+	}
 	stream, err := s.routePlayback(guard, access, isForwarded)
 	if stream == nil {
 		return err

@@ -14,11 +14,14 @@ import (
 	"github.com/sovira/vodstore/internal/model/demand"
 )
 
-// The nginx example takes a gateway for failed after 8 s without a response, so its Prefer header asks for excessSlotTimeout.
+// The nginx example takes a gateway for failed after 8 s without a response, so its Prefer header asks for these timeouts.
 const (
 	excessSlotTimeout    = 5 * time.Second
 	excessSlotPreference = "wait=5"
+	slowReadTimeout      = 6500 * time.Millisecond
 )
+
+var errSlowRead error = api.NewProblem(http.StatusTooEarly, "the read takes over %s; repeat the request without its Prefer header", slowReadTimeout)
 
 // loadTiming is the state of a request from beginLoad to endLoad.
 type loadTiming struct {

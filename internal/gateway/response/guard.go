@@ -1,6 +1,7 @@
 package response
 
 import (
+	"context"
 	"net/http"
 	"sync"
 	"time"
@@ -17,7 +18,10 @@ type Guard struct {
 	checkAccess func() error
 	grantedAt   time.Time
 	hasStarted  bool
-	refusal     error // of checkAccess, before the first byte
+	refusal     error // before the first byte
+	// LimitWait sets these.
+	waitTimer  *time.Timer
+	timeoutErr error
 
 	mutex sync.Mutex
 	timer *time.Timer // nil unless the response is being sent
@@ -27,6 +31,18 @@ type Guard struct {
 // Finish. Calls of checkAccess are not concurrent, but the last one may outlast the handler.
 func NewGuard(writer http.ResponseWriter, request *http.Request, grantedAt time.Time, checkAccess func() error) *Guard {
 	return &Guard{ResponseWriter: writer, request: request, checkAccess: checkAccess, grantedAt: grantedAt}
+}
+
+// LimitWait returns a request that is canceled unless the response starts within timeout. The handler's result is then timeoutErr.
+func (g *Guard) LimitWait(timeout time.Duration, timeoutErr error) *http.Request {
+	ctx, cancel := context.WithCancelCause(g.request.Context())
+	g.waitTimer, g.timeoutErr = time.AfterFunc(timeout, func() { cancel(timeoutErr) }), timeoutErr
+	return g.request.WithContext(ctx)
+}
+
+func (g *Guard) stopWaitTimer() (hasExpired bool) {
+	hasExpired, g.waitTimer = g.waitTimer != nil && !g.waitTimer.Stop(), nil
+	return hasExpired
 }
 
 // Unwrap serves http.ResponseController.
@@ -60,7 +76,9 @@ func (g *Guard) startResponse() error {
 	}
 	g.hasStarted = true
 	delay := accessCheckInterval - time.Since(g.grantedAt)
-	if delay <= 0 {
+	if g.stopWaitTimer() {
+		g.refusal = g.timeoutErr
+	} else if delay <= 0 {
 		g.refusal, delay = g.checkAccess(), accessCheckInterval
 	}
 	if g.refusal == nil {
@@ -89,6 +107,9 @@ func (g *Guard) repeatCheck() {
 // Finish makes a refusal before the first byte the handler's result. A proxy would take an
 // aborted connection without a response for a failure of the gateway.
 func (g *Guard) Finish(result *error) {
+	if g.stopWaitTimer() && *result != nil {
+		*result = g.timeoutErr
+	}
 	if g.refusal != nil {
 		if value := recover(); value != nil && value != any(http.ErrAbortHandler) {
 			panic(value)

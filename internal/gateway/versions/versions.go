@@ -144,8 +144,24 @@ func (t *Table) OpenWithLookupTimeout(ctx context.Context, reference video.Refer
 
 // load shares one manifest read among concurrent callers, so it outlives each caller's ctx.
 func (t *Table) load(ctx context.Context, reference video.Reference, lookupStartedAt time.Time, getPlacement func(context.Context) (*video.Placement, error)) (*Version, error) {
+	var version *Version
+	result := make(chan error, 1)
+	go func() {
+		var err error
+		version, err = t.loadShared(context.WithoutCancel(ctx), reference, lookupStartedAt, getPlacement)
+		result <- err
+	}()
+	select {
+	case err := <-result:
+		return version, err
+	case <-ctx.Done():
+		return nil, fmt.Errorf("read the manifest of video %q: %w", reference.ID, ctx.Err())
+	}
+}
+
+func (t *Table) loadShared(ctx context.Context, reference video.Reference, lookupStartedAt time.Time, getPlacement func(context.Context) (*video.Placement, error)) (*Version, error) {
 	version, err := t.versions.Get(ctx, reference.Version, otter.LoaderFunc[video.Version, *Version](func(ctx context.Context, _ video.Version) (*Version, error) {
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), readTimeout)
+		ctx, cancel := context.WithTimeout(ctx, readTimeout)
 		defer cancel()
 		placement, err := getPlacement(ctx)
 		if err != nil {
