@@ -26,6 +26,7 @@ func TestEditWaitsOnlyForARenewedEntryOfItsVideo(t *testing.T) {
 		require.NoError(t, first.WaitForPredecessors(ctx))
 		require.NoError(t, store.NewEditTicket("fil").WaitForPredecessors(ctx))
 		require.Zero(t, time.Since(startedAt))
+		time.Sleep(time.Millisecond) // Simultaneous arrivals have a random order.
 		require.NoError(t, second.WaitForPredecessors(ctx))
 		require.Greater(t, time.Since(startedAt), time.Minute)
 	})
