@@ -8,7 +8,7 @@ import (
 
 func TestQueryFindsEveryWordOfAFileName(t *testing.T) {
 	for bugName, test := range map[string]struct{ text, fileName string }{
-		"search_misses_accented_names": {"Lodz", "Łódź.mp4"},
+		"search_misses_accented_names": {"Lodz", "Łódź nocą.mp4"},
 		"search_misses_non_latin_word": {"Москва", "Москва зимой.mp4"},
 	} {
 		t.Run(bugName, func(t *testing.T) {

@@ -41,6 +41,7 @@ func isDate(suffix string) bool {
 // Query selects the IDs that contain all words of a text, in any order, ignoring case, accents and
 // punctuation. It also finds what DeriveID has made of a name: "Cafe Muller" matches "Caf-M-ller-1f0c39ab".
 type Query struct {
+	text  []rune
 	words []queryWord
 	// derivedIDs are the text's IDs as a file name with and without an extension.
 	derivedIDs []string
@@ -64,7 +65,7 @@ func ParseQuery(text string) (*Query, error) {
 	if length := utf8.RuneCountInString(text); length == 0 || length > maxQueryLength {
 		return nil, fmt.Errorf("the search text has %d characters, expected 1 to %d", length, maxQueryLength)
 	}
-	query := &Query{}
+	query := &Query{text: []rune(norm.NFC.String(text))}
 	for _, name := range []string{norm.NFC.String(text), norm.NFD.String(text)} {
 		query.derivedIDs = append(query.derivedIDs, DeriveID("", name, true), DeriveID("", name, false))
 	}
@@ -100,6 +101,10 @@ func (q *Query) Matches(id string) bool {
 			return true
 		}
 	}
+	return q.matchesWords(id) || hasHashSuffix(id) && matchesRestoredName(q.text, id)
+}
+
+func (q *Query) matchesWords(id string) bool {
 	folded := strings.Map(foldIDCharacter, id)
 	asciiCount, guessCount, exceedsWordLimit := 0, 0, false
 	for _, word := range q.words {
