@@ -20,11 +20,15 @@ type videoEvidence struct {
 	deletionOrder, provenDeletionOrder uint64
 	// takedownOrder is that of the last deletion whose marker has NeedsNotices.
 	takedownOrder uint64
-	notices       map[uint64]video.MarkerNotice
-	hidings       map[uint64]*video.Hiding
-	hasMarkers    bool
+	// takedowns has the deletes during rebuilds, by their video.Marker.TakedownAfter.
+	takedowns  map[uint64]*catalog.Takedown
+	notices    map[uint64]video.MarkerNotice
+	hidings    map[uint64]*video.Hiding
+	hasMarkers bool
 	// unmarkedVersions, which the videoPlanner sets, stay in the catalog although no marker has their record.
 	unmarkedVersions []*catalog.VersionState
+	// raisedDeletion, which it sets too, is the marker of a takedown that has removed a version of a higher order than its own.
+	raisedDeletion *video.Marker
 }
 
 // versionEvidence merges the markers of one version.
@@ -85,6 +89,9 @@ func (s evidenceSet) addMarker(node video.NodeID, marker *video.Marker, isStored
 	}
 	if marker.NeedsNotices {
 		evidence.takedownOrder = max(evidence.takedownOrder, marker.CommitOrder)
+	}
+	if after := marker.TakedownAfter; after != nil && (marker.NeedsNotices || evidence.takedowns[*after] == nil) {
+		setEntry(&evidence.takedowns, *after, &catalog.Takedown{NeedsNotices: marker.NeedsNotices})
 	}
 	if notice := marker.Notice; notice != nil && !evidence.notices[notice.ID].IsDelivered {
 		setEntry(&evidence.notices, notice.ID, *notice)

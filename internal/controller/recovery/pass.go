@@ -87,6 +87,9 @@ func (p *rebuildPass) prepare(ctx context.Context) error {
 		retiredCopies: retired, retainUntil: p.catalog.Now().Add(catalog.RecoveredRetention),
 		checkPresence: func(version video.Version, home video.Copy) copyPresence { return p.checkPresence(ctx, version, home) },
 	}
+	if p.coverage.intersectsEveryQuorum() && p.coverage.lastNodeID > 0 {
+		p.planner.rebuiltIncarnation = &p.coverage.rebuiltIncarnation
+	}
 	addCopies := func(version video.Version, copies []video.Copy) error {
 		retired[version] = append(retired[version], copies...)
 		return nil

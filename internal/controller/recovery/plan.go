@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/sovira/vodstore/internal/format/video"
@@ -24,6 +25,8 @@ type videoPlanner struct {
 	retiredCopies map[video.Version][]video.Copy
 	checkPresence func(video.Version, video.Copy) copyPresence
 	retainUntil   time.Time
+	// rebuiltIncarnation is that of the last rebuild that has ended, or nil if too few rosters were read to be certain.
+	rebuiltIncarnation *uint64
 }
 
 // mergedVersion is one version in the catalog, in markers, or in both.
@@ -96,13 +99,11 @@ func (p *videoPlanner) mergeVersions(state *catalog.VideoState, evidence *videoE
 }
 
 func (p *videoPlanner) planVideo(state *catalog.VideoState, evidence *videoEvidence) catalog.VideoRecovery {
-	versions, newest := p.mergeVersions(state, evidence)
-	evidence.unmarkedVersions = nil // A rejected transaction repeats the plan.
-	for _, merged := range versions {
-		if merged.stored != nil && merged.record == nil && !merged.isRemoved {
-			evidence.unmarkedVersions = append(evidence.unmarkedVersions, merged.stored)
-		}
+	if p.rebuiltIncarnation != nil {
+		state.Takedown = cmp.Or(state.Takedown, evidence.takedowns[*p.rebuiltIncarnation])
 	}
+	versions, newest := p.mergeVersions(state, evidence)
+	planMissingMarkers(state, evidence, versions)
 	recovery := catalog.VideoRecovery{DeletionOrder: evidence.deletionOrder}
 	if !evidence.hasMarkers {
 		return recovery
@@ -114,7 +115,7 @@ func (p *videoPlanner) planVideo(state *catalog.VideoState, evidence *videoEvide
 		recovery.DeletionOrder = max(recovery.DeletionOrder, newest.currentOrder)
 	}
 	for _, merged := range versions {
-		merged.reorderedRecord = nil
+		merged.reorderedRecord = nil // A rejected transaction repeats the plan.
 		switch {
 		case merged.isRemoved:
 			p.planRemoval(&recovery, merged)
@@ -140,6 +141,20 @@ func (p *videoPlanner) planVideo(state *catalog.VideoState, evidence *videoEvide
 		recovery.Hidings = append(recovery.Hidings, hiding)
 	}
 	return recovery
+}
+
+// planMissingMarkers records in evidence what a rebuild without this catalog would need for the same result.
+func planMissingMarkers(state *catalog.VideoState, evidence *videoEvidence, versions []*mergedVersion) {
+	evidence.unmarkedVersions, evidence.raisedDeletion = nil, nil
+	var highestOrder uint64
+	for _, merged := range versions {
+		if highestOrder = max(highestOrder, merged.order); merged.stored != nil && merged.record == nil && !merged.isRemoved {
+			evidence.unmarkedVersions = append(evidence.unmarkedVersions, merged.stored)
+		}
+	}
+	if state.Takedown != nil && highestOrder > evidence.deletionOrder {
+		evidence.raisedDeletion = new(state.NewDeletionMarker(highestOrder))
+	}
 }
 
 func (p *videoPlanner) planRemoval(recovery *catalog.VideoRecovery, merged *mergedVersion) {

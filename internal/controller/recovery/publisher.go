@@ -135,6 +135,7 @@ func (p *Publisher) updateRoster(ctx context.Context, view *health.View) error {
 		return catalog.ErrRebuilding
 	}
 	roster := cluster.Roster{Names: map[video.NodeID]string{}, Limit: video.NodeID(p.Catalog.GetRosterLimit()), DiscardedLogs: state.DiscardedLogs}
+	roster.RebuiltIncarnation = &state.Incarnation
 	for id, name := range state.UnreadNodes {
 		if !slices.Contains(state.LostNodes, id) && !slices.ContainsFunc(view.Registered, func(server *health.Server) bool { return server.Name == name }) {
 			roster.Names[id] = name

@@ -205,7 +205,7 @@ func (r *Rebuilder) publishRoster(ctx context.Context, covered *coverage) error 
 	}
 	roster := cluster.Roster{
 		Names: map[video.NodeID]string{}, LastNodeID: covered.lastNodeID, Limit: covered.rosterLimit,
-		DiscardedLogs: state.DiscardedLogs, RebuiltIncarnation: r.Catalog.Fence.Incarnation,
+		DiscardedLogs: state.DiscardedLogs, RebuiltIncarnation: &r.Catalog.Fence.Incarnation,
 	}
 	for id, name := range covered.expected {
 		if !covered.isRemoved[id] {

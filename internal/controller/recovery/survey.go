@@ -69,7 +69,7 @@ func selectFullyReadNodes(surveys map[video.NodeID]*nodeSurvey) map[video.NodeID
 
 func findLastIncarnation(surveys map[video.NodeID]*nodeSurvey) (last uint64) {
 	for _, survey := range surveys {
-		last = max(last, survey.lastIncarnation, survey.roster.RebuiltIncarnation, survey.roster.DiscardedLogs.GetLastIncarnation())
+		last = max(last, survey.lastIncarnation, survey.roster.GetRebuiltIncarnation(), survey.roster.DiscardedLogs.GetLastIncarnation())
 	}
 	return last
 }
@@ -107,7 +107,7 @@ func measureCoverage(state *catalog.RebuildState, registered []cluster.Node, sur
 	}
 	result := &coverage{
 		expected: maps.Clone(roster.Names), unread: map[video.NodeID]string{}, lost: state.LostNodes, lastNodeID: roster.LastNodeID,
-		rosterLimit: roster.Limit, discardedLogs: state.DiscardedLogs.Merge(roster.DiscardedLogs), rebuiltIncarnation: roster.RebuiltIncarnation,
+		rosterLimit: roster.Limit, discardedLogs: state.DiscardedLogs.Merge(roster.DiscardedLogs), rebuiltIncarnation: roster.GetRebuiltIncarnation(),
 	}
 	for id, name := range others {
 		if id > roster.LastNodeID || surveys[id] != nil {
@@ -152,10 +152,15 @@ func (c *coverage) isSufficient() bool {
 // isExhaustive reports whether a roster proves that no further node exists.
 func (c *coverage) isExhaustive() bool { return len(c.unread) == 0 && c.lastNodeID > 0 }
 
+// intersectsEveryQuorum reports whether one of any MaxUnreadNodes+1 nodes is readable and has kept its disks.
+func (c *coverage) intersectsEveryQuorum() bool {
+	return c.answeredCount >= video.DataFragments && len(c.unread)+c.emptiedCount <= markers.MaxUnreadNodes
+}
+
 // listDiscardedLogs returns what later rebuilds must ignore of one partition. That is nothing if the unread nodes may
 // have the only markers of an acknowledged write, as they may after the operator has declared them lost.
 func (c *coverage) listDiscardedLogs(incarnation uint64, partition, partitionCount int) (logs cluster.DiscardedLogs) {
-	if c.answeredCount < video.DataFragments || len(c.unread)+c.emptiedCount > markers.MaxUnreadNodes {
+	if !c.intersectsEveryQuorum() {
 		return nil
 	}
 	addNodes := func(first, last video.NodeID) {

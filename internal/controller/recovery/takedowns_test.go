@@ -2,6 +2,8 @@ package recovery
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -30,6 +32,26 @@ func TestSnapshotOfAnUnfinishedRebuildDeletesNoLaterUpload(t *testing.T) {
 	})
 }
 
+func TestDeleteBetweenTwoLossesSurvivesAStepOfTheClustersTime(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		f.publishMarkers()
+		for _, id := range []string{"before-any-rebuild", "after-a-rebuild"} {
+			f.catalog.SetClock(func() time.Time { return time.Now().Add(time.Hour) })
+			f.uploadVideo(id, 1, time.Hour)
+			time.Sleep(time.Minute)
+			f.replaceCatalog(nil)
+			require.ErrorIs(f, f.catalog.DeleteVideo(f.Context(), id), catalog.ErrNotFound)
+			for range 2 {
+				f.recoverWithoutNodes(0, 0)
+				require.Equal(f, "absent", f.describeVideo(id))
+			}
+			later := f.uploadVideo(id, 1, 0)
+			f.recoverWithoutNodes(0, 0)
+			f.requireCurrent(later)
+		}
+	})
+}
+
 func TestUnreadTakedownOfAHigherIncarnationDeletesNoLaterUpload(t *testing.T) {
 	for markedCount, expected := range map[video.NodeID]error{4: catalog.ErrTooFewMarkers, 5: catalog.ErrNotFound} {
 		t.Run(fmt.Sprint(markedCount), func(t *testing.T) {
@@ -50,4 +72,19 @@ func TestUnreadTakedownOfAHigherIncarnationDeletesNoLaterUpload(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAppliedTakedownDeletesNoLaterUploadAfterTheLossOfAllRosters(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		f.publishMarkers()
+		f.replaceCatalog(nil)
+		require.ErrorIs(f, f.catalog.DeleteVideo(f.Context(), "pilot"), catalog.ErrNotFound)
+		require.Nil(f, f.runRebuilder())
+		later := f.uploadVideo("pilot", 1, 0)
+		for _, node := range f.nodes {
+			require.NoError(f, os.Remove(filepath.Join(node.directory, "roster")))
+		}
+		f.recoverWithoutNodes(0, 0)
+		f.requireCurrent(later)
+	})
 }

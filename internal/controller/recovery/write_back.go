@@ -52,8 +52,7 @@ func (w *markerWriteBack) addBucket(ctx context.Context, bucket markerBucket, ev
 	for _, marker := range distinct {
 		isScarce := len(marker.holders) <= markers.MaxUnreadNodes
 		if isScarce {
-			w.videoIDs = append(w.videoIDs, marker.VideoID)
-			w.sender.add(ctx, w.ring.ListWitnesses(marker.VideoID), []video.Marker{marker.Marker})
+			w.addToWitnesses(ctx, marker.VideoID, marker.Marker)
 		}
 		version := evidence[marker.VideoID].versions[marker.Key.Version]
 		if version == nil || version.isDeleted() {
@@ -67,6 +66,9 @@ func (w *markerWriteBack) addBucket(ctx context.Context, bucket markerBucket, ev
 		}
 	}
 	for _, marked := range evidence {
+		if deletion := marked.raisedDeletion; deletion != nil {
+			w.addToWitnesses(ctx, deletion.VideoID, *deletion)
+		}
 		for _, stored := range marked.unmarkedVersions {
 			w.addRecord(ctx, &stored.Record, stored.ListMarkers()...)
 		}
@@ -79,10 +81,15 @@ func (w *markerWriteBack) addBucket(ctx context.Context, bucket markerBucket, ev
 	return err
 }
 
+// addToWitnesses sends markers whose quorum finish checks. The caller holds mutex.
+func (w *markerWriteBack) addToWitnesses(ctx context.Context, videoID string, added ...video.Marker) {
+	w.videoIDs = append(w.videoIDs, videoID)
+	w.sender.add(ctx, w.ring.ListWitnesses(videoID), added)
+}
+
 // addRecord sends the markers of record to its witnesses and homes. The caller holds mutex.
 func (w *markerWriteBack) addRecord(ctx context.Context, record *video.Record, added ...video.Marker) {
-	w.videoIDs = append(w.videoIDs, record.ID)
-	w.sender.add(ctx, w.ring.ListWitnesses(record.ID), added)
+	w.addToWitnesses(ctx, record.ID, added...)
 	for _, home := range record.Homes {
 		if w.isRead[home.Node] {
 			for index := range added {

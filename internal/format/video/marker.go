@@ -32,6 +32,9 @@ type Marker struct {
 	// IsDiscarded, which only a listing has, means that a rebuild was completed without the marker. It
 	// proves no write, but still locates its copy.
 	IsDiscarded bool `cbor:"14,keyasint,omitempty"`
+	// TakedownAfter, in the marker of a delete during a rebuild, is the incarnation of the last rebuild that had ended, or 0.
+	// Until another one ends there is no upload, so all versions of the ID are deleted, whatever their orders are.
+	TakedownAfter *uint64 `cbor:"15,keyasint,omitempty"`
 }
 
 // EstimateEncodedBytes returns about the marker's size in a message.

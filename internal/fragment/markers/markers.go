@@ -98,6 +98,9 @@ func (w *Writer) Write(ctx context.Context, batch catalog.MarkerBatch) error {
 	if storedCount <= MaxUnreadNodes {
 		return fmt.Errorf("%w (%d nodes for video %q, expected at least %d)", catalog.ErrTooFewMarkers, storedCount, batch.VideoID, MaxUnreadNodes+1)
 	}
+	if batch.RebuiltIncarnation != nil {
+		*batch.RebuiltIncarnation = write.getRebuiltIncarnation()
+	}
 	if slices.ContainsFunc(batch.Markers, func(marker video.Marker) bool { return marker.IsDeleted }) {
 		return write.writeToRange(ctx)
 	}
@@ -156,6 +159,16 @@ func (w *quorumWrite) countHolders() (count int) {
 	return count
 }
 
+// getRebuiltIncarnation returns the highest value that more than MaxUnreadNodes nodes have reached. So many must have answered.
+func (w *quorumWrite) getRebuiltIncarnation() uint64 {
+	var reported []uint64
+	for _, result := range w.stored {
+		reported = append(reported, result.response.RebuiltIncarnation)
+	}
+	slices.Sort(reported)
+	return reported[len(reported)-1-MaxUnreadNodes]
+}
+
 func (w *quorumWrite) callFurtherNodes(ctx context.Context, count int) {
 	targetCount := w.pendingCount + count
 	for node := range w.ring.iterateFrom(w.VideoID) {
@@ -180,7 +193,9 @@ func (w *quorumWrite) callNode(ctx context.Context, target video.Copy) {
 	}
 	w.isCalled[target.Node] = true
 	w.pendingCount++
-	request := &control.WriteMarkersRequest{Markers: slices.Clone(w.Markers), Incarnation: w.Incarnation, NeedsRosterLimit: w.needsRosterLimit()}
+	request := &control.WriteMarkersRequest{
+		Markers: slices.Clone(w.Markers), Incarnation: w.Incarnation, NeedsRosterLimit: w.needsRosterLimit(), NeedsRebuiltIncarnation: w.RebuiltIncarnation != nil,
+	}
 	for index := range request.Markers {
 		request.Markers[index].Key = target.Key(request.Markers[index].Key.Version)
 	}

@@ -44,6 +44,9 @@ func (d *videoDelete) runDelete(ctx context.Context) error {
 		return err
 	}
 	err = d.writeMarkers(ctx, MarkerBatch{VideoID: d.id, Markers: []video.Marker{d.marker}, Homes: d.retired.Homes[:]})
+	if err == nil && d.isDuringRebuild { // The rebuild may have yet to find a later version.
+		err = d.rewriteMarkers(ctx, d.id)
+	}
 	return cmp.Or(err, d.completeDelete(context.WithoutCancel(ctx), d.id, d.needsNotices()))
 }
 

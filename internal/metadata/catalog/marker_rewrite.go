@@ -24,7 +24,13 @@ func (c *Catalog) rewriteMarkers(ctx context.Context, id string) error {
 	}
 	lastRevision := state.dropCheckpointedChanges()
 	markers, byteCount := state.listWitnessMarkers(), 0
-	if err := c.writeMarkers(ctx, MarkerBatch{VideoID: id, Markers: markers}); err != nil {
+	batch := MarkerBatch{VideoID: id, Markers: markers}
+	if state.Takedown != nil {
+		err = c.writeTakedownMarkers(ctx, batch, state)
+	} else {
+		err = c.writeMarkers(ctx, batch)
+	}
+	if err != nil {
 		return err
 	}
 	for index := range markers {

@@ -27,6 +27,8 @@ type MarkerBatch struct {
 	// Incarnation is that in which a client's write began, or nil.
 	Incarnation *uint64
 	RosterLimit RosterLimit
+	// RebuiltIncarnation, unless nil, receives a cluster.Roster.RebuiltIncarnation that every later rebuild finds.
+	RebuiltIncarnation *uint64
 }
 
 // MarkerWriter returns nil once a rebuild cannot miss the markers, and otherwise ErrTooFewMarkers. It has a timeout of its own.
@@ -108,6 +110,13 @@ func DecodeMarkerRecord(marker *video.Marker) (*video.Record, error) {
 	return record, nil
 }
 
+// NewDeletionMarker returns the marker of a deletion of the video at order.
+func (s *VideoState) NewDeletionMarker(order uint64) video.Marker {
+	marker := newDeletionMarker(s.ID, order)
+	marker.NeedsNotices = s.Takedown != nil && s.Takedown.NeedsNotices
+	return marker
+}
+
 func (s *VideoState) listWitnessMarkers() (markers []video.Marker) {
 	if order := s.DeletionOrder; order > 0 {
 		// The deletion may be one of v0.5.0, which could give a later upload a lower order.
@@ -116,9 +125,7 @@ func (s *VideoState) listWitnessMarkers() (markers []video.Marker) {
 				order = min(order, version.GetCommitOrder()-1)
 			}
 		}
-		deletion := newDeletionMarker(s.ID, order)
-		deletion.NeedsNotices = s.Takedown != nil && s.Takedown.NeedsNotices
-		markers = append(markers, deletion)
+		markers = append(markers, s.NewDeletionMarker(order))
 	}
 	// Only a prefix may be stored. A record needs its patterns, and a removal the current record.
 	for _, version := range s.Versions {

@@ -68,7 +68,7 @@ func (c *Catalog) isPassPending(ctx context.Context, shard *shard) (bool, error)
 		return true, err
 	}
 	state, err := c.GetRebuildState(ctx)
-	return state.IsIncomplete && state.AppliedPartitionCount < max(1, state.PartitionCount), err
+	return state.HasPendingPartitions(), err
 }
 
 // ApplyHidings must run between the last partition of a rebuild and CompleteRebuild.

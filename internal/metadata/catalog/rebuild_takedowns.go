@@ -5,6 +5,9 @@ import (
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/model/cluster"
 )
 
 // takedownPrefix + <id> exists if a client deleted the ID during the present rebuild. Nothing is
@@ -12,10 +15,12 @@ import (
 const takedownPrefix = "takedown/"
 
 const (
+	// takedownFormatLevel is that from which storage nodes keep video.Marker.TakedownAfter and cluster.Roster.RebuiltIncarnation.
+	takedownFormatLevel = cluster.ReceiptFormatLevel
 	// maxClusterTimeError bounds the difference between two nodes' values of the cluster's time.
 	maxClusterTimeError = 4 * time.Second
 	// takedownOrderMargin matters only if the catalog is lost again before the rebuild has applied a takedown.
-	// The order in its marker must then exceed orders that were unknown, which maxCreationLead bounds.
+	// Where video.Marker.TakedownAfter is absent or proves nothing, its order must exceed orders that were unknown, which maxCreationLead bounds.
 	takedownOrderMargin = maxCreationLead + maxClusterTimeError
 	// MaxTakedownLead is the time after a takedown from which every new commit has a higher order.
 	MaxTakedownLead = takedownOrderMargin + maxClusterTimeError
@@ -23,21 +28,51 @@ const (
 
 // addTakedown extends the commit of a delete so that the rebuild deletes the versions of id that it has yet to find.
 func (c *Catalog) addTakedown(ctx context.Context, next *change, id string) error {
-	var suspendedIn uint64
-	suspensionRevision, err := c.getShard(id).readValue(ctx, reconcileKey, &suspendedIn)
-	if err != nil {
+	suspensionRevision, isIncomplete, err := c.readRebuildPhase(ctx, id, func(state *RebuildState) bool { return state.IsIncomplete })
+	if err != nil || !isIncomplete {
 		return err
-	}
-	if isClosed := suspensionRevision != 0 && suspendedIn == 0; !isClosed {
-		if state, err := c.GetRebuildState(ctx); err != nil || !state.IsIncomplete {
-			return err
-		} else if suspensionRevision == 0 || suspendedIn < state.FirstIncarnation {
-			return ErrRebuilding // The shard has yet to enter the incarnation, which drops its takedowns.
-		}
 	}
 	next.conditions = append(next.conditions, hasRevision(reconcileKey, suspensionRevision))
 	next.operations = append(next.operations, clientv3.OpPut(takedownPrefix+id, encodeValue(Takedown{NeedsNotices: c.needsNotices()})))
 	return nil
+}
+
+// readRebuildPhase reports whether the shard of id is closed, or in a rebuild whose state isInPhase. It also returns the revision of reconcileKey.
+func (c *Catalog) readRebuildPhase(ctx context.Context, id string, isInPhase func(*RebuildState) bool) (int64, bool, error) {
+	var suspendedIn uint64
+	revision, err := c.getShard(id).readValue(ctx, reconcileKey, &suspendedIn)
+	if err != nil {
+		return 0, false, err
+	}
+	if isClosed := revision != 0 && suspendedIn == 0; !isClosed {
+		if state, err := c.GetRebuildState(ctx); err != nil || !isInPhase(&state) {
+			return 0, false, err
+		} else if revision == 0 || suspendedIn < state.FirstIncarnation {
+			return 0, false, ErrRebuilding // The shard has yet to enter the incarnation, which drops its takedowns.
+		}
+	}
+	return revision, true, nil
+}
+
+// writeTakedownMarkers writes batch and then, if the pass has yet to apply the takedown of state, a marker that needs no order.
+// It must run within runConfirmed.
+func (c *Catalog) writeTakedownMarkers(ctx context.Context, batch MarkerBatch, state *VideoState) error {
+	batch.RebuiltIncarnation = new(uint64)
+	if err := c.writeMarkers(ctx, batch); err != nil || c.formatLevel.Load() < takedownFormatLevel {
+		return err
+	}
+	isPassPending := func(rebuild *RebuildState) bool { // A restored snapshot may have the state of a pass that has ended.
+		return rebuild.HasPendingPartitions() && rebuild.Incarnation > *batch.RebuiltIncarnation
+	}
+	// These checks follow the nodes' answers, so every upload after the takedown is of a higher incarnation than they reported.
+	if _, isPending, err := c.readRebuildPhase(ctx, state.ID, isPassPending); err != nil || !isPending {
+		return err
+	} else if err := c.getShard(state.ID).checkHistory(ctx, getHistory(ctx)); err != nil {
+		return err
+	}
+	marker := state.NewDeletionMarker(state.DeletionOrder)
+	marker.TakedownAfter = batch.RebuiltIncarnation
+	return c.writeMarkers(ctx, MarkerBatch{VideoID: state.ID, Markers: []video.Marker{marker}})
 }
 
 // Takedown is a client's delete during a rebuild.

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"maps"
 
 	"github.com/sovira/vodstore/internal/format/video"
@@ -21,8 +22,12 @@ type Roster struct {
 	// DiscardedLogs only grows.
 	DiscardedLogs DiscardedLogs `cbor:",omitempty"`
 	// RebuiltIncarnation is the highest incarnation whose rebuild has applied all partitions, or 0. No upload is from a later one.
-	RebuiltIncarnation uint64 `cbor:",omitempty"`
+	// v0.6.0 omits it.
+	RebuiltIncarnation *uint64 `cbor:",omitempty"`
 }
+
+// GetRebuiltIncarnation returns 0 for a roster without one.
+func (r *Roster) GetRebuiltIncarnation() uint64 { return *cmp.Or(r.RebuiltIncarnation, new(uint64)) }
 
 // IsOfNewDisk reports whether a disk with this roster, which may be the zero value, may lack the markers of its predecessor.
 func (r *Roster) IsOfNewDisk() bool { return r.LastNodeID == 0 || r.AwaitsMarkers }
@@ -33,5 +38,5 @@ func (r *Roster) Add(other Roster) {
 	r.LastNodeID, r.Limit = max(r.LastNodeID, other.LastNodeID), max(r.Limit, other.Limit)
 	r.AwaitsMarkers = r.AwaitsMarkers || other.IsOfNewDisk()
 	r.DiscardedLogs = r.DiscardedLogs.Merge(other.DiscardedLogs)
-	r.RebuiltIncarnation = max(r.RebuiltIncarnation, other.RebuiltIncarnation)
+	r.RebuiltIncarnation = new(max(r.GetRebuiltIncarnation(), other.GetRebuiltIncarnation()))
 }

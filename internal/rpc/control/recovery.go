@@ -22,16 +22,18 @@ const RequestAudit Procedure[Empty, Empty] = "/vodstore.v1.Controller/RequestAud
 type WriteMarkersRequest struct {
 	Markers []video.Marker
 	// Incarnation is that in which the write began, or in which the markers were read from the catalog. Earlier releases may omit it.
-	Incarnation      *uint64
-	NeedsRosterLimit bool
+	Incarnation                               *uint64
+	NeedsRosterLimit, NeedsRebuiltIncarnation bool
 }
 
-// WriteMarkersResult is empty unless the request NeedsRosterLimit, and from v0.6.0.
+// WriteMarkersResult has only the fields that the request needs, and none from v0.6.0.
 type WriteMarkersResult struct {
 	// RosterLimit is the Limit of the node's roster, or else its LastNodeID.
 	RosterLimit *video.NodeID `cbor:",omitempty"`
 	// RosterNodes includes the nodes that have not registered in the new catalog yet.
 	RosterNodes []video.NodeID `cbor:",omitempty"`
+	// RebuiltIncarnation is that of the node's roster.
+	RebuiltIncarnation uint64 `cbor:",omitempty"`
 }
 
 // ListMarkersRequest selects the markers whose video ID hashes to Partition, from Offset on. A

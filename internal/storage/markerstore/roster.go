@@ -1,6 +1,7 @@
 package markerstore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -17,6 +18,8 @@ func (s *Store) WriteRoster(ctx context.Context, roster *cluster.Roster) (_ *con
 	if !slices.ContainsFunc(states, acceptsMarkers) {
 		return nil, errNoWritableDisk
 	}
+	// A controller of v0.6.0 sends a roster only from a complete catalog.
+	rebuiltIncarnation := cmp.Or(roster.RebuiltIncarnation, new(s.config.GetIncarnation()))
 	for diskIndex, state := range states {
 		if !acceptsMarkers(state) {
 			continue
@@ -25,7 +28,7 @@ func (s *Store) WriteRoster(ctx context.Context, roster *cluster.Roster) (_ *con
 			return cluster.Roster{
 				Names: roster.Names, LastNodeID: max(stored.LastNodeID, roster.LastNodeID), AwaitsMarkers: roster.AwaitsMarkers && s.mayLackMarkers(&stored),
 				Limit: max(stored.Limit, roster.Limit), DiscardedLogs: stored.DiscardedLogs.Merge(roster.DiscardedLogs), DiskCount: len(s.logs),
-				RebuiltIncarnation: max(stored.RebuiltIncarnation, roster.RebuiltIncarnation),
+				RebuiltIncarnation: new(max(stored.GetRebuiltIncarnation(), *rebuiltIncarnation)),
 			}
 		}))
 	}

@@ -72,6 +72,9 @@ func (s *Store) WriteMarkers(ctx context.Context, request *control.WriteMarkersR
 		return nil, fmt.Errorf("the markers are of incarnation %d, expected at least %d", *incarnation, current)
 	}
 	result := &control.WriteMarkersResult{}
+	if request.NeedsRebuiltIncarnation {
+		result.RebuiltIncarnation = new(s.readRoster()).GetRebuiltIncarnation()
+	}
 	if request.NeedsRosterLimit {
 		roster := s.readRoster()
 		result.RosterLimit, result.RosterNodes = new(cmp.Or(roster.Limit, roster.LastNodeID)), slices.Collect(maps.Keys(roster.Names))
