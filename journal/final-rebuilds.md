@@ -8,7 +8,7 @@ A write that gets 503 can leave its markers on 4 nodes. A rebuild that does not 
 ## The rule
 
 1. A storage node stores each marker with the incarnation of its writer.
-2. **Write-back.** A rebuild copies every marker that fewer than 5 fully read nodes have to the video's witnesses and homes.
+2. **Write-back.** A rebuild copies every marker that fewer than 5 fully read nodes have to the video's witnesses and homes. It also writes the markers of versions that only the catalog has.
 3. **Discard.** It then records in the roster, on at least 5 nodes, that the earlier markers of the nodes that it has not read are discarded. Only then does the catalog open.
 
 What a rebuild has seen is thus on 5 nodes, and what it has not seen is on none that count, so every later rebuild has the same evidence. This is the read of a quorum register, which writes back before it returns.

@@ -4,10 +4,13 @@
 
 **Symptom.** An external etcd that is restored from a snapshot of the middle of a rebuild has that rebuild's takedowns. The next rebuild deleted the videos that had been uploaded under those IDs since.
 
-**Cause.** `catalog rebuild` cannot tell that snapshot from a rebuild that is still running.
+**Cause.** Neither `catalog rebuild` nor a controller could tell that snapshot from a rebuild that is still running.
 
-**Fix.** With an external etcd, every new incarnation drops the takedown keys, as a forced recovery does. The deletions remain, with their order, in the catalog and in markers. The command must run before a controller starts on the snapshot.
+**Fix.** With an external etcd, every new incarnation drops the takedown keys. The deletions remain, with their order, in the catalog and in markers.
+The roster records the incarnation of the last rebuild that has ended. A controller that finds its own there, while the catalog has partitions to apply, begins a new incarnation.
 
-**Test.** `TestNewIncarnationDropsTakedownsOfAnExternalSnapshot`. It was not run on separate processes.
+**Test.** `TestNewIncarnationDropsTakedownsOfAnExternalSnapshot`, `TestSnapshotOfAnUnfinishedRebuildDeletesNoLaterUpload`. Neither runs separate processes.
 
-**Cost.** With an external etcd, a delete before a repeated `catalog rebuild` precedes a version whose order is over 14 s ahead of the cluster's time.
+**Cost.** One roster field. Storage nodes of v0.6.0 do not keep it.
+
+**What failed.** The first fix required the command to run before any controller started.

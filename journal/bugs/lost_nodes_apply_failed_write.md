@@ -17,7 +17,8 @@ Two partial measures were considered and not implemented:
 - Ignoring a marker that fewer than 5 nodes have. An acknowledged write looks the same if one lost node stays away or returns with a new disk.
 - A second round of markers that records the acknowledgement. Its responses can be lost in the same way.
 
-The argument does not cover a node that was removed after a completed drain, whose markers other nodes have received. Discarding its log at the removal was not tried.
+The argument does not cover a node that was removed after a completed drain, whose markers other nodes have received. Discarding its log was rejected by reasoning: a rebuild without a backup cannot tell it from a node that was declared lost,
+and a discard at the removal would also cover the acknowledged markers that the node stores if it rejoins in the same incarnation.
 
 **Test.** `TestRebuildWithLostNodesDecidesAFailedDelete`, an expected failure.
 

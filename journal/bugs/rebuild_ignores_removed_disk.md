@@ -10,4 +10,4 @@
 
 **Test.** `TestNodeAwaitsTheMarkersOfARemovedDisk`.
 
-**Cost.** A rebuild waits for one more node for each such node. A roster of v0.6.0 has no count until a controller replaces it.
+**Cost.** A rebuild waits for one more node for each such node. A roster of v0.6.0 has [no count](upgrade_ignores_removed_disk.md).

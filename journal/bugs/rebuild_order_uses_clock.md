@@ -1,18 +1,21 @@
 # rebuild_order_uses_clock
 
-Open.
-
 **Found by** a model-run check of the journal and the history.
 
-**Symptom.** A video is deleted during a rebuild, and the catalog is lost again before the controller has applied and published that. If the cluster's time had stepped back by more than 4 s since the upload, and has not caught up, the video returns. That needs wrong clocks on most machines.
+**Symptom.** A video is deleted during a rebuild, and the catalog is lost again before the controller has applied and published that. If the cluster's time had stepped back by more than 4 s since the upload, the video returned.
 
-**Cause.** The delete cannot know the orders of unread versions, so its marker has the cluster's time plus 14 s.
+**Cause.** The delete cannot know the orders of unread versions, so its marker had only the cluster's time plus 14 s.
 
-**Fix.** Partial. The markers of a failed takedown, rollback or purge on unread nodes are now [discarded](../final-rebuilds.md), so those orders no longer rest on a clock.
+**Fix.** The roster has the incarnation of the last rebuild that has ended.
 
-**Test.** `TestUnreadTakedownDeletesNoLaterUploadWhateverItsOrderIs` passes. `TestDeleteBetweenTwoLossesSurvivesAStepOfTheClustersTime` is an expected failure.
+1. The nodes report it when they store the delete's marker. The gateway takes the fifth highest value, which every later rebuild finds and exceeds.
+2. It then confirms that the pass is still pending, and writes a second marker with that value.
+3. A rebuild whose rosters have the same value knows that the catalog has not opened since, and deletes every version. Before it raises the value, it writes a deletion marker with the highest order.
 
-**Cost.** None.
+**Test.** `TestDeleteBetweenTwoLossesSurvivesAStepOfTheClustersTime`. The other tests of `takedowns_test.go` check that such a marker deletes no later upload.
 
-Two designs for the rest were rejected by reasoning, and not built. A marker that deletes everything until a rebuild has confirmed it also deletes a later upload, if its nodes were declared lost and return.
-A marker that deletes all versions of earlier incarnations does the same after one wrong clock on the operator's machine. Both trade a video that returns for one that is destroyed.
+**Cost.** One or two more rounds of markers for a delete during a rebuild.
+The order from the clock still decides where the rosters prove nothing: with a node of v0.6.0, with more than 4 nodes lost or emptied, or if fewer than 5 of the answering nodes know the last rebuild.
+
+**What failed.** A marker that deletes everything until a rebuild confirms it also deletes a later upload, if its nodes were declared lost and return. One that deletes all versions of earlier incarnations
+does so after a wrong clock on the operator's machine. Neither was built. The first version of this fix took a cluster that had lost every roster for one that was never rebuilt, and deleted a later upload in a test.

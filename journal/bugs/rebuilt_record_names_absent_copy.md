@@ -1,5 +1,7 @@
 # rebuilt_record_names_absent_copy
 
+Open, if a rebuild reads neither node of a move.
+
 **Found by** a model-run check of the journal and the history.
 
 **Symptom.** After a rebuild, a record named a file that had been deleted, until the audit repaired it.
@@ -12,4 +14,5 @@
 
 **Cost.** One call for each such home.
 
-If a move's source and target are both unread, no other node knows of it. The record then names the source, which counts as unavailable until it returns and is audited. Both checkers still allow that. Ending it would take a quorum of markers for every move.
+If a move's source and target are both unread, no other node knows of it. The record then names the source, which counts as unavailable until it returns and is audited. Both checkers still allow that. Ending it would take a quorum of markers for every move, and those expire after 90 days.
+Recording no home for any unread node would instead stop reads from its intact fragments until its audit. `TestRebuiltRecordNamesNoSourceOfAMoveBetweenUnreadNodes` is an expected failure.

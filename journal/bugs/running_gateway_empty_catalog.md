@@ -10,4 +10,4 @@
 
 **Test.** `TestEmptyCatalogAnswersOnlyOnceItHasStorageNodes`, `TestEmptyNodesStartBeforeTheRebuildBesideARunningGateway`.
 
-**Cost.** A new cluster with fewer than 5 storage nodes answers requests for videos with 503. A gateway that starts beside 5 or more empty nodes still takes them for a new cluster, until an intact node with a higher ID registers or the command runs.
+**Cost.** A new cluster with fewer than 5 storage nodes answers requests for videos with 503. [blank_nodes_open_empty_catalog](blank_nodes_open_empty_catalog.md) has raised that count to 12.

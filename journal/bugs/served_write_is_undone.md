@@ -8,13 +8,14 @@ Open.
 
 **Cause.** A write is visible from its commit, and its markers follow.
 
-**Fix.** None. Such a write is now [decided once](../final-rebuilds.md), by the first rebuild.
+**Fix.** None. Such a write is [decided once](../final-rebuilds.md), by the first rebuild.
 
 **Test.** `TestServedWriteSurvivesTheLossOfTheCatalog` is an expected failure.
 
 **Cost.** None.
 
-Markers before the commit would let a rebuild apply a write that got 412. A second transaction that makes a write visible after its markers would work, but changes every read and write of a video, and was not built.
+**What failed.** Three designs were rejected by reasoning, and not built:
 
-One such write is decided twice: the first upload of an ID that a rebuild finds in the catalog, but on no node that it reads. It keeps the video and discards the markers, so the next loss of the catalog without a backup
-leaves the version ambiguous. Ending that would take a scan for the records that have no marker in every rebuild with an unread node.
+- Markers before the commit let a rebuild apply a write that got 412.
+- If readers write the missing markers before they answer, a lookup needs 5 storage nodes. It is promised to need only a metadata majority.
+- If a second transaction makes a write visible after its markers, a delete or hide has no effect while fewer than 5 nodes can write, although they may still serve the video. It is documented to take effect then.

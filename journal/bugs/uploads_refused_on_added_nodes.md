@@ -1,5 +1,7 @@
 # uploads_refused_on_added_nodes
 
+Open, while fewer than 5 earlier nodes answer.
+
 **Found by** a model-run check of operations.
 
 **Symptom.** Without a controller, 12 nodes were added and the 12 earlier ones set to drain. Uploads then got 503, and took effect.
@@ -13,3 +15,5 @@
 **Cost.** One more round of calls for such a write.
 
 Still open: while fewer than 5 of the earlier nodes answer, nodes that are added do not count, and writes get 503. A rebuild that read only the earlier nodes would not learn of them, and would lose the writes.
+No fix keeps both promises: the at most 4 earlier nodes that know of the new ones may be the 4 that a rebuild may omit, and all others are as if no node had been added.
+`TestAddedNodesAcceptAnUploadWhileTheEarlierNodesAreDown` is an expected failure.
