@@ -8,8 +8,11 @@ import (
 	"sync"
 	"sync/atomic"
 
+	bolt "go.etcd.io/bbolt"
 	"go.etcd.io/etcd/server/v3/storage/backend"
 	"go.etcd.io/etcd/server/v3/storage/schema"
+	"go.uber.org/zap"
+	"go.uber.org/zap/zapcore"
 )
 
 // checkedBackend lies between etcd's key-value store and its database, which has no checksums. It
@@ -20,10 +23,12 @@ type checkedBackend struct {
 	files  *Files
 	table  *checksumTable
 	damage *damageReport
-	// applyDamage was found while a Raft entry was applied, whose result may then be wrong under a valid checksum.
-	// Only this damage is stored: the next verification finds other damage again, unless it was transient.
-	applyDamage damageReport
-	etcdHooks   backend.Hooks // nil unless a server uses the database
+	// discardsCommits is set once a write has met damage, because its result may be wrong under a valid checksum.
+	// The next start verifies the database and, if the damage was transient, applies the Raft entries again.
+	discardsCommits atomic.Bool
+	// divergence is a difference from the other members. It is stored, because no verification would find it again.
+	divergence damageReport
+	etcdHooks  backend.Hooks // nil unless a server uses the database
 	// snapshotMutex keeps the table's deleted entries while a snapshot that may hold them is opened.
 	snapshotMutex sync.RWMutex
 }
@@ -52,6 +57,16 @@ func guardRead(reportDamage func(error), read func()) {
 	read()
 }
 
+// absentBucketHook turns etcd's exit at a root page without a bucket into a panic, for guardRead.
+type absentBucketHook struct{}
+
+func (absentBucketHook) OnWrite(entry *zapcore.CheckedEntry, fields []zapcore.Field) {
+	if entry.Message == "failed to find a bucket" {
+		panic(entry.Message)
+	}
+	zapcore.WriteThenFatal.OnWrite(entry, fields)
+}
+
 // newCheckedBackend makes each later commit of database store the checksum of table.
 func newCheckedBackend(database backend.Backend, files *Files, table *checksumTable, damage *damageReport) *checkedBackend {
 	checked := &checkedBackend{Backend: database, files: files, table: table, damage: damage}
@@ -59,16 +74,31 @@ func newCheckedBackend(database backend.Backend, files *Files, table *checksumTa
 	defer database.BatchTx().Unlock()
 	hooks := getPrivateField[backend.Hooks](database, "hooks")
 	checked.etcdHooks, *hooks = *hooks, checked
+	logger := getPrivateField[*zap.Logger](database, "lg")
+	*logger = (*logger).WithOptions(zap.WithFatalHook(absentBucketHook{}))
 	return checked
 }
 
 func (b *checkedBackend) OnPreCommitUnsafe(transaction backend.UnsafeReadWriter) {
+	if !b.discardsCommits.Load() {
+		guardRead(b.reportApplyDamage, func() { b.putChecksum(transaction) })
+	}
+	if b.discardsCommits.Load() {
+		// Without a transaction, etcd commits nothing and begins the next one.
+		if pending := getPrivateField[*bolt.Tx](transaction, "tx"); *pending != nil {
+			_ = (*pending).Rollback() // It fails only for a closed transaction.
+			*pending = nil
+		}
+	}
+}
+
+func (b *checkedBackend) putChecksum(transaction backend.UnsafeReadWriter) {
 	if b.etcdHooks != nil {
 		b.etcdHooks.OnPreCommitUnsafe(transaction)
 	}
 	checksum := storedChecksum{contentChecksum: b.table.getView().content}
 	checksum.Applied.Index, checksum.Applied.Term = schema.UnsafeReadConsistentIndex(transaction)
-	if cause := b.applyDamage.cause.Load(); cause != nil {
+	if cause := b.divergence.cause.Load(); cause != nil {
 		checksum.Damage = (*cause).Error()
 	}
 	member := b.files.members[0]
@@ -77,17 +107,17 @@ func (b *checkedBackend) OnPreCommitUnsafe(transaction backend.UnsafeReadWriter)
 }
 
 func (b *checkedBackend) reportApplyDamage(cause error) {
-	b.applyDamage.setCause(cause)
+	b.discardsCommits.Store(true)
 	b.damage.setCause(cause)
 }
 
 // ReadTx evaluates the conditions of writes.
 func (b *checkedBackend) ReadTx() backend.ReadTx {
-	return checkedReadTx{b.Backend.ReadTx(), b, b.reportApplyDamage}
+	return &checkedReadTx{ReadTx: b.Backend.ReadTx(), database: b, reportDamage: b.reportApplyDamage}
 }
 
 func (b *checkedBackend) ConcurrentReadTx() backend.ReadTx {
-	return checkedReadTx{b.Backend.ConcurrentReadTx(), b, b.damage.setCause}
+	return &checkedReadTx{ReadTx: b.Backend.ConcurrentReadTx(), database: b, reportDamage: b.damage.setCause}
 }
 
 func (b *checkedBackend) BatchTx() backend.BatchTx { return checkedBatchTx{b.Backend.BatchTx(), b} }
@@ -96,7 +126,8 @@ func (b *checkedBackend) BatchTx() backend.BatchTx { return checkedBatchTx{b.Bac
 // damage gives an empty entry, and the Server withholds every response from then on.
 func (b *checkedBackend) readRange(reader backend.UnsafeReader, reportDamage func(error), bucket backend.Bucket, key, endKey []byte, limit int64) (keys, values [][]byte) {
 	if bucket.ID() != schema.Key.ID() {
-		return reader.UnsafeRange(bucket, key, endKey, limit)
+		guardRead(reportDamage, func() { keys, values = reader.UnsafeRange(bucket, key, endKey, limit) })
+		return keys, values
 	}
 	isIntact := false
 	guardRead(reportDamage, func() {
@@ -129,9 +160,27 @@ type checkedReadTx struct {
 	backend.ReadTx
 	database     *checkedBackend
 	reportDamage func(error)
+	openedBucket backend.Bucket // the last one, or nil
 }
 
-func (t checkedReadTx) UnsafeRange(bucket backend.Bucket, key, endKey []byte, limit int64) (keys, values [][]byte) {
+// openBucket fills etcd's cache of buckets, which would keep its mutex locked if the root page is invalid.
+func (t *checkedReadTx) openBucket(bucket backend.Bucket) {
+	mutex, buckets := *getPrivateField[*sync.RWMutex](t.ReadTx, "baseReadTx", "txMu"), *getPrivateField[map[backend.BucketID]*bolt.Bucket](t.ReadTx, "baseReadTx", "buckets")
+	mutex.Lock()
+	defer mutex.Unlock()
+	if _, isCached := buckets[bucket.ID()]; !isCached {
+		var opened *bolt.Bucket // etcd reads nil as an empty bucket.
+		transaction := *getPrivateField[*bolt.Tx](t.ReadTx, "baseReadTx", "tx")
+		guardRead(t.reportDamage, func() { opened = transaction.Bucket(bucket.Name()) })
+		buckets[bucket.ID()] = opened
+	}
+	t.openedBucket = bucket
+}
+
+func (t *checkedReadTx) UnsafeRange(bucket backend.Bucket, key, endKey []byte, limit int64) (keys, values [][]byte) {
+	if t.openedBucket == nil || t.openedBucket.ID() != bucket.ID() {
+		t.openBucket(bucket)
+	}
 	return t.database.readRange(t.ReadTx, t.reportDamage, bucket, key, endKey, limit)
 }
 
@@ -158,5 +207,5 @@ func (t checkedBatchTx) UnsafeDelete(bucket backend.Bucket, key []byte) {
 	if bucket.ID() == schema.Key.ID() {
 		t.database.table.recordDelete(key)
 	}
-	t.BatchTx.UnsafeDelete(bucket, key)
+	guardRead(t.database.reportApplyDamage, func() { t.BatchTx.UnsafeDelete(bucket, key) })
 }

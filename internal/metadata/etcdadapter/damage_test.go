@@ -165,8 +165,7 @@ func mayFormCycle(page []byte, offset int, image []byte) bool {
 	return false
 }
 
-// The test avoids what ends the process: a cycle of pages, and an invalid root page during a commit or
-// the first read after it.
+// The test avoids what ends the process: a cycle of pages.
 func TestOpenDatabaseGivesRightContentOrReportsDamage(t *testing.T) {
 	for name, damagePage := range damageKinds {
 		t.Run(name, func(t *testing.T) {

@@ -5,8 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 
 	bolt "go.etcd.io/bbolt"
+	"go.etcd.io/etcd/pkg/v3/traceutil"
 	"go.etcd.io/etcd/server/v3/storage/backend"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 
@@ -19,12 +21,29 @@ func (s *Server) installChecks(table *checksumTable) {
 	s.database.Store(checked)
 	*getPrivateField[backend.Backend](store, "store", "b") = checked
 	*getPrivateField[mvcc.WatchableKV](s.etcd, "kv") = checkedStore{store, s}
+	s.replaceServerBackend(checked)
+}
+
+// replaceServerBackend guards the reads outside the store, such as the periodic one of the storage version.
+func (s *Server) replaceServerBackend(checked *checkedBackend) {
+	mutex := getPrivateField[sync.RWMutex](s.etcd, "bemu")
+	mutex.Lock()
+	defer mutex.Unlock()
+	*getPrivateField[backend.Backend](s.etcd, "be") = checked
 }
 
 // checkedStore keeps the checks when a Raft snapshot replaces the database.
 type checkedStore struct {
 	mvcc.WatchableKV
 	server *Server
+}
+
+// Write completes Restore, after which etcd sets its own backend. Only this goroutine reads that field without its mutex.
+func (c checkedStore) Write(trace *traceutil.Trace) mvcc.TxnWrite {
+	if checked := c.server.database.Load(); c.server.etcd.Backend() == checked.Backend {
+		c.server.replaceServerBackend(checked)
+	}
+	return c.WatchableKV.Write(trace)
 }
 
 func (c checkedStore) Restore(database backend.Backend) error {
@@ -58,7 +77,10 @@ func (s *Server) Scrub(ctx context.Context) {
 func (s *Server) GetDamage() error { return s.damage.getError() }
 
 // ReportDamage is for damage that only a comparison with the other members shows.
-func (s *Server) ReportDamage(cause error) { s.database.Load().reportApplyDamage(cause) }
+func (s *Server) ReportDamage(cause error) {
+	s.database.Load().divergence.setCause(cause)
+	s.damage.setCause(cause)
+}
 
 // GetChecksum returns the checksum of the entries up to revision, or of all for 0 or a revision that
 // the replica has not reached with all earlier commits. It does not read the database.

@@ -24,7 +24,9 @@ import (
 )
 
 // startTestServer runs the only replica of a shard.
-func startTestServer(t *testing.T) *Server {
+func startTestServer(t *testing.T) *Server { return startConfiguredServer(t, newTestConfig(t)) }
+
+func newTestConfig(t *testing.T) Config {
 	const anyPort = "127.0.0.1:0"
 	identity, err := credentials.Create(t.TempDir(), 1, []credentials.Member{{Name: "a", Address: "127.0.0.1:1"}})
 	require.NoError(t, err)
@@ -33,10 +35,14 @@ func startTestServer(t *testing.T) *Server {
 	files, err := NewFiles(identity, 0, 0, t.TempDir())
 	require.NoError(t, err)
 	require.NoError(t, files.Install(nil, 0))
-	server, err := StartServer(Config{
+	return Config{
 		Node: process, Files: files, Addresses: catalog.ShardAddresses{Client: anyPort, Peer: anyPort},
 		ElectionTimeout: 100 * time.Millisecond, RefusesClients: func() bool { return false },
-	})
+	}
+}
+
+func startConfiguredServer(t *testing.T, config Config) *Server {
+	server, err := StartServer(config)
 	require.NoError(t, err)
 	t.Cleanup(server.Stop)
 	<-server.etcd.ReadyNotify()

@@ -22,9 +22,10 @@ func replaceInFile(t *testing.T, path, original, replacement string) {
 	}
 }
 
-func TestTransientDamageIsStoredOnlyIfAWriteHasReadIt(t *testing.T) {
+func TestRestartAfterTransientDamageHasTheRightContent(t *testing.T) {
 	for _, operation := range []clientv3.Op{clientv3.OpGet("other"), clientv3.OpPut("other", "")} {
-		server := startTestServer(t)
+		config := newTestConfig(t)
+		server := startConfiguredServer(t, config)
 		client, path := server.NewLocalClient(), datadir.ToBackendFileName(server.files.Directory)
 		_, err := client.Put(t.Context(), "key", "intact")
 		require.NoError(t, err)
@@ -41,9 +42,11 @@ func TestTransientDamageIsStoredOnlyIfAWriteHasReadIt(t *testing.T) {
 		require.Error(t, server.GetDamage())
 		replaceValue("broken", "intact")
 
-		target := *server.files
-		target.Directory = t.TempDir()
-		err = target.Install(bytes.NewReader(takeImage(t, server.etcd.Backend())), 0)
-		require.Equal(t, operation.IsPut(), err != nil, "Install returned %v", err)
+		server.Stop()
+		restarted := startConfiguredServer(t, config)
+		response, err := restarted.NewLocalClient().Get(t.Context(), "other")
+		require.NoError(t, err)
+		require.NoError(t, restarted.GetDamage())
+		require.Equal(t, operation.IsPut(), len(response.Kvs) == 1, "the condition holds in the intact database")
 	}
 }

@@ -21,7 +21,8 @@ go.etcd.io/bbolt v1.5.0
 //   - The key bucket maps each revision to an encoded mvccpb.KeyValue (rangeStreamer).
 //   - The store reads and writes that bucket only through its backend, and NewServer changes neither
 //     the bucket nor the members unless a compaction is unfinished (checkedBackend).
-//   - Applying a write reads only through ReadTx and BatchTx, never ConcurrentReadTx (applyDamage).
+//   - Applying a write reads only through ReadTx and BatchTx, never ConcurrentReadTx (discardsCommits).
+//   - A commit whose hook has removed the batch transaction writes nothing, and a read transaction caches its buckets.
 //   - The fields that getPrivateField names, bbolt's page layout (pages.go), and the body of a Raft snapshot.
 //   - Process accepts a local proposal, and MoveLeader works on a follower.
 func TestEtcdVersionHasBeenChecked(t *testing.T) {
