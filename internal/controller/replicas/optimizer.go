@@ -88,6 +88,7 @@ func (o *Optimizer) SetNodes(nodes []cluster.Node) {
 		outdated = new(nodes[index])
 	}
 	o.outdatedNode.Store(outdated)
+	o.popularity.setLogUnsupported(cluster.GetLowestFormatLevel(nodes) < cluster.CountLogFormatLevel)
 }
 
 // GetStatus summarizes the replicas.

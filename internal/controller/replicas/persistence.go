@@ -54,6 +54,9 @@ func (o *Optimizer) restorePopularity(ctx context.Context) {
 			loop.LogFailure(ctx, o.config.Logger, "decoding view counts", o.popularity.restorePart(name, part))
 		})
 		loop.LogFailure(ctx, o.config.Logger, "reading view counts", err)
+		if err == nil {
+			loop.LogFailure(ctx, o.config.Logger, "decoding view counts", o.popularity.replayLog())
+		}
 		if o.isRestored.Store(err == nil); err == nil || !wait.Sleep(ctx, time.Second) {
 			return
 		}

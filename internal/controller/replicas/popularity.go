@@ -38,12 +38,15 @@ type summary struct {
 	History       viewHistory
 	// Disk is the typical disk when the fleet was last seen to seek, or nil if it never was.
 	Disk *model.Disk
+	// FirstLogSequence is the first part of the countLog that the saved pages may lack.
+	FirstLogSequence uint64 `cbor:",omitempty"`
 }
 
 // popularity is everything that the ranking has learned. It is safe for concurrent use.
 type popularity struct {
 	mutex            sync.RWMutex
 	counts           viewCounts
+	log              countLog
 	summary          summary
 	isSummaryUnsaved bool
 	nextPage         int // where the next save begins
@@ -56,6 +59,7 @@ func (p *popularity) addViewing(now time.Time, viewing *model.Viewing) (risingID
 	p.summary.Profile.Add(&viewing.Profile, 1)
 	for id, startCount := range viewing.Starts {
 		before, after := p.counts.updateViews(id, func(views float64) float64 { return views + float64(startCount) })
+		p.log.appendCount(id, after)
 		if p.addToHistory(now, float64(startCount)); after >= minRisingViews && math.Ilogb(after) > math.Ilogb(before) {
 			risingIDs = append(risingIDs, id)
 		}
@@ -73,6 +77,7 @@ func (p *popularity) loadViewCounts(now time.Time, counts *api.ViewCounts) {
 	if len(counts.BitrateShares) > 0 {
 		p.summary.BitrateShares, p.isSummaryUnsaved = counts.BitrateShares, true
 	}
+	p.startLogIfScattered(counts.Views)
 	p.mutex.Unlock()
 	for _, listed := range counts.Views {
 		p.setViews(now, listed.ID, listed.Views*viewLifetime.Seconds()/counts.PeriodSeconds)
@@ -82,15 +87,18 @@ func (p *popularity) loadViewCounts(now time.Time, counts *api.ViewCounts) {
 func (p *popularity) setViews(now time.Time, videoID string, views float64) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	before, after := p.counts.updateViews(videoID, func(float64) float64 { return views })
+	page, fingerprint := p.counts.findPage(videoID)
+	before, after := page.updateEntry(fingerprint, func(float64) float64 { return views })
 	p.addToHistory(now, max(0, after-before))
-	page, _ := p.counts.findPage(videoID)
-	page.unsavedViews = math.Inf(1)
+	if p.log.appendCount(videoID, after); p.log.state != logActive {
+		page.unsavedViews = math.Inf(1)
+	}
 }
 
 func (p *popularity) decayCounts(elapsed time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	p.startCheckpoint() // The log does not decay.
 	factor := math.Exp(-elapsed.Seconds() / viewLifetime.Seconds())
 	if p.counts.scaleViews(factor); p.summary.Profile.Positions != (model.ViewingProfile{}).Positions {
 		p.summary.ObservedTime += elapsed
@@ -140,11 +148,11 @@ func (p *popularity) buildModel() *replica.Model {
 	return replica.NewModel(*p.summary.Disk, profile, p.summary.BitrateShares)
 }
 
-// takeUnsavedParts returns about maxBytes of the parts that are due, which then count as saved.
+// takeUnsavedParts returns about maxBytes of the parts that are due, which must be saved before the next call. A nil part is obsolete.
 func (p *popularity) takeUnsavedParts(maxBytes int) (parts map[string][]byte, isComplete bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	parts = map[string][]byte{}
+	parts = p.takeLogParts()
 	if p.isSummaryUnsaved {
 		parts[summaryName], _ = cbor.Marshal(&p.summary) // All its types can be encoded.
 		p.isSummaryUnsaved = false
@@ -155,6 +163,10 @@ func (p *popularity) takeUnsavedParts(maxBytes int) (parts map[string][]byte, is
 			maxBytes -= entryBytes * len(page.entries)
 		}
 	}
+	if maxBytes > 0 && p.log.state == logSavingPages {
+		p.log.state = logPagesSaved
+		return parts, false
+	}
 	return parts, maxBytes > 0
 }
 
@@ -162,11 +174,16 @@ func (p *popularity) takeUnsavedParts(maxBytes int) (parts map[string][]byte, is
 func (p *popularity) restorePart(name string, part []byte) (err error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	var pageIndex uint
+	var pageIndex, sequence uint64
 	if name == summaryName {
 		err = storedcbor.Unmarshal(part, &p.summary)
 	} else if _, nameErr := fmt.Sscanf(name, pageNamePrefix+"%d", &pageIndex); nameErr == nil && pageIndex < pageCount {
 		p.counts.pages[pageIndex], err = decodePage(part)
+	} else if _, nameErr := fmt.Sscanf(name, logNamePrefix+"%d", &sequence); nameErr == nil {
+		if p.log.restoredParts == nil {
+			p.log.restoredParts = map[uint64][]byte{}
+		}
+		p.log.restoredParts[sequence] = part
 	}
 	return err
 }

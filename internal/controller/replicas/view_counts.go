@@ -23,6 +23,16 @@ type countEntry struct {
 	views       float32
 }
 
+func (e countEntry) appendEncoded(encoded []byte) []byte {
+	return binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(encoded, e.fingerprint), math.Float32bits(e.views))
+}
+
+func decodeEntry(field []byte) countEntry {
+	return countEntry{binary.LittleEndian.Uint32(field), math.Float32frombits(binary.LittleEndian.Uint32(field[4:]))}
+}
+
+func (e countEntry) isValid() bool { return e.views >= 0 && e.views <= math.MaxFloat32 }
+
 // countPage holds the counts of the video IDs with one hash prefix, sorted by fingerprint.
 type countPage struct {
 	entries             []countEntry
@@ -62,27 +72,41 @@ func (c *viewCounts) getViews(videoID string) float64 {
 	return 0
 }
 
-// updateViews replaces a video's count by the result of update, and returns both. In a full page a
-// new video takes over the lowest count (the Space-Saving algorithm), which bounds its error.
+func (c *viewCounts) countEntries() (entryCount int) {
+	for pageIndex := range c.pages {
+		entryCount += len(c.pages[pageIndex].entries)
+	}
+	return entryCount
+}
+
+// updateViews is updateEntry for a change that counts as unsaved.
 func (c *viewCounts) updateViews(videoID string, update func(float64) float64) (before, after float64) {
 	page, fingerprint := c.findPage(videoID)
-	index, found := page.findEntry(fingerprint)
+	before, after = page.updateEntry(fingerprint, update)
+	page.unsavedViews += math.Abs(after - before)
+	return before, after
+}
+
+// updateEntry replaces a video's count by the result of update, and returns both. In a full page a
+// new video takes over the lowest count (the Space-Saving algorithm), which bounds its error.
+func (p *countPage) updateEntry(fingerprint uint32, update func(float64) float64) (before, after float64) {
+	index, found := p.findEntry(fingerprint)
 	if !found {
 		added := countEntry{fingerprint: fingerprint}
-		if len(page.entries) >= maxPageEntries {
-			lowestIndex, lowestViews := page.findLowestEntry()
+		if len(p.entries) >= maxPageEntries {
+			lowestIndex, lowestViews := p.findLowestEntry()
 			if update(float64(lowestViews)) <= float64(lowestViews) {
 				return 0, 0
 			}
-			page.entries, added.views = slices.Delete(page.entries, lowestIndex, lowestIndex+1), lowestViews
-			index, _ = page.findEntry(fingerprint)
+			p.entries, added.views = slices.Delete(p.entries, lowestIndex, lowestIndex+1), lowestViews
+			index, _ = p.findEntry(fingerprint)
 		}
-		page.entries = slices.Insert(page.entries, index, added)
+		p.entries = slices.Insert(p.entries, index, added)
 	}
-	before = float64(page.entries[index].views)
+	before = float64(p.entries[index].views)
 	after = update(before)
-	page.entries[index].views = float32(after)
-	page.views, page.unsavedViews = page.views+after-before, page.unsavedViews+math.Abs(after-before)
+	p.entries[index].views = float32(after)
+	p.views += after - before
 	return before, after
 }
 
@@ -101,7 +125,7 @@ func (p *countPage) isSaveDue() bool { return p.unsavedViews > max(0, unsavedFra
 func (p *countPage) encode() []byte {
 	encoded := make([]byte, 0, entryBytes*len(p.entries))
 	for _, entry := range p.entries {
-		encoded = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(encoded, entry.fingerprint), math.Float32bits(entry.views))
+		encoded = entry.appendEncoded(encoded)
 	}
 	return encoded
 }
@@ -112,8 +136,8 @@ func decodePage(encoded []byte) (page countPage, err error) {
 	}
 	page.entries = make([]countEntry, 0, len(encoded)/entryBytes)
 	for field := range slices.Chunk(encoded, entryBytes) {
-		entry, count := countEntry{binary.LittleEndian.Uint32(field), math.Float32frombits(binary.LittleEndian.Uint32(field[4:]))}, len(page.entries)
-		if !(entry.views >= 0 && entry.views <= math.MaxFloat32) || count > 0 && entry.fingerprint <= page.entries[count-1].fingerprint {
+		entry, count := decodeEntry(field), len(page.entries)
+		if !entry.isValid() || count > 0 && entry.fingerprint <= page.entries[count-1].fingerprint {
 			return countPage{}, fmt.Errorf("page of view counts has %+v at index %d, expected ascending fingerprints and finite counts", entry, count)
 		}
 		page.entries, page.views = append(page.entries, entry), page.views+float64(entry.views)

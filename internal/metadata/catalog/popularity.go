@@ -15,7 +15,7 @@ const (
 	popularityPartsPerWrite, popularityBytesPerWrite = 100, 512 << 10
 )
 
-// SavePopularity stores parts of at most 512 KiB by name. A name contains no slash.
+// SavePopularity stores parts of at most 512 KiB by name, and deletes the nil ones. A name contains no slash.
 func (l *Leadership) SavePopularity(ctx context.Context, parts map[string][]byte) error {
 	return l.forEachShard(ctx, func(ctx context.Context, shard *shard) error {
 		var operations []clientv3.Op
@@ -30,7 +30,11 @@ func (l *Leadership) SavePopularity(ctx context.Context, parts map[string][]byte
 				}
 				operations, byteCount = nil, 0
 			}
-			operations, byteCount = append(operations, clientv3.OpPut(popularityPrefix+name, encodeValue(part))), byteCount+len(part)
+			operation := clientv3.OpDelete(popularityPrefix + name)
+			if part != nil {
+				operation = clientv3.OpPut(popularityPrefix+name, encodeValue(part))
+			}
+			operations, byteCount = append(operations, operation), byteCount+len(part)
 		}
 		if len(operations) == 0 {
 			return nil

@@ -37,6 +37,8 @@ const (
 	FirstCreationFormatLevel = 2 // video.Record.FirstCreatedAt
 	ExclusionFormatLevel     = 2 // video.ExcludePatterns
 	ReceiptFormatLevel       = 3 // every gateway stores the receipts of writes
+	CountLogFormatLevel      = 3 // the log of view counts
+	PathDigestFormatLevel    = 3 // video.BuildDigestPatterns
 	FormatLevel              = 3
 )
 
