@@ -32,7 +32,7 @@ func (c *Catalog) readControlState(ctx context.Context, otherKeys ...string) (st
 	}
 	state.isClosed = isShardClosed(state.keySnapshot)
 	state.counter, err = decodeNodeCounter(state.keySnapshot)
-	err = cmp.Or(err, state.decodeValue(fenceKey, &state.fence), state.decodeValue(rebuildKey, &state.rebuild), c.checkStoredShardCount(state.keySnapshot[shardCountKey]))
+	err = cmp.Or(err, state.decodeValue(fenceKey, &state.fence), state.decodeValue(rebuildKey, &state.rebuild), c.checkStoredShardCount(ctx, c.shards[0], state.keySnapshot[shardCountKey]))
 	return state, err
 }
 

@@ -49,7 +49,7 @@ func (s *shard) readCompleteWithRevision(ctx context.Context, operations ...clie
 			return nil, 0, err
 		}
 		if shardCount := results[len(operations)+1]; len(shardCount) > 0 {
-			if err := s.catalog.checkStoredShardCount(shardCount[0]); err != nil {
+			if err := s.catalog.checkStoredShardCount(ctx, s, shardCount[0]); err != nil {
 				return nil, 0, err
 			} else if !s.hadShardCount.Load() {
 				s.hadShardCount.Store(true)
@@ -98,6 +98,11 @@ func (c *Catalog) confirmShard(ctx context.Context, shard *shard) error {
 			return err
 		}
 		return fmt.Errorf("%w (it was replaced while this process ran: restart the process if the cluster is new)", ErrTooFewNodes)
+	}
+	if c.isExternal {
+		if _, err := c.verifyShardCount(ctx); err != nil {
+			return err
+		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, firstWriteTimeout)
 	defer cancel()
