@@ -17,7 +17,7 @@ const maxStoredHiddenBytes = 64 << 10
 
 func (g *gateway) postHiddenFiles(writer http.ResponseWriter, request *http.Request, id string, precondition video.Precondition) error {
 	var body api.PublicPatterns
-	selected, err := readPatterns(writer, request, &body, &body.Patterns)
+	selected, err := readPatterns(writer, request, &body, &body.Patterns, video.ParsePublicFiles)
 	if err != nil {
 		return err
 	}
@@ -70,7 +70,7 @@ func hideInVersions(ctx context.Context, lister *fileLister, versions []catalog.
 		if files.hideFiles(selected.Contains) == 0 {
 			continue
 		}
-		version.Patterns, _ = files.buildStoredPatterns(lister.canExclude) // Inexact patterns hide more files, which the result lists.
+		version.Patterns, _ = lister.encodePublicFiles(files) // Inexact patterns hide more files, which the result lists.
 		remaining, err := video.ParseStoredPublicFiles(version.Patterns)
 		if err != nil {
 			return result, err

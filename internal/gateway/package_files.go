@@ -133,19 +133,34 @@ func (f *packageFiles) buildStoredPatterns(canExclude bool) (patterns []string, 
 type fileLister struct {
 	*gateway
 	// canExclude means that all nodes read video.ExcludePatterns.
-	canExclude     bool
-	deadline       time.Time
-	filesByVersion map[video.Version]*packageFiles
+	canExclude bool
+	// canStoreDigests means that all nodes read video.BuildDigestPatterns.
+	canStoreDigests bool
+	deadline        time.Time
+	filesByVersion  map[video.Version]*packageFiles
 }
 
 func (g *gateway) newFileLister(ctx context.Context, timeout time.Duration) (*fileLister, error) {
 	if err := g.waitForRegistry(ctx); err != nil {
 		return nil, err
 	}
+	formatLevel := cluster.GetLowestFormatLevel(g.registry.Load().nodes)
 	return &fileLister{
 		gateway: g, deadline: time.Now().Add(timeout), filesByVersion: map[video.Version]*packageFiles{},
-		canExclude: cluster.GetLowestFormatLevel(g.registry.Load().nodes) >= cluster.ExclusionFormatLevel,
+		canExclude: formatLevel >= cluster.ExclusionFormatLevel, canStoreDigests: formatLevel >= cluster.PathDigestFormatLevel,
 	}, nil
+}
+
+// encodePublicFiles is buildStoredPatterns, with the digests of the public paths if no list is exact.
+func (l *fileLister) encodePublicFiles(files *packageFiles) (patterns []string, isExact bool) {
+	if patterns, isExact = files.buildStoredPatterns(l.canExclude); isExact || !l.canStoreDigests {
+		return patterns, isExact
+	}
+	pathsByPublic := map[bool][]string{}
+	for _, file := range slices.Concat(files.unreferenced, files.referenced) {
+		pathsByPublic[file.Public] = append(pathsByPublic[file.Public], file.Path)
+	}
+	return video.BuildDigestPatterns(pathsByPublic[true], pathsByPublic[false])
 }
 
 // listFiles returns no files for a version that has been removed.

@@ -12,8 +12,8 @@ import (
 	"github.com/sovira/vodstore/internal/metadata/catalog"
 )
 
-// maxPatternsBodyBytes holds the JSON of the longest valid list of patterns.
-const maxPatternsBodyBytes = 4 << 20
+// maxPatternsBodyBytes holds the JSON of 100,000 patterns of the greatest length.
+const maxPatternsBodyBytes = 40 << 20
 
 func (g *gateway) getPublicFiles(writer http.ResponseWriter, request *http.Request, id string) error {
 	placement, err := g.catalog.GetVideo(request.Context(), id)
@@ -37,7 +37,7 @@ func (g *gateway) getPublicFiles(writer http.ResponseWriter, request *http.Reque
 		// Neither v0.6.0 nor a marker distinguishes a track edit from the upload of a title over another version.
 		MayBeInherited: files.isTitle && !placement.CreatedAt.Equal(placement.FirstCreatedAt),
 	}
-	if video.HasExclusions(stored.Patterns) { // The API has no syntax for exclusions.
+	if video.HasExclusions(stored.Patterns) || video.HasDigests(stored.Patterns) { // The API has no syntax for these.
 		list.Patterns = files.buildPatterns()
 	}
 	return writeJSON(writer, http.StatusOK, list)
@@ -48,14 +48,14 @@ func formatPatternRevision(version *catalog.VersionPatterns) string {
 }
 
 // readPatterns decodes the request into body, of which patterns is a field.
-func readPatterns(writer http.ResponseWriter, request *http.Request, body any, patterns *[]string) (*video.PublicFiles, error) {
+func readPatterns(writer http.ResponseWriter, request *http.Request, body any, patterns *[]string, parse func([]string) (*video.PublicFiles, error)) (*video.PublicFiles, error) {
 	if err := readLimitedJSON(writer, request, maxPatternsBodyBytes, body); err != nil {
 		return nil, err
 	}
 	if *patterns == nil {
 		return nil, api.NewProblem(http.StatusBadRequest, "patterns is missing, expected a list, which may be empty")
 	}
-	selected, err := video.ParsePublicFiles(*patterns)
+	selected, err := parse(*patterns)
 	if err != nil {
 		return nil, api.NewProblem(http.StatusBadRequest, "%s", err)
 	}
@@ -64,12 +64,13 @@ func readPatterns(writer http.ResponseWriter, request *http.Request, body any, p
 
 func (g *gateway) putPublicFiles(writer http.ResponseWriter, request *http.Request, id string, precondition video.Precondition) error {
 	var update api.PublicFilesUpdate
-	selected, err := readPatterns(writer, request, &update, &update.Patterns)
+	selected, err := readPatterns(writer, request, &update, &update.Patterns, video.ParseLongPublicFiles)
 	if err != nil {
 		return err
 	}
 	timeout := optionalListingTimeout
-	if update.Additive {
+	_, sizeErr := video.ParsePublicFiles(update.Patterns)
+	if update.Additive || sizeErr != nil {
 		timeout = fileListingTimeout
 	}
 	lister, err := g.newFileLister(request.Context(), timeout)
@@ -84,6 +85,10 @@ func (g *gateway) putPublicFiles(writer http.ResponseWriter, request *http.Reque
 		}
 		err := withdrawFromRetained(ctx, lister, versions, selected)
 		versions[0].Patterns, versions[0].IsExplicit = update.Patterns, true
+		if err == nil && sizeErr != nil { // The list is stored as the files that it selects.
+			versions[0].Patterns = []string{}
+			return addPublicFiles(ctx, lister, &versions[0], selected)
+		}
 		return err
 	})
 	if err != nil {
@@ -99,7 +104,7 @@ func addPublicFiles(ctx context.Context, lister *fileLister, version *catalog.Ve
 		return err
 	}
 	var isExact bool
-	if version.Patterns, isExact = files.buildStoredPatterns(lister.canExclude); !isExact {
+	if version.Patterns, isExact = lister.encodePublicFiles(files); !isExact {
 		return api.NewProblem(http.StatusBadRequest, "the paths of the public files of video %q would exceed the limits of a list: publish whole directories", version.Record.ID)
 	}
 	return nil
@@ -132,7 +137,7 @@ func withdrawFromRetained(ctx context.Context, lister *fileLister, versions []ca
 		if files, err := lister.listFiles(ctx, version); err != nil {
 			version.Patterns = video.RestrictPatterns(version.Patterns, public)
 		} else if withdrawFiles(files.unreferenced, public.Contains)+withdrawFiles(files.referenced, public.HasLiteral) > 0 {
-			version.Patterns, _ = files.buildStoredPatterns(lister.canExclude) // Inexact patterns hide more files.
+			version.Patterns, _ = lister.encodePublicFiles(files) // Inexact patterns hide more files.
 		}
 	}
 	return nil

@@ -94,10 +94,15 @@ func (f *fixture) testLongListingCanBeSaved(t *testing.T) {
 	require.NoError(t, err)
 	files, err := f.client.GetPublicFiles(t.Context(), "scattered")
 	require.NoError(t, err)
-	err = f.client.SetPublicFiles(t.Context(), "scattered", files.Patterns, client.Precondition{})
+	require.NoError(t, f.client.SetPublicFiles(t.Context(), "scattered", files.Patterns, client.Precondition{}))
 	require.Len(t, f.listPublicPaths(t, "scattered"), len(paths)-len(hidden))
-	if client.HasStatus(err, http.StatusBadRequest) {
-		t.Skipf("known issue listed_patterns_cannot_be_saved: %v", err)
-	}
+
+	// Neither the public nor the hidden paths fit a list now.
+	_, err = f.client.HideFiles(t.Context(), "scattered", []string{"stills/*/*[02468].jpg"})
 	require.NoError(t, err)
+	require.Len(t, f.listPublicPaths(t, "scattered"), len(paths)/2)
+	files, err = f.client.GetPublicFiles(t.Context(), "scattered")
+	require.NoError(t, err)
+	require.NoError(t, f.client.SetPublicFiles(t.Context(), "scattered", files.Patterns, client.Precondition{}))
+	require.Len(t, f.listPublicPaths(t, "scattered"), len(paths)/2)
 }

@@ -26,6 +26,7 @@ var escapePattern = regexp.MustCompile(`\\(.)`)
 type PublicFiles struct {
 	literals  map[string]bool
 	wildcards []string
+	digests   string       // see BuildDigestPatterns
 	excluded  *PublicFiles // nil without exclusions
 }
 
@@ -44,6 +45,15 @@ func ParsePublicFiles(patterns []string) (*PublicFiles, error) {
 			len(patterns), totalBytes, len(files.wildcards), maxPublicPatternCount, maxPublicPatternBytes, MaxWildcardPatternCount)
 	}
 	return files, nil
+}
+
+// ParseLongPublicFiles is ParsePublicFiles for patterns that are not stored as they are. It limits only their wildcards.
+func ParseLongPublicFiles(patterns []string) (*PublicFiles, error) {
+	files, err := parsePatterns(patterns)
+	if err == nil && len(files.wildcards) > MaxWildcardPatternCount {
+		return ParsePublicFiles(patterns)
+	}
+	return files, err
 }
 
 // parsePatterns does not limit the size of the list.
@@ -67,8 +77,15 @@ func parsePatterns(patterns []string) (*PublicFiles, error) {
 // v0.6.0 has stored lists that exceed the limits.
 func ParseStoredPublicFiles(patterns []string) (*PublicFiles, error) {
 	included, excluded := splitExclusions(patterns)
+	var digests string
+	if HasDigests(included) {
+		digests, included = included[0][len(digestPrefix):], included[1:]
+	}
 	files, err := parsePatterns(included)
-	if err == nil && len(excluded) > 0 {
+	if err != nil {
+		return nil, err
+	}
+	if files.digests = digests; len(excluded) > 0 {
 		files.excluded, err = parsePatterns(excluded)
 	}
 	return files, err
@@ -103,6 +120,8 @@ func RestrictPatterns(stored []string, allowed *PublicFiles) []string {
 		pattern = strings.TrimSuffix(pattern, "/")
 		if slices.Contains(allowed.wildcards, pattern) || slices.Contains(allowed.wildcards, "*") {
 			return false
+		} else if strings.HasPrefix(pattern, digestPrefix) {
+			return true
 		}
 		for hasWildcard(pattern) {
 			pattern = path.Dir(pattern)
@@ -130,7 +149,7 @@ func TruncatePatterns(patterns []string) []string {
 
 // HasLiteral reports whether filePath is selected by its own name, rather than only by a directory or a wildcard.
 func (f *PublicFiles) HasLiteral(filePath string) bool {
-	return f.literals[filePath] && f.Contains(filePath)
+	return (f.literals[filePath] || f.hasDigest(filePath)) && f.Contains(filePath)
 }
 
 // HasExclusions reports whether stored patterns are a result of ExcludePatterns, which ParsePublicFiles refuses.
@@ -141,13 +160,15 @@ func (f *PublicFiles) CountPatterns() int {
 	if f == nil {
 		return 0
 	}
-	return len(f.literals) + len(f.wildcards) + f.excluded.CountPatterns()
+	return len(f.literals) + len(f.wildcards) + len(f.digests)/digestLength + f.excluded.CountPatterns()
 }
 
 // Contains reports whether a pattern selects filePath, which is relative to the root of the package.
 func (f *PublicFiles) Contains(filePath string) bool {
 	if f.excluded != nil && f.excluded.Contains(filePath) {
 		return false
+	} else if f.hasDigest(filePath) {
+		return true
 	}
 	for ; filePath != "." && filePath != "/"; filePath = path.Dir(filePath) {
 		if f.literals[filePath] || slices.ContainsFunc(f.wildcards, func(pattern string) bool {
