@@ -29,6 +29,7 @@ func (l *leader) assessHealth(status *api.Status, view *health.View, report *aud
 	} else if status.Garbage.DeletionSuspended {
 		conditions = append(conditions, api.Condition{Level: api.HealthWarning, Message: "the restored catalog is being compared with the storage nodes"})
 	}
+	conditions = append(conditions, l.undecodableKeys.listConditions()...)
 	if l.catalog.IsDisconnected() {
 		conditions = append(conditions, l.describeDisconnection(view))
 	}

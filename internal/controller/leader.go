@@ -47,6 +47,8 @@ type leader struct {
 	clocks    *clockMonitor
 	planning  *planningLoop
 	playback  playbackWindow
+
+	undecodableKeys *undecodableKeys
 }
 
 func newLeader(name string, settings Settings, leadership *catalog.Leadership, client *http.Client, logger *slog.Logger, metrics *metrics) *leader {
@@ -54,6 +56,7 @@ func newLeader(name string, settings Settings, leadership *catalog.Leadership, c
 	observer := placementObserver{l, metrics}
 	l.fleet = health.NewFleet(settings.RepairDelay, l.clock, leadership.Fence, client, logger)
 	l.fleet.GetClusterTime = leadership.Now
+	l.undecodableKeys = &undecodableKeys{catalog: leadership.Catalog, logger: logger, revisions: map[string]int64{}}
 	l.verifier = health.NewVerifier(l.fleet)
 	l.peers = &peerSet{clock: l.clock, fence: leadership.Fence, client: client}
 	l.clocks = &clockMonitor{catalog: leadership.Catalog, client: client}
@@ -98,13 +101,13 @@ func (l *leader) run(ctx context.Context, onReady func()) error {
 	group.Go(func() { resign(l.awaitSuccessor(ctx)) })
 	startLoops := func(loops ...func(context.Context)) {
 		for _, run := range loops {
-			group.Go(func() { run(ctx) })
+			group.Go(func() { run(catalog.SkipUndecodableKeys(ctx, l.undecodableKeys.reportKey)) })
 		}
 	}
 	startComponents := sync.OnceFunc(func() {
 		l.fleet.WaitForFirstPolls(ctx)
 		onReady()
-		startLoops(l.keepAddress, l.planning.run, l.clocks.run, l.verifier.RunExpiry, l.collector.Run)
+		startLoops(l.keepAddress, l.planning.run, l.clocks.run, l.verifier.RunExpiry, l.collector.Run, l.undecodableKeys.forgetChangedKeys)
 		// An incomplete catalog would make these act on outdated records.
 		onComplete := sync.OnceFunc(func() { startLoops(l.repairer.Run, l.auditor.Run, l.publisher.Run, l.replicas.Run) })
 		group.Go(func() { l.rebuilder.Run(ctx, onComplete) })

@@ -40,11 +40,21 @@ type catalogScan struct {
 }
 
 func (s *catalogScan) run(ctx context.Context) error {
+	ctx = catalog.SkipUndecodableKeys(ctx, s.countUndecodableKey)
 	err := loop.ForEachShard(s.catalog.ShardCount(), func(shardIndex int) error { return s.scanShard(ctx, shardIndex) })
 	if err == nil && s.isFull && s.comparison.hasUnknownEntries() {
 		err = loop.ForEachShard(s.catalog.ShardCount(), func(shardIndex int) error { return s.scanTombstones(ctx, shardIndex) })
 	}
 	return err
+}
+
+// countUndecodableKey keeps every drain from finishing, because the key may refer to its node.
+func (s *catalogScan) countUndecodableKey(*catalog.DecodeError) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, drain := range s.drains {
+		drain.CopyCount++
+	}
 }
 
 // scanShard reads intents, then records, then retirements. A copy passes through them in the same

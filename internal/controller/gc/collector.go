@@ -151,7 +151,7 @@ func (c *Collector) collectShard(ctx context.Context, shardIndex int) error {
 	aborts.SetLimit(loop.ConcurrentCalls)
 	err = c.config.Catalog.ScanCopyIntents(ctx, shardIndex, func(intent catalog.CopyIntent) error {
 		if !c.config.IsCopyActive(intent) {
-			aborts.Go(func() error { return c.config.Catalog.AbortCopy(ctx, intent) })
+			aborts.Go(func() error { return catalog.SkipDecodeError(ctx, c.config.Catalog.AbortCopy(ctx, intent)) })
 		}
 		return nil
 	})
@@ -160,16 +160,17 @@ func (c *Collector) collectShard(ctx context.Context, shardIndex int) error {
 	}
 
 	var due []catalog.StoredRetirement
+	deleteBatch := func(batch []catalog.StoredRetirement) error { return c.deleteRetired(ctx, shardIndex, slices.Clone(batch)) }
 	err = c.config.Catalog.ScanDueRetirements(ctx, shardIndex, c.config.Catalog.Now(), func(retirement catalog.StoredRetirement) (err error) {
 		if due = append(due, retirement); len(due) == retirementBatchSize {
-			err, due = c.deleteRetired(ctx, shardIndex, due), nil
+			err, due = catalog.ProcessDecodableItems(ctx, due, deleteBatch), nil
 		}
 		return err
 	})
 	if err != nil {
 		return err
 	}
-	return c.deleteRetired(ctx, shardIndex, due)
+	return catalog.ProcessDecodableItems(ctx, due, deleteBatch)
 }
 
 // deleteRetired deletes the copies, and completes the retirements that need no further attempt.

@@ -63,7 +63,7 @@ func (c *Collector) ExpireEntries(ctx context.Context, shardIndex int, now time.
 				if err := c.config.Catalog.ConfirmExpiry(ctx, shardIndex, &expired); err != nil {
 					return err
 				}
-				return c.config.Catalog.PurgeVersions(ctx, expired)
+				return catalog.SkipDecodeError(ctx, c.config.Catalog.PurgeVersions(ctx, expired))
 			})
 		}
 		return nil

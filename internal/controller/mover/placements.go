@@ -48,16 +48,22 @@ func (m *Mover) LoadPlacements(ctx context.Context, references []video.Reference
 // without a record. Shards are visited concurrently, and those that fail are skipped.
 func (m *Mover) VisitPlacements(ctx context.Context, references []video.Reference, visit func(int, *video.Placement)) error {
 	store := m.config.Catalog
-	byShard, referenceIndexes := make([][]video.Reference, store.ShardCount()), make([][]int, store.ShardCount())
+	referenceIndexes := make([][]int, store.ShardCount())
 	for index, reference := range references {
 		shardIndex := store.GetShardIndex(reference.ID)
-		byShard[shardIndex], referenceIndexes[shardIndex] = append(byShard[shardIndex], reference), append(referenceIndexes[shardIndex], index)
+		referenceIndexes[shardIndex] = append(referenceIndexes[shardIndex], index)
 	}
-	return loop.ForEachShard(len(byShard), func(shardIndex int) error {
-		placements, err := store.GetVersions(ctx, shardIndex, byShard[shardIndex])
-		for index, placement := range placements {
-			visit(referenceIndexes[shardIndex][index], placement)
-		}
-		return err
+	return loop.ForEachShard(len(referenceIndexes), func(shardIndex int) error {
+		return catalog.ProcessDecodableItems(ctx, referenceIndexes[shardIndex], func(indexes []int) error {
+			batch := make([]video.Reference, len(indexes))
+			for offset, index := range indexes {
+				batch[offset] = references[index]
+			}
+			placements, err := store.GetVersions(ctx, shardIndex, batch)
+			for offset, placement := range placements {
+				visit(indexes[offset], placement)
+			}
+			return err
+		})
 	})
 }

@@ -44,7 +44,7 @@ type Catalog struct {
 
 // Open returns a client of the cluster's metadata store. It connects to a member on first use.
 func Open(cluster *credentials.Credentials) (*Catalog, error) {
-	endpoints, err := listEndpoints(cluster)
+	endpoints, err := ListEndpoints(cluster)
 	if err != nil {
 		return nil, err
 	}

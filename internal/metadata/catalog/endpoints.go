@@ -51,7 +51,8 @@ func GetShardAddresses(controlAddress string, shardIndex int) (ShardAddresses, e
 	}, nil
 }
 
-func listEndpoints(cluster *credentials.Credentials) (Endpoints, error) {
+// ListEndpoints returns the endpoints that Open uses.
+func ListEndpoints(cluster *credentials.Credentials) (Endpoints, error) {
 	text, err := os.ReadFile(cluster.Path(ExternalEtcdFile))
 	if err == nil {
 		return parseExternalEndpoints(cluster, text)

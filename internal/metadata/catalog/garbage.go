@@ -83,7 +83,7 @@ func (c *Catalog) ScanTombstones(ctx context.Context, shardIndex int, visit func
 	return scanValues(ctx, c.shards[shardIndex], tombstonePrefix, func(entry *mvccpb.KeyValue, collectedAt time.Time) error {
 		version, err := video.ParseVersion(string(entry.Key[len(tombstonePrefix):]))
 		if err != nil {
-			return err
+			return newDecodeError(entry.Key, "catalog key %q: %w", err)
 		}
 		return visit(version, collectedAt)
 	})

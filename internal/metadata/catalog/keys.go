@@ -68,8 +68,11 @@ func parseVideoID(key []byte) string {
 func parseVersionKey(key []byte) (video.Reference, error) {
 	parts := strings.SplitN(string(key), "/", 4)
 	if len(parts) < 3 {
-		return video.Reference{}, fmt.Errorf("catalog key %q has %d parts, expected at least 3", key, len(parts))
+		return video.Reference{}, newDecodeError(key, "catalog key %q has %d parts, expected at least 3", len(parts))
 	}
 	version, err := video.ParseVersion(parts[2])
+	if err != nil {
+		err = newDecodeError(key, "catalog key %q: %w", err)
+	}
 	return video.Reference{ID: parts[1], Version: version}, err
 }

@@ -65,7 +65,7 @@ func (c *Catalog) ScanNodePlacements(ctx context.Context, shardIndex int, nodes 
 	if err != nil {
 		return err
 	}
-	remaining, err := extras.selectVersions(isOnSelectedNode)
+	remaining, err := extras.selectVersions(ctx, isOnSelectedNode)
 	if err != nil {
 		return err
 	}
@@ -79,31 +79,34 @@ func (c *Catalog) ScanNodePlacements(ctx context.Context, shardIndex int, nodes 
 	if err != nil {
 		return err
 	}
-	placements, err := c.GetVersions(ctx, shardIndex, slices.Collect(maps.Keys(remaining)))
-	for _, placement := range placements {
-		if err == nil && placement != nil {
-			err = visit(placement)
+	return ProcessDecodableItems(ctx, slices.Collect(maps.Keys(remaining)), func(references []video.Reference) error {
+		placements, err := c.GetVersions(ctx, shardIndex, references)
+		for _, placement := range placements {
+			if err == nil && placement != nil {
+				err = visit(placement)
+			}
 		}
-	}
-	return err
+		return err
+	})
 }
 
 // selectVersions returns the versions of which matches accepts an extra copy.
-func (e entriesByVideo) selectVersions(matches func(video.Copy) bool) (map[video.Reference]bool, error) {
+func (e entriesByVideo) selectVersions(ctx context.Context, matches func(video.Copy) bool) (map[video.Reference]bool, error) {
 	selected := map[video.Reference]bool{}
 	for _, entries := range e {
-		for _, entry := range entries {
+		err := visitAll(ctx, entries, func(entry *mvccpb.KeyValue) error {
 			copies, err := appendCopies(nil, entry)
 			if err != nil {
-				return nil, err
+				return err
 			}
 			reference, err := parseVersionKey(entry.Key)
-			if err != nil {
-				return nil, err
-			}
-			if slices.ContainsFunc(copies, matches) {
+			if err == nil && slices.ContainsFunc(copies, matches) {
 				selected[reference] = true
 			}
+			return err
+		})
+		if err != nil {
+			return nil, err
 		}
 	}
 	return selected, nil

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/zeebo/xxh3"
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/sovira/vodstore/internal/format/video"
@@ -94,14 +95,16 @@ func (n *PurgeNotice) schedule(dueAt time.Time) clientv3.Op {
 func (c *Catalog) ClaimPurgeNotice(ctx context.Context, shardIndex int, now time.Time, getRetryDelay func(attemptCount int) time.Duration) (notice *PurgeNotice, err error) {
 	shard := c.shards[shardIndex]
 	err = shard.update(ctx, func(ctx context.Context) (*change, error) {
-		response, err := shard.Get(ctx, purgeNoticePrefix, clientv3.WithRange(formatPurgeNoticePrefix(now)), clientv3.WithLimit(1))
-		if notice = nil; err != nil || len(response.Kvs) == 0 {
-			return nil, err
-		}
-		entry := response.Kvs[0]
-		notice = &PurgeNotice{shardIndex: shardIndex}
-		if err := decodeValue(entry, notice); err != nil {
-			return nil, err
+		var entry *mvccpb.KeyValue
+		// An undecodable notice cannot be delivered, and must not delay the others.
+		for start := purgeNoticePrefix; ; start = string(entry.Key) + "\x00" {
+			response, err := shard.Get(ctx, start, clientv3.WithRange(formatPurgeNoticePrefix(now)), clientv3.WithLimit(1))
+			if notice = nil; err != nil || len(response.Kvs) == 0 {
+				return nil, err
+			}
+			if entry, notice = response.Kvs[0], (&PurgeNotice{shardIndex: shardIndex}); decodeValue(entry, notice) == nil {
+				break
+			}
 		}
 		notice.AttemptCount++
 		return &change{

@@ -49,7 +49,7 @@ func (c *Catalog) ListRemovals(ctx context.Context, shardIndex int, afterRevisio
 		for index, entry := range entries {
 			var reference video.Reference
 			if err := decodeValue(entry, &reference); err != nil {
-				return nil, 0, err
+				return nil, revision, errors.Join(ErrRemovalsUnknown, err)
 			}
 			removed = append(removed, reference)
 			previousValues[index] = clientv3.OpGet(string(entry.Key), clientv3.WithRev(entry.ModRevision-1), clientv3.WithMinModRev(afterRevision+1))

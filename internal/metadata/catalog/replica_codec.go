@@ -2,7 +2,6 @@ package catalog
 
 import (
 	"encoding/binary"
-	"fmt"
 	"math"
 	"slices"
 
@@ -70,7 +69,7 @@ func decodeReplicaSection(key []byte, placement *video.Placement) error {
 			return err
 		}
 		if slices.Max(fields[:]) > math.MaxInt32 || fields[1] == 0 || fields[2] < 2 {
-			return fmt.Errorf("record %q has the run %v, expected a positive count and size", key, fields)
+			return newDecodeError(key, "record %q has the run %v, expected a positive count and size", fields)
 		}
 		placement.Runs = append(placement.Runs, video.Run{
 			Segments: video.ObjectRange{First: uint32(fields[0]), Count: uint32(fields[1])}, SegmentBytes: uint32(fields[2] / 2), IsAuxiliary: fields[2]%2 == 1,
@@ -82,11 +81,11 @@ func decodeReplicaSection(key []byte, placement *video.Placement) error {
 		}
 		rest := section.Value[offset:]
 		if fields[2] == 0 || fields[2] > uint64(len(rest)) {
-			return fmt.Errorf("record %q has an object set of %d bytes, expected 1 to %d", key, fields[2], len(rest))
+			return newDecodeError(key, "record %q has an object set of %d bytes, expected 1 to %d", fields[2], len(rest))
 		}
 		replica := video.Copy{Node: video.NodeID(fields[0]), Fragment: video.ReplicaFragment, ID: video.CopyID(fields[1])}
 		if err := replica.Objects.UnmarshalBinary(rest[:fields[2]]); err != nil {
-			return fmt.Errorf("record %q: %w", key, err)
+			return newDecodeError(key, "record %q: %w", err)
 		}
 		replica.Range, offset = replica.Objects.GetBounds(), offset+int(fields[2])
 		placement.Extras = append(placement.Extras, replica)

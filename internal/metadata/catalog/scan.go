@@ -57,7 +57,7 @@ func (s *shard) scanRange(ctx context.Context, keys keyRange, visit func(*mvccpb
 	for lastProgress := time.Now(); ; {
 		var visitErr error
 		err := s.streamRange(ctx, keys, func(chunk []*mvccpb.KeyValue) error {
-			if visitErr = visitAll(chunk, visit); visitErr == nil && len(chunk) > 0 {
+			if visitErr = visitAll(ctx, chunk, visit); visitErr == nil && len(chunk) > 0 {
 				keys.start, lastProgress = string(chunk[len(chunk)-1].Key)+"\x00", time.Now()
 			}
 			return visitErr
@@ -83,12 +83,12 @@ func streamSnapshot(ctx context.Context, shard *shard, keys keyRange, visit func
 	ctx, cancel := context.WithTimeout(ctx, snapshotScanTimeout)
 	defer cancel()
 	ctx = metadata.AppendToOutgoingContext(ctx, UnorderedHeader, "true")
-	return shard.streamRange(ctx, keys, func(chunk []*mvccpb.KeyValue) error { return visitAll(chunk, visit) })
+	return shard.streamRange(ctx, keys, func(chunk []*mvccpb.KeyValue) error { return visitAll(ctx, chunk, visit) })
 }
 
-func visitAll(chunk []*mvccpb.KeyValue, visit func(*mvccpb.KeyValue) error) error {
+func visitAll(ctx context.Context, chunk []*mvccpb.KeyValue, visit func(*mvccpb.KeyValue) error) error {
 	for _, entry := range chunk {
-		if err := visit(entry); err != nil {
+		if err := SkipDecodeError(ctx, visit(entry)); err != nil {
 			return err
 		}
 	}

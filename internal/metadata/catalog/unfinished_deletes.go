@@ -42,7 +42,7 @@ func (l *Leadership) FinishDeletes(ctx context.Context, shardIndex int) error {
 		}
 		completions.Go(func() error {
 			if err := completeWrite(parseVideoID(entry.Key)); err != nil {
-				return err
+				return SkipDecodeError(ctx, err)
 			}
 			key := string(entry.Key)
 			return l.applyFenced(ctx, shardIndex, clientv3.OpTxn([]clientv3.Cmp{hasRevision(key, entry.ModRevision)}, []clientv3.Op{clientv3.OpDelete(key)}, nil))
