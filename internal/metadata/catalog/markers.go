@@ -152,12 +152,15 @@ func (c *Catalog) ScanWitnessMarkers(ctx context.Context, shardIndex int, isSele
 	}
 	maps.DeleteFunc(ids, func(id string, _ bool) bool { return !isSelected(id) })
 	for batch := range slices.Chunk(slices.Collect(maps.Keys(ids)), statesPerRead) {
-		states, err := shard.readVideoStates(ctx, batch)
+		err := ProcessDecodableItems(ctx, batch, func(ids []string) error {
+			states, err := shard.readVideoStates(ctx, ids)
+			for _, state := range states {
+				visit(state.ID, state.listWitnessMarkers())
+			}
+			return err
+		})
 		if err != nil {
 			return err
-		}
-		for _, state := range states {
-			visit(state.ID, state.listWitnessMarkers())
 		}
 	}
 	err = scanValues(ctx, shard, hidingPrefix, func(entry *mvccpb.KeyValue, hiding video.Hiding) error {

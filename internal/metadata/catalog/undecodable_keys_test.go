@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/metadata/catalog/catalogtest"
 )
@@ -20,4 +21,11 @@ func TestUndecodableKeysStopNoTakedown(t *testing.T) {
 	require.Equal(t, []string{catalog.EventVideoDeleted}, listDueEvents(ctx, t, client, time.Now().Add(time.Hour)))
 	_, _, err := client.ListRemovals(ctx, 0, 1)
 	require.ErrorIs(t, err, catalog.ErrRemovalsUnknown)
+
+	catalogtest.PutRawValue(t, credentials, "invalid", "deleted/other")
+	var visitedIDs, skippedKeys []string
+	ctx = catalog.SkipUndecodableKeys(ctx, func(failure *catalog.DecodeError) { skippedKeys = append(skippedKeys, failure.Key) })
+	require.NoError(t, client.ScanWitnessMarkers(ctx, 0, func(string) bool { return true }, func(id string, _ []video.Marker) { visitedIDs = append(visitedIDs, id) }))
+	require.Contains(t, visitedIDs, "pilot")
+	require.Contains(t, skippedKeys, "deleted/other")
 }
