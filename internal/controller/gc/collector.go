@@ -160,7 +160,9 @@ func (c *Collector) collectShard(ctx context.Context, shardIndex int) error {
 	}
 
 	var due []catalog.StoredRetirement
-	deleteBatch := func(batch []catalog.StoredRetirement) error { return c.deleteRetired(ctx, shardIndex, slices.Clone(batch)) }
+	deleteBatch := func(batch []catalog.StoredRetirement) error {
+		return c.deleteRetired(ctx, shardIndex, slices.Clone(batch))
+	}
 	err = c.config.Catalog.ScanDueRetirements(ctx, shardIndex, c.config.Catalog.Now(), func(retirement catalog.StoredRetirement) (err error) {
 		if due = append(due, retirement); len(due) == retirementBatchSize {
 			err, due = catalog.ProcessDecodableItems(ctx, due, deleteBatch), nil
