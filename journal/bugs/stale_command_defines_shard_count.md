@@ -10,4 +10,4 @@
 
 **Test.** `TestShardCountOfAStaleClientDoesNotOverrideTheMembers`.
 
-**Cost.** A stale client is refused only once the members are upgraded. In an external etcd the first upgraded client still defines the count: if that was wrong, delete `c/shard-count` in each shard.
+**Cost.** A stale client is refused only once the members are upgraded. For an external etcd, see [stale_shard_count_locks_external_etcd](stale_shard_count_locks_external_etcd.md).

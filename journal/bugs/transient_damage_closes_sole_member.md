@@ -8,6 +8,6 @@
 
 **Fix.** `checkedBackend` stores only that damage, and a difference from the majority. Other damage still stops the replica, and the next start verifies the database again.
 
-**Test.** `TestSoleMemberRestartsAfterTransientReadFault` and `TestTransientDamageIsStoredOnlyIfAWriteHasReadIt`.
+**Test.** `TestSoleMemberRestartsAfterTransientReadFault` and `TestRestartAfterTransientDamageHasTheRightContent`.
 
 **Cost.** One more assumption about etcd, in `version_test.go`. A sole member needs a restart.

@@ -1,0 +1,16 @@
+# batched_writes_are_not_atomic
+
+**Found by** a model-run reading of the code.
+
+**Symptom.** An interrupted hide of over 40 versions, or during a rebuild, could apply twice, or get 412 after an effect. A rollback could restore a version that a committed purge had counted.
+
+**Cause.** Each took several transactions, and only one had the receipt.
+
+**Fix.** Nested transactions and one range condition make a hide of up to 2,500 versions and 1 MiB atomic. Beyond that, the batches of the oldest versions come first. They require that the request is unused, and record a partial effect, after which a refusal becomes 409 `outcome_unknown`.
+A hide during a rebuild commits with its receipt. A purge of several batches writes `purging/<id>/…` in its first, which rollbacks check and the controller finishes.
+
+**Test.** `TestHideOfManyVersionsIsOneTransaction`, `TestRetryOfAPartlyAppliedEditReportsAnUnknownOutcome`, `TestHideDuringARebuildTakesEffectOnce`, `TestInterruptedPurgeRefusesRollbacksAndIsFinished`.
+
+**Cost.** One more read for each edit. A failed edit beyond the limits may have hidden files in some retained versions.
+
+**What failed.** A condition on every retained record would restart a long hide at each expiry, so each version's writes have their own. `TestRebuildRefusesRetriesOfEarlierTakedowns` used one key for a hide and a delete, and now has two.

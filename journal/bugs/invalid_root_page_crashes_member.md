@@ -1,0 +1,15 @@
+# invalid_root_page_crashes_member
+
+**Found by** the damage test of the etcd adapter.
+
+**Symptom.** An invalid root page of an open database ended the member, with all its shards, or blocked a replica until the process was ended.
+
+**Cause.** The commit hook and etcd's monitor of the storage version read the page unguarded. A guarded read left etcd's mutex of the bucket cache locked.
+
+**Fix.** Those reads are guarded, and the adapter fills the bucket cache itself. A commit that meets the damage is [discarded](read_fault_in_write_closes_sole_member.md). The replica then stops and is replaced like any damaged one.
+
+**Test.** `TestInvalidRootPageIsReportedAsDamage`.
+
+**Cost.** More unexported fields of etcd, three of which are looked up in each read transaction.
+
+**What failed.** A cycle of pages, or a page that only bbolt's commit reads, still ends the process. Its restart finds the damage.
