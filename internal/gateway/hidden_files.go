@@ -27,7 +27,7 @@ func (g *gateway) postHiddenFiles(writer http.ResponseWriter, request *http.Requ
 		return err
 	}
 	result, unlisted := api.HiddenFiles{}, api.HiddenFiles{Hidden: []api.UnreferencedFile{}, Unlisted: true}
-	err = g.catalog.EditPublicPatterns(ctx, id, precondition, func(ctx context.Context, versions []catalog.VersionPatterns) (err error) {
+	err = g.catalog.HideFiles(ctx, id, precondition, patterns, func(ctx context.Context, versions []catalog.VersionPatterns) (err error) {
 		result, err = hideInVersions(ctx, lister, versions, patterns, selected)
 		if encoded, _ := json.Marshal(result); len(encoded) <= maxStoredHiddenBytes {
 			setStoredBody(ctx, result)

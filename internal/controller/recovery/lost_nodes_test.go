@@ -1,11 +1,17 @@
 package recovery
 
 import (
+	"context"
+	"fmt"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/metadata/catalog/catalogtest"
 )
 
 // recoverWithLostNodes rebuilds an empty catalog after nodes 1 to last are declared lost. They return afterwards.
@@ -36,4 +42,92 @@ func TestVersionOfReturnedLostNodesStaysRetained(t *testing.T) {
 		f.recoverWithoutNodes(0, 0)
 		require.Empty(f, f.listVersions())
 	})
+}
+
+func (f *fixture) rebuildRunningCatalog() {
+	require.NoError(f, f.catalog.BeginIncarnation(f.Context()))
+	require.Nil(f, f.runRebuilder())
+}
+
+func TestVersionsOfReturnedLostNodesKeepTheirOrder(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		f.publishMarkers()
+		f.setDownNodes(13, nodeCount)
+		first := f.uploadVideo("pilot", 1, 0)
+		var expected []video.Version
+		for range 5 {
+			expected = append(expected, f.uploadVideo("pilot", 1, 0).Version)
+		}
+		_, _, err := f.catalog.RollBack(f.Context(), first.Reference(), video.Precondition{}, time.Hour)
+		require.NoError(f, err)
+		f.recoverWithLostNodes(12)
+		expected = append(expected, first.Version, f.uploadVideo("pilot", 13, 0).Version)
+		f.uploadVideo("pilot", 13, 0)
+		for _, rebuildCatalog := range []func(){f.rebuildRunningCatalog, func() { f.recoverWithoutNodes(0, 0) }} {
+			rebuildCatalog()
+			_, retained, err := f.catalog.ListVersions(f.Context(), "pilot")
+			require.NoError(f, err)
+			var actual []video.Version
+			for _, record := range slices.Backward(retained) {
+				actual = append(actual, record.Version)
+			}
+			require.Equal(f, expected, actual)
+		}
+	})
+}
+
+func TestVersionOfReturnedLostNodesSurvivesABackupFromBeforeTheirLoss(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		f.publishMarkers()
+		f.uploadVideo("pilot", 1, 0)
+		backup := f.writeBackup()
+		f.recoverWithLostNodes(12)
+		later := f.uploadVideo("pilot", 13, 0)
+		f.rebuildRunningCatalog()
+		f.recoverCatalog(backup)
+		f.requireCurrent(later)
+		require.Len(f, f.listVersions(), 2)
+	})
+}
+
+func TestHideAppliesToVersionsOfReturnedLostNodes(t *testing.T) {
+	hidden := []string{"poster.jpg"}
+	for _, isDuringRebuild := range []bool{false, true} {
+		t.Run(fmt.Sprint("isDuringRebuild=", isDuringRebuild), func(t *testing.T) {
+			runWithFixture(t, func(f *fixture) {
+				f.publishMarkers()
+				f.setPatterns(f.uploadVideo("pilot", 13, 0), "*.jpg")
+				f.setDownNodes(13, nodeCount)
+				lost := f.uploadVideo("pilot", 1, 0)
+				f.setPatterns(lost, "*.jpg")
+				f.setDownNodes(1, 12)
+				f.replaceCatalog(nil)
+				require.NoError(f, f.catalog.DeclareNodesLost(f.Context(), f.runRebuilder().AwaitedNodes))
+				if isDuringRebuild {
+					require.NoError(f, f.catalog.HideDuringRebuild(f.Context(), "pilot", hidden))
+				}
+				require.Nil(f, f.runRebuilder())
+				if !isDuringRebuild {
+					require.NoError(f, f.catalog.HideFiles(f.Context(), "pilot", video.Precondition{}, hidden, func(_ context.Context, versions []catalog.VersionPatterns) error {
+						versions[0].Patterns = video.ExcludePatterns(versions[0].Patterns, hidden)
+						return nil
+					}))
+				}
+				f.setDownNodes(0, 0)
+				f.rebuildRunningCatalog()
+				f.requireCurrent(lost)
+				require.Equal(f, video.ExcludePatterns([]string{"*.jpg"}, hidden), f.getPatterns(lost))
+
+				f.setPatterns(lost, hidden...)
+				later := f.storeFiles(catalogtest.NewRecord("pilot", 1))
+				require.NoError(f, f.catalog.BeginUpload(f.Context(), later.Reference(), later.Homes[:]))
+				later.CreatedAt = later.CreatedAt.Add(-time.Hour)
+				_, err := f.catalog.CommitUploadWithOptions(f.Context(), later, catalog.CommitOptions{PublicPatterns: hidden, RetainReplacedFor: time.Hour})
+				require.NoError(f, err)
+				f.recoverWithoutNodes(0, 0)
+				require.Equal(f, hidden, f.getPatterns(lost))
+				require.Equal(f, hidden, f.getPatterns(later))
+			})
+		})
+	}
 }

@@ -39,6 +39,7 @@ type mergedVersion struct {
 	isRemoved           bool
 	// mayBeDeleted means that its order precedes a deletion.
 	mayBeDeleted bool
+	hidings      map[uint64]*video.Hiding // of its video
 }
 
 func (v *mergedVersion) getRecord() *video.Record {
@@ -47,6 +48,9 @@ func (v *mergedVersion) getRecord() *video.Record {
 	}
 	return v.record
 }
+
+// getLastCommitOrder is unchanged when a rebuild raises the order of a retained record.
+func (v *mergedVersion) getLastCommitOrder() uint64 { return cmp.Or(v.commitOrder, v.order) }
 
 // mergeVersions also returns the version that was current last, or nil.
 func (p *videoPlanner) mergeVersions(state *catalog.VideoState, evidence *videoEvidence) (versions []*mergedVersion, newest *mergedVersion) {
@@ -72,12 +76,15 @@ func (p *videoPlanner) mergeVersions(state *catalog.VideoState, evidence *videoE
 		recordedOrder = 0
 	}
 	for _, merged := range versions {
-		merged.order, merged.currentOrder = merged.commitOrder, merged.commitOrder
+		merged.order, merged.currentOrder, merged.hidings = merged.commitOrder, merged.commitOrder, evidence.hidings
 		record := merged.getRecord()
 		if record != nil {
 			if merged.order = max(merged.order, record.GetCommitOrder()); record.ExpiresAt.IsZero() {
 				merged.currentOrder = merged.order
 			}
+		}
+		if merged.record != nil && video.IsLaterCommit(merged.record.GetCommitOrder(), merged.order) {
+			merged.order = merged.record.GetCommitOrder() // A rebuild has raised it since the backup.
 		}
 		_, isRetired := p.retiredCopies[merged.version]
 		// v0.5.0 could give an upload after a deletion a lower order, so the order needs one of three proofs.
@@ -109,7 +116,7 @@ func (p *videoPlanner) planVideo(state *catalog.VideoState, evidence *videoEvide
 		return recovery
 	}
 	// Without a newest version the others keep their roles, and those without a record stay ambiguous.
-	hasNewest := newest != nil && !newest.isRemoved && p.planRecord(&recovery, newest, true, time.Time{})
+	hasNewest := newest != nil && !newest.isRemoved && p.planRecord(&recovery, newest, true, 0)
 	if newest != nil && newest.isRemoved {
 		// A version that was removed without a successor was deleted.
 		recovery.DeletionOrder = max(recovery.DeletionOrder, newest.currentOrder)
@@ -127,9 +134,9 @@ func (p *videoPlanner) planVideo(state *catalog.VideoState, evidence *videoEvide
 			}
 		case merged == newest:
 		case hasNewest:
-			p.planRecord(&recovery, merged, false, newest.getRecord().FirstCreatedAt)
+			p.planRecord(&recovery, merged, false, getRaisedOrder(merged, versions, newest.getRecord().FirstCreatedAt))
 		case merged.stored != nil:
-			p.planRecord(&recovery, merged, merged.stored.ExpiresAt.IsZero(), time.Time{})
+			p.planRecord(&recovery, merged, merged.stored.ExpiresAt.IsZero(), 0)
 		}
 	}
 	for _, notice := range evidence.notices {
@@ -141,6 +148,23 @@ func (p *videoPlanner) planVideo(state *catalog.VideoState, evidence *videoEvide
 		recovery.Hidings = append(recovery.Hidings, hiding)
 	}
 	return recovery
+}
+
+// getRaisedOrder returns the new order of a retained version that precedes the firstCreatedAt of its successor, or 0. A rebuild
+// without the catalog would take it for a deleted one. Such versions keep their sequence, within the orders of one commit.
+func getRaisedOrder(merged *mergedVersion, versions []*mergedVersion, firstCreatedAt time.Time) uint64 {
+	const ordersPerVersion = 256 // for moves
+	firstOrder := uint64(firstCreatedAt.UnixNano())
+	if firstCreatedAt.IsZero() || merged.record == nil || min(merged.record.GetCommitOrder(), merged.getRecord().GetCommitOrder()) >= firstOrder {
+		return 0
+	}
+	order := firstOrder
+	for _, other := range versions {
+		if other.getLastCommitOrder() < merged.getLastCommitOrder() && !video.IsLaterCommit(order+2*ordersPerVersion, firstOrder) {
+			order += ordersPerVersion
+		}
+	}
+	return order
 }
 
 // planMissingMarkers records in evidence what a rebuild without this catalog would need for the same result.
@@ -168,8 +192,8 @@ func (p *videoPlanner) planRemoval(recovery *catalog.VideoRecovery, merged *merg
 }
 
 // planRecord adds the record and the patterns of a version that is not removed, if the catalog's
-// differ. It reports whether the version then has a record. firstCreatedAt is that of its successor, or zero.
-func (p *videoPlanner) planRecord(recovery *catalog.VideoRecovery, merged *mergedVersion, isCurrent bool, firstCreatedAt time.Time) bool {
+// differ. It reports whether the version then has a record. raisedOrder is that of getRaisedOrder.
+func (p *videoPlanner) planRecord(recovery *catalog.VideoRecovery, merged *mergedVersion, isCurrent bool, raisedOrder uint64) bool {
 	stored := merged.stored
 	if merged.getRecord() == nil || stored == nil && merged.mayBeDeleted {
 		return false
@@ -189,9 +213,10 @@ func (p *videoPlanner) planRecord(recovery *catalog.VideoRecovery, merged *merge
 			record.ExpiresAt = time.Time{}
 		}
 	}
-	// A rebuild without the catalog takes a version that precedes firstCreatedAt for a deleted one.
-	if firstOrder := uint64(firstCreatedAt.UnixNano()); !firstCreatedAt.IsZero() && merged.record != nil && merged.record.GetCommitOrder() < firstOrder {
-		record.Generation, merged.reorderedRecord = max(record.Generation, firstOrder), &record
+	if raisedOrder > 0 {
+		if record.Generation = max(record.Generation, raisedOrder); merged.record.GetCommitOrder() < raisedOrder {
+			merged.reorderedRecord = &record
+		}
 	}
 	if hasNewRole || homes != record.Homes || record.Generation != stored.Generation {
 		if record.Generation = max(record.Generation, merged.commitOrder); homes != record.Homes {
@@ -203,12 +228,26 @@ func (p *videoPlanner) planRecord(recovery *catalog.VideoRecovery, merged *merge
 		}
 		recovery.Records = append(recovery.Records, &record)
 	}
-	if change := merged.patternChange; change != nil && change.Order > stored.PatternOrder {
-		// Patterns that a marker omits become empty, which hides the files, unless the catalog has them.
-		if change.Checksum == catalog.ChecksumPatterns(stored.Patterns) {
-			change = &video.PatternChange{Order: change.Order, Patterns: stored.Patterns}
-		}
-		setEntry(&recovery.Patterns, merged.version, change)
+	if change := mergePatterns(stored, merged); change.Order > stored.PatternOrder {
+		setEntry(&recovery.Patterns, merged.version, new(change))
 	}
 	return true
+}
+
+// mergePatterns returns the latest patterns of a version, without the files of the hidings that have missed it.
+func mergePatterns(stored *catalog.VersionState, merged *mergedVersion) video.PatternChange {
+	latest := video.PatternChange{Order: stored.PatternOrder, Patterns: stored.Patterns}
+	if change := merged.patternChange; change != nil && change.Order > stored.PatternOrder {
+		// Patterns that a marker omits become empty, which hides the files, unless the catalog has them.
+		if latest.Order = change.Order; change.Checksum != catalog.ChecksumPatterns(stored.Patterns) {
+			latest.Patterns = change.Patterns
+		}
+	}
+	lastWriteOrder := max(latest.Order, int64(merged.getLastCommitOrder()))
+	for _, hiding := range merged.hidings {
+		if hiding.Order > lastWriteOrder {
+			latest.Order, latest.Patterns = max(latest.Order, hiding.Order), video.ExcludePatterns(latest.Patterns, hiding.Patterns)
+		}
+	}
+	return latest
 }

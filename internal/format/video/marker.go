@@ -70,7 +70,7 @@ type MarkerNotice struct {
 	IsDelivered   bool    `cbor:"4,keyasint,omitempty"`
 }
 
-// Hiding is a client's request, during a rebuild of the catalog, to hide files in all versions of a video.
+// Hiding is a client's request, while the catalog may lack versions, to hide files in all versions of a video.
 type Hiding struct {
 	ID       uint64   `cbor:"1,keyasint"`
 	Patterns []string `cbor:"2,keyasint,omitempty"`
@@ -78,4 +78,6 @@ type Hiding struct {
 	NeedsNotices bool `cbor:"3,keyasint,omitempty"`
 	// IsApplied means that each version has the marker of its changed patterns.
 	IsApplied bool `cbor:"4,keyasint,omitempty"`
+	// Order is set, and Patterns are kept, if it was applied while nodes were declared lost. A rebuild applies it to their earlier versions.
+	Order int64 `cbor:"5,keyasint,omitempty"`
 }

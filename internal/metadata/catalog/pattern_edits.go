@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -57,8 +58,18 @@ func (c *Catalog) GetVersionPatterns(ctx context.Context, record *video.Record) 
 // it has replaced. After a conflict it calls edit again. The precondition, the current version's patterns and
 // as many retained versions as fit are one transaction. Any other retained versions are changed before it.
 func (c *Catalog) EditPublicPatterns(ctx context.Context, id string, precondition video.Precondition, edit func(context.Context, []VersionPatterns) error) error {
-	return c.RunRepeatableWrite(ctx, id, func(ctx context.Context) error {
+	return c.HideFiles(ctx, id, precondition, nil, edit)
+}
+
+// HideFiles is EditPublicPatterns for an edit that hides the files of the patterns hidden. Those also apply to versions on lost nodes.
+func (c *Catalog) HideFiles(ctx context.Context, id string, precondition video.Precondition, hidden []string, edit func(context.Context, []VersionPatterns) error) error {
+	return c.RunRepeatableWrite(ctx, id, func(ctx context.Context) (err error) {
 		editor := &patternEditor{Catalog: c, id: id, precondition: precondition, edit: edit}
+		if len(hidden) > 0 && getHistory(ctx).incarnation > 0 {
+			if editor.hiding, err = c.newAppliedHiding(ctx, rand.Uint64(), hidden); err != nil {
+				return err
+			}
+		}
 		for passCount, startedAt := 1, time.Now(); ; passCount++ {
 			err := editor.runPass(ctx)
 			if editor.isPartlyApplied && errors.Is(err, video.ErrPreconditionFailed) {
@@ -76,6 +87,8 @@ type patternEditor struct {
 	precondition    video.Precondition
 	edit            func(context.Context, []VersionPatterns) error
 	isPartlyApplied bool
+	// hiding is stored if it has an Order.
+	hiding video.Hiding
 	// Each transaction requires that the current record has currentRevision, and that no patterns follow patternRevision.
 	currentRevision, patternRevision int64
 }
@@ -173,7 +186,13 @@ func (e *patternEditor) commitBatch(ctx context.Context, operations []clientv3.O
 		wasSent = true
 		return next, nil
 	}
-	if isLast {
+	if isLast && e.hiding.Order != 0 {
+		next.operations = append(next.operations, clientv3.OpPut(formatHidingKey(e.id, &e.hiding), encodeValue(e.hiding)))
+		if err := e.updateOnce(ctx, e.id, &Receipt{HidingID: &e.hiding.ID}, prepareOnce); err != nil {
+			return err
+		}
+		return e.writeMarkers(ctx, newHidingBatch(e.id, &e.hiding))
+	} else if isLast {
 		return e.updateOnce(ctx, e.id, &Receipt{}, prepareOnce)
 	}
 	e.isPartlyApplied = true

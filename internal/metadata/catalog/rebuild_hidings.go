@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -46,11 +47,15 @@ func (c *Catalog) HideDuringRebuild(ctx context.Context, id string, patterns []s
 	})
 }
 
-// completeHiding does all that follows the commit of HideDuringRebuild. It is idempotent.
+// completeHiding does all that follows the commit of a hiding. It is idempotent.
 func (c *Catalog) completeHiding(ctx context.Context, id string, hidingID uint64) error {
 	shard, hiding := c.getShard(id), &video.Hiding{ID: hidingID}
-	if revision, err := shard.readValue(ctx, formatHidingKey(id, hiding), hiding); err != nil || revision == 0 || hiding.IsApplied {
+	if revision, err := shard.readValue(ctx, formatHidingKey(id, hiding), hiding); err != nil || revision == 0 {
 		return err
+	} else if hiding.Order != 0 {
+		return cmp.Or(c.writeMarkers(ctx, newHidingBatch(id, hiding)), c.rewriteMarkers(bypassRebuildGate(ctx), id))
+	} else if hiding.IsApplied {
+		return nil
 	}
 	isPending, err := c.isPassPending(ctx, shard)
 	if err != nil {
@@ -102,11 +107,23 @@ func (c *Catalog) applyHiding(ctx context.Context, id string, hiding *video.Hidi
 			return err
 		}
 	}
-	applied := &video.Hiding{ID: hiding.ID, IsApplied: true}
-	if err := writeMarkers(ctx, newHidingBatch(id, applied)); err != nil {
+	applied, err := c.newAppliedHiding(ctx, hiding.ID, hiding.Patterns)
+	if err != nil {
+		return err
+	} else if err := writeMarkers(ctx, newHidingBatch(id, &applied)); err != nil {
 		return err
 	}
 	return c.getShard(id).setValue(ctx, formatHidingKey(id, hiding), encodeValue(applied))
+}
+
+func (c *Catalog) newAppliedHiding(ctx context.Context, hidingID uint64, patterns []string) (video.Hiding, error) {
+	applied := video.Hiding{ID: hidingID, IsApplied: true}
+	state, err := c.GetRebuildState(ctx)
+	if len(state.LostNodes) > 0 && c.formatLevel.Load() >= cluster.ExclusionFormatLevel {
+		// Every later write has a higher order. Those on the lost nodes have a lower one, because the rebuild has waited for MaxTakedownLead.
+		applied.Patterns, applied.Order = patterns, c.Now().Add(-maxClusterTimeError).UnixNano()
+	}
+	return applied, err
 }
 
 // excludePatterns changes nothing unless hiding is pending, so a deposed controller cannot undo a later publication.

@@ -31,7 +31,14 @@ func (s *shard) readVersions(ctx context.Context, id string) (current currentVer
 		}
 		retained = append(retained, record)
 	}
-	slices.SortFunc(retained, func(x, y video.Record) int { return cmp.Compare(y.GetCommitOrder(), x.GetCommitOrder()) })
+	slices.SortFunc(retained, func(x, y video.Record) int {
+		xOrder, yOrder := x.GetCommitOrder(), y.GetCommitOrder()
+		// Versions that a rebuild has recovered from lost nodes share the commit of the first upload after them.
+		if !x.FirstCreatedAt.Equal(y.FirstCreatedAt) && !video.IsLaterCommit(max(xOrder, yOrder), min(xOrder, yOrder)) {
+			return y.FirstCreatedAt.Compare(x.FirstCreatedAt)
+		}
+		return cmp.Compare(yOrder, xOrder)
+	})
 	current, err = decodeCurrent(results[0], results[1])
 	return current, retained, err
 }
