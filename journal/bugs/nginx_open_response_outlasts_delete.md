@@ -11,4 +11,4 @@
 **Test.** `TestDeleteEndsLargeResponsesOfTheProxy` in `test/cluster`.
 
 **Cost.** A slow viewer of an uncached response keeps a connection to a gateway. Segments and files of 20 MB or more always come from a gateway.
-A smaller response that is open still completes, as does a hit that the previous configuration stored.
+Smaller ones needed [another fix](cached_response_outlasts_delete.md).

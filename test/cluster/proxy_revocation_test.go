@@ -29,3 +29,20 @@ func TestDeleteEndsLargeResponsesOfTheProxy(t *testing.T) {
 	time.Sleep(revocationTimeout)
 	assertReadResult(t, responses, io.ErrUnexpectedEOF)
 }
+
+func TestDeleteEndsCachedResponsesOfTheProxy(t *testing.T) {
+	t.Parallel()
+	h := startHarness(t, localcluster.Config{StorageNodes: 12})
+	proxy := harness{Cluster: h.Cluster, gateway: h.StartProxy(t)}
+	deletedSegment, uncachedFile, deletedLink := h.uploadLargeFiles(t, "deleted", unbufferedBytes)
+	keptSegment, _, keptLink := h.uploadLargeFiles(t, "kept", unbufferedBytes)
+	for _, target := range []string{deletedSegment, deletedLink, keptSegment, keptLink} {
+		proxy.get(t, target).requireStatus(t, http.StatusOK)
+	}
+	revoked, kept := proxy.openResponses(t, deletedSegment, deletedLink, uncachedFile), proxy.openResponses(t, keptSegment, keptLink)
+	h.get(t, uncachedFile).requireStatus(t, http.StatusOK) // The proxy has read ahead by now.
+	h.send(t, http.MethodDelete, "/v1/videos/deleted", nil).requireStatus(t, http.StatusNoContent)
+	time.Sleep(revocationTimeout)
+	assertReadResult(t, revoked, io.ErrUnexpectedEOF)
+	assertReadResult(t, kept, nil)
+}

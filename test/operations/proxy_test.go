@@ -5,7 +5,6 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
-	"os"
 	"strings"
 	"syscall"
 	"testing"
@@ -18,7 +17,6 @@ import (
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/gateway/signing"
 	"github.com/sovira/vodstore/internal/rpc/credentials"
-	"github.com/sovira/vodstore/internal/testutil/testcluster"
 )
 
 // listSegments starts a stream.
@@ -82,9 +80,6 @@ func (f *fixture) testProxyRanges(t *testing.T) {
 }
 
 func (f *fixture) testProxyWithoutGateway(t *testing.T) {
-	if _, err := os.Stat(testcluster.NginxScriptModule); err != nil && os.Getenv("CI") != "true" {
-		t.Skip("libnginx-mod-http-js is not installed")
-	}
 	origin, defaultOrigin := f.cluster.StartProxyWithTokenCheck(t), f.cluster.StartProxy(t)
 	record, data := f.uploadSynthetic(t, "edge")
 	defaultURL := defaultOrigin + listSegments(t, defaultOrigin, record.PlaybackPath)[0].Path

@@ -20,8 +20,8 @@ import (
 // NginxScriptModule is where Debian installs njs.
 const NginxScriptModule = "/usr/lib/nginx/modules/ngx_http_js_module.so"
 
-// installTokenCheck returns the directive that loads the module.
-func (c *Cluster) installTokenCheck(t *testing.T, directory string) string {
+// installScripts returns the directive that loads the module.
+func (c *Cluster) installScripts(t *testing.T, directory string) string {
 	require.NoError(t, os.CopyFS(directory, os.DirFS(filepath.Join(GetModuleDirectory(), "deploy/nginx"))))
 	path := filepath.Join(directory, "vodstore/token.conf")
 	text, err := os.ReadFile(path)
@@ -41,13 +41,16 @@ func (c *Cluster) StartProxyFor(t *testing.T, gateways ...string) (origin string
 	return c.startNginx(t, gateways, false)
 }
 
-// StartProxyWithTokenCheck is StartProxy with the optional check of tokens at the edge. It needs NginxScriptModule.
+// StartProxyWithTokenCheck is StartProxy with the optional check of tokens at the edge.
 func (c *Cluster) StartProxyWithTokenCheck(t *testing.T) (origin string) {
 	return c.startNginx(t, c.Gateways[:1], true)
 }
 
 func (c *Cluster) startNginx(t *testing.T, gateways []string, checksTokens bool) (origin string) {
 	nginx := RequireProgram(t, "nginx")
+	if _, err := os.Stat(NginxScriptModule); err != nil && os.Getenv("CI") != "true" {
+		t.Skip("libnginx-mod-http-js is not installed")
+	}
 	directory, address := t.TempDir(), fmt.Sprint("127.0.0.1:", ReservePorts(t))
 	example, err := os.ReadFile(filepath.Join(GetModuleDirectory(), "deploy/nginx/vodstore.conf"))
 	require.NoError(t, err)
@@ -61,9 +64,9 @@ func (c *Cluster) startNginx(t *testing.T, gateways []string, checksTokens bool)
 	site = strings.NewReplacer("listen 8000", "listen "+address, "/var/cache/nginx-vodstore", "cache").Replace(site)
 	currentUser, err := user.Current()
 	require.NoError(t, err)
-	configuration := "daemon off; pid nginx.pid; user " + currentUser.Username + "; events {} http { access_log off;\n"
+	configuration := c.installScripts(t, directory) + "daemon off; pid nginx.pid; user " + currentUser.Username + "; events {} http { access_log off;\n"
 	if checksTokens {
-		configuration, site = c.installTokenCheck(t, directory)+configuration, strings.Replace(site, "# include ", "include ", 1)
+		site = strings.Replace(site, "# include ", "include ", 1)
 	}
 	for _, module := range []string{"client_body", "proxy", "fastcgi", "uwsgi", "scgi"} {
 		configuration += module + "_temp_path " + module + ";\n"

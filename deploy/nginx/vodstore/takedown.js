@@ -1,0 +1,56 @@
+// Ends an open response from the cache after a takedown, which no gateway can do.
+
+const minWatchedBytes = 64 * 1024; // A socket buffers a smaller response at once.
+// A check takes up to 4 s, so a response ends within 10 s of the start of its last successful one.
+const checkIntervalMs = 2000, maxEvidenceAgeMs = 5500;
+// The connection's next request waits for the poll that finds the response complete.
+const maxPollIntervalMs = 100;
+// These are a gateway's limits for a slow viewer.
+const sendTimeoutMs = 60000, minBytesPerMs = 16;
+// A miss that its gateway has truncated looks like one that the viewer does not read.
+const missIdleTimeoutMs = 20000;
+
+// startWatch is the header filter of the cached locations.
+function startWatch(request) {
+    const length = Number(request.headersOut['Content-Length']), cacheStatus = request.variables.upstream_cache_status;
+    if (request.method === 'GET' && request.status < 300 && length >= minWatchedBytes && cacheStatus &&
+        (cacheStatus === 'HIT' || !request.variables.vodstore_is_large)) {
+        request.variables.vodstore_entity_tag = request.headersOut.ETag || '*';
+        request.subrequest('/watch-response', {args: `length=${length}&cache=${cacheStatus}&age=${request.variables.request_time}`, detached: true});
+    }
+}
+
+// watchResponse runs beside the response. Status 444 closes its connection, or resets its HTTP/2 stream.
+function watchResponse(request) {
+    const length = Number(request.args.length), isMiss = !/HIT|REVALIDATED/.test(request.args.cache), startedAt = Date.now();
+    let allowedAt = startedAt - 1000 * request.args.age, checkedAt = allowedAt, sentBytes = 0, sentAt = startedAt;
+
+    function handleCheck(reply) {
+        if (reply.status >= 200 && reply.status < 300) {
+            allowedAt = checkedAt;
+        } else if (reply.status < 500 || Math.max(Date.now(), checkedAt + checkIntervalMs) - allowedAt > maxEvidenceAgeMs) {
+            return request.return(444);
+        }
+        pollResponse();
+    }
+
+    function pollResponse() {
+        const now = Date.now(), previousBytes = sentBytes;
+        sentBytes = Number(request.variables.bytes_sent);
+        sentAt = sentBytes > previousBytes ? now : sentAt;
+        if (sentBytes >= length) {
+            request.return(204);
+        } else if (now - startedAt > sendTimeoutMs + length / minBytesPerMs || isMiss && now - sentAt > missIdleTimeoutMs) {
+            request.return(444);
+        } else if (now - checkedAt >= checkIntervalMs) {
+            checkedAt = now;
+            request.subrequest(request.variables.vodstore_check_location, {method: 'HEAD'}, handleCheck);
+        } else {
+            setTimeout(pollResponse, Math.min(2 + (now - startedAt) / 4, maxPollIntervalMs));
+        }
+    }
+
+    pollResponse();
+}
+
+export default {startWatch, watchResponse};
