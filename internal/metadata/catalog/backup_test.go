@@ -11,6 +11,8 @@ import (
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/metadata/catalog/catalogtest"
+	"github.com/sovira/vodstore/internal/model/cluster"
+	"github.com/sovira/vodstore/internal/testutil/memoryetcd"
 )
 
 func TestRestoreIntoMoreShards(t *testing.T) {
@@ -103,4 +105,21 @@ func TestBackupOlderThanTheDeletionMarkersNeedsConsent(t *testing.T) {
 	require.ErrorIs(t, err, catalog.ErrBackupTooOld)
 	_, err = client.RestoreBackupOfAnyAge(ctx, "cluster", &backup)
 	require.NoError(t, err)
+}
+
+func TestRestoreKeepsMountPoints(t *testing.T) {
+	source, target, ctx := memoryetcd.Start(t, 1).Connect(), memoryetcd.Start(t, 7).Connect(), t.Context()
+	node, err := registerStorage(ctx, source, "storage-0", 0)
+	require.NoError(t, err)
+	require.NotZero(t, target.GetShardIndex(node.Name))
+	expected := map[string]cluster.DataDirectory{"/srv/disk/data": {ID: "directory", MountPoint: "/srv/disk"}}
+	require.NoError(t, source.SetDataDirectories(ctx, node.Name, node.ID, expected))
+	var backup bytes.Buffer
+	_, err = source.WriteBackup(ctx, "cluster", &backup)
+	require.NoError(t, err)
+	_, err = target.RestoreBackup(ctx, "cluster", &backup)
+	require.NoError(t, err)
+	actual, err := target.GetDataDirectories(ctx, node.Name)
+	require.NoError(t, err)
+	require.Equal(t, expected, actual)
 }

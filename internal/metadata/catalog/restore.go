@@ -129,7 +129,7 @@ func (s *shard) newNotEmptyError(entry *mvccpb.KeyValue) error {
 // routeKey returns the shard for a backed-up key that was in shard oldIndex.
 func (c *Catalog) routeKey(key string, oldIndex int) int {
 	switch {
-	case strings.HasPrefix(key, nodePrefix), strings.HasPrefix(key, removedNodePrefix), strings.HasPrefix(key, premierePrefix):
+	case strings.HasPrefix(key, nodePrefix), strings.HasPrefix(key, removedNodePrefix), strings.HasPrefix(key, directoriesPrefix), strings.HasPrefix(key, premierePrefix):
 		return 0
 	case strings.HasPrefix(key, tombstonePrefix):
 		return oldIndex % len(c.shards)
