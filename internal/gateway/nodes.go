@@ -2,10 +2,12 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"slices"
 
 	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/rpc/control"
 	"github.com/sovira/vodstore/internal/rpc/credentials"
@@ -66,7 +68,12 @@ func (g *gateway) removeNode(writer http.ResponseWriter, request *http.Request) 
 		return api.NewProblem(http.StatusBadRequest, "node %q is a metadata member, which can be replaced but not removed", name)
 	}
 	target, err := g.catalog.GetNode(request.Context(), name)
-	if err != nil {
+	if errors.Is(err, catalog.ErrNotFound) {
+		if err = g.catalog.RemoveUnreadNode(request.Context(), name); err == nil {
+			writer.WriteHeader(http.StatusNoContent)
+		}
+		return err
+	} else if err != nil {
 		return err
 	}
 	// It would keep running unseen: a gateway without plans, or a leader that no gateway finds.

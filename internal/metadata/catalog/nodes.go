@@ -97,6 +97,28 @@ func (c *Catalog) RemoveNode(ctx context.Context, name string, check func(cluste
 	return err
 }
 
+// RemoveUnreadNode removes a storage node that has not registered since the last rebuild, but is still in the roster.
+// It returns ErrNotFound for any other name.
+func (c *Catalog) RemoveUnreadNode(ctx context.Context, name string) error {
+	return c.updateOnce(ctx, SettingsID, &Receipt{IsComplete: true}, func(ctx context.Context) (*change, error) {
+		key := nodePrefix + name
+		state, err := c.readControlState(ctx, key)
+		if err != nil {
+			return nil, err
+		}
+		for id, unreadName := range state.rebuild.UnreadNodes {
+			if unreadName != name || state.keySnapshot[key] != nil {
+				continue
+			} else if state.isIncomplete() {
+				return nil, ErrRebuilding
+			}
+			next := &change{conditions: state.areUnchanged(key, rebuildKey)}
+			return next, c.addStorageNodeRemoval(ctx, next, cluster.Node{ID: id, Name: name})
+		}
+		return nil, fmt.Errorf("node %q: %w", name, ErrNotFound)
+	})
+}
+
 // updateNode stores the result of edit. The zero Node stands for an absent registration.
 func (c *Catalog) updateNode(ctx context.Context, name string, edit func(context.Context, *cluster.Node) error) (cluster.Node, error) {
 	var node cluster.Node
