@@ -33,11 +33,16 @@ type writeStateKey struct{}
 
 // WithIdempotencyKey returns a context in which a write that the caller repeats after an error takes
 // effect at most once. Use it for one write, from one goroutine. The retries within one call need no such context.
+// The key is new even if ctx has one.
 func WithIdempotencyKey(ctx context.Context) context.Context {
+	return context.WithValue(ctx, writeStateKey{}, &writeState{key: rand.Text(), uploadPaths: map[string]string{}})
+}
+
+func ensureIdempotencyKey(ctx context.Context) context.Context {
 	if getWriteState(ctx) != nil {
 		return ctx
 	}
-	return context.WithValue(ctx, writeStateKey{}, &writeState{key: rand.Text(), uploadPaths: map[string]string{}})
+	return WithIdempotencyKey(ctx)
 }
 
 func getWriteState(ctx context.Context) *writeState {

@@ -149,7 +149,7 @@ func (c *Client) callJSON(ctx context.Context, call request, input, output any) 
 		maps.Copy(header, call.header)
 		call.header = header
 	}
-	ctx = WithIdempotencyKey(ctx)
+	ctx = ensureIdempotencyKey(ctx)
 	return c.retry(ctx, c.config.RetryTimeout, func(gateway string) error {
 		call.body, call.size = bytes.NewReader(encoded), int64(len(encoded))
 		return c.sendAndDecode(ctx, gateway, call, output)

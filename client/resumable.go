@@ -54,7 +54,7 @@ func (c *Client) UploadResumable(ctx context.Context, id string, source io.Reade
 	if err := video.ValidateID(id); err != nil {
 		return nil, err
 	}
-	ctx = WithIdempotencyKey(ctx)
+	ctx = ensureIdempotencyKey(ctx)
 	upload := &resumableUpload{client: c, id: id, source: source, size: size, options: options, paths: getWriteState(ctx).uploadPaths}
 	if previous, err := url.Parse(options.UploadURL); err == nil {
 		if index := slices.Index(c.config.Gateways, previous.Scheme+"://"+previous.Host); index >= 0 {

@@ -71,7 +71,7 @@ func (c *Client) UploadTrack(ctx context.Context, id, name string, source io.Rea
 		return nil, err
 	}
 	call.header.Set(api.DigestHeader, api.FormatDigest(sum[:]))
-	ctx = WithIdempotencyKey(ctx)
+	ctx = ensureIdempotencyKey(ctx)
 	err = c.retry(ctx, c.config.RetryTimeout, func(gateway string) error {
 		call.body = io.NewSectionReader(source, 0, size)
 		return c.sendAndDecode(ctx, gateway, call, &record)

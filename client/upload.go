@@ -36,7 +36,7 @@ type UploadOptions struct {
 // Upload stores source as the video id, replacing an earlier version, and returns once it is
 // durable. A failed attempt is repeated from the start; see also UploadResumable.
 func (c *Client) Upload(ctx context.Context, id string, source io.ReaderAt, size int64, options UploadOptions) (*api.Video, error) {
-	ctx = WithIdempotencyKey(ctx)
+	ctx = ensureIdempotencyKey(ctx)
 	record, err := sendAndCompare(ctx, source, size, func(declaredDigest string, record *api.Video) error {
 		return c.retry(ctx, c.config.RetryTimeout, func(gateway string) error {
 			sendSource := func() error {
@@ -122,7 +122,7 @@ func sendAndCompare(ctx context.Context, source io.ReaderAt, size int64, send fu
 // UploadStream is Upload for a source of unknown size that can be read once, so only attempts
 // that fail before the first byte are repeated.
 func (c *Client) UploadStream(ctx context.Context, id string, source io.Reader, options UploadOptions) (*api.Video, error) {
-	ctx = WithIdempotencyKey(ctx) // A proxy that buffers the body may repeat the request.
+	ctx = ensureIdempotencyKey(ctx) // A proxy that buffers the body may repeat the request.
 	tracked := &singleUseReader{ctx: ctx, source: source, sum: make(chan []byte, 1), trailer: http.Header{api.DigestHeader: nil}}
 	tracked.output, tracked.input = io.Pipe()
 	defer tracked.output.Close()
