@@ -172,7 +172,7 @@ func (l *Log) replaceFile(ctx context.Context, lines []byte, source io.Reader) e
 	}
 	defer func() { _ = target.Cleanup() }() // only a temporary file remains after a failure
 	_, err = target.Write(lines)
-	reserveSpace(target.File)
+	allocateReserve(target.File)
 	if err := errors.Join(err, target.Sync()); err != nil {
 		return err
 	}

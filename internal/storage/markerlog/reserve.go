@@ -12,7 +12,7 @@ const reserveBytes = 1 << 20
 func (l *Log) ReserveSpace() {
 	if file, err := os.OpenFile(l.path, os.O_WRONLY, 0); err == nil {
 		defer file.Close()
-		reserveSpace(file)
+		allocateReserve(file)
 	}
 }
 
@@ -21,6 +21,14 @@ func (l *Log) ReserveSpace() {
 func reserveSpace(file *os.File) {
 	var status unix.Stat_t
 	if unix.Fstat(int(file.Fd()), &status) == nil && status.Blocks*512 < status.Size+reserveBytes/2 {
+		allocateReserve(file)
+	}
+}
+
+// allocateReserve disregards st_blocks. After a large write, that includes blocks which XFS releases when the file is closed.
+func allocateReserve(file *os.File) {
+	var status unix.Stat_t
+	if unix.Fstat(int(file.Fd()), &status) == nil {
 		_ = unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_KEEP_SIZE, status.Size, reserveBytes) // Appends work without it.
 	}
 }
