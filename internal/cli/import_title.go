@@ -47,6 +47,9 @@ func (i *importer) newReceipt(title *discovery.Title) receipts.Receipt {
 	for _, name := range title.EntryNames {
 		receipt.EntryURLs = append(receipt.EntryURLs, i.bucket.FormatURL(name))
 	}
+	if len(title.Members) > 1 {
+		receipt.MemberHashes = i.hashMembers(title, canBecomeTitle)
+	}
 	return receipt
 }
 
@@ -86,7 +89,9 @@ func (i *importer) importTitle(ctx context.Context, title *discovery.Title) (res
 	case t.previous != nil && t.previous.Fingerprint == t.receipt.Fingerprint:
 		return t.keepVideo(ctx, t.previous.SHA256)
 	case t.stored == nil && !i.Reimport:
-		if reason, err := t.checkAliases(ctx); reason != "" || err != nil {
+		if reason, err := t.checkFormerPackages(ctx); reason != "" || err != nil {
+			return importResult{Status: statusOmitted, Reason: reason}, err
+		} else if reason, err := t.checkAliases(ctx); reason != "" || err != nil {
 			return importResult{Status: statusOmitted, Reason: reason}, err
 		}
 	}
@@ -143,6 +148,9 @@ func (i *importer) isDeletion(lookupErr error) bool { return wasDeleted(lookupEr
 func (t *titleImport) keepDeletion() (result importResult, err error) {
 	if t.previous == nil && !t.DryRun {
 		err = t.putReceipt("")
+	} else if !t.DryRun && t.previous.Fingerprint == t.receipt.Fingerprint { // This completes a receipt of v0.6.0.
+		t.receipt.PublicPatterns = t.previous.PublicPatterns
+		err = t.putReceipt(t.previous.SHA256)
 	}
 	return importResult{Status: statusOmitted, Reason: "a video with its ID was deleted; pass --reimport to store it again"}, err
 }

@@ -5,6 +5,7 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"path"
 	"sync/atomic"
 	"testing"
 
@@ -117,4 +118,32 @@ func (f *fixture) testImportKeepsDeleteDuringTransfer(t *testing.T) {
 		}
 	})...)
 	require.Equal(t, 1, f.runCommand(t, nil, "info", "overlap-film").exitCode)
+}
+
+func (f *fixture) testImportOmitsMembersOfDeletedPackage(t *testing.T) {
+	bucket := f.startBucket(t, "members-", nil)
+	removeObject := func(key string) {
+		require.Equal(t, http.StatusNoContent, sendRequest(t, http.MethodDelete, bucket.endpoint+"/media/library/"+key, nil, nil).status)
+	}
+	variantsByMaster := map[string][]string{
+		"flat/master.m3u8": {"low", "high"}, "nested/master.m3u8": {"low/index", "high/index"},
+		"show/ep1.m3u8": {"ep1_low", "ep1_high"}, "show/ep2.m3u8": {"ep2/low", "ep2/high"},
+	}
+	for key, variants := range variantsByMaster {
+		master := "#EXTM3U\n"
+		for _, variant := range variants {
+			master += "#EXT-X-STREAM-INF:BANDWIDTH=1000\n" + variant + ".m3u8\n"
+			bucket.putEpisode(path.Join(path.Dir(key), path.Dir(variant)), path.Base(variant))
+		}
+		bucket.putObject("library/"+key, []byte(master))
+	}
+	bucket.runImport(0, "4 uploaded")
+	f.requireSuccess(t, "delete", "members-flat", "members-nested", "members-show-ep1", "members-show-ep2")
+	for key := range variantsByMaster {
+		removeObject(key)
+	}
+	bucket.runImport(0, "0 uploaded, 0 already stored, 0 failed")
+	removeObject("nested/low/index.m3u8")
+	bucket.putEpisode("flat", "sequel")
+	require.Contains(t, bucket.runImport(0, "1 uploaded, 0 already stored, 0 failed").stdout, "uploaded\ts3://media/library/flat/sequel.m3u8")
 }

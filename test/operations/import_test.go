@@ -89,6 +89,7 @@ func (f *fixture) testImport(t *testing.T) {
 		"OtherShard": f.testImportKeepsOtherShardsVideo, "ChangedSource": f.testImportKeepsChangeOfChangedSource,
 		"ChangedID": f.testImportKeepsDeleteWhenIDChanges, "DeleteDuringTransfer": f.testImportKeepsDeleteDuringTransfer,
 		"UnknownSource": f.testImportKeepsVideoWithoutReceipt, "OldReceiptOfOtherEndpoint": f.testOldReceiptKeepsOtherEndpointsVideo,
+		"DeletedMembers": f.testImportOmitsMembersOfDeletedPackage,
 	} {
 		t.Run(name, func(t *testing.T) { t.Parallel(); test(t) })
 	}

@@ -34,6 +34,8 @@ type Receipt struct {
 	// Fingerprint is that of the source's listing, and SHA256 is that of the video, or empty if that was already deleted.
 	Fingerprint string `json:"fingerprint"`
 	SHA256      string `json:"sha256"`
+	// MemberHashes identify the playlists and video files of a package: the low 32 bits of the XXH3 of each URL.
+	MemberHashes []uint32 `json:"member_hashes,omitempty"`
 	// PublicPatterns is the formatted list of the patterns that were published.
 	PublicPatterns string `json:"public_patterns"`
 }
