@@ -5,15 +5,23 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/sovira/vodstore/internal/format/media/mp4"
 )
 
 func TestZeroedMediaDataSizeIsRefused(t *testing.T) {
 	source := buildFragmentedMP4(4)
-	expected := storeBytes(t, source).Duration()
-	clear(source[bytes.Index(source, []byte("mdat"))-4:][:4])
-	if _, err := openBytes(source); err != nil {
-		require.ErrorIs(t, err, ErrInvalid)
-	} else if actual := storeBytes(t, source).Duration(); actual < expected {
-		t.Skipf("known issue zeroed_mdat_size_truncates_playback: duration=%v, expected %v", actual, expected)
+	offset := bytes.Index(source, []byte("mdat")) - 4
+	for _, size := range []int{0, len(source) - offset, bytes.LastIndex(source, []byte("moof")) - 4 - offset} {
+		copy(source[offset:], mp4.EncodeWords(uint32(size)))
+		_, err := openBytes(source)
+		require.ErrorIs(t, err, ErrInvalid, "size=%d", size)
 	}
+}
+
+func TestLastMediaDataBoxMayHaveSizeZero(t *testing.T) {
+	source := append(buildFragmentedMP4(4), mp4.BuildBox("mfra", make([]byte, 16))...)
+	expected := storeBytes(t, source).Duration()
+	clear(source[bytes.LastIndex(source, []byte("mdat"))-4:][:4])
+	require.Equal(t, expected, storeBytes(t, source).Duration())
 }

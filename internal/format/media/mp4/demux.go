@@ -24,6 +24,8 @@ type parser struct {
 	chapterTrackID uint32
 	// joinOffset is the start of the second moov box of concatenated recordings, or 0.
 	joinOffset int64
+	// dataEnd is the offset after the data of the samples that are listed so far.
+	dataEnd int64
 }
 
 // trackState is what the parser needs besides the track itself.
@@ -53,10 +55,16 @@ func Demux(reader *track.Reader) (*track.Movie, error) {
 		if state := p.tracks[uint32(t.Number)]; state.sizes.count > 0 {
 			p.readSampleTable(state)
 		}
+		for _, sample := range t.Samples {
+			p.dataEnd = max(p.dataEnd, sample.Offset+int64(sample.Size))
+		}
 	}
+	extends := p.findBox(moov, "mvex")
 	for current := range p.listChildren(box{offset: moov.end, end: end}) {
 		if current.boxType == "moof" {
 			p.readFragment(current)
+		} else if current.boxType == "mdat" && extends.exists() {
+			p.checkMediaDataSize(current)
 		}
 	}
 	p.alignJumps()

@@ -60,6 +60,16 @@ func (p *parser) checkFragmentHeader(current box) {
 	}
 }
 
+// checkMediaDataSize refuses an mdat box that contains a fragment after its samples.
+func (p *parser) checkMediaDataSize(mdat box) {
+	const signature, chunkBytes = "moof\x00\x00\x00\x10mfhd", 64 << 10
+	for offset := max(mdat.offset, p.dataEnd); offset < mdat.end && p.Err() == nil; offset += chunkBytes - int64(len(signature)) {
+		if bytes.Contains(p.Peek(offset, int(min(mdat.end-offset, chunkBytes))), []byte(signature)) {
+			p.Fail(track.NewInvalidError("the file is damaged: the mdat box at offset %d has size %d, which includes the next fragment", mdat.start, p.PeekUint(mdat.start, 4)))
+		}
+	}
+}
+
 func (p *parser) countFragment(moof box) {
 	for traf := range p.listChildren(moof) {
 		if traf.boxType != "traf" {
@@ -117,6 +127,7 @@ func (p *parser) readFragment(moof box) {
 		for run := range p.listChildren(traf) {
 			if run.boxType == "trun" {
 				dataOffset = p.readRun(state, run, defaults, baseOffset, dataOffset)
+				p.dataEnd = max(p.dataEnd, dataOffset)
 			}
 		}
 	}
