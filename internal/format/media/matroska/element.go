@@ -28,6 +28,7 @@ const (
 	idTransferCharacteristics, idPrimaries        = 0x55ba, 0x55bb
 	idAudio, idSamplingFrequency, idChannels      = 0xe1, 0xb5, 0x9f
 	idProjection, idProjectionPoseRoll            = 0x7670, 0x7675
+	idProjectionPoseYaw                           = 0x7673
 	idBitDepth, idAlphaMode, idChapters           = 0x6264, 0x53c0, 0x1043a770
 	idBlockAdditionMapping, idBlockDuration       = 0x41e4, 0x9b
 	idBlockAddIDType, idBlockAddIDExtraData       = 0x41e7, 0x41ed

@@ -79,7 +79,7 @@ func (p *parser) readTrackEntry(entry element) {
 	p.tracks[uint64(t.Number)] = state
 }
 
-// readDisplayProperties converts the rotation, the display size and the color description to their ISO BMFF forms.
+// readDisplayProperties converts the rotation, the mirroring, the display size and the color description to their ISO BMFF forms.
 func (p *parser) readDisplayProperties(t *track.Track, video element) {
 	displayWidth := p.readUint(p.findElement(video, idDisplayWidth), int64(t.Width), math.MaxUint16)
 	displayHeight := p.readUint(p.findElement(video, idDisplayHeight), int64(t.Height), math.MaxUint16)
@@ -87,8 +87,9 @@ func (p *parser) readDisplayProperties(t *track.Track, video element) {
 	if horizontal != vertical && horizontal > 0 && vertical > 0 {
 		t.ExtraBoxes = append(t.ExtraBoxes, track.Box{Type: "pasp", Payload: mp4.EncodeWords(horizontal, vertical)})
 	}
-	if degrees := p.readFloat(p.findElement(video, idProjection, idProjectionPoseRoll), 0); degrees != 0 && math.Abs(degrees) <= 180 {
-		t.Geometry = mp4.BuildGeometry(t.Width, t.Height, degrees)
+	isMirrored := math.Abs(p.readFloat(p.findElement(video, idProjection, idProjectionPoseYaw), 0)) == 180
+	if degrees := p.readFloat(p.findElement(video, idProjection, idProjectionPoseRoll), 0); (degrees != 0 || isMirrored) && math.Abs(degrees) <= 180 {
+		t.Geometry = mp4.BuildGeometry(t.Width, t.Height, degrees, isMirrored)
 	}
 	const unspecified, fullRange = 2, 2
 	color := p.findElement(video, idColor)

@@ -34,10 +34,15 @@ func appendWords(data []byte, words ...uint32) []byte {
 }
 
 // BuildGeometry returns the matrix and the size of a tkhd box, for a counterclockwise rotation.
-func BuildGeometry(width, height int, degrees float64) []byte {
+// If isMirrored, a horizontal flip precedes it.
+func BuildGeometry(width, height int, degrees float64, isMirrored bool) []byte {
+	scaleX := 1.0
+	if isMirrored {
+		scaleX = -1
+	}
 	sine, cosine := math.Sincos(degrees * math.Pi / 180)
 	encode := func(value float64) uint32 { return uint32(int32(math.Round(value * 0x10000))) }
-	return EncodeWords(encode(cosine), encode(-sine), 0, encode(sine), encode(cosine), 0, 0, 0, 0x40000000, uint32(width)<<16, uint32(height)<<16)
+	return EncodeWords(encode(scaleX*cosine), encode(-scaleX*sine), 0, encode(sine), encode(cosine), 0, 0, 0, 0x40000000, uint32(width)<<16, uint32(height)<<16)
 }
 
 // BuildInitSegment returns the ftyp and moov boxes of a fragmented file that holds only t.
@@ -48,7 +53,7 @@ func BuildInitSegment(t *track.Track) []byte {
 	}
 	geometry := t.Geometry
 	if geometry == nil {
-		geometry = BuildGeometry(t.Width, t.Height, 0)
+		geometry = BuildGeometry(t.Width, t.Height, 0, false)
 	}
 	const enabledInMovie, undeterminedLanguage = 3, 0x55c4
 	emptyTable := EncodeWords(0, 0)
