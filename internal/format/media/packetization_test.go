@@ -112,3 +112,28 @@ func TestAudioOfALaterProgramMapIsServed(t *testing.T) {
 	require.Len(t, stored.Renditions, 2)
 	require.Equal(t, stored.listEndMillis(0)[3], slices.Max(stored.listEndMillis(1)))
 }
+
+// buildReorderedPacket is buildVideoPacket with a presentation time one frame after the decode time.
+func buildReorderedPacket(frameIndex int, payload string) []byte {
+	packet := buildVideoPacket(frameIndex+1, string(buildVideoPacket(frameIndex, "")[183:])+payload)
+	copy(packet[188-len(payload)-12:], []byte{0xc0, 10})
+	return packet
+}
+
+func TestLostPESHeaderIsNoReasonForRefusal(t *testing.T) {
+	const frameCount, damagedIndex = 100, 50
+	pictures, source := listPictures(shortSPS), buildTransportStream(0x1b, 0, 0)
+	for index := range frameCount {
+		picture := pictures[min(index, 2+index%2)]
+		if index == damagedIndex {
+			source = append(source, buildVideoPacket(noTimestamp, picture)...)
+		} else {
+			source = append(source, buildReorderedPacket(index, picture)...)
+		}
+	}
+	stored := storeBytes(t, source)
+	require.Contains(t, strings.Join(stored.Warnings, "\n"), "1 frames without a timestamp")
+	samples := stored.demuxRendition(t, 0).Samples
+	require.Len(t, samples, frameCount)
+	require.Equal(t, samples[0].CompositionOffset, samples[damagedIndex].CompositionOffset)
+}

@@ -27,7 +27,9 @@ var (
 	partExtensions     = append(strings.Fields(".mp4 .m4v .m4a .mov .mkv .mka .webm"), subtitleExtensions...)
 	// languageSuffixPattern matches the end of "en", "film.pt-BR", "audio_deu" and "Film.EN".
 	languageSuffixPattern = regexp.MustCompile(`(?:(?:^|[._-])([a-z]{2}(?:-[A-Za-z0-9]{2,4}|_[A-Z]{2})?|[a-z]{3})|\.([A-Z]{2,3}))$`)
-	rolesBySuffix         = map[string]manifest.Roles{
+	// hearingImpairedPattern matches the end of "film.en.hi", where hi is not Hindi.
+	hearingImpairedPattern = regexp.MustCompile(`\.([a-z]{2,3})(?:-[A-Za-z0-9]{2,4})?\.(?i:hi)$`)
+	rolesBySuffix          = map[string]manifest.Roles{
 		".default": manifest.RoleDefault, ".forced": manifest.RoleForced, ".sdh": manifest.RoleCaption, ".cc": manifest.RoleCaption, ".commentary": manifest.RoleCommentary,
 	}
 )
@@ -129,6 +131,9 @@ func (b *titleBuilder) addPart(source io.ReaderAt, file *hlspackage.File) error 
 	if err != nil {
 		return err
 	}
+	if err := track.ReserveObjectMemory(source, int(slices.Max(movie.objectSizes))); err != nil { // for hashFiles and segmentReader
+		return err
+	}
 	b.extentsByPart[file] = movie.visitExtents
 	b.hasDependentSegments = b.hasDependentSegments || movie.template.HasDependentSegments
 	for _, warning := range movie.template.Warnings {
@@ -138,6 +143,9 @@ func (b *titleBuilder) addPart(source io.ReaderAt, file *hlspackage.File) error 
 		t := &titleTrack{Rendition: rendition, part: file, files: movie.remuxer.listTrackFiles(index, &rendition)}
 		if t.isMuxedAudio = rendition.IsAudioOnly && !movie.template.Renditions[0].IsAudioOnly; rendition.IsAudioOnly && len(movie.template.Renditions) == 1 {
 			name, language, roles := parsePartName(file.Path)
+			if language != "" && t.Language != "" && !strings.HasPrefix(t.Language, language[:2]) {
+				b.Warnings = append(b.Warnings, fmt.Sprintf("%q: the name sets the language %s, but the track is tagged %s; to use the tag, run vodstore tracks set with --language %[3]s", file.Path, language, t.Language))
+			}
 			t.Name, t.Language, t.Roles = cmp.Or(movie.remuxer.tracks[0].Name, name), cmp.Or(language, t.Language), t.Roles|roles
 		}
 		t.partVideo, t.maxRank = &movie.template.Renditions[0], math.MaxInt
@@ -181,6 +189,9 @@ func parsePartName(filePath string) (name, language string, roles manifest.Roles
 	stem := name
 	for suffix := path.Ext(stem); rolesBySuffix[strings.ToLower(suffix)] != 0; suffix = path.Ext(stem) {
 		stem, roles = strings.TrimSuffix(stem, suffix), roles|rolesBySuffix[strings.ToLower(suffix)]
+	}
+	if match := hearingImpairedPattern.FindStringSubmatch(stem); match != nil && len(track.NormalizeLanguage(match[1])) == 2 && slices.Contains(subtitleExtensions, strings.ToLower(path.Ext(filePath))) {
+		stem, roles = strings.TrimSuffix(stem, path.Ext(stem)), roles|manifest.RoleCaption
 	}
 	if match := languageSuffixPattern.FindStringSubmatch(stem); match != nil {
 		language = track.NormalizeLanguage(match[1] + match[2])

@@ -63,6 +63,19 @@ type Uploader struct {
 // integrityChecker is a source that can tell whether its earlier reads were correct.
 type integrityChecker interface{ CheckIntegrity() error }
 
+// cancelableSource ends parsing and remuxing, which take no context, at their next read.
+type cancelableSource struct {
+	source          io.ReaderAt
+	getContextError func() error
+}
+
+func (s cancelableSource) ReadAt(buffer []byte, offset int64) (int, error) {
+	if err := s.getContextError(); err != nil {
+		return 0, err
+	}
+	return s.source.ReadAt(buffer, offset)
+}
+
 // Upload stores source as the current version of request.ID. parse returns the asset of source; it runs
 // beside the hashing, because it may wait for the end of a source that is still arriving.
 func (u *Uploader) Upload(ctx context.Context, request Request, source io.ReaderAt, size int64, parse func(source io.ReaderAt) (*media.Asset, error)) (*Result, error) {
@@ -72,7 +85,7 @@ func (u *Uploader) Upload(ctx context.Context, request Request, source io.Reader
 			return nil, err
 		}
 		result, err := u.attemptUpload(ctx, request, source, size, func() (*media.Asset, error) {
-			asset, err := parse(&meteredSource{ReaderAt: source, reserved: reserved})
+			asset, err := parse(&meteredSource{ReaderAt: cancelableSource{source, ctx.Err}, reserved: reserved})
 			if err == nil {
 				asset.ReserveMemory = reserved.grow
 			}

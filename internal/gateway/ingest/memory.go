@@ -85,7 +85,7 @@ func (r *reservation) grow(objectBytes int) error {
 	return nil
 }
 
-// meteredSource charges the sample lists of one attempt to a reservation.
+// meteredSource charges the parsing of one attempt to a reservation.
 type meteredSource struct {
 	io.ReaderAt
 	reserved  *reservation
@@ -102,6 +102,11 @@ func (s *meteredSource) ReserveMemory(byteCount int64) error {
 		return errNeedsMemory
 	}
 	return nil
+}
+
+// ReserveObjectMemory implements track.MemoryReserver.
+func (s *meteredSource) ReserveObjectMemory(objectBytes int) error {
+	return s.reserved.grow(objectBytes)
 }
 
 // tryExtend reports whether r holds the required bytes.

@@ -18,8 +18,9 @@ type pictureSplitter struct {
 	// hasSample is set from the first slice on. The current sample is the track's last.
 	hasSample, lacksSecondField bool
 	// times are those of the last PES packets that no picture has used.
-	times                            []pesTime
-	hasReordering, hasUntimedPicture bool
+	times               []pesTime
+	hasReordering       bool
+	untimedPictureCount int
 }
 
 // pesTime applies to the first picture that starts at or after payloadOffset.
@@ -33,6 +34,11 @@ func (c *sampleCollector) readVideo(timestamps, payload []byte) error {
 		delay := subtractTimes(readTimestamp(timestamps), readTimestamp(timestamps[len(timestamps)-timestampBytes:]))
 		p.times = append(p.times[max(len(p.times)-maxTimeCount, 0):], pesTime{c.payloadBytes - int64(len(payload)), c.stream.time, delay})
 		p.hasReordering = p.hasReordering || delay > 0
+	}
+	if size := len(p.pending) + len(payload); size > cap(p.pending) {
+		if err := track.ReserveObjectMemory(c.scanner.reader.source, size); err != nil {
+			return err
+		}
 	}
 	p.pending = append(p.pending, payload...)
 	for {
@@ -95,7 +101,8 @@ func (c *sampleCollector) startPicture(sliceStart int) error {
 	if hasTime || len(video.Samples) == 0 {
 		return c.appendSample(sample, time.decodeTime)
 	}
-	video.Samples, c.untimedCount, p.hasUntimedPicture = append(video.Samples, sample), c.untimedCount+1, true
+	sample.CompositionOffset = video.Samples[0].CompositionOffset
+	video.Samples, c.untimedCount, p.untimedPictureCount = append(video.Samples, sample), c.untimedCount+1, p.untimedPictureCount+1
 	return c.scanner.ReserveSamples(video.Track, 1)
 }
 
@@ -124,8 +131,13 @@ func (c *sampleCollector) finishPicture(length int) error {
 func (c *sampleCollector) finishVideo() error {
 	samples := c.stream.Samples
 	lastTimed := len(samples) - 1 - c.untimedCount
-	if c.pictures.hasUntimedPicture && (c.pictures.hasReordering || lastTimed == 0) {
+	const minFramesPerLostHeader = 20 // More frames without a timestamp are the muxer's choice, not packet loss.
+	switch count := c.pictures.untimedPictureCount; {
+	case count == 0:
+	case lastTimed == 0 || c.pictures.hasReordering && count*minFramesPerLostHeader > len(samples):
 		return track.NewUnsupportedError(track.TranscodeCommand, "%s has frames without a timestamp, whose times do not follow from those of the other frames", c.stream.Track)
+	case c.pictures.hasReordering:
+		c.scanner.AddWarning("%s has %d frames without a timestamp, as after packet loss, whose times are estimated; convert it with: %s", c.stream.Track, count, track.TranscodeCommand)
 	}
 	for index := lastTimed; c.untimedCount > 0 && index < len(samples); index++ {
 		samples[index].Duration = samples[lastTimed-1].Duration

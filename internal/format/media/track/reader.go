@@ -92,21 +92,36 @@ func ReadFull(source io.ReaderAt, buffer []byte, offset int64) error {
 	return nil
 }
 
-// MemoryReserver is a source that bounds the memory of its sample lists.
+// MemoryReserver is a source that bounds the memory for parsing it.
 type MemoryReserver interface {
-	// ReserveMemory precedes the allocation of byteCount more bytes.
+	// ReserveMemory precedes the allocation of byteCount more bytes for sample lists.
 	ReserveMemory(byteCount int64) error
+	// ReserveObjectMemory precedes the allocation of up to 5 temporary buffers of objectBytes each.
+	ReserveObjectMemory(objectBytes int) error
 }
 
-// ReserveSampleMemory precedes the allocation of count samples. It fails r if the source, or the archive
-// that contains it, is a MemoryReserver that refuses. It reports whether r has no error.
-func (r *Reader) ReserveSampleMemory(count int64) bool {
-	const sampleBytes = 24
-	source := r.source
+// findReserver returns the source, or the archive that contains it, if that is a MemoryReserver.
+func findReserver(source io.ReaderAt) (MemoryReserver, bool) {
 	if section, isSection := source.(*io.SectionReader); isSection {
 		source, _, _ = section.Outer()
 	}
-	if reserver, found := source.(MemoryReserver); found && r.err == nil {
+	reserver, found := source.(MemoryReserver)
+	return reserver, found
+}
+
+// ReserveObjectMemory calls that method of the source's MemoryReserver, if it has one.
+func ReserveObjectMemory(source io.ReaderAt, objectBytes int) error {
+	if reserver, found := findReserver(source); found {
+		return reserver.ReserveObjectMemory(objectBytes)
+	}
+	return nil
+}
+
+// ReserveSampleMemory precedes the allocation of count samples. It fails r if the source's MemoryReserver
+// refuses. It reports whether r has no error.
+func (r *Reader) ReserveSampleMemory(count int64) bool {
+	const sampleBytes = 24
+	if reserver, found := findReserver(r.source); found && r.err == nil {
 		r.Fail(reserver.ReserveMemory(count * sampleBytes))
 	}
 	return r.err == nil

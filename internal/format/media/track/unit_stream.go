@@ -31,6 +31,11 @@ func (s *UnitStream) AppendUnit(payloadOffset int64, length int) error {
 	if len(s.units) == maxUnitCount {
 		return NewTooLargeError(SplitCommand, "a track has more than %d frames or NAL units", maxUnitCount)
 	}
+	// Each unit may start a sample, and append holds both lists twice while they grow.
+	const batchCount, samplesPerUnit = 4096, 4
+	if len(s.units)%batchCount == 0 && !s.Source.ReserveSampleMemory(batchCount*samplesPerUnit) {
+		return s.Source.Err()
+	}
 	s.units = append(s.units, unit{s.Size, payloadOffset})
 	s.Size += s.PrefixBytes + int64(length)
 	return nil
