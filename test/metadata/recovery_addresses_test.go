@@ -6,6 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/sovira/vodstore/internal/metadata/catalog/catalogtest"
+	"github.com/sovira/vodstore/internal/rpc/credentials"
 	"github.com/sovira/vodstore/internal/testutil/testcluster"
 )
 
@@ -26,4 +28,21 @@ func TestForcedRecoveryNamesAMemberWithOutdatedAddresses(t *testing.T) {
 	g.start(2)
 	g.requireUnavailable()
 	g.requireCatalogCommand("recover", "--accept-data-loss")
+}
+
+func TestRunningClientFollowsAMemberToItsNewAddress(t *testing.T) {
+	t.Parallel()
+	g := startMemberGroup(t, 1, 1)
+	records := g.commitVideos()
+	loadedEarlier, err := credentials.Load(g.identity.Directory)
+	require.NoError(t, err)
+	client := catalogtest.Open(t, loadedEarlier)
+	g.kill(0)
+	g.identity.Members[0].Address = fmt.Sprint("127.0.0.1:", testcluster.ReservePorts(t))
+	g.saveIdentity()
+	g.startAndWait(0)
+	_, err = client.GetVideo(t.Context(), records[0].ID)
+	require.NoError(t, err)
+	_, isAvailable := client.ProbeMembers(t.Context(), g.httpClient, loadedEarlier)
+	require.True(t, isAvailable)
 }

@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -27,6 +28,9 @@ func TestReplacedMemberThatReturnsCompletesNoMajority(t *testing.T) {
 	old.identity, err = credentials.Load(oldCredentials)
 	require.NoError(t, err)
 	require.NoError(t, os.Rename(g.getDataDirectory(2), old.getDataDirectory(2)))
+	old.startAndWait(2)
+	defer old.kill(2)
+	old.sendSignal(syscall.SIGSTOP, 2)
 	g.identity.Members[2].Address = fmt.Sprint("127.0.0.1:", testcluster.ReservePorts(t))
 	g.saveIdentity()
 	g.startAndWait(2)
@@ -34,8 +38,7 @@ func TestReplacedMemberThatReturnsCompletesNoMajority(t *testing.T) {
 	g.startAndWait(0)
 
 	g.sendSignal(syscall.SIGSTOP, 2)
-	old.start(2)
-	defer old.kill(2)
+	old.sendSignal(syscall.SIGCONT, 2)
 	old.waitUntil(waitTimeout, "the old process runs on a copy", func(statuses []catalog.MemberStatus) bool {
 		return statuses[2].Err == nil && statuses[2].Shards[0].DatabaseBytes > 0
 	})
@@ -46,6 +49,14 @@ func TestReplacedMemberThatReturnsCompletesNoMajority(t *testing.T) {
 		g.sendSignal(syscall.SIGCONT, paused)
 		g.requireVideos(records)
 	}
+
+	// With copies, a majority of replaced members would elect a leader of its own.
+	g.sendSignal(syscall.SIGCONT, 2)
+	old.kill(2)
+	old.start(2)
+	old.waitUntil(waitTimeout, "the restarted old process gets no copy", func(statuses []catalog.MemberStatus) bool {
+		return statuses[2].Err == nil && strings.Contains(statuses[2].Shards[0].Detail, "replaced")
+	})
 }
 
 func TestInitializedReplacementsCompleteNoMajority(t *testing.T) {

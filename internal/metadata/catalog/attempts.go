@@ -87,6 +87,13 @@ func (c *Catalog) checkEarlierAttempts(ctx context.Context, id string, attempt *
 	}
 	// An incarnation is at least the Unix time at which it began. The commit follows within callTimeout.
 	isSameIncarnation := !isShardClosed(control) && int64(fence.Incarnation) < since.Unix()
+	if !isSameIncarnation && !isShardClosed(control) { // The clock of the recovery's command may have been ahead.
+		state, err := c.GetRebuildState(ctx)
+		if err != nil {
+			return err
+		}
+		isSameIncarnation = state.Incarnation == fence.Incarnation && !state.CompletedAt.IsZero() && state.CompletedAt.Before(since)
+	}
 	if age := c.Now().Sub(since); isSameIncarnation && age < intentRetention-callTimeout && c.haveAllGatewaysStoredReceipts(age) {
 		return nil
 	}

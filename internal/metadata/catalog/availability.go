@@ -22,7 +22,7 @@ func (c *Catalog) ProbeMembers(ctx context.Context, client *http.Client, cluster
 		statuses = c.probeEndpoints(ctx)
 		return statuses, c.countServingReplicas(statuses) > 0
 	}
-	statuses = GetMemberStatuses(ctx, client, cluster.Identity)
+	statuses = GetMemberStatuses(ctx, client, cluster.ReloadIdentity())
 	return statuses, c.countServingReplicas(statuses) > len(statuses)/2
 }
 

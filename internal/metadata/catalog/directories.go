@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -42,6 +43,10 @@ func (c *Catalog) SetDataDirectories(ctx context.Context, name string, id video.
 		}
 		if revision == 0 { // A restore needs a catalog without any key.
 			return nil, fmt.Errorf("node %q: %w", name, ErrNotFound)
+		}
+		var stored directoriesValue // A full shard would refuse even an equal value.
+		if _, err := c.shards[0].readValue(ctx, directoriesPrefix+name, &stored); err != nil || stored.NodeID == id && maps.Equal(stored.ByPath, byPath) {
+			return nil, err
 		}
 		return &change{
 			conditions: []clientv3.Cmp{hasRevision(nodePrefix+name, revision)},

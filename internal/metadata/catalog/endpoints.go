@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"context"
 	"crypto/tls"
 	"encoding/json"
 	"errors"
@@ -9,6 +10,7 @@ import (
 	"math"
 	"net"
 	"os"
+	"slices"
 	"strconv"
 
 	"go.etcd.io/etcd/client/pkg/v3/transport"
@@ -70,7 +72,25 @@ func ListEndpoints(cluster *credentials.Credentials) (Endpoints, error) {
 			endpoints.Shards[index] = append(endpoints.Shards[index], addresses.Client)
 		}
 	}
+	endpoints.DialOptions = []grpc.DialOption{grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
+		return dialMember(ctx, cluster, endpoints.Shards, address)
+	})}
 	return endpoints, nil
+}
+
+// dialMember connects to the present address of the member that had address in shards, so that a running process follows a replacement.
+func dialMember(ctx context.Context, cluster *credentials.Credentials, shards [][]string, address string) (net.Conn, error) {
+	for shardIndex, addresses := range shards {
+		if memberIndex := slices.Index(addresses, address); memberIndex >= 0 {
+			present, err := GetShardAddresses(cluster.ReloadIdentity().Members[memberIndex].Address, shardIndex)
+			if err != nil {
+				return nil, err
+			}
+			address = present.Client
+			break
+		}
+	}
+	return (&net.Dialer{}).DialContext(ctx, "tcp", address)
 }
 
 func parseExternalEndpoints(cluster *credentials.Credentials, text []byte) (Endpoints, error) {

@@ -53,3 +53,12 @@ func TestRetryFromBeforeTheLastUpgradeNeedsAnUnchangedVideo(t *testing.T) {
 	requireCurrent(t, running, later)
 	require.NoError(t, running.DeleteVideo(newAttemptContext(t, time.Now().Add(time.Hour)), "pilot"))
 }
+
+func TestRetryAfterARebuildIgnoresTheClockOfItsCommand(t *testing.T) {
+	client := catalogtest.Start(t, 1)
+	client.SetFormatLevel(cluster.FormatLevel)
+	require.NoError(t, client.BeginIncarnationAfter(t.Context(), uint64(time.Now().Add(time.Hour).Unix())))
+	catalogtest.CompleteRebuild(t, client)
+	require.ErrorIs(t, client.DeletePremiere(newAttemptContext(t, time.Now().Add(-time.Minute)), "pilot"), catalog.ErrOutcomeUnknown)
+	require.NoError(t, client.DeletePremiere(newAttemptContext(t, time.Now().Add(time.Minute)), "pilot"))
+}

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -26,6 +27,8 @@ type RebuildState struct {
 	// Incarnation is that of the rebuild, and FirstIncarnation the one since which the catalog has been
 	// incomplete. They differ after a repeated command. v0.6.0 drops both.
 	Incarnation, FirstIncarnation uint64
+	// CompletedAt is the cluster's time at which the catalog was opened, or zero. v0.6.0 drops it.
+	CompletedAt time.Time
 	// LastNodeID bounds the IDs of the nodes that existed before the loss.
 	LastNodeID video.NodeID
 	// UnreadNodes names the nodes whose markers could not be read in full.
@@ -122,6 +125,7 @@ func (l *Leadership) CompleteRebuild(ctx context.Context, nodeIDs []video.NodeID
 	}
 	return l.UpdateRebuildState(ctx, func(state *RebuildState) {
 		state.IsIncomplete, state.LastNodeID, state.AppliedNodes = false, max(state.LastNodeID, lastID), slices.Sorted(slices.Values(nodeIDs))
+		state.CompletedAt = l.Now()
 	})
 }
 

@@ -91,7 +91,10 @@ func (s *shard) update(ctx context.Context, prepare func(context.Context) (*chan
 			}
 		}
 		// etcd applies the write that exceeds its quota and still returns an error.
-		if errors.Is(err, rpctypes.ErrNoSpace) && !isOverQuota {
+		if errors.Is(err, rpctypes.ErrNoSpace) {
+			if isOverQuota {
+				return fmt.Errorf("%w: shard %d has exceeded its quota: %w", ErrUnavailable, s.index, err)
+			}
 			isOverQuota = true
 			continue
 		}

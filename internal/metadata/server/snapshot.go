@@ -6,6 +6,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
+	"net/url"
 	"strconv"
 	"strings"
 	"time"
@@ -29,6 +30,10 @@ func (m *member) serveSnapshot(writer http.ResponseWriter, request *http.Request
 		http.Error(writer, fmt.Sprintf("shard is %q, expected 0 to %d", request.PathValue("shard"), len(m.replicas)-1), http.StatusNotFound)
 		return
 	}
+	if err := m.verifyRequester(request.URL.Query()); err != nil {
+		http.Error(writer, err.Error(), http.StatusForbidden)
+		return
+	}
 	server := m.replicas[index].server.Load()
 	if server == nil {
 		http.Error(writer, "the replica is not running", http.StatusServiceUnavailable)
@@ -46,6 +51,19 @@ func (m *member) serveSnapshot(writer http.ResponseWriter, request *http.Request
 	if _, err := snapshot.WriteTo(deadlineWriter{writer}); err != nil {
 		m.replicas[index].logger.Warn("send snapshot", "error", err)
 	}
+}
+
+// verifyRequester refuses a replaced member. A majority of them would otherwise elect a leader of
+// its own, because their copies of identity.json agree. v0.6.0 sends no query.
+func (m *member) verifyRequester(query url.Values) error {
+	if !query.Has("member") {
+		return nil
+	}
+	memberIndex, err := findMember(m.node.Credentials, query.Get("member"))
+	if err != nil {
+		return err
+	}
+	return m.peers.VerifyProcess(memberIndex, query.Get("process"))
 }
 
 // copyShard replaces the replica by a copy from a member that others agree with. sources have a leader.
@@ -75,6 +93,7 @@ func (r *replica) copyFrom(ctx context.Context, source credentials.Member, minIn
 	if err != nil {
 		return err
 	}
+	request.URL.RawQuery = url.Values{"member": {r.member.config.Name}, "process": {r.member.peers.processID}}.Encode()
 	response, err := r.member.node.Client.Do(request)
 	if err != nil {
 		return err

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"time"
 )
@@ -85,6 +86,24 @@ func Load(directory string) (*Credentials, error) {
 		}
 	}
 	return loaded, nil
+}
+
+// ReloadIdentity returns Identity with the addresses that IdentityFile has now for its members. It
+// ignores a file that is invalid or belongs to another cluster.
+func (c *Credentials) ReloadIdentity() Identity {
+	var stored Identity
+	text, err := os.ReadFile(c.Path(IdentityFile))
+	if err != nil || json.Unmarshal(text, &stored) != nil || stored.ClusterID != c.ClusterID {
+		return c.Identity
+	}
+	reloaded := c.Identity
+	reloaded.Members = slices.Clone(c.Members)
+	for _, member := range stored.Members {
+		if index := slices.IndexFunc(c.Members, func(known Member) bool { return known.Name == member.Name }); index >= 0 {
+			reloaded.Members[index] = member
+		}
+	}
+	return reloaded
 }
 
 // Path returns the path of one file of the directory.

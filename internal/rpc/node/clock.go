@@ -9,7 +9,7 @@ import (
 
 // ListMembers returns the metadata members, which the registry lacks.
 func (n *Node) ListMembers() (members []cluster.Node) {
-	for _, member := range n.Credentials.Members {
+	for _, member := range n.Credentials.ReloadIdentity().Members {
 		members = append(members, cluster.Node{Name: member.Name, Role: cluster.RoleMetadata, Address: member.Address})
 	}
 	return members
