@@ -26,7 +26,7 @@ func PublishRemovals(ctx context.Context, store *catalog.Catalog, fleet *health.
 	// The next nodes on the ring replace witnesses that are down, which the Publisher serves when they return.
 	view := fleet.GetView()
 	ring := markers.NewRing(slices.DeleteFunc(view.ListNodes(), func(node cluster.Node) bool { return !view.Get(node.ID).IsAvailable() }))
-	sender := &markerSender{fleet: fleet, timeout: removalTimeout}
+	sender := &markerSender{fleet: fleet, timeout: removalTimeout, hasNewRemovals: true}
 	for id, removal := range byID {
 		sender.add(ctx, ring.ListWitnesses(id), slices.Concat(removal.Successor, removal.Removed))
 	}

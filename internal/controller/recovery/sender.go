@@ -21,11 +21,12 @@ const maxBufferedBytes = 32 << 20
 
 // markerSender sends the markers of many videos in few calls, in order. It skips a node after its first failure.
 type markerSender struct {
-	fleet         *health.Fleet
-	timeout       time.Duration
-	buffered      map[video.NodeID][]video.Marker
-	bufferedBytes int
-	failures      map[video.NodeID]error
+	fleet          *health.Fleet
+	timeout        time.Duration
+	hasNewRemovals bool // Otherwise the markers repeat earlier ones.
+	buffered       map[video.NodeID][]video.Marker
+	bufferedBytes  int
+	failures       map[video.NodeID]error
 }
 
 func (s *markerSender) add(ctx context.Context, targets []video.NodeID, added []video.Marker) {
@@ -44,7 +45,7 @@ func (s *markerSender) add(ctx context.Context, targets []video.NodeID, added []
 
 func (s *markerSender) flush(ctx context.Context) {
 	failures := forEachNode(s.buffered, func(id video.NodeID, buffered []video.Marker) error {
-		_, err := health.Call(ctx, s.fleet, id, s.timeout, control.WriteMarkers, &control.WriteMarkersRequest{Markers: buffered, Incarnation: new(s.fleet.GetFence().Incarnation)})
+		_, err := health.Call(ctx, s.fleet, id, s.timeout, control.WriteMarkers, &control.WriteMarkersRequest{Markers: buffered, Incarnation: new(s.fleet.GetFence().Incarnation), IsRepeated: !s.hasNewRemovals})
 		return err
 	})
 	for id, failure := range failures {

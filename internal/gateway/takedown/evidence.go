@@ -21,6 +21,8 @@ const (
 	UnknownCommitOrder = math.MaxUint64
 	// maxCatalogPollAge is the age from which the storage nodes are polled too.
 	maxCatalogPollAge = 2500 * time.Millisecond
+	// maxOrderLag exceeds the time between the choice of a removal's order and its commit.
+	maxOrderLag = time.Minute
 	// A request that finds no evidence, as after a pause of the process, waits for the next poll.
 	evidenceTimeout       = pollInterval
 	evidenceRetryInterval = 50 * time.Millisecond
@@ -34,6 +36,7 @@ func (m *Monitor) PollMarkers(ctx context.Context, client *http.Client, listNode
 		if poller.updateNodes(listNodes(ctx), catalogPolledAt); time.Since(catalogPolledAt) < maxCatalogPollAge {
 			poller.clearRemovals()
 		} else {
+			poller.minOrder = uint64(m.catalog.Now().Add(-time.Since(catalogPolledAt) - maxOrderLag).UnixNano())
 			poller.pollNodes(ctx, catalogPolledAt)
 		}
 	})

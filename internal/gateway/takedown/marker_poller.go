@@ -61,6 +61,7 @@ type markerPoller struct {
 	client   *http.Client
 	removals *markedRemovals
 	nodes    map[video.NodeID]*polledNode
+	minOrder uint64 // of the removals that the last poll of the catalog may have missed
 }
 
 type polledNode struct {
@@ -140,7 +141,7 @@ func (p *markerPoller) pollNodes(ctx context.Context, catalogPolledAt time.Time)
 	}
 	for _, node := range p.nodes {
 		calls.Go(func() {
-			request := &control.ListRemovalsRequest{MaxAge: startedAt.Sub(selectLatest(catalogPolledAt, node.readAt)) + markerPollTimeout, LastNodeID: lastNodeID}
+			request := &control.ListRemovalsRequest{MaxAge: startedAt.Sub(selectLatest(catalogPolledAt, node.readAt)) + markerPollTimeout, LastNodeID: lastNodeID, MinOrder: p.minOrder}
 			list, err := control.ListRemovals.CallNode(ctx, p.client, node.ID, node.Address, request)
 			if connect.CodeOf(err) == connect.CodeUnimplemented {
 				list = &control.RemovalList{CompleteAge: math.MaxInt64} // Streams must survive an outage of metadata during an upgrade too.

@@ -24,6 +24,8 @@ type WriteMarkersRequest struct {
 	// Incarnation is that in which the write began, or in which the markers were read from the catalog. Earlier releases may omit it.
 	Incarnation                               *uint64
 	NeedsRosterLimit, NeedsRebuiltIncarnation bool
+	// IsRepeated keeps the markers, which may be of any age, out of ListRemovals.
+	IsRepeated bool `cbor:",omitempty"`
 }
 
 // WriteMarkersResult has only the fields that the request needs, and none from v0.6.0.

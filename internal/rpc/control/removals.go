@@ -14,12 +14,14 @@ type ListRemovalsRequest struct {
 	MaxAge time.Duration
 	// LastNodeID is the highest that the caller knows.
 	LastNodeID video.NodeID
+	// MinOrder is at most the order of each removal that the caller may have missed. It selects those from before a restart.
+	MinOrder uint64
 }
 
 // RemovalList answers ListRemovals.
 type RemovalList struct {
 	Removals []Removal
-	// CompleteAge is the age up to which the node remembers every removal that it has received.
+	// CompleteAge is the age up to which the node remembers every removal that it has received and the request selects.
 	CompleteAge time.Duration
 	// NewNodeCount counts the nodes of the roster above the request's LastNodeID.
 	NewNodeCount int

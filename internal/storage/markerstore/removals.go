@@ -2,6 +2,7 @@ package markerstore
 
 import (
 	"context"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -14,10 +15,13 @@ const maxRecentRemovalCount = 20_000
 
 // recentRemovals is in memory, so that a hung disk does not delay its listing. Its times are monotonic.
 type recentRemovals struct {
-	mutex         sync.Mutex
-	entries       []receivedRemoval // oldest first
-	completeSince time.Time
-	rosterNames   map[video.NodeID]string
+	mutex             sync.Mutex
+	entries           []receivedRemoval // oldest first
+	completeSince     time.Time
+	rosterNames       map[video.NodeID]string
+	hasDroppedEntries bool
+	logged            *loggedRemovals // nil until loadRemovals has succeeded
+	logRequests       chan struct{}
 }
 
 type receivedRemoval struct {
@@ -25,17 +29,20 @@ type receivedRemoval struct {
 	receivedAt time.Time
 }
 
+func newRemoval(marker *video.Marker) control.Removal {
+	return control.Removal{Reference: video.Reference{ID: marker.VideoID, Version: marker.Key.Version}, DeletionOrder: marker.CommitOrder}
+}
+
 func (r *recentRemovals) addMarkers(markers []video.Marker) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for index := range markers {
 		if marker := &markers[index]; marker.IsDeleted {
-			removal := control.Removal{Reference: video.Reference{ID: marker.VideoID, Version: marker.Key.Version}, DeletionOrder: marker.CommitOrder}
-			r.entries = append(r.entries, receivedRemoval{removal, time.Now()})
+			r.entries = append(r.entries, receivedRemoval{newRemoval(marker), time.Now()})
 		}
 	}
 	if excessCount := len(r.entries) - maxRecentRemovalCount; excessCount > 0 {
-		r.completeSince, r.entries = r.entries[excessCount].receivedAt, r.entries[excessCount:]
+		r.completeSince, r.entries, r.hasDroppedEntries = r.entries[excessCount].receivedAt, r.entries[excessCount:], true
 	}
 }
 
@@ -64,6 +71,16 @@ func (s *Store) ListRemovals(_ context.Context, request *control.ListRemovalsReq
 			break
 		}
 		list.Removals = append(list.Removals, entry.Removal)
+	}
+	if logged := s.removals.logged; logged != nil && !s.removals.hasDroppedEntries && request.MinOrder > logged.droppedOrder {
+		list.CompleteAge = math.MaxInt64
+		for removal, order := range logged.orders {
+			if order >= request.MinOrder {
+				list.Removals = append(list.Removals, removal)
+			}
+		}
+	} else if request.MaxAge > list.CompleteAge && len(s.removals.logRequests) == 0 {
+		s.removals.logRequests <- struct{}{}
 	}
 	for id := range s.removals.rosterNames {
 		if id > request.LastNodeID {

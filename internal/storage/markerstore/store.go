@@ -50,7 +50,7 @@ type Store struct {
 
 // New returns a Store that has not accessed its directories yet.
 func New(config Config) *Store {
-	store := &Store{config: config, snapshotLock: semaphore.NewWeighted(1), removals: recentRemovals{completeSince: time.Now()}}
+	store := &Store{config: config, snapshotLock: semaphore.NewWeighted(1), removals: recentRemovals{completeSince: time.Now(), logRequests: make(chan struct{}, 1)}}
 	for _, directory := range config.Directories {
 		store.logs = append(store.logs, markerlog.New(directory))
 	}
@@ -94,7 +94,9 @@ func (s *Store) WriteMarkers(ctx context.Context, request *control.WriteMarkersR
 		marker.WrittenAt, marker.Incarnation = s.config.Now().Unix(), incarnation
 		byDisk[diskIndex] = append(byDisk[diskIndex], marker)
 	}
-	s.removals.addMarkers(request.Markers)
+	if !request.IsRepeated {
+		s.removals.addMarkers(request.Markers)
+	}
 	var appends errgroup.Group
 	for diskIndex, markers := range byDisk {
 		appends.Go(func() error { return s.appendDurably(ctx, diskIndex, markers) })
@@ -127,6 +129,7 @@ func (s *Store) MarkPulledCopy(ctx context.Context, request *control.PullRequest
 
 // Run compacts the logs until ctx ends. It does not wait for a hung disk.
 func (s *Store) Run(ctx context.Context) {
+	go s.loadRemovals(ctx)
 	for diskIndex, log := range s.logs {
 		go func() {
 			s.removals.initializeRosterNames(log.ReadRoster().Names)
