@@ -9,6 +9,7 @@ import (
 	"maps"
 	"os"
 	"slices"
+	"unicode/utf8"
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/client"
@@ -182,15 +183,43 @@ func (c *filesHideCommand) Run(ctx context.Context, connection *client.Client) e
 		if isUnlisted {
 			fmt.Fprintf(os.Stderr, "%s: the files are hidden, but not all can be listed or counted, because a version is unreadable or the catalog is being rebuilt\n", id)
 		}
-		if len(changed) == 0 || isUnlisted || !c.Change.Selection.JSON {
+		required := c.Change.listRequiredPatterns(patterns)
+		if isUnlisted || len(required) == 0 && (len(changed) == 0 || !c.Change.Selection.JSON) {
 			return &api.PublicFiles{VideoID: id, Unreferenced: changed}, nil
 		}
 		files, err := connection.GetPublicFiles(ctx, id)
 		if err == nil {
+			err = checkPatternsMatch(required, slices.Concat(files.Unreferenced, changed))
 			files.Unreferenced = changed
 		}
 		return files, err
 	})
+}
+
+// listRequiredPatterns returns the patterns that must match a file: listed paths, and for named
+// videos those outside ASCII, because a stored name may look the same and have other code points.
+func (c *fileChange) listRequiredPatterns(patterns []string) []string {
+	return slices.DeleteFunc(slices.Clone(patterns), func(pattern string) bool {
+		return c.From == nil && (len(c.Selection.IDs) == 0 || utf8.RuneCountInString(pattern) == len(pattern))
+	})
+}
+
+func checkPatternsMatch(patterns []string, files []api.UnreferencedFile) error {
+	isExactPath := map[string]bool{}
+	for _, file := range files {
+		isExactPath[api.EscapePattern(file.Path)] = true
+	}
+	for _, pattern := range patterns {
+		if isExactPath[pattern] {
+			continue
+		}
+		if selected, err := video.ParsePublicFiles([]string{pattern}); err != nil {
+			return err
+		} else if !slices.ContainsFunc(files, func(file api.UnreferencedFile) bool { return selected.Contains(file.Path) }) {
+			return fmt.Errorf("%+q matches no unreferenced file; the files that do match are hidden, and 'vodstore files list --public' shows the rest", pattern)
+		}
+	}
+	return nil
 }
 
 func (c *fileChange) applyChange(ctx context.Context, connection *client.Client, description string, change func(ctx context.Context, id string, patterns []string) (*api.PublicFiles, error)) error {

@@ -1,0 +1,41 @@
+package cli
+
+import (
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/client"
+)
+
+func TestHideFailsForUnmatchedPath(t *testing.T) {
+	gateway := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		var body any = api.PublicFiles{Unreferenced: []api.UnreferencedFile{{Path: "cafe\u0301.jpg", Public: true}, {Path: "stills/[1].jpg"}}}
+		if request.Method == http.MethodPost {
+			body = api.HiddenFiles{Hidden: []api.UnreferencedFile{{Path: "retained.jpg"}}}
+		}
+		assert.NoError(t, json.NewEncoder(writer).Encode(body))
+	}))
+	defer gateway.Close()
+	connection, err := client.New(client.Config{Gateways: []string{gateway.URL}, Token: "token"})
+	require.NoError(t, err)
+	hideListed := func(list string) error {
+		path := filepath.Join(t.TempDir(), "list.tsv")
+		require.NoError(t, os.WriteFile(path, []byte(list), 0o600))
+		file, err := os.Open(path)
+		require.NoError(t, err)
+		defer file.Close()
+		return (&filesHideCommand{fileChange{From: file}}).Run(t.Context(), connection)
+	}
+	require.NoError(t, hideListed("film\tretained.jpg\nfilm\tstills/[1].jpg\nfilm\tstills\n"))
+	assert.ErrorContains(t, hideListed("film\tretained.jpg\nfilm\tcaf\u00e9.jpg\n"), "1 failed")
+	command := filesHideCommand{fileChange{Patterns: []string{"caf\u00e9.*"}, Selection: packageSelection{IDs: []string{"film"}}}}
+	require.ErrorContains(t, command.Run(t.Context(), connection), "1 failed")
+}
