@@ -69,6 +69,7 @@ func TestConsole(t *testing.T) {
 	t.Run("NoticeOfUnselectableTracks", f.testNoticeOfUnselectableTracks)
 	t.Run("UndecodableInNativePlayer", func(t *testing.T) { f.testUndecodableSegments(t, nil) })
 	t.Run("UndecodableInHLSPlayer", func(t *testing.T) { f.testUndecodableSegments(t, testbrowser.ReadHLSScript(t)) })
+	t.Run("QualityMenu", f.testQualityMenuKeepsAudio)
 }
 
 func TestInterruptedPlayback(t *testing.T) {

@@ -53,8 +53,21 @@ export function playWithHls(Hls, video, playlist, menus, signal) {
     menus.querySelector(`[name=${label}]`)?.remove();
     menus.append(menu);
   };
-  hls.on(Hls.Events.MANIFEST_PARSED, (_, { levels }) => new Set(levels.map((level) => level.uri)).size > 1 && addMenu("Quality",
-    ["Auto", ...levels.map((level) => (level.height ? `${level.height}p` : `${Math.round(level.bitrate / 1000)} kbit/s`))], 0, (index) => (hls.currentLevel = index - 1)));
+  /** @type {string | undefined} */
+  let initialAudioName;
+  /** A video has one variant for each audio group. @param {string | undefined} uri is undefined for Auto */
+  const selectQuality = (uri) => {
+    const audioName = hls.audioTracks[hls.audioTrack]?.name;
+    const hasAudio = (/** @type {import("hls.js").Level} */ level) => hls.allAudioTracks.some((track) => track.name === audioName && level.hasAudioGroup(track.groupId));
+    if (!uri && audioName !== (initialAudioName ?? audioName) && !hls.levels.every(hasAudio)) return; // See selectAudio.
+    const index = hls.levels.findIndex((level) => level.uri === uri && hasAudio(level));
+    hls.currentLevel = index >= 0 ? index : hls.levels.findIndex((level) => level.uri === uri);
+  };
+  hls.on(Hls.Events.MANIFEST_PARSED, (_, { levels }) => {
+    const videos = levels.filter((level, index) => levels.findIndex(({ uri }) => uri === level.uri) === index);
+    const names = videos.map((level) => (level.height ? `${level.height}p` : `${Math.round(level.bitrate / 1000)} kbit/s`));
+    if (videos.length > 1) addMenu("Quality", ["Auto", ...names], 0, (index) => selectQuality(videos[index - 1]?.uri));
+  });
   const selectAudio = (/** @type {string} */ name) => {
     if (hls.setAudioOption({ name })) return;
     // Only another variant has this track. Adaptive switching would leave it on a slow network, and change the audio back.
@@ -66,6 +79,7 @@ export function playWithHls(Hls, video, playlist, menus, signal) {
     if (wasPlaying) video.play().catch(() => {});
   };
   hls.on(Hls.Events.AUDIO_TRACK_SWITCHED, (_, selected) => {
+    initialAudioName ??= selected.name;
     // audioTracks would list only the tracks with the current codec. A ladder repeats each name.
     const names = [...new Set(hls.allAudioTracks.map((track) => track.name))];
     if (names.length > 1) addMenu("Audio", names, names.indexOf(selected.name), (index) => selectAudio(names[index]));
