@@ -1,17 +1,10 @@
 package cluster_test
 
 import (
+	"fmt"
 	"net/http"
-	"net/http/httptest"
-	"net/http/httputil"
-	"net/url"
-	"strconv"
-	"strings"
-	"sync"
-	"sync/atomic"
 	"testing"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/sovira/vodstore/internal/tools/localcluster"
@@ -20,25 +13,16 @@ import (
 func TestProxyTimesOutNoSlowRead(t *testing.T) {
 	t.Parallel()
 	h := startHarness(t, localcluster.Config{StorageNodes: 12, AllowInjection: true, StorageCacheBytes: new(int64(0))})
-	gateway, err := url.Parse(h.gateway)
-	require.NoError(t, err)
-	var timeoutCount atomic.Int32
-	observer := httputil.NewSingleHostReverseProxy(gateway)
-	observer.ErrorHandler = func(writer http.ResponseWriter, request *http.Request, _ error) {
-		if writer.WriteHeader(http.StatusBadGateway); strings.HasPrefix(request.URL.Path, "/play/") {
-			timeoutCount.Add(1)
+	setReadTime := func(milliseconds int) {
+		for index := range 12 {
+			injection := fmt.Appendf(nil, `{"channels": 32, "shift_ms": %d}`, milliseconds)
+			h.send(t, http.MethodPut, fmt.Sprintf("/v1/nodes/storage-%d/injection", index), injection).requireStatus(t, http.StatusOK)
 		}
 	}
-	observed := httptest.NewServer(observer)
-	defer observed.Close()
-	proxy, content := harness{Cluster: h.Cluster, gateway: h.StartProxyFor(t, observed.URL)}, generateContent(1, segmentBytes)
+	proxy, content := harness{Cluster: h.Cluster, gateway: h.StartProxy(t)}, generateContent(1, segmentBytes)
 	segmentPath, unopened := h.startStream(t, h.upload(t, "opened", content))[0], h.upload(t, "unopened", content)
-	for index := range 12 {
-		h.send(t, http.MethodPut, "/v1/nodes/storage-"+strconv.Itoa(index)+"/injection", []byte(`{"channels": 32, "shift_ms": 8500}`)).requireStatus(t, http.StatusOK)
-	}
-	var start sync.WaitGroup
-	start.Go(func() { assert.Equal(t, http.StatusOK, proxy.get(t, unopened.PlaybackPath).status) })
-	assert.Equal(t, content[5:10], proxy.get(t, segmentPath, "Range", "bytes=5-9").body)
-	start.Wait()
-	require.Zero(t, timeoutCount.Load(), "nginx counts each timeout as a failure of the gateway")
+	setReadTime(8500) // Each attempt with nginx's short timeout would fail.
+	require.Equal(t, content[5:10], proxy.get(t, segmentPath, "Range", "bytes=5-9").requireStatus(t, http.StatusPartialContent).body)
+	setReadTime(20_000)
+	h.get(t, unopened.PlaybackPath, "Prefer", "wait=5").requireProblem(t, http.StatusTooEarly, "without its Prefer header")
 }
