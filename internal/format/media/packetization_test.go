@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/sovira/vodstore/internal/format/manifest"
 	"github.com/sovira/vodstore/internal/format/media/mp4"
 	"github.com/sovira/vodstore/internal/format/media/track"
 )
@@ -91,7 +92,7 @@ func TestFieldsOfOnePESPacketShareASample(t *testing.T) {
 
 func TestFramesWithUnknownTimesAreRefused(t *testing.T) {
 	_, err := openBytes(append(buildTransportStream(0x1b, 0, 0), buildVideoPacket(0, strings.Join(listPictures(shortSPS)[:2], ""))...))
-	require.NoError(t, err, "a stream that needs no remux")
+	require.ErrorContains(t, err, "frames without a timestamp")
 	source := slices.Concat(buildStreamWithLateAudio()[:2*188], buildVideoPacket(0, strings.Join(listPictures(shortSPS)[:2], "")))
 	_, err = openBytes(source)
 	require.ErrorContains(t, err, "frames without a timestamp")
@@ -136,4 +137,15 @@ func TestLostPESHeaderIsNoReasonForRefusal(t *testing.T) {
 	samples := stored.demuxRendition(t, 0).Samples
 	require.Len(t, samples, frameCount)
 	require.Equal(t, samples[0].CompositionOffset, samples[damagedIndex].CompositionOffset)
+}
+
+func TestSeveralFramesInEachPESPacketNeedARemux(t *testing.T) {
+	const fieldHeader = "\x88\x86"
+	frames := listPictures(shortSPS)
+	stored := storeBytes(t, buildVideoStream(func(i int) []byte { return buildVideoPacket(i, frames[0]+frames[1]) }))
+	require.Equal(t, manifest.FormatMP4, stored.Format)
+	require.Len(t, stored.demuxRendition(t, 0).Samples, 24)
+
+	fields := strings.Replace(listPictures(interlacedSPS)[0], "\x88pic", fieldHeader, 1) + "\x00\x00\x01\x41" + fieldHeader + "second"
+	require.Equal(t, manifest.FormatMPEGTS, storeBytes(t, buildVideoStream(func(i int) []byte { return buildVideoPacket(i, fields) })).Format)
 }

@@ -58,6 +58,7 @@ type stream struct {
 	hasParameterSets, hasOtherSPS bool
 	firstSPS                      []byte
 	frames                        frameSplitter
+	pictureCounter
 	// collector is nil in Scan.
 	collector *sampleCollector
 }
@@ -88,7 +89,7 @@ type scanner struct {
 }
 
 // ErrIrregular means that the stream must be remuxed with Demux: its audio has gaps or does not cover
-// the same time as its video, or a keyframe lacks the parameter sets or does not start its PES packet.
+// the same time as its video, a keyframe lacks the parameter sets or does not start its PES packet, or many frames lack a timestamp.
 var ErrIrregular = errors.New("the transport stream cannot be served as it is")
 
 // The differences between the streams that players tolerate in a transport stream.
@@ -131,7 +132,7 @@ func Scan(source io.ReaderAt, size int64, framing Framing, onSegment func(Segmen
 	if err := s.finish(); err != nil {
 		return nil, err
 	}
-	if s.isIrregular || s.hasIrregularEnds() {
+	if s.isIrregular || s.hasIrregularEnds() || s.leading.untimedPictureCount*minFramesPerLostHeader > s.leading.pictureCount {
 		return nil, ErrIrregular
 	}
 	s.describeStreams()
@@ -192,6 +193,8 @@ func (s *scanner) readPacket(p *packet) error {
 		if err := current.collector.addPacket(p.offset, timestamps, payload); err != nil {
 			return err
 		}
+	} else if current == s.video {
+		current.countPictures(payload, len(timestamps) > 0)
 	}
 	if current == s.audio {
 		return s.readAudio(payload, len(timestamps) > 0)

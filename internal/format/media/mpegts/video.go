@@ -131,7 +131,6 @@ func (c *sampleCollector) finishPicture(length int) error {
 func (c *sampleCollector) finishVideo() error {
 	samples := c.stream.Samples
 	lastTimed := len(samples) - 1 - c.untimedCount
-	const minFramesPerLostHeader = 20 // More frames without a timestamp are the muxer's choice, not packet loss.
 	switch count := c.pictures.untimedPictureCount; {
 	case count == 0:
 	case lastTimed == 0 || c.pictures.hasReordering && count*minFramesPerLostHeader > len(samples):
