@@ -95,7 +95,15 @@ var errDefaultDisplaced = errors.New("the edit changes the default audio")
 
 // openArchive opens source, the content of archive. After errDefaultDisplaced, buildArchive keeps the default audio.
 func (e *trackEdit) openArchive(source io.ReaderAt, archive *editedArchive) (*media.Asset, error) {
-	asset, err := media.Open(source, archive.Size())
+	open := media.Open
+	if e.current != nil && e.current.Layout.Manifest.Format == manifest.FormatTitle {
+		edit := media.TitleEdit{Previous: e.current.Layout.Manifest.Package, WrittenPart: archive.addedPart}
+		if e.replaced != nil {
+			edit.WrittenPart = e.name
+		}
+		open = edit.OpenArchive
+	}
+	asset, err := open(source, archive.Size())
 	mayChangeDefault := archive.addedPart == "" && (e.attributes.Default != nil || e.attributes.Role != nil)
 	if err != nil || e.current == nil || e.defaultPart != "" || mayChangeDefault {
 		return asset, err

@@ -29,7 +29,7 @@ type fixture struct {
 	isFFmpegOnly bool
 	// hasTrimmedFrames marks a source whose edit list hides frames that the playlist plays.
 	hasTrimmedFrames bool
-	// hasSilence marks a source whose late audio is served after silent frames.
+	// hasSilence marks a source whose late or short audio is padded with silent frames.
 	hasSilence bool
 	// hasPackedAudio marks a source whose last stream is MP3 that is served without a container.
 	hasPackedAudio bool
@@ -67,9 +67,9 @@ var fixtures = []fixture{
 	{name: "late-surround.mkv", commands: []string{picture + "-itsoffset 3 -t 7 " + tone + h264 + "-c:a aac -ac 6"}, hasSilence: true},
 	{name: "slightly-late-audio.mp4", commands: []string{picture + "-itsoffset 0.7 " + tone + h264 + "-c:a aac"}, hasSilence: true},
 	{name: "ten-frames-a-second.mkv", commands: []string{standard + "-r 10"}},
-	{name: "slightly-short-audio.mp4", commands: []string{picture + "-t 7.5 " + tone + h264 + "-c:a aac"}},
+	{name: "slightly-short-audio.mp4", commands: []string{picture + "-t 7.5 " + tone + h264 + "-c:a aac"}, hasSilence: true},
 	{name: "slightly-short-video.mp4", commands: []string{"-t 7.5 " + standard}},
-	{name: "slides.mp4", commands: []string{standard + "-r 1 -g 5"}},
+	{name: "slides.mp4", commands: []string{standard + "-r 1 -g 5"}, hasSilence: true},
 	{name: "slow-slides.mp4", commands: []string{"-f lavfi -i testsrc2=size=64x36:rate=0.2:duration=40 " + longTone + h264 + "-g 2 -c:a aac"}},
 	{name: "variable-rate.mp4", commands: []string{standard + `-vf select=lt(t\,3)+not(mod(n\,7)) -vsync vfr`}},
 	{name: "trimmed.mp4", commands: []string{standard + "whole.mp4", "-ss 1 -i whole.mp4 -c copy"}, hasTrimmedFrames: true, warnings: []string{"lead-in of 1.0", "lead-in"}},

@@ -29,6 +29,9 @@ var irregularFixtures = []fixture{
 	{name: "short-audio.ts", commands: []string{longPicture + "-t 20 " + longTone + h264 + "-c:a aac -ar 44100 -muxrate 4M"}},
 	{name: "short-video.mp4", commands: []string{shortVideo}, warnings: []string{"nearest keyframe is shown"}},
 	{name: "short-video.m2ts", commands: []string{shortVideo}, warnings: []string{"nearest keyframe is shown"}},
+	{name: "slightly-short-audio.mp4", commands: []string{picture + "-t 7.5 " + tone + h264 + "-c:a aac"}},
+	{name: "slightly-late-video.mkv", commands: []string{"-itsoffset 1.4 -t 8.6 " + standard + "-vsync passthrough"}, warnings: []string{"nearest keyframe is shown"}},
+	{name: "grouped-frames.ts", commands: []string{standard + "-bf 0"}, edit: groupVideoFrames},
 	{name: "late-audio.ts", commands: []string{lateAudio + "-c:a aac"}},
 	{name: "late-mp3.ts", commands: []string{lateAudio + "-c:a libmp3lame"}},
 	{name: "late-flac.mkv", commands: []string{lateAudio + "-c:a flac"}},
@@ -61,6 +64,20 @@ func keepFirstParameterSets(file []byte) []byte {
 	for _, header := range []string{"\x00\x00\x00\x01\x67", "\x00\x00\x00\x01\x68"} {
 		rest := file[bytes.Index(file, []byte(header))+len(header):]
 		copy(rest, bytes.ReplaceAll(rest, []byte(header), []byte("\x00\x00\x00\x01\x0c")))
+	}
+	return file
+}
+
+// groupVideoFrames puts 12 frames in each video PES packet, by replacing the other PES headers with filler data.
+func groupVideoFrames(file []byte) []byte {
+	frameCount := 0
+	for packet := range slices.Chunk(file, 188) {
+		if offset := bytes.Index(packet, []byte("\x00\x00\x01\xe0")); offset >= 0 && packet[1] == 0x41 {
+			if frameCount++; frameCount%12 != 1 {
+				packet[1] = 0x01
+				copy(packet[offset:], "\x00\x00\x01\x0c"+strings.Repeat("\xff", 4+int(packet[offset+8]))+"\x80")
+			}
+		}
 	}
 	return file
 }

@@ -51,7 +51,10 @@ var impairedFixtures = []fixture{
 	{name: "open-gop.ts", commands: []string{standard + "-x264-params open-gop=1:b-adapt=0:keyint=50"}, warnings: []string{"open GOPs"}},
 	{name: "rare-keyframes.mp4", commands: []string{longPicture + h264 + "-r 2"}, warnings: []string{"s apart"}},
 	{name: "trimmed.mp4", commands: []string{standard + "whole.mp4", "-ss 1 -i whole.mp4 -c copy"}, warnings: []string{"lead-in"}},
-	{name: "early-audio.mkv", commands: []string{"-itsoffset 1.2 " + standard + "-vsync passthrough"}, warnings: []string{"hls.js skips"}},
+	{name: "early-audio.mkv", commands: []string{ // The video has no IDR picture to repeat.
+		picture + h264 + "-x264-params open-gop=1:b-adapt=0:keyint=50 whole.mkv", "-i whole.mkv " + tone + "-ss 1 -c:v copy -c:a aac",
+	}, warnings: []string{"has no pictures"}},
+	{name: "grouped-frames.ts", commands: []string{standard}, edit: groupVideoFrames, warnings: []string{"frames without a timestamp"}},
 }
 
 // The output of each recommended command must be accepted without a warning, and play.

@@ -161,7 +161,7 @@ func TestSegmentBoundaries(t *testing.T) {
 		"video is the first rendition":      {buildMP4(newAudioTrack(9), newVideoTrack(9)), [][]uint32{{4000, 8000, 9000}, {4000, 8000, 9000}}},
 		"a short ending is merged":          {buildMP4(shortEnding), [][]uint32{{4000, 8200}}},
 		"audio is cut after the video":      {buildMP4(newVideoTrack(6), newAudioTrack(9)), [][]uint32{{4000, 9000}, {4000, 7900, 9000}}},
-		"audio ends early":                  {buildMP4(newVideoTrack(10), newAudioTrack(8)), [][]uint32{{4000, 8000, 10000}, {4000, 10000}}},
+		"audio ends early":                  {buildMP4(newVideoTrack(10), newAudioTrack(8)), [][]uint32{{4000, 8000, 10000}, {4000, 8000, 10000}}},
 		"segments are at least a GOP":       {buildMP4(longGOP), [][]uint32{{20000, 30000}}},
 		"fragments are cut anew":            {buildFragmentedMP4(3), [][]uint32{{4000, 9000}}},
 		"a 33-bit timestamp wrap is no gap": {buildTransportStream(0x1b, 1<<33-5*90000, 10), [][]uint32{{4000, 8000, 10000}}},

@@ -37,7 +37,11 @@ func layOutArchive(source io.ReaderAt, size int64) (layout, error) {
 		return layout{}, err
 	}
 	if parts := selectParts(files); len(parts) > 0 {
-		return layOutTitle(source, files, parts)
+		b, err := buildTitle(source, files, parts, nil)
+		if err != nil {
+			return layout{}, err
+		}
+		return b.layOutTitle(source, files)
 	}
 	directory, err := hlspackage.Open(source, files)
 	if err != nil {

@@ -1,6 +1,7 @@
 package media
 
 import (
+	"iter"
 	"math"
 	"slices"
 
@@ -15,11 +16,14 @@ const (
 	// Shaka Player starts all tracks together, so their delay becomes an error of synchronization.
 	toleratedDelaySeconds = 0.125
 	maxDecodeLeadSeconds  = 0.1
-	// A repeated keyframe is visible, so up to this delay the video gets a warning instead.
+	// toleratedUncoveredSeconds applies to the start of video, and to the end of audio.
+	toleratedUncoveredSeconds = 0.25
+	// toleratedVideoDelaySeconds applies instead to the start of video if padder.isLegacy.
 	toleratedVideoDelaySeconds = 1.5
-	toleratedEarlyEndSeconds   = 3
-	toleratedGapSeconds        = 0.08
-	toleratedOverlapSeconds    = 0.1
+	// A return to the last keyframe is visible, so video may end this early.
+	toleratedEarlyEndSeconds = 3
+	toleratedGapSeconds      = 0.08
+	toleratedOverlapSeconds  = 0.1
 	// minPaddingBudgetBytes is the padding that any file may get. A larger file may get its own size.
 	minPaddingBudgetBytes = 64 << 20
 )
@@ -29,12 +33,13 @@ type padder struct {
 	movie      *track.Movie
 	source     *track.Reader
 	endSeconds float64
+	isLegacy   bool
 	// The budget that is left for padding.
 	remainingSamples, remainingBytes int64
 }
 
-func padTracks(movie *track.Movie, tracks []*track.Track, source *track.Reader) {
-	p := padder{movie: movie, source: source, remainingSamples: track.MaxSampleCount, remainingBytes: max(source.Size(), minPaddingBudgetBytes)}
+func padTracks(movie *track.Movie, tracks []*track.Track, source *track.Reader, isLegacy bool) {
+	p := padder{movie: movie, source: source, isLegacy: isLegacy, remainingSamples: track.MaxSampleCount, remainingBytes: max(source.Size(), minPaddingBudgetBytes)}
 	for _, t := range tracks {
 		p.endSeconds = max(p.endSeconds, t.ToSeconds(t.StartTime+t.SumDurations()))
 		p.remainingSamples -= int64(len(t.Samples))
@@ -77,7 +82,7 @@ func spreadDuration(samples []track.Sample, ticks int64) []track.Sample {
 }
 
 // padEnds extends t to the start with first and to the end with last. It returns the seconds that were and were not filled.
-func (p *padder) padEnds(t *track.Track, first, last track.Sample, fillerTicks, maxDelaySeconds float64) (filled, missing float64) {
+func (p *padder) padEnds(t *track.Track, first, last track.Sample, fillerTicks, maxDelaySeconds, maxEarlySeconds float64) (filled, missing float64) {
 	pad := func(filler track.Sample, ticks int64, toleratedSeconds float64) (padding []track.Sample) {
 		if t.ToSeconds(ticks) <= toleratedSeconds {
 			return nil
@@ -90,7 +95,7 @@ func (p *padder) padEnds(t *track.Track, first, last track.Sample, fillerTicks, 
 		return padding
 	}
 	leading := pad(first, t.StartTime, maxDelaySeconds)
-	trailing := pad(last, int64(p.endSeconds*float64(t.Timescale))-t.StartTime-t.SumDurations(), toleratedEarlyEndSeconds)
+	trailing := pad(last, p.measureEarlyEnd(t), maxEarlySeconds)
 	if leading != nil {
 		t.StartTime = 0
 	}
@@ -100,17 +105,46 @@ func (p *padder) padEnds(t *track.Track, first, last track.Sample, fillerTicks, 
 	return filled, missing
 }
 
-// padVideo repeats the first and the last keyframe, once a second: a decoder outputs a picture only after several more.
-func (p *padder) padVideo(t *track.Track) {
-	first, last := t.Samples[0], t.Samples[0]
-	for _, sample := range t.Samples {
-		if sample.IsSync {
-			last = sample
+// measureEarlyEnd returns the ticks from the end of t to the end of the timeline.
+func (p *padder) measureEarlyEnd(t *track.Track) int64 {
+	return int64(p.endSeconds*float64(t.Timescale)) - t.StartTime - t.SumDurations()
+}
+
+// findRepeatableKeyframe returns the first keyframe in samples whose copies are a valid stream, or an empty
+// sample. In H.264 and HEVC, that is an IDR picture.
+func (p *padder) findRepeatableKeyframe(t *track.Track, samples iter.Seq2[int, track.Sample]) track.Sample {
+	reader := t.OpenSamples(p.source)
+	for _, sample := range samples {
+		if !sample.IsSync {
+			continue
+		}
+		isOpen := false
+		for role := range t.ListLeadingUnits(reader, sample) {
+			isOpen = role.IsSlice() && role != track.RoleKeyframeSlice
+		}
+		if p.source.Fail(reader.Err()); !isOpen || p.isLegacy {
+			sample.Origin = track.Repeated
+			return sample
 		}
 	}
-	first.Origin, last.Origin = track.Repeated, track.Repeated
+	return track.Sample{}
+}
+
+// padVideo repeats the first and the last keyframe, once a second: a decoder outputs a picture only after several more.
+func (p *padder) padVideo(t *track.Track) {
+	var first, last track.Sample
+	maxDelaySeconds := toleratedUncoveredSeconds
+	if p.isLegacy {
+		maxDelaySeconds = toleratedVideoDelaySeconds
+	}
+	if t.ToSeconds(t.StartTime) > maxDelaySeconds {
+		first = p.findRepeatableKeyframe(t, slices.All(t.Samples[:1]))
+	}
+	if t.ToSeconds(p.measureEarlyEnd(t)) > toleratedEarlyEndSeconds {
+		last = p.findRepeatableKeyframe(t, slices.Backward(t.Samples))
+	}
 	command := track.FormatPadVideoCommand(p.endSeconds)
-	switch filled, missing := p.padEnds(t, first, last, float64(t.Timescale), toleratedVideoDelaySeconds); {
+	switch filled, missing := p.padEnds(t, first, last, float64(t.Timescale), maxDelaySeconds, toleratedEarlyEndSeconds); {
 	case missing > 0:
 		p.movie.AddWarning("%s has no pictures for %.1f s of the audio, which players skip or stall at; pad it with: %s", t, missing, command)
 	case t.ToSeconds(t.StartTime) > 2*toleratedDelaySeconds: // Late sound is less noticeable than early sound.
@@ -132,7 +166,11 @@ func (p *padder) padAudio(t *track.Track) {
 	t.SilentFrame = frame
 	silence, silenceTicks := track.Sample{Size: uint32(len(frame)), IsSync: true, Origin: track.Silent}, frameSeconds*float64(t.Timescale)
 	missingInside := p.synchronizeAudio(t, silence, silenceTicks)
-	if _, missing := p.padEnds(t, silence, silence, silenceTicks, toleratedDelaySeconds); missing+missingInside > 0 {
+	maxEarlySeconds := toleratedUncoveredSeconds
+	if p.isLegacy {
+		maxEarlySeconds = toleratedEarlyEndSeconds
+	}
+	if _, missing := p.padEnds(t, silence, silence, silenceTicks, toleratedDelaySeconds, maxEarlySeconds); missing+missingInside > 0 {
 		p.movie.AddWarning("%s has no frames for %.1f s, where players may stall or lose synchronization; convert it with: %s", t, missing+missingInside, track.AudioCommand)
 	}
 }

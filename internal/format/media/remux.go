@@ -37,20 +37,28 @@ type parsedMovie struct {
 	movie                    *track.Movie
 	served, textTracks       []*track.Track
 	startSeconds, endSeconds float64
+	// isLegacy selects the rules of v0.6.0. See TitleEdit.
+	isLegacy bool
 }
 
-func parseMovie(source io.ReaderAt, size int64, demux func(*track.Reader) (*track.Movie, error)) (p *parsedMovie, err error) {
-	p = &parsedMovie{source: source, reader: track.NewReader(source, size), endSeconds: math.Inf(-1)}
+func parseMovie(source io.ReaderAt, size int64, demux func(*track.Reader) (*track.Movie, error), isLegacy bool) (p *parsedMovie, err error) {
+	p = &parsedMovie{source: source, reader: track.NewReader(source, size), endSeconds: math.Inf(-1), isLegacy: isLegacy}
 	if p.movie, err = demux(p.reader); err != nil {
 		return nil, err
 	}
 	p.textTracks = removeTextTracks(p.movie)
+	for _, t := range p.movie.Tracks {
+		t.HasDisplaySize = t.HasDisplaySize || isLegacy
+	}
 	if p.served, err = selectTracks(p.movie, p.reader); err != nil {
 		return nil, err
 	}
 	skipLeadIn(p.movie, p.served)
 	p.startSeconds, err = normalizeTimes(p.served)
 	for _, t := range p.served {
+		if !isLegacy {
+			coverLastPicture(t)
+		}
 		p.endSeconds = max(p.endSeconds, t.ToSeconds(t.StartTime+t.SumDurations()))
 	}
 	return p, err
@@ -64,7 +72,7 @@ func countSamples(tracks []*track.Track) (count int) {
 }
 
 func layOutMovie(source io.ReaderAt, size int64, format manifest.Format, demux func(*track.Reader) (*track.Movie, error)) (layout, error) {
-	parsed, err := parseMovie(source, size, demux)
+	parsed, err := parseMovie(source, size, demux, false)
 	if err != nil {
 		return layout{}, err
 	}
@@ -78,7 +86,7 @@ func (p *parsedMovie) planRemux(format manifest.Format, originSeconds float64) (
 	if err != nil {
 		return layout{}, err
 	}
-	if padTracks(movie, served, reader); reader.Err() != nil {
+	if padTracks(movie, served, reader, p.isLegacy); reader.Err() != nil {
 		return layout{}, reader.Err()
 	}
 	r := &remuxer{source: source}

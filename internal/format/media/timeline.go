@@ -87,3 +87,16 @@ func shortenDecodeLead(t *track.Track) {
 	}
 	t.StartTime += nextShift
 }
+
+// coverLastPicture extends a track whose last decoded sample is a B-frame that ends before the last picture starts.
+func coverLastPicture(t *track.Track) {
+	var decodeTime, lastPictureTime int64
+	last := &t.Samples[len(t.Samples)-1]
+	for _, sample := range t.Samples[:len(t.Samples)-1] {
+		lastPictureTime = max(lastPictureTime, decodeTime+int64(sample.CompositionOffset))
+		decodeTime += int64(sample.Duration)
+	}
+	if ticks := lastPictureTime - decodeTime; ticks >= int64(last.Duration) && t.ToSeconds(ticks) > toleratedUncoveredSeconds {
+		last.Duration = uint32(min(ticks+int64(min(last.Duration, t.Timescale)), math.MaxUint32))
+	}
+}

@@ -25,58 +25,62 @@ const (
 type titleBuilder struct {
 	hlspackage.Directory
 	// tracks are the served ones of allTracks, which keeps the order of the parts.
-	tracks, allTracks          []*titleTrack
-	extentsByPart              map[*hlspackage.File]extentVisitor
-	moviesByPart               map[*hlspackage.File]*parsedMovie
-	hasDependentSegments       bool
-	sampleCount, subtitleBytes int
+	tracks, allTracks []*titleTrack
+	extentsByPart     map[*hlspackage.File]extentVisitor
+	moviesByPart      map[*hlspackage.File]*parsedMovie
+	// legacyParts get the timing and the padding of v0.6.0, which stored them.
+	legacyParts                       map[*hlspackage.File]bool
+	listedParts                       []manifest.Part
+	hasSettings, hasDependentSegments bool
+	sampleCount, subtitleBytes        int
 }
 
-// layOutTitle takes the files of the archive, of which parts is a subset.
-func layOutTitle(source io.ReaderAt, files, parts []*hlspackage.File) (result layout, err error) {
+// buildTitle takes the files of the archive, of which parts is a subset.
+func buildTitle(source io.ReaderAt, files, parts []*hlspackage.File, legacyParts map[*hlspackage.File]bool) (_ *titleBuilder, err error) {
 	if len(parts) > maxPartCount {
-		return layout{}, fmt.Errorf("%w: the directory has %d media and subtitle files and no playlist, expected at most %d parts of one title", ErrTooLarge, len(parts), maxPartCount)
+		return nil, fmt.Errorf("%w: the directory has %d media and subtitle files and no playlist, expected at most %d parts of one title", ErrTooLarge, len(parts), maxPartCount)
 	}
-	b := &titleBuilder{extentsByPart: map[*hlspackage.File]extentVisitor{}, moviesByPart: map[*hlspackage.File]*parsedMovie{}}
+	b := &titleBuilder{extentsByPart: map[*hlspackage.File]extentVisitor{}, moviesByPart: map[*hlspackage.File]*parsedMovie{}, legacyParts: legacyParts}
 	for _, file := range parts {
 		if err := b.parsePart(source, file); err != nil {
-			return layout{}, fmt.Errorf("part %q: %w", file.Path, err)
+			return nil, fmt.Errorf("part %q: %w", file.Path, err)
 		}
 	}
-	var listed []manifest.Part
 	var settings TitleSettings
 	for _, file := range files {
 		if manifest.GetTrackHash(file.Path) != "" {
-			return layout{}, fmt.Errorf("%w: the path %q is in the reserved directory %s", ErrInvalid, file.Path, manifest.TrackDirectory)
+			return nil, fmt.Errorf("%w: the path %q is in the reserved directory %s", ErrInvalid, file.Path, manifest.TrackDirectory)
 		} else if file.Path == SettingsPath {
 			if settings, err = ReadTitleSettings(io.NewSectionReader(source, file.Offset, file.Size)); err != nil {
-				return layout{}, err
+				return nil, err
 			}
 		} else if !slices.Contains(parts, file) {
 			b.Files = append(b.Files, file)
 		} else if err := b.addPart(source, file); err != nil {
-			return layout{}, fmt.Errorf("part %q: %w", file.Path, err)
+			return nil, fmt.Errorf("part %q: %w", file.Path, err)
 		} else {
-			listed = append(listed, manifest.Part{Path: file.Path, Size: int(file.Size)})
+			b.listedParts = append(b.listedParts, manifest.Part{Path: file.Path, Size: int(file.Size)})
 		}
 	}
 	if len(b.Files) > 0 {
 		b.Warnings = append(b.Warnings, fmt.Sprintf("%d files, such as %q, are no tracks, so viewers can fetch them only if they are marked public", len(b.Files), b.Files[0].Path))
 	}
 	if err := b.omitRepeatedAudio(settings); err != nil {
-		return layout{}, err
+		return nil, err
 	}
 	if err := b.applySettings(settings); err != nil {
-		return layout{}, err
+		return nil, err
 	}
 	b.orderTracks()
 	if err := b.checkTracks(); err != nil {
-		return layout{}, err
+		return nil, err
 	}
 	b.warnAboutEquivalentVideos()
-	if err := b.hashTracks(); err != nil {
-		return layout{}, err
-	}
+	b.hasSettings = len(settings.Tracks) > 0
+	return b, b.hashTracks()
+}
+
+func (b *titleBuilder) layOutTitle(source io.ReaderAt, files []*hlspackage.File) (layout, error) {
 	presentation, playlistPaths := manifest.Manifest{HasDependentSegments: b.hasDependentSegments}, []string{}
 	for index, t := range b.tracks {
 		playlist, err := t.assignPaths(index, b.DurationMillis)
@@ -93,9 +97,9 @@ func layOutTitle(source io.ReaderAt, files, parts []*hlspackage.File) (result la
 	}
 	b.Multivariant = string(hls.RenderLadder(&presentation, func(index int) string { return playlistPaths[index] }))
 	b.NewFeature = "a title from parts"
-	result = layOutDirectory(source, &b.Directory)
-	result.hasSettings, result.audioIdentities = len(settings.Tracks) > 0, b.listAudioIdentities()
-	result.template.Format, result.template.Package.Parts = manifest.FormatTitle, listed
+	result := layOutDirectory(source, &b.Directory)
+	result.hasSettings, result.audioIdentities = b.hasSettings, b.listAudioIdentities()
+	result.template.Format, result.template.Package.Parts = manifest.FormatTitle, b.listedParts
 	result.visitExtents = func(visit func(extent) error) error { return b.visitExtents(files, result.template.Package, visit) }
 	return result, nil
 }

@@ -50,14 +50,19 @@ func ValidatePartName(name string) error {
 	return nil
 }
 
-// selectParts returns the media and subtitle files.
+// selectParts returns the media and subtitle files, without those in a hidden directory unless all are in one.
 // An archive with a playlist or an MPD has no parts.
 func selectParts(files []*hlspackage.File) []*hlspackage.File {
 	parts := slices.DeleteFunc(slices.Clone(files), func(file *hlspackage.File) bool { return ValidatePartName(file.Path) != nil })
 	if len(parts) == 0 || slices.ContainsFunc(files, func(file *hlspackage.File) bool { return file.HasExtension(".m3u8", ".m3u", ".mpd") }) {
 		return nil
 	}
-	return parts
+	countHiddenDirectories := func(file *hlspackage.File) int { return strings.Count("/"+file.Path, "/.") }
+	minCount := math.MaxInt
+	for _, file := range parts {
+		minCount = min(minCount, countHiddenDirectories(file))
+	}
+	return slices.DeleteFunc(parts, func(file *hlspackage.File) bool { return countHiddenDirectories(file) > minCount })
 }
 
 // titleTrack is one rendition of a title.
@@ -97,7 +102,7 @@ func (b *titleBuilder) parsePart(source io.ReaderAt, file *hlspackage.File) erro
 	} else if !mp4.HasSignature(header) {
 		return track.NewUnsupportedError(track.RemuxCommand, "the file is not MP4, MOV, Matroska or WebM")
 	}
-	parsed, err := parseMovie(section, file.Size, demux)
+	parsed, err := parseMovie(section, file.Size, demux, b.legacyParts[file])
 	if err != nil {
 		return err
 	}
@@ -123,7 +128,7 @@ func (b *titleBuilder) addPart(source io.ReaderAt, file *hlspackage.File) error 
 		return b.addSubtitleFile(io.NewSectionReader(source, file.Offset, file.Size), file)
 	}
 	unpaddedCount := countSamples(parsed.served)
-	movie, err := parsed.planRemux(manifest.FormatTitle, b.findOrigin(parsed))
+	movie, err := parsed.planRemux(manifest.FormatTitle, b.findPartOrigin(file))
 	err = cmp.Or(err, b.reserveSamples(max(countSamples(parsed.served)-unpaddedCount, 0)))
 	if err == nil && movie.inspectSamples != nil {
 		err = movie.inspectSamples(&movie.template)
@@ -170,7 +175,7 @@ func (b *titleBuilder) addSubtitleFile(source io.ReaderAt, file *hlspackage.File
 		return fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
 	name, language, roles := parsePartName(file.Path)
-	return b.addTextTracks(file, textTrack{manifest.Rendition{IsText: true, Name: name, Language: language, Roles: roles}, b.delayCues(content)})
+	return b.addTextTracks(file, textTrack{manifest.Rendition{IsText: true, Name: name, Language: language, Roles: roles}, b.delayCues(file, content)})
 }
 
 func (b *titleBuilder) addTextTracks(part *hlspackage.File, tracks ...textTrack) error {

@@ -1,8 +1,10 @@
 package media
 
 import (
+	"cmp"
 	"math"
 
+	"github.com/sovira/vodstore/internal/format/media/hlspackage"
 	"github.com/sovira/vodstore/internal/format/media/subtitle"
 	"github.com/sovira/vodstore/internal/format/media/track"
 )
@@ -54,9 +56,18 @@ func (b *titleBuilder) findOrigin(part *parsedMovie) float64 {
 	return seconds
 }
 
+// findPartOrigin returns the time of a media or subtitle file that becomes 0.
+func (b *titleBuilder) findPartOrigin(file *hlspackage.File) float64 {
+	part := cmp.Or(b.moviesByPart[file], &parsedMovie{startSeconds: -maxDecodeLeadSeconds})
+	if b.legacyParts[file] {
+		return part.startSeconds
+	}
+	return b.findOrigin(part)
+}
+
 // delayCues moves the cues of a subtitle file by the lead-in that the media parts play before their time 0.
-func (b *titleBuilder) delayCues(content []byte) []byte {
-	originSeconds := b.findOrigin(&parsedMovie{startSeconds: -maxDecodeLeadSeconds})
+func (b *titleBuilder) delayCues(file *hlspackage.File, content []byte) []byte {
+	originSeconds := b.findPartOrigin(file)
 	if originSeconds == -maxDecodeLeadSeconds {
 		return content
 	}

@@ -1,10 +1,15 @@
 package media
 
 import (
+	"bytes"
+	"regexp"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/sovira/vodstore/internal/format/media/mp4"
 	"github.com/sovira/vodstore/internal/format/media/track"
 )
 
@@ -13,7 +18,47 @@ func TestAudioThatEndsSlightlyEarlyIsPadded(t *testing.T) {
 	stored := storeBytes(t, buildMP4(newVideoTrack(6), newAudioTrack(4)))
 	audio := stored.demuxRendition(t, 1)
 	require.Equal(t, track.Audio, audio.Kind)
-	if seconds := audio.ToSeconds(audio.StartTime + audio.SumDurations()); seconds < 6-toleratedGapSeconds {
-		t.Skipf("known issue accepted_media_stalls: the audio samples end at %.1f s of 6 s", seconds)
+	require.EqualValues(t, 6000, audio.StartTime+audio.SumDurations())
+}
+
+func TestVideoThatEndsSlightlyEarlyIsPadded(t *testing.T) {
+	video := storeBytes(t, buildMP4(newVideoTrack(4), newAudioTrack(6))).demuxRendition(t, 0)
+	require.Equal(t, track.Video, video.Kind)
+	if seconds := video.ToSeconds(video.SumDurations() - int64(video.Samples[len(video.Samples)-1].Duration)); seconds < 6-toleratedUncoveredSeconds {
+		t.Skipf("known issue start_in_last_picture_stalls: the last picture starts at %.1f s of 6 s", seconds)
+	}
+}
+
+func TestRenditionBesideALeadInIsPadded(t *testing.T) {
+	leadIn := newVideoTrack(12)
+	leadIn.editList = mp4.EncodeWords(11000, 1000, 1<<16)
+	stored := storeBytes(t, buildArchive(map[string]string{"cut.mp4": string(buildMP4(leadIn)), "low.mp4": string(buildMP4(newVideoTrack(11)))}))
+	directories := regexp.MustCompile(`_tracks/\w+`).FindAllString(stored.Package.Multivariant, -1)
+	require.Len(t, directories, 2)
+	for _, directory := range directories {
+		output := append(stored.getResource(t, directory+"/init.mp4"), stored.getResource(t, directory+"/0.m4s")...)
+		movie, err := mp4.Demux(track.NewReader(bytes.NewReader(output), int64(len(output))))
+		require.NoError(t, err)
+		require.Zero(t, movie.Tracks[0].StartTime)
+	}
+}
+
+func TestDurationIncludesTheLastPresentedPicture(t *testing.T) {
+	samples := []track.Sample{
+		{Size: 1, Duration: 5000, CompositionOffset: 5000, IsSync: true}, {Size: 1, Duration: 5000, CompositionOffset: 10_000}, {Size: 1, Duration: 40},
+	}
+	source := mp4.BuildInitSegment(&track.Track{Kind: track.Video, Codec: "avc1", Config: avcConfig, Timescale: 1000})
+	source = append(mp4.AppendFragmentHeader(source, 1, 0, samples), 1, 2, 3)
+	require.InDelta(t, 10.04+maxDecodeLeadSeconds, storeBytes(t, source).Duration().Seconds(), 0.001)
+}
+
+func TestPaddingRepeatsOnlyIDRPictures(t *testing.T) {
+	const idrPicture, recoveryPicture = "\x00\x00\x00\x01\x65", "\x00\x00\x00\x01\x41"
+	video := testTrack{kind: track.Video, entryType: "avc1", sampleCount: 2, sampleBytes: 5, sampleMillis: 1000, gop: 1, perChunk: 2}
+	header, dataBytes := buildMP4Header(video, newAudioTrack(10))
+	for pictures, expectedWarning := range map[string]string{idrPicture + recoveryPicture: "keyframe is shown", recoveryPicture + recoveryPicture: "pad it with"} {
+		stored := storeBytes(t, slices.Concat(header, []byte(pictures), make([]byte, int(dataBytes)-len(pictures))))
+		require.Equal(t, strings.Count(pictures, recoveryPicture), bytes.Count(slices.Concat(stored.objects[:len(stored.objects)-1]...), []byte(recoveryPicture)))
+		require.Contains(t, stored.Warnings[0], expectedWarning)
 	}
 }

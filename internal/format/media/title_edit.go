@@ -1,0 +1,82 @@
+package media
+
+import (
+	"errors"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/sovira/vodstore/internal/format/manifest"
+	"github.com/sovira/vodstore/internal/format/media/hlspackage"
+)
+
+// TitleEdit describes how an archive derives from a stored title.
+type TitleEdit struct {
+	Previous *manifest.Package
+	// WrittenPart is the part that the edit adds or replaces, or "".
+	WrittenPart string
+}
+
+// OpenArchive is Open for the result of the edit. The other parts keep the timing and the padding with which they were stored.
+func (e TitleEdit) OpenArchive(source io.ReaderAt, size int64) (*Asset, error) {
+	files, err := hlspackage.ListFiles(source, size)
+	if err != nil {
+		return nil, err
+	}
+	b, err := e.buildTitle(source, files)
+	if err != nil {
+		return nil, err
+	}
+	result, err := b.layOutTitle(source, files)
+	if err != nil {
+		return nil, err
+	}
+	return &Asset{Warnings: result.template.Warnings, source: source, size: size, layout: result}, nil
+}
+
+// buildTitle applies the rules of v0.6.0 to each part for which they reproduce more of the stored
+// hashes than the current rules do. A manifest has no other record of its rules.
+func (e TitleEdit) buildTitle(source io.ReaderAt, files []*hlspackage.File) (*titleBuilder, error) {
+	parts := slices.DeleteFunc(slices.Clone(files), func(file *hlspackage.File) bool {
+		return file.Path != e.WrittenPart && !slices.ContainsFunc(e.Previous.Parts, func(part manifest.Part) bool { return part.Path == file.Path })
+	})
+	current, err := buildTitle(source, files, parts, nil)
+	if err != nil {
+		return nil, err
+	}
+	changeCounts, legacyParts := e.countChangedTracks(current), map[*hlspackage.File]bool{}
+	retained := &titleBuilder{moviesByPart: maps.Clone(current.moviesByPart)}
+	maps.DeleteFunc(retained.moviesByPart, func(part *hlspackage.File, _ *parsedMovie) bool { return part.Path == e.WrittenPart })
+	for part := range changeCounts {
+		// A written part that starts earlier must delay the others.
+		if part.Path != e.WrittenPart && current.findPartOrigin(part) == retained.findPartOrigin(part) {
+			legacyParts[part] = true
+		}
+	}
+	for len(legacyParts) > 0 {
+		legacy, err := buildTitle(source, files, parts, legacyParts)
+		if errors.Is(err, ErrInvalid) { // The stored durations do not suit the written part.
+			break
+		} else if err != nil {
+			return nil, err
+		}
+		partCount, legacyCounts := len(legacyParts), e.countChangedTracks(legacy)
+		maps.DeleteFunc(legacyParts, func(part *hlspackage.File, _ bool) bool { return legacyCounts[part] >= changeCounts[part] })
+		if len(legacyParts) == partCount {
+			return legacy, nil
+		}
+	}
+	return current, nil
+}
+
+// countChangedTracks returns, by part, the number of served tracks whose hash e.Previous lacks.
+func (e TitleEdit) countChangedTracks(b *titleBuilder) map[*hlspackage.File]int {
+	counts := map[*hlspackage.File]int{}
+	for _, t := range b.tracks {
+		if !strings.Contains(e.Previous.Multivariant, manifest.TrackDirectory+t.hash+"/") {
+			counts[t.part]++
+		}
+	}
+	return counts
+}
