@@ -62,8 +62,9 @@ func (h *PurgeHook) deliverDueNotices(ctx context.Context, getTime func() time.T
 		hasClaimed = false
 		for shardIndex := range h.catalog.ShardCount() {
 			if notice, err := h.catalog.ClaimPurgeNotice(ctx, shardIndex, getTime(), getRetryDelay); err == nil && notice != nil {
-				hasClaimed = true
-				group.Go(func() error { return h.deliverNotice(ctx, notice) })
+				if hasClaimed = true; !notice.IsPostponed {
+					group.Go(func() error { return h.deliverNotice(ctx, notice) })
+				}
 			}
 		}
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/metadata/catalog/catalogtest"
+	"github.com/sovira/vodstore/internal/model/cluster"
 )
 
 func TestPurgeHookIsRetriedByAnyGatewayUntilItSucceeds(t *testing.T) {
@@ -62,4 +63,25 @@ func TestPurgeHookIsRetriedByAnyGatewayUntilItSucceeds(t *testing.T) {
 	require.ElementsMatch(t, expected, deliverAfter(2*time.Hour, http.StatusFound))
 	require.ElementsMatch(t, expected, deliverAfter(3*time.Hour, http.StatusNoContent))
 	require.Empty(t, deliverAfter(4*time.Hour, http.StatusOK))
+}
+
+func TestRecoveredNoticeIsPostedAfterThePurgeDelay(t *testing.T) {
+	var eventCount atomic.Int32
+	receiver := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { eventCount.Add(1) }))
+	defer receiver.Close()
+	store, ctx := catalogtest.Start(t, 1), t.Context()
+	require.NoError(t, store.BeginIncarnation(ctx))
+	leadership, err := store.Campaign(ctx, cluster.Node{Name: "controller"})
+	require.NoError(t, err)
+	writer, err := leadership.NewVideoWriter(ctx, 0)
+	require.NoError(t, err)
+	require.NoError(t, writer.RecoverVideos(ctx, []string{"pilot"}, func(*catalog.VideoState) catalog.VideoRecovery {
+		return catalog.VideoRecovery{Notices: []video.MarkerNotice{{ID: 1, Event: catalog.EventVideoDeleted}}}
+	}))
+	hook, now := NewPurgeHook(store, receiver.URL, slog.New(slog.DiscardHandler), func() {}), time.Now()
+	for _, expectedCount := range []int32{0, 0, 1, 1, 1} {
+		hook.deliverDueNotices(ctx, func() time.Time { return now })
+		require.Equal(t, expectedCount, eventCount.Load())
+		now = now.Add(purgeDelay - time.Second)
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -35,6 +36,8 @@ type PurgeNotice struct {
 	AttemptCount int
 	// MarkerID is the ID of its video.MarkerNotice, or 0 in a notice of v0.5.0.
 	MarkerID uint64
+	// IsPostponed means that a claim was the first of a recovered notice, whose write may be recent. It must not be delivered yet.
+	IsPostponed bool `cbor:"-"`
 
 	key        string
 	shardIndex int
@@ -106,10 +109,14 @@ func (c *Catalog) ClaimPurgeNotice(ctx context.Context, shardIndex int, now time
 				break
 			}
 		}
-		notice.AttemptCount++
+		delay := PurgeDelay
+		if notice.IsPostponed = strings.HasPrefix(string(entry.Key), formatPurgeNoticePrefix(time.UnixMilli(0))); !notice.IsPostponed {
+			notice.AttemptCount++
+			delay = getRetryDelay(notice.AttemptCount)
+		}
 		return &change{
 			conditions: []clientv3.Cmp{hasRevision(string(entry.Key), entry.ModRevision)},
-			operations: []clientv3.Op{clientv3.OpDelete(string(entry.Key)), notice.schedule(now.Add(getRetryDelay(notice.AttemptCount)))},
+			operations: []clientv3.Op{clientv3.OpDelete(string(entry.Key)), notice.schedule(now.Add(delay))},
 		}, nil
 	})
 	return notice, err
