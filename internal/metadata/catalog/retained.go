@@ -37,7 +37,7 @@ func (s *shard) readVersions(ctx context.Context, id string) (current currentVer
 		if !x.FirstCreatedAt.Equal(y.FirstCreatedAt) && !video.IsLaterCommit(max(xOrder, yOrder), min(xOrder, yOrder)) {
 			return y.FirstCreatedAt.Compare(x.FirstCreatedAt)
 		}
-		return cmp.Compare(yOrder, xOrder)
+		return cmp.Or(cmp.Compare(yOrder, xOrder), y.CreatedAt.Compare(x.CreatedAt)) // Adopted versions share one order.
 	})
 	current, err = decodeCurrent(results[0], results[1])
 	return current, retained, err

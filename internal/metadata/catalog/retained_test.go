@@ -84,3 +84,22 @@ func TestConditionalWritesAndRollbacksUnderRaces(t *testing.T) {
 		requireCurrent(t, client, first)
 	})
 }
+
+func TestAdoptedVersionsAreListedNewestFirst(t *testing.T) {
+	client := catalogtest.Start(t, 1)
+	commitNewVersion(t, client, "pilot")
+	var expected, actual []video.Version
+	for index := range 8 {
+		record := catalogtest.NewRecord("pilot", 1)
+		record.CreatedAt = record.CreatedAt.Add(-time.Duration(index+1) * time.Hour)
+		record.Generation = uint64(record.CreatedAt.UnixNano())
+		require.NoError(t, client.AdoptVersion(t.Context(), *record))
+		expected = append(expected, record.Version)
+	}
+	_, retained, err := client.ListVersions(t.Context(), "pilot")
+	require.NoError(t, err)
+	for _, record := range retained {
+		actual = append(actual, record.Version)
+	}
+	require.Equal(t, expected, actual)
+}
