@@ -7,8 +7,9 @@
 **Cause.** The rebuild raised all of them to the same order, that of the new upload.
 
 **Fix.** Each also gets an offset for its rank. Within the orders of one commit, the listing puts the version with the later `FirstCreatedAt` first.
+Adopted versions shared one order too, and are now listed by `CreatedAt`.
 
-**Test.** `TestVersionsOfReturnedLostNodesKeepTheirOrder`.
+**Test.** `TestVersionsOfReturnedLostNodesKeepTheirOrder`, `TestAdoptedVersionsAreListedNewestFirst`.
 
 **Cost.** The ranks end at about 1,000 versions of one ID.
 

@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -157,6 +158,9 @@ func (r *Rebuilder) advanceRebuild(ctx context.Context, state *catalog.RebuildSt
 	if err := r.applyHidings(ctx, view); err != nil {
 		return err
 	}
+	if err := r.drainRemovedNodes(ctx, view, covered); err != nil {
+		return err
+	}
 	if err := r.Catalog.CompleteRebuild(ctx, slices.Collect(maps.Keys(covered.expected)), covered.lastNodeID); err != nil {
 		return err
 	}
@@ -194,6 +198,26 @@ func (r *Rebuilder) applyHidings(ctx context.Context, view *health.View) error {
 		batch.Incarnation, batch.RosterLimit = &r.Catalog.Fence.Incarnation, math.MaxUint32 // The roster lists every node that is up.
 		return writer.Write(ctx, batch)
 	})
+}
+
+// drainRemovedNodes drains the absent nodes that a backup has registered again, but no roster lists.
+// Until they are drained, each counts as a failed node for every delete.
+func (r *Rebuilder) drainRemovedNodes(ctx context.Context, view *health.View, covered *coverage) error {
+	for _, server := range view.Registered {
+		if _, isExpected := covered.expected[server.ID]; isExpected || r.Fleet.GetView().Get(server.ID).IsUp() {
+			continue
+		}
+		_, err := r.Catalog.UpdateNode(ctx, server.Name, func(stored *cluster.Node) error {
+			if stored.ID == server.ID && !stored.IsLeaving() {
+				stored.Mode = cluster.ModeDraining
+			}
+			return nil
+		})
+		if err != nil && !errors.Is(err, catalog.ErrNotFound) {
+			return err
+		}
+	}
+	return nil
 }
 
 // publishRoster tells every later rebuild which nodes to wait for and which logs to ignore,

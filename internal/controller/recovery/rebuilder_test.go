@@ -197,3 +197,18 @@ func TestRepeatedCommitMarksThePatternsThatItHasKept(t *testing.T) {
 		require.Equal(f, []string{"poster.jpg"}, f.getPatterns(record))
 	})
 }
+
+func TestRebuildDrainsNodesThatWereRemovedAfterTheBackup(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		backup := f.writeBackup()
+		require.NoError(f, f.catalog.RemoveNode(f.Context(), "storage-1", func(cluster.Node) error { return nil }))
+		f.publishMarkers()
+		f.setDownNodes(1, 2)
+		f.recoverCatalog(backup)
+		for name, expected := range map[string]cluster.Mode{"storage-1": cluster.ModeDraining, "storage-2": cluster.ModeActive, "storage-3": cluster.ModeActive} {
+			node, err := f.catalog.GetNode(f.Context(), name)
+			require.NoError(f, err)
+			require.Equal(f, expected, node.Mode, name)
+		}
+	})
+}
