@@ -203,7 +203,7 @@ func (p *videoPlanner) planRecord(recovery *catalog.VideoRecovery, merged *merge
 	record := stored.Record
 	homes, possibleCount := p.recoverHomes(&stored.Placement, merged.versionEvidence, merged.stored != nil)
 	// So few files may be what is left of a version whose deletion is older than its markers' retention.
-	if merged.stored == nil && possibleCount <= markers.MaxUnreadNodes {
+	if merged.stored == nil && possibleCount < p.getRequiredHomeCount(merged) {
 		return false
 	}
 	homes = p.clearMissingHomes(merged, homes)
@@ -232,6 +232,15 @@ func (p *videoPlanner) planRecord(recovery *catalog.VideoRecovery, merged *merge
 		setEntry(&recovery.Patterns, merged.version, new(change))
 	}
 	return true
+}
+
+// getRequiredHomeCount returns how many homes of a version without a record must be present or unread.
+func (p *videoPlanner) getRequiredHomeCount(merged *mergedVersion) int {
+	now := p.retainUntil.Add(-catalog.RecoveredRetention)
+	if now.Sub(merged.record.CreatedAt) > catalog.DeletionRetention && len(merged.copies) <= markers.MaxUnreadNodes {
+		return video.DataFragments // Unread homes prove nothing, and matter only if they could make it readable.
+	}
+	return markers.MaxUnreadNodes + 1
 }
 
 // mergePatterns returns the latest patterns of a version, without the files of the hidings that have missed it.

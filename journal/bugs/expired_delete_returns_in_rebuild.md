@@ -1,0 +1,14 @@
+# expired_delete_returns_in_rebuild
+
+**Found by** a model-run check of the core.
+
+**Symptom.** One home missed a delete for 40 days and kept its file. After the deletion's markers had expired, a rebuild without 4 other former homes listed the video again, unreadable.
+
+**Cause.** A rebuild required 5 files of a version without a record, and counted unread homes as files.
+
+**Fix.** A version that is older than the markers' retention, and has at most 4 marked files, needs 8 present or unread homes. Otherwise it is ambiguous.
+
+**Test.** `TestUnreadHomesRecoverAnOldVersionOnlyIfItMayBeReadable`.
+
+**Cost.** An old video that has really lost more than 4 fragments can be ambiguous instead of listed as unreadable.
+Four leftover files and four unread homes still yield a record, because a video that can be recovered looks the same.
