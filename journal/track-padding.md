@@ -45,7 +45,6 @@ one frame a second, and no command can recover a file without its `moov` box or 
 
 ## Left
 
-- hls.js never starts at a position in an unpadded ending (up to 3 s), or within the last picture of slides.
-- Video that starts 0.25 to 1.5 s late gets a warning, not repeated keyframes.
+- hls.js never starts at a position in or after the last picture ([start_in_last_picture_stalls](bugs/start_in_last_picture_stalls.md)).
 - AC-3 and E-AC-3 have no silent frame here, so their gaps get a warning.
 - Dolby Vision and captions are tested with constructed boxes and SEI units only, and nothing in Safari.
