@@ -147,6 +147,10 @@ func (c *Catalog) WriteBackup(ctx context.Context, clusterID string, output io.W
 	if trailer.Incarnation, trailer.LastNodeID, err = c.readCounters(ctx); err != nil {
 		return summary, err
 	}
+	// An empty catalog may have replaced the members before a shard's scan.
+	if err := cmp.Or(c.checkRestoreComplete(ctx), c.CheckComplete(ctx)); err != nil {
+		return summary, err
+	}
 	return summary, errors.Join(encoder.Encode(backupBatch{Trailer: &trailer}), compressor.Close())
 }
 

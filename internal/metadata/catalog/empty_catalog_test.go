@@ -50,3 +50,23 @@ func TestBackupCountsEachKeyOnce(t *testing.T) {
 	require.NoError(t, err)
 	require.EqualValues(t, 2, summary.KeyCount)
 }
+
+func TestReadsFailIfTheCatalogIsReplacedAfterTheirCheck(t *testing.T) {
+	ctx := t.Context()
+	for name, readCatalog := range map[string]func(*Catalog) (any, error){
+		"videos":       func(c *Catalog) (any, error) { return c.ListVideos(ctx, "", "", 1) },
+		"backup":       func(c *Catalog) (any, error) { return c.WriteBackup(ctx, "cluster", &bytes.Buffer{}) },
+		"premiere":     func(c *Catalog) (any, error) { return c.GetPremiere(ctx, "pilot") },
+		"premieres":    func(c *Catalog) (any, error) { return c.ListPremieres(ctx, "", 1, time.Time{}) },
+		"cancellation": func(c *Catalog) (any, error) { return nil, c.DeletePremiere(ctx, "pilot") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			client := startEmptyCatalog(t, 1)
+			client.confirmsShards = true
+			require.NoError(t, client.shards[0].setValue(ctx, shardCountKey, encodeValue(1)))
+			client.CallAfterReads(1, func() { require.NoError(t, client.shards[0].setValue(ctx, shardCountKey, "")) })
+			_, err := readCatalog(client)
+			require.ErrorIs(t, err, ErrUnavailable)
+		})
+	}
+}

@@ -87,12 +87,16 @@ func (s *shard) readPage(ctx context.Context, request *pb.RangeRequest, limit in
 	if _, err := s.readComplete(ctx); err != nil {
 		return nil, err
 	}
-	ctx = metadata.AppendToOutgoingContext(ctx, PageSizeHeader, strconv.Itoa(limit))
-	return readHedged(ctx, s.members, func(ctx context.Context, member pb.KVClient) (page []*mvccpb.KeyValue, err error) {
+	pageContext := metadata.AppendToOutgoingContext(ctx, PageSizeHeader, strconv.Itoa(limit))
+	page, err := readHedged(pageContext, s.members, func(ctx context.Context, member pb.KVClient) (page []*mvccpb.KeyValue, err error) {
 		err = receiveRange(ctx, member, request, func(chunk []*mvccpb.KeyValue) bool {
 			page = append(page, chunk...)
 			return len(page) < limit
 		})
 		return page[:min(limit, len(page))], err
 	})
+	if err == nil { // An empty catalog may have replaced the members during the retries.
+		_, err = s.readComplete(ctx)
+	}
+	return page, err
 }

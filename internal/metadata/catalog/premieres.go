@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -56,6 +57,7 @@ func (c *Catalog) removeOrphanedPremiere(ctx context.Context, id string) error {
 }
 
 // checkPremieresLoaded fails while a restore may still add premieres. A rebuild adds none.
+// It also follows an access, during whose retries an empty catalog may replace the members.
 func (c *Catalog) checkPremieresLoaded(ctx context.Context) error {
 	if _, err := c.shards[0].readComplete(bypassRebuildGate(ctx)); err != nil {
 		return err
@@ -73,7 +75,10 @@ func (c *Catalog) DeletePremiereIf(ctx context.Context, videoID string, precondi
 	if err := c.checkPremieresLoaded(ctx); err != nil {
 		return err
 	}
-	return c.updatePremiere(ctx, videoID, precondition, func(video.Premiere) video.Premiere { return video.Premiere{} })
+	if err := c.updatePremiere(ctx, videoID, precondition, func(video.Premiere) video.Premiere { return video.Premiere{} }); err != nil {
+		return err
+	}
+	return c.checkPremieresLoaded(ctx)
 }
 
 // DeletePremiereIfUnchanged removes a premiere that was read from the catalog, unless another has replaced it.
@@ -117,7 +122,11 @@ func (c *Catalog) GetPremiere(ctx context.Context, videoID string) (video.Premie
 	if err := c.checkPremieresLoaded(ctx); err != nil {
 		return video.Premiere{}, err
 	}
-	return c.readPremiere(ctx, videoID)
+	premiere, err := c.readPremiere(ctx, videoID)
+	if errors.Is(err, ErrNotFound) {
+		err = cmp.Or(c.checkPremieresLoaded(ctx), err)
+	}
+	return premiere, err
 }
 
 func (c *Catalog) readPremiere(ctx context.Context, videoID string) (premiere video.Premiere, err error) {
@@ -146,8 +155,8 @@ func (c *Catalog) ListPremieres(ctx context.Context, after string, limit int, en
 		}
 		return nil
 	})
-	if errors.Is(err, errPageFull) {
-		err = nil
+	if err == nil || errors.Is(err, errPageFull) {
+		err = c.checkPremieresLoaded(ctx)
 	}
 	return premieres, err
 }
