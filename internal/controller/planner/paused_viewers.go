@@ -13,6 +13,8 @@ const (
 	maxViewerPause = 5 * time.Minute
 	// resumeDelay is the time until a viewer who has resumed is part of the playing traffic again.
 	resumeDelay = 40 * time.Second
+	// departureLag exceeds the time from a viewer's last request to the report of its departure.
+	departureLag = 20 * time.Second
 	// Departures are a burst above burstFactor times the usual rate, which is at least minDepartureRate for each stream.
 	burstFactor, minDepartureRate = 2, 1.0 / 300
 	departureTimeConstantSeconds  = 60
@@ -28,11 +30,14 @@ type pausedViewers struct {
 	isInBurst  bool
 	// paused and resumed are ordered by expiresAt.
 	paused, resumed []viewerGroup
+	// playing has the audience of each step, for departureLag. viewerLoad is that of its first entry before the last burst.
+	playing    []viewerGroup
+	viewerLoad float64
 }
 
 type viewerGroup struct {
-	load      float64
-	expiresAt time.Time
+	count, viewerLoad float64
+	expiresAt         time.Time
 }
 
 // update takes the latest report of each gateway, and those that are new. viewerLoad is the load of the mean viewer.
@@ -47,6 +52,14 @@ func (v *pausedViewers) update(latest []receivedReport, received []model.Demand,
 			rate += float64(received[i].Streams.NetDepartures) / elapsed
 		}
 	}
+	// Silent viewers have left the traffic by the time of their departures, and their windows later than their
+	// requests. The present viewerLoad may therefore be 0, or that of the whole audience.
+	if activeCount > 0 {
+		v.playing = append(v.playing, viewerGroup{activeCount, viewerLoad, now.Add(departureLag)})
+	}
+	if len(v.playing) > 0 && !v.isInBurst {
+		v.viewerLoad = v.playing[0].viewerLoad
+	}
 	v.recentRate += computeGain(elapsed, rateTimeConstantSeconds) * (rate - v.recentRate)
 	expectedRate := v.getDepartureRate() * activeCount
 	// The average of Poisson events at the rate r has the variance r / (2 * time constant). Add four deviations.
@@ -58,26 +71,27 @@ func (v *pausedViewers) update(latest []receivedReport, received []model.Demand,
 		if !wasInBurst {
 			count += (burstRate - expectedRate) * rateTimeConstantSeconds // These have raised the average to burstRate.
 		}
-		v.paused = append(v.paused, viewerGroup{count * viewerLoad, now.Add(maxViewerPause)})
+		v.paused = append(v.paused, viewerGroup{count, v.viewerLoad, now.Add(maxViewerPause)})
 	} else if v.recentRate < 0 {
-		v.resumeViewers((expectedRate-v.recentRate)*elapsed*viewerLoad, now)
+		v.resumeViewers((expectedRate-v.recentRate)*elapsed, now)
 	}
 	gain := computeGain(elapsed, departureTimeConstantSeconds)
 	v.usualRate += gain * (min(max(rate, -burstRate), burstRate) - v.usualRate)
 	v.usualCount += gain * (activeCount - v.usualCount)
 	hasExpired := func(group viewerGroup) bool { return now.After(group.expiresAt) }
+	v.playing = slices.DeleteFunc(v.playing, hasExpired)
 	v.paused, v.resumed = slices.DeleteFunc(v.paused, hasExpired), slices.DeleteFunc(v.resumed, hasExpired)
 }
 
 // getDepartureRate returns the usual departures per second, for each active stream.
 func (v *pausedViewers) getDepartureRate() float64 { return max(0, v.usualRate) / max(v.usualCount, 1) }
 
-func (v *pausedViewers) resumeViewers(load float64, now time.Time) {
-	for load > 0 && len(v.paused) > 0 {
-		moved := min(load, v.paused[0].load)
-		v.resumed = append(v.resumed, viewerGroup{moved, now.Add(resumeDelay)})
-		load -= moved
-		if v.paused[0].load -= moved; v.paused[0].load == 0 {
+func (v *pausedViewers) resumeViewers(count float64, now time.Time) {
+	for count > 0 && len(v.paused) > 0 {
+		moved := min(count, v.paused[0].count)
+		v.resumed = append(v.resumed, viewerGroup{moved, v.paused[0].viewerLoad, now.Add(resumeDelay)})
+		count -= moved
+		if v.paused[0].count -= moved; v.paused[0].count == 0 {
 			v.paused = v.paused[1:]
 		}
 	}
@@ -85,7 +99,7 @@ func (v *pausedViewers) resumeViewers(load float64, now time.Time) {
 
 func (v *pausedViewers) sumLoad() (load float64) {
 	for _, group := range slices.Concat(v.paused, v.resumed) {
-		load += group.load
+		load += group.count * group.viewerLoad
 	}
 	return load
 }

@@ -30,3 +30,24 @@ func TestBurstOfDeparturesKeepsItsCapacity(t *testing.T) {
 	assert.Zero(t, runDepartures(8, maxViewerPause+time.Minute), "these have left")
 	assert.Zero(t, runDepartures(40, 2*maxViewerPause), "a lasting rate becomes the usual one")
 }
+
+func TestReserveIsIndependentOfTheLoadMeasuredDuringSilence(t *testing.T) {
+	for _, viewerLoadInSilence := range []float64{0, 100} {
+		var viewers pausedViewers
+		now := time.Unix(1e9, 0)
+		runSteps := func(stepCount int, streams model.StreamCounts, viewerLoad float64) (reserve float64) {
+			report := model.Demand{Interval: time.Second, Streams: streams}
+			for range stepCount {
+				now = now.Add(time.Second)
+				viewers.update([]receivedReport{{Demand: report}}, []model.Demand{report}, now, 1, viewerLoad)
+			}
+			return viewers.sumLoad()
+		}
+		runSteps(120, model.StreamCounts{Active: 1000}, 1)
+		runSteps(16, model.StreamCounts{Active: 1000}, viewerLoadInSilence)
+		runSteps(4, model.StreamCounts{Active: 500, NetDepartures: 250}, viewerLoadInSilence)
+		assert.InDelta(t, 1000, runSteps(30, model.StreamCounts{}, viewerLoadInSilence), 50)
+		runSteps(4, model.StreamCounts{Active: 500, NetDepartures: -250}, 1)
+		assert.Less(t, runSteps(60, model.StreamCounts{Active: 1000}, 1), 50.0, "all viewers have resumed")
+	}
+}
