@@ -34,6 +34,8 @@ var irregularFixtures = []fixture{
 	{name: "grouped-frames.ts", commands: []string{standard + "-bf 0"}, edit: groupVideoFrames},
 	{name: "late-audio.ts", commands: []string{lateAudio + "-c:a aac"}},
 	{name: "late-mp3.ts", commands: []string{lateAudio + "-c:a libmp3lame"}},
+	{name: "late-eac3.ts", commands: []string{lateAudio + "-c:a eac3"}, warnings: []string{"Dolby Digital"}, isFFmpegOnly: true},
+	{name: "late-ac3.mkv", commands: []string{lateAudio + "-c:a ac3 -ac 6"}, warnings: []string{"Dolby Digital"}, isFFmpegOnly: true},
 	{name: "late-flac.mkv", commands: []string{lateAudio + "-c:a flac"}},
 	{name: "late-video.mkv", commands: []string{lateVideo}, warnings: []string{"nearest keyframe is shown"}},
 	{name: "late-video.ts", commands: []string{lateVideo}, warnings: []string{"nearest keyframe is shown"}},
@@ -102,6 +104,9 @@ func checkContinuousPlayback(t *testing.T, e *environment, f *fixture, path stri
 	require.NotEmpty(t, expected)
 	require.Len(t, actual, len(expected), "expected changes at %v", expected)
 	require.InDeltaSlice(t, expected, actual, 0.15)
+	if f.isFFmpegOnly {
+		return
+	}
 	p := e.openPage(t)
 	for _, selected := range players {
 		p.playContinuously(selected, video, 0)

@@ -38,7 +38,7 @@ var impairedFixtures = []fixture{
 	{name: "too-long.mkv", commands: []string{"-f lavfi -i color=size=16x16:rate=1/10:duration=172900 -preset ultrafast -g 1"}, isFFmpegOnly: true, warnings: []string{"exceeds a limit"}},
 
 	{name: "ac3-surround.mkv", commands: []string{surround + "-c:a ac3"}, warnings: []string{"Dolby Digital"}},
-	{name: "late-eac3.ts", commands: []string{lateAudio + "-c:a eac3"}, warnings: []string{"has no frames for 6."}},
+	{name: "late-program-config.mkv", commands: []string{lateAudio + "-c:a aac -af aformat=channel_layouts=quad"}, warnings: []string{"has no frames for 6."}},
 	{name: "dts.mkv", commands: []string{surround + "-c:a dca -strict experimental"}, warnings: []string{"not served"}},
 	{name: "program-config.mp4", commands: []string{standard + "-af aformat=channel_layouts=5.1(side)"}, warnings: []string{"unusual channel layout"}},
 	{name: "program-config.ts", commands: []string{standard + "-af aformat=channel_layouts=quad"}, warnings: []string{"unusual channel layout"}},

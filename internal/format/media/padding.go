@@ -163,6 +163,9 @@ func (p *padder) padVideo(t *track.Track) {
 
 func (p *padder) padAudio(t *track.Track) {
 	frame, frameSeconds := t.BuildSilence()
+	if p.isLegacy && (t.Codec == "ac-3" || t.Codec == "ec-3") {
+		frame = nil
+	}
 	t.SilentFrame = frame
 	silence, silenceTicks := track.Sample{Size: uint32(len(frame)), IsSync: true, Origin: track.Silent}, frameSeconds*float64(t.Timescale)
 	missingInside := p.synchronizeAudio(t, silence, silenceTicks)

@@ -83,3 +83,15 @@ func TestMP3IsPackedAudio(t *testing.T) {
 	expected := binary.BigEndian.AppendUint64([]byte(packedAudioHeader), firstSegmentFrames*24*90)
 	require.Equal(t, append(expected, bytes.Repeat(monoFrame, 200-firstSegmentFrames)...), stored.getResource(t, "0/1.mp3"))
 }
+
+func TestGapInAC3IsFilledExceptInALegacyPart(t *testing.T) {
+	frame := append([]byte("\x0b\x77\xff\xff\x00\x40\x40\x00"), generateBytes(120)...)
+	regular := slices.Repeat([]uint32{32}, 10)
+	source := buildFragment(&track.Track{Kind: track.Audio, Codec: "ac-3", Config: []byte{0x10, 0x10, 0}}, frame, slices.Concat(regular, []uint32{80 * 32}, regular)...)
+	for isLegacy, expectedCount := range map[bool]int{false: 100, true: 21} {
+		parsed, err := parseMovie(bytes.NewReader(source), int64(len(source)), mp4.Demux, isLegacy)
+		require.NoError(t, err)
+		padTracks(parsed.movie, parsed.served, parsed.reader, isLegacy)
+		require.Equal(t, expectedCount, countSamples(parsed.served))
+	}
+}
