@@ -37,6 +37,7 @@ type parsedMovie struct {
 	movie                    *track.Movie
 	served, textTracks       []*track.Track
 	startSeconds, endSeconds float64
+	copySource               copySource
 	// isLegacy selects the rules of v0.6.0. See TitleEdit.
 	isLegacy bool
 }

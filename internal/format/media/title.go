@@ -46,6 +46,7 @@ func buildTitle(source io.ReaderAt, files, parts []*hlspackage.File, legacyParts
 			return nil, fmt.Errorf("part %q: %w", file.Path, err)
 		}
 	}
+	b.findCopySources(parts)
 	var settings TitleSettings
 	for _, file := range files {
 		if manifest.GetTrackHash(file.Path) != "" {
