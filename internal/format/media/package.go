@@ -41,6 +41,7 @@ func layOutArchive(source io.ReaderAt, size int64) (layout, error) {
 		if err != nil {
 			return layout{}, err
 		}
+		b.resolveLanguageConflicts("")
 		return b.layOutTitle(source, files)
 	}
 	directory, err := hlspackage.Open(source, files)

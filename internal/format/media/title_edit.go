@@ -28,6 +28,7 @@ func (e TitleEdit) OpenArchive(source io.ReaderAt, size int64) (*Asset, error) {
 	if err != nil {
 		return nil, err
 	}
+	b.resolveLanguageConflicts(e.Previous.Multivariant)
 	result, err := b.layOutTitle(source, files)
 	if err != nil {
 		return nil, err

@@ -32,6 +32,8 @@ var (
 	rolesBySuffix          = map[string]manifest.Roles{
 		".default": manifest.RoleDefault, ".forced": manifest.RoleForced, ".sdh": manifest.RoleCaption, ".cc": manifest.RoleCaption, ".commentary": manifest.RoleCommentary,
 	}
+	// wordSuffixPattern matches the ends of "audio_lo" and "let-it-be": common words that are also language codes.
+	wordSuffixPattern = regexp.MustCompile(`^[_-](?:am|an|as|be|hi|lo|my|or|sd|so|to|(?:is|it|no)-(?:be|do|in|is|me|so|to|us))$`)
 )
 
 // HasPartExtension reports whether name is that of a media or subtitle file that a title can contain.
@@ -51,18 +53,19 @@ func ValidatePartName(name string) error {
 }
 
 // selectParts returns the media and subtitle files, without those in a hidden directory unless all are in one.
-// An archive with a playlist or an MPD has no parts.
+// An archive has no parts if it has a playlist or an MPD that this rule does not omit.
 func selectParts(files []*hlspackage.File) []*hlspackage.File {
 	parts := slices.DeleteFunc(slices.Clone(files), func(file *hlspackage.File) bool { return ValidatePartName(file.Path) != nil })
-	if len(parts) == 0 || slices.ContainsFunc(files, func(file *hlspackage.File) bool { return file.HasExtension(".m3u8", ".m3u", ".mpd") }) {
-		return nil
-	}
-	countHiddenDirectories := func(file *hlspackage.File) int { return strings.Count("/"+file.Path, "/.") }
+	countHiddenDirectories := func(file *hlspackage.File) int { return strings.Count(path.Dir("/"+file.Path), "/.") }
 	minCount := math.MaxInt
 	for _, file := range parts {
 		minCount = min(minCount, countHiddenDirectories(file))
 	}
-	return slices.DeleteFunc(parts, func(file *hlspackage.File) bool { return countHiddenDirectories(file) > minCount })
+	isHidden := func(file *hlspackage.File) bool { return countHiddenDirectories(file) > minCount }
+	if slices.ContainsFunc(files, func(file *hlspackage.File) bool { return file.HasExtension(".m3u8", ".m3u", ".mpd") && !isHidden(file) }) {
+		return nil
+	}
+	return slices.DeleteFunc(parts, isHidden)
 }
 
 // titleTrack is one rendition of a title.
@@ -77,6 +80,9 @@ type titleTrack struct {
 	maxRank int
 	// assigned has the label, language and role that the settings give to this track or to its omitted copies.
 	assigned [3]string
+	// conflictingTag is the container's language if the part's name ends with another one, which is a common word if hasWordSuffix.
+	conflictingTag string
+	hasWordSuffix  bool
 	// isNotDefault is set by a setting, and orders audio last.
 	isNotDefault bool
 	// servedCopy is set for omitted audio.
@@ -149,7 +155,7 @@ func (b *titleBuilder) addPart(source io.ReaderAt, file *hlspackage.File) error 
 		if t.isMuxedAudio = rendition.IsAudioOnly && !movie.template.Renditions[0].IsAudioOnly; rendition.IsAudioOnly && len(movie.template.Renditions) == 1 {
 			name, language, roles := parsePartName(file.Path)
 			if language != "" && t.Language != "" && !strings.HasPrefix(t.Language, language[:2]) {
-				b.Warnings = append(b.Warnings, fmt.Sprintf("%q: the name sets the language %s, but the track is tagged %s; to use the tag, run vodstore tracks set with --language %[3]s", file.Path, language, t.Language))
+				t.conflictingTag, t.hasWordSuffix = t.Language, wordSuffixPattern.MatchString(languageSuffixPattern.FindString(name))
 			}
 			t.Name, t.Language, t.Roles = cmp.Or(movie.remuxer.tracks[0].Name, name), cmp.Or(language, t.Language), t.Roles|roles
 		}
@@ -160,6 +166,24 @@ func (b *titleBuilder) addPart(source io.ReaderAt, file *hlspackage.File) error 
 		b.tracks = append(b.tracks, t)
 	}
 	return b.addTextTracks(file, movie.textTracks...)
+}
+
+// resolveLanguageConflicts prefers a part's name to its tag, because many encoders tag every track as English. The tag
+// overrides only a word, and not in a track that storedMultivariant, of the edited title, lists with the name's language.
+func (b *titleBuilder) resolveLanguageConflicts(storedMultivariant string) {
+	for _, t := range b.tracks {
+		if assignedLanguage := t.assigned[1]; t.conflictingTag == "" || assignedLanguage != "" {
+			continue
+		}
+		nameLanguage, otherLanguage := t.Language, t.conflictingTag
+		if t.hasWordSuffix && !slices.ContainsFunc(strings.Split(storedMultivariant, "\n"), func(line string) bool {
+			return strings.Contains(line, t.hash) && strings.Contains(line, `LANGUAGE="`+nameLanguage+`"`)
+		}) {
+			t.Language, otherLanguage = t.conflictingTag, nameLanguage
+		}
+		b.Warnings = append(b.Warnings, fmt.Sprintf("%q has the language %s in its name and %s in its tag, and is served as %s; to change that, run vodstore tracks set with --language %s",
+			t.part.Path, nameLanguage, t.conflictingTag, t.Language, otherLanguage))
+	}
 }
 
 func (b *titleBuilder) addSubtitleFile(source io.ReaderAt, file *hlspackage.File) error {

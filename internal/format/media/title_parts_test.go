@@ -1,6 +1,7 @@
 package media
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -30,7 +31,27 @@ func TestHearingImpairedSuffixFollowsALanguage(t *testing.T) {
 func TestNameThatOverridesLanguageTagGetsWarning(t *testing.T) {
 	audio := string(buildLacedMatroska()) // Its language is English.
 	require.Empty(t, storeBytes(t, buildArchive(map[string]string{"audio_en-GB.mka": audio})).Warnings)
-	warnings := storeBytes(t, buildArchive(map[string]string{"audio_lo.mka": audio})).Warnings
+	warnings := storeBytes(t, buildArchive(map[string]string{"audio_de.mka": audio})).Warnings
 	require.Len(t, warnings, 1)
 	require.Contains(t, warnings[0], "--language en")
+}
+
+func TestPlaylistInHiddenDirectoryDoesNotReplaceTheParts(t *testing.T) {
+	film := string(buildMP4(newVideoTrack(4)))
+	stored := storeBytes(t, buildArchive(map[string]string{"film.mp4": film, ".trash/draft.m3u8": "#EXTM3U\n#EXTINF:4,\n0.ts\n#EXT-X-ENDLIST\n", ".trash/0.ts": "draft"}))
+	require.Equal(t, []manifest.Part{{Path: "film.mp4", Size: len(film)}}, stored.Package.Parts)
+}
+
+func TestLanguageTagOverridesAWordInTheName(t *testing.T) {
+	film := string(buildMP4(newVideoTrack(1)))
+	audio := string(buildLacedMatroska()) // Its language is English.
+	for name, expected := range map[string]string{"let-it-be.mka": "en", "audio_lo.mka": "en", "audio_it.mka": "it", "audio_fr-be.mka": "fr-BE", "audio.lo.mka": "lo"} {
+		require.Contains(t, storeBytes(t, buildArchive(map[string]string{"film.mp4": film, name: audio})).Package.Multivariant, `LANGUAGE="`+expected+`"`)
+	}
+	for _, storedLanguage := range []string{`LANGUAGE="en"`, `LANGUAGE="lo"`} { // v0.6.0 stored the second.
+		title := storeBytes(t, buildArchive(map[string]string{"film.mp4": film, "audio_lo.mka": audio})).Package
+		title.Multivariant = strings.Replace(title.Multivariant, `LANGUAGE="en"`, storedLanguage, 1)
+		title, _ = storeEdit(t, title, map[string]string{"film.mp4": film, "audio_lo.mka": audio, "fr.vtt": "WEBVTT\n"}, "fr.vtt")
+		require.Contains(t, title.Multivariant, storedLanguage)
+	}
 }
