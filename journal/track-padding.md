@@ -46,5 +46,5 @@ one frame a second, and no command can recover a file without its `moov` box or 
 ## Left
 
 - hls.js never starts at a position in or after the last picture ([start_in_last_picture_stalls](bugs/start_in_last_picture_stalls.md)).
-- AC-3 and E-AC-3 have no silent frame here, so their gaps get a warning.
+- E-AC-3 with several substreams, object audio or several frames in a sample has no silent frame here, so its gaps get a warning.
 - Dolby Vision and captions are tested with constructed boxes and SEI units only, and nothing in Safari.
