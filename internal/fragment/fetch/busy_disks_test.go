@@ -2,6 +2,7 @@ package fetch_test
 
 import (
 	"context"
+	"slices"
 	"testing"
 	"time"
 
@@ -20,7 +21,14 @@ type busyDiskNode struct{ *memoryNode }
 
 func (n busyDiskNode) Submit(request *transport.Request) {
 	if request.Report {
-		request.RespondReport(selection.BlockReport{Location: selection.OnDisk, Positioning: 10 * time.Millisecond, WindowLimits: selection.WindowLimits{SizeFactor: 1e6}})
+		location := selection.OnDisk
+		if n.reportsInMemory.Load() {
+			location = selection.InMemory
+		}
+		request.RespondReport(selection.BlockReport{
+			Location: location, HeldBlocks: len(n.fixture.objects), Wait: time.Duration(n.stallNanoseconds.Load()),
+			Positioning: 10 * time.Millisecond, WindowLimits: selection.WindowLimits{SizeFactor: 1e6},
+		})
 	} else {
 		n.memoryNode.Submit(request)
 	}
@@ -32,7 +40,7 @@ func (busyDiskNode) GetFeedback() selection.Feedback {
 
 // newWindowFixture returns a fixture whose first object has been read, and the index of a node that holds the window.
 func newWindowFixture(t *testing.T) (f *fixture, holderIndex int) {
-	f = newFixture(t, fetch.Config{Policy: parsePolicy(t, "full")}, 1000, 1000, 1000, 1000)
+	f = newFixture(t, fetch.Config{Policy: parsePolicy(t, "full")}, slices.Repeat([]int{1000}, 12)...)
 	for index, node := range f.nodes {
 		node.proxy = transporttest.StartProxy(t, transporttest.StartServer(t, f.credentials, busyDiskNode{node}))
 		f.reader.AddNodes([]cluster.Node{{Role: cluster.RoleStorage, ID: video.NodeID(index + 1), Address: node.proxy.Address}})
@@ -60,4 +68,39 @@ func TestOverdueBlockIsNotDecodedFromBusyNodes(t *testing.T) {
 	defer cancel()
 	_, err := f.reader.ReadBlock(ctx, f.placement, f.layout, 1, uint8(holderIndex), fetch.Priority{Deadline: time.Now().Add(-time.Minute)})
 	require.ErrorIs(t, err, context.DeadlineExceeded)
+}
+
+func TestRequestsToAStalledDiskAreReplacedOnBusyNodes(t *testing.T) {
+	t.Parallel()
+	f, holderIndex := newWindowFixture(t)
+	f.nodes[holderIndex].hiccup.Store(true)
+	f.nodes[holderIndex].stallNanoseconds.Store(int64(3 * time.Second))
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	defer cancel()
+	object, err := f.reader.ReadObject(ctx, f.placement, f.layout, 1, fetch.Priority{Deadline: time.Now().Add(time.Minute), Sequence: fetch.Sequence{ReaderID: 1, End: len(f.objects)}})
+	require.NoError(t, err)
+	require.Equal(t, f.objects[1], object.Bytes())
+	block, err := f.reader.ReadBlock(ctx, f.placement, f.layout, 0, uint8(holderIndex), getUrgentPriority())
+	require.NoError(t, err)
+	require.Equal(t, f.files[holderIndex][:f.layout.Offsets[1]], block.Bytes())
+}
+
+func TestResumedNodeRemainsASpareHolderOfItsWindow(t *testing.T) {
+	t.Parallel()
+	f, holderIndex := newWindowFixture(t)
+	f.nodes[holderIndex].proxy.PauseAfter(0)
+	require.NoError(t, f.readInSequence(t, 1))
+	f.nodes[holderIndex].proxy.Resume()
+	f.waitUntilHealthy(t)
+	for _, node := range f.nodes {
+		node.reportsInMemory.Store(node.readCount.Load() > 0)
+	}
+	// A read omits a holder whose report is late, so one read of 9 fragments suffices.
+	var maxRequestCount float64
+	for objectIndex := 2; objectIndex < len(f.objects); objectIndex++ {
+		previousCount := f.getCounter(t, "primary_reads")
+		require.NoError(t, f.readInSequence(t, objectIndex))
+		maxRequestCount = max(maxRequestCount, f.getCounter(t, "primary_reads")-previousCount)
+	}
+	require.EqualValues(t, video.DataFragments+1, maxRequestCount)
 }

@@ -33,6 +33,8 @@ type memoryNode struct {
 	proxy                               *transporttest.Proxy
 	corrupt, missing, hiccup, congested atomic.Bool
 	readCount                           atomic.Int32
+	stallNanoseconds                    atomic.Int64 // the Wait that a busyDiskNode reports
+	reportsInMemory                     atomic.Bool
 	held                                sync.Map // the set of requests in a hiccup
 }
 

@@ -18,7 +18,7 @@ const (
 // Hedges have a budget, so they cannot serve all viewers of a hung disk. A foreground request is replaced
 // after stuckTimeout if a spare copy can stand in, whose backlog is 1/spareBacklogDivisor of the time waited.
 // Requests to busier nodes would add to an overload, so they wait until the read has missed its deadline by
-// maxOverdueTime, and even then replace a request only one for one.
+// maxOverdueTime, and even then replace a request only one for one. A request to a stalled disk is always replaced.
 const (
 	stuckTimeout        = 2 * time.Second
 	spareBacklogDivisor = 4
@@ -32,18 +32,38 @@ func (o *operation) markStuckAttempts(priority selection.ReadPriority, now time.
 	}
 	isOverdue, spareCount := priority.Slack <= -maxOverdueTime, o.countSpareFragments(now)
 	for _, attempt := range o.attempts {
-		requiredCount := 1
+		if attempt.state != pending || attempt.isStuck || now.Sub(attempt.startedAt) < stuckTimeout {
+			continue
+		}
+		requiredCount, isReplaceable := 1, isOverdue || spareCount > 0
 		if o.healthyOnly || attempt.copy.IsReplica() {
 			requiredCount = video.DataFragments // Only decoding replaces it.
-			if attempt.state == pending && isUsualDelay(attempt.peer.GetState(), now.Sub(attempt.startedAt)) {
-				continue
-			}
+			isReplaceable = spareCount >= requiredCount && !isUsualDelay(attempt.peer.GetState(), now.Sub(attempt.startedAt))
 		}
-		isLate := attempt.state == pending && !attempt.isStuck && now.Sub(attempt.startedAt) >= stuckTimeout
-		if isLate && (isOverdue && requiredCount == 1 || spareCount >= requiredCount) {
+		if isReplaceable || isDiskStalled(attempt) {
 			attempt.isStuck, spareCount = true, spareCount-requiredCount
 		}
 	}
+}
+
+// isDiskStalled reports whether the disk of a pending attempt has completed no operation for stuckTimeout.
+// It requests a report for a deadline that precedes all others, whose Wait includes no queued work.
+func isDiskStalled(late *attempt) bool {
+	const reportTimeout, deadlineAge = 100 * time.Millisecond, 10 * time.Minute
+	state, now := late.peer.GetState(), time.Now()
+	if late.Manifest || !state.PrefersWindows || state.GetHealth(now) != selection.Healthy {
+		return false
+	}
+	call := &transport.Call{Read: late.Read, Group: transport.NewGroup()}
+	call.Report, call.Deadline, call.FollowingLengths = true, now.Add(-deadlineAge), nil
+	late.peer.Send(call, now)
+	select {
+	case <-call.Group.NotifyAfter(1):
+	case <-time.After(reportTimeout):
+	}
+	late.peer.Cancel(call, false)
+	defer call.Buffer.Release()
+	return call.Status == transport.StatusOK && transport.ParseReport(call.Data).Wait >= stuckTimeout
 }
 
 // isUsualDelay reports whether the server's other reads are about as slow, so that it is busy and not hung.

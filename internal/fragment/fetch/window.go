@@ -36,6 +36,8 @@ type knownWindow struct {
 	first, end int
 	copies     []video.Copy
 	usedAt     time.Time
+	// isInterrupted means that a holder has been replaced. It may return, so each later read collects reports.
+	isInterrupted bool
 }
 
 // knownWindows lets the later reads of a window skip the reports.
@@ -74,12 +76,15 @@ func (o *operation) selectWindowCopies(ctx context.Context, count int) []selecti
 		return nil
 	}
 	if o.sequence.End > 0 {
-		if known, found := o.layout.windows.take(o.sequence.ReaderID, o.objectIndex, o.startedAt); found && !o.isWindowLost(known) {
+		if known, found := o.layout.windows.take(o.sequence.ReaderID, o.objectIndex, o.startedAt); found {
 			o.window, o.copies = known, append(o.copies[:0], known.copies...)
-			if selected := o.listCandidates(selection.Healthy, o.startedAt); (len(selected) == count || isReplica(selected)) && o.objectIndex < known.end {
+			selected := o.listCandidates(selection.Healthy, o.startedAt)
+			isIntact := (len(selected) == count && !known.isInterrupted || isReplica(selected)) && !o.isWindowLost(known)
+			if isIntact && o.objectIndex < known.end {
 				o.setWindow(known.first, known.end)
 				return selected
 			}
+			o.window.isInterrupted = o.objectIndex < known.end
 		}
 	}
 	selected := o.selectByReports(ctx, count)
@@ -104,7 +109,11 @@ func (o *operation) selectByReports(ctx context.Context, count int) []selection.
 		o.copies = o.copyIndex.AppendSample(o.copies[:0], o.objectIndex, o.fragments, o.selector.Random)
 		candidates := o.listCandidates(selection.Healthy, o.startedAt)
 		o.collectReports(candidates, count)
-		selected := o.selector.SelectReported(candidates, o.selector.GetInitialCount(count), o.readPriority)
+		requestCount := o.selector.GetInitialCount(count)
+		if o.window.isInterrupted {
+			requestCount = selection.AddSpareHolder(candidates, requestCount)
+		}
+		selected := o.selector.SelectReported(candidates, requestCount, o.readPriority)
 		if replica == nil {
 			return selected
 		}
@@ -194,7 +203,9 @@ func (o *operation) keepWindow(count int) {
 	copies, fragments := o.window.copies[:0], selection.FragmentSet(0)
 	for _, state := range [...]attemptState{received, pending} {
 		for _, attempt := range o.attempts {
-			isUsable := attempt.state == state && (state == received || attempt.health == selection.Healthy)
+			isReplaced := attempt.state == pending && attempt.health != selection.Healthy
+			o.window.isInterrupted = o.window.isInterrupted || isReplaced
+			isUsable := attempt.state == state && !isReplaced
 			if isUsable && len(copies) < count && len(attempt.FollowingLengths) > 0 && fragments&selection.GetFragments(attempt.copy) == 0 {
 				copies, attempt.keepsWindow = append(copies, attempt.copy), true
 				fragments |= selection.GetFragments(attempt.copy)

@@ -101,6 +101,18 @@ func (s Selector) SelectReported(candidates []Candidate, count int, priority Rea
 	return candidates[:len(selected)+len(s.SelectForPriority(others, count-len(selected), priority))]
 }
 
+// AddSpareHolder returns count+1 if over count fragments are in memory, and otherwise count. A server that resumes after
+// a pause keeps a window only while it gets requests. With it, no later pause makes a disk read that window again.
+func AddSpareHolder(candidates []Candidate, count int) int {
+	var held FragmentSet
+	for index := range candidates {
+		if candidates[index].Report.Location == InMemory {
+			held.Add(candidates[index].Copy.Fragment)
+		}
+	}
+	return max(count, min(held.Count(), count+1))
+}
+
 func (c *Candidate) applyReport(priority ReadPriority) {
 	switch report := &c.Report; {
 	case report.Location == Unreported:

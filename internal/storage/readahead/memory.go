@@ -167,9 +167,15 @@ func (m *memory) consumeBlock(used *window, consumed *block, now time.Time) {
 	}
 	if used.usedAt = now; used.claimCount == 0 {
 		m.removeWindow(used)
-	} else {
-		m.moveWindow(used, &m.active)
+		return
 	}
+	if used.isPaced && used.claims[len(used.claims)-1].useCount == 0 {
+		// The reader has reached the end, and has read the other blocks elsewhere, as during a pause of this
+		// node. Counting it as a reader that has left would shorten all new windows.
+		m.moveWindow(used, nil)
+		used.isPaced = false
+	}
+	m.moveWindow(used, &m.active)
 }
 
 func (m *memory) useClaim(owner *window, index int) {

@@ -29,13 +29,16 @@ type knownWindow struct {
 	readerID                  uint32
 	nextIndex, remainingCount int
 	copies                    []selection.Candidate
+	isInterrupted             bool
 }
 
 func (g *gateway) startRead(first *request) *read {
 	r := &read{gateway: g, key: first.key, startedAt: g.Now(), deadline: first.timing.Deadline}
 	g.reads[r.key] = r
 	known := first.knownWindow
-	if known.nextIndex == r.key.index && known.remainingCount > 0 && !slices.ContainsFunc(known.copies, r.isStopped) {
+	continuesWindow := known.nextIndex == r.key.index && known.remainingCount > 0
+	known.isInterrupted = continuesWindow && (known.isInterrupted || slices.ContainsFunc(known.copies, r.isStopped))
+	if continuesWindow && !known.isInterrupted {
 		r.setWindow(known, known.remainingCount)
 		r.requestCopies(known.copies, r.window)
 		return r
@@ -44,7 +47,11 @@ func (g *gateway) startRead(first *request) *read {
 	selector, demand, length := r.getSelector(), r.getPriority(r.startedAt), 1
 	if count := selector.GetInitialCount(video.DataFragments); g.policy.Windows && g.scenario.HasPhysicalDisks() {
 		r.window.ReaderID = known.readerID
-		selected = selector.SelectReported(r.listCandidates(), count, demand)
+		candidates := r.listCandidates()
+		if known.isInterrupted {
+			count = selection.AddSpareHolder(candidates, count)
+		}
+		selected = selector.SelectReported(candidates, count, demand)
 		length = r.planWindow(selected)
 		known.copies = selected
 		r.setWindow(known, length)
@@ -164,6 +171,7 @@ func (r *read) endAccess(fragment uint8, succeeded bool) {
 		return
 	}
 	if !succeeded {
+		r.requests[0].knownWindow.isInterrupted = true
 		r.requestCopies(r.getSelector().Select(r.listCandidates(), 1), r.window)
 	} else if r.received.Add(fragment); r.received.Count() == video.DataFragments {
 		r.AfterFunc(0, r.complete)
