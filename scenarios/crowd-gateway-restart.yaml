@@ -1,10 +1,9 @@
 # An unannounced crowd of five times the uncached capacity joins a fleet at 44% load. Each gateway caches
-# a twentieth of its episode, and one of them restarts. Nobody may be refused once the crowd has shown
-# that it does not seek.
+# its whole episode, and one of them restarts. Nobody may be refused after the first 20 s.
 version: 1
 load: 5.44
 duration: 20m
-cluster: {gateways: 3, cache_bytes: 280kB}
+cluster: {gateways: 3, cache_bytes: 7MB}
 fleet:
   - {servers: 24, fastest: 10ms, slowest: 20ms, shift_fraction: 0.4, hiccup_probability: 0.01, hiccup: 400ms}
 catalog:

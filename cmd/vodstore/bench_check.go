@@ -28,7 +28,7 @@ func (c *benchCheckCommand) Run() error {
 	gatewayBytes, storageBytes := s.ComputeMemoryCaps()
 	fmt.Printf("Memory:   --cache-bytes %d --storage-cache-bytes %d\n", gatewayBytes, storageBytes)
 	extraCopyFraction, flashBytes := bench.ConvertBudgets(s)
-	fmt.Printf("Budgets:  --extra-copy-fraction %.4f --flash-bytes %d\n", extraCopyFraction, flashBytes)
+	fmt.Printf("Budgets:  --extra-copy-fraction %.4f --flash-bytes %d --admission-reserve %v\n", extraCopyFraction, flashBytes, s.Cluster.AdmissionReserve)
 	for _, premiere := range s.Premieres {
 		fmt.Printf("Premiere: %s, %.0f viewers\n", premiere.Name, s.CountViewers(premiere.Share))
 	}

@@ -23,7 +23,7 @@ type planCommand struct {
 
 	ExtraCopyFraction *float64 `help:"Override the scenario's limit on extra copies and read replicas."`
 	TailWeight        *float64 `help:"The controller's --tail-weight, if it is not the default."`
-	AdmissionReserve  *float64 `help:"The controller's --admission-reserve, if it is not the default."`
+	AdmissionReserve  *float64 `help:"Override the scenario's admission reserve."`
 }
 
 // loadInputs reads the file and applies the flags.

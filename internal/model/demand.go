@@ -18,17 +18,6 @@ type Demand struct {
 	CacheBytes int64    // the capacity of the gateway's segment cache
 	Streams    StreamCounts
 	Reads      ReadProfile
-	Crowds     []Crowd `cbor:",omitempty"`
-}
-
-// CrowdPartCount is the number of equal parts into which a Crowd divides its video's duration.
-const CrowdPartCount = 16
-
-// Crowd counts the requests for each part of a video with many viewers, cache hits included.
-type Crowd struct {
-	_             struct{} `cbor:",toarray"`
-	Version       video.Version
-	RequestCounts [CrowdPartCount]uint32
 }
 
 // ReadProfile describes the reads of all videos.

@@ -16,14 +16,14 @@ import (
 
 // The fleet serves about 290 reads per second, or 145 viewers, and its fastest server a tenth of
 // that. Viewers arrive at five times that load, and none of them leaves before the run ends.
-// With buffers of 12 s, an excess of 25% stalls them within the run.
+// With buffers of 12 s, an excess of 25% stalls them within the run. A reserve would hide an error of that size.
 const overloadScenario = `
 version: 1
 load: 0.05
 preroll: 2s
 warmup: 2s
 duration: 70s
-cluster: {gateways: 2}
+cluster: {gateways: 2, admission_reserve: 0}
 fleet:
   - {servers: 16, fastest: 30ms, slowest: 80ms, shift_fraction: 0.4, hiccup_probability: 0.01, hiccup: 400ms}
 catalog:

@@ -64,9 +64,9 @@ func (c cacheForecast) getMeasuredFlashWeight() float64 {
 	return min(1, c.flashHitRatio/significantHitRatio)
 }
 
-// computeMissRatio returns that of the dispersedShare of a video's viewers who do not stay in a crowd.
-func (c cacheForecast) computeMissRatio(state *videoState, dispersedShare float64) float64 {
-	density := dispersedShare * computeDensity(state)
+// computeMissRatio returns that of a video's viewers once they have dispersed. A crowd that does not seek yet may begin to.
+func (c cacheForecast) computeMissRatio(state *videoState) float64 {
+	density := computeDensity(state)
 	// Paused servers take their share of the cache with them. Others cache an object again at its next
 	// request, and buffers absorb the misses of the first refillSeconds.
 	const refillSeconds = 10

@@ -105,8 +105,8 @@ func (p *Planner) updateCommitments() {
 		originShare := min(1, (requests+state.waitingRate+viewerRate)/(max(0, state.recentStarts-state.lastAdmitted)+viewerRate))
 		presentCost := (load + viewerRate*p.totals.coldCost) / (requests + viewerRate)
 		state.missCost = (load + viewerRate*meanMissCost) / (max(0, float64(state.playing.Misses)) + viewerRate)
-		dispersedShare, missCost := state.forecastDispersedShare(), state.missCost+meanWeight*(meanMissCost-state.missCost)
-		steadyStateCost := dispersedShare*missCostGrowth*missCost*caches.computeMissRatio(state, dispersedShare) + (1-dispersedShare)*presentCost
+		missCost := state.missCost + meanWeight*(meanMissCost-state.missCost)
+		steadyStateCost := missCostGrowth * missCost * caches.computeMissRatio(state)
 		// So few viewers do not owe their hits to each other. Without a placement the density is unknown.
 		if requests < 2.5*viewerRate || state.placement == nil {
 			steadyStateCost = min(steadyStateCost, presentCost)

@@ -17,7 +17,7 @@ func TestElectionDuringCrowdRefusesNoStart(t *testing.T) {
 	offered := arrivals{load: 0.4, crowdRate: 0.3 * s.countRooflineViewers() / 100}
 	s.run(90, offered)
 	require.NotEmpty(t, s.placements[0].Extras)
-	s.planner, s.pending, s.refusals = planner.New(planner.DefaultConfig, s.policy), nil, 0
+	s.planner, s.pending, s.refusals = planner.New(configWithoutReserve, s.policy), nil, 0
 	s.run(10, offered)
 	assert.Zero(t, s.refusals)
 }
@@ -26,7 +26,7 @@ func TestNewLeaderPublishesBudgetsOnlyWithPlacements(t *testing.T) {
 	s := newSimulation(simulationConfig{fullPolicy, 100, 4, 300, 150, 0.02, 0.02})
 	s.populate(0.7)
 	s.run(20, arrivals{load: 0.7})
-	s.planner, s.pending, s.refusals, s.maxLoadedCount = planner.New(planner.DefaultConfig, s.policy), nil, 0, 8
+	s.planner, s.pending, s.refusals, s.maxLoadedCount = planner.New(configWithoutReserve, s.policy), nil, 0, 8
 	s.run(15, arrivals{load: 0.7})
 	assert.Zero(t, s.plan.Admission.GatewayCount)
 	s.maxLoadedCount = 0
@@ -40,7 +40,7 @@ func TestGatewaysThatReportLateDoNotInflateNewLeadersLoad(t *testing.T) {
 		s := newSimulation(simulationConfig{fullPolicy, 100, 8, 300, 150, 0.005, 0.005})
 		s.populate(0.8)
 		s.run(40, arrivals{load: 0.8})
-		s.planner, s.pending, s.input.Demand = planner.New(planner.DefaultConfig, s.policy), nil, s.input.Demand[:firstReportCount]
+		s.planner, s.pending, s.input.Demand = planner.New(configWithoutReserve, s.policy), nil, s.input.Demand[:firstReportCount]
 		for _, reference := range s.planner.Step(s.input).Missing {
 			s.planner.SetPlacement(s.placements[s.findVideo(reference.ID)])
 		}

@@ -37,7 +37,7 @@ func (p *Planner) planAdmission(balance *optimizer.Balance) {
 		spares := make([]float64, len(headrooms))
 		for node, capacity := range balance.Capacities {
 			if capacity > 0 {
-				limits[node] = (1 - p.config.AdmissionReserve) * getLimit(node) * capacity
+				limits[node] = getLimit(node) * capacity
 				spares[node] = max(0, limits[node]-balance.Loads[node])
 				headrooms[node] = min(headrooms[node], spares[node])
 			}
@@ -60,7 +60,10 @@ func (p *Planner) planAdmission(balance *optimizer.Balance) {
 		// Read replicas are spread by capacity, and the reads of those that pause fall back to fragments.
 		p.pausedShare = 1 - sum(paused.Capacities)/max(p.fleet.totalCapacity, 1e-9)
 		growth := 1 + p.pausedShare*p.videos.reads.computeFallbackGrowth(p.fleet.unit)
-		pausedUsage = applyLimits(paused, func(node int) float64 { return (sustainedLimit + excesses[node]) / growth })
+		// The reserve applies here only: the limit without a pause already falls as the queues grow.
+		pausedUsage = applyLimits(paused, func(node int) float64 {
+			return (1 - p.config.AdmissionReserve) * (sustainedLimit + excesses[node]) / growth
+		})
 	}
 	p.statistics.AdmissionUsage = max(usage, pausedUsage)
 	burstHeadroom := p.setServerHeadrooms(headrooms)

@@ -84,7 +84,7 @@ func TestAdmissionKeepsOperatorsReserve(t *testing.T) {
 func TestAdmissionHoldsAfterElection(t *testing.T) {
 	s := newSimulation(simulationConfig{fullPolicy, 24, 2, 40, 150, 0.02, 0.02})
 	s.run(40, arrivals{load: 30})
-	s.planner, s.pending = planner.New(planner.DefaultConfig, s.policy), nil
+	s.planner, s.pending = planner.New(configWithoutReserve, s.policy), nil
 	s.run(10, arrivals{load: 30})
 	assert.Less(t, s.computeWorstPause(), 1.025)
 }

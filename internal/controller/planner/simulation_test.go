@@ -61,12 +61,15 @@ type simulationConfig struct {
 	fastest, slowest float64
 }
 
+// configWithoutReserve lets the tests compare the admitted load with the fleet's capacity.
+var configWithoutReserve = planner.Config{TailWeight: planner.DefaultConfig.TailWeight, ExtraCopyFraction: planner.DefaultConfig.ExtraCopyFraction}
+
 func newSimulation(config simulationConfig) *simulation {
 	selected, err := policy.Parse(config.policy)
 	if err != nil {
 		panic(err)
 	}
-	s := &simulation{now: time.Unix(1e9, 0), buffer: viewerBuffer, policy: selected, random: rand.New(rand.NewPCG(1, 1)), planner: planner.New(planner.DefaultConfig, selected)}
+	s := &simulation{now: time.Unix(1e9, 0), buffer: viewerBuffer, policy: selected, random: rand.New(rand.NewPCG(1, 1)), planner: planner.New(configWithoutReserve, selected)}
 	for index := range config.serverCount {
 		mean := config.fastest + (config.slowest-config.fastest)*float64(index)/float64(config.serverCount-1)
 		s.input.Servers = append(s.input.Servers, planner.Server{

@@ -14,13 +14,13 @@ import (
 type Config struct {
 	TailWeight        float64 `default:"0.5" help:"Weight of the stall tail bound against the mean stall bound, from 0 to 1."`
 	ExtraCopyFraction float64 `default:"0.05" help:"Limit on extra copies and read replicas, as a fraction of the stored bytes."`
-	// AdmissionReserve keeps P4 through a lasting rise of each viewer's cost by 1/(1-AdmissionReserve). It is 0
-	// because it lowers the capacity by as much. Set it where audiences change their behavior (journal/overload.md).
-	AdmissionReserve float64 `default:"0" help:"Fraction of the capacity that admission keeps free, for viewers who begin to seek or switch renditions more often."`
+	// AdmissionReserve keeps P4 through a lasting rise of each viewer's cost by 1/(1-AdmissionReserve).
+	// journal/bugs/viewers_change_behavior.md has the measurements behind the default.
+	AdmissionReserve float64 `default:"0.2" help:"Fraction of the capacity that admission keeps free, for repeated pauses of servers and for viewers who begin to seek or switch renditions more often."`
 }
 
 // DefaultConfig equals the defaults of the flags.
-var DefaultConfig = Config{TailWeight: 0.5, ExtraCopyFraction: 0.05}
+var DefaultConfig = Config{TailWeight: 0.5, ExtraCopyFraction: 0.05, AdmissionReserve: 0.2}
 
 // Validate returns an error if a setting is out of range.
 func (c Config) Validate() error {

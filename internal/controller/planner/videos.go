@@ -55,7 +55,6 @@ type videoState struct {
 	missCost float64
 	// positions is the miss rate of each object. It is nil unless the video is hot.
 	positions []float64
-	crowd     *crowdState // nil unless a gateway has reported one
 	premiere  *video.Premiere
 	history   *videoHistory // nil until the first proposal
 }
@@ -132,7 +131,6 @@ func (t *videoTable) update(input Input, elapsed float64, unit readUnit) {
 		t.age += elapsed
 		t.averageCounts(input.Demand, elapsed, unit)
 		t.sumLatestReports(input)
-		t.updateCrowds(input.Demand, elapsed)
 		t.viewers.addReports(input.Demand, elapsed)
 		t.reads.addReports(input.Demand, elapsed)
 	}

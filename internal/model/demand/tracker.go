@@ -19,8 +19,6 @@ const (
 	// maxHotVideos videos of a report have positions, for at most maxPositions reads each.
 	maxHotVideos = 64
 	maxPositions = 1 << 13
-	// minCrowdRequests in one interval make a video a model.Crowd.
-	minCrowdRequests = 5
 	// maxBuffer limits the buffer that is reported, because a longer one is not shared with others.
 	maxBuffer = 30 * time.Second
 	// maxRequestDuration is the time after which players have abandoned a request.
@@ -58,7 +56,6 @@ type Tracker struct {
 type videoCounts struct {
 	report       model.VideoDemand
 	positions    []uint32
-	crowd        model.Crowd
 	recent       lateness
 	pendingCount int // changes in the wheel, and requests in progress
 }
@@ -131,7 +128,6 @@ func (t *Tracker) RecordDelivery(placement *video.Placement, delivery Delivery) 
 		if !delivery.IsAuxiliary {
 			addTraffic(request, 1)
 			t.getViewing().Profile.AddSegment(placement.Duration, delivery.classifyRun(), delivery.Position, delivery.Duration)
-			counts.crowd.RequestCounts[min(int(model.CrowdPartCount*position), model.CrowdPartCount-1)]++
 			counts.recent.requests++
 			t.recent.requests++
 			t.viewers.AddRead(min(max(delivery.PlayedAt.Sub(now), 0), maxBuffer).Seconds(), (placement.Duration - delivery.Position).Seconds())
@@ -293,9 +289,6 @@ func (t *Tracker) TakeReport() model.Demand {
 	result.Streams, result.Reads = t.streams.takeCounts(now), t.reads
 	for i, counts := range active {
 		result.Videos[i] = counts.report
-		if counts.crowd.Version = counts.report.Reference.Version; counts.report.Delivered.Requests >= minCrowdRequests {
-			result.Crowds = append(result.Crowds, counts.crowd)
-		}
 		if i < maxHotVideos {
 			result.Videos[i].Positions = countPositions(counts.positions)
 		}
@@ -312,7 +305,7 @@ func (t *Tracker) endInterval(now time.Time) {
 	t.mostLate *= decay
 	for version, counts := range t.videos {
 		counts.report.Delivered, counts.report.OfferedRate, counts.report.AdmittedRate = model.Traffic{}, 0, 0
-		counts.positions, counts.crowd = counts.positions[:0], model.Crowd{}
+		counts.positions = counts.positions[:0]
 		counts.recent.decay(decay)
 		if counts.pendingCount == 0 && counts.recent.late < 1 {
 			delete(t.videos, version)

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/sovira/vodstore/internal/controller/planner"
 	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/storage/rangecache"
 	"github.com/sovira/vodstore/internal/tools/bench/report"
@@ -42,11 +43,15 @@ func ConvertBudgets(s *scenario.Scenario) (extraCopyFraction float64, flashBytes
 	return layout.ExtraCopyFraction, layout.FlashBytes
 }
 
-// applyBudgets sets the flash and the budget for extra copies.
+// applyBudgets sets the flash, the budget for extra copies and the admission reserve.
 func applyBudgets(s *scenario.Scenario, config *localcluster.Config) {
 	var fraction float64
 	fraction, config.FlashBytes = ConvertBudgets(s)
 	config.ExtraFlags = map[cluster.Role][]string{cluster.RoleController: {fmt.Sprint(budgetFlag, fraction)}}
+	// An --executable before v0.6.0 lacks this flag.
+	if reserve := s.Cluster.AdmissionReserve; reserve != planner.DefaultConfig.AdmissionReserve {
+		config.ExtraFlags[cluster.RoleController] = append(config.ExtraFlags[cluster.RoleController], fmt.Sprint("--admission-reserve=", reserve))
+	}
 	for role, flags := range s.Cluster.Flags {
 		config.ExtraFlags[role] = append(config.ExtraFlags[role], flags...)
 	}

@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/sovira/vodstore/internal/controller/planner"
 	"github.com/sovira/vodstore/internal/tools/bench/scenario"
 )
 
@@ -18,12 +17,12 @@ func predict(t *testing.T, policy, extraKeys string) Prediction {
 	s, err := scenario.Parse([]byte(`
 version: 1
 load: 0.7
-cluster: {policy: "` + policy + `"}
+cluster: {policy: "` + policy + `", admission_reserve: 0}
 fleet: [{servers: 36, fastest: 5ms, slowest: 20ms, shift_fraction: 0.4, hiccup_probability: 0.01, hiccup: 400ms}]
 catalog: {groups: [{videos: 200, length: 10m, zipf: 0.8}]}
 ` + extraKeys))
 	require.NoError(t, err)
-	result, err := Predict(s, planner.DefaultConfig)
+	result, err := Predict(s, s.GetPlannerConfig())
 	require.NoError(t, err)
 	_, err = json.Marshal(result)
 	require.NoError(t, err)

@@ -109,3 +109,43 @@ func TestAdmittedStreamsSurviveOverloadsOfHardDisks(t *testing.T) {
 		})
 	}
 }
+
+// runOnSlowDisks runs a variant of scenarios/overload-hard-disk.yaml with a sixth of its disk speed and memory.
+func runOnSlowDisks(t *testing.T, name string) report.Summary {
+	return runSurge(t, loadFile(t, name,
+		"{seed: 1, duration: 10m, byte_scale: 0.0002, cluster: {storage_cache_bytes: 350MB}}",
+		"catalog: {groups: [{videos: 50, length: 30m, zipf: 0.8}]}",
+		"fleet: [{servers: 13, fastest: 61ms, seek: 30ms, shift_fraction: 0.75, bytes_per_second: 33MB, hiccup_probability: 0.01, hiccup: 400ms}]"), 6)
+}
+
+func TestAdmittedStreamsSurviveMoreFrequentSwitches(t *testing.T) {
+	t.Parallel()
+	require.Less(t, runOnSlowDisks(t, "overload-frequent-switches").StallRatio, 0.01)
+}
+
+func TestAdmittedStreamsSurviveMoreFrequentSeeks(t *testing.T) {
+	t.Parallel()
+	require.Less(t, runOnSlowDisks(t, "overload-frequent-seeks").StallRatio, 0.01)
+}
+
+func TestAdmittedStreamsSurviveARotatingPause(t *testing.T) {
+	t.Parallel()
+	const pauseCount, pauseSeconds = 23, 15
+	var faults string
+	for index := range pauseCount {
+		faults += fmt.Sprintf("{name: pause-%d, at: %.1fs, duration: %ds, action: pause, target: storage},", index, 120+(pauseSeconds+0.2)*float64(index), pauseSeconds)
+	}
+	result := runFile(t, "overload-hard-disk", "faults: ["+faults+"]",
+		"{duration: 8m, byte_scale: 0.0004, cluster: {storage_cache_bytes: 500MB}, efficiency_window: run}",
+		"fleet: [{servers: 13, fastest: 80ms, shift_fraction: 0.75, bytes_per_second: 25MB}]",
+		"catalog: {bitrates: [{mbps: 5}], groups: [{videos: 40, length: 1h, zipf: 0.1}]}",
+		"behavior: {resume_probability: 1, seek_interval: 0s}").Windows[0]
+	require.Positive(t, result.Counts.Refusals)
+	require.Less(t, result.Summary.StallRatio, 0.01)
+}
+
+func TestAdmittedCrowdSurvivesItsDispersal(t *testing.T) {
+	t.Parallel()
+	paused := runFile(t, "overload-crowd-disperses", "duration: 8m", "behavior_changes: [{at: 3m, seek_interval: 1m}]").Windows[1]
+	require.Less(t, paused.Summary.StallRatio, 0.01)
+}

@@ -22,6 +22,9 @@ func runScenario(t *testing.T, input *scenario.Scenario) *report.Report {
 // smallFleet carries 133 viewers, and 117 without its fastest server.
 const smallFleet = "fleet: [{servers: 16, fastest: 30ms, slowest: 95ms, shift_fraction: 0.4, hiccup_probability: 0.01, hiccup: 400ms}]"
 
+// noReserve is for the tests that compare the admitted load with the fleet's capacity.
+const noReserve = "cluster: {admission_reserve: 0}"
+
 func loadFile(t *testing.T, name string, overrides ...string) *scenario.Scenario {
 	if hasRaceDetector() {
 		t.Skip("run this test without -race")
@@ -64,7 +67,7 @@ func TestOverloadFillsPausedFleetWithoutStalls(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			paused := runFile(t, test.file, test.overrides...).Windows[1]
+			paused := runFile(t, test.file, append(test.overrides, noReserve)...).Windows[1]
 			assert.Less(t, paused.Summary.StallRatio, 0.001)
 			assert.Greater(t, paused.Summary.Efficiency, test.minEfficiency)
 		})
@@ -74,7 +77,7 @@ func TestOverloadFillsPausedFleetWithoutStalls(t *testing.T) {
 func TestLargerLossRefusesOnlyWhatWouldStall(t *testing.T) {
 	t.Parallel()
 	runLoss := func(load, duration string) report.Window {
-		return runFile(t, "unequal", "fleet: [{servers: 16, fastest: 20ms}]", "load: "+load, "warmup: 1m", "duration: "+duration,
+		return runFile(t, "unequal", noReserve, "fleet: [{servers: 16, fastest: 20ms}]", "load: "+load, "warmup: 1m", "duration: "+duration,
 			"faults: [{action: kill, target: hottest, count: 4}]").Windows[1]
 	}
 	assert.Zero(t, runLoss("0.7", "30s").Counts.Refusals)

@@ -218,9 +218,9 @@ func SelectOnePerSet[T comparable](candidates []T, sets [][]T) (selected []T) {
 	return selected
 }
 
-// GetPlannerConfig returns the planner's defaults with the scenario's budget for extra copies.
+// GetPlannerConfig returns the planner's defaults with the scenario's budget for extra copies and admission reserve.
 func (s *Scenario) GetPlannerConfig() planner.Config {
 	config := planner.DefaultConfig
-	config.ExtraCopyFraction = s.Cluster.ExtraCopyFraction
+	config.ExtraCopyFraction, config.AdmissionReserve = s.Cluster.ExtraCopyFraction, s.Cluster.AdmissionReserve
 	return config
 }

@@ -65,7 +65,8 @@ func readLayers(path string, depth int) (layers [][]byte, err error) {
 func Parse(layers ...[]byte) (*Scenario, error) {
 	parsed := &Scenario{
 		Seed: 1, ByteScale: 1, Preroll: 5 * time.Second, Warmup: DefaultBuffer, Duration: 45 * time.Second,
-		Cluster: Cluster{Policy: "full", Gateways: 2, ExtraCopyFraction: planner.DefaultConfig.ExtraCopyFraction}, Catalog: Catalog{SegmentBytes: 8192}, Players: []Player{{}},
+		Cluster: Cluster{Policy: "full", Gateways: 2, ExtraCopyFraction: planner.DefaultConfig.ExtraCopyFraction, AdmissionReserve: planner.DefaultConfig.AdmissionReserve},
+		Catalog: Catalog{SegmentBytes: 8192}, Players: []Player{{}},
 	}
 	for _, text := range layers {
 		if err := parsed.decodeLayer(text); err != nil {

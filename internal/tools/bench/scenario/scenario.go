@@ -72,6 +72,8 @@ type Cluster struct {
 	GatewayMemoryShare float64       `yaml:"gateway_memory_share"`
 	// ExtraCopyFraction is the budget for replicas and extra copies, as a fraction of the stored bytes.
 	ExtraCopyFraction float64 `yaml:"extra_copy_fraction"`
+	// AdmissionReserve is the controllers' --admission-reserve.
+	AdmissionReserve float64 `yaml:"admission_reserve"`
 	// NoInjection means that Fleet describes the real disks of a running cluster.
 	NoInjection bool                      `yaml:"no_injection"`
 	Flags       map[cluster.Role][]string `yaml:"flags"`

@@ -99,6 +99,7 @@ func (s *Scenario) Validate() error {
 	checkRange(&p, "cluster.cache_fraction", s.Cluster.CacheFraction, 0, 1)
 	checkRange(&p, "cluster.gateway_memory_share", s.Cluster.GatewayMemoryShare, 0, 1)
 	checkRange(&p, "cluster.extra_copy_fraction", s.Cluster.ExtraCopyFraction, 0, 10)
+	checkRange(&p, "cluster.admission_reserve", s.Cluster.AdmissionReserve, 0, 0.9)
 	p.require(!s.WaitForReplicas || s.HasPhysicalDisks(), "wait_for_replicas needs a fleet with bytes_per_second")
 	if _, err := policy.Parse(s.Cluster.Policy); err != nil {
 		p = append(p, err)
