@@ -84,7 +84,7 @@ func (s *peerSet) pollGateway(entry *peer, applyReport func(gatewayName string, 
 // callGateway sends what the gateway has not received yet.
 func callGateway[Response any](s *peerSet, gateway *peer, procedure control.Procedure[control.GatewayPoll, Response]) (*Response, error) {
 	s.mutex.Lock()
-	address, request := gateway.Address, &control.EncodedGatewayPoll{Fence: s.fence, Plan: gateway.plan}
+	address, request := gateway.Address, &control.EncodedGatewayPoll{Fence: s.fence, Plan: gateway.plan, UnreachableNodes: gateway.unreachableNodes}
 	for version, generation := range gateway.changes {
 		request.Changes = append(request.Changes, control.PlacementChange{Version: version, Generation: generation})
 	}

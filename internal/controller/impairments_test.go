@@ -52,6 +52,13 @@ func TestNodeWhoseReadsAreStuckIsDownInThePlan(t *testing.T) {
 	require.True(t, isPlannedAsUp(0, api.DiskHung), "only its writes are stuck")
 }
 
+func TestStuckDisksAreDownInThePlanBeforeTheyCountAsHung(t *testing.T) {
+	t.Parallel()
+	disks := []control.DiskStatus{{State: api.DiskHealthy}, {State: api.DiskHealthy}}
+	require.True(t, areReadsStuck(&control.StorageStatus{Disks: disks, Queues: []model.DiskLoad{{IsStuck: true}, {IsStuck: true}}}))
+	require.False(t, areReadsStuck(&control.StorageStatus{Disks: disks, Queues: []model.DiskLoad{{IsStuck: true}, {}}}))
+}
+
 func TestLeaderWithoutCatalogReportsThatNothingIsRepaired(t *testing.T) {
 	t.Parallel()
 	c := startFakeCluster(t, 12, 1)

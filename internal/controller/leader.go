@@ -132,6 +132,7 @@ func (l *leader) run(ctx context.Context, onReady func()) error {
 
 func (l *leader) applyGatewayReport(gatewayName string, report *control.GatewayReport) {
 	l.planning.addDemand(report.Demand)
+	l.planning.observations.addReport(gatewayName, report.ReachableNodes, time.Now())
 	l.replicas.AddViewing(report.Demand.Viewing)
 	l.playback.add(time.Now(), gatewayName, report.Playback)
 	for _, bad := range report.BadCopies {

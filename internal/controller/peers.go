@@ -25,6 +25,8 @@ type peer struct {
 	// plan and changes have not been delivered yet.
 	plan    *cbor.RawMessage
 	changes map[video.Version]uint64
+	// unreachableNodes are the storage nodes that the next poll asks about.
+	unreachableNodes []video.NodeID
 
 	hasSecretsError atomic.Bool // in the last report
 }

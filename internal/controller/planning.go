@@ -39,9 +39,10 @@ type planningLoop struct {
 	repairer    *repair.Repairer
 	planSeconds prometheus.Observer
 
-	plan   atomic.Pointer[model.Plan]
-	mutex  sync.Mutex
-	demand []model.Demand
+	plan         atomic.Pointer[model.Plan]
+	observations nodeObservations
+	mutex        sync.Mutex
+	demand       []model.Demand
 }
 
 func (p *planningLoop) addDemand(demand model.Demand) {
@@ -56,6 +57,9 @@ func (p *planningLoop) takeInput(view *health.View) planner.Input {
 	input := planner.Input{Now: time.Now(), Servers: make([]planner.Server, len(view.Registered)), IsLoadingPlacements: p.placements.isLoading.Load()}
 	for index, server := range view.Registered {
 		input.Servers[index] = planner.Server{Node: server.Node, Up: server.IsUp() && !areReadsStuck(&server.Status), Status: describeToPlanner(&server.Status)}
+		if !server.IsUp() {
+			p.observations.applyToServer(&input.Servers[index], input.Now)
+		}
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -65,6 +69,9 @@ func (p *planningLoop) takeInput(view *health.View) planner.Input {
 
 // areReadsStuck reports a node that answers and serves nothing. It is the pause that admission reserves for.
 func areReadsStuck(status *control.StorageStatus) bool {
+	if len(status.Queues) > 0 && !slices.ContainsFunc(status.Queues, func(queue model.DiskLoad) bool { return !queue.IsStuck }) {
+		return true
+	}
 	return model.AverageBacklogs(status.Queues) > stuckBacklogSeconds &&
 		!slices.ContainsFunc(status.Disks, func(disk control.DiskStatus) bool { return !disk.State.IsUnavailable() })
 }
@@ -92,7 +99,11 @@ func (p *planningLoop) run(ctx context.Context) {
 	defer group.Wait()
 	group.Go(func() { p.premieres.run(ctx) })
 	wait.Repeat(ctx, health.PollInterval, func() {
-		p.peers.forEachGateway(func(gateway *peer) { loop.Signal(gateway.pollNow) })
+		unreachable := listUnreachableNodes(p.fleet.GetView())
+		p.peers.forEachGateway(func(gateway *peer) {
+			gateway.unreachableNodes = unreachable
+			loop.Signal(gateway.pollNow)
+		})
 		wait.Sleep(ctx, reportWait)
 		view := p.fleet.GetView()
 		input := p.takeInput(view)

@@ -25,12 +25,23 @@ func (g *gateway) handlePoll(ctx context.Context, poll *control.GatewayPoll) (*c
 	}
 	var report control.GatewayReport
 	report.HasSecretsError = g.secrets.Load().hasReloadError
+	report.ReachableNodes = g.describeReachableNodes(poll.UnreachableNodes)
 	g.playback.FillReport(&report)
 	g.metrics.demandEntries.Add(float64(len(report.Demand.Videos)))
 	g.badCopies.mutex.Lock()
 	defer g.badCopies.mutex.Unlock()
 	report.BadCopies, g.badCopies.copies = g.badCopies.copies, nil
 	return &report, nil
+}
+
+func (g *gateway) describeReachableNodes(ids []video.NodeID) map[video.NodeID]control.NodeObservation {
+	reachable := map[video.NodeID]control.NodeObservation{}
+	for _, id := range ids {
+		if state := g.reader.GetServerState(id); !state.Suspected && !state.AreDisksStuck {
+			reachable[id] = control.NodeObservation{AgeSeconds: time.Since(state.ReportedAt).Seconds(), Utilization: state.Utilization, BacklogSeconds: state.BacklogSeconds}
+		}
+	}
+	return reachable
 }
 
 func (g *gateway) handleNotification(ctx context.Context, poll *control.GatewayPoll) (*control.Empty, error) {

@@ -95,6 +95,8 @@ type DiskLoad struct {
 	Utilization    float64
 	QueueLength    int
 	BacklogSeconds float64
+	// IsStuck means that no operation has ended for seconds, although reads wait.
+	IsStuck bool `cbor:",omitempty"`
 }
 
 // AverageBacklogs returns the mean of the disks' BacklogSeconds, or 0 without disks.

@@ -152,9 +152,12 @@ type ServerState struct {
 	Suspected bool
 	// Disconnected is set while the node is unknown, and from a failed connection until the next one.
 	Disconnected bool
-	Utilization  float64   // discounted by the age of its report
-	Rate         float64   // operations per second
-	ReportedAt   time.Time // zero if the node has never answered
+	// AreDisksStuck and BacklogSeconds are from the node's last report.
+	AreDisksStuck  bool
+	BacklogSeconds float64
+	Utilization    float64   // discounted by the age of its report
+	Rate           float64   // operations per second
+	ReportedAt     time.Time // zero if the node has never answered
 }
 
 // GetServerState returns the live state of one storage node.
@@ -165,11 +168,13 @@ func (r *Reader) GetServerState(id video.NodeID) ServerState {
 	}
 	state, now := peer.GetState(), time.Now()
 	return ServerState{
-		Suspected:    state.IsUnavailable(now),
-		Disconnected: state.Disconnected,
-		Utilization:  state.GetRecentUtilization(now),
-		Rate:         state.GetRate(),
-		ReportedAt:   state.ReceivedAt,
+		Suspected:      state.IsUnavailable(now),
+		Disconnected:   state.Disconnected,
+		AreDisksStuck:  state.AreDisksStuck,
+		BacklogSeconds: float64(state.QueueLength) / state.GetRate(),
+		Utilization:    state.GetRecentUtilization(now),
+		Rate:           state.GetRate(),
+		ReportedAt:     state.ReceivedAt,
 	}
 }
 

@@ -35,6 +35,8 @@ type Feedback struct {
 	ClientCount int           // connections that send foreground reads; set by the transport
 	// PrefersWindows is set by a server whose disks are slow to position. It then answers requests for reports.
 	PrefersWindows bool
+	// AreDisksStuck is set by a server on whose disks no operation has ended for seconds.
+	AreDisksStuck bool
 }
 
 // Health is a server's reachability, from best to worst.

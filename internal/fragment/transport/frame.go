@@ -54,6 +54,7 @@ const (
 	flagAcceptsExtension = 1 << iota
 	flagPrefersWindows
 	flagCongested
+	flagDisksStuck
 )
 
 var byteOrder = binary.LittleEndian
@@ -176,7 +177,7 @@ func (h *responseHeader) appendTo(output []byte) []byte {
 	output = byteOrder.AppendUint16(output, uint16(min(h.feedback.Channels, math.MaxUint16)))
 	output = byteOrder.AppendUint16(output, uint16(min(h.feedback.ClientCount, math.MaxUint16)))
 	output = byteOrder.AppendUint16(output, uint16(math.Round(max(0, min(1, h.feedback.Utilization))*math.MaxUint16)))
-	flags := flagAcceptsExtension | encodeFlag(h.feedback.PrefersWindows, flagPrefersWindows)
+	flags := flagAcceptsExtension | encodeFlag(h.feedback.PrefersWindows, flagPrefersWindows) | encodeFlag(h.feedback.AreDisksStuck, flagDisksStuck)
 	if h.status == StatusCongested {
 		return append(output, byte(StatusBusy), flags|flagCongested)
 	}
@@ -195,6 +196,7 @@ func parseResponseHeader(input *[responseHeaderSize]byte) (responseHeader, error
 			ClientCount:    int(byteOrder.Uint16(input[22:])),
 			Utilization:    float64(byteOrder.Uint16(input[24:])) / math.MaxUint16,
 			PrefersWindows: input[27]&flagPrefersWindows != 0,
+			AreDisksStuck:  input[27]&flagDisksStuck != 0,
 		},
 		status: Status(input[26]),
 	}

@@ -44,7 +44,7 @@ func FuzzRequestFrame(f *testing.F) {
 }
 
 func FuzzResponseHeader(f *testing.F) {
-	seed := responseHeader{id: 3, totalBytes: 9, chunkBytes: 4, feedback: selection.Feedback{QueueLength: 1, Channels: 2, ServiceTime: time.Second, Utilization: 1, ClientCount: 3}}
+	seed := responseHeader{id: 3, totalBytes: 9, chunkBytes: 4, feedback: selection.Feedback{QueueLength: 1, Channels: 2, ServiceTime: time.Second, Utilization: 1, ClientCount: 3, AreDisksStuck: true}}
 	f.Add(seed.appendTo(nil))
 	f.Fuzz(func(t *testing.T, input []byte) {
 		header, err := parseResponseHeader((*[responseHeaderSize]byte)(append(input, make([]byte, responseHeaderSize)...)))

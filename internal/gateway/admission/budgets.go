@@ -14,10 +14,14 @@ const reportedLimit = 0.99
 
 // ServerState is what a storage node's own responses and heartbeats say about it.
 type ServerState struct {
-	Suspected   bool
-	Utilization float64 // recent fraction of channel time spent on foreground operations
-	Rate        float64 // operations per second that it can serve; 0 if unknown
+	Suspected     bool
+	AreDisksStuck bool
+	Utilization   float64 // recent fraction of channel time spent on foreground operations
+	Rate          float64 // operations per second that it can serve; 0 if unknown
 }
+
+// isStuck ignores an old report, whose utilization has been discounted: the disks may have recovered since.
+func (s ServerState) isStuck() bool { return s.AreDisksStuck && s.Utilization > 0.5 }
 
 // homeStates are the states of a video's home servers.
 type homeStates [video.TotalFragments]ServerState
@@ -108,8 +112,9 @@ func (p *indexedPlan) combineHeadrooms(placement *video.Placement, states *homeS
 		if !state.Suspected {
 			supplies[fragment] = getHeadroom(fragment)
 		}
-		// A server with a hung disk answers heartbeats, and is down only in the plan.
-		if node := placement.Homes[fragment].Node; int(node) < len(p.Servers) && !p.Servers[node].Up && supplies[fragment] == 0 {
+		// A server with a hung disk answers heartbeats, so it is not suspected.
+		node := int(placement.Homes[fragment].Node)
+		if node < len(p.Servers) && !p.Servers[node].Up && supplies[fragment] == 0 || state.isStuck() {
 			hasPaused = true
 		}
 	}

@@ -18,3 +18,17 @@ func TestOnlyServersThatAreDownInThePlanReplaceTheReservedPause(t *testing.T) {
 		assert.Equal(t, expected, f.countAdmitted(10))
 	}
 }
+
+func TestStuckDisksReplaceTheReservedPauseWithoutAController(t *testing.T) {
+	for _, test := range []struct {
+		serverCount   int
+		areDisksStuck bool
+		expected      int
+	}{{4, true, 10}, {4, false, 0}, {5, true, 0}} {
+		f := newFixture()
+		for node := 1; node <= test.serverCount; node++ {
+			f.states[node] = ServerState{Rate: 100, Utilization: 1, AreDisksStuck: test.areDisksStuck}
+		}
+		assert.Equal(t, test.expected, f.countAdmitted(10), "%+v", test)
+	}
+}

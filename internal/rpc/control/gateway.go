@@ -27,6 +27,8 @@ type gatewayPoll[Plan any] struct {
 	Plan  Plan
 	// Changes lists the placements that changed since this gateway's last answered poll.
 	Changes []PlacementChange
+	// UnreachableNodes lists the storage nodes that do not answer the controller.
+	UnreachableNodes []video.NodeID `cbor:",omitempty"`
 }
 
 // PlacementChange tells gateways to reload a placement that is older than Generation.
@@ -42,6 +44,13 @@ type GatewayReport struct {
 	Playback  PlaybackCounters
 	// HasSecretsError means that a file of secrets is unreadable or invalid, so that a retired secret may be valid.
 	HasSecretsError bool
+	// ReachableNodes holds those of the poll's UnreachableNodes that the gateway does not suspect.
+	ReachableNodes map[video.NodeID]NodeObservation `cbor:",omitempty"`
+}
+
+// NodeObservation is the load in a storage node's last response to a gateway.
+type NodeObservation struct {
+	AgeSeconds, Utilization, BacklogSeconds float64
 }
 
 // BadCopy is a copy that was missing or failed its checksum during a read.

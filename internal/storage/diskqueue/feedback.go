@@ -13,6 +13,8 @@ const (
 	// An operation is stalled once it has run for stallFactor times its expected time and minStallAge.
 	stallFactor = 4
 	minStallAge = 20 * time.Millisecond
+	// A disk is stuck once the operations on all its channels are stuckDelay late.
+	stuckDelay = 2 * time.Second
 
 	// The transfer of a sequential operation takes transferFactor positioning times, but on a slow
 	// disk only half as many or maxTransferTime, because an urgent read may have to wait for it.
@@ -90,6 +92,18 @@ func (d *device) estimateWait(now, dueAt time.Duration) time.Duration {
 	return shortestStall + work/time.Duration(d.channels)
 }
 
+// isStuck tells a disk that serves no reads from an overloaded one, long before it counts as hung.
+// Slow writes alone do not count, since a sync may take seconds.
+func (d *device) isStuck(now time.Duration) bool {
+	lateCount, hasLateRead := 0, false
+	for _, operation := range d.running {
+		if now-operation.startedAt > stuckDelay+d.estimateTime(1, operation.Bytes) {
+			lateCount, hasLateRead = lateCount+1, hasLateRead || operation.Class == Foreground
+		}
+	}
+	return d.hung || hasLateRead && lateCount >= d.channels
+}
+
 // GetDiskFeedback returns the current state of the disk that holds file.
 func (q *Queue) GetDiskFeedback(file File, deadline time.Time) DiskFeedback {
 	q.mutex.Lock()
@@ -116,8 +130,9 @@ func (q *Queue) GetFeedback() selection.Feedback {
 		serviceTime += device.estimateTime(1, int(device.foregroundSizes.mean))
 	}
 	serviceTime /= time.Duration(len(q.devices))
-	now, length := q.getTime(), 0.0
+	now, length, areDisksStuck := q.getTime(), 0.0, true
 	for _, device := range q.devices {
+		areDisksStuck = areDisksStuck && device.isStuck(now)
 		if !q.countsBacklog(device) {
 			continue
 		}
@@ -129,7 +144,7 @@ func (q *Queue) GetFeedback() selection.Feedback {
 	}
 	return selection.Feedback{
 		QueueLength: int(math.Round(min(length, math.MaxInt32))), Channels: q.countChannels(),
-		ServiceTime: serviceTime, Utilization: q.statistics.Utilization,
+		ServiceTime: serviceTime, Utilization: q.statistics.Utilization, AreDisksStuck: areDisksStuck,
 	}
 }
 

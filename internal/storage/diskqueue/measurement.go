@@ -219,7 +219,7 @@ func (q *Queue) GetStatistics() Statistics {
 		if disk.Positioning.IsMeasured() {
 			measured = append(measured, disk)
 		}
-		load := model.DiskLoad{Model: disk, Utilization: device.utilization, QueueLength: len(device.waiting[Foreground])}
+		load := model.DiskLoad{Model: disk, Utilization: device.utilization, QueueLength: len(device.waiting[Foreground]), IsStuck: device.isStuck(now)}
 		if q.countsBacklog(device) {
 			load.BacklogSeconds = device.estimateWait(now, never).Seconds()
 		}
