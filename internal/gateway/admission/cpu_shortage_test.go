@@ -3,6 +3,10 @@ package admission
 import (
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/sovira/vodstore/internal/model/demand"
 )
 
 func TestRefusalsEndWithAShortageOfCPUTime(t *testing.T) {
@@ -13,5 +17,23 @@ func TestRefusalsEndWithAShortageOfCPUTime(t *testing.T) {
 	f.playViewers(80, 0, time.Minute)
 	if count := f.countAdmitted(100); count < 100 {
 		t.Skipf("known issue needless_refusals: a minute after the shortage, a gateway that carried 400 viewers admits %d of 100 starts beside 80 viewers", count)
+	}
+}
+
+func TestStartsThatFillBuffersRaiseTheLimitAfterAShortageOfCPUTime(t *testing.T) {
+	const startsPerSecond, bufferSegmentCount = 10, 7
+	f, viewerCount := newFixture(), 80
+	f.setStates(ServerState{})
+	f.playViewers(400, 0, time.Minute)
+	f.playViewers(viewerCount, 100, time.Minute)
+	for second := range 32 {
+		admittedCount := f.countAdmitted(startsPerSecond)
+		if viewerCount += admittedCount; second >= 10 {
+			assert.Equal(t, startsPerSecond, admittedCount, "%d s after the shortage", second)
+		}
+		for range bufferSegmentCount * admittedCount {
+			f.config.Tracker.RecordDelivery(f.placement, demand.Delivery{PlayedAt: f.now.Add(30 * time.Second)})
+		}
+		f.playViewers(viewerCount, 0, time.Second)
 	}
 }

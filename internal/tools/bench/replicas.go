@@ -25,7 +25,7 @@ const (
 // buildReplicas loads the history and waits until replicas and flash match it.
 func (t *trial) buildReplicas(ctx context.Context) error {
 	if t.scenario.Catalog.History != nil {
-		if err := t.client.LoadViewCounts(ctx, t.workload.DrawViewCounts()); err != nil {
+		if err := t.client.LoadViewCounts(ctx, t.workload.DrawScaledViewCounts()); err != nil {
 			return fmt.Errorf("load view counts: %w", err)
 		}
 	}

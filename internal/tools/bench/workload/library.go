@@ -10,6 +10,7 @@ import (
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/format/erasure"
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/model/replica"
 )
 
 const historyPeriod = 7 * 24 * time.Hour
@@ -71,6 +72,20 @@ func (w *Workload) DrawViewCounts() api.ViewCounts {
 		for _, bitrate := range s.Catalog.Bitrates {
 			counts.BitrateShares = append(counts.BitrateShares, api.BitrateShare{Bitrate: bitrate.Mbps * 1e6 * s.ByteScale, Share: bitrate.Weight})
 		}
+	}
+	return counts
+}
+
+// DrawScaledViewCounts returns counts that the controller ranks like DrawViewCounts, and that a trial's starts
+// hardly change. A video of a sample gets the starts of Weight videos but the history of one, so unscaled
+// counts would let the rarest videos rise within minutes, and take the replicas of the others.
+func (w *Workload) DrawScaledViewCounts() api.ViewCounts {
+	counts, maxWeight := w.DrawViewCounts(), 1.0
+	for _, member := range w.Videos {
+		maxWeight = max(maxWeight, member.Weight)
+	}
+	for index, drawn := range counts.Views {
+		counts.Views[index].Views = maxWeight*(drawn.Views+replica.PriorViews) - replica.PriorViews
 	}
 	return counts
 }
