@@ -55,7 +55,7 @@ func parseMovie(source io.ReaderAt, size int64, demux func(*track.Reader) (*trac
 		return nil, err
 	}
 	skipLeadIn(p.movie, p.served)
-	p.startSeconds, err = normalizeTimes(p.served)
+	p.startSeconds, err = normalizeTimes(p.served, isLegacy)
 	for _, t := range p.served {
 		if !isLegacy {
 			coverLastPicture(t)

@@ -33,7 +33,7 @@ func TestSlowVideoIsShownSoonAfterItsFirstDecodeTime(t *testing.T) {
 	for _, offset := range []int32{2000, 4000, 1000, 1000} {
 		slides.Samples = append(slides.Samples, track.Sample{Duration: 1000, CompositionOffset: offset})
 	}
-	origin, timeErr := normalizeTimes([]*track.Track{slides})
+	origin, timeErr := normalizeTimes([]*track.Track{slides}, false)
 	require.NoError(t, timeErr)
 	require.NoError(t, shiftTimes([]*track.Track{slides}, origin))
 	var presentationTimes []int64
@@ -103,7 +103,7 @@ func TestDecodeLeadIsBoundedAndKeepsPresentationTimes(t *testing.T) {
 		{Duration: 20000, CompositionOffset: 20000}, {Duration: 40, CompositionOffset: 80},
 	}}
 	expected := listPresentationTimes(paused)
-	shortenDecodeLead(paused)
+	shortenDecodeLead(paused, false)
 	require.Equal(t, expected, listPresentationTimes(paused))
 	require.InDelta(t, 20000, paused.Samples[1].Duration, 100)
 }

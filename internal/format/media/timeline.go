@@ -29,7 +29,7 @@ func skipLeadIn(movie *track.Movie, tracks []*track.Track) {
 }
 
 // normalizeTimes makes composition offsets non-negative, and changes no presentation time. It returns the earliest decode time.
-func normalizeTimes(tracks []*track.Track) (origin float64, err error) {
+func normalizeTimes(tracks []*track.Track, isLegacy bool) (origin float64, err error) {
 	origin = math.Inf(1)
 	for _, t := range tracks {
 		var lowest int32
@@ -50,7 +50,7 @@ func normalizeTimes(tracks []*track.Track) (origin float64, err error) {
 			t.Samples[last].Duration = max(t.Samples[max(last-1, 0)].Duration, t.Timescale/1000, 1)
 		}
 		t.StartTime += int64(lowest)
-		shortenDecodeLead(t)
+		shortenDecodeLead(t, isLegacy)
 		origin = min(origin, t.ToSeconds(t.StartTime))
 	}
 	return origin, nil
@@ -71,8 +71,12 @@ func shiftTimes(tracks []*track.Track, origin float64) error {
 // shortenDecodeLead postpones frames that would be decoded long before they or any later frame are
 // shown, as B-frames cause at a low frame rate and after a pause. Players take a sample's duration
 // for that of its picture, and start at the first decode time. No presentation time changes.
-func shortenDecodeLead(t *track.Track) {
+func shortenDecodeLead(t *track.Track, isLegacy bool) {
 	maxLead, step := int64(maxDecodeLeadSeconds*float64(t.Timescale)), int64(max(t.Timescale/1000, 1))
+	// Chromium truncates a buffer's end to microseconds, and hls.js then finds no segment that starts there.
+	if t.Timescale%10 != 0 && t.Timescale%32 == 0 && !isLegacy {
+		maxLead = int64(t.Timescale) / 32 * 3 // 0.09375 s
+	}
 	time, latestTime := t.SumDurations(), int64(math.MaxInt64)
 	var nextShift int64
 	for i := len(t.Samples) - 1; i >= 0; i-- {

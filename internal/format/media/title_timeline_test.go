@@ -78,7 +78,7 @@ func TestCopyOfTrimmedAudioStartsWithItsOriginal(t *testing.T) {
 func TestNegativeCompositionOffsetsKeepSynchronization(t *testing.T) {
 	video := &track.Track{Kind: track.Video, Timescale: 1000, Samples: []track.Sample{{Duration: 40}, {Duration: 40, CompositionOffset: 40}, {Duration: 40, CompositionOffset: -40}}}
 	audio := &track.Track{Kind: track.Audio, Timescale: 1000, Samples: []track.Sample{{Duration: 120}}}
-	origin, err := normalizeTimes([]*track.Track{video, audio})
+	origin, err := normalizeTimes([]*track.Track{video, audio}, false)
 	require.NoError(t, err)
 	require.NoError(t, shiftTimes([]*track.Track{video, audio}, origin))
 	require.Equal(t, audio.StartTime, video.StartTime+int64(video.Samples[0].CompositionOffset))

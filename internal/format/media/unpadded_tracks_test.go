@@ -62,3 +62,10 @@ func TestPaddingRepeatsOnlyIDRPictures(t *testing.T) {
 		require.Contains(t, stored.Warnings[0], expectedWarning)
 	}
 }
+
+func TestSlidesArePresentedAtWholeMicroseconds(t *testing.T) {
+	const timescale = 16384
+	source := mp4.BuildInitSegment(&track.Track{Kind: track.Video, Codec: "avc1", Config: avcConfig, Timescale: timescale})
+	source = append(mp4.AppendFragmentHeader(source, 1, 0, []track.Sample{{Size: 1, Duration: timescale, CompositionOffset: 2 * timescale, IsSync: true}}), 1)
+	require.Zero(t, int64(storeBytes(t, source).demuxRendition(t, 0).Samples[0].CompositionOffset)*1e6%timescale)
+}
