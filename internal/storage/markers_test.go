@@ -3,6 +3,7 @@ package storage
 import (
 	"os"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -54,4 +55,17 @@ func TestMarkersAreAcknowledgedOnlyAfterASyncInTheUploadClass(t *testing.T) {
 	require.Empty(t, result)
 	release()
 	require.NoError(t, <-result)
+}
+
+func TestMarkerOfANodeWithALateClockHasTheClustersTime(t *testing.T) {
+	target := launchNode(t, newConfig(catalogtest.StartCredentials(t, 1), "storage-0", t.TempDir()), fragmentstore.OSFileSystem{}).waitUntilReady(t)
+	clusterTime := time.Now().AddDate(1, 0, 0).Unix()
+	_, err := call(t.Context(), target, control.PollStorage, control.StoragePoll{Node: target.getRegistration(), ClusterTime: clusterTime})
+	require.NoError(t, err)
+	_, err = call(t.Context(), target, control.WriteMarkers, control.WriteMarkersRequest{Markers: []video.Marker{{VideoID: "pilot", IsDeleted: true}}})
+	require.NoError(t, err)
+	list, err := call(t.Context(), target, control.ListMarkers, control.ListMarkersRequest{PartitionCount: 1})
+	require.NoError(t, err)
+	require.Len(t, list.Absent, 1)
+	require.GreaterOrEqual(t, list.Absent[0].WrittenAt, clusterTime)
 }

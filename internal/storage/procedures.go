@@ -87,6 +87,9 @@ func (s *server) reportStatus(_ context.Context, poll *control.StoragePoll) (*co
 		}
 		s.wasPolled.Store(true)
 	}
+	if poll.ClusterTime != 0 {
+		s.markers.SetClusterTime(time.Unix(poll.ClusterTime, 0))
+	}
 	s.mutex.Lock()
 	if poll.Node.Revision > s.registration.Revision {
 		s.applyRegistration(poll.Node)

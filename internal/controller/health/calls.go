@@ -38,7 +38,11 @@ func (f *Fleet) RunPolls(polled *PolledServer, onAnswer func(*Server)) {
 func (f *Fleet) pollServer(ctx context.Context, server *Server) PollResult {
 	ctx, cancel := context.WithTimeout(ctx, PollTimeout)
 	defer cancel()
-	status, err := control.PollStorage.Call(ctx, f.client, server.Address, &control.StoragePoll{Fence: f.fence, Node: server.Node})
+	poll := &control.StoragePoll{Fence: f.fence, Node: server.Node}
+	if f.GetClusterTime != nil {
+		poll.ClusterTime = f.GetClusterTime().Unix()
+	}
+	status, err := control.PollStorage.Call(ctx, f.client, server.Address, poll)
 	if err != nil {
 		return PollResult{Err: err}
 	}

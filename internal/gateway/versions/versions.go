@@ -31,6 +31,11 @@ const (
 	readTimeout = 15 * time.Second
 )
 
+var processStartTime = time.Now()
+
+// getMonotonicNanoseconds returns a number that no step of the wall clock changes.
+func getMonotonicNanoseconds(value time.Time) int64 { return int64(value.Sub(processStartTime)) }
+
 // Version is what a gateway needs to serve a version without metadata.
 type Version struct {
 	table       *Table
@@ -39,8 +44,8 @@ type Version struct {
 	memoryBytes int64
 	usedAt      atomic.Int64 // Unix seconds
 	placement   atomic.Pointer[video.Placement]
-	refreshAt   atomic.Int64 // Unix nanoseconds; the first use after it reloads the placement
-	pollAt      atomic.Int64 // Unix nanoseconds; the same for PollPlacement
+	refreshAt   atomic.Int64 // monotonic nanoseconds; the first use after it reloads the placement
+	pollAt      atomic.Int64 // monotonic nanoseconds; the same for PollPlacement
 	mutex       sync.Mutex   // orders updates of placement
 }
 
@@ -57,7 +62,7 @@ func (v *Version) updatePlacement(placement *video.Placement) {
 
 // PollPlacement implements fetch.PlacementSource. The read does not wait for metadata, which may be down.
 func (v *Version) PollPlacement() *video.Placement {
-	if due, now := v.pollAt.Load(), time.Now(); now.UnixNano() >= due && v.pollAt.CompareAndSwap(due, now.Add(pollInterval).UnixNano()) {
+	if due, now := v.pollAt.Load(), time.Now(); getMonotonicNanoseconds(now) >= due && v.pollAt.CompareAndSwap(due, getMonotonicNanoseconds(now.Add(pollInterval))) {
 		go v.table.refresh(context.Background(), v) //nolint:errcheck // The next poll tries again.
 	}
 	return v.GetPlacement()
@@ -118,10 +123,10 @@ func (t *Table) OpenReference(ctx context.Context, reference video.Reference, no
 		version.usedAt.Store(now.Unix())
 	}
 	// The next time is set before the catalog is read, so a change during the read is not lost.
-	if due := version.refreshAt.Load(); now.UnixNano() >= due && version.refreshAt.CompareAndSwap(due, now.Add(refreshInterval).UnixNano()) {
+	if due := version.refreshAt.Load(); getMonotonicNanoseconds(now) >= due && version.refreshAt.CompareAndSwap(due, getMonotonicNanoseconds(now.Add(refreshInterval))) {
 		go func() {
 			if t.refresh(context.Background(), version) != nil {
-				version.refreshAt.Store(time.Now().Add(refreshRetryInterval).UnixNano())
+				version.refreshAt.Store(getMonotonicNanoseconds(time.Now().Add(refreshRetryInterval)))
 			}
 		}()
 	}
@@ -184,7 +189,7 @@ func (t *Table) loadShared(ctx context.Context, reference video.Reference, looku
 func (t *Table) readVersion(ctx context.Context, placement *video.Placement, priority fetch.Priority) (_ *Version, err error) {
 	version := &Version{table: t, EntityTag: []string{placement.GetPublicVersion().FormatEntityTag()}}
 	version.placement.Store(placement)
-	version.refreshAt.Store(time.Now().Add(refreshInterval).UnixNano())
+	version.refreshAt.Store(getMonotonicNanoseconds(time.Now().Add(refreshInterval)))
 	priority.Source = version
 	t.manifestReads.Inc()
 	version.Layout, err = readWithRefresh(ctx, t, version, func(placement *video.Placement) (*fetch.Layout, error) {

@@ -24,6 +24,8 @@ const (
 type StoragePoll struct {
 	Fence cluster.Fence
 	Node  cluster.Node // applied if its Revision is newer than the node's own
+	// ClusterTime is in Unix seconds, or 0 if it is unknown.
+	ClusterTime int64
 }
 
 // StorageStatus is a storage node's own measurement of itself.

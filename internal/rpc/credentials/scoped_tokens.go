@@ -64,7 +64,7 @@ func (c *Credentials) readScopedTokenLines() (lines []string, err error) {
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
-	for line := range strings.Lines(string(text)) {
+	for line := range strings.Lines(strings.TrimPrefix(string(text), "\ufeff")) {
 		lines = append(lines, strings.TrimSpace(line))
 	}
 	return lines, err

@@ -1,6 +1,7 @@
 package credentials
 
 import (
+	"os"
 	"strings"
 	"testing"
 
@@ -19,4 +20,13 @@ func FuzzParseScopedToken(f *testing.F) {
 			require.Subset(t, AllScopes, token.Scopes)
 		}
 	})
+}
+
+func TestScopedTokensMayStartWithAByteOrderMark(t *testing.T) {
+	loaded := &Credentials{Directory: t.TempDir()}
+	require.NoError(t, os.WriteFile(loaded.Path(ScopedTokensFile), []byte("\ufeffv1 website "+DigestToken("token")+" links\r\n"), 0o600))
+	tokens, err := loaded.ReadScopedTokens()
+	require.NoError(t, err)
+	require.Len(t, tokens, 1)
+	require.NoError(t, loaded.RevokeScopedToken("website"))
 }

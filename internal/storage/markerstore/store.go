@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -46,6 +47,7 @@ type Store struct {
 	snapshotLock *semaphore.Weighted // guards snapshot
 	snapshot     *snapshot
 	removals     recentRemovals
+	clusterTime  atomic.Int64 // of the controller's last poll, in Unix seconds
 }
 
 // New returns a Store that has not accessed its directories yet.
@@ -91,7 +93,7 @@ func (s *Store) WriteMarkers(ctx context.Context, request *control.WriteMarkersR
 		if !isStored || !acceptsMarkers(states[diskIndex]) {
 			diskIndex = writableIndex
 		}
-		marker.WrittenAt, marker.Incarnation = s.config.Now().Unix(), incarnation
+		marker.WrittenAt, marker.Incarnation = max(s.config.Now().Unix(), s.clusterTime.Load()), incarnation
 		byDisk[diskIndex] = append(byDisk[diskIndex], marker)
 	}
 	if !request.IsRepeated {
@@ -149,6 +151,13 @@ func (s *Store) isStored(key video.CopyKey) bool {
 	return isStored
 }
 
+// SetClusterTime keeps a wrong clock of this node from shortening the retention of its markers.
+func (s *Store) SetClusterTime(now time.Time) { s.clusterTime.Store(now.Unix()) }
+
 func (s *Store) isExpired(marker *video.Marker) bool {
-	return !s.isStored(marker.Key) && s.config.Now().Sub(time.Unix(marker.WrittenAt, 0)) > catalog.DeletionRetention
+	now := s.config.Now()
+	if clusterTime := s.clusterTime.Load(); clusterTime != 0 && clusterTime < now.Unix() {
+		now = time.Unix(clusterTime, 0)
+	}
+	return !s.isStored(marker.Key) && now.Sub(time.Unix(marker.WrittenAt, 0)) > catalog.DeletionRetention
 }
