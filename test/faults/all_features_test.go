@@ -4,14 +4,17 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"math"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/sovira/vodstore/api"
@@ -42,8 +45,9 @@ func TestAllFeatures(t *testing.T) {
 			StorageNodes: zoneCount * nodesPerZone, Gateways: 3, ShardCount: shardCount, AllowInjection: true,
 			CacheBytes: 8 << 20, StorageCacheBytes: new(int64(4 << 20)),
 		})
+		hasLoopDevices := moveToLoopDevices(t, started)
 		assignZonesAndFlash(t, started)
-		faulty := newInjector(t, started, hardDisks)
+		faulty := newInjector(t, started, hardDisks, hasLoopDevices)
 		clients := newWorkload(t, started.Gateways, started.Token, faulty.authorities)
 		clients.proxy = started.StartProxy(t)
 
@@ -65,6 +69,9 @@ func TestAllFeatures(t *testing.T) {
 		// The uploads that a restore interrupted are ambiguous. The history shows whether an acknowledged one was.
 		started.RequireCatalogCommand(t, "purge", "--all")
 		checkLocalRun(t, faulty, clients, directory)
+		for _, kind := range []operationKind{kindHide, kindPublish, kindFile} {
+			assert.True(t, slices.ContainsFunc(clients.history.list(), func(past operation) bool { return past.Kind == kind && past.isSuccess() }), "no successful request of kind %s", kind)
+		}
 		if *duration >= maxRoundDuration { // Nodes evict deleted copies only once a minute.
 			faulty.checkFlashIsEmpty()
 		}
@@ -110,48 +117,84 @@ func (n *injection) claimZone(index int) []*localcluster.Process {
 	return n.claimed
 }
 
-// restoreCatalog starts all roles at once, so the gateways must themselves wait for the rebuild. Only 8
-// storage nodes start with them, and the last 4 start after the rebuild.
+// restoreCatalog follows a power loss of all nodes. It starts all roles at once, so the gateways must themselves wait for
+// the rebuild. Only 8 storage nodes start with them, and the last 4 start after the rebuild.
 func (n *injection) restoreCatalog(operator *testcluster.Cluster, backupPath string) error {
-	var terminations sync.WaitGroup
 	gateways := n.claim(cluster.RoleGateway, math.MaxInt)
-	for _, process := range gateways {
-		// A kill could leave a commit without markers that a lookup has seen but no response has acknowledged.
-		terminations.Go(func() { n.cluster.Terminate(process.Name) })
-	}
-	terminations.Wait()
 	lateNodes := n.claim(cluster.RoleStorage, math.MaxInt)[video.DataFragments:]
+	unreadNodes := lateNodes[:video.ParityFragments]
+	require.NoError(n.t, n.cutPower(n.cluster.Processes))
+	n.CatalogLostAt = getTime()
 	stopped := operator.ReplaceCatalog(n.t, backupPath)
 	if backupPath == "" {
 		operator.RequireCatalogCommand(n.t, "rebuild")
 	}
-	filesBefore := map[string]map[string]string{}
 	for _, name := range stopped {
-		if slices.Contains(lateNodes[:video.ParityFragments], n.cluster.GetProcess(name)) {
-			filesBefore[name] = listCopyFiles(n.cluster.GetProcess(name))
-		}
 		if !slices.Contains(lateNodes, n.cluster.GetProcess(name)) {
 			require.NoError(n.t, n.cluster.Restart(name))
 		}
 	}
 	require.NoError(n.t, n.kill(lateNodes[video.ParityFragments:]))
 	require.NoError(n.t, waitUntilReady(n.nodeClient, gateways...))
-	require.NoError(n.t, n.kill(lateNodes[:video.ParityFragments]))
+	n.checkRebuiltRecords(unreadNodes)
+	require.NoError(n.t, n.kill(unreadNodes))
 	require.NoError(n.t, waitUntilReady(n.nodeClient, n.cluster.Processes...))
-	return waitUntil(recoveryTimeout, func(ctx context.Context) error { return n.excuseEarlierDeletions(ctx, filesBefore) })
+	return waitUntil(recoveryTimeout, func(ctx context.Context) error {
+		references, err := listReferences(ctx, n.catalog)
+		if absent := n.listAbsentCopies(references); len(absent) > 0 {
+			return fmt.Errorf("records name absent copies after the return of their nodes: %v", absent)
+		}
+		return err
+	})
 }
 
-// excuseEarlierDeletions covers the files that were gone before a restore from the nodes that its rebuild did not read.
-// watchFiles has checked their deletion. No other node knows of a move between two such nodes.
-func (n *injection) excuseEarlierDeletions(ctx context.Context, filesBefore map[string]map[string]string) error {
-	references, err := listReferences(ctx, n.catalog)
-	for name := range filesBefore {
-		files := listCopyFiles(n.cluster.GetProcess(name))
-		for key := range references[name] {
-			if filesBefore[name][key] == "" && files[key] == "" {
-				n.damagedFiles.Store(storedFile{name, key}, nil)
+// checkRebuiltRecords requires that the recorded copies exist after a rebuild.
+func (n *injection) checkRebuiltRecords(unreadNodes []*localcluster.Process) {
+	var absent, excused []storedFile
+	var after map[string]map[string]reference
+	require.NoError(n.t, waitUntil(recoveryTimeout, func(ctx context.Context) error {
+		before, err := listReferences(ctx, n.catalog)
+		if err == nil {
+			absent = n.listAbsentCopies(before)
+			after, err = listReferences(ctx, n.catalog)
+		}
+		return err
+	}))
+	unreadKeys := map[string][]string{}
+	for _, process := range unreadNodes {
+		unreadKeys[process.Name] = slices.Collect(maps.Keys(listCopyFiles(process)))
+		for key := range n.damagedFiles.Range {
+			if file := key.(storedFile); file.node == process.Name {
+				unreadKeys[file.node] = append(unreadKeys[file.node], file.key)
 			}
 		}
 	}
-	return err
+	for _, file := range absent {
+		switch {
+		case after[file.node][file.key] < referenceExtra:
+		case isMovedBetweenNodes(file, unreadKeys):
+			excused = append(excused, file)
+		default:
+			n.t.Errorf("%s: a rebuilt record names the absent copy %s on %s; reference %d, unread nodes %v", formatTime(getTime()), file.key, file.node, after[file.node][file.key], slices.Sorted(maps.Keys(unreadKeys)))
+		}
+	}
+	if len(excused) > 0 {
+		n.t.Logf("%srebuilt_record_names_absent_copy: %v", knownIssuePrefix, excused)
+	}
+}
+
+// isMovedBetweenNodes reports whether keysByNode has the node of source, and another copy of its fragment.
+func isMovedBetweenNodes(source storedFile, keysByNode map[string][]string) bool {
+	if _, found := keysByNode[source.node]; !found {
+		return false
+	}
+	fragmentPrefix := source.key[:strings.LastIndexByte(source.key, '-')+1]
+	for node, keys := range keysByNode {
+		if slices.ContainsFunc(keys, func(key string) bool {
+			return strings.HasPrefix(key, fragmentPrefix) && source != storedFile{node, key}
+		}) {
+			return true
+		}
+	}
+	return false
 }

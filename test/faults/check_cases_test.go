@@ -104,17 +104,22 @@ func TestCheckerOfVersions(t *testing.T) {
 	deletion, purge := operation{Kind: kindDelete, Status: 204}, operation{Kind: kindPurge, Status: 200, Version: "a"}
 	rollback, playlist := write(kindRollback, "a", "", "b"), operation{Kind: kindPlaylist, Status: 200, Version: "a", Index: 1}
 	unanswered, replaceUnseen := operation{Kind: kindUpload, Error: "failed", Gateway: "faulty", Content: write(kindUpload, "c", "", "").Content}, write(kindUpload, "d", "", "unseen")
+	failedDelete, absent := operation{Kind: kindDelete, Error: "failed", Gateway: "faulty"}, operation{Kind: kindLookup, Status: 404, Error: "failed"}
+	missingRollback := operation{Kind: kindRollback, Status: 404, Error: "failed", Version: "a"}
 
 	// Each history follows the uploads of a and b. Its requests are 6 s apart.
 	for expected, histories := range map[promise][][]operation{
-		"": {{rollback, refuse("b"), write(kindUpload, "c", "a", "a"), purge, playlist}, {unanswered, replaceUnseen}},
+		"": {
+			{rollback, refuse("b"), write(kindUpload, "c", "a", "a"), purge, playlist}, {unanswered, replaceUnseen},
+			{failedDelete, rollback}, {failedDelete, absent, playlist, playlist, playlist, missingRollback},
+		},
 		promiseLinearizable: {
 			{write(kindUpload, "c", "a", "b")}, {write(kindUpload, "c", conditionAbsent, "b")}, {write(kindUpload, "c", "", "")},
 			{refuse("b")}, {purge, rollback}, {deletion, write(kindRollback, "a", "", "")}, {rollback, write(kindLookup, "b", "", "")},
 			{replaceUnseen}, {deletion, replaceUnseen}, {unanswered, write(kindLookup, "c", "", ""), replaceUnseen},
+			{missingRollback}, {failedDelete, missingRollback, write(kindLookup, "b", "", "")}, {failedDelete, absent, write(kindRollback, "a", "", "")},
 		},
-		promiseReadable: {{{Kind: kindRollback, Status: 404, Error: "failed", Version: "a"}}},
-		promiseTakedown: {{deletion, playlist, playlist}, {purge, playlist, playlist}},
+		promiseTakedown: {{deletion, playlist, playlist}, {purge, playlist, playlist}, {failedDelete, absent, playlist, playlist, playlist, playlist}},
 	} {
 		for _, history := range histories {
 			history = append([]operation{write(kindUpload, "a", conditionAbsent, ""), write(kindUpload, "b", "", "a")}, history...)
@@ -178,4 +183,111 @@ func TestCheckerExcusesATimeoutOnlyAfterLongFaults(t *testing.T) {
 		timeout := operation{Kind: kindLookup, ID: "a", Call: 10 * second, Return: 10*second + int64(requestTimeout), Error: "timeout"}
 		assert.Equal(t, example.isViolation, len(checkHistory([]operation{timeout}, faults, true)[promiseReadable]) > 0, name)
 	}
+}
+
+// checkSequence numbers the requests of history, and returns the broken promises. An operation without a Kind is a loss of the catalog.
+func checkSequence(id string, history []operation) string {
+	faults := []fault{{End: int64(time.Minute), Excuses: []string{"faulty"}}}
+	var requests []operation
+	for index, next := range history {
+		if next.ID, next.Call, next.Return = id, int64(2*index), int64(2*index+1); next.Kind == "" {
+			faults = append(faults, fault{Start: next.Call, End: next.Return, CatalogLostAt: next.Call})
+			continue
+		}
+		if body := next.Content.getBytes(); next.isSuccess() && len(body) > 0 {
+			next.Records = []recordDigest{{ID: id, Version: next.Version, SHA256: fmt.Sprintf("%x", sha256.Sum256(body)), Size: int64(len(body)), DistinctHomes: 12}}
+		}
+		requests = append(requests, next)
+	}
+	return fmt.Sprint(slices.Sorted(maps.Keys(checkHistory(requests, faults, false))))
+}
+
+func TestCheckerOfPublicFiles(t *testing.T) {
+	getContent := func(version string) content { return content{Offset: int(version[0]), Size: 100, IsPoster: true} }
+	newWrite := func(kind operationKind, version, replaced string) operation {
+		return operation{Kind: kind, Status: 200, Content: getContent(version), Version: version, ReplacedVersion: replaced}
+	}
+	readPoster := func(version string) operation {
+		return operation{Kind: kindFile, Status: 200, BodyBytes: 100, BodyHash: xxh3.Hash(getContent(version).getPoolBytes())}
+	}
+	hide, publish, rollback := operation{Kind: kindHide, Status: 200}, operation{Kind: kindPublish, Status: 200}, newWrite(kindRollback, "a", "b")
+	refusal, failedHide := operation{Kind: kindFile, Status: 403, Error: "failed"}, operation{Kind: kindHide, Error: "failed", Gateway: "faulty"}
+	var catalogLoss operation
+
+	// Each history follows the uploads of a and b.
+	for expected, histories := range map[promise][][]operation{
+		"": {{readPoster("b"), hide, refusal, publish, readPoster("b"), rollback, refusal}, {rollback, failedHide, readPoster("a"), refusal}},
+		promiseLinearizable: {
+			{refusal}, {readPoster("a")}, {hide, readPoster("b")}, {hide, publish, refusal}, {hide, rollback, readPoster("a")},
+			{hide, publish, rollback, readPoster("a")}, {failedHide, refusal, readPoster("b")}, {hide, failedHide, refusal, catalogLoss, readPoster("b")},
+		},
+		promiseBytes:     {{readPoster("c")}},
+		promiseWritable:  {{{Kind: kindHide, Status: 503, Error: "failed"}}},
+		issueServedWrite: {{failedHide, refusal, catalogLoss, readPoster("b")}},
+	} {
+		for _, history := range histories {
+			uploads := []operation{newWrite(kindUpload, "a", ""), newWrite(kindUpload, "b", "a")}
+			assert.Equal(t, "["+string(expected)+"]", checkSequence(editedPurpose, append(uploads, history...)), "%+v", history)
+		}
+	}
+}
+
+func TestCheckerOfCatalogLosses(t *testing.T) {
+	newRequest := func(kind operationKind, version string) operation {
+		return operation{Kind: kind, Status: 200, Content: content{Offset: int(version[0]), Size: 100}, Version: version}
+	}
+	readA, readB, absent := newRequest(kindLookup, "a"), newRequest(kindLookup, "b"), operation{Kind: kindLookup, Status: 404, Error: "failed"}
+	failedUpload := operation{Kind: kindUpload, Content: readB.Content, Error: "failed", Gateway: "faulty"}
+	failedDelete := operation{Kind: kindDelete, Error: "failed", Gateway: "faulty"}
+	var catalogLoss operation
+
+	// Each history follows the upload of a.
+	for expected, histories := range map[promise][][]operation{
+		"":               {{failedUpload, catalogLoss, readA}, {failedUpload, readB, catalogLoss, readB}},
+		issueServedWrite: {{failedUpload, readB, catalogLoss, readA}, {failedDelete, absent, catalogLoss, readA}},
+		promiseLinearizable: {
+			{newRequest(kindUpload, "b"), catalogLoss, readA}, {failedUpload, readB, catalogLoss, absent},
+			{failedUpload, catalogLoss, readB, readA}, {failedUpload, readB, readA, catalogLoss},
+			{{Kind: kindDelete, Status: 204}, failedDelete, catalogLoss, readA}, {absent, failedDelete, catalogLoss},
+		},
+	} {
+		for _, history := range histories {
+			assert.Equal(t, "["+string(expected)+"]", checkSequence("pilot", append([]operation{newRequest(kindUpload, "a")}, history...)), "%+v", history)
+		}
+	}
+}
+
+func TestCheckerRequiresEvidenceForARefusedStart(t *testing.T) {
+	const second = int64(time.Second)
+	refusal := operation{Kind: kindStart, Call: 200 * second, Return: 201 * second, Status: 503, Error: "no capacity for another stream"}
+	repeatSegment := func(count int, callSecond, returnSecond int64) []operation {
+		return slices.Repeat([]operation{{Kind: kindSegment, IsInterrupted: true, Call: callSecond * second, Return: returnSecond * second}}, count)
+	}
+	for name, example := range map[string]struct {
+		segments    []operation
+		injected    fault
+		isSaturated bool
+		expected    promise
+	}{
+		"idle cluster":          {expected: promiseAdmitted},
+		"saturated disks":       {isSaturated: true},
+		"4 late segments":       {segments: repeatSegment(4, 195, 198)},
+		"3 late segments":       {segments: repeatSegment(3, 195, 198), expected: promiseAdmitted},
+		"fast segments":         {segments: repeatSegment(4, 197, 198), expected: promiseAdmitted},
+		"earlier late segments": {segments: repeatSegment(4, 180, 184), expected: promiseAdmitted},
+		"paused server":         {injected: fault{Kind: "storage pause", End: 300 * second}, expected: promiseAdmitted},
+		"hung disk":             {injected: fault{Kind: "storage hung-disk", End: 300 * second}, expected: knownIssuePrefix + "hung_disks_refuse_starts"},
+		"recent CPU shortage":   {injected: fault{Kind: cpuShortageKind, End: 90 * second}, expected: knownIssuePrefix + "needless_refusals"},
+		"earlier CPU shortage":  {injected: fault{Kind: cpuShortageKind, End: 70 * second}, expected: promiseAdmitted},
+	} {
+		violations := checkHistory(append(example.segments, refusal), []fault{example.injected}, example.isSaturated)
+		assert.Equal(t, "["+string(example.expected)+"]", fmt.Sprint(slices.Collect(maps.Keys(violations))), name)
+	}
+}
+
+func TestAbsentCopyIsExcusedOnlyForAMoveBetweenUnreadNodes(t *testing.T) {
+	keysByNode := map[string][]string{"source": nil, "target": {"version-03-new"}}
+	assert.True(t, isMovedBetweenNodes(storedFile{"source", "version-03-old"}, keysByNode))
+	assert.False(t, isMovedBetweenNodes(storedFile{"source", "version-04-old"}, keysByNode), "the rebuild has read the target")
+	assert.False(t, isMovedBetweenNodes(storedFile{"other", "version-03-old"}, keysByNode), "the rebuild has read the source")
 }

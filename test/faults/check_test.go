@@ -26,24 +26,33 @@ const (
 	promiseOffset       promise = "wrong upload offset"
 	promiseTakedown     promise = "served after a delete"
 	promiseSmooth       promise = "stalled streams"
+	promiseAdmitted     promise = "start refused without overload"
+
+	// A violation with knownIssuePrefix is one of the README's known issues. It is logged, and fails no test.
+	knownIssuePrefix         = "known issue "
+	issueServedWrite promise = knownIssuePrefix + "served_write_is_undone"
 )
 
 // checker checks a history. It uses nothing but the history and the times of the faults.
 type checker struct {
 	history    []operation
-	faults     []fault
+	faults     []fault // ordered by Start
 	byID       map[string][]*operation
-	uploads    map[string]*operation // by version
+	absences   map[string][]*operation // the lookups that got 404, by ID
+	uploads    map[string]*operation   // by version
 	violations map[promise][]string
 	// isSaturated means that the workload overloads the disks, so uploads may be refused.
 	isSaturated bool
 }
 
 func checkHistory(history []operation, faults []fault, isSaturated bool) map[promise][]string {
-	c := &checker{history: history, faults: faults, isSaturated: isSaturated, byID: map[string][]*operation{}, uploads: map[string]*operation{}, violations: map[promise][]string{}}
+	faults = slices.SortedFunc(slices.Values(faults), func(a, b fault) int { return cmp.Compare(a.Start, b.Start) })
+	c := &checker{history: history, faults: faults, isSaturated: isSaturated, byID: map[string][]*operation{}, absences: map[string][]*operation{}, uploads: map[string]*operation{}, violations: map[promise][]string{}}
 	for index := range history {
-		if next := &history[index]; next.Kind == kindUpload && !next.IsInterrupted || slices.Contains([]operationKind{kindDelete, kindRollback, kindPurge}, next.Kind) {
+		if next := &history[index]; next.Kind == kindUpload && !next.IsInterrupted || slices.Contains([]operationKind{kindDelete, kindRollback, kindPurge, kindHide, kindPublish}, next.Kind) {
 			c.byID[next.ID] = append(c.byID[next.ID], next)
+		} else if next.Kind == kindLookup && next.Status == http.StatusNotFound {
+			c.absences[next.ID] = append(c.absences[next.ID], next)
 		}
 	}
 	c.checkRecords()
@@ -78,7 +87,8 @@ func (c *checker) checkRecords() {
 	for id, writes := range c.byID {
 		for _, write := range writes {
 			if write.Kind == kindUpload && !write.IsUnsent {
-				sent[fingerprint{id, fmt.Sprintf("%x", sha256.Sum256(write.Content.getBytes())), int64(write.Content.Size)}] = write
+				body := write.Content.getBytes()
+				sent[fingerprint{id, fmt.Sprintf("%x", sha256.Sum256(body)), int64(len(body))}] = write
 			}
 		}
 	}
@@ -163,11 +173,13 @@ func (c *checker) checkAvailability(request *operation) {
 		return
 	case request.isSuccess() || request.IsInterrupted:
 		return
-	case isNotFound && slices.Contains([]operationKind{kindLookup, kindStart, kindDownload, kindTrackRemoval}, request.Kind),
+	case isNotFound && slices.Contains([]operationKind{kindLookup, kindStart, kindDownload, kindRollback, kindTrackRemoval}, request.Kind),
+		request.Kind == kindFile && request.Status == http.StatusForbidden,
 		request.Condition != "" && request.Status == http.StatusPreconditionFailed, request.Kind == kindPurge && request.Status == http.StatusConflict:
 		return // The linearizability check decides.
 	case request.Kind == kindStart && request.Status == http.StatusServiceUnavailable && strings.Contains(request.Error, "no capacity for another stream"):
-		return // P4 allows it.
+		c.checkRefusedStart(request)
+		return
 	case (request.Kind == kindUpload || request.Kind == kindResumable) && request.Status == http.StatusServiceUnavailable &&
 		strings.Contains(request.Error, "write backlog") && c.hasWriteBacklog(request):
 		return
@@ -177,16 +189,20 @@ func (c *checker) checkAvailability(request *operation) {
 		return
 	}
 	broken := promiseReadable
-	if slices.Contains([]operationKind{kindUpload, kindDelete, kindResumable, kindTrackAddition, kindTrackRemoval}, request.Kind) {
+	if slices.Contains([]operationKind{kindUpload, kindDelete, kindResumable, kindTrackAddition, kindTrackRemoval, kindHide, kindPublish}, request.Kind) {
 		broken = promiseWritable
 	}
+	c.report(broken, request, "status %d, %s; faults: %s", request.Status, request.Error, c.describeFaults(request))
+}
+
+func (c *checker) describeFaults(request *operation) string {
 	var active []string
 	for _, injected := range c.faults {
 		if injected.overlaps(request) {
 			active = append(active, fmt.Sprint(injected.Kind, injected.Targets))
 		}
 	}
-	c.report(broken, request, "status %d, %s; faults: %s", request.Status, request.Error, strings.Join(active, ", "))
+	return strings.Join(active, ", ")
 }
 
 const (
@@ -240,7 +256,7 @@ func (c *checker) isUnexplainedTimeout(request *operation) bool {
 		return false
 	}
 	unimpairedTime, position := int64(0), request.Call
-	for _, injected := range slices.SortedFunc(slices.Values(c.faults), func(a, b fault) int { return cmp.Compare(a.Start, b.Start) }) {
+	for _, injected := range c.faults {
 		if injected.excuses(request) {
 			unimpairedTime, position = unimpairedTime+max(0, injected.Start-position), max(position, injected.End)
 		}

@@ -120,7 +120,11 @@ func listReferences(ctx context.Context, store *catalog.Catalog) (map[string]map
 	}
 	add := func(kind reference, version video.Version, copies ...video.Copy) error {
 		for _, stored := range copies {
-			byID[stored.Node][stored.Key(version).String()] = kind
+			keys, isListed := byID[stored.Node]
+			if !isListed { // A rebuild without a backup lists no node that has not returned.
+				keys = byID[0]
+			}
+			keys[stored.Key(version).String()] = kind
 		}
 		return nil
 	}
@@ -165,15 +169,7 @@ func (i *injector) watchFiles(ctx context.Context) {
 		startedAt := time.Now()
 		before, _ := listReferences(ctx, i.catalog) // What a failed scan has read is still evidence.
 		wait.Sleep(ctx, moveGrace/3)
-		var absent []storedFile
-		for _, name := range i.cluster.ListNames(cluster.RoleStorage) {
-			files := listCopyFiles(i.cluster.GetProcess(name))
-			for key, kind := range before[name] {
-				if kind >= referenceExtra && files[key] == "" && !i.mayBeRemoved(storedFile{name, key}) {
-					absent = append(absent, storedFile{name, key})
-				}
-			}
-		}
+		absent := i.listAbsentCopies(before)
 		if len(absent) == 0 {
 			continue
 		}
@@ -188,4 +184,19 @@ func (i *injector) watchFiles(ctx context.Context) {
 			}
 		}
 	}
+}
+
+// listAbsentCopies returns the recorded copies in references that have no file, unless a fault may have removed it.
+func (i *injector) listAbsentCopies(references map[string]map[string]reference) (absent []storedFile) {
+	i.mountMutex.RLock()
+	defer i.mountMutex.RUnlock()
+	for _, name := range i.cluster.ListNames(cluster.RoleStorage) {
+		files := listCopyFiles(i.cluster.GetProcess(name))
+		for key, kind := range references[name] {
+			if kind >= referenceExtra && files[key] == "" && !i.mayBeRemoved(storedFile{name, key}) {
+				absent = append(absent, storedFile{name, key})
+			}
+		}
+	}
+	return absent
 }

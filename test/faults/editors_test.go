@@ -16,12 +16,15 @@ const (
 	// editedPurpose is in the IDs that get conditional writes, rollbacks and purges.
 	editedPurpose   = "edited"
 	takedownTimeout = 10 * time.Second
+	// purgeTimeout is the time in which the controller purges the retained versions after an interrupted delete.
+	purgeTimeout = 10 * time.Second
 )
 
 // runEditors needs the default --stream-lifetime, since the checker does not model the expiry of retained versions.
 func (w *workload) runEditors(ctx context.Context, t *testing.T) {
 	var group sync.WaitGroup
 	group.Go(func() { w.runTrackEditors(ctx, t) })
+	group.Go(func() { w.runPublisher(ctx) })
 	for index := range editorCount {
 		group.Go(func() {
 			for random := newRandom("editor", index); ctx.Err() == nil; {
@@ -65,7 +68,10 @@ func (w *workload) editVideo(ctx context.Context, random *rand.Rand, id string) 
 		}
 		group.Wait()
 	}
-	w.deleteVideo(chooseOne(random, w.gateways), id)
+	if result := w.deleteVideo(chooseOne(random, w.gateways), id); !result.isSuccess() && !result.IsUnsent {
+		w.lookUp(chooseOne(random, w.gateways), id)
+		wait.Sleep(ctx, purgeTimeout)
+	}
 	wait.Sleep(ctx, takedownTimeout)
 	readOnAllGateways()
 }

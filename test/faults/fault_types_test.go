@@ -7,7 +7,6 @@ import (
 	"maps"
 	"math"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
@@ -21,12 +20,13 @@ import (
 
 var (
 	processFaults  = []faultType{{"kill", killOne}, {"terminate", terminateOne}, {"pause", pauseOne}, {"partition", partitionOne}, {"partition", partitionOne}}
-	diskFaults     = []faultType{{"empty-disk", emptyDisk}, {"old-disk", rollBackDisk}}
-	deviceFaults   = []faultType{{"hung-disk", hangDisk}, {"failed-disk", failDisk}, {"full-disk", fillDisk}}
-	storageFaults  = slices.Concat(processFaults, diskFaults, deviceFaults, []faultType{{"kill", killOne}, {"pause", pauseOne}, {"corrupt", corruptFiles}, {"corrupt", corruptFiles}})
+	diskFaults     = []faultType{{"empty-disk", syncAfterFault(emptyDisk)}, {"old-disk", syncAfterFault(rollBackDisk)}}
+	powerFaults    = []faultType{{"power-loss", cutPowerOfOne}, {"power-loss", cutPowerOfOne}}
+	deviceFaults   = []faultType{{"hung-disk", syncAfterFault(hangDisk)}, {"failed-disk", syncAfterFault(failDisk)}, {"full-disk", fillDisk}}
+	storageFaults  = slices.Concat(processFaults, diskFaults, deviceFaults, powerFaults, []faultType{{"kill", killOne}, {"pause", pauseOne}, {"corrupt", corruptFiles}, {"corrupt", corruptFiles}})
 	operatorFaults = []faultType{{"drain", drainOne}, {"service-time", changeServiceTime}, {"service-time", changeServiceTime}}
 	// The outage is in the metadata worker because it needs all members.
-	metadataFaults = slices.Concat(processFaults, diskFaults, processFaults, diskFaults, []faultType{{"outage", causeOutage}})
+	metadataFaults = slices.Concat(processFaults, diskFaults, processFaults, diskFaults, powerFaults, []faultType{{"outage", causeOutage}})
 )
 
 // restart kills the processes, and starts them again after whileDown.
@@ -132,7 +132,7 @@ func rollBackDisk(n *injection) error {
 		return nil
 	}
 	process := n.claimed[0]
-	saved := filepath.Join(n.cluster.Directory, "old-"+process.Name)
+	saved := process.DataDirectory + ".old"
 	if _, err := os.Stat(saved); err != nil {
 		err := n.restart(n.claimed, func() error { return copyDirectory(process.DataDirectory, saved) })
 		if err := errors.Join(err, waitUntilReady(n.nodeClient, n.claimed...)); err != nil {
@@ -175,9 +175,7 @@ func causeOutage(n *injection) error {
 	n.Kind = "cluster outage " + variant
 	switch variant {
 	case "kill-everything":
-		for _, role := range []cluster.Role{cluster.RoleMetadata, cluster.RoleStorage, cluster.RoleGateway, cluster.RoleController} {
-			n.claim(role, math.MaxInt)
-		}
+		n.claimAll()
 		return n.kill(n.claimed)
 	case "kill-metadata-and-empty-one":
 		return n.restart(n.claim(cluster.RoleMetadata, math.MaxInt), func() error { return os.RemoveAll(n.claimed[0].DataDirectory) })

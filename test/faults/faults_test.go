@@ -93,10 +93,14 @@ func TestLocalCluster(t *testing.T) {
 		}
 		faultContext, stopFaults := context.WithTimeout(t.Context(), *duration)
 		defer stopFaults()
+		clientContext, stopClients := context.WithCancel(t.Context())
+		defer stopClients()
 		var group sync.WaitGroup
-		group.Go(func() { clients.run(faultContext) })
+		group.Go(func() { clients.run(clientContext) })
 		group.Go(func() { faulty.requireCounters(faultContext, "forwarded_requests") })
 		faulty.run(faultContext, 0)
+		(&injection{injector: faulty, role: "cluster", random: newRandom("power-loss", 0)}).inject(faultType{"power-loss", cutPowerOfAll})
+		stopClients()
 		group.Wait()
 		if faults := checkLocalRun(t, faulty, clients, directory); *isLong {
 			assert.GreaterOrEqual(t, len(faults), longFaultCount)
@@ -111,11 +115,11 @@ func checkLocalRun(t *testing.T, faulty *injector, clients *workload, directory 
 	clients.checkRedundancy(t)
 	clients.checkCollection(t)
 	faulty.checkDescriptorsAreClosed()
-	history, faults := clients.history.list(), faulty.faults.list()
+	history, faults := clients.history.list(), slices.Concat(faulty.faults.list(), faulty.cpuShortages.list())
 	writeLines(t, filepath.Join(directory, historyFile), history)
 	writeLines(t, filepath.Join(directory, faultsFile), faults)
 	reportResult(t, history, faults)
-	return faults
+	return faulty.faults.list()
 }
 
 func startInjector(t *testing.T, executable, directory string, serviceTimes []api.Injection) *injector {
@@ -128,10 +132,10 @@ func startInjector(t *testing.T, executable, directory string, serviceTimes []ap
 			cluster.RoleMetadata:   {"--compaction-interval", "20s"},
 		},
 	})
-	return newInjector(t, started, serviceTimes)
+	return newInjector(t, started, serviceTimes, moveToLoopDevices(t, started))
 }
 
-func newInjector(t *testing.T, started *testcluster.Cluster, serviceTimes []api.Injection) *injector {
+func newInjector(t *testing.T, started *testcluster.Cluster, serviceTimes []api.Injection, hasLoopDevices bool) *injector {
 	identity, err := credentials.Load(started.CredentialsDirectory)
 	require.NoError(t, err)
 	store, err := catalog.Open(identity)
@@ -147,8 +151,9 @@ func newInjector(t *testing.T, started *testcluster.Cluster, serviceTimes []api.
 	}
 	faulty := &injector{
 		t: t, cluster: started.Cluster, catalog: store, admin: admin, authorities: authorities,
-		nodeClient: nodeClient, serviceTimes: serviceTimes, isBusy: map[*localcluster.Process]bool{},
+		nodeClient: nodeClient, serviceTimes: serviceTimes, isBusy: map[*localcluster.Process]bool{}, hasLoopDevices: hasLoopDevices,
 	}
+	go faulty.recordCPUShortages(t.Context())
 	if os.Getenv(namespaceVariable) != "" {
 		faulty.network = newNetwork(t, started.Processes)
 	}
@@ -230,7 +235,7 @@ func reportResult(t *testing.T, history []operation, faults []fault) {
 			extraCopyCount = max(extraCopyCount, record.ExtraCopies)
 		}
 	}
-	t.Logf("seed %d, %d faults: %v", *seed, len(faults), faultCounts)
+	t.Logf("seed %d, %d faults: %v", *seed, len(faults)-faultCounts[cpuShortageKind], faultCounts)
 	t.Logf("%d requests; successful: %v; others by status: %v; most extra copies of a video: %d", len(history), successCounts, failureCounts, extraCopyCount)
 	for _, kind := range []operationKind{kindUpload, kindDelete, kindLookup, kindList, kindDownload, kindStart, kindPlaylist, kindSegment, kindResumable} {
 		assert.Positive(t, successCounts[kind], "successful requests of kind %s", kind)
@@ -239,7 +244,10 @@ func reportResult(t *testing.T, history []operation, faults []fault) {
 	t.Logf("stall ratio %.5f in %s of playback", stallRatio, watchTime)
 	violations := checkHistory(history, faults, *isSaturated)
 	for _, broken := range slices.Sorted(maps.Keys(violations)) {
-		descriptions := violations[broken]
-		t.Errorf("%s, %d times:\n%s", broken, len(descriptions), strings.Join(descriptions[:min(len(descriptions), 100)], "\n"))
+		descriptions, report := violations[broken], t.Errorf
+		if strings.HasPrefix(string(broken), knownIssuePrefix) {
+			report = t.Logf
+		}
+		report("%s, %d times:\n%s", broken, len(descriptions), strings.Join(descriptions[:min(len(descriptions), 100)], "\n"))
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"io/fs"
 	"os"
-	"path/filepath"
 	"strings"
 
 	"golang.org/x/sys/unix"
@@ -15,7 +14,7 @@ import (
 // exchangeInodes replaces each file of a running node with an identical copy, as rsync does. That impairs no node.
 func exchangeInodes(n *injection) (err error) {
 	for _, process := range n.claim(cluster.RoleStorage, 1) {
-		temporaryPath := filepath.Join(n.cluster.Directory, "exchanged-"+process.Name)
+		temporaryPath := process.DataDirectory + ".exchanged"
 		for key, path := range listCopyFiles(process) {
 			if strings.HasSuffix(key, ".tmp") {
 				continue
@@ -42,6 +41,8 @@ func exchangeInode(path, temporaryPath string) error {
 
 // emptyFlash removes the files on the flash of a running node, whatever other fault it has.
 func emptyFlash(n *injection) (err error) {
+	n.mountMutex.RLock()
+	defer n.mountMutex.RUnlock()
 	name := chooseOne(n.random, n.cluster.ListNames(cluster.RoleStorage))
 	for _, path := range listFlashFiles(n.cluster.GetProcess(name)) {
 		n.Targets, err = []string{name}, errors.Join(err, os.RemoveAll(path))

@@ -26,6 +26,11 @@ const (
 	kindSegment  operationKind = "segment"
 	kindRollback operationKind = "rollback"
 	kindPurge    operationKind = "purge"
+	// kindFile reads a package's poster by the link from kindLink. The other two hide and publish it.
+	kindFile    operationKind = "file"
+	kindLink    operationKind = "link"
+	kindHide    operationKind = "hide"
+	kindPublish operationKind = "publish"
 	// kindTitle is the download of a title that the other two edit.
 	kindTitle         operationKind = "title"
 	kindTrackAddition operationKind = "track-addition"
@@ -99,6 +104,8 @@ func (o *operation) removesVersion(version string) bool {
 type content struct {
 	Offset, Size, SegmentBytes int
 	File                       string `json:",omitempty"`
+	// IsPoster means that the window is the public poster of a package.
+	IsPoster bool `json:",omitempty"`
 }
 
 const contentPoolBytes = 32 << 20
@@ -113,8 +120,13 @@ func (c content) getBytes() []byte {
 	if c.File != "" {
 		return mediaFiles[c.File].source
 	}
-	return contentPool()[c.Offset : c.Offset+c.Size]
+	if c.IsPoster {
+		return buildPackage(c.getPoolBytes())
+	}
+	return c.getPoolBytes()
 }
+
+func (c content) getPoolBytes() []byte { return contentPool()[c.Offset : c.Offset+c.Size] }
 
 // everyGateway in fault.Excuses marks a fault beyond the limits of the availability guarantees.
 const everyGateway = "*"
@@ -126,6 +138,8 @@ type fault struct {
 	Start, End int64
 	// Excuses lists the gateway URLs whose requests may fail during the fault.
 	Excuses []string `json:",omitempty"`
+	// CatalogLostAt is a time between the loss of the catalog and its restore, or 0.
+	CatalogLostAt int64 `json:",omitempty"`
 }
 
 // recorder collects values from concurrent goroutines.

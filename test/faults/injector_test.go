@@ -41,6 +41,10 @@ type injector struct {
 	authorities  *x509.CertPool // of the HTTPS gateway
 	serviceTimes []api.Injection
 	faults       recorder[fault]
+	cpuShortages recorder[fault]
+	// hasLoopDevices means that each node has its own file system. mountMutex is write-locked while one is unmounted.
+	hasLoopDevices bool
+	mountMutex     sync.RWMutex
 	// damagedFiles is the set of storedFile that a fault may have removed.
 	damagedFiles sync.Map
 	failedDisks  sync.Map // the set of node names whose data directory is removed
@@ -74,11 +78,11 @@ func (i *injector) run(ctx context.Context, round int) {
 	}
 	startWorkers("storage", cluster.RoleStorage, video.ParityFragments, 200*time.Millisecond, storageFaults)
 	startWorkers("metadata", cluster.RoleMetadata, 1, 2*time.Second, metadataFaults)
-	startWorkers("gateway", cluster.RoleGateway, 1, 3*time.Second, processFaults)
+	startWorkers("gateway", cluster.RoleGateway, 1, 3*time.Second, slices.Concat(processFaults, powerFaults))
 	startWorkers("controller", cluster.RoleController, 2, 10*time.Second, processFaults)
 	startWorkers("operator", cluster.RoleStorage, 1, 3*time.Second, operatorFaults)
 	startWorkers("replicas", "replicas", 1, 30*time.Second, []faultType{{"corrupt", corruptReplicas}})
-	startWorkers("files", "files", 1, 10*time.Second, []faultType{{"exchange-inodes", exchangeInodes}, {"empty-flash", emptyFlash}})
+	startWorkers("files", "files", 1, 10*time.Second, []faultType{{"exchange-inodes", syncAfterFault(exchangeInodes)}, {"empty-flash", emptyFlash}})
 	group.Go(func() { i.watchFiles(ctx) })
 	group.Wait()
 }

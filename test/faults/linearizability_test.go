@@ -15,7 +15,8 @@ import (
 const unknownOutcomeWindow = time.Minute
 
 func getLatestEffect(write *operation) int64 {
-	if write.isSuccess() || write.Status == http.StatusPreconditionFailed || write.Kind == kindPurge && write.Status == http.StatusConflict {
+	if write.isSuccess() || write.Status == http.StatusPreconditionFailed || write.Kind == kindPurge && write.Status == http.StatusConflict ||
+		write.Kind == kindRollback && write.Status == http.StatusNotFound {
 		return write.Return
 	}
 	return write.Return + int64(unknownOutcomeWindow)
@@ -68,6 +69,14 @@ func (c *checker) listReads() map[string][]access {
 				if strings.HasPrefix(id, next.ID) {
 					reads[id] = append(reads[id], access{source: next, value: values[id]})
 				}
+			}
+		case next.Kind == kindFile && next.Status == http.StatusForbidden:
+			reads[next.ID] = append(reads[next.ID], access{source: next})
+		case next.Kind == kindFile && next.isSuccess():
+			if upload := c.findPosterUpload(next); upload != nil {
+				reads[next.ID] = append(reads[next.ID], access{source: next, value: upload})
+			} else {
+				c.report(promiseBytes, next, "the %d received bytes match no poster", next.BodyBytes)
 			}
 		case next.Kind != kindLookup && next.Kind != kindStart && next.Kind != kindDownload:
 		case next.Kind == kindStart && next.Status == http.StatusNotFound && c.mayBeDeleted(next, next.PathVersion):
@@ -136,10 +145,16 @@ func (c *checker) checkLinearizability() {
 		if strings.Contains(id, editedPurpose) {
 			model, listOperations = versionsModel, c.listVersionOperations
 		}
-		operations := listOperations(writes, reads[id])
+		operations := listOperations(writes, slices.Clone(reads[id]))
 		result := porcupine.CheckOperationsTimeout(model, operations, 5*time.Minute)
 		if result == porcupine.Illegal {
-			c.report(promiseLinearizable, findFirstUnexplained(model, operations), "no order of the %d operations on %s explains the responses from here on", len(operations), id)
+			broken, firstLossAt := promiseLinearizable, c.findCatalogLoss(0)
+			beforeLoss := slices.DeleteFunc(slices.Clone(operations), func(next porcupine.Operation) bool { return next.Call > firstLossAt })
+			if porcupine.CheckOperationsTimeout(model, beforeLoss, time.Minute) == porcupine.Ok &&
+				porcupine.CheckOperationsTimeout(model, listOperations(c.removeUndoableResponses(writes, reads[id])), time.Minute) == porcupine.Ok {
+				broken = issueServedWrite
+			}
+			c.report(broken, findFirstUnexplained(model, operations), "no order of the %d operations on %s explains the responses from here on", len(operations), id)
 		} else if result != porcupine.Ok {
 			c.violations[promiseLinearizable] = append(c.violations[promiseLinearizable], fmt.Sprintf("the check of %d operations on %s timed out", len(operations), id))
 		}

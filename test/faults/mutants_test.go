@@ -101,7 +101,7 @@ var mutants = []mutant{
 	{
 		name: "no-file-fsync", file: "internal/storage/fragmentstore/writer.go",
 		original: "w.callDisk(w.syncFile)", replacement: "error(nil)",
-		testPackage: "./internal/storage/fragmentstore", testName: "TestCrashAtEveryStep",
+		testPackage: "./internal/storage/fragmentstore", testName: "TestCrashAtEveryStep", clusterOutput: "unsynced copy",
 	},
 	{
 		name: "no-directory-fsync", file: "internal/storage/fragmentstore/writer.go",

@@ -24,8 +24,8 @@ import (
 // namespaceVariable passes the executable to the test's copy in a private network namespace.
 const namespaceVariable = "FAULTS_NAMESPACE_EXECUTABLE"
 
-// runInNetworkNamespace runs the calling test again in a new network namespace, where packet
-// filters affect nothing else. It returns false if this process cannot create one.
+// runInNetworkNamespace runs the calling test again in new network and mount namespaces, where packet
+// filters and mounts affect nothing else. It returns false if this process cannot create them.
 func runInNetworkNamespace(t *testing.T, executable string) bool {
 	for _, program := range []string{"ip", "nft", "setpriv"} {
 		if _, err := exec.LookPath(program); err != nil {
@@ -42,7 +42,7 @@ func runInNetworkNamespace(t *testing.T, executable string) bool {
 	command := exec.CommandContext(t.Context(), os.Args[0], arguments...)
 	command.Env = append(os.Environ(), namespaceVariable+"="+executable)
 	command.Stdout, command.Stderr = t.Output(), t.Output()
-	command.SysProcAttr = &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWNET, Pdeathsig: syscall.SIGKILL}
+	command.SysProcAttr = &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWNET, Unshareflags: syscall.CLONE_NEWNS, Pdeathsig: syscall.SIGKILL}
 	err := command.Run()
 	if errors.Is(err, syscall.EPERM) {
 		t.Logf("NO PARTITIONS in this run: a network namespace needs root: %v", err)

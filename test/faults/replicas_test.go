@@ -44,6 +44,8 @@ func (i *injector) listReplicaFiles() map[storedFile]string {
 func corruptReplicas(n *injection) error {
 	kind, share := chooseOne(n.random, slices.Sorted(maps.Keys(corruptions))), chooseOne(n.random, []float64{0.3, 1})
 	n.Kind += " " + kind
+	n.mountMutex.RLock()
+	defer n.mountMutex.RUnlock()
 	files := n.listReplicaFiles()
 	paths := slices.Sorted(maps.Values(files))
 	for file, path := range files {

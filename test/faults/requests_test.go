@@ -151,6 +151,9 @@ func (c content) formatQuery() string {
 	if c.File != "" {
 		return ""
 	}
+	if c.IsPoster {
+		return "?public=" + posterName
+	}
 	return fmt.Sprintf("?segment_bytes=%d", c.SegmentBytes)
 }
 

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"net/http"
 	"slices"
+	"strings"
 
 	"github.com/anishathalye/porcupine"
 )
@@ -12,8 +13,8 @@ import (
 // uploadSet has one bit for each upload of one video ID.
 type uploadSet uint64
 
-// versionState is a video with its retained versions. stored includes current.
-type versionState struct{ current, stored uploadSet }
+// versionState is a video with its retained versions. stored includes current. hidden has the versions whose poster is hidden.
+type versionState struct{ current, stored, hidden uploadSet }
 
 // versionAccess is a request with its versions resolved. source is nil for a read of target.
 type versionAccess struct {
@@ -21,6 +22,8 @@ type versionAccess struct {
 	target, condition uploadSet
 	// replaced has the candidates for the version that the response names as replaced.
 	replaced uploadSet
+	// isPosterRead means that target is the version whose poster was served, or 0 if it was refused.
+	isPosterRead bool
 }
 
 func (a versionAccess) reportsReplacement(replaced uploadSet) bool {
@@ -42,22 +45,28 @@ func (s versionState) applyWrite(write versionAccess) (status int, next versionS
 	case kind == kindPurge && s.current == write.target:
 		return http.StatusConflict, s
 	case kind == kindPurge:
-		return 0, versionState{s.current, s.stored &^ write.target}
+		return 0, versionState{s.current, s.stored &^ write.target, s.hidden}
+	case kind == kindHide:
+		return 0, versionState{s.current, s.stored, s.stored}
+	case kind == kindPublish:
+		return 0, versionState{s.current, s.stored, s.hidden &^ s.current}
 	}
-	return 0, versionState{write.target, s.stored | write.target}
+	return 0, versionState{write.target, s.stored | write.target, s.hidden}
 }
 
 func (s versionState) listSuccessors(request versionAccess) []any {
 	next, isLegal := s, s.current == request.target
-	if write := request.source; write != nil {
+	if request.isPosterRead {
+		isLegal = s.current != 0 && s.current&^s.hidden == request.target
+	} else if write := request.source; write != nil {
 		var status int
 		switch status, next = s.applyWrite(request); {
 		case write.isSuccess():
 			isLegal = status == 0 && (len(write.Records) == 0 || request.reportsReplacement(s.current&^next.current))
 		case write.Status/100 == 4:
 			isLegal = status == write.Status
-		default: // The outcome is unknown, and a delete may have left retained versions.
-			return []any{s, versionState{next.current, next.stored | s.stored}}
+		default: // The outcome is unknown.
+			return []any{s, next}
 		}
 	}
 	if !isLegal {
@@ -75,7 +84,7 @@ var versionsModel = (&porcupine.NondeterministicModel{
 func (c *checker) listVersionOperations(writes []*operation, reads []access) (operations []porcupine.Operation) {
 	getBit := func(upload *operation) uploadSet { return 1 << (slices.Index(writes, upload) + 1) >> 1 } // 0 for nil
 	for _, read := range reads {
-		operations = append(operations, porcupine.Operation{Input: versionAccess{target: getBit(read.value)}, Output: read.source, Call: read.source.Call, Return: read.source.Return})
+		operations = append(operations, porcupine.Operation{Input: versionAccess{target: getBit(read.value), isPosterRead: read.source.Kind == kindFile}, Output: read.source, Call: read.source.Call, Return: read.source.Return})
 	}
 	// A version that no record describes can only be that of an upload without a response.
 	var unidentified uploadSet
@@ -85,12 +94,11 @@ func (c *checker) listVersionOperations(writes []*operation, reads []access) (op
 		}
 	}
 	for _, write := range writes {
-		input := versionAccess{write, getBit(c.uploads[write.Version]), getBit(c.uploads[write.Condition]), cmp.Or(getBit(c.uploads[write.ReplacedVersion]), unidentified)}
+		input := versionAccess{source: write, target: getBit(c.uploads[write.Version]), condition: getBit(c.uploads[write.Condition]), replaced: cmp.Or(getBit(c.uploads[write.ReplacedVersion]), unidentified)}
 		if write.Kind == kindUpload {
 			input.target = getBit(write)
 		}
-		// A delete removes versions one by one, so checkAvailability judges a rollback's 404.
-		if !write.IsUnsent && write.Status != http.StatusNotFound {
+		if !write.IsUnsent {
 			operations = append(operations, porcupine.Operation{Input: input, Output: write, Call: write.Call, Return: getLatestEffect(write)})
 		}
 	}
@@ -108,5 +116,23 @@ func (c *checker) checkTakedown(read *operation) {
 		return write.removesVersion(read.Version) && write.isSuccess() && getLatestEffect(upload) < write.Call && write.Return < read.Call-int64(takedownTimeout)
 	}) {
 		c.report(promiseTakedown, read, "status %d more than %s after its removal", read.Status, takedownTimeout)
+	} else if slices.ContainsFunc(c.absences[read.ID], func(lookup *operation) bool {
+		return getLatestEffect(upload) < lookup.Call && c.getPurgeDeadline(lookup) < read.Call-int64(takedownTimeout) &&
+			c.findCatalogLoss(lookup.Call) > read.Return // See issueServedWrite.
+	}) {
+		c.report(promiseTakedown, read, "status %d more than %s after a lookup has shown its delete", read.Status, purgeTimeout+takedownTimeout)
 	}
+}
+
+// getPurgeDeadline returns when the versions must be purged whose delete lookup has seen, even if that delete failed.
+// The purge needs purgeTimeout without a fault of a controller, a metadata member or the whole cluster.
+func (c *checker) getPurgeDeadline(lookup *operation) int64 {
+	deadline := lookup.Return + int64(purgeTimeout)
+	for _, injected := range c.faults {
+		role, _, _ := strings.Cut(injected.Kind, " ")
+		if slices.Contains([]string{"controller", "metadata", "cluster", "unknown"}, role) && injected.Start < deadline {
+			deadline = max(deadline, injected.End+int64(purgeTimeout))
+		}
+	}
+	return deadline
 }
