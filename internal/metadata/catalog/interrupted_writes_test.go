@@ -179,3 +179,14 @@ func TestFirstAttemptThatOutlastsTheCatalogHasNoEffect(t *testing.T) {
 	}
 	requireCurrent(t, rebuilt, later)
 }
+
+func TestRollbackAfterAnInterruptedDeleteIsNotFoundDespiteItsPrecondition(t *testing.T) {
+	client, ctx := catalogtest.Start(t, 1), t.Context()
+	retained, current := commitNewVersion(t, client, "pilot"), commitNewVersion(t, client, "pilot")
+	interruptAfterCommit(t, client, func() error { return client.DeleteVideo(ctx, "pilot") })
+	_, _, err := client.RollBack(ctx, retained.Reference(), newIfMatch(current), time.Hour)
+	require.ErrorIs(t, err, catalog.ErrNotFound)
+	finishDeletes(t, client)
+	_, _, err = client.RollBack(ctx, retained.Reference(), newIfMatch(current), time.Hour)
+	require.ErrorIs(t, err, catalog.ErrNotFound)
+}

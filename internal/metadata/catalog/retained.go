@@ -67,21 +67,22 @@ func (c *Catalog) rollBack(ctx context.Context, reference video.Reference, preco
 		if err := cmp.Or(currentErr, targetErr); err != nil {
 			return nil, err
 		}
-		if err := precondition.Check(current.record); err != nil {
-			return nil, err
-		}
 		if current.isDeleted(&target.Record) {
 			return nil, fmt.Errorf("version %s of video %q was deleted: %w", reference.Version, reference.ID, ErrNotFound)
 		}
 		if restored, replaced = &target.Placement, nil; target.ExpiresAt.IsZero() {
 			receipt.setRecords(&restored.Record, nil)
-			return nil, nil
+			return nil, precondition.Check(current.record)
 		}
 		if target.ExpiresAt.Before(c.Now()) {
 			return nil, fmt.Errorf("version %s of video %q has expired: %w", reference.Version, reference.ID, ErrNotFound)
 		}
 		isNotPurged, err := checkNotPurged(&target.Record, results[len(results)-2])
 		if err != nil {
+			return nil, err
+		}
+		// ErrNotFound takes precedence, whether or not the removal of the record has finished.
+		if err := precondition.Check(current.record); err != nil {
 			return nil, err
 		}
 		next := &change{conditions: []clientv3.Cmp{target.isUnchanged(), isNotPurged}, operations: []clientv3.Op{clientv3.OpDelete(formatRecordKey(&target.Record))}}
