@@ -136,7 +136,7 @@ func (n *injection) restoreCatalog(operator *testcluster.Cluster, backupPath str
 	}
 	require.NoError(n.t, n.kill(lateNodes[video.ParityFragments:]))
 	require.NoError(n.t, waitUntilReady(n.nodeClient, gateways...))
-	n.checkRebuiltRecords(unreadNodes)
+	n.checkRebuiltRecords(unreadNodes, backupPath != "")
 	require.NoError(n.t, n.kill(unreadNodes))
 	require.NoError(n.t, waitUntilReady(n.nodeClient, n.cluster.Processes...))
 	return waitUntil(recoveryTimeout, func(ctx context.Context) error {
@@ -148,8 +148,9 @@ func (n *injection) restoreCatalog(operator *testcluster.Cluster, backupPath str
 	})
 }
 
-// checkRebuiltRecords requires that the recorded copies exist after a rebuild.
-func (n *injection) checkRebuiltRecords(unreadNodes []*localcluster.Process) {
+// checkRebuiltRecords requires that the recorded copies exist after a rebuild. A known issue covers the source of
+// a move between unreadNodes, and a backup's extra copies and read replicas.
+func (n *injection) checkRebuiltRecords(unreadNodes []*localcluster.Process, hasBackup bool) {
 	var absent, excused []storedFile
 	var after map[string]map[string]reference
 	require.NoError(n.t, waitUntil(recoveryTimeout, func(ctx context.Context) error {
@@ -172,7 +173,7 @@ func (n *injection) checkRebuiltRecords(unreadNodes []*localcluster.Process) {
 	for _, file := range absent {
 		switch {
 		case after[file.node][file.key] < referenceExtra:
-		case isMovedBetweenNodes(file, unreadKeys):
+		case isMovedBetweenNodes(file, unreadKeys), hasBackup && after[file.node][file.key] == referenceExtra:
 			excused = append(excused, file)
 		default:
 			n.t.Errorf("%s: a rebuilt record names the absent copy %s on %s; reference %d, unread nodes %v", formatTime(getTime()), file.key, file.node, after[file.node][file.key], slices.Sorted(maps.Keys(unreadKeys)))

@@ -5,6 +5,13 @@ import (
 	"slices"
 )
 
+// selectBeforeFirstLoss returns the operations of one ID that were called before the first loss of the catalog.
+func (c *checker) selectBeforeFirstLoss(writes []*operation, reads []access) ([]*operation, []access) {
+	lostAt := c.findCatalogLoss(0)
+	return slices.DeleteFunc(slices.Clone(writes), func(write *operation) bool { return write.Call > lostAt }),
+		slices.DeleteFunc(slices.Clone(reads), func(read access) bool { return read.source.Call > lostAt })
+}
+
 // removeUndoableResponses returns the operations of one ID without those that issueServedWrite covers.
 func (c *checker) removeUndoableResponses(writes []*operation, reads []access) ([]*operation, []access) {
 	remainingWrites := slices.DeleteFunc(slices.Clone(writes), func(write *operation) bool {

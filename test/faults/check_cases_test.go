@@ -211,7 +211,7 @@ func TestCheckerOfPublicFiles(t *testing.T) {
 		return operation{Kind: kindFile, Status: 200, BodyBytes: 100, BodyHash: xxh3.Hash(getContent(version).getPoolBytes())}
 	}
 	hide, publish, rollback := operation{Kind: kindHide, Status: 200}, operation{Kind: kindPublish, Status: 200}, newWrite(kindRollback, "a", "b")
-	refusal, failedHide := operation{Kind: kindFile, Status: 403, Error: "failed"}, operation{Kind: kindHide, Error: "failed", Gateway: "faulty"}
+	refusal, failedHide := operation{Kind: kindFile, Status: 404, Error: "has no public file"}, operation{Kind: kindHide, Error: "failed", Gateway: "faulty"}
 	var catalogLoss operation
 
 	// Each history follows the uploads of a and b.

@@ -174,7 +174,7 @@ func (c *checker) checkAvailability(request *operation) {
 	case request.isSuccess() || request.IsInterrupted:
 		return
 	case isNotFound && slices.Contains([]operationKind{kindLookup, kindStart, kindDownload, kindRollback, kindTrackRemoval}, request.Kind),
-		request.Kind == kindFile && request.Status == http.StatusForbidden,
+		request.isHiddenFileRefusal(),
 		request.Condition != "" && request.Status == http.StatusPreconditionFailed, request.Kind == kindPurge && request.Status == http.StatusConflict:
 		return // The linearizability check decides.
 	case request.Kind == kindStart && request.Status == http.StatusServiceUnavailable && strings.Contains(request.Error, "no capacity for another stream"):

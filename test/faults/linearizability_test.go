@@ -70,7 +70,7 @@ func (c *checker) listReads() map[string][]access {
 					reads[id] = append(reads[id], access{source: next, value: values[id]})
 				}
 			}
-		case next.Kind == kindFile && next.Status == http.StatusForbidden:
+		case next.isHiddenFileRefusal():
 			reads[next.ID] = append(reads[next.ID], access{source: next})
 		case next.Kind == kindFile && next.isSuccess():
 			if upload := c.findPosterUpload(next); upload != nil {
@@ -148,10 +148,11 @@ func (c *checker) checkLinearizability() {
 		operations := listOperations(writes, slices.Clone(reads[id]))
 		result := porcupine.CheckOperationsTimeout(model, operations, 5*time.Minute)
 		if result == porcupine.Illegal {
-			broken, firstLossAt := promiseLinearizable, c.findCatalogLoss(0)
-			beforeLoss := slices.DeleteFunc(slices.Clone(operations), func(next porcupine.Operation) bool { return next.Call > firstLossAt })
-			if porcupine.CheckOperationsTimeout(model, beforeLoss, time.Minute) == porcupine.Ok &&
-				porcupine.CheckOperationsTimeout(model, listOperations(c.removeUndoableResponses(writes, reads[id])), time.Minute) == porcupine.Ok {
+			isLinearizable := func(writes []*operation, reads []access) bool {
+				return porcupine.CheckOperationsTimeout(model, listOperations(writes, reads), time.Minute) == porcupine.Ok
+			}
+			broken := promiseLinearizable
+			if isLinearizable(c.selectBeforeFirstLoss(writes, reads[id])) && isLinearizable(c.removeUndoableResponses(writes, reads[id])) {
 				broken = issueServedWrite
 			}
 			c.report(broken, findFirstUnexplained(model, operations), "no order of the %d operations on %s explains the responses from here on", len(operations), id)

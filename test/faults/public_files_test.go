@@ -8,6 +8,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"net/http"
+	"strings"
 	"sync"
 	"testing/fstest"
 	"time"
@@ -125,6 +126,10 @@ func (w *workload) editPackage(random *rand.Rand, published *publishedPackage) {
 // readPoster does not use the proxy, which may cache the response to a file link for 8 s.
 func (w *workload) readPoster(gateway string, published *publishedPackage) {
 	w.sendRequest(operation{Kind: kindFile, ID: published.id, Gateway: gateway}, w.newRequest(http.MethodGet, gateway+published.linkPath, nil), hashBody)
+}
+
+func (o *operation) isHiddenFileRefusal() bool {
+	return o.Kind == kindFile && o.Status == http.StatusNotFound && strings.Contains(o.Error, "has no public file")
 }
 
 // findPosterUpload returns the upload of the poster that read has received, or nil.
