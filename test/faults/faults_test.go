@@ -86,21 +86,24 @@ func runWithPartitions(t *testing.T, run func(executable, directory string)) {
 // TestLocalCluster injects faults into a cluster of 26 processes on this machine.
 func TestLocalCluster(t *testing.T) {
 	runWithPartitions(t, func(executable, directory string) {
-		faulty := startInjector(t, executable, directory, listServiceTimes())
+		started := startCluster(t, executable, directory)
+		faulty := newInjector(t, started, listServiceTimes(), moveToLoopDevices(t, started))
 		clients := newWorkload(t, faulty.cluster.Gateways, faulty.cluster.Token, faulty.authorities)
 		if *isLong {
 			*duration = longDuration
 		}
-		faultContext, stopFaults := context.WithTimeout(t.Context(), *duration)
-		defer stopFaults()
 		clientContext, stopClients := context.WithCancel(t.Context())
 		defer stopClients()
 		var group sync.WaitGroup
 		group.Go(func() { clients.run(clientContext) })
+		// This fault comes first, so that the intents that it leaves expire during the others.
+		time.Sleep(time.Second)
+		(&injection{injector: faulty, role: "cluster", random: newRandom("power-loss", 0)}).inject(faultType{"power-loss", cutPowerOfAll})
+		faultContext, stopFaults := context.WithTimeout(t.Context(), *duration)
+		defer stopFaults()
+		context.AfterFunc(faultContext, stopClients)
 		group.Go(func() { faulty.requireCounters(faultContext, "forwarded_requests") })
 		faulty.run(faultContext, 0)
-		(&injection{injector: faulty, role: "cluster", random: newRandom("power-loss", 0)}).inject(faultType{"power-loss", cutPowerOfAll})
-		stopClients()
 		group.Wait()
 		if faults := checkLocalRun(t, faulty, clients, directory); *isLong {
 			assert.GreaterOrEqual(t, len(faults), longFaultCount)
@@ -122,8 +125,8 @@ func checkLocalRun(t *testing.T, faulty *injector, clients *workload, directory 
 	return faulty.faults.list()
 }
 
-func startInjector(t *testing.T, executable, directory string, serviceTimes []api.Injection) *injector {
-	started := testcluster.Start(t, localcluster.Config{
+func startCluster(t *testing.T, executable, directory string) *testcluster.Cluster {
+	return testcluster.Start(t, localcluster.Config{
 		Executable: executable, Directory: filepath.Join(directory, "cluster"),
 		StorageNodes: storageNodeCount, Gateways: 3, ShardCount: shardCount, CacheBytes: 1 << 20, AllowInjection: true,
 		ExtraFlags: map[cluster.Role][]string{
@@ -132,7 +135,6 @@ func startInjector(t *testing.T, executable, directory string, serviceTimes []ap
 			cluster.RoleMetadata:   {"--compaction-interval", "20s"},
 		},
 	})
-	return newInjector(t, started, serviceTimes, moveToLoopDevices(t, started))
 }
 
 func newInjector(t *testing.T, started *testcluster.Cluster, serviceTimes []api.Injection, hasLoopDevices bool) *injector {

@@ -81,7 +81,7 @@ func TestUpgrade(t *testing.T) {
 func runUpgrade(t *testing.T, upgrade func(*injector)) {
 	directory := filepath.Join(cmp.Or(*outputDirectory, t.TempDir()), t.Name())
 	loadMediaFiles(t, directory)
-	faulty := startInjector(t, *oldExecutable, directory, hardDisks)
+	faulty := newInjector(t, startCluster(t, *oldExecutable, directory), hardDisks, false)
 	clients := newWorkload(t, faulty.cluster.Gateways, faulty.cluster.Token, faulty.authorities)
 	records := map[string]*api.Video{}
 	for name, file := range mediaFiles {
