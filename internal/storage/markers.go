@@ -71,7 +71,9 @@ func (s *server) describeCopy(_ context.Context, key *video.CopyKey) (*control.C
 		return nil, err
 	}
 	info, err := os.Stat(description.Path)
-	if err != nil {
+	if errors.Is(err, os.ErrNotExist) { // The copy has just been deleted.
+		return &control.CopyDescription{}, nil
+	} else if err != nil {
 		return nil, err
 	}
 	return &control.CopyDescription{
