@@ -143,6 +143,8 @@ func (n *injection) restoreCatalog(operator *testcluster.Cluster, backupPath str
 		references, err := listReferences(ctx, n.catalog)
 		if absent := n.listAbsentCopies(references); len(absent) > 0 {
 			return fmt.Errorf("records name absent copies after the return of their nodes: %v", absent)
+		} else if slices.Contains(slices.Collect(maps.Values(references[""])), referenceHome) {
+			return fmt.Errorf("fragments have no home after the return of all nodes: %v", references[""])
 		}
 		return err
 	})

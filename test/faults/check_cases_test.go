@@ -291,3 +291,11 @@ func TestAbsentCopyIsExcusedOnlyForAMoveBetweenUnreadNodes(t *testing.T) {
 	assert.False(t, isMovedBetweenNodes(storedFile{"source", "version-04-old"}, keysByNode), "the rebuild has read the target")
 	assert.False(t, isMovedBetweenNodes(storedFile{"other", "version-03-old"}, keysByNode), "the rebuild has read the source")
 }
+
+func TestMissingHomesAreExcusedOnlyDuringARestore(t *testing.T) {
+	c, lookup := &checker{faults: []fault{{Start: 10, End: 20, CatalogLostAt: 11}, {End: 40}}}, &operation{Kind: kindLookup, Call: 15, Return: 16}
+	assert.True(t, c.awaitsUnreadNodes(lookup, recordDigest{DistinctHomes: 11, MissingHomes: 1}))
+	assert.False(t, c.awaitsUnreadNodes(lookup, recordDigest{DistinctHomes: 11}), "two fragments share a server")
+	assert.False(t, c.awaitsUnreadNodes(lookup, recordDigest{DistinctHomes: 7, MissingHomes: 5}))
+	assert.False(t, c.awaitsUnreadNodes(&operation{Kind: kindLookup, Call: 21, Return: 22}, recordDigest{DistinctHomes: 11, MissingHomes: 1}))
+}

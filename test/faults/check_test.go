@@ -100,7 +100,7 @@ func (c *checker) checkRecords() {
 			case upload == nil || known != nil && known != upload || next.Kind == kindUpload && upload != next:
 				c.report(promiseRecord, next, "%+v does not describe the uploaded bytes", record)
 				continue
-			case record.DistinctHomes != video.TotalFragments:
+			case record.DistinctHomes != video.TotalFragments && !c.awaitsUnreadNodes(next, record):
 				c.report(promiseRecord, next, "%+v has fewer than 12 distinct servers", record)
 			case !strings.HasPrefix(record.ID, next.ID) || next.Kind != kindList && record.ID != next.ID:
 				c.report(promiseRecord, next, "%+v was not requested", record)

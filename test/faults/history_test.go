@@ -91,6 +91,7 @@ type recordDigest struct {
 	ID, Version, SHA256 string
 	Size                int64
 	DistinctHomes       int
+	MissingHomes        int `json:",omitempty"`
 	ExtraCopies         int `json:",omitempty"`
 }
 

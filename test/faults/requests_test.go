@@ -112,7 +112,9 @@ func (r *requester) sendRequest(next operation, request *http.Request, parse res
 func digestRecord(record *api.Video) recordDigest {
 	digest, homes := recordDigest{ID: record.ID, Version: record.Version, SHA256: record.SHA256, Size: record.Size}, map[string]bool{}
 	for _, names := range record.Fragments {
-		if len(names) > 0 {
+		if len(names) > 0 && names[0] == "#0" { // A rebuilt record has node 0 for a file that is gone.
+			digest.MissingHomes++
+		} else if len(names) > 0 {
 			homes[names[0]] = true
 			digest.ExtraCopies += len(names) - 1
 		}
