@@ -16,3 +16,6 @@ Open, if a rebuild reads neither node of a move.
 
 If a move's source and target are both unread, no other node knows of it. The record then names the source, which counts as unavailable until it returns and is audited. Both checkers still allow that. Ending it would take a quorum of markers for every move, and those expire after 90 days.
 Recording no home for any unread node would instead stop reads from its intact fragments until its audit. `TestRebuiltRecordNamesNoSourceOfAMoveBetweenUnreadNodes` is an expected failure.
+
+A restored backup also names the extra copies and read replicas that were deleted after it, even on nodes that the rebuild reads, until the audit. `TestAllFeatures` showed that for read replicas once it checked the records right after the rebuild.
+The rebuild checks only homes, and would need one call for each of the others. The test logs both cases under this name, and requires them to end within 3 minutes.

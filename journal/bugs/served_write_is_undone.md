@@ -10,7 +10,7 @@ Open.
 
 **Fix.** None. Such a write is [decided once](../final-rebuilds.md), by the first rebuild.
 
-**Test.** `TestServedWriteSurvivesTheLossOfTheCatalog` is an expected failure.
+**Test.** `TestServedWriteSurvivesTheLossOfTheCatalog` is an expected failure. `TestAllFeatures` kills the gateways before a restore, and logs a history that only this bug explains.
 
 **Cost.** None.
 
