@@ -24,6 +24,7 @@ import (
 	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/platform/pause"
 	"github.com/sovira/vodstore/internal/rpc/control"
+	"github.com/sovira/vodstore/internal/storage/markerlog"
 	"github.com/sovira/vodstore/internal/storage/markerstore"
 	"github.com/sovira/vodstore/internal/testutil/memoryetcd"
 	"github.com/sovira/vodstore/internal/testutil/memorynet"
@@ -39,6 +40,8 @@ type storageNode struct {
 	directory             string
 	files                 sync.Map
 	isDown, hasFailedDisk atomic.Bool
+	// isEarlierRelease makes it report its roster as it is stored, as v0.6.0 does.
+	isEarlierRelease atomic.Bool
 }
 
 // fixture is a catalog and the storage nodes 1 to nodeCount, in simulated time.
@@ -94,7 +97,11 @@ func (f *fixture) addNode(name string) {
 		if err := f.onListing(request); err != nil {
 			return nil, err
 		}
-		return node.ListMarkers(ctx, request)
+		list, err := node.ListMarkers(ctx, request)
+		if err == nil && node.isEarlierRelease.Load() {
+			list.Roster = markerlog.New(node.directory).ReadRoster()
+		}
+		return list, err
 	})
 	control.VerifyCopy.Handle(mux, func(_ context.Context, request *control.VerifyRequest) (*control.VerifyCopyResult, error) {
 		_, isStored := locateCopy(request.Key)

@@ -128,6 +128,11 @@ func (p *Publisher) raiseRosterLimit(ctx context.Context, view *health.View) err
 
 // updateRoster lists the registered nodes, and those that the last rebuild neither read nor gave up.
 func (p *Publisher) updateRoster(ctx context.Context, view *health.View) error {
+	// v0.6.0 drops the state's Incarnation. The fence is read first, so that a complete state proves the end of its rebuild.
+	fence, err := p.Catalog.GetFence(ctx)
+	if err != nil {
+		return err
+	}
 	state, err := p.Catalog.GetRebuildState(ctx)
 	if err != nil {
 		return err
@@ -135,7 +140,7 @@ func (p *Publisher) updateRoster(ctx context.Context, view *health.View) error {
 		return catalog.ErrRebuilding
 	}
 	roster := cluster.Roster{Names: map[video.NodeID]string{}, Limit: video.NodeID(p.Catalog.GetRosterLimit()), DiscardedLogs: state.DiscardedLogs}
-	roster.RebuiltIncarnation = &state.Incarnation
+	roster.RebuiltIncarnation = &fence.Incarnation
 	for id, name := range state.UnreadNodes {
 		if !slices.Contains(state.LostNodes, id) && !slices.ContainsFunc(view.Registered, func(server *health.Server) bool { return server.Name == name }) {
 			roster.Names[id] = name

@@ -91,6 +91,8 @@ type coverage struct {
 	discardedLogs cluster.DiscardedLogs
 	// rebuiltIncarnation is the highest RebuiltIncarnation of any roster.
 	rebuiltIncarnation uint64
+	// hasEarlierRelease means that a node runs v0.6.0, which may have dropped a higher one.
+	hasEarlierRelease bool
 }
 
 // measureCoverage expects the nodes in any roster, and those in the registry or in records that are newer than all rosters.
@@ -108,6 +110,9 @@ func measureCoverage(state *catalog.RebuildState, registered []cluster.Node, sur
 	result := &coverage{
 		expected: maps.Clone(roster.Names), unread: map[video.NodeID]string{}, lost: state.LostNodes, lastNodeID: roster.LastNodeID,
 		rosterLimit: roster.Limit, discardedLogs: state.DiscardedLogs.Merge(roster.DiscardedLogs), rebuiltIncarnation: roster.GetRebuiltIncarnation(),
+	}
+	for _, survey := range surveys {
+		result.hasEarlierRelease = result.hasEarlierRelease || survey.roster.RebuiltIncarnation == nil
 	}
 	for id, name := range others {
 		if id > roster.LastNodeID || surveys[id] != nil {

@@ -10,7 +10,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/fragment/markers"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/model/cluster"
+	"github.com/sovira/vodstore/internal/storage/markerlog"
 )
 
 func TestSnapshotOfAnUnfinishedRebuildDeletesNoLaterUpload(t *testing.T) {
@@ -87,4 +90,34 @@ func TestAppliedTakedownDeletesNoLaterUploadAfterTheLossOfAllRosters(t *testing.
 		f.recoverWithoutNodes(0, 0)
 		f.requireCurrent(later)
 	})
+}
+
+func TestAppliedTakedownDeletesNoLaterUploadAfterADowngrade(t *testing.T) {
+	for _, isUpgradedAgain := range []bool{false, true} {
+		t.Run(fmt.Sprint("isUpgradedAgain=", isUpgradedAgain), func(t *testing.T) {
+			runWithFixture(t, func(f *fixture) {
+				f.publishMarkers()
+				f.replaceCatalog(nil)
+				require.ErrorIs(f, f.catalog.DeleteVideo(f.Context(), "pilot"), catalog.ErrNotFound)
+				require.Nil(f, f.runRebuilder())
+				later := f.uploadVideo("pilot", 1, 0)
+				for _, node := range f.nodes {
+					node.isEarlierRelease.Store(!isUpgradedAgain)
+					require.NoError(f, markerlog.New(node.directory).UpdateRoster(f.Context(), func(stored cluster.Roster) cluster.Roster {
+						return cluster.Roster{Names: stored.Names, LastNodeID: stored.LastNodeID}
+					}))
+				}
+				f.nodes[markers.NewRing(f.registered).ListWitnesses("pilot")[0]].isEarlierRelease.Store(false)
+				if isUpgradedAgain { // after a restore by v0.6.0, whose RebuildState has no Incarnation
+					f.replaceCatalog(f.writeBackup())
+					leadership := f.electController()
+					require.NoError(f, leadership.UpdateRebuildState(f.Context(), func(state *catalog.RebuildState) { state.Incarnation = 0 }))
+					require.NoError(f, leadership.CompleteRebuild(f.Context(), nil, 0))
+					f.publishMarkers()
+				}
+				f.recoverWithoutNodes(0, 0)
+				f.requireCurrent(later)
+			})
+		})
+	}
 }
