@@ -473,7 +473,7 @@ paths:
     delete:
       operationId: removeNode
       summary: Remove a drained storage node, or a stopped gateway or controller
-      description: A node in another state gets 409, and a metadata member 400.
+      description: A node in another state gets 409, and a metadata member 400. A storage node that has not registered since a rebuild gets 409 while any video lacks a fragment.
       parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/IdempotencyAge"}]
       responses:
         "204": {description: The node is removed.}

@@ -69,7 +69,7 @@ func (g *gateway) removeNode(writer http.ResponseWriter, request *http.Request) 
 	}
 	target, err := g.catalog.GetNode(request.Context(), name)
 	if errors.Is(err, catalog.ErrNotFound) {
-		if err = g.catalog.RemoveUnreadNode(request.Context(), name); err == nil {
+		if err = g.removeUnreadNode(request.Context(), name); err == nil {
 			writer.WriteHeader(http.StatusNoContent)
 		}
 		return err
@@ -90,6 +90,23 @@ func (g *gateway) removeNode(writer http.ResponseWriter, request *http.Request) 
 		writer.WriteHeader(http.StatusNoContent)
 	}
 	return err
+}
+
+// removeUnreadNode requires complete repair instead of a drain, since an operator destroys a removed node.
+func (g *gateway) removeUnreadNode(ctx context.Context, name string) error {
+	return g.catalog.RemoveUnreadNode(ctx, name, func() error {
+		status, err := callLeader(ctx, g, control.GetStatus, &control.Empty{}, statusTimeout)
+		switch {
+		case err != nil:
+			return err
+		case status.Durability.DegradedVideos > 0:
+			return api.NewProblem(http.StatusConflict, "storage node %q may have fragments that %d video versions lack; remove it once they are repaired or deleted",
+				name, status.Durability.DegradedVideos)
+		case status.Durability.Stale:
+			return api.NewProblem(http.StatusServiceUnavailable, "the videos that need storage node %q are not counted yet", name)
+		}
+		return nil
+	})
 }
 
 // isRunning reports whether a node answers at an address that no other node has taken over.

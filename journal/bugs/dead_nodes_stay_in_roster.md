@@ -11,3 +11,5 @@
 **Test.** `TestRemovedNodeIsNoLongerUnread`.
 
 **Cost.** None.
+
+**What failed.** The first fix caused [unread_node_removed_with_fragments](unread_node_removed_with_fragments.md).

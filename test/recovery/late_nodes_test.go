@@ -122,6 +122,7 @@ func TestRebuildWaitsForLateNodesUntilTheyAreDeclaredLost(t *testing.T) {
 	require.Contains(t, output, "--accept-data-loss")
 	require.Contains(t, f.RequireCatalogCommand(t, "declare-lost", append(lost, "--accept-data-loss")...), strings.Join(lost, ", "))
 	f.waitUntilRecovered(0)
+	f.waitUntil(func(t *assert.CollectT) { require.NoError(t, f.client.RemoveNode(ctx, lost[0])) })
 }
 
 func TestTakedownsSurviveTheRemovalOfTheirHomes(t *testing.T) {

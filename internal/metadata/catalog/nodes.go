@@ -98,8 +98,8 @@ func (c *Catalog) RemoveNode(ctx context.Context, name string, check func(cluste
 }
 
 // RemoveUnreadNode removes a storage node that has not registered since the last rebuild, but is still in the roster.
-// It returns ErrNotFound for any other name.
-func (c *Catalog) RemoveUnreadNode(ctx context.Context, name string) error {
+// It returns ErrNotFound for any other name, or the error of check.
+func (c *Catalog) RemoveUnreadNode(ctx context.Context, name string, check func() error) error {
 	return c.updateOnce(ctx, SettingsID, &Receipt{IsComplete: true}, func(ctx context.Context) (*change, error) {
 		key := nodePrefix + name
 		state, err := c.readControlState(ctx, key)
@@ -111,6 +111,8 @@ func (c *Catalog) RemoveUnreadNode(ctx context.Context, name string) error {
 				continue
 			} else if state.isIncomplete() {
 				return nil, ErrRebuilding
+			} else if err := check(); err != nil {
+				return nil, err
 			}
 			next := &change{conditions: state.areUnchanged(key, rebuildKey)}
 			return next, c.addStorageNodeRemoval(ctx, next, cluster.Node{ID: id, Name: name})

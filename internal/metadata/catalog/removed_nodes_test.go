@@ -44,15 +44,15 @@ func TestRemovedNodeIsNoLongerUnread(t *testing.T) {
 	require.NoError(t, leadership.UpdateRebuildState(ctx, func(state *catalog.RebuildState) {
 		state.UnreadNodes = map[video.NodeID]string{1: "removed", 2: "absent"}
 	}))
-	require.ErrorIs(t, client.RemoveUnreadNode(ctx, "absent"), catalog.ErrRebuilding)
+	require.ErrorIs(t, client.RemoveUnreadNode(ctx, "absent", func() error { return nil }), catalog.ErrRebuilding)
 	require.NoError(t, leadership.CompleteRebuild(ctx, nil, 0))
 	require.NoError(t, client.RemoveNode(ctx, "removed", func(cluster.Node) error { return nil }))
 	state, err := client.GetRebuildState(ctx)
 	require.NoError(t, err)
 	require.Equal(t, []string{"absent"}, state.ListAwaitedNodes())
 
-	require.NoError(t, client.RemoveUnreadNode(ctx, "absent"))
-	require.ErrorIs(t, client.RemoveUnreadNode(ctx, "absent"), catalog.ErrNotFound)
+	require.NoError(t, client.RemoveUnreadNode(ctx, "absent", func() error { return nil }))
+	require.ErrorIs(t, client.RemoveUnreadNode(ctx, "absent", func() error { return nil }), catalog.ErrNotFound)
 	state, err = client.GetRebuildState(ctx)
 	require.NoError(t, err)
 	require.Empty(t, state.UnreadNodes)
