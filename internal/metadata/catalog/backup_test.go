@@ -123,3 +123,22 @@ func TestRestoreKeepsMountPoints(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, expected, actual)
 }
+
+func TestRestoreIgnoresNodeKeysInOtherShards(t *testing.T) {
+	for _, key := range []string{"directories/storage-0", "removed-node/storage-1"} {
+		// Only a real member refuses a transaction that writes a key twice.
+		source, target, ctx := memoryetcd.Start(t, 2).Connect(), catalogtest.Open(t, catalogtest.StartCredentials(t, 1)), t.Context()
+		for _, name := range []string{"storage-0", "storage-1"} {
+			node, err := registerStorage(ctx, source, name, 0)
+			require.NoError(t, err)
+			require.NoError(t, source.SetDataDirectories(ctx, name, node.ID, nil))
+		}
+		require.NoError(t, source.RemoveNode(ctx, "storage-1", func(cluster.Node) error { return nil }))
+		require.NoError(t, source.CopyKeyToShard(ctx, key, 1))
+		var backup bytes.Buffer
+		_, err := source.WriteBackup(ctx, "cluster", &backup)
+		require.NoError(t, err)
+		_, err = target.RestoreBackup(ctx, "cluster", &backup)
+		require.NoError(t, err, key)
+	}
+}

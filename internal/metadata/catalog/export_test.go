@@ -95,3 +95,12 @@ func (c readCountingClient) Txn(ctx context.Context, request *pb.TxnRequest, _ .
 	}
 	return response, err
 }
+
+// CopyKeyToShard copies a key of shard 0.
+func (c *Catalog) CopyKeyToShard(ctx context.Context, key string, shardIndex int) error {
+	value, _, err := c.shards[0].readRawValue(ctx, key)
+	if err != nil {
+		return err
+	}
+	return c.shards[shardIndex].setValue(ctx, key, value)
+}

@@ -56,6 +56,10 @@ func (c *Catalog) restoreBackup(ctx context.Context, clusterID string, input io.
 	err = loader.finish(reader.readBatches(func(batch backupBatch) error {
 		summary.count(batch.Entries)
 		for _, entry := range batch.Entries {
+			// A restore by v0.6.0 leaves outdated copies of these keys in other shards.
+			if batch.ShardIndex != 0 && (strings.HasPrefix(entry.Key, removedNodePrefix) || strings.HasPrefix(entry.Key, directoriesPrefix)) {
+				continue
+			}
 			if err := loader.add(c.routeKey(entry.Key, batch.ShardIndex), entry); err != nil {
 				return err
 			}
