@@ -14,7 +14,9 @@ import (
 func (s *Store) ListDirectories() map[string]cluster.DataDirectory {
 	byPath := map[string]cluster.DataDirectory{}
 	for _, disk := range s.disks {
-		byPath[disk.root] = *disk.known.Load()
+		directory := *disk.known.Load()
+		directory.NodeID = s.GetNodeID()
+		byPath[disk.root] = directory
 	}
 	return byPath
 }
@@ -47,7 +49,9 @@ func (d *disk) checkMounted(known cluster.DataDirectory) (actual cluster.DataDir
 		actual.BindRoot = mount.BindRoot
 	}
 	identity, err := readIdentity(d.store.config.FileSystem, filepath.Join(d.root, identityFileName))
-	if isOnParentFileSystem(actual, known) && (err != nil || known.ID == "" || identity.DirectoryID != known.ID) {
+	// A backup may describe a node that has since been removed, and installed again under its name.
+	isOutdated := known.NodeID != 0 && identity.NodeID > known.NodeID
+	if isOnParentFileSystem(actual, known) && !isOutdated && (err != nil || known.ID == "" || identity.DirectoryID != known.ID) {
 		location := known.MountPoint
 		if actual.MountPoint == location {
 			location = fmt.Sprintf("the source %s of the bind mount %s", actual.BindRoot, location)

@@ -22,12 +22,22 @@ var mountPathEscaper = strings.NewReplacer(" ", `\040`, "\t", `\011`, "\n", `\01
 func (OSFileSystem) DescribeMount(path string) (Mount, error) {
 	path, err := filepath.Abs(path)
 	if err == nil {
-		path, err = filepath.EvalSymlinks(path)
+		path, err = resolveSymlinks(path)
 	}
 	if err != nil {
 		return Mount{}, err
 	}
 	return readMount(os.DirFS("/"), path)
+}
+
+// resolveSymlinks takes an absolute path, whose last elements need not exist.
+func resolveSymlinks(path string) (string, error) {
+	resolved, err := filepath.EvalSymlinks(path)
+	if parent := filepath.Dir(path); errors.Is(err, fs.ErrNotExist) && parent != path {
+		resolved, err = resolveSymlinks(parent)
+		resolved = filepath.Join(resolved, filepath.Base(path))
+	}
+	return resolved, err
 }
 
 // readMount takes a canonical path. A file of system that is absent or inaccessible states nothing.
@@ -45,7 +55,7 @@ func readMount(system fs.FS, path string) (mount Mount, err error) {
 			mount.BindRoot, isMounted = strings.TrimSuffix(strings.TrimSuffix(fields[3], "//deleted"), "/"), true
 		}
 	}
-	if isMounted {
+	if isMounted && mount.BindRoot != escapedPath { // A sandbox binds a writable directory to itself, with or without its disk.
 		return mount, err
 	}
 	for _, line := range readLines("etc/fstab") {

@@ -1,6 +1,8 @@
 package fragmentstore
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 	"testing/fstest"
 
@@ -33,4 +35,24 @@ LABEL=two	/mnt/disk\0402/ xfs nofail
 	actual, err := readMount(fstest.MapFS{}, "/mnt")
 	require.NoError(t, err)
 	require.Zero(t, actual)
+}
+
+func TestBareMountPointThatIsBoundToItselfIsMissing(t *testing.T) {
+	mount, err := readMount(fstest.MapFS{
+		"proc/self/mountinfo": {Data: []byte("24 22 8:1 /mnt/disk /mnt/disk rw - ext4 /dev/sda1 rw\n")},
+		"etc/fstab":           {Data: []byte("/dev/sdb1 /mnt/disk xfs nofail\n")},
+	}, "/mnt/disk")
+	require.NoError(t, err)
+	require.Equal(t, "/etc/fstab", mount.MissingSource)
+}
+
+func TestAbsentMountPointIsDescribed(t *testing.T) {
+	directory, err := filepath.EvalSymlinks(t.TempDir())
+	require.NoError(t, err)
+	require.NoError(t, os.Symlink(".", directory+"/link"))
+	_, err = OSFileSystem{}.DescribeMount(directory + "/link/disk/data")
+	require.NoError(t, err)
+	resolved, err := resolveSymlinks(directory + "/link/disk/data")
+	require.NoError(t, err)
+	require.Equal(t, directory+"/disk/data", resolved)
 }

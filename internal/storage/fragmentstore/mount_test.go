@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/storage/fragmentstore"
 	"github.com/sovira/vodstore/internal/storage/fragmentstore/faultfs"
 )
@@ -119,5 +120,21 @@ func TestBindMountOfABareMountPointIsRefused(t *testing.T) {
 		requireDiskStates(t, store, api.DiskFailed)
 		bindEmptyDirectory(bindRoot)
 		requireDiskStates(t, store, api.DiskHealthy)
+	}
+}
+
+func TestMountPointOfAnEarlierNodeRefusesNoDirectoryOfItsSuccessor(t *testing.T) {
+	original := &switchedFileSystem{faultfs.New(), "/a"}
+	require.NoError(t, original.MakeDirectory("/a"))
+	earlier := openStore(t, original, "/a")
+	earlier.SetNodeID(2)
+	for nodeID, expected := range map[video.NodeID]api.DiskState{1: api.DiskFailed, 2: api.DiskFailed, 3: api.DiskHealthy} {
+		config := newConfig(faultfs.New(), "/a", "/b")
+		openStore(t, config.FileSystem, "/a", "/b").SetNodeID(nodeID)
+		config.KnownDirectories = earlier.ListDirectories()
+		store, err := fragmentstore.Open(config)
+		require.NoError(t, err)
+		requireDiskStates(t, store, expected, api.DiskHealthy)
+		require.NoError(t, store.Close())
 	}
 }
