@@ -150,4 +150,9 @@ func TestVersionsWithoutMarkersAreLeftToTheOperator(t *testing.T) {
 
 	f.RestartAndWait(t, f.ReplaceCatalog(t, "")...)
 	f.waitUntilRecovered(0) // The adopted versions have markers now, and the first rebuild has written those of the original.
+	require.Len(t, f.listCopies(original), video.TotalFragments)
+	list, err := f.client.ListVersions(t.Context(), original.ID)
+	require.NoError(t, err)
+	require.Len(t, list.Versions, 2)
+	require.Equal(t, original.Version, list.Versions[1].Version)
 }
