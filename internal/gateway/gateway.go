@@ -100,6 +100,7 @@ type gateway struct {
 	fence       controllerFence
 
 	uploadSlots *semaphore.Weighted
+	bodyMemory  *semaphore.Weighted
 	trackEdits  videoLocks
 	markers     *markers.Writer
 
@@ -200,6 +201,7 @@ func newGateway(config Config, process *node.Node, store *catalog.Catalog) *gate
 		registryLoaded: make(chan struct{}),
 		nodesConnected: make(chan struct{}),
 		uploadSlots:    semaphore.NewWeighted(maxUploadCount),
+		bodyMemory:     semaphore.NewWeighted(limits.bodies),
 	}
 	g.reader = fetch.NewReader(fetch.Config{
 		Credentials:   process.Credentials,

@@ -28,6 +28,8 @@ type memoryLimits struct {
 	versions int64
 	// mpds bounds the segments that are read to generate MPDs.
 	mpds int64
+	// bodies bounds the requests with large JSON bodies.
+	bodies int64
 }
 
 func divideMemory(config *Config) memoryLimits {
@@ -36,7 +38,7 @@ func divideMemory(config *Config) memoryLimits {
 	return memoryLimits{
 		reading: working * 3 / 8, sending: response.Limits{MemoryBytes: working / 8, SlowMemoryBytes: working / 64},
 		uploads: min(working/6, maxUploadMemoryBytes), downloads: min(working/12, maxDownloadMemoryBytes),
-		versions: max(working*3/32, minVersionMemoryBytes), mpds: working / 32,
+		versions: max(working*3/32, minVersionMemoryBytes), mpds: working / 32, bodies: working / 32,
 	}
 }
 

@@ -31,3 +31,11 @@ func TestDigestPatternsSelectOnlyTheirPaths(t *testing.T) {
 	require.False(t, isExact)
 	require.Equal(t, paths[:1], listSelected(stored))
 }
+
+func TestLongListHasALimitedPatternCount(t *testing.T) {
+	patterns := slices.Repeat([]string{"a.jpg"}, maxPublicPatternCount+1)
+	_, err := ParseLongPublicFiles(patterns[1:])
+	require.NoError(t, err)
+	_, err = ParseLongPublicFiles(patterns)
+	require.ErrorContains(t, err, "expected at most")
+}

@@ -32,6 +32,13 @@ type PublicFiles struct {
 
 // ParsePublicFiles validates patterns.
 func ParsePublicFiles(patterns []string) (*PublicFiles, error) {
+	return parseLimitedPatterns(patterns, maxPublicPatternBytes)
+}
+
+func parseLimitedPatterns(patterns []string, maxBytes int) (*PublicFiles, error) {
+	if len(patterns) > maxPublicPatternCount {
+		return nil, fmt.Errorf("there are %d public file patterns, expected at most %d: name directories instead of files", len(patterns), maxPublicPatternCount)
+	}
 	files, err := parsePatterns(patterns)
 	if err != nil {
 		return nil, err
@@ -40,20 +47,16 @@ func ParsePublicFiles(patterns []string) (*PublicFiles, error) {
 	for _, pattern := range patterns {
 		totalBytes += len(pattern)
 	}
-	if len(patterns) > maxPublicPatternCount || totalBytes > maxPublicPatternBytes || len(files.wildcards) > MaxWildcardPatternCount {
-		return nil, fmt.Errorf("the %d public file patterns have %d bytes and %d have wildcards, expected at most %d, %d and %d: name directories instead of files",
-			len(patterns), totalBytes, len(files.wildcards), maxPublicPatternCount, maxPublicPatternBytes, MaxWildcardPatternCount)
+	if totalBytes > maxBytes || len(files.wildcards) > MaxWildcardPatternCount {
+		return nil, fmt.Errorf("the %d public file patterns have %d bytes and %d have wildcards, expected at most %d and %d: name directories instead of files",
+			len(patterns), totalBytes, len(files.wildcards), maxBytes, MaxWildcardPatternCount)
 	}
 	return files, nil
 }
 
-// ParseLongPublicFiles is ParsePublicFiles for patterns that are not stored as they are. It limits only their wildcards.
+// ParseLongPublicFiles is ParsePublicFiles for patterns that are not stored as they are. It does not limit their total size.
 func ParseLongPublicFiles(patterns []string) (*PublicFiles, error) {
-	files, err := parsePatterns(patterns)
-	if err == nil && len(files.wildcards) > MaxWildcardPatternCount {
-		return ParsePublicFiles(patterns)
-	}
-	return files, err
+	return parseLimitedPatterns(patterns, maxPublicPatternCount*(maxPatternLength+1))
 }
 
 // parsePatterns does not limit the size of the list.

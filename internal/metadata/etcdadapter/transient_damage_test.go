@@ -2,6 +2,7 @@ package etcdadapter
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"testing"
 
@@ -49,4 +50,13 @@ func TestRestartAfterTransientDamageHasTheRightContent(t *testing.T) {
 		require.NoError(t, restarted.GetDamage())
 		require.Equal(t, operation.IsPut(), len(response.Kvs) == 1, "the condition holds in the intact database")
 	}
+}
+
+func TestDivergenceIsStoredInTheDatabase(t *testing.T) {
+	server := startTestServer(t)
+	server.ReportDamage(errors.New("the checksum differs from the majority"))
+	server.SyncDatabase()
+	target := *server.files
+	target.Directory = t.TempDir()
+	require.ErrorContains(t, target.Install(bytes.NewReader(takeImage(t, server.etcd.Backend())), 0), "differs from the majority")
 }

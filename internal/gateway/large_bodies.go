@@ -1,0 +1,47 @@
+package gateway
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"net/http"
+	"time"
+
+	"github.com/sovira/vodstore/api"
+)
+
+const (
+	// minLargeBodyBytes exceeds the JSON of an ordinary takedown, which therefore never waits.
+	minLargeBodyBytes = 1 << 20
+	// memoryPerBodyByte covers the decoder's buffer, the decoded values and their copies.
+	memoryPerBodyByte = 8
+	bodyMemoryTimeout = 25 * time.Second
+)
+
+// limitBodyMemory reserves memory for a large JSON body of at most maxBytes while handler runs.
+// One request at a time may exceed memoryLimits.bodies.
+func (g *gateway) limitBodyMemory(maxBytes int64, handler handlerFunc) handlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) error {
+		extendReadDeadline(writer)
+		head, err := io.ReadAll(io.LimitReader(request.Body, minLargeBodyBytes))
+		if err != nil {
+			return api.NewProblem(http.StatusBadRequest, "invalid JSON body: %s", err)
+		}
+		if len(head) == minLargeBodyBytes {
+			byteCount := request.ContentLength
+			if byteCount < 0 || byteCount > maxBytes {
+				byteCount = maxBytes
+			}
+			reservedBytes := min(memoryPerBodyByte*byteCount, divideMemory(&g.config).bodies)
+			ctx, cancel := context.WithTimeout(request.Context(), bodyMemoryTimeout)
+			defer cancel()
+			if g.bodyMemory.Acquire(ctx, reservedBytes) != nil {
+				return api.NewProblem(http.StatusServiceUnavailable, "other requests use the share of --memory-bytes for JSON bodies of %d bytes or more", minLargeBodyBytes)
+			}
+			defer g.bodyMemory.Release(reservedBytes)
+		}
+		buffered := *request
+		buffered.Body = io.NopCloser(io.MultiReader(bytes.NewReader(head), request.Body))
+		return handler(writer, &buffered)
+	}
+}
