@@ -38,6 +38,15 @@ func TestReplacedMemberThatReturnsCompletesNoMajority(t *testing.T) {
 	g.startAndWait(0)
 
 	g.sendSignal(syscall.SIGSTOP, 2)
+	// An election resets the leader's match index. With that of the replacement, the old process would panic instead of voting.
+	for _, paused := range []int{0, 1} {
+		g.sendSignal(syscall.SIGSTOP, paused)
+		g.waitUntil(waitTimeout, "the other member has no leader", func(statuses []catalog.MemberStatus) bool {
+			return statuses[1-paused].Err == nil && statuses[1-paused].Shards[0].Detail == "no leader"
+		})
+		g.sendSignal(syscall.SIGCONT, paused)
+		g.requireVideos(records)
+	}
 	old.sendSignal(syscall.SIGCONT, 2)
 	old.waitUntil(waitTimeout, "the old process runs on a copy", func(statuses []catalog.MemberStatus) bool {
 		return statuses[2].Err == nil && statuses[2].Shards[0].DatabaseBytes > 0
