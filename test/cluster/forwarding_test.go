@@ -151,3 +151,17 @@ func TestNoForwardedRequestFailsWhenMetadataIsLost(t *testing.T) {
 		readThroughOtherGateways()
 	}
 }
+
+// A handover, like a congested or late owner, leaves a request to a gateway that has not noticed the outage yet.
+func TestOwnerServesAStreamThatTheSenderCannotOpen(t *testing.T) {
+	t.Parallel()
+	const requestCount = 20 // A handover follows 16.
+	h := startHarness(t, localcluster.Config{StorageNodes: 12, Gateways: 2})
+	segmentPath := h.selectGateway(0).startStream(t, h.upload(t, "clip", generateContent(1, 100)))[0]
+	for _, name := range h.ListNames(cluster.RoleMetadata) {
+		h.Kill(name)
+	}
+	for range requestCount {
+		h.selectGateway(1).get(t, segmentPath).requireStatus(t, http.StatusOK)
+	}
+}

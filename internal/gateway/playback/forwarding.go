@@ -2,6 +2,7 @@ package playback
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/sovira/vodstore/internal/gateway/signing"
 	"github.com/sovira/vodstore/internal/gateway/takedown"
 	"github.com/sovira/vodstore/internal/gateway/versions"
+	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/platform/wait"
 )
 
@@ -26,6 +28,8 @@ const (
 	// forwardedLookupTimeout bounds the delay by an owner until then.
 	forwardedLookupTimeout = time.Second
 	homesCheckInterval     = 500 * time.Millisecond
+	// senderLookupTimeout leaves time to ask the owner again within authorizationTimeout.
+	senderLookupTimeout = 300 * time.Millisecond
 )
 
 // ServeForwarded answers a request that another gateway has received, and never forwards it again.
@@ -59,7 +63,14 @@ func (s *Server) routeToOwner(writer http.ResponseWriter, request *http.Request,
 	if condition == forwarding.MetadataUnreachable && version != nil {
 		return true, nil // The owner might have to open it.
 	}
-	return !s.Forwarder.Relay(writer, request, route, condition), nil
+	if isRelayed := s.Forwarder.Relay(writer, request, route, condition); isRelayed || version != nil || condition == forwarding.MetadataUnreachable {
+		return !isRelayed, nil
+	}
+	// The polls show an outage only after maxSenderPollAge, and the owner may be the only gateway that can serve the stream in it.
+	if _, err = s.Versions.OpenWithLookupTimeout(request.Context(), claims.Reference, time.Now(), senderLookupTimeout); !errors.Is(err, catalog.ErrUnavailable) {
+		return err == nil, err
+	}
+	return !s.Forwarder.Relay(writer, request, route, forwarding.MetadataUnreachable), nil
 }
 
 func (s *Server) getCondition(videoID string, maxPollAge time.Duration) forwarding.Condition {
