@@ -12,6 +12,6 @@ after a refusal or two failures. Nothing tells a subrequest that its parent has 
 **Test.** `TestDeleteEndsCachedResponsesOfTheProxy`.
 
 **Cost.** The example needs njs, which logs "pending events" when a viewer aborts. After a response that its socket did not take at once, the connection's next request waits up to 100 ms, or for a check in progress.
-If a gateway dies within a miss, the viewer's connection closes only after 20 s. An overwrite ends the slow responses of a file link, and a token's expiry those of its stream.
+If a gateway dies within a miss, the viewer's connection closes only after 8 s, or 80 s for a file link. An overwrite ends the slow responses of a file link, and a token's expiry those of its stream.
 
 **What failed.** `send_timeout` ends only a viewer that reads nothing. A `mirror` can end the response too, but has no `parent` whose `$request_completion` it could read.

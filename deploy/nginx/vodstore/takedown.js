@@ -7,8 +7,8 @@ const checkIntervalMs = 2000, maxEvidenceAgeMs = 5500;
 const maxPollIntervalMs = 100;
 // These are a gateway's limits for a slow viewer.
 const sendTimeoutMs = 60000, minBytesPerMs = 16;
-// A miss that its gateway has truncated looks like one that the viewer does not read.
-const missIdleTimeoutMs = 20000;
+// These equal proxy_read_timeout. Only the cache distinguishes a truncated miss from one that the viewer does not read.
+const authorizationTimeoutMs = 1500, streamReadTimeoutMs = 8000, linkReadTimeoutMs = 80000;
 
 // startWatch is the header filter of the cached locations.
 function startWatch(request) {
@@ -22,16 +22,24 @@ function startWatch(request) {
 
 // watchResponse runs beside the response. Status 444 closes its connection, or resets its HTTP/2 stream.
 function watchResponse(request) {
-    const length = Number(request.args.length), isMiss = !/HIT|REVALIDATED/.test(request.args.cache), startedAt = Date.now();
-    let allowedAt = startedAt - 1000 * request.args.age, checkedAt = allowedAt, sentBytes = 0, sentAt = startedAt;
+    const length = Number(request.args.length), checkLocation = request.variables.vodstore_check_location, isStream = checkLocation === '/check-stream', startedAt = Date.now();
+    let allowedAt = startedAt - Math.min(1000 * request.args.age, authorizationTimeoutMs), checkedAt = startedAt;
+    let sentBytes = 0, sentAt = startedAt, isStored = request.args.cache === 'HIT';
 
     function handleCheck(reply) {
+        // Without token.conf, a stream's check gets 404 if no gateway answers.
+        const isRefused = isStream ? reply.status === 403 : reply.status < 500;
         if (reply.status >= 200 && reply.status < 300) {
             allowedAt = checkedAt;
-        } else if (reply.status < 500 || Math.max(Date.now(), checkedAt + checkIntervalMs) - allowedAt > maxEvidenceAgeMs) {
+        } else if (isRefused || Math.max(Date.now(), checkedAt + checkIntervalMs) - allowedAt > maxEvidenceAgeMs) {
             return request.return(444);
         }
         pollResponse();
+    }
+
+    function handleCacheStatus(reply) {
+        isStored = reply.variables.upstream_cache_status === 'HIT';
+        return isStored ? pollResponse() : request.return(444);
     }
 
     function pollResponse() {
@@ -40,11 +48,13 @@ function watchResponse(request) {
         sentAt = sentBytes > previousBytes ? now : sentAt;
         if (sentBytes >= length) {
             request.return(204);
-        } else if (now - startedAt > sendTimeoutMs + length / minBytesPerMs || isMiss && now - sentAt > missIdleTimeoutMs) {
+        } else if (now - startedAt > sendTimeoutMs + length / minBytesPerMs || now - sentAt > linkReadTimeoutMs) {
             request.return(444);
+        } else if (isStream && !isStored && now - sentAt > streamReadTimeoutMs) {
+            request.subrequest('/check-cache', {method: 'HEAD'}, handleCacheStatus);
         } else if (now - checkedAt >= checkIntervalMs) {
             checkedAt = now;
-            request.subrequest(request.variables.vodstore_check_location, {method: 'HEAD'}, handleCheck);
+            request.subrequest(checkLocation, {method: 'HEAD'}, handleCheck);
         } else {
             setTimeout(pollResponse, Math.min(2 + (now - startedAt) / 4, maxPollIntervalMs));
         }
