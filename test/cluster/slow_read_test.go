@@ -3,8 +3,10 @@ package cluster_test
 import (
 	"fmt"
 	"net/http"
+	"sync"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/sovira/vodstore/internal/tools/localcluster"
@@ -21,8 +23,13 @@ func TestProxyTimesOutNoSlowRead(t *testing.T) {
 	}
 	proxy, content := harness{Cluster: h.Cluster, gateway: h.StartProxy(t)}, generateContent(1, segmentBytes)
 	segmentPath, unopened := h.startStream(t, h.upload(t, "opened", content))[0], h.upload(t, "unopened", content)
+	started := h.upload(t, "started", content)
 	setReadTime(8500) // Each attempt with nginx's short timeout would fail.
+	var start sync.WaitGroup
+	defer start.Wait()
+	start.Go(func() { assert.Equal(t, http.StatusOK, proxy.get(t, started.PlaybackPath).status) })
 	require.Equal(t, content[5:10], proxy.get(t, segmentPath, "Range", "bytes=5-9").requireStatus(t, http.StatusPartialContent).body)
+	start.Wait()
 	setReadTime(20_000)
 	h.get(t, unopened.PlaybackPath, "Prefer", "wait=5").requireProblem(t, http.StatusTooEarly, "without its Prefer header")
 }
