@@ -6,11 +6,13 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/tools/localcluster"
 )
 
@@ -49,4 +51,20 @@ func TestProxyEndsOnlyTruncatedResponsesOfAStoredVideo(t *testing.T) {
 		assertReadResult(t, ended, io.ErrUnexpectedEOF)
 		assertReadResult(t, kept, nil)
 	})
+}
+
+// The gateway cannot distinguish these faults from a partition behind which the video has just been deleted.
+func TestProxyEndsCachedResponsesOfAnIsolatedGateway(t *testing.T) {
+	t.Parallel()
+	h := startHarness(t, localcluster.Config{StorageNodes: 12})
+	proxy := harness{Cluster: h.Cluster, gateway: h.StartProxy(t)}
+	segmentPath, _, _ := h.uploadLargeFiles(t, "film", unbufferedBytes)
+	proxy.get(t, segmentPath).requireStatus(t, http.StatusOK)
+	responses := proxy.openResponses(t, segmentPath)
+	for _, name := range append(h.ListNames(cluster.RoleMetadata), h.ListNames(cluster.RoleStorage)...) {
+		require.NoError(t, h.Signal(name, syscall.SIGSTOP))
+		t.Cleanup(func() { require.NoError(t, h.Signal(name, syscall.SIGCONT)) })
+	}
+	time.Sleep(revocationTimeout)
+	assertReadResult(t, responses, io.ErrUnexpectedEOF)
 }

@@ -17,6 +17,9 @@ import (
 // and may serve from its cache without an answer.
 const authorizationTimeout = 1250 * time.Millisecond
 
+// maxAuthorizationEvidenceAge leaves the nginx example two failed checks of an open response within the 10 s of a takedown.
+const maxAuthorizationEvidenceAge = 4500 * time.Millisecond
+
 // Authorize lets a caching proxy check the path in X-Original-URI before it serves a resource that it
 // shares among viewers. It allows only what this gateway or the stream's owner would serve itself.
 func (s *Server) Authorize(writer http.ResponseWriter, request *http.Request) error {
@@ -88,6 +91,9 @@ func (s *Server) authorizeResource(writer http.ResponseWriter, request *http.Req
 // checkResource fails for a removed version, and for a hidden file, which a proxy may have cached while it was public.
 func (s *Server) checkResource(ctx context.Context, reference video.Reference, resourcePath string) error {
 	version, err := s.Versions.OpenReference(ctx, reference, time.Now())
+	if err == nil {
+		err = s.Versions.Takedowns.CheckEvidenceAge(ctx, reference, version.GetPlacement().GetCommitOrder(), maxAuthorizationEvidenceAge)
+	}
 	if err != nil || version.Layout.Manifest.Package == nil {
 		return err
 	}

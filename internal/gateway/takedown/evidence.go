@@ -52,8 +52,8 @@ func (m *Monitor) getOldestCatalogPoll() time.Time {
 	return oldest
 }
 
-func (m *Monitor) hasEvidence(videoID string) bool {
-	return time.Since(selectLatest(*m.shards[m.catalog.GetShardIndex(videoID)].completeAt.Load(), m.marked.getPollTime(markers.GetPartition(videoID)))) < MaxEvidenceAge
+func (m *Monitor) hasEvidence(videoID string, maxAge time.Duration) bool {
+	return time.Since(selectLatest(*m.shards[m.catalog.GetShardIndex(videoID)].completeAt.Load(), m.marked.getPollTime(markers.GetPartition(videoID)))) < maxAge
 }
 
 // CheckMarkers is CheckRemovals, but also returns catalog.ErrNotFound if a storage node has reported the version's removal.
@@ -68,8 +68,13 @@ func (m *Monitor) CheckMarkers(reference video.Reference, commitOrder uint64) er
 // CheckEvidence is CheckMarkers, but also returns catalog.ErrUnavailable if the gateway may have missed a
 // removal that is older than MaxEvidenceAge. The version must be tracked.
 func (m *Monitor) CheckEvidence(ctx context.Context, reference video.Reference, commitOrder uint64) error {
+	return m.CheckEvidenceAge(ctx, reference, commitOrder, MaxEvidenceAge)
+}
+
+// CheckEvidenceAge is CheckEvidence with maxAge in place of MaxEvidenceAge.
+func (m *Monitor) CheckEvidenceAge(ctx context.Context, reference video.Reference, commitOrder uint64, maxAge time.Duration) error {
 	for waitTime := time.Duration(0); ; waitTime += evidenceRetryInterval {
-		hasEvidence := m.hasEvidence(reference.ID) // A poll records its removals before its time.
+		hasEvidence := m.hasEvidence(reference.ID, maxAge) // A poll records its removals before its time.
 		if err := m.CheckMarkers(reference, commitOrder); err != nil || hasEvidence {
 			return err
 		}
