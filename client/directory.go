@@ -73,19 +73,22 @@ func (a *Archive) addFile(name, path string) error {
 	return a.view.AddFile(name, filePath(path), info.Size())
 }
 
-// CheckUnchanged fails if a file has been written since the archive was opened.
+// CheckUnchanged fails if a file has been written since the archive was opened. It reports a new size before a new time.
 func (a *Archive) CheckUnchanged() error {
+	var change error
 	for path, original := range a.infoByPath {
 		current, err := os.Stat(path)
 		if errors.Is(err, fs.ErrNotExist) {
 			continue // A read reports that, and the bytes that were read before remain valid.
 		} else if err != nil {
 			return err
-		} else if err := filestate.CheckUnchanged(path, original, current); err != nil {
+		} else if err := filestate.CheckUnchanged(path, original, current); filestate.HasSameSize(err) {
+			change = err
+		} else if err != nil {
 			return err
 		}
 	}
-	return nil
+	return change
 }
 
 // Size returns the size of the tar file.

@@ -17,6 +17,7 @@ import (
 	"github.com/sovira/vodstore/client"
 	"github.com/sovira/vodstore/internal/cli/discovery"
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/platform/digest"
 	"github.com/sovira/vodstore/internal/platform/filestate"
 )
 
@@ -123,6 +124,15 @@ func (s *source) ReadAt(buffer []byte, offset int64) (int, error) {
 // record may be truncated, so it makes the replaced version current again, or deletes a new video, and fails.
 func (s *source) undoIfChanged(ctx context.Context, connection *client.Client, record *api.Video) error {
 	change := s.checkUnchanged()
+	if filestate.HasSameSize(change) { // Another client may have skipped its upload because of record.
+		if sum, err := digest.Compute(ctx, s.content, s.size); err != nil {
+			return fmt.Errorf("%w; video %q was kept, because the comparison with its source has failed: %w", change, record.ID, err)
+		} else if fmt.Sprintf("%x", sum) == record.SHA256 {
+			if change = s.checkUnchanged(); filestate.HasSameSize(change) {
+				return nil
+			}
+		}
+	}
 	if change == nil {
 		return nil
 	} else if record.Replaced == nil {
