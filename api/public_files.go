@@ -34,6 +34,8 @@ type PublicFiles struct {
 	Revision string `json:"revision,omitempty"`
 	// MayBeInherited means that a track edit may have copied the patterns, so files may have been hidden even at InitialRevision.
 	MayBeInherited bool `json:"may_be_inherited,omitempty"`
+	// HasPredecessor means that Version is not known to be the video's first.
+	HasPredecessor bool `json:"has_predecessor,omitempty"`
 }
 
 // UnreferencedFile is a file of a package that no playlist references.

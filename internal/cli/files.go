@@ -11,6 +11,8 @@ import (
 	"slices"
 	"unicode/utf8"
 
+	"golang.org/x/text/unicode/norm"
+
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/client"
 	"github.com/sovira/vodstore/internal/format/video"
@@ -189,7 +191,7 @@ func (c *filesHideCommand) Run(ctx context.Context, connection *client.Client) e
 		}
 		files, err := connection.GetPublicFiles(ctx, id)
 		if err == nil {
-			err = checkPatternsMatch(required, slices.Concat(files.Unreferenced, changed))
+			err = resolveUnmatchedPatterns(ctx, connection, id, files.HasPredecessor, listUnmatchedPatterns(required, slices.Concat(files.Unreferenced, changed)))
 			files.Unreferenced = changed
 		}
 		return files, err
@@ -204,19 +206,44 @@ func (c *fileChange) listRequiredPatterns(patterns []string) []string {
 	})
 }
 
-func checkPatternsMatch(patterns []string, files []api.UnreferencedFile) error {
+func listUnmatchedPatterns(patterns []string, files []api.UnreferencedFile) []string {
 	isExactPath := map[string]bool{}
 	for _, file := range files {
 		isExactPath[api.EscapePattern(file.Path)] = true
 	}
-	for _, pattern := range patterns {
+	return slices.DeleteFunc(patterns, func(pattern string) bool {
 		if isExactPath[pattern] {
-			continue
+			return true
 		}
-		if selected, err := video.ParsePublicFiles([]string{pattern}); err != nil {
+		selected, err := video.ParsePublicFiles([]string{pattern})
+		return err == nil && slices.ContainsFunc(files, func(file api.UnreferencedFile) bool { return selected.Contains(file.Path) })
+	})
+}
+
+// resolveUnmatchedPatterns fails unless patterns may name files of another version, as when a hide is repeated.
+// Those files cannot be listed, so it hides them in both Unicode normalization forms.
+func resolveUnmatchedPatterns(ctx context.Context, connection *client.Client, id string, hasPredecessor bool, patterns []string) error {
+	if len(patterns) == 0 {
+		return nil
+	} else if !hasPredecessor {
+		if list, err := connection.ListVersions(ctx, id); err != nil {
 			return err
-		} else if !slices.ContainsFunc(files, func(file api.UnreferencedFile) bool { return selected.Contains(file.Path) }) {
-			return fmt.Errorf("%+q matches no unreferenced file; the files that do match are hidden, and 'vodstore files list --public' shows the rest", pattern)
+		} else if len(list.Versions) < 2 {
+			return fmt.Errorf("%+q matches no unreferenced file; the files that do match are hidden, and 'vodstore files list --public' shows the rest", patterns[0])
+		}
+	}
+	var otherForms []string
+	for _, pattern := range patterns {
+		fmt.Fprintf(os.Stderr, "warning: %s: %+q matches no unreferenced file of the current version\n", id, pattern)
+		for _, form := range []norm.Form{norm.NFC, norm.NFD} {
+			if !form.IsNormalString(pattern) {
+				otherForms = append(otherForms, form.String(pattern))
+			}
+		}
+	}
+	for batch := range slices.Chunk(otherForms, patternBatchSize) {
+		if _, err := connection.HideFilesWithResult(ctx, id, batch); err != nil {
+			return err
 		}
 	}
 	return nil

@@ -6,6 +6,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -38,4 +39,26 @@ func TestHideFailsForUnmatchedPath(t *testing.T) {
 	assert.ErrorContains(t, hideListed("film\tretained.jpg\nfilm\tcaf\u00e9.jpg\n"), "1 failed")
 	command := filesHideCommand{fileChange{Patterns: []string{"caf\u00e9.*"}, Selection: packageSelection{IDs: []string{"film"}}}}
 	require.ErrorContains(t, command.Run(t.Context(), connection), "1 failed")
+}
+
+func TestHideAcceptsPathOfAnotherVersion(t *testing.T) {
+	for name, body := range map[string]string{"retained": `{"versions": [{}, {}]}`, "expired": `{"has_predecessor": true, "versions": [{}]}`} {
+		t.Run(name, func(t *testing.T) {
+			var hiddenPatterns []string
+			gateway := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+				if strings.HasSuffix(request.URL.Path, "/hidden-files") {
+					var input api.PublicPatterns
+					assert.NoError(t, json.NewDecoder(request.Body).Decode(&input))
+					hiddenPatterns = append(hiddenPatterns, input.Patterns...)
+				}
+				_, _ = writer.Write([]byte(body))
+			}))
+			connection, err := client.New(client.Config{Gateways: []string{gateway.URL}, Token: "token"})
+			require.NoError(t, err)
+			command := filesHideCommand{fileChange{Patterns: []string{"caf\u00e9.jpg"}, Selection: packageSelection{IDs: []string{"film"}}}}
+			assert.NoError(t, command.Run(t.Context(), connection))
+			gateway.Close()
+			require.Equal(t, []string{"caf\u00e9.jpg", "cafe\u0301.jpg"}, hiddenPatterns)
+		})
+	}
 }

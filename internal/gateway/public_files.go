@@ -36,6 +36,7 @@ func (g *gateway) getPublicFiles(writer http.ResponseWriter, request *http.Reque
 		Patterns: append([]string{}, stored.Patterns...), Unreferenced: files.unreferenced,
 		// Neither v0.6.0 nor a marker distinguishes a track edit from the upload of a title over another version.
 		MayBeInherited: files.isTitle && !placement.CreatedAt.Equal(placement.FirstCreatedAt),
+		HasPredecessor: !placement.CreatedAt.Equal(placement.FirstCreatedAt),
 	}
 	if video.HasExclusions(stored.Patterns) || video.HasDigests(stored.Patterns) { // The API has no syntax for these.
 		list.Patterns = files.buildPatterns()

@@ -1,5 +1,7 @@
 # hide_ignores_unmatched_path
 
+Open. In a video that has had several versions, a misspelled path causes only a warning.
+
 **Found by** a model-run check of the clients.
 
 **Symptom.** `files hide --from` listed `café.jpg` in composed form, and the stored name was decomposed. The command succeeded, and the file stayed public.
@@ -7,9 +9,11 @@
 **Cause.** It did not tell a path without a file from one that was already hidden.
 
 **Fix.** After the hide, a listed path must match a file that was hidden, or an unreferenced file of the current version. So must a pattern outside ASCII for a named video.
+If the video has had other versions, the command instead hides the path in both normalization forms, and warns.
 
-**Test.** `TestHideFailsForUnmatchedPath`.
+**Test.** `TestHideFailsForUnmatchedPath`, `TestHideAcceptsPathOfAnotherVersion`, `TestHideOfReplacedVideo`. Its `MisspelledPath` shows the remainder.
 
-**Cost.** One more request for each video. Repeating the hide of a file that only a retained version has now fails, although the file stays hidden.
+**Cost.** One more request for each video, and up to three with an unmatched path. The listing has the field `has_predecessor`.
 
-**What failed.** Other patterns may still match nothing, because scripts apply one pattern to videos that lack the file.
+**What failed.** The first fix failed the repetition of a successful hide if only a replaced version had the file. Once that version is purged, nothing distinguishes its path from a misspelled one.
+Other patterns may still match nothing, because scripts apply one pattern to videos that lack the file.
