@@ -8,8 +8,9 @@
 
 **Fix** A premiere has an `ETag`. Its `PUT` and `DELETE` check `If-Match` and `If-None-Match` in their transaction, and the console limits both to the displayed premiere.
 
-**Test** `TestOutdatedActions/Premiere` and `ConcurrentPremiere` in `test/console`.
+**Test** `TestOutdatedActions/Premiere`, `ConcurrentPremiere` and `PremiereOnOldGateway` in `test/console`.
 
-**Cost** One more request. During a rolling upgrade, a gateway of v0.6.0 refuses the conditions with 400.
+**Cost** One more request. A gateway of v0.6.0 refuses the conditions, so there the console only compares the premiere before it writes.
 
 **What failed** The first fix only read the premiere again, and missed a change between the two requests.
+The second made Announce fail with 400 whenever a load balancer sent it to a gateway of v0.6.0.

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/internal/testutil/testbrowser"
 )
 
 func (f *fixture) waitForMaintenanceEnd(t *testing.T, name string, expected time.Time) {
@@ -57,10 +58,34 @@ func (f *fixture) testConcurrentPremiereIsKept(t *testing.T) {
 		browser := f.openConsole(t, origin)
 		browser.Do(chromedp.Click(`//a[.="contended"]`))
 		browser.WaitUntil(`document.querySelector(".announced")?.innerText.includes("` + step.shownText + `")`)
-		browser.Do(chromedp.Click(`//button[.="` + step.label + `"]`))
+		clickPremiereButton(browser, step.label)
 		browser.WaitUntil(`/Someone else has changed|Cancelled the premiere|Announced 1/.test(document.body.innerText)`)
 		premiere, err := f.client.GetPremiere(t.Context(), "contended")
 		require.NoError(t, err)
 		require.Equal(t, 771+index, premiere.ExpectedViewers)
 	}
+}
+
+func (f *fixture) testPremiereOnOldGateway(t *testing.T) {
+	f.uploadStills(t, "upgrading")
+	browser := f.openConsole(t, f.startProxy(t, func(writer http.ResponseWriter, request *http.Request) bool {
+		for _, name := range []string{"If-Match", "If-None-Match"} {
+			if request.Method != http.MethodGet && request.Header.Get(name) != "" {
+				api.NewProblem(http.StatusBadRequest, "%s does not support the header %s: this operation is unconditional", request.Method, name).Write(writer)
+				return true
+			}
+		}
+		return false
+	}))
+	browser.Do(chromedp.Click(`//a[.="upgrading"]`))
+	browser.WaitForText("None is announced")
+	clickPremiereButton(browser, "Announce")
+	browser.WaitForText("Announced 1")
+	clickPremiereButton(browser, "Cancel")
+	browser.WaitForText("None is announced")
+}
+
+// clickPremiereButton uses no coordinates, because the schedule card moves the button when it loads.
+func clickPremiereButton(browser *testbrowser.Browser, label string) {
+	testbrowser.Evaluate[bool](browser, `[...document.querySelectorAll(".premiere button, .announced button")].find((button) => button.textContent === "`+label+`").click(), true`)
 }
