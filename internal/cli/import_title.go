@@ -187,6 +187,9 @@ func (t *titleImport) putReceipt(sha256 string) error {
 			return nil
 		}
 	}
+	if err := t.indexMembers(); err != nil {
+		return err
+	}
 	return t.workspace.receipts.Put(t.title.ID, t.receipt)
 }
 

@@ -1,15 +1,20 @@
 # import_revives_files_of_deleted_package
 
+Open. In a directory of several titles, a variant still returns if the work directory is lost, or if it is not named after its playlist and only v0.6.0 has seen that playlist.
+
 **Found by** a model-run check of the clients.
 
-**Symptom.** A package was imported and deleted, and its `master.m3u8` left the bucket. The next import stored each variant as a new video.
+**Symptom.** A package was imported and then deleted or replaced, and its `master.m3u8` left the bucket. The next import stored each variant as a new video.
 
 **Cause.** A receipt named only the entry playlists.
 
-**Fix.** It has a hash of each playlist and video file. A new title is omitted if it was a member of a deleted video whose name is a prefix of its own, such as `film/` or `show/ep1.m3u8` for `show/ep1_low.m3u8`.
+**Fix.** It has a hash of each playlist and video file. A new title is omitted if it was a member of a deleted or changed video.
+That video is found by a prefix of the title's name, such as `film/` or `show/ep1.m3u8` for `show/ep1_low.m3u8`, and otherwise by an index of members.
+A receipt of v0.6.0 covers the titles with its prefix that are no newer than its newest object.
 
-**Test.** `TestAccess/Import/DeletedMembers`.
+**Test.** `TestAccess/Import/DeletedMembers` and `WithdrawnVariants`, whose `lost` and `old-unnamed` show the remainder.
 
-**Cost.** About 11 bytes in the work directory for each such file, including MPEG-TS segments. A new title reads one list of receipts for each separator in its name.
+**Cost.** About 11 bytes in the work directory for each such file, including MPEG-TS segments, and an index key if it is not named after its title. A new title reads one list of receipts for each separator in its name.
+With a receipt of v0.6.0, an old title with its prefix that was never imported needs `--reimport`.
 
-**What failed.** Omitting everything below a deleted directory would omit new episodes too. Still not recognized are a variant that is not named after its playlist in a directory of several titles, and a package that lost its playlist before any receipt had the hashes.
+**What failed.** Omitting everything below a deleted directory would omit new episodes too. In the remaining cases, neither the bucket, the cluster nor the work directory records the membership.

@@ -6,11 +6,14 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"path"
+	"strings"
 	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/sovira/vodstore/internal/cli/receipts"
 )
 
 // startInterceptingProxy returns the flags of a command that passes each request to intercept before the gateway gets it.
@@ -146,4 +149,45 @@ func (f *fixture) testImportOmitsMembersOfDeletedPackage(t *testing.T) {
 	removeObject("nested/low/index.m3u8")
 	bucket.putEpisode("flat", "sequel")
 	require.Contains(t, bucket.runImport(0, "1 uploaded, 0 already stored, 0 failed").stdout, "uploaded\ts3://media/library/flat/sequel.m3u8")
+}
+
+func (f *fixture) testImportOmitsVariantsOfWithdrawnPackage(t *testing.T) {
+	for name, test := range map[string]struct {
+		variant                                 string
+		isOld, isLost, isReplaced, isKnownIssue bool
+	}{
+		"unnamed": {variant: "low"}, "replaced": {variant: "ep1_low", isReplaced: true}, "old": {variant: "ep1_low", isOld: true},
+		"old-unnamed": {variant: "low", isOld: true, isKnownIssue: true}, "lost": {variant: "ep1_low", isLost: true, isKnownIssue: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			bucket := f.startBucket(t, "withdrawn-"+name+"-", nil)
+			id := bucket.idPrefix + "show-ep1"
+			bucket.putObject("library/show/ep1.m3u8", []byte("#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1000\n"+test.variant+".m3u8\n"))
+			bucket.putEpisode("show", test.variant)
+			bucket.putEpisode("show", "ep2")
+			bucket.runImport(0, "2 uploaded")
+			if test.isOld {
+				list, err := receipts.Open(bucket.workDirectory, "").List(id)
+				require.NoError(t, err)
+				bucket.workDirectory = t.TempDir() // v0.6.0 wrote no index of members.
+				require.NoError(t, receipts.Open(bucket.workDirectory, list[0].ClusterID).Put(id, list[0]))
+				bucket.downgradeReceipt(id)
+			} else if test.isLost {
+				bucket.workDirectory = t.TempDir()
+			}
+			if test.isReplaced {
+				require.Zero(t, f.runCommand(t, generateClip(0), "upload", "--replace", id, "-").exitCode)
+			} else {
+				f.requireSuccess(t, "delete", id)
+			}
+			bucket.removeEpisode("show", "ep1")
+			result := bucket.runImport(0, "1 already stored, 0 failed")
+			if test.isKnownIssue && strings.Contains(result.stderr, "1 uploaded") {
+				t.Skip("known issue import_revives_files_of_deleted_package: no receipt relates the variant to the deleted video")
+			}
+			require.Contains(t, result.stderr, "0 uploaded")
+			bucket.putEpisode("show", "ep10")
+			bucket.runImport(0, "1 uploaded, 1 already stored")
+		})
+	}
 }

@@ -14,7 +14,7 @@ func (f *importFixture) downgradeReceipt(id string) {
 	list, err := receipts.Open(f.workDirectory, "").List(id)
 	require.NoError(f.t, err)
 	require.Len(f.t, list, 1)
-	list[0].Endpoint, list[0].EntryURLs = "", nil
+	list[0].Endpoint, list[0].EntryURLs, list[0].MemberHashes = "", nil, nil
 	require.NoError(f.t, receipts.Open(f.workDirectory, list[0].ClusterID).Put(id, list[0]))
 }
 

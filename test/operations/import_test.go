@@ -89,7 +89,7 @@ func (f *fixture) testImport(t *testing.T) {
 		"OtherShard": f.testImportKeepsOtherShardsVideo, "ChangedSource": f.testImportKeepsChangeOfChangedSource,
 		"ChangedID": f.testImportKeepsDeleteWhenIDChanges, "DeleteDuringTransfer": f.testImportKeepsDeleteDuringTransfer,
 		"UnknownSource": f.testImportKeepsVideoWithoutReceipt, "OldReceiptOfOtherEndpoint": f.testOldReceiptKeepsOtherEndpointsVideo,
-		"DeletedMembers": f.testImportOmitsMembersOfDeletedPackage,
+		"DeletedMembers": f.testImportOmitsMembersOfDeletedPackage, "WithdrawnVariants": f.testImportOmitsVariantsOfWithdrawnPackage,
 	} {
 		t.Run(name, func(t *testing.T) { t.Parallel(); test(t) })
 	}
@@ -203,6 +203,7 @@ func (f *fixture) testImportReplacement(t *testing.T) {
 	bucket.putObject("library/film.mp4", generateClip(4))
 	isLocked.Store(true)
 	bucket.runImport(1, "0 uploaded, 0 already stored, 3 failed", "--replace")
+	bucket.runImport(1, "0 uploaded, 0 already stored, 3 failed", "--replace", "--reimport")
 	isLocked.Store(false)
 	bucket.runImport(1, "0 uploaded, 1 already stored, 2 failed", "--replace")
 	bucket.runImport(1, "1 uploaded, 1 already stored, 1 failed; 1 replaced", "--replace", "--reimport")
