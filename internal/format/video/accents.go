@@ -27,9 +27,13 @@ type nameRestorer struct {
 	stem           string
 	hash           []byte
 	remainingSteps int
+	// separator is what the hyphens before the text stand for.
+	separator    string
+	hasAlignment bool
 }
 
-// matchesRestoredName takes an ID with a hash suffix. Outside text, the name must have dropped only single spaces.
+// matchesRestoredName takes an ID with a hash suffix. Outside text, the name must have dropped
+// only spaces, or else only slashes before text and spaces after it.
 func matchesRestoredName(text []rune, id string) bool {
 	suffix := getIDSuffix(id)
 	restorer := nameRestorer{stem: "-" + strings.TrimSuffix(id, suffix), remainingSteps: maxRestorationSteps}
@@ -37,9 +41,14 @@ func matchesRestoredName(text []rune, id string) bool {
 		restorer.remainingSteps = maxWholeNameSteps
 	}
 	restorer.hash, _ = hex.DecodeString(suffix)
-	for start, character := range restorer.stem {
-		if character == '-' && restorer.alignText(text, start, start, 0, nil) {
-			return true
+	for _, restorer.separator = range []string{" ", "/"} {
+		for start, character := range restorer.stem {
+			if character == '-' && restorer.alignText(text, start, start, 0, nil) {
+				return true
+			}
+		}
+		if restorer.remainingSteps = maxRestorationSteps; !restorer.hasAlignment {
+			break
 		}
 	}
 	return false
@@ -83,7 +92,9 @@ var accentedLettersOfBothCases = func() map[rune]string {
 
 // tryAlignment adds the rest of the stem to choices. The name may begin at any hyphen, because a prefix is not hashed.
 func (r *nameRestorer) tryAlignment(start, end int, choices []string) bool {
-	spaced := strings.ReplaceAll(r.stem, "-", " ")
+	r.hasAlignment = true
+	spaced := strings.ReplaceAll(r.stem[:start+1], "-", r.separator) + strings.ReplaceAll(r.stem[start+1:], "-", " ")
+	spaced = strings.ReplaceAll(spaced, "   ", " - ")
 	choices = append(choices, strings.Split(spaced[end:len(spaced)-1], "")...)
 	name := make([]byte, 0, maxQueryLength)
 	for index := range start + 1 {

@@ -14,7 +14,7 @@ func TestQueryRestoresAccentsByHash(t *testing.T) {
 	require.NoError(t, err)
 	assert.True(t, query.Matches(DeriveID("", "Příště", true)), "a whole name may exceed maxRestorationSteps")
 	namesByText := map[string][]string{
-		"Lodz":    {"Łódź", "Łódź at night", "Visit Łódź"},
+		"Lodz":    {"Łódź", "Łódź at night", "Visit Łódź", "poland/Łódź", "trips/poland/Łódź at night", "Łódź - 2020"},
 		"Ca va":   {"Ça va", "Ça va bien"},
 		"Stastny": {"Šťastný", "Šťastný den"},
 		"Other":   {"Фильм d", "Ýa va"},

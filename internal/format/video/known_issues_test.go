@@ -8,8 +8,10 @@ import (
 
 func TestQueryFindsEveryWordOfAFileName(t *testing.T) {
 	for bugName, test := range map[string]struct{ text, fileName string }{
-		"search_misses_accented_names": {"Lodz", "Łódź nocą.mp4"},
-		"search_misses_non_latin_word": {"Москва", "Москва зимой.mp4"},
+		"search_misses_accented_names":             {"Lodz", "Łódź nocą.mp4"},
+		"search_misses_accented_names/punctuation": {"Lodz", "Łódź (2020).mp4"},
+		"search_misses_accented_names/step_limit":  {"Zazolc", "Zażółć to.mp4"},
+		"search_misses_non_latin_word":             {"Москва", "Москва зимой.mp4"},
 	} {
 		t.Run(bugName, func(t *testing.T) {
 			query, err := ParseQuery(test.text)
