@@ -738,6 +738,7 @@ components:
       properties:
         revision: {type: string, description: Changes with the patterns of the version. It is 0 while they are those of the upload.}
         may_be_inherited: {type: boolean, description: A track edit may have copied the patterns. Files may then have been hidden even at revision 0.}
+        has_predecessor: {type: boolean, description: The version is not known to be the video's first.}
         video_id: {type: string}
         version: {type: string}
         patterns: {type: array, items: {type: string}}
