@@ -10,6 +10,6 @@
 
 **Test.** `TestFirstAttemptThatOutlastsItsReceiptHasNoEffect`, `TestRefusalThatARetryHasSeenOutlastsItsReceipt`.
 
-**Cost.** One key of about 70 bytes plus the ID for 7 days, for each write with an idempotency key.
+**Cost.** One key of about 70 bytes plus the ID for 7 days, for each write with an idempotency key, [up to 5 million in a shard](used_request_keys_fill_shard.md).
 
 **What failed.** Longer receipts would keep whole records, in a range that the controller scans every 5 s. [A loss of the catalog](delayed_attempt_outlasts_catalog.md) drops the keys that follow the backup.

@@ -16,6 +16,8 @@ const (
 	// partialEffectSuffix follows that key once a request has had an effect before the commit of its Receipt.
 	partialEffectSuffix  = "/partial"
 	usedRequestRetention = 7 * 24 * time.Hour
+	// maxUsedRequestCount keys take about 1 GB. More could fill a shard, which would then refuse takedowns for days.
+	maxUsedRequestCount = 5_000_000
 )
 
 func (c *Catalog) formatUsedRequestKey(id string, attempt *Attempt) string {
@@ -70,11 +72,18 @@ func (c *Catalog) recordRetry(ctx context.Context, id string, attempt *Attempt) 
 	})
 }
 
-// ExpireUsedRequests deletes the shard's keys that are older than usedRequestRetention, and returns the number that it scanned.
+// ExpireUsedRequests deletes the shard's keys that are older than usedRequestRetention, and those of the oldest hours
+// beyond maxUsedRequestCount, but none of the last hour. It returns the number that it scanned.
 func (l *Leadership) ExpireUsedRequests(ctx context.Context, shardIndex int, now time.Time) (keyCount int, err error) {
+	return l.expireUsedRequests(ctx, shardIndex, now, usedRequestRetention, maxUsedRequestCount)
+}
+
+func (l *Leadership) expireUsedRequests(ctx context.Context, shardIndex int, now time.Time, retention time.Duration, maxKeyCount int) (keyCount int, err error) {
 	var deletions []clientv3.Op
+	keyCountByAge := map[time.Duration]int{}
 	err = scanValues(ctx, l.shards[shardIndex], usedRequestPrefix, func(entry *mvccpb.KeyValue, usedAt time.Time) (err error) {
-		if keyCount++; now.Sub(usedAt) > usedRequestRetention {
+		keyCountByAge[now.Sub(usedAt).Truncate(time.Hour)]++
+		if keyCount++; now.Sub(usedAt) > retention {
 			deletions = append(deletions, clientv3.OpDelete(string(entry.Key)))
 		}
 		if len(deletions) == entriesPerBatch {
@@ -84,6 +93,11 @@ func (l *Leadership) ExpireUsedRequests(ctx context.Context, shardIndex int, now
 	})
 	if err == nil && len(deletions) > 0 {
 		err = l.applyFenced(ctx, shardIndex, deletions...)
+	}
+	for age, newerCount := time.Hour, keyCountByAge[0]; err == nil && age < retention; age += time.Hour {
+		if newerCount += keyCountByAge[age]; newerCount > maxKeyCount {
+			return l.expireUsedRequests(ctx, shardIndex, now, age, maxKeyCount)
+		}
 	}
 	return keyCount, err
 }

@@ -1,0 +1,30 @@
+package catalog
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/sovira/vodstore/internal/model/cluster"
+)
+
+func TestOldestUsedRequestsExpireBeyondTheMaximumCount(t *testing.T) {
+	client, ctx, now := startEmptyCatalog(t, 1), t.Context(), time.Now()
+	leadership, err := client.Campaign(ctx, cluster.Node{Name: "controller"})
+	require.NoError(t, err)
+	ages := []time.Duration{time.Minute, 59 * time.Minute, 90 * time.Minute, 24 * time.Hour, 6 * 24 * time.Hour}
+	for _, age := range ages {
+		require.NoError(t, client.shards[0].setValue(ctx, fmt.Sprint(usedRequestPrefix, "pilot/", age), encodeValue(now.Add(-age-time.Second))))
+	}
+	for maxKeyCount := len(ages); maxKeyCount > 0; maxKeyCount-- {
+		_, err := leadership.expireUsedRequests(ctx, 0, now, usedRequestRetention, maxKeyCount)
+		require.NoError(t, err)
+		for index, age := range ages {
+			_, revision, err := client.shards[0].readRawValue(ctx, fmt.Sprint(usedRequestPrefix, "pilot/", age))
+			require.NoError(t, err)
+			require.Equal(t, index < maxKeyCount || age < time.Hour, revision != 0, "age is %s, maxKeyCount is %d", age, maxKeyCount)
+		}
+	}
+}
