@@ -20,7 +20,6 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
-	"go.etcd.io/etcd/server/v3/embed"
 	"go.etcd.io/etcd/server/v3/etcdserver/txn"
 	"go.etcd.io/etcd/server/v3/lease"
 	"go.etcd.io/etcd/server/v3/storage/backend"
@@ -127,8 +126,8 @@ func (s *Store) Reset(history History) {
 }
 
 func (s *shard) applyTransaction(request *pb.TxnRequest) (*pb.TxnResponse, error) {
-	if max(len(request.Compare), len(request.Success), len(request.Failure)) > int(embed.DefaultMaxTxnOps) {
-		return nil, rpctypes.ErrGRPCTooManyOps
+	if err := validateTransaction(request); err != nil {
+		return nil, err
 	}
 	response, _, err := txn.Txn(context.Background(), logger, request, true, s.keys, &lease.FakeLessor{}, false)
 	if err == nil && !txn.IsTxnReadonly(request) {
