@@ -88,6 +88,15 @@ func (v checksumVotes) findPlurality() (checksum control.ShardChecksum, memberIn
 	return checksum, memberIndexes
 }
 
+// hasConflict reports whether two checksums of the same revisions differ.
+func (v checksumVotes) hasConflict() bool {
+	ranges := map[[2]int64]bool{}
+	for checksum := range v {
+		ranges[[2]int64{checksum.CompactedRevision, checksum.Revision}] = true
+	}
+	return len(ranges) < len(v)
+}
+
 // compareWithMajority reports damage if a majority of the members agrees on another checksum.
 func (r *replica) compareWithMajority(ctx context.Context, server *etcdadapter.Server) {
 	own, err := server.GetChecksum(ctx, 0)
@@ -136,6 +145,8 @@ func (r *replica) selectSources(ctx context.Context, reports []report, reference
 	}
 	if voters := r.breakTie(ctx, slices.Concat(slices.Collect(maps.Values(votes))...)); len(voters) > 0 {
 		return voters, nil
+	} else if !votes.hasConflict() {
+		return nil, fmt.Errorf("compare the databases of %s: their checksums cover different revisions, as during a compaction", r.member.joinNames(started))
 	}
 	return nil, fmt.Errorf("the databases of %s differ, and this member's does not show which is intact: "+
 		"stop the damaged member and run `vodstore catalog recover`, or restore a backup", r.member.joinNames(started))
