@@ -100,7 +100,7 @@ func (c *Catalog) confirmShard(ctx context.Context, shard *shard) error {
 		return fmt.Errorf("%w (it was replaced while this process ran: restart the process if the cluster is new)", ErrTooFewNodes)
 	}
 	if c.isExternal {
-		if _, err := c.verifyShardCount(ctx); err != nil {
+		if _, isDoubtful, err := c.verifyShardCount(ctx); err != nil || isDoubtful {
 			return err
 		}
 	}

@@ -23,7 +23,7 @@ const (
 	// shardCountKey holds the count for an external etcd, which ignores the header. A shard without
 	// it may be the empty replacement of a lost one: see confirmShard.
 	shardCountKey = "c/shard-count"
-	// verifyShardCount reads up to maxSampledRecords of each shard, and ignores a total below minSampledRecords.
+	// verifyShardCount reads up to maxSampledRecords of each shard, and refuses no count for a total below minSampledRecords.
 	minSampledRecords, maxSampledRecords = 16, 64
 )
 
@@ -55,7 +55,7 @@ func (c *Catalog) checkStoredShardCount(ctx context.Context, shard *shard, entry
 	}
 	// A client with too few shards cannot notice that. A record in a further shard refutes its count.
 	if storedCount < len(c.shards) {
-		if usedCount, err := c.verifyShardCount(ctx); err == nil && usedCount > storedCount {
+		if usedCount, _, err := c.verifyShardCount(ctx); err == nil && usedCount > storedCount {
 			ctx, cancel := context.WithTimeout(ctx, firstWriteTimeout)
 			defer cancel()
 			// After a failure, the next read repeats the check.
@@ -68,13 +68,14 @@ func (c *Catalog) checkStoredShardCount(ctx context.Context, shard *shard, entry
 
 // verifyShardCount returns an error if the shards are of different incarnations, or if over a quarter of
 // their records belong to other shards. usedCount is the number of shards up to the last with a record of its own.
-func (c *Catalog) verifyShardCount(ctx context.Context) (usedCount int, err error) {
+// isDoubtful means that the records contradict the count, but are too few for an error.
+func (c *Catalog) verifyShardCount(ctx context.Context) (usedCount int, isDoubtful bool, err error) {
 	incarnations, sampledCount, misplacedCount := map[uint64]bool{}, 0, 0
 	errSampleFull := errors.New("sample is full")
 	for _, shard := range c.shards {
 		var fence cluster.Fence
 		if _, err := shard.readValue(ctx, fenceKey, &fence); err != nil {
-			return 0, err
+			return 0, false, err
 		}
 		incarnations[fence.Incarnation] = true
 		endCount := sampledCount + maxSampledRecords
@@ -90,14 +91,14 @@ func (c *Catalog) verifyShardCount(ctx context.Context) (usedCount int, err erro
 			return nil
 		})
 		if err != nil && !errors.Is(err, errSampleFull) {
-			return 0, err
+			return 0, false, err
 		}
 	}
 	if len(incarnations) > 1 || sampledCount >= minSampledRecords && misplacedCount > sampledCount/4 {
-		return 0, fmt.Errorf("%w: shard_count is %d in the identity.json of this process, but its shards have %d incarnations and %d of %d sampled records are in another shard, "+
+		return 0, false, fmt.Errorf("%w: shard_count is %d in the identity.json of this process, but its shards have %d incarnations and %d of %d sampled records are in another shard, "+
 			"expected 1 and 0: correct that file and %s, or run vodstore catalog rebuild if a shard was lost", ErrUnavailable, len(c.shards), len(incarnations), misplacedCount, sampledCount, ExternalEtcdFile)
 	}
-	return usedCount, nil
+	return usedCount, sampledCount < minSampledRecords && misplacedCount > 0, nil
 }
 
 func describeShardCountMismatch(clientCount string, shardCount int) string {
