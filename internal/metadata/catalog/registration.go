@@ -82,15 +82,15 @@ func (c *Catalog) storeRegistration(ctx context.Context, node cluster.Node) (reg
 	return registered, err
 }
 
-// prepareNodeIDClaim returns the part of a new registration that makes node.ID unique. It replaces an ID of 0 by a
-// new one. Any other is that of a node that was removed from the registry, or that joined in the lost history.
+// prepareNodeIDClaim returns the part of a new registration that makes node.ID unique. It replaces an ID of 0 by that
+// of selectNodeID. Any other is that of a node that was removed from the registry, or that joined in the lost history.
 func (c *Catalog) prepareNodeIDClaim(ctx context.Context, node *cluster.Node, state *controlState) (claim *change, err error) {
 	claim = &change{}
 	switch {
 	case node.ID == 0 && state.isIncomplete():
 		err = fmt.Errorf("assign a node ID, which a node that has not returned may have: %w", ErrRebuilding)
 	case node.ID == 0:
-		node.ID, err = c.allocateNodeID(ctx)
+		node.ID, err = c.selectNodeID(ctx, node.Name, &state.rebuild)
 	case node.ID <= state.counter.getLastID():
 		err = c.checkRegisteredIDs(ctx, *node)
 	case !state.isIncomplete():
@@ -109,6 +109,22 @@ func (c *Catalog) prepareNodeIDClaim(ctx context.Context, node *cluster.Node, st
 	claim.conditions = append(claim.conditions, condition)
 	claim.operations = append(claim.operations, clientv3.OpPut(formatNodeIDKey(node.ID), encodeValue(node.Name)))
 	return claim, err
+}
+
+// selectNodeID returns a new ID, unless the last rebuild knows name from a roster. That node may only lack its mounts.
+func (c *Catalog) selectNodeID(ctx context.Context, name string, rebuild *RebuildState) (video.NodeID, error) {
+	known := cluster.Node{Name: name}
+	for id, unreadName := range rebuild.UnreadNodes {
+		if isPlaceholder := unreadName == fmt.Sprint("node-", id); unreadName == name && !isPlaceholder {
+			known.ID = max(known.ID, id)
+		}
+	}
+	if known.ID != 0 {
+		if err := cmp.Or(c.checkRegisteredIDs(ctx, known), c.CheckNodeID(ctx, known)); !errors.Is(err, ErrNodeIDInUse) {
+			return known.ID, err
+		}
+	}
+	return c.allocateNodeID(ctx)
 }
 
 func (c *Catalog) checkRegisteredIDs(ctx context.Context, node cluster.Node) error {

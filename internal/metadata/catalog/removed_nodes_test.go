@@ -57,3 +57,27 @@ func TestRemovedNodeIsNoLongerUnread(t *testing.T) {
 	require.NoError(t, err)
 	require.Empty(t, state.UnreadNodes)
 }
+
+func TestUnreadNodeKeepsItsIDIfItStartsWithoutItsDisk(t *testing.T) {
+	client, ctx := memoryetcd.Start(t, 1).Connect(), t.Context()
+	require.NoError(t, client.BeginIncarnation(ctx))
+	leadership := electRebuildController(t, client)
+	require.NoError(t, leadership.UpdateRebuildState(ctx, func(state *catalog.RebuildState) {
+		state.UnreadNodes = map[video.NodeID]string{3: "unmounted", 4: "removed", 5: "node-5", 6: "renamed"}
+	}))
+	require.NoError(t, leadership.CompleteRebuild(ctx, nil, 6))
+	require.NoError(t, client.RemoveUnreadNode(ctx, "removed", func() error { return nil }))
+	_, err := registerStorage(ctx, client, "new-name", 6)
+	require.NoError(t, err)
+
+	for _, storedID := range []video.NodeID{0, 3} {
+		node, err := registerStorage(ctx, client, "unmounted", storedID)
+		require.NoError(t, err)
+		require.EqualValues(t, 3, node.ID)
+	}
+	for _, name := range []string{"removed", "node-5", "renamed"} {
+		node, err := registerStorage(ctx, client, name, 0)
+		require.NoError(t, err)
+		require.Greater(t, node.ID, video.NodeID(6))
+	}
+}
