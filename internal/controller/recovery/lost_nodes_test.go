@@ -131,3 +131,40 @@ func TestHideAppliesToVersionsOfReturnedLostNodes(t *testing.T) {
 		})
 	}
 }
+
+// hideAfterRemovalOfLostNodes returns the patterns of a version whose nodes were lost, were removed before
+// rebuildCatalog, and have returned after a hide of poster.jpg.
+func (f *fixture) hideAfterRemovalOfLostNodes(rebuildCatalog func()) []string {
+	hidden := []string{"poster.jpg"}
+	f.publishMarkers()
+	f.setPatterns(f.uploadVideo("pilot", 13, 0), "*.jpg")
+	f.setDownNodes(13, nodeCount)
+	lost := f.uploadVideo("pilot", 1, 0)
+	f.setPatterns(lost, "*.jpg")
+	f.setDownNodes(1, 12)
+	f.replaceCatalog(nil)
+	lostNames := f.runRebuilder().AwaitedNodes
+	require.NoError(f, f.catalog.DeclareNodesLost(f.Context(), lostNames))
+	require.Nil(f, f.runRebuilder())
+	for _, name := range lostNames {
+		require.NoError(f, f.catalog.RemoveUnreadNode(f.Context(), name, func() error { return nil }))
+	}
+	f.publishMarkers()
+	rebuildCatalog()
+	require.NoError(f, f.catalog.HideFiles(f.Context(), "pilot", video.Precondition{}, hidden, func(_ context.Context, versions []catalog.VersionPatterns) error {
+		versions[0].Patterns = video.ExcludePatterns(versions[0].Patterns, hidden)
+		return nil
+	}))
+	f.setDownNodes(0, 0)
+	f.rebuildRunningCatalog()
+	f.requireCurrent(lost)
+	return f.getPatterns(lost)
+}
+
+func TestHideAppliesToVersionsOfLostNodesThatWereRemoved(t *testing.T) {
+	expected := video.ExcludePatterns([]string{"*.jpg"}, []string{"poster.jpg"})
+	runWithFixture(t, func(f *fixture) { require.Equal(f, expected, f.hideAfterRemovalOfLostNodes(f.rebuildRunningCatalog)) })
+	runWithFixture(t, func(f *fixture) {
+		require.Equal(f, expected, f.hideAfterRemovalOfLostNodes(func() { f.recoverCatalog(f.writeBackup()) }))
+	})
+}

@@ -125,7 +125,7 @@ type editBatch struct {
 
 // divideIntoBatches returns at least one batch. The first has the current version.
 func (e *patternEditor) divideIntoBatches(versions []VersionPatterns) []editBatch {
-	batches := []editBatch{{}}
+	batches := []editBatch{{byteCount: len(encodeValue(e.hiding))}}
 	for index, version := range versions {
 		isChanged := !slices.Equal(version.Patterns, version.stored.patterns)
 		if !isChanged && (!version.IsExplicit || version.GetRevision() != 0) {
@@ -136,7 +136,7 @@ func (e *patternEditor) divideIntoBatches(versions []VersionPatterns) []editBatc
 		for _, operation := range operations {
 			byteCount += len(operation.KeyBytes()) + len(operation.ValueBytes())
 		}
-		if last := batches[len(batches)-1]; len(last.operations) == maxVersionsPerEdit || last.byteCount > 0 && last.byteCount+byteCount > maxBytesPerEdit {
+		if last := batches[len(batches)-1]; len(last.operations) == maxVersionsPerEdit || len(last.operations) > 0 && last.byteCount+byteCount > maxBytesPerEdit {
 			batches = append(batches, editBatch{})
 		}
 		batch, isPresent := &batches[len(batches)-1], clientv3.Compare(clientv3.ModRevision(recordKey), ">", 0)

@@ -118,12 +118,23 @@ func (c *Catalog) applyHiding(ctx context.Context, id string, hiding *video.Hidi
 
 func (c *Catalog) newAppliedHiding(ctx context.Context, hidingID uint64, patterns []string) (video.Hiding, error) {
 	applied := video.Hiding{ID: hidingID, IsApplied: true}
-	state, err := c.GetRebuildState(ctx)
-	if len(state.LostNodes) > 0 && c.formatLevel.Load() >= cluster.ExclusionFormatLevel {
+	mayLackVersions, err := c.hasLostOrRemovedNodes(ctx)
+	if mayLackVersions && c.formatLevel.Load() >= cluster.ExclusionFormatLevel {
 		// Every later write has a higher order. Those on the lost nodes have a lower one, because the rebuild has waited for MaxTakedownLead.
 		applied.Patterns, applied.Order = patterns, c.Now().Add(-maxClusterTimeError).UnixNano()
 	}
 	return applied, err
+}
+
+// hasLostOrRemovedNodes counts removed nodes, because a later rebuild does not know whether they were lost before their removal.
+func (c *Catalog) hasLostOrRemovedNodes(ctx context.Context) (bool, error) {
+	results, err := c.shards[0].read(ctx, clientv3.OpGet(rebuildKey), clientv3.OpGet(removedNodePrefix, clientv3.WithPrefix(), clientv3.WithLimit(1)))
+	if err != nil {
+		return false, err
+	}
+	var state RebuildState
+	_, err = decodeOptionalValue(results[0], &state)
+	return len(state.LostNodes) > 0 || len(results[1]) > 0, err
 }
 
 // excludePatterns changes nothing unless hiding is pending, so a deposed controller cannot undo a later publication.
