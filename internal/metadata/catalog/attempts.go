@@ -22,7 +22,9 @@ type Attempt struct {
 	requestID video.Version
 	id        uint64
 	// firstSentAt is the cluster's time before which no earlier attempt can have taken effect, or zero.
-	firstSentAt      time.Time
+	firstSentAt time.Time
+	// arrivedAt is the cluster's time from which this gateway may have held the attempt, or zero.
+	arrivedAt        time.Time
 	response         []byte
 	bodyDigest       atomic.Pointer[[sha256.Size]byte]
 	mayHaveCommitted *atomic.Bool
@@ -40,8 +42,11 @@ func (a *Attempt) DeriveAttempt(name string) *Attempt {
 		return nil
 	}
 	digest := sha256.Sum256([]byte(a.requestID.String() + name))
-	return &Attempt{requestID: video.Version(digest[:]), id: rand.Uint64(), firstSentAt: a.firstSentAt, mayHaveCommitted: a.mayHaveCommitted}
+	return &Attempt{requestID: video.Version(digest[:]), id: rand.Uint64(), firstSentAt: a.firstSentAt, arrivedAt: a.arrivedAt, mayHaveCommitted: a.mayHaveCommitted}
 }
+
+// SetArrivalTime lets a first attempt notice a recovery that has dropped the receipt of its retry. Call it before DeriveAttempt.
+func (a *Attempt) SetArrivalTime(arrivedAt time.Time) { a.arrivedAt = arrivedAt }
 
 // SetResponse sets Receipt.Response. Call it before the commit.
 func (a *Attempt) SetResponse(response []byte) {
@@ -75,10 +80,16 @@ func GetAttempt(ctx context.Context) *Attempt {
 // checkEarlierAttempts returns nil if every earlier attempt that took effect has a receipt. A receipt expires,
 // a recovery drops it, and v0.6.0 stores none. Then only a video that is unchanged since, in a complete catalog, proves that none did.
 func (c *Catalog) checkEarlierAttempts(ctx context.Context, id string, attempt *Attempt) error {
-	if attempt == nil || attempt.firstSentAt.IsZero() {
+	if attempt == nil {
 		return nil
 	}
-	since := attempt.firstSentAt.Add(-maxClusterTimeError)
+	since := cmp.Or(attempt.firstSentAt, attempt.arrivedAt).Add(-maxClusterTimeError)
+	isFirst, recoveryLimit := attempt.firstSentAt.IsZero(), since
+	if isFirst { // Only a recovery that has certainly followed its arrival counts, so that new writes succeed directly after one.
+		if recoveryLimit = attempt.arrivedAt.Add(maxClusterTimeError); attempt.arrivedAt.IsZero() || c.Now().Before(recoveryLimit) {
+			return nil
+		}
+	}
 	shard, _ := c.locateReceipt(id, attempt)
 	var fence cluster.Fence
 	control, err := shard.readKeys(ctx, fenceKey, reconcileKey)
@@ -86,15 +97,15 @@ func (c *Catalog) checkEarlierAttempts(ctx context.Context, id string, attempt *
 		return err
 	}
 	// An incarnation is at least the Unix time at which it began. The commit follows within callTimeout.
-	isSameIncarnation := !isShardClosed(control) && int64(fence.Incarnation) < since.Unix()
+	isSameIncarnation := !isShardClosed(control) && int64(fence.Incarnation) < recoveryLimit.Unix()
 	if !isSameIncarnation && !isShardClosed(control) { // The clock of the recovery's command may have been ahead.
 		state, err := c.GetRebuildState(ctx)
 		if err != nil {
 			return err
 		}
-		isSameIncarnation = state.Incarnation == fence.Incarnation && !state.CompletedAt.IsZero() && state.CompletedAt.Before(since)
+		isSameIncarnation = state.Incarnation == fence.Incarnation && !state.CompletedAt.IsZero() && state.CompletedAt.Before(recoveryLimit)
 	}
-	if age := c.Now().Sub(since); isSameIncarnation && age < intentRetention-callTimeout && c.haveAllGatewaysStoredReceipts(age) {
+	if age := c.Now().Sub(since); isSameIncarnation && (isFirst || age < intentRetention-callTimeout && c.haveAllGatewaysStoredReceipts(age)) {
 		return nil
 	}
 	if id != SettingsID {

@@ -62,3 +62,26 @@ func TestRetryAfterARebuildIgnoresTheClockOfItsCommand(t *testing.T) {
 	require.ErrorIs(t, client.DeletePremiere(newAttemptContext(t, time.Now().Add(-time.Minute)), "pilot"), catalog.ErrOutcomeUnknown)
 	require.NoError(t, client.DeletePremiere(newAttemptContext(t, time.Now().Add(time.Minute)), "pilot"))
 }
+
+func TestFirstAttemptThatAGatewayHoldsAcrossARecoveryHasNoEffect(t *testing.T) {
+	client := catalogtest.Start(t, 1)
+	client.SetFormatLevel(cluster.FormatLevel)
+	deleteVideo := func(heldFor time.Duration) error {
+		attempt := catalog.NewAttempt(heldFor.String(), time.Time{})
+		attempt.SetArrivalTime(time.Now().Add(-heldFor))
+		return client.DeleteVideo(catalog.WithAttempt(t.Context(), attempt.DeriveAttempt("delete")), "pilot")
+	}
+	commitNewVersion(t, client, "pilot")
+	require.NoError(t, deleteVideo(2*time.Hour))
+
+	later := commitNewVersion(t, client, "pilot")
+	require.NoError(t, client.BeginIncarnation(t.Context()))
+	require.ErrorIs(t, deleteVideo(time.Hour), catalog.ErrOutcomeUnknown)
+	catalogtest.CompleteRebuild(t, client)
+	require.ErrorIs(t, deleteVideo(time.Hour), catalog.ErrOutcomeUnknown)
+	requireCurrent(t, client, later)
+
+	// A slow request that arrives directly after the rebuild is accepted.
+	client.SetClock(func() time.Time { return time.Now().Add(time.Hour) })
+	require.NoError(t, deleteVideo(0))
+}
