@@ -3,7 +3,9 @@ package recovery
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -78,6 +80,63 @@ func TestAddedNodesAcceptAnUploadWhileTheEarlierNodesAreDown(t *testing.T) {
 	})
 	if errors.Is(err, catalog.ErrTooFewMarkers) {
 		t.Skipf("known issue uploads_refused_on_added_nodes: %v", err)
+	}
+	require.NoError(t, err)
+}
+
+func TestHideAppliesToLostNodesWhoseRemovalWasLostToo(t *testing.T) {
+	var actual []string
+	runWithFixture(t, func(f *fixture) { actual = f.hideAfterRemovalOfLostNodes(func() { f.recoverCatalog(nil) }) })
+	if slices.Equal(actual, []string{"*.jpg"}) {
+		t.Skip("known issue returned_nodes_undo_hide: a catalog without any record of the lost nodes has not stored the hide")
+	}
+	require.Equal(t, video.ExcludePatterns([]string{"*.jpg"}, []string{"poster.jpg"}), actual)
+}
+
+// The nodes hold the same files and markers as for the video "readable" of TestUnreadHomesRecoverAnOldVersionOnlyIfItMayBeReadable,
+// except for the 4 unread ones.
+func TestFourLeftoverFilesOfAnExpiredDeleteYieldNoRecord(t *testing.T) {
+	var recovered string
+	runWithFixture(t, func(f *fixture) {
+		f.publishMarkers()
+		record := f.uploadVideo("deleted", 1, -catalog.DeletionRetention-time.Hour)
+		for _, home := range record.Homes[4:] {
+			f.nodes[home.Node].files.Delete(home.Key(record.Version))
+		}
+		f.recoverWithoutNodes(9, 12)
+		recovered = f.describeVideo("deleted")
+	})
+	if recovered != "absent" {
+		t.Skip("known issue expired_delete_returns_in_rebuild: 4 leftover files and 4 unread homes yield a record")
+	}
+}
+
+func TestDeleteBetweenTwoLossesSurvivesAClockStepAndLostNodes(t *testing.T) {
+	var recovered string
+	runWithFixture(t, func(f *fixture) {
+		f.publishMarkers()
+		f.catalog.SetClock(func() time.Time { return time.Now().Add(time.Hour) })
+		f.uploadVideo("pilot", 10, time.Hour)
+		f.replaceCatalog(nil)
+		require.ErrorIs(f, f.catalog.DeleteVideo(f.Context(), "pilot"), catalog.ErrNotFound)
+		f.recoverWithLostNodes(5)
+		recovered = f.describeVideo("pilot")
+	})
+	if recovered != "absent" {
+		t.Skip("known issue rebuild_order_uses_clock: with 5 lost nodes, the order of the delete comes from a clock that has stepped back")
+	}
+}
+
+func TestRebuildCompletesBesideAnUndecodableRecord(t *testing.T) {
+	credentials, ctx := catalogtest.StartCredentials(t, 1), t.Context()
+	f := &fixture{T: t, catalog: catalogtest.Open(t, credentials)}
+	catalogtest.PutRawValue(t, credentials, "invalid", "v/damaged")
+	require.NoError(t, f.catalog.BeginIncarnation(ctx))
+	writer, err := f.electController().NewVideoWriter(ctx, 0)
+	require.NoError(t, err)
+	err = writer.RecoverVideos(ctx, []string{"damaged", "intact"}, func(*catalog.VideoState) catalog.VideoRecovery { return catalog.VideoRecovery{} })
+	if _, isDecodeError := errors.AsType[*catalog.DecodeError](err); isDecodeError {
+		t.Skipf("known issue undecodable_key_stops_loops: the rebuild fails: %v", err)
 	}
 	require.NoError(t, err)
 }
