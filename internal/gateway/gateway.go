@@ -33,6 +33,7 @@ import (
 	"github.com/sovira/vodstore/internal/model/policy"
 	"github.com/sovira/vodstore/internal/platform/bytesize"
 	"github.com/sovira/vodstore/internal/platform/nonblock"
+	"github.com/sovira/vodstore/internal/platform/pause"
 	"github.com/sovira/vodstore/internal/rpc/clustertime"
 	"github.com/sovira/vodstore/internal/rpc/control"
 	"github.com/sovira/vodstore/internal/rpc/node"
@@ -81,6 +82,7 @@ type gateway struct {
 	node      *node.Node
 	catalog   *catalog.Catalog
 	clock     *clustertime.Clock
+	pauses    pause.Clock
 	reader    *fetch.Reader
 	uploader  *ingest.Uploader
 	versions  *versions.Table
@@ -154,6 +156,7 @@ func Run(ctx context.Context, config Config) error {
 	group.Go(func() error { return g.servePublic(ctx, listener) })
 	group.Go(func() error { return g.register(ctx) })
 	go g.clock.Run(ctx)
+	go g.pauses.Run(ctx)
 	go g.playback.SampleBacklog(ctx)
 	go g.playback.SampleDescriptors(ctx)
 	group.Go(func() error {
@@ -198,6 +201,7 @@ func newGateway(config Config, process *node.Node, store *catalog.Catalog) *gate
 		config:         config,
 		node:           process,
 		catalog:        store,
+		pauses:         pause.Clock{MaxTickGap: minRequestPause},
 		registryLoaded: make(chan struct{}),
 		nodesConnected: make(chan struct{}),
 		uploadSlots:    semaphore.NewWeighted(maxUploadCount),

@@ -19,7 +19,11 @@ import (
 	"github.com/sovira/vodstore/internal/platform/digest"
 )
 
-const maxIdempotencyKeyBytes = 255
+const (
+	maxIdempotencyKeyBytes = 255
+	// minRequestPause is the shortest pause of the process that counts toward the age of requests.
+	minRequestPause = 3 * time.Second
+)
 
 // storedResponse is catalog.Receipt.Response: what the rest of the receipt does not say about the response.
 type storedResponse struct {
@@ -57,14 +61,17 @@ func (g *gateway) parseAttempt(writer http.ResponseWriter, header http.Header) (
 	} else if key == "" || len(key) > maxIdempotencyKeyBytes {
 		return nil, api.NewProblem(http.StatusBadRequest, "%s has %d bytes, expected 1 to %d", api.IdempotencyKeyHeader, len(key), maxIdempotencyKeyBytes)
 	}
+	arrivedAt := g.catalog.Now().Add(-g.pauses.GetMaxInputDelay())
 	if writer.Header().Set(api.IdempotencyKeyHeader, key); age == "" {
-		return catalog.NewAttempt(key, time.Time{}), nil
+		attempt := catalog.NewAttempt(key, time.Time{})
+		attempt.SetArrivalTime(arrivedAt)
+		return attempt, nil
 	}
 	seconds, err := strconv.ParseUint(age, 10, 30)
 	if err != nil {
 		return nil, api.NewProblem(http.StatusBadRequest, "%s is %.40q, expected a whole number of seconds", api.IdempotencyAgeHeader, age)
 	}
-	return catalog.NewAttempt(key, g.catalog.Now().Add(-time.Duration(seconds)*time.Second)), nil
+	return catalog.NewAttempt(key, arrivedAt.Add(-time.Duration(seconds)*time.Second)), nil
 }
 
 // runOnce calls write, unless another attempt of the request in ctx has been completed, and then returns its

@@ -32,6 +32,8 @@ type Clock struct {
 	MaxTickGap time.Duration
 	mutex      sync.Mutex
 	lastTick   Instant
+	// pauseStart and pauseEnd are the ticks around the last pause.
+	pauseStart, pauseEnd time.Time
 }
 
 // Run calls Tick until ctx ends, for a caller without a periodic loop of its own.
@@ -42,7 +44,9 @@ func (c *Clock) Tick() time.Duration {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	previous := c.lastTick
-	c.lastTick = c.readLocked()
+	if c.lastTick = c.readLocked(); c.lastTick.GetPausedTimeSince(previous) > 0 {
+		c.pauseStart, c.pauseEnd = previous.Time, c.lastTick.Time
+	}
 	return c.lastTick.GetPausedTimeSince(previous)
 }
 
@@ -51,6 +55,19 @@ func (c *Clock) Now() Instant {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return c.readLocked()
+}
+
+// GetMaxInputDelay returns how long input that is read now may have waited in the kernel because of a pause.
+// It assumes that such input is read within MaxTickGap after the pause.
+func (c *Clock) GetMaxInputDelay() time.Duration {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if now := c.readLocked(); now.GetPausedTimeSince(c.lastTick) > 0 {
+		return now.Sub(c.lastTick.Time)
+	} else if now.Sub(c.pauseEnd) < c.MaxTickGap {
+		return now.Sub(c.pauseStart)
+	}
+	return 0
 }
 
 func (c *Clock) readLocked() Instant {

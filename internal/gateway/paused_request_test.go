@@ -1,0 +1,45 @@
+package gateway
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/metadata/catalog/catalogtest"
+	"github.com/sovira/vodstore/internal/platform/pause"
+	"github.com/sovira/vodstore/internal/testutil/memoryetcd"
+)
+
+func TestRequestThatIsReadAfterAPauseAcrossARecoveryHasNoEffect(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := &gateway{catalog: memoryetcd.Start(t, 1).Connect(), pauses: pause.Clock{MaxTickGap: minRequestPause}}
+		deleteVideo := func(age string) error {
+			header := http.Header{}
+			header.Set(api.IdempotencyKeyHeader, "key")
+			header.Set(api.IdempotencyAgeHeader, age)
+			attempt, err := g.parseAttempt(httptest.NewRecorder(), header)
+			require.NoError(t, err)
+			return g.catalog.DeleteVideo(catalog.WithAttempt(t.Context(), attempt), "pilot")
+		}
+		g.pauses.Tick()
+		time.Sleep(time.Minute)
+		require.NoError(t, g.catalog.BeginIncarnation(t.Context()))
+		catalogtest.CompleteRebuild(t, g.catalog)
+		require.NoError(t, catalogtest.Commit(t.Context(), g.catalog, catalogtest.NewRecord("pilot", 1)))
+		time.Sleep(time.Minute)
+
+		for range 2 { // before and after the tick that ends the pause
+			require.ErrorIs(t, deleteVideo(""), catalog.ErrOutcomeUnknown)
+			require.ErrorIs(t, deleteVideo("1"), catalog.ErrOutcomeUnknown)
+			g.pauses.Tick()
+			time.Sleep(minRequestPause / 2)
+		}
+		require.NoError(t, deleteVideo(""))
+	})
+}
