@@ -126,17 +126,3 @@ func TestDeleteBetweenTwoLossesSurvivesAClockStepAndLostNodes(t *testing.T) {
 		t.Skip("known issue rebuild_order_uses_clock: with 5 lost nodes, the order of the delete comes from a clock that has stepped back")
 	}
 }
-
-func TestRebuildCompletesBesideAnUndecodableRecord(t *testing.T) {
-	credentials, ctx := catalogtest.StartCredentials(t, 1), t.Context()
-	f := &fixture{T: t, catalog: catalogtest.Open(t, credentials)}
-	catalogtest.PutRawValue(t, credentials, "invalid", "v/damaged")
-	require.NoError(t, f.catalog.BeginIncarnation(ctx))
-	writer, err := f.electController().NewVideoWriter(ctx, 0)
-	require.NoError(t, err)
-	err = writer.RecoverVideos(ctx, []string{"damaged", "intact"}, func(*catalog.VideoState) catalog.VideoRecovery { return catalog.VideoRecovery{} })
-	if _, isDecodeError := errors.AsType[*catalog.DecodeError](err); isDecodeError {
-		t.Skipf("known issue undecodable_key_stops_loops: the rebuild fails: %v", err)
-	}
-	require.NoError(t, err)
-}

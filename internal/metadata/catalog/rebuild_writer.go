@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -84,7 +85,7 @@ func (w *VideoWriter) RecoverVideos(ctx context.Context, ids []string, plan func
 			plainIDs = append(plainIDs, id)
 		}
 	}
-	if err := w.attemptRecovery(ctx, plainIDs, otherIDs, plan); !errors.Is(err, errRecoveryConflict) {
+	if err := w.attemptRecovery(ctx, plainIDs, otherIDs, plan); !errors.Is(err, errRecoveryConflict) && !isUndecodableCurrentRecord(err) {
 		return err
 	}
 	// Planning a batch can take seconds, so a steady stream of deletes would fail each repetition of it.
@@ -93,11 +94,23 @@ func (w *VideoWriter) RecoverVideos(ctx context.Context, ids []string, plan func
 		for attempt := 0; attempt < maxRecoveryAttempts && errors.Is(err, errRecoveryConflict); attempt++ {
 			err = w.attemptRecovery(ctx, nil, []string{id}, plan)
 		}
+		if isUndecodableCurrentRecord(err) { // An invalid replica section alone does not stop uploads and hides.
+			if _, recordErr := w.shard.readCurrent(ctx, id); isUndecodableCurrentRecord(recordErr) {
+				continue
+			}
+		}
 		if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// isUndecodableCurrentRecord selects the videos that a rebuild leaves unchanged. Every read and write
+// of their versions fails, so they have missed no write.
+func isUndecodableCurrentRecord(err error) bool {
+	failure, isDecodeError := errors.AsType[*DecodeError](err)
+	return isDecodeError && strings.HasPrefix(failure.Key, currentPrefix)
 }
 
 func (w *VideoWriter) attemptRecovery(ctx context.Context, plainIDs, otherIDs []string, plan func(*VideoState) VideoRecovery) error {
