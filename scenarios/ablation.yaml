@@ -1,6 +1,7 @@
 # A smaller, slower version of unequal.yaml that needs about one core, for comparing many policies.
 version: 1
 load: 0.88
+cluster: {admission_reserve: 0}
 warmup: 35s
 duration: 60s
 fleet:

@@ -1,6 +1,7 @@
 # Browsing and long sessions with long buffers and seeks, an unannounced premiere, and a pause.
 version: 1
 load: 1
+cluster: {admission_reserve: 0}
 preroll: 15s
 warmup: 60s
 duration: 3m

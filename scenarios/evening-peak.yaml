@@ -3,7 +3,7 @@ version: 1
 load: 0.8
 warmup: 60s
 duration: 5m
-cluster: {gateways: 3}
+cluster: {gateways: 3, admission_reserve: 0}
 fleet:
   - {servers: 36, fastest: 10ms, slowest: 40ms, shift_fraction: 0.4, hiccup_probability: 0.01, hiccup: 400ms}
 catalog:

@@ -1,7 +1,7 @@
 # hard-disk.yaml at its capacity without a reserve, on 20 servers and without any controller for 22 s. Nobody may be refused.
 extends: hard-disk.yaml
 viewers_per_disk: 144
-cluster: {gateways: 4, admission_reserve: 0}
+cluster: {gateways: 4}
 fleet:
   - {servers: 20, fastest: 10.2ms, seek: 5ms, shift_fraction: 0.75, bytes_per_second: 196MB, hiccup_probability: 0.01, hiccup: 400ms}
 duration: 60s

@@ -2,6 +2,7 @@
 # Viewers spread over the rungs, so a quarter of the videos share as few reads.
 extends: hard-disk.yaml
 viewers_per_disk: 75
+cluster: {admission_reserve: 0.2} # the default
 catalog:
   ladder: {audio_mbps: 0.128, switch_interval: 2m}
   groups:

@@ -7,7 +7,7 @@ preroll: 1s
 ramp: 2m
 warmup: 135s
 duration: 75s
-cluster: {memory_per_viewer: 16MB}
+cluster: {memory_per_viewer: 16MB, admission_reserve: 0}
 fleet:
   # 7,200 rpm: 1 ms to settle, a mean of 5 ms to travel, and half a rotation.
   - {servers: 48, fastest: 10.2ms, seek: 5ms, shift_fraction: 0.75, bytes_per_second: 196MB, hiccup_probability: 0.01, hiccup: 400ms}

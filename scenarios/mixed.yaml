@@ -2,6 +2,7 @@
 # uploads in the background.
 version: 1
 load: 0.85
+cluster: {admission_reserve: 0}
 preroll: 15s
 warmup: 96s
 fleet:

@@ -1,5 +1,4 @@
-# overload-hard-disk.yaml, whose viewers begin to seek five times as often. P4 holds, but their buffers drain
-# until enough of them have left.
+# overload-hard-disk.yaml, whose viewers begin to seek five times as often.
 extends: overload-hard-disk.yaml
 behavior_changes:
   - {at: 150s, seek_interval: 1m}

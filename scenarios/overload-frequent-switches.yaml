@@ -1,5 +1,4 @@
-# overload-hard-disk.yaml with ladders, whose players begin to switch six times as often. P4 holds
-# only with --admission-reserve 0.4.
+# overload-hard-disk.yaml with ladders, whose players begin to switch six times as often.
 extends: overload-hard-disk.yaml
 metadata_byte_scale: 0.001
 catalog:

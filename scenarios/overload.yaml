@@ -2,6 +2,7 @@
 # pauses. Then the load falls to half of the roofline.
 extends: unequal.yaml
 load: 0.8
+cluster: {admission_reserve: 0.2} # the default
 duration: 420s
 behavior: {resume_probability: 0.1, leave_probability: 0.3, leave_after: 1m, seek_interval: 10m, retries: 3}
 load_changes:

@@ -5,7 +5,7 @@ version: 1
 load: 0.87
 warmup: 40s
 duration: 150s
-cluster: {gateways: 8}
+cluster: {gateways: 8, admission_reserve: 0}
 fleet:
   - {servers: 96, fastest: 30ms, slowest: 60ms, shift_fraction: 0.4, hiccup_probability: 0.01, hiccup: 400ms}
 catalog:

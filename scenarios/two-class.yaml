@@ -1,6 +1,7 @@
 # A few fast servers with 70% of the capacity, and many slow ones. Placement decides the capacity.
 version: 1
 load: 0.88
+cluster: {admission_reserve: 0}
 duration: 60s
 fleet:
   - {servers: 8, channels: 4, fastest: 20ms, slowest: 20ms, shift_fraction: 0.4, hiccup_probability: 0.01, hiccup: 400ms}

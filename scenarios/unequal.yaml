@@ -1,6 +1,7 @@
 # The headline: unequal servers, Zipf popularity, 1% x 400 ms hiccups, no cache.
 version: 1
 load: 0.9
+cluster: {admission_reserve: 0}
 fleet:
   - {servers: 48, fastest: 5ms, slowest: 20ms, shift_fraction: 0.4, hiccup_probability: 0.01, hiccup: 400ms}
 catalog:

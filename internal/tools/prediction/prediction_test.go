@@ -94,3 +94,14 @@ func TestSizingAcceptsFortyMillionListedVideos(t *testing.T) {
 	assert.EqualValues(t, 40e6, result.Videos)
 	assert.InEpsilon(t, 12e15*1.5*1.05/1800, result.StoredBytes, 1e-6)
 }
+
+func TestAdmissionReserveLowersCapacityButNotRebuildSpeed(t *testing.T) {
+	s, err := scenario.Load("../../../scenarios/sizing.yaml", "viewers: 250000")
+	require.NoError(t, err)
+	unreserved, err := SizeCluster(s, 0, 0)
+	require.NoError(t, err)
+	reserved, err := SizeCluster(s, 0, 0.2)
+	require.NoError(t, err)
+	assert.InEpsilon(t, 0.8*unreserved.CapacityViewers, reserved.CapacityViewers, 0.02)
+	assert.InEpsilon(t, unreserved.RebuildSeconds, reserved.RebuildSeconds, 0.02)
+}

@@ -71,7 +71,7 @@ func SizeCluster(s *scenario.Scenario, cdnHitRatio, admissionReserve float64) (S
 	sample := sampleAudience(s, cdnHitRatio)
 	result := Sizing{Servers: len(s.ListInjections()), Disks: s.CountDisks(), Viewers: s.CountViewers(1), FlashBytes: float64(s.Cluster.FlashBytes)}
 	result.computeCapacity(s, &readModel{sample: sample, demand: newLibraryDemand(sample), admissionReserve: admissionReserve, offsets: map[int][]int64{}})
-	result.sizeDisks(s, sample)
+	result.sizeDisks(s, sample, admissionReserve)
 	result.sizeGateways(s, sample)
 	return result, nil
 }
@@ -99,7 +99,7 @@ func (r *Sizing) computeCapacity(s *scenario.Scenario, reads *readModel) {
 	r.WindowBytes, r.MemoryBytes = windowBytes/float64(r.Servers)/s.ByteScale, float64(storageBytes)/s.ByteScale
 }
 
-func (r *Sizing) sizeDisks(s *scenario.Scenario, sample *audienceSample) {
+func (r *Sizing) sizeDisks(s *scenario.Scenario, sample *audienceSample, admissionReserve float64) {
 	var sourceBytes float64
 	for _, member := range sample.Videos {
 		r.Videos += member.Weight
@@ -115,9 +115,9 @@ func (r *Sizing) sizeDisks(s *scenario.Scenario, sample *audienceSample) {
 	r.DisksForViewers = int(math.Ceil(r.Viewers / recommendedLoad / r.ViewersPerDisk))
 	r.DisksForBytes = int(math.Ceil(float64(r.Servers) * r.StoredBytes / recommendedFill / r.DiskBytes))
 	r.RequiredDisks = max(r.DisksForViewers, r.DisksForBytes, video.TotalFragments+1)
-	// Each rebuilt byte takes 8 reads and one write.
+	// Each rebuilt byte takes 8 reads and one write. Repair also uses the admission reserve.
 	bandwidth := s.ComputeRoofline() * float64(s.ComputeMeanSegmentBytes()) / s.ByteScale
-	r.RebuildSeconds = (video.DataFragments + 1) * fragmentBytes / bandwidth / max(model.BackgroundShare, rebuildShare*(1-r.Viewers/r.CapacityViewers))
+	r.RebuildSeconds = (video.DataFragments + 1) * fragmentBytes / bandwidth / max(model.BackgroundShare, rebuildShare*(1-(1-admissionReserve)*min(1, r.Viewers/r.CapacityViewers)))
 }
 
 func (r *Sizing) sizeGateways(s *scenario.Scenario, sample *audienceSample) {

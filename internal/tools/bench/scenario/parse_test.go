@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/sovira/vodstore/internal/controller/planner"
 )
 
 const minimal = `version: 1
@@ -106,4 +108,15 @@ func FuzzParse(f *testing.F) {
 			require.LessOrEqual(t, len(s.ListWindows()), maxWindowCount)
 		}
 	})
+}
+
+func TestOverloadAndHeadlineScenariosUseTheDefaultReserve(t *testing.T) {
+	paths, err := filepath.Glob("../../../../scenarios/*overload*.yaml")
+	require.NoError(t, err)
+	require.NotEmpty(t, paths)
+	for _, path := range append(paths, "../../../../scenarios/hard-disk-library.yaml") {
+		s, err := Load(path)
+		require.NoError(t, err)
+		require.Equal(t, planner.DefaultConfig.AdmissionReserve, s.Cluster.AdmissionReserve, path)
+	}
 }
