@@ -52,12 +52,19 @@ func (w *workload) checkRedundancy(t *testing.T) {
 // checkCollection deletes every video and waits until the nodes hold no file.
 func (w *workload) checkCollection(t *testing.T) {
 	ids := map[string]bool{}
+	var group errgroup.Group
+	group.SetLimit(8)
 	for _, past := range w.history.list() {
 		if past.Kind == kindUpload && !ids[past.ID] {
 			ids[past.ID] = true
-			w.deleteVideo(w.gateways[len(ids)%len(w.gateways)], past.ID)
+			gateway := w.gateways[len(ids)%len(w.gateways)]
+			group.Go(func() error {
+				w.deleteVideo(gateway, past.ID)
+				return nil
+			})
 		}
 	}
+	assert.NoError(t, group.Wait())
 	w.listVideos(w.gateways[0], w.prefix)
 	assert.NoError(t, waitUntil(*quietTimeout, func(ctx context.Context) error {
 		count, err := w.countCopies(ctx)
