@@ -91,3 +91,11 @@ func TestWrongShardCountLocksNobodyOutOfACatalogWithoutVideos(t *testing.T) {
 		t.Skip("known issue stale_shard_count_locks_external_etcd: no record refutes the first client's count")
 	}
 }
+
+func TestFirstClientWithTooFewShardsReportsNoVideoAsAbsent(t *testing.T) {
+	stale, _ := openAfterStaleClient(t, 1, 50)
+	for index := range 50 {
+		_, err := stale.GetVideo(t.Context(), fmt.Sprint("video-", index))
+		require.ErrorContains(t, err, "the catalog has 2 shards")
+	}
+}
