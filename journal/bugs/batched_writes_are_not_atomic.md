@@ -14,3 +14,5 @@ A hide during a rebuild commits with its receipt. A purge of several batches wri
 **Cost.** One more read for each edit. A failed edit beyond the limits may have hidden files in some retained versions.
 
 **What failed.** A condition on every retained record would restart a long hide at each expiry, so each version's writes have their own. `TestRebuildRefusesRetriesOfEarlierTakedowns` used one key for a hide and a delete, and now has two.
+
+`TestInterruptedEditBeyondOneTransactionIsAtomic` is an expected failure. etcd limits a transaction to 1.5 MiB, so a larger atomic edit needs staged patterns that every reader resolves, which was not built.

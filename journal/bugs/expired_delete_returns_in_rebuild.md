@@ -12,3 +12,5 @@
 
 **Cost.** An old video that has really lost more than 4 fragments can be ambiguous instead of listed as unreadable.
 Four leftover files and four unread homes still yield a record, because a video that can be recovered looks the same.
+
+**What failed.** `TestFourLeftoverFilesOfAnExpiredDeleteYieldNoRecord` is an expected failure. Its readable nodes hold the same files and markers as those of the recoverable video in the other test, so any rule that omits one omits both.

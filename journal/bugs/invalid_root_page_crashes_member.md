@@ -13,3 +13,5 @@
 **Cost.** More unexported fields of etcd, three of which are looked up in each read transaction.
 
 **What failed.** A cycle of pages, or a page that only bbolt's commit reads, still ends the process. Its restart finds the damage.
+
+`TestPageCycleInAnOpenDatabaseIsReportedAsDamage` is an expected failure. bbolt's search recurses without a limit, and Go cannot recover from a stack overflow, so the limit has to be in bbolt.

@@ -19,3 +19,5 @@ The order from the clock still decides where the rosters prove nothing: with a n
 
 **What failed.** A marker that deletes everything until a rebuild confirms it also deletes a later upload, if its nodes were declared lost and return. One that deletes all versions of earlier incarnations
 does so after a wrong clock on the operator's machine. Neither was built. The first version of this fix took a cluster that had lost every roster for one that was never rebuilt, and deleted a later upload in a test.
+
+The remainder also occurs once every node is upgraded: `TestDeleteBetweenTwoLossesSurvivesAClockStepAndLostNodes` is an expected failure. It needs two losses of the catalog, a step of the clocks and 5 lost nodes.

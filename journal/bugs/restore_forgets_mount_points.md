@@ -11,3 +11,6 @@
 **Test.** `TestRestoreKeepsMountPoints`.
 
 **Cost.** One more key in the backup for each storage node.
+
+**What failed.** Without a backup, a mount that no file configures is still forgotten: `TestBareMountPointIsRefusedAfterARebuildWithoutABackup` is an expected failure.
+The bare mount point then looks like a replaced disk. The evidence would have to be copied to other nodes, which was not built. The node [keeps its ID](unmounted_node_gets_new_id.md).

@@ -6,11 +6,14 @@
 
 **Cause.** A hide changed only the versions that the catalog knew.
 
-**Fix.** While the last rebuild has lost nodes, a hide also stores its patterns and an order, in its commit and in a marker. A rebuild excludes them from each version whose commit and last change of patterns precede that order.
+**Fix.** While the last rebuild has lost nodes, or a rebuilt catalog knows of a removed node, a hide also stores its patterns and an order, in its commit and in a marker. A rebuild excludes them from each version whose commit and last change of patterns precede that order.
 
-**Test.** `TestHideAppliesToVersionsOfReturnedLostNodes`.
+**Test.** `TestHideAppliesToVersionsOfReturnedLostNodes`, `TestHideAppliesToVersionsOfLostNodesThatWereRemoved`, `TestStoredHidingCountsTowardTheSizeOfAnEdit`.
 
 **Cost.** One key and one round of markers for each such hide. The order is the cluster's time; the rebuild's wait of 18 s separates it from the writes on the lost nodes.
-A hide is not stored if the lost nodes were removed and another rebuild has run since.
+If that time steps back by over 4 s after such a hide, a rebuild can also hide the files in a later upload.
+A hide is not stored if a second loss of the catalog has dropped the removal of the lost nodes: `TestHideAppliesToLostNodesWhoseRemovalWasLostToo` is an expected failure.
 
 **What failed.** Hiding all files of a recovered version if another version was edited later needs no new record, but misses a hide whose version has expired.
+
+The first fix did not count the stored patterns toward the size of the transaction, so etcd refused the largest hides.

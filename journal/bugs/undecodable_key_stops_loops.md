@@ -7,9 +7,11 @@
 **Cause.** Every scan and batched read returned its first error.
 
 **Fix.** The leader's loops skip a `DecodeError`, and halve a batch to isolate it. Health names the key. No drain finishes meanwhile, because the key may refer to the node, and retirements of its ID are kept.
+A rebuild leaves a video with an undecodable current record unchanged. No read or write of its versions succeeds, so it has missed no write.
 
-**Test.** `TestUndecodableKeysStopNoLoop`, `TestUndecodableKeysStopNoTakedown`.
+**Test.** `TestUndecodableKeysStopNoLoop`, `TestUndecodableKeysStopNoTakedown`, `TestRebuildCompletesBesideAnUndecodableRecord`.
 
 **Cost.** None without such a key.
 
-**What failed.** Skipping in every scan would make the video's files ambiguous, and so purgeable. The rebuild, the commands, listings and the registry of nodes therefore still fail.
+**What failed.** Skipping in every scan would make the video's files ambiguous, and so purgeable. The commands, listings and the registry of nodes therefore still fail.
+So does the rebuild on other keys, because their video can be readable and may lack a takedown: `TestRebuildCompletesBesideAnUndecodableDeletion` is an expected failure.
