@@ -121,7 +121,8 @@ func (s *source) ReadAt(buffer []byte, offset int64) (int, error) {
 }
 
 // undoIfChanged follows the commit of record. If the source has changed since its last byte was sent,
-// record may be truncated, so it makes the replaced version current again, or deletes a new video, and fails.
+// record may be truncated, so it makes the replaced version current again and fails.
+// It deletes no new video, which may be the only copy of the earlier content.
 func (s *source) undoIfChanged(ctx context.Context, connection *client.Client, record *api.Video) error {
 	change := s.checkUnchanged()
 	if filestate.HasSameSize(change) { // Another client may have skipped its upload because of record.
@@ -136,26 +137,12 @@ func (s *source) undoIfChanged(ctx context.Context, connection *client.Client, r
 	if change == nil {
 		return nil
 	} else if record.Replaced == nil {
-		if err := deleteCreatedVideo(ctx, connection, record); err != nil {
-			return fmt.Errorf("%w; the new video %q may be incomplete, and its delete has failed: %w", change, record.ID, err)
-		}
-		return fmt.Errorf("%w; the new video %q was deleted", change, record.ID)
+		return fmt.Errorf("%w, with --replace, because the new video %q may be incomplete", change, record.ID)
 	}
 	if _, err := connection.RollBack(ctx, record.ID, record.Replaced.Version, client.Precondition{IfVersion: record.Version}); err != nil {
 		return fmt.Errorf("%w; video %q may be incomplete, and its rollback to version %s has failed: %w", change, record.ID, record.Replaced.Version, err)
 	}
 	return fmt.Errorf("%w; video %q was rolled back to version %s", change, record.ID, record.Replaced.Version)
-}
-
-// deleteCreatedVideo deletes the video if record is its only version, because a delete also purges retained versions.
-func deleteCreatedVideo(ctx context.Context, connection *client.Client, record *api.Video) error {
-	list, err := connection.ListVersions(ctx, record.ID)
-	if err != nil {
-		return err
-	} else if len(list.Versions) != 1 {
-		return fmt.Errorf("it has %d versions, expected 1", len(list.Versions))
-	}
-	return connection.DeleteVideoIf(ctx, record.ID, client.Precondition{IfVersion: record.Version})
 }
 
 func (j uploadJob) openSource() (*source, error) {

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
@@ -67,5 +68,21 @@ func (r memberReport) listConditions() (conditions control.ConditionList) {
 		conditions = append(conditions, condition)
 	}
 	conditions.AddNodes(damaged, "metadata member has found damage on its disk", "metadata members have found damage on their disks")
+	for _, index := range r.listFullShards() {
+		message := fmt.Sprintf("catalog shard %d has exceeded its quota and refuses writes: see \"Changing shards or members\" in docs/recovery.md", index)
+		conditions = append(conditions, api.Condition{Level: api.HealthCritical, Message: message})
+	}
 	return conditions
+}
+
+func (r memberReport) listFullShards() (indexes []int) {
+	for _, status := range r.statuses {
+		for index, shard := range status.Shards {
+			if shard.IsOverQuota {
+				indexes = append(indexes, status.FirstShardIndex+index)
+			}
+		}
+	}
+	slices.Sort(indexes)
+	return slices.Compact(indexes)
 }

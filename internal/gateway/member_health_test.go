@@ -28,3 +28,11 @@ func TestHealthNamesOnlyMembersWithHungDisks(t *testing.T) {
 	expected := api.Condition{Level: api.HealthCritical, Message: "starts and uploads fail with 2 of 3 metadata members down", Nodes: []string{"a", "c"}}
 	require.Equal(t, control.ConditionList{expected}, report.listConditions())
 }
+
+func TestHealthIsCriticalWithAFullShard(t *testing.T) {
+	full := control.ShardStatus{HasLeader: true, IsOverQuota: true}
+	conditions := memberReport{isAvailable: true, statuses: []catalog.MemberStatus{newMemberStatus("a", false, full), newMemberStatus("b", false, full)}}.listConditions()
+	require.Len(t, conditions, 1)
+	require.Equal(t, api.HealthCritical, conditions[0].Level)
+	require.Contains(t, conditions[0].Message, "shard 0 has exceeded its quota")
+}

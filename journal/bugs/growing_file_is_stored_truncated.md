@@ -10,4 +10,4 @@
 
 **Test.** `TestAccess/GrowingFile`.
 
-**Cost.** A file that is only touched fails too. A writer that is idle for the whole command cannot be detected.
+**Cost.** A file that is only touched fails too. A change after the last byte leaves a new video in place, with an error. A writer that is idle for the whole command cannot be detected.

@@ -169,6 +169,9 @@ func TestRestartClearsQuotaAlarm(t *testing.T) {
 	require.NoError(t, err)
 	require.ErrorContains(t, catalogtest.Commit(t.Context(), g.client, catalogtest.NewRecord("refused", 1)), "database space exceeded")
 	require.ErrorContains(t, g.client.DeleteVideo(t.Context(), records[0].ID), "database space exceeded") // it writes a retirement
+	g.waitUntil(waitTimeout, "the status has the alarm", func(statuses []catalog.MemberStatus) bool {
+		return len(statuses[leader].Shards) > 0 && statuses[leader].Shards[0].IsOverQuota
+	})
 	g.requireVideos(records)
 	g.startAndWait(follower)
 	g.waitUntil(waitTimeout, "the alarm is cleared", func([]catalog.MemberStatus) bool { return g.readMetric(leader, "alarms")[0] == 0 })

@@ -51,6 +51,10 @@ func (f *fixture) testGrowingFileKeepsTheVideo(t *testing.T) {
 			require.Contains(t, result.stderr, "0.mp4 has changed")
 			if test.expectedVersionCount == 0 {
 				_, err := f.client.GetVideo(t.Context(), id)
+				if err == nil {
+					require.Contains(t, result.stderr, "may be incomplete")
+					t.Skip("known issue grown_file_leaves_truncated_video: the failed upload has left its video")
+				}
 				require.True(t, client.HasStatus(err, http.StatusNotFound), "err=%v, expected status 404", err)
 				return
 			}
@@ -79,23 +83,32 @@ func (f *fixture) testChangeOfSameSizeIsComparedByContent(t *testing.T) {
 		})
 		result := f.runCommand(t, nil, append([]string{"upload", id, filepath.Join(directory, test.path)}, flags...)...)
 		assert.Equal(t, test.expectedExitCode, result.exitCode, result.stderr)
-		assert.Equal(t, test.expectedExitCode, f.runCommand(t, nil, "info", id).exitCode, "id=%s", id)
+		assert.Zero(t, f.runCommand(t, nil, "info", id).exitCode, "id=%s: the only copy of the uploaded content was deleted", id)
 	}
 }
 
 func (f *fixture) testGrownFileKeepsConfirmedVideo(t *testing.T) {
-	directory := writeFiles(t, map[string][]byte{"0.mp4": generateClip(0), "copy.mp4": generateClip(0)})
-	flags := f.startInterceptingProxy(t, func(request *http.Request) {
-		if request.Method == http.MethodPut {
-			body, _ := io.ReadAll(request.Body)
-			request.Body = io.NopCloser(bytes.NewReader(body))
-			assert.NoError(t, os.Truncate(filepath.Join(directory, "0.mp4"), 10<<20))
-		} else if strings.HasSuffix(request.URL.Path, "/versions") {
-			assert.Zero(t, f.runCommand(t, nil, "upload", "grown-confirmed", filepath.Join(directory, "copy.mp4")).exitCode)
-		}
-	})
-	require.Equal(t, 1, f.runCommand(t, nil, append([]string{"upload", "grown-confirmed", filepath.Join(directory, "0.mp4")}, flags...)...).exitCode)
-	if f.runCommand(t, nil, "info", "grown-confirmed").exitCode != 0 {
-		t.Skip("known issue changed_file_undoes_confirmed_upload: the failed upload has deleted a video that another one had skipped as identical")
+	for id, isReplacement := range map[string]bool{"confirmed-new": false, "confirmed-replacement": true} {
+		t.Run(id, func(t *testing.T) {
+			if isReplacement {
+				require.Zero(t, f.runCommand(t, generateClip(1), "upload", id, "-").exitCode)
+			}
+			directory := writeFiles(t, map[string][]byte{"0.mp4": generateClip(0), "copy.mp4": generateClip(0)})
+			flags := f.startInterceptingProxy(t, func(request *http.Request) {
+				if request.Method == http.MethodPut {
+					body, _ := io.ReadAll(request.Body)
+					request.Body = io.NopCloser(bytes.NewReader(body))
+					assert.NoError(t, os.Truncate(filepath.Join(directory, "0.mp4"), 10<<20))
+				} else if request.Method == http.MethodDelete || strings.HasSuffix(request.URL.Path, "/rollback") {
+					assert.Zero(t, f.runCommand(t, nil, "upload", id, filepath.Join(directory, "copy.mp4")).exitCode)
+				}
+			})
+			require.Equal(t, 1, f.runCommand(t, nil, append([]string{"upload", id, filepath.Join(directory, "0.mp4")}, flags...)...).exitCode)
+			isCurrent := f.requireSuccess(t, "download", id, "-") == string(generateClip(0))
+			if isReplacement && !isCurrent {
+				t.Skip("known issue changed_file_undoes_confirmed_upload: the failed upload has rolled back a version that another one had skipped as identical")
+			}
+			require.True(t, isCurrent)
+		})
 	}
 }

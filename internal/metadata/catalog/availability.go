@@ -67,6 +67,7 @@ func probeEndpoint(ctx context.Context, connection *grpc.ClientConn, shardIndex 
 	shard := control.ShardStatus{
 		Started: true, Detail: "follower", HasLeader: readErr == nil, IsLeader: err == nil && response.Leader == response.Header.GetMemberId(),
 		AppliedIndex: response.GetRaftAppliedIndex(), DatabaseBytes: response.GetDbSize(),
+		IsOverQuota: strings.Contains(strings.Join(response.GetErrors(), " "), pb.AlarmType_NOSPACE.String()),
 	}
 	if readErr != nil {
 		shard.Detail = readErr.Error()

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/sovira/vodstore/internal/metadata/catalog/etcdtest"
 	"github.com/sovira/vodstore/internal/rpc/control"
@@ -30,4 +31,15 @@ func TestProbeOfExternalEtcdIgnoresIdentityMembers(t *testing.T) {
 	statuses, isAvailable := store.ProbeMembers(t.Context(), client, cluster)
 	require.False(t, isAvailable)
 	require.Error(t, statuses[1].Err)
+}
+
+func TestProbeOfExternalEtcdReportsItsQuotaAlarm(t *testing.T) {
+	store, err := Open(etcdtest.Start(t, 1))
+	require.NoError(t, err)
+	defer store.Close()
+	connection := store.shards[0].members.connections[0]
+	require.False(t, probeEndpoint(t.Context(), connection, 0).Shards[0].IsOverQuota)
+	_, err = pb.NewMaintenanceClient(connection).Alarm(t.Context(), &pb.AlarmRequest{Action: pb.AlarmRequest_ACTIVATE, Alarm: pb.AlarmType_NOSPACE})
+	require.NoError(t, err)
+	require.True(t, probeEndpoint(t.Context(), connection, 0).Shards[0].IsOverQuota)
 }

@@ -3,6 +3,7 @@ package etcdadapter
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -31,7 +32,9 @@ func (s *Server) CompactIfLeader(ctx context.Context, revision int64) error {
 // ClearQuotaAlarm lets writes resume once this replica, which had exceeded the quota, has been
 // defragmented by a restart.
 func (s *Server) ClearQuotaAlarm(ctx context.Context) (err error) {
-	for _, alarm := range s.etcd.Alarms() {
+	alarms := s.etcd.Alarms()
+	s.isOverQuota.Store(slices.ContainsFunc(alarms, func(alarm *pb.AlarmMember) bool { return alarm.Alarm == pb.AlarmType_NOSPACE }))
+	for _, alarm := range alarms {
 		if alarm.Alarm == pb.AlarmType_NOSPACE && alarm.MemberID == uint64(s.etcd.MemberID()) && s.etcd.Backend().Size() < QuotaBytes*9/10 {
 			ctx, cancel := context.WithTimeout(ctx, maintenanceTimeout)
 			_, err = s.etcd.Alarm(ctx, &pb.AlarmRequest{Action: pb.AlarmRequest_DEACTIVATE, MemberID: alarm.MemberID, Alarm: alarm.Alarm})

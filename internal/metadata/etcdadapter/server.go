@@ -65,6 +65,7 @@ type Server struct {
 	files          *Files
 	database       atomic.Pointer[checkedBackend]
 	damage         damageReport
+	isOverQuota    atomic.Bool
 	refusesClients func() bool
 	peerServer     *http.Server
 	peerTransports []*http.Transport

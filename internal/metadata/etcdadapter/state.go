@@ -21,6 +21,7 @@ type State struct {
 	IsLeader           bool
 	Term, AppliedIndex uint64
 	DatabaseBytes      int64
+	IsOverQuota        bool // at the last ClearQuotaAlarm
 }
 
 // GetState does not block.
@@ -29,6 +30,7 @@ func (s *Server) GetState() State {
 	return State{
 		LeaderIndex: slices.IndexFunc(s.files.members, func(member *membership.Member) bool { return member.ID == leader }),
 		IsLeader:    leader == s.etcd.MemberID(), Term: s.etcd.Term(), AppliedIndex: s.etcd.AppliedIndex(), DatabaseBytes: s.etcd.Backend().Size(),
+		IsOverQuota: s.isOverQuota.Load(),
 	}
 }
 

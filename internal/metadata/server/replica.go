@@ -87,7 +87,7 @@ func (r *replica) getStatus() control.ShardStatus {
 		isStalled := caughtUpAt != nil && time.Since(*caughtUpAt) > max(minProgressTimeout, 4*r.member.config.ElectionTimeout)
 		status.HasLeader = state.LeaderIndex >= 0 && caughtUpAt != nil && !isStalled && !r.refusesClients()
 		status.IsLeader = state.IsLeader && !isStalled
-		status.AppliedIndex, status.DatabaseBytes = state.AppliedIndex, state.DatabaseBytes
+		status.AppliedIndex, status.DatabaseBytes, status.IsOverQuota = state.AppliedIndex, state.DatabaseBytes, state.IsOverQuota
 		status.HasCommits = status.HasCommits || caughtUpAt != nil
 		if caughtUpAt != nil && status.Position.IsZero() { // It has started empty.
 			status.Position = control.LogPosition{Term: state.Term, Index: state.AppliedIndex}
