@@ -76,8 +76,12 @@ func compareWithFFmpeg(t *testing.T, f *fixture, source, playlistURL string) {
 		// ffmpeg drops the packets that an edit list excludes.
 		first := findSubsequence(actual[index].hashes, stream.hashes)
 		require.GreaterOrEqual(t, first, 0, "stream %d: the source's %d packets are not among the playlist's %d", index, len(stream.hashes), len(actual[index].hashes))
-		if !f.hasTrimmedFrames && !f.hasSilence {
-			require.InDelta(t, len(stream.hashes), len(actual[index].hashes), 3, "packet count of stream %d", index)
+		expectedCount := len(stream.hashes)
+		if !stream.isVideo {
+			expectedCount += int(f.silenceSeconds * 48000 / 1024)
+		}
+		if !f.hasTrimmedFrames {
+			require.InDelta(t, expectedCount, len(actual[index].hashes), 3, "packet count of stream %d", index)
 		}
 		for i, seconds := range stream.seconds {
 			// A transport stream stores one time for several audio frames. ffmpeg interpolates the
@@ -91,7 +95,7 @@ func compareWithFFmpeg(t *testing.T, f *fixture, source, playlistURL string) {
 		}
 	}
 	require.InDelta(t, slices.Min(shifts), slices.Max(shifts), 0.003, "all presentation times must move equally")
-	if f.hasSilence {
+	if f.silenceSeconds > 0 {
 		samples := runFFmpeg(t, "", "-xerror -i "+playlistURL+" -map 0:a -ac 1 -ar 8000 -f s8 -")
 		require.InDelta(t, expected[1].seconds[0], float64(len(samples)-len(strings.TrimLeft(samples, "\x00")))/8000, 0.15, "seconds of silence")
 	}

@@ -29,8 +29,8 @@ type fixture struct {
 	isFFmpegOnly bool
 	// hasTrimmedFrames marks a source whose edit list hides frames that the playlist plays.
 	hasTrimmedFrames bool
-	// hasSilence marks a source whose late or short audio is padded with silent frames.
-	hasSilence bool
+	// silenceSeconds is the padding of late or short audio, which must be AAC at 48 kHz.
+	silenceSeconds float64
 	// hasPackedAudio marks a source whose last stream is MP3 that is served without a container.
 	hasPackedAudio bool
 	// edit changes the bytes that ffmpeg has written.
@@ -63,13 +63,14 @@ var fixtures = []fixture{
 	{name: "fragmented-implicit-base.mp4", commands: []string{standard + "-movflags frag_keyframe+empty_moov+omit_tfhd_offset"}},
 	{name: "fragmented-after-samples.mp4", commands: []string{standard + "-movflags frag_keyframe"}},
 	{name: "non-interleaved.mp4", commands: []string{standard + "-chunk_duration 20000000 -max_interleave_delta 0"}},
-	{name: "late-audio.mp4", commands: []string{picture + "-itsoffset 6 -t 4 " + tone + h264 + "-c:a aac"}, hasSilence: true},
-	{name: "late-surround.mkv", commands: []string{picture + "-itsoffset 3 -t 7 " + tone + h264 + "-c:a aac -ac 6"}, hasSilence: true},
-	{name: "slightly-late-audio.mp4", commands: []string{picture + "-itsoffset 0.7 " + tone + h264 + "-c:a aac"}, hasSilence: true},
+	{name: "late-audio.mp4", commands: []string{picture + "-itsoffset 6 -t 4 " + tone + h264 + "-c:a aac"}, silenceSeconds: 6.06},
+	{name: "late-surround.mkv", commands: []string{picture + "-itsoffset 3 -t 7 " + tone + h264 + "-c:a aac -ac 6"}, silenceSeconds: 3.06},
+	{name: "slightly-late-audio.mp4", commands: []string{picture + "-itsoffset 0.7 " + tone + h264 + "-c:a aac"}, silenceSeconds: 0.76},
 	{name: "ten-frames-a-second.mkv", commands: []string{standard + "-r 10"}},
-	{name: "slightly-short-audio.mp4", commands: []string{picture + "-t 7.5 " + tone + h264 + "-c:a aac"}, hasSilence: true},
+	{name: "slightly-short-audio.mp4", commands: []string{picture + "-t 7.5 " + tone + h264 + "-c:a aac"}, silenceSeconds: 2.42},
 	{name: "slightly-short-video.mp4", commands: []string{"-t 7.5 " + standard}},
-	{name: "slides.mp4", commands: []string{standard + "-r 1 -g 5"}, hasSilence: true},
+	{name: "slightly-short-video.ts", commands: []string{"-t 8.2 " + standard}},
+	{name: "slides.mp4", commands: []string{standard + "-r 1 -g 5"}, silenceSeconds: 2},
 	{name: "slow-slides.mp4", commands: []string{"-f lavfi -i testsrc2=size=64x36:rate=0.2:duration=40 " + longTone + h264 + "-g 2 -c:a aac"}},
 	{name: "variable-rate.mp4", commands: []string{standard + `-vf select=lt(t\,3)+not(mod(n\,7)) -vsync vfr`}},
 	{name: "trimmed.mp4", commands: []string{standard + "whole.mp4", "-ss 1 -i whole.mp4 -c copy"}, hasTrimmedFrames: true, warnings: []string{"lead-in of 1.0", "lead-in"}},

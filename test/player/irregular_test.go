@@ -32,6 +32,7 @@ var irregularFixtures = []fixture{
 	{name: "slightly-short-audio.mp4", commands: []string{picture + "-t 7.5 " + tone + h264 + "-c:a aac"}},
 	{name: "slightly-late-video.mkv", commands: []string{"-itsoffset 1.4 -t 8.6 " + standard + "-vsync passthrough"}, warnings: []string{"nearest keyframe is shown"}},
 	{name: "grouped-frames.ts", commands: []string{standard + "-bf 0"}, edit: groupVideoFrames},
+	{name: "grouped-b-frames.ts", commands: []string{standard}, edit: groupVideoFrames},
 	{name: "late-audio.ts", commands: []string{lateAudio + "-c:a aac"}},
 	{name: "late-mp3.ts", commands: []string{lateAudio + "-c:a libmp3lame"}},
 	{name: "late-eac3.ts", commands: []string{lateAudio + "-c:a eac3"}, warnings: []string{"Dolby Digital"}, isFFmpegOnly: true},

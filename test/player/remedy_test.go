@@ -54,7 +54,13 @@ var impairedFixtures = []fixture{
 	{name: "early-audio.mkv", commands: []string{ // The video has no IDR picture to repeat.
 		picture + h264 + "-x264-params open-gop=1:b-adapt=0:keyint=50 whole.mkv", "-i whole.mkv " + tone + "-ss 1 -c:v copy -c:a aac",
 	}, warnings: []string{"has no pictures"}},
-	{name: "grouped-frames.ts", commands: []string{standard}, edit: groupVideoFrames, warnings: []string{"frames without a timestamp"}},
+	{name: "misordered-groups.ts", commands: []string{standard}, edit: delayFirstFrameGroup, warnings: []string{"frames without a timestamp"}},
+}
+
+// delayFirstFrameGroup is groupVideoFrames with a first presentation time that contradicts the picture order counts.
+func delayFirstFrameGroup(file []byte) []byte {
+	file[bytes.Index(file, []byte("\x00\x00\x01\xe0"))+11] += 8 // 1.46 s
+	return groupVideoFrames(file)
 }
 
 // The output of each recommended command must be accepted without a warning, and play.

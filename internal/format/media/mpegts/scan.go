@@ -47,6 +47,8 @@ type stream struct {
 	// firstTime and time are the served, unwrapped decode times of the first and of the current PES packet.
 	firstTime, time, lastStep int64
 	packetCount               int
+	// delay is the presentation time of the current PES packet minus time.
+	delay, firstKeyframeDelay, maxPresentationTime int64
 	// shiftCount is the number of time shifts before the current PES packet.
 	shiftCount int
 	// head accumulates the current PES packet, which is at start, until it is classified.
@@ -98,6 +100,8 @@ const (
 	toleratedEarlyEndSeconds   = 2
 	// toleratedSkewSeconds includes the distance in the file between packets of the same time.
 	toleratedSkewSeconds = 4
+	// toleratedUnlistedSeconds may be presented after the end of the playlist.
+	toleratedUnlistedSeconds = 0.25
 )
 
 func newScanner(source io.ReaderAt, size int64, framing Framing) (*scanner, error) {
@@ -176,6 +180,9 @@ func (s *scanner) readPacket(p *packet) error {
 			return err
 		}
 		current.packetCount++
+		if delay := readDelay(timestamps); delay >= 0 && delay <= maxStillPictureSeconds*timescale {
+			current.delay, current.maxPresentationTime = delay, max(current.maxPresentationTime, current.time+delay)
+		}
 		current.head, current.scannedBytes, current.start, current.isClassified = current.head[:0], 0, here, false
 	}
 	if current.packetCount == 0 {
@@ -212,6 +219,7 @@ func (s *scanner) handleKeyframe() {
 		s.isIrregular, s.hasStaleConfig = true, s.hasStaleConfig || s.video.hasOtherSPS
 	}
 	if !s.hasKeyframe && len(s.boundaries) == 1 {
+		s.leading.firstKeyframeDelay = s.leading.delay
 		s.skipLeadIn()
 	} else if s.hasKeyframe && start.offset > last.offset && track.ShouldCutAtKeyframe(s.leading.getElapsedSeconds()-last.seconds, start.servedBytes-last.servedBytes) {
 		s.isIrregular = s.isIrregular || s.lacksAudio(last.offset, toleratedSkewSeconds) || s.startsWithinPicture()
@@ -273,6 +281,9 @@ func (s *scanner) finish() error {
 	if last := len(s.boundaries) - 1; last > 0 && seconds-s.boundaries[last].seconds < track.MinLastSegmentSeconds && s.servedBytes-s.boundaries[last-1].servedBytes <= track.MaxSegmentBytes {
 		s.boundaries = s.boundaries[:last]
 	}
+	if presentedSeconds := s.measurePresentation(); presentedSeconds > seconds+toleratedUnlistedSeconds {
+		seconds = presentedSeconds
+	}
 	partialBytes := (s.size - s.reader.firstOffset - PacketBytes) % s.reader.stride
 	if partialBytes > 0 {
 		s.AddWarning("the file ends within a packet, so it is an unfinished recording or truncated; it is played up to there")
@@ -282,6 +293,19 @@ func (s *scanner) finish() error {
 		s.AddWarning("the timestamps jump, first at offset %d, and are served without the jumps", s.shifts[0].offset)
 	}
 	return nil
+}
+
+// measurePresentation returns the seconds from the first keyframe to the last presented picture or the end of the audio.
+func (s *scanner) measurePresentation() float64 {
+	video := s.video
+	if video == nil {
+		return 0
+	}
+	endTime := video.maxPresentationTime
+	if s.audio != nil && s.audio.CodecString != "" {
+		endTime = max(endTime, video.time+subtractTimes(int64(s.audio.frames.time), video.time))
+	}
+	return float64(endTime-video.firstTime-video.firstKeyframeDelay) / timescale
 }
 
 // describeStreams completes the Index of a stream that is served as it is.

@@ -21,17 +21,28 @@ type pictureSplitter struct {
 	times               []pesTime
 	hasReordering       bool
 	untimedPictureCount int
+	// sliceStart is the index in pending of the start code of the current sample's first slice.
+	sliceStart int
+	counter    track.OrderCounter
+	// orders omits the samples before the first SPS, which are not served.
+	orders          []pictureOrder
+	hasUnknownOrder bool
 }
 
 // pesTime applies to the first picture that starts at or after payloadOffset.
 type pesTime struct{ payloadOffset, decodeTime, delay int64 }
+
+// readDelay returns the presentation time minus the decode time.
+func readDelay(timestamps []byte) int64 {
+	return subtractTimes(readTimestamp(timestamps), readTimestamp(timestamps[len(timestamps)-timestampBytes:]))
+}
 
 // readVideo consumes payload, which ends at c.payloadBytes.
 func (c *sampleCollector) readVideo(timestamps, payload []byte) error {
 	p, syntax := &c.pictures, c.stream.getSyntax()
 	if len(timestamps) > 0 {
 		const maxTimeCount = 8
-		delay := subtractTimes(readTimestamp(timestamps), readTimestamp(timestamps[len(timestamps)-timestampBytes:]))
+		delay := readDelay(timestamps)
 		p.times = append(p.times[max(len(p.times)-maxTimeCount, 0):], pesTime{c.payloadBytes - int64(len(payload)), c.stream.time, delay})
 		p.hasReordering = p.hasReordering || delay > 0
 	}
@@ -94,7 +105,7 @@ func (c *sampleCollector) startPicture(sliceStart int) error {
 	if err := c.finishPicture(start); err != nil {
 		return err
 	}
-	p.hasSample, p.lacksSecondField = true, true
+	p.hasSample, p.lacksSecondField, p.sliceStart = true, true, sliceStart-start
 	sample := track.Sample{
 		Offset: video.Units.Size, CompositionOffset: int32(min(max(time.delay, 0), math.MaxInt32)), IsSync: picture >= pictureOpenKeyframe && video.firstSPS != nil,
 	}
@@ -120,6 +131,11 @@ func (c *sampleCollector) finishPicture(length int) error {
 	if !p.hasSample {
 		return nil
 	}
+	if order, isKnown := p.counter.ReadOrder(c.stream.getSyntax(), p.pending[:p.sliceStart], p.pending[p.sliceStart+len(track.StartCode):]); isKnown {
+		p.orders = append(p.orders, pictureOrder{order, int32(len(c.stream.Samples) - 1), c.untimedCount == 0})
+	} else if len(p.orders) > 0 || c.stream.Samples[len(c.stream.Samples)-1].IsSync {
+		p.hasUnknownOrder = true
+	}
 	err := units.AppendByteStream(p.pending[:length], c.payloadBytes-int64(len(p.pending)))
 	sample := &c.stream.Samples[len(c.stream.Samples)-1]
 	sample.Size = uint32(units.Size - sample.Offset)
@@ -129,17 +145,22 @@ func (c *sampleCollector) finishPicture(length int) error {
 
 // finishVideo completes the last samples, and refuses a stream whose presentation times only a decoder could tell.
 func (c *sampleCollector) finishVideo() error {
-	samples := c.stream.Samples
+	p, samples := &c.pictures, c.stream.Samples
 	lastTimed := len(samples) - 1 - c.untimedCount
-	switch count := c.pictures.untimedPictureCount; {
-	case count == 0:
-	case lastTimed == 0 || c.pictures.hasReordering && count*minFramesPerLostHeader > len(samples):
-		return track.NewUnsupportedError(track.TranscodeCommand, "%s has frames without a timestamp, whose times do not follow from those of the other frames", c.stream.Track)
-	case c.pictures.hasReordering:
-		c.scanner.AddWarning("%s has %d frames without a timestamp, as after packet loss, whose times are estimated; convert it with: %s", c.stream.Track, count, track.TranscodeCommand)
+	if err := c.finishPicture(cmp.Or(p.nextStart, len(p.pending))); err != nil || p.untimedPictureCount == 0 {
+		return err
 	}
-	for index := lastTimed; c.untimedCount > 0 && index < len(samples); index++ {
-		samples[index].Duration = samples[lastTimed-1].Duration
+	if lastTimed > 0 {
+		frameTicks := samples[lastTimed-1].Duration
+		for index := lastTimed; c.untimedCount > 0 && index < len(samples); index++ {
+			samples[index].Duration = frameTicks
+		}
+		if !p.hasReordering || !p.hasUnknownOrder && interpolatePresentationTimes(samples, p.orders, int64(frameTicks)) {
+			return nil
+		} else if p.untimedPictureCount*minFramesPerLostHeader <= len(samples) {
+			c.scanner.AddWarning("%s has %d frames without a timestamp, as after packet loss, whose times are estimated; convert it with: %s", c.stream.Track, p.untimedPictureCount, track.TranscodeCommand)
+			return nil
+		}
 	}
-	return c.finishPicture(cmp.Or(c.pictures.nextStart, len(c.pictures.pending)))
+	return track.NewUnsupportedError(track.TranscodeCommand, "%s has frames without a timestamp, whose times do not follow from those of the other frames", c.stream.Track)
 }

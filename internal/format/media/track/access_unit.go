@@ -1,7 +1,6 @@
 package track
 
 import (
-	"github.com/bluenviron/mediacommon/v2/pkg/bits"
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h265"
 )
@@ -48,21 +47,9 @@ func (s Syntax) StartsWithField(spsUnit, byteStream []byte) bool {
 		return false
 	}
 	for _, nalUnit := range ListByteStreamUnits(byteStream) {
-		if !s.ClassifyUnit(nalUnit[0]).IsSlice() {
-			continue
+		if s.ClassifyUnit(nalUnit[0]).IsSlice() {
+			return newSliceHeader(nalUnit).readFieldFlag(&sps)
 		}
-		const maxHeaderBytes = 32
-		header, position := h264.EmulationPreventionRemove(nalUnit[1:min(len(nalUnit), maxHeaderBytes)]), 0
-		for range 3 { // first_mb_in_slice, slice_type, pic_parameter_set_id
-			if _, err := bits.ReadGolombUnsigned(header, &position); err != nil {
-				return false
-			}
-		}
-		if position += int(sps.Log2MaxFrameNumMinus4&15) + 4; sps.SeparateColourPlaneFlag {
-			position += 2
-		}
-		isField, err := bits.ReadFlag(header, &position)
-		return err == nil && isField
 	}
 	return false
 }
