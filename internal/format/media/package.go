@@ -44,6 +44,11 @@ func layOutArchive(source io.ReaderAt, size int64) (layout, error) {
 		b.resolveLanguageConflicts("")
 		return b.layOutTitle(source, files)
 	}
+	candidates := listEntryCandidates(files)
+	isHidden := newHiddenPredicate(candidates)
+	for _, file := range candidates {
+		file.IsExcludedAsEntry = isHidden(file)
+	}
 	directory, err := hlspackage.Open(source, files)
 	if err != nil {
 		return layout{}, err

@@ -28,7 +28,7 @@ type titleBuilder struct {
 	tracks, allTracks []*titleTrack
 	extentsByPart     map[*hlspackage.File]extentVisitor
 	moviesByPart      map[*hlspackage.File]*parsedMovie
-	// legacyParts get the timing and the padding of v0.6.0, which stored them.
+	// legacyParts get the timing, the padding and the subtitle languages of v0.6.0, which stored them.
 	legacyParts                       map[*hlspackage.File]bool
 	listedParts                       []manifest.Part
 	hasSettings, hasDependentSegments bool
@@ -82,6 +82,9 @@ func buildTitle(source io.ReaderAt, files, parts []*hlspackage.File, legacyParts
 }
 
 func (b *titleBuilder) layOutTitle(source io.ReaderAt, files []*hlspackage.File) (layout, error) {
+	if err := b.checkDurations(); err != nil {
+		return layout{}, err
+	}
 	presentation, playlistPaths := manifest.Manifest{HasDependentSegments: b.hasDependentSegments}, []string{}
 	for index, t := range b.tracks {
 		playlist, err := t.assignPaths(index, b.DurationMillis)
@@ -118,18 +121,25 @@ func (b *titleBuilder) orderTracks() {
 	})
 }
 
-// checkTracks also sets the duration. Players stall where one track ends long before another.
 func (b *titleBuilder) checkTracks() error {
-	first, fileCount := b.tracks[0], 0
-	if first.IsText {
+	fileCount := 0
+	if b.tracks[0].IsText {
 		return fmt.Errorf("%w: the title has no video or audio file", ErrInvalid)
 	}
-	getMillis := func(t *titleTrack) int { return int(t.Segments[len(t.Segments)-1].EndMillis) }
-	b.DurationMillis, b.SegmentCount = getMillis(first), len(first.Segments)
 	for _, t := range b.tracks {
 		if fileCount += len(t.files); fileCount > maxTitleFileCount || len(b.tracks) > 2*maxPartCount {
 			return fmt.Errorf("%w: the title has more than %d tracks or %d segments", ErrTooLarge, 2*maxPartCount, maxTitleFileCount)
 		}
+	}
+	return nil
+}
+
+// checkDurations also sets the duration. Players stall where one track ends long before another.
+func (b *titleBuilder) checkDurations() error {
+	first := b.tracks[0]
+	getMillis := func(t *titleTrack) int { return int(t.Segments[len(t.Segments)-1].EndMillis) }
+	b.DurationMillis, b.SegmentCount = getMillis(first), len(first.Segments)
+	for _, t := range b.tracks {
 		if !t.IsText && max(getMillis(t)-b.DurationMillis, b.DurationMillis-getMillis(t)) > 1000*toleratedEarlyEndSeconds {
 			return fmt.Errorf("%w: %q lasts %.1f s and %q lasts %.1f s, expected parts of one title that differ by at most %d s",
 				ErrInvalid, t.part.Path, float64(getMillis(t))/1000, first.part.Path, float64(b.DurationMillis)/1000, toleratedEarlyEndSeconds)

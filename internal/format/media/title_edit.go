@@ -1,7 +1,6 @@
 package media
 
 import (
-	"errors"
 	"io"
 	"maps"
 	"slices"
@@ -57,27 +56,36 @@ func (e TitleEdit) buildTitle(source io.ReaderAt, files []*hlspackage.File) (*ti
 	}
 	for len(legacyParts) > 0 {
 		legacy, err := buildTitle(source, files, parts, legacyParts)
-		if errors.Is(err, ErrInvalid) { // The stored durations do not suit the written part.
-			break
-		} else if err != nil {
+		if err != nil {
 			return nil, err
 		}
 		partCount, legacyCounts := len(legacyParts), e.countChangedTracks(legacy)
 		maps.DeleteFunc(legacyParts, func(part *hlspackage.File, _ bool) bool { return legacyCounts[part] >= changeCounts[part] })
 		if len(legacyParts) == partCount {
+			if legacy.checkDurations() != nil { // The stored durations do not suit the written part.
+				break
+			}
 			return legacy, nil
 		}
 	}
 	return current, nil
 }
 
-// countChangedTracks returns, by part, the number of served tracks whose hash e.Previous lacks.
+// countChangedTracks returns, by part, the number of track hashes and subtitle languages that e.Previous lacks.
 func (e TitleEdit) countChangedTracks(b *titleBuilder) map[*hlspackage.File]int {
 	counts := map[*hlspackage.File]int{}
 	for _, t := range b.tracks {
 		if !strings.Contains(e.Previous.Multivariant, manifest.TrackDirectory+t.hash+"/") {
 			counts[t.part]++
 		}
+		if t.IsText && t.Language != "hi" && hasLineWith(e.Previous.Multivariant, `NAME="`+t.Name+`"`, `LANGUAGE="hi"`) { // See hearingImpairedPattern.
+			counts[t.part]++
+		}
 	}
 	return counts
+}
+
+// hasLineWith reports whether one line of playlist contains both first and second.
+func hasLineWith(playlist, first, second string) bool {
+	return slices.ContainsFunc(strings.Split(playlist, "\n"), func(line string) bool { return strings.Contains(line, first) && strings.Contains(line, second) })
 }

@@ -69,3 +69,28 @@ func TestAddedLeadInDelaysTheStoredParts(t *testing.T) {
 	_, actual = storeEdit(t, title, files, "")
 	require.Equal(t, listTrackDirectories(t, files), actual)
 }
+
+func TestEditAcceptsTheDurationsOfAnEarlierRelease(t *testing.T) {
+	// v0.6.0 timed each part on its own. The current rules delay de.m4a by the lead-in, to 4 s after the video.
+	leadIn := newVideoTrack(12)
+	leadIn.editList = mp4.EncodeWords(10000, 2000, 1<<16)
+	files, title := map[string]string{"cut.mp4": string(buildMP4(leadIn)), "de.m4a": string(buildMP4(newAudioTrack(14)))}, &manifest.Package{}
+	var expected []string
+	for name, content := range files {
+		title.Parts, expected = append(title.Parts, manifest.Part{Path: name}), append(expected, listTrackDirectories(t, map[string]string{name: content})...)
+	}
+	title.Multivariant, files["fr.vtt"] = strings.Join(expected, "/")+"/", "WEBVTT\n"
+	_, actual := storeEdit(t, title, files, "fr.vtt")
+	require.Subset(t, actual, expected)
+}
+
+func TestEditKeepsTheStoredLanguageOfSubtitles(t *testing.T) {
+	film := string(buildMP4(newVideoTrack(1)))
+	for _, storedName := range []string{"film.en.hi", "film.hi"} { // v0.6.0 read the first like the second.
+		title := storeBytes(t, buildArchive(map[string]string{"film.mp4": film, storedName + ".vtt": "WEBVTT\n"})).Package
+		title.Parts = []manifest.Part{{Path: "film.mp4"}, {Path: "film.en.hi.vtt"}}
+		title.Multivariant = strings.ReplaceAll(title.Multivariant, storedName, "film.en.hi")
+		edited, _ := storeEdit(t, title, map[string]string{"film.mp4": film, "film.en.hi.vtt": "WEBVTT\n"}, "")
+		require.Equal(t, title.Multivariant, edited.Multivariant)
+	}
+}

@@ -27,8 +27,8 @@ var (
 	partExtensions     = append(strings.Fields(".mp4 .m4v .m4a .mov .mkv .mka .webm"), subtitleExtensions...)
 	// languageSuffixPattern matches the end of "en", "film.pt-BR", "audio_deu" and "Film.EN".
 	languageSuffixPattern = regexp.MustCompile(`(?:(?:^|[._-])([a-z]{2}(?:-[A-Za-z0-9]{2,4}|_[A-Z]{2})?|[a-z]{3})|\.([A-Z]{2,3}))$`)
-	// hearingImpairedPattern matches the end of "film.en.hi", where hi is not Hindi.
-	hearingImpairedPattern = regexp.MustCompile(`\.([a-z]{2,3})(?:-[A-Za-z0-9]{2,4})?\.(?i:hi)$`)
+	// hearingImpairedPattern matches the end of "film.en.hi", where hi is not Hindi. Many other codes of 3 letters are words.
+	hearingImpairedPattern = regexp.MustCompile(`\.([a-z]{2}|ara|chi|deu|dut|eng|fra|fre|ger|ita|jpn|kor|nld|pol|por|rus|spa|swe|tur|zho)(?:-[A-Za-z0-9]{2,4})?\.(?i:hi)$`)
 	rolesBySuffix          = map[string]manifest.Roles{
 		".default": manifest.RoleDefault, ".forced": manifest.RoleForced, ".sdh": manifest.RoleCaption, ".cc": manifest.RoleCaption, ".commentary": manifest.RoleCommentary,
 	}
@@ -56,16 +56,26 @@ func ValidatePartName(name string) error {
 // An archive has no parts if it has a playlist or an MPD that this rule does not omit.
 func selectParts(files []*hlspackage.File) []*hlspackage.File {
 	parts := slices.DeleteFunc(slices.Clone(files), func(file *hlspackage.File) bool { return ValidatePartName(file.Path) != nil })
-	countHiddenDirectories := func(file *hlspackage.File) int { return strings.Count(path.Dir("/"+file.Path), "/.") }
-	minCount := math.MaxInt
-	for _, file := range parts {
-		minCount = min(minCount, countHiddenDirectories(file))
-	}
-	isHidden := func(file *hlspackage.File) bool { return countHiddenDirectories(file) > minCount }
-	if slices.ContainsFunc(files, func(file *hlspackage.File) bool { return file.HasExtension(".m3u8", ".m3u", ".mpd") && !isHidden(file) }) {
+	isHidden := newHiddenPredicate(parts)
+	if len(slices.DeleteFunc(listEntryCandidates(files), isHidden)) > 0 {
 		return nil
 	}
 	return slices.DeleteFunc(parts, isHidden)
+}
+
+// listEntryCandidates returns the playlists and MPDs.
+func listEntryCandidates(files []*hlspackage.File) []*hlspackage.File {
+	return slices.DeleteFunc(slices.Clone(files), func(file *hlspackage.File) bool { return !file.HasExtension(".m3u8", ".m3u", ".mpd") })
+}
+
+// newHiddenPredicate returns a function that reports whether a file is in more hidden directories than one of files.
+func newHiddenPredicate(files []*hlspackage.File) func(*hlspackage.File) bool {
+	countHiddenDirectories := func(file *hlspackage.File) int { return strings.Count(path.Dir("/"+file.Path), "/.") }
+	minCount := math.MaxInt
+	for _, file := range files {
+		minCount = min(minCount, countHiddenDirectories(file))
+	}
+	return func(file *hlspackage.File) bool { return countHiddenDirectories(file) > minCount }
 }
 
 // titleTrack is one rendition of a title.
@@ -176,9 +186,7 @@ func (b *titleBuilder) resolveLanguageConflicts(storedMultivariant string) {
 			continue
 		}
 		nameLanguage, otherLanguage := t.Language, t.conflictingTag
-		if t.hasWordSuffix && !slices.ContainsFunc(strings.Split(storedMultivariant, "\n"), func(line string) bool {
-			return strings.Contains(line, t.hash) && strings.Contains(line, `LANGUAGE="`+nameLanguage+`"`)
-		}) {
+		if t.hasWordSuffix && !hasLineWith(storedMultivariant, t.hash, `LANGUAGE="`+nameLanguage+`"`) {
 			t.Language, otherLanguage = t.conflictingTag, nameLanguage
 		}
 		b.Warnings = append(b.Warnings, fmt.Sprintf("%q has the language %s in its name and %s in its tag, and is served as %s; to change that, run vodstore tracks set with --language %s",
@@ -199,6 +207,9 @@ func (b *titleBuilder) addSubtitleFile(source io.ReaderAt, file *hlspackage.File
 		return fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
 	name, language, roles := parsePartName(file.Path)
+	if b.legacyParts[file] { // v0.6.0 read the name like that of audio.
+		_, language, roles = parsePartName(name + ".m4a")
+	}
 	return b.addTextTracks(file, textTrack{manifest.Rendition{IsText: true, Name: name, Language: language, Roles: roles}, b.delayCues(file, content)})
 }
 
@@ -219,7 +230,8 @@ func parsePartName(filePath string) (name, language string, roles manifest.Roles
 	for suffix := path.Ext(stem); rolesBySuffix[strings.ToLower(suffix)] != 0; suffix = path.Ext(stem) {
 		stem, roles = strings.TrimSuffix(stem, suffix), roles|rolesBySuffix[strings.ToLower(suffix)]
 	}
-	if match := hearingImpairedPattern.FindStringSubmatch(stem); match != nil && len(track.NormalizeLanguage(match[1])) == 2 && slices.Contains(subtitleExtensions, strings.ToLower(path.Ext(filePath))) {
+	if match := hearingImpairedPattern.FindStringSubmatch(stem); match != nil && len(track.NormalizeLanguage(match[1])) == 2 && !wordSuffixPattern.MatchString("_"+match[1]) &&
+		slices.Contains(subtitleExtensions, strings.ToLower(path.Ext(filePath))) {
 		stem, roles = strings.TrimSuffix(stem, path.Ext(stem)), roles|manifest.RoleCaption
 	}
 	if match := languageSuffixPattern.FindStringSubmatch(stem); match != nil {

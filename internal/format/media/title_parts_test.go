@@ -21,7 +21,7 @@ func TestHearingImpairedSuffixFollowsALanguage(t *testing.T) {
 	_, language, roles := parsePartName("Movie.en.hi.forced.srt")
 	require.Equal(t, "en", language)
 	require.Equal(t, manifest.RoleCaption|manifest.RoleForced, roles)
-	for _, name := range []string{"Movie.hi.srt", "let-it-be.hi.srt", "it.hi.srt", "Movie.en.hi.m4a"} {
+	for _, name := range []string{"Movie.hi.srt", "let-it-be.hi.srt", "it.hi.srt", "chicken.run.hi.srt", "let.it.be.hi.srt", "film.sd.hi.srt", "Movie.en.hi.m4a"} {
 		_, language, roles = parsePartName(name)
 		require.Equal(t, "hi", language, name)
 		require.Zero(t, roles, name)
@@ -53,5 +53,16 @@ func TestLanguageTagOverridesAWordInTheName(t *testing.T) {
 		title.Multivariant = strings.Replace(title.Multivariant, `LANGUAGE="en"`, storedLanguage, 1)
 		title, _ = storeEdit(t, title, map[string]string{"film.mp4": film, "audio_lo.mka": audio, "fr.vtt": "WEBVTT\n"}, "fr.vtt")
 		require.Contains(t, title.Multivariant, storedLanguage)
+	}
+}
+
+func TestPlaylistInHiddenDirectoryIsNoEntry(t *testing.T) {
+	for _, root := range []string{"", ".staging/"} {
+		files := map[string]string{}
+		for _, directory := range []string{root + ".trash/", root + "hls/"} {
+			files[directory+"master.m3u8"] = "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1\nmedia.m3u8\n"
+			files[directory+"media.m3u8"], files[directory+"0.ts"] = "#EXTM3U\n#EXTINF:4,\n0.ts\n#EXT-X-ENDLIST\n", "segment"
+		}
+		require.Contains(t, storeBytes(t, buildArchive(files)).Package.Multivariant, root+"hls/media.m3u8")
 	}
 }
