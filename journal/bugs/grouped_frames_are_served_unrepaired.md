@@ -6,10 +6,10 @@
 
 **Cause.** Players take a PES packet for one frame, and the scan read only its first slice.
 
-**Fix.** The scan counts all pictures. If over 5% lack a timestamp, the stream is remuxed, or gets 415 with a command if its frames are reordered. Two H.264 fields count as one frame.
+**Fix.** The scan counts all pictures. If over 5% lack a timestamp, the stream is remuxed. Two H.264 fields count as one frame.
 
 **Test.** `TestSeveralFramesInEachPESPacketNeedARemux`; `grouped-frames.ts` in `test/player`.
 
-**Cost.** The scan searches the whole video payload for start codes. Such a stream with B-frames was accepted before.
+**Cost.** The scan searches the whole video payload for start codes.
 
-**What failed.** Nothing. Deriving times from picture order counts was not tried.
+**What failed.** The first fix [refused such streams with B-frames](grouped_b_frames_are_refused.md).

@@ -10,6 +10,6 @@
 
 **Test.** `TestLostPESHeaderIsNoReasonForRefusal`.
 
-**Cost.** Such a frame may be shown out of order.
+**Cost.** Such a frame may be shown out of order, unless its [picture order count](grouped_b_frames_are_refused.md) gives its time.
 
 **What failed.** Nothing. Continuity counters were not used, because they miss a loss of 15 or 16 packets.

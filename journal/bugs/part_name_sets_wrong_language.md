@@ -10,6 +10,6 @@
 
 **Test.** `TestHearingImpairedSuffixFollowsALanguage`, `TestNameThatOverridesLanguageTagGetsWarning`, `TestLanguageTagOverridesAWordInTheName`.
 
-**Cost.** An edit relabels such subtitles of a stored title. A Hindi dub named `audio_hi.m4a` and tagged as English is served as English, with the warning.
+**Cost.** A Hindi dub named `audio_hi.m4a` and tagged as English is served as English, with the warning.
 
 **What failed.** The first fix only warned, and still served `audio_lo.m4a` as Lao.
