@@ -1,5 +1,6 @@
 # At 70% of the capacity, the metadata leader dies.
 extends: unequal.yaml
 load: 0.65
+cluster: {admission_reserve: 0.2} # the default
 faults:
   - {at: 5s, action: kill, target: metadata}

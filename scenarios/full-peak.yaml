@@ -3,7 +3,7 @@
 extends: hard-disk.yaml
 viewers: 350000
 duration: 5m
-cluster: {gateways: 100}
+cluster: {gateways: 100, admission_reserve: 0.2} # the default reserve
 fleet:
   - {servers: 1800, channels: 2, fastest: 10.2ms, seek: 5ms, shift_fraction: 0.75, bytes_per_second: 196MB, hiccup_probability: 0.01, hiccup: 400ms}
 catalog:

@@ -2,7 +2,7 @@
 extends: hard-disk.yaml
 viewers_per_disk: 120
 duration: 330s
-cluster: {gateways: 3}
+cluster: {gateways: 3, admission_reserve: 0.2} # the default reserve
 faults:
   - {at: 0s, duration: 45s, action: pause, target: hottest}
   - {at: 60s, duration: 45s, action: slow, target: hottest, factor: 10}

@@ -2,7 +2,7 @@
 extends: peak-eighth.yaml
 ramp: 300s
 warmup: 330s
-cluster: {flash_bytes: 750MB}
+cluster: {flash_bytes: 750MB, admission_reserve: 0}
 fleet:
   - {servers: 225, fastest: 10.2ms, seek: 5ms, shift_fraction: 0.75, bytes_per_second: 196MB, hiccup_probability: 0.01, hiccup: 400ms,
      flash_latency: 100us, flash_bytes_per_second: 500MB}

@@ -4,7 +4,7 @@ load: 0.7
 preroll: 15s
 warmup: 96s
 duration: 2h
-cluster: {cache_fraction: 0.005, admission_reserve: 0}
+cluster: {cache_fraction: 0.005}
 fleet:
   - {servers: 24, fastest: 5ms, slowest: 20ms, shift_fraction: 0.4, hiccup_probability: 0.01, hiccup: 400ms}
 catalog:

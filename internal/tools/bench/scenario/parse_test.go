@@ -120,3 +120,16 @@ func TestOverloadAndHeadlineScenariosUseTheDefaultReserve(t *testing.T) {
 		require.Equal(t, planner.DefaultConfig.AdmissionReserve, s.Cluster.AdmissionReserve, path)
 	}
 }
+
+func TestFaultAndPremiereScenariosUseTheDefaultReserve(t *testing.T) {
+	for _, pattern := range []string{"*fault*", "*-kill-four", "*-rebuild", "*restart*", "*-surge", "*-premiere", "*-crowd", "full-peak"} {
+		paths, err := filepath.Glob("../../../../scenarios/" + pattern + ".yaml")
+		require.NoError(t, err)
+		require.NotEmpty(t, paths, pattern)
+		for _, path := range paths {
+			s, err := Load(path)
+			require.NoError(t, err)
+			require.Equal(t, planner.DefaultConfig.AdmissionReserve, s.Cluster.AdmissionReserve, path)
+		}
+	}
+}
