@@ -70,7 +70,7 @@ var fixtures = []fixture{
 	{name: "slightly-short-audio.mp4", commands: []string{picture + "-t 7.5 " + tone + h264 + "-c:a aac"}, silenceSeconds: 2.42},
 	{name: "slightly-short-video.mp4", commands: []string{"-t 7.5 " + standard}},
 	{name: "slightly-short-video.ts", commands: []string{"-t 8.2 " + standard}},
-	{name: "slides.mp4", commands: []string{standard + "-r 1 -g 5"}, silenceSeconds: 2},
+	{name: "slides.mp4", commands: []string{standard + "-r 1 -g 5"}, silenceSeconds: 1.05},
 	{name: "slow-slides.mp4", commands: []string{"-f lavfi -i testsrc2=size=64x36:rate=0.2:duration=40 " + longTone + h264 + "-g 2 -c:a aac"}},
 	{name: "variable-rate.mp4", commands: []string{standard + `-vf select=lt(t\,3)+not(mod(n\,7)) -vsync vfr`}},
 	{name: "trimmed.mp4", commands: []string{standard + "whole.mp4", "-ss 1 -i whole.mp4 -c copy"}, hasTrimmedFrames: true, warnings: []string{"lead-in of 1.0", "lead-in"}},

@@ -101,6 +101,7 @@ func coverLastPicture(t *track.Track) {
 		decodeTime += int64(sample.Duration)
 	}
 	if ticks := lastPictureTime - decodeTime; ticks >= int64(last.Duration) && t.ToSeconds(ticks) > toleratedUncoveredSeconds {
-		last.Duration = uint32(min(ticks+int64(min(last.Duration, t.Timescale)), math.MaxUint32))
+		// A browser's buffer ends at that picture. hls.js loads a segment again if it ends over 0.2 s later.
+		last.Duration = uint32(min(ticks+int64(min(last.Duration, t.Timescale/20)), math.MaxUint32))
 	}
 }

@@ -69,3 +69,15 @@ func TestSlidesArePresentedAtWholeMicroseconds(t *testing.T) {
 	source = append(mp4.AppendFragmentHeader(source, 1, 0, []track.Sample{{Size: 1, Duration: timescale, CompositionOffset: 2 * timescale, IsSync: true}}), 1)
 	require.Zero(t, int64(storeBytes(t, source).demuxRendition(t, 0).Samples[0].CompositionOffset)*1e6%timescale)
 }
+
+func TestSlowVideoEndsWithItsBufferedRange(t *testing.T) {
+	const hlsJSToleranceMillis = 200
+	samples := []track.Sample{
+		{Size: 1, Duration: 500, CompositionOffset: 500, IsSync: true}, {Size: 1, Duration: 500, CompositionOffset: 1000}, {Size: 1, Duration: 500},
+	}
+	source := mp4.BuildInitSegment(&track.Track{Kind: track.Video, Codec: "avc1", Config: avcConfig, Timescale: 1000})
+	video := storeBytes(t, append(mp4.AppendFragmentHeader(source, 1, 0, samples), 1, 2, 3)).demuxRendition(t, 0)
+	first, lastPicture := video.Samples[0], video.Samples[1]
+	bufferedEndMillis := first.Duration + uint32(lastPicture.CompositionOffset) + lastPicture.Duration
+	require.InDelta(t, bufferedEndMillis, int64(first.CompositionOffset)+video.SumDurations(), hlsJSToleranceMillis)
+}
