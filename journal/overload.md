@@ -38,6 +38,8 @@ A pause that is spread over more than about half a minute goes unnoticed.
 
 ## Crowds
 
+Dispersal is no longer measured: see [viewers_change_behavior](bugs/viewers_change_behavior.md).
+
 | Change | Effect |
 | --- | --- |
 | A gateway's loss adds at most what it had reported | Letting that decay at once overshot to 1.10 in a test, so it stays whole for 30 s |

@@ -1,20 +1,30 @@
-# Viewers stalled when the one paused server changed
-
-Open. The attempt below (`7244f1c`) passed the script and was reverted, with its tests. With `PAUSE_SECONDS=15 FAULT_SECONDS=400`, one run with the fix below stalled for 16.4% of the time, against the finder's 8.7% without it.
-The wait probably makes this case worse: in the first 180 s, that run stalled for 5.7% of the time, and one of v0.6.0 for 0.01%. Both ran on a heavily loaded machine.
+# Viewers stalled when the paused server changed
 
 **Found by** a model-run check of playback.
 
-**Symptom** On 13 slow disks at the admission limit, with another server paused every 4 s, admitted viewers stalled for 8 to 13% of the time.
+**Symptom** On 13 slow disks at the admission limit, admitted viewers stalled for 3 to 13% of the time when another server paused every 4 or 15 s.
 
-**Cause** A read that met a paused holder had another node read the rest of its window, although the read was due in 26 s and the window was still in the paused node's memory.
-Admission reserves one absent server, but not these rereads. The paused node also kept the block that it had not served, and so counted a reader that finished
-the window as one that had left. A higher `LeaveProbability` shortens all new windows.
+**Cause** Each pause makes other disks read the rest of the paused node's windows. Admission reserved one absent server, but not these reads. Two effects enlarged the overload:
 
-**Attempt** A read that is due in over 12 s waits for a holder whose disks were at least 70% busy, until that has been silent for 5 s. A holder that has closed its connection is replaced at once,
-and any other after 2 s if a spare node is nearly idle. A window whose last block was served counts neither as a departure nor in the memory budget.
+- A node that had missed a block counted the reader as departed, which shortened all new windows. With 600 viewers, operations fell from about 16 blocks to 8, with over half of the memory free.
+- A resumed node got no more requests for its windows and evicted them, so the next pause made a disk read the same window again.
 
-**Test** `TestWindowIsNotRereadDuringAShortPause`, `TestWindowIsRereadDuringALongPause`, `TestReaderThatSkipsABlockHasNotLeft`.
-In one run of the script on a heavily loaded machine, about 735 viewers had no stall in 260 s. The two changes were not measured apart.
+**Fix** A window whose last block was served is no departure. A resumed node stays a ninth holder until the window ends. The [default reserve](viewers_change_behavior.md) of 0.2 covers the remaining reads.
 
-**Cost** On busy disks, a pause delays reads of viewers with full buffers by up to 5 s. In that run, 2.6% of the requests exceeded the players' 10 s and were repeated, against 17% in the finder's.
+| Single runs of 400 s | Viewers | Stall ratio, by the length of a pause |
+| --- | --- | --- |
+| Before | 721 | 15 s: 10.3% |
+| The reserve alone | 588 | 4 s: 0.001%, but 572 timeouts in the last 20 s |
+| Departures alone | 640 | 4 s: 3.2%; 8 s: 1.9%; 15 s: 1.2% |
+| Departures and the ninth holder | 640 | 4 s: 0; 8 s: 0.4%; 15 s: 0 |
+| The same, as many as are admitted without a reserve | 711-720 | 4 s: 17%; 15 s: 9.3% |
+| The same with a reserve of 0.15 | 635-665 | 4 s: 2.3%; 15 s: 0 |
+| **All three**, for 500 s | 594-616 | 3, 5, 6, 7, 8 and 10 s: 0 |
+
+**Test** `TestAdmittedStreamsSurviveARotatingPause`, `TestReaderThatSkipsABlockHasNotLeft`, `TestResumedNodeRemainsASpareHolderOfItsWindow`, and the script.
+
+**Cost** This fleet admits about 605 viewers instead of 710. For the rest of an interrupted window, each segment takes 12 reports and 9 fragments.
+The margin is about a tenth: 670 viewers still stall for 4 to 6%. With pauses of 3 to 7 s, up to 4% of the requests exceed the players' 10 s and are repeated.
+
+**What failed** Waiting up to 5 s for the paused holder (`7244f1c`) passed with pauses of 4 s, and seemed worse with 15 s. Leaving queued windows out of the memory budget gave
+no consistent gain, and was worse in the simulator. Never replacing overdue requests gave none either. Without a reserve, the first two changes do not prevent the collapse, and with pauses of 4 s they may deepen it.

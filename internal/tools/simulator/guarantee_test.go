@@ -111,11 +111,11 @@ func TestAdmittedStreamsSurviveOverloadsOfHardDisks(t *testing.T) {
 }
 
 // runOnSlowDisks runs a variant of scenarios/overload-hard-disk.yaml with a sixth of its disk speed and memory.
-func runOnSlowDisks(t *testing.T, name string) report.Summary {
-	return runSurge(t, loadFile(t, name,
+func runOnSlowDisks(t *testing.T, name string, overrides ...string) report.Summary {
+	return runSurge(t, loadFile(t, name, append(overrides,
 		"{seed: 1, duration: 10m, byte_scale: 0.0002, cluster: {storage_cache_bytes: 350MB}}",
 		"catalog: {groups: [{videos: 50, length: 30m, zipf: 0.8}]}",
-		"fleet: [{servers: 13, fastest: 61ms, seek: 30ms, shift_fraction: 0.75, bytes_per_second: 33MB, hiccup_probability: 0.01, hiccup: 400ms}]"), 6)
+		"fleet: [{servers: 13, fastest: 61ms, seek: 30ms, shift_fraction: 0.75, bytes_per_second: 33MB, hiccup_probability: 0.01, hiccup: 400ms}]")...), 6)
 }
 
 func TestAdmittedStreamsSurviveMoreFrequentSwitches(t *testing.T) {

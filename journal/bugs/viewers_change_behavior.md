@@ -1,0 +1,29 @@
+# Admitted viewers stalled after changing their behavior
+
+Fixed up to a rise of their cost by the factor 1.25. A larger rise stays open, because [no reserve covers all](../../docs/scheduling.md#the-reserve).
+
+**Found by** the overload benchmarks.
+
+**Symptom** Viewers stalled for 6.2% of the time in `overload-frequent-switches.yaml`. With a reserve of 0.2, a crowd that began to seek every 5 minutes still stalled for 3.9%.
+
+**Cause** Admission filled the disks at the viewers' present cost, and cannot be taken back. It also extrapolated that a crowd without seeks would stay in a small cache, and admitted three times the viewers that it otherwise would.
+
+**Fix** `--admission-reserve` defaults to 0.2. It applies only to the limit with a paused server, since the other limit already falls as the queues grow. Every crowd is forecast as dispersed.
+
+| Reserve; slow disks, simulated | Five times the seeks | Six times the switches |
+| --- | --- | --- |
+| 0, two seeds | 6.1-6.5% | 12-20% |
+| 0.1, two seeds | 2.4-4.0% | 0-0.4% |
+| 0.15 | 0.7% | 0.5% |
+| **0.2**, two seeds | 0.1-0.7% | 0 |
+| 0.25 | 0.002% | 0 |
+
+A simulated CDN that lost its contents and cached them again caused a stall ratio of 0.007% in the next 2 minutes. One that stopped caching caused 48%. Neither was run on a real cluster.
+
+**Test** `TestAdmittedStreamsSurviveMoreFrequentSwitches`, `TestAdmittedStreamsSurviveMoreFrequentSeeks`, `TestAdmittedCrowdSurvivesItsDispersal`. `TestAdmittedStreamsSurviveSeeksBeyondTheReserve` is an expected failure.
+
+**Cost** `hard-disk-library.yaml` carries 114 viewers for each disk instead of at least 137. A crowd beyond the disks' capacity needs caches for its whole video: with a twentieth of it,
+`crowd-gateway-restart.yaml` refuses 2,890 of 3,240 starts instead of about 300 (simulated). That scenario now has such caches.
+
+**What failed** Not counting readers of queued windows as departed, and leaving those windows out of the memory budget, gained nothing in the simulator: the disks lack the time.
+A lower priority for streams above their admitted cost was not built, because here all streams exceed it. Until its first seek, a crowd that will disperse is identical to one that will not.
