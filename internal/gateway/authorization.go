@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"io"
 	"net/http"
 	"slices"
 	"strings"
@@ -47,8 +48,8 @@ func (p principal) isAllowed(pattern string) bool {
 }
 
 // findPrincipal looks tokens up by digest, so its duration reveals nothing about them.
-func (g *gateway) findPrincipal(request *http.Request) (caller principal, found bool) {
-	scheme, token, _ := strings.Cut(request.Header.Get("Authorization"), " ")
+func (g *gateway) findPrincipal(authorization string) (caller principal, found bool) {
+	scheme, token, _ := strings.Cut(authorization, " ")
 	loaded, digest := g.secrets.Load(), credentials.DigestToken(strings.TrimSpace(token))
 	if caller, found = loaded.fullTokens[digest]; !found {
 		caller, found = loaded.scopedTokens[digest]
@@ -56,12 +57,35 @@ func (g *gateway) findPrincipal(request *http.Request) (caller principal, found 
 	return caller, found && strings.EqualFold(scheme, "Bearer")
 }
 
+// checkRevocation is for a request that authorizeAPI has already allowed.
+func (g *gateway) checkRevocation(authorization, pattern string) error {
+	if caller, found := g.findPrincipal(authorization); !found || !caller.isAllowed(pattern) {
+		return api.NewProblem(http.StatusForbidden, "the API token has been revoked")
+	}
+	return nil
+}
+
+// revocableBody drops the bytes that arrive after a revocation, so a client cannot keep a write open beyond it.
+type revocableBody struct {
+	io.ReadCloser
+	checkToken func() error
+}
+
+func (b *revocableBody) Read(destination []byte) (int, error) {
+	count, err := b.ReadCloser.Read(destination)
+	if err := b.checkToken(); err != nil {
+		return 0, err
+	}
+	return count, err
+}
+
 // authorizeAPI serves the routes of mux that the request's token allows, and audits each write.
 func (g *gateway) authorizeAPI(mux *http.ServeMux) http.Handler {
 	next := g.addRebuildGate(describeRoutingErrors(mux))
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		writer.Header().Set("Cache-Control", "no-store")
-		caller, found := g.findPrincipal(request)
+		authorization := request.Header.Get("Authorization")
+		caller, found := g.findPrincipal(authorization)
 		if !found {
 			writer.Header().Set("WWW-Authenticate", "Bearer")
 			api.NewProblem(http.StatusUnauthorized, "the API token is missing or wrong; send Authorization: Bearer <token>").Write(writer)
@@ -73,13 +97,17 @@ func (g *gateway) authorizeAPI(mux *http.ServeMux) http.Handler {
 			defer audited.logOnce(0) // The handler aborted without a response.
 			writer = audited
 		}
-		if _, pattern := mux.Handler(request); pattern != "" && !caller.isAllowed(pattern) {
+		_, pattern := mux.Handler(request)
+		if pattern != "" && !caller.isAllowed(pattern) {
 			api.NewProblem(http.StatusForbidden, "token %q has the scopes %v, which do not allow %s", caller.name, caller.scopes, pattern).Write(writer)
 			return
 		}
 		if isWrite && !g.waitForClock(request.Context()) {
 			g.writeError(writer, request, api.NewProblem(http.StatusServiceUnavailable, "the gateway is starting and has reached too few metadata members and other nodes to check its clock"))
 			return
+		}
+		if isWrite && request.ContentLength != 0 {
+			request.Body = &revocableBody{ReadCloser: request.Body, checkToken: func() error { return g.checkRevocation(authorization, pattern) }}
 		}
 		next.ServeHTTP(writer, request)
 	})

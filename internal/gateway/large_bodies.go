@@ -25,23 +25,38 @@ func (g *gateway) limitBodyMemory(maxBytes int64, handler handlerFunc) handlerFu
 		extendReadDeadline(writer)
 		head, err := io.ReadAll(io.LimitReader(request.Body, minLargeBodyBytes))
 		if err != nil {
-			return api.NewProblem(http.StatusBadRequest, "invalid JSON body: %s", err)
+			return describeBodyError("invalid JSON body", err)
 		}
+		var remainder io.Reader = request.Body
 		if len(head) == minLargeBodyBytes {
 			byteCount := request.ContentLength
 			if byteCount < 0 || byteCount > maxBytes {
 				byteCount = maxBytes
 			}
 			reservedBytes := min(memoryPerBodyByte*byteCount, divideMemory(&g.config).bodies)
-			ctx, cancel := context.WithTimeout(request.Context(), bodyMemoryTimeout)
-			defer cancel()
-			if g.bodyMemory.Acquire(ctx, reservedBytes) != nil {
-				return api.NewProblem(http.StatusServiceUnavailable, "other requests use the share of --memory-bytes for JSON bodies of %d bytes or more", minLargeBodyBytes)
+			if !g.bodyMemory.TryAcquire(reservedBytes) {
+				// An unread body would fill the flow control window of its HTTP/2 connection, which the memory's holder may need.
+				file, err := g.config.SpoolDir.CreateFile()
+				if err != nil {
+					return g.describeSpoolError(err)
+				}
+				defer file.Close()
+				spooledBytes, err := io.Copy(file, io.LimitReader(request.Body, maxBytes))
+				if err != nil {
+					return g.describeSpoolError(err)
+				}
+				extendReadDeadline(writer)
+				remainder = io.NewSectionReader(file, 0, spooledBytes)
+				ctx, cancel := context.WithTimeout(request.Context(), bodyMemoryTimeout)
+				defer cancel()
+				if g.bodyMemory.Acquire(ctx, reservedBytes) != nil {
+					return api.NewProblem(http.StatusServiceUnavailable, "other requests use the share of --memory-bytes for JSON bodies of %d bytes or more", minLargeBodyBytes)
+				}
 			}
 			defer g.bodyMemory.Release(reservedBytes)
 		}
 		buffered := *request
-		buffered.Body = io.NopCloser(io.MultiReader(bytes.NewReader(head), request.Body))
+		buffered.Body = io.NopCloser(io.MultiReader(bytes.NewReader(head), remainder))
 		return handler(writer, &buffered)
 	}
 }

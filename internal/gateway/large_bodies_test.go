@@ -7,9 +7,13 @@ import (
 	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
+
+	"github.com/sovira/vodstore/internal/gateway/spool"
 )
 
 func TestOnlyLargeBodiesWaitForMemory(t *testing.T) {
@@ -38,4 +42,38 @@ func TestOnlyLargeBodiesWaitForMemory(t *testing.T) {
 			}))
 		}
 	})
+}
+
+func TestBodyThatWaitsForMemoryDoesNotBlockItsHTTP2Connection(t *testing.T) {
+	g := &gateway{config: Config{MemoryBytes: minMemoryBytes, SpoolDir: spool.Directory(t.TempDir())}}
+	require.NoError(t, g.config.ResolveMemory())
+	g.bodyMemory = semaphore.NewWeighted(divideMemory(&g.config).bodies)
+	expected := strings.Repeat("abc", minLargeBodyBytes)
+	handler := g.limitBodyMemory(maxPatternsBodyBytes, func(writer http.ResponseWriter, request *http.Request) error {
+		body, err := io.ReadAll(request.Body)
+		_, _ = writer.Write(body)
+		return err
+	})
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) { _ = handler(writer, request) }))
+	server.EnableHTTP2 = true
+	server.StartTLS()
+	defer server.Close()
+	client := server.Client()
+	client.Timeout, client.Transport.(*http.Transport).MaxConnsPerHost = time.Minute, 1
+	var requests errgroup.Group
+	bodies := make([][]byte, 6)
+	for index := range bodies {
+		requests.Go(func() error {
+			response, err := client.Post(server.URL, "", strings.NewReader(expected))
+			if err == nil {
+				defer response.Body.Close()
+				bodies[index], err = io.ReadAll(response.Body)
+			}
+			return err
+		})
+	}
+	require.NoError(t, requests.Wait())
+	for _, body := range bodies {
+		require.Zero(t, strings.Compare(expected, string(body)), "the handler received %d bytes", len(body))
+	}
 }

@@ -89,6 +89,14 @@ func toProblem(err error) *api.Problem {
 	return api.NewProblem(http.StatusInternalServerError, "%s", err)
 }
 
+// describeBodyError keeps the problem of a revocableBody.
+func describeBodyError(description string, err error) error {
+	if problem, found := errors.AsType[*api.Problem](err); found {
+		return problem
+	}
+	return api.NewProblem(http.StatusBadRequest, "%s: %s", description, err)
+}
+
 func readJSON(writer http.ResponseWriter, request *http.Request, value any) error {
 	return readLimitedJSON(writer, request, maxJSONBodyBytes, value)
 }
@@ -98,7 +106,7 @@ func readLimitedJSON(writer http.ResponseWriter, request *http.Request, maxBytes
 	decoder := json.NewDecoder(http.MaxBytesReader(writer, request.Body, maxBytes))
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(value); err != nil {
-		return api.NewProblem(http.StatusBadRequest, "invalid JSON body: %s", err)
+		return describeBodyError("invalid JSON body", err)
 	}
 	endOffset := decoder.InputOffset()
 	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {

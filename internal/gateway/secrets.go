@@ -12,7 +12,8 @@ import (
 	"github.com/sovira/vodstore/internal/rpc/credentials"
 )
 
-const secretsReloadInterval = 2 * time.Second
+// secretsReloadInterval is half of the time in which a removal applies.
+const secretsReloadInterval = time.Second
 
 // temporarySigningKeys replaces a file without a valid key, because every record has a signed path.
 var temporarySigningKeys = signing.Keys{rand.Text()}
@@ -44,10 +45,8 @@ func (g *gateway) readSecrets(loaded secrets) (*secrets, error) {
 		}
 	}
 	keys, keysErr := g.node.Credentials.ReadSecrets(credentials.SigningKeysFile)
-	if len(keys) > 0 {
+	if keysErr == nil || errors.Is(keysErr, credentials.ErrInvalidSecrets) {
 		loaded.signingKeys = keys
-	} else if errors.Is(keysErr, credentials.ErrInvalidSecrets) {
-		loaded.signingKeys = temporarySigningKeys
 	}
 	var certificateErr error
 	if g.config.TLSCertificate != "" {
@@ -68,16 +67,33 @@ func (g *gateway) loadSecrets() error {
 }
 
 func (g *gateway) reloadSecrets(ctx context.Context) {
-	var previousErr error
+	previous, oldest := g.secrets.Load(), g.secrets.Load()
 	wait.Repeat(ctx, secretsReloadInterval, func() {
-		loaded, err := g.readSecrets(*g.secrets.Load())
+		latest, err := g.readSecrets(*previous)
 		if err != nil {
 			g.node.Logger.Error("some secrets could not be reloaded", "error", err)
 		}
 		// A first error may be a file that is being written.
-		if err == nil || previousErr != nil {
-			g.secrets.Store(loaded)
+		if err == nil || previous.hasReloadError {
+			g.secrets.Store(latest.replaceEmptyFiles(previous, oldest))
 		}
-		previousErr = err
+		previous, oldest = latest, previous
 	})
+}
+
+// replaceEmptyFiles uses the two earlier reads, because a copy in place truncates a file before it writes it.
+// An empty file of scoped tokens is also a valid revocation, which must not wait for a third read.
+func (s secrets) replaceEmptyFiles(previous, oldest *secrets) *secrets {
+	if len(s.scopedTokens) == 0 {
+		s.scopedTokens = previous.scopedTokens
+	}
+	for _, fallback := range []*secrets{previous, oldest, {signingKeys: temporarySigningKeys}} {
+		if len(s.fullTokens) == 0 {
+			s.fullTokens = fallback.fullTokens
+		}
+		if len(s.signingKeys) == 0 {
+			s.signingKeys = fallback.signingKeys
+		}
+	}
+	return &s
 }

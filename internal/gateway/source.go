@@ -4,7 +4,6 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/gateway/response"
 	"github.com/sovira/vodstore/internal/gateway/takedown"
 )
@@ -25,8 +24,8 @@ func (g *gateway) getSource(writer http.ResponseWriter, request *http.Request, i
 	header.Set("Etag", version.EntityTag[0])
 	lease := takedown.NewLease(&placement.Record, startedAt)
 	guard := response.NewGuard(writer, request, startedAt, func() error {
-		if caller, found := g.findPrincipal(request); !found || !caller.isAllowed(request.Pattern) {
-			return api.NewProblem(http.StatusForbidden, "the API token has been revoked")
+		if err := g.checkRevocation(request.Header.Get("Authorization"), request.Pattern); err != nil {
+			return err
 		}
 		return deferRevocation(startedAt, g.versions.Takedowns.RenewLease(request.Context(), &lease))
 	})

@@ -144,7 +144,7 @@ func (g *gateway) describeSpoolError(err error) error {
 	if errors.Is(err, os.ErrDeadlineExceeded) {
 		return api.NewProblem(http.StatusRequestTimeout, "no part of the request body has arrived for %s, or it arrives at under 1.1 kbit/s", bodyIdleTimeout)
 	}
-	return api.NewProblem(http.StatusBadRequest, "the request body is incomplete: %s", err)
+	return describeBodyError("the request body is incomplete", err)
 }
 
 func newUploadLimitProblem() error {

@@ -84,7 +84,7 @@ func (g *gateway) getVideo(writer http.ResponseWriter, request *http.Request, id
 	}
 	record := g.describeVideo(placement)
 	g.readManifestFields(request.Context(), placement, record)
-	if caller, _ := g.findPrincipal(request); !caller.isAllowed("GET /v1/videos") {
+	if caller, _ := g.findPrincipal(request.Header.Get("Authorization")); !caller.isAllowed("GET /v1/videos") {
 		record.Warnings = nil // They name hidden files.
 	}
 	return writeRecord(writer, http.StatusOK, record)

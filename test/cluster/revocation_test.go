@@ -2,13 +2,16 @@ package cluster_test
 
 import (
 	"archive/tar"
+	"bufio"
 	"bytes"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"os"
 	"path"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 	"testing/fstest"
@@ -92,6 +95,49 @@ func TestRevocationEndsOpenResponses(t *testing.T) {
 	require.NoError(t, os.WriteFile(filepath.Join(h.CredentialsDirectory, credentials.SigningKeysFile), []byte("new-key-0123456789\n"), 0o600))
 	time.Sleep(revocationTimeout)
 	assertReadResult(t, revoked, io.ErrUnexpectedEOF)
+}
+
+func TestRevocationEndsOpenWrites(t *testing.T) {
+	t.Parallel()
+	h := startHarness(t, twelveServers)
+	loaded, err := credentials.Load(h.CredentialsDirectory)
+	require.NoError(t, err)
+	token, err := loaded.AddScopedToken("editor", []string{"upload", "operate"})
+	require.NoError(t, err)
+	waitForStatus := func(expected int) {
+		require.EventuallyWithT(t, func(t *assert.CollectT) {
+			h.get(t, "/v1/videos", "Authorization", "Bearer "+token).requireStatus(t, expected)
+		}, waitTimeout, pollInterval)
+	}
+	waitForStatus(http.StatusOK)
+	created := h.send(t, http.MethodPost, "/v1/uploads/", nil, "Tus-Resumable", "1.0.0", "Upload-Length", "2", "Upload-Metadata", "id ZmlsbQ==,segment_bytes MTAwMDA=").requireStatus(t, http.StatusCreated)
+	var completions []func()
+	for _, operation := range []string{"PUT /v1/videos/film?segment_bytes=10000", "PATCH " + created.header.Get("Location"), "PUT /v1/videos/film/public-files", "PUT /v1/nodes/storage-0/maintenance"} {
+		connection, err := net.Dial("tcp", strings.TrimPrefix(h.gateway, "http://"))
+		require.NoError(t, err)
+		t.Cleanup(func() { connection.Close() })
+		reader := bufio.NewReader(connection)
+		sendText := func(text string, expectedStatus int) {
+			_, err := io.WriteString(connection, text)
+			require.NoError(t, err)
+			received, err := http.ReadResponse(reader, nil)
+			require.NoError(t, err)
+			defer received.Body.Close()
+			assert.Equal(t, expectedStatus, received.StatusCode, operation)
+		}
+		header := "Host: gateway\r\nAuthorization: Bearer " + token + "\r\nExpect: 100-continue\r\nContent-Length: 2\r\n"
+		if strings.HasPrefix(operation, http.MethodPatch) {
+			header += "Tus-Resumable: 1.0.0\r\nUpload-Offset: 0\r\nContent-Type: application/offset+octet-stream\r\n"
+		}
+		sendText(operation+" HTTP/1.1\r\n"+header+"\r\n", http.StatusContinue)
+		completions = append(completions, func() { sendText("{}", http.StatusForbidden) })
+	}
+	require.NoError(t, loaded.RevokeScopedToken("editor"))
+	waitForStatus(http.StatusUnauthorized)
+	for _, completeRequest := range completions {
+		completeRequest()
+	}
+	h.get(t, "/v1/videos/film").requireStatus(t, http.StatusNotFound)
 }
 
 func TestGatewayWithoutMetadataServesOnlyOnEvidence(t *testing.T) {

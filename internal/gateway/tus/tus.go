@@ -133,6 +133,9 @@ type countedBody struct {
 func (b *countedBody) Read(destination []byte) (int, error) {
 	count, err := b.ReadCloser.Read(destination)
 	b.byteCount, b.hasEnded = b.byteCount+int64(count), errors.Is(err, io.EOF)
+	if problem, found := errors.AsType[*api.Problem](err); found {
+		return count, convertProblem(problem)
+	}
 	return count, err
 }
 
