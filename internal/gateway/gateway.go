@@ -102,7 +102,6 @@ type gateway struct {
 	fence       controllerFence
 
 	uploadSlots *semaphore.Weighted
-	bodyMemory  *semaphore.Weighted
 	trackEdits  videoLocks
 	markers     *markers.Writer
 
@@ -205,7 +204,6 @@ func newGateway(config Config, process *node.Node, store *catalog.Catalog) *gate
 		registryLoaded: make(chan struct{}),
 		nodesConnected: make(chan struct{}),
 		uploadSlots:    semaphore.NewWeighted(maxUploadCount),
-		bodyMemory:     semaphore.NewWeighted(limits.bodies),
 	}
 	g.reader = fetch.NewReader(fetch.Config{
 		Credentials:   process.Credentials,

@@ -7,6 +7,8 @@ import (
 	"net/http"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/sovira/vodstore/api"
 )
 
@@ -16,11 +18,15 @@ const (
 	// memoryPerBodyByte covers the decoder's buffer, the decoded values and their copies.
 	memoryPerBodyByte = 8
 	bodyMemoryTimeout = 25 * time.Second
+	// largeBodyRouteCount is the number of routes that divide memoryLimits.bodies.
+	largeBodyRouteCount = 3
 )
 
 // limitBodyMemory reserves memory for a large JSON body of at most maxBytes while handler runs.
-// One request at a time may exceed memoryLimits.bodies.
+// Each route has its own share, so that no other operation delays a takedown. One request at a time may exceed it.
 func (g *gateway) limitBodyMemory(maxBytes int64, handler handlerFunc) handlerFunc {
+	shareBytes := divideMemory(&g.config).bodies / largeBodyRouteCount
+	memory := semaphore.NewWeighted(shareBytes)
 	return func(writer http.ResponseWriter, request *http.Request) error {
 		extendReadDeadline(writer)
 		head, err := io.ReadAll(io.LimitReader(request.Body, minLargeBodyBytes))
@@ -33,8 +39,8 @@ func (g *gateway) limitBodyMemory(maxBytes int64, handler handlerFunc) handlerFu
 			if byteCount < 0 || byteCount > maxBytes {
 				byteCount = maxBytes
 			}
-			reservedBytes := min(memoryPerBodyByte*byteCount, divideMemory(&g.config).bodies)
-			if !g.bodyMemory.TryAcquire(reservedBytes) {
+			reservedBytes := min(memoryPerBodyByte*byteCount, shareBytes)
+			if !memory.TryAcquire(reservedBytes) {
 				// An unread body would fill the flow control window of its HTTP/2 connection, which the memory's holder may need.
 				file, err := g.config.SpoolDir.CreateFile()
 				if err != nil {
@@ -49,11 +55,11 @@ func (g *gateway) limitBodyMemory(maxBytes int64, handler handlerFunc) handlerFu
 				remainder = io.NewSectionReader(file, 0, spooledBytes)
 				ctx, cancel := context.WithTimeout(request.Context(), bodyMemoryTimeout)
 				defer cancel()
-				if g.bodyMemory.Acquire(ctx, reservedBytes) != nil {
+				if memory.Acquire(ctx, reservedBytes) != nil {
 					return api.NewProblem(http.StatusServiceUnavailable, "other requests use the share of --memory-bytes for JSON bodies of %d bytes or more", minLargeBodyBytes)
 				}
 			}
-			defer g.bodyMemory.Release(reservedBytes)
+			defer memory.Release(reservedBytes)
 		}
 		buffered := *request
 		buffered.Body = io.NopCloser(io.MultiReader(bytes.NewReader(head), remainder))

@@ -11,7 +11,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/sovira/vodstore/internal/gateway/spool"
 )
@@ -20,23 +19,29 @@ func TestOnlyLargeBodiesWaitForMemory(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		g := &gateway{config: Config{MemoryBytes: minMemoryBytes}}
 		require.NoError(t, g.config.ResolveMemory())
-		g.bodyMemory = semaphore.NewWeighted(divideMemory(&g.config).bodies)
+		var nextHandler handlerFunc
+		newRoute := func() handlerFunc {
+			return g.limitBodyMemory(maxPatternsBodyBytes, func(writer http.ResponseWriter, request *http.Request) error { return nextHandler(writer, request) })
+		}
+		route, otherRoute := newRoute(), newRoute()
 		for _, isChunked := range []bool{false, true} {
-			sendBody := func(byteCount int, runInHandler func()) error {
+			sendBody := func(route handlerFunc, byteCount int, runInHandler func()) error {
 				request := httptest.NewRequest(http.MethodPut, "/", strings.NewReader(strings.Repeat(" ", byteCount)))
 				if isChunked {
 					request.ContentLength = -1
 				}
-				return g.limitBodyMemory(maxPatternsBodyBytes, func(_ http.ResponseWriter, request *http.Request) error {
+				nextHandler = func(_ http.ResponseWriter, request *http.Request) error {
 					receivedBytes, err := io.Copy(io.Discard, request.Body)
 					require.EqualValues(t, byteCount, receivedBytes)
 					runInHandler()
 					return err
-				})(httptest.NewRecorder(), request)
+				}
+				return route(httptest.NewRecorder(), request)
 			}
-			require.NoError(t, sendBody(2*minLargeBodyBytes, func() {
-				require.NoError(t, sendBody(minLargeBodyBytes-1, func() {}))
-				err := sendBody(2*minLargeBodyBytes, func() {})
+			require.NoError(t, sendBody(route, 2*minLargeBodyBytes, func() {
+				require.NoError(t, sendBody(route, minLargeBodyBytes-1, func() {}))
+				require.NoError(t, sendBody(otherRoute, 2*minLargeBodyBytes, func() {}))
+				err := sendBody(route, 2*minLargeBodyBytes, func() {})
 				require.Error(t, err)
 				require.Equal(t, http.StatusServiceUnavailable, toProblem(err).Status)
 			}))
@@ -47,7 +52,6 @@ func TestOnlyLargeBodiesWaitForMemory(t *testing.T) {
 func TestBodyThatWaitsForMemoryDoesNotBlockItsHTTP2Connection(t *testing.T) {
 	g := &gateway{config: Config{MemoryBytes: minMemoryBytes, SpoolDir: spool.Directory(t.TempDir())}}
 	require.NoError(t, g.config.ResolveMemory())
-	g.bodyMemory = semaphore.NewWeighted(divideMemory(&g.config).bodies)
 	expected := strings.Repeat("abc", minLargeBodyBytes)
 	handler := g.limitBodyMemory(maxPatternsBodyBytes, func(writer http.ResponseWriter, request *http.Request) error {
 		body, err := io.ReadAll(request.Body)

@@ -12,4 +12,4 @@
 
 **Cost.** Such a request gets 503 after waiting for 25 s. One at a time may exceed the share: refused lists of 3.5 million patterns took the gateway to 536 MiB.
 
-**What failed.** A reservation for every body would let a slow load of view counts delay takedowns.
+**What failed.** A reservation for every body would let a slow load of view counts delay takedowns. One share for all routes [still did](large_body_delays_hide.md).
