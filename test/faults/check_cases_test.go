@@ -276,8 +276,10 @@ func TestCheckerRequiresEvidenceForARefusedStart(t *testing.T) {
 		"fast segments":         {segments: repeatSegment(4, 197, 198), expected: promiseAdmitted},
 		"earlier late segments": {segments: repeatSegment(4, 180, 184), expected: promiseAdmitted},
 		"paused server":         {injected: fault{Kind: "storage pause", End: 300 * second}, expected: promiseAdmitted},
-		"hung disk":             {injected: fault{Kind: "storage hung-disk", End: 300 * second}, expected: knownIssuePrefix + "hung_disks_refuse_starts"},
-		"recent CPU shortage":   {injected: fault{Kind: cpuShortageKind, End: 90 * second}, expected: knownIssuePrefix + "needless_refusals"},
+		"hung disk":             {injected: fault{Kind: "storage hung-disk", End: 300 * second}, expected: promiseAdmitted},
+		"controller partition":  {injected: fault{Kind: "controller partition", End: 300 * second}, expected: promiseAdmitted},
+		"short CPU shortage":    {injected: fault{Kind: cpuShortageKind, Start: 177 * second, End: 180 * second}, expected: promiseAdmitted},
+		"recent CPU shortage":   {injected: fault{Kind: cpuShortageKind, End: 90 * second}, expected: issueNeedlessRefusal},
 		"earlier CPU shortage":  {injected: fault{Kind: cpuShortageKind, End: 70 * second}, expected: promiseAdmitted},
 	} {
 		violations := checkHistory(append(example.segments, refusal), []fault{example.injected}, example.isSaturated)

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"time"
 
@@ -21,18 +20,30 @@ const (
 	lateRequestWindow = 15 * time.Second
 	// planRecoveryTime is how long after a fault the plan may still reflect it.
 	planRecoveryTime = 10 * time.Second
+	// A gateway relaxes its limit in relaxationFactor times the duration of its saturation, or at most maxRelaxationTime.
+	relaxationFactor, maxRelaxationTime = 6, 2 * time.Minute
+
+	issueNeedlessRefusal promise = knownIssuePrefix + "needless_refusals"
 )
 
-// knownRefusals are the known issues that refuse starts during a fault whose Kind contains faultKind, and for duration after it.
-var knownRefusals = []struct {
-	issue     promise
-	faultKind string
-	duration  time.Duration
-}{
-	{knownIssuePrefix + "hung_disks_refuse_starts", "hung-disk", 0},
-	{knownIssuePrefix + "partitioned_controller_refuses_starts", "controller partition", planRecoveryTime},
-	{knownIssuePrefix + "needless_refusals", "upgrade", planRecoveryTime},
-	{knownIssuePrefix + "needless_refusals", cpuShortageKind, 2 * time.Minute},
+// isKnownRefusal reports whether issueNeedlessRefusal covers start, because of an upgrade or a shortage of CPU time.
+func (c *checker) isKnownRefusal(start *operation) bool {
+	var shortageDuration int64
+	for _, injected := range c.faults {
+		switch {
+		case injected.Kind == cpuShortageKind:
+			shortageDuration += injected.End - injected.Start
+			injected.End += min(relaxationFactor*shortageDuration, int64(maxRelaxationTime))
+		case strings.Contains(injected.Kind, "upgrade"):
+			injected.End += int64(planRecoveryTime)
+		default:
+			continue
+		}
+		if injected.overlaps(start) {
+			return true
+		}
+	}
+	return false
 }
 
 // checkRefusedStart requires evidence of overload for a start that admission has refused.
@@ -41,14 +52,8 @@ func (c *checker) checkRefusedStart(start *operation) {
 		return
 	}
 	broken := promiseAdmitted
-	for _, known := range knownRefusals {
-		if slices.ContainsFunc(c.faults, func(injected fault) bool {
-			injected.End += int64(known.duration)
-			return strings.Contains(injected.Kind, known.faultKind) && injected.overlaps(start)
-		}) {
-			broken = known.issue
-			break
-		}
+	if c.isKnownRefusal(start) {
+		broken = issueNeedlessRefusal
 	}
 	c.report(broken, start, "%s; faults: %s", start.Error, c.describeFaults(start))
 }

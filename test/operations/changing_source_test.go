@@ -106,6 +106,9 @@ func (f *fixture) testGrownFileKeepsConfirmedVideo(t *testing.T) {
 			require.Equal(t, 1, f.runCommand(t, nil, append([]string{"upload", id, filepath.Join(directory, "0.mp4")}, flags...)...).exitCode)
 			isCurrent := f.requireSuccess(t, "download", id, "-") == string(generateClip(0))
 			if isReplacement && !isCurrent {
+				list, err := f.client.ListVersions(t.Context(), id)
+				require.NoError(t, err)
+				require.Len(t, list.Versions, 2, "the confirmed version must stay retained")
 				t.Skip("known issue changed_file_undoes_confirmed_upload: the failed upload has rolled back a version that another one had skipped as identical")
 			}
 			require.True(t, isCurrent)
