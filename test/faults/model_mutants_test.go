@@ -14,7 +14,7 @@ var runsRandomMutants = flag.Bool("random-mutants", false, "check that the model
 // modelMutants each bring back a fault of v0.5.0's recovery, or its counterpart in the present design.
 var modelMutants = []mutant{
 	newModelMutant("rebuild-without-late-nodes", "late-homes-of-a-rollback", "controller/recovery/survey.go",
-		"<= markers.MaxUnreadNodes", "<= 3*markers.MaxUnreadNodes"),
+		"return len(c.unread)+c.emptiedCount <= markers.MaxUnreadNodes", "return len(c.unread)+c.emptiedCount <= 3*markers.MaxUnreadNodes"),
 	newModelMutant("registered-nodes-as-fleet", "rebuild-with-late-nodes", "controller/recovery/survey.go",
 		"survey := surveys[id]\n", "survey := surveys[id]\nif !slices.ContainsFunc(registered, func(node cluster.Node) bool { return node.ID == id }) { continue }\n"),
 	newModelMutant("earlier-patterns-win", "hiding-while-a-node-returns", "controller/recovery/evidence.go",
