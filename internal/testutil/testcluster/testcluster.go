@@ -24,9 +24,9 @@ import (
 
 // Tests reserve ports in blocks below the kernel's ephemeral range.
 const (
-	firstPort      = 26000
+	firstPort      = 12000
 	portsPerBlock  = 100
-	portBlockCount = 60
+	portBlockCount = 200
 )
 
 // Cluster is a running cluster that stops when its test ends.
