@@ -4,10 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/big"
 	"strconv"
 
-	"github.com/zeebo/xxh3"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
@@ -27,9 +25,6 @@ const (
 	shardCountKey = "c/shard-count"
 	// verifyShardCount reads up to maxSampledRecords of each shard, and refuses no count for a total below minSampledRecords.
 	minSampledRecords, maxSampledRecords = 16, 64
-	// The hashes of all IDs in shard 0 are multiples of the true count. minDivisorSamples of them
-	// have a larger common divisor with a probability of 1e-6, which halves with each further one.
-	minDivisorSamples = 20
 )
 
 // withShardCountHeader omits streams, because each of them follows a unary call.
@@ -58,7 +53,7 @@ func (c *Catalog) checkStoredShardCount(ctx context.Context, shard *shard, entry
 	if err := decodeValue(entry, &storedCount); err != nil || storedCount == len(c.shards) {
 		return err
 	}
-	// A client with too few shards cannot notice that in a small catalog. A record in a further shard refutes its count.
+	// A client with too few shards cannot notice that. A record in a further shard refutes its count.
 	if storedCount < len(c.shards) {
 		if usedCount, _, err := c.verifyShardCount(ctx); err == nil && usedCount > storedCount {
 			ctx, cancel := context.WithTimeout(ctx, firstWriteTimeout)
@@ -71,7 +66,7 @@ func (c *Catalog) checkStoredShardCount(ctx context.Context, shard *shard, entry
 	return fmt.Errorf("%w: %s", ErrUnavailable, describeShardCountMismatch(strconv.Itoa(len(c.shards)), storedCount))
 }
 
-// verifyShardCount returns an error if the shards are of different incarnations, if shard 0 shows a higher count, or if over a quarter of
+// verifyShardCount returns an error if the shards are of different incarnations, or if over a quarter of
 // their records belong to other shards. usedCount is the number of shards up to the last with a record of its own.
 // isDoubtful means that the records contradict the count, but are too few for an error.
 func (c *Catalog) verifyShardCount(ctx context.Context) (usedCount int, isDoubtful bool, err error) {
@@ -83,11 +78,9 @@ func (c *Catalog) verifyShardCount(ctx context.Context) (usedCount int, isDoubtf
 			return 0, false, err
 		}
 		incarnations[fence.Incarnation] = true
-		endCount, divisor := sampledCount+maxSampledRecords, new(big.Int)
+		endCount := sampledCount + maxSampledRecords
 		err := shard.scan(ctx, currentPrefix, func(entry *mvccpb.KeyValue) error {
-			id := parseVideoID(entry.Key)
-			divisor.GCD(nil, nil, divisor, new(big.Int).SetUint64(xxh3.HashString(id)))
-			if c.GetShardIndex(id) == shard.index {
+			if c.GetShardIndex(parseVideoID(entry.Key)) == shard.index {
 				usedCount = shard.index + 1
 			} else {
 				misplacedCount++
@@ -99,8 +92,6 @@ func (c *Catalog) verifyShardCount(ctx context.Context) (usedCount int, isDoubtf
 		})
 		if err != nil && !errors.Is(err, errSampleFull) {
 			return 0, false, err
-		} else if shard.index == 0 && sampledCount >= minDivisorSamples && divisor.Uint64() > uint64(len(c.shards)) {
-			return 0, false, fmt.Errorf("%w: %s", ErrUnavailable, describeShardCountMismatch(strconv.Itoa(len(c.shards)), int(divisor.Int64())))
 		}
 	}
 	if len(incarnations) > 1 || sampledCount >= minSampledRecords && misplacedCount > sampledCount/4 {
