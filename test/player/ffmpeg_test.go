@@ -59,6 +59,7 @@ func compareWithFFmpeg(t *testing.T, f *fixture, source, playlistURL string) {
 	require.NotEmpty(t, expected)
 	require.Len(t, actual, len(expected), "stream count")
 	var shifts []float64
+	copyCount := 0
 	for index, stream := range expected {
 		require.NotEmpty(t, stream.hashes)
 		if f.hasUnservedPackets {
@@ -79,6 +80,10 @@ func compareWithFFmpeg(t *testing.T, f *fixture, source, playlistURL string) {
 		expectedCount := len(stream.hashes)
 		if !stream.isVideo {
 			expectedCount += int(f.silenceSeconds * 48000 / 1024)
+		} else if f.hasLateVideo {
+			require.InDelta(t, actual[1].seconds[0], actual[0].seconds[0], 0.1, "start of the video")
+			copyCount = first
+			expectedCount += copyCount
 		}
 		if !f.hasTrimmedFrames {
 			require.InDelta(t, expectedCount, len(actual[index].hashes), 3, "packet count of stream %d", index)
@@ -110,7 +115,7 @@ func compareWithFFmpeg(t *testing.T, f *fixture, source, playlistURL string) {
 		if f.hasTrimmedFrames {
 			require.Positive(t, findSubsequence(actual[index].hashes, stream.hashes))
 		} else {
-			require.Equal(t, stream.hashes, actual[index].hashes)
+			require.Equal(t, slices.Concat(slices.Repeat(stream.hashes[:1], copyCount), stream.hashes), actual[index].hashes)
 		}
 	}
 }

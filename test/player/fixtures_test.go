@@ -40,6 +40,8 @@ type fixture struct {
 	// isRepeated marks a source that has its 10 s twice, with the same timestamps.
 	isRepeated bool
 	isShared   bool
+	// hasLateVideo means that copies of the first picture precede the video.
+	hasLateVideo bool
 }
 
 const (
@@ -121,10 +123,10 @@ var fixtures = []fixture{
 	{isShared: true, name: "bbb_prog_10s.mp4"},
 	{isShared: true, name: "bear-640x360-trailing-moov.mp4"},
 	{isShared: true, name: "sample_with_increasing_timestamps_320w_240h_fragmented.mp4"},
-	{isShared: true, name: "long_1080p_lowbitrate.mp4"},
+	{isShared: true, name: "long_1080p_lowbitrate.mp4", silenceSeconds: 2.77},
 	{isShared: true, name: "bt601.mov"},
 	{isShared: true, name: "sample_with_color_info.mp4", warnings: []string{"HEVC", "HDR (HLG)", "mebx", "mebx", "mebx"}, isFFmpegOnly: true},
-	{isShared: true, name: "edit_list_positive_shift.mp4", warnings: []string{"hls.js skips"}},
+	{isShared: true, name: "edit_list_positive_shift.mp4", warnings: []string{"has no pictures for 1.0 s"}, hasLateVideo: true},
 	{isShared: true, name: "sample_12_5fps_720p_1s.mp4"},
 	{isShared: true, name: "hdr10-av1.mp4", warnings: []string{"Shaka Player refuses"}},
 	{isShared: true, name: "bear-640x360-aac_he-silent_right.mp4"},
