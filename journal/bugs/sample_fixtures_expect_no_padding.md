@@ -14,3 +14,4 @@ The second file's video starts 1 s late. It must now start with the audio, as co
 **Cost.** None.
 
 **What failed.** A full run without the sample files passes, and does not show that these fixtures were left out.
+The check of leading silence assumed an audible source, but the first file is silent. Its playlist must be silent throughout.

@@ -102,7 +102,11 @@ func compareWithFFmpeg(t *testing.T, f *fixture, source, playlistURL string) {
 	require.InDelta(t, slices.Min(shifts), slices.Max(shifts), 0.003, "all presentation times must move equally")
 	if f.silenceSeconds > 0 {
 		samples := runFFmpeg(t, "", "-xerror -i "+playlistURL+" -map 0:a -ac 1 -ar 8000 -f s8 -")
-		require.InDelta(t, expected[1].seconds[0], float64(len(samples)-len(strings.TrimLeft(samples, "\x00")))/8000, 0.15, "seconds of silence")
+		if strings.Trim(runFFmpeg(t, "", "-i", source, "-map", "0:a", "-ac", "1", "-ar", "8000", "-f", "s8", "-"), "\x00") == "" {
+			require.Equal(t, len(samples), strings.Count(samples, "\x00"), "silent samples of a silent source")
+		} else {
+			require.InDelta(t, expected[1].seconds[0], float64(len(samples)-len(strings.TrimLeft(samples, "\x00")))/8000, 0.15, "seconds of silence")
+		}
 	}
 	if !expected[0].isVideo {
 		return
