@@ -22,17 +22,21 @@ func TestUndecodableKeysStopNoLoop(t *testing.T) {
 		require.NoError(t, c.catalog.DeleteVideo(t.Context(), id))
 	}
 	kept := c.upload(damaged.ID, 1)
+	isIntact := func(version video.Version, stored video.Copy) (result bool) {
+		c.update(func() { result = c.isIntact(version, stored) })
+		return result
+	}
 	catalogtest.PutRawValue(t, c.credentials, "invalid", "v/damaged", "r/a/b", "x/a", "u/a", "g/0", "tombstone/a", "deleting/a", "p/a", "w/a")
 	term, _ := c.startLeader()
 	c.drain(1)
 	c.waitUntil(func(t *assert.CollectT) {
 		require.False(t, slices.ContainsFunc(c.getPlacement(intact).ListCopies(), func(stored video.Copy) bool { return stored.Node == 1 }))
-		require.False(t, c.isIntact(deleted.Version, deleted.Homes[1]))
+		require.False(t, isIntact(deleted.Version, deleted.Homes[1]))
 		require.Contains(t, fmt.Sprint(term.getStatus().Health), "v/damaged")
 		drain := term.auditor.GetReport().Drains[1]
-		require.True(t, drain != nil && drain.CopyCount > 0 && drain.RetiredCount == 1 && !c.isIntact(intact.Version, intact.Homes[0]), "drain is %+v", drain)
+		require.True(t, drain != nil && drain.CopyCount > 0 && drain.RetiredCount == 1 && !isIntact(intact.Version, intact.Homes[0]), "drain is %+v", drain)
 	})
-	require.True(t, c.isIntact(kept.Version, kept.Homes[0]))
+	require.True(t, isIntact(kept.Version, kept.Homes[0]))
 	nodes, err := c.catalog.ListNodes(t.Context())
 	require.NoError(t, err)
 	require.False(t, slices.ContainsFunc(nodes, func(node cluster.Node) bool { return node.Mode == cluster.ModeDrained }))
