@@ -18,7 +18,8 @@ print_third_party_licenses() {
   { echo "go $(go env GOROOT)"; go list -deps -f '{{with .Module}}{{if not .Main}}{{.Path}} {{.Dir}}{{end}}{{end}}' ./cmd/vodstore; } | sort -u |
     while read -r module directory; do
       printf '== %s\n\n' "$module"
-      find "$directory" -maxdepth 1 -type f -iregex '.*/\(licen[cs]e\|copying\|notice\)[^/]*' -print0 | sort -z | xargs -0r cat
+      find "$directory" -maxdepth 1 -type f -iregex '.*/\(licen[cs]e\|unlicense\|copying\|notice\)[^/]*' -print0 | sort -z | xargs -0r cat | grep -a '' ||
+        { echo "module $module has no license file in $directory" >&2; exit 1; }
       echo
     done
 }

@@ -2,9 +2,11 @@ package operations_test
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"strings"
 	"syscall"
 	"testing"
@@ -133,5 +135,15 @@ func (f *fixture) testProxyWithoutGateway(t *testing.T) {
 		"wrong": http.StatusForbidden,
 	} {
 		require.Equal(t, expectedStatus, sendRequest(t, http.MethodGet, origin+"/play/edge/"+record.Version+"/"+token+"/0/0.bin", nil, nil).status, token)
+	}
+
+	keysPath := loaded.Path(credentials.SigningKeysFile)
+	defer func() { require.NoError(t, os.WriteFile(keysPath, []byte(strings.Join(keys, "\n")+"\n"), 0o600)) }()
+	for _, space := range " \t\v\f\u0085\u00a0\u1680\u2000\u2003\u200a\u2028\u2029\u202f\u205f\u3000" {
+		require.NoError(t, os.WriteFile(keysPath, fmt.Appendf(nil, "\ufeff%[1]c%[2]s%[1]c# a%[1]ccomment\r\n", space, keys[0]), 0o600))
+		gatewayKeys, err := loaded.ReadSecrets(credentials.SigningKeysFile)
+		require.NoError(t, err)
+		url := origin + "/play/edge/" + record.Version + "/" + signToken(gatewayKeys[0], "edge", version, time.Hour) + "/0/0.bin"
+		assert.Equal(t, http.StatusOK, sendRequest(t, http.MethodGet, url, nil, nil).status, "separator %U", space)
 	}
 }

@@ -5,10 +5,12 @@ import fs from 'fs';
 const streamPathPattern = /^\/play\/([\w.-]+)\/([0-9a-f]{32})\/(?:([0-9a-f]{32})\.)?([\w-]{44})\/[^?]/;
 const formatVersion = 1;
 const claimsBytes = 17;
+// In njs, \s matches only ASCII.
+const unicodeSpacePattern = /[\u0085\u00a0\u1680\u2000-\u200a\u2028\u2029\u202f\u205f\u3000]/g;
 
 // readKeys skips comments and invalid lines, as a gateway does.
 function readKeys(path) {
-    return fs.readFileSync(path, 'utf8').split('\n')
+    return fs.readFileSync(path, 'utf8').replace(unicodeSpacePattern, ' ').split('\n')
         .map(line => line.replace(/(^|\s)#.*/, '').trim())
         .filter(key => /^\S{16,}$/.test(key) && /[A-Za-z0-9]/.test(key));
 }
