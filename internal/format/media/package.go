@@ -41,7 +41,7 @@ func layOutArchive(source io.ReaderAt, size int64) (layout, error) {
 		if err != nil {
 			return layout{}, err
 		}
-		b.resolveLanguageConflicts("")
+		b.resolveLanguageConflicts(nil)
 		return b.layOutTitle(source, files)
 	}
 	candidates := listEntryCandidates(files)

@@ -27,7 +27,7 @@ func (e TitleEdit) OpenArchive(source io.ReaderAt, size int64) (*Asset, error) {
 	if err != nil {
 		return nil, err
 	}
-	b.resolveLanguageConflicts(e.Previous.Multivariant)
+	b.resolveLanguageConflicts(&e)
 	result, err := b.layOutTitle(source, files)
 	if err != nil {
 		return nil, err

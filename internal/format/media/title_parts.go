@@ -90,9 +90,10 @@ type titleTrack struct {
 	maxRank int
 	// assigned has the label, language and role that the settings give to this track or to its omitted copies.
 	assigned [3]string
-	// conflictingTag is the container's language if the part's name ends with another one, which is a common word if hasWordSuffix.
+	// conflictingTag is the container's language if the part's name ends with another one.
 	conflictingTag string
-	hasWordSuffix  bool
+	// possibleLanguages are those that any release derives from the part's name and tag. A setting of the language clears both fields.
+	possibleLanguages []string
 	// isNotDefault is set by a setting, and orders audio last.
 	isNotDefault bool
 	// servedCopy is set for omitted audio.
@@ -165,8 +166,10 @@ func (b *titleBuilder) addPart(source io.ReaderAt, file *hlspackage.File) error 
 		if t.isMuxedAudio = rendition.IsAudioOnly && !movie.template.Renditions[0].IsAudioOnly; rendition.IsAudioOnly && len(movie.template.Renditions) == 1 {
 			name, language, roles := parsePartName(file.Path)
 			if language != "" && t.Language != "" && !strings.HasPrefix(t.Language, language[:2]) {
-				t.conflictingTag, t.hasWordSuffix = t.Language, wordSuffixPattern.MatchString(languageSuffixPattern.FindString(name))
+				t.conflictingTag = t.Language
 			}
+			_, legacyLanguage, _ := parseLegacyPartName(file.Path)
+			t.possibleLanguages = []string{language, legacyLanguage, t.Language}
 			t.Name, t.Language, t.Roles = cmp.Or(movie.remuxer.tracks[0].Name, name), cmp.Or(language, t.Language), t.Roles|roles
 		}
 		t.partVideo, t.maxRank = &movie.template.Renditions[0], math.MaxInt
@@ -176,22 +179,6 @@ func (b *titleBuilder) addPart(source io.ReaderAt, file *hlspackage.File) error 
 		b.tracks = append(b.tracks, t)
 	}
 	return b.addTextTracks(file, movie.textTracks...)
-}
-
-// resolveLanguageConflicts prefers a part's name to its tag, because many encoders tag every track as English. The tag
-// overrides only a word, and not in a track that storedMultivariant, of the edited title, lists with the name's language.
-func (b *titleBuilder) resolveLanguageConflicts(storedMultivariant string) {
-	for _, t := range b.tracks {
-		if assignedLanguage := t.assigned[1]; t.conflictingTag == "" || assignedLanguage != "" {
-			continue
-		}
-		nameLanguage, otherLanguage := t.Language, t.conflictingTag
-		if t.hasWordSuffix && !hasLineWith(storedMultivariant, t.hash, `LANGUAGE="`+nameLanguage+`"`) {
-			t.Language, otherLanguage = t.conflictingTag, nameLanguage
-		}
-		b.Warnings = append(b.Warnings, fmt.Sprintf("%q has the language %s in its name and %s in its tag, and is served as %s; to change that, run vodstore tracks set with --language %s",
-			t.part.Path, nameLanguage, t.conflictingTag, t.Language, otherLanguage))
-	}
 }
 
 func (b *titleBuilder) addSubtitleFile(source io.ReaderAt, file *hlspackage.File) error {
@@ -207,10 +194,15 @@ func (b *titleBuilder) addSubtitleFile(source io.ReaderAt, file *hlspackage.File
 		return fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
 	name, language, roles := parsePartName(file.Path)
-	if b.legacyParts[file] { // v0.6.0 read the name like that of audio.
-		_, language, roles = parsePartName(name + ".m4a")
+	_, legacyLanguage, legacyRoles := parseLegacyPartName(file.Path)
+	if b.legacyParts[file] {
+		language, roles = legacyLanguage, legacyRoles
 	}
-	return b.addTextTracks(file, textTrack{manifest.Rendition{IsText: true, Name: name, Language: language, Roles: roles}, b.delayCues(file, content)})
+	if err := b.addTextTracks(file, textTrack{manifest.Rendition{IsText: true, Name: name, Language: language, Roles: roles}, b.delayCues(file, content)}); err != nil {
+		return err
+	}
+	b.tracks[len(b.tracks)-1].possibleLanguages = []string{legacyLanguage}
+	return nil
 }
 
 func (b *titleBuilder) addTextTracks(part *hlspackage.File, tracks ...textTrack) error {
@@ -225,20 +217,37 @@ func (b *titleBuilder) addTextTracks(part *hlspackage.File, tracks ...textTrack)
 
 // parsePartName returns the file name without its extension, and the language and roles with which that ends, as in film.en.forced.srt.
 func parsePartName(filePath string) (name, language string, roles manifest.Roles) {
-	name = strings.TrimSuffix(path.Base(filePath), path.Ext(filePath))
-	stem := name
-	for suffix := path.Ext(stem); rolesBySuffix[strings.ToLower(suffix)] != 0; suffix = path.Ext(stem) {
-		stem, roles = strings.TrimSuffix(stem, suffix), roles|rolesBySuffix[strings.ToLower(suffix)]
-	}
+	name, stem, roles := cutRoleSuffixes(filePath)
+	stem = hyphenateLocale(stem)
 	if match := hearingImpairedPattern.FindStringSubmatch(stem); match != nil && len(track.NormalizeLanguage(match[1])) == 2 && !wordSuffixPattern.MatchString("_"+match[1]) &&
 		slices.Contains(subtitleExtensions, strings.ToLower(path.Ext(filePath))) {
 		stem, roles = strings.TrimSuffix(stem, path.Ext(stem)), roles|manifest.RoleCaption
 	}
+	return name, parseLanguageSuffix(stem), roles
+}
+
+// parseLegacyPartName is parsePartName by the rules of v0.6.0.
+func parseLegacyPartName(filePath string) (name, language string, roles manifest.Roles) {
+	name, stem, roles := cutRoleSuffixes(filePath)
+	return name, parseLanguageSuffix(stem), roles
+}
+
+// cutRoleSuffixes returns the file name without its extension, and as stem also without the suffixes of roles.
+func cutRoleSuffixes(filePath string) (name, stem string, roles manifest.Roles) {
+	name = strings.TrimSuffix(path.Base(filePath), path.Ext(filePath))
+	stem = name
+	for suffix := path.Ext(stem); rolesBySuffix[strings.ToLower(suffix)] != 0; suffix = path.Ext(stem) {
+		stem, roles = strings.TrimSuffix(stem, suffix), roles|rolesBySuffix[strings.ToLower(suffix)]
+	}
+	return name, stem, roles
+}
+
+func parseLanguageSuffix(stem string) (language string) {
 	if match := languageSuffixPattern.FindStringSubmatch(stem); match != nil {
 		language = track.NormalizeLanguage(match[1] + match[2])
 	}
 	if len(language) == 3 { // Words such as "sub" and "aac" are codes of rare languages too.
-		language = ""
+		return ""
 	}
-	return name, language, roles
+	return language
 }

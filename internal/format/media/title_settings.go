@@ -175,7 +175,7 @@ func (b *titleBuilder) applyAttributes(t *titleTrack, attributes TrackAttributes
 		t.isNotDefault = !*attributes.Default
 	}
 	if t.Name = *cmp.Or(attributes.Label, &t.Name); attributes.Language != nil {
-		t.Language = track.NormalizeLanguage(*attributes.Language)
+		t.Language, t.conflictingTag, t.possibleLanguages = track.NormalizeLanguage(*attributes.Language), "", nil
 	}
 	if attributes.Role != nil {
 		t.Roles, t.maxRank = t.Roles&manifest.SelectionRoles|manifest.ParseRole(*attributes.Role), math.MaxInt
