@@ -44,6 +44,7 @@ type parsedMovie struct {
 
 func parseMovie(source io.ReaderAt, size int64, demux func(*track.Reader) (*track.Movie, error), isLegacy bool) (p *parsedMovie, err error) {
 	p = &parsedMovie{source: source, reader: track.NewReader(source, size), endSeconds: math.Inf(-1), isLegacy: isLegacy}
+	p.reader.IsLegacy = isLegacy
 	if p.movie, err = demux(p.reader); err != nil {
 		return nil, err
 	}

@@ -28,12 +28,21 @@ type titleBuilder struct {
 	tracks, allTracks []*titleTrack
 	extentsByPart     map[*hlspackage.File]extentVisitor
 	moviesByPart      map[*hlspackage.File]*parsedMovie
-	// legacyParts get the timing, the padding and the subtitle languages of v0.6.0, which stored them.
+	// legacyParts get the conversions, the timing and the subtitle languages of v0.6.0, which stored them.
 	legacyParts                       map[*hlspackage.File]bool
 	listedParts                       []manifest.Part
 	hasSettings, hasDependentSegments bool
 	sampleCount, subtitleBytes        int
 }
+
+// partError is an error in one part of a title.
+type partError struct {
+	part *hlspackage.File
+	err  error
+}
+
+func (e *partError) Error() string { return fmt.Sprintf("part %q: %v", e.part.Path, e.err) }
+func (e *partError) Unwrap() error { return e.err }
 
 // buildTitle takes the files of the archive, of which parts is a subset.
 func buildTitle(source io.ReaderAt, files, parts []*hlspackage.File, legacyParts map[*hlspackage.File]bool) (_ *titleBuilder, err error) {
@@ -43,7 +52,7 @@ func buildTitle(source io.ReaderAt, files, parts []*hlspackage.File, legacyParts
 	b := &titleBuilder{extentsByPart: map[*hlspackage.File]extentVisitor{}, moviesByPart: map[*hlspackage.File]*parsedMovie{}, legacyParts: legacyParts}
 	for _, file := range parts {
 		if err := b.parsePart(source, file); err != nil {
-			return nil, fmt.Errorf("part %q: %w", file.Path, err)
+			return nil, &partError{file, err}
 		}
 	}
 	b.findCopySources(parts)
@@ -58,7 +67,7 @@ func buildTitle(source io.ReaderAt, files, parts []*hlspackage.File, legacyParts
 		} else if !slices.Contains(parts, file) {
 			b.Files = append(b.Files, file)
 		} else if err := b.addPart(source, file); err != nil {
-			return nil, fmt.Errorf("part %q: %w", file.Path, err)
+			return nil, &partError{file, err}
 		} else {
 			b.listedParts = append(b.listedParts, manifest.Part{Path: file.Path, Size: int(file.Size)})
 		}

@@ -1,6 +1,8 @@
 package media
 
 import (
+	"cmp"
+	"errors"
 	"io"
 	"maps"
 	"slices"
@@ -17,7 +19,7 @@ type TitleEdit struct {
 	WrittenPart string
 }
 
-// OpenArchive is Open for the result of the edit. The other parts keep the timing and the padding with which they were stored.
+// OpenArchive is Open for the result of the edit. The other parts keep the conversions, the timing and the padding with which they were stored.
 func (e TitleEdit) OpenArchive(source io.ReaderAt, size int64) (*Asset, error) {
 	files, err := hlspackage.ListFiles(source, size)
 	if err != nil {
@@ -41,21 +43,28 @@ func (e TitleEdit) buildTitle(source io.ReaderAt, files []*hlspackage.File) (*ti
 	parts := slices.DeleteFunc(slices.Clone(files), func(file *hlspackage.File) bool {
 		return file.Path != e.WrittenPart && !slices.ContainsFunc(e.Previous.Parts, func(part manifest.Part) bool { return part.Path == file.Path })
 	})
-	current, err := buildTitle(source, files, parts, nil)
+	current, refusals, err := e.buildAcceptedTitle(source, files, parts)
 	if err != nil {
 		return nil, err
 	}
 	changeCounts, legacyParts := e.countChangedTracks(current), map[*hlspackage.File]bool{}
 	retained := &titleBuilder{moviesByPart: maps.Clone(current.moviesByPart)}
 	maps.DeleteFunc(retained.moviesByPart, func(part *hlspackage.File, _ *parsedMovie) bool { return part.Path == e.WrittenPart })
+	// A written part that starts earlier must delay the others, which only the current rules do.
+	for _, refusal := range refusals {
+		if movie := cmp.Or(current.moviesByPart[refusal.part], &parsedMovie{startSeconds: -maxDecodeLeadSeconds}); current.findOrigin(movie) != retained.findOrigin(movie) {
+			return nil, refusal
+		}
+	}
 	for part := range changeCounts {
-		// A written part that starts earlier must delay the others.
-		if part.Path != e.WrittenPart && current.findPartOrigin(part) == retained.findPartOrigin(part) {
+		if part.Path != e.WrittenPart && !current.legacyParts[part] && current.findPartOrigin(part) == retained.findPartOrigin(part) {
 			legacyParts[part] = true
 		}
 	}
 	for len(legacyParts) > 0 {
-		legacy, err := buildTitle(source, files, parts, legacyParts)
+		allLegacyParts := maps.Clone(legacyParts)
+		maps.Copy(allLegacyParts, current.legacyParts)
+		legacy, err := buildTitle(source, files, parts, allLegacyParts)
 		if err != nil {
 			return nil, err
 		}
@@ -69,6 +78,19 @@ func (e TitleEdit) buildTitle(source io.ReaderAt, files []*hlspackage.File) (*ti
 		}
 	}
 	return current, nil
+}
+
+// buildAcceptedTitle applies the rules of v0.6.0 only to the stored parts that the current rules refuse, and returns those refusals.
+func (e TitleEdit) buildAcceptedTitle(source io.ReaderAt, files, parts []*hlspackage.File) (b *titleBuilder, refusals []*partError, err error) {
+	legacyParts := map[*hlspackage.File]bool{}
+	for {
+		b, err = buildTitle(source, files, parts, legacyParts)
+		refusal, isPartError := errors.AsType[*partError](err)
+		if !isPartError || refusal.part.Path == e.WrittenPart || legacyParts[refusal.part] || !errors.Is(err, ErrInvalid) && !errors.Is(err, ErrUnsupported) {
+			return b, refusals, err
+		}
+		legacyParts[refusal.part], refusals = true, append(refusals, refusal)
+	}
 }
 
 // countChangedTracks returns, by part, the number of track hashes and subtitle languages that e.Previous lacks.

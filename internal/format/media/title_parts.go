@@ -189,7 +189,11 @@ func (b *titleBuilder) addSubtitleFile(source io.ReaderAt, file *hlspackage.File
 	if err := track.ReadFull(source, data, 0); err != nil {
 		return err
 	}
-	content, err := subtitle.ConvertFile(data)
+	convertFile := subtitle.ConvertFile
+	if b.legacyParts[file] {
+		convertFile = subtitle.ConvertLegacyFile
+	}
+	content, err := convertFile(data)
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalid, err)
 	}

@@ -87,7 +87,7 @@ func (p *parser) readDisplayProperties(t *track.Track, video element) {
 	if horizontal != vertical && horizontal > 0 && vertical > 0 {
 		t.ExtraBoxes = append(t.ExtraBoxes, track.Box{Type: "pasp", Payload: mp4.EncodeWords(horizontal, vertical)})
 	}
-	isMirrored := math.Abs(p.readFloat(p.findElement(video, idProjection, idProjectionPoseYaw), 0)) == 180
+	isMirrored := !p.IsLegacy && math.Abs(p.readFloat(p.findElement(video, idProjection, idProjectionPoseYaw), 0)) == 180
 	if degrees := p.readFloat(p.findElement(video, idProjection, idProjectionPoseRoll), 0); (degrees != 0 || isMirrored) && math.Abs(degrees) <= 180 {
 		t.Geometry = mp4.BuildGeometry(t.Width, t.Height, degrees, isMirrored)
 	}

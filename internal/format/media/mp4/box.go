@@ -78,7 +78,7 @@ func (p *parser) listChildren(parent box) iter.Seq[box] {
 		for offset := parent.offset; parent.end-offset >= 8 && p.Err() == nil; {
 			child := p.readHeader(offset, parent.end)
 			if child.boxType == "\x00\x00\x00\x00" {
-				if parent.boxType == "moof" || parent.boxType == "traf" {
+				if (parent.boxType == "moof" || parent.boxType == "traf") && !p.IsLegacy {
 					p.Fail(newDamagedHeaderError(child))
 				}
 				return

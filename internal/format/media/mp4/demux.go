@@ -63,11 +63,13 @@ func Demux(reader *track.Reader) (*track.Movie, error) {
 	for current := range p.listChildren(box{offset: moov.end, end: end}) {
 		if current.boxType == "moof" {
 			p.readFragment(current)
-		} else if current.boxType == "mdat" && extends.exists() {
+		} else if current.boxType == "mdat" && extends.exists() && !p.IsLegacy {
 			p.checkMediaDataSize(current)
 		}
 	}
-	p.alignJumps()
+	if !p.IsLegacy {
+		p.alignJumps()
+	}
 	for _, t := range p.movie.Tracks {
 		if state := p.tracks[uint32(t.Number)]; len(t.Samples) > 0 && state.editList.exists() {
 			p.applyEditList(state)
@@ -93,18 +95,18 @@ func (p *parser) countSamples() (moov box, offset int64) {
 			}
 			break
 		}
-		if hasFragments {
+		if hasFragments && !p.IsLegacy {
 			p.checkFragmentHeader(current)
 		}
 		switch {
 		case current.boxType == "moov" && !moov.exists():
 			extends := p.findBox(current, "mvex")
-			moov, hasFragments = current, extends.exists()
+			moov, hasFragments = current, extends.exists() && !p.IsLegacy
 			p.readMovie(moov)
 		case current.boxType == "moov":
 			laterMovie = current
 		case current.boxType == "moof" && moov.exists():
-			if laterMovie.exists() {
+			if laterMovie.exists() && !p.IsLegacy {
 				p.checkJoinedMovie(laterMovie)
 			}
 			hasFragments, laterMovie = true, box{}

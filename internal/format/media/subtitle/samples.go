@@ -36,6 +36,9 @@ func (c *Converter) AddSamples(t *track.Track, source *track.Reader) bool {
 		}
 		start := t.ToSeconds(time+int64(sample.CompositionOffset)) - c.OriginSeconds
 		addCue := func(settings, payload string) {
+			if source.IsLegacy && t.Codec != "wvtt" {
+				settings = ""
+			}
 			c.cues = append(c.cues, cue{startSeconds: start, endSeconds: start + t.ToSeconds(int64(sample.Duration)), settings: settings, payload: payload})
 			c.RemainingBytes -= timingLineBytes + max(len(settings)+len(payload)-int(sample.Size), 0)
 		}

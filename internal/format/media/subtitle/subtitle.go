@@ -32,12 +32,20 @@ var (
 )
 
 // ConvertFile returns an SRT or WebVTT file as WebVTT.
-func ConvertFile(data []byte) ([]byte, error) {
-	text := removeTimingMarks(decodeText(data))
+func ConvertFile(data []byte) ([]byte, error) { return convertFile(data, false) }
+
+// ConvertLegacyFile is ConvertFile by the rules of v0.6.0.
+func ConvertLegacyFile(data []byte) ([]byte, error) { return convertFile(data, true) }
+
+func convertFile(data []byte, isLegacy bool) ([]byte, error) {
+	text := decodeText(data)
+	if !isLegacy {
+		text = removeTimingMarks(text)
+	}
 	if !utf8.ValidString(text) || isUnmarkedUTF16(data) {
 		return nil, errors.New("the subtitles are neither UTF-8 nor UTF-16 with a byte order mark; convert them from their encoding, for example with: iconv -f CP1252 -t UTF-8")
 	} else if strings.HasPrefix(text, "WEBVTT") {
-		return normalizeWebVTT(text)
+		return normalizeWebVTT(text, isLegacy)
 	}
 	if err := checkTimingLines(text, timingPattern); err != nil {
 		return nil, err

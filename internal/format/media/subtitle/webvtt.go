@@ -100,15 +100,17 @@ type document struct {
 	cues     []cue
 	// isMalformed means that a strict parser would drop a cue.
 	isMalformed bool
+	// isLegacy takes an identifier that follows no blank line for text, as v0.6.0 did.
+	isLegacy bool
 }
 
 // normalizeWebVTT returns text unchanged if all players show it alike. Otherwise it sorts the cues, repairs their syntax and
 // removes X-TIMESTAMP-MAP, which ties its LOCAL time to the start of a transport stream that the title does not have.
-func normalizeWebVTT(text string) ([]byte, error) {
+func normalizeWebVTT(text string, isLegacy bool) ([]byte, error) {
 	if err := checkTimingLines(text, cueTimingPattern); err != nil {
 		return nil, err
 	}
-	var d document
+	d := document{isLegacy: isLegacy}
 	d.addText(text)
 	timestampMap := timestampMapPattern.FindStringSubmatch(text)
 	if timestampMap == nil && !d.isMalformed && slices.IsSortedFunc(d.cues, compareStarts) {
@@ -139,7 +141,7 @@ func (d *document) addBlock(block string) {
 	if index == 1 && !strings.HasPrefix(block, "WEBVTT") {
 		identifier = strings.TrimSpace(lines[0])
 	} else if index > 0 {
-		if d.isMalformed = true; counterPattern.MatchString(lines[index-1]) {
+		if d.isMalformed = true; !d.isLegacy && counterPattern.MatchString(lines[index-1]) {
 			identifier = strings.TrimSpace(lines[index-1])
 		}
 	}
@@ -152,7 +154,7 @@ func (d *document) addBlock(block string) {
 			payload = lines[:index]
 		}
 		// Without a blank line, only its resemblance to this cue's identifier tells the next one from text.
-		if index > 0 && identifier != "" && numberPattern.ReplaceAllString(strings.TrimSpace(lines[index-1]), "0") == numberPattern.ReplaceAllString(identifier, "0") {
+		if index > 0 && identifier != "" && !d.isLegacy && numberPattern.ReplaceAllString(strings.TrimSpace(lines[index-1]), "0") == numberPattern.ReplaceAllString(identifier, "0") {
 			payload, nextIdentifier = lines[:index-1], strings.TrimSpace(lines[index-1])
 		}
 		d.isMalformed = d.isMalformed || index >= 0 || !strictTimingPattern.MatchString(timing[0])

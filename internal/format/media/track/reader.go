@@ -10,6 +10,9 @@ const readerBufferBytes = 8 << 10
 // Reader gives a demuxer buffered random access to the source. It retains the first error, from
 // reading or from Fail; after it, every read returns zeros.
 type Reader struct {
+	// IsLegacy makes demuxers and converters read the source as v0.6.0 did, to reproduce the tracks of a stored title.
+	IsLegacy bool
+
 	source       io.ReaderAt
 	size         int64
 	buffer       []byte
@@ -21,7 +24,7 @@ type Reader struct {
 func NewReader(source io.ReaderAt, size int64) *Reader { return &Reader{source: source, size: size} }
 
 // Fork returns a Reader of the same source with its own buffer and error.
-func (r *Reader) Fork() *Reader { return NewReader(r.source, r.size) }
+func (r *Reader) Fork() *Reader { return &Reader{IsLegacy: r.IsLegacy, source: r.source, size: r.size} }
 
 // Size returns the length of the source.
 func (r *Reader) Size() int64 { return r.size }
