@@ -19,7 +19,10 @@ import (
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/platform/digest"
 	"github.com/sovira/vodstore/internal/platform/filestate"
+	"github.com/sovira/vodstore/internal/platform/wait"
 )
+
+const sourcePollInterval = 10 * time.Millisecond
 
 // uploadJob is the file or directory at path or, if there are any, an archive of files.
 type uploadJob struct {
@@ -120,14 +123,45 @@ func (s *source) ReadAt(buffer []byte, offset int64) (int, error) {
 	return count, err
 }
 
-// undoIfChanged follows the commit of record. If the source has changed since its last byte was sent,
-// record may be truncated, so it makes the replaced version current again and fails.
-// It deletes no new video, which may be the only copy of the earlier content.
-func (s *source) undoIfChanged(ctx context.Context, connection *client.Client, record *api.Video) error {
+// sendUnlessChanged calls send, and fails if the source changes before the response. A new size cancels send,
+// because a gateway commits long after the last byte and abandons the upload of a closed connection.
+// A commit is never undone: another client may have skipped its upload because of it.
+func (s *source) sendUnlessChanged(ctx context.Context, send func(context.Context) (*api.Video, error)) (*api.Video, error) {
+	sendContext, cancel := context.WithCancel(ctx)
+	defer cancel()
+	changes := make(chan error, 1)
+	go func() {
+		defer cancel()
+		changes <- s.waitForNewSize(sendContext)
+	}()
+	record, err := send(sendContext)
+	cancel()
+	if change := <-changes; err == nil {
+		return record, s.checkCommitted(ctx, record)
+	} else if change != nil {
+		return record, fmt.Errorf("%w; the upload was aborted, unless the gateway had already committed the earlier content", change)
+	}
+	return record, err
+}
+
+// waitForNewSize returns nil when ctx ends.
+func (s *source) waitForNewSize(ctx context.Context) error {
+	for delay := sourcePollInterval; wait.Sleep(ctx, delay); {
+		startedAt := time.Now()
+		if change := s.checkUnchanged(); filestate.HasNewSize(change) {
+			return change
+		}
+		delay = max(sourcePollInterval, 10*time.Since(startedAt)) // An archive may have 100,000 files.
+	}
+	return nil
+}
+
+// checkCommitted fails if the source no longer has the content of record.
+func (s *source) checkCommitted(ctx context.Context, record *api.Video) error {
 	change := s.checkUnchanged()
-	if filestate.HasSameSize(change) { // Another client may have skipped its upload because of record.
+	if filestate.HasSameSize(change) {
 		if sum, err := digest.Compute(ctx, s.content, s.size); err != nil {
-			return fmt.Errorf("%w; video %q was kept, because the comparison with its source has failed: %w", change, record.ID, err)
+			return fmt.Errorf("%w; video %q was stored, but the comparison with its source has failed: %w", change, record.ID, err)
 		} else if fmt.Sprintf("%x", sum) == record.SHA256 {
 			if change = s.checkUnchanged(); filestate.HasSameSize(change) {
 				return nil
@@ -139,10 +173,7 @@ func (s *source) undoIfChanged(ctx context.Context, connection *client.Client, r
 	} else if record.Replaced == nil {
 		return fmt.Errorf("%w, with --replace, because the new video %q may be incomplete", change, record.ID)
 	}
-	if _, err := connection.RollBack(ctx, record.ID, record.Replaced.Version, client.Precondition{IfVersion: record.Version}); err != nil {
-		return fmt.Errorf("%w; video %q may be incomplete, and its rollback to version %s has failed: %w", change, record.ID, record.Replaced.Version, err)
-	}
-	return fmt.Errorf("%w; video %q was rolled back to version %s", change, record.ID, record.Replaced.Version)
+	return fmt.Errorf("%w, with --replace, because video %q may be incomplete; 'vodstore rollback %[2]s %[3]s' restores the replaced version", change, record.ID, record.Replaced.Version)
 }
 
 func (j uploadJob) openSource() (*source, error) {

@@ -106,10 +106,9 @@ func (c *tracksAddCommand) Run(ctx context.Context, connection *client.Client) e
 	}
 	defer file.close() //nolint:errcheck // The file is only read.
 	name := cmp.Or(c.Name, filepath.Base(c.Path))
-	record, err := connection.UploadTrack(ctx, c.Target.ID, name, file, file.size, client.TrackOptions{Attributes: client.TrackAttributes(c.Attributes), Replace: c.Replace})
-	if err == nil {
-		err = file.undoIfChanged(ctx, connection, record)
-	}
+	record, err := file.sendUnlessChanged(ctx, func(ctx context.Context) (*api.Video, error) {
+		return connection.UploadTrack(ctx, c.Target.ID, name, file, file.size, client.TrackOptions{Attributes: client.TrackAttributes(c.Attributes), Replace: c.Replace})
+	})
 	action := "added "
 	if err == nil && record.ReplacedTrack != nil {
 		action = "replaced "

@@ -160,9 +160,13 @@ func (c *UploadCommand) upload(ctx context.Context, connection *client.Client, d
 			return result, err
 		}
 	}
-	result.Video, err = c.sendSource(ctx, connection, display, job, input, c.choosePrecondition(identical))
-	if err == nil && job.path != "-" {
-		return result, input.undoIfChanged(ctx, connection, result.Video)
+	send := func(ctx context.Context) (*api.Video, error) {
+		return c.sendSource(ctx, connection, display, job, input, c.choosePrecondition(identical))
+	}
+	if job.path == "-" {
+		result.Video, err = send(ctx)
+	} else {
+		result.Video, err = input.sendUnlessChanged(ctx, send)
 	}
 	return result, c.explainRefusal(job.id, err)
 }

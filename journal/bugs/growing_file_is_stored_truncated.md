@@ -6,8 +6,8 @@
 
 **Cause.** The size was read once.
 
-**Fix.** Before it sends the last bytes, the command compares the size and modification time of each file, and fails without a commit. It compares again after the response, and then rolls back to the replaced version, unless another write has followed.
+**Fix.** Before it sends the last bytes, the command compares the size and modification time of each file, and fails without a commit. It [keeps comparing](grown_file_leaves_truncated_video.md) until the response.
 
 **Test.** `TestAccess/GrowingFile`.
 
-**Cost.** A file that is only touched fails too. A change after the last byte leaves a new video in place, with an error. A writer that is idle for the whole command cannot be detected.
+**Cost.** A file that is only touched fails too. A change that the commit precedes leaves the version in place, with an error. A writer that is idle for the whole command cannot be detected.

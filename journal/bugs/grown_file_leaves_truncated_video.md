@@ -1,14 +1,19 @@
 # grown_file_leaves_truncated_video
 
-Open. The fix in `a3eeaa7` lost data, and was undone.
+Open, for a file that grows between the last poll that can prevent the commit and the response.
 
 **Found by** a model-run check of earlier fixes.
 
-**Symptom.** A file grows after its last byte was sent. `upload` fails and says that the video may be incomplete, but the video that it has created stays.
+**Symptom.** A file grows after its last byte was sent. `upload` fails, but the version with the earlier content stays.
 
-**Cause.** The command undoes only a replacement.
+**Cause.** The command did not examine the file between its last byte and the response, which is the whole of the gateway's ingest.
 
-**Test.** `TestAccess/GrowingFile/grown-new-file` and `grown-new-tus` are expected failures.
+**Fix.** `upload` and `tracks add` poll the size every 10 ms, and close the connection if it changes. A gateway then abandons a `PUT` or a tus upload.
+
+**Test.** `TestAccess/GrowingFile/grown-*`. `AfterCommit` shows the remainder.
+
+**Cost.** Up to 100 polls a second for each upload. A large package is polled less often, for at most a tenth of the time.
+The abort has no effect behind a proxy that keeps its upstream request, and takes 15 s or more once a tus upload is polled with `HEAD`.
 
 **What failed.** `a3eeaa7` deleted the video, on condition that its only version was the uploaded one. That [deleted a video](changed_file_undoes_confirmed_upload.md) that a second `upload` had confirmed.
-If the source is overwritten instead of extended, it also deletes the only copy of the uploaded content. Unlike a rollback, a delete cannot be reversed. No check ends the race, because the file can grow just after the last one.
+No check ends the race, because the file can grow just after the last one. The version is a state that the file had, so the command could succeed, but a script would then take it for the whole file and might remove that.

@@ -2,11 +2,14 @@ package operations_test
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 	"time"
 
@@ -19,6 +22,7 @@ import (
 func (f *fixture) testGrowingFileKeepsTheVideo(t *testing.T) {
 	t.Run("SameSize", f.testChangeOfSameSizeIsComparedByContent)
 	t.Run("ConfirmedByOtherClient", f.testGrownFileKeepsConfirmedVideo)
+	t.Run("AfterCommit", f.testGrowthAfterCommitLeavesNoVideo)
 	for id, test := range map[string]struct {
 		arguments []string
 		// The file grows once the body of a request with this method has been sent.
@@ -27,10 +31,10 @@ func (f *fixture) testGrowingFileKeepsTheVideo(t *testing.T) {
 	}{
 		"growing-file":    {[]string{"upload", "--resumable-bytes=1", "0.mp4"}, http.MethodPost, 1},
 		"growing-package": {[]string{"upload", "--resumable-bytes=1", "."}, http.MethodPost, 1},
-		"grown-file":      {[]string{"upload", "--force", "0.mp4"}, http.MethodPut, 2},
+		"grown-file":      {[]string{"upload", "--force", "0.mp4"}, http.MethodPut, 1},
 		"grown-new-file":  {[]string{"upload", "--force", "0.mp4"}, http.MethodPut, 0},
 		"grown-new-tus":   {[]string{"upload", "--resumable-bytes=1", "0.mp4"}, http.MethodPatch, 0},
-		"grown-track":     {[]string{"tracks", "add", "0.mp4"}, http.MethodPut, 2},
+		"grown-track":     {[]string{"tracks", "add", "0.mp4"}, http.MethodPut, 1},
 	} {
 		t.Run(id, func(t *testing.T) {
 			if test.expectedVersionCount > 0 {
@@ -45,16 +49,19 @@ func (f *fixture) testGrowingFileKeepsTheVideo(t *testing.T) {
 					request.Body = io.NopCloser(bytes.NewReader(body))
 				}
 				assert.NoError(t, os.Truncate(filepath.Join(directory, "0.mp4"), 10<<20))
+				if request.Method != http.MethodPost { // The delay represents the gateway's ingest.
+					select {
+					case <-request.Context().Done():
+					case <-time.After(waitTimeout):
+						t.Error("the command has not aborted its request")
+					}
+				}
 			})
 			result := f.runCommand(t, nil, append([]string{test.arguments[0], test.arguments[1], id, filepath.Join(directory, test.arguments[2])}, flags...)...)
 			require.Equal(t, 1, result.exitCode)
 			require.Contains(t, result.stderr, "0.mp4 has changed")
 			if test.expectedVersionCount == 0 {
 				_, err := f.client.GetVideo(t.Context(), id)
-				if err == nil {
-					require.Contains(t, result.stderr, "may be incomplete")
-					t.Skip("known issue grown_file_leaves_truncated_video: the failed upload has left its video")
-				}
 				require.True(t, client.HasStatus(err, http.StatusNotFound), "err=%v, expected status 404", err)
 				return
 			}
@@ -77,7 +84,10 @@ func (f *fixture) testChangeOfSameSizeIsComparedByContent(t *testing.T) {
 			if request.Method == http.MethodPut {
 				body, _ := io.ReadAll(request.Body)
 				request.Body = io.NopCloser(bytes.NewReader(body))
-				assert.NoError(t, os.WriteFile(filepath.Join(directory, "0.mp4"), generateClip(test.seed), 0o600))
+				file, err := os.OpenFile(filepath.Join(directory, "0.mp4"), os.O_WRONLY, 0) // O_TRUNC would change the size.
+				assert.NoError(t, err)
+				_, err = file.Write(generateClip(test.seed))
+				assert.NoError(t, errors.Join(err, file.Close()))
 				assert.NoError(t, os.Chtimes(filepath.Join(directory, "0.mp4"), time.Time{}, time.Unix(1e9, 0)))
 			}
 		})
@@ -94,24 +104,38 @@ func (f *fixture) testGrownFileKeepsConfirmedVideo(t *testing.T) {
 				require.Zero(t, f.runCommand(t, generateClip(1), "upload", id, "-").exitCode)
 			}
 			directory := writeFiles(t, map[string][]byte{"0.mp4": generateClip(0), "copy.mp4": generateClip(0)})
-			flags := f.startInterceptingProxy(t, func(request *http.Request) {
-				if request.Method == http.MethodPut {
-					body, _ := io.ReadAll(request.Body)
-					request.Body = io.NopCloser(bytes.NewReader(body))
-					assert.NoError(t, os.Truncate(filepath.Join(directory, "0.mp4"), 10<<20))
-				} else if request.Method == http.MethodDelete || strings.HasSuffix(request.URL.Path, "/rollback") {
-					assert.Zero(t, f.runCommand(t, nil, "upload", id, filepath.Join(directory, "copy.mp4")).exitCode)
-				}
+			f.uploadAndGrowAfterCommit(t, id, filepath.Join(directory, "0.mp4"), func() {
+				assert.Contains(t, f.runCommand(t, nil, "upload", id, filepath.Join(directory, "copy.mp4")).stdout, "already stored")
 			})
-			require.Equal(t, 1, f.runCommand(t, nil, append([]string{"upload", id, filepath.Join(directory, "0.mp4")}, flags...)...).exitCode)
-			isCurrent := f.requireSuccess(t, "download", id, "-") == string(generateClip(0))
-			if isReplacement && !isCurrent {
-				list, err := f.client.ListVersions(t.Context(), id)
-				require.NoError(t, err)
-				require.Len(t, list.Versions, 2, "the confirmed version must stay retained")
-				t.Skip("known issue changed_file_undoes_confirmed_upload: the failed upload has rolled back a version that another one had skipped as identical")
-			}
-			require.True(t, isCurrent)
+			require.True(t, bytes.Equal(generateClip(0), []byte(f.requireSuccess(t, "download", id, "-"))), "the confirmed version is not current")
 		})
 	}
+}
+
+func (f *fixture) testGrowthAfterCommitLeavesNoVideo(t *testing.T) {
+	f.uploadAndGrowAfterCommit(t, "grown-after-commit", filepath.Join(writeFiles(t, map[string][]byte{"0.mp4": generateClip(0)}), "0.mp4"), func() {})
+	_, err := f.client.GetVideo(t.Context(), "grown-after-commit")
+	if err == nil {
+		t.Skip("known issue grown_file_leaves_truncated_video: the failed upload has left its video")
+	}
+	require.True(t, client.HasStatus(err, http.StatusNotFound), "err=%v, expected status 404", err)
+}
+
+// uploadAndGrowAfterCommit calls onCommit, and then extends the file at path, before the command gets its response.
+func (f *fixture) uploadAndGrowAfterCommit(t *testing.T, id, path string, onCommit func()) {
+	target, err := url.Parse(f.cluster.Gateways[0])
+	require.NoError(t, err)
+	handler := httputil.NewSingleHostReverseProxy(target)
+	handler.ModifyResponse = func(response *http.Response) error {
+		if response.Request.Method == http.MethodPut && response.StatusCode == http.StatusCreated {
+			onCommit()
+			assert.NoError(t, os.Truncate(path, 10<<20))
+		}
+		return nil
+	}
+	proxy := httptest.NewServer(handler)
+	defer proxy.Close()
+	result := f.runCommand(t, nil, "upload", id, path, "--gateway="+proxy.URL, "--token="+f.cluster.Token)
+	require.Equal(t, 1, result.exitCode)
+	require.Contains(t, result.stderr, "0.mp4 has changed")
 }

@@ -19,6 +19,12 @@ func HasSameSize(err error) bool {
 	return found && change.hasSameSize
 }
 
+// HasNewSize reports whether err is a result of CheckUnchanged for which the size differs.
+func HasNewSize(err error) bool {
+	change, found := errors.AsType[changeError](err)
+	return found && !change.hasSameSize
+}
+
 // CheckUnchanged compares the size and the modification time of two states of the file at path.
 func CheckUnchanged(path string, original, current fs.FileInfo) error {
 	if current.Size() == original.Size() && current.ModTime().Equal(original.ModTime()) {
