@@ -21,10 +21,12 @@ type videoEvidence struct {
 	// takedownOrder is that of the last deletion whose marker has NeedsNotices.
 	takedownOrder uint64
 	// takedowns has the deletes during rebuilds, by their video.Marker.TakedownAfter.
-	takedowns  map[uint64]*catalog.Takedown
-	notices    map[uint64]video.MarkerNotice
-	hidings    map[uint64]*video.Hiding
-	hasMarkers bool
+	takedowns map[uint64]*catalog.Takedown
+	notices   map[uint64]video.MarkerNotice
+	hidings   map[uint64]*video.Hiding
+	// usedRequests has the latest video.UsedRequest of each ID. Their markers do not count for hasMarkers.
+	usedRequests map[video.Version]video.UsedRequest
+	hasMarkers   bool
 	// unmarkedVersions, which the videoPlanner sets, stay in the catalog although no marker has their record.
 	unmarkedVersions []*catalog.VersionState
 	// raisedDeletion, which it sets too, is the marker of a takedown that has removed a version of a higher order than its own.
@@ -71,6 +73,14 @@ func (s evidenceSet) addVideo(id string) *videoEvidence {
 
 func (s evidenceSet) addMarker(node video.NodeID, marker *video.Marker, isStored bool) {
 	evidence := s.addVideo(marker.VideoID)
+	if request := marker.Request; request != nil {
+		if request.UsedAt >= evidence.usedRequests[request.ID].UsedAt {
+			setEntry(&evidence.usedRequests, request.ID, *request)
+		}
+		if marker.HasOnlyRequest() {
+			return
+		}
+	}
 	evidence.hasMarkers = true
 	if version := marker.Key.Version; version != (video.Version{}) {
 		if evidence.versions[version] == nil {

@@ -2,6 +2,8 @@ package recovery
 
 import (
 	"cmp"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/sovira/vodstore/internal/format/video"
@@ -111,7 +113,7 @@ func (p *videoPlanner) planVideo(state *catalog.VideoState, evidence *videoEvide
 	}
 	versions, newest := p.mergeVersions(state, evidence)
 	planMissingMarkers(state, evidence, versions)
-	recovery := catalog.VideoRecovery{DeletionOrder: evidence.deletionOrder}
+	recovery := catalog.VideoRecovery{DeletionOrder: evidence.deletionOrder, UsedRequests: slices.Collect(maps.Values(evidence.usedRequests))}
 	if !evidence.hasMarkers {
 		return recovery
 	}

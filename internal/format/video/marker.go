@@ -35,6 +35,21 @@ type Marker struct {
 	// TakedownAfter, in the marker of a delete during a rebuild, is the incarnation of the last rebuild that had ended, or 0.
 	// Until another one ends there is no upload, so all versions of the ID are deleted, whatever their orders are.
 	TakedownAfter *uint64 `cbor:"15,keyasint,omitempty"`
+	// Request is that of the write, if it had an idempotency key. A listing has it in a marker without any other content.
+	Request *UsedRequest `cbor:"16,keyasint,omitempty"`
+}
+
+// UsedRequest identifies a request whose further attempts must have no effect.
+type UsedRequest struct {
+	_  struct{} `cbor:",toarray"`
+	ID Version
+	// UsedAt is the cluster's time in Unix seconds.
+	UsedAt int64
+}
+
+// HasOnlyRequest reports whether the marker has a Request, and describes no write.
+func (m *Marker) HasOnlyRequest() bool {
+	return m.Request != nil && m.Key.Version == (Version{}) && !m.IsDeleted && m.Hiding == nil && m.Notice == nil
 }
 
 // EstimateEncodedBytes returns about the marker's size in a message.

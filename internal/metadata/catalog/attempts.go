@@ -28,6 +28,8 @@ type Attempt struct {
 	response         []byte
 	bodyDigest       atomic.Pointer[[sha256.Size]byte]
 	mayHaveCommitted *atomic.Bool
+	// pendingMarker has the request from the commit of its key under usedRequestPrefix until a quorum has stored a marker with it.
+	pendingMarker atomic.Pointer[video.Marker]
 }
 
 // NewAttempt returns an attempt of the request that key identifies. firstSentAt is zero unless an earlier

@@ -72,7 +72,10 @@ func (c *Catalog) runConfirmed(ctx context.Context, id string, write func(contex
 	if err != nil {
 		return err
 	}
-	err = write(context.WithValue(ctx, historyContextKey{}, before))
+	writeContext := context.WithValue(ctx, historyContextKey{}, before)
+	if err = write(writeContext); err == nil {
+		err = c.writePendingMarker(writeContext, id)
+	}
 	// The delete of an absent video is acknowledged too, and ErrTooFewMarkers claims an effect.
 	if err == nil || errors.Is(err, ErrNotFound) || errors.Is(err, ErrTooFewMarkers) {
 		return cmp.Or(shard.checkHistory(ctx, before), err)

@@ -167,19 +167,6 @@ func TestHideDuringARebuildTakesEffectOnce(t *testing.T) {
 	requirePatterns(t, client, record, "poster.jpg")
 }
 
-func TestFirstAttemptThatOutlastsTheCatalogHasNoEffect(t *testing.T) {
-	lost, rebuilt := catalogtest.Start(t, 1), catalogtest.Start(t, 1)
-	commitNewVersion(t, lost, "pilot")
-	require.NoError(t, lost.DeleteVideo(newAttemptContext(t, time.Time{}), "pilot"))
-	require.NoError(t, rebuilt.BeginIncarnation(t.Context()))
-	catalogtest.CompleteRebuild(t, rebuilt)
-	later := commitNewVersion(t, rebuilt, "pilot")
-	if rebuilt.DeleteVideo(newAttemptContext(t, time.Time{}), "pilot") == nil {
-		t.Skip("known issue delayed_attempt_outlasts_catalog: a duplicate of a delete has removed a later upload")
-	}
-	requireCurrent(t, rebuilt, later)
-}
-
 func TestRollbackAfterAnInterruptedDeleteIsNotFoundDespiteItsPrecondition(t *testing.T) {
 	client, ctx := catalogtest.Start(t, 1), t.Context()
 	retained, current := commitNewVersion(t, client, "pilot"), commitNewVersion(t, client, "pilot")

@@ -45,6 +45,11 @@ func (c *Catalog) writeMarkers(ctx context.Context, batch MarkerBatch) error {
 		batch.Incarnation = &current.incarnation
 	}
 	batch.RosterLimit = c.GetRosterLimit()
+	pending := getPendingMarker(ctx, batch.VideoID)
+	if pending != nil && len(batch.Markers) > 0 {
+		batch.Markers = slices.Clone(batch.Markers)
+		batch.Markers[0].Request = pending.Request
+	}
 	for rest := batch.Markers; len(rest) > 0; {
 		count := 0
 		for byteCount := 0; count < len(rest) && byteCount < maxMarkerBatchBytes; count++ {
@@ -53,6 +58,8 @@ func (c *Catalog) writeMarkers(ctx context.Context, batch MarkerBatch) error {
 		batch.Markers, rest = rest[:count], rest[count:]
 		if err := c.markerWriter(ctx, batch); err != nil {
 			return err
+		} else if pending != nil {
+			GetAttempt(ctx).pendingMarker.CompareAndSwap(pending, nil)
 		}
 	}
 	return nil

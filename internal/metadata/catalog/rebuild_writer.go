@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -28,6 +30,7 @@ type VideoRecovery struct {
 	Patterns      map[video.Version]*video.PatternChange
 	Notices       []video.MarkerNotice
 	Hidings       []*video.Hiding
+	UsedRequests  []video.UsedRequest // with distinct IDs
 	DeletionOrder uint64
 	// HighestOrder is at least the commit order of every removed version.
 	HighestOrder uint64
@@ -41,7 +44,8 @@ type VideoWriter struct {
 	// hasOtherKeys has the IDs that had more than a current record when the writer was created.
 	hasOtherKeys map[string]bool
 	// wasEmpty means that the shard had no current record then.
-	wasEmpty bool
+	wasEmpty         bool
+	usedRequestCount atomic.Int64
 }
 
 // NewVideoWriter requires a rebuild in progress. It invalidates the shard's earlier writers.
@@ -56,7 +60,7 @@ func (l *Leadership) NewVideoWriter(ctx context.Context, shardIndex int) (*Video
 		return nil, err
 	}
 	records, err := shard.Get(ctx, currentPrefix, clientv3.WithPrefix(), clientv3.WithLimit(1))
-	return &VideoWriter{l, shard, revision, hasOtherKeys, err == nil && len(records.Kvs) == 0}, err
+	return &VideoWriter{leadership: l, shard: shard, suspensionRevision: revision, hasOtherKeys: hasOtherKeys, wasEmpty: err == nil && len(records.Kvs) == 0}, err
 }
 
 // ScanCurrentIDs visits the IDs of the shard that have a current version, in any order.
@@ -215,6 +219,12 @@ func (w *VideoWriter) listSteps(state *VideoState, recovery VideoRecovery) (step
 	}
 	for _, hiding := range recovery.Hidings {
 		steps = append(steps, []clientv3.Op{clientv3.OpPut(formatHidingKey(state.ID, hiding), encodeValue(hiding))})
+	}
+	for _, request := range recovery.UsedRequests {
+		// The markers also have the requests that ExpireUsedRequests has dropped to keep the shard from filling.
+		if w.usedRequestCount.Add(1) <= maxUsedRequestCount || now.Sub(time.Unix(request.UsedAt, 0)) < time.Hour {
+			steps = append(steps, []clientv3.Op{putUsedRequest(state.ID, request)})
+		}
 	}
 	if recovery.DeletionOrder > state.DeletionOrder {
 		steps = append(steps, []clientv3.Op{putDeletionOrder(state.ID, recovery.DeletionOrder)})

@@ -33,7 +33,7 @@ type Receipt struct {
 	IsDelete          bool   `cbor:",omitempty"`
 	// HidingID identifies the video.Hiding of a hide during a rebuild.
 	HidingID *uint64 `cbor:",omitempty"`
-	// IsComplete means that no markers and no other transactions have to follow.
+	// IsComplete means that no other transactions have to follow, and no marker but that of the request.
 	IsComplete bool `cbor:",omitempty"`
 }
 
@@ -98,8 +98,8 @@ func (c *Catalog) updateOnce(ctx context.Context, id string, receipt *Receipt, p
 	}
 	shard, key := c.locateReceipt(id, attempt)
 	var next, sent *change
-	var isRefusal bool
-	return shard.update(ctx, func(ctx context.Context) (_ *change, err error) {
+	var isRefusal, isUsed bool
+	err := shard.update(ctx, func(ctx context.Context) (_ *change, err error) {
 		if sent != nil {
 			if stored, err := c.readReceipt(ctx, id, attempt); err != nil || stored != nil && stored.AttemptID == attempt.id {
 				return nil, err
@@ -119,7 +119,7 @@ func (c *Catalog) updateOnce(ctx context.Context, id string, receipt *Receipt, p
 			if err := c.checkEarlierAttempts(ctx, id, attempt); err != nil {
 				return nil, err
 			} else if isRepeatable {
-				c.addUsedRequest(next, id, attempt, isRefusal)
+				isUsed = c.addUsedRequest(next, id, attempt, isRefusal)
 			}
 			receipt.Response, receipt.BodyDigest = attempt.response, attempt.GetBodyDigest()
 			stored := storedReceipt{State: UploadAborted, Deadline: c.Now().Add(intentRetention), AttemptID: attempt.id, Receipt: *receipt}
@@ -129,6 +129,10 @@ func (c *Catalog) updateOnce(ctx context.Context, id string, receipt *Receipt, p
 		sent = &change{conditions: slices.Clip(next.conditions), operations: next.operations}
 		return sent, nil
 	})
+	if err == nil && isUsed {
+		c.setPendingMarker(id, attempt)
+	}
+	return err
 }
 
 // RecordResponse stores the receipt of the Attempt in ctx for a write that was refused or is complete,
@@ -145,7 +149,7 @@ func (c *Catalog) ResumeWrite(ctx context.Context, id string) (*Receipt, error) 
 		return nil, err
 	} else if err := c.recordRetry(ctx, id, GetAttempt(ctx)); err != nil {
 		return nil, err
-	} else if stored.Receipt.IsComplete {
+	} else if stored.Receipt.IsComplete && getPendingMarker(ctx, id) == nil {
 		return &stored.Receipt, nil
 	}
 	return &stored.Receipt, c.runConfirmed(ctx, id, func(ctx context.Context) error {
@@ -160,6 +164,8 @@ func (c *Catalog) ResumeWrite(ctx context.Context, id string) (*Receipt, error) 
 
 func (c *Catalog) completeWrite(ctx context.Context, id string, receipt *Receipt) (err error) {
 	switch {
+	case receipt.IsComplete:
+		return nil
 	case receipt.IsDelete:
 		ctx = bypassRebuildGate(ctx)
 		err = c.completeDelete(ctx, id, c.needsNotices())

@@ -19,7 +19,7 @@ func TestOldestUsedRequestsExpireBeyondTheMaximumCount(t *testing.T) {
 		require.NoError(t, client.shards[0].setValue(ctx, fmt.Sprint(usedRequestPrefix, "pilot/", age), encodeValue(now.Add(-age-time.Second))))
 	}
 	for maxKeyCount := len(ages); maxKeyCount > 0; maxKeyCount-- {
-		_, err := leadership.expireUsedRequests(ctx, 0, now, usedRequestRetention, maxKeyCount)
+		_, err := leadership.expireUsedRequests(ctx, 0, now, UsedRequestRetention, maxKeyCount)
 		require.NoError(t, err)
 		for index, age := range ages {
 			_, revision, err := client.shards[0].readRawValue(ctx, fmt.Sprint(usedRequestPrefix, "pilot/", age))

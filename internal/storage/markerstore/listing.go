@@ -1,12 +1,14 @@
 package markerstore
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"slices"
 	"time"
 
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/rpc/control"
 )
@@ -73,12 +75,17 @@ func (s *Store) ListMarkers(ctx context.Context, request *control.ListMarkersReq
 
 func (s *Store) readSnapshot(ctx context.Context, request *control.ListMarkersRequest) *snapshot {
 	result := &snapshot{id: request.SnapshotID, discardedLogs: request.DiscardedLogs, firstIncarnation: math.MaxUint64}
+	minRequestTime := cmp.Or(s.clusterTime.Load(), s.config.Now().Unix()) - int64(catalog.UsedRequestRetention/time.Second)
 	addMarker := func(marker *video.Marker) {
 		if marker.Incarnation != nil {
 			result.firstIncarnation, result.lastIncarnation = min(result.firstIncarnation, *marker.Incarnation), max(result.lastIncarnation, *marker.Incarnation)
 		}
-		if marker.IsDiscarded = request.DiscardedLogs.Contains(marker); !marker.IsDiscarded || s.isStored(marker.Key) {
-			marker.Incarnation = nil
+		marker.IsDiscarded = request.DiscardedLogs.Contains(marker)
+		if used := marker.Request; used != nil && !marker.IsDiscarded && used.UsedAt >= minRequestTime {
+			result.addMarker(&video.Marker{Key: video.CopyKey{Fragment: video.NoFragment}, VideoID: marker.VideoID, Request: used})
+		}
+		if !marker.HasOnlyRequest() && (!marker.IsDiscarded || s.isStored(marker.Key)) {
+			marker.Incarnation, marker.Request = nil, nil
 			result.addMarker(marker)
 		}
 	}
