@@ -1,17 +1,19 @@
 # start_in_last_picture_stalls
 
-Open.
+Open. The cause is in hls.js.
 
 **Found by** a model-run check with real players.
 
-**Symptom.** hls.js 1.7.5 never starts at a position in or after the last picture: in the last slide, or in the up to 3 s by which audio outlasts video. Playback from an earlier position ends normally.
+**Symptom.** hls.js 1.7.5 never starts at a position in or after the last picture: in the last slide of a video with B-frames, or in the up to 3 s by which audio outlasts video. Playback from an earlier position ends normally, and Shaka Player starts there.
 
-**Cause.** With both tracks buffered to the end, hls.js had not ended the media source. Probably the decoder then waits for further frames.
+**Cause.** A deadlock. hls.js counts the first selection of a separate audio track as a switch, which it completes only once `readyState` exceeds 1. During a switch it does not end the media source, and until that end the browser waits for further pictures.
+With 6 files and 2 positions each, none of 12 starts played. Completing the switch from the page made 11 play. In the other one, the last audio and video segments do not overlap, so hls.js never seeks.
 
-**Fix.** None. Repeating the last keyframe, as for longer endings, would show an earlier picture at the end of ordinary files.
+**Fix.** None. A page avoids it by seeking at the first `AUDIO_TRACK_SWITCHED` instead of setting `startPosition` (12 of 12). The console's player sets no start position.
 
 **Test.** `TestVideoThatEndsSlightlyEarlyIsPadded`, expected to fail.
 
 **Cost.** None.
 
 **What failed.** Extending the last sample to the end of the audio. The position was then buffered, but `readyState` stayed 1.
+Only further pictures would help, and vodstore has no encoder. Two ways were rejected without a trial: repeating the last keyframe would show an earlier picture at the end of ordinary files, and so would, briefly, a fast repetition of the last GOP.

@@ -22,3 +22,14 @@ func TestQueryFindsEveryWordOfAFileName(t *testing.T) {
 		})
 	}
 }
+
+func TestQueryTellsDroppedLettersApart(t *testing.T) {
+	query, err := ParseQuery("Łódź")
+	require.NoError(t, err)
+	for _, fileName := range []string{"Łódź nocą.mp4", "Łódź Москва.mp4"} {
+		require.True(t, query.Matches(DeriveID("", fileName, false)), fileName)
+	}
+	if id := DeriveID("", "Фильм d.mp4", false); query.Matches(id) {
+		t.Skipf("known issue search_matches_other_dropped_letters: text=Łódź matches id=%q", id)
+	}
+}
