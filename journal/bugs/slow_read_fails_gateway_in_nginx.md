@@ -13,3 +13,7 @@
 **Cost.** A slow read of a segment starts twice, and its response is not cached. If the gateway is paused during the second attempt, that request waits 80 s.
 
 **What failed.** Status 504 would also repeat the timeouts of nginx itself, and 503 the refusals of admission.
+
+**Independent check** by a model. The first test counted nginx's timeouts, which a pause of 1.5 s also causes, so it was wrong. Its replacement was weaker: it passed without the `Prefer` header of starts,
+because nginx's second attempt joins the read of the first. It now checks that header and fails without it. It also fails with a `slowReadTimeout` of 8.2 s. By reading, it still misses a timeout of starts below 6.5 s.
+A read that outlasts two attempts cannot serve as the test, because the gateway ends it after 15 s.

@@ -1,0 +1,35 @@
+# unreliable_tests
+
+Open: on saturated cores, a repair or a rebalance can miss its test's limit. The cases below are fixed, and were faults of the tests.
+
+## A data race in `TestUndecodableKeysStopNoLoop`
+
+**Symptom.** The race detector failed the test intermittently.
+
+**Cause.** It called `fakeCluster.isIntact` without the mutex, while the running leader's pulls and deletions changed the nodes' files.
+
+**Fix.** The test takes the mutex. A model's independent check found its assertions unchanged. The two other callers hold the mutex, and every other
+unlocked use of the fake nodes precedes the leader's loops or reads a field that no longer changes.
+
+## The tests used up their ports
+
+**Symptom.** On 32 cores, a test could find none of the 60 port blocks free.
+
+**Cause.** Each multi-process test reserves a block, and the number of concurrent tests follows the number of cores.
+
+**Fix.** There are 200 blocks, from port 12000. CI also limits its concurrency to that of 16 cores.
+
+## `TestProxyTimesOutNoSlowRead` raced with admission
+
+**Symptom.** In CI, its last start got 503 instead of 425.
+
+**Cause.** Admission correctly refuses starts once it has measured reads of 8.5 s, and the test passed only if that start came first. A delay of 5 s before it reproduces the failure.
+
+**Fix.** Its cluster runs with `no-admission`, and passes with that delay. The timeouts and assertions are unchanged.
+
+## A pattern of `TestMutants` matched twice
+
+**Cause.** `intersectsEveryQuorum` added a second `<= markers.MaxUnreadNodes` to `survey.go`, and a mutant's pattern must occur once.
+
+**Fix.** The pattern of `rebuild-without-late-nodes` is longer. A model's independent check found that it makes the same change to the same line as before,
+and that the tests of `internal/controller/recovery` fail if the second comparison is mutated.
