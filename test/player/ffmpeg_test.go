@@ -101,11 +101,14 @@ func compareWithFFmpeg(t *testing.T, f *fixture, source, playlistURL string) {
 	}
 	require.InDelta(t, slices.Min(shifts), slices.Max(shifts), 0.003, "all presentation times must move equally")
 	if f.silenceSeconds > 0 {
-		samples := runFFmpeg(t, "", "-xerror -i "+playlistURL+" -map 0:a -ac 1 -ar 8000 -f s8 -")
-		if strings.Trim(runFFmpeg(t, "", "-i", source, "-map", "0:a", "-ac", "1", "-ar", "8000", "-f", "s8", "-"), "\x00") == "" {
+		const sampleRate, audioOptions = 8000, " -map 0:a -ac 1 -ar 8000 -f s8 -"
+		samples, sourceSamples := runFFmpeg(t, "", "-xerror -i "+playlistURL+audioOptions), runFFmpeg(t, "", "-i", slices.Concat([]string{source}, strings.Fields(audioOptions))...)
+		require.InDelta(t, f.silenceSeconds, float64(len(samples)-len(sourceSamples))/sampleRate, 0.15, "seconds of padding")
+		if audibleCount := len(strings.Trim(sourceSamples, "\x00")); audibleCount == 0 {
 			require.Equal(t, len(samples), strings.Count(samples, "\x00"), "silent samples of a silent source")
 		} else {
-			require.InDelta(t, expected[1].seconds[0], float64(len(samples)-len(strings.TrimLeft(samples, "\x00")))/8000, 0.15, "seconds of silence")
+			require.InDelta(t, expected[1].seconds[0], float64(len(samples)-len(strings.TrimLeft(samples, "\x00")))/sampleRate, 0.15, "seconds of leading silence")
+			require.InDelta(t, audibleCount, len(strings.Trim(samples, "\x00")), 0.05*sampleRate, "samples between the leading and the trailing silence")
 		}
 	}
 	if !expected[0].isVideo {
