@@ -14,3 +14,5 @@
 
 **What failed** The first fix only read the premiere again, and missed a change between the two requests.
 The second made Announce fail with 400 whenever a load balancer sent it to a gateway of v0.6.0.
+
+**Independent check** by a model. `ConcurrentPremiere` clicked by coordinates while the schedule card could move the button, so it was wrong. Its assertions are unchanged, and two other tests still click Announce by coordinates once that card has loaded.

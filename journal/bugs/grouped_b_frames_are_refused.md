@@ -13,3 +13,5 @@
 **Cost.** 16 more bytes for each frame of a remuxed stream. Only x264 and x265 were tried, so no field pictures.
 
 **What failed.** Nothing.
+
+**Independent check** by a model. The old fixture `grouped-frames.ts` with B-frames expected the refusal of a valid stream, so it was wrong. The same bytes must now play as `grouped-b-frames.ts`, and `misordered-groups.ts` keeps the check of the refusal and its remedy.

@@ -13,3 +13,6 @@
 **Cost.** Without longer audio, the duration includes only 0.05 s of such a last picture.
 
 **What failed.** Nothing.
+
+**Independent check** by a model. The silence expected of `slides.mp4` went from 2 s to 1.05 s, with the same tolerance. The old value was not wrong: the source has 12 s of video and 10 s of audio.
+The new one records the cost above, since the last slide starts at 11 s.

@@ -11,3 +11,5 @@
 **Test.** `TestSourceFormatAndPartOrder/LargeEditOutlastsContinuousSmallOnes` and `TestEditWaitsOnlyForARenewedEntryOfItsVideo`.
 
 **Cost.** One more read of the catalog for each attempt. A gateway that dies in the queue delays the title's edits by 5 s, and its key stays until the next one. Uploads, rollbacks and gateways of v0.6.0 ignore the queue.
+
+**Independent check** by a model. The queue's test gave two edits the same time of arrival, whose order is random, so it was wrong. It now separates them by 1 ms, and its assertions are unchanged.

@@ -1,6 +1,10 @@
 package simulator_test
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
 
 func TestAdmittedStreamsSurviveSeeksBeyondTheReserve(t *testing.T) {
 	t.Parallel()
@@ -18,4 +22,15 @@ func TestSmallFleetWithLongFilmsSurvivesFourDeadServers(t *testing.T) {
 			t.Skipf("known issue small_items: stall_ratio=%.3f in window %q, expected under 0.01", ratio, window.Name)
 		}
 	}
+}
+
+// The crowd never seeks, but the caches hold only a twentieth of its episode.
+func TestCrowdWithSmallCachesIsAdmittedThroughGatewayRestart(t *testing.T) {
+	t.Parallel()
+	result := runFile(t, "crowd-gateway-restart", "duration: 90s", "cluster: {cache_bytes: 280kB}")
+	require.Less(t, result.Windows[0].Summary.StallRatio, 0.001)
+	if observed := result.Windows[len(result.Windows)-1]; observed.Counts.Refusals > 0 {
+		t.Skipf("known issue needless_refusals: %d refusals in window %q, expected none", observed.Counts.Refusals, observed.Name)
+	}
+	require.Empty(t, result.Failures)
 }
