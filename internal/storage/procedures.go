@@ -28,6 +28,8 @@ func (s *server) handleProcedures() {
 	handleProcedure(s, control.GetInventory, s.getInventory)
 	handleProcedure(s, control.VerifyCopy, s.verifyAvailableCopy)
 	handleProcedure(s, control.ListUnavailableCopies, s.listUnavailableCopies)
+	handleProcedure(s, control.WriteDirectoryRecord, s.writeDirectoryRecord)
+	handleProcedure(s, control.ReadDirectoryRecord, s.readDirectoryRecord)
 }
 
 // handleProcedure refuses calls for another node and all calls until the node is ready, and gives errors their codes.

@@ -192,6 +192,7 @@ func (s *server) start(ctx context.Context, fileSystem fragmentstore.FileSystem)
 		FileSystem: fileSystem, Directories: s.config.DataDir, KnownDirectories: knownDirectories, Logger: s.Logger,
 		Owner:        fragmentstore.Owner{ClusterID: s.Credentials.ClusterID, NodeName: s.Name},
 		ReserveBytes: int64(s.config.ReserveBytes), MaxOpenFiles: maxOpenFiles, ScheduleMetadataRead: s.scheduleMetadataRead,
+		RecoverDirectories: func() (map[string]cluster.DataDirectory, error) { return s.recoverDirectories(ctx) },
 	})
 	if err != nil {
 		return err
@@ -209,6 +210,7 @@ func (s *server) start(ctx context.Context, fileSystem fragmentstore.FileSystem)
 	if err := s.recordDirectories(ctx); err != nil {
 		return err
 	}
+	_ = s.store.WriteDirectoryRecord(ctx, s.newDirectoryRecord()) // replicateDirectories repeats it.
 	s.Ready.Store(true)
 	s.Logger.Info("storage node is ready", "node_id", registration.ID, "address", s.Address,
 		"copy_count", s.store.GetStatus().CopyCount, "index_seconds", indexTime.Seconds())
@@ -238,6 +240,7 @@ func (s *server) maintain(ctx context.Context) {
 	go s.markers.Run(ctx)
 	go s.keepRegistration(ctx)
 	go wait.Repeat(ctx, directoryRecordInterval, func() { _ = s.recordDirectories(ctx) }) // The next call repeats what fails.
+	go s.replicateDirectories(ctx)
 	go s.maintainWindows(ctx)
 	go wait.Repeat(ctx, measureInterval, s.queue.Measure)
 	context.AfterFunc(ctx, func() { s.Ready.Store(false) })

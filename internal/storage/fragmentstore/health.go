@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -35,6 +36,7 @@ type diskSession struct {
 	directorySync directorySync
 	// listingSlot is held by the one listing that may be in progress.
 	listingSlot *semaphore.Weighted
+	recordMutex sync.Mutex // serializes writeDirectoryRecord
 }
 
 // outageError is the cause of a session's end.

@@ -43,6 +43,8 @@ type Config struct {
 	Owner       Owner
 	// KnownDirectories is the last result of ListDirectories before this start, if there is one.
 	KnownDirectories map[string]cluster.DataDirectory
+	// RecoverDirectories, unless nil, replaces an empty KnownDirectories if no directory has a node ID or the node's record.
+	RecoverDirectories func() (map[string]cluster.DataDirectory, error)
 	// ReserveBytes stay free on each disk. 0 selects 2% of the disk, and at most 4 GiB.
 	ReserveBytes int64
 	MaxOpenFiles int // cached for reads
@@ -99,13 +101,15 @@ func Open(config Config) (*Store, error) {
 	for index, root := range config.Directories {
 		disk := &disk{store: store, index: index, root: filepath.Clean(root), directory: filepath.Join(root, copiesDirectoryName)}
 		disk.session.Store(newDiskSession())
-		disk.known.Store(new(config.KnownDirectories[disk.root]))
 		store.disks = append(store.disks, disk)
 	}
 	ctx, stopWatchdog := context.WithCancel(context.Background())
 	store.stopWatchdog = stopWatchdog
 	go wait.Repeat(ctx, watchdogInterval, store.detectHungDisks)
 
+	if err := store.loadKnownDirectories(ctx); err != nil {
+		return nil, errors.Join(err, store.Close())
+	}
 	var claimErrors []error
 	for _, disk := range store.disks {
 		err := disk.run(ctx, disk.claim)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"slices"
 
 	"github.com/sovira/vodstore/internal/format/video"
@@ -52,4 +53,11 @@ func (s *Store) readRoster() cluster.Roster {
 		}
 	}
 	return union
+}
+
+// ListRosterNames returns the names in the latest roster. It performs no I/O.
+func (s *Store) ListRosterNames() []string {
+	s.removals.mutex.Lock()
+	defer s.removals.mutex.Unlock()
+	return slices.Collect(maps.Values(s.removals.rosterNames))
 }
