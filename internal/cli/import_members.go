@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -17,56 +18,129 @@ import (
 	"github.com/sovira/vodstore/internal/format/video"
 )
 
+// maxUnsegmentedFileCount is the number of a package's video files and playlists in one directory above which the files count as segments.
+const maxUnsegmentedFileCount = 16
+
 // hashMembers returns the sorted hashes of the URLs of the selected members.
-func (i *importer) hashMembers(title *discovery.Title, isSelected func(name string) bool) (hashes []uint32) {
-	for _, member := range title.Members {
+func (i *importer) hashMembers(members []discovery.Member, isSelected func(name string) bool) (hashes []uint32) {
+	for _, member := range members {
 		if isSelected(member.Name) {
-			hashes = append(hashes, uint32(xxh3.HashString(i.bucket.FormatURL(member.Name))))
+			hashes = append(hashes, hashURL(i.bucket.FormatURL(member.Name)))
 		}
 	}
 	slices.Sort(hashes)
 	return hashes
 }
 
+func hashURL(url string) uint32 { return uint32(xxh3.HashString(url)) }
+
 func canBecomeTitle(name string) bool {
 	return discovery.IsPlaylist(name) || discovery.HasVideoExtension(name)
 }
 
-// checkFormerPackages returns why a new title is omitted, if it was a member of a video that was deleted or changed.
-// A package becomes several titles when its playlists leave the bucket.
+func hasCommonHash(sortedHashes []uint32, hashes ...uint32) bool {
+	return slices.ContainsFunc(hashes, func(hash uint32) bool {
+		_, found := slices.BinarySearch(sortedHashes, hash)
+		return found
+	})
+}
+
+// checkFormerPackages returns why a title is omitted, if a file that it would add was in another video that was deleted or changed.
+// A package becomes several titles when its playlists leave the bucket, and titles become one when a playlist refers to them.
 func (t *titleImport) checkFormerPackages(ctx context.Context) (reason string, _ error) {
-	hashes := t.hashMembers(t.title, discovery.IsPlaylist) // Unrelated playlists may share segments.
-	if hashes == nil {
-		hashes = t.hashMembers(t.title, canBecomeTitle)
+	if t.Mapping != "" || t.Reimport {
+		return "", nil
 	}
+	members := slices.DeleteFunc(slices.Clone(t.title.Members), func(member discovery.Member) bool {
+		url := t.bucket.FormatURL(member.Name)
+		return !discovery.MayBeTitle(member.File) || t.previous != nil && (url == t.previous.SourceURL || hasCommonHash(t.previous.MemberHashes, hashURL(url)))
+	})
+	isMain := canBecomeTitle
+	if t.countPlaylists() > 0 { // Unrelated playlists may share segments.
+		isMain = discovery.IsPlaylist
+	}
+	mainMembers := slices.DeleteFunc(slices.Clone(members), func(member discovery.Member) bool { return !isMain(member.Name) })
+	mainHashes, allHashes := t.hashMembers(members, isMain), t.hashMembers(members, func(string) bool { return true })
 	hasMember := func(receipt receipts.Receipt) bool {
-		return slices.ContainsFunc(hashes, func(hash uint32) bool { return slices.Contains(receipt.MemberHashes, hash) }) || t.mayBeInOldReceipt(receipt)
+		return hasCommonHash(mainHashes, receipt.MemberHashes...) || hasCommonHash(allHashes, hashURL(receipt.SourceURL)) ||
+			len(receipt.EntryURLs) == 0 && hasCommonHash(allHashes, receipt.MemberHashes...) || t.mayBeInOldReceipt(receipt, mainMembers)
 	}
-	ids, err := t.listPossibleOwners()
+	ids, err := t.listPossibleOwners(members, mainMembers)
 	if err != nil {
 		return "", err
 	}
+	isLikelyOwner := t.findLikelyOwners(members)
 	for _, id := range ids {
 		list, err := t.workspace.receipts.List(id)
 		if err != nil {
 			return "", err
-		} else if !slices.ContainsFunc(list, hasMember) {
+		}
+		wasImported := slices.ContainsFunc(list, hasMember)
+		if !wasImported && (len(list) > 0 || !isLikelyOwner[id]) {
 			continue
 		}
-		if stored, err := t.getVideo(ctx, id); client.HasStatus(err, http.StatusNotFound) {
-			return fmt.Sprintf("it was part of video %q, which was deleted; pass --reimport or --mapping to store it", id), nil
-		} else if err != nil {
+		switch stored, err := t.getVideo(ctx, id); {
+		case err != nil && !client.HasStatus(err, http.StatusNotFound):
 			return "", err
-		} else if !slices.ContainsFunc(list, func(receipt receipts.Receipt) bool { return receipt.SHA256 == stored.SHA256 }) {
-			return fmt.Sprintf("it was part of video %q, which was changed since; pass --reimport or --mapping to store it", id), nil
+		case err != nil && wasImported:
+			return fmt.Sprintf("it has a file of video %q, which was deleted; pass --reimport or --mapping to store it", id), nil
+		case wasDeleted(err):
+			return fmt.Sprintf("it may have a file of video %q, which was deleted and has no record in --work-dir; pass --reimport or --mapping to store it", id), nil
+		case wasImported && !slices.ContainsFunc(list, func(receipt receipts.Receipt) bool { return receipt.SHA256 == stored.SHA256 }):
+			return fmt.Sprintf("it has a file of video %q, which was changed since; pass --reimport or --mapping to store it", id), nil
 		}
 	}
 	return "", nil
 }
 
-// mayBeInOldReceipt takes a receipt of v0.6.0, which has no MemberHashes. It covers a title that
+func (t *titleImport) countPlaylists() (count int) {
+	for _, member := range t.title.Members {
+		if discovery.IsPlaylist(member.Name) {
+			count++
+		}
+	}
+	return count
+}
+
+// findLikelyOwners returns the IDs whose deletion omits the title even without a receipt. Each costs a lookup.
+func (t *titleImport) findLikelyOwners(members []discovery.Member) map[string]bool {
+	isLikelyOwner, playlistCount := map[string]bool{}, t.countPlaylists()
+	countByDirectory := map[string]int{}
+	for _, member := range members {
+		countByDirectory[path.Dir(member.Name)]++
+	}
+	for _, member := range members {
+		isPlaylist := discovery.IsPlaylist(member.Name)
+		if isPlaylist || playlistCount == 0 || countByDirectory[path.Dir(member.Name)] <= maxUnsegmentedFileCount {
+			isLikelyOwner[t.deriveFileID(member.Name)] = true
+		}
+		if isPlaylist || t.Parts && canBecomeTitle(member.Name) {
+			isLikelyOwner[t.deriveDirectoryID(member.Name)] = true
+		}
+		if isPlaylist && playlistCount == 1 { // It may be a variant.
+			for _, id := range t.listEnclosingIDs(member.Name) {
+				isLikelyOwner[id] = true
+			}
+		}
+	}
+	delete(isLikelyOwner, t.title.ID) // importTitle has looked it up.
+	return isLikelyOwner
+}
+
+// deriveFileID returns the ID of a member as a title of its own.
+func (t *titleImport) deriveFileID(memberName string) string {
+	return video.DeriveID(t.Prefix, memberName, t.KeepExtension || !canBecomeTitle(memberName))
+}
+
+// deriveDirectoryID returns the ID of a member's directory as a title.
+func (t *titleImport) deriveDirectoryID(memberName string) string {
+	directory, _ := path.Split(memberName)
+	return video.DeriveID(t.Prefix, cmp.Or(strings.TrimSuffix(directory, "/"), path.Base(t.Source)), true)
+}
+
+// mayBeInOldReceipt takes a receipt of v0.6.0, which has no MemberHashes. It covers a member that
 // is named after the receipt's playlist or directory, and is no newer than the newest object of that.
-func (t *titleImport) mayBeInOldReceipt(receipt receipts.Receipt) bool {
+func (t *titleImport) mayBeInOldReceipt(receipt receipts.Receipt, members []discovery.Member) bool {
 	prefix := receipt.SourceURL
 	if discovery.IsPlaylist(prefix) {
 		prefix = strings.TrimSuffix(prefix, path.Ext(prefix))
@@ -75,18 +149,8 @@ func (t *titleImport) mayBeInOldReceipt(receipt receipts.Receipt) bool {
 	}
 	_, suffix, _ := strings.Cut(receipt.Fingerprint, "-")
 	newestSeconds, _ := strconv.ParseInt(suffix, 10, 64)
-	return receipt.Endpoint == "" && slices.ContainsFunc(t.listEntries(), func(member discovery.Member) bool {
+	return receipt.Endpoint == "" && slices.ContainsFunc(members, func(member discovery.Member) bool {
 		return strings.HasPrefix(t.bucket.FormatURL(member.Name), prefix) && member.ModifiedAt.Unix() <= newestSeconds
-	})
-}
-
-// listEntries returns the title's top playlists or, if it has none, its video files.
-func (t *titleImport) listEntries() []discovery.Member {
-	return slices.DeleteFunc(slices.Clone(t.title.Members), func(member discovery.Member) bool {
-		if len(t.title.EntryNames) == 0 {
-			return !canBecomeTitle(member.Name)
-		}
-		return !discovery.IsPlaylist(member.Name) || !slices.Contains(t.title.EntryNames, strings.TrimSuffix(member.Name, path.Ext(member.Name)))
 	})
 }
 
@@ -101,20 +165,20 @@ func (t *titleImport) indexMembers() error {
 	return t.workspace.receipts.PutMembers(t.title.ID, urls)
 }
 
-func (t *titleImport) listPossibleOwners() (ids []string, _ error) {
-	if t.Mapping != "" {
-		return nil, nil
+// listPossibleOwners returns the IDs, other than that of the stored video, under which members may have been imported.
+func (t *titleImport) listPossibleOwners(members, mainMembers []discovery.Member) (ids []string, _ error) {
+	for _, member := range members {
+		ids = append(ids, t.deriveFileID(member.Name), t.deriveDirectoryID(member.Name))
 	}
-	ids = t.listEnclosingIDs(t.title.Name)
-	for _, entry := range t.listEntries() {
-		owners, err := t.workspace.receipts.ListOwners(t.bucket.FormatURL(entry.Name))
+	for _, member := range mainMembers {
+		owners, err := t.workspace.receipts.ListOwners(t.bucket.FormatURL(member.Name))
 		if err != nil {
 			return nil, err
 		}
-		ids = append(append(ids, owners...), t.listEnclosingIDs(entry.Name)...)
+		ids = append(append(ids, owners...), t.listEnclosingIDs(member.Name)...)
 	}
 	slices.Sort(ids)
-	return slices.Compact(ids), nil
+	return slices.DeleteFunc(slices.Compact(ids), func(id string) bool { return t.stored != nil && id == t.title.ID }), nil
 }
 
 // listEnclosingIDs returns the IDs of a member's directories, and of the playlists that it may be named after.

@@ -47,8 +47,8 @@ func (i *importer) newReceipt(title *discovery.Title) receipts.Receipt {
 	for _, name := range title.EntryNames {
 		receipt.EntryURLs = append(receipt.EntryURLs, i.bucket.FormatURL(name))
 	}
-	if len(title.Members) > 1 {
-		receipt.MemberHashes = i.hashMembers(title, canBecomeTitle)
+	if len(title.Members) != 1 || title.Members[0].Name != title.Name {
+		receipt.MemberHashes = i.hashMembers(title.Members, canBecomeTitle)
 	}
 	return receipt
 }
@@ -234,6 +234,8 @@ func (t *titleImport) transferTitle(ctx context.Context) (result importResult, e
 			return result, err
 		} else if err := t.checkOldReceipt(ctx); err != nil {
 			return result, err
+		} else if reason, err := t.checkFormerPackages(ctx); reason != "" || err != nil {
+			return importResult{Status: statusOmitted, Reason: reason}, err
 		} else if reason, err := t.checkHiddenFiles(ctx, job.id); reason != "" || err != nil {
 			return importResult{Status: statusOmitted, Reason: reason}, err
 		}

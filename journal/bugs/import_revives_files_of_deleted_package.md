@@ -1,6 +1,6 @@
 # import_revives_files_of_deleted_package
 
-Open. In a directory of several titles, a variant still returns if the work directory is lost, or if it is not named after its playlist and only v0.6.0 has seen that playlist.
+Open. In a directory of several titles, a variant that is not named after its playlist still returns if the work directory is lost, or if only v0.6.0 has seen that playlist. Without the work directory, so does a video file whose playlists have all left.
 
 **Found by** a model-run check of the clients.
 
@@ -11,10 +11,12 @@ Open. In a directory of several titles, a variant still returns if the work dire
 **Fix.** It has a hash of each playlist and video file. A new title is omitted if it was a member of a deleted or changed video.
 That video is found by a prefix of the title's name, such as `film/` or `show/ep1.m3u8` for `show/ep1_low.m3u8`, and otherwise by an index of members.
 A receipt of v0.6.0 covers the titles with its prefix that are no newer than its newest object.
+Without any receipt for a prefix's ID, the cluster's record of its delete omits a title that has one playlist.
 
-**Test.** `TestAccess/Import/DeletedMembers` and `WithdrawnVariants`, whose `lost` and `old-unnamed` show the remainder.
+**Test.** `TestAccess/Import/DeletedMembers` and `WithdrawnVariants`, whose `lost-unnamed` and `old-unnamed` show the remainder.
 
 **Cost.** About 11 bytes in the work directory for each such file, including MPEG-TS segments, and an index key if it is not named after its title. A new title reads one list of receipts for each separator in its name.
-With a receipt of v0.6.0, an old title with its prefix that was never imported needs `--reimport`.
+With a receipt of v0.6.0, an old title with its prefix that was never imported needs `--reimport`. So does a new playlist below the name of a deleted video without a receipt, for 90 days.
 
 **What failed.** Omitting everything below a deleted directory would omit new episodes too. In the remaining cases, neither the bucket, the cluster nor the work directory records the membership.
+Extending a receipt of v0.6.0 to all older titles of its directory would omit the rest of an interrupted import. Applying the rule without receipts to video files would omit `film-2.mp4` after a delete of `film`.

@@ -157,7 +157,8 @@ func (f *fixture) testImportOmitsVariantsOfWithdrawnPackage(t *testing.T) {
 		isOld, isLost, isReplaced, isKnownIssue bool
 	}{
 		"unnamed": {variant: "low"}, "replaced": {variant: "ep1_low", isReplaced: true}, "old": {variant: "ep1_low", isOld: true},
-		"old-unnamed": {variant: "low", isOld: true, isKnownIssue: true}, "lost": {variant: "ep1_low", isLost: true, isKnownIssue: true},
+		"old-unnamed": {variant: "low", isOld: true, isKnownIssue: true}, "lost": {variant: "ep1_low", isLost: true},
+		"lost-unnamed": {variant: "low", isLost: true, isKnownIssue: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			bucket := f.startBucket(t, "withdrawn-"+name+"-", nil)

@@ -35,6 +35,11 @@ func HasVideoExtension(name string) bool { return hasExtension(name, videoExtens
 // IsPlaylist reports whether name is that of an HLS playlist or an MPD.
 func IsPlaylist(name string) bool { return hasExtension(name, ".m3u8", ".mpd") && !isHidden(name) }
 
+// MayBeTitle reports whether file is a playlist or may be a video.
+func MayBeTitle(file File) bool {
+	return IsPlaylist(file.Name) || HasVideoExtension(file.Name) || needsProbe(file)
+}
+
 // needsProbe reports whether only the content tells if the file is a video.
 func needsProbe(file File) bool {
 	return file.Size > 0 && !HasVideoExtension(file.Name) && !IsPlaylist(file.Name) && !hasExtension(file.Name, otherExtensions...)
