@@ -7,11 +7,14 @@ Neither records damage, so a rebuild counts it as read, and could miss a delete 
 
 **Cause** Storage nodes dated and expired markers by their own wall clock. Only gateways and controllers had the cluster's time.
 
-**Fix** The controller's poll carries the cluster's time. A marker is dated by the later of the two times, and expires by the earlier.
-A node that no upgraded controller has polled since its start has only its own clock.
+**Fix** The controller's poll carries the cluster's time, which the node advances by its monotonic clock. A marker is dated by the later of the two times, and expires by the earlier.
+A removal or a change of public files is never older than its order, which covers markers from before the first poll and those of v0.6.0. A node compacts nothing before its first poll.
 
-**Test** `TestMarkerOfANodeWithALateClockHasTheClustersTime` failed without the fix. `TestEarlyClockExpiresNoMarker` needs the new method.
+**Test** `TestMarkerOfANodeWithALateClockHasTheClustersTime`, `TestLateClockShortensNoRetention`, `TestLateClockShortensNoRetentionOfDamage` and `TestNodeWithoutTheClusterTimeExpiresNoMarker` failed without the fix. `TestEarlyClockExpiresNoMarker` needs the new method.
 
-**Cost** One field in each poll.
+**Cost** One field in each poll. Marker logs are not compacted while a controller of v0.6.0 leads.
 
-**What failed** Two designs were rejected, and not built. A `clustertime.Clock` on each of 1,800 nodes adds connections. Using the controller's time alone would let one error expire the markers of all nodes.
+**What failed** The first fix used only the poll. It missed markers that preceded one, a node that is never polled, and the marker of damage that a compaction writes.
+Three designs were rejected, and not built. A `clustertime.Clock` on each of 1,800 nodes adds connections. Using the controller's time alone would let one error expire the markers of all nodes.
+Dating records by their order too could let one of v0.5.0, from a clock that was ahead, outlive the marker of its removal.
+By reading, a truncation is still dated by the node's clock if the append that finds it precedes the first poll and has no removal or change of public files.

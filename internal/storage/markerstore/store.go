@@ -47,7 +47,8 @@ type Store struct {
 	snapshotLock *semaphore.Weighted // guards snapshot
 	snapshot     *snapshot
 	removals     recentRemovals
-	clusterTime  atomic.Int64 // of the controller's last poll, in Unix seconds
+	clusterTime  atomic.Int64              // of the controller's last poll, in Unix seconds
+	polledAt     atomic.Pointer[time.Time] // the monotonic time of that poll, or nil
 }
 
 // New returns a Store that has not accessed its directories yet.
@@ -93,7 +94,7 @@ func (s *Store) WriteMarkers(ctx context.Context, request *control.WriteMarkersR
 		if !isStored || !acceptsMarkers(states[diskIndex]) {
 			diskIndex = writableIndex
 		}
-		marker.WrittenAt, marker.Incarnation = max(s.config.Now().Unix(), s.clusterTime.Load()), incarnation
+		marker.WrittenAt, marker.Incarnation = max(s.getLatestTime(), getEventTime(&marker)), incarnation
 		byDisk[diskIndex] = append(byDisk[diskIndex], marker)
 	}
 	if !request.IsRepeated {
@@ -137,7 +138,7 @@ func (s *Store) Run(ctx context.Context) {
 			s.removals.initializeRosterNames(log.ReadRoster().Names)
 			log.ReserveSpace()
 			for wait.Sleep(ctx, compactionInterval) {
-				if err := log.Compact(ctx, s.config.Now(), s.isExpired); err != nil && ctx.Err() == nil {
+				if err := s.compactLog(ctx, log); err != nil && ctx.Err() == nil {
 					s.config.Logger.Warn("marker log maintenance failed", "directory", s.config.Directories[diskIndex], "error", err)
 				}
 			}
@@ -152,12 +153,44 @@ func (s *Store) isStored(key video.CopyKey) bool {
 }
 
 // SetClusterTime keeps a wrong clock of this node from shortening the retention of its markers.
-func (s *Store) SetClusterTime(now time.Time) { s.clusterTime.Store(now.Unix()) }
+func (s *Store) SetClusterTime(now time.Time) {
+	s.clusterTime.Store(now.Unix())
+	s.polledAt.Store(new(time.Now()))
+}
 
-func (s *Store) isExpired(marker *video.Marker) bool {
-	now := s.config.Now()
-	if clusterTime := s.clusterTime.Load(); clusterTime != 0 && clusterTime < now.Unix() {
-		now = time.Unix(clusterTime, 0)
+// getLatestTime returns the later of the node's time and the cluster's, in Unix seconds.
+func (s *Store) getLatestTime() int64 {
+	now := s.config.Now().Unix()
+	if polledAt := s.polledAt.Load(); polledAt != nil {
+		return max(now, s.clusterTime.Load()+int64(time.Since(*polledAt)/time.Second))
 	}
-	return !s.isStored(marker.Key) && now.Sub(time.Unix(marker.WrittenAt, 0)) > catalog.DeletionRetention
+	return now
+}
+
+// getEventTime returns the cluster's time of the removal, change of public files or request in marker, in Unix seconds, or 0.
+// It dates a marker that no poll has preceded. An order is at least the cluster's time of its write.
+func getEventTime(marker *video.Marker) (seconds int64) {
+	if marker.IsDeleted {
+		seconds = int64(max(marker.CommitOrder, marker.RemovalOrder) / uint64(time.Second))
+	} else if marker.PatternChange != nil {
+		seconds = marker.PatternChange.Order / int64(time.Second)
+	}
+	if marker.Request != nil {
+		seconds = max(seconds, marker.Request.UsedAt)
+	}
+	return seconds
+}
+
+// compactLog does nothing without the cluster's time, because it dates the damage that it finds.
+func (s *Store) compactLog(ctx context.Context, log *markerlog.Log) error {
+	if s.polledAt.Load() == nil {
+		return nil
+	}
+	return log.Compact(ctx, time.Unix(s.getLatestTime(), 0), s.isExpired)
+}
+
+// isExpired requires that both the node's clock and the last poll are beyond the marker's retention.
+func (s *Store) isExpired(marker *video.Marker) bool {
+	age := min(s.config.Now().Unix(), s.clusterTime.Load()) - max(marker.WrittenAt, getEventTime(marker))
+	return age > int64(catalog.DeletionRetention/time.Second) && !s.isStored(marker.Key)
 }
