@@ -103,7 +103,7 @@ func readJSON(writer http.ResponseWriter, request *http.Request, value any) erro
 
 func readLimitedJSON(writer http.ResponseWriter, request *http.Request, maxBytes int64, value any) error {
 	extendReadDeadline(writer)
-	decoder := json.NewDecoder(http.MaxBytesReader(writer, request.Body, maxBytes))
+	decoder := json.NewDecoder(&boundedJSONReader{source: http.MaxBytesReader(writer, request.Body, maxBytes)})
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(value); err != nil {
 		return describeBodyError("invalid JSON body", err)

@@ -10,6 +10,6 @@
 
 **Test.** `TestOnlyLargeBodiesWaitForMemory`, `TestLongListHasALimitedPatternCount`. The two loads now peak at 225 and 187 MiB.
 
-**Cost.** Such a request gets 503 after waiting for 25 s. One at a time may exceed the share: refused lists of 3.5 million patterns took the gateway to 536 MiB.
+**Cost.** Such a request gets 503 after waiting for 25 s. One at a time may exceed the share, within [further limits](refused_json_exceeds_memory.md).
 
 **What failed.** A reservation for every body would let a slow load of view counts delay takedowns. One share for all routes [still did](large_body_delays_hide.md).

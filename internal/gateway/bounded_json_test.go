@@ -1,0 +1,46 @@
+package gateway
+
+import (
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/sovira/vodstore/api"
+)
+
+func TestOversizedJSONIsRefusedBeforeItIsDecoded(t *testing.T) {
+	for name, body := range map[string]string{
+		"values":  `{"patterns":[` + strings.Repeat(`"\\",`, 300_000) + `""]}`,
+		"name":    `{"patterns":["a"],"` + strings.Repeat("a, ", 100_000) + `":1}`,
+		"unicode": `{"patterns":[` + strings.Repeat(`"`+strings.Repeat("\xe0\x80", 100)+`",`, 1000) + `""]}`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			var decoded api.PublicPatterns
+			source := strings.NewReader(body)
+			err := readLimitedJSON(httptest.NewRecorder(), httptest.NewRequest(http.MethodPut, "/", source), maxPatternsBodyBytes, &decoded)
+			require.Error(t, err)
+			require.Equal(t, http.StatusBadRequest, toProblem(err).Status)
+			require.Less(t, len(err.Error()), 200)
+			require.Zero(t, len(decoded.Patterns))
+			require.Zero(t, source.Len(), "unread bytes")
+		})
+	}
+}
+
+func TestLongestValidListsAreDecoded(t *testing.T) {
+	patterns := &api.PublicPatterns{Patterns: slices.Repeat([]string{"\",,,я\uFFFD\\"}, 128<<10)}
+	counts := &api.ViewCounts{PeriodSeconds: 1, Views: make([]api.VideoViews, api.MaxViewCounts), BitrateShares: make([]api.BitrateShare, maxBitrateShares)}
+	for expected, decoded := range map[any]any{patterns: &api.PublicPatterns{}, counts: &api.ViewCounts{}} {
+		encoded, err := json.Marshal(expected)
+		require.NoError(t, err)
+		body := strings.NewReader(strings.Repeat(" ", 2*maxJSONBodyBytes) + string(encoded))
+		require.NoError(t, readLimitedJSON(httptest.NewRecorder(), httptest.NewRequest(http.MethodPut, "/", body), maxPatternsBodyBytes, decoded))
+		require.True(t, reflect.DeepEqual(expected, decoded))
+	}
+}
