@@ -16,3 +16,5 @@ Only an intact node or the operator's command can reveal the loss.
 **Cost.** A new cluster of 5 to 11 storage nodes answers lookups and listings with 503.
 
 **What failed.** `catalog init` cannot record that a cluster is new, because the documented restore runs it too.
+Two more designs were rejected, and not built. A file in the gateway's spool or credentials could record that the cluster had videos, but a new gateway lacks it, and a cluster that was emptied on purpose would get 503 for good.
+Refusing lookups and deletes until the first upload would stop every client that checks an ID before it uploads, and one upload to the blank nodes would end the refusal.

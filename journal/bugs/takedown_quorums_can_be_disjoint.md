@@ -26,3 +26,6 @@ The other 8 allow for nodes that left without their own knowledge, such as the 4
 **What failed.** No rule covers any number of unreported drains. The controller cannot tell dead nodes from nodes that are cut off with a gateway, and that gateway cannot tell the cut from an outage of metadata.
 Either deletes never succeed again after dead nodes were drained, or streams end in a long outage. The same holds for a drained node that is undrained behind a cut that already hides 4 others.
 Keeping drained nodes in the range only moves the case to `node remove`, and refuses deletes while a replaced fleet is powered off.
+
+A narrower form was designed, and not built: only a node that has not confirmed its drain stays in the writer's range, and displaces no other. That spares the replaced fleet, but still leaves `node remove` and the undrain,
+and deletes get 503 once a range has accumulated 28 dead nodes that were drained and never removed. Bounding that by time needs a tombstone for each removed node, and a gateway that distrusts its registry after the same time.
