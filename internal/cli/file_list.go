@@ -36,7 +36,7 @@ func readFileList(input io.Reader) (patternsByID map[string][]string, err error)
 			return nil, err
 		}
 		switch lineNumber, _ := reader.FieldPos(0); {
-		case strings.Join(row, "") == "":
+		case isBlank(row):
 		case !isFileRow(row):
 			return nil, fmt.Errorf("line %d is %.200q, expected a video ID, a tab and a path", lineNumber, strings.Join(row, string(reader.Comma)))
 		case strings.ContainsRune(row[1], unicode.ReplacementChar): // It also matches invalid UTF-8.

@@ -7,6 +7,8 @@ import (
 	"encoding/csv"
 	"errors"
 	"io"
+	"regexp"
+	"strings"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -19,11 +21,14 @@ const (
 	delimiters = "\t;|,"
 )
 
-// RowMatcher reports whether a row begins the table. rowIndex counts from the start of the file.
+// preamblePattern matches the joined cells of a blank row, or of Excel's hint "sep=;". The matchers determine the delimiter.
+var preamblePattern = regexp.MustCompile(`^(?i:sep=.?)?[\s\pZ]*$`)
+
+// RowMatcher reports whether a row begins the table. rowIndex omits the blank rows and the delimiter hint that precede the first other row.
 type RowMatcher func(row []string, rowIndex int) bool
 
 // Open returns a reader whose next row is accepted by the earliest possible matcher, which determines the
-// delimiter. If none accepts a row, it reads the whole input with commas.
+// delimiter. If none accepts a row, it reads everything after the preamble with commas.
 func Open(input io.Reader, matchers ...RowMatcher) (*csv.Reader, error) {
 	decoded := transform.NewReader(input, unicode.BOMOverride(transform.Nop))
 	text := bufio.NewReaderSize(transform.NewReader(decoded, lineEndingConverter{}), searchBytes)
@@ -42,17 +47,27 @@ func Open(input io.Reader, matchers ...RowMatcher) (*csv.Reader, error) {
 func findTable(start []byte, matchers []RowMatcher) (delimiter rune, rowIndex int) {
 	for _, matches := range matchers {
 		for _, delimiter := range delimiters {
-			reader := newReader(bytes.NewReader(start), delimiter)
-			for rowIndex := 0; ; rowIndex++ {
-				if row, err := reader.Read(); err != nil {
-					break
-				} else if matches(row, rowIndex) {
-					return delimiter, rowIndex
-				}
+			if rowIndex, found := findRow(start, delimiter, matches); found {
+				return delimiter, rowIndex
 			}
 		}
 	}
-	return ',', 0
+	rowIndex, _ = findRow(start, ',', func([]string, int) bool { return true })
+	return ',', rowIndex
+}
+
+// findRow returns the number of rows before the first that matches, or 0 without one.
+func findRow(start []byte, delimiter rune, matches RowMatcher) (rowIndex int, found bool) {
+	reader := newReader(bytes.NewReader(start), delimiter)
+	for preambleCount := 0; ; rowIndex++ {
+		if row, err := reader.Read(); err != nil {
+			return 0, false
+		} else if rowIndex == preambleCount && preamblePattern.MatchString(strings.Join(row, "")) {
+			preambleCount++
+		} else if matches(row, rowIndex-preambleCount) {
+			return rowIndex, true
+		}
+	}
 }
 
 func newReader(input io.Reader, delimiter rune) *csv.Reader {

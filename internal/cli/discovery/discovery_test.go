@@ -240,7 +240,10 @@ func TestMappingSelectsAndCombinesKeys(t *testing.T) {
 		"sd/8.mp4,incomplete\nabsent.srt,incomplete\nx/7.mp4,conflict\nsd/7.mp4,conflict\n,,\n"
 	utf16Text, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(strings.ReplaceAll(text, ",", "\t"))
 	require.NoError(t, err)
-	for _, variant := range []string{text, utf16Text, strings.ReplaceAll(text, "\n", "\r"), "\ufeff" + strings.NewReplacer("\n", "\r\n", ",", ";", "key,", `"Key";`).Replace(text)} {
+	for _, variant := range []string{
+		text, utf16Text, strings.ReplaceAll(text, "\n", "\r"), "\ufeff" + strings.NewReplacer("\n", "\r\n", ",", ";", "key,", `"Key";`).Replace(text),
+		"sep=,\r\n" + text, `"sep=,"` + "\n" + text, "\ufeffSEP=;\n" + strings.ReplaceAll(text, ",", ";"), strings.ReplaceAll("sep=,\n"+text, ",", "\t"), " \n,,\n" + text,
+	} {
 		mapping, err := parseMappingText(variant)
 		require.NoError(t, err)
 		require.ElementsMatch(t, []string{
@@ -254,6 +257,7 @@ func TestInvalidMappingNamesTheCause(t *testing.T) {
 	for text, expected := range map[string]string{
 		"":                          "expected the columns key, id",
 		"a.mp4,a\n":                 "expected the columns key, id",
+		"sep=,\nname,id\n":          `the header is "name,id"`,
 		"key,id\n":                  "no rows",
 		"key,id\na,a\nb,a/b\n":      "line 3:",
 		"key,id\na,b,c\n":           "quote a key",
