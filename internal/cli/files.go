@@ -191,7 +191,7 @@ func (c *filesHideCommand) Run(ctx context.Context, connection *client.Client) e
 		}
 		files, err := connection.GetPublicFiles(ctx, id)
 		if err == nil {
-			err = resolveUnmatchedPatterns(ctx, connection, id, files.HasPredecessor, listUnmatchedPatterns(required, slices.Concat(files.Unreferenced, changed)))
+			err = resolveUnmatchedPatterns(ctx, connection, id, files, listUnmatchedPatterns(required, slices.Concat(files.Unreferenced, changed)))
 			files.Unreferenced = changed
 		}
 		return files, err
@@ -222,10 +222,11 @@ func listUnmatchedPatterns(patterns []string, files []api.UnreferencedFile) []st
 
 // resolveUnmatchedPatterns fails unless patterns may name files of another version, as when a hide is repeated.
 // Those files cannot be listed, so it hides them in both Unicode normalization forms.
-func resolveUnmatchedPatterns(ctx context.Context, connection *client.Client, id string, hasPredecessor bool, patterns []string) error {
+// It also fails for a pattern that resembles a file that is still public.
+func resolveUnmatchedPatterns(ctx context.Context, connection *client.Client, id string, files *api.PublicFiles, patterns []string) error {
 	if len(patterns) == 0 {
 		return nil
-	} else if !hasPredecessor {
+	} else if !files.HasPredecessor {
 		if list, err := connection.ListVersions(ctx, id); err != nil {
 			return err
 		} else if len(list.Versions) < 2 {
@@ -241,12 +242,21 @@ func resolveUnmatchedPatterns(ctx context.Context, connection *client.Client, id
 			}
 		}
 	}
+	isPublic := map[string]bool{}
+	for _, file := range files.Unreferenced {
+		isPublic[file.Path] = file.Public
+	}
 	for batch := range slices.Chunk(otherForms, patternBatchSize) {
-		if _, err := connection.HideFilesWithResult(ctx, id, batch); err != nil {
+		result, err := connection.HideFilesWithResult(ctx, id, batch)
+		if err != nil {
 			return err
 		}
+		for _, file := range result.Hidden {
+			isPublic[file.Path] = false
+		}
 	}
-	return nil
+	maps.DeleteFunc(isPublic, func(_ string, isPublic bool) bool { return !isPublic })
+	return checkMisspellings(patterns, slices.Sorted(maps.Keys(isPublic)))
 }
 
 func (c *fileChange) applyChange(ctx context.Context, connection *client.Client, description string, change func(ctx context.Context, id string, patterns []string) (*api.PublicFiles, error)) error {

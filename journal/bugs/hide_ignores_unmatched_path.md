@@ -1,6 +1,6 @@
 # hide_ignores_unmatched_path
 
-Open. In a video that has had several versions, a misspelled path causes only a warning.
+Open. In a video that has had several versions, a wrong path that resembles no public file of the current version causes only a warning.
 
 **Found by** a model-run check of the clients.
 
@@ -10,10 +10,12 @@ Open. In a video that has had several versions, a misspelled path causes only a 
 
 **Fix.** After the hide, a listed path must match a file that was hidden, or an unreferenced file of the current version. So must a pattern outside ASCII for a named video.
 If the video has had other versions, the command instead hides the path in both normalization forms, and warns.
+It still fails if a public file or its directory is similar: equal apart from case, accents and punctuation, and from either the extension and leading directories, or one edit outside its digits.
 
-**Test.** `TestHideFailsForUnmatchedPath`, `TestHideAcceptsPathOfAnotherVersion`, `TestHideOfReplacedVideo`. Its `MisspelledPath` shows the remainder.
+**Test.** `TestHideFailsForUnmatchedPath`, `TestHideAcceptsPathOfAnotherVersion`, `TestHideOfReplacedVideoFailsForMisspelledPublicFile`, `TestHideOfReplacedVideo`. Its `DissimilarPath` shows the remainder.
 
 **Cost.** One more request for each video, and up to three with an unmatched path. The listing has the field `has_predecessor`.
+A repeated hide of `poster.png` fails once a later version has published `poster.jpg` instead.
 
 **What failed.** The first fix failed the repetition of a successful hide if only a replaced version had the file. Once that version is purged, nothing distinguishes its path from a misspelled one.
 Other patterns may still match nothing, because scripts apply one pattern to videos that lack the file.

@@ -27,9 +27,10 @@ func TestHideOfReplacedVideo(t *testing.T) {
 	_, err := f.client.PurgeVersions(t.Context(), "film", client.Precondition{})
 	require.NoError(t, err)
 	require.Zero(t, hidePath("notes.txt"))
-	t.Run("MisspelledPath", func(t *testing.T) {
-		if hidePath("poster.jpeg") == 0 {
-			t.Skip("known issue hide_ignores_unmatched_path: a misspelled path in a replaced video causes only a warning")
+	require.Equal(t, 1, hidePath("poster.jpeg"))
+	t.Run("DissimilarPath", func(t *testing.T) {
+		if hidePath("cover.jpg") == 0 {
+			t.Skip("known issue hide_ignores_unmatched_path: in a replaced video, a wrong path that resembles no public file causes only a warning")
 		}
 	})
 }
