@@ -3,7 +3,6 @@ package recovery
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -82,15 +81,6 @@ func TestAddedNodesAcceptAnUploadWhileTheEarlierNodesAreDown(t *testing.T) {
 		t.Skipf("known issue uploads_refused_on_added_nodes: %v", err)
 	}
 	require.NoError(t, err)
-}
-
-func TestHideAppliesToLostNodesWhoseRemovalWasLostToo(t *testing.T) {
-	var actual []string
-	runWithFixture(t, func(f *fixture) { actual = f.hideAfterRemovalOfLostNodes(func() { f.recoverCatalog(nil) }) })
-	if slices.Equal(actual, []string{"*.jpg"}) {
-		t.Skip("known issue returned_nodes_undo_hide: a catalog without any record of the lost nodes has not stored the hide")
-	}
-	require.Equal(t, video.ExcludePatterns([]string{"*.jpg"}, []string{"poster.jpg"}), actual)
 }
 
 // The nodes hold the same files and markers as for the video "readable" of TestUnreadHomesRecoverAnOldVersionOnlyIfItMayBeReadable,

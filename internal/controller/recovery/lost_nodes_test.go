@@ -168,3 +168,9 @@ func TestHideAppliesToVersionsOfLostNodesThatWereRemoved(t *testing.T) {
 		require.Equal(f, expected, f.hideAfterRemovalOfLostNodes(func() { f.recoverCatalog(f.writeBackup()) }))
 	})
 }
+
+func TestHideAppliesToLostNodesWhoseRemovalWasLostToo(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		require.Equal(f, video.ExcludePatterns([]string{"*.jpg"}, []string{"poster.jpg"}), f.hideAfterRemovalOfLostNodes(func() { f.recoverCatalog(nil) }))
+	})
+}

@@ -142,6 +142,7 @@ func (r *Rebuilder) advanceRebuild(ctx context.Context, state *catalog.RebuildSt
 	}
 	err = r.updateState(ctx, func(stored *catalog.RebuildState) {
 		stored.UnreadNodes, stored.IsRunning, stored.PartitionCount = covered.unread, isRunning, state.PartitionCount
+		stored.HasUnlistedNodes = covered.hasUnlistedNodes()
 		stored.DiscardedLogs = stored.DiscardedLogs.Merge(covered.discardedLogs)
 	})
 	if err != nil || !isRunning {

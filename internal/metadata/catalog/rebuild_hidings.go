@@ -134,7 +134,7 @@ func (c *Catalog) hasLostOrRemovedNodes(ctx context.Context) (bool, error) {
 	}
 	var state RebuildState
 	_, err = decodeOptionalValue(results[0], &state)
-	return len(state.LostNodes) > 0 || len(results[1]) > 0, err
+	return len(state.LostNodes) > 0 || state.HasUnlistedNodes || len(results[1]) > 0, err
 }
 
 // excludePatterns changes nothing unless hiding is pending, so a deposed controller cannot undo a later publication.

@@ -35,6 +35,8 @@ type RebuildState struct {
 	UnreadNodes map[video.NodeID]string
 	// LostNodes are those for which the operator has ended the wait.
 	LostNodes []video.NodeID
+	// HasUnlistedNodes means that the rosters lack a node ID, whose node may have been lost in an earlier rebuild. v0.6.0 drops it.
+	HasUnlistedNodes bool `cbor:",omitempty"`
 	// IsRunning means that enough nodes are readable to apply markers.
 	IsRunning bool
 	// The markers of the first AppliedPartitionCount of PartitionCount partitions have been applied.
