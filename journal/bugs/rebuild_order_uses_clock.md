@@ -11,13 +11,16 @@
 1. The nodes report it when they store the delete's marker. The gateway takes the fifth highest value, which every later rebuild finds and exceeds.
 2. It then confirms that the pass is still pending, and writes a second marker with that value.
 3. A rebuild whose rosters have the same value knows that the catalog has not opened since, and deletes every version. Before it raises the value, it writes a deletion marker with the highest order.
+4. With more than 4 nodes lost or emptied, the rosters may lack a later rebuild. The delete then applies only if each version has a record's marker whose incarnation is at most that value.
+   A node lists the incarnation only if it exceeds the one in its roster, so nearly all markers keep their packed form.
 
-**Test.** `TestDeleteBetweenTwoLossesSurvivesAStepOfTheClustersTime`. The other tests of `takedowns_test.go` check that such a marker deletes no later upload.
+**Test.** `TestDeleteBetweenTwoLossesSurvivesAStepOfTheClustersTime`, `TestDeleteBetweenTwoLossesSurvivesAClockStepAndLostNodes`. The other tests of `takedowns_test.go` check that such a marker deletes no later upload.
 
 **Cost.** One or two more rounds of markers for a delete during a rebuild.
-The order from the clock still decides where the rosters prove nothing: with a node of v0.6.0, with more than 4 nodes lost or emptied, or if fewer than 5 of the answering nodes know the last rebuild.
+The order from the clock still decides where neither proves anything: with a node of v0.6.0, without any roster, if fewer than 5 of the answering nodes know the last rebuild, or if lost nodes have all markers of a version's record.
 
 **What failed.** A marker that deletes everything until a rebuild confirms it also deletes a later upload, if its nodes were declared lost and return. One that deletes all versions of earlier incarnations
 does so after a wrong clock on the operator's machine. Neither was built. The first version of this fix took a cluster that had lost every roster for one that was never rebuilt, and deleted a later upload in a test.
 
-The remainder also occurs once every node is upgraded: `TestDeleteBetweenTwoLossesSurvivesAClockStepAndLostNodes` is an expected failure. It needs two losses of the catalog, a step of the clocks and 5 lost nodes.
+Step 4 differs from the second design in that the rosters must still have the same value. Trusting them alone deletes a later upload in `TestTakedownDeletesNoUploadAfterARebuildThatOnlyLostNodesKnow`.
+`TestDeleteBetweenTwoLossesSurvivesAClockStepAndAnEarlierRelease` is an expected failure for the remainder.

@@ -6,6 +6,7 @@ package recovery
 import (
 	"bytes"
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/sovira/vodstore/internal/format/video"
@@ -37,6 +38,8 @@ type videoEvidence struct {
 type versionEvidence struct {
 	record        *video.Record // of the highest generation; nil if no marker has one
 	encodedRecord []byte
+	// firstIncarnation is the lowest listed video.Marker.Incarnation of its records. A marker without one counts as 0.
+	firstIncarnation uint64
 	// commitOrder is the highest at which the version was current, or 0.
 	commitOrder uint64
 	// removalOrder is the highest of its removals, or 0. isRemovalFinal means that one had no order.
@@ -84,7 +87,7 @@ func (s evidenceSet) addMarker(node video.NodeID, marker *video.Marker, isStored
 	evidence.hasMarkers = true
 	if version := marker.Key.Version; version != (video.Version{}) {
 		if evidence.versions[version] == nil {
-			evidence.versions[version] = &versionEvidence{copies: make([]markedCopy, 0, video.TotalFragments)}
+			evidence.versions[version] = &versionEvidence{firstIncarnation: math.MaxUint64, copies: make([]markedCopy, 0, video.TotalFragments)}
 		}
 		evidence.versions[version].addMarker(node, marker, isStored)
 	}
@@ -118,6 +121,11 @@ func (e *versionEvidence) addMarker(node video.NodeID, marker *video.Marker, isS
 		return
 	}
 	e.commitOrder = max(e.commitOrder, marker.CommitOrder)
+	if marker.Incarnation != nil {
+		e.firstIncarnation = min(e.firstIncarnation, *marker.Incarnation)
+	} else if len(marker.Record) > 0 {
+		e.firstIncarnation = 0
+	}
 	if marker.RemovalOrder > 0 {
 		e.removalOrder = max(e.removalOrder, marker.RemovalOrder, marker.CommitOrder)
 	} else if marker.IsDeleted {

@@ -11,6 +11,8 @@ import (
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/metadata/catalog/catalogtest"
+	"github.com/sovira/vodstore/internal/model/cluster"
+	"github.com/sovira/vodstore/internal/storage/markerlog"
 )
 
 func TestRebuildWithLostNodesDecidesAFailedDelete(t *testing.T) {
@@ -101,22 +103,6 @@ func TestFourLeftoverFilesOfAnExpiredDeleteYieldNoRecord(t *testing.T) {
 	}
 }
 
-func TestDeleteBetweenTwoLossesSurvivesAClockStepAndLostNodes(t *testing.T) {
-	var recovered string
-	runWithFixture(t, func(f *fixture) {
-		f.publishMarkers()
-		f.catalog.SetClock(func() time.Time { return time.Now().Add(time.Hour) })
-		f.uploadVideo("pilot", 10, time.Hour)
-		f.replaceCatalog(nil)
-		require.ErrorIs(f, f.catalog.DeleteVideo(f.Context(), "pilot"), catalog.ErrNotFound)
-		f.recoverWithLostNodes(5)
-		recovered = f.describeVideo("pilot")
-	})
-	if recovered != "absent" {
-		t.Skip("known issue rebuild_order_uses_clock: with 5 lost nodes, the order of the delete comes from a clock that has stepped back")
-	}
-}
-
 func TestFirstAttemptThatArrivesDuringARebuildHasNoEffect(t *testing.T) {
 	var recovered string
 	runWithFixture(t, func(f *fixture) {
@@ -131,5 +117,24 @@ func TestFirstAttemptThatArrivesDuringARebuildHasNoEffect(t *testing.T) {
 	})
 	if recovered == "absent" {
 		t.Skip("known issue delayed_attempt_outlasts_catalog: a duplicate of a delete, which arrived during the rebuild, has removed a later upload")
+	}
+}
+
+func TestDeleteBetweenTwoLossesSurvivesAClockStepAndAnEarlierRelease(t *testing.T) {
+	var recovered string
+	runWithFixture(t, func(f *fixture) {
+		f.publishMarkers()
+		f.deleteDuringRebuildAfterClockStep()
+		for _, node := range f.nodes {
+			node.isEarlierRelease.Store(true)
+			require.NoError(f, markerlog.New(node.directory).UpdateRoster(f.Context(), func(stored cluster.Roster) cluster.Roster {
+				return cluster.Roster{Names: stored.Names, LastNodeID: stored.LastNodeID}
+			}))
+		}
+		f.recoverWithoutNodes(0, 0)
+		recovered = f.describeVideo("pilot")
+	})
+	if recovered != "absent" {
+		t.Skip("known issue rebuild_order_uses_clock: with nodes of v0.6.0, the order of the delete comes from a clock that has stepped back")
 	}
 }

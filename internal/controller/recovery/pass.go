@@ -87,8 +87,8 @@ func (p *rebuildPass) prepare(ctx context.Context) error {
 		retiredCopies: retired, retainUntil: p.catalog.Now().Add(catalog.RecoveredRetention),
 		checkPresence: func(version video.Version, home video.Copy) copyPresence { return p.checkPresence(ctx, version, home) },
 	}
-	if p.coverage.intersectsEveryQuorum() && p.coverage.lastNodeID > 0 && !p.coverage.hasEarlierRelease {
-		p.planner.rebuiltIncarnation = &p.coverage.rebuiltIncarnation
+	if p.coverage.lastNodeID > 0 && !p.coverage.hasEarlierRelease {
+		p.planner.rebuiltIncarnation, p.planner.mayLackRosters = &p.coverage.rebuiltIncarnation, !p.coverage.intersectsEveryQuorum()
 	}
 	addCopies := func(version video.Version, copies []video.Copy) error {
 		retired[version] = append(retired[version], copies...)

@@ -27,8 +27,10 @@ type videoPlanner struct {
 	retiredCopies map[video.Version][]video.Copy
 	checkPresence func(video.Version, video.Copy) copyPresence
 	retainUntil   time.Time
-	// rebuiltIncarnation is that of the last rebuild that has ended, or nil if too few rosters were read to be certain.
+	// rebuiltIncarnation is that of the last rebuild that has ended according to the rosters, or nil if a node may have dropped it.
 	rebuiltIncarnation *uint64
+	// mayLackRosters means that a later rebuild may have ended, of which only unread nodes and lost disks know.
+	mayLackRosters bool
 }
 
 // mergedVersion is one version in the catalog, in markers, or in both.
@@ -107,10 +109,29 @@ func (p *videoPlanner) mergeVersions(state *catalog.VideoState, evidence *videoE
 	return versions, newest
 }
 
-func (p *videoPlanner) planVideo(state *catalog.VideoState, evidence *videoEvidence) catalog.VideoRecovery {
-	if p.rebuiltIncarnation != nil {
-		state.Takedown = cmp.Or(state.Takedown, evidence.takedowns[*p.rebuiltIncarnation])
+// findTakedown returns the marked delete during a rebuild that no upload of the video has followed, or nil.
+func (p *videoPlanner) findTakedown(state *catalog.VideoState, evidence *videoEvidence) *catalog.Takedown {
+	if p.rebuiltIncarnation == nil {
+		return nil
 	}
+	takedown := evidence.takedowns[*p.rebuiltIncarnation]
+	if takedown == nil || !p.mayLackRosters {
+		return takedown
+	}
+	// Every upload after the takedown is of a higher incarnation, so each version needs a marker that is not.
+	for _, version := range evidence.versions {
+		if version.firstIncarnation > *p.rebuiltIncarnation && (version.record != nil || !version.isDeleted()) {
+			return nil
+		}
+	}
+	if slices.ContainsFunc(state.Versions, func(stored *catalog.VersionState) bool { return evidence.versions[stored.Version] == nil }) {
+		return nil
+	}
+	return takedown
+}
+
+func (p *videoPlanner) planVideo(state *catalog.VideoState, evidence *videoEvidence) catalog.VideoRecovery {
+	state.Takedown = cmp.Or(state.Takedown, p.findTakedown(state, evidence))
 	versions, newest := p.mergeVersions(state, evidence)
 	planMissingMarkers(state, evidence, versions)
 	recovery := catalog.VideoRecovery{DeletionOrder: evidence.deletionOrder, UsedRequests: slices.Collect(maps.Values(evidence.usedRequests))}

@@ -121,3 +121,57 @@ func TestAppliedTakedownDeletesNoLaterUploadAfterADowngrade(t *testing.T) {
 		})
 	}
 }
+
+// deleteDuringRebuildAfterClockStep uploads "pilot" to nodes 10 to 21, and deletes it with an order that is an hour lower.
+func (f *fixture) deleteDuringRebuildAfterClockStep() {
+	f.catalog.SetClock(func() time.Time { return time.Now().Add(time.Hour) })
+	f.uploadVideo("pilot", 10, time.Hour)
+	f.replaceCatalog(nil)
+	require.ErrorIs(f, f.catalog.DeleteVideo(f.Context(), "pilot"), catalog.ErrNotFound)
+}
+
+func TestDeleteBetweenTwoLossesSurvivesAClockStepAndLostNodes(t *testing.T) {
+	for _, wasRebuilt := range []bool{false, true} {
+		runWithFixture(t, func(f *fixture) {
+			if f.publishMarkers(); wasRebuilt {
+				f.recoverWithoutNodes(0, 0)
+				time.Sleep(time.Minute)
+			}
+			f.deleteDuringRebuildAfterClockStep()
+			f.recoverWithLostNodes(5)
+			require.Equal(f, "absent", f.describeVideo("pilot"))
+			later := f.uploadVideo("pilot", 1, 0)
+			f.recoverWithoutNodes(0, 0)
+			f.requireCurrent(later)
+		})
+	}
+}
+
+func TestTakedownDeletesNoUploadAfterARebuildThatOnlyLostNodesKnow(t *testing.T) {
+	for _, isOnlyInBackup := range []bool{false, true} {
+		runWithFixture(t, func(f *fixture) {
+			f.publishMarkers()
+			f.replaceCatalog(nil)
+			require.ErrorIs(f, f.catalog.DeleteVideo(f.Context(), "pilot"), catalog.ErrNotFound)
+			f.setDownNodes(13, nodeCount)
+			require.NoError(f, f.catalog.DeclareNodesLost(f.Context(), f.runRebuilder().AwaitedNodes))
+			require.Nil(f, f.runRebuilder())
+			firstHome := video.NodeID(1)
+			if !isOnlyInBackup { // The returned nodes store its markers before they receive a roster.
+				f.setDownNodes(0, 0)
+				f.registerNodes()
+				firstHome = 8
+			}
+			later := f.uploadVideo("pilot", firstHome, 0)
+			var backup []byte
+			if isOnlyInBackup {
+				backup = f.writeBackup()
+			}
+			f.setDownNodes(1, 12)
+			f.replaceCatalog(backup)
+			require.NoError(f, f.catalog.DeclareNodesLost(f.Context(), f.runRebuilder().AwaitedNodes))
+			require.Nil(f, f.runRebuilder())
+			f.requireCurrent(later)
+		})
+	}
+}

@@ -111,7 +111,7 @@ func (w *markerWriteBack) listDistinctMarkers(bucket markerBucket, evidence evid
 		} else if marker.IsDiscarded || evidence[marker.VideoID].supersedes(&marker) {
 			continue
 		}
-		marker.Key, marker.WrittenAt = video.CopyKey{Version: marker.Key.Version, Fragment: video.NoFragment}, 0
+		marker.Key, marker.WrittenAt, marker.Incarnation = video.CopyKey{Version: marker.Key.Version, Fragment: video.NoFragment}, 0, nil
 		// The marker of a move proves the same commit, with another record.
 		if content = marker; len(marker.Record) > 0 {
 			content.Record, content.CommitOrder = nil, 0

@@ -27,7 +27,8 @@ type Marker struct {
 	Hiding       *Hiding `cbor:"11,keyasint,omitempty"`
 	// NeedsNotices, with IsDeleted, means that a gateway with a purge hook deleted the ID during a rebuild.
 	NeedsNotices bool `cbor:"12,keyasint,omitempty"`
-	// Incarnation is that of the catalog which the marker describes. Only the storage node's log has it, and v0.6.0 wrote none.
+	// Incarnation is that of the catalog which the marker describes. The storage node's log has it, unless v0.6.0 wrote that.
+	// A listing has it only with a Record, and only if it exceeds the RebuiltIncarnation of the node's roster.
 	Incarnation *uint64 `cbor:"13,keyasint,omitempty"`
 	// IsDiscarded, which only a listing has, means that a rebuild was completed without the marker. It
 	// proves no write, but still locates its copy.

@@ -76,6 +76,7 @@ func (s *Store) ListMarkers(ctx context.Context, request *control.ListMarkersReq
 func (s *Store) readSnapshot(ctx context.Context, request *control.ListMarkersRequest) *snapshot {
 	result := &snapshot{id: request.SnapshotID, discardedLogs: request.DiscardedLogs, firstIncarnation: math.MaxUint64}
 	minRequestTime := cmp.Or(s.clusterTime.Load(), s.config.Now().Unix()) - int64(catalog.UsedRequestRetention/time.Second)
+	rebuiltIncarnation := new(s.readRoster()).GetRebuiltIncarnation()
 	addMarker := func(marker *video.Marker) {
 		if marker.Incarnation != nil {
 			result.firstIncarnation, result.lastIncarnation = min(result.firstIncarnation, *marker.Incarnation), max(result.lastIncarnation, *marker.Incarnation)
@@ -85,7 +86,9 @@ func (s *Store) readSnapshot(ctx context.Context, request *control.ListMarkersRe
 			result.addMarker(&video.Marker{Key: video.CopyKey{Fragment: video.NoFragment}, VideoID: marker.VideoID, Request: used})
 		}
 		if !marker.HasOnlyRequest() && (!marker.IsDiscarded || s.isStored(marker.Key)) {
-			marker.Incarnation, marker.Request = nil, nil
+			if marker.Request = nil; marker.Incarnation != nil && (*marker.Incarnation <= rebuiltIncarnation || len(marker.Record) == 0) {
+				marker.Incarnation = nil
+			}
 			result.addMarker(marker)
 		}
 	}
