@@ -150,7 +150,11 @@ func (r *Rebuilder) advanceRebuild(ctx context.Context, state *catalog.RebuildSt
 	}
 	sender := &markerSender{fleet: r.Fleet, timeout: callTimeout}
 	pass, startedAt := &rebuildPass{catalog: r.Catalog, sender: sender, nodes: nodes, surveys: r.surveys, coverage: covered, updateState: r.updateState}, time.Now()
-	if err := pass.run(ctx, state.AppliedPartitionCount, state.PartitionCount); err != nil {
+	// Markers replace these keys, as they do in a rebuild without a backup.
+	passContext := catalog.SkipUndecodableKeys(ctx, func(failure *catalog.DecodeError) {
+		r.Logger.Error("rebuilding without a catalog key that cannot be decoded", "error", failure)
+	})
+	if err := pass.run(passContext, state.AppliedPartitionCount, state.PartitionCount); err != nil {
 		return err
 	}
 	if err := r.publishRoster(ctx, covered); err != nil {

@@ -3,6 +3,7 @@ package recovery
 import (
 	"bytes"
 	"errors"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -14,11 +15,15 @@ import (
 
 // restoreWithUndecodableKey restores backup, and replaces the value of key by an invalid one.
 func (f *fixture) restoreWithUndecodableKey(backup []byte, key string) {
+	f.restoreWithValue(backup, key, []byte("invalid"))
+}
+
+func (f *fixture) restoreWithValue(backup []byte, key string, value []byte) {
 	store := memoryetcd.Start(f.T, 1)
 	f.catalog = store.Connect()
 	_, err := f.catalog.RestoreBackup(f.Context(), "cluster", bytes.NewReader(backup))
 	require.NoError(f, err)
-	put := &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: []byte(key), Value: []byte("invalid")}}}
+	put := &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: []byte(key), Value: value}}}
 	store.Reset(memoryetcd.History{append(store.GetHistory()[0], &pb.TxnRequest{Success: []*pb.RequestOp{put}})})
 }
 
@@ -44,17 +49,71 @@ func TestRebuildCompletesBesideAnUndecodableRecord(t *testing.T) {
 	})
 }
 
+func TestRebuildReplacesUndecodableKeysFromMarkers(t *testing.T) {
+	// RETAINED and CURRENT stand for the versions.
+	for _, key := range []string{
+		"deleted/pilot", "deleted/pilot/RETAINED", "deleted/pilot/invalid", "r/pilot/RETAINED", "x/pilot/CURRENT/0",
+		"a/pilot/CURRENT", "a/pilot/CURRENT/order", "a/pilot/invalid", "g/0/0/pilot", "tombstone/RETAINED",
+	} {
+		t.Run(key, func(t *testing.T) {
+			runWithFixture(t, func(f *fixture) {
+				f.publishMarkers()
+				deleted := f.uploadVideo("pilot", 1, 0)
+				f.deleteVideo("pilot")
+				retained, current := f.uploadVideo("pilot", 1, 0), f.uploadVideo("pilot", 1, 0)
+				f.setPatterns(current, "*.jpg")
+				backup := f.writeBackup()
+				if !strings.HasPrefix(key, "a/") {
+					f.setPatterns(current, "poster.jpg")
+				}
+				expected := f.describeVideo("pilot")
+				f.restoreWithUndecodableKey(backup, strings.NewReplacer("RETAINED", retained.Version.String(), "CURRENT", current.Version.String()).Replace(key))
+				require.Nil(f, f.runRebuilder())
+				require.Equal(f, expected, f.describeVideo("pilot"))
+				require.Len(f, f.listVersions(), 2)
+				f.requireRevoked(deleted)
+				f.deleteVideo("pilot")
+			})
+		})
+	}
+}
+
 func TestRebuildCompletesBesideAnUndecodableDeletion(t *testing.T) {
-	var err error
 	runWithFixture(t, func(f *fixture) {
 		f.publishMarkers()
-		f.uploadVideo("damaged", 1, 0)
-		f.restoreWithUndecodableKey(f.writeBackup(), "deleted/damaged")
-		f.runRebuilder()
-		err = f.catalog.CheckComplete(f.Context())
+		deleted := f.uploadVideo("damaged", 1, 0)
+		backup := f.writeBackup()
+		f.deleteVideo("damaged")
+		f.restoreWithUndecodableKey(backup, "deleted/damaged")
+		require.Nil(f, f.runRebuilder())
+		f.requireRevoked(deleted)
+		revision, err := f.catalog.GetKeyRevision(f.Context(), "undecodable/deleted/damaged")
+		require.NoError(f, err)
+		require.NotZero(f, revision)
 	})
-	if errors.Is(err, catalog.ErrRebuilding) {
-		t.Skip("known issue undecodable_key_stops_loops: the rebuild fails on an undecodable key other than a current record")
+}
+
+func TestRebuildRemovesAnInvalidReplicaSection(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		f.publishMarkers()
+		record := f.uploadVideo("pilot", 1, 0)
+		encoded := catalog.NewRecordMarker(record).Record
+		const replicaSectionFlag = 0x10
+		encoded[0] |= replicaSectionFlag
+		f.restoreWithValue(f.writeBackup(), "v/pilot", append(encoded, 0xff))
+		require.Nil(f, f.runRebuilder())
+		f.requireCurrent(record)
+	})
+}
+
+func TestNodesAreListedBesideAnUndecodableRegistration(t *testing.T) {
+	var err error
+	runWithFixture(t, func(f *fixture) {
+		f.restoreWithUndecodableKey(f.writeBackup(), "n/damaged")
+		_, err = f.catalog.ListNodes(f.Context())
+	})
+	if errors.As(err, new(*catalog.DecodeError)) {
+		t.Skip("known issue undecodable_key_stops_loops: an undecodable registration fails the listing of nodes, and so the rebuild")
 	}
 	require.NoError(t, err)
 }

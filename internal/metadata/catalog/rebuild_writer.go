@@ -18,7 +18,15 @@ import (
 // maxRecoveryAttempts bounds the conflicts of one video with clients' deletes.
 const maxRecoveryAttempts = 10
 
-var errRecoveryConflict = errors.New("a video or the state of the rebuild has changed concurrently")
+// quarantinePrefix + <key> holds the undecodable value that a rebuild has removed from the key. Nothing reads it.
+const quarantinePrefix = "undecodable/"
+
+var (
+	errRecoveryConflict = errors.New("a video or the state of the rebuild has changed concurrently")
+	// errUndecodableRecord selects the videos that a rebuild leaves unchanged. Every read and write
+	// of their versions fails, so they have missed no write.
+	errUndecodableRecord = errors.New("the current record cannot be decoded")
+)
 
 // VideoRecovery is what a VideoState lacks.
 type VideoRecovery struct {
@@ -89,32 +97,68 @@ func (w *VideoWriter) RecoverVideos(ctx context.Context, ids []string, plan func
 			plainIDs = append(plainIDs, id)
 		}
 	}
-	if err := w.attemptRecovery(ctx, plainIDs, otherIDs, plan); !errors.Is(err, errRecoveryConflict) && !isUndecodableCurrentRecord(err) {
+	if err := w.attemptRecovery(ctx, plainIDs, otherIDs, plan); !errors.Is(err, errRecoveryConflict) && !errors.As(err, new(*DecodeError)) {
 		return err
 	}
 	// Planning a batch can take seconds, so a steady stream of deletes would fail each repetition of it.
 	for _, id := range ids {
-		err := errRecoveryConflict
-		for attempt := 0; attempt < maxRecoveryAttempts && errors.Is(err, errRecoveryConflict); attempt++ {
-			err = w.attemptRecovery(ctx, nil, []string{id}, plan)
-		}
-		if isUndecodableCurrentRecord(err) { // An invalid replica section alone does not stop uploads and hides.
-			if _, recordErr := w.shard.readCurrent(ctx, id); isUndecodableCurrentRecord(recordErr) {
-				continue
-			}
-		}
-		if err != nil {
+		if err := w.recoverVideo(ctx, id, plan); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// isUndecodableCurrentRecord selects the videos that a rebuild leaves unchanged. Every read and write
-// of their versions fails, so they have missed no write.
-func isUndecodableCurrentRecord(err error) bool {
-	failure, isDecodeError := errors.AsType[*DecodeError](err)
-	return isDecodeError && strings.HasPrefix(failure.Key, currentPrefix)
+// recoverVideo first removes the undecodable keys of id, so that plan derives them from the markers as for a lost catalog.
+func (w *VideoWriter) recoverVideo(ctx context.Context, id string, plan func(*VideoState) VideoRecovery) error {
+	for conflictCount := 0; ; {
+		err := w.attemptRecovery(ctx, nil, []string{id}, plan)
+		if failure, isDecodeError := errors.AsType[*DecodeError](err); isDecodeError {
+			if err = w.quarantineKey(ctx, id, failure); err == nil {
+				continue
+			} else if errors.Is(err, errUndecodableRecord) {
+				return nil
+			}
+		}
+		if conflictCount++; !errors.Is(err, errRecoveryConflict) || conflictCount == maxRecoveryAttempts {
+			return err
+		}
+	}
+}
+
+// quarantineKey moves the key of failure below quarantinePrefix, if markers can replace it. It reports failure to SkipDecodeError.
+func (w *VideoWriter) quarantineKey(ctx context.Context, id string, failure *DecodeError) error {
+	key := failure.Key
+	value, revision, err := w.shard.readRawValue(ctx, key)
+	if err != nil {
+		return err
+	}
+	// A client's delete may have replaced the value before that read.
+	_, err = w.shard.readVideoStates(ctx, []string{id})
+	if repeated, isDecodeError := errors.AsType[*DecodeError](err); !isDecodeError || repeated.Key != key || revision == 0 {
+		return errRecoveryConflict
+	}
+	removal := clientv3.OpDelete(key)
+	switch prefix := key[:strings.Index(key, "/")+1]; prefix {
+	case currentPrefix:
+		var record video.Record
+		if decodeRecord(&mvccpb.KeyValue{Key: []byte(key), Value: []byte(value)}, &record) != nil {
+			return errUndecodableRecord
+		} else if record.ReplicaSection == "" {
+			return failure
+		}
+		record.ReplicaSection = "" // Only that part is invalid.
+		removal = clientv3.OpPut(key, encodeRecord(&record))
+	case publicPrefix: // The marker of the patterns applies only if their order is absent too.
+		if reference, err := parseVersionKey([]byte(key)); err == nil {
+			removal = clientv3.OpDelete(formatVersionKey(publicPrefix, reference), clientv3.WithPrefix())
+		}
+	case replacedPrefix, extrasPrefix, deletionPrefix:
+	default:
+		return failure
+	}
+	_ = SkipDecodeError(ctx, failure)
+	return w.commitBatch(ctx, change{conditions: []clientv3.Cmp{hasRevision(key, revision)}, operations: []clientv3.Op{clientv3.OpPut(quarantinePrefix+key, value), removal}})
 }
 
 func (w *VideoWriter) attemptRecovery(ctx context.Context, plainIDs, otherIDs []string, plan func(*VideoState) VideoRecovery) error {
