@@ -19,6 +19,9 @@ Two partial measures were considered and not implemented:
 
 The argument does not cover a node that was removed after a completed drain, whose markers other nodes have received. Discarding its log was rejected by reasoning: a rebuild without a backup cannot tell it from a node that was declared lost,
 and a discard at the removal would also cover the acknowledged markers that the node stores if it rejoins in the same incarnation.
+A list of drained nodes in the roster would separate the two cases, but would become wrong when such a node rejoins: it may count toward a quorum before any roster lists it again, so a rebuild could discard acknowledged writes.
+That needs a new step at each registration, and was not built. By reading, the case is narrow: a drain republishes the markers that the node witnesses, copies a version's markers with each fragment, and waits for those of removals.
+What remains is a failed write whose only markers are on nodes that replaced unreachable ones.
 
 **Test.** `TestRebuildWithLostNodesDecidesAFailedDelete`, an expected failure.
 

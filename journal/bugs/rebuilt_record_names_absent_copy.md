@@ -14,7 +14,9 @@ Open, if a rebuild reads neither node of a move.
 
 **Cost.** One call for each such home.
 
-If a move's source and target are both unread, no other node knows of it. The record then names the source, which counts as unavailable until it returns and is audited. Both checkers still allow that. Ending it would take a quorum of markers for every move, and those expire after 90 days.
+If a move's source and target are both unread, no other node knows of it. The record then names the source, which counts as unavailable until it returns and is audited. Both checkers still allow that. The readable nodes are the same as if there had been no move, in which case the source is the right home, so no rebuild can avoid it.
+Ending it would take a quorum of markers for every move. On witnesses those expire after 90 days. Beside the other homes' copies they would stay, but each move and repair would sync 4 more disks, and grow their logs for the version's life.
+That was not built, because the fragment is unreadable under either name until one of the two nodes returns.
 Recording no home for any unread node would instead stop reads from its intact fragments until its audit. `TestRebuiltRecordNamesNoSourceOfAMoveBetweenUnreadNodes` is an expected failure.
 
 A restored backup also names the extra copies and read replicas that were deleted after it, even on nodes that the rebuild reads, until the audit. `TestAllFeatures` showed that for read replicas once it checked the records right after the rebuild.

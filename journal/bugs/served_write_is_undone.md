@@ -10,6 +10,9 @@ Open.
 
 **Fix.** None. Such a write is [decided once](../final-rebuilds.md), by the first rebuild.
 
+No rebuild can do better. In one history a gateway commits a delete, a lookup sees it, and the gateway dies before any marker. In the other, the gateway dies before the commit. The catalog is then lost, and every storage node is the same in both.
+So a write would have to reach storage nodes before any reader sees it. Markers that announce it beforehand only move the question: the second history then has them too.
+
 **Test.** `TestServedWriteSurvivesTheLossOfTheCatalog` is an expected failure. `TestAllFeatures` kills the gateways before a restore, and logs a history that only this bug explains.
 
 **Cost.** None.
