@@ -16,6 +16,18 @@ import (
 	"github.com/sovira/vodstore/internal/format/video"
 )
 
+// sendKeyedDelete sends the same first attempt in every call, and returns the status code.
+func (f *fixture) sendKeyedDelete(id string) int {
+	request, err := http.NewRequestWithContext(f.t.Context(), http.MethodDelete, f.Gateways[0]+"/v1/videos/"+id, nil)
+	require.NoError(f.t, err)
+	request.Header.Set("Authorization", "Bearer "+f.Token)
+	request.Header.Set(api.IdempotencyKeyHeader, "key")
+	response, err := http.DefaultClient.Do(request)
+	require.NoError(f.t, err)
+	defer response.Body.Close()
+	return response.StatusCode
+}
+
 func TestAcknowledgedWritesSurviveTheLossOfTheCatalog(t *testing.T) {
 	f := startFixture(t, 13)
 	f.uploadVideo("unchanged")
@@ -34,7 +46,7 @@ func TestAcknowledgedWritesSurviveTheLossOfTheCatalog(t *testing.T) {
 	reused := f.uploadVideo("reused")
 	f.uploadVideo("reused")
 	removed[3] = f.uploadVideo("temporary")
-	f.deleteVideo("temporary")
+	require.Equal(t, http.StatusNoContent, f.sendKeyedDelete("temporary"))
 	f.uploadVideo("temporary")
 
 	for index, path := range []string{backupPath, ""} {
@@ -45,6 +57,7 @@ func TestAcknowledgedWritesSurviveTheLossOfTheCatalog(t *testing.T) {
 		for _, record := range removed[1:] {
 			require.Equal(t, http.StatusNotFound, f.getStatusCode(record.PlaybackPath), record.ID)
 		}
+		require.Equal(t, http.StatusConflict, f.sendKeyedDelete("temporary"), "a duplicate that a proxy has held")
 		f.waitUntilRecovered(0)
 		require.Len(t, f.listCopies(replaced), video.TotalFragments)
 		for _, record := range removed {
