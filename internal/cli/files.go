@@ -87,7 +87,7 @@ const patternBatchSize = 1000
 
 // fileChange selects the files that publish and hide change.
 type fileChange struct {
-	Patterns  []string         `name:"pattern" required:"" xor:"files" sep:"none" placeholder:"PATTERN" help:"A file or directory, from the root of the package. * matches within one name, so '*' selects everything. Repeatable."`
+	Patterns  []string         `name:"pattern" required:"" xor:"files" sep:"none" placeholder:"PATTERN" help:"A file or directory, from the root of the package. * matches within one name, so '*' selects everything; ? and [...] match one character, or themselves. Repeatable."`
 	From      *os.File         `required:"" xor:"files" placeholder:"FILE" help:"Lines that 'files list' has printed; - for standard input."`
 	All       bool             `help:"Select every video."`
 	Selection packageSelection `embed:""`
@@ -102,6 +102,9 @@ func (c *filesPublishCommand) Run(ctx context.Context, connection *client.Client
 		files, err := connection.GetPublicFiles(ctx, id)
 		if err != nil {
 			return nil, err
+		}
+		if c.Change.From == nil {
+			patterns = resolveLiteralPatterns(patterns, files.Unreferenced)
 		}
 		selection, err := selectFiles(files.Unreferenced, patterns)
 		if err != nil {
@@ -149,11 +152,12 @@ func mayHaveHides(files *api.PublicFiles) bool {
 
 // publishAfterSkip adds the patterns of a skipped upload to stored, unless that could undo a hide.
 func publishAfterSkip(ctx context.Context, connection *client.Client, stored *api.Video, patterns []string) error {
-	selected, err := video.ParsePublicFiles(patterns)
+	files, err := connection.GetPublicFiles(ctx, stored.ID)
 	if err != nil {
 		return err
 	}
-	files, err := connection.GetPublicFiles(ctx, stored.ID)
+	patterns = resolveLiteralPatterns(patterns, files.Unreferenced)
+	selected, err := video.ParsePublicFiles(patterns)
 	if err != nil {
 		return err
 	}
@@ -174,8 +178,11 @@ type filesHideCommand struct {
 func (c *filesHideCommand) Run(ctx context.Context, connection *client.Client) error {
 	return c.Change.applyChange(ctx, connection, "hidden", func(ctx context.Context, id string, patterns []string) (*api.PublicFiles, error) {
 		var changed []api.UnreferencedFile
-		isUnlisted := false
-		for batch := range slices.Chunk(patterns, patternBatchSize) {
+		isUnlisted, allPatterns := false, patterns
+		if c.Change.From == nil {
+			allPatterns = addLiteralPatterns(patterns)
+		}
+		for batch := range slices.Chunk(allPatterns, patternBatchSize) {
 			result, err := connection.HideFilesWithResult(ctx, id, batch)
 			if err != nil {
 				return nil, err
@@ -212,11 +219,7 @@ func listUnmatchedPatterns(patterns []string, files []api.UnreferencedFile) []st
 		isExactPath[api.EscapePattern(file.Path)] = true
 	}
 	return slices.DeleteFunc(patterns, func(pattern string) bool {
-		if isExactPath[pattern] {
-			return true
-		}
-		selected, err := video.ParsePublicFiles([]string{pattern})
-		return err == nil && slices.ContainsFunc(files, func(file api.UnreferencedFile) bool { return selected.Contains(file.Path) })
+		return isExactPath[pattern] || selectsAnyFile(addLiteralPatterns([]string{pattern}), files)
 	})
 }
 
@@ -246,7 +249,7 @@ func resolveUnmatchedPatterns(ctx context.Context, connection *client.Client, id
 	for _, file := range files.Unreferenced {
 		isPublic[file.Path] = file.Public
 	}
-	for batch := range slices.Chunk(otherForms, patternBatchSize) {
+	for batch := range slices.Chunk(addLiteralPatterns(otherForms), patternBatchSize) {
 		result, err := connection.HideFilesWithResult(ctx, id, batch)
 		if err != nil {
 			return err

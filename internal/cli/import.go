@@ -69,10 +69,10 @@ func (c *ImportCommand) parseOptions() (options discovery.Options, err error) {
 		Prefix: c.Prefix, RootName: path.Base(c.Source), KeepExtension: c.KeepExtension, CombinesParts: c.Parts,
 		ShardIndex: c.ShardIndex, ShardCount: c.ShardCount,
 	}
-	if options.Excluded, err = video.ParsePublicFiles(c.Exclude); err != nil {
+	if options.Excluded, err = video.ParsePublicFiles(addLiteralPatterns(c.Exclude)); err != nil {
 		return options, fmt.Errorf("--exclude has the syntax of --public: %w", err)
 	}
-	options.Public, err = video.ParsePublicFiles(c.Public)
+	options.Public, err = video.ParsePublicFiles(addLiteralPatterns(c.Public))
 	return options, err
 }
 

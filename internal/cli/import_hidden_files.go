@@ -29,7 +29,7 @@ func (t *titleImport) publishSkippedTitle(ctx context.Context) error {
 
 // checkHiddenFiles returns why the title is omitted, if storing it would publish a file that may have been hidden in video id.
 func (t *titleImport) checkHiddenFiles(ctx context.Context, id string) (reason string, _ error) {
-	selected, err := video.ParsePublicFiles(t.Public)
+	selected, err := video.ParsePublicFiles(addLiteralPatterns(t.Public))
 	if err != nil || len(t.Public) == 0 {
 		return "", err
 	}

@@ -54,7 +54,7 @@ func getBaseName(path string) (string, error) {
 // listJobs returns a job for each title under directory, and passes the other files to visitIgnored.
 func (c *UploadCommand) listJobs(ctx context.Context, directory discovery.Directory, visitIgnored func(name, reason string)) (jobs []uploadJob, err error) {
 	options := discovery.Options{Prefix: c.Prefix, KeepExtension: c.KeepExtension, AcceptsAnyFile: c.SegmentBytes > 0, VisitIgnored: visitIgnored}
-	options.Public, _ = video.ParsePublicFiles(c.Public) // Validate has checked them.
+	options.Public, _ = video.ParsePublicFiles(addLiteralPatterns(c.Public)) // Validate has checked them.
 	if options.RootName, err = getBaseName(string(directory)); err != nil {
 		return nil, err
 	}

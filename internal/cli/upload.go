@@ -60,7 +60,7 @@ func (c *UploadCommand) Validate() error {
 			return fmt.Errorf("--if-version: %w", err)
 		}
 	}
-	_, err := video.ParsePublicFiles(c.Public)
+	_, err := video.ParsePublicFiles(addLiteralPatterns(c.Public))
 	return err
 }
 
@@ -172,9 +172,13 @@ func (c *UploadCommand) upload(ctx context.Context, connection *client.Client, d
 }
 
 func (c *UploadCommand) sendSource(ctx context.Context, connection *client.Client, display *progress, job uploadJob, input *source, precondition client.Precondition) (*api.Video, error) {
+	patterns, err := input.resolveArchivePatterns(c.Public)
+	if err != nil {
+		return nil, err
+	}
 	updateBar, removeBar := display.addBar(job.id, input.size)
 	defer removeBar()
-	options := client.UploadOptions{SegmentBytes: int(c.SegmentBytes), Precondition: precondition, PublicPatterns: c.Public, OnProgress: updateBar}
+	options := client.UploadOptions{SegmentBytes: int(c.SegmentBytes), Precondition: precondition, PublicPatterns: patterns, OnProgress: updateBar}
 	switch {
 	case job.path == "-":
 		return connection.UploadStream(ctx, job.id, os.Stdin, options)
