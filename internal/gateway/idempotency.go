@@ -232,7 +232,7 @@ func (g *gateway) addResumableAttempt(next http.Handler) http.Handler {
 			g.writeError(writer, request, err)
 			return
 		} else if attempt == nil && request.URL.Path != tus.BasePath {
-			attempt = catalog.NewAttempt(request.URL.Path, time.Time{})
+			attempt = catalog.NewUnmarkedAttempt(request.URL.Path)
 		}
 		next.ServeHTTP(writer, request.WithContext(catalog.WithAttempt(request.Context(), attempt)))
 	})

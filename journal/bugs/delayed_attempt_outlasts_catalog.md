@@ -25,7 +25,10 @@ The catalog, the running nodes and the request are the same in both, so the gate
 
 By reading, a key is also lost if the request's own markers all failed and another write published its effect, or if all their nodes were replaced within the 7 days. The controller does not republish keys, which would send up to 5 million of each shard after a change of the ring.
 
-**What failed.** These designs were not built:
+**What failed.** The first version also marked tus uploads without a key, whose URL stands in for one. In `TestAllFeatures`, one that was resumed after a restore got 409 `outcome_unknown`, which ends it for a tus client.
+They are unmarked again, so such a resumption stores a second version (`TestUploadWithoutAKeyCanBeRepeatedAfterARebuild`). The gateway's own record of a finished upload rejects its duplicates.
+
+These designs were not built:
 
 - A sending time in the request refuses clients with a wrong clock, and long uploads behind a buffering proxy.
 - A separate marker in each write has no copy, so it would go to a node's first disk and cost a second sync.

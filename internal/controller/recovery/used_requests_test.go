@@ -90,3 +90,16 @@ func TestRebuildRestoresNoExpiredRequest(t *testing.T) {
 		require.NoError(f, f.catalog.DeleteVideo(f.newAttemptContext("key", time.Time{}), "pilot"))
 	})
 }
+
+// A tus client sends its last byte again if the gateway died before its response.
+func TestUploadWithoutAKeyCanBeRepeatedAfterARebuild(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		f.publishMarkers()
+		for range 2 {
+			record := f.storeFiles(catalogtest.NewRecord("pilot", 1))
+			require.NoError(f, catalogtest.Commit(catalog.WithAttempt(f.Context(), catalog.NewUnmarkedAttempt("/v1/uploads/1")), f.catalog, record))
+			f.recoverCatalog(nil)
+			f.requireCurrent(record)
+		}
+	})
+}

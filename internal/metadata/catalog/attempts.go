@@ -30,6 +30,7 @@ type Attempt struct {
 	mayHaveCommitted *atomic.Bool
 	// pendingMarker has the request from the commit of its key under usedRequestPrefix until a quorum has stored a marker with it.
 	pendingMarker atomic.Pointer[video.Marker]
+	omitsMarker   bool
 }
 
 // NewAttempt returns an attempt of the request that key identifies. firstSentAt is zero unless an earlier
@@ -38,13 +39,19 @@ func NewAttempt(key string, firstSentAt time.Time) *Attempt {
 	return (&Attempt{firstSentAt: firstSentAt, mayHaveCommitted: &atomic.Bool{}}).DeriveAttempt(key)
 }
 
+// NewUnmarkedAttempt returns an attempt whose request a rebuild does not restore. It is for a client that
+// has sent no idempotency key, and must be able to repeat an unacknowledged write after a loss of the catalog.
+func NewUnmarkedAttempt(key string) *Attempt {
+	return (&Attempt{mayHaveCommitted: &atomic.Bool{}, omitsMarker: true}).DeriveAttempt(key)
+}
+
 // DeriveAttempt returns the attempt of one of several writes of a request.
 func (a *Attempt) DeriveAttempt(name string) *Attempt {
 	if a == nil {
 		return nil
 	}
 	digest := sha256.Sum256([]byte(a.requestID.String() + name))
-	return &Attempt{requestID: video.Version(digest[:]), id: rand.Uint64(), firstSentAt: a.firstSentAt, arrivedAt: a.arrivedAt, mayHaveCommitted: a.mayHaveCommitted}
+	return &Attempt{requestID: video.Version(digest[:]), id: rand.Uint64(), firstSentAt: a.firstSentAt, arrivedAt: a.arrivedAt, mayHaveCommitted: a.mayHaveCommitted, omitsMarker: a.omitsMarker}
 }
 
 // SetArrivalTime lets a first attempt notice a recovery that has dropped the receipt of its retry. Call it before DeriveAttempt.
