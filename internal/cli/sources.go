@@ -16,6 +16,7 @@ import (
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/client"
 	"github.com/sovira/vodstore/internal/cli/discovery"
+	"github.com/sovira/vodstore/internal/format/media/hlspackage"
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/platform/digest"
 	"github.com/sovira/vodstore/internal/platform/filestate"
@@ -79,13 +80,45 @@ func (c *UploadCommand) listJobs(ctx context.Context, directory discovery.Direct
 // checkSinglePackage refuses a directory with the playlists of several titles, of which a gateway would serve only one.
 func (c *UploadCommand) checkSinglePackage(ctx context.Context, directory string) error {
 	jobs, err := c.listJobs(ctx, discovery.Directory(directory), func(string, string) {})
-	if err != nil || slices.ContainsFunc(jobs, func(job uploadJob) bool { return job.path == filepath.Clean(directory) }) {
+	if err != nil {
 		return err
+	} else if index := slices.IndexFunc(jobs, func(job uploadJob) bool { return job.path == filepath.Clean(directory) }); index >= 0 {
+		if len(jobs) == 1 {
+			return nil
+		}
+		return jobs[index].checkEntry()
 	}
 	if jobs = slices.DeleteFunc(jobs, func(job uploadJob) bool { return job.files == nil || job.err != nil }); len(jobs) > 1 {
 		return fmt.Errorf("%s contains %d titles, such as %s and %s: omit the ID to upload each as a video, or pass --force to serve only the first", directory, len(jobs), jobs[0].path, jobs[1].path)
 	}
 	return nil
+}
+
+// checkEntry fails if a gateway would take the playlist of another title as the entry of the directory j.path.
+func (j uploadJob) checkEntry() error {
+	archive, err := client.OpenArchive(j.path)
+	if err != nil {
+		return err
+	}
+	files, err := hlspackage.ListFiles(archive, archive.Size())
+	if err != nil {
+		return err
+	}
+	entry, err := hlspackage.FindEntry(archive, files)
+	if err != nil {
+		return err
+	}
+	entryPath, hasSameFormat := filepath.Join(j.path, entry.Path), false
+	for _, file := range j.files {
+		if file.Path == entryPath {
+			return nil
+		}
+		hasSameFormat = hasSameFormat || strings.EqualFold(path.Ext(file.Name), path.Ext(entry.Path))
+	}
+	if !hasSameFormat { // A playlist with its own segments may be the HLS form of the title's MPD.
+		return nil
+	}
+	return fmt.Errorf("%s contains several titles, and the video would play %s instead of the directory's own playlist: move that title out, omit the ID to upload each as a video, or pass --force to serve it", j.path, entryPath)
 }
 
 // failCollisions fails all jobs that share an ID, because nothing tells which one is meant.

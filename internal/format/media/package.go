@@ -66,7 +66,7 @@ func ReopenPackage(source io.ReaderAt, size int64, unreferencedPaths map[string]
 	for _, file := range files {
 		file.IsExcludedAsEntry = unreferencedPaths[file.Path]
 	}
-	directory, err := hlspackage.Open(source, files)
+	directory, err := hlspackage.Reopen(source, files)
 	if err != nil {
 		return nil, err
 	}

@@ -28,3 +28,17 @@ func TestReopenedPackageIgnoresUnreferencedEntries(t *testing.T) {
 	require.NoError(t, err)
 	require.Empty(t, asset.template.Package.MPDPath)
 }
+
+func TestOnlyNewPackagePrefersEntryWithoutSuffix(t *testing.T) {
+	files := map[string]string{"0.ts": "x"}
+	for name, variant := range map[string]string{"master.m3u8": "new.m3u8", "master-old.m3u8": "old.m3u8"} {
+		files[name], files[variant] = "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1\n"+variant+"\n", "#EXTM3U\n#EXTINF:4,\n0.ts\n#EXT-X-ENDLIST\n"
+	}
+	source := bytes.NewReader(buildArchive(files))
+	asset, err := Open(source, source.Size())
+	require.NoError(t, err)
+	require.Contains(t, asset.template.Package.Multivariant, "new.m3u8")
+	asset, err = ReopenPackage(source, source.Size(), nil)
+	require.NoError(t, err)
+	require.Contains(t, asset.template.Package.Multivariant, "old.m3u8")
+}

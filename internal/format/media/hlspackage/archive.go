@@ -124,6 +124,15 @@ func (f *File) HasExtension(extensions ...string) bool {
 // GetDepth returns the number of directories in the path.
 func (f *File) GetDepth() int { return strings.Count(f.Path, "/") }
 
-func findNearestToRoot(files []*File) *File {
-	return slices.MinFunc(files, func(x, y *File) int { return cmp.Or(x.GetDepth()-y.GetDepth(), strings.Compare(x.Path, y.Path)) })
+// findNearestToRoot breaks ties by the path without its extension, so that master.m3u8 precedes master-old.m3u8.
+func (v *validator) findNearestToRoot(files []*File) *File {
+	getSortKey := func(file *File) string {
+		if v.isStored {
+			return file.Path
+		}
+		return strings.TrimSuffix(file.Path, path.Ext(file.Path))
+	}
+	return slices.MinFunc(files, func(x, y *File) int {
+		return cmp.Or(x.GetDepth()-y.GetDepth(), strings.Compare(getSortKey(x), getSortKey(y)), strings.Compare(x.Path, y.Path))
+	})
 }

@@ -52,7 +52,7 @@ func (v *validator) findMPD(hlsEntry *File) *File {
 	if len(candidates) == 0 {
 		return nil
 	}
-	return findNearestToRoot(candidates)
+	return v.findNearestToRoot(candidates)
 }
 
 // addMPD changes no file unless the MPD is valid.

@@ -41,16 +41,39 @@ type validator struct {
 	// mediaStartSeconds is the first decode time of the first variant, if that is fragmented MP4.
 	mediaStartSeconds *float64
 	subtitlePlaylists []subtitlePlaylist
+	// isStored orders entries by their whole paths, as the release did that stored the package.
+	isStored bool
 }
 
-// Open validates the files of an archive.
-func Open(source io.ReaderAt, files []*File) (*Directory, error) {
+func newValidator(source io.ReaderAt, files []*File) *validator {
 	v := &validator{Directory: Directory{Files: files}, source: source, filesByPath: make(map[string]*File, len(files))}
 	v.media = mediaReader{source: source, remainingBytes: maxTotalPlaylistBytes}
 	for _, file := range files {
 		v.filesByPath[file.Path] = file
 		v.media.remainingBytes += maxMediaPassCount * file.Size
 	}
+	return v
+}
+
+// Open validates the files of an archive.
+func Open(source io.ReaderAt, files []*File) (*Directory, error) {
+	return newValidator(source, files).openDirectory()
+}
+
+// Reopen is Open for a package that an earlier release has stored.
+func Reopen(source io.ReaderAt, files []*File) (*Directory, error) {
+	v := newValidator(source, files)
+	v.isStored = true
+	return v.openDirectory()
+}
+
+// FindEntry returns the playlist or MPD that Open takes as the entry, without validating it.
+func FindEntry(source io.ReaderAt, files []*File) (*File, error) {
+	entry, _, _, err := newValidator(source, files).selectEntries()
+	return entry, err
+}
+
+func (v *validator) openDirectory() (*Directory, error) {
 	entry, err := v.addEntries()
 	if err == nil {
 		v.prepareSubtitles()
@@ -62,20 +85,29 @@ func Open(source io.ReaderAt, files []*File) (*Directory, error) {
 	if v.hasInternalKey {
 		v.Warnings = append(v.Warnings, "segments are encrypted with a key that is in the directory, so every viewer can read the key")
 	}
-	if unreferenced := slices.DeleteFunc(slices.Clone(files), func(file *File) bool { return file.isReferenced }); len(unreferenced) > 0 {
+	if unreferenced := slices.DeleteFunc(slices.Clone(v.Files), func(file *File) bool { return file.isReferenced }); len(unreferenced) > 0 {
 		v.Warnings = append(v.Warnings, fmt.Sprintf("%d files, such as %q, are stored but not reachable from the entry playlist %q, so viewers can fetch them only if they are marked public", len(unreferenced), unreferenced[0].Path, entry.Path))
 	}
 	return &v.Directory, nil
 }
 
+// selectEntries returns the MPD as entry too if the package has no playlist of the same title.
+func (v *validator) selectEntries() (entry, mpd *File, isMultivariant bool, err error) {
+	entry, isMultivariant, err = v.findEntry()
+	mpd = v.findMPD(entry)
+	if mpd != nil && (errors.Is(err, track.ErrUnsupported) || errors.Is(err, track.ErrInvalid) || err == nil && v.isAuxiliaryPlaylist(entry, mpd)) {
+		return mpd, mpd, false, nil
+	}
+	return entry, mpd, isMultivariant, err
+}
+
 // addEntries adds the entry playlist and the MPD, of which one may be missing, and returns the first.
 func (v *validator) addEntries() (*File, error) {
-	entry, isMultivariant, err := v.findEntry()
-	mpd := v.findMPD(entry)
+	entry, mpd, isMultivariant, err := v.selectEntries()
 	switch {
-	case mpd != nil && (errors.Is(err, track.ErrUnsupported) || errors.Is(err, track.ErrInvalid) || err == nil && v.isAuxiliaryPlaylist(entry, mpd)):
-		return mpd, v.addMPD(mpd)
 	case err != nil:
+	case entry == mpd:
+		return mpd, v.addMPD(mpd)
 	case isMultivariant:
 		v.MultivariantFile, err = entry, v.addMultivariant(entry)
 	default:
@@ -106,7 +138,7 @@ func (v *validator) findEntry() (entry *File, isMultivariant bool, err error) {
 	}
 	v.playlistBytes = 0
 	if len(multivariant) > 0 {
-		return findNearestToRoot(multivariant), true, nil
+		return v.findNearestToRoot(multivariant), true, nil
 	}
 	if len(media) == 0 {
 		return nil, false, track.NewUnsupportedError(track.PackageCommand, "the tar archive has no .m3u8 playlist, MPD or MP4 file among its %d files", len(v.Files))

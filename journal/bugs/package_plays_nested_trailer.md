@@ -1,0 +1,18 @@
+# package_plays_nested_trailer
+
+**Found by** a model-run check of the command line.
+
+**Symptom** `upload film film/` with the media playlist `film/index.m3u8` and `film/trailer/master.m3u8` succeeded, and the video played the trailer. `master-old.m3u8` won over `master.m3u8`.
+
+**Cause** The command accepted a directory as soon as one of its titles had the directory's name, assuming that the gateway would choose that title.
+The gateway prefers a multivariant playlist at any depth, and broke ties by byte order, in which `-` and a space precede `.`.
+
+**Fix** With several titles, the command runs the gateway's selection (`hlspackage.FindEntry`), and refuses an entry of another title unless `--force` is given.
+New uploads order playlists and MPDs without their extension. A conversion keeps the old order, so a stored package keeps its entry.
+
+**Test** `TestUploadRefusesEntryOfAnotherTitle` in `internal/cli`, and `TestOnlyNewPackagePrefersEntryWithoutSuffix` in `internal/format/media`.
+
+**Cost** The command reads the playlists of such a directory once more. A tar archive is not checked: it follows the documented rule, and gets the warning about unreachable files.
+A gateway of v0.6.0 still chooses `master-old.m3u8`.
+
+**What failed** Rejected without a trial: preferring a media playlist that is nearer to the root. It contradicts the documented rule, and would play a stray `preview.m3u8` instead of `hls/master.m3u8`.
