@@ -7,6 +7,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/metadata/catalog/etcdtest"
 )
 
 func TestReceiptInAnEmptyCatalogDoesNotPreventARestore(t *testing.T) {
@@ -69,4 +72,28 @@ func TestReadsFailIfTheCatalogIsReplacedAfterTheirCheck(t *testing.T) {
 			require.ErrorIs(t, err, ErrUnavailable)
 		})
 	}
+}
+
+func TestEmptiedShardStaysClosedToANewProcess(t *testing.T) {
+	endpoints, ctx := etcdtest.Start(t, 2), t.Context()
+	openCatalog := func() *Catalog {
+		client, err := Open(endpoints)
+		require.NoError(t, err)
+		t.Cleanup(client.Close)
+		return client
+	}
+	first := openCatalog()
+	require.NoError(t, first.reserveNodeIDs(ctx, video.TotalFragments))
+	require.NoError(t, first.CheckComplete(ctx))
+	require.NoError(t, openCatalog().CheckComplete(ctx))
+
+	require.NoError(t, first.shards[1].setValue(ctx, shardCountKey, "")) // its only key
+	restarted := openCatalog()
+	require.ErrorIs(t, restarted.CheckComplete(ctx), ErrUnavailable)
+	_, err := restarted.WriteBackup(ctx, "cluster", &bytes.Buffer{})
+	require.ErrorContains(t, err, "shard 1")
+	_, err = restarted.shards[0].readComplete(ctx)
+	require.NoError(t, err)
+	require.NoError(t, restarted.BeginIncarnation(ctx))
+	require.ErrorIs(t, restarted.CheckComplete(ctx), ErrRebuilding)
 }

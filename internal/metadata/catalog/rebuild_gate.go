@@ -51,9 +51,8 @@ func (s *shard) readCompleteWithRevision(ctx context.Context, operations ...clie
 		if shardCount := results[len(operations)+1]; len(shardCount) > 0 {
 			if err := s.catalog.checkStoredShardCount(ctx, s, shardCount[0]); err != nil {
 				return nil, 0, err
-			} else if !s.hadShardCount.Load() {
-				s.hadShardCount.Store(true)
 			}
+			s.catalog.recordOpenedShard(ctx, s, shardCount[0].ModRevision)
 		} else if current.revision == 0 && !isConfirmed && s.catalog.confirmsShards {
 			if err := s.catalog.confirmShard(ctx, s); err != nil {
 				return nil, 0, err
@@ -79,7 +78,8 @@ func (c *Catalog) AssumeNewCluster() { c.confirmsShards = false }
 
 // confirmShard returns nil if a shard without shardCountKey and reconcileKey is complete, and then writes shardCountKey.
 func (c *Catalog) confirmShard(ctx context.Context, shard *shard) error {
-	state, err := c.readControlState(ctx)
+	openedKey := formatOpenedShardKey(shard.index)
+	state, err := c.readControlState(ctx, openedKey)
 	if err != nil {
 		return err
 	}
@@ -92,10 +92,12 @@ func (c *Catalog) confirmShard(ctx context.Context, shard *shard) error {
 		} else if len(records.Kvs) == 0 {
 			return fmt.Errorf("%w (%d storage nodes have registered, expected at least %d)", ErrTooFewNodes, nodeCount, video.TotalFragments)
 		}
-	case state.fence.Incarnation == 0 && shard.hadShardCount.Load():
+	case state.keySnapshot[openedKey] != nil || state.fence.Incarnation == 0 && shard.shardCountRevision.Load() != 0:
 		// A concurrent call may have written the key since the caller's read.
 		if _, revision, err := shard.readRawValue(ctx, shardCountKey); err != nil || revision != 0 {
 			return err
+		} else if state.keySnapshot[openedKey] != nil {
+			return fmt.Errorf("%w: shard %d has lost its keys: run vodstore catalog rebuild", ErrUnavailable, shard.index)
 		}
 		return fmt.Errorf("%w (it was replaced while this process ran: restart the process if the cluster is new)", ErrTooFewNodes)
 	}
@@ -109,6 +111,22 @@ func (c *Catalog) confirmShard(ctx context.Context, shard *shard) error {
 	// After a failure, as in a full shard, the next read repeats the check.
 	_, _ = shard.Txn(ctx).If(hasRevision(shardCountKey, 0)).Then(clientv3.OpPut(shardCountKey, encodeValue(len(c.shards)))).Commit()
 	return nil
+}
+
+// openedShardPrefix, in shard 0, names the other shards that have had shardCountKey.
+const openedShardPrefix = "c/opened-shard/"
+
+func formatOpenedShardKey(shardIndex int) string { return fmt.Sprint(openedShardPrefix, shardIndex) }
+
+// recordOpenedShard makes one attempt for each revision of shardCountKey, so that an outage of shard 0 delays
+// no further read. Every other process makes its own.
+func (c *Catalog) recordOpenedShard(ctx context.Context, shard *shard, revision int64) {
+	if shard.shardCountRevision.Load() == revision || shard.shardCountRevision.Swap(revision) == revision || shard.index == 0 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), firstWriteTimeout)
+	defer cancel()
+	_, _ = c.shards[0].Txn(ctx).Then(clientv3.OpPut(formatOpenedShardKey(shard.index), encodeValue(true))).Commit()
 }
 
 // readForEach is readComplete for the keys of many items, each of which has the same number of keys. It

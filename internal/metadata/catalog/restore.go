@@ -96,8 +96,8 @@ func (c *Catalog) beginRestore(ctx context.Context, marker string) error {
 	if storedMarker != marker {
 		err = c.forEachShard(ctx, func(ctx context.Context, shard *shard) error {
 			return shard.scanRange(ctx, keyRange{start: firstKey, end: lastKey}, func(entry *mvccpb.KeyValue) error {
-				// A gateway that kept running stores receipts there, which the new incarnation drops.
-				if key := string(entry.Key); strings.HasPrefix(key, uploadPrefix) || strings.HasPrefix(key, usedRequestPrefix) {
+				// A gateway that kept running stores receipts there, which the new incarnation drops, or names a shard that it had read.
+				if key := string(entry.Key); strings.HasPrefix(key, uploadPrefix) || strings.HasPrefix(key, usedRequestPrefix) || strings.HasPrefix(key, openedShardPrefix) {
 					return nil
 				}
 				return shard.newNotEmptyError(entry)

@@ -32,8 +32,8 @@ type shard struct {
 	members *memberSet
 	now     func() time.Time // see Catalog.Now
 
-	catalog       *Catalog
-	hadShardCount atomic.Bool // a read has found shardCountKey
+	catalog            *Catalog
+	shardCountRevision atomic.Int64 // of shardCountKey, once a read has found it
 	// rebuiltSuspension is the last suspension during which the catalog was found complete.
 	rebuiltSuspension atomic.Value
 }
