@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -15,10 +16,16 @@ import (
 type memberReport struct {
 	statuses    []catalog.MemberStatus
 	isAvailable bool
+	catalogErr  error
 }
 
 func (g *gateway) loadMemberReport(ctx context.Context) (report memberReport) {
 	report.statuses, report.isAvailable = g.catalog.ProbeMembers(ctx, g.node.Client, g.node.Credentials)
+	if report.isAvailable {
+		ctx, cancel := context.WithTimeout(ctx, rebuildCheckTimeout)
+		defer cancel()
+		report.catalogErr = g.catalog.CheckComplete(ctx)
+	}
 	return report
 }
 
@@ -68,6 +75,9 @@ func (r memberReport) listConditions() (conditions control.ConditionList) {
 		conditions = append(conditions, condition)
 	}
 	conditions.AddNodes(damaged, "metadata member has found damage on its disk", "metadata members have found damage on their disks")
+	if errors.Is(r.catalogErr, catalog.ErrShardLost) {
+		conditions = append(conditions, api.Condition{Level: api.HealthCritical, Message: r.catalogErr.Error()})
+	}
 	for _, index := range r.listFullShards() {
 		message := fmt.Sprintf("catalog shard %d has exceeded its quota and refuses writes: see \"Changing shards or members\" in docs/recovery.md", index)
 		conditions = append(conditions, api.Condition{Level: api.HealthCritical, Message: message})

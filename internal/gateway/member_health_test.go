@@ -36,3 +36,10 @@ func TestHealthIsCriticalWithAFullShard(t *testing.T) {
 	require.Equal(t, api.HealthCritical, conditions[0].Level)
 	require.Contains(t, conditions[0].Message, "shard 0 has exceeded its quota")
 }
+
+func TestHealthIsCriticalOnlyWithALostShard(t *testing.T) {
+	require.Empty(t, memberReport{isAvailable: true, catalogErr: catalog.ErrTooFewNodes}.listConditions())
+	conditions := memberReport{isAvailable: true, catalogErr: catalog.ErrShardLost}.listConditions()
+	require.Len(t, conditions, 1)
+	require.Equal(t, api.HealthCritical, conditions[0].Level)
+}

@@ -89,7 +89,7 @@ func TestEmptiedShardStaysClosedToANewProcess(t *testing.T) {
 
 	require.NoError(t, first.shards[1].setValue(ctx, shardCountKey, "")) // its only key
 	restarted := openCatalog()
-	require.ErrorIs(t, restarted.CheckComplete(ctx), ErrUnavailable)
+	require.ErrorIs(t, restarted.CheckComplete(ctx), ErrShardLost)
 	_, err := restarted.WriteBackup(ctx, "cluster", &bytes.Buffer{})
 	require.ErrorContains(t, err, "shard 1")
 	_, err = restarted.shards[0].readComplete(ctx)

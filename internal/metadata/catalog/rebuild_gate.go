@@ -18,6 +18,9 @@ var ErrRebuilding = fmt.Errorf("%w: the catalog is being rebuilt from the storag
 // ErrTooFewNodes means that an empty catalog may replace a lost one, which only a storage node with data can reveal.
 var ErrTooFewNodes = fmt.Errorf("%w: the catalog is empty: start the storage nodes, or after a loss of the catalog, run vodstore catalog restore or rebuild", ErrUnavailable)
 
+// ErrShardLost means that a shard which has answered before is empty, although shard 0 is not.
+var ErrShardLost = fmt.Errorf("%w: a catalog shard has lost its keys: run vodstore catalog rebuild", ErrUnavailable)
+
 // suspension identifies one value of reconcileKey. The zero value stands for its absence.
 type suspension struct {
 	incarnation uint64
@@ -32,7 +35,7 @@ func bypassRebuildGate(ctx context.Context) context.Context {
 }
 
 // readComplete is read for the keys of videos. Its results are from a revision at which the catalog
-// was complete, or it returns ErrRebuilding or ErrTooFewNodes.
+// was complete, or it returns ErrRebuilding, ErrTooFewNodes or ErrShardLost.
 func (s *shard) readComplete(ctx context.Context, operations ...clientv3.Op) ([][]*mvccpb.KeyValue, error) {
 	results, _, err := s.readCompleteWithRevision(ctx, operations...)
 	return results, err
@@ -97,7 +100,7 @@ func (c *Catalog) confirmShard(ctx context.Context, shard *shard) error {
 		if _, revision, err := shard.readRawValue(ctx, shardCountKey); err != nil || revision != 0 {
 			return err
 		} else if state.keySnapshot[openedKey] != nil {
-			return fmt.Errorf("%w: shard %d has lost its keys: run vodstore catalog rebuild", ErrUnavailable, shard.index)
+			return fmt.Errorf("%w (shard %d is empty)", ErrShardLost, shard.index)
 		}
 		return fmt.Errorf("%w (it was replaced while this process ran: restart the process if the cluster is new)", ErrTooFewNodes)
 	}
