@@ -34,6 +34,27 @@ func TestBareMountPointIsRefusedAfterARebuildWithoutABackup(t *testing.T) {
 	require.Equal(t, api.DiskHealthy, status.Disks[1].State)
 }
 
+func TestBareMountPointIsRefusedAfterARestoreOfAnOutdatedBackup(t *testing.T) {
+	t.Parallel()
+	loaded, disks := catalogtest.StartCredentials(t, 1), faultfs.New()
+	client, config := catalogtest.Open(t, loaded), newConfig(loaded, "storage-0", "/mnt/data")
+	config.DataDir = append(config.DataDir, "/second")
+	require.NoError(t, launchNode(t, config, disks).waitUntilReady(t).stop())
+	backedUp, err := client.GetDataDirectories(t.Context(), config.Name)
+	require.NoError(t, err)
+
+	// The first directory moves to a disk after the backup.
+	disks = disks.Crash(faultfs.LoseNothing)
+	moved := launchNode(t, config, mountedFileSystem{disks}).waitUntilReady(t)
+	require.NoError(t, moved.stop())
+	require.NoError(t, client.SetDataDirectories(t.Context(), config.Name, moved.getRegistration().ID, backedUp))
+	unmounted := disks.Crash(faultfs.LoseNothing)
+	require.NoError(t, unmounted.Remove("/mnt/data"))
+	if launchNode(t, config, unmounted).waitUntilReady(t).getStatus(t).Disks[0].State != api.DiskFailed {
+		t.Skip("known issue restore_forgets_mount_points: the node prefers the backup to its disks, and uses the bare mount point as a new disk")
+	}
+}
+
 // mountedAtPath has a disk at mountPoint.
 type mountedAtPath struct {
 	*faultfs.FileSystem

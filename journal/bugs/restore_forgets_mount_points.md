@@ -19,3 +19,8 @@ A node on empty directories that takes an unread node's name waits while no reco
 A node with one disk cannot wait for its peers, because a rebuild may need it, and they may be waiting too.
 
 By reading, the peers are not asked if an outdated directory of the node lies below the mount point. A node that has run only v0.6.0 has no record, as at a [first start](first_start_accepts_bare_mount_point.md).
+
+**Still open.** A model-run check of the fix found, on separate processes, two restores after which a late node writes below its mount point. Neither happens with a later backup.
+
+- The backup is from v0.6.0, and the node lacks all its disks. The backup registers the node, so it does not ask its peers. It cannot wait for them, because the rebuild may need it.
+- The directory moved to a disk after the backup. The catalog's entry takes precedence over the newer copy on the node's other disks. `TestBareMountPointIsRefusedAfterARestoreOfAnOutdatedBackup` is an expected failure.
