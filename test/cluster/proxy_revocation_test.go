@@ -36,11 +36,13 @@ func TestDeleteEndsCachedResponsesOfTheProxy(t *testing.T) {
 	proxy := harness{Cluster: h.Cluster, gateway: h.StartProxy(t)}
 	deletedSegment, uncachedFile, deletedLink := h.uploadLargeFiles(t, "deleted", unbufferedBytes)
 	keptSegment, _, keptLink := h.uploadLargeFiles(t, "kept", unbufferedBytes)
+	_, _, replacedLink := h.uploadLargeFiles(t, "replaced", unbufferedBytes)
 	for _, target := range []string{deletedSegment, deletedLink, keptSegment, keptLink} {
 		proxy.get(t, target).requireStatus(t, http.StatusOK)
 	}
-	revoked, kept := proxy.openResponses(t, deletedSegment, deletedLink, uncachedFile), proxy.openResponses(t, keptSegment, keptLink)
+	revoked, kept := proxy.openResponses(t, deletedSegment, deletedLink, uncachedFile), proxy.openResponses(t, keptSegment, keptLink, replacedLink)
 	h.get(t, uncachedFile).requireStatus(t, http.StatusOK) // The proxy has read ahead by now.
+	require.Less(t, h.send(t, http.MethodPut, "/v1/videos/replaced?segment_bytes=1000", []byte("other")).status, http.StatusMultipleChoices)
 	h.send(t, http.MethodDelete, "/v1/videos/deleted", nil).requireStatus(t, http.StatusNoContent)
 	time.Sleep(revocationTimeout)
 	assertReadResult(t, revoked, io.ErrUnexpectedEOF)

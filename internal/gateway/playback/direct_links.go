@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -24,7 +25,10 @@ import (
 const (
 	mp4Suffix = ".mp4"
 	// A shared cache asks again within the time that a takedown may take.
-	fileCacheControl = "public, max-age=300, s-maxage=8"
+	sharedCacheSeconds  = 8
+	privateCacheSeconds = 300
+	// openResponseHeader has the entity tag of a file link's response that a proxy is still sending.
+	openResponseHeader = "Vodstore-Open-Response"
 )
 
 // noExpiry makes a link the same each time that it is issued.
@@ -77,6 +81,13 @@ func (s *Server) verifyDirectLink(link *directLink) (signing.Claims, error) {
 func (s *Server) serveDirectLink(writer http.ResponseWriter, request *http.Request) (err error) {
 	startedAt := time.Now()
 	link, _ := parseDirectLink(request.URL.Path)
+	if entityTag := request.Header.Get(openResponseHeader); entityTag != "" && request.Method == http.MethodHead && link.linkType == api.LinkFile {
+		writer.Header().Set("Cache-Control", "no-store")
+		if err = s.checkOpenResponse(request.Context(), &link, entityTag); err == nil {
+			writer.WriteHeader(http.StatusNoContent)
+		}
+		return err
+	}
 	claims, err := s.verifyDirectLink(&link)
 	if err != nil {
 		return api.NewProblem(http.StatusForbidden, "%s", err)
@@ -106,6 +117,41 @@ func (s *Server) serveDirectLink(writer http.ResponseWriter, request *http.Reque
 	})
 }
 
+// checkOpenResponse applies only takedowns, as grant.checkAccess does: a response outlasts an overwrite and the expiry of its link.
+func (s *Server) checkOpenResponse(ctx context.Context, link *directLink, entityTag string) error {
+	claims, err := s.GetSigningKeys().Verify(link.token, link.getSignedReference(), time.Time{})
+	if err != nil {
+		return api.NewProblem(http.StatusForbidden, "%s", err)
+	}
+	claims.ID = link.id
+	placement, err := s.getSignedVideo(ctx, claims)
+	if err != nil {
+		return err
+	}
+	hasEntityTag := func(record video.Record) bool { return record.GetPublicVersion().FormatEntityTag() == entityTag }
+	if !hasEntityTag(placement.Record) {
+		_, retained, err := s.Catalog.ListVersions(ctx, link.id)
+		if err != nil {
+			return err
+		}
+		index := slices.IndexFunc(retained, hasEntityTag)
+		if index < 0 {
+			return api.NewProblem(http.StatusNotFound, "video %q has no version with the entity tag %.80s", link.id, entityTag)
+		}
+		placement = &video.Placement{Record: retained[index]}
+	}
+	return s.checkFileIsPublic(ctx, placement, link.name)
+}
+
+// setFileCacheControl lets no cache keep a response beyond remaining, the lifetime of its link.
+func setFileCacheControl(header http.Header, request *http.Request, remaining time.Duration) {
+	seconds := max(int64(remaining/time.Second), 0)
+	header.Set("Cache-Control", fmt.Sprintf("public, max-age=%d, s-maxage=%d", min(seconds, privateCacheSeconds), min(seconds, sharedCacheSeconds)))
+	if seconds == 0 { // After a 304 without a lifetime, nginx would apply that of the stored response again.
+		request.Header.Del("If-None-Match")
+	}
+}
+
 func (s *Server) servePublicFile(writer http.ResponseWriter, request *http.Request, claims signing.Claims, filePath string) (err error) {
 	ctx, header, startedAt := request.Context(), writer.Header(), time.Now()
 	placement, err := s.getSignedVideo(ctx, claims)
@@ -116,7 +162,8 @@ func (s *Server) servePublicFile(writer http.ResponseWriter, request *http.Reque
 		return err
 	}
 	entityTag := placement.GetPublicVersion().FormatEntityTag()
-	header["Etag"], header["Cache-Control"], header["Content-Security-Policy"] = []string{entityTag}, []string{fileCacheControl}, sandboxDocument
+	header["Etag"], header["Content-Security-Policy"] = []string{entityTag}, sandboxDocument
+	setFileCacheControl(header, request, claims.ExpiresAt.Sub(s.Catalog.Now()))
 	if request.Header.Get("If-None-Match") == entityTag { // A cache's revalidation reads no disk.
 		writer.WriteHeader(http.StatusNotModified)
 		return nil
@@ -126,6 +173,7 @@ func (s *Server) servePublicFile(writer http.ResponseWriter, request *http.Reque
 		return err
 	}
 	header.Set("Content-Type", resource.ContentType)
+	setFileCacheControl(header, request, claims.ExpiresAt.Sub(s.Catalog.Now())) // Opening the version may have been slow.
 	access := &grant{server: s, request: request, lease: takedown.NewLease(&placement.Record, startedAt)}
 	access.requirePublicFile(func(ctx context.Context) error { return s.checkFileIsPublic(ctx, placement, filePath) })
 	guard := access.newGuard(writer)

@@ -1,0 +1,90 @@
+package playback
+
+import (
+	"context"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/gateway/signing"
+	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/metadata/catalog/catalogtest"
+	"github.com/sovira/vodstore/internal/testutil/memoryetcd"
+)
+
+func newLinkServer(t *testing.T) *Server {
+	store := memoryetcd.Start(t, 1).Connect()
+	return &Server{Config: Config{Catalog: store, GetSigningKeys: func() signing.Keys { return signing.Keys{"key"} }}, files: newFileAccess(store, nil)}
+}
+
+func commitPublicVersion(t *testing.T, server *Server) *video.Record {
+	require.NoError(t, catalogtest.Commit(t.Context(), server.Catalog, catalogtest.NewRecord("film", 1)))
+	require.NoError(t, server.Catalog.SetPublicPatterns(t.Context(), "film", video.Precondition{}, []string{"poster.jpg"}))
+	record, _, err := server.Catalog.ListVersions(t.Context(), "film")
+	require.NoError(t, err)
+	return record
+}
+
+func requestLink(server *Server, method, linkPath, headerName string, record *video.Record) (*httptest.ResponseRecorder, error) {
+	recorder, request := httptest.NewRecorder(), httptest.NewRequest(method, linkPath, nil)
+	request.Header.Set(headerName, record.Version.FormatEntityTag())
+	return recorder, server.serveDirectLink(recorder, request)
+}
+
+func TestOnlyTakedownEndsOpenFileLink(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		server := newLinkServer(t)
+		record := commitPublicVersion(t, server)
+		linkPath := server.signFilePath(record, "poster.jpg", time.Now().Add(time.Second))
+		requireStatus := func(expected int, method string, record *video.Record) {
+			t.Helper()
+			recorder, err := requestLink(server, method, linkPath, "Vodstore-Open-Response", record)
+			if expected == http.StatusNoContent {
+				require.NoError(t, err)
+				require.Equal(t, expected, recorder.Code)
+				return
+			}
+			var problem *api.Problem
+			require.ErrorAs(t, err, &problem)
+			require.Equal(t, expected, problem.Status)
+		}
+		time.Sleep(time.Minute)
+		requireStatus(http.StatusNoContent, http.MethodHead, record)
+		requireStatus(http.StatusForbidden, http.MethodGet, record)
+		replacement := commitPublicVersion(t, server)
+		requireStatus(http.StatusNoContent, http.MethodHead, record)
+		requireStatus(http.StatusNotFound, http.MethodHead, &video.Record{})
+
+		require.NoError(t, server.Catalog.EditPublicPatterns(t.Context(), "film", video.Precondition{}, func(_ context.Context, versions []catalog.VersionPatterns) error {
+			versions[1].Patterns = []string{}
+			return nil
+		}))
+		requireStatus(http.StatusNotFound, http.MethodHead, record)
+		requireStatus(http.StatusNoContent, http.MethodHead, replacement)
+		server.GetSigningKeys = func() signing.Keys { return signing.Keys{"other"} }
+		requireStatus(http.StatusForbidden, http.MethodHead, replacement)
+	})
+}
+
+func TestFileLinkIsNotCachedBeyondExpiry(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		server := newLinkServer(t)
+		record := commitPublicVersion(t, server)
+		time.Sleep(time.Until(time.Now().Truncate(time.Second).Add(1500 * time.Millisecond)))
+		for expiresAt, expected := range map[time.Time]string{
+			{}:                              "public, max-age=300, s-maxage=8",
+			time.Now().Add(time.Minute):     "public, max-age=59, s-maxage=8",
+			time.Now().Add(3 * time.Second): "public, max-age=2, s-maxage=2",
+		} {
+			recorder, err := requestLink(server, http.MethodGet, server.signFilePath(record, "poster.jpg", expiresAt), "If-None-Match", record)
+			require.NoError(t, err)
+			require.Equal(t, expected, recorder.Header().Get("Cache-Control"))
+		}
+	})
+}
