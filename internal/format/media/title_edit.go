@@ -100,14 +100,9 @@ func (e TitleEdit) countChangedTracks(b *titleBuilder) map[*hlspackage.File]int 
 		if !strings.Contains(e.Previous.Multivariant, manifest.TrackDirectory+t.hash+"/") {
 			counts[t.part]++
 		}
-		if t.IsText && t.Language != "hi" && hasLineWith(e.Previous.Multivariant, `NAME="`+t.Name+`"`, `LANGUAGE="hi"`) { // See hearingImpairedPattern.
+		if t.IsText && t.Language != "hi" && t.findStoredLanguage(e.Previous) == "hi" { // See hearingImpairedPattern.
 			counts[t.part]++
 		}
 	}
 	return counts
-}
-
-// hasLineWith reports whether one line of playlist contains both first and second.
-func hasLineWith(playlist, first, second string) bool {
-	return slices.ContainsFunc(strings.Split(playlist, "\n"), func(line string) bool { return strings.Contains(line, first) && strings.Contains(line, second) })
 }

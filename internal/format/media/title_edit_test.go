@@ -94,3 +94,17 @@ func TestEditKeepsTheStoredLanguageOfSubtitles(t *testing.T) {
 		require.Equal(t, title.Multivariant, edited.Multivariant)
 	}
 }
+
+func TestEditKeepsCaptionsWithTheLabelOfHindiSubtitles(t *testing.T) {
+	var settings TitleSettings
+	files := map[string]string{"film.mp4": string(buildMP4(newVideoTrack(1)))}
+	for _, name := range []string{"episode.hi.srt", "film.en.hi.srt"} { // The second label gets a number.
+		files[name] = "1\n00:00:00,100 --> 00:00:01,000\n" + name + "\n"
+		settings.SetAttributes(name, TrackAttributes{Label: new("SDH")})
+	}
+	files[SettingsPath] = string(settings.Encode())
+	title := storeBytes(t, buildArchive(files)).Package
+	require.Contains(t, title.Multivariant, `LANGUAGE="en"`)
+	edited, _ := storeEdit(t, title, files, "")
+	require.Equal(t, title.Multivariant, edited.Multivariant)
+}
