@@ -16,6 +16,7 @@ import (
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/platform/filestate"
 )
 
 const (
@@ -76,10 +77,19 @@ func (c *Client) UploadResumable(ctx context.Context, id string, source io.Reade
 			return err
 		})
 	})
+	if err != nil && upload.hasNewSize() { // An ingest outlasts its closed connection, and would commit the earlier content.
+		upload.terminateOthers(context.WithoutCancel(ctx), "")
+	}
 	if mayHaveCommittedWithoutReceipt(options.Precondition, err) {
 		return c.findEarlierCommit(ctx, id, source, size, options.Precondition, err)
 	}
 	return record, err
+}
+
+// hasNewSize reports whether the source withholds its last byte because the size of a file has changed.
+func (u *resumableUpload) hasNewSize() bool {
+	_, err := u.source.ReadAt(make([]byte, 1), max(u.size-1, 0))
+	return filestate.HasNewSize(err)
 }
 
 // resume sends what gateway lacks and fetches the record.

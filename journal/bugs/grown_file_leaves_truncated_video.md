@@ -8,12 +8,13 @@ Open, for a file that grows between the last poll that can prevent the commit an
 
 **Cause.** The command did not examine the file between its last byte and the response, which is the whole of the gateway's ingest.
 
-**Fix.** `upload` and `tracks add` poll the size every 10 ms, and close the connection if it changes. A gateway then abandons a `PUT` or a tus upload.
+**Fix.** `upload` and `tracks add` poll the size every 10 ms, and close the connection if it changes. A gateway then abandons a `PUT`. The client also terminates a tus upload, which cancels its ingest.
 
-**Test.** `TestAccess/GrowingFile/grown-*`. `AfterCommit` shows the remainder.
+**Test.** `TestAccess/GrowingFile/grown-*`, `TestAbortOfAGrownFileCancelsItsIngest`. `AfterCommit` shows the remainder.
 
 **Cost.** Up to 100 polls a second for each upload. A large package is polled less often, for at most a tenth of the time.
-The abort has no effect behind a proxy that keeps its upstream request, and takes 15 s or more once a tus upload is polled with `HEAD`.
+The abort of a `PUT` has no effect behind a proxy that keeps its upstream request. A gateway of v0.6.0 continues a tus ingest for 10 s.
 
-**What failed.** `a3eeaa7` deleted the video, on condition that its only version was the uploaded one. That [deleted a video](changed_file_undoes_confirmed_upload.md) that a second `upload` had confirmed.
+**What failed.** Closing the connection did not stop a tus ingest, because tusd cancels its context 10 s later: 8 of 12 aborted uploads replaced a good version. The test's proxy had never forwarded the request.
+`a3eeaa7` deleted the video, on condition that its only version was the uploaded one. That [deleted a video](changed_file_undoes_confirmed_upload.md) that a second `upload` had confirmed.
 No check ends the race, because the file can grow just after the last one. The version is a state that the file had, so the command could succeed, but a script would then take it for the whole file and might remove that.

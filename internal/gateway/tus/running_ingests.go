@@ -20,14 +20,15 @@ type runningIngests struct{ byUploadID sync.Map }
 
 type runningIngest struct {
 	hasAllBytes   func() bool
+	cancel        context.CancelFunc
 	polled, ended chan struct{}
 }
 
 // startIngest returns the context of an ingest, which ends with ctx unless the client polls.
 func (r *runningIngests) startIngest(ctx context.Context, uploadID string, hasAllBytes func() bool) (_ context.Context, end func()) {
-	running := &runningIngest{hasAllBytes: hasAllBytes, polled: make(chan struct{}, 1), ended: make(chan struct{})}
-	r.byUploadID.Store(uploadID, running)
 	detached, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	running := &runningIngest{hasAllBytes: hasAllBytes, cancel: cancel, polled: make(chan struct{}, 1), ended: make(chan struct{})}
+	r.byUploadID.Store(uploadID, running)
 	stop := context.AfterFunc(ctx, func() {
 		for len(running.polled) > 0 {
 			<-running.polled
@@ -40,6 +41,13 @@ func (r *runningIngests) startIngest(ctx context.Context, uploadID string, hasAl
 		cancel()
 		r.byUploadID.Delete(uploadID)
 		close(running.ended)
+	}
+}
+
+// cancelIngest ends an upload's ingest at once. tusd cancels a request's context only 10 s after its interruption.
+func (r *runningIngests) cancelIngest(uploadID string) {
+	if value, found := r.byUploadID.Load(uploadID); found {
+		value.(*runningIngest).cancel()
 	}
 }
 

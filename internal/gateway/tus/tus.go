@@ -96,6 +96,9 @@ func New(ctx context.Context, config Config) (http.Handler, error) {
 			writeProblem(writer, api.NewProblem(http.StatusServiceUnavailable, "the upload is being stored"))
 			return
 		}
+		if request.Method == http.MethodDelete && request.Header.Get("Tus-Resumable") == "1.0.0" {
+			uploads.ingests.cancelIngest(adapter.uploadID)
+		}
 		if isChunk(request) {
 			unlock, problem := uploads.chunks.lockUpload(request.Context(), adapter.uploadID)
 			if problem != nil {
