@@ -7,12 +7,12 @@
 **Cause.** It stored its count without evidence.
 
 **Fix.** A client stores its count only if its shards have one incarnation and a sample of their records is in the right shards. Too few shards can pass that check, so a client that passes it with a record in a further shard replaces the count.
-With fewer than 16 videos, one misplaced record keeps it from storing its count.
+With fewer than 16 videos, one misplaced record gets it [refused](doubtful_shard_count_accepts_writes.md).
 
 **Test.** `TestFirstClientWithAWrongShardCountLocksNobodyOut`, `TestCorrectShardCountIsAcceptedIfAllIDHashesAreEven`. `TestFirstClientWithTooFewShardsReportsNoVideoAsAbsent` and `TestWrongShardCountLocksNobodyOutOfACatalogWithoutVideos` are expected failures.
 
 **Cost.** The first read after the upgrade needs every shard.
-A client whose count divides the true one, or any wrong client of a catalog with fewer than 16 videos, answers until a correct one has read. If no record contradicts a count that is too high, it is stored: then delete a wrong `c/shard-count` in each shard.
+A client whose count divides the true one, or a wrong client that no record contradicts, answers until a correct one has read. If no record contradicts a count that is too high, it is stored: then delete a wrong `c/shard-count` in each shard.
 
 **What failed.** The presence of a fence is no evidence, because a controller installs it in a shard only with its first write there.
 Inferring the count from the common divisor of the ID hashes in shard 0 refused every correct client for some sets of IDs.

@@ -154,11 +154,12 @@ func (c *Catalog) WriteBackup(ctx context.Context, clusterID string, output io.W
 	return summary, errors.Join(encoder.Encode(backupBatch{Trailer: &trailer}), compressor.Close())
 }
 
-// readCounters returns the highest incarnation of any shard and the newest node ID.
+// readCounters returns the highest incarnation of any shard and the newest node ID. It refuses shards in another order.
 func (c *Catalog) readCounters(ctx context.Context) (incarnation uint64, lastNodeID video.NodeID, err error) {
 	for _, shard := range c.shards {
 		var fence cluster.Fence
-		if _, err := shard.readValue(ctx, fenceKey, &fence); err != nil {
+		stored, err := shard.readKeys(ctx, fenceKey, shardCountKey)
+		if err := cmp.Or(err, stored.decodeValue(fenceKey, &fence), c.checkStoredShardCount(ctx, shard, stored[shardCountKey])); err != nil {
 			return 0, 0, err
 		}
 		incarnation = max(incarnation, fence.Incarnation)

@@ -88,7 +88,7 @@ func (c *Catalog) beginIncarnation(ctx context.Context, request incarnationReque
 		if state.FirstIncarnation = state.Incarnation; stored.rebuild.IsIncomplete && !c.isExternal {
 			state.FirstIncarnation = cmp.Or(stored.rebuild.FirstIncarnation, state.Incarnation)
 		}
-		operations := c.listIncarnationOperations(stored.keySnapshot, stored.fence, &state)
+		operations := c.shards[0].listIncarnationOperations(stored.keySnapshot, stored.fence, &state)
 		return &change{
 			conditions: stored.areUnchanged(fenceKey, reconcileKey, nodeCounterKey, nodeIDBaseKey, rebuildKey),
 			operations: append(operations, clientv3.OpPut(rebuildKey, encodeValue(state)), stored.counter.reserveIDs(state.LastNodeID),
@@ -134,7 +134,7 @@ func (c *Catalog) propagateIncarnation(ctx context.Context, state *RebuildState,
 			if current, err := c.GetRebuildState(ctx); err != nil || !current.IsIncomplete {
 				return nil, err
 			}
-			return &change{conditions: stored.areUnchanged(fenceKey, reconcileKey), operations: c.listIncarnationOperations(stored, fence, state)}, nil
+			return &change{conditions: stored.areUnchanged(fenceKey, reconcileKey), operations: shard.listIncarnationOperations(stored, fence, state)}, nil
 		})
 	})
 	if err != nil {
@@ -148,7 +148,7 @@ func (s *shard) newInterruptedCommandError() error {
 }
 
 // listIncarnationOperations makes a shard, whose reconcileKey is in stored, enter the incarnation of state.
-func (c *Catalog) listIncarnationOperations(stored keySnapshot, fence cluster.Fence, state *RebuildState) []clientv3.Op {
+func (s *shard) listIncarnationOperations(stored keySnapshot, fence cluster.Fence, state *RebuildState) []clientv3.Op {
 	// A controller may already have installed its fence of this incarnation.
 	if next := (cluster.Fence{Incarnation: state.Incarnation}); fence.Precedes(next) {
 		fence = next
@@ -156,7 +156,7 @@ func (c *Catalog) listIncarnationOperations(stored keySnapshot, fence cluster.Fe
 	operations := []clientv3.Op{
 		clientv3.OpPut(fenceKey, encodeValue(fence)),
 		clientv3.OpPut(reconcileKey, encodeValue(state.Incarnation)),
-		clientv3.OpPut(shardCountKey, encodeValue(len(c.shards))),
+		s.putPosition(),
 		beginHistory(),
 		clientv3.OpDelete(hidingPrefix, clientv3.WithPrefix()),
 		clientv3.OpDelete(uploadPrefix, clientv3.WithPrefix()),

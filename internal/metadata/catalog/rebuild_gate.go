@@ -105,14 +105,14 @@ func (c *Catalog) confirmShard(ctx context.Context, shard *shard) error {
 		return fmt.Errorf("%w (it was replaced while this process ran: restart the process if the cluster is new)", ErrTooFewNodes)
 	}
 	if c.isExternal {
-		if _, isDoubtful, err := c.verifyShardCount(ctx); err != nil || isDoubtful {
+		if _, err := c.verifyShardCount(ctx); err != nil {
 			return err
 		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, firstWriteTimeout)
 	defer cancel()
 	// After a failure, as in a full shard, the next read repeats the check.
-	_, _ = shard.Txn(ctx).If(hasRevision(shardCountKey, 0)).Then(clientv3.OpPut(shardCountKey, encodeValue(len(c.shards)))).Commit()
+	_, _ = shard.Txn(ctx).If(hasRevision(shardCountKey, 0)).Then(shard.putPosition()).Commit()
 	return nil
 }
 

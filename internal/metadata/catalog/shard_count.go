@@ -20,12 +20,18 @@ import (
 const (
 	// shardCountHeader carries the client's count in each call, for CheckShardCountHeader.
 	shardCountHeader = "vodstore-shard-count"
-	// shardCountKey holds the count for an external etcd, which ignores the header. A shard without
+	// shardCountKey holds a shardPosition for an external etcd, which ignores the header. A shard without
 	// it may be the empty replacement of a lost one: see confirmShard.
 	shardCountKey = "c/shard-count"
-	// verifyShardCount reads up to maxSampledRecords of each shard, and refuses no count for a total below minSampledRecords.
+	// verifyShardCount reads up to maxSampledRecords of each shard, and tolerates no misplaced one in a total below minSampledRecords.
 	minSampledRecords, maxSampledRecords = 16, 64
 )
+
+type shardPosition struct{ Count, Index int }
+
+func (s *shard) putPosition() clientv3.Op {
+	return clientv3.OpPut(shardCountKey, encodeValue(shardPosition{Count: len(s.catalog.shards), Index: s.index}))
+}
 
 // withShardCountHeader omits streams, because each of them follows a unary call.
 func withShardCountHeader(shardCount int) grpc.DialOption {
@@ -49,56 +55,60 @@ func (c *Catalog) checkStoredShardCount(ctx context.Context, shard *shard, entry
 	if entry == nil || !c.isExternal {
 		return nil
 	}
-	var storedCount int
-	if err := decodeValue(entry, &storedCount); err != nil || storedCount == len(c.shards) {
+	var stored shardPosition
+	if err := decodeValue(entry, &stored); err != nil {
 		return err
+	} else if stored.Index != shard.index {
+		return fmt.Errorf("%w: shard %d in the %s of this process is shard %d of the catalog: correct the order and restart the process", ErrUnavailable, shard.index, ExternalEtcdFile, stored.Index)
+	} else if stored.Count == len(c.shards) {
+		return nil
 	}
 	// A client with too few shards cannot notice that. A record in a further shard refutes its count.
-	if storedCount < len(c.shards) {
-		if usedCount, _, err := c.verifyShardCount(ctx); err == nil && usedCount > storedCount {
+	if stored.Count < len(c.shards) {
+		if usedCount, err := c.verifyShardCount(ctx); err == nil && usedCount > stored.Count {
 			ctx, cancel := context.WithTimeout(ctx, firstWriteTimeout)
 			defer cancel()
 			// After a failure, the next read repeats the check.
-			_, _ = shard.Txn(ctx).If(hasRevision(shardCountKey, entry.ModRevision)).Then(clientv3.OpPut(shardCountKey, encodeValue(len(c.shards)))).Commit()
+			_, _ = shard.Txn(ctx).If(hasRevision(shardCountKey, entry.ModRevision)).Then(shard.putPosition()).Commit()
 			return nil
 		}
 	}
-	return fmt.Errorf("%w: %s", ErrUnavailable, describeShardCountMismatch(strconv.Itoa(len(c.shards)), storedCount))
+	return fmt.Errorf("%w: %s", ErrUnavailable, describeShardCountMismatch(strconv.Itoa(len(c.shards)), stored.Count))
 }
 
 // verifyShardCount returns an error if the shards are of different incarnations, or if over a quarter of
-// their records belong to other shards. usedCount is the number of shards up to the last with a record of its own.
-// isDoubtful means that the records contradict the count, but are too few for an error.
-func (c *Catalog) verifyShardCount(ctx context.Context) (usedCount int, isDoubtful bool, err error) {
-	incarnations, sampledCount, misplacedCount := map[uint64]bool{}, 0, 0
+// one shard's records belong to others. usedCount is the number of shards up to the last with a record of its own.
+func (c *Catalog) verifyShardCount(ctx context.Context) (usedCount int, err error) {
+	incarnations, sampledCount, misplacedCount, hasMisplacedShard := map[uint64]bool{}, 0, 0, false
 	errSampleFull := errors.New("sample is full")
 	for _, shard := range c.shards {
 		var fence cluster.Fence
 		if _, err := shard.readValue(ctx, fenceKey, &fence); err != nil {
-			return 0, false, err
+			return 0, err
 		}
 		incarnations[fence.Incarnation] = true
-		endCount := sampledCount + maxSampledRecords
+		firstSampled, firstMisplaced := sampledCount, misplacedCount
 		err := shard.scan(ctx, currentPrefix, func(entry *mvccpb.KeyValue) error {
 			if c.GetShardIndex(parseVideoID(entry.Key)) == shard.index {
 				usedCount = shard.index + 1
 			} else {
 				misplacedCount++
 			}
-			if sampledCount++; sampledCount == endCount {
+			if sampledCount++; sampledCount == firstSampled+maxSampledRecords {
 				return errSampleFull
 			}
 			return nil
 		})
 		if err != nil && !errors.Is(err, errSampleFull) {
-			return 0, false, err
+			return 0, err
 		}
+		hasMisplacedShard = hasMisplacedShard || misplacedCount-firstMisplaced > (sampledCount-firstSampled)/4
 	}
-	if len(incarnations) > 1 || sampledCount >= minSampledRecords && misplacedCount > sampledCount/4 {
-		return 0, false, fmt.Errorf("%w: shard_count is %d in the identity.json of this process, but its shards have %d incarnations and %d of %d sampled records are in another shard, "+
-			"expected 1 and 0: correct that file and %s, or run vodstore catalog rebuild if a shard was lost", ErrUnavailable, len(c.shards), len(incarnations), misplacedCount, sampledCount, ExternalEtcdFile)
+	if len(incarnations) > 1 || hasMisplacedShard || sampledCount < minSampledRecords && misplacedCount > 0 {
+		return 0, fmt.Errorf("%w: shard_count is %d in the identity.json of this process, but its shards have %d incarnations and %d of %d sampled records are in another shard, "+
+			"expected 1 and 0: correct that file and %s, or run vodstore catalog rebuild if both are correct", ErrUnavailable, len(c.shards), len(incarnations), misplacedCount, sampledCount, ExternalEtcdFile)
 	}
-	return usedCount, sampledCount < minSampledRecords && misplacedCount > 0, nil
+	return usedCount, nil
 }
 
 func describeShardCountMismatch(clientCount string, shardCount int) string {

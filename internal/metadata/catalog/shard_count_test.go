@@ -39,16 +39,20 @@ func TestExternalStoreRefusesAnotherShardCount(t *testing.T) {
 	}
 }
 
-// openAfterStaleClient returns a client with wrongCount that has read a store of 2 shards first, and a correct client.
-func openAfterStaleClient(t *testing.T, wrongCount, videoCount int) (stale, correct *catalog.Catalog) {
+// startEarlierStore returns a function that opens the given ones of 3 shards, after v0.6.0 has stored videos in usedShards.
+func startEarlierStore(t *testing.T, videoCount int, usedShards ...int) (openClient func(shardIndexes ...int) *catalog.Catalog) {
 	identity := catalogtest.StartCredentials(t, 3)
 	var endpoints map[string]any
 	text, err := os.ReadFile(identity.Path(catalog.ExternalEtcdFile))
 	require.NoError(t, err)
 	require.NoError(t, json.Unmarshal(text, &endpoints))
 	shards := endpoints["shards"].([]any)
-	openClient := func(shardCount int) *catalog.Catalog {
-		identity.ShardCount, endpoints["shards"] = shardCount, shards[:shardCount]
+	openClient = func(shardIndexes ...int) *catalog.Catalog {
+		var selected []any
+		for _, index := range shardIndexes {
+			selected = append(selected, shards[index])
+		}
+		identity.ShardCount, endpoints["shards"] = len(selected), selected
 		text, err := json.Marshal(endpoints)
 		require.NoError(t, err)
 		require.NoError(t, os.WriteFile(identity.Path(catalog.ExternalEtcdFile), text, 0o600))
@@ -57,7 +61,7 @@ func openAfterStaleClient(t *testing.T, wrongCount, videoCount int) (stale, corr
 		t.Cleanup(client.Close)
 		return client
 	}
-	earlierRelease := openClient(2)
+	earlierRelease := openClient(usedShards...)
 	earlierRelease.AssumeNewCluster() // It stores no count.
 	for index := range 12 {
 		_, err := registerStorage(t.Context(), earlierRelease, fmt.Sprint("storage-", index), 0)
@@ -66,11 +70,36 @@ func openAfterStaleClient(t *testing.T, wrongCount, videoCount int) (stale, corr
 	for index := range videoCount {
 		commitNewVersion(t, earlierRelease, fmt.Sprint("video-", index))
 	}
-	stale = openClient(wrongCount)
+	return openClient
+}
+
+// openAfterStaleClient returns a client with wrongCount that has read a store of 2 shards first, and a correct client.
+func openAfterStaleClient(t *testing.T, wrongCount, videoCount int) (stale, correct *catalog.Catalog) {
+	openClient := startEarlierStore(t, videoCount, 0, 1)
+	stale = openClient([]int{0, 1, 2}[:wrongCount]...)
 	for index := range 40 {
 		_, _ = stale.GetVideo(t.Context(), fmt.Sprint("video-", index))
 	}
-	return stale, openClient(2)
+	return stale, openClient(0, 1)
+}
+
+func TestFirstClientIsRefusedIfAFewRecordsContradictItsShards(t *testing.T) {
+	openClient := startEarlierStore(t, 8, 0, 1)
+	for _, stale := range []*catalog.Catalog{openClient(0, 1, 2), openClient(1, 0)} {
+		for index := range 8 {
+			require.ErrorIs(t, stale.DeleteVideo(t.Context(), fmt.Sprint("video-", index)), catalog.ErrUnavailable)
+		}
+	}
+	require.NoError(t, openClient(0, 1).CheckComplete(t.Context()))
+}
+
+func TestExternalStoreRefusesAnotherShardOrder(t *testing.T) {
+	openClient, ctx := startEarlierStore(t, 0, 0, 1, 2), t.Context()
+	correct, reordered := openClient(0, 1, 2), openClient(0, 2, 1)
+	require.NoError(t, correct.CheckComplete(ctx))
+	require.ErrorContains(t, reordered.CheckComplete(ctx), "correct the order")
+	require.ErrorContains(t, reordered.BeginIncarnation(ctx), "correct the order")
+	require.NoError(t, correct.CheckComplete(ctx))
 }
 
 func TestFirstClientWithAWrongShardCountLocksNobodyOut(t *testing.T) {
