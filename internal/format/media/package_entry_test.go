@@ -1,6 +1,7 @@
 package media
 
 import (
+	"bytes"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -23,5 +24,26 @@ func TestEmptyPathSegmentIsRefused(t *testing.T) {
 		_, err := openBytes(buildArchive(map[string]string{name: text, "a/0.ts": "x"}))
 		require.ErrorIs(t, err, ErrInvalid, name)
 		require.ErrorContains(t, err, "empty path segment")
+	}
+}
+
+func TestInterstitialIsNoEntry(t *testing.T) {
+	const multivariant, segments = "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1\nindex.m3u8\n", "#EXTINF:4,\n0.ts\n#EXT-X-ENDLIST\n"
+	for _, attribute := range []string{`X-ASSET-URI="../ad/master.m3u8"`, `X-ASSET-LIST="assets.json"`} {
+		for _, hasMultivariant := range []bool{false, true} {
+			files := map[string]string{
+				"ad/master.m3u8": multivariant, "ad/index.m3u8": "#EXTM3U\n" + segments, "ad/0.ts": "x",
+				"film/assets.json": `{"ASSETS": [{"URI": "../ad/master.m3u8", "DURATION": 4}]}`, "film/0.ts": "x",
+				"film/index.m3u8": "#EXTM3U\n#EXT-X-DATERANGE:ID=\"ad\",CLASS=\"com.apple.hls.interstitial\"," + attribute + "\n" + segments,
+			}
+			if hasMultivariant {
+				files["film/master.m3u8"] = multivariant
+			}
+			require.Contains(t, storeBytes(t, buildArchive(files)).Package.Multivariant, "film/index.m3u8", attribute)
+			source := bytes.NewReader(buildArchive(files))
+			stored, err := ReopenPackage(source, source.Size(), nil)
+			require.NoError(t, err)
+			require.Contains(t, stored.template.Package.Multivariant, "ad/index.m3u8", "a stored package keeps its entry")
+		}
 	}
 }

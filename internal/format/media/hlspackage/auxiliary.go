@@ -39,6 +39,32 @@ func (v *validator) isAuxiliaryPlaylist(entry, mpd *File) bool {
 	return math.Abs(differenceSeconds) > toleratedDurationSeconds
 }
 
+// findLinkedPlaylists returns the playlists and asset lists that playlists reference, directly or not. It skips unreadable ones.
+func (v *validator) findLinkedPlaylists(playlists []*File) map[*File]bool {
+	defer func(byteCount int64) { v.playlistBytes = byteCount }(v.playlistBytes)
+	queue, parsers := slices.Clone(playlists), map[*File]hls.LinkParser{}
+	for _, file := range playlists {
+		parsers[file] = hls.VisitLinks
+	}
+	isLinked := map[*File]bool{}
+	for ; len(queue) > 0; queue = queue[1:] {
+		file := queue[0]
+		text, err := v.readPlaylist(file)
+		if err != nil {
+			continue
+		}
+		parsers[file](text, func(uri string, parse hls.LinkParser) {
+			targetPath, _ := hls.ResolveURI(file.Path, uri) // It is empty for a URI outside the package.
+			if target := v.filesByPath[targetPath]; target != nil && parse != nil {
+				if isLinked[target] = true; parsers[target] == nil {
+					queue, parsers[target] = append(queue, target), parse
+				}
+			}
+		})
+	}
+	return isLinked
+}
+
 // listFirstSegments returns the segments of a media playlist or of a first variant.
 func (v *validator) listFirstSegments(entry *File) []hls.Reference {
 	references := v.listReferences(entry)

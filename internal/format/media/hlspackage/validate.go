@@ -120,8 +120,9 @@ func (v *validator) addEntries() (*File, error) {
 }
 
 // findEntry returns the multivariant playlist nearest to the root or, without one, the only media playlist.
+// An interstitial is the entry only if no other playlist qualifies that is as near to the root.
 func (v *validator) findEntry() (entry *File, isMultivariant bool, err error) {
-	var multivariant, media []*File
+	var multivariant, media, withInterstitials []*File
 	for _, file := range v.Files {
 		if !file.HasExtension(".m3u8", ".m3u") || file.IsExcludedAsEntry {
 			continue
@@ -135,8 +136,26 @@ func (v *validator) findEntry() (entry *File, isMultivariant bool, err error) {
 		} else {
 			media = append(media, file)
 		}
+		if !v.isStored && strings.Contains(text, "X-ASSET-") {
+			withInterstitials = append(withInterstitials, file)
+		}
 	}
 	v.playlistBytes = 0
+	entry, isMultivariant, err = v.selectPlaylist(multivariant, media)
+	isLinked := v.findLinkedPlaylists(withInterstitials)
+	if !isLinked[entry] {
+		return entry, isMultivariant, err
+	}
+	isExcluded := func(file *File) bool { return isLinked[file] }
+	primary, isPrimaryMultivariant, err := v.selectPlaylist(slices.DeleteFunc(multivariant, isExcluded), slices.DeleteFunc(media, isExcluded))
+	if err == nil && primary.GetDepth() <= entry.GetDepth() {
+		v.NewFeature = "a package whose interstitial precedes its entry playlist" // A conversion would choose the interstitial.
+		entry, isMultivariant = primary, isPrimaryMultivariant
+	}
+	return entry, isMultivariant, nil
+}
+
+func (v *validator) selectPlaylist(multivariant, media []*File) (entry *File, isMultivariant bool, err error) {
 	if len(multivariant) > 0 {
 		return v.findNearestToRoot(multivariant), true, nil
 	}
