@@ -18,6 +18,7 @@ import (
 
 	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/metadata/server"
+	"github.com/sovira/vodstore/internal/platform/fsync"
 	"github.com/sovira/vodstore/internal/rpc/control"
 	"github.com/sovira/vodstore/internal/rpc/credentials"
 )
@@ -121,6 +122,9 @@ func (c *catalogBackupCommand) Run(ctx context.Context) error {
 			return err
 		}
 		if err := file.CloseAtomicallyReplace(); err != nil {
+			return err
+		}
+		if err := fsync.SyncPaths(filepath.Dir(c.File)); err != nil {
 			return err
 		}
 		fmt.Printf("Wrote %d videos (%d keys) to %s.\n", summary.VideoCount, summary.KeyCount, c.File)

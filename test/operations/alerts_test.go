@@ -26,12 +26,34 @@ tests:
 `
 
 func TestRepairStalledAlertCountsOnlyCommittedRepairs(t *testing.T) {
+	runRuleTest(t, stalledRepairRuleTest)
+}
+
+// The first cluster has an external etcd. The members of the second stop after 10 minutes.
+const leaderlessShardRuleTest = `
+rule_files: [%q]
+tests:
+  - interval: 1m
+    promql_expr_test:
+      - {expr: &firing 'count(ALERTS{alertname="VodstoreCatalogShardWithoutLeader",alertstate="firing"})', eval_time: 20m, exp_samples: []}
+  - interval: 1m
+    input_series: [{series: 'vodstore_metadata_is_leader{shard="0"}', values: 1x10}]
+    promql_expr_test:
+      - {expr: *firing, eval_time: 9m, exp_samples: []}
+      - {expr: *firing, eval_time: 20m, exp_samples: [{value: 1}]}
+`
+
+func TestLeaderlessShardAlertNeedsMetadataMembers(t *testing.T) {
+	runRuleTest(t, leaderlessShardRuleTest)
+}
+
+func runRuleTest(t *testing.T, template string) {
 	promtool, err := exec.LookPath("promtool")
 	if err != nil {
 		t.Skip("promtool is not installed")
 	}
 	path := filepath.Join(t.TempDir(), "test.yaml")
-	require.NoError(t, os.WriteFile(path, fmt.Appendf(nil, stalledRepairRuleTest, getSourcePath("deploy/monitoring/alerts.yaml")), 0o600))
+	require.NoError(t, os.WriteFile(path, fmt.Appendf(nil, template, getSourcePath("deploy/monitoring/alerts.yaml")), 0o600))
 	output, err := exec.CommandContext(t.Context(), promtool, "test", "rules", path).CombinedOutput()
 	require.NoError(t, err, string(output))
 }

@@ -14,6 +14,8 @@ import (
 	"os"
 	"path/filepath"
 	"time"
+
+	"github.com/sovira/vodstore/internal/platform/fsync"
 )
 
 const (
@@ -27,6 +29,10 @@ func Create(directory string, shardCount int, members []Member) (*Credentials, e
 		return nil, fmt.Errorf("%s already holds the credentials of a cluster", directory)
 	}
 	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return nil, err
+	}
+	// A parent that this user cannot read has had directory before.
+	if err := fsync.SyncPaths(filepath.Join(directory, "..")); err != nil && !errors.Is(err, os.ErrPermission) {
 		return nil, err
 	}
 	identity := Identity{FormatVersion: identityFormatVersion, ClusterID: rand.Text(), ShardCount: shardCount, Members: members}

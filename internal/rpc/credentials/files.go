@@ -8,9 +8,11 @@ import (
 
 	"github.com/gofrs/flock"
 	"github.com/google/renameio/v2"
+
+	"github.com/sovira/vodstore/internal/platform/fsync"
 )
 
-// writeFile replaces path atomically, so that the processes which could read it still can.
+// writeFile replaces path atomically and durably, so that the processes which could read it still can.
 func writeFile(path string, content []byte) error {
 	file, err := renameio.NewPendingFile(path, renameio.WithPermissions(0o600), renameio.WithExistingPermissions())
 	if err != nil {
@@ -23,7 +25,10 @@ func writeFile(path string, content []byte) error {
 	if _, err := file.Write(content); err != nil {
 		return err
 	}
-	return file.CloseAtomicallyReplace()
+	if err := file.CloseAtomicallyReplace(); err != nil {
+		return err
+	}
+	return fsync.SyncPaths(filepath.Dir(path))
 }
 
 // keepOwner gives file the owner of path or, if that does not exist, of its directory.
