@@ -47,6 +47,7 @@ func hasCommonHash(sortedHashes []uint32, hashes ...uint32) bool {
 
 // checkFormerPackages returns why a title is omitted, if a file that it would add was in another video that was deleted or changed.
 // A package becomes several titles when its playlists leave the bucket, and titles become one when a playlist refers to them.
+// It fails if only a name relates the title to a deleted video, because the title may be unrelated.
 func (t *titleImport) checkFormerPackages(ctx context.Context) (reason string, _ error) {
 	if t.Mapping != "" || t.Reimport {
 		return "", nil
@@ -70,6 +71,7 @@ func (t *titleImport) checkFormerPackages(ctx context.Context) (reason string, _
 		return "", err
 	}
 	isLikelyOwner := t.findLikelyOwners(members)
+	var ambiguityErr error
 	for _, id := range ids {
 		list, err := t.workspace.receipts.List(id)
 		if err != nil {
@@ -85,12 +87,13 @@ func (t *titleImport) checkFormerPackages(ctx context.Context) (reason string, _
 		case err != nil && wasImported:
 			return fmt.Sprintf("it has a file of video %q, which was deleted; pass --reimport or --mapping to store it", id), nil
 		case wasDeleted(err):
-			return fmt.Sprintf("it may have a file of video %q, which was deleted and has no record in --work-dir; pass --reimport or --mapping to store it", id), nil
+			ambiguityErr = fmt.Errorf("it was not stored, because by name it may have a file of video %q, which was deleted and has no record in --work-dir: "+
+				"if it is unrelated, import it with --mapping; otherwise remove or --exclude all its keys, including the segments", id)
 		case wasImported && !slices.ContainsFunc(list, func(receipt receipts.Receipt) bool { return receipt.SHA256 == stored.SHA256 }):
 			return fmt.Sprintf("it has a file of video %q, which was changed since; pass --reimport or --mapping to store it", id), nil
 		}
 	}
-	return "", nil
+	return "", ambiguityErr
 }
 
 func (t *titleImport) countPlaylists() (count int) {
@@ -102,7 +105,7 @@ func (t *titleImport) countPlaylists() (count int) {
 	return count
 }
 
-// findLikelyOwners returns the IDs whose deletion omits the title even without a receipt. Each costs a lookup.
+// findLikelyOwners returns the IDs whose deletion fails the title even without a receipt. Each costs a lookup.
 func (t *titleImport) findLikelyOwners(members []discovery.Member) map[string]bool {
 	isLikelyOwner, playlistCount := map[string]bool{}, t.countPlaylists()
 	countByDirectory := map[string]int{}
@@ -124,6 +127,11 @@ func (t *titleImport) findLikelyOwners(members []discovery.Member) map[string]bo
 		}
 	}
 	delete(isLikelyOwner, t.title.ID) // importTitle has looked it up.
+	if t.stored == nil {
+		for _, id := range t.title.AliasIDs {
+			delete(isLikelyOwner, id) // checkAliases looks it up.
+		}
+	}
 	return isLikelyOwner
 }
 

@@ -8,7 +8,7 @@ So did a new playlist that referred to a deleted MP4 file, and `--replace` of a 
 **Cause.** `checkFormerPackages` sought former IDs only for a new title's top playlists, and receipts of one file had no member hashes.
 
 **Fix.** It reads the receipts of every member's own ID and directory, also before a replacement, where it checks only the added members. A receipt of one file matches by its URL, and one of a directory always has hashes.
-If such an ID has no receipt, the cluster's record of a delete suffices. That lookup is omitted for a package's video files if a directory has over 16, which are then segments.
+If such an ID has no receipt, the cluster's record of a delete [fails the title](import_omits_unrelated_package.md). That lookup is omitted for a package's video files if a directory has over 16, which are then segments.
 
 **Test.** `TestImportOmitsDeletedVideoInNewTitle`.
 

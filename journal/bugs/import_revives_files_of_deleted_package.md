@@ -11,7 +11,7 @@ Open. In a directory of several titles, a variant that is not named after its pl
 **Fix.** It has a hash of each playlist and video file. A new title is omitted if it was a member of a deleted or changed video.
 That video is found by a prefix of the title's name, such as `film/` or `show/ep1.m3u8` for `show/ep1_low.m3u8`, and otherwise by an index of members.
 A receipt of v0.6.0 covers the titles with its prefix that are no newer than its newest object.
-Without any receipt for a prefix's ID, the cluster's record of its delete omits a title that has one playlist.
+Without any receipt for a prefix's ID, the cluster's record of its delete [fails](import_omits_unrelated_package.md) a title that has one playlist.
 
 **Test.** `TestAccess/Import/DeletedMembers` and `WithdrawnVariants`, whose `lost-unnamed` and `old-unnamed` show the remainder.
 

@@ -1,6 +1,7 @@
 package operations_test
 
 import (
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -182,13 +183,17 @@ func (f *fixture) testImportOmitsVariantsOfWithdrawnPackage(t *testing.T) {
 				f.requireSuccess(t, "delete", id)
 			}
 			bucket.removeEpisode("show", "ep1")
-			result := bucket.runImport(0, "1 already stored, 0 failed")
+			exitCode := 0
+			if test.isLost && !test.isKnownIssue {
+				exitCode = 1 // Only the name relates the variant to the deleted video.
+			}
+			result := bucket.runImport(exitCode, fmt.Sprintf("1 already stored, %d failed", exitCode))
 			if test.isKnownIssue && strings.Contains(result.stderr, "1 uploaded") {
 				t.Skip("known issue import_revives_files_of_deleted_package: no receipt relates the variant to the deleted video")
 			}
 			require.Contains(t, result.stderr, "0 uploaded")
 			bucket.putEpisode("show", "ep10")
-			bucket.runImport(0, "1 uploaded, 1 already stored")
+			bucket.runImport(exitCode, "1 uploaded, 1 already stored")
 		})
 	}
 }
