@@ -17,12 +17,22 @@ Two partial measures were considered and not implemented:
 - Ignoring a marker that fewer than 5 nodes have. An acknowledged write looks the same if one lost node stays away or returns with a new disk.
 - A second round of markers that records the acknowledgement. Its responses can be lost in the same way.
 
-The argument does not cover a node that was removed after a completed drain, whose markers other nodes have received. Discarding its log was rejected by reasoning: a rebuild without a backup cannot tell it from a node that was declared lost,
-and a discard at the removal would also cover the acknowledged markers that the node stores if it rejoins in the same incarnation.
-A list of drained nodes in the roster would separate the two cases, but would become wrong when such a node rejoins: it may count toward a quorum before any roster lists it again, so a rebuild could discard acknowledged writes.
-That needs a new step at each registration, and was not built. By reading, the case is narrow: a drain republishes the markers that the node witnesses, copies a version's markers with each fragment, and waits for those of removals.
-What remains is a failed write whose only markers are on nodes that replaced unreachable ones.
+## Nodes that were removed after a drain
 
-**Test.** `TestRebuildWithLostNodesDecidesAFailedDelete`, an expected failure.
+The argument does not cover these, and this case is fixed for all markers that witnesses hold.
 
-**Cost.** None.
+**Cause.** Further nodes replace unreachable witnesses, so any node may have the markers of any video. A drain republished only the ranges that it changed, and no rebuild awaits a removed node.
+A failed delete whose markers were on 4 such nodes was omitted by one rebuild, and would count once they returned. An *acknowledged* delete on 5 such nodes was lost in the same way, which the earlier analysis had missed.
+
+**Fix.** When a node leaves the ring, the controller republishes the catalog's markers to all witnesses, and the drain waits for that. The first rebuild then applies the write.
+
+**What failed.** Discarding a removed node's log was rejected by reasoning. A rebuild without a backup cannot tell it from a node that was declared lost, and it may rejoin and store acknowledged markers. That would also not have saved the acknowledged delete.
+
+**What remains**, by reading:
+
+- A drain does not wait for witnesses that are down. They receive the markers when they return, unless the catalog is lost before.
+- Witnesses hold no marker of a first upload. If its homes stored none and the nodes that replaced them are removed, it is ambiguous after a rebuild without a backup, and recovered if they return.
+
+**Test.** `TestDrainPreservesADeleteWhoseMarkersAreOnFallbackNodes`. For lost nodes, `TestRebuildWithLostNodesDecidesAFailedDelete` is an expected failure.
+
+**Cost.** The start of a drain sends as many markers as an election. As after an election, the drain waits while more than 4 nodes that are up refuse them.

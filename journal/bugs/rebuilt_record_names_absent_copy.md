@@ -21,3 +21,5 @@ Recording no home for any unread node would instead stop reads from its intact f
 
 A restored backup also names the extra copies and read replicas that were deleted after it, even on nodes that the rebuild reads, until the audit. `TestAllFeatures` showed that for read replicas once it checked the records right after the rebuild.
 The rebuild checks only homes, and would need one call for each of the others. The test logs both cases under this name, and requires them to end within 3 minutes.
+That fix was assessed and not built. Read replicas have no markers, so it adds a call for every replica to the time without playback. The rebuild would also have to rewrite the keys of extra copies with each record.
+Until the audit, a read of such a copy falls back to the homes, and none counts toward durability.

@@ -31,6 +31,8 @@ type Publisher struct {
 	roster         cluster.Roster
 	rosterSessions map[video.NodeID]uint64 // in which each node received roster
 	published      map[video.NodeID]witnessState
+	ringNodes      map[video.NodeID]uint64 // of the last call of publish
+	isRelisted     map[video.NodeID]bool   // although a view may still have IsUnlisted
 	renewedAt      time.Time
 	pacer          loop.Pacer
 	// witnesses has the nodes of the last ring whose markers were published.
@@ -73,6 +75,13 @@ func (p *Publisher) publish(ctx context.Context, view *health.View) error {
 	}
 	ring := markers.NewRing(view.ListNodes())
 	rangeStarts, needsMarkers, needsRoster := ring.GetRangeStarts(), map[video.NodeID]witnessState{}, map[video.NodeID]uint64{}
+	// A node that leaves the ring may have replaced the unreachable witnesses of any video.
+	for id := range p.ringNodes {
+		if _, isWitness := rangeStarts[id]; !isWitness {
+			clear(p.published)
+		}
+	}
+	p.ringNodes = rangeStarts
 	upWitnessCount := 0
 	for _, server := range view.Registered {
 		rangeStart, isWitness := rangeStarts[server.ID]
@@ -90,7 +99,7 @@ func (p *Publisher) publish(ctx context.Context, view *health.View) error {
 	if len(needsMarkers)+len(needsRoster) > 0 {
 		sendErr = p.sendRosterAndMarkers(ctx, ring, needsRoster, needsMarkers)
 	}
-	if err := errors.Join(sendErr, p.raiseRosterLimit(ctx, view)); err != nil {
+	if err := errors.Join(sendErr, p.raiseRosterLimit(ctx, view), p.confirmListedNodes(ctx, view)); err != nil {
 		return err
 	}
 	// Draining nodes do not count, or the drains of a majority that is gone for good could never finish.
@@ -106,27 +115,51 @@ func (p *Publisher) raiseRosterLimit(ctx context.Context, view *health.View) err
 	if next <= limit || len(p.roster.Names) < video.TotalFragments {
 		return nil
 	}
-	hasRoster := func(id video.NodeID) bool {
-		_, found := p.rosterSessions[id]
-		return found
-	}
-	includedCount, informedCount := 0, 0
-	for id := range p.roster.Names {
-		if !limit.Includes(id) {
-			continue
-		}
-		includedCount++
-		if hasRoster(id) {
-			informedCount++
-		}
-	}
-	if informedCount < min(includedCount, markers.MaxUnreadNodes+1) || limit > 0 && !markers.NewRemovalRing(view.ListNodes()).HasQuorumInEveryRange(limit, hasRoster) {
+	if !p.hasRosterQuorum(view, limit) || limit > 0 && !markers.NewRemovalRing(view.ListNodes()).HasQuorumInEveryRange(limit, p.hasRoster) {
 		return nil
 	}
 	return p.Catalog.SetRosterLimit(ctx, next)
 }
 
+func (p *Publisher) hasRoster(id video.NodeID) bool {
+	_, found := p.rosterSessions[id]
+	return found
+}
+
+// hasRosterQuorum reports whether every rebuild would read the current roster.
+func (p *Publisher) hasRosterQuorum(view *health.View, limit catalog.RosterLimit) bool {
+	includedCount, informedCount := 0, 0
+	for id := range p.roster.Names {
+		if !limit.Includes(id) || view.Get(id).IsUnlisted {
+			continue
+		}
+		includedCount++
+		if p.hasRoster(id) {
+			informedCount++
+		}
+	}
+	return informedCount >= min(includedCount, markers.MaxUnreadNodes+1)
+}
+
+// confirmListedNodes clears IsUnlisted of the nodes that the roster lists again, once every rebuild would wait for them.
+func (p *Publisher) confirmListedNodes(ctx context.Context, view *health.View) error {
+	for _, server := range view.Registered {
+		if !server.IsUnlisted || !p.isRelisted[server.ID] || !p.hasRosterQuorum(view, p.Catalog.GetRosterLimit()) {
+			continue
+		}
+		_, err := p.Catalog.UpdateNode(ctx, server.Name, func(stored *cluster.Node) error {
+			stored.IsUnlisted = stored.IsUnlisted && stored.ID != server.ID
+			return nil
+		})
+		if err != nil && !errors.Is(err, catalog.ErrNotFound) {
+			return err
+		}
+	}
+	return nil
+}
+
 // updateRoster lists the registered nodes, and those that the last rebuild neither read nor gave up.
+// It omits the removed nodes that a backup has registered again, until they return or are undrained.
 func (p *Publisher) updateRoster(ctx context.Context, view *health.View) error {
 	// v0.6.0 drops the state's Incarnation. The fence is read first, so that a complete state proves the end of its rebuild.
 	fence, err := p.Catalog.GetFence(ctx)
@@ -147,7 +180,14 @@ func (p *Publisher) updateRoster(ctx context.Context, view *health.View) error {
 		}
 	}
 	for _, server := range view.Registered {
-		roster.Names[server.ID], roster.LastNodeID = server.Name, max(roster.LastNodeID, server.ID)
+		roster.LastNodeID = max(roster.LastNodeID, server.ID)
+		// A backup's IsUnlisted is outdated if the last rebuild has expected the node.
+		if server.IsUnlisted && (server.IsUp() || !server.IsLeaving() || slices.Contains(state.AppliedNodes, server.ID)) {
+			setEntry(&p.isRelisted, server.ID, true)
+		}
+		if !server.IsUnlisted || p.isRelisted[server.ID] {
+			roster.Names[server.ID] = server.Name
+		}
 	}
 	if p.rosterSessions == nil || roster.Limit != p.roster.Limit || !maps.Equal(roster.Names, p.roster.Names) {
 		p.roster, p.rosterSessions = roster, map[video.NodeID]uint64{}

@@ -206,14 +206,17 @@ func (r *Rebuilder) applyHidings(ctx context.Context, view *health.View) error {
 }
 
 // drainRemovedNodes drains the absent nodes that a backup has registered again, but no roster lists.
-// Until they are drained, each counts as a failed node for every delete.
+// Until they are drained, each counts as a failed node for every delete. Later rosters omit them until they return.
 func (r *Rebuilder) drainRemovedNodes(ctx context.Context, view *health.View, covered *coverage) error {
 	for _, server := range view.Registered {
 		if _, isExpected := covered.expected[server.ID]; isExpected || r.Fleet.GetView().Get(server.ID).IsUp() {
 			continue
 		}
 		_, err := r.Catalog.UpdateNode(ctx, server.Name, func(stored *cluster.Node) error {
-			if stored.ID == server.ID && !stored.IsLeaving() {
+			if stored.ID != server.ID {
+				return nil
+			}
+			if stored.IsUnlisted = true; !stored.IsLeaving() {
 				stored.Mode = cluster.ModeDraining
 			}
 			return nil

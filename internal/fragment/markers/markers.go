@@ -35,6 +35,7 @@ type nodeTable struct {
 	ring        Ring
 	removalRing RemovalRing
 	draining    []video.NodeID
+	unlisted    []video.NodeID
 	addresses   map[video.NodeID]string
 }
 
@@ -60,6 +61,9 @@ func (w *Writer) SetNodes(nodes []cluster.Node) {
 			table.addresses[node.ID] = node.Address
 			if node.Mode == cluster.ModeDraining {
 				table.draining = append(table.draining, node.ID)
+			}
+			if node.IsUnlisted {
+				table.unlisted = append(table.unlisted, node.ID)
 			}
 		}
 	}
@@ -152,7 +156,7 @@ func (w *quorumWrite) getRosterLimit() (limit catalog.RosterLimit, needsLimit bo
 func (w *quorumWrite) countHolders() (count int) {
 	limit, needsLimit := w.getRosterLimit()
 	for _, result := range w.stored {
-		if limit.Includes(result.node) && (limit > 0 || !needsLimit) {
+		if limit.Includes(result.node) && (limit > 0 || !needsLimit) && !slices.Contains(w.unlisted, result.node) {
 			count++
 		}
 	}

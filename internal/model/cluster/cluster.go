@@ -57,6 +57,8 @@ type Node struct {
 	Injection      Injection
 	// MaintenanceEnd is the Unix time until which the node's fragments are not rebuilt while it is down.
 	MaintenanceEnd int64 `cbor:",omitempty"`
+	// IsUnlisted means that the rosters may omit the node, so its markers count toward no quorum. v0.6.0 drops it.
+	IsUnlisted bool `cbor:",omitempty"`
 	// Revision is the catalog revision of this value; the higher of two is the newer.
 	Revision int64
 }
