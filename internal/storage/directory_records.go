@@ -106,24 +106,36 @@ func (s *server) sendDirectoryRecord(ctx context.Context, record cluster.Directo
 	return calls.Wait()
 }
 
-// recoverDirectories is for a node on empty directories. Unless it is registered, it could not register before the end of a rebuild anyway.
-func (s *server) recoverDirectories(ctx context.Context) (byPath map[string]cluster.DataDirectory, err error) {
+// recoverDirectories is for a node on empty directories that a rebuild has not read. Unless it is registered,
+// it could not register before the end of the rebuild anyway.
+func (s *server) recoverDirectories(ctx context.Context, isNeeded func() bool) (byPath map[string]cluster.DataDirectory, err error) {
 	err = s.retryOnCatalog(ctx, func(client *catalog.Catalog) error {
-		if _, err := client.GetNode(ctx, s.Name); !errors.Is(err, catalog.ErrNotFound) {
+		registered, err := client.GetNode(ctx, s.Name)
+		isRegistered := err == nil
+		if !isRegistered && !errors.Is(err, catalog.ErrNotFound) {
 			return err
 		}
 		state, err := client.GetRebuildState(ctx)
 		if err != nil {
 			return err
-		} else if state.IsIncomplete {
+		} else if !state.IsIncomplete && !slices.Contains(slices.Collect(maps.Values(state.UnreadNodes)), s.Name) || !isNeeded() {
+			return nil // The node is new, its predecessor was removed, or it has recorded its directories since the rebuild.
+		} else if state.IsIncomplete && !isRegistered {
 			return fmt.Errorf("find the mount points of the empty data directories: %w", catalog.ErrRebuilding)
-		} else if !slices.Contains(slices.Collect(maps.Values(state.UnreadNodes)), s.Name) {
-			return nil // The node is new, or its predecessor was removed.
 		}
 		nodes, err := client.ListNodes(ctx)
-		if err == nil {
-			byPath, err = s.fetchDirectories(ctx, nodes, state.UnreadNodes)
+		if err != nil {
+			return err
 		}
+		namesByID := state.UnreadNodes
+		if isRegistered {
+			namesByID = map[video.NodeID]string{registered.ID: s.Name}
+			// The other nodes that the rebuild has ended without may be waiting here too.
+			nodes = slices.DeleteFunc(nodes, func(peer cluster.Node) bool {
+				return peer.Name == s.Name || !state.IsIncomplete && state.UnreadNodes[peer.ID] != ""
+			})
+		}
+		byPath, err = s.fetchDirectories(ctx, nodes, namesByID)
 		return err
 	})
 	return byPath, err
@@ -131,7 +143,7 @@ func (s *server) recoverDirectories(ctx context.Context) (byPath map[string]clus
 
 // fetchDirectories asks all storage nodes, because the roster from which this one selected its peers is unknown.
 // Without a record, it fails if more of them are unreadable than a rebuild tolerates.
-func (s *server) fetchDirectories(ctx context.Context, nodes []cluster.Node, unreadNodes map[video.NodeID]string) (map[string]cluster.DataDirectory, error) {
+func (s *server) fetchDirectories(ctx context.Context, nodes []cluster.Node, namesByID map[video.NodeID]string) (map[string]cluster.DataDirectory, error) {
 	merged := map[string]cluster.DataDirectory{}
 	var mutex sync.Mutex // guards merged
 	var failureCount atomic.Int64
@@ -147,7 +159,7 @@ func (s *server) fetchDirectories(ctx context.Context, nodes []cluster.Node, unr
 			record, err := control.ReadDirectoryRecord.CallNode(ctx, s.Client, peer.ID, peer.Address, &s.Name)
 			if err == nil {
 				// A record with another ID is that of a removed node of this name.
-				maps.DeleteFunc(record.ByPath, func(_ string, directory cluster.DataDirectory) bool { return unreadNodes[directory.NodeID] != s.Name })
+				maps.DeleteFunc(record.ByPath, func(_ string, directory cluster.DataDirectory) bool { return namesByID[directory.NodeID] != s.Name })
 				mutex.Lock()
 				defer mutex.Unlock()
 				fragmentstore.MergeDirectories(merged, record.ByPath)

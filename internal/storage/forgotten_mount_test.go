@@ -50,9 +50,7 @@ func TestBareMountPointIsRefusedAfterARestoreOfAnOutdatedBackup(t *testing.T) {
 	require.NoError(t, client.SetDataDirectories(t.Context(), config.Name, moved.getRegistration().ID, backedUp))
 	unmounted := disks.Crash(faultfs.LoseNothing)
 	require.NoError(t, unmounted.Remove("/mnt/data"))
-	if launchNode(t, config, unmounted).waitUntilReady(t).getStatus(t).Disks[0].State != api.DiskFailed {
-		t.Skip("known issue restore_forgets_mount_points: the node prefers the backup to its disks, and uses the bare mount point as a new disk")
-	}
+	require.Equal(t, api.DiskFailed, launchNode(t, config, unmounted).waitUntilReady(t).getStatus(t).Disks[0].State)
 }
 
 // mountedAtPath has a disk at mountPoint.
@@ -63,9 +61,9 @@ type mountedAtPath struct {
 
 func (f mountedAtPath) IsMountPoint(path string) (bool, error) { return path == f.mountPoint, nil }
 
-func TestNodeWithoutItsOnlyDiskLearnsTheMountPointFromItsPeers(t *testing.T) {
-	t.Parallel()
-	loaded, bare := catalogtest.StartCredentials(t, 1), faultfs.New()
+// replicateMountPoint returns a stopped node whose only data directory is a mount point that a running peer has recorded.
+func replicateMountPoint(t *testing.T) (*catalog.Catalog, Config, video.NodeID) {
+	loaded := catalogtest.StartCredentials(t, 1)
 	mountPoint := t.TempDir() // The roster is on the real file system.
 	client, config := catalogtest.Open(t, loaded), newConfig(loaded, "storage-1", mountPoint)
 	peer := startNodes(t, loaded, 1)[0]
@@ -78,6 +76,30 @@ func TestNodeWithoutItsOnlyDiskLearnsTheMountPointFromItsPeers(t *testing.T) {
 		return err == nil && len(record.ByPath) > 0
 	}, testTimeout, pollInterval)
 	require.NoError(t, original.stop())
+	return client, config, id
+}
+
+func TestNodeThatABackupRegistersLearnsTheMountPointFromItsPeers(t *testing.T) {
+	t.Parallel()
+	client, config, id := replicateMountPoint(t)
+	mountPoint, bare := config.DataDir[0], faultfs.New()
+
+	// A backup registers the node, without directories or with those from before a move.
+	require.NoError(t, client.BeginIncarnation(t.Context()))
+	for _, backedUp := range []map[string]cluster.DataDirectory{nil, {mountPoint: {NodeID: id}}} {
+		require.NoError(t, client.SetDataDirectories(t.Context(), config.Name, id, backedUp))
+		restored, err := newServer(config)
+		require.NoError(t, err)
+		ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+		defer cancel()
+		require.ErrorContains(t, restored.run(ctx, bare), "no file system is mounted at "+mountPoint)
+	}
+}
+
+func TestNodeWithoutItsOnlyDiskLearnsTheMountPointFromItsPeers(t *testing.T) {
+	t.Parallel()
+	client, config, id := replicateMountPoint(t)
+	mountPoint, bare := config.DataDir[0], faultfs.New()
 
 	// The rebuild knows the node only from a roster.
 	require.NoError(t, client.RemoveNode(t.Context(), config.Name, func(cluster.Node) error { return nil }))

@@ -2,7 +2,6 @@ package fragmentstore
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -112,24 +111,33 @@ func MergeDirectories(target, source map[string]cluster.DataDirectory) {
 	}
 }
 
-// loadKnownDirectories completes Config.KnownDirectories from the disks, or with Config.RecoverDirectories. It writes nothing.
+// loadKnownDirectories merges Config.KnownDirectories, which may be from a backup, with the records on the disks or from Config.RecoverDirectories. It writes nothing.
 func (s *Store) loadKnownDirectories(ctx context.Context) (err error) {
-	var recovered map[string]cluster.DataDirectory
-	isUnknown := func(disk *disk) bool { return s.config.KnownDirectories[disk.root] == cluster.DataDirectory{} }
-	if slices.ContainsFunc(s.disks, isUnknown) {
-		recovered, _ = s.ReadDirectoryRecord(ctx, s.config.Owner.NodeName) // The claim reports an unreadable disk.
-	}
+	var known, recovered map[string]cluster.DataDirectory
 	hasNodeID := func(disk *disk) bool {
 		identity, err := runOnDisk(ctx, disk, func() (identityFile, error) {
 			return readIdentity(s.config.FileSystem, filepath.Join(disk.root, identityFileName))
 		})
 		return err == nil && identity.NodeID != 0
 	}
-	if len(s.config.KnownDirectories)+len(recovered) == 0 && s.config.RecoverDirectories != nil && !slices.ContainsFunc(s.disks, hasNodeID) {
-		recovered, err = s.config.RecoverDirectories()
+	isAccepted := func(disk *disk) bool {
+		directory := known[disk.root]
+		_, err := runOnDisk(ctx, disk, func() (cluster.DataDirectory, error) { return disk.checkMounted(directory) })
+		return err == nil
 	}
+	needsRecovery := func() bool {
+		stored, _ := s.ReadDirectoryRecord(ctx, s.config.Owner.NodeName) // The claim reports an unreadable disk.
+		known = map[string]cluster.DataDirectory{}
+		MergeDirectories(known, s.config.KnownDirectories)
+		MergeDirectories(known, stored)
+		return len(stored) == 0 && !slices.ContainsFunc(s.disks, hasNodeID) && slices.ContainsFunc(s.disks, isAccepted)
+	}
+	if needsRecovery() && s.config.RecoverDirectories != nil {
+		recovered, err = s.config.RecoverDirectories(needsRecovery)
+	}
+	MergeDirectories(known, recovered)
 	for _, disk := range s.disks {
-		disk.known.Store(new(cmp.Or(s.config.KnownDirectories[disk.root], recovered[disk.root])))
+		disk.known.Store(new(known[disk.root]))
 	}
 	return err
 }

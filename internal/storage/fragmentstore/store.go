@@ -43,8 +43,9 @@ type Config struct {
 	Owner       Owner
 	// KnownDirectories is the last result of ListDirectories before this start, if there is one.
 	KnownDirectories map[string]cluster.DataDirectory
-	// RecoverDirectories, unless nil, replaces an empty KnownDirectories if no directory has a node ID or the node's record.
-	RecoverDirectories func() (map[string]cluster.DataDirectory, error)
+	// RecoverDirectories, unless nil, is called if a directory would be accepted although none has a node ID or the
+	// node's record. While it waits, it must poll isNeeded, which becomes false when a disk is mounted.
+	RecoverDirectories func(isNeeded func() bool) (map[string]cluster.DataDirectory, error)
 	// ReserveBytes stay free on each disk. 0 selects 2% of the disk, and at most 4 GiB.
 	ReserveBytes int64
 	MaxOpenFiles int // cached for reads
