@@ -17,10 +17,13 @@
 **Test.** `TestDeleteBetweenTwoLossesSurvivesAStepOfTheClustersTime`, `TestDeleteBetweenTwoLossesSurvivesAClockStepAndLostNodes`. The other tests of `takedowns_test.go` check that such a marker deletes no later upload.
 
 **Cost.** One or two more rounds of markers for a delete during a rebuild.
-The order from the clock still decides where neither proves anything: with a node of v0.6.0, without any roster, if fewer than 5 of the answering nodes know the last rebuild, or if lost nodes have all markers of a version's record.
+The order from the clock still decides where neither proves anything: with a node that runs v0.6.0 or has received no roster since it did, without any roster, if fewer than 5 of the answering nodes know the last rebuild, or if lost nodes have all markers of a version's record.
 
 **What failed.** A marker that deletes everything until a rebuild confirms it also deletes a later upload, if its nodes were declared lost and return. One that deletes all versions of earlier incarnations
 does so after a wrong clock on the operator's machine. Neither was built. The first version of this fix took a cluster that had lost every roster for one that was never rebuilt, and deleted a later upload in a test.
 
 Step 4 differs from the second design in that the rosters must still have the same value. Trusting them alone deletes a later upload in `TestTakedownDeletesNoUploadAfterARebuildThatOnlyLostNodesKnow`.
+Step 4 at first took a marker of v0.6.0, which has no incarnation, for an early one. A model-run check of real processes lost an upload that way: after a downgrade, v0.6.0 had rewritten the rosters without
+the last rebuild, and the next restore was the first start after the upgrade. Step 3 did the same if v0.6.0 had ended the rebuild. A node now reports a marker of v0.6.0 that may follow its roster,
+and then counts as a node of v0.6.0 (`TestTakedownDeletesNoLaterUploadOfAnEarlierRelease`).
 `TestDeleteBetweenTwoLossesSurvivesAClockStepAndAnEarlierRelease` is an expected failure for the remainder.

@@ -28,6 +28,8 @@ type nodeSurvey struct {
 	isDamaged       bool
 	roster          cluster.Roster
 	lastIncarnation uint64
+	// mayHaveOutdatedRoster is control.MarkerList.MayHaveOutdatedRoster.
+	mayHaveOutdatedRoster bool
 	// isHome has the nodes in the records of a sample of its copies. v0.5.0 stored no roster.
 	isHome map[video.NodeID]bool
 }
@@ -40,7 +42,7 @@ func surveyNode(ctx context.Context, nodes nodeSet, id video.NodeID) (*nodeSurve
 	}
 	survey := &nodeSurvey{
 		snapshotID: request.SnapshotID, markerCount: summary.TotalCount, isPartial: summary.IsPartial, isDamaged: summary.IsDamaged,
-		roster: summary.Roster, lastIncarnation: summary.LastIncarnation, isHome: map[video.NodeID]bool{},
+		roster: summary.Roster, lastIncarnation: summary.LastIncarnation, mayHaveOutdatedRoster: summary.MayHaveOutdatedRoster, isHome: map[video.NodeID]bool{},
 	}
 	request.PartitionCount = 1 + summary.TotalCount/sampledMarkerCount
 	sample, err := callNode(ctx, nodes, id, control.ListMarkers, &request)
@@ -91,7 +93,7 @@ type coverage struct {
 	discardedLogs cluster.DiscardedLogs
 	// rebuiltIncarnation is the highest RebuiltIncarnation of any roster.
 	rebuiltIncarnation uint64
-	// hasEarlierRelease means that a node runs v0.6.0, which may have dropped a higher one.
+	// hasEarlierRelease means that a node runs v0.6.0, or has since its last roster, and so may have dropped a higher one.
 	hasEarlierRelease bool
 }
 
@@ -112,7 +114,7 @@ func measureCoverage(state *catalog.RebuildState, registered []cluster.Node, sur
 		rosterLimit: roster.Limit, discardedLogs: state.DiscardedLogs.Merge(roster.DiscardedLogs), rebuiltIncarnation: roster.GetRebuiltIncarnation(),
 	}
 	for _, survey := range surveys {
-		result.hasEarlierRelease = result.hasEarlierRelease || survey.roster.RebuiltIncarnation == nil
+		result.hasEarlierRelease = result.hasEarlierRelease || survey.roster.RebuiltIncarnation == nil || survey.mayHaveOutdatedRoster
 	}
 	for id, name := range others {
 		if id > roster.LastNodeID || surveys[id] != nil {

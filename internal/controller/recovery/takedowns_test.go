@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -174,4 +175,55 @@ func TestTakedownDeletesNoUploadAfterARebuildThatOnlyLostNodesKnow(t *testing.T)
 			f.requireCurrent(later)
 		})
 	}
+}
+
+// v0.6.0 stores no incarnation in a marker, and rewrites a roster only if the nodes have changed.
+func TestTakedownDeletesNoLaterUploadOfAnEarlierRelease(t *testing.T) {
+	for name, roster := range map[string]cluster.Roster{
+		"RewrittenRoster":         {},
+		"DowngradeDuringARebuild": {DiskCount: 1, RebuiltIncarnation: new(uint64)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithFixture(t, func(f *fixture) {
+				f.publishMarkers()
+				f.replaceCatalog(nil)
+				require.ErrorIs(f, f.catalog.DeleteVideo(f.Context(), "pilot"), catalog.ErrNotFound)
+				require.Nil(f, f.runRebuilder())
+				later := f.uploadVideo("pilot", 1, 0)
+				synctest.Wait() // for the markers beyond the quorum
+				for _, node := range f.nodes {
+					log := markerlog.New(node.directory)
+					var laterMarkers []video.Marker
+					require.NoError(f, log.Compact(f.Context(), time.Now(), func(marker *video.Marker) bool {
+						if marker.Key.Version == later.Version {
+							marker.Incarnation = nil
+							laterMarkers = append(laterMarkers, *marker)
+						}
+						return marker.Key.Version == later.Version
+					}))
+					_, err := log.Append(f.Context(), laterMarkers)
+					require.NoError(f, err)
+					require.NoError(f, log.UpdateRoster(f.Context(), func(stored cluster.Roster) cluster.Roster {
+						roster.Names, roster.LastNodeID = stored.Names, stored.LastNodeID
+						return roster
+					}))
+				}
+				f.recoverWithoutNodes(0, 0)
+				f.requireCurrent(later)
+			})
+		})
+	}
+}
+
+func TestDeleteBetweenTwoLossesSurvivesAClockStepAndMarkersFromBeforeAnUpgrade(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		for _, node := range f.nodes {
+			_, err := markerlog.New(node.directory).Append(f.Context(), []video.Marker{{VideoID: "other", IsDeleted: true, CommitOrder: 1}})
+			require.NoError(f, err)
+		}
+		f.publishMarkers()
+		f.deleteDuringRebuildAfterClockStep()
+		f.recoverWithLostNodes(5)
+		require.Equal(f, "absent", f.describeVideo("pilot"))
+	})
 }

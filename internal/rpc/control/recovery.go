@@ -65,6 +65,8 @@ type MarkerList struct {
 	// LastIncarnation is the highest of any marker.
 	LastIncarnation uint64
 	Roster          cluster.Roster
+	// MayHaveOutdatedRoster means that v0.6.0 has stored a marker which may follow a rebuild that Roster lacks.
+	MayHaveOutdatedRoster bool `cbor:",omitempty"`
 }
 
 // Pack moves the markers of a node of v0.5.0 to the packed fields.

@@ -29,6 +29,7 @@ type snapshot struct {
 	markerCount                       int
 	isPartial                         bool
 	isDamaged                         bool
+	mayHaveOutdatedRoster             bool
 	firstIncarnation, lastIncarnation uint64
 	usedAt                            time.Time
 	// byPartition divides the markers for the latest partitionCount.
@@ -49,6 +50,7 @@ func (s *Store) ListMarkers(ctx context.Context, request *control.ListMarkersReq
 	list := &control.MarkerList{TotalCount: s.snapshot.markerCount, IsPartial: s.snapshot.isPartial}
 	if request.PartitionCount <= 0 {
 		list.Roster, list.IsDamaged, list.LastIncarnation = s.readRoster(), s.snapshot.isDamaged, s.snapshot.lastIncarnation
+		list.MayHaveOutdatedRoster = s.snapshot.mayHaveOutdatedRoster
 		return list, nil
 	}
 	markers := s.snapshot.getPartition(request.Partition, request.PartitionCount)
@@ -77,8 +79,13 @@ func (s *Store) readSnapshot(ctx context.Context, request *control.ListMarkersRe
 	result := &snapshot{id: request.SnapshotID, discardedLogs: request.DiscardedLogs, firstIncarnation: math.MaxUint64}
 	minRequestTime := cmp.Or(s.clusterTime.Load(), s.config.Now().Unix()) - int64(catalog.UsedRequestRetention/time.Second)
 	rebuiltIncarnation := new(s.readRoster()).GetRebuiltIncarnation()
+	// isRosterUnconfirmed means that the roster of the scanned disk is from v0.6.0, or precedes the incarnation of a scanned marker.
+	var isRosterUnconfirmed bool
 	addMarker := func(marker *video.Marker) {
-		if marker.Incarnation != nil {
+		if marker.Incarnation == nil {
+			result.mayHaveOutdatedRoster = result.mayHaveOutdatedRoster || isRosterUnconfirmed
+		} else {
+			isRosterUnconfirmed = isRosterUnconfirmed || *marker.Incarnation > rebuiltIncarnation
 			result.firstIncarnation, result.lastIncarnation = min(result.firstIncarnation, *marker.Incarnation), max(result.lastIncarnation, *marker.Incarnation)
 		}
 		marker.IsDiscarded = request.DiscardedLogs.Contains(marker)
@@ -95,7 +102,10 @@ func (s *Store) readSnapshot(ctx context.Context, request *control.ListMarkersRe
 	for diskIndex, state := range s.config.GetDiskStates() {
 		if state.IsUnavailable() {
 			result.isPartial = true
-		} else if isDamaged, err := s.logs[diskIndex].Scan(ctx, addMarker); err != nil {
+			continue
+		}
+		isRosterUnconfirmed = s.logs[diskIndex].ReadRoster().RebuiltIncarnation == nil
+		if isDamaged, err := s.logs[diskIndex].Scan(ctx, addMarker); err != nil {
 			result.isPartial = true
 			s.config.Logger.Warn("marker log is unreadable", "directory", s.config.Directories[diskIndex], "error", err)
 		} else if isDamaged {
