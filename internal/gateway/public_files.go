@@ -78,7 +78,7 @@ func (g *gateway) putPublicFiles(writer http.ResponseWriter, request *http.Reque
 	if err != nil {
 		return err
 	}
-	err = g.catalog.EditPublicPatterns(request.Context(), id, precondition, func(ctx context.Context, versions []catalog.VersionPatterns) error {
+	editVersions := func(ctx context.Context, versions []catalog.VersionPatterns) error {
 		if revision := formatPatternRevision(&versions[0]); update.IfRevision != "" && update.IfRevision != revision {
 			return fmt.Errorf("%w: if_revision is %.40q, but the public files of video %q have revision %q", video.ErrPreconditionFailed, update.IfRevision, id, revision)
 		} else if update.Additive {
@@ -91,7 +91,12 @@ func (g *gateway) putPublicFiles(writer http.ResponseWriter, request *http.Reque
 			return addPublicFiles(ctx, lister, &versions[0], selected)
 		}
 		return err
-	})
+	}
+	if update.Additive {
+		err = g.catalog.EditPublicPatterns(request.Context(), id, precondition, editVersions)
+	} else {
+		err = g.catalog.RestrictFiles(request.Context(), id, precondition, update.Patterns, editVersions)
+	}
 	if err != nil {
 		return err
 	}

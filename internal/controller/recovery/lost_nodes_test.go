@@ -3,8 +3,10 @@ package recovery
 import (
 	"context"
 	"fmt"
+	"os"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -173,4 +175,104 @@ func TestHideAppliesToLostNodesWhoseRemovalWasLostToo(t *testing.T) {
 	runWithFixture(t, func(f *fixture) {
 		require.Equal(f, video.ExcludePatterns([]string{"*.jpg"}, []string{"poster.jpg"}), f.hideAfterRemovalOfLostNodes(func() { f.recoverCatalog(nil) }))
 	})
+}
+
+func (f *fixture) hideFiles(hidden ...string) {
+	require.NoError(f, f.catalog.HideFiles(f.Context(), "pilot", video.Precondition{}, hidden, func(_ context.Context, versions []catalog.VersionPatterns) error {
+		versions[0].Patterns = video.ExcludePatterns(versions[0].Patterns, hidden)
+		return nil
+	}))
+}
+
+// loseCurrentVersion returns two versions with patterns. The catalog lacks the later one, and its nodes 1 to 12 are up again.
+func (f *fixture) loseCurrentVersion(patterns ...string) (known, lost *video.Record) {
+	f.publishMarkers()
+	known = f.uploadVideo("pilot", 13, 0)
+	f.setPatterns(known, patterns...)
+	f.setDownNodes(13, nodeCount)
+	lost = f.uploadVideo("pilot", 1, 0)
+	f.setPatterns(lost, patterns...)
+	f.recoverWithLostNodes(12)
+	return known, lost
+}
+
+func TestHideAppliesToLostNodesThatRanOnEmptyDisks(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		_, lost := f.loseCurrentVersion("*.jpg")
+		restoreDisks := f.replaceDisks(1, 12)
+		f.publishMarkers()
+		f.rebuildRunningCatalog()
+		f.hideFiles("poster.jpg")
+		restoreDisks()
+		f.rebuildRunningCatalog()
+		f.requireCurrent(lost)
+		require.Equal(f, video.ExcludePatterns([]string{"*.jpg"}, []string{"poster.jpg"}), f.getPatterns(lost))
+	})
+}
+
+func TestHideWithAWrongClockAffectsNoLaterUploadWithoutLostNodes(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		f.publishMarkers()
+		f.uploadVideo("pilot", 1, 0)
+		f.rebuildRunningCatalog()
+		f.catalog.SetClock(func() time.Time { return time.Now().Add(time.Hour) })
+		f.hideFiles("poster.jpg")
+		f.catalog.SetClock(time.Now)
+		later := f.uploadVideo("pilot", 1, 0)
+		f.setPatterns(later, "poster.jpg")
+		f.rebuildRunningCatalog()
+		require.Equal(f, []string{"poster.jpg"}, f.getPatterns(later))
+	})
+}
+
+func TestWholeListOfPublicFilesRestrictsVersionsOfLostNodes(t *testing.T) {
+	for _, allowed := range [][]string{{}, {"poster.jpg"}} {
+		runWithFixture(t, func(f *fixture) {
+			known, lost := f.loseCurrentVersion("poster.jpg", "stills")
+			f.uploadVideo("pilot", 13, 0)
+			require.NoError(f, f.catalog.RestrictFiles(f.Context(), "pilot", video.Precondition{}, allowed, func(_ context.Context, versions []catalog.VersionPatterns) error {
+				versions[0].Patterns = allowed
+				return nil
+			}))
+			for _, rebuildCatalog := range []func(){f.rebuildRunningCatalog, func() { f.recoverWithoutNodes(0, 0) }} {
+				rebuildCatalog()
+				require.ElementsMatch(f, allowed, f.getPatterns(lost))
+				require.Equal(f, []string{"poster.jpg", "stills"}, f.getPatterns(known), "the edit has decided about this version")
+			}
+		})
+	}
+}
+
+func TestConversionKeepsAPublicationThatFollowsAHide(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		origin, _ := f.loseCurrentVersion("poster.jpg")
+		f.hideFiles("poster.jpg")
+		f.setPatterns(origin, "poster.jpg")
+		converted := f.storeFiles(catalogtest.NewRecord("pilot", 13))
+		converted.Origin = origin.Version
+		require.NoError(f, catalogtest.Commit(f.Context(), f.catalog, converted))
+		for _, loseCommits := range []func(){func() { require.NoError(f, f.catalog.BeginIncarnation(f.Context())) }, func() { f.replaceCatalog(nil) }} {
+			loseCommits()
+			require.Nil(f, f.runRebuilder())
+			require.Equal(f, []string{"poster.jpg"}, f.getPatterns(converted))
+		}
+	})
+}
+
+// replaceDisks gives the nodes first to last empty directories, until the returned function is called.
+func (f *fixture) replaceDisks(first, last video.NodeID) (restoreDisks func()) {
+	synctest.Wait()
+	for id := first; id <= last; id++ {
+		directory := f.nodes[id].directory
+		require.NoError(f, os.Rename(directory, directory+".unmounted"))
+		require.NoError(f, os.Mkdir(directory, 0o700))
+	}
+	return func() {
+		synctest.Wait()
+		for id := first; id <= last; id++ {
+			directory := f.nodes[id].directory
+			require.NoError(f, os.RemoveAll(directory))
+			require.NoError(f, os.Rename(directory+".unmounted", directory))
+		}
+	}
 }

@@ -278,7 +278,7 @@ func mergePatterns(stored *catalog.VersionState, merged *mergedVersion) video.Pa
 	lastWriteOrder := max(latest.Order, int64(merged.getLastCommitOrder()))
 	for _, hiding := range merged.hidings {
 		if hiding.Order > lastWriteOrder {
-			latest.Order, latest.Patterns = max(latest.Order, hiding.Order), video.ExcludePatterns(latest.Patterns, hiding.Patterns)
+			latest.Order, latest.Patterns = max(latest.Order, hiding.Order), hiding.HideInPatterns(latest.Patterns)
 		}
 	}
 	return latest

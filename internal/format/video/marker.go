@@ -94,6 +94,20 @@ type Hiding struct {
 	NeedsNotices bool `cbor:"3,keyasint,omitempty"`
 	// IsApplied means that each version has the marker of its changed patterns.
 	IsApplied bool `cbor:"4,keyasint,omitempty"`
-	// Order is set, and Patterns are kept, if it was applied while nodes were declared lost. A rebuild applies it to their earlier versions.
+	// Order is set, and Patterns are kept, if it was applied after a rebuild. A later one applies it to the earlier versions that it finds.
 	Order int64 `cbor:"5,keyasint,omitempty"`
+	// IsRestriction, which requires an Order, means that it hides all files except those of Patterns.
+	IsRestriction bool `cbor:"6,keyasint,omitempty"`
+}
+
+// HideInPatterns returns the stored patterns of a version without the hidden files.
+func (h *Hiding) HideInPatterns(stored []string) []string {
+	if !h.IsRestriction {
+		return ExcludePatterns(stored, h.Patterns)
+	}
+	allowed, err := parsePatterns(h.Patterns)
+	if err != nil {
+		return []string{}
+	}
+	return RestrictPatterns(stored, allowed)
 }

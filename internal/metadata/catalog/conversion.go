@@ -21,13 +21,17 @@ func (s *shard) commitConversion(ctx context.Context, next *change, current curr
 }
 
 // copyPublicPatterns extends next to give target the patterns of source, and sets options.PublicPatterns to them.
+// A conversion has the commit order of its origin, so only the order of its patterns shows which video.Hiding they follow.
 func (s *shard) copyPublicPatterns(ctx context.Context, next *change, source, target *video.Record, options *CommitOptions) error {
 	key := formatVersionKey(publicPrefix, source.Reference())
 	stored, err := s.readPatterns(ctx, source.Reference())
-	options.PublicPatterns = stored.patterns
+	options.PublicPatterns, options.patternOrder = stored.patterns, 0
 	operations := putInitialPatterns(target, stored.patterns)
 	if stored.getRevision() != 0 { // The copy counts as edited too, even if it is empty.
-		operations = putPublicPatterns(target.Reference(), stored.patterns, patternOrder{Order: 2})
+		if target.IsConverted() {
+			options.patternOrder = stored.order.Order
+		}
+		operations = putPublicPatterns(target.Reference(), stored.patterns, patternOrder{Order: max(2, options.patternOrder)})
 	}
 	next.conditions, next.operations = append(next.conditions, hasRevision(key, stored.revision)), append(next.operations, operations...)
 	return err

@@ -63,12 +63,22 @@ func (c *Catalog) EditPublicPatterns(ctx context.Context, id string, preconditio
 
 // HideFiles is EditPublicPatterns for an edit that hides the files of the patterns hidden. Those also apply to versions on lost nodes.
 func (c *Catalog) HideFiles(ctx context.Context, id string, precondition video.Precondition, hidden []string, edit func(context.Context, []VersionPatterns) error) error {
+	return c.editPatterns(ctx, id, precondition, video.Hiding{Patterns: hidden}, edit)
+}
+
+// RestrictFiles is EditPublicPatterns for an edit that sets the whole list. Versions on lost nodes keep only the files of the patterns allowed.
+func (c *Catalog) RestrictFiles(ctx context.Context, id string, precondition video.Precondition, allowed []string, edit func(context.Context, []VersionPatterns) error) error {
+	return c.editPatterns(ctx, id, precondition, video.Hiding{Patterns: video.TruncatePatterns(allowed), IsRestriction: true}, edit)
+}
+
+func (c *Catalog) editPatterns(ctx context.Context, id string, precondition video.Precondition, hiding video.Hiding, edit func(context.Context, []VersionPatterns) error) error {
 	return c.RunRepeatableWrite(ctx, id, func(ctx context.Context) (err error) {
 		editor := &patternEditor{Catalog: c, id: id, precondition: precondition, edit: edit}
-		if len(hidden) > 0 && getHistory(ctx).incarnation > 0 {
-			if editor.hiding, err = c.newAppliedHiding(ctx, rand.Uint64(), hidden); err != nil {
+		if (len(hiding.Patterns) > 0 || hiding.IsRestriction) && getHistory(ctx).incarnation > 0 {
+			if editor.hiding, err = c.newAppliedHiding(ctx, rand.Uint64(), hiding.Patterns); err != nil {
 				return err
 			}
+			editor.hiding.IsRestriction = hiding.IsRestriction && editor.hiding.Order != 0
 		}
 		for passCount, startedAt := 1, time.Now(); ; passCount++ {
 			err := editor.runPass(ctx)
@@ -128,10 +138,13 @@ func (e *patternEditor) divideIntoBatches(versions []VersionPatterns) []editBatc
 	batches := []editBatch{{byteCount: len(encodeValue(e.hiding))}}
 	for index, version := range versions {
 		isChanged := !slices.Equal(version.Patterns, version.stored.patterns)
-		if !isChanged && (!version.IsExplicit || version.GetRevision() != 0) {
+		isEdited := isChanged || version.IsExplicit && version.GetRevision() == 0
+		// A restriction hides more than an edit that knows the files, so a rebuild must not apply it to this version.
+		needsHigherOrder := e.hiding.IsRestriction && len(version.Patterns) > 0 && version.stored.order.Order < e.hiding.Order
+		if !isEdited && !needsHigherOrder {
 			continue
 		}
-		operations, recordKey := e.replacePatterns(&version.stored, version.Record, version.Patterns, e.needsNotices()).operations, formatRecordKey(version.Record)
+		operations, recordKey := e.replacePatterns(&version.stored, version.Record, version.Patterns, isEdited && e.needsNotices()).operations, formatRecordKey(version.Record)
 		byteCount := len(recordKey)
 		for _, operation := range operations {
 			byteCount += len(operation.KeyBytes()) + len(operation.ValueBytes())
@@ -141,7 +154,7 @@ func (e *patternEditor) divideIntoBatches(versions []VersionPatterns) []editBatc
 		}
 		batch, isPresent := &batches[len(batches)-1], clientv3.Compare(clientv3.ModRevision(recordKey), ">", 0)
 		batch.operations, batch.byteCount = append(batch.operations, clientv3.OpTxn([]clientv3.Cmp{isPresent}, operations, nil)), batch.byteCount+byteCount
-		if isChanged || index == 0 { // RunRepeatableWrite writes the markers of the other versions together.
+		if isChanged || needsHigherOrder || index == 0 { // RunRepeatableWrite writes the markers of the other versions together.
 			batch.markers = append(batch.markers, version.stored.newMarkerBatch(version.Record))
 		}
 	}

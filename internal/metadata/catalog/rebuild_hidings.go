@@ -118,23 +118,30 @@ func (c *Catalog) applyHiding(ctx context.Context, id string, hiding *video.Hidi
 
 func (c *Catalog) newAppliedHiding(ctx context.Context, hidingID uint64, patterns []string) (video.Hiding, error) {
 	applied := video.Hiding{ID: hidingID, IsApplied: true}
-	mayLackVersions, err := c.hasLostOrRemovedNodes(ctx)
-	if mayLackVersions && c.formatLevel.Load() >= cluster.ExclusionFormatLevel {
-		// Every later write has a higher order. Those on the lost nodes have a lower one, because the rebuild has waited for MaxTakedownLead.
-		applied.Patterns, applied.Order = patterns, c.Now().Add(-maxClusterTimeError).UnixNano()
+	order, err := c.getHidingOrder(ctx)
+	if order != 0 && c.formatLevel.Load() >= cluster.ExclusionFormatLevel {
+		applied.Patterns, applied.Order = patterns, order
 	}
 	return applied, err
 }
 
-// hasLostOrRemovedNodes counts removed nodes, because a later rebuild does not know whether they were lost before their removal.
-func (c *Catalog) hasLostOrRemovedNodes(ctx context.Context) (bool, error) {
+// getHidingOrder returns an order below that of every later write, or 0 if no rebuild has begun. Any rebuild may have missed
+// disks that return later. The writes on those have a lower order, because it has waited for MaxTakedownLead.
+func (c *Catalog) getHidingOrder(ctx context.Context) (int64, error) {
 	results, err := c.shards[0].read(ctx, clientv3.OpGet(rebuildKey), clientv3.OpGet(removedNodePrefix, clientv3.WithPrefix(), clientv3.WithLimit(1)))
 	if err != nil {
-		return false, err
+		return 0, err
 	}
 	var state RebuildState
-	_, err = decodeOptionalValue(results[0], &state)
-	return len(state.LostNodes) > 0 || state.HasUnlistedNodes || len(results[1]) > 0, err
+	if revision, err := decodeOptionalValue(results[0], &state); err != nil || revision == 0 {
+		return 0, err
+	}
+	// Removed nodes count, because a later rebuild does not know whether they were lost before their removal.
+	hasLostNodes, hiddenAt := len(state.LostNodes) > 0 || state.HasUnlistedNodes || len(results[1]) > 0, c.Now()
+	if !hasLostNodes && !state.CompletedAt.IsZero() && state.CompletedAt.Before(hiddenAt) {
+		hiddenAt = state.CompletedAt // Then a clock that is ahead now affects no later upload.
+	}
+	return hiddenAt.Add(-maxClusterTimeError).UnixNano(), nil
 }
 
 // excludePatterns changes nothing unless hiding is pending, so a deposed controller cannot undo a later publication.

@@ -161,6 +161,8 @@ type CommitOptions struct {
 	PublicPatterns []string
 	// KeepsPublicPatterns takes them from the replaced version instead.
 	KeepsPublicPatterns bool
+	// patternOrder is that of the patterns that a conversion has copied, or 0.
+	patternOrder int64
 }
 
 // CommitUploadWithOptions makes record, whose home copies are durable, the current version, and
@@ -184,7 +186,11 @@ func (c *Catalog) commitUpload(ctx context.Context, record *video.Record, option
 		if receipt.Replaced = intent.Replaced; intent.State == UploadCommitted {
 			var err error
 			if options.KeepsPublicPatterns || record.IsConverted() { // The markers need what an earlier call has copied.
-				options.PublicPatterns, err = c.GetPublicPatterns(ctx, record.Reference())
+				var stored storedPatterns
+				stored, err = shard.readPatterns(ctx, record.Reference())
+				if options.PublicPatterns = stored.patterns; record.IsConverted() {
+					options.patternOrder = stored.order.Order
+				}
 			}
 			return nil, err
 		}
@@ -233,7 +239,7 @@ func (c *Catalog) commitUpload(ctx context.Context, record *video.Record, option
 	// The files of a first version without public files are all that there is to know about it.
 	batch := MarkerBatch{VideoID: record.ID, Markers: []video.Marker{NewRecordMarker(record)}, Homes: record.Homes[:], OmitsWitnesses: receipt.Replaced == nil}
 	if len(options.PublicPatterns) > 0 {
-		batch.Markers, batch.OmitsWitnesses = append(batch.Markers, newPatternMarkers(record.Reference(), options.PublicPatterns, patternOrder{Order: 1})...), false
+		batch.Markers, batch.OmitsWitnesses = append(batch.Markers, newPatternMarkers(record.Reference(), options.PublicPatterns, patternOrder{Order: max(1, options.patternOrder)})...), false
 	}
 	if err := c.writeMarkers(ctx, batch); err != nil {
 		return nil, err
