@@ -61,17 +61,21 @@ func (g *gateway) parseAttempt(writer http.ResponseWriter, header http.Header) (
 	} else if key == "" || len(key) > maxIdempotencyKeyBytes {
 		return nil, api.NewProblem(http.StatusBadRequest, "%s has %d bytes, expected 1 to %d", api.IdempotencyKeyHeader, len(key), maxIdempotencyKeyBytes)
 	}
-	arrivedAt := g.catalog.Now().Add(-g.pauses.GetMaxInputDelay())
+	now, inputDelay := g.catalog.Now(), g.pauses.GetMaxInputDelay()
+	arrivedAt := now.Add(-inputDelay)
+	var attempt *catalog.Attempt
 	if writer.Header().Set(api.IdempotencyKeyHeader, key); age == "" {
-		attempt := catalog.NewAttempt(key, time.Time{})
+		attempt = catalog.NewAttempt(key, time.Time{})
 		attempt.SetArrivalTime(arrivedAt)
-		return attempt, nil
-	}
-	seconds, err := strconv.ParseUint(age, 10, 30)
-	if err != nil {
+	} else if seconds, err := strconv.ParseUint(age, 10, 30); err != nil {
 		return nil, api.NewProblem(http.StatusBadRequest, "%s is %.40q, expected a whole number of seconds", api.IdempotencyAgeHeader, age)
+	} else {
+		attempt = catalog.NewAttempt(key, arrivedAt.Add(-time.Duration(seconds)*time.Second))
 	}
-	return catalog.NewAttempt(key, arrivedAt.Add(-time.Duration(seconds)*time.Second)), nil
+	if inputDelay > 0 {
+		attempt.MarkAgeUncertain()
+	}
+	return attempt, nil
 }
 
 // runOnce calls write, unless another attempt of the request in ctx has been completed, and then returns its

@@ -35,11 +35,17 @@ func TestRequestThatIsReadAfterAPauseAcrossARecoveryHasNoEffect(t *testing.T) {
 		time.Sleep(time.Minute)
 
 		for range 2 { // before and after the tick that ends the pause
-			require.ErrorIs(t, deleteVideo(""), catalog.ErrOutcomeUnknown)
-			require.ErrorIs(t, deleteVideo("1"), catalog.ErrOutcomeUnknown)
+			for _, age := range []string{"", "1"} {
+				err := deleteVideo(age)
+				require.ErrorIs(t, err, catalog.ErrUnavailable)
+				require.Equal(t, http.StatusServiceUnavailable, toProblem(err).Status, "the request may be new")
+			}
+			_, err := g.catalog.GetVideo(t.Context(), "pilot")
+			require.NoError(t, err)
 			g.pauses.Tick()
 			time.Sleep(minRequestPause / 2)
 		}
+		require.ErrorIs(t, deleteVideo("120"), catalog.ErrOutcomeUnknown)
 		require.NoError(t, deleteVideo(""))
 	})
 }

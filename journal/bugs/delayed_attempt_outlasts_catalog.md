@@ -18,7 +18,7 @@ Fixed for an attempt that arrives after the rebuild. Open for a delete or hide t
 **Test.** `TestFirstAttemptThatOutlastsTheCatalogHasNoEffect`, `TestRefusalOfARetryOutlastsTheCatalog`, `TestFirstAttemptThatAGatewayHoldsAcrossARecoveryHasNoEffect`, `TestRequestThatIsReadAfterAPauseAcrossARecoveryHasNoEffect`.
 
 **Cost.** 24 bytes in one marker of each keyed write, once every node is upgraded. A refused retry needs a round of markers, and so 5 storage nodes. A rebuild writes one key for each request of the last 7 days; beyond 5 million in a shard, only those of the last hour.
-One or two reads for a keyed write that takes over 4 s. For 3 s after a pause across a recovery, a new write can get 409 `outcome_unknown`.
+One or two reads for a keyed write that takes over 4 s. For 3 s after a pause across a recovery, a new write can get 503 ([new_write_refused_after_gateway_pause](new_write_refused_after_gateway_pause.md)).
 
 **What remains.** A delete or hide must work during a rebuild as soon as 5 storage nodes are up. Take two histories: in one, a delete was applied, with its markers on nodes that are still down, and a proxy holds a duplicate. In the other, the client sends that request for the first time.
 The catalog, the running nodes and the request are the same in both, so the gateway applies both or neither, and the takedown has precedence. `TestFirstAttemptThatArrivesDuringARebuildHasNoEffect` is an expected failure.

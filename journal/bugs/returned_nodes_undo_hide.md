@@ -19,3 +19,4 @@ Each rebuild skips 1,000 node IDs, so hides are also stored once a node has been
 The first fix did not count the stored patterns toward the size of the transaction, so etcd refused the largest hides.
 It also relied on the catalog alone, so a second loss dropped all knowledge of the lost nodes. The rosters keep their highest ID through any loss.
 Storing every hide of a rebuilt catalog would be simpler, but adds the cost and the dependence on the clock to clusters that have never lost a node.
+It became necessary with [hide_misses_version_of_lost_nodes](hide_misses_version_of_lost_nodes.md).

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"sync/atomic"
 	"time"
@@ -16,6 +17,8 @@ import (
 // ErrOutcomeUnknown means that an attempt was refused because an earlier one may have taken effect without a Receipt.
 var ErrOutcomeUnknown = errors.New("an earlier attempt of the request may have taken effect, and the cluster has no record of its result: check the state before you send a new request")
 
+var errAgeUnknown = fmt.Errorf("%w: the gateway was paused, and cannot tell whether the request is older than the last change: repeat the request", ErrUnavailable)
+
 // Attempt is one transmission of a request that its client may repeat. It performs one write.
 type Attempt struct {
 	// requestID is the same in all attempts of a request, and id differs.
@@ -24,7 +27,11 @@ type Attempt struct {
 	// firstSentAt is the cluster's time before which no earlier attempt can have taken effect, or zero.
 	firstSentAt time.Time
 	// arrivedAt is the cluster's time from which this gateway may have held the attempt, or zero.
-	arrivedAt        time.Time
+	arrivedAt time.Time
+	// mayBeNewer means that both times include a pause of the gateway, which the attempt may have followed.
+	mayBeNewer bool
+	// catalogKeys has historyKey and shardCountKey from the last ResumeWrite that found no receipt.
+	catalogKeys      atomic.Pointer[keySnapshot]
 	response         []byte
 	bodyDigest       atomic.Pointer[[sha256.Size]byte]
 	mayHaveCommitted *atomic.Bool
@@ -51,11 +58,17 @@ func (a *Attempt) DeriveAttempt(name string) *Attempt {
 		return nil
 	}
 	digest := sha256.Sum256([]byte(a.requestID.String() + name))
-	return &Attempt{requestID: video.Version(digest[:]), id: rand.Uint64(), firstSentAt: a.firstSentAt, arrivedAt: a.arrivedAt, mayHaveCommitted: a.mayHaveCommitted, omitsMarker: a.omitsMarker}
+	return &Attempt{
+		requestID: video.Version(digest[:]), id: rand.Uint64(), firstSentAt: a.firstSentAt, arrivedAt: a.arrivedAt, mayBeNewer: a.mayBeNewer,
+		mayHaveCommitted: a.mayHaveCommitted, omitsMarker: a.omitsMarker,
+	}
 }
 
 // SetArrivalTime lets a first attempt notice a recovery that has dropped the receipt of its retry. Call it before DeriveAttempt.
 func (a *Attempt) SetArrivalTime(arrivedAt time.Time) { a.arrivedAt = arrivedAt }
+
+// MarkAgeUncertain makes a refusal for the attempt's age an ErrUnavailable, so that a retry with an exact age decides. Call it before DeriveAttempt.
+func (a *Attempt) MarkAgeUncertain() { a.mayBeNewer = true }
 
 // SetResponse sets Receipt.Response. Call it before the commit.
 func (a *Attempt) SetResponse(response []byte) {
@@ -129,6 +142,8 @@ func (c *Catalog) checkEarlierAttempts(ctx context.Context, id string, attempt *
 	}
 	if stored, err := c.readReceipt(ctx, id, attempt); err != nil || stored != nil {
 		return err
+	} else if attempt.mayBeNewer {
+		return errAgeUnknown
 	}
 	return ErrOutcomeUnknown
 }

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -115,6 +116,9 @@ func (c *Catalog) updateOnce(ctx context.Context, id string, receipt *Receipt, p
 				return nil, err
 			} else if isRefusal = next == nil; isRefusal {
 				next = &change{}
+				if next.conditions, err = shard.checkSameCatalog(ctx, attempt); err != nil {
+					return nil, err
+				}
 			}
 			if err := c.checkEarlierAttempts(ctx, id, attempt); err != nil {
 				return nil, err
@@ -135,6 +139,25 @@ func (c *Catalog) updateOnce(ctx context.Context, id string, receipt *Receipt, p
 	return err
 }
 
+// checkSameCatalog returns errHistoryChanged if the shard has lost its receipts since the attempt's ResumeWrite, and otherwise
+// the conditions that it has not. The cause of a refusal may be the effect of another attempt, which only its receipt shows.
+func (s *shard) checkSameCatalog(ctx context.Context, attempt *Attempt) ([]clientv3.Cmp, error) {
+	before := attempt.catalogKeys.Load()
+	if before == nil {
+		return nil, nil
+	}
+	current, err := s.readKeys(ctx, historyKey, shardCountKey)
+	if err != nil {
+		return nil, err
+	}
+	// An empty shard has no historyKey, like one that has never lost a commit.
+	expected, isEmptied := history{id: string((*before)[historyKey].GetValue())}, (*before)[shardCountKey] != nil && current[shardCountKey] == nil
+	if isEmptied || string(current[historyKey].GetValue()) != expected.id {
+		return nil, errHistoryChanged
+	}
+	return append(current.areUnchanged(shardCountKey), expected.isUnchanged()), nil
+}
+
 // RecordResponse stores the receipt of the Attempt in ctx for a write that was refused or is complete,
 // so that no other attempt can take effect later.
 func (c *Catalog) RecordResponse(ctx context.Context, id string) error {
@@ -144,9 +167,14 @@ func (c *Catalog) RecordResponse(ctx context.Context, id string) error {
 // ResumeWrite returns the receipt of the request whose Attempt is in ctx, or nil. It first repeats all
 // that follows the commit, because the attempt that committed may have failed there.
 func (c *Catalog) ResumeWrite(ctx context.Context, id string) (*Receipt, error) {
-	stored, err := c.readReceipt(ctx, id, GetAttempt(ctx))
-	if err != nil || stored == nil {
+	var stored *storedReceipt
+	shard, key := c.locateReceipt(id, GetAttempt(ctx))
+	keys, err := shard.readKeys(ctx, key, historyKey, shardCountKey)
+	if err := cmp.Or(err, keys.decodeValue(key, &stored)); err != nil {
 		return nil, err
+	} else if stored == nil {
+		GetAttempt(ctx).catalogKeys.Store(&keys)
+		return nil, nil
 	} else if err := c.recordRetry(ctx, id, GetAttempt(ctx)); err != nil {
 		return nil, err
 	} else if stored.Receipt.IsComplete && getPendingMarker(ctx, id) == nil {
