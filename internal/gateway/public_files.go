@@ -16,11 +16,7 @@ import (
 const maxPatternsBodyBytes = 40 << 20
 
 func (g *gateway) getPublicFiles(writer http.ResponseWriter, request *http.Request, id string) error {
-	placement, err := g.catalog.GetVideo(request.Context(), id)
-	if err != nil {
-		return err
-	}
-	stored, err := g.catalog.GetVersionPatterns(request.Context(), &placement.Record)
+	placement, stored, err := g.catalog.GetCurrentPatterns(request.Context(), id)
 	if err != nil {
 		return err
 	}

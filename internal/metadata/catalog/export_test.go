@@ -104,3 +104,9 @@ func (c *Catalog) CopyKeyToShard(ctx context.Context, key string, shardIndex int
 	}
 	return c.shards[shardIndex].setValue(ctx, key, value)
 }
+
+// GetVersionPatterns is GetPublicPatterns with their revision.
+func (c *Catalog) GetVersionPatterns(ctx context.Context, record *video.Record) (*VersionPatterns, error) {
+	stored, err := c.getShard(record.ID).readPatterns(ctx, record.Reference())
+	return &VersionPatterns{Record: record, Patterns: stored.patterns, stored: stored}, err
+}

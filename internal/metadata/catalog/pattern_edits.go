@@ -48,10 +48,23 @@ func (v *VersionPatterns) GetRevision() int64 {
 	return revision
 }
 
-// GetVersionPatterns is GetPublicPatterns with their revision.
-func (c *Catalog) GetVersionPatterns(ctx context.Context, record *video.Record) (*VersionPatterns, error) {
-	stored, err := c.getShard(record.ID).readPatterns(ctx, record.Reference())
-	return &VersionPatterns{Record: record, Patterns: stored.patterns, stored: stored}, err
+// GetCurrentPatterns returns the current version of id and its patterns, at one revision.
+func (c *Catalog) GetCurrentPatterns(ctx context.Context, id string) (*video.Placement, *VersionPatterns, error) {
+	expected, err := c.GetVideo(ctx, id)
+	if err != nil {
+		return nil, nil, err
+	}
+	for {
+		keys := listPatternKeys(expected.Reference())
+		current, results, err := c.readCurrentVersion(ctx, id, clientv3.OpGet(keys[0]), clientv3.OpGet(keys[1]))
+		if err != nil {
+			return nil, nil, err
+		} else if current.Version == expected.Version {
+			stored, err := decodePatterns(results)
+			return current, &VersionPatterns{Record: &current.Record, Patterns: stored.patterns, stored: stored}, err
+		}
+		expected = current
+	}
 }
 
 // EditPublicPatterns calls edit with the versions of id, the current one first, and stores the Patterns that

@@ -35,3 +35,20 @@ func TestHidingDuringARebuildEndsTheInitialRevision(t *testing.T) {
 	require.Empty(t, stored.Patterns)
 	require.NotZero(t, stored.GetRevision())
 }
+
+func TestCurrentPatternsAreFromOneRevision(t *testing.T) {
+	credentials, ctx := catalogtest.StartCredentials(t, 1), t.Context()
+	writer := catalogtest.Open(t, credentials)
+	readDuring := func(write func()) (*catalog.VersionPatterns, error) {
+		commitPublicVersions(t, writer, 1, "poster.jpg")
+		reader := catalogtest.Open(t, credentials)
+		reader.CallAfterReads(1, write)
+		_, stored, err := reader.GetCurrentPatterns(ctx, "pilot")
+		return stored, err
+	}
+	_, err := readDuring(func() { require.NoError(t, writer.DeleteVideo(ctx, "pilot")) })
+	require.ErrorIs(t, err, catalog.ErrNotFound)
+	stored, err := readDuring(func() { commitPublicVersions(t, writer, 1, "stills") })
+	require.NoError(t, err)
+	require.Equal(t, []string{"stills"}, stored.Patterns)
+}
