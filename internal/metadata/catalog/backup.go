@@ -162,6 +162,11 @@ func (c *Catalog) readCounters(ctx context.Context) (incarnation uint64, lastNod
 		if err := cmp.Or(err, stored.decodeValue(fenceKey, &fence), c.checkStoredShardCount(ctx, shard, stored[shardCountKey])); err != nil {
 			return 0, 0, err
 		}
+		if c.isExternal && stored[shardCountKey] == nil {
+			if err := shard.checkHasOwnRecord(ctx); err != nil {
+				return 0, 0, err
+			}
+		}
 		incarnation = max(incarnation, fence.Incarnation)
 	}
 	counter, err := c.readNodeCounter(ctx)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -25,6 +26,8 @@ const (
 	shardCountKey = "c/shard-count"
 	// verifyShardCount reads up to maxSampledRecords of each shard, and tolerates no misplaced one in a total below minSampledRecords.
 	minSampledRecords, maxSampledRecords = 16, 64
+	// minForeignRecords records of other shards, without one of its own, refute a shard's position even for a rebuild.
+	minForeignRecords = 8
 )
 
 type shardPosition struct{ Count, Index int }
@@ -109,6 +112,17 @@ func (c *Catalog) verifyShardCount(ctx context.Context) (usedCount int, err erro
 			"expected 1 and 0: correct that file and %s, or run vodstore catalog rebuild if both are correct", ErrUnavailable, len(c.shards), len(incarnations), misplacedCount, sampledCount, ExternalEtcdFile)
 	}
 	return usedCount, nil
+}
+
+// checkHasOwnRecord is weaker than verifyShardCount, because a rebuild is the remedy for a failure of that.
+func (s *shard) checkHasOwnRecord(ctx context.Context) error {
+	records, err := s.Get(ctx, currentPrefix, clientv3.WithPrefix(), clientv3.WithKeysOnly(), clientv3.WithLimit(maxSampledRecords))
+	isOwn := func(entry *mvccpb.KeyValue) bool { return s.catalog.GetShardIndex(parseVideoID(entry.Key)) == s.index }
+	if err != nil || len(records.Kvs) < minForeignRecords || slices.ContainsFunc(records.Kvs, isOwn) {
+		return err
+	}
+	return fmt.Errorf("%w: all %d sampled records of shard %d belong to other shards: correct the order in the %s of this process, or its shard_count",
+		ErrUnavailable, len(records.Kvs), s.index, ExternalEtcdFile)
 }
 
 func describeShardCountMismatch(clientCount string, shardCount int) string {

@@ -102,6 +102,14 @@ func TestExternalStoreRefusesAnotherShardOrder(t *testing.T) {
 	require.NoError(t, correct.CheckComplete(ctx))
 }
 
+func TestRebuildByTheFirstClientStoresNoContradictedShardOrder(t *testing.T) {
+	openClient, ctx := startEarlierStore(t, 40, 0, 1, 2), t.Context()
+	require.ErrorContains(t, openClient(0, 2, 1).BeginIncarnation(ctx), "correct the order")
+	correct := openClient(0, 1, 2)
+	require.NoError(t, correct.CheckComplete(ctx))
+	require.NoError(t, correct.BeginIncarnation(ctx))
+}
+
 func TestFirstClientWithAWrongShardCountLocksNobodyOut(t *testing.T) {
 	for _, wrongCount := range []int{1, 3} {
 		for _, videoCount := range []int{8, 40} {
