@@ -18,3 +18,8 @@ A client whose count divides the true one, or a wrong client that no record cont
 Inferring the count from the common divisor of the ID hashes in shard 0 refused every correct client for some sets of IDs.
 
 **Independent check** by a model. `TestFirstClientWithTooFewShardsReportsNoVideoAsAbsent` was right, and became an expected failure because that inference was undone. It skips only on the wrong 404, and keeps its assertion.
+
+**Still open.** A model-run check on separate processes found two more cases.
+
+- As the first upgraded client, `catalog rebuild` stores a count that is too high although records contradict it, because it is also the remedy for misplaced records. `TestRebuildWithTooManyShardsLocksNobodyOut` is an expected failure.
+- A rebuild leaves the records that a misconfigured gateway of v0.6.0 wrote to another shard. Such a video is then listed twice, and once after its delete, although it gets 404. `TestDeletedVideoIsNotListedFromAnotherShard` is an expected failure.
