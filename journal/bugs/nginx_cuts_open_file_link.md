@@ -11,6 +11,6 @@
 **Test** `TestOnlyTakedownEndsOpenFileLink` in `internal/gateway/playback`, and the overwrite in `TestDeleteEndsCachedResponsesOfTheProxy` in `test/cluster`.
 
 **Cost** The holder of an expired link can learn whether its file is still public, but gets no content. A gateway of v0.6.0 ignores the header, so its checks still end such responses.
-By reading, a segment that is open when its stream's token expires is still ended; the stream's next request is refused in any case.
+A segment that is open when its stream's token expires is [still ended](nginx_cuts_open_segment.md).
 
 **What failed** Rejected without a trial: accepting 412, which would miss the purge of the replaced version.

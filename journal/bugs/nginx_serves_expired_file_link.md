@@ -7,9 +7,10 @@
 **Cause** `Cache-Control` was a constant.
 
 **Fix** Both lifetimes are at most the link's remaining whole seconds. In its last second a link gets no 304, so that a cache cannot apply the stored lifetime again.
+nginx also lowers both in each response, by the expiry in the token.
 
-**Test** `TestFileLinkIsNotCachedBeyondExpiry` in `internal/gateway/playback`.
+**Test** `TestFileLinkIsNotCachedBeyondExpiry` in `internal/gateway/playback`, and `TestProxyAppliesLifetimes/BrowserCache` in `test/cluster`.
 
-**Cost** None. A hit of nginx repeats the stored `max-age`, so a browser can still keep its own copy for up to 300 s after the expiry.
+**Cost** None.
 
-**What failed** Nothing.
+**What failed** The gateway's limit alone: a hit of nginx repeated the stored `max-age`, so a browser could keep its copy for up to 300 s after the expiry.

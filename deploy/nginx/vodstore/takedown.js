@@ -10,8 +10,21 @@ const sendTimeoutMs = 60000, minBytesPerMs = 16;
 // These equal proxy_read_timeout. Only the cache distinguishes a truncated miss from one that the viewer does not read.
 const authorizationTimeoutMs = 1500, streamReadTimeoutMs = 8000, linkReadTimeoutMs = 80000;
 
+const fileLinkPattern = /^\/play\/[^/]+\/file\/([\w-]{44})\//;
+
+// limitLinkLifetime keeps a file link from being cached beyond its expiry. A hit has the max-age of the time when it was stored.
+function limitLinkLifetime(request) {
+    const match = fileLinkPattern.exec(request.uri), cacheControl = match && request.headersOut['Cache-Control'];
+    if (cacheControl) {
+        const token = Buffer.from(match[1], 'base64url');
+        const remainingSeconds = Math.max(Math.floor(token.readUInt32BE(1) * 2 ** 32 + token.readUInt32BE(5) - Date.now() / 1000), 0);
+        request.headersOut['Cache-Control'] = cacheControl.replace(/\d+/g, seconds => Math.min(seconds, remainingSeconds));
+    }
+}
+
 // startWatch is the header filter of the cached locations.
 function startWatch(request) {
+    limitLinkLifetime(request);
     const length = Number(request.headersOut['Content-Length']), cacheStatus = request.variables.upstream_cache_status;
     if (request.method === 'GET' && request.status < 300 && length >= minWatchedBytes && cacheStatus &&
         (cacheStatus === 'HIT' || !request.variables.vodstore_is_large)) {
