@@ -107,3 +107,39 @@ func TestOnlyAStillImageMayBeMissingFromPlayback(t *testing.T) {
 		require.ErrorContains(t, err, `("mp4v") cannot be served`)
 	}
 }
+
+// buildRecording interleaves 6 s of video with 3 AAC frames in each PES packet. The audio starts at time 0, and the video at videoStartTime.
+func buildRecording(videoStartTime int64, audioPacketCount int) []byte {
+	const packetTicks, pictureTicks = 3 * 1920, 45000
+	recording, pictures := buildStreamWithLateAudio()[:2*188], buildTransportStream(0x1b, videoStartTime, 6)[2*188:]
+	frame := append([]byte{0xff, 0xf1, 0x4c, 0x80, 20 >> 3, 20&7<<5 | 31, 0xfc}, "audio content"...)
+	for index := range audioPacketCount {
+		time := index * packetTicks
+		if time%pictureTicks < packetTicks && len(pictures) > 0 {
+			recording, pictures = append(recording, pictures[:188]...), pictures[188:]
+		}
+		packet := buildVideoPacket(0, string(bytes.Repeat(frame, 3)))
+		packet[2] = 34
+		copy(packet[188-3*len(frame)-4:], []byte{byte(time >> 22), byte(time>>14) | 1, byte(time >> 7), byte(time<<1) | 1})
+		recording = append(recording, packet...)
+	}
+	return recording
+}
+
+func TestConcatenationKeepsAudioThatOutlastsTheVideo(t *testing.T) {
+	for _, audioPacketCount := range []int{98, 108, 140} { // 6.3 s, 6.9 s and 9 s
+		for _, videoStartTime := range []int64{0, 45000} {
+			first := buildStreamWithParameterSetsOnce(buildRecording(0, audioPacketCount)) // It needs a remux.
+			source := slices.Concat(first, buildRecording(videoStartTime, 102))
+			stored := storeBytes(t, source)
+			stored.requireSource(t, source)
+			frameCount := 0
+			for _, sample := range stored.demuxRendition(t, 1).Samples {
+				if sample.Size == uint32(len("audio content")) { // The others are silence.
+					frameCount++
+				}
+			}
+			require.Equal(t, 3*(audioPacketCount+102), frameCount, "audioPacketCount %d, videoStartTime %d", audioPacketCount, videoStartTime)
+		}
+	}
+}

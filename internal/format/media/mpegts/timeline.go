@@ -58,6 +58,10 @@ func (s *scanner) advanceTime(current *stream, sourceTime, offset int64) error {
 		if time = current.getEndTime(); s.leading.packetCount > 0 {
 			time += max(0, subtractTimes(s.leading.getEndTime(), time))
 		}
+		if current == s.video && current.shiftCount == len(s.shifts) { // No audio of the next recording has been read.
+			ticks := s.measureTrailingAudio()
+			time, current.time = time+ticks, current.time+ticks // lastStep remains the duration of one picture.
+		}
 		s.shifts = append(s.shifts, timeShift{offset, subtractTimes(time, sourceTime)})
 	}
 	current.shiftCount = len(s.shifts)
@@ -70,10 +74,25 @@ func (s *scanner) advanceTime(current *stream, sourceTime, offset int64) error {
 	return nil
 }
 
+// measureTrailingAudio returns the ticks by which the audio outlasts the last picture, or 0 if they are a tolerated overlap.
+func (s *scanner) measureTrailingAudio() int64 {
+	if s.audio == nil || s.audio.CodecString == "" {
+		return 0
+	}
+	if ticks := subtractTimes(int64(s.audio.frames.time), s.video.maxPresentationTime+s.video.lastStep); ticks > toleratedDriftSeconds*timescale {
+		return ticks
+	}
+	return 0
+}
+
 func (s *scanner) isDiscontinuity(current *stream, time int64) bool {
 	step := subtractTimes(time, current.time)
 	// A shift that the audio has decided may leave the video overlapping.
 	if step < -maxBackwardSeconds*timescale || (step <= 0 && current == s.leading && current.shiftCount < len(s.shifts)) {
+		return true
+	}
+	// One that the video has decided may leave the audio overlapping.
+	if current == s.audio && current.shiftCount < len(s.shifts) && subtractTimes(int64(current.frames.time), time) > toleratedDriftSeconds*timescale && current.CodecString != "" {
 		return true
 	}
 	maxStep := int64(maxForwardSeconds * timescale)
