@@ -9,7 +9,7 @@
 **Fix** The command line also reads an argument in its literal form, in which only `*` is special. A hide and an exclusion apply both forms, which needs no listing and so covers retained and unreadable versions.
 A publish uses the literal form instead if that matches a file of the package. The API and stored patterns are unchanged.
 
-**Test** `TestPatternSelectsBracketedName` in `internal/cli`.
+**Test** `TestPatternSelectsBracketedName` in `internal/cli`. The bug is open for `--public` with standard input, which `TestUploadFromStandardInputPublishesBracketedName` shows.
 
 **Cost** A hide of `still[1].jpg` still hides `still1.jpg` too, and prints it. A publish falls back to the class in a package without the literal name, and for standard input, which cannot be listed before the request.
 

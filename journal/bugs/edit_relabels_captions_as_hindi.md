@@ -9,6 +9,7 @@
 **Fix** It uses `findStoredLanguage`, which looks for the track's hash first.
 
 **Test** `TestEditKeepsCaptionsWithTheLabelOfHindiSubtitles` in `internal/format/media`.
+The bug is open for two tracks with equal content and equal labels, which `TestEditKeepsCaptionsWithTheLabelAndContentOfHindiSubtitles` shows.
 
 **Cost** None.
 

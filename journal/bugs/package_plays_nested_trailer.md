@@ -11,6 +11,7 @@ The gateway prefers a multivariant playlist at any depth, and broke ties by byte
 New uploads order playlists and MPDs without their extension. A conversion keeps the old order, so a stored package keeps its entry.
 
 **Test** `TestUploadRefusesEntryOfAnotherTitle` in `internal/cli`, and `TestOnlyNewPackagePrefersEntryWithoutSuffix` in `internal/format/media`.
+The bug is open for a tar archive, which `TestArchiveUploadPlaysNoOtherTitle` in `internal/cli` shows.
 
 **Cost** The command reads the playlists of such a directory once more. A tar archive is not checked: it follows the documented rule, and gets the warning about unreachable files.
 A gateway of v0.6.0 still chooses `master-old.m3u8`.

@@ -1,0 +1,92 @@
+package cli
+
+import (
+	"archive/tar"
+	"bytes"
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/client"
+	"github.com/sovira/vodstore/internal/format/media/hlspackage"
+	"github.com/sovira/vodstore/internal/format/video"
+)
+
+const oneSegmentPlaylist = "#EXTM3U\n#EXT-X-TARGETDURATION:4\n#EXTINF:4,\n0.ts\n#EXT-X-ENDLIST\n"
+
+func writeArchive(t *testing.T, contentByPath map[string]string) (archivePath string) {
+	var archive bytes.Buffer
+	writer := tar.NewWriter(&archive)
+	require.NoError(t, writer.AddFS(os.DirFS(writeDirectory(t, contentByPath))))
+	require.NoError(t, writer.Close())
+	archivePath = filepath.Join(t.TempDir(), "film.tar")
+	require.NoError(t, os.WriteFile(archivePath, archive.Bytes(), 0o600))
+	return archivePath
+}
+
+// captureUpload runs command against an empty mock gateway, and returns the body and the public patterns of its upload.
+func captureUpload(t *testing.T, command *UploadCommand) (body []byte, patterns []string, err error) {
+	gateway := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.Method != http.MethodPut {
+			writer.Header().Set("Content-Type", "application/problem+json")
+			writer.WriteHeader(http.StatusNotFound)
+			assert.NoError(t, json.NewEncoder(writer).Encode(api.NewProblem(http.StatusNotFound, "no video")))
+			return
+		}
+		content, err := io.ReadAll(request.Body)
+		assert.NoError(t, err)
+		body, patterns = content, request.URL.Query()["public"]
+		assert.NoError(t, json.NewEncoder(writer).Encode(api.Video{SHA256: fmt.Sprintf("%x", sha256.Sum256(content))}))
+	}))
+	connection, err := client.New(client.Config{Gateways: []string{gateway.URL}, Token: "token"})
+	require.NoError(t, err)
+	command.IDOrPath, command.ResumableBytes = "film", 1<<20
+	err = command.Run(t.Context(), connection)
+	gateway.Close() // It waits for the handler.
+	return body, patterns, err
+}
+
+func TestArchiveUploadPlaysNoOtherTitle(t *testing.T) {
+	body, _, err := captureUpload(t, &UploadCommand{Path: writeArchive(t, map[string]string{
+		"index.m3u8": oneSegmentPlaylist, "0.ts": "film",
+		"trailer/master.m3u8": "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1\nindex.m3u8\n", "trailer/index.m3u8": oneSegmentPlaylist, "trailer/0.ts": "trailer",
+	})})
+	if err != nil {
+		require.ErrorContains(t, err, "trailer/master.m3u8")
+		return
+	}
+	files, err := hlspackage.ListFiles(bytes.NewReader(body), int64(len(body)))
+	require.NoError(t, err)
+	entry, err := hlspackage.FindEntry(bytes.NewReader(body), files)
+	require.NoError(t, err)
+	if entry.Path == "trailer/master.m3u8" {
+		t.Skip("known issue package_plays_nested_trailer: the upload of a tar archive is not checked for other titles")
+	}
+	require.Equal(t, "index.m3u8", entry.Path)
+}
+
+func TestUploadFromStandardInputPublishesBracketedName(t *testing.T) {
+	input, err := os.Open(writeArchive(t, map[string]string{"index.m3u8": oneSegmentPlaylist, "0.ts": "film", "still[1].jpg": "public", "still1.jpg": "hidden"}))
+	require.NoError(t, err)
+	defer input.Close()
+	defer func(original *os.File) { os.Stdin = original }(os.Stdin)
+	os.Stdin = input
+	_, patterns, err := captureUpload(t, &UploadCommand{Path: "-", Public: []string{"still[1].jpg"}})
+	require.NoError(t, err)
+	public, err := video.ParsePublicFiles(patterns)
+	require.NoError(t, err)
+	if public.Contains("still1.jpg") {
+		t.Skip("known issue bracketed_name_is_not_hidden: for standard input, --public 'still[1].jpg' publishes still1.jpg")
+	}
+	require.True(t, public.Contains("still[1].jpg"))
+}
