@@ -25,14 +25,14 @@ type undecodableKeys struct {
 	logger  *slog.Logger
 
 	mutex     sync.Mutex
-	revisions map[string]int64 // 0 until forgetChangedKeys has read it
+	revisions map[string]int64 // if the report had none, 0 until forgetChangedKeys has read it
 }
 
 func (u *undecodableKeys) reportKey(failure *catalog.DecodeError) {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
 	if _, isKnown := u.revisions[failure.Key]; !isKnown && len(u.revisions) < maxReportedKeys {
-		u.revisions[failure.Key] = 0
+		u.revisions[failure.Key] = failure.Revision
 		u.logger.Error("skipping a catalog key that cannot be decoded", "error", failure)
 	}
 }

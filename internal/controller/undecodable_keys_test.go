@@ -2,13 +2,16 @@ package controller
 
 import (
 	"fmt"
+	"log/slog"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/metadata/catalog/catalogtest"
 	"github.com/sovira/vodstore/internal/model/cluster"
 )
@@ -40,4 +43,20 @@ func TestUndecodableKeysStopNoLoop(t *testing.T) {
 	nodes, err := c.catalog.ListNodes(t.Context())
 	require.NoError(t, err)
 	require.False(t, slices.ContainsFunc(nodes, func(node cluster.Node) bool { return node.Mode == cluster.ModeDrained }))
+}
+
+// A rebuild rewrites a key within the interval of forgetChangedKeys.
+func TestHealthForgetsAKeyThatIsRewrittenDirectlyAfterItsReport(t *testing.T) {
+	t.Parallel()
+	credentials := catalogtest.StartCredentials(t, 1)
+	keys := &undecodableKeys{catalog: catalogtest.Open(t, credentials), logger: slog.New(slog.DiscardHandler), revisions: map[string]int64{}}
+	catalogtest.PutRawValue(t, credentials, "invalid", "v/damaged", "v/rewritten")
+	for _, id := range []string{"damaged", "rewritten"} {
+		_, err := keys.catalog.GetVideo(t.Context(), id)
+		require.NoError(t, catalog.SkipDecodeError(catalog.SkipUndecodableKeys(t.Context(), keys.reportKey), err))
+	}
+	require.Len(t, keys.listKeys(), 2)
+	catalogtest.PutRawValue(t, credentials, string(catalog.NewRecordMarker(catalogtest.NewRecord("rewritten", 1)).Record), "v/rewritten")
+	go keys.forgetChangedKeys(t.Context())
+	require.Eventually(t, func() bool { return slices.Equal(keys.listKeys(), []string{"v/damaged"}) }, time.Minute, 10*time.Millisecond)
 }

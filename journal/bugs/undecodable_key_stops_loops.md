@@ -17,3 +17,6 @@ It moves a video's other undecodable keys below `undecodable/`, and derives them
 **What failed.** Skipping in every scan would make the video's files ambiguous, and so purgeable. The commands, listings and the registry of nodes therefore still fail.
 So does a rebuild beside an undecodable node, or an undecodable `takedown/` key of its own: `TestNodesAreListedBesideAnUndecodableRegistration` is an expected failure.
 A rebuild cannot skip a video for its other keys, because it can be readable and may lack a takedown. It does not remove a current record, because a version of v0.4.0 has no marker.
+
+Health at first read a key's revision up to 10 s after its report. A model-run check of real processes showed that a rebuild rewrites a retained record within that time, so health stayed `critical` until the next election.
+The report now has the revision of the malformed value (`TestHealthForgetsAKeyThatIsRewrittenDirectlyAfterItsReport`).

@@ -40,7 +40,7 @@ func decodeValue(entry *mvccpb.KeyValue, value any) error {
 		return err
 	}
 	if err := storedcbor.Unmarshal(entry.Value[1:], value); err != nil {
-		return newDecodeError(entry.Key, "decode catalog key %q: %w", err)
+		return newValueDecodeError(entry, "decode catalog key %q: %w", err)
 	}
 	return nil
 }
@@ -55,7 +55,7 @@ func decodeOptionalValue(entries []*mvccpb.KeyValue, value any) (int64, error) {
 
 func checkFormat(entry *mvccpb.KeyValue, expected byte) error {
 	if len(entry.Value) == 0 || entry.Value[0] != expected {
-		return newDecodeError(entry.Key, "catalog key %q has format %v, expected [%d]", entry.Value[:min(1, len(entry.Value))], expected)
+		return newValueDecodeError(entry, "catalog key %q has format %v, expected [%d]", entry.Value[:min(1, len(entry.Value))], expected)
 	}
 	return nil
 }
@@ -112,7 +112,7 @@ func decodeRecord(entry *mvccpb.KeyValue, record *video.Record) error {
 	}
 	end, hasSection := offset+originBytes, entry.Value[0]&replicaSectionFlag != 0
 	if end > len(entry.Value) || hasSection != (end < len(entry.Value)) {
-		return newDecodeError(entry.Key, "record %q of format %d has %d bytes, expected %d before any replicas", entry.Value[0], len(entry.Value), end)
+		return newValueDecodeError(entry, "record %q of format %d has %d bytes, expected %d before any replicas", entry.Value[0], len(entry.Value), end)
 	}
 	*record = video.Record{
 		ID:               parseVideoID(entry.Key),
@@ -154,7 +154,7 @@ func appendCopies(copies []video.Copy, entry *mvccpb.KeyValue) ([]video.Copy, er
 	for offset := 1; err == nil && offset < len(entry.Value); {
 		var fields [5]uint64
 		if offset, err = readVarints(entry, offset, fields[:]); err == nil && fields[1] >= video.TotalFragments {
-			err = newDecodeError(entry.Key, "catalog key %q has fragment index %d, expected less than %d", fields[1], video.TotalFragments)
+			err = newValueDecodeError(entry, "catalog key %q has fragment index %d, expected less than %d", fields[1], video.TotalFragments)
 		}
 		copies = append(copies, video.Copy{
 			Node: video.NodeID(fields[0]), Fragment: uint8(fields[1]), ID: video.CopyID(fields[2]),
@@ -169,7 +169,7 @@ func readVarints(entry *mvccpb.KeyValue, offset int, fields []uint64) (int, erro
 	for index := range fields {
 		field, length := binary.Uvarint(entry.Value[min(offset, len(entry.Value)):])
 		if length <= 0 {
-			return 0, newDecodeError(entry.Key, "catalog key %q has %d bytes and no valid field at offset %d", len(entry.Value), offset)
+			return 0, newValueDecodeError(entry, "catalog key %q has %d bytes and no valid field at offset %d", len(entry.Value), offset)
 		}
 		fields[index], offset = field, offset+length
 	}

@@ -4,12 +4,16 @@ import (
 	"context"
 	"errors"
 	"fmt"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
 )
 
 // DecodeError means that a key or its value is malformed.
 type DecodeError struct {
-	Key   string
-	cause error
+	Key string
+	// Revision is that of the malformed value, or 0 if it is unknown.
+	Revision int64
+	cause    error
 }
 
 func (e *DecodeError) Error() string { return e.cause.Error() }
@@ -17,7 +21,12 @@ func (e *DecodeError) Unwrap() error { return e.cause }
 
 // newDecodeError passes key as the first argument of format.
 func newDecodeError(key []byte, format string, arguments ...any) error {
-	return &DecodeError{Key: string(key), cause: fmt.Errorf(format, append([]any{key}, arguments...)...)}
+	return newValueDecodeError(&mvccpb.KeyValue{Key: key}, format, arguments...)
+}
+
+// newValueDecodeError is newDecodeError for the value of entry.
+func newValueDecodeError(entry *mvccpb.KeyValue, format string, arguments ...any) error {
+	return &DecodeError{Key: string(entry.Key), Revision: entry.ModRevision, cause: fmt.Errorf(format, append([]any{entry.Key}, arguments...)...)}
 }
 
 type skipContextKey struct{}
