@@ -124,7 +124,7 @@ func (c *catalogBackupCommand) Run(ctx context.Context) error {
 		if err := file.CloseAtomicallyReplace(); err != nil {
 			return err
 		}
-		if err := fsync.SyncPaths(filepath.Dir(c.File)); err != nil {
+		if err := fsync.SyncDirectoryEntry(c.File); err != nil {
 			return err
 		}
 		fmt.Printf("Wrote %d videos (%d keys) to %s.\n", summary.VideoCount, summary.KeyCount, c.File)

@@ -10,6 +10,6 @@
 
 **Test** `TestFilesOfCommandsSurviveAPowerLoss` runs the three commands on a loop device. Each failed before.
 
-**Cost** One `fsync` for each file. A backup to a directory that its user cannot read now exits with 1, after it is written.
+**Cost** One `fsync` for each file. A backup to a directory that its user cannot read syncs the whole file system.
 
-**What failed** The first test called the fault tests' wrapper for nodes instead of the executable.
+**What failed** The first test called the fault tests' wrapper for nodes instead of the executable. With the first fix, a backup to a directory of mode 1733 exited with 1 after it was written (`TestEntryOfUnreadableDirectoryIsSynced`).
