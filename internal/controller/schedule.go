@@ -20,7 +20,7 @@ func (l *leader) serveSchedule(ctx context.Context, request *control.VideoReques
 	for index, described := range report.Copies {
 		schedule.Copies = append(schedule.Copies, api.ScheduledCopy{
 			Fragment: int(described.Copy.Fragment), Node: view.GetName(described.Copy.Node), Extra: index >= video.TotalFragments,
-			Up: view.Get(described.Copy.Node).IsUp(), Probability: described.Probability, Utilization: described.Utilization,
+			Up: view.Get(described.Copy.Node).IsUp(), Probability: described.Probability * described.RangeShare, Utilization: described.Utilization,
 		})
 	}
 	if bounds := report.Bounds; !bounds.Overloaded && bounds.MeanStartupSeconds > 0 {
