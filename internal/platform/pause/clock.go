@@ -32,8 +32,9 @@ type Clock struct {
 	MaxTickGap time.Duration
 	mutex      sync.Mutex
 	lastTick   Instant
-	// pauseStart and pauseEnd are the ticks around the last pause.
-	pauseStart, pauseEnd time.Time
+	// Input that has waited since pauseStart may be unread until the process has run for readTime after lastTick.
+	pauseStart time.Time
+	readTime   time.Duration
 }
 
 // Run calls Tick until ctx ends, for a caller without a periodic loop of its own.
@@ -44,9 +45,9 @@ func (c *Clock) Tick() time.Duration {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	previous := c.lastTick
-	if c.lastTick = c.readLocked(); c.lastTick.GetPausedTimeSince(previous) > 0 {
-		c.pauseStart, c.pauseEnd = previous.Time, c.lastTick.Time
-	}
+	now := c.readLocked()
+	c.pauseStart, c.readTime = c.getUnreadInputLocked(now)
+	c.lastTick = now
 	return c.lastTick.GetPausedTimeSince(previous)
 }
 
@@ -58,16 +59,25 @@ func (c *Clock) Now() Instant {
 }
 
 // GetMaxInputDelay returns how long input that is read now may have waited in the kernel because of a pause.
-// It assumes that such input is read within MaxTickGap after the pause.
+// It assumes that such input is read within MaxTickGap of running time after the pause.
 func (c *Clock) GetMaxInputDelay() time.Duration {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if now := c.readLocked(); now.GetPausedTimeSince(c.lastTick) > 0 {
-		return now.Sub(c.lastTick.Time)
-	} else if now.Sub(c.pauseEnd) < c.MaxTickGap {
-		return now.Sub(c.pauseStart)
+	now := c.readLocked()
+	if pauseStart, readTime := c.getUnreadInputLocked(now); readTime > 0 {
+		return now.Sub(pauseStart)
 	}
 	return 0
+}
+
+// getUnreadInputLocked returns the values of pauseStart and readTime at now.
+func (c *Clock) getUnreadInputLocked(now Instant) (pauseStart time.Time, readTime time.Duration) {
+	if now.GetPausedTimeSince(c.lastTick) == 0 { // A tick that is later than Run's interval follows a short pause.
+		return c.pauseStart, max(0, c.readTime-min(now.Sub(c.lastTick.Time), c.MaxTickGap/2))
+	} else if c.readTime > 0 { // Input from the previous pause has waited through this one too.
+		return c.pauseStart, c.MaxTickGap
+	}
+	return c.lastTick.Time, c.MaxTickGap
 }
 
 func (c *Clock) readLocked() Instant {
