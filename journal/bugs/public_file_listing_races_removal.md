@@ -6,7 +6,7 @@
 
 **Cause.** It read the record and the patterns in two transactions, and took absent patterns for an empty list.
 
-**Fix.** The second transaction reads the current record too, and is repeated if that is another version. The other reader of patterns, a viewer's request for a file, refuses the file of a removed version, which is correct.
+**Fix.** The second transaction reads the current record too, and is repeated if that is another version. File links had the same cause: see `purged_version_hides_public_file`.
 
 **Test.** `TestCurrentPatternsAreFromOneRevision`.
 

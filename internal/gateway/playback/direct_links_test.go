@@ -88,3 +88,19 @@ func TestFileLinkIsNotCachedBeyondExpiry(t *testing.T) {
 		}
 	})
 }
+
+func TestFileOfPurgedVersionIsLookedUpAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		server := newLinkServer(t)
+		replaced := &video.Placement{Record: *commitPublicVersion(t, server)}
+		require.NoError(t, catalogtest.Commit(t.Context(), server.Catalog, catalogtest.NewRecord("film", 1)))
+		require.NoError(t, server.Catalog.PurgeVersion(t.Context(), replaced.Reference()))
+		require.ErrorIs(t, server.checkFileIsPublic(t.Context(), replaced, "poster.jpg"), catalog.ErrVersionNotFound)
+
+		current, err := server.Catalog.GetVideo(t.Context(), "film")
+		require.NoError(t, err)
+		var problem *api.Problem
+		require.ErrorAs(t, server.checkFileIsPublic(t.Context(), current, "poster.jpg"), &problem)
+		require.Equal(t, http.StatusNotFound, problem.Status)
+	})
+}

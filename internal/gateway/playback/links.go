@@ -49,8 +49,17 @@ func (s *Server) checkMP4Source(ctx context.Context, placement *video.Placement)
 	return err
 }
 
+// loadPublicFilesOfVersion returns catalog.ErrVersionNotFound for a removed version, whose successor may have the file.
+func (s *Server) loadPublicFilesOfVersion(ctx context.Context, reference video.Reference) (*video.PublicFiles, error) {
+	patterns, err := s.Catalog.GetPatternsOfExistingVersion(ctx, reference)
+	if err != nil {
+		return nil, err
+	}
+	return video.ParseStoredPublicFiles(patterns)
+}
+
 func (s *Server) checkFileIsPublic(ctx context.Context, placement *video.Placement, filePath string) error {
-	public, err := s.files.loadPublicFiles(ctx, placement.Reference())
+	public, err := s.loadPublicFilesOfVersion(ctx, placement.Reference())
 	if err == nil && !public.Contains(filePath) {
 		err = api.NewProblem(http.StatusNotFound, "video %q has no public file %.200q", placement.ID, filePath)
 	}
@@ -78,7 +87,7 @@ func (s *Server) checkReferencedFile(ctx context.Context, version *versions.Vers
 		return err
 	}
 	reference := version.GetPlacement().Reference()
-	public, err := s.files.loadPublicFiles(ctx, reference)
+	public, err := s.loadPublicFilesOfVersion(ctx, reference)
 	if err == nil && !public.HasLiteral(filePath) {
 		err = api.NewProblem(http.StatusNotFound, "video %q has no public file %.200q: a playlist references it, so only its exact path publishes it", reference.ID, filePath)
 	}

@@ -105,6 +105,15 @@ func (c *Catalog) GetPublicPatterns(ctx context.Context, reference video.Referen
 	return stored.patterns, err
 }
 
+// GetPatternsOfExistingVersion is GetPublicPatterns, but returns ErrVersionNotFound for a removed version.
+func (c *Catalog) GetPatternsOfExistingVersion(ctx context.Context, reference video.Reference) ([]string, error) {
+	stored, err := c.getShard(reference.ID).readPatterns(ctx, reference)
+	if err == nil && stored.revision == 0 {
+		_, err = c.GetVersion(ctx, reference)
+	}
+	return stored.patterns, err
+}
+
 // replacePatterns updates stored, and returns the change that writes it. conditions must cover the record.
 func (c *Catalog) replacePatterns(stored *storedPatterns, record *video.Record, patterns []string, needsNotice bool, conditions ...clientv3.Cmp) *change {
 	stored.order = patternOrder{Order: max(stored.order.Order+1, c.Now().UnixNano())}
