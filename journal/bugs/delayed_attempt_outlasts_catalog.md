@@ -28,6 +28,9 @@ By reading, a key is also lost if the request's own markers all failed and anoth
 **What failed.** The first version also marked tus uploads without a key, whose URL stands in for one. In `TestAllFeatures`, one that was resumed after a restore got 409 `outcome_unknown`, which ends it for a tus client.
 They are unmarked again, so such a resumption stores a second version (`TestUploadWithoutAKeyCanBeRepeatedAfterARebuild`). The gateway's own record of a finished upload rejects its duplicates.
 
+It also wrote no marker for the retry of a delete that found no video and no earlier deletion. In a model-run check of real processes, the first attempt then removed a later upload after a rebuild
+(`TestRetriedDeleteOfAnAbsentVideoOutlastsTheCatalog`). Such a retry now needs 5 storage nodes, like a refused one.
+
 These designs were not built:
 
 - A sending time in the request refuses clients with a wrong clock, and long uploads behind a buffering proxy.

@@ -103,3 +103,14 @@ func TestUploadWithoutAKeyCanBeRepeatedAfterARebuild(t *testing.T) {
 		}
 	})
 }
+
+func TestRetriedDeleteOfAnAbsentVideoOutlastsTheCatalog(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		f.publishMarkers()
+		require.ErrorIs(f, f.catalog.DeleteVideo(f.newAttemptContext("key", time.Now()), "pilot"), catalog.ErrNotFound)
+		later := f.uploadVideo("pilot", 1, 0)
+		f.recoverCatalog(nil)
+		require.ErrorIs(f, f.catalog.DeleteVideo(f.newAttemptContext("key", time.Time{}), "pilot"), catalog.ErrOutcomeUnknown)
+		f.requireCurrent(later)
+	})
+}

@@ -73,10 +73,10 @@ func (c *Catalog) runConfirmed(ctx context.Context, id string, write func(contex
 		return err
 	}
 	writeContext := context.WithValue(ctx, historyContextKey{}, before)
-	if err = write(writeContext); err == nil {
-		err = c.writePendingMarker(writeContext, id)
-	}
 	// The delete of an absent video is acknowledged too, and ErrTooFewMarkers claims an effect.
+	if err = write(writeContext); err == nil || errors.Is(err, ErrNotFound) {
+		err = cmp.Or(c.writePendingMarker(writeContext, id), err)
+	}
 	if err == nil || errors.Is(err, ErrNotFound) || errors.Is(err, ErrTooFewMarkers) {
 		return cmp.Or(shard.checkHistory(ctx, before), err)
 	}
