@@ -27,6 +27,15 @@ unlocked use of the fake nodes precedes the leader's loops or reads a field that
 
 **Fix.** Its cluster runs with `no-admission`, and passes with that delay. The timeouts and assertions are unchanged.
 
+## `TestProxyTimesOutNoSlowRead` depended on speed
+
+**Symptom.** Once, at a load average far above the number of cores, its range got 504 from nginx. 36 repetitions passed.
+
+**Cause.** A gateway's 425 has 1.5 s to reach nginx, and with one gateway nginx has at most two attempts. Delaying the first request of each path by 1.6 s fails the test, but with 502.
+A 504 needs two consecutive timeouts, so that run's cause is probably a longer stall; this is not proved.
+
+**Fix.** nginx lists the gateway three times. The test then passes with that delay, and fails if the gateway sends no 425 in time, because each attempt then times out.
+
 ## A pattern of `TestMutants` matched twice
 
 **Cause.** `intersectsEveryQuorum` added a second `<= markers.MaxUnreadNodes` to `survey.go`, and a mutant's pattern must occur once.

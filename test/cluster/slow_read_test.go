@@ -33,7 +33,8 @@ func TestProxyTimesOutNoSlowRead(t *testing.T) {
 		request.SetURL(gateway)
 	}})
 	defer observer.Close()
-	proxy, content := harness{Cluster: h.Cluster, gateway: h.StartProxyFor(t, observer.URL)}, generateContent(1, segmentBytes)
+	// On saturated cores, a 425 can arrive after the timeout. With one gateway, nginx may have no second attempt.
+	proxy, content := harness{Cluster: h.Cluster, gateway: h.StartProxyFor(t, observer.URL, observer.URL, observer.URL)}, generateContent(1, segmentBytes)
 	segmentPath, unopened := h.startStream(t, h.upload(t, "opened", content))[0], h.upload(t, "unopened", content)
 	started := h.upload(t, "started", content)
 	setReadTime(8500) // Each attempt with nginx's short timeout would fail.
