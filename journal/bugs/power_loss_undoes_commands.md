@@ -13,3 +13,4 @@
 **Cost** One `fsync` for each file. A backup to a directory that its user cannot read syncs the whole file system.
 
 **What failed** The first test called the fault tests' wrapper for nodes instead of the executable. With the first fix, a backup to a directory of mode 1733 exited with 1 after it was written (`TestEntryOfUnreadableDirectoryIsSynced`).
+A model-run check then found that `init` failed in a mounted directory whose parent's file system has no `fsync`. These commands now accept `EINVAL` for a directory (`TestCreateAcceptsAParentWithoutFsync`).

@@ -11,7 +11,7 @@ import (
 // SyncDirectoryEntry makes the name of the file at path durable. If this user may write to its
 // directory but not read it, the whole file system is synced instead.
 func SyncDirectoryEntry(path string) error {
-	if err := SyncPaths(filepath.Dir(path)); !errors.Is(err, os.ErrPermission) {
+	if err := SyncDirectoryIfSupported(filepath.Dir(path)); !errors.Is(err, os.ErrPermission) {
 		return err
 	}
 	file, err := os.Open(path)

@@ -4,6 +4,7 @@ package fsync
 import (
 	"errors"
 	"os"
+	"syscall"
 )
 
 // SyncPaths fsyncs each file or directory, in order.
@@ -16,6 +17,14 @@ func SyncPaths(paths ...string) error {
 		if err := errors.Join(file.Sync(), file.Close()); err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+// SyncDirectoryIfSupported fsyncs the directory at path, unless its file system lacks that operation, as squashfs does.
+func SyncDirectoryIfSupported(path string) error {
+	if err := SyncPaths(path); !errors.Is(err, syscall.EINVAL) {
+		return err
 	}
 	return nil
 }

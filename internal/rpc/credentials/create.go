@@ -32,7 +32,7 @@ func Create(directory string, shardCount int, members []Member) (*Credentials, e
 		return nil, err
 	}
 	// A parent that this user cannot read has had directory before.
-	if err := fsync.SyncPaths(filepath.Join(directory, "..")); err != nil && !errors.Is(err, os.ErrPermission) {
+	if err := fsync.SyncDirectoryIfSupported(filepath.Join(directory, "..")); err != nil && !errors.Is(err, os.ErrPermission) {
 		return nil, err
 	}
 	identity := Identity{FormatVersion: identityFormatVersion, ClusterID: rand.Text(), ShardCount: shardCount, Members: members}

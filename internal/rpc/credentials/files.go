@@ -28,7 +28,7 @@ func writeFile(path string, content []byte) error {
 	if err := file.CloseAtomicallyReplace(); err != nil {
 		return err
 	}
-	return fsync.SyncPaths(filepath.Dir(path))
+	return fsync.SyncDirectoryIfSupported(filepath.Dir(path))
 }
 
 // keepOwner gives file the owner of path or, if that does not exist, of its directory.
