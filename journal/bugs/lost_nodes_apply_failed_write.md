@@ -28,11 +28,8 @@ A failed delete whose markers were on 4 such nodes was omitted by one rebuild, a
 
 **What failed.** Discarding a removed node's log was rejected by reasoning. A rebuild without a backup cannot tell it from a node that was declared lost, and it may rejoin and store acknowledged markers. That would also not have saved the acknowledged delete.
 
-**What remains**, by reading:
-
-- A drain does not wait for witnesses that are down. They receive the markers when they return, unless the catalog is lost before.
-- Witnesses hold no marker of a first upload. If its homes stored none and the nodes that replaced them are removed, it is ambiguous after a rebuild without a backup, and recovered if they return.
+Witnesses that are down, and first uploads, are the subject of [drain_discards_fallback_markers](drain_discards_fallback_markers.md).
 
 **Test.** `TestDrainPreservesADeleteWhoseMarkersAreOnFallbackNodes`. For lost nodes, `TestRebuildWithLostNodesDecidesAFailedDelete` is an expected failure.
 
-**Cost.** The start of a drain sends as many markers as an election. As after an election, the drain waits while more than 4 nodes that are up refuse them.
+**Cost.** The start of a drain sends as many markers as an election.

@@ -14,4 +14,4 @@ The roster lists such a node again once it answers or is undrained, or if a rebu
 **Cost.** One optional field. A returned node counts only after a controller has published a roster. A gateway of v0.6.0 counts it at once, as it does a new node, and a controller of v0.6.0 still lists all.
 
 **What failed.** Omitting the nodes without a flag was rejected by reasoning: five could return and acknowledge a write before any roster lists them.
-By reading, that interval remains for removed nodes that register again by themselves, if they receive writes before a controller's next roster.
+That interval remained for removed nodes that register again by themselves: see [returned_nodes_count_before_roster](returned_nodes_count_before_roster.md).

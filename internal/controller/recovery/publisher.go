@@ -31,11 +31,11 @@ type Publisher struct {
 	roster         cluster.Roster
 	rosterSessions map[video.NodeID]uint64 // in which each node received roster
 	published      map[video.NodeID]witnessState
-	ringNodes      map[video.NodeID]uint64 // of the last call of publish
-	isRelisted     map[video.NodeID]bool   // although a view may still have IsUnlisted
+	isUnwritable   map[video.NodeID]bool // according to the last attempt to send it markers
+	isRelisted     map[video.NodeID]bool // although a view may still have IsUnlisted
 	renewedAt      time.Time
 	pacer          loop.Pacer
-	// witnesses has the nodes of the last ring whose markers were published.
+	// witnesses has the nodes of the last ring whose markers were published, and of all later rings.
 	witnesses atomic.Pointer[map[video.NodeID]uint64]
 }
 
@@ -75,19 +75,24 @@ func (p *Publisher) publish(ctx context.Context, view *health.View) error {
 	}
 	ring := markers.NewRing(view.ListNodes())
 	rangeStarts, needsMarkers, needsRoster := ring.GetRangeStarts(), map[video.NodeID]witnessState{}, map[video.NodeID]uint64{}
-	// A node that leaves the ring may have replaced the unreachable witnesses of any video.
-	for id := range p.ringNodes {
-		if _, isWitness := rangeStarts[id]; !isWitness {
-			clear(p.published)
-		}
+	p.addWitnesses(rangeStarts)
+	upNodes := slices.DeleteFunc(view.ListNodes(), func(node cluster.Node) bool {
+		return !view.Get(node.ID).IsUp() || view.Get(node.ID).FailureCount > 0
+	})
+	// Draining nodes do not count, or the drains of a majority that is gone for good could never finish.
+	canEndDrains := 2*len(markers.NewRing(upNodes)) >= max(1, len(ring))
+	// A draining node may have replaced the unreachable witnesses of any video, and those may still be unreachable.
+	var fallbackRing markers.Ring
+	if canEndDrains && slices.ContainsFunc(view.Registered, func(server *health.Server) bool {
+		return server.Mode == cluster.ModeDraining && p.IsWitness(server.ID)
+	}) {
+		clear(p.published)
+		fallbackRing = markers.NewRing(slices.DeleteFunc(upNodes, func(node cluster.Node) bool {
+			return p.isUnwritable[node.ID] || node.IsUnlisted || !p.Catalog.GetRosterLimit().Includes(node.ID)
+		}))
 	}
-	p.ringNodes = rangeStarts
-	upWitnessCount := 0
 	for _, server := range view.Registered {
 		rangeStart, isWitness := rangeStarts[server.ID]
-		if isWitness && server.IsUp() && server.FailureCount == 0 {
-			upWitnessCount++
-		}
 		if expected := (witnessState{server.Session, rangeStart}); server.IsUp() && isWitness && p.published[server.ID] != expected {
 			needsMarkers[server.ID] = expected
 		}
@@ -97,16 +102,24 @@ func (p *Publisher) publish(ctx context.Context, view *health.View) error {
 	}
 	var sendErr error
 	if len(needsMarkers)+len(needsRoster) > 0 {
-		sendErr = p.sendRosterAndMarkers(ctx, ring, needsRoster, needsMarkers)
+		sendErr = p.sendRosterAndMarkers(ctx, ring, fallbackRing, needsRoster, needsMarkers)
 	}
 	if err := errors.Join(sendErr, p.raiseRosterLimit(ctx, view), p.confirmListedNodes(ctx, view)); err != nil {
 		return err
 	}
-	// Draining nodes do not count, or the drains of a majority that is gone for good could never finish.
-	if 2*upWitnessCount >= max(1, len(rangeStarts)) {
+	if canEndDrains {
 		p.witnesses.Store(&rangeStarts)
 	}
 	return nil
+}
+
+// addWitnesses makes IsWitness true for the nodes that have joined the ring, because gateways send them markers at once.
+func (p *Publisher) addWitnesses(rangeStarts map[video.NodeID]uint64) {
+	if previous := p.witnesses.Load(); previous != nil {
+		merged := maps.Clone(*previous)
+		maps.Copy(merged, rangeStarts)
+		p.witnesses.Store(&merged)
+	}
 }
 
 // raiseRosterLimit includes the new nodes once a rebuild or a gateway that reads only the earlier ones would learn of them.
@@ -195,8 +208,9 @@ func (p *Publisher) updateRoster(ctx context.Context, view *health.View) error {
 	return nil
 }
 
-// sendRosterAndMarkers leaves a node that fails for the next call. It tolerates as many as a rebuild does.
-func (p *Publisher) sendRosterAndMarkers(ctx context.Context, ring markers.Ring, needsRoster map[video.NodeID]uint64, needsMarkers map[video.NodeID]witnessState) error {
+// sendRosterAndMarkers leaves a node that fails for the next call. It tolerates as many as a rebuild does, and any
+// number if the witnesses on fallbackRing, which may be empty, have stored a quorum of each video's markers.
+func (p *Publisher) sendRosterAndMarkers(ctx context.Context, ring, fallbackRing markers.Ring, needsRoster map[video.NodeID]uint64, needsMarkers map[video.NodeID]witnessState) error {
 	p.pacer.Start(loop.Progress{})
 	sender, keyCount := &markerSender{fleet: p.Fleet, timeout: callTimeout}, 0
 	defer func() { p.pacer.Finish(keyCount, len(needsRoster)+len(needsMarkers)) }()
@@ -209,7 +223,9 @@ func (p *Publisher) sendRosterAndMarkers(ctx context.Context, ring markers.Ring,
 		}
 	}
 	listTargets := func(videoID string) []video.NodeID {
-		return slices.DeleteFunc(ring.ListWitnesses(videoID), func(id video.NodeID) bool { return needsMarkers[id] == witnessState{} })
+		targets := append(ring.ListWitnesses(videoID), fallbackRing.ListWitnesses(videoID)...)
+		slices.Sort(targets)
+		return slices.DeleteFunc(slices.Compact(targets), func(id video.NodeID) bool { return needsMarkers[id] == witnessState{} })
 	}
 	isSelected := func(videoID string) bool {
 		keyCount++
@@ -229,11 +245,18 @@ func (p *Publisher) sendRosterAndMarkers(ctx context.Context, ring markers.Ring,
 		return sendRoster(ctx, p.Fleet, id, p.roster, false)
 	})
 	for id, state := range needsMarkers {
+		setEntry(&p.isUnwritable, id, failures[id] != nil)
 		if failures[id] == nil {
 			p.published[id] = state
 		}
 	}
-	if len(sender.failures) > markers.MaxUnreadNodes {
+	minHolderCount := min(len(fallbackRing), video.TotalFragments)
+	for id := range fallbackRing.GetRangeStarts() {
+		if sender.failures[id] != nil {
+			minHolderCount--
+		}
+	}
+	if len(sender.failures) > markers.MaxUnreadNodes && minHolderCount <= markers.MaxUnreadNodes {
 		return errors.Join(slices.Collect(maps.Values(sender.failures))...)
 	}
 	return nil

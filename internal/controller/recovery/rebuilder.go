@@ -198,9 +198,14 @@ func (r *Rebuilder) restartRestoredRebuild(ctx context.Context) error {
 }
 
 func (r *Rebuilder) applyHidings(ctx context.Context, view *health.View) error {
-	writer := markers.NewWriter(r.Client, view.ListNodes())
+	// The roster lists every node that is up, so all count toward the quorum.
+	nodes := view.ListNodes()
+	for index := range nodes {
+		nodes[index].IsUnlisted = false
+	}
+	writer := markers.NewWriter(r.Client, nodes)
 	return r.Catalog.ApplyHidings(ctx, func(ctx context.Context, batch catalog.MarkerBatch) error {
-		batch.Incarnation, batch.RosterLimit = &r.Catalog.Fence.Incarnation, math.MaxUint32 // The roster lists every node that is up.
+		batch.Incarnation, batch.RosterLimit = &r.Catalog.Fence.Incarnation, math.MaxUint32
 		return writer.Write(ctx, batch)
 	})
 }

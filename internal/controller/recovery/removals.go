@@ -33,7 +33,7 @@ func PublishRemovals(ctx context.Context, store *catalog.Catalog, fleet *health.
 	sender.flush(ctx)
 	isRemoved, limit := map[video.Version]bool{}, store.GetRosterLimit()
 	for id, removal := range byID {
-		counted := slices.DeleteFunc(ring.ListWitnesses(id), func(node video.NodeID) bool { return !limit.Includes(node) })
+		counted := slices.DeleteFunc(ring.ListWitnesses(id), func(node video.NodeID) bool { return !limit.Includes(node) || view.Get(node).IsUnlisted })
 		if err := checkQuorum(counted, sender.failures); err != nil {
 			return nil, fmt.Errorf("removal markers of video %q: %w", id, err)
 		}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -59,6 +60,9 @@ func (c *Catalog) storeRegistration(ctx context.Context, node cluster.Node) (reg
 				if node.ID != 0 && node.ID <= removedID {
 					registered.Mode = cluster.ModeDraining // The operator may erase it at any time.
 				}
+				// The rosters omit a node that was removed or declared lost. A running rebuild lists those that it reads.
+				_, isUnread := state.rebuild.UnreadNodes[node.ID]
+				registered.IsUnlisted = node.ID != 0 && !state.isIncomplete() && (!isUnread || slices.Contains(state.rebuild.LostNodes, node.ID))
 				if claim, err = c.prepareNodeIDClaim(ctx, &registered, &state); err != nil {
 					return nil, err
 				}
