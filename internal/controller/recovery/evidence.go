@@ -109,8 +109,11 @@ func (s evidenceSet) addMarker(node video.NodeID, marker *video.Marker, isStored
 	if notice := marker.Notice; notice != nil && !evidence.notices[notice.ID].IsDelivered {
 		setEntry(&evidence.notices, notice.ID, *notice)
 	}
-	if hiding := marker.Hiding; hiding != nil && (hiding.IsApplied || evidence.hidings[hiding.ID] == nil) {
-		setEntry(&evidence.hidings, hiding.ID, hiding)
+	if hiding := marker.Hiding; hiding != nil {
+		// A storage node of v0.6.0 drops Order, without which an applied hiding has no effect.
+		if known := evidence.hidings[hiding.ID]; known == nil || hiding.IsApplied && known.Order == 0 {
+			setEntry(&evidence.hidings, hiding.ID, hiding)
+		}
 	}
 }
 

@@ -276,3 +276,33 @@ func (f *fixture) replaceDisks(first, last video.NodeID) (restoreDisks func()) {
 		}
 	}
 }
+
+func TestRebuildKeepsPatternsThatHidesDidNotChange(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		known, lost := f.loseCurrentVersion("poster.jpg")
+		for request := range 2 {
+			var hidden []string
+			for index := range video.MaxWildcardPatternCount {
+				hidden = append(hidden, fmt.Sprintf("*.%d-%d", request, index))
+			}
+			require.NoError(f, f.catalog.HideFiles(f.Context(), "pilot", video.Precondition{}, hidden, func(context.Context, []catalog.VersionPatterns) error { return nil }))
+		}
+		for _, rebuildCatalog := range []func(){f.rebuildRunningCatalog, func() { f.recoverWithoutNodes(0, 0) }} {
+			rebuildCatalog()
+			require.Equal(f, []string{"poster.jpg"}, f.getPatterns(known))
+			require.NotEqual(f, []string{"poster.jpg"}, f.getPatterns(lost), "the hides did not know the files of this version")
+		}
+	})
+}
+
+func TestHidingWithoutOrderReplacesNoOrderedOne(t *testing.T) {
+	ordered := &video.Hiding{ID: 1, Patterns: []string{"poster.jpg"}, IsApplied: true, Order: 2, IsRestriction: true}
+	truncated := &video.Hiding{ID: 1, Patterns: ordered.Patterns, IsApplied: true} // as v0.6.0 stores it
+	for _, hidings := range [][]*video.Hiding{{ordered, truncated}, {truncated, ordered}} {
+		evidence := evidenceSet{}
+		for _, hiding := range hidings {
+			evidence.addMarker(1, &video.Marker{VideoID: "pilot", Hiding: hiding}, false)
+		}
+		require.Equal(t, ordered, evidence["pilot"].hidings[1])
+	}
+}

@@ -275,9 +275,12 @@ func mergePatterns(stored *catalog.VersionState, merged *mergedVersion) video.Pa
 			latest.Patterns = change.Patterns
 		}
 	}
-	lastWriteOrder := max(latest.Order, int64(merged.getLastCommitOrder()))
+	if len(merged.hidings) == 0 {
+		return latest
+	}
+	lastWriteOrder, patternHash := max(latest.Order, int64(merged.getLastCommitOrder())), video.HashVersionPatterns(&stored.Record, latest.Patterns)
 	for _, hiding := range merged.hidings {
-		if hiding.Order > lastWriteOrder {
+		if hiding.Order > lastWriteOrder && !slices.Contains(hiding.UnaffectedHashes, patternHash) {
 			latest.Order, latest.Patterns = max(latest.Order, hiding.Order), hiding.HideInPatterns(latest.Patterns)
 		}
 	}

@@ -1,5 +1,11 @@
 package video
 
+import (
+	"strings"
+
+	"github.com/zeebo/xxh3"
+)
+
 // NoFragment is the Key.Fragment of a marker on a node that is no home of the version.
 const NoFragment = 255
 
@@ -98,6 +104,13 @@ type Hiding struct {
 	Order int64 `cbor:"5,keyasint,omitempty"`
 	// IsRestriction, which requires an Order, means that it hides all files except those of Patterns.
 	IsRestriction bool `cbor:"6,keyasint,omitempty"`
+	// UnaffectedHashes has HashVersionPatterns of versions in which it selected no public file. It needs no exclusion in those patterns.
+	UnaffectedHashes []uint64 `cbor:"7,keyasint,omitempty"`
+}
+
+// HashVersionPatterns identifies the public files of a version, also after its conversion.
+func HashVersionPatterns(record *Record, patterns []string) uint64 {
+	return xxh3.HashString(record.GetPublicVersion().String() + strings.Join(patterns, "\x00"))
 }
 
 // HideInPatterns returns the stored patterns of a version without the hidden files.

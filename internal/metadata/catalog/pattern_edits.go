@@ -182,6 +182,9 @@ func (e *patternEditor) runPass(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if e.hiding.Order != 0 && !e.hiding.IsRestriction {
+		e.hiding.UnaffectedHashes = hashUnchangedPatterns(versions)
+	}
 	for index, batch := range slices.Backward(e.divideIntoBatches(versions)) {
 		if err := e.commitBatch(ctx, batch.operations, index == 0); err != nil {
 			return err
@@ -196,6 +199,16 @@ func (e *patternEditor) runPass(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// hashUnchangedPatterns returns the value of video.Hiding.UnaffectedHashes, with at most maxVersionsPerEdit entries.
+func hashUnchangedPatterns(versions []VersionPatterns) (hashes []uint64) {
+	for _, version := range versions {
+		if len(hashes) < maxVersionsPerEdit && len(version.Patterns) > 0 && slices.Equal(version.Patterns, version.stored.patterns) {
+			hashes = append(hashes, video.HashVersionPatterns(version.Record, version.Patterns))
+		}
+	}
+	return hashes
 }
 
 // commitBatch stores the receipt if isLast is set.
