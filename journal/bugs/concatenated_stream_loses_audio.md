@@ -10,7 +10,7 @@
 
 **Test** `TestConcatenationKeepsAudioThatOutlastsTheVideo` in `internal/format/media`. Of 61 random recordings with AAC, each concatenated to itself, 6 lost over two audio frames before, and one does now: its 0.5 s of audio end before its video starts.
 
-**Cost** The picture stands still at the join while that audio plays. Pictures that precede a second shift are shown before the pause. Stored videos are unchanged.
+**Cost** The picture stands still at the join while that audio plays. A second shift [showed pictures early](join_shows_pictures_early.md). Stored videos are unchanged.
 
 **What failed** The first rule alone lost audio in 3 recordings that had been complete, because it reduced an overlap of over 1 s to one below.
 Counting the pause as the video's `lastStep` made a second shift 3.6 s too long.

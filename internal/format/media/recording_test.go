@@ -143,3 +143,11 @@ func TestConcatenationKeepsAudioThatOutlastsTheVideo(t *testing.T) {
 		}
 	}
 }
+
+func TestConcatenationPausesBeforeTheFirstPicture(t *testing.T) {
+	const pictureCount, pictureTicks = 12, 45000
+	first := buildStreamWithParameterSetsOnce(buildRecording(0, 94)) // It needs a remux.
+	samples := storeBytes(t, slices.Concat(first, buildRecording(pictureTicks, 102))).demuxRendition(t, 0).Samples
+	require.Greater(t, samples[pictureCount-1].Duration, uint32(pictureTicks))
+	require.EqualValues(t, pictureTicks, samples[pictureCount].Duration)
+}

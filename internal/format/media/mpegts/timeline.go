@@ -15,6 +15,9 @@ const (
 	maxForwardSeconds      = 10
 	maxStillPictureSeconds = 60
 	maxDiscontinuityCount  = 100_000
+	// The first maxLookaheadCount discontinuities each search maxLookaheadBytes for the next audio timestamp.
+	maxLookaheadCount = 256
+	maxLookaheadBytes = 4 << 20
 )
 
 // timeShift adds ticks to all timestamps from the packet at offset to the next timeShift. A
@@ -60,6 +63,11 @@ func (s *scanner) advanceTime(current *stream, sourceTime, offset int64) error {
 		}
 		if current == s.video && current.shiftCount == len(s.shifts) { // No audio of the next recording has been read.
 			ticks := s.measureTrailingAudio()
+			overlapTicks, err := s.measureAudioOverlap(offset, sourceTime, time+ticks)
+			if err != nil {
+				return err
+			}
+			ticks += overlapTicks
 			time, current.time = time+ticks, current.time+ticks // lastStep remains the duration of one picture.
 		}
 		s.shifts = append(s.shifts, timeShift{offset, subtractTimes(time, sourceTime)})
@@ -83,6 +91,28 @@ func (s *scanner) measureTrailingAudio() int64 {
 		return ticks
 	}
 	return 0
+}
+
+// measureAudioOverlap returns the ticks by which the next recording's audio would overlap the earlier audio
+// if its picture at offset were moved from sourceTime to time, or 0 if they are a tolerated overlap.
+func (s *scanner) measureAudioOverlap(offset, sourceTime, time int64) (ticks int64, err error) {
+	if s.audio == nil || s.audio.CodecString == "" || len(s.shifts) >= maxLookaheadCount {
+		return 0, nil
+	}
+	err = s.reader.visitPackets(offset, s.size, func(p *packet) (isDone bool, _ error) {
+		if p.pid == s.audio.Number && len(p.payload) > 0 {
+			if timestamps, _ := p.splitPESHeader(); len(timestamps) > 0 {
+				skew := subtractTimes(readTimestamp(timestamps), sourceTime)
+				overlap := subtractTimes(int64(s.audio.frames.time), time+skew)
+				if max(skew, -skew) <= toleratedSkewSeconds*timescale && overlap > toleratedDriftSeconds*timescale {
+					ticks = overlap
+				}
+				return true, nil
+			}
+		}
+		return p.offset-offset > maxLookaheadBytes, nil
+	})
+	return ticks, err
 }
 
 func (s *scanner) isDiscontinuity(current *stream, time int64) bool {

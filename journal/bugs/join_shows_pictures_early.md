@@ -1,0 +1,16 @@
+# join_shows_pictures_early
+
+**Found by** a model-run check of `6ebad9ad`, which made it more frequent.
+
+**Symptom** If the audio of a concatenated transport stream's second recording preceded its video, the first pictures of that recording were shown early: by up to 2 s at 1 frame/s.
+Open-GOP HEVC with such a join and frames without a timestamp got 415.
+
+**Cause** The video decided one shift, and the overlapping audio a second. The pictures between them got only the first, so they could precede their own B-frames.
+
+**Fix** At the video's jump, the scanner reads ahead to the next audio timestamp, and includes the overlap in the first shift.
+
+**Test** `TestConcatenationPausesBeforeTheFirstPicture` in `internal/format/media`. Of 44 random streams, 4 had pictures over 0.1 s from their audio before, and none has now.
+
+**Cost** A join reads up to 4 MiB twice. The second shift remains if the next audio is over 4 MiB or 4 s away, and after 256 jumps, which bounds those reads. Stored videos are unchanged.
+
+**What failed** Nothing. Without a join, the served timestamps at 1 frame/s were correct.
