@@ -149,3 +149,17 @@ func TestSeveralFramesInEachPESPacketNeedARemux(t *testing.T) {
 	fields := strings.Replace(listPictures(interlacedSPS)[0], "\x88pic", fieldHeader, 1) + "\x00\x00\x01\x41" + fieldHeader + "second"
 	require.Equal(t, manifest.FormatMPEGTS, storeBytes(t, buildVideoStream(func(i int) []byte { return buildVideoPacket(i, fields) })).Format)
 }
+
+func TestCleanRandomAccessPictureMayRestartTheOrder(t *testing.T) {
+	// Without an SPS, slice_pic_order_cnt_lsb has 4 bits.
+	buildCRA := func(orderBits byte) []byte { return []byte{21 << 1, 1, 0xb0 | orderBits} }
+	buildRASL := func(orderBits byte) []byte { return []byte{8 << 1, 1, 0xe1 | orderBits<<1} }
+	var counter track.OrderCounter
+	var orders []int64
+	for _, orderBits := range []byte{2, 6, 4, 8, 8} {
+		keyframeOrder, _ := counter.ReadOrder(track.HEVC, nil, buildCRA(orderBits))
+		leadingOrder, _ := counter.ReadOrder(track.HEVC, nil, buildRASL(orderBits-1))
+		orders = append(orders, leadingOrder, keyframeOrder)
+	}
+	require.IsIncreasing(t, orders)
+}

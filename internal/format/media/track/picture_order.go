@@ -48,6 +48,7 @@ type OrderCounter struct {
 	hevcPPS        h265.PPS
 	hasSPS         bool
 	referenceOrder int64
+	maxOrder       int64
 }
 
 // ReadOrder takes, in decoding order, the units before each picture and the start of its first slice.
@@ -67,7 +68,13 @@ func (c *OrderCounter) ReadOrder(syntax Syntax, leadingUnits, slice []byte) (ord
 	header := newSliceHeader(slice)
 	switch {
 	case syntax == HEVC:
-		order = c.readHEVCOrder(h265.NALUType(slice[0]>>1&63), header)
+		unitType := h265.NALUType(slice[0] >> 1 & 63)
+		// Within a sequence, a CRA picture follows all earlier ones in presentation order, so this one starts another.
+		if order = c.readHEVCOrder(unitType, header); unitType == h265.NALUType_CRA_NUT && order <= c.maxOrder {
+			order += 2 << 32
+			c.referenceOrder = order
+		}
+		c.maxOrder = max(c.maxOrder, order)
 	case c.h264SPS.PicOrderCntType == explicitOrderType:
 		order = c.readH264Order(slice[0], header)
 	case c.h264SPS.PicOrderCntType == decodingOrderType:
