@@ -96,12 +96,17 @@ var errDefaultDisplaced = errors.New("the edit changes the default audio")
 // openArchive opens source, the content of archive. After errDefaultDisplaced, buildArchive keeps the default audio.
 func (e *trackEdit) openArchive(source io.ReaderAt, archive *editedArchive) (*media.Asset, error) {
 	open := media.Open
-	if e.current != nil && e.current.Layout.Manifest.Format == manifest.FormatTitle {
+	if e.current != nil {
 		edit := media.TitleEdit{Previous: e.current.Layout.Manifest.Package, WrittenPart: archive.addedPart}
 		if e.replaced != nil {
 			edit.WrittenPart = e.name
 		}
-		open = edit.OpenArchive
+		if format := e.current.Layout.Manifest.Format; format == manifest.FormatTitle {
+			open = edit.OpenArchive
+		} else {
+			edit.Previous = &manifest.Package{Parts: []manifest.Part{{Path: singlePartNames[format]}}}
+			open = edit.OpenFirstArchive
+		}
 	}
 	asset, err := open(source, archive.Size())
 	mayChangeDefault := archive.addedPart == "" && (e.attributes.Default != nil || e.attributes.Role != nil)

@@ -37,6 +37,16 @@ func (e TitleEdit) OpenArchive(source io.ReaderAt, size int64) (*Asset, error) {
 	return &Asset{Warnings: result.template.Warnings, source: source, size: size, layout: result}, nil
 }
 
+// OpenFirstArchive is OpenArchive for the edit of a single file, which is the only part of e.Previous.
+// That has no track hashes to keep, so it gets the rules of v0.6.0 only if the current rules refuse it.
+func (e TitleEdit) OpenFirstArchive(source io.ReaderAt, size int64) (*Asset, error) {
+	asset, err := Open(source, size)
+	if refusal, isPartError := errors.AsType[*partError](err); isPartError && refusal.part.Path != e.WrittenPart && (errors.Is(err, ErrInvalid) || errors.Is(err, ErrUnsupported)) {
+		return e.OpenArchive(source, size)
+	}
+	return asset, err
+}
+
 // buildTitle applies the rules of v0.6.0 to each part for which they reproduce more of the stored
 // hashes than the current rules do. A manifest has no other record of its rules.
 func (e TitleEdit) buildTitle(source io.ReaderAt, files []*hlspackage.File) (*titleBuilder, error) {

@@ -92,3 +92,16 @@ func TestWrittenPartGetsTheCurrentRules(t *testing.T) {
 		require.ErrorIs(t, err, ErrUnsupported, writtenPart)
 	}
 }
+
+func TestFirstEditAcceptsASingleFileOfAnEarlierRelease(t *testing.T) {
+	for _, name := range []string{"damaged.m4a", "other-parameters.m4a"} {
+		files := buildLegacyTitleFiles(name)
+		files["de.vtt"] = "WEBVTT\n"
+		source, previous := buildArchive(files), &manifest.Package{Parts: []manifest.Part{{Path: name}}}
+		asset, err := TitleEdit{previous, "de.vtt"}.OpenFirstArchive(bytes.NewReader(source), int64(len(source)))
+		require.NoError(t, err, name)
+		storeAsset(t, asset).requireSource(t, source)
+		_, err = TitleEdit{previous, name}.OpenFirstArchive(bytes.NewReader(source), int64(len(source)))
+		require.Error(t, err, "a written part gets the current rules")
+	}
+}
