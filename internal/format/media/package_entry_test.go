@@ -47,3 +47,30 @@ func TestInterstitialIsNoEntry(t *testing.T) {
 		}
 	}
 }
+
+func TestMasterPlaylistPrecedesASubsetOfItsVariants(t *testing.T) {
+	formatPlaylist := func(names string) string {
+		text := "#EXTM3U\n"
+		for _, name := range names {
+			text += "#EXT-X-STREAM-INF:BANDWIDTH=1\n" + string(name) + ".m3u8\n"
+		}
+		return text
+	}
+	for _, test := range []struct{ lowVariants, otherPath, otherVariants, expectedVariants string }{
+		{"a", "master.m3u8", "ab", "ab"},
+		{"a", "master.m3u8", "bc", "a"},
+		{"ba", "master.m3u8", "ab", "ba"},
+		{"a", "master.m3u8", "ad", "a"}, // d.m3u8 is missing.
+		{"a", "premium.m3u8", "ab", "a"},
+	} {
+		files := map[string]string{"0.ts": "x", "low.m3u8": formatPlaylist(test.lowVariants), test.otherPath: formatPlaylist(test.otherVariants)}
+		for _, name := range "abc" {
+			files[string(name)+".m3u8"] = "#EXTM3U\n#EXTINF:4,\n0.ts\n#EXT-X-ENDLIST\n"
+		}
+		require.Equal(t, formatPlaylist(test.expectedVariants), storeBytes(t, buildArchive(files)).Package.Multivariant, test)
+		source := bytes.NewReader(buildArchive(files))
+		stored, err := ReopenPackage(source, source.Size(), nil)
+		require.NoError(t, err)
+		require.Equal(t, formatPlaylist(test.lowVariants), stored.template.Package.Multivariant, "a stored package keeps its entry")
+	}
+}

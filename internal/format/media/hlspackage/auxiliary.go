@@ -2,6 +2,7 @@ package hlspackage
 
 import (
 	"math"
+	"path"
 	"slices"
 
 	"github.com/sovira/vodstore/internal/format/dash"
@@ -37,6 +38,40 @@ func (v *validator) isAuxiliaryPlaylist(entry, mpd *File) bool {
 		differenceSeconds -= segment.Seconds
 	}
 	return math.Abs(differenceSeconds) > toleratedDurationSeconds
+}
+
+// preferMasterPlaylist returns the candidate master.m3u8 beside entry if its variants are a proper superset of entry's, and otherwise entry.
+// Any other name keeps its order, because its further variants may be private.
+func (v *validator) preferMasterPlaylist(entry *File, candidates []*File) *File {
+	master := v.filesByPath[path.Join(path.Dir(entry.Path), "master.m3u8")]
+	if v.isStored || master == entry || !slices.Contains(candidates, master) {
+		return entry
+	}
+	entryPaths, masterPaths := v.findVariantPaths(entry), v.findVariantPaths(master)
+	if len(entryPaths) == 0 || len(masterPaths) <= len(entryPaths) {
+		return entry
+	}
+	for variantPath := range entryPaths {
+		if !masterPaths[variantPath] {
+			return entry
+		}
+	}
+	v.NewFeature = "a package in which another multivariant playlist precedes master.m3u8" // A conversion would choose entry.
+	return master
+}
+
+// findVariantPaths returns nil if file is invalid or references a missing file.
+func (v *validator) findVariantPaths(file *File) map[string]bool {
+	defer func(byteCount int64) { v.playlistBytes = byteCount }(v.playlistBytes)
+	paths := map[string]bool{}
+	for _, reference := range v.listReferences(file) {
+		if !v.HasFile(reference.Path) {
+			return nil
+		} else if reference.IsVariant {
+			paths[reference.Path] = true
+		}
+	}
+	return paths
 }
 
 // findLinkedPlaylists returns the playlists and asset lists that playlists reference, directly or not. It skips unreadable ones.

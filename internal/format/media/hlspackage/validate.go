@@ -157,7 +157,7 @@ func (v *validator) findEntry() (entry *File, isMultivariant bool, err error) {
 
 func (v *validator) selectPlaylist(multivariant, media []*File) (entry *File, isMultivariant bool, err error) {
 	if len(multivariant) > 0 {
-		return v.findNearestToRoot(multivariant), true, nil
+		return v.preferMasterPlaylist(v.findNearestToRoot(multivariant), multivariant), true, nil
 	}
 	if len(media) == 0 {
 		return nil, false, track.NewUnsupportedError(track.PackageCommand, "the tar archive has no .m3u8 playlist, MPD or MP4 file among its %d files", len(v.Files))
