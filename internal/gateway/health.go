@@ -29,6 +29,7 @@ func (g *gateway) loadStatus(ctx context.Context, timeout time.Duration) (*api.S
 		status.Health.Conditions = append(status.Health.Conditions, g.listConnectionConditions(ctx, timeout)...)
 	}
 	report := <-members
+	report.isRebuildReported = status.Rebuild != nil
 	conditions, hasQuorum := report.listConditions(), report.isAvailable
 	if !hasQuorum && status.Durability.Stale {
 		conditions = append(conditions, api.Condition{Level: api.HealthWarning, Message: "the videos at risk cannot be counted"})

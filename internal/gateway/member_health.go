@@ -17,6 +17,8 @@ type memberReport struct {
 	statuses    []catalog.MemberStatus
 	isAvailable bool
 	catalogErr  error
+	// isRebuildReported means that the leading controller has a condition for the rebuild.
+	isRebuildReported bool
 }
 
 func (g *gateway) loadMemberReport(ctx context.Context) (report memberReport) {
@@ -75,8 +77,14 @@ func (r memberReport) listConditions() (conditions control.ConditionList) {
 		conditions = append(conditions, condition)
 	}
 	conditions.AddNodes(damaged, "metadata member has found damage on its disk", "metadata members have found damage on their disks")
-	if errors.Is(r.catalogErr, catalog.ErrShardLost) {
+	switch {
+	case errors.Is(r.catalogErr, catalog.ErrShardLost):
 		conditions = append(conditions, api.Condition{Level: api.HealthCritical, Message: r.catalogErr.Error()})
+	case errors.Is(r.catalogErr, catalog.ErrShardClosed):
+		const message = "no video can be started until vodstore catalog restore or recover has succeeded: repeat the command if it was interrupted"
+		conditions = append(conditions, api.Condition{Level: api.HealthCritical, Message: message})
+	case errors.Is(r.catalogErr, catalog.ErrRebuilding) && !r.isRebuildReported:
+		conditions = append(conditions, api.Condition{Level: api.HealthCritical, Message: "no video can be started until a controller has rebuilt the catalog"})
 	}
 	for _, index := range r.listFullShards() {
 		message := fmt.Sprintf("catalog shard %d has exceeded its quota and refuses writes: see \"Changing shards or members\" in docs/recovery.md", index)

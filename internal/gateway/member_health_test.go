@@ -43,3 +43,12 @@ func TestHealthIsCriticalOnlyWithALostShard(t *testing.T) {
 	require.Len(t, conditions, 1)
 	require.Equal(t, api.HealthCritical, conditions[0].Level)
 }
+
+func TestHealthIsCriticalWhileTheCatalogRefusesRequests(t *testing.T) {
+	for expected, err := range map[string]error{"a controller": catalog.ErrRebuilding, "repeat the command": catalog.ErrShardClosed} {
+		conditions := memberReport{isAvailable: true, catalogErr: err}.listConditions()
+		require.Len(t, conditions, 1)
+		require.Equal(t, api.HealthCritical, conditions[0].Level)
+		require.Contains(t, conditions[0].Message, expected)
+	}
+}

@@ -40,6 +40,33 @@ func TestHidingBeforeTheIncarnationOfAForcedRecoveryIsApplied(t *testing.T) {
 	})
 }
 
+func TestRebuildAwaitsTheNodesThatAnInterruptedForcedRecoveryLacks(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		const earlierNodeCount = 12
+		f.publishMarkers()
+		record := f.uploadVideo("pilot", earlierNodeCount+1, 0)
+		store := f.startEmptyCatalog()
+		for _, node := range f.registered[:earlierNodeCount] { // The surviving member has missed the other registrations.
+			node.ID = 0
+			_, _, err := f.catalog.RegisterNode(f.Context(), node)
+			require.NoError(f, err)
+		}
+		store.CloseShards()
+		publisher := &Publisher{Catalog: f.catalog, Fleet: f.pollFleet()}
+		publishErr := publisher.publish(f.Context(), publisher.Fleet.GetView())
+		readErr := f.catalog.CheckComplete(f.Context())
+
+		require.NoError(f, f.catalog.BeginIncarnation(f.Context()))
+		f.setDownNodes(earlierNodeCount+1, nodeCount)
+		require.NotNil(f, f.runRebuilder(), "the rebuild has ended without the homes of an acknowledged upload")
+		f.setDownNodes(0, 0)
+		require.Nil(f, f.runRebuilder())
+		f.requireCurrent(record)
+		require.ErrorIs(f, publishErr, catalog.ErrRebuilding)
+		require.ErrorContains(f, readErr, "repeat vodstore catalog restore or recover")
+	})
+}
+
 func TestControllerFinishesAnInterruptedRebuildCommand(t *testing.T) {
 	runWithFixture(t, func(f *fixture) {
 		f.publishMarkers()

@@ -144,7 +144,7 @@ func (c *Catalog) propagateIncarnation(ctx context.Context, state *RebuildState,
 }
 
 func (s *shard) newInterruptedCommandError() error {
-	return fmt.Errorf("shard %d waits for an interrupted command: repeat vodstore catalog restore or recover", s.index)
+	return fmt.Errorf("%w (shard %d)", ErrShardClosed, s.index)
 }
 
 // listIncarnationOperations makes a shard, whose reconcileKey is in stored, enter the incarnation of state.

@@ -15,6 +15,9 @@ import (
 // acknowledged writes. Only an unconditional delete and HideDuringRebuild are exempt.
 var ErrRebuilding = fmt.Errorf("%w: the catalog is being rebuilt from the storage nodes: see vodstore status", ErrUnavailable)
 
+// ErrShardClosed is the ErrRebuilding of a shard that has lost commits, until an operator's command begins the next incarnation.
+var ErrShardClosed = fmt.Errorf("%w, and repeat vodstore catalog restore or recover if it was interrupted", ErrRebuilding)
+
 // ErrTooFewNodes means that an empty catalog may replace a lost one, which only a storage node with data can reveal.
 var ErrTooFewNodes = fmt.Errorf("%w: the catalog is empty: start the storage nodes, or after a loss of the catalog, run vodstore catalog restore or rebuild", ErrUnavailable)
 
@@ -66,9 +69,12 @@ func (s *shard) readCompleteWithRevision(ctx context.Context, operations ...clie
 		if current.revision == 0 || current == s.rebuiltSuspension.Load() || ctx.Value(rebuildBypassKey{}) != nil {
 			return results[:len(operations)], revision, nil
 		}
+		if current.incarnation == 0 {
+			return nil, 0, s.newInterruptedCommandError()
+		}
 		if state, err := s.catalog.GetRebuildState(ctx); err != nil {
 			return nil, 0, err
-		} else if state.IsIncomplete || current.incarnation == 0 {
+		} else if state.IsIncomplete {
 			return nil, 0, ErrRebuilding
 		}
 		// results may precede the end of the rebuild, so they are read again.

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -63,9 +64,13 @@ func (s *RebuildState) HasPendingPartitions() bool {
 	return s.IsIncomplete && s.AppliedPartitionCount < max(1, s.PartitionCount)
 }
 
-// GetRebuildState returns the zero value if the catalog has never lost commits.
+// GetRebuildState returns the zero value if the catalog has never lost commits. It returns ErrShardClosed
+// instead of a complete state that precedes such a loss, because the registry may then lack nodes.
 func (c *Catalog) GetRebuildState(ctx context.Context) (state RebuildState, err error) {
-	_, err = c.shards[0].readValue(ctx, rebuildKey, &state)
+	stored, err := c.shards[0].readKeys(ctx, rebuildKey, reconcileKey)
+	if err = cmp.Or(err, stored.decodeValue(rebuildKey, &state)); err == nil && !state.IsIncomplete && isShardClosed(stored) {
+		err = c.shards[0].newInterruptedCommandError()
+	}
 	return state, err
 }
 
