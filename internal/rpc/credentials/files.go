@@ -33,7 +33,7 @@ func writeFile(path string, content []byte) error {
 
 // keepOwner gives file the owner of path or, if that does not exist, of its directory.
 func keepOwner(file *os.File, path string) error {
-	const unchanged, groupReadable = -1, 0o040
+	const unchanged, groupReadable, worldReadable = -1, 0o040, 0o004
 	userID, groupID := unchanged, unchanged
 	info, err := os.Stat(path)
 	if err != nil {
@@ -46,7 +46,12 @@ func keepOwner(file *os.File, path string) error {
 	if owner := info.Sys().(*syscall.Stat_t); os.Geteuid() == 0 && owner.Uid != 0 {
 		userID, groupID = int(owner.Uid), int(owner.Gid)
 	}
-	return file.Chown(userID, groupID)
+	// An owner cannot set a group of which it is no member. Root and, with worldReadable, all users read the file regardless.
+	err = file.Chown(userID, groupID)
+	if os.IsPermission(err) && userID == unchanged && (groupID == 0 || info.Mode()&worldReadable != 0) {
+		return nil
+	}
+	return err
 }
 
 // lockDirectory serializes the commands that read, edit and replace a file. The caller closes the lock.

@@ -62,3 +62,24 @@ func TestUnreadableCertificateKeepsThePreviousOne(t *testing.T) {
 	_, err = Load(created.Directory)
 	require.ErrorContains(t, err, "load node certificate")
 }
+
+func TestOwnerOutsideTheGroupEditsAFileUnlessTheGroupNeedsIt(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("changing a file's owner needs root")
+	}
+	const userID, groupID = 5001, 5002
+	t.Chdir(t.TempDir()) // Only root can enter its parent.
+	created, err := Create(".", 1, nil)
+	require.NoError(t, err)
+	for _, name := range []string{".", TokensFile, SigningKeysFile} {
+		require.NoError(t, os.Chown(name, userID, groupID))
+	}
+	require.NoError(t, os.Chmod(TokensFile, 0o644))
+	require.NoError(t, os.Chmod(SigningKeysFile, 0o640))
+	require.NoError(t, syscall.Seteuid(userID))
+	defer func() { require.NoError(t, syscall.Seteuid(0)) }()
+	_, err = created.RotateSecrets(TokensFile, StepAdd)
+	require.NoError(t, err)
+	_, err = created.RotateSecrets(SigningKeysFile, StepAdd)
+	require.ErrorContains(t, err, "keep the owner")
+}
