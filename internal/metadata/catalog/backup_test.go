@@ -142,3 +142,27 @@ func TestRestoreIgnoresNodeKeysInOtherShards(t *testing.T) {
 		require.NoError(t, err, key)
 	}
 }
+
+func TestCompletedRestoreCanBeRepeatedUntilItsRebuildEnds(t *testing.T) {
+	source, target, ctx := memoryetcd.Start(t, 1).Connect(), memoryetcd.Start(t, 2).Connect(), t.Context()
+	require.NoError(t, catalogtest.Commit(ctx, source, catalogtest.NewRecord("pilot", 1)))
+	var backup, otherBackup bytes.Buffer
+	written, err := source.WriteBackup(ctx, "cluster", &backup)
+	require.NoError(t, err)
+	_, err = source.WriteBackup(ctx, "cluster", &otherBackup)
+	require.NoError(t, err)
+	var fences [2]cluster.Fence
+	for index := range fences {
+		restored, err := target.RestoreBackup(ctx, "cluster", bytes.NewReader(backup.Bytes()))
+		require.NoError(t, err)
+		require.Equal(t, written, restored)
+		fences[index], err = target.GetFence(ctx)
+		require.NoError(t, err)
+	}
+	require.Equal(t, fences[0], fences[1])
+	_, err = target.RestoreBackup(ctx, "cluster", &otherBackup)
+	require.ErrorContains(t, err, "expected an empty catalog")
+	catalogtest.CompleteRebuild(t, target)
+	_, err = target.RestoreBackup(ctx, "cluster", &backup)
+	require.ErrorContains(t, err, "expected an empty catalog")
+}

@@ -59,6 +59,7 @@ func (c *Catalog) BeginIncarnationAfter(ctx context.Context, knownIncarnation ui
 type incarnationRequest struct {
 	knownIncarnation uint64
 	knownNodeID      video.NodeID
+	backupCreatedAt  int64 // see RebuildState
 	// isAutomatic leaves a recovery in progress unchanged. Only an operator restarts one.
 	isAutomatic bool
 }
@@ -80,7 +81,7 @@ func (c *Catalog) beginIncarnation(ctx context.Context, request incarnationReque
 			return nil, nil
 		}
 		state = RebuildState{
-			IsIncomplete: true, LastNodeID: max(stored.counter.getLastID(), request.knownNodeID) + nodeIDMargin,
+			IsIncomplete: true, LastNodeID: max(stored.counter.getLastID(), request.knownNodeID) + nodeIDMargin, BackupCreatedAt: request.backupCreatedAt,
 			// The clock also puts it after incarnations of which the catalog has lost every trace.
 			Incarnation: max(max(incarnation, request.knownIncarnation, stored.fence.Incarnation)+1, uint64(time.Now().Unix())),
 		}

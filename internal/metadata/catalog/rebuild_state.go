@@ -30,6 +30,8 @@ type RebuildState struct {
 	Incarnation, FirstIncarnation uint64
 	// CompletedAt is the cluster's time at which the catalog was opened, or zero. v0.6.0 drops it.
 	CompletedAt time.Time
+	// BackupCreatedAt, in Unix nanoseconds, identifies the backup whose restore has begun the rebuild, or is 0. v0.6.0 drops it.
+	BackupCreatedAt int64 `cbor:",omitempty"`
 	// LastNodeID bounds the IDs of the nodes that existed before the loss.
 	LastNodeID video.NodeID
 	// UnreadNodes names the nodes whose markers could not be read in full.

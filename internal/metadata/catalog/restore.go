@@ -47,6 +47,16 @@ func (c *Catalog) restoreBackup(ctx context.Context, clusterID string, input io.
 	if reader.CreatedAt.Before(oldest) {
 		return summary, fmt.Errorf("%w: it is from %s, expected %s or later", ErrBackupTooOld, reader.CreatedAt.Format(time.DateOnly), oldest.Format(time.DateOnly))
 	}
+	// The command may have failed, or been interrupted, after the last write of the restore.
+	if state, err := c.readControlState(ctx); err != nil {
+		return summary, err
+	} else if state.isRebuildingFromBackup(reader.CreatedAt) {
+		err := reader.readBatches(func(batch backupBatch) error {
+			summary.count(batch.Entries)
+			return nil
+		})
+		return summary, err
+	}
 	marker := encodeValue(reader.CreatedAt.Format(time.RFC3339Nano))
 	if err := c.beginRestore(ctx, marker); err != nil {
 		return summary, err
@@ -69,7 +79,7 @@ func (c *Catalog) restoreBackup(ctx context.Context, clusterID string, input io.
 	if err != nil {
 		return summary, err
 	}
-	if err := c.beginIncarnation(ctx, incarnationRequest{knownIncarnation: reader.Incarnation, knownNodeID: reader.LastNodeID}); err != nil {
+	if err := c.beginIncarnation(ctx, incarnationRequest{knownIncarnation: reader.Incarnation, knownNodeID: reader.LastNodeID, backupCreatedAt: reader.CreatedAt.UnixNano()}); err != nil {
 		return summary, err
 	}
 	// Shard 0 is last, because its marker keeps nodes from registering.
@@ -77,6 +87,11 @@ func (c *Catalog) restoreBackup(ctx context.Context, clusterID string, input io.
 		err = c.shards[index].setValue(ctx, restoreKey, "")
 	}
 	return summary, err
+}
+
+// isRebuildingFromBackup reports whether the backup of createdAt is restored completely, and its rebuild has not ended.
+func (s *controlState) isRebuildingFromBackup(createdAt time.Time) bool {
+	return s.rebuild.IsIncomplete && s.rebuild.BackupCreatedAt == createdAt.UnixNano() && !s.isClosed && s.keySnapshot[restoreKey] == nil
 }
 
 func (c *Catalog) checkRestoreComplete(ctx context.Context) error {
