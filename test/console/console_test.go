@@ -70,6 +70,7 @@ func TestConsole(t *testing.T) {
 	t.Run("UndecodableInNativePlayer", func(t *testing.T) { f.testUndecodableSegments(t, nil) })
 	t.Run("UndecodableInHLSPlayer", func(t *testing.T) { f.testUndecodableSegments(t, testbrowser.ReadHLSScript(t)) })
 	t.Run("QualityMenu", f.testQualityMenuKeepsAudio)
+	t.Run("PackageWithoutHLS", f.testPackageWithoutHLS)
 }
 
 func TestInterruptedPlayback(t *testing.T) {

@@ -76,6 +76,8 @@ class Player {
     this.showMessage("");
     const [Hls, playlist] = await Promise.all([loadHls(), waitForAdmission(this.playbackPath, this.showMessage, signal)]);
     this.showMessage("");
+    // The playback path of a package without HLS playlists returns its MPD.
+    if (playlist.text.trimStart().startsWith("<")) throw new Error("This video needs a DASH player.");
     if (Hls?.isSupported()) {
       video.dataset.engine = "hls.js";
       return playWithHls(Hls, video, playlist, this.menus, signal);
