@@ -70,6 +70,7 @@ func (e *trackEdit) buildArchive(stored *spool.Transfer) (archive *editedArchive
 			return nil, err
 		}
 	}
+	settings.ApplyStreamChange(e.streamChange)
 	if lacksContent {
 		archive.addedPart = e.name
 		settings.AddPart(e.name)

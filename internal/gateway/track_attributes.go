@@ -2,6 +2,8 @@ package gateway
 
 import (
 	"cmp"
+	"errors"
+	"io"
 	"maps"
 	"net/http"
 	"net/url"
@@ -13,6 +15,7 @@ import (
 	"github.com/sovira/vodstore/internal/format/hls"
 	"github.com/sovira/vodstore/internal/format/manifest"
 	"github.com/sovira/vodstore/internal/format/media"
+	"github.com/sovira/vodstore/internal/format/media/hlspackage"
 )
 
 // parseQuery sets mayReplace and the attributes. It refuses other parameters, so that a misspelled attribute is not lost.
@@ -41,6 +44,24 @@ func (e *trackEdit) parseQuery(query url.Values) error {
 		return api.NewProblem(http.StatusBadRequest, "no attribute is given, expected label, language, role, default or forced")
 	}
 	return nil
+}
+
+var errStreamsChanged = errors.New("the replaced part has other tracks than its settings select")
+
+// detectStreamChange returns openErr, unless that is the first about a setting of the replaced part. It then returns
+// errStreamsChanged, after which buildArchive adapts the stored settings. stored is the source of e.current.
+func (e *trackEdit) detectStreamChange(openErr error, stored, source io.ReaderAt) error {
+	mismatch, found := errors.AsType[*media.StreamError](openErr)
+	if !found || mismatch.Part != e.name || e.replaced == nil || e.streamChange != nil {
+		return openErr
+	}
+	files, err := listSourceFiles(e.current, stored)
+	if err != nil {
+		return err
+	}
+	index := slices.IndexFunc(files, func(file *hlspackage.File) bool { return file.Path == e.name })
+	e.streamChange, err = mismatch.CompareWithPrevious(stored, files[index], source)
+	return cmp.Or(err, errStreamsChanged)
 }
 
 // describeRenditions returns the audio and subtitles as the multivariant playlist offers them to players.

@@ -38,6 +38,8 @@ type trackEdit struct {
 	// defaultPart is set by openArchive if the default audio of current needs defaultAttributes to remain so.
 	defaultPart       string
 	defaultAttributes media.TrackAttributes
+	// streamChange is set by detectStreamChange if the stored settings do not suit the tracks of the replaced part.
+	streamChange *media.StreamChange
 }
 
 var singlePartNames = map[manifest.Format]string{manifest.FormatMP4: "main.mp4", manifest.FormatMatroska: "main.mkv"}
@@ -190,8 +192,8 @@ func (g *gateway) storeTrackEdit(ctx context.Context, edit *trackEdit) (*api.Vid
 		}
 	}
 	store := func(stored *spool.Transfer) (*api.Video, error) {
-		edit.defaultPart = ""
-		for { // openArchive returns errDefaultDisplaced at most once.
+		edit.defaultPart, edit.streamChange = "", nil
+		for { // errDefaultDisplaced and errStreamsChanged each occur at most once.
 			archive, err := edit.buildArchive(stored)
 			if err != nil {
 				return nil, err
@@ -200,9 +202,10 @@ func (g *gateway) storeTrackEdit(ctx context.Context, edit *trackEdit) (*api.Vid
 			var openErr error
 			record, err := g.ingestAsset(ctx, upload, archive, archive.Size(), func(source io.ReaderAt) (asset *media.Asset, _ error) {
 				asset, openErr = edit.openArchive(source, archive)
+				openErr = edit.detectStreamChange(openErr, stored, source)
 				return asset, openErr
 			})
-			if !errors.Is(openErr, errDefaultDisplaced) {
+			if !errors.Is(openErr, errDefaultDisplaced) && !errors.Is(openErr, errStreamsChanged) {
 				return record, err
 			}
 		}

@@ -128,7 +128,7 @@ func (b *titleBuilder) applySettings(settings TitleSettings) error {
 // findTrack returns the served copy of audio that several parts repeat.
 func (b *titleBuilder) findTrack(setting trackSetting) (*titleTrack, error) {
 	var matches []*titleTrack
-	var choices []string
+	var choices, streams []string
 	counts := map[string]int{}
 	for _, t := range b.allTracks {
 		if t.part.Path != setting.Part || t.IsVideo() {
@@ -142,12 +142,12 @@ func (b *titleBuilder) findTrack(setting trackSetting) (*titleTrack, error) {
 		if counts[kind]++; setting.Stream == "" || setting.Stream == stream {
 			matches = append(matches, t)
 		}
-		choices = append(choices, fmt.Sprintf("%s (%q)", stream, t.Name))
+		choices, streams = append(choices, fmt.Sprintf("%s (%q)", stream, t.Name)), append(streams, stream)
 	}
 	if len(choices) == 0 {
-		return nil, errors.New("the title has no such part with audio or subtitles")
+		return nil, &StreamError{errors.New("the title has no such part with audio or subtitles"), setting.Part, nil}
 	} else if len(matches) != 1 {
-		return nil, fmt.Errorf("stream is %.40q, expected one of %s", setting.Stream, strings.Join(choices, ", "))
+		return nil, &StreamError{fmt.Errorf("stream is %.40q, expected one of %s", setting.Stream, strings.Join(choices, ", ")), setting.Part, streams}
 	}
 	t := matches[0]
 	for t.servedCopy != nil {
