@@ -193,6 +193,9 @@ func (c *catalogRebuildCommand) Run(ctx context.Context) error {
 		if err := server.WaitForIncarnation(ctx, identity); err != nil {
 			return err
 		}
+		if err := store.CheckScanSupport(ctx); err != nil {
+			return fmt.Errorf("the rebuild has begun, but cannot proceed: %w", err)
+		}
 		fmt.Println("The controller rebuilds the catalog once the storage nodes answer. Until then no video can be started: see vodstore status.")
 		return nil
 	})

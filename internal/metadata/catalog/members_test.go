@@ -126,3 +126,12 @@ func TestClientFindsFastestMember(t *testing.T) {
 		require.NoError(t, err)
 	}
 }
+
+// delayedMember, like etcd before 3.7, lacks RangeStream.
+func TestScanNamesTheRequiredEtcdVersion(t *testing.T) {
+	shards := [][]string{serveMembers(t, listingMember{record: &video.Record{ID: "pilot"}}), serveMembers(t, delayedMember{})}
+	client, err := Connect(Endpoints{Shards: shards, IsExternal: true})
+	require.NoError(t, err)
+	defer client.Close()
+	require.ErrorContains(t, client.CheckScanSupport(t.Context()), "shard 1: expected etcd 3.7 or later")
+}

@@ -10,7 +10,9 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
 
 	"github.com/sovira/vodstore/internal/format/video"
 )
@@ -68,6 +70,16 @@ func (s *shard) scanRange(ctx context.Context, keys keyRange, visit func(*mvccpb
 	}
 }
 
+// CheckScanSupport returns an error unless every external etcd answers a scan, which versions before 3.7 do not.
+func (c *Catalog) CheckScanSupport(ctx context.Context) error {
+	if !c.isExternal {
+		return nil
+	}
+	return c.forEachShard(ctx, func(ctx context.Context, shard *shard) error {
+		return shard.scan(ctx, fenceKey, func(*mvccpb.KeyValue) error { return nil })
+	})
+}
+
 // scanSnapshot visits the keys of one revision, in any order. It is for ranges that are most of
 // the shard: a member reads its whole database sequentially. It fails if that member does.
 func (c *Catalog) scanSnapshot(ctx context.Context, shard *shard, keys keyRange, visit func(*mvccpb.KeyValue) error) error {
@@ -118,6 +130,8 @@ func (s *shard) streamRange(ctx context.Context, keys keyRange, consume func([]*
 		return consumeErr
 	case isTransient(err):
 		return s.members.newUnavailableError(err)
+	case status.Code(err) == codes.Unimplemented:
+		return fmt.Errorf("scan catalog shard %d: expected etcd 3.7 or later: %w", s.index, err)
 	default:
 		return fmt.Errorf("scan catalog shard %d: %w", s.index, err)
 	}
