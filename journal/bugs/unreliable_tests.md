@@ -36,6 +36,9 @@ A 504 needs two consecutive timeouts, so that run's cause is probably a longer s
 
 **Fix.** nginx lists the gateway three times. The test then passes with that delay, and fails if the gateway sends no 425 in time, because each attempt then times out.
 
+A model-run comparison with mutants found this less strict: a 3 s timeout for starts in `vodstore.conf` failed only the earlier test, because later attempts join the first read.
+The test now also fails if nginx abandons an attempt within 7.5 s of the request, which no stall can cause.
+
 ## A pattern of `TestMutants` matched twice
 
 **Cause.** `intersectsEveryQuorum` added a second `<= markers.MaxUnreadNodes` to `survey.go`, and a mutant's pattern must occur once.
