@@ -151,3 +151,18 @@ func TestConcatenationPausesBeforeTheFirstPicture(t *testing.T) {
 	require.Greater(t, samples[pictureCount-1].Duration, uint32(pictureTicks))
 	require.EqualValues(t, pictureTicks, samples[pictureCount].Duration)
 }
+
+func TestLongDecodeLeadBesideAudioNeedsARemux(t *testing.T) {
+	for delayFrameCount, expectedRenditionCount := range map[int]int{1: 1, 2: 2} {
+		source, frameIndex := buildRecording(0, 94), 0
+		for packet := range slices.Chunk(source, 188) {
+			if packet[2] == 33 {
+				picture := listPictures(shortSPS)[0]
+				copy(packet, buildReorderedPacket(frameIndex+delayFrameCount-1, picture))
+				copy(packet[183-len(picture):], buildVideoPacket(frameIndex, "")[183:]) // DTS
+				frameIndex++
+			}
+		}
+		require.Len(t, storeBytes(t, source).Renditions, expectedRenditionCount, "delayFrameCount %d", delayFrameCount)
+	}
+}

@@ -247,8 +247,18 @@ func (s *scanner) lacksAudio(offset, toleratedSeconds int64) bool {
 }
 
 func (s *scanner) hasIrregularEnds() bool {
-	return s.lacksAudio(s.boundaries[len(s.boundaries)-2].offset, toleratedEarlyEndSeconds) ||
+	return s.lacksAudio(s.boundaries[len(s.boundaries)-2].offset, toleratedEarlyEndSeconds) || s.hasLateFirstPicture() ||
 		(s.audio != nil && (s.audio.CodecString == "" || subtractTimes(s.audio.firstTime, s.leading.firstTime) > toleratedAudioDelaySeconds*timescale))
+}
+
+// hasLateFirstPicture reports whether audio plays during a long interval between the first keyframe's decode and
+// presentation times, as B-frames cause at a low frame rate. skipLeadIn compares only the decode time.
+func (s *scanner) hasLateFirstPicture() bool {
+	if s.video == nil || s.audio == nil {
+		return false
+	}
+	delay := s.video.firstKeyframeDelay
+	return min(delay, subtractTimes(s.video.firstTime+delay, s.audio.firstTime)) > toleratedAudioDelaySeconds*timescale
 }
 
 // skipLeadIn starts the first segment at the first keyframe, which is the current PES packet, if
