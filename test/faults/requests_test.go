@@ -27,13 +27,14 @@ const requestTimeout = 45 * time.Second
 // requester sends each request once and records it. It does not use package client, whose retries
 // and verification would hide what the gateways return.
 type requester struct {
-	gateways    []string
-	proxy       string // if set, receives the playback requests of gateways[0]
-	token       string
-	httpClient  *http.Client
-	slowClient  *http.Client // for operations with a ReadDelay
-	history     recorder[operation]
-	uploadCount atomic.Int64
+	gateways     []string
+	proxy        string // if set, receives the playback requests of gateways[0]
+	token        string
+	httpClient   *http.Client
+	slowClient   *http.Client // for operations with a ReadDelay
+	viewerClient *http.Client // for operations with a Deadline
+	history      recorder[operation]
+	uploadCount  atomic.Int64
 }
 
 func newRequester(gateways []string, token string, authorities *x509.CertPool) *requester {
@@ -48,6 +49,8 @@ func newRequester(gateways []string, token string, authorities *x509.CertPool) *
 		gateways: gateways, token: token,
 		httpClient: &http.Client{Transport: transport, Timeout: requestTimeout},
 		slowClient: &http.Client{Transport: slowTransport, Timeout: requestTimeout},
+		// On a shared HTTP/2 connection, a viewer's segment would wait until this process has read the other clients' downloads.
+		viewerClient: &http.Client{Transport: transport.Clone(), Timeout: requestTimeout},
 	}
 }
 
@@ -84,6 +87,8 @@ func (r *requester) sendRequest(next operation, request *http.Request, parse res
 	httpClient := r.httpClient
 	if next.ReadDelay > 0 {
 		httpClient = r.slowClient
+	} else if next.Deadline != 0 {
+		httpClient = r.viewerClient
 	}
 	next.Call = getTime()
 	var body []byte

@@ -49,6 +49,7 @@ func newWorkload(t *testing.T, gateways []string, token string, authorities *x50
 	w.admin, err = client.New(client.Config{Gateways: gateways, Token: token, HTTPClient: &http.Client{Transport: w.httpClient.Transport}})
 	require.NoError(t, err)
 	t.Cleanup(w.httpClient.CloseIdleConnections)
+	t.Cleanup(w.viewerClient.CloseIdleConnections)
 	var group errgroup.Group
 	group.SetLimit(8)
 	for name := range mediaFiles {
