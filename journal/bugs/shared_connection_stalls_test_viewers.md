@@ -14,3 +14,4 @@ Every response waited behind other clients' downloads: the gateway logged a dele
 **Cost.** No deadline covers a segment that shares its connection with downloads.
 
 **What failed.** Not built: excusing stalls during a shortage of CPU time would weaken the check.
+The other requests still share a connection. Beside two other runs on the same 3 cores, a run with the fix had no stall, but two uploads timed out and one segment without a deadline failed on that gateway.
