@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/metadata/catalog"
 	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/testutil/memoryetcd"
@@ -40,30 +41,51 @@ func TestHidingBeforeTheIncarnationOfAForcedRecoveryIsApplied(t *testing.T) {
 	})
 }
 
+// requireRebuildAfterOutdatedRegistry calls runController with a catalog that lacks the homes of an upload, and then rebuilds it.
+func (f *fixture) requireRebuildAfterOutdatedRegistry(runController func(*memoryetcd.Store)) {
+	const earlierNodeCount = 12
+	f.publishMarkers()
+	record := f.uploadVideo("pilot", earlierNodeCount+1, 0)
+	store := f.startEmptyCatalog()
+	for _, node := range f.registered[:earlierNodeCount] {
+		node.ID = 0
+		_, _, err := f.catalog.RegisterNode(f.Context(), node)
+		require.NoError(f, err)
+	}
+	runController(store)
+
+	require.NoError(f, f.catalog.BeginIncarnation(f.Context()))
+	f.setDownNodes(earlierNodeCount+1, nodeCount)
+	require.NotNil(f, f.runRebuilder(), "the rebuild has ended without the homes of an acknowledged upload")
+	f.setDownNodes(0, 0)
+	require.Nil(f, f.runRebuilder())
+	f.requireCurrent(record)
+}
+
 func TestRebuildAwaitsTheNodesThatAnInterruptedForcedRecoveryLacks(t *testing.T) {
 	runWithFixture(t, func(f *fixture) {
-		const earlierNodeCount = 12
-		f.publishMarkers()
-		record := f.uploadVideo("pilot", earlierNodeCount+1, 0)
-		store := f.startEmptyCatalog()
-		for _, node := range f.registered[:earlierNodeCount] { // The surviving member has missed the other registrations.
-			node.ID = 0
-			_, _, err := f.catalog.RegisterNode(f.Context(), node)
-			require.NoError(f, err)
-		}
-		store.CloseShards()
-		publisher := &Publisher{Catalog: f.catalog, Fleet: f.pollFleet()}
-		publishErr := publisher.publish(f.Context(), publisher.Fleet.GetView())
-		readErr := f.catalog.CheckComplete(f.Context())
-
-		require.NoError(f, f.catalog.BeginIncarnation(f.Context()))
-		f.setDownNodes(earlierNodeCount+1, nodeCount)
-		require.NotNil(f, f.runRebuilder(), "the rebuild has ended without the homes of an acknowledged upload")
-		f.setDownNodes(0, 0)
-		require.Nil(f, f.runRebuilder())
-		f.requireCurrent(record)
+		var publishErr, readErr error
+		f.requireRebuildAfterOutdatedRegistry(func(store *memoryetcd.Store) {
+			store.CloseShards()
+			publisher := &Publisher{Catalog: f.catalog, Fleet: f.pollFleet()}
+			publishErr, readErr = publisher.publish(f.Context(), publisher.Fleet.GetView()), f.catalog.CheckComplete(f.Context())
+		})
 		require.ErrorIs(f, publishErr, catalog.ErrRebuilding)
 		require.ErrorContains(f, readErr, "repeat vodstore catalog restore or recover")
+	})
+}
+
+func TestRebuildAwaitsTheNodesThatARestoredSnapshotLacks(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		f.requireRebuildAfterOutdatedRegistry(func(*memoryetcd.Store) { f.publishMarkers() })
+
+		const firstRemovedNode = nodeCount - 4 // The rosters must still drop the highest IDs after their removal.
+		for id := video.NodeID(firstRemovedNode); id <= nodeCount; id++ {
+			f.removeNode(id)
+		}
+		f.setDownNodes(firstRemovedNode, nodeCount)
+		f.publishMarkers()
+		f.recoverCatalog(nil)
 	})
 }
 

@@ -212,6 +212,9 @@ func (p *Publisher) updateRoster(ctx context.Context, view *health.View) error {
 		}
 	}
 	if p.rosterSessions == nil || roster.Limit != p.roster.Limit || !maps.Equal(roster.Names, p.roster.Names) {
+		if roster.LastAssignedNodeID, err = p.Catalog.GetLastNodeID(ctx); err != nil {
+			return err
+		}
 		p.roster, p.rosterSessions = roster, map[video.NodeID]uint64{}
 	}
 	return nil

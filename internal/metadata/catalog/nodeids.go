@@ -89,6 +89,12 @@ func (c *Catalog) readNodeCounter(ctx context.Context, operations ...clientv3.Op
 	return decodeNodeCounter(stored)
 }
 
+// GetLastNodeID returns the highest ID that the catalog has assigned or reserved.
+func (c *Catalog) GetLastNodeID(ctx context.Context) (video.NodeID, error) {
+	counter, err := c.readNodeCounter(ctx)
+	return counter.getLastID(), err
+}
+
 // allocateNodeID increments the key's version with an unconditional write, so concurrent calls never conflict.
 func (c *Catalog) allocateNodeID(ctx context.Context) (video.NodeID, error) {
 	counter, err := c.readNodeCounter(ctx, clientv3.OpPut(nodeCounterKey, ""))

@@ -12,6 +12,9 @@ type Roster struct {
 	Names map[video.NodeID]string
 	// LastNodeID is the highest ID that the roster has ever listed. A lower one that is not in Names was removed.
 	LastNodeID video.NodeID
+	// LastAssignedNodeID, which only a request has, is the highest ID that the sender's catalog has assigned, or 0 if that is unknown.
+	// A higher one that is not in Names was not removed: the catalog is an outdated snapshot.
+	LastAssignedNodeID video.NodeID `cbor:",omitempty"`
 	// Limit is the highest catalog.RosterLimit so far, or 0. It stands in for that while the catalog is rebuilt.
 	Limit video.NodeID `cbor:",omitempty"`
 	// AwaitsMarkers means that a node with a new or removed disk has not yet received the markers that it witnesses.

@@ -27,13 +27,25 @@ func (s *Store) WriteRoster(ctx context.Context, roster *cluster.Roster) (_ *con
 		}
 		err = errors.Join(err, s.logs[diskIndex].UpdateRoster(ctx, func(stored cluster.Roster) cluster.Roster {
 			return cluster.Roster{
-				Names: roster.Names, LastNodeID: max(stored.LastNodeID, roster.LastNodeID), AwaitsMarkers: roster.AwaitsMarkers && s.mayLackMarkers(&stored),
+				Names: mergeRosterNames(roster, &stored), LastNodeID: max(stored.LastNodeID, roster.LastNodeID), AwaitsMarkers: roster.AwaitsMarkers && s.mayLackMarkers(&stored),
 				Limit: max(stored.Limit, roster.Limit), DiscardedLogs: stored.DiscardedLogs.Merge(roster.DiscardedLogs), DiskCount: len(s.logs),
 				RebuiltIncarnation: new(max(stored.GetRebuiltIncarnation(), *rebuiltIncarnation)),
 			}
 		}))
 	}
 	return &control.Empty{}, err
+}
+
+// mergeRosterNames returns sent.Names, and the stored names whose IDs the sender's catalog has never assigned.
+func mergeRosterNames(sent, stored *cluster.Roster) map[video.NodeID]string {
+	names := make(map[video.NodeID]string, len(sent.Names))
+	for id, name := range stored.Names {
+		if sent.LastAssignedNodeID != 0 && id > sent.LastAssignedNodeID {
+			names[id] = name
+		}
+	}
+	maps.Copy(names, sent.Names)
+	return names
 }
 
 // mayLackMarkers reports whether the disk with stored is new, or the node has lost a data directory since it wrote that.
