@@ -45,3 +45,6 @@ The test now also fails if nginx abandons an attempt within 7.5 s of the request
 
 **Fix.** The pattern of `rebuild-without-late-nodes` is longer. A model's independent check found that it makes the same change to the same line as before,
 and that the tests of `internal/controller/recovery` fail if the second comparison is mutated.
+
+**Open.** `TestSlowMovesAreNotPlannedTwice` failed once on saturated cores, in `fakeCluster.addNode`: the second node got ID 3. The fixture needs consecutive IDs.
+By reading, a registration whose write is retried allocates another ID, which the catalog allows.
