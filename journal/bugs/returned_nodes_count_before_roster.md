@@ -10,6 +10,6 @@
 
 **Test.** `TestRemovedNodeThatRegistersAgainCountsOnlyOnceARosterListsIt` failed before.
 
-**Cost.** Like a new node, such a node does not count until an upgraded controller reaches 5 others, or all if there are fewer ([lost nodes](returned_nodes_await_down_node.md) have a second rule). A storage node or gateway of v0.6.0 keeps the bug.
+**Cost.** Like a new node, such a node does not count until an upgraded controller reaches 5 others, or all if there are fewer. A storage node or gateway of v0.6.0 keeps the bug.
 
 **What failed.** With the flag alone, a rebuild directly after the return of lost nodes could not apply a hide unless 5 others were up, and did not end. It now counts every node, since it has just published a roster (`TestRebuildAppliesAHideOnLostNodesThatHaveJustReturned`).

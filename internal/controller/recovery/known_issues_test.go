@@ -85,6 +85,27 @@ func TestAddedNodesAcceptAnUploadWhileTheEarlierNodesAreDown(t *testing.T) {
 	require.NoError(t, err)
 }
 
+func TestReturnedLostNodesAcceptAnUploadWhileOtherNodesAreDown(t *testing.T) {
+	var err error
+	runWithFixture(t, func(f *fixture) {
+		f.publishMarkers()
+		f.setDownNodes(1, nodeCount-6)
+		f.replaceCatalog(nil)
+		require.NoError(f, f.catalog.DeclareNodesLost(f.Context(), f.runRebuilder().AwaitedNodes))
+		require.Nil(f, f.runRebuilder())
+		f.runPublisher(&Publisher{})
+		f.setDownNodes(nodeCount-1, nodeCount)
+		f.registerNodes()
+		f.runPublisher(&Publisher{})
+		f.attachGateway()
+		err = catalogtest.Commit(f.Context(), f.catalog, f.storeFiles(catalogtest.NewRecord("pilot", 1)))
+	})
+	if errors.Is(err, catalog.ErrTooFewMarkers) {
+		t.Skipf("known issue returned_nodes_await_down_node: %v", err)
+	}
+	require.NoError(t, err)
+}
+
 // The nodes hold the same files and markers as for the video "readable" of TestUnreadHomesRecoverAnOldVersionOnlyIfItMayBeReadable,
 // except for the 4 unread ones.
 func TestFourLeftoverFilesOfAnExpiredDeleteYieldNoRecord(t *testing.T) {

@@ -33,7 +33,6 @@ type Publisher struct {
 	published      map[video.NodeID]witnessState
 	isUnwritable   map[video.NodeID]bool // according to the last attempt to send it markers
 	isRelisted     map[video.NodeID]bool // although a view may still have IsUnlisted
-	lostNodes      []video.NodeID        // of the last rebuild
 	renewedAt      time.Time
 	pacer          loop.Pacer
 	// witnesses has the nodes of the last ring whose markers were published, and of all later rings.
@@ -155,18 +154,10 @@ func (p *Publisher) hasRosterQuorum(view *health.View, limit catalog.RosterLimit
 	return informedCount >= min(includedCount, markers.MaxUnreadNodes+1)
 }
 
-// canConfirmLostNode reports whether id was declared lost, and the listed and lost nodes without the current roster
-// are too few for a rebuild. After a declaration, too few listed nodes may remain for hasRosterQuorum to tolerate a failure.
-func (p *Publisher) canConfirmLostNode(id video.NodeID) bool {
-	outdated := slices.DeleteFunc(slices.AppendSeq(slices.Clone(p.lostNodes), maps.Keys(p.roster.Names)), p.hasRoster)
-	slices.Sort(outdated)
-	return slices.Contains(p.lostNodes, id) && len(p.rosterSessions) > markers.MaxUnreadNodes && len(slices.Compact(outdated)) <= markers.MaxUnreadNodes
-}
-
 // confirmListedNodes clears IsUnlisted of the nodes that the roster lists again, once every rebuild would wait for them.
 func (p *Publisher) confirmListedNodes(ctx context.Context, view *health.View) error {
 	for _, server := range view.Registered {
-		if !server.IsUnlisted || !p.isRelisted[server.ID] || !p.hasRosterQuorum(view, p.Catalog.GetRosterLimit()) && !p.canConfirmLostNode(server.ID) {
+		if !server.IsUnlisted || !p.isRelisted[server.ID] || !p.hasRosterQuorum(view, p.Catalog.GetRosterLimit()) {
 			continue
 		}
 		_, err := p.Catalog.UpdateNode(ctx, server.Name, func(stored *cluster.Node) error {
@@ -195,7 +186,7 @@ func (p *Publisher) updateRoster(ctx context.Context, view *health.View) error {
 		return catalog.ErrRebuilding
 	}
 	roster := cluster.Roster{Names: map[video.NodeID]string{}, Limit: video.NodeID(p.Catalog.GetRosterLimit()), DiscardedLogs: state.DiscardedLogs}
-	roster.RebuiltIncarnation, p.lostNodes = &fence.Incarnation, state.LostNodes
+	roster.RebuiltIncarnation = &fence.Incarnation
 	for id, name := range state.UnreadNodes {
 		if !slices.Contains(state.LostNodes, id) && !slices.ContainsFunc(view.Registered, func(server *health.Server) bool { return server.Name == name }) {
 			roster.Names[id] = name

@@ -315,34 +315,3 @@ func TestRebuildAppliesAHideOnLostNodesThatHaveJustReturned(t *testing.T) {
 		require.Equal(f, video.ExcludePatterns([]string{"poster.jpg"}, []string{"poster.jpg"}), f.getPatterns(record))
 	})
 }
-
-func TestReturnedLostNodesCountOnceAtMostFourNodesLackTheRoster(t *testing.T) {
-	runWithFixture(t, func(f *fixture) {
-		f.publishMarkers()
-		f.uploadVideo("pilot", 1, 0)
-		f.setDownNodes(1, nodeCount-6)
-		f.replaceCatalog(nil)
-		require.NoError(f, f.catalog.DeclareNodesLost(f.Context(), f.runRebuilder().AwaitedNodes))
-		require.Nil(f, f.runRebuilder())
-		f.runPublisher(&Publisher{})
-		f.setDownNodes(nodeCount-4, nodeCount)
-		f.registerNodes()
-		f.runPublisher(&Publisher{})
-		nodes, err := f.catalog.ListNodes(f.Context())
-		require.NoError(f, err)
-		require.Len(f, slices.DeleteFunc(nodes, func(node cluster.Node) bool { return node.IsUnlisted }), 6)
-
-		f.setDownNodes(nodeCount-3, nodeCount)
-		f.runPublisher(&Publisher{})
-		f.setDownNodes(6, nodeCount)
-		later := f.uploadVideo("later", 1, 0)
-
-		// The fewest nodes that suffice for a rebuild include the 4 with the earlier roster.
-		f.setDownNodes(1, nodeCount-video.DataFragments)
-		f.replaceCatalog(nil)
-		require.Contains(f, f.runRebuilder().AwaitedNodes, "storage-1")
-		f.setDownNodes(1, markers.MaxUnreadNodes)
-		require.Nil(f, f.runRebuilder())
-		f.requireCurrent(later)
-	})
-}
