@@ -47,12 +47,13 @@ func (d *videoDelete) runDelete(ctx context.Context) error {
 	if err == nil && d.isDuringRebuild { // The rebuild may have yet to find a later version.
 		err = d.rewriteMarkers(ctx, d.id)
 	}
-	return cmp.Or(err, d.completeDelete(context.WithoutCancel(ctx), d.id, d.needsNotices()))
+	ctx = context.WithoutCancel(ctx)
+	return cmp.Or(err, d.purgeDeletedVersions(ctx, d.id, d.needsNotices()), d.removeOrphanedPremiere(ctx, d.id, true))
 }
 
 // completeDelete removes the retained versions and the premiere of a deleted video. It is idempotent.
 func (c *Catalog) completeDelete(ctx context.Context, id string, needsNotices bool) error {
-	return cmp.Or(c.purgeDeletedVersions(ctx, id, needsNotices), c.removeOrphanedPremiere(ctx, id))
+	return cmp.Or(c.purgeDeletedVersions(ctx, id, needsNotices), c.removeOrphanedPremiere(ctx, id, false))
 }
 
 func (d *videoDelete) prepareCommit(ctx context.Context) (*change, error) {

@@ -65,6 +65,37 @@ func TestInterruptedDeleteRemovesThePremiere(t *testing.T) {
 	require.ErrorIs(t, err, catalog.ErrNotFound)
 }
 
+func TestFinishedDeleteKeepsALaterPremiereOfAnEarlierRelease(t *testing.T) {
+	client, ctx := catalogtest.Start(t, 1), t.Context()
+	premiere := video.Premiere{VideoID: "pilot", ExpectedViewers: 1} // v0.6.0 stores no VideoCreatedAt.
+	commitNewVersion(t, client, "pilot")
+	require.NoError(t, client.PutPremiere(ctx, premiere))
+	loseNextResponse(t, client, func() { commitNewVersion(t, client, "pilot") })
+	require.NoError(t, client.DeleteVideo(ctx, "pilot"))
+	_, err := client.GetPremiere(ctx, "pilot")
+	require.ErrorIs(t, err, catalog.ErrNotFound)
+
+	require.NoError(t, client.PutPremiere(ctx, premiere))
+	finishDeletes(t, client)
+	_, err = client.GetPremiere(ctx, "pilot")
+	require.NoError(t, err)
+}
+
+func TestAnnouncementForADeletedVideoKeepsTheLaterPremiere(t *testing.T) {
+	client, ctx := catalogtest.Start(t, 1), t.Context()
+	deleted := commitNewVersion(t, client, "pilot")
+	client.InterceptNextWrite(catalog.ErrUnavailable, func(func() bool) {
+		require.NoError(t, client.DeleteVideo(ctx, "pilot"))
+		later := commitNewVersion(t, client, "pilot")
+		require.NoError(t, client.PutPremiere(ctx, video.Premiere{VideoID: "pilot", ExpectedViewers: 2, VideoCreatedAt: later.CreatedAt}))
+	})
+	announcementErr := client.PutPremiere(ctx, video.Premiere{VideoID: "pilot", ExpectedViewers: 1, VideoCreatedAt: deleted.CreatedAt})
+	stored, err := client.GetPremiere(ctx, "pilot")
+	require.NoError(t, err)
+	require.Equal(t, 2, stored.ExpectedViewers)
+	require.ErrorIs(t, announcementErr, catalog.ErrNotFound)
+}
+
 func TestInterruptedPurgeRefusesRollbacksAndIsFinished(t *testing.T) {
 	client, ctx := catalogtest.Start(t, 1), t.Context()
 	for range 40 {

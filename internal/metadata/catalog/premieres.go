@@ -27,29 +27,41 @@ func (c *Catalog) PutPremiere(ctx context.Context, premiere video.Premiere) erro
 	return c.PutPremiereIf(ctx, premiere, video.Precondition{})
 }
 
-// PutPremiereIf is PutPremiere under a precondition on the stored premiere.
+// PutPremiereIf is PutPremiere under a precondition on the stored premiere. It returns ErrNotFound if it finds the video of premiere.VideoCreatedAt deleted.
 func (c *Catalog) PutPremiereIf(ctx context.Context, premiere video.Premiere, precondition video.Precondition) error {
 	if precondition != (video.Precondition{}) {
 		if err := c.checkPremieresLoaded(ctx); err != nil {
 			return err
 		}
 	}
-	if err := c.updatePremiere(ctx, premiere.VideoID, precondition, func(video.Premiere) video.Premiere { return premiere }); err != nil || premiere.VideoCreatedAt.IsZero() {
+	err := c.updatePremiere(ctx, premiere.VideoID, precondition, func(ctx context.Context, _ video.Premiere) (_ video.Premiere, err error) {
+		if !premiere.VideoCreatedAt.IsZero() { // After a delete, the stored premiere may be that of a later video.
+			_, err = c.GetVideoSince(ctx, premiere.VideoID, premiere.VideoCreatedAt)
+		}
+		return premiere, err
+	})
+	if err != nil || premiere.VideoCreatedAt.IsZero() {
 		return err
 	}
-	return c.removeOrphanedPremiere(ctx, premiere.VideoID)
+	return c.removeOrphanedPremiere(ctx, premiere.VideoID, false)
 }
 
 // removeOrphanedPremiere cancels the premiere of id if the video has been deleted since its announcement. The
 // two may be in different shards, so both a delete and an announcement call it after their own commit.
-func (c *Catalog) removeOrphanedPremiere(ctx context.Context, id string) error {
+// A premiere without VideoCreatedAt belongs to the current video, unless followsOwnDelete: the caller has just committed a delete.
+func (c *Catalog) removeOrphanedPremiere(ctx context.Context, id string, followsOwnDelete bool) error {
 	premiere, err := c.readPremiere(ctx, id)
 	if errors.Is(err, ErrNotFound) {
 		return nil
 	} else if err != nil {
 		return err
 	}
-	if _, err := c.GetVideoSince(ctx, id, premiere.VideoCreatedAt); !errors.Is(err, ErrNotFound) {
+	if premiere.VideoCreatedAt.IsZero() && !followsOwnDelete {
+		_, err = c.GetVideo(ctx, id)
+	} else {
+		_, err = c.GetVideoSince(ctx, id, premiere.VideoCreatedAt)
+	}
+	if !errors.Is(err, ErrNotFound) {
 		return err
 	}
 	// The history in ctx is that of the video's shard.
@@ -75,7 +87,7 @@ func (c *Catalog) DeletePremiereIf(ctx context.Context, videoID string, precondi
 	if err := c.checkPremieresLoaded(ctx); err != nil {
 		return err
 	}
-	if err := c.updatePremiere(ctx, videoID, precondition, func(video.Premiere) video.Premiere { return video.Premiere{} }); err != nil {
+	if err := c.updatePremiere(ctx, videoID, precondition, func(context.Context, video.Premiere) (video.Premiere, error) { return video.Premiere{}, nil }); err != nil {
 		return err
 	}
 	return c.checkPremieresLoaded(ctx)
@@ -84,16 +96,16 @@ func (c *Catalog) DeletePremiereIf(ctx context.Context, videoID string, precondi
 // DeletePremiereIfUnchanged removes a premiere that was read from the catalog, unless another has replaced it.
 // It is idempotent, so it is not the write of an Attempt in ctx.
 func (c *Catalog) DeletePremiereIfUnchanged(ctx context.Context, expected video.Premiere) error {
-	return c.updatePremiere(WithAttempt(ctx, nil), expected.VideoID, video.Precondition{}, func(stored video.Premiere) video.Premiere {
+	return c.updatePremiere(WithAttempt(ctx, nil), expected.VideoID, video.Precondition{}, func(_ context.Context, stored video.Premiere) (video.Premiere, error) {
 		if encodeValue(stored) == encodeValue(expected) {
-			return video.Premiere{}
+			return video.Premiere{}, nil
 		}
-		return stored
+		return stored, nil
 	})
 }
 
 // updatePremiere stores the result of edit. The zero Premiere stands for an absent one.
-func (c *Catalog) updatePremiere(ctx context.Context, videoID string, precondition video.Precondition, edit func(stored video.Premiere) video.Premiere) error {
+func (c *Catalog) updatePremiere(ctx context.Context, videoID string, precondition video.Precondition, edit func(ctx context.Context, stored video.Premiere) (video.Premiere, error)) error {
 	key := premierePrefix + videoID
 	return c.updateOnce(ctx, SettingsID, &Receipt{IsComplete: true}, func(ctx context.Context) (*change, error) {
 		var stored video.Premiere
@@ -101,7 +113,10 @@ func (c *Catalog) updatePremiere(ctx context.Context, videoID string, preconditi
 		if err == nil {
 			err = precondition.CheckTag("the premiere", stored.FormatEntityTag())
 		}
-		premiere := edit(stored)
+		if err != nil {
+			return nil, err
+		}
+		premiere, err := edit(ctx, stored)
 		if err != nil || encodeValue(premiere) == encodeValue(stored) {
 			return nil, err
 		}
