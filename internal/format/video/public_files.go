@@ -19,7 +19,12 @@ const (
 	exclusionSeparator = "/"
 )
 
-var escapePattern = regexp.MustCompile(`\\(.)`)
+var (
+	escapePattern         = regexp.MustCompile(`\\(.)`)
+	firstCharacterPattern = regexp.MustCompile(`(?s)^\\?(.)`)
+	// leadingClassPattern matches a character class of one escaped character.
+	leadingClassPattern = regexp.MustCompile(`^\[(\\.)\]`)
+)
 
 // PublicFiles selects the files of a package that viewers may fetch although no playlist references
 // them. A pattern has the syntax of path.Match, and selects a file or everything below a directory.
@@ -117,21 +122,44 @@ func ExcludePatterns(stored, hidden []string) []string {
 
 // RestrictPatterns returns stored patterns that select only files of both stored and allowed, without knowing the files.
 // It drops each pattern that allowed, which must have no exclusions, does not certainly cover.
+// An exact path that allowed does not list becomes an equivalent wildcard, for which HasLiteral is false, if the limits permit.
 func RestrictPatterns(stored []string, allowed *PublicFiles) []string {
 	included, excluded := splitExclusions(stored)
+	var unlistedPaths []string
 	covered := slices.DeleteFunc(slices.Clone(included), func(pattern string) bool {
 		pattern = strings.TrimSuffix(pattern, "/")
-		if slices.Contains(allowed.wildcards, pattern) || slices.Contains(allowed.wildcards, "*") {
-			return false
-		} else if strings.HasPrefix(pattern, digestPrefix) {
+		if strings.HasPrefix(pattern, digestPrefix) || !allowed.coversPattern(pattern) {
 			return true
+		} else if hasWildcard(pattern) || allowed.HasLiteral(escapePattern.ReplaceAllString(pattern, "$1")) {
+			return false
 		}
-		for hasWildcard(pattern) {
-			pattern = path.Dir(pattern)
-		}
-		return !allowed.Contains(escapePattern.ReplaceAllString(pattern, "$1"))
+		unlistedPaths = append(unlistedPaths, pattern)
+		return true
 	})
+	wildcardCount, totalBytes := 0, 0
+	for _, pattern := range covered {
+		if totalBytes += len(pattern) + 1; hasWildcard(pattern) {
+			wildcardCount++
+		}
+	}
+	for _, pattern := range unlistedPaths[:min(len(unlistedPaths), max(0, MaxWildcardPatternCount-wildcardCount))] {
+		wildcard := firstCharacterPattern.ReplaceAllString(pattern, `[\$1]`)
+		if totalBytes += len(wildcard) + 1; totalBytes <= maxPublicPatternBytes && len(wildcard) <= maxPatternLength {
+			covered = append(covered, wildcard)
+		}
+	}
 	return ExcludePatterns(covered, excluded)
+}
+
+// coversPattern reports whether f certainly contains every file of pattern.
+func (f *PublicFiles) coversPattern(pattern string) bool {
+	if slices.Contains(f.wildcards, pattern) || slices.Contains(f.wildcards, "*") {
+		return true
+	}
+	for pattern = leadingClassPattern.ReplaceAllString(pattern, "$1"); hasWildcard(pattern); {
+		pattern = path.Dir(pattern)
+	}
+	return f.Contains(escapePattern.ReplaceAllString(pattern, "$1"))
 }
 
 func hasWildcard(pattern string) bool {
