@@ -6,8 +6,8 @@
 
 **Cause.** The fix of [rotation_as_root_keeps_token](rotation_as_root_keeps_token.md) gives the new file the old one's group, which only a member of that group may do.
 
-**Fix.** That failure is ignored if the group is `root` or the file is readable by all. For any other group the command still fails, because a gateway may need the group to read the file.
+**Fix.** That failure is ignored if the file is readable by all. Otherwise the command still fails, because [another group would change its readers](rotation_changes_group.md).
 
 **Test.** `TestOwnerOutsideTheGroupEditsAFileUnlessTheGroupNeedsIt`.
 
-**Cost.** In those cases the file gets the user's own group, as in v0.6.0.
+**Cost.** In that case the file gets the user's own group, as in v0.6.0.

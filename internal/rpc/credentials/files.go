@@ -46,9 +46,9 @@ func keepOwner(file *os.File, path string) error {
 	if owner := info.Sys().(*syscall.Stat_t); os.Geteuid() == 0 && owner.Uid != 0 {
 		userID, groupID = int(owner.Uid), int(owner.Gid)
 	}
-	// An owner cannot set a group of which it is no member. Root and, with worldReadable, all users read the file regardless.
+	// An owner cannot set a group of which it is no member. Only with worldReadable does another group leave the readers unchanged.
 	err = file.Chown(userID, groupID)
-	if os.IsPermission(err) && userID == unchanged && (groupID == 0 || info.Mode()&worldReadable != 0) {
+	if os.IsPermission(err) && userID == unchanged && info.Mode()&worldReadable != 0 {
 		return nil
 	}
 	return err

@@ -83,3 +83,33 @@ func TestOwnerOutsideTheGroupEditsAFileUnlessTheGroupNeedsIt(t *testing.T) {
 	_, err = created.RotateSecrets(SigningKeysFile, StepAdd)
 	require.ErrorContains(t, err, "keep the owner")
 }
+
+func TestRotationDoesNotReplaceTheRootGroup(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("changing a file's owner needs root")
+	}
+	const userID, primaryGroupID = 5001, 5002
+	t.Chdir(t.TempDir()) // Only root can enter its parent.
+	created, err := Create(".", 1, nil)
+	require.NoError(t, err)
+	for _, name := range []string{".", TokensFile} {
+		require.NoError(t, os.Chown(name, userID, 0))
+	}
+	require.NoError(t, os.Chmod(TokensFile, 0o640))
+	previousGroupIDs, err := syscall.Getgroups()
+	require.NoError(t, err)
+	if len(previousGroupIDs) > 0 {
+		require.NoError(t, syscall.Setgroups(nil))
+		defer func() { require.NoError(t, syscall.Setgroups(previousGroupIDs)) }()
+	}
+	defer func(groupID int) { require.NoError(t, syscall.Setegid(groupID)) }(os.Getegid())
+	require.NoError(t, syscall.Setegid(primaryGroupID))
+	require.NoError(t, syscall.Seteuid(userID))
+	defer func() { require.NoError(t, syscall.Seteuid(0)) }()
+
+	_, err = created.RotateSecrets(TokensFile, StepAdd)
+	require.ErrorContains(t, err, "keep the owner")
+	require.NoError(t, os.Chmod(TokensFile, 0o600))
+	_, err = created.RotateSecrets(TokensFile, StepAdd)
+	require.NoError(t, err)
+}
