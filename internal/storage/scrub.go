@@ -34,6 +34,8 @@ const (
 	minScrubBlockTime = 500 * time.Microsecond
 	// Delays accumulate up to minScrubSleep, which bounds the number of timers.
 	minScrubSleep = 50 * time.Millisecond
+	// scrubDeletionCheckInterval bounds how long the scrub keeps a deleted copy open, and with it its space.
+	scrubDeletionCheckInterval = time.Second
 	// scrubCursorInterval is the progress that a restart can lose.
 	scrubCursorInterval = time.Minute
 )
@@ -71,13 +73,28 @@ type scrubPass struct {
 	server *server
 	pace   scrubPace
 	dueAt  time.Time
+	key    video.CopyKey // of the current copy
+}
+
+// waitUntilDue returns fragmentstore.ErrNotFound as soon as the store no longer has the current copy.
+func (p *scrubPass) waitUntilDue() error {
+	for {
+		if _, isStored := p.server.store.Locate(p.key); !isStored {
+			return fragmentstore.ErrNotFound
+		}
+		if delay := time.Until(p.dueAt); delay <= minScrubSleep || !wait.Sleep(p.ctx, min(delay, scrubDeletionCheckInterval)) {
+			return context.Cause(p.ctx)
+		}
+	}
 }
 
 func (p *scrubPass) RunRead(expectedLength int, read func() (int, fragmentstore.Usage)) error {
 	if now := time.Now(); p.dueAt.Before(now) {
 		p.dueAt = now
 	}
-	sleepUntil(p.ctx, p.dueAt)
+	if err := p.waitUntilDue(); err != nil {
+		return err
+	}
 	statistics := p.queue.GetStatistics()
 	return p.copyScheduler.RunRead(expectedLength, func() (int, fragmentstore.Usage) {
 		length, usage := read()
@@ -116,7 +133,7 @@ func (s *server) scrubDisk(ctx context.Context, diskIndex int, current *atomic.P
 			savedAt = time.Now()
 			_ = s.store.SaveScrubCursor(diskIndex, key) // The probe reports a disk that cannot be written.
 		}
-		pass.copyScheduler = s.newCopyScheduler(ctx, key, jobPriority{class: diskqueue.Background, startedAt: time.Now()})
+		pass.key, pass.copyScheduler = key, s.newCopyScheduler(ctx, key, jobPriority{class: diskqueue.Background, startedAt: time.Now()})
 		current.Store(&key)
 		if _, _ = s.store.Verify(key, pass); ctx.Err() != nil {
 			return
