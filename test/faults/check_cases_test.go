@@ -301,3 +301,40 @@ func TestMissingHomesAreExcusedOnlyDuringARestore(t *testing.T) {
 	assert.False(t, c.awaitsUnreadNodes(lookup, recordDigest{DistinctHomes: 7, MissingHomes: 5}))
 	assert.False(t, c.awaitsUnreadNodes(&operation{Kind: kindLookup, Call: 21, Return: 22}, recordDigest{DistinctHomes: 11, MissingHomes: 1}))
 }
+
+func TestCheckerOfAbortedResponses(t *testing.T) {
+	sent := content{Offset: 1, Size: 300, SegmentBytes: 100}
+	record := recordDigest{ID: "a", Version: "v1", SHA256: fmt.Sprintf("%x", sha256.Sum256(sent.getBytes())), Size: 300, DistinctHomes: 12}
+	upload := operation{Kind: kindUpload, ID: "a", Status: 201, Return: 1, Content: sent, Version: "v1", Records: []recordDigest{record}}
+	setTimes := func(next operation, callMS, returnMS int64) operation {
+		next.ID, next.Call, next.Return = "a", callMS*int64(time.Millisecond), returnMS*int64(time.Millisecond)
+		return next
+	}
+	newRefusal := func(gateway string, hasTransportError bool) operation {
+		return setTimes(operation{Kind: kindFile, Status: 404, Error: "failed", Gateway: gateway, HasTransportError: hasTransportError}, 10, 20)
+	}
+	const resetError = "stream error: stream ID 1; INTERNAL_ERROR; received from peer"
+	segment := operation{Kind: kindSegment, Version: "v1", Error: resetError, HasTransportError: true}
+	file, closedSegment := operation{Kind: kindFile, Error: resetError, HasTransportError: true}, segment
+	closedSegment.Error = "EOF"
+	deletion, hide := operation{Kind: kindDelete, Status: 204}, operation{Kind: kindHide, Status: 200}
+
+	for name, example := range map[string]struct {
+		history    []operation
+		isAccepted bool
+	}{
+		"404 truncated by a fault":      {[]operation{newRefusal("faulty", true)}, true},
+		"404 truncated without a fault": {[]operation{newRefusal("", true)}, false},
+		"wrong 404 during a fault":      {[]operation{newRefusal("faulty", false)}, false},
+		"reset by a delete":             {[]operation{setTimes(segment, 10, 2000), setTimes(deletion, 20, 30)}, true},
+		"reset before the access check": {[]operation{setTimes(segment, 10, 900), setTimes(deletion, 20, 30)}, false},
+		"reset before a delete":         {[]operation{setTimes(segment, 10, 2000), setTimes(deletion, 2010, 2020)}, false},
+		"closed without a response":     {[]operation{setTimes(closedSegment, 10, 2000), setTimes(deletion, 20, 30)}, false},
+		"reset by a hide":               {[]operation{setTimes(file, 10, 2000), setTimes(hide, 20, 30)}, true},
+		"reset without a hide":          {[]operation{setTimes(file, 10, 2000)}, false},
+		"reset after a hide":            {[]operation{setTimes(hide, 20, 30), setTimes(file, 40, 2000)}, false},
+	} {
+		violations := checkHistory(append([]operation{upload}, example.history...), []fault{{End: int64(time.Second), Excuses: []string{"faulty"}}}, false)
+		assert.Equal(t, example.isAccepted, len(violations[promiseReadable]) == 0, "%s: %v", name, violations)
+	}
+}

@@ -167,6 +167,8 @@ const minIdentifyingBytes = 8
 
 func (c *checker) checkAvailability(request *operation) {
 	isNotFound := request.Status == http.StatusNotFound || request.IsProxied && request.Version != "" && request.Status == http.StatusForbidden
+	// Only the body distinguishes the refusal of a hidden file from a wrong 404.
+	isTruncatedRefusal := request.Kind == kindFile && isNotFound && request.HasTransportError
 	switch {
 	case request.IsInterrupted && request.Status/100 == 2:
 		c.report(promiseRecord, request, "status %d for an incomplete body", request.Status)
@@ -185,7 +187,9 @@ func (c *checker) checkAvailability(request *operation) {
 		return
 	case request.Version != "" && (isNotFound || request.Status/100 == 2) && c.mayBeDeleted(request, request.Version):
 		return
-	case request.Status/100 != 4 && c.isExcused(request) && !c.isUnexplainedTimeout(request):
+	case c.isResetByRevocation(request):
+		return
+	case (request.Status/100 != 4 || isTruncatedRefusal) && c.isExcused(request) && !c.isUnexplainedTimeout(request):
 		return
 	}
 	broken := promiseReadable
@@ -193,6 +197,23 @@ func (c *checker) checkAvailability(request *operation) {
 		broken = promiseWritable
 	}
 	c.report(broken, request, "status %d, %s; faults: %s", request.Status, request.Error, c.describeFaults(request))
+}
+
+// accessCheckInterval is the age of a request at which a gateway first repeats its access check.
+const accessCheckInterval = time.Second
+
+// isResetByRevocation reports whether a repeated access check may have reset the HTTP/2 stream of read.
+// The reset discards the response's header too, if that is still queued behind other streams.
+func (c *checker) isResetByRevocation(read *operation) bool {
+	if !read.HasTransportError || !strings.Contains(read.Error, "INTERNAL_ERROR; received from peer") || time.Duration(read.Return-read.Call) < accessCheckInterval {
+		return false
+	}
+	if read.Kind == kindFile {
+		return slices.ContainsFunc(c.byID[read.ID], func(write *operation) bool {
+			return write.Kind != kindPublish && !write.IsUnsent && write.Status/100 != 4 && write.Call < read.Return && getLatestEffect(write) > read.Call
+		})
+	}
+	return (read.Kind == kindSegment || read.Kind == kindPlaylist) && c.mayBeDeleted(read, read.Version)
 }
 
 func (c *checker) describeFaults(request *operation) string {

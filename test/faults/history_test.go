@@ -51,6 +51,8 @@ type operation struct {
 	Return  int64
 	Status  int    `json:",omitempty"` // 0 without a response
 	Error   string `json:",omitempty"` // a transport error, or the body of an error response
+	// HasTransportError means that the response is absent or incomplete.
+	HasTransportError bool `json:",omitempty"`
 	// IsUnsent means that no connection was established, so the request had no effect.
 	IsUnsent bool `json:",omitempty"`
 	// IsInterrupted means that the client closed the connection before the end of its request.

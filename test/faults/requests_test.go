@@ -103,7 +103,7 @@ func (r *requester) sendRequest(next operation, request *http.Request, parse res
 	}
 	next.Return = getTime()
 	if err != nil {
-		next.Error = err.Error()
+		next.Error, next.HasTransportError = err.Error(), true
 	} else if next.Status/100 != 2 {
 		next.Error = fmt.Sprintf("%.600s", bytes.TrimSpace(body))
 	}
