@@ -166,3 +166,17 @@ func TestCompletedRestoreCanBeRepeatedUntilItsRebuildEnds(t *testing.T) {
 	_, err = target.RestoreBackup(ctx, "cluster", &backup)
 	require.ErrorContains(t, err, "expected an empty catalog")
 }
+
+// A controller with an outdated registry would otherwise report the nodes in the reserved range as removed.
+func TestLastNodeIDIsUnavailableDuringARebuild(t *testing.T) {
+	store, ctx := memoryetcd.Start(t, 1).Connect(), t.Context()
+	previousID, err := store.GetLastNodeID(ctx)
+	require.NoError(t, err)
+	require.NoError(t, store.BeginIncarnation(ctx))
+	_, err = store.GetLastNodeID(ctx)
+	require.ErrorIs(t, err, catalog.ErrRebuilding)
+	catalogtest.CompleteRebuild(t, store)
+	lastID, err := store.GetLastNodeID(ctx)
+	require.NoError(t, err)
+	require.Greater(t, lastID, previousID)
+}

@@ -89,10 +89,14 @@ func (c *Catalog) readNodeCounter(ctx context.Context, operations ...clientv3.Op
 	return decodeNodeCounter(stored)
 }
 
-// GetLastNodeID returns the highest ID that the catalog has assigned or reserved.
+// GetLastNodeID returns the highest ID that the catalog has assigned or reserved. It returns ErrRebuilding
+// during a rebuild, which reserves the IDs of nodes that have yet to register.
 func (c *Catalog) GetLastNodeID(ctx context.Context) (video.NodeID, error) {
-	counter, err := c.readNodeCounter(ctx)
-	return counter.getLastID(), err
+	state, err := c.readControlState(ctx)
+	if err == nil && state.isIncomplete() {
+		return 0, ErrRebuilding
+	}
+	return state.counter.getLastID(), err
 }
 
 // allocateNodeID increments the key's version with an unconditional write, so concurrent calls never conflict.
