@@ -1,15 +1,19 @@
 package cluster_test
 
 import (
+	"bytes"
 	"encoding/binary"
 	"encoding/json"
 	"net/http"
+	"os/exec"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/format/media"
+	"github.com/sovira/vodstore/internal/testutil/testcluster"
 )
 
 // buildMultitrackMatroska has an AAC track for each "a" in kinds and SRT subtitles for each "s". It lasts as long as media.GenerateDemo.
@@ -54,4 +58,20 @@ func TestReplacedPartKeepsTheAttributesOfItsRemainingTracks(t *testing.T) {
 		}
 		require.Equal(t, step.expectedLanguages, languages, "tracks %q, query %q", step.kinds, step.query)
 	}
+}
+
+func TestForcedSubtitlesCanBeReplacedByAudio(t *testing.T) {
+	t.Parallel()
+	const partPath = "/v1/videos/film/tracks/main.mkv"
+	h := startHarness(t, twelveServers)
+	command := exec.CommandContext(t.Context(), testcluster.RequireProgram(t, "ffmpeg"), strings.Fields("-f lavfi -i testsrc2=size=96x64:duration=1 -f srt -i - -c:v libx264 -c:s srt -f matroska -")...)
+	command.Stdin = strings.NewReader("1\n00:00:00,000 --> 00:00:01,000\nHello\n")
+	subtitledVideo, err := command.Output()
+	require.NoError(t, err)
+	h.send(t, http.MethodPut, partPath+"?forced=true", subtitledVideo).requireStatus(t, http.StatusOK)
+	response := h.send(t, http.MethodPut, partPath, buildMultitrackMatroska("a"))
+	if bytes.Contains(response.body, []byte("only subtitles can be forced")) {
+		t.Skip("known issue forced_flag_blocks_replaced_part: the stored forced attribute is applied to the audio")
+	}
+	response.requireStatus(t, http.StatusOK)
 }

@@ -71,6 +71,7 @@ func TestConsole(t *testing.T) {
 	t.Run("UndecodableInHLSPlayer", func(t *testing.T) { f.testUndecodableSegments(t, testbrowser.ReadHLSScript(t)) })
 	t.Run("QualityMenu", f.testQualityMenuKeepsAudio)
 	t.Run("PackageWithoutHLS", f.testPackageWithoutHLS)
+	t.Run("PackedAudio", f.testPackedAudio)
 }
 
 func TestInterruptedPlayback(t *testing.T) {

@@ -1,0 +1,12 @@
+# packed_mp3_fails_in_native_player
+
+**Found by** a model-run comparison of releases in Chromium.
+
+**Symptom** In a build without hls.js, `/watch` does not start an MP4 file or a remuxed transport stream with MP3 audio. hls.js plays both.
+v0.6.0 fails too. The fix of [late_first_picture_stalls_start](late_first_picture_stalls_start.md) remuxes more streams, so one at 1 frame/s with MP3 that played now fails.
+
+**Cause** Packed audio has no init segment, so the console uses Chromium's native HLS player, which reports `CHUNK_DEMUXER_ERROR_APPEND_FAILED`.
+
+**Fix** Open. The earlier fix stays, because its bug affected hls.js and AAC. The built-in player needs a source buffer for `audio/mpeg`.
+
+**Test** `TestConsole/PackedAudio`, an expected failure.
