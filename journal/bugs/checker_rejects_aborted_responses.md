@@ -14,6 +14,13 @@ A stream reset by the gateway is accepted if the request lasted at least 1 s, th
 
 **Test.** `TestCheckerOfAbortedResponses`, with 3 histories that must pass and 7 that must fail.
 
+**A model-run review** confirmed both histories: a hide and a publish had raced before the 404s, and the delete overlapped the segment. But the checker had also begun to accept wrong histories. Now:
+
+- A truncated 404 must be linearizable as a read of a hidden file. An overwrite or a rollback explains no reset.
+- A delete explains no reset of a request that began over 10 s after it, or of a response with an error status.
+
+`TestAbortedResponsesMustMatchTheVideoState` has 6 wrong histories that passed before.
+
 **Cost.** A reset with another cause goes unreported if it meets those conditions.
 
 **What failed.** `force closed` suggested a bug in HTTP/2 serving. Go's client reports it after a failed write, and all 47 occurrences were at the power loss.

@@ -338,3 +338,48 @@ func TestCheckerOfAbortedResponses(t *testing.T) {
 		assert.Equal(t, example.isAccepted, len(violations[promiseReadable]) == 0, "%s: %v", name, violations)
 	}
 }
+
+func TestAbortedResponsesMustMatchTheVideoState(t *testing.T) {
+	newUpload := func(offset int, version, replacedVersion string) operation {
+		sent := content{Offset: offset, Size: 300, SegmentBytes: 100}
+		record := recordDigest{ID: editedPurpose, Version: version, SHA256: fmt.Sprintf("%x", sha256.Sum256(sent.getBytes())), Size: 300, DistinctHomes: 12}
+		return operation{Kind: kindUpload, Status: 201, Content: sent, Version: version, ReplacedVersion: replacedVersion, Records: []recordDigest{record}}
+	}
+	newReset := func(kind operationKind, version string, status int) operation {
+		return operation{Kind: kind, Version: version, Status: status, Error: "INTERNAL_ERROR; received from peer", HasTransportError: true}
+	}
+	hide, publish := operation{Kind: kindHide, Status: 200}, operation{Kind: kindPublish, Status: 204}
+	deletion, rollback := operation{Kind: kindDelete, Status: 204}, operation{Kind: kindRollback, Status: 200, Version: "v1"}
+	refusal := operation{Kind: kindFile, Status: 404, Error: "EOF", Gateway: "faulty", HasTransportError: true}
+	file, segment := newReset(kindFile, "", 0), newReset(kindSegment, "v2", 0)
+	excusedFile, lateSegment := file, segment
+	excusedFile.Gateway, lateSegment.Call = "faulty", int64(takedownTimeout)
+
+	for name, example := range map[string]struct {
+		history    []operation
+		isAccepted bool
+	}{
+		"truncated 404 of a hidden file":          {[]operation{hide, refusal}, true},
+		"truncated 404 of a public file":          {[]operation{refusal}, false},
+		"truncated 404 of a republished file":     {[]operation{hide, publish, refusal}, false},
+		"reset by a hide":                         {[]operation{file, hide}, true},
+		"reset by a rollback":                     {[]operation{file, rollback}, false},
+		"reset by a fault during a rollback":      {[]operation{excusedFile, rollback}, true},
+		"reset by an overwrite":                   {[]operation{file, newUpload(3, "v3", "v2")}, false},
+		"reset within takedownTimeout":            {[]operation{deletion, segment}, true},
+		"reset of a read after takedownTimeout":   {[]operation{deletion, lateSegment}, false},
+		"reset of a 500 response during a delete": {[]operation{newReset(kindSegment, "v2", 500), deletion}, false},
+	} {
+		// Each aborted response overlaps the operations that follow it. The others are sequential.
+		history := append([]operation{newUpload(1, "v1", ""), newUpload(2, "v2", "v1")}, example.history...)
+		for index := range history {
+			next := &history[index]
+			next.ID, next.Call = editedPurpose, next.Call+int64(index)*int64(time.Millisecond)
+			if next.Return = next.Call + 1; next.HasTransportError {
+				next.Return += int64(4 * time.Second)
+			}
+		}
+		violations := checkHistory(history, []fault{{End: int64(time.Second), Excuses: []string{"faulty"}}}, false)
+		assert.Equal(t, example.isAccepted, len(violations) == 0, "%s: %v", name, violations)
+	}
+}

@@ -167,8 +167,6 @@ const minIdentifyingBytes = 8
 
 func (c *checker) checkAvailability(request *operation) {
 	isNotFound := request.Status == http.StatusNotFound || request.IsProxied && request.Version != "" && request.Status == http.StatusForbidden
-	// Only the body distinguishes the refusal of a hidden file from a wrong 404.
-	isTruncatedRefusal := request.Kind == kindFile && isNotFound && request.HasTransportError
 	switch {
 	case request.IsInterrupted && request.Status/100 == 2:
 		c.report(promiseRecord, request, "status %d for an incomplete body", request.Status)
@@ -189,7 +187,7 @@ func (c *checker) checkAvailability(request *operation) {
 		return
 	case c.isResetByRevocation(request):
 		return
-	case (request.Status/100 != 4 || isTruncatedRefusal) && c.isExcused(request) && !c.isUnexplainedTimeout(request):
+	case (request.Status/100 != 4 || request.isTruncatedFileRefusal()) && c.isExcused(request) && !c.isUnexplainedTimeout(request):
 		return
 	}
 	broken := promiseReadable
@@ -202,18 +200,34 @@ func (c *checker) checkAvailability(request *operation) {
 // accessCheckInterval is the age of a request at which a gateway first repeats its access check.
 const accessCheckInterval = time.Second
 
-// isResetByRevocation reports whether a repeated access check may have reset the HTTP/2 stream of read.
+// isTruncatedFileRefusal reports a 404 without the body that names its cause. The linearizability check requires a hidden file.
+func (o *operation) isTruncatedFileRefusal() bool {
+	return o.Kind == kindFile && o.Status == http.StatusNotFound && o.HasTransportError
+}
+
+// mayBeResetByAccessCheck reports whether a repeated access check may have reset the HTTP/2 stream of a 2xx response.
 // The reset discards the response's header too, if that is still queued behind other streams.
+func (o *operation) mayBeResetByAccessCheck() bool {
+	return (o.Status == 0 || o.Status/100 == 2) && o.HasTransportError &&
+		strings.Contains(o.Error, "INTERNAL_ERROR; received from peer") && time.Duration(o.Return-o.Call) >= accessCheckInterval
+}
+
+// hasConcurrentWrite reports whether a write of one of kinds may have taken effect during read.
+func (c *checker) hasConcurrentWrite(read *operation, kinds ...operationKind) bool {
+	return slices.ContainsFunc(c.byID[read.ID], func(write *operation) bool {
+		return slices.Contains(kinds, write.Kind) && !write.IsUnsent && write.Status/100 != 4 && write.Call < read.Return && getLatestEffect(write) > read.Call
+	})
+}
+
+// isResetByRevocation reports whether a takedown explains the reset of read. After takedownTimeout, no 2xx response may start.
 func (c *checker) isResetByRevocation(read *operation) bool {
-	if !read.HasTransportError || !strings.Contains(read.Error, "INTERNAL_ERROR; received from peer") || time.Duration(read.Return-read.Call) < accessCheckInterval {
+	if !read.mayBeResetByAccessCheck() {
 		return false
 	}
 	if read.Kind == kindFile {
-		return slices.ContainsFunc(c.byID[read.ID], func(write *operation) bool {
-			return write.Kind != kindPublish && !write.IsUnsent && write.Status/100 != 4 && write.Call < read.Return && getLatestEffect(write) > read.Call
-		})
+		return c.hasConcurrentWrite(read, kindHide, kindDelete)
 	}
-	return (read.Kind == kindSegment || read.Kind == kindPlaylist) && c.mayBeDeleted(read, read.Version)
+	return (read.Kind == kindSegment || read.Kind == kindPlaylist) && c.mayBeDeleted(read, read.Version) && !c.isAfterTakedownTimeout(read)
 }
 
 func (c *checker) describeFaults(request *operation) string {

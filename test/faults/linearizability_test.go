@@ -70,7 +70,7 @@ func (c *checker) listReads() map[string][]access {
 					reads[id] = append(reads[id], access{source: next, value: values[id]})
 				}
 			}
-		case next.isHiddenFileRefusal():
+		case next.isHiddenFileRefusal() || next.isTruncatedFileRefusal():
 			reads[next.ID] = append(reads[next.ID], access{source: next})
 		case next.Kind == kindFile && next.isSuccess():
 			if upload := c.findPosterUpload(next); upload != nil {

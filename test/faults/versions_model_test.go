@@ -112,9 +112,7 @@ func (c *checker) checkTakedown(read *operation) {
 	if read.Kind != kindSegment && read.Kind != kindPlaylist || read.Status/100 != 2 || upload == nil {
 		return
 	}
-	if slices.ContainsFunc(c.byID[read.ID], func(write *operation) bool {
-		return write.removesVersion(read.Version) && write.isSuccess() && getLatestEffect(upload) < write.Call && write.Return < read.Call-int64(takedownTimeout)
-	}) {
+	if c.isAfterTakedownTimeout(read) {
 		c.report(promiseTakedown, read, "status %d more than %s after its removal", read.Status, takedownTimeout)
 	} else if slices.ContainsFunc(c.absences[read.ID], func(lookup *operation) bool {
 		return getLatestEffect(upload) < lookup.Call && c.getPurgeDeadline(lookup) < read.Call-int64(takedownTimeout) &&
@@ -122,6 +120,14 @@ func (c *checker) checkTakedown(read *operation) {
 	}) {
 		c.report(promiseTakedown, read, "status %d more than %s after a lookup has shown its delete", read.Status, purgeTimeout+takedownTimeout)
 	}
+}
+
+// isAfterTakedownTimeout reports whether the removal of read.Version was acknowledged more than takedownTimeout before read.
+func (c *checker) isAfterTakedownTimeout(read *operation) bool {
+	upload := c.uploads[read.Version]
+	return upload != nil && slices.ContainsFunc(c.byID[read.ID], func(write *operation) bool {
+		return write.removesVersion(read.Version) && write.isSuccess() && getLatestEffect(upload) < write.Call && write.Return < read.Call-int64(takedownTimeout)
+	})
 }
 
 // getPurgeDeadline returns when the versions must be purged whose delete lookup has seen, even if that delete failed.
