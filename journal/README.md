@@ -2,7 +2,7 @@
 
 Each entry records one design decision: the problem, the options, their numbers and what failed. An entry describes the code of its time, and the [manual](../docs/README.md) describes the present.
 Start with [hard-disk-workload](hard-disk-workload.md), [windows](windows.md), [mechanism-gains](mechanism-gains.md) and [fault-checking](fault-checking.md).
-[bugs](bugs) has one entry for each bug, and [final-rebuilds](final-rebuilds.md) the rule that ended those of repeated rebuilds.
+[bugs](bugs) has one entry for each bug, and [final-rebuilds](final-rebuilds.md) the rule that ended those of repeated rebuilds. [correctness-costs](correctness-costs.md) has what the fixes cost.
 
 ## Disks and caches
 

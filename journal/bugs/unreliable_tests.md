@@ -48,3 +48,9 @@ and that the tests of `internal/controller/recovery` fail if the second comparis
 
 **Open.** `TestSlowMovesAreNotPlannedTwice` failed once on saturated cores, in `fakeCluster.addNode`: the second node got ID 3. The fixture needs consecutive IDs.
 By reading, a registration whose write is retried allocates another ID, which the catalog allows.
+
+## Repairs exceeded the limit of `TestAllFeatures`
+
+**Open.** With seed 9302, 15 minutes and 4 saturated cores, three injections found a damaged fragment unrepaired after 3 minutes. The history and the final state had no violation.
+In those minutes the leader changed 10 times, and controllers logged about 2,000 damaged copies a minute. Whether a new leader can starve part of such a backlog was not examined.
+Seed 9301 passed on `8f2b505`, also on 4 cores.
