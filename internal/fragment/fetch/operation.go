@@ -26,6 +26,9 @@ const (
 	// retryInterval separates requests for a copy whose node was busy or unreachable. It is also
 	// the time that a failed node gets to answer.
 	retryInterval = time.Second
+	// suspicionTime covers a read's first requests and their replacements. It ends, because the
+	// suspected copy may have recovered while the others hang.
+	suspicionTime = 2 * stuckTimeout
 )
 
 // operation is one read in progress. It runs on the caller's goroutine, which in the usual case
@@ -58,6 +61,7 @@ type parameters struct {
 	read         transport.Read
 	readPriority selection.ReadPriority
 	fragments    selection.FragmentSet // those that may be requested
+	suspected    selection.FragmentSet // those that are a last resort for suspicionTime
 	healthyOnly  bool                  // fail instead of trying suspected nodes
 
 	output *buffer.Buffer // the object; nil when reading a manifest or a block
@@ -229,7 +233,11 @@ func (o *operation) listCandidates(worstHealth selection.Health, now time.Time) 
 		if o.isRequested(stored) {
 			continue
 		}
-		if candidate := o.reader.describeCopy(o.placement.Version, stored, now); candidate.Health <= worstHealth {
+		candidate := o.reader.describeCopy(o.placement.Version, stored, now)
+		if o.suspected.Contains(stored.Fragment) && now.Sub(o.startedAt) < suspicionTime {
+			candidate.Health = max(candidate.Health, selection.Suspected)
+		}
+		if candidate.Health <= worstHealth {
 			o.candidates = append(o.candidates, candidate)
 		}
 	}

@@ -66,11 +66,16 @@ func (r *Reader) ReadManifest(ctx context.Context, placement *video.Placement, p
 
 // ReadObject returns one object, verified against the manifest. The caller must release it.
 func (r *Reader) ReadObject(ctx context.Context, placement *video.Placement, layout *Layout, objectIndex int, priority Priority) (*buffer.Buffer, error) {
+	return r.readObject(ctx, placement, layout, objectIndex, priority, 0)
+}
+
+func (r *Reader) readObject(ctx context.Context, placement *video.Placement, layout *Layout, objectIndex int, priority Priority, suspected selection.FragmentSet) (*buffer.Buffer, error) {
 	operation, err := r.startBlockOperation(placement, layout, objectIndex, priority)
 	if err != nil {
 		return nil, err
 	}
 	defer operation.finish()
+	operation.suspected = suspected
 	operation.output = buffer.Get(video.DataFragments * operation.getFragmentSize())
 	object, err := operation.receiveObject(ctx, layout.Manifest.Objects[objectIndex])
 	if err != nil {
@@ -91,7 +96,8 @@ func (r *Reader) ReadBlock(ctx context.Context, placement *video.Placement, layo
 	if !errors.Is(err, ErrUnavailable) {
 		return block, err
 	}
-	object, err := r.ReadObject(ctx, placement, layout, objectIndex, priority)
+	// Every healthy copy of the fragment has failed or is late, and would delay this read again.
+	object, err := r.readObject(ctx, placement, layout, objectIndex, priority, 1<<fragment)
 	if err != nil {
 		return nil, err
 	}
