@@ -15,6 +15,7 @@ import (
 	"strings"
 
 	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/platform/digest"
 )
 
@@ -29,6 +30,9 @@ type UploadOptions struct {
 	Precondition Precondition
 	// PublicPatterns (api.PublicPatterns) select unreferenced files of a package that viewers may fetch.
 	PublicPatterns []string
+	// SourceName is the file name or relative path from which the ID was derived. If the ID ends with
+	// its hash, it is stored so that SearchVideos finds its words. Otherwise it is ignored.
+	SourceName string
 	// OnProgress receives the number of bytes sent. It decreases when an attempt is repeated.
 	OnProgress func(sentBytes int64)
 }
@@ -153,6 +157,9 @@ func (c *Client) putVideo(ctx context.Context, gateway, id string, call request,
 		return err
 	}
 	query := url.Values{"public": options.PublicPatterns}
+	if name := video.SelectSourceName(id, options.SourceName); name != "" {
+		query.Set("source_name", name)
+	}
 	if options.SegmentBytes != 0 {
 		query.Set("segment_bytes", strconv.Itoa(options.SegmentBytes))
 	}

@@ -116,5 +116,5 @@ func (i *importer) stageTitle(ctx context.Context, title *discovery.Title, direc
 			return i.bucket.DownloadFile(ctx, member.File, files[index].Path, func(byteCount int64) { updateBar(receivedBytes.Add(byteCount)) })
 		})
 	}
-	return newUploadJob(title.ID, directory, files), group.Wait()
+	return newUploadJob(title, directory, files), group.Wait()
 }

@@ -27,17 +27,18 @@ const sourcePollInterval = 10 * time.Millisecond
 
 // uploadJob is the file or directory at path or, if there are any, an archive of files.
 type uploadJob struct {
-	id, path string
-	files    []client.ArchiveFile
-	err      error // why it cannot be uploaded
+	id, path   string
+	sourceName string // client.UploadOptions.SourceName
+	files      []client.ArchiveFile
+	err        error // why it cannot be uploaded
 }
 
 // newUploadJob takes a single file without a Name for an upload that is no archive.
-func newUploadJob(id, path string, files []client.ArchiveFile) uploadJob {
+func newUploadJob(title *discovery.Title, path string, files []client.ArchiveFile) uploadJob {
 	if len(files) == 1 && files[0].Name == "" {
-		return uploadJob{id: id, path: files[0].Path}
+		return uploadJob{id: title.ID, sourceName: title.SourceName, path: files[0].Path}
 	}
-	return uploadJob{id: id, path: path, files: files}
+	return uploadJob{id: title.ID, sourceName: title.SourceName, path: path, files: files}
 }
 
 // isOtherVideoFile reports whether name is a video file other than the one that info describes.
@@ -65,7 +66,7 @@ func (c *UploadCommand) listJobs(ctx context.Context, directory discovery.Direct
 		for _, member := range title.Members {
 			files = append(files, client.ArchiveFile{Name: member.Path, Path: directory.GetPath(member.Name)})
 		}
-		job := newUploadJob(title.ID, directory.GetPath(title.Name), files)
+		job := newUploadJob(title, directory.GetPath(title.Name), files)
 		job.err = title.Err
 		mutex.Lock()
 		defer mutex.Unlock()

@@ -95,9 +95,8 @@ func (c *UploadCommand) Run(ctx context.Context, connection *client.Client) erro
 	case isTree && !c.Force:
 		err = c.checkSinglePackage(ctx, job.path)
 	case c.Path == "":
-		var name string
-		name, err = getBaseName(job.path)
-		job.id = video.DeriveID(c.Prefix, name, info.IsDir() || c.KeepExtension)
+		job.sourceName, err = getBaseName(job.path)
+		job.id = video.DeriveID(c.Prefix, job.sourceName, info.IsDir() || c.KeepExtension)
 	}
 	if err != nil {
 		return err
@@ -178,7 +177,7 @@ func (c *UploadCommand) sendSource(ctx context.Context, connection *client.Clien
 	}
 	updateBar, removeBar := display.addBar(job.id, input.size)
 	defer removeBar()
-	options := client.UploadOptions{SegmentBytes: int(c.SegmentBytes), Precondition: precondition, PublicPatterns: patterns, OnProgress: updateBar}
+	options := client.UploadOptions{SegmentBytes: int(c.SegmentBytes), Precondition: precondition, PublicPatterns: patterns, SourceName: job.sourceName, OnProgress: updateBar}
 	switch {
 	case job.path == "-":
 		return connection.UploadStream(ctx, job.id, os.Stdin, options)

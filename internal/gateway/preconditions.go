@@ -84,7 +84,7 @@ func (g *gateway) checkPrecondition(ctx context.Context, id string, precondition
 
 // parseUploadRequest validates a PUT before its body is read.
 func (g *gateway) parseUploadRequest(request *http.Request, id string, precondition video.Precondition) (upload ingest.Request, err error) {
-	upload = ingest.Request{ID: id, Precondition: precondition, PublicPatterns: request.URL.Query()["public"]}
+	upload = ingest.Request{ID: id, Precondition: precondition, PublicPatterns: request.URL.Query()["public"], SourceName: request.URL.Query().Get("source_name")}
 	if upload.SegmentBytes, err = parsePositiveParameter(request, "segment_bytes", 0); err != nil {
 		return upload, err
 	}

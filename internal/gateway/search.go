@@ -27,7 +27,7 @@ func (g *gateway) searchVideos(writer http.ResponseWriter, request *http.Request
 		return err
 	}
 	limits := catalog.FilterLimits{MatchCount: min(limit, maxSearchLimit), ScannedCount: maxSearchedIDs, Duration: maxSearchDuration}
-	found, err := g.catalog.FilterVideos(request.Context(), request.URL.Query().Get("after"), query.Matches, limits)
+	found, err := g.catalog.FilterVideos(request.Context(), request.URL.Query().Get("after"), query.MatchesVideo, limits)
 	if err != nil {
 		return err
 	}

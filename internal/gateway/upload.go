@@ -164,6 +164,9 @@ func (g *gateway) ingestAsset(ctx context.Context, upload ingest.Request, source
 	if err := g.waitForRegistry(ctx); err != nil {
 		return nil, err
 	}
+	if upload.SourceName != "" && cluster.GetLowestFormatLevel(g.registry.Load().nodes) < cluster.SourceNameFormatLevel {
+		upload.SourceName = ""
+	}
 	result, err := g.uploader.Upload(ctx, upload, source, size, func(source io.ReaderAt) (*media.Asset, error) {
 		asset, err := open(source)
 		if isConversion := upload.Origin != (video.Version{}); err == nil {

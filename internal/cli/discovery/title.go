@@ -38,6 +38,8 @@ type Member struct {
 // Title is the files of one video.
 type Title struct {
 	ID string
+	// SourceName is the argument of video.DeriveID, or empty for a mapped ID.
+	SourceName string
 	// Name is that of the title's directory, playlist or file.
 	Name    string
 	Members []Member

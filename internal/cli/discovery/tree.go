@@ -82,7 +82,9 @@ func (w *walker) walkTree(ctx context.Context, directory string) error {
 	return nil
 }
 
-func (w *walker) newTitle(name string) *Title { return &Title{ID: w.deriveID(name), Name: name} }
+func (w *walker) newTitle(name string) *Title {
+	return &Title{ID: w.deriveID(name), SourceName: w.getSourceName(name), Name: name}
+}
 
 // division assigns the files of a tree to presentations.
 type division struct {

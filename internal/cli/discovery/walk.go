@@ -90,7 +90,11 @@ func (w *walker) isInShard(key string) bool {
 
 func (w *walker) deriveID(name string) string {
 	keepsExtension := w.KeepExtension || isDirectoryName(name) || !w.AcceptsAnyFile && !HasVideoExtension(name) && !IsPlaylist(name)
-	return video.DeriveID(w.Prefix, cmp.Or(strings.TrimSuffix(name, "/"), w.RootName), keepsExtension)
+	return video.DeriveID(w.Prefix, w.getSourceName(name), keepsExtension)
+}
+
+func (w *walker) getSourceName(name string) string {
+	return cmp.Or(strings.TrimSuffix(name, "/"), w.RootName)
 }
 
 func (w *walker) startDirectory(ctx context.Context, directory string) {
@@ -196,7 +200,7 @@ func (w *walker) visitIfVideo(ctx context.Context, file File, aliasIDs map[strin
 		isVideo = err != nil || media.HasVideoSignature(header)
 	}
 	if isVideo {
-		w.VisitTitle(&Title{ID: w.deriveID(file.Name), Name: file.Name, Members: []Member{{File: file}}, AliasIDs: aliasIDs, Err: err})
+		w.VisitTitle(&Title{ID: w.deriveID(file.Name), SourceName: file.Name, Name: file.Name, Members: []Member{{File: file}}, AliasIDs: aliasIDs, Err: err})
 	}
 	return isVideo
 }

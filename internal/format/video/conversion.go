@@ -10,6 +10,6 @@ func (r *Record) GetPublicVersion() Version { return cmp.Or(r.Origin, r.Version)
 
 // OrderDirectlyAfter gives a conversion a commit order between that of origin and that of any later upload.
 func (r *Record) OrderDirectlyAfter(origin *Record) {
-	r.FirstCreatedAt = origin.FirstCreatedAt
+	r.FirstCreatedAt, r.SourceName = origin.FirstCreatedAt, origin.SourceName
 	r.CreatedAt, r.Generation = origin.CreatedAt, origin.GetCommitOrder()+commitOrderStep/2
 }

@@ -7,34 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestQueryFindsEveryWordOfAFileName(t *testing.T) {
-	for bugName, test := range map[string]struct{ text, fileName string }{
-		"search_misses_accented_names":             {"Lodz", "Łódź nocą.mp4"},
-		"search_misses_accented_names/punctuation": {"Lodz", "Łódź (2020).mp4"},
-		"search_misses_accented_names/step_limit":  {"Zazolc", "Zażółć to.mp4"},
-		"search_misses_non_latin_word":             {"Москва", "Москва зимой.mp4"},
-	} {
-		t.Run(bugName, func(t *testing.T) {
-			query, err := ParseQuery(test.text)
-			require.NoError(t, err)
-			if id := DeriveID("", test.fileName, false); !query.Matches(id) {
-				t.Skipf("known issue %s: text=%q does not match id=%q", bugName, test.text, id)
-			}
-		})
-	}
-}
-
-func TestQueryTellsDroppedLettersApart(t *testing.T) {
-	query, err := ParseQuery("Łódź")
-	require.NoError(t, err)
-	for _, fileName := range []string{"Łódź nocą.mp4", "Łódź Москва.mp4"} {
-		require.True(t, query.Matches(DeriveID("", fileName, false)), fileName)
-	}
-	if id := DeriveID("", "Фильм d.mp4", false); query.Matches(id) {
-		t.Skipf("known issue search_matches_other_dropped_letters: text=Łódź matches id=%q", id)
-	}
-}
-
 func TestManyWildcardHidesKeepOtherFilesPublic(t *testing.T) {
 	patterns := []string{"poster.jpg"}
 	for index := range MaxWildcardPatternCount + 1 {

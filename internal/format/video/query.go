@@ -45,6 +45,8 @@ type Query struct {
 	words []queryWord
 	// derivedIDs are the text's IDs as a file name with and without an extension.
 	derivedIDs []string
+	// foldedWords are the results of foldText, in any script.
+	foldedWords []string
 }
 
 type queryWord struct {
@@ -72,6 +74,9 @@ func ParseQuery(text string) (*Query, error) {
 	isSeparator := func(character rune) bool { return !unicode.In(character, unicode.Letter, unicode.Number, unicode.Mark) }
 	for field := range strings.FieldsFuncSeq(norm.NFC.String(text), isSeparator) {
 		query.words = append(query.words, parseQueryWord(field))
+		if folded := foldText(field); folded != "" {
+			query.foldedWords = append(query.foldedWords, folded)
+		}
 	}
 	if !slices.ContainsFunc(query.words, func(word queryWord) bool { return word.asciiCount > 0 }) {
 		query.words = nil // They would match every hashed ID.
@@ -96,12 +101,16 @@ func parseQueryWord(text string) (word queryWord) {
 
 // Matches reports whether the query selects id. It is safe for concurrent use.
 func (q *Query) Matches(id string) bool {
+	return q.matchesDerivedID(id) || q.matchesWords(id) || hasHashSuffix(id) && matchesRestoredName(q.text, id)
+}
+
+func (q *Query) matchesDerivedID(id string) bool {
 	for _, derived := range q.derivedIDs {
 		if id == derived || strings.HasSuffix(id, derived) && hasHashSuffix(derived) {
 			return true
 		}
 	}
-	return q.matchesWords(id) || hasHashSuffix(id) && matchesRestoredName(q.text, id)
+	return false
 }
 
 func (q *Query) matchesWords(id string) bool {

@@ -59,6 +59,8 @@ type Record struct {
 	// FirstCreatedAt is the CreatedAt of the first version since the ID was last deleted. It is zero if
 	// that version was committed before all nodes had cluster.FirstCreationFormatLevel.
 	FirstCreatedAt time.Time
+	// SourceName is the name whose hash ends the ID, or empty; see SelectSourceName. Later versions inherit it.
+	SourceName string `cbor:",omitempty"`
 	// ExpiresAt is zero for the current version. A replaced version is retained until then.
 	ExpiresAt time.Time
 	// ReplicaSection is the catalog's encoding of a Placement's runs and read replicas. It is here so

@@ -13,6 +13,8 @@ import (
 // Request holds the parameters of an upload, whichever protocol carries its bytes.
 type Request struct {
 	ID string
+	// SourceName is ignored unless video.SelectSourceName accepts it.
+	SourceName string
 	// SegmentBytes is 0 for a real video.
 	SegmentBytes int
 	Precondition video.Precondition

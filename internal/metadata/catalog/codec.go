@@ -21,6 +21,8 @@ const (
 	convertedRecordFormat = 4
 	// firstCreationFlag, in a record's format, adds a varint after the homes: CreatedAt minus FirstCreatedAt.
 	firstCreationFlag = 0x20
+	// sourceNameFlag adds the length and the bytes of Record.SourceName after the other varints.
+	sourceNameFlag = 0x40
 )
 
 // The options are constant and valid, so EncMode returns no error.
@@ -79,6 +81,10 @@ func encodeRecord(record *video.Record) string {
 		encoded[0] |= firstCreationFlag
 		encoded = binary.AppendUvarint(encoded, encodeTime(record.CreatedAt)-encodeTime(record.FirstCreatedAt))
 	}
+	if record.SourceName != "" {
+		encoded[0] |= sourceNameFlag
+		encoded = append(binary.AppendUvarint(encoded, uint64(len(record.SourceName))), record.SourceName...)
+	}
 	if record.IsConverted() {
 		encoded[0] += convertedRecordFormat - recordFormat
 		encoded = append(encoded, record.Origin[:]...)
@@ -93,7 +99,7 @@ func encodeRecord(record *video.Record) string {
 func decodeRecord(entry *mvccpb.KeyValue, record *video.Record) error {
 	var format byte
 	if len(entry.Value) > 0 {
-		format = entry.Value[0] &^ (replicaSectionFlag | firstCreationFlag)
+		format = entry.Value[0] &^ (replicaSectionFlag | firstCreationFlag | sourceNameFlag)
 	}
 	originBytes := 0
 	if format == convertedRecordFormat {
@@ -107,6 +113,10 @@ func decodeRecord(entry *mvccpb.KeyValue, record *video.Record) error {
 		fieldCount++
 	}
 	offset, err := readVarints(entry, recordHeaderBytes, fields[:fieldCount])
+	if err != nil {
+		return err
+	}
+	sourceName, offset, err := readSourceName(entry, offset)
 	if err != nil {
 		return err
 	}
@@ -127,6 +137,7 @@ func decodeRecord(entry *mvccpb.KeyValue, record *video.Record) error {
 		ObjectCount:      int(fields[5]),
 		FragmentBytes:    int64(fields[6]),
 		Generation:       fields[7],
+		SourceName:       sourceName,
 		ReplicaSection:   string(entry.Value[end:]),
 	}
 	if hasFirstCreation {
@@ -137,6 +148,21 @@ func decodeRecord(entry *mvccpb.KeyValue, record *video.Record) error {
 		record.Homes[index] = video.Copy{Node: video.NodeID(fields[8+2*index]), Fragment: uint8(index), ID: video.CopyID(fields[9+2*index])}
 	}
 	return nil
+}
+
+// readSourceName returns the name at offset, if the record's format has one, and the offset after it.
+func readSourceName(entry *mvccpb.KeyValue, offset int) (name string, end int, err error) {
+	if entry.Value[0]&sourceNameFlag == 0 {
+		return "", offset, nil
+	}
+	var length [1]uint64
+	if offset, err = readVarints(entry, offset, length[:]); err != nil {
+		return "", 0, err
+	} else if length[0] > uint64(len(entry.Value)-offset) {
+		return "", 0, newValueDecodeError(entry, "record %q has a source name of %d bytes, expected at most %d", length[0], len(entry.Value)-offset)
+	}
+	end = offset + int(length[0])
+	return string(entry.Value[offset:end]), end, nil
 }
 
 // encodeCopies returns about 15 bytes for each copy. Every start of the video reads them.

@@ -35,6 +35,23 @@ func TestRecordRoundTripAndTruncation(t *testing.T) {
 	require.ErrorContains(t, decodeRecord(entry, &decoded), "has format [9], expected [1]")
 }
 
+func TestConvertedRecordKeepsItsSourceName(t *testing.T) {
+	origin, record := newMovedRecord(), newMovedRecord()
+	origin.SourceName, origin.FirstCreatedAt = "Москва зимой", origin.CreatedAt.Add(-time.Hour)
+	record.Origin = origin.Version
+	record.OrderDirectlyAfter(origin)
+	require.Equal(t, origin.SourceName, record.SourceName)
+	for _, record.ReplicaSection = range []string{"", "\x01"} {
+		entry := &mvccpb.KeyValue{Key: []byte(formatRecordKey(record)), Value: []byte(encodeRecord(record))}
+		var decoded video.Record
+		require.NoError(t, decodeRecord(entry, &decoded))
+		require.Equal(t, *record, decoded)
+		for length := range entry.Value {
+			require.Error(t, decodeRecord(&mvccpb.KeyValue{Key: entry.Key, Value: entry.Value[:length]}, &decoded), "length %d", length)
+		}
+	}
+}
+
 // Changing the hash would hide every stored video.
 func TestShardHashIsStable(t *testing.T) {
 	client := &Catalog{shards: make([]*shard, 16)}

@@ -67,6 +67,9 @@ func (v currentVersion) isDeleted(retained *video.Record) bool {
 // ExpiresAt it sets. Every upload and rollback passes through it.
 func (v currentVersion) replace(next *change, successor *video.Record, now time.Time, retainFor time.Duration) {
 	successor.OrderAfter(v.record, now)
+	if successor.SourceName == "" && v.record != nil {
+		successor.SourceName = v.record.SourceName
+	}
 	v.swap(next, successor, now.Add(retainFor))
 }
 

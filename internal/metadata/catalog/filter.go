@@ -33,15 +33,14 @@ type FilterResult struct {
 }
 
 // FilterVideos returns, in ID order, the current versions whose ID is greater than after and
-// satisfies isMatch, which is called concurrently. It reads the records of the matches only.
-func (c *Catalog) FilterVideos(ctx context.Context, after string, isMatch func(id string) bool, limits FilterLimits) (result FilterResult, err error) {
+// satisfies isMatch, which is called concurrently. It reads the extra copies of the matches only.
+func (c *Catalog) FilterVideos(ctx context.Context, after string, isMatch func(id, sourceName string) bool, limits FilterLimits) (result FilterResult, err error) {
 	var matchedIDs []string
 	startedAt := time.Now()
 	for pageSize := firstFilterPageSize; ; pageSize = min(2*pageSize, maxFilterPageSize) {
 		pages, matches := make([][]string, len(c.shards)), make([][]string, len(c.shards))
 		err := c.forEachShard(ctx, func(ctx context.Context, shard *shard) (err error) {
-			pages[shard.index], err = shard.listVideoIDs(ctx, after, pageSize)
-			matches[shard.index] = slices.DeleteFunc(slices.Clone(pages[shard.index]), func(id string) bool { return !isMatch(id) })
+			pages[shard.index], matches[shard.index], err = shard.listVideoIDs(ctx, after, pageSize, isMatch)
 			return err
 		})
 		if err != nil {
@@ -79,17 +78,21 @@ func countThrough(sortedIDs []string, last string) int {
 	return count
 }
 
-func (s *shard) listVideoIDs(ctx context.Context, after string, limit int) ([]string, error) {
+func (s *shard) listVideoIDs(ctx context.Context, after string, limit int, isMatch func(id, sourceName string) bool) (ids, matchedIDs []string, err error) {
 	keys := getPrefixRange(currentPrefix)
 	keys.start += after + "\x00"
-	request := keys.newRequest()
-	request.KeysOnly = true
-	entries, err := s.readPage(ctx, request, limit)
-	ids := make([]string, len(entries))
+	entries, err := s.readPage(ctx, keys.newRequest(), limit)
+	ids = make([]string, len(entries))
 	for index, entry := range entries {
-		ids[index] = parseVideoID(entry.Key)
+		var record video.Record
+		if len(entry.Value) > 0 && entry.Value[0]&sourceNameFlag != 0 {
+			_ = decodeRecord(entry, &record) // An undecodable record fails only a filter that its ID satisfies.
+		}
+		if ids[index] = parseVideoID(entry.Key); isMatch(ids[index], record.SourceName) {
+			matchedIDs = append(matchedIDs, ids[index])
+		}
 	}
-	return ids, err
+	return ids, matchedIDs, err
 }
 
 // getExistingVideos returns the current versions of ids, omitting those that have been deleted.

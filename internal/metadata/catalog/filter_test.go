@@ -30,7 +30,7 @@ func TestContinuedFiltersScanEveryIDOnce(t *testing.T) {
 	ids := loadNumberedVideos(t, client, 1000)
 	for range 20 {
 		text := fmt.Sprint(10 + random.IntN(200))
-		isMatch := func(id string) bool { return strings.Contains(id, text) }
+		isMatch := func(id, _ string) bool { return strings.Contains(id, text) }
 		limits := catalog.FilterLimits{MatchCount: 1 + random.IntN(30), ScannedCount: 1 + random.IntN(1200), Duration: time.Duration(random.IntN(2)) * time.Hour}
 		actual, scannedCount := []string{}, 0
 		for after := ""; scannedCount == 0 || after != ""; {
@@ -48,7 +48,7 @@ func TestContinuedFiltersScanEveryIDOnce(t *testing.T) {
 			}
 		}
 		require.Equal(t, len(ids), scannedCount)
-		require.Equal(t, slices.DeleteFunc(slices.Clone(ids), func(id string) bool { return !isMatch(id) }), actual, "text=%q limits=%+v", text, limits)
+		require.Equal(t, slices.DeleteFunc(slices.Clone(ids), func(id string) bool { return !isMatch(id, "") }), actual, "text=%q limits=%+v", text, limits)
 	}
 }
 
@@ -59,7 +59,7 @@ func BenchmarkFilterVideos(b *testing.B) {
 	query, err := video.ParseQuery("penguins")
 	require.NoError(b, err)
 	for b.Loop() {
-		result, err := client.FilterVideos(b.Context(), "", query.Matches, catalog.FilterLimits{MatchCount: 1, ScannedCount: 2 * videoCount, Duration: time.Hour})
+		result, err := client.FilterVideos(b.Context(), "", query.MatchesVideo, catalog.FilterLimits{MatchCount: 1, ScannedCount: 2 * videoCount, Duration: time.Hour})
 		require.NoError(b, err)
 		require.Equal(b, videoCount, result.ScannedCount)
 	}

@@ -39,7 +39,8 @@ const (
 	ReceiptFormatLevel       = 3 // every gateway stores the receipts of writes
 	CountLogFormatLevel      = 3 // the log of view counts
 	PathDigestFormatLevel    = 3 // video.BuildDigestPatterns
-	FormatLevel              = 3
+	SourceNameFormatLevel    = 4 // video.Record.SourceName
+	FormatLevel              = 4
 )
 
 // Node is the registration of a storage node, gateway or controller.

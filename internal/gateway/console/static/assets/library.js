@@ -25,7 +25,7 @@ function createVideoRow(video, onDelete) {
 /** Says how far the search has got. @param {VideoSearch} search */
 function describeProgress({ text, videos, isScanning, scanAfter, scannedCount }) {
   if (!text) return videos.size > 0 ? "" : "No videos yet.";
-  const hint = videos.size === 0 && /(?!\p{ASCII})\p{Letter}/u.test(text) ? " IDs have only ASCII letters: for a name in another script, search for the whole file name." : "";
+  const hint = videos.size === 0 && /(?!\p{ASCII})\p{Letter}/u.test(text) ? " If a video was uploaded without its name, as in v0.6.0, search for the whole file name." : "";
   if (scanAfter === undefined) return `${videos.size > 0 ? `${formatCount(videos.size, "video")} found` : `No ID matches “${text}”`}. Searched the whole catalog of ${formatCount(scannedCount, "ID")}.${hint}`;
   if (!isScanning || scanAfter === "") return `Listed IDs that start with “${text}”.`;
   return `Listed all IDs that start with “${text}”, and searched within the first ${formatCount(scannedCount, "ID")}, up to ${scanAfter}.`;

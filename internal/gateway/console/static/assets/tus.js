@@ -93,7 +93,8 @@ async function findOrCreateUpload({ file, id, precondition, signal }, attempts, 
   } catch (error) {
     if (!hasStatus(error, 404)) throw error;
   }
-  const headers = { ...tusHeader, ...attempts.formatHeaders(), ...precondition, "Upload-Length": String(file.size), "Upload-Metadata": `id ${btoa(id)},repr_digest ${btoa(formatDigestField(digest))}` };
+  const metadata = `id ${btoa(id)},repr_digest ${btoa(formatDigestField(digest))},source_name ${btoa(String.fromCharCode(...new TextEncoder().encode(file.name)))}`;
+  const headers = { ...tusHeader, ...attempts.formatHeaders(), ...precondition, "Upload-Length": String(file.size), "Upload-Metadata": metadata };
   const path = (await sendRequest("/v1/uploads/", { method: "POST", headers, signal })).headers.get("Location") ?? "";
   localStorage.setItem(resumeKey, path);
   return { path, offset: 0 };
