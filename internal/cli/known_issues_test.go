@@ -19,7 +19,6 @@ import (
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/client"
 	"github.com/sovira/vodstore/internal/format/media/hlspackage"
-	"github.com/sovira/vodstore/internal/format/video"
 )
 
 const oneSegmentPlaylist = "#EXTM3U\n#EXT-X-TARGETDURATION:4\n#EXTINF:4,\n0.ts\n#EXT-X-ENDLIST\n"
@@ -73,20 +72,4 @@ func TestArchiveUploadPlaysNoOtherTitle(t *testing.T) {
 		t.Skip("known issue package_plays_nested_trailer: the upload of a tar archive is not checked for other titles")
 	}
 	require.Equal(t, "index.m3u8", entry.Path)
-}
-
-func TestUploadFromStandardInputPublishesBracketedName(t *testing.T) {
-	input, err := os.Open(writeArchive(t, map[string]string{"index.m3u8": oneSegmentPlaylist, "0.ts": "film", "still[1].jpg": "public", "still1.jpg": "hidden"}))
-	require.NoError(t, err)
-	defer input.Close()
-	defer func(original *os.File) { os.Stdin = original }(os.Stdin)
-	os.Stdin = input
-	_, patterns, err := captureUpload(t, &UploadCommand{Path: "-", Public: []string{"still[1].jpg"}})
-	require.NoError(t, err)
-	public, err := video.ParsePublicFiles(patterns)
-	require.NoError(t, err)
-	if public.Contains("still1.jpg") {
-		t.Skip("known issue bracketed_name_is_not_hidden: for standard input, --public 'still[1].jpg' publishes still1.jpg")
-	}
-	require.True(t, public.Contains("still[1].jpg"))
 }

@@ -49,7 +49,7 @@ func selectsAnyFile(patterns []string, files []api.UnreferencedFile) bool {
 	return err == nil && slices.ContainsFunc(files, func(file api.UnreferencedFile) bool { return selected.Contains(file.Path) })
 }
 
-// resolveArchivePatterns is resolveLiteralPatterns for the files of s. It returns patterns if s is standard input or no tar archive.
+// resolveArchivePatterns is resolveLiteralPatterns for the files of s. It returns patterns if s has no content or is no tar archive.
 func (s *source) resolveArchivePatterns(patterns []string) ([]string, error) {
 	if s.content == nil || !slices.ContainsFunc(patterns, isAmbiguousPattern) {
 		return patterns, nil

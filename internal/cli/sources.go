@@ -144,6 +144,8 @@ type source struct {
 	size                  int64
 	modifiedAt            time.Time
 	close, checkUnchanged func() error
+	// stream is set only for standard input, which has content only if it was spooled.
+	stream io.Reader
 }
 
 // ReadAt withholds the last bytes of a source that has changed, so that no gateway commits it.
@@ -221,7 +223,7 @@ func newArchiveSource(archive *client.Archive, err error) (*source, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &source{archive, archive.Size(), archive.ModifiedAt, func() error { return nil }, archive.CheckUnchanged}, nil
+	return &source{archive, archive.Size(), archive.ModifiedAt, func() error { return nil }, archive.CheckUnchanged, nil}, nil
 }
 
 func openSource(path string) (*source, error) {
@@ -241,5 +243,5 @@ func openSource(path string) (*source, error) {
 			return err
 		}
 		return filestate.CheckUnchanged(path, info, current)
-	}}, err
+	}, nil}, err
 }

@@ -147,13 +147,18 @@ func (c *UploadCommand) upload(ctx context.Context, connection *client.Client, d
 	if job.err != nil {
 		return result, job.err
 	}
-	input := &source{}
+	var input *source
+	if job.path == "-" {
+		input, err = openStream(ctx, os.Stdin, c.Public)
+	} else {
+		input, err = job.openSource()
+	}
+	if err != nil {
+		return result, err
+	}
+	defer input.close() //nolint:errcheck // The file is only read.
 	var identical *api.Video
 	if job.path != "-" {
-		if input, err = job.openSource(); err != nil {
-			return result, err
-		}
-		defer input.close() //nolint:errcheck // The file is only read.
 		if identical, result.Skipped, err = c.findIdentical(ctx, connection, job.id, input); result.Skipped || err != nil {
 			result.Video = identical
 			return result, err
@@ -180,7 +185,7 @@ func (c *UploadCommand) sendSource(ctx context.Context, connection *client.Clien
 	options := client.UploadOptions{SegmentBytes: int(c.SegmentBytes), Precondition: precondition, PublicPatterns: patterns, SourceName: job.sourceName, OnProgress: updateBar}
 	switch {
 	case job.path == "-":
-		return connection.UploadStream(ctx, job.id, os.Stdin, options)
+		return connection.UploadStream(ctx, job.id, input.stream, options)
 	case input.size < int64(c.ResumableBytes):
 		return connection.Upload(ctx, job.id, input, input.size, options)
 	}

@@ -8,9 +8,11 @@
 
 **Fix** The command line also reads an argument in its literal form, in which only `*` is special. A hide and an exclusion apply both forms, which needs no listing and so covers retained and unreadable versions.
 A publish uses the literal form instead if that matches a file of the package. The API and stored patterns are unchanged.
+If the forms differ, a tar archive from standard input is copied to a temporary file, so that it can be listed before the request.
 
-**Test** `TestPatternSelectsBracketedName` in `internal/cli`. The bug is open for `--public` with standard input, which `TestUploadFromStandardInputPublishesBracketedName` shows.
+**Test** `TestPatternSelectsBracketedName` and `TestUploadFromStandardInputPublishesBracketedName` in `internal/cli`.
 
-**Cost** A hide of `still[1].jpg` still hides `still1.jpg` too, and prints it. A publish falls back to the class in a package without the literal name, and for standard input, which cannot be listed before the request.
+**Cost** A hide of `still[1].jpg` still hides `still1.jpg` too, and prints it. A publish falls back to the class in a package without the literal name.
+With `[`, `?` or `\` in `--public`, an archive from standard input needs its size in `TMPDIR`, and its upload starts after its last byte.
 
 **What failed** Rejected without a trial: always escaping brackets, because a script that hides `[0-9]*.jpg` would silently stop hiding; and matching literally in the gateway, which would publish more files of stored patterns.
