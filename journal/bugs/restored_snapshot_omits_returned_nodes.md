@@ -1,12 +1,19 @@
-# A snapshot's roster omits the removed nodes that have returned since
+# A snapshot's roster omitted the removed nodes that had returned since
 
 **Found by** a model-run check of the fix for [restored_snapshot_publishes_stale_roster](restored_snapshot_publishes_stale_roster.md).
 
 **Symptom.** 16 of 28 storage nodes were removed, a snapshot of the external etcd was taken, and the nodes returned with their disks and were undrained. The snapshot was restored while the controller ran, which the procedure excludes.
-After `catalog rebuild`, 24 and 27 of 65 acknowledged videos got 404 in two runs, and health was `ok`. With the controller stopped, none did.
+After `catalog rebuild`, 24 and 27 of 65 acknowledged videos got 404 in two runs, and health was `ok`. With the controller stopped, none did. In a test, nodes that had been declared lost had the same effect.
 
-**Cause.** The snapshot has assigned those IDs, so the storage nodes accept its roster as their removal, and the rebuild does not wait for them.
+**Cause.** The snapshot has assigned those IDs, so the storage nodes accepted its roster as their removal, and the rebuild did not wait for them.
 
-**Fix.** Open, and none was implemented. Rosters have no order. The catalog's revision cannot provide one, because a restored snapshot reaches the lost revisions again.
+**Fix.** The controller records each return in the catalog and in the roster, before the node counts toward a quorum. A storage node keeps a name if the sender lacks one of its returns, and all names if the sender's incarnation precedes the last rebuild.
+A rebuild lists every node that a roster has, so each incarnation begins without returns. The names in memory, from which a gateway without metadata learns of new nodes, now follow the same rules as those on disk.
 
-**Test.** `TestRebuildAwaitsTheNodesThatReturnedAfterARestoredSnapshot` is an expected failure.
+**Test.** `TestRebuildAwaitsTheNodesThatReturnedAfterARestoredSnapshot` and `TestOutdatedRosterRemovesNoNameFromMemory` failed before.
+As an expected failure, the first had built its snapshot separately, without any return. It now restores a real snapshot, in six histories.
+
+**Cost.** One more read in each of the publisher's checks, and about 25 bytes in the catalog and in each roster for each return. The controller and the storage nodes must be upgraded.
+If the clocks stepped back, a lost node can know a higher incarnation than the catalog. Its roster then keeps removed nodes, and the next rebuild counts them as unread.
+
+**What failed.** The catalog's revision cannot order rosters, because a restored snapshot reaches the lost revisions again. A counter of returns has the same defect.

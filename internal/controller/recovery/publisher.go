@@ -32,7 +32,6 @@ type Publisher struct {
 	rosterSessions map[video.NodeID]uint64 // in which each node received roster
 	published      map[video.NodeID]witnessState
 	isUnwritable   map[video.NodeID]bool // according to the last attempt to send it markers
-	isRelisted     map[video.NodeID]bool // although a view may still have IsUnlisted
 	renewedAt      time.Time
 	pacer          loop.Pacer
 	// witnesses has the nodes of the last ring whose markers were published, and of all later rings.
@@ -157,11 +156,11 @@ func (p *Publisher) hasRosterQuorum(view *health.View, limit catalog.RosterLimit
 // confirmListedNodes clears IsUnlisted of the nodes that the roster lists again, once every rebuild would wait for them.
 func (p *Publisher) confirmListedNodes(ctx context.Context, view *health.View) error {
 	for _, server := range view.Registered {
-		if !server.IsUnlisted || !p.isRelisted[server.ID] || !p.hasRosterQuorum(view, p.Catalog.GetRosterLimit()) {
+		if !server.IsUnlisted || !slices.Contains(p.roster.Returns, newNodeReturn(server)) || !p.hasRosterQuorum(view, p.Catalog.GetRosterLimit()) {
 			continue
 		}
 		_, err := p.Catalog.UpdateNode(ctx, server.Name, func(stored *cluster.Node) error {
-			stored.IsUnlisted = stored.IsUnlisted && stored.ID != server.ID
+			stored.IsUnlisted = stored.IsUnlisted && (stored.ID != server.ID || stored.Revision != server.Revision)
 			return nil
 		})
 		if err != nil && !errors.Is(err, catalog.ErrNotFound) {
@@ -187,28 +186,46 @@ func (p *Publisher) updateRoster(ctx context.Context, view *health.View) error {
 	}
 	roster := cluster.Roster{Names: map[video.NodeID]string{}, Limit: video.NodeID(p.Catalog.GetRosterLimit()), DiscardedLogs: state.DiscardedLogs}
 	roster.RebuiltIncarnation = &fence.Incarnation
+	if roster.Returns, err = p.Catalog.ListNodeReturns(ctx, fence.Incarnation); err != nil {
+		return err
+	}
 	for id, name := range state.UnreadNodes {
 		if !slices.Contains(state.LostNodes, id) && !slices.ContainsFunc(view.Registered, func(server *health.Server) bool { return server.Name == name }) {
 			roster.Names[id] = name
 		}
 	}
+	var newReturns []cluster.NodeReturn
 	for _, server := range view.Registered {
 		roster.LastNodeID = max(roster.LastNodeID, server.ID)
+		hasReturned := slices.ContainsFunc(roster.Returns, func(entry cluster.NodeReturn) bool { return entry.ID == server.ID })
 		// A backup's IsUnlisted is outdated if the last rebuild has expected the node.
-		if server.IsUnlisted && (server.IsUp() || !server.IsLeaving() || slices.Contains(state.AppliedNodes, server.ID)) {
-			setEntry(&p.isRelisted, server.ID, true)
+		if server.IsUnlisted && !hasReturned && !server.IsUp() && server.IsLeaving() && !slices.Contains(state.AppliedNodes, server.ID) {
+			continue
 		}
-		if !server.IsUnlisted || p.isRelisted[server.ID] {
-			roster.Names[server.ID] = server.Name
+		roster.Names[server.ID] = server.Name
+		// A lost node that starts on empty directories gets its ID without IsUnlisted.
+		if server.IsUnlisted && !slices.Contains(roster.Returns, newNodeReturn(server)) || !hasReturned && slices.Contains(state.LostNodes, server.ID) {
+			newReturns = append(newReturns, newNodeReturn(server))
 		}
 	}
-	if p.rosterSessions == nil || roster.Limit != p.roster.Limit || !maps.Equal(roster.Names, p.roster.Names) {
+	if len(newReturns) > 0 {
+		// After a failure, as in a full shard, the nodes keep IsUnlisted, and markers are still published.
+		err := p.Catalog.AddNodeReturns(ctx, fence.Incarnation, newReturns)
+		if loop.LogFailure(ctx, p.Logger, "recording returned storage nodes", err); err == nil {
+			roster.Returns = append(roster.Returns, newReturns...)
+		}
+	}
+	if p.rosterSessions == nil || roster.Limit != p.roster.Limit || !maps.Equal(roster.Names, p.roster.Names) || !slices.Equal(roster.Returns, p.roster.Returns) {
 		if roster.LastAssignedNodeID, err = p.Catalog.GetLastNodeID(ctx); err != nil {
 			return err
 		}
 		p.roster, p.rosterSessions = roster, map[video.NodeID]uint64{}
 	}
 	return nil
+}
+
+func newNodeReturn(server *health.Server) cluster.NodeReturn {
+	return cluster.NodeReturn{ID: server.ID, Revision: server.Revision}
 }
 
 // sendRosterAndMarkers leaves a node that fails for the next call. It tolerates as many as a rebuild does, and any

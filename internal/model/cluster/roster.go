@@ -15,6 +15,8 @@ type Roster struct {
 	// LastAssignedNodeID, which only a request has, is the highest ID that the sender's catalog has assigned, or 0 if that is unknown.
 	// A higher one that is not in Names was not removed: the catalog is an outdated snapshot.
 	LastAssignedNodeID video.NodeID `cbor:",omitempty"`
+	// Returns are those in RebuiltIncarnation. The catalog of a request that lacks one is an outdated snapshot.
+	Returns []NodeReturn `cbor:",omitempty"`
 	// Limit is the highest catalog.RosterLimit so far, or 0. It stands in for that while the catalog is rebuilt.
 	Limit video.NodeID `cbor:",omitempty"`
 	// AwaitsMarkers means that a node with a new or removed disk has not yet received the markers that it witnesses.
@@ -27,6 +29,13 @@ type Roster struct {
 	// RebuiltIncarnation is the highest incarnation whose rebuild has applied all partitions, or 0. No upload is from a later one.
 	// v0.6.0 omits it.
 	RebuiltIncarnation *uint64 `cbor:",omitempty"`
+}
+
+// NodeReturn identifies one addition to the roster of a node that had been removed or declared lost.
+type NodeReturn struct {
+	ID video.NodeID
+	// Revision is that of the registration. It is compared only for equality.
+	Revision int64
 }
 
 // GetRebuiltIncarnation returns 0 for a roster without one.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/model/cluster"
 	"github.com/sovira/vodstore/internal/rpc/control"
 )
 
@@ -18,10 +19,13 @@ type recentRemovals struct {
 	mutex             sync.Mutex
 	entries           []receivedRemoval // oldest first
 	completeSince     time.Time
-	rosterNames       map[video.NodeID]string
 	hasDroppedEntries bool
 	logged            *loggedRemovals // nil until loadRemovals has succeeded
 	logRequests       chan struct{}
+
+	roster              cluster.Roster
+	isRosterInitialized bool
+	mergeLastRequest    func(stored *cluster.Roster) cluster.Roster // nil before the first WriteRoster
 }
 
 type receivedRemoval struct {
@@ -46,18 +50,21 @@ func (r *recentRemovals) addMarkers(markers []video.Marker) {
 	}
 }
 
-func (r *recentRemovals) setRosterNames(names map[video.NodeID]string) {
+func (r *recentRemovals) updateRoster(merge func(stored *cluster.Roster) cluster.Roster) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.rosterNames = names
+	r.roster, r.mergeLastRequest = merge(&r.roster), merge
 }
 
-// initializeRosterNames is for a node that restarts while it is cut off from the controller.
-func (r *recentRemovals) initializeRosterNames(names map[video.NodeID]string) {
+// initializeRoster uses the first roster that a disk yields. The controller may be unreachable, or its catalog outdated.
+func (r *recentRemovals) initializeRoster(stored cluster.Roster) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if len(r.rosterNames) == 0 {
-		r.rosterNames = names
+	if r.isRosterInitialized || len(stored.Names) == 0 {
+		return
+	}
+	if r.roster, r.isRosterInitialized = stored, true; r.mergeLastRequest != nil {
+		r.roster = r.mergeLastRequest(&stored)
 	}
 }
 
@@ -82,7 +89,7 @@ func (s *Store) ListRemovals(_ context.Context, request *control.ListRemovalsReq
 	} else if request.MaxAge > list.CompleteAge && len(s.removals.logRequests) == 0 {
 		s.removals.logRequests <- struct{}{}
 	}
-	for id := range s.removals.rosterNames {
+	for id := range s.removals.roster.Names {
 		if id > request.LastNodeID {
 			list.NewNodeCount++
 		}

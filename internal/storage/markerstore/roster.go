@@ -14,38 +14,51 @@ import (
 
 // WriteRoster stores roster on every writable disk.
 func (s *Store) WriteRoster(ctx context.Context, roster *cluster.Roster) (_ *control.Empty, err error) {
-	s.removals.setRosterNames(roster.Names)
+	// A controller of v0.6.0 sends a roster only from a complete catalog.
+	rebuiltIncarnation := *cmp.Or(roster.RebuiltIncarnation, new(s.config.GetIncarnation()))
+	s.removals.updateRoster(func(stored *cluster.Roster) cluster.Roster {
+		return mergeMembership(roster, stored, rebuiltIncarnation)
+	})
 	states := s.config.GetDiskStates()
 	if !slices.ContainsFunc(states, acceptsMarkers) {
 		return nil, errNoWritableDisk
 	}
-	// A controller of v0.6.0 sends a roster only from a complete catalog.
-	rebuiltIncarnation := cmp.Or(roster.RebuiltIncarnation, new(s.config.GetIncarnation()))
 	for diskIndex, state := range states {
 		if !acceptsMarkers(state) {
 			continue
 		}
 		err = errors.Join(err, s.logs[diskIndex].UpdateRoster(ctx, func(stored cluster.Roster) cluster.Roster {
-			return cluster.Roster{
-				Names: mergeRosterNames(roster, &stored), LastNodeID: max(stored.LastNodeID, roster.LastNodeID), AwaitsMarkers: roster.AwaitsMarkers && s.mayLackMarkers(&stored),
-				Limit: max(stored.Limit, roster.Limit), DiscardedLogs: stored.DiscardedLogs.Merge(roster.DiscardedLogs), DiskCount: len(s.logs),
-				RebuiltIncarnation: new(max(stored.GetRebuiltIncarnation(), *rebuiltIncarnation)),
-			}
+			merged := mergeMembership(roster, &stored, rebuiltIncarnation)
+			merged.LastNodeID, merged.AwaitsMarkers = max(stored.LastNodeID, roster.LastNodeID), roster.AwaitsMarkers && s.mayLackMarkers(&stored)
+			merged.Limit, merged.DiscardedLogs, merged.DiskCount = max(stored.Limit, roster.Limit), stored.DiscardedLogs.Merge(roster.DiscardedLogs), len(s.logs)
+			return merged
 		}))
 	}
 	return &control.Empty{}, err
 }
 
-// mergeRosterNames returns sent.Names, and the stored names whose IDs the sender's catalog has never assigned.
-func mergeRosterNames(sent, stored *cluster.Roster) map[video.NodeID]string {
-	names := make(map[video.NodeID]string, len(sent.Names))
-	for id, name := range stored.Names {
-		if sent.LastAssignedNodeID != 0 && id > sent.LastAssignedNodeID {
-			names[id] = name
+// mergeMembership returns the Names, Returns and RebuiltIncarnation that follow stored. It keeps each name that sent omits
+// only because its catalog is an outdated snapshot, from before the node's first registration, its return or the last rebuild.
+func mergeMembership(sent, stored *cluster.Roster, sentIncarnation uint64) cluster.Roster {
+	storedIncarnation := stored.GetRebuiltIncarnation()
+	merged := cluster.Roster{Names: make(map[video.NodeID]string, len(sent.Names)), RebuiltIncarnation: new(max(storedIncarnation, sentIncarnation))}
+	if sentIncarnation >= storedIncarnation {
+		merged.Returns = slices.Clone(sent.Returns)
+	}
+	hasUnknownReturn := map[video.NodeID]bool{}
+	for _, entry := range stored.Returns {
+		if sentIncarnation <= storedIncarnation && !slices.Contains(merged.Returns, entry) {
+			merged.Returns = append(merged.Returns, entry)
+			hasUnknownReturn[entry.ID] = sent.RebuiltIncarnation != nil // v0.6.0 sends no Returns.
 		}
 	}
-	maps.Copy(names, sent.Names)
-	return names
+	for id, name := range stored.Names {
+		if sentIncarnation < storedIncarnation || hasUnknownReturn[id] || sent.LastAssignedNodeID != 0 && id > sent.LastAssignedNodeID {
+			merged.Names[id] = name
+		}
+	}
+	maps.Copy(merged.Names, sent.Names)
+	return merged
 }
 
 // mayLackMarkers reports whether the disk with stored is new, or the node has lost a data directory since it wrote that.
@@ -71,5 +84,5 @@ func (s *Store) readRoster() cluster.Roster {
 func (s *Store) ListRosterNames() []string {
 	s.removals.mutex.Lock()
 	defer s.removals.mutex.Unlock()
-	return slices.Collect(maps.Values(s.removals.rosterNames))
+	return slices.Collect(maps.Values(s.removals.roster.Names))
 }

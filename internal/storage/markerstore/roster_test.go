@@ -47,3 +47,24 @@ func TestRosterOfAnEarlierReleaseEndsTheRebuildOfTheNodesIncarnation(t *testing.
 		require.Equal(t, []uint64{0, 5, 7, 7}[index], *store.readRoster().RebuiltIncarnation)
 	}
 }
+
+func TestOutdatedRosterRemovesNoNameFromMemory(t *testing.T) {
+	store := newStoreWithTwoDisks(t)
+	writeRoster := func(lastAssignedNodeID video.NodeID, names map[video.NodeID]string) {
+		_, err := store.WriteRoster(t.Context(), &cluster.Roster{Names: names, LastNodeID: video.NodeID(len(names)), LastAssignedNodeID: lastAssignedNodeID})
+		require.NoError(t, err)
+	}
+	writeRoster(2, map[video.NodeID]string{1: "a", 2: "b"})
+	writeRoster(1, map[video.NodeID]string{1: "a"})
+	require.ElementsMatch(t, []string{"a", "b"}, store.ListRosterNames())
+
+	store = New(store.config) // After a restart, the request may precede the first read of the disks.
+	writeRoster(1, map[video.NodeID]string{1: "a"})
+	stored := store.logs[0].ReadRoster()
+	store.removals.initializeRoster(stored)
+	require.ElementsMatch(t, []string{"a", "b"}, store.ListRosterNames())
+
+	writeRoster(2, map[video.NodeID]string{1: "a"})
+	store.removals.initializeRoster(stored)
+	require.Equal(t, []string{"a"}, store.ListRosterNames())
+}

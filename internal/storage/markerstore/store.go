@@ -135,7 +135,7 @@ func (s *Store) Run(ctx context.Context) {
 	go s.loadRemovals(ctx)
 	for diskIndex, log := range s.logs {
 		go func() {
-			s.removals.initializeRosterNames(log.ReadRoster().Names)
+			s.removals.initializeRoster(log.ReadRoster())
 			log.ReserveSpace()
 			for wait.Sleep(ctx, compactionInterval) {
 				if err := s.compactLog(ctx, log); err != nil && ctx.Err() == nil {
