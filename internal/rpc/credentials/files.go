@@ -1,26 +1,43 @@
 package credentials
 
 import (
+	"errors"
 	"fmt"
 	"os"
+	"os/user"
 	"path/filepath"
+	"slices"
+	"strconv"
 	"syscall"
 
 	"github.com/gofrs/flock"
 	"github.com/google/renameio/v2"
+	"golang.org/x/sys/unix"
 
 	"github.com/sovira/vodstore/internal/platform/fsync"
 )
 
+const groupReadable, worldReadable = 0o040, 0o004
+
 // writeFile replaces path atomically and durably, so that the processes which could read it still can.
 func writeFile(path string, content []byte) error {
-	file, err := renameio.NewPendingFile(path, renameio.WithPermissions(0o600), renameio.WithExistingPermissions())
+	referencePath, permissions := path, renameio.WithPermissions(0o600)
+	if _, err := os.Stat(path); err != nil && filepath.Base(path) == ScopedTokensFile {
+		referencePath = filepath.Join(filepath.Dir(path), TokensFile) // A gateway must read both.
+	}
+	if info, err := os.Stat(referencePath); err == nil {
+		permissions = renameio.WithStaticPermissions(info.Mode().Perm())
+	}
+	file, err := renameio.NewPendingFile(path, permissions)
 	if err != nil {
 		return err
 	}
 	defer func() { _ = file.Cleanup() }() // Only a temporary file remains after a failure.
-	if err := keepOwner(file.File, path); err != nil {
+	if err := keepOwner(file.File, referencePath); err != nil {
 		return fmt.Errorf("keep the owner of %s: %w", path, err)
+	}
+	if err := copyACL(file.File, referencePath); err != nil {
+		return fmt.Errorf("keep the ACL of %s: %w", path, err)
 	}
 	if _, err := file.Write(content); err != nil {
 		return err
@@ -33,13 +50,15 @@ func writeFile(path string, content []byte) error {
 
 // keepOwner gives file the owner of path or, if that does not exist, of its directory.
 func keepOwner(file *os.File, path string) error {
-	const unchanged, groupReadable, worldReadable = -1, 0o040, 0o004
+	const unchanged = -1
 	userID, groupID := unchanged, unchanged
 	info, err := os.Stat(path)
 	if err != nil {
 		if info, err = os.Stat(filepath.Dir(path)); err != nil {
 			return err
 		}
+	} else if ownerID := int(info.Sys().(*syscall.Stat_t).Uid); os.Geteuid() != 0 && os.Geteuid() != ownerID && !canFormerOwnerRead(info) {
+		return fmt.Errorf("user %d could no longer read the file: run the command as that user or as root", ownerID)
 	} else if info.Mode()&groupReadable != 0 {
 		groupID = int(info.Sys().(*syscall.Stat_t).Gid)
 	}
@@ -52,6 +71,33 @@ func keepOwner(file *os.File, path string) error {
 		return nil
 	}
 	return err
+}
+
+// canFormerOwnerRead reports whether the owner of a file could read one with the same mode and group, but another owner.
+func canFormerOwnerRead(info os.FileInfo) bool {
+	status := info.Sys().(*syscall.Stat_t)
+	if status.Uid == 0 || info.Mode()&worldReadable != 0 {
+		return true
+	}
+	owner, err := user.LookupId(strconv.Itoa(int(status.Uid)))
+	if err != nil || info.Mode()&groupReadable == 0 {
+		return false
+	}
+	groupIDs, _ := owner.GroupIds() // After a failure, only the primary group is known.
+	return slices.Contains(append(groupIDs, owner.Gid), strconv.Itoa(int(status.Gid)))
+}
+
+// copyACL gives file the POSIX access control list of path, if that has one.
+func copyACL(file *os.File, path string) error {
+	const attribute, maxAttributeBytes = "system.posix_acl_access", 64 << 10
+	value := make([]byte, maxAttributeBytes)
+	length, err := unix.Getxattr(path, attribute, value)
+	if errors.Is(err, unix.ENODATA) || errors.Is(err, errors.ErrUnsupported) || errors.Is(err, os.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return unix.Fsetxattr(int(file.Fd()), attribute, value[:length], 0)
 }
 
 // lockDirectory serializes the commands that read, edit and replace a file. The caller closes the lock.

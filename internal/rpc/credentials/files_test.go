@@ -1,8 +1,12 @@
 package credentials
 
 import (
+	"encoding/hex"
+	"errors"
 	"fmt"
 	"os"
+	"os/user"
+	"strconv"
 	"sync"
 	"syscall"
 	"testing"
@@ -112,4 +116,73 @@ func TestRotationDoesNotReplaceTheRootGroup(t *testing.T) {
 	require.NoError(t, os.Chmod(TokensFile, 0o600))
 	_, err = created.RotateSecrets(TokensFile, StepAdd)
 	require.NoError(t, err)
+}
+
+func TestGroupMemberReplacesAFileOnlyIfItsOwnerCanStillReadIt(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("changing a file's owner needs root")
+	}
+	member, err := user.Lookup("daemon")
+	if err != nil {
+		t.Skip("the test needs the user daemon")
+	}
+	memberID, userErr := strconv.Atoi(member.Uid)
+	groupID, groupErr := strconv.Atoi(member.Gid)
+	require.NoError(t, errors.Join(userErr, groupErr))
+	const nonMemberID, operatorID = 5001, 5002
+	t.Chdir(t.TempDir()) // Only root can enter its parent.
+	created, err := Create(".", 1, nil)
+	require.NoError(t, err)
+	for name, ownerID := range map[string]int{".": operatorID, TokensFile: nonMemberID, SigningKeysFile: memberID, IdentityFile: 0} {
+		require.NoError(t, errors.Join(os.Chown(name, ownerID, groupID), os.Chmod(name, 0o750)))
+	}
+	defer func(groupID int) { require.NoError(t, syscall.Setegid(groupID)) }(os.Getegid())
+	require.NoError(t, syscall.Setegid(groupID))
+	require.NoError(t, syscall.Seteuid(operatorID))
+	defer func() { require.NoError(t, syscall.Seteuid(0)) }()
+
+	_, err = created.RotateSecrets(TokensFile, StepAdd)
+	require.ErrorContains(t, err, "keep the owner")
+	_, err = created.RotateSecrets(SigningKeysFile, StepAdd)
+	require.NoError(t, err)
+	require.NoError(t, created.Save("."))
+}
+
+func TestSecretFilesKeepTheACLOfTheTokensFile(t *testing.T) {
+	created, err := Create(t.TempDir(), 1, nil)
+	require.NoError(t, err)
+	// The entries are user::rw-, user:5001:r--, group::---, mask::r-- and other::---.
+	expected, err := hex.DecodeString("02000000" + "01000600ffffffff" + "0200040089130000" + "04000000ffffffff" + "10000400ffffffff" + "20000000ffffffff")
+	require.NoError(t, err)
+	const attribute = "system.posix_acl_access"
+	if err := syscall.Setxattr(created.Path(TokensFile), attribute, expected, 0); err != nil {
+		t.Skipf("the file system has no ACLs: %v", err)
+	}
+	_, err = created.AddScopedToken("website", []string{"links"})
+	require.NoError(t, err)
+	_, err = created.RotateSecrets(TokensFile, StepAdd)
+	require.NoError(t, err)
+	for _, name := range []string{TokensFile, ScopedTokensFile} {
+		actual := make([]byte, len(expected))
+		_, err := syscall.Getxattr(created.Path(name), attribute, actual)
+		require.NoError(t, err, name)
+		require.Equal(t, expected, actual, name)
+	}
+}
+
+func TestFirstScopedTokenHasTheGroupOfTheTokensFile(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("changing a file's group needs root")
+	}
+	const groupID = 5001
+	created, err := Create(t.TempDir(), 1, nil)
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(os.Chown(created.Path(TokensFile), 0, groupID), os.Chmod(created.Path(TokensFile), 0o640)))
+	defer syscall.Umask(syscall.Umask(0o077))
+	_, err = created.AddScopedToken("website", []string{"links"})
+	require.NoError(t, err)
+	info, err := os.Stat(created.Path(ScopedTokensFile))
+	require.NoError(t, err)
+	require.EqualValues(t, 0o640, info.Mode())
+	require.EqualValues(t, groupID, info.Sys().(*syscall.Stat_t).Gid)
 }
