@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"strings"
@@ -76,13 +77,13 @@ type catalogStatusCommand struct {
 func (c *catalogStatusCommand) Run(ctx context.Context) error {
 	return c.useCatalog(func(store *catalog.Catalog, identity *credentials.Credentials) error {
 		statuses, _ := store.ProbeMembers(ctx, control.NewHTTPClient(identity.NewTLSConfig()), identity)
-		return c.printStatuses(statuses)
+		return c.printStatuses(os.Stdout, statuses)
 	})
 }
 
 // printStatuses returns an error unless all members serve.
-func (c *catalogStatusCommand) printStatuses(statuses []catalog.MemberStatus) (err error) {
-	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
+func (c *catalogStatusCommand) printStatuses(output io.Writer, statuses []catalog.MemberStatus) (err error) {
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	if !c.JSON {
 		fmt.Fprintln(table, "MEMBER\tSHARD\tAPPLIED\tDATABASE\tSTATE")
 	}
@@ -95,10 +96,13 @@ func (c *catalogStatusCommand) printStatuses(statuses []catalog.MemberStatus) (e
 			err = errors.Join(err, fmt.Errorf("%s does not serve every shard", status.Name))
 		}
 		if c.JSON {
-			err = errors.Join(err, json.NewEncoder(os.Stdout).Encode(status.MemberStatus))
+			err = errors.Join(err, json.NewEncoder(output).Encode(status.MemberStatus))
 			continue
 		}
 		for index, shard := range status.Shards {
+			if shard.IsOverQuota { // This is no error, because the rolling restart that ends it waits for this command's success.
+				shard.Detail += "; exceeds its quota and refuses writes"
+			}
 			fmt.Fprintf(table, "%s\t%d\t%d\t%s\t%s\n", status.Name, status.FirstShardIndex+index, shard.AppliedIndex, humanize.Bytes(uint64(shard.DatabaseBytes)), shard.Detail)
 		}
 	}
