@@ -18,3 +18,4 @@ The abort of a `PUT` has no effect behind a proxy that keeps its upstream reques
 **What failed.** Closing the connection did not stop a tus ingest, because tusd cancels its context 10 s later: 8 of 12 aborted uploads replaced a good version. The test's proxy had never forwarded the request.
 `a3eeaa7` deleted the video, on condition that its only version was the uploaded one. That [deleted a video](changed_file_undoes_confirmed_upload.md) that a second `upload` had confirmed.
 No check ends the race, because the file can grow just after the last one. The version is a state that the file had, so the command could succeed, but a script would then take it for the whole file and might remove that.
+No undo can be safe while clients of v0.6.0 exist: their `upload` reports "already stored" after one `GET`, which leaves no state for a precondition. In a trial, deleting the new video lost such a confirmed upload.

@@ -19,3 +19,6 @@ A repeated hide of `poster.png` fails once a later version has published `poster
 
 **What failed.** The first fix failed the repetition of a successful hide if only a replaced version had the file. Once that version is purged, nothing distinguishes its path from a misspelled one.
 Other patterns may still match nothing, because scripts apply one pattern to videos that lack the file.
+Failing whenever the current version still has a public file was built too. It failed the repeated hide of a purged version's `cover.jpg`, which v0.6.0 accepts.
+No fix is possible for versions that are already purged: the cluster has no record of their paths. For later ones it would have to keep every path of every version, which was not built.
+With a gateway of v0.6.0, which lacks `has_predecessor`, that repeated hide fails.

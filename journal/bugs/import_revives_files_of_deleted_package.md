@@ -20,3 +20,6 @@ With a receipt of v0.6.0, an old title with its prefix that was never imported n
 
 **What failed.** Omitting everything below a deleted directory would omit new episodes too. In the remaining cases, neither the bucket, the cluster nor the work directory records the membership.
 Extending a receipt of v0.6.0 to all older titles of its directory would omit the rest of an interrupted import. Applying the rule without receipts to video files would omit `film-2.mp4` after a delete of `film`.
+A narrower rule was built: fail an older playlist beside a deleted title of v0.6.0 whose own playlist has left the bucket. It stopped the variant, but also failed an unrelated episode that the earlier import had not covered.
+The two cases have the same bucket and the same deleted ID, and their receipts differ only in hashes of objects that are gone, so no rule separates them.
+For a later loss of the work directory, the cluster's record of a delete would need the hashes of the members, which was not built.

@@ -14,7 +14,8 @@ If a text with non-ASCII letters finds nothing, the console and `vodstore search
 
 **Test** `TestQueryFindsEveryWordOfAFileName`, `TestAccess/Import/SourceNames`, `TestConsole/Replacement`, `TestConvertedRecordKeepsItsSourceName`.
 
-**Cost** Format level 4, and up to 1,026 bytes in the record of a hashed ID. A scan transfers the records instead of only their keys.
+**Cost** Format level 4, and up to 1,026 bytes in the record of a hashed ID. A scan transfers the records instead of only their keys:
+`BenchmarkFilterVideos` scans 236,000 IDs/s instead of 393,000 (medians of 3 runs on 3 cores of a busy machine).
 A skipped upload adds no name; `upload --force` does. A name of over 1,024 bytes, or for an explicit or mapped ID, is not stored.
 
 **What failed** With transliterated IDs, an import would store deleted videos again.
