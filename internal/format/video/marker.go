@@ -61,13 +61,13 @@ func (m *Marker) HasOnlyRequest() bool {
 
 // EstimateEncodedBytes returns about the marker's size in a message.
 func (m *Marker) EstimateEncodedBytes() int {
-	const fixedBytes = 150
+	const fixedBytes, bytesPerHash = 150, 9
 	byteCount := fixedBytes + len(m.VideoID) + len(m.Record)
 	var patterns []string
 	if m.PatternChange != nil {
 		patterns = m.PatternChange.Patterns
 	} else if m.Hiding != nil {
-		patterns = m.Hiding.Patterns
+		patterns, byteCount = m.Hiding.Patterns, byteCount+bytesPerHash*len(m.Hiding.UnaffectedHashes)
 	}
 	for _, pattern := range patterns {
 		byteCount += len(pattern) + 1
