@@ -107,17 +107,29 @@ func splitExclusions(patterns []string) (included, excluded []string) {
 }
 
 // ExcludePatterns returns stored patterns that select the files of stored except those of hidden, without knowing
-// the files. It is idempotent. If all exclusions together exceed the limits of a list, no file stays public.
+// the files. It is idempotent. Any number of exclusions may have wildcards. If together they exceed the size limits
+// of a list, which keep a version's patterns within one catalog transaction, no file stays public.
 func ExcludePatterns(stored, hidden []string) []string {
 	if len(stored) == 0 || len(hidden) == 0 {
 		return stored
 	}
 	included, excluded := splitExclusions(stored)
 	excluded = slices.Compact(slices.Sorted(slices.Values(slices.Concat(excluded, hidden))))
-	if _, err := ParsePublicFiles(excluded); err != nil {
+	if _, err := parsePatterns(excluded); err != nil || len(TruncatePatterns(excluded)) < len(excluded) {
 		return []string{}
 	}
 	return slices.Concat(included, []string{exclusionSeparator}, excluded)
+}
+
+// CountWildcardExclusions returns the number of exclusions in stored patterns that have wildcards.
+func CountWildcardExclusions(stored []string) (count int) {
+	_, excluded := splitExclusions(stored)
+	for _, pattern := range excluded {
+		if hasWildcard(pattern) {
+			count++
+		}
+	}
+	return count
 }
 
 // RestrictPatterns returns stored patterns that select only files of both stored and allowed, without knowing the files.

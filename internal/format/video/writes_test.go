@@ -66,5 +66,10 @@ func TestExcludedPatternsAreNotPublic(t *testing.T) {
 	for index := range MaxWildcardPatternCount {
 		stored = ExcludePatterns(stored, []string{fmt.Sprint(index, "*")})
 	}
-	require.Empty(t, stored)
+	require.Equal(t, MaxWildcardPatternCount+1, CountWildcardExclusions(stored))
+	var longPatterns []string
+	for index := range maxPublicPatternBytes / maxPatternLength {
+		longPatterns = append(longPatterns, fmt.Sprintf("%0*d", maxPatternLength, index))
+	}
+	require.Empty(t, ExcludePatterns(stored, longPatterns))
 }

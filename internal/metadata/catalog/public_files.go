@@ -11,6 +11,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/model/cluster"
 )
 
 const (
@@ -18,6 +19,8 @@ const (
 	patternOrderSuffix = "/order"
 	// maxShortPatternBytes bounds the patterns in a marker that a storage node of v0.5.0 can list.
 	maxShortPatternBytes = 4 << 10
+	// wildcardExclusionFormatLevel is that from which gateways read more than video.MaxWildcardPatternCount exclusions with wildcards.
+	wildcardExclusionFormatLevel = cluster.PathDigestFormatLevel
 )
 
 // patternOrder is the rest of the marker of a version's last change of patterns.
@@ -114,16 +117,24 @@ func (c *Catalog) GetPatternsOfExistingVersion(ctx context.Context, reference vi
 	return stored.patterns, err
 }
 
+// clearUnsupportedPatterns returns patterns, or an empty list, which hides all files, if a registered node cannot parse them.
+func (c *Catalog) clearUnsupportedPatterns(patterns []string) []string {
+	if c.formatLevel.Load() < wildcardExclusionFormatLevel && video.CountWildcardExclusions(patterns) > video.MaxWildcardPatternCount {
+		return []string{}
+	}
+	return patterns
+}
+
 // replacePatterns updates stored, and returns the change that writes it. conditions must cover the record.
 func (c *Catalog) replacePatterns(stored *storedPatterns, record *video.Record, patterns []string, needsNotice bool, conditions ...clientv3.Cmp) *change {
 	stored.order = patternOrder{Order: max(stored.order.Order+1, c.Now().UnixNano())}
 	if needsNotice && len(stored.patterns) > 0 { // Otherwise no cache can hold a file that is hidden now.
 		stored.order.Notice = NewMarkerNotice(EventFilesChanged, record, stored.order.Order)
 	}
-	stored.patterns = patterns
+	stored.patterns = c.clearUnsupportedPatterns(patterns)
 	return c.addPurgeNotice(&change{
 		conditions: append(conditions, hasRevision(formatVersionKey(publicPrefix, record.Reference()), stored.revision)),
-		operations: putPublicPatterns(record.Reference(), patterns, stored.order),
+		operations: putPublicPatterns(record.Reference(), stored.patterns, stored.order),
 	}, record.ID, stored.order.Notice)
 }
 

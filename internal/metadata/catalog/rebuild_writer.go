@@ -254,7 +254,8 @@ func (w *VideoWriter) listSteps(state *VideoState, recovery VideoRecovery) (step
 		}
 	}
 	for version, patterns := range recovery.Patterns {
-		steps = append(steps, putPublicPatterns(video.Reference{ID: state.ID, Version: version}, patterns.Patterns, patternOrder{Order: patterns.Order}))
+		supported := w.leadership.clearUnsupportedPatterns(patterns.Patterns)
+		steps = append(steps, putPublicPatterns(video.Reference{ID: state.ID, Version: version}, supported, patternOrder{Order: patterns.Order}))
 	}
 	for _, pending := range recovery.Notices {
 		// The key is due at once, and the same in every attempt.
