@@ -156,6 +156,11 @@ func (s *server) getInventory(ctx context.Context, request *control.InventoryReq
 
 func (s *server) verifyCopy(ctx context.Context, request *control.VerifyRequest) (*control.VerifyCopyResult, error) {
 	result := &control.VerifyCopyResult{StoredCopy: control.StoredCopy{Key: request.Key}}
+	if request.IndexOnly {
+		_, isStored := s.store.Locate(request.Key)
+		result.Missing = !isStored
+		return result, nil
+	}
 	var err error
 	// A repair or an operator waits for the result, and it has only one read in progress.
 	scheduler := s.newCopyScheduler(ctx, request.Key, jobPriority{class: diskqueue.Background, startedAt: time.Now(), isPreferred: true})

@@ -150,6 +150,11 @@ func TestStaleControllerIsFenced(t *testing.T) {
 	inventory, err := call(t.Context(), target, control.GetInventory, request)
 	require.NoError(t, err)
 	require.Equal(t, keys, inventory.Keys)
+	for key, expected := range map[video.CopyKey]bool{keys[0]: false, clip.getKey(1): true} {
+		result, err := call(t.Context(), target, control.VerifyCopy, control.VerifyRequest{Key: key, PresenceOnly: true, IndexOnly: true})
+		require.NoError(t, err)
+		require.Equal(t, expected, result.Missing)
+	}
 
 	_, err = call(t.Context(), target, control.DeleteCopies, control.DeleteRequest{Fence: current, Keys: keys})
 	require.NoError(t, err)

@@ -203,7 +203,9 @@ func (p *rebuildPass) checkPresence(ctx context.Context, version video.Version, 
 	}
 	ctx, cancel := context.WithTimeout(ctx, presenceTimeout)
 	defer cancel()
-	result, err := callNode(ctx, p.nodes, home.Node, control.VerifyCopy, &control.VerifyRequest{Key: home.Key(version), PresenceOnly: true})
+	// Read replicas and partial copies have no markers, so a disk read for each would prolong the rebuild.
+	request := &control.VerifyRequest{Key: home.Key(version), PresenceOnly: true, IndexOnly: !home.Range.IsWhole()}
+	result, err := callNode(ctx, p.nodes, home.Node, control.VerifyCopy, request)
 	switch {
 	case err != nil:
 		p.hasFailed.Store(home.Node, true)

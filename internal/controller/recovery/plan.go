@@ -241,8 +241,13 @@ func (p *videoPlanner) planRecord(recovery *catalog.VideoRecovery, merged *merge
 			merged.reorderedRecord = &record
 		}
 	}
-	if hasNewRole || homes != record.Homes || record.Generation != stored.Generation {
-		if record.Generation = max(record.Generation, merged.commitOrder); homes != record.Homes {
+	hasNewPlacement := homes != record.Homes
+	if extras := p.listRemainingExtras(merged, stored.Extras); len(extras) < len(stored.Extras) {
+		record.ReplicaSection, hasNewPlacement = catalog.EncodeReplicaSection(&video.Placement{Extras: extras, Runs: stored.Runs}), true
+		setEntry(&recovery.Extras, merged.version, extras)
+	}
+	if hasNewRole || hasNewPlacement || record.Generation != stored.Generation {
+		if record.Generation = max(record.Generation, merged.commitOrder); hasNewPlacement {
 			record.Homes = homes
 			for _, marked := range merged.copies {
 				record.Generation = max(record.Generation, marked.generation)

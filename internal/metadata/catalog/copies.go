@@ -180,10 +180,8 @@ func (e *placementEditor) buildChange(graceEnd time.Time) *change {
 		e.Generation, e.ReplicaSection = e.Generation+1, EncodeReplicaSection(&e.Placement)
 		e.operations = append(e.operations, putRecord(&e.Record))
 	}
-	if fragments := slices.DeleteFunc(slices.Clone(e.Extras), video.Copy.IsReplica); e.extrasChanged && len(fragments) > 0 {
-		e.operations = append(e.operations, putExtras(e.Reference(), 0, fragments))
-	} else if e.extrasChanged {
-		e.operations = append(e.operations, clientv3.OpDelete(formatExtrasKey(e.Reference(), 0)))
+	if e.extrasChanged {
+		e.operations = append(e.operations, replaceExtras(e.Reference(), e.Extras))
 	}
 	if len(e.retired) > 0 {
 		e.operations = append(e.operations, putRetirement(Retirement{Reference: e.Reference(), Copies: e.retired, NotBefore: graceEnd}))
@@ -193,6 +191,14 @@ func (e *placementEditor) buildChange(graceEnd time.Time) *change {
 	}
 	e.conditions = append(e.conditions, e.isUnchanged())
 	return &e.change
+}
+
+// replaceExtras returns the operation that stores extras, except the read replicas, which are in the record.
+func replaceExtras(reference video.Reference, extras []video.Copy) clientv3.Op {
+	if fragments := slices.DeleteFunc(slices.Clone(extras), video.Copy.IsReplica); len(fragments) > 0 {
+		return putExtras(reference, 0, fragments)
+	}
+	return clientv3.OpDelete(formatExtrasKey(reference, 0))
 }
 
 // AbortCopy retires the copy if its intent still exists, after which it can never be committed.

@@ -42,6 +42,8 @@ type VideoRecovery struct {
 	DeletionOrder uint64
 	// HighestOrder is at least the commit order of every removed version.
 	HighestOrder uint64
+	// Extras has the remaining video.Placement.Extras of those Records that have lost some.
+	Extras map[video.Version][]video.Copy
 }
 
 // VideoWriter writes the results of a rebuild to one shard. It is safe for concurrent use.
@@ -230,16 +232,20 @@ func (w *VideoWriter) listSteps(state *VideoState, recovery VideoRecovery) (step
 		}
 	}
 	for _, record := range recovery.Records {
+		operations := []clientv3.Op{putRecord(record)}
+		if extras, isChanged := recovery.Extras[record.Version]; isChanged {
+			operations = append(operations, replaceExtras(record.Reference(), extras))
+		}
 		switch {
 		case record.ExpiresAt.IsZero():
 			swap = slices.DeleteFunc(swap, func(operation clientv3.Op) bool { return string(operation.KeyBytes()) == currentPrefix+state.ID })
-			if swap = append(swap, putRecord(record)); len(state.Versions) > 0 {
+			if swap = append(swap, operations...); len(state.Versions) > 0 {
 				swap = append(swap, clientv3.OpDelete(formatVersionKey(replacedPrefix, record.Reference())))
 			}
 		case current != nil && record.Version == current.Version:
-			swap = append(swap, putRecord(record))
+			swap = append(swap, operations...)
 		default:
-			steps = append(steps, []clientv3.Op{putRecord(record)})
+			steps = append(steps, operations)
 		}
 	}
 	if len(swap) > 0 {

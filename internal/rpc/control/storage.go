@@ -127,6 +127,8 @@ type VerifyRequest struct {
 	Key video.CopyKey
 	// PresenceOnly checks the header, the size and earlier findings, and reads no block.
 	PresenceOnly bool
+	// IndexOnly sets only Missing, from the node's index in memory. v0.6.0 ignores it.
+	IndexOnly bool
 }
 
 // VerifyCopyResult describes a verified copy. Problem is empty if the copy is intact.
