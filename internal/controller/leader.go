@@ -75,6 +75,7 @@ func newLeader(name string, settings Settings, leadership *catalog.Leadership, c
 	l.collector = gc.New(gc.Config{
 		Catalog: leadership, Fleet: l.fleet, Logger: logger, IsCopyActive: l.mover.IsActive, ForgetVersion: observer.ForgetVersion,
 		DeletedCopies: metrics.deletedCopies, TombstoneRetention: settings.TombstoneRetention,
+		GetAuditTimes: func() catalog.AuditTimes { return l.auditor.GetReport().AuditTimes },
 	})
 	l.rebuilder = &recovery.Rebuilder{Catalog: leadership, Fleet: l.fleet, Client: client, Logger: logger}
 	l.publisher = &recovery.Publisher{Catalog: leadership.Catalog, Fleet: l.fleet, Logger: logger}

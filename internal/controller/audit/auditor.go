@@ -51,6 +51,8 @@ type Report struct {
 	Drains                               map[video.NodeID]*DrainProgress
 	UnauditedNodeCount, UnknownCopyCount int
 	countedSessions                      map[video.NodeID]uint64
+	// AuditTimes has the last scan of this term at which each node was up with all its disks, and had no file of a version with a tombstone.
+	AuditTimes catalog.AuditTimes
 }
 
 // HasUncountedNodes reports whether a running node may lack files that no scan has counted as missing.
@@ -219,7 +221,7 @@ func (a *Auditor) applyScan(ctx context.Context, view *health.View, scan *catalo
 	a.config.Collector.DeleteCopies(ctx, scan.deletedCopies)
 	a.abortOverdueUploads(ctx, scan.overdueUploads)
 
-	report, isReconciled := &Report{Drains: scan.drains, countedSessions: map[video.NodeID]uint64{}}, true
+	report, isReconciled := &Report{Drains: scan.drains, countedSessions: map[video.NodeID]uint64{}, AuditTimes: catalog.AuditTimes{}}, true
 	a.isOutstanding, a.hasUnknownFiles = len(scan.drains) > 0, false
 	for _, server := range view.Registered {
 		state := a.states[server.ID]
@@ -233,6 +235,12 @@ func (a *Auditor) applyScan(ctx context.Context, view *health.View, scan *catalo
 		}
 		diskCount, lostDiskCount := view.CountUnavailableDisks(server)
 		isReconciled = isReconciled && (server.IsOverdue || server.IsUp() && state.isReconciled && diskCount == lostDiskCount)
+		// While deletion is suspended, a scan reads no tombstones.
+		if server.IsUp() && state.countBuckets() == 0 && diskCount == 0 && !a.config.Collector.IsSuspended() {
+			report.AuditTimes[server.ID] = view.GetClusterTime().Unix()
+		} else if auditedAt, found := a.GetReport().AuditTimes[server.ID]; found {
+			report.AuditTimes[server.ID] = auditedAt
+		}
 		if drain := scan.drains[server.ID]; drain != nil {
 			loop.LogFailure(ctx, a.config.Logger, "finishing a drain", a.finishDrain(ctx, server, drain, scan.retiredVersions[server.ID]))
 		}

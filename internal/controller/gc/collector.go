@@ -49,6 +49,8 @@ type Config struct {
 	ForgetVersion      func(video.Version)
 	DeletedCopies      prometheus.Counter
 	TombstoneRetention time.Duration
+	// GetAuditTimes, unless nil, makes tombstones and deletions expire only once every storage node has been audited after their retention.
+	GetAuditTimes func() catalog.AuditTimes
 }
 
 // Collector is safe for concurrent use.

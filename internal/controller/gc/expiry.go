@@ -68,11 +68,13 @@ func (c *Collector) ExpireEntries(ctx context.Context, shardIndex int, now time.
 		}
 		return nil
 	})
-	var tombstonesErr, requestsErr error
+	var auditedAt time.Time
+	var auditErr, tombstonesErr, requestsErr error
 	if includesTombstones {
+		auditedAt, auditErr = c.getOldestAuditTime(ctx, shardIndex, now)
 		tombstonesErr = c.config.Catalog.ScanTombstones(ctx, shardIndex, func(version video.Version, collectedAt time.Time) error {
 			entryCount++
-			if now.Sub(collectedAt) > c.config.TombstoneRetention {
+			if auditedAt.Sub(collectedAt) > c.config.TombstoneRetention {
 				updates.Go(func() error { return c.config.Catalog.RemoveTombstone(ctx, shardIndex, version) })
 			}
 			return nil
@@ -84,8 +86,21 @@ func (c *Collector) ExpireEntries(ctx context.Context, shardIndex int, now time.
 	var deletionsErr error
 	if includesTombstones && !isSuspended {
 		var deletionCount int
-		deletionCount, deletionsErr = c.config.Catalog.ExpireDeletions(ctx, shardIndex, now)
+		deletionCount, deletionsErr = c.config.Catalog.ExpireDeletions(ctx, shardIndex, auditedAt)
 		entryCount += deletionCount
 	}
-	return entryCount, errors.Join(uploadsErr, deletionsErr, suspensionErr, replacedErr, tombstonesErr, requestsErr, updates.Wait())
+	return entryCount, errors.Join(uploadsErr, deletionsErr, suspensionErr, replacedErr, auditErr, tombstonesErr, requestsErr, updates.Wait())
+}
+
+// getOldestAuditTime returns the time, at most now, by which tombstones and deletions expire. A node that has been
+// absent since then may hold files and markers of deleted versions, from which a rebuild would recover them.
+func (c *Collector) getOldestAuditTime(ctx context.Context, shardIndex int, now time.Time) (time.Time, error) {
+	if c.config.GetAuditTimes == nil {
+		return now, nil
+	}
+	auditedAt, err := c.config.Catalog.RecordAuditTimes(ctx, shardIndex, c.config.GetAuditTimes())
+	if auditedAt.After(now) {
+		auditedAt = now
+	}
+	return auditedAt, err
 }

@@ -1,0 +1,49 @@
+package catalog
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/model/cluster"
+)
+
+// auditTimesKey holds AuditTimes, in every shard. No backup has it.
+const auditTimesKey = "controller/audit-times"
+
+// AuditTimes has the cluster's time, in Unix seconds, at which the files of each storage node last matched the catalog.
+type AuditTimes map[video.NodeID]int64
+
+// RecordAuditTimes stores latest for the next leader, and returns the oldest time of any registered storage node.
+// A node without a time counts as audited at the Unix epoch.
+func (l *Leadership) RecordAuditTimes(ctx context.Context, shardIndex int, latest AuditTimes) (time.Time, error) {
+	nodes, err := l.ListNodes(ctx)
+	if err != nil {
+		return time.Time{}, err
+	}
+	var stored AuditTimes
+	if _, err := l.shards[shardIndex].readValue(ctx, auditTimesKey, &stored); errors.As(err, new(*DecodeError)) {
+		stored = nil // The write below replaces the value.
+	} else if err != nil {
+		return time.Time{}, err
+	}
+	merged := AuditTimes{}
+	for _, node := range nodes {
+		if node.Role == cluster.RoleStorage {
+			merged[node.ID] = cmp.Or(latest[node.ID], stored[node.ID])
+		}
+	}
+	if len(merged) == 0 {
+		return time.Unix(0, 0), nil
+	}
+	if len(latest) > 0 && !maps.Equal(merged, stored) {
+		err = l.applyFenced(ctx, shardIndex, clientv3.OpPut(auditTimesKey, encodeValue(merged)))
+	}
+	return time.Unix(slices.Min(slices.Collect(maps.Values(merged))), 0), err
+}
