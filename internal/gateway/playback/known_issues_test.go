@@ -24,7 +24,7 @@ func TestPathRefusesAnUploadAfterAnUnrecordedDelete(t *testing.T) {
 		_, err = (&Server{Config: Config{Catalog: store}}).getSignedVideo(t.Context(), claims)
 	})
 	if err == nil {
-		t.Skip("known issue old_path_plays_later_video: a delete by v0.4.0 and an upload look like an overwrite")
+		t.Skip("known issue old_path_plays_later_video: for a path of v0.5.0 or v0.6.0, a delete by v0.4.0 and an upload look like an overwrite")
 	}
 	require.ErrorIs(t, err, catalog.ErrNotFound)
 }

@@ -31,29 +31,36 @@ func (s *Server) SignPlaybackPath(record *video.Record) (path string, expiresAt 
 
 func (s *Server) signPlaybackPathUntil(record *video.Record, expiresAt time.Time) string {
 	claims := signing.Claims{Reference: video.Reference{ID: record.ID}, StreamID: uint64(record.CreatedAt.UnixNano()), ExpiresAt: expiresAt}
+	claims.NeedsOverwriteProof = record.FirstCreatedAt.IsZero() && !s.Catalog.RecordsEveryDeletion()
 	return PathPrefix + record.ID + "/" + s.GetSigningKeys().Sign(claims) + playbackSuffix
 }
 
 // getSignedVideo returns the current version of the video for which a playback path was issued.
 func (s *Server) getSignedVideo(ctx context.Context, claims signing.Claims) (*video.Placement, error) {
-	if claims.StreamID != 0 {
-		return s.Catalog.GetVideoSince(ctx, claims.ID, time.Unix(0, int64(claims.StreamID)))
+	if createdAt := time.Unix(0, int64(claims.StreamID)); claims.NeedsOverwriteProof {
+		return s.getVideoWithProof(ctx, claims.ID, createdAt, func(record video.Record) bool { return !record.CreatedAt.After(createdAt) })
+	} else if claims.StreamID != 0 {
+		return s.Catalog.GetVideoSince(ctx, claims.ID, createdAt)
 	}
 	issuedAt := claims.ExpiresAt.Add(time.Second - s.PlaybackPathLifetime) // A v0.4.0 gateway issued the path, no later than this.
-	placement, err := s.Catalog.GetVideoSince(ctx, claims.ID, issuedAt)
-	precedesPath := func(record video.Record) bool {
+	return s.getVideoWithProof(ctx, claims.ID, issuedAt, func(record video.Record) bool {
 		if record.Generation == record.GetCommitOrder() && record.Origin == (video.Version{}) { // A later release committed it.
 			return !record.CreatedAt.After(issuedAt.Add(-time.Second))
 		}
 		return !record.CreatedAt.After(issuedAt) // The response to an upload has a path of the same second.
-	}
+	})
+}
+
+// getVideoWithProof is Catalog.GetVideoSince, but returns catalog.ErrNotFound unless precedesPath holds for a current or retained version.
+func (s *Server) getVideoWithProof(ctx context.Context, id string, since time.Time, precedesPath func(video.Record) bool) (*video.Placement, error) {
+	placement, err := s.Catalog.GetVideoSince(ctx, id, since)
 	if err != nil || precedesPath(placement.Record) {
 		return placement, err
 	}
 	// v0.4.0 recorded no deletions, so only a retained version shows that the later one is an overwrite.
-	_, retained, err := s.Catalog.ListVersions(ctx, claims.ID)
+	_, retained, err := s.Catalog.ListVersions(ctx, id)
 	if err == nil && !slices.ContainsFunc(retained, precedesPath) {
-		err = fmt.Errorf("video %q: %w", claims.ID, catalog.ErrNotFound)
+		err = fmt.Errorf("video %q: %w", id, catalog.ErrNotFound)
 	}
 	return placement, err
 }

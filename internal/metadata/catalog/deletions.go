@@ -82,3 +82,6 @@ func (c *Catalog) WasDeleted(ctx context.Context, id string) (bool, error) {
 	results, err := c.getShard(id).readComplete(ctx, clientv3.OpGet(deletionPrefix+id))
 	return err == nil && len(results[0]) > 0, err
 }
+
+// RecordsEveryDeletion reports whether no registered node runs v0.4.0, whose deletes leave no key.
+func (c *Catalog) RecordsEveryDeletion() bool { return c.formatLevel.Load() > 0 }
