@@ -45,7 +45,7 @@ type Settings struct {
 	RepairDelay        time.Duration `default:"60s" help:"How long a storage node may be down, or a disk hung, before its fragments are rebuilt. Endangered videos do not wait."`
 	MoveGrace          time.Duration `default:"15s" help:"How long a moved fragment or removed extra copy stays readable at its old location."`
 	AuditInterval      time.Duration `default:"6h" help:"Longest time between comparisons of all inventories with the catalog. Small catalogs are compared every minute."`
-	TombstoneRetention time.Duration `default:"720h" help:"How long a deleted version is remembered, so that its files are deleted if a node returns with them."`
+	TombstoneRetention time.Duration `default:"720h" help:"How long a deleted version is remembered, so that its files are deleted if a node returns with them. It is extended while a registered storage node or one of its disks is absent."`
 	Rebalance          bool          `default:"true" negatable:"" help:"Move fragments onto new storage nodes and replaced disks."`
 }
 

@@ -16,3 +16,4 @@ A hide during a rebuild commits with its receipt. A purge of several batches wri
 **What failed.** A condition on every retained record would restart a long hide at each expiry, so each version's writes have their own. `TestRebuildRefusesRetriesOfEarlierTakedowns` used one key for a hide and a delete, and now has two.
 
 `TestInterruptedEditBeyondOneTransactionIsAtomic` is an expected failure. etcd limits a transaction to 1.5 MiB, so a larger atomic edit needs staged patterns that every reader resolves, which was not built.
+Sending every edit as one transaction was tried: etcd answered `request is too large`, so such a hide could never succeed. Refusing it beforehand would block the takedown too.

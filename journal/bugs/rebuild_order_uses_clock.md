@@ -27,3 +27,4 @@ Step 4 at first took a marker of v0.6.0, which has no incarnation, for an early 
 the last rebuild, and the next restore was the first start after the upgrade. Step 3 did the same if v0.6.0 had ended the rebuild. A node now reports a marker of v0.6.0 that may follow its roster,
 and then counts as a node of v0.6.0 (`TestTakedownDeletesNoLaterUploadOfAnEarlierRelease`).
 `TestDeleteBetweenTwoLossesSurvivesAClockStepAndAnEarlierRelease` is an expected failure for the remainder.
+Applying step 3 beside nodes of v0.6.0 passed that test, and deleted the later upload in both cases of `TestTakedownDeletesNoLaterUploadOfAnEarlierRelease`.

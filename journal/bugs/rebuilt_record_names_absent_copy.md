@@ -15,11 +15,22 @@ Open, if a rebuild reads neither node of a move.
 **Cost.** One call for each such home.
 
 If a move's source and target are both unread, no other node knows of it. The record then names the source, which counts as unavailable until it returns and is audited. Both checkers still allow that. The readable nodes are the same as if there had been no move, in which case the source is the right home, so no rebuild can avoid it.
-Ending it would take a quorum of markers for every move. On witnesses those expire after 90 days. Beside the other homes' copies they would stay, but each move and repair would sync 4 more disks, and grow their logs for the version's life.
-That was not built, because the fragment is unreadable under either name until one of the two nodes returns.
-Recording no home for any unread node would instead stop reads from its intact fragments until its audit. `TestRebuiltRecordNamesNoSourceOfAMoveBetweenUnreadNodes` is an expected failure.
+`TestRebuiltRecordNamesNoSourceOfAMoveBetweenUnreadNodes` is an expected failure. The fragment is unreadable under either name until one of the two nodes returns.
 
-A restored backup also names the extra copies and read replicas that were deleted after it, even on nodes that the rebuild reads, until the audit. `TestAllFeatures` showed that for read replicas once it checked the records right after the rebuild.
-The rebuild checks only homes, and would need one call for each of the others. The test logs both cases under this name, and requires them to end within 3 minutes.
-That fix was assessed and not built. Read replicas have no markers, so it adds a call for every replica to the time without playback. The rebuild would also have to rewrite the keys of extra copies with each record.
-Until the audit, a read of such a copy falls back to the homes, and none counts toward durability.
+**What failed.**
+
+- Recording no home for an unread node passed that test, but dropped intact fragments from the record in `TestRebuildRecoversLostMovesAndRetiresNothing`.
+- A prototype in the test fixture wrote the record to 5 more nodes after each move. Without a copy beside them the markers expired, and the record named the source again.
+- Beside 5 homes' copies they gave the right record. That was not adopted: no compaction removes such markers, so a version whose 12 fragments have each moved once would get 60 more, and every rebuild reads them all before playback can start.
+
+## Extra copies and read replicas
+
+**Symptom.** A restored backup named those that were deleted after it, until the audit. `TestAllFeatures` showed it.
+
+**Cause.** The rebuild checked only homes.
+
+**Fix.** It also asks the node of each extra copy and read replica without a marker, and drops those that a node with all its disks lacks. It keeps those on unread nodes, and all of a version with fewer than 8 present fragments.
+
+**Test.** `TestRestoredRecordNamesNoDeletedExtraCopy`, `TestUnreadableRecordKeepsItsMissingExtraCopies`.
+
+**Cost.** One call for each such copy. The node answers for a replica or a partial copy from memory, unless it runs v0.6.0.
