@@ -14,7 +14,5 @@ func TestManyWildcardHidesKeepOtherFilesPublic(t *testing.T) {
 	}
 	public, err := ParseStoredPublicFiles(patterns)
 	require.NoError(t, err)
-	if !public.Contains("poster.jpg") {
-		t.Skip("known issue many_wildcard_hides_hide_all_files: no pattern of the hides selects poster.jpg, but it is hidden")
-	}
+	require.True(t, public.Contains("poster.jpg"))
 }
