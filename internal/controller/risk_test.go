@@ -120,3 +120,27 @@ func TestCountsAreStaleUntilEachSessionOfANodeIsAudited(t *testing.T) {
 	c.waitUntil(func(t *assert.CollectT) { require.NotEqual(t, session, term.fleet.GetView().Get(6).Session) })
 	checkUnknown()
 }
+
+func TestUploadDuringAnAuditIsCountedOnlyAfterItsFilesAreChecked(t *testing.T) {
+	t.Parallel()
+	c := startFakeCluster(t, 12, 1)
+	term := c.newIdleLeader()
+	scan := term.repairer.StartScan(term.fleet.GetView(), nil)
+	intact, lost := c.upload("intact", 1), c.upload("lost", 1)
+	c.update(func() {
+		for _, home := range lost.Homes[:5] {
+			delete(c.getNode(home.Node).isCorrupt, home.Key(lost.Version))
+		}
+	})
+	// The inventories preceded both uploads, so all their files look absent.
+	for _, record := range []*video.Record{intact, lost} {
+		require.Zero(t, scan.Visit(c.getPlacement(record), record.Homes[:], nil))
+	}
+	scan.Finish(true)
+	require.Empty(t, term.repairer.GetDurability().ByMissingFragments)
+
+	c.runUntilCleanup(term.repairer.Run)
+	c.waitUntil(func(t *assert.CollectT) {
+		require.Equal(t, []string{"lost"}, term.repairer.GetDurability().UnreadableVideoIDs)
+	})
+}

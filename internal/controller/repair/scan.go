@@ -3,6 +3,7 @@ package repair
 import (
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/controller/health"
@@ -10,6 +11,9 @@ import (
 	"github.com/sovira/vodstore/internal/format/video"
 	"github.com/sovira/vodstore/internal/model/optimizer"
 )
+
+// uploadCompletionTime is how long after its CreatedAt a version's files may still appear on their nodes.
+const uploadCompletionTime = 10 * time.Second
 
 // Scan assesses the versions of one pass over the catalog, and queues those that need work.
 type Scan struct {
@@ -73,16 +77,23 @@ func (s *Scan) Visit(placement *video.Placement, absent, unreferenced []video.Co
 	}
 	var needs assessment
 	if needsAssessment {
+		needs = state.assess()
+	}
+	missingCount = needs.missingCount
+	if len(absent) > 0 {
 		for _, presumed := range absent {
 			state.known.Set(presumed, api.CopyMissing)
 		}
-		needs = state.assess()
+		// The inventories may precede a new version's files, so only its task counts them as missing.
+		if needs = state.assess(); s.view.GetClusterTime().Sub(placement.CreatedAt) > uploadCompletionTime {
+			missingCount = needs.missingCount
+		}
 	}
 	next := &task{reference: placement.Reference(), priority: needs.getPriority(), copyCount: len(needs.replacements), absent: absent, unreferenced: unreferenced}
 
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.recordCounts(placement, needs.missingCount, excessCount)
+	s.recordCounts(placement, missingCount, excessCount)
 	if needs.isComplete() && isUneven {
 		next.copyCount, s.summary.HasZoneWork = 1, true
 	} else if needs.isComplete() {
@@ -93,7 +104,7 @@ func (s *Scan) Visit(placement *video.Placement, absent, unreferenced []video.Co
 	if next.copyCount+len(needs.restoredHomes)+len(needs.retiredExtras)+len(absent)+len(unreferenced) > 0 {
 		s.queueTask(next)
 	}
-	return needs.missingCount
+	return missingCount
 }
 
 func (s *Scan) recordCounts(placement *video.Placement, missingCount, excessCount int) {
