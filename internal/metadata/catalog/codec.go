@@ -30,6 +30,12 @@ var cborEncoding, _ = cbor.EncOptions{Time: cbor.TimeRFC3339NanoUTC}.EncMode()
 
 // encodeValue encodes anything but a record. Fields are stored by name, so new ones can be added.
 func encodeValue(value any) string {
+	switch hiding := value.(type) {
+	case video.Hiding:
+		value = newStoredHiding(hiding)
+	case *video.Hiding:
+		value = newStoredHiding(*hiding)
+	}
 	encoded, err := cborEncoding.Marshal(value)
 	if err != nil {
 		panic(fmt.Sprintf("catalog value of type %T cannot be encoded: %v", value, err))
@@ -40,6 +46,9 @@ func encodeValue(value any) string {
 func decodeValue(entry *mvccpb.KeyValue, value any) error {
 	if err := checkFormat(entry, cborFormat); err != nil {
 		return err
+	}
+	if hiding, isHiding := value.(*video.Hiding); isHiding {
+		value = &storedHiding{Hiding: hiding, AppliedPatterns: &hiding.Patterns}
 	}
 	if err := storedcbor.Unmarshal(entry.Value[1:], value); err != nil {
 		return newValueDecodeError(entry, "decode catalog key %q: %w", err)
