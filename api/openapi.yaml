@@ -54,7 +54,7 @@ paths:
     delete:
       operationId: deleteVideo
       summary: Delete a video
-      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/IdempotencyAge"}, {$ref: "#/components/parameters/IfMatch"}, {$ref: "#/components/parameters/IfNoneMatch"}]
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/IdempotencyAge"}, {$ref: "#/components/parameters/IdempotencyChallenge"}, {$ref: "#/components/parameters/IfMatch"}, {$ref: "#/components/parameters/IfNoneMatch"}]
       responses:
         "204": {description: The video does not exist any more.}
         default: {$ref: "#/components/responses/Problem"}
@@ -165,7 +165,7 @@ paths:
     post:
       operationId: hideFiles
       summary: Hide files in the current and all retained versions
-      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/IdempotencyAge"}, {$ref: "#/components/parameters/IfMatch"}, {$ref: "#/components/parameters/IfNoneMatch"}]
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/IdempotencyAge"}, {$ref: "#/components/parameters/IdempotencyChallenge"}, {$ref: "#/components/parameters/IfMatch"}, {$ref: "#/components/parameters/IfNoneMatch"}]
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/PublicPatterns"}}}
@@ -627,6 +627,7 @@ components:
     TrackDefault: {name: default, in: query, description: Whether the track plays unless the viewer prefers another., schema: {type: boolean}}
     TrackForced: {name: forced, in: query, description: Whether the subtitles are shown even if subtitles are off., schema: {type: boolean}}
     IdempotencyKey: {name: Idempotency-Key, in: header, description: "The same random value in every attempt of one write, which then takes effect at most once. Another body with the same key gets 422.", schema: {type: string, minLength: 1, maxLength: 255}}
+    IdempotencyChallenge: {name: Idempotency-Challenge, in: header, description: "During a rebuild of the catalog, the value of this header in the 503 response to the previous attempt.", schema: {type: string}}
     IdempotencyAge: {name: Idempotency-Age, in: header, description: Seconds since the first attempt that may have taken effect., schema: {type: integer, minimum: 0}}
     IfMatch: {name: If-Match, in: header, description: "Write only if the current version is one of these quoted versions or, for *, if the video exists.", schema: {type: string}}
     IfNoneMatch: {name: If-None-Match, in: header, description: "Write only if the current version is none of these quoted versions or, for *, if the video does not exist.", schema: {type: string}}

@@ -19,6 +19,10 @@ import (
 // guardHeader makes a gateway of v0.6.0, which ignores idempotency keys, refuse a PUT or a DELETE under /v1/videos/.
 const guardHeader = "If-Unmodified-Since"
 
+// maxChallengeDelay is less than any recovery of the catalog takes. Before a later challenge, a proxy may have
+// delivered the same attempt to the lost catalog too.
+const maxChallengeDelay = 2 * time.Second
+
 // writeState is shared by the attempts of one write, which run one at a time.
 type writeState struct {
 	key string
@@ -27,6 +31,8 @@ type writeState struct {
 	// firstSentAt is zero until an attempt may have taken effect.
 	firstSentAt     time.Time
 	hasLostResponse bool
+	// challenge is the last value of api.IdempotencyChallengeHeader in a response.
+	challenge string
 }
 
 type writeStateKey struct{}
@@ -70,6 +76,7 @@ func (c *Client) send(ctx context.Context, gateway string, call request) (*http.
 	} else {
 		call.body = body
 	}
+	startedAt := time.Now()
 	received, err := c.exchange(ctx, gateway, call)
 	response, err := checkStatus(received, err)
 	isNotApplied := isDialError(err) || call.path == uploadsPath
@@ -80,6 +87,9 @@ func (c *Client) send(ctx context.Context, gateway string, call request) (*http.
 			return nil, newUnknownOutcomeProblem(gateway)
 		}
 		isNotApplied = isNotApplied || received.Header.Get(api.IdempotencyOutcomeHeader) == api.OutcomeNotApplied
+		if challenge := received.Header.Get(api.IdempotencyChallengeHeader); challenge != "" {
+			state.challenge, isNotApplied = challenge, isNotApplied && measureAge(startedAt) < maxChallengeDelay
+		}
 	}
 	if sentAt := body.endedAt.Load(); sentAt != nil && !isNotApplied {
 		if state.firstSentAt.IsZero() {
@@ -105,13 +115,19 @@ func (s *writeState) addHeaders(call request) http.Header {
 	header := http.Header{strings.ToLower(api.IdempotencyKeyHeader): {s.key}}
 	maps.Copy(header, call.header)
 	if !s.firstSentAt.IsZero() {
-		age := max(time.Since(s.firstSentAt), time.Since(s.firstSentAt.Round(0))) // The monotonic clock stops while the system sleeps.
-		header.Set(api.IdempotencyAgeHeader, strconv.Itoa(int(age.Seconds())+1))
+		header.Set(api.IdempotencyAgeHeader, strconv.Itoa(int(measureAge(s.firstSentAt).Seconds())+1))
+	}
+	if s.challenge != "" {
+		header.Set(api.IdempotencyChallengeHeader, s.challenge)
 	}
 	if s.hasLostResponse && strings.HasPrefix(call.path, "/v1/videos/") {
 		header.Set(guardHeader, s.key)
 	}
 	return header
+}
+
+func measureAge(since time.Time) time.Duration {
+	return max(time.Since(since), time.Since(since.Round(0))) // The monotonic clock stops while the system sleeps.
 }
 
 func isDialError(err error) bool {

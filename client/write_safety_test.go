@@ -58,6 +58,24 @@ func TestAgeCountsOnlyAttemptsThatMayHaveTakenEffect(t *testing.T) {
 	require.NotEmpty(t, third.Get(api.IdempotencyAgeHeader))
 }
 
+func TestRetryAfterADelayedChallengeHasAnAge(t *testing.T) {
+	t.Parallel()
+	headers := make(chan http.Header, 1)
+	connection := startClient(t, client.Config{}, func(writer http.ResponseWriter, _ *http.Request) {
+		time.Sleep(2 * time.Second)
+		writer.Header().Set(api.IdempotencyOutcomeHeader, api.OutcomeNotApplied)
+		writer.Header().Set(api.IdempotencyChallengeHeader, "challenge")
+		writer.WriteHeader(http.StatusServiceUnavailable)
+	}, func(writer http.ResponseWriter, request *http.Request) {
+		headers <- request.Header
+		writer.WriteHeader(http.StatusNoContent)
+	})
+	require.NoError(t, connection.DeleteVideo(t.Context(), "clip"))
+	retry := <-headers
+	require.Equal(t, "challenge", retry.Get(api.IdempotencyChallengeHeader))
+	require.NotEmpty(t, retry.Get(api.IdempotencyAgeHeader))
+}
+
 func TestGatewayWithoutReceiptsDoesNotRepeatADelete(t *testing.T) {
 	var deleteCount atomic.Int32
 	connection := startClient(t, client.Config{RetryTimeout: time.Second}, func(writer http.ResponseWriter, request *http.Request) {

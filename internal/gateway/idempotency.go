@@ -75,6 +75,7 @@ func (g *gateway) parseAttempt(writer http.ResponseWriter, header http.Header) (
 	if inputDelay > 0 {
 		attempt.MarkAgeUncertain()
 	}
+	attempt.RequireChallenge(header.Get(api.IdempotencyChallengeHeader))
 	return attempt, nil
 }
 
@@ -175,6 +176,9 @@ func (g *gateway) serveOnce(writer http.ResponseWriter, request *http.Request, i
 	if err != nil && toProblem(err).Status == http.StatusServiceUnavailable && !attempt.MayHaveCommitted() {
 		writer.Header().Set(api.IdempotencyOutcomeHeader, api.OutcomeNotApplied)
 	}
+	if refusal, found := errors.AsType[*catalog.ChallengeError](err); found {
+		writer.Header().Set(api.IdempotencyChallengeHeader, refusal.Challenge)
+	}
 	if err != nil || earlier == nil {
 		return err
 	}
@@ -236,7 +240,7 @@ func (g *gateway) addResumableAttempt(next http.Handler) http.Handler {
 			g.writeError(writer, request, err)
 			return
 		} else if attempt == nil && request.URL.Path != tus.BasePath {
-			attempt = catalog.NewUnmarkedAttempt(request.URL.Path)
+			attempt = catalog.NewKeylessAttempt(request.URL.Path)
 		}
 		next.ServeHTTP(writer, request.WithContext(catalog.WithAttempt(request.Context(), attempt)))
 	})
@@ -269,11 +273,26 @@ func (g *gateway) ingestResumable(ctx context.Context, upload ingest.Request, so
 		if err = cmp.Or(readErr, earlier.checkSameBody(upload.ID, true, &actual)); err == nil {
 			record, err = g.describeEarlierVideo(ctx, upload.ID, earlier)
 		}
+	} else if errors.Is(err, catalog.ErrOutcomeUnknown) && catalog.GetAttempt(ctx).IsKeyless() {
+		record, err = g.describeCommittedUpload(ctx, upload.ID, source, size)
 	}
 	if err != nil {
 		return nil, toProblem(err)
 	}
 	return record, nil
+}
+
+// describeCommittedUpload answers a tus client that resumes an upload after the expiry or loss of its receipt.
+func (g *gateway) describeCommittedUpload(ctx context.Context, id string, source io.ReaderAt, size int64) (*api.Video, error) {
+	sourceDigest, err := digest.Compute(ctx, source, size)
+	if err != nil {
+		return nil, err
+	}
+	receipt, err := g.catalog.ResumeCommittedUpload(ctx, id, sourceDigest)
+	if err != nil {
+		return nil, err
+	}
+	return g.describeEarlierVideo(ctx, id, &earlierResult{Receipt: receipt})
 }
 
 // waitForLastByte returns when all of a source that is still arriving has been received.

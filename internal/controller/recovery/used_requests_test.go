@@ -95,12 +95,18 @@ func TestRebuildRestoresNoExpiredRequest(t *testing.T) {
 func TestUploadWithoutAKeyCanBeRepeatedAfterARebuild(t *testing.T) {
 	runWithFixture(t, func(f *fixture) {
 		f.publishMarkers()
-		for range 2 {
-			record := f.storeFiles(catalogtest.NewRecord("pilot", 1))
-			require.NoError(f, catalogtest.Commit(catalog.WithAttempt(f.Context(), catalog.NewUnmarkedAttempt("/v1/uploads/1")), f.catalog, record))
-			f.recoverCatalog(nil)
-			f.requireCurrent(record)
+		newContext := func() context.Context {
+			return catalog.WithAttempt(f.Context(), catalog.NewKeylessAttempt("/v1/uploads/1"))
 		}
+		record := f.storeFiles(catalogtest.NewRecord("pilot", 1))
+		require.NoError(f, catalogtest.Commit(newContext(), f.catalog, record))
+		f.recoverCatalog(nil)
+		require.ErrorIs(f, catalogtest.Commit(newContext(), f.catalog, f.storeFiles(catalogtest.NewRecord("pilot", 1))), catalog.ErrOutcomeUnknown)
+		receipt, err := f.catalog.ResumeCommittedUpload(newContext(), "pilot", record.SHA256)
+		require.NoError(f, err)
+		committed, _, err := receipt.DecodeRecords("pilot")
+		require.NoError(f, err)
+		require.Equal(f, f.requireCurrent(record).Version, committed.Version)
 	})
 }
 

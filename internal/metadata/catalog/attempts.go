@@ -30,6 +30,8 @@ type Attempt struct {
 	arrivedAt time.Time
 	// mayBeNewer means that both times include a pause of the gateway, which the attempt may have followed.
 	mayBeNewer bool
+	// receivedChallenge is the argument of RequireChallenge, or nil.
+	receivedChallenge *string
 	// catalogKeys has historyKey and shardCountKey from the last ResumeWrite that found no receipt.
 	catalogKeys      atomic.Pointer[keySnapshot]
 	response         []byte
@@ -37,7 +39,7 @@ type Attempt struct {
 	mayHaveCommitted *atomic.Bool
 	// pendingMarker has the request from the commit of its key under usedRequestPrefix until a quorum has stored a marker with it.
 	pendingMarker atomic.Pointer[video.Marker]
-	omitsMarker   bool
+	isKeyless     bool
 }
 
 // NewAttempt returns an attempt of the request that key identifies. firstSentAt is zero unless an earlier
@@ -46,10 +48,10 @@ func NewAttempt(key string, firstSentAt time.Time) *Attempt {
 	return (&Attempt{firstSentAt: firstSentAt, mayHaveCommitted: &atomic.Bool{}}).DeriveAttempt(key)
 }
 
-// NewUnmarkedAttempt returns an attempt whose request a rebuild does not restore. It is for a client that
-// has sent no idempotency key, and must be able to repeat an unacknowledged write after a loss of the catalog.
-func NewUnmarkedAttempt(key string) *Attempt {
-	return (&Attempt{mayHaveCommitted: &atomic.Bool{}, omitsMarker: true}).DeriveAttempt(key)
+// NewKeylessAttempt is for a resumable upload without an idempotency key. uploadPath identifies its request.
+// No attempt has an age, so only a commit makes that request a used one.
+func NewKeylessAttempt(uploadPath string) *Attempt {
+	return (&Attempt{mayHaveCommitted: &atomic.Bool{}, isKeyless: true}).DeriveAttempt(uploadPath)
 }
 
 // DeriveAttempt returns the attempt of one of several writes of a request.
@@ -60,7 +62,7 @@ func (a *Attempt) DeriveAttempt(name string) *Attempt {
 	digest := sha256.Sum256([]byte(a.requestID.String() + name))
 	return &Attempt{
 		requestID: video.Version(digest[:]), id: rand.Uint64(), firstSentAt: a.firstSentAt, arrivedAt: a.arrivedAt, mayBeNewer: a.mayBeNewer,
-		mayHaveCommitted: a.mayHaveCommitted, omitsMarker: a.omitsMarker,
+		mayHaveCommitted: a.mayHaveCommitted, isKeyless: a.isKeyless, receivedChallenge: a.receivedChallenge,
 	}
 }
 
@@ -82,6 +84,9 @@ func (a *Attempt) SetBodyDigest(digest [sha256.Size]byte) { a.bodyDigest.Store(&
 
 // GetBodyDigest returns nil before SetBodyDigest.
 func (a *Attempt) GetBodyDigest() *[sha256.Size]byte { return a.bodyDigest.Load() }
+
+// IsKeyless reports whether the attempt, which may be nil, is from NewKeylessAttempt.
+func (a *Attempt) IsKeyless() bool { return a != nil && a.isKeyless }
 
 // MayHaveCommitted reports whether the attempt has sent a commit.
 func (a *Attempt) MayHaveCommitted() bool { return a.mayHaveCommitted.Load() }

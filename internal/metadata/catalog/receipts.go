@@ -190,6 +190,24 @@ func (c *Catalog) ResumeWrite(ctx context.Context, id string) (*Receipt, error) 
 	})
 }
 
+// ResumeCommittedUpload is ResumeWrite for an upload that was committed, but whose receipt is gone. It returns
+// ErrOutcomeUnknown unless a version of id still has sourceDigest.
+func (c *Catalog) ResumeCommittedUpload(ctx context.Context, id string, sourceDigest [sha256.Size]byte) (*Receipt, error) {
+	receipt := &Receipt{}
+	return receipt, c.runConfirmed(ctx, id, func(ctx context.Context) error {
+		state, err := c.GetVideoState(ctx, id)
+		if err != nil {
+			return err
+		}
+		index := slices.IndexFunc(state.Versions, func(version *VersionState) bool { return version.SHA256 == sourceDigest })
+		if index < 0 {
+			return ErrOutcomeUnknown
+		}
+		receipt.setRecords(&state.Versions[index].Record, nil)
+		return c.rewriteVersionMarkers(ctx, id, receipt)
+	})
+}
+
 func (c *Catalog) completeWrite(ctx context.Context, id string, receipt *Receipt) (err error) {
 	switch {
 	case receipt.IsComplete:

@@ -136,7 +136,7 @@ func (s *shard) markRestore(ctx context.Context, marker string) error {
 		}
 		return &change{
 			conditions: stored.areUnchanged(restoreKey, registryKey),
-			operations: []clientv3.Op{clientv3.OpPut(restoreKey, marker), clientv3.OpPut(reconcileKey, encodeValue(uint64(0)))},
+			operations: []clientv3.Op{clientv3.OpPut(restoreKey, marker), clientv3.OpPut(reconcileKey, encodeValue(uint64(0))), beginHistory()},
 		}, nil
 	})
 }
