@@ -30,13 +30,17 @@ const (
 // GetPartition returns the partition of videoID.
 func GetPartition(videoID string) int { return int(xxh3.HashString(videoID) / partitionLength) }
 
-// RemovalRing has the storage nodes that are not drained. The start of a drain changes no range.
+// RemovalRing has the storage nodes that have not been removed. A gateway that is cut off may miss
+// any drain or undrain, so neither changes a range.
 type RemovalRing struct{ points Ring }
 
 // NewRemovalRing returns the RemovalRing of the registered nodes.
 func NewRemovalRing(nodes []cluster.Node) RemovalRing {
-	return RemovalRing{buildRing(nodes, func(node *cluster.Node) bool { return node.Mode == cluster.ModeDrained })}
+	return RemovalRing{buildRing(nodes, IsRemoved)}
 }
+
+// IsRemoved reports whether a restored backup is the only reason that node is registered.
+func IsRemoved(node *cluster.Node) bool { return node.Mode == cluster.ModeDrained && node.IsUnlisted }
 
 // ListRange returns the nodes of partition. Those above limit displace no others, because a gateway may not learn of them.
 func (r RemovalRing) ListRange(partition int, limit catalog.RosterLimit) (nodes []video.NodeID) {
@@ -93,7 +97,7 @@ func (w *quorumWrite) writeToRange(ctx context.Context) error {
 			}
 		}
 		if w.pendingCount == 0 || timeout == nil {
-			return fmt.Errorf("%w (%d nodes in the range of video %q lack it, expected at most %d)", catalog.ErrTooFewMarkers, len(missed), w.VideoID, maxMissedNodes)
+			return fmt.Errorf("%w (%d nodes in the range of video %q lack it, expected at most %d; drained nodes count until they are removed)", catalog.ErrTooFewMarkers, len(missed), w.VideoID, maxMissedNodes)
 		}
 		select {
 		case result := <-w.results:

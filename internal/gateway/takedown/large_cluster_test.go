@@ -107,21 +107,26 @@ func TestEvidenceSurvivesAdjacentDeadNodes(t *testing.T) {
 // The reader reaches only the first nodes after the video's ID, and the writer only the others.
 func TestRemovalAndEvidenceExcludeEachOtherAfterChangesOfTheRegistry(t *testing.T) {
 	const nodeCount, changedCount = 100, 40
-	for _, change := range []cluster.Mode{cluster.ModeActive, cluster.ModeDraining, cluster.ModeDrained, "rebuild", "unreported"} {
+	for _, change := range []cluster.Mode{cluster.ModeActive, cluster.ModeDraining, cluster.ModeDrained, "rebuild", "unreported", "undrained", "removed"} {
 		t.Run(string(change), func(t *testing.T) {
 			areDisjoint := false
 			synctest.Test(t, func(t *testing.T) {
 				ids, registered := listSuccessors(createNodes(nodeCount), "film"), createNodes(nodeCount)
+				readerNodes := createNodes(nodeCount)
 				for _, id := range ids[:changedCount] {
 					if registered[id-1].Mode = change; change == "unreported" {
 						registered[id-1].Mode = cluster.ModeDrained
+					} else if change == "undrained" {
+						registered[id-1].Mode, readerNodes[id-1].Mode = cluster.ModeActive, cluster.ModeDrained
 					}
 				}
 				batch := catalog.MarkerBatch{VideoID: "film", Markers: []video.Marker{{VideoID: "film", IsDeleted: true}}}
 				if change == "rebuild" {
 					batch.Incarnation = new(uint64(1))
-					registered = slices.DeleteFunc(registered, func(node cluster.Node) bool { return node.Mode == change })
+				} else if change == "undrained" { // The reader reaches these last.
+					ids = slices.Concat(ids[changedCount:], ids[:changedCount])
 				}
+				registered = slices.DeleteFunc(registered, func(node cluster.Node) bool { return node.Mode == "rebuild" || node.Mode == "removed" })
 				for readCount := 0; readCount <= nodeCount; readCount += 5 {
 					isRead := func(id video.NodeID) bool { return slices.Contains(ids[:readCount], id) }
 					poller := startPoller(t, &markedRemovals{}, func(id video.NodeID) (*control.RemovalList, error) {
@@ -130,7 +135,7 @@ func TestRemovalAndEvidenceExcludeEachOtherAfterChangesOfTheRegistry(t *testing.
 						}
 						return &control.RemovalList{CompleteAge: time.Hour, IsDrained: change == cluster.ModeDrained && slices.Contains(ids[:changedCount], id)}, nil
 					})
-					poller.updateNodes(createNodes(nodeCount), time.Time{})
+					poller.updateNodes(readerNodes, time.Time{})
 					poller.pollNodes(t.Context(), time.Now().Add(-time.Minute))
 					hasEvidence := !poller.removals.getPollTime(markers.GetPartition("film")).IsZero()
 
@@ -144,7 +149,7 @@ func TestRemovalAndEvidenceExcludeEachOtherAfterChangesOfTheRegistry(t *testing.
 						return &control.WriteMarkersResult{}, nil
 					})
 					err := markers.NewWriter(&http.Client{Transport: handlerTransport{mux}}, registered).Write(t.Context(), batch)
-					if hasEvidence && err == nil && change == "unreported" {
+					if hasEvidence && err == nil && change == "removed" {
 						areDisjoint = true
 					} else if hasEvidence {
 						require.ErrorIs(t, err, catalog.ErrTooFewMarkers, "readCount=%d", readCount)
@@ -155,8 +160,29 @@ func TestRemovalAndEvidenceExcludeEachOtherAfterChangesOfTheRegistry(t *testing.
 				}
 			})
 			if areDisjoint {
-				t.Skip("known issue takedown_quorums_can_be_disjoint: the reader counts nodes that have not learned of their drain")
+				t.Skip("known issue takedown_quorums_can_be_disjoint: the reader counts nodes that have learned neither of their drain nor of their removal")
 			}
 		})
 	}
+}
+
+func TestRemovalAndEvidenceExcludeEachOtherAfterAnUndrainInASmallCluster(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		readerNodes := createNodes(20)
+		readerNodes[0].Mode = cluster.ModeDrained
+		require.NoError(t, writeRemoval(t, "film", createNodes(20), func(id video.NodeID) bool { return id <= 5 }))
+		require.False(t, pollReachableNodes(t, readerNodes, func(id video.NodeID) bool { return id > 5 })("film"))
+		require.True(t, pollReachableNodes(t, readerNodes, func(id video.NodeID) bool { return id == 1 || id > 5 })("film"))
+	})
+}
+
+func TestRemovedNodesOfARestoredBackupCountTowardNoQuorum(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		nodes, isReachable := createNodes(60), func(id video.NodeID) bool { return id > 40 }
+		for index := range 40 {
+			nodes[index].Mode, nodes[index].IsUnlisted = cluster.ModeDrained, true
+		}
+		require.NoError(t, writeRemoval(t, "film", nodes, isReachable))
+		require.True(t, pollReachableNodes(t, nodes, isReachable)("film"))
+	})
 }

@@ -110,7 +110,7 @@ type partitionQuorum struct {
 func (p *markerPoller) createQuorums(catalogPolledAt time.Time) ([]partitionQuorum, map[video.NodeID][]int) {
 	var nodes []cluster.Node
 	for _, node := range p.nodes {
-		if node.Mode != cluster.ModeDrained {
+		if !markers.IsRemoved(&node.Node) {
 			nodes = append(nodes, node.Node)
 		}
 	}
@@ -157,10 +157,10 @@ func (p *markerPoller) pollNodes(ctx context.Context, catalogPolledAt time.Time)
 			node.readAt, newNodeCount = startedAt, max(newNodeCount, list.NewNodeCount)
 			for partition := range quorums {
 				quorum := &quorums[partition]
-				if node.Mode == cluster.ModeDrained || list.CompleteAge < answeredAt.Sub(quorum.requiredSince) {
+				if markers.IsRemoved(&node.Node) || list.CompleteAge < answeredAt.Sub(quorum.requiredSince) {
 					continue
 				}
-				if _, isInRange := slices.BinarySearch(partitions, partition); isInRange && !list.IsDrained {
+				if _, isInRange := slices.BinarySearch(partitions, partition); isInRange && !list.IsDrained && node.Mode != cluster.ModeDrained {
 					quorum.readCount++
 				}
 				// Each new node may have displaced one of the range.

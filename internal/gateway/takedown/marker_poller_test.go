@@ -52,7 +52,8 @@ func TestMarkerQuorumIntersectsEveryWrite(t *testing.T) {
 	}{
 		"4 nodes are down":         {affectedCount: 4, err: errDown, hasQuorum: true},
 		"5 nodes are down":         {affectedCount: 5, err: errDown},
-		"8 drained nodes are down": {affectedCount: 8, err: errDown, mode: cluster.ModeDrained, hasQuorum: true},
+		"8 drained nodes are down": {affectedCount: 8, err: errDown, mode: cluster.ModeDrained}, // They may have been undrained.
+		"8 drained nodes are up":   {affectedCount: 8, list: &control.RemovalList{CompleteAge: time.Hour, IsDrained: true}, mode: cluster.ModeDrained, hasQuorum: true},
 		"5 nodes have restarted":   {affectedCount: 5, list: &control.RemovalList{CompleteAge: time.Second}},
 		"5 nodes have joined":      {affectedCount: 5, list: &control.RemovalList{CompleteAge: time.Hour, NewNodeCount: 5}},
 		"all nodes run v0.6.0":     {affectedCount: 20, err: connect.NewError(connect.CodeUnimplemented, errDown), hasQuorum: true},

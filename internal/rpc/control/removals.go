@@ -25,7 +25,7 @@ type RemovalList struct {
 	CompleteAge time.Duration
 	// NewNodeCount counts the nodes of the roster above the request's LastNodeID.
 	NewNodeCount int
-	// IsDrained means that the writers of removals no longer wait for the node.
+	// IsDrained means that the node may be removed, and so leave every range, at any time.
 	IsDrained bool
 }
 
