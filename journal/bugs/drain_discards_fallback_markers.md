@@ -13,9 +13,12 @@ After the rebuild, on separate processes, the file was public again.
 
 **Cost.** At a drain, the nodes that are up also receive the markers of the others.
 
-**Still open.** Witnesses hold no marker of a first upload without public files. If its homes store their fragments but no marker, and the nodes that replaced them are removed, it is ambiguous after a rebuild without a backup.
-Its files are kept for `catalog adopt`. `TestDrainPreservesAFirstUploadWhoseMarkersAreOnFallbackNodes` is an expected failure.
+**First uploads.** The controller republishes only videos with public files, retained versions or removals. A first upload whose homes stored no marker was therefore ambiguous once the nodes that had replaced them were removed.
+If fewer than 5 homes confirm its marker, or a retry completes it, the gateway now stores an empty list of public files, and sends the markers again before it answers. Every release reads that key and deletes it with its version.
+That costs such an upload one transaction and one round of markers. `TestDrainPreservesAFirstUploadWhoseMarkersAreOnFallbackNodes` failed before.
+
+By reading, an overwrite whose homes stored no marker is republished only until 90 days after the expiry of the version that it replaced.
 
 **What failed.** Waiting for 5 witnesses of every video was rejected by reasoning: in a large cluster, no drain would end during the outage of a zone.
 For the first upload, requiring markers on 5 homes was tried, and gives the first attempt 503. By reading, the client's retry is then acknowledged on the same nodes, by code that it shares with rollbacks, which may need no home.
-Republishing every record would send 12 markers for each video at each drain. A fix needs the audit to find files without a marker.
+Republishing every record would send 12 markers for each video at each drain.

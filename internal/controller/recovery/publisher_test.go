@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -281,21 +282,28 @@ func TestDrainAwaitsTheMarkersOfANodeThatJoinedDuringAnOutage(t *testing.T) {
 }
 
 func TestDrainPreservesAFirstUploadWhoseMarkersAreOnFallbackNodes(t *testing.T) {
-	var expected, recovered string
-	runWithFixture(t, func(f *fixture) {
-		record, _ := f.storeFilesOnWitnesses()
-		fallbacks := f.addFallbackNodes()
-		f.setUpNodes(fallbacks)
-		require.NoError(f, catalogtest.Commit(f.Context(), f.catalog, record))
-		expected = f.describeVideo("pilot")
-		f.loseCatalogAfterRemoval(fallbacks, nil)
-		require.Nil(f, f.runRebuilder())
-		recovered = f.describeVideo("pilot")
-	})
-	if recovered == "absent" {
-		t.Skip("known issue drain_discards_fallback_markers: the rebuild omits an upload whose homes stored no marker")
+	for _, isRetried := range []bool{false, true} {
+		t.Run(fmt.Sprint("isRetried=", isRetried), func(t *testing.T) {
+			runWithFixture(t, func(f *fixture) {
+				record, _ := f.storeFilesOnWitnesses()
+				fallbacks := f.addFallbackNodes()
+				if isRetried {
+					f.setUpNodes(nil)
+					require.ErrorIs(f, catalogtest.Commit(f.newAttemptContext("key", time.Time{}), f.catalog, record), catalog.ErrTooFewMarkers)
+					f.setUpNodes(fallbacks)
+					_, err := f.catalog.ResumeWrite(f.newAttemptContext("key", time.Now()), "pilot")
+					require.NoError(f, err)
+				} else {
+					f.setUpNodes(fallbacks)
+					require.NoError(f, catalogtest.Commit(f.Context(), f.catalog, record))
+				}
+				f.loseCatalogAfterRemoval(fallbacks, nil)
+				require.Nil(f, f.runRebuilder())
+				f.requireCurrent(record)
+				require.Empty(f, f.getPatterns(record))
+			})
+		})
 	}
-	require.Equal(t, expected, recovered)
 }
 
 // The Publisher clears no IsUnlisted during a rebuild.

@@ -102,6 +102,9 @@ func (w *Writer) Write(ctx context.Context, batch catalog.MarkerBatch) error {
 	if storedCount <= MaxUnreadNodes {
 		return fmt.Errorf("%w (%d nodes for video %q, expected at least %d)", catalog.ErrTooFewMarkers, storedCount, batch.VideoID, MaxUnreadNodes+1)
 	}
+	if batch.HasHomeQuorum != nil {
+		*batch.HasHomeQuorum = write.countHomeHolders() > MaxUnreadNodes
+	}
 	if batch.RebuiltIncarnation != nil {
 		*batch.RebuiltIncarnation = write.getRebuiltIncarnation()
 	}
@@ -157,6 +160,16 @@ func (w *quorumWrite) countHolders() (count int) {
 	limit, needsLimit := w.getRosterLimit()
 	for _, result := range w.stored {
 		if limit.Includes(result.node) && (limit > 0 || !needsLimit) && !slices.Contains(w.unlisted, result.node) {
+			count++
+		}
+	}
+	return count
+}
+
+// countHomeHolders counts the homes that have stored the markers.
+func (w *quorumWrite) countHomeHolders() (count int) {
+	for _, result := range w.stored {
+		if slices.ContainsFunc(w.Homes, func(home video.Copy) bool { return home.Node == result.node }) {
 			count++
 		}
 	}

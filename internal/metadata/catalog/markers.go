@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/sovira/vodstore/internal/format/video"
 )
@@ -29,6 +30,8 @@ type MarkerBatch struct {
 	RosterLimit RosterLimit
 	// RebuiltIncarnation, unless nil, receives a cluster.Roster.RebuiltIncarnation that every later rebuild finds.
 	RebuiltIncarnation *uint64
+	// HasHomeQuorum, unless nil, receives whether the Homes alone have stored enough markers for a rebuild.
+	HasHomeQuorum *bool
 }
 
 // MarkerWriter returns nil once a rebuild cannot miss the markers, and otherwise ErrTooFewMarkers. It has a timeout of its own.
@@ -78,6 +81,20 @@ func (c *Catalog) writeVersionMarkers(ctx context.Context, record *video.Record)
 		return err
 	}
 	return c.writeMarkers(ctx, MarkerBatch{VideoID: record.ID, Markers: append(markers, NewRecordMarker(record)), Homes: record.Homes[:]})
+}
+
+// enableMarkerRepair makes ScanWitnessMarkers include a version whose markers may be only on nodes other than its homes,
+// from which no move copies them. It stores an empty list of public files, unless the version has a list.
+func (c *Catalog) enableMarkerRepair(ctx context.Context, reference video.Reference) error {
+	return c.updateVersionIfPresent(ctx, reference, func(ctx context.Context, version *storedVersion) (*change, error) {
+		if stored, err := c.getShard(reference.ID).readPatterns(ctx, reference); err != nil || stored.revision != 0 {
+			return nil, err
+		}
+		return &change{
+			conditions: []clientv3.Cmp{version.isUnchanged(), hasRevision(formatVersionKey(publicPrefix, reference), 0)},
+			operations: putPublicPatterns(reference, []string{}, patternOrder{Order: 1}),
+		}, nil
+	})
 }
 
 func newMarker(reference video.Reference) video.Marker {

@@ -234,6 +234,11 @@ func (c *Catalog) rewriteVersionMarkers(ctx context.Context, id string, receipt 
 	if err != nil {
 		return fmt.Errorf("receipt of video %q: %w", id, err)
 	}
+	if receipt.Replaced == nil { // It precedes the markers, so that every later drain repeats them.
+		if err := c.enableMarkerRepair(ctx, committed.Reference()); err != nil {
+			return err
+		}
+	}
 	stored, err := c.GetVersion(ctx, committed.Reference())
 	if err == nil {
 		if err = c.writeVersionMarkers(ctx, &stored.Record); stored.ExpiresAt.IsZero() {

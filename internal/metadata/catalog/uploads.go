@@ -241,7 +241,14 @@ func (c *Catalog) commitUpload(ctx context.Context, record *video.Record, option
 	if len(options.PublicPatterns) > 0 {
 		batch.Markers, batch.OmitsWitnesses = append(batch.Markers, newPatternMarkers(record.Reference(), options.PublicPatterns, patternOrder{Order: max(1, options.patternOrder)})...), false
 	}
-	if err := c.writeMarkers(ctx, batch); err != nil {
+	hasHomeQuorum := true
+	if batch.OmitsWitnesses {
+		batch.HasHomeQuorum = &hasHomeQuorum
+	}
+	if err = c.writeMarkers(ctx, batch); err == nil && !hasHomeQuorum {
+		err = c.rewriteVersionMarkers(ctx, record.ID, receipt)
+	}
+	if err != nil {
 		return nil, err
 	}
 	return decodeOptionalRecord(record.ID, receipt.Replaced)
