@@ -11,11 +11,13 @@ Open. For nodes that were declared lost, no fix can also keep their acknowledged
 **Fix.** None. Take two histories in which exactly the nodes 1 to 5 sync a delete's marker. In the first, all five responses arrive, and the delete is acknowledged. In the second, one response is lost, and the client gets 503.
 In both the gateway then stops, the catalog is lost, and the five nodes are declared lost and later return. Every disk is the same in both, so a rebuild applies both deletes or neither.
 Applying neither ignores an acknowledged takedown, or with an upload in place of the delete, acknowledged data. Those take precedence.
+`TestFailedAndAcknowledgedDeletesLeaveEqualLogsOnLostNodes` runs both histories, and finds the logs of all 26 nodes equal.
 
-Two partial measures were considered and not implemented:
+Three partial measures were considered and not implemented:
 
 - Ignoring a marker that fewer than 5 nodes have. An acknowledged write looks the same if one lost node stays away or returns with a new disk.
 - A second round of markers that records the acknowledgement. Its responses can be lost in the same way.
+- A second round that records the failure. It needs the gateway and the nodes to survive the fault that caused the 503.
 
 ## Nodes that were removed after a drain
 

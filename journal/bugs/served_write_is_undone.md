@@ -17,8 +17,11 @@ So a write would have to reach storage nodes before any reader sees it. Markers 
 
 **Cost.** None.
 
-**What failed.** Three designs were rejected by reasoning, and not built:
+**What failed.** In a prototype, a delete committed a pending key and removed it after its markers, and a lookup that found the key wrote them first.
+With the storage nodes down, the test's lookup then got 503, although a lookup is promised to need only a metadata majority. By the argument above, every fix has that cost.
+The other recovery tests and 40 model schedules passed. It was not extended to the other writes, listings, conditions and streams, and would add a transaction to every write.
+
+Two designs were rejected by reasoning:
 
 - Markers before the commit let a rebuild apply a write that got 412.
-- If readers write the missing markers before they answer, a lookup needs 5 storage nodes. It is promised to need only a metadata majority.
 - If a second transaction makes a write visible after its markers, a delete or hide has no effect while fewer than 5 nodes can write, although they may still serve the video. It is documented to take effect then.

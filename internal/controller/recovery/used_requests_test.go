@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"context"
+	"errors"
 	"testing"
 	"time"
 
@@ -118,5 +119,34 @@ func TestRetriedDeleteOfAnAbsentVideoOutlastsTheCatalog(t *testing.T) {
 		f.recoverCatalog(nil)
 		require.ErrorIs(f, f.catalog.DeleteVideo(f.newAttemptContext("key", time.Time{}), "pilot"), catalog.ErrOutcomeUnknown)
 		f.requireCurrent(later)
+	})
+}
+
+func TestFirstAttemptThatArrivesDuringARebuildHasNoEffect(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		newContext := func(key, challenge string) context.Context {
+			attempt := catalog.NewAttempt(key, time.Time{})
+			attempt.RequireChallenge(challenge)
+			return catalog.WithAttempt(f.Context(), attempt)
+		}
+		f.publishMarkers()
+		f.uploadVideo("pilot", 1, 0)
+		f.replaceCatalog(nil)
+		refusal, found := errors.AsType[*catalog.ChallengeError](f.catalog.DeleteVideo(newContext("delete", ""), "pilot"))
+		require.True(f, found)
+		require.ErrorIs(f, f.catalog.DeleteVideo(newContext("delete", refusal.Challenge), "pilot"), catalog.ErrNotFound)
+		require.Nil(f, f.runRebuilder())
+		require.Equal(f, "absent", f.describeVideo("pilot"))
+
+		later, patterns := f.uploadVideo("pilot", 1, 0), []string{"poster.jpg"}
+		f.setPatterns(later, patterns...)
+		f.replaceCatalog(nil)
+		for _, challenge := range []string{"", refusal.Challenge} {
+			require.ErrorIs(f, f.catalog.DeleteVideo(newContext("delete", challenge), "pilot"), catalog.ErrUnavailable)
+			require.ErrorIs(f, f.catalog.HideDuringRebuild(newContext("hide", challenge), "pilot", patterns), catalog.ErrUnavailable)
+		}
+		require.Nil(f, f.runRebuilder())
+		f.requireCurrent(later)
+		require.Equal(f, patterns, f.getPatterns(later))
 	})
 }

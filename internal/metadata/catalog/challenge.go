@@ -23,17 +23,14 @@ func (e *ChallengeError) Unwrap() error { return ErrUnavailable }
 // that it repeats, or "". Call it before DeriveAttempt.
 func (a *Attempt) RequireChallenge(received string) { a.receivedChallenge = &received }
 
-// CheckChallenge returns a *ChallengeError if the attempt in ctx may precede the last loss of commits in the shard of id.
-func (c *Catalog) CheckChallenge(ctx context.Context, id string) error {
+// checkChallenge returns a *ChallengeError if the attempt in ctx may precede its shard's last loss of commits.
+// It must run within runConfirmed.
+func checkChallenge(ctx context.Context) error {
 	attempt := GetAttempt(ctx)
 	if attempt == nil || attempt.receivedChallenge == nil {
 		return nil
 	}
-	current, err := c.getShard(id).readHistory(ctx)
-	if err != nil {
-		return err
-	}
-	if expected := fmt.Sprintf("%016x", xxh3.HashString(current.id)); *attempt.receivedChallenge != expected {
+	if expected := fmt.Sprintf("%016x", xxh3.HashString(getHistory(ctx).id)); *attempt.receivedChallenge != expected {
 		return &ChallengeError{Challenge: expected}
 	}
 	return nil

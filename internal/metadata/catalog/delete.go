@@ -78,7 +78,7 @@ func (d *videoDelete) prepareCommit(ctx context.Context) (*change, error) {
 	next := &change{conditions: []clientv3.Cmp{hasRevision(currentPrefix+d.id, current.revision), hasRevision(deletionPrefix+d.id, current.deletionRevision)}}
 	order := max(encodeTime(current.deletedAt), encodeTime(now))
 	if d.isDuringRebuild {
-		if err := d.CheckChallenge(ctx, d.id); err != nil {
+		if err := checkChallenge(ctx); err != nil {
 			return nil, err
 		}
 		order = max(order, encodeTime(now.Add(takedownOrderMargin)))

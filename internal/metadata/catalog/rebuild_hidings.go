@@ -37,6 +37,9 @@ func (c *Catalog) HideDuringRebuild(ctx context.Context, id string, patterns []s
 	}
 	hiding := &video.Hiding{ID: rand.Uint64(), Patterns: patterns, NeedsNotices: c.needsNotices()}
 	return c.runConfirmed(ctx, id, func(ctx context.Context) error {
+		if err := checkChallenge(ctx); err != nil {
+			return err
+		}
 		err := c.updateOnce(ctx, id, &Receipt{HidingID: &hiding.ID}, func(context.Context) (*change, error) {
 			return &change{operations: []clientv3.Op{clientv3.OpPut(formatHidingKey(id, hiding), encodeValue(hiding))}}, nil
 		})
