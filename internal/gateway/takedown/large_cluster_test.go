@@ -121,9 +121,10 @@ func TestRemovalAndEvidenceExcludeEachOtherAfterChangesOfTheRegistry(t *testing.
 					}
 				}
 				batch := catalog.MarkerBatch{VideoID: "film", Markers: []video.Marker{{VideoID: "film", IsDeleted: true}}}
-				if change == "rebuild" {
+				switch change {
+				case "rebuild":
 					batch.Incarnation = new(uint64(1))
-				} else if change == "undrained" { // The reader reaches these last.
+				case "undrained": // The reader reaches these last.
 					ids = slices.Concat(ids[changedCount:], ids[:changedCount])
 				}
 				registered = slices.DeleteFunc(registered, func(node cluster.Node) bool { return node.Mode == "rebuild" || node.Mode == "removed" })
