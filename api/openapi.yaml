@@ -37,6 +37,7 @@ paths:
         - {$ref: "#/components/parameters/IfNotDeleted"}
         - {$ref: "#/components/parameters/ReprDigest"}
         - {name: public, in: query, description: Patterns of the unreferenced files of a package that viewers may fetch., schema: {type: array, items: {type: string}}}
+        - {name: source_name, in: query, description: "The name from which the ID was derived. If the ID ends with its hash, searches find its words.", schema: {type: string}}
         - {name: segment_bytes, in: query, description: Store opaque bytes as a synthetic video with segments of this size., schema: {type: integer, minimum: 1}}
       requestBody:
         description: An MP4, MOV, Matroska, WebM, MPEG-TS or M2TS file, or a tar of a packaged HLS or DASH directory or of the parts of a title.
@@ -238,7 +239,7 @@ paths:
   /v1/search:
     get:
       operationId: searchVideos
-      summary: Find the videos whose IDs contain some words
+      summary: Find the videos whose IDs or source names contain some words
       description: One request scans about 1,000,000 IDs at most, for about 1 s at most.
       parameters:
         - {name: text, in: query, required: true, description: "Words or a file name. Order, case, accents and punctuation are ignored.", schema: {type: string, maxLength: 256}}
@@ -377,7 +378,7 @@ paths:
         - {name: Upload-Length, in: header, required: true, schema: {type: integer, format: int64}}
         - {$ref: "#/components/parameters/IfNotDeleted"}
         - {$ref: "#/components/parameters/ReprDigest"}
-        - {name: Upload-Metadata, in: header, required: true, description: "The key id, and optionally segment_bytes and public (one pattern per line).", schema: {type: string}}
+        - {name: Upload-Metadata, in: header, required: true, description: "The key id, and optionally segment_bytes, source_name and public (one pattern per line).", schema: {type: string}}
         - {$ref: "#/components/parameters/IfMatch"}
         - {$ref: "#/components/parameters/IfNoneMatch"}
       responses:
