@@ -6,11 +6,10 @@
 
 **Cause** The fix of [hindi_subtitles_are_relabeled](hindi_subtitles_are_relabeled.md) found a track's stored language by its label alone, and so took that of the other track.
 
-**Fix** It uses `findStoredLanguage`, which looks for the track's hash first.
+**Fix** Subtitles are matched with the stored playlist by their position, because an edit keeps the order of the parts. The hash or the label must confirm the match.
 
-**Test** `TestEditKeepsCaptionsWithTheLabelOfHindiSubtitles` in `internal/format/media`.
-The bug is open for two tracks with equal content and equal labels, which `TestEditKeepsCaptionsWithTheLabelAndContentOfHindiSubtitles` shows.
+**Test** `TestEditKeepsCaptionsWithTheLabelOfHindiSubtitles` and `TestEditKeepsCaptionsWithTheLabelAndContentOfHindiSubtitles` in `internal/format/media`.
 
 **Cost** None.
 
-**What failed** Nothing.
+**What failed** The first fix searched by hash and label, which two tracks can share.

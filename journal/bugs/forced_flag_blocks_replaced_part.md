@@ -6,6 +6,8 @@
 
 **Cause** The stored entry selects the new file's only track, so the gateway does not adapt it. Audio cannot be forced.
 
-**Fix** Open. The gateway needs to adapt the entries after this error too.
+**Fix** The gateway adapts the entries after this error too, which removes that of the subtitles. A request that itself forces audio still gets 422.
 
-**Test** `TestForcedSubtitlesCanBeReplacedByAudio`, an expected failure.
+**Test** `TestForcedSubtitlesCanBeReplacedByAudio`.
+
+**Cost** Such an edit parses the parts twice.

@@ -1,7 +1,6 @@
 package cluster_test
 
 import (
-	"bytes"
 	"encoding/binary"
 	"encoding/json"
 	"net/http"
@@ -69,9 +68,6 @@ func TestForcedSubtitlesCanBeReplacedByAudio(t *testing.T) {
 	subtitledVideo, err := command.Output()
 	require.NoError(t, err)
 	h.send(t, http.MethodPut, partPath+"?forced=true", subtitledVideo).requireStatus(t, http.StatusOK)
-	response := h.send(t, http.MethodPut, partPath, buildMultitrackMatroska("a"))
-	if bytes.Contains(response.body, []byte("only subtitles can be forced")) {
-		t.Skip("known issue forced_flag_blocks_replaced_part: the stored forced attribute is applied to the audio")
-	}
-	response.requireStatus(t, http.StatusOK)
+	h.send(t, http.MethodPut, partPath+"?forced=true", buildMultitrackMatroska("a")).requireStatus(t, http.StatusUnprocessableEntity)
+	h.send(t, http.MethodPut, partPath, buildMultitrackMatroska("a")).requireStatus(t, http.StatusOK)
 }

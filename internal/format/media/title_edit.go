@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/sovira/vodstore/internal/format/hls"
 	"github.com/sovira/vodstore/internal/format/manifest"
 	"github.com/sovira/vodstore/internal/format/media/hlspackage"
 )
@@ -29,7 +30,14 @@ func (e TitleEdit) OpenArchive(source io.ReaderAt, size int64) (*Asset, error) {
 	if err != nil {
 		return nil, err
 	}
+	e.matchStoredSubtitles(b)
 	b.resolveLanguageConflicts(&e)
+	for _, t := range b.tracks {
+		if t.storedTag != nil { // v0.6.0 ignored leadingRoles.
+			storedRoles, _ := t.storedTag.GetRoles()
+			t.Roles &^= t.leadingRoles &^ storedRoles
+		}
+	}
 	result, err := b.layOutTitle(source, files)
 	if err != nil {
 		return nil, err
@@ -105,6 +113,7 @@ func (e TitleEdit) buildAcceptedTitle(source io.ReaderAt, files, parts []*hlspac
 
 // countChangedTracks returns, by part, the number of track hashes and subtitle languages that e.Previous lacks.
 func (e TitleEdit) countChangedTracks(b *titleBuilder) map[*hlspackage.File]int {
+	e.matchStoredSubtitles(b)
 	counts := map[*hlspackage.File]int{}
 	for _, t := range b.tracks {
 		if !strings.Contains(e.Previous.Multivariant, manifest.TrackDirectory+t.hash+"/") {
@@ -115,4 +124,33 @@ func (e TitleEdit) countChangedTracks(b *titleBuilder) map[*hlspackage.File]int 
 		}
 	}
 	return counts
+}
+
+// matchStoredSubtitles sets the storedTag of the subtitles that the edit does not write. Their hashes and labels
+// can be equal, but they are listed in the order of the parts, of which an edit changes at most one.
+func (e TitleEdit) matchStoredSubtitles(b *titleBuilder) {
+	playlist, err := hls.ParsePlaylist("", e.Previous.Multivariant, manifest.MaxObjectCount)
+	if err != nil {
+		return
+	}
+	tags := slices.DeleteFunc(playlist.Renditions, func(tag hls.Reference) bool { return tag.GetAttribute("TYPE") != "SUBTITLES" })
+	tracks := slices.DeleteFunc(slices.Clone(b.tracks), func(t *titleTrack) bool { return !t.IsText || t.part.Path == e.WrittenPart })
+	if len(tracks) > len(tags) {
+		return
+	}
+	precedesChange := map[string]bool{}
+	for _, stored := range e.Previous.Parts {
+		if stored.Path == e.WrittenPart || !slices.ContainsFunc(b.listedParts, func(part manifest.Part) bool { return part.Path == stored.Path }) {
+			break
+		}
+		precedesChange[stored.Path] = true
+	}
+	for index, t := range tracks {
+		if !precedesChange[t.part.Path] {
+			index += len(tags) - len(tracks)
+		}
+		if tag := &tags[index]; manifest.GetTrackHash(tag.GetAttribute("URI")) == t.hash || strings.HasPrefix(tag.GetAttribute("NAME"), t.Name) {
+			t.storedTag = tag
+		}
+	}
 }

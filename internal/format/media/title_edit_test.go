@@ -120,8 +120,28 @@ func TestEditKeepsCaptionsWithTheLabelAndContentOfHindiSubtitles(t *testing.T) {
 	title := storeBytes(t, buildArchive(files)).Package
 	require.Contains(t, title.Multivariant, `LANGUAGE="en"`)
 	edited, _ := storeEdit(t, title, files, "")
-	if !strings.Contains(edited.Multivariant, `LANGUAGE="en"`) {
-		t.Skip("known issue edit_relabels_captions_as_hindi: neither the hash nor the label identifies the stored track")
-	}
 	require.Equal(t, title.Multivariant, edited.Multivariant)
+	edited, _ = storeEdit(t, title, files, "episode.hi.vtt")
+	require.Equal(t, title.Multivariant, edited.Multivariant)
+
+	delete(files, "episode.hi.vtt")
+	settings.RemovePart("episode.hi.vtt")
+	files[SettingsPath] = string(settings.Encode())
+	edited, _ = storeEdit(t, title, files, "")
+	require.Equal(t, []string{"en"}, listLanguages(edited))
+}
+
+func TestEditKeepsTheAttributesOfAnEarlierNameRule(t *testing.T) {
+	files := map[string]string{"film.mp4": string(buildMP4(newVideoTrack(1))), "film.forced.en.vtt": "WEBVTT\n", "this-is-us.vtt": "WEBVTT\n"}
+	title := storeBytes(t, buildArchive(files)).Package
+	edited, _ := storeEdit(t, title, files, "")
+	require.Equal(t, title.Multivariant, edited.Multivariant)
+
+	title.Multivariant = strings.NewReplacer(",FORCED=YES", "", `"und"`, `"is-US"`).Replace(title.Multivariant) // as v0.6.0 stored it
+	edited, _ = storeEdit(t, title, files, "")
+	require.Equal(t, title.Multivariant, edited.Multivariant)
+
+	files[SettingsPath] = `{"version": 1, "tracks": [{"part": "film.forced.en.vtt", "forced": true}]}`
+	edited, _ = storeEdit(t, title, files, "")
+	require.Contains(t, edited.Multivariant, "FORCED=YES")
 }

@@ -17,6 +17,8 @@ var (
 	underscoreLocalePattern = regexp.MustCompile(`(?i)^(|.*[._-])([a-z]{2})_([a-z]{2})(|\.hi)$`)
 	// secondaryLocalePattern matches the usual locales whose language is not the main one of their region.
 	secondaryLocalePattern = regexp.MustCompile(`^(?:(?:bn|en|gu|kn|ml|mr|pa|ta|te|ur)-in|(?:ca|eu|gl)-es|(?:de|fr|it)-ch|(?:de|fr)-(?:be|lu)|fr-ca|sv-fi|cy-gb|ga-ie|zh-sg|en-(?:hk|my|ph|pk)|es-(?:la|us))$`)
+	// phrasePattern matches the ends of "this-is-us" and "talk-to-me": two common words that are also a language and a region.
+	phrasePattern = regexp.MustCompile(`(?:^|[_-])(am|an|as|be|is|it|my|no|or|so|to)-([Aa][mst]|[Bb][ey]|[Dd]o|[Ii][nst]|[Mm][ey]|[NnSsTt]o|[Uu]s)$`)
 	// dubNamePattern matches a name in which the last word can only be a language.
 	dubNamePattern = regexp.MustCompile(`(?i)(?:^|[^a-z])(?:(?:dub|dubbed|lang|language)[_-][a-z]{2}|audio[_-](?:am|an|as|be|my|or|so|to))$`)
 	qualityWords   = strings.Fields("hi high lo low mid med medium hd sd")
@@ -38,6 +40,13 @@ func hyphenateLocale(stem string) string {
 		return match[1] + locale + match[4]
 	}
 	return stem
+}
+
+// endsWithPhrase reports whether stem ends with two common words that are no usual locale, as "is-is" is.
+func endsWithPhrase(stem string) bool {
+	match := phrasePattern.FindStringSubmatch(stem)
+	return match != nil && !slices.Contains([]string{"no-no", "as-in", "or-in"}, strings.ToLower(match[1]+"-"+match[2])) &&
+		!strings.Contains(hyphenateLocale(match[1]+"_"+match[2]), "-")
 }
 
 // endsWithWord reports whether the language code at the end of the name of the audio part t is more likely a word.
@@ -89,6 +98,14 @@ func (b *titleBuilder) resolveLanguageConflicts(edit *TitleEdit) {
 // findStoredLanguage returns the one of t.possibleLanguages with which stored lists t, or else t.Language.
 // Tracks can share a hash or a name, and an edit can change either.
 func (t *titleTrack) findStoredLanguage(stored *manifest.Package) string {
+	if t.storedTag != nil {
+		for _, candidate := range t.possibleLanguages {
+			if cmp.Or(candidate, "und") == t.storedTag.GetAttribute("LANGUAGE") {
+				return candidate
+			}
+		}
+		return t.Language
+	}
 	name := `NAME="` + t.Name + `"`
 	for _, keys := range [][2]string{{t.hash, name}, {t.hash}, {name}} {
 		lines := slices.DeleteFunc(strings.Split(stored.Multivariant, "\n"), func(line string) bool {

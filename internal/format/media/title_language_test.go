@@ -65,3 +65,23 @@ func TestEditKeepsTheLanguagesOfOtherParts(t *testing.T) {
 	title, _ = storeEdit(t, title, files, "")
 	require.Equal(t, []string{"hi", "und", "pt-BR", "pt-BR"}, listLanguages(title))
 }
+
+func TestPhraseIsNoLocale(t *testing.T) {
+	for name, expected := range map[string]string{
+		"this-is-us": "", "This-is-Us.forced": "", "talk-to-me": "", "let-it-be": "", "this-is-us.en": "en", "this-is-us_de": "de",
+		"film-is-is": "is-IS", "film_it-it": "it-IT", "no-no": "no-NO", "film-or-in": "or-IN", "film-en-us": "en-US", "film-it-US": "it-US", "film.it-us": "it-US",
+	} {
+		_, actual, _ := parsePartName(name + ".srt")
+		assert.Equal(t, expected, actual, name)
+	}
+}
+
+func TestRoleMayPrecedeTheLanguageOfSubtitles(t *testing.T) {
+	for name, expected := range map[string]string{
+		"Film.forced.en": "FORCED", "Film.Forced.pt_br.default": "FORCED", "film.sdh.eng": "CHARACTERISTICS",
+		"forced.en": "", "A.Forced.March.en": "", "A.Forced.March_en": "", "A.Forced.Run": "", "The.Commentary.en": "",
+	} {
+		title := storeBytes(t, buildArchive(map[string]string{"film.mp4": string(buildMP4(newVideoTrack(1))), name + ".vtt": "WEBVTT\n"})).Package
+		assert.Equal(t, expected, regexp.MustCompile("FORCED|CHARACTERISTICS").FindString(title.Multivariant), name)
+	}
+}

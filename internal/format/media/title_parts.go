@@ -12,6 +12,7 @@ import (
 	"strings"
 	"unicode"
 
+	"github.com/sovira/vodstore/internal/format/hls"
 	"github.com/sovira/vodstore/internal/format/manifest"
 	"github.com/sovira/vodstore/internal/format/media/hlspackage"
 	"github.com/sovira/vodstore/internal/format/media/matroska"
@@ -94,6 +95,10 @@ type titleTrack struct {
 	conflictingTag string
 	// possibleLanguages are those that any release derives from the part's name and tag. A setting of the language clears both fields.
 	possibleLanguages []string
+	// leadingRoles are those that only parseLeadingRoles gives to the track.
+	leadingRoles manifest.Roles
+	// storedTag is the EXT-X-MEDIA tag of subtitles in the version that is edited, or nil.
+	storedTag *hls.Reference
 	// isNotDefault is set by a setting, and orders audio last.
 	isNotDefault bool
 	// servedCopy is set for omitted audio.
@@ -205,7 +210,8 @@ func (b *titleBuilder) addSubtitleFile(source io.ReaderAt, file *hlspackage.File
 	if err := b.addTextTracks(file, textTrack{manifest.Rendition{IsText: true, Name: name, Language: language, Roles: roles}, b.delayCues(file, content)}); err != nil {
 		return err
 	}
-	b.tracks[len(b.tracks)-1].possibleLanguages = []string{legacyLanguage}
+	t, leadingRoles := b.tracks[len(b.tracks)-1], parseLeadingRoles(file.Path)&^roles
+	t.possibleLanguages, t.leadingRoles, t.Roles = []string{legacyLanguage}, leadingRoles, roles|leadingRoles
 	return nil
 }
 
@@ -222,12 +228,26 @@ func (b *titleBuilder) addTextTracks(part *hlspackage.File, tracks ...textTrack)
 // parsePartName returns the file name without its extension, and the language and roles with which that ends, as in film.en.forced.srt.
 func parsePartName(filePath string) (name, language string, roles manifest.Roles) {
 	name, stem, roles := cutRoleSuffixes(filePath)
+	if endsWithPhrase(stem) {
+		return name, "", roles
+	}
 	stem = hyphenateLocale(stem)
 	if match := hearingImpairedPattern.FindStringSubmatch(stem); match != nil && len(track.NormalizeLanguage(match[1])) == 2 && !wordSuffixPattern.MatchString("_"+match[1]) &&
 		slices.Contains(subtitleExtensions, strings.ToLower(path.Ext(filePath))) {
 		stem, roles = strings.TrimSuffix(stem, path.Ext(stem)), roles|manifest.RoleCaption
 	}
 	return name, parseLanguageSuffix(stem), roles
+}
+
+// parseLeadingRoles returns the roles that directly precede the language in a subtitle file's name, as in film.forced.en.srt.
+func parseLeadingRoles(filePath string) manifest.Roles {
+	_, stem, _ := cutRoleSuffixes(filePath)
+	suffix := hyphenateLocale(path.Ext(stem))
+	if parseLanguageSuffix(suffix) == "" || languageSuffixPattern.FindString(suffix) != suffix {
+		return 0
+	}
+	_, _, roles := cutRoleSuffixes(stem)
+	return roles & (manifest.RoleForced | manifest.RoleCaption) // The other suffixes can be the last word of a title.
 }
 
 // parseLegacyPartName is parsePartName by the rules of v0.6.0.

@@ -115,7 +115,9 @@ func (b *titleBuilder) applySettings(settings TitleSettings) error {
 	for _, setting := range settings.Tracks {
 		t, err := b.findTrack(setting)
 		if err = cmp.Or(err, setting.Validate()); err == nil && !t.IsText && setting.Forced != nil {
-			err = errors.New("only subtitles can be forced")
+			if err = errors.New("only subtitles can be forced"); setting.Stream == "" {
+				err = &StreamError{err, setting.Part, []string{"audio:0"}} // The setting may be for the subtitles of a replaced file.
+			}
 		}
 		if err != nil {
 			return fmt.Errorf("%w: the attributes of part %.200q: %w", ErrInvalid, setting.Part, err)
@@ -171,6 +173,9 @@ func (b *titleBuilder) applyAttributes(t *titleTrack, attributes TrackAttributes
 	}
 	setRole(manifest.RoleDefault, attributes.Default)
 	setRole(manifest.RoleForced, attributes.Forced)
+	if attributes.Forced != nil {
+		t.leadingRoles &^= manifest.RoleForced
+	}
 	if attributes.Default != nil {
 		t.isNotDefault = !*attributes.Default
 	}
@@ -179,5 +184,6 @@ func (b *titleBuilder) applyAttributes(t *titleTrack, attributes TrackAttributes
 	}
 	if attributes.Role != nil {
 		t.Roles, t.maxRank = t.Roles&manifest.SelectionRoles|manifest.ParseRole(*attributes.Role), math.MaxInt
+		t.leadingRoles &= manifest.SelectionRoles
 	}
 }

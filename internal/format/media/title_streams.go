@@ -9,7 +9,7 @@ import (
 	"github.com/sovira/vodstore/internal/format/media/track"
 )
 
-// StreamError means that a setting selects none or several of the tracks of Part.
+// StreamError means that a setting selects none or several of the tracks of Part, or one of the wrong type.
 type StreamError struct {
 	error
 	Part    string
