@@ -10,7 +10,8 @@ Open-GOP HEVC with such a join and frames without a timestamp got 415.
 **Fix** At the video's jump, the scanner reads ahead to the next audio timestamp, and includes the overlap in the first shift.
 
 **Test** `TestConcatenationPausesBeforeTheFirstPicture` in `internal/format/media`. Of 44 random streams, 4 had pictures over 0.1 s from their audio before, and none has now.
+The bug is open if the video's timestamps step by only -1 to 10 s while those of the audio jump back, which `TestConcatenationPausesBeforeAPictureWithoutAJump` shows.
 
-**Cost** A join reads up to 4 MiB twice. The second shift remains if the next audio is over 4 MiB or 4 s away, and after 256 jumps, which bounds those reads. Stored videos are unchanged.
+**Cost** A join reads the packets up to the next audio or jump twice. The second shift remains after 256 jumps, and if the audio both precedes the first picture by over 4 s and is multiplexed over 10 s late. Stored videos are unchanged.
 
-**What failed** Nothing. Without a join, the served timestamps at 1 frame/s were correct.
+**What failed** The first fix searched only 4 MiB and 4 s, which `TestConcatenationPausesBeforeTheFirstPictureIfItsAudioIsDistant` exceeds. Without a join, the served timestamps at 1 frame/s were correct.

@@ -35,3 +35,17 @@ func TestTransportStreamDurationIncludesAllFrames(t *testing.T) {
 		require.InDelta(t, 10, e.uploadPath(t, f, path).DurationSeconds, 0.05)
 	})
 }
+
+func TestRemuxKeepsTheChannelLayoutOfAProgramConfigElement(t *testing.T) {
+	var layouts []fixture
+	for _, layout := range []string{"quad", "2.1", "6.1"} { // The short audio needs a remux.
+		layouts = append(layouts, fixture{
+			name: layout + ".ts", commands: []string{picture + "-t 1 " + tone + h264 + "-c:a aac -aac_pns 0 -af aformat=channel_layouts=" + layout},
+			warnings: []string{"unusual channel layout", "has no frames"},
+		})
+	}
+	runFixtures(t, layouts, func(t *testing.T, e *environment, f *fixture, path string) {
+		playlistURL := e.cluster.Gateways[0] + e.uploadPath(t, f, path).PlaybackPath
+		require.Equal(t, hashStreams(t, path, "-map 0:a")[0].hashes, hashStreams(t, playlistURL, "-map 0:a")[0].hashes)
+	})
+}

@@ -4,10 +4,13 @@ import (
 	"bytes"
 	"encoding/binary"
 	"slices"
+	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/sovira/vodstore/internal/format/manifest"
 	"github.com/sovira/vodstore/internal/format/media/mp4"
 	"github.com/sovira/vodstore/internal/format/media/track"
 )
@@ -33,8 +36,8 @@ func TestM2TSPacketsAreStoredOnce(t *testing.T) {
 	var stream []byte
 	for packet := range slices.Chunk(buildTransportStream(0x1b, 0, 20), 188) {
 		stream = append(stream, packet...)
-		for i := 0; i < 1000 && packet[2] == 33; i++ {
-			stream = append(stream, 0x47, 0, 33, 0x10|byte(i&15))
+		for i := 0; i < 1008 && packet[2] == 33; i++ {
+			stream = append(stream, 0x47, 0, 33, 0x10|(packet[3]+1+byte(i))&15)
 			stream = append(stream, generateBytes(184 + i%256)[:184]...)
 		}
 	}
@@ -164,5 +167,62 @@ func TestLongDecodeLeadBesideAudioNeedsARemux(t *testing.T) {
 			}
 		}
 		require.Len(t, storeBytes(t, source).Renditions, expectedRenditionCount, "delayFrameCount %d", delayFrameCount)
+	}
+}
+
+func TestConcatenationPausesBeforeTheFirstPictureIfItsAudioIsDistant(t *testing.T) {
+	const pictureCount, pictureTicks, firstAudioOffset = 12, 45000, 3 * 188
+	nullPacket := append([]byte{0x47, 0x1f, 0xff, 0x10}, make([]byte, 184)...)
+	for name, second := range map[string][]byte{
+		"5 MiB": slices.Insert(buildRecording(pictureTicks, 102), firstAudioOffset, bytes.Repeat(nullPacket, 5<<20/188)...),
+		"4.2 s": buildRecording(378000, 160),
+	} {
+		first := buildStreamWithParameterSetsOnce(buildRecording(0, 94)) // It needs a remux.
+		samples := storeBytes(t, slices.Concat(first, second)).demuxRendition(t, 0).Samples
+		assert.Greater(t, samples[pictureCount-1].Duration, uint32(pictureTicks), name)
+		assert.EqualValues(t, pictureTicks, samples[pictureCount].Duration, name)
+	}
+}
+
+func TestConcatenationPausesBeforeAPictureWithoutAJump(t *testing.T) {
+	const pictureCount, pictureTicks = 12, 45000
+	first := buildStreamWithParameterSetsOnce(buildRecording(0, 94)) // It needs a remux.
+	samples := storeBytes(t, slices.Concat(first, buildRecording(10*pictureTicks, 172))).demuxRendition(t, 0).Samples
+	if samples[pictureCount].Duration != pictureTicks {
+		t.Skip("known issue join_shows_pictures_early: only the audio shows the jump, so the pictures before it are not shifted")
+	}
+}
+
+func TestLostPacketsGetAWarning(t *testing.T) {
+	const offset = 7 * 188
+	stream := buildTransportStream(0x1b, 0, 10)
+	corrupt, declaredGap := bytes.Clone(stream), buildVideoPacket(6, listPictures(shortSPS)[0])
+	corrupt[offset+1] |= 0x80 // transport_error_indicator
+	declaredGap[5] = 0x80     // discontinuity_indicator
+	for name, test := range map[string]struct {
+		source  []byte
+		hasLoss bool
+	}{
+		"lost":      {slices.Concat(stream[:offset], stream[offset+188:]), true},
+		"remuxed":   {buildStreamWithParameterSetsOnce(slices.Concat(stream[:offset], stream[offset+188:])), true},
+		"corrupt":   {corrupt, true},
+		"intact":    {stream, false},
+		"duplicate": {slices.Concat(stream[:offset], stream[offset-188:]), false},
+		"declared":  {slices.Concat(stream[:offset], declaredGap, stream[offset+2*188:]), false},
+		"segments":  {slices.Concat(stream, buildTransportStream(0x1b, 900000, 10)), false},
+	} {
+		warnings := strings.Join(storeBytes(t, test.source).Warnings, "\n")
+		assert.Equal(t, test.hasLoss, strings.Contains(warnings, "packets are missing"), "%s: %s", name, warnings)
+	}
+}
+
+func TestPictureAfterALostKeyframeIsNotServed(t *testing.T) {
+	const keyframeOffset = 8 * 188
+	stream := buildTransportStream(0x1b, 0, 10)
+	asset, err := openBytes(slices.Concat(stream[:keyframeOffset], stream[keyframeOffset+188:]))
+	if err != nil {
+		require.ErrorIs(t, err, ErrInvalid)
+	} else if stored := storeAsset(t, asset); stored.Format == manifest.FormatMPEGTS && bytes.Contains(stored.getResource(t, "0/0.ts"), stream[keyframeOffset+188:][:188]) {
+		t.Skip("known issue lost_packets_stop_browser: a picture is served without the picture that it depends on")
 	}
 }

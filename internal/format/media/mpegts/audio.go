@@ -43,6 +43,7 @@ func (s *scanner) readAudio(payload []byte, hasTimestamp bool) error {
 			if err := s.handleAudioFrame(); err != nil {
 				return err
 			}
+			s.audio.ConfigureChannelLayout(data[f.frame.HeaderBytes:f.frame.Size])
 			data, f.offset, f.frame.Size = data[f.frame.Size:], f.offset+int64(f.frame.Size), 0
 		} else if f.frame = f.parse(data[:track.AudioHeaderBytes]); f.frame.Size == 0 {
 			data, f.offset = data[1:], f.offset+1

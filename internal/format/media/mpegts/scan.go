@@ -60,6 +60,7 @@ type stream struct {
 	hasParameterSets, hasOtherSPS bool
 	firstSPS                      []byte
 	frames                        frameSplitter
+	continuity                    continuityState
 	pictureCounter
 	// collector is nil in Scan.
 	collector *sampleCollector
@@ -88,6 +89,9 @@ type scanner struct {
 	// isIrregular is set once players cannot play the segments as they are. See ErrIrregular.
 	isIrregular    bool
 	hasStaleConfig bool
+	// associationOffset is that of the last PAT packet.
+	associationOffset, firstLossOffset int64
+	lossCount                          int
 }
 
 // ErrIrregular means that the stream must be remuxed with Demux: its audio has gaps or does not cover
@@ -153,7 +157,12 @@ func (s *scanner) describeSegment(index int) Segment {
 
 func (s *scanner) readPacket(p *packet) error {
 	index := slices.IndexFunc(s.streams, func(served *stream) bool { return served.Number == p.pid })
-	if index < 0 {
+	if index >= 0 {
+		s.checkContinuity(s.streams[index], p)
+	} else {
+		if p.pid == 0 {
+			s.associationOffset = p.offset
+		}
 		if err := s.checkTables(p); err != nil || !s.filter.isServed(p.pid) {
 			return err
 		}
@@ -302,6 +311,7 @@ func (s *scanner) finish() error {
 	if len(s.shifts) > 0 {
 		s.AddWarning("the timestamps jump, first at offset %d, and are served without the jumps", s.shifts[0].offset)
 	}
+	s.warnAboutLostPackets()
 	return nil
 }
 

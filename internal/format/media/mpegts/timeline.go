@@ -15,9 +15,8 @@ const (
 	maxForwardSeconds      = 10
 	maxStillPictureSeconds = 60
 	maxDiscontinuityCount  = 100_000
-	// The first maxLookaheadCount discontinuities each search maxLookaheadBytes for the next audio timestamp.
+	// The first maxLookaheadCount discontinuities each search for the next audio timestamp.
 	maxLookaheadCount = 256
-	maxLookaheadBytes = 4 << 20
 )
 
 // timeShift adds ticks to all timestamps from the packet at offset to the next timeShift. A
@@ -99,20 +98,36 @@ func (s *scanner) measureAudioOverlap(offset, sourceTime, time int64) (ticks int
 	if s.audio == nil || s.audio.CodecString == "" || len(s.shifts) >= maxLookaheadCount {
 		return 0, nil
 	}
+	pictureTime := sourceTime
 	err = s.reader.visitPackets(offset, s.size, func(p *packet) (isDone bool, _ error) {
-		if p.pid == s.audio.Number && len(p.payload) > 0 {
-			if timestamps, _ := p.splitPESHeader(); len(timestamps) > 0 {
-				skew := subtractTimes(readTimestamp(timestamps), sourceTime)
-				overlap := subtractTimes(int64(s.audio.frames.time), time+skew)
-				if max(skew, -skew) <= toleratedSkewSeconds*timescale && overlap > toleratedDriftSeconds*timescale {
-					ticks = overlap
-				}
-				return true, nil
-			}
+		timestamps, _ := p.splitPESHeader()
+		if len(timestamps) == 0 || p.pid != s.audio.Number && p.pid != s.video.Number {
+			return false, nil
 		}
-		return p.offset-offset > maxLookaheadBytes, nil
+		packetTime := readTimestamp(timestamps[len(timestamps)-timestampBytes:])
+		step := subtractTimes(packetTime, pictureTime)
+		if p.pid == s.video.Number { // The search ends at the next jump, so no two searches overlap.
+			pictureTime = packetTime
+			return step < -maxBackwardSeconds*timescale || step > maxForwardSeconds*timescale, nil
+		}
+		skew := subtractTimes(packetTime, sourceTime)
+		overlap := subtractTimes(int64(s.audio.frames.time), time+skew)
+		isNextRecording := max(skew, -skew) <= toleratedSkewSeconds*timescale || max(step, -step) <= maxForwardSeconds*timescale && !s.continuesAudio(packetTime)
+		if isNextRecording && overlap > toleratedDriftSeconds*timescale {
+			ticks = overlap
+		}
+		return true, nil
 	})
 	return ticks, err
+}
+
+// continuesAudio reports whether audio at sourceTime follows the earlier audio without a further shift.
+func (s *scanner) continuesAudio(sourceTime int64) bool {
+	if len(s.shifts) > 0 {
+		sourceTime += s.shifts[len(s.shifts)-1].ticks
+	}
+	step := subtractTimes(sourceTime, int64(s.audio.frames.time))
+	return max(step, -step) <= maxBackwardSeconds*timescale
 }
 
 func (s *scanner) isDiscontinuity(current *stream, time int64) bool {

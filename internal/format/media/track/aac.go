@@ -1,6 +1,10 @@
 package track
 
-import "github.com/bluenviron/mediacommon/v2/pkg/bits"
+import (
+	"slices"
+
+	"github.com/bluenviron/mediacommon/v2/pkg/bits"
+)
 
 // The audio object types of ISO 14496-3 that all players decode.
 const aacLowComplexity, aacBandReplication, aacParametricStereo = 2, 5, 29
@@ -65,7 +69,7 @@ func parseAACConfig(data []byte) (config aacConfig) {
 }
 
 // The syntactic elements of an AAC frame (ISO 14496-3, section 4.4.2.1).
-const singleChannel, channelPair, lowFrequency, frameEnd = 0, 1, 3, 7
+const singleChannel, channelPair, lowFrequency, programConfig, frameEnd = 0, 1, 3, 5, 7
 
 // channelElements has the channel configurations that all players decode.
 var channelElements = map[int][]uint64{
@@ -96,4 +100,49 @@ func (c aacConfig) buildSilentFrame() []byte {
 	}
 	bits.WriteBitsUnsafe(frame, &position, frameEnd, 3)
 	return frame[:(position+7)/8]
+}
+
+// ConfigureChannelLayout completes the configuration of ADTS audio whose header has no channel configuration,
+// if payload, a frame without its header, starts with a program config element.
+func (t *Track) ConfigureChannelLayout(payload []byte) {
+	if t.aac == nil || t.aac.channelConfig != 0 || t.aac.channelCount > 0 {
+		return
+	}
+	if element := extractProgramConfig(payload); element != nil {
+		t.Config = BuildESDS(ObjectTypeAAC, slices.Concat(t.frame.config, element))
+		t.DescribeCodec()
+	}
+}
+
+// extractProgramConfig returns the program config element at the start of payload, aligned as in an
+// AudioSpecificConfig (ISO 14496-3, section 4.4.1.1), or nil.
+func extractProgramConfig(payload []byte) (element []byte) {
+	const idBits = 3
+	if len(payload) == 0 || payload[0]>>(8-idBits) != programConfig {
+		return nil
+	}
+	position := idBits
+	copyBits := func(bitCount int) (value int) {
+		for range bitCount {
+			if (position-idBits)%8 == 0 {
+				element = append(element, 0)
+			}
+			bit := payload[min(position/8, len(payload)-1)] >> (7 - position%8) & 1
+			element[len(element)-1] |= bit << (7 - (position-idBits)%8)
+			value, position = value<<1|int(bit), position+1
+		}
+		return value
+	}
+	copyBits(10) // the element's tag, object type and sampling frequency
+	// The counts of the front, side, back, low frequency, data and coupling elements.
+	listBits := 5*(copyBits(4)+copyBits(4)+copyBits(4)) + 4*(copyBits(2)+copyBits(3)) + 5*copyBits(4)
+	for _, mixdownBits := range []int{4, 4, 3} {
+		copyBits(mixdownBits * copyBits(1))
+	}
+	copyBits(listBits)
+	comment := payload[min((position+7)/8, len(payload)):] // Its first byte is its length.
+	if len(comment) == 0 || int(comment[0]) >= len(comment) {
+		return nil
+	}
+	return append(element, comment[:1+int(comment[0])]...)
 }
