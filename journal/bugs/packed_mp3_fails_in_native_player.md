@@ -7,6 +7,8 @@ v0.6.0 fails too. The fix of [late_first_picture_stalls_start](late_first_pictur
 
 **Cause** Packed audio has no init segment, so the console uses Chromium's native HLS player, which reports `CHUNK_DEMUXER_ERROR_APPEND_FAILED`.
 
-**Fix** Open. The earlier fix stays, because its bug affected hls.js and AAC. The built-in player needs a source buffer for `audio/mpeg`.
+**Fix** The built-in player appends `.mp3` segments to an `audio/mpeg` source buffer, at the times in their ID3 tags. Such a playlist has no `CODECS`, so it finds the video's codec in the init segment.
 
-**Test** `TestConsole/PackedAudio`, an expected failure.
+**Test** `TestConsole/PackedAudio`.
+
+**Cost** The player requests that init segment twice.

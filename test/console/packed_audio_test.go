@@ -28,7 +28,6 @@ func (f *fixture) testPackedAudio(t *testing.T) {
 	browser.Do(chromedp.Navigate(origin + "/watch#" + record.PlaybackPath))
 	const failure = `(document.querySelector("video")?.error?.message || document.querySelector(".player-message")?.innerText || "")`
 	browser.WaitUntil(`!!(window.failure = ` + failure + `) || !!document.querySelector("video")?.ended`)
-	if message := testbrowser.Evaluate[string](browser, "window.failure"); message != "" {
-		t.Skip("known issue packed_mp3_fails_in_native_player: " + message)
-	}
+	require.Empty(t, testbrowser.Evaluate[string](browser, "window.failure"))
+	require.Positive(t, testbrowser.Evaluate[int](browser, `document.querySelector("video").webkitAudioDecodedByteCount`))
 }

@@ -1,4 +1,4 @@
-// The built-in player for builds without hls.js: one fMP4 variant through Media Source Extensions.
+// The built-in player for builds without hls.js: one fMP4 variant, whose audio may be packed MP3, through Media Source Extensions.
 import { sleep, waitForEvent } from "./dom.js";
 import { checkResponse, retryRequest } from "./stream.js";
 
@@ -8,12 +8,13 @@ const forwardBufferSeconds = 30;
 
 /** @param {Track} track */
 function formatMimeType(track) {
+  if (track.isPackedMp3) return "audio/mpeg";
   return `${track.objectType === "a" ? "audio" : "video"}/mp4; codecs="${track.codecs}"`;
 }
 
 /** @param {Track[]} tracks */
 export function canPlayTracks(tracks) {
-  return "MediaSource" in window && tracks.every((track) => track.init && MediaSource.isTypeSupported(formatMimeType(track)));
+  return "MediaSource" in window && tracks.every((track) => (track.init || track.isPackedMp3) && MediaSource.isTypeSupported(formatMimeType(track)));
 }
 
 /** @param {Segment} segment @param {() => string} formatCmcd @param {AbortSignal} signal */
@@ -26,12 +27,24 @@ function fetchSegment(segment, formatCmcd, signal) {
   }, signal);
 }
 
+/** Returns the start of packed audio in seconds, from the 33-bit timestamp of its ID3 tag (RFC 8216, section 3.4).
+ * @param {ArrayBuffer} data @param {number} expectedSeconds */
+function readPackedStart(data, expectedSeconds) {
+  const owner = "com.apple.streaming.transportStreamTimestamp\0", maxTagBytes = 1024, timescale = 90000, wrapSeconds = 2 ** 33 / timescale;
+  const index = new TextDecoder("latin1").decode(data.slice(0, Math.min(maxTagBytes, data.byteLength - 8))).indexOf(owner);
+  if (index < 0) return expectedSeconds;
+  const seconds = Number(new DataView(data).getBigUint64(index + owner.length)) / timescale;
+  return seconds + wrapSeconds * Math.max(Math.round((expectedSeconds - seconds) / wrapSeconds), 0);
+}
+
 /** Keeps one track's buffer filled ahead of the playback position. */
 class TrackLoader {
   nextIndex = 0;
   isUnlimited = false;
   /** Media time minus playlist time, known once a segment is buffered. @type {number | undefined} */
   timeOffset;
+  /** The time of the first frame. An edit list can trim all of the first segment. @type {number | undefined} */
+  startTime;
 
   /** @param {HTMLVideoElement} video @param {SourceBuffer} buffer @param {Track} track @param {string} sessionId */
   constructor(video, buffer, track, sessionId) {
@@ -67,6 +80,7 @@ class TrackLoader {
     }, signal);
     for (;;) {
       try {
+        if (this.track.isPackedMp3) this.buffer.timestampOffset = readPackedStart(data, segment.start + (this.timeOffset ?? 0));
         this.buffer.appendBuffer(data);
         return await waitForEvent(this.buffer, "updateend");
       } catch (error) {
@@ -79,7 +93,7 @@ class TrackLoader {
 
   /** @param {() => void} onIdle @param {AbortSignal} signal */
   async run(onIdle, signal) {
-    await this.loadSegment(/** @type {Segment} */ (this.track.init), "i", signal);
+    if (this.track.init) await this.loadSegment(this.track.init, "i", signal);
     let seekController = new AbortController();
     this.video.addEventListener("seeking", () => seekController.abort(), { signal });
     while (!signal.aborted) {
@@ -97,6 +111,7 @@ class TrackLoader {
       await this.loadSegment(segment, this.track.objectType, this.timeOffset === undefined ? signal : AbortSignal.any([signal, seekController.signal]))
         .catch((error) => (seekController.signal.aborted && error.name === "AbortError") || Promise.reject(error));
       this.timeOffset ??= this.buffer.buffered.length > 0 ? this.buffer.buffered.start(0) - segment.start : 0;
+      if (this.nextIndex <= 1 && this.buffer.buffered.length > 0) this.startTime ??= this.buffer.buffered.start(0);
       this.nextIndex++;
     }
   }
@@ -117,7 +132,7 @@ export async function playTracks(video, tracks, signal) {
     for (const loader of loaders) loader.isUnlimited = isBlocked;
     if (source.readyState === "open" && loaders.every((loader) => loader.isFinished)) source.endOfStream();
     // Playback waits forever before the first buffered frame of a track that starts late.
-    const firstTime = Math.max(...loaders.map((loader) => loader.timeOffset ?? 0));
+    const firstTime = Math.max(...loaders.map((loader) => loader.startTime ?? 0));
     if (video.readyState < HTMLMediaElement.HAVE_FUTURE_DATA && video.currentTime < firstTime) video.currentTime = firstTime;
   };
   await Promise.all(loaders.map((loader) => loader.run(onIdle, signal)));

@@ -1,12 +1,15 @@
 // The subset of HLS (RFC 8216) that the built-in player reads: the first playable variant and its audio.
-import { readPlaylist, retryRequest } from "./stream.js";
+import { checkResponse, readPlaylist, retryRequest } from "./stream.js";
 
 /**
  * @typedef {{url: string, range: string, start: number, end: number}} Segment
- * @typedef {{objectType: "v" | "a" | "av", codecs: string, init?: Segment, segments: Segment[]}} Track
+ * @typedef {{objectType: "v" | "a" | "av", codecs: string, init?: Segment, isEncrypted?: boolean, isPackedMp3?: boolean, segments: Segment[]}} Track
  */
 
 const audioCodecPattern = /^(mp4a|opus|flac|ac-3|ec-3|mp3)/i;
+
+/** A source buffer needs only the codec's family, and takes the profile from the init segment. @type {Record<string, string>} */
+const codecByConfigBox = { avcC: "avc1.42e01e", hvcC: "hvc1.1.6.L93.B0", vpcC: "vp09.00.10.08", av1C: "av01.0.04M.08" };
 
 /** @param {string} line @returns {Record<string, string | undefined>} */
 function parseAttributes(line) {
@@ -35,8 +38,8 @@ function splitLines(text) {
 
 /** @param {string} text @param {string} url */
 function parseMediaPlaylist(text, url) {
-  /** @type {Pick<Track, "init" | "segments">} */
-  const track = { segments: [] };
+  /** @type {Pick<Track, "init" | "isEncrypted" | "segments">} */
+  const track = { segments: [], isEncrypted: text.includes("#EXT-X-KEY:") };
   let position = 0, duration = 0, rangeEnd = 0, byteRange = "";
   /** @param {string} uri @param {string} lengthAndOffset */
   const createSegment = (uri, lengthAndOffset) => {
@@ -66,8 +69,22 @@ export function listAlternatives(multivariant) {
   return [...(audioCount > 1 ? [`${audioCount} audio tracks`] : []), ...(hasSubtitles ? ["subtitles"] : [])];
 }
 
+/** @param {Track} track */
+function hasPackedMp3(track) {
+  return !track.init && !track.isEncrypted && track.segments.every(({ url }) => new URL(url).pathname.endsWith(".mp3"));
+}
+
+/** Returns the codec of a video's init segment, or "". @param {Segment} init @param {AbortSignal} signal */
+async function probeVideoCodec(init, signal) {
+  const text = await retryRequest(async (attemptSignal) => {
+    const response = await fetch(init.url, { headers: init.range ? { Range: init.range } : {}, signal: attemptSignal });
+    return (await checkResponse(response)).text();
+  }, signal);
+  return Object.entries(codecByConfigBox).find(([boxType]) => text.includes(boxType))?.[1] ?? "";
+}
+
 /** @param {import("./stream.js").Playlist} multivariant @param {AbortSignal} signal @returns {Promise<Track[]>} */
-export function loadTracks(multivariant, signal) {
+export async function loadTracks(multivariant, signal) {
   const lines = splitLines(multivariant.text);
   const variantIndexes = lines.flatMap((line, index) => (line.startsWith("#EXT-X-STREAM-INF:") ? [index] : []));
   const variantIndex = variantIndexes.find((index) => isSupported(listCodecs(lines[index]).join(","))) ?? variantIndexes[0];
@@ -83,6 +100,14 @@ export function loadTracks(multivariant, signal) {
     const { text, url } = await retryRequest((attemptSignal) => fetch(new URL(uri, multivariant.url), { signal: attemptSignal }).then(readPlaylist), signal);
     return { objectType, codecs: trackCodecs.filter(Boolean).join(","), ...parseMediaPlaylist(text, url) };
   };
-  if (audioCodec && !videoCodec) return Promise.all([loadTrack(audioUri ?? variantUri, "a", [audioCodec])]);
-  return Promise.all(audioUri ? [loadTrack(variantUri, "v", [videoCodec]), loadTrack(audioUri, "a", [audioCodec])] : [loadTrack(variantUri, "av", [videoCodec, audioCodec])]);
+  if (audioCodec && !videoCodec) {
+    const audio = await loadTrack(audioUri ?? variantUri, "a", [audioCodec]);
+    return [{ ...audio, isPackedMp3: hasPackedMp3(audio) }];
+  }
+  if (!audioUri) return [await loadTrack(variantUri, "av", [videoCodec, audioCodec])];
+  const [video, audio] = await Promise.all([loadTrack(variantUri, "v", [videoCodec]), loadTrack(audioUri, "a", [audioCodec])]);
+  // A gateway omits the CODECS of a variant with a group of packed audio, even if it has no video.
+  if (hasPackedMp3(video)) return [{ ...audio, isPackedMp3: hasPackedMp3(audio) }];
+  if (!video.init || !hasPackedMp3(audio)) return [video, audio];
+  return [{ ...video, codecs: video.codecs || await probeVideoCodec(video.init, signal) }, { ...audio, isPackedMp3: true }];
 }
