@@ -9,11 +9,12 @@ The gateway prefers a multivariant playlist at any depth, and broke ties by byte
 
 **Fix** With several titles, the command runs the gateway's selection (`hlspackage.FindEntry`), and refuses an entry of another title unless `--force` is given.
 New uploads order playlists and MPDs without their extension. A conversion keeps the old order, so a stored package keeps its entry.
+The gateway prefers a media playlist with a name such as `index.m3u8` to a nested multivariant playlist that is over 3 s shorter and does not list it.
 
-**Test** `TestUploadRefusesEntryOfAnotherTitle` in `internal/cli`, and `TestOnlyNewPackagePrefersEntryWithoutSuffix` in `internal/format/media`.
-The bug is open for a tar archive, which `TestArchiveUploadPlaysNoOtherTitle` in `internal/cli` shows.
+**Test** `TestUploadRefusesEntryOfAnotherTitle` in `internal/cli`, and `TestOnlyNewPackagePrefersEntryWithoutSuffix` and `TestMediaPlaylistPrecedesANestedTrailer` in `internal/format/media`.
+The bug is open for a tar archive whose nested title is not shorter, or whose own playlist has another name, which `TestArchiveUploadPlaysNoOtherTitle` in `internal/cli` shows.
 
 **Cost** The command reads the playlists of such a directory once more. A tar archive is not checked: it follows the documented rule, and gets the warning about unreachable files.
 A gateway of v0.6.0 still chooses `master-old.m3u8`.
 
-**What failed** Rejected without a trial: preferring a media playlist that is nearer to the root. It contradicts the documented rule, and would play a stray `preview.m3u8` instead of `hls/master.m3u8`.
+**What failed** Rejected without a trial: preferring every media playlist that is nearer to the root. It would play a stray `preview.m3u8` instead of `hls/master.m3u8`.

@@ -9,8 +9,13 @@ ffmpeg -ss 3.3 -i film.mp4 -c copy cut.mp4   # 1.3 s after a keyframe
 ffmpeg -i cut.mp4 -c copy package/manifest.mpd
 ```
 
-**Cause.** The edit lists of the init segments trim 1.3 s. hls.js reports a duration of 11.08 s, but Chromium's buffer ends at 9.68 s. Without the edit lists, the package plays to its end. `needsPeriodTiming` detects only a trim that the MPD declares.
+**Cause.** Chromium applies the edit lists of the init segments, and hls.js does not. If a track's last segment is shorter than its trim, hls.js finds no part of it in the buffer, and never signals the end.
 
-**Fix.** Open. Omitting the playlists would take all HLS playback from such a package. A fix needs init segments without edit lists for HLS, which keep the tracks synchronized.
+**Fix.** The playlist of such a track ends with a generated file that concatenates its last segments and outlasts the trim. The MPD and the edit lists are unchanged.
+Of 10 trimmed packages, 5 stalled for this reason, and all 5 now end. The built-in player also starts if the trim removes a whole first segment.
 
-**Test.** `TestDASHPackageTrimmedByEditListsIsDetected`, an expected failure.
+**Test.** `TestDASHPackageTrimmedByEditListsPlaysToItsEnd`.
+
+**Cost.** Those segments are stored twice, up to 256 MiB in a package. Stored packages are unchanged.
+
+**What failed.** A package whose video is trimmed by 7 s and whose last segments outlast their trims stalled in 1 of 2 runs before the fix, and in 2 of 5 after it. That cause is unknown.

@@ -1,26 +1,22 @@
 package player
 
-import (
-	"testing"
+import "testing"
 
-	"github.com/stretchr/testify/require"
-
-	"github.com/sovira/vodstore/client"
-	"github.com/sovira/vodstore/internal/format/media"
-)
-
-// An MPD that trims over 1 s gets no HLS playlists, which a warning reports.
-func TestDASHPackageTrimmedByEditListsIsDetected(t *testing.T) {
-	t.Parallel()
-	sourceDirectory, packageDirectory := t.TempDir(), t.TempDir()
-	runFFmpeg(t, sourceDirectory, "-f lavfi -i testsrc2=size=160x90:duration=13 -f lavfi -i sine=duration=13 -pix_fmt yuv420p -c:v libx264 -g 50 -c:a aac", "source.mp4")
-	runFFmpeg(t, sourceDirectory, "-ss 3.3 -i source.mp4 -c copy", "cut.mp4")
-	runFFmpeg(t, sourceDirectory, "-i cut.mp4 -c copy", packageDirectory+"/manifest.mpd")
-	archive, err := client.OpenArchive(packageDirectory)
-	require.NoError(t, err)
-	asset, err := media.Open(archive, archive.Size())
-	require.NoError(t, err)
-	if len(asset.Warnings) == 0 {
-		t.Skip("known issue trimmed_dash_package_stalls_in_hls: the package gets HLS playlists although its edit lists trim 1.3 s")
-	}
+// The edit list of the audio trims 1 s, and its last segment lasts 0.7 s.
+func TestDASHPackageTrimmedByEditListsPlaysToItsEnd(t *testing.T) {
+	directory := t.TempDir()
+	runFFmpeg(t, directory, "-f lavfi -i testsrc2=size=160x90:duration=13 -f lavfi -i sine=duration=13:sample_rate=48000 "+h264+"-g 50 -c:a aac", "source.mp4")
+	runFFmpeg(t, directory, "-ss 3.3 -i source.mp4 -c copy", "cut.mp4")
+	runFixtures(t, []fixture{
+		{name: "trimmed", entry: "a.mpd", commands: []string{"-i " + directory + "/cut.mp4 -c copy a.mpd"}},
+		{name: "trimmed-ranges", entry: "a.mpd", commands: []string{"-i " + directory + "/cut.mp4 -c copy -single_file 1 a.mpd"}},
+	}, func(t *testing.T, e *environment, f *fixture, path string) {
+		// e.upload would read the MPD with ffmpeg 5.1, which never finishes that of trimmed-ranges.
+		video, p := &uploadedVideo{Video: e.uploadPath(t, f, path), hasPicture: true, hasSound: true}, e.openPage(t)
+		video.DurationSeconds = 9.7
+		p.load(hlsJS, e.cluster.Gateways[0]+video.PlaybackPath, 0)
+		p.waitUntil(`video.played.length`)
+		p.run(`video.playbackRate = 8`)
+		p.waitForEnd(video)
+	})
 }

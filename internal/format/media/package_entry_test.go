@@ -2,6 +2,7 @@ package media
 
 import (
 	"bytes"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -72,5 +73,32 @@ func TestMasterPlaylistPrecedesASubsetOfItsVariants(t *testing.T) {
 		stored, err := ReopenPackage(source, source.Size(), nil)
 		require.NoError(t, err)
 		require.Equal(t, formatPlaylist(test.lowVariants), stored.template.Package.Multivariant, "a stored package keeps its entry")
+	}
+}
+
+func TestMediaPlaylistPrecedesANestedTrailer(t *testing.T) {
+	const variant = "#EXT-X-STREAM-INF:BANDWIDTH=1\n"
+	formatPlaylist := func(seconds, segment string) string {
+		return "#EXTM3U\n#EXT-X-TARGETDURATION:10\n#EXTINF:" + seconds + ",\n" + segment + "\n#EXT-X-ENDLIST\n"
+	}
+	film := formatPlaylist("10", "0.ts")
+	for name, test := range map[string]struct {
+		path, playlist, otherVariant string
+		isEntry                      bool
+	}{
+		"film":            {path: "index.m3u8", playlist: film, isEntry: true},
+		"equal duration":  {path: "index.m3u8", playlist: formatPlaylist("5", "0.ts")},
+		"other name":      {path: "uncut.m3u8", playlist: film},
+		"variant":         {path: "index.m3u8", playlist: film, otherVariant: variant + "../index.m3u8\n"},
+		"subtitles":       {path: "index.m3u8", playlist: formatPlaylist("10", "0.vtt")},
+		"missing segment": {path: "index.m3u8", playlist: formatPlaylist("10", "1.ts")},
+	} {
+		for _, root := range []string{"", "film/"} {
+			stored := storeBytes(t, buildArchive(map[string]string{
+				root + test.path: test.playlist, root + "0.ts": "film", root + "0.vtt": "WEBVTT\n", root + "trailer/0.ts": "trailer",
+				root + "trailer/master.m3u8": "#EXTM3U\n" + variant + "index.m3u8\n" + test.otherVariant, root + "trailer/index.m3u8": formatPlaylist("4", "0.ts"),
+			}))
+			require.Equal(t, test.isEntry, !strings.Contains(stored.Package.Multivariant, "trailer/"), name)
+		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"math"
 	"path"
 	"slices"
+	"strings"
 
 	"github.com/sovira/vodstore/internal/format/dash"
 	"github.com/sovira/vodstore/internal/format/hls"
@@ -20,7 +21,7 @@ func (v *validator) isAuxiliaryPlaylist(entry, mpd *File) bool {
 	if len(segments) == 0 {
 		return false
 	}
-	if first := (&File{Path: segments[0].Path}); first.HasExtension(".vtt", ".webvtt", ".srt", ".jpg", ".jpeg", ".png", ".webp") {
+	if isTextOrImage(segments[0]) {
 		return true
 	} else if entry.GetDepth() <= mpd.GetDepth() {
 		return false
@@ -38,6 +39,51 @@ func (v *validator) isAuxiliaryPlaylist(entry, mpd *File) bool {
 		differenceSeconds -= segment.Seconds
 	}
 	return math.Abs(differenceSeconds) > toleratedDurationSeconds
+}
+
+func isTextOrImage(segment hls.Reference) bool {
+	return (&File{Path: segment.Path}).HasExtension(".vtt", ".webvtt", ".srt", ".jpg", ".jpeg", ".png", ".webp")
+}
+
+// entryNames are the usual names of a directory's own playlist.
+var entryNames = strings.Fields("index.m3u8 main.m3u8 manifest.m3u8 master.m3u8 playlist.m3u8 prog_index.m3u8")
+
+// findEnclosingTitle returns nil unless entry is a shorter title, such as a trailer, in a subdirectory of a valid media playlist.
+// That must have one of entryNames, be the only one at its depth, and belong to no multivariant playlist.
+func (v *validator) findEnclosingTitle(entry *File, multivariant, media []*File) *File {
+	if v.isStored || len(media) == 0 {
+		return nil
+	}
+	candidate := v.findNearestToRoot(media)
+	directory, name := path.Split(candidate.Path)
+	if candidate.GetDepth() >= entry.GetDepth() || !strings.HasPrefix(entry.Path, directory) || !slices.Contains(entryNames, name) ||
+		slices.ContainsFunc(media, func(other *File) bool { return other != candidate && other.GetDepth() == candidate.GetDepth() }) ||
+		v.findLinkedPlaylists(multivariant)[candidate] {
+		return nil
+	}
+	defer func(byteCount int64) { v.playlistBytes = byteCount }(v.playlistBytes)
+	text, err := v.readPlaylist(candidate)
+	if err != nil {
+		return nil
+	}
+	playlist, err := hls.ParsePlaylist(candidate.Path, text, maxReferenceCount)
+	if err != nil || !playlist.HasEndList || playlist.IsIFramesOnly || playlist.EmptySegmentError != nil ||
+		slices.ContainsFunc(playlist.References, isTextOrImage) || v.checkReferences(candidate, playlist.References) != nil {
+		return nil
+	}
+	entrySeconds := sumSeconds(v.listFirstSegments(entry))
+	if entrySeconds == 0 || sumSeconds(playlist.References) <= entrySeconds+toleratedDurationSeconds {
+		return nil
+	}
+	v.NewFeature = "a package whose entry is a media playlist above a multivariant one" // A conversion would choose entry.
+	return candidate
+}
+
+func sumSeconds(references []hls.Reference) (seconds float64) {
+	for _, reference := range references {
+		seconds += reference.Seconds
+	}
+	return seconds
 }
 
 // preferMasterPlaylist returns the candidate master.m3u8 beside entry if its variants are a proper superset of entry's, and otherwise entry.

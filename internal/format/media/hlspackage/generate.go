@@ -35,6 +35,8 @@ type ladder struct {
 	warnings   []string
 	// startSeconds is the media time at which the first rendition starts.
 	startSeconds float64
+	// mergedBytes is the total size of the files of mergeLastSegments.
+	mergedBytes int64
 }
 
 // isPlayable reports whether the MPD is one unencrypted period, and the ladder has video and audio if the MPD has.
@@ -138,6 +140,9 @@ func (v *validator) addToLadder(l *ladder, r *dash.Representation, rendition int
 	}
 	if last := len(references) - 1; r.IsAudioOnly && last > 0 && isSegment(references[last-1]) && references[last].Seconds < minLastAudioSeconds {
 		references = references[:last]
+	}
+	if !r.IsText {
+		references = v.mergeLastSegments(l, references, rendition)
 	}
 	playlist := NewGeneratedFile(formatPlaylistPath(len(l.renditions)), hls.RenderReferences(references))
 	playlist.Kind, playlist.Rendition, l.files = hls.KindPlaylist, rendition, append(l.files, playlist)

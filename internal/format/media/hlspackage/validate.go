@@ -157,7 +157,11 @@ func (v *validator) findEntry() (entry *File, isMultivariant bool, err error) {
 
 func (v *validator) selectPlaylist(multivariant, media []*File) (entry *File, isMultivariant bool, err error) {
 	if len(multivariant) > 0 {
-		return v.preferMasterPlaylist(v.findNearestToRoot(multivariant), multivariant), true, nil
+		entry = v.preferMasterPlaylist(v.findNearestToRoot(multivariant), multivariant)
+		if enclosing := v.findEnclosingTitle(entry, multivariant, media); enclosing != nil {
+			return enclosing, false, nil
+		}
+		return entry, true, nil
 	}
 	if len(media) == 0 {
 		return nil, false, track.NewUnsupportedError(track.PackageCommand, "the tar archive has no .m3u8 playlist, MPD or MP4 file among its %d files", len(v.Files))

@@ -61,3 +61,22 @@ func ListCues(sample []byte) iter.Seq2[string, string] {
 		}
 	}
 }
+
+// ReadTrimSeconds returns the media time at which the edit list of the first track starts, or 0. It precedes ReadSegment.
+func (s *SegmentParser) ReadTrimSeconds() float64 {
+	if len(s.movie.Tracks) == 0 {
+		return 0
+	}
+	state := s.tracks[uint32(s.movie.Tracks[0].Number)]
+	list := state.editList
+	if !list.exists() || state.Timescale == 0 {
+		return 0
+	}
+	fieldBytes, _ := list.readFullHeader()
+	if list.readEntryCount(8*int64(2*fieldBytes+4)) == 0 {
+		return 0
+	}
+	list.advance(int64(fieldBytes)) // segment_duration
+	unusedBits := 64 - 8*fieldBytes
+	return state.ToSeconds(max(int64(list.readUint(fieldBytes))<<unusedBits>>unusedBits, 0))
+}
