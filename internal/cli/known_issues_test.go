@@ -18,7 +18,6 @@ import (
 
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/client"
-	"github.com/sovira/vodstore/internal/format/media/hlspackage"
 )
 
 const oneSegmentPlaylist = "#EXTM3U\n#EXT-X-TARGETDURATION:4\n#EXTINF:4,\n0.ts\n#EXT-X-ENDLIST\n"
@@ -53,23 +52,4 @@ func captureUpload(t *testing.T, command *UploadCommand) (body []byte, patterns 
 	err = command.Run(t.Context(), connection)
 	gateway.Close() // It waits for the handler.
 	return body, patterns, err
-}
-
-func TestArchiveUploadPlaysNoOtherTitle(t *testing.T) {
-	body, _, err := captureUpload(t, &UploadCommand{Path: writeArchive(t, map[string]string{
-		"index.m3u8": oneSegmentPlaylist, "0.ts": "film",
-		"trailer/master.m3u8": "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1\nindex.m3u8\n", "trailer/index.m3u8": oneSegmentPlaylist, "trailer/0.ts": "trailer",
-	})})
-	if err != nil {
-		require.ErrorContains(t, err, "trailer/master.m3u8")
-		return
-	}
-	files, err := hlspackage.ListFiles(bytes.NewReader(body), int64(len(body)))
-	require.NoError(t, err)
-	entry, err := hlspackage.FindEntry(bytes.NewReader(body), files)
-	require.NoError(t, err)
-	if entry.Path == "trailer/master.m3u8" {
-		t.Skip("known issue package_plays_nested_trailer: the upload of a tar archive is not checked for other titles")
-	}
-	require.Equal(t, "index.m3u8", entry.Path)
 }

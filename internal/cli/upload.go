@@ -157,6 +157,11 @@ func (c *UploadCommand) upload(ctx context.Context, connection *client.Client, d
 		return result, err
 	}
 	defer input.close() //nolint:errcheck // The file is only read.
+	if input.content != nil && job.files == nil && !c.Force && c.SegmentBytes == 0 {
+		if err := input.checkArchiveEntry(ctx); err != nil {
+			return result, err
+		}
+	}
 	var identical *api.Video
 	if job.path != "-" {
 		if identical, result.Skipped, err = c.findIdentical(ctx, connection, job.id, input); result.Skipped || err != nil {

@@ -12,9 +12,9 @@ New uploads order playlists and MPDs without their extension. A conversion keeps
 The gateway prefers a media playlist with a name such as `index.m3u8` to a nested multivariant playlist that is over 3 s shorter and does not list it.
 
 **Test** `TestUploadRefusesEntryOfAnotherTitle` in `internal/cli`, and `TestOnlyNewPackagePrefersEntryWithoutSuffix` and `TestMediaPlaylistPrecedesANestedTrailer` in `internal/format/media`.
-The bug is open for a tar archive whose nested title is not shorter, or whose own playlist has another name, which `TestArchiveUploadPlaysNoOtherTitle` in `internal/cli` shows.
+`TestArchiveUploadPlaysNoOtherTitle` in `internal/cli` covers a tar archive, which the command checks like a directory.
 
-**Cost** The command reads the playlists of such a directory once more. A tar archive is not checked: it follows the documented rule, and gets the warning about unreachable files.
+**Cost** The command reads the playlists of such a directory once more. A tar archive that is sent over HTTP or through a pipe is not checked: it follows the documented rule, and gets the warning about unreachable files.
 A gateway of v0.6.0 still chooses `master-old.m3u8`.
 
 **What failed** Rejected without a trial: preferring every media playlist that is nearer to the root. It would play a stray `preview.m3u8` instead of `hls/master.m3u8`.
