@@ -107,9 +107,14 @@ func (s *server) sendDirectoryRecord(ctx context.Context, record cluster.Directo
 }
 
 // recoverDirectories is for a node on empty directories that a rebuild has not read. Unless it is registered,
-// it could not register before the end of the rebuild anyway.
-func (s *server) recoverDirectories(ctx context.Context, isNeeded func() bool) (byPath map[string]cluster.DataDirectory, err error) {
+// it could not register before the end of the rebuild anyway. With mayLackMount, it also waits for the rebuild of a replaced catalog to begin.
+func (s *server) recoverDirectories(ctx context.Context, isNeeded func() bool, mayLackMount bool) (byPath map[string]cluster.DataDirectory, err error) {
 	err = s.retryOnCatalog(ctx, func(client *catalog.Catalog) error {
+		if mayLackMount {
+			if err := client.CheckNotReplaced(ctx); err != nil && isNeeded() {
+				return fmt.Errorf("find the mount points of the empty data directories: %w", err)
+			}
+		}
 		registered, err := client.GetNode(ctx, s.Name)
 		isRegistered := err == nil
 		if !isRegistered && !errors.Is(err, catalog.ErrNotFound) {

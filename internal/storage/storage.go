@@ -192,8 +192,8 @@ func (s *server) start(ctx context.Context, fileSystem fragmentstore.FileSystem)
 		FileSystem: fileSystem, Directories: s.config.DataDir, KnownDirectories: knownDirectories, Logger: s.Logger,
 		Owner:        fragmentstore.Owner{ClusterID: s.Credentials.ClusterID, NodeName: s.Name},
 		ReserveBytes: int64(s.config.ReserveBytes), MaxOpenFiles: maxOpenFiles, ScheduleMetadataRead: s.scheduleMetadataRead,
-		RecoverDirectories: func(isNeeded func() bool) (map[string]cluster.DataDirectory, error) {
-			return s.recoverDirectories(ctx, isNeeded)
+		RecoverDirectories: func(isNeeded func() bool, mayLackMount bool) (map[string]cluster.DataDirectory, error) {
+			return s.recoverDirectories(ctx, isNeeded, mayLackMount)
 		},
 	})
 	if err != nil {

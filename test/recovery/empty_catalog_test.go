@@ -81,3 +81,31 @@ func TestEmptyNodesStartBeforeTheRebuildBesideARunningGateway(t *testing.T) {
 	f.RestartAndWait(t)
 	f.waitUntilRecovered(0)
 }
+
+// The first node starts on a bare mount point, and the other 12 without their data directories.
+func TestBlankNodesDoNotOpenAReplacedCatalog(t *testing.T) {
+	f := startFixture(t, 1+video.TotalFragments)
+	f.uploadVideo("pilot")
+	storageNames, stoppedNames := f.ListNames(cluster.RoleStorage), f.EraseCatalog(t)
+	for _, name := range storageNames {
+		f.eraseDirectory(name)
+		require.NoError(t, os.Truncate(f.GetLogPath(name), 0))
+	}
+	mountPoint := f.GetProcess(storageNames[0]).DataDirectory
+	require.NoError(t, os.Mkdir(mountPoint, 0o700))
+	for _, name := range stoppedNames {
+		require.NoError(t, f.Restart(name))
+	}
+	f.waitUntil(func(collector *assert.CollectT) {
+		for _, name := range storageNames {
+			output, err := os.ReadFile(f.GetLogPath(name))
+			require.NoError(collector, err)
+			require.Regexp(collector, "catalog init was repeated|storage node is ready", string(output))
+		}
+		require.Equal(collector, http.StatusOK, f.getStatusCode("/readyz"))
+	})
+	assert.Equal(t, http.StatusServiceUnavailable, f.getStatusCode("/v1/videos/pilot"))
+	entries, err := os.ReadDir(mountPoint)
+	require.NoError(t, err)
+	require.Empty(t, entries)
+}

@@ -8,6 +8,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"sync/atomic"
 	"time"
 
@@ -17,6 +18,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/rpc/control"
 	"github.com/sovira/vodstore/internal/rpc/credentials"
 )
 
@@ -40,6 +42,9 @@ type Catalog struct {
 	purgeDelay     time.Duration // 0 until EnablePurgeNotices
 	// earlierReleaseSeenAt is the last local time at which a node may have lacked cluster.ReceiptFormatLevel, or nil.
 	earlierReleaseSeenAt atomic.Pointer[time.Time]
+	// credentials and memberClient are nil after Connect, and for an external etcd.
+	credentials  *credentials.Credentials
+	memberClient *http.Client
 }
 
 // Open returns a client of the cluster's metadata store. It connects to a member on first use.
@@ -51,6 +56,9 @@ func Open(cluster *credentials.Credentials) (*Catalog, error) {
 	catalog, err := Connect(endpoints)
 	if err == nil {
 		catalog.confirmsShards = true
+		if !endpoints.IsExternal {
+			catalog.credentials, catalog.memberClient = cluster, control.NewHTTPClient(cluster.NewTLSConfig())
+		}
 	}
 	return catalog, err
 }
@@ -78,6 +86,9 @@ func Connect(endpoints Endpoints) (*Catalog, error) {
 func (c *Catalog) Close() {
 	for _, shard := range c.shards {
 		shard.members.close()
+	}
+	if c.memberClient != nil {
+		c.memberClient.CloseIdleConnections()
 	}
 }
 

@@ -110,6 +110,15 @@ func (c *Catalog) confirmShard(ctx context.Context, shard *shard) error {
 		}
 		return fmt.Errorf("%w (it was replaced while this process ran: restart the process if the cluster is new)", ErrTooFewNodes)
 	}
+	if err := c.CheckNotReplaced(ctx); err != nil {
+		return err
+	}
+	// CheckNotReplaced accepts an incarnation that has just begun in shard 0, but not yet in this one.
+	if state, err = c.readControlState(ctx); err != nil {
+		return err
+	} else if state.isIncomplete() {
+		return ErrRebuilding
+	}
 	if c.isExternal {
 		if _, err := c.verifyShardCount(ctx); err != nil {
 			return err

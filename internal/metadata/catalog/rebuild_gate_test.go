@@ -33,6 +33,7 @@ func TestEmptyCatalogAnswersOnlyOnceItHasStorageNodes(t *testing.T) {
 	require.ErrorIs(t, err, catalog.ErrNotFound)
 }
 
+// An external etcd has no record of an earlier initialization.
 func TestLostCatalogAnswersNoLookupBesideTwelveBlankNodes(t *testing.T) {
 	client, err := catalog.Open(catalogtest.StartCredentials(t, 1))
 	require.NoError(t, err)

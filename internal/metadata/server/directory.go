@@ -33,7 +33,7 @@ type directoryOwner struct {
 	MemberNames   []string `json:"member_names"`
 }
 
-// Initialize prepares the data directory of one member of a new cluster. It keeps existing
+// Initialize prepares the data directory of one member of a new cluster, or for a restore. It keeps existing
 // replicas. In a running cluster it is harmless: the new replicas are treated like an old disk.
 func Initialize(identity *credentials.Credentials, name, dataDirectory string) error {
 	memberIndex, err := findMember(identity, name)
@@ -48,12 +48,18 @@ func Initialize(identity *credentials.Credentials, name, dataDirectory string) e
 	for shardIndex := range identity.ShardCount {
 		files, err := etcdadapter.NewFiles(identity, memberIndex, shardIndex, dataDirectory)
 		if err == nil && !fileutil.Exist(files.Directory) {
-			err = files.Install(nil, 0)
+			if hasInitializationRecord(identity, name) {
+				err = writeClusterID(filepath.Join(dataDirectory, replacementFile), identity)
+			}
+			if err == nil {
+				err = files.Install(nil, 0)
+			}
 		}
 		if err != nil {
 			return fmt.Errorf("initialize shard %d in %s: %w", shardIndex, dataDirectory, err)
 		}
 	}
+	writeInitializationRecord(identity, name)
 	return nil
 }
 

@@ -42,3 +42,17 @@ func TestCountShards(t *testing.T) {
 		require.Equal(t, expected, CountShards(expectedVideos))
 	}
 }
+
+func TestOnlyASecondDataDirectoryIsAReplacement(t *testing.T) {
+	identity, directory := createIdentity(t), t.TempDir()
+	initializeMember := func(name, directory string) string {
+		require.NoError(t, Initialize(identity, name, directory))
+		return filepath.Join(directory, replacementFile)
+	}
+	require.NoFileExists(t, initializeMember("a", directory))
+	require.NoFileExists(t, initializeMember("a", directory))
+	require.NoFileExists(t, initializeMember("b", t.TempDir()))
+	require.FileExists(t, initializeMember("a", t.TempDir()))
+	identity.ClusterID = createIdentity(t).ClusterID
+	require.NoFileExists(t, initializeMember("a", t.TempDir()))
+}

@@ -11,10 +11,13 @@ import (
 	"crypto/rand"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
+	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
@@ -59,6 +62,8 @@ type member struct {
 	// forcedUntil is the end of a forced recovery, in Unix nanoseconds.
 	forcedUntil atomic.Int64
 	diskProbe   diskProbe
+	// isReplacement means that the data directory has replacementFile.
+	isReplacement bool
 }
 
 // Run serves until ctx ends.
@@ -85,6 +90,7 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer lock.Close()
+	self.isReplacement = fileutil.Exist(filepath.Join(config.DataDir, replacementFile))
 	if err := self.openReplicas(); err != nil {
 		return err
 	}
@@ -111,7 +117,14 @@ func Run(ctx context.Context, config Config) error {
 		self.balanceLeaders(ctx)
 		return nil
 	})
-	wait.Repeat(ctx, readinessCheckInterval, func() { process.Ready.Store(self.getStatus().IsServing()) })
+	// Initialize has not run for a member that has copied its shards, and wrote no record in v0.6.0.
+	recordInitialization := sync.OnceFunc(func() { writeInitializationRecord(process.Credentials, config.Name) })
+	wait.Repeat(ctx, readinessCheckInterval, func() {
+		isServing := self.getStatus().IsServing()
+		if process.Ready.Store(isServing); isServing {
+			recordInitialization()
+		}
+	})
 	return group.Wait()
 }
 
@@ -137,6 +150,7 @@ func (m *member) openReplicas() error {
 
 func (m *member) getStatus() *control.MemberStatus {
 	status := &control.MemberStatus{Name: m.config.Name, ProcessID: m.peers.processID, MemberAddresses: listMemberAddresses(m.node.Credentials.Members), IsDiskHung: m.diskProbe.isHung()}
+	status.IsReplacement = m.isReplacement
 	for _, replica := range m.replicas {
 		status.Shards = append(status.Shards, replica.getStatus())
 	}

@@ -22,6 +22,8 @@ type MemberStatus struct {
 	ProcessID string `json:"process_id,omitempty"`
 	// IsDiskHung means that a write to the data directory has not returned for seconds.
 	IsDiskHung bool `json:"disk_hung,omitempty"`
+	// IsReplacement means that the cluster had a catalog before `catalog init` prepared the data directory.
+	IsReplacement bool `json:"replacement,omitempty"`
 }
 
 // IsServing reports whether every shard of the member follows a leader or is one.

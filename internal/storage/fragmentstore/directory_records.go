@@ -125,6 +125,10 @@ func (s *Store) loadKnownDirectories(ctx context.Context) (err error) {
 		_, err := runOnDisk(ctx, disk, func() (cluster.DataDirectory, error) { return disk.checkMounted(directory) })
 		return err == nil
 	}
+	mayLackMount := func(disk *disk) bool {
+		isEmpty, err := runOnDisk(ctx, disk, disk.isInEmptyDirectory)
+		return isEmpty || err != nil
+	}
 	needsRecovery := func() bool {
 		stored, _ := s.ReadDirectoryRecord(ctx, s.config.Owner.NodeName) // The claim reports an unreadable disk.
 		known = map[string]cluster.DataDirectory{}
@@ -133,7 +137,7 @@ func (s *Store) loadKnownDirectories(ctx context.Context) (err error) {
 		return len(stored) == 0 && !slices.ContainsFunc(s.disks, hasNodeID) && slices.ContainsFunc(s.disks, isAccepted)
 	}
 	if needsRecovery() && s.config.RecoverDirectories != nil {
-		recovered, err = s.config.RecoverDirectories(needsRecovery)
+		recovered, err = s.config.RecoverDirectories(needsRecovery, slices.ContainsFunc(s.disks, mayLackMount))
 	}
 	MergeDirectories(known, recovered)
 	for _, disk := range s.disks {

@@ -86,6 +86,17 @@ func (d *disk) checkConfiguredMounts(mountPoint string) error {
 	return nil
 }
 
+// isInEmptyDirectory reports whether the data directory, or its nearest existing ancestor, has no entries.
+func (d *disk) isInEmptyDirectory() (bool, error) {
+	for path := d.root; ; path = filepath.Dir(path) {
+		isEmpty := true
+		err := d.store.config.FileSystem.ListDirectory(path, func(string) { isEmpty = false })
+		if !errors.Is(err, fs.ErrNotExist) || path == filepath.Dir(path) {
+			return isEmpty, err
+		}
+	}
+}
+
 // checkNotExchanged returns an error unless the directory at the disk's path is the one that was indexed.
 func (d *disk) checkNotExchanged(directoryID string) error {
 	mountPoint, err := d.findMountPoint()

@@ -45,7 +45,8 @@ type Config struct {
 	KnownDirectories map[string]cluster.DataDirectory
 	// RecoverDirectories, unless nil, is called if a directory would be accepted although none has a node ID or the
 	// node's record. While it waits, it must poll isNeeded, which becomes false when a disk is mounted.
-	RecoverDirectories func(isNeeded func() bool) (map[string]cluster.DataDirectory, error)
+	// mayLackMount means that a directory, or its nearest existing ancestor, is empty like a bare mount point.
+	RecoverDirectories func(isNeeded func() bool, mayLackMount bool) (map[string]cluster.DataDirectory, error)
 	// ReserveBytes stay free on each disk. 0 selects 2% of the disk, and at most 4 GiB.
 	ReserveBytes int64
 	MaxOpenFiles int // cached for reads

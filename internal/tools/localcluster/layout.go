@@ -44,6 +44,9 @@ func (c *Cluster) planProcesses(config Config) error {
 	}
 	if len(storageIndexes) == 0 { // The cluster is new, or its first start was interrupted.
 		for _, member := range loaded.Members {
+			if err := server.RemoveInitializationRecord(loaded, member.Name); err != nil {
+				return err
+			}
 			if err := server.Initialize(loaded, member.Name, c.getDataDirectory(member.Name)); err != nil {
 				return err
 			}
