@@ -19,7 +19,8 @@ Inferring the count from the common divisor of the ID hashes in shard 0 refused 
 
 **Independent check** by a model. `TestFirstClientWithTooFewShardsReportsNoVideoAsAbsent` was right, and became an expected failure because that inference was undone. It skips only on the wrong 404, and keeps its assertion.
 
-**Still open.** A model-run check on separate processes found two more cases.
+**Two more cases** were found by a model-run check on separate processes. Both tests failed before their fixes.
 
-- As the first upgraded client, `catalog rebuild` stores a count that is too high although records contradict it, because it is also the remedy for misplaced records. `TestRebuildWithTooManyShardsLocksNobodyOut` is an expected failure.
-- A rebuild leaves the records that a misconfigured gateway of v0.6.0 wrote to another shard. Such a video is then listed twice, and once after its delete, although it gets 404. `TestDeletedVideoIsNotListedFromAnotherShard` is an expected failure.
+- As the first upgraded client, `catalog rebuild` stored a count that was too high although records contradicted it. It now refuses a last shard without records if 8 sampled records of the others belong to it (`TestRebuildWithTooManyShardsLocksNobodyOut`).
+  A stricter check would prevent the rebuild that misplaced records need, so with fewer the count is still stored.
+- A rebuild leaves the records that a misconfigured gateway of v0.6.0 wrote to another shard. Such a video was listed twice, and once after its delete. Listings now omit those records, as lookups do (`TestDeletedVideoIsNotListedFromAnotherShard`).

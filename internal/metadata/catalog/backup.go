@@ -167,6 +167,11 @@ func (c *Catalog) readCounters(ctx context.Context) (incarnation uint64, lastNod
 				return 0, 0, err
 			}
 		}
+		if c.isExternal && stored[shardCountKey] == nil && shard.index == 0 {
+			if err := c.checkLastShardIsUsed(ctx); err != nil {
+				return 0, 0, err
+			}
+		}
 		incarnation = max(incarnation, fence.Incarnation)
 	}
 	counter, err := c.readNodeCounter(ctx)

@@ -47,7 +47,12 @@ func (c *Catalog) ListVideos(ctx context.Context, after, prefix string, limit in
 				after = min(after, page[shardLimit-1].ID)
 			}
 		}
-		listed = append(listed, slices.DeleteFunc(slices.Concat(pages...), func(placement *video.Placement) bool { return placement.ID > after })...)
+		for shardIndex, page := range pages {
+			// A misconfigured gateway of v0.6.0 may have stored a record in another shard, where no lookup or delete finds it.
+			listed = append(listed, slices.DeleteFunc(page, func(placement *video.Placement) bool {
+				return placement.ID > after || c.GetShardIndex(placement.ID) != shardIndex
+			})...)
+		}
 	}
 	slices.SortFunc(listed, func(a, b *video.Placement) int { return strings.Compare(a.ID, b.ID) })
 	return listed[:min(limit, len(listed))], nil

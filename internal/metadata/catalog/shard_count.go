@@ -125,6 +125,27 @@ func (s *shard) checkHasOwnRecord(ctx context.Context) error {
 		ErrUnavailable, len(records.Kvs), s.index, ExternalEtcdFile)
 }
 
+// checkLastShardIsUsed returns an error if the last shard has no record, but minForeignRecords in the others belong to it.
+func (c *Catalog) checkLastShardIsUsed(ctx context.Context) error {
+	lastIndex, misplacedCount := len(c.shards)-1, 0
+	for _, shard := range slices.Backward(c.shards) {
+		records, err := shard.Get(ctx, currentPrefix, clientv3.WithPrefix(), clientv3.WithKeysOnly(), clientv3.WithLimit(maxSampledRecords))
+		if err != nil || shard.index == lastIndex && len(records.Kvs) > 0 {
+			return err
+		}
+		for _, entry := range records.Kvs {
+			if c.GetShardIndex(parseVideoID(entry.Key)) == lastIndex {
+				misplacedCount++
+			}
+		}
+	}
+	if misplacedCount < minForeignRecords {
+		return nil
+	}
+	return fmt.Errorf("%w: shard_count is %d in the identity.json of this process, but shard %d has no records, and %d sampled records of the others belong to it: correct that file and %s",
+		ErrUnavailable, len(c.shards), lastIndex, misplacedCount, ExternalEtcdFile)
+}
+
 func describeShardCountMismatch(clientCount string, shardCount int) string {
 	return fmt.Sprintf("shard_count is %s in the identity.json of this process, but the catalog has %d shards: correct that file and restart the process", clientCount, shardCount)
 }

@@ -159,9 +159,7 @@ func TestCorrectShardCountIsAcceptedIfAllIDHashesAreEven(t *testing.T) {
 
 func TestRebuildWithTooManyShardsLocksNobodyOut(t *testing.T) {
 	openClient, ctx := startEarlierStore(t, 40, 0, 1), t.Context()
-	if openClient(0, 1, 2).BeginIncarnation(ctx) == nil && openClient(0, 1).BeginIncarnation(ctx) != nil {
-		t.Skip("known issue stale_shard_count_locks_external_etcd: a rebuild stores a shard_count that the records contradict")
-	}
+	require.ErrorContains(t, openClient(0, 1, 2).BeginIncarnation(ctx), "shard_count is 3")
 	require.NoError(t, openClient(0, 1).BeginIncarnation(ctx))
 }
 
@@ -178,7 +176,9 @@ func TestDeletedVideoIsNotListedFromAnotherShard(t *testing.T) {
 	require.NoError(t, correct.DeleteVideo(ctx, id))
 	listed, err := correct.ListVideos(ctx, "", id, 10)
 	require.NoError(t, err)
-	if len(listed) > 0 {
-		t.Skip("known issue stale_shard_count_locks_external_etcd: a listing includes a record in another shard than its own")
-	}
+	require.Empty(t, listed)
+	listed, err = correct.ListVideos(ctx, "", "", 1) // The misplaced record fills the first page of shard 0.
+	require.NoError(t, err)
+	require.Len(t, listed, 1)
+	require.Equal(t, "video-0", listed[0].ID)
 }
