@@ -9,13 +9,14 @@
 **Fix.** The leader's loops skip a `DecodeError`, and halve a batch to isolate it. Health names the key. No drain finishes meanwhile, because the key may refer to the node, and retirements of its ID are kept.
 A rebuild leaves a video with an undecodable current record unchanged. No read or write of its versions succeeds, so it has missed no write.
 It moves a video's other undecodable keys below `undecodable/`, and derives them from markers as if there were no backup. Patterns and their order go together, and a current record loses only an invalid replica section. It skips undecodable retirements and tombstones.
+It also moves undecodable registrations there. The rosters still list those nodes, which register again without their drain, maintenance or injection.
 
-**Test.** `TestUndecodableKeysStopNoLoop`, `TestUndecodableKeysStopNoTakedown`, `TestRebuildCompletesBesideAnUndecodableRecord`, `TestRebuildCompletesBesideAnUndecodableDeletion`, `TestRebuildReplacesUndecodableKeysFromMarkers`.
+**Test.** `TestUndecodableKeysStopNoLoop`, `TestUndecodableKeysStopNoTakedown`, `TestRebuildCompletesBesideAnUndecodableRecord`, `TestRebuildCompletesBesideAnUndecodableDeletion`, `TestRebuildReplacesUndecodableKeysFromMarkers`, `TestRebuildReplacesAnUndecodableRegistration`.
 
 **Cost.** None without such a key.
 
 **What failed.** Skipping in every scan would make the video's files ambiguous, and so purgeable. The commands, listings and the registry of nodes therefore still fail.
-So does a rebuild beside an undecodable node, or an undecodable `takedown/` key of its own: `TestNodesAreListedBesideAnUndecodableRegistration` is an expected failure.
+So does a rebuild beside an undecodable `takedown/` key of its own. Outside a rebuild, a skipped node would count as removed, so `TestNodesAreListedBesideAnUndecodableRegistration` is an expected failure.
 A rebuild cannot skip a video for its other keys, because it can be readable and may lack a takedown. It does not remove a current record, because a version of v0.4.0 has no marker.
 
 Health at first read a key's revision up to 10 s after its report. A model-run check of real processes showed that a rebuild rewrites a retained record within that time, so health stayed `critical` until the next election.

@@ -113,7 +113,28 @@ func TestNodesAreListedBesideAnUndecodableRegistration(t *testing.T) {
 		_, err = f.catalog.ListNodes(f.Context())
 	})
 	if errors.As(err, new(*catalog.DecodeError)) {
-		t.Skip("known issue undecodable_key_stops_loops: an undecodable registration fails the listing of nodes, and so the rebuild")
+		t.Skip("known issue undecodable_key_stops_loops: an undecodable registration fails the listing of nodes until a rebuild removes it")
 	}
 	require.NoError(t, err)
+}
+
+func TestRebuildReplacesAnUndecodableRegistration(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		f.publishMarkers()
+		backup := f.writeBackup()
+		record := f.uploadVideo("pilot", 1, 0)
+		f.restoreWithUndecodableKey(backup, "n/storage-1")
+		require.NoError(f, f.catalog.BeginIncarnation(f.Context()))
+		f.setDownNodes(1, 5)
+		require.Contains(f, f.runRebuilder().AwaitedNodes, "storage-1")
+		f.setDownNodes(0, 0)
+		require.Nil(f, f.runRebuilder())
+		require.Equal(f, record.Homes, f.requireCurrent(record).Homes)
+		node, err := f.catalog.GetNode(f.Context(), "storage-1")
+		require.NoError(f, err)
+		require.Equal(f, f.registered[0].ID, node.ID)
+		revision, err := f.catalog.GetKeyRevision(f.Context(), "undecodable/n/storage-1")
+		require.NoError(f, err)
+		require.NotZero(f, revision)
+	})
 }

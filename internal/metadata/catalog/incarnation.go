@@ -141,6 +141,9 @@ func (c *Catalog) propagateIncarnation(ctx context.Context, state *RebuildState,
 	if err != nil {
 		return err
 	}
+	if err := c.quarantineRegistrations(ctx); err != nil {
+		return err
+	}
 	return c.restartDrains(ctx, func(video.NodeID) bool { return true })
 }
 

@@ -2,10 +2,14 @@ package catalog
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/sovira/vodstore/internal/model/cluster"
 )
 
 // DecodeError means that a key or its value is malformed.
@@ -70,4 +74,32 @@ func (c *Catalog) GetKeyRevision(ctx context.Context, key string) (revision int6
 		_, revision, err = c.shards[index].readRawValue(ctx, key)
 	}
 	return revision, err
+}
+
+// quarantineRegistrations moves the undecodable registrations below quarantinePrefix, unless the rebuild is complete.
+// As after a loss of the catalog, the rosters still list their nodes, which register again in the new incarnation.
+func (c *Catalog) quarantineRegistrations(ctx context.Context) error {
+	response, err := c.shards[0].Get(ctx, nodePrefix, clientv3.WithPrefix())
+	if err != nil {
+		return err
+	}
+	for _, entry := range response.Kvs {
+		if decodeValue(entry, new(cluster.Node)) == nil {
+			continue
+		}
+		key := string(entry.Key)
+		err := c.shards[0].update(ctx, func(ctx context.Context) (*change, error) {
+			state, err := c.readControlState(ctx, key)
+			if err != nil || !state.rebuild.IsIncomplete || state.decodeValue(key, new(cluster.Node)) == nil {
+				return nil, err
+			}
+			return &change{conditions: state.areUnchanged(key, rebuildKey), operations: []clientv3.Op{
+				clientv3.OpPut(quarantinePrefix+key, string(state.keySnapshot[key].Value)), clientv3.OpDelete(key), clientv3.OpPut(registryKey, rand.Text()),
+			}}, nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
