@@ -11,11 +11,12 @@ ffmpeg -i cut.mp4 -c copy package/manifest.mpd
 
 **Cause.** Chromium applies the edit lists of the init segments, and hls.js does not. If a track's last segment is shorter than its trim, hls.js finds no part of it in the buffer, and never signals the end.
 
-**Fix.** The playlist of such a track ends with a generated file that concatenates its last segments and outlasts the trim. The MPD and the edit lists are unchanged.
-Of 10 trimmed packages, 5 stalled for this reason, and all 5 now end. The built-in player also starts if the trim removes a whole first segment.
+**Fix.** Partial. The playlist of such a track ends with a generated file that concatenates its last segments and outlasts the trim. The MPD and the edit lists are unchanged.
+Of 10 trimmed packages, 5 stalled for this reason, and all 5 then ended. Two of them still stalled in 1 of 48 further runs. The built-in player also starts if the trim removes a whole first segment.
 
-**Test.** `TestDASHPackageTrimmedByEditListsPlaysToItsEnd`.
+**Test.** `TestLastSegmentOutlastsTheTrimOfItsEditList`. `TestGeneratedPlaylistHasNoVideoTrimmedByAnEditList` is an expected failure for the open case below.
 
 **Cost.** Those segments are stored twice, up to 256 MiB in a package. Stored packages are unchanged.
 
-**What failed.** A package whose video is trimmed by 7 s and whose last segments outlast their trims stalled in 1 of 2 runs before the fix, and in 2 of 5 after it. That cause is unknown.
+**What failed.** A package whose video is trimmed by 7 s and whose last segments outlast their trims still stalls in some runs, as it did before.
+hls.js finds most of the last video segment unbuffered, loads it three more times, and marks it as a gap. Removing the edit lists would desynchronize tracks with different trims, so a fix needs rewritten segments.
