@@ -25,3 +25,5 @@ Two designs were rejected by reasoning:
 
 - Markers before the commit let a rebuild apply a write that got 412.
 - If a second transaction makes a write visible after its markers, a delete or hide has no effect while fewer than 5 nodes can write, although they may still serve the video. It is documented to take effect then.
+
+**Seen again** in `AllFeatures` with seed 9302 on `1e4ece2`: an upload lost its connection, was served for at least 85 s, and got 404 after a restore.

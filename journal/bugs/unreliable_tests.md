@@ -52,5 +52,10 @@ By reading, a registration whose write is retried allocates another ID, which th
 ## Repairs exceeded the limit of `TestAllFeatures`
 
 **Open.** With seed 9302, 15 minutes and 4 saturated cores, three injections found a damaged fragment unrepaired after 3 minutes. The history and the final state had no violation.
-In those minutes the leader changed 10 times, and controllers logged about 2,000 damaged copies a minute. Whether a new leader can starve part of such a backlog was not examined.
+In those minutes the leader changed 10 times, and controllers logged about 2,000 damaged copies a minute.
 Seed 9301 passed on `8f2b505`, also on 4 cores.
+
+The seed failed in the same way on `1e4ece2`, on 4 cores, with the status sampled every 15 s. Wrong guess: that new leaders starve part of the backlog.
+The two late injections had damaged 1,339 and 621 copies. Their remainders fell at every sample, to 30 and 48 at 179 s.
+The backlog reached 3,072 copies, and the cores repaired about 30 a second. An injection damages a whole node, and the library grows throughout a run, so a long run needs more cores.
+The samples also showed [audit_reports_new_video_unreadable](audit_reports_new_video_unreadable.md).
