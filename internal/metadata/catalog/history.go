@@ -24,6 +24,8 @@ func beginHistory() clientv3.Op { return clientv3.OpPut(historyKey, rand.Text())
 type history struct {
 	id          string // the value of historyKey, or "" before the first loss
 	incarnation uint64
+	// hasChangedVideo is set by a purge or an edit of patterns that had an effect, and so has marked its own notices.
+	hasChangedVideo bool
 }
 
 type historyContextKey struct{}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/sovira/vodstore/internal/format/video"
@@ -30,6 +31,9 @@ func (c *Catalog) rewriteMarkers(ctx context.Context, id string) error {
 	} else {
 		err = c.writeMarkers(ctx, batch)
 	}
+	if err == nil && len(markers) > 0 {
+		err = c.rewriteNoticeMarkers(ctx, id)
+	}
 	if err != nil {
 		return err
 	}
@@ -40,6 +44,25 @@ func (c *Catalog) rewriteMarkers(ctx context.Context, id string) error {
 		c.attemptCheckpoint(ctx, id, lastRevision)
 	}
 	return nil
+}
+
+// rewriteNoticeMarkers writes the markers of the undelivered notices of id, unless the write of ctx is no repetition.
+// It scans all notices of the shard, because their keys have no video ID.
+func (c *Catalog) rewriteNoticeMarkers(ctx context.Context, id string) error {
+	if current := getHistory(ctx); !c.needsNotices() || current != nil && current.hasChangedVideo {
+		return nil
+	}
+	batch := MarkerBatch{VideoID: id}
+	err := scanValues(SkipUndecodableKeys(ctx, func(*DecodeError) {}), c.getShard(id), purgeNoticePrefix, func(_ *mvccpb.KeyValue, notice PurgeNotice) error {
+		if notice.Reference.ID == id {
+			batch.Markers = append(batch.Markers, notice.listMarkers(false)...)
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return c.writeMarkers(ctx, batch)
 }
 
 // dropCheckpointedChanges returns the highest revision of the state's removals and patterns.

@@ -71,3 +71,41 @@ func TestMarkersOfOneVideoAreSentInBoundedMessages(t *testing.T) {
 		require.Equal(t, expectedCount*len(patterns), patternCount)
 	}
 }
+
+func TestRepeatedTakedownMarksItsPurgeNotice(t *testing.T) {
+	for event, takeDown := range map[string]func(context.Context, *catalog.Catalog) error{
+		catalog.EventVideoDeleted: func(ctx context.Context, store *catalog.Catalog) error { return store.DeleteVideo(ctx, "pilot") },
+		catalog.EventVersionPurged: func(ctx context.Context, store *catalog.Catalog) error {
+			_, err := store.PurgeRetainedVersions(ctx, "pilot", nil, video.Precondition{})
+			return err
+		},
+		catalog.EventFilesChanged: func(ctx context.Context, store *catalog.Catalog) error {
+			return store.SetPublicPatterns(ctx, "pilot", video.Precondition{}, nil)
+		},
+	} {
+		t.Run(event, func(t *testing.T) {
+			store := memoryetcd.Start(t, 1).Connect()
+			store.EnablePurgeNotices(catalog.PurgeDelay)
+			for range 2 {
+				require.NoError(t, catalogtest.Commit(t.Context(), store, catalogtest.NewRecord("pilot", 1)))
+			}
+			require.NoError(t, store.SetPublicPatterns(t.Context(), "pilot", video.Precondition{}, []string{"poster.jpg"}))
+			var markedEvents []string
+			writeErr := catalog.ErrTooFewMarkers
+			store.SetMarkerWriter(func(_ context.Context, batch catalog.MarkerBatch) error {
+				for _, marker := range batch.Markers {
+					if marker.Notice != nil && writeErr == nil {
+						markedEvents = append(markedEvents, marker.Notice.Event)
+					}
+				}
+				return writeErr
+			})
+			require.ErrorIs(t, takeDown(t.Context(), store), writeErr)
+			writeErr = nil
+			if err := takeDown(t.Context(), store); err != nil {
+				require.ErrorIs(t, err, catalog.ErrNotFound)
+			}
+			require.Contains(t, markedEvents, event)
+		})
+	}
+}

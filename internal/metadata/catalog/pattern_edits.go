@@ -185,6 +185,7 @@ func (e *patternEditor) runPass(ctx context.Context) error {
 	if e.hiding.Order != 0 && !e.hiding.IsRestriction {
 		e.hiding.UnaffectedHashes = hashUnchangedPatterns(versions)
 	}
+	getHistory(ctx).hasChangedVideo = slices.ContainsFunc(versions, func(version VersionPatterns) bool { return !slices.Equal(version.Patterns, version.stored.patterns) })
 	for index, batch := range slices.Backward(e.divideIntoBatches(versions)) {
 		if err := e.commitBatch(ctx, batch.operations, index == 0); err != nil {
 			return err

@@ -140,6 +140,9 @@ func (c *Catalog) purgeOnce(ctx context.Context, id string, purge *Purge, select
 	}
 	purged, err = c.purgeBatches(ctx, id, purged, batches, c.needsNotices())
 	purge.setSums(purged)
+	if current := getHistory(ctx); current != nil {
+		current.hasChangedVideo = len(purged) > 0
+	}
 	return err
 }
 
