@@ -1,6 +1,7 @@
 package markerstore
 
 import (
+	"math"
 	"os"
 	"path/filepath"
 	"testing"
@@ -76,4 +77,14 @@ func TestLateClockShortensNoRetentionOfDamage(t *testing.T) {
 		store.SetClusterTime(time.Now())
 		require.False(t, compactLog())
 	})
+}
+
+func TestRemovalMarkerOfAnAbortedUploadExpires(t *testing.T) {
+	store := newStoreWithTwoDisks(t)
+	marker := &video.Marker{IsDeleted: true, RemovalOrder: math.MaxInt64, WrittenAt: time.Now().Unix()}
+	for age, isExpired := range map[time.Duration]bool{catalog.DeletionRetention - time.Hour: false, catalog.DeletionRetention + time.Hour: true} {
+		store.config.Now = func() time.Time { return time.Now().Add(age) }
+		store.SetClusterTime(time.Now().Add(age))
+		require.Equal(t, isExpired, store.isExpired(marker), "age=%s", age)
+	}
 }
