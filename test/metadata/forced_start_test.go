@@ -3,8 +3,13 @@ package metadata_test
 import (
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/sovira/vodstore/internal/metadata/catalog"
+	"github.com/sovira/vodstore/internal/rpc/control"
 )
 
 func TestNoShardAnswersAsCompleteDuringAForcedRecovery(t *testing.T) {
@@ -29,4 +34,22 @@ func TestNoShardAnswersAsCompleteDuringAForcedRecovery(t *testing.T) {
 	}
 	g.requireCatalogCommand("recover", "--accept-data-loss")
 	readers.Wait()
+}
+
+// After a forced election, the replacements hold the survivor's outdated log, and restart like intact members.
+func TestForcedRecoveryClosesShardsAfterARestart(t *testing.T) {
+	t.Parallel()
+	g := startMemberGroup(t, 3, 2)
+	g.kill(0, 1, 2)
+	g.start(0)
+	g.waitUntil(time.Minute, "member 0 answers", func(statuses []catalog.MemberStatus) bool { return statuses[0].Err == nil })
+	_, err := control.ForceRecovery.Call(t.Context(), g.httpClient, g.identity.Members[0].Address, &control.ForceRecoveryRequest{IsPreparation: true})
+	require.NoError(t, err)
+	g.kill(0)
+	g.startAndWait(0, 1, 2)
+	for shardIndex := range g.identity.ShardCount {
+		isSuspended, err := g.client.IsDeletionSuspended(t.Context(), shardIndex)
+		require.NoError(t, err)
+		require.True(t, isSuspended, "shard %d", shardIndex)
+	}
 }

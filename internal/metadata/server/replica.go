@@ -34,6 +34,8 @@ type replica struct {
 	caughtUpAt atomic.Pointer[time.Time]
 	// forcedRecovery is set from its request until this replica has seen the shard closed.
 	forcedRecovery atomic.Pointer[control.ForceRecoveryRequest]
+	// forcedRecoveryMutex guards the changes of forcedRecovery and of its file.
+	forcedRecoveryMutex sync.Mutex
 	// previousRevision is the revision at the shard's previous turn for compaction.
 	previousRevision int64
 	// isIncarnationInvalid is set until the incarnation file has been rewritten.
@@ -53,6 +55,7 @@ func openReplica(self *member, shardIndex int) (*replica, error) {
 	}
 	opened := &replica{member: self, shardIndex: shardIndex, files: files, logger: self.node.Logger.With("shard", shardIndex)}
 	opened.loadPosition()
+	opened.loadForcedRecovery()
 	opened.status.Incarnation, err = readIncarnation(files.Directory + incarnationSuffix)
 	if damage, isDamaged := errors.AsType[*etcdadapter.DamageError](err); isDamaged {
 		// With incarnation 0, the replica counts as empty only if another member has a greater one.
