@@ -8,7 +8,7 @@ Fixed for videos with a [stored name](search_misses_non_latin_word.md).
 
 **Cause.** A hyphen in a hashed ID may stand for any non-ASCII letters of the text. `Фильм d.mp4` and `Łódź Москва.mp4` both get the ID `d-` and a hash of the whole name, and the catalog did not store the name.
 
-**Fix.** The search guesses no letter of a video with a stored name. For other videos no fix is possible: the hash can confirm a whole name, but cannot refute one word of it.
+**Fix.** The search guesses no letter of a video with a stored name, unless that has [a letter without an ASCII form](stored_name_loses_search_results.md). For other videos no fix is possible: the hash can confirm a whole name, but cannot refute one word of it.
 
 **Test.** `TestQueryTellsDroppedLettersApart`, `TestAccess/Import/SourceNames`.
 

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"unicode"
+	"unicode/utf8"
 
 	"golang.org/x/text/unicode/norm"
 )
@@ -15,10 +16,10 @@ import (
 const maxSourceNameBytes = 1024
 
 // SelectSourceName returns the Record.SourceName of id: name, with or without its extension, if
-// DeriveID has put the hash of that in id. Otherwise it returns "".
+// DeriveID has put the hash of that in id and it is valid UTF-8, as RPC messages require. Otherwise it returns "".
 func SelectSourceName(id, name string) string {
 	for _, candidate := range []string{name, strings.TrimSuffix(name, path.Ext(name))} {
-		if len(candidate) <= maxSourceNameBytes && strings.HasSuffix(id, fmt.Sprintf("%.4x", sha256.Sum256([]byte(candidate)))) {
+		if len(candidate) <= maxSourceNameBytes && utf8.ValidString(candidate) && strings.HasSuffix(id, fmt.Sprintf("%.4x", sha256.Sum256([]byte(candidate)))) {
 			return candidate
 		}
 	}
@@ -46,17 +47,30 @@ func foldText(text string) string {
 	}, norm.NFKD.String(text))))
 }
 
-// MatchesVideo is Matches for a video with Record.SourceName, which may be empty. With a name, it guesses no letter.
+// isNonASCIILatinLetter reports whether character is a letter such as "ə", or a spacing modifier such as "ʾ".
+func isNonASCIILatinLetter(character rune) bool {
+	const lastSpacingModifier = '\u02ff'
+	return character > unicode.MaxASCII && (character <= lastSpacingModifier || unicode.Is(unicode.Latin, character))
+}
+
+// MatchesVideo is Matches for a video with Record.SourceName, which may be empty. With a name, it
+// guesses letters only if foldText has no ASCII form for one of the name's Latin letters.
 func (q *Query) MatchesVideo(id, sourceName string) bool {
 	if sourceName == "" {
 		return q.Matches(id)
 	}
-	texts, lowerName := []string{strings.Map(foldIDCharacter, id), foldText(sourceName)}, strings.ToLower(norm.NFC.String(sourceName))
+	foldedName := foldText(sourceName)
+	texts, lowerName := []string{strings.Map(foldIDCharacter, id), foldedName}, strings.ToLower(norm.NFC.String(sourceName))
 	if respelled := digraphReplacer.Replace(lowerName); respelled != lowerName {
 		texts = append(texts, foldText(respelled))
 	}
 	isAbsent := func(word string) bool {
 		return !slices.ContainsFunc(texts, func(text string) bool { return strings.Contains(text, word) })
 	}
-	return len(q.foldedWords) > 0 && !slices.ContainsFunc(q.foldedWords, isAbsent) || q.matchesDerivedID(id)
+	if len(q.foldedWords) > 0 && !slices.ContainsFunc(q.foldedWords, isAbsent) {
+		return true
+	} else if strings.ContainsFunc(foldedName, isNonASCIILatinLetter) {
+		return q.Matches(id)
+	}
+	return q.matchesDerivedID(id)
 }

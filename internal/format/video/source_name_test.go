@@ -48,3 +48,17 @@ func TestSourceNameMustHaveTheHashOfTheID(t *testing.T) {
 		assert.Empty(t, SelectSourceName(DeriveID("", name, false), name))
 	}
 }
+
+// A storage node cannot decode a pull request whose record has such a name.
+func TestSourceNameMustBeValidUTF8(t *testing.T) {
+	const name = "Кино Th\xe9\xe2tre.mp4"
+	assert.Empty(t, SelectSourceName(DeriveID("", name, false), name))
+	assert.Empty(t, SelectSourceName(DeriveID("", name, true), name))
+}
+
+func TestQueryGuessesLatinLettersWithoutAnASCIIForm(t *testing.T) {
+	assertUploadMatches(t, true, map[string][]string{
+		"Azərbaycan.mp4": {"Azerbaycan", "AZƏRBAYCAN"}, "Qurʾān.mp4": {"Quran"}, "Ɗanjuma.mp4": {"Danjuma"}, "Guovdageaiŋŋu.mp4": {"Guovdageainnu"},
+	})
+	assertUploadMatches(t, false, map[string][]string{"Azərbaycan.mp4": {"Danjuma"}, "Déjà Vu.mp4": {"Dojo"}, "コーヒー d.mp4": {"Łódź"}})
+}
