@@ -132,6 +132,24 @@ func (f *fixture) testReferencedKeyHasNoLink(t *testing.T) {
 	require.Equal(t, http.StatusOK, getLinkStatus())
 	f.requireSuccess(t, "files", "hide", "encrypted", "--pattern=*.key")
 	require.Equal(t, http.StatusNotFound, getLinkStatus())
+
+	entityTag := `"` + f.putEncryptedPackage(t, "encrypted?public=content.key&public=*", "a.jpg").Version + `"`
+	linkPaths := map[string]string{}
+	for _, name := range []string{"content.key", "a.jpg"} {
+		link, err := f.client.GetLink(t.Context(), "encrypted", client.LinkOptions{Type: api.LinkFile, File: name})
+		require.NoError(t, err)
+		linkPaths[name] = link.Path
+	}
+	sendCacheChecks := func(name string) []int {
+		return []int{
+			f.callAPI(t, http.MethodHead, linkPaths[name], "", "Vodstore-Open-Response", entityTag).status,
+			f.callAPI(t, http.MethodGet, linkPaths[name], "", "If-None-Match", entityTag).status,
+		}
+	}
+	require.Equal(t, []int{http.StatusNoContent, http.StatusNotModified}, sendCacheChecks("content.key"))
+	f.requireSuccess(t, "files", "hide", "encrypted", "--pattern=content.key")
+	require.Equal(t, []int{http.StatusNoContent, http.StatusNotModified}, sendCacheChecks("a.jpg"))
+	require.Equal(t, []int{http.StatusNotFound, http.StatusNotFound}, sendCacheChecks("content.key"), "the wildcard still matches the key")
 }
 
 func (f *fixture) testHideFromSavedList(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -29,6 +30,8 @@ const (
 	privateCacheSeconds = 300
 	// openResponseHeader has the entity tag of a file link's response that a proxy is still sending.
 	openResponseHeader = "Vodstore-Open-Response"
+	// openResponseReadTimeout is below the 1.5 s that the nginx example waits for such a check.
+	openResponseReadTimeout = 750 * time.Millisecond
 )
 
 // noExpiry makes a link the same each time that it is issued.
@@ -140,7 +143,16 @@ func (s *Server) checkOpenResponse(ctx context.Context, link *directLink, entity
 		}
 		placement = &video.Placement{Record: retained[index]}
 	}
-	return s.checkFileIsPublic(ctx, placement, link.name)
+	if err := s.checkFileIsPublic(ctx, placement, link.name); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, openResponseReadTimeout)
+	defer cancel()
+	// Slow disks must not end the response of an unreferenced file.
+	if problem, found := errors.AsType[*api.Problem](s.checkUnopenedFile(ctx, placement, link.name)); found && problem.Status == http.StatusNotFound {
+		return problem
+	}
+	return nil
 }
 
 // setFileCacheControl lets no cache keep a response beyond remaining, the lifetime of its link.
@@ -162,9 +174,14 @@ func (s *Server) servePublicFile(writer http.ResponseWriter, request *http.Reque
 		return err
 	}
 	entityTag := placement.GetPublicVersion().FormatEntityTag()
+	if request.Header.Get("If-None-Match") == entityTag { // A cache's revalidation does not open the file.
+		if err := s.checkUnopenedFile(ctx, placement, filePath); err != nil {
+			return err
+		}
+	}
 	header["Etag"], header["Content-Security-Policy"] = []string{entityTag}, sandboxDocument
 	setFileCacheControl(header, request, claims.ExpiresAt.Sub(s.Catalog.Now()))
-	if request.Header.Get("If-None-Match") == entityTag { // A cache's revalidation reads no disk.
+	if request.Header.Get("If-None-Match") == entityTag {
 		writer.WriteHeader(http.StatusNotModified)
 		return nil
 	}
@@ -175,7 +192,9 @@ func (s *Server) servePublicFile(writer http.ResponseWriter, request *http.Reque
 	header.Set("Content-Type", resource.ContentType)
 	setFileCacheControl(header, request, claims.ExpiresAt.Sub(s.Catalog.Now())) // Opening the version may have been slow.
 	access := &grant{server: s, request: request, lease: takedown.NewLease(&placement.Record, startedAt)}
-	access.requirePublicFile(func(ctx context.Context) error { return s.checkFileIsPublic(ctx, placement, filePath) })
+	access.requirePublicFile(func(ctx context.Context) error {
+		return cmp.Or(s.checkFileIsPublic(ctx, placement, filePath), s.checkReferencedFile(ctx, version, filePath))
+	})
 	guard := access.newGuard(writer)
 	defer guard.Finish(&err)
 	return response.ServeRange(guard, request, resource.Size(), func(writer http.ResponseWriter, offset, length int64) error {

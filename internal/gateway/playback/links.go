@@ -80,6 +80,18 @@ func (s *Server) openPackageFile(ctx context.Context, placement *video.Placement
 	return version, resource, err
 }
 
+// checkUnopenedFile is checkReferencedFile for a caller without an open version. A file that has passed once needs no disk.
+func (s *Server) checkUnopenedFile(ctx context.Context, placement *video.Placement, filePath string) error {
+	if unreferenced, _ := s.files.unreferenced.GetIfPresent(placement.Version); unreferenced[filePath] {
+		return nil
+	}
+	public, err := s.loadPublicFilesOfVersion(ctx, placement.Reference())
+	if err == nil && !public.HasLiteral(filePath) {
+		_, _, err = s.openPackageFile(ctx, placement, filePath)
+	}
+	return err
+}
+
 // checkReferencedFile refuses a file that a playlist references, which may be a key, unless a pattern is its exact path.
 func (s *Server) checkReferencedFile(ctx context.Context, version *versions.Version, filePath string) error {
 	unreferenced, err := s.files.loadUnreferenced(ctx, version)
