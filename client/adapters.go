@@ -35,7 +35,7 @@ type singleUseReader struct {
 	used   atomic.Bool
 	// sum receives the SHA-256 of source before Read returns its end.
 	sum chan []byte
-	// trailer gets the digest at the same time.
+	// trailer gets the digest at the same time, unless it has been cleared.
 	trailer http.Header
 }
 
@@ -44,7 +44,9 @@ func (r *singleUseReader) Read(buffer []byte) (int, error) {
 		go func() {
 			state := sha256.New()
 			_, err := digest.Copy(r.ctx, r.input, state, r.source)
-			r.trailer.Set(api.DigestHeader, api.FormatDigest(state.Sum(nil)))
+			if len(r.trailer) > 0 {
+				r.trailer.Set(api.DigestHeader, api.FormatDigest(state.Sum(nil)))
+			}
 			r.sum <- state.Sum(nil)
 			r.input.CloseWithError(err)
 		}()

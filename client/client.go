@@ -36,8 +36,10 @@ type Config struct {
 
 // Client is safe for concurrent use.
 type Client struct {
-	config       Config
-	gatewayIndex atomic.Int32
+	config Config
+	// trailerClient sends the requests that have a trailer. By default it uses only HTTP/1.1; see omitTrailerOnHTTP2.
+	trailerClient *http.Client
+	gatewayIndex  atomic.Int32
 }
 
 // New returns a client. It sends no request.
@@ -56,20 +58,28 @@ func New(config Config) (*Client, error) {
 	config.Gateways = gateways
 	config.RetryTimeout = cmp.Or(config.RetryTimeout, 10*time.Second)
 	config.IdleTimeout = cmp.Or(config.IdleTimeout, 30*time.Second)
+	trailerClient := config.HTTPClient
 	if config.HTTPClient == nil {
-		config.HTTPClient = &http.Client{Transport: &http.Transport{
-			Proxy:                 http.ProxyFromEnvironment,
-			ForceAttemptHTTP2:     true,
-			MaxIdleConnsPerHost:   64,
-			IdleConnTimeout:       time.Minute,
-			ExpectContinueTimeout: time.Second,
-			DisableCompression:    true,
-			// The idle timeout cancels only a stream, so a dead connection must be closed before the retry.
-			HTTP2: &http.HTTP2Config{SendPingTimeout: config.IdleTimeout / 4, PingTimeout: config.IdleTimeout / 2},
-		}}
+		config.HTTPClient, trailerClient = newHTTPClient(config.IdleTimeout, true), newHTTPClient(config.IdleTimeout, false)
 	}
 	config.HTTPClient = restrictRedirects(config.HTTPClient)
-	return &Client{config: config}, nil
+	return &Client{config: config, trailerClient: restrictRedirects(trailerClient)}, nil
+}
+
+func newHTTPClient(idleTimeout time.Duration, allowsHTTP2 bool) *http.Client {
+	var protocols http.Protocols
+	protocols.SetHTTP1(true)
+	protocols.SetHTTP2(allowsHTTP2)
+	return &http.Client{Transport: &http.Transport{
+		Proxy:                 http.ProxyFromEnvironment,
+		Protocols:             &protocols,
+		MaxIdleConnsPerHost:   64,
+		IdleConnTimeout:       time.Minute,
+		ExpectContinueTimeout: time.Second,
+		DisableCompression:    true,
+		// The idle timeout cancels only a stream, so a dead connection must be closed before the retry.
+		HTTP2: &http.HTTP2Config{SendPingTimeout: idleTimeout / 4, PingTimeout: idleTimeout / 2},
+	}}
 }
 
 // Gateway returns the base URL of the gateway in use.

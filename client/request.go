@@ -11,6 +11,7 @@ import (
 	"io"
 	"maps"
 	"net/http"
+	"net/http/httptrace"
 	"path"
 	"strconv"
 	"strings"
@@ -80,7 +81,11 @@ func (c *Client) exchange(ctx context.Context, gateway string, call request) (*h
 	if call.slowResponse {
 		defer c.watchGateway(ctx, gateway, func() { cancel(errIdle) })()
 	}
-	response, err := c.config.HTTPClient.Do(outgoing)
+	httpClient := c.config.HTTPClient
+	if call.trailer != nil {
+		httpClient, outgoing = c.trailerClient, omitTrailerOnHTTP2(outgoing)
+	}
+	response, err := httpClient.Do(outgoing)
 	if err != nil {
 		isCancelled := ctx.Err() != nil && !errors.Is(context.Cause(ctx), errIdle)
 		cancel(nil)
@@ -96,6 +101,15 @@ func (c *Client) exchange(ctx context.Context, gateway string, call request) (*h
 	responseTimer := time.AfterFunc(idleTimeout, func() { cancel(errIdle) })
 	response.Body = &responseBody{source: response.Body, timer: responseTimer, idleTimeout: idleTimeout, cancel: cancel}
 	return response, nil
+}
+
+// omitTrailerOnHTTP2 is for a Config.HTTPClient. nginx answers a request's trailer on HTTP/2 by closing the connection.
+func omitTrailerOnHTTP2(outgoing *http.Request) *http.Request {
+	return outgoing.WithContext(httptrace.WithClientTrace(outgoing.Context(), &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) {
+		if connection, isTLS := info.Conn.(*tls.Conn); isTLS && connection.ConnectionState().NegotiatedProtocol == "h2" {
+			clear(outgoing.Trailer)
+		}
+	}}))
 }
 
 // checkStatus replaces a response other than 2xx by its error.
