@@ -8,8 +8,6 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/gofrs/flock"
-
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/client"
 )
@@ -73,24 +71,24 @@ func (c *DownloadCommand) downloadFile(ctx context.Context, connection *client.C
 		return err
 	}
 	defer partial.Close()
-	lock, err := lockPartialFile(partial)
-	if err != nil {
+	if err := lockPartialFile(partial); err != nil {
 		return err
 	}
-	defer lock.Close()
 	options.Prefix = partial
 	err = connection.Download(ctx, record, &writebackFile{file: partial}, options)
 	switch {
 	case errors.Is(err, client.ErrChecksumMismatch) || errors.Is(err, client.ErrVersionChanged):
-		return errors.Join(err, os.Remove(partialPath))
+		return errors.Join(err, allowRemoval(partial), os.Remove(partialPath))
 	case err != nil:
 		return fmt.Errorf("%w; run the command again to continue %s", err, partialPath)
 	}
 	if err := partial.Sync(); err != nil {
 		// Another run would verify cached pages that never reached the disk.
-		return errors.Join(err, os.Remove(partialPath))
+		return errors.Join(err, allowRemoval(partial), os.Remove(partialPath))
 	}
-	if err := c.renameOutput(partialPath, path); err != nil {
+	if err := allowRemoval(partial); err != nil {
+		return err
+	} else if err := c.renameOutput(partialPath, path); err != nil {
 		return err
 	}
 	return syncDirectory(filepath.Dir(path))
@@ -113,20 +111,20 @@ func (c *DownloadCommand) renameOutput(partialPath, path string) error {
 }
 
 // lockPartialFile fails if another download holds the lock, or has renamed or removed the file since it was opened.
-func lockPartialFile(partial *os.File) (*flock.Flock, error) {
+// The lock belongs to the file's own descriptor, because Windows and SMB refuse access through any other.
+func lockPartialFile(partial *os.File) error {
 	opened, err := partial.Stat()
 	if err != nil {
-		return nil, err
+		return err
 	}
-	lock := flock.New(partial.Name(), flock.SetFlag(os.O_RDWR))
-	isLocked, err := lock.TryLock()
-	if err != nil && !errors.Is(err, os.ErrNotExist) {
-		return nil, err
+	isLocked, err := tryLockFile(partial)
+	if err != nil {
+		return fmt.Errorf("lock %s: %w", partial.Name(), err)
 	}
 	if current, err := os.Stat(partial.Name()); !isLocked || err != nil || !os.SameFile(opened, current) {
-		return nil, errors.Join(fmt.Errorf("another download is writing %s, or has just ended", partial.Name()), lock.Close())
+		return fmt.Errorf("another download is writing %s, or has just ended", partial.Name())
 	}
-	return lock, nil
+	return nil
 }
 
 // writebackFile sends what it writes to the disk at once, which keeps the final fsync short.
