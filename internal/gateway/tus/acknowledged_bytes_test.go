@@ -56,3 +56,12 @@ func TestUploadIsNotEvictedDuringItsFirstChunk(t *testing.T) {
 	require.Equal(t, http.StatusNoContent, f.patch(path, 0, "he").status)
 	require.Equal(t, "2", f.head(path).header.Get("Upload-Offset"))
 }
+
+func TestMalformedDigestKeepsTheAcknowledgedBytes(t *testing.T) {
+	f := startFixture(t)
+	path := f.create("clip", 5).header.Get("Location")
+	require.Equal(t, http.StatusNoContent, f.patch(path, 0, "hel").status)
+	header := http.Header{"Upload-Offset": {"3"}, "Content-Type": {"application/offset+octet-stream"}, "Repr-Digest": {"sha-256=abab"}}
+	require.Equal(t, http.StatusBadRequest, f.send(http.MethodPatch, path, header, "lo").status)
+	require.Equal(t, http.StatusNoContent, f.patch(path, 3, "lo").status)
+}

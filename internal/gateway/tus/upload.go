@@ -11,6 +11,7 @@ import (
 	tusd "github.com/tus/tusd/v2/pkg/handler"
 
 	"github.com/sovira/vodstore/api"
+	"github.com/sovira/vodstore/internal/gateway/ingest"
 	"github.com/sovira/vodstore/internal/gateway/spool"
 )
 
@@ -40,6 +41,10 @@ func (u *upload) WriteChunk(ctx context.Context, offset int64, body io.Reader) (
 		return 0, err
 	}
 	if problem := checkRepeatedConditions(current.request.Header, info.MetaData); problem != nil {
+		return 0, convertProblem(problem)
+	}
+	// The ingest's refusal would discard the upload.
+	if _, problem := ingest.ParseDigest(current.request.Header[api.DigestHeader]...); problem != nil {
 		return 0, convertProblem(problem)
 	}
 	defer u.store.preventRemoval(info.ID)()
