@@ -43,6 +43,8 @@ type premiereLoader struct {
 
 	near       map[string]*trackedPremiere
 	nextScanAt time.Time
+	// announcedIDs are the videos that may have been deleted before the commit of their premiere.
+	announcedIDs map[string]bool
 }
 
 type trackedPremiere struct {
@@ -51,7 +53,7 @@ type trackedPremiere struct {
 }
 
 func newPremiereLoader(leadership *catalog.Leadership, logger *slog.Logger) *premiereLoader {
-	loader := &premiereLoader{catalog: leadership, logger: logger, near: map[string]*trackedPremiere{}}
+	loader := &premiereLoader{catalog: leadership, logger: logger, near: map[string]*trackedPremiere{}, announcedIDs: map[string]bool{}}
 	loader.resolved.Store(new([]planner.Premiere))
 	return loader
 }
@@ -61,14 +63,31 @@ func (p *premiereLoader) run(ctx context.Context) {
 }
 
 func (p *premiereLoader) refresh(ctx context.Context, now time.Time) error {
-	err := p.catalog.TakePremiereChanges(ctx, func(premiere video.Premiere) { p.track(premiere, now) })
+	err := p.catalog.TakePremiereChanges(ctx, func(premiere video.Premiere) {
+		if p.track(premiere, now); !premiere.VideoCreatedAt.IsZero() {
+			p.announcedIDs[premiere.VideoID] = true
+		}
+	})
 	if err == nil && now.After(p.nextScanAt) {
 		err = p.scanPremieres(ctx, now)
 	}
 	if err != nil {
 		return err
 	}
-	return p.resolveVersions(ctx, now)
+	return cmp.Or(p.resolveVersions(ctx, now), p.finishAnnouncements(ctx))
+}
+
+func (p *premiereLoader) finishAnnouncements(ctx context.Context) error {
+	lookupCount := 0
+	for id := range p.announcedIDs {
+		if lookupCount++; lookupCount > maxPremiereLookups {
+			break
+		} else if err := p.catalog.FinishAnnouncement(ctx, id); err != nil {
+			return err
+		}
+		delete(p.announcedIDs, id)
+	}
+	return nil
 }
 
 func getPremiereAge(premiere video.Premiere, now time.Time) time.Duration {

@@ -4,9 +4,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fxamacker/cbor/v2"
 	"github.com/stretchr/testify/require"
 
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/metadata/catalog/catalogtest"
 )
 
 func TestPremiereLoaderFollowsChangesAndTracksOnlyNearPremieres(t *testing.T) {
@@ -31,4 +33,26 @@ func TestPremiereLoaderFollowsChangesAndTracksOnlyNearPremieres(t *testing.T) {
 	require.Empty(t, listVersions(now))
 	require.NoError(t, loader.catalog.TakePremiereChanges(t.Context(), func(repeated video.Premiere) { t.Errorf("change %+v is read again", repeated) }))
 	require.Equal(t, []video.Version{far.Version}, listVersions(now.Add(24*time.Hour-premiereHorizon)))
+}
+
+func TestPremiereLoaderRemovesThePremiereOfAnAbandonedAnnouncement(t *testing.T) {
+	t.Parallel()
+	c := startFakeCluster(t, 12, 1)
+	loader, startsAt := c.electLeader().planning.premieres, time.Now().Add(24*time.Hour)
+	newPremiere := func(id string) video.Premiere {
+		return video.Premiere{VideoID: id, StartsAt: startsAt, ExpectedViewers: 1, VideoCreatedAt: c.upload(id, 1).CreatedAt}
+	}
+	require.NoError(t, c.catalog.PutPremiere(t.Context(), newPremiere("kept")))
+	delayed, err := cbor.Marshal(newPremiere("deleted"))
+	require.NoError(t, err)
+	require.NoError(t, c.catalog.DeleteVideo(t.Context(), "deleted"))
+	catalogtest.PutRawValue(t, c.credentials, "\x02"+string(delayed), "p/deleted", "premiere-change/deleted")
+	_, err = c.catalog.GetPremiere(t.Context(), "deleted")
+	require.NoError(t, err)
+
+	require.NoError(t, loader.refresh(t.Context(), time.Now()))
+	premieres, err := c.catalog.ListPremieres(t.Context(), "", 10, time.Now())
+	require.NoError(t, err)
+	require.Len(t, premieres, 1)
+	require.Equal(t, "kept", premieres[0].VideoID)
 }

@@ -68,6 +68,11 @@ func (c *Catalog) removeOrphanedPremiere(ctx context.Context, id string, follows
 	return c.DeletePremiereIfUnchanged(context.WithValue(ctx, historyContextKey{}, nil), premiere)
 }
 
+// FinishAnnouncement repeats the last step of PutPremiereIf, whose caller may have ended before its commit.
+func (l *Leadership) FinishAnnouncement(ctx context.Context, id string) error {
+	return SkipDecodeError(ctx, l.removeOrphanedPremiere(ctx, id, false))
+}
+
 // checkPremieresLoaded fails while a restore may still add premieres. A rebuild adds none.
 // It also follows an access, during whose retries an empty catalog may replace the members.
 func (c *Catalog) checkPremieresLoaded(ctx context.Context) error {
