@@ -33,9 +33,32 @@ type packageFiles struct {
 
 // readPackageFiles may be called for every stored video, so it reads behind playback and bypasses
 // the table of open versions.
-func (g *gateway) readPackageFiles(ctx context.Context, placement *video.Placement) (*packageFiles, error) {
+func (g *gateway) readPackageFiles(ctx context.Context, placement *video.Placement) (files *packageFiles, err error) {
 	ctx, cancel := context.WithTimeout(ctx, fileListingTimeout)
 	defer cancel()
+	err = g.repeatAfterMove(ctx, placement, func(placement *video.Placement) (err error) {
+		files, err = g.readFilesFromPlacement(ctx, placement)
+		return err
+	})
+	return files, err
+}
+
+// repeatAfterMove calls read again while it finds too few fragments and the catalog has a later placement.
+func (g *gateway) repeatAfterMove(ctx context.Context, placement *video.Placement, read func(*video.Placement) error) error {
+	for {
+		err := read(placement)
+		if !errors.Is(err, fetch.ErrUnavailable) {
+			return err
+		}
+		latest, lookupErr := g.catalog.GetVersion(ctx, placement.Reference())
+		if lookupErr != nil || latest.Generation <= placement.Generation {
+			return err
+		}
+		placement = latest
+	}
+}
+
+func (g *gateway) readFilesFromPlacement(ctx context.Context, placement *video.Placement) (*packageFiles, error) {
 	priority := fetch.Priority{Background: true, Download: true}
 	layout, err := g.reader.ReadManifest(ctx, placement, priority)
 	if err != nil {
