@@ -41,7 +41,7 @@ func (f *fixture) startProxyWithHandlers(t *testing.T, handlers ...http.HandlerF
 func (f *fixture) testProxyForwarding(t *testing.T) {
 	var requestCount atomic.Int32
 	origin := f.startProxyWithHandlers(t, func(writer http.ResponseWriter, request *http.Request) {
-		if requestCount.Add(1); request.URL.Path == "/readyz" {
+		if requestCount.Add(1); request.URL.Path == "/readyz" || request.URL.Path == "/play-authorization" {
 			return
 		}
 		writer.Header().Set("Etag", `"new"`)
@@ -57,6 +57,12 @@ func (f *fixture) testProxyForwarding(t *testing.T) {
 	const link = "/play/film/file/token/trailer.mp4"
 	assert.Equal(t, http.StatusPartialContent, sendRequest(t, http.MethodGet, origin+link, http.Header{"Range": {"bytes=2-"}}, nil).status)
 	assert.Equal(t, http.StatusPreconditionFailed, sendRequest(t, http.MethodGet, origin+link, http.Header{"Range": {"bytes=2-"}, "If-Match": {`"old"`}}, nil).status)
+
+	for _, path := range []string{link, "/play/film/" + strings.Repeat("0", 32) + "/token/0.ts"} {
+		assert.Equal(t, http.StatusPartialContent, sendRequest(t, http.MethodGet, origin+path, http.Header{"Range": {"bytes=2-3"}}, nil).status, path)
+		assert.Equal(t, http.StatusPreconditionFailed, sendRequest(t, http.MethodGet, origin+path, http.Header{"Range": {"bytes=2-3"}, "If-Match": {`"old"`}}, nil).status, path)
+		assert.Equal(t, http.StatusNotModified, sendRequest(t, http.MethodGet, origin+path, http.Header{"Range": {"bytes=2-3"}, "If-None-Match": {`"new"`}}, nil).status, path)
+	}
 }
 
 func (f *fixture) testProxyProbesBeforeLinks(t *testing.T) {
