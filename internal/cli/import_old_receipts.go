@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"path"
 	"slices"
 	"strings"
@@ -31,7 +32,9 @@ func (t *titleImport) checkOldReceipt(ctx context.Context) error {
 		hasEntry, err = t.hasStoredEntry(ctx)
 		return err
 	})
-	if err != nil {
+	if client.HasStatus(err, http.StatusForbidden) { // With that status, the error would end the import.
+		return fmt.Errorf("video %q was kept, because the comparison of its playlists needs a token with the scope download", t.title.ID)
+	} else if err != nil {
 		return fmt.Errorf("download video %q to compare its playlists: %w", t.title.ID, err)
 	} else if !hasEntry {
 		return fmt.Errorf("video %q was kept, because it lacks the playlist %s.* and may be another title: pass --mapping for another ID, or with --reimport and --replace to replace it", t.title.ID, t.receipt.EntryURLs[0])

@@ -197,11 +197,20 @@ func (t *titleImport) putReceipt(sha256 string) error {
 func (t *titleImport) predictResult() (importResult, error) {
 	switch {
 	case t.stored != nil:
-		return importResult{Status: statusCompare}, t.checkOwner()
+		err := t.checkOwner()
+		if err != nil && t.mayHaveStoredSize() {
+			return importResult{Status: statusCompare, Reason: "if the content differs, it fails: " + err.Error()}, nil
+		}
+		return importResult{Status: statusCompare}, err
 	case !t.claims.addClaim(t.title.ID):
 		return importResult{}, newCollisionError(t.title.ID, "another key of this import")
 	}
 	return importResult{Status: statusNew}, nil
+}
+
+// mayHaveStoredSize allows for the headers of an archive.
+func (t *titleImport) mayHaveStoredSize() bool {
+	return t.title.GetSize() == t.stored.Size || t.title.GetSize() < t.stored.Size && t.title.Members[0].Path != ""
 }
 
 func (t *titleImport) transferTitle(ctx context.Context) (result importResult, err error) {
