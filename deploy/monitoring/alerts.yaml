@@ -55,6 +55,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Catalog shard {{ $labels.shard }} has no leader. Starts and uploads of its videos fail."
+      - alert: VodstoreCatalogClosed
+        expr: max(vodstore_controller_catalog_closed) == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Starts and uploads fail until the catalog is rebuilt. See vodstore status."
       - alert: VodstoreCatalogDatabaseDamaged
         expr: vodstore_metadata_damaged == 1
         labels: {severity: warning}

@@ -89,6 +89,14 @@ func Run(ctx context.Context, config Config) error {
 		controller.keepFormatLevels(groupContext)
 		return nil
 	})
+	group.Go(func() error {
+		for wait.Sleep(groupContext, catalogCheckInterval) {
+			if base.Ready.Load() { // The registration has verified the shard count.
+				controller.updateCatalogMetric(groupContext)
+			}
+		}
+		return nil
+	})
 	if err := group.Wait(); ctx.Err() == nil {
 		return err
 	}

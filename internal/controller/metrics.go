@@ -1,6 +1,8 @@
 package controller
 
 import (
+	"context"
+	"errors"
 	"strconv"
 	"time"
 
@@ -10,15 +12,20 @@ import (
 	"github.com/sovira/vodstore/api"
 	"github.com/sovira/vodstore/internal/controller/mover"
 	"github.com/sovira/vodstore/internal/format/video"
+	"github.com/sovira/vodstore/internal/metadata/catalog"
 )
 
-const metricPrefix = "vodstore_controller_"
+const (
+	metricPrefix         = "vodstore_controller_"
+	catalogCheckInterval = 5 * time.Second
+)
 
 // metrics outlive a term. The gauges are read from the current leader at each scrape.
 type metrics struct {
 	copies, copiedBytes           *prometheus.CounterVec
 	deletedCopies, scannedRecords prometheus.Counter
 	planSeconds, scanSeconds      prometheus.Histogram
+	catalogClosed                 prometheus.Gauge
 	getLeader                     func() *leader
 }
 
@@ -37,10 +44,20 @@ func newMetrics(registry prometheus.Registerer, getLeader func() *leader) *metri
 		scanSeconds: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: metricPrefix + "survey_seconds", Help: "Duration of one scan of the catalog.", Buckets: prometheus.ExponentialBuckets(0.01, 4, 8),
 		}),
+		catalogClosed: factory.NewGauge(prometheus.GaugeOpts{
+			Name: metricPrefix + "catalog_closed", Help: "1 while the catalog refuses starts and uploads until the end of a rebuild.",
+		}),
 		getLeader: getLeader,
 	}
 	registry.MustRegister(m)
 	return m
+}
+
+// updateCatalogMetric keeps the previous value while the catalog does not answer.
+func (p *Process) updateCatalogMetric(ctx context.Context) {
+	if err := p.catalog.CheckComplete(ctx); err == nil || errors.Is(err, catalog.ErrRebuilding) || errors.Is(err, catalog.ErrShardLost) {
+		p.metrics.catalogClosed.Set(convertToGauge(err != nil))
+	}
 }
 
 func (m *metrics) recordScan(recordCount int, duration time.Duration) {

@@ -57,3 +57,18 @@ func runRuleTest(t *testing.T, template string) {
 	output, err := exec.CommandContext(t.Context(), promtool, "test", "rules", path).CombinedOutput()
 	require.NoError(t, err, string(output))
 }
+
+// The catalog is closed from minute 6 to minute 16.
+const closedCatalogRuleTest = `
+rule_files: [%q]
+tests:
+  - interval: 1m
+    input_series: [{series: vodstore_controller_catalog_closed, values: 0x5 1x10 0x5}]
+    promql_expr_test:
+      - {expr: &firing 'count(ALERTS{alertname="VodstoreCatalogClosed",alertstate="firing"})', eval_time: 10m, exp_samples: [{value: 1}]}
+      - {expr: *firing, eval_time: 20m, exp_samples: []}
+`
+
+func TestClosedCatalogFiresAnAlert(t *testing.T) {
+	runRuleTest(t, closedCatalogRuleTest)
+}
