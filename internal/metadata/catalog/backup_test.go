@@ -180,3 +180,18 @@ func TestLastNodeIDIsUnavailableDuringARebuild(t *testing.T) {
 	require.NoError(t, err)
 	require.Greater(t, lastID, previousID)
 }
+
+func TestRepeatedRestoreRefusesAnEmptiedShard(t *testing.T) {
+	source, store, ctx := memoryetcd.Start(t, 1).Connect(), memoryetcd.Start(t, 2), t.Context()
+	require.NoError(t, catalogtest.Commit(ctx, source, catalogtest.NewRecord("pilot", 1)))
+	var backup bytes.Buffer
+	_, err := source.WriteBackup(ctx, "cluster", &backup)
+	require.NoError(t, err)
+	history := store.GetHistory()
+	_, err = store.Connect().RestoreBackup(ctx, "cluster", bytes.NewReader(backup.Bytes()))
+	require.NoError(t, err)
+	history[0] = store.GetHistory()[0]
+	store.Reset(history)
+	_, err = store.Connect().RestoreBackup(ctx, "cluster", &backup)
+	require.ErrorContains(t, err, "expected an empty catalog")
+}

@@ -48,9 +48,9 @@ func (c *Catalog) restoreBackup(ctx context.Context, clusterID string, input io.
 		return summary, fmt.Errorf("%w: it is from %s, expected %s or later", ErrBackupTooOld, reader.CreatedAt.Format(time.DateOnly), oldest.Format(time.DateOnly))
 	}
 	// The command may have failed, or been interrupted, after the last write of the restore.
-	if state, err := c.readControlState(ctx); err != nil {
+	if isRestored, err := c.isRebuildingFromBackup(ctx, reader.CreatedAt); err != nil {
 		return summary, err
-	} else if state.isRebuildingFromBackup(reader.CreatedAt) {
+	} else if isRestored {
 		err := reader.readBatches(func(batch backupBatch) error {
 			summary.count(batch.Entries)
 			return nil
@@ -90,8 +90,18 @@ func (c *Catalog) restoreBackup(ctx context.Context, clusterID string, input io.
 }
 
 // isRebuildingFromBackup reports whether the backup of createdAt is restored completely, and its rebuild has not ended.
-func (s *controlState) isRebuildingFromBackup(createdAt time.Time) bool {
-	return s.rebuild.IsIncomplete && s.rebuild.BackupCreatedAt == createdAt.UnixNano() && !s.isClosed && s.keySnapshot[restoreKey] == nil
+func (c *Catalog) isRebuildingFromBackup(ctx context.Context, createdAt time.Time) (bool, error) {
+	state, err := c.readControlState(ctx)
+	if err != nil || !state.rebuild.IsIncomplete || state.rebuild.BackupCreatedAt != createdAt.UnixNano() || state.keySnapshot[restoreKey] != nil {
+		return false, err
+	}
+	for _, shard := range c.shards {
+		var suspendedIn uint64
+		if _, err := shard.readValue(ctx, reconcileKey, &suspendedIn); err != nil || suspendedIn < state.rebuild.Incarnation {
+			return false, err // The shard has been closed or emptied since.
+		}
+	}
+	return true, nil
 }
 
 func (c *Catalog) checkRestoreComplete(ctx context.Context) error {
