@@ -21,9 +21,18 @@ func (s *Store) ListDirectories() map[string]cluster.DataDirectory {
 	return byPath
 }
 
-// findMountPoint returns the data directory or its nearest ancestor that is a mount point, or "" if none below "/" is.
+// resolveRoot returns the data directory without symbolic links, whose own ancestors may be on another file system.
+func (d *disk) resolveRoot() string {
+	if resolved, err := resolveSymlinks(d.root); err == nil {
+		return resolved
+	}
+	return d.root // The next access reports the error.
+}
+
+// findMountPoint returns the result of resolveRoot or its nearest ancestor that is a mount point, or "" if none below "/" is.
 func (d *disk) findMountPoint() (string, error) {
-	for path := d.root; path != filepath.Dir(path); path = filepath.Dir(path) {
+	defer d.calls.end(d.calls.begin(d.root, 0, hungReadTimeout)) // monitoredFileSystem covers only its own calls below d.root.
+	for path := d.resolveRoot(); path != filepath.Dir(path); path = filepath.Dir(path) {
 		isMountPoint, err := d.store.config.FileSystem.IsMountPoint(path)
 		if isMountPoint {
 			return path, nil
@@ -68,14 +77,15 @@ func (d *disk) checkMounted(known cluster.DataDirectory) (actual cluster.DataDir
 // A bind mount then shows the bare mount point, so the path of that precedes its BindRoot.
 func isOnParentFileSystem(directory, mounted cluster.DataDirectory) bool {
 	if directory.MountPoint != mounted.MountPoint {
-		return len(directory.MountPoint) < len(mounted.MountPoint)
+		return directory.MountPoint == "" || strings.HasPrefix(mounted.MountPoint, directory.MountPoint+"/")
 	}
 	return directory.BindRoot != mounted.BindRoot && strings.HasSuffix(directory.BindRoot, mounted.BindRoot)
 }
 
 // checkConfiguredMounts fails if a configured mount between mountPoint and the data directory is missing.
 func (d *disk) checkConfiguredMounts(mountPoint string) error {
-	for path := d.root; path != mountPoint && path != filepath.Dir(path); path = filepath.Dir(path) {
+	defer d.calls.end(d.calls.begin(d.root, 0, hungReadTimeout))
+	for path := d.resolveRoot(); path != mountPoint && path != filepath.Dir(path); path = filepath.Dir(path) {
 		if mount, err := d.store.config.FileSystem.DescribeMount(path); mount.MissingSource != "" {
 			return fmt.Errorf("no file system is mounted at %s, although %s configures one for the new data directory %s: mount the disk, or remove that entry",
 				path, mount.MissingSource, d.root)

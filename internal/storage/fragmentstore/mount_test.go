@@ -1,6 +1,8 @@
 package fragmentstore_test
 
 import (
+	"os"
+	"path/filepath"
 	"syscall"
 	"testing"
 
@@ -155,4 +157,37 @@ func TestFirstStartRefusesAnUnconfiguredMountThatIsMissing(t *testing.T) {
 	if stored.compareWith(openStore(t, fileSystem, "/a")) != nil {
 		t.Skip("known issue first_start_accepts_bare_mount_point: the mount hides a copy that was stored below the bare mount point")
 	}
+}
+
+// hostFileSystem is the real file system with one simulated mount point.
+type hostFileSystem struct {
+	fragmentstore.OSFileSystem
+	mountPoint string
+}
+
+func (f *hostFileSystem) IsMountPoint(path string) (bool, error) { return path == f.mountPoint, nil }
+
+func TestSymbolicLinkBelowAnUnmountedDiskIsRefused(t *testing.T) {
+	root, err := filepath.EvalSymlinks(t.TempDir())
+	require.NoError(t, err)
+	fileSystem := &hostFileSystem{}
+	linkDisk := func(name string) {
+		fileSystem.mountPoint = filepath.Join(root, name)
+		require.NoError(t, os.MkdirAll(fileSystem.mountPoint+"/data", 0o700))
+		require.NoError(t, os.RemoveAll(root+"/link"))
+		require.NoError(t, os.Symlink(name+"/data", root+"/link"))
+	}
+	linkDisk("original-disk")
+	store := openStore(t, fileSystem, root+"/link")
+	fileSystem.mountPoint = ""
+	require.NoError(t, os.Rename(root+"/original-disk", root+"/unmounted"))
+	require.NoError(t, os.MkdirAll(root+"/original-disk/data", 0o700))
+	for range 3 {
+		store.ProbeDisk(0)
+	}
+	requireDiskStates(t, store, api.DiskFailed)
+
+	linkDisk("new-disk")
+	store.ProbeDisk(0)
+	requireDiskStates(t, store, api.DiskHealthy)
 }
