@@ -144,3 +144,19 @@ func TestUploadDuringAnAuditIsCountedOnlyAfterItsFilesAreChecked(t *testing.T) {
 		require.Equal(t, []string{"lost"}, term.repairer.GetDurability().UnreadableVideoIDs)
 	})
 }
+
+func TestAuditCountsAbsentFilesOfANewVideoWithConfirmedDamage(t *testing.T) {
+	t.Parallel()
+	c := startFakeCluster(t, 12, 1)
+	term := c.newIdleLeader()
+	view := term.fleet.GetView()
+	lost := c.upload("lost", 1)
+	server := *view.Get(lost.Homes[0].Node)
+	server.Status.Damaged = []control.StoredCopy{{Key: lost.Homes[0].Key(lost.Version)}}
+	term.repairer.ReportDamaged(&server)
+	require.Equal(t, 1, term.repairer.StartScan(view, nil).Visit(c.getPlacement(lost), nil, nil))
+
+	// A node that loses a file starts a new session, which invalidates the results of earlier checks.
+	require.Equal(t, 5, term.repairer.StartScan(view, nil).Visit(c.getPlacement(lost), lost.Homes[:5], nil))
+	require.Equal(t, []string{"lost"}, term.repairer.GetDurability().UnreadableVideoIDs)
+}

@@ -84,8 +84,9 @@ func (s *Scan) Visit(placement *video.Placement, absent, unreferenced []video.Co
 		for _, presumed := range absent {
 			state.known.Set(presumed, api.CopyMissing)
 		}
-		// The inventories may precede a new version's files, so only its task counts them as missing.
-		if needs = state.assess(); s.view.GetClusterTime().Sub(placement.CreatedAt) > uploadCompletionTime {
+		// The inventories may precede a new version's files, so only its task may give it a first count.
+		isNew := s.view.GetClusterTime().Sub(placement.CreatedAt) <= uploadCompletionTime
+		if needs = state.assess(); !isNew || s.repairer.missingFragments.contains(placement.Version) {
 			missingCount = needs.missingCount
 		}
 	}
