@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"net/http"
 	"slices"
 
@@ -46,6 +47,15 @@ func (g *gateway) postHiddenFiles(writer http.ResponseWriter, request *http.Requ
 	return writeJSON(writer, http.StatusOK, result)
 }
 
+// listFilesForTakedown is listFiles, but fails if version has more wildcard exclusions than one list may have.
+// Matching every file against them can take minutes, and a takedown also works without the files.
+func (l *fileLister) listFilesForTakedown(ctx context.Context, version *catalog.VersionPatterns) (*packageFiles, error) {
+	if count := video.CountWildcardExclusions(version.Patterns); count > video.MaxWildcardPatternCount && l.canExclude {
+		return nil, fmt.Errorf("version %s has %d exclusions with wildcards, expected at most %d", version.Record.Version, count, video.MaxWildcardPatternCount)
+	}
+	return l.listFiles(ctx, version)
+}
+
 // hideInVersions replaces the patterns of versions so that they omit the files of patterns, which selected has parsed.
 func hideInVersions(ctx context.Context, lister *fileLister, versions []catalog.VersionPatterns, patterns []string, selected *video.PublicFiles) (api.HiddenFiles, error) {
 	result, isListed := api.HiddenFiles{Hidden: []api.UnreferencedFile{}}, map[string]bool{}
@@ -56,7 +66,7 @@ func hideInVersions(ctx context.Context, lister *fileLister, versions []catalog.
 			version.IsExplicit = true
 			continue
 		}
-		files, err := lister.listFiles(ctx, version)
+		files, err := lister.listFilesForTakedown(ctx, version)
 		if err != nil {
 			if hasPatterns && !lister.canExclude {
 				return result, err

@@ -119,7 +119,7 @@ func withdrawFromRetained(ctx context.Context, lister *fileLister, versions []ca
 	if err != nil || len(versions) == 1 {
 		return err
 	}
-	current, err := lister.listFiles(ctx, &versions[0])
+	current, err := lister.listFilesForTakedown(ctx, &versions[0])
 	coversAllPaths, isCurrent := err != nil || public.CountPatterns() == 0, map[string]bool{}
 	if !coversAllPaths {
 		for _, file := range slices.Concat(current.unreferenced, current.referenced) {
@@ -136,7 +136,7 @@ func withdrawFromRetained(ctx context.Context, lister *fileLister, versions []ca
 		if version.IsExplicit = true; len(version.Patterns) == 0 {
 			continue
 		}
-		if files, err := lister.listFiles(ctx, version); err != nil {
+		if files, err := lister.listFilesForTakedown(ctx, version); err != nil {
 			version.Patterns = video.RestrictPatterns(version.Patterns, public)
 		} else if withdrawFiles(files.unreferenced, public.Contains)+withdrawFiles(files.referenced, public.HasLiteral) > 0 {
 			version.Patterns, _ = lister.encodePublicFiles(files) // Inexact patterns hide more files.
