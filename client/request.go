@@ -164,9 +164,17 @@ func (c *Client) callJSON(ctx context.Context, call request, input, output any) 
 		call.header = header
 	}
 	ctx = ensureIdempotencyKey(ctx)
-	return c.retry(ctx, c.config.RetryTimeout, func(gateway string) error {
+	state := getWriteState(ctx)
+	sendAttempt := func(gateway string) error {
 		call.body, call.size = bytes.NewReader(encoded), int64(len(encoded))
 		return c.sendAndDecode(ctx, gateway, call, output)
+	}
+	return c.retry(ctx, c.config.RetryTimeout, func(gateway string) error {
+		sentChallenge := state.challenge
+		if err := sendAttempt(gateway); !HasStatus(err, http.StatusServiceUnavailable) || state.challenge == sentChallenge {
+			return err
+		}
+		return sendAttempt(gateway) // A takedown during a rebuild needs this attempt, whatever RetryTimeout is.
 	})
 }
 

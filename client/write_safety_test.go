@@ -58,6 +58,21 @@ func TestAgeCountsOnlyAttemptsThatMayHaveTakenEffect(t *testing.T) {
 	require.NotEmpty(t, third.Get(api.IdempotencyAgeHeader))
 }
 
+func TestClientWithoutRetriesRepeatsAChallengeOnce(t *testing.T) {
+	for _, isAccepted := range []bool{true, false} {
+		var requestCount atomic.Int32
+		err := startClient(t, client.Config{RetryTimeout: -1}, func(writer http.ResponseWriter, request *http.Request) {
+			requestCount.Add(1)
+			if challenge := request.Header.Get(api.IdempotencyChallengeHeader); !isAccepted || challenge != "x" {
+				writer.Header().Set(api.IdempotencyChallengeHeader, challenge+"x")
+				writer.WriteHeader(http.StatusServiceUnavailable)
+			}
+		}).DeleteVideo(t.Context(), "clip")
+		require.Equal(t, isAccepted, err == nil, err)
+		require.EqualValues(t, 2, requestCount.Load())
+	}
+}
+
 func TestRetryAfterADelayedChallengeHasAnAge(t *testing.T) {
 	t.Parallel()
 	headers := make(chan http.Header, 1)
