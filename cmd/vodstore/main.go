@@ -52,14 +52,14 @@ type commandLine struct {
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
-	parser := kong.Must(&commandLine{},
+	parser := kong.Must(&commandLine{}, append(listArgumentMappers(),
 		kong.Name("vodstore"),
 		kong.Description("An erasure-coded video-on-demand store."),
 		kong.DefaultEnvars("VODSTORE"),
 		kong.BindTo(ctx, (*context.Context)(nil)),
 		kong.Vars{"version": describeVersion()},
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
-	)
+	)...)
 	kongplete.Complete(parser)
 	arguments := os.Args[1:]
 	if len(arguments) == 0 {

@@ -8,8 +8,8 @@ Fixed before any release had it.
 
 **Cause** The record stored the name's bytes. A pull request contains the record, and the RPC codec encodes such a string but does not decode it.
 
-**Fix** `SelectSourceName` accepts only valid UTF-8. The gateway applies it to every upload.
+**Fix** `SelectSourceName` accepts only valid UTF-8. The gateway applies it to every upload. The RPC codec also decodes every string that it encodes, as that of stored values does.
 
-**Test** `TestSourceNameMustBeValidUTF8`.
+**Test** `TestSourceNameMustBeValidUTF8`, `TestMessageWithInvalidUTF8IsDecoded`.
 
 **Cost** Such a video is searched by its ID only, as in v0.6.0.

@@ -30,7 +30,7 @@ const (
 
 var (
 	encoding = must(cbor.EncOptions{Time: cbor.TimeRFC3339Nano}.EncMode())
-	decoding = must(cbor.DecOptions{MaxArrayElements: maxMessageBytes, MaxMapPairs: maxMessageBytes}.DecMode())
+	decoding = must(cbor.DecOptions{MaxArrayElements: maxMessageBytes, MaxMapPairs: maxMessageBytes, UTF8: cbor.UTF8DecodeInvalid}.DecMode())
 )
 
 func must[T any](value T, err error) T {

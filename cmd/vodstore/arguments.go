@@ -1,0 +1,31 @@
+package main
+
+import (
+	"fmt"
+	"reflect"
+	"unicode/utf8"
+
+	"github.com/alecthomas/kong"
+)
+
+// listArgumentMappers keeps kong from replacing the bytes of an argument that are not UTF-8, which would name
+// another file. A string keeps them. The path types refuse them, because kong's checks would use the changed name.
+func listArgumentMappers() []kong.Option {
+	options := []kong.Option{kong.KindMapper(reflect.String, kong.MapperFunc(func(ctx *kong.DecodeContext, target reflect.Value) error {
+		token, err := ctx.Scan.PopValue("string")
+		if err == nil {
+			target.SetString(fmt.Sprint(token.Value))
+		}
+		return err
+	}))}
+	defaults := kong.NewRegistry().RegisterDefaults()
+	for _, name := range []string{"path", "existingfile", "existingdir"} {
+		options = append(options, kong.NamedMapper(name, kong.MapperFunc(func(ctx *kong.DecodeContext, target reflect.Value) error {
+			if path := ctx.Scan.Peek().String(); !utf8.ValidString(path) {
+				return fmt.Errorf("path %q is not valid UTF-8; use another name or a symbolic link", path)
+			}
+			return defaults.ForNamedValue(name, target).Decode(ctx, target)
+		})))
+	}
+	return options
+}
